@@ -1,0 +1,133 @@
+version: "2"
+
+run:
+  timeout: 15m
+  allow-parallel-runners: true
+
+formatters:
+  enable: [gofmt]
+
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0
+
+linters:
+  default: standard # errcheck, govet, ineffassign, staticcheck, unused
+  enable:
+    - bidichk
+    - bodyclose
+    - copyloopvar
+    - depguard
+    - durationcheck
+    - errname
+    - errorlint
+    - gocheckcompilerdirectives
+    - gocritic
+    - makezero
+    - misspell
+    - nilnesserr
+    - nolintlint
+    - nosprintfhostport
+    - reassign
+    - revive
+    - unconvert
+    - usestdlibvars
+    - wastedassign
+
+  settings:
+    errcheck:
+      exclude-functions:
+        - fmt.Fprint
+        - fmt.Fprintf
+        - fmt.Fprintln
+        - (io.Closer).Close
+        - (io.ReadCloser).Close
+        - (net.Conn).Close
+        - (net.Listener).Close
+    nolintlint:
+      require-explanation: true
+      require-specific: true
+    revive:
+      rules:
+        - name: context-keys-type
+        - name: dot-imports
+        - name: error-return
+        - name: error-strings
+        - name: errorf
+        - name: exported
+          arguments: [disableStutteringCheck]
+        - name: indent-error-flow
+        - name: package-comments
+        - name: range
+        - name: receiver-naming
+        - name: time-naming
+        - name: var-naming
+
+    # Imports point down. Tests may assemble several layers, so most rules leave them out.
+    depguard:
+      rules:
+        product:
+          files: ["**/internal/**", "**/client/**", "**/cmd/harborline/**", "!$test"]
+          deny:
+            - {pkg: harborline/load, desc: the load tool and its checker stay apart from the product}
+            - {pkg: harborline/experiments, desc: designs that lost are not linked into the product}
+        client:
+          files: ["**/client/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal, desc: the public package depends on nothing internal}
+        ways-in:
+          files: ["**/internal/**", "!**/internal/cli/**", "!**/internal/bench/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal/cli, desc: nothing builds on the command line}
+        peer:
+          files: ["**/internal/peer/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal/api, desc: ways in build on the peer}
+            - {pkg: harborline/internal/web, desc: ways in build on the peer}
+        no-network:
+          files:
+            - "**/internal/replicate/**"
+            - "**/internal/vault/**"
+            - "**/internal/store/**"
+            - "**/internal/digest/**"
+            - "**/internal/document/**"
+            - "**/internal/seal/**"
+            - "**/internal/item/**"
+            - "**/internal/authority/**"
+            - "!$test"
+          deny:
+            - {pkg: net, desc: bytes leave a peer only through the gate}
+            - {pkg: crypto/tls, desc: bytes leave a peer only through the gate}
+            - {pkg: harborline/internal/wire, desc: bytes leave a peer only through the gate}
+            - {pkg: harborline/internal/mesh, desc: imports point down}
+            - {pkg: harborline/internal/peer, desc: imports point down}
+        ciphertext-only:
+          files: ["**/internal/replicate/**", "**/internal/gate/**", "**/internal/store/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal/vault, desc: replication handles ciphertext only}
+            - {pkg: harborline/internal/seal, desc: replication handles ciphertext only}
+        no-content:
+          files: ["**/internal/mesh/**", "**/internal/wire/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal/store, desc: code that talks to the network outside the gate has no way to reach content}
+            - {pkg: harborline/internal/replicate, desc: code that talks to the network outside the gate has no way to reach content}
+            - {pkg: harborline/internal/vault, desc: code that talks to the network outside the gate has no way to reach content}
+            - {pkg: harborline/internal/peer, desc: imports point down}
+        pure-rules:
+          files: ["**/internal/authority/*.go", "!$test"]
+          deny:
+            - {pkg: os, desc: answers are a pure function of the records}
+            - {pkg: time, desc: answers are a pure function of the records}
+            - {pkg: harborline/internal/store, desc: imports point down}
+            - {pkg: harborline/internal/item, desc: imports point down}
+            - {pkg: harborline/internal/replicate, desc: imports point down}
+        independent-checker:
+          files: ["**/load/check/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal/authority, desc: the checker has its own model of the rules}
+
+  exclusions:
+    rules:
+      # A deferred Close has nobody to report to. Code that must know, as after a write, calls Close directly.
+      - linters: [errcheck]
+        source: '^\s*defer .*\.Close\(\)$'
