@@ -1,0 +1,14 @@
+package identity
+
+const (
+	// MaxChainLength is the most certificates between a person and a device.
+	MaxChainLength = 8
+	// MaxAgents is the most devices that one retirement notice may name.
+	MaxAgents = 32
+	// MaxCardDevices is the most devices on a card.
+	MaxCardDevices = 64
+	// MaxCardRetirements is the most retirement notices on a card.
+	MaxCardRetirements = 128
+	// MaxAddressLength is the longest address on a card, in bytes.
+	MaxAddressLength = 300
+)
