@@ -1,0 +1,241 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+)
+
+// Level is a degree of access. Each level includes those before it.
+type Level string
+
+// The levels, weakest first.
+const (
+	None  Level = "none"
+	Hold  Level = "hold" // store and relay ciphertext, never a key
+	Read  Level = "read"
+	Write Level = "write"
+	Admin Level = "admin"
+)
+
+// GrantRequest gives a person, or everyone in a scope, access to a scope.
+type GrantRequest struct {
+	// Who is the person. Set either this or Group.
+	Who string `json:"who,omitempty"`
+	// Group is a scope of the same space whose readers get the access.
+	Group    string `json:"group,omitempty"`
+	Scope    string `json:"scope"`
+	Level    Level  `json:"level"`
+	CanShare bool   `json:"can_share,omitempty"`
+	// Via is the granter's own grant to delegate from. By default the peer picks one.
+	Via string `json:"via,omitempty"`
+	// Quiet sends no notice and looks nothing up: the link is passed by hand.
+	Quiet bool `json:"quiet,omitempty"`
+}
+
+// Granted is the answer to a grant.
+type Granted struct {
+	Grant string `json:"grant"`
+	Link  string `json:"link"`
+	Space string `json:"space"`
+	Scope string `json:"scope"`
+	// Person is empty for a grant to a group.
+	Person string `json:"person,omitempty"`
+}
+
+// Grant issues a grant, shares the keys and notifies the person.
+func (c *Client) Grant(ctx context.Context, req GrantRequest) (Granted, error) {
+	return post[Granted](ctx, c, "/v1/grants", req)
+}
+
+// Grant is one edge of the delegation graph.
+type Grant struct {
+	Grant string `json:"grant"`
+	// Issuer is the person who signed it.
+	Issuer string `json:"issuer"`
+	// Either Person or Group (a scope ID) is the audience.
+	Person   string `json:"person,omitempty"`
+	Group    string `json:"group,omitempty"`
+	Scope    string `json:"scope"`
+	Level    Level  `json:"level"`
+	CanShare bool   `json:"can_share,omitempty"`
+	// Via is the grant that it narrows; empty if an owner issued it.
+	Via  string `json:"via,omitempty"`
+	Live bool   `json:"live"`
+}
+
+// Names maps person and scope IDs to the names that this device knows them by.
+// A contact's name wins over the name that a member gave themselves.
+type Names map[string]string
+
+// Of returns the name for id, or the start of id if there is none.
+func (n Names) Of(id string) string {
+	if name := n[id]; name != "" {
+		return name
+	}
+	return id[:min(len(id), 12)]
+}
+
+// RevokeRequest takes access away. Set Who and Scope to cut all of a person's
+// grants on a scope and below, or Grant to cut one grant (Scope then only
+// narrows the search for it).
+type RevokeRequest struct {
+	Who   string `json:"who,omitempty"`
+	Scope string `json:"scope,omitempty"`
+	Grant string `json:"grant,omitempty"`
+	// KeepInvitees spares the grants that were issued through those being cut.
+	KeepInvitees bool `json:"keep_invitees,omitempty"`
+	// DryRun reports what would happen and changes nothing.
+	DryRun bool `json:"dry_run,omitempty"`
+}
+
+// Revocation is the effect of a revocation, or its preview.
+type Revocation struct {
+	// Record is the ID of the cut; empty in a preview or if nothing could be cut.
+	Record string `json:"record"`
+	// Lost lists the people whose level drops on some scope.
+	Lost []string `json:"lost"`
+	// Invitees lists the people whom KeepInvitees spares, or would spare.
+	Invitees []string `json:"invitees"`
+	// Remaining lists the routes by which the person keeps access.
+	Remaining []Route `json:"remaining"`
+	Names     Names   `json:"names"`
+}
+
+// Route is one way in which a person has access to a scope.
+type Route struct {
+	Scope string `json:"scope"`
+	Level Level  `json:"level"`
+	// Owner is set if the person owns the space, which nobody can undo.
+	Owner bool `json:"owner,omitempty"`
+	// Grants make up the route.
+	Grants []Grant `json:"grants,omitempty"`
+	// CutBy lists the people who can cut it.
+	CutBy []string `json:"cut_by,omitempty"`
+	// Why describes the route in words.
+	Why string `json:"why"`
+}
+
+// Revoke cuts access, makes new keys, and returns once the cut is durable. If
+// a person was named and a route remains, it returns what was done together
+// with an error of [CodeStillHasAccess]. A dry run is never that error.
+func (c *Client) Revoke(ctx context.Context, req RevokeRequest) (Revocation, error) {
+	out, err := post[Revocation](ctx, c, "/v1/revoke", req)
+	if e, ok := errors.AsType[*Error](err); ok && e.Revocation != nil {
+		out = *e.Revocation
+	}
+	return out, err
+}
+
+// Answer says whether a person may do something, and why.
+type Answer struct {
+	Allowed bool   `json:"allowed"`
+	Why     string `json:"why"`
+	// Rules is the version of the rule set.
+	Rules int `json:"rules"`
+	// Heads identify the set of records from which the answer was computed.
+	Heads []string `json:"heads"`
+	// Level is the person's level on the scope.
+	Level Level `json:"level"`
+}
+
+// Can asks whether who has at least the level on target, which is SCOPE or SCOPE:PATH.
+func (c *Client) Can(ctx context.Context, who string, level Level, target string) (Answer, error) {
+	return get[Answer](ctx, c, "/v1/can", params("who", who, "level", string(level), "target", target))
+}
+
+// Access is one person's standing on a scope.
+type Access struct {
+	Person string `json:"person"`
+	Name   string `json:"name,omitempty"`
+	Level  Level  `json:"level"`
+	Owner  bool   `json:"owner,omitempty"`
+	// Grants are the IDs of the grants that give the level.
+	Grants []string `json:"grants,omitempty"`
+	// Through describes them in words.
+	Through string `json:"through"`
+}
+
+// Who lists everyone with access to target, which is SCOPE or SCOPE:PATH.
+func (c *Client) Who(ctx context.Context, target string) ([]Access, error) {
+	return get[[]Access](ctx, c, "/v1/who", params("target", target))
+}
+
+// Graph is a space's delegation graph, seen from one scope.
+type Graph struct {
+	Space  string   `json:"space"`
+	Scope  string   `json:"scope"`
+	Owners []string `json:"owners"`
+	Scopes []Scope  `json:"scopes"`
+	// Grants are all of the space's grants, dead ones too, each after its Via.
+	Grants []Grant `json:"grants"`
+	// Access is everyone with access to Scope.
+	Access []Access `json:"access"`
+	Names  Names    `json:"names"`
+	Heads  []string `json:"heads"`
+}
+
+// Graph returns what is needed to draw who can see target, and why.
+func (c *Client) Graph(ctx context.Context, target string) (Graph, error) {
+	return get[Graph](ctx, c, "/v1/graph", params("target", target))
+}
+
+// LateCut is a cut signed by a person or device that has itself been cut. It
+// counts, and may have been made in spite.
+type LateCut struct {
+	Record string `json:"record"`
+	// By is the person who signed it.
+	By string `json:"by"`
+	// Grants are the grants that it killed and that nothing has replaced.
+	Grants []Grant `json:"grants"`
+	Names  Names   `json:"names"`
+}
+
+// LateCuts lists the late cuts of a space.
+func (c *Client) LateCuts(ctx context.Context, space string) ([]LateCut, error) {
+	return get[[]LateCut](ctx, c, "/v1/late-cuts", params("space", space))
+}
+
+// ReissueRequest restores what late cuts took.
+type ReissueRequest struct {
+	Space string `json:"space"`
+	// Cut picks one late cut; empty means all of them.
+	Cut    string `json:"cut,omitempty"`
+	DryRun bool   `json:"dry_run,omitempty"`
+}
+
+// Reissued lists the new grants.
+type Reissued struct {
+	Grants []Grant `json:"grants"`
+	Names  Names   `json:"names"`
+}
+
+// Reissue grants again, from this device, what late cuts took away.
+func (c *Client) Reissue(ctx context.Context, req ReissueRequest) (Reissued, error) {
+	return post[Reissued](ctx, c, "/v1/reissue", req)
+}
+
+// ExportRecords writes a space's authority records to w, one on each line in base64.
+func (c *Client) ExportRecords(ctx context.Context, space string, w io.Writer) error {
+	resp, err := c.open(ctx, request{method: http.MethodGet, path: "/v1/records", query: params("space", space)})
+	if err != nil {
+		return err
+	}
+	defer closeBody(resp)
+	_, err = io.Copy(w, resp.Body)
+	return err
+}
+
+// RecordsImported counts the records of an import.
+type RecordsImported struct {
+	Added int `json:"added"`
+	// Known counts those that the peer already held.
+	Known  int      `json:"known"`
+	Spaces []string `json:"spaces"`
+}
+
+// ImportRecords adds exported records, of any spaces and in any order.
+func (c *Client) ImportRecords(ctx context.Context, r io.Reader) (RecordsImported, error) {
+	return do[RecordsImported](ctx, c, request{method: http.MethodPost, path: "/v1/records", contentType: "text/plain", body: io.NopCloser(r)})
+}

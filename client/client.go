@@ -1,0 +1,181 @@
+// Package client drives a running Harborline peer through the Unix socket in
+// its home, and defines the types of the peer's HTTP API.
+//
+//	c := client.New(home)
+//	defer c.Close()
+//	w, err := c.Put(ctx, client.Doc{Scope: "newsroom/desk", Path: "draft.md"}, file, client.WriteOptions{})
+//
+// IDs are lower-case hex. A scope is written SPACE[/GROUP...], each part by
+// name or ID; the ID of a group is also enough by itself, and SPACE/@public is
+// the space's public scope. A person ("who") is a contact's name, a person ID,
+// a card, or "me".
+//
+// Every failure that the peer reports is an [*Error].
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// Content types of the API's bodies.
+const (
+	ContentJSON   = "application/json"
+	ContentBinary = "application/octet-stream"
+	// ContentFrames is a series of JSON lines, each followed directly by as
+	// many raw bytes as it announces.
+	ContentFrames = "application/vnd.harborline.frames"
+)
+
+// Client talks to one peer. It is safe for concurrent use and keeps its
+// connections open between calls.
+type Client struct {
+	transport http.RoundTripper
+}
+
+// New returns a client for the peer that runs in home. It connects on first use.
+func New(home string) *Client {
+	return Over(&http.Transport{
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return dial(ctx, home)
+		},
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	})
+}
+
+// Over returns a client that sends its requests through transport.
+func Over(transport http.RoundTripper) *Client {
+	return &Client{transport: transport}
+}
+
+// Close drops idle connections. Open streams are closed by their owners.
+func (c *Client) Close() {
+	if t, ok := c.transport.(interface{ CloseIdleConnections() }); ok {
+		t.CloseIdleConnections()
+	}
+}
+
+// request describes one call to the API.
+type request struct {
+	method, path string
+	query        url.Values
+	contentType  string
+	body         io.Reader
+}
+
+// open sends a request and returns a successful response, whose body the caller closes.
+func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
+	target := "http://harborline" + r.path
+	if len(r.query) > 0 {
+		target += "?" + r.query.Encode()
+	}
+	req, err := http.NewRequestWithContext(ctx, r.method, target, r.body)
+	if err != nil {
+		return nil, err
+	}
+	if r.contentType != "" {
+		req.Header.Set("Content-Type", r.contentType)
+	}
+	resp, err := c.transport.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode < http.StatusMultipleChoices {
+		return resp, nil
+	}
+	defer closeBody(resp)
+	var failure Failure
+	if err := json.NewDecoder(resp.Body).Decode(&failure); err != nil || failure.Error == nil {
+		return nil, Errorf(CodeInternal, "the peer answered %q", resp.Status).
+			WithHint("check that the peer and this program are the same version")
+	}
+	return nil, failure.Error
+}
+
+// closeBody reads what is left of a short body, so that the connection is reused.
+func closeBody(resp *http.Response) {
+	_, _ = io.CopyN(io.Discard, resp.Body, 1024)
+	_ = resp.Body.Close()
+}
+
+// do sends a request and decodes its JSON answer.
+func do[Out any](ctx context.Context, c *Client, r request) (Out, error) {
+	var out Out
+	resp, err := c.open(ctx, r)
+	if err != nil {
+		return out, err
+	}
+	defer closeBody(resp)
+	if err := json.NewDecoder(resp.Body).Decode(&out); err != nil {
+		return out, fmt.Errorf("reading the peer's answer: %w", err)
+	}
+	return out, nil
+}
+
+// get reads a JSON value.
+func get[Out any](ctx context.Context, c *Client, path string, query url.Values) (Out, error) {
+	return do[Out](ctx, c, request{method: http.MethodGet, path: path, query: query})
+}
+
+// post sends a JSON value and reads one.
+func post[Out any](ctx context.Context, c *Client, path string, in any) (Out, error) {
+	body, err := json.Marshal(in)
+	if err != nil {
+		var zero Out
+		return zero, err
+	}
+	return do[Out](ctx, c, request{method: http.MethodPost, path: path, contentType: ContentJSON, body: bytes.NewReader(body)})
+}
+
+// Done is the answer of an operation that has nothing to report.
+type Done struct{}
+
+// command sends a JSON value to an operation that answers [Done].
+func (c *Client) command(ctx context.Context, path string, in any) error {
+	_, err := post[Done](ctx, c, path, in)
+	return err
+}
+
+// params builds a query from name and value pairs, leaving out empty values.
+func params(pairs ...string) url.Values {
+	q := make(url.Values, len(pairs)/2)
+	for i := 0; i+1 < len(pairs); i += 2 {
+		if pairs[i+1] != "" {
+			q.Set(pairs[i], pairs[i+1])
+		}
+	}
+	return q
+}
+
+// flag is the query value of a boolean; false is left out.
+func flag(on bool) string {
+	if on {
+		return "true"
+	}
+	return ""
+}
+
+// WaitReady blocks until the peer answers and reports that it is ready, or ctx ends.
+func (c *Client) WaitReady(ctx context.Context) error {
+	for pause := time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
+		health, err := c.Health(ctx)
+		if err == nil && health.Ready {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(ctx.Err(), err)
+		case <-time.After(pause):
+		}
+	}
+}

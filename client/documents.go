@@ -1,0 +1,216 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Doc names a document within a scope, by path or by resource ID. If both are
+// set, Resource picks the document, and a write gives it that path.
+type Doc struct {
+	Scope    string `json:"scope"`
+	Path     string `json:"path,omitempty"`
+	Resource string `json:"resource,omitempty"`
+}
+
+// ParseDoc reads SCOPE:PATH.
+func ParseDoc(s string) (Doc, error) {
+	scope, path, _ := strings.Cut(s, ":")
+	if scope == "" || path == "" {
+		return Doc{}, Errorf(CodeInvalid, "%q does not name a document", s).
+			WithHint("write SCOPE:PATH, such as newsroom/desk:drafts/story.md")
+	}
+	return Doc{Scope: scope, Path: path}, nil
+}
+
+// String returns SCOPE:PATH, with the resource ID in place of a missing path.
+func (d Doc) String() string {
+	if d.Path == "" {
+		return d.Scope + ":" + d.Resource
+	}
+	return d.Scope + ":" + d.Path
+}
+
+func (d Doc) params(more ...string) url.Values {
+	return params(append(more, "scope", d.Scope, "path", d.Path, "resource", d.Resource)...)
+}
+
+// State says how safe a write is.
+type State string
+
+// The states, in the order in which a write reaches them.
+const (
+	Pending    State = "pending"    // accepted, not yet on this device's disk
+	Local      State = "local"      // durable on this device only
+	Saved      State = "saved"      // also durable on another permitted peer
+	Replicated State = "replicated" // durable on the space's hosts
+)
+
+// Reached reports whether s is want or later.
+func (s State) Reached(want State) bool { return s.rank() >= want.rank() }
+
+func (s State) rank() int {
+	switch s {
+	case Local:
+		return 1
+	case Saved:
+		return 2
+	case Replicated:
+		return 3
+	default:
+		return 0
+	}
+}
+
+// Document is the current version of a document.
+type Document struct {
+	Path     string `json:"path"`
+	Resource string `json:"resource"`
+	Version  string `json:"version"`
+	Size     int64  `json:"size"`
+	Scope    string `json:"scope"`
+	// Time is by the author's clock, and decides nothing.
+	Time time.Time `json:"time,omitzero"`
+	// Author is the person who wrote the version.
+	Author  string `json:"author"`
+	State   State  `json:"state"`
+	Deleted bool   `json:"deleted,omitempty"`
+	// Concurrent lists the other versions that nothing has built on yet.
+	Concurrent []string `json:"concurrent,omitempty"`
+	// SetAside counts the versions that wait for review.
+	SetAside int `json:"set_aside,omitempty"`
+	// Damaged is set while some of its data awaits repair.
+	Damaged bool `json:"damaged,omitempty"`
+}
+
+// Version is one entry of a document's history.
+type Version struct {
+	Version  string    `json:"version"`
+	Resource string    `json:"resource"`
+	Scope    string    `json:"scope"`
+	Parents  []string  `json:"parents"`
+	Path     string    `json:"path"`
+	Size     int64     `json:"size"`
+	Time     time.Time `json:"time,omitzero"`
+	// Author is a person, and Device the device that signed.
+	Author     string `json:"author"`
+	AuthorName string `json:"author_name,omitempty"`
+	Device     string `json:"device"`
+	State      State  `json:"state"`
+	Deleted    bool   `json:"deleted,omitempty"`
+	Current    bool   `json:"current,omitempty"`
+	// SetAside marks a version that arrived after its author lost access.
+	SetAside bool `json:"set_aside,omitempty"`
+	// Locked marks a version whose key has not arrived. It has no path, size or time.
+	Locked bool `json:"locked,omitempty"`
+}
+
+// ListOptions narrows or widens a listing.
+type ListOptions struct {
+	// Prefix keeps the paths that start with it.
+	Prefix string
+	// Deleted includes deleted documents.
+	Deleted bool
+}
+
+// List returns the documents of a scope, by path. Groups are separate scopes.
+func (c *Client) List(ctx context.Context, scope string, opts ListOptions) ([]Document, error) {
+	return get[[]Document](ctx, c, "/v1/documents", params("scope", scope, "prefix", opts.Prefix, "deleted", flag(opts.Deleted)))
+}
+
+// Stat returns a document's current version and state.
+func (c *Client) Stat(ctx context.Context, doc Doc) (Document, error) {
+	return get[Document](ctx, c, "/v1/document", doc.params())
+}
+
+// Log returns a document's history, newest first. It works on deleted documents too.
+func (c *Client) Log(ctx context.Context, doc Doc) ([]Version, error) {
+	return get[[]Version](ctx, c, "/v1/history", doc.params())
+}
+
+// SetAside lists the versions that wait for review in a scope and its groups,
+// or everywhere if scope is empty. [Client.Accept] takes one in.
+func (c *Client) SetAside(ctx context.Context, scope string) ([]Version, error) {
+	return get[[]Version](ctx, c, "/v1/set-aside", params("scope", scope))
+}
+
+// Headers that describe the body of GET /v1/content.
+const (
+	HeaderResource = "Harborline-Resource"
+	HeaderVersion  = "Harborline-Version"
+)
+
+// Content is the bytes of one version. A read fails, and never returns wrong
+// bytes, if part of the version is damaged.
+type Content struct {
+	io.ReadCloser
+	Resource string
+	Version  string
+	Size     int64
+}
+
+// Get opens a version of a document, or the current one if version is empty.
+// The caller closes it.
+func (c *Client) Get(ctx context.Context, doc Doc, version string) (*Content, error) {
+	resp, err := c.open(ctx, request{method: http.MethodGet, path: "/v1/content", query: doc.params("version", version)}) //nolint:bodyclose // the caller closes it
+	if err != nil {
+		return nil, err
+	}
+	return &Content{
+		ReadCloser: resp.Body,
+		Resource:   resp.Header.Get(HeaderResource),
+		Version:    resp.Header.Get(HeaderVersion),
+		Size:       resp.ContentLength,
+	}, nil
+}
+
+// ReadAll returns all the bytes of a version, or of the current one if version is empty.
+func (c *Client) ReadAll(ctx context.Context, doc Doc, version string) ([]byte, error) {
+	content, err := c.Get(ctx, doc, version)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = content.Close() }()
+	return io.ReadAll(content)
+}
+
+// Chunk is a piece of a version's content, stored as one blob.
+type Chunk struct {
+	// Blob is the hash of the chunk's ciphertext.
+	Blob string `json:"blob"`
+	// Size is the length of the plaintext.
+	Size int `json:"size"`
+	// Data is the plaintext. Only events carry it.
+	Data []byte `json:"-"`
+}
+
+// Chunks lists the chunks of a version in order, or of the current one if version is empty.
+func (c *Client) Chunks(ctx context.Context, doc Doc, version string) ([]Chunk, error) {
+	return get[[]Chunk](ctx, c, "/v1/chunks", doc.params("version", version))
+}
+
+// Duration is a [time.Duration] that is written as in "1.5s".
+type Duration time.Duration
+
+// MarshalText implements [encoding.TextMarshaler].
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = Duration(parsed)
+	return err
+}
+
+// nanoseconds is the query value of a duration; zero is left out.
+func nanoseconds(d time.Duration) string {
+	if d == 0 {
+		return ""
+	}
+	return strconv.FormatInt(int64(d), 10) + "ns"
+}

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// EventKind says what happened.
+type EventKind string
+
+// The kinds of event. Ignore those that you do not know.
+const (
+	// EventReady opens a stream: whatever happens later is reported.
+	// [Client.Watch] consumes it.
+	EventReady EventKind = "ready"
+	// EventVersion is a version that has become readable on this device,
+	// whoever wrote it.
+	EventVersion EventKind = "version"
+	// EventDocument is a change of a document's current version without a new
+	// version, because one was set aside or vouched for.
+	EventDocument EventKind = "document"
+	// EventState is one of this device's writes becoming saved or replicated.
+	EventState EventKind = "state"
+	// EventAccess is the arrival of authority records; the first marks a new space.
+	EventAccess EventKind = "access"
+	// EventName is a change in the name of a scope or a member.
+	EventName EventKind = "name"
+	// EventScopeLost is the loss of access to a scope.
+	EventScopeLost EventKind = "scope_lost"
+	// EventInSync is a space found equal to another peer's copy.
+	EventInSync EventKind = "in_sync"
+	// EventNotice is a stranger's grant that waits for consent.
+	EventNotice EventKind = "notice"
+	// EventMissed stands for events that were dropped because the reader fell
+	// behind. List again to learn the present state.
+	EventMissed EventKind = "missed"
+)
+
+// Event is one entry of the event stream. Which fields are set depends on the kind.
+type Event struct {
+	Kind     EventKind `json:"kind"`
+	Space    string    `json:"space,omitempty"`
+	Scope    string    `json:"scope,omitempty"`
+	Resource string    `json:"resource,omitempty"`
+	Version  string    `json:"version,omitempty"`
+	Path     string    `json:"path,omitempty"`
+	Size     int64     `json:"size,omitempty"`
+	Deleted  bool      `json:"deleted,omitempty"`
+	// Device signed the version, or is the peer of an EventInSync.
+	Device string `json:"device,omitempty"`
+	// Own marks a version that this device wrote.
+	Own   bool  `json:"own,omitempty"`
+	State State `json:"state,omitempty"`
+	// Records are the IDs of the new authority records; of a large batch, the cuts and the last ones.
+	Records []string `json:"records,omitempty"`
+	// Exported is the folder to which unsaved work was written when a scope was lost.
+	Exported string `json:"exported,omitempty"`
+	// Missed counts the dropped events.
+	Missed int `json:"missed,omitempty"`
+	// Chunks are the chunks that the version added, in order, if they were
+	// asked for. In the stream their bytes follow the event's line.
+	Chunks []Chunk `json:"chunks,omitempty"`
+	// ChunksOmitted is set if the new chunks were too many to carry. Use [Client.Get].
+	ChunksOmitted bool `json:"chunks_omitted,omitempty"`
+}
+
+// WatchOptions selects events.
+type WatchOptions struct {
+	// Scope keeps the events of a scope and its groups, and those of its space as a whole.
+	Scope string
+	// Kinds keeps only these kinds. EventMissed is always sent.
+	Kinds []EventKind
+	// Chunks adds the new chunks to each EventVersion.
+	Chunks bool
+}
+
+// Events is an open event stream, for one goroutine to read.
+type Events struct {
+	body  io.Closer
+	lines *bufio.Reader
+}
+
+// Watch opens an event stream. Everything that happens after it returns is
+// either delivered or counted in an [EventMissed].
+func (c *Client) Watch(ctx context.Context, opts WatchOptions) (*Events, error) {
+	query := params("scope", opts.Scope, "chunks", flag(opts.Chunks))
+	for _, kind := range opts.Kinds {
+		query.Add("kind", string(kind))
+	}
+	resp, err := c.open(ctx, request{method: http.MethodGet, path: "/v1/events", query: query}) //nolint:bodyclose // Events.Close closes it
+	if err != nil {
+		return nil, err
+	}
+	events := &Events{body: resp.Body, lines: bufio.NewReader(resp.Body)}
+	if _, err := events.Next(); err != nil {
+		_ = events.Close()
+		return nil, err
+	}
+	return events, nil
+}
+
+// Next waits for the next event. It returns [io.EOF] when the peer stops.
+func (s *Events) Next() (Event, error) {
+	line, err := s.lines.ReadSlice('\n')
+	if errors.Is(err, bufio.ErrBufferFull) {
+		start := append([]byte(nil), line...)
+		line, err = s.lines.ReadBytes('\n')
+		line = append(start, line...)
+	}
+	if err != nil {
+		return Event{}, err
+	}
+	var e Event
+	if err := json.Unmarshal(line, &e); err != nil {
+		return Event{}, fmt.Errorf("reading an event: %w", err)
+	}
+	for i := range e.Chunks {
+		chunk := &e.Chunks[i]
+		if chunk.Size < 0 || chunk.Size > MaxEventBytes {
+			return Event{}, fmt.Errorf("reading an event: a chunk of %d bytes", chunk.Size)
+		}
+		chunk.Data = make([]byte, chunk.Size)
+		if _, err := io.ReadFull(s.lines, chunk.Data); err != nil {
+			return Event{}, fmt.Errorf("reading an event's chunks: %w", err)
+		}
+	}
+	return e, nil
+}
+
+// Close ends the stream. It may be called while Next waits.
+func (s *Events) Close() error { return s.body.Close() }

@@ -1,0 +1,216 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// DefaultTimeout is how long a write waits for its state unless told otherwise.
+const DefaultTimeout = 30 * time.Second
+
+// WriteOptions controls a write. The zero value builds on whatever is current
+// and waits up to [DefaultTimeout] for [Saved].
+type WriteOptions struct {
+	// Wait is the state to wait for. If it is not reached in time, the write
+	// stands, and its result is returned together with an error of [CodeTimeout].
+	Wait    State
+	Timeout time.Duration
+	// Base is the version that the application edited. If another has become
+	// current since, the write fails with [CodeConflict], unless Fork is set.
+	Base string
+	// Fork writes on Base even if it is no longer current, which makes
+	// concurrent versions.
+	Fork bool
+	// Merge lists further parents: concurrent versions that this write resolves.
+	Merge []string
+	// Create fails with [CodeConflict] if the path is taken.
+	Create bool
+}
+
+func (o WriteOptions) params(doc Doc, more ...string) url.Values {
+	return doc.params(append(more, "wait", string(o.Wait), "timeout", nanoseconds(o.Timeout),
+		"base", o.Base, "fork", flag(o.Fork), "merge", strings.Join(o.Merge, ","), "create", flag(o.Create))...)
+}
+
+// check turns a state short of the one waited for into an error.
+func (o WriteOptions) check(got State) error {
+	want := o.Wait
+	if want == "" {
+		want = Saved
+	}
+	if got.Reached(want) {
+		return nil
+	}
+	return Errorf(CodeTimeout, "the write is %s, but not yet %s", got, want).
+		WithHint("the peer keeps trying; `harborline status` shows which peers are in reach")
+}
+
+// Written is the result of a write.
+type Written struct {
+	Resource string `json:"resource"`
+	Version  string `json:"version"`
+	State    State  `json:"state"`
+	// Blobs are the hashes of the blobs that the write added.
+	Blobs []string `json:"blobs"`
+	Path  string   `json:"path"`
+}
+
+func (c *Client) write(ctx context.Context, r request, opts WriteOptions) (Written, error) {
+	w, err := do[Written](ctx, c, r)
+	if err != nil {
+		return w, err
+	}
+	return w, opts.check(w.State)
+}
+
+// Put writes content as a new version of doc, creating the document if need
+// be. It streams, and only the chunks that changed are stored and sent.
+func (c *Client) Put(ctx context.Context, doc Doc, content io.Reader, opts WriteOptions) (Written, error) {
+	if _, ok := content.(io.Closer); ok {
+		content = io.NopCloser(content) // the transport would close the caller's file
+	}
+	return c.write(ctx, request{method: http.MethodPut, path: "/v1/content", query: opts.params(doc), contentType: ContentBinary, body: content}, opts)
+}
+
+// Remove deletes a document. Its history stays.
+func (c *Client) Remove(ctx context.Context, doc Doc, opts WriteOptions) (Written, error) {
+	return c.write(ctx, request{method: http.MethodDelete, path: "/v1/document", query: opts.params(doc)}, opts)
+}
+
+// Move renames a document. A move to another scope makes a new document there,
+// without the history, and deletes the old one. It never overwrites.
+func (c *Client) Move(ctx context.Context, from, to Doc, opts WriteOptions) (Written, error) {
+	return c.write(ctx, request{method: http.MethodPost, path: "/v1/move", query: opts.params(from, "to_scope", to.Scope, "to_path", to.Path)}, opts)
+}
+
+// Restore makes an earlier version current again, by writing it anew.
+func (c *Client) Restore(ctx context.Context, doc Doc, version string, opts WriteOptions) (Written, error) {
+	return c.write(ctx, request{method: http.MethodPost, path: "/v1/restore", query: opts.params(doc, "version", version)}, opts)
+}
+
+// Accept makes a set-aside version current, by writing a version that builds on it.
+func (c *Client) Accept(ctx context.Context, doc Doc, version string, opts WriteOptions) (Written, error) {
+	return c.write(ctx, request{method: http.MethodPost, path: "/v1/set-aside/accept", query: opts.params(doc, "version", version)}, opts)
+}
+
+// Progress is the state of one version.
+type Progress struct {
+	State State `json:"state"`
+}
+
+// Await waits until a version has reached opts.Wait, and returns its state.
+func (c *Client) Await(ctx context.Context, scope, version string, opts WriteOptions) (State, error) {
+	p, err := get[Progress](ctx, c, "/v1/state", opts.params(Doc{Scope: scope}, "version", version))
+	if err != nil {
+		return "", err
+	}
+	return p.State, opts.check(p.State)
+}
+
+// Piece is part of a commit: one new chunk, or a run of the base version's
+// chunks. Make one with [NewChunk], [Keep] or [KeepAll].
+type Piece struct {
+	// Size is the length of a new chunk.
+	Size int `json:"size,omitempty"`
+	// From and Count select chunks of the base. A Count of -1 runs to the end.
+	From  int `json:"from,omitempty"`
+	Count int `json:"count,omitempty"`
+	// Data is the new chunk.
+	Data []byte `json:"-"`
+}
+
+// NewChunk is a piece that becomes exactly one new blob.
+func NewChunk(data []byte) Piece { return Piece{Size: len(data), Data: data} }
+
+// Keep is a piece that reuses count chunks of the base, starting at index from.
+func Keep(from, count int) Piece { return Piece{From: from, Count: count} }
+
+// KeepAll is a piece that reuses every chunk of the base, if there is a base.
+func KeepAll() Piece { return Piece{Count: -1} }
+
+// CommitHeader is the JSON line that starts the body of a commit. The bytes of
+// the new chunks follow it, in order.
+type CommitHeader struct {
+	Pieces []Piece `json:"pieces"`
+}
+
+// Commit writes a version from chunks that the application cut itself. The
+// base is opts.Base, or else the current version.
+func (c *Client) Commit(ctx context.Context, doc Doc, pieces []Piece, opts WriteOptions) (Written, error) {
+	size := 32 * (1 + len(pieces))
+	for _, p := range pieces {
+		size += len(p.Data)
+	}
+	body := bytes.NewBuffer(make([]byte, 0, size))
+	if err := json.NewEncoder(body).Encode(CommitHeader{Pieces: pieces}); err != nil {
+		return Written{}, err
+	}
+	for _, p := range pieces {
+		body.Write(p.Data)
+	}
+	return c.write(ctx, request{method: http.MethodPost, path: "/v1/commit", query: opts.params(doc), contentType: ContentFrames, body: body}, opts)
+}
+
+// File is one file of an import. In the request it is a JSON line followed by Size bytes.
+type File struct {
+	Path string `json:"path"`
+	Size int64  `json:"size"`
+	// Content is read before the next file is asked for, and is not closed.
+	Content io.Reader `json:"-"`
+}
+
+// Imported is the result of an import.
+type Imported struct {
+	// State is the lowest state among the documents.
+	State     State     `json:"state"`
+	Documents []Written `json:"documents"`
+}
+
+// Import writes many files into a scope in one streamed request, as bulk
+// traffic that does not delay live edits. Of opts, only Wait and Timeout
+// apply, and the wait starts after the last file. If it fails midway, the
+// files before the failure stay; importing again is harmless.
+func (c *Client) Import(ctx context.Context, scope string, files iter.Seq2[File, error], opts WriteOptions) (Imported, error) {
+	r, w := io.Pipe()
+	sent := make(chan error, 1)
+	go func() {
+		err := writeFiles(w, files)
+		sent <- err
+		_ = w.CloseWithError(err)
+	}()
+	out, err := do[Imported](ctx, c, request{method: http.MethodPost, path: "/v1/import", query: opts.params(Doc{Scope: scope}), contentType: ContentFrames, body: r})
+	_ = r.Close()
+	if sendErr := <-sent; sendErr != nil && CodeOf(err) == "" && ctx.Err() == nil {
+		return out, sendErr
+	}
+	if err != nil {
+		return out, err
+	}
+	return out, opts.check(out.State)
+}
+
+func writeFiles(w io.Writer, files iter.Seq2[File, error]) error {
+	buffered := bufio.NewWriterSize(w, 256<<10)
+	lines := json.NewEncoder(buffered)
+	for file, err := range files {
+		if err != nil {
+			return err
+		}
+		if err := lines.Encode(file); err != nil {
+			return err
+		}
+		if _, err := io.CopyN(buffered, file.Content, file.Size); err != nil {
+			return fmt.Errorf("sending %q: %w", file.Path, err)
+		}
+	}
+	return buffered.Flush()
+}
