@@ -77,9 +77,10 @@ type Document struct {
 	// Time is by the author's clock, and decides nothing.
 	Time time.Time `json:"time,omitzero"`
 	// Author is the person who wrote the version.
-	Author  string `json:"author"`
-	State   State  `json:"state"`
-	Deleted bool   `json:"deleted,omitempty"`
+	Author     string `json:"author"`
+	State      State  `json:"state"`
+	Deleted    bool   `json:"deleted,omitempty"`
+	Executable bool   `json:"executable,omitempty"`
 	// Concurrent lists the other versions that nothing has built on yet.
 	Concurrent []string `json:"concurrent,omitempty"`
 	// SetAside counts the versions that wait for review.

@@ -28,7 +28,12 @@ type Status struct {
 	// Address is where the peer can be reached; empty if it does not listen.
 	Address string `json:"address,omitempty"`
 	// Directory counts the community peers that it knows of.
-	Directory  int   `json:"directory"`
+	Directory int `json:"directory"`
+	// Attached is set while a home peer holds this person's card and pushes notices.
+	Attached bool `json:"attached"`
+	// Outbox counts the notices that no home peer has acknowledged yet.
+	Outbox     int   `json:"outbox"`
+	PID        int   `json:"pid"`
 	StoreBytes int64 `json:"store_bytes"`
 	// Notices counts the grants that wait for consent.
 	Notices int `json:"notices"`
@@ -79,6 +84,11 @@ type Health struct {
 // Health asks whether the peer is up. A peer that cannot write to its disk answers with an error.
 func (c *Client) Health(ctx context.Context) (Health, error) {
 	return get[Health](ctx, c, "/healthz", nil)
+}
+
+// Sync returns once everything that the peer has received is durable on its disk.
+func (c *Client) Sync(ctx context.Context) error {
+	return c.command(ctx, "/v1/sync", Done{})
 }
 
 // Blobs lists the hashes of all the blobs that the peer holds.

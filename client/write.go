@@ -34,10 +34,17 @@ type WriteOptions struct {
 	Merge []string
 	// Create fails with [CodeConflict] if the path is taken.
 	Create bool
+	// Time is the modification time to record (default: now).
+	Time time.Time
+	// Executable marks the document as a program, for synced folders.
+	Executable bool
 }
 
 func (o WriteOptions) params(doc Doc, more ...string) url.Values {
-	return doc.params(append(more, "wait", string(o.Wait), "timeout", nanoseconds(o.Timeout),
+	if !o.Time.IsZero() {
+		more = append(more, "time", o.Time.Format(time.RFC3339Nano))
+	}
+	return doc.params(append(more, "executable", flag(o.Executable), "wait", string(o.Wait), "timeout", nanoseconds(o.Timeout),
 		"base", o.Base, "fork", flag(o.Fork), "merge", strings.Join(o.Merge, ","), "create", flag(o.Create))...)
 }
 
@@ -164,6 +171,9 @@ func (c *Client) Commit(ctx context.Context, doc Doc, pieces []Piece, opts Write
 type File struct {
 	Path string `json:"path"`
 	Size int64  `json:"size"`
+	// Time and Executable are as in [WriteOptions].
+	Time       time.Time `json:"time,omitzero"`
+	Executable bool      `json:"executable,omitempty"`
 	// Content is read before the next file is asked for, and is not closed.
 	Content io.Reader `json:"-"`
 }
