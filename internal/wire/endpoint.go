@@ -1,0 +1,124 @@
+// Package wire connects peers. It offers framed connections over mutual TLS 1.3, in which each side
+// proves a device key, and it limits what strangers and reconnect waves can cost a listener.
+package wire
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+
+	"harborline/internal/identity"
+)
+
+// Config describes an Endpoint. Only Device is required.
+type Config struct {
+	Device *identity.Device
+	// Network defaults to TCP.
+	Network Network
+	// Tap, if set, sees each Sync frame just before it is written. It must not keep the frame.
+	Tap func(to identity.DeviceID, frame [][]byte)
+	// MaxConns caps the inbound connections of a listener. The default is 16,384.
+	MaxConns int
+	// HandshakesPerSecond paces the inbound handshakes of a listener. The default is 1,500.
+	HandshakesPerSecond int
+}
+
+// Endpoint dials and accepts connections for one device. It is safe for concurrent use.
+type Endpoint struct {
+	config Config
+	cert   tls.Certificate
+	totals counters
+}
+
+// Stats are an endpoint's totals, over all protocols.
+type Stats struct {
+	Sent, Received uint64 // raw bytes, TLS included
+	Handshakes     uint64 // completed, in either direction
+	Refused        uint64 // inbound connections turned away or failed before they were established
+	Open           int    // connections now
+}
+
+// New returns an endpoint that proves the key of config.Device.
+func New(config Config) (*Endpoint, error) {
+	if config.Device == nil {
+		return nil, errors.New("an endpoint needs a device key")
+	}
+	if config.MaxConns < 0 || config.HandshakesPerSecond < 0 {
+		return nil, errors.New("connection limits cannot be negative")
+	}
+	if config.Network == nil {
+		config.Network = TCP{}
+	}
+	config.MaxConns = cmp.Or(config.MaxConns, defaultMaxConns)
+	config.HandshakesPerSecond = cmp.Or(config.HandshakesPerSecond, defaultHandshakesPerSecond)
+	cert, err := certificate(config.Device.Signer())
+	if err != nil {
+		return nil, err
+	}
+	return &Endpoint{config: config, cert: cert}, nil
+}
+
+// Stats returns the totals so far.
+func (e *Endpoint) Stats() Stats {
+	return Stats{
+		Sent:       e.totals.sent.Load(),
+		Received:   e.totals.received.Load(),
+		Handshakes: e.totals.handshakes.Load(),
+		Refused:    e.totals.refused.Load(),
+		Open:       int(e.totals.open.Load()),
+	}
+}
+
+// Listen opens a listener on the endpoint's network, for Serve.
+func (e *Endpoint) Listen(addr string) (net.Listener, error) {
+	return e.config.Network.Listen(addr)
+}
+
+// Dial connects as this device to the peer with the expected key. A peer with another key never
+// learns who dialled. The context bounds the attempt, not the life of the connection.
+func (e *Endpoint) Dial(ctx context.Context, addr string, protocol Protocol, expect identity.DeviceID) (*Conn, error) {
+	return e.dial(ctx, addr, e.clientConfig(protocol, expect))
+}
+
+// DialAnonymously opens a Mesh connection with a key that is used for nothing else. A zero expect
+// accepts whoever answers.
+func (e *Endpoint) DialAnonymously(ctx context.Context, addr string, expect identity.DeviceID) (*Conn, error) {
+	_, key, err := ed25519.GenerateKey(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	cert, err := certificate(key)
+	if err != nil {
+		return nil, err
+	}
+	config := tlsConfig(cert, Mesh)
+	if expect != (identity.DeviceID{}) {
+		config.VerifyConnection = pin(expect)
+	}
+	return e.dial(ctx, addr, config)
+}
+
+func (e *Endpoint) clientConfig(protocol Protocol, expect identity.DeviceID) *tls.Config {
+	config := tlsConfig(e.cert, protocol)
+	config.VerifyConnection = pin(expect)
+	return config
+}
+
+func (e *Endpoint) dial(ctx context.Context, addr string, config *tls.Config) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stream, err := e.config.Network.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	c, err := e.secure(ctx, stream, tls.Client, config)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", addr, err)
+	}
+	return c, nil
+}

@@ -1,0 +1,29 @@
+package wire
+
+import "time"
+
+// MaxFrame is the size of the largest frame, in bytes.
+const MaxFrame = 4 << 20
+
+const (
+	// firstAllocation is what a frame's header alone can make a new connection allocate.
+	firstAllocation = 32 << 10
+	// recordSize is the most plaintext that one TLS record carries.
+	recordSize = 16 << 10
+	// batchSize is the most plaintext handed to the kernel in one write.
+	batchSize = 8 * recordSize
+	// maxUnsent bounds what the kernel queues but has not sent, so that an urgent frame waits for little.
+	maxUnsent = 128 << 10
+
+	// handshakeTimeout covers connecting, waiting for admission and the TLS handshake.
+	handshakeTimeout = 10 * time.Second
+	// maxHandshakeBytes is what a peer may send before it has proved a key.
+	maxHandshakeBytes = 16 << 10
+	// maxPending is how many inbound connections may be short of a finished handshake.
+	maxPending = 4096
+	// fairShare is how many slots an address may hold and still use the reserve of a nearly full table.
+	fairShare = 32
+
+	defaultMaxConns            = 16384
+	defaultHandshakesPerSecond = 1500
+)

@@ -1,0 +1,86 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/proxy"
+)
+
+// Network makes the byte streams that an Endpoint secures. Its connections must support deadlines.
+type Network interface {
+	Listen(addr string) (net.Listener, error)
+	Dial(ctx context.Context, addr string) (net.Conn, error)
+}
+
+// TCP is the operating system's network.
+type TCP struct{}
+
+// The protocols above notice dead links by themselves; the kernel's probes are only a backstop.
+const keepAlive = 2 * time.Minute
+
+// Listen listens on a host:port.
+func (TCP) Listen(addr string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAlive: keepAlive, Control: tuneSocket}
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), "tcp", addr)
+}
+
+// Dial connects to a host:port.
+func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: keepAlive, Control: tuneSocket}
+	return dialer.DialContext(ctx, "tcp", addr)
+}
+
+// tuneSocket runs on dialling and listening sockets. Accepted sockets inherit from the listener.
+func tuneSocket(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(limitUnsent)
+}
+
+// SOCKS5 returns a Network that makes every connection through a proxy, which it reaches by via.
+// The proxy is written host:port or socks5://user:password@host:port. Targets' names are passed to
+// the proxy unresolved, and listening is refused.
+func SOCKS5(address string, via Network) (Network, error) {
+	if !strings.Contains(address, "://") {
+		address = "socks5://" + address
+	}
+	u, err := url.Parse(address)
+	if err != nil || (u.Scheme != "socks5" && u.Scheme != "socks5h") || u.Hostname() == "" || u.Port() == "" {
+		return nil, errors.New("the proxy address is not valid: write it as host:port or socks5://user:password@host:port")
+	}
+	if via == nil {
+		via = TCP{}
+	}
+	dialer, err := proxy.FromURL(u, forward{via})
+	if err != nil {
+		return nil, fmt.Errorf("set up the SOCKS5 proxy: %w", err)
+	}
+	return socks{dialer.(proxy.ContextDialer)}, nil
+}
+
+type socks struct{ dialer proxy.ContextDialer }
+
+func (socks) Listen(string) (net.Listener, error) {
+	return nil, errors.New("a peer that uses a proxy cannot listen: remove the listen address or the proxy")
+}
+
+func (s socks) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	return s.dialer.DialContext(ctx, "tcp", addr)
+}
+
+// forward presents a Network as the dialer that package proxy wants.
+type forward struct{ via Network }
+
+func (f forward) Dial(_, addr string) (net.Conn, error) {
+	return f.via.Dial(context.Background(), addr)
+}
+
+func (f forward) DialContext(ctx context.Context, _, addr string) (net.Conn, error) {
+	return f.via.Dial(ctx, addr)
+}

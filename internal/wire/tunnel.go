@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+
+	"harborline/internal/identity"
+)
+
+// DialThrough opens a Sync connection inside the frames of carrier, whose other end passes them on
+// to a peer that calls AcceptThrough. The relay sees only TLS records. The new connection owns carrier.
+func (e *Endpoint) DialThrough(ctx context.Context, carrier *Conn, expect identity.DeviceID) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	return e.secure(ctx, newTunnel(carrier), tls.Client, e.clientConfig(Sync, expect))
+}
+
+// AcceptThrough is the other end of DialThrough.
+func (e *Endpoint) AcceptThrough(ctx context.Context, carrier *Conn) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	return e.secure(ctx, newTunnel(carrier), tls.Server, tlsConfig(e.cert, Sync))
+}
+
+// tunnel is a byte stream made of a connection's frames.
+type tunnel struct {
+	net.Conn // the carrier's socket, for addresses, deadlines and Close
+	carrier  *Conn
+	unread   []byte
+}
+
+func newTunnel(carrier *Conn) *tunnel {
+	return &tunnel{Conn: &carrier.socket, carrier: carrier}
+}
+
+func (t *tunnel) Read(p []byte) (n int, err error) {
+	for len(t.unread) == 0 {
+		if t.unread, err = t.carrier.ReadFrame(); err != nil {
+			return 0, err
+		}
+	}
+	n = copy(p, t.unread)
+	if t.unread = t.unread[n:]; len(t.unread) == 0 {
+		t.unread = nil
+	}
+	return n, nil
+}
+
+func (t *tunnel) Write(p []byte) (int, error) {
+	if err := t.carrier.WriteFrame(p); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
