@@ -1,0 +1,175 @@
+// Package item defines the signed units that a scope is made of, as far as a
+// host can see them. What is sealed inside belongs to packages document and seal.
+//
+// An item travels and is stored together with the blobs that it adds, so a blob
+// never exists on a peer without the record that accounts for it.
+package item
+
+import (
+	"errors"
+	"fmt"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+)
+
+// Kind says what an item is.
+type Kind uint8
+
+// The kinds of item.
+const (
+	// Version is one state of a document.
+	Version Kind = iota + 1
+	// Part carries blobs for a Version that has too many for one item.
+	Part
+	// Epoch introduces a key for a scope.
+	Epoch
+	// Envelope seals an epoch's key to one device.
+	Envelope
+	// Note is a small sealed fact, such as a name or an address.
+	Note
+	// Vouch says that its author held some versions before it saw a cut.
+	Vouch
+)
+
+// Level returns the level that an author needs to write this kind of item.
+func (k Kind) Level() authority.Level {
+	switch k {
+	case Version, Part:
+		return authority.Write
+	case Vouch:
+		return authority.Hold
+	default:
+		return authority.Read
+	}
+}
+
+// OfDocument reports whether items of this kind belong to a resource.
+func (k Kind) OfDocument() bool { return k == Version || k == Part }
+
+// ErrMalformed is wrapped by every refusal of an item's bytes.
+var ErrMalformed = errors.New("malformed item")
+
+// Stamp places an item in a scope and proves its author's right to write it.
+type Stamp struct {
+	Space authority.SpaceID
+	Scope authority.ScopeID
+	// Heads are the authority heads that the author held.
+	Heads []authority.RecordID
+	// Grants gave the author its level, in the past of Heads.
+	Grants []authority.RecordID
+	// Rank is how many items the author held in the scope. It only orders
+	// reconciliation, and nothing trusts it.
+	Rank uint64
+}
+
+// Blob accounts for one blob.
+type Blob struct {
+	ID   BlobID
+	Size uint32
+}
+
+// Body is what an author chooses. Fields that a kind does not use stay zero.
+type Body struct {
+	Stamp
+	Kind Kind
+	// Epoch is the key that opens a Version or a Note, or that an Envelope
+	// holds. It is zero in the public scope.
+	Epoch ID
+	// Nonce picks the resource of a Version or a Part.
+	Nonce [32]byte
+	// To is the addressee of an Envelope.
+	To identity.DeviceID
+	// Parents are a Version's parent versions, or the epochs that an Epoch seals.
+	Parents []ID
+	// Needs are other items of the same resource whose blobs a Version or Part
+	// relies on, or the versions that a Vouch speaks for.
+	Needs []ID
+	// Blobs are the blobs that a Version or Part adds, in the order of its payload.
+	Blobs []Blob
+	// Sealed is opaque to hosts.
+	Sealed []byte
+}
+
+// Item is a signed Body. It is immutable.
+type Item struct {
+	Body
+	ID     ID
+	Author identity.DeviceID
+	// Resource is set for a Version or a Part.
+	Resource ResourceID
+	// Raw is the whole encoding, signature included.
+	Raw []byte
+}
+
+// PayloadSize returns the total size of the item's blobs.
+func (b *Body) PayloadSize() int { return b.BlobOffset(len(b.Blobs)) }
+
+// BlobOffset returns where blob i starts in the payload.
+func (b *Body) BlobOffset(i int) int {
+	offset := 0
+	for _, blob := range b.Blobs[:i] {
+		offset += int(blob.Size)
+	}
+	return offset
+}
+
+// CheckPayload reports whether payload is exactly the item's blobs, in order.
+func (b *Body) CheckPayload(payload []byte) error {
+	if len(payload) != b.PayloadSize() {
+		return fmt.Errorf("%w: %d bytes of blobs where it lists %d", ErrMalformed, len(payload), b.PayloadSize())
+	}
+	for i, blob := range b.Blobs {
+		if HashBlob(payload[:blob.Size]) != blob.ID {
+			return fmt.Errorf("%w: blob %d does not match its hash", ErrMalformed, i)
+		}
+		payload = payload[blob.Size:]
+	}
+	return nil
+}
+
+// check enforces the limits, and that each kind uses only its own fields.
+func (b *Body) check() error {
+	public := b.Scope == b.Space.Public()
+	keyed := !public && (b.Kind == Version || b.Kind == Note || b.Kind == Envelope)
+	var problem string
+	switch {
+	case b.Kind < Version || b.Kind > Vouch:
+		problem = "unknown kind"
+	case public && !b.Kind.OfDocument() && b.Kind != Vouch:
+		problem = "the public scope has no keys or notes"
+	case keyed != (b.Epoch != ID{}):
+		problem = "an epoch is missing or out of place"
+	case (b.Kind == Envelope) != (b.To != identity.DeviceID{}):
+		problem = "an addressee is missing or out of place"
+	case !b.Kind.OfDocument() && (b.Nonce != [32]byte{} || len(b.Blobs) > 0):
+		problem = "only documents have a nonce and blobs"
+	case len(b.Parents) > 0 && b.Kind != Version && b.Kind != Epoch:
+		problem = "only versions and epochs have parents"
+	case len(b.Needs) > 0 && !b.Kind.OfDocument() && b.Kind != Vouch:
+		problem = "only documents and vouches need other items"
+	case len(b.Sealed) > 0 && b.Kind == Vouch:
+		problem = "a vouch seals nothing"
+	case len(b.Sealed) > MaxSmallSealed && (b.Kind == Note || b.Kind == Envelope):
+		problem = fmt.Sprintf("a note or envelope holds at most %d bytes", MaxSmallSealed)
+	case len(b.Heads) == 0 || len(b.Heads) > MaxHeads:
+		problem = fmt.Sprintf("it must cite 1 to %d authority heads", MaxHeads)
+	case max(len(b.Parents), len(b.Needs), len(b.Grants)) > MaxLinks:
+		problem = fmt.Sprintf("more than %d parents, needs or grants", MaxLinks)
+	default:
+		return b.checkBlobs()
+	}
+	return fmt.Errorf("%w: %s", ErrMalformed, problem)
+}
+
+func (b *Body) checkBlobs() error {
+	for _, blob := range b.Blobs {
+		if blob.Size == 0 || blob.Size > MaxBlob {
+			return fmt.Errorf("%w: a blob is 1 to %d bytes", ErrMalformed, MaxBlob)
+		}
+	}
+	if len(b.Blobs) > MaxBlobs || b.PayloadSize() > MaxPayload {
+		return fmt.Errorf("%w: more than %d blobs or %d bytes of them", ErrMalformed, MaxBlobs, MaxPayload)
+	}
+	return nil
+}
