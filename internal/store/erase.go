@@ -1,0 +1,189 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+)
+
+// Erase removes entries and their bytes, all or none of them across a crash:
+//
+//  1. The entries are made durable, so that their Refs are never used again.
+//  2. They are dropped from memory, and reads stop finding them.
+//  3. The intent to erase them is synced to the control file.
+//  4. Each segment has their bytes zeroed, or is compacted if mostly waste.
+//
+// Refs that are not held are ignored. Append, Flush, Sync and Read carry on
+// meanwhile. After an error the entries may be unreadable yet return at the next
+// Open; any later Erase that succeeds, even of nothing, has finished the job.
+func (s *Store) Erase(refs []Ref) error {
+	s.tidyMu.Lock()
+	defer s.tidyMu.Unlock()
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	if err := s.finishErasure(); err != nil || len(refs) == 0 {
+		return err
+	}
+	refs = slices.Compact(slices.Sorted(slices.Values(refs)))
+	s.mu.Lock()
+	last, durable := s.last, s.durable
+	s.mu.Unlock()
+	refs = slices.DeleteFunc(refs, func(ref Ref) bool { return ref > last })
+	if n := len(refs); n > 0 && refs[n-1] > durable {
+		if _, err := s.syncTo(refs[n-1]); err != nil { // 1
+			return err
+		}
+	}
+	s.doomed = s.drop(runsOf(refs)) // 2
+	return s.finishErasure()
+}
+
+// drop forgets the entries within runs, notes their bytes as stale, and returns
+// their Refs.
+func (s *Store) drop(runs []run) []Ref {
+	s.readMu.Lock()
+	defer s.readMu.Unlock()
+	var dropped []Ref
+	for _, seg := range s.touchedBy(runs) {
+		s.mu.Lock()
+		kept := make([]slot, 0, len(seg.slots))
+		for _, e := range seg.slots {
+			for len(runs) > 0 && runs[0].last < e.ref {
+				runs = runs[1:]
+			}
+			if len(runs) == 0 || e.ref < runs[0].first {
+				kept = append(kept, e)
+				continue
+			}
+			dropped = append(dropped, e.ref)
+			seg.markStale(e)
+			s.entries--
+			s.size -= e.size()
+		}
+		seg.slots = kept
+		s.mu.Unlock()
+	}
+	return dropped
+}
+
+func (seg *segment) markStale(e slot) {
+	if n := len(seg.stale); n > 0 && seg.stale[n-1].off+seg.stale[n-1].size == e.start() {
+		seg.stale[n-1].size += e.size()
+	} else {
+		seg.stale = append(seg.stale, extent{e.start(), e.size()})
+	}
+}
+
+// touchedBy returns the segments whose share of the Refs overlaps runs.
+func (s *Store) touchedBy(runs []run) []*segment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var touched []*segment
+	for i, seg := range s.segments {
+		for len(runs) > 0 && runs[0].last < seg.first {
+			runs = runs[1:]
+		}
+		if len(runs) > 0 && (i+1 == len(s.segments) || runs[0].first < s.segments[i+1].first) {
+			touched = append(touched, seg)
+		}
+	}
+	return touched
+}
+
+// finishErasure does whatever is left of steps 3 and 4. It needs tidyMu.
+func (s *Store) finishErasure() error {
+	if len(s.doomed) > 0 {
+		if err := s.recordErasure(); err != nil { // 3
+			return failing(err)
+		}
+		s.doomed, s.erasing = nil, true
+	}
+	if !s.erasing {
+		return nil
+	}
+	s.mu.Lock()
+	segments := slices.Clone(s.segments)
+	s.mu.Unlock()
+	for _, seg := range segments {
+		if len(seg.stale) == 0 {
+			continue
+		}
+		if err := s.purge(seg); err != nil { // 4
+			return failing(err)
+		}
+	}
+	if err := s.remove(s.litter...); err != nil {
+		return failing(err)
+	}
+	s.litter, s.erasing = nil, false
+	return failing(s.clearIntent())
+}
+
+func (s *Store) recordErasure() error {
+	s.mu.Lock()
+	in := intent{absent: uint64(s.last) - s.entries, runs: runsOf(s.doomed)}
+	s.mu.Unlock()
+	s.headMu.Lock()
+	s.head.absent = in.absent
+	err := s.writeHeader()
+	s.headMu.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.writeIntent(in)
+}
+
+func (s *Store) writeIntent(in intent) error {
+	if _, err := s.control.WriteAt(in.encode(), atIntent); err != nil {
+		return err
+	}
+	return s.control.Sync()
+}
+
+// redo finishes an erasure that a crash interrupted. A half-zeroed entry no
+// longer says where it ends, so all that lies between entries counts as stale.
+func (s *Store) redo(in intent) error {
+	if len(in.runs) == 0 {
+		return nil
+	}
+	s.drop(in.runs)
+	for _, seg := range s.touchedBy(in.runs) {
+		seg.stale = seg.gaps()
+	}
+	s.erasing = true
+	return s.finishErasure()
+}
+
+// purge gets a segment's stale bytes off the disk. Zeroing them needs no free
+// space, so it is also the way out when a compaction fails.
+func (s *Store) purge(seg *segment) error {
+	if s.wasteful(seg) && s.compact(seg) == nil {
+		return nil
+	}
+	s.writeIndexes()
+	s.mu.Lock()
+	retired := seg.sealed && !slices.Contains(s.unsynced, seg)
+	s.mu.Unlock()
+	var content []byte
+	if retired {
+		content = s.buildIndex(seg)
+		if err := s.remove(seg.name(indexExt)); err != nil {
+			return err
+		}
+	}
+	err := s.with(s.fs.Open, seg.logName, func(f File) error {
+		for _, x := range seg.stale {
+			if err := f.Zero(x.off, x.size); err != nil {
+				return err
+			}
+		}
+		return f.Sync()
+	})
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	seg.stale = nil
+	s.saveIndex(seg, content)
+	return nil
+}

@@ -1,0 +1,109 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+)
+
+// index is the content of a sealed segment's index file: every entry's place
+// and meta, so that opening a large store reads no segment. It is only a cache.
+// It is never synced, and one that is missing or damaged is made again.
+//
+//	file  = salt entry... checksum
+//	entry = ref(8) offset(4) meta-size(4) body-size(4) meta
+type index []byte
+
+const indexHeadSize = 20
+
+func (x index) add(e slot, meta []byte) index {
+	x = binary.LittleEndian.AppendUint64(x, uint64(e.ref))
+	x = binary.LittleEndian.AppendUint32(x, e.off)
+	x = binary.LittleEndian.AppendUint32(x, e.metaSize)
+	x = binary.LittleEndian.AppendUint32(x, e.bodySize)
+	return append(x, meta...)
+}
+
+func (x index) each(visit visitor) error {
+	for len(x) > 0 {
+		if len(x) < indexHeadSize {
+			return ErrCorrupt
+		}
+		e := slot{
+			ref:      Ref(binary.LittleEndian.Uint64(x)),
+			off:      binary.LittleEndian.Uint32(x[8:]),
+			metaSize: binary.LittleEndian.Uint32(x[12:]),
+			bodySize: binary.LittleEndian.Uint32(x[16:]),
+		}
+		x = x[indexHeadSize:]
+		if int64(e.metaSize) > int64(len(x)) || e.bodySize > MaxBody {
+			return ErrCorrupt
+		}
+		if err := visit(e, x[:e.metaSize:e.metaSize]); err != nil {
+			return err
+		}
+		x = x[e.metaSize:]
+	}
+	return nil
+}
+
+// readIndex returns seg's index, in the scanner's memory, if it has a sound one.
+func (s *Store) readIndex(sc *scanner, seg *segment) (index, bool) {
+	err := s.with(s.fs.Open, seg.name(indexExt), func(f File) (err error) {
+		sc.index, err = readAll(f, sc.index)
+		return err
+	})
+	if err != nil {
+		return nil, false
+	}
+	content, _ := trimSum(sc.index)
+	return bytes.CutPrefix(content, seg.salt[:])
+}
+
+func readAll(f File, into []byte) ([]byte, error) {
+	size, err := f.Size()
+	if err != nil || size == 0 {
+		return into[:0], err
+	}
+	into = resize(into, min(size, maxFileSize))
+	_, err = f.ReadAt(into, 0)
+	return into, err
+}
+
+// buildIndex returns the index file for the entries that seg holds, or nil if
+// they cannot be read now.
+func (s *Store) buildIndex(seg *segment) []byte {
+	x := index(slices.Clone(seg.salt[:]))
+	err := s.walk(new(scanner), seg, func(e slot, meta []byte) error {
+		x = x.add(e, meta)
+		return nil
+	})
+	if err != nil {
+		return nil
+	}
+	return appendSum(x)
+}
+
+// saveIndex ignores failure, which only makes the next Open scan the segment.
+func (s *Store) saveIndex(seg *segment, content []byte) {
+	if content == nil {
+		return
+	}
+	_ = s.with(s.fs.Create, seg.name(indexExt), func(f File) error {
+		_, err := f.WriteAt(content, 0)
+		return err
+	})
+}
+
+// writeIndexes retires the segments that are sealed and durable: it closes
+// their files and writes their indexes. It needs tidyMu.
+func (s *Store) writeIndexes() {
+	s.mu.Lock()
+	due := s.unindexed
+	s.unindexed = nil
+	s.mu.Unlock()
+	for _, seg := range due {
+		_ = seg.closeFile() // it is synced, and nothing appends to it any more
+		s.saveIndex(seg, s.buildIndex(seg))
+	}
+}

@@ -1,0 +1,31 @@
+package store
+
+const (
+	// MaxMeta is the size of the largest meta of an entry.
+	MaxMeta = 4 << 20
+
+	// MaxBody is the size of the largest body of an entry.
+	MaxBody = 64 << 20
+
+	// segmentSize is where a segment is sealed. It bounds what Open scans and
+	// what one compaction copies.
+	segmentSize = 32 << 20
+
+	// maxFileSize is more than any file of a store can hold.
+	maxFileSize = 256 << 20
+
+	// writeBackSize is how much is written before the disk is asked to start
+	// on it, so that a bulk transfer's last Sync has little left to wait for.
+	writeBackSize = 1 << 20
+
+	// compactSize is the least waste for which a segment is rewritten.
+	compactSize = 256 << 10
+
+	// punchSize is the least extent that is erased by freeing its blocks.
+	// Smaller ones are overwritten, which is quicker.
+	punchSize = 128 << 10
+
+	// smallChunk and largeChunk are the sizes of the write buffers.
+	smallChunk = 32 << 10
+	largeChunk = 256 << 10
+)

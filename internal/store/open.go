@@ -1,0 +1,263 @@
+package store
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+)
+
+// Recovery is what Open found. Each finding gives the store a new incarnation.
+type Recovery struct {
+	Created  bool   // there was no store
+	Restored bool   // the store is a copy, or its control file was lost; it may be old
+	Lost     uint64 // entries that were durable and are newly missing
+	Last     Ref    // the latest Ref at the time; not a finding
+}
+
+// Open opens the store in dir, creating it if need be, and recovers from any
+// crash. All the entries that it finds are durable when it returns. It fails
+// with ErrLocked if the store is open, and with ErrFormat if it is too new.
+func Open(fsys FS, dir string) (*Store, error) {
+	s := &Store{fs: fsys, dir: dir, segmentSize: segmentSize}
+	err := fsys.MkdirAll(dir)
+	if err == nil {
+		s.control, err = fsys.Create(s.path(controlName))
+	}
+	if err == nil {
+		if err = s.recover(); err != nil {
+			err = errors.Join(err, s.control.Close())
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
+	}
+	return s, nil
+}
+
+// recover is safe to interrupt anywhere, because the header changes last.
+func (s *Store) recover() error {
+	if err := s.control.Lock(); err != nil {
+		return err
+	}
+	control, err := readAll(s.control, nil)
+	if err != nil {
+		return err
+	}
+	head, known, err := parseHeader(control)
+	if err != nil {
+		return err
+	}
+	erasure := parseIntent(control)
+	ld := loader{Store: s, trusted: head.durable}
+	if n := len(erasure.runs); n > 0 {
+		ld.trusted = max(ld.trusted, erasure.runs[n-1].last)
+		head.absent = max(head.absent, erasure.absent)
+		// A killed process may have left the intent only in the page cache.
+		if err := s.writeIntent(erasure); err != nil {
+			return err
+		}
+	}
+	s.last = ld.trusted
+	if !known {
+		ld.trusted = maxRef
+	}
+	if err := ld.load(); err != nil {
+		return err
+	}
+	s.durable = s.last
+	if err := s.redo(erasure); err != nil {
+		return err
+	}
+	s.writeIndexes()
+	return s.renew(head, known, len(control))
+}
+
+// renew compares the header with what was found, and brings it up to date.
+func (s *Store) renew(old header, known bool, size int) error {
+	file, err := s.control.Identity()
+	if err != nil {
+		return err
+	}
+	s.head = header{incarnation: old.incarnation, file: file, durable: s.last, absent: uint64(s.last) - s.entries}
+	s.recovery.Created = !known && s.last == 0
+	s.recovery.Restored = !s.recovery.Created && file != old.file
+	if known && s.head.absent > old.absent {
+		s.recovery.Lost = s.head.absent - old.absent
+	}
+	if s.recovery != (Recovery{}) {
+		rand.Read(s.head.incarnation[:])
+	}
+	s.recovery.Last, s.incarnation = s.last, s.head.incarnation
+
+	if size < controlSize {
+		if _, err := s.control.WriteAt(make([]byte, controlSize-size), int64(size)); err != nil {
+			return err
+		}
+	}
+	if err := s.writeHeader(); err != nil {
+		return err
+	}
+	return s.control.Sync()
+}
+
+// loader reads the segments. An entry up to trusted was durable, so a missing
+// one is skipped. Later entries count only while they are whole and consecutive.
+type loader struct {
+	*Store
+	trusted Ref
+	scanner scanner
+	found   Ref  // the latest entry so far
+	torn    bool // the surviving prefix has ended
+}
+
+func (ld *loader) load() error {
+	names, err := ld.fs.List(ld.dir)
+	if err != nil {
+		return err
+	}
+	// What a killed process left must be durable before anything is removed.
+	if err := ld.fs.SyncDir(ld.dir); err != nil {
+		return err
+	}
+	ids := currentSegments(names)
+	keep := map[string]bool{}
+	for i, id := range ids {
+		seg, limit := newSegment(id), Ref(maxRef)
+		if i+1 < len(ids) {
+			limit = ids[i+1].first
+		}
+		indexed, err := ld.loadSegment(seg, limit)
+		if err != nil {
+			return err
+		}
+		if len(seg.slots) > 0 {
+			ld.segments = append(ld.segments, seg)
+			keep[seg.logName], keep[seg.name(indexExt)] = true, indexed
+		}
+	}
+	litter := slices.DeleteFunc(names, func(name string) bool {
+		_, _, ours := parseName(name)
+		return !ours || keep[name]
+	})
+	if err := ld.remove(litter...); err != nil {
+		return err
+	}
+	for i, seg := range ld.segments {
+		if !seg.sealed && (i < len(ld.segments)-1 || seg.end >= ld.segmentSize) {
+			seg.sealed, ld.unindexed = true, append(ld.unindexed, seg)
+		}
+	}
+	ld.last = max(ld.last, ld.found)
+	return nil
+}
+
+// currentSegments picks the newest generation of each segment from sorted names.
+func currentSegments(names []string) []segmentID {
+	var ids []segmentID
+	for _, name := range names {
+		id, ext, ok := parseName(name)
+		if !ok || ext != logExt {
+			continue
+		}
+		if n := len(ids); n > 0 && ids[n-1].first == id.first {
+			ids = ids[:n-1]
+		}
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// loadSegment finds the entries of seg, which are all before limit.
+func (ld *loader) loadSegment(seg *segment, limit Ref) (indexed bool, err error) {
+	if ld.torn {
+		return false, nil
+	}
+	err = ld.with(ld.fs.Open, seg.logName, func(f File) error {
+		size, err := f.Size()
+		if err != nil {
+			return err
+		}
+		if indexed = ld.loadIndex(seg, limit, size); indexed {
+			seg.sealed, seg.end = true, size
+			return nil
+		}
+		return ld.loadLog(seg, f, limit, size)
+	})
+	seg.slots = slices.Clone(seg.slots) // without spare capacity
+	seg.written, seg.synced, seg.listed = seg.end, seg.end, true
+	for _, e := range seg.slots {
+		ld.found = e.ref
+		ld.entries++
+		ld.size += e.size()
+	}
+	return indexed, err
+}
+
+// follows reports whether e can be the next entry of seg.
+func (seg *segment) follows(e slot, limit Ref) bool {
+	if n := len(seg.slots); n > 0 && (e.ref <= seg.slots[n-1].ref || e.start() < seg.slots[n-1].end()) {
+		return false
+	}
+	return seg.first <= e.ref && e.ref < limit
+}
+
+// loadIndex takes entries on trust, because only durable ones are indexed.
+func (ld *loader) loadIndex(seg *segment, limit Ref, size int64) bool {
+	x, ok := ld.readIndex(&ld.scanner, seg)
+	if ok && x.each(func(e slot, _ []byte) error {
+		if !seg.follows(e, limit) || e.end() > size {
+			return ErrCorrupt
+		}
+		seg.slots = append(seg.slots, e)
+		return nil
+	}) == nil {
+		return true
+	}
+	seg.slots = nil
+	return false
+}
+
+// loadLog scans a segment, cuts off what follows its last entry, and makes sure
+// of entries that a killed process may have left only in the page cache.
+func (ld *loader) loadLog(seg *segment, f File, limit Ref, size int64) error {
+	err := ld.scanner.scan(f, seg.salt, func(e slot, _ []byte) error {
+		if ld.torn || !seg.follows(e, limit) {
+			return nil
+		}
+		if e.ref <= ld.trusted {
+			seg.synced = e.end()
+		} else {
+			whole, err := ld.scanner.whole(e)
+			if ld.torn = !whole || e.ref != max(ld.found, ld.trusted)+1; ld.torn {
+				return err
+			}
+		}
+		seg.slots, seg.end, ld.found = append(seg.slots, e), e.end(), e.ref
+		return nil
+	})
+	if err != nil || len(seg.slots) == 0 || seg.synced == size && ld.trusted != maxRef {
+		return err
+	}
+	if err := f.Truncate(seg.end); err != nil {
+		return err
+	}
+	if err := ld.rewrite(seg, f, seg.end); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+// remove durably deletes files, if they exist.
+func (s *Store) remove(names ...string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	for _, name := range names {
+		if err := s.fs.Remove(s.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return s.fs.SyncDir(s.dir)
+}

@@ -1,0 +1,135 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+)
+
+// Read returns the body of an entry, checked against its checksum, in a new
+// slice. The entry need not have been flushed.
+func (s *Store) Read(ref Ref) ([]byte, error) {
+	raw, e, err := s.fetch(ref, func(e slot) extent { return extent{e.start(), e.size()} })
+	if err != nil {
+		return nil, err
+	}
+	if !e.intact(raw) {
+		return nil, fmt.Errorf("%w: entry %d fails its checksum", ErrCorrupt, ref)
+	}
+	return raw[headSize+e.metaSize:], nil
+}
+
+// ReadAt returns n bytes of an entry's body from off, in a new slice. They are
+// not checked. A range outside the body is ErrNotFound.
+func (s *Store) ReadAt(ref Ref, off, n int) ([]byte, error) {
+	raw, _, err := s.fetch(ref, func(e slot) extent {
+		if off < 0 || n > int(e.bodySize)-off {
+			return extent{size: -1}
+		}
+		return extent{e.body() + int64(off), int64(n)}
+	})
+	return raw, err
+}
+
+// fetch reads the part of an entry that choose picks; a negative size means
+// that there is none. The file is opened for each read, which costs a few
+// microseconds and keeps descriptors few.
+func (s *Store) fetch(ref Ref, choose func(slot) extent) ([]byte, slot, error) {
+	s.readMu.RLock()
+	defer s.readMu.RUnlock()
+	seg, e, err := s.locate(ref)
+	if err != nil {
+		return nil, e, err
+	}
+	part := choose(e)
+	if part.size < 0 {
+		return nil, e, fmt.Errorf("%w: the range is outside entry %d", ErrNotFound, ref)
+	}
+	raw := make([]byte, part.size)
+
+	s.mu.Lock()
+	inFile := min(seg.written-part.off, part.size)
+	if inFile < part.size {
+		s.buffer.read(seg, raw, part.off)
+	}
+	s.mu.Unlock()
+
+	if inFile > 0 {
+		err = s.with(s.fs.Open, seg.logName, func(f File) error {
+			_, err := f.ReadAt(raw[:inFile], part.off)
+			return err
+		})
+	}
+	switch {
+	case errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist):
+		return nil, e, fmt.Errorf("%w: the file of entry %d is cut short or gone", ErrCorrupt, ref)
+	case err != nil:
+		return nil, e, err
+	}
+	return raw, e, nil
+}
+
+func (s *Store) locate(ref Ref) (*segment, slot, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return nil, slot{}, ErrClosed
+	}
+	if seg := s.segmentOf(ref); seg != nil {
+		if i, found := findSlot(seg.slots, ref); found {
+			return seg, seg.slots[i], nil
+		}
+	}
+	return nil, slot{}, ErrNotFound
+}
+
+// Replay calls visit for each entry that Open found, in order, and stops at its
+// first error. meta is valid only during the call. visit may read and append,
+// but must not call Erase or Close.
+func (s *Store) Replay(visit func(ref Ref, meta []byte) error) error {
+	s.tidyMu.Lock()
+	defer s.tidyMu.Unlock()
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	segments := slices.Clone(s.segments)
+	s.mu.Unlock()
+
+	var sc scanner
+	for _, seg := range segments {
+		if seg.first > s.recovery.Last {
+			break
+		}
+		err := s.walk(&sc, seg, func(e slot, meta []byte) error {
+			if e.ref > s.recovery.Last {
+				return nil
+			}
+			return visit(e.ref, meta)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// walk visits the entries that seg holds, by its index if it has one.
+func (s *Store) walk(sc *scanner, seg *segment, visit visitor) error {
+	held := s.slotsOf(seg)
+	filter := func(e slot, meta []byte) error {
+		for len(held) > 0 && held[0].ref < e.ref {
+			held = held[1:]
+		}
+		if len(held) == 0 || held[0] != e {
+			return nil
+		}
+		return visit(e, meta)
+	}
+	if index, ok := s.readIndex(sc, seg); ok {
+		return index.each(filter)
+	}
+	return s.with(s.fs.Open, seg.logName, func(f File) error { return sc.scan(f, seg.salt, filter) })
+}
