@@ -121,6 +121,12 @@ func (ld *loader) load() error {
 	if err := ld.fs.SyncDir(ld.dir); err != nil {
 		return err
 	}
+	for _, name := range names {
+		// A segment is indexed only once the log is durable up to its end.
+		if id, ext, ok := parseName(name); ok && ext == indexExt {
+			ld.trusted = max(ld.trusted, id.first-1)
+		}
+	}
 	ids := currentSegments(names)
 	keep := map[string]bool{}
 	for i, id := range ids {

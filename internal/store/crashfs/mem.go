@@ -1,8 +1,8 @@
 // Package crashfs has file systems that lose what a real one may lose, for tests
 // and the load tool. The product does not link it.
 //
-// Mem is a disk in memory that can crash, fill up, fail and rot. Witness watches
-// the fsyncs of a real disk, so that a killed process can lose its unsynced writes.
+// Mem is a disk in memory that can crash, fill up, fail and rot. DropUnsynced
+// makes a killed process lose its unsynced writes on a real disk.
 package crashfs
 
 import (
@@ -68,7 +68,7 @@ func (c change) apply(names map[string]*inode) {
 // New returns an empty disk of unlimited size.
 func New(seed uint64) *Mem {
 	return &Mem{
-		rng:   rand.New(rand.NewPCG(seed, 0)), //nolint:gosec // Faults must repeat for a seed.
+		rng:   rand.New(rand.NewPCG(seed, 0)),
 		names: map[string]*inode{}, durable: map[string]*inode{}, capacity: -1,
 	}
 }
