@@ -56,6 +56,9 @@ func must[T any](v T, err error) T {
 
 func (k *keys) public() [32]byte { return [32]byte(k.signing[ed25519.SeedSize:]) }
 
+// SigningKey returns the key that Verify takes for this signer's signatures.
+func (k *keys) SigningKey() DeviceID { return k.public() }
+
 // EncryptionKey returns the key to seal to.
 func (k *keys) EncryptionKey() EncryptionKey { return EncryptionKey(k.decryption.PublicKey().Bytes()) }
 

@@ -1,0 +1,245 @@
+package authority
+
+import "iter"
+
+// mayCut reports whether a cut by signer through via, which may be nil, has the
+// authority to cut x (rule 3). It does not matter whether either is still live.
+func mayCut(signer *person, via, x *grant) bool {
+	if signer.owner || signer == x.to {
+		return true
+	}
+	return via != nil && (x.descendsFrom(via) || (x.level == Read || x.level == Write) && via.administers(x.scope))
+}
+
+// fenced reports whether x was made knowing that c's authority had ended (rule 4).
+func (g *Graph) fenced(c *cut, x *grant) bool {
+	if !c.signer.dead && (c.via == nil || c.via.live()) {
+		return false // no cut at all kills either, so none in x's past does
+	}
+	past := g.pastOf(x.at)
+	return c.signer.deadIn(past) || c.via != nil && g.deadIn(c.via, past)
+}
+
+// reaches reports whether remove c applies to a grant to its person, unless
+// that overrides it or is fenced (rule 5).
+func (c *cut) reaches(x *grant) bool {
+	return x.scope.within(c.scope) && mayCut(c.signer.person, c.via, x)
+}
+
+// touches reports whether c cuts x itself. x is c's target, a grant to c's
+// person, or a grant signed under c's device. The answer depends only on the
+// two records and their pasts.
+func (g *Graph) touches(c *cut, x *grant) bool {
+	switch {
+	case c.record.kind == KindRevoke:
+		return !g.fenced(c, x)
+	case c.record.kind == KindRemove:
+		return c.reaches(x) && !x.record.list.contains(c.record.id) && !g.fenced(c, x)
+	case c.record.relayed():
+		// Rule 7: whoever relays a notice has no say over what the device
+		// granted, so it cuts only grants that admit to knowing of it.
+		return c.at < x.at && g.pastOf(x.at).has(c.at)
+	default:
+		return !c.record.list.contains(x.record.id)
+	}
+}
+
+// spares reports whether c stops short of child, a child of a grant that it
+// touches (rule 6). A retire's list names grants that it does not touch, and
+// never stops a cascade.
+func (c *cut) spares(child *grant) bool {
+	return c.record.kind != KindRetire && c.record.list.contains(child.record.id)
+}
+
+// applyEarlierCuts settles a new grant against the cuts already held. No cut can
+// have kept it, since a cut's list is part of its past.
+func (g *Graph) applyEarlierCuts(x *grant) {
+	doomed := x.via != nil && !x.via.live()
+	if x.to != nil {
+		for _, c := range x.to.removes {
+			if g.touches(c, x) {
+				c.touched.add(x.index)
+				doomed = true
+			}
+		}
+	}
+	for c := range x.signer.retires {
+		if doomed = doomed || g.touches(c, x); doomed {
+			break
+		}
+	}
+	if doomed {
+		g.setState(x, deadWithRest)
+	}
+}
+
+// addCut files a new cut where later questions will look for it, and applies it.
+func (g *Graph) addCut(c *cut) {
+	victims := g.victims(c)
+	switch c.record.kind {
+	case KindRevoke:
+		for _, x := range victims {
+			x.revokes = append(x.revokes, c)
+		}
+	case KindRemove:
+		p := g.ensurePerson(c.record.Person())
+		p.removes = append(p.removes, c)
+		for _, x := range victims {
+			c.touched.add(x.index)
+		}
+	default:
+		d := g.ensureDevice(c.record.Chain().Device())
+		d.retires = append(d.retires, c)
+	}
+	g.cuts = append(g.cuts, c)
+	g.strike(c, victims)
+}
+
+// victims returns the held grants that c touches.
+func (g *Graph) victims(c *cut) (victims []*grant) {
+	consider := func(grants ...*grant) {
+		for _, x := range grants {
+			if g.touches(c, x) {
+				victims = append(victims, x)
+			}
+		}
+	}
+	if c.target != nil {
+		consider(c.target)
+	}
+	if p := g.people[c.record.Person()]; p != nil && c.record.kind == KindRemove {
+		consider(p.grants...)
+	}
+	for _, e := range g.retiredBy(c) {
+		consider(e.issued...)
+	}
+	return victims
+}
+
+// retiredBy returns the enrolments that c kills (rule 7).
+func (g *Graph) retiredBy(c *cut) []*enrolment {
+	if d := g.devices[c.record.Chain().Device()]; d != nil && c.record.kind == KindRetire {
+		return d.below
+	}
+	return nil
+}
+
+// strike kills what c cuts, and cascades (rule 6).
+func (g *Graph) strike(c *cut, victims []*grant) {
+	for _, e := range g.retiredBy(c) {
+		if g.trial != nil && !e.dead {
+			g.trial.enrolments = append(g.trial.enrolments, e)
+		}
+		e.dead = true
+	}
+	for _, x := range victims {
+		if x.state == deadWithRest {
+			continue
+		}
+		state := deadWithRest
+		for child := x.child; child != nil; child = child.sibling {
+			if c.spares(child) {
+				state = dead
+			} else {
+				g.killSubtree(child)
+			}
+		}
+		g.setState(x, state)
+	}
+}
+
+// killSubtree visits each grant once in the life of the graph. Its recursion is
+// bounded by MaxAncestors.
+func (g *Graph) killSubtree(x *grant) {
+	if x.state == deadWithRest {
+		return
+	}
+	g.setState(x, deadWithRest)
+	for child := x.child; child != nil; child = child.sibling {
+		g.killSubtree(child)
+	}
+}
+
+func (g *Graph) setState(x *grant, state grantState) {
+	if g.trial != nil {
+		g.trial.grants = append(g.trial.grants, grantChange{x, x.state})
+	}
+	if x.live() {
+		x.count(-1)
+	}
+	x.state = state
+}
+
+// retires yields the cuts that kill e.
+func (e *enrolment) retires(yield func(*cut) bool) {
+	for _, d := range e.path {
+		for _, c := range d.retires {
+			if !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// deadIn reports whether the cuts in v are enough to kill e.
+func (e *enrolment) deadIn(v view) bool {
+	for c := range e.retires {
+		if v.has(c.at) {
+			return true
+		}
+	}
+	return false
+}
+
+// deadIn reports whether the cuts in v are enough to kill x, which need not be
+// in v itself.
+func (g *Graph) deadIn(x *grant, v view) bool {
+	if x.live() {
+		return false
+	}
+	for c := range g.killers(x) {
+		if v.has(c.at) {
+			return true
+		}
+	}
+	return false
+}
+
+// killers yields each cut that alone would kill x, perhaps more than once.
+func (g *Graph) killers(x *grant) iter.Seq[*cut] {
+	return func(yield func(*cut) bool) {
+		// No cut passes down through a live grant, so the walk ends at one.
+		var child *grant
+		for x := x; x != nil && !x.live(); child, x = x, x.via {
+			for c := range g.touching(x) {
+				if (child == nil || !c.spares(child)) && !yield(c) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// touching yields the cuts that touch x.
+func (g *Graph) touching(x *grant) iter.Seq[*cut] {
+	return func(yield func(*cut) bool) {
+		for _, c := range x.revokes {
+			if !yield(c) {
+				return
+			}
+		}
+		for c := range x.signer.retires {
+			if g.touches(c, x) && !yield(c) {
+				return
+			}
+		}
+		if x.to == nil {
+			return
+		}
+		for _, c := range x.to.removes {
+			if c.touched.has(x.index) && !yield(c) {
+				return
+			}
+		}
+	}
+}

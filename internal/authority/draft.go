@@ -1,0 +1,79 @@
+package authority
+
+import (
+	"slices"
+
+	"harborline/internal/codec"
+	"harborline/internal/identity"
+)
+
+// Signer is a device or a person's recovery key.
+type Signer interface {
+	SigningKey() identity.DeviceID
+	Sign(domain string, msg []byte) [64]byte
+}
+
+// Draft is a record with every field in the caller's hands. The Graph's builders
+// fill one in correctly; use it directly to choose a record's past, or to make
+// one that a graph should refuse. Zero fields are left out. They mean what the
+// [Record] accessors of the same names say.
+type Draft struct {
+	Kind         Kind
+	Space        SpaceID
+	Seen         []RecordID
+	DeviceRecord RecordID
+	Via          RecordID
+	Scope        ScopeID
+	Person       identity.PersonID
+	Target       RecordID
+	Nonce        [32]byte
+	Level        Level
+	CanShare     bool
+	Overrides    []RecordID
+	Keep         []RecordID
+	Owners       []identity.PersonID
+	Chain        identity.Chain
+	Notice       *identity.Retirement
+	Rules        uint64
+}
+
+// Encode returns the signed record without checking it. signer is nil for a
+// device record or a relayed retire.
+func (d Draft) Encode(signer Signer) []byte {
+	b := body{
+		Kind: d.Kind, Space: optional(d.Space), Device: optional(d.DeviceRecord), Via: optional(d.Via),
+		Scope: optional(d.Scope), Person: optional(d.Person), Target: optional(d.Target), Nonce: optional(d.Nonce),
+		Seen: pack(d.Seen), List: slices.Concat(pack(d.Overrides), pack(d.Keep), pack(d.Owners)),
+		Level: d.Level, CanShare: d.CanShare, Chain: d.Chain.Marshal(), Rules: d.Rules,
+	}
+	if d.Notice != nil {
+		b.Notice = d.Notice.Marshal()
+	}
+	if signer != nil {
+		b.Signer = optional(signer.SigningKey())
+	}
+	raw := append(codec.Marshal(b), make([]byte, signatureSize)...)
+	if id, err := IDOf(raw); err == nil && signer != nil {
+		sig := signer.Sign(recordDomain, id[:])
+		copy(raw[len(raw)-signatureSize:], sig[:])
+	}
+	return raw
+}
+
+// Sign is Encode followed by the checks that need no other record.
+func (d Draft) Sign(signer Signer) (*Record, error) { return ParseTrusted(d.Encode(signer)) }
+
+func optional[T ~[32]byte](id T) []byte {
+	if id == (T{}) {
+		return nil
+	}
+	return id[:]
+}
+
+func pack[T ~[32]byte](ids []T) []byte {
+	packed := make([]byte, 0, len(ids)*idSize)
+	for _, id := range codec.SortIDs(slices.Clone(ids)) {
+		packed = append(packed, id[:]...)
+	}
+	return packed
+}

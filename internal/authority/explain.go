@@ -1,0 +1,238 @@
+package authority
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"harborline/internal/codec"
+	"harborline/internal/identity"
+)
+
+// Grant describes a grant. Via makes the grants of a space a forest, with the
+// owners' grants as its roots.
+type Grant struct {
+	ID       RecordID          `json:"id"`
+	By       identity.PersonID `json:"by"`
+	Device   identity.DeviceID `json:"device"` // that signed it
+	To       Audience          `json:"to"`
+	Scope    ScopeID           `json:"scope"`
+	Level    Level             `json:"level"`
+	CanShare bool              `json:"can_share"`
+	Via      RecordID          `json:"via,omitzero"`
+	EndedBy  *Cut              `json:"ended_by,omitempty"` // the earliest cut that kills it; nil if it is live
+}
+
+// Cut describes a revoke, remove or retire.
+type Cut struct {
+	ID     RecordID          `json:"id"`
+	Kind   Kind              `json:"kind"`
+	By     identity.PersonID `json:"by"`
+	Device identity.DeviceID `json:"device,omitzero"` // that signed it; zero for a relayed notice
+}
+
+// Step is one grant on a route.
+type Step struct {
+	Grant     Grant               `json:"grant"`
+	Ancestors []Grant             `json:"ancestors"` // its parent first, an owner's grant last
+	Cutters   []identity.PersonID `json:"cutters"`   // who can cut it now, besides its audience
+}
+
+// Route is one way in which a person has access: their own grant, then the
+// grants to scopes that lead on from it. Cutting any step ends the route.
+type Route struct {
+	Scope ScopeID `json:"scope"`
+	Level Level   `json:"level"`
+	Steps []Step  `json:"steps"`
+}
+
+// Explanation is an answer with its reasons.
+type Explanation struct {
+	Person  identity.PersonID `json:"person"`
+	Scope   ScopeID           `json:"scope"`
+	Wanted  Level             `json:"wanted"`
+	Level   Level             `json:"level"` // what the person has
+	Allowed bool              `json:"allowed"`
+	Owner   bool              `json:"owner"`  // allowed by rule 1
+	Public  bool              `json:"public"` // the scope is the public one (rule 9)
+	// Routes give the wanted level or, if that is refused, the level that the
+	// person has. There are at most MaxRoutes.
+	Routes []Route `json:"routes"`
+	// Ended are dead grants that would have helped, if the answer is no.
+	Ended []Grant `json:"ended"`
+}
+
+// Access is one person's standing in a scope.
+type Access struct {
+	Person  identity.PersonID `json:"person"`
+	Level   Level             `json:"level"`
+	Owner   bool              `json:"owner"`
+	Through []Grant           `json:"through"` // the steps of one route; none for an owner
+}
+
+// Why explains whether a person has a level on a scope.
+func (g *Graph) Why(id identity.PersonID, on ScopeID, want Level) Explanation {
+	p := g.people[id]
+	e := Explanation{Person: id, Scope: on, Wanted: want, Level: g.levelOn(p, on, liveOnly), Public: on == g.public}
+	e.Allowed = e.Level >= max(want, Hold)
+	if p == nil {
+		return e
+	}
+	if e.Owner = p.owner && e.Allowed; !e.Owner && e.Level != None {
+		e.Routes = g.routes(p, on, min(want, e.Level))
+	}
+	if !e.Allowed {
+		e.Ended = g.ended(p, on, want)
+	}
+	return e
+}
+
+func (g *Graph) routes(p *person, on ScopeID, want Level) (routes []Route) {
+	s, want, _ := g.goal(on, want)
+	if s == nil {
+		return nil
+	}
+	for _, a := range g.approaches(s, want, liveOnly) {
+		for _, x := range p.grants {
+			if x.live() && x.gives(a.scope, a.needs(want)) && len(routes) < MaxRoutes {
+				routes = append(routes, g.describeRoute(on, a.path(x)))
+			}
+		}
+	}
+	return routes
+}
+
+// ended returns the dead grants on routes that p would have if there were no cuts.
+func (g *Graph) ended(p *person, on ScopeID, want Level) []Grant {
+	s, want, _ := g.goal(on, want)
+	if s == nil {
+		return nil
+	}
+	var grants []*grant
+	for _, a := range g.approaches(s, want, ignoringCuts) {
+		if g.directLevel(p, a.scope, ignoringCuts) < a.needs(want) {
+			continue
+		}
+		candidates := slices.DeleteFunc(slices.Clone(p.grants), func(x *grant) bool { return !x.gives(a.scope, a.needs(want)) })
+		for ; a.next != nil; a = a.next {
+			candidates = append(candidates, a.step.grants...)
+		}
+		for _, x := range slices.Backward(candidates) {
+			if !x.live() && len(grants) < MaxRoutes && !slices.Contains(grants, x) {
+				grants = append(grants, x)
+			}
+		}
+	}
+	return g.describeAll(grants)
+}
+
+// Who returns everyone with access to a scope, hosts included, best level first.
+// For the public scope, which anyone reads, it lists the members.
+func (g *Graph) Who(on ScopeID) []Access {
+	var all []Access
+	for _, p := range g.sortedPeople() {
+		level := g.levelOn(p, on, liveOnly)
+		if path, ok := g.route(p, on, level); ok {
+			access := Access{Person: p.id, Level: level, Owner: p.owner}
+			for _, x := range path {
+				access.Through = append(access.Through, g.describe(x))
+			}
+			all = append(all, access)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Access) int { return cmp.Compare(b.Level, a.Level) })
+	return all
+}
+
+func (g *Graph) sortedPeople() []*person {
+	return slices.SortedFunc(maps.Values(g.people), comparePeople)
+}
+
+func comparePeople(a, b *person) int { return codec.CompareIDs(a.id, b.id) }
+
+// Describe returns a held grant.
+func (g *Graph) Describe(id RecordID) (Grant, bool) {
+	if x := lookup[grant](g, id); x != nil {
+		return g.describe(x), true
+	}
+	return Grant{}, false
+}
+
+// Live reports whether id is a held grant that is live.
+func (g *Graph) Live(id RecordID) bool {
+	x := lookup[grant](g, id)
+	return x != nil && x.live()
+}
+
+// Grants returns every grant, live or dead, parents before their children.
+func (g *Graph) Grants() []Grant { return g.describeAll(g.allGrants()) }
+
+// GrantsTo returns the grants to an audience, live or dead.
+func (g *Graph) GrantsTo(who Audience) []Grant { return g.describeAll(g.grantsTo(who)) }
+
+func (g *Graph) allGrants() (grants []*grant) {
+	for i := range g.nodes {
+		if x, ok := g.nodes[i].form.(*grant); ok {
+			grants = append(grants, x)
+		}
+	}
+	return grants
+}
+
+// describeAll sorts grants into an order that every peer shares.
+func (g *Graph) describeAll(grants []*grant) (described []Grant) {
+	slices.SortFunc(grants, func(a, b *grant) int { return g.compareAge(a.at, b.at) })
+	for _, x := range grants {
+		described = append(described, g.describe(x))
+	}
+	return described
+}
+
+func (g *Graph) describe(x *grant) Grant {
+	described := Grant{
+		ID: x.record.id, By: x.signer.person.id, Device: x.record.Signer(), To: x.record.Audience(),
+		Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Via: x.via.id(),
+	}
+	if c := g.earliest(g.killers(x)); c != nil {
+		described.EndedBy = new(c.describe())
+	} else if !x.live() {
+		described.EndedBy = new(g.trial.cuts[0].describe()) // only a cut on trial kills unfiled
+	}
+	return described
+}
+
+func (c *cut) describe() Cut {
+	described := Cut{ID: c.record.id, Kind: c.record.kind, By: c.record.Chain().Person(), Device: c.record.Signer()}
+	if c.signer != nil {
+		described.By = c.signer.person.id
+	}
+	return described
+}
+
+func (g *Graph) describeRoute(on ScopeID, path []*grant) Route {
+	route := Route{Scope: on, Level: Admin}
+	for _, x := range path {
+		step := Step{Grant: g.describe(x), Cutters: g.cutters(x)}
+		for above := x.via; above != nil; above = above.via {
+			step.Ancestors = append(step.Ancestors, g.describe(above))
+		}
+		route.Level, route.Steps = min(route.Level, x.level), append(route.Steps, step)
+	}
+	return route
+}
+
+// cutters returns who has live authority over x, besides its audience (rule 3).
+func (g *Graph) cutters(x *grant) []identity.PersonID {
+	ids := slices.Clone(g.owners)
+	for above := x.via; above != nil; above = above.via {
+		if above.live() {
+			ids = append(ids, above.to.id)
+		}
+	}
+	for _, p := range g.admins {
+		if (x.level == Read || x.level == Write) && g.directLevel(p, x.scope, liveOnly) == Admin {
+			ids = append(ids, p.id)
+		}
+	}
+	return slices.DeleteFunc(codec.SortIDs(ids), func(id identity.PersonID) bool { return id == x.record.Person() })
+}

@@ -1,0 +1,29 @@
+package authority
+
+// These limits are part of the rule set: a record beyond one is malformed on
+// every peer.
+const (
+	// MaxRecordSize is the longest encoded record, which leaves room for a
+	// list of about 65,000 IDs.
+	MaxRecordSize = 2 << 20
+	// MaxOwners is the most owners of a space.
+	MaxOwners = 64
+	// MaxGroupDepth is how far below the space a group may be.
+	MaxGroupDepth = 32
+	// MaxAncestors is the longest via chain above a grant.
+	MaxAncestors = 1024
+)
+
+// These limits affect only cost and presentation.
+const (
+	// maxSeen is the most heads that a builder cites. Records made in a row
+	// take in the rest.
+	maxSeen = 8192
+	// maxSpans is the most runs of positions stored for one record's past.
+	maxSpans = 16
+	// remeasureEvery is how often a record that descends from a scattered past
+	// has its own past measured, in case the branches have merged.
+	remeasureEvery = 32
+	// MaxRoutes is the most routes, or ended grants, in one explanation.
+	MaxRoutes = 16
+)

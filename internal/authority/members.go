@@ -1,0 +1,246 @@
+package authority
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"harborline/internal/codec"
+	"harborline/internal/identity"
+)
+
+// Membership is where a device stands with a space.
+type Membership uint8
+
+const (
+	// Stranger is a device that was never a member.
+	Stranger Membership = iota
+	// Former is a device that is not a member, but would be one at a peer that
+	// held only some of the records.
+	Former
+	// Member is a device with a live device record, whose person is an owner or
+	// has a live grant.
+	Member
+)
+
+var membershipNames = [...]string{"stranger", "former", "member"}
+
+// String returns the membership's name.
+func (m Membership) String() string { return nameOf(membershipNames[:], m) }
+
+func (p *person) member() bool { return p.owner || p.liveGrants > 0 }
+
+func (e *enrolment) member() bool { return !e.dead && e.person.member() }
+
+// Membership returns where a device stands with the space.
+func (g *Graph) Membership(id identity.DeviceID) Membership {
+	enrolments := g.enrolmentsOf(id)
+	switch {
+	case slices.ContainsFunc(enrolments, (*enrolment).member):
+		return Member
+	case slices.ContainsFunc(enrolments, g.wasMember):
+		return Former
+	default:
+		return Stranger
+	}
+}
+
+// wasMember reports whether some device record of e, with some grant to its
+// person, makes it a member when nothing but their pasts is held. So it is the
+// same whether a grant arrived before its cut or after.
+func (g *Graph) wasMember(e *enrolment) bool {
+	evidence := len(e.records) + len(e.person.grants)
+	if e.wasMember || e.judged == evidence {
+		return e.wasMember
+	}
+	e.judged = evidence
+	e.wasMember = slices.ContainsFunc(e.records, func(at position) bool {
+		enrolled := g.pastOf(at)
+		return !e.deadIn(enrolled) && (e.person.owner || slices.ContainsFunc(e.person.grants, func(x *grant) bool {
+			granted := g.pastOf(x.at)
+			return !e.deadIn(granted) && !g.deadIn(x, granted) && !g.deadIn(x, enrolled)
+		}))
+	})
+	return e.wasMember
+}
+
+// Removal returns the cuts that show a Former device that it is out, choosing
+// the earliest so that their past reveals as little as it can. It returns nil
+// for any other device.
+func (g *Graph) Removal(id identity.DeviceID) []RecordID {
+	if g.Membership(id) != Former {
+		return nil
+	}
+	var cuts []*cut
+	for _, e := range g.enrolmentsOf(id) {
+		cuts = append(cuts, g.removalOf(e)...)
+	}
+	// Latest first, so that a cut in the past of another drops out.
+	slices.SortFunc(cuts, func(a, b *cut) int { return g.compareCuts(b, a) })
+	var tops []position
+	var past view
+	for _, c := range slices.Compact(cuts) {
+		if !past.has(c.at) {
+			tops = append(tops, c.at)
+			past = g.pastOf(tops...)
+		}
+	}
+	return codec.SortIDs(g.idsAt(tops))
+}
+
+// removalOf returns a retire of e, or a cut for each of its person's grants,
+// whichever ends sooner.
+func (g *Graph) removalOf(e *enrolment) []*cut {
+	retire := g.earliest(e.retires)
+	if e.person.member() {
+		return []*cut{retire}
+	}
+	var cuts []*cut
+	for _, x := range e.person.grants {
+		// Whoever holds a grant that was dead from the start holds its cut.
+		if !g.deadIn(x, g.pastOf(x.at)) {
+			cuts = append(cuts, g.earliest(g.killers(x)))
+		}
+	}
+	if retire != nil && len(cuts) > 0 && g.compareCuts(retire, slices.MaxFunc(cuts, g.compareCuts)) <= 0 {
+		return []*cut{retire}
+	}
+	return cuts
+}
+
+func (g *Graph) compareCuts(a, b *cut) int { return g.compareAge(a.at, b.at) }
+
+func (g *Graph) earliest(cuts iter.Seq[*cut]) (first *cut) {
+	for c := range cuts {
+		if first == nil || g.compareCuts(c, first) < 0 {
+			first = c
+		}
+	}
+	return first
+}
+
+// IsOwner reports whether a device is live and acts for an owner.
+func (g *Graph) IsOwner(id identity.DeviceID) bool {
+	return slices.ContainsFunc(g.enrolmentsOf(id), func(e *enrolment) bool { return !e.dead && e.person.owner })
+}
+
+// IsHost reports whether a device is one of Hosts.
+func (g *Graph) IsHost(id identity.DeviceID) bool {
+	return slices.ContainsFunc(g.enrolmentsOf(id), g.isHost)
+}
+
+func (g *Graph) isHost(e *enrolment) bool { return !e.dead && g.hosting(e.person, liveOnly) }
+
+// ChainOf returns the chain of a device that has a device record, live or not.
+// Should the device have countersigned several, every peer picks the same.
+func (g *Graph) ChainOf(id identity.DeviceID) (identity.Chain, bool) {
+	enrolments := g.enrolmentsOf(id)
+	if len(enrolments) == 0 {
+		return identity.Chain{}, false
+	}
+	return slices.MinFunc(enrolments, compareEnrolments).chain, true
+}
+
+// compareEnrolments orders by device, and a device's member chains first.
+func compareEnrolments(a, b *enrolment) int {
+	if order := codec.CompareIDs(a.chain.Device(), b.chain.Device()); order != 0 {
+		return order
+	}
+	switch {
+	case a.member() == b.member():
+		return bytes.Compare(a.chain.Marshal(), b.chain.Marshal())
+	case a.member():
+		return -1
+	default:
+		return +1
+	}
+}
+
+// PersonOf returns the person in ChainOf.
+func (g *Graph) PersonOf(id identity.DeviceID) (identity.PersonID, bool) {
+	chain, ok := g.ChainOf(id)
+	return chain.Person(), ok
+}
+
+// Retired reports whether this space has retired any device in a chain.
+func (g *Graph) Retired(chain identity.Chain) bool {
+	return g.hasRetire(chain, func(*cut) bool { return true })
+}
+
+// Reviewed is like Retired, but does not count relayed notices, which leave the
+// device's earlier grants alone. Until it is true, a device that can should
+// sign a retire.
+func (g *Graph) Reviewed(chain identity.Chain) bool {
+	return g.hasRetire(chain, func(c *cut) bool { return !c.record.relayed() })
+}
+
+func (g *Graph) hasRetire(chain identity.Chain, counts func(*cut) bool) bool {
+	return slices.ContainsFunc(chain.Devices(), func(id identity.DeviceID) bool {
+		d := g.devices[id]
+		return d != nil && slices.ContainsFunc(d.retires, counts)
+	})
+}
+
+// Hosts returns the live devices of people with a live hold grant, in order.
+func (g *Graph) Hosts() []identity.DeviceID {
+	if g.hosts == nil {
+		g.hosts = deviceIDs(g.holderDevices(), g.isHost)
+	}
+	return g.hosts
+}
+
+// FormerHosts returns the past or present members whose person was granted hold
+// but that are not Hosts now, in order.
+func (g *Graph) FormerHosts() []identity.DeviceID {
+	return deviceIDs(g.holderDevices(), func(e *enrolment) bool { return !g.IsHost(e.chain.Device()) && g.wasMember(e) })
+}
+
+func (g *Graph) holderDevices() (all []*enrolment) {
+	for _, p := range g.holders {
+		all = append(all, p.devices...)
+	}
+	return all
+}
+
+// Members returns every device that is a Member, hosts included, in order.
+func (g *Graph) Members() []identity.DeviceID {
+	if g.members == nil {
+		g.members = deviceIDs(g.enrolments, (*enrolment).member)
+	}
+	return g.members
+}
+
+// deviceIDs never returns nil.
+func deviceIDs(enrolments []*enrolment, wanted func(*enrolment) bool) []identity.DeviceID {
+	ids := []identity.DeviceID{}
+	for _, e := range enrolments {
+		if wanted(e) {
+			ids = append(ids, e.chain.Device())
+		}
+	}
+	return slices.Clip(codec.SortIDs(ids))
+}
+
+// Readers returns the members' devices that may read a scope, in order.
+func (g *Graph) Readers(on ScopeID) []identity.Chain {
+	return chainsOf(g.enrolments, func(e *enrolment) bool { return e.member() && g.levelOn(e.person, on, liveOnly) >= Read })
+}
+
+// Devices returns a person's live devices, in order.
+func (g *Graph) Devices(id identity.PersonID) []identity.Chain {
+	if p := g.people[id]; p != nil {
+		return chainsOf(p.devices, func(e *enrolment) bool { return !e.dead })
+	}
+	return nil
+}
+
+// chainsOf returns one chain for each wanted device.
+func chainsOf(enrolments []*enrolment, wanted func(*enrolment) bool) []identity.Chain {
+	picked := slices.DeleteFunc(slices.Clone(enrolments), func(e *enrolment) bool { return !wanted(e) })
+	slices.SortFunc(picked, compareEnrolments)
+	chains := make([]identity.Chain, len(picked))
+	for i, e := range picked {
+		chains[i] = e.chain
+	}
+	return slices.CompactFunc(chains, func(a, b identity.Chain) bool { return a.Device() == b.Device() })
+}

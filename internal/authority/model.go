@@ -1,0 +1,202 @@
+package authority
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline/internal/identity"
+)
+
+// The types in this file are the graph's working form of its records.
+
+// scope is the space's root or a group.
+type scope struct {
+	id      ScopeID
+	parent  *scope
+	depth   int
+	index   int      // in Graph.scopes
+	feeders []*tally // grants on this scope to other scopes, one tally for each
+	visit   uint64   // the last walk that reached it
+}
+
+// within reports whether s is outer or lies below it.
+func (s *scope) within(outer *scope) bool {
+	for s.depth > outer.depth {
+		s = s.parent
+	}
+	return s == outer
+}
+
+// person is an owner, or anyone whom a grant or remove names.
+type person struct {
+	id         identity.PersonID
+	owner      bool
+	everAdmin  bool     // without it, a check need not look at the scopes above
+	liveGrants int32    // how many of grants are live
+	tallies    []*tally // by scope index
+	grants     []*grant
+	removes    []*cut
+	devices    []*enrolment
+}
+
+// device is a key that some chain or retire names.
+type device struct {
+	id         identity.DeviceID
+	enrolments []*enrolment // chains that end at it: one, unless it countersigned several
+	below      []*enrolment // chains that pass through or end at it
+	retires    []*cut
+}
+
+// enrolment stands for all the device records that carry one chain.
+type enrolment struct {
+	chain   identity.Chain
+	person  *person
+	path    []*device // the chain's devices
+	records []position
+	issued  []*grant
+	dead    bool
+
+	wasMember bool // see Graph.wasMember
+	judged    int  // len(records) + len(person.grants) when wasMember was last found false
+}
+
+// grant is a grant record.
+type grant struct {
+	record   *Record
+	signer   *enrolment
+	scope    *scope
+	to       *person // nil for a grant to a scope
+	tally    *tally
+	via      *grant
+	jump     *grant // an ancestor, spaced so that finding any takes O(log depth) steps
+	child    *grant // the newest child
+	sibling  *grant // the next older child of via
+	revokes  []*cut // those that touch it
+	at       position
+	index    int32 // in to.grants
+	depth    int32 // how many ancestors it has
+	level    Level
+	canShare bool
+	state    grantState
+}
+
+type grantState uint8
+
+const (
+	live         grantState = iota
+	dead                    // some children may have been kept
+	deadWithRest            // so is everything below it
+)
+
+func newGrant(r *Record, signer *enrolment, via *grant, on *scope) *grant {
+	x := &grant{record: r, signer: signer, scope: on, via: via, level: r.level, canShare: r.canShare}
+	x.jump = x
+	if via != nil {
+		x.depth, x.jump = via.depth+1, via
+		if via.depth-via.jump.depth == via.jump.depth-via.jump.jump.depth {
+			x.jump = via.jump.jump
+		}
+	}
+	return x
+}
+
+func (x *grant) live() bool { return x.state == live }
+
+// descendsFrom reports whether ancestor is in x's via chain.
+func (x *grant) descendsFrom(ancestor *grant) bool {
+	if x == ancestor {
+		return false
+	}
+	for x.depth > ancestor.depth {
+		if x.jump.depth >= ancestor.depth {
+			x = x.jump
+		} else {
+			x = x.via
+		}
+	}
+	return x == ancestor
+}
+
+// cut is a revoke, remove or retire record.
+type cut struct {
+	record  *Record
+	at      position
+	signer  *enrolment // nil for a retire
+	via     *grant
+	target  *grant // revoke
+	scope   *scope // remove
+	touched bitset // remove: which of the person's grants it touches
+}
+
+// tally sums up the grants to one audience on one scope, so that a check costs
+// the same however many there are.
+type tally struct {
+	levels  [lenses]levelSet
+	scope   *scope
+	from    *scope // the audience, if that is a scope
+	counts  [Admin + 1]int32
+	grants  []*grant
+	witness *grant // the grant that liveAt last returned
+}
+
+// lens chooses which grants a question counts.
+type lens uint8
+
+const (
+	liveOnly lens = iota
+	ignoringCuts
+	lenses
+)
+
+// levelSet has the bit 1<<level for each level present.
+type levelSet uint8
+
+func (s levelSet) has(level Level) bool { return s&(1<<level) != 0 }
+
+func (t *tally) count(level Level, delta int32) {
+	t.counts[level] += delta
+	t.levels[liveOnly] &^= 1 << level
+	if t.counts[level] > 0 {
+		t.levels[liveOnly] |= 1 << level
+	}
+}
+
+// liveAt returns a live grant of exactly this level. There must be one.
+func (t *tally) liveAt(level Level) *grant {
+	fits := func(x *grant) bool { return x != nil && x.live() && x.level == level }
+	if !fits(t.witness) {
+		t.witness = t.grants[slices.IndexFunc(t.grants, fits)]
+	}
+	return t.witness
+}
+
+func (p *person) findTally(s *scope) (int, bool) {
+	return slices.BinarySearchFunc(p.tallies, s.index, func(t *tally, index int) int { return cmp.Compare(t.scope.index, index) })
+}
+
+// tallyOn returns p's grants on s, or nil.
+func (p *person) tallyOn(s *scope) *tally {
+	if i, found := p.findTally(s); found {
+		return p.tallies[i]
+	}
+	return nil
+}
+
+// levelsOn returns the levels of p's grants on s itself.
+func (p *person) levelsOn(s *scope, l lens) levelSet {
+	if t := p.tallyOn(s); t != nil {
+		return t.levels[l]
+	}
+	return 0
+}
+
+type bitset []uint64
+
+func (b bitset) has(i int32) bool { return int(i/64) < len(b) && b[i/64]&(1<<(i%64)) != 0 }
+
+func (b *bitset) add(i int32) {
+	for int(i/64) >= len(*b) {
+		*b = append(*b, 0)
+	}
+	(*b)[i/64] |= 1 << (i % 64)
+}

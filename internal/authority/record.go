@@ -1,0 +1,229 @@
+package authority
+
+import (
+	"bytes"
+	"sort"
+
+	"harborline/internal/identity"
+)
+
+// Rules is the rule set that this package implements.
+const Rules = 1
+
+// Kind says what a record does.
+type Kind uint8
+
+// The kinds of record. The last three are the cuts.
+const (
+	KindGenesis Kind = iota + 1 // starts a space
+	KindDevice                  // enrols a device for a person
+	KindGroup                   // makes a scope under another
+	KindGrant                   // gives an audience a level on a scope
+	KindRevoke                  // cuts one grant
+	KindRemove                  // cuts a person's grants on a scope and below
+	KindRetire                  // cuts a device
+)
+
+var kindNames = [...]string{"none", "genesis", "device", "group", "grant", "revoke", "remove", "retire"}
+
+// String returns the kind's name.
+func (k Kind) String() string { return nameOf(kindNames[:], k) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// Record is one parsed authority record. It is immutable and safe to share.
+// An accessor for a field that the record lacks returns the zero value.
+type Record struct {
+	raw        []byte
+	id         RecordID
+	at         [idFields]uint32 // where each ID field lies in raw; 0 if absent
+	kind       Kind
+	level      Level
+	canShare   bool
+	seen, list idList
+	rare       *rareFields
+}
+
+// idField numbers the fields that hold one 32-byte value.
+type idField int
+
+const (
+	fieldSpace idField = iota
+	fieldSigner
+	fieldDevice
+	fieldVia
+	fieldScope
+	fieldPerson
+	fieldTarget
+	fieldNonce
+	idFields
+)
+
+// rareFields are those that grants and most cuts lack.
+type rareFields struct {
+	rules  uint64
+	chain  identity.Chain
+	notice *identity.Retirement
+}
+
+func (r *Record) has(f idField) bool { return r.at[f] != 0 }
+
+func (r *Record) field(f idField) [32]byte {
+	if !r.has(f) {
+		return [32]byte{}
+	}
+	return [32]byte(r.raw[r.at[f]:])
+}
+
+// ID returns the hash of the record's body.
+func (r *Record) ID() RecordID { return r.id }
+
+// Bytes returns the encoding that Parse reads. The caller must not change it.
+func (r *Record) Bytes() []byte { return r.raw }
+
+// Kind returns what the record does.
+func (r *Record) Kind() Kind { return r.kind }
+
+// IsCut reports whether the record is a revoke, a remove or a retire.
+func (r *Record) IsCut() bool { return r.kind >= KindRevoke }
+
+// Space returns the space that the record belongs to.
+func (r *Record) Space() SpaceID {
+	if r.kind == KindGenesis {
+		return SpaceID(r.id)
+	}
+	return r.field(fieldSpace)
+}
+
+// Seen returns the heads that the record's maker held.
+func (r *Record) Seen() []RecordID { return unpack[RecordID](r.seen) }
+
+// Signer returns the key that signed the record. Device records and relayed
+// retires have none.
+func (r *Record) Signer() identity.DeviceID { return r.field(fieldSigner) }
+
+// DeviceRecord returns the genesis or device record that enrolled the signer.
+func (r *Record) DeviceRecord() RecordID { return r.field(fieldDevice) }
+
+// Via returns the grant whose authority the signer used.
+func (r *Record) Via() RecordID { return r.field(fieldVia) }
+
+// Scope returns the scope of a grant or remove, or the parent of a group.
+func (r *Record) Scope() ScopeID { return r.field(fieldScope) }
+
+// Person returns whom a grant is to, or whom a remove cuts.
+func (r *Record) Person() identity.PersonID { return r.field(fieldPerson) }
+
+// Target returns the grant that a revoke cuts or that a device record rests
+// on, or the scope that a grant is to.
+func (r *Record) Target() RecordID { return r.field(fieldTarget) }
+
+// Audience returns whom a grant is to.
+func (r *Record) Audience() Audience {
+	if r.kind != KindGrant {
+		return Audience{}
+	}
+	return Audience{Person: r.Person(), Scope: ScopeID(r.Target())}
+}
+
+// Level returns what a grant gives.
+func (r *Record) Level() Level { return r.level }
+
+// CanShare reports whether a grant's audience may pass it on.
+func (r *Record) CanShare() bool { return r.canShare }
+
+// Overrides returns the removes that a grant is exempt from.
+func (r *Record) Overrides() []RecordID { return listIf[RecordID](r, r.kind == KindGrant) }
+
+// Keep returns the grants that a cut spares.
+func (r *Record) Keep() []RecordID { return listIf[RecordID](r, r.IsCut()) }
+
+// Owners returns the owners that a genesis names.
+func (r *Record) Owners() []identity.PersonID {
+	return listIf[identity.PersonID](r, r.kind == KindGenesis)
+}
+
+func listIf[T ~[32]byte](r *Record, applies bool) []T {
+	if !applies {
+		return nil
+	}
+	return unpack[T](r.list)
+}
+
+// Rules returns the rule set that a genesis fixes.
+func (r *Record) Rules() uint64 { return r.extras().rules }
+
+// Chain returns the device that a genesis or device record enrols, or that a
+// retire cuts.
+func (r *Record) Chain() identity.Chain { return r.extras().chain }
+
+// Notice returns the retirement notice that a retire carries, or nil.
+func (r *Record) Notice() *identity.Retirement { return r.extras().notice }
+
+func (r *Record) extras() rareFields {
+	if r.rare == nil {
+		return rareFields{}
+	}
+	return *r.rare
+}
+
+// Past returns every record that this one names, its genesis included. The
+// same ID may appear twice.
+func (r *Record) Past() []RecordID {
+	if r.kind == KindGenesis {
+		return nil
+	}
+	past := make([]RecordID, 0, r.seen.len()+r.list.len()+5)
+	for id := range r.named {
+		past = append(past, id)
+	}
+	return past
+}
+
+// named yields what Past returns, for a record other than a genesis.
+func (r *Record) named(yield func(RecordID) bool) {
+	for _, f := range [...]idField{fieldSpace, fieldDevice, fieldVia, fieldScope, fieldTarget} {
+		if r.has(f) && !yield(r.field(f)) {
+			return
+		}
+	}
+	for _, list := range [...]idList{r.seen, r.list} {
+		for i := range list.len() {
+			if !yield(list.at(i)) {
+				return
+			}
+		}
+	}
+}
+
+// idList is 32-byte IDs in ascending order, end to end.
+type idList []byte
+
+const idSize = 32
+
+func (l idList) len() int { return len(l) / idSize }
+
+func (l idList) at(i int) [32]byte { return [32]byte(l[i*idSize:]) }
+
+func (l idList) contains(id [32]byte) bool {
+	_, found := sort.Find(l.len(), func(i int) int { return bytes.Compare(id[:], l[i*idSize:][:idSize]) })
+	return found
+}
+
+func (l idList) valid() bool {
+	for i := 2 * idSize; i <= len(l); i += idSize {
+		if bytes.Compare(l[i-2*idSize:i-idSize], l[i-idSize:i]) >= 0 {
+			return false
+		}
+	}
+	return len(l)%idSize == 0
+}
+
+func unpack[T ~[32]byte](l idList) []T {
+	var ids []T
+	for i := range l.len() {
+		ids = append(ids, l.at(i))
+	}
+	return ids
+}

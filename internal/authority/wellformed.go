@@ -1,0 +1,184 @@
+package authority
+
+// Being well formed depends only on a record and its past, so every peer reaches
+// the same verdict, and none changes it later. Nothing in this file asks
+// whether a grant or device is still live.
+
+// checkAlone applies the conditions that need no other record.
+func (r *Record) checkAlone() error {
+	switch r.kind {
+	case KindGenesis:
+		return r.checkGenesis()
+	case KindGrant:
+		return r.checkTerms()
+	case KindRetire:
+		return r.checkRetire()
+	default:
+		return nil
+	}
+}
+
+func (r *Record) checkGenesis() error {
+	if r.list.len() > MaxOwners {
+		return malformed("a space has at most %d owners", MaxOwners)
+	}
+	if r.Signer() != r.Chain().Device() || !r.list.contains(r.Chain().Person()) {
+		return malformed("a genesis must be signed by an owner's device")
+	}
+	return nil
+}
+
+// checkTerms is the part of rule 2 that does not concern the parent.
+func (r *Record) checkTerms() error {
+	toScope := r.has(fieldTarget)
+	switch {
+	case r.level > Admin:
+		return malformed("level %d is unknown", r.level)
+	case toScope == r.has(fieldPerson):
+		return malformed("a grant is to one person or one scope")
+	case r.level == Hold && (toScope || r.canShare || r.has(fieldVia) || r.Scope() != r.Space().Root()):
+		return malformed("hold is granted only by an owner, to a person, on the whole space, and cannot be shared")
+	case toScope && (r.level > Write || r.canShare):
+		return malformed("a grant to a group is read or write, and cannot be shared")
+	}
+	return nil
+}
+
+// checkRetire says who may retire a device (rule 7).
+func (r *Record) checkRetire() error {
+	notice := r.Notice()
+	switch {
+	case r.Chain().IsZero():
+		return malformed("a retire names no device")
+	case r.relayed():
+		if notice == nil || r.list.len() > 0 {
+			return malformed("an unsigned retire carries a notice and keeps nothing")
+		}
+	case !r.Chain().Answers(r.Signer()) && (notice == nil || !notice.Names(r.Signer())):
+		return malformed("a retire must be signed by the device, one above it, its person, or an agent that its notice names")
+	}
+	return nil
+}
+
+// relayed reports whether r is a retire that merely passes a notice on.
+func (r *Record) relayed() bool { return r.kind == KindRetire && !r.has(fieldSigner) }
+
+// authorityOf resolves the signer's device record and via.
+func (g *Graph) authorityOf(r *Record) (*enrolment, *grant, error) {
+	signer := lookup[enrolment](g, r.DeviceRecord())
+	if signer == nil || signer.chain.Device() != r.Signer() {
+		return nil, nil, malformed("the signer is not the device that the record names")
+	}
+	if !r.has(fieldVia) {
+		return signer, nil, nil
+	}
+	via := lookup[grant](g, r.Via())
+	if via == nil || via.to != signer.person {
+		return nil, nil, malformed("via is not a grant to the signer")
+	}
+	return signer, via, nil
+}
+
+// namedScope resolves a scope that a record names. The public scope is not
+// among them (rule 9).
+func (g *Graph) namedScope(id ScopeID) (*scope, error) {
+	if s := g.scopeByID[id]; s != nil {
+		return s, nil
+	}
+	return nil, malformed("it names something other than the space or a group as a scope")
+}
+
+func (g *Graph) resolveDevice(r *Record) error {
+	holder := g.people[r.Chain().Person()]
+	if r.has(fieldTarget) {
+		if basis := lookup[grant](g, r.Target()); basis != nil && holder != nil && basis.to == holder {
+			return nil
+		}
+	} else if holder != nil && holder.owner {
+		return nil
+	}
+	return malformed("a device's person must be an owner, or the audience of the grant that it names")
+}
+
+func (g *Graph) resolveGroup(r *Record) (*scope, error) {
+	signer, via, err := g.authorityOf(r)
+	if err != nil {
+		return nil, err
+	}
+	parent, err := g.namedScope(r.Scope())
+	if err != nil {
+		return nil, err
+	}
+	if via == nil && !signer.person.owner || via != nil && !via.administers(parent) {
+		return nil, malformed("a group is made by an owner or an admin of its parent")
+	}
+	if parent.depth >= MaxGroupDepth {
+		return nil, malformed("groups nest at most %d deep", MaxGroupDepth)
+	}
+	return &scope{id: ScopeID(r.id), parent: parent, depth: parent.depth + 1}, nil
+}
+
+// resolveGrant returns the grant with all but its audience filled in.
+func (g *Graph) resolveGrant(r *Record) (*grant, error) {
+	signer, via, err := g.authorityOf(r)
+	if err != nil {
+		return nil, err
+	}
+	on, err := g.namedScope(r.Scope())
+	if err != nil {
+		return nil, err
+	}
+	if r.has(fieldTarget) {
+		if _, err := g.namedScope(ScopeID(r.Target())); err != nil {
+			return nil, err
+		}
+	}
+	// Rule 2.
+	if via == nil && !signer.person.owner || via != nil && !via.canIssue(on, r.level, r.has(fieldTarget)) {
+		return nil, malformed("a grant must come from an owner, or narrow a grant that may be passed on")
+	}
+	for i := range r.list.len() {
+		if c := lookup[cut](g, r.list.at(i)); c == nil || c.record.kind != KindRemove || c.record.Person() != r.Person() {
+			return nil, malformed("a grant overrides only removes of its audience")
+		}
+	}
+	return newGrant(r, signer, via, on), nil
+}
+
+// administers reports whether x is admin on s or above.
+func (x *grant) administers(s *scope) bool { return x.level == Admin && s.within(x.scope) }
+
+// canIssue reports whether x may be the parent of a grant on these terms (rule 2).
+func (x *grant) canIssue(on *scope, level Level, toScope bool) bool {
+	shares := x.canShare && x.scope == on && !toScope
+	return (shares || x.administers(on)) && level > Hold && level <= x.level && x.depth < MaxAncestors
+}
+
+// resolveCut checks a cut without changing the graph.
+func (g *Graph) resolveCut(r *Record) (c *cut, err error) {
+	for i := range r.list.len() {
+		if lookup[grant](g, r.list.at(i)) == nil {
+			return nil, malformed("a cut keeps only grants")
+		}
+	}
+	c = &cut{record: r, at: g.next()}
+	if r.kind == KindRetire {
+		return c, nil
+	}
+	if c.signer, c.via, err = g.authorityOf(r); err != nil {
+		return nil, err
+	}
+	if r.kind == KindRevoke {
+		if c.target = lookup[grant](g, r.Target()); c.target == nil || !mayCut(c.signer.person, c.via, c.target) {
+			return nil, malformed("the signer may not revoke that grant")
+		}
+		return c, nil
+	}
+	if c.scope, err = g.namedScope(r.Scope()); err != nil {
+		return nil, err
+	}
+	if c.via == nil && !c.signer.person.owner && c.signer.person.id != r.Person() {
+		return nil, malformed("a remove needs a via unless an owner or that person signs it")
+	}
+	return c, nil
+}
