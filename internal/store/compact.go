@@ -13,7 +13,7 @@ func (s *Store) wasteful(seg *segment) bool {
 	for _, e := range seg.slots {
 		held += e.size()
 	}
-	return held == 0 || seg.end-held >= max(held, compactSize)
+	return held == 0 || seg.end-held >= max(held, s.segmentSize/compactShare)
 }
 
 // compact replaces seg with its next generation, which has only the entries

@@ -109,15 +109,27 @@ func (s *Store) finishErasure() error {
 		if len(seg.stale) == 0 {
 			continue
 		}
+		// A compaction that is tried again reuses the names in the litter.
+		if err := s.sweep(); err != nil {
+			return failing(err)
+		}
 		if err := s.purge(seg); err != nil { // 4
 			return failing(err)
 		}
 	}
-	if err := s.remove(s.litter...); err != nil {
+	if err := s.sweep(); err != nil {
 		return failing(err)
 	}
-	s.litter, s.erasing = nil, false
+	s.erasing = false
 	return failing(s.clearIntent())
+}
+
+func (s *Store) sweep() error {
+	err := s.remove(s.litter...)
+	if err == nil {
+		s.litter = nil
+	}
+	return err
 }
 
 func (s *Store) recordErasure() error {

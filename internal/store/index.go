@@ -98,6 +98,9 @@ func (s *Store) saveIndex(seg *segment, content []byte) {
 // writeIndexes retires the segments that are sealed and durable: it closes
 // their files and writes their indexes. It needs tidyMu.
 func (s *Store) writeIndexes() {
+	if len(s.doomed) > 0 {
+		return // an index without them would erase some of them unrecorded
+	}
 	s.mu.Lock()
 	due := s.unindexed
 	s.unindexed = nil

@@ -18,8 +18,9 @@ const (
 	// on it, so that a bulk transfer's last Sync has little left to wait for.
 	writeBackSize = 1 << 20
 
-	// compactSize is the least waste for which a segment is rewritten.
-	compactSize = 256 << 10
+	// compactShare is the least waste for which a segment is rewritten, as a
+	// fraction of segmentSize: 256 KiB.
+	compactShare = 128
 
 	// punchSize is the least extent that is erased by freeing its blocks.
 	// Smaller ones are overwritten, which is quicker.
