@@ -122,9 +122,9 @@ linters:
             - {pkg: harborline/internal/item, desc: imports point down}
             - {pkg: harborline/internal/replicate, desc: imports point down}
         independent-checker:
-          files: ["**/load/check/**", "!$test"]
+          files: ["**/load/check/model/**", "!$test"]
           deny:
-            - {pkg: harborline/internal/authority, desc: the checker has its own model of the rules}
+            - {pkg: harborline/, desc: the checker has its own model of the rules}
 
   exclusions:
     rules:
