@@ -182,8 +182,10 @@ func (c *Client) ReadAll(ctx context.Context, doc Doc, version string) ([]byte, 
 
 // Chunk is a piece of a version's content, stored as one blob.
 type Chunk struct {
-	// Blob is the hash of the chunk's ciphertext.
-	Blob string `json:"blob"`
+	// Index is the chunk's position in the version.
+	Index int `json:"index"`
+	// Blob is the hash of the chunk's ciphertext. Events leave it out.
+	Blob string `json:"blob,omitempty"`
 	// Size is the length of the plaintext.
 	Size int `json:"size"`
 	// Data is the plaintext. Only events carry it.

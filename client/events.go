@@ -32,6 +32,8 @@ const (
 	EventName EventKind = "name"
 	// EventScopeLost is the loss of access to a scope.
 	EventScopeLost EventKind = "scope_lost"
+	// EventExported is unsaved work written to a folder, because its scope was lost.
+	EventExported EventKind = "exported"
 	// EventInSync is a space found equal to another peer's copy.
 	EventInSync EventKind = "in_sync"
 	// EventNotice is a stranger's grant that waits for consent.
@@ -58,7 +60,7 @@ type Event struct {
 	State State `json:"state,omitempty"`
 	// Records are the IDs of the new authority records; of a large batch, the cuts and the last ones.
 	Records []string `json:"records,omitempty"`
-	// Exported is the folder to which unsaved work was written when a scope was lost.
+	// Exported is the folder of an EventExported.
 	Exported string `json:"exported,omitempty"`
 	// Missed counts the dropped events.
 	Missed int `json:"missed,omitempty"`

@@ -15,6 +15,8 @@ type Space struct {
 	Name   string   `json:"name,omitempty"`
 	Link   string   `json:"link"`
 	Owners []string `json:"owners"`
+	// Hosts are device IDs. A space with none syncs only between devices that are online together.
+	Hosts []string `json:"hosts"`
 	// Level is this device's level on the space itself.
 	Level Level `json:"level"`
 }

@@ -48,8 +48,8 @@ func (o WriteOptions) params(doc Doc, more ...string) url.Values {
 		"base", o.Base, "fork", flag(o.Fork), "merge", strings.Join(o.Merge, ","), "create", flag(o.Create))...)
 }
 
-// check turns a state short of the one waited for into an error.
-func (o WriteOptions) check(got State) error {
+// Check returns an error of [CodeTimeout] if got is short of the state to wait for.
+func (o WriteOptions) Check(got State) error {
 	want := o.Wait
 	if want == "" {
 		want = Saved
@@ -76,7 +76,7 @@ func (c *Client) write(ctx context.Context, r request, opts WriteOptions) (Writt
 	if err != nil {
 		return w, err
 	}
-	return w, opts.check(w.State)
+	return w, opts.Check(w.State)
 }
 
 // Put writes content as a new version of doc, creating the document if need
@@ -120,7 +120,7 @@ func (c *Client) Await(ctx context.Context, scope, version string, opts WriteOpt
 	if err != nil {
 		return "", err
 	}
-	return p.State, opts.check(p.State)
+	return p.State, opts.Check(p.State)
 }
 
 // Piece is part of a commit: one new chunk, or a run of the base version's
@@ -205,7 +205,7 @@ func (c *Client) Import(ctx context.Context, scope string, files iter.Seq2[File,
 	if err != nil {
 		return out, err
 	}
-	return out, opts.check(out.State)
+	return out, opts.Check(out.State)
 }
 
 func writeFiles(w io.Writer, files iter.Seq2[File, error]) error {
