@@ -44,6 +44,8 @@ linters:
         - (io.ReadCloser).Close
         - (net.Conn).Close
         - (net.Listener).Close
+        - (*harborline/internal/wire.Conn).Close
+        - (*harborline/internal/wire.socket).Close
     nolintlint:
       require-explanation: true
       require-specific: true
