@@ -1,0 +1,33 @@
+package document
+
+// Size caps. A manifest or page past any of them is invalid.
+const (
+	// MaxChunk bounds one chunk.
+	MaxChunk = 1 << 20
+	// MaxSize bounds a document.
+	MaxSize = 1 << 40
+	// MaxChunks bounds a document's chunks by count.
+	MaxChunks = 1 << 29
+	// MaxKept bounds the chunks of a version from which Commit keeps some.
+	MaxKept = 1 << 18
+	// MaxPath bounds a path, and MaxName each part of it, in bytes.
+	MaxPath = 1024
+	MaxName = 255
+
+	// maxRoot is the most references that a version carries itself.
+	maxRoot = 32
+	// A page has minPage to maxPage references, unless it is the last.
+	minPage = 8
+	maxPage = 128
+	// maxDepth bounds the levels of pages. With minPage it allows MaxChunks.
+	maxDepth = 10
+)
+
+// Bounds on the memory of one write.
+const (
+	// window is how much input is cut and encrypted at a time.
+	window = 2 << 20
+	// lookAhead is how many chunks of the base version, either side of the
+	// place being written, can be reused: about 170 MB each way.
+	lookAhead = 16 << 10
+)

@@ -1,0 +1,54 @@
+package seal
+
+import (
+	"fmt"
+
+	"harborline/internal/identity"
+)
+
+const (
+	epochFormat = 1
+	linkContext = "harborline epoch link 1"
+	linkSize    = nonceSize + padUnit + tagSize
+)
+
+// Epoch is the sealed part of an Epoch item.
+type Epoch struct {
+	// Links has one entry for each of the item's parents, in order.
+	Links []Link
+	// Bundle commits to the epoch's secret and carries its inline envelopes.
+	Bundle
+}
+
+// Link is an earlier epoch's secret, sealed under a later one's.
+type Link []byte
+
+// Epoch encodes an epoch for this secret, which opens the earlier secrets.
+func (s *Secret) Epoch(earlier []*Secret, inline []identity.EncryptionKey) []byte {
+	raw := []byte{epochFormat}
+	for _, old := range earlier {
+		raw = append(raw, s.Seal([]byte(linkContext), old.key[:])...)
+	}
+	return s.Bundle(inline).Append(raw)
+}
+
+// ParseEpoch decodes the sealed part of an item that has this many parents.
+// The result keeps raw.
+func ParseEpoch(raw []byte, parents int) (Epoch, error) {
+	if len(raw) < 1+parents*linkSize || raw[0] != epochFormat {
+		return Epoch{}, fmt.Errorf("%w: truncated epoch, or an unknown format", ErrInvalid)
+	}
+	raw = raw[1:]
+	links := make([]Link, parents)
+	for i := range links {
+		links[i], raw = raw[:linkSize:linkSize], raw[linkSize:]
+	}
+	bundle, err := ParseBundle(raw)
+	return Epoch{Links: links, Bundle: bundle}, err
+}
+
+// OpenLink returns the earlier secret that c commits to, and nothing else.
+func (d Domain) OpenLink(c Commitment, link Link, later *Secret) (*Secret, error) {
+	key, err := later.Open([]byte(linkContext), link)
+	return d.accept(c, key, err)
+}
