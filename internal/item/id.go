@@ -3,9 +3,9 @@ package item
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
 
 	"harborline/internal/authority"
+	"harborline/internal/codec"
 )
 
 // ID names an item: the hash of its encoding without the signature.
@@ -74,18 +74,12 @@ func (id *ResourceID) UnmarshalText(text []byte) (err error) {
 }
 
 // ParseID reads a version ID from hex.
-func ParseID(s string) (ID, error) { return parseHex("version ID", s) }
+func ParseID(s string) (ID, error) { return codec.ParseID[ID]("version ID", s) }
 
 // ParseBlobID reads a blob hash from hex.
-func ParseBlobID(s string) (BlobID, error) { return parseHex("blob hash", s) }
+func ParseBlobID(s string) (BlobID, error) { return codec.ParseID[BlobID]("blob hash", s) }
 
 // ParseResourceID reads a resource ID from hex.
-func ParseResourceID(s string) (ResourceID, error) { return parseHex("resource ID", s) }
-
-func parseHex(what, s string) ([32]byte, error) {
-	b, err := hex.DecodeString(s)
-	if err != nil || len(b) != 32 {
-		return [32]byte{}, fmt.Errorf("a %s is 64 hex digits, not %.80q", what, s)
-	}
-	return [32]byte(b), nil
+func ParseResourceID(s string) (ResourceID, error) {
+	return codec.ParseID[ResourceID]("resource ID", s)
 }

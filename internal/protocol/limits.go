@@ -1,0 +1,13 @@
+package protocol
+
+// Size caps. A frame past any of them is refused by Decode.
+const (
+	// MaxIDs bounds the item IDs in one message.
+	MaxIDs = 1024
+	// MaxRecords bounds the authority records in one message.
+	MaxRecords = 256
+	// MaxLandmarks bounds the landmarks that go with announced heads.
+	MaxLandmarks = 64
+	// MaxChain bounds the certificate chain in a Hello, in bytes.
+	MaxChain = 64 << 10
+)

@@ -1,0 +1,177 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/protocol"
+)
+
+// catchUp decides whether a node's records are recent enough to serve stored content by.
+type catchUp struct {
+	// done is set once the node has compared records since it started or woke.
+	done  bool
+	since time.Time
+	// slept is set if it had caught up before, in this process, so its disk is not old.
+	slept bool
+	// witness is set if the space has caught up in this incarnation of the store.
+	witness bool
+	// seeding is set while a host that had an empty or restored store fetches content.
+	seeding bool
+
+	// behindHost and behindDevice are set while such a member has announced heads that are not here.
+	behindHost, behindDevice bool
+	// lostHeads were announced by a host whose connection then ended.
+	lostHeads []authority.RecordID
+	lostUntil time.Time
+	// The pauses that devices cause are charged to spent, which starts afresh each window.
+	spent              time.Duration
+	charged, windowEnd time.Time
+}
+
+// current reports whether stored content may be served.
+func (s *space) current() bool {
+	u := &s.catchUp
+	return u.done && !u.behindHost && (!u.behindDevice || u.spent >= pauseBudget)
+}
+
+// fallBehind makes the space catch up again.
+func (s *space) fallBehind() {
+	u := &s.catchUp
+	u.slept, u.done, u.since = u.slept || u.done, false, s.n.now
+	s.wakeIn(0)
+}
+
+// updatePause follows a change in what members have announced, or in what is held.
+func (s *space) updatePause() {
+	u, now, was := &s.catchUp, s.n.now, s.current()
+	if u.behindDevice {
+		u.spent += now.Sub(u.charged)
+	}
+	if u.charged = now; now.After(u.windowEnd) {
+		u.spent, u.windowEnd = 0, now.Add(pauseWindow)
+	}
+	if u.lostHeads = s.absent(u.lostHeads); s.due(u.lostUntil) {
+		u.lostHeads, u.lostUntil = nil, time.Time{}
+	}
+	u.behindHost, u.behindDevice = len(u.lostHeads) > 0, false
+	for _, c := range s.channels {
+		if len(c.records.missing) > 0 && c.membership == authority.Member {
+			u.behindHost, u.behindDevice = u.behindHost || c.host, u.behindDevice || !c.host
+		}
+	}
+	if u.behindDevice && u.spent < pauseBudget {
+		s.wakeIn(pauseBudget - u.spent)
+	}
+	if !was && s.current() {
+		s.stir()
+	}
+}
+
+// absent filters, in place, the records that are not here.
+func (s *space) absent(ids []authority.RecordID) []authority.RecordID {
+	if s.graph == nil {
+		return ids
+	}
+	return slices.DeleteFunc(ids, s.graph.Has)
+}
+
+func (s *space) tickCatchUp() {
+	u := &s.catchUp
+	if u.behindDevice || !u.lostUntil.IsZero() {
+		s.updatePause()
+	}
+	if !u.done && s.membership != authority.Stranger && s.heardEnough() {
+		seed := s.host && !u.witness
+		s.finishCatchUp()
+		if u.seeding = u.seeding || seed; seed {
+			s.compareAll(nil, 0)
+		}
+	}
+	if u.seeding && !slices.ContainsFunc(s.channels, (*channel).mayHaveMore) {
+		u.seeding = false
+		s.stir()
+	}
+}
+
+// mayHaveMore reports whether the other end is a host whose content has yet to be compared.
+func (c *channel) mayHaveMore() bool {
+	return c.host && c.space.host && c.mode == protocol.Full && c.theirs&protocol.Ready != 0 && c.link.well() && !c.inSync()
+}
+
+// heardEnough applies the rule for catching up. Every reachable host that the
+// node has asked must have answered, and someone must vouch for the result:
+//
+//   - for a host, another host or an owner's device, because its own disk may be old;
+//   - for a device, a host, or after a wait any member;
+//   - failing those, the node itself, if its store was not wiped or restored and it
+//     is a device, the only host, or a host that merely slept.
+func (s *space) heardEnough() bool {
+	u, self := &s.catchUp, s.n.self
+	waited := s.due(u.since.Add(catchUpWait))
+	var byHost, byOwner, byMember bool
+	for _, c := range s.channels {
+		if c.answered() && c.membership == authority.Member && c.theirs&protocol.Witness != 0 {
+			byHost, byOwner, byMember = byHost || c.host, byOwner || s.graph.IsOwner(c.link.peer), true
+		}
+	}
+	alone := true
+	for _, host := range s.graph.Hosts() {
+		if host != self {
+			alone = false
+			if !waited && s.awaits(host) {
+				return false
+			}
+		}
+	}
+	if s.host {
+		return byHost || byOwner || (u.witness && (alone || (u.slept && waited)))
+	}
+	return byHost || ((waited || alone) && (byMember || u.witness))
+}
+
+// awaits reports whether a host has been asked, or will be, and may yet answer.
+func (s *space) awaits(host identity.DeviceID) bool {
+	asked := false
+	for _, c := range s.channels {
+		if c.link.peer == host {
+			if c.answered() {
+				return false
+			}
+			asked = true
+		}
+	}
+	r := s.n.remotes[host]
+	if r == nil {
+		return asked || s.host
+	}
+	return asked || (r.failures == 0 && (s.host || r.dialing))
+}
+
+func (s *space) finishCatchUp() {
+	u := &s.catchUp
+	u.done = true
+	if !u.witness {
+		u.witness = true
+		if len(s.n.disk.unwritten) == 0 { // The mark must not outlive the records that it speaks of.
+			s.n.remember(witnessMark(s.id, s.n.cfg.Store.Incarnation()))
+			s.n.wantSync()
+		}
+	}
+	s.reroute()
+	s.stir()
+}
+
+// Release lets a space be served by the records that are here. It is for an
+// operator who knows that the space's other hosts and its owners are gone for good.
+func (n *Node) Release(id authority.SpaceID) error {
+	n.lock()
+	defer n.unlock()
+	s, err := n.known(id)
+	if err == nil {
+		s.finishCatchUp()
+	}
+	return err
+}

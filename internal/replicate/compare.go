@@ -1,0 +1,242 @@
+package replicate
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"harborline/internal/digest"
+	"harborline/internal/gate"
+	"harborline/internal/item"
+	"harborline/internal/protocol"
+)
+
+// shelfView is where one shelf stands on one channel.
+type shelfView struct {
+	// shared is set if both ends may hold the shelf.
+	shared bool
+	// settled is set once it has been compared, and nothing is known to have been missed since.
+	settled bool
+	// due is when to compare it next, and until when to give up on the comparison under way.
+	due, until time.Time
+	// lacks collects what the other end turns out to lack, to be sent in order at the end.
+	lacks []*entry
+}
+
+// restartCompare follows anything that may have made the other end miss items.
+// Both ends usually notice, and the one that opened the channel goes first.
+func (c *channel) restartCompare(sh *shelf) {
+	c.views[sh.slot].settled = false
+	if c.opener {
+		c.compareLater(sh, 0)
+	} else {
+		c.compareLater(sh, compareYield)
+	}
+}
+
+func (c *channel) compareLater(sh *shelf, in time.Duration) {
+	if c.shares(sh) && c.mode == protocol.Full && !c.closed {
+		v := &c.views[sh.slot]
+		v.due = earlier(v.due, c.space.wakeIn(in))
+	}
+}
+
+// changed books a routine comparison. Pushes should have kept the two ends equal; this proves it.
+func (c *channel) changed(sh *shelf) {
+	if c.opener && c.shares(sh) && c.views[sh.slot].due.IsZero() {
+		c.compareLater(sh, compareEvery+time.Duration(c.link.n.jitter.Int64N(int64(compareEvery))))
+	}
+}
+
+// compareAll books a comparison with everyone, of one shelf or with nil of all.
+func (s *space) compareAll(only *shelf, in time.Duration) {
+	for _, c := range s.channels {
+		for _, sh := range s.shelves {
+			if only == nil || sh == only {
+				c.compareLater(sh, in)
+			}
+		}
+	}
+}
+
+func (s *space) compareHosts() {
+	for _, c := range s.channels {
+		for _, sh := range s.shelves {
+			if c.host {
+				c.compareLater(sh, compareSoon)
+			}
+		}
+	}
+}
+
+func (c *channel) comparing() bool {
+	return slices.ContainsFunc(c.views, func(v shelfView) bool { return !v.until.IsZero() })
+}
+
+// progressed keeps comparisons alive while items are arriving.
+func (c *channel) progressed() {
+	for i := range c.views {
+		if v := &c.views[i]; !v.until.IsZero() {
+			v.until = c.link.n.now.Add(compareTimeout)
+		}
+	}
+}
+
+// inSync reports whether the two ends hold the same, but for what is on its way.
+func (c *channel) inSync() bool {
+	return c.mode == protocol.Full && c.answered() && c.link.well() &&
+		slices.ContainsFunc(c.views, func(v shelfView) bool { return v.shared }) &&
+		!slices.ContainsFunc(c.views, func(v shelfView) bool { return v.shared && !v.settled })
+}
+
+func (c *channel) noteSync() {
+	if s := c.space; c.inSync() {
+		c.lastSync, s.lastSync = s.n.now, s.n.now
+		s.n.emit(Event{Kind: InSync, Space: s.id, Device: c.link.peer})
+		s.tickCatchUp()
+	}
+}
+
+func (c *channel) tickCompare() {
+	s := c.space
+	for i := range c.views {
+		v, sh := &c.views[i], s.shelves[i]
+		if s.due(v.until) {
+			v.until, v.lacks = time.Time{}, nil
+			c.compareLater(sh, 0)
+		}
+		switch {
+		case !v.until.IsZero() || !s.due(v.due):
+		case !v.shared || c.mode != protocol.Full:
+			v.due = time.Time{}
+		case c.view().Content(c.link.peer, sh.Scope) != gate.Send || !c.takesContent() || c.theirs&protocol.NoRoom != 0 && v.settled,
+			v.settled && len(c.lanes[bulkLane]) > 0:
+			s.wakeIn(c.pollDelay())
+		default:
+			v.due, v.until = time.Time{}, s.wakeIn(compareTimeout)
+			c.send(storedLane, &protocol.Compare{Shelf: sh.Shelf, Data: sh.set.Probe()})
+			if !v.settled && !sh.Envelopes {
+				c.offerOwnEnvelopes(sh.scope)
+			}
+		}
+	}
+}
+
+// pollDelay is how long a comparison that cannot start waits before it looks again.
+func (c *channel) pollDelay() time.Duration {
+	if c.answered() && !c.recordsSent() && c.link.well() {
+		return 5 * time.Millisecond // Records are on their way out, and nothing announces the last.
+	}
+	return retryEvery
+}
+
+func (c *channel) shelf(name protocol.Shelf) *shelf {
+	sc := c.space.byScope[name.Scope]
+	if !c.accepts(sc) {
+		return nil
+	}
+	sh := sc.main
+	if name.Envelopes {
+		sh = sc.sealed
+	}
+	if !c.shares(sh) {
+		return nil
+	}
+	return sh
+}
+
+func (c *channel) onCompare(m *protocol.Compare) error {
+	sh := c.shelf(m.Shelf)
+	if sh == nil {
+		return nil
+	}
+	reply, send, err := sh.set.Step(m.Data)
+	if err != nil {
+		return err
+	}
+	s, v := c.space, &c.views[sh.slot]
+	if digest.IsProbe(m.Data) {
+		v.due = time.Time{}
+	}
+	v.until = s.wakeIn(compareTimeout)
+	for _, id := range send {
+		v.lacks = append(v.lacks, s.items[id])
+	}
+	if reply == nil {
+		c.concede(sh, true)
+		return nil
+	}
+	if len(v.lacks) > sh.set.Len() { // Only repeats can make it so long.
+		slices.SortFunc(v.lacks, bySeq)
+		v.lacks = slices.Compact(v.lacks)
+	}
+	c.send(storedLane, &protocol.Compare{Shelf: m.Shelf, Data: reply})
+	return nil
+}
+
+func (c *channel) onCompared(m *protocol.Compared) {
+	sh := c.shelf(m.Shelf)
+	if sh == nil {
+		return
+	}
+	if m.Ask {
+		c.concede(sh, false)
+	}
+	s, v := c.space, &c.views[sh.slot]
+	v.until = time.Time{}
+	s.wakeAt(v.due)
+	if v.settled {
+		c.lastSync, s.lastSync = s.n.now, s.n.now
+		return
+	}
+	v.settled = true
+	if s.n.disk.unsynced > 0 {
+		s.n.wantSync()
+	}
+	c.noteSync()
+}
+
+// concede ends this side of a comparison: it queues what the other end lacks, and a Compared behind it.
+func (c *channel) concede(sh *shelf, ask bool) {
+	v := &c.views[sh.slot]
+	lacks := v.lacks
+	v.lacks = nil
+	if c.theirs&protocol.NoRoom != 0 {
+		lacks = nil // It compares again when it has room.
+	}
+	slices.SortFunc(lacks, forCatchUp)
+	var list []*entry
+	for _, e := range lacks {
+		list = append(list, e)
+		if e.kind == item.Epoch && !c.host {
+			list = append(list, c.space.envelopes[address{e, c.link.peer}]...)
+		}
+	}
+	if len(c.lanes[bulkLane]) > maxQueuedBulk+2*len(c.space.items) { // It asks and never reads.
+		c.link.port.Close()
+		return
+	}
+	c.queueStored(bulkLane, list, protocol.Bulk|protocol.Repair)
+	c.send(bulkLane, &protocol.Compared{Shelf: sh.Shelf, Ask: ask})
+}
+
+func bySeq(a, b *entry) int { return cmp.Compare(a.seq, b.seq) }
+
+// forCatchUp puts keys and notes first, then documents from the most recently
+// changed, and vouches last. Nothing comes before an item that it needs.
+func forCatchUp(a, b *entry) int {
+	return cmp.Or(cmp.Compare(b.urgency(), a.urgency()), bySeq(a, b))
+}
+
+func (e *entry) urgency() uint64 {
+	switch {
+	case e.kind == item.Vouch:
+		return 0
+	case e.doc == nil:
+		return math.MaxUint64
+	case len(e.doc.versions) == 0:
+		return 1
+	}
+	return 1 + e.doc.versions[len(e.doc.versions)-1].seq
+}

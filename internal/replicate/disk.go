@@ -1,0 +1,210 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/store"
+)
+
+// disk tracks what the store has made durable, and who is waiting for it.
+type disk struct {
+	last, durable store.Ref
+	// lastCut and lastRepair are the latest entries of those sorts.
+	lastCut, lastRepair store.Ref
+	unsynced            int // bytes
+	// err is why the last append or sync failed.
+	err error
+	// unwritten are records in force that the store has not taken yet.
+	unwritten []*authority.Record
+	owed      []owedReceipt
+	erasures  []erasure
+
+	commitNow signal
+	lazyAt    time.Time
+}
+
+// erasure is entries to remove from the store, and what to do once they are gone.
+type erasure struct {
+	refs []store.Ref
+	done func()
+}
+
+// append buffers an entry. It is synced soon, or at once after wantSync.
+func (n *Node) append(meta []byte, body ...[]byte) (store.Ref, error) {
+	d := &n.disk
+	if d.lazyAt.IsZero() {
+		d.lazyAt = n.now.Add(lazySync + time.Duration(n.jitter.Int64N(int64(lazySync))))
+	}
+	ref, err := n.cfg.Store.Append(meta, body...)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrNoRoom, err)
+	}
+	d.last = ref
+	d.unsynced += len(meta)
+	for _, piece := range body {
+		d.unsynced += len(piece)
+	}
+	if d.unsynced >= syncAtBytes {
+		n.wantSync()
+	}
+	return ref, nil
+}
+
+// remember appends a mark whose loss would only cost a repeated question.
+func (n *Node) remember(mark []byte) {
+	if _, err := n.append(mark); err != nil {
+		n.cfg.Log.Debug("a mark was not stored", "error", err)
+	}
+}
+
+// storeRecord appends a record, or keeps it for later if the disk is full.
+func (n *Node) storeRecord(r *authority.Record) store.Ref {
+	d := &n.disk
+	if len(d.unwritten) == 0 {
+		if ref, err := n.append(meta(tagRecord, r.Space(), 0), r.Bytes()); err == nil {
+			if r.IsCut() {
+				d.lastCut = ref
+				n.wantSync()
+			}
+			return ref
+		}
+	}
+	d.unwritten = append(d.unwritten, r)
+	return 0
+}
+
+func (n *Node) wantSync() { n.disk.commitNow.raise() }
+
+func (n *Node) tickDisk() {
+	if n.reached(n.disk.lazyAt) {
+		n.disk.lazyAt = time.Time{}
+		n.wantSync()
+	}
+}
+
+// CommitWanted reports, once, whether anything has asked for a Commit. It is for
+// a caller that drives the node itself.
+func (n *Node) CommitWanted() bool {
+	select {
+	case <-n.disk.commitNow:
+		return true
+	default:
+		return false
+	}
+}
+
+// Commit makes everything so far durable, and sends the receipts that waited for
+// it. Only one goroutine may call it.
+func (n *Node) Commit() {
+	d := &n.disk
+	n.lock()
+	bytes := d.unsynced
+	d.lazyAt = time.Time{}
+	n.unlock()
+
+	ref, err := n.cfg.Store.Sync()
+
+	n.lock()
+	defer n.unlock()
+	defer n.progress.fire()
+	if err != nil {
+		if d.err == nil {
+			n.cfg.Log.Error("the store cannot write", "error", err)
+		}
+		d.err = fmt.Errorf("%w: %w", ErrNoRoom, err)
+		d.lazyAt = n.now.Add(retryEvery)
+		return
+	}
+	d.err, d.durable = nil, max(d.durable, ref)
+	d.unsynced -= bytes
+	n.audit(Audit{Kind: AuditDurable, Ref: d.durable})
+	n.payReceipts()
+
+	unwritten := d.unwritten
+	d.unwritten = nil
+	for _, r := range unwritten {
+		n.storeRecord(r)
+	}
+	if len(d.unwritten) < len(unwritten) {
+		n.wantSync()
+	}
+}
+
+// Sync returns once everything that the node holds now is durable.
+func (n *Node) Sync(ctx context.Context) error {
+	return n.syncTo(ctx, func() store.Ref { return n.disk.last })
+}
+
+// Seen returns once every cut that is in force is durable. Call it before
+// reporting anything that depends on one.
+func (n *Node) Seen(ctx context.Context) error {
+	return n.syncTo(ctx, func() store.Ref { return n.disk.lastCut })
+}
+
+func (n *Node) syncTo(ctx context.Context, target func() store.Ref) error {
+	var ref store.Ref
+	return n.wait(ctx, func() (*broadcast, error) {
+		if ref == 0 && len(n.disk.unwritten) == 0 {
+			ref = target()
+		}
+		if len(n.disk.unwritten) == 0 && n.disk.durable >= ref {
+			return nil, nil
+		}
+		n.wantSync()
+		return &n.progress, n.disk.err
+	})
+}
+
+// Throttle holds bulk work back while the disk or the observer is behind, which
+// keeps memory bounded however much there is to write.
+func (n *Node) Throttle(ctx context.Context) error {
+	return n.wait(ctx, func() (*broadcast, error) {
+		if n.disk.unsynced < throttleAtBytes && n.events.bytes <= maxEventBytes {
+			return nil, nil
+		}
+		return &n.progress, n.disk.err
+	})
+}
+
+// discard removes an entry that a later one replaces.
+func (n *Node) discard(ref store.Ref) { n.erase(erasure{refs: []store.Ref{ref}}) }
+
+func (n *Node) erase(e erasure) {
+	n.disk.erasures = append(n.disk.erasures, e)
+	n.wakeAt(n.now)
+}
+
+// Sweep removes from the store what the node has dropped. Only one goroutine may call it.
+func (n *Node) Sweep() {
+	n.lock()
+	list := n.disk.erasures
+	n.disk.erasures = nil
+	n.unlock()
+	if len(list) == 0 {
+		return
+	}
+	var refs []store.Ref
+	for _, e := range list {
+		refs = append(refs, e.refs...)
+	}
+	// The cut, or the copy that replaces these, goes to disk first.
+	_, syncErr := n.cfg.Store.Sync()
+	err := errors.Join(syncErr, n.cfg.Store.Erase(refs))
+
+	n.lock()
+	defer n.unlock()
+	if err != nil {
+		n.cfg.Log.Error("the store cannot erase", "error", err)
+		n.disk.erasures = append(n.disk.erasures, list...)
+		return
+	}
+	for _, e := range list {
+		if e.done != nil {
+			e.done()
+		}
+	}
+}

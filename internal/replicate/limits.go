@@ -1,0 +1,115 @@
+package replicate
+
+import "time"
+
+// What another peer can make this one keep.
+const (
+	// maxChannels bounds the spaces open on one connection.
+	maxChannels = 16384
+	// maxControl bounds the unsent small messages of one channel. Past it the connection is closed.
+	maxControl = 8192
+	// maxQueuedLive and maxQueuedBulk bound the unsent pushes of one channel.
+	// Past them the reader falls back to a comparison.
+	maxQueuedLive = 2048
+	maxQueuedBulk = 65536
+	// maxHeldBytes bounds the bodies that one connection's queues keep in memory.
+	// Further pushes are read from disk when their turn comes.
+	maxHeldBytes = 4 << 20
+	// maxParkedBytes bounds the items that wait for one that they need, for each connection.
+	maxParkedBytes = 8 << 20
+	// maxOfferedBytes bounds the records of spaces that this peer is not yet known
+	// to belong to, over all connections.
+	maxOfferedBytes = 128 << 20
+	// maxHandOverBytes bounds what one device may send of a space or scope that it is not in.
+	maxHandOverBytes = 256 << 20
+	// maxOverheadBytes bounds one author's keys, notes and vouches in one space.
+	maxOverheadBytes = 256 << 20
+	// maxExpected bounds the hinted items that a space is waiting for.
+	maxExpected = 8192
+	// maxSeeds bounds the peers that a link or notice may name.
+	maxSeeds = 64
+)
+
+// Sizes of units of work.
+const (
+	// batchBytes is where a write to a connection stops taking more messages.
+	batchBytes = 256 << 10
+	// recordsPerFrame keeps a long run of records from holding up live writes.
+	recordsPerFrame = 64
+	// confirmsPerRound bounds the IDs that a space asks receipts for at one time.
+	confirmsPerRound = 4096
+	// syncAtBytes starts an fsync that nobody asked for, and throttleAtBytes holds
+	// bulk work back, so that a receipt never waits for much unrelated data.
+	syncAtBytes     = 4 << 20
+	throttleAtBytes = 16 << 20
+	// maxEventBytes holds bulk work back while the observer is behind.
+	maxEventBytes = 16 << 20
+	// bulkInFlight is how many bulk frames of one connection are verified at once.
+	bulkInFlight = 32
+)
+
+// Timing.
+const (
+	// tickEvery is the longest gap between ticks, and sleepGap the gap that means
+	// that this process was suspended.
+	tickEvery = time.Second
+	sleepGap  = 4 * time.Second
+
+	// A connection that has sent nothing for beatAfter sends a Beat. One that has
+	// heard nothing for stallAfter is not relied on, and after deadAfter is closed.
+	beatAfter  = 1900 * time.Millisecond
+	stallAfter = 4 * time.Second
+	deadAfter  = 7 * time.Second
+	// minPingWait is the least time that a suspected peer has to answer.
+	minPingWait = 300 * time.Millisecond
+	// unusedAfter closes a connection that carries no space.
+	unusedAfter = 20 * time.Second
+
+	dialTimeout = 5 * time.Second
+	// grace is how long a preferred peer may take to answer before the next is tried too.
+	grace = 700 * time.Millisecond
+	// Redials back off from minBackoff to hostBackoff for a host, and otherBackoff for others.
+	minBackoff   = 100 * time.Millisecond
+	hostBackoff  = 2 * time.Second
+	otherBackoff = 10 * time.Second
+	// returnAfter is how long a preferred host must be well before it is used again.
+	returnAfter = 10 * time.Second
+	// lingerAfterRemoval is how long a removed device listens for a new grant.
+	lingerAfterRemoval = 10 * time.Minute
+
+	// catchUpWait is how long a starting peer waits for hosts that do not answer.
+	catchUpWait = 3 * time.Second
+	// Devices that announce records and do not deliver them may pause a space
+	// for pauseBudget in every pauseWindow.
+	pauseBudget = 2 * time.Second
+	pauseWindow = 30 * time.Second
+
+	// minHedge is the least wait for a receipt before a second peer is asked.
+	minHedge = 100 * time.Millisecond
+	// hintDelay gathers hints, and hintPatience is how long a hinted item may
+	// still take to come by its usual way.
+	hintDelay    = 250 * time.Millisecond
+	hintPatience = 150 * time.Millisecond
+
+	// compareSoon gathers changes before a comparison that one of them calls for.
+	compareSoon = 100 * time.Millisecond
+	// compareYield is how long the side that did not open a channel leaves it to the other to compare.
+	compareYield = time.Second
+	// compareTimeout restarts a comparison that has made no progress.
+	compareTimeout = 5 * time.Second
+	// compareEvery repeats the comparison of a scope that has changed.
+	compareEvery = 30 * time.Second
+	// retryEvery paces whatever is asked again until it is answered.
+	retryEvery = time.Second
+	maxRetry   = 8 * time.Second
+	// parkFor is how long an item waits for one that it needs.
+	parkFor = 10 * time.Second
+	// keyPatience is how long an envelope may trail its epoch.
+	keyPatience = 100 * time.Millisecond
+	// reviewAfter lets the vouches that go with a cut arrive before a device acts on it.
+	reviewAfter = time.Second
+	// lazySync is how long what nobody waits for may stay unsynced.
+	lazySync = 10 * time.Second
+	// commitGap is the least time between the starts of two fsyncs, so that a busy peer groups its commits.
+	commitGap = 3 * time.Millisecond
+)

@@ -1,0 +1,212 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/gate"
+	"harborline/internal/identity"
+	"harborline/internal/protocol"
+)
+
+// Link is one connection to another peer. It carries a channel for each space
+// that the side that dialled has opened.
+type Link struct {
+	n      *Node
+	port   *gate.Port
+	peer   identity.DeviceID
+	dialed bool
+	// chain says whose device dialled in.
+	chain  identity.Chain
+	since  time.Time
+	closed bool
+
+	channels    map[protocol.Channel]*channel
+	lastChannel protocol.Channel
+	// unattached are channels for spaces that this node does not have.
+	unattached []*channel
+	usedAt     time.Time
+
+	// control and answers wait to be sent on channel 0.
+	control []protocol.Message
+	answers []answer
+	// ready are the channels that may have something to send.
+	ready       []*channel
+	heldBytes   int
+	parkedBytes int
+	pumpNow     signal
+
+	sentAt, heardAt time.Time
+	received        uint64
+	// pingedAt is set while a Ping is unanswered.
+	pingedAt time.Time
+	stalled  bool
+	// wellSince is when the link last recovered, or began.
+	wellSince time.Time
+	// roundTrip is a running average of the time to an answer.
+	roundTrip time.Duration
+}
+
+// Attach starts using a connection. The caller must feed its frames to Receive,
+// call Pump whenever there may be something to send, and in the end Close it.
+func (n *Node) Attach(t gate.Transport, dialed bool) *Link {
+	n.lock()
+	defer n.unlock()
+	l := &Link{n: n, port: gate.NewPort(t), peer: t.Peer(), dialed: dialed, pumpNow: newSignal(),
+		since: n.now, usedAt: n.now, sentAt: n.now, heardAt: n.now, wellSince: n.now}
+	n.links = append(n.links, l)
+	if dialed {
+		l.send(&protocol.Hello{Chain: n.cfg.Device.Chain().Marshal()})
+		n.connected(l)
+	}
+	if n.closed || l.peer == n.self {
+		l.detach()
+	}
+	return l
+}
+
+// Close ends the connection. It is harmless to call it again.
+func (l *Link) Close() {
+	l.n.lock()
+	defer l.n.unlock()
+	l.detach()
+}
+
+func (l *Link) detach() {
+	if l.closed {
+		return
+	}
+	n := l.n
+	l.closed = true
+	l.port.Close()
+	l.pumpNow.raise()
+	n.links = remove(n.links, l)
+	for _, c := range l.sortedChannels() {
+		c.detach()
+	}
+	if l.dialed {
+		n.disconnected(l)
+	}
+	n.fetches.changed.fire()
+}
+
+func remove[T comparable](list []T, x T) []T {
+	if i := slices.Index(list, x); i >= 0 {
+		return slices.Delete(list, i, i+1)
+	}
+	return list
+}
+
+func (l *Link) sortedChannels() []*channel {
+	list := make([]*channel, 0, len(l.channels))
+	for _, c := range l.channels {
+		list = append(list, c)
+	}
+	slices.SortFunc(list, func(a, b *channel) int { return int(a.number) - int(b.number) })
+	return list
+}
+
+// waiting returns the channels that were opened for a space before this node had it.
+func (l *Link) waiting(id authority.SpaceID) (list []*channel) {
+	for _, c := range l.unattached {
+		if c.spaceID == id {
+			list = append(list, c)
+		}
+	}
+	return list
+}
+
+// send queues a message on channel 0.
+func (l *Link) send(m protocol.Message) {
+	if len(l.control) >= maxControl {
+		l.port.Close()
+		return
+	}
+	l.control = append(l.control, m)
+	l.pumpNow.raise()
+}
+
+func (l *Link) well() bool { return !l.closed && !l.stalled }
+
+func (l *Link) observeRoundTrip(d time.Duration) {
+	if l.roundTrip == 0 {
+		l.roundTrip = d
+	}
+	l.roundTrip += (d - l.roundTrip) / 8
+}
+
+// suspect tests a link that has been slower than it should be. Only an answer
+// clears it, so a link that has failed in one direction is caught too.
+func (l *Link) suspect() {
+	if l.pingedAt.IsZero() && !l.closed {
+		l.pingedAt = l.n.now
+		l.send(&protocol.Ping{})
+		l.n.linksAt = earlier(l.n.linksAt, l.pingDeadline())
+		l.n.wakeAt(l.n.linksAt)
+	}
+}
+
+func (l *Link) pingDeadline() time.Time {
+	return l.pingedAt.Add(min(max(minPingWait, 4*l.roundTrip), stallAfter))
+}
+
+func (l *Link) onPong() {
+	l.pingedAt = time.Time{}
+	l.setStalled(false)
+}
+
+func (l *Link) setStalled(stalled bool) {
+	if l.stalled == stalled {
+		return
+	}
+	l.stalled, l.wellSince = stalled, l.n.now
+	for _, c := range l.sortedChannels() {
+		if c.space != nil {
+			c.space.reroute()
+		}
+	}
+}
+
+func (n *Node) tickLinks() {
+	n.linksAt = n.now.Add(tickEvery)
+	for _, l := range slices.Clone(n.links) {
+		l.tick()
+	}
+	n.forgetRemotes()
+}
+
+func (l *Link) tick() {
+	n := l.n
+	if received := l.port.Received(); received != l.received {
+		l.received, l.heardAt = received, n.now
+	}
+	if l.carriesSpace() {
+		l.usedAt = n.now
+	}
+	silence := n.now.Sub(l.heardAt)
+	if silence >= deadAfter || n.now.Sub(l.usedAt) >= unusedAfter {
+		l.detach()
+		return
+	}
+	unanswered := false
+	if !l.pingedAt.IsZero() {
+		if unanswered = n.reached(l.pingDeadline()); !unanswered {
+			n.linksAt = earlier(n.linksAt, l.pingDeadline())
+		}
+	}
+	l.setStalled(unanswered || silence >= stallAfter)
+	if n.now.Sub(l.sentAt) >= beatAfter && len(l.control) == 0 {
+		l.send(&protocol.Beat{})
+	}
+}
+
+// carriesSpace reports whether the link is of use: strangers do not get to keep one.
+func (l *Link) carriesSpace() bool {
+	for _, c := range l.channels {
+		if c.opener || c.membership != authority.Stranger {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,198 @@
+// Package replicate keeps a peer's spaces in step with other peers: it holds the
+// authority graphs and the items, pushes new writes, issues receipts, repairs
+// differences and chooses whom to talk to. It sees only ciphertext.
+//
+// A Node is a state machine under one lock. Signatures, hashes, disk reads and
+// socket writes happen outside it. Run drives the machine with goroutines and
+// real time; a simulation can call the same steps itself (Tick, Dials, Attach,
+// Link.Receive, Link.Pump, Commit, Sweep and Dispatch).
+package replicate
+
+import (
+	"context"
+	crand "crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/gate"
+	"harborline/internal/identity"
+	"harborline/internal/store"
+)
+
+// Errors that callers tell apart.
+var (
+	ErrNotFound  = errors.New("not found")
+	ErrForbidden = errors.New("this device does not have that access")
+	ErrStale     = errors.New("access changed while the write was being prepared")
+	ErrDamaged   = errors.New("the stored copy is damaged, and is being fetched again from other peers")
+	ErrNoRoom    = errors.New("the disk or the quota is full")
+	ErrClosed    = errors.New("the peer is shutting down")
+)
+
+// Config describes a Node. Device and Store are required.
+type Config struct {
+	Device *identity.Device
+	Store  *store.Store
+	// Community makes the node accept spaces that name it as a host.
+	Community bool
+	// HostsOnly keeps the node from ever dialling a device that is not a host.
+	HostsOnly bool
+	// Dial connects to a peer of a space. It fails at once if no address is known.
+	Dial func(ctx context.Context, space authority.SpaceID, peer identity.DeviceID) (gate.Transport, error)
+	// Admit says whether a community peer hosts for these owners. Nil admits all.
+	// It is called under the node's lock.
+	Admit func(owners []identity.PersonID) bool
+	// Quota and SpaceQuota bound the bytes held in all and for one space. Zero is no bound.
+	Quota, SpaceQuota int64
+	// Retired reports whether a chain passes through a key known to be retired.
+	// It is called under the node's lock.
+	Retired func(identity.Chain) bool
+	// Observe gets every event in order, outside the lock. It may call the node.
+	Observe func(Event)
+	// Audit, if set, is called under the lock for every change of state.
+	Audit func(Audit)
+	Now   func() time.Time
+	Log   *slog.Logger
+}
+
+// Node is one peer's replication state. Its methods are safe for concurrent use.
+type Node struct {
+	cfg  Config
+	self identity.DeviceID
+
+	mu     sync.Mutex
+	now    time.Time // as of taking the lock
+	jitter *rand.Rand
+	closed bool
+
+	spaces map[authority.SpaceID]*space
+	order  []*space // as first seen
+	seq    uint64   // counts the items indexed
+	bytes  int64
+
+	links   []*Link
+	linksAt time.Time // when the links next need a look
+	remotes map[identity.DeviceID]*remote
+	dials   []Dial
+	offered int // bytes of records of spaces not yet adopted
+
+	disk    disk
+	events  eventQueue
+	fetches fetches
+	stats   Stats
+
+	nextTick time.Time
+	tickNow  signal
+	// progress fires when the store has synced or the observer has caught up.
+	progress broadcast
+	// awaited fires for an item when its state changes.
+	awaited map[*entry]*broadcast
+}
+
+// Open reads the store and returns a node that has not caught up yet.
+func Open(cfg Config) (*Node, error) {
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	var seed [8]byte
+	crand.Read(seed[:])
+	n := &Node{
+		cfg:     cfg,
+		self:    cfg.Device.ID(),
+		now:     cfg.Now(),
+		jitter:  rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), 0)),
+		spaces:  map[authority.SpaceID]*space{},
+		remotes: map[identity.DeviceID]*remote{},
+		awaited: map[*entry]*broadcast{},
+		tickNow: newSignal(),
+	}
+	n.disk.commitNow, n.events.ready = newSignal(), newSignal()
+	if err := n.replay(); err != nil {
+		return nil, fmt.Errorf("reading the store: %w", err)
+	}
+	n.now = cfg.Now()
+	for _, s := range n.order {
+		s.catchUp.since = n.now
+	}
+	return n, nil
+}
+
+// lock takes the node's lock and reads the clock. Every way in comes through
+// here, so a process that was suspended notices before it answers anything.
+func (n *Node) lock() {
+	n.mu.Lock()
+	before := n.now
+	n.now = n.cfg.Now()
+	// The monotonic clock stops while a laptop sleeps, and the wall clock can be set back.
+	if max(n.now.Sub(before), n.now.Round(0).Sub(before.Round(0))) > sleepGap {
+		n.woke()
+	}
+}
+
+func (n *Node) unlock() { n.mu.Unlock() }
+
+// woke starts over as after a restart: what is waiting in old connections proves nothing.
+func (n *Node) woke() {
+	for len(n.links) > 0 {
+		n.links[0].detach()
+	}
+	for _, s := range n.order {
+		s.fallBehind()
+	}
+}
+
+// wakeAt asks for a tick no later than t.
+func (n *Node) wakeAt(t time.Time) {
+	if t.Before(n.nextTick) {
+		n.nextTick = t
+		n.tickNow.raise()
+	}
+}
+
+// reached reports whether a deadline is set and has passed.
+func (n *Node) reached(t time.Time) bool { return !t.IsZero() && !n.now.Before(t) }
+
+// Tick does what is due, and returns when to call it again at the latest.
+func (n *Node) Tick() time.Time {
+	n.lock()
+	defer n.unlock()
+	n.nextTick = n.now // No need to signal while ticking.
+	if !n.now.Before(n.linksAt) {
+		n.tickLinks()
+	}
+	n.tickDisk()
+	for _, s := range n.order {
+		if n.reached(s.next) {
+			s.tick()
+		}
+	}
+	next := earlier(n.linksAt, n.disk.lazyAt)
+	for _, s := range n.order {
+		next = earlier(next, s.next)
+	}
+	n.nextTick = next
+	return next
+}
+
+// earlier returns the earlier of two deadlines, of which zero is none.
+func earlier(a, b time.Time) time.Time {
+	if a.IsZero() || (!b.IsZero() && b.Before(a)) {
+		return b
+	}
+	return a
+}
+
+func (n *Node) audit(a Audit) {
+	if n.cfg.Audit != nil {
+		n.cfg.Audit(a)
+	}
+}

@@ -1,0 +1,230 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/item"
+	"harborline/internal/protocol"
+)
+
+// State is how safe a write is.
+type State uint8
+
+// The states, in ascending order.
+const (
+	// Pending is not yet durable anywhere that this node knows of.
+	Pending State = iota
+	// Local is durable on this node.
+	Local
+	// Saved is also durable on another permitted peer.
+	Saved
+	// Replicated is also durable on every host of the space.
+	Replicated
+)
+
+func (st State) String() string { return [...]string{"pending", "local", "saved", "replicated"}[st] }
+
+// outbox follows this node's own items until they are replicated.
+type outbox struct {
+	list  []*entry
+	retry backoff
+	// hedges are recent live writes, oldest first.
+	hedges []hedge
+}
+
+type hedge struct {
+	entry    *entry
+	sent, at time.Time
+}
+
+// track follows an item. A part is covered by its version, and a vouch needs no receipt.
+func (o *outbox) track(e *entry) {
+	if !e.replicated && e.kind != item.Part && e.kind != item.Vouch {
+		o.list = append(o.list, e)
+		o.retry.start(e.scope.s, retryEvery)
+	}
+}
+
+// askAgain follows a new way to a peer: whatever waits for an answer is asked now.
+func (s *space) askAgain() {
+	if len(s.outbox.list) > 0 {
+		s.outbox.retry.start(s, 0)
+	}
+	for _, sc := range s.scopes {
+		if len(sc.keys.epochs) > 0 {
+			sc.keys.retry.start(s, keyPatience)
+		}
+		if sc.handOver != nil {
+			sc.handOver.retry.start(s, 0)
+		}
+	}
+}
+
+func (s *space) hedgeLater(e *entry) {
+	wait := minHedge
+	if primary := s.routes.primary; primary != nil {
+		wait = min(max(wait, 2*primary.link.roundTrip), retryEvery/2)
+	}
+	s.outbox.hedges = append(s.outbox.hedges, hedge{e, s.n.now, s.wakeIn(wait)})
+}
+
+// advance records a receipt for one of this node's items.
+func (s *space) advance(e *entry, by *channel, replicated bool) {
+	if i := slices.IndexFunc(s.outbox.hedges, func(h hedge) bool { return h.entry == e }); i >= 0 {
+		by.link.observeRoundTrip(s.n.now.Sub(s.outbox.hedges[i].sent))
+		s.outbox.hedges = slices.Delete(s.outbox.hedges, i, i+1)
+	}
+	e.saved, e.replicated = true, replicated
+	s.n.awaited[e].fire()
+	if e.kind == item.Version {
+		s.n.emit(Event{Kind: StateChanged, Space: s.id, Scope: e.scope.id, Resource: e.doc.id})
+	}
+}
+
+func (s *space) tickOutbox() {
+	o := &s.outbox
+	for len(o.hedges) > 0 && s.due(o.hedges[0].at) {
+		s.hedge(o.hedges[0].entry)
+		o.hedges = o.hedges[1:]
+	}
+	if !s.due(o.retry.at) {
+		return
+	}
+	o.list = slices.DeleteFunc(o.list, func(e *entry) bool { return e.replicated || e.erased })
+	if len(o.list) == 0 {
+		o.list, o.retry = nil, backoff{}
+		return
+	}
+	o.retry.again(s)
+	for _, c := range s.channels {
+		if c.mode == protocol.Full && c.usable() && len(c.lanes[bulkLane]) == 0 {
+			c.confirmOutbox()
+		} else if len(c.lanes[bulkLane]) > 0 {
+			o.retry.start(s, retryEvery)
+		}
+	}
+}
+
+// hedge gives a write whose receipt is late to a second peer.
+func (s *space) hedge(e *entry) {
+	spare := true
+	for _, c := range s.channels {
+		switch {
+		case !c.shares(e.scope.main):
+		case c.mode == protocol.Full:
+			c.link.suspect()
+		case spare && c.opener && c.usable():
+			spare = false
+			c.enqueue(liveLane, &outgoing{entry: e, flags: protocol.Live | protocol.WantReceipt})
+		}
+	}
+}
+
+// confirmOutbox asks for receipts: first for what is unsaved or awaited, then for the rest.
+func (c *channel) confirmOutbox() {
+	s := c.space
+	var asks batches[*scope, item.ID]
+	room := confirmsPerRound
+	for _, urgent := range []bool{true, false} {
+		for _, e := range s.outbox.list {
+			useful := c.host || (!e.saved && e.kind != item.Envelope)
+			if room > 0 && useful && c.shares(e.scope.main) && urgent == (!e.saved || s.n.awaited[e] != nil) {
+				asks.add(e.scope, e.id)
+				room--
+			}
+		}
+	}
+	if room == 0 {
+		s.outbox.retry.start(s, retryEvery)
+	}
+	asks.each(func(sc *scope, ids []item.ID) { c.confirm(sc, ids, c.host) })
+}
+
+func (e *entry) state() State {
+	switch {
+	case e.own() && e.ref > e.scope.s.n.disk.durable:
+		return Pending
+	case e.replicated:
+		return Replicated
+	case e.saved:
+		return Saved
+	}
+	return Local
+}
+
+// State returns how safe an item is known to be. Another device's counts as saved.
+func (n *Node) State(space authority.SpaceID, id item.ID) State {
+	n.lock()
+	defer n.unlock()
+	if e, err := n.readable(space, id); err == nil {
+		return e.state()
+	}
+	return Pending
+}
+
+// Await waits until an item has reached a state, and returns the state that it is
+// in. If the context ends first, the error wraps the context's.
+func (n *Node) Await(ctx context.Context, space authority.SpaceID, id item.ID, want State) (State, error) {
+	var e *entry
+	var state State
+	asked := false
+	err := n.wait(ctx, func() (*broadcast, error) {
+		if e == nil {
+			if s := n.spaces[space]; s != nil {
+				e = s.items[id]
+			}
+			if e == nil {
+				return nil, fmt.Errorf("item %w", ErrNotFound)
+			}
+		}
+		s := e.scope.s
+		if state = e.state(); state >= want {
+			return nil, nil
+		}
+		if n.awaited[e] == nil {
+			n.awaited[e] = &broadcast{}
+		}
+		if state == Pending {
+			n.wantSync()
+			return n.awaited[e], n.disk.err
+		}
+		if state == Saved && !asked {
+			if asked = true; !e.own() {
+				s.outbox.track(e)
+			}
+			s.outbox.retry.start(s, 0)
+		}
+		return n.awaited[e], nil
+	})
+	if e == nil {
+		return state, err
+	}
+	n.lock()
+	defer n.unlock()
+	n.awaited[e].fire() // Anyone else who waits for it makes a new one.
+	delete(n.awaited, e)
+	if err != nil {
+		err = errors.Join(err, e.scope.s.trouble())
+	}
+	return state, err
+}
+
+// Unsaved lists this device's versions in a scope that no other peer is known to have.
+func (n *Node) Unsaved(space authority.SpaceID, scope authority.ScopeID) []item.ID {
+	n.lock()
+	defer n.unlock()
+	var list []item.ID
+	if s := n.spaces[space]; s != nil {
+		for _, e := range s.outbox.list {
+			if e.kind == item.Version && !e.saved && !e.erased && e.scope.id == scope {
+				list = append(list, e.id)
+			}
+		}
+	}
+	return list
+}

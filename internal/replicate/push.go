@@ -1,0 +1,174 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/item"
+	"harborline/internal/protocol"
+)
+
+// spread passes a newly held item on. A host pushes what a device gave it to
+// everyone, and what another host gave it to its own devices. A device pushes to
+// everyone that it reconciles with. Those with another way to get it are only told of it.
+func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
+	flags := m.Flags &^ protocol.WantReceipt
+	if from == nil && e.kind == item.Version {
+		flags |= protocol.WantReceipt
+	}
+	relayed := &protocol.Item{Flags: flags, Item: m.Item, Payload: m.Payload}
+	hintable := flags&protocol.Bulk == 0 && e.kind != item.Envelope
+	for _, c := range s.channels {
+		addressed := e.kind == item.Envelope && (c.host || c.link.peer == m.Item.To) && c.shares(e.scope.main)
+		if !addressed && !c.shares(e.shelf()) {
+			continue
+		}
+		c.changed(e.shelf())
+		switch {
+		case from != nil && c.link.peer == from.link.peer, c.mode == protocol.Quiet:
+		case c.mode == protocol.Standby:
+			if hintable && !c.opener {
+				c.hint(e)
+			}
+		case flags&protocol.Repair != 0 && (c.host || !addressed):
+			c.compareLater(e.shelf(), compareSoon)
+		case from != nil && from.host && c.host:
+			if hintable {
+				c.hint(e)
+			}
+		default:
+			c.push(e, relayed)
+		}
+	}
+}
+
+// push queues an item that nobody asked for. A reader that falls too far behind
+// loses its queue, and finds what it missed by comparing.
+func (c *channel) push(e *entry, m *protocol.Item) {
+	lane, limit := storedLane, maxQueuedLive
+	if m.Flags&protocol.Bulk != 0 {
+		lane, limit = bulkLane, maxQueuedBulk
+	} else if m.Flags&protocol.Live != 0 {
+		lane = liveLane
+	}
+	if len(c.lanes[lane]) >= limit {
+		c.dropPushes()
+		for _, sh := range c.space.shelves[:len(c.views)] {
+			c.restartCompare(sh)
+		}
+		return
+	}
+	o := &outgoing{entry: e, flags: m.Flags, pushed: true}
+	if c.link.heldBytes+sizeOf(m) <= maxHeldBytes {
+		o.message, o.held = m, sizeOf(m)
+	}
+	c.enqueue(lane, o)
+}
+
+func (c *channel) hint(e *entry) {
+	if len(c.hints) >= protocol.MaxIDs {
+		c.hints = c.hints[1:] // The newest lead to the rest.
+	}
+	if c.hints = append(c.hints, e); c.hintsAt.IsZero() {
+		c.hintsAt = c.space.wakeIn(hintDelay)
+	}
+}
+
+func (c *channel) tickHints() {
+	if !c.space.due(c.hintsAt) {
+		return
+	}
+	if len(c.lanes[storedLane]) >= maxQueuedLive {
+		c.hintsAt = c.space.wakeIn(hintDelay)
+		return
+	}
+	var hints batches[*scope, item.ID]
+	for _, e := range c.hints {
+		hints.add(e.scope, e.id)
+	}
+	c.hints, c.hintsAt = nil, time.Time{}
+	hints.each(func(sc *scope, ids []item.ID) { c.send(storedLane, &protocol.Hint{Scope: sc.id, IDs: ids}) })
+}
+
+// expectation is a hinted item that should arrive by its usual way.
+type expectation struct {
+	id   item.ID
+	from *channel
+	by   time.Time
+}
+
+func (c *channel) onHint(m *protocol.Hint) {
+	s := c.space
+	if sc := s.byScope[m.Scope]; sc == nil || !c.shares(sc.main) {
+		return
+	}
+	for _, id := range m.IDs {
+		if s.items[id] == nil && len(s.expected) < maxExpected {
+			s.expected = append(s.expected, expectation{id, c, s.wakeIn(hintPatience)})
+		}
+	}
+}
+
+// tickExpected fetches hinted items that have not come, and doubts the host that should have sent them.
+func (s *space) tickExpected() {
+	var asks batches[*channel, item.ID]
+	for len(s.expected) > 0 && s.due(s.expected[0].by) {
+		x := s.expected[0]
+		s.expected = s.expected[1:]
+		if s.items[x.id] == nil && s.parked.byID[x.id] == nil {
+			asks.add(x.from, x.id)
+		}
+	}
+	if len(s.expected) == 0 {
+		s.expected = nil
+	}
+	asks.each((*channel).want)
+	if primary := s.routes.primary; len(asks.keys) > 0 && primary != nil {
+		primary.link.suspect()
+	}
+}
+
+func (c *channel) want(ids []item.ID) { c.send(controlLane, &protocol.Want{IDs: ids}) }
+
+// onWant queues items that were asked for by ID. The gate decides about each, so
+// one that is forbidden gets the same silence as one that does not exist.
+func (c *channel) onWant(m *protocol.Want) {
+	s := c.space
+	list := slices.DeleteFunc(s.entries(m.IDs), func(e *entry) bool { return !s.holds(c.link.peer, e.scope) })
+	size := 0
+	for _, e := range list {
+		size += int(e.size)
+	}
+	lane, flags, limit := storedLane, protocol.ItemFlags(0), maxQueuedLive
+	if size > item.MaxPayload {
+		lane, flags, limit = bulkLane, protocol.Bulk, maxQueuedBulk
+	}
+	if len(c.lanes[lane]) < limit {
+		slices.SortFunc(list, bySeq)
+		c.queueStored(lane, list, flags)
+	}
+}
+
+// queueStored queues items from disk, but for those that are already waiting in the lane.
+func (c *channel) queueStored(lane laneID, list []*entry, flags protocol.ItemFlags) {
+	if len(list) == 0 {
+		return
+	}
+	queued := make(map[*entry]bool, len(c.lanes[lane])+len(list))
+	for _, o := range c.lanes[lane] {
+		o.pushed = false // It has been asked for now, perhaps.
+		queued[o.entry] = true
+	}
+	for _, e := range list {
+		if queued[e] {
+			continue
+		}
+		queued[e] = true
+		o := &outgoing{entry: e, flags: flags}
+		if e.kind == item.Version && (!e.saved || e.scope.handOver != nil) {
+			// It is news to everyone, and someone is waiting to hear that it is safe.
+			o.flags = flags&^protocol.Repair | protocol.WantReceipt
+		}
+		c.enqueue(lane, o)
+	}
+}

@@ -1,0 +1,261 @@
+package replicate
+
+import (
+	"errors"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/gate"
+	"harborline/internal/protocol"
+)
+
+// recordFlow is how far the two ends of a channel have got with the space's records.
+// After one exchange of heads, each pushes every record that it adds.
+type recordFlow struct {
+	// heard is set once the other end has announced its heads.
+	heard bool
+	// announce is set while this end owes its own.
+	announce bool
+	// known are records that the other end holds, with their past.
+	known []authority.RecordID
+	// missing are the heads that it announced and that are not here yet.
+	missing []authority.RecordID
+	// Still to be sent are the records at the positions in backlog, and from next on.
+	backlog []int
+	next    int
+	// removal is what the other end may know of, if it is a former member.
+	removal []authority.RecordID
+}
+
+// offer is the records of a space that a peer wants this node to host.
+type offer struct {
+	graph    *authority.Graph
+	bytes    int
+	declined bool
+}
+
+var errOverBudget = errors.New("the peer has sent more than it may of a space that it is not in")
+
+func (c *channel) recordsSent() bool {
+	return len(c.records.backlog) == 0 && c.records.next == c.space.recordCount() && !c.records.announce
+}
+
+func (c *channel) reassessRecords(membership authority.Membership) {
+	f, g := &c.records, c.space.graph
+	var removal []authority.RecordID
+	if membership == authority.Former {
+		removal = g.Removal(c.link.peer)
+	}
+	if membership != c.membership || !slices.Equal(removal, f.removal) {
+		// Records were withheld from it that it may have now.
+		if f.heard && c.membership != authority.Member {
+			c.replan(0)
+		}
+		c.membership, f.removal, f.announce = membership, slices.Clone(removal), true
+	}
+	if len(f.missing) > 0 {
+		if f.missing = c.space.absent(f.missing); len(f.missing) == 0 {
+			c.replan(f.next) // Much of what arrived meanwhile is in the past of its heads.
+		}
+	}
+}
+
+// replan works out afresh which records the other end lacks, from a position on.
+func (c *channel) replan(from int) {
+	f, s := &c.records, c.space
+	f.next = s.recordCount()
+	if from == 0 {
+		f.backlog = nil
+	}
+	if s.graph != nil {
+		lacks := s.graph.Missing(f.known)
+		i, _ := slices.BinarySearch(lacks, from)
+		f.backlog = append(f.backlog, lacks[i:]...)
+	}
+}
+
+// sendHeads announces what the other end may know this node to hold.
+func (c *channel) sendHeads() {
+	c.records.announce, c.ours = false, c.standing()
+	m := &protocol.Heads{Standing: c.ours &^ protocol.Declined, Ask: !c.records.heard}
+	c.ours = m.Standing
+	switch c.membership {
+	case authority.Member:
+		g := c.space.graph
+		m.Heads = g.Heads()
+		for back := 2; back <= g.Len(); back *= 2 {
+			m.Landmarks = append(m.Landmarks, g.At(g.Len()-back).ID())
+		}
+	case authority.Former:
+		m.Heads = c.records.removal
+	case authority.Stranger:
+	}
+	c.put(m)
+}
+
+func (c *channel) onHeads(m *protocol.Heads) {
+	f, s := &c.records, c.space
+	first := !f.heard
+	f.heard, f.announce = true, f.announce || m.Ask
+	f.known, f.missing = slices.Concat(m.Heads, m.Landmarks), m.Heads
+	c.onStanding(m.Standing)
+	c.wake()
+	if s == nil {
+		return
+	}
+	f.missing = s.absent(f.missing)
+	if first {
+		if c.opener {
+			c.link.observeRoundTrip(s.n.now.Sub(c.opened))
+		}
+		c.replan(0)
+		for _, sh := range s.shelves[:len(c.views)] {
+			c.restartCompare(sh)
+		}
+	} else if len(f.backlog) > 0 && s.graph != nil {
+		// It may have said little at first, taking this node for a stranger.
+		lacks := s.graph.Missing(f.known)
+		f.backlog = slices.DeleteFunc(f.backlog, func(i int) bool {
+			_, found := slices.BinarySearch(lacks, i)
+			return !found
+		})
+	}
+	c.afterHearing()
+}
+
+func (c *channel) afterHearing() {
+	s := c.space
+	if c.opener || c.host {
+		s.reroute()
+		s.askAgain()
+	}
+	if s.graph != nil {
+		s.updatePause()
+		s.tickCatchUp()
+	}
+	c.wake()
+	s.n.fetches.changed.fire()
+}
+
+// sendRecords sends one frame of records, and reports whether more could follow.
+func (c *channel) sendRecords() bool {
+	f, s := &c.records, c.space
+	if !f.heard || s == nil || s.graph == nil {
+		return false
+	}
+	if c.membership == authority.Stranger {
+		f.backlog, f.next = nil, s.recordCount()
+		return false
+	}
+	var list []*authority.Record
+	// While its own records are awaited, new ones are held back: it may have them all.
+	more := func() bool { return len(f.backlog) > 0 || (f.next < s.recordCount() && len(f.missing) == 0) }
+	for size := 0; more() && len(list) < recordsPerFrame && size < batchBytes; {
+		var r *authority.Record
+		if len(f.backlog) > 0 {
+			r, f.backlog = s.graph.At(f.backlog[0]), f.backlog[1:]
+		} else {
+			r = s.graph.At(f.next)
+			f.next++
+		}
+		if c.membership == authority.Member || s.graph.Covers(f.removal, r.ID()) {
+			list, size = append(list, r), size+len(r.Bytes())
+		}
+	}
+	if len(list) > 0 {
+		c.put(&protocol.Records{List: list})
+	}
+	if more() {
+		return true
+	}
+	f.backlog = nil
+	if len(list) > 0 && len(f.missing) == 0 {
+		f.known = append(f.known, f.removal...)
+	}
+	return false
+}
+
+// unknown filters, in place, the records that the channel's space does not have yet.
+func (c *channel) unknown(raws [][]byte, ids []authority.RecordID) [][]byte {
+	if c.offer.declined || (c.space == nil && !c.link.n.cfg.Community) {
+		return nil
+	}
+	if c.space == nil || c.space.graph == nil {
+		return raws
+	}
+	kept := raws[:0]
+	for i, raw := range raws {
+		if !c.space.graph.Has(ids[i]) {
+			kept = append(kept, raw)
+		}
+	}
+	return kept
+}
+
+func (c *channel) onRecords(records []*authority.Record) error {
+	size := 0
+	for _, r := range records {
+		size += len(r.Bytes())
+	}
+	s := c.space
+	if s == nil {
+		return c.consider(records, size)
+	}
+	if c.offer.graph != nil { // Another peer's offer was adopted while this one was under way.
+		records = slices.Concat(allRecords(c.offer.graph), records)
+		c.dropOffer()
+	}
+	if c.membership != authority.Member && s.membership != authority.Stranger && !s.chargeOutsider(c, size) {
+		return errOverBudget
+	}
+	return s.apply(records, c)
+}
+
+// chargeOutsider counts bytes against the bound on a hand-over, and reports whether they fit.
+func (s *space) chargeOutsider(c *channel, size int) bool {
+	peer := c.link.peer
+	put(&s.fromOutsiders, peer, s.fromOutsiders[peer]+size)
+	return s.fromOutsiders[peer] <= maxHandOverBytes
+}
+
+func allRecords(g *authority.Graph) []*authority.Record {
+	list := make([]*authority.Record, g.Len())
+	for i := range list {
+		list[i] = g.At(i)
+	}
+	return list
+}
+
+// consider collects an offered space in memory, and adopts it once its records
+// make this node a host, if the operator's policy allows.
+func (c *channel) consider(records []*authority.Record, size int) error {
+	n, o := c.link.n, &c.offer
+	o.bytes, n.offered = o.bytes+size, n.offered+size
+	if n.offered > maxOfferedBytes {
+		return errOverBudget
+	}
+	if _, err := grow(&o.graph, c.spaceID, records); err != nil {
+		return err
+	}
+	g := o.graph
+	if g == nil {
+		return nil
+	}
+	full := n.cfg.Quota > 0 && n.bytes >= n.cfg.Quota
+	if full || (n.cfg.Admit != nil && !n.cfg.Admit(g.Owners())) {
+		c.dropOffer()
+		o.declined = true
+		c.wake()
+		return nil
+	}
+	if !gate.IsHost(g, n.self) {
+		return nil
+	}
+	c.dropOffer()
+	return n.space(c.spaceID).apply(allRecords(g), c)
+}
+
+func (c *channel) dropOffer() {
+	c.link.n.offered -= c.offer.bytes
+	c.offer.graph, c.offer.bytes = nil, 0
+}

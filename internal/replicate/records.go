@@ -1,0 +1,214 @@
+package replicate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/gate"
+	"harborline/internal/identity"
+)
+
+// Graph calls f with a space's records. It holds the node's lock meanwhile, so f
+// must be quick and must not call the node or keep the graph.
+func (n *Node) Graph(id authority.SpaceID, f func(*authority.Graph)) error {
+	n.lock()
+	defer n.unlock()
+	s, err := n.known(id)
+	if err == nil {
+		f(s.graph)
+	}
+	return err
+}
+
+// AddRecords applies verified records, given in any order and of any spaces, and
+// passes them on. It applies all that it can, and reports the first that it cannot.
+func (n *Node) AddRecords(records []*authority.Record) error {
+	records = inCausalOrder(records)
+	var first error
+	for len(records) > 0 {
+		// A run at a time, so that a large import does not hold the lock for long.
+		id, run := records[0].Space(), 1
+		for run < min(len(records), 1024) && records[run].Space() == id {
+			run++
+		}
+		if err := n.addLocal(id, records[:run]); first == nil {
+			first = err
+		}
+		records = records[run:]
+	}
+	return first
+}
+
+func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record) error {
+	n.lock()
+	defer n.unlock()
+	genesis := isGenesis(records[0])
+	if n.spaces[id] == nil && !genesis {
+		return fmt.Errorf("%w: the space's first record is not among them", authority.ErrMissingPast)
+	}
+	s := n.space(id)
+	created := s.graph == nil && genesis && records[0].Signer() == n.self && len(s.routes.seeds) == 0
+	err := s.apply(records, nil)
+	if created && s.graph != nil {
+		s.finishCatchUp()
+	}
+	return err
+}
+
+func isGenesis(r *authority.Record) bool { return r.ID() == authority.RecordID(r.Space()) }
+
+// inCausalOrder sorts records so that each follows those of its past that are among them.
+func inCausalOrder(records []*authority.Record) []*authority.Record {
+	if len(records) < 2 {
+		return records
+	}
+	unplaced := make(map[authority.RecordID]*authority.Record, len(records))
+	for _, r := range records {
+		unplaced[r.ID()] = r
+	}
+	type visit struct {
+		record *authority.Record
+		past   []authority.RecordID
+	}
+	var sorted []*authority.Record
+	var stack []visit
+	enter := func(id authority.RecordID) {
+		if r := unplaced[id]; r != nil {
+			delete(unplaced, id)
+			stack = append(stack, visit{r, r.Past()})
+		}
+	}
+	for _, r := range records {
+		for enter(r.ID()); len(stack) > 0; {
+			if top := &stack[len(stack)-1]; len(top.past) > 0 {
+				id := top.past[0]
+				top.past = top.past[1:]
+				enter(id)
+			} else {
+				sorted, stack = append(sorted, top.record), stack[:len(stack)-1]
+			}
+		}
+	}
+	return sorted
+}
+
+// grow adds records to a graph, which is nil before its genesis. It returns those
+// that were new, and the first refusal.
+func grow(g **authority.Graph, space authority.SpaceID, records []*authority.Record) (added []*authority.Record, first error) {
+	for _, r := range records {
+		var err error
+		switch {
+		case r.Space() != space:
+			err = fmt.Errorf("%w: it belongs to another space", authority.ErrMalformed)
+		case *g != nil:
+			err = (*g).Add(r)
+		case isGenesis(r):
+			*g, err = authority.New(r)
+		default:
+			err = authority.ErrMissingPast
+		}
+		if err == nil {
+			added = append(added, r)
+		} else if first == nil && !errors.Is(err, authority.ErrDuplicate) {
+			first = fmt.Errorf("record %.16s: %w", r.ID(), err)
+		}
+	}
+	return added, first
+}
+
+// extend adds records to the space's graph, and does nothing about them.
+func (s *space) extend(records []*authority.Record) ([]*authority.Record, error) {
+	added, err := grow(&s.graph, s.id, records)
+	if errors.Is(err, authority.ErrUnknownRules) {
+		s.problem = err
+	}
+	for _, r := range added {
+		if r.IsCut() {
+			s.lastCut = r.ID()
+		}
+	}
+	return added, err
+}
+
+// apply puts records into force. They came on a channel, or with nil from this node's user.
+func (s *space) apply(records []*authority.Record, from *channel) error {
+	n, lastCut := s.n, s.lastCut
+	caughtUp := from != nil && from.records.next == s.recordCount()
+	added, err := s.extend(records)
+	if len(added) == 0 {
+		return err
+	}
+	if caughtUp {
+		from.records.next = s.recordCount() // No need to send them back.
+	}
+	// Any record can take access away: a device record may pass through a retired key.
+	for _, c := range s.channels {
+		c.link.port.Recall()
+	}
+	for _, r := range added {
+		n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Ref: n.storeRecord(r)})
+	}
+	n.emit(Event{Kind: RecordsAdded, Space: s.id, Records: added})
+	s.reassess()
+	if s.lastCut != lastCut {
+		revoker := from == nil && slices.ContainsFunc(added, func(r *authority.Record) bool {
+			return r.IsCut() && r.Signer() == n.self
+		})
+		for _, sc := range s.scopes {
+			sc.afterCut(revoker)
+		}
+	}
+	s.enrolStrangers()
+	return err
+}
+
+func (s *space) recordCount() int {
+	if s.graph == nil {
+		return 0
+	}
+	return s.graph.Len()
+}
+
+// reassess brings everything that depends on the graph in line with it.
+func (s *space) reassess() {
+	g, self := s.graph, s.n.self
+	was := s.membership
+	s.membership, s.host = g.Membership(self), gate.IsHost(g, self)
+	if s.membership == authority.Former && was == authority.Member {
+		s.routes.lingerUntil = s.n.now.Add(lingerAfterRemoval)
+	}
+	for _, id := range g.Scopes() {
+		s.scope(id)
+	}
+	for _, sc := range s.scopes {
+		sc.setHeld(s.holds(self, sc))
+	}
+	for _, c := range s.channels {
+		c.reassess()
+	}
+	s.routes.members = nil
+	s.reroute()
+	s.updatePause()
+	s.tickCatchUp()
+}
+
+// enrolStrangers admits connected devices whose chains show that they act for a member.
+func (s *space) enrolStrangers() {
+	n := s.n
+	for i := 0; i < len(s.channels); i++ {
+		c := s.channels[i]
+		if c.membership != authority.Stranger || c.link.chain == (identity.Chain{}) || s.membership != authority.Member {
+			continue
+		}
+		if n.cfg.Retired != nil && n.cfg.Retired(c.link.chain) {
+			continue
+		}
+		if r, ok := s.graph.Enrol(c.link.chain); ok {
+			if err := s.apply([]*authority.Record{r}, nil); err != nil {
+				n.cfg.Log.Warn("could not enrol a device", "error", err)
+			}
+		}
+	}
+}

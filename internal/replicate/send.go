@@ -1,0 +1,269 @@
+package replicate
+
+import (
+	"slices"
+
+	"harborline/internal/gate"
+	"harborline/internal/protocol"
+)
+
+// laneID is a priority. Records go before any lane.
+type laneID uint8
+
+const (
+	// controlLane has what the gate never makes wait: receipts and wants.
+	controlLane laneID = iota
+	// liveLane has new writes.
+	liveLane
+	// storedLane has comparisons, hints and items that were asked for.
+	storedLane
+	// bulkLane has catch-up and imports.
+	bulkLane
+	laneCount
+)
+
+// outgoing is a queued message. For an item it may be only the entry, until its turn comes.
+type outgoing struct {
+	message protocol.Message
+	entry   *entry
+	flags   protocol.ItemFlags
+	// pushed marks an item that nobody asked for.
+	pushed bool
+	// held is the bytes counted against the link for keeping the message in memory.
+	held int
+}
+
+// answer is a message that does not wait in a lane: a Close, or the reply to a Fetch.
+type answer struct {
+	channel *channel
+	message protocol.Message
+}
+
+// wake makes the link look at the channel again.
+func (c *channel) wake() {
+	if !c.queued && !c.closed {
+		c.queued = true
+		c.link.ready = append(c.link.ready, c)
+		c.link.pumpNow.raise()
+	}
+}
+
+// send queues a small message.
+func (c *channel) send(lane laneID, m protocol.Message) {
+	if lane != bulkLane && len(c.lanes[lane]) >= maxControl {
+		c.link.port.Close()
+		return
+	}
+	c.enqueue(lane, &outgoing{message: m})
+}
+
+func (c *channel) enqueue(lane laneID, o *outgoing) {
+	if !c.closed {
+		c.link.heldBytes += o.held
+		c.lanes[lane] = append(c.lanes[lane], o)
+		c.wake()
+	}
+}
+
+func (c *channel) clear(lane laneID) {
+	for _, o := range c.lanes[lane] {
+		c.link.heldBytes -= o.held
+	}
+	c.lanes[lane] = nil
+}
+
+// put offers a message to the gate.
+func (c *channel) put(m protocol.Message) gate.Verdict {
+	return c.link.port.Offer(c.number, c.view(), m)
+}
+
+// Pump writes one batch of what is waiting, and reports whether to call it again.
+// Only one goroutine may call it.
+func (l *Link) Pump() (more bool, err error) {
+	n := l.n
+	n.lock()
+	if l.closed {
+		n.unlock()
+		return false, ErrClosed
+	}
+	loads := l.collect()
+	if l.port.Pending() > 0 {
+		l.sentAt = n.now
+	}
+	more = len(l.ready) > 0
+	n.unlock()
+
+	if err := l.port.Flush(); err != nil {
+		return false, err
+	}
+	if len(loads) > 0 {
+		l.load(loads)
+	}
+	return more, nil
+}
+
+// load is an item to read from disk for a queued message.
+type load struct {
+	slot *outgoing
+	at   location
+}
+
+// collect offers the link's waiting messages in order of priority. It returns
+// the items that must be read from disk before their lanes can go on.
+func (l *Link) collect() (loads []load) {
+	for _, m := range l.control {
+		l.port.Offer(0, gate.View{}, m)
+	}
+	l.control = nil
+
+	ready := l.ready
+	l.ready = nil
+	var served []*channel
+	bulkTaken := false
+	for i, c := range ready {
+		if l.port.Pending() >= batchBytes {
+			l.ready = append(l.ready, ready[i:]...)
+			break
+		}
+		if c.closed {
+			continue
+		}
+		busy := c.collectUrgent(&loads)
+		switch {
+		case len(c.lanes[bulkLane]) == 0 || c.closed:
+		case bulkTaken: // One channel's bulk to a batch, and this one keeps its place.
+			l.ready = append(l.ready, c)
+			continue
+		default:
+			before := l.port.Pending() + len(loads)
+			busy = c.drain(bulkLane, &loads) || busy
+			bulkTaken = l.port.Pending()+len(loads) > before
+		}
+		if c.queued = busy; busy {
+			served = append(served, c)
+		}
+	}
+	l.ready = append(l.ready, served...)
+	l.collectAnswers()
+	return loads
+}
+
+// collectUrgent offers everything but bulk, and reports whether some is left that could go.
+func (c *channel) collectUrgent(loads *[]load) (busy bool) {
+	if c.greeting {
+		if c.greet(); c.closed {
+			return false
+		}
+	}
+	if c.opener && c.mode != c.sentMode {
+		c.sentMode = c.mode
+		c.put(&protocol.SetMode{Mode: c.mode})
+	}
+	if c.records.announce {
+		c.sendHeads()
+	}
+	busy = c.sendRecords()
+	if st := c.standing(); st != c.ours {
+		c.ours = st
+		c.put(&protocol.Update{Standing: st})
+	}
+	for lane := controlLane; lane < bulkLane; lane++ {
+		busy = c.drain(lane, loads) || busy
+	}
+	return busy
+}
+
+// drain offers a lane's messages in order, and reports whether some are left that could go.
+func (c *channel) drain(lane laneID, loads *[]load) bool {
+	l, queue := c.link, c.lanes[lane]
+	if len(queue) == 0 || (lane != controlLane && !c.takesContent()) {
+		return false
+	}
+	view, limit := c.view(), l.port.Pending()+batchBytes
+	for len(c.lanes[lane]) > 0 {
+		queue = c.lanes[lane]
+		o := queue[0]
+		switch {
+		case l.port.Pending() >= limit:
+			return true
+		case o.message == nil && !o.entry.damaged && !o.entry.erased:
+			if verdict := view.Content(l.peer, o.entry.scope.id); verdict == gate.Wait && o.flags&protocol.Live == 0 {
+				return false
+			} else if verdict != gate.Drop {
+				*loads = planLoads(*loads, queue)
+				return true
+			}
+		case o.message != nil:
+			verdict := l.port.Offer(c.number, view, o.message)
+			if verdict == gate.Wait {
+				return false
+			}
+			if m, ok := o.message.(*protocol.Item); ok && verdict == gate.Send {
+				l.n.stats.ItemsSent++
+				l.n.stats.BlobsSent += uint64(len(m.Item.Blobs))
+			}
+		}
+		l.heldBytes -= o.held
+		queue[0], c.lanes[lane] = nil, queue[1:]
+	}
+	c.lanes[lane] = nil
+	return false
+}
+
+// planLoads picks about a batch of items from the front of a lane.
+func planLoads(loads []load, queue []*outgoing) []load {
+	size := 0
+	for _, o := range queue {
+		if o.entry == nil {
+			continue
+		}
+		if o.message == nil && !o.entry.damaged && !o.entry.erased {
+			loads = append(loads, load{o, o.entry.location()})
+		}
+		if size += int(o.entry.size); size >= batchBytes {
+			break
+		}
+	}
+	return loads
+}
+
+// load reads items from disk, outside the lock. One that cannot be read is marked damaged, and so skipped.
+func (l *Link) load(loads []load) {
+	messages := make([]*protocol.Item, len(loads))
+	for i, ld := range loads {
+		if it, payload, err := l.n.read(ld.at); err == nil {
+			messages[i] = &protocol.Item{Flags: ld.slot.flags, Item: it, Payload: payload}
+		}
+	}
+	l.n.lock()
+	defer l.n.unlock()
+	for i, ld := range loads {
+		if messages[i] != nil {
+			ld.slot.message = messages[i]
+		}
+	}
+}
+
+func (l *Link) collectAnswers() {
+	for _, a := range l.answers {
+		blob, isBlob := a.message.(*protocol.Blob)
+		if !isBlob {
+			a.channel.put(a.message)
+		} else if a.channel.closed || l.port.Offer(0, a.channel.view(), blob) != gate.Send {
+			l.port.Offer(0, gate.View{}, &protocol.Absent{Request: blob.Request})
+		}
+	}
+	l.answers = nil
+}
+
+// dropPushes forgets the queued items that nobody asked for.
+func (c *channel) dropPushes() {
+	for lane := range c.lanes {
+		c.lanes[lane] = slices.DeleteFunc(c.lanes[lane], func(o *outgoing) bool {
+			if o.pushed {
+				c.link.heldBytes -= o.held
+			}
+			return o.pushed
+		})
+	}
+}
