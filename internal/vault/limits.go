@@ -1,0 +1,40 @@
+package vault
+
+// Caps on keys.
+const (
+	// maxInlineReaders is the largest scope whose epochs carry every reader's
+	// envelope. In a larger one each reader fetches only its own.
+	maxInlineReaders = 96
+	// envelopeRun is how many envelopes one scope seals before others get a turn.
+	envelopeRun = 256
+	// maxWantedEpochs bounds the epochs asked for, or answered, at a time.
+	maxWantedEpochs = 256
+	// maxNewcomers is how many recently admitted devices a granter watches over,
+	// in case an epoch was made without knowing of them.
+	maxNewcomers = 64
+	// maxWaiting bounds the items of one scope that are remembered as waiting for a key.
+	maxWaiting = 1024
+)
+
+// Caps on memory, and on the work that another member can cause.
+const (
+	// The latest small versions stay in memory, with their blobs.
+	maxRecentItems = 32
+	maxRecentBytes = 256 << 10
+	// maxIndexBytes bounds the path and note indexes of all scopes but the one in use.
+	maxIndexBytes = 16 << 20
+	// maxStale is how many changed documents a path index leaves for its next user.
+	maxStale = 256
+	// maxVersionsTried bounds the search for a document's readable version.
+	maxVersionsTried = 64
+	// The notes that count from one device in one scope, in bytes.
+	maxNoteBytes      = 64 << 10
+	maxAdminNoteBytes = 4 << 20
+	// maxReportedBlobs bounds Entry.Blobs.
+	maxReportedBlobs = 16 << 10
+	// liveParts is how many parts a write may have before it waits its turn
+	// with other bulk work.
+	liveParts = 4
+	// maxWorkers bounds the goroutines of one import, listing or fan-out.
+	maxWorkers = 8
+)

@@ -1,0 +1,317 @@
+package vault
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"harborline/internal/document"
+	"harborline/internal/item"
+	"harborline/internal/replicate"
+)
+
+// pathIndex finds the documents of one scope by path. It is built on first use.
+// After that a change only marks its document, and the next use reads it.
+type pathIndex struct {
+	staleMu sync.Mutex
+	// stale is nil while there is no index.
+	stale map[item.ResourceID]struct{}
+
+	mu    sync.Mutex
+	slots map[item.ResourceID]*slot
+	// byPath has each path's documents, the live ones first, then by resource.
+	byPath map[string][]*slot
+	// clashes are the paths of more than one live document. renamed has the
+	// names that all but the first of those go by, and is nil when out of date.
+	clashes map[string]struct{}
+	renamed map[string]*slot
+	bytes   int64
+}
+
+type slot struct {
+	resource item.ResourceID
+	version  item.ID
+	path     string
+	live     bool
+}
+
+// slotOverhead estimates a slot and its places in the maps, in bytes.
+const slotOverhead = 220
+
+// touch notes that a document may have changed.
+func (s *scope) touch(resource item.ResourceID) {
+	x := &s.paths
+	x.staleMu.Lock()
+	if x.stale != nil {
+		x.stale[resource] = struct{}{}
+	}
+	piled := len(x.stale) == maxStale
+	x.staleMu.Unlock()
+	if piled {
+		// Otherwise the next edit would pay for the whole of somebody's import.
+		s.later(func(o *owed) { o.refresh = true })
+	}
+}
+
+func (s *scope) refreshPaths() {
+	s.paths.mu.Lock()
+	defer s.paths.mu.Unlock()
+	if s.paths.slots != nil {
+		s.updatePaths()
+	}
+}
+
+// withPaths runs fn with the index locked and up to date.
+func (s *scope) withPaths(fn func(*pathIndex)) {
+	s.paths.mu.Lock()
+	s.updatePaths()
+	fn(&s.paths)
+	s.paths.mu.Unlock()
+	s.used()
+}
+
+func (s *scope) updatePaths() {
+	x := &s.paths
+	x.staleMu.Lock()
+	var stale map[item.ResourceID]struct{}
+	if x.stale == nil || len(x.stale) > 0 {
+		stale, x.stale = x.stale, map[item.ResourceID]struct{}{}
+	}
+	x.staleMu.Unlock()
+
+	var docs []replicate.Document
+	if x.slots == nil {
+		docs = s.v.node.Documents(s.Space, s.ID)
+		x.slots, x.byPath, x.clashes = make(map[item.ResourceID]*slot, len(docs)), make(map[string][]*slot, len(docs)), map[string]struct{}{}
+	}
+	for resource := range stale {
+		doc, _ := s.v.node.Document(s.Space, resource)
+		if old := x.slots[resource]; old == nil || !old.live || len(doc.Heads) != 1 || doc.Heads[0] != old.version {
+			doc.Resource = resource
+			docs = append(docs, doc)
+		}
+	}
+	found := make([]*slot, len(docs))
+	inParallel(len(docs), 64, func(i int) {
+		if shown, err := s.show(docs[i]); err == nil {
+			found[i] = &slot{docs[i].Resource, shown.item.ID, shown.Path, shown.live()}
+		}
+	})
+	for i, doc := range docs {
+		s.setSlot(doc.Resource, found[i])
+	}
+}
+
+// wrote tells the index of this device's own write. The usual case, a new
+// document, then costs no read.
+func (s *scope) wrote(ver *version) {
+	if len(ver.item.Parents) == 0 && s.paths.mu.TryLock() {
+		defer s.paths.mu.Unlock()
+		if s.paths.slots != nil && s.paths.slots[ver.item.Resource] == nil {
+			s.setSlot(ver.item.Resource, &slot{ver.item.Resource, ver.item.ID, ver.Path, !ver.Deleted})
+		}
+	}
+	s.touch(ver.item.Resource)
+}
+
+// setSlot replaces a document's slot. A nil slot removes it.
+func (s *scope) setSlot(resource item.ResourceID, fresh *slot) {
+	x := &s.paths
+	var grown int64
+	if old := x.slots[resource]; old != nil {
+		delete(x.slots, resource)
+		x.setPath(old.path, slices.DeleteFunc(x.byPath[old.path], func(other *slot) bool { return other == old }))
+		grown -= slotOverhead + int64(len(old.path))
+	}
+	if fresh != nil {
+		x.slots[resource] = fresh
+		i, _ := slices.BinarySearchFunc(x.byPath[fresh.path], fresh, compareSlots)
+		x.setPath(fresh.path, slices.Insert(x.byPath[fresh.path], i, fresh))
+		grown += slotOverhead + int64(len(fresh.path))
+	}
+	x.bytes += grown
+	s.v.indexBytes.Add(grown)
+}
+
+func compareSlots(a, b *slot) int {
+	switch {
+	case a.live == b.live:
+		return bytes.Compare(a.resource[:], b.resource[:])
+	case a.live:
+		return -1
+	}
+	return 1
+}
+
+func (x *pathIndex) setPath(name string, slots []*slot) {
+	x.byPath[name], x.renamed = slots, nil
+	delete(x.clashes, name)
+	if len(slots) == 0 {
+		delete(x.byPath, name)
+	} else if len(slots) > 1 && slots[1].live {
+		x.clashes[name] = struct{}{}
+	}
+}
+
+// find returns the document that is listed under a name, or else one that had
+// that path before it was deleted or set aside.
+func (x *pathIndex) find(name string) *slot {
+	slots := x.byPath[name]
+	if len(slots) > 0 && slots[0].live {
+		return slots[0]
+	}
+	if found := x.renames()[name]; found != nil || len(slots) == 0 {
+		return found
+	}
+	return slots[0]
+}
+
+// renames names the documents that lost their path to one with a lower ID. It
+// depends only on the set of documents, so every device uses the same names.
+func (x *pathIndex) renames() map[string]*slot {
+	if x.renamed != nil || len(x.clashes) == 0 {
+		return x.renamed
+	}
+	x.renamed = map[string]*slot{}
+	for _, clash := range slices.Sorted(maps.Keys(x.clashes)) {
+		for _, loser := range x.byPath[clash][1:] {
+			for mark := loser.resource; loser.live; mark = item.ResourceID(item.HashBlob(mark[:])) {
+				name := otherName(clash, mark.String()[:8])
+				if taken := x.byPath[name]; x.renamed[name] == nil && (len(taken) == 0 || !taken[0].live) {
+					x.renamed[name] = loser
+					break
+				}
+			}
+		}
+	}
+	return x.renamed
+}
+
+// otherName turns "a/b.md" into "a/b (conflict MARK).md", within the limits of a path.
+func otherName(clash, mark string) string {
+	dir, name := path.Split(clash)
+	ext := path.Ext(name)
+	if ext == name || len(ext) > 16 {
+		ext = ""
+	}
+	suffix := " (conflict " + mark + ")" + ext
+	room := min(document.MaxName, document.MaxPath-len(dir)) - len(suffix)
+	if room < 0 {
+		dir, room = "", document.MaxName-len(suffix)
+	}
+	stem := strings.TrimSuffix(name, ext)
+	return dir + strings.ToValidUTF8(stem[:min(len(stem), room)], "") + suffix
+}
+
+func (s *scope) lookup(name string) (view, error) {
+	if err := document.CheckPath(name); err != nil {
+		return view{}, err
+	}
+	for {
+		var found *slot
+		s.withPaths(func(x *pathIndex) { found = x.find(name) })
+		if found == nil {
+			return view{}, ErrNotFound
+		}
+		shown, err := s.view(found.resource)
+		if err != nil || (shown.Path == found.path && shown.live() == found.live) {
+			return shown, err
+		}
+		// The Node is ahead of its events.
+		s.paths.mu.Lock()
+		if s.paths.slots != nil {
+			s.setSlot(found.resource, nil)
+		}
+		s.paths.mu.Unlock()
+		s.touch(found.resource)
+	}
+}
+
+// LookupAny is Lookup, but also finds a document that is deleted or wholly set aside.
+func (v *Vault) LookupAny(in Scope, name string) (Entry, error) {
+	entry, _, err := v.lookup(in, name)
+	return entry, err
+}
+
+// Lookup describes the current version of the document that is listed under a name.
+func (v *Vault) Lookup(in Scope, name string) (Entry, error) {
+	entry, live, err := v.lookup(in, name)
+	if err == nil && !live {
+		return Entry{}, ErrNotFound
+	}
+	return entry, err
+}
+
+func (v *Vault) lookup(in Scope, name string) (_ Entry, live bool, _ error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return Entry{}, false, err
+	}
+	shown, err := s.lookup(name)
+	if err != nil {
+		return Entry{}, false, err
+	}
+	entry := shown.entry()
+	entry.Path = name
+	return entry, shown.live(), nil
+}
+
+// Listing is the documents of a scope.
+type Listing struct {
+	// Entries are in order of path.
+	Entries []Entry
+	// Locked counts the documents whose latest version waits for its key. One
+	// with an earlier readable version is also among the Entries.
+	Locked int
+}
+
+// List returns the documents of a scope, without the deleted ones.
+func (v *Vault) List(in Scope) (Listing, error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return Listing{}, err
+	}
+	docs := v.node.Documents(in.Space, in.ID)
+	entries, locked := make([]Entry, len(docs)), make([]bool, len(docs))
+	inParallel(len(docs), 64, func(i int) {
+		shown, err := s.show(docs[i])
+		if locked[i] = shown.locked; err == nil && shown.live() {
+			entries[i] = shown.entry()
+		}
+	})
+	listing := Listing{Entries: slices.DeleteFunc(entries, func(e Entry) bool { return e.Path == "" })}
+	for _, waits := range locked {
+		if waits {
+			listing.Locked++
+		}
+	}
+	nameClashes(listing.Entries)
+	return listing, nil
+}
+
+// nameClashes sorts entries by path, and gives each the name that Lookup knows it by.
+func nameClashes(entries []Entry) {
+	byPath := func(a, b Entry) int {
+		return cmp.Or(strings.Compare(a.Path, b.Path), bytes.Compare(a.Resource[:], b.Resource[:]))
+	}
+	slices.SortFunc(entries, byPath)
+	x := pathIndex{byPath: make(map[string][]*slot, len(entries)), clashes: map[string]struct{}{}}
+	for i := range entries {
+		e := &entries[i]
+		x.setPath(e.Path, append(x.byPath[e.Path], &slot{resource: e.Resource, live: true}))
+	}
+	names := map[item.ResourceID]string{}
+	for name, loser := range x.renames() {
+		names[loser.resource] = name
+	}
+	if len(names) > 0 {
+		for i := range entries {
+			entries[i].Path = cmp.Or(names[entries[i].Resource], entries[i].Path)
+		}
+		slices.SortFunc(entries, byPath)
+	}
+}

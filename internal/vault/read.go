@@ -1,0 +1,222 @@
+package vault
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline/internal/document"
+	"harborline/internal/identity"
+	"harborline/internal/item"
+)
+
+// pick opens one version of a document, or the current one if id is zero.
+func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *version, Entry, error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return nil, nil, Entry{}, err
+	}
+	if id != (item.ID{}) {
+		ver, err := s.version(resource, id)
+		if err != nil {
+			return nil, nil, Entry{}, err
+		}
+		return s, ver, ver.entry(), nil
+	}
+	shown, err := s.view(resource)
+	if err == nil && shown.setAside {
+		err = fmt.Errorf("%w: all its versions are set aside", ErrNotFound)
+	}
+	if err != nil {
+		return nil, nil, Entry{}, err
+	}
+	return s, shown.version, shown.entry(), nil
+}
+
+// Stat describes a version, or the current one if version is zero. It may be a deletion.
+func (v *Vault) Stat(in Scope, resource item.ResourceID, version item.ID) (Entry, error) {
+	_, _, entry, err := v.pick(in, resource, version)
+	return entry, err
+}
+
+// Reader streams one version. It is not goroutine-safe.
+type Reader struct {
+	*document.Reader
+	Entry Entry
+}
+
+var errDeleted = fmt.Errorf("%w: it was deleted", ErrNotFound)
+
+// Open reads a version, or the current one if version is zero.
+func (v *Vault) Open(in Scope, resource item.ResourceID, version item.ID) (*Reader, error) {
+	s, ver, entry, err := v.pick(in, resource, version)
+	if err != nil {
+		return nil, err
+	}
+	if ver.Deleted {
+		return nil, errDeleted
+	}
+	return &Reader{ver.NewReader(s.runs(ver)), entry}, nil
+}
+
+// Chunks calls fn with each chunk of a version, or with only those that the
+// version added. The data is valid only during the call.
+func (v *Vault) Chunks(in Scope, resource item.ResourceID, version item.ID, onlyAdded bool, fn func(index int, data []byte) error) error {
+	s, ver, _, err := v.pick(in, resource, version)
+	if err != nil {
+		return err
+	}
+	if !onlyAdded {
+		return ver.EachChunk(s.runs(ver), nil, fn)
+	}
+	parts, err := s.partsOf(ver.item)
+	if err != nil {
+		return err
+	}
+	return ver.EachChunk(s.runs(ver), func(id item.ID) bool { return id == ver.item.ID || parts[id] }, fn)
+}
+
+// ChunkInfo describes one chunk.
+type ChunkInfo struct {
+	Blob item.BlobID
+	// Size is the length of its plaintext.
+	Size int
+}
+
+// Layout lists the chunks of a version without reading them.
+func (v *Vault) Layout(in Scope, resource item.ResourceID, version item.ID) ([]ChunkInfo, error) {
+	s, ver, _, err := v.pick(in, resource, version)
+	if err != nil {
+		return nil, err
+	}
+	if ver.Chunks() > document.MaxKept {
+		return nil, fmt.Errorf("the document has more than %d chunks: read it as a stream", document.MaxKept)
+	}
+	layout := make([]ChunkInfo, 0, ver.Chunks())
+	carrier := ver.item
+	err = ver.EachRef(blobs{s, ver.item.Resource}, func(ref *document.Ref) (err error) {
+		if carrier.ID != ref.Item {
+			if carrier, err = s.anyItem(ref.Item); err != nil {
+				return err
+			}
+		}
+		if carrier.Resource != ver.item.Resource || int(ref.Index) >= len(carrier.Blobs) {
+			return errForeignBlob
+		}
+		layout = append(layout, ChunkInfo{carrier.Blobs[ref.Index].ID, int(ref.Length)})
+		return nil
+	})
+	return layout, err
+}
+
+var errForeignBlob = fmt.Errorf("%w: it names a blob that it does not have", document.ErrInvalid)
+
+// partsOf follows the chain of parts that were written with a version.
+func (s *scope) partsOf(it *item.Item) (parts map[item.ID]bool, _ error) {
+	for len(it.Needs) > 0 {
+		var err error
+		if it, err = s.item(item.Part, it.Needs[0]); errors.Is(err, ErrNotFound) {
+			break // a restored version needs the version that it restores
+		} else if err != nil {
+			return nil, err
+		}
+		if parts == nil {
+			parts = map[item.ID]bool{}
+		}
+		parts[it.ID] = true
+	}
+	return parts, nil
+}
+
+// Revision is one line of a document's history.
+type Revision struct {
+	Version item.ID
+	Parents []item.ID
+	Author  identity.DeviceID
+	// Path, Size, Time and Deleted are zero if the version is Locked: its key
+	// has not arrived, or it cannot be read.
+	Path     string
+	Size     int64
+	Time     time.Time
+	Deleted  bool
+	SetAside bool
+	Locked   bool
+}
+
+// Log returns a document's history, oldest first.
+func (v *Vault) Log(in Scope, resource item.ResourceID) ([]Revision, error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return nil, err
+	}
+	history := v.node.History(in.Space, resource)
+	log := make([]Revision, len(history))
+	elsewhere := make([]bool, len(history))
+	inParallel(len(history), 64, func(i int) {
+		h := history[i]
+		r := Revision{Version: h.ID, Parents: h.Parents, Author: h.Author, SetAside: h.SetAside}
+		if ver, err := s.version(resource, h.ID); err != nil {
+			r.Locked, elsewhere[i] = true, errors.Is(err, ErrNotFound)
+		} else {
+			r.Path, r.Size, r.Time, r.Deleted = ver.Path, ver.Size(), ver.Time, ver.Deleted
+		}
+		log[i] = r
+	})
+	if !slices.Contains(elsewhere, false) {
+		return nil, ErrNotFound
+	}
+	return log, nil
+}
+
+// blobs is a goroutine-safe document.Source for one resource.
+type blobs struct {
+	s        *scope
+	resource item.ResourceID
+}
+
+func (b blobs) Blob(ref *document.Ref) ([]byte, error) {
+	if it, payload := b.s.v.recent.get(ref.Item); it != nil {
+		return b.slice(it, payload, ref)
+	}
+	return b.s.v.node.Blob(b.s.Space, b.resource, ref.Item, int(ref.Index))
+}
+
+// slice never yields another resource's blob, whatever a manifest says.
+func (b blobs) slice(it *item.Item, payload []byte, ref *document.Ref) ([]byte, error) {
+	if it.Resource != b.resource || int(ref.Index) >= len(it.Blobs) {
+		return nil, errForeignBlob
+	}
+	return payload[it.BlobOffset(int(ref.Index)):][:it.Blobs[ref.Index].Size], nil
+}
+
+// runs is a document.Source for one reader. When two blobs in a row are
+// neighbours, it reads their whole item at once.
+type runs struct {
+	blobs
+	lastItem  item.ID
+	lastIndex uint16
+	held      *item.Item
+	payload   []byte
+}
+
+func (s *scope) runs(ver *version) *runs { return &runs{blobs: blobs{s, ver.item.Resource}} }
+
+func (r *runs) Blob(ref *document.Ref) ([]byte, error) {
+	if r.held == nil || r.held.ID != ref.Item {
+		inRun := ref.Item == r.lastItem && ref.Index == r.lastIndex+1
+		r.lastItem, r.lastIndex = ref.Item, ref.Index
+		it, payload := r.s.v.recent.get(ref.Item)
+		if it == nil && inRun {
+			// On failure the one blob may still be sound.
+			if loaded, all, err := r.s.v.node.Load(r.s.Space, ref.Item); err == nil {
+				it, payload = loaded, all
+			}
+		}
+		if it == nil {
+			return r.blobs.Blob(ref)
+		}
+		r.held, r.payload = it, payload
+	}
+	return r.slice(r.held, r.payload, ref)
+}

@@ -1,0 +1,73 @@
+package vault
+
+import (
+	"slices"
+	"sync"
+
+	"harborline/internal/item"
+)
+
+// recent holds the latest small versions with their blobs, so that reading a
+// live write, or building on one, needs no disk.
+type recent struct {
+	mu      sync.Mutex
+	entries []recentEntry // oldest first
+	bytes   int
+}
+
+type recentEntry struct {
+	id      item.ID
+	item    *item.Item
+	payload []byte
+}
+
+func (e *recentEntry) size() int { return len(e.item.Raw) + len(e.payload) }
+
+// put ignores a version that is large or that comes without its blobs.
+func (r *recent) put(it *item.Item, payload []byte) {
+	entry := recentEntry{it.ID, it, payload}
+	if entry.size() > maxRecentBytes/2 || (payload == nil && len(it.Blobs) > 0) {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.find(it.ID) != nil {
+		return
+	}
+	r.bytes += entry.size()
+	old := 0
+	for ; r.bytes > maxRecentBytes || len(r.entries)-old >= maxRecentItems; old++ {
+		r.bytes -= r.entries[old].size()
+	}
+	r.entries = append(slices.Delete(r.entries, 0, old), entry)
+}
+
+func (r *recent) find(id item.ID) *recentEntry {
+	for i := len(r.entries) - 1; i >= 0; i-- {
+		if r.entries[i].id == id {
+			return &r.entries[i]
+		}
+	}
+	return nil
+}
+
+func (r *recent) get(id item.ID) (*item.Item, []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if e := r.find(id); e != nil {
+		return e.item, e.payload
+	}
+	return nil, nil
+}
+
+func (r *recent) drop(id Scope) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.entries = slices.DeleteFunc(r.entries, func(e recentEntry) bool {
+		gone := e.item.Space == id.Space && e.item.Scope == id.ID
+		if gone {
+			r.bytes -= e.size()
+		}
+		return gone
+	})
+}

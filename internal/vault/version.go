@@ -1,0 +1,142 @@
+package vault
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"harborline/internal/document"
+	"harborline/internal/identity"
+	"harborline/internal/item"
+	"harborline/internal/replicate"
+)
+
+// Entry describes one version of a document.
+type Entry struct {
+	Scope    Scope
+	Resource item.ResourceID
+	Version  item.ID
+	Parents  []item.ID
+	Author   identity.DeviceID
+	// Path is the version's own, except from List and Lookup, which give each
+	// of several documents with one path a name that is unique in the scope.
+	Path    string
+	Size    int64
+	Mode    fs.FileMode
+	Time    time.Time
+	Deleted bool
+	// Heads are the document's concurrent versions, the current one first.
+	// With SetAside and Damaged, they are set only if no version was asked for.
+	Heads    []item.ID
+	SetAside int
+	Damaged  bool
+	// Blobs is set by writes, to the blobs added: the first 16,384 if there are more.
+	Blobs []item.BlobID
+}
+
+// version is a Version item with its manifest opened.
+type version struct {
+	*document.Manifest
+	item *item.Item
+	// serial and keyName are for public documents.
+	serial  uint64
+	keyName document.KeyName
+}
+
+func (ver *version) entry() Entry {
+	return Entry{
+		Scope: Scope{ver.item.Space, ver.item.Scope}, Resource: ver.item.Resource, Version: ver.item.ID,
+		Parents: ver.item.Parents, Author: ver.item.Author,
+		Path: ver.Path, Size: ver.Size(), Mode: ver.Mode, Time: ver.Time, Deleted: ver.Deleted,
+	}
+}
+
+// version opens a version. A zero resource accepts any.
+func (s *scope) version(resource item.ResourceID, id item.ID) (*version, error) {
+	it, err := s.item(item.Version, id)
+	if err != nil {
+		return nil, err
+	}
+	if resource != it.Resource && resource != (item.ResourceID{}) {
+		return nil, ErrNotFound
+	}
+	if s.public {
+		p, name, err := document.OpenPublic(it)
+		return &version{p.Manifest, it, p.Serial, name}, err
+	}
+	secret, err := s.secret(it.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	m, err := document.Open(it, secret)
+	return &version{Manifest: m, item: it}, err
+}
+
+// view is a document as this device shows it.
+type view struct {
+	*version
+	doc replicate.Document
+	// setAside means that every version is, and this is the latest of them.
+	setAside bool
+	// locked means that a newer version waits for its key.
+	locked bool
+}
+
+// show picks the version of a document to show. Every device that has the same
+// items and keys picks the same one:
+//
+//  1. the first head that is not a deletion, so that a concurrent edit survives one;
+//  2. a head that is a deletion;
+//  3. the latest version that opens, so that a bad or locked one hides nothing.
+func (s *scope) show(doc replicate.Document) (view, error) {
+	shown := view{doc: doc, setAside: len(doc.Heads) == 0}
+	failure := ErrNotFound
+	try := func(id item.ID) *version {
+		ver, err := s.version(doc.Resource, id)
+		if err != nil {
+			shown.locked = shown.locked || errors.Is(err, ErrNoKey)
+			shown.doc.Damaged = shown.doc.Damaged || !errors.Is(err, ErrNoKey)
+			failure = err
+			return nil
+		}
+		return ver
+	}
+	for _, head := range doc.Heads[:min(len(doc.Heads), maxVersionsTried)] {
+		if ver := try(head); ver != nil && (shown.version == nil || !ver.Deleted) {
+			if shown.version = ver; !ver.Deleted {
+				break
+			}
+		}
+	}
+	if shown.version != nil {
+		return shown, nil
+	}
+	history := slices.DeleteFunc(s.v.node.History(s.Space, doc.Resource), func(r replicate.Revision) bool { return r.SetAside && !shown.setAside })
+	for _, r := range slices.Backward(history[max(0, len(history)-maxVersionsTried):]) {
+		if shown.version = try(r.ID); shown.version != nil {
+			return shown, nil
+		}
+	}
+	return shown, failure
+}
+
+func (s *scope) view(resource item.ResourceID) (view, error) {
+	doc, ok := s.v.node.Document(s.Space, resource)
+	if !ok {
+		return view{}, ErrNotFound
+	}
+	return s.show(doc)
+}
+
+// live reports whether the document is listed.
+func (w *view) live() bool { return !w.Deleted && !w.setAside }
+
+func (w *view) entry() Entry {
+	e := w.version.entry()
+	e.Heads, e.SetAside, e.Damaged = w.doc.Heads, w.doc.SetAside, w.doc.Damaged
+	if i := slices.Index(e.Heads, e.Version); i > 0 {
+		e.Heads = slices.Concat(e.Heads[i:i+1], e.Heads[:i], e.Heads[i+1:])
+	}
+	return e
+}
