@@ -77,8 +77,8 @@ func (n Names) Of(id string) string {
 	return id[:min(len(id), 12)]
 }
 
-// RevokeRequest takes access away. Set Who and Scope to cut all of a person's
-// grants on a scope and below, or Grant to cut one grant (Scope then only
+// RevokeRequest takes access away. Set Who and Scope to cut all of the grants of
+// a person (or of a group, as SPACE/GROUP) on a scope and below, or Grant to cut one grant (Scope then only
 // narrows the search for it).
 type RevokeRequest struct {
 	Who   string `json:"who,omitempty"`
@@ -96,7 +96,7 @@ type Revocation struct {
 	Record string `json:"record"`
 	// Lost lists the people whose level drops on some scope.
 	Lost []string `json:"lost"`
-	// Invitees lists the people whom KeepInvitees spares, or would spare.
+	// Invitees lists the people whom KeepInvitees would spare. Only a dry run fills it.
 	Invitees []string `json:"invitees"`
 	// Remaining lists the routes by which the person keeps access.
 	Remaining []Route `json:"remaining"`
@@ -208,7 +208,9 @@ type ReissueRequest struct {
 // Reissued lists the new grants.
 type Reissued struct {
 	Grants []Grant `json:"grants"`
-	Names  Names   `json:"names"`
+	// Skipped are the IDs of the lost grants that are beyond this person's authority.
+	Skipped []string `json:"skipped"`
+	Names   Names    `json:"names"`
 }
 
 // Reissue grants again, from this device, what late cuts took away.

@@ -118,8 +118,9 @@ func (c *Client) Fetch(ctx context.Context, req FetchRequest) ([]byte, error) {
 
 // Verified is the result of checking the store.
 type Verified struct {
-	// Checked counts the stored entries that were rehashed.
+	// Checked counts the stored entries that were rehashed, and Blobs the blobs in them.
 	Checked int `json:"checked"`
+	Blobs   int `json:"blobs"`
 	// Damaged counts those that failed, and Repaired how many of them came back from peers.
 	Damaged  int `json:"damaged"`
 	Repaired int `json:"repaired"`
