@@ -1,0 +1,129 @@
+package check
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/load/check/model"
+)
+
+// graphsPerSpace is how many members of a space with cuts are asked for the
+// state of every grant. All of them are asked who has access.
+const graphsPerSpace = 3
+
+func scopeName(s *space, scope model.ID) string {
+	if scope == s.id.Public() {
+		return s.id.String() + "/" + client.PublicScope
+	}
+	return authority.ScopeID(scope).String()
+}
+
+// question compares what each peer answers with the model's answer for the
+// records that the peer holds. Two peers that both pass agree with each other.
+func (e *ending) question(ctx context.Context, s *space, members, former []standing, found tally) {
+	var shared *model.View // most members hold the same records, and so share a view's caches
+	var heads []string
+	for i, st := range slices.Concat(members, former) {
+		if st.view.Len() == 0 {
+			continue
+		}
+		if shared == nil || shared.Len() != st.view.Len() || !shared.Contains(st.view) {
+			shared, heads = st.view, headNames(st.view)
+		}
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		err := compareAnswers(ctx, st.Client, s, shared, heads)
+		if _, refused := errors.AsType[*client.Error](err); !refused || i < len(members) {
+			// A removed peer need not answer at all.
+			found.expect(err == nil, SameAnswers, "peer %v in space %v: %v", short(st.Device), short(s.id), err)
+		}
+		if i < min(graphsPerSpace, len(members)) && shared.HasCuts() {
+			err := compareGrants(ctx, st.Client, s, shared)
+			found.expect(err == nil, FullCascade, "peer %v in space %v: %v", short(st.Device), short(s.id), err)
+		}
+		cancel()
+	}
+}
+
+func headNames(v *model.View) []string {
+	var names []string
+	for _, id := range v.Heads() {
+		names = append(names, hex.EncodeToString(id[:]))
+	}
+	slices.Sort(names)
+	return names
+}
+
+// compareAnswers asks, for each scope, who has access, and whether one person
+// may do one thing.
+func compareAnswers(ctx context.Context, c *client.Client, s *space, view *model.View, heads []string) error {
+	people := s.rules.People()
+	for _, scope := range view.Scopes() {
+		person, action := people[rand.IntN(len(people))], model.Hold+model.Level(rand.IntN(4))
+		answer, err := c.Can(ctx, hex.EncodeToString(person[:]), client.Level(action.String()), scopeName(s, scope))
+		if err != nil {
+			return err
+		}
+		if slices.Sort(answer.Heads); !slices.Equal(answer.Heads, heads) {
+			return errors.New("it answers from other records than its history shows")
+		}
+		if want := view.Level(person, scope); answer.Allowed != (want >= action) || string(answer.Level) != want.String() {
+			return fmt.Errorf("it gives %v level %s on %v and says %t to %v, where the model gives %v", short(person), answer.Level, short(scope), answer.Allowed, action, want)
+		}
+		if scope != s.id.Public() {
+			if err := compareWho(ctx, c, s, view, scope); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func compareWho(ctx context.Context, c *client.Client, s *space, view *model.View, scope model.ID) error {
+	list, err := c.Who(ctx, scopeName(s, scope))
+	if err != nil {
+		return err
+	}
+	want := view.Who(scope)
+	for _, access := range list {
+		person, err := identity.ParsePersonID(access.Person)
+		if err != nil {
+			return err
+		}
+		if string(access.Level) != want[person].String() {
+			return fmt.Errorf("it lists %v with %s on %v, where the model gives %v", short(person), access.Level, short(scope), want[person])
+		}
+		delete(want, person)
+	}
+	if len(want) > 0 {
+		return fmt.Errorf("it leaves out %d people who have access to %v", len(want), short(scope))
+	}
+	return nil
+}
+
+// compareGrants checks of every grant whether it is live.
+func compareGrants(ctx context.Context, c *client.Client, s *space, view *model.View) error {
+	graph, err := c.Graph(ctx, s.id.String())
+	if err != nil {
+		return err
+	}
+	live := make(map[string]bool, len(graph.Grants))
+	for _, g := range graph.Grants {
+		live[g.Grant] = g.Live
+	}
+	for n := range view.All() {
+		if n.Kind != model.Grant || n.Flaw != "" {
+			continue
+		}
+		if got, ok := live[hex.EncodeToString(n.ID[:])]; !ok || got != view.Live(n) {
+			return fmt.Errorf("it says live=%t of grant %v, where the model says %t", got, short(n.ID), view.Live(n))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package check
+
+import (
+	"harborline/internal/authority"
+	"harborline/load/check/model"
+)
+
+// This file is all that the checker's judgement takes from package authority:
+// the fields of a record, and whether its signatures verify.
+
+var kinds = map[authority.Kind]model.Kind{
+	authority.KindGenesis: model.Genesis, authority.KindDevice: model.Device, authority.KindGroup: model.Group,
+	authority.KindGrant: model.Grant, authority.KindRevoke: model.Revoke, authority.KindRemove: model.Remove,
+	authority.KindRetire: model.Retire,
+}
+
+var levels = map[authority.Level]model.Level{
+	authority.Hold: model.Hold, authority.Read: model.Read, authority.Write: model.Write, authority.Admin: model.Admin,
+}
+
+func decodeRecord(raw []byte) (*model.Record, authority.SpaceID, error) {
+	r, err := authority.ParseTrusted(raw)
+	if err != nil {
+		return nil, authority.SpaceID{}, err
+	}
+	m := &model.Record{
+		ID: r.ID(), Kind: kinds[r.Kind()], Past: plainIDs(r.Past()), Signer: r.DeviceRecord(), Key: r.Signer(),
+		Owners: plainIDs(r.Owners()), Person: r.Person(), Scope: r.Scope(), ToScope: r.Audience().Scope,
+		Level: levels[r.Level()], CanShare: r.CanShare(), Via: r.Via(), Target: r.Target(),
+		Keep: plainIDs(r.Keep()), Overrides: plainIDs(r.Overrides()),
+	}
+	if chain := r.Chain(); !chain.IsZero() {
+		m.Person, m.Chain = chain.Person(), plainIDs(chain.Devices())
+	}
+	return m, r.Space(), nil
+}
+
+func verifyRecord(raw []byte) error {
+	_, err := authority.Parse(raw)
+	return err
+}

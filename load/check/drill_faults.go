@@ -1,0 +1,46 @@
+package check
+
+import (
+	"context"
+	"errors"
+
+	"harborline/client"
+)
+
+// loseHosts takes away each of the space's hosts in turn, and then all of them
+// by a partition. Writes must go on being saved and delivered.
+func (d *drill) loseHosts(ctx context.Context) error {
+	if d.run.Control == nil {
+		return nil
+	}
+	space := d.space.String()
+	if _, err := d.grant(ctx, d.owner, d.outsider.Card, space, client.Write, d.outsider); err != nil {
+		return err
+	}
+	if _, err := d.write(ctx, d.outsider, space, client.Replicated, d.owner, d.reader); err != nil {
+		return err
+	}
+	for _, host := range d.localHosts {
+		if err := d.run.Control.Kill(host.Peer.Device); err != nil {
+			return err
+		}
+		_, err := d.write(ctx, d.owner, space, client.Saved, d.reader, d.outsider)
+		d.found.expect(err == nil, NoCentre, "with host %v down: %v", short(host.Peer.Device), err)
+		if err := errors.Join(d.run.Control.Restart(ctx, host.Peer.Device), ctx.Err()); err != nil {
+			return err
+		}
+		if err := d.compare(ctx, SameAnswers, host); err != nil {
+			return err
+		}
+		if _, err := d.write(ctx, d.owner, space, client.Replicated); err != nil {
+			return err
+		}
+	}
+	return d.partitioned([]*actor{d.owner, d.reader}, func() error {
+		_, err := d.write(ctx, d.outsider, space, client.Saved)
+		d.found.expect(err == nil, NoCentre, "on the hosts' side of a partition: %v", err)
+		_, err = d.write(ctx, d.owner, space, client.Saved, d.reader)
+		d.found.expect(err == nil, NoCentre, "between two devices with no host in reach: %v", err)
+		return ctx.Err()
+	})
+}

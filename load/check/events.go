@@ -1,0 +1,60 @@
+package check
+
+import (
+	"encoding/binary"
+
+	"harborline/load/check/history"
+)
+
+// key is the start of an ID. IDs are hashes or public keys that nobody in a
+// run grinds, so 64 bits tell them apart.
+type key = uint64
+
+func keyOf[K ~[32]byte](id K) key {
+	raw := [32]byte(id)
+	return binary.BigEndian.Uint64(raw[:])
+}
+
+// The events of a history, with what each keeps in A, B, C and its data.
+const (
+	// About the machine.
+	evRecordBytes history.Kind = iota + 1 // data: a record, once a machine
+	evItemBytes                           // data: an item, once a machine
+	evWrote                               // data: a Write
+	evMismatch                            // A: device, B: version
+	evRevoked                             // A: device, B: record
+
+	// About one life of one peer.
+	evStart    // C: life flags, data: device ID
+	evStop     //
+	evSynced   // A: the highest ref that an fsync covered
+	evUnread   // data: what the recorder could not decode
+	evApplied  // A: record, B: ref
+	evStored   // A: item, B: ref, C: replayed
+	evErased   // A: space, B: scope
+	evAccepted // A: from, B: item of a receipt
+
+	// Frames seen by the transport. A is the receiver.
+	evSentItem    // B: item, C: send flags
+	evSentRecords // data: fingerprints of records
+	evSentHeads   // data: records
+	evSentScope   // B: scope of a digest, hint or request
+	evSentSpace   // B: space
+	evSentReceipt // B: item
+)
+
+// Flags of evStart, evStored and evSentItem.
+const (
+	flagCommunity = 1 << iota
+	flagWiped
+	flagReplayed
+	flagWrongBytes // the blobs were not the ones that the item accounts for
+	flagPlaintext  // the frame held Marker
+)
+
+func flagIf(on bool, flag uint32) uint32 {
+	if on {
+		return flag
+	}
+	return 0
+}

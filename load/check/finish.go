@@ -1,0 +1,94 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// Finish checks one machine once the load has ended and every fault is healed.
+// The peers must keep running until it returns. It waits for them to converge,
+// questions them, plays the drill and replays all histories. An error means
+// that the histories could not be read, and the summary then passes nothing.
+func Finish(ctx context.Context, run Run) (Summary, error) {
+	summary := Summary{Machine: run.Machine, Machines: max(run.Machines, 1), Checks: tally{}}
+	err := finish(ctx, &run, &summary)
+	if err != nil {
+		summary.Checks.gap(err, IDs()...)
+	}
+	summary.fit()
+	return summary, err
+}
+
+func finish(ctx context.Context, run *Run, summary *Summary) error {
+	m := newMachine(run.Dir)
+	run.say("waiting for the peers to converge")
+	end, err := settle(ctx, run, m)
+	if err != nil {
+		return err
+	}
+	summary.Checks.add(end.found)
+	summary.Checks.add(searchHosts(run))
+	summary.Converged, summary.spaces = max(0, time.Unix(0, end.converged).Sub(run.Healed)), end.digests
+
+	if !run.alone() {
+		// Other machines are still listing what their hosts hold.
+		if err := sleepUntil(ctx, run.Healed.Add(Patience+5*time.Second)); err != nil {
+			return err
+		}
+	}
+	run.say("playing the drill")
+	summary.Checks.add(playDrill(ctx, run, m))
+
+	run.say("replaying the histories")
+	if err := m.read(); err != nil {
+		return err
+	}
+	found, leaks := m.judge(run)
+	summary.Checks.add(found)
+	summary.Exposures = leaks
+	return nil
+}
+
+// settle questions the peers until they pass or their time is up. A machine
+// that sees only part of the network cannot tell that it has converged, so it
+// asks once, at the deadline.
+func settle(ctx context.Context, run *Run, m *machine) (*ending, error) {
+	deadline := run.Healed.Add(Patience)
+	for next := time.Now(); ; {
+		if err := m.read(); err != nil {
+			return nil, err
+		}
+		now := time.Now()
+		last := !now.Before(deadline)
+		if last || run.alone() && now.After(next) && now.Sub(time.Unix(0, m.changed)) >= quiet {
+			end, err := collect(ctx, run, m, deadline)
+			if err != nil || last || end.found.clean() {
+				return end, err
+			}
+			run.say(fmt.Sprintf("not converged %v after healing: %s", now.Sub(run.Healed).Round(time.Second), end.found.firstNote()))
+			next = time.Now().Add(max(2*quiet, now.Sub(run.Healed)/2))
+		}
+		if err := sleepUntil(ctx, time.Now().Add(min(quiet/4, time.Until(deadline)))); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (t tally) firstNote() string {
+	for _, id := range IDs() {
+		if r := t[id]; r != nil && len(r.Notes) > 0 {
+			return r.Notes[0]
+		}
+	}
+	return ""
+}
+
+func sleepUntil(ctx context.Context, t time.Time) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(time.Until(t)):
+		return nil
+	}
+}

@@ -1,0 +1,196 @@
+package check
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline/internal/identity"
+	"harborline/internal/item"
+	"harborline/load/check/model"
+)
+
+// judge replays every history, and returns what it found and the exposures.
+func (m *machine) judge(run *Run) (tally, exposures) {
+	var mu sync.Mutex
+	var leaks exposures
+	found := inParallel(m.bySize(), runtime.GOMAXPROCS(0), func(s *space, found tally) {
+		t := m.try(s, run, found)
+		mu.Lock()
+		defer mu.Unlock()
+		leaks.add(t.leaks)
+	})
+	found.add(m.verifySignatures())
+	for _, e := range m.mismatch {
+		found.fail(IntactContent, "peer %v delivered other content than was written as version %08x", short(m.device(e.A)), e.B>>32)
+	}
+	for k, w := range m.writes {
+		if m.items[k] == nil && w.savedAt != never {
+			found.fail(SavedMeansTwo, "version %v was confirmed, but no peer stored it", short(w.Version))
+		}
+	}
+	for _, err := range m.unread {
+		found.gap(err, IDs()...)
+	}
+	return found, leaks
+}
+
+func (m *machine) try(s *space, run *Run, found tally) *trial {
+	s.build()
+	t := &trial{
+		space: s, machine: m, run: run, found: found, all: s.rules.NewView(),
+		holdings: map[*content][]holding{}, receipted: map[*content]int64{}, arrivals: map[*record][]arrival{},
+	}
+	for _, r := range s.records {
+		t.all.Add(r.node)
+	}
+	t.findIssues()
+	peers := s.peers()
+	for _, p := range peers {
+		t.replay(p)
+	}
+	keys := newKeyring(t)
+	for _, c := range s.items {
+		if len(t.holdings[c]) == 0 {
+			continue
+		}
+		t.judgeAuthor(c)
+		keys.judge(c)
+		if w := m.writes[keyOf(c.ID)]; w != nil {
+			t.judgeConfirmation(c, w)
+		}
+	}
+	t.judgeFaults()
+	t.closeExposures()
+	return t
+}
+
+// verifySignatures checks everything that some peer stored or sent.
+func (m *machine) verifySignatures() tally {
+	var work []func(tally)
+	for _, s := range m.spaces {
+		for chunk := range slices.Chunk(s.items, 256) {
+			work = append(work, func(found tally) {
+				for _, c := range chunk {
+					found.expect(c.Verify() == nil, EntitledAuthors, "item %v was accepted with a forged signature", short(c.ID))
+				}
+			})
+		}
+		for chunk := range slices.Chunk(s.records, 256) {
+			work = append(work, func(found tally) {
+				for _, r := range chunk {
+					if err := verifyRecord(r.raw); err != nil {
+						found.fail(FullCascade, "record %v was accepted although %v", short(r.ID), err)
+					}
+				}
+			})
+		}
+	}
+	return inParallel(work, runtime.GOMAXPROCS(0), func(f func(tally), found tally) { f(found) })
+}
+
+func (t *trial) judgeAuthor(c *content) {
+	past := t.rules.Past(c.heads)
+	if past == nil {
+		return // already counted against whoever stored it
+	}
+	need := model.Read
+	if c.Kind.OfDocument() {
+		need = model.Write
+	} else if c.Kind == item.Vouch {
+		need = model.Hold
+	}
+	entitled := past.Member(c.Author) && past.DeviceLevel(c.Author, c.Scope) >= need
+	for _, id := range c.Grants {
+		entitled = entitled && past.Live(t.rules.Node(id))
+	}
+	t.found.expect(entitled, EntitledAuthors, "item %v was stored although its author %v lacked %v at the heads that it cites", short(c.ID), short(c.Author), need)
+}
+
+func (t *trial) judgeConfirmation(c *content, w *write) {
+	if w.savedAt == never {
+		return
+	}
+	var onAuthor, onOther bool
+	for _, h := range t.holdings[c] {
+		if h.durableAt <= w.savedAt {
+			onAuthor = onAuthor || h.peer.device == w.Author
+			onOther = onOther || h.peer.device != w.Author && h.permitted
+		}
+	}
+	if at, ok := t.receipted[c]; ok && at <= w.savedAt && !t.run.alone() {
+		onOther = true // the sender's machine checks that its receipts are true
+	}
+	switch {
+	case !onAuthor:
+		t.found.fail(SavedMeansTwo, "peer %v confirmed %v before its own fsync", short(w.Author), short(c.ID))
+	case !onOther:
+		t.found.fail(SavedMeansTwo, "peer %v confirmed %v before it was durable on another permitted peer", short(w.Author), short(c.ID))
+	default:
+		t.found.pass(SavedMeansTwo)
+	}
+}
+
+// judgeFaults checks that writes kept moving during the run's own faults. It
+// pairs each author with the peers that already held the scope when the fault
+// began, and leaves out devices whose access was ever in question.
+func (t *trial) judgeFaults() {
+	undisputed := map[identity.DeviceID]bool{}
+	for _, p := range t.peers() {
+		undisputed[p.device] = len(t.all.CutsAgainst(p.device)) == 0
+	}
+	for _, f := range t.run.Faults {
+		from, to := f.From.UnixNano(), f.To.UnixNano()
+		holders := map[model.ID]map[*peerHistory]bool{}
+		for c, holdings := range t.holdings {
+			for _, h := range holdings {
+				if h.storedAt < from && undisputed[h.peer.device] && c.Kind == item.Version && t.all.DeviceLevel(h.peer.device, c.Scope) >= model.Hold {
+					if holders[c.Scope] == nil {
+						holders[c.Scope] = map[*peerHistory]bool{}
+					}
+					holders[c.Scope][h.peer] = true
+				}
+			}
+		}
+		for _, c := range t.items {
+			w, start := t.machine.writes[keyOf(c.ID)], t.storedAt(c, c.Author)
+			if w != nil && from <= start && start < to && undisputed[c.Author] {
+				for p := range holders[c.Scope] {
+					t.judgeProgress(c, w, p.device, start, to)
+				}
+			}
+		}
+	}
+}
+
+func (t *trial) judgeProgress(c *content, w *write, other identity.DeviceID, start, faultEnd int64) {
+	if other == c.Author {
+		return
+	}
+	delivered, deadline := t.storedAt(c, other), start+int64(stall)
+	switch {
+	case max(w.savedAt, delivered) <= min(deadline, faultEnd):
+		t.found.pass(NoCentre)
+	case deadline <= faultEnd && t.run.linked(c.Author, other, start, stall):
+		t.found.fail(NoCentre, "during a fault, %v by %v was not both saved and delivered to %v within %v (saved %s, delivered %s)",
+			short(c.ID), short(c.Author), short(other), stall, after(start, w.savedAt), after(start, delivered))
+	}
+}
+
+func after(start, at int64) string {
+	if at == never {
+		return "never"
+	}
+	return "after " + time.Duration(at-start).Round(time.Millisecond).String()
+}
+
+// storedAt returns when a device first stored an item.
+func (t *trial) storedAt(c *content, device identity.DeviceID) int64 {
+	for _, h := range t.holdings[c] {
+		if h.peer.device == device {
+			return h.storedAt
+		}
+	}
+	return never
+}

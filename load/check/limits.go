@@ -1,0 +1,34 @@
+package check
+
+import "time"
+
+const (
+	// Patience is how long after healing the peers have to converge.
+	Patience = 60 * time.Second
+	// Linger is how long after healing a machine must keep its peers up in a run
+	// on several machines, so that the others can finish their drills.
+	Linger = Patience + 45*time.Second
+	// MaxSummary bounds a Summary as JSON.
+	MaxSummary = 25_000
+
+	// stall is how long a save or a delivery between two linked peers may take
+	// before the network counts as stopped. Latency has its own targets.
+	stall = 10 * time.Second
+	// moment is how long the drill listens for an answer that should not come.
+	moment = 200 * time.Millisecond
+	// quiet is how long histories must stand still before peers are questioned.
+	quiet = time.Second
+	// callTimeout bounds one call to a peer's API.
+	callTimeout = 30 * time.Second
+	// readBudget bounds the time spent reading saved writes back.
+	readBudget = 20 * time.Second
+
+	// maxDrills bounds the machines that play the drill.
+	maxDrills   = 32
+	maxNotes    = 3
+	maxNoteSize = 200
+	// maxDoubtful bounds the unconfirmed writes of a scope whose every subset a merge tries.
+	maxDoubtful = 16
+	// maxExposures bounds the exposures that one machine lists.
+	maxExposures = 512
+)

@@ -1,0 +1,152 @@
+package model
+
+import (
+	"maps"
+	"slices"
+)
+
+// Level returns a person's level on a scope (rules 1, 8 and 9).
+func (v *View) Level(person, scope ID) Level {
+	levels, ok := v.access[person]
+	if !ok {
+		levels = v.levels(person, v.Live)
+		v.access[person] = levels
+	}
+	if scope != v.space.public {
+		return levels[scope]
+	}
+	if levels[v.space.id] == Admin {
+		return Admin
+	}
+	return Read
+}
+
+// levels finds the least fixed point of rule 8 over the grants that count.
+func (v *View) levels(person ID, counts func(*Node) bool) map[ID]Level {
+	s, levels := v.space, map[ID]Level{}
+	give := func(scope ID, level Level) {
+		if level == Admin || level == Hold {
+			for _, g := range s.groups {
+				if v.Has(g) && s.within(g.ID, scope) {
+					levels[g.ID] = max(levels[g.ID], level)
+				}
+			}
+		}
+		levels[scope] = max(levels[scope], level)
+	}
+	if s.isOwner(person) && v.Has(s.byID[s.id]) {
+		give(s.id, Admin)
+	}
+	for _, g := range s.toPerson[person] {
+		if counts(g) {
+			give(g.Scope, g.Level)
+		}
+	}
+	for grew := true; grew; {
+		grew = false
+		for _, g := range s.toScopes {
+			if level := min(g.Level, levels[g.ToScope]); level >= Read && level > levels[g.Scope] && counts(g) {
+				levels[g.Scope], grew = level, true
+			}
+		}
+	}
+	return levels
+}
+
+// DeviceLevel returns a device's level on a scope.
+func (v *View) DeviceLevel(device, scope ID) Level {
+	best := None
+	if scope == v.space.public {
+		best = Read
+	}
+	for _, d := range v.space.devices[device] {
+		if v.Live(d) {
+			best = max(best, v.Level(d.Person, scope))
+		}
+	}
+	return best
+}
+
+// Member reports whether a device is live and its person owns the space or has
+// a live grant in it.
+func (v *View) Member(device ID) bool {
+	return slices.ContainsFunc(v.space.devices[device], func(d *Node) bool {
+		if !v.Live(d) {
+			return false
+		}
+		v.Level(d.Person, v.space.id)
+		return len(v.access[d.Person]) > 0
+	})
+}
+
+// Known reports whether the view holds a record for the device, live or not.
+func (v *View) Known(device ID) bool { return slices.ContainsFunc(v.space.devices[device], v.Has) }
+
+// Host reports whether a device has a live hold grant.
+func (v *View) Host(device ID) bool {
+	return slices.ContainsFunc(v.space.devices[device], func(d *Node) bool {
+		return v.Live(d) && slices.ContainsFunc(v.space.toPerson[d.Person], func(g *Node) bool { return g.Level == Hold && v.Live(g) })
+	})
+}
+
+// LevelWithoutCuts returns the level that a device would have if the view held no cut.
+func (v *View) LevelWithoutCuts(device, scope ID) Level {
+	best := None
+	for _, d := range v.space.devices[device] {
+		if v.Has(d) {
+			best = max(best, v.levels(d.Person, v.Has)[scope])
+		}
+	}
+	return best
+}
+
+// CutsAgainst lists the cuts in the view that kill a record of the device or a
+// grant to its person.
+func (v *View) CutsAgainst(device ID) []*Node {
+	var cuts []*Node
+	for _, d := range v.space.devices[device] {
+		for _, n := range append([]*Node{d}, v.space.toPerson[d.Person]...) {
+			if !v.Has(n) {
+				continue
+			}
+			for _, cut := range v.space.killersOf(n) {
+				if v.Has(cut) && !slices.Contains(cuts, cut) {
+					cuts = append(cuts, cut)
+				}
+			}
+		}
+	}
+	return cuts
+}
+
+// Who returns everyone with a level on a private scope.
+func (v *View) Who(scope ID) map[ID]Level {
+	who := map[ID]Level{}
+	for _, person := range v.space.People() {
+		if level := v.Level(person, scope); level > None {
+			who[person] = level
+		}
+	}
+	return who
+}
+
+// Devices lists the devices that the view has a record for, in no order.
+func (v *View) Devices() []ID {
+	var devices []ID
+	for device := range v.space.devices {
+		if v.Known(device) {
+			devices = append(devices, device)
+		}
+	}
+	return devices
+}
+
+// Readers lists the devices that may read a private scope, in no order.
+func (v *View) Readers(scope ID) []ID {
+	return slices.DeleteFunc(v.Devices(), func(device ID) bool { return v.DeviceLevel(device, scope) < Read })
+}
+
+// People lists the owners and everyone whom any record of the space grants to, in no order.
+func (s *Space) People() []ID {
+	return slices.AppendSeq(slices.Clone(s.owners), maps.Keys(s.toPerson))
+}

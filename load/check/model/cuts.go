@@ -1,0 +1,116 @@
+package model
+
+import "slices"
+
+// mayCut applies rule 3.
+func (s *Space) mayCut(cut, grant *Node) bool {
+	if s.isOwner(cut.signer.Person) || isGrantTo(grant, cut.signer.Person) {
+		return true
+	}
+	if cut.via == nil {
+		return false
+	}
+	for a := grant.via; a != nil; a = a.via {
+		if a == cut.via {
+			return true
+		}
+	}
+	return s.administers(cut.via, grant.Scope) && (grant.Level == Read || grant.Level == Write)
+}
+
+// fenced applies rule 4.
+func (s *Space) fenced(cut, grant *Node) bool {
+	for i := range grant.cutsInPast.all() {
+		earlier := s.cuts[i]
+		if retires(earlier, cut.signer) || cut.via != nil && s.kills(earlier, cut.via) {
+			return true
+		}
+	}
+	return false
+}
+
+// retires reports whether cut kills a device record (rule 7).
+func retires(cut, device *Node) bool {
+	return cut.Kind == Retire && slices.Contains(device.Chain, cut.key())
+}
+
+// touches reports whether cut hits the grant itself (rules 3, 4, 5 and 7).
+func (s *Space) touches(cut, grant *Node) bool {
+	switch cut.Kind {
+	case Retire:
+		if cut.Key == (ID{}) { // relayed
+			return retires(cut, grant.signer) && grant.cutsInPast.contains(cut.self)
+		}
+		return retires(cut, grant.signer) && !slices.Contains(cut.Keep, grant.ID)
+	case Revoke:
+		if cut.Target != grant.ID {
+			return false
+		}
+	default:
+		if !isGrantTo(grant, cut.Person) || !s.within(grant.Scope, cut.Scope) || slices.Contains(grant.Overrides, cut.ID) {
+			return false
+		}
+	}
+	pair := [2]*Node{cut, grant}
+	hit, known := s.touched[pair]
+	if !known {
+		hit = s.mayCut(cut, grant) && !s.fenced(cut, grant)
+		s.touched[pair] = hit
+	}
+	return hit
+}
+
+// kills applies rule 6.
+func (s *Space) kills(cut, grant *Node) bool {
+	if s.touches(cut, grant) {
+		return true
+	}
+	for child := grant; child.via != nil; child = child.via {
+		if s.touches(cut, child.via) && (cut.Kind == Retire || !slices.Contains(cut.Keep, child.ID)) {
+			return true
+		}
+	}
+	return false
+}
+
+// killersOf lists the cuts that kill a grant or a device record.
+func (s *Space) killersOf(n *Node) []*Node {
+	if n.judged {
+		return n.killers
+	}
+	n.judged = true
+	consider := func(aims ...ID) {
+		for _, aim := range aims {
+			for _, cut := range s.cutsAimedAt[aim] {
+				if slices.Contains(n.killers, cut) {
+					continue
+				}
+				if n.Kind == Grant && s.kills(cut, n) || n.Kind != Grant && retires(cut, n) {
+					n.killers = append(n.killers, cut)
+				}
+			}
+		}
+	}
+	if n.Kind != Grant {
+		consider(n.Chain...)
+		return n.killers
+	}
+	for a := n; a != nil; a = a.via {
+		consider(a.ID, a.Person)
+		consider(a.signer.Chain...)
+	}
+	return n.killers
+}
+
+// Reach returns how many grants each cut kills.
+func (s *Space) Reach() map[*Node]int {
+	reach := map[*Node]int{}
+	for _, n := range s.nodes {
+		if n.Kind == Grant && n.Flaw == "" {
+			for _, cut := range s.killersOf(n) {
+				reach[cut]++
+			}
+		}
+	}
+	return reach
+}

@@ -1,0 +1,82 @@
+package model
+
+import "slices"
+
+// flaw says why a record with a complete past is not well formed, if it is not.
+func (s *Space) flaw(n *Node) string {
+	for _, id := range n.Keep {
+		if s.byID[id].Kind != Grant {
+			return "it keeps what is no grant"
+		}
+	}
+	for _, id := range n.Overrides {
+		if r := s.byID[id]; r.Kind != Remove || r.Person != n.Person {
+			return "it overrides what is no remove of its audience"
+		}
+	}
+	switch n.Kind {
+	case Genesis:
+		return unless(n.ID == s.id && len(n.Chain) > 0 && n.key() == n.Key && slices.Contains(n.Owners, n.Person), "no owner's device signed it")
+	case Device:
+		g := s.byID[n.Target]
+		return unless(len(n.Chain) > 0 && (n.Target == ID{} && s.isOwner(n.Person) || isGrantTo(g, n.Person)), "its person is no owner and has no grant")
+	case Retire:
+		// Who may retire a key is a matter of signatures alone.
+		return unless(len(n.Chain) > 0, "it names no device")
+	}
+	if n.signer == nil || n.signer.Kind > Device || n.signer.key() != n.Key {
+		return "its signer has no device record"
+	}
+	if n.Via != (ID{}) && !isGrantTo(n.via, n.signer.Person) {
+		return "its via is not a grant to its signer"
+	}
+	owner := s.isOwner(n.signer.Person)
+	asOwner := owner && n.via == nil
+	if n.Kind == Revoke {
+		g := s.byID[n.Target]
+		return unless(g != nil && g.Kind == Grant && s.mayCut(n, g), "rule 3 does not let its signer cut that grant")
+	}
+	if !s.isScope(n.Scope) {
+		return "it names no private scope"
+	}
+	switch n.Kind {
+	case Group:
+		return unless(asOwner || s.administers(n.via, n.Scope), "its signer does not administer the parent")
+	case Remove:
+		return unless(owner || n.signer.Person == n.Person || n.via != nil, "its signer has no standing")
+	default:
+		return s.grantFlaw(n, asOwner)
+	}
+}
+
+// grantFlaw applies rule 2.
+func (s *Space) grantFlaw(n *Node, owner bool) string {
+	admin := owner || s.administers(n.via, n.Scope)
+	shared := n.via != nil && n.via.CanShare && n.via.Scope == n.Scope && n.Level <= n.via.Level
+	switch {
+	case n.Level < Hold || n.Level > Admin:
+		return "it has no level"
+	case !admin && !shared:
+		return "it does not narrow its parent"
+	case n.Level == Hold:
+		return unless(owner && n.Scope == s.id && !n.CanShare && !n.isToScope(), "only owners grant hold, unshared, on the whole space")
+	case n.isToScope():
+		return unless(admin && s.isScope(n.ToScope) && n.Level <= Write && !n.CanShare, "a grant to a scope comes from an admin, is at most write and is not shared")
+	}
+	return ""
+}
+
+func (s *Space) administers(grant *Node, scope ID) bool {
+	return grant != nil && grant.Level == Admin && s.within(scope, grant.Scope)
+}
+
+func isGrantTo(n *Node, person ID) bool {
+	return n != nil && n.Kind == Grant && !n.isToScope() && n.Person == person
+}
+
+func unless(ok bool, flaw string) string {
+	if ok {
+		return ""
+	}
+	return flaw
+}

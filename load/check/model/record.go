@@ -1,0 +1,76 @@
+// Package model is the checker's own reading of rule set 1. It was written from
+// the text of the rules and imports nothing from the product.
+//
+// It is built differently from the product on purpose. Whether one cut kills
+// one grant depends only on those two records and their pasts, so a Space
+// works that out once for every record that any peer held. A peer's state is
+// then just a View: the subset that it holds. A grant is live in a view if the
+// view holds it and none of its killers. Nothing depends on arrival order, and
+// hundreds of peers share the work on a large graph.
+package model
+
+// ID is a record, scope, person or device.
+type ID = [32]byte
+
+// Level is an amount of access. Each level includes those below it.
+type Level uint8
+
+// The levels.
+const (
+	None Level = iota
+	Hold
+	Read
+	Write
+	Admin
+)
+
+func (l Level) String() string { return [...]string{"none", "hold", "read", "write", "admin"}[l] }
+
+// Kind is the type of a record.
+type Kind uint8
+
+// The kinds of record. The last three are the cuts.
+const (
+	Genesis Kind = iota + 1
+	Device
+	Group
+	Grant
+	Revoke
+	Remove
+	Retire
+)
+
+// Record is what a record says. Signatures are the caller's business.
+type Record struct {
+	ID   ID
+	Kind Kind
+	// Past is every record that it names.
+	Past []ID
+	// Signer is the genesis or device record of the device that signed it.
+	Signer ID
+	// Key is the key that signed it, or zero for a device record or a relayed retire.
+	Key ID
+	// Owners is set on a genesis.
+	Owners []ID
+	// Person is whose device a genesis, device or retire record is about, the
+	// audience of a grant to a person, or whom a remove cuts.
+	Person ID
+	// Chain lists device keys from the person down to the device that a
+	// genesis, device or retire record is about.
+	Chain []ID
+	// Scope is a group's parent, or where a grant or a remove applies.
+	Scope ID
+	// ToScope is the audience of a grant to a scope.
+	ToScope  ID
+	Level    Level
+	CanShare bool
+	// Via is the signer's own grant, or zero.
+	Via ID
+	// Target is the grant that a revoke cuts or that a device record names.
+	Target    ID
+	Keep      []ID
+	Overrides []ID
+}
+
+// IsCut reports whether the record takes access away.
+func (r *Record) IsCut() bool { return r.Kind >= Revoke }

@@ -1,0 +1,157 @@
+package check
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"harborline/internal/identity"
+	"harborline/internal/item"
+	"harborline/internal/protocol"
+	"harborline/internal/replicate"
+	"harborline/load/check/history"
+)
+
+// Life describes how a peer starts.
+type Life struct {
+	Community bool
+	// Wiped is set if its store was deleted since it last ran.
+	Wiped bool
+}
+
+// Recorder watches one peer from one start to its stop or crash.
+type Recorder struct {
+	journal *Journal
+	life    uint32
+}
+
+// Start begins a life. Give the peer the recorder's Tap, Audit and FS.
+func (j *Journal) Start(device identity.DeviceID, life Life) *Recorder {
+	r := &Recorder{journal: j, life: j.lives.Add(1)}
+	r.add(history.Event{Kind: evStart, C: flagIf(life.Community, flagCommunity) | flagIf(life.Wiped, flagWiped)}, device[:])
+	return r
+}
+
+// Stop records that the peer has closed cleanly. A life without it was a crash.
+func (r *Recorder) Stop() { r.add(history.Event{Kind: evStop}, nil) }
+
+func (r *Recorder) add(e history.Event, data []byte) { r.journal.log.Append(r.life, e, data) }
+
+// Audit records a change of the peer's state. Its claims of durability are
+// ignored: FS sees the real fsyncs.
+func (r *Recorder) Audit(a replicate.Audit) {
+	switch a.Kind {
+	case replicate.AuditRecord:
+		r.defineRecord(a.Record.Bytes())
+		r.add(history.Event{Kind: evApplied, A: keyOf(a.Record.ID()), B: uint64(a.Ref)}, nil)
+	case replicate.AuditItem:
+		if a.Item != nil {
+			r.journal.define(evItemBytes, keyOf(a.ID), a.Item.Raw)
+		}
+		r.add(history.Event{Kind: evStored, A: keyOf(a.ID), B: uint64(a.Ref), C: flagIf(a.Item == nil, flagReplayed)}, nil)
+	case replicate.AuditErased:
+		r.add(history.Event{Kind: evErased, A: keyOf(a.Space), B: keyOf(a.Scope)}, nil)
+	case replicate.AuditReceipt:
+		r.add(history.Event{Kind: evAccepted, A: keyOf(a.Peer), B: keyOf(a.ID)}, nil)
+	}
+}
+
+func (r *Recorder) defineRecord(raw []byte) (fingerprint uint64) {
+	fingerprint = xxhash.Sum64(raw)
+	r.journal.define(evRecordBytes, fingerprint, raw)
+	return fingerprint
+}
+
+// Tap records a frame that is about to be written to a connection.
+func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
+	if len(frame) == 3 && r.tapKnownItem(keyOf(to), frame) {
+		return
+	}
+	whole := frame[0]
+	if len(frame) > 1 {
+		whole = slices.Concat(frame...)
+	}
+	_, m, err := protocol.Decode(whole)
+	if err != nil {
+		r.add(history.Event{Kind: evUnread}, []byte(err.Error()))
+		return
+	}
+	sent := func(kind history.Kind, b key, data []byte) {
+		r.add(history.Event{Kind: kind, A: keyOf(to), B: b}, data)
+	}
+	switch m := m.(type) {
+	case *protocol.Item:
+		flags := r.tapItem(keyOf(to), m.Item, whole, m.Item.CheckPayload(m.Payload) == nil)
+		if flags == 0 && len(frame) == 3 {
+			_, fingerprint := fingerprintItem(frame)
+			r.journal.log.MarkSeen(fingerprint)
+		}
+	case *protocol.Blob:
+		listed := slices.Contains(m.Item.Blobs, item.Blob{ID: item.HashBlob(m.Data), Size: uint32(len(m.Data))})
+		r.tapItem(keyOf(to), m.Item, whole, listed)
+	case *protocol.RawRecords:
+		list := make([]byte, 0, 8*len(m.List))
+		for _, raw := range m.List {
+			list = binary.BigEndian.AppendUint64(list, r.defineRecord(raw))
+		}
+		sent(evSentRecords, 0, list)
+	case *protocol.Heads:
+		var list []byte
+		for _, id := range slices.Concat(m.Heads, m.Landmarks) {
+			list = append(list, id[:8]...)
+		}
+		sent(evSentHeads, 0, list)
+	case *protocol.Open:
+		sent(evSentSpace, keyOf(m.Space), nil)
+	case *protocol.Compare:
+		sent(evSentScope, keyOf(m.Shelf.Scope), nil)
+	case *protocol.Compared:
+		sent(evSentScope, keyOf(m.Shelf.Scope), nil)
+	case *protocol.Hint:
+		sent(evSentScope, keyOf(m.Scope), nil)
+	case *protocol.Confirm:
+		sent(evSentScope, keyOf(m.Scope), nil)
+	case *protocol.WantKeys:
+		sent(evSentScope, keyOf(m.Scope), nil)
+	case *protocol.Receipt:
+		for _, id := range m.IDs {
+			sent(evSentReceipt, keyOf(id), nil)
+		}
+	}
+}
+
+func (r *Recorder) tapItem(to key, it *item.Item, frame []byte, intact bool) (flags uint32) {
+	flags = flagIf(!intact, flagWrongBytes) | flagIf(bytes.Contains(frame, []byte(Marker)), flagPlaintext)
+	r.journal.define(evItemBytes, keyOf(it.ID), it.Raw)
+	r.add(history.Event{Kind: evSentItem, A: to, B: keyOf(it.ID), C: flags}, nil)
+	return flags
+}
+
+// tapKnownItem is the usual case: the very same item and blobs have already
+// been sent from this machine, and were found intact then.
+func (r *Recorder) tapKnownItem(to key, frame [][]byte) bool {
+	id, fingerprint := fingerprintItem(frame)
+	if !r.journal.log.Seen(fingerprint) {
+		return false
+	}
+	r.add(history.Event{Kind: evSentItem, A: to, B: id}, nil)
+	return true
+}
+
+// fingerprintItem reads a frame that is in the pieces header, item and blobs.
+// The fingerprint covers the frame's type and all of the last two.
+func fingerprintItem(frame [][]byte) (id key, fingerprint uint64) {
+	const signature = 64
+	raw := frame[1]
+	if len(frame[0]) == 0 || len(raw) < signature {
+		return 0, 1
+	}
+	id = keyOf(sha256.Sum256(raw[:len(raw)-signature]))
+	var d xxhash.Digest
+	d.ResetWithSeed(id + uint64(frame[0][0]))
+	_, _ = d.Write(frame[2]) // never fails
+	return id, d.Sum64()
+}

@@ -1,0 +1,317 @@
+package check
+
+import (
+	"maps"
+	"slices"
+
+	"harborline/internal/identity"
+	"harborline/internal/item"
+	"harborline/load/check/history"
+	"harborline/load/check/model"
+)
+
+// trial judges all that happened in one space.
+type trial struct {
+	*space
+	machine *machine
+	run     *Run
+	found   tally
+
+	// all is every record that any peer of the machine held.
+	all       *model.View
+	holdings  map[*content][]holding
+	receipted map[*content]int64 // when the author first accepted a receipt from another machine
+	arrivals  map[*record][]arrival
+	leaks     exposures
+}
+
+// holding is one peer's copy of an item.
+type holding struct {
+	peer     *peerHistory
+	storedAt int64
+	// durableAt is when fsyncs had covered the item and all that it depends on.
+	durableAt int64
+	permitted bool
+}
+
+// arrival is a cut taking effect on a peer.
+type arrival struct {
+	peer *peerHistory
+	at   int64
+}
+
+// replay follows one peer through a space, life after life.
+type replay struct {
+	*trial
+	peer *peerHistory
+	life *life
+	view *model.View
+
+	// What this life holds.
+	held      map[*content]bool
+	cuts      []*record
+	unwritten map[key]bool // records that the disk refused
+
+	// What the lives since the last wipe achieved.
+	itemDurable map[*content]int64
+	// owed are the cuts that a new life must hold before it sends anything.
+	owed     map[*record]bool
+	reminded bool
+
+	// What any life did.
+	applied  map[*record]bool // cuts only
+	authored map[*content]bool
+}
+
+func (t *trial) replay(p *peerHistory) {
+	r := &replay{
+		trial: t, peer: p,
+		itemDurable: map[*content]int64{}, owed: map[*record]bool{}, applied: map[*record]bool{}, authored: map[*content]bool{},
+	}
+	for _, l := range p.lives {
+		if l.wiped {
+			clear(r.owed)
+			clear(r.itemDurable)
+		}
+		r.life, r.view, r.reminded = l, r.rules.NewView(), false
+		r.held, r.cuts, r.unwritten = map[*content]bool{}, nil, map[key]bool{}
+		earlier := maps.Clone(r.owed)
+		for _, i := range t.trails[l] {
+			r.step(l.events[i], earlier)
+		}
+	}
+}
+
+// remind checks, once a life, that earlier lives' cuts are still in force.
+func (r *replay) remind(earlier map[*record]bool) {
+	if r.reminded {
+		return
+	}
+	r.reminded = true
+	for cut := range earlier {
+		r.found.expect(r.view.Has(cut.node), NothingAfterRevocation, "peer %v forgot cut %v across a restart", r.name(), short(cut.ID))
+	}
+}
+
+func (r *replay) name() short { return short(r.peer.device) }
+
+// reportedAt returns when this peer told its user that a cut was done.
+func (r *replay) reportedAt(cut *record) int64 {
+	for _, e := range r.machine.revoked[keyOf(cut.ID)] {
+		if e.A == keyOf(r.peer.device) {
+			return e.At
+		}
+	}
+	return never
+}
+
+func (r *replay) step(e history.Event, earlier map[*record]bool) {
+	m := r.machine
+	switch e.Kind {
+	case evApplied:
+		r.apply(e, m.records[e.A])
+	case evStored:
+		r.stored(e, m.items[e.A])
+	case evErased:
+		erase(r.held, e.B)
+	case evAccepted:
+		r.accepted(e, m.items[e.B])
+	default:
+		r.remind(earlier)
+		r.sent(e, m.device(e.A))
+	}
+}
+
+func (r *replay) apply(e history.Event, rec *record) {
+	n := rec.node
+	if e.B == 0 {
+		r.unwritten[e.A] = true
+	} else if len(r.unwritten) > 0 {
+		delete(r.unwritten, e.A)
+	}
+	if !r.view.Has(n) {
+		switch {
+		case n.Flaw != "":
+			r.found.fail(FullCascade, "peer %v accepted record %v although %s", r.name(), short(n.ID), n.Flaw)
+		case !r.view.HasPastOf(n):
+			r.found.fail(SameAnswers, "peer %v applied record %v before its past", r.name(), short(n.ID))
+		}
+		r.view.Add(n)
+	}
+	if n.IsCut() {
+		r.applyCut(e, rec)
+	}
+}
+
+func (r *replay) applyCut(e history.Event, cut *record) {
+	r.cuts = append(r.cuts, cut)
+	durable, reported := r.life.durableAt(e.B), r.reportedAt(cut)
+	if r.life.stopped || durable != never || reported != never {
+		r.owed[cut] = true
+	}
+	if r.applied[cut] {
+		return
+	}
+	r.applied[cut] = true
+	r.arrivals[cut] = append(r.arrivals[cut], arrival{r.peer, e.At})
+	if reported != never && e.B != 0 {
+		r.found.expect(durable <= reported, NothingAfterRevocation, "peer %v reported cut %v before an fsync covered it", r.name(), short(cut.ID))
+	}
+}
+
+// needs lists the items without which c cannot be read.
+func needs(c *content) []item.ID {
+	var ids []item.ID
+	if c.Kind.OfDocument() {
+		ids = slices.Concat(c.Parents, c.Needs)
+	}
+	if c.Epoch != (item.ID{}) {
+		ids = append(ids, c.Epoch)
+	}
+	return ids
+}
+
+func (r *replay) stored(e history.Event, c *content) {
+	replayed := e.C&flagReplayed != 0
+	at := r.life.durableAt(e.B)
+	if replayed {
+		at = e.At // it has just been read from the disk
+	}
+	complete := r.view.HasAll(c.heads)
+	if !complete && !replayed {
+		r.found.fail(NoNewEnemy, "peer %v stored item %v without the authority heads that it cites", r.name(), short(c.ID))
+	}
+	// The store is a log, so an fsync that covers the item covers all before it.
+	if slices.ContainsFunc(c.heads, func(id model.ID) bool { return r.unwritten[keyOf(id)] }) {
+		at = never
+	}
+	for _, id := range needs(c) {
+		complete = complete && r.held[r.machine.items[keyOf(id)]]
+	}
+	if !complete && !replayed {
+		at = never
+		r.found.fail(NoSideDoor, "peer %v stored item %v ahead of what accounts for it", r.name(), short(c.ID))
+	}
+	r.held[c], r.itemDurable[c] = true, at
+	r.holdings[c] = append(r.holdings[c], holding{r.peer, e.At, at, r.view.DeviceLevel(r.peer.device, c.Scope) >= model.Hold})
+
+	if c.Author == r.peer.device && c.Kind.OfDocument() && !r.authored[c] {
+		r.authored[c] = true
+		if past := r.rules.Past(c.heads); past != nil && len(r.cuts) > 0 && !replayed {
+			r.found.expect(past.HasCutsOf(r.view), NoNewEnemy, "peer %v wrote %v without citing a cut that it had seen", r.name(), short(c.ID))
+		}
+	}
+}
+
+func (r *replay) accepted(e history.Event, c *content) {
+	if r.machine.peers[e.A] == nil && r.view.DeviceLevel(r.machine.device(e.A), c.Scope) >= model.Hold && c.Author == r.peer.device {
+		r.markReceipted(c, e.At)
+	}
+}
+
+func (t *trial) markReceipted(c *content, at int64) {
+	for todo := []*content{c}; len(todo) > 0; {
+		c, todo = todo[len(todo)-1], todo[:len(todo)-1]
+		if earlier, ok := t.receipted[c]; c == nil || ok && earlier <= at {
+			continue
+		}
+		t.receipted[c] = at
+		for _, parent := range c.Parents {
+			todo = append(todo, t.machine.items[keyOf(parent)])
+		}
+	}
+}
+
+func (r *replay) sent(e history.Event, to identity.DeviceID) {
+	m := r.machine
+	switch e.Kind {
+	case evSentItem:
+		r.sentItem(e, to, m.items[e.B])
+	case evSentScope:
+		r.sentContent(to, m.scopes[e.B].id, "a digest or hint")
+	case evSentRecords:
+		r.sentRecords(to, r.life.list(e), m.copies)
+	case evSentHeads:
+		r.sentRecords(to, r.life.list(e), m.records)
+	case evSentSpace:
+		// A peer that is joining names the space to those in its link, so the
+		// question is whether anyone admitted the receiver.
+		if r.view.Known(r.peer.device) {
+			r.found.expect(r.all.Known(to), NoMetadata, "peer %v named space %v to %v, which was never admitted", r.name(), short(r.id), short(to))
+		}
+	case evSentReceipt:
+		c := m.items[e.B]
+		at, ok := r.itemDurable[c]
+		r.found.expect(ok && at <= e.At, SavedMeansTwo, "peer %v sent a receipt for %v before an fsync covered it", r.name(), short(c.ID))
+	}
+}
+
+// sentContent judges anything that belongs to a scope by the sender's records.
+func (r *replay) sentContent(to identity.DeviceID, scope model.ID, what string) (permitted bool) {
+	permitted = r.view.DeviceLevel(to, scope) >= model.Hold
+	if permitted && scope != r.id.Public() {
+		r.found.pass(PermittedSends)
+		if len(r.cuts) > 0 {
+			r.found.pass(NothingAfterRevocation)
+		}
+		return true
+	}
+	r.found.expect(r.view.Known(to), NoMetadata, "peer %v sent %s of space %v to %v, which it has not admitted", r.name(), what, short(r.id), short(to))
+	r.found.expect(permitted, PermittedSends, "peer %v sent %s of scope %v to %v, which its records do not allow", r.name(), what, short(scope), short(to))
+	if !permitted && r.view.LevelWithoutCuts(to, scope) >= model.Hold {
+		r.found.fail(NothingAfterRevocation, "peer %v sent %s of scope %v to %v after seeing it cut", r.name(), what, short(scope), short(to))
+	}
+	return permitted
+}
+
+func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
+	permitted := r.sentContent(to, c.Scope, "an item")
+	past := r.rules.Past(c.heads)
+	switch {
+	case past == nil || !r.view.HasAll(c.heads):
+		r.found.fail(NoNewEnemy, "peer %v sent %v to %v without holding the authority heads that it cites", r.name(), short(c.ID), short(to))
+	case !permitted && past.DeviceLevel(to, c.Scope) < model.Hold && past.LevelWithoutCuts(to, c.Scope) >= model.Hold:
+		r.found.fail(NoNewEnemy, "peer %v sent %v to %v, whom its author had seen cut", r.name(), short(c.ID), short(to))
+	default:
+		r.found.pass(NoNewEnemy)
+	}
+
+	_, stored := r.itemDurable[c]
+	switch {
+	case !stored:
+		r.found.fail(NoSideDoor, "peer %v sent %v, which it never stored whole", r.name(), short(c.ID))
+	case e.C&flagWrongBytes != 0:
+		r.found.fail(NoSideDoor, "peer %v sent bytes that item %v does not account for", r.name(), short(c.ID))
+	default:
+		r.found.pass(NoSideDoor)
+	}
+	if e.C&flagPlaintext != 0 {
+		r.found.fail(NoMetadata, "peer %v sent plaintext in %v to %v", r.name(), short(c.ID), short(to))
+	}
+	if c.Kind == item.Envelope {
+		r.found.expect(to == c.To || r.view.Host(to), KeysToReaders, "peer %v sent %v an envelope for someone else", r.name(), short(to))
+	}
+	if permitted && len(c.Blobs) > 0 {
+		r.noteExposure(e.At, to, c)
+	}
+}
+
+func (r *replay) sentRecords(to identity.DeviceID, keys []key, by map[key]*record) {
+	if !r.view.Known(to) {
+		r.found.fail(NoMetadata, "peer %v sent records or heads of space %v to %v, which it has not admitted", r.name(), short(r.id), short(to))
+		return
+	}
+	r.found.pass(NoMetadata)
+	if r.view.Member(to) {
+		return
+	}
+	var notices []*model.View
+	for _, cut := range r.view.CutsAgainst(to) {
+		notices = append(notices, r.rules.Past([]model.ID{cut.ID}))
+	}
+	later := slices.IndexFunc(keys, func(k key) bool {
+		rec := by[k]
+		return rec == nil || rec.space != r.space || !slices.ContainsFunc(notices, func(v *model.View) bool { return v.Has(rec.node) })
+	})
+	r.found.expect(later < 0, RemovalEndsNews, "peer %v told removed device %v of a record from after its removal", r.name(), short(to))
+}

@@ -1,0 +1,164 @@
+package check
+
+import (
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/load/check/model"
+)
+
+// tangle makes records at random, most of them plausible, many backdated and
+// some beyond their signer's rights.
+type tangle struct {
+	*rand.Rand
+	devices []*identity.Device
+	graph   *authority.Graph
+	held    []*authority.Record
+}
+
+func pick[T any](r *rand.Rand, from []T) (choice T) {
+	if len(from) > 0 {
+		choice = from[r.IntN(len(from))]
+	}
+	return choice
+}
+
+func (g *tangle) some(matches func(*authority.Record) bool) authority.RecordID {
+	var ids []authority.RecordID
+	for _, r := range g.held {
+		if matches(r) {
+			ids = append(ids, r.ID())
+		}
+	}
+	return pick(g.Rand, ids)
+}
+
+func (g *tangle) grantTo(d *identity.Device) authority.RecordID {
+	return g.some(func(r *authority.Record) bool {
+		return r.Kind() == authority.KindGrant && (d == nil || r.Person() == d.Person())
+	})
+}
+
+func (g *tangle) next() []byte {
+	signer, other := pick(g.Rand, g.devices), pick(g.Rand, g.devices)
+	if g.IntN(4) == 0 {
+		signer = g.devices[0]
+	}
+	d := authority.Draft{Space: g.graph.Space(), Seen: g.graph.Heads()}
+	if g.IntN(3) == 0 {
+		d.Seen = []authority.RecordID{pick(g.Rand, g.held).ID()}
+	}
+	var keep []authority.RecordID
+	if id := g.grantTo(nil); id != (authority.RecordID{}) && g.IntN(2) == 0 {
+		keep = append(keep, id)
+	}
+	roll := g.IntN(100)
+	if roll < 20 {
+		d.Kind, d.Chain, d.Target = authority.KindDevice, other.Chain(), g.grantTo(other)
+		return d.Encode(nil)
+	} else if roll < 22 {
+		notice, _ := other.Retire(other.Chain())
+		d.Kind, d.Notice = authority.KindRetire, &notice
+		return d.Encode(nil)
+	} else if roll < 24 {
+		d.Kind, d.Chain, d.Keep = authority.KindRetire, other.Chain(), keep
+		return d.Encode(other)
+	}
+	d.DeviceRecord = g.some(func(r *authority.Record) bool {
+		return r.Kind() <= authority.KindDevice && r.Chain().Device() == signer.ID()
+	})
+	if g.IntN(6) > 0 {
+		d.Via = g.grantTo(signer)
+	}
+	scopes := slices.Delete(slices.Clone(g.graph.Scopes()), 1, 2)
+	scope := pick(g.Rand, append(scopes, scopes[0], scopes[0]))
+	level := authority.Hold + authority.Level(g.IntN(4))
+	switch {
+	case roll < 28:
+		d.Kind, d.Scope = authority.KindGroup, scope
+	case roll < 36:
+		d.Kind, d.Scope, d.Level, d.Target = authority.KindGrant, scope, level, authority.RecordID(pick(g.Rand, scopes))
+	case roll < 82:
+		d.Kind, d.Scope, d.Level, d.Person, d.CanShare = authority.KindGrant, scope, level, other.Person(), g.IntN(3) > 0
+		if id := g.some(func(r *authority.Record) bool { return r.Kind() == authority.KindRemove && r.Person() == d.Person }); id != (authority.RecordID{}) {
+			d.Overrides = append(d.Overrides, id)
+		}
+	case roll < 92:
+		d.Kind, d.Target, d.Keep = authority.KindRevoke, g.grantTo(nil), keep
+	default:
+		d.Kind, d.Scope, d.Person, d.Keep = authority.KindRemove, scope, other.Person(), keep
+	}
+	return d.Encode(signer)
+}
+
+// The model and the product were written apart, from the same text.
+func TestModelAgreesWithTheProduct(t *testing.T) {
+	var devices []*identity.Device
+	for person := range byte(5) {
+		recovery := identity.RecoveryFromSeed([32]byte{1, person})
+		devices = append(devices, identity.DeviceFromSeed(recovery, [32]byte{2, person}), identity.DeviceFromSeed(recovery, [32]byte{3, person}))
+	}
+	genesis := must(authority.Genesis(devices[0], nil, [32]byte{1}))
+	for seed := range uint64(*tangles) {
+		g := &tangle{rand.New(rand.NewPCG(seed, 0)), devices, must(authority.New(genesis)), []*authority.Record{genesis}}
+		offered := []*authority.Record{genesis}
+		for range 150 {
+			if r, err := authority.ParseTrusted(g.next()); err == nil && !g.graph.Has(r.ID()) {
+				if offered = append(offered, r); g.graph.Add(r) == nil {
+					g.held = append(g.held, r)
+				}
+			}
+		}
+		compareWithModel(t, seed, g, offered)
+	}
+}
+
+func compareWithModel(t *testing.T, seed uint64, g *tangle, offered []*authority.Record) {
+	var records []*model.Record
+	for _, r := range offered {
+		m, _, err := decodeRecord(r.Bytes())
+		if err != nil {
+			t.Fatal(err)
+		}
+		records = append(records, m)
+	}
+	rules := model.NewSpace(g.graph.Space(), g.graph.Space().Public(), records)
+	view := rules.NewView()
+	for _, r := range offered {
+		n := rules.Node(r.ID())
+		if (n.Flaw == "") != g.graph.Has(r.ID()) {
+			t.Fatalf("seed %d: the product holds a %v: %t; the model's flaw: %q", seed, r.Kind(), g.graph.Has(r.ID()), n.Flaw)
+		} else if n.Flaw == "" {
+			view.Add(n)
+			view.Level(pick(g.Rand, g.devices).Person(), g.graph.Space()) // fills a cache that must not go stale
+		}
+	}
+	for _, r := range g.held {
+		if r.Kind() == authority.KindGrant && view.Live(rules.Node(r.ID())) != g.graph.Live(r.ID()) {
+			t.Fatalf("seed %d: the product says live=%t of a grant", seed, g.graph.Live(r.ID()))
+		}
+	}
+	for _, d := range g.devices {
+		if member := g.graph.Membership(d.ID()) == authority.Member; member != view.Member(d.ID()) {
+			t.Fatalf("seed %d: the product says member=%t", seed, member)
+		}
+		for _, scope := range g.graph.Scopes() {
+			if got, want := g.graph.DeviceLevel(d.ID(), scope), view.DeviceLevel(d.ID(), scope); got.String() != want.String() {
+				t.Fatalf("seed %d: the product gives %v, and the model %v", seed, got, want)
+			}
+		}
+	}
+}
+
+var tangles = flag.Int("tangles", 100, "random record sets on which to compare the model with the product")
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

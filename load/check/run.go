@@ -1,0 +1,82 @@
+package check
+
+import (
+	"context"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/identity"
+	"harborline/internal/wire"
+)
+
+// Peer is one of the peers on this machine.
+type Peer struct {
+	Device    identity.DeviceID
+	Community bool
+	Home      string
+	// Client is nil if the peer is offline at the end.
+	Client *client.Client
+}
+
+// FaultKind says what went wrong on purpose.
+type FaultKind uint8
+
+// The faults during which the network must carry on.
+const (
+	// HostDown is a community peer that was killed or frozen.
+	HostDown FaultKind = iota + 1
+	// Partition is a split of the network.
+	Partition
+)
+
+// Fault is one interval of trouble.
+type Fault struct {
+	Kind     FaultKind
+	From, To time.Time
+}
+
+// Control lets the drill cause faults of its own.
+type Control interface {
+	// Kill crashes a community peer.
+	Kill(identity.DeviceID) error
+	// Restart starts it again, and returns when its Client works.
+	Restart(context.Context, identity.DeviceID) error
+	// Partition cuts these peers off from all others, until Heal.
+	Partition(side []identity.DeviceID) error
+	Heal() error
+}
+
+// Run describes one machine's share of a run whose load has ended.
+type Run struct {
+	// Dir is where the machine's journals are.
+	Dir               string
+	Machine, Machines int
+	// Healed is when the last write, change and fault ended.
+	Healed time.Time
+	Peers  []Peer
+	// Hosts are cards of some community peers, on any machine.
+	Hosts []string
+	// Network carries the drill's own connections. The default is TCP.
+	Network wire.Network
+	Faults  []Fault
+	// Linked reports whether two peers, on any machines, were running, caught up
+	// and on the same side for a whole interval. It is false for a device that
+	// has no peer, and may be asked about a peer and itself.
+	Linked func(a, b identity.DeviceID, from, to time.Time) bool
+	// Control is nil in a run on several machines.
+	Control  Control
+	Progress func(string)
+}
+
+func (r *Run) alone() bool { return r.Machines <= 1 }
+
+func (r *Run) say(text string) {
+	if r.Progress != nil {
+		r.Progress(text)
+	}
+}
+
+func (r *Run) linked(a, b identity.DeviceID, from int64, span time.Duration) bool {
+	start := time.Unix(0, from)
+	return r.Linked != nil && r.Linked(a, b, start, start.Add(span))
+}
