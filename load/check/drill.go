@@ -51,7 +51,7 @@ type actor struct {
 
 type document struct {
 	*content
-	client.Doc
+	name client.Doc
 	text []byte
 }
 
@@ -241,7 +241,7 @@ func (d *drill) put(ctx context.Context, by *actor, name client.Doc, size int, w
 
 // reads reports an error unless the document's current text is doc.
 func (d *drill) reads(ctx context.Context, reader *actor, doc *document) error {
-	text, err := reader.Client.ReadAll(ctx, doc.Doc, "")
+	text, err := reader.Client.ReadAll(ctx, doc.name, "")
 	if err == nil && !bytes.Equal(text, doc.text) {
 		return errors.New("it reads another text")
 	}

@@ -36,7 +36,7 @@ func (d *drill) askByHash(ctx context.Context) error {
 	for _, to := range targets {
 		// A refusal proves something only if a rightful request is served.
 		err := eventually(ctx, func() error {
-			reply, err := d.fetch(ctx, d.insider, to, heads, d.story.content.Resource, d.story.blob())
+			reply, err := d.fetch(ctx, d.insider, to, heads, d.story.Resource, d.story.blob())
 			if err == nil && reply != replyBlob {
 				return fmt.Errorf("peer %v answers a member's request with %s", short(to.device), reply)
 			}
@@ -64,7 +64,7 @@ func (d *drill) fetch(ctx context.Context, as *identity.Device, to target, heads
 // compareReplies asks over the wire for a real hash and a made-up one.
 func (d *drill) compareReplies(ctx context.Context, who string, as *identity.Device, to target, heads []authority.RecordID, doc *document) error {
 	return d.withPuppet(ctx, as, to, protocol.Quiet, heads, func(p *puppet) error {
-		for _, resource := range []item.ResourceID{{}, doc.content.Resource, d.story.content.Resource} {
+		for _, resource := range []item.ResourceID{{}, doc.Resource, d.story.Resource} {
 			fake, err := p.fetch(ctx, resource, identity.NewSeed())
 			if err != nil {
 				return err
@@ -81,7 +81,7 @@ func (d *drill) compareReplies(ctx context.Context, who string, as *identity.Dev
 
 // compareFetches does the same through a real peer's API.
 func (d *drill) compareFetches(ctx context.Context, who string, as *actor, doc *document) error {
-	for _, resource := range []string{"", doc.Doc.Resource} {
+	for _, resource := range []string{"", doc.name.Resource} {
 		ask := func(blob item.BlobID) error {
 			_, err := as.Client.Fetch(ctx, client.FetchRequest{Blob: blob.String(), From: d.run.Hosts[0], Resource: resource})
 			return err
@@ -151,7 +151,7 @@ func (d *drill) askAboutSpace(ctx context.Context) error {
 		d.found.expect(reflect.DeepEqual(heard[0], heard[1]), NoMetadata, "peer %v answers an outsider differently about a real space and a made-up one", short(to.device))
 	}
 	for _, host := range d.localHosts {
-		_, err := host.Client.ReadAll(ctx, d.story.Doc, "")
+		_, err := host.Client.ReadAll(ctx, d.story.name, "")
 		d.found.expect(err != nil, KeysToReaders, "host %v can read a private document", short(host.Peer.Device))
 	}
 	return nil

@@ -146,7 +146,7 @@ func (d *drill) revokeUnheard(ctx context.Context, latecomer *identity.Device) e
 	if _, err := d.grant(ctx, d.editor, latecomer.Card().String(), d.space.String(), client.Write, nil); err != nil {
 		return err
 	}
-	_, err := d.put(ctx, d.editor, d.draft.Doc, 1000, client.Local)
+	_, err := d.put(ctx, d.editor, d.draft.name, 1000, client.Local)
 	return err
 }
 

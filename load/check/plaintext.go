@@ -45,10 +45,8 @@ func holdsMarker(path string, buffer []byte) (bool, error) {
 	defer f.Close()
 	for offset := int64(0); ; offset += int64(len(buffer) - len(Marker)) {
 		n, err := f.ReadAt(buffer, offset)
-		if bytes.Contains(buffer[:n], []byte(Marker)) {
-			return true, nil
-		} else if errors.Is(err, io.EOF) {
-			return false, nil
+		if marked := bytes.Contains(buffer[:n], []byte(Marker)); marked || errors.Is(err, io.EOF) {
+			return marked, nil
 		} else if err != nil {
 			return false, err
 		}

@@ -57,14 +57,15 @@ func (g *tangle) next() []byte {
 		keep = append(keep, id)
 	}
 	roll := g.IntN(100)
-	if roll < 20 {
+	switch {
+	case roll < 20:
 		d.Kind, d.Chain, d.Target = authority.KindDevice, other.Chain(), g.grantTo(other)
 		return d.Encode(nil)
-	} else if roll < 22 {
+	case roll < 22:
 		notice, _ := other.Retire(other.Chain())
 		d.Kind, d.Notice = authority.KindRetire, &notice
 		return d.Encode(nil)
-	} else if roll < 24 {
+	case roll < 24:
 		d.Kind, d.Chain, d.Keep = authority.KindRetire, other.Chain(), keep
 		return d.Encode(other)
 	}
