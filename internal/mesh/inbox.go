@@ -1,0 +1,172 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"harborline/internal/identity"
+)
+
+// inbox handles what home peers push, away from the link's reader, so that callbacks may take their
+// time and may use the link themselves.
+type inbox struct {
+	mesh     *Mesh
+	work     job
+	handling sync.Mutex // callbacks run one at a time
+
+	mu       sync.Mutex
+	queue    []delivery
+	bytes    int
+	deferred map[tag]parcel // notices that OnNotice asked to see again
+}
+
+type delivery struct {
+	from *link // nil for a second try
+	push *push
+}
+
+func (p *push) size() (bytes int) {
+	for _, parcel := range p.Parcels {
+		bytes += len(parcel.Body) + parcelOverhead
+	}
+	return bytes + parcelOverhead
+}
+
+// add reports false if too much is waiting. The link then ends, and the next one brings it again.
+func (in *inbox) add(from *link, p *push) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.bytes+p.size() > maxInboxBytes {
+		return false
+	}
+	in.queue, in.bytes = append(in.queue, delivery{from, p}), in.bytes+p.size()
+	in.work.kick()
+	return true
+}
+
+// retry queues the deferred notices again.
+func (in *inbox) retry() {
+	in.mu.Lock()
+	again := new(push)
+	for _, p := range in.deferred {
+		again.Parcels = append(again.Parcels, p)
+	}
+	in.deferred = nil
+	in.mu.Unlock()
+	if len(again.Parcels) > 0 {
+		in.add(nil, again)
+	}
+}
+
+func (in *inbox) drain(ctx context.Context) {
+	in.mu.Lock()
+	queue := in.queue
+	in.queue = nil
+	in.mu.Unlock()
+	for _, d := range queue {
+		for _, p := range d.push.Parcels {
+			if ctx.Err() != nil {
+				return
+			}
+			if d.from != nil && p.Kind != noticeParcel {
+				d.from.noteHeld(p.tag())
+			}
+			in.handle(p, nil)
+		}
+		in.mu.Lock()
+		in.bytes -= d.push.size()
+		in.mu.Unlock()
+		if d.push.Drained {
+			d.from.settled.Store(true)
+		}
+	}
+	in.mesh.resident.wake.ring()
+}
+
+// handle applies one parcel. A home peer is not trusted, so what fails its checks is ignored.
+func (in *inbox) handle(p parcel, recovery *identity.Recovery) {
+	m := in.mesh
+	if p.Person != m.person() {
+		return
+	}
+	in.handling.Lock()
+	defer in.handling.Unlock()
+	switch p.Kind {
+	case cardParcel:
+		if card, err := identity.UnmarshalCard(p.Body); err == nil && m.profile.mergeCard(card) && m.config.OnCard != nil {
+			m.config.OnCard(m.Card())
+		}
+	case listParcel:
+		m.profile.mergeList(p, recovery, m.config.OnList)
+	case noticeParcel:
+		in.handleNotice(p)
+	}
+}
+
+func (in *inbox) handleNotice(p parcel) {
+	m, t := in.mesh, p.tag()
+	if m.profile.sawNotice(t) {
+		return
+	}
+	notice, err := openNotice(m.config.Device, p.Body)
+	if err != nil || m.config.OnNotice == nil || m.config.OnNotice(notice) == nil {
+		m.profile.noteNotice(t)
+		return
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.deferred == nil {
+		in.deferred = make(map[tag]parcel)
+	}
+	if len(in.deferred) < maxBatchParcels { // the rest come again with the next link
+		in.deferred[t] = p
+	}
+}
+
+// Recover reads the person's card and list with the recovery key, for a device that none of the
+// lists is sealed to. It calls OnCard and OnList, and must not be called from them.
+func (m *Mesh) Recover(ctx context.Context, recovery *identity.Recovery) error {
+	if recovery.Person() != m.person() {
+		return errors.New("the recovery file belongs to another person")
+	}
+	m.awaitDirectory(ctx)
+	_, err := canvass[struct{}]{
+		peers: m.directory.view().window(m.person()),
+		width: homeCount,
+		try: func(ctx context.Context, home Seed) (struct{}, error) {
+			return struct{}{}, m.recoverFrom(ctx, home, recovery)
+		},
+	}.run(ctx, m.timing.attempt) // slow to hedge: a peer further down has nothing, and says so quickly
+	if err != nil {
+		return fmt.Errorf("read this person's list of spaces from their home peers: %w", err)
+	}
+	m.resident.wake.ring()
+	return nil
+}
+
+func (m *Mesh) recoverFrom(ctx context.Context, home Seed, recovery *identity.Recovery) error {
+	l, err := m.attach(ctx, home, nil, false)
+	if err != nil {
+		return err
+	}
+	defer l.close()
+	for {
+		stop := watch(ctx, l.conn, m.timing.attempt)
+		r, err := receive[reply](l.conn)
+		stop()
+		if err != nil {
+			return err
+		}
+		if r.Push == nil {
+			return errProtocol
+		}
+		for _, p := range r.Push.Parcels {
+			m.inbox.handle(p, recovery)
+		}
+		if r.Push.Drained {
+			return nil
+		}
+	}
+}

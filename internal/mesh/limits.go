@@ -1,0 +1,79 @@
+package mesh
+
+import "time"
+
+// MaxNotice is the size of the largest payload of a notice, in bytes.
+const MaxNotice = 32 << 10
+
+// The directory.
+const (
+	maxListings     = 4096
+	maxPerAddress   = 4    // listings that name one host and port
+	newcomerBurst   = 1024 // unknown keys that a community peer takes at once
+	newcomersPerSec = 2    // and after that
+	maxSeeds        = 256
+	forgetAfter     = 7 * 24 * time.Hour // a peer that stays down leaves the directory
+	minRoom         = 256 << 10          // with less free, a host says that it is full
+)
+
+// What one person can have kept.
+const (
+	maxKindLength   = 64
+	maxKeyLength    = 256
+	maxListSize     = 1 << 20 // the plaintext of a list
+	maxParcel       = maxListSize + 64<<10
+	maxNoticeParcel = MaxNotice + 16<<10
+	maxNotices      = 1024    // in a mailbox
+	maxNoticeBytes  = 2 << 20 // in a mailbox
+	maxListBytes    = 8 << 20 // in a mailbox
+	listsPerDevice  = 3       // a device starts a new one each time it is wiped
+	maxLists        = 96      // in a mailbox
+	maxResidents    = 64      // connections attached to a mailbox
+	noticeLifetime  = 30 * 24 * time.Hour
+	maxSeenNotices  = 2 * maxNotices
+	maxOutbox       = 16384
+	maxInboxBytes   = 16 << 20 // pushed to a device and not yet handled
+)
+
+// What strangers can cost a community peer.
+const (
+	defaultMailQuota  = 256 << 20
+	parcelOverhead    = 1 << 10 // charged for each parcel on top of its body
+	maxBatchParcels   = 256
+	maxBatchBytes     = 1 << 20 // a batch ends with the parcel that passes this
+	maxOwners         = 256
+	requestsPerSecond = 100 // on one connection
+	maxSplices        = 512
+	splicesPerDevice  = 32
+	spliceBytesPerSec = 64 << 20 // over all splices
+	spliceIdle        = 5 * time.Minute
+	serverIdle        = time.Minute
+)
+
+// timing holds the intervals that shape the protocol, so that tests can shorten them.
+type timing struct {
+	attempt    time.Duration // a dial, or a request and its reply
+	hedge      time.Duration // before trying the next peer as well
+	retry      time.Duration // the longest backoff while a failure is recent
+	hotGossip  time.Duration // between rounds while there is news
+	idleGossip time.Duration // between rounds otherwise
+	ping       time.Duration // from a device to its home peer
+	settle     time.Duration // gathers changes before a save or a broadcast
+	goneAfter  time.Duration // a peer that is down this long is no longer anyone's home
+	sweep      time.Duration // between searches for expired mail
+}
+
+var defaultTiming = timing{
+	attempt:    3 * time.Second,
+	hedge:      400 * time.Millisecond,
+	retry:      2 * time.Second,
+	hotGossip:  100 * time.Millisecond,
+	idleGossip: 5 * time.Second,
+	ping:       5 * time.Second,
+	settle:     250 * time.Millisecond,
+	goneAfter:  2 * time.Minute,
+	sweep:      10 * time.Minute,
+}
+
+// proxyPatience stretches a source's timeouts, since its proxy may be an onion network.
+const proxyPatience = 4

@@ -1,0 +1,128 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"harborline/internal/identity"
+)
+
+// ErrNoHosts reports that no community peer agreed to host a space.
+var ErrNoHosts = errors.New("no community peer agreed to host the space")
+
+const (
+	minHosts = 3
+	maxHosts = 16
+	// One space should ask no more than this of a host, which has others to serve.
+	devicesPerHost    = 500
+	deliveriesPerHost = 10000
+	// ownerPool is how many hosts share the spaces of one owner.
+	ownerPool = 6
+	// spareHosts is how many more than were wanted are asked before giving up.
+	spareHosts = 16
+)
+
+// HostCount returns how many hosts a space should have: enough to carry its audience and its
+// traffic with two of them down.
+func HostCount(devices int, writesPerSecond float64) int {
+	audience := float64(devices)
+	needed := math.Ceil(max(audience/devicesPerHost, audience*writesPerSecond/deliveriesPerHost))
+	if !(needed > 1) { // also catches NaN
+		return minHosts
+	}
+	return int(min(needed+minHosts-1, maxHosts))
+}
+
+// RankHosts returns the peers that may take a space, best first. It leaves out those that are down,
+// full or closed, and puts last those that host only for a list.
+//
+// The ranking follows the owner and not the space, because the people of one newsroom share many
+// spaces and should share few connections. Only the order of the owner's first few hosts depends on
+// salt, which spreads one owner's spaces among them.
+func RankHosts(entries []Entry, owner identity.PersonID, salt [32]byte) []Entry {
+	byOwner, bySpace := subjectOf("harborline hosts", owner), subjectOf("harborline space", salt)
+	offering := func(h Hosting) []Entry {
+		ranked := slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return e.Down || e.Full || e.Hosting != h })
+		slices.SortFunc(ranked, func(a, b Entry) int { return byOwner.compare(a.Key, b.Key) })
+		return ranked
+	}
+	open := offering(HostAnyone)
+	slices.SortFunc(open[:min(len(open), ownerPool)], func(a, b Entry) int { return bySpace.compare(a.Key, b.Key) })
+	return append(open, offering(HostListed)...)
+}
+
+// ProposeHosts asks the best-ranked peers whether they would host a space of these owners, and
+// returns the cards of up to n that said yes. So a peer that has just died is never proposed.
+func (m *Mesh) ProposeHosts(ctx context.Context, owners []identity.PersonID, salt [32]byte, n int, exclude []identity.DeviceID) ([]identity.Card, error) {
+	if len(owners) == 0 || len(owners) > maxOwners || n < 1 {
+		return nil, fmt.Errorf("hosts are proposed for 1 to %d owners, and at least one at a time", maxOwners)
+	}
+	m.awaitDirectory(ctx)
+	m.refresh(ctx)
+	peers := slices.DeleteFunc(m.candidates(owners[0], salt), func(s Seed) bool { return slices.Contains(exclude, s.Key) })
+	cards, err := canvass[identity.Card]{
+		peers: peers[:min(len(peers), n+spareHosts)],
+		width: n,
+		try: func(ctx context.Context, peer Seed) (identity.Card, error) {
+			return m.hostCard(ctx, peer, owners)
+		},
+	}.run(ctx, m.timing.hedge)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNoHosts, err)
+	}
+	return cards, nil
+}
+
+// candidates returns whom to ask, in order. A seed that hosts for a list comes first, being most
+// likely the user's own newsroom's machine. Seeds that the directory lacks come last.
+func (m *Mesh) candidates(owner identity.PersonID, salt [32]byte) []Seed {
+	var own, others []Seed
+	for _, e := range RankHosts(m.Directory(), owner, salt) {
+		if _, seeded := m.seeds.address(e.Key); seeded && e.Hosting == HostListed {
+			own = append(own, Seed{e.Key, e.Address})
+		} else {
+			others = append(others, Seed{e.Key, e.Address})
+		}
+	}
+	peers := append(own, others...)
+	for _, seed := range m.seeds.unlisted(m.directory.view()) {
+		if seed.Key != (identity.DeviceID{}) && !slices.ContainsFunc(peers, func(p Seed) bool { return p.Key == seed.Key }) {
+			peers = append(peers, seed)
+		}
+	}
+	return peers
+}
+
+// HostCard returns the card of a community peer, with the address at which it answered.
+func (m *Mesh) HostCard(ctx context.Context, peer Seed) (identity.Card, error) {
+	return m.hostCard(ctx, peer, nil)
+}
+
+func (m *Mesh) hostCard(ctx context.Context, peer Seed, owners []identity.PersonID) (identity.Card, error) {
+	r, key, err := m.ask(ctx, peer, &request{Host: &hostQuery{Owners: owners}})
+	if err != nil {
+		return identity.Card{}, err
+	}
+	card, err := identity.UnmarshalCard(r.Card)
+	if err != nil || len(card.Devices) != 1 || card.Devices[0].Device() != key {
+		return identity.Card{}, errProtocol
+	}
+	card.Address = peer.Address
+	return card, nil
+}
+
+// offerHosting is a community peer's answer to hostCard.
+func (m *Mesh) offerHosting(owners []identity.PersonID) *reply {
+	if len(owners) > 0 {
+		switch policy := m.policy(); {
+		case len(owners) > maxOwners, policy.Hosting == HostNobody, m.config.Admit != nil && !m.config.Admit(owners):
+			return &reply{Refusal: errPolicy}
+		case policy.full():
+			return &reply{Refusal: errFull}
+		}
+	}
+	return &reply{Card: m.config.Device.Card().Marshal()}
+}
