@@ -47,6 +47,8 @@ const (
 	Declined
 	// Emptied means that it was removed and holds no content any more.
 	Emptied
+	// Removed means that it is no longer a member, and hears no news of the space.
+	Removed
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.

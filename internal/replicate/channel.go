@@ -184,10 +184,13 @@ func (c *channel) takesContent() bool {
 	return !c.host || c.space.host || c.theirs&protocol.Ready != 0
 }
 
+// unwilling are the standings of a peer that will save nothing.
+const unwilling = protocol.NoRoom | protocol.Declined | protocol.Removed
+
 // usable reports whether the other end can be relied on to save a write.
 func (c *channel) usable() bool {
 	return c != nil && !c.closed && c.link.well() && c.records.heard && c.membership == authority.Member &&
-		c.takesContent() && c.theirs&(protocol.NoRoom|protocol.Declined) == 0 && (c.theirs != 0 || !c.host)
+		c.takesContent() && c.theirs&unwilling == 0 && (c.theirs != 0 || !c.host)
 }
 
 // standing is what the other end may be told about this node's copy.

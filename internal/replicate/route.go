@@ -133,7 +133,7 @@ func (s *space) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time.D
 	if c.usable() {
 		return c, up
 	}
-	return c, s.hope(c.link.well() && c.theirs&(protocol.NoRoom|protocol.Declined) == 0, c.opened)
+	return c, s.hope(c.link.well() && c.theirs&unwilling == 0, c.opened)
 }
 
 func (s *space) hope(possible bool, since time.Time) health {

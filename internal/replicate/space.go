@@ -184,8 +184,10 @@ func (s *space) standing() protocol.Standing {
 	if !s.noRoomUntil.IsZero() {
 		st |= protocol.NoRoom
 	}
-	if s.membership == authority.Former && len(s.items) == 0 {
-		st |= protocol.Emptied
+	if s.membership == authority.Former {
+		if st |= protocol.Removed; len(s.items) == 0 {
+			st |= protocol.Emptied
+		}
 	}
 	return st
 }

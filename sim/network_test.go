@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"time"
+
+	"harborline/internal/identity"
+	"harborline/internal/replicate"
+)
+
+// network carries frames as TCP would: in order, late when packets are lost, and
+// not at all while the way is cut.
+type network struct {
+	w     *world
+	delay time.Duration // one way
+	// loss is the share of writes that need a retransmission.
+	loss float64
+	// cut has the pairs, from and to, between which nothing gets through.
+	cut map[[2]*peer]bool
+}
+
+// end is one end of a connection, and a gate.Transport.
+type end struct {
+	owner *peer
+	other *end
+	link  *replicate.Link
+	// outbound is on its way to the other end. A nil frame closes the connection.
+	outbound [][]byte
+	arriveAt time.Time
+	retrying bool
+	received uint64
+	closed   bool
+	// deaf is set on an end that takes nothing in, so that the other's writes block.
+	deaf bool
+}
+
+func (e *end) Peer() identity.DeviceID  { return e.other.owner.id }
+func (e *end) Received() uint64         { return e.received }
+func (*end) ReadFrame() ([]byte, error) { return nil, io.EOF }
+
+func (e *end) WriteFrames(frames [][][]byte) error {
+	if e.closed {
+		return io.ErrClosedPipe
+	}
+	for _, pieces := range frames {
+		frame := bytes.Join(pieces, nil)
+		e.owner.sent(e.other.owner, frame)
+		e.transmit(frame)
+	}
+	return nil
+}
+
+func (e *end) Close() error {
+	if !e.closed {
+		e.closed = true
+		e.transmit(nil)
+		e.owner.later(0, func() { e.link.Close() })
+	}
+	return nil
+}
+
+func (e *end) transmit(frame []byte) {
+	w := e.owner.w
+	delay := w.net.delay + w.between(0, w.net.delay/10) + time.Duration(len(frame))*10*time.Nanosecond
+	if w.rand.Float64() < w.net.loss {
+		delay += w.between(200*time.Millisecond, 600*time.Millisecond)
+	}
+	if at := w.now.Add(delay); at.After(e.arriveAt) {
+		e.arriveAt = at
+	}
+	e.outbound = append(e.outbound, frame)
+	w.after(e.arriveAt.Sub(w.now), func() { e.deliver(1) })
+}
+
+// deliver hands over the next few frames, or keeps trying to while the way is cut.
+func (e *end) deliver(frames int) {
+	w, to := e.owner.w, e.other
+	if e.retrying || len(e.outbound) == 0 {
+		return
+	}
+	if w.net.cut[[2]*peer{e.owner, to.owner}] || to.owner.paused || to.deaf {
+		e.retrying = !e.closed || !to.closed
+		if e.retrying {
+			w.after(500*time.Millisecond, func() { e.retrying = false; e.deliver(len(e.outbound)) })
+		}
+		return
+	}
+	for ; frames > 0 && len(e.outbound) > 0; frames-- {
+		frame := e.outbound[0]
+		e.outbound = e.outbound[1:]
+		switch {
+		case to.link == nil && frame != nil: // Its machine has crashed, and answers with a reset.
+			to.transmit(nil)
+		case to.closed || to.link == nil:
+		case frame == nil:
+			to.link.Close()
+		default:
+			to.received += uint64(len(frame))
+			if err := to.link.Receive(frame); err != nil {
+				to.owner.refused(e.owner, err)
+				to.link.Close()
+			}
+		}
+	}
+	to.owner.settle()
+}
+
+func (n *network) dial(from, to *peer) {
+	w := n.w
+	reachable := to != nil && !to.paused && !n.cut[[2]*peer{from, to}] && !n.cut[[2]*peer{to, from}]
+	if !reachable {
+		from.later(5*time.Second, func() { from.node.DialFailed(to.id) })
+		return
+	}
+	from.later(4*n.delay, func() {
+		if to.node == nil || to.paused || (to.hidden && !to.community) {
+			from.node.DialFailed(to.id)
+			return
+		}
+		near, far := &end{owner: from}, &end{owner: to}
+		near.other, far.other = far, near
+		near.link, far.link = from.node.Attach(near, true), to.node.Attach(far, false)
+		from.ends, to.ends = append(from.ends, near), append(to.ends, far)
+		w.logf("%s connects to %s", from.name, to.name)
+		w.after(0, to.settle)
+	})
+}
+
+// split cuts a side off from everyone else, both ways.
+func (n *network) split(side ...*peer) {
+	inside := map[*peer]bool{}
+	for _, p := range side {
+		inside[p] = true
+	}
+	for _, a := range n.w.peers {
+		for _, b := range n.w.peers {
+			if inside[a] != inside[b] {
+				n.cut[[2]*peer{a, b}] = true
+			}
+		}
+	}
+	n.w.logf("split off %v", side)
+}
+
+func (n *network) heal() {
+	clear(n.cut)
+	n.w.logf("heal")
+}
+
+func (p *peer) String() string { return p.name }
+
+func describe(m any) string { return fmt.Sprintf("%T", m)[len("*protocol."):] }

@@ -1,0 +1,272 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/item"
+	"harborline/internal/protocol"
+	"harborline/internal/replicate"
+	"harborline/internal/store"
+	"harborline/internal/store/crashfs"
+	"harborline/internal/vault"
+)
+
+// peer is one machine, and the process on it while that runs.
+type peer struct {
+	w         *world
+	name      string
+	device    *identity.Device
+	id        identity.DeviceID
+	community bool
+	// hidden devices cannot be dialled.
+	hidden bool
+	quota  int64
+	disk   *crashfs.Mem
+	// invitations are what its home peers would keep for it.
+	invitations []invitation
+	// hostile peers may be refused without the test failing.
+	hostile bool
+
+	node  *replicate.Node
+	vault *vault.Vault
+	ends  []*end
+	// life counts its starts, so that what a dead process had planned does not happen.
+	life       int
+	paused     bool
+	tickAt     time.Time
+	committing bool
+	fsync      time.Duration
+
+	// What the test has seen it do, through Audit and on the wire.
+	graphs   map[authority.SpaceID]*authority.Graph
+	stored   map[item.ID]store.Ref
+	durable  store.Ref
+	received map[item.ID]int
+	bytesIn  int
+}
+
+type invitation struct {
+	space authority.SpaceID
+	hosts []identity.DeviceID
+}
+
+func (w *world) addPeer(name string, person *identity.Recovery, community bool) *peer {
+	p := &peer{w: w, name: name, device: identity.NewDevice(person), community: community,
+		disk: crashfs.New(w.rand.Uint64()), fsync: 2 * time.Millisecond, received: map[item.ID]int{}}
+	p.id = p.device.ID()
+	w.peers, w.byID[p.id] = append(w.peers, p), p
+	p.start()
+	return p
+}
+
+func (w *world) host(name string) *peer   { return w.addPeer(name, identity.NewRecovery(), true) }
+func (w *world) person(name string) *peer { return w.addPeer(name, identity.NewRecovery(), false) }
+
+func (p *peer) running() bool { return p.node != nil && !p.paused }
+
+func (p *peer) start() {
+	w := p.w
+	w.logf("%s starts", p.name)
+	p.disk.SetCapacity(-1)
+	log, err := store.Open(p.disk, "store")
+	w.must(err)
+	p.life++
+	p.graphs, p.stored, p.durable = map[authority.SpaceID]*authority.Graph{}, map[item.ID]store.Ref{}, 0
+	p.tickAt, p.committing, p.paused = time.Time{}, false, false
+	now := func() time.Time { return w.now }
+	p.node, err = replicate.Open(replicate.Config{Device: p.device, Store: log, Community: p.community, Quota: p.quota,
+		Now: now, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
+	w.must(err)
+	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, ExportDir: w.t.TempDir()})
+	for _, in := range p.invitations {
+		w.mustOrNoRoom(p.node.Join(in.space, in.hosts))
+	}
+	p.settle()
+}
+
+// crash cuts the power: unsynced writes may be lost, and no connection is closed.
+func (p *peer) crash() {
+	p.w.logf("%s crashes", p.name)
+	p.disk.Crash()
+	for _, e := range p.ends {
+		e.closed, e.link = true, nil
+	}
+	p.node, p.vault, p.ends, p.paused = nil, nil, nil, false
+	p.life++
+}
+
+func (p *peer) restart() {
+	p.crash()
+	p.start()
+}
+
+// replaceDisk restarts the peer on another disk: an empty one, or a backup.
+func (p *peer) replaceDisk(disk *crashfs.Mem) {
+	if p.node != nil {
+		p.crash()
+	}
+	p.w.logf("%s gets another disk", p.name)
+	p.disk = disk
+	p.start()
+}
+
+func (p *peer) pause(d time.Duration) {
+	p.w.logf("%s freezes for %v", p.name, d)
+	p.paused = true
+	life := p.life
+	p.w.after(d, func() {
+		if p.life == life {
+			p.paused = false
+			p.settle()
+		}
+	})
+}
+
+// later runs something in this process, unless it has died by then.
+func (p *peer) later(d time.Duration, do func()) {
+	life := p.life
+	p.w.after(d, func() {
+		switch {
+		case p.life != life:
+		case p.paused:
+			p.later(100*time.Millisecond, do)
+		default:
+			do()
+			p.settle()
+		}
+	})
+}
+
+// settle does what Node.Run's goroutines would, until there is nothing more to do at this instant.
+func (p *peer) settle() {
+	if !p.running() {
+		return
+	}
+	w, n := p.w, p.node
+	var next time.Time
+	for round := 0; ; round++ {
+		if round > 10_000 {
+			w.t.Fatalf("%s never comes to rest", p.name)
+		}
+		before := w.count
+		p.vault.Drain()
+		n.Sweep()
+		next = n.Tick()
+		busy := n.Dispatch()
+		for _, d := range n.Dials() {
+			w.net.dial(p, w.byID[d.Peer])
+		}
+		p.ends = slices.DeleteFunc(p.ends, func(e *end) bool { return e.closed })
+		for _, e := range p.ends {
+			if len(e.outbound) < 16 || !e.other.deaf {
+				more, _ := e.link.Pump()
+				busy = busy || more
+			}
+		}
+		if !busy && w.count == before && next.After(w.now) {
+			break
+		}
+	}
+	if !p.committing && n.CommitWanted() {
+		p.committing = true
+		p.later(w.between(p.fsync/2, p.fsync), func() { p.committing = false; n.Commit() })
+	}
+	if p.tickAt.After(next) || !p.tickAt.After(w.now) {
+		p.tickAt = next
+		p.later(next.Sub(w.now), func() {})
+	}
+}
+
+func (p *peer) audit(a replicate.Audit) {
+	switch a.Kind {
+	case replicate.AuditRecord:
+		if g := p.graphs[a.Space]; g != nil {
+			p.w.must(g.Add(a.Record))
+			return
+		}
+		g, err := authority.New(a.Record)
+		p.w.must(err)
+		p.graphs[a.Space] = g
+	case replicate.AuditItem:
+		p.stored[a.ID] = a.Ref
+	case replicate.AuditDurable:
+		p.durable = a.Ref
+	case replicate.AuditErased, replicate.AuditReceipt:
+	}
+}
+
+// sent checks a frame as it is written, against the records that the sender has been seen to apply.
+func (p *peer) sent(to *peer, frame []byte) {
+	w := p.w
+	number, m, err := protocol.Decode(frame)
+	w.must(err)
+	fmt.Fprintf(w.history, "%d %s %s %x", w.now.UnixNano(), p.name, to.name, frame)
+	to.bytesIn += len(frame)
+	detail := ""
+	switch m := m.(type) {
+	case *protocol.Item:
+		p.checkItem(to, m.Item)
+		to.received[m.Item.ID]++
+		detail = fmt.Sprintf("%.6s kind %d flags %04b", m.Item.ID, m.Item.Kind, m.Flags)
+	case *protocol.Blob:
+		p.checkItem(to, m.Item)
+	case *protocol.RawRecords:
+		for _, raw := range m.List {
+			p.checkRecord(to, raw)
+		}
+		detail = fmt.Sprint(len(m.List))
+	case *protocol.Receipt:
+		for _, id := range m.IDs {
+			if ref := p.stored[id]; ref == 0 || ref > p.durable {
+				w.t.Fatalf("%s gave a receipt for %.6s before it was durable", p.name, id)
+			}
+		}
+		detail = fmt.Sprintf("%.6s copies %02b", m.IDs, m.Copies)
+	case *protocol.Beat:
+		return
+	case *protocol.Heads:
+		detail = fmt.Sprintf("%.6s standing %05b", m.Heads, m.Standing)
+	case *protocol.Open:
+		detail = fmt.Sprintf("mode %d standing %05b", m.Mode, m.Standing)
+	case *protocol.Update, *protocol.SetMode, *protocol.Same:
+		detail = fmt.Sprintf("%+v", m)
+	case *protocol.Want:
+		detail = fmt.Sprintf("%.6s", m.IDs)
+	case *protocol.Confirm:
+		detail = fmt.Sprintf("%.6s", m.IDs)
+	}
+	w.logf("%s > %s #%d %s %s", p.name, to.name, number, describe(m), detail)
+}
+
+func (p *peer) checkItem(to *peer, it *item.Item) {
+	g := p.graphs[it.Space]
+	switch {
+	case g == nil || g.Membership(to.id) != authority.Member || g.DeviceLevel(to.id, it.Scope) < authority.Hold:
+		p.w.t.Fatalf("%s sent %s an item that its own records forbid", p.name, to.name)
+	case slices.ContainsFunc(it.Heads, func(head authority.RecordID) bool { return !g.Has(head) }):
+		p.w.t.Fatalf("%s sent an item whose heads it lacks", p.name)
+	case it.Kind == item.Envelope && it.To != to.id && !g.IsHost(to.id):
+		p.w.t.Fatalf("%s sent %s another device's envelope", p.name, to.name)
+	}
+}
+
+func (p *peer) checkRecord(to *peer, raw []byte) {
+	r, err := authority.ParseTrusted(raw)
+	p.w.must(err)
+	g := p.graphs[r.Space()]
+	if g.Membership(to.id) != authority.Member && !g.Covers(g.Removal(to.id), r.ID()) {
+		p.w.t.Fatalf("%s sent %s a record from after its removal", p.name, to.name)
+	}
+}
+
+// refused reports a frame that made this peer drop a connection. Honest peers never send one.
+func (p *peer) refused(from *peer, err error) {
+	if !from.hostile && !errors.Is(err, replicate.ErrClosed) {
+		p.w.t.Fatalf("at %v: %s refused a frame from %s: %v", p.w.now.Sub(epoch), p.name, from.name, err)
+	}
+}

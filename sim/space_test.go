@@ -1,0 +1,272 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/item"
+	"harborline/internal/replicate"
+	"harborline/internal/vault"
+)
+
+// space is one space as its users see it, with all that they were promised about it.
+type space struct {
+	w      *world
+	id     authority.SpaceID
+	root   authority.ScopeID
+	owner  *peer
+	writes []*write
+}
+
+type write struct {
+	author  *peer
+	entry   vault.Entry
+	content []byte
+	// saved is set once the author's peer has said so.
+	saved bool
+}
+
+func (w *world) space(owner *peer, hosts ...*peer) *space {
+	genesis, err := authority.Genesis(owner.device, nil, identity.NewSeed())
+	w.must(err)
+	w.must(owner.node.AddRecords([]*authority.Record{genesis}))
+	s := &space{w: w, id: genesis.Space(), root: genesis.Space().Root(), owner: owner}
+	for _, host := range hosts {
+		w.must(s.grant(owner, host, s.root, authority.Hold))
+	}
+	s.invite(owner, owner)
+	return s
+}
+
+// change builds records against a peer's graph, and adds them.
+func (s *space) change(by *peer, build func(*authority.Graph) ([]*authority.Record, error)) ([]*authority.Record, error) {
+	var records []*authority.Record
+	var buildErr error
+	if err := by.node.Graph(s.id, func(g *authority.Graph) { records, buildErr = build(g) }); err != nil {
+		return nil, err
+	}
+	if buildErr != nil {
+		return nil, buildErr
+	}
+	s.w.must(by.node.AddRecords(records))
+	by.node.Commit()
+	defer by.settle()
+	if slices.ContainsFunc(records, (*authority.Record).IsCut) {
+		_ = by.vault.Rekey(s.id) // One who has just left cannot.
+	}
+	return records, nil
+}
+
+func (s *space) grant(by, to *peer, scope authority.ScopeID, level authority.Level) error {
+	card := identity.Card{Person: to.device.Person(), Devices: []identity.Chain{to.device.Chain()}}
+	terms := authority.Terms{Scope: scope, Level: level, CanShare: level == authority.Write}
+	_, err := s.change(by, func(g *authority.Graph) ([]*authority.Record, error) {
+		_, all, err := g.GrantCard(by.device, card, terms)
+		return all, err
+	})
+	if err != nil {
+		return err
+	}
+	s.w.logf("%s grants %s %v on %.6s", by, to, level, scope)
+	s.w.mustOrNoRoom(by.vault.Supply(s.id, []identity.DeviceID{to.id}))
+	by.settle()
+	s.invite(by, to)
+	return nil
+}
+
+// invite does what a notice through the home peers would.
+func (s *space) invite(by, to *peer) {
+	if to.community {
+		return
+	}
+	in := invitation{s.id, slices.Clone(by.graphs[s.id].Hosts())}
+	if len(in.hosts) == 0 {
+		in.hosts = []identity.DeviceID{by.id}
+	}
+	to.invitations = append(to.invitations, in)
+	if to.node != nil && to != by {
+		to.later(4*s.w.net.delay, func() { s.w.mustOrNoRoom(to.node.Join(in.space, in.hosts)) })
+	}
+}
+
+func (s *space) remove(by, whom *peer, scope authority.ScopeID) error {
+	_, err := s.change(by, func(g *authority.Graph) ([]*authority.Record, error) {
+		return g.Remove(by.device, authority.Audience{Person: whom.device.Person()}, scope, false)
+	})
+	if err == nil {
+		s.w.logf("%s removes %s from %.6s", by, whom, scope)
+	}
+	return err
+}
+
+func (s *space) group(by *peer) authority.ScopeID {
+	records, err := s.change(by, func(g *authority.Graph) ([]*authority.Record, error) {
+		r, err := g.Group(by.device, s.root, identity.NewSeed())
+		return []*authority.Record{r}, err
+	})
+	s.w.must(err)
+	return authority.ScopeID(records[0].ID())
+}
+
+// staff grants several people write access, and waits until they are in.
+func (s *space) staff(people ...*peer) {
+	for _, p := range people {
+		s.w.must(s.grant(s.owner, p, s.root, authority.Write))
+	}
+	s.converge(5 * time.Second)
+}
+
+func (s *space) tryWrite(by *peer, scope authority.ScopeID, path string, size int) (*write, error) {
+	content := make([]byte, size)
+	for i := range content {
+		content[i] = byte(s.w.rand.Uint32())
+	}
+	defer by.settle()
+	entry, err := by.vault.Put(s.w.t.Context(), vault.Scope{Space: s.id, ID: scope}, vault.Write{Path: path}, bytes.NewReader(content))
+	if err != nil {
+		return nil, err
+	}
+	s.w.logf("%s writes %.6s to %.6s", by, entry.Version, scope)
+	wr := &write{author: by, entry: entry, content: content}
+	s.writes = append(s.writes, wr)
+	return wr, nil
+}
+
+func (s *space) write(by *peer, scope authority.ScopeID, path string) *write {
+	s.w.t.Helper()
+	wr, err := s.tryWrite(by, scope, path, 2000)
+	s.w.must(err)
+	return wr
+}
+
+// save writes, and waits until the write is saved.
+func (s *space) save(by *peer, scope authority.ScopeID, path string) *write {
+	s.w.t.Helper()
+	wr := s.write(by, scope, path)
+	s.w.within(5*time.Second, "the write is saved", wr.isSaved)
+	return wr
+}
+
+func (wr *write) state() replicate.State {
+	if wr.author.node == nil {
+		return replicate.Pending
+	}
+	return wr.author.node.State(wr.entry.Scope.Space, wr.entry.Version)
+}
+
+func (wr *write) isSaved() bool {
+	wr.saved = wr.saved || wr.state() >= replicate.Saved
+	return wr.saved
+}
+
+// readBy returns nil if the peer can decrypt the write, and gets what was written.
+func (wr *write) readBy(p *peer) error {
+	r, err := p.vault.Open(wr.entry.Scope, wr.entry.Resource, wr.entry.Version)
+	if err != nil {
+		return err
+	}
+	content, err := io.ReadAll(r)
+	if err == nil && !bytes.Equal(content, wr.content) {
+		p.w.t.Fatalf("%s read other bytes than were written", p.name)
+	}
+	return err
+}
+
+// reaches returns a test of whether the peers can all read the write.
+func (wr *write) reaches(peers ...*peer) func() bool {
+	return func() bool {
+		return !slices.ContainsFunc(peers, func(p *peer) bool { return p.stored[wr.entry.Version] == 0 || wr.readBy(p) != nil })
+	}
+}
+
+func (wr *write) currentOn(p *peer) bool {
+	d, ok := p.node.Document(wr.entry.Scope.Space, wr.entry.Resource)
+	return ok && len(d.Heads) > 0 && d.Heads[0] == wr.entry.Version
+}
+
+// converge fails the test unless every promise about the final state comes true in time.
+func (s *space) converge(limit time.Duration) {
+	s.w.t.Helper()
+	for end := s.w.now.Add(limit); ; s.w.run(min(limit/4, time.Second)) {
+		problem := s.divergence()
+		if problem == "" {
+			return
+		}
+		if !s.w.now.Before(end) {
+			s.w.t.Fatalf("at %v, not converged within %v: %s", s.w.now.Sub(epoch), limit, problem)
+		}
+	}
+}
+
+// divergence describes a way in which the peers have yet to converge, if there is one.
+func (s *space) divergence() string {
+	truth := s.owner.graphs[s.id]
+	if truth == nil {
+		return "the owner has no records"
+	}
+	for _, p := range s.w.peers {
+		if p.hostile || p.node == nil {
+			continue
+		}
+		g := p.graphs[s.id]
+		if truth.Membership(p.id) == authority.Member && (g == nil || !slices.Equal(g.Heads(), truth.Heads())) {
+			return p.name + " has other records than the owner"
+		}
+		for _, scope := range truth.Scopes() {
+			if problem := s.scopeDivergence(p, scope, truth); problem != "" {
+				return fmt.Sprintf("%s, in %.6s: %s", p.name, scope, problem)
+			}
+		}
+		if st, _ := p.node.SpaceStatus(s.id); st.HandingOver {
+			return p.name + " still has a lost scope on disk"
+		}
+	}
+	for _, wr := range s.writes {
+		if _, err := s.owner.node.Item(s.id, wr.entry.Version); wr.isSaved() && err != nil {
+			return fmt.Sprintf("the saved write %.6s of %s is lost", wr.entry.Version, wr.author)
+		}
+	}
+	return ""
+}
+
+func (s *space) scopeDivergence(p *peer, scope authority.ScopeID, truth *authority.Graph) string {
+	level := truth.DeviceLevel(p.id, scope)
+	if truth.Membership(p.id) != authority.Member || level == authority.None {
+		if len(p.node.Documents(s.id, scope)) > 0 {
+			return "holds what it may not"
+		}
+		return ""
+	}
+	if has, should := s.holdings(p, scope), s.holdings(s.owner, scope); has != should {
+		return fmt.Sprintf("holds\n%s\nand the owner\n%s", has, should)
+	}
+	for _, wr := range s.writes {
+		if _, err := p.node.Item(s.id, wr.entry.Version); err == nil && wr.entry.Scope.ID == scope && level >= authority.Read {
+			if err := wr.readBy(p); err != nil {
+				return fmt.Sprintf("cannot read %.6s: %v", wr.entry.Version, err)
+			}
+		}
+	}
+	return ""
+}
+
+// holdings lists a scope's items, and each document's heads.
+func (s *space) holdings(p *peer, scope authority.ScopeID) string {
+	var lines []string
+	for _, kind := range []item.Kind{item.Version, item.Part, item.Epoch, item.Vouch} {
+		for _, id := range p.node.Items(s.id, scope, kind) {
+			lines = append(lines, fmt.Sprintf("%d:%.6s", kind, id))
+		}
+	}
+	for _, d := range p.node.Documents(s.id, scope) {
+		lines = append(lines, fmt.Sprintf("heads%.6s/%t", d.Heads, d.Damaged))
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, " ")
+}

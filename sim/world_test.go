@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"container/heap"
+	"crypto/sha256"
+	"errors"
+	"flag"
+	"fmt"
+	"hash"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"harborline/internal/identity"
+	"harborline/internal/replicate"
+)
+
+var trace = flag.Bool("trace", false, "print every frame and fault")
+
+// world is virtual time, and the peers that live in it.
+type world struct {
+	t     *testing.T
+	rand  *rand.Rand
+	now   time.Time
+	queue eventQueue
+	count int
+	peers []*peer
+	byID  map[identity.DeviceID]*peer
+	net   network
+	// history digests every frame with its time, to show that a seed replays exactly.
+	history hash.Hash
+}
+
+var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func newWorld(t *testing.T, seed uint64) *world {
+	t.Helper()
+	cryptotest.SetGlobalRandom(t, seed)
+	procs := runtime.GOMAXPROCS(1) // Parallel sealing would draw its random bytes in any order.
+	t.Cleanup(func() { runtime.GOMAXPROCS(procs) })
+	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 1)), now: epoch, byID: map[identity.DeviceID]*peer{}, history: sha256.New()}
+	w.net = network{w: w, delay: 20 * time.Millisecond, cut: map[[2]*peer]bool{}}
+	return w
+}
+
+type event struct {
+	at  time.Time
+	seq int
+	do  func()
+}
+
+type eventQueue []event
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *eventQueue) Push(x any)   { *q = append(*q, x.(event)) }
+
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].at.Before(q[j].at) || (q[i].at.Equal(q[j].at) && q[i].seq < q[j].seq)
+}
+
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+func (w *world) after(d time.Duration, do func()) {
+	w.count++
+	heap.Push(&w.queue, event{w.now.Add(d), w.count, do})
+}
+
+// run lets time pass.
+func (w *world) run(d time.Duration) { w.until(d, func() bool { return false }) }
+
+// until runs until done, for at most limit, and reports whether done came true.
+func (w *world) until(limit time.Duration, done func() bool) bool {
+	end := w.now.Add(limit)
+	for !done() {
+		if len(w.queue) == 0 || w.queue[0].at.After(end) {
+			w.now = end
+			return false
+		}
+		e := heap.Pop(&w.queue).(event)
+		w.now = e.at
+		e.do()
+	}
+	return true
+}
+
+// within fails the test unless done comes true in the given virtual time.
+func (w *world) within(limit time.Duration, what string, done func() bool) {
+	w.t.Helper()
+	if !w.until(limit, done) {
+		w.t.Fatalf("at %v, not within %v: %s", w.now.Sub(epoch), limit, what)
+	}
+}
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.rand.Int64N(int64(most-least)+1))
+}
+
+func pick[T any](w *world, list []T) T { return list[w.rand.IntN(len(list))] }
+
+func (w *world) logf(format string, args ...any) {
+	if *trace {
+		w.t.Logf("%9.3f %s", w.now.Sub(epoch).Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// mustOrNoRoom accepts the refusal of a full disk.
+func (w *world) mustOrNoRoom(err error) {
+	w.t.Helper()
+	if !errors.Is(err, replicate.ErrNoRoom) {
+		w.must(err)
+	}
+}
+
+func (w *world) must(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatalf("at %v: %v", w.now.Sub(epoch), err)
+	}
+}
