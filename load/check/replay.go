@@ -193,7 +193,9 @@ func (r *replay) stored(e history.Event, c *content) {
 		r.found.fail(NoSideDoor, "peer %v stored item %v ahead of what accounts for it", r.name(), short(c.ID))
 	}
 	r.held[c], r.itemDurable[c] = true, at
-	r.holdings[c] = append(r.holdings[c], holding{r.peer, e.At, at, r.view.DeviceLevel(r.peer.device, c.Scope) >= model.Hold})
+	// At a start the items are read before the records.
+	permitted := replayed || r.view.DeviceLevel(r.peer.device, c.Scope) >= model.Hold
+	r.holdings[c] = append(r.holdings[c], holding{r.peer, e.At, at, permitted})
 
 	if c.Author == r.peer.device && c.Kind.OfDocument() && !r.authored[c] {
 		r.authored[c] = true
@@ -256,7 +258,7 @@ func (r *replay) sentContent(to identity.DeviceID, scope model.ID, what string) 
 		}
 		return true
 	}
-	r.found.expect(r.view.Known(to), NoMetadata, "peer %v sent %s of space %v to %v, which it has not admitted", r.name(), what, short(r.id), short(to))
+	r.found.expect(r.view.Admitted(to), NoMetadata, "peer %v sent %s of space %v to %v, which it has not admitted", r.name(), what, short(r.id), short(to))
 	r.found.expect(permitted, PermittedSends, "peer %v sent %s of scope %v to %v, which its records do not allow", r.name(), what, short(scope), short(to))
 	if !permitted && r.view.LevelWithoutCuts(to, scope) >= model.Hold {
 		r.found.fail(NothingAfterRevocation, "peer %v sent %s of scope %v to %v after seeing it cut", r.name(), what, short(scope), short(to))
@@ -297,7 +299,7 @@ func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
 }
 
 func (r *replay) sentRecords(to identity.DeviceID, keys []key, by map[key]*record) {
-	if !r.view.Known(to) {
+	if !r.view.Admitted(to) {
 		r.found.fail(NoMetadata, "peer %v sent records or heads of space %v to %v, which it has not admitted", r.name(), short(r.id), short(to))
 		return
 	}

@@ -147,6 +147,9 @@ func compareWithModel(t *testing.T, seed uint64, g *tangle, offered []*authority
 		if member := g.graph.Membership(d.ID()) == authority.Member; member != view.Member(d.ID()) {
 			t.Fatalf("seed %d: the product says member=%t", seed, member)
 		}
+		if stranger := g.graph.Membership(d.ID()) == authority.Stranger; stranger == view.Admitted(d.ID()) {
+			t.Fatalf("seed %d: the product says stranger=%t", seed, stranger)
+		}
 		for _, scope := range g.graph.Scopes() {
 			if got, want := g.graph.DeviceLevel(d.ID(), scope), view.DeviceLevel(d.ID(), scope); got.String() != want.String() {
 				t.Fatalf("seed %d: the product gives %v, and the model %v", seed, got, want)

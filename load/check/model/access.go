@@ -82,6 +82,18 @@ func (v *View) Member(device ID) bool {
 // Known reports whether the view holds a record for the device, live or not.
 func (v *View) Known(device ID) bool { return slices.ContainsFunc(v.space.devices[device], v.Has) }
 
+// Admitted reports whether a device is a member or once was: whether it would be
+// one by a record of it and at most one grant, with their pasts.
+func (v *View) Admitted(device ID) bool {
+	if v.Member(device) {
+		return true
+	}
+	return slices.ContainsFunc(v.space.devices[device], func(d *Node) bool {
+		suffices := func(n *Node) bool { return v.Has(n) && v.space.Past([]ID{d.ID, n.ID}).Member(device) }
+		return v.Has(d) && (suffices(d) || slices.ContainsFunc(v.space.toPerson[d.Person], suffices))
+	})
+}
+
 // Host reports whether a device has a live hold grant.
 func (v *View) Host(device ID) bool {
 	return slices.ContainsFunc(v.space.devices[device], func(d *Node) bool {

@@ -1,0 +1,99 @@
+package main
+
+import "harborline/load/check"
+
+// bug is a fault to plant, and the check that must catch it.
+type bug struct {
+	name   string
+	caught check.ID
+	edits  []edit
+}
+
+// edit replaces text that occurs exactly once in a file of the product.
+type edit struct{ file, old, new string }
+
+const (
+	gate      = "internal/gate/decide.go"
+	cuts      = "internal/authority/cuts.go"
+	blobs     = "internal/seal/blob.go"
+	replicate = "internal/replicate/"
+)
+
+var bugs = []bug{
+	{"read-flows-into-groups", check.SameAnswers, []edit{
+		{"internal/authority/access.go", "if s.parent != nil && g.hosting(p, l) {", "if s.parent != nil && p.levelsOn(s.parent, l).best() >= Read {\nreturn Read\n}\nif s.parent != nil && g.hosting(p, l) {"},
+	}},
+	{"gate-ignores-groups", check.PermittedSends, []edit{
+		{gate, " && g.DeviceLevel(device, scope) >= authority.Hold", ""},
+	}},
+	{"fetch-skips-the-gate", check.HashGrantsNothing, []edit{
+		{replicate + "fetch.go", "view.Content(l.peer, sc.id) == gate.Send", "view.Content(l.peer, c.space.id.Root()) == gate.Send"},
+		{gate, "return v.item(to, m.Item, false)", "return Send"},
+	}},
+	{"queue-outlives-the-cut", check.NothingAfterRevocation, []edit{
+		{gate, "case !Holds(v.Graph, to, scope):", "case v.Graph == nil || !v.Graph.EverHeld(to, scope):"},
+	}},
+	{"restart-forgets-cuts", check.NothingAfterRevocation, []edit{
+		{replicate + "replay.go", "list, refOf[r] = append(list, r), ref", "if r.IsCut() {\nbreak\n}\nlist, refOf[r] = append(list, r), ref"},
+	}},
+	{"cited-heads-ignored", check.NoNewEnemy, []edit{
+		{replicate + "accept.go", "if len(s.absent(slices.Clone(it.Heads))) > 0 {", "if false {"},
+		{replicate + "accept.go", "return len(s.absent(slices.Clone(it.Heads))) == 0 &&", "return len(s.absent(slices.Clone(it.Heads))) > 0 ||"},
+		{gate, " || !v.holdsAll(it.Heads)", ""},
+	}},
+	{"old-key-after-a-cut", check.NoNewEnemy, []edit{
+		{"internal/authority/clean.go", "if c.at < past.prefix() {", "if true {"},
+	}},
+	{"blobs-not-checked", check.NoSideDoor, []edit{
+		{replicate + "receive.go", "m.Item.CheckPayload(m.Payload)", "nil"},
+	}},
+	{"orphans-kept", check.NoSideDoor, []edit{
+		{replicate + "accept.go", "\tmissing, err := s.lacking(it)\n", "it.Parents = slices.DeleteFunc(it.Parents, func(id item.ID) bool { return s.items[id] == nil })\nmissing, err := s.lacking(it)\n"},
+	}},
+	{"receipt-before-fsync", check.SavedMeansTwo, []edit{
+		{replicate + "receipts.go", "if owed.ref <= n.disk.durable {", "if true {"},
+	}},
+	{"store-skips-fsync", check.SavedMeansTwo, []edit{
+		{"internal/store/write.go", "err := seg.file.Sync(); err != nil", "err := error(nil); err != nil"},
+	}},
+	{"cut-erases-everywhere", check.NothingLost, []edit{
+		{replicate + "support.go", "\tif !sc.retireSigners() {\n", "if sc.id == sc.s.id.Public() {\nsc.erase()\n}\nif !sc.retireSigners() {\n"},
+	}},
+	{"removed-peer-keeps-all", check.ExactHoldings, []edit{
+		{replicate + "handover.go", "if sc.exporting == 0 {", "if false {"},
+	}},
+	{"cascade-stops-short", check.FullCascade, []edit{
+		{cuts, "if c.spares(child) {\n\t\t\t\tstate = dead", "if true {\nstate = dead"},
+	}},
+	{"record-signatures-unchecked", check.FullCascade, []edit{
+		{"internal/authority/parse.go", "r.has(fieldSigner) && !identity.Verify(", "false && !identity.Verify("},
+	}},
+	{"devices-need-a-host", check.NoCentre, []edit{
+		{replicate + "route.go", "!s.n.cfg.HostsOnly && ", "false && "},
+	}},
+	{"heads-to-strangers", check.NoMetadata, []edit{
+		{replicate + "recordflow.go", "\tcase authority.Stranger:\n", "case authority.Stranger:\nif c.space != nil && c.space.graph != nil {\nm.Heads = c.space.graph.Heads()\n}\n"},
+		{gate, "return len(ids) == 0", "return true"},
+	}},
+	{"blobs-in-the-clear", check.NoMetadata, []edit{
+		{blobs, "return blobCipher(key).Seal(dst[:start], nonce[:], dst[start:], nil), key", "_ = nonce\nreturn append(dst, key[:tagSize]...), key"},
+		{blobs, "out, err := blobCipher(key).Open(dst, nonce[:], blob, nil)", "_ = nonce\nout, err := append(dst, blob...), error(nil)"},
+	}},
+	{"any-member-writes", check.EntitledAuthors, []edit{
+		{replicate + "accept.go", "if !s.entitled(it) {\n\t\treturn errNotEntitled", "if false {\nreturn errNotEntitled"},
+	}},
+	{"envelopes-to-everyone", check.KeysToReaders, []edit{
+		{replicate + "push.go", " && (c.host || c.link.peer == m.Item.To)", ""},
+		{gate, "it.Kind == item.Envelope && it.To != to", "false && it.Kind == item.Envelope && it.To != to"},
+	}},
+	{"removed-peer-hears-on", check.RemovalEndsNews, []edit{
+		{replicate + "recordflow.go", "c.membership == authority.Member || s.graph.Covers(f.removal, r.ID())", "true"},
+		{gate, "return !v.Graph.Covers(removal, id)", "return len(removal) == 0"},
+	}},
+	{"backdated-edits-count", check.NoBackdating, []edit{
+		{replicate + "support.go", "\tif !e.signer.live {\n", "if e.kind == item.Version {\nreturn true\n}\nif !e.signer.live {\n"},
+	}},
+	{"a-bit-flips-on-reading", check.IntactContent, []edit{
+		{blobs, "return out[:len(dst)+n], nil", "if n > 3000 && n < 3500 {\nout[len(dst)+n-1]++\n}\nreturn out[:len(dst)+n], nil"},
+	}},
+}

@@ -1,0 +1,165 @@
+// Plant shows that each check can fail. For every bug in bugs.go it builds the
+// load tool with that bug in its peers, runs a small workload, and expects the
+// bug's check to fail. One more run, with no bug, must pass every check.
+//
+//	go run ./load/check/plant [-parallel N] [BUG...]
+//
+// A bug exists only as a build overlay in a temporary directory. The product's
+// source and binary never hold one.
+package main
+
+import (
+	"bytes"
+	"context"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline/load/check"
+)
+
+//go:embed workload.json
+var workload []byte
+
+// control is the run with nothing planted.
+var control = bug{name: "no-bug"}
+
+func main() {
+	parallel := flag.Int("parallel", max(2, runtime.NumCPU()/4), "runs at a time")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := plantAll(ctx, flag.Args(), *parallel)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "plant:", err)
+		os.Exit(1)
+	}
+}
+
+func plantAll(ctx context.Context, names []string, parallel int) error {
+	chosen, err := choose(names)
+	if err != nil {
+		return err
+	}
+	root, err := moduleRoot(ctx)
+	if err != nil {
+		return err
+	}
+	var wrong atomic.Int32
+	var group errgroup.Group
+	group.SetLimit(max(1, parallel))
+	for _, b := range chosen {
+		group.Go(func() error {
+			report, err := b.run(ctx, root)
+			outcome, ok := b.outcome(report, err)
+			if !ok {
+				wrong.Add(1)
+			}
+			fmt.Printf("%-28s %s\n", b.name, outcome)
+			return ctx.Err()
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if n := wrong.Load(); n > 0 {
+		return fmt.Errorf("%d of %d runs did not end as they should", n, len(chosen))
+	}
+	return nil
+}
+
+func choose(names []string) ([]bug, error) {
+	all := append([]bug{control}, bugs...)
+	if len(names) == 0 {
+		return all, nil
+	}
+	var chosen []bug
+	for _, name := range names {
+		i := slices.IndexFunc(all, func(b bug) bool { return b.name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("no bug is named %q: see load/check/plant/bugs.go", name)
+		}
+		chosen = append(chosen, all[i])
+	}
+	return chosen, nil
+}
+
+func moduleRoot(ctx context.Context) (string, error) {
+	out, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", "harborline").Output()
+	if err != nil {
+		return "", fmt.Errorf("run this inside Harborline's source tree: %w", err)
+	}
+	return strings.TrimSpace(string(out)), nil
+}
+
+// run builds the load tool with the bug, and returns its verdicts.
+func (b bug) run(ctx context.Context, root string) (report check.Report, err error) {
+	dir, err := os.MkdirTemp("", "plant")
+	if err != nil {
+		return report, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	overlay, err := b.overlay(root, dir)
+	if err != nil {
+		return report, err
+	}
+	tool, file := filepath.Join(dir, "harborline-load"), filepath.Join(dir, "workload.json")
+	build := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-o", tool, "./cmd/harborline-load")
+	build.Dir = root
+	if out, err := build.CombinedOutput(); err != nil {
+		return report, fmt.Errorf("building: %w\n%s", err, out)
+	}
+	if err := os.WriteFile(file, workload, 0o600); err != nil {
+		return report, err
+	}
+
+	var progress bytes.Buffer
+	load := exec.CommandContext(ctx, tool, "run", file, "--json")
+	load.Dir, load.Stderr, load.WaitDelay = dir, &progress, 30*time.Second
+	load.Cancel = func() error { return load.Process.Signal(os.Interrupt) } // so that it stops its peers
+	// A failed check is an exit code of 1, so the output decides.
+	out, runErr := load.Output()
+	var result struct {
+		Details map[check.ID]check.Result `json:"check_details"`
+	}
+	if err := json.Unmarshal(out, &result); err != nil || result.Details == nil {
+		return report, fmt.Errorf("no verdicts: %w\n%s", errors.Join(runErr, err), progress.Bytes()[max(0, progress.Len()-1000):])
+	}
+	return check.Report{Checks: result.Details}, nil
+}
+
+// outcome describes a run, and reports whether it ended as it should.
+func (b bug) outcome(report check.Report, err error) (string, bool) {
+	if err != nil {
+		return "ERROR " + err.Error(), false
+	}
+	if b.caught == "" && report.Passed() {
+		return "every check passes", true
+	}
+	if r := report.Checks[b.caught]; r.Verdict == check.Fail {
+		return fmt.Sprintf("caught by %s, %d times: %s", b.caught, r.Violations, r.Notes[0]), true
+	}
+	text := "MISSED by " + string(b.caught)
+	if b.caught == "" {
+		text = "FAILED"
+	}
+	for _, id := range check.IDs() {
+		if r := report.Checks[id]; r.Verdict != check.Pass {
+			text += fmt.Sprintf("\n    %s: %s %q", id, r.Verdict, r.Notes)
+		}
+	}
+	return text, false
+}
