@@ -73,8 +73,8 @@ func (s *scope) keysOpened(toEveryone bool) {
 }
 
 // admitted looks in new records for readers whom nobody else may supply: those
-// granted without knowledge of an epoch that this device made, and new devices,
-// whose records may come from a peer that has no keys.
+// granted without knowledge of an epoch that this device made, and devices that
+// come without a grant, whose records may be from a peer that has no keys.
 func (s *scope) admitted(records []*authority.Record) {
 	var mine []*tip
 	for _, t := range s.tips() {
@@ -94,7 +94,8 @@ func (s *scope) admitted(records []*authority.Record) {
 			switch r.Kind() {
 			case authority.KindDevice:
 				chain := r.Chain()
-				if len(mine) > 0 || chain.Person() == s.v.config.Device.Person() {
+				withGrant := slices.ContainsFunc(records, func(grant *authority.Record) bool { return grant.ID() == r.Target() })
+				if !withGrant && (len(mine) > 0 || chain.Person() == s.v.config.Device.Person()) {
 					devices = append(devices, chain.Device())
 				}
 				share = share || (root && g.DeviceLevel(chain.Device(), s.ID) == authority.Admin)

@@ -163,11 +163,11 @@ func (e *edit) locate(w *Write) (err error) {
 		e.parents = append(e.parents, shown.item.ID)
 	}
 	for i, head := range shown.doc.Heads {
-		if head == shown.item.ID {
-			continue
-		} else if i < maxVersionsTried && e.s.holdsNoText(w.Resource, head) {
+		switch {
+		case head == shown.item.ID:
+		case i < maxVersionsTried && e.s.holdsNoText(w.Resource, head):
 			e.parents = append(e.parents, head)
-		} else {
+		default:
 			e.others = append(e.others, head)
 		}
 	}
