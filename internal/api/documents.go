@@ -1,0 +1,50 @@
+package api
+
+import (
+	"net/http"
+	"time"
+
+	"harborline/client"
+)
+
+func documentRoutes() []route {
+	return []route{
+		get("/v1/documents", "List the documents of a scope",
+			[]param{scopeParam, {"prefix", "Keep the paths that start with this.", false}, {"deleted", "true: include deleted documents.", false}},
+			func(c *call) (_ []client.Document, err error) {
+				opts := client.ListOptions{Prefix: c.query.Get("prefix"), Deleted: c.flag(&err, "deleted")}
+				if err != nil {
+					return nil, err
+				}
+				return c.peer.List(c.query.Get("scope"), opts)
+			}),
+		get("/v1/document", "A document's current version and state", docParams,
+			func(c *call) (client.Document, error) { return c.peer.Stat(c.doc()) }),
+		get("/v1/history", "A document's versions, newest first", docParams,
+			func(c *call) ([]client.Version, error) { return c.peer.Log(c.doc()) }),
+		get("/v1/set-aside", "List the versions that wait for review", []param{scopeParam.optional("Default: everywhere.")},
+			func(c *call) ([]client.Version, error) { return c.peer.SetAside(c.query.Get("scope")) }),
+		get("/v1/chunks", "List the chunks of a version", with(docParams, versionParam),
+			func(c *call) ([]client.Chunk, error) { return c.peer.Chunks(c.doc(), c.query.Get("version")) }),
+		{
+			method: http.MethodGet, path: "/v1/content", summary: "The bytes of a version; supports Range",
+			params: with(docParams, versionParam), out: body{contentType: client.ContentBinary},
+			handle: serveContent,
+		},
+	}
+}
+
+func serveContent(c *call) error {
+	content, err := c.peer.Get(c.doc(), c.query.Get("version"))
+	if err != nil {
+		return err
+	}
+	header := c.w.Header()
+	// A browser behind the web app must never render a colleague's bytes as a page.
+	header.Set("Content-Type", client.ContentBinary)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set(client.HeaderResource, content.Resource)
+	header.Set(client.HeaderVersion, content.Version)
+	http.ServeContent(c.w, c.r, "", time.Time{}, content)
+	return nil
+}

@@ -1,0 +1,18 @@
+package api
+
+import "time"
+
+const (
+	// maxJSONBody caps a JSON request. The largest are those that carry cards.
+	maxJSONBody = 4 << 20
+	// maxFrameLine caps a JSON line of a framed body. The largest lists a commit's pieces.
+	maxFrameLine = 4 << 20
+	// headerTimeout is how long a caller may take over a request's header.
+	headerTimeout = 10 * time.Second
+	// monitorTimeout bounds a whole exchange on the TCP address, where callers are strangers.
+	monitorTimeout = 30 * time.Second
+	// maxMonitorConns caps the connections to that address.
+	maxMonitorConns = 32
+	// shutdownGrace is how long requests get to finish once they have been cancelled.
+	shutdownGrace = 2 * time.Second
+)

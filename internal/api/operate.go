@@ -1,0 +1,83 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	_ "embed" // for the OpenAPI description
+	"encoding/hex"
+	"net/http"
+
+	"harborline/client"
+	"harborline/internal/peer"
+)
+
+//go:embed openapi.json
+var openAPI []byte
+
+func operatorRoutes() []route {
+	return []route{
+		get("/v1/status", "The state of every space", nil,
+			func(c *call) (client.Status, error) { return c.peer.Status(c.ctx), nil }),
+		command("/v1/sync", "Make everything received durable",
+			func(p *peer.Peer, ctx context.Context, _ client.Done) error { return p.Sync(ctx) }),
+		post("/v1/verify", "Rehash the store and repair it from peers",
+			func(p *peer.Peer, ctx context.Context, _ client.Done) (client.Verified, error) { return p.Verify(ctx) }),
+		get("/v1/settings", "The settings", nil,
+			func(c *call) (client.Settings, error) { return c.peer.Settings(), nil }),
+		post("/v1/settings", "Replace the settings", (*peer.Peer).SetSettings),
+		{
+			method: http.MethodGet, path: "/v1/blobs", summary: "List the hashes of all blobs held",
+			out: jsonBody[[]string](), handle: listBlobs,
+		},
+		{
+			method: http.MethodGet, path: "/v1/blob", summary: "Ask one peer for one blob's ciphertext",
+			params: []param{
+				{"blob", "The blob's hash.", true},
+				{"from", "The peer's card or device ID.", true},
+				{"resource", "The document that the blob is said to belong to.", false},
+			},
+			out: body{contentType: client.ContentBinary},
+			handle: func(c *call) error {
+				blob, err := c.peer.Fetch(c.ctx, client.FetchRequest{Blob: c.query.Get("blob"), From: c.query.Get("from"), Resource: c.query.Get("resource")})
+				if err == nil {
+					c.sendBytes(client.ContentBinary, blob)
+				}
+				return err
+			},
+		},
+		{
+			method: http.MethodGet, path: "/v1/openapi.json", summary: "This description",
+			out: body{contentType: client.ContentJSON},
+			handle: func(c *call) error {
+				c.sendBytes(client.ContentJSON, openAPI)
+				return nil
+			},
+		},
+	}
+}
+
+func (c *call) sendBytes(contentType string, data []byte) {
+	c.w.Header().Set("Content-Type", contentType)
+	_, _ = c.w.Write(data) // fails only if the caller has gone
+}
+
+// listBlobs writes the array piece by piece, because a host holds millions.
+func listBlobs(c *call) error {
+	blobs, err := c.peer.Blobs()
+	if err != nil {
+		return err
+	}
+	c.w.Header().Set("Content-Type", client.ContentJSON)
+	w := bufio.NewWriterSize(c.w, 64<<10)
+	_ = w.WriteByte('[')
+	for i, blob := range blobs {
+		text := w.AvailableBuffer()
+		if i > 0 {
+			text = append(text, ',')
+		}
+		_, _ = w.Write(append(hex.AppendEncode(append(text, '"'), blob[:]), '"'))
+	}
+	_, _ = w.WriteString("]\n")
+	_ = w.Flush() // fails only if the caller has gone
+	return nil
+}

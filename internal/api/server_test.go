@@ -1,0 +1,141 @@
+package api_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"harborline/client"
+	"harborline/internal/api"
+	"harborline/internal/peer"
+	"harborline/internal/testnet"
+)
+
+func TestADeepHomeHasASocket(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), strings.Repeat("deep/", 40))
+	made, err := peer.Init(dir, peer.InitOptions{Name: "Ana"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := client.New(dir)
+	defer c.Close()
+	if _, err := c.Identity(t.Context()); client.CodeOf(err) != client.CodeNotRunning {
+		t.Fatalf("before the start: %v", err)
+	}
+	// What a crash leaves behind.
+	if err := os.WriteFile(filepath.Join(dir, client.SocketName), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	p, err := peer.Start(t.Context(), peer.Config{Home: dir, Listen: peer.Off})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close()
+	server, err := api.Serve(p)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := c.Identity(t.Context()); err != nil || got != made.Identity {
+		t.Errorf("the identity is %+v, %v; want %+v", got, err, made.Identity)
+	}
+	events, err := c.Watch(t.Context(), client.WatchOptions{Kinds: []client.EventKind{client.EventVersion}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer events.Close()
+	if err := server.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := events.Next(); !errors.Is(err, io.EOF) {
+		t.Errorf("the stream ended with %v", err)
+	}
+}
+
+func TestBadRequestsGetTypedErrors(t *testing.T) {
+	ana := testnet.Device(t, "Ana")
+	if _, err := ana.CreateSpace(t.Context(), client.SpaceRequest{Name: "desk"}); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		method, target, body string
+		status               int
+	}{
+		{"GET", "/v1/nothing", "", 404},
+		{"PATCH", "/v1/spaces", "", 404},
+		{"GET", "/v1/documents", "", 400},
+		{"GET", "/v1/documents?scope=desk&prefx=a", "", 400},
+		{"GET", "/v1/documents?scope=%zz", "", 400},
+		{"GET", "/v1/documents?scope=elsewhere", "", 404},
+		{"GET", "/v1/content?scope=desk&path=none", "", 404},
+		{"GET", "/v1/content?scope=desk&resource=12", "", 400},
+		{"POST", "/v1/spaces", `{"nmae":"x"}`, 400},
+		{"POST", "/v1/spaces", `{"name":"x"} {}`, 400},
+		{"POST", "/v1/spaces", `{"name":"desk"}`, 409},
+		{"POST", "/v1/spaces", `{"name":"` + strings.Repeat("x", 5<<20) + `"}`, 413},
+		{"POST", "/v1/join", `{"link":"hllink1aaaa"}`, 400},
+		{"POST", "/v1/grants", `{"who":"nobody","scope":"desk","level":"read"}`, 404},
+		{"POST", "/v1/grants", `{"who":"me","scope":"desk","level":"root"}`, 400},
+		{"POST", "/v1/records", "not a record\n", 400},
+		{"PUT", "/v1/content?scope=desk&path=../out", "x", 400},
+		{"PUT", "/v1/content?scope=desk&path=a&wait=soon", "x", 400},
+		{"PUT", "/v1/content?scope=desk&path=a&timeout=5", "x", 400},
+		{"POST", "/v1/commit?scope=desk&path=a", `{"pieces":[{"from":3,"count":1}]}` + "\n", 400},
+		{"POST", "/v1/import?scope=desk", `{"path":"a","size":9}` + "\nshort", 400},
+	} {
+		w := httptest.NewRecorder()
+		api.Handler(ana.Running).ServeHTTP(w, httptest.NewRequest(c.method, c.target, strings.NewReader(c.body)))
+		var failure client.Failure
+		if err := json.Unmarshal(w.Body.Bytes(), &failure); err != nil || w.Code != c.status || failure.Error == nil || failure.Error.Message == "" {
+			t.Errorf("%s %s: %d %.200s; want %d", c.method, c.target, w.Code, w.Body, c.status)
+		}
+	}
+	if docs, err := ana.List(t.Context(), "desk", client.ListOptions{}); err != nil || len(docs) != 0 {
+		t.Errorf("refused writes left %v, %v", docs, err)
+	}
+}
+
+func TestTheTCPAddressServesOnlyMetricsAndHealth(t *testing.T) {
+	ana := testnet.New(t, peer.InitOptions{Name: "Ana"})
+	ana.Config.Metrics = "127.0.0.1:0"
+	ana.Start()
+	space, err := ana.CreateSpace(t.Context(), client.SpaceRequest{Name: "harbour-inquiry"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ana.Write("harbour-inquiry:draft.md", "text", client.Local)
+	fetch := func(address net.Addr, path string) (int, []byte) {
+		resp, err := http.Get("http://" + address.String() + path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer resp.Body.Close()
+		body, err := io.ReadAll(resp.Body)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return resp.StatusCode, body
+	}
+	address := ana.Server.MetricsAddr()
+	for path, want := range map[string]int{"/healthz": 200, "/v1/identity": 404, "/v1/status": 404} {
+		if got, _ := fetch(address, path); got != want {
+			t.Errorf("%s answers %d, want %d", path, got, want)
+		}
+	}
+	_, metrics := fetch(address, "/metrics")
+	if !bytes.Contains(metrics, []byte("harborline_unsaved_writes 1")) {
+		t.Errorf("the metrics do not show the unsaved write:\n%s", metrics)
+	}
+	for _, secret := range []string{"harbour-inquiry", "draft.md", space.Space, ana.Self.Person} {
+		if bytes.Contains(metrics, []byte(secret)) {
+			t.Errorf("the metrics contain %q", secret)
+		}
+	}
+}

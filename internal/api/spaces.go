@@ -1,0 +1,26 @@
+package api
+
+import (
+	"harborline/client"
+	"harborline/internal/peer"
+)
+
+func spaceRoutes() []route {
+	return []route{
+		get("/v1/spaces", "List the spaces", nil,
+			func(c *call) ([]client.Space, error) { return c.peer.Spaces(), nil }),
+		post("/v1/spaces", "Create a space", (*peer.Peer).CreateSpace),
+		post("/v1/groups", "Create a group", (*peer.Peer).CreateGroup),
+		get("/v1/scopes", "List the scopes of a space", []param{spaceParam.optional("Default: every space.")},
+			func(c *call) ([]client.Scope, error) { return c.peer.Scopes(c.query.Get("space")) }),
+		get("/v1/scope", "Look a scope up", []param{scopeParam},
+			func(c *call) (client.Scope, error) { return c.peer.Resolve(c.query.Get("scope")) }),
+		post("/v1/scope/rename", "Rename a space or group", (*peer.Peer).Rename),
+		post("/v1/join", "Follow a link", (*peer.Peer).Join),
+		get("/v1/hosts", "List a space's hosts", []param{spaceParam},
+			func(c *call) ([]client.Host, error) { return c.peer.Hosts(c.query.Get("space")) }),
+		post("/v1/hosts", "Add a host", (*peer.Peer).AddHost),
+		post("/v1/hosts/remove", "Dismiss a host", (*peer.Peer).RemoveHost),
+		command("/v1/hosts/release", "Serve a space whose other hosts are gone for good", (*peer.Peer).Release),
+	}
+}

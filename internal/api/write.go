@@ -1,0 +1,76 @@
+package api
+
+import (
+	"net/http"
+
+	"harborline/client"
+)
+
+// waiting is a route that waits for a state. When the wait runs out, it
+// answers 202 with the state that was reached.
+func waiting[Out any](method, path, summary string, params []param, in body, op func(*call, client.WriteOptions) (Out, error)) route {
+	return route{
+		method: method, path: path, summary: summary, params: params, in: in, out: jsonBody[Out](), waits: true,
+		handle: func(c *call) error {
+			opts, err := c.writeOptions()
+			if err != nil {
+				return err
+			}
+			out, err := op(c, opts)
+			if client.CodeOf(err) == client.CodeTimeout {
+				c.send(http.StatusAccepted, out)
+				return nil
+			}
+			return c.reply(out, err)
+		},
+	}
+}
+
+func writeRoutes() []route {
+	version := param{"version", "A version's ID, or a unique start of it.", true}
+	base := param{"base", "If another version than this is current, the answer is a conflict.", false}
+	changeParams := with(with(docParams, waitParams...), base)
+	return []route{
+		waiting(http.MethodPut, "/v1/content", "Write a version", writeParams, body{contentType: client.ContentBinary},
+			func(c *call, opts client.WriteOptions) (client.Written, error) {
+				return c.peer.Put(c.ctx, c.doc(), c.r.Body, opts)
+			}),
+		waiting(http.MethodPost, "/v1/commit", "Write a version from the application's own chunks", writeParams,
+			body{client.ContentFrames, new(client.CommitHeader)},
+			func(c *call, opts client.WriteOptions) (client.Written, error) {
+				pieces, err := readCommit(c.r.Body)
+				if err != nil {
+					return client.Written{}, err
+				}
+				return c.peer.Commit(c.ctx, c.doc(), pieces, opts)
+			}),
+		waiting(http.MethodPost, "/v1/import", "Write many files", with(waitParams, scopeParam),
+			body{client.ContentFrames, new(client.File)},
+			func(c *call, opts client.WriteOptions) (client.Imported, error) {
+				return c.peer.Import(c.ctx, c.query.Get("scope"), readFiles(c.r.Body), opts)
+			}),
+		waiting(http.MethodDelete, "/v1/document", "Delete a document", changeParams, body{},
+			func(c *call, opts client.WriteOptions) (client.Written, error) {
+				return c.peer.Remove(c.ctx, c.doc(), opts)
+			}),
+		waiting(http.MethodPost, "/v1/move", "Rename a document, or move it to another scope",
+			with(changeParams, param{"to_scope", "Default: the same scope.", false}, param{"to_path", "The new path.", true}), body{},
+			func(c *call, opts client.WriteOptions) (client.Written, error) {
+				return c.peer.Move(c.ctx, c.doc(), client.Doc{Scope: c.query.Get("to_scope"), Path: c.query.Get("to_path")}, opts)
+			}),
+		waiting(http.MethodPost, "/v1/restore", "Make an earlier version current again", with(changeParams, version), body{},
+			func(c *call, opts client.WriteOptions) (client.Written, error) {
+				return c.peer.Restore(c.ctx, c.doc(), c.query.Get("version"), opts)
+			}),
+		waiting(http.MethodPost, "/v1/set-aside/accept", "Make a set-aside version current", with(changeParams, version), body{},
+			func(c *call, opts client.WriteOptions) (client.Written, error) {
+				return c.peer.Accept(c.ctx, c.doc(), c.query.Get("version"), opts)
+			}),
+		waiting(http.MethodGet, "/v1/state", "Wait until a version reaches a state",
+			with(waitParams, scopeParam, param{"version", "A version's ID.", true}), body{},
+			func(c *call, opts client.WriteOptions) (client.Progress, error) {
+				state, err := c.peer.Await(c.ctx, c.query.Get("scope"), c.query.Get("version"), opts)
+				return client.Progress{State: state}, err
+			}),
+	}
+}

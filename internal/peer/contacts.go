@@ -1,0 +1,151 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"harborline/client"
+	"harborline/internal/identity"
+)
+
+// me stands for the peer's own person wherever a person is named.
+const me = "me"
+
+// contact is a person whom the user has given a name.
+type contact struct {
+	Name string        `cbor:"1,keyasint" json:"name"`
+	Card identity.Card `cbor:"2,keyasint" json:"card"`
+}
+
+func (c contact) describe() client.Contact {
+	return client.Contact{Name: c.Name, Person: c.Card.Person.String(), Card: c.Card.String()}
+}
+
+// Contacts lists the contacts by name.
+func (p *Peer) Contacts() []client.Contact {
+	list := []client.Contact{}
+	for _, c := range p.contacts.Get() {
+		list = append(list, c.describe())
+	}
+	slices.SortFunc(list, func(a, b client.Contact) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Person, b.Person))
+	})
+	return list
+}
+
+// AddContact remembers a person. It never points an existing name at someone else.
+func (p *Peer) AddContact(_ context.Context, req client.ContactRequest) (client.Contact, error) {
+	name, err := cleanName(req.Name)
+	if err != nil {
+		return client.Contact{}, err
+	}
+	if name == me {
+		return client.Contact{}, client.Errorf(client.CodeInvalid, "%q always means yourself", me).WithHint("pick another name")
+	}
+	card, err := parseCard(req.Card)
+	if err != nil {
+		return client.Contact{}, err
+	}
+	added := contact{Name: name, Card: card}
+	if err := p.contacts.Edit(func(contacts map[identity.PersonID]contact) error {
+		for person, other := range contacts {
+			if other.Name == name && person != card.Person {
+				return client.Errorf(client.CodeExists, "the contact %q is someone else", name).
+					WithHint("pick another name, or remove that contact first")
+			}
+		}
+		if known, ok := contacts[card.Person]; ok {
+			added.Card = known.Card.Merge(card)
+		}
+		contacts[card.Person] = added
+		return nil
+	}); err != nil {
+		return client.Contact{}, err
+	}
+	p.publishEntry(contactEntry, card.Person, added)
+	p.upkeep.poke() // their grants may be waiting for consent
+	return added.describe(), nil
+}
+
+// RemoveContact forgets a person's name.
+func (p *Peer) RemoveContact(_ context.Context, req client.ContactRequest) error {
+	card, err := p.resolvePerson(req.Name)
+	if err != nil {
+		return err
+	}
+	if err := p.contacts.Delete(card.Person); err != nil {
+		return err
+	}
+	p.publishEntry(contactEntry, card.Person, nil)
+	return nil
+}
+
+// refreshContact adds what a card says to its contact, if the person is one.
+func (p *Peer) refreshContact(card identity.Card) {
+	if known, ok := p.contacts.Lookup(card.Person); !ok || known.Card.Merge(card).String() == known.Card.String() {
+		return
+	}
+	p.logFailure("refreshing a contact", p.contacts.Edit(func(contacts map[identity.PersonID]contact) error {
+		if known, ok := contacts[card.Person]; ok {
+			contacts[card.Person] = contact{known.Name, known.Card.Merge(card)}
+		}
+		return nil
+	}))
+}
+
+// knownCard returns all that this device knows of a person, which may be only their ID.
+func (p *Peer) knownCard(person identity.PersonID) identity.Card {
+	if person == p.device.Person() {
+		return p.Card()
+	}
+	if known, ok := p.contacts.Lookup(person); ok {
+		return known.Card
+	}
+	return identity.Card{Person: person}
+}
+
+// isRetired reports whether a card held here retires the chain.
+func (p *Peer) isRetired(chain identity.Chain) bool {
+	return p.knownCard(chain.Person()).Retired(chain)
+}
+
+// resolvePerson reads a contact's name, a person ID, a card or "me".
+func (p *Peer) resolvePerson(who string) (identity.Card, error) {
+	who = normalName(who)
+	var named []identity.PersonID
+	for person, c := range p.contacts.Get() {
+		if c.Name == who {
+			named = append(named, person)
+		}
+	}
+	switch {
+	case len(named) > 1: // two devices gave one name to two people
+		return identity.Card{}, ambiguous("contacts", who, named)
+	case len(named) == 1:
+		return p.knownCard(named[0]), nil
+	case who == me || who != "" && who == p.home.Settings.Get().Name:
+		return p.Card(), nil
+	case identity.IsCard(who):
+		card, err := parseCard(who)
+		if err != nil {
+			return card, err
+		}
+		return p.knownCard(card.Person).Merge(card), nil
+	}
+	if person, err := identity.ParsePersonID(strings.ToLower(who)); err == nil {
+		return p.knownCard(person), nil
+	}
+	return identity.Card{}, client.Errorf(client.CodeNotFound, "there is no contact called %q", clip(who)).
+		WithHint("add them with `harborline contact add NAME CARD`, or give their card or person ID")
+}
+
+func parseCard(text string) (identity.Card, error) {
+	card, err := identity.ParseCard(text)
+	if err != nil {
+		return card, client.Errorf(client.CodeInvalid, "%v", err).
+			WithHint("ask them to run `harborline id`, and paste the whole card")
+	}
+	return card, nil
+}

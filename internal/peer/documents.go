@@ -1,0 +1,320 @@
+package peer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/item"
+	"harborline/internal/replicate"
+	"harborline/internal/vault"
+)
+
+// The two modes that the API tells apart.
+const (
+	plainMode      fs.FileMode = 0o644
+	executableMode fs.FileMode = 0o755
+)
+
+// located is a document that has been found.
+type located struct {
+	scope    vault.Scope
+	resource item.ResourceID
+}
+
+// readableScope resolves a scope whose documents this device may read.
+func (p *Peer) readableScope(text string) (vault.Scope, error) {
+	scope, err := p.resolveScope(text)
+	if err != nil {
+		return scope, err
+	}
+	return scope, p.require(scope, authority.Read)
+}
+
+// require fails, and says what this device has instead, unless it has a level on a scope.
+func (p *Peer) require(scope vault.Scope, wanted authority.Level) error {
+	level, err := inGraph(p, scope.Space, func(g *authority.Graph) (authority.Level, error) {
+		return g.DeviceLevel(p.device.ID(), scope.ID), nil
+	})
+	if err != nil || level >= wanted {
+		return err
+	}
+	has := "only " + level.String()
+	if level == authority.None {
+		has = "no"
+	}
+	return client.Errorf(client.CodeForbidden, "this takes %s access to %s, and this device has %s access", wanted, p.scopePath(scope), has).
+		WithHint("`harborline can me %s SCOPE` says why; an admin can grant it", wanted)
+}
+
+// locate finds a document, even a deleted or set-aside one.
+func (p *Peer) locate(doc client.Doc) (at located, err error) {
+	if at.scope, err = p.readableScope(doc.Scope); err != nil {
+		return at, err
+	}
+	if doc.Resource != "" {
+		at.resource, err = parseID[item.ResourceID]("resource ID", doc.Resource)
+		return at, err
+	}
+	if doc.Path == "" {
+		return at, errNoPath()
+	}
+	entry, err := p.vault.LookupAny(at.scope, doc.Path)
+	at.resource = entry.Resource
+	return at, about(doc, err)
+}
+
+func errNoPath() error {
+	return client.Errorf(client.CodeInvalid, "no document was named").WithHint("write SCOPE:PATH")
+}
+
+// about says which document an error concerns.
+func about(doc client.Doc, err error) error {
+	if _, explained := errors.AsType[*client.Error](err); err == nil || explained {
+		return err
+	}
+	e := Explain(err)
+	e.Message = fmt.Sprintf("%q: %s", clip(doc.String()), e.Message)
+	return e
+}
+
+// locateVersion finds a version by its ID or the start of it. No text means the current one, as the zero ID.
+func (p *Peer) locateVersion(at located, text string) (item.ID, error) {
+	if text == "" {
+		return item.ID{}, nil
+	}
+	if id, err := item.ParseID(text); err == nil && id != (item.ID{}) {
+		return id, nil
+	}
+	var ids []item.ID
+	for _, revision := range p.node.History(at.scope.Space, at.resource) {
+		ids = append(ids, revision.ID)
+	}
+	switch ids = withPrefix(ids, text); len(ids) {
+	case 0:
+		return item.ID{}, client.Errorf(client.CodeNotFound, "the document has no version %q", clip(text)).
+			WithHint("`harborline log` lists its versions; give at least %d digits of one", minIDPrefix)
+	case 1:
+		return ids[0], nil
+	default:
+		return item.ID{}, ambiguous("versions", text, ids)
+	}
+}
+
+func (p *Peer) locateWithVersion(doc client.Doc, version string) (located, item.ID, error) {
+	at, err := p.locate(doc)
+	if err != nil {
+		return at, item.ID{}, err
+	}
+	id, err := p.locateVersion(at, version)
+	return at, id, err
+}
+
+// List returns the documents of a scope, by path.
+func (p *Peer) List(scope string, opts client.ListOptions) ([]client.Document, error) {
+	in, err := p.readableScope(scope)
+	if err != nil {
+		return nil, err
+	}
+	listing, err := p.vault.List(in)
+	if err != nil {
+		return nil, err
+	}
+	entries := listing.Entries
+	if opts.Deleted {
+		entries = slices.Concat(entries, p.deleted(in, entries))
+		slices.SortStableFunc(entries, func(a, b vault.Entry) int { return cmp.Compare(a.Path, b.Path) })
+	}
+	docs, authorOf := make([]client.Document, 0, len(entries)), p.authorsIn(in.Space)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Path, opts.Prefix) {
+			docs = append(docs, p.describeDocument(entry, authorOf))
+		}
+	}
+	return docs, nil
+}
+
+func (p *Peer) deleted(in vault.Scope, live []vault.Entry) (entries []vault.Entry) {
+	listed := make(map[item.ResourceID]bool, len(live))
+	for _, entry := range live {
+		listed[entry.Resource] = true
+	}
+	for _, doc := range p.node.Documents(in.Space, in.ID) {
+		if listed[doc.Resource] {
+			continue
+		}
+		if entry, err := p.vault.Stat(in, doc.Resource, item.ID{}); err == nil && entry.Deleted {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+// authorsIn returns a function that gives the person behind a device, asking the graph once for each.
+func (p *Peer) authorsIn(space authority.SpaceID) func(identity.DeviceID) string {
+	people := map[identity.DeviceID]string{}
+	return func(device identity.DeviceID) string {
+		if _, asked := people[device]; !asked {
+			people[device], _ = inGraph(p, space, func(g *authority.Graph) (string, error) {
+				person, _ := g.PersonOf(device)
+				return hexOrEmpty(person), nil
+			})
+		}
+		return people[device]
+	}
+}
+
+func (p *Peer) describeDocument(entry vault.Entry, authorOf func(identity.DeviceID) string) client.Document {
+	doc := client.Document{
+		Path: entry.Path, Resource: entry.Resource.String(), Version: entry.Version.String(), Size: entry.Size,
+		Scope: entry.Scope.ID.String(), Time: entry.Time, Author: authorOf(entry.Author),
+		State: stateName(p.node.State(entry.Scope.Space, entry.Version)), Deleted: entry.Deleted,
+		Executable: entry.Mode&0o100 != 0, SetAside: entry.SetAside, Damaged: entry.Damaged,
+	}
+	for _, head := range entry.Heads {
+		if head != entry.Version {
+			doc.Concurrent = append(doc.Concurrent, head.String())
+		}
+	}
+	return doc
+}
+
+// Stat returns a document's current version. A deleted document is found only by its resource ID.
+func (p *Peer) Stat(doc client.Doc) (client.Document, error) {
+	at, err := p.locate(doc)
+	if err != nil {
+		return client.Document{}, err
+	}
+	var entry vault.Entry
+	if doc.Resource == "" {
+		entry, err = p.vault.Lookup(at.scope, doc.Path)
+	} else {
+		entry, err = p.vault.Stat(at.scope, at.resource, item.ID{})
+	}
+	if err != nil {
+		return client.Document{}, about(doc, err)
+	}
+	return p.describeDocument(entry, p.authorsIn(at.scope.Space)), nil
+}
+
+// Log returns a document's history, newest first.
+func (p *Peer) Log(doc client.Doc) ([]client.Version, error) {
+	at, err := p.locate(doc)
+	if err != nil {
+		return nil, err
+	}
+	versions, err := p.history(at, p.namesIn(at.scope.Space))
+	return versions, about(doc, err)
+}
+
+func (p *Peer) history(at located, names client.Names) ([]client.Version, error) {
+	log, err := p.vault.Log(at.scope, at.resource)
+	if err != nil {
+		return nil, err
+	}
+	current, _ := p.vault.Stat(at.scope, at.resource, item.ID{}) // there is none if all are set aside or locked
+	versions, authorOf := make([]client.Version, 0, len(log)), p.authorsIn(at.scope.Space)
+	for _, r := range slices.Backward(log) {
+		author := authorOf(r.Author)
+		versions = append(versions, client.Version{
+			Version: r.Version.String(), Resource: at.resource.String(), Scope: at.scope.ID.String(), Parents: hexes(r.Parents),
+			Path: r.Path, Size: r.Size, Time: r.Time, Author: author, AuthorName: names[author], Device: r.Author.String(),
+			State: stateName(p.node.State(at.scope.Space, r.Version)), Deleted: r.Deleted,
+			Current: r.Version == current.Version, SetAside: r.SetAside, Locked: r.Locked,
+		})
+	}
+	return versions, nil
+}
+
+// SetAside lists the versions that wait for review in a scope and its groups, or everywhere.
+func (p *Peer) SetAside(scope string) ([]client.Version, error) {
+	var tops []vault.Scope
+	if scope != "" {
+		top, err := p.resolveScope(scope)
+		if err != nil {
+			return nil, err
+		}
+		tops = append(tops, top)
+	} else {
+		for _, status := range p.node.Status() {
+			if status.SetAside > 0 {
+				tops = append(tops, rootOf(status.Space))
+			}
+		}
+	}
+	versions := []client.Version{}
+	for _, top := range tops {
+		names := p.namesIn(top.Space)
+		for _, id := range append(p.readableScopes(top.Space), top.Space.Public()) {
+			in := vault.Scope{Space: top.Space, ID: id}
+			if !slices.Contains(p.lineage(in), top.ID) {
+				continue
+			}
+			for _, doc := range p.node.Documents(in.Space, in.ID) {
+				if doc.SetAside == 0 {
+					continue
+				}
+				history, err := p.history(located{in, doc.Resource}, names)
+				if err != nil {
+					return nil, err
+				}
+				versions = append(versions, slices.DeleteFunc(history, func(v client.Version) bool { return !v.SetAside })...)
+			}
+		}
+	}
+	return versions, nil
+}
+
+// Content is the bytes of one version.
+type Content struct {
+	io.ReadSeeker
+	Resource, Version string
+	Size              int64
+}
+
+// Get opens a version of a document, or the current one if version is empty.
+func (p *Peer) Get(doc client.Doc, version string) (*Content, error) {
+	at, id, err := p.locateWithVersion(doc, version)
+	if err != nil {
+		return nil, err
+	}
+	r, err := p.vault.Open(at.scope, at.resource, id)
+	if err != nil {
+		return nil, about(doc, err)
+	}
+	return &Content{r, at.resource.String(), r.Entry.Version.String(), r.Entry.Size}, nil
+}
+
+// Chunks lists the chunks of a version, or of the current one if version is empty.
+func (p *Peer) Chunks(doc client.Doc, version string) ([]client.Chunk, error) {
+	at, id, err := p.locateWithVersion(doc, version)
+	if err != nil {
+		return nil, err
+	}
+	layout, err := p.vault.Layout(at.scope, at.resource, id)
+	chunks := make([]client.Chunk, len(layout))
+	for i, chunk := range layout {
+		chunks[i] = client.Chunk{Index: i, Blob: chunk.Blob.String(), Size: chunk.Size}
+	}
+	return chunks, about(doc, err)
+}
+
+func stateName(state replicate.State) client.State {
+	switch state {
+	case replicate.Local:
+		return client.Local
+	case replicate.Saved:
+		return client.Saved
+	case replicate.Replicated:
+		return client.Replicated
+	default:
+		return client.Pending
+	}
+}

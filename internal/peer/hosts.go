@@ -1,0 +1,159 @@
+package peer
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/mesh"
+)
+
+// hostCard reads a community peer's card or contact name, or asks an address for its card.
+func (p *Peer) hostCard(ctx context.Context, text string) (identity.Card, error) {
+	if address := strings.TrimSpace(text); isDialable(address) {
+		ctx, cancel := p.bound(ctx, askTimeout)
+		defer cancel()
+		card, err := p.mesh.HostCard(ctx, mesh.Seed{Address: address})
+		if err != nil {
+			return card, client.Errorf(client.CodeUnavailable, "no community peer answers at %s: %v", address, err).
+				WithHint("check the address, or give the peer's card")
+		}
+		text = card.String()
+	}
+	card, err := p.resolvePerson(text)
+	if err != nil {
+		return card, err
+	}
+	if len(card.Live()) == 0 {
+		return card, client.Errorf(client.CodeInvalid, "no device is known for the host %q", clip(text)).
+			WithHint("give the card that `harborline id` prints on the community peer")
+	}
+	p.learnAddress(card)
+	if _, listed := p.mesh.Address(card.Live()[0].Device()); !listed {
+		return card, client.Errorf(client.CodeInvalid, "the host's card has no usable address").
+			WithHint("start the community peer with `harborline serve`, then take its card from `harborline id` again")
+	}
+	return card, nil
+}
+
+// learnAddress lets the mesh reach the community peer on a card.
+func (p *Peer) learnAddress(card identity.Card) {
+	if live := card.Live(); len(live) == 1 && isDialable(card.Address) {
+		p.mesh.AddSeed(mesh.Seed{Key: live[0].Device(), Address: card.Address})
+	}
+}
+
+// hostRecords returns what makes the peer on a card a host: nothing if it is one.
+func (p *Peer) hostRecords(g *authority.Graph, card identity.Card) ([]*authority.Record, error) {
+	if slices.ContainsFunc(card.Live(), func(chain identity.Chain) bool { return g.IsHost(chain.Device()) }) {
+		return nil, nil
+	}
+	_, records, err := g.GrantCard(p.device, card, authority.Terms{Scope: g.Space().Root(), Level: authority.Hold})
+	return records, err
+}
+
+// Hosts lists a space's hosts.
+func (p *Peer) Hosts(space string) ([]client.Host, error) {
+	id, err := p.resolveSpace(space)
+	if err != nil {
+		return nil, err
+	}
+	return p.describeHosts(id)
+}
+
+func (p *Peer) describeHosts(space authority.SpaceID) ([]client.Host, error) {
+	chains, err := inGraph(p, space, func(g *authority.Graph) (chains []identity.Chain, _ error) {
+		for _, device := range g.Hosts() {
+			chain, _ := g.ChainOf(device)
+			chains = append(chains, chain)
+		}
+		return chains, nil
+	})
+	status, _ := p.node.SpaceStatus(space)
+	hosts := make([]client.Host, len(chains))
+	for i, chain := range chains {
+		hosts[i] = client.Host{Person: chain.Person().String(), Device: chain.Device().String()}
+		hosts[i].Address, _ = p.mesh.Address(chain.Device())
+		for _, other := range status.Peers {
+			if other.Device == chain.Device() {
+				hosts[i].Connected, hosts[i].LastSync = other.Connected, other.LastSync
+			}
+		}
+	}
+	return hosts, err
+}
+
+// AddHost makes a community peer a host of a space.
+func (p *Peer) AddHost(ctx context.Context, req client.HostRequest) ([]client.Host, error) {
+	space, err := p.resolveSpace(req.Space)
+	if err != nil {
+		return nil, err
+	}
+	card, err := p.hostCard(ctx, req.Host)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.changeDurably(ctx, space, func(g *authority.Graph) ([]*authority.Record, error) { return p.hostRecords(g, card) }); err != nil {
+		return nil, err
+	}
+	return p.describeHosts(space)
+}
+
+// RemoveHost dismisses a host. It keeps its copy until live holders confirm theirs.
+func (p *Peer) RemoveHost(ctx context.Context, req client.HostRequest) ([]client.Host, error) {
+	space, err := p.resolveSpace(req.Space)
+	if err != nil {
+		return nil, err
+	}
+	hosts, err := p.describeHosts(space)
+	if err != nil {
+		return nil, err
+	}
+	wanted := strings.TrimSpace(req.Host)
+	if card, err := p.resolvePerson(wanted); err == nil {
+		wanted = card.Person.String()
+	}
+	hosts = slices.DeleteFunc(hosts, func(h client.Host) bool {
+		byID := len(wanted) >= minIDPrefix && (strings.HasPrefix(h.Person, wanted) || strings.HasPrefix(h.Device, wanted))
+		return !byID && (wanted == "" || wanted != h.Address)
+	})
+	if len(hosts) != 1 {
+		return nil, client.Errorf(client.CodeNotFound, "%q is not one host of this space", clip(req.Host)).
+			WithHint("list the space's hosts, and give one's ID")
+	}
+	device, err := identity.ParseDeviceID(hosts[0].Device)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.changeDurably(ctx, space, func(g *authority.Graph) ([]*authority.Record, error) { return p.dismissal(g, device) }); err != nil {
+		return nil, err
+	}
+	return p.describeHosts(space)
+}
+
+// dismissal cuts the hold grants of a host, and nothing else that its person has.
+func (p *Peer) dismissal(g *authority.Graph, host identity.DeviceID) (cuts []*authority.Record, _ error) {
+	person, _ := g.PersonOf(host)
+	for _, grant := range g.GrantsTo(authority.Audience{Person: person}) {
+		if grant.Level == authority.Hold && grant.EndedBy == nil {
+			cut, err := g.Revoke(p.device, grant.ID, false)
+			if err != nil {
+				return nil, err
+			}
+			cuts = append(cuts, cut)
+		}
+	}
+	return cuts, nil
+}
+
+// Release makes a restarted host serve a space without hearing from its other hosts first.
+func (p *Peer) Release(_ context.Context, req client.ReleaseRequest) error {
+	space, err := p.resolveSpace(req.Space)
+	if err != nil {
+		return err
+	}
+	return p.node.Release(space)
+}

@@ -1,0 +1,135 @@
+package peer
+
+import (
+	"path/filepath"
+
+	"harborline/client"
+	"harborline/internal/home"
+	"harborline/internal/identity"
+)
+
+// InitOptions describes a new home.
+type InitOptions struct {
+	// Name is what the person is called in their spaces. A community peer does not keep it.
+	Name      string
+	Community bool
+	// Source makes an identity that never listens, shares no address and dials only hosts.
+	Source bool
+	// Proxy is a SOCKS5 proxy for every connection.
+	Proxy string
+	// Device is an identity to adopt. With only Recovery, a new device of that
+	// person is made; with neither, a new person.
+	Device   *identity.Device
+	Recovery *identity.Recovery
+	// RecoveryFile is where the person's secret is written. Default: in the home.
+	RecoveryFile   string
+	NoRecoveryFile bool
+	// NoSync skips every fsync, for making many homes at once.
+	NoSync   bool
+	Settings client.Settings
+}
+
+// Initialized describes a new identity.
+type Initialized struct {
+	client.Identity
+	// RecoveryFile should be moved off the device.
+	RecoveryFile string `json:"recovery_file,omitempty"`
+}
+
+// Init makes a home in dir. It never replaces an identity.
+func Init(dir string, opts InitOptions) (Initialized, error) {
+	settings := home.Settings{Community: opts.Community, Source: opts.Source, Proxy: opts.Proxy, Settings: opts.Settings}
+	if opts.Community && opts.Source {
+		return Initialized{}, client.Errorf(client.CodeInvalid, "a community peer cannot be a source")
+	}
+	if opts.Name != "" && !opts.Community {
+		var err error
+		if settings.Name, err = cleanName(opts.Name); err != nil {
+			return Initialized{}, err
+		}
+	}
+	contents := home.Contents{Settings: settings, Device: opts.Device, Recovery: opts.Recovery, NoSync: opts.NoSync}
+	if contents.Device == nil {
+		if contents.Recovery == nil {
+			contents.Recovery = identity.NewRecovery()
+		}
+		contents.Device = identity.NewDevice(contents.Recovery)
+	}
+	if contents.Recovery != nil && !opts.NoRecoveryFile {
+		if contents.RecoveryPath = opts.RecoveryFile; opts.RecoveryFile == "" {
+			contents.RecoveryPath = filepath.Join(dir, home.RecoveryFile)
+		}
+	}
+	if err := home.Create(dir, contents); err != nil {
+		return Initialized{}, err
+	}
+	return Initialized{describeSelf(contents.Device, contents.Device.Card(), settings), contents.RecoveryPath}, nil
+}
+
+// Identify returns the identity in a home, whether or not its peer is running.
+func Identify(dir string) (client.Identity, error) {
+	h, err := home.Open(dir)
+	if err != nil {
+		return client.Identity{}, err
+	}
+	device, err := h.Device()
+	if err != nil {
+		return client.Identity{}, err
+	}
+	stored, err := loadCard(h)
+	if err != nil {
+		return client.Identity{}, err
+	}
+	settings := h.Settings.Get()
+	return describeSelf(device, ownCard(device, stored, settings, reachableAt(settings)), settings), nil
+}
+
+// StoreDir returns the directory of a home's store.
+func StoreDir(dir string) string { return filepath.Join(dir, home.StoreDir, "log") }
+
+// Identity returns this person's IDs and card.
+func (p *Peer) Identity() client.Identity {
+	return describeSelf(p.device, p.Card(), p.home.Settings.Get())
+}
+
+// Card returns this person's current card.
+func (p *Peer) Card() identity.Card {
+	return ownCard(p.device, p.card, p.home.Settings.Get(), p.addresses)
+}
+
+func describeSelf(device *identity.Device, card identity.Card, settings home.Settings) client.Identity {
+	return client.Identity{
+		Person: device.Person().String(), Device: device.ID().String(), Card: card.String(),
+		Name: settings.Name, Community: settings.Community,
+	}
+}
+
+// loadCard reads what is known of the person's other devices. It is nil until there are any.
+func loadCard(h *home.Home) (*home.File[*identity.Card], error) {
+	return home.Load[*identity.Card](h, "card.json")
+}
+
+// ownCard puts an address only on a community peer's card: a person's would say where they are.
+func ownCard(device *identity.Device, stored *home.File[*identity.Card], settings home.Settings, addresses []string) identity.Card {
+	card := device.Card()
+	if known := stored.Get(); known != nil {
+		card = card.Merge(*known)
+	}
+	card.Address = ""
+	if settings.Community && len(addresses) > 0 {
+		card.Address = addresses[0]
+	}
+	return card
+}
+
+// learnOwnCard keeps the devices and retirements that the person's other devices published.
+func (p *Peer) learnOwnCard(card identity.Card) {
+	err := p.card.Update(func(known *identity.Card) (*identity.Card, error) {
+		if known != nil {
+			card = known.Merge(card)
+		}
+		return &card, nil
+	})
+	p.logFailure("keeping the card", err)
+	p.upkeep.markAll()
+}

@@ -1,0 +1,128 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/mesh"
+	"harborline/internal/replicate"
+)
+
+// Join follows a link, and waits until the space has arrived.
+func (p *Peer) Join(ctx context.Context, req client.JoinRequest) (client.Joined, error) {
+	link, err := ParseLink(req.Link)
+	if err != nil {
+		return client.Joined{}, err
+	}
+	if err := p.Follow(link); err != nil {
+		return client.Joined{}, err
+	}
+	if !req.NoWait {
+		err = p.awaitSpace(ctx, link.Space, cmp.Or(time.Duration(req.Timeout), joinWait))
+	}
+	return client.Joined{Space: link.Space.String(), Name: p.scopeNames(link.Space)[link.Space.Root()]}, err
+}
+
+// Follow starts fetching a space, and remembers it for later starts.
+func (p *Peer) Follow(link Link) error {
+	if err := p.joined.Edit(func(joined map[authority.SpaceID]Link) error {
+		// What this device has learned as a member is better than what an old link says.
+		if _, known := joined[link.Space]; !known || p.membership(link.Space) != authority.Member {
+			joined[link.Space] = link
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	p.upkeep.mark(link.Space)
+	return p.fetchSpace(link)
+}
+
+func (p *Peer) fetchSpace(link Link) error {
+	var peers []identity.DeviceID
+	for _, host := range link.Hosts {
+		if host.Key == p.device.ID() {
+			continue
+		}
+		if host.Address != "" {
+			p.mesh.AddSeed(mesh.Seed(host))
+		}
+		peers = append(peers, host.Key)
+	}
+	if link.Member != nil && link.Member.Device != p.device.ID() && p.role == mesh.RoleDevice {
+		peers = append(peers, link.Member.Device)
+	}
+	return p.node.Join(link.Space, peers)
+}
+
+// rejoin finds the remembered spaces again, which matters once the store has been lost.
+func (p *Peer) rejoin() {
+	held := map[authority.SpaceID]bool{}
+	for _, space := range p.node.Spaces() {
+		held[space] = true
+	}
+	for space, link := range p.joined.Get() {
+		if !held[space] {
+			p.logFailure("joining a remembered space", p.fetchSpace(link))
+			continue
+		}
+		for _, host := range link.Hosts {
+			if _, listed := p.mesh.Address(host.Key); !listed && host.Address != "" {
+				p.mesh.AddSeed(mesh.Seed(host))
+			}
+		}
+	}
+	p.upkeep.markAll()
+}
+
+func (p *Peer) membership(space authority.SpaceID) authority.Membership {
+	membership := authority.Stranger
+	_ = p.node.Graph(space, func(g *authority.Graph) { membership = g.Membership(p.device.ID()) })
+	return membership
+}
+
+// awaitSpace waits until this device is a member, has compared its copy with
+// another peer's, and can read the names of its scopes. At the deadline,
+// membership alone is enough: a large space goes on arriving.
+func (p *Peer) awaitSpace(ctx context.Context, space authority.SpaceID, timeout time.Duration) error {
+	ctx, cancel := p.bound(ctx, timeout)
+	defer cancel()
+	for pause := time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 20*time.Millisecond) {
+		status, _ := p.node.SpaceStatus(space)
+		settled := status.State == replicate.Synced || status.State == replicate.Offline
+		if status.Membership == authority.Member && settled && p.knowsNames(space) {
+			return nil
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+	status, _ := p.node.SpaceStatus(space)
+	switch {
+	case status.Membership == authority.Member:
+		return nil
+	case status.Problem != nil:
+		return client.Errorf(client.CodeInvalid, "cannot hold this space: %v", status.Problem)
+	case status.Membership == authority.Former:
+		return client.Errorf(client.CodeForbidden, "your access to this space was revoked").
+			WithHint("ask one of its admins for a new grant")
+	case slices.ContainsFunc(status.Peers, func(other replicate.PeerStatus) bool { return other.Connected }):
+		return client.Errorf(client.CodeForbidden, "the peers in the link did not admit this device").
+			WithHint("a link alone grants nothing: send your card (`harborline id`) to an admin of the space, and ask for a grant")
+	default:
+		return client.Errorf(client.CodeUnavailable, "no peer in the link has given this device the space yet").
+			WithHint("this peer keeps trying; check that you are online and that your card (`harborline id`) was granted access")
+	}
+}
+
+// knowsNames reports whether every scope that this device may read has a name.
+func (p *Peer) knowsNames(space authority.SpaceID) bool {
+	names := p.scopeNames(space)
+	return !slices.ContainsFunc(p.readableScopes(space), func(scope authority.ScopeID) bool { return names[scope] == "" })
+}

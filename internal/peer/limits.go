@@ -1,0 +1,59 @@
+package peer
+
+import "time"
+
+// Sizes and counts.
+const (
+	// maxName caps the name of a person, space or group, in bytes.
+	maxName = 128
+	// maxGroupDepth caps how deep groups nest, so that their names fit in a note.
+	maxGroupDepth = 24
+	// minIDPrefix is the shortest start of an ID that stands for it.
+	minIDPrefix = 8
+	// maxLinkHosts caps the hosts in a link.
+	maxLinkHosts = 16
+	// maxAddresses caps the addresses that a device announces.
+	maxAddresses = 4
+	// maxSeeds caps the remembered bootstrap peers.
+	maxSeeds = 64
+	// maxPendingNotices and maxNoticesPerSender cap what strangers can make a device store.
+	maxPendingNotices   = 256
+	maxNoticesPerSender = 16
+	// hintSample is about how many of a space's devices announce their
+	// address. Every note goes to every reader, so all of them cannot.
+	hintSample = 32
+	// maxNamedDevices is the largest space in which every member announces their name.
+	maxNamedDevices = 500
+	// maxQueuedEvents is how far a watcher may fall behind before it misses events.
+	maxQueuedEvents = 1 << 16
+	// maxEventRecords caps the record IDs in one event.
+	maxEventRecords = 64
+	// maxBufferedFile is the largest file of an import that is read ahead, to be sealed in parallel.
+	maxBufferedFile = 1 << 20
+	// maxCommitChunks caps the chunks, new and kept, of one commit.
+	maxCommitChunks = 1 << 20
+	// maxImportedRecordBytes caps one import of authority records.
+	maxImportedRecordBytes = 512 << 20
+)
+
+// Waits.
+const (
+	// cardWait is how long a grant waits for a fresh card before it goes ahead
+	// with the one at hand. The look-up continues for cardLookupTimeout.
+	cardWait          = 750 * time.Millisecond
+	cardLookupTimeout = 30 * time.Second
+	// joinWait is how long a join waits for the space by default.
+	joinWait = 10 * time.Second
+	// placementTimeout bounds one search for hosts.
+	placementTimeout = 5 * time.Second
+	// askTimeout bounds a single question to another peer.
+	askTimeout = 10 * time.Second
+	// spliceDelay is the head start that direct addresses get over a splice.
+	spliceDelay = 250 * time.Millisecond
+	// upkeepPause lets changes gather between rounds of upkeep.
+	upkeepPause = 100 * time.Millisecond
+	// defaultReviewEvery is how often owners' devices review their spaces' hosts.
+	defaultReviewEvery = 30 * time.Second
+	// defaultReplaceAfter is how long a host stays dead before it is replaced: longer than a reboot.
+	defaultReplaceAfter = 10 * time.Minute
+)

@@ -1,0 +1,68 @@
+package peer
+
+import (
+	"reflect"
+	"testing"
+
+	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/codec"
+	"harborline/internal/identity"
+)
+
+func exampleLink() Link {
+	return Link{
+		Space:  authority.SpaceID{1},
+		Hosts:  []LinkHost{{identity.DeviceID{2}, "host.example:7420"}, {Key: identity.DeviceID{3}}},
+		Member: &LinkMember{identity.PersonID{4}, identity.DeviceID{5}, []string{"[2001:db8::1]:9"}},
+	}
+}
+
+func TestALinkSurvivesMail(t *testing.T) {
+	text := exampleLink().String()
+	got, err := ParseLink("  > \"" + text[:40] + "\r\n> " + text[40:] + "\"\n")
+	if err != nil || !reflect.DeepEqual(got, exampleLink()) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	if _, err := ParseLink(text[:len(text)-3]); client.CodeOf(err) != client.CodeInvalid {
+		t.Fatalf("a link that was cut short: %v", err)
+	}
+}
+
+func TestALinkCannotNameJustAnyAddress(t *testing.T) {
+	for _, address := range []string{"169.254.0.1:80", "[fe80::1]:80", "[::ffff:169.254.0.1]:80", "0.0.0.0:1", "224.0.0.1:1", "host", "host:0", ":1", "a\x1b[m:1"} {
+		link := exampleLink()
+		link.Hosts[0].Address = address
+		if _, err := ParseLink(link.String()); err == nil {
+			t.Errorf("%q was accepted", address)
+		}
+	}
+}
+
+func FuzzLink(f *testing.F) {
+	f.Add(codec.Marshal(exampleLink()))
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		link, err := unmarshalLink(raw)
+		if err != nil {
+			return
+		}
+		if again, err := ParseLink(link.String()); err != nil || string(codec.Marshal(again)) != string(raw) {
+			t.Fatalf("%x came back as %+v, %v", raw, again, err)
+		}
+	})
+}
+
+func FuzzGrantNotice(f *testing.F) {
+	f.Add(codec.Marshal(grantNotice{Link: exampleLink(), FromName: "Ana", SpaceName: "red\x1b[31m"}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		notice, err := parseGrantNotice(payload)
+		if err != nil {
+			return
+		}
+		for _, r := range notice.FromName + notice.SpaceName {
+			if isInvisible(r) {
+				t.Fatalf("a name holds %q", r)
+			}
+		}
+	})
+}

@@ -1,0 +1,149 @@
+package peer
+
+import (
+	"cmp"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+
+	"harborline/client"
+	"harborline/internal/home"
+	"harborline/internal/identity"
+	"harborline/internal/mesh"
+)
+
+// apply returns the remembered settings, changed by those given for this start.
+func (c Config) apply(s home.Settings) (home.Settings, error) {
+	if c.Listen != "" && c.Listen != s.Listen {
+		// "Any port" keeps the port of the last start, which cards and hints already carry.
+		if host, port, _ := net.SplitHostPort(c.Listen); port == "0" && hostOf(s.Listen) == host && s.Listen != Off && s.Listen != "" {
+			c.Listen = s.Listen
+		}
+		s.Listen = c.Listen
+	}
+	s.Advertise = orOff(c.Advertise, s.Advertise)
+	s.Metrics = orOff(c.Metrics, s.Metrics)
+	if s.Advertise != "" && !isDialable(s.Advertise) {
+		return s, client.Errorf(client.CodeInvalid, "%q is not an address that others can dial", s.Advertise).
+			WithHint("pass --advertise HOST:PORT")
+	}
+	for _, text := range c.Peers {
+		seed, err := mesh.ParseSeed(text)
+		if err != nil {
+			return s, client.Errorf(client.CodeInvalid, "cannot use a --peer: %v", err).
+				WithHint("pass the card that `harborline id` prints on a running community peer")
+		}
+		others := slices.DeleteFunc(slices.Clone(s.Peers), func(old home.Peer) bool {
+			return old.Address == seed.Address || old.Key == seed.Key && seed.Key != identity.DeviceID{}
+		})
+		s.Peers = append(others, home.Peer(seed))
+	}
+	s.Peers = s.Peers[max(0, len(s.Peers)-maxSeeds):]
+	return s, nil
+}
+
+func orOff(given, remembered string) string {
+	if given == Off {
+		return ""
+	}
+	return cmp.Or(given, remembered)
+}
+
+func hostOf(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
+
+// listen opens the peer's port, if it is to have one, and notes in s the port that it got.
+func (p *Peer) listen(s *home.Settings) (net.Listener, error) {
+	if s.Community && (s.Listen == Off || s.Proxy != "") {
+		return nil, client.Errorf(client.CodeInvalid, "a community peer has to listen").WithHint("pass --listen HOST:PORT")
+	}
+	if s.Source || s.Proxy != "" || s.Listen == Off {
+		return nil, nil
+	}
+	address := cmp.Or(s.Listen, ":0")
+	listener, err := p.endpoint.Listen(address)
+	// Nobody depends on a device's old port, so a device moves rather than fail to start.
+	if chosen := p.config.Listen == address; err != nil && !s.Community && !chosen {
+		if listener, err = p.endpoint.Listen(net.JoinHostPort(hostOf(address), "0")); err != nil {
+			p.log.Warn("cannot listen; this device will only dial out")
+			return nil, nil
+		}
+	}
+	if err != nil {
+		return nil, client.Errorf(client.CodeUnavailable, "cannot listen on %s: %v", address, err).
+			WithHint("stop whatever uses that address, or pass another with --listen HOST:PORT")
+	}
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	s.Listen = net.JoinHostPort(hostOf(address), port)
+	return listener, nil
+}
+
+// reachableAt returns the addresses at which a peer with these settings can be dialled, the best first.
+func reachableAt(s home.Settings) []string {
+	if s.Advertise != "" {
+		return []string{s.Advertise}
+	}
+	host, port, err := net.SplitHostPort(s.Listen)
+	if err != nil {
+		return nil
+	}
+	if ip, _ := netip.ParseAddr(host); host != "" && !ip.IsUnspecified() {
+		return []string{s.Listen}
+	}
+	var addresses []string
+	for _, ip := range interfaceIPs() {
+		addresses = append(addresses, net.JoinHostPort(ip.String(), port))
+	}
+	return addresses
+}
+
+// interfaceIPs returns this machine's addresses, IPv4 first; or loopback if it has no other.
+func interfaceIPs() []netip.Addr {
+	var ips []netip.Addr
+	all, _ := net.InterfaceAddrs() // on failure, loopback is all that is known
+	for _, address := range all {
+		if prefix, err := netip.ParsePrefix(address.String()); err == nil && prefix.Addr().IsGlobalUnicast() {
+			ips = append(ips, prefix.Addr())
+		}
+	}
+	if len(ips) == 0 {
+		return []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1})}
+	}
+	slices.SortStableFunc(ips, func(a, b netip.Addr) int { return cmp.Compare(a.BitLen(), b.BitLen()) })
+	return ips[:min(len(ips), maxAddresses)]
+}
+
+// isDialable reports whether an address from a link, a card or a hint may be
+// dialled. Link-local addresses, where cloud metadata services live, may not.
+func isDialable(address string) bool {
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil || host == "" || len(address) > identity.MaxAddressLength {
+		return false
+	}
+	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 {
+		return false
+	}
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return ip.Zone() == "" && (ip.IsGlobalUnicast() || ip.IsLoopback())
+	}
+	for _, r := range host {
+		if (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && (r < '0' || r > '9') && r != '.' && r != '-' && r != '_' {
+			return false
+		}
+	}
+	return true
+}
+
+// Address returns where the peer can be reached, or "" if it does not listen.
+func (p *Peer) Address() string {
+	if len(p.addresses) == 0 {
+		return ""
+	}
+	return p.addresses[0]
+}
+
+// MetricsAddress returns the TCP address for metrics and health, or "" if there is none.
+func (p *Peer) MetricsAddress() string { return p.home.Settings.Get().Metrics }

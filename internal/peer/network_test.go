@@ -1,0 +1,173 @@
+package peer_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/identity"
+	"harborline/internal/peer"
+	"harborline/internal/testnet"
+)
+
+func TestAWriteStaysLocalUntilAnotherPeerHasIt(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana := testnet.Device(t, "Ana")
+	host.Stop()
+	newSpace(t, ana, "desk", host)
+	written, err := ana.Put(ctx, testnet.Doc("desk:a"), strings.NewReader("offline"), client.WriteOptions{Timeout: time.Nanosecond})
+	wantCode(t, err, client.CodeTimeout)
+	if status := must(ana.Status(ctx))(t).Spaces[0]; written.State != client.Local || status.Unsaved != 1 || status.State != client.Offline {
+		t.Fatalf("the write is %s, and the status %+v", written.State, status)
+	}
+	host.Start()
+	must(ana.Await(ctx, "desk", written.Version, client.WriteOptions{Wait: client.Replicated}))(t)
+}
+
+func TestWipedPeersBecomeWholeAgain(t *testing.T) {
+	t.Parallel()
+	ctx, hosts := t.Context(), testnet.Community(t, 2)
+	ana := testnet.Device(t, "Ana", hosts[0])
+	befriend(t, ana, testnet.New(t, peer.InitOptions{Name: "Ben"}))
+	newSpace(t, ana, "desk")
+	written := ana.Write("desk:a", "saved", client.Replicated)
+
+	ana.Wipe()
+	ana.Start().AwaitText("desk:a", "saved")
+
+	hosts[1].Wipe()
+	hosts[1].Start()
+	until(t, "the wiped host to be seeded", func() bool { return holds(t, hosts[1], written.Blobs[0]) })
+
+	// With nothing left but the identity and one address, the sealed list is the only way back.
+	ana.AwaitStatus("to publish its list", func(s client.Status) bool { return s.Attached && s.Outbox == 0 })
+	ana.Wipe("spaces.json", "contacts.json")
+	ana.Start().AwaitText("desk:a", "saved")
+	until(t, "the contact to return", func() bool { return len(must(ana.Contacts(ctx))(t)) == 1 })
+}
+
+func TestASecondDeviceFindsThePersonsSpaces(t *testing.T) {
+	t.Parallel()
+	host, person := testnet.Community(t, 1)[0], identity.NewRecovery()
+	laptop := testnet.New(t, peer.InitOptions{Name: "Ana", Recovery: person}, host).Start()
+	newSpace(t, laptop, "desk")
+	laptop.Write("desk:a", "from the laptop", client.Saved)
+	phone := testnet.New(t, peer.InitOptions{Name: "Ana", Recovery: person}, host).Start()
+	phone.AwaitText("desk:a", "from the laptop")
+	phone.Write("desk:a", "from the phone", client.Saved)
+	laptop.AwaitText("desk:a", "from the phone")
+}
+
+func TestDevicesSyncDirectlyWhenTheHostIsGone(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo")
+	newSpace(t, ana, "desk", host)
+	ana.Share(ben, "desk", client.Write)
+	ana.Share(cleo, "desk", client.Write)
+	until(t, "Ben to hear from Cleo", func() bool {
+		return slices.ContainsFunc(must(ben.Who(ctx, "desk"))(t), func(a client.Access) bool { return a.Name == "Cleo" })
+	})
+	host.Stop()
+	ana.Stop()
+	ben.Write("desk:a", "no host", client.Saved)
+	cleo.AwaitText("desk:a", "no host")
+}
+
+func TestDevicesThatCannotListenAreSpliced(t *testing.T) {
+	t.Parallel()
+	relay := testnet.Community(t, 1)[0]
+	var devices []*testnet.Peer
+	for _, name := range []string{"Ana", "Ben"} {
+		device := testnet.New(t, peer.InitOptions{Name: name}, relay)
+		device.Config.Listen = peer.Off
+		device.Start().AwaitStatus("to attach", func(s client.Status) bool { return s.Attached })
+		devices = append(devices, device)
+	}
+	ana, ben := devices[0], devices[1]
+	must(ana.CreateSpace(t.Context(), client.SpaceRequest{Name: "desk", NoHosts: true}))(t)
+	ana.Share(ben, "desk", client.Read)
+	ana.Write("desk:a", "through the relay", client.Saved)
+	ben.AwaitText("desk:a", "through the relay")
+	if blobs := must(relay.Blobs(t.Context()))(t); len(blobs) != 0 {
+		t.Errorf("the relay holds %v", blobs)
+	}
+}
+
+func TestAHostThatStaysDeadIsReplaced(t *testing.T) {
+	t.Parallel()
+	ctx, peers := t.Context(), testnet.Community(t, 4)
+	ana := testnet.New(t, peer.InitOptions{Name: "Ana"}, peers...)
+	ana.Config.ReviewEvery, ana.Config.ReplaceAfter = 50*time.Millisecond, 200*time.Millisecond
+	ana.Start()
+	space := newSpace(t, ana, "desk")
+	isHost := func(p *testnet.Peer) bool { return slices.Contains(space.Hosts, p.Self.Device) }
+	dead, spare := peers[slices.IndexFunc(peers, isHost)], peers[slices.IndexFunc(peers, func(p *testnet.Peer) bool { return !isHost(p) })]
+	newSpace(t, ana, "pinned", dead)
+	written := ana.Write("desk:a", "text", client.Replicated)
+
+	dead.Stop()
+	until(t, "the host to be replaced", func() bool {
+		hosts := must(ana.Hosts(ctx, "desk"))(t)
+		return len(hosts) == 3 && !slices.ContainsFunc(hosts, func(h client.Host) bool { return h.Device == dead.Self.Device })
+	})
+	until(t, "the new host to be seeded", func() bool { return holds(t, spare, written.Blobs[0]) })
+	if hosts := must(ana.Hosts(ctx, "pinned"))(t); len(hosts) != 1 || hosts[0].Device != dead.Self.Device {
+		t.Errorf("hosts that were named by hand became %+v", hosts)
+	}
+
+	must(ana.AddHost(ctx, "pinned", spare.Running.Address()))(t)
+	if hosts := must(ana.RemoveHost(ctx, "pinned", dead.Self.Card))(t); len(hosts) != 1 || hosts[0].Device != spare.Self.Device {
+		t.Errorf("the hosts are %+v", hosts)
+	}
+	ana.Write("pinned:a", "text", client.Replicated)
+}
+
+func TestAnOperatorChoosesWhomToHostFor(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana, eve := testnet.Device(t, "Ana", host), testnet.Device(t, "Eve", host)
+	policy := client.Policy{Restricted: true, HostFor: []string{ana.Self.Card}, SpaceQuota: 200 << 10}
+	if got := must(host.SetSettings(ctx, client.Settings{Policy: policy}))(t); !slices.Equal(got.Policy.HostFor, []string{ana.Self.Person}) {
+		t.Fatalf("the policy is %+v", got.Policy)
+	}
+	if space := newSpace(t, eve, "chosen"); len(space.Hosts) != 0 {
+		t.Errorf("placement picked a host that refuses: %v", space.Hosts)
+	}
+	hasProblem := func(words string) func(client.Status) bool {
+		return func(s client.Status) bool {
+			return slices.ContainsFunc(s.Spaces, func(s client.SpaceStatus) bool { return strings.Contains(strings.Join(s.Problems, ";"), words) })
+		}
+	}
+	newSpace(t, eve, "named", host)
+	eve.AwaitStatus("to be told of the refusal", hasProblem("does not accept"))
+
+	newSpace(t, ana, "desk")
+	ana.Write("desk:small", "fits", client.Saved)
+	large := ana.Write("desk:large", string(noise(1<<20)), client.Local)
+	ana.AwaitStatus("to be told of the quota", hasProblem("no room"))
+	if doc := must(ana.Stat(ctx, testnet.Doc("desk:large")))(t); doc.State != client.Local {
+		t.Errorf("a write beyond the quota is %s", doc.State)
+	}
+	must(host.SetSettings(ctx, client.Settings{}))(t)
+	must(ana.Await(ctx, "desk", large.Version, client.WriteOptions{}))(t)
+}
+
+func TestAHomeRemembersItsAddressAndRunsOnePeer(t *testing.T) {
+	t.Parallel()
+	host := testnet.Community(t, 1)[0]
+	_, err := peer.Start(t.Context(), host.Config)
+	wantCode(t, err, client.CodeExists)
+	card := host.Self.Card
+	host.Stop()
+	if offline := must(peer.Identify(host.Config.Home))(t); offline.Card != card {
+		t.Error("the card differs while the peer is stopped")
+	}
+	host.Config.Listen = ""
+	if host.Start().Self.Card != card {
+		t.Error("the card changed with a restart")
+	}
+}

@@ -1,0 +1,170 @@
+package peer
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/vault"
+)
+
+// resolveScope reads SPACE[/GROUP...], each part a name or an ID. The first may be any scope's ID.
+func (p *Peer) resolveScope(text string) (vault.Scope, error) {
+	first, rest, _ := strings.Cut(text, "/")
+	scope, err := p.resolveFirst(first)
+	for part := range strings.SplitSeq(rest, "/") {
+		if err == nil && part != "" {
+			scope, err = p.resolveChild(scope, part)
+		}
+	}
+	return scope, err
+}
+
+// resolveTarget reads SCOPE or SCOPE:PATH. A document has the access of its scope.
+func (p *Peer) resolveTarget(text string) (vault.Scope, error) {
+	scope, _, _ := strings.Cut(text, ":")
+	return p.resolveScope(scope)
+}
+
+// resolveSpace is resolveScope for an operation on a whole space.
+func (p *Peer) resolveSpace(text string) (authority.SpaceID, error) {
+	scope, err := p.resolveScope(text)
+	if err == nil && scope.ID != scope.Space.Root() {
+		err = client.Errorf(client.CodeInvalid, "%q is not a whole space", clip(text)).WithHint("leave out the group")
+	}
+	return scope.Space, err
+}
+
+func rootOf(space authority.SpaceID) vault.Scope { return vault.Scope{Space: space, ID: space.Root()} }
+
+func (p *Peer) resolveFirst(text string) (vault.Scope, error) {
+	if id, err := authority.ParseScopeID(text); err == nil {
+		if space, ok := p.spaceOf(id); ok {
+			return vault.Scope{Space: space, ID: id}, nil
+		}
+	}
+	name := normalName(text)
+	if name == "" {
+		return vault.Scope{}, client.Errorf(client.CodeInvalid, "no space was named").WithHint("write SPACE or SPACE/GROUP")
+	}
+	found := p.spacesCalled(name)
+	if len(found) == 0 {
+		found = withPrefix(p.node.Spaces(), name)
+	}
+	switch {
+	case len(found) > 1:
+		return vault.Scope{}, ambiguous("spaces", name, found)
+	case len(found) == 1 && len(p.scopesOf(found[0])) > 0:
+		return rootOf(found[0]), nil
+	}
+	err := client.Errorf(client.CodeNotFound, "this peer has no space %q", clip(name))
+	if waiting := len(p.pending.Get()); waiting > 0 {
+		return vault.Scope{}, err.WithHint("%d grants from people who are not contacts wait for your consent; `harborline status` shows them", waiting)
+	}
+	return vault.Scope{}, err.WithHint("`harborline ls` lists its spaces, and `harborline join LINK` adds one")
+}
+
+func (p *Peer) spacesCalled(name string) []authority.SpaceID {
+	return slices.DeleteFunc(p.node.Spaces(), func(space authority.SpaceID) bool {
+		return p.scopeNames(space)[space.Root()] != name
+	})
+}
+
+func (p *Peer) resolveChild(parent vault.Scope, text string) (vault.Scope, error) {
+	space := parent.Space
+	if text == client.PublicScope && parent.ID == space.Root() {
+		return vault.Scope{Space: space, ID: space.Public()}, nil
+	}
+	if id, err := authority.ParseScopeID(text); err == nil {
+		if of, ok := p.spaceOf(id); ok && of == space {
+			return vault.Scope{Space: space, ID: id}, nil
+		}
+	}
+	name := normalName(text)
+	found := p.groupsCalled(parent, name)
+	if len(found) == 0 {
+		found = withPrefix(p.groupsIn(parent), name)
+	}
+	switch len(found) {
+	case 0:
+		return vault.Scope{}, client.Errorf(client.CodeNotFound, "%s has no group %q that you can read", p.scopePath(parent), clip(name)).
+			WithHint("`harborline ls` lists the groups; an admin can grant you one, or make it with `harborline group create`")
+	case 1:
+		return vault.Scope{Space: space, ID: found[0]}, nil
+	default:
+		return vault.Scope{}, ambiguous("groups", name, found)
+	}
+}
+
+func (p *Peer) groupsIn(parent vault.Scope) (groups []authority.ScopeID) {
+	_ = p.node.Graph(parent.Space, func(g *authority.Graph) {
+		for _, scope := range g.Scopes() {
+			if above, ok := g.Parent(scope); ok && above == parent.ID && scope != parent.Space.Public() {
+				groups = append(groups, scope)
+			}
+		}
+	})
+	return groups
+}
+
+func (p *Peer) groupsCalled(parent vault.Scope, name string) []authority.ScopeID {
+	names := p.scopeNames(parent.Space)
+	return slices.DeleteFunc(p.groupsIn(parent), func(group authority.ScopeID) bool { return names[group] != name })
+}
+
+// scopePath returns SPACE/GROUP..., with an ID in place of each unknown name.
+func (p *Peer) scopePath(scope vault.Scope) string {
+	names := p.scopeNames(scope.Space)
+	var parts []string
+	for _, id := range p.lineage(scope) {
+		if id == scope.Space.Public() {
+			parts = append(parts, client.PublicScope)
+		} else {
+			parts = append(parts, cmp.Or(names[id], id.String()))
+		}
+	}
+	return strings.Join(parts, "/")
+}
+
+// namesIn returns the names of a space's scopes and people. A name that a
+// member gave themselves never passes for a contact's, or for another member's.
+func (p *Peer) namesIn(space authority.SpaceID) client.Names {
+	names := client.Names{}
+	for _, scope := range p.scopesOf(space) {
+		if p.scopeNames(space)[scope] != "" {
+			names[scope.String()] = p.scopePath(vault.Scope{Space: space, ID: scope})
+		}
+	}
+	members := p.membersOf(space)
+	claimed := map[identity.PersonID]string{}
+	known := map[identity.PersonID]string{}
+	for person, c := range p.contacts.Get() {
+		known[person] = c.Name
+	}
+	known[p.device.Person()] = cmp.Or(p.home.Settings.Get().Name, me)
+	_ = p.node.Graph(space, func(g *authority.Graph) {
+		for device, member := range members {
+			if person, ok := g.PersonOf(device); ok && known[person] == "" && member.Name > claimed[person] {
+				claimed[person] = member.Name
+			}
+		}
+	})
+	users := map[string]int{}
+	for person, name := range known {
+		names[person.String()] = name
+		users[name]++
+	}
+	for _, name := range claimed {
+		users[name]++
+	}
+	for person, name := range claimed {
+		if users[name] > 1 {
+			name += " (" + person.String()[:minIDPrefix] + ")"
+		}
+		names[person.String()] = name
+	}
+	return names
+}

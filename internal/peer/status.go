@@ -1,0 +1,138 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/item"
+	"harborline/internal/mesh"
+	"harborline/internal/replicate"
+	"harborline/internal/vault"
+)
+
+// Status reports on the peer and on every space.
+func (p *Peer) Status(ctx context.Context) client.Status {
+	traffic, network := p.endpoint.Stats(), p.mesh.Status()
+	out := client.Status{
+		Ready: p.ctx.Err() == nil, BytesSent: traffic.Sent, BytesReceived: traffic.Received, Spaces: []client.SpaceStatus{},
+		Community: p.role == mesh.RoleCommunity, Address: p.Address(), Directory: network.Peers, Attached: network.Attached,
+		Outbox: network.Outbox, PID: os.Getpid(), StoreBytes: p.store.Size(), Notices: len(p.pending.Get()),
+	}
+	for _, status := range p.node.Status() {
+		out.Spaces = append(out.Spaces, p.describeStatus(status))
+	}
+	slices.SortFunc(out.Spaces, func(a, b client.SpaceStatus) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Space, b.Space))
+	})
+	// The heads above count as seen, so their cuts must be durable. A failing disk must not hide the status.
+	ctx, cancel := p.bound(ctx, time.Second)
+	defer cancel()
+	if err := cmp.Or(p.diskProblem(), p.node.Seen(ctx)); err != nil {
+		out.Problems = append(out.Problems, "cannot write to the disk: "+err.Error())
+	}
+	return out
+}
+
+func (p *Peer) describeStatus(status replicate.SpaceStatus) client.SpaceStatus {
+	space := status.Space
+	out := client.SpaceStatus{
+		Space: space.String(), Name: p.scopeNames(space)[space.Root()], State: syncName(status.State), LastSync: status.LastSync,
+		Unsaved: status.Unsaved, Removed: status.Membership == authority.Former, Peers: []client.PeerStatus{}, Heads: []string{},
+	}
+	problem := func(format string, args ...any) { out.Problems = append(out.Problems, fmt.Sprintf(format, args...)) }
+	hosts, lateCuts := 0, 0
+	if p.node.Graph(space, func(g *authority.Graph) {
+		out.Heads, hosts = hexes(g.Heads()), len(g.Hosts())
+		if g.DeviceLevel(p.device.ID(), space.Root()) == authority.Admin {
+			lateCuts = len(g.LateCuts())
+		}
+	}) != nil {
+		problem("the space has not arrived yet: no peer in its link has been reached and admitted this device")
+	}
+	var names client.Names
+	authorOf := p.authorsIn(space)
+	for _, other := range status.Peers {
+		described := client.PeerStatus{Device: other.Device.String(), Host: other.Host, State: peerState(other), LastSync: other.LastSync}
+		if !other.Host && p.role != mesh.RoleCommunity {
+			if names == nil {
+				names = p.namesIn(space)
+			}
+			described.Name = names[authorOf(other.Device)]
+		}
+		out.Peers = append(out.Peers, described)
+		switch {
+		case other.Host && other.NoRoom:
+			problem("the host %.12s has no room for more", other.Device)
+		case other.Host && other.Declined:
+			problem("the host %.12s does not accept this space", other.Device)
+		}
+	}
+	for _, resource := range status.Incomplete {
+		out.Damaged = append(out.Damaged, p.documentName(space, resource))
+	}
+	if status.Problem != nil {
+		problem("%v", status.Problem)
+	}
+	if hosts == 0 && status.Membership == authority.Member {
+		problem("the space has no host, so it syncs only between devices that are online together")
+	}
+	if status.SetAside > 0 && p.role != mesh.RoleCommunity {
+		problem("%d versions arrived after their authors lost access, and are set aside for review", status.SetAside)
+	}
+	if lateCuts > 0 {
+		problem("%d cuts were signed by someone who has been removed; review them, and reissue what they took", lateCuts)
+	}
+	return out
+}
+
+// documentName returns SCOPE:PATH, or the resource ID if the path cannot be read.
+func (p *Peer) documentName(space authority.SpaceID, resource item.ResourceID) string {
+	for _, id := range append(p.readableScopes(space), space.Public()) {
+		scope := vault.Scope{Space: space, ID: id}
+		if entry, err := p.vault.Stat(scope, resource, item.ID{}); err == nil {
+			return p.scopePath(scope) + ":" + entry.Path
+		}
+	}
+	return resource.String()
+}
+
+func syncName(state replicate.SyncState) client.SyncState {
+	switch state {
+	case replicate.Synced:
+		return client.InSync
+	case replicate.Comparing:
+		return client.Comparing
+	case replicate.Behind:
+		return client.Behind
+	default:
+		return client.Offline
+	}
+}
+
+func peerState(other replicate.PeerStatus) client.SyncState {
+	switch {
+	case !other.Connected:
+		return client.Offline
+	case other.InSync:
+		return client.InSync
+	default:
+		return client.Comparing
+	}
+}
+
+// diskProblem tries to write out what is buffered, which fails while the disk is full.
+func (p *Peer) diskProblem() error { return p.store.Flush() }
+
+// Health fails if the peer cannot write to its disk.
+func (p *Peer) Health() (client.Health, error) {
+	if p.diskProblem() != nil { // its text has a path, and strangers may ask
+		return client.Health{}, client.Errorf(client.CodeFull, "the disk is full or failing").WithHint("free some space, or check the disk")
+	}
+	return client.Health{Ready: p.ctx.Err() == nil}, nil
+}
