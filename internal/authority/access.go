@@ -23,6 +23,9 @@ func (g *Graph) EverHeld(id identity.DeviceID, on ScopeID) bool {
 }
 
 func (g *Graph) deviceLevel(id identity.DeviceID, on ScopeID, l lens) Level {
+	if p := g.devices[id].actsFor; p != nil {
+		return g.levelOn(p, on, l)
+	}
 	best := g.levelOn(nil, on, l)
 	for _, e := range g.enrolmentsOf(id) {
 		if !e.dead || l == ignoringCuts {
@@ -81,10 +84,10 @@ func (g *Graph) directLevel(p *person, s *scope, l lens) Level {
 	return None
 }
 
-// hosting reports whether p has a hold grant. Those are on the root, whose tally
+// hosting reports whether p has a hold grant. Those are on the root, whose holding
 // comes first.
 func (g *Graph) hosting(p *person, l lens) bool {
-	return len(p.tallies) > 0 && p.tallies[0].levels[l].has(Hold)
+	return len(p.holdings) > 0 && p.holdings[0].levels[l].has(Hold)
 }
 
 // fed reports whether grants to scopes, each of at least want, lead to s from a
@@ -101,7 +104,7 @@ func (g *Graph) fed(p *person, s *scope, want Level, l lens) bool {
 }
 
 // best returns the highest level in s, or None.
-func (s levelSet) best() Level { return Level(bits.Len8(uint8(s >> 1))) } //nolint:gosec // at most 7
+func (s levelSet) best() Level { return Level(bits.Len8(uint8(s >> 1))) }
 
 // gives reports whether x, taken alone, gives its audience want on s.
 func (x *grant) gives(s *scope, want Level) bool {

@@ -75,16 +75,27 @@ func (g *Graph) Remove(signer *identity.Device, who Audience, from ScopeID, keep
 	if slices.Contains(g.owners, who.Person) { // Rule 1.
 		return nil, forbidden("an owner cannot be removed; move the work to a new space")
 	}
-	grants := slices.DeleteFunc(g.grantsTo(who), func(x *grant) bool {
-		return !x.scope.within(s) || !x.live() && (keepInvitees || len(survivors(x)) == 0)
-	})
+	var grants []*grant
+	for _, x := range g.grantsTo(who) {
+		if !x.scope.within(s) {
+			continue
+		}
+		// A remove touches dead grants too, and so reaches what earlier cuts kept.
+		kept := survivors(x)
+		if keepInvitees {
+			d.Keep = append(d.Keep, kept...)
+		}
+		if x.live() || !keepInvitees && len(kept) > 0 {
+			grants = append(grants, x)
+		}
+	}
 	if len(grants) == 0 {
 		return nil, fmt.Errorf("%w: no live grant to them on that scope or below", ErrNotFound)
 	}
 	b := batch{g: g}
 	if who.Scope == (ScopeID{}) {
 		d.Person, d.Scope = who.Person, from
-		b.removePerson(d, signer, e.person, grants, keepInvitees)
+		b.removePerson(d, signer, e.person, grants)
 	} else {
 		for _, x := range grants {
 			if revoke, err := g.draftRevoke(signer, x.record.id, false); err == nil {
@@ -98,12 +109,9 @@ func (g *Graph) Remove(signer *identity.Device, who Audience, from ScopeID, keep
 	return b.result()
 }
 
-func (b *batch) removePerson(d Draft, signer *identity.Device, cutter *person, grants []*grant, keepInvitees bool) {
+func (b *batch) removePerson(d Draft, signer *identity.Device, cutter *person, grants []*grant) {
 	var vias []*grant
 	for _, x := range grants {
-		if keepInvitees {
-			d.Keep = append(d.Keep, survivors(x)...)
-		}
 		if slices.ContainsFunc(vias, func(via *grant) bool { return mayCut(cutter, via, x) }) {
 			continue
 		}
@@ -153,7 +161,7 @@ func (g *Graph) Retire(signer Signer, notice identity.Retirement, keep []RecordI
 // kept below them.
 func (g *Graph) SignedBy(id identity.DeviceID) []Grant {
 	var grants []*grant
-	if d := g.devices[id]; d != nil {
+	if d := g.devices[id].device; d != nil {
 		for _, e := range d.below {
 			grants = append(grants, e.issued...)
 		}

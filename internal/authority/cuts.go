@@ -11,13 +11,17 @@ func mayCut(signer *person, via, x *grant) bool {
 	return via != nil && (x.descendsFrom(via) || (x.level == Read || x.level == Write) && via.administers(x.scope))
 }
 
-// fenced reports whether x was made knowing that c's authority had ended (rule 4).
-func (g *Graph) fenced(c *cut, x *grant) bool {
-	if !c.signer.dead && (c.via == nil || c.via.live()) {
-		return false // no cut at all kills either, so none in x's past does
+// enders returns the cuts that kill the device or the via of a revoke or remove.
+// It is fenced from the grants that have one of them in their past (rule 4).
+func (g *Graph) enders(c *cut) iter.Seq[*cut] {
+	return func(yield func(*cut) bool) {
+		for ender := range c.signer.retires {
+			if !yield(ender) {
+				return
+			}
+		}
+		g.killers(c.via)(yield)
 	}
-	past := g.pastOf(x.at)
-	return c.signer.deadIn(past) || c.via != nil && g.deadIn(c.via, past)
 }
 
 // reaches reports whether remove c applies to a grant to its person, unless
@@ -26,15 +30,15 @@ func (c *cut) reaches(x *grant) bool {
 	return x.scope.within(c.scope) && mayCut(c.signer.person, c.via, x)
 }
 
-// touches reports whether c cuts x itself. x is c's target, a grant to c's
-// person, or a grant signed under c's device. The answer depends only on the
-// two records and their pasts.
-func (g *Graph) touches(c *cut, x *grant) bool {
+// aimsAt reports whether c touches x, the fence aside. x is c's target, a grant
+// to c's person, or a grant signed under c's device. The answer depends only on
+// the two records and their pasts, and so does the fence's.
+func (g *Graph) aimsAt(c *cut, x *grant) bool {
 	switch {
 	case c.record.kind == KindRevoke:
-		return !g.fenced(c, x)
+		return true
 	case c.record.kind == KindRemove:
-		return c.reaches(x) && !x.record.list.contains(c.record.id) && !g.fenced(c, x)
+		return c.reaches(x) && !x.record.list.contains(c.record.id)
 	case c.record.relayed():
 		// Rule 7: whoever relays a notice has no say over what the device
 		// granted, so it cuts only grants that admit to knowing of it.
@@ -55,16 +59,17 @@ func (c *cut) spares(child *grant) bool {
 // have kept it, since a cut's list is part of its past.
 func (g *Graph) applyEarlierCuts(x *grant) {
 	doomed := x.via != nil && !x.via.live()
-	if x.to != nil {
+	if x.to != nil && len(x.to.removes) > 0 {
+		past := g.pastOf(x.at)
 		for _, c := range x.to.removes {
-			if g.touches(c, x) {
+			if g.aimsAt(c, x) && !past.hasAny(g.enders(c)) {
 				c.touched.add(x.index)
 				doomed = true
 			}
 		}
 	}
 	for c := range x.signer.retires {
-		if doomed = doomed || g.touches(c, x); doomed {
+		if doomed = doomed || g.aimsAt(c, x); doomed {
 			break
 		}
 	}
@@ -97,9 +102,16 @@ func (g *Graph) addCut(c *cut) {
 
 // victims returns the held grants that c touches.
 func (g *Graph) victims(c *cut) (victims []*grant) {
+	var fence []position
+	if c.signer != nil {
+		for ender := range g.enders(c) {
+			fence = append(fence, ender.at)
+		}
+	}
+	fenced := g.follows(fence)
 	consider := func(grants ...*grant) {
 		for _, x := range grants {
-			if g.touches(c, x) {
+			if g.aimsAt(c, x) && !fenced(x.at) {
 				victims = append(victims, x)
 			}
 		}
@@ -118,7 +130,7 @@ func (g *Graph) victims(c *cut) (victims []*grant) {
 
 // retiredBy returns the enrolments that c kills (rule 7).
 func (g *Graph) retiredBy(c *cut) []*enrolment {
-	if d := g.devices[c.record.Chain().Device()]; d != nil && c.record.kind == KindRetire {
+	if d := g.devices[c.record.Chain().Device()].device; d != nil && c.record.kind == KindRetire {
 		return d.below
 	}
 	return nil
@@ -130,7 +142,7 @@ func (g *Graph) strike(c *cut, victims []*grant) {
 		if g.trial != nil && !e.dead {
 			g.trial.enrolments = append(g.trial.enrolments, e)
 		}
-		e.dead = true
+		g.setDead(e, true)
 	}
 	for _, x := range victims {
 		if x.state == deadWithRest {
@@ -182,22 +194,14 @@ func (e *enrolment) retires(yield func(*cut) bool) {
 }
 
 // deadIn reports whether the cuts in v are enough to kill e.
-func (e *enrolment) deadIn(v view) bool {
-	for c := range e.retires {
-		if v.has(c.at) {
-			return true
-		}
-	}
-	return false
-}
+func (e *enrolment) deadIn(v view) bool { return e.dead && v.hasAny(e.retires) }
 
 // deadIn reports whether the cuts in v are enough to kill x, which need not be
 // in v itself.
-func (g *Graph) deadIn(x *grant, v view) bool {
-	if x.live() {
-		return false
-	}
-	for c := range g.killers(x) {
+func (g *Graph) deadIn(x *grant, v view) bool { return !x.live() && v.hasAny(g.killers(x)) }
+
+func (v view) hasAny(cuts iter.Seq[*cut]) bool {
+	for c := range cuts {
 		if v.has(c.at) {
 			return true
 		}
@@ -205,7 +209,8 @@ func (g *Graph) deadIn(x *grant, v view) bool {
 	return false
 }
 
-// killers yields each cut that alone would kill x, perhaps more than once.
+// killers yields each cut that alone would kill x, perhaps more than once. A nil
+// x has none.
 func (g *Graph) killers(x *grant) iter.Seq[*cut] {
 	return func(yield func(*cut) bool) {
 		// No cut passes down through a live grant, so the walk ends at one.
@@ -229,7 +234,7 @@ func (g *Graph) touching(x *grant) iter.Seq[*cut] {
 			}
 		}
 		for c := range x.signer.retires {
-			if g.touches(c, x) && !yield(c) {
+			if g.aimsAt(c, x) && !yield(c) {
 				return
 			}
 		}

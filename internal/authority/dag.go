@@ -80,7 +80,7 @@ func (v view) merged() view {
 	return out
 }
 
-func (d *dag) next() position { return position(len(d.nodes)) } //nolint:gosec // memory runs out long before 2^31 records
+func (d *dag) next() position { return position(len(d.nodes)) }
 
 func (d *dag) append(r *Record, parents []position, form any) position {
 	at, n := d.next(), node{record: r, form: form}
@@ -143,6 +143,34 @@ func (d *dag) pastOf(tops ...position) view {
 		}
 	}
 	return runs.merged()
+}
+
+// follows returns a test of whether a record is among marks or has one in its
+// past. Asking it about every record costs one pass over them in all.
+func (d *dag) follows(marks []position) func(position) bool {
+	if len(marks) == 0 {
+		return func(position) bool { return false }
+	}
+	slices.Sort(marks)
+	marked := func(s span) bool {
+		i, _ := slices.BinarySearch(marks, s.start)
+		return i < len(marks) && marks[i] < s.end
+	}
+	var known, found bitset
+	var test func(position) bool
+	test = func(at position) bool {
+		n := &d.nodes[at]
+		if n.past != nil {
+			return slices.ContainsFunc(n.past, marked)
+		}
+		if !known.has(at) {
+			if known.add(at); marked(span{at, at + 1}) || slices.ContainsFunc(n.scattered.parents, test) {
+				found.add(at)
+			}
+		}
+		return found.has(at)
+	}
+	return test
 }
 
 // viewOf returns the past of the held ones of ids, and whether all are held.

@@ -22,7 +22,7 @@ type Graph struct {
 	scopes     []*scope // the root first
 	scopeByID  map[ScopeID]*scope
 	people     map[identity.PersonID]*person
-	devices    map[identity.DeviceID]*device
+	devices    map[identity.DeviceID]deviceEntry
 	enrolments []*enrolment
 	cuts       []*cut
 	holders    []*person // those ever granted hold
@@ -48,7 +48,7 @@ func New(genesis *Record) (*Graph, error) {
 		owners:    genesis.Owners(),
 		scopeByID: map[ScopeID]*scope{},
 		people:    map[identity.PersonID]*person{},
-		devices:   map[identity.DeviceID]*device{},
+		devices:   map[identity.DeviceID]deviceEntry{},
 	}
 	for _, id := range g.owners {
 		g.ensurePerson(id).owner = true
@@ -129,7 +129,7 @@ func lookup[T grant | cut | enrolment](g *Graph, id RecordID) *T {
 func (g *Graph) root() *scope { return g.scopes[0] }
 
 func (g *Graph) addScope(s *scope) {
-	s.index = len(g.scopes)
+	s.index = int32(len(g.scopes))
 	g.scopes = append(g.scopes, s)
 	g.scopeByID[s.id] = s
 }
@@ -138,23 +138,24 @@ func (g *Graph) ensurePerson(id identity.PersonID) *person {
 	p := g.people[id]
 	if p == nil {
 		p = &person{id: id}
+		p.holdings = p.room[:0]
 		g.people[id] = p
 	}
 	return p
 }
 
 func (g *Graph) ensureDevice(id identity.DeviceID) *device {
-	d := g.devices[id]
+	d := g.devices[id].device
 	if d == nil {
-		d = &device{id: id}
-		g.devices[id] = d
+		d = &device{}
+		g.devices[id] = deviceEntry{device: d}
 	}
 	return d
 }
 
 // enrolmentsOf returns the chains that end at a key.
 func (g *Graph) enrolmentsOf(id identity.DeviceID) []*enrolment {
-	if d := g.devices[id]; d != nil {
+	if d := g.devices[id].device; d != nil {
 		return d.enrolments
 	}
 	return nil
@@ -184,9 +185,20 @@ func (g *Graph) enrol(chain identity.Chain) *enrolment {
 		own.enrolments = append(own.enrolments, e)
 		e.person.devices = append(e.person.devices, e)
 		g.enrolments = append(g.enrolments, e)
+		g.setDead(e, e.dead)
 	}
 	e.records = append(e.records, g.next())
 	return e
+}
+
+// setDead records whether e is dead, and keeps its device's entry in step.
+func (g *Graph) setDead(e *enrolment, dead bool) {
+	e.dead = dead
+	entry := deviceEntry{device: e.path[len(e.path)-1]}
+	if !dead && len(entry.enrolments) == 1 {
+		entry.actsFor = e.person
+	}
+	g.devices[e.chain.Device()] = entry
 }
 
 // addGrant files a grant as live, then applies the cuts that came before it.
@@ -210,8 +222,9 @@ func (g *Graph) fileUnderPerson(x *grant, p *person) {
 	i, found := p.findTally(x.scope)
 	if !found {
 		p.tallies = slices.Insert(p.tallies, i, &tally{scope: x.scope})
+		p.holdings = slices.Insert(p.holdings, i, holding{scope: x.scope.index})
 	}
-	x.to, x.tally, x.index = p, p.tallies[i], int32(len(p.grants)) //nolint:gosec // fewer than positions
+	x.to, x.tally, x.index = p, p.tallies[i], int32(len(p.grants))
 	p.grants = append(p.grants, x)
 	if x.level == Admin && !p.everAdmin {
 		p.everAdmin, g.admins = true, append(g.admins, p)
@@ -236,6 +249,8 @@ func (s *scope) ensureFeeder(from *scope) *tally {
 func (x *grant) count(delta int32) {
 	x.tally.count(x.level, delta)
 	if x.to != nil {
+		i, _ := x.to.findTally(x.scope)
+		x.to.holdings[i].levels = x.tally.levels
 		x.to.liveGrants += delta
 	}
 }

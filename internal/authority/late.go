@@ -54,14 +54,11 @@ func (g *Graph) LateCuts() []LateCut {
 func (g *Graph) isLate(c *cut) bool {
 	var enders []*cut
 	if c.signer != nil {
-		enders = slices.Collect(c.signer.retires)
+		enders = slices.Collect(g.enders(c))
 	} else {
 		for _, e := range g.enrolmentsOf(c.record.Signer()) {
 			enders = slices.AppendSeq(enders, e.retires)
 		}
-	}
-	if c.via != nil {
-		enders = slices.AppendSeq(enders, g.killers(c.via))
 	}
 	return slices.ContainsFunc(enders, func(ender *cut) bool { return !g.pastOf(ender.at).has(c.at) })
 }

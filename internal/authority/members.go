@@ -34,8 +34,10 @@ func (e *enrolment) member() bool { return !e.dead && e.person.member() }
 
 // Membership returns where a device stands with the space.
 func (g *Graph) Membership(id identity.DeviceID) Membership {
-	enrolments := g.enrolmentsOf(id)
-	switch {
+	if p := g.devices[id].actsFor; p != nil && p.member() {
+		return Member
+	}
+	switch enrolments := g.enrolmentsOf(id); {
 	case slices.ContainsFunc(enrolments, (*enrolment).member):
 		return Member
 	case slices.ContainsFunc(enrolments, g.wasMember):
@@ -49,19 +51,25 @@ func (g *Graph) Membership(id identity.DeviceID) Membership {
 // person, makes it a member when nothing but their pasts is held. So it is the
 // same whether a grant arrived before its cut or after.
 func (g *Graph) wasMember(e *enrolment) bool {
-	evidence := len(e.records) + len(e.person.grants)
-	if e.wasMember || e.judged == evidence {
-		return e.wasMember
-	}
-	e.judged = evidence
-	e.wasMember = slices.ContainsFunc(e.records, func(at position) bool {
+	// The verdict on a pair never changes, so each is tried once.
+	grants := e.person.grants
+	e.wasMember = e.wasMember || g.admitted(e, e.records[e.judged.records:], grants) ||
+		len(grants) > e.judged.grants && g.admitted(e, e.records[:e.judged.records], grants[e.judged.grants:])
+	e.judged.records, e.judged.grants = len(e.records), len(grants)
+	return e.wasMember
+}
+
+func (g *Graph) admitted(e *enrolment, records []position, grants []*grant) bool {
+	return slices.ContainsFunc(records, func(at position) bool {
 		enrolled := g.pastOf(at)
-		return !e.deadIn(enrolled) && (e.person.owner || slices.ContainsFunc(e.person.grants, func(x *grant) bool {
+		return !e.deadIn(enrolled) && (e.person.owner || slices.ContainsFunc(grants, func(x *grant) bool {
+			if g.deadIn(x, enrolled) {
+				return false
+			}
 			granted := g.pastOf(x.at)
-			return !e.deadIn(granted) && !g.deadIn(x, granted) && !g.deadIn(x, enrolled)
+			return !e.deadIn(granted) && !g.deadIn(x, granted)
 		}))
 	})
-	return e.wasMember
 }
 
 // Removal returns the cuts that show a Former device that it is out, choosing
@@ -176,7 +184,7 @@ func (g *Graph) Reviewed(chain identity.Chain) bool {
 
 func (g *Graph) hasRetire(chain identity.Chain, counts func(*cut) bool) bool {
 	return slices.ContainsFunc(chain.Devices(), func(id identity.DeviceID) bool {
-		d := g.devices[id]
+		d := g.devices[id].device
 		return d != nil && slices.ContainsFunc(d.retires, counts)
 	})
 }

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"cmp"
 	"slices"
 
 	"harborline/internal/identity"
@@ -14,7 +13,7 @@ type scope struct {
 	id      ScopeID
 	parent  *scope
 	depth   int
-	index   int      // in Graph.scopes
+	index   int32    // in Graph.scopes
 	feeders []*tally // grants on this scope to other scopes, one tally for each
 	visit   uint64   // the last walk that reached it
 }
@@ -29,19 +28,34 @@ func (s *scope) within(outer *scope) bool {
 
 // person is an owner, or anyone whom a grant or remove names.
 type person struct {
-	id         identity.PersonID
+	// All that a check reads comes first, to fit one cache line.
+	holdings   []holding // by scope index; in room until they outgrow it
+	room       [4]holding
 	owner      bool
-	everAdmin  bool     // without it, a check need not look at the scopes above
-	liveGrants int32    // how many of grants are live
-	tallies    []*tally // by scope index
-	grants     []*grant
-	removes    []*cut
-	devices    []*enrolment
+	everAdmin  bool  // without it, a check need not look at the scopes above
+	liveGrants int32 // how many of grants are live
+
+	id      identity.PersonID
+	tallies []*tally // one for each holding
+	grants  []*grant
+	removes []*cut
+	devices []*enrolment
+}
+
+// holding is a copy of a tally's levels, kept beside the person.
+type holding struct {
+	scope  int32
+	levels [lenses]levelSet
+}
+
+// deviceEntry lets a check go from a key straight to its person.
+type deviceEntry struct {
+	*device
+	actsFor *person // if set, the device has one enrolment, and that is live
 }
 
 // device is a key that some chain or retire names.
 type device struct {
-	id         identity.DeviceID
 	enrolments []*enrolment // chains that end at it: one, unless it countersigned several
 	below      []*enrolment // chains that pass through or end at it
 	retires    []*cut
@@ -56,8 +70,8 @@ type enrolment struct {
 	issued  []*grant
 	dead    bool
 
-	wasMember bool // see Graph.wasMember
-	judged    int  // len(records) + len(person.grants) when wasMember was last found false
+	wasMember bool                          // see Graph.wasMember
+	judged    struct{ records, grants int } // how many wasMember has tried together
 }
 
 // grant is a grant record.
@@ -170,22 +184,29 @@ func (t *tally) liveAt(level Level) *grant {
 	return t.witness
 }
 
+// findTally is a binary search, written out so that it is inlined into a check.
 func (p *person) findTally(s *scope) (int, bool) {
-	return slices.BinarySearchFunc(p.tallies, s.index, func(t *tally, index int) int { return cmp.Compare(t.scope.index, index) })
+	low, high := 0, len(p.holdings)
+	for low < high {
+		if middle := (low + high) / 2; p.holdings[middle].scope < s.index {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low, low < len(p.holdings) && p.holdings[low].scope == s.index
 }
 
-// tallyOn returns p's grants on s, or nil.
+// tallyOn returns p's grants on s. There must be some.
 func (p *person) tallyOn(s *scope) *tally {
-	if i, found := p.findTally(s); found {
-		return p.tallies[i]
-	}
-	return nil
+	i, _ := p.findTally(s)
+	return p.tallies[i]
 }
 
 // levelsOn returns the levels of p's grants on s itself.
 func (p *person) levelsOn(s *scope, l lens) levelSet {
-	if t := p.tallyOn(s); t != nil {
-		return t.levels[l]
+	if i, found := p.findTally(s); found {
+		return p.holdings[i].levels[l]
 	}
 	return 0
 }

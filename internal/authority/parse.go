@@ -158,10 +158,10 @@ func (r *Record) locate(b *body) error {
 		if len(value) != idSize || [32]byte(value) == [32]byte{} {
 			return malformed("field %d is not an ID", f+1)
 		}
-		r.at[f] = uint32(1 + bytes.Index(r.raw[1:], value)) //nolint:gosec // bounded by MaxRecordSize
+		r.at[f] = uint32(1 + bytes.Index(r.raw[1:], value))
 	}
-	r.seen = r.raw[bytes.Index(r.raw, b.Seen):][:len(b.Seen)]
-	r.list = r.raw[bytes.Index(r.raw, b.List):][:len(b.List)]
+	seen, list := bytes.Index(r.raw, b.Seen), bytes.Index(r.raw, b.List)
+	r.seen, r.list = r.raw[seen:seen+len(b.Seen)], r.raw[list:list+len(b.List)]
 	if !r.seen.valid() || !r.list.valid() {
 		return malformed("a list is not IDs in ascending order")
 	}

@@ -69,7 +69,7 @@ func (g *Graph) undoTrial() {
 		}
 	}
 	for _, e := range g.trial.enrolments {
-		e.dead = false
+		g.setDead(e, false)
 	}
 	g.trial = nil
 }

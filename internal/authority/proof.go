@@ -102,7 +102,7 @@ func (g *Graph) Entitled(id identity.DeviceID, on ScopeID, want Level, grants, h
 		named = append(named, x)
 	}
 	for _, e := range g.enrolmentsOf(id) {
-		if slices.ContainsFunc(e.records, past.has) && !(e.dead && e.deadIn(past)) &&
+		if slices.ContainsFunc(e.records, past.has) && !e.deadIn(past) &&
 			(e.person.owner || g.suffices(named, e.person, s, want)) {
 			return true
 		}

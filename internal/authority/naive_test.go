@@ -1,0 +1,365 @@
+package authority
+
+import (
+	"maps"
+	"slices"
+
+	"harborline/internal/codec"
+	"harborline/internal/identity"
+)
+
+// naive is the test oracle: docs/rules.md written out over a set of records, with
+// no index and no state that depends on their order. It shares only the parser
+// with Graph.
+type naive struct {
+	genesis *Record
+	owners  []identity.PersonID
+	records recordSet
+
+	// Memos of functions that depend only on their arguments' pasts.
+	pasts   map[RecordID]recordSet
+	touched map[[2]RecordID]bool
+}
+
+type recordSet map[RecordID]*Record
+
+func (s recordSet) any(f func(*Record) bool) bool {
+	for _, r := range s {
+		if f(r) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s recordSet) ofKind(kinds ...Kind) (found []*Record) {
+	for _, r := range s {
+		if slices.Contains(kinds, r.Kind()) {
+			found = append(found, r)
+		}
+	}
+	slices.SortFunc(found, func(a, b *Record) int { return codec.CompareIDs(a.ID(), b.ID()) })
+	return found
+}
+
+var none RecordID
+
+func newNaive(genesis *Record) *naive {
+	return &naive{genesis, genesis.Owners(), recordSet{genesis.ID(): genesis}, map[RecordID]recordSet{}, map[[2]RecordID]bool{}}
+}
+
+// only returns the evaluator of a peer that holds just ids and their past.
+func (n *naive) only(ids ...RecordID) *naive {
+	part := *n
+	part.records = n.closure(ids...)
+	return &part
+}
+
+// ownerless returns an evaluator for asking what grants alone give.
+func (n *naive) ownerless() *naive {
+	part := *n
+	part.owners = nil
+	return &part
+}
+
+func (n *naive) closure(ids ...RecordID) recordSet {
+	set := recordSet{}
+	for _, id := range ids {
+		if r := n.records[id]; r != nil {
+			set[id] = r
+			maps.Copy(set, n.past(r))
+		}
+	}
+	return set
+}
+
+func (n *naive) past(r *Record) recordSet {
+	if n.pasts[r.ID()] == nil {
+		n.pasts[r.ID()] = n.closure(r.Past()...)
+	}
+	return n.pasts[r.ID()]
+}
+
+func (n *naive) heads() (heads []RecordID) {
+	for id := range n.records {
+		if !n.records.any(func(r *Record) bool { return n.past(r)[id] != nil }) {
+			heads = append(heads, id)
+		}
+	}
+	return heads
+}
+
+func (n *naive) is(id RecordID, kinds ...Kind) bool {
+	return n.records[id] != nil && slices.Contains(kinds, n.records[id].Kind())
+}
+
+func (n *naive) owner(p identity.PersonID) bool { return slices.Contains(n.owners, p) }
+
+func (n *naive) author(r *Record) identity.PersonID {
+	return n.records[r.DeviceRecord()].Chain().Person()
+}
+
+func (n *naive) scopes() (ids []ScopeID) {
+	for _, r := range n.records.ofKind(KindGenesis, KindGroup) {
+		ids = append(ids, ScopeID(r.ID()))
+	}
+	return ids
+}
+
+func (n *naive) within(inner, outer ScopeID) bool {
+	return inner == outer || n.is(RecordID(inner), KindGroup) && n.within(n.records[RecordID(inner)].Scope(), outer)
+}
+
+func (n *naive) ancestors(grant *Record) (chain []*Record) {
+	for via := n.records[grant.Via()]; via != nil; via = n.records[via.Via()] {
+		chain = append(chain, via)
+	}
+	return chain
+}
+
+func (n *naive) adminOver(via *Record, scope ScopeID) bool {
+	return via != nil && via.Level() == Admin && n.within(scope, via.Scope())
+}
+
+// wellFormed judges a record whose past is held, and that Parse accepted.
+func (n *naive) wellFormed(r *Record) bool {
+	if slices.ContainsFunc(r.Keep(), func(id RecordID) bool { return !n.is(id, KindGrant) }) {
+		return false
+	}
+	switch r.Kind() {
+	case KindRetire:
+		return true
+	case KindDevice:
+		if r.Target() == none {
+			return n.owner(r.Chain().Person())
+		}
+		return n.is(r.Target(), KindGrant) && n.records[r.Target()].Person() == r.Chain().Person()
+	}
+	if !n.is(r.DeviceRecord(), KindGenesis, KindDevice) || n.records[r.DeviceRecord()].Chain().Device() != r.Signer() {
+		return false
+	}
+	via := n.records[r.Via()]
+	if via != nil && (via.Kind() != KindGrant || via.Person() != n.author(r)) {
+		return false
+	}
+	if r.Kind() != KindRevoke && !slices.Contains(n.scopes(), r.Scope()) {
+		return false
+	}
+	asOwner := via == nil && n.owner(n.author(r))
+	switch r.Kind() {
+	case KindGroup:
+		return asOwner || n.adminOver(via, r.Scope())
+	case KindGrant:
+		return n.namesSoundly(r) && (asOwner || n.narrows(r, via))
+	case KindRevoke:
+		return n.is(r.Target(), KindGrant) && n.mayCut(r, n.records[r.Target()])
+	default:
+		return asOwner || via != nil || n.author(r) == r.Person()
+	}
+}
+
+func (n *naive) namesSoundly(grant *Record) bool {
+	return (grant.Target() == none || slices.Contains(n.scopes(), grant.Audience().Scope)) &&
+		!slices.ContainsFunc(grant.Overrides(), func(id RecordID) bool {
+			return !n.is(id, KindRemove) || n.records[id].Person() != grant.Person()
+		})
+}
+
+// Rule 2.
+func (n *naive) narrows(grant, via *Record) bool {
+	return n.adminOver(via, grant.Scope()) ||
+		via != nil && via.CanShare() && via.Scope() == grant.Scope() && grant.Target() == none && grant.Level() <= via.Level()
+}
+
+// Rule 3.
+func (n *naive) mayCut(cut, grant *Record) bool {
+	via := n.records[cut.Via()]
+	return n.owner(n.author(cut)) || n.author(cut) == grant.Person() || slices.Contains(n.ancestors(grant), via) ||
+		n.adminOver(via, grant.Scope()) && (grant.Level() == Read || grant.Level() == Write)
+}
+
+// Rule 4.
+func (n *naive) fenced(cut, grant *Record) bool {
+	known := n.past(grant)
+	return retired(n.records[cut.DeviceRecord()].Chain(), known) || cut.Via() != none && n.dead(n.records[cut.Via()], known)
+}
+
+// Rules 4, 5 and 7.
+func (n *naive) touches(cut, grant *Record) bool {
+	key := [2]RecordID{cut.ID(), grant.ID()}
+	touches, known := n.touched[key]
+	if known {
+		return touches
+	}
+	switch cut.Kind() {
+	case KindRevoke:
+		touches = cut.Target() == grant.ID() && !n.fenced(cut, grant)
+	case KindRemove:
+		touches = cut.Person() == grant.Person() && n.within(grant.Scope(), cut.Scope()) && n.mayCut(cut, grant) &&
+			!slices.Contains(grant.Overrides(), cut.ID()) && !n.fenced(cut, grant)
+	case KindRetire:
+		relayed := cut.Signer() == identity.DeviceID{}
+		touches = n.records[grant.DeviceRecord()].Chain().Contains(cut.Chain().Device()) &&
+			!slices.Contains(cut.Keep(), grant.ID()) && (!relayed || n.past(grant)[cut.ID()] != nil)
+	}
+	n.touched[key] = touches
+	return touches
+}
+
+// Rule 6.
+func (n *naive) kills(cut, grant *Record) bool {
+	child := grant
+	for _, ancestor := range n.ancestors(grant) {
+		if n.touches(cut, ancestor) && (cut.Kind() == KindRetire || !slices.Contains(cut.Keep(), child.ID())) {
+			return true
+		}
+		child = ancestor
+	}
+	return n.touches(cut, grant)
+}
+
+func (n *naive) dead(grant *Record, cuts recordSet) bool {
+	return cuts.any(func(r *Record) bool { return r.IsCut() && n.kills(r, grant) })
+}
+
+// Rule 7.
+func retired(chain identity.Chain, cuts recordSet) bool {
+	return cuts.any(func(r *Record) bool { return r.Kind() == KindRetire && chain.Contains(r.Chain().Device()) })
+}
+
+// snapshot is what is live among a peer's records when only some cuts count.
+type snapshot struct {
+	n      *naive
+	grants []*Record
+	chains []identity.Chain
+}
+
+func (n *naive) now() snapshot { return n.under(n.records) }
+
+func (n *naive) under(cuts recordSet) snapshot {
+	s := snapshot{n: n}
+	s.grants = slices.DeleteFunc(n.records.ofKind(KindGrant), func(r *Record) bool { return n.dead(r, cuts) })
+	for _, r := range n.records.ofKind(KindGenesis, KindDevice) {
+		if !retired(r.Chain(), cuts) {
+			s.chains = append(s.chains, r.Chain())
+		}
+	}
+	return s
+}
+
+// Rules 1, 8 and 9.
+func (s snapshot) levels(p identity.PersonID) map[ScopeID]Level {
+	levels, scopes := map[ScopeID]Level{}, s.n.scopes()
+	for changed := true; changed; {
+		changed = false
+		raise := func(scope ScopeID, level Level) {
+			if level > levels[scope] {
+				levels[scope], changed = level, true
+			}
+		}
+		for _, scope := range scopes {
+			if s.n.owner(p) {
+				raise(scope, Admin)
+			}
+			for _, grant := range s.grants {
+				flows := (grant.Level() == Admin || grant.Level() == Hold) && s.n.within(scope, grant.Scope())
+				if grant.Person() == p && (grant.Scope() == scope || flows) {
+					raise(scope, grant.Level())
+				}
+				if through := levels[grant.Audience().Scope]; grant.Scope() == scope && through >= Read {
+					raise(scope, min(through, grant.Level()))
+				}
+			}
+		}
+	}
+	space := s.n.genesis.Space()
+	if levels[space.Public()] = Read; levels[space.Root()] == Admin {
+		levels[space.Public()] = Admin
+	}
+	return levels
+}
+
+func (s snapshot) deviceLevels(device identity.DeviceID) map[ScopeID]Level {
+	best := map[ScopeID]Level{s.n.genesis.Space().Public(): Read}
+	for _, chain := range s.chains {
+		if chain.Device() == device {
+			for scope, level := range s.levels(chain.Person()) {
+				best[scope] = max(best[scope], level)
+			}
+		}
+	}
+	return best
+}
+
+// has reports whether a device is live and its person has a grant that suits.
+func (s snapshot) has(device identity.DeviceID, suits func(*Record) bool) bool {
+	return slices.ContainsFunc(s.chains, func(c identity.Chain) bool {
+		return c.Device() == device && slices.ContainsFunc(s.grants, func(r *Record) bool { return r.Person() == c.Person() && suits(r) })
+	})
+}
+
+func (s snapshot) isOwner(device identity.DeviceID) bool {
+	return slices.ContainsFunc(s.chains, func(c identity.Chain) bool { return c.Device() == device && s.n.owner(c.Person()) })
+}
+
+func (s snapshot) member(device identity.DeviceID) bool {
+	return s.isOwner(device) || s.has(device, func(*Record) bool { return true })
+}
+
+func (n *naive) membership(device identity.DeviceID) Membership {
+	if n.now().member(device) {
+		return Member
+	}
+	for _, enrolment := range n.records.ofKind(KindGenesis, KindDevice) {
+		if enrolment.Chain().Device() != device {
+			continue
+		}
+		for _, grant := range n.records.ofKind(KindGenesis, KindGrant) {
+			if n.only(enrolment.ID(), grant.ID()).now().member(device) {
+				return Former
+			}
+		}
+	}
+	return Stranger
+}
+
+func (n *naive) entitled(device identity.DeviceID, scope ScopeID, level Level, grants, heads []RecordID) bool {
+	then := n.only(heads...).now()
+	then.grants = slices.DeleteFunc(then.grants, func(r *Record) bool { return !slices.Contains(grants, r.ID()) })
+	for _, id := range grants {
+		if !slices.Contains(then.grants, n.records[id]) {
+			return false
+		}
+	}
+	// A scope that the heads have not heard of is still open to admins above it.
+	then.n = n
+	return then.member(device) && then.deviceLevels(device)[scope] >= level
+}
+
+func (n *naive) clean(scope ScopeID, heads []RecordID) bool {
+	uncut, covered := n.under(nil), n.closure(heads...)
+	toScopes := slices.DeleteFunc(slices.Clone(uncut.grants), func(r *Record) bool { return r.Target() == none })
+	opens := func(grant *Record) bool {
+		if grant.Target() == none {
+			return snapshot{n: n.ownerless(), grants: append(slices.Clone(toScopes), grant)}.levels(grant.Person())[scope] >= Read
+		}
+		reached := map[ScopeID]bool{grant.Scope(): true}
+		for range toScopes {
+			for _, r := range toScopes {
+				reached[r.Scope()] = reached[r.Scope()] || reached[r.Audience().Scope]
+			}
+		}
+		return reached[scope]
+	}
+	return scope == n.genesis.Space().Public() || !n.records.any(func(cut *Record) bool {
+		if !cut.IsCut() || covered[cut.ID()] != nil {
+			return false
+		}
+		if cut.Kind() != KindRetire {
+			return slices.ContainsFunc(uncut.grants, func(grant *Record) bool { return n.touches(cut, grant) && opens(grant) })
+		}
+		return slices.ContainsFunc(append(slices.Clone(uncut.chains), cut.Chain()), func(c identity.Chain) bool {
+			return c.Contains(cut.Chain().Device()) && uncut.levels(c.Person())[scope] >= Read
+		})
+	})
+}
