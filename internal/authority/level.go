@@ -1,9 +1,6 @@
 package authority
 
-import (
-	"fmt"
-	"slices"
-)
+import "fmt"
 
 // Level is an amount of access. Each level includes those below it.
 type Level uint8
@@ -37,7 +34,7 @@ func (l Level) MarshalText() ([]byte, error) { return []byte(l.String()), nil }
 
 // UnmarshalText reads what MarshalText wrote, "none" included.
 func (l *Level) UnmarshalText(text []byte) (err error) {
-	if *l = None; !slices.Equal(text, []byte(None.String())) {
+	if *l = None; string(text) != None.String() {
 		*l, err = ParseLevel(string(text))
 	}
 	return err

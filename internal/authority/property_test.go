@@ -275,10 +275,10 @@ func TestPreviewForetellsAndChangesNothing(t *testing.T) {
 			equal(t, "Add", g.Add(r), nil)
 
 			for _, loss := range effect.Losses {
-				equal(t, "Before", loss.Before, before[standing{loss.Person, loss.Scope}])
-				before[standing{loss.Person, loss.Scope}] = loss.After
+				equal(t, "Before", loss.Before, before[seat{loss.Person, loss.Scope}])
+				before[seat{loss.Person, loss.Scope}] = loss.After
 			}
-			maps.DeleteFunc(before, func(_ standing, level Level) bool { return level == None })
+			maps.DeleteFunc(before, func(_ seat, level Level) bool { return level == None })
 			equal(t, "the losses are as foretold", maps.Equal(before, levelsOf(g)), true)
 			sameIDs(t, "Devices", effect.Devices, slices.DeleteFunc(slices.Clone(members), func(id identity.DeviceID) bool { return g.Membership(id) == Member }))
 			equal(t, "Grants", effect.Grants, len(slices.DeleteFunc(grants, func(x Grant) bool { return x.EndedBy != nil || g.Live(x.ID) })))
@@ -287,17 +287,17 @@ func TestPreviewForetellsAndChangesNothing(t *testing.T) {
 	})
 }
 
-type standing struct {
+type seat struct {
 	person identity.PersonID
 	scope  ScopeID
 }
 
-func levelsOf(g *Graph) map[standing]Level {
-	levels := map[standing]Level{}
+func levelsOf(g *Graph) map[seat]Level {
+	levels := map[seat]Level{}
 	for _, name := range randomCast {
 		for _, s := range g.scopes {
 			if level := g.Level(who(name), s.id); level != None {
-				levels[standing{who(name), s.id}] = level
+				levels[seat{who(name), s.id}] = level
 			}
 		}
 	}

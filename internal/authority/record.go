@@ -2,6 +2,8 @@ package authority
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"sort"
 
 	"harborline/internal/identity"
@@ -31,6 +33,16 @@ func (k Kind) String() string { return nameOf(kindNames[:], k) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (k *Kind) UnmarshalText(text []byte) error {
+	i := slices.Index(kindNames[:], string(text))
+	if i < 0 {
+		return fmt.Errorf("unknown kind of record %q", text)
+	}
+	*k = Kind(i)
+	return nil
+}
 
 // Record is one parsed authority record. It is immutable and safe to share.
 // An accessor for a field that the record lacks returns the zero value.
