@@ -1,0 +1,27 @@
+// Command harborline runs a peer of the Harborline document network, and drives one from the shell.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"harborline/internal/cli"
+)
+
+// version is set by the release build.
+var version string
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal asks for a clean stop. A second one gets the default treatment.
+	context.AfterFunc(ctx, stop)
+	os.Exit(cli.Main(ctx, cli.Process{
+		Version: version,
+		Args:    os.Args[1:],
+		Stdin:   os.Stdin,
+		Stdout:  os.Stdout,
+		Stderr:  os.Stderr,
+	}))
+}

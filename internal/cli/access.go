@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"harborline/client"
+)
+
+type grantCmd struct {
+	Who      string       `arg:"" complete:"who" help:"The person, or with --group a scope of the same space."`
+	Scope    string       `arg:"" complete:"scope"`
+	Level    client.Level `required:"" enum:"hold,read,write,admin" placeholder:"L" help:"hold, read, write or admin."`
+	CanShare bool         `help:"Let them invite others, up to the same level."`
+	Group    bool         `help:"Give the access to everyone who reads the scope WHO."`
+	Via      string       `placeholder:"GRANT" help:"Which of your own grants to delegate from."`
+	Quiet    bool         `help:"Send no notice: you pass the link by hand."`
+}
+
+func (g grantCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	req := client.GrantRequest{Who: g.Who, Scope: g.Scope, Level: g.Level, CanShare: g.CanShare, Via: g.Via, Quiet: g.Quiet}
+	if g.Group {
+		req.Who, req.Group = "", g.Who
+	}
+	granted, err := c.Grant(ctx, req)
+	if err != nil {
+		return err
+	}
+	return e.result(granted, func() {
+		e.say("Granted %s on %s.", g.Level, g.Scope)
+		switch {
+		case g.Group:
+			return
+		case g.Quiet:
+			e.say("Pass them this link, for `harborline join`:")
+		default:
+			e.say("Their devices are being told. This link, for `harborline join`, does the same by hand:")
+		}
+		e.say("%s", granted.Link)
+	})
+}
+
+type canCmd struct {
+	Who    string       `arg:"" complete:"who"`
+	Action client.Level `arg:"" enum:"hold,read,write,admin" help:"hold, read, write or admin."`
+	Target string       `arg:"" name:"scope|doc" complete:"scope"`
+}
+
+func (q canCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	answer, err := c.Can(ctx, q.Who, q.Action, q.Target)
+	if err != nil {
+		return err
+	}
+	verdict, exit := "yes", error(nil)
+	if !answer.Allowed {
+		verdict, exit = "no", errNo
+	}
+	return cmp.Or(e.result(answer, func() { e.say("%s: %s", verdict, answer.Why) }), exit)
+}
+
+type whoCmd struct {
+	Target string `arg:"" name:"scope|doc" complete:"scope"`
+}
+
+func (w whoCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	access, err := c.Who(ctx, w.Target)
+	if err != nil {
+		return err
+	}
+	return list(e, access, "Nobody has access.", func(a client.Access) []string {
+		return []string{cmp.Or(a.Name, "-"), short(a.Person), string(a.Level), a.Through}
+	})
+}
+
+type grantsCmd struct {
+	Space string `arg:"" complete:"scope"`
+	All   bool   `help:"Include the grants that were cut."`
+}
+
+func (g grantsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	graph, err := c.Graph(ctx, g.Space)
+	if err != nil {
+		return err
+	}
+	below := map[string][]client.Grant{}
+	for _, grant := range graph.Grants {
+		below[grant.Via] = append(below[grant.Via], grant)
+	}
+	var shown []client.Grant
+	depth := map[string]int{}
+	var descend func(via string)
+	descend = func(via string) {
+		for _, grant := range below[via] {
+			depth[grant.Grant] = depth[via] + 1
+			if grant.Live || g.All {
+				shown = append(shown, grant)
+			}
+			descend(grant.Grant)
+		}
+	}
+	descend("")
+	return list(e, shown, "Nobody but the owners has been let in.", func(grant client.Grant) []string {
+		indent := strings.Repeat("  ", min(depth[grant.Grant]-1, 16))
+		return []string{indent + describeGrant(graph.Names, grant), marks(when(grant.CanShare, "can share"), when(!grant.Live, "cut")), grant.Grant}
+	})
+}
+
+func describeGrant(names client.Names, g client.Grant) string {
+	audience := names.Of(g.Person)
+	if g.Group != "" {
+		audience = "everyone in " + names.Of(g.Group)
+	}
+	return audience + ": " + string(g.Level) + " on " + names.Of(g.Scope) + ", from " + names.Of(g.Issuer)
+}

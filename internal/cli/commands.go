@@ -1,0 +1,48 @@
+package cli
+
+// commands is the grammar, in the order of the help page.
+type commands struct {
+	Home string `type:"path" placeholder:"DIR" help:"The peer's home (default: HARBORLINE_HOME, or the platform's data folder)."`
+	JSON bool   `help:"Print one JSON value on stdout."`
+
+	Demo    demoCmd    `cmd:"" group:"Try it" help:"Play the main job on a throwaway network of real processes."`
+	Cluster clusterCmd `cmd:"" group:"Try it" help:"Start and stop a network on this machine."`
+
+	Init  initCmd  `cmd:"" group:"This device" help:"Make an identity and a recovery file."`
+	Serve serveCmd `cmd:"" group:"This device" help:"Run the peer in the foreground."`
+	ID    idCmd    `cmd:"" group:"This device" help:"Print this person's card."`
+
+	Contact contactCmd `cmd:"" group:"Sharing" help:"Remember people by name."`
+	Space   spaceCmd   `cmd:"" group:"Sharing" help:"Create, list and rename spaces."`
+	Group   groupCmd   `cmd:"" group:"Sharing" help:"Create, list and rename groups."`
+	Grant   grantCmd   `cmd:"" group:"Sharing" help:"Give a person or a group access."`
+	Join    joinCmd    `cmd:"" group:"Sharing" help:"Follow a grant that was passed by hand."`
+	Notice  noticeCmd  `cmd:"" group:"Sharing" help:"Accept or decline strangers' grants."`
+	Revoke  revokeCmd  `cmd:"" group:"Sharing" help:"Take access away, after showing who loses it."`
+	Reissue reissueCmd `cmd:"" group:"Sharing" help:"Grant again what a removed person cut."`
+	Can     canCmd     `cmd:"" group:"Sharing" help:"Say whether a person may do something, and why."`
+	Who     whoCmd     `cmd:"" group:"Sharing" help:"List everyone with access, and through what."`
+	Grants  grantsCmd  `cmd:"" group:"Sharing" help:"Show who let whom into a space."`
+
+	Put      putCmd      `cmd:"" group:"Documents" help:"Write a file, or import a folder."`
+	Get      getCmd      `cmd:"" group:"Documents" help:"Read a document, or export a folder."`
+	Ls       lsCmd       `cmd:"" group:"Documents" help:"List spaces, or the documents of a scope."`
+	Log      logCmd      `cmd:"" group:"Documents" help:"Show a document's history."`
+	Rm       rmCmd       `cmd:"" group:"Documents" help:"Delete a document. Its history stays."`
+	Mv       mvCmd       `cmd:"" group:"Documents" help:"Rename a document, or move it to another scope."`
+	Restore  restoreCmd  `cmd:"" group:"Documents" help:"Make an earlier version current again."`
+	SetAside setAsideCmd `cmd:"" group:"Documents" help:"Review versions that arrived after their author lost access."`
+	Watch    watchCmd    `cmd:"" group:"Documents" help:"Print a line for each event."`
+
+	Status   statusCmd   `cmd:"" group:"Upkeep" help:"Show how each space stands, and what is unsaved."`
+	Settings settingsCmd `cmd:"" group:"Upkeep" help:"Show or change settings, such as whom to host for."`
+	Host     hostCmd     `cmd:"" group:"Upkeep" help:"List, add and remove a space's hosts."`
+	Verify   verifyCmd   `cmd:"" group:"Upkeep" help:"Rehash the store and repair it from peers."`
+	Blobs    blobsCmd    `cmd:"" group:"Upkeep" help:"List the hashes of all blobs held."`
+	Fetch    fetchCmd    `cmd:"" group:"Upkeep" help:"Ask one peer for one blob's ciphertext."`
+	Records  recordsCmd  `cmd:"" group:"Upkeep" help:"Export and import authority records."`
+
+	Version    versionCmd    `cmd:"" group:"Upkeep" help:"Print the version, as --version does."`
+	Completion completionCmd `cmd:"" group:"Upkeep" help:"Print a shell completion script."`
+	Complete   completeCmd   `cmd:"" name:"__complete" hidden:""`
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+
+	"harborline/client"
+)
+
+type hostCmd struct {
+	List    hostListCmd    `cmd:"" help:"List a space's hosts."`
+	Add     hostAddCmd     `cmd:"" help:"Make a community peer a host. For owners."`
+	Remove  hostRemoveCmd  `cmd:"" help:"Dismiss a host. For owners."`
+	Release hostReleaseCmd `cmd:"" help:"On a restarted host, serve a space whose other hosts are gone for good."`
+}
+
+type hostListCmd struct {
+	Space string `arg:"" complete:"scope"`
+}
+
+func (l hostListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	hosts, err := c.Hosts(ctx, l.Space)
+	if err != nil {
+		return err
+	}
+	return listHosts(e, hosts)
+}
+
+type hostAddCmd struct {
+	Space string `arg:"" complete:"scope"`
+	Card  string `arg:""`
+}
+
+func (a hostAddCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	card, err := e.pasted(a.Card)
+	if err != nil {
+		return err
+	}
+	hosts, err := c.AddHost(ctx, a.Space, card)
+	if err != nil {
+		return err
+	}
+	return listHosts(e, hosts)
+}
+
+type hostRemoveCmd struct {
+	Space string `arg:"" complete:"scope"`
+	Host  string `arg:"" help:"Its card, or its ID from \"host list\"."`
+}
+
+func (r hostRemoveCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	hosts, err := c.RemoveHost(ctx, r.Space, r.Host)
+	if err != nil {
+		return err
+	}
+	return listHosts(e, hosts)
+}
+
+func listHosts(e *env, hosts []client.Host) error {
+	return list(e, hosts, "The space has no hosts: it lives on its members' devices.", func(h client.Host) []string {
+		return []string{h.Device, h.Address, marks(when(h.Connected, "connected"), when(!h.LastSync.IsZero(), "in sync "+ago(h.LastSync)))}
+	})
+}
+
+type hostReleaseCmd struct {
+	Space string `arg:"" complete:"scope"`
+}
+
+func (hostReleaseCmd) Help() string {
+	return "If this host's disk is older than a revocation, it will serve the revoked person until it hears better."
+}
+
+func (r hostReleaseCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	if err := c.Release(ctx, r.Space); err != nil {
+		return err
+	}
+	return e.done("This peer now serves the space by its own records.")
+}

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"harborline/client"
+)
+
+type settingsCmd struct {
+	FollowStrangers *bool    `negatable:"" help:"Join a space as soon as anyone grants access, without asking."`
+	HostFor         []string `placeholder:"WHO" sep:"none" complete:"who" help:"Host only the spaces of these owners; or \"anyone\", or \"nobody\". Repeatable."`
+	Refuse          []string `placeholder:"WHO" sep:"none" complete:"who" help:"Turn away new spaces of these owners; or \"nobody\". Repeatable."`
+	Quota           *sizeArg `placeholder:"SIZE" help:"The most to store in all, such as 200GB; 0 for no cap."`
+	SpaceQuota      *sizeArg `placeholder:"SIZE" help:"The most to store for one space; 0 for no cap."`
+}
+
+// sizeArg is a number of bytes, with or without a unit.
+type sizeArg int64
+
+func (s *sizeArg) UnmarshalText(text []byte) error {
+	n, err := humanize.ParseBytes(string(text))
+	// A comma means thousands to some people and decimals to others.
+	if err != nil || n > math.MaxInt64 || slices.Contains(text, ',') {
+		return errors.New(strconv.Quote(string(text)) + " is not a size; write one such as 500MB or 1.5TB")
+	}
+	*s = sizeArg(n)
+	return nil
+}
+
+func (s settingsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	settings, err := c.Settings(ctx)
+	if err != nil {
+		return err
+	}
+	if s.apply(&settings) {
+		if settings, err = c.SetSettings(ctx, settings); err != nil {
+			return err
+		}
+	}
+	return e.result(settings, func() {
+		policy := settings.Policy
+		hostFor := cmp.Or(when(!policy.Restricted, "anyone"), strings.Join(policy.HostFor, " "), "nobody")
+		table(e, [][]string{
+			{"follow-strangers", strconv.FormatBool(settings.FollowStrangers)},
+			{"host-for", hostFor},
+			{"refuse", cmp.Or(strings.Join(policy.Refuse, " "), "nobody")},
+			{"quota", cmp.Or(when(policy.Quota > 0, size(policy.Quota)), "none")},
+			{"space-quota", cmp.Or(when(policy.SpaceQuota > 0, size(policy.SpaceQuota)), "none")},
+		}, "", func(row []string) []string { return row })
+	})
+}
+
+// apply copies the flags that were given, and reports whether there were any.
+func (s settingsCmd) apply(to *client.Settings) (changed bool) {
+	listed := func(who []string) []string {
+		return slices.DeleteFunc(slices.Clone(who), func(w string) bool { return w == "nobody" })
+	}
+	if s.FollowStrangers != nil {
+		to.FollowStrangers, changed = *s.FollowStrangers, true
+	}
+	if slices.Equal(s.HostFor, []string{"anyone"}) {
+		to.Policy.Restricted, to.Policy.HostFor, changed = false, nil, true
+	} else if len(s.HostFor) > 0 {
+		to.Policy.Restricted, to.Policy.HostFor, changed = true, listed(s.HostFor), true
+	}
+	if len(s.Refuse) > 0 {
+		to.Policy.Refuse, changed = listed(s.Refuse), true
+	}
+	if s.Quota != nil {
+		to.Policy.Quota, changed = int64(*s.Quota), true
+	}
+	if s.SpaceQuota != nil {
+		to.Policy.SpaceQuota, changed = int64(*s.SpaceQuota), true
+	}
+	return changed
+}

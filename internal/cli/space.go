@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"time"
+
+	"harborline/client"
+)
+
+type spaceCmd struct {
+	Create spaceCreateCmd `cmd:"" help:"Make a space that you own."`
+	List   spaceListCmd   `cmd:"" default:"1" help:"List the spaces."`
+	Rename renameCmd      `cmd:"" help:"Rename a space for all its members."`
+}
+
+type spaceCreateCmd struct {
+	Name    string   `arg:""`
+	Host    []string `placeholder:"CARD" sep:"none" xor:"hosts" help:"A community peer to host it. Repeatable. Default: pick from the directory."`
+	NoHosts bool     `xor:"hosts" help:"Keep it on its members' devices only."`
+	Owner   []string `placeholder:"WHO" sep:"none" complete:"who" help:"A further owner. Owners can never be added or removed later."`
+}
+
+func (s spaceCreateCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	hosts, err := e.allPasted(s.Host)
+	if err != nil {
+		return err
+	}
+	space, err := during(e, "Finding hosts", func() (client.Space, error) {
+		return c.CreateSpace(ctx, client.SpaceRequest{Name: s.Name, Hosts: hosts, NoHosts: s.NoHosts, Owners: s.Owner})
+	})
+	if err != nil {
+		return err
+	}
+	return e.result(space, func() { e.say("Created the space %s (%s).", space.Name, short(space.Space)) })
+}
+
+type spaceListCmd struct{}
+
+func (spaceListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	spaces, err := c.Spaces(ctx)
+	if err != nil {
+		return err
+	}
+	return list(e, spaces, "No spaces yet. Make one with `harborline space create NAME`.", func(s client.Space) []string {
+		return []string{cmp.Or(s.Name, "-"), string(s.Level), s.Space}
+	})
+}
+
+type renameCmd struct {
+	Scope string `arg:"" complete:"scope"`
+	Name  string `arg:"" help:"The new name."`
+}
+
+func (r renameCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	scope, err := c.Rename(ctx, r.Scope, r.Name)
+	if err != nil {
+		return err
+	}
+	return e.result(scope, func() { e.say("It is now %s.", scope.Path) })
+}
+
+type groupCmd struct {
+	Create groupCreateCmd `cmd:"" help:"Make a group. Members of the space do not see into it."`
+	List   groupListCmd   `cmd:"" help:"List the scopes of a space, or of all."`
+	Rename renameCmd      `cmd:"" help:"Rename a group for all its readers."`
+}
+
+type groupCreateCmd struct {
+	Scope string `arg:"" complete:"scope" help:"SPACE/GROUP, or deeper."`
+}
+
+func (g groupCreateCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	scope, err := c.CreateGroup(ctx, g.Scope)
+	if err != nil {
+		return err
+	}
+	return e.result(scope, func() { e.say("Created the group %s.", scope.Path) })
+}
+
+type groupListCmd struct {
+	Space string `arg:"" optional:"" complete:"scope"`
+}
+
+func (g groupListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	scopes, err := c.Scopes(ctx, g.Space)
+	if err != nil {
+		return err
+	}
+	return list(e, scopes, "No spaces yet.", func(s client.Scope) []string { return []string{s.Path, string(s.Level), s.Scope} })
+}
+
+type joinCmd struct {
+	Link    []string      `arg:"" help:"The link that grant printed, or @FILE, or - for stdin."`
+	Timeout time.Duration `default:"10s" help:"How long to wait for the space. The peer keeps trying afterwards."`
+}
+
+func (j joinCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	link, err := e.pasted(strings.Join(j.Link, " "))
+	if err != nil {
+		return err
+	}
+	return join(e, func() (client.Joined, error) {
+		return c.JoinWith(ctx, client.JoinRequest{Link: link, Timeout: client.Duration(j.Timeout)})
+	})
+}
+
+func join(e *env, follow func() (client.Joined, error)) error {
+	joined, err := during(e, "Joining", follow)
+	if err != nil {
+		return err
+	}
+	return e.result(joined, func() { e.say("Joined %s.", cmp.Or(joined.Name, joined.Space)) })
+}

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+
+	"harborline/client"
+)
+
+type statusCmd struct{}
+
+func (statusCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return e.result(status, func() {
+		state := "Starting"
+		if status.Ready {
+			state = "Ready"
+		}
+		e.say("%s%s. Knows %s. Holds %s; sent %s, received %s.", state, when(status.Address != "", " at "+status.Address),
+			count(status.Directory, "community peer"), size(status.StoreBytes), size(int64(status.BytesSent)), size(int64(status.BytesReceived)))
+		if status.Notices > 0 {
+			e.say("! Waiting for your consent: %s. See `harborline notice list`.", count(status.Notices, "grant"))
+		}
+		for _, problem := range status.Problems {
+			e.say("! %s", problem)
+		}
+		for _, space := range status.Spaces {
+			describeSpace(e, space)
+		}
+	})
+}
+
+func describeSpace(e *env, s client.SpaceStatus) {
+	e.say("%s: %s", cmp.Or(s.Name, s.Space), marks(
+		when(s.Removed, "removed"),
+		string(s.State),
+		when(s.State != client.InSync, "last in sync "+ago(s.LastSync)),
+		when(s.Unsaved > 0, count(s.Unsaved, "unsaved write")),
+	))
+	if len(s.Peers) > 0 {
+		table(e, s.Peers, "", func(p client.PeerStatus) []string {
+			return []string{"  " + when(p.Host, "host ") + cmp.Or(p.Name, short(p.Device)), string(p.State), ago(p.LastSync)}
+		})
+	}
+	for _, doc := range s.Damaged {
+		e.say("  ! %s awaits repair", doc)
+	}
+	for _, problem := range s.Problems {
+		e.say("  ! %s", problem)
+	}
+}
