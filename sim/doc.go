@@ -4,5 +4,5 @@
 // goroutine, in virtual time, over links that delay, stall and reset, and on disks
 // that lose unsynced writes in a crash. One seed fixes keys, schedule and faults:
 //
-//	go test ./sim -run TestFaultSchedules -first 1234 -seeds 1 -trace -v
+//	go test ./sim -run TestFaultSchedules -first 1234 -seeds 1 -frames -v
 package sim

@@ -81,7 +81,8 @@ func playSchedule(t *testing.T, seed uint64) []byte {
 		p.disk.SetCapacity(-1)
 		p.settle()
 	}
-	r.converge(60 * time.Second)
+	w.run(time.Second) // A store that was full tries its disk again once a second.
+	r.converge(59 * time.Second)
 	// The space must still work.
 	last := r.write(r.owner, r.root, "last")
 	w.within(20*time.Second, "a last write is replicated", func() bool { return last.state().String() == "replicated" })

@@ -185,6 +185,11 @@ func (wr *write) reaches(peers ...*peer) func() bool {
 	}
 }
 
+// savedAndReaches returns a test of whether the write is saved, and the peers can all read it.
+func (wr *write) savedAndReaches(peers ...*peer) func() bool {
+	return func() bool { return wr.isSaved() && wr.reaches(peers...)() }
+}
+
 func (wr *write) currentOn(p *peer) bool {
 	d, ok := p.node.Document(wr.entry.Scope.Space, wr.entry.Resource)
 	return ok && len(d.Heads) > 0 && d.Heads[0] == wr.entry.Version

@@ -17,7 +17,7 @@ import (
 	"harborline/internal/replicate"
 )
 
-var trace = flag.Bool("trace", false, "print every frame and fault")
+var trace = flag.Bool("frames", false, "print every frame and fault")
 
 // world is virtual time, and the peers that live in it.
 type world struct {

@@ -49,7 +49,7 @@ func Holds(g *authority.Graph, device identity.DeviceID, scope authority.ScopeID
 
 // IsHost reports whether a device is a live host.
 func IsHost(g *authority.Graph, device identity.DeviceID) bool {
-	return g != nil && slices.Contains(g.Hosts(), device)
+	return g != nil && g.IsHost(device)
 }
 
 // Decide says whether a message may go to a device.

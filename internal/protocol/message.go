@@ -146,7 +146,8 @@ type Compared struct {
 	Ask bool
 }
 
-// Hint names new items that the receiver should get from elsewhere.
+// Hint names new items that the receiver should get from elsewhere. With no IDs
+// it says only that there are some.
 type Hint struct {
 	Scope authority.ScopeID
 	IDs   []item.ID

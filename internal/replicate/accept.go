@@ -190,8 +190,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 		st.ref, err = n.append(st.meta(), it.Raw, m.Payload)
 	}
 	if err != nil {
-		s.noRoomUntil = s.wakeIn(maxRetry)
-		s.stir()
+		s.refuse()
 		return nil, err
 	}
 	sender := n.self

@@ -45,6 +45,8 @@ type channel struct {
 	queued  bool // among the link's ready channels
 	hints   []*entry
 	hintsAt time.Time
+	// stirring is the scope that last had bulk traffic.
+	stirring *scope
 	// wanted marks a channel that routing still has a use for.
 	wanted bool
 }
@@ -235,6 +237,9 @@ func (c *channel) setMode(mode protocol.Mode) {
 			c.restartCompare(sh)
 		}
 		c.space.askAgain()
+		for _, h := range c.space.outbox.hedges {
+			c.resend(h.entry)
+		}
 	}
 }
 

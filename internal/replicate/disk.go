@@ -117,6 +117,9 @@ func (n *Node) Commit() {
 		}
 		d.err = fmt.Errorf("%w: %w", ErrNoRoom, err)
 		d.lazyAt = n.now.Add(retryEvery)
+		for _, owed := range d.owed {
+			owed.to.space.refuse()
+		}
 		return
 	}
 	d.err, d.durable = nil, max(d.durable, ref)

@@ -129,6 +129,9 @@ func (l *Link) send(m protocol.Message) {
 
 func (l *Link) well() bool { return !l.closed && !l.stalled }
 
+// silent reports whether nothing has arrived since the links were last looked at.
+func (l *Link) silent() bool { return l.port.Received() == l.received }
+
 func (l *Link) observeRoundTrip(d time.Duration) {
 	if l.roundTrip == 0 {
 		l.roundTrip = d

@@ -120,9 +120,14 @@ func (s *space) hedge(e *entry) {
 			c.link.suspect()
 		case spare && c.opener && c.usable():
 			spare = false
-			c.enqueue(liveLane, &outgoing{entry: e, flags: protocol.Live | protocol.WantReceipt})
+			c.resend(e)
 		}
 	}
+}
+
+// resend pushes a recent write of this node's to one more peer.
+func (c *channel) resend(e *entry) {
+	c.enqueue(liveLane, &outgoing{entry: e, flags: protocol.Live | protocol.WantReceipt})
 }
 
 // confirmOutbox asks for receipts: first for what is unsaved or awaited, then for the rest.

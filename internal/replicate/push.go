@@ -17,7 +17,6 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 		flags |= protocol.WantReceipt
 	}
 	relayed := &protocol.Item{Flags: flags, Item: m.Item, Payload: m.Payload}
-	hintable := flags&protocol.Bulk == 0 && e.kind != item.Envelope
 	for _, c := range s.channels {
 		addressed := e.kind == item.Envelope && (c.host || c.link.peer == m.Item.To) && c.shares(e.scope.main)
 		if !addressed && !c.shares(e.shelf()) {
@@ -27,15 +26,13 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 		switch {
 		case from != nil && c.link.peer == from.link.peer, c.mode == protocol.Quiet:
 		case c.mode == protocol.Standby:
-			if hintable && !c.opener {
-				c.hint(e)
+			if !c.opener {
+				c.hint(e, flags)
 			}
 		case flags&protocol.Repair != 0 && (c.host || !addressed):
 			c.compareLater(e.shelf(), compareSoon)
 		case from != nil && from.host && c.host:
-			if hintable {
-				c.hint(e)
-			}
+			c.hint(e, flags)
 		default:
 			c.push(e, relayed)
 		}
@@ -65,11 +62,18 @@ func (c *channel) push(e *entry, m *protocol.Item) {
 	c.enqueue(lane, o)
 }
 
-func (c *channel) hint(e *entry) {
-	if len(c.hints) >= protocol.MaxIDs {
-		c.hints = c.hints[1:] // The newest lead to the rest.
+// hint tells of an item shortly. Bulk may rightly be a long time coming, so of
+// that it tells a device only that something is happening.
+func (c *channel) hint(e *entry, flags protocol.ItemFlags) {
+	switch {
+	case e.kind == item.Envelope, flags&protocol.Bulk != 0 && c.host:
+		return
+	case flags&protocol.Bulk != 0:
+		c.stirring = e.scope
+	default:
+		c.hints = append(c.hints[max(0, len(c.hints)+1-protocol.MaxIDs):], e) // The newest lead to the rest.
 	}
-	if c.hints = append(c.hints, e); c.hintsAt.IsZero() {
+	if c.hintsAt.IsZero() {
 		c.hintsAt = c.space.wakeIn(hintDelay)
 	}
 }
@@ -86,6 +90,9 @@ func (c *channel) tickHints() {
 	for _, e := range c.hints {
 		hints.add(e.scope, e.id)
 	}
+	if len(c.hints) == 0 {
+		c.send(storedLane, &protocol.Hint{Scope: c.stirring.id})
+	}
 	c.hints, c.hintsAt = nil, time.Time{}
 	hints.each(func(sc *scope, ids []item.ID) { c.send(storedLane, &protocol.Hint{Scope: sc.id, IDs: ids}) })
 }
@@ -101,6 +108,9 @@ func (c *channel) onHint(m *protocol.Hint) {
 	s := c.space
 	if sc := s.byScope[m.Scope]; sc == nil || !c.shares(sc.main) {
 		return
+	}
+	if primary := s.routes.primary; len(m.IDs) == 0 && primary != nil && primary.link.silent() {
+		primary.link.suspect()
 	}
 	for _, id := range m.IDs {
 		if s.items[id] == nil && len(s.expected) < maxExpected {

@@ -29,7 +29,9 @@ func (c *channel) owe(e *entry, copies protocol.Copies) {
 	owed := owedReceipt{receiptKey{c, copies}, e, max(e.ref, n.disk.lastRepair)}
 	if owed.ref <= n.disk.durable {
 		owed.pay()
-	} else if n.disk.err == nil && len(n.disk.owed) < maxQueuedBulk {
+	} else if n.disk.err != nil {
+		c.space.refuse()
+	} else if len(n.disk.owed) < maxQueuedBulk {
 		n.disk.owed = append(n.disk.owed, owed)
 		n.wantSync()
 	}

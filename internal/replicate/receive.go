@@ -110,7 +110,7 @@ func (l *Link) prepareRecords(number protocol.Channel, m *protocol.RawRecords) (
 	const share = 8
 	parse := func(from int) (err error) {
 		for i := from; i < min(from+share, len(raws)) && err == nil; i++ {
-			records[i], err = authority.Parse(bytes.Clone(raws[i]))
+			records[i], err = authority.Parse(raws[i])
 		}
 		return err
 	}

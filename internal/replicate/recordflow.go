@@ -79,18 +79,29 @@ func (c *channel) sendHeads() {
 	c.records.announce, c.ours = false, c.standing()
 	m := &protocol.Heads{Standing: c.ours &^ protocol.Declined, Ask: !c.records.heard}
 	c.ours = m.Standing
-	switch c.membership {
-	case authority.Member:
+	if c.membership != authority.Stranger {
 		g := c.space.graph
-		m.Heads = g.Heads()
-		for back := 2; back <= g.Len(); back *= 2 {
-			m.Landmarks = append(m.Landmarks, g.At(g.Len()-back).ID())
+		if m.Heads = c.records.removal; c.membership == authority.Member {
+			m.Heads = g.Heads()
 		}
-	case authority.Former:
-		m.Heads = c.records.removal
-	case authority.Stranger:
+		m.Landmarks = landmarks(g, m.Heads)
 	}
 	c.put(m)
+}
+
+// landmarks picks records from the past of some heads, each twice as far back as the last.
+func landmarks(g *authority.Graph, heads []authority.RecordID) (list []authority.RecordID) {
+	last := 0
+	for _, head := range heads {
+		at, _ := g.Position(head)
+		last = max(last, at)
+	}
+	for back := 1; back <= last; back *= 2 {
+		if id := g.At(last - back).ID(); g.Covers(heads, id) {
+			list = append(list, id)
+		}
+	}
+	return list
 }
 
 func (c *channel) onHeads(m *protocol.Heads) {

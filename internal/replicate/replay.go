@@ -118,9 +118,7 @@ func (s *space) restoreGraph(refs []store.Ref) error {
 		// A lost record may have been a cut, so this copy vouches for nothing until it has caught up.
 		s.n.cfg.Log.Warn("stored authority records are damaged and will be fetched again")
 		s.catchUp.witness = false
-		if _, err := s.n.append(witnessMark(s.id, [16]byte{})); err != nil {
-			return err
-		}
+		s.n.remember(witnessMark(s.id, [16]byte{}))
 	}
 	for _, r := range added {
 		s.n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Ref: refOf[r]})

@@ -203,6 +203,14 @@ func (s *space) fits(size int) bool {
 	return (cfg.Quota == 0 || s.n.bytes+more <= cfg.Quota) && (cfg.SpaceQuota == 0 || s.bytes+more <= cfg.SpaceQuota)
 }
 
+// refuse tells the space's peers, for a while, that there is no room here.
+func (s *space) refuse() {
+	if s.noRoomUntil.IsZero() {
+		s.noRoomUntil = s.wakeIn(maxRetry)
+		s.stir()
+	}
+}
+
 // SetQuota changes the bounds on the bytes held in all and for one space. Zero is no bound.
 func (n *Node) SetQuota(total, perSpace int64) {
 	n.lock()

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/item"
+)
+
+func TestReconnectCostFollowsWhatIsMissing(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	for i := range 300 {
+		n.write(n.ben, n.root, fmt.Sprint("doc", i))
+	}
+	n.converge(10 * time.Second)
+	w.run(30 * time.Second)
+	for _, missing := range []int{0, 1, 10} {
+		n.ada.node.Commit()
+		n.ada.crash()
+		for range missing {
+			n.save(n.ben, n.root, "doc0")
+		}
+		w.run(time.Second)
+		before := n.ada.bytesIn
+		n.ada.start()
+		n.converge(2 * time.Second)
+		w.run(time.Second)
+		most := 100
+		if missing > 0 {
+			most = 2000 + 3000*missing
+		}
+		if got := n.ada.bytesIn - before; got > most {
+			t.Errorf("with %d versions missing, it received %d bytes; at most %d should do", missing, got, most)
+		}
+	}
+}
+
+func TestGrantDuringCatchUpBringsOlderDocuments(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	group := n.group(n.owner)
+	older := n.save(n.owner, group, "older")
+	n.ada.crash()
+	for i := range 50 {
+		n.write(n.ben, n.root, fmt.Sprint("doc", i))
+	}
+	w.run(time.Second)
+	n.ada.start()
+	w.run(150 * time.Millisecond)
+	w.must(n.grant(n.owner, n.ada, group, authority.Read))
+	w.within(time.Second, "the group's older document arrives", older.reaches(n.ada))
+	n.converge(5 * time.Second)
+	if got := n.ada.received[older.entry.Version]; got != 1 {
+		t.Errorf("it was sent %d times", got)
+	}
+}
+
+// rot damages the stored copy of a write's first blob.
+func rot(p *peer, wr *write) {
+	_, payload, err := p.node.Load(wr.entry.Scope.Space, wr.entry.Version)
+	p.w.must(err)
+	p.node.Commit()
+	for name, content := range p.disk.Files() {
+		if i := bytes.Index(content, payload); i >= 0 {
+			p.disk.Rot(name, i+10)
+			return
+		}
+	}
+	p.w.t.Fatal("the blob is not on the disk")
+}
+
+func TestCorruptCopyIsNeverServedAndIsFetchedAgain(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	host := n.primaryOf(n.ada)
+	n.ada.crash()
+	wr := n.save(n.ben, n.root, "story")
+	w.run(time.Second)
+	rot(host, wr)
+	n.ada.start() // It would refuse a bad blob, and the test would fail.
+	w.within(5*time.Second, "the write arrives", wr.reaches(n.ada))
+	host.restart()
+	n.converge(10 * time.Second)
+	_, _, err := host.node.Load(n.id, wr.entry.Version)
+	w.must(err)
+}
+
+func TestBlobMissingEverywhereBlocksOnlyItsDocument(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	lost := n.save(n.ben, n.root, "story")
+	next := n.save(n.ben, n.root, "story")
+	other := n.save(n.ben, n.root, "other")
+	n.converge(5 * time.Second)
+	for _, p := range w.peers {
+		rot(p, lost)
+	}
+	newcomer := w.person("newcomer")
+	w.must(n.grant(n.owner, newcomer, n.root, authority.Read))
+	w.within(2*time.Second, "the rest syncs", other.reaches(newcomer))
+	w.run(15 * time.Second)
+	for _, p := range []*peer{n.hosts[0], newcomer} {
+		if got := n.status(p).Incomplete; !slices.Equal(got, []item.ResourceID{next.entry.Resource}) {
+			t.Errorf("%s names %v as incomplete", p, got)
+		}
+	}
+}
