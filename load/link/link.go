@@ -1,0 +1,146 @@
+// Package link carries the traffic between the peers of a load test over real
+// TCP, and adds delay and partitions to it.
+//
+// Each end delays what it sends by half the round trip. A partition is enforced
+// by the end that dialled, in both directions, because only it knows who is at
+// the other end.
+package link
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline/internal/wire"
+)
+
+// firstRetry is when TCP first repeats an unanswered SYN. The wait doubles after that.
+const firstRetry = time.Second
+
+// Fabric is the network as one process sees it.
+type Fabric struct {
+	delay  time.Duration
+	peerAt func(addr string) (peer int, ok bool)
+	cut    atomic.Pointer[cut]
+	// delayed and delays measure how long data was really held back.
+	delayed, delays atomic.Int64
+}
+
+// cut is the partition in force. over is closed when another replaces it.
+type cut struct {
+	sides []byte
+	over  chan struct{}
+}
+
+// New returns a fabric with a round trip. peerAt tells which peer listens at an
+// address; others are never cut off.
+func New(roundTrip time.Duration, peerAt func(addr string) (peer int, ok bool)) *Fabric {
+	f := &Fabric{delay: roundTrip / 2, peerAt: peerAt}
+	f.cut.Store(&cut{over: make(chan struct{})})
+	return f
+}
+
+// Partition lets peers reach each other only if their entries in sides are equal. Nil heals.
+func (f *Fabric) Partition(sides []byte) {
+	close(f.cut.Swap(&cut{sides, make(chan struct{})}).over)
+}
+
+// Held returns for how long writes were held back in all, and how many there
+// were. Those that a partition or a full socket held longer are left out.
+func (f *Fabric) Held() (time.Duration, int64) {
+	return time.Duration(f.delayed.Load()), f.delays.Load()
+}
+
+// blocked returns nil if a and b can talk, and else a channel that closes when that may have changed.
+func (f *Fabric) blocked(a, b int) <-chan struct{} {
+	c := f.cut.Load()
+	if b < 0 || max(a, b) >= len(c.sides) || c.sides[a] == c.sides[b] {
+		return nil
+	}
+	return c.over
+}
+
+// Port is one peer's [wire.Network]. It carries nothing until it is opened.
+type Port struct {
+	fabric   *Fabric
+	peer     int
+	opened   chan struct{}
+	once     sync.Once
+	received atomic.Int64
+}
+
+// Port returns a network for a peer.
+func (f *Fabric) Port(peer int) *Port {
+	return &Port{fabric: f, peer: peer, opened: make(chan struct{})}
+}
+
+// Open lets traffic flow. Until then the caller can subscribe to a peer's
+// events without missing any. It must be called before the peer is closed.
+func (p *Port) Open() { p.once.Do(func() { close(p.opened) }) }
+
+// Received counts the bytes that the peer has read.
+func (p *Port) Received() int64 { return p.received.Load() }
+
+// Dial connects after one round trip. Across a partition it waits as TCP would.
+func (p *Port) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	select {
+	case <-p.opened:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	remote, known := p.fabric.peerAt(addr)
+	if !known {
+		remote = -1
+	}
+	for wait := firstRetry; p.fabric.blocked(p.peer, remote) != nil; wait *= 2 {
+		if err := Sleep(ctx, wait); err != nil {
+			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+		}
+	}
+	if err := Sleep(ctx, 2*p.fabric.delay); err != nil {
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	}
+	raw, err := wire.TCP{}.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return newConn(raw, p, remote), nil
+}
+
+// Listen accepts connections whose writes are delayed.
+func (p *Port) Listen(addr string) (net.Listener, error) {
+	ln, err := wire.TCP{}.Listen(addr)
+	if err != nil {
+		return nil, err
+	}
+	return listener{ln, p}, nil
+}
+
+type listener struct {
+	net.Listener
+	port *Port
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	<-l.port.opened
+	return newConn(raw, l.port, -1), nil
+}
+
+// Sleep waits for d, or returns the error of a context that ends first.
+func Sleep(ctx context.Context, d time.Duration) error {
+	if d <= 0 {
+		return nil
+	}
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,163 @@
+package machine
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/identity"
+	"harborline/load/check"
+	"harborline/load/plan"
+	"harborline/load/worker"
+	"harborline/load/workload"
+)
+
+// check has the checker judge this machine, once every peer is back.
+func (m *machine) check(ctx context.Context) error {
+	run := check.Run{
+		Dir: m.dirs.History(), Machine: m.Index, Machines: len(m.Hosts), Healed: m.start.Add(m.plan.End),
+		Progress: func(text string) { m.say("%s", text) },
+	}
+	control := drillControl{m, m.acquaintances()}
+	for _, id := range m.peers {
+		c := client.New(m.dirs.Home(id))
+		defer c.Close()
+		run.Peers = append(run.Peers, check.Peer{Device: m.plan.Device(id).ID(), Community: m.plan.Community(id), Home: m.dirs.Home(id), Client: c})
+	}
+	community := m.Workload.CommunityPeers
+	for i := range min(community, drillHosts) {
+		run.Hosts = append(run.Hosts, m.plan.Keys.HostCard(plan.PeerID((m.Index+i)%community), m.layout).String())
+	}
+	addFault := func(kind check.FaultKind, span plan.Span) {
+		run.Faults = append(run.Faults, check.Fault{Kind: kind, From: m.start.Add(span.From), To: m.start.Add(span.To)})
+	}
+	for _, f := range m.plan.Faults {
+		if f.Role == workload.Community && f.Kind != workload.Wipe {
+			addFault(check.HostDown, f.Span)
+		}
+	}
+	for _, part := range m.plan.Partitions {
+		addFault(check.Partition, part.Span)
+	}
+	run.Linked = control.linked
+	if len(m.Hosts) == 1 {
+		run.Control = control
+	}
+
+	for _, p := range m.packs {
+		if err := m.awaitPacks(ctx, []*pack{p}, func(s worker.Status) bool { return s.Online == len(p.peers) }); err != nil {
+			return fmt.Errorf("wait for the peers of %s to return: %w", p.name, err)
+		}
+	}
+	m.checkClock(ctx)
+	summary, err := check.Finish(ctx, run)
+	if ctx.Err() != nil {
+		return fmt.Errorf("run the checks: %w", ctx.Err())
+	}
+	if err != nil {
+		m.note("the checks could not be completed: %v", err)
+	}
+	m.mu.Lock()
+	m.summary.Check = summary
+	m.mu.Unlock()
+	if len(m.Hosts) == 1 {
+		return nil
+	}
+	m.say("serving the other machines until they have checked too")
+	return m.sleepUntil(ctx, m.plan.End+check.Linger)
+}
+
+// acquaintances returns the peers that a local history can mention: the local
+// ones, the community peers, and the devices that ever share a space with a local peer.
+func (m *machine) acquaintances() map[identity.DeviceID]plan.PeerID {
+	p := m.plan
+	known := map[identity.DeviceID]plan.PeerID{}
+	add := func(ids ...plan.PeerID) {
+		for _, id := range ids {
+			known[p.Device(id).ID()] = id
+		}
+	}
+	add(m.peers...)
+	for id := range plan.PeerID(m.Workload.CommunityPeers) {
+		add(id)
+	}
+	local := func(id plan.PeerID) bool { return m.layout.Machine(id) == m.Index }
+	for id, space := range p.Spaces {
+		devices := slices.Clone(p.People[space.Owner].Devices)
+		for _, scope := range append([]plan.ScopeID{space.Root}, space.Groups...) {
+			for _, grant := range p.Scopes[scope].Grants {
+				devices = append(devices, p.People[p.Grants[grant].Person].Devices...)
+			}
+		}
+		if slices.ContainsFunc(devices, local) || m.hasHost() && slices.ContainsFunc(p.Hosts(plan.SpaceID(id)), local) {
+			add(devices...)
+		}
+	}
+	return known
+}
+
+// drillControl lets the checker cause faults, and answers its questions about the plan.
+type drillControl struct {
+	*machine
+	peers map[identity.DeviceID]plan.PeerID
+}
+
+func (c drillControl) linked(a, b identity.DeviceID, from, to time.Time) bool {
+	first, knownFirst := c.peers[a]
+	second, knownSecond := c.peers[b]
+	span := plan.Span{From: from.Sub(c.start), To: to.Sub(c.start)}
+	if span.From < 0 {
+		return false // set-up is not in the plan
+	}
+	return knownFirst && knownSecond && c.plan.Linked(first, second, span) && !slices.ContainsFunc(c.summary.Outages, func(outage plan.Span) bool {
+		return span.Overlaps(plan.Span{From: outage.From, To: outage.To + plan.Settle})
+	})
+}
+
+func (c drillControl) packOf(device identity.DeviceID) (*pack, error) {
+	id, known := c.peers[device]
+	for _, p := range c.packs {
+		if known && p.role == workload.Community && p.peers[0] == id {
+			return p, nil
+		}
+	}
+	return nil, fmt.Errorf("%v is not a community peer of this machine", device)
+}
+
+func (c drillControl) Kill(device identity.DeviceID) error {
+	p, err := c.packOf(device)
+	if err != nil {
+		return err
+	}
+	return c.kill(p)
+}
+
+func (c drillControl) Restart(ctx context.Context, device identity.DeviceID) error {
+	p, err := c.packOf(device)
+	if err != nil {
+		return err
+	}
+	if err := c.launch(p); err != nil {
+		return err
+	}
+	return c.awaitPacks(ctx, []*pack{p}, ready)
+}
+
+func (c drillControl) Partition(side []identity.DeviceID) error {
+	sides := make([]byte, len(c.plan.Peers))
+	for _, device := range side {
+		if id, known := c.peers[device]; known {
+			sides[id] = 1
+		}
+	}
+	c.partition(sides)
+	time.Sleep(worker.StatusEvery) // for the workers to read the command
+	return nil
+}
+
+func (c drillControl) Heal() error {
+	c.partition(nil)
+	return nil
+}

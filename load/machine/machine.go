@@ -1,0 +1,241 @@
+package machine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline/load/check"
+	"harborline/load/link"
+	"harborline/load/measure"
+	"harborline/load/plan"
+	"harborline/load/report"
+	"harborline/load/worker"
+	"harborline/load/workload"
+)
+
+// machine is the supervisor of one machine's workers.
+type machine struct {
+	Options
+	plan    *plan.Plan
+	layout  *plan.Layout
+	peers   []plan.PeerID
+	packs   []*pack
+	dirs    worker.Dirs
+	clock   *clock
+	journal *check.Journal
+	began   time.Time
+	abort   context.CancelCauseFunc
+	fsyncs  measure.Series
+
+	sayMu sync.Mutex
+
+	mu      sync.Mutex
+	spawned []*process
+	// start is on this machine's monotonic clock, and zero during set-up.
+	start   time.Time
+	sides   []byte
+	summary report.Summary
+}
+
+// Run does a machine's share of a run. Whatever happens, it leaves no process
+// behind, and no file unless the options ask for that.
+func Run(ctx context.Context, options Options) (report.Summary, error) {
+	if err := options.Validate(); err != nil {
+		return report.Summary{}, err
+	}
+	if len(options.Hosts) == 0 {
+		options.Hosts = []string{privateLoopback()}
+	}
+	if options.Progress == nil {
+		options.Progress = io.Discard
+	}
+	m := &machine{Options: options, began: time.Now(), layout: plan.NewLayout(options.Hosts, options.Port), plan: plan.New(options.Workload)}
+	ctx, m.abort = context.WithCancelCause(ctx)
+	defer m.abort(nil)
+	if last := m.layout.Port(plan.PeerID(len(m.plan.Peers) - 1)); m.Port < 1 || last > maxPort {
+		return report.Summary{}, fmt.Errorf("the peers need ports %d to %d; change --port or use more machines", m.Port, last)
+	}
+	m.peers = m.layout.Share(m.Index, len(m.plan.Peers))
+	m.summary = report.Summary{
+		Format: report.Format, Workload: m.Workload, Plan: m.plan.Fingerprint(), RoundTrip: m.RoundTrip,
+		Machine: m.Index, Machines: len(m.Hosts), Cores: runtime.GOMAXPROCS(0),
+		Roles: map[workload.Role]*report.Usage{workload.Community: {}, workload.Device: {}}, Problems: map[string]int{},
+	}
+	m.makePacks()
+
+	resumed, err := m.makeDirs()
+	if err == nil {
+		err = m.run(ctx, resumed)
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return m.summary, errors.Join(err, m.removeDirs(err == nil))
+}
+
+func (m *machine) run(ctx context.Context, resumed *state) (err error) {
+	if m.ProfileDir != "" {
+		if err := os.MkdirAll(m.ProfileDir, 0o755); err != nil {
+			return err
+		}
+	}
+	if m.journal, err = check.OpenJournal(m.dirs.History()); err != nil {
+		return err
+	}
+	defer m.journal.Close()
+	_, listen := m.layout.Clock(m.Index)
+	if m.clock, err = newClock(listen); err != nil {
+		return err
+	}
+	defer m.clock.socket.Close()
+
+	err = m.supervise(ctx, resumed)
+	m.stopWorkers()
+	if err != nil {
+		return err
+	}
+	m.say("computing the figures")
+	if m.summary.Series, err = measure.Analyse(m.plan, m.peers, m.summary.Outages, m.dirs.Records); err != nil {
+		return err
+	}
+	m.summary.Series[measure.Fsync] = &m.fsyncs
+	return nil
+}
+
+// supervise covers the time in which workers run.
+func (m *machine) supervise(ctx context.Context, resumed *state) error {
+	if resumed != nil {
+		m.summary = resumed.Summary
+		m.clock.offset.Store(int64(m.summary.Clock.Offset))
+	} else {
+		m.setClock(ctx)
+	}
+	var err error
+	if resumed != nil || !m.Start.IsZero() && m.clock.now().After(m.Start) {
+		err = m.rejoin(ctx, resumed)
+	} else {
+		err = m.setUp(ctx)
+	}
+	if err != nil {
+		return err
+	}
+
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithDeadline(ctx, m.start.Add(m.plan.End+checkLimit))
+	defer cancel()
+	if m.OutsideFaults {
+		background.Go(func() { m.keepState(ctx) })
+	}
+	group, during := errgroup.WithContext(ctx)
+	group.Go(func() error { return m.showProgress(during) })
+	group.Go(func() error { return m.probeDisk(during) })
+	group.Go(func() error { return m.followPartitions(during) })
+	for _, p := range m.packs {
+		group.Go(func() error { return m.followFaults(during, p) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return m.check(ctx)
+}
+
+// rejoin starts the workers in the middle of a run: on the data that a crash
+// left, or with none on a machine that replaces a lost one.
+func (m *machine) rejoin(ctx context.Context, resumed *state) error {
+	if !m.OutsideFaults {
+		return fmt.Errorf("--start was %v ago; pick a later time, or pass --outside-faults to join a run as an empty machine", m.clock.now().Sub(m.Start).Round(time.Second))
+	}
+	m.begin(m.clock.local(m.Start))
+	outage := plan.Span{From: -runUp}
+	if resumed != nil {
+		outage.From = resumed.Alive
+	} else {
+		m.note("this machine joined with no data")
+	}
+	m.say("rejoining the run at %v", m.now().Round(time.Millisecond))
+	m.partition(m.plan.Sides(m.now()))
+	for _, p := range m.packs {
+		if err := m.launch(p); err != nil {
+			return err
+		}
+	}
+	starting, cancel := context.WithTimeout(ctx, setUpLimit)
+	defer cancel()
+	err := m.awaitPacks(starting, m.packs, ready)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	outage.To = m.now()
+	m.summary.Outages = append(m.summary.Outages, outage)
+	return err
+}
+
+// begin fixes the start of the load, and tells the workers.
+func (m *machine) begin(start time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.start = start
+	m.broadcast(worker.Command{Start: m.wallStart()})
+}
+
+// wallStart is the start by the wall clock as it is now, which may have been stepped.
+func (m *machine) wallStart() time.Time {
+	if m.start.IsZero() {
+		return time.Time{}
+	}
+	return time.Now().Add(time.Until(m.start))
+}
+
+// now is the time in the plan.
+func (m *machine) now() time.Duration {
+	if m.start.IsZero() {
+		return plan.SetUp
+	}
+	return time.Since(m.start)
+}
+
+func (m *machine) sleepUntil(ctx context.Context, t time.Duration) error {
+	return link.Sleep(ctx, t-m.now())
+}
+
+func (m *machine) keepState(ctx context.Context) {
+	for ctx.Err() == nil {
+		if err := m.saveState(); err != nil {
+			m.say("cannot save the state for a restart: %v", err)
+			_ = link.Sleep(ctx, progressEvery) // the loop ends with ctx
+		}
+		_ = link.Sleep(ctx, 2*pollEvery)
+	}
+}
+
+func poll(ctx context.Context, done func() bool) error {
+	for !done() {
+		if err := link.Sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// say prints a line of progress.
+func (m *machine) say(format string, args ...any) {
+	m.sayMu.Lock()
+	defer m.sayMu.Unlock()
+	fmt.Fprintf(m.Progress, "%6.1fs  %s\n", time.Since(m.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// note prints a line, and keeps it for the report.
+func (m *machine) note(format string, args ...any) {
+	m.say(format, args...)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.summary.Notes = append(m.summary.Notes, fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,131 @@
+// Package measure turns what the workers of one machine observed into series
+// of latencies that are small enough to ship and that merge across machines.
+package measure
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"harborline/load/plan"
+)
+
+// Kind is the kind of an observation.
+type Kind uint8
+
+// The kinds of observation.
+const (
+	// WriteSaved and WriteFailed end the write ID at its author.
+	WriteSaved Kind = iota + 1
+	WriteFailed
+	// ChangeDone and ChangeFailed end the change ID at its signer.
+	ChangeDone
+	ChangeFailed
+	// Delivery is the write ID becoming readable on a device.
+	Delivery
+	// Granted notes a device's byte counts at the moment of a grant to its person.
+	Granted
+	// CutSeen is the revocation of the cascade ID coming into force on a peer.
+	CutSeen
+)
+
+// Observation is one thing that a worker saw.
+type Observation struct {
+	Kind Kind
+	Peer plan.PeerID
+	ID   int32
+	// At counts from the start of the load; it is plan.SetUp before the start is known.
+	At time.Duration
+	// Lag is how late the tool began an operation.
+	Lag time.Duration
+	// Received counts the bytes that the device has read from the network since
+	// it started, and Allowed the bytes that the target allows for what it gained.
+	Received, Allowed int64
+}
+
+const (
+	logPattern = "observed-*.bin"
+	rowSize    = 41
+)
+
+// Log appends observations to a file of its own. It is safe for concurrent use.
+type Log struct {
+	mu     sync.Mutex
+	file   *os.File
+	buffer *bufio.Writer
+}
+
+// NewLog starts a log in dir. Unless it is buffered, what was added survives SIGKILL.
+func NewLog(dir string, buffered bool) (*Log, error) {
+	file, err := os.CreateTemp(dir, logPattern)
+	if err != nil {
+		return nil, fmt.Errorf("start the log of observations: %w", err)
+	}
+	size := 1
+	if buffered {
+		size = 64 << 10
+	}
+	return &Log{file: file, buffer: bufio.NewWriterSize(file, size)}, nil
+}
+
+// Add appends an observation. Close reports a failure.
+func (l *Log) Add(o Observation) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	le := binary.LittleEndian
+	row := append(l.buffer.AvailableBuffer(), byte(o.Kind))
+	row = le.AppendUint32(le.AppendUint32(row, uint32(o.Peer)), uint32(o.ID))
+	for _, v := range [...]int64{int64(o.At), int64(o.Lag), o.Received, o.Allowed} {
+		row = le.AppendUint64(row, uint64(v))
+	}
+	_, _ = l.buffer.Write(row) // the writer keeps its first error
+}
+
+// Close writes what is buffered.
+func (l *Log) Close() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return errors.Join(l.buffer.Flush(), l.file.Close())
+}
+
+// ReadLogs calls visit for each observation in dir. A row that a crash cut short is left out.
+func ReadLogs(dir string, visit func(Observation)) error {
+	paths, err := filepath.Glob(filepath.Join(dir, logPattern))
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if err := readLog(path, visit); err != nil {
+			return fmt.Errorf("read observations: %w", err)
+		}
+	}
+	return nil
+}
+
+func readLog(path string, visit func(Observation)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	reader, le := bufio.NewReaderSize(file, 1<<20), binary.LittleEndian
+	row := make([]byte, rowSize)
+	for {
+		if _, err := io.ReadFull(reader, row); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		visit(Observation{
+			Kind: Kind(row[0]), Peer: plan.PeerID(le.Uint32(row[1:])), ID: int32(le.Uint32(row[5:])),
+			At: time.Duration(le.Uint64(row[9:])), Lag: time.Duration(le.Uint64(row[17:])),
+			Received: int64(le.Uint64(row[25:])), Allowed: int64(le.Uint64(row[33:])),
+		})
+	}
+}

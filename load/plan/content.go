@@ -1,0 +1,187 @@
+package plan
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+
+	"harborline/load/workload"
+)
+
+const (
+	// A blob starts with a marker, then says which blob it is.
+	markerSize = 8
+	headerSize = markerSize + 8
+	// One blob in repeatStep repeats another.
+	repeatStep = 100
+)
+
+// blobID is a write's ID and the index of one of its blobs.
+type blobID uint64
+
+func blobOf(w WriteID, index int) blobID { return blobID(w)<<32 | blobID(index) }
+
+func (b blobID) write() WriteID { return WriteID(b >> 32) }
+
+// Content makes and recognises the bytes of a plan's documents. Any machine can
+// compute any version, so a delivery is compared with what was written without
+// asking its author.
+type Content struct {
+	plan   *Plan
+	block  cipher.Block
+	marker string
+}
+
+// NewContent returns the content of a plan. The marker, of 8 bytes, starts every
+// private blob and path, so that plaintext is easy to find where it must not be.
+func NewContent(p *Plan, marker string) *Content {
+	key := derive(p.Workload.Seed, "content", 0)
+	block, err := aes.NewCipher(key[:16])
+	if err != nil {
+		panic(err) // the key size is valid
+	}
+	return &Content{p, block, marker[:markerSize]}
+}
+
+func (c *Content) public(w WriteID) bool { return c.plan.Scopes[c.plan.ScopeOf(w)].Public }
+
+// draws returns the random source of a blob, with its first draw made: whether it is a repeat.
+func (c *Content) draws(b blobID) (source rand.PCG, repeat bool) {
+	source.Seed(uint64(c.plan.Workload.Seed), uint64(b)*0x9e3779b97f4a7c15)
+	repeat = source.Uint64()%repeatStep == 0
+	return source, repeat
+}
+
+// origin returns the blob whose bytes b has: itself, or one in another space.
+func (c *Content) origin(b blobID) blobID {
+	source, repeat := c.draws(b)
+	if !repeat {
+		return b
+	}
+	p := c.plan
+	for range draws {
+		w := WriteID(source.Uint64() % uint64(b.write()+1))
+		other := blobOf(w, int(source.Uint64()%uint64(p.Writes[w].Blobs)))
+		_, repeatToo := c.draws(other)
+		if !repeatToo && c.public(w) == c.public(b.write()) && p.Scopes[p.ScopeOf(w)].Space != p.Scopes[p.ScopeOf(b.write())].Space {
+			return other
+		}
+	}
+	return b
+}
+
+func (c *Content) size(origin blobID) int {
+	source, _ := c.draws(origin)
+	uniform := (float64(source.Uint64()>>11) + 0.5) / (1 << 53)
+	sizes := c.plan.Workload.BlobBytes
+	size := sizes.Median * math.Exp(sizes.Sigma*math.Sqrt2*math.Erfinv(2*uniform-1))
+	return int(min(max(size, workload.MinBlobBytes), float64(sizes.Max)))
+}
+
+// AppendBlob appends one of a write's blobs to dst.
+func (c *Content) AppendBlob(dst []byte, w WriteID, index int) []byte {
+	origin, start := c.origin(blobOf(w, index)), len(dst)
+	dst = append(dst, make([]byte, c.size(origin))...)
+	blob := dst[start:]
+	var iv [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(iv[:], uint64(origin))
+	cipher.NewCTR(c.block, iv[:]).XORKeyStream(blob, blob)
+	if !c.public(w) {
+		copy(blob, c.marker)
+	}
+	binary.BigEndian.PutUint64(blob[markerSize:], uint64(origin))
+	return dst
+}
+
+// AppendAdded appends all the blobs that a write adds.
+func (c *Content) AppendAdded(dst []byte, w WriteID) []byte {
+	for i := range int(c.plan.Writes[w].Blobs) {
+		dst = c.AppendBlob(dst, w, i)
+	}
+	return dst
+}
+
+// AddedSize is the length of what AppendAdded appends.
+func (c *Content) AddedSize(w WriteID) (size int) {
+	for i := range int(c.plan.Writes[w].Blobs) {
+		size += c.size(c.origin(blobOf(w, i)))
+	}
+	return size
+}
+
+// Kept is how many blobs a write keeps from the start of its document's first version.
+func (c *Content) Kept(w WriteID) int {
+	if doc := c.plan.Docs[c.plan.Writes[w].Doc]; doc.Writes[0] != w {
+		return doc.Kept
+	}
+	return 0
+}
+
+// AppendKept appends the blobs that every version of a document starts with.
+func (c *Content) AppendKept(dst []byte, id DocID) []byte {
+	doc := c.plan.Docs[id]
+	for i := range doc.Kept {
+		dst = c.AppendBlob(dst, doc.Writes[0], i)
+	}
+	return dst
+}
+
+// Identify returns the write to a document that added exactly these bytes. It
+// overwrites scratch, and returns it for the next call.
+func (c *Content) Identify(doc DocID, added, scratch []byte) (WriteID, []byte) {
+	if len(added) < headerSize {
+		return None, scratch
+	}
+	first := blobID(binary.BigEndian.Uint64(added[markerSize:]))
+	candidates := c.plan.Docs[doc].Writes
+	if w := first.write(); w >= 0 && int(w) < len(c.plan.Writes) && c.plan.Writes[w].Doc == doc {
+		candidates = []WriteID{w}
+	}
+	for _, w := range candidates {
+		if c.origin(blobOf(w, 0)) != first {
+			continue
+		}
+		if scratch = c.AppendAdded(scratch[:0], w); bytes.Equal(scratch, added) {
+			return w, scratch
+		}
+	}
+	return None, scratch
+}
+
+// IdentifyWhole is Identify for the whole content of a version.
+func (c *Content) IdentifyWhole(doc DocID, whole []byte) WriteID {
+	first := c.plan.Docs[doc].Writes[0]
+	w, scratch := c.Identify(doc, whole, nil)
+	if w == first {
+		return w
+	}
+	if added, ok := bytes.CutPrefix(whole, c.AppendKept(scratch[:0], doc)); ok {
+		w, _ = c.Identify(doc, added, nil)
+		return w
+	}
+	return None
+}
+
+// Path returns the path of a document.
+func (c *Content) Path(doc DocID) string {
+	prefix := c.marker
+	if c.plan.Scopes[c.plan.Docs[doc].Scope].Public {
+		prefix = "public"
+	}
+	return prefix + pathStem + strconv.Itoa(int(doc))
+}
+
+const pathStem = "-doc-"
+
+// DocAt is the inverse of Path. It ignores the suffix that a path gets when two
+// devices, unaware of each other, both create it.
+func (c *Content) DocAt(path string) (DocID, bool) {
+	_, number, _ := strings.Cut(path, pathStem)
+	doc, err := strconv.Atoi(strings.TrimSuffix(number, strings.TrimLeft(number, "0123456789")))
+	return DocID(doc), err == nil && doc < len(c.plan.Docs)
+}

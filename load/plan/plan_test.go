@@ -1,0 +1,225 @@
+package plan
+
+import (
+	"bytes"
+	"math"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/load/workload"
+)
+
+func example(t testing.TB, name string) workload.Workload {
+	t.Helper()
+	w, err := workload.Load(filepath.Join("..", "..", "workloads", name+".json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func near(t *testing.T, what string, got, want, tolerance float64) {
+	t.Helper()
+	if math.Abs(got-want) > tolerance*want {
+		t.Errorf("%s is %.4g, want %.4g", what, got, want)
+	}
+}
+
+func TestTheSeedFixesThePlan(t *testing.T) {
+	w := example(t, "storm")
+	a, b := New(w), New(w)
+	if a.Keys, b.Keys = nil, nil; !reflect.DeepEqual(a, b) {
+		t.Error("two plans of one seed differ")
+	}
+	if w.Seed++; New(w).Fingerprint() == a.Fingerprint() {
+		t.Error("another seed gives the same plan")
+	}
+}
+
+func TestThePlanHasTheWorkloadsShape(t *testing.T) {
+	w := example(t, "peak").Lasting(20 * time.Second)
+	p := New(w)
+	var timed, public, revocations, online, groups float64
+	for _, write := range p.Writes {
+		if write.Timed() {
+			timed++
+		}
+	}
+	for _, doc := range p.Docs {
+		if p.Scopes[doc.Scope].Public {
+			public++
+		}
+	}
+	for _, c := range p.Changes {
+		if c.Revoke {
+			revocations++
+		}
+	}
+	for id := w.CommunityPeers; id < len(p.Peers); id++ {
+		if _, ok := Find(p.Peers[id].Sessions, p.End-1); ok {
+			online++
+		}
+	}
+	for _, space := range p.Spaces {
+		groups += float64(len(space.Groups))
+	}
+	near(t, "writes", timed, 20*1000, 0.03)
+	near(t, "preloaded documents", float64(len(p.Writes))-timed, 12000, 0)
+	near(t, "new documents", float64(len(p.Docs)-12000)/timed, 0.05, 0.15)
+	near(t, "public documents", public/float64(len(p.Docs)), 0.1, 0.1)
+	near(t, "changes", float64(len(p.Changes)), 20*80, 0.1)
+	near(t, "revocations", revocations/float64(len(p.Changes)), 0.4, 0.1)
+	near(t, "devices online at the end", online, 0.7*3000, 0.01)
+	near(t, "groups", groups, 2000, 0.1)
+	near(t, "the largest space", float64(p.Spaces[0].Size), 50, 0)
+}
+
+func TestOperationsGoToDevicesThatCanDoThem(t *testing.T) {
+	for _, name := range []string{"smoke", "storm", "split"} {
+		for seed := range int64(3) {
+			w := example(t, name)
+			w.Seed = seed
+			p := New(w)
+			runs := func(id PeerID, at time.Duration) bool {
+				run, ok := Find(p.Running(id), at)
+				return ok && run.From <= at-lead
+			}
+			for id, write := range p.Writes {
+				if !write.Timed() {
+					continue
+				}
+				scope, person := p.Scopes[p.ScopeOf(WriteID(id))], p.Peers[write.Author].Person
+				allowed := p.Spaces[scope.Space].Owner == person || slices.ContainsFunc(scope.Grants, func(id GrantID) bool {
+					g := p.Grants[id]
+					return g.Person == person && g.Write && g.Contains(write.At)
+				})
+				if !runs(write.Author, write.At) || allowed == (write.Kind == Unaware) {
+					t.Fatalf("%s, seed %d: %+v goes to a device that is offline or not allowed", name, seed, write)
+				}
+			}
+			for _, c := range p.Changes {
+				if !runs(c.Signer, c.At) {
+					t.Fatalf("%s, seed %d: %+v goes to an offline device", name, seed, c)
+				}
+			}
+			for id := range p.Peers {
+				if _, ok := Find(p.Running(PeerID(id)), p.End+lead); !ok {
+					t.Fatalf("%s, seed %d: peer %d does not return at the end", name, seed, id)
+				}
+			}
+		}
+	}
+}
+
+func TestVictimsComeFromTheNamedSpace(t *testing.T) {
+	p := New(example(t, "storm"))
+	for _, f := range p.Faults {
+		if len(f.Victims) != 1 || !slices.Contains(p.Hosts(0), f.Victims[0]) {
+			t.Errorf("%+v does not hit one of the hosts %v", f, p.Hosts(0))
+		}
+	}
+}
+
+func TestFoundingRecordsGiveThePlannedAccess(t *testing.T) {
+	p := New(example(t, "smoke"))
+	cascade := p.Cascades[0]
+	editor, owner := p.FirstDevice(p.Grants[cascade.Editor].Person), p.FirstDevice(p.Spaces[cascade.Space].Owner)
+	if _, together := p.Together(editor, owner, cascade.At); together {
+		t.Error("the editor is on the owner's side of the partition")
+	}
+	for id, space := range p.Spaces {
+		f, err := p.Found(SpaceID(id))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := f.Records(); err != nil {
+			t.Fatal(err)
+		}
+		if SpaceID(id) == cascade.Space && len(f.graph.Grants()) < cascade.Size {
+			t.Errorf("the cascade's space has %d grants", len(f.graph.Grants()))
+		}
+		for _, scope := range append([]ScopeID{space.Root}, space.Groups...) {
+			for peer := range PeerID(len(p.Peers)) {
+				want := slices.Contains(p.Readers(scope, SetUp), peer)
+				if got := f.graph.DeviceLevel(p.Device(peer).ID(), f.scopes[scope]) >= authority.Read; got != want {
+					t.Errorf("peer %d reads scope %d: %v, planned %v", peer, scope, got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestContentIsRecognisedAndDamageIsNot(t *testing.T) {
+	w := example(t, "storm").Lasting(10 * time.Second)
+	w.Writes.BlobsPerWrite = 1 // so that some writes are nothing but a repeat
+	p := New(w)
+	c := NewContent(p, "12345678")
+	var sizes []int
+	repeats := 0.0
+	for id, write := range p.Writes {
+		id := WriteID(id)
+		added := c.AppendAdded(nil, id)
+		if doc, ok := c.DocAt(c.Path(write.Doc) + " (2)"); !ok || doc != write.Doc {
+			t.Fatalf("the path of document %d leads to %d", write.Doc, doc)
+		}
+		if got, _ := c.Identify(write.Doc, added, nil); got != id {
+			t.Fatalf("write %d was taken for %d", id, got)
+		}
+		if bytes.HasPrefix(added, []byte("12345678")) == c.public(id) {
+			t.Fatalf("write %d has the marker only if it is public", id)
+		}
+		if write.Timed() {
+			if got := c.IdentifyWhole(write.Doc, append(c.AppendKept(nil, write.Doc), added...)); got != id {
+				t.Fatalf("the whole of write %d was taken for %d", id, got)
+			}
+		}
+		added[len(added)-1]++
+		if got, _ := c.Identify(write.Doc, added, nil); got != None {
+			t.Fatalf("a damaged write %d passed as %d", id, got)
+		}
+		for i := range int(write.Blobs) {
+			origin := c.origin(blobOf(id, i))
+			if sizes = append(sizes, c.size(origin)); origin.write() != id {
+				repeats++
+			}
+		}
+	}
+	slices.Sort(sizes)
+	near(t, "the median size", float64(sizes[len(sizes)/2]), 900, 0.05)
+	near(t, "the size at one sigma", float64(sizes[len(sizes)*841/1000]), 900*math.E, 0.05)
+	near(t, "the share of repeats", repeats/float64(len(sizes)), 0.01, 0.3)
+}
+
+func TestLayoutGivesEachPeerOneMachineAndAddress(t *testing.T) {
+	for _, machines := range []int{1, 2, 20, 100} {
+		hosts := make([]string, machines)
+		for i := range hosts {
+			hosts[i] = "m" + strconv.Itoa(i)
+		}
+		l, dealt := NewLayout(hosts, 9000), 0
+		for machine := range machines {
+			for _, id := range l.Share(machine, 333) {
+				if at, ok := l.PeerAt(l.Address(id)); !ok || PeerID(at) != id || l.Machine(id) != machine {
+					t.Fatalf("of %d machines, %d has peer %d at %s", machines, machine, id, l.Address(id))
+				}
+				dealt++
+			}
+		}
+		if dealt != 333 {
+			t.Errorf("%d machines hold %d of 333 peers", machines, dealt)
+		}
+	}
+}
+
+func BenchmarkFullScale(b *testing.B) {
+	w := example(b, "full-scale")
+	b.ReportAllocs()
+	for b.Loop() {
+		New(w)
+	}
+}

@@ -1,0 +1,174 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Settled returns when news of something that happened at t has certainly
+// reached a running peer: after Settle without a partition.
+func (p *Plan) Settled(t time.Duration) time.Duration {
+	for _, part := range p.Partitions {
+		if part.Overlaps(Span{t, t + Settle}) {
+			t = part.To
+		}
+	}
+	return t + Settle
+}
+
+// Running returns the spans in which a peer is on and neither killed nor
+// paused. A wipe ends one span and starts the next.
+func (p *Plan) Running(id PeerID) []Span {
+	spans := p.Peers[id].Sessions
+	for _, f := range p.Peers[id].Faults {
+		spans = Without(spans, p.Faults[f].Span)
+	}
+	return spans
+}
+
+// Without returns spans with a gap cut out of them.
+func Without(spans []Span, gap Span) []Span {
+	var out []Span
+	for _, s := range spans {
+		if s.To <= gap.From || gap.To <= s.From {
+			out = append(out, s)
+			continue
+		}
+		if s.From < gap.From {
+			out = append(out, Span{s.From, gap.From})
+		}
+		if gap.To < s.To {
+			out = append(out, Span{gap.To, s.To})
+		}
+	}
+	return out
+}
+
+// Find returns the span that contains t.
+func Find(spans []Span, t time.Duration) (Span, bool) {
+	for _, s := range spans {
+		if s.Contains(t) {
+			return s, true
+		}
+	}
+	return Span{}, false
+}
+
+// Together reports whether two peers are on the same side at t and have been
+// for Settle, and if so until when they stay there.
+func (p *Plan) Together(a, b PeerID, t time.Duration) (until time.Duration, ok bool) {
+	until = Forever
+	for _, part := range p.Partitions {
+		switch {
+		case part.CutOff[a] == part.CutOff[b]:
+		case t < part.From:
+			until = min(until, part.From)
+		case t < part.To+Settle:
+			return 0, false
+		}
+	}
+	return until, true
+}
+
+// Linked reports whether two peers are running, caught up and on the same side for all of a span.
+// A peer is linked to itself whenever it runs.
+func (p *Plan) Linked(a, b PeerID, span Span) bool {
+	for _, id := range [...]PeerID{a, b} {
+		if run, ok := Find(p.Running(id), span.From); !ok || a != b && span.From < run.From+Settle || run.To < span.To {
+			return false
+		}
+	}
+	until, ok := p.Together(a, b, span.From)
+	return ok && span.To <= until
+}
+
+// Sides labels each peer at time t, such that peers reach each other only if
+// their labels are equal. It is nil outside partitions.
+func (p *Plan) Sides(t time.Duration) []byte {
+	var sides []byte
+	for _, part := range p.Partitions {
+		if !part.Contains(t) {
+			continue
+		}
+		if sides == nil {
+			sides = make([]byte, len(p.Peers))
+		}
+		for id, cut := range part.CutOff {
+			if sides[id] <<= 1; cut {
+				sides[id]++
+			}
+		}
+	}
+	return sides
+}
+
+// Access returns, for each scope, the disjoint spans in which a person may read it.
+func (p *Plan) Access(person PersonID) map[ScopeID][]Span {
+	access := map[ScopeID][]Span{}
+	for _, id := range p.People[person].Owns {
+		space := p.Spaces[id]
+		for _, scope := range append([]ScopeID{space.Root, space.Public}, space.Groups...) {
+			access[scope] = []Span{{SetUp, Forever}}
+		}
+	}
+	for _, id := range p.People[person].Grants {
+		if g := p.Grants[id]; g.From < g.To {
+			for _, scope := range [...]ScopeID{g.Scope, p.Spaces[p.Scopes[g.Scope].Space].Public} {
+				access[scope] = union(access[scope], g.Span)
+			}
+		}
+	}
+	return access
+}
+
+func union(spans []Span, more Span) []Span {
+	spans = append(spans, more)
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	out := spans[:1]
+	for _, s := range spans[1:] {
+		if last := &out[len(out)-1]; s.From <= last.To {
+			last.To = max(last.To, s.To)
+		} else {
+			out = append(out, s)
+		}
+	}
+	return out
+}
+
+// Readers returns the devices that may read a scope at time t.
+func (p *Plan) Readers(scope ScopeID, t time.Duration) []PeerID {
+	space := p.Spaces[p.Scopes[scope].Space]
+	scopes := []ScopeID{scope}
+	if scope == space.Public {
+		scopes = append([]ScopeID{space.Root}, space.Groups...)
+	}
+	devices := slices.Clone(p.People[space.Owner].Devices)
+	for _, s := range scopes {
+		for _, id := range p.Scopes[s].Grants {
+			if g := p.Grants[id]; g.Contains(t) {
+				devices = append(devices, p.People[g.Person].Devices...)
+			}
+		}
+	}
+	slices.Sort(devices)
+	return slices.Compact(devices)
+}
+
+// Isolated reports whether a fault leaves the author of a write with no other
+// permitted peer in reach, so that nothing could save it.
+func (p *Plan) Isolated(id WriteID) bool {
+	w, scope := p.Writes[id], p.ScopeOf(id)
+	inFault := slices.ContainsFunc(p.Partitions, func(part Partition) bool { return part.Contains(w.At) }) ||
+		slices.ContainsFunc(p.Faults, func(f Fault) bool { return f.Contains(w.At) })
+	if !inFault {
+		return false
+	}
+	inReach := func(peer PeerID) bool {
+		_, running := Find(p.Running(peer), w.At)
+		return running && peer != w.Author && !slices.ContainsFunc(p.Partitions, func(part Partition) bool {
+			return part.Contains(w.At) && part.CutOff[peer] != part.CutOff[w.Author]
+		})
+	}
+	return !slices.ContainsFunc(p.Hosts(p.Scopes[scope].Space), inReach) && !slices.ContainsFunc(p.Readers(scope, w.At), inReach)
+}

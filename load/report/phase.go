@@ -1,0 +1,188 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline/load/check"
+	"harborline/load/measure"
+	"harborline/load/plan"
+	"harborline/load/workload"
+)
+
+const (
+	// smallWrite is the size up to which the targets hold.
+	smallWrite = 64 << 10
+	// failover is how long the target for a lost host applies.
+	failover = 5 * time.Second
+	// inFlight opens a fault's phase early, for the writes that it catches on their way.
+	inFlight = 200 * time.Millisecond
+
+	firstDocumentTarget = time.Second
+	currentTarget       = 10 * time.Second
+	spreadTarget        = time.Second
+	convergenceTarget   = 10 * time.Second
+)
+
+// condition is a row of the table of targets. Where phases overlap, the later condition counts.
+type condition int
+
+const (
+	steady condition = iota
+	busy
+	hostLost
+	divided // no target
+)
+
+func (c condition) targets(rtt time.Duration) (saved, delivered Number) {
+	switch c {
+	case steady:
+		return millis(rtt + 25*time.Millisecond), millis(2*rtt + 50*time.Millisecond)
+	case busy:
+		return millis(rtt + 250*time.Millisecond), millis(2*rtt + time.Second)
+	case hostLost:
+		return millis(time.Second), millis(2 * time.Second)
+	}
+	return 0, 0
+}
+
+// window is the time that an event colours.
+type window struct {
+	name string
+	plan.Span
+	condition condition
+}
+
+// windowsOf returns the windows of a run's events, in order of time.
+func windowsOf(p *plan.Plan, imports measure.Series, outages []plan.Span) []window {
+	var windows []window
+	add := func(name string, c condition, from, length time.Duration) {
+		windows = append(windows, window{fmt.Sprintf("%s at %.4g s", name, from.Seconds()), plan.Span{From: from, To: min(from+length, p.End)}, c})
+	}
+	for _, e := range p.Workload.Events {
+		at, length := e.At.Duration(), e.For.Duration()
+		switch name := string(e.Kind); {
+		case e.Kind == workload.Burst:
+			add(name, busy, at, length)
+		case e.Kind == workload.Reconnect:
+			add(name, busy, at, plan.Settle)
+		case e.Kind == workload.Cascade:
+			add(name, busy, at, failover)
+		case e.Kind == workload.Partition:
+			add(name, divided, at, length)
+			if at+length < p.End {
+				add("healing", divided, at+length, plan.Settle)
+			}
+		case e.Role == workload.Community:
+			add(name+" host", hostLost, at, failover)
+		case e.Role == workload.Device:
+			add(name+" device", steady, at, failover)
+		}
+	}
+	for i, imp := range p.Imports {
+		took := figureOf(imports, func(key int32) bool { return int(key) == i }).Max
+		add("import", busy, imp.At, time.Duration(min(took, millis(p.End))*Number(time.Millisecond)))
+	}
+	slices.SortFunc(outages, func(a, b plan.Span) int { return cmp.Compare(a.From, b.From) })
+	for _, outage := range outages {
+		if outage.From = max(outage.From, 0); outage.From < p.End {
+			add("outage", hostLost, outage.From, outage.To-outage.From+failover)
+		}
+	}
+	slices.SortStableFunc(windows, func(a, b window) int { return cmp.Compare(a.From, b.From) })
+	return windows
+}
+
+// windowAt returns the index of the window that a moment belongs to, or -1.
+func windowAt(windows []window, t time.Duration) int {
+	best := -1
+	for i, w := range windows {
+		if w.condition >= hostLost {
+			w.From -= inFlight
+		}
+		if w.Contains(t) && (best < 0 || w.condition >= windows[best].condition) {
+			best = i
+		}
+	}
+	return best
+}
+
+// Phase is the writes of one condition. Every timed write is in exactly one.
+type Phase struct {
+	Name      string `json:"name"`
+	Saved     Figure `json:"saved_ms"`
+	Delivered Figure `json:"delivered_ms"`
+}
+
+func (m *merger) phases() []Phase {
+	p := m.plan
+	rows := slices.Concat([]window{{name: "steady"}}, m.windows, []window{{name: "writes over 64 KiB", condition: divided}, {name: "no peer in reach", condition: divided}})
+	content := plan.NewContent(p, check.Marker)
+	row := make([]int, len(p.Writes))
+	for id, w := range p.Writes {
+		switch id := plan.WriteID(id); {
+		case !w.Timed():
+		case p.Isolated(id):
+			row[id] = len(rows) - 1
+		case content.AddedSize(id) > smallWrite:
+			row[id] = len(rows) - 2
+		default:
+			row[id] = 1 + windowAt(m.windows, w.At)
+		}
+	}
+	var phases []Phase
+	for i, r := range rows {
+		wanted := func(key int32) bool { return row[key] == i }
+		saved, delivered := r.condition.targets(m.roundTrip)
+		phase := Phase{r.name, figureOf(m.series[measure.Saved], wanted).against(saved), figureOf(m.series[measure.Delivered], wanted).against(delivered)}
+		if phase.Saved.Count > 0 {
+			phases = append(phases, phase)
+		}
+	}
+	return phases
+}
+
+// CatchUp is how devices caught up for one reason.
+type CatchUp struct {
+	Name          string `json:"name"`
+	FirstDocument Figure `json:"first_document_ms"`
+	FullyCurrent  Figure `json:"fully_current_ms"`
+	// Bytes is what a device received, as a share of what the target allows.
+	Bytes Figure `json:"bytes_of_allowed"`
+}
+
+// catchUps splits each cause by what else was going on. The targets hold while the network is whole.
+func (m *merger) catchUps() []CatchUp {
+	p := m.plan
+	const whole, apart, ending = "", " in a partition", " after the load"
+	var all []CatchUp
+	for _, cause := range measure.Causes() {
+		for _, when := range []string{whole, apart, ending} {
+			wanted := func(key int32) bool {
+				switch t := time.Duration(key) * time.Millisecond; {
+				case t >= p.End:
+					return when == ending
+				case slices.ContainsFunc(p.Partitions, func(part plan.Partition) bool { return part.Contains(t) }):
+					return when == apart
+				}
+				return when == whole
+			}
+			c := CatchUp{
+				Name: string(cause) + when, FirstDocument: figureOf(m.series[cause.FirstDocument()], wanted),
+				FullyCurrent: figureOf(m.series[cause.Current()], wanted), Bytes: figureOf(m.series[cause.Bytes()], wanted),
+			}
+			if when != apart {
+				c.FullyCurrent, c.Bytes = c.FullyCurrent.against(millis(currentTarget)), c.Bytes.against(1)
+				if cause == measure.Reconnect || cause == measure.Grant {
+					c.FirstDocument = c.FirstDocument.against(millis(firstDocumentTarget))
+				}
+			}
+			if c.FirstDocument.Count > 0 {
+				all = append(all, c)
+			}
+		}
+	}
+	return all
+}

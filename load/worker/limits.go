@@ -1,0 +1,21 @@
+package worker
+
+import "time"
+
+const (
+	// maxInFlight bounds a worker's open requests, and so its descriptors, when
+	// the product falls behind. Those that wait are still timed from their schedule.
+	maxInFlight = 2000
+	// maxReads bounds the versions being read back whole.
+	maxReads = 64
+	// maxProblems bounds the distinct causes of failure that are kept.
+	maxProblems = 16
+	// timeout is how long after its scheduled start an operation is given up.
+	timeout = 30 * time.Second
+	// preparation is how long before its start an operation is made ready.
+	preparation = 200 * time.Millisecond
+	// StatusEvery is how often a worker reports.
+	StatusEvery = 250 * time.Millisecond
+	// seeds is how many community peers each peer is told of.
+	seeds = 3
+)

@@ -1,0 +1,99 @@
+// Package worker is one process of a load test: it runs a community peer or a
+// pack of devices, and makes those devices do their part of the plan.
+//
+// Its supervisor, on the same machine, writes a Config and then Commands to its
+// standard input, and reads a Status a few times a second from its standard
+// output, all as lines of JSON. The worker stops when its input closes.
+package worker
+
+import (
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"harborline/internal/identity"
+	"harborline/load/plan"
+	"harborline/load/workload"
+)
+
+// Dirs says where a machine keeps its files.
+type Dirs struct {
+	// Data holds the peers' homes.
+	Data string
+	// Records holds the tool's observations, the checker's history and logs.
+	Records string
+}
+
+// Home returns a peer's home.
+func (d Dirs) Home(id plan.PeerID) string { return filepath.Join(d.Data, "p"+strconv.Itoa(int(id))) }
+
+// History returns the directory of the checker's journals.
+func (d Dirs) History() string { return filepath.Join(d.Records, "history") }
+
+// Config is what a worker needs to start.
+type Config struct {
+	Dirs
+	Workload  workload.Workload
+	Hosts     []string
+	Port      int
+	RoundTrip time.Duration
+	// Peers is one community peer, or some devices.
+	Peers []plan.PeerID
+	// Editors are the people whom the plan's cascades revoke.
+	Editors []identity.PersonID
+	// Crashes is set if the process may be killed, and must not buffer its observations.
+	Crashes bool
+	// Profile is a file for a CPU profile of the load.
+	Profile string
+	// Verbose makes peers log everything, and not only warnings.
+	Verbose bool
+}
+
+// Command changes the state of the run. Fields that are not set stay as they
+// are. The first command starts the peers, so a worker can be made ready ahead of a restart.
+type Command struct {
+	// Rest ends set-up: the devices that start offline stop.
+	Rest bool `json:",omitempty"`
+	// Start is when the load starts, by this machine's wall clock as it is now.
+	Start time.Time `json:",omitzero"`
+	// Sides replaces the partition; see link.Fabric.Partition.
+	Sides *[]byte `json:",omitempty"`
+}
+
+// Status is a worker's state. Counts run from the start of the process.
+type Status struct {
+	// Ready is set once its peers first run, and Rested once it has obeyed Rest.
+	Ready, Rested bool
+	Online        int
+	// Unloaded counts the preloaded documents that its devices still lack.
+	Unloaded int64
+	Counts
+	Memory int64
+	// Problems counts failed operations by their cause.
+	Problems map[string]int `json:",omitempty"`
+}
+
+// Counts are the totals that add up across workers.
+type Counts struct {
+	Saved      int64 `json:"saved"`
+	SavedBlobs int64 `json:"saved_blobs"`
+	Failed     int64 `json:"failed"`
+	Changes    int64 `json:"changes"`
+	Deliveries int64 `json:"deliveries"`
+	// Delayed is for how long Delays network writes were held back in all.
+	Delayed time.Duration `json:"delayed_ns"`
+	Delays  int64         `json:"delays"`
+	CPU     time.Duration `json:"cpu_ns"`
+}
+
+// Add adds times the other counts.
+func (c *Counts) Add(o Counts, times int64) {
+	c.Saved += times * o.Saved
+	c.SavedBlobs += times * o.SavedBlobs
+	c.Failed += times * o.Failed
+	c.Changes += times * o.Changes
+	c.Deliveries += times * o.Deliveries
+	c.Delayed += time.Duration(times * int64(o.Delayed))
+	c.Delays += times * o.Delays
+	c.CPU += time.Duration(times * int64(o.CPU))
+}

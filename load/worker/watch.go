@@ -1,0 +1,91 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"harborline/client"
+	"harborline/internal/item"
+	"harborline/load/measure"
+	"harborline/load/plan"
+)
+
+// watch compares each version that becomes readable on the device with what
+// was written, and notes when it came.
+func (m *member) watch(ctx context.Context, l *life, events *client.Events) {
+	defer events.Close()
+	content := m.writer.content
+	for {
+		e, err := events.Next()
+		if err != nil {
+			if ctx.Err() == nil && !l.stopping.Load() {
+				m.problem(m.id, "follow events", err)
+			}
+			return
+		}
+		o := measure.Observation{Kind: measure.Delivery, Peer: m.id, At: m.now(), Received: l.port.Received()}
+		if e.Kind == client.EventMissed {
+			m.problem(m.id, "follow events", fmt.Errorf("%d were dropped, and count as lost", e.Missed))
+		}
+		doc, planned := content.DocAt(e.Path)
+		if !planned { // the checker's drill writes documents of its own
+			continue
+		}
+		if len(e.Chunks) == 0 || e.ChunksOmitted {
+			l.watching.Go(func() { m.readBack(ctx, l, e, doc, o) })
+			continue
+		}
+		added, scratch := buffers.Get().(*[]byte), buffers.Get().(*[]byte)
+		*added = (*added)[:0]
+		for _, chunk := range e.Chunks {
+			*added = append(*added, chunk.Data...)
+		}
+		var write plan.WriteID
+		write, *scratch = content.Identify(doc, *added, *scratch)
+		m.delivered(l, e, write, o, measure.Allowance(len(*added), len(e.Chunks)))
+		buffers.Put(added)
+		buffers.Put(scratch)
+	}
+}
+
+// readBack fetches a version whose event did not carry its chunks.
+func (m *member) readBack(ctx context.Context, l *life, e client.Event, doc plan.DocID, o measure.Observation) {
+	m.reads <- struct{}{}
+	defer func() { <-m.reads }()
+	whole, err := m.client.ReadAll(ctx, client.Doc{Scope: e.Space + "/" + e.Scope, Resource: e.Resource}, e.Version)
+	if err != nil {
+		if ctx.Err() == nil && !l.stopping.Load() {
+			m.problem(m.id, "read a delivered version", err)
+		}
+		return
+	}
+	var allowance int64
+	write := m.writer.content.IdentifyWhole(doc, whole)
+	if write != plan.None {
+		allowance = measure.Allowance(m.writer.content.AddedSize(write), int(m.plan.Writes[write].Blobs))
+	}
+	m.delivered(l, e, write, o, allowance)
+}
+
+func (m *member) delivered(l *life, e client.Event, write plan.WriteID, o measure.Observation, allowance int64) {
+	if write == plan.None {
+		version, _ := item.ParseID(e.Version) // a garbled ID is still a mismatch
+		m.journal.Mismatch(m.device().ID(), version)
+		m.problem(m.id, "compare a delivered version", errors.New("nobody wrote these bytes to "+e.Path))
+		return
+	}
+	o.ID, o.Allowed = int32(write), l.allowed.Add(allowance)
+	m.observed.Add(o)
+	if !e.Own {
+		m.deliveries.Add(1)
+	}
+	if m.plan.Writes[write].Kind == plan.Preloaded {
+		m.lacksMu.Lock()
+		defer m.lacksMu.Unlock()
+		if m.lacks[write] {
+			delete(m.lacks, write)
+			m.unloaded.Add(-1)
+		}
+	}
+}

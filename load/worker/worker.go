@@ -1,0 +1,249 @@
+package worker
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"os"
+	"regexp"
+	"runtime"
+	"runtime/pprof"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline/load/check"
+	"harborline/load/link"
+	"harborline/load/measure"
+	"harborline/load/plan"
+)
+
+// worker is the state of the process.
+type worker struct {
+	Config
+	keys     *plan.Keys
+	layout   *plan.Layout
+	fabric   *link.Fabric
+	journal  *check.Journal
+	observed *measure.Log
+	log      *slog.Logger
+	members  map[plan.PeerID]*member
+
+	// A community peer's worker has no plan.
+	plan   *plan.Plan
+	writer *Writer
+	reads  chan struct{}
+
+	// began is when the peers first started. Operations before it were an earlier process's.
+	began         time.Duration
+	start         atomic.Pointer[time.Time]
+	ready, rested atomic.Bool
+
+	online, unloaded, saved, savedBlobs, failed, changes, deliveries atomic.Int64
+
+	mu       sync.Mutex
+	problems map[string]int
+}
+
+// Run is the whole life of a worker process.
+func Run(ctx context.Context, in io.Reader, out, logs io.Writer) error {
+	commands := json.NewDecoder(in)
+	var config Config
+	if err := commands.Decode(&config); err != nil {
+		return fmt.Errorf("read the configuration (a worker is started by `harborline-load run`): %w", err)
+	}
+	w, err := newWorker(config, logs)
+	if err != nil {
+		return err
+	}
+	var first Command
+	if err = commands.Decode(&first); err == nil {
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return w.report(ctx, out) })
+		group.Go(func() error { return w.obey(ctx, group, first, commands) })
+		err = group.Wait()
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return errors.Join(err, w.observed.Close(), w.journal.Close())
+}
+
+func newWorker(config Config, logs io.Writer) (*worker, error) {
+	level := slog.LevelWarn
+	if config.Verbose {
+		level = slog.LevelDebug
+	}
+	w := &worker{
+		Config: config, keys: plan.NewKeys(config.Workload.Seed), layout: plan.NewLayout(config.Hosts, config.Port),
+		log:     slog.New(slog.NewTextHandler(logs, &slog.HandlerOptions{Level: level})),
+		members: map[plan.PeerID]*member{}, problems: map[string]int{}, reads: make(chan struct{}, maxReads),
+	}
+	w.fabric = link.New(config.RoundTrip, w.layout.PeerAt)
+	var err error
+	if w.journal, err = check.OpenJournal(config.History()); err != nil {
+		return nil, err
+	}
+	if w.observed, err = measure.NewLog(config.Records, !config.Crashes); err != nil {
+		return nil, errors.Join(err, w.journal.Close())
+	}
+	if int(config.Peers[0]) >= config.Workload.CommunityPeers {
+		w.plan = plan.New(config.Workload)
+		w.keys, w.writer = w.plan.Keys, NewWriter(w.plan, w.journal)
+	}
+	return w, nil
+}
+
+// setStart ties the start to the monotonic clock, so that the run survives a step of the wall clock.
+func (w *worker) setStart(wall time.Time) {
+	if !wall.IsZero() && w.start.Load() == nil {
+		start := time.Now().Add(time.Until(wall))
+		w.start.Store(&start)
+	}
+}
+
+// now is the time in the plan.
+func (w *worker) now() time.Duration {
+	if start := w.start.Load(); start != nil {
+		return time.Since(*start)
+	}
+	return plan.SetUp
+}
+
+// sleepUntil waits for a time in the plan, and reports whether it came before ctx ended.
+func (w *worker) sleepUntil(ctx context.Context, t time.Duration) bool {
+	return link.Sleep(ctx, t-w.now()) == nil
+}
+
+// obey starts the peers, and follows commands until they end.
+func (w *worker) obey(ctx context.Context, group *errgroup.Group, c Command, decoder *json.Decoder) error {
+	w.setStart(c.Start)
+	if w.began = w.now(); c.Sides != nil {
+		w.fabric.Partition(*c.Sides)
+	}
+	for _, id := range w.Peers {
+		w.members[id] = w.newMember(id)
+	}
+	commands, ended := make(chan Command), make(chan error, 1)
+	go func() {
+		for {
+			var c Command
+			if err := decoder.Decode(&c); err != nil {
+				ended <- err
+				return
+			}
+			w.setStart(c.Start)
+			commands <- c
+		}
+	}()
+	group.Go(func() error {
+		select {
+		case err := <-ended:
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+	})
+
+	if err := w.eachMember(func(m *member) error { return m.boot(ctx) }); err != nil {
+		return err
+	}
+	w.ready.Store(true)
+	for {
+		if c.Rest {
+			if err := w.eachMember((*member).rest); err != nil {
+				return err
+			}
+			w.rested.Store(true)
+		}
+		if !c.Start.IsZero() {
+			w.play(ctx, group)
+		}
+		select {
+		case c = <-commands:
+		case <-ctx.Done():
+			return nil
+		}
+		if c.Sides != nil {
+			w.fabric.Partition(*c.Sides)
+		}
+	}
+}
+
+func (w *worker) eachMember(do func(*member) error) error {
+	var group errgroup.Group
+	group.SetLimit(4 * runtime.GOMAXPROCS(0))
+	for _, id := range w.Peers {
+		group.Go(func() error { return do(w.members[id]) })
+	}
+	return group.Wait()
+}
+
+// play follows the plan from the present moment.
+func (w *worker) play(ctx context.Context, group *errgroup.Group) {
+	if w.Profile != "" {
+		group.Go(func() error { return w.profile(ctx) })
+	}
+	if w.plan == nil {
+		return
+	}
+	for _, m := range w.members {
+		group.Go(func() error { return m.followSessions(ctx) })
+	}
+	group.Go(func() error { w.drive(ctx); return nil })
+}
+
+func (w *worker) profile(ctx context.Context) error {
+	if !w.sleepUntil(ctx, 0) {
+		return nil
+	}
+	file, err := os.Create(w.Profile)
+	if err != nil {
+		return err
+	}
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	w.sleepUntil(ctx, w.Workload.Duration.Duration())
+	pprof.StopCPUProfile()
+	return file.Close()
+}
+
+func (w *worker) report(ctx context.Context, out io.Writer) error {
+	for encoder := json.NewEncoder(out); link.Sleep(ctx, StatusEvery) == nil; {
+		s := Status{
+			Ready: w.ready.Load(), Rested: w.rested.Load(), Online: int(w.online.Load()), Unloaded: w.unloaded.Load(),
+			Counts: Counts{Saved: w.saved.Load(), SavedBlobs: w.savedBlobs.Load(), Failed: w.failed.Load(), Changes: w.changes.Load(), Deliveries: w.deliveries.Load()},
+		}
+		s.Delayed, s.Delays = w.fabric.Held()
+		s.CPU, s.Memory = Usage()
+		w.mu.Lock()
+		s.Problems = maps.Clone(w.problems)
+		w.mu.Unlock()
+		if err := encoder.Encode(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// particulars matches what makes two messages about one cause differ.
+var particulars = regexp.MustCompile(`[0-9a-f]{8,}|\d+`)
+
+// problem logs a failure, and counts it by its cause.
+func (w *worker) problem(id plan.PeerID, doing string, err error) {
+	w.log.Warn(doing, "peer", id, "t", w.now(), "error", err)
+	cause := fmt.Sprintf("%s: %.160s", doing, particulars.ReplaceAllString(err.Error(), "#"))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.problems[cause] == 0 && len(w.problems) >= maxProblems {
+		cause = "other failures"
+	}
+	w.problems[cause]++
+}
