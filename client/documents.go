@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -155,6 +156,18 @@ type Content struct {
 	Size     int64
 }
 
+// wholeBody explains a body that stops short: once it has begun, that is the peer's only way to fail.
+type wholeBody struct{ io.ReadCloser }
+
+func (b wholeBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = Errorf(CodeDamaged, "the content ended early: part of it is damaged, or the peer stopped").
+			WithHint("run `harborline verify`, which repairs the store from other peers, and try again")
+	}
+	return n, err
+}
+
 // Get opens a version of a document, or the current one if version is empty.
 // The caller closes it.
 func (c *Client) Get(ctx context.Context, doc Doc, version string) (*Content, error) {
@@ -163,7 +176,7 @@ func (c *Client) Get(ctx context.Context, doc Doc, version string) (*Content, er
 		return nil, err
 	}
 	return &Content{
-		ReadCloser: resp.Body,
+		ReadCloser: wholeBody{resp.Body},
 		Resource:   resp.Header.Get(HeaderResource),
 		Version:    resp.Header.Get(HeaderVersion),
 		Size:       resp.ContentLength,

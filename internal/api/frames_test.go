@@ -16,7 +16,7 @@ func TestBadCommitsAreRefused(t *testing.T) {
 	}{
 		"empty":           {"", client.CodeInvalid},
 		"no newline":      {`{"pieces":[]}`, client.CodeInvalid},
-		"unknown field":   {`{"peices":[]}` + "\n", client.CodeInvalid},
+		"unknown field":   {`{"parts":[]}` + "\n", client.CodeInvalid},
 		"short data":      {`{"pieces":[{"size":5}]}` + "\nabc", client.CodeInvalid},
 		"extra data":      {`{"pieces":[{"size":1}]}` + "\nabc", client.CodeInvalid},
 		"negative size":   {`{"pieces":[{"size":-1}]}` + "\n", client.CodeInvalid},

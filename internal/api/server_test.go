@@ -76,7 +76,7 @@ func TestBadRequestsGetTypedErrors(t *testing.T) {
 		{"GET", "/v1/documents?scope=elsewhere", "", 404},
 		{"GET", "/v1/content?scope=desk&path=none", "", 404},
 		{"GET", "/v1/content?scope=desk&resource=12", "", 400},
-		{"POST", "/v1/spaces", `{"nmae":"x"}`, 400},
+		{"POST", "/v1/spaces", `{"title":"x"}`, 400},
 		{"POST", "/v1/spaces", `{"name":"x"} {}`, 400},
 		{"POST", "/v1/spaces", `{"name":"desk"}`, 409},
 		{"POST", "/v1/spaces", `{"name":"` + strings.Repeat("x", 5<<20) + `"}`, 413},

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"io"
 	"net/http"
 
 	"harborline/client"
@@ -26,6 +27,14 @@ func waiting[Out any](method, path, summary string, params []param, in body, op 
 	}
 }
 
+// sized tells the chunker how much to expect, so that a small write gets small buffers.
+type sized struct {
+	io.Reader
+	size int64
+}
+
+func (s sized) Len() int { return int(min(s.size, 1<<30)) }
+
 func writeRoutes() []route {
 	version := param{"version", "A version's ID, or a unique start of it.", true}
 	base := param{"base", "If another version than this is current, the answer is a conflict.", false}
@@ -33,7 +42,11 @@ func writeRoutes() []route {
 	return []route{
 		waiting(http.MethodPut, "/v1/content", "Write a version", writeParams, body{contentType: client.ContentBinary},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
-				return c.peer.Put(c.ctx, c.doc(), c.r.Body, opts)
+				var content io.Reader = c.r.Body
+				if c.r.ContentLength >= 0 {
+					content = sized{content, c.r.ContentLength}
+				}
+				return c.peer.Put(c.ctx, c.doc(), content, opts)
 			}),
 		waiting(http.MethodPost, "/v1/commit", "Write a version from the application's own chunks", writeParams,
 			body{client.ContentFrames, new(client.CommitHeader)},

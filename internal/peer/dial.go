@@ -16,7 +16,9 @@ import (
 // a member at the addresses that it announced or else through a splice.
 func (p *Peer) dial(ctx context.Context, space authority.SpaceID, device identity.DeviceID) (*wire.Conn, error) {
 	if _, listed := p.mesh.Address(device); listed {
-		return p.mesh.Dial(ctx, device)
+		conn, err := p.mesh.Dial(ctx, device)
+		p.noteAnswer(device, err)
+		return conn, err
 	}
 	if space == (authority.SpaceID{}) { // a lone question: any space that knows the device will do
 		space = p.spaceShared(device)
@@ -46,6 +48,15 @@ func (p *Peer) dial(ctx context.Context, space authority.SpaceID, device identit
 		return nil, mesh.ErrNoAddress
 	}
 	return p.dialMember(ctx, person, device, addresses)
+}
+
+// noteAnswer remembers how the last attempt to reach a community peer went.
+func (p *Peer) noteAnswer(device identity.DeviceID, err error) {
+	if err != nil {
+		p.unanswered.Store(device, true)
+	} else {
+		p.unanswered.Delete(device)
+	}
 }
 
 // spaceShared returns a space that has a record of a device, or the zero ID.

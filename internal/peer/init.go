@@ -94,7 +94,7 @@ func (p *Peer) Identity() client.Identity {
 
 // Card returns this person's current card.
 func (p *Peer) Card() identity.Card {
-	return ownCard(p.device, p.card, p.home.Settings.Get(), p.addresses)
+	return ownCard(p.device, p.card, p.home.Settings.Get(), p.ownAddresses())
 }
 
 func describeSelf(device *identity.Device, card identity.Card, settings home.Settings) client.Identity {

@@ -39,7 +39,6 @@ func (p *Peer) Follow(link Link) error {
 	}); err != nil {
 		return err
 	}
-	p.upkeep.mark(link.Space)
 	return p.fetchSpace(link)
 }
 

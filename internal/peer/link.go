@@ -107,15 +107,17 @@ func (p *Peer) linkTo(space authority.SpaceID) Link {
 		return link
 	}
 	link.Member = &LinkMember{Person: p.device.Person(), Device: p.device.ID()}
-	if !p.mayReachHost(link.Hosts) && allDialable(p.addresses) {
-		link.Member.Addresses = p.addresses
+	if addresses := p.ownAddresses(); !slices.ContainsFunc(link.Hosts, p.seemsUp()) && allDialable(addresses) {
+		link.Member.Addresses = addresses
 	}
 	return link
 }
 
-// mayReachHost reports whether the directory lists one of the hosts, and not as down.
-func (p *Peer) mayReachHost(hosts []LinkHost) bool {
-	return slices.ContainsFunc(p.mesh.Directory(), func(entry mesh.Entry) bool {
-		return !entry.Down && slices.ContainsFunc(hosts, func(host LinkHost) bool { return host.Key == entry.Key })
-	})
+// seemsUp returns a test of whether the directory lists a host as live, and no dial has said otherwise.
+func (p *Peer) seemsUp() func(LinkHost) bool {
+	directory := p.mesh.Directory()
+	return func(host LinkHost) bool {
+		_, failed := p.unanswered.Load(host.Key)
+		return !failed && slices.ContainsFunc(directory, func(entry mesh.Entry) bool { return entry.Key == host.Key && !entry.Down })
+	}
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"errors"
 	"strings"
 
@@ -17,17 +18,34 @@ const (
 	contactEntry = "contact"
 )
 
+func entryKey(kind string, id [32]byte) string { return kind + "/" + codec.FormatID(id) }
+
 // publishEntry sets an entry of the list, or deletes it if value is nil.
 func (p *Peer) publishEntry(kind string, id [32]byte, value any) {
 	if p.role != mesh.RoleDevice {
 		return
 	}
-	key := kind + "/" + codec.FormatID(id)
+	key := entryKey(kind, id)
 	if value == nil {
 		p.mesh.Delete(key)
 		return
 	}
 	p.logFailure("updating the list", p.mesh.Set(key, codec.Marshal(value)))
+}
+
+// register waits for the first exchange with a home peer, and then lists the
+// contacts that the list lacks: those added just before the store was lost.
+func (p *Peer) register(ctx context.Context) {
+	if p.mesh.Ready(ctx) != nil {
+		return
+	}
+	listed := p.mesh.List()
+	for person, c := range p.contacts.Get() {
+		if listed[entryKey(contactEntry, person)] == nil {
+			p.publishEntry(contactEntry, person, c)
+		}
+	}
+	p.registered.Store(true)
 }
 
 // learnListEntry applies a change that another of the person's devices made. A nil value is a deletion.
@@ -51,8 +69,10 @@ func (p *Peer) learnSpace(value []byte) error {
 	if err != nil {
 		return err
 	}
-	// Upkeep remembers it together with the others, in one write.
-	p.upkeep.mark(link.Space)
+	if link.Member != nil {
+		return p.Follow(link)
+	}
+	// Upkeep remembers it when it has arrived, in one write with the others.
 	return p.fetchSpace(link)
 }
 

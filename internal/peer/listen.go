@@ -34,10 +34,10 @@ func (c Config) apply(s home.Settings) (home.Settings, error) {
 			return s, client.Errorf(client.CodeInvalid, "cannot use a --peer: %v", err).
 				WithHint("pass the card that `harborline id` prints on a running community peer")
 		}
-		others := slices.DeleteFunc(slices.Clone(s.Peers), func(old home.Peer) bool {
+		s.Peers = slices.DeleteFunc(slices.Clone(s.Peers), func(old home.Peer) bool {
 			return old.Address == seed.Address || old.Key == seed.Key && seed.Key != identity.DeviceID{}
 		})
-		s.Peers = append(others, home.Peer(seed))
+		s.Peers = append(s.Peers, home.Peer(seed))
 	}
 	s.Peers = s.Peers[max(0, len(s.Peers)-maxSeeds):]
 	return s, nil
@@ -139,10 +139,28 @@ func isDialable(address string) bool {
 
 // Address returns where the peer can be reached, or "" if it does not listen.
 func (p *Peer) Address() string {
-	if len(p.addresses) == 0 {
-		return ""
+	if addresses := p.ownAddresses(); len(addresses) > 0 {
+		return addresses[0]
 	}
-	return p.addresses[0]
+	return ""
+}
+
+func (p *Peer) ownAddresses() []string {
+	if addresses := p.addresses.Load(); addresses != nil {
+		return *addresses
+	}
+	return nil
+}
+
+// hasMoved looks the device's addresses up again, since laptops change networks, and reports whether they differ.
+func (p *Peer) hasMoved() bool {
+	old := p.ownAddresses()
+	if len(old) == 0 {
+		return false
+	}
+	now := reachableAt(p.home.Settings.Get())
+	p.addresses.Store(&now)
+	return !slices.Equal(old, now)
 }
 
 // MetricsAddress returns the TCP address for metrics and health, or "" if there is none.

@@ -43,7 +43,10 @@ func TestWipedPeersBecomeWholeAgain(t *testing.T) {
 	until(t, "the wiped host to be seeded", func() bool { return holds(t, hosts[1], written.Blobs[0]) })
 
 	// With nothing left but the identity and one address, the sealed list is the only way back.
-	ana.AwaitStatus("to publish its list", func(s client.Status) bool { return s.Attached && s.Outbox == 0 })
+	attached := func(s client.Status) bool { return s.Attached }
+	ana.AwaitStatus("to attach", attached)
+	ana.Stop()
+	ana.Start().AwaitStatus("to publish its list, as it does on attaching", attached)
 	ana.Wipe("spaces.json", "contacts.json")
 	ana.Start().AwaitText("desk:a", "saved")
 	until(t, "the contact to return", func() bool { return len(must(ana.Contacts(ctx))(t)) == 1 })

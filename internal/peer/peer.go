@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline/internal/authority"
@@ -26,7 +27,7 @@ import (
 	"harborline/internal/wire"
 )
 
-// Off, as an address in [Config], turns that listener off.
+// Off is the address in a [Config] that turns a listener off.
 const Off = "off"
 
 // Config says how to run a peer. Only Home is required.
@@ -60,7 +61,11 @@ type Peer struct {
 	device *identity.Device
 	role   mesh.Role
 	// addresses are where this peer can be reached, the best first.
-	addresses []string
+	addresses atomic.Pointer[[]string]
+	// registered is set once a home peer has had this person's card and list.
+	registered atomic.Bool
+	// unanswered holds the community peers whose last dial failed, as keys.
+	unanswered sync.Map
 
 	card     *home.File[*identity.Card]
 	contacts home.Table[identity.PersonID, contact]
@@ -109,6 +114,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p.Go(func(ctx context.Context) { p.node.Run(ctx) })
 	p.Go(func(ctx context.Context) { p.logFailure("running the mesh", p.mesh.Run(ctx)) })
 	p.Go(p.vault.Run)
+	p.Go(p.register)
 	if p.role != mesh.RoleCommunity {
 		p.Go(p.runUpkeep)
 	}
@@ -207,7 +213,7 @@ func (p *Peer) openNetwork() error {
 		return err
 	}
 	if listener != nil {
-		p.addresses = reachableAt(settings)
+		p.addresses.Store(new(reachableAt(settings)))
 		p.closers = append(p.closers, func() error {
 			_ = listener.Close() // the mesh has closed it, if it ever ran
 			return nil

@@ -35,13 +35,15 @@ type placement struct {
 	peer     *Peer
 	reviewed time.Time
 	spaces   map[authority.SpaceID]placementHistory
+	// probed has the hosts probed in this review: true for those that did not answer.
+	probed map[identity.DeviceID]bool
 }
 
 // placementHistory is what the last review saw of a space.
 type placementHistory struct {
 	writes uint64
-	// uselessSince has the hosts that were dead, unwilling or full at every review since then.
-	uselessSince map[identity.DeviceID]time.Time
+	// uselessFor says for how long a host has been dead, unwilling or full at every review.
+	uselessFor map[identity.DeviceID]time.Duration
 }
 
 func newPlacement(p *Peer) *placement { return &placement{peer: p, reviewed: time.Now()} }
@@ -49,7 +51,7 @@ func newPlacement(p *Peer) *placement { return &placement{peer: p, reviewed: tim
 func (pl *placement) review(ctx context.Context) {
 	p, now, before := pl.peer, time.Now(), pl.spaces
 	elapsed := now.Sub(pl.reviewed)
-	pl.reviewed, pl.spaces = now, map[authority.SpaceID]placementHistory{}
+	pl.reviewed, pl.spaces, pl.probed = now, map[authority.SpaceID]placementHistory{}, map[identity.DeviceID]bool{}
 	// A device that is itself offline cannot tell a dead host from its own silence.
 	if p.role != mesh.RoleDevice || !p.mesh.Status().Attached {
 		return
@@ -60,21 +62,23 @@ func (pl *placement) review(ctx context.Context) {
 		}
 		status, _ := p.node.SpaceStatus(space)
 		last, seen := before[space]
-		history := placementHistory{writes: status.Writes, uselessSince: map[identity.DeviceID]time.Time{}}
+		history := placementHistory{writes: status.Writes, uselessFor: map[identity.DeviceID]time.Duration{}}
 		var rate float64
 		if seen {
 			rate = float64(status.Writes-last.writes) / elapsed.Seconds()
 		}
 		var dead []identity.DeviceID
 		for _, host := range status.Peers {
-			if !host.Host || !p.isUseless(host) {
+			if !host.Host || !pl.isUseless(ctx, host) {
 				continue
 			}
-			since, was := last.uselessSince[host.Device]
-			if !was {
-				since = now
+			lasted, again := last.uselessFor[host.Device]
+			if again { // time asleep, which may have stretched the interval, is no evidence
+				lasted += min(elapsed, 2*p.config.ReviewEvery)
 			}
-			if history.uselessSince[host.Device] = since; now.Sub(since) >= p.config.ReplaceAfter {
+			history.uselessFor[host.Device] = lasted
+			// The directory's account lets a laptop that is open only briefly replace a host too.
+			if again && max(lasted, p.downFor(host.Device)) >= p.config.ReplaceAfter {
 				dead = append(dead, host.Device)
 			}
 		}
@@ -104,13 +108,38 @@ func (p *Peer) placesHosts(space authority.SpaceID) bool {
 	return err == nil && !byHand
 }
 
-// isUseless reports whether a host refuses the space, is full, or is dead by
-// the directory's account as well as by this device's.
-func (p *Peer) isUseless(host replicate.PeerStatus) bool {
+// isUseless reports whether a host refuses the space, is full, or is dead. A
+// device connects to only some of the hosts, so it probes one that it has cause to doubt.
+func (pl *placement) isUseless(ctx context.Context, host replicate.PeerStatus) bool {
+	p := pl.peer
 	if host.Declined || host.NoRoom {
 		return true
 	}
-	return !host.Connected && !slices.ContainsFunc(p.mesh.Directory(), func(e mesh.Entry) bool { return e.Key == host.Device && !e.Down })
+	if host.Connected || p.seemsUp()(LinkHost{Key: host.Device}) {
+		return false
+	}
+	if _, probed := pl.probed[host.Device]; !probed {
+		ctx, cancel := p.bound(ctx, placementTimeout)
+		defer cancel()
+		address, listed := p.mesh.Address(host.Device)
+		err := mesh.ErrNoAddress
+		if listed {
+			_, err = p.mesh.HostCard(ctx, mesh.Seed{Key: host.Device, Address: address})
+		}
+		p.noteAnswer(host.Device, err)
+		pl.probed[host.Device] = err != nil
+	}
+	return pl.probed[host.Device]
+}
+
+// downFor returns how long the directory has had a peer as down.
+func (p *Peer) downFor(device identity.DeviceID) time.Duration {
+	for _, entry := range p.mesh.Directory() {
+		if entry.Key == device {
+			return entry.DownFor
+		}
+	}
+	return 0
 }
 
 // place adds the hosts that a space lacks, and dismisses dead ones only as far

@@ -21,7 +21,7 @@ func (p *Peer) Status(ctx context.Context) client.Status {
 	traffic, network := p.endpoint.Stats(), p.mesh.Status()
 	out := client.Status{
 		Ready: p.ctx.Err() == nil, BytesSent: traffic.Sent, BytesReceived: traffic.Received, Spaces: []client.SpaceStatus{},
-		Community: p.role == mesh.RoleCommunity, Address: p.Address(), Directory: network.Peers, Attached: network.Attached,
+		Community: p.role == mesh.RoleCommunity, Address: p.Address(), Directory: network.Peers, Attached: network.Attached && p.registered.Load(),
 		Outbox: network.Outbox, PID: os.Getpid(), StoreBytes: p.store.Size(), Notices: len(p.pending.Get()),
 	}
 	for _, status := range p.node.Status() {

@@ -80,6 +80,9 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 			return
 		case <-review.C:
 			placement.review(ctx)
+			if p.hasMoved() {
+				clear(p.upkeep.introduced)
+			}
 			for _, space := range p.node.Spaces() {
 				p.logFailure("introducing this device", p.introduce(space))
 			}
@@ -136,8 +139,8 @@ func (p *Peer) introduction(scope vault.Scope) (member note.Member) {
 	device := p.device.ID()
 	lot := sha256.Sum256(slices.Concat(scope.ID[:], device[:]))
 	drawn := float64(binary.BigEndian.Uint32(lot[:]))/math.MaxUint32*float64(readers) <= hintSample
-	if (admin || drawn) && allDialable(p.addresses) {
-		member.Addresses = p.addresses
+	if addresses := p.ownAddresses(); (admin || drawn) && allDialable(addresses) {
+		member.Addresses = addresses
 	}
 	return member
 }
