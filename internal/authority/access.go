@@ -8,14 +8,7 @@ import (
 
 // Level returns what a person may do in a scope. It does not allocate.
 func (g *Graph) Level(id identity.PersonID, on ScopeID) Level {
-	return g.levelOn(g.standingOf(id), on, liveOnly)
-}
-
-func (g *Graph) standingOf(id identity.PersonID) *standing {
-	if p := g.people[id]; p != nil {
-		return p.standing
-	}
-	return nil
+	return g.levelOn(g.people[id], on, liveOnly)
 }
 
 // DeviceLevel returns what a device may do in a scope: what its person may,
@@ -36,14 +29,14 @@ func (g *Graph) deviceLevel(id identity.DeviceID, on ScopeID, l lens) Level {
 	best := g.levelOn(nil, on, l)
 	for _, e := range g.enrolmentsOf(id) {
 		if !e.dead || l == ignoringCuts {
-			best = max(best, g.levelOn(e.person.standing, on, l))
+			best = max(best, g.levelOn(e.person, on, l))
 		}
 	}
 	return best
 }
 
 // levelOn takes a nil p as someone whom no record names.
-func (g *Graph) levelOn(p *standing, on ScopeID, l lens) Level {
+func (g *Graph) levelOn(p *person, on ScopeID, l lens) Level {
 	if on == g.public { // Rule 9.
 		if p != nil && g.directLevel(p, g.root(), l) == Admin {
 			return Admin
@@ -61,7 +54,7 @@ func (g *Graph) levelOn(p *standing, on ScopeID, l lens) Level {
 
 // level is rule 8. Grants to scopes give only read or write, so the least fixed
 // point is two searches, one for each.
-func (g *Graph) level(p *standing, s *scope, l lens) Level {
+func (g *Graph) level(p *person, s *scope, l lens) Level {
 	direct := g.directLevel(p, s, l)
 	for want := Write; want > max(direct, Hold) && len(s.feeders) > 0; want-- {
 		g.walk++
@@ -73,7 +66,7 @@ func (g *Graph) level(p *standing, s *scope, l lens) Level {
 }
 
 // directLevel is the part of rule 8 that involves no grant to a scope.
-func (g *Graph) directLevel(p *standing, s *scope, l lens) Level {
+func (g *Graph) directLevel(p *person, s *scope, l lens) Level {
 	if p.owner { // Rule 1.
 		return Admin
 	}
@@ -93,13 +86,13 @@ func (g *Graph) directLevel(p *standing, s *scope, l lens) Level {
 
 // hosting reports whether p has a hold grant. Those are on the root, whose holding
 // comes first.
-func (g *Graph) hosting(p *standing, l lens) bool {
+func (g *Graph) hosting(p *person, l lens) bool {
 	return len(p.holdings) > 0 && p.holdings[0].levels[l].has(Hold)
 }
 
 // fed reports whether grants to scopes, each of at least want, lead to s from a
 // scope where p has at least want.
-func (g *Graph) fed(p *standing, s *scope, want Level, l lens) bool {
+func (g *Graph) fed(p *person, s *scope, want Level, l lens) bool {
 	s.visit = g.walk
 	for _, t := range s.feeders {
 		if t.from.visit != g.walk && t.levels[l].best() >= want &&

@@ -96,7 +96,7 @@ func TestChecksDoNotAllocate(t *testing.T) {
 // BenchmarkCheck asks about a different random device each time, so with many
 // people it pays for cache misses.
 func BenchmarkCheck(b *testing.B) {
-	for _, people := range []int{200, 30_000} {
+	for _, people := range []int{200, 3000, 30_000} {
 		c := newCrowd(100_000-people, people)
 		devices := shuffled(c.devices, 1)
 		for _, q := range []struct {

@@ -41,7 +41,7 @@ func (g *Graph) threatens(c *cut, sources []*approach) bool {
 		return slices.ContainsFunc(sources, func(a *approach) bool { return x.gives(a.scope, Read) })
 	}
 	everRead := func(p *person) bool {
-		return p != nil && slices.ContainsFunc(sources, func(a *approach) bool { return g.directLevel(p.standing, a.scope, ignoringCuts) >= Read })
+		return p != nil && slices.ContainsFunc(sources, func(a *approach) bool { return g.directLevel(p, a.scope, ignoringCuts) >= Read })
 	}
 	switch c.record.kind {
 	case KindRevoke:

@@ -73,7 +73,7 @@ type Access struct {
 // Why explains whether a person has a level on a scope.
 func (g *Graph) Why(id identity.PersonID, on ScopeID, want Level) Explanation {
 	p := g.people[id]
-	e := Explanation{Person: id, Scope: on, Wanted: want, Level: g.Level(id, on), Public: on == g.public}
+	e := Explanation{Person: id, Scope: on, Wanted: want, Level: g.levelOn(p, on, liveOnly), Public: on == g.public}
 	e.Allowed = e.Level >= max(want, Hold)
 	if p == nil {
 		return e
@@ -110,7 +110,7 @@ func (g *Graph) ended(p *person, on ScopeID, want Level) []Grant {
 	}
 	var grants []*grant
 	for _, a := range g.approaches(s, want, ignoringCuts) {
-		if g.directLevel(p.standing, a.scope, ignoringCuts) < a.needs(want) {
+		if g.directLevel(p, a.scope, ignoringCuts) < a.needs(want) {
 			continue
 		}
 		candidates := slices.DeleteFunc(slices.Clone(p.grants), func(x *grant) bool { return !x.gives(a.scope, a.needs(want)) })
@@ -131,7 +131,7 @@ func (g *Graph) ended(p *person, on ScopeID, want Level) []Grant {
 func (g *Graph) Who(on ScopeID) []Access {
 	var all []Access
 	for _, p := range g.sortedPeople() {
-		level := g.levelOn(p.standing, on, liveOnly)
+		level := g.levelOn(p, on, liveOnly)
 		if path, ok := g.route(p, on, level); ok {
 			access := Access{Person: p.id, Level: level, Owner: p.owner}
 			for _, x := range path {
@@ -230,7 +230,7 @@ func (g *Graph) cutters(x *grant) []identity.PersonID {
 		}
 	}
 	for _, p := range g.admins {
-		if (x.level == Read || x.level == Write) && g.directLevel(p.standing, x.scope, liveOnly) == Admin {
+		if (x.level == Read || x.level == Write) && g.directLevel(p, x.scope, liveOnly) == Admin {
 			ids = append(ids, p.id)
 		}
 	}

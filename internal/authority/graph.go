@@ -137,7 +137,7 @@ func (g *Graph) addScope(s *scope) {
 func (g *Graph) ensurePerson(id identity.PersonID) *person {
 	p := g.people[id]
 	if p == nil {
-		p = &person{standing: &standing{}, id: id}
+		p = &person{id: id}
 		p.holdings = p.room[:0]
 		g.people[id] = p
 	}
@@ -196,7 +196,7 @@ func (g *Graph) setDead(e *enrolment, dead bool) {
 	e.dead = dead
 	entry := deviceEntry{device: e.path[len(e.path)-1]}
 	if !dead && len(entry.enrolments) == 1 {
-		entry.actsFor = e.person.standing
+		entry.actsFor = e.person
 	}
 	g.devices[e.chain.Device()] = entry
 }

@@ -28,7 +28,7 @@ var membershipNames = [...]string{"stranger", "former", "member"}
 // String returns the membership's name.
 func (m Membership) String() string { return nameOf(membershipNames[:], m) }
 
-func (p *standing) member() bool { return p.owner || p.liveGrants > 0 }
+func (p *person) member() bool { return p.owner || p.liveGrants > 0 }
 
 func (e *enrolment) member() bool { return !e.dead && e.person.member() }
 
@@ -137,7 +137,7 @@ func (g *Graph) IsHost(id identity.DeviceID) bool {
 	return slices.ContainsFunc(g.enrolmentsOf(id), g.isHost)
 }
 
-func (g *Graph) isHost(e *enrolment) bool { return !e.dead && g.hosting(e.person.standing, liveOnly) }
+func (g *Graph) isHost(e *enrolment) bool { return !e.dead && g.hosting(e.person, liveOnly) }
 
 // ChainOf returns the chain of a device that has a device record, live or not.
 // Should the device have countersigned several, every peer picks the same.
@@ -231,7 +231,7 @@ func deviceIDs(enrolments []*enrolment, wanted func(*enrolment) bool) []identity
 
 // Readers returns the members' devices that may read a scope, in order.
 func (g *Graph) Readers(on ScopeID) []identity.Chain {
-	return chainsOf(g.enrolments, func(e *enrolment) bool { return e.member() && g.levelOn(e.person.standing, on, liveOnly) >= Read })
+	return chainsOf(g.enrolments, func(e *enrolment) bool { return e.member() && g.levelOn(e.person, on, liveOnly) >= Read })
 }
 
 // Devices returns a person's live devices, in order.

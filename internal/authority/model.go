@@ -28,22 +28,18 @@ func (s *scope) within(outer *scope) bool {
 
 // person is an owner, or anyone whom a grant or remove names.
 type person struct {
-	*standing
-	id      identity.PersonID
-	tallies []*tally // one for each holding
-	grants  []*grant
-	removes []*cut
-	devices []*enrolment
-}
-
-// standing is all that a check reads about a person. It fills one cache line,
-// and is allocated apart so that those of a large space lie close together.
-type standing struct {
+	// All that a check reads comes first, to fit one cache line.
 	holdings   []holding // by scope index; in room until they outgrow it
 	room       [4]holding
 	owner      bool
 	everAdmin  bool  // without it, a check need not look at the scopes above
 	liveGrants int32 // how many of grants are live
+
+	id      identity.PersonID
+	tallies []*tally // one for each holding
+	grants  []*grant
+	removes []*cut
+	devices []*enrolment
 }
 
 // holding is a copy of a tally's levels, kept beside the person.
@@ -55,7 +51,7 @@ type holding struct {
 // deviceEntry lets a check go from a key straight to its person.
 type deviceEntry struct {
 	*device
-	actsFor *standing // if set, the device has one enrolment, and that is live
+	actsFor *person // if set, the device has one enrolment, and that is live
 }
 
 // device is a key that some chain or retire names.
@@ -189,7 +185,7 @@ func (t *tally) liveAt(level Level) *grant {
 }
 
 // findTally is a binary search, written out so that it is inlined into a check.
-func (p *standing) findTally(s *scope) (int, bool) {
+func (p *person) findTally(s *scope) (int, bool) {
 	low, high := 0, len(p.holdings)
 	for low < high {
 		if middle := (low + high) / 2; p.holdings[middle].scope < s.index {
@@ -208,7 +204,7 @@ func (p *person) tallyOn(s *scope) *tally {
 }
 
 // levelsOn returns the levels of p's grants on s itself.
-func (p *standing) levelsOn(s *scope, l lens) levelSet {
+func (p *person) levelsOn(s *scope, l lens) levelSet {
 	if i, found := p.findTally(s); found {
 		return p.holdings[i].levels[l]
 	}

@@ -87,7 +87,7 @@ func (g *Graph) Preview(cuts []*Record) (Effect, error) {
 		outside = slices.Clone(t.enrolments)
 		for _, p := range people {
 			for _, s := range g.scopes {
-				after = append(after, g.level(p.standing, s, liveOnly))
+				after = append(after, g.level(p, s, liveOnly))
 			}
 			outside = append(outside, p.devices...)
 		}
@@ -100,7 +100,7 @@ func (g *Graph) Preview(cuts []*Record) (Effect, error) {
 	}
 	for i, p := range people {
 		for j, s := range g.scopes {
-			if loss := (Loss{p.id, s.id, g.level(p.standing, s, liveOnly), after[i*len(g.scopes)+j]}); loss.After < loss.Before {
+			if loss := (Loss{p.id, s.id, g.level(p, s, liveOnly), after[i*len(g.scopes)+j]}); loss.After < loss.Before {
 				effect.Losses, effect.Lost = append(effect.Losses, loss), append(effect.Lost, p.id)
 			}
 		}

@@ -1,0 +1,91 @@
+# Revocation rules
+
+The rules as they stand are in [docs/rules.md](../docs/rules.md). This is why they are so.
+
+## The problem
+
+Two promises bind each other. Peers with the same records must give the same answers, and a peer that
+has seen a revocation must send nothing more under that grant. If any later record could void a
+revocation, a peer would have to break one of them. There are no clocks to trust either: a removed
+person can sign a record today that claims to have seen only last week.
+
+## Options
+
+These come from the project's opening survey of other systems. None was built or run here, so they have
+no numbers; they fell on the promise, not on speed.
+
+| Way to settle conflicting removals | As in | Why it fails here |
+|---|---|---|
+| Replay the records and let seniority decide | Keyhive, Matrix | The loser's revocation is dropped, so someone comes back |
+| Everyone in a ring of removals loses | p2panda-auth, Keyline | Someone already removed can backdate a ring into being |
+| Only the issuers above a grant revoke it | UCAN | Sound, but an admin cannot remove a colleague's invitee |
+| One ordered log | Zanzibar, any-sync | Needs a centre |
+| **Every cut counts, and admins cannot cut their peers** | chosen | A removed person can still cut older grants |
+
+The chosen cost denies access and never gives it. The fence confines it to grants that predate the
+removal, so one reissue from the top ends it.
+
+## What changed while building
+
+- **Relayed retires.** At first a notice could be acted on only by a device that it names. That left a hole:
+  Ann leaves a space, her laptop is stolen and retired, and she is granted again; the laptop's old device
+  record is live. Letting the granter write an ordinary retire would be worse, since any member could then
+  kill all that an owner's old laptop had granted. So anyone may relay a notice, which kills the device but
+  only those grants that have the relay in their past. The new grant cites the relay, so the thief cannot
+  use it, even by backdating.
+- **Device records are unsigned.** A signature by whoever happened to write one would prove nothing.
+- **"Former member" is defined on the set.** "Was once live at this peer" depends on whether a grant arrived
+  before its cut, and the peer that saw the cut first would never tell that device to delete its copy.
+- **A clean key epoch ignores who still has access.** Counting only readers known to be lost misses an
+  invitee whose grant has not arrived yet. The price is some needless new keys.
+- **A bug that the random tests found.** A removal that kept invitees listed only the children of live
+  grants. A remove touches dead grants too, so it killed invitees that an earlier departure had kept.
+
+## Evaluation
+
+Nothing dead revives, so whether a cut touches a grant is settled once, when the later of the two arrives.
+A record's past is stored as runs of arrival positions, usually one. Vector clocks were passed over without
+a trial, because one member can make the graph as wide as they like.
+
+Figures are from `go test -bench . ./internal/authority` on a 32-core AMD EPYC that was busy with other work
+(load average 7 to 25), as the range of three runs unless marked.
+
+| Measure | Target | Result |
+|---|---|---|
+| Check, 100,000 grants among 200 people | 200 ns | 63 to 123 ns, no allocation |
+| The same among 3,000 people | 200 ns | 44 to 164 ns |
+| The same among 30,000, a different device each time | 200 ns | **281 to 691 ns: a miss** |
+| Revocation above 30,000 grants among 90 people | 10 ms | 5.4 to 5.6 ms |
+| The same among 30,000 people | 10 ms | **7.6 to 10.8 ms: on the line** |
+| Decode and add 30,000 grants, without signatures | | 155 to 184 ms; 810 bytes a record |
+| A space of three hosts and three people | | 15 KB |
+
+The check among 30,000 people is bound by cache misses. It took 1,270 to 1,530 ns (one run) while it went
+from key to device to enrolment to person to tally. Pointing the key at the person, and keeping their levels
+inline, brought it to the figure above. Looking the key up and reading one field of the person already takes
+171 to 256 ns. A wrong guess: packing those fields into separate 64-byte objects made no difference in three
+alternating runs (314 to 631 ns against 333 to 700), and was taken out.
+
+## Hostile graphs
+
+A cap on records was rejected: a peer that refused a well-formed record could not take any cut that cites
+it, so an attacker could wedge the space. Only limits that every peer judges alike (size, depth) are rules.
+The rest is made cheap. For 10,000 records from one removed member, one run each:
+
+| Shape | Time to add them all |
+|---|---|
+| All of them heads | 24 ms |
+| Two branches, interleaved | 0.23 s |
+| Grants and removes of one person | 0.55 s |
+| The same, in two interleaved branches | 9.0 s |
+
+The last did not finish in 15 s while the fence walked the past once for each pair; it now makes one pass for
+each new record. It is still quadratic overall, at about 1 ms a record, and is the worst shape known.
+
+## How far the tests reach
+
+A naive evaluator recomputes every answer from the set. Random histories, in which any device signs whatever
+it once could and lies about what it has seen, passed 2,000 cases for each property. Twelve faults were then
+planted in the evaluator, one at a time. Eleven were caught. The other, in the clean-epoch test, got its own
+story. One of the eleven was caught by the stories and not by the default 100 random cases, so raise
+`-rapid.checks` after changing a rule.
