@@ -21,6 +21,7 @@ type directory struct {
 
 	current atomic.Pointer[view]
 	editing sync.Mutex
+	merging sync.Mutex // so that news heard from several peers at once is verified once
 }
 
 func newDirectory(saved []listing, changed func(before, after *view)) *directory {
@@ -59,11 +60,14 @@ func (e *draft) add(l listing) {
 			}
 		}
 	}
-	if len(e.listings) < maxListings && e.crowding[l.Advert.Address] < maxPerAddress {
-		e.crowding[l.Advert.Address]++
-		e.added[l.key()] = len(e.listings)
-		e.listings = append(e.listings, l)
+	if len(e.listings) >= maxListings || (!l.Gone && e.crowding[l.Advert.Address] >= maxPerAddress) {
+		return
 	}
+	if !l.Gone {
+		e.crowding[l.Advert.Address]++
+	}
+	e.added[l.key()] = len(e.listings)
+	e.listings = append(e.listings, l)
 }
 
 func (d *directory) edit(change func(*draft)) {
@@ -81,8 +85,10 @@ func (d *directory) edit(change func(*draft)) {
 	d.changed(before, after)
 }
 
-// merge takes in gossip. It checks the signature of each advert that is new here, before it locks.
+// merge takes in gossip. It checks the signature of each advert that is new here.
 func (d *directory) merge(heard []listing) error {
+	d.merging.Lock()
+	defer d.merging.Unlock()
 	now, known := time.Now(), d.view()
 	var news []listing
 	for _, l := range heard {
@@ -135,7 +141,7 @@ func (d *directory) follow(buckets bucketSet, heard []listing) {
 				e.add(l)
 				continue
 			}
-			if !l.sameAdvert(old) && !(l.signed() && (l.supersedes(old) || !old.signed())) {
+			if !l.sameAdvert(old) && (!l.signed() || (!l.supersedes(old) && old.signed())) {
 				l.Advert, l.Signature = old.Advert, old.Signature
 			}
 			*old = l

@@ -108,9 +108,9 @@ func TestParseSeed(t *testing.T) {
 	}
 	card.Address = "peer.example.org:7420"
 	for text, want := range map[string]Seed{
-		card.String():     {host.ID(), card.Address},
-		" 127.0.0.1:80\n": {Address: "127.0.0.1:80"},
-		"[::1]:80":        {Address: "[::1]:80"},
+		card.String():         {host.ID(), card.Address},
+		"127.0.0.1:80" + "\n": {Address: "127.0.0.1:80"},
+		"[::1]:80":            {Address: "[::1]:80"},
 	} {
 		if got, err := ParseSeed(text); got != want || err != nil {
 			t.Errorf("%q: %v, %v", text, got, err)

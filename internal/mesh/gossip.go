@@ -11,22 +11,19 @@ import (
 	"harborline/internal/identity"
 )
 
-const (
-	// hotRounds is how many quick rounds follow each piece of news.
-	hotRounds = 5
-	// maxRounds bounds the rounds in flight, since each may be stuck on a silent peer.
-	maxRounds = 8
-)
+// hotRounds is how many quick rounds follow each piece of news. They miss a given peer with a
+// chance of about e to the minus that, and then its own next round fetches the news.
+const hotRounds = 10
 
 // gossiper keeps a community peer's directory in step with the others'. Each round compares
 // directories with one random peer, which doubles as the check that the peer is alive. Rounds are
 // quick while there is news and slow otherwise, so an idle peer's traffic does not depend on the
 // size of the network.
 type gossiper struct {
-	mesh   *Mesh
-	heat   atomic.Int32 // quick rounds still to do
-	news   bell
-	rounds chan struct{} // a slot for each round in flight
+	mesh     *Mesh
+	heat     atomic.Int32 // quick rounds still to do
+	news     bell
+	doubting atomic.Bool // a peer that failed a round is being given more chances
 
 	mu      sync.Mutex
 	own     advert
@@ -34,7 +31,7 @@ type gossiper struct {
 }
 
 func newGossiper(m *Mesh, address string) *gossiper {
-	g := &gossiper{mesh: m, news: newBell(), rounds: make(chan struct{}, maxRounds)}
+	g := &gossiper{mesh: m, news: newBell()}
 	g.own = advert{Key: m.config.Device.ID(), Boot: rand.Uint32(), Address: address}
 	if old := m.directory.view().find(g.own.Key); old != nil {
 		g.own.Serial = old.Advert.Serial
@@ -97,7 +94,14 @@ func (g *gossiper) warm() {
 func (g *gossiper) spread(ctx context.Context) {
 	m := g.mesh
 	for {
-		g.launch(g.live())
+		if peer := g.live(); peer != nil {
+			done := newBell()
+			m.tasks.start(func(ctx context.Context) {
+				defer done.ring()
+				g.round(ctx, peer)
+			})
+			done.wait(ctx, m.timing.hedge) // an overloaded network slows its own gossip
+		}
 		if g.heat.Load() > 0 {
 			g.heat.Add(-1)
 			if !sleep(ctx, jitter(m.timing.hotGossip)) {
@@ -170,25 +174,25 @@ func (g *gossiper) live() *listing {
 	return nil
 }
 
-func (g *gossiper) launch(peer *listing) {
-	if peer == nil {
-		return
+// round compares directories with a peer.
+func (g *gossiper) round(ctx context.Context, peer *listing) {
+	if g.exchange(ctx, peer.seed()) != nil && g.doubting.CompareAndSwap(false, true) {
+		g.mesh.tasks.start(func(ctx context.Context) {
+			defer g.doubting.Store(false)
+			g.doubt(ctx, peer)
+		})
 	}
-	select {
-	case g.rounds <- struct{}{}:
-	default:
-		return
-	}
-	g.mesh.tasks.start(func(ctx context.Context) {
-		defer func() { <-g.rounds }()
-		g.round(ctx, peer)
-	})
 }
 
-// round compares directories with a peer, and reports it down if two attempts fail.
-func (g *gossiper) round(ctx context.Context, peer *listing) {
+// doubt reports a peer down if it goes on failing for a whole idle interval. A false report costs
+// every peer two rumours and a signature check, and overload causes false reports, so a peer doubts
+// one other at a time: otherwise the reports would keep the overload going.
+func (g *gossiper) doubt(ctx context.Context, peer *listing) {
 	for range 2 {
-		if g.exchange(ctx, peer.seed()) == nil || ctx.Err() != nil {
+		if !sleep(ctx, g.mesh.timing.idleGossip/2) {
+			return
+		}
+		if _, err := g.mesh.pool.to(peer.seed())(ctx, &request{Ping: new(complete)}); err == nil || ctx.Err() != nil {
 			return
 		}
 	}

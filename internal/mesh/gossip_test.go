@@ -10,6 +10,7 @@ import (
 )
 
 func TestAnyOneAddressIsEnoughToJoin(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, quick)
 	bare := func(c *Config) { c.Bootstrap = []Seed{must(ParseSeed(w.hosts[3].listen))(t)} }
 	w.host(bare)
@@ -29,6 +30,7 @@ func TestAnyOneAddressIsEnoughToJoin(t *testing.T) {
 }
 
 func TestASavedDirectoryOutlivesTheBootstrapPeer(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, quick)
 	d := w.device(newDevice())
 	d.stop()
@@ -39,6 +41,7 @@ func TestASavedDirectoryOutlivesTheBootstrapPeer(t *testing.T) {
 }
 
 func TestAPeerIsFoundAtItsNewAddress(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, quick)
 	d, moved := w.device(newDevice()), w.hosts[2]
 	moved.wipe().listen = "127.0.0.1:0"
@@ -51,12 +54,14 @@ func TestAPeerIsFoundAtItsNewAddress(t *testing.T) {
 }
 
 func TestAWipedFirstPeerIsFoundByTheOthers(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, quick)
 	w.hosts[0].wipe().start() // it has no bootstrap address
 	w.converge()
 }
 
 func TestAPeerOutbidsItsOwnAdvertFromAFasterClock(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, quick)
 	h := w.hosts[1]
 	h.gossiper.mu.Lock()
@@ -72,6 +77,7 @@ func TestAPeerOutbidsItsOwnAdvertFromAFasterClock(t *testing.T) {
 }
 
 func TestSidesOfAPartitionGiveEachOtherUpAndMeetAgain(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, quick)
 	w.partition(w.hosts[:3]...)
 	eventually(t, "each side sees only itself", func() bool {
@@ -82,6 +88,7 @@ func TestSidesOfAPartitionGiveEachOtherUpAndMeetAgain(t *testing.T) {
 }
 
 func TestAPeerThatStaysDownIsReplacedAsAHome(t *testing.T) {
+	t.Parallel()
 	timing := quick
 	timing.goneAfter = 300 * time.Millisecond
 	w := newWorld(t, 5, timing)
@@ -96,6 +103,7 @@ func TestAPeerThatStaysDownIsReplacedAsAHome(t *testing.T) {
 }
 
 func TestOnlyLiveAndWillingHostsAreProposed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, quick)
 	w.host(func(c *Config) { c.Policy = func() Policy { return Policy{Room: 0} } })
 	w.host(func(c *Config) { c.Policy = func() Policy { return Policy{Hosting: HostNobody, Room: -1} } })
@@ -129,6 +137,7 @@ func TestOnlyLiveAndWillingHostsAreProposed(t *testing.T) {
 }
 
 func TestADeviceIsNotTakenForACommunityPeer(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, quick)
 	listening := w.peer(newDevice())
 	listening.listen = "127.0.0.1:0"

@@ -41,6 +41,7 @@ const (
 	parcelOverhead    = 1 << 10 // charged for each parcel on top of its body
 	maxBatchParcels   = 256
 	maxBatchBytes     = 1 << 20 // a batch ends with the parcel that passes this
+	ordinaryCard      = 4 << 10 // larger ones, with many signatures, are checked one at a time
 	maxOwners         = 256
 	requestsPerSecond = 100 // on one connection
 	maxSplices        = 512

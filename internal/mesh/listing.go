@@ -41,7 +41,7 @@ type Entry struct {
 	Hosting Hosting
 	Full    bool
 	// Down reports that the peer has stopped answering, and DownFor since how long. A community
-	// peer knows within seconds. A device is told only of a peer that has stayed down for minutes.
+	// peer knows within half a minute. A device is told only of a peer that has stayed down for minutes.
 	Down    bool
 	DownFor time.Duration
 }

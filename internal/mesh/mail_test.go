@@ -29,6 +29,7 @@ func (p *peer) awaitSent() {
 }
 
 func TestANoticeReachesEveryDeviceOnceAndNoHostCanReadIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, quick)
 	person := identity.NewRecovery()
 	sender, laptop, phone := w.device(newDevice()), w.device(identity.NewDevice(person)), w.device(identity.NewDevice(person))
@@ -63,6 +64,7 @@ func TestANoticeReachesEveryDeviceOnceAndNoHostCanReadIt(t *testing.T) {
 }
 
 func TestTheOutboxSurvivesARestart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, quick)
 	sender, receiver := w.device(newDevice()), w.device(newDevice())
 	w.partition(sender)
@@ -78,6 +80,7 @@ func TestTheOutboxSurvivesARestart(t *testing.T) {
 }
 
 func TestNoticesFlowInsideAPartitionAndCrossItAfterwards(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 7, quick)
 	near, far, receiver := w.device(newDevice()), w.device(newDevice()), w.device(newDevice())
 	ranked := w.ranked(receiver.person())
@@ -96,6 +99,7 @@ func TestNoticesFlowInsideAPartitionAndCrossItAfterwards(t *testing.T) {
 }
 
 func TestADeviceLeavesAHomePeerThatItCannotHear(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, quick)
 	sender, receiver := w.device(newDevice()), w.device(newDevice())
 	home := receiver.resident.current().home.Key
@@ -105,6 +109,7 @@ func TestADeviceLeavesAHomePeerThatItCannotHear(t *testing.T) {
 }
 
 func TestANoticeThatFailsComesAgain(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, quick)
 	var tries atomic.Int32
 	receiver := w.device(newDevice(), func(c *Config) {
@@ -120,6 +125,7 @@ func TestANoticeThatFailsComesAgain(t *testing.T) {
 }
 
 func TestAMailboxOutlivesAWipedHomeAndFollowsAGrowingDirectory(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, quick)
 	d := w.device(newDevice())
 	ok(t, d.Set("space/1", []byte("hosts")))
@@ -140,6 +146,7 @@ func TestAMailboxOutlivesAWipedHomeAndFollowsAGrowingDirectory(t *testing.T) {
 }
 
 func TestDevicesShareOneList(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, quick)
 	laptop := w.device(newDevice())
 	ok(t, laptop.Set("a", []byte("1")))
@@ -164,6 +171,7 @@ func TestDevicesShareOneList(t *testing.T) {
 }
 
 func TestAWipedDeviceDoesNotOverwriteItsList(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, quick)
 	d := w.device(newDevice())
 	ok(t, d.Set("old", []byte("kept")))
@@ -178,6 +186,7 @@ func TestAWipedDeviceDoesNotOverwriteItsList(t *testing.T) {
 }
 
 func TestRecoveryAndRetirement(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, quick)
 	person := identity.NewRecovery()
 	lost, colleague := w.device(identity.NewDevice(person)), w.device(newDevice())
@@ -223,6 +232,7 @@ func TestRecoveryAndRetirement(t *testing.T) {
 }
 
 func TestAnUnchangedReconnectIsCheap(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 8, defaultTiming)
 	d := w.device(newDevice())
 	for i := range 500 {
@@ -245,6 +255,7 @@ func TestAnUnchangedReconnectIsCheap(t *testing.T) {
 }
 
 func TestSplice(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, quick)
 	caller, callee := w.device(newDevice()), w.device(newDevice())
 	w.ranked(callee.person())[0].stop() // the callee must be sought at another home
@@ -267,6 +278,7 @@ func TestSplice(t *testing.T) {
 }
 
 func TestASourceOnlyCollectsNotices(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, quick)
 	reporter, source := w.device(newDevice()), w.device(newDevice(), func(c *Config) { c.Role = RoleSource })
 	ok(t, source.Set("space/1", []byte("hosts")))
@@ -292,6 +304,7 @@ func TestASourceOnlyCollectsNotices(t *testing.T) {
 }
 
 func TestOnlyAPersonsDevicesCanAttach(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, quick)
 	victim, stranger := w.device(newDevice()), w.device(newDevice())
 	c := must(stranger.dialNamed(t.Context(), w.hosts[0].seed()))(t)
@@ -302,6 +315,7 @@ func TestOnlyAPersonsDevicesCanAttach(t *testing.T) {
 }
 
 func TestStoppingClosesEveryConnection(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, quick)
 	a, b := w.device(newDevice()), w.device(newDevice())
 	notify(t, a, b.Card(), "traffic")

@@ -87,7 +87,7 @@ func (m *Mesh) candidates(owner identity.PersonID, salt [32]byte) []Seed {
 			others = append(others, Seed{e.Key, e.Address})
 		}
 	}
-	peers := append(own, others...)
+	peers := slices.Concat(own, others)
 	for _, seed := range m.seeds.unlisted(m.directory.view()) {
 		if seed.Key != (identity.DeviceID{}) && !slices.ContainsFunc(peers, func(p Seed) bool { return p.Key == seed.Key }) {
 			peers = append(peers, seed)

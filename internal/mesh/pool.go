@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	poolSize = 24
+	poolSize = 12
 	poolIdle = serverIdle / 4
 )
 

@@ -20,6 +20,7 @@ type postOffice struct {
 	quota    int64
 	reroute  job // after home peers have changed or restarted
 	announce job // after the directory's outline has changed
+	checking sync.Mutex
 
 	mu       sync.Mutex
 	boxes    map[identity.PersonID]*mailbox
@@ -100,7 +101,7 @@ func (o *postOffice) put(parcels []parcel, from *listing) (refusal error) {
 		s := o.held(&p)
 		if s == nil {
 			var err error
-			if s, err = check(p); err != nil {
+			if s, err = o.check(p); err != nil {
 				return err
 			}
 		}
@@ -108,6 +109,15 @@ func (o *postOffice) put(parcels []parcel, from *listing) (refusal error) {
 		refusal = cmp.Or(o.persist(c), refusal, err)
 	}
 	return refusal
+}
+
+// check lets costly cards take one core at most.
+func (o *postOffice) check(p parcel) (*stored, error) {
+	if p.Kind == cardParcel && len(p.Body) > ordinaryCard {
+		o.checking.Lock()
+		defer o.checking.Unlock()
+	}
+	return check(p)
 }
 
 // held returns the stored form of a parcel that is already here, which needs no second check.

@@ -30,6 +30,7 @@ func fill(t *testing.T, o *postOffice, next func() parcel) (n int) {
 }
 
 func TestAFloodedMailboxErasesNoNotice(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, quick)
 	sender, receiver := w.device(newDevice()), w.device(newDevice())
 	receiver.stop()
@@ -43,6 +44,7 @@ func TestAFloodedMailboxErasesNoNotice(t *testing.T) {
 }
 
 func TestStrangersCannotFillAHomePeerAgainstItsResidents(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 0, quick)
 	h := w.host(func(c *Config) { c.MailQuota = 100 << 10 })
 	d := w.device(newDevice())
@@ -69,6 +71,7 @@ func TestStrangersCannotFillAHomePeerAgainstItsResidents(t *testing.T) {
 }
 
 func TestAHomePeerRefusesWhatItsPersonDidNotSign(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, quick)
 	victim, forger := newDevice(), newDevice()
 	list := must(sealList(forger, listReaders(victim, victim.Card()), 1, 1, entries{"k": {}}))(t)
@@ -82,6 +85,7 @@ func TestAHomePeerRefusesWhatItsPersonDidNotSign(t *testing.T) {
 }
 
 func TestANoticeCannotBePassedOnToAnother(t *testing.T) {
+	t.Parallel()
 	sender, receiver, third := newDevice(), newDevice(), newDevice()
 	var b box
 	ok(t, codec.Unmarshal(must(sealNotice(sender, receiver.Card(), "grant", nil))(t).Body, &b))
@@ -96,6 +100,7 @@ func TestANoticeCannotBePassedOnToAnother(t *testing.T) {
 }
 
 func TestANoticeIsNotAcknowledgedUnlessItIsOnDisk(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 0, quick)
 	var obstacle string
 	h := w.host(func(c *Config) { obstacle = filepath.Join(c.Dir, "mail") })
@@ -116,6 +121,7 @@ func TestANoticeIsNotAcknowledgedUnlessItIsOnDisk(t *testing.T) {
 }
 
 func TestDamagedStateIsFetchedAgain(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, quick)
 	d := w.device(newDevice())
 	ok(t, d.Set("k", []byte("v")))
