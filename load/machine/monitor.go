@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,7 @@ func (m *machine) live(role workload.Role) (sum worker.Status) {
 		if p.role == role && p.process != nil {
 			sum.Online += p.process.status.Online
 			sum.Unloaded += p.process.status.Unloaded
+			sum.Waiting = cmp.Or(sum.Waiting, p.process.status.Waiting)
 			sum.Memory += p.process.status.Memory
 		}
 	}

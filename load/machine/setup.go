@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -215,6 +216,10 @@ func (m *machine) nameScopes(ctx context.Context, clients map[plan.PeerID]*clien
 		space := p.Spaces[id]
 		owner := clients[p.FirstDevice(space.Owner)]
 		defer owner.Close()
+		// An owner that first heard of its space from a host takes itself for wiped, and waits for a witness.
+		if err := owner.Release(ctx, founding.Space().String()); err != nil {
+			return fmt.Errorf("space %d: %w", id+1, err)
+		}
 		for _, scope := range append([]plan.ScopeID{space.Root}, space.Groups...) {
 			if _, err := owner.Rename(ctx, founding.Scope(scope), fmt.Sprintf("%s-scope-%d", check.Marker, scope)); err != nil {
 				return fmt.Errorf("space %d: %w", id+1, err)
@@ -255,17 +260,18 @@ func (m *machine) preload(ctx context.Context, clients map[plan.PeerID]*client.C
 // awaitCurrent waits until the preloaded documents are on all local devices and
 // on their hosts, and until every device can be sent notices.
 func (m *machine) awaitCurrent(ctx context.Context, clients map[plan.PeerID]*client.Client, drafts map[plan.PeerID][]*worker.Draft) error {
+	var devices worker.Status
 	lacking, changed := int64(-1), time.Now()
 	err := poll(ctx, func() bool {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		if now := m.live(workload.Device).Unloaded; now != lacking {
-			lacking, changed = now, time.Now()
+		if devices = m.live(workload.Device); devices.Unloaded != lacking {
+			lacking, changed = devices.Unloaded, time.Now()
 		}
 		return lacking == 0 || m.Start.IsZero() && time.Since(changed) > stallLimit
 	})
 	if lacking != 0 {
-		return errors.Join(fmt.Errorf("%d copies of preloaded documents did not reach their devices", lacking), err)
+		return errors.Join(fmt.Errorf("%d copies of preloaded documents did not reach their devices%s", lacking, m.explain(ctx, clients, devices.Waiting)), err)
 	}
 	return inParallel(ctx, m.peers, func(ctx context.Context, id plan.PeerID) error {
 		c := clients[id]
@@ -286,4 +292,25 @@ func (m *machine) awaitCurrent(ctx context.Context, clients map[plan.PeerID]*cli
 		// A peer that is current has it on disk, whatever crash comes early in the run.
 		return c.Sync(ctx)
 	})
+}
+
+// explain describes a device that waits for a document, in the device's own words.
+func (m *machine) explain(ctx context.Context, clients map[plan.PeerID]*client.Client, w *worker.Waiting) string {
+	if w == nil {
+		return ""
+	}
+	scope, c := m.plan.ScopeOf(w.Write), clients[w.Peer]
+	founding, err := m.plan.Found(m.plan.Scopes[scope].Space)
+	if err != nil {
+		return ""
+	}
+	_, err = c.Stat(ctx, client.Doc{Scope: founding.Scope(scope), Path: plan.NewContent(m.plan, check.Marker).Path(m.plan.Writes[w.Write].Doc)})
+	text := fmt.Sprintf("; for one, peer %d says of a document in %s: %v", w.Peer, founding.Scope(scope), cmp.Or(err, errors.New("it is here, but had no event")))
+	status, _ := c.Status(ctx) // without one there is just less to tell
+	for _, space := range status.Spaces {
+		if space.Space == founding.Space().String() {
+			text += fmt.Sprintf("; the space is %s, with the peers %+v", space.State, space.Peers)
+		}
+	}
+	return text
 }

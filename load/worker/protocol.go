@@ -67,10 +67,18 @@ type Status struct {
 	Online        int
 	// Unloaded counts the preloaded documents that its devices still lack.
 	Unloaded int64
+	// Waiting is one of those documents, if there are any.
+	Waiting *Waiting `json:",omitempty"`
 	Counts
 	Memory int64
 	// Problems counts failed operations by their cause.
 	Problems map[string]int `json:",omitempty"`
+}
+
+// Waiting is a device and a write that has yet to reach it.
+type Waiting struct {
+	Peer  plan.PeerID
+	Write plan.WriteID
 }
 
 // Counts are the totals that add up across workers.

@@ -221,6 +221,9 @@ func (w *worker) report(ctx context.Context, out io.Writer) error {
 			Ready: w.ready.Load(), Rested: w.rested.Load(), Online: int(w.online.Load()), Unloaded: w.unloaded.Load(),
 			Counts: Counts{Saved: w.saved.Load(), SavedBlobs: w.savedBlobs.Load(), Failed: w.failed.Load(), Changes: w.changes.Load(), Deliveries: w.deliveries.Load()},
 		}
+		if s.Ready && s.Unloaded > 0 {
+			s.Waiting = w.waiting()
+		}
 		s.Delayed, s.Delays = w.fabric.Held()
 		s.CPU, s.Memory = Usage()
 		w.mu.Lock()
@@ -231,6 +234,21 @@ func (w *worker) report(ctx context.Context, out io.Writer) error {
 		}
 	}
 	return nil
+}
+
+func (w *worker) waiting() (example *Waiting) {
+	for _, m := range w.members {
+		m.lacksMu.Lock()
+		for write := range m.lacks {
+			example = &Waiting{m.id, write}
+			break
+		}
+		m.lacksMu.Unlock()
+		if example != nil {
+			break
+		}
+	}
+	return example
 }
 
 // particulars matches what makes two messages about one cause differ.
