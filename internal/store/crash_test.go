@@ -201,3 +201,82 @@ func TestCrashDuringCreation(t *testing.T) {
 		}
 	}
 }
+
+// TestCrashWhileFinishingAnErasure starts from a torn control file that has the
+// intent but an old header, which knows nothing of the entries or their absence.
+func TestCrashWhileFinishingAnErasure(t *testing.T) {
+	for seed := range uint64(120) {
+		h := newHistory(t, 0, seed)
+		oldHeader := h.disk.Files()[control][:1024]
+		h.add(5, 100)
+		h.sync()
+		h.disk.SetFault(func(_ crashfs.Op, name string) error {
+			if name != control {
+				return crashfs.ErrCrashed
+			}
+			return nil
+		})
+		h.durable, h.erasing = 5, []store.Ref{2}
+		wantError(t, h.Erase(h.erasing), crashfs.ErrCrashed)
+		h.disk.SetFault(nil)
+		h.disk.Crash()
+		h.overwrite(control, 0, oldHeader)
+
+		h.dieAfter(int(seed % 12))
+		_ = h.tryOpen() // gets through for the later points
+		h.disk.SetFault(nil)
+		h.crash()
+		if h.judge(); len(h.erased) != 1 {
+			t.Fatalf("seed %d: the erasure was not finished", seed)
+		}
+	}
+}
+
+func TestTornTailNeverReturns(t *testing.T) {
+	for seed := range uint64(40) {
+		r := newRig(t, seed)
+		r.add(1, 471) // each entry fills one sector
+		r.sync()
+		r.add(2, 471)
+		r.must(r.Flush())
+		r.overwrite(r.files(".log")[0], 512, make([]byte, 512))
+		r.disk.Crash()
+
+		// The process is killed after cutting off the tail, before syncing the cut.
+		cut := false
+		r.disk.SetFault(func(op crashfs.Op, _ string) error {
+			if cut {
+				return crashfs.ErrCrashed
+			}
+			cut = op == crashfs.Truncate
+			return nil
+		})
+		wantError(t, r.tryOpen(), crashfs.ErrCrashed)
+		r.disk.SetFault(nil)
+		r.disk.Kill()
+		r.open()
+		r.add(1, 471)
+		r.must(r.Flush())
+		if r.crash(); r.Last() > 2 {
+			t.Fatalf("seed %d: an entry that was cut off came back", seed)
+		}
+	}
+}
+
+func TestFailedErasureIsAllOrNothing(t *testing.T) {
+	h := newHistory(t, 0, 0)
+	h.add(6, 1000)
+	h.disk.SetFault(func(op crashfs.Op, name string) error {
+		if op == crashfs.Write && name == control {
+			return syscall.EIO
+		}
+		return nil
+	})
+	h.erasing = span(2, 5)
+	wantError(t, h.Erase(h.erasing), syscall.EIO)
+	h.disk.SetFault(nil)
+	h.sync() // would index the first segment, and not the second
+	h.disk.Kill()
+	h.open()
+	h.judge()
+}

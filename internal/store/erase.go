@@ -94,7 +94,10 @@ func (s *Store) touchedBy(runs []run) []*segment {
 // finishErasure does whatever is left of steps 3 and 4. It needs tidyMu.
 func (s *Store) finishErasure() error {
 	if len(s.doomed) > 0 {
-		if err := s.recordErasure(); err != nil { // 3
+		s.mu.Lock()
+		absent := uint64(s.last) - s.entries
+		s.mu.Unlock()
+		if err := s.record(intent{absent, runsOf(s.doomed)}); err != nil { // 3
 			return failing(err)
 		}
 		s.doomed, s.erasing = nil, true
@@ -132,10 +135,8 @@ func (s *Store) sweep() error {
 	return err
 }
 
-func (s *Store) recordErasure() error {
-	s.mu.Lock()
-	in := intent{absent: uint64(s.last) - s.entries, runs: runsOf(s.doomed)}
-	s.mu.Unlock()
+// record makes an intent durable, with a header that agrees with it.
+func (s *Store) record(in intent) error {
 	s.headMu.Lock()
 	s.head.absent = in.absent
 	err := s.writeHeader()
@@ -143,10 +144,6 @@ func (s *Store) recordErasure() error {
 	if err != nil {
 		return err
 	}
-	return s.writeIntent(in)
-}
-
-func (s *Store) writeIntent(in intent) error {
 	if _, err := s.control.WriteAt(in.encode(), atIntent); err != nil {
 		return err
 	}

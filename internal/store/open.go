@@ -36,7 +36,7 @@ func Open(fsys FS, dir string) (*Store, error) {
 	return s, nil
 }
 
-// recover is safe to interrupt anywhere, because the header changes last.
+// recover is safe to interrupt anywhere, because the incarnation changes last.
 func (s *Store) recover() error {
 	if err := s.control.Lock(); err != nil {
 		return err
@@ -50,16 +50,19 @@ func (s *Store) recover() error {
 		return err
 	}
 	erasure := parseIntent(control)
-	ld := loader{Store: s, trusted: head.durable}
-	if n := len(erasure.runs); n > 0 {
-		ld.trusted = max(ld.trusted, erasure.runs[n-1].last)
-		head.absent = max(head.absent, erasure.absent)
-		// A killed process may have left the intent only in the page cache.
-		if err := s.writeIntent(erasure); err != nil {
+	if n := len(erasure.runs); n > 0 && known {
+		// The header may be older than the intent, and a killed process may have
+		// left both only in the page cache.
+		head.durable = max(head.durable, erasure.runs[n-1].last)
+		erasure.absent = max(erasure.absent, head.absent)
+		head.absent = erasure.absent
+		s.head = head
+		if err := s.record(erasure); err != nil {
 			return err
 		}
 	}
-	s.last = ld.trusted
+	s.last = head.durable
+	ld := loader{Store: s, trusted: head.durable}
 	if !known {
 		ld.trusted = maxRef
 	}
@@ -189,7 +192,7 @@ func (ld *loader) loadSegment(seg *segment, limit Ref) (indexed bool, err error)
 			seg.sealed, seg.end = true, size
 			return nil
 		}
-		return ld.loadLog(seg, f, limit, size)
+		return ld.loadLog(seg, f, limit)
 	})
 	seg.slots = slices.Clone(seg.slots) // without spare capacity
 	seg.written, seg.synced, seg.listed = seg.end, seg.end, true
@@ -225,9 +228,10 @@ func (ld *loader) loadIndex(seg *segment, limit Ref, size int64) bool {
 	return false
 }
 
-// loadLog scans a segment, cuts off what follows its last entry, and makes sure
-// of entries that a killed process may have left only in the page cache.
-func (ld *loader) loadLog(seg *segment, f File, limit Ref, size int64) error {
+// loadLog scans a segment and cuts off what follows its last entry. It always
+// syncs, because a killed process may have left entries, or that very cut, only
+// in the page cache.
+func (ld *loader) loadLog(seg *segment, f File, limit Ref) error {
 	err := ld.scanner.scan(f, seg.salt, func(e slot, _ []byte) error {
 		if ld.torn || !seg.follows(e, limit) {
 			return nil
@@ -243,7 +247,7 @@ func (ld *loader) loadLog(seg *segment, f File, limit Ref, size int64) error {
 		seg.slots, seg.end, ld.found = append(seg.slots, e), e.end(), e.ref
 		return nil
 	})
-	if err != nil || len(seg.slots) == 0 || seg.synced == size && ld.trusted != maxRef {
+	if err != nil || len(seg.slots) == 0 {
 		return err
 	}
 	if err := f.Truncate(seg.end); err != nil {

@@ -302,13 +302,13 @@ func TestConcurrentUse(t *testing.T) {
 					raceErr = nil
 				}
 				body, readErr := r.Read(ref)
-				switch {
-				case i%10 == 0:
+				switch i % 10 {
+				case 0:
 					mu.Lock()
 					r.held[ref] = e
 					mu.Unlock()
 					_, err = r.Sync()
-				case i%10 == 9:
+				case 9:
 					err, mine = r.Erase(append(mine, ref)), nil
 				default:
 					err, mine = errors.Join(err, r.Flush()), append(mine, ref)
