@@ -272,7 +272,7 @@ func TestFailedErasureIsAllOrNothing(t *testing.T) {
 		}
 		return nil
 	})
-	h.erasing = span(2, 5)
+	h.durable, h.erasing = 6, span(2, 5)
 	wantError(t, h.Erase(h.erasing), syscall.EIO)
 	h.disk.SetFault(nil)
 	h.sync() // would index the first segment, and not the second
