@@ -91,6 +91,9 @@ func TestBadRecordFilesAreRefused(t *testing.T) {
 			t.Errorf("%s: %v", name, o)
 		}
 	}
+	if o := member.feed("", "records", "import", "-"); o.code != 1 {
+		t.Errorf("what a failed export leaves: %v", o)
+	}
 	if after := member.run("records", "export", space); after != before {
 		t.Error("a refused file changed the records")
 	}

@@ -10,8 +10,8 @@ import (
 	"harborline/internal/cli"
 )
 
-// version is set by the release build.
-var version string
+// version is replaced by the release build.
+var version = "0.1.0-dev"
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -21,7 +21,6 @@ import (
 
 // Process is what a command sees of the process that it runs in.
 type Process struct {
-	// Version is the release; empty in a build from source.
 	Version        string
 	Args           []string
 	Stdin          io.Reader

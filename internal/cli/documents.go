@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"strconv"
@@ -38,7 +39,11 @@ type rmCmd struct {
 }
 
 func (r rmCmd) Run(ctx context.Context, e *env, c *client.Client) error {
-	return e.written(during(e, "Deleting", func() (client.Written, error) { return c.Remove(ctx, r.Doc.Doc, r.options()) }))
+	w, err := during(e, "Deleting", func() (client.Written, error) { return c.Remove(ctx, r.Doc.Doc, r.options()) })
+	if !stands(err) {
+		return err
+	}
+	return cmp.Or(e.result(w, func() { e.say("Deleted %s. The deletion is %s.", w.Path, describeState(w.State)) }), err)
 }
 
 type mvCmd struct {

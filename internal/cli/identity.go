@@ -2,6 +2,7 @@ package cli
 
 import (
 	"harborline/client"
+	"harborline/internal/identity"
 	"harborline/internal/peer"
 )
 
@@ -27,10 +28,14 @@ func (i initCmd) Run(e *env) error {
 		return err
 	}
 	return e.result(made, func() {
-		e.say("Made an identity for %s in %s.", made.Name, home)
+		e.say("Made an identity for %s in %s.", i.Name, home)
 		e.say("The recovery file is %s.", made.RecoveryFile)
 		e.say("Move it off this device and keep it safe: whoever has it can act as you.")
-		e.say("Next: harborline serve --peer CARD, with the card of any community peer.")
+		if i.Community {
+			e.say("Next: harborline serve --listen :PORT --advertise HOST:PORT, and --peer CARD to join an existing network.")
+		} else {
+			e.say("Next: harborline serve --peer CARD, with the card of any community peer.")
+		}
 	})
 }
 
@@ -44,6 +49,9 @@ func (idCmd) Run(e *env) error {
 	id, err := peer.Identify(home)
 	if err != nil {
 		return err
+	}
+	if card, err := identity.ParseCard(id.Card); err == nil && id.Community && card.Address == "" {
+		e.note("This card has no address yet. Run `harborline serve` once, then ask again.")
 	}
 	return e.result(id, func() { e.say("%s", id.Card) })
 }

@@ -41,5 +41,8 @@ func (i recordsImportCmd) Run(ctx context.Context, e *env, c *client.Client) err
 	if err != nil {
 		return fileError("read", err)
 	}
+	if imported.Added+imported.Known == 0 {
+		return client.Errorf(client.CodeInvalid, "the file has no records").WithHint("run `harborline records export SPACE` again")
+	}
 	return e.result(imported, func() { e.say("Added %s; %d already held.", count(imported.Added, "record"), imported.Known) })
 }

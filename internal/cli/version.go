@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"runtime"
 	"runtime/debug"
 )
@@ -11,11 +10,18 @@ type versionCmd struct{}
 func (versionCmd) Run(e *env) error {
 	build := struct {
 		Version  string `json:"version"`
+		Commit   string `json:"commit,omitempty"`
 		Go       string `json:"go"`
 		Platform string `json:"platform"`
-	}{e.Version, runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
+	}{Version: e.Version, Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 	if info, ok := debug.ReadBuildInfo(); ok {
-		build.Version = cmp.Or(build.Version, info.Main.Version)
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				build.Commit = setting.Value
+			}
+		}
 	}
-	return e.result(build, func() { e.say("harborline %s %s %s", build.Version, build.Go, build.Platform) })
+	return e.result(build, func() {
+		e.say("harborline %s (%s)", build.Version, marks(short(build.Commit), build.Go, build.Platform))
+	})
 }
