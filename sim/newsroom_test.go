@@ -45,7 +45,3 @@ func (n newsroom) status(p *peer) replicate.SpaceStatus {
 	st, _ := p.node.SpaceStatus(n.id)
 	return st
 }
-
-func except(list []*peer, p *peer) []*peer {
-	return slices.DeleteFunc(slices.Clone(list), func(o *peer) bool { return o == p })
-}

@@ -48,7 +48,8 @@ func Sign(author *identity.Device, body Body) (*Item, error) {
 	}
 	it := &Item{Body: body, ID: sha256.Sum256(b), Author: author.ID()}
 	signature := author.Sign(domain, it.ID[:])
-	it.Raw = append(b, signature[:]...)
+	b = append(b, signature[:]...)
+	it.Raw = b
 	it.setResource()
 	return it, nil
 }

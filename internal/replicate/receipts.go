@@ -27,11 +27,12 @@ type receiptKey struct {
 func (c *channel) owe(e *entry, copies protocol.Copies) {
 	n := c.link.n
 	owed := owedReceipt{receiptKey{c, copies}, e, max(e.ref, n.disk.lastRepair)}
-	if owed.ref <= n.disk.durable {
+	switch {
+	case owed.ref <= n.disk.durable:
 		owed.pay()
-	} else if n.disk.err != nil {
+	case n.disk.err != nil:
 		c.space.refuse()
-	} else if len(n.disk.owed) < maxQueuedBulk {
+	case len(n.disk.owed) < maxQueuedBulk:
 		n.disk.owed = append(n.disk.owed, owed)
 		n.wantSync()
 	}

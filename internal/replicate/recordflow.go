@@ -6,6 +6,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/gate"
+	"harborline/internal/item"
 	"harborline/internal/protocol"
 )
 
@@ -84,6 +85,8 @@ func (c *channel) sendHeads() {
 		if m.Heads = c.records.removal; c.membership == authority.Member {
 			m.Heads = g.Heads()
 		}
+		// Too many can only be a member's doing. The rest are still pushed, as records that the other end seems to lack.
+		m.Heads = m.Heads[:min(len(m.Heads), item.MaxHeads)]
 		m.Landmarks = landmarks(g, m.Heads)
 	}
 	c.put(m)
