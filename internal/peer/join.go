@@ -53,9 +53,23 @@ func (p *Peer) fetchSpace(link Link) error {
 		}
 		peers = append(peers, host.Key)
 	}
-	if link.Member != nil && link.Member.Device != p.device.ID() && p.role == mesh.RoleDevice {
-		peers = append(peers, link.Member.Device)
+	member := link.Member
+	if member == nil || member.Device == p.device.ID() || p.role != mesh.RoleDevice {
+		return p.node.Join(link.Space, peers)
 	}
+	all := append(slices.Clone(peers), member.Device)
+	if len(peers) == 0 || len(member.Addresses) > 0 { // the link's maker had no host in reach
+		return p.node.Join(link.Space, all)
+	}
+	p.Go(func(ctx context.Context) {
+		select {
+		case <-ctx.Done():
+		case <-time.After(hostsHeadStart):
+			if p.membership(link.Space) != authority.Member {
+				p.logFailure("joining through a member", p.node.Join(link.Space, all))
+			}
+		}
+	})
 	return p.node.Join(link.Space, peers)
 }
 

@@ -50,6 +50,8 @@ const (
 	askTimeout = 10 * time.Second
 	// spliceDelay is the head start that direct addresses get over a splice.
 	spliceDelay = 250 * time.Millisecond
+	// hostsHeadStart is how long a join asks only the hosts, before it turns to the link's maker as well.
+	hostsHeadStart = 2 * time.Second
 	// upkeepPause lets changes gather between rounds of upkeep.
 	upkeepPause = 100 * time.Millisecond
 	// defaultReviewEvery is how often owners' devices review their spaces' hosts.
