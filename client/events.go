@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 )
 
 // EventKind says what happened.
@@ -81,6 +82,9 @@ type WatchOptions struct {
 	Chunks bool
 }
 
+// eventBuffer lets a typical event and its chunk arrive in one system call.
+const eventBuffer = 16 << 10
+
 // Events is an open event stream, for one goroutine to read.
 type Events struct {
 	body  io.Closer
@@ -98,7 +102,7 @@ func (c *Client) Watch(ctx context.Context, opts WatchOptions) (*Events, error) 
 	if err != nil {
 		return nil, err
 	}
-	events := &Events{body: resp.Body, lines: bufio.NewReader(resp.Body)}
+	events := &Events{body: resp.Body, lines: bufio.NewReaderSize(resp.Body, eventBuffer)}
 	if _, err := events.Next(); err != nil {
 		_ = events.Close()
 		return nil, err
@@ -108,30 +112,43 @@ func (c *Client) Watch(ctx context.Context, opts WatchOptions) (*Events, error) 
 
 // Next waits for the next event. It returns [io.EOF] when the peer stops.
 func (s *Events) Next() (Event, error) {
+	event, _, err := s.NextInto(nil)
+	return event, err
+}
+
+// NextInto is Next for a reader that wants no garbage: the data of the event's
+// chunks is put in buffer, which is grown if need be and returned for the next call.
+func (s *Events) NextInto(buffer []byte) (Event, []byte, error) {
 	line, err := s.lines.ReadSlice('\n')
 	if errors.Is(err, bufio.ErrBufferFull) {
-		start := append([]byte(nil), line...)
+		start := slices.Clone(line)
 		line, err = s.lines.ReadBytes('\n')
-		line = append(start, line...)
+		line = slices.Concat(start, line)
 	}
 	if err != nil {
-		return Event{}, err
+		return Event{}, buffer, err
 	}
 	var e Event
 	if err := json.Unmarshal(line, &e); err != nil {
-		return Event{}, fmt.Errorf("reading an event: %w", err)
+		return Event{}, buffer, fmt.Errorf("reading an event: %w", err)
 	}
+	total := 0
+	for _, chunk := range e.Chunks {
+		if chunk.Size < 0 || chunk.Size > MaxEventBytes-total {
+			return Event{}, buffer, fmt.Errorf("reading an event: its chunks exceed %d bytes", MaxEventBytes)
+		}
+		total += chunk.Size
+	}
+	buffer = slices.Grow(buffer[:0], total)[:total]
+	if _, err := io.ReadFull(s.lines, buffer); err != nil {
+		return Event{}, buffer, fmt.Errorf("reading an event's chunks: %w", err)
+	}
+	rest := buffer
 	for i := range e.Chunks {
-		chunk := &e.Chunks[i]
-		if chunk.Size < 0 || chunk.Size > MaxEventBytes {
-			return Event{}, fmt.Errorf("reading an event: a chunk of %d bytes", chunk.Size)
-		}
-		chunk.Data = make([]byte, chunk.Size)
-		if _, err := io.ReadFull(s.lines, chunk.Data); err != nil {
-			return Event{}, fmt.Errorf("reading an event's chunks: %w", err)
-		}
+		size := e.Chunks[i].Size
+		e.Chunks[i].Data, rest = rest[:size:size], rest[size:]
 	}
-	return e, nil
+	return e, buffer, nil
 }
 
 // Close ends the stream. It may be called while Next waits.

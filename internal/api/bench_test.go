@@ -28,7 +28,7 @@ func BenchmarkCommit(b *testing.B) {
 				}
 				defer events.Close()
 				go func() {
-					for _, err := events.Next(); err == nil; _, err = events.Next() {
+					for _, buffer, err := events.NextInto(nil); err == nil; _, buffer, err = events.NextInto(buffer) {
 						read.Done()
 					}
 				}()

@@ -52,7 +52,8 @@ func (ws *watchers) publish(h happening) {
 	}
 }
 
-// Watch is an open event stream, for one goroutine to read.
+// Watch is an open event stream, for one goroutine to read. The bytes of an
+// event's chunks are valid only until the next event is asked for.
 type Watch struct {
 	peer *Peer
 	opts client.WatchOptions
@@ -69,6 +70,8 @@ type Watch struct {
 	next  int
 	// takenMissed counts what was dropped after that batch.
 	takenMissed int
+	// data backs the chunks of the last event.
+	data []byte
 }
 
 // Watch opens an event stream. Whatever happens after it returns is delivered,
@@ -184,21 +187,29 @@ func (w *Watch) describe(h *happening) client.Event {
 	case h.kind == client.EventState && err == nil:
 		event.State = stateName(p.node.State(h.scope.Space, entry.Version))
 	case h.kind == client.EventVersion && w.opts.Chunks:
-		if event.Chunks, err = p.addedChunks(h); err != nil {
+		if event.Chunks, err = w.addedChunks(h); err != nil {
 			event.Chunks, event.ChunksOmitted = nil, true
 		}
 	}
 	return event
 }
 
-func (p *Peer) addedChunks(h *happening) (chunks []client.Chunk, err error) {
-	total := 0
-	err = p.vault.Chunks(h.scope, h.resource, h.version, true, func(index int, data []byte) error {
-		if total += len(data); total > client.MaxEventBytes {
+func (w *Watch) addedChunks(h *happening) (chunks []client.Chunk, err error) {
+	all := w.data[:0]
+	err = w.peer.vault.Chunks(h.scope, h.resource, h.version, true, func(index int, data []byte) error {
+		if len(all)+len(data) > client.MaxEventBytes {
 			return errors.New("too many chunks for an event")
 		}
-		chunks = append(chunks, client.Chunk{Index: index, Size: len(data), Data: slices.Clone(data)})
+		all = append(all, data...)
+		chunks = append(chunks, client.Chunk{Index: index, Size: len(data)})
 		return nil
 	})
+	if cap(all) <= maxKeptEventBytes {
+		w.data = all
+	}
+	for i := range chunks {
+		size := chunks[i].Size
+		chunks[i].Data, all = all[:size:size], all[size:]
+	}
 	return chunks, err
 }
