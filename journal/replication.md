@@ -24,7 +24,7 @@ connection's batch in flight: if the batch is now forbidden, it closes the conne
 | A space's only host is exempt from catching up | Only if its store was not wiped or restored | A known-old disk should not serve. The owner's device, or a release, unblocks it |
 | A version counts if its author is live | If the grants that it names are live | Otherwise letting someone back in would make their backdated edits current |
 | A host takes writes while catching up | Not from devices | With an old disk it would vouch for a removed writer's new edit when the cut arrived |
-| The author learns `replicated` from every host | From its primary, which asks the others | A device in 500 spaces would need a third more connections |
+| The author learns `replicated` from every host | From its primary, which asks the others | A device would need a connection to every host of every space |
 
 ## What the simulation found
 
