@@ -20,7 +20,7 @@ func (m *machine) partition(sides []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.sides = sides
-	m.broadcast(worker.Command{Sides: &sides})
+	m.broadcast(worker.Command{Partition: &worker.Partition{Sides: sides}})
 }
 
 func (m *machine) followPartitions(ctx context.Context) error {

@@ -172,7 +172,7 @@ func (m *machine) activate(p *pack, proc *process) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p.process = proc
-	proc.send(worker.Command{Start: m.wallStart(), Sides: new(m.sides)})
+	proc.send(worker.Command{Start: m.wallStart(), Partition: &worker.Partition{Sides: m.sides}})
 }
 
 // launch starts a pack's peers.

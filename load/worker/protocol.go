@@ -56,9 +56,12 @@ type Command struct {
 	Rest bool `json:",omitempty"`
 	// Start is when the load starts, by this machine's wall clock as it is now.
 	Start time.Time `json:",omitzero"`
-	// Sides replaces the partition; see link.Fabric.Partition.
-	Sides *[]byte `json:",omitempty"`
+	// Partition replaces the one in force.
+	Partition *Partition `json:",omitempty"`
 }
+
+// Partition is the argument of link.Fabric.Partition. Without sides the network is whole.
+type Partition struct{ Sides []byte }
 
 // Status is a worker's state. Counts run from the start of the process.
 type Status struct {

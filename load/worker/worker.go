@@ -124,8 +124,8 @@ func (w *worker) sleepUntil(ctx context.Context, t time.Duration) bool {
 // obey starts the peers, and follows commands until they end.
 func (w *worker) obey(ctx context.Context, group *errgroup.Group, c Command, decoder *json.Decoder) error {
 	w.setStart(c.Start)
-	if w.began = w.now(); c.Sides != nil {
-		w.fabric.Partition(*c.Sides)
+	if w.began = w.now(); c.Partition != nil {
+		w.fabric.Partition(c.Partition.Sides)
 	}
 	for _, id := range w.Peers {
 		w.members[id] = w.newMember(id)
@@ -170,8 +170,8 @@ func (w *worker) obey(ctx context.Context, group *errgroup.Group, c Command, dec
 		case <-ctx.Done():
 			return nil
 		}
-		if c.Sides != nil {
-			w.fabric.Partition(*c.Sides)
+		if c.Partition != nil {
+			w.fabric.Partition(c.Partition.Sides)
 		}
 	}
 }
