@@ -9,11 +9,13 @@ import (
 	"github.com/PlakarKorp/go-cdc-chunkers/chunkers/fastcdc"
 )
 
-// These sizes, with FastCDC's standard masks, give chunks of about 11 KB.
+// These sizes give chunks of about 11 KB. FastCDC's normalization is off: with
+// it, cuts depend so much on the previous cut that one edit in a thousand moved
+// them for more than 85 KB.
 const (
-	minCut    = 2 << 10
-	normalCut = 10 << 10
-	maxCut    = 64 << 10
+	minCut    = 3 << 10
+	normalCut = 8 << 10
+	maxCut    = 32 << 10
 )
 
 // cutKey picks where a document is cut, so that a host cannot recognize a known
@@ -31,7 +33,7 @@ type cutter struct {
 // process, which is 2 KB for each document ever written.
 func newCutter(key cutKey) (*cutter, error) {
 	c := &cutter{options: chunkers.ChunkerOpts{MinSize: minCut, NormalSize: normalCut, MaxSize: maxCut}}
-	if err := c.cdc.Setup(c.cdc.DefaultOptions()); err != nil {
+	if err := c.cdc.Setup(&c.options); err != nil {
 		return nil, err
 	}
 	block, err := aes.NewCipher(key[:])

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 
 	"harborline/internal/item"
+	"harborline/internal/seal"
 )
 
 // cursor walks the chunks of a tree in order, with one page of each level in memory.
@@ -82,7 +83,13 @@ func (c Content) EachChunk(src Source, within func(item.ID) bool, fn func(index 
 		// A page cannot list a blob that was written after it.
 		walk.skip = func(ref *Ref) bool { return !within(ref.Item) }
 	}
-	var data []byte
+	longest := 0
+	for i := range c.root {
+		if within == nil || within(c.root[i].Item) {
+			longest = max(longest, int(c.root[i].Length))
+		}
+	}
+	data := make([]byte, 0, seal.Padded(longest))
 	return walk.each(func(ref *Ref) (err error) {
 		if data, err = c.open(data[:0], src, ref); err != nil {
 			return err

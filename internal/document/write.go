@@ -2,6 +2,7 @@ package document
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -73,8 +74,8 @@ func (d Draft) Commit(chunks []Chunk) (Written, error) {
 // Write cuts and encrypts a stream. Its memory does not grow with the stream.
 func (d Draft) Write(r io.Reader) (Written, error) {
 	t := newTree(d)
-	s := stream{tree: t}
-	input := make([]byte, 0, firstRead(r))
+	s := stream{tree: t, Buffers: cmp.Or(d.Buffers, &Buffers{})}
+	input := slices.Grow(s.input[:0], firstRead(r))
 	for last := false; !last; {
 		var err error
 		if input, last, err = fill(input, r); err != nil {
@@ -86,6 +87,7 @@ func (d Draft) Write(r io.Reader) (Written, error) {
 		}
 		input = input[:copy(input, input[used:])]
 	}
+	s.input = input
 	return t.finish()
 }
 
@@ -127,9 +129,14 @@ type piece struct {
 // stream writes content a window at a time.
 type stream struct {
 	*tree
-	cutter  *cutter
-	pieces  []piece
-	scratch []byte
+	*Buffers
+	cutter *cutter
+}
+
+// Buffers saves allocations over many writes, one at a time. The zero value is ready.
+type Buffers struct {
+	input, scratch []byte
+	pieces         []piece
 }
 
 // write adds the whole chunks at the start of input, and returns their length.

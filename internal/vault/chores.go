@@ -88,9 +88,12 @@ func (v *Vault) step() bool {
 	for _, r := range work.requests {
 		v.report("answer a request for keys", s.answer(r))
 	}
-	backlog := append(work.devices, work.backlog...) //nolint:gocritic // work is a private copy
+	backlog := work.backlog
 	if work.everyone {
-		backlog = append(work.devices, s.readers()...) //nolint:gocritic // as above
+		backlog = s.readers()
+	}
+	if len(work.devices) > 0 {
+		backlog = slices.Concat(work.devices, backlog)
 	}
 	n := min(len(backlog), envelopeRun)
 	v.report("supply keys", s.cover(backlog[:n], len(backlog) > n))

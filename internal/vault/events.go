@@ -82,11 +82,12 @@ func (v *Vault) itemAdded(it *item.Item, payload []byte) {
 		s.withKeys(func(*keyring) { s.admit(it) })
 		s.announceUnlocked()
 	case item.Envelope:
-		_, _ = s.secret(it.Epoch) // a bad envelope leaves the epoch locked, and asked for
+		// It may be the repair of one that could not be read when it was tried.
+		s.withKeys(func(*keyring) { s.tryEnvelope(s.epoch(it.Epoch), it) })
 		s.announceUnlocked()
 	case item.Version:
 		v.recent.put(it, payload)
-		s.touch(it.Resource)
+		s.mark(it.Resource, change{version: it.ID})
 		fallthrough
 	default:
 		if a := (arrival{it.ID, it.Resource, it.Author}); s.public || !s.waitForKey(it.Epoch, a) {

@@ -180,14 +180,18 @@ func (s *scope) tryEnvelopes(e *epoch) {
 	ids := s.v.node.Envelopes(s.Space, e.id, s.v.me)
 	for _, id := range ids[min(e.tried, len(ids)):] {
 		e.tried++
-		envelope, err := s.item(item.Envelope, id)
-		if err != nil {
-			continue
+		if envelope, err := s.item(item.Envelope, id); err == nil {
+			s.tryEnvelope(e, envelope)
 		}
-		if secret, err := s.domain(seal.ForEpoch).OpenEnvelope(e.commitment, envelope.Sealed, s.v.config.Device); err == nil {
-			s.open(e, secret, nil)
-			return
-		}
+	}
+}
+
+func (s *scope) tryEnvelope(e *epoch, envelope *item.Item) {
+	if e == nil || e.secret != nil {
+		return
+	}
+	if secret, err := s.domain(seal.ForEpoch).OpenEnvelope(e.commitment, envelope.Sealed, s.v.config.Device); err == nil {
+		s.open(e, secret, nil)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"harborline/internal/item"
 )
 
-// rewrite is write for a document that must exist.
+// rewrite is write for a document that must exist. A zero resource must not mean a new one.
 func (e *edit) rewrite(w Write, fill func(*edit) (document.Written, error)) (Entry, error) {
 	if w.Resource == (item.ResourceID{}) {
 		return Entry{}, ErrNotFound

@@ -19,7 +19,7 @@ import (
 type pathIndex struct {
 	staleMu sync.Mutex
 	// stale is nil while there is no index.
-	stale map[item.ResourceID]struct{}
+	stale map[item.ResourceID]change
 
 	mu    sync.Mutex
 	slots map[item.ResourceID]*slot
@@ -42,12 +42,27 @@ type slot struct {
 // slotOverhead estimates a slot and its places in the maps, in bytes.
 const slotOverhead = 220
 
-// touch notes that a document may have changed.
-func (s *scope) touch(resource item.ResourceID) {
+// change is what is known of why a document is stale.
+type change struct {
+	// version is set if its arrival is all that happened.
+	version item.ID
+	// created is set if this device began the document with that version.
+	created *slot
+}
+
+// touch notes that a document may have changed in any way.
+func (s *scope) touch(resource item.ResourceID) { s.mark(resource, change{}) }
+
+func (s *scope) mark(resource item.ResourceID, c change) {
 	x := &s.paths
 	x.staleMu.Lock()
 	if x.stale != nil {
-		x.stale[resource] = struct{}{}
+		if old, marked := x.stale[resource]; marked && old.version == c.version {
+			c.created = cmp.Or(c.created, old.created)
+		} else if marked {
+			c = change{}
+		}
+		x.stale[resource] = c
 	}
 	piled := len(x.stale) == maxStale
 	x.staleMu.Unlock()
@@ -77,9 +92,9 @@ func (s *scope) withPaths(fn func(*pathIndex)) {
 func (s *scope) updatePaths() {
 	x := &s.paths
 	x.staleMu.Lock()
-	var stale map[item.ResourceID]struct{}
+	var stale map[item.ResourceID]change
 	if x.stale == nil || len(x.stale) > 0 {
-		stale, x.stale = x.stale, map[item.ResourceID]struct{}{}
+		stale, x.stale = x.stale, map[item.ResourceID]change{}
 	}
 	x.staleMu.Unlock()
 
@@ -88,9 +103,11 @@ func (s *scope) updatePaths() {
 		docs = s.v.node.Documents(s.Space, s.ID)
 		x.slots, x.byPath, x.clashes = make(map[item.ResourceID]*slot, len(docs)), make(map[string][]*slot, len(docs)), map[string]struct{}{}
 	}
-	for resource := range stale {
-		doc, _ := s.v.node.Document(s.Space, resource)
-		if old := x.slots[resource]; old == nil || !old.live || len(doc.Heads) != 1 || doc.Heads[0] != old.version {
+	for resource, c := range stale {
+		if old := x.slots[resource]; old == nil && c.created != nil {
+			s.setSlot(resource, c.created)
+		} else if old == nil || old.version != c.version {
+			doc, _ := s.v.node.Document(s.Space, resource)
 			doc.Resource = resource
 			docs = append(docs, doc)
 		}
@@ -106,16 +123,13 @@ func (s *scope) updatePaths() {
 	}
 }
 
-// wrote tells the index of this device's own write. The usual case, a new
-// document, then costs no read.
+// wrote tells the index of this device's own write. A new document then costs no read.
 func (s *scope) wrote(ver *version) {
-	if len(ver.item.Parents) == 0 && s.paths.mu.TryLock() {
-		defer s.paths.mu.Unlock()
-		if s.paths.slots != nil && s.paths.slots[ver.item.Resource] == nil {
-			s.setSlot(ver.item.Resource, &slot{ver.item.Resource, ver.item.ID, ver.Path, !ver.Deleted})
-		}
+	c := change{version: ver.item.ID}
+	if len(ver.item.Parents) == 0 {
+		c.created = &slot{ver.item.Resource, ver.item.ID, ver.Path, !ver.Deleted}
 	}
-	s.touch(ver.item.Resource)
+	s.mark(ver.item.Resource, c)
 }
 
 // setSlot replaces a document's slot. A nil slot removes it.

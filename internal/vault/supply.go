@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/codec"
 	"harborline/internal/identity"
 	"harborline/internal/item"
 	"harborline/internal/seal"
@@ -126,10 +127,10 @@ func knew(g *authority.Graph, r *authority.Record, t *tip) bool {
 
 // cover seals each tip to those of the devices that have no envelope for it.
 func (s *scope) cover(devices []identity.DeviceID, bulk bool) error {
-	if len(devices) == 0 {
+	devices = slices.DeleteFunc(slices.Clone(devices), func(d identity.DeviceID) bool { return s.v.level(s.Scope, d) < authority.Read })
+	if devices = slices.Compact(codec.SortIDs(devices)); len(devices) == 0 {
 		return nil
 	}
-	devices = slices.Compact(slices.SortedFunc(slices.Values(devices), func(a, b identity.DeviceID) int { return slices.Compare(a[:], b[:]) }))
 	for _, t := range s.tips() {
 		_, sealed, err := s.sealedEpoch(t.id, nil)
 		if err != nil {
