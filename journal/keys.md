@@ -1,0 +1,64 @@
+# Keys: flat envelopes against buckets
+
+## The problem
+
+After a revocation every remaining reader needs a new key. Sealing and signing one envelope takes about 120 µs, so
+45,000 devices cost over 5 CPU-seconds. With 30,000 readers, the next write must be saved within 250 ms.
+
+## Options
+
+- **Flat.** One envelope item for each reader, sent after the epoch.
+- **Flat, inline.** Every envelope inside the epoch.
+- **Buckets.** Readers are hashed into √n buckets, each with a key pair. The epoch is sealed to every bucket. A bucket
+  gets a new key, sealed to each of its members, when a removed device held its secret or made it.
+
+`cd experiments && GOMAXPROCS=1 go run ./keys` runs all three on the product's sealing and items, and checks that
+readers open the new key and a removed device does not. One run, on one core of a busy AMD EPYC:
+
+| Devices | Removed | Scheme | Writable after | All sealed after | A host stores | A reader fetches |
+|---|---|---|---|---|---|---|
+| 30 | one | flat | 0.1 ms | 3.7 ms | 10.5 KB, 29 items | 0.7 KB |
+| 30 | one | inline | 3.4 ms | 3.4 ms | 2.8 KB, 1 item | 2.8 KB |
+| 30 | one | buckets | 1.0 ms | 1.8 ms | 2.6 KB, 6 items | 0.9 KB |
+| 450 | one | flat | 0.2 ms | 51 ms | 162 KB | 0.7 KB |
+| 450 | one | inline | 41 ms | 41 ms | 40 KB | 40 KB |
+| 450 | one | buckets | 3.0 ms | 5.2 ms | 8.7 KB | 2.2 KB |
+| 450 | the keys' maker | buckets | 3.3 ms | 54 ms | 164 KB | 2.6 KB |
+| 45,000 | one | flat | 0.2 ms | 5.5 s | 16.2 MB | 0.7 KB |
+| 45,000 | one | buckets | 19 ms | 53 ms | 92 KB | 19 KB |
+| 45,000 | 1% | flat | 0.2 ms | 5.3 s | 16.0 MB | 0.7 KB |
+| 45,000 | 1% | buckets | 33 ms | 4.9 s | 14.1 MB | 19 KB |
+| 45,000 | the keys' maker | buckets | 32 ms | 5.5 s | 16.2 MB | 19 KB |
+
+## The choice
+
+Inline up to 96 devices, and flat above.
+
+- The 250 ms target does not need buckets. A write needs only the epoch, with envelopes for its maker and the owners.
+  In the product, with 30,000 readers, the worst of ten revocations had the next write saved in 144 ms.
+- Most scopes are small. There, inline is one item, one signature and no second arrival to wait for.
+- Buckets win by a hundred times when one ordinary reader leaves a huge scope. They win nothing when a cascade removes 1%,
+  or when the device that made them goes.
+- With buckets, each of 45,000 readers fetches a 19 KB epoch: 856 MB from the hosts for each revocation, against 33 MB.
+  Items addressed to a bucket would remove that, but the gate would have to know about buckets. That was not built.
+- Buckets add a second kind of key, which must itself be judged clean after concurrent cuts, and be supplied when it is missing.
+
+The cost is real. Among 30,000 readers, the last gets its key about 2.3 s after a revocation (on eight cores), and cannot
+read new writes until then. Each such revocation leaves 11 MB on every host, and a device may keep 256 MiB of keys in a
+space, so one device can rekey a scope of that size only about 24 times. Old envelopes are never deleted. If scopes of
+thousands see frequent single removals, buckets with addressed items are the next step.
+
+## Smaller decisions
+
+- **A commitment covers the space and scope.** Otherwise a reader of one group could copy another group's envelope into
+  an epoch of their own, and an owner would open it and helpfully seal it back to them.
+- **An earlier epoch counts as covered only once its link has been opened.** An epoch that names a parent and seals
+  rubbish would otherwise keep the parent's key from every newcomer.
+- **Public documents' keys come from a secret that only admins have.** The space's epoch would have been simpler, but
+  then every reader could sign a version that outsiders accept.
+
+## Wrong guess
+
+The epoch's maker first supplied every new device that it heard of. A test that counted envelopes showed two for
+each grant, one from the grant and one from its device record. The maker now acts only if the grant did not know
+of the cuts that the epoch cites, or the device came without a grant.
