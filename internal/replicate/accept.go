@@ -181,8 +181,8 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	n, it := s.n, m.Item
 	st := stored{item: it, rawSize: uint32(len(it.Raw)), size: uint32(sizeOf(m))}
 	e := s.items[it.ID]
-	if e == nil && !it.Kind.OfDocument() && s.overhead[it.Author]+sizeOf(m) > maxOverheadBytes {
-		return nil, fmt.Errorf("%w: one device may keep %d MiB of keys and notes in a space", ErrNoRoom, maxOverheadBytes>>20)
+	if e == nil && s.overAllowance(it) {
+		return nil, fmt.Errorf("%w: this device has used up its room for keys and notes in the space", ErrNoRoom)
 	}
 	err := ErrNoRoom
 	// A vouch is taken past the quota: without it a departed reporter's work would be set aside.

@@ -43,9 +43,15 @@ type index struct {
 	documents map[item.ResourceID]*document
 	envelopes map[address][]*entry
 	// overhead counts each author's bytes outside documents.
-	overhead map[identity.DeviceID]int
+	overhead map[allowance]int
 	// stranded are items on disk that lack something they need, by what they lack.
 	stranded map[item.ID][]stored
+}
+
+// allowance keeps envelopes apart, so that too many of them never stop an author's next epoch.
+type allowance struct {
+	author    identity.DeviceID
+	envelopes bool
 }
 
 // address is the epoch and addressee of an envelope.
@@ -192,8 +198,16 @@ func (s *space) account(e *entry, sign int) {
 	s.n.bytes += int64(size)
 	s.n.stats.Items += sign
 	if !e.kind.OfDocument() {
-		put(&s.overhead, e.signer.device, s.overhead[e.signer.device]+size)
+		a := allowance{e.signer.device, e.kind == item.Envelope}
+		put(&s.overhead, a, s.overhead[a]+size)
 	}
+}
+
+// overAllowance reports whether an item's author has used up its room outside documents.
+func (s *space) overAllowance(it *item.Item) bool {
+	a := allowance{it.Author, it.Kind == item.Envelope}
+	used := s.overhead[a] + len(it.Raw)
+	return !it.Kind.OfDocument() && used > maxOverheadBytes && (!a.envelopes || used/envelopeBytesPerMember >= len(s.graph.Members()))
 }
 
 // entries returns the held items among ids.

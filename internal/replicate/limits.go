@@ -22,8 +22,10 @@ const (
 	maxOfferedBytes = 128 << 20
 	// maxHandOverBytes bounds what one device may send of a space or scope that it is not in.
 	maxHandOverBytes = 256 << 20
-	// maxOverheadBytes bounds one author's keys, notes and vouches in one space.
-	maxOverheadBytes = 256 << 20
+	// maxOverheadBytes bounds one author's epochs, notes and vouches in one space. It
+	// bounds its envelopes too, or in a large space envelopeBytesPerMember does.
+	maxOverheadBytes       = 256 << 20
+	envelopeBytesPerMember = 256 << 10
 	// maxExpected bounds the hinted items that a space is waiting for.
 	maxExpected = 8192
 	// maxSeeds bounds the peers that a link or notice may name.
