@@ -1,0 +1,48 @@
+package merge
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// IsText reports whether content can be merged: it has no NUL byte, which rules
+// out binary formats and UTF-16, and is at most [MaxText] long.
+func IsText(content []byte) bool {
+	return len(content) <= MaxText && bytes.IndexByte(content, 0) < 0
+}
+
+// lines cuts text after each line feed. The pieces join to text exactly.
+func lines(text string) []string { return slices.Collect(strings.Lines(text)) }
+
+// words cuts text into words, line ends and single other characters. The pieces join to text exactly.
+func words(text string) (tokens []string) {
+	for text != "" {
+		r, n := utf8.DecodeRuneInString(text)
+		if strings.HasPrefix(text, "\r\n") {
+			n = 2
+		}
+		for inWord(r) && n < len(text) {
+			next, size := utf8.DecodeRuneInString(text[n:])
+			if !inWord(next) {
+				break
+			}
+			n += size
+		}
+		tokens, text = append(tokens, text[:n]), text[n:]
+	}
+	return tokens
+}
+
+// inWord takes bytes that are not UTF-8 for letters of another encoding. In
+// scripts that are written without spaces, each character stands alone.
+func inWord(r rune) bool {
+	if r >= utf8.RuneSelf && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana) {
+		return false
+	}
+	return r == utf8.RuneError || unicode.IsLetter(r) || unicode.IsDigit(r) || unicode.IsMark(r)
+}
+
+func join(tokens []string) string { return strings.Join(tokens, "") }
