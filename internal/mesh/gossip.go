@@ -94,17 +94,14 @@ func (g *gossiper) warm() {
 func (g *gossiper) spread(ctx context.Context) {
 	m := g.mesh
 	for {
+		started := time.Now()
 		if peer := g.live(); peer != nil {
-			done := newBell()
-			m.tasks.start(func(ctx context.Context) {
-				defer done.ring()
-				g.round(ctx, peer)
-			})
-			done.wait(ctx, m.timing.hedge) // an overloaded network slows its own gossip
+			g.round(ctx, peer)
 		}
 		if g.heat.Load() > 0 {
 			g.heat.Add(-1)
-			if !sleep(ctx, jitter(m.timing.hotGossip)) {
+			// Resting as long as the round took makes an overloaded network slow its own gossip.
+			if !sleep(ctx, jitter(max(m.timing.hotGossip, min(time.Since(started), m.timing.retry)))) {
 				return
 			}
 			continue

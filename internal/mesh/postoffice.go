@@ -43,7 +43,7 @@ func openPostOffice(m *Mesh) (*postOffice, error) {
 		boxes:    make(map[identity.PersonID]*mailbox),
 		couriers: make(map[identity.DeviceID]*courier),
 	}
-	o.reroute = job{tasks: &m.tasks, work: o.routeAll, rest: m.timing.settle}
+	o.reroute = job{tasks: &m.tasks, work: o.routeAll, rest: m.timing.retry}
 	o.announce = job{tasks: &m.tasks, work: o.announceOutline, rest: 2 * m.timing.settle}
 	return o, o.load()
 }
