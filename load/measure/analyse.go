@@ -123,7 +123,7 @@ func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string)
 			if at, ok := cutSeen[peerCut{o.Peer, o.ID}]; !ok || o.At < at {
 				cutSeen[peerCut{o.Peer, o.ID}] = o.At
 			}
-		case Delivery, Granted:
+		case Delivery, Granted, Stopped:
 			seen[o.Peer] = append(seen[o.Peer], o)
 		}
 	})
@@ -203,11 +203,16 @@ type device struct {
 	arrivals []map[plan.WriteID]*Observation
 	wipes    []time.Duration
 	granted  map[time.Duration]Observation
+	// stopped has the real ends of sessions, by their planned millisecond.
+	stopped map[int32]time.Duration
 }
 
 func (a *analysis) newDevice(id plan.PeerID, seen []Observation) *device {
 	p := a.plan
-	d := &device{analysis: a, id: id, running: a.running(id), access: p.Access(p.Peers[id].Person), granted: map[time.Duration]Observation{}}
+	d := &device{
+		analysis: a, id: id, running: a.running(id), access: p.Access(p.Peers[id].Person),
+		granted: map[time.Duration]Observation{}, stopped: map[int32]time.Duration{},
+	}
 	for _, f := range p.Peers[id].Faults {
 		if p.Faults[f].Kind == workload.Wipe {
 			d.wipes = append(d.wipes, p.Faults[f].From)
@@ -218,9 +223,12 @@ func (a *analysis) newDevice(id plan.PeerID, seen []Observation) *device {
 	}
 	slices.SortStableFunc(seen, func(a, b Observation) int { return cmp.Compare(a.At, b.At) })
 	for i, o := range seen {
-		if o.Kind == Granted {
+		switch arrivals := d.arrivalsAt(o.At); {
+		case o.Kind == Granted:
 			d.granted[o.At] = o
-		} else if arrivals := d.arrivalsAt(o.At); arrivals[plan.WriteID(o.ID)] == nil {
+		case o.Kind == Stopped:
+			d.stopped[o.ID] = o.At
+		case arrivals[plan.WriteID(o.ID)] == nil:
 			arrivals[plan.WriteID(o.ID)] = &seen[i]
 		}
 	}

@@ -56,6 +56,9 @@ func (d *device) catchUp(cause Cause, start time.Duration, base *Observation) {
 	for _, earlier := range d.running {
 		if earlier.To <= start && !slices.Contains(d.wipes, start) {
 			stopped = earlier.To
+			if at, ok := d.stopped[int32(earlier.To.Milliseconds())]; ok {
+				stopped = at
+			}
 		}
 	}
 	arrivals := d.arrivalsAt(start)

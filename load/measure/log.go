@@ -33,6 +33,8 @@ const (
 	Granted
 	// CutSeen is the revocation of the cascade ID coming into force on a peer.
 	CutSeen
+	// Stopped is a device having closed, as it was due to at the millisecond ID.
+	Stopped
 )
 
 // Observation is one thing that a worker saw.

@@ -50,6 +50,26 @@ func (w *worker) operations() []operation {
 	return ops
 }
 
+// rehearse derives the keys and IDs that the worker's operations need, so that the load does not pay for them.
+func (w *worker) rehearse() error {
+	for id, write := range w.plan.Writes {
+		if w.members[write.Author] != nil && write.Kind != plan.Preloaded {
+			if _, err := w.writer.found(w.plan.ScopeOf(plan.WriteID(id))); err != nil {
+				return err
+			}
+		}
+	}
+	for _, c := range w.plan.Changes {
+		if grant := w.plan.Grants[c.Grant]; w.members[c.Signer] != nil {
+			w.plan.Card(grant.Person)
+			if _, err := w.writer.found(grant.Scope); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // drive starts each operation on time, whether or not earlier ones have ended.
 func (w *worker) drive(ctx context.Context) {
 	var running sync.WaitGroup

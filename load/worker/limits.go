@@ -6,6 +6,8 @@ const (
 	// maxInFlight bounds a worker's open requests, and so its descriptors, when
 	// the product falls behind. Those that wait are still timed from their schedule.
 	maxInFlight = 2000
+	// maxKeptBuffer bounds the buffer that each device keeps for the chunks of events.
+	maxKeptBuffer = 32 << 10
 	// maxReads bounds the versions being read back whole.
 	maxReads = 64
 	// maxProblems bounds the distinct causes of failure that are kept.

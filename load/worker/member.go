@@ -59,7 +59,7 @@ func (w *worker) newMember(id plan.PeerID) *member {
 		return m
 	}
 	m.person = w.plan.Peers[id].Person
-	if w.start.Load() != nil {
+	if w.began != plan.SetUp {
 		return m
 	}
 	m.lacks = map[plan.WriteID]bool{}
@@ -88,7 +88,7 @@ func (m *member) dueAt(t time.Duration) bool {
 
 // boot starts every peer in set-up, and after that those that are due.
 func (m *member) boot(ctx context.Context) error {
-	if m.start.Load() != nil && !m.dueAt(m.now()) {
+	if m.began != plan.SetUp && !m.dueAt(m.began) {
 		return nil
 	}
 	return m.run(ctx)
@@ -101,24 +101,25 @@ func (m *member) rest() error {
 	return m.stop()
 }
 
+// followSessions starts and stops the device as planned.
 func (m *member) followSessions(ctx context.Context) error {
 	for _, session := range m.plan.Peers[m.id].Sessions {
-		if session.To > m.now() {
-			if session.From > m.now() {
-				if err := m.stop(); err != nil {
-					return err
-				}
-			}
-			if !m.sleepUntil(ctx, session.From) {
-				return nil
-			}
-			if err := m.run(ctx); err != nil {
-				return err
-			}
-			if !m.sleepUntil(ctx, session.To) {
-				return nil
-			}
+		if session.To <= m.began {
+			continue
 		}
+		if !m.sleepUntil(ctx, session.From) {
+			return nil
+		}
+		if err := m.run(ctx); err != nil {
+			return err
+		}
+		if !m.sleepUntil(ctx, session.To) {
+			return nil
+		}
+		if err := m.stop(); err != nil {
+			return err
+		}
+		m.observed.Add(measure.Observation{Kind: measure.Stopped, Peer: m.id, ID: int32(session.To.Milliseconds()), At: m.now()})
 	}
 	return nil
 }
@@ -146,7 +147,7 @@ func (m *member) run(ctx context.Context) (err error) {
 	}
 	l := &life{port: m.fabric.Port(int(m.id))}
 	defer l.port.Open()
-	l.recorder = m.journal.Start(m.device().ID(), check.Life{Community: m.plan == nil, Wiped: fresh && m.start.Load() != nil})
+	l.recorder = m.journal.Start(m.device().ID(), check.Life{Community: m.plan == nil, Wiped: fresh && m.began != plan.SetUp})
 	l.peer, err = peer.Start(ctx, peer.Config{
 		Home: m.Home(m.id), Listen: m.layout.Listen(m.id), Advertise: m.layout.Address(m.id), Peers: m.seeds(),
 		Network: l.port, FS: l.recorder.FS(store.OS), Tap: l.recorder.Tap, Log: m.log.With("peer", m.id),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"harborline/client"
 	"harborline/internal/item"
@@ -11,13 +12,19 @@ import (
 	"harborline/load/plan"
 )
 
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // watch compares each version that becomes readable on the device with what
 // was written, and notes when it came.
 func (m *member) watch(ctx context.Context, l *life, events *client.Events) {
 	defer events.Close()
 	content := m.writer.content
+	var buffer []byte
 	for {
-		e, err := events.Next()
+		e, added, err := events.NextInto(buffer)
+		if cap(added) <= maxKeptBuffer {
+			buffer = added
+		}
 		if err != nil {
 			if ctx.Err() == nil && !l.stopping.Load() {
 				m.problem(m.id, "follow events", err)
@@ -36,15 +43,10 @@ func (m *member) watch(ctx context.Context, l *life, events *client.Events) {
 			l.watching.Go(func() { m.readBack(ctx, l, e, doc, o) })
 			continue
 		}
-		added, scratch := buffers.Get().(*[]byte), buffers.Get().(*[]byte)
-		*added = (*added)[:0]
-		for _, chunk := range e.Chunks {
-			*added = append(*added, chunk.Data...)
-		}
 		var write plan.WriteID
-		write, *scratch = content.Identify(doc, *added, *scratch)
-		m.delivered(l, e, write, o, measure.Allowance(len(*added), len(e.Chunks)))
-		buffers.Put(added)
+		scratch := buffers.Get().(*[]byte)
+		write, *scratch = content.Identify(doc, added, *scratch)
+		m.delivered(l, e, write, o, measure.Allowance(len(added), len(e.Chunks)))
 		buffers.Put(scratch)
 	}
 }

@@ -154,6 +154,11 @@ func (w *worker) obey(ctx context.Context, group *errgroup.Group, c Command, dec
 	if err := w.eachMember(func(m *member) error { return m.boot(ctx) }); err != nil {
 		return err
 	}
+	if w.plan != nil && w.began == plan.SetUp {
+		if err := w.rehearse(); err != nil {
+			return err
+		}
+	}
 	w.ready.Store(true)
 	for {
 		if c.Rest {

@@ -15,8 +15,6 @@ import (
 	"harborline/load/plan"
 )
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // Writer carries out a plan's writes through the client API, and tells the checker of each.
 type Writer struct {
 	plan    *plan.Plan
