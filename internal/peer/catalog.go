@@ -17,6 +17,8 @@ type catalog struct {
 	// spaceOf never goes stale: a scope's ID commits to its space.
 	spaceOf map[authority.ScopeID]authority.SpaceID
 	spaces  map[authority.SpaceID]*catalogEntry
+	// lastNames lets a device that has lost a space say which, until it stops.
+	lastNames map[authority.SpaceID]string
 }
 
 // catalogEntry holds maps that are never changed once built.
@@ -37,7 +39,7 @@ func (p *Peer) catalogEntry(space authority.SpaceID) *catalogEntry {
 	defer c.mu.Unlock()
 	if c.spaces[space] == nil {
 		if c.spaces == nil {
-			c.spaces = map[authority.SpaceID]*catalogEntry{}
+			c.spaces, c.lastNames = map[authority.SpaceID]*catalogEntry{}, map[authority.SpaceID]string{}
 		}
 		c.spaces[space] = &catalogEntry{
 			names:   sync.OnceValue(func() map[authority.ScopeID]string { return p.readNames(space) }),
@@ -176,7 +178,20 @@ func (p *Peer) readNames(space authority.SpaceID) map[authority.ScopeID]string {
 			}
 		}
 	}
+	if name := names[space.Root()]; name != "" {
+		p.catalog.mu.Lock()
+		p.catalog.lastNames[space] = name
+		p.catalog.mu.Unlock()
+	}
 	return names
+}
+
+// lastName returns a space's name, or the one that it had when this device could last read it.
+func (p *Peer) lastName(space authority.SpaceID) string {
+	p.scopeNames(space)
+	p.catalog.mu.RLock()
+	defer p.catalog.mu.RUnlock()
+	return p.catalog.lastNames[space]
 }
 
 func (p *Peer) readMembers(space authority.SpaceID) map[identity.DeviceID]note.Member {

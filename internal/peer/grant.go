@@ -28,50 +28,57 @@ func (p *Peer) Grant(ctx context.Context, req client.GrantRequest) (client.Grant
 		}
 	}
 	out := client.Granted{Space: scope.Space.String(), Scope: scope.ID.String()}
+	var grant authority.RecordID
 	switch {
 	case (req.Who == "") == (req.Group == ""):
 		err = client.Errorf(client.CodeInvalid, "a grant is to either a person or a group")
 	case req.Group != "":
-		err = p.grantToGroup(ctx, scope, req.Group, terms, &out)
+		grant, err = p.grantToGroup(ctx, scope, req.Group, terms)
 	default:
-		err = p.grantToPerson(ctx, scope, req, terms, &out)
+		var card identity.Card
+		if card, err = p.resolvePerson(req.Who); err == nil {
+			out.Person = card.Person.String()
+			grant, err = p.grantToPerson(ctx, scope, card, terms, req.Quiet)
+		}
 	}
 	if err != nil {
 		return client.Granted{}, err
 	}
 	p.metrics.grants.Add(1)
-	out.Link = p.linkTo(scope.Space).String()
+	link := p.linkTo(scope.Space)
+	link.Grant = &grant
+	out.Grant, out.Link = grant.String(), link.String()
 	return out, nil
 }
 
-func (p *Peer) grantToGroup(ctx context.Context, scope vault.Scope, group string, terms authority.Terms, out *client.Granted) error {
+func (p *Peer) grantToGroup(ctx context.Context, scope vault.Scope, group string, terms authority.Terms) (id authority.RecordID, _ error) {
 	audience, err := p.resolveScope(group)
 	if err != nil {
-		return err
+		return id, err
 	}
 	if audience.Space != scope.Space {
-		return client.Errorf(client.CodeInvalid, "%s is in another space", p.scopePath(audience)).
+		return id, client.Errorf(client.CodeInvalid, "%s is in another space", p.scopePath(audience)).
 			WithHint("a group gets access only within its own space")
 	}
 	terms.To.Scope = audience.ID
-	return p.changeDurably(ctx, scope.Space, func(g *authority.Graph) ([]*authority.Record, error) {
+	err = p.changeDurably(ctx, scope.Space, func(g *authority.Graph) ([]*authority.Record, error) {
 		grant, err := g.Grant(p.device, terms)
 		if err == nil {
-			out.Grant = grant.ID().String()
+			id = grant.ID()
 		}
 		return one(grant, err)
 	})
+	return id, err
 }
 
-func (p *Peer) grantToPerson(ctx context.Context, scope vault.Scope, req client.GrantRequest, terms authority.Terms, out *client.Granted) error {
-	card, err := p.resolvePerson(req.Who)
-	if err != nil {
-		return err
-	}
-	p.learnAddress(card)
-	var late <-chan identity.Card
+func (p *Peer) grantToPerson(ctx context.Context, scope vault.Scope, card identity.Card, terms authority.Terms, quiet bool) (id authority.RecordID, _ error) {
 	// A community peer has one device and no mailbox: the space is offered to it directly.
-	quiet := req.Quiet || card.Address != ""
+	// Any other card's address is ignored, or a grantee could learn where this device is.
+	if card.Address != "" && terms.Level == authority.Hold {
+		p.learnAddress(card)
+		quiet = true
+	}
+	var late <-chan identity.Card
 	if !quiet {
 		card, late = p.refreshCard(ctx, card)
 	}
@@ -82,23 +89,32 @@ func (p *Peer) grantToPerson(ctx context.Context, scope vault.Scope, req client.
 		}
 		grant, records, err := g.GrantCard(p.device, card, terms)
 		if err == nil {
-			out.Grant, out.Person = grant.ID().String(), card.Person.String()
+			id = grant.ID()
 		}
 		return records, err
 	}); err != nil {
-		return err
-	}
-	if !quiet {
-		if err := p.notifyGrant(card, scope.Space); err != nil {
-			return err
-		}
+		return id, err
 	}
 	if late != nil {
 		p.Go(func(context.Context) {
 			p.logFailure("admitting a refreshed card", p.admitLate(scope.Space, card, <-late))
 		})
 	}
-	return p.node.Sync(ctx)
+	// The notice's write and the grant's overlap. A notice that outlives its grant in a crash leads to nothing.
+	notified := make(chan error, 1)
+	go func() {
+		if quiet {
+			notified <- nil
+		} else {
+			notified <- p.notifyGrant(card, scope.Space)
+		}
+	}()
+	err := p.node.Sync(ctx)
+	if failure := <-notified; err == nil && failure != nil {
+		err = client.Errorf(Explain(failure).Code, "the grant stands, but its notice could not be queued: %v", failure).
+			WithHint("send them this link: %s", p.linkTo(scope.Space))
+	}
+	return id, err
 }
 
 // withEnrolled returns a card with the devices that a space knows for its

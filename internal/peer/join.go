@@ -23,7 +23,7 @@ func (p *Peer) Join(ctx context.Context, req client.JoinRequest) (client.Joined,
 		return client.Joined{}, err
 	}
 	if !req.NoWait {
-		err = p.awaitSpace(ctx, link.Space, cmp.Or(time.Duration(req.Timeout), joinWait))
+		err = p.awaitSpace(ctx, link, cmp.Or(time.Duration(req.Timeout), joinWait))
 	}
 	return client.Joined{Space: link.Space.String(), Name: p.scopeNames(link.Space)[link.Space.Root()]}, err
 }
@@ -99,17 +99,23 @@ func (p *Peer) membership(space authority.SpaceID) authority.Membership {
 	return membership
 }
 
-// awaitSpace waits until this device is a member, has compared its copy with
-// another peer's, and can read the names of its scopes. At the deadline,
-// membership alone is enough: a large space goes on arriving.
-func (p *Peer) awaitSpace(ctx context.Context, space authority.SpaceID, timeout time.Duration) error {
+// awaitSpace waits until this device is a member, holds the link's grant, can
+// read the names of its scopes, and has compared its copy with another peer's.
+// At the deadline, membership alone is enough: a large space goes on arriving.
+func (p *Peer) awaitSpace(ctx context.Context, link Link, timeout time.Duration) error {
+	space := link.Space
 	ctx, cancel := p.bound(ctx, timeout)
 	defer cancel()
 	for pause := time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 20*time.Millisecond) {
-		status, _ := p.node.SpaceStatus(space)
-		settled := status.State == replicate.Synced || status.State == replicate.Offline
-		if status.Membership == authority.Member && settled && p.knowsNames(space) {
-			return nil
+		granted, _ := inGraph(p, space, func(g *authority.Graph) (bool, error) { return link.Grant == nil || g.Has(*link.Grant), nil })
+		membership := p.membership(space)
+		if granted && link.Grant != nil && membership == authority.Former && !p.personHasAccess(space) {
+			break // the link's grant has been cut
+		}
+		if granted && membership == authority.Member && p.knowsNames(space) {
+			if status, _ := p.node.SpaceStatus(space); status.State == replicate.Synced || status.State == replicate.Offline {
+				return nil
+			}
 		}
 		select {
 		case <-time.After(pause):

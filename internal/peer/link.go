@@ -19,6 +19,8 @@ type Link struct {
 	Hosts []LinkHost        `cbor:"2,keyasint,omitempty" json:"hosts,omitempty"`
 	// Member is a device that has the space, for when no host does.
 	Member *LinkMember `cbor:"3,keyasint,omitempty" json:"member,omitempty"`
+	// Grant is the grant that the link came with, so that joining can wait for it.
+	Grant *authority.RecordID `cbor:"4,keyasint,omitempty" json:"-"`
 }
 
 // LinkHost is a host. Its address is empty if it was unknown.

@@ -8,6 +8,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/identity"
+	"harborline/internal/mesh"
 	"harborline/internal/peer"
 	"harborline/internal/testnet"
 )
@@ -173,4 +174,42 @@ func TestAHomeRemembersItsAddressAndRunsOnePeer(t *testing.T) {
 	if host.Start().Self.Card != card {
 		t.Error("the card changed with a restart")
 	}
+}
+
+func TestHostsThatWereNeverIntroducedBothGetTheWrite(t *testing.T) {
+	t.Parallel()
+	first, second := testnet.Community(t, 1)[0], testnet.Community(t, 1)[0]
+	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
+	newSpace(t, ana, "desk", first, second)
+	ana.Write("desk:a", "the owner's", client.Replicated)
+	ana.Share(ben, "desk", client.Write)
+	ana.Stop()
+	written := ben.Write("desk:b", "a member's", client.Replicated)
+	if !holds(t, first, written.Blobs[0]) || !holds(t, second, written.Blobs[0]) {
+		t.Error("a replicated write is not on both hosts")
+	}
+}
+
+func TestHostsAreFoundLaterAndGrowWithTheAudience(t *testing.T) {
+	t.Parallel()
+	ctx, peers := t.Context(), testnet.Community(t, 4)
+	ana := testnet.Device(t, "Ana")
+	if space := newSpace(t, ana, "desk"); len(space.Hosts) != 0 {
+		t.Fatalf("with no community peer known, the hosts are %v", space.Hosts)
+	}
+	ana.Stop()
+	ana.Config.Peers, ana.Config.ReviewEvery = []string{peers[0].Self.Card}, 50*time.Millisecond
+	ana.Start()
+	until(t, "three hosts", func() bool { return len(must(ana.Hosts(ctx, "desk"))(t)) == 3 })
+
+	const devicesEach = 50
+	for audience := 0; mesh.HostCount(audience, 0) == 3; audience += devicesEach {
+		person := identity.NewRecovery()
+		card := identity.Card{Person: person.Person()}
+		for range devicesEach {
+			card = card.Merge(identity.NewDevice(person).Card())
+		}
+		must(ana.Grant(ctx, client.GrantRequest{Who: card.String(), Scope: "desk", Level: client.Read, Quiet: true}))(t)
+	}
+	until(t, "a fourth host", func() bool { return len(must(ana.Hosts(ctx, "desk"))(t)) >= 4 })
 }

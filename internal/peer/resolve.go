@@ -7,6 +7,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
+	"harborline/internal/home"
 	"harborline/internal/identity"
 	"harborline/internal/vault"
 )
@@ -59,6 +60,12 @@ func (p *Peer) resolveFirst(text string) (vault.Scope, error) {
 		return vault.Scope{}, ambiguous("spaces", name, found)
 	case len(found) == 1 && len(p.scopesOf(found[0])) > 0:
 		return rootOf(found[0]), nil
+	}
+	if slices.ContainsFunc(p.node.Spaces(), func(space authority.SpaceID) bool {
+		return p.membership(space) == authority.Former && p.lastName(space) == name
+	}) {
+		return vault.Scope{}, client.Errorf(client.CodeForbidden, "your access to %q was revoked", name).
+			WithHint("any unsaved work is in %s; ask an admin of the space for a new grant", p.home.Path(home.UnsavedDir))
 	}
 	err := client.Errorf(client.CodeNotFound, "this peer has no space %q", clip(name))
 	if waiting := len(p.pending.Get()); waiting > 0 {

@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/identity"
 	"harborline/internal/peer"
 	"harborline/internal/testnet"
 )
@@ -101,7 +103,7 @@ func TestRevokingAnEditorCutsOffTheirInvitees(t *testing.T) {
 	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo")
 	space := newSpace(t, ana, "desk", host)
 	before := ana.Write("desk:draft.md", "before", client.Saved)
-	ana.Share(ben, "desk", client.Write)
+	granted := ana.Share(ben, "desk", client.Write)
 	ben.Share(cleo, "desk", client.Read)
 	cleo.AwaitText("desk:draft.md", "before")
 	until(t, "Ana to hear of Cleo", func() bool { return must(ana.Can(ctx, cleo.Self.Card, client.Read, "desk:draft.md"))(t).Allowed })
@@ -131,6 +133,10 @@ func TestRevokingAnEditorCutsOffTheirInvitees(t *testing.T) {
 	}
 	_, err := ana.Revoke(ctx, req)
 	wantCode(t, err, client.CodeNotFound)
+	_, err = ben.List(ctx, "desk", client.ListOptions{})
+	wantCode(t, err, client.CodeForbidden)
+	_, err = ben.Join(ctx, granted.Link)
+	wantCode(t, err, client.CodeForbidden)
 
 	ana.Share(ben, "desk", client.Read)
 	ben.AwaitText("desk:draft.md", "after")
@@ -292,4 +298,47 @@ func TestNames(t *testing.T) {
 	befriend(t, ana, ben)
 	_, err = ana.AddContact(ctx, "Ben", ana.Self.Card)
 	wantCode(t, err, client.CodeExists)
+}
+
+func TestJoinReturnsOnceTheGrantCanBeUsed(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
+	newSpace(t, ana, "desk", host)
+	for _, group := range []string{"desk/a", "desk/b", "desk/c", "desk/d"} {
+		must(ana.CreateGroup(ctx, group))(t)
+		ana.Write(group+":x", group, client.Saved)
+		ana.Share(ben, group, client.Read)
+		if text := must(ben.ReadAll(ctx, testnet.Doc(group+":x"), ""))(t); string(text) != group {
+			t.Fatalf("%s reads %q", group, text)
+		}
+	}
+}
+
+func TestAGrantFromAStaleCardSkipsARetiredDevice(t *testing.T) {
+	t.Parallel()
+	ctx, host, person := t.Context(), testnet.Community(t, 1)[0], identity.NewRecovery()
+	stolen := identity.NewDevice(person)
+	ben := testnet.New(t, peer.InitOptions{Name: "Ben", Recovery: person, Settings: client.Settings{FollowStrangers: true}}, host)
+	current := must(identity.ParseCard(ben.Self.Card))(t)
+	current.Retirements = append(current.Retirements, must(person.Retire(stolen.Chain()))(t))
+	if err := os.WriteFile(filepath.Join(ben.Config.Home, "card.json"), must(json.Marshal(current))(t), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ben.Start().AwaitStatus("to publish the card", func(s client.Status) bool { return s.Attached })
+
+	ana := testnet.Device(t, "Ana", host)
+	must(ana.AddContact(ctx, "Ben", stolen.Card().String()))(t)
+	newSpace(t, ana, "desk")
+	ana.Write("desk:a", "text", client.Saved)
+	must(ana.Grant(ctx, client.GrantRequest{Who: "Ben", Scope: "desk", Level: client.Read}))(t)
+	ben.AwaitText("desk:a", "text")
+	if card := must(identity.ParseCard(must(ana.Contacts(ctx))(t)[0].Card))(t); !card.Retired(stolen.Chain()) {
+		t.Error("the contact was not refreshed")
+	}
+	thief := testnet.New(t, peer.InitOptions{Device: stolen}, host).Start()
+	link := must(ana.Spaces(ctx))(t)[0].Link
+	if _, err := thief.JoinWith(ctx, client.JoinRequest{Link: link, Timeout: client.Duration(300 * time.Millisecond)}); err == nil {
+		t.Error("the retired device joined")
+	}
 }

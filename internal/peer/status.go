@@ -42,7 +42,7 @@ func (p *Peer) Status(ctx context.Context) client.Status {
 func (p *Peer) describeStatus(status replicate.SpaceStatus) client.SpaceStatus {
 	space := status.Space
 	out := client.SpaceStatus{
-		Space: space.String(), Name: p.scopeNames(space)[space.Root()], State: syncName(status.State), LastSync: status.LastSync,
+		Space: space.String(), Name: p.lastName(space), State: syncName(status.State), LastSync: status.LastSync,
 		Unsaved: status.Unsaved, Removed: status.Membership == authority.Former, Peers: []client.PeerStatus{}, Heads: []string{},
 	}
 	problem := func(format string, args ...any) { out.Problems = append(out.Problems, fmt.Sprintf(format, args...)) }

@@ -121,6 +121,7 @@ func (p *Peer) introduce(space authority.SpaceID) error {
 			}
 		}
 		p.upkeep.introduced[id] = true
+		p.lastName(space) // read while it still can be
 	}
 	return nil
 }
