@@ -16,6 +16,8 @@ const (
 	Comparing SyncState = "comparing"
 	Behind    SyncState = "behind"
 	Offline   SyncState = "offline"
+	// Standby is the state only of a host: one that is not needed now, and not known to be down.
+	Standby SyncState = "standby"
 )
 
 // Status describes a running peer.

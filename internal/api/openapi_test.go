@@ -51,7 +51,7 @@ func newSchemas(t *testing.T) *schemas {
 		case reflect.TypeFor[client.State]():
 			return &jsonschema.Schema{Type: "string", Enum: []any{client.Pending, client.Local, client.Saved, client.Replicated}}
 		case reflect.TypeFor[client.SyncState]():
-			return &jsonschema.Schema{Type: "string", Enum: []any{client.InSync, client.Comparing, client.Behind, client.Offline}}
+			return &jsonschema.Schema{Type: "string", Enum: []any{client.InSync, client.Comparing, client.Behind, client.Offline, client.Standby}}
 		}
 		return nil
 	}}

@@ -27,6 +27,9 @@ func (p *Peer) change(space authority.SpaceID, build func(*authority.Graph) ([]*
 	if slices.ContainsFunc(records, (*authority.Record).IsCut) {
 		p.logFailure("making new keys", p.vault.Rekey(space))
 	}
+	if slices.ContainsFunc(records, func(r *authority.Record) bool { return r.Level() == authority.Hold }) {
+		p.Go(func(ctx context.Context) { p.introduceHosts(ctx, space) })
+	}
 	if readers := p.newReaders(space, records); len(readers) > 0 {
 		p.logFailure("sharing keys", p.vault.Supply(space, readers))
 	}

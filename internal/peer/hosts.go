@@ -46,6 +46,27 @@ func (p *Peer) learnAddress(card identity.Card) {
 	}
 }
 
+// introduceHosts lets a space's hosts find each other, unless one directory lists them all already.
+func (p *Peer) introduceHosts(ctx context.Context, space authority.SpaceID) {
+	hosts, _ := inGraph(p, space, func(g *authority.Graph) ([]identity.DeviceID, error) {
+		if !g.IsOwner(p.device.ID()) {
+			return nil, nil
+		}
+		return g.Hosts(), nil
+	})
+	if len(hosts) < 2 {
+		return
+	}
+	directory := p.mesh.Directory()
+	if slices.ContainsFunc(hosts, func(host identity.DeviceID) bool {
+		return !slices.ContainsFunc(directory, func(entry mesh.Entry) bool { return entry.Key == host })
+	}) {
+		ctx, cancel := p.bound(ctx, askTimeout)
+		defer cancel()
+		p.logFailure("introducing hosts to each other", p.mesh.Introduce(ctx, hosts))
+	}
+}
+
 // hostRecords returns what makes the peer on a card a host: nothing if it is one.
 func (p *Peer) hostRecords(g *authority.Graph, card identity.Card) ([]*authority.Record, error) {
 	if slices.ContainsFunc(card.Live(), func(chain identity.Chain) bool { return g.IsHost(chain.Device()) }) {

@@ -54,6 +54,7 @@ func (p *Peer) CreateSpace(ctx context.Context, req client.SpaceRequest) (client
 	if err := p.found(records, name, byHand); err != nil {
 		return client.Space{}, err
 	}
+	p.Go(func(ctx context.Context) { p.introduceHosts(ctx, space) })
 	if err := p.node.Sync(ctx); err != nil {
 		return client.Space{}, err
 	}

@@ -58,7 +58,7 @@ func (p *Peer) describeStatus(status replicate.SpaceStatus) client.SpaceStatus {
 	var names client.Names
 	authorOf := p.authorsIn(space)
 	for _, other := range status.Peers {
-		described := client.PeerStatus{Device: other.Device.String(), Host: other.Host, State: peerState(other), LastSync: other.LastSync}
+		described := client.PeerStatus{Device: other.Device.String(), Host: other.Host, State: p.peerState(status.State, other), LastSync: other.LastSync}
 		if !other.Host && p.role != mesh.RoleCommunity {
 			if names == nil {
 				names = p.namesIn(space)
@@ -115,12 +115,16 @@ func syncName(state replicate.SyncState) client.SyncState {
 	}
 }
 
-func peerState(other replicate.PeerStatus) client.SyncState {
+// peerState allows for a device comparing with one host and leaving the others alone.
+func (p *Peer) peerState(space replicate.SyncState, other replicate.PeerStatus) client.SyncState {
+	_, unanswered := p.unanswered.Load(other.Device)
 	switch {
+	case other.Connected && other.InSync:
+		return client.InSync
+	case other.Host && space == replicate.Synced && p.role != mesh.RoleCommunity && (other.Connected || !unanswered):
+		return client.Standby
 	case !other.Connected:
 		return client.Offline
-	case other.InSync:
-		return client.InSync
 	default:
 		return client.Comparing
 	}

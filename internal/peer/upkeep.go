@@ -85,6 +85,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 			}
 			for _, space := range p.node.Spaces() {
 				p.logFailure("introducing this device", p.introduce(space))
+				p.introduceHosts(ctx, space)
 			}
 			review.Reset(jittered())
 			continue
