@@ -92,7 +92,7 @@ func playDrill(ctx context.Context, run *Run, m *machine) tally {
 			d.found.gap(fmt.Errorf("setting up the drill: %w", err), s.serves...)
 			continue
 		}
-		ctx, cancel := context.WithTimeout(ctx, 6*stall)
+		ctx, cancel := context.WithTimeout(ctx, 2*Patience)
 		if err := s.play(ctx); err != nil {
 			d.found.gap(fmt.Errorf("%s: %w", s.name, err), s.serves...)
 		}

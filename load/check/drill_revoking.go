@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/authority"
@@ -112,21 +113,9 @@ func (d *drill) revokeEditor(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var kept bool
-	for range Patience / stall / 2 {
-		if err = eventually(ctx, func() (err error) {
-			if kept, err = d.editor.holds(ctx, d.story.blob()); kept {
-				return errStillHeld
-			}
-			return err
-		}); !errors.Is(err, errStillHeld) {
-			break
-		}
-	}
-	if err != nil && !kept {
+	if err := d.awaitErasure(ctx); err != nil {
 		return err
 	}
-	d.found.expect(!kept, ExactHoldings, "removed peer %v still holds the drill's space", short(d.editor.Peer.Device))
 	return errors.Join(
 		d.staysCurrent(ctx, d.draft, "removing its author cost"),
 		d.checkCascade(ctx, latecomer),
@@ -134,7 +123,22 @@ func (d *drill) revokeEditor(ctx context.Context) error {
 		d.compareFetches(ctx, "a removed person", d.editor, later))
 }
 
-var errStillHeld = errors.New("still held")
+// awaitErasure waits for the editor to hear of its removal, hand over and erase.
+func (d *drill) awaitErasure(ctx context.Context) error {
+	for deadline := time.Now().Add(Patience); ; {
+		file, err := searchHome(d.editor.Home, d.story.signature())
+		if err != nil {
+			return err
+		}
+		if file == "" || time.Now().After(deadline) {
+			d.found.expect(file == "", ExactHoldings, "removed peer %v still has the drill's space on its disk", short(d.editor.Peer.Device))
+			return nil
+		}
+		if err := sleepUntil(ctx, time.Now().Add(moment)); err != nil {
+			return err
+		}
+	}
+}
 
 func (d *drill) revokeUnheard(ctx context.Context, latecomer *identity.Device) error {
 	if err := d.revoke(ctx, d.editor.Person); err != nil {

@@ -35,8 +35,9 @@ type witness struct {
 	blobs []key // sorted
 
 	mu       sync.Mutex
-	expected [][]key // what it must hold, by scope
-	optional [][]key // public blobs of spaces that it has left
+	expected [][]key    // what it must hold, by scope
+	optional [][]key    // public blobs of spaces that it has left
+	lost     []*content // one item of each scope that it stored and may no longer hold
 }
 
 func (w *witness) lists(c *content) bool {
@@ -53,6 +54,8 @@ type standing struct {
 	*witness
 	view *model.View
 	held map[*content]bool
+	// latest is the last item with blobs that it stored in each scope, erased or not.
+	latest map[model.ID]*content
 }
 
 // collect questions every connected peer and compares the answers with the
@@ -89,6 +92,7 @@ func collect(ctx context.Context, run *Run, m *machine, deadline time.Time) (*en
 		}
 	}))
 	e.found.add(inParallel(e.peers, workers, e.judgeBlobs))
+	e.found.add(inParallel(e.peers, workers, judgeErasure))
 	e.found.add(e.readBack(ctx))
 	return e, ctx.Err()
 }
@@ -112,7 +116,7 @@ func listBlobs(ctx context.Context, c *client.Client) ([]key, error) {
 
 // stand replays a peer's current life in a space, for its records and items only.
 func (m *machine) stand(s *space, p *peerHistory) (st standing, changed int64) {
-	st = standing{view: s.rules.NewView(), held: map[*content]bool{}}
+	st = standing{view: s.rules.NewView(), held: map[*content]bool{}, latest: map[model.ID]*content{}}
 	l := p.lives[len(p.lives)-1]
 	for _, i := range s.trails[l] {
 		switch event := l.events[i]; event.Kind {
@@ -123,6 +127,9 @@ func (m *machine) stand(s *space, p *peerHistory) (st standing, changed int64) {
 			c := m.items[event.A]
 			if st.held[c] = true; c.Kind.OfDocument() {
 				changed = event.At
+			}
+			if len(c.Blobs) > 0 {
+				st.latest[c.Scope] = c
 			}
 		case evErased:
 			erase(st.held, event.B)
@@ -164,7 +171,7 @@ func (e *ending) conclude(ctx context.Context, s *space, byDevice map[identity.D
 		if w := byDevice[device]; w != nil {
 			st, ok := standings[device]
 			if !ok {
-				st = standing{w, s.rules.NewView(), nil}
+				st = standing{witness: w, view: s.rules.NewView()}
 			}
 			members = append(members, st)
 			found.expect(st.view.Len() == truth.Len(), ExactHoldings, "member %v holds %d of the %d records of space %v", short(device), st.view.Len(), truth.Len(), short(s.id))
@@ -174,6 +181,9 @@ func (e *ending) conclude(ctx context.Context, s *space, byDevice map[identity.D
 		if !truth.Member(device) {
 			former = append(former, st)
 		}
+	}
+	for _, st := range standings {
+		st.noteLosses(truth)
 	}
 	e.judgeCuts(s, truth, members, found)
 	e.question(ctx, s, members, former, found)

@@ -122,6 +122,28 @@ func (e *ending) judgeBlobs(w *witness, found tally) {
 	}
 }
 
+func (st standing) noteLosses(truth *model.View) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	for scope, c := range st.latest {
+		if truth.DeviceLevel(st.Device, scope) < model.Hold {
+			st.lost = append(st.lost, c)
+		}
+	}
+}
+
+// judgeErasure looks on a peer's disk for the scopes that it has lost. Its blob
+// list would not show them, because a peer stops listing long before it erases.
+func judgeErasure(w *witness, found tally) {
+	for _, c := range w.lost {
+		if file, err := searchHome(w.Home, c.signature()); err != nil {
+			found.gap(err, ExactHoldings)
+		} else {
+			found.expect(file == "", ExactHoldings, "peer %v still has item %v of lost scope %v in space %v on its disk", short(w.Device), short(c.ID), short(c.Scope), short(c.Space))
+		}
+	}
+}
+
 // without returns the elements of a that are not in b. Both are sorted.
 func without(a, b []key) (rest []key) {
 	for _, k := range a {

@@ -3,6 +3,7 @@ package check
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -92,6 +93,9 @@ type content struct {
 	// heads is the item's Heads in the model's type.
 	heads []model.ID
 }
+
+// signature is stored with the item and nowhere else, unlike its ID.
+func (c *content) signature() []byte { return c.Raw[len(c.Raw)-ed25519.SignatureSize:] }
 
 type write struct {
 	Write

@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -144,7 +145,7 @@ func (r *Recorder) tapKnownItem(to key, frame [][]byte) bool {
 // fingerprintItem reads a frame that is in the pieces header, item and blobs.
 // The fingerprint covers the frame's type and all of the last two.
 func fingerprintItem(frame [][]byte) (id key, fingerprint uint64) {
-	const signature = 64
+	const signature = ed25519.SignatureSize
 	raw := frame[1]
 	if len(frame[0]) == 0 || len(raw) < signature {
 		return 0, 1

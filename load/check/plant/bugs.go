@@ -20,8 +20,8 @@ const (
 )
 
 var bugs = []bug{
-	{"read-flows-into-groups", check.SameAnswers, []edit{
-		{"internal/authority/access.go", "if s.parent != nil && g.hosting(p, l) {", "if s.parent != nil && p.levelsOn(s.parent, l).best() >= Read {\nreturn Read\n}\nif s.parent != nil && g.hosting(p, l) {"},
+	{"late-grants-escape-the-cut", check.SameAnswers, []edit{
+		{cuts, "doomed := x.via != nil && !x.via.live()", "doomed := false"},
 	}},
 	{"gate-ignores-groups", check.PermittedSends, []edit{
 		{gate, " && g.DeviceLevel(device, scope) >= authority.Hold", ""},
@@ -51,7 +51,7 @@ var bugs = []bug{
 		{replicate + "accept.go", "\tmissing, err := s.lacking(it)\n", "it.Parents = slices.DeleteFunc(it.Parents, func(id item.ID) bool { return s.items[id] == nil })\nmissing, err := s.lacking(it)\n"},
 	}},
 	{"receipt-before-fsync", check.SavedMeansTwo, []edit{
-		{replicate + "receipts.go", "if owed.ref <= n.disk.durable {", "if true {"},
+		{replicate + "receipts.go", "case owed.ref <= n.disk.durable:", "case true:"},
 	}},
 	{"store-skips-fsync", check.SavedMeansTwo, []edit{
 		{"internal/store/write.go", "err := seg.file.Sync(); err != nil", "err := error(nil); err != nil"},
@@ -61,6 +61,9 @@ var bugs = []bug{
 	}},
 	{"removed-peer-keeps-all", check.ExactHoldings, []edit{
 		{replicate + "handover.go", "if sc.exporting == 0 {", "if false {"},
+	}},
+	{"erased-bytes-stay-on-disk", check.ExactHoldings, []edit{
+		{replicate + "disk.go", "n.cfg.Store.Erase(refs)", "n.cfg.Store.Erase(refs[:0])"},
 	}},
 	{"cascade-stops-short", check.FullCascade, []edit{
 		{cuts, "if c.spares(child) {\n\t\t\t\tstate = dead", "if true {\nstate = dead"},
@@ -72,7 +75,7 @@ var bugs = []bug{
 		{replicate + "route.go", "!s.n.cfg.HostsOnly && ", "false && "},
 	}},
 	{"heads-to-strangers", check.NoMetadata, []edit{
-		{replicate + "recordflow.go", "\tcase authority.Stranger:\n", "case authority.Stranger:\nif c.space != nil && c.space.graph != nil {\nm.Heads = c.space.graph.Heads()\n}\n"},
+		{replicate + "recordflow.go", "if c.membership != authority.Stranger {\n\t\tg :=", "if c.membership == authority.Stranger && c.space != nil && c.space.graph != nil {\nm.Heads = c.space.graph.Heads()\n}\nif c.membership != authority.Stranger {\ng :="},
 		{gate, "return len(ids) == 0", "return true"},
 	}},
 	{"blobs-in-the-clear", check.NoMetadata, []edit{
@@ -93,7 +96,7 @@ var bugs = []bug{
 	{"backdated-edits-count", check.NoBackdating, []edit{
 		{replicate + "support.go", "\tif !e.signer.live {\n", "if e.kind == item.Version {\nreturn true\n}\nif !e.signer.live {\n"},
 	}},
-	{"a-bit-flips-on-reading", check.IntactContent, []edit{
-		{blobs, "return out[:len(dst)+n], nil", "if n > 3000 && n < 3500 {\nout[len(dst)+n-1]++\n}\nreturn out[:len(dst)+n], nil"},
+	{"get-ignores-the-version", check.IntactContent, []edit{
+		{"internal/api/documents.go", `c.peer.Get(c.doc(), c.query.Get("version"))`, `c.peer.Get(c.doc(), "")`},
 	}},
 }

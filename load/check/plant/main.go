@@ -2,7 +2,7 @@
 // load tool with that bug in its peers, runs a small workload, and expects the
 // bug's check to fail. One more run, with no bug, must pass every check.
 //
-//	go run ./load/check/plant [-parallel N] [BUG...]
+//	go run ./load/check/plant [-parallel N] [-port FIRST] [BUG...]
 //
 // A bug exists only as a build overlay in a temporary directory. The product's
 // source and binary never hold one.
@@ -22,6 +22,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -39,9 +40,10 @@ var control = bug{name: "no-bug"}
 
 func main() {
 	parallel := flag.Int("parallel", max(2, runtime.NumCPU()/4), "runs at a time")
+	port := flag.Int("port", 24000, "the first port to use; each run takes the next 100")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := plantAll(ctx, flag.Args(), *parallel)
+	err := plantAll(ctx, flag.Args(), *parallel, *port)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "plant:", err)
@@ -49,7 +51,7 @@ func main() {
 	}
 }
 
-func plantAll(ctx context.Context, names []string, parallel int) error {
+func plantAll(ctx context.Context, names []string, parallel, port int) error {
 	chosen, err := choose(names)
 	if err != nil {
 		return err
@@ -61,9 +63,9 @@ func plantAll(ctx context.Context, names []string, parallel int) error {
 	var wrong atomic.Int32
 	var group errgroup.Group
 	group.SetLimit(max(1, parallel))
-	for _, b := range chosen {
+	for i, b := range chosen {
 		group.Go(func() error {
-			report, err := b.run(ctx, root)
+			report, err := b.run(ctx, root, port+100*i)
 			outcome, ok := b.outcome(report, err)
 			if !ok {
 				wrong.Add(1)
@@ -106,7 +108,7 @@ func moduleRoot(ctx context.Context) (string, error) {
 }
 
 // run builds the load tool with the bug, and returns its verdicts.
-func (b bug) run(ctx context.Context, root string) (report check.Report, err error) {
+func (b bug) run(ctx context.Context, root string, port int) (report check.Report, err error) {
 	dir, err := os.MkdirTemp("", "plant")
 	if err != nil {
 		return report, err
@@ -127,7 +129,7 @@ func (b bug) run(ctx context.Context, root string) (report check.Report, err err
 	}
 
 	var progress bytes.Buffer
-	load := exec.CommandContext(ctx, tool, "run", file, "--json")
+	load := exec.CommandContext(ctx, tool, "run", file, "--json", "--port", strconv.Itoa(port))
 	load.Dir, load.Stderr, load.WaitDelay = dir, &progress, 30*time.Second
 	load.Cancel = func() error { return load.Process.Signal(os.Interrupt) } // so that it stops its peers
 	// A failed check is an exit code of 1, so the output decides.
