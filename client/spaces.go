@@ -100,12 +100,15 @@ type JoinRequest struct {
 
 // Joined is the answer to following a link.
 type Joined struct {
-	Space string `json:"space"`
-	Name  string `json:"name,omitempty"`
+	// Waiting marks an accepted invitation that completes when the inviter's
+	// device is next online. Until then the space is unknown.
+	Waiting bool   `json:"waiting,omitempty"`
+	Space   string `json:"space"`
+	Name    string `json:"name,omitempty"`
 }
 
-// Join follows a grant that was passed by hand, and waits until the space has
-// arrived. It is harmless if the space is already joined.
+// Join accepts an invitation, or follows a grant that was passed by hand, and waits
+// until the space has arrived. It is harmless if the space is already joined.
 func (c *Client) Join(ctx context.Context, link string) (Joined, error) {
 	return c.JoinWith(ctx, JoinRequest{Link: link})
 }
