@@ -123,6 +123,12 @@ func (p *Peer) found(records []*authority.Record, name string, hostsByHand bool)
 			return err
 		}
 	}
+	// Upkeep would do this a moment later. By then a member may have gone offline with no address to come back to.
+	if p.role == mesh.RoleDevice {
+		if err := p.writeNote(root, p.introduction(root)); err != nil {
+			return err
+		}
+	}
 	return p.writeNote(root, note.Name{Path: []string{name}})
 }
 
