@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // These run whole networks in real time with the product's intervals. Use -benchtime 1x.
@@ -113,18 +115,17 @@ func BenchmarkNotices(b *testing.B) {
 	})
 	sendFor := func(name string, d time.Duration) map[string]time.Time {
 		sent := map[string]time.Time{}
-		var sending sync.WaitGroup
+		var sending errgroup.Group
+		sending.SetLimit(64) // each may hold a thread while the disk stalls
 		for start, at := time.Now(), time.Duration(0); at < d; at += time.Second / 50 {
 			time.Sleep(time.Until(start.Add(at)))
 			id := fmt.Sprint(name, at)
 			sent[id] = start.Add(at)
-			sending.Go(func() {
-				if err := devices[rand.N(len(devices))].Notify(devices[rand.N(len(devices))].Card(), "test", []byte(id)); err != nil {
-					b.Error(err)
-				}
+			sending.Go(func() error {
+				return devices[rand.N(len(devices))].Notify(devices[rand.N(len(devices))].Card(), "test", []byte(id))
 			})
 		}
-		sending.Wait()
+		ok(b, sending.Wait())
 		return sent
 	}
 	report := func(name string, sent map[string]time.Time, notBefore time.Time) {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync/atomic"
 
 	"harborline/internal/codec"
 )
@@ -28,6 +29,24 @@ const (
 	cached  durability = false // the network has it too
 	durable durability = true
 )
+
+// turnstile bounds the writes in progress, so that a stalled disk ties up few threads.
+type turnstile struct {
+	slots   chan struct{}
+	waiting atomic.Int32
+}
+
+func newTurnstile() *turnstile { return &turnstile{slots: make(chan struct{}, maxWriters)} }
+
+func (t *turnstile) crowded() bool { return t.waiting.Load() >= maxWaitingWrites }
+
+func (t *turnstile) enter() {
+	t.waiting.Add(1)
+	t.slots <- struct{}{}
+	t.waiting.Add(-1)
+}
+
+func (t *turnstile) leave() { <-t.slots }
 
 // writeState replaces a file atomically.
 func writeState(path string, value any, d durability) (err error) {

@@ -42,6 +42,8 @@ const (
 	maxBatchParcels   = 256
 	maxBatchBytes     = 1 << 20 // a batch ends with the parcel that passes this
 	ordinaryCard      = 4 << 10 // larger ones, with many signatures, are checked one at a time
+	maxWriters        = 4       // files being written at once; each holds a thread while the disk stalls
+	maxWaitingWrites  = 512     // beyond this, parcels are refused
 	maxOwners         = 256
 	requestsPerSecond = 100 // on one connection
 	maxSplices        = 512

@@ -101,6 +101,7 @@ type Mesh struct {
 	timing timing
 	log    *slog.Logger
 	tasks  tasks
+	disk   *turnstile
 	ran    atomic.Bool
 
 	directory     *directory
@@ -134,6 +135,7 @@ func Open(config Config) (_ *Mesh, err error) {
 		timing: cmp.Or(config.timing, defaultTiming),
 		log:    cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		listed: make(chan struct{}),
+		disk:   newTurnstile(),
 	}
 	if config.Role == RoleSource {
 		m.timing.attempt *= proxyPatience

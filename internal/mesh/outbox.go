@@ -57,6 +57,8 @@ func (m *Mesh) Notify(to identity.Card, kind string, payload []byte) error {
 		return errors.New("too many notices are waiting to be sent: connect to a community peer first")
 	}
 	path := filepath.Join(m.config.OutboxDir, fmt.Sprintf("%016x", uint64(p.tag())))
+	m.disk.enter()
+	defer m.disk.leave()
 	if err := writeState(path, savedParcel{Parcel: p, Time: time.Now().Unix()}, durable); err != nil {
 		o.count(-1)
 		return fmt.Errorf("save a notice for sending: %w", err)
@@ -128,16 +130,36 @@ func (o *outbox) pass(ctx context.Context, p parcel, peers []Seed, width int) []
 	case <-ctx.Done():
 		return nil
 	}
+	// Hedging is for peers that do not answer a dial. Once enough have, the others wait their turn, or
+	// a slow disk would have every peer in the window write the notice.
+	turns := make(chan struct{}, width)
 	keys, err := canvass[identity.DeviceID]{
 		peers: peers,
 		width: width,
 		try: func(ctx context.Context, home Seed) (identity.DeviceID, error) {
-			_, key, err := o.mesh.ask(ctx, home, &request{Put: []parcel{p}})
-			return key, err
+			return home.Key, o.handIn(ctx, home, p, turns)
 		},
 	}.run(ctx, o.mesh.timing.hedge)
 	if err != nil {
 		o.mesh.log.Debug("a notice was not acknowledged", "error", err)
 	}
 	return keys
+}
+
+// handIn gives a notice to one peer. It takes a turn, and gives it back only if it fails.
+func (o *outbox) handIn(ctx context.Context, home Seed, p parcel, turns chan struct{}) error {
+	c, err := o.mesh.dialAnonymous(ctx, home)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	select {
+	case turns <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if _, err = o.mesh.over(c)(ctx, &request{Put: []parcel{p}}); err != nil {
+		<-turns
+	}
+	return err
 }

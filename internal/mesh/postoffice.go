@@ -158,25 +158,47 @@ func (o *postOffice) file(s *stored, from *listing) (c change, err error) {
 	return c, nil
 }
 
-// persist makes the disk follow a change. Only notices are synced: a device publishes its card and
-// list again to a home peer that lacks them, but a sender forgets a notice once it is acknowledged.
+// persist makes the disk follow a change.
 func (o *postOffice) persist(c change) error {
-	o.mu.Lock()
-	unwritten := c.added != nil && !c.added.written
-	o.mu.Unlock()
-	if s := c.added; unwritten {
-		if err := writeState(o.path(s), savedParcel{Parcel: s.parcel(), Time: time.Now().Unix()}, s.kind == noticeParcel); err != nil {
-			o.mesh.log.Error("cannot store mail: check the disk", "error", cause(err))
-			return errStorage
+	if c.added != nil && !o.written(c.added) {
+		if err := o.write(c.added); err != nil {
+			return err
 		}
-		o.mu.Lock()
-		s.written = true
-		if b := o.boxes[s.person]; b == nil || b.find(s.tag) == nil {
-			c.dropped = append(c.dropped, s) // replaced while it was being written
-		}
-		o.mu.Unlock()
 	}
 	for _, s := range c.dropped {
+		discard(o.path(s))
+	}
+	return nil
+}
+
+func (o *postOffice) written(s *stored) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return s.written
+}
+
+// write syncs only notices: a device publishes its card and list again to a home peer that lacks
+// them, but a sender forgets a notice once it is acknowledged.
+func (o *postOffice) write(s *stored) error {
+	disk := o.mesh.disk
+	if disk.crowded() {
+		return errStorage
+	}
+	disk.enter()
+	defer disk.leave()
+	if o.written(s) { // by another copy, during the wait
+		return nil
+	}
+	if err := writeState(o.path(s), savedParcel{Parcel: s.parcel(), Time: time.Now().Unix()}, s.kind == noticeParcel); err != nil {
+		o.mesh.log.Error("cannot store mail: check the disk", "error", cause(err))
+		return errStorage
+	}
+	o.mu.Lock()
+	s.written = true
+	b := o.boxes[s.person]
+	replaced := b == nil || b.find(s.tag) == nil
+	o.mu.Unlock()
+	if replaced {
 		discard(o.path(s))
 	}
 	return nil

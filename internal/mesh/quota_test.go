@@ -141,3 +141,26 @@ func TestDamagedStateIsFetchedAgain(t *testing.T) {
 		t.Fatal(d.List())
 	}
 }
+
+func TestAStalledDiskTurnsParcelsAwayAndRecovers(t *testing.T) {
+	t.Parallel()
+	h := newWorld(t, 1, quick).hosts[0].ready()
+	for range maxWriters {
+		h.disk.enter()
+	}
+	notice := []parcel{junk(identity.NewSeed(), 10)}
+	results := make(chan error, maxWaitingWrites)
+	for range maxWaitingWrites {
+		go func() { results <- h.office.put(notice, nil) }()
+	}
+	eventually(t, "the queue is full", h.disk.crowded)
+	if err := h.office.put(notice, nil); !errors.Is(err, errStorage) || len(results) > 0 {
+		t.Errorf("%d puts returned early, and the next one said %v", len(results), err)
+	}
+	for range maxWriters {
+		h.disk.leave()
+	}
+	for range maxWaitingWrites {
+		ok(t, <-results)
+	}
+}
