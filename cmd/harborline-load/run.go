@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -82,6 +83,11 @@ func (c *runCommand) options() (o machine.Options, err error) {
 	if c.Start != "" {
 		if o.Start, err = parseTime(c.Start); err != nil {
 			return o, err
+		}
+	}
+	for _, path := range []string{c.Summary, c.HTML} {
+		if _, err := os.Stat(filepath.Dir(path)); err != nil {
+			return o, fmt.Errorf("the results could not go to %s; make its folder first: %w", path, err)
 		}
 	}
 	self, err := os.Executable()

@@ -46,9 +46,12 @@ func (m *machine) check(ctx context.Context) error {
 		run.Control = control
 	}
 
+	returning, cancel := context.WithTimeout(ctx, stallLimit)
+	defer cancel()
 	for _, p := range m.packs {
-		if err := m.awaitPacks(ctx, []*pack{p}, func(s worker.Status) bool { return s.Online == len(p.peers) }); err != nil {
-			return fmt.Errorf("wait for the peers of %s to return: %w", p.name, err)
+		if m.awaitPacks(returning, []*pack{p}, func(s worker.Status) bool { return s.Online == len(p.peers) }) != nil && ctx.Err() == nil {
+			m.note("some peers were not running %v after the load", stallLimit) // the checks then fail on them
+			break
 		}
 	}
 	m.checkClock(ctx)

@@ -151,8 +151,11 @@ func (m *machine) supervise(ctx context.Context, resumed *state) error {
 // rejoin starts the workers in the middle of a run: on the data that a crash
 // left, or with none on a machine that replaces a lost one.
 func (m *machine) rejoin(ctx context.Context, resumed *state) error {
-	if !m.OutsideFaults {
-		return fmt.Errorf("--start was %v ago; pick a later time, or pass --outside-faults to join a run as an empty machine", m.clock.now().Sub(m.Start).Round(time.Second))
+	switch ago := m.clock.now().Sub(m.Start).Round(time.Second); {
+	case !m.OutsideFaults:
+		return fmt.Errorf("--start was %v ago; pick a later time, or pass --outside-faults to join a run as an empty machine", ago)
+	case ago > m.plan.End+check.Linger:
+		return fmt.Errorf("--start was %v ago, and that run is over; pick a later time", ago)
 	}
 	m.begin(m.clock.local(m.Start))
 	outage := plan.Span{From: -runUp}

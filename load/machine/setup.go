@@ -260,6 +260,10 @@ func (m *machine) preload(ctx context.Context, clients map[plan.PeerID]*client.C
 // awaitCurrent waits until the preloaded documents are on all local devices and
 // on their hosts, and until every device can be sent notices.
 func (m *machine) awaitCurrent(ctx context.Context, clients map[plan.PeerID]*client.Client, drafts map[plan.PeerID][]*worker.Draft) error {
+	patience := stallLimit
+	if !m.Start.IsZero() {
+		patience = time.Until(m.clock.local(m.Start)) // other machines may come up much later
+	}
 	var devices worker.Status
 	lacking, changed := int64(-1), time.Now()
 	err := poll(ctx, func() bool {
@@ -268,7 +272,7 @@ func (m *machine) awaitCurrent(ctx context.Context, clients map[plan.PeerID]*cli
 		if devices = m.live(workload.Device); devices.Unloaded != lacking {
 			lacking, changed = devices.Unloaded, time.Now()
 		}
-		return lacking == 0 || m.Start.IsZero() && time.Since(changed) > stallLimit
+		return lacking == 0 || time.Since(changed) > patience
 	})
 	if lacking != 0 {
 		return errors.Join(fmt.Errorf("%d copies of preloaded documents did not reach their devices%s", lacking, m.explain(ctx, clients, devices.Waiting)), err)
@@ -277,11 +281,11 @@ func (m *machine) awaitCurrent(ctx context.Context, clients map[plan.PeerID]*cli
 		c := clients[id]
 		defer c.Close()
 		for _, draft := range drafts[id] {
-			if err := draft.Await(ctx, c, stallLimit); err != nil {
+			if err := draft.Await(ctx, c, patience); err != nil {
 				return fmt.Errorf("a document of peer %d did not reach its hosts: %w", id, err)
 			}
 		}
-		ctx, cancel := context.WithTimeout(ctx, stallLimit)
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		if err := poll(ctx, func() bool {
 			status, err := c.Status(ctx)

@@ -28,9 +28,10 @@ import (
 // member is one of the worker's peers, through all its starts and stops.
 type member struct {
 	*worker
-	id     plan.PeerID
-	person plan.PersonID
-	client *client.Client
+	id       plan.PeerID
+	person   plan.PersonID
+	sessions []plan.Span
+	client   *client.Client
 
 	lifeMu sync.Mutex
 	life   *life         // nil while stopped
@@ -56,9 +57,10 @@ type life struct {
 func (w *worker) newMember(id plan.PeerID) *member {
 	m := &member{worker: w, id: id, person: plan.None, client: client.New(w.Home(id)), up: make(chan struct{})}
 	if w.plan == nil {
+		m.sessions = []plan.Span{{From: plan.SetUp, To: plan.Forever}}
 		return m
 	}
-	m.person = w.plan.Peers[id].Person
+	m.person, m.sessions = w.plan.Peers[id].Person, w.plan.Peers[id].Sessions
 	if w.began != plan.SetUp {
 		return m
 	}
@@ -79,19 +81,21 @@ func (m *member) device() *identity.Device { return m.keys.Device(m.id, m.person
 
 // dueAt reports whether the plan has the peer on at time t.
 func (m *member) dueAt(t time.Duration) bool {
-	if m.plan == nil {
-		return true
-	}
-	_, due := plan.Find(m.plan.Peers[m.id].Sessions, t)
+	_, due := plan.Find(m.sessions, t)
 	return due
 }
 
 // boot starts every peer in set-up, and after that those that are due.
 func (m *member) boot(ctx context.Context) error {
-	if m.began != plan.SetUp && !m.dueAt(m.began) {
-		return nil
+	if m.began == plan.SetUp {
+		return m.run(ctx)
 	}
-	return m.run(ctx)
+	if m.dueAt(m.began) {
+		if err := m.run(ctx); err != nil {
+			m.problem(m.id, "restart", err) // followSessions tries again
+		}
+	}
+	return nil
 }
 
 func (m *member) rest() error {
@@ -101,27 +105,28 @@ func (m *member) rest() error {
 	return m.stop()
 }
 
-// followSessions starts and stops the device as planned.
-func (m *member) followSessions(ctx context.Context) error {
-	for _, session := range m.plan.Peers[m.id].Sessions {
+// followSessions starts and stops the peer as planned. A failure, as on a full
+// disk, is a finding and does not end the run.
+func (m *member) followSessions(ctx context.Context) {
+	for _, session := range m.sessions {
 		if session.To <= m.began {
 			continue
 		}
-		if !m.sleepUntil(ctx, session.From) {
-			return nil
-		}
-		if err := m.run(ctx); err != nil {
-			return err
+		for at := session.From; m.sleepUntil(ctx, at) && at < session.To; at = m.now() + time.Second {
+			err := m.run(ctx)
+			if err == nil {
+				break
+			}
+			m.problem(m.id, "return", err)
 		}
 		if !m.sleepUntil(ctx, session.To) {
-			return nil
+			return
 		}
 		if err := m.stop(); err != nil {
-			return err
+			m.problem(m.id, "leave", err)
 		}
 		m.observed.Add(measure.Observation{Kind: measure.Stopped, Peer: m.id, ID: int32(session.To.Milliseconds()), At: m.now()})
 	}
-	return nil
 }
 
 // current returns the peer's present life, or nil, and a channel that is closed while there is one.
@@ -158,12 +163,14 @@ func (m *member) run(ctx context.Context) (err error) {
 	}
 	l.allowed.Store(0) // what was read from disk is no gain
 	if l.server, err = api.Serve(l.peer); err != nil {
-		return err
+		l.port.Open()
+		return errors.Join(err, l.peer.Close())
 	}
 	if m.plan != nil {
 		events, err := m.client.Watch(ctx, client.WatchOptions{Kinds: []client.EventKind{client.EventVersion}, Chunks: true})
 		if err != nil {
-			return err
+			l.port.Open()
+			return errors.Join(err, l.server.Close(), l.peer.Close())
 		}
 		l.watching.Go(func() { m.watch(ctx, l, events) })
 	}
@@ -188,7 +195,10 @@ func (m *member) makeHome() (made bool, err error) {
 		Name: name, Community: m.plan == nil, Device: m.device(), NoRecoveryFile: true,
 		NoSync: !m.Crashes, Settings: client.Settings{FollowStrangers: true},
 	})
-	return true, err
+	if err != nil {
+		return false, errors.Join(err, os.RemoveAll(home))
+	}
+	return true, nil
 }
 
 // seeds returns the cards of the community peers that this peer starts from.

@@ -195,13 +195,12 @@ func (w *worker) play(ctx context.Context, group *errgroup.Group) {
 	if w.Profile != "" {
 		group.Go(func() error { return w.profile(ctx) })
 	}
-	if w.plan == nil {
-		return
-	}
 	for _, m := range w.members {
-		group.Go(func() error { return m.followSessions(ctx) })
+		group.Go(func() error { m.followSessions(ctx); return nil })
 	}
-	group.Go(func() error { w.drive(ctx); return nil })
+	if w.plan != nil {
+		group.Go(func() error { w.drive(ctx); return nil })
+	}
 }
 
 func (w *worker) profile(ctx context.Context) error {
