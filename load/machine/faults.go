@@ -107,6 +107,6 @@ func (m *machine) crash(ctx context.Context, p *pack, f plan.Fault) error {
 		return err
 	}
 	m.say("restart %s", p.name)
-	m.activate(p, next)
+	m.activate(p, next, 0)
 	return nil
 }

@@ -167,9 +167,15 @@ func (m *machine) rejoin(ctx context.Context, resumed *state) error {
 	m.say("rejoining the run at %v", m.now().Round(time.Millisecond))
 	m.partition(m.plan.Sides(m.now()))
 	for _, p := range m.packs {
-		if err := m.launch(p); err != nil {
+		proc, err := m.spawn(p)
+		if err != nil {
 			return err
 		}
+		var down time.Duration
+		if resumed != nil {
+			down = m.now() - resumed.Alive
+		}
+		m.activate(p, proc, down)
 	}
 	starting, cancel := context.WithTimeout(ctx, setUpLimit)
 	defer cancel()

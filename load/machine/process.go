@@ -168,18 +168,18 @@ func excerpt(log []byte) []byte {
 }
 
 // activate makes a spawned worker the pack's, and tells it how the run stands.
-func (m *machine) activate(p *pack, proc *process) {
+func (m *machine) activate(p *pack, proc *process, down time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p.process = proc
-	proc.send(worker.Command{Start: m.wallStart(), Partition: &worker.Partition{Sides: m.sides}})
+	proc.send(worker.Command{Start: m.wallStart(), Down: down, Partition: &worker.Partition{Sides: m.sides}})
 }
 
 // launch starts a pack's peers.
 func (m *machine) launch(p *pack) error {
 	proc, err := m.spawn(p)
 	if err == nil {
-		m.activate(p, proc)
+		m.activate(p, proc, 0)
 	}
 	return err
 }

@@ -25,10 +25,13 @@ type operation struct {
 // operations lists what is left for this worker to do.
 func (w *worker) operations() []operation {
 	var ops []operation
-	add := func(at time.Duration, by plan.PeerID, id int, do func(*member, context.Context, int32)) {
-		if m := w.members[by]; m != nil && at >= w.began {
+	addSince := func(since, at time.Duration, by plan.PeerID, id int, do func(*member, context.Context, int32)) {
+		if m := w.members[by]; m != nil && at >= since {
 			ops = append(ops, operation{at, m, int32(id), do})
 		}
+	}
+	add := func(at time.Duration, by plan.PeerID, id int, do func(*member, context.Context, int32)) {
+		addSince(w.began, at, by, id, do)
 	}
 	for id, write := range w.plan.Writes {
 		if write.Timed() {
@@ -36,7 +39,7 @@ func (w *worker) operations() []operation {
 		}
 	}
 	for id, c := range w.plan.Changes {
-		add(c.At, c.Signer, id, (*member).change)
+		addSince(w.began-w.down, c.At, c.Signer, id, (*member).change)
 		if !c.Revoke {
 			for _, device := range w.plan.People[w.plan.Grants[c.Grant].Person].Devices {
 				add(c.At, device, id, (*member).noteGrant)

@@ -56,6 +56,9 @@ type Command struct {
 	Rest bool `json:",omitempty"`
 	// Start is when the load starts, by this machine's wall clock as it is now.
 	Start time.Time `json:",omitzero"`
+	// Down is for how long the machine was down before this first command. The
+	// authority changes that it missed are made late, because the plan builds on them.
+	Down time.Duration `json:",omitempty"`
 	// Partition replaces the one in force.
 	Partition *Partition `json:",omitempty"`
 }

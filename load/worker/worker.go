@@ -41,7 +41,7 @@ type worker struct {
 	reads  chan struct{}
 
 	// began is when the peers first started. Operations before it were an earlier process's.
-	began         time.Duration
+	began, down   time.Duration
 	start         atomic.Pointer[time.Time]
 	ready, rested atomic.Bool
 
@@ -124,7 +124,7 @@ func (w *worker) sleepUntil(ctx context.Context, t time.Duration) bool {
 // obey starts the peers, and follows commands until they end.
 func (w *worker) obey(ctx context.Context, group *errgroup.Group, c Command, decoder *json.Decoder) error {
 	w.setStart(c.Start)
-	if w.began = w.now(); c.Partition != nil {
+	if w.began, w.down = w.now(), c.Down; c.Partition != nil {
 		w.fabric.Partition(c.Partition.Sides)
 	}
 	for _, id := range w.Peers {
