@@ -1,0 +1,68 @@
+# Directory, placement and home peers
+
+## The problem
+
+350 community peers and 60,000 devices must find each other, hosts and new grants with no coordinator, at a cost for each peer
+that does not grow with the network. Figures are from the benchmarks in `internal/mesh`, with all peers in one process on a shared
+32-core AMD EPYC. Those marked "by arithmetic" were not built.
+
+## Liveness
+
+| Option | Sent by an idle peer at 20, 100, 350 peers |
+|---|---|
+| Every peer signs a 130-byte heartbeat each 30 s, which reaches everyone (by arithmetic) | 87, 433, 1,517 B/s, plus the exchanges; and devices' copies never stop changing |
+| One random comparison each 5 s; deaths are rumours that the subject refutes (chosen) | 172, 264, 274 B/s |
+
+The rise from 20 to 100 is handshakes: in a small network the next partner is often still connected.
+
+Devices compare a second digest, of the outline, which leaves out serials and short outages. Otherwise each restart of a
+community peer, and each rumour in a partition, would be fetched by 48,000 online devices. They also skip signatures unless two
+adverts conflict, since the handshake proves the key anyway.
+
+### What failed
+
+1. **Five quick rounds after news were too few.** In one run at 100 peers a new address took 4.7 s: the rumour missed a peer,
+   which waited for its own idle round. With ten rounds it has taken 0.4 to 1.0 s at every size.
+2. **Gossip collapsed under overload.** The next cold start of 350 peers had not converged after 30 s. The profile showed 143
+   CPU-seconds of signature checks, where a healthy run has 14. Two failed attempts were enough to report a peer down, every report
+   brought a refutation for all to verify, and that load failed more attempts. Now a peer doubts one other at a time, for 5 s, and
+   verifies news once even if it hears it from several sides. Fewer connections are pooled too (12, from 24), since the
+   process may have been running out of descriptors.
+3. **That was not enough.** Confined to two cores, 350 peers still had not converged after 150 s. Rounds overlapped when they were
+   slow, and about five handshakes in six failed. Now a round waits for the one before, and rests as long as that took. The same
+   start takes 24 to 29 s on two cores, and 3.6 s on all of them.
+
+## Placement
+
+An editor can be in 500 spaces, and needs one connection to some host of each. `go run ./placement` in `experiments/` places 9,000
+spaces on 350 peers (77 each on average), and then 500 spaces with 1, 10 or 500 owners.
+
+| Hash on | Busiest host | Most of one owner's 500 on a host | Editor's connections: 1, 10, 500 owners |
+|---|---|---|---|
+| The space | 108 | 12 | 123, 123, 123 |
+| The space, into fixed cells of three | 105 | 10 | 113, 113, 113 |
+| The owner | 137 | 500 | 1, 9, 124 |
+| The owner, then the space within a pool of six (chosen) | 125 | 264 | 4, 30, 131 |
+
+The pool costs three or four times the connections of the plain owner hash, and halves what one large newsroom puts on a
+volunteer's machine. Nothing helps an editor whose spaces all have different owners. That is close to how the synthetic workloads
+draw members, so they show no gain from this choice.
+
+Adverts do not say whom a peer hosts for, because that would publish a newsroom's staff. The proposer asks each candidate instead,
+which also fetches its card and proves it alive, so the directory needs no certificate chains.
+
+## Home peers
+
+**Who repairs a mailbox.** If senders and devices wrote to all three homes, a wiped home would stay empty while the person was
+offline, and a sender would have to stay online until a partition healed. So holders do it: each remembers which run of which home
+has each parcel, and sends what is lacking. A sender leaves after two acknowledgements.
+
+Homes move only when a peer has been down for two minutes. Following the faster rumours would shift half of all mailboxes twice
+in every short partition. Until then senders and devices walk down the same ranking, and meet at the same substitutes.
+
+**The list.** One shared document would need compare-and-swap across three homes, and a wiped laptop could overwrite it with an
+empty one. Each device writes its own slot, takes a new slot when it is wiped, and readers merge all slots.
+
+**What failed.** While the machine's disk stalled, the notice benchmark started 9,000 threads and died. Every retry of a notice
+began another blocking write, and senders took the slow disk for a dead peer and hedged to the whole window. Now a peer has four
+writers and a bounded queue, and a sender hedges only its dials.
