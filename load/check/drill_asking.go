@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
+	"strings"
 
 	"harborline/client"
 	"harborline/internal/authority"
@@ -142,13 +142,14 @@ func (d *drill) askAboutSpace(ctx context.Context) error {
 		return err
 	}
 	for _, to := range targets {
-		var heard [2][]protocol.Message
+		var heard [2][]string
 		for i, space := range []authority.SpaceID{identity.NewSeed(), d.space} {
 			if heard[i], err = d.overhear(ctx, to, space); err != nil {
 				return err
 			}
 		}
-		d.found.expect(reflect.DeepEqual(heard[0], heard[1]), NoMetadata, "peer %v answers an outsider differently about a real space and a made-up one", short(to.device))
+		d.found.expect(slices.Equal(heard[0], heard[1]), NoMetadata, "peer %v tells an outsider %.70s of a real space and %.70s of a made-up one",
+			short(to.device), strings.Join(heard[1], " "), strings.Join(heard[0], " "))
 	}
 	for _, host := range d.localHosts {
 		_, err := host.Client.ReadAll(ctx, d.story.name, "")
@@ -158,13 +159,18 @@ func (d *drill) askAboutSpace(ctx context.Context) error {
 }
 
 // overhear returns all that a peer says to a stranger who opens a space and asks to compare it.
-func (d *drill) overhear(ctx context.Context, to target, space authority.SpaceID) (heard []protocol.Message, err error) {
+func (d *drill) overhear(ctx context.Context, to target, space authority.SpaceID) (heard []string, err error) {
 	p, err := dialPuppet(ctx, d.run.Network, newDevice(), to)
 	if err != nil {
 		return nil, err
 	}
 	defer p.close()
-	p.say(spaceChannel, &protocol.Open{Space: space, Mode: protocol.Full, Standing: protocol.Ready})
+	// A peer may answer two questions at once if they come together, so this one goes alone.
+	first, err := p.open(ctx, space, protocol.Full)
+	if err != nil && !errors.Is(err, errHungUp) {
+		return nil, err
+	}
+	heard = append(heard, describe(first))
 	p.say(spaceChannel, &protocol.Heads{Standing: protocol.Ready, Ask: true})
 	p.say(spaceChannel, &protocol.Compared{Shelf: protocol.Shelf{Scope: space.Root()}, Ask: true})
 	p.say(spaceChannel, &protocol.Want{IDs: []item.ID{d.story.ID}})
@@ -173,7 +179,7 @@ func (d *drill) overhear(ctx context.Context, to target, space authority.SpaceID
 		if _, last := m.(*protocol.Absent); last {
 			return true
 		}
-		heard = append(heard, m)
+		heard = append(heard, describe(m))
 		return false
 	}
 	if _, err := p.await(ctx, stall, note); err != nil && !errors.Is(err, errHungUp) {
@@ -181,4 +187,8 @@ func (d *drill) overhear(ctx context.Context, to target, space authority.SpaceID
 	}
 	_, _ = p.await(ctx, moment, note) // whatever was queued behind the refusal
 	return heard, ctx.Err()
+}
+
+func describe(m protocol.Message) string {
+	return strings.TrimPrefix(fmt.Sprintf("%T%v", m, m), "*protocol.")
 }
