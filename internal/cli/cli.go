@@ -50,7 +50,7 @@ func usage(hint, format string, args ...any) error {
 
 // Main runs the command in p.Args and returns its exit code.
 func Main(ctx context.Context, p Process) int {
-	e := &env{Process: p}
+	e := &env{Process: p, interrupted: ctx.Done()}
 	var grammar commands
 	answered := false // by --help
 	parser := kong.Must(&grammar,

@@ -16,9 +16,10 @@ import (
 // env is a command's way to its home and to the user.
 type env struct {
 	Process
-	home     string // empty for the default
-	json     bool
-	writeErr error // the first failure to write to stdout
+	home        string // empty for the default
+	json        bool
+	interrupted <-chan struct{}
+	writeErr    error // the first failure to write to stdout
 }
 
 // homeDir returns the home that the user picked.

@@ -18,13 +18,27 @@ import (
 // open opens a file that the user named, or stdin for "-".
 func (e *env) open(name string) (io.ReadCloser, error) {
 	if name == "-" {
-		return io.NopCloser(e.Stdin), nil
+		return e.stdin(), nil
 	}
 	f, err := os.Open(name)
 	if err != nil {
 		return nil, fileError("read", err)
 	}
 	return f, nil
+}
+
+// stdin returns standard input in a form whose reads end at an interrupt.
+func (e *env) stdin() io.ReadCloser {
+	r, w := io.Pipe()
+	go func() {
+		_, err := io.Copy(w, e.Stdin)
+		w.CloseWithError(err)
+	}()
+	go func() {
+		<-e.interrupted
+		w.CloseWithError(context.Canceled)
+	}()
+	return r
 }
 
 // fileError words a failure to read or write one of the user's files.

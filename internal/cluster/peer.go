@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,8 +36,7 @@ type Peer struct {
 
 	opts      Options
 	community bool
-	seed      string       // the card with the address, known before the peer has ever run
-	reserved  net.Listener // keeps a new peer's port from others until it starts
+	seed      string // the card with the address, known before the peer has ever run
 	process   *os.Process
 	exited    chan struct{}
 }
@@ -78,11 +75,11 @@ func (p *Peer) prepare(ctx context.Context) error {
 	file := filepath.Join(p.Home, addressName)
 	address, err := os.ReadFile(file)
 	if errors.Is(err, os.ErrNotExist) {
-		if p.reserved, err = reservePort(); err != nil {
-			return err
+		var free string
+		if free, err = freeAddress(); err == nil {
+			address = []byte(free)
+			err = os.WriteFile(file, address, 0o600)
 		}
-		address = []byte(p.reserved.Addr().String())
-		err = os.WriteFile(file, address, 0o600)
 	}
 	if err != nil {
 		return err
@@ -94,23 +91,6 @@ func (p *Peer) prepare(ctx context.Context) error {
 	card.Address = string(address)
 	p.Person, p.Address, p.seed = id.Person, card.Address, card.String()
 	return nil
-}
-
-func reservePort() (l net.Listener, err error) {
-	for range 100 {
-		port := firstPort + rand.IntN(lastPort-firstPort)
-		if l, err = net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(port))); err == nil {
-			return l, nil
-		}
-	}
-	return nil, fmt.Errorf("finding a free port on loopback: %w", err)
-}
-
-func (p *Peer) releasePort() {
-	if p.reserved != nil {
-		p.reserved.Close()
-		p.reserved = nil
-	}
 }
 
 // join starts the peer unless it runs already, and learns its card.
@@ -139,7 +119,6 @@ func (p *Peer) Start(ctx context.Context, flags ...string) error {
 	defer log.Close()
 	cmd := exec.Command(p.opts.Binary, append([]string{"--home", p.Home, "serve"}, flags...)...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, processAttributes(p.opts.Detach)
-	p.releasePort()
 	if err := cmd.Start(); err != nil {
 		return err
 	}
@@ -197,7 +176,6 @@ func (p *Peer) Stop(ctx context.Context) error {
 
 // Kill ends the process that p started as a crash would, and returns once it is gone.
 func (p *Peer) Kill() {
-	p.releasePort()
 	if p.process != nil {
 		_ = p.process.Kill() // it may have ended already
 		<-p.exited
