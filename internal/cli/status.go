@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"harborline/client"
 )
@@ -41,13 +40,9 @@ func describeSpace(e *env, s client.SpaceStatus) {
 		when(s.State != client.InSync, "last in sync "+ago(s.LastSync)),
 		when(s.Unsaved > 0, count(s.Unsaved, "unsaved write")),
 	))
-	if s.State == client.InSync {
-		// A device compares with one host. The others stand by, and how they last stood is no news.
-		s.Peers = slices.DeleteFunc(s.Peers, func(p client.PeerStatus) bool { return p.State != client.InSync })
-	}
 	if len(s.Peers) > 0 {
 		table(e, s.Peers, "", func(p client.PeerStatus) []string {
-			return []string{"  " + when(p.Host, "host ") + cmp.Or(p.Name, short(p.Device)), string(p.State), ago(p.LastSync)}
+			return []string{"  " + when(p.Host, "host ") + cmp.Or(p.Name, short(p.Device)), string(p.State), when(!p.LastSync.IsZero(), ago(p.LastSync))}
 		})
 	}
 	for _, doc := range s.Damaged {
