@@ -120,8 +120,7 @@ func TestCommittedChunksArriveWithTheirEvents(t *testing.T) {
 	newSpace(t, ana, "desk", host)
 	must(ana.CreateGroup(ctx, "desk/live"))(t)
 	ana.Share(ben, "desk", client.Admin)
-	events := must(ben.Watch(ctx, client.WatchOptions{Scope: "desk/live", Kinds: []client.EventKind{client.EventVersion}, Chunks: true}))(t)
-	defer events.Close()
+	events := ben.Events(client.WatchOptions{Scope: "desk/live", Kinds: []client.EventKind{client.EventVersion}, Chunks: true})
 	ana.Write("desk:unwatched", "x", client.Saved)
 
 	for _, step := range []struct {

@@ -186,11 +186,11 @@ func TestUnsavedWorkIsExportedWhenAccessIsLost(t *testing.T) {
 	host.Stop()
 
 	ben.Start()
-	events := must(ben.Watch(ctx, client.WatchOptions{Kinds: []client.EventKind{client.EventExported}}))(t)
-	defer events.Close()
+	events := ben.Events(client.WatchOptions{Kinds: []client.EventKind{client.EventExported}})
 	written := ben.Write("desk:notes.md", "written on the train", client.Local)
 	host.Start()
 	ana.Start()
+	ben.AwaitStatus("to hear of the removal", func(s client.Status) bool { return s.Spaces[0].Removed })
 	dir := must(events.Next())(t).Exported
 	if text := must(os.ReadFile(filepath.Join(dir, "notes.md")))(t); string(text) != "written on the train" {
 		t.Errorf("the export reads %q", text)

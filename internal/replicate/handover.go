@@ -39,11 +39,14 @@ func (sc *scope) setHeld(held bool) {
 		}
 		return
 	}
+	sc.toExport = sc.unsaved()
 	sc.exporting++
 	sc.handOver = &handOver{tips: sc.tips()}
 	sc.handOver.retry.start(s, 0)
 	s.n.emit(Event{Kind: ScopeLost, Space: s.id, Scope: sc.id, handled: func() {
-		sc.exporting--
+		if sc.exporting--; sc.exporting == 0 {
+			sc.toExport = nil
+		}
 		s.wakeIn(0)
 	}})
 }

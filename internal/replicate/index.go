@@ -72,8 +72,10 @@ type scope struct {
 
 	// exporting counts the ScopeLost events that the observer has not finished with.
 	exporting int
-	handOver  *handOver
-	keys      wantedKeys
+	// toExport is what was unsaved when the scope was lost, until those events are finished.
+	toExport []item.ID
+	handOver *handOver
+	keys     wantedKeys
 }
 
 // contents is what erasing a scope takes away.

@@ -220,15 +220,28 @@ func (n *Node) Await(ctx context.Context, space authority.SpaceID, id item.ID, w
 }
 
 // Unsaved lists this device's versions in a scope that no other peer is known to have.
+// During a ScopeLost event it also lists those that were handed over since the loss.
 func (n *Node) Unsaved(space authority.SpaceID, scope authority.ScopeID) []item.ID {
 	n.lock()
 	defer n.unlock()
-	var list []item.ID
 	if s := n.spaces[space]; s != nil {
-		for _, e := range s.outbox.list {
-			if e.kind == item.Version && !e.saved && !e.erased && e.scope.id == scope {
-				list = append(list, e.id)
+		for _, sc := range s.scopes {
+			if sc.id == scope {
+				return sc.unsaved()
 			}
+		}
+	}
+	return nil
+}
+
+func (sc *scope) unsaved() []item.ID {
+	list, listed := slices.Clone(sc.toExport), make(map[item.ID]bool, len(sc.toExport))
+	for _, id := range list {
+		listed[id] = true
+	}
+	for _, e := range sc.s.outbox.list {
+		if e.kind == item.Version && !e.saved && !e.erased && e.scope == sc && !listed[e.id] {
+			list = append(list, e.id)
 		}
 	}
 	return list

@@ -177,6 +177,18 @@ func (p *Peer) AwaitText(doc, text string) {
 	})
 }
 
+// Events opens an event stream that ends with the test, or after [Patience].
+func (p *Peer) Events(opts client.WatchOptions) *client.Events {
+	p.t.Helper()
+	ctx, cancel := context.WithTimeout(p.t.Context(), Patience)
+	p.t.Cleanup(cancel)
+	events, err := p.Watch(ctx, opts)
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	return events
+}
+
 // Share grants another peer's person a level on a scope, and has that peer follow the link.
 func (p *Peer) Share(with *Peer, scope string, level client.Level) client.Granted {
 	p.t.Helper()
