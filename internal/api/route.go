@@ -24,6 +24,8 @@ import (
 func allRoutes() []route {
 	return slices.Concat(
 		peopleRoutes(),
+		invitationRoutes(),
+		deviceRoutes(),
 		spaceRoutes(),
 		accessRoutes(),
 		documentRoutes(),

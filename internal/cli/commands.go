@@ -8,15 +8,19 @@ type commands struct {
 	Demo    demoCmd    `cmd:"" group:"Try it" help:"Play the main job on a throwaway network of real processes."`
 	Cluster clusterCmd `cmd:"" group:"Try it" help:"Start and stop a network on this machine."`
 
-	Init  initCmd  `cmd:"" group:"This device" help:"Make an identity and a recovery file."`
-	Serve serveCmd `cmd:"" group:"This device" help:"Run the peer in the foreground."`
-	ID    idCmd    `cmd:"" group:"This device" help:"Print this person's card."`
+	Init    initCmd    `cmd:"" group:"This device" help:"Make an identity and a recovery file."`
+	Serve   serveCmd   `cmd:"" group:"This device" help:"Run the peer in the foreground."`
+	ID      idCmd      `cmd:"" group:"This device" help:"Print this person's card."`
+	Device  deviceCmd  `cmd:"" group:"This device" help:"Link, list and retire your devices, and set a passphrase."`
+	Recover recoverCmd `cmd:"" group:"This device" help:"Get everything back from the recovery file."`
 
 	Contact contactCmd `cmd:"" group:"Sharing" help:"Remember people by name."`
 	Space   spaceCmd   `cmd:"" group:"Sharing" help:"Create, list and rename spaces."`
 	Group   groupCmd   `cmd:"" group:"Sharing" help:"Create, list and rename groups."`
 	Grant   grantCmd   `cmd:"" group:"Sharing" help:"Give a person or a group access."`
-	Join    joinCmd    `cmd:"" group:"Sharing" help:"Follow a grant that was passed by hand."`
+	Invite  inviteCmd  `cmd:"" group:"Sharing" help:"Make a single-use link that admits one person."`
+	Source  sourceCmd  `cmd:"" group:"Sharing" help:"Share a space with an outside source, or be one."`
+	Join    joinCmd    `cmd:"" group:"Sharing" help:"Accept an invitation, or follow a grant that was passed by hand."`
 	Notice  noticeCmd  `cmd:"" group:"Sharing" help:"Accept or decline strangers' grants."`
 	Revoke  revokeCmd  `cmd:"" group:"Sharing" help:"Take access away, after showing who loses it."`
 	Reissue reissueCmd `cmd:"" group:"Sharing" help:"Grant again what a removed person cut."`

@@ -11,6 +11,7 @@ import (
 type contactCmd struct {
 	Add    contactAddCmd    `cmd:"" help:"Remember a person. Their grants are then followed without asking."`
 	List   contactListCmd   `cmd:"" default:"1" help:"List the contacts."`
+	Verify contactVerifyCmd `cmd:"" help:"Show the safety code to compare with a person."`
 	Remove contactRemoveCmd `cmd:"" help:"Forget a name. This revokes nothing."`
 }
 

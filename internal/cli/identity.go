@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+
 	"harborline/client"
 	"harborline/internal/identity"
 	"harborline/internal/peer"
@@ -11,14 +13,20 @@ type initCmd struct {
 	Community       bool   `help:"Make an always-on peer that hosts other people's ciphertext."`
 	RecoveryFile    string `type:"path" placeholder:"FILE" help:"Where to write the recovery file (default: in the home)."`
 	FollowStrangers bool   `help:"Join a space as soon as anyone grants access, without asking."`
+	protectFlags
 }
 
-func (i initCmd) Run(e *env) error {
+func (i initCmd) Run(ctx context.Context, e *env) error {
 	home, err := e.homeDir()
 	if err != nil {
 		return err
 	}
+	passphrase, err := i.passphrase(ctx, e, home)
+	if err != nil {
+		return err
+	}
 	made, err := peer.Init(home, peer.InitOptions{
+		Passphrase:   passphrase,
 		Name:         i.Name,
 		Community:    i.Community,
 		RecoveryFile: i.RecoveryFile,

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -96,23 +97,41 @@ func (e *env) confirm(ctx context.Context, question string) error {
 	if !isTerminal(e.Stdin) {
 		return usage("pass --yes to go ahead, or --dry-run to only look", "nothing was changed: there is no terminal to confirm at")
 	}
-	if _, err := io.WriteString(e.Stderr, printable(question)+" [y/N] "); err != nil {
+	answer, err := e.ask(ctx, question+" [y/N] ")
+	if err != nil || answer == "y" || answer == "yes" {
 		return err
+	}
+	e.note("Nothing was changed.")
+	return errNo
+}
+
+// decide asks at the terminal a question that has no safe default.
+func (e *env) decide(ctx context.Context, question string) (bool, error) {
+	switch answer, err := e.ask(ctx, question+" [y/n] "); answer {
+	case "y", "yes":
+		return true, nil
+	case "n", "no":
+		return false, nil
+	default:
+		return false, cmp.Or(err, usage("answer y or n", "nothing was changed"))
+	}
+}
+
+// ask returns the line that the user types, in lower case.
+func (e *env) ask(ctx context.Context, prompt string) (string, error) {
+	if _, err := io.WriteString(e.Stderr, printable(prompt)); err != nil {
+		return "", err
 	}
 	answer := make(chan string, 1)
 	go func() {
-		line, _ := bufio.NewReader(e.Stdin).ReadString('\n') // no answer is a no
+		line, _ := bufio.NewReader(e.Stdin).ReadString('\n') // no answer is an empty one
 		answer <- strings.ToLower(strings.TrimSpace(line))
 	}()
 	select {
 	case <-ctx.Done():
-		return ctx.Err()
-	case a := <-answer:
-		if a == "y" || a == "yes" {
-			return nil
-		}
-		e.note("Nothing was changed.")
-		return errNo
+		return "", ctx.Err()
+	case line := <-answer:
+		return line, nil
 	}
 }
 

@@ -9,6 +9,12 @@ const (
 	maxListedPeople = 20
 	// completionTimeout keeps a frozen peer from freezing the shell.
 	completionTimeout = time.Second
+	// minGrantPrefix is the shortest start of a grant's ID that stands for it.
+	minGrantPrefix = 8
+	// restartTimeout bounds the wait for a peer to come back with a new key.
+	restartTimeout = 2 * time.Minute
+	// sourceJoinRound is how long a source waits before it is told why, and asks again.
+	sourceJoinRound = 15 * time.Second
 	// progressDelay is how long a command runs before it shows progress.
 	progressDelay = 400 * time.Millisecond
 )

@@ -16,13 +16,14 @@ type serveCmd struct {
 	Peer      []string   `placeholder:"CARD" sep:"none" help:"A community peer to join the network through. Repeatable."`
 	Metrics   string     `placeholder:"ADDR" help:"Where to serve /metrics and /healthz, or \"off\"."`
 	LogLevel  slog.Level `placeholder:"LEVEL" default:"info" help:"debug, info, warn or error."`
+	unlockFlags
 }
 
 func (serveCmd) Help() string {
 	return "Addresses and peers are remembered, so the next start needs no flags."
 }
 
-func (s serveCmd) Run(ctx context.Context, e *env) (err error) {
+func (s serveCmd) Run(ctx context.Context, e *env) error {
 	home, err := e.homeDir()
 	if err != nil {
 		return err
@@ -31,18 +32,53 @@ func (s serveCmd) Run(ctx context.Context, e *env) (err error) {
 	if err != nil {
 		return err
 	}
-	p, err := peer.Start(ctx, peer.Config{
-		Home:      home,
-		Listen:    s.Listen,
-		Advertise: s.Advertise,
-		Peers:     peers,
-		Metrics:   s.Metrics,
-		Log:       slog.New(slog.NewTextHandler(e.Stderr, &slog.HandlerOptions{Level: s.LogLevel})),
-	})
+	passphrase, err := s.unlock(ctx, e, home)
 	if err != nil {
 		return err
 	}
-	removePID, err := cluster.WritePID(home)
+	config := peer.Config{
+		Home:       home,
+		Listen:     s.Listen,
+		Advertise:  s.Advertise,
+		Peers:      peers,
+		Metrics:    s.Metrics,
+		Passphrase: passphrase,
+		Log:        slog.New(slog.NewTextHandler(e.Stderr, &slog.HandlerOptions{Level: s.LogLevel})),
+	}
+	for first := true; err == nil && ctx.Err() == nil; first = false {
+		err = runPeer(ctx, config, func(p *peer.Peer) error {
+			if first {
+				if err := announce(e, p.Address()); err != nil {
+					return err
+				}
+			}
+			select {
+			case <-ctx.Done():
+			case <-p.Restart():
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+// announce names no person, because stdout often ends up in a system log.
+func announce(e *env, address string) error {
+	started := struct {
+		Address string `json:"address"`
+	}{address}
+	return e.result(started, func() {
+		e.say("The peer is running%s. Press Ctrl-C to stop it.", when(address != "", " at "+address))
+	})
+}
+
+// runPeer runs a peer and its API until work returns.
+func runPeer(ctx context.Context, config peer.Config, work func(*peer.Peer) error) (err error) {
+	p, err := peer.Start(ctx, config)
+	if err != nil {
+		return err
+	}
+	removePID, err := cluster.WritePID(config.Home)
 	defer func() { err = errors.Join(err, p.Close(), removePID()) }()
 	if err != nil {
 		return err
@@ -52,16 +88,5 @@ func (s serveCmd) Run(ctx context.Context, e *env) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, server.Close()) }()
-
-	// Stdout often ends up in a system log, so it names no person.
-	started := struct {
-		Address string `json:"address"`
-	}{p.Address()}
-	if err := e.result(started, func() {
-		e.say("The peer is running%s. Press Ctrl-C to stop it.", when(started.Address != "", " at "+started.Address))
-	}); err != nil {
-		return err
-	}
-	<-ctx.Done()
-	return nil
+	return work(p)
 }

@@ -92,7 +92,7 @@ func (g groupListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 }
 
 type joinCmd struct {
-	Link    []string      `arg:"" help:"The link that grant printed, or @FILE, or - for stdin."`
+	Link    []string      `arg:"" help:"The link that invite or grant printed, or @FILE, or - for stdin."`
 	Timeout time.Duration `default:"10s" help:"How long to wait for the space. The peer keeps trying afterwards."`
 }
 
@@ -111,5 +111,11 @@ func join(e *env, follow func() (client.Joined, error)) error {
 	if err != nil {
 		return err
 	}
-	return e.result(joined, func() { e.say("Joined %s.", cmp.Or(joined.Name, joined.Space)) })
+	return e.result(joined, func() {
+		if joined.Waiting {
+			e.say("Accepted. It completes by itself once the inviter's device is online; `harborline invite list` shows the outcome.")
+			return
+		}
+		e.say("Joined %s.", cmp.Or(joined.Name, joined.Space))
+	})
 }

@@ -47,6 +47,11 @@ func newPeer(opts Options, role string, index int) *Peer {
 	return &Peer{Name: name, Home: home, Client: client.New(home), opts: opts, community: role == "community"}
 }
 
+// PeerAt returns a device that belongs to no cluster, to be run from a home that the caller makes.
+func PeerAt(binary, home string) *Peer {
+	return &Peer{Name: filepath.Base(home), Home: home, Client: client.New(home), opts: Options{Binary: binary}}
+}
+
 // command runs the binary on p's home, and decodes its answer.
 func (p *Peer) command(ctx context.Context, answer any, args ...string) error {
 	cmd := exec.CommandContext(ctx, p.opts.Binary, append([]string{"--home", p.Home, "--json"}, args...)...)

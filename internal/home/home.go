@@ -1,9 +1,9 @@
 // Package home is the directory that one peer lives in.
 //
 //	settings.json   format version, role, addresses, policy
-//	device.key      the device's secret and its certificate chain
+//	device.key      the device's secret and its certificate chain, perhaps under a passphrase
 //	recovery.key    the person's secret, until they move it somewhere safe
-//	*.json          card, contacts, spaces, pending notices
+//	*.json          card, contacts, spaces, pending notices, invitations
 //	outbox/         notices not yet acknowledged
 //	unsaved/        work exported when access to a scope was lost
 //	store/          everything that can be fetched again
@@ -72,8 +72,9 @@ type Home struct {
 
 // Contents is what a new home starts with.
 type Contents struct {
-	Settings Settings
-	Device   *identity.Device
+	Settings   Settings
+	Device     *identity.Device
+	Passphrase Passphrase
 	// Recovery is written to RecoveryPath, if both are set.
 	Recovery     *identity.Recovery
 	RecoveryPath string
@@ -91,11 +92,8 @@ func Create(dir string, c Contents) error {
 		return err
 	}
 	defer h.Close()
-	for _, name := range []string{SettingsFile, DeviceFile} {
-		if _, err := os.Lstat(h.Path(name)); err == nil {
-			return client.Errorf(client.CodeExists, "%s already holds an identity", dir).
-				WithHint("show it with `harborline id`, or pick another directory with --home")
-		}
+	if err := h.checkVacant(); err != nil {
+		return err
 	}
 	if c.Recovery != nil && c.RecoveryPath != "" {
 		if _, err := os.Lstat(c.RecoveryPath); err == nil {
@@ -106,11 +104,24 @@ func Create(dir string, c Contents) error {
 			return err
 		}
 	}
-	if err := writeFile(h.Path(DeviceFile), c.Device.Marshal(), !c.NoSync); err != nil {
+	if err := h.writeDevice(c.Device, c.Passphrase, !c.NoSync); err != nil {
 		return err
 	}
 	c.Settings.Format = Format
-	return writeFile(h.Path(SettingsFile), encode(c.Settings), !c.NoSync)
+	if err := writeFile(h.Path(SettingsFile), encode(c.Settings), !c.NoSync); err != nil {
+		return err
+	}
+	return os.RemoveAll(h.Path(linkFile))
+}
+
+func (h *Home) checkVacant() error {
+	for _, name := range []string{SettingsFile, DeviceFile} {
+		if _, err := os.Lstat(h.Path(name)); err == nil {
+			return client.Errorf(client.CodeExists, "%s already holds an identity", h.dir).
+				WithHint("show it with `harborline id`, or pick another directory with --home")
+		}
+	}
+	return nil
 }
 
 // Open reads the home in dir. It takes no lock, so it also works beside a running peer.
@@ -145,19 +156,6 @@ func (h *Home) Dir() string { return h.dir }
 // Path returns the path of an entry of the home.
 func (h *Home) Path(elem ...string) string {
 	return filepath.Join(append([]string{h.dir}, elem...)...)
-}
-
-// Device reads the device's secret.
-func (h *Home) Device() (*identity.Device, error) {
-	text, err := os.ReadFile(h.Path(DeviceFile))
-	if err == nil {
-		var device *identity.Device
-		if device, err = identity.ParseDevice(text); err == nil {
-			return device, nil
-		}
-	}
-	return nil, client.Errorf(client.CodeDamaged, "cannot read the device key %s: %v", h.Path(DeviceFile), err).
-		WithHint("restore it from a backup, or make a new device from the recovery file with `harborline recover`")
 }
 
 // Lock claims the home for this process until Close, and closes it to other users.

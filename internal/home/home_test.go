@@ -40,7 +40,7 @@ func TestIdentityIsNeverReplaced(t *testing.T) {
 	if client.CodeOf(err) != client.CodeExists {
 		t.Fatalf("second Create: %v", err)
 	}
-	got, err := open(t, dir).Device()
+	got, err := open(t, dir).Device("")
 	if err != nil || got.ID() != device.ID() {
 		t.Fatalf("device is %v, %v; want %v", got, err, device)
 	}

@@ -39,7 +39,7 @@ func (r Request) String() string { return codec.Armor(requestPrefix, r.marshal()
 
 // ParseRequest reads what String wrote.
 func ParseRequest(text string) (Request, error) {
-	raw, err := codec.Dearmor(requestPrefix, text)
+	raw, err := codec.Find(requestPrefix, text)
 	if err == nil && len(raw) != 2*keySize {
 		err = codec.ErrEncoding
 	}
@@ -70,6 +70,21 @@ func ParseCertificate(text string) (Certificate, error) {
 		return Certificate{}, fmt.Errorf("read certificate: %w", err)
 	}
 	return Certificate{string(raw)}, nil
+}
+
+// MarshalBinary lets a Certificate be a field of a CBOR value.
+func (c Certificate) MarshalBinary() ([]byte, error) { return []byte(c.raw), nil }
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (c *Certificate) UnmarshalBinary(raw []byte) error {
+	c.raw = string(raw)
+	return nil
+}
+
+// OpenAnswer decrypts what was sealed to the key in the request of the device whose secret is seed.
+func OpenAnswer(seed [32]byte, info, sealed []byte) ([]byte, error) {
+	k := newKeys(deviceRole, seed)
+	return k.Open(info, sealed)
 }
 
 // Accept countersigns a certificate, and returns the device whose secret is

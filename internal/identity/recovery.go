@@ -58,7 +58,7 @@ func ParseRecovery(file []byte) (*Recovery, error) {
 			word.WriteString(line)
 		}
 	}
-	seed, err := codec.Dearmor(recoveryPrefix, word.String())
+	seed, err := codec.Find(recoveryPrefix, word.String())
 	if err == nil && len(seed) != keySize {
 		err = codec.ErrEncoding
 	}

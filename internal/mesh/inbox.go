@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"harborline/internal/identity"
 )
@@ -111,6 +112,7 @@ func (in *inbox) handleNotice(p parcel) {
 		return
 	}
 	notice, err := openNotice(m.config.Device, p.Body)
+	notice.Posted = time.Now().Add(-time.Duration(p.Age) * time.Second)
 	if err != nil || m.config.OnNotice == nil || m.config.OnNotice(notice) == nil {
 		m.profile.noteNotice(t)
 		return

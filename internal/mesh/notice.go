@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"fmt"
+	"time"
 	"unicode/utf8"
 
 	"harborline/internal/codec"
@@ -15,6 +16,8 @@ type Notice struct {
 	From    identity.Chain
 	Kind    string
 	Payload []byte
+	// Posted is when a home peer first had it, by the home peers' account and this device's clock.
+	Posted time.Time
 }
 
 const noticeDomain = "harborline mesh notice"
@@ -35,13 +38,17 @@ type noticeContent struct {
 }
 
 func sealNotice(from *identity.Device, to identity.Card, kind string, payload []byte) (parcel, error) {
+	return sealNoticeTo(from, to.Person, encryptionKeys(mergeCards(to.Person, to).Devices), kind, payload)
+}
+
+func sealNoticeTo(from *identity.Device, to identity.PersonID, keys []identity.EncryptionKey, kind string, payload []byte) (parcel, error) {
 	if kind == "" || len(kind) > maxKindLength || !utf8.ValidString(kind) || len(payload) > MaxNotice {
 		return parcel{}, fmt.Errorf("a notice needs a kind of 1 to %d bytes of UTF-8, and a payload of at most %d bytes", maxKindLength, MaxNotice)
 	}
-	content := noticeContent{To: to.Person, From: from.Chain().Marshal(), Kind: kind, Payload: payload}
+	content := noticeContent{To: to, From: from.Chain().Marshal(), Kind: kind, Payload: payload}
 	signed := signedNotice{Content: content, Signature: from.Sign(noticeDomain, codec.Marshal(content))}
-	b, err := sealBox(encryptionKeys(mergeCards(to.Person, to).Devices), boxInfo(noticeDomain, to.Person), codec.Marshal(signed))
-	return parcel{Person: to.Person, Kind: noticeParcel, Body: codec.Marshal(b)}, err
+	b, err := sealBox(keys, boxInfo(noticeDomain, to), codec.Marshal(signed))
+	return parcel{Person: to, Kind: noticeParcel, Body: codec.Marshal(b)}, err
 }
 
 func openNotice(device *identity.Device, body []byte) (Notice, error) {

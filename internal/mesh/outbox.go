@@ -51,6 +51,19 @@ func (m *Mesh) Notify(to identity.Card, kind string, payload []byte) error {
 	if err != nil {
 		return err
 	}
+	return m.enqueue(p)
+}
+
+// NotifyKey is Notify for one device of a person, of which only the encryption key is known.
+func (m *Mesh) NotifyKey(to identity.PersonID, key identity.EncryptionKey, kind string, payload []byte) error {
+	p, err := sealNoticeTo(m.config.Device, to, []identity.EncryptionKey{key}, kind, payload)
+	if err != nil {
+		return err
+	}
+	return m.enqueue(p)
+}
+
+func (m *Mesh) enqueue(p parcel) error {
 	o := m.outbox
 	if o.count(1) > maxOutbox {
 		o.count(-1)

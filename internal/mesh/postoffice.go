@@ -98,6 +98,9 @@ func (o *postOffice) put(parcels []parcel, from *listing) (refusal error) {
 		return errProtocol
 	}
 	for _, p := range parcels {
+		if from == nil {
+			p.Age = 0 // a sender does not date its own notice
+		}
 		s := o.held(&p)
 		if s == nil {
 			var err error

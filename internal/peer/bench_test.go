@@ -48,7 +48,7 @@ func BenchmarkRevokeCascade(b *testing.B) {
 	for b.Loop() {
 		b.StopTimer()
 		ana, editor := testnet.Device(b, "Ana"), identity.NewDevice(identity.NewRecovery())
-		owner, err := ana.Running.Home().Device()
+		owner, err := ana.Running.Home().Device("")
 		check(err)
 		genesis, err := authority.Genesis(owner, nil, identity.NewSeed())
 		check(err)

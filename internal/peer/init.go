@@ -17,6 +17,10 @@ type InitOptions struct {
 	Source bool
 	// Proxy is a SOCKS5 proxy for every connection.
 	Proxy string
+	// Peers are community peers to start from.
+	Peers []home.Peer
+	// Passphrase protects the device's key at rest.
+	Passphrase home.Passphrase
 	// Device is an identity to adopt. With only Recovery, a new device of that
 	// person is made; with neither, a new person.
 	Device   *identity.Device
@@ -38,7 +42,7 @@ type Initialized struct {
 
 // Init makes a home in dir. It never replaces an identity.
 func Init(dir string, opts InitOptions) (Initialized, error) {
-	settings := home.Settings{Community: opts.Community, Source: opts.Source, Proxy: opts.Proxy, Settings: opts.Settings}
+	settings := home.Settings{Community: opts.Community, Source: opts.Source, Proxy: opts.Proxy, Peers: opts.Peers, Settings: opts.Settings}
 	if opts.Community && opts.Source {
 		return Initialized{}, client.Errorf(client.CodeInvalid, "a community peer cannot be a source")
 	}
@@ -48,7 +52,7 @@ func Init(dir string, opts InitOptions) (Initialized, error) {
 			return Initialized{}, err
 		}
 	}
-	contents := home.Contents{Settings: settings, Device: opts.Device, Recovery: opts.Recovery, NoSync: opts.NoSync}
+	contents := home.Contents{Settings: settings, Device: opts.Device, Passphrase: opts.Passphrase, Recovery: opts.Recovery, NoSync: opts.NoSync}
 	if contents.Device == nil {
 		if contents.Recovery == nil {
 			contents.Recovery = identity.NewRecovery()
@@ -63,7 +67,7 @@ func Init(dir string, opts InitOptions) (Initialized, error) {
 	if err := home.Create(dir, contents); err != nil {
 		return Initialized{}, err
 	}
-	return Initialized{describeSelf(contents.Device, contents.Device.Card(), settings), contents.RecoveryPath}, nil
+	return Initialized{describeSelf(contents.Device.Chain(), contents.Device.Card(), settings), contents.RecoveryPath}, nil
 }
 
 // Identify returns the identity in a home, whether or not its peer is running.
@@ -72,7 +76,7 @@ func Identify(dir string) (client.Identity, error) {
 	if err != nil {
 		return client.Identity{}, err
 	}
-	device, err := h.Device()
+	device, err := h.Chain()
 	if err != nil {
 		return client.Identity{}, err
 	}
@@ -89,17 +93,17 @@ func StoreDir(dir string) string { return filepath.Join(dir, home.StoreDir, "log
 
 // Identity returns this person's IDs and card.
 func (p *Peer) Identity() client.Identity {
-	return describeSelf(p.device, p.Card(), p.home.Settings.Get())
+	return describeSelf(p.device.Chain(), p.Card(), p.home.Settings.Get())
 }
 
 // Card returns this person's current card.
 func (p *Peer) Card() identity.Card {
-	return ownCard(p.device, p.card, p.home.Settings.Get(), p.ownAddresses())
+	return ownCard(p.device.Chain(), p.card, p.home.Settings.Get(), p.ownAddresses())
 }
 
-func describeSelf(device *identity.Device, card identity.Card, settings home.Settings) client.Identity {
+func describeSelf(device identity.Chain, card identity.Card, settings home.Settings) client.Identity {
 	return client.Identity{
-		Person: device.Person().String(), Device: device.ID().String(), Card: card.String(),
+		Person: device.Person().String(), Device: device.Device().String(), Card: card.String(),
 		Name: settings.Name, Community: settings.Community,
 	}
 }
@@ -110,8 +114,8 @@ func loadCard(h *home.Home) (*home.File[*identity.Card], error) {
 }
 
 // ownCard puts an address only on a community peer's card: a person's would say where they are.
-func ownCard(device *identity.Device, stored *home.File[*identity.Card], settings home.Settings, addresses []string) identity.Card {
-	card := device.Card()
+func ownCard(device identity.Chain, stored *home.File[*identity.Card], settings home.Settings, addresses []string) identity.Card {
+	card := identity.Card{Person: device.Person(), Devices: []identity.Chain{device}}
 	if known := stored.Get(); known != nil {
 		card = card.Merge(*known)
 	}

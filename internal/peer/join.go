@@ -13,8 +13,11 @@ import (
 	"harborline/internal/replicate"
 )
 
-// Join follows a link, and waits until the space has arrived.
+// Join accepts an invitation or follows a link, and waits until the space has arrived.
 func (p *Peer) Join(ctx context.Context, req client.JoinRequest) (client.Joined, error) {
+	if isTicket(req.Link) {
+		return p.accept(ctx, req)
+	}
 	link, err := ParseLink(req.Link)
 	if err != nil {
 		return client.Joined{}, err

@@ -61,3 +61,23 @@ const (
 	// defaultReplaceAfter is how long a host stays dead before it is replaced: longer than a reboot.
 	defaultReplaceAfter = 10 * time.Minute
 )
+
+// Invitations and devices.
+const (
+	// maxTicketSeeds caps the community peers in an invitation, so that its QR code fits a terminal.
+	maxTicketSeeds = 3
+	// maxInvitations caps those that a device remembers.
+	maxInvitations = 4096
+	// maxUnixSeconds is an expiry that JSON can still write.
+	maxUnixSeconds = 1 << 36
+	// defaultInvitationLife and maxInvitationLife end within the time for which home peers keep an acceptance.
+	defaultInvitationLife = 7 * 24 * time.Hour
+	maxInvitationLife     = 30 * 24 * time.Hour
+	// invitationMemory is how long after its expiry an invitation is remembered.
+	invitationMemory = 60 * 24 * time.Hour
+	// reviewWait is how long a review of a device's grants waits for spaces that are catching up.
+	reviewWait = 5 * time.Second
+	// recoveryWait is how long a recovery waits for its spaces by default, and keyWait for their keys after that.
+	recoveryWait = time.Minute
+	keyWait      = 3 * time.Second
+)

@@ -46,7 +46,7 @@ func ParseLink(text string) (Link, error) {
 			WithHint("remember the person with `harborline contact add NAME CARD`")
 	}
 	var link Link
-	raw, err := codec.Dearmor(linkPrefix, text)
+	raw, err := codec.Find(linkPrefix, text)
 	if err == nil {
 		link, err = unmarshalLink(raw)
 	}

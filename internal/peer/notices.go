@@ -25,6 +25,8 @@ func (p *Peer) receiveNotice(notice mesh.Notice) error {
 	}
 	handlers := map[string]func(mesh.Notice) error{
 		grantNoticeKind: p.receiveGrantNotice,
+		acceptanceKind:  p.receiveAcceptance,
+		verdictKind:     p.receiveVerdict,
 	}
 	if handle, known := handlers[notice.Kind]; known {
 		return handle(notice)
@@ -112,7 +114,7 @@ func (p *Peer) receiveGrantNotice(received mesh.Notice) error {
 // one dials the addresses in it, which tells their owners where this device is.
 func (p *Peer) followsAtOnce(from identity.PersonID) bool {
 	_, isContact := p.contacts.Lookup(from)
-	return isContact || from == p.device.Person() || p.home.Settings.Get().FollowStrangers
+	return isContact || p.awaitsVerdictFrom(from) || from == p.device.Person() || p.home.Settings.Get().FollowStrangers
 }
 
 // reviewNotices settles the pending notices that no longer need consent.

@@ -23,6 +23,9 @@ func (p *Peer) observeNode(e replicate.Event) {
 	case replicate.StateChanged:
 		p.watchers.publish(happening{kind: client.EventState, scope: scope, resource: e.Resource})
 	case replicate.InSync:
+		if card := p.card.Get(); card != nil && len(card.Retirements) > 0 {
+			p.upkeep.mark(e.Space)
+		}
 		p.watchers.publish(happening{kind: client.EventInSync, scope: vault.Scope{Space: e.Space}, device: e.Device})
 	default:
 	}

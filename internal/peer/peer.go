@@ -39,6 +39,9 @@ type Config struct {
 	// Peers are the cards or addresses of community peers. They are remembered too.
 	Peers []string
 
+	// Passphrase opens a protected device key.
+	Passphrase home.Passphrase
+
 	// ReviewEvery is how often an owner's device reviews its spaces' hosts, and
 	// ReplaceAfter how long a host must be dead to be replaced.
 	ReviewEvery, ReplaceAfter time.Duration
@@ -67,10 +70,11 @@ type Peer struct {
 	// unanswered holds the community peers whose last dial failed, as keys.
 	unanswered sync.Map
 
-	card     *home.File[*identity.Card]
-	contacts home.Table[identity.PersonID, contact]
-	joined   home.Table[authority.SpaceID, Link]
-	pending  home.Table[string, pendingNotice]
+	card        *home.File[*identity.Card]
+	contacts    home.Table[identity.PersonID, contact]
+	joined      home.Table[authority.SpaceID, Link]
+	pending     home.Table[string, pendingNotice]
+	invitations home.Table[invitationID, invitation]
 
 	endpoint *wire.Endpoint
 	store    *store.Store
@@ -88,6 +92,7 @@ type Peer struct {
 
 	ctx     context.Context
 	stop    context.CancelFunc
+	restart chan struct{}
 	tasksMu sync.Mutex
 	tasks   sync.WaitGroup
 	// closers are run in reverse once the tasks have ended.
@@ -101,7 +106,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, defaultReplaceAfter)
 	p := &Peer{config: config, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
 	p.metrics.writes = newWriteHistogram()
-	p.upkeep.wake = make(chan struct{}, 1)
+	p.upkeep.wake, p.restart = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.ctx, p.stop = context.WithCancel(context.WithoutCancel(ctx))
 	p.closed = sync.OnceValue(p.shutDown)
 	for _, step := range []func() error{p.openHome, p.openStore, p.openNetwork, ctx.Err} {
@@ -136,7 +141,14 @@ func (p *Peer) openHome() (err error) {
 	case settings.Source:
 		p.role = mesh.RoleSource
 	}
-	if p.device, err = p.home.Device(); err != nil {
+	if p.device, err = p.home.Device(p.config.Passphrase); err != nil {
+		return err
+	}
+	return p.loadTables()
+}
+
+func (p *Peer) loadTables() (err error) {
+	if p.invitations, err = home.LoadTable[invitationID, invitation](p.home, "invitations.json"); err != nil {
 		return err
 	}
 	if p.card, err = loadCard(p.home); err != nil {

@@ -16,6 +16,11 @@ import (
 
 // CreateSpace makes a space. It works offline: hosts are then found later.
 func (p *Peer) CreateSpace(ctx context.Context, req client.SpaceRequest) (client.Space, error) {
+	return p.createSpace(ctx, req, false)
+}
+
+// createSpace makes a space, which if discreet is for a source and must have hosts.
+func (p *Peer) createSpace(ctx context.Context, req client.SpaceRequest, discreet bool) (client.Space, error) {
 	if p.role == mesh.RoleCommunity {
 		return client.Space{}, client.Errorf(client.CodeForbidden, "a community peer only hosts spaces").
 			WithHint("create the space on a person's device, made with `harborline init` without --community")
@@ -47,11 +52,15 @@ func (p *Peer) CreateSpace(ctx context.Context, req client.SpaceRequest) (client
 	if !byHand {
 		hosts = p.findHosts(ctx, space, genesis.Owners(), mesh.HostCount(1, 0), nil)
 	}
+	if discreet && len(hosts) == 0 {
+		return client.Space{}, client.Errorf(client.CodeUnavailable, "no community peer has agreed to host the space, and a source talks only to hosts").
+			WithHint("check that you are online, or name one with --host CARD")
+	}
 	records, err := p.founding(genesis, append(owners, p.Card()), hosts)
 	if err != nil {
 		return client.Space{}, err
 	}
-	if err := p.found(records, name, byHand); err != nil {
+	if err := p.found(records, name, byHand, discreet); err != nil {
 		return client.Space{}, err
 	}
 	p.Go(func(ctx context.Context) { p.introduceHosts(ctx, space) })
@@ -108,7 +117,7 @@ func (p *Peer) founding(genesis *authority.Record, owners, hosts []identity.Card
 }
 
 // found adds a new space and its first notes, before anything else can change it.
-func (p *Peer) found(records []*authority.Record, name string, hostsByHand bool) error {
+func (p *Peer) found(records []*authority.Record, name string, hostsByHand, discreet bool) error {
 	p.changing.Lock()
 	defer p.changing.Unlock()
 	if slices.ContainsFunc(p.spacesCalled(name), func(other authority.SpaceID) bool { return p.membership(other) == authority.Member }) {
@@ -129,7 +138,7 @@ func (p *Peer) found(records []*authority.Record, name string, hostsByHand bool)
 			return err
 		}
 	}
-	return p.writeNote(root, note.Name{Path: []string{name}})
+	return p.writeNote(root, note.Name{Path: []string{name}, Discreet: discreet})
 }
 
 // Spaces lists the spaces whose records this peer holds, by name.
@@ -230,7 +239,9 @@ func (p *Peer) Rename(ctx context.Context, req client.RenameRequest) (client.Sco
 		}
 		path := p.namePath(below)
 		path[depth] = name
-		if err := p.writeNote(below, note.Name{Path: path, Revision: p.nameNote(below).Revision + 1}); err != nil {
+		renamed := p.nameNote(below)
+		renamed.Path, renamed.Revision = path, renamed.Revision+1
+		if err := p.writeNote(below, renamed); err != nil {
 			return client.Scope{}, err
 		}
 	}

@@ -30,6 +30,7 @@ func (p *Peer) Status(ctx context.Context) client.Status {
 	slices.SortFunc(out.Spaces, func(a, b client.SpaceStatus) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Space, b.Space))
 	})
+	out.Problems = p.retirementProblems()
 	// The heads above count as seen, so their cuts must be durable. A failing disk must not hide the status.
 	ctx, cancel := p.bound(ctx, time.Second)
 	defer cancel()

@@ -28,6 +28,8 @@ type upkeep struct {
 	// introduced holds the scopes in which this device has said who and where
 	// it is. Only the upkeep goroutine uses it.
 	introduced map[authority.ScopeID]bool
+	// attachedAt is the time of the last review, if a home peer was attached then.
+	attachedAt time.Time
 }
 
 // poke asks for a round of upkeep.
@@ -80,6 +82,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 			return
 		case <-review.C:
 			placement.review(ctx)
+			p.logFailure("closing invitations", p.closeExpiredInvitations())
 			if p.hasMoved() {
 				clear(p.upkeep.introduced)
 			}
@@ -93,6 +96,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 		}
 		spaces := p.takeMarked()
 		for _, space := range spaces {
+			p.logFailure("finishing retirements", p.finishRetirements(space))
 			p.logFailure("enrolling this person's devices", p.enrolOwnDevices(space))
 			p.logFailure("introducing this device", p.introduce(space))
 		}
@@ -141,7 +145,7 @@ func (p *Peer) introduction(scope vault.Scope) (member note.Member) {
 	device := p.device.ID()
 	lot := sha256.Sum256(slices.Concat(scope.ID[:], device[:]))
 	drawn := float64(binary.BigEndian.Uint32(lot[:]))/math.MaxUint32*float64(readers) <= hintSample
-	if addresses := p.ownAddresses(); (admin || drawn) && allDialable(addresses) {
+	if addresses := p.ownAddresses(); (admin || drawn) && !p.nameNote(rootOf(scope.Space)).Discreet && allDialable(addresses) {
 		member.Addresses = addresses
 	}
 	return member

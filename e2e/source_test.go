@@ -1,0 +1,203 @@
+package e2e
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"harborline/client"
+)
+
+// socksProxy is a SOCKS5 server on loopback that connects only to the peers of its test.
+type socksProxy struct {
+	net.Listener
+	// routes maps what a client may ask for to where that is.
+	routes map[string]string
+
+	mu    sync.Mutex
+	asked []string
+}
+
+func startProxy(t *testing.T, routes map[string]string) *socksProxy {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	s := &socksProxy{Listener: listener, routes: routes}
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go s.serve(conn)
+		}
+	}()
+	return s
+}
+
+func (s *socksProxy) serve(conn net.Conn) {
+	defer conn.Close()
+	in := bufio.NewReader(conn)
+	read := func(n int) []byte {
+		b := make([]byte, n)
+		_, _ = io.ReadFull(in, b) // zeros name no route
+		return b
+	}
+	read(int(read(2)[1]))
+	_, _ = conn.Write([]byte{5, 0})
+	var host string
+	if read(4)[3] == 3 {
+		host = string(read(int(read(1)[0])))
+	} else {
+		host = net.IP(read(4)).String()
+	}
+	port := read(2)
+	target := net.JoinHostPort(host, strconv.Itoa(int(port[0])<<8|int(port[1])))
+	s.mu.Lock()
+	s.asked = append(s.asked, target)
+	s.mu.Unlock()
+	if s.routes[target] == "" {
+		return
+	}
+	out, err := net.Dial("tcp", s.routes[target])
+	if err != nil {
+		return
+	}
+	defer out.Close()
+	_, _ = conn.Write([]byte{5, 0, 0, 1, 0, 0, 0, 0, 0, 0})
+	go func() {
+		_, _ = io.Copy(out, in)
+		out.Close()
+	}()
+	_, _ = io.Copy(conn, out)
+}
+
+func (s *socksProxy) targets() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Compact(slices.Sorted(slices.Values(s.asked)))
+}
+
+// sockets returns the remote ports of a process's Internet sockets: 0 for one
+// that listens, and -1 for UDP, which a DNS look-up would use. Only Linux can say.
+func sockets(t *testing.T, pid int) (ports []int) {
+	dir := fmt.Sprintf("/proc/%d", pid)
+	descriptors, _ := filepath.Glob(dir + "/fd/*")
+	var own []string
+	for _, fd := range descriptors {
+		target, _ := os.Readlink(fd)
+		own = append(own, target)
+	}
+	for _, table := range []string{"tcp", "tcp6", "udp", "udp6"} {
+		text, _ := os.ReadFile(dir + "/net/" + table)
+		for line := range strings.Lines(string(text)) {
+			if f := strings.Fields(line); len(f) > 9 && slices.Contains(own, "socket:["+f[9]+"]") {
+				port, err := strconv.ParseInt(f[2][strings.LastIndex(f[2], ":")+1:], 16, 32)
+				must(t, err)
+				if strings.HasPrefix(table, "udp") {
+					port = -1
+				}
+				ports = append(ports, int(port))
+			}
+		}
+	}
+	return ports
+}
+
+func TestSourceSendsThroughAProxyAndLearnsNothing(t *testing.T) {
+	hosts, people := network(t, 2, 2)
+	reporter, editor := people[0], people[1]
+	newsroom := ask[client.Space](editor, "space", "create", "newsroom-name")
+	reporter.run("join", editor.grant(reporter, "newsroom-name", client.Write).Link, patiently)
+	story := editor.put("newsroom-name:story.md", "the newsroom's own", client.Saved)
+	invited := ask[client.Invitation](reporter, "source", "invite", "tips")
+	editor.refuses("for a source", "join", invited.Link)
+	editor.refuses("usual identity", "source", "join", invited.Link, "--direct")
+
+	proxy := startProxy(t, map[string]string{hosts[0].Address: hosts[0].Address, hosts[1].Address: hosts[1].Address})
+	source := emptyHome(t, "source")
+	source.refuses("say how to connect", "source", "join", invited.Link)
+	source.refuses("DNS look-up", "source", "join", invited.Link, "--proxy", "proxy.invalid:9050")
+	ledger, content := filepath.Join(t.TempDir(), "ledger.csv"), prose(100_000)
+	must(t, os.WriteFile(ledger, []byte(content), 0o600))
+	send := []string{"source", "join", "@" + asMailed(t, invited.Link), "--proxy", proxy.Addr().String(), "--send", ledger}
+
+	stop(reporter)
+	if o := source.try(append(send, "--timeout", "300ms")...); o.code != 3 || !strings.Contains(o.stderr, "nothing was sent") {
+		t.Fatalf("with the reporter offline: %v", o)
+	}
+	start(reporter)
+	source.run(append(send, patiently)...)
+	reporter.reads("tips:ledger.csv", content)
+	reporter.put("tips:questions.md", "who signed it?", client.Saved)
+
+	source.serve() // its --listen must have no effect
+	source.reads("tips:questions.md", "who signed it?")
+	source.isRefused(hosts[0], story)
+	if _, err := os.Stat("/proc/self/net/tcp"); err == nil {
+		if ports := slices.Compact(sockets(t, source.PID)); !slices.Equal(ports, []int{proxy.Addr().(*net.TCPAddr).Port}) {
+			t.Errorf("the source has sockets to the ports %v, and the proxy is at %v", ports, proxy.Addr())
+		}
+	}
+	if spaces := source.status().Spaces; len(spaces) != 1 || spaces[0].Space != invited.Space {
+		t.Errorf("the source knows of %+v", spaces)
+	}
+	source.refuses("one reporter only", "join", editor.run("invite", "newsroom-name"))
+
+	// With the hosts gone, members would dial each other at the addresses that they had announced.
+	stop(hosts...)
+	if o := source.feed("more", "put", "-", "tips:more.txt", "--timeout", "1s"); o.code != 3 {
+		t.Errorf("a source reached another device: %v", o)
+	}
+	for _, target := range proxy.targets() {
+		if proxy.routes[target] == "" {
+			t.Errorf("the source asked for %s, which is not a community peer", target)
+		}
+	}
+	stop(source, editor)
+	source.neverSaw(newsroom.Space, "newsroom-name", editor.Person, editor.Name, reporter.Address)
+	editor.neverSaw(invited.Space, source.Person, ask[client.Identity](source, "id").Device)
+}
+
+// neverSaw fails if a file in p's home holds one of the texts, or the bytes of one that is an ID.
+func (p *peer) neverSaw(texts ...string) {
+	p.t.Helper()
+	must(p.t, filepath.WalkDir(p.Home, func(path string, entry os.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		for _, text := range texts {
+			raw, notID := hex.DecodeString(text)
+			if bytes.Contains(data, []byte(text)) || notID == nil && bytes.Contains(data, raw) {
+				p.t.Errorf("%s holds %s", path, text)
+			}
+		}
+		return err
+	}))
+}
+
+func TestSourceNeverFallsBackFromItsProxy(t *testing.T) {
+	_, people := network(t, 1, 1)
+	reporter, source := people[0], emptyHome(t, "source")
+	invited := ask[client.Invitation](reporter, "source", "invite")
+	proxy := startProxy(t, nil)
+	file := savedOnWindows(t, "a tip")
+	o := source.try("source", "join", invited.Link, "--proxy", proxy.Addr().String(), "--send", file, "--timeout", "1s")
+	if o.code != 3 || !strings.Contains(o.stderr, "through the proxy") || len(proxy.targets()) == 0 {
+		t.Fatalf("with a proxy that connects to nothing: %v", o)
+	}
+	if listed := ask[[]client.Invitation](reporter, "source", "list"); len(listed) != 1 || listed[0].State != client.InvitationOpen {
+		t.Fatalf("the reporter heard from the source: %+v", listed)
+	}
+}

@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/peer"
+)
+
+type recoverCmd struct {
+	File    string        `arg:"" help:"The recovery file, or - for stdin."`
+	Peer    []string      `placeholder:"CARD" sep:"none" help:"Any community peer of your network. Repeatable."`
+	Name    string        `help:"The name that colleagues see. Default: the one that you had."`
+	Timeout time.Duration `default:"1m" help:"Exit 3 if the spaces take longer. Running it again carries on."`
+	protectFlags
+}
+
+func (r recoverCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	file, err := e.fileText(r.File)
+	if err != nil {
+		return err
+	}
+	var found client.Recovered
+	ask := func() (err error) {
+		found, err = during(e, "Recovering", func() (client.Recovered, error) {
+			return c.Recover(ctx, client.RecoveryRequest{Recovery: file, Timeout: client.Duration(r.Timeout)})
+		})
+		return err
+	}
+	if _, err = c.Health(ctx); err == nil {
+		err = ask()
+	} else {
+		err = r.withNewPeer(ctx, e, file, ask)
+	}
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(found.Spaces, func(s client.RecoveredSpace) bool { return !s.Arrived }) {
+		err = client.Errorf(client.CodeTimeout, "some spaces have not arrived").WithHint("run this again before you put the recovery file away")
+	}
+	return cmp.Or(e.result(found, func() { describeRecovery(e, found) }), err)
+}
+
+// withNewPeer makes the home, unless an earlier try has, and runs its peer for the length of work.
+func (r recoverCmd) withNewPeer(ctx context.Context, e *env, file string, work func() error) error {
+	recovery, err := peer.ParseRecovery(file)
+	if err != nil {
+		return err
+	}
+	config := peer.Config{}
+	if config.Home, err = e.homeDir(); err != nil {
+		return err
+	}
+	if config.Peers, err = e.allPasted(r.Peer); err != nil {
+		return err
+	}
+	_, err = peer.Identify(config.Home)
+	fresh := client.CodeOf(err) == client.CodeNotFound
+	if fresh && len(r.Peer) == 0 {
+		return usage("pass --peer CARD, with the card or HOST:PORT of any community peer", "a new device does not know where the network is")
+	}
+	if config.Passphrase, err = r.passphrase(ctx, e, config.Home); err != nil {
+		return err
+	}
+	if fresh {
+		opts := peer.InitOptions{Name: r.Name, Recovery: recovery, NoRecoveryFile: true, Passphrase: config.Passphrase}
+		if _, err := peer.Init(config.Home, opts); err != nil {
+			return err
+		}
+	}
+	return runPeer(ctx, config, func(*peer.Peer) error { return work() })
+}
+
+func describeRecovery(e *env, found client.Recovered) {
+	e.say("This is a device of %s, with %s and %s.", cmp.Or(found.Name, short(found.Person)), count(len(found.Spaces), "space"), count(found.Contacts, "contact"))
+	for _, s := range found.Spaces {
+		e.say("  %s: %s", cmp.Or(s.Name, short(s.Space)), cmp.Or(
+			when(!s.Arrived, "not here yet"), when(s.Locked, "opens when a colleague's device is next online"), "recovered"))
+	}
+	e.say("Next: harborline serve")
+	for _, d := range found.Others {
+		e.say("If %s is lost: harborline device retire %s --recovery-file FILE", cmp.Or(d.Name, "the device "+short(d.Device)), short(d.Device))
+	}
+}

@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"harborline/client"
+)
+
+type deviceRetireCmd struct {
+	Device       string   `arg:"" help:"Its name or ID, as \"harborline device list\" shows."`
+	Keep         []string `placeholder:"GRANT" help:"Keep these of its grants, and its hosts, and end the rest. Also \"all\" or \"none\"."`
+	Drop         []string `placeholder:"GRANT" help:"End these of its grants. Without --keep, the rest stay."`
+	RecoveryFile string   `placeholder:"FILE" help:"Needed unless this device linked that one."`
+	confirmFlags
+}
+
+func (r deviceRetireCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	recovery, err := e.fileText(r.RecoveryFile)
+	if err != nil {
+		return err
+	}
+	review, err := during(e, "Reviewing", func() (client.Retirement, error) {
+		return c.RetireDevice(ctx, client.RetireRequest{Device: r.Device, Recovery: recovery, DryRun: true})
+	})
+	if err != nil {
+		return err
+	}
+	if r.DryRun {
+		return e.result(review, func() { describeReview(e.say, review) })
+	}
+	describeReview(e.note, review)
+	req := client.RetireRequest{Device: review.Device, Recovery: recovery}
+	for _, space := range review.Spaces {
+		req.Reviewed = append(req.Reviewed, space.Space)
+	}
+	if req.Keep, err = r.choose(ctx, e, review); err != nil {
+		return err
+	}
+	if !r.Yes {
+		if err := e.confirm(ctx, "Retire it? This cannot be undone."); err != nil {
+			return err
+		}
+	}
+	done, err := during(e, "Retiring", func() (client.Retirement, error) {
+		if review.NewKey {
+			ctx, cancel := context.WithTimeout(ctx, restartTimeout)
+			defer cancel()
+			if _, err := c.ReplaceKey(ctx, recovery); err != nil {
+				return client.Retirement{}, err
+			}
+		}
+		return c.RetireDevice(ctx, req)
+	})
+	if err != nil {
+		return err
+	}
+	return e.result(done, func() { describeRetirement(e, done) })
+}
+
+// choose returns the grants to keep. It never guesses: a thief may have made any of them.
+func (r deviceRetireCmd) choose(ctx context.Context, e *env, review client.Retirement) (keep []string, err error) {
+	var grants []client.Grant
+	for _, space := range review.Spaces {
+		grants = append(grants, space.Grants...)
+	}
+	picks := func(g client.Grant) func(string) bool {
+		return func(text string) bool {
+			return len(text) >= minGrantPrefix && strings.HasPrefix(g.Grant, strings.ToLower(text))
+		}
+	}
+	for _, text := range slices.Concat(slices.DeleteFunc(slices.Clone(r.Keep), func(t string) bool { return t == "all" || t == "none" }), r.Drop) {
+		if !slices.ContainsFunc(grants, func(g client.Grant) bool { return picks(g)(text) }) {
+			return nil, usage("give a grant's ID as listed above", "nothing was changed: %q is not a grant under review", text)
+		}
+	}
+	for _, space := range review.Spaces {
+		for _, g := range space.Grants {
+			kept := !slices.ContainsFunc(r.Drop, picks(g))
+			switch {
+			case !kept || g.Level == client.Hold: // without its hosts a space stops syncing
+			case len(r.Keep) > 0:
+				kept = slices.Contains(r.Keep, "all") || slices.ContainsFunc(r.Keep, picks(g))
+			case len(r.Drop) > 0:
+			case r.Yes || !isTerminal(e.Stdin):
+				return nil, usage("pass --keep all, --keep none, --keep GRANT or --drop GRANT", "nothing was changed: say which of its grants stay")
+			default:
+				if kept, err = e.decide(ctx, "Keep "+describeGrant(space.Names, g)+"?"); err != nil {
+					return nil, err
+				}
+			}
+			if kept {
+				keep = append(keep, g.Grant)
+			}
+		}
+	}
+	return keep, nil
+}
+
+func describeReview(line func(string, ...any), review client.Retirement) {
+	line("Device %s is to be locked out of %s.", short(review.Device), count(len(review.Spaces), "space"))
+	for _, d := range review.Also {
+		if d.This {
+			line("It linked this device, which will take a new key and carry on.")
+		} else {
+			line("It linked %s, which goes with it and must be linked again.", cmp.Or(d.Name, short(d.Device)))
+		}
+	}
+	for _, space := range review.Spaces {
+		name := cmp.Or(space.Name, short(space.Space))
+		if len(space.Grants) > 0 {
+			line("In %s it granted:", name)
+		}
+		for _, g := range space.Grants {
+			line("  %s  %s%s", short(g.Grant), describeGrant(space.Names, g), when(g.Level == client.Hold, " (a host)"))
+		}
+		if space.Stale {
+			line("%s is not in sync. Any grant of that device that has not arrived here will end.", name)
+		}
+	}
+}
+
+func describeRetirement(e *env, done client.Retirement) {
+	e.say("Retired %s in %s, with new keys.", short(done.Device), count(len(done.Spaces), "space"))
+	for _, space := range done.Spaces {
+		for _, g := range space.Grants {
+			if !g.Live {
+				e.say("Ended: %s", describeGrant(space.Names, g))
+			}
+		}
+		if space.Record == "" && len(space.Grants) > 0 {
+			e.say("%s arrived after the review. Run this again for its grants.", cmp.Or(space.Name, short(space.Space)))
+		}
+	}
+}

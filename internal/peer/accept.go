@@ -1,0 +1,136 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/codec"
+	"harborline/internal/identity"
+	"harborline/internal/mesh"
+)
+
+// accept sends an invitation's secret to the inviter, and waits for the verdict
+// and the space. Repeating it is how to ask again.
+func (p *Peer) accept(ctx context.Context, req client.JoinRequest) (client.Joined, error) {
+	t, err := parseTicket(req.Link)
+	if err != nil {
+		return client.Joined{}, err
+	}
+	if err := p.sendAcceptance(t); err != nil {
+		return client.Joined{}, err
+	}
+	var i invitation
+	decided := func() bool {
+		i, _ = p.invitations.Lookup(t.Secret.id())
+		return i.State != client.InvitationWaiting
+	}
+	if !decided() && !req.NoWait {
+		p.poll(ctx, cmp.Or(time.Duration(req.Timeout), joinWait), decided)
+	}
+	switch i.State {
+	case client.InvitationWaiting:
+		return client.Joined{Waiting: true}, ctx.Err()
+	case client.InvitationAdmitted:
+		link, _ := p.joined.Lookup(i.Space)
+		link.Space = i.Space
+		req.Link = link.String()
+		return p.Join(ctx, req)
+	default:
+		return client.Joined{}, refusal(i.State, i.Expires)
+	}
+}
+
+func (p *Peer) sendAcceptance(t ticket) error {
+	id := t.Secret.id()
+	i, known := p.invitations.Lookup(id)
+	switch {
+	case p.role == mesh.RoleCommunity:
+		return client.Errorf(client.CodeForbidden, "a community peer cannot accept an invitation").WithHint("join on a person's device")
+	case t.Person == p.device.Person() || known && !i.Received:
+		return client.Errorf(client.CodeInvalid, "this is your own invitation").WithHint("send it to the person whom it is for")
+	case t.Source && p.role != mesh.RoleSource:
+		return client.Errorf(client.CodeInvalid, "this link is for a source, and joining with it here would show who you are").
+			WithHint("run `harborline --home NEW-FOLDER source join LINK`")
+	case !known && p.role == mesh.RoleSource && (!t.Source || len(p.invitations.Get()) > 0):
+		return client.Errorf(client.CodeInvalid, "a source's identity is for one reporter only").WithHint("pick a new folder with --home")
+	case known && i.State != client.InvitationWaiting:
+		return nil
+	case time.Now().After(t.expiry()) && known:
+		return nil
+	case time.Now().After(t.expiry()):
+		return refusal(client.InvitationExpired, t.expiry())
+	}
+	if err := p.adoptSeeds(t.Seeds); err != nil {
+		return err
+	}
+	waiting := invitation{State: client.InvitationWaiting, Expires: t.expiry(), Received: true, Source: t.Source, Person: t.Person, Device: t.Device}
+	if err := p.addInvitation(id, waiting); err != nil {
+		return err
+	}
+	return p.mesh.NotifyKey(t.Person, t.Key, acceptanceKind, codec.Marshal(acceptance{t.Secret, p.Card(), p.home.Settings.Get().Name}))
+}
+
+func refusal(state client.InvitationState, expires time.Time) error {
+	const askAgain = "ask for a new one"
+	switch state {
+	case client.InvitationExpired:
+		return client.Errorf(client.CodeForbidden, "the invitation expired on %s", expires.Local().Format("2006-01-02 at 15:04 MST")).WithHint(askAgain)
+	case client.InvitationUsed:
+		return client.Errorf(client.CodeForbidden, "the invitation has already been used by someone else").
+			WithHint("tell the person who sent it: if it was meant for you, they should revoke whoever used it and send a new one")
+	case client.InvitationWithdrawn:
+		return client.Errorf(client.CodeForbidden, "the invitation was withdrawn").WithHint(askAgain)
+	default:
+		return client.Errorf(client.CodeForbidden, "the person who invited you can no longer grant that access").WithHint("ask an admin of the space")
+	}
+}
+
+func (p *Peer) receiveVerdict(notice mesh.Notice) error {
+	var v verdict
+	if codec.Unmarshal(notice.Payload, &v) != nil {
+		return nil //nolint:nilerr // it would be no better the next time
+	}
+	i, _ := p.invitations.Lookup(v.ID)
+	if !i.Received || i.State != client.InvitationWaiting || notice.From.Person() != i.Person || notice.From.Device() != i.Device {
+		return nil
+	}
+	refusals := []client.InvitationState{client.InvitationUsed, client.InvitationExpired, client.InvitationWithdrawn}
+	i.State = client.InvitationFailed
+	if a := v.Admitted; a != nil && a.Card.Person == i.Person && a.Link.check() == nil {
+		name, err := p.befriend(a.Card, nameOrNothing(a.Name))
+		if err = cmp.Or(err, p.Follow(a.Link)); err != nil {
+			return err
+		}
+		level, _ := parseLevel(a.Level) // it is only shown
+		i.State, i.Name, i.Space, i.Scope, i.Level = client.InvitationAdmitted, name, a.Link.Space, a.Scope, levelName(level)
+	} else if slices.Contains(refusals, v.State) {
+		i.State = v.State
+	}
+	return p.invitations.Put(v.ID, i)
+}
+
+// awaitsVerdictFrom reports whether this device has accepted a person's invitation,
+// which is consent to their grant.
+func (p *Peer) awaitsVerdictFrom(person identity.PersonID) bool {
+	for _, i := range p.invitations.Get() {
+		if i.Received && i.State == client.InvitationWaiting && i.Person == person {
+			return true
+		}
+	}
+	return false
+}
+
+// poll waits until done reports true, or the timeout.
+func (p *Peer) poll(ctx context.Context, timeout time.Duration, done func() bool) {
+	ctx, cancel := p.bound(ctx, timeout)
+	defer cancel()
+	for pause := time.Millisecond; !done() && ctx.Err() == nil; pause = min(2*pause, 50*time.Millisecond) {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
