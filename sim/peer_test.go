@@ -163,9 +163,8 @@ func (p *peer) settle() {
 		}
 		p.ends = slices.DeleteFunc(p.ends, func(e *end) bool { return e.closed })
 		for _, e := range p.ends {
-			if len(e.outbound) < 16 || !e.other.deaf {
-				more, _ := e.link.Pump()
-				busy = busy || more
+			for more := (len(e.outbound) < 16 || !e.other.deaf) && e.link.PumpWanted(); more; busy = true {
+				more, _ = e.link.Pump()
 			}
 		}
 		if !busy && w.count == before && next.After(w.now) {

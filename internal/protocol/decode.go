@@ -69,7 +69,7 @@ func (d *decoder) message(t tag) Message {
 	case tagWant:
 		return &Want{IDs: d.ids()}
 	case tagConfirm:
-		return &Confirm{Scope: d.Key(), Relay: d.Bool(), IDs: d.ids()}
+		return &Confirm{Scope: d.Key(), Relay: d.Bool(), Unhurried: d.Bool(), IDs: d.ids()}
 	case tagReceipt:
 		return &Receipt{Copies: Copies(d.Uint8()), IDs: d.ids()}
 	case tagWantKeys:

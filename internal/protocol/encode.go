@@ -123,7 +123,8 @@ func (m *Hint) encode(b []byte) ([]byte, [][]byte) {
 }
 
 func (m *Confirm) encode(b []byte) ([]byte, [][]byte) {
-	return flat.AppendKeys(flat.AppendBool(flat.AppendKey(b, m.Scope), m.Relay), m.IDs), nil
+	b = flat.AppendBool(flat.AppendKey(b, m.Scope), m.Relay)
+	return flat.AppendKeys(flat.AppendBool(b, m.Unhurried), m.IDs), nil
 }
 
 func (m *Receipt) encode(b []byte) ([]byte, [][]byte) {

@@ -161,6 +161,8 @@ type Confirm struct {
 	Scope authority.ScopeID
 	// Relay asks the receiver to find out who else has them.
 	Relay bool
+	// Unhurried means that nobody is waiting, so the receipt is worth no fsync or packet of its own.
+	Unhurried bool
 	IDs   []item.ID
 }
 

@@ -120,7 +120,7 @@ func (c *channel) screen(m *protocol.Item) bool {
 		return true
 	}
 	if m.Flags&protocol.WantReceipt != 0 {
-		c.owe(e, 0)
+		c.acknowledge(e)
 	}
 	return false
 }
@@ -168,7 +168,7 @@ func (c *channel) take(m *protocol.Item) error {
 	s.n.stats.ItemsReceived++
 	s.n.stats.BlobsReceived += uint64(len(it.Blobs))
 	if m.Flags&protocol.WantReceipt != 0 {
-		c.owe(e, 0)
+		c.acknowledge(e)
 	}
 	return nil
 }

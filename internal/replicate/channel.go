@@ -45,6 +45,8 @@ type channel struct {
 	queued  bool // among the link's ready channels
 	hints   []*entry
 	hintsAt time.Time
+	// hintsUrgent is set if one of the hinted items came from a device, whose primary may be dead.
+	hintsUrgent bool
 	// stirring is the scope that last had bulk traffic.
 	stirring *scope
 	// wanted marks a channel that routing still has a use for.
@@ -129,7 +131,7 @@ func (c *channel) detach() {
 	}
 	s.channels = remove(s.channels, c)
 	if c.host && len(c.records.missing) > 0 {
-		s.catchUp.lostHeads, s.catchUp.lostUntil = c.records.missing, s.wakeIn(deadAfter)
+		s.catchUp.lostHeads, s.catchUp.lostUntil = c.records.missing, s.wakeIn(2*deadAfter)
 	}
 	if len(c.records.missing) > 0 {
 		s.updatePause()

@@ -61,7 +61,7 @@ func (n *Node) remote(peer identity.DeviceID) *remote {
 func (n *Node) dial(r *remote, d Dial) {
 	r.dialing, r.at = true, n.now
 	n.dials = append(n.dials, d)
-	n.tickNow.raise()
+	n.wakeAt(n.now)
 }
 
 // Dials returns the connections that the node has come to want since the last call.
@@ -93,7 +93,7 @@ func (n *Node) disconnected(l *Link) {
 	if r.link != l {
 		return
 	}
-	if n.now.Sub(l.since) > deadAfter {
+	if n.now.Sub(l.since) > 2*deadAfter {
 		r.failures = 0
 	}
 	if n.now.Sub(l.usedAt) >= unusedAfter {

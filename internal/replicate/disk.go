@@ -79,6 +79,16 @@ func (n *Node) storeRecord(r *authority.Record) store.Ref {
 
 func (n *Node) wantSync() { n.disk.commitNow.raise() }
 
+// syncWithin asks for a commit, unless one comes in time for another reason.
+func (n *Node) syncWithin(wait time.Duration) {
+	if wait == 0 {
+		n.wantSync()
+		return
+	}
+	n.disk.lazyAt = earlier(n.disk.lazyAt, n.now.Add(wait))
+	n.wakeAt(n.disk.lazyAt)
+}
+
 func (n *Node) tickDisk() {
 	if n.reached(n.disk.lazyAt) {
 		n.disk.lazyAt = time.Time{}
@@ -88,14 +98,7 @@ func (n *Node) tickDisk() {
 
 // CommitWanted reports, once, whether anything has asked for a Commit. It is for
 // a caller that drives the node itself.
-func (n *Node) CommitWanted() bool {
-	select {
-	case <-n.disk.commitNow:
-		return true
-	default:
-		return false
-	}
-}
+func (n *Node) CommitWanted() bool { return n.disk.commitNow.take() }
 
 // Commit makes everything so far durable, and sends the receipts that waited for
 // it. Only one goroutine may call it.

@@ -112,10 +112,10 @@ func (sc *scope) tickHandOver() {
 			holders++
 			h.asked = true
 			for batch := range slices.Chunk(rest, protocol.MaxIDs) {
-				c.confirm(sc, batch, false)
+				c.confirm(protocol.Confirm{Scope: sc.id, IDs: batch})
 			}
 			for batch := range slices.Chunk(tips, protocol.MaxIDs) {
-				c.confirm(sc, batch, true)
+				c.confirm(protocol.Confirm{Scope: sc.id, Relay: true, IDs: batch})
 			}
 		}
 	}

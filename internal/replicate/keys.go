@@ -109,7 +109,7 @@ func (c *channel) askReaders(sc *scope, m *protocol.WantKeys) {
 // with, so that what the host saves can be read again if this device is wiped.
 func (c *channel) offerOwnEnvelopes(sc *scope) {
 	if own := sc.ownEnvelopes; c.host && !c.space.host && len(own) > 0 {
-		c.confirm(sc, ids(own[max(0, len(own)-4):]), false)
+		c.confirm(protocol.Confirm{Scope: sc.id, IDs: ids(own[max(0, len(own)-4):])})
 	}
 }
 

@@ -57,13 +57,21 @@ const (
 	tickEvery = time.Second
 	sleepGap  = 4 * time.Second
 
-	// A connection that has sent nothing for beatAfter sends a Beat. One that has
-	// heard nothing for stallAfter is not relied on, and after deadAfter is closed.
-	beatAfter  = 1900 * time.Millisecond
-	stallAfter = 4 * time.Second
-	deadAfter  = 7 * time.Second
-	// minPingWait is the least time that a suspected peer has to answer.
-	minPingWait = 300 * time.Millisecond
+	// A community peer pings a host that has been silent for pingAfter. A device waits
+	// that long for each connection that it has, up to beatAfter.
+	pingAfter = 1500 * time.Millisecond
+	// A peer that does not answer a ping is not relied on: after minPingWait or four round
+	// trips if it was already suspect, and otherwise after routinePingWait.
+	minPingWait     = 300 * time.Millisecond
+	routinePingWait = 1500 * time.Millisecond
+	// deadAfter closes a connection that is still silent so long after a ping.
+	deadAfter = 4 * time.Second
+	// The side that dialled says something every beatAfter, and abandonedAfter closes a connection that does not.
+	beatAfter      = 15 * time.Second
+	abandonedAfter = 45 * time.Second
+	// unhurried is how long a message that nobody waits for may wait for others to go with.
+	unhurried = 500 * time.Millisecond
+	flushGrid = 100 * time.Millisecond
 	// unusedAfter closes a connection that carries no space.
 	unusedAfter = 20 * time.Second
 
@@ -92,6 +100,11 @@ const (
 	// still take to come by its usual way.
 	hintDelay    = 250 * time.Millisecond
 	hintPatience = 150 * time.Millisecond
+	// relayedHintDelay is added for an item that came from another host, which is then
+	// known to have been alive, so that the hint only guards against a cut link.
+	relayedHintDelay = 450 * time.Millisecond
+	// confirmAfter is how long a write waits to hear that it is replicated before it asks.
+	confirmAfter = 3 * time.Second
 
 	// compareSoon gathers changes before a comparison that one of them calls for.
 	compareSoon = 100 * time.Millisecond

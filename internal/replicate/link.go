@@ -36,11 +36,15 @@ type Link struct {
 	heldBytes   int
 	parkedBytes int
 	pumpNow     signal
+	// flushAt is set while unhurried messages wait.
+	flushAt time.Time
 
 	sentAt, heardAt time.Time
 	received        uint64
-	// pingedAt is set while a Ping is unanswered.
-	pingedAt time.Time
+	// pongBy is set while a Ping is unanswered.
+	pingedAt, pongBy time.Time
+	// patience is the share of the usual silence after which this link is pinged.
+	patience float64
 	stalled  bool
 	// wellSince is when the link last recovered, or began.
 	wellSince time.Time
@@ -54,7 +58,7 @@ func (n *Node) Attach(t gate.Transport, dialed bool) *Link {
 	n.lock()
 	defer n.unlock()
 	l := &Link{n: n, port: gate.NewPort(t), peer: t.Peer(), dialed: dialed, pumpNow: newSignal(),
-		since: n.now, usedAt: n.now, sentAt: n.now, heardAt: n.now, wellSince: n.now}
+		since: n.now, usedAt: n.now, sentAt: n.now, heardAt: n.now, wellSince: n.now, patience: 1 - n.jitter.Float64()/2}
 	n.links = append(n.links, l)
 	if dialed {
 		l.send(&protocol.Hello{Chain: n.cfg.Device.Chain().Marshal()})
@@ -127,89 +131,9 @@ func (l *Link) send(m protocol.Message) {
 	l.pumpNow.raise()
 }
 
-func (l *Link) well() bool { return !l.closed && !l.stalled }
-
-// silent reports whether nothing has arrived since the links were last looked at.
-func (l *Link) silent() bool { return l.port.Received() == l.received }
-
-func (l *Link) observeRoundTrip(d time.Duration) {
-	if l.roundTrip == 0 {
-		l.roundTrip = d
-	}
-	l.roundTrip += (d - l.roundTrip) / 8
-}
-
-// suspect tests a link that has been slower than it should be. Only an answer
-// clears it, so a link that has failed in one direction is caught too.
-func (l *Link) suspect() {
-	if l.pingedAt.IsZero() && !l.closed {
-		l.pingedAt = l.n.now
-		l.send(&protocol.Ping{})
-		l.n.linksAt = earlier(l.n.linksAt, l.pingDeadline())
-		l.n.wakeAt(l.n.linksAt)
-	}
-}
-
-func (l *Link) pingDeadline() time.Time {
-	return l.pingedAt.Add(min(max(minPingWait, 4*l.roundTrip), stallAfter))
-}
-
-func (l *Link) onPong() {
-	l.pingedAt = time.Time{}
-	l.setStalled(false)
-}
-
-func (l *Link) setStalled(stalled bool) {
-	if l.stalled == stalled {
-		return
-	}
-	l.stalled, l.wellSince = stalled, l.n.now
-	for _, c := range l.sortedChannels() {
-		if c.space != nil {
-			c.space.reroute()
-		}
-	}
-}
-
-func (n *Node) tickLinks() {
-	n.linksAt = n.now.Add(tickEvery)
-	for _, l := range slices.Clone(n.links) {
-		l.tick()
-	}
-	n.forgetRemotes()
-}
-
-func (l *Link) tick() {
-	n := l.n
-	if received := l.port.Received(); received != l.received {
-		l.received, l.heardAt = received, n.now
-	}
-	if l.carriesSpace() {
-		l.usedAt = n.now
-	}
-	silence := n.now.Sub(l.heardAt)
-	if silence >= deadAfter || n.now.Sub(l.usedAt) >= unusedAfter {
-		l.detach()
-		return
-	}
-	unanswered := false
-	if !l.pingedAt.IsZero() {
-		if unanswered = n.reached(l.pingDeadline()); !unanswered {
-			n.linksAt = earlier(n.linksAt, l.pingDeadline())
-		}
-	}
-	l.setStalled(unanswered || silence >= stallAfter)
-	if n.now.Sub(l.sentAt) >= beatAfter && len(l.control) == 0 {
-		l.send(&protocol.Beat{})
-	}
-}
-
-// carriesSpace reports whether the link is of use: strangers do not get to keep one.
-func (l *Link) carriesSpace() bool {
-	for _, c := range l.channels {
-		if c.opener || c.membership != authority.Stranger {
-			return true
-		}
-	}
-	return false
+// sendSoon lets what is queued wait for other traffic to go with, but not for long.
+func (l *Link) sendSoon(within time.Duration) {
+	// Deadlines fall on a common grid, so that one look at the links serves many.
+	l.flushAt = earlier(l.flushAt, l.n.now.Add(within).Truncate(flushGrid))
+	l.lookAt(l.flushAt)
 }

@@ -78,9 +78,11 @@ type Node struct {
 
 	links   []*Link
 	linksAt time.Time // when the links next need a look
-	remotes map[identity.DeviceID]*remote
-	dials   []Dial
-	offered int // bytes of records of spaces not yet adopted
+	// routineAt is when they are next all inspected, and doubted when they were last all tested.
+	routineAt, doubted time.Time
+	remotes            map[identity.DeviceID]*remote
+	dials              []Dial
+	offered            int // bytes of records of spaces not yet adopted
 
 	disk    disk
 	events  eventQueue
@@ -88,7 +90,8 @@ type Node struct {
 	stats   Stats
 
 	nextTick time.Time
-	tickNow  signal
+	// timer is Run's. It is set for nextTick.
+	timer *time.Timer
 	// progress fires when the store has synced or the observer has caught up.
 	progress broadcast
 	// awaited fires for an item when its state changes.
@@ -113,7 +116,6 @@ func Open(cfg Config) (*Node, error) {
 		spaces:  map[authority.SpaceID]*space{},
 		remotes: map[identity.DeviceID]*remote{},
 		awaited: map[*entry]*broadcast{},
-		tickNow: newSignal(),
 	}
 	n.disk.commitNow, n.events.ready = newSignal(), newSignal()
 	if err := n.replay(); err != nil {
@@ -154,7 +156,9 @@ func (n *Node) woke() {
 func (n *Node) wakeAt(t time.Time) {
 	if t.Before(n.nextTick) {
 		n.nextTick = t
-		n.tickNow.raise()
+		if n.timer != nil {
+			n.timer.Reset(t.Sub(n.now))
+		}
 	}
 }
 
@@ -165,7 +169,7 @@ func (n *Node) reached(t time.Time) bool { return !t.IsZero() && !n.now.Before(t
 func (n *Node) Tick() time.Time {
 	n.lock()
 	defer n.unlock()
-	n.nextTick = n.now // No need to signal while ticking.
+	n.nextTick = time.Time{} // The timer is set at the end.
 	if !n.now.Before(n.linksAt) {
 		n.tickLinks()
 	}
@@ -179,7 +183,8 @@ func (n *Node) Tick() time.Time {
 	for _, s := range n.order {
 		next = earlier(next, s.next)
 	}
-	n.nextTick = next
+	n.nextTick = next.Add(1)
+	n.wakeAt(next)
 	return next
 }
 

@@ -46,7 +46,7 @@ type hedge struct {
 func (o *outbox) track(e *entry) {
 	if !e.replicated && e.kind != item.Part && e.kind != item.Vouch {
 		o.list = append(o.list, e)
-		o.retry.start(e.scope.s, retryEvery)
+		o.retry.start(e.scope.s, confirmAfter)
 	}
 }
 
@@ -80,6 +80,11 @@ func (s *space) advance(e *entry, by *channel, replicated bool) {
 		s.outbox.hedges = slices.Delete(s.outbox.hedges, i, i+1)
 	}
 	e.saved, e.replicated = true, replicated
+	if o := &s.outbox; replicated && len(o.list) > 0 && o.list[0] == e {
+		if o.list = o.list[1:]; !o.retry.at.IsZero() && o.retry.wait == 0 && len(s.n.awaited) == 0 {
+			o.retry.at = s.n.now.Add(confirmAfter) // Answers are coming unasked.
+		}
+	}
 	s.n.awaited[e].fire()
 	if e.kind == item.Version {
 		s.n.emit(Event{Kind: StateChanged, Space: s.id, Scope: e.scope.id, Resource: e.doc.id})
@@ -90,6 +95,7 @@ func (s *space) tickOutbox() {
 	o := &s.outbox
 	for len(o.hedges) > 0 && s.due(o.hedges[0].at) {
 		s.hedge(o.hedges[0].entry)
+		o.retry.start(s, retryEvery)
 		o.hedges = o.hedges[1:]
 	}
 	if !s.due(o.retry.at) {
@@ -147,7 +153,7 @@ func (c *channel) confirmOutbox() {
 	if room == 0 {
 		s.outbox.retry.start(s, retryEvery)
 	}
-	asks.each(func(sc *scope, ids []item.ID) { c.confirm(sc, ids, c.host) })
+	asks.each(func(sc *scope, ids []item.ID) { c.confirm(protocol.Confirm{Scope: sc.id, Relay: c.host, IDs: ids}) })
 }
 
 func (e *entry) state() State {

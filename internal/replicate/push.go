@@ -27,12 +27,12 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 		case from != nil && c.link.peer == from.link.peer, c.mode == protocol.Quiet:
 		case c.mode == protocol.Standby:
 			if !c.opener {
-				c.hint(e, flags)
+				c.hint(e, flags, from)
 			}
 		case flags&protocol.Repair != 0 && (c.host || !addressed):
 			c.compareLater(e.shelf(), compareSoon)
 		case from != nil && from.host && c.host:
-			c.hint(e, flags)
+			c.hint(e, flags, from)
 		default:
 			c.push(e, relayed)
 		}
@@ -64,7 +64,7 @@ func (c *channel) push(e *entry, m *protocol.Item) {
 
 // hint tells of an item shortly. Bulk may rightly be a long time coming, so of
 // that it tells a device only that something is happening.
-func (c *channel) hint(e *entry, flags protocol.ItemFlags) {
+func (c *channel) hint(e *entry, flags protocol.ItemFlags, from *channel) {
 	switch {
 	case e.kind == item.Envelope, flags&protocol.Bulk != 0 && c.host:
 		return
@@ -73,8 +73,10 @@ func (c *channel) hint(e *entry, flags protocol.ItemFlags) {
 	default:
 		c.hints = append(c.hints[max(0, len(c.hints)+1-protocol.MaxIDs):], e) // The newest lead to the rest.
 	}
+	c.hintsUrgent = c.hintsUrgent || from == nil || !from.host
 	if c.hintsAt.IsZero() {
-		c.hintsAt = c.space.wakeIn(hintDelay)
+		c.hintsAt = c.link.n.now.Add(hintDelay).Truncate(flushGrid / 2)
+		c.space.wakeAt(c.hintsAt)
 	}
 }
 
@@ -90,11 +92,15 @@ func (c *channel) tickHints() {
 	for _, e := range c.hints {
 		hints.add(e.scope, e.id)
 	}
-	if len(c.hints) == 0 {
-		c.send(storedLane, &protocol.Hint{Scope: c.stirring.id})
+	wait := relayedHintDelay
+	if c.hintsUrgent {
+		wait = 0
 	}
-	c.hints, c.hintsAt = nil, time.Time{}
-	hints.each(func(sc *scope, ids []item.ID) { c.send(storedLane, &protocol.Hint{Scope: sc.id, IDs: ids}) })
+	if len(c.hints) == 0 {
+		c.sendWithin(wait, storedLane, &protocol.Hint{Scope: c.stirring.id})
+	}
+	c.hints, c.hintsAt, c.hintsUrgent = nil, time.Time{}, false
+	hints.each(func(sc *scope, ids []item.ID) { c.sendWithin(wait, storedLane, &protocol.Hint{Scope: sc.id, IDs: ids}) })
 }
 
 // expectation is a hinted item that should arrive by its usual way.

@@ -12,21 +12,19 @@ import (
 
 // owedReceipt is a receipt that waits for an fsync.
 type owedReceipt struct {
-	receiptKey
-	entry *entry
-	ref   store.Ref
-}
-
-type receiptKey struct {
 	to     *channel
+	entry  *entry
 	copies protocol.Copies
+	ref    store.Ref
+	// wait is how long it may then wait for other traffic.
+	wait time.Duration
 }
 
 // owe sends a receipt once an item is durable. Everything that it needs was
 // appended before it, or was repaired since, so one position in the log covers it all.
-func (c *channel) owe(e *entry, copies protocol.Copies) {
+func (c *channel) owe(e *entry, copies protocol.Copies, wait time.Duration) {
 	n := c.link.n
-	owed := owedReceipt{receiptKey{c, copies}, e, max(e.ref, n.disk.lastRepair)}
+	owed := owedReceipt{c, e, copies, max(e.ref, n.disk.lastRepair), wait}
 	switch {
 	case owed.ref <= n.disk.durable:
 		owed.pay()
@@ -34,7 +32,7 @@ func (c *channel) owe(e *entry, copies protocol.Copies) {
 		c.space.refuse()
 	case len(n.disk.owed) < maxQueuedBulk:
 		n.disk.owed = append(n.disk.owed, owed)
-		n.wantSync()
+		n.syncWithin(wait)
 	}
 }
 
@@ -47,10 +45,11 @@ func (o owedReceipt) pay() {
 		last, ok := queue[len(queue)-1].message.(*protocol.Receipt)
 		if ok && last.Copies == o.copies && len(last.IDs) < protocol.MaxIDs {
 			last.IDs = append(last.IDs, o.entry.id)
+			c.wakeWithin(o.wait)
 			return
 		}
 	}
-	c.send(controlLane, &protocol.Receipt{Copies: o.copies, IDs: []item.ID{o.entry.id}})
+	c.sendWithin(o.wait, controlLane, &protocol.Receipt{Copies: o.copies, IDs: []item.ID{o.entry.id}})
 }
 
 func (n *Node) payReceipts() {
@@ -68,12 +67,40 @@ type relay struct {
 	// by are the holders that have confirmed since the question was asked.
 	by    []*channel
 	told  protocol.Copies
+	wait  time.Duration
 	until time.Time
 }
 
-func (c *channel) confirm(sc *scope, ids []item.ID, relay bool) {
-	if len(c.lanes[storedLane]) < maxQueuedLive {
-		c.send(storedLane, &protocol.Confirm{Scope: sc.id, Relay: relay, IDs: ids})
+// confirm asks for receipts, in the last message queued if that is of the same sort.
+func (c *channel) confirm(m protocol.Confirm) {
+	queue := c.lanes[storedLane]
+	if len(queue) >= maxQueuedLive {
+		return
+	}
+	if len(queue) > 0 && m.Unhurried {
+		last, ok := queue[len(queue)-1].message.(*protocol.Confirm)
+		if ok && last.Unhurried && last.Scope == m.Scope && last.Relay == m.Relay && len(last.IDs)+len(m.IDs) <= protocol.MaxIDs {
+			last.IDs = append(last.IDs, m.IDs...)
+			return
+		}
+	}
+	m.IDs = slices.Clip(m.IDs)
+	c.sendWithin(waitFor(m.Unhurried), storedLane, &m)
+}
+
+func waitFor(isUnhurried bool) time.Duration {
+	if isUnhurried {
+		return unhurried
+	}
+	return 0
+}
+
+// acknowledge answers an item that asked for a receipt. A host also finds out,
+// in its own time, when the item is on the other hosts.
+func (c *channel) acknowledge(e *entry) {
+	c.owe(e, 0, 0)
+	if s := c.space; s.host && !c.host && c.shares(e.scope.main) && len(s.graph.Hosts()) > 1 {
+		c.relayConfirm(e.scope, []*entry{e}, true)
 	}
 }
 
@@ -88,22 +115,23 @@ func (c *channel) onConfirm(m *protocol.Confirm) {
 	for _, id := range m.IDs {
 		if e := s.items[id]; e != nil && e.scope == sc && !e.damaged {
 			held = append(held, e)
-			c.owe(e, 0)
+			c.owe(e, 0, waitFor(m.Unhurried))
 		} else if s.parked.byID[id] == nil {
 			lacking = append(lacking, id)
 		}
 	}
-	if len(lacking) > 0 && s.noRoomUntil.IsZero() {
+	// An unhurried question may have overtaken an import, and will be asked again.
+	if len(lacking) > 0 && s.noRoomUntil.IsZero() && !m.Unhurried {
 		c.want(lacking)
 	}
 	if m.Relay && len(held) > 0 {
-		c.relayConfirm(sc, held)
+		c.relayConfirm(sc, held, m.Unhurried)
 	}
 }
 
 // relayConfirm passes a question on to the other hosts. For a hand-over with no
 // other host in reach, devices will do.
-func (c *channel) relayConfirm(sc *scope, held []*entry) {
+func (c *channel) relayConfirm(sc *scope, held []*entry, isUnhurried bool) {
 	s := c.space
 	var hosts, devices []*channel
 	for _, o := range s.channels {
@@ -119,15 +147,19 @@ func (c *channel) relayConfirm(sc *scope, held []*entry) {
 		devices = nil
 	}
 	for _, o := range append(hosts, devices...) {
-		o.confirm(sc, ids(held), false)
+		o.confirm(protocol.Confirm{Scope: sc.id, Unhurried: isUnhurried, IDs: ids(held)})
 	}
-	alone, until := sc.alone(), s.wakeIn(maxRetry)
+	alone, until := sc.alone(), s.n.now.Add(maxRetry)
+	if s.relaysAt.IsZero() {
+		s.relaysAt = s.wakeIn(maxRetry)
+	}
 	for _, e := range held {
 		r := s.relays[e]
 		if r == nil {
-			r = &relay{}
+			r = &relay{wait: unhurried}
 			put(&s.relays, e, r)
 		}
+		r.wait = min(r.wait, waitFor(isUnhurried))
 		r.askers, r.by, r.told, r.until = append(remove(r.askers, c), c), nil, 0, until
 		s.tell(e, r, alone)
 	}
@@ -169,7 +201,7 @@ func (s *space) tell(e *entry, r *relay, alone bool) {
 			wanted = protocol.Twice
 		}
 		if copies&^r.told&wanted != 0 {
-			c.owe(e, copies)
+			c.owe(e, copies, r.wait)
 		}
 	}
 	if r.told = copies; copies == protocol.Twice|protocol.OnHosts {
@@ -178,7 +210,13 @@ func (s *space) tell(e *entry, r *relay, alone bool) {
 }
 
 func (s *space) tickRelays() {
-	maps.DeleteFunc(s.relays, func(_ *entry, r *relay) bool { return s.due(r.until) })
+	if !s.due(s.relaysAt) {
+		return
+	}
+	maps.DeleteFunc(s.relays, func(_ *entry, r *relay) bool { return s.n.reached(r.until) })
+	if s.relaysAt = (time.Time{}); len(s.relays) > 0 {
+		s.relaysAt = s.wakeIn(maxRetry)
+	}
 }
 
 func (c *channel) onReceipt(m *protocol.Receipt) {

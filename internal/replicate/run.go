@@ -38,8 +38,11 @@ func (n *Node) Run(ctx context.Context) {
 
 	var sweeping sync.Mutex
 	timer := time.NewTimer(0)
+	n.lock()
+	n.timer = timer
+	n.unlock()
 	for ctx.Err() == nil {
-		timer.Reset(n.Tick().Sub(n.cfg.Now()))
+		n.Tick()
 		for _, d := range n.Dials() {
 			group.Go(func() { n.runDial(ctx, d) })
 		}
@@ -48,7 +51,6 @@ func (n *Node) Run(ctx context.Context) {
 		}
 		select {
 		case <-timer.C:
-		case <-n.tickNow:
 		case <-ctx.Done():
 		}
 	}

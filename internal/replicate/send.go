@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"slices"
+	"time"
 
 	"harborline/internal/gate"
 	"harborline/internal/protocol"
@@ -41,20 +42,39 @@ type answer struct {
 
 // wake makes the link look at the channel again.
 func (c *channel) wake() {
+	c.markReady()
+	c.link.pumpNow.raise()
+}
+
+func (c *channel) markReady() {
 	if !c.queued && !c.closed {
 		c.queued = true
 		c.link.ready = append(c.link.ready, c)
-		c.link.pumpNow.raise()
 	}
 }
 
 // send queues a small message.
-func (c *channel) send(lane laneID, m protocol.Message) {
+func (c *channel) send(lane laneID, m protocol.Message) { c.sendWithin(0, lane, m) }
+
+// sendWithin queues a small message that may wait for other traffic to go with.
+func (c *channel) sendWithin(wait time.Duration, lane laneID, m protocol.Message) {
 	if lane != bulkLane && len(c.lanes[lane]) >= maxControl {
 		c.link.port.Close()
 		return
 	}
-	c.enqueue(lane, &outgoing{message: m})
+	if !c.closed {
+		c.lanes[lane] = append(c.lanes[lane], &outgoing{message: m})
+		c.wakeWithin(wait)
+	}
+}
+
+func (c *channel) wakeWithin(wait time.Duration) {
+	if wait == 0 {
+		c.wake()
+		return
+	}
+	c.markReady()
+	c.link.sendSoon(wait)
 }
 
 func (c *channel) enqueue(lane laneID, o *outgoing) {
@@ -76,6 +96,9 @@ func (c *channel) clear(lane laneID) {
 func (c *channel) put(m protocol.Message) gate.Verdict {
 	return c.link.port.Offer(c.number, c.view(), m)
 }
+
+// PumpWanted reports, once, whether anything has asked for a Pump. It is for a caller that drives the node itself.
+func (l *Link) PumpWanted() bool { return l.pumpNow.take() }
 
 // Pump writes one batch of what is waiting, and reports whether to call it again.
 // Only one goroutine may call it.
@@ -114,7 +137,7 @@ func (l *Link) collect() (loads []load) {
 	for _, m := range l.control {
 		l.port.Offer(0, gate.View{}, m)
 	}
-	l.control = nil
+	l.control, l.flushAt = nil, time.Time{}
 
 	ready := l.ready
 	l.ready = nil

@@ -14,6 +14,15 @@ func (s signal) raise() {
 	}
 }
 
+func (s signal) take() bool {
+	select {
+	case <-s:
+		return true
+	default:
+		return false
+	}
+}
+
 // broadcast wakes every goroutine that waits. The node's lock guards it.
 type broadcast struct{ ch chan struct{} }
 

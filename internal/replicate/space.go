@@ -45,6 +45,7 @@ type space struct {
 	parked   parking
 	expected []expectation
 	relays   map[*entry]*relay
+	relaysAt time.Time
 	// fromOutsiders counts what each device has sent of scopes that it is not in.
 	fromOutsiders map[identity.DeviceID]int
 	reviewAt      time.Time

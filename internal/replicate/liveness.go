@@ -1,0 +1,144 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/protocol"
+)
+
+// A link is tested when it has been slow to do something, and otherwise only by
+// the end that relies on it. A device spreads its tests over all its links and,
+// when one fails, tests the rest: what cuts one link often cuts several.
+
+func (l *Link) well() bool { return !l.closed && !l.stalled }
+
+// silent reports whether nothing has arrived since the links were last looked at.
+func (l *Link) silent() bool { return l.port.Received() == l.received }
+
+func (l *Link) observeRoundTrip(d time.Duration) {
+	if l.roundTrip == 0 {
+		l.roundTrip = d
+	}
+	l.roundTrip += (d - l.roundTrip) / 8
+}
+
+// suspect tests a link that has been slower than it should be. Only an answer
+// clears it, so a link that has failed in one direction is caught too.
+func (l *Link) suspect() { l.ping(min(max(minPingWait, 4*l.roundTrip), routinePingWait)) }
+
+func (l *Link) ping(wait time.Duration) {
+	if l.pongBy.IsZero() {
+		l.pingedAt = l.n.now
+		l.send(&protocol.Ping{})
+	}
+	l.pongBy = earlier(l.pongBy, l.n.now.Add(wait))
+	l.lookAt(l.pongBy)
+}
+
+func (l *Link) lookAt(t time.Time) {
+	if !l.n.reached(t) || !l.stalled {
+		l.n.linksAt = earlier(l.n.linksAt, t)
+		l.n.wakeAt(l.n.linksAt)
+	}
+}
+
+func (l *Link) onPong() {
+	l.pongBy, l.patience = time.Time{}, 1-l.n.jitter.Float64()/2
+	l.setStalled(false)
+}
+
+func (l *Link) setStalled(stalled bool) {
+	if l.stalled == stalled {
+		return
+	}
+	n := l.n
+	l.stalled, l.wellSince = stalled, n.now
+	for _, c := range l.sortedChannels() {
+		if c.space != nil {
+			c.space.reroute()
+		}
+	}
+	if stalled {
+		n.doubtLinks()
+	}
+}
+
+// doubtLinks has a device test all its links, at most once in a while.
+func (n *Node) doubtLinks() {
+	if n.cfg.Community || n.now.Sub(n.doubted) < deadAfter {
+		return
+	}
+	n.doubted = n.now
+	for _, l := range n.links {
+		l.ping(routinePingWait / 2)
+	}
+}
+
+func (n *Node) tickLinks() {
+	routine := !n.now.Before(n.routineAt)
+	if routine {
+		n.routineAt = n.now.Add(tickEvery)
+		n.forgetRemotes()
+	}
+	n.linksAt = n.routineAt
+	for _, l := range slices.Clone(n.links) {
+		if routine {
+			l.inspect()
+		}
+		if l.closed {
+			continue
+		}
+		if n.reached(l.flushAt) {
+			l.flushAt = time.Time{}
+			l.pumpNow.raise()
+		}
+		if n.reached(l.pongBy) {
+			l.setStalled(true)
+		} else {
+			n.linksAt = earlier(n.linksAt, l.pongBy)
+		}
+		n.linksAt = earlier(n.linksAt, l.flushAt)
+	}
+}
+
+// inspect closes a link that is dead or unused, and tests one that has long been silent.
+func (l *Link) inspect() {
+	n := l.n
+	if received := l.port.Received(); received != l.received {
+		l.received, l.heardAt = received, n.now
+	}
+	used, reliedOn := l.uses()
+	if used {
+		l.usedAt = n.now
+	}
+	silence, quiet := n.now.Sub(l.heardAt), pingAfter
+	if !n.cfg.Community {
+		quiet = min(quiet*time.Duration(len(n.links)), beatAfter)
+	}
+	unanswered := time.Duration(0)
+	if !l.pongBy.IsZero() {
+		unanswered = n.now.Sub(l.pingedAt)
+	}
+	switch {
+	case min(silence, unanswered) >= deadAfter, max(silence, unanswered) >= abandonedAfter, n.now.Sub(l.usedAt) >= unusedAfter:
+		l.detach()
+	case reliedOn && silence >= time.Duration(l.patience*float64(quiet)):
+		l.ping(routinePingWait)
+	case l.dialed && n.now.Sub(l.sentAt) >= beatAfter && len(l.control) == 0:
+		l.send(&protocol.Beat{})
+	}
+}
+
+// uses reports whether the link is of use, since strangers do not get to keep one,
+// and whether this node depends on it, as a host does not on a device.
+func (l *Link) uses() (used, reliedOn bool) {
+	for _, c := range l.channels {
+		if c.opener || c.membership != authority.Stranger {
+			used = true
+			reliedOn = reliedOn || c.opener || c.host || !l.n.cfg.Community
+		}
+	}
+	return used, reliedOn
+}
