@@ -117,11 +117,13 @@ func (s *space) heardEnough() bool {
 			byHost, byOwner, byMember = byHost || c.host, byOwner || s.graph.IsOwner(c.link.peer), true
 		}
 	}
+	// A device that has one host's word gives the others only a moment.
+	impatient := waited || (byHost && !s.host && s.due(u.since.Add(grace)))
 	alone := true
 	for _, host := range s.graph.Hosts() {
 		if host != self {
 			alone = false
-			if !waited && s.awaits(host) {
+			if !impatient && s.awaits(host) {
 				return false
 			}
 		}
@@ -147,7 +149,7 @@ func (s *space) awaits(host identity.DeviceID) bool {
 	if r == nil {
 		return asked || s.host
 	}
-	return asked || (r.failures == 0 && (s.host || r.dialing))
+	return asked || (r.failures == 0 && (s.host || slices.Contains(r.waiting, s)))
 }
 
 func (s *space) finishCatchUp() {

@@ -19,13 +19,15 @@ type recentEntry struct {
 	id      item.ID
 	item    *item.Item
 	payload []byte
+	// opened is its manifest, once something has needed that.
+	opened *version
 }
 
 func (e *recentEntry) size() int { return len(e.item.Raw) + len(e.payload) }
 
 // put ignores a version that is large or that comes without its blobs.
 func (r *recent) put(it *item.Item, payload []byte) {
-	entry := recentEntry{it.ID, it, payload}
+	entry := recentEntry{id: it.ID, item: it, payload: payload}
 	if entry.size() > maxRecentBytes/2 || (payload == nil && len(it.Blobs) > 0) {
 		return
 	}
@@ -58,6 +60,27 @@ func (r *recent) get(id item.ID) (*item.Item, []byte) {
 		return e.item, e.payload
 	}
 	return nil, nil
+}
+
+// opened returns a version's manifest, and calls open only if it is not at hand.
+func (r *recent) opened(id item.ID, open func() (*version, error)) (ver *version, err error) {
+	r.mu.Lock()
+	if e := r.find(id); e != nil {
+		ver = e.opened
+	}
+	r.mu.Unlock()
+	if ver != nil {
+		return ver, nil
+	}
+	if ver, err = open(); err != nil {
+		return ver, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if e := r.find(id); e != nil {
+		e.opened = ver
+	}
+	return ver, nil
 }
 
 func (r *recent) drop(id Scope) {

@@ -61,6 +61,10 @@ func (s *scope) version(resource item.ResourceID, id item.ID) (*version, error) 
 	if resource != it.Resource && resource != (item.ResourceID{}) {
 		return nil, ErrNotFound
 	}
+	return s.v.recent.opened(id, func() (*version, error) { return s.openVersion(it) })
+}
+
+func (s *scope) openVersion(it *item.Item) (*version, error) {
 	if s.public {
 		p, name, err := document.OpenPublic(it)
 		return &version{p.Manifest, it, p.Serial, name}, err
