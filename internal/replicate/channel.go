@@ -111,7 +111,7 @@ func (c *channel) attach(s *space) {
 // close ends a channel that this node opened.
 func (c *channel) close() {
 	if !c.greeting {
-		c.link.answers = append(c.link.answers, answer{c, &protocol.Close{}})
+		c.link.closing = append(c.link.closing, c.number)
 		c.link.pumpNow.raise()
 	}
 	c.detach()

@@ -34,6 +34,14 @@ type fetch struct {
 // Fetch asks one peer for one blob, of a resource or with zero of any. A blob
 // that is absent and one that is forbidden both give ErrNotFound.
 func (n *Node) Fetch(ctx context.Context, peer identity.DeviceID, resource item.ResourceID, blob item.BlobID) ([]byte, error) {
+	data, err := n.fetchOnce(ctx, peer, resource, blob)
+	if errors.Is(err, ErrUnreachable) { // The connection may have been dead already, or closed by a cut.
+		return n.fetchOnce(ctx, peer, resource, blob)
+	}
+	return data, err
+}
+
+func (n *Node) fetchOnce(ctx context.Context, peer identity.DeviceID, resource item.ResourceID, blob item.BlobID) ([]byte, error) {
 	l, leave, err := n.visit(ctx, peer)
 	defer leave()
 	if err != nil {

@@ -34,10 +34,10 @@ type outgoing struct {
 	held int
 }
 
-// answer is a message that does not wait in a lane: a Close, or the reply to a Fetch.
+// answer is the reply to a Fetch. It does not wait in a lane, since a delay would show that the blob exists.
 type answer struct {
 	channel *channel
-	message protocol.Message
+	blob    *protocol.Blob
 }
 
 // wake makes the link look at the channel again.
@@ -137,7 +137,10 @@ func (l *Link) collect() (loads []load) {
 	for _, m := range l.control {
 		l.port.Offer(0, gate.View{}, m)
 	}
-	l.control, l.flushAt = nil, time.Time{}
+	for _, number := range l.closing {
+		l.port.Offer(number, gate.View{}, &protocol.Close{})
+	}
+	l.control, l.closing, l.flushAt = nil, nil, time.Time{}
 
 	ready := l.ready
 	l.ready = nil
@@ -272,11 +275,8 @@ func (l *Link) load(loads []load) {
 
 func (l *Link) collectAnswers() {
 	for _, a := range l.answers {
-		blob, isBlob := a.message.(*protocol.Blob)
-		if !isBlob {
-			a.channel.put(a.message)
-		} else if a.channel.closed || l.port.Offer(0, a.channel.view(), blob) != gate.Send {
-			l.port.Offer(0, gate.View{}, &protocol.Absent{Request: blob.Request})
+		if a.channel.closed || l.port.Offer(0, a.channel.view(), a.blob) != gate.Send {
+			l.port.Offer(0, gate.View{}, &protocol.Absent{Request: a.blob.Request})
 		}
 	}
 	l.answers = nil
