@@ -39,6 +39,9 @@ const (
 	EventInSync EventKind = "in_sync"
 	// EventNotice is a stranger's grant that waits for consent.
 	EventNotice EventKind = "notice"
+	// EventHeld is a file that a synced folder keeps back, because it came from
+	// a scope with fewer readers. [Client.Folders] names it.
+	EventHeld EventKind = "held"
 	// EventMissed stands for events that were dropped because the reader fell
 	// behind. List again to learn the present state.
 	EventMissed EventKind = "missed"

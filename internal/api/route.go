@@ -30,6 +30,7 @@ func allRoutes() []route {
 		accessRoutes(),
 		documentRoutes(),
 		writeRoutes(),
+		folderRoutes(),
 		eventRoutes(),
 		operatorRoutes(),
 		monitorRoutes(),

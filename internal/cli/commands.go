@@ -36,6 +36,7 @@ type commands struct {
 	Mv       mvCmd       `cmd:"" group:"Documents" help:"Rename a document, or move it to another scope."`
 	Restore  restoreCmd  `cmd:"" group:"Documents" help:"Make an earlier version current again."`
 	SetAside setAsideCmd `cmd:"" group:"Documents" help:"Review versions that arrived after their author lost access."`
+	Folder   folderCmd   `cmd:"" group:"Documents" help:"Keep a directory in step with a space or group."`
 	Watch    watchCmd    `cmd:"" group:"Documents" help:"Print a line for each event."`
 
 	Status   statusCmd   `cmd:"" group:"Upkeep" help:"Show how each space stands, and what is unsaved."`

@@ -11,6 +11,7 @@ import (
 // observeNode hears of everything that replication does, in order. It must not wait.
 func (p *Peer) observeNode(e replicate.Event) {
 	p.vault.Handle(e)
+	p.folders.HandleNode(e)
 	scope := vault.Scope{Space: e.Space, ID: e.Scope}
 	switch e.Kind {
 	case replicate.RecordsAdded:
@@ -33,6 +34,7 @@ func (p *Peer) observeNode(e replicate.Event) {
 
 // observeVault hears of what has become readable. It must not wait.
 func (p *Peer) observeVault(e vault.Event) {
+	p.folders.HandleVault(e)
 	switch e.Kind {
 	case vault.Readable:
 		p.watchers.publish(happening{kind: client.EventVersion, scope: e.Scope, resource: e.Resource, version: e.Version, device: e.Author})

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/folder"
 	"harborline/internal/gate"
 	"harborline/internal/home"
 	"harborline/internal/identity"
@@ -49,6 +50,8 @@ type Config struct {
 	// Network and FS default to the real ones.
 	Network wire.Network
 	FS      store.FS
+	// Folders lets a test stand between synced folders and their disk.
+	Folders folder.Options
 	// Tap and Audit let a checker watch what the peer sends and stores.
 	Tap   func(to identity.DeviceID, frame [][]byte)
 	Audit func(replicate.Audit)
@@ -81,6 +84,7 @@ type Peer struct {
 	node     *replicate.Node
 	vault    *vault.Vault
 	mesh     *mesh.Mesh
+	folders  *folder.Manager
 
 	catalog  catalog
 	watchers watchers
@@ -109,7 +113,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p.upkeep.wake, p.restart = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.ctx, p.stop = context.WithCancel(context.WithoutCancel(ctx))
 	p.closed = sync.OnceValue(p.shutDown)
-	for _, step := range []func() error{p.openHome, p.openStore, p.openNetwork, ctx.Err} {
+	for _, step := range []func() error{p.openHome, p.openStore, p.openFolders, p.openNetwork, ctx.Err} {
 		if err := step(); err != nil {
 			_ = p.Close() // the first failure is the one to report
 			return nil, err
@@ -120,6 +124,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p.Go(func(ctx context.Context) { p.logFailure("running the mesh", p.mesh.Run(ctx)) })
 	p.Go(p.vault.Run)
 	p.Go(p.register)
+	p.folders.Start(p.ctx)
 	if p.role != mesh.RoleCommunity {
 		p.Go(p.runUpkeep)
 	}

@@ -37,6 +37,7 @@ func (p *Peer) Status(ctx context.Context) client.Status {
 	if err := cmp.Or(p.diskProblem(), p.node.Seen(ctx)); err != nil {
 		out.Problems = append(out.Problems, "cannot write to the disk: "+err.Error())
 	}
+	out.Problems = append(out.Problems, p.folderProblems()...)
 	return out
 }
 

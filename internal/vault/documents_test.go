@@ -210,7 +210,7 @@ func TestConcurrentWorkIsAllKept(t *testing.T) {
 func TestClashNamesAreValidPaths(t *testing.T) {
 	long := strings.Repeat("é", 127)
 	for _, clash := range []string{"a", ".bashrc", "d/a.tar.gz", long, strings.Repeat(long+"/", 4) + "a.b"} {
-		if name := otherName(clash, "01234567"); document.CheckPath(name) != nil || name == clash {
+		if name := ConflictName(clash, "01234567"); document.CheckPath(name) != nil || name == clash {
 			t.Errorf("%q became %q", clash, name)
 		}
 	}

@@ -194,7 +194,7 @@ func (x *pathIndex) renames() map[string]*slot {
 	for _, clash := range slices.Sorted(maps.Keys(x.clashes)) {
 		for _, loser := range x.byPath[clash][1:] {
 			for mark := loser.resource; loser.live; mark = item.ResourceID(item.HashBlob(mark[:])) {
-				name := otherName(clash, mark.String()[:8])
+				name := ConflictName(clash, mark.String()[:8])
 				if taken := x.byPath[name]; x.renamed[name] == nil && (len(taken) == 0 || !taken[0].live) {
 					x.renamed[name] = loser
 					break
@@ -205,8 +205,8 @@ func (x *pathIndex) renames() map[string]*slot {
 	return x.renamed
 }
 
-// otherName turns "a/b.md" into "a/b (conflict MARK).md", within the limits of a path.
-func otherName(clash, mark string) string {
+// ConflictName turns "a/b.md" into "a/b (conflict MARK).md", within the limits of a path.
+func ConflictName(clash, mark string) string {
 	dir, name := path.Split(clash)
 	ext := path.Ext(name)
 	if ext == name || len(ext) > 16 {

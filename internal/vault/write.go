@@ -23,6 +23,9 @@ type Write struct {
 	Resource item.ResourceID
 	// New makes a new document even if another has the path.
 	New bool
+	// Seed, with New, fixes the document's ID: devices that use one seed write
+	// versions of one document. Zero means a random one.
+	Seed [32]byte
 	// Parents are the versions that the caller has seen. The first is the base
 	// of the write. Nil means the current version only: a concurrent edit stays
 	// a head until a write names it.
@@ -185,7 +188,7 @@ func (e *edit) describe(w Write) (err error) {
 	e.bulk, e.meta = w.Bulk, document.Meta{Path: w.Path, Mode: w.Mode.Perm(), Time: w.Time}
 	if e.base != nil {
 		e.nonce, e.meta.Path, e.meta.Mode = e.base.item.Nonce, cmp.Or(w.Path, e.base.Path), cmp.Or(e.meta.Mode, e.base.Mode)
-	} else {
+	} else if e.nonce = w.Seed; e.nonce == [32]byte{} {
 		rand.Read(e.nonce[:])
 	}
 	if e.meta.Mode = cmp.Or(e.meta.Mode, 0o644); w.Time.IsZero() {

@@ -1,0 +1,16 @@
+package api
+
+import (
+	"harborline/client"
+	"harborline/internal/peer"
+)
+
+func folderRoutes() []route {
+	return []route{
+		get("/v1/folders", "List the synced folders, and the files that need attention", nil,
+			func(c *call) ([]client.Folder, error) { return c.peer.Folders(), nil }),
+		post("/v1/folders", "Keep a directory in step with a scope", (*peer.Peer).AddFolder),
+		command("/v1/folders/remove", "Stop syncing a directory", (*peer.Peer).RemoveFolder),
+		post("/v1/folders/allow", "Send files that were held back from a wider audience", (*peer.Peer).AllowFile),
+	}
+}

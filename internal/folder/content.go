@@ -1,0 +1,117 @@
+package folder
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"io"
+	"os"
+	"slices"
+
+	"harborline/internal/item"
+	"harborline/internal/vault"
+)
+
+// sum is the SHA-256 of a file's bytes.
+type sum [sha256.Size]byte
+
+func sumOf(parts ...[]byte) sum { return sha256.Sum256(slices.Concat(parts...)) }
+
+func conflictName(name string, mark sum) string {
+	return vault.ConflictName(name, hex.EncodeToString(mark[:4]))
+}
+
+// steady is an open file whose last read fails if it has changed since it was
+// opened, so that a half-written file is never taken for a version.
+type steady struct {
+	file  *os.File
+	stamp stamp
+}
+
+func (in dir) read(base string) (*steady, error) {
+	if err := in.disk.step(OpRead, in.join(base)); err != nil {
+		return nil, err
+	}
+	info, err := in.stat(base)
+	if err != nil {
+		return nil, err
+	}
+	file, err := in.root.OpenFile(base, os.O_RDONLY|noWait, 0)
+	if err != nil {
+		return nil, err
+	}
+	s := &steady{file, stampOf(info)}
+	// A link that took the file's place in between has been followed.
+	if err := s.check(); err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *steady) check() error {
+	info, err := s.file.Stat()
+	if err == nil && stampOf(info) != s.stamp {
+		return errChanged
+	}
+	return err
+}
+
+func (s *steady) Read(p []byte) (int, error) {
+	n, err := s.file.Read(p)
+	if errors.Is(err, io.EOF) {
+		if err := s.check(); err != nil {
+			return 0, err
+		}
+	}
+	return n, err
+}
+
+func (s *steady) close() { _ = s.file.Close() }
+
+// snapshot is a file as it was read.
+type snapshot struct {
+	stamp stamp
+	sum   sum
+	// fresh is set if the stamp was too young to vouch for the bytes.
+	fresh bool
+	// data is nil for a large file, or if it was not asked for.
+	data []byte
+}
+
+func (in dir) snapshot(base string, keep bool) (snapshot, error) {
+	file, err := in.read(base)
+	if err != nil {
+		return snapshot{}, err
+	}
+	defer file.close()
+	shot := snapshot{stamp: file.stamp, fresh: file.stamp.fresh()}
+	if keep && file.stamp.Size <= maxBuffered {
+		data := bytes.NewBuffer(make([]byte, 0, file.stamp.Size+bytes.MinRead))
+		_, err = data.ReadFrom(file)
+		shot.data, shot.sum = data.Bytes(), sha256.Sum256(data.Bytes())
+		return shot, err
+	}
+	shot.sum, err = copySum(io.Discard, file)
+	return shot, err
+}
+
+func copySum(to io.Writer, from io.Reader) (sum, error) {
+	hash := sha256.New()
+	_, err := io.Copy(io.MultiWriter(hash, to), from)
+	return sum(hash.Sum(nil)), err
+}
+
+// copyVersion writes a version's bytes, and returns their sum.
+func (f *folder) copyVersion(to io.Writer, resource item.ResourceID, version item.ID) (sum, error) {
+	r, err := f.Vault.Open(f.scope, resource, version)
+	if err != nil {
+		return sum{}, err
+	}
+	return copySum(to, r)
+}
+
+func (f *folder) versionSum(resource item.ResourceID, version item.ID) (sum, error) {
+	return f.copyVersion(io.Discard, resource, version)
+}

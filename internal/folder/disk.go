@@ -1,0 +1,373 @@
+package folder
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Op is a step of file I/O, for [Options.Intercept].
+type Op string
+
+// The steps. A download is written and synced under a temporary name, but is
+// reported under the name that it will have.
+const (
+	OpList  Op = "list"
+	OpRead  Op = "read"
+	OpWrite Op = "write"
+	OpSync  Op = "sync"
+	OpPlace Op = "place"
+)
+
+// skipError says why something in a folder is left alone.
+type skipError string
+
+func (e skipError) Error() string { return string(e) }
+
+const (
+	errLink       skipError = "a symbolic link is never followed or replaced"
+	errSpecial    skipError = "it is not a regular file"
+	errOtherDrive skipError = "another drive is mounted there"
+	errNested     skipError = "it is a synced folder of its own"
+	errHome       skipError = "it is this peer's home"
+)
+
+var (
+	errChanged      = errors.New("it changed while it was being synced")
+	errNotDirectory = errors.New("a file has the name of one of its directories")
+)
+
+// absent reports whether an error proves that a file is not there. No other error does.
+func absent(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errNotDirectory) }
+
+// stamp is what the filesystem says of a file. If it has not changed, nor has the file.
+type stamp struct {
+	_                 struct{} `cbor:",toarray"`
+	Size              int64
+	Modified, Changed int64
+	Inode             uint64
+	Executable        bool
+}
+
+func stampOf(info fs.FileInfo) stamp {
+	sys := sysOf(info)
+	return stamp{
+		Size: info.Size(), Modified: info.ModTime().UnixNano(), Changed: sys.changed, Inode: sys.inode,
+		Executable: info.Mode()&0o100 != 0,
+	}
+}
+
+// sysInfo is what only some systems tell of a file.
+type sysInfo struct {
+	device, inode uint64
+	changed       int64
+}
+
+// sameButMoved compares the parts that a rename leaves alone.
+func (s stamp) sameButMoved(other stamp) bool {
+	s.Changed = other.Changed
+	return s == other
+}
+
+// fresh reports whether the file could be written again without a new stamp.
+func (s stamp) fresh() bool { return time.Since(time.Unix(0, s.Modified)).Abs() < coarsestClock }
+
+// disk is a folder's directory, open for one pass: an open one would keep its drive from being unmounted.
+type disk struct {
+	top       dir
+	device    uint64
+	home      fs.FileInfo
+	intercept func(Op, string) error
+}
+
+// dir is an open directory that was reached without following a link. All I/O
+// is on its direct entries, so no name can lead anywhere else.
+type dir struct {
+	root *os.Root
+	name string
+	disk *disk
+}
+
+func openDisk(location string, home fs.FileInfo, intercept func(Op, string) error) (*disk, error) {
+	root, err := os.OpenRoot(location)
+	if err != nil {
+		return nil, err
+	}
+	info, err := root.Stat(top)
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	d := &disk{device: sysOf(info).device, home: home, intercept: intercept}
+	d.top = dir{root, top, d}
+	return d, nil
+}
+
+func (d *disk) close() { _ = d.top.root.Close() }
+
+func (d *disk) step(op Op, name string) error {
+	if d.intercept == nil {
+		return nil
+	}
+	return d.intercept(op, name)
+}
+
+// open walks down to a directory, making what is missing if create is set.
+func (d *disk) open(name string, create bool) (dir, error) {
+	at := d.top
+	if name == top {
+		return at, nil
+	}
+	for part := range strings.SplitSeq(name, "/") {
+		next, err := at.child(part, create)
+		if at.close(); err != nil {
+			return dir{}, err
+		}
+		at = next
+	}
+	return at, nil
+}
+
+func (in dir) close() {
+	if in.name != top {
+		_ = in.root.Close()
+	}
+}
+
+func (in dir) join(base string) string { return path.Join(in.name, base) }
+
+func (in dir) child(base string, create bool) (dir, error) {
+	info, err := in.root.Lstat(base)
+	if create && errors.Is(err, fs.ErrNotExist) {
+		if err = in.root.Mkdir(base, 0o777); err == nil || errors.Is(err, fs.ErrExist) {
+			info, err = in.root.Lstat(base)
+		}
+	}
+	switch {
+	case err != nil:
+		return dir{}, err
+	case info.Mode().IsRegular():
+		return dir{}, errNotDirectory
+	case !info.IsDir():
+		return dir{}, notRegular(info)
+	case sysOf(info).device != in.disk.device:
+		return dir{}, errOtherDrive
+	case os.SameFile(info, in.disk.home):
+		return dir{}, errHome
+	}
+	root, err := in.root.OpenRoot(base)
+	if err != nil {
+		return dir{}, err
+	}
+	// os.Root follows a link that stays inside it, and one may have just appeared.
+	opened, err := root.Stat(top)
+	if err == nil && !os.SameFile(info, opened) {
+		err = errChanged
+	} else if _, lacks := root.Lstat(MarkerName); lacks == nil {
+		err = errNested
+	}
+	if err != nil {
+		_ = root.Close()
+		return dir{}, err
+	}
+	return dir{root, in.join(base), in.disk}, nil
+}
+
+func notRegular(info fs.FileInfo) error {
+	if info.Mode()&fs.ModeSymlink != 0 {
+		return errLink
+	}
+	return errSpecial
+}
+
+func (in dir) list() ([]string, error) {
+	if err := in.disk.step(OpList, in.name); err != nil {
+		return nil, err
+	}
+	file, err := in.root.Open(top)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return file.Readdirnames(0)
+}
+
+// stat describes a regular file. A directory in its place counts as its absence.
+func (in dir) stat(base string) (fs.FileInfo, error) {
+	info, err := in.root.Lstat(base)
+	switch {
+	case err != nil:
+		return nil, err
+	case info.IsDir():
+		return nil, fs.ErrNotExist
+	case !info.Mode().IsRegular():
+		return nil, notRegular(info)
+	}
+	return info, nil
+}
+
+// inUse reports whether an office program has the file open.
+func (in dir) inUse(base string) bool {
+	return slices.ContainsFunc(lockNames(base), func(lock string) bool {
+		_, err := in.root.Lstat(lock)
+		return err == nil
+	})
+}
+
+func tempName() string { return tempPrefix + rand.Text()[:16] }
+
+// hasRoom fails if the disk does not take a small file.
+func (in dir) hasRoom(base string) error {
+	if err := in.disk.step(OpWrite, in.join(base)); err != nil {
+		return err
+	}
+	temp := tempName()
+	defer in.discard(temp)
+	return in.root.WriteFile(temp, make([]byte, 64<<10), 0o600)
+}
+
+// discard removes a temporary file. If that fails, the next scan does it.
+func (in dir) discard(temp string) { _ = in.root.Remove(temp) }
+
+// moveToFree renames a file, and fails with [fs.ErrExist] if the name is taken.
+func moveToFree(from dir, oldBase string, to dir, newBase string) error {
+	err := renameAt(from.root, oldBase, to.root, newBase, renameToFree)
+	if !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	if _, err := to.root.Lstat(newBase); err == nil {
+		return fs.ErrExist
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return from.disk.top.root.Rename(from.join(oldBase), to.join(newBase))
+}
+
+type renameMode uint8
+
+const (
+	renameToFree renameMode = iota
+	renameSwapping
+)
+
+// unchanged fails unless the file at base is the one with that stamp.
+func (in dir) unchanged(base string, was stamp) error {
+	info, err := in.stat(base)
+	if absent(err) || err == nil && !stampOf(info).sameButMoved(was) {
+		return errChanged
+	}
+	return err
+}
+
+// replace puts temp in the place of a file that has not changed. Where the two
+// can be swapped, even a save in the last instant is noticed, and put back.
+func (in dir) replace(temp, base string, was stamp) error {
+	if err := in.unchanged(base, was); err != nil {
+		return err
+	}
+	err := renameAt(in.root, temp, in.root, base, renameSwapping)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return in.root.Rename(temp, base)
+	} else if err != nil {
+		return err
+	}
+	if err = in.unchanged(temp, was); err == nil {
+		in.discard(temp)
+	} else if renameAt(in.root, temp, in.root, base, renameSwapping) != nil {
+		in.rescue(temp, base)
+	}
+	return err
+}
+
+// remove deletes a file that has not changed, checking once it is out of reach.
+func (in dir) remove(base string, was stamp) error {
+	temp := tempName()
+	if err := in.root.Rename(base, temp); err != nil {
+		return err
+	}
+	err := in.unchanged(temp, was)
+	if err == nil {
+		return in.root.Remove(temp)
+	}
+	if moveToFree(in, temp, in, base) != nil {
+		in.rescue(temp, base)
+	}
+	return err
+}
+
+// rescue gives a user's file, which could not go back to its name, one that no scan deletes.
+func (in dir) rescue(temp, base string) {
+	_ = in.root.Rename(temp, path.Base(conflictName(base, sumOf([]byte(temp)))))
+}
+
+// prune removes the directories above a removed file, as far as they are empty.
+func (d *disk) prune(name string) {
+	for empty := range parents(name) {
+		in, err := d.open(path.Dir(empty), false)
+		if err != nil {
+			return
+		}
+		err = in.removeEmpty(path.Base(empty))
+		if in.close(); err != nil {
+			return
+		}
+	}
+}
+
+func (in dir) removeEmpty(base string) error {
+	if info, err := in.root.Lstat(base); err != nil || !info.IsDir() {
+		return errors.Join(err, errChanged)
+	}
+	return in.root.Remove(base)
+}
+
+// job is work on one file.
+type job interface {
+	file() string
+	// failed returns the place of the job's error. A job that has one is over.
+	failed() *error
+}
+
+// task is the common part of jobs.
+type task struct {
+	name string
+	err  error
+}
+
+func (t *task) file() string   { return t.name }
+func (t *task) failed() *error { return &t.err }
+
+// each does the jobs that have not failed, in parallel, each with its file's
+// directory open. Jobs that are sorted by name share the opening.
+func each[J job](d *disk, jobs []J, create bool, do func(j J, in dir, base string) error) {
+	jobs = slices.DeleteFunc(slices.Clone(jobs), func(j J) bool { return *j.failed() != nil })
+	var group errgroup.Group
+	group.SetLimit(workers)
+	for len(jobs) > 0 {
+		n, parent := 1, path.Dir(jobs[0].file())
+		for n < min(len(jobs), maxRun) && path.Dir(jobs[n].file()) == parent {
+			n++
+		}
+		run := jobs[:n]
+		jobs = jobs[n:]
+		group.Go(func() error {
+			in, err := d.open(parent, create)
+			for _, j := range run {
+				if *j.failed() = err; err == nil {
+					*j.failed() = do(j, in, path.Base(j.file()))
+				}
+			}
+			if err == nil {
+				in.close()
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // errors stay with their jobs
+}

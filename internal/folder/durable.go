@@ -1,0 +1,91 @@
+package folder
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// unsynced maps what must be made durable, files and directories, to the names
+// that they go by. Only a download's two names differ.
+type unsynced map[string]string
+
+// entry notes that a file has appeared or gone.
+func (u unsynced) entry(name string) {
+	for dir := range parents(name) {
+		u[dir] = dir
+	}
+	u[top] = top
+}
+
+// sync makes files and directories durable. Those that have gone need nothing.
+func (d *disk) sync(list unsynced) error {
+	for _, name := range list {
+		if err := d.step(OpSync, name); err != nil {
+			return err
+		}
+	}
+	if len(list) >= bulkFrom {
+		if err := syncFilesystem(d.top.root); !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(syncers)
+	for name := range list {
+		group.Go(func() error { return d.syncOne(name) })
+	}
+	return group.Wait()
+}
+
+func (d *disk) syncOne(name string) error {
+	info, err := d.top.root.Lstat(name)
+	if err != nil || !info.IsDir() && !info.Mode().IsRegular() {
+		return nil // the next scan reports what is wrong with it
+	}
+	flag := os.O_RDONLY | noWait
+	if runtime.GOOS == "windows" {
+		// Windows syncs only a file that is open for writing, and no directory.
+		if flag = os.O_WRONLY; info.IsDir() {
+			return nil
+		}
+	}
+	file, err := d.top.root.OpenFile(name, flag, 0)
+	if absent(err) || err != nil && !isTemp(name) {
+		return nil // an editor may hold the user's own file
+	} else if err != nil {
+		return err
+	}
+	if err = file.Sync(); errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		err = nil // this filesystem has no such call
+	}
+	return cmp.Or(err, file.Close())
+}
+
+// flush makes durable every change to the folder so far, and the staged
+// downloads if there are any. Only then may the index speak of those changes:
+// if it did sooner, a power failure could undo one and leave what looks like an
+// edit or a deletion.
+func (f *folder) flush(staged unsynced) error {
+	if staged == nil {
+		staged = unsynced{}
+	}
+	for name := range f.unsynced {
+		staged[name] = name
+	}
+	if err := f.disk.sync(staged); err != nil {
+		return err
+	}
+	clear(f.unsynced)
+	if !f.index.dirty() {
+		return nil
+	}
+	if err := f.Node.Sync(f.ctx); err != nil {
+		return err
+	}
+	return f.index.commit()
+}

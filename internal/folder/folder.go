@@ -1,0 +1,283 @@
+// Package folder keeps directories in step with scopes.
+//
+// A folder's index records, for each file, the version that the file last
+// equalled. A file that differs from its record becomes a child of that version,
+// and a document that has moved on from it replaces the file. So the folder never
+// compares the two sides or picks between them: concurrent edits become
+// concurrent versions, which any writer's folder then joins in the same way.
+//
+// Three rules keep work from being lost:
+//
+//  1. A file is replaced or removed only just after it was read, and found to
+//     equal a version that the document's history holds.
+//  2. A document is deleted only if its file is known to be absent from a folder
+//     whose marker is present. An error shows nothing.
+//  3. The index says nothing that the disk could still undo.
+package folder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/item"
+	"harborline/internal/replicate"
+	"harborline/internal/vault"
+)
+
+// folder syncs one directory, from one goroutine. Others use only its inbox,
+// its status, and its index under the lock.
+type folder struct {
+	*Manager
+	setting
+	location string
+	scope    vault.Scope
+	index    *index
+	inbox    inbox
+	status   atomic.Pointer[client.Folder]
+
+	ctx  context.Context
+	stop context.CancelFunc
+	done chan struct{}
+
+	// disk is open during a pass.
+	disk     *disk
+	unsynced unsynced
+	level    authority.Level
+	// state is how the space stood at stateAt.
+	state   replicate.SyncState
+	stateAt time.Time
+	// left is set once the files of a lost scope have been removed.
+	left bool
+	// view is nil while the folder is paused or its scope is lost.
+	*view
+
+	// next is when the next pass is due, and more is set if that is at once.
+	next time.Time
+	more bool
+}
+
+// view is what a folder knows of its two sides. It can be rebuilt from them.
+type view struct {
+	watcher *watcher
+	scanned time.Time
+	changes map[key]*change
+	// missing has the time since which each known file has been absent.
+	missing     map[key]time.Time
+	lastMissing time.Time
+	skipped     map[key]skipped
+	allowed     set[key]
+
+	catalog *catalog
+	// queued are the documents whose files may be out of date. The stuck ones
+	// could not be placed, and the unread ones could not be read.
+	queued        set[item.ResourceID]
+	stuck, unread map[item.ResourceID]error
+	conflicts     map[item.ResourceID]*conflict
+	// written are the documents that this pass has changed.
+	written []item.ResourceID
+	// caughtUp is set once the scope's documents are here, or seem not to be
+	// coming. Until then a file without a record may be one of them.
+	caughtUp bool
+	lastNews time.Time
+
+	retrying bool
+	retryAt  time.Time
+	backoff  time.Duration
+}
+
+func (f *folder) run() {
+	defer close(f.done)
+	defer f.dropView()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-f.ctx.Done():
+			return
+		case <-f.inbox.wake:
+		case <-timer.C:
+		}
+		f.next, f.more = time.Now().Add(rescanEvery), false
+		err := f.pass()
+		if err != nil {
+			// What was noticed on the way to a failure is not to be trusted.
+			f.dropView()
+			f.next, f.more = time.Now().Add(pausedRetry), false
+		}
+		if f.publish(err); f.more {
+			f.next = time.Now()
+		}
+		timer.Reset(time.Until(f.next))
+		if err != nil {
+			select { // mail would only repeat the failure sooner
+			case <-f.ctx.Done():
+			case <-time.After(minRetry):
+			}
+		}
+	}
+}
+
+func (f *folder) wakeAt(t time.Time) {
+	if t.After(time.Now()) {
+		f.next = earliest(f.next, t)
+	} else {
+		f.next = earliest(f.next, time.Now().Add(gather))
+	}
+}
+
+func (f *folder) hint(name string) { f.inbox.post(func(m *mail) { m.hint(name) }) }
+
+func (f *folder) queue(resource item.ResourceID) { f.queued.add(resource) }
+
+var errNoSpace = errors.New("the scope has not come back to this device yet; `harborline status` shows how its space stands")
+
+// pass does one round of work. An error pauses the folder.
+func (f *folder) pass() (err error) {
+	f.working()
+	m := f.inbox.take()
+	for _, call := range m.calls {
+		call()
+	}
+	if f.disk, err = openDisk(f.location, f.homeInfo, f.Intercept); err != nil {
+		return fmt.Errorf("cannot open the folder; syncing resumes when it is back: %w", cause(err))
+	}
+	defer f.disk.close()
+	if err := f.recogniseFolder(); err != nil {
+		return err
+	}
+	level, lost := f.access()
+	switch {
+	case lost && f.left:
+		return nil
+	case lost:
+		f.dropView()
+		f.view, f.level = f.emptyView(), level
+		err := f.leave()
+		f.view, f.left = nil, err == nil
+		return err
+	case level < authority.Read:
+		return errNoSpace
+	}
+	if f.left = false; f.view == nil {
+		f.openView(&m)
+	}
+	if level != f.level {
+		f.level, m.retry = level, true
+		f.unpark()
+	}
+	return f.sync(m)
+}
+
+func (f *folder) sync(m mail) error {
+	f.retry(&m)
+	f.refresh(keys(m.news))
+	f.checkCaughtUp(len(m.news) > 0)
+	every := rescanEvery
+	if f.watcher.blind {
+		every = pollEvery
+	}
+	if time.Since(f.scanned) >= every {
+		m.hint(top)
+	}
+	f.survey(m.hints)
+	f.wakeAt(f.scanned.Add(every))
+
+	f.push()
+	if err := f.pushDeletions(); err != nil {
+		return err
+	}
+	f.readWritten()
+	f.resolveConflicts()
+	f.readWritten()
+	if err := f.pull(); err != nil {
+		return err
+	}
+	f.planRetry()
+	if f.more && len(f.index.pending) <= maxBatch && len(f.queued) > 0 {
+		return f.ctx.Err() // the next batch of downloads syncs anyway
+	}
+	return f.flush(nil)
+}
+
+// readWritten brings the catalog up to date with this pass's own writes, ahead of their events.
+func (f *folder) readWritten() {
+	f.refresh(f.written)
+	f.written = nil
+}
+
+// access returns this device's level, and whether it has lost the scope. A
+// graph that is still arriving, as after a wipe, proves no loss.
+func (f *folder) access() (level authority.Level, lost bool) {
+	former := false
+	_ = f.Node.Graph(f.scope.Space, func(g *authority.Graph) { // an unknown space gives no level
+		level = g.DeviceLevel(f.Device, f.scope.ID)
+		lost = level < authority.Read && g.EverHeld(f.Device, f.scope.ID)
+		former = g.Membership(f.Device) == authority.Former
+	})
+	return level, lost && (f.left || former || f.spaceState() != replicate.Behind)
+}
+
+func (f *folder) spaceState() replicate.SyncState {
+	if time.Since(f.stateAt) > gather {
+		status, _ := f.Node.SpaceStatus(f.scope.Space)
+		f.state, f.stateAt = status.State, time.Now()
+	}
+	return f.state
+}
+
+func (f *folder) emptyView() *view {
+	return &view{
+		changes: map[key]*change{}, missing: map[key]time.Time{}, skipped: map[key]skipped{}, allowed: set[key]{},
+		catalog: newCatalog(f.naming), queued: set[item.ResourceID]{}, conflicts: map[item.ResourceID]*conflict{},
+		stuck: map[item.ResourceID]error{}, unread: map[item.ResourceID]error{}, lastNews: time.Now(),
+	}
+}
+
+// openView starts afresh from both sides.
+func (f *folder) openView(m *mail) {
+	f.view = f.emptyView()
+	f.watcher = newWatcher(f.location, &f.inbox)
+	for _, doc := range f.Node.Documents(f.scope.Space, f.scope.ID) {
+		m.tell(doc.Resource)
+	}
+	for resource := range f.index.byResource {
+		m.tell(resource)
+	}
+}
+
+func (f *folder) dropView() {
+	if f.view != nil && f.watcher != nil {
+		f.watcher.close()
+	}
+	f.view = nil
+}
+
+func (f *folder) checkCaughtUp(news bool) {
+	if f.caughtUp {
+		return
+	}
+	if news {
+		f.lastNews = time.Now()
+	}
+	state, quiet := f.spaceState(), quietOnline
+	if state == replicate.Offline {
+		quiet = quietOffline
+	}
+	if state == replicate.Synced && len(f.unread) == 0 || time.Since(f.lastNews) >= quiet {
+		// The Node is ahead of its events.
+		f.caughtUp = true
+		for _, doc := range f.Node.Documents(f.scope.Space, f.scope.ID) {
+			if f.catalog.docs[doc.Resource] == nil {
+				f.written = append(f.written, doc.Resource)
+			}
+		}
+		f.readWritten()
+	} else {
+		f.wakeAt(time.Now().Add(minRetry))
+	}
+}

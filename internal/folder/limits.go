@@ -1,0 +1,64 @@
+package folder
+
+import "time"
+
+// Caps on size and work.
+const (
+	// maxFolders bounds the folders of one peer. Each has a watcher and a log.
+	maxFolders = 100
+	// A batch of files ends at maxBatch files or maxBatchBytes, so that a save
+	// waits behind one batch of a large transfer and not behind all of it.
+	maxBatch      = 2048
+	maxBatchBytes = 32 << 20
+	// A batch of bulkFrom files or more yields to live edits on the network,
+	// and is made durable by one sync of the filesystem where there is one.
+	bulkFrom = 64
+	// maxBuffered is the largest file that is read once, into memory.
+	maxBuffered = 1 << 20
+	// workers is how many files are read or written at once, and syncers how many are synced.
+	workers, syncers = 8, 32
+	// maxRun is how many files of one directory a worker takes at a time.
+	maxRun = 32
+	// maxHints is how many changed paths are remembered. More cause a full scan.
+	maxHints = 1 << 16
+	// maxHeads is how many concurrent versions one resolution joins.
+	maxHeads = 16
+	// A common base is joined from at most maxBases versions, to a depth of maxBaseDepth.
+	maxBases, maxBaseDepth = 4, 3
+	// maxCandidates is how many versions a changed file is compared with.
+	maxCandidates = 64
+	// maxDeparted is how many deleted files are recognised in other folders.
+	maxDeparted = 50_000
+	// maxProblems bounds the problems that are listed.
+	maxProblems = 100
+	// minGarbage is how many superseded entries the index's log may always hold.
+	minGarbage = 4096
+)
+
+// Times.
+const (
+	// gather lets the events of one save arrive together.
+	gather = 5 * time.Millisecond
+	// A file is read once it has been still for a while. A new one may be an
+	// editor's temporary file, and an empty or large one is often half written.
+	settleEdit  = 25 * time.Millisecond
+	settleNew   = 75 * time.Millisecond
+	settleEmpty = time.Second
+	settleLarge = 500 * time.Millisecond
+	// grace is how long a file must be gone to count as deleted or renamed.
+	grace = time.Second
+	// maxWait ends the wait for a file, or for a run of deletions, to come to rest.
+	maxWait = 30 * time.Second
+	// coarsestClock is the tick of FAT's timestamps. Within it, an equal stamp proves nothing.
+	coarsestClock = 2 * time.Second
+	// turn is how long a device leaves a conflict to the one before it in line.
+	turn = time.Second
+	// New files wait for the scope's documents until none has come for this long.
+	quietOffline, quietOnline = 2 * time.Second, 10 * time.Second
+	// The whole folder is scanned this often, with and without events.
+	rescanEvery, pollEvery = time.Minute, 3 * time.Second
+	// What failed is tried again after a pause that doubles.
+	minRetry, maxRetry = 250 * time.Millisecond, 15 * time.Second
+	// pausedRetry is how often a paused folder is looked at.
+	pausedRetry = time.Second
+)

@@ -1,0 +1,323 @@
+package folder
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/item"
+	"harborline/internal/vault"
+)
+
+var (
+	errReadOnly = errors.New("not sent: this device may only read the scope")
+	// errLater puts a file off until its change is due again.
+	errLater = errors.New("not yet")
+)
+
+// upload is one changed file on its way to becoming a version.
+type upload struct {
+	task
+	key    key
+	change *change
+	snapshot
+	// was is the file's record, under this name or the one that it had before.
+	was     *record
+	renamed bool
+	// rival is a document that has the name of a new file.
+	rival *listed
+	// resource and version are what the file turns out to be, and wrote is set if that is new.
+	resource item.ResourceID
+	version  item.ID
+	wrote    *vault.Entry
+}
+
+// push turns a batch of the changes that are due into versions.
+func (f *folder) push() {
+	batch := f.dueUploads()
+	if len(batch) == 0 {
+		return
+	}
+	each(f.disk, batch, false, func(u *upload, in dir, base string) (err error) {
+		if u.snapshot, err = in.snapshot(base, true); err != nil {
+			return err
+		}
+		if u.stamp != u.change.stamp && time.Since(u.change.since) < maxWait {
+			return errChanged
+		}
+		if u.stamp.Size == 0 && u.was != nil && u.was.Stamp.Size > 0 {
+			// On a full disk, a save empties the file and then fails.
+			if err := in.hasRoom(base); isFull(err) {
+				return err
+			}
+		}
+		return nil
+	})
+	f.pairRenames(batch)
+	inParallel(len(batch), func(i int) {
+		if u := batch[i]; u.err == nil {
+			f.recognise(u)
+		}
+	})
+	f.holdBack(batch)
+	bulk := len(batch) >= bulkFrom
+	each(f.disk, batch, false, func(u *upload, in dir, base string) error { return f.send(u, in, base, bulk) })
+	for _, u := range batch {
+		f.pushed(u)
+	}
+}
+
+// dueUploads picks a batch, with edits before new files.
+func (f *folder) dueUploads() (batch []*upload) {
+	now := time.Now()
+	for k, c := range f.changes {
+		switch was := f.index.at(k); {
+		case c.err != nil || was == nil && !f.caughtUp:
+		case c.due.After(now):
+			f.wakeAt(c.due)
+		default:
+			batch = append(batch, &upload{task: task{name: c.name}, key: k, change: c, was: was})
+		}
+	}
+	return firstBatch(f, batch, func(u *upload) (bool, int64) { return u.was != nil, u.change.stamp.Size })
+}
+
+// firstBatch sorts jobs, the urgent ones first and then by name, and returns as many as one pass takes.
+func firstBatch[J job](f *folder, jobs []J, describe func(J) (urgent bool, size int64)) []J {
+	slices.SortFunc(jobs, func(a, b J) int {
+		urgentA, _ := describe(a)
+		urgentB, _ := describe(b)
+		switch {
+		case urgentA == urgentB:
+			return cmp.Compare(a.file(), b.file())
+		case urgentA:
+			return -1
+		}
+		return 1
+	})
+	var total int64
+	for i, j := range jobs {
+		_, size := describe(j)
+		if total += size; i == maxBatch || i > 0 && total > maxBatchBytes {
+			f.more = true
+			return jobs[:i]
+		}
+	}
+	return jobs
+}
+
+// pairRenames gives a new file the record of a missing one that has the same
+// bytes, or the same name but for case. It waits until that one is surely gone,
+// since an editor may have moved it aside only to write it anew.
+func (f *folder) pairRenames(batch []*upload) {
+	bySum, byName := map[sum][]*record{}, map[key]*record{}
+	for k := range f.missing {
+		if r := f.index.at(k); r != nil && !r.Doubted && f.level >= authority.Write {
+			bySum[r.Sum], byName[loosest.key(r.Name)] = append(bySum[r.Sum], r), r
+		}
+	}
+	taken := set[*record]{}
+	for _, u := range batch {
+		if u.err != nil {
+			continue
+		}
+		if u.was != nil {
+			u.renamed = f.naming.respelled(u.was.Name, u.name)
+			continue
+		}
+		from, best := byName[loosest.key(u.name)], 0
+		for _, r := range bySum[u.sum] {
+			if likeness := likeness(r, u); likeness > best && !taken.has(r) {
+				from, best = r, likeness
+			}
+		}
+		if from == nil || taken.has(from) {
+			u.rival = f.catalog.holder(u.name)
+			continue
+		}
+		taken.add(from)
+		if sure := f.missing[f.naming.key(from.Name)].Add(grace); time.Now().Before(sure) {
+			u.change.due, u.err = sure, errLater
+		} else {
+			u.was, u.renamed = from, true
+		}
+	}
+}
+
+// likeness ranks the missing files that have a new file's bytes.
+func likeness(r *record, u *upload) int {
+	score := 1
+	if r.Stamp.Inode == u.stamp.Inode {
+		score += 2
+	}
+	if path.Base(r.Name) == path.Base(u.name) {
+		score++
+	}
+	return score
+}
+
+// recognise finds out whether a file is a version that exists already, as it
+// is after a crash between writing the file and the index.
+func (f *folder) recognise(u *upload) {
+	was := u.was
+	switch {
+	case u.renamed:
+	case was == nil:
+		if u.rival != nil && f.index.byResource[u.rival.resource] == nil {
+			u.resource, u.version = u.rival.resource, f.findVersion(u.rival.resource, item.ID{}, u.snapshot)
+		}
+	case was.Sum == u.sum:
+		if was.Stamp.Executable == u.stamp.Executable || was.Doubted {
+			u.resource, u.version = was.Resource, was.Version
+		}
+	case was.Doubted:
+		u.resource, u.version = was.Resource, f.findVersion(was.Resource, item.ID{}, u.snapshot)
+	default:
+		if doc := f.catalog.docs[was.Resource]; doc == nil || doc.forked || doc.version != was.Version {
+			u.resource, u.version = was.Resource, f.findVersion(was.Resource, was.Version, u.snapshot)
+		}
+	}
+}
+
+// findVersion returns a recent version with a file's bytes, or zero. The past
+// of known does not count, since going back to an earlier text is an edit.
+func (f *folder) findVersion(resource item.ResourceID, known item.ID, file snapshot) item.ID {
+	past, tried := set[item.ID]{known: {}}, 0
+	for _, revision := range slices.Backward(f.Node.History(f.scope.Space, resource)) {
+		if past.has(revision.ID) {
+			for _, parent := range revision.Parents {
+				past.add(parent)
+			}
+			continue
+		}
+		if tried++; tried > maxCandidates {
+			break
+		}
+		if !revision.SetAside && f.hasContent(resource, revision.ID, file.stamp.Size, file.sum) {
+			return revision.ID
+		}
+	}
+	return item.ID{}
+}
+
+func (f *folder) hasContent(resource item.ResourceID, version item.ID, size int64, want sum) bool {
+	if entry, err := f.Vault.Stat(f.scope, resource, version); err != nil || entry.Size != size {
+		return false
+	}
+	got, err := f.versionSum(resource, version)
+	return err == nil && got == want
+}
+
+func (u *upload) isVersion() bool { return u.version != item.ID{} }
+
+// send writes a file as a version. Its only parent is the version that the file
+// was made from, so whatever has come since stays concurrent, and is not lost.
+func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
+	if u.isVersion() {
+		return nil
+	} else if f.level < authority.Write {
+		return errReadOnly
+	}
+	w := vault.Write{Time: time.Unix(0, u.stamp.Modified), Bulk: bulk}
+	if u.was == nil || u.was.Stamp.Executable != u.stamp.Executable {
+		w.Mode = modeOf(u.stamp.Executable)
+	}
+	switch {
+	case u.was != nil:
+		if w.Resource, w.Parents = u.was.Resource, []item.ID{u.was.Version}; u.renamed {
+			w.Path = u.name
+		}
+	case u.rival != nil:
+		w.New, w.Path = true, conflictName(u.name, u.sum)
+	default:
+		w.New, w.Path = true, u.name
+	}
+
+	var entry vault.Entry
+	switch {
+	case u.was != nil && u.was.Sum == u.sum:
+		entry, err = f.Vault.Amend(f.ctx, f.scope, w)
+	case u.data != nil:
+		entry, err = f.Vault.Put(f.ctx, f.scope, w, bytes.NewReader(u.data))
+	default:
+		err = in.stream(base, u.stamp, func(content io.Reader) (err error) {
+			entry, err = f.Vault.Put(f.ctx, f.scope, w, content)
+			return err
+		})
+	}
+	entry.Blobs = nil
+	u.resource, u.version, u.wrote = entry.Resource, entry.Version, &entry
+	return err
+}
+
+// stream reads a file again, provided that it is still as it was.
+func (in dir) stream(base string, was stamp, use func(io.Reader) error) error {
+	file, err := in.read(base)
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	if file.stamp != was {
+		return errChanged
+	}
+	return use(file)
+}
+
+func modeOf(executable bool) fs.FileMode {
+	if executable {
+		return 0o755
+	}
+	return 0o644
+}
+
+// pushed records the outcome of an upload.
+func (f *folder) pushed(u *upload) {
+	switch {
+	case errors.Is(u.err, errLater):
+		f.wakeAt(u.change.due)
+		return
+	case errors.Is(u.err, errChanged) || absent(u.err):
+		u.change.stamp, u.change.due = stamp{}, time.Now().Add(settleEdit)
+		f.hint(u.name)
+		return
+	case u.err != nil:
+		f.settled(u.key)
+		u.change.err, f.changes[u.key] = u.err, u.change
+		return
+	}
+	r := record{Name: u.name, Resource: u.resource, Version: u.version, Sum: u.sum, Stamp: u.stamp, Fresh: u.fresh}
+	if u.was != nil {
+		r.Anchor = u.was.Anchor
+		delete(f.missing, f.naming.key(u.was.Name))
+	}
+	if u.was == nil || u.was.Sum != u.sum || u.renamed {
+		// The user's own save may not be durable yet either.
+		f.unsynced[u.name] = u.name
+		f.unsynced.entry(u.name)
+	}
+	if hold := f.index.records[held][u.key]; hold != nil {
+		f.index.forget(hold)
+	}
+	delete(f.allowed, u.key)
+	f.track(r)
+	f.settled(u.key)
+	if u.wrote != nil {
+		f.written = append(f.written, u.resource)
+	}
+}
+
+// track puts a file's record in the index, with its anchor brought up to date.
+func (f *folder) track(r record) {
+	if f.isSaved(r.Version) {
+		r.Anchor = r.Version
+	}
+	if old := f.index.byResource[r.Resource]; old == nil || *old != r {
+		f.index.put(r)
+	}
+}

@@ -1,0 +1,228 @@
+package folder
+
+import (
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"harborline/internal/document"
+)
+
+// change is a file that may differ from its record, or has none.
+type change struct {
+	name  string
+	stamp stamp
+	// since is when it was first noticed, and due when it may be read.
+	since, due time.Time
+	// err is why it has not been sent.
+	err error
+}
+
+// survey is one look at some parts of the folder.
+type survey struct {
+	*folder
+	// found are the regular files seen. Under the opaque names nothing could be
+	// seen, so nothing there is missing.
+	found, opaque set[key]
+}
+
+// survey finds out what the hinted names now are, and notes changes and absences.
+func (f *folder) survey(hints set[string]) {
+	if len(hints) == 0 {
+		return
+	}
+	s := survey{f, set[key]{}, set[key]{}}
+	roots, trees := set[key]{}, set[key]{}
+	for name := range hints {
+		k := f.naming.key(name)
+		if roots.add(k); k == top || f.index.dirs[k] > 0 || f.watcher.dirs[k] != "" {
+			trees.add(k)
+		}
+		delete(f.skipped, k)
+	}
+	if len(trees) > 0 {
+		f.watcher.drop(trees)
+		maps.DeleteFunc(f.skipped, func(k key, _ skipped) bool { return within(trees, k) })
+	}
+	if roots.has(top) {
+		s.walk(f.disk.top)
+		f.scanned = time.Now()
+	} else {
+		byParent := map[string][]string{}
+		for name := range hints {
+			if parent := path.Dir(name); !within(roots, f.naming.key(parent)) {
+				byParent[parent] = append(byParent[parent], path.Base(name))
+			}
+		}
+		for parent, bases := range byParent {
+			s.lookIn(parent, bases)
+		}
+	}
+
+	if len(trees) > 0 {
+		for _, known := range [][]key{keys(f.index.records[tracked]), keys(f.index.records[held]), keys(f.changes)} {
+			for _, k := range known {
+				if within(trees, k) {
+					roots.add(k)
+				}
+			}
+		}
+	}
+	for k := range roots {
+		if !s.found.has(k) {
+			if f.settled(k); within(s.opaque, k) {
+				delete(f.missing, k)
+			} else {
+				f.lost(k)
+			}
+		}
+	}
+}
+
+func keys[K comparable, V any](m map[K]V) []K {
+	return slices.AppendSeq(make([]K, 0, len(m)), maps.Keys(m))
+}
+
+func (s survey) lookIn(parent string, bases []string) {
+	in, err := s.disk.open(parent, false)
+	if err == nil {
+		defer in.close()
+		if s.naming != (naming{}) {
+			bases, err = s.spell(in, bases)
+		}
+	}
+	if err != nil {
+		s.failed(parent, err)
+		return
+	}
+	for _, base := range bases {
+		s.look(in, base)
+	}
+}
+
+// spell returns names as their directory has them, where any spelling would open the file.
+func (s survey) spell(in dir, bases []string) ([]string, error) {
+	wanted := set[key]{}
+	for _, base := range bases {
+		wanted.add(s.naming.key(base))
+	}
+	all, err := in.list()
+	return slices.DeleteFunc(all, func(base string) bool { return !wanted.has(s.naming.key(base)) }), err
+}
+
+func (s survey) walk(in dir) {
+	// The watch comes first, so that no change falls between it and the listing.
+	s.watcher.add(s.naming.key(in.name), in.name)
+	bases, err := in.list()
+	if err != nil {
+		s.failed(in.name, err)
+		return
+	}
+	for _, base := range bases {
+		if isTemp(base) {
+			in.discard(base)
+		} else if !ignored(base) {
+			s.look(in, base)
+		}
+	}
+}
+
+func (s survey) look(in dir, base string) {
+	name := in.join(base)
+	info, err := in.root.Lstat(base)
+	if err == nil {
+		if bad := document.CheckPath(name); bad != nil {
+			err = skipError(bad.Error())
+		}
+	}
+	switch {
+	case err != nil:
+	case info.Mode().IsRegular():
+		s.saw(name, info)
+	default:
+		var below dir
+		if below, err = in.child(base, false); err == nil {
+			s.walk(below)
+			below.close()
+		}
+	}
+	if err != nil {
+		s.failed(name, err)
+	}
+}
+
+// skipped is a name that a survey could not see into.
+type skipped struct {
+	name string
+	err  error
+}
+
+func (s survey) failed(name string, err error) {
+	if !absent(err) {
+		k := s.naming.key(name)
+		s.opaque.add(k)
+		s.skipped[k] = skipped{name, err}
+	}
+}
+
+func (s survey) saw(name string, info fs.FileInfo) {
+	k, now := s.naming.key(name), stampOf(info)
+	s.found.add(k)
+	if _, was := s.missing[k]; was {
+		delete(s.missing, k)
+		s.settled(k)
+	}
+	r, c := s.index.at(k), s.changes[k]
+	switch {
+	case r != nil && r.Stamp == now && !r.Fresh && !r.Doubted && !s.naming.respelled(r.Name, name):
+		if c != nil {
+			s.settled(k)
+		}
+		return
+	case c != nil && c.stamp == now && c.name == name:
+		return
+	case c == nil || c.err != nil:
+		c = &change{since: time.Now()}
+		s.changes[k] = c
+	}
+	settle := settleEdit
+	switch {
+	case r != nil && r.Stamp == now:
+		settle = 0
+	case now.Size == 0:
+		settle = settleEmpty
+	case now.Size > maxBuffered:
+		settle = settleLarge
+	case r == nil:
+		settle = settleNew
+	}
+	c.name, c.stamp = name, now
+	c.due = earliest(earliest(time.Now(), info.ModTime()).Add(settle), c.since.Add(maxWait))
+}
+
+// lost notes that there is no file at k.
+func (f *folder) lost(k key) {
+	if _, noted := f.missing[k]; !noted && (f.index.at(k) != nil || f.index.records[held][k] != nil) {
+		f.missing[k], f.lastMissing = time.Now(), time.Now()
+	}
+}
+
+// settled drops the change at k, if any, and has another look at the documents that it held up.
+func (f *folder) settled(k key) {
+	delete(f.changes, k)
+	if r := f.index.at(k); r != nil {
+		f.queue(r.Resource)
+	}
+	if doc := f.catalog.holder(string(k)); doc != nil {
+		f.queue(doc.resource)
+	}
+}
+
+func earliest(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}

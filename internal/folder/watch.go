@@ -1,0 +1,96 @@
+package folder
+
+import (
+	"path"
+	"path/filepath"
+
+	"github.com/fsnotify/fsnotify"
+)
+
+// watcher turns the system's events into hints.
+type watcher struct {
+	location string
+	// events is nil if the system has none to give.
+	events *fsnotify.Watcher
+	done   chan struct{}
+	// dirs are the directories that the scans have found, by key.
+	dirs map[key]string
+	// blind is set if some directory could not be watched.
+	blind bool
+}
+
+func newWatcher(location string, to *inbox) *watcher {
+	w := &watcher{location: location, done: make(chan struct{}), dirs: map[key]string{}}
+	var err error
+	if w.events, err = fsnotify.NewBufferedWatcher(256); err != nil {
+		w.events, w.blind = nil, true
+		return w
+	}
+	go w.run(to)
+	return w
+}
+
+func (w *watcher) run(to *inbox) {
+	defer close(w.done)
+	for {
+		select {
+		case event, open := <-w.events.Events:
+			if !open {
+				return
+			}
+			name, err := filepath.Rel(w.location, event.Name)
+			if err != nil || !filepath.IsLocal(name) {
+				name = top
+			}
+			switch name = filepath.ToSlash(name); {
+			case path.Base(name) == MarkerName:
+				to.post(func(m *mail) { m.hint(path.Dir(name)) })
+			case isLock(path.Base(name)):
+				to.post(func(m *mail) { m.retry = true })
+			case !anyPart(name, ignored):
+				to.post(func(m *mail) { m.hint(name) })
+			}
+		case _, open := <-w.events.Errors:
+			if !open {
+				return
+			}
+			to.post(func(m *mail) { m.hint(top) }) // events were lost
+		}
+	}
+}
+
+func (w *watcher) path(name string) string {
+	return filepath.Join(w.location, filepath.FromSlash(name))
+}
+
+func (w *watcher) add(k key, name string) {
+	w.dirs[k] = name
+	if w.events == nil {
+		return
+	}
+	if err := w.events.Add(w.path(name)); err != nil && !absent(err) {
+		w.blind = true
+	}
+}
+
+// drop stops watching the directories within roots, which are about to be
+// scanned. A watch follows its directory when that moves, but keeps its old name.
+func (w *watcher) drop(roots set[key]) {
+	for k, name := range w.dirs {
+		if within(roots, k) {
+			if delete(w.dirs, k); w.events != nil {
+				_ = w.events.Remove(w.path(name)) // it may have gone with its directory
+			}
+		}
+	}
+	if roots.has(top) {
+		w.blind = w.events == nil
+	}
+}
+
+func (w *watcher) close() {
+	if w.events != nil {
+		_ = w.events.Close()
+		<-w.done
+	}
+}

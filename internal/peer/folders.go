@@ -1,0 +1,71 @@
+package peer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"harborline/client"
+	"harborline/internal/folder"
+	"harborline/internal/vault"
+)
+
+func (p *Peer) openFolders() (err error) {
+	p.folders, err = folder.Open(folder.Config{
+		Options: p.config.Folders, Home: p.home, Device: p.device.ID(), Node: p.node, Vault: p.vault,
+		ScopeName: p.folderScopeName,
+		OnHold:    func(scope vault.Scope) { p.watchers.publish(happening{kind: client.EventHeld, scope: scope}) },
+	})
+	if err == nil {
+		p.closers = append(p.closers, p.folders.Close)
+	}
+	return err
+}
+
+// folderScopeName also names a scope whose space has been wiped or lost.
+func (p *Peer) folderScopeName(scope vault.Scope) string {
+	if name := p.lastName(scope.Space); name != "" && scope.ID == scope.Space.Root() {
+		return name
+	} else if name = p.scopePath(scope); name != "" {
+		return name
+	}
+	return scope.ID.String()
+}
+
+// AddFolder starts keeping a directory in step with a scope.
+func (p *Peer) AddFolder(_ context.Context, req client.FolderRequest) (client.Folder, error) {
+	scope, err := p.readableScope(req.Scope)
+	if err != nil {
+		return client.Folder{}, err
+	}
+	return p.folders.Add(req.Dir, scope)
+}
+
+// RemoveFolder stops syncing a directory, and leaves its files.
+func (p *Peer) RemoveFolder(_ context.Context, req client.FolderRequest) error {
+	return p.folders.Remove(req.Dir)
+}
+
+// Folders lists the synced folders.
+func (p *Peer) Folders() []client.Folder { return p.folders.List() }
+
+// AllowFile sends files that a folder holds back.
+func (p *Peer) AllowFile(ctx context.Context, req client.AllowRequest) (client.Allowed, error) {
+	n, err := p.folders.Allow(ctx, req.Path)
+	return client.Allowed{Files: n}, err
+}
+
+// folderProblems has a line for each folder that needs the user.
+func (p *Peer) folderProblems() (lines []string) {
+	for _, f := range p.Folders() {
+		switch {
+		case f.State == client.FolderPaused:
+			lines = append(lines, fmt.Sprintf("the folder %s is paused: %s", f.Dir, f.Reason))
+		case slices.ContainsFunc(f.Problems, func(p client.FolderProblem) bool { return p.Kind == client.ProblemHeld }):
+			lines = append(lines, fmt.Sprintf("the folder %s holds back files that more people could read there; see `harborline folder list`", f.Dir))
+		case slices.ContainsFunc(f.Problems, func(p client.FolderProblem) bool { return p.Kind != client.ProblemSkipped }):
+			lines = append(lines, fmt.Sprintf("files in the folder %s need attention; see `harborline folder list`", f.Dir))
+		}
+	}
+	return lines
+}
