@@ -66,6 +66,7 @@ func TestLinkedDeviceGetsEverythingAndCanBeRetired(t *testing.T) {
 
 	other := emptyHome(t, "other")
 	desktop.refuses("--yes", "device", "link", other.run("device", "link"))
+	other.refuses("for another device", "device", "link", desktop.run("device", "link", emptyHome(t, "third").run("device", "link"), "--yes"))
 	laptop := desktop.link("laptop")
 	laptop.reads("own:notes.md", "my notes")
 	laptop.reads("paper:draft.md", "first draft")
@@ -189,7 +190,7 @@ func TestRecoveryWithNoDeviceLeft(t *testing.T) {
 	spare := emptyHome(t, "spare")
 	spare.refuses("hlrecovery1", "recover", savedOnWindows(t, laptop.Card), "--peer", hosts[0].Card)
 	spare.refuses("--peer", "recover", recovery)
-	found := ask[client.Recovered](spare, "recover", recovery, "--peer", hosts[0].Card)
+	found := ask[client.Recovered](spare, "recover", recovery, "--peer", hosts[0].Card, "--listen", "127.0.0.1:0")
 	if found.Person != laptop.Person || found.Name != laptop.Name || len(found.Spaces) != 2 || found.Contacts != 1 || len(found.Others) != 2 {
 		t.Fatalf("recovered %+v", found)
 	}

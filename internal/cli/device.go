@@ -26,7 +26,7 @@ type deviceLinkCmd struct {
 }
 
 func (deviceLinkCmd) Help() string {
-	return "  1. On the new device:  harborline device link\n" +
+	return "Linking takes three steps:\n\n  1. On the new device:  harborline device link\n" +
 		"  2. On one of yours:    harborline device link REQUEST --name NAME\n" +
 		"  3. On the new device:  harborline device link ANSWER"
 }

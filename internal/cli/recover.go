@@ -14,6 +14,7 @@ type recoverCmd struct {
 	File    string        `arg:"" help:"The recovery file, or - for stdin."`
 	Peer    []string      `placeholder:"CARD" sep:"none" help:"Any community peer of your network. Repeatable."`
 	Name    string        `help:"The name that colleagues see. Default: the one that you had."`
+	Listen  string        `placeholder:"ADDR" help:"As for serve."`
 	Timeout time.Duration `default:"1m" help:"Exit 3 if the spaces take longer. Running it again carries on."`
 	protectFlags
 }
@@ -50,7 +51,7 @@ func (r recoverCmd) withNewPeer(ctx context.Context, e *env, file string, work f
 	if err != nil {
 		return err
 	}
-	config := peer.Config{}
+	config := peer.Config{Listen: r.Listen}
 	if config.Home, err = e.homeDir(); err != nil {
 		return err
 	}
@@ -79,6 +80,9 @@ func describeRecovery(e *env, found client.Recovered) {
 	for _, s := range found.Spaces {
 		e.say("  %s: %s", cmp.Or(s.Name, short(s.Space)), cmp.Or(
 			when(!s.Arrived, "not here yet"), when(s.Locked, "opens when a colleague's device is next online"), "recovered"))
+	}
+	if len(found.Spaces)+len(found.Others) == 0 {
+		e.say("This network has no trace of you. If that is wrong, delete this home and try the --peer of another.")
 	}
 	e.say("Next: harborline serve")
 	for _, d := range found.Others {

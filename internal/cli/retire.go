@@ -103,7 +103,7 @@ func describeReview(line func(string, ...any), review client.Retirement) {
 	line("Device %s is to be locked out of %s.", short(review.Device), count(len(review.Spaces), "space"))
 	for _, d := range review.Also {
 		if d.This {
-			line("It linked this device, which will take a new key and carry on.")
+			line("It linked this device, which will take a new key and carry on. Its open invitations end.")
 		} else {
 			line("It linked %s, which goes with it and must be linked again.", cmp.Or(d.Name, short(d.Device)))
 		}

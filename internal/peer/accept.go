@@ -35,7 +35,7 @@ func (p *Peer) accept(ctx context.Context, req client.JoinRequest) (client.Joine
 		return client.Joined{Waiting: true}, ctx.Err()
 	case client.InvitationAdmitted:
 		link, _ := p.joined.Lookup(i.Space)
-		link.Space = i.Space
+		link.Space, link.Grant = i.Space, i.Grant
 		req.Link = link.String()
 		return p.Join(ctx, req)
 	default:
@@ -56,11 +56,9 @@ func (p *Peer) sendAcceptance(t ticket) error {
 			WithHint("run `harborline --home NEW-FOLDER source join LINK`")
 	case !known && p.role == mesh.RoleSource && (!t.Source || len(p.invitations.Get()) > 0):
 		return client.Errorf(client.CodeInvalid, "a source's identity is for one reporter only").WithHint("pick a new folder with --home")
-	case known && i.State != client.InvitationWaiting:
+	case known && (i.State != client.InvitationWaiting || time.Since(i.Sent) < acceptanceRepeat):
 		return nil
-	case time.Now().After(t.expiry()) && known:
-		return nil
-	case time.Now().After(t.expiry()):
+	case !known && time.Now().After(t.expiry()):
 		return refusal(client.InvitationExpired, t.expiry())
 	}
 	if err := p.adoptSeeds(t.Seeds); err != nil {
@@ -70,7 +68,11 @@ func (p *Peer) sendAcceptance(t ticket) error {
 	if err := p.addInvitation(id, waiting); err != nil {
 		return err
 	}
-	return p.mesh.NotifyKey(t.Person, t.Key, acceptanceKind, codec.Marshal(acceptance{t.Secret, p.Card(), p.home.Settings.Get().Name}))
+	if err := p.mesh.NotifyKey(t.Person, t.Key, acceptanceKind, codec.Marshal(acceptance{t.Secret, p.Card(), p.home.Settings.Get().Name})); err != nil {
+		return err
+	}
+	_, err := p.editInvitation(id, func(i *invitation) { i.Sent = time.Now() })
+	return err
 }
 
 func refusal(state client.InvitationState, expires time.Time) error {
@@ -105,7 +107,8 @@ func (p *Peer) receiveVerdict(notice mesh.Notice) error {
 			return err
 		}
 		level, _ := parseLevel(a.Level) // it is only shown
-		i.State, i.Name, i.Space, i.Scope, i.Level = client.InvitationAdmitted, name, a.Link.Space, a.Scope, levelName(level)
+		i.State, i.Name, i.Level = client.InvitationAdmitted, name, levelName(level)
+		i.Space, i.Scope, i.Grant = a.Link.Space, a.Scope, a.Link.Grant
 	} else if slices.Contains(refusals, v.State) {
 		i.State = v.State
 	}

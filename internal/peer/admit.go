@@ -75,7 +75,7 @@ func (p *Peer) admit(id invitationID, i invitation, card identity.Card, claimed 
 	}
 	// A source is not looked up, gets no link with this device in it, and does not
 	// become a contact, whose grants this device would follow to any address.
-	_, err := p.Grant(p.ctx, client.GrantRequest{Who: card.String(), Scope: i.Scope.String(), Level: i.Level, CanShare: i.CanShare, Quiet: i.Source})
+	granted, err := p.Grant(p.ctx, client.GrantRequest{Who: card.String(), Scope: i.Scope.String(), Level: i.Level, CanShare: i.CanShare, Quiet: i.Source})
 	state := client.InvitationAdmitted
 	switch {
 	case err != nil && !slices.Contains([]client.Code{client.CodeForbidden, client.CodeNotFound, client.CodeInvalid}, Explain(err).Code):
@@ -87,7 +87,10 @@ func (p *Peer) admit(id invitationID, i invitation, card identity.Card, claimed 
 			return i, err
 		}
 	}
-	return p.editInvitation(id, func(stored *invitation) { stored.State, stored.Name = state, i.Name })
+	if grant, err := authority.ParseRecordID(granted.Grant); err == nil {
+		i.Grant = &grant
+	}
+	return p.editInvitation(id, func(stored *invitation) { stored.State, stored.Name, stored.Grant = state, i.Name, i.Grant })
 }
 
 func (p *Peer) judge(id invitationID, i invitation, asker identity.PersonID) verdict {
@@ -103,6 +106,7 @@ func (p *Peer) judge(id invitationID, i invitation, asker identity.PersonID) ver
 	if !i.Source {
 		link = p.linkTo(i.Space)
 	}
+	link.Grant = i.Grant
 	return verdict{id, i.State, &admission{Link: link, Scope: i.Scope, Level: i.Level, Card: p.Card(), Name: p.home.Settings.Get().Name}}
 }
 

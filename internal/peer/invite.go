@@ -31,6 +31,10 @@ type invitation struct {
 	Person identity.PersonID `json:"person,omitzero"`
 	Name   string            `json:"name,omitempty"`
 	Device identity.DeviceID `json:"device,omitzero"`
+	// Grant is the one that it led to.
+	Grant *authority.RecordID `json:"grant,omitempty"`
+	// Sent is when this device last sent its acceptance.
+	Sent time.Time `json:"sent,omitzero"`
 }
 
 func (i invitation) scope() vault.Scope { return vault.Scope{Space: i.Space, ID: i.Scope} }
@@ -211,10 +215,15 @@ func (p *Peer) closeExpiredInvitations() error {
 		p.upkeep.attachedAt = time.Time{}
 		return nil
 	}
+	return p.closeInvitations(client.InvitationExpired, func(i invitation) bool { return i.Expires.Before(readAt) })
+}
+
+// closeInvitations puts some of the open invitations in a final state.
+func (p *Peer) closeInvitations(state client.InvitationState, which func(invitation) bool) error {
 	return p.invitations.Edit(func(all map[invitationID]invitation) error {
 		for id, i := range all {
-			if i.State == client.InvitationOpen && i.Expires.Before(readAt) {
-				i.State = client.InvitationExpired
+			if i.State == client.InvitationOpen && which(i) {
+				i.State = state
 				all[id] = i
 			}
 		}

@@ -73,6 +73,8 @@ const (
 	// defaultInvitationLife and maxInvitationLife end within the time for which home peers keep an acceptance.
 	defaultInvitationLife = 7 * 24 * time.Hour
 	maxInvitationLife     = 30 * 24 * time.Hour
+	// acceptanceRepeat keeps someone who asks again and again from filling the inviter's mailbox.
+	acceptanceRepeat = 6 * time.Hour
 	// invitationMemory is how long after its expiry an invitation is remembered.
 	invitationMemory = 60 * 24 * time.Hour
 	// reviewWait is how long a review of a device's grants waits for spaces that are catching up.

@@ -123,6 +123,10 @@ func openWelcome(seed [32]byte, answer string) (device *identity.Device, w welco
 	if err != nil {
 		return nil, w, errors.New("it is for another device")
 	}
+	return readWelcome(seed, plain)
+}
+
+func readWelcome(seed [32]byte, plain []byte) (device *identity.Device, w welcome, err error) {
 	if err := codec.Unmarshal(plain, &w); err != nil {
 		return nil, w, err
 	}

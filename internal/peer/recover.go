@@ -32,8 +32,8 @@ func (p *Peer) ownRecovery(text string) (*identity.Recovery, error) {
 	if text == "" {
 		file, err := os.ReadFile(p.home.Path(home.RecoveryFile))
 		if errors.Is(err, fs.ErrNotExist) {
-			return nil, client.Errorf(client.CodeForbidden, "this takes your recovery file: by itself, a device retires only those that it linked").
-				WithHint("pass --recovery-file FILE")
+			return nil, client.Errorf(client.CodeForbidden, "this takes your recovery file, which is not in the home").
+				WithHint("pass --recovery-file FILE; without it, a device retires only those that it linked")
 		} else if err != nil {
 			return nil, err
 		}
@@ -160,7 +160,9 @@ func (p *Peer) ReplaceKey(ctx context.Context, req client.RecoveryRequest) (clie
 		p.logFailure("updating the list", p.mesh.Set(entryKey(deviceEntry, successor.ID()), name))
 		p.mesh.Delete(oldName)
 	}
-	if err := p.node.Sync(ctx); err != nil {
+	// Their acceptances would be sealed to the old key.
+	withdrawing := p.closeInvitations(client.InvitationWithdrawn, func(invitation) bool { return true })
+	if err := cmp.Or(withdrawing, p.node.Sync(ctx)); err != nil {
 		return client.Device{}, err
 	}
 	if err := p.home.SetDevice(successor, passphrase); err != nil {
