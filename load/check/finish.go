@@ -30,6 +30,10 @@ func finish(ctx context.Context, run *Run, summary *Summary) error {
 	summary.Checks.add(end.found)
 	summary.Checks.add(searchHosts(run))
 	summary.Converged, summary.spaces = max(0, time.Unix(0, end.converged).Sub(run.Healed)), end.digests
+	// Questioning takes time, and what changed meanwhile must not count as in time.
+	if summary.Converged > Patience {
+		summary.Checks.fail(ExactHoldings, "holdings still changed %v after healing", summary.Converged.Round(time.Second))
+	}
 
 	if !run.alone() {
 		// Other machines are still listing what their hosts hold.

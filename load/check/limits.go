@@ -7,7 +7,7 @@ const (
 	Patience = 60 * time.Second
 	// Linger is how long after healing a machine must keep its peers up in a run
 	// on several machines, so that the others can finish their drills.
-	Linger = Patience + 45*time.Second
+	Linger = Patience + time.Minute
 	// MaxSummary bounds a Summary as JSON.
 	MaxSummary = 25_000
 
