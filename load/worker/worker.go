@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
 	"runtime"
 	"runtime/pprof"
@@ -130,6 +131,9 @@ func (w *worker) obey(ctx context.Context, group *errgroup.Group, c Command, dec
 	for _, id := range w.Peers {
 		w.members[id] = w.newMember(id)
 	}
+	if w.Profile != "" {
+		group.Go(func() error { return w.profile(ctx) })
+	}
 	commands, ended := make(chan Command), make(chan error, 1)
 	go func() {
 		for {
@@ -192,9 +196,6 @@ func (w *worker) eachMember(do func(*member) error) error {
 
 // play follows the plan from the present moment.
 func (w *worker) play(ctx context.Context, group *errgroup.Group) {
-	if w.Profile != "" {
-		group.Go(func() error { return w.profile(ctx) })
-	}
 	for _, m := range w.members {
 		group.Go(func() error { m.followSessions(ctx); return nil })
 	}
@@ -203,20 +204,32 @@ func (w *worker) play(ctx context.Context, group *errgroup.Group) {
 	}
 }
 
+// profile writes one CPU profile of set-up and one of the load.
 func (w *worker) profile(ctx context.Context) error {
-	if !w.sleepUntil(ctx, 0) {
-		return nil
+	dir, name := filepath.Split(w.Profile)
+	for _, part := range []struct {
+		path  string
+		until time.Duration
+	}{{filepath.Join(dir, "setup-"+name), 0}, {w.Profile, w.Workload.Duration.Duration()}} {
+		if w.now() >= part.until || ctx.Err() != nil {
+			continue
+		}
+		file, err := os.Create(part.path)
+		if err != nil {
+			return err
+		}
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return errors.Join(err, file.Close())
+		}
+		for w.now() < part.until && ctx.Err() == nil {
+			_ = link.Sleep(ctx, min(part.until-w.now(), StatusEvery)) // the loop ends with ctx
+		}
+		pprof.StopCPUProfile()
+		if err := file.Close(); err != nil {
+			return err
+		}
 	}
-	file, err := os.Create(w.Profile)
-	if err != nil {
-		return err
-	}
-	if err := pprof.StartCPUProfile(file); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	w.sleepUntil(ctx, w.Workload.Duration.Duration())
-	pprof.StopCPUProfile()
-	return file.Close()
+	return nil
 }
 
 func (w *worker) report(ctx context.Context, out io.Writer) error {
