@@ -187,7 +187,12 @@ func (m *machine) importRecords(ctx context.Context, clients map[plan.PeerID]*cl
 				return nil
 			}
 			defer clients[id].Close()
-			if _, err := clients[id].ImportRecords(ctx, io.MultiReader(parts...)); err != nil {
+			imported, err := clients[id].ImportRecords(ctx, io.MultiReader(parts...))
+			// A host does not serve imported records until another peer vouches for them, and none can yet.
+			for i := 0; err == nil && m.plan.Community(id) && i < len(imported.Spaces); i++ {
+				err = clients[id].Release(ctx, imported.Spaces[i])
+			}
+			if err != nil {
 				return fmt.Errorf("peer %d: %w", id, err)
 			}
 			return nil
@@ -216,10 +221,6 @@ func (m *machine) nameScopes(ctx context.Context, clients map[plan.PeerID]*clien
 		space := p.Spaces[id]
 		owner := clients[p.FirstDevice(space.Owner)]
 		defer owner.Close()
-		// An owner that first heard of its space from a host takes itself for wiped, and waits for a witness.
-		if err := owner.Release(ctx, founding.Space().String()); err != nil {
-			return fmt.Errorf("space %d: %w", id+1, err)
-		}
 		for _, scope := range append([]plan.ScopeID{space.Root}, space.Groups...) {
 			if _, err := owner.Rename(ctx, founding.Scope(scope), fmt.Sprintf("%s-scope-%d", check.Marker, scope)); err != nil {
 				return fmt.Errorf("space %d: %w", id+1, err)
