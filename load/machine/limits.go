@@ -17,6 +17,8 @@ const (
 	// setUpLimit bounds set-up when there is no start time to do so, and stallLimit a stage that makes no progress.
 	setUpLimit = 15 * time.Minute
 	stallLimit = 30 * time.Second
+	// calmLimit bounds the wait for the peers to fall quiet after set-up.
+	calmLimit = 8 * time.Second
 	// runUp is the time between set-up and load. Authors come online in it.
 	runUp = 2 * time.Second
 	// checkLimit bounds everything after the load.

@@ -43,6 +43,7 @@ func (m *machine) live(role workload.Role) (sum worker.Status) {
 			sum.Online += p.process.status.Online
 			sum.Unloaded += p.process.status.Unloaded
 			sum.Waiting = cmp.Or(sum.Waiting, p.process.status.Waiting)
+			sum.CPU += p.process.status.CPU
 			sum.Memory += p.process.status.Memory
 		}
 	}

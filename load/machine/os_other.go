@@ -13,4 +13,5 @@ var errUnsupported = errors.New("a run pauses processes with signals, which this
 func detach(*exec.Cmd)         {}
 func pause(*os.Process) error  { return errUnsupported }
 func resume(*os.Process) error { return errUnsupported }
+func flushDisks()              {}
 func memoryDir() string        { return "" }

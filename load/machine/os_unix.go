@@ -19,6 +19,8 @@ func detach(cmd *exec.Cmd) { cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: tru
 func pause(p *os.Process) error  { return p.Signal(syscall.SIGSTOP) }
 func resume(p *os.Process) error { return p.Signal(syscall.SIGCONT) }
 
+func flushDisks() { syscall.Sync() }
+
 // memoryDir returns a roomy file system in memory, or "".
 func memoryDir() string {
 	const dir = "/dev/shm"

@@ -18,6 +18,7 @@ import (
 
 	"harborline/client"
 	"harborline/load/check"
+	"harborline/load/link"
 	"harborline/load/plan"
 	"harborline/load/worker"
 	"harborline/load/workload"
@@ -75,6 +76,7 @@ func (m *machine) setUp(ctx context.Context) error {
 		}
 		m.note("not every peer was current at the start: %v", err) // the other machines will not wait
 	}
+	flushDisks() // or set-up's writes would reach the disk in the middle of the load
 	m.mu.Lock()
 	m.summary.SetUp = time.Since(m.began)
 	m.mu.Unlock()
@@ -103,8 +105,28 @@ func (m *machine) rest(ctx context.Context) error {
 	if err := m.awaitPacks(limited, m.packs, func(s worker.Status) bool { return s.Rested }); err != nil {
 		return fmt.Errorf("stop the devices that start offline: %w", err)
 	}
+	m.awaitCalm(ctx)
 	m.begin(time.Now().Add(runUp))
 	return nil
+}
+
+// awaitCalm waits while the workers' use of the CPU is still falling, so that
+// the work that set-up left behind is not measured as load.
+func (m *machine) awaitCalm(ctx context.Context) {
+	used := func() time.Duration {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return m.live(workload.Community).CPU + m.live(workload.Device).CPU
+	}
+	ctx, cancel := context.WithTimeout(ctx, calmLimit)
+	defer cancel()
+	for total, previous := used(), plan.Forever; link.Sleep(ctx, time.Second) == nil; {
+		latest := used() - total
+		if latest < time.Second/2 || latest > previous/4*3 {
+			return
+		}
+		total, previous = total+latest, latest
+	}
 }
 
 // inParallel calls do for each item, enough at a time to keep cores and disk busy.
