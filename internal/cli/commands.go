@@ -11,6 +11,7 @@ type commands struct {
 	Init    initCmd    `cmd:"" group:"This device" help:"Make an identity and a recovery file."`
 	Serve   serveCmd   `cmd:"" group:"This device" help:"Run the peer in the foreground."`
 	ID      idCmd      `cmd:"" group:"This device" help:"Print this person's card."`
+	Open    openCmd    `cmd:"" group:"This device" help:"Open the web app in a browser."`
 	Device  deviceCmd  `cmd:"" group:"This device" help:"Link, list and retire your devices, and set a passphrase."`
 	Recover recoverCmd `cmd:"" group:"This device" help:"Get everything back from the recovery file."`
 

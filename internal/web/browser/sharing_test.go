@@ -1,0 +1,145 @@
+//go:build browser
+
+package browser
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/chromedp/chromedp/kb"
+
+	"harborline/client"
+	"harborline/internal/testnet"
+)
+
+func TestFirstDay(t *testing.T) {
+	t.Parallel()
+	host := testnet.Community(t, 1)[0]
+	editor, reporter := testnet.Device(t, "Editor", host), testnet.Device(t, "Reporter", host)
+	a, b := open(t, editor), open(t, reporter)
+	a.see("Start a space")
+	a.inspect("welcome")
+	a.click("New space")
+	a.set("name", "a/b")
+	a.click("Create space")
+	a.seeIn("dialog", "has a / or a :")
+	a.set("name", "Courier")
+	a.submit("Create space")
+	a.click("New group")
+	a.set("name", "Investigations")
+	a.submit("Create group")
+	a.seeIn("h1", "Investigations")
+	a.click("New document")
+	a.press("Port" + kb.Enter)
+	a.until(`() => document.activeElement.matches('.sheet textarea')`)
+	a.press("First words.")
+	editor.AwaitText("Courier/Investigations:Port.md", "# Port\n\nFirst words.")
+	a.see("Replicated")
+
+	a.click("Investigations")
+	a.click("Share")
+	a.set("who", "Someone new, by their card")
+	a.set("name", "Reporter")
+	a.set("card", "> "+b.text(".copy input")+"\n")
+	a.set("level", "Can read")
+	a.inspect("share")
+	a.submit("Share")
+	a.submit("Done")
+
+	b.see("1 thing waits")
+	b.click("Review")
+	b.see("calls themselves “Editor”")
+	b.inspect("notice")
+	b.click("Accept")
+	b.click("Investigations")
+	b.click("Port.md")
+	b.seeIn(".prose", "First words.")
+	b.see("Read only")
+}
+
+func TestRemovalShowsWhatFollows(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNewsroom(t), t.Context()
+	const group = "Courier/Investigations"
+	must(n.editor.CreateGroup(ctx, group))(t)
+	admit(t, n.editor, n.reporter, group, client.Write)
+	photographer := n.hire(t, "Photographer", n.reporter, group, client.Write)
+	intern := n.hire(t, "Intern", photographer, group, client.Read)
+	n.hire(t, "Lawyer", n.editor, group, client.Read)
+	b := open(t, n.editor)
+	b.click("Investigations")
+	b.click("Who can see this")
+	b.seeIn(".graph li li li li", "Intern")
+	b.see("5 people can read", "Reporter let Photographer edit Courier / Investigations")
+	b.click("Can read")
+	b.inspect("access")
+
+	b.click("Remove Reporter")
+	b.seeIn("dialog", "3 people lose access")
+	b.seeIn(".chips", "Intern")
+	b.inspect("remove")
+	b.click("Keep the people they invited")
+	b.seeIn("dialog", "1 person loses access")
+	b.submit("Cancel")
+	n.can(t, n.reporter, client.Write, group, true)
+
+	// With the whole space let in, removal from the group leaves a route.
+	b.click("Share")
+	b.set("who", "Everyone in Courier")
+	b.set("level", "Can read")
+	b.submit("Share")
+	b.click("Remove Reporter")
+	b.seeIn("dialog", "Reporter keeps access")
+	b.seeIn("dialog", "You let everyone in Courier read")
+	b.click("Keep the people they invited")
+	b.seeIn("dialog", "1 person loses")
+	b.inspect("remove-route")
+	b.submit("Remove what I can")
+	b.seeIn("dialog", "Reporter can still get in")
+	b.submit("Done")
+	b.seeIn(".graph .ended", "Reporter")
+	b.inspect("access-kept")
+	n.can(t, n.reporter, client.Write, group, false)
+	n.can(t, intern, client.Read, group, true)
+
+	b.click("Remove everyone in Courier")
+	b.submit("Remove")
+	n.can(t, n.reporter, client.Read, group, false)
+}
+
+func TestReviewOfWhatARemovedAdminDid(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNewsroom(t), t.Context()
+	n.editor.Write("Courier:draft.md", "The port paid.\n", client.Saved)
+	deputy := n.hire(t, "Deputy", n.editor, "Courier", client.Admin)
+	deputy.AwaitText("Courier:draft.md", "The port paid.\n")
+	n.reporter.Stop()
+	deputy.Stop()
+	must(n.editor.Revoke(ctx, client.RevokeRequest{Who: "Deputy", Scope: "Courier"}))(t)
+	n.editor.Write("Courier:after.md", "so that the host knows", client.Saved)
+	n.editor.Stop()
+	n.host.Stop()
+	deputy.Start().Write("Courier:draft.md", "The port paid twice.\n", client.Local)
+	must(deputy.Revoke(ctx, client.RevokeRequest{Who: n.reporter.Self.Card, Scope: "Courier"}))(t)
+	var records bytes.Buffer
+	if err := deputy.ExportRecords(ctx, "Courier", &records); err != nil {
+		t.Fatal(err)
+	}
+	n.host.Start()
+	must(n.editor.Start().ImportRecords(ctx, &records))(t)
+
+	b := open(t, n.editor)
+	b.click("Review")
+	b.see("Deputy removed others after being removed", "draft.md has a change that was set aside")
+	b.inspect("review")
+	b.click("Restore their access")
+	n.can(t, n.reporter, client.Write, "Courier", true)
+	b.seeNo("main", "removed others")
+	b.click("Read the change")
+	b.seeIn("ins", "twice")
+	b.inspect("set-aside")
+	b.click("Accept this version")
+	b.editorReads("The port paid twice.\n")
+	b.click("To review")
+	b.see("Nothing waits for you")
+}

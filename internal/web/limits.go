@@ -1,0 +1,28 @@
+package web
+
+import "time"
+
+const (
+	// maxEditable is the largest text that opens in the editor. Each save sends all of it.
+	maxEditable = 1 << 20
+	// maxRequest holds two such texts with every character escaped.
+	maxRequest = 16 << 20
+	// maxReadable is the largest file whose words are searched, shown and compared.
+	maxReadable = 8 << 20
+	// maxOfficeXML caps what is unpacked from a Word or OpenDocument file.
+	maxOfficeXML = 32 << 20
+	// maxSearchCache caps the text that is kept in memory between searches.
+	maxSearchCache = 128 << 20
+	// maxHits caps the results of a search, and maxTerms the words looked for.
+	maxHits  = 100
+	maxTerms = 16
+	// maxRecent caps the list on the first page.
+	maxRecent = 30
+	// snippetBefore and snippetAfter are the characters shown around a match.
+	snippetBefore = 60
+	snippetAfter  = 160
+	// ticketLife is how long a single-use address stays good. A browser may be slow to start.
+	ticketLife = 2 * time.Minute
+	// headerTimeout drops a connection that never finishes its request.
+	headerTimeout = 10 * time.Second
+)

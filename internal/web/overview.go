@@ -1,0 +1,90 @@
+package web
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"harborline/client"
+)
+
+// overview is what every page needs: the user, their spaces, and what waits for them.
+type overview struct {
+	Me       client.Identity      `json:"me"`
+	Scopes   []client.Scope       `json:"scopes"`
+	Spaces   []client.SpaceStatus `json:"spaces"`
+	Problems []string             `json:"problems"`
+	Contacts []client.Contact     `json:"contacts"`
+	Notices  []client.Notice      `json:"notices"`
+	SetAside []client.Version     `json:"set_aside"`
+	LateCuts []lateCut            `json:"late_cuts"`
+}
+
+type lateCut struct {
+	Space string `json:"space"`
+	client.LateCut
+}
+
+func (s *Server) overview(ctx context.Context, _ client.Done) (o overview, err error) {
+	status, err := s.peer.Status(ctx)
+	if err != nil {
+		return o, err
+	}
+	o.Spaces, o.Problems = status.Spaces, status.Problems
+	if o.Me, err = s.peer.Identity(ctx); err != nil {
+		return o, err
+	}
+	if o.Scopes, err = s.peer.Scopes(ctx, ""); err != nil {
+		return o, err
+	}
+	if o.Contacts, err = s.peer.Contacts(ctx); err != nil {
+		return o, err
+	}
+	if o.Notices, err = s.peer.Notices(ctx); err != nil {
+		return o, err
+	}
+	if o.SetAside, err = s.peer.SetAside(ctx, ""); err != nil {
+		return o, err
+	}
+	for _, space := range status.Spaces {
+		// The status names a problem for each space with late cuts, so the others need no question.
+		if len(space.Problems) == 0 || !slices.ContainsFunc(o.Scopes, func(scope client.Scope) bool {
+			return scope.Space == space.Space && scope.Parent == "" && scope.Level == client.Admin
+		}) {
+			continue
+		}
+		cuts, err := s.peer.LateCuts(ctx, space.Space)
+		if err != nil {
+			return o, err
+		}
+		for _, cut := range cuts {
+			o.LateCuts = append(o.LateCuts, lateCut{space.Space, cut})
+		}
+	}
+	return o, nil
+}
+
+// events relays the peer's events, one JSON value on each line, starting with [client.EventReady].
+func (s *Server) events(w http.ResponseWriter, r *http.Request) {
+	stream, err := s.peer.Watch(r.Context(), client.WatchOptions{})
+	if err != nil {
+		fail(w, err)
+		return
+	}
+	defer stream.Close()
+	w.Header().Set("Content-Type", client.ContentFrames)
+	lines, flusher := json.NewEncoder(w), http.NewResponseController(w)
+	for event := (client.Event{Kind: client.EventReady}); err == nil; event, err = stream.Next() {
+		if lines.Encode(event) != nil || flusher.Flush() != nil {
+			return
+		}
+	}
+}
+
+// recent returns the documents that changed last, by their authors' clocks.
+func (s *Server) recent(ctx context.Context, _ client.Done) ([]client.Document, error) {
+	docs, err := s.everyDocument(ctx)
+	slices.SortStableFunc(docs, func(a, b client.Document) int { return b.Time.Compare(a.Time) })
+	return append([]client.Document{}, docs[:min(len(docs), maxRecent)]...), err
+}

@@ -1,0 +1,109 @@
+package web
+
+import (
+	"context"
+	"net/http"
+
+	"harborline/client"
+)
+
+// versionRequest picks a version of a document, or the current one.
+type versionRequest struct {
+	client.Doc
+	Version string `json:"version"`
+}
+
+type listRequest struct {
+	Scope   string `json:"scope"`
+	Deleted bool   `json:"deleted"`
+}
+
+type moveRequest struct {
+	From client.Doc `json:"from"`
+	To   client.Doc `json:"to"`
+}
+
+// local makes a write return once it is on this device's disk. The pages show how it fares from there.
+func local() client.WriteOptions { return client.WriteOptions{Wait: client.Local} }
+
+// routes lists all that the token allows. The rest of the peer's API is out of a page's reach.
+func (s *Server) routes() http.Handler {
+	c := s.peer
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{name...}", serveStatic)
+	mux.HandleFunc("GET /download/{ticket}", s.download)
+	mux.Handle("POST /api/login", call(s.login))
+	for name, handler := range map[string]http.HandlerFunc{
+		"overview": call(s.overview),
+		"events":   s.events,
+		"recent":   call(s.recent),
+		"search":   call(s.search),
+		"edit":     call(s.edit),
+		"preview":  call(preview),
+		"read":     call(s.read),
+		"compare":  call(s.compare),
+		"upload":   s.upload,
+		"download": call(s.offerDownload),
+
+		"documents": call(func(ctx context.Context, r listRequest) ([]client.Document, error) {
+			return c.List(ctx, r.Scope, client.ListOptions{Deleted: r.Deleted})
+		}),
+		"document": call(c.Stat),
+		"history":  call(c.Log),
+		"delete": call(func(ctx context.Context, doc client.Doc) (client.Written, error) {
+			return c.Remove(ctx, doc, local())
+		}),
+		"move": call(func(ctx context.Context, r moveRequest) (client.Written, error) {
+			return c.Move(ctx, r.From, r.To, local())
+		}),
+		"restore": call(func(ctx context.Context, r versionRequest) (client.Written, error) {
+			return c.Restore(ctx, r.Doc, r.Version, local())
+		}),
+		"accept": call(func(ctx context.Context, r versionRequest) (client.Written, error) {
+			return c.Accept(ctx, r.Doc, r.Version, local())
+		}),
+		"choose": call(s.choose),
+
+		"space": call(c.CreateSpace),
+		"join":  call(c.JoinWith),
+		"group": call(func(ctx context.Context, r client.ScopeRequest) (client.Scope, error) {
+			return c.CreateGroup(ctx, r.Scope)
+		}),
+		"rename": call(func(ctx context.Context, r client.RenameRequest) (client.Scope, error) {
+			return c.Rename(ctx, r.Scope, r.Name)
+		}),
+		"graph": call(func(ctx context.Context, r client.ScopeRequest) (client.Graph, error) {
+			return c.Graph(ctx, r.Scope)
+		}),
+		"grant":   call(c.Grant),
+		"revoke":  call(c.Revoke),
+		"reissue": call(c.Reissue),
+
+		"contact": call(func(ctx context.Context, r client.ContactRequest) (client.Contact, error) {
+			return c.AddContact(ctx, r.Name, r.Card)
+		}),
+		"contact/remove": command(func(ctx context.Context, r client.ContactRequest) error {
+			return c.RemoveContact(ctx, r.Name)
+		}),
+		"contact/code": call(func(ctx context.Context, r client.ContactRequest) (client.SafetyCode, error) {
+			return c.SafetyCode(ctx, r.Name)
+		}),
+		"invite": call(c.Invite),
+		"source": call(c.InviteSource),
+		"invitations": call(func(ctx context.Context, _ client.Done) ([]client.Invitation, error) {
+			return c.Invitations(ctx)
+		}),
+		"withdraw": call(func(ctx context.Context, r client.InvitationRequest) (client.Invitation, error) {
+			return c.WithdrawInvitation(ctx, r.ID)
+		}),
+		"notice/accept": call(func(ctx context.Context, r client.NoticeRequest) (client.Joined, error) {
+			return c.AcceptNotice(ctx, r.ID)
+		}),
+		"notice/decline": command(func(ctx context.Context, r client.NoticeRequest) error {
+			return c.DeclineNotice(ctx, r.ID)
+		}),
+	} {
+		mux.Handle("POST /api/"+name, s.authorized(handler))
+	}
+	return mux
+}

@@ -1,0 +1,83 @@
+// Package web is the app that `harborline open` serves to the user's own browser.
+//
+// It reaches the peer through the client package only. The pages are the plain
+// modules in static/, and call the operations listed in routes.go. guard.go
+// decides who may call them.
+package web
+
+import (
+	"crypto/rand"
+	"embed"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/netip"
+	"path"
+
+	"harborline/client"
+)
+
+//go:embed static
+var static embed.FS
+
+// Server is a running web app.
+type Server struct {
+	peer *client.Client
+	// host is the only Host header that is answered.
+	host  string
+	token string
+	http  *http.Server
+
+	logins    tickets[struct{}]
+	downloads tickets[versionRequest]
+	index     index
+}
+
+// Listen starts the app for a peer on a loopback port, or on a free one if port is 0.
+func Listen(peer *client.Client, port uint16) (*Server, error) {
+	listener, err := net.Listen("tcp", netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port).String())
+	if err != nil {
+		return nil, client.Errorf(client.CodeUnavailable, "cannot serve the web app: %v", err).
+			WithHint("pick another port with --port, or leave it out")
+	}
+	s := &Server{peer: peer, host: listener.Addr().String(), token: rand.Text()}
+	s.http = &http.Server{Handler: s.guard(s.routes()), ReadHeaderTimeout: headerTimeout, ErrorLog: log.New(io.Discard, "", 0)}
+	go func() { _ = s.http.Serve(listener) }() // ends with Close
+	return s, nil
+}
+
+// URL opens the app for as long as the server runs. It is a secret.
+func (s *Server) URL() string { return fmt.Sprintf("http://%s/#token=%s", s.host, s.token) }
+
+// OneTimeURL opens the app once. It is for a browser's command line, which other users of the machine can read.
+func (s *Server) OneTimeURL() string {
+	return fmt.Sprintf("http://%s/#ticket=%s", s.host, s.logins.issue(struct{}{}))
+}
+
+// Close stops the server and ends its connections.
+func (s *Server) Close() error {
+	if err := s.http.Close(); !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+// serveStatic sends a file of the app. The types are spelled out because the system's table can be wrong.
+func serveStatic(w http.ResponseWriter, r *http.Request) {
+	name := r.PathValue("name")
+	if name == "" {
+		name = "index.html"
+	}
+	content, err := static.ReadFile("static/" + name)
+	if err != nil {
+		http.NotFound(w, r)
+		return
+	}
+	w.Header().Set("Content-Type", map[string]string{
+		".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml",
+	}[path.Ext(name)]+"; charset=utf-8")
+	_, _ = w.Write(content) // fails only if the browser has gone
+}

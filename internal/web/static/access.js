@@ -1,0 +1,61 @@
+// "Who can see this, and why": the people, and the graph of who let whom in.
+import { call } from './api.js';
+import { avatar, banner, empty, fill, h, named } from './dom.js';
+import { drawGraph, reasons } from './graph.js';
+import { invitationList } from './invite.js';
+import { remove } from './remove.js';
+import { lateCutCard } from './review.js';
+import { share } from './share.js';
+import { aboutAccess, atLeast, fromStore, live, may, scopeOf, store } from './store.js';
+import { button, checkbox, paged } from './ui.js';
+import { audience, capital, count, explain, levels, personName, place } from './words.js';
+
+export function accessView(el, signal, scope) {
+  const { space } = scopeOf(scope);
+  if (scopeOf(scope).public) return fill(el, empty('Anyone can read this', 'What is published is public. Only the space’s admins can change it.'));
+  const [cuts, body, invitations] = [h(''), h(''), h('')];
+  const paging = {};
+  const view = { former: false, person: null, paging: new Map() };
+  fill(el, cuts, body, invitations);
+  fromStore(signal, () => store.late_cuts.filter((cut) => cut.space === space), (late) => fill(cuts, late.map(lateCutCard)));
+  invitationList(invitations, signal, (invitation) => !invitation.received && invitation.scope === scopeOf(scope)?.path && ['open', 'waiting'].includes(invitation.state));
+
+  function draw(graph) {
+    const grants = new Map((graph.grants ??= []).map((g) => [g.grant, g]));
+    const people = graph.access.filter((a) => atLeast(a.level, 'read'));
+    const hosts = graph.access.length - people.length;
+    const toGroups = graph.grants.filter((g) => g.live && g.group && g.scope === scope);
+    const hasInvited = new Set(graph.grants.filter((g) => g.issuer === store.me.person).map((g) => g.grant));
+    const removable = (grant) => may('admin', scope) || (grant && (hasInvited.has(grant.grant) || removable(grants.get(grant.via))));
+    const trace = (person) => {
+      view.person = view.person === person ? null : person;
+      draw(graph);
+    };
+
+    const personRow = (a) => {
+      const name = personName(graph.names, a.person);
+      const mine = a.person === store.me.person;
+      return h('li.row' + (view.person === a.person ? '.traced' : ''), avatar(name, a.person),
+        h('span.what', h('strong', named(name), mine && h('span.tag', 'You')), h('small', reasons(a, grants, graph.names))),
+        h('span.level', a.owner ? 'Owner' : levels[a.level]),
+        h('span.end', !a.owner && (mine || (a.grants ?? []).some((id) => removable(grants.get(id)))) && button(mine ? 'Leave' : 'Remove',
+          () => remove(scope, { who: a.person }, mine ? 'yourself' : name), { 'aria-label': mine ? 'Leave' : `Remove ${name}` })));
+    };
+    const groupRow = (g) => h('li.row', avatar('∗', g.group), h('span.what', h('strong', named(capital(audience(g)))), h('small', 'This includes whoever joins it later.')),
+      h('span.level', levels[g.level]),
+      h('span.end', removable(g) && button('Remove', () => remove(scope, { grant: g.grant }, audience(g)), { 'aria-label': `Remove ${audience(g)}` })));
+
+    fill(body,
+      h('section.card',
+        h('.toolbar', h('', h('h2', 'Who can see this, and why'), h('p.muted', 'Each line runs from someone to the people they let in. Pick a person to trace their access.')),
+          graph.grants.some((g) => !g.live && g.scope === scope) && checkbox('Show people who were removed', {
+            checked: view.former, 'data-key': 'former', onchange: (e) => draw(graph, (view.former = e.target.checked)),
+          })),
+        drawGraph(graph, grants, people, view, trace)),
+      h('.toolbar', h('h2', `${count(people.length, 'person', 'people')} can read everything in `, named(place(scope))), button('Add people', () => share(scopeOf(scope)), { drawing: 'plus' })),
+      paged(h('ul.rows.people'), [...toGroups, ...people], (entry) => (entry.group ? groupRow(entry) : personRow(entry)), paging),
+      h('p.muted', hosts ? `${count(hosts, 'host keeps', 'hosts keep')} an encrypted copy, and cannot read the documents, their titles or your names.` : 'No host keeps a copy, so changes travel only while two members are online together.'));
+  }
+
+  live({ signal, when: aboutAccess, gap: 300, load: () => call('graph', { scope }), draw: (graph) => draw(graph), failed: (error) => fill(body, banner('bad', explain(error))) });
+}

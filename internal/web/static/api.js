@@ -1,0 +1,64 @@
+// Talks to the server that `harborline open` runs.
+
+/** An error with the code and the next step that the server gave. */
+export class Failure extends Error {
+  constructor({ code, message, ...more }) {
+    super(message);
+    Object.assign(this, { code }, more);
+  }
+}
+
+const unreachable = () => new Failure({ code: 'closed', message: 'the web app has stopped', hint: 'run `harborline open` again' });
+const authorization = () => 'Bearer ' + localStorage.getItem('token');
+
+/** Takes the secret out of the address that opened the page. */
+export async function signIn() {
+  const given = new URLSearchParams(location.hash.slice(1));
+  if (!given.has('token') && !given.has('ticket')) return;
+  history.replaceState(null, '', '#/');
+  localStorage.setItem('token', given.get('token') ?? (await call('login', { ticket: given.get('ticket') })).token);
+}
+
+async function open(operation, input, signal) {
+  const request = { method: 'POST', headers: { Authorization: authorization() }, body: JSON.stringify(input), signal };
+  const response = await fetch('/api/' + operation, request).catch(() => Promise.reject(unreachable()));
+  if (!response.ok) throw new Failure((await response.json()).error);
+  return response;
+}
+
+export async function call(operation, input = {}, signal = undefined) {
+  return (await open(operation, input, signal)).json();
+}
+
+/** Calls back with each of the peer's events, until the stream ends. */
+export async function watch(signal, onEvent) {
+  const reader = (await open('events', {}, signal)).body.pipeThrough(new TextDecoderStream()).getReader();
+  for (let rest = '', read; !(read = await reader.read()).done; ) {
+    const lines = (rest + read.value).split('\n');
+    rest = lines.pop();
+    lines.forEach((line) => onEvent(JSON.parse(line)));
+  }
+}
+
+/** Stores a file as a document. Fetch cannot report an upload's progress. */
+export function upload(target, body, onProgress = () => {}) {
+  return new Promise((resolve, reject) => {
+    const request = new XMLHttpRequest();
+    request.open('POST', '/api/upload?' + new URLSearchParams(target));
+    request.setRequestHeader('Authorization', authorization());
+    request.responseType = 'json';
+    request.upload.onprogress = (e) => onProgress(e.loaded / e.total);
+    request.onload = () => (request.status === 200 ? resolve(request.response) : reject(new Failure(request.response.error)));
+    request.onerror = () => reject(new Failure({ code: 'upload', message: 'the file could not be read or sent', hint: 'to add a folder, open it and choose its files' }));
+    request.send(body);
+  });
+}
+
+/** Picks a document in a request. */
+export const ref = ({ scope, resource }) => ({ scope, resource });
+
+/** Returns an address that gives a version's bytes, once. */
+export async function downloadAddress(doc) {
+  const { ticket } = await call('download', { ...ref(doc), path: doc.path, version: doc.version });
+  return '/download/' + ticket;
+}

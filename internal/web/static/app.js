@@ -1,0 +1,77 @@
+// The shell around every page, and the routing between them.
+import { signIn } from './api.js';
+import { banner, empty, fill, h, icon, link } from './dom.js';
+import { documentPage } from './document.js';
+import { resumeDrafts } from './draft.js';
+import { homePage } from './home.js';
+import { peoplePage } from './people.js';
+import { reviewPage } from './review.js';
+import { scopePage } from './scope.js';
+import { searchPage } from './search.js';
+import { sidebar } from './sidebar.js';
+import { follow, fromStore, listen, refresh, sleep, store } from './store.js';
+import { toast, toasts } from './ui.js';
+import { explain } from './words.js';
+
+// A page fills its element, and keeps it current until the signal ends.
+const pages = { '': homePage, in: scopePage, doc: documentPage, people: peoplePage, review: reviewPage, search: searchPage };
+
+const main = h('main', { tabindex: -1 });
+const menu = h('button.plain', { 'aria-label': 'Menu', 'aria-expanded': 'false', onclick: () => showMenu(menu.ariaExpanded !== 'true') }, icon('menu'));
+let visit = new AbortController();
+
+function showMenu(shown) {
+  menu.ariaExpanded = String(shown);
+  document.body.classList.toggle('menu-open', shown);
+}
+
+function route() {
+  const [, name = '', ...args] = location.hash.split('/');
+  const page = h('.page');
+  visit.abort();
+  visit = new AbortController();
+  main.replaceChildren(page);
+  main.scrollTo(0, 0);
+  showMenu(false);
+  if (!document.activeElement.matches('[type=search]')) main.focus();
+  (Object.hasOwn(pages, name) ? pages[name] : homePage)(page, visit.signal, ...args);
+}
+
+function shortcuts(event) {
+  if (event.key === 'Escape') showMenu(false);
+  const typing = event.target.closest?.('input, textarea, select');
+  if (document.querySelector('dialog') || !(event.ctrlKey || event.metaKey ? event.key === 'k' : event.key === '/' && !typing)) return;
+  event.preventDefault();
+  showMenu(true);
+  document.querySelector('[type=search]').focus();
+}
+
+async function start() {
+  await signIn().catch(() => {}); // the refresh says what is wrong
+  addEventListener('hashchange', () => /^#(token|ticket)=/.test(location.hash) && location.reload());
+  resumeDrafts();
+  for (await refresh(); store.failure; await refresh()) {
+    fill(document.body, h('main', empty('Harborline cannot open', explain(store.failure))));
+    await sleep(1000);
+  }
+  const outage = h('.outage', { role: 'alert' });
+  fill(
+    document.body,
+    h('button.skip', { onclick: () => main.focus() }, 'Skip to the page'),
+    h('header.topbar', menu, link('#/', 'Harborline', '.brand')),
+    sidebar(),
+    h('.stage', outage, main),
+    toasts,
+  );
+  fromStore(undefined, () => store.failure && explain(store.failure), (text) => fill(outage, text && banner('bad', text)));
+  listen(undefined, ({ kind, exported }) => kind === 'exported' && toast(`You lost access to a space. Your unsent work is in ${exported}`, { stay: true }));
+  addEventListener('hashchange', route);
+  addEventListener('keydown', shortcuts);
+  // A file dropped outside a list would otherwise replace the app.
+  for (const type of ['dragover', 'drop']) addEventListener(type, (event) => event.dataTransfer.types.includes('Files') && event.preventDefault());
+  document.querySelector('.sidebar').addEventListener('click', (event) => event.target.closest('a') && showMenu(false));
+  route();
+  follow();
+}
+
+start();

@@ -1,0 +1,81 @@
+// The page of one document: its heading, and its text, history or readers.
+import { accessView } from './access.js';
+import { call, ref } from './api.js';
+import { banner, empty, fill, h, link, named } from './dom.js';
+import { hasUnsent } from './draft.js';
+import { editor } from './editor.js';
+import { deleteDocument, download, moveDocument } from './files.js';
+import { historyView } from './history.js';
+import { crumbs, whileLevel } from './scope.js';
+import { aboutDocument, lineage, live, may, scopeOf } from './store.js';
+import { button, tabs } from './ui.js';
+import { isOpaque, viewer } from './viewer.js';
+import { baseName, count, docHref, explain, folderOf, stateChip } from './words.js';
+
+export function documentPage(page, pageSignal, scope, resource, tab = '', version = '') {
+  const at = { scope, resource };
+  page.classList.add('wide');
+  whileLevel(page, pageSignal, scope, (signal) => {
+    const [title, state, actions, notes, body] = [h(''), h('span.standing'), h('.actions'), h(''), h('.content')];
+    fill(page, h('header.heading', title, h('.actions', state, actions)), tabs('Views', [
+      [docHref(at), 'Document', tab === ''],
+      [docHref(at, 'history'), 'History', tab === 'history'],
+      [docHref(at, 'access'), 'Who can see this', tab === 'access'],
+    ]), notes, body);
+
+    let doc;
+    let editing = false;
+    let showing;
+    let shownHeading;
+    const showState = (now) => state.firstChild?.classList.contains(now) || fill(state, stateChip(now));
+    const showFile = () => {
+      editing = false;
+      showState(doc.state);
+      const key = JSON.stringify([doc.version, doc.concurrent]);
+      if (showing !== key) viewer(body, signal, doc);
+      showing = key;
+    };
+
+    function showHeading() {
+      const line = lineage(scopeOf(scope));
+      const key = JSON.stringify([doc.path, doc.deleted, doc.set_aside, doc.damaged, line]);
+      if (shownHeading === key) return;
+      shownHeading = key;
+      const trail = crumbs(line);
+      if (folderOf(doc.path)) trail.append(h('span', named(folderOf(doc.path).slice(0, -1))));
+      fill(title, trail, h('h1', named(baseName(doc.path))));
+      fill(actions, !doc.deleted && [
+        button('Download', () => download(doc)),
+        may('write', scope) && [button('Rename or move', () => moveDocument(doc)), button('Delete', () => deleteDocument(doc))],
+      ]);
+      const toHistory = tab !== 'history' && link(docHref(at, 'history'), 'Open history', '.button');
+      fill(notes,
+        doc.deleted && banner('warn', 'This document was deleted or moved away. An earlier version can be restored.', toHistory),
+        doc.set_aside > 0 && banner('warn', `${count(doc.set_aside, 'version')} arrived after the author was removed. Nothing of that is in the document unless someone accepts it.`, toHistory),
+        doc.damaged && banner('bad', explain({ code: 'damaged' })));
+    }
+
+    live({
+      signal,
+      when: aboutDocument(resource),
+      load: () => call('document', ref(at)),
+      failed: (error) => {
+        if (editing || tab !== '') return; // those views report for themselves
+        fill(body, error.code === 'not_found' ? empty('There is nothing to show yet', 'It has not reached this device, or all its versions wait for review in its history.') : banner('bad', explain(error)));
+        showing = undefined;
+      },
+      draw: (latest) => {
+        doc = latest;
+        if (!scopeOf(scope)) return;
+        showHeading();
+        if (tab !== '') return showState(doc.state);
+        if (editing) return;
+        if (!hasUnsent(resource) && (showing || doc.deleted || isOpaque(doc))) return showFile();
+        editing = true;
+        editor(body, signal, doc, { showState, notText: showFile });
+      },
+    });
+    if (tab === 'history') historyView(body, signal, at, version);
+    if (tab === 'access') accessView(body, signal, scope);
+  });
+}

@@ -1,0 +1,32 @@
+// The first page: what changed lately, or how to begin.
+import { call } from './api.js';
+import { banner, empty, fill, h, link } from './dom.js';
+import { documentRow } from './listing.js';
+import { waiting } from './review.js';
+import { joinSpace, newSpace } from './spaces.js';
+import { aboutScope, fromStore, live, readable, store } from './store.js';
+import { button, copyBox, primary } from './ui.js';
+import { count, explain, place } from './words.js';
+
+export function homePage(page, signal) {
+  const [notice, body] = [h(''), h('')];
+  fill(page, h('header.heading', h('h1', 'Recent')), notice, body);
+  fromStore(signal, waiting, (n) => fill(notice, n > 0 && banner('warn', `${count(n, 'thing waits', 'things wait')} for your review.`, link('#/review', 'Review', '.button'))));
+  const reload = live({
+    signal,
+    when: aboutScope(),
+    gap: 1000,
+    load: async () => [await call('recent'), readable()],
+    failed: (error) => fill(body, banner('bad', explain(error))),
+    draw: ([docs, scopes]) => {
+      if (docs.length) fill(body, h('ul.rows', docs.map((doc) => documentRow(doc, { detail: place(doc.scope) }))));
+      else fill(body, scopes.length ? empty('No documents yet', 'Open a space to write or upload the first one.') : welcome());
+    },
+  });
+  fromStore(signal, readable, reload);
+}
+
+const welcome = () => h('.cards',
+  h('section.card', h('h2', 'Start a space'), h('p', 'A space holds a newsroom’s or a story’s documents. You decide who is in it, and nobody else can read it.'), primary('New space', newSpace, { drawing: 'plus' })),
+  h('section.card', h('h2', 'Join colleagues'), h('p', 'Paste an invitation, or send your card to someone who can share a space with you.'), copyBox('Your card', store.me.card), button('Join with a link', joinSpace)),
+);

@@ -1,0 +1,61 @@
+// Single-use invitations, for colleagues and for outside sources.
+import { call } from './api.js';
+import { fill, h, named } from './dom.js';
+import { aboutAccess, changed, live } from './store.js';
+import { button, copyBox, dialog, field, input, select } from './ui.js';
+import { levels, when } from './words.js';
+
+const states = {
+  open: 'Not used yet',
+  waiting: 'Accepted; completes when the inviter’s device is online',
+  admitted: 'Joined',
+  used: 'Someone else used it first',
+  expired: 'Expired',
+  withdrawn: 'Withdrawn',
+  failed: 'The inviter can no longer share this',
+};
+
+export const expiry = () => field('The link works for', select('expires', [['1h', 'An hour'], ['24h', 'A day'], ['168h', 'A week'], ['720h', '30 days']], '168h'));
+
+export async function showInvitation(invitation, howToUse) {
+  const src = URL.createObjectURL(new Blob([Uint8Array.from(atob(invitation.qr), (c) => c.charCodeAt(0))], { type: 'image/png' }));
+  await dialog({
+    title: 'Send this invitation',
+    body: [
+      h('p', `It lets in whoever uses it first, so send it privately. It expires ${when(invitation.expires)}, and is shown only now. ${howToUse}`),
+      copyBox('Invitation', invitation.link),
+      h('img.qr', { src, alt: 'The invitation as a QR code' }),
+    ],
+  });
+  URL.revokeObjectURL(src);
+}
+
+export async function inviteSource() {
+  const invitation = await dialog({
+    title: 'Invite a source',
+    action: 'Create invitation',
+    body: [
+      h('p', 'This makes a space for you and one outside source. They learn nothing of your other spaces, and your colleagues learn nothing of them.'),
+      field('Name of the space (optional)', input('name', { required: false }), 'The source sees it too. Do not use their name.'),
+      expiry(),
+    ],
+    submit: ({ name, expires }) => call('source', { name, expires, qr: true }),
+  });
+  if (invitation) await showInvitation(invitation, 'The source passes it to “harborline source join”.');
+}
+
+/** Keeps el showing the wanted invitations, or nothing if there are none. */
+export function invitationList(el, signal, wanted) {
+  const row = (i) => h('li.row',
+    h('span.what', h('strong', named(i.name || (i.received ? 'An invitation to you' : i.source ? 'A source' : 'Whoever has the link'))),
+      h('small', [i.scope, levels[i.level], states[i.state], i.state === 'open' && `expires ${when(i.expires)}`].filter(Boolean).join(' · '))),
+    i.state === 'open' && !i.received && button('Withdraw', () => call('withdraw', { id: i.id }).then(changed), { 'data-key': i.id }));
+  live({
+    signal,
+    when: (event) => aboutAccess(event) || event.kind === 'overview',
+    gap: 500,
+    load: async () => (await call('invitations')).filter(wanted),
+    draw: (all) => fill(el, all.length > 0 && [h('h2.section', 'Invitations'), h('ul.rows', all.map(row))]),
+    failed: () => fill(el),
+  });
+}

@@ -1,0 +1,76 @@
+// The documents of a scope, folder by folder.
+import { call } from './api.js';
+import { banner, empty, fill, h, icon, named } from './dom.js';
+import { isProse, newDocument, uploadFiles } from './files.js';
+import { aboutAccess, aboutScope, live, may } from './store.js';
+import { button, paged } from './ui.js';
+import { baseName, capital, count, docHref, explain, size, someone, stateChip, when } from './words.js';
+
+/** The folder last opened in each scope. It stays out of the address, which holds no names. */
+const openFolders = new Map();
+
+export function documentRow(doc, { label = doc.path, detail, extra } = {}) {
+  const flag = (tone, text) => h('span.tag.' + tone, text);
+  return h('li', h('a.row', { href: docHref(doc, ...(doc.deleted ? ['history'] : [])) },
+    icon(isProse(doc.path) ? 'text' : 'file'),
+    h('span.what',
+      h('strong', named(label), doc.set_aside > 0 && flag('warn', 'To review'), doc.concurrent && flag('warn', 'Edited in two places'), doc.damaged && flag('bad', 'Being repaired')),
+      h('small', [detail, when(doc.time), !doc.deleted && size(doc.size)].filter(Boolean).join(' · ')),
+      extra),
+    stateChip(doc.state)));
+}
+
+export function listing(el, signal, scope, deleted) {
+  const writable = may('write', scope) && !deleted;
+  const [trail, rows] = [h('nav.crumbs', { 'aria-label': 'Folder' }), h('')];
+  const folder = () => (deleted ? '' : (openFolders.get(scope) ?? ''));
+  const picker = h('input', { type: 'file', multiple: true, hidden: true, onchange: () => uploadFiles(scope, folder(), [...picker.files]).then(() => (picker.value = '')) });
+  let [docs, names, paging] = [null, {}, {}];
+
+  const enter = (path) => {
+    openFolders.set(scope, path);
+    paging = {};
+    draw();
+    el.querySelector('.rows .row')?.focus();
+  };
+
+  function draw() {
+    if (!docs) return;
+    if (!docs.some((doc) => doc.path.startsWith(folder())) && !deleted) openFolders.delete(scope);
+    const parts = folder().split('/').slice(0, -1);
+    const up = (label, n) => button(named(label), () => enter(parts.slice(0, n).map((part) => part + '/').join('')), { style: '.link' });
+    fill(trail, parts.length > 0 && [up('All documents', 0), parts.map((part, i) => up(part, i + 1))]);
+    const inside = Map.groupBy(docs.filter((doc) => doc.path.startsWith(folder())), (doc) => (deleted ? '' : (doc.path.slice(folder().length).match(/^[^/]*\//)?.[0] ?? '')));
+    const entries = [...[...inside].filter(([name]) => name), ...(inside.get('') ?? [])];
+    const row = (entry) => (Array.isArray(entry)
+      ? folderRow(...entry, () => enter(folder() + entry[0]))
+      : documentRow(entry, { label: deleted ? entry.path : baseName(entry.path), detail: capital(someone(names, entry.author)) }));
+    if (entries.length) fill(rows, paged(h('ul.rows'), entries, row, paging));
+    else if (deleted) fill(rows, empty('Nothing has been deleted', 'A deleted document waits here with its history, and can be restored.'));
+    else fill(rows, empty('No documents yet', writable && 'Write one, or drop files here.'));
+  }
+
+  fill(el, h('.toolbar', trail, writable && h('.actions', picker,
+    button('Upload', () => picker.click(), { drawing: 'up' }),
+    button('New document', () => newDocument(scope, folder()), { drawing: 'plus' }))), rows);
+  if (writable) acceptDrops(el, (files) => uploadFiles(scope, folder(), files));
+
+  const failed = (error) => fill(rows, banner('bad', explain(error)));
+  live({ signal, failed, when: aboutScope(scope), gap: 200, load: () => call('documents', { scope, deleted }), draw: (all) => draw((docs = all.filter((doc) => Boolean(doc.deleted) === deleted))) });
+  live({ signal, failed, when: aboutAccess, load: async () => (await call('graph', { scope })).names, draw: (known) => draw((names = known)) });
+}
+
+function folderRow(name, docs, open) {
+  const unsafe = docs.some((doc) => doc.state === 'local' || doc.state === 'pending');
+  return h('li', button([h('span.what', h('strong', named(name.slice(0, -1))), h('small', count(docs.length, 'document'))), unsafe && stateChip('local')], open, { style: '.row', drawing: 'folder', 'data-key': name }));
+}
+
+function acceptDrops(el, take) {
+  el.classList.add('drop');
+  el.ondragover = (event) => void el.classList.toggle('over', event.dataTransfer.types.includes('Files'));
+  el.ondragleave = () => el.classList.remove('over');
+  el.ondrop = (event) => {
+    el.classList.remove('over');
+    take([...event.dataTransfer.files]);
+  };
+}

@@ -1,0 +1,73 @@
+// Everything that waits for the user's decision.
+import { call } from './api.js';
+import { banner, empty, fill, h, link, named } from './dom.js';
+import { stuckDrafts } from './draft.js';
+import { downloadText } from './files.js';
+import { authorOf } from './history.js';
+import { showJoined } from './spaces.js';
+import { changed, fromStore, rootOf, store } from './store.js';
+import { button, dialog, primary, toast } from './ui.js';
+import { allowance, audience, capital, count, docHref, explain, personName, place } from './words.js';
+
+/** The newest set-aside version of each document. */
+const setAside = () => [...Map.groupBy(store.set_aside, (v) => v.resource).values()].map(([newest]) => newest);
+
+export const waiting = () => store.notices.length + store.late_cuts.length + setAside().length + stuckDrafts().length;
+
+/** The peer's complaints, without those that have a card of their own. */
+const problems = () => [
+  ...store.problems,
+  ...store.spaces.flatMap((s) => [
+    ...(s.problems ?? []).filter((text) => !/set aside|reissue/.test(text)).map((text) => `${s.name || 'A space'}: ${text}`),
+    ...(s.damaged ?? []).map((name) => `${name} is damaged on this device, and a good copy is being fetched`),
+  ]),
+];
+
+const card = (title, text, ...actions) => h('section.card.review', h('', h('h2', title), text), h('.actions', actions));
+
+export function reviewPage(page, signal) {
+  const draw = () => {
+    const cards = [...stuckDrafts().map(draftCard), ...store.late_cuts.map(lateCutCard), ...store.notices.map(noticeCard), ...setAside().map(setAsideCard)];
+    fill(page, h('header.heading', h('h1', 'To review')),
+      cards.length ? cards : empty('Nothing waits for you', 'Invitations from people you do not know, and changes by people who were removed, appear here.'),
+      problems().length > 0 && [h('h2.section', 'Good to know'), problems().map((message) => banner('note', explain({ message })))]);
+  };
+  fromStore(signal, () => [store.notices, store.late_cuts, store.set_aside, stuckDrafts().length, problems()], draw);
+}
+
+function noticeCard({ id, from, from_name, space_name }) {
+  const accept = async () => {
+    const joined = await call('notice/accept', { id });
+    await changed();
+    showJoined(joined);
+  };
+  return card(['An invitation to ', space_name ? named(`“${space_name}”`) : 'a space'],
+    h('p', 'From someone who is not in your contacts', from_name && [' and who calls themselves ', named(`“${from_name}”`)],
+      `. Anyone can claim a name; their key starts with ${from.slice(0, 12)}. Nothing is downloaded unless you accept, and they are not told if you decline.`),
+    button('Decline', () => call('notice/decline', { id }).then(changed)), primary('Accept', accept));
+}
+
+function setAsideCard(version) {
+  return card([named(version.path || 'A locked document'), ' has a change that was set aside'],
+    h('p', named(authorOf(version)), ' wrote it in ', named(place(version.scope)), ', but it arrived after they were removed. It may be honest offline work, so it was kept for you to read.'),
+    link(docHref(version, 'history', version.version), 'Read the change', '.button.primary'));
+}
+
+export function lateCutCard({ space, record, by, grants, names }) {
+  const reissue = async () => {
+    const { skipped } = await call('reissue', { space, cut: record });
+    await changed();
+    toast(skipped?.length ? `${count(skipped.length, 'permission')} can be restored only by an owner.` : 'Access restored.');
+  };
+  return card([named(personName(names, by)), ' removed others after being removed'], [
+    h('p', 'It took effect in ', named(place(rootOf(space)?.scope)), ', and may have been done in spite. Restoring gives back, in your name:'),
+    h('ul', grants.map((grant) => h('li', `${capital(audience(grant, names))} can ${allowance(grant)}`))),
+  ], primary('Restore their access', reissue));
+}
+
+function draftCard(draft) {
+  const discard = () => dialog({ title: 'Discard your text?', body: h('p', 'This tab has the only copy.'), action: 'Discard', danger: true, submit: () => draft.discard() });
+  return card(['Your typing in ', named(draft.doc.path), ' is not saved'],
+    h('p', draft.failure ? explain(draft.failure) : 'Someone deleted the document.', ' The text is only in this tab.'),
+    button('Discard', discard), link(docHref(draft.doc), 'Open', '.button'), primary('Download my text', () => downloadText(draft.doc.path, draft.text)));
+}

@@ -1,0 +1,57 @@
+// The page of a space or a group.
+import { accessView } from './access.js';
+import { empty, fill, h, link, named } from './dom.js';
+import { listing } from './listing.js';
+import { share } from './share.js';
+import { syncDot } from './sidebar.js';
+import { newGroup, renameScope } from './spaces.js';
+import { fromStore, lineage, may, readable, scopeOf, statusOf } from './store.js';
+import { button, primary, tabs } from './ui.js';
+import { count, scopeHref, scopeName, syncWords, when } from './words.js';
+
+export const crumbs = (scopes) => h('nav.crumbs', { 'aria-label': 'Location' }, scopes.map((s) => (may('read', s.scope) ? link(scopeHref(s.scope), named(scopeName(s))) : h('span', named(scopeName(s))))));
+
+/** Shows a view while the user's level on a scope stays the same, and starts it afresh when that changes. */
+export function whileLevel(page, signal, id, view) {
+  let turn = new AbortController();
+  fromStore(signal, () => scopeOf(id)?.level, () => {
+    turn.abort();
+    turn = new AbortController();
+    if (may('read', id)) return view(AbortSignal.any([signal, turn.signal]));
+    const inside = readable().filter((s) => lineage(s).some((above) => above.scope === id));
+    fill(page, inside.length
+      ? empty('You are in a part of this space', h('p.actions', inside.map((s) => link(scopeHref(s.scope), named(scopeName(s)), '.button'))))
+      : empty('You cannot open this', 'Either you were removed, or it has not reached this device yet.', h('p', 'Anything that you typed and could not save is under ', link('#/review', 'To review'), '.')));
+  });
+}
+
+export function scopePage(page, pageSignal, id, tab = '') {
+  whileLevel(page, pageSignal, id, (signal) => {
+    const [heading, sync, body] = [h('header.heading'), h('p.sync'), h('')];
+    fill(page, heading, tabs('Views', [
+      [scopeHref(id), 'Documents', tab === ''],
+      [scopeHref(id, 'access'), 'Who can see this', tab === 'access'],
+      [scopeHref(id, 'deleted'), 'Deleted', tab === 'deleted'],
+    ]), body);
+    const { space } = scopeOf(id);
+    fromStore(signal, () => scopeOf(id) && lineage(scopeOf(id)), (line) => {
+      if (!line) return;
+      const scope = line.at(-1);
+      const admin = may('admin', id) && !scope.public;
+      fill(heading, h('', line.length > 1 && crumbs(line.slice(0, -1)), h('h1', named(scopeName(scope))), sync), h('.actions',
+        admin && button('Rename', () => renameScope(scope)),
+        admin && button('New group', () => newGroup(scope)),
+        !scope.public && primary('Share', () => share(scope), { drawing: 'people' })));
+    });
+    fromStore(signal, () => syncLine(statusOf(space)), ([state, text]) => fill(sync, syncDot(state), text));
+    if (tab === 'access') accessView(body, signal, id);
+    else listing(body, signal, id, tab === 'deleted');
+  });
+}
+
+function syncLine({ state = 'offline', last_sync, unsaved } = {}) {
+  const parts = [syncWords[state]];
+  if (state === 'offline' && last_sync) parts.push(`last up to date ${when(last_sync)}`);
+  if (unsaved && state !== 'in sync') parts.push(`${count(unsaved, 'change')} on this device only`);
+  return [state, parts.join(' · ')];
+}

@@ -1,0 +1,42 @@
+// Search through the documents on this device. The query stays out of the address, and so out of the browser's history.
+import { call } from './api.js';
+import { banner, empty, fill, h, icon, spans } from './dom.js';
+import { documentRow } from './listing.js';
+import { aboutScope, live } from './store.js';
+import { count, explain, place } from './words.js';
+
+const box = h('input', { type: 'search', placeholder: 'Search', 'aria-label': 'Search all documents', 'aria-keyshortcuts': '/', spellcheck: 'false' });
+
+export function searchBox() {
+  const go = () => (location.hash = '#/search');
+  box.oninput = () => matchMedia('(min-width: 761px)').matches && go(); // on a phone the menu covers the results
+  const onsubmit = (event) => {
+    event.preventDefault();
+    document.querySelector('main').focus();
+    if (location.hash === '#/search') dispatchEvent(new Event('hashchange'));
+    else go();
+  };
+  return h('form.search', { role: 'search', autocomplete: 'off', onsubmit }, icon('search'), box);
+}
+
+export function searchPage(page, signal) {
+  const [summary, body] = [h('p.muted', { role: 'status' }, 'Searching…'), h('')];
+  fill(page, h('header.heading', h('', h('h1', 'Search'), summary)), body);
+  const reload = live({
+    signal,
+    when: aboutScope(),
+    gap: 150,
+    load: async () => {
+      const query = box.value.trim();
+      return { query, ...(await call('search', { query }, signal)) };
+    },
+    failed: (error) => fill(body, banner('bad', explain(error))),
+    draw: ({ query, hits, total, skipped }) => {
+      summary.textContent = query && `${count(total, 'document')} for ${query}${total > hits.length ? `; showing ${hits.length}` : ''}`;
+      fill(body, skipped > 0 && banner('warn', `${count(skipped, 'document')} could not be read just now.`), hits.length
+        ? h('ul.rows', hits.map((hit) => documentRow(hit, { detail: place(hit.scope), extra: h('span.snippet', { dir: 'auto' }, spans(hit.snippet)) })))
+        : empty(query ? 'Nothing found' : 'Search everything you can read', 'Search looks at titles, and inside text, Word and OpenDocument files. Put a phrase in quotes. What you look for never leaves this device.'));
+    },
+  });
+  box.addEventListener('input', reload, { signal });
+}

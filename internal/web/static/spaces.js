@@ -1,0 +1,53 @@
+// Making, joining and renaming spaces and groups.
+import { call } from './api.js';
+import { h } from './dom.js';
+import { rootOf } from './store.js';
+import { checkbox, dialog, field, input, pasteBox, toast } from './ui.js';
+import { scopeHref, scopeName } from './words.js';
+
+export async function newSpace() {
+  const made = await dialog({
+    title: 'New space',
+    action: 'Create space',
+    body: [
+      field('Name', input('name'), 'A space is for a newsroom, a desk or one story. Only you can see it until you share it.'),
+      h('details', h('summary', 'Storage'), checkbox('Keep it only on members’ devices', { name: 'no_hosts' },
+        'Normally a few always-on hosts keep an encrypted copy, which they cannot read. Without them, changes travel only while two members are online together.')),
+    ],
+    submit: ({ name, no_hosts }) => call('space', { name, no_hosts: Boolean(no_hosts) }),
+  });
+  if (made) location.hash = scopeHref(rootOf(made.space).scope);
+}
+
+export async function newGroup(parent) {
+  const made = await dialog({
+    title: `New group in ${scopeName(parent)}`,
+    action: 'Create group',
+    body: field('Name', input('name', { pattern: '[^\\/:]+', title: 'A name has no / or :' }),
+      'A group has its own documents and its own members. Being in the space does not open it, but the space’s owners and admins can always read it.'),
+    submit: ({ name }) => call('group', { scope: `${parent.scope}/${name}` }),
+  });
+  if (made) location.hash = scopeHref(made.scope);
+}
+
+export const renameScope = (scope) => dialog({
+  title: `Rename ${scopeName(scope)}`,
+  action: 'Rename',
+  body: field('Name', input('name', { value: scope.name }), 'Everyone in it sees the new name.'),
+  submit: ({ name }) => call('rename', { scope: scope.scope, name }),
+});
+
+export async function joinSpace() {
+  const joined = await dialog({
+    title: 'Join with a link',
+    action: 'Join',
+    body: field('Link', pasteBox('link'), 'Paste the invitation or link that a colleague sent you.'),
+    submit: ({ link }) => call('join', { link }),
+  });
+  if (joined) showJoined(joined);
+}
+
+export function showJoined({ space }) {
+  if (rootOf(space)) location.hash = scopeHref(rootOf(space).scope);
+  else toast('Accepted. The space appears here once the person who invited you is online.');
+}

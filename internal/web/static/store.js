@@ -1,0 +1,138 @@
+// Keeps what all pages share up to date, and redraws pages when the peer reports a change.
+import { call, watch } from './api.js';
+
+const pollEvery = 3000; // connections come and go with no event
+const shortestGap = 60;
+
+/** The server's overview, and `failure` while it cannot be had. */
+export const store = { me: null, scopes: [], spaces: [], problems: [], contacts: [], notices: [], set_aside: [], late_cuts: [], failure: null };
+
+const bus = new EventTarget();
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+const announce = (event) => bus.dispatchEvent(new CustomEvent('change', { detail: event }));
+
+/** Calls back with each event until signal ends. "overview" is a change in the store, and "ready" may stand for any change. */
+export const listen = (signal, onEvent) => bus.addEventListener('change', (e) => onEvent(e.detail), { signal });
+
+const mayBeAnything = ({ kind }) => kind === 'ready' || kind === 'missed';
+const onContent = (event) => ['version', 'document', 'state'].includes(event.kind);
+export const aboutAccess = (event) => mayBeAnything(event) || ['access', 'name', 'scope_lost', 'notice', 'invitation'].includes(event.kind);
+export const aboutScope = (scope) => (event) => aboutAccess(event) || event.kind === 'in_sync' || (onContent(event) && (!scope || event.scope === scope));
+export const aboutDocument = (resource) => (event) => aboutAccess(event) || event.kind === 'in_sync' || event.resource === resource;
+
+/** Returns a function that runs job, never twice at once, and once more if asked meanwhile. */
+function coalesced(job, gap) {
+  let running = false;
+  let again = false;
+  return async () => {
+    again = true;
+    if (running) return;
+    running = true;
+    try {
+      while (again) {
+        again = false;
+        await job();
+        await sleep(gap);
+      }
+    } finally {
+      running = false;
+    }
+  };
+}
+
+/** Loads now and after each wanted event, and draws when the answer differs. Returns the way to load again. */
+export function live({ signal, when, load, draw, failed, gap = shortestGap }) {
+  let shown;
+  const run = coalesced(async () => {
+    if (signal.aborted) return;
+    let value;
+    try {
+      value = await load();
+    } catch (error) {
+      if (signal.aborted || (shown && isOutage(error))) return;
+      shown = null;
+      return failed(error);
+    }
+    const text = JSON.stringify(value);
+    if (signal.aborted || text === shown) return;
+    shown = text;
+    draw(value);
+  }, gap);
+  listen(signal, (event) => when(event) && run());
+  run();
+  return run;
+}
+
+/** Draws from the store now, and whenever the part that pick returns changes. */
+export function fromStore(signal, pick, draw) {
+  let shown;
+  const run = () => {
+    const value = pick();
+    const text = JSON.stringify([value]);
+    if (text === shown) return;
+    shown = text;
+    draw(value);
+  };
+  listen(signal, ({ kind }) => kind === 'overview' && run());
+  run();
+}
+
+/** Reports whether an error is of the whole app, which the shell shows, and not of one page. */
+export const isOutage = ({ code }) => ['closed', 'not_running', 'unauthorized'].includes(code);
+
+let asked = 0;
+let answered = 0;
+
+export async function refresh() {
+  const turn = ++asked;
+  const change = await call('overview').then(
+    (overview) => ({ ...Object.fromEntries(Object.entries(overview).map(([key, value]) => [key, value ?? []])), failure: null }),
+    (failure) => ({ failure }),
+  );
+  if (turn < answered) return;
+  answered = turn;
+  Object.assign(store, change);
+  announce({ kind: 'overview' });
+}
+
+/** After the user's own action: brings the store and every page up to date. */
+export async function changed() {
+  await refresh();
+  announce({ kind: 'missed' });
+}
+
+/** Follows the peer for good. A hidden tab lets go, because a browser allows only six connections to a server. */
+export async function follow() {
+  const refreshSoon = coalesced(refresh, 250);
+  let stream = new AbortController();
+  let wake = () => {};
+  document.addEventListener('visibilitychange', () => (document.hidden ? stream.abort() : wake()));
+  setInterval(() => document.hidden || refreshSoon(), pollEvery);
+  for (;;) {
+    if (document.hidden) await new Promise((resolve) => (wake = resolve));
+    stream = new AbortController();
+    await watch(stream.signal, (event) => {
+      announce(event);
+      if (!onContent(event) || event.kind === 'document') refreshSoon();
+    }).catch(() => {}); // the refresh below reports why
+    if (stream.signal.aborted) continue;
+    refreshSoon();
+    await sleep(1000);
+  }
+}
+
+const ranks = ['none', 'hold', 'read', 'write', 'admin'];
+export const atLeast = (level, wanted) => ranks.indexOf(level) >= ranks.indexOf(wanted);
+export const scopeOf = (id) => store.scopes.find((s) => s.scope === id);
+export const rootOf = (space) => store.scopes.find((s) => s.space === space && !s.parent && !s.public);
+export const statusOf = (space) => store.spaces.find((s) => s.space === space);
+export const may = (wanted, id) => atLeast(scopeOf(id)?.level, wanted);
+
+/** The scopes that the user can open, parents first. */
+export const readable = () => store.scopes.filter((s) => atLeast(s.level, 'read') && !s.public);
+
+/** A scope's ancestors from its space down, and itself. */
+export function lineage(scope) {
+  const parent = scope.public ? rootOf(scope.space) : scopeOf(scope.parent);
+  return parent ? [...lineage(parent), scope] : [scope];
+}

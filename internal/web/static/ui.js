@@ -1,0 +1,106 @@
+// Buttons, dialogs, fields and passing messages.
+import { banner, fill, h, icon } from './dom.js';
+import { changed } from './store.js';
+import { explain } from './words.js';
+
+export const toasts = h('.toasts', { role: 'status' });
+
+/** Shows a message for a while, or with `stay` until the caller removes it. */
+export function toast(content, { stay = false, bad = false } = {}) {
+  const el = h('.toast' + (bad ? '.bad' : ''), content);
+  toasts.append(el);
+  if (!stay) setTimeout(() => el.remove(), bad ? 12000 : 6000);
+  return el;
+}
+
+export const report = (error) => toast(explain(error), { bad: true });
+
+/** A button whose action runs once at a time, and whose failure is shown. */
+export function button(label, action, { style = '', drawing, ...attributes } = {}) {
+  const el = h('button' + style, { type: 'button', ...attributes }, drawing && icon(drawing), label);
+  el.onclick = async () => {
+    if (el.ariaBusy === 'true') return;
+    el.ariaBusy = 'true';
+    try {
+      await action();
+    } catch (error) {
+      report(error);
+    }
+    el.ariaBusy = 'false';
+  };
+  return el;
+}
+
+export const primary = (label, action, more) => button(label, action, { style: '.primary', ...more });
+
+/**
+ * Opens a modal form. `submit` gets its values: if it throws the form shows why, and
+ * if it returns false the form stays open. Resolves to its result, or to nothing if cancelled.
+ */
+export function dialog({ title, body, action, danger, submit = () => true, opened }) {
+  const problem = h('', { role: 'alert' });
+  const confirm = action && h(danger ? 'button.danger' : 'button.primary', action);
+  const cancel = h('button', { type: 'button', onclick: () => el.close() }, action ? 'Cancel' : 'Done');
+  const form = h('form', { autocomplete: 'off' }, h('h2', { id: 'dialog-title' }, title), body, problem, h('.actions', cancel, confirm));
+  const el = h('dialog', { 'aria-labelledby': 'dialog-title' }, form);
+  let result;
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    if (form.ariaBusy === 'true') return;
+    form.ariaBusy = 'true';
+    fill(problem);
+    try {
+      result = (await submit(Object.fromEntries(new FormData(form)))) ?? true;
+      if (result) await changed().then(() => el.close());
+    } catch (error) {
+      if (el.open) fill(problem, banner('bad', explain(error)));
+      else report(error);
+    }
+    form.ariaBusy = 'false';
+  };
+  document.body.append(el);
+  el.showModal();
+  opened?.({ form, confirm });
+  return new Promise((resolve) => {
+    el.onclose = () => {
+      el.remove();
+      resolve(result);
+    };
+  });
+}
+
+export const field = (label, control, help) => h('label.field', h('span', label), control, help && h('small', help));
+
+// Some browsers send whatever they spell-check to their maker.
+export const input = (name, more) => h('input', { name, required: true, spellcheck: 'false', dir: 'auto', ...more });
+export const pasteBox = (name, more) => h('textarea.code', { name, required: true, rows: 3, spellcheck: 'false', ...more });
+
+export const select = (name, options, chosen) => h('select', { name }, options.map(([value, label]) => h('option', { value, selected: value === chosen }, label)));
+
+export const checkbox = (label, attributes, help) => h('label.choice', h('input', { type: 'checkbox', ...attributes }), h('span', label, help && h('small', help)));
+
+/** A card or a link, with a button that copies it. */
+export function copyBox(label, text) {
+  const copy = button('Copy', async () => {
+    await navigator.clipboard.writeText(text);
+    copy.textContent = 'Copied';
+  });
+  return h('.copy', h('input.code', { readonly: true, value: text, 'aria-label': label, onfocus: (e) => e.target.select() }), copy);
+}
+
+export const tabs = (label, items) => h('nav.tabs', { 'aria-label': label }, items.map(([href, text, current]) => h('a', { href, 'aria-current': current && 'page' }, text)));
+
+/** Draws a long list a page at a time. `state.limit` outlives redraws. */
+export function paged(container, items, row, state, step = 100) {
+  const draw = () => {
+    state.limit ??= step;
+    const more = () => {
+      state.limit += step;
+      draw();
+    };
+    const left = items.length - state.limit;
+    fill(container, items.slice(0, state.limit).map(row), left > 0 && h('li.more', button(`Show more (${left.toLocaleString('en')} left)`, more, { 'data-key': 'more' })));
+  };
+  draw();
+  return container;
+}

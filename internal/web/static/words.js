@@ -1,0 +1,74 @@
+// The newsroom's words for the peer's terms, and the app's addresses.
+import { h, icon } from './dom.js';
+import { lineage, scopeOf, store } from './store.js';
+
+export const count = (n, one, many = one + 's') => `${n.toLocaleString('en')} ${n === 1 ? one : many}`;
+export const list = (items, type = 'conjunction') => new Intl.ListFormat('en', { type }).format(items);
+export const baseName = (path) => path.slice(path.lastIndexOf('/') + 1);
+export const folderOf = (path) => path.slice(0, path.lastIndexOf('/') + 1);
+
+export function size(bytes) {
+  const unit = Math.min(3, Math.floor(Math.log10(Math.max(1, bytes)) / 3));
+  return unit ? `${Number((bytes / 1000 ** unit).toPrecision(3))} ${['kB', 'MB', 'GB'][unit - 1]}` : count(bytes, 'byte');
+}
+
+export function when(time) {
+  if (!time) return '';
+  const [date, now] = [new Date(time), new Date()];
+  const clock = date.toLocaleTimeString([], { timeStyle: 'short' });
+  if (date.toDateString() === now.toDateString()) return 'today, ' + clock;
+  const year = date.getFullYear() === now.getFullYear() ? undefined : 'numeric';
+  return date.toLocaleDateString([], { day: 'numeric', month: 'short', year }) + ', ' + clock;
+}
+
+export const scopeName = (scope) => (scope.public ? 'Published' : scope.name || (scope.parent ? 'A closed group' : 'Unnamed space'));
+export const place = (id) => (scopeOf(id) ? lineage(scopeOf(id)).map(scopeName).join(' / ') : 'a space that is no longer here');
+
+export function personName(names, id) {
+  return names?.[id] || store.contacts.find((c) => c.person === id)?.name || `Unnamed person ${id.slice(0, 6)}`;
+}
+
+/** A person's name in a sentence about them. */
+export const someone = (names, id) => (id === store.me.person ? 'you' : personName(names, id));
+export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1);
+
+export const levels = { read: 'Can read', write: 'Can edit', admin: 'Admin' };
+const verbs = { hold: 'store', read: 'read', write: 'edit', admin: 'run' };
+
+export const audience = (grant, names) => (grant.group ? `everyone in ${place(grant.group)}` : someone(names, grant.person));
+export const allowance = (grant) => `${verbs[grant.level]} ${place(grant.scope)}${grant.can_share ? ' and invite others' : ''}`;
+export const grantSentence = (grant, names) => `${capital(someone(names, grant.issuer))} let ${audience(grant, names)} ${allowance(grant)}.`;
+
+const states = {
+  unsent: ['warn', 'Not saved', 'What you typed is only in this tab.'],
+  pending: ['device', 'Saving…', 'Not yet on this device’s disk.'],
+  local: ['device', 'On this device only', 'No one else has it yet. It is sent as soon as there is a connection.'],
+  saved: ['check', 'Saved', 'On this device and at least one other.'],
+  replicated: ['checks', 'Replicated', 'On this device and on the space’s hosts.'],
+};
+
+export const stateHelp = (state) => states[state][2];
+
+export function stateChip(state) {
+  const [drawing, label, help] = states[state];
+  return h('span.state.' + state, { title: help }, icon(drawing), label);
+}
+
+export const syncWords = { 'in sync': 'Up to date', comparing: 'Checking for changes', behind: 'Catching up', offline: 'Offline' };
+
+const plainErrors = {
+  forbidden: 'You do not have permission to do this here. An admin of the space can give it to you.',
+  no_key: 'This is here but still locked. It opens as soon as a colleague who can read it is online.',
+  damaged: 'Part of this is damaged on this device. A good copy is being fetched.',
+  not_running: 'Harborline is not running on this device. Start it with “harborline serve”.',
+};
+
+/** An error's cause and next step, as sentences. */
+export function explain(error) {
+  const sentence = (text) => (text ? capital(text).replace(/`([^`]*)`/g, '“$1”').replace(/\.?$/, '.') : '');
+  return plainErrors[error.code] ?? `${sentence(error.message)} ${sentence(error.hint)}`.trim();
+}
+
+// Addresses hold IDs and never names, because browsers keep them in their history.
+export const scopeHref = (scope, tab = '') => `#/in/${scope}${tab && '/' + tab}`;
+export const docHref = ({ scope, resource }, ...more) => ['#/doc', scope, resource, ...more].join('/');
