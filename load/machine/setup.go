@@ -76,7 +76,13 @@ func (m *machine) setUp(ctx context.Context) error {
 		}
 		m.note("not every peer was current at the start: %v", err) // the other machines will not wait
 	}
-	flushDisks() // or set-up's writes would reach the disk in the middle of the load
+	if len(m.peers) > maxPack {
+		// Thousands of new homes would otherwise reach the disk in the middle of the load.
+		// The flush takes in other programs' writes too, so it is not waited out.
+		flushing, flushed := context.WithTimeout(limited, calmLimit)
+		go func() { flushDisks(); flushed() }()
+		<-flushing.Done()
+	}
 	m.mu.Lock()
 	m.summary.SetUp = time.Since(m.began)
 	m.mu.Unlock()
