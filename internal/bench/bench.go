@@ -21,7 +21,7 @@ type Options struct {
 	Binary string   `type:"existingfile" help:"The build of harborline to drive (default: build this source tree)."`
 	Dir    string   `type:"existingdir" help:"A folder on the disk to measure (default: the temporary folder)."`
 	Seed   uint64   `default:"1" help:"Fixes all content and the schedule."`
-	Parts  []string `default:"load,pair" enum:"load,pair" help:"load: many writers with revocations flowing. pair: cold sync, edits, reconnect and memory of one reader."`
+	Parts  []string `default:"load,pair" enum:"load,pair,folder" help:"load: many writers with revocations flowing. pair: cold sync, edits, reconnect and memory of one reader. folder: cold sync and saves of a synced folder."`
 
 	Duration  time.Duration `default:"10s" group:"load" help:"How long to write."`
 	Rate      float64       `default:"500" group:"load" help:"Writes a second."`
@@ -32,11 +32,14 @@ type Options struct {
 	Blobs int           `default:"20000" group:"pair" help:"Blobs of the cold sync."`
 	Edits int           `default:"500" group:"pair" help:"Edits to time, one at a time."`
 	Idle  time.Duration `default:"5s" group:"pair" help:"How long the reader rests before its memory is read."`
+
+	Files int `default:"20000" group:"folder" help:"Files of the cold sync."`
+	Saves int `default:"100" group:"folder" help:"Edits, and new files, to time."`
 }
 
 // Validate refuses options that would measure nothing.
 func (o Options) Validate() error {
-	if o.Duration <= 0 || !(o.Rate > 0) || !(o.Authority >= 0) || o.Devices < 2 || o.Spaces < 1 || o.Blobs < 1 || o.Edits < 1 {
+	if o.Duration <= 0 || !(o.Rate > 0) || !(o.Authority >= 0) || o.Devices < 2 || o.Spaces < 1 || o.Blobs < 1 || o.Edits < 1 || o.Files < 1 || o.Saves < 1 {
 		return errors.New("--devices must be 2 or more, and the other figures positive")
 	}
 	return nil
@@ -76,6 +79,11 @@ func Run(ctx context.Context, opts Options, step func(string)) (report Report, e
 	if slices.Contains(opts.Parts, "pair") {
 		if report.Pair, err = r.pair(ctx); err != nil {
 			return report, fmt.Errorf("pair: %w", err)
+		}
+	}
+	if slices.Contains(opts.Parts, "folder") {
+		if report.Folder, err = r.folder(ctx); err != nil {
+			return report, fmt.Errorf("folder: %w", err)
 		}
 	}
 	return report, nil

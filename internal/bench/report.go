@@ -10,9 +10,10 @@ import (
 
 // Report holds the figures of the parts that ran.
 type Report struct {
-	Seed uint64      `json:"seed"`
-	Load *LoadReport `json:"load,omitempty"`
-	Pair *PairReport `json:"pair,omitempty"`
+	Seed   uint64        `json:"seed"`
+	Load   *LoadReport   `json:"load,omitempty"`
+	Pair   *PairReport   `json:"pair,omitempty"`
+	Folder *FolderReport `json:"folder,omitempty"`
 }
 
 // LoadReport describes writes under uneven load. Times run from a write's scheduled start.
@@ -83,6 +84,12 @@ func (r Report) String() string {
 		line("one 11 KB edit", "%v", p.Edit)
 		line("unchanged reconnect", "%d bytes", p.ReconnectBytes)
 		line("idle memory", "%.1f MB after the cold sync, %.1f MB after a restart", p.IdleMB, p.RestartedMB)
+	}
+	if f := r.Folder; f != nil {
+		line("folder upload", "%.3f s", f.UploadSeconds)
+		line("folder cold sync", "%.0f files/s (%d files, %.0f MB, %.3f s)", f.FilesPerSecond, f.Files, float64(f.Bytes)/1e6, f.ColdSeconds)
+		line("saved file", "%v", f.Edit)
+		line("new file", "%v", f.NewFile)
 	}
 	return out.String()
 }

@@ -120,7 +120,7 @@ func (f *folder) allow(name string) (n int) {
 	if f.view == nil {
 		return 0
 	}
-	roots := set[key]{f.naming.key(name): {}}
+	roots := set[key]{f.Naming.key(name): {}}
 	for k := range f.index.records[held] {
 		if c := f.changes[k]; c != nil && within(roots, k) {
 			f.allowed.add(k)

@@ -46,7 +46,7 @@ func (f *folder) pushDeletions() error {
 		return err
 	}
 	for _, t := range due {
-		k := f.naming.key(t.name)
+		k := f.Naming.key(t.name)
 		if !absent(t.err) {
 			delete(f.missing, k)
 			f.hint(t.name)

@@ -74,7 +74,9 @@ func TestAFullDiskPausesSyncing(t *testing.T) {
 				return nil
 			})
 			ann.save(files{"a": "one", "b": "2"})
-			bob.awaitFolder("a pause", func(f client.Folder) bool { return f.State == client.FolderPaused && strings.Contains(f.Reason, "full") })
+			bob.awaitFolder("a pause", func(f client.Folder) bool {
+				return f.State == client.FolderPaused && strings.Contains(f.Reason, "full")
+			})
 			bob.awaitFiles(files{"a": "1", "mine": "text"})
 			if failing == folder.OpWrite {
 				bob.save(files{"mine": ""}) // a save that got no further than emptying the file

@@ -233,7 +233,7 @@ func (f *folder) spaceState() replicate.SyncState {
 func (f *folder) emptyView() *view {
 	return &view{
 		changes: map[key]*change{}, missing: map[key]time.Time{}, skipped: map[key]skipped{}, allowed: set[key]{},
-		catalog: newCatalog(f.naming), queued: set[item.ResourceID]{}, conflicts: map[item.ResourceID]*conflict{},
+		catalog: newCatalog(f.Naming), queued: set[item.ResourceID]{}, conflicts: map[item.ResourceID]*conflict{},
 		stuck: map[item.ResourceID]error{}, unread: map[item.ResourceID]error{}, lastNews: time.Now(),
 	}
 }

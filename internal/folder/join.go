@@ -86,11 +86,12 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 				kept, err = j.same(other, next)
 			}
 		}
-		if err != nil {
+		switch {
+		case err != nil:
 			return nil, nil, err
-		} else if kept {
+		case kept:
 			done = append(done, next.Version)
-		} else { // 4
+		default: // 4
 			losers = append(losers, next)
 		}
 	}

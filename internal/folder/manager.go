@@ -88,7 +88,7 @@ func Open(config Config) (*Manager, error) {
 }
 
 func (m *Manager) load(location string, s setting) (*folder, error) {
-	index, err := openIndex(m.Home.Path(IndexDir, s.ID), s.naming)
+	index, err := openIndex(m.Home.Path(IndexDir, s.ID), s.Naming)
 	if err != nil {
 		return nil, err
 	}
@@ -256,7 +256,7 @@ func (m *Manager) claim(location string, s *setting) error {
 		return err
 	}
 	defer d.close()
-	if s.naming, err = m.probe(d.top); err == nil {
+	if s.Naming, err = m.probe(d.top); err == nil {
 		s.Inode, err = d.writeMarker(s.ID)
 	}
 	return err

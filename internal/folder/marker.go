@@ -19,7 +19,7 @@ type setting struct {
 	ID      string            `json:"id"`
 	Space   authority.SpaceID `json:"space"`
 	ScopeID authority.ScopeID `json:"scope"`
-	naming
+	Naming  naming            `json:"naming"`
 	// Inode is the marker's. It changes when the folder is restored from a copy.
 	Inode uint64 `json:"marker_inode"`
 }
@@ -56,7 +56,7 @@ func (f *folder) recogniseFolder() error {
 	}
 	if found, err := f.probe(f.disk.top); err != nil {
 		return cause(err)
-	} else if found != f.naming {
+	} else if found != f.Naming {
 		return errors.New("it is now on a filesystem with other rules for names; use `harborline folder remove` and add it again")
 	}
 	f.dropView()

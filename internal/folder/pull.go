@@ -102,8 +102,8 @@ func (f *folder) plan(resource item.ResourceID) (*removal, *download, error) {
 		return nil, &download{task: task{name: name}, doc: *doc}, nil
 	}
 
-	k := f.naming.key(r.Name)
-	stays := name != "" && f.naming.key(name) == k && !f.naming.respelled(r.Name, name)
+	k := f.Naming.key(r.Name)
+	stays := name != "" && f.Naming.key(name) == k && !f.Naming.respelled(r.Name, name)
 	if _, gone := f.missing[k]; gone || stays && doc.version == r.Version {
 		return nil, nil, nil
 	}
@@ -163,7 +163,7 @@ func (f *folder) isSetAside(resource item.ResourceID, version item.ID) bool {
 // makeWay reports whether a name is free for a download. An unsent file that
 // can never be sent moves to a conflict name.
 func (f *folder) makeWay(name string) (bool, error) {
-	k := f.naming.key(name)
+	k := f.Naming.key(name)
 	c := f.changes[k]
 	switch other := f.index.at(k); {
 	case other != nil:
@@ -221,7 +221,7 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 	// If a crash comes before the records are dropped, the absences must not be read as the user's.
 	for _, j := range batch {
 		if f.index.doubt(j.was); j.to != "" {
-			if k := f.naming.key(j.to); f.index.at(k) != nil || f.changes[k] != nil {
+			if k := f.Naming.key(j.to); f.index.at(k) != nil || f.changes[k] != nil {
 				j.to = ""
 			}
 		}

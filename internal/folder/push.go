@@ -128,7 +128,7 @@ func (f *folder) pairRenames(batch []*upload) {
 			continue
 		}
 		if u.was != nil {
-			u.renamed = f.naming.respelled(u.was.Name, u.name)
+			u.renamed = f.Naming.respelled(u.was.Name, u.name)
 			continue
 		}
 		from, best := byName[loosest.key(u.name)], 0
@@ -142,7 +142,7 @@ func (f *folder) pairRenames(batch []*upload) {
 			continue
 		}
 		taken.add(from)
-		if sure := f.missing[f.naming.key(from.Name)].Add(grace); time.Now().Before(sure) {
+		if sure := f.missing[f.Naming.key(from.Name)].Add(grace); time.Now().Before(sure) {
 			u.change.due, u.err = sure, errLater
 		} else {
 			u.was, u.renamed = from, true
@@ -294,7 +294,7 @@ func (f *folder) pushed(u *upload) {
 	r := record{Name: u.name, Resource: u.resource, Version: u.version, Sum: u.sum, Stamp: u.stamp, Fresh: u.fresh}
 	if u.was != nil {
 		r.Anchor = u.was.Anchor
-		delete(f.missing, f.naming.key(u.was.Name))
+		delete(f.missing, f.Naming.key(u.was.Name))
 	}
 	if u.was == nil || u.was.Sum != u.sum || u.renamed {
 		// The user's own save may not be durable yet either.

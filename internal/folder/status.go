@@ -136,7 +136,7 @@ func (r report) documents() {
 			r.add(client.ProblemClash, name, fmt.Sprintf("its name is %q, which another document or a directory has here; rename one of them", doc.path))
 		case isConflictCopy(name):
 			r.add(client.ProblemConflict, name, "this version could not be merged; take what you need from it, then delete it")
-		case slices.ContainsFunc(r.catalog.alike[loosest.key(name)], func(other *listed) bool { return r.naming.key(other.path) != r.naming.key(name) }):
+		case slices.ContainsFunc(r.catalog.alike[loosest.key(name)], func(other *listed) bool { return r.Naming.key(other.path) != r.Naming.key(name) }):
 			r.add(client.ProblemClash, name, "another name differs from this one only in case or Unicode form, and some systems show one of them under a conflict name; rename one")
 		}
 	}

@@ -36,7 +36,7 @@ func (f *folder) survey(hints set[string]) {
 	s := survey{f, set[key]{}, set[key]{}}
 	roots, trees := set[key]{}, set[key]{}
 	for name := range hints {
-		k := f.naming.key(name)
+		k := f.Naming.key(name)
 		if roots.add(k); k == top || f.index.dirs[k] > 0 || f.watcher.dirs[k] != "" {
 			trees.add(k)
 		}
@@ -52,7 +52,7 @@ func (f *folder) survey(hints set[string]) {
 	} else {
 		byParent := map[string][]string{}
 		for name := range hints {
-			if parent := path.Dir(name); !within(roots, f.naming.key(parent)) {
+			if parent := path.Dir(name); !within(roots, f.Naming.key(parent)) {
 				byParent[parent] = append(byParent[parent], path.Base(name))
 			}
 		}
@@ -89,7 +89,7 @@ func (s survey) lookIn(parent string, bases []string) {
 	in, err := s.disk.open(parent, false)
 	if err == nil {
 		defer in.close()
-		if s.naming != (naming{}) {
+		if s.Naming != (naming{}) {
 			bases, err = s.spell(in, bases)
 		}
 	}
@@ -106,15 +106,15 @@ func (s survey) lookIn(parent string, bases []string) {
 func (s survey) spell(in dir, bases []string) ([]string, error) {
 	wanted := set[key]{}
 	for _, base := range bases {
-		wanted.add(s.naming.key(base))
+		wanted.add(s.Naming.key(base))
 	}
 	all, err := in.list()
-	return slices.DeleteFunc(all, func(base string) bool { return !wanted.has(s.naming.key(base)) }), err
+	return slices.DeleteFunc(all, func(base string) bool { return !wanted.has(s.Naming.key(base)) }), err
 }
 
 func (s survey) walk(in dir) {
 	// The watch comes first, so that no change falls between it and the listing.
-	s.watcher.add(s.naming.key(in.name), in.name)
+	s.watcher.add(s.Naming.key(in.name), in.name)
 	bases, err := in.list()
 	if err != nil {
 		s.failed(in.name, err)
@@ -161,14 +161,14 @@ type skipped struct {
 
 func (s survey) failed(name string, err error) {
 	if !absent(err) {
-		k := s.naming.key(name)
+		k := s.Naming.key(name)
 		s.opaque.add(k)
 		s.skipped[k] = skipped{name, err}
 	}
 }
 
 func (s survey) saw(name string, info fs.FileInfo) {
-	k, now := s.naming.key(name), stampOf(info)
+	k, now := s.Naming.key(name), stampOf(info)
 	s.found.add(k)
 	if _, was := s.missing[k]; was {
 		delete(s.missing, k)
@@ -176,7 +176,7 @@ func (s survey) saw(name string, info fs.FileInfo) {
 	}
 	r, c := s.index.at(k), s.changes[k]
 	switch {
-	case r != nil && r.Stamp == now && !r.Fresh && !r.Doubted && !s.naming.respelled(r.Name, name):
+	case r != nil && r.Stamp == now && !r.Fresh && !r.Doubted && !s.Naming.respelled(r.Name, name):
 		if c != nil {
 			s.settled(k)
 		}
