@@ -18,7 +18,7 @@ type Name struct {
 	Path []string `cbor:"1,keyasint"`
 	// Revision grows with each renaming, so that no clock picks the name.
 	Revision uint64 `cbor:"2,keyasint,omitempty"`
-	// Discreet marks a space that is shared with a source. No device announces its address there.
+	// Discreet marks a space that is shared with a source. No address is announced or dialled there.
 	Discreet bool `cbor:"3,keyasint,omitempty"`
 }
 

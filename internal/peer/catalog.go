@@ -196,6 +196,7 @@ func (p *Peer) lastName(space authority.SpaceID) string {
 
 func (p *Peer) readMembers(space authority.SpaceID) map[identity.DeviceID]note.Member {
 	members := map[identity.DeviceID]note.Member{}
+	discreet := p.nameNote(rootOf(space)).Discreet // dialling an address that a source gave would show it this device's
 	for _, scope := range p.readableScopes(space) {
 		notes, _ := readNotes[note.Member](p, vault.Scope{Space: space, ID: scope}) // those that can be read will do
 		for _, n := range notes {
@@ -203,7 +204,7 @@ func (p *Peer) readMembers(space authority.SpaceID) map[identity.DeviceID]note.M
 			if member.Name == "" {
 				member.Name = nameOrNothing(n.note.Name)
 			}
-			if len(member.Addresses) == 0 && len(n.note.Addresses) <= maxAddresses && allDialable(n.note.Addresses) {
+			if !discreet && len(member.Addresses) == 0 && len(n.note.Addresses) <= maxAddresses && allDialable(n.note.Addresses) {
 				member.Addresses = n.note.Addresses
 			}
 			members[n.author] = member

@@ -1,0 +1,38 @@
+package peer
+
+import (
+	"testing"
+
+	"harborline/client"
+	"harborline/internal/note"
+)
+
+func TestASourcesSpaceHasNoAddressesEvenAfterARenaming(t *testing.T) {
+	check := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir := t.TempDir()
+	check(Init(dir, InitOptions{Name: "reporter", NoSync: true}))
+	p, err := Start(t.Context(), Config{Home: dir, Listen: "127.0.0.1:0"})
+	check(nil, err)
+	defer p.Close()
+	check(p.CreateSpace(t.Context(), client.SpaceRequest{Name: "tips", NoHosts: true}))
+	space := p.node.Spaces()[0]
+	root := rootOf(space)
+	check(nil, p.writeNote(root, p.introduction(root)))
+	if len(p.membersOf(space)[p.device.ID()].Addresses) == 0 {
+		t.Fatal("an ordinary space has no addresses")
+	}
+
+	check(nil, p.writeNote(root, note.Name{Path: []string{"tips"}, Discreet: true}))
+	check(p.Rename(t.Context(), client.RenameRequest{Scope: "tips", Name: "harbour"}))
+	if said := p.introduction(root).Addresses; len(said) > 0 {
+		t.Errorf("this device would announce %v", said)
+	}
+	if heard := p.membersOf(space)[p.device.ID()].Addresses; len(heard) > 0 {
+		t.Errorf("this device would dial %v", heard)
+	}
+}

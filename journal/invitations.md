@@ -1,0 +1,56 @@
+# Invitations, sources and retirement
+
+These choices were made by reasoning about the rules. The losing options were not built, and have no figures.
+
+## Who redeems an invitation
+
+A grant names a person, and an invitation is made before that person is known. It must admit exactly one, with no
+coordinator, and the inviter may be offline.
+
+| Option | Why not, or why |
+|---|---|
+| The link holds a throwaway identity with a shareable grant | Works with the inviter offline. But two holders can each delegate from it, and the rules have no order to pick one. The link would also be a reading key that never expires |
+| Hosts redeem it | They may not grant, hold no keys, and do not agree among themselves |
+| Any of the inviter's devices redeems it | Two that are apart can each admit someone |
+| **The device that made it redeems it** | One file decides. It needs no new kind of record. Completion waits for that device |
+
+The acceptance is a sealed notice in the inviter's mailbox. The device writes the claim, grants, marks the invitation spent,
+and answers, in that order. It keeps only a hash of the secret.
+
+The link carries one device's two keys in place of a card, whose chain grows by 192 bytes with each link. With three
+loopback addresses it measured 473 characters, and its QR code 73 columns.
+
+## Whose clock
+
+The inviter's clock alone would refuse someone who accepted on Monday because the inviter came back after Friday. The
+invitee's clock is no limit at all. The date used is the age that home peers keep for each notice. They used to take that
+age from the sender, and now take it only from each other. A hostile community peer can still backdate, so the device closes
+an invitation for good once it has been attached at two reviews after the expiry.
+
+## Who owns a source's space
+
+If the source made the space, it could send at once with the reporter offline. But an owner cannot be removed, and chooses
+the hosts that the reporter's devices then dial. If the link held a ready-made identity, anyone who saw the link could read
+the conversation. So the reporter owns the space, and the source waits for the reporter's device once.
+
+Three ordinary behaviours would have told the source where the reporter is, and are off in such a space: address hints (given or dialled), the
+granter's device in the link, and making the other side a contact, whose grants are followed to any address.
+
+The first version sent the acceptance again on every `join`, and a waiting source asks every 15 s. That would have filled
+the reporter's mailbox of 1,024 notices in about 4 hours. It now repeats every 6 hours at most.
+
+## Linking
+
+A link made on the old device would take two steps, but it would be a bearer token for a whole identity. The request and
+answer take three, and neither is secret.
+
+A linked device stands below its linker, so losing the first laptop retires the phone too. That is the likeliest loss, so
+`device retire` handles it: the recovery key certifies a new key, the old key enrols it and seals every key to it, and the
+peer restarts on the same store. A fresh recovery would instead have waited for colleagues' keys and dropped unsaved work.
+
+## Retiring in a space that nobody reviewed
+
+A signed retirement ends every grant that it does not keep, and nothing revives one. Signing automatically with an empty
+list would remove a space's staff and hosts. Keeping everything would bless a thief's grants. So such a space gets the
+relayed notice, which locks the device out, and the status asks for a review. It is signed automatically only when it is in
+sync and there is nothing at stake. Only the retiring device is named as an agent, since of two signed records the stricter wins.
