@@ -1,5 +1,5 @@
 // Package bench measures the main job on a cluster of real processes, with
-// encryption, fsync and the gate on. It uses only the API and checks every
+// encryption, fsync and the gate on. It checks every
 // answer: a wrong or missing one fails the run instead of improving a figure.
 package bench
 
@@ -21,7 +21,7 @@ type Options struct {
 	Binary string   `type:"existingfile" help:"The build of harborline to drive (default: build this source tree)."`
 	Dir    string   `type:"existingdir" help:"A folder on the disk to measure (default: the temporary folder)."`
 	Seed   uint64   `default:"1" help:"Fixes all content and the schedule."`
-	Parts  []string `default:"load,pair" enum:"load,pair,folder" help:"load: many writers with revocations flowing. pair: cold sync, edits, reconnect and memory of one reader. folder: cold sync and saves of a synced folder."`
+	Parts  []string `default:"load,pair" enum:"load,pair,folder,rsync,import,host,relay,reconnect,ops" help:"load: many writers with revocations flowing. pair: cold sync, edits, reconnect and memory of one reader. folder: cold sync and saves of a synced folder. rsync: the same blobs as files. import: edits beside a large import and a reader that never reads. host: memory and restart of a full host. relay: one core of a host. reconnect: bytes and round trips with nothing missing. ops: each operation through each interface."`
 
 	Duration  time.Duration `default:"10s" group:"load" help:"How long to write."`
 	Rate      float64       `default:"500" group:"load" help:"Writes a second."`
@@ -29,9 +29,26 @@ type Options struct {
 	Devices   int           `default:"12" group:"load" help:"Members of the largest space."`
 	Spaces    int           `default:"8" group:"load" help:"Spaces; size and traffic fall with rank."`
 
-	Blobs int           `default:"20000" group:"pair" help:"Blobs of the cold sync."`
-	Edits int           `default:"500" group:"pair" help:"Edits to time, one at a time."`
-	Idle  time.Duration `default:"5s" group:"pair" help:"How long the reader rests before its memory is read."`
+	Blobs       int           `default:"20000" group:"pair" help:"Blobs of the cold sync."`
+	Edits       int           `default:"500" group:"pair" help:"Edits to time, one at a time."`
+	Idle        time.Duration `default:"5s" group:"pair" help:"How long the reader rests before its memory is read."`
+	PerDocument int           `default:"30" group:"pair" help:"Blobs in each document of the cold sync."`
+
+	ImportMB int `default:"2000" name:"import-mb" group:"import" help:"The size of the imported file."`
+
+	HostBlobs   int `default:"1500000" group:"host" help:"Blobs that the host holds."`
+	Connections int `default:"2000" group:"host" help:"Devices connected to it."`
+	PerVersion  int `default:"4" group:"host" help:"Blobs in each version, here and in relay."`
+
+	Deliveries float64 `default:"40000" group:"relay" help:"Blob deliveries a second to ask for, over --duration and --spaces."`
+	FanOut     int     `default:"8" group:"relay" help:"Readers of each write."`
+	HostCPU    string  `name:"host-cpu" placeholder:"N" group:"relay" help:"Pin the host to this CPU with taskset."`
+
+	EditorSpaces int `default:"500" group:"reconnect" help:"Spaces of the busy editor."`
+
+	LargeMB   int `default:"1000" name:"large-mb" group:"ops" help:"The size of the largest document."`
+	Documents int `default:"20000" group:"ops" help:"Documents in the large scope."`
+	Versions  int `default:"10000" group:"ops" help:"Versions in the long history."`
 
 	Files int `default:"20000" group:"folder" help:"Files of the cold sync."`
 	Saves int `default:"100" group:"folder" help:"Edits, and new files, to time."`
@@ -39,7 +56,8 @@ type Options struct {
 
 // Validate refuses options that would measure nothing.
 func (o Options) Validate() error {
-	if o.Duration <= 0 || !(o.Rate > 0) || !(o.Authority >= 0) || o.Devices < 2 || o.Spaces < 1 || o.Blobs < 1 || o.Edits < 1 || o.Files < 1 || o.Saves < 1 {
+	if o.Duration <= 0 || !(o.Rate > 0) || !(o.Authority >= 0) || !(o.Deliveries > 0) || o.Devices < 2 ||
+		min(o.Spaces, o.Blobs, o.Edits, o.PerDocument, o.ImportMB, o.HostBlobs, o.Connections, o.PerVersion, o.FanOut, o.EditorSpaces, o.LargeMB, o.Documents, o.Versions, o.Files, o.Saves) < 1 {
 		return errors.New("--devices must be 2 or more, and the other figures positive")
 	}
 	return nil
@@ -86,7 +104,26 @@ func Run(ctx context.Context, opts Options, step func(string)) (report Report, e
 			return report, fmt.Errorf("folder: %w", err)
 		}
 	}
+	for _, name := range opts.Parts {
+		if measure := listedParts()[name]; measure != nil {
+			part := Part{Name: name}
+			if err := measure(r, ctx, &part); err != nil {
+				return report, fmt.Errorf("%s: %w", name, err)
+			}
+			report.Parts = append(report.Parts, part)
+			if err := os.RemoveAll(filepath.Join(r.Dir, name)); err != nil {
+				return report, err
+			}
+		}
+	}
 	return report, nil
+}
+
+// listedParts are those whose result is a list of figures. Each works in a folder of its name.
+func listedParts() map[string]func(run, context.Context, *Part) error {
+	return map[string]func(run, context.Context, *Part) error{
+		"rsync": run.rsync, "import": run.largeImport, "host": run.fullHost, "relay": run.relay, "reconnect": run.reconnects, "ops": run.ops,
+	}
 }
 
 func (r run) cluster(ctx context.Context, name string, devices int) (*cluster.Cluster, error) {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"encoding/binary"
+	"io"
 	"math"
 	"math/rand/v2"
 )
@@ -33,6 +34,9 @@ func (s source) bytes(n int) []byte {
 	_, _ = s.stream.Read(data) // never fails
 	return data
 }
+
+// reader streams n incompressible bytes.
+func (s source) reader(n int64) io.Reader { return io.LimitReader(s.stream, n) }
 
 func (s source) blob() []byte {
 	size := meanBlob * math.Exp(blobSigma*s.NormFloat64()-blobSigma*blobSigma/2)

@@ -50,7 +50,7 @@ func (in *inbox) receive(ctx context.Context) bool {
 	for _, chunk := range event.Chunks {
 		content = append(content, chunk.Data...)
 	}
-	if event.ChunksOmitted {
+	if event.ChunksOmitted && event.Size <= maxBlob { // Anything larger is no edit, and reading it would hold up the rest.
 		// A failure shows up as wrong content, unless this is a guest who has just lost access.
 		content, _ = in.device.Client.ReadAll(ctx, client.Doc{Scope: event.Scope, Resource: event.Resource}, event.Version)
 	}

@@ -7,11 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"os/exec"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,12 +17,9 @@ import (
 )
 
 const (
-	blobsPerDocument = 30
-	editSize         = 11000
+	editSize = 11000
 	// editPause lets the peers fall idle, as they are when a person saves.
 	editPause = 5 * time.Millisecond
-	// settle is how long traffic is still counted after a reconnect reports being in sync.
-	settle = time.Second
 )
 
 // pair is an author and a reader, with the hosts between them.
@@ -73,7 +66,7 @@ func (r run) pair(ctx context.Context) (*PairReport, error) {
 		return nil, fmt.Errorf("after the cold sync: %w", err)
 	}
 	r.step("pair: reconnect")
-	if report.ReconnectBytes, err = p.reconnect(ctx); err != nil {
+	if report.ReconnectBytes, err = restartTraffic(ctx, p.reader); err != nil {
 		return nil, fmt.Errorf("reconnect: %w", err)
 	}
 	if report.RestartedMB, err = p.restingMemory(ctx); err != nil {
@@ -88,16 +81,16 @@ func (r run) pair(ctx context.Context) (*PairReport, error) {
 
 // fill makes the space, and returns when all its documents are on the hosts.
 func (p *pair) fill(ctx context.Context) (err error) {
-	if p.space, err = p.author.Client.CreateSpace(ctx, client.SpaceRequest{Name: "archive"}); err != nil {
+	if p.space, err = p.author.Client.CreateSpace(ctx, client.SpaceRequest{Name: "archive-" + p.reader.Name}); err != nil {
 		return err
 	}
-	p.documents = make([]stored, (p.Blobs+blobsPerDocument-1)/blobsPerDocument)
+	p.documents = make([]stored, (p.Blobs+p.PerDocument-1)/p.PerDocument)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(8)
+	group.SetLimit(max(8, 240/p.PerDocument))
 	for i := range p.documents {
 		group.Go(func() (err error) {
 			doc, data, sum := &p.documents[i], newSource(p.Seed, "archive", i), sha256.New()
-			pieces := make([]client.Piece, min(blobsPerDocument, p.Blobs-i*blobsPerDocument))
+			pieces := make([]client.Piece, min(p.PerDocument, p.Blobs-i*p.PerDocument))
 			for j := range pieces {
 				pieces[j] = client.NewChunk(data.blob())
 				sum.Write(pieces[j].Data)
@@ -198,42 +191,12 @@ func (p *pair) checkDurable(ctx context.Context, c *cluster.Cluster) error {
 	return nil
 }
 
-// reconnect restarts the reader, which misses nothing, and returns its traffic.
-func (p *pair) reconnect(ctx context.Context) (uint64, error) {
-	if err := p.reader.Stop(ctx); err != nil {
-		return 0, err
-	}
-	if err := p.reader.Start(ctx); err != nil {
-		return 0, err
-	}
-	if err := inSync(ctx, p.reader); err != nil {
-		return 0, err
-	}
-	if err := sleep(ctx, settle); err != nil {
-		return 0, err
-	}
-	status, err := p.reader.Client.Status(ctx)
-	return status.BytesSent + status.BytesReceived, err
-}
-
 // restingMemory lets the reader idle, and returns its resident memory in MB.
 func (p *pair) restingMemory(ctx context.Context) (float64, error) {
 	if err := sleep(ctx, p.Idle); err != nil {
 		return 0, err
 	}
-	pid, unit := strconv.Itoa(p.reader.PID), os.Getpagesize()
-	var figure string
-	if statm, err := os.ReadFile("/proc/" + pid + "/statm"); err == nil {
-		figure = strings.Fields(string(statm))[1]
-	} else {
-		out, err := exec.CommandContext(ctx, "ps", "-o", "rss=", "-p", pid).Output()
-		if err != nil {
-			return 0, fmt.Errorf("reading the reader's memory: %w", err)
-		}
-		figure, unit = strings.TrimSpace(string(out)), 1024
-	}
-	n, err := strconv.Atoi(figure)
-	return float64(n*unit) / 1e6, err
+	return residentMB(ctx, p.reader.PID)
 }
 
 // edits replaces one small document again and again, and times each until the reader has read it.

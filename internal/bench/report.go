@@ -14,6 +14,30 @@ type Report struct {
 	Load   *LoadReport   `json:"load,omitempty"`
 	Pair   *PairReport   `json:"pair,omitempty"`
 	Folder *FolderReport `json:"folder,omitempty"`
+	Parts  []Part        `json:"parts,omitempty"`
+}
+
+// Part holds the figures of any other part.
+type Part struct {
+	Name    string   `json:"name"`
+	Figures []Figure `json:"figures"`
+}
+
+// Figure is one measurement.
+type Figure struct {
+	Name  string  `json:"name"`
+	Value float64 `json:"value"`
+	Unit  string  `json:"unit"`
+}
+
+func (p *Part) add(name string, value float64, unit string) {
+	p.Figures = append(p.Figures, Figure{name, value, unit})
+}
+
+func (p *Part) addLatency(name string, l Latency) {
+	p.add(name+", p50", l.P50, "ms")
+	p.add(name+", p99", l.P99, "ms")
+	p.add(name+", max", l.Max, "ms")
 }
 
 // LoadReport describes writes under uneven load. Times run from a write's scheduled start.
@@ -90,6 +114,11 @@ func (r Report) String() string {
 		line("folder cold sync", "%.0f files/s (%d files, %.0f MB, %.3f s)", f.FilesPerSecond, f.Files, float64(f.Bytes)/1e6, f.ColdSeconds)
 		line("saved file", "%v", f.Edit)
 		line("new file", "%v", f.NewFile)
+	}
+	for _, part := range r.Parts {
+		for _, f := range part.Figures {
+			line(part.Name, "%-48s%10.2f %s", f.Name, f.Value, f.Unit)
+		}
 	}
 	return out.String()
 }

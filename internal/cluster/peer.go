@@ -33,6 +33,8 @@ type Peer struct {
 	Address string `json:"address"`
 	// Client stays valid across restarts.
 	Client *client.Client `json:"-"`
+	// Env is added to the environment of each later Start.
+	Env []string `json:"-"`
 
 	opts      Options
 	community bool
@@ -124,6 +126,7 @@ func (p *Peer) Start(ctx context.Context, flags ...string) error {
 	defer log.Close()
 	cmd := exec.Command(p.opts.Binary, append([]string{"--home", p.Home, "serve"}, flags...)...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, processAttributes(p.opts.Detach)
+	cmd.Env = append(os.Environ(), p.Env...)
 	if err := cmd.Start(); err != nil {
 		return err
 	}
