@@ -171,7 +171,11 @@ func (b wholeBody) Read(p []byte) (int, error) {
 // Get opens a version of a document, or the current one if version is empty.
 // The caller closes it.
 func (c *Client) Get(ctx context.Context, doc Doc, version string) (*Content, error) {
-	resp, err := c.open(ctx, request{method: http.MethodGet, path: "/v1/content", query: doc.params("version", version)}) //nolint:bodyclose // the caller closes it
+	return c.content(ctx, request{method: http.MethodGet, path: "/v1/content", query: doc.params("version", version)})
+}
+
+func (c *Client) content(ctx context.Context, r request) (*Content, error) {
+	resp, err := c.open(ctx, r) //nolint:bodyclose // the caller closes it
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/peer"
 )
 
 func documentRoutes() []route {
@@ -39,6 +40,11 @@ func serveContent(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.sendContent(content)
+	return nil
+}
+
+func (c *call) sendContent(content *peer.Content) {
 	header := c.w.Header()
 	// A browser behind the web app must never render a colleague's bytes as a page.
 	header.Set("Content-Type", client.ContentBinary)
@@ -46,5 +52,4 @@ func serveContent(c *call) error {
 	header.Set(client.HeaderResource, content.Resource)
 	header.Set(client.HeaderVersion, content.Version)
 	http.ServeContent(c.w, c.r, "", time.Time{}, content)
-	return nil
 }

@@ -30,6 +30,7 @@ func allRoutes() []route {
 		accessRoutes(),
 		documentRoutes(),
 		writeRoutes(),
+		publishingRoutes(),
 		folderRoutes(),
 		eventRoutes(),
 		operatorRoutes(),

@@ -39,6 +39,9 @@ func Serve(p *peer.Peer) (*Server, error) {
 	}
 	s.start(ctx, socket, &http.Server{Handler: Handler(p), ReadHeaderTimeout: headerTimeout})
 
+	if err := s.startGateway(ctx, p); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
 	if address := p.MetricsAddress(); address != "" {
 		tcp, err := net.Listen("tcp", address)
 		if err != nil {

@@ -40,6 +40,9 @@ type commands struct {
 	Folder   folderCmd   `cmd:"" group:"Documents" help:"Keep a directory in step with a space or group."`
 	Watch    watchCmd    `cmd:"" group:"Documents" help:"Print a line for each event."`
 
+	Publish publishCmd `cmd:"" group:"Publishing" help:"Make a public copy of a document, or withdraw it."`
+	Follow  followCmd  `cmd:"" group:"Publishing" help:"Read anyone's public document, and keep it current."`
+
 	Status   statusCmd   `cmd:"" group:"Upkeep" help:"Show how each space stands, and what is unsaved."`
 	Settings settingsCmd `cmd:"" group:"Upkeep" help:"Show or change settings, such as whom to host for."`
 	Host     hostCmd     `cmd:"" group:"Upkeep" help:"List, add and remove a space's hosts."`

@@ -18,3 +18,6 @@ const (
 	// progressDelay is how long a command runs before it shows progress.
 	progressDelay = 400 * time.Millisecond
 )
+
+// followWatchPause is how often follow --watch asks the hosts for news.
+const followWatchPause = 5 * time.Second

@@ -15,6 +15,7 @@ type serveCmd struct {
 	Advertise string     `placeholder:"ADDR" help:"The address that other peers dial, if it differs."`
 	Peer      []string   `placeholder:"CARD" sep:"none" help:"A community peer to join the network through. Repeatable."`
 	Metrics   string     `placeholder:"ADDR" help:"Where to serve /metrics and /healthz, or \"off\"."`
+	Gateway   string     `placeholder:"ADDR" help:"Where to serve the public documents that this peer hosts over HTTP, or \"off\"."`
 	LogLevel  slog.Level `placeholder:"LEVEL" default:"info" help:"debug, info, warn or error."`
 	unlockFlags
 }
@@ -42,6 +43,7 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 		Advertise:  s.Advertise,
 		Peers:      peers,
 		Metrics:    s.Metrics,
+		Gateway:    s.Gateway,
 		Passphrase: passphrase,
 		Log:        slog.New(slog.NewTextHandler(e.Stderr, &slog.HandlerOptions{Level: s.LogLevel})),
 	}

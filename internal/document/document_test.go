@@ -242,7 +242,7 @@ func TestOutsiderVerifiesWithOnlyTheResourceID(t *testing.T) {
 	}
 	space, publishing := authority.SpaceID(random(7, 32)), seal.Domain{Purpose: seal.ForPublishing}.NewSecret()
 	key, anchor := NewPublicKey(publishing), item.AnchorOf(space, space.Public())
-	content := Publication{&Manifest{Meta{Path: "story.md", Time: time.Now()}, w.Content}, 3}
+	content := Publication{Manifest: &Manifest{Meta{Path: "story.md", Time: time.Now()}, w.Content}, Serial: 3}
 	version := &item.Item{Resource: anchor.Resource(key.Nonce())}
 	version.Body = item.Body{Stamp: item.Stamp{Space: space, Scope: space.Public()}, Kind: item.Version, Nonce: key.Nonce(), Sealed: key.Sign(anchor, content)}
 	version.ID, _ = s.store(w.Last)

@@ -3,6 +3,7 @@ package document
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -46,6 +47,10 @@ type Publication struct {
 	*Manifest
 	// Serial grows with each version, so that a follower can refuse an older one.
 	Serial uint64
+	// ID and Digest are set by VerifyProof. ID is the version as the host names it,
+	// which nothing signs. Digest is the hash of what is signed.
+	ID     item.ID
+	Digest [32]byte
 }
 
 const keyNameSize = 64
@@ -85,7 +90,7 @@ func VerifyProof(resource item.ResourceID, proof []byte) (Publication, error) {
 		return Publication{}, fmt.Errorf("%w: it is not signed by the key that its ID commits to", ErrInvalid)
 	}
 	m, err := parseManifest(body[8:], self, true)
-	return Publication{m, binary.BigEndian.Uint64(body)}, err
+	return Publication{m, binary.BigEndian.Uint64(body), self, sha256.Sum256(body)}, err
 }
 
 // OpenPublic returns what a public version says, checked as an outsider would.

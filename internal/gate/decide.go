@@ -39,6 +39,10 @@ type View struct {
 	// Current is set if the sender has caught up since it started or woke, and
 	// does not know itself to be behind.
 	Current bool
+	// Hosting is set if the sender is a live host, and Latest has the supported
+	// heads of the public document that was asked for. Only a Public needs them.
+	Hosting bool
+	Latest  []item.ID
 }
 
 // Holds reports whether a device may hold a scope. The public scope replicates
@@ -63,11 +67,12 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 //
 // Records and heads need live membership. A former member gets only the cut
 // that removed it and that cut's past, and answers to what it hands over.
-// A stranger gets what it would get about a space that does not exist.
+// A stranger gets what it would get about a space that does not exist, and
+// public documents by a rule of their own.
 func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 	switch m := m.(type) {
 	case *protocol.Hello, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Fetch,
-		*protocol.Absent, *protocol.SetMode, *protocol.Close:
+		*protocol.ReadPublic, *protocol.Absent, *protocol.SetMode, *protocol.Close:
 		return Send // These say nothing about any space.
 
 	case *protocol.Open:
@@ -90,6 +95,8 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return v.item(to, m.Item, m.Flags&protocol.Live != 0)
 	case *protocol.Blob:
 		return v.item(to, m.Item, false)
+	case *protocol.Public:
+		return v.public(m)
 	case *protocol.Compare:
 		return v.shelf(to, m.Shelf)
 	case *protocol.Compared:

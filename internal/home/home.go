@@ -51,6 +51,7 @@ type Settings struct {
 	Listen    string `json:"listen,omitempty"`
 	Advertise string `json:"advertise,omitempty"`
 	Metrics   string `json:"metrics,omitempty"`
+	Gateway   string `json:"gateway,omitempty"`
 	// Peers are the community peers through which to find the network.
 	Peers []Peer `json:"peers,omitempty"`
 	client.Settings

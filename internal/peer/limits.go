@@ -83,3 +83,19 @@ const (
 	recoveryWait = time.Minute
 	keyWait      = 3 * time.Second
 )
+
+// Bounds on publishing and following.
+const (
+	// maxPublicSize is the most that a publisher can make a follower store for one document.
+	maxPublicSize = 4 << 30
+	maxFollowed   = 1000
+	// maxFollowTries bounds the fresh starts when a document changes during its download.
+	maxFollowTries = 3
+	// A follower asks for news after minFollowPause, and then ever less often.
+	minFollowPause = 2 * time.Second
+	maxFollowPause = time.Minute
+	// slowHostGrace is how long the other hosts get once one has answered.
+	slowHostGrace   = 500 * time.Millisecond
+	publicProofWait = 10 * time.Second
+	publicPieceWait = 30 * time.Second
+)

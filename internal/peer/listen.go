@@ -24,6 +24,7 @@ func (c Config) apply(s home.Settings) (home.Settings, error) {
 	}
 	s.Advertise = orOff(c.Advertise, s.Advertise)
 	s.Metrics = orOff(c.Metrics, s.Metrics)
+	s.Gateway = orOff(c.Gateway, s.Gateway)
 	if s.Advertise != "" && !isDialable(s.Advertise) {
 		return s, client.Errorf(client.CodeInvalid, "%q is not an address that others can dial", s.Advertise).
 			WithHint("pass --advertise HOST:PORT")

@@ -37,6 +37,8 @@ type Config struct {
 	// Listen, Advertise and Metrics are remembered for the next start, and
 	// left as they were if empty. A peer listens on a free port by default.
 	Listen, Advertise, Metrics string
+	// Gateway is where to serve public documents over HTTP. It is remembered, and off by default.
+	Gateway string
 	// Peers are the cards or addresses of community peers. They are remembered too.
 	Peers []string
 
@@ -91,6 +93,8 @@ type Peer struct {
 	upkeep   upkeep
 	writing  documentLocks
 	metrics  metrics
+
+	following following
 	// changing makes each change of authority see the one before it.
 	changing sync.Mutex
 
@@ -113,7 +117,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p.upkeep.wake, p.restart = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.ctx, p.stop = context.WithCancel(context.WithoutCancel(ctx))
 	p.closed = sync.OnceValue(p.shutDown)
-	for _, step := range []func() error{p.openHome, p.openStore, p.openFolders, p.openNetwork, ctx.Err} {
+	for _, step := range []func() error{p.openHome, p.openStore, p.openFolders, p.openNetwork, p.startFollowing, ctx.Err} {
 		if err := step(); err != nil {
 			_ = p.Close() // the first failure is the one to report
 			return nil, err

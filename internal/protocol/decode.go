@@ -78,6 +78,10 @@ func (d *decoder) message(t tag) Message {
 		return &Fetch{Request: d.Uint32(), Resource: d.Key(), Blob: d.Key()}
 	case tagBlob:
 		return &Blob{Request: d.Uint32(), Item: d.item(), Data: d.Rest()}
+	case tagReadPublic:
+		return d.readPublic()
+	case tagPublic:
+		return d.public()
 	case tagAbsent:
 		return &Absent{Request: d.Uint32()}
 	}

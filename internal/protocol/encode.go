@@ -32,6 +32,8 @@ const (
 	tagFetch
 	tagBlob
 	tagAbsent
+	tagReadPublic
+	tagPublic
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

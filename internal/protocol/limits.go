@@ -8,6 +8,8 @@ const (
 	MaxRecords = 256
 	// MaxLandmarks bounds the landmarks that go with announced heads.
 	MaxLandmarks = 64
+	// MaxPublicBlobs bounds the blobs in one Public.
+	MaxPublicBlobs = 1024
 	// MaxChain bounds the certificate chain in a Hello, in bytes.
 	MaxChain = 64 << 10
 )

@@ -163,7 +163,7 @@ type Confirm struct {
 	Relay bool
 	// Unhurried means that nobody is waiting, so the receipt is worth no fsync or packet of its own.
 	Unhurried bool
-	IDs   []item.ID
+	IDs       []item.ID
 }
 
 // Copies says where else an item is durable.
@@ -206,5 +206,5 @@ type Blob struct {
 	Data    []byte
 }
 
-// Absent answers a Fetch for a blob that is missing, orphaned or forbidden.
+// Absent answers a Fetch or a ReadPublic for what is missing, orphaned or forbidden.
 type Absent struct{ Request uint32 }

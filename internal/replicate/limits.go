@@ -128,3 +128,13 @@ const (
 	// commitGap is the least time between the starts of two fsyncs, so that a busy peer groups its commits.
 	commitGap = 3 * time.Millisecond
 )
+
+// Bounds on serving public documents to outsiders.
+const (
+	// publicAnswerBytes ends an answer. The last blob may go past it.
+	publicAnswerBytes = 512 << 10
+	// maxPublicReaders bounds the connections that are sent content at a time.
+	maxPublicReaders = 128
+	// maxPublicHeads bounds the concurrent versions that are looked at.
+	maxPublicHeads = 16
+)

@@ -31,6 +31,7 @@ type Link struct {
 	// control and answers wait to be sent on channel 0.
 	control []protocol.Message
 	answers []answer
+	public  *protocol.Public
 	// closing are channels whose Close must go out before the same space is opened again.
 	closing []protocol.Channel
 	// ready are the channels that may have something to send.

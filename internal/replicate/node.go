@@ -88,6 +88,8 @@ type Node struct {
 	events  eventQueue
 	fetches fetches
 	stats   Stats
+	// outsiders are the links that have been sent public content.
+	outsiders []*Link
 
 	nextTick time.Time
 	// timer is Run's. It is set for nextTick.

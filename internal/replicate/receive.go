@@ -71,6 +71,8 @@ func (l *Link) prepare(number protocol.Channel, m protocol.Message) (func() erro
 		return l.prepareItem(number, m)
 	case *protocol.Fetch:
 		return l.prepareFetch(m), nil
+	case *protocol.ReadPublic:
+		return l.prepareReadPublic(m), nil
 	case *protocol.Open:
 		return func() error { return l.onOpen(number, m) }, nil
 	}

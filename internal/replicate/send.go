@@ -171,6 +171,7 @@ func (l *Link) collect() (loads []load) {
 	}
 	l.ready = append(l.ready, served...)
 	l.collectAnswers()
+	l.collectPublic()
 	return loads
 }
 

@@ -88,6 +88,15 @@ func (e *Endpoint) Dial(ctx context.Context, addr string, protocol Protocol, exp
 // DialAnonymously opens a Mesh connection with a key that is used for nothing else. A zero expect
 // accepts whoever answers.
 func (e *Endpoint) DialAnonymously(ctx context.Context, addr string, expect identity.DeviceID) (*Conn, error) {
+	return e.dialWithNewKey(ctx, addr, Mesh, expect)
+}
+
+// DialAsOutsider is DialAnonymously for a Sync connection, on which only public documents can be had.
+func (e *Endpoint) DialAsOutsider(ctx context.Context, addr string, expect identity.DeviceID) (*Conn, error) {
+	return e.dialWithNewKey(ctx, addr, Sync, expect)
+}
+
+func (e *Endpoint) dialWithNewKey(ctx context.Context, addr string, protocol Protocol, expect identity.DeviceID) (*Conn, error) {
 	_, key, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
 		return nil, err
@@ -96,7 +105,7 @@ func (e *Endpoint) DialAnonymously(ctx context.Context, addr string, expect iden
 	if err != nil {
 		return nil, err
 	}
-	config := tlsConfig(cert, Mesh)
+	config := tlsConfig(cert, protocol)
 	if expect != (identity.DeviceID{}) {
 		config.VerifyConnection = pin(expect)
 	}

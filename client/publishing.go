@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// PublishRequest asks for a public copy of a document.
+type PublishRequest struct {
+	Doc Doc `json:"doc"`
+	// Version is the version to copy (default: the current one).
+	Version string `json:"version,omitempty"`
+	// As is the name that everyone sees. The default is the name that it was
+	// published under before, or else the file's name without its folders.
+	As string `json:"as,omitempty"`
+	// Replace takes over the name and link of a public document that came from elsewhere.
+	Replace bool `json:"replace,omitempty"`
+	// Despite publishes even if there are warnings. Without it they hold the document back.
+	Despite bool `json:"despite,omitempty"`
+	DryRun  bool `json:"dry_run,omitempty"`
+	// Wait and Timeout are as in [WriteOptions].
+	Wait    State    `json:"wait,omitempty"`
+	Timeout Duration `json:"timeout,omitempty"`
+}
+
+// Warning is something inside a file that its publisher may not mean to show.
+type Warning struct {
+	// Kind is "author", "location", or "unchecked" for a file that could not be examined.
+	Kind string `json:"kind"`
+	// Field says where in the file it is.
+	Field string `json:"field"`
+	Value string `json:"value"`
+}
+
+// Publication is a public document, as its space sees it.
+type Publication struct {
+	// Link is what anyone can follow. It names the document and the space's hosts.
+	Link     string `json:"link,omitempty"`
+	Resource string `json:"resource,omitempty"`
+	Version  string `json:"version,omitempty"`
+	// Scope is the space's public scope, and Path the public name.
+	Scope string `json:"scope"`
+	Path  string `json:"path"`
+	Size  int64  `json:"size"`
+	State State  `json:"state,omitempty"`
+}
+
+// Published is the result of publishing.
+type Published struct {
+	Publication
+	// Held means that nothing was written: it was a dry run, or there are warnings.
+	Held bool `json:"held,omitempty"`
+	// Update means that the public document existed already.
+	Update bool `json:"update,omitempty"`
+	// From is the version that was examined. Pass it as Version to publish exactly that.
+	From     string    `json:"from"`
+	Warnings []Warning `json:"warnings"`
+}
+
+// Publish makes or updates the public copy of a document, which takes an admin
+// of the space. Check Held in the result. A wait that runs out gives the result
+// and an error of [CodeTimeout].
+func (c *Client) Publish(ctx context.Context, req PublishRequest) (Published, error) {
+	p, err := post[Published](ctx, c, "/v1/publications", req)
+	if err != nil || p.Held {
+		return p, err
+	}
+	return p, WriteOptions{Wait: req.Wait}.Check(p.State)
+}
+
+// Publications lists the public documents of a space, or of all if space is empty.
+func (c *Client) Publications(ctx context.Context, space string) ([]Publication, error) {
+	return get[[]Publication](ctx, c, "/v1/publications", params("space", space))
+}
+
+// WithdrawRequest names a public document, or the document that it was copied from.
+type WithdrawRequest struct {
+	Doc     Doc      `json:"doc"`
+	Wait    State    `json:"wait,omitempty"`
+	Timeout Duration `json:"timeout,omitempty"`
+}
+
+// Withdraw makes hosts stop serving a public document, and followers drop their copies.
+func (c *Client) Withdraw(ctx context.Context, req WithdrawRequest) (Written, error) {
+	w, err := post[Written](ctx, c, "/v1/publications/withdraw", req)
+	if err != nil {
+		return w, err
+	}
+	return w, WriteOptions{Wait: req.Wait}.Check(w.State)
+}
+
+// Followed is this peer's verified copy of someone's public document.
+type Followed struct {
+	Link     string `json:"link"`
+	Resource string `json:"resource"`
+	Version  string `json:"version"`
+	Path     string `json:"path"`
+	Size     int64  `json:"size"`
+	// Time is when it was published, by the publisher's clock.
+	Time time.Time `json:"time,omitzero"`
+	// Withdrawn means that the publisher took it back. The copy is gone.
+	Withdrawn bool `json:"withdrawn,omitempty"`
+	// Stale means that no host confirmed this version at the last attempt.
+	Stale bool `json:"stale,omitempty"`
+}
+
+// FollowRequest names a public document by its link or, once it is followed, by its resource ID or the start of that.
+type FollowRequest struct {
+	Link string `json:"link"`
+}
+
+// Follow fetches a public document now, and keeps the copy current from then on. It takes no membership.
+func (c *Client) Follow(ctx context.Context, link string) (Followed, error) {
+	return post[Followed](ctx, c, "/v1/following", FollowRequest{link})
+}
+
+// Following lists the followed documents, by name.
+func (c *Client) Following(ctx context.Context) ([]Followed, error) {
+	return get[[]Followed](ctx, c, "/v1/following", nil)
+}
+
+// Unfollow forgets a followed document and deletes its copy.
+func (c *Client) Unfollow(ctx context.Context, link string) error {
+	return c.command(ctx, "/v1/following/stop", FollowRequest{link})
+}
+
+// GetFollowed opens the copy of a followed document. The caller closes it.
+func (c *Client) GetFollowed(ctx context.Context, resource string) (*Content, error) {
+	return c.content(ctx, request{method: http.MethodGet, path: "/v1/following/content", query: params("resource", resource)})
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+
+	"harborline/client"
+)
+
+type publishCmd struct {
+	Create   publishCreateCmd   `cmd:"" default:"withargs" help:"Make or update a public copy. The word \"create\" can be left out."`
+	List     publishListCmd     `cmd:"" help:"List public documents, with their links."`
+	Withdraw publishWithdrawCmd `cmd:"" help:"Make hosts stop serving a public document."`
+}
+
+type publishCreateCmd struct {
+	Doc     docArg `arg:"" complete:"doc" help:"SCOPE:PATH."`
+	As      string `placeholder:"NAME" help:"The name that everyone sees (default: the file's, without its folders)."`
+	Version string `placeholder:"V" help:"Publish this version instead of the current one."`
+	Replace bool   `help:"Take over the name and link of a public document that came from elsewhere."`
+	confirmFlags
+	waitFlags
+}
+
+func (p publishCreateCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	req := client.PublishRequest{
+		Doc: p.Doc.Doc, Version: p.Version, As: p.As, Replace: p.Replace, Despite: p.Yes, DryRun: p.DryRun,
+		Wait: p.Wait, Timeout: client.Duration(p.options().Timeout),
+	}
+	publish := func() (client.Published, error) { return c.Publish(ctx, req) }
+	done, err := during(e, "Publishing", publish)
+	if !stands(err) {
+		return err
+	}
+	if len(done.Warnings) > 0 {
+		e.note("Warning: the file itself can tell readers more than its text does.")
+	}
+	for _, w := range done.Warnings {
+		e.note("  %s: %s (%s)", w.Kind, w.Value, w.Field)
+	}
+	if p.DryRun {
+		return e.result(done, func() {
+			e.say("Would %s %s, %s.", cmp.Or(when(done.Update, "update"), "publish"), done.Path, size(done.Size))
+		})
+	}
+	if done.Held {
+		if err := e.confirm(ctx, "Publish it as it is?"); err != nil {
+			return err
+		}
+		req.Version, req.Despite = done.From, true
+		if done, err = during(e, "Publishing", publish); !stands(err) {
+			return err
+		}
+	}
+	return cmp.Or(e.result(done, func() {
+		e.note("%s %s: %s. Anyone can read it with `harborline follow` and this link:",
+			cmp.Or(when(done.Update, "Updated"), "Published"), done.Path, describeState(done.State))
+		e.say("%s", done.Link)
+		e.note("On the gateway of one of the space's hosts it is at /%s", done.Resource)
+	}), err)
+}
+
+type publishListCmd struct {
+	Space string `arg:"" optional:"" complete:"scope" help:"Default: every space."`
+}
+
+func (p publishListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	all, err := c.Publications(ctx, p.Space)
+	if err != nil {
+		return err
+	}
+	return list(e, all, "Nothing is public. `harborline publish DOC` makes a public copy.", func(p client.Publication) []string {
+		return []string{p.Path, size(p.Size), p.Link}
+	})
+}
+
+type publishWithdrawCmd struct {
+	Doc docArg `arg:"" complete:"doc" help:"The document that was published, or SPACE/@public:NAME."`
+	waitFlags
+}
+
+func (p publishWithdrawCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	w, err := c.Withdraw(ctx, client.WithdrawRequest{Doc: p.Doc.Doc, Wait: p.Wait, Timeout: client.Duration(p.options().Timeout)})
+	if !stands(err) {
+		return err
+	}
+	return cmp.Or(e.result(w, func() {
+		e.say("Withdrew %s: %s. Copies that readers saved cannot be taken back.", w.Path, describeState(w.State))
+	}), err)
+}

@@ -1,0 +1,68 @@
+package metadata
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/bep/imagemeta"
+)
+
+func imageFormat(b []byte) (imagemeta.ImageFormat, bool) {
+	at := func(offset int, text string) bool {
+		return len(b) > offset && bytes.HasPrefix(b[offset:], []byte(text))
+	}
+	switch {
+	case at(0, "\xff\xd8\xff"):
+		return imagemeta.JPEG, true
+	case at(0, "\x89PNG"):
+		return imagemeta.PNG, true
+	case at(0, "II*\x00"), at(0, "MM\x00*"): // most cameras' raw files too
+		return imagemeta.TIFF, true
+	case at(0, "RIFF") && at(8, "WEBP"):
+		return imagemeta.WebP, true
+	case at(4, "ftypavi"):
+		return imagemeta.AVIF, true
+	case at(4, "ftyphei"), at(4, "ftypmif1"):
+		return imagemeta.HEIF, true
+	}
+	return 0, false
+}
+
+// image reads EXIF, IPTC and XMP. where says which part of a larger file the image is.
+func (x *examination) image(where string, file []byte) error {
+	format, ok := imageFormat(file)
+	if !ok {
+		return nil
+	}
+	if format == imagemeta.PNG {
+		x.pngText(where, file)
+	}
+	_, err := imagemeta.Decode(imagemeta.Options{
+		R: bytes.NewReader(file), ImageFormat: format, Sources: imagemeta.EXIF | imagemeta.IPTC | imagemeta.XMP, Timeout: maxTime,
+		ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return revealing(tag.Tag) != "" },
+		HandleTag: func(tag imagemeta.TagInfo) error {
+			x.add(revealing(tag.Tag), where+tag.Source.String()+" "+tag.Tag, fmt.Sprint(tag.Value))
+			return x.ctx.Err()
+		},
+		HandleXMP: func(r io.Reader) error { return x.xml(where+"XMP", r) },
+	})
+	return err
+}
+
+// pngText reads PNG's own uncompressed text chunks, which the library passes over.
+func (x *examination) pngText(where string, file []byte) {
+	const signature, framing = 8, 12
+	for rest := file[min(signature, len(file)):]; len(rest) >= framing; {
+		size := binary.BigEndian.Uint32(rest)
+		if int64(size) > int64(len(rest)-framing) {
+			return
+		}
+		key, text, _ := bytes.Cut(rest[8:8+size], []byte{0})
+		if kind := string(rest[4:8]); kind == "tEXt" || kind == "iTXt" && bytes.HasPrefix(text, []byte{0}) {
+			x.add(revealing(string(key)), where+"PNG "+string(key), string(text[bytes.LastIndexByte(text, 0)+1:]))
+		}
+		rest = rest[framing+size:]
+	}
+}

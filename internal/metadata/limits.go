@@ -1,0 +1,15 @@
+package metadata
+
+import "time"
+
+// Files may come from anyone, so every part of the work is bounded.
+const (
+	// maxFile bounds the files that are examined, which are held in memory.
+	maxFile = 256 << 20
+	// maxUnpacked bounds what is decompressed from one file, in all.
+	maxUnpacked = 256 << 20
+	maxTime     = 20 * time.Second
+	maxFindings = 40
+	// maxValue is where a value is cut off, in characters.
+	maxValue = 120
+)

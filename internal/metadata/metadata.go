@@ -1,0 +1,119 @@
+// Package metadata finds the names and places that PDFs, office files and
+// images carry besides what they show.
+package metadata
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+// Kind says what a Finding gives away.
+type Kind string
+
+// The kinds of finding.
+const (
+	Author   Kind = "author"
+	Location Kind = "location"
+	// Unchecked is a file, or a part, of a type that carries metadata and that could not be read.
+	Unchecked Kind = "unchecked"
+)
+
+// Finding is one revealing field.
+type Finding struct {
+	Kind         Kind
+	Field, Value string
+}
+
+// revealing returns what a field of this name gives away, in EXIF, IPTC, XMP or an office file's XML.
+func revealing(name string) Kind {
+	switch strings.ToLower(name) {
+	case "author", "creator", "initial-creator", "lastmodifiedby", "printed-by", "manager", "company", "contributor",
+		"artist", "xpauthor", "ownername", "cameraownername", "copyright", "copyrightnotice", "by-line", "credit",
+		"writer-editor", "captionwriter", "personinimage", "serialnumber", "bodyserialnumber":
+		return Author
+	case "gpslatitude", "gpslongitude", "gpsdestlatitude", "gpsdestlongitude", "gpsareainformation",
+		"city", "sub-location", "sublocation", "location", "province-state":
+		return Location
+	}
+	return ""
+}
+
+// examination collects the findings of one file.
+type examination struct {
+	ctx      context.Context
+	findings []Finding
+	// room is how many more bytes may be decompressed.
+	room int64
+}
+
+// Examine reads a file from its start, and returns what it gives away. The
+// content decides the type, not the name. Other types give no findings.
+func Examine(ctx context.Context, r io.Reader, size int64) []Finding {
+	ctx, cancel := context.WithTimeout(ctx, maxTime)
+	defer cancel()
+	x := &examination{ctx: ctx, room: maxUnpacked}
+	x.attempt("the file", func() error {
+		var file bytes.Buffer
+		if _, err := file.ReadFrom(io.LimitReader(r, 1024)); err != nil {
+			return err
+		}
+		examine := x.examiner(file.Bytes())
+		if examine == nil {
+			return nil
+		}
+		if size > maxFile {
+			return fmt.Errorf("it is larger than %d MiB", maxFile>>20)
+		}
+		file.Grow(int(size))
+		if _, err := file.ReadFrom(io.LimitReader(r, maxFile)); err != nil {
+			return err
+		}
+		return examine(file.Bytes())
+	})
+	return x.findings
+}
+
+func (x *examination) examiner(start []byte) func([]byte) error {
+	has := func(prefix string) bool { return bytes.HasPrefix(start, []byte(prefix)) }
+	switch _, isImage := imageFormat(start); {
+	case isImage:
+		return func(file []byte) error { return x.image("", file) }
+	case has("PK\x03\x04"):
+		return x.office
+	case has("\xd0\xcf\x11\xe0"), has(`{\rtf`):
+		return func([]byte) error { return errors.New("older and password-protected Office formats are not read") }
+	case bytes.Contains(start, []byte("%PDF-")):
+		return x.pdf
+	}
+	return nil
+}
+
+// attempt turns a failure, or a parser's panic on a hostile file, into a finding.
+func (x *examination) attempt(part string, examine func() error) {
+	defer func() {
+		if recover() != nil {
+			x.add(Unchecked, part, "it is malformed")
+		}
+	}()
+	if err := examine(); err != nil {
+		x.add(Unchecked, part, err.Error())
+	}
+}
+
+// add notes a value once. A field of no kind is ignored.
+func (x *examination) add(kind Kind, field, value string) {
+	value = fmt.Sprintf("%.*s", maxValue, strings.Trim(strings.ToValidUTF8(value, "?"), " \t\r\n\x00"))
+	if kind == "" || value == "" || len(x.findings) > maxFindings ||
+		slices.ContainsFunc(x.findings, func(f Finding) bool { return f.Kind == kind && f.Value == value }) {
+		return
+	}
+	if len(x.findings) == maxFindings {
+		kind, field, value = Unchecked, "the file", "there is more than can be listed"
+	}
+	x.findings = append(x.findings, Finding{kind, fmt.Sprintf("%.*s", maxValue, field), value})
+}

@@ -1,0 +1,70 @@
+package metadata
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu"
+	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/model"
+	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/types"
+)
+
+// pdf reads every object: the document's properties, XMP, annotations, signatures and photographs.
+func (x *examination) pdf(file []byte) error {
+	doc, err := pdfcpu.Read(x.ctx, bytes.NewReader(file), model.NewStatelessConfiguration())
+	if err != nil {
+		return err
+	}
+	for _, number := range slices.Sorted(maps.Keys(doc.Table)) {
+		if err := x.ctx.Err(); err != nil {
+			return err
+		}
+		object, err := doc.Dereference(*types.NewIndirectRef(number, 0))
+		if err != nil {
+			return err
+		}
+		switch object := object.(type) {
+		case types.Dict:
+			x.pdfDict(doc, object)
+		case types.StreamDict:
+			x.attempt("a part of the PDF", func() error { return x.pdfStream(object) })
+		}
+	}
+	return nil
+}
+
+func (x *examination) pdfDict(doc *model.Context, dict types.Dict) {
+	field := func(kind Kind, key, name string) {
+		if value, ok := dict.Find(key); ok {
+			if text, err := doc.DereferenceText(value); err == nil {
+				x.add(kind, name, text)
+			}
+		}
+	}
+	has := func(key string) bool { return dict[key] != nil }
+	field(Author, "Author", "PDF Author")
+	field(Author, "Company", "PDF Company")
+	if subtype := dict.Subtype(); has("Rect") && subtype != nil && *subtype != "Widget" {
+		field(Author, "T", "PDF annotation")
+	}
+	if has("ByteRange") {
+		field(Author, "Name", "PDF signature")
+		field(Location, "Location", "PDF signature")
+	}
+}
+
+func (x *examination) pdfStream(stream types.StreamDict) error {
+	switch kind := stream.Type(); {
+	case kind != nil && *kind == "Metadata":
+		if err := stream.Decode(); err != nil {
+			return err
+		}
+		return x.xml("PDF XMP", bytes.NewReader(stream.Content))
+	case kind != nil && *kind == "EmbeddedFile":
+		x.add(Unchecked, "PDF attachment", "the files attached to a PDF are not read")
+	case stream.HasSoleFilterNamed("DCTDecode"):
+		return x.image("PDF photograph: ", stream.Raw)
+	}
+	return nil
+}

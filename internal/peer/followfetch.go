@@ -1,0 +1,194 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/document"
+	"harborline/internal/follow"
+	"harborline/internal/home"
+	"harborline/internal/item"
+	"harborline/internal/wire"
+)
+
+func (p *Peer) copyDir(resource item.ResourceID) string {
+	return p.home.Path(home.StoreDir, "following", resource.String())
+}
+
+func (p *Peer) copyPath(f followed) string {
+	return filepath.Join(p.copyDir(f.Link.Resource), f.Digest)
+}
+
+// refresh brings the copy of a document up to date, or with add makes the first.
+// If no host answers, a copy that exists stays, and is marked stale.
+func (p *Peer) refresh(ctx context.Context, link publicLink, add bool) (followed, error) {
+	unlock, err := p.lockFollowed(ctx, link.Resource)
+	if err != nil {
+		return followed{}, err
+	}
+	defer unlock()
+	old, known := p.following.table.Lookup(link.Resource)
+	if !known && !add {
+		return old, errNotFollowed()
+	}
+	hosts := slices.Clone(link.Hosts)
+	for _, host := range old.Link.Hosts {
+		if len(hosts) < maxLinkHosts && !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	}
+	link.Hosts = hosts
+	now, err := p.fetchPublic(ctx, link, old)
+	for tries := 1; errors.Is(err, follow.ErrChanged) && tries < maxFollowTries; tries++ {
+		now, err = p.fetchPublic(ctx, link, old)
+	}
+	if err != nil {
+		if !known || client.CodeOf(err) == client.CodeTooLarge || errors.As(err, new(*fs.PathError)) {
+			return old, explainFollow(err)
+		}
+		p.following.stale.Store(link.Resource, true)
+		return old, nil
+	}
+	p.following.stale.Delete(link.Resource)
+	if now.Digest == old.Digest && slices.Equal(link.Hosts, old.Link.Hosts) {
+		return old, nil
+	}
+	if err := p.following.table.Put(link.Resource, now); err != nil {
+		return old, err
+	}
+	files, _ := os.ReadDir(p.copyDir(link.Resource)) // what cannot be removed now is removed at the next update
+	for _, file := range files {
+		if file.Name() != now.Digest {
+			_ = os.Remove(filepath.Join(p.copyDir(link.Resource), file.Name()))
+		}
+	}
+	return now, nil
+}
+
+func explainFollow(err error) error {
+	switch {
+	case client.CodeOf(err) != "", errors.As(err, new(*fs.PathError)):
+		return err
+	case errors.Is(err, follow.ErrAbsent):
+		return client.Errorf(client.CodeNotFound, "no host serves that document").
+			WithHint("it may have been withdrawn, or its hosts replaced or just restarted; try again, or ask the publisher for a new link")
+	case errors.Is(err, document.ErrInvalid):
+		return client.Errorf(client.CodeDamaged, "what the hosts sent is not what was published: %v", err).WithHint("ask the publisher for a new link")
+	}
+	return client.Errorf(client.CodeUnavailable, "no host of that document could be read: %v", err).WithHint("check the network, and try again")
+}
+
+// offer is one host's answer.
+type offer struct {
+	conn    *wire.Conn
+	edition *follow.Edition
+	err     error
+}
+
+// fetchPublic asks all the hosts at once, so that no one of them can hide a
+// version, and reads the newest from the first that delivers it.
+func (p *Peer) fetchPublic(ctx context.Context, link publicLink, old followed) (followed, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // closes every connection
+	answers := make(chan offer, len(link.Hosts))
+	for _, host := range link.Hosts {
+		go func() { answers <- p.askHost(ctx, host, link.Resource, old.Version) }()
+	}
+	var (
+		offers  []offer
+		failure error
+		enough  <-chan time.Time
+	)
+	for waiting := len(link.Hosts); waiting > 0; waiting-- {
+		select {
+		case <-enough:
+			waiting = 0
+		case o := <-answers:
+			if o.err == nil && o.edition.Serial < old.Serial {
+				o.err = follow.ErrAbsent
+			}
+			if o.err == nil {
+				offers = append(offers, o)
+				enough = cmp.Or(enough, time.After(slowHostGrace))
+			} else if !errors.Is(failure, follow.ErrAbsent) {
+				failure = o.err
+			}
+		}
+	}
+	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.edition.Serial, a.edition.Serial) })
+	for _, o := range offers {
+		e := o.edition
+		if e.Serial < offers[0].edition.Serial {
+			break
+		}
+		f := followed{
+			Link: link, Version: e.ID, Digest: hex.EncodeToString(e.Digest[:]), Serial: e.Serial,
+			Path: e.Path, Size: e.Size(), Time: e.Time, Withdrawn: e.Deleted,
+		}
+		if failure = p.saveCopy(f, o); failure == nil {
+			return f, nil
+		}
+	}
+	return followed{}, failure
+}
+
+// askHost connects under a key that is used for nothing else, so the host does not learn who reads.
+func (p *Peer) askHost(ctx context.Context, host LinkHost, resource item.ResourceID, have item.ID) (o offer) {
+	o.err = errors.New("its address is not known")
+	listed, _ := p.mesh.Address(host.Key)
+	for _, address := range slices.Compact([]string{listed, host.Address}) {
+		if o.err != nil && address != "" {
+			o.conn, o.err = p.endpoint.DialAsOutsider(ctx, address, host.Key)
+		}
+	}
+	if o.err != nil {
+		return o
+	}
+	conn := o.conn
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if o.err = conn.SetDeadline(time.Now().Add(publicProofWait)); o.err == nil {
+		o.edition, o.err = follow.Ask(conn, resource, have)
+	}
+	return o
+}
+
+// Read gives the host a new deadline for each piece.
+func (o offer) Read(b []byte) (int, error) {
+	if err := o.conn.SetDeadline(time.Now().Add(publicPieceWait)); err != nil {
+		return 0, err
+	}
+	return o.edition.Read(b)
+}
+
+// saveCopy stores a version's content, unless it is here. The file appears only once it is whole.
+func (p *Peer) saveCopy(f followed, content io.Reader) error {
+	if f.Size > maxPublicSize {
+		return errTooLargeToFollow()
+	}
+	if _, err := os.Stat(p.copyPath(f)); err == nil || f.Withdrawn {
+		return nil
+	}
+	dir := p.copyDir(f.Link.Resource)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, "partial"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	if err = cmp.Or(err, file.Sync(), file.Close()); err != nil {
+		_ = os.Remove(file.Name()) // the first error is the one to report
+		return err
+	}
+	return os.Rename(file.Name(), p.copyPath(f))
+}
