@@ -1,0 +1,74 @@
+# The checker
+
+The promises are about what must never happen, among thousands of peers that get killed, on machines that
+cannot talk to a coordinator. The checker had to see every send without slowing the sends, trust the product
+as little as possible, and be shown to notice. It was written apart from the product, by a model that wrote
+none of the product's code. Figures are from a 32-core AMD EPYC machine that other work was also using.
+
+## Judge afterwards, from a log in shared memory
+
+| Option | For | Against |
+|---|---|---|
+| Judge each send inside the peer | No history to store | Puts a second rules engine inside the latency being measured; loses its findings in a kill |
+| A buffered file | Simple | A kill loses the last events, which are the interesting ones |
+| A `write` for each event | Survives a kill | A system call inside the peer's lock, for every record, item and send |
+| **A memory-mapped log for each process** | Survives a kill; 126 ns an event | Unix only |
+
+Only the last was built and measured. An event is 40 bytes and names things by the first 8 bytes of their IDs.
+The bytes of a record or item are logged once a machine, with the help of a table that all processes map. The same
+table remembers which item-and-payload pairs were already hashed and found intact, so a repeated send of a 6 KB
+write costs 0.87 µs. That is about 9% of a core at 100,000 sends a second.
+
+| Run | History | Converging and questioning | Drill | Replay |
+|---|---|---|---|---|
+| peak.json, 0 ms | 468 MB | 13 s | 18 s | 2.3 s |
+| storm.json, 40 ms | not measured | 6.5 s | 29 s | 2.9 s |
+| split.json, 0 ms | 784 MB, 14.8 million events | 13 s | 13 s | 8.1 s |
+
+split.json is slowest because one space has most of the events, and a space is replayed on one goroutine.
+
+## A model that is built differently
+
+The product updates flags as each record arrives. A model built the same way would share its mistakes about
+order, and recomputing from the set at every send would not cope with 30,000 grants. But whether one cut kills
+one grant depends only on those two records and their pasts. So the model computes each grant's killers once for
+the whole machine, and a peer's state is a bitset. One more peer taking in 30,000 grants and their cut costs 0.6 ms.
+
+The model was written from the design text before the product's evaluator existed, then brought in line with
+docs/rules.md in three places: relayed retires, a retire's `keep` not stopping a cascade, and stricter
+well-formedness. The two then agreed on 3,000 random sets of up to 150 records (`go test ./load/check -tangles 3000`).
+
+## Durability is observed
+
+The audit hook offers "durable up to here", and the checker ignores it. It parses entry headers out of the bytes
+that go through the file system, and credits an fsync only with the entries written before it began. The cost is
+a second reader of the store's header layout. The planted bug `store-skips-fsync` is the case that the hook's word would miss.
+
+A cut can land between the gate's decision and the write. The first plan was to have the gate mark each batch, and
+to excuse sends decided under a second earlier. The product closed the gap instead, by ending a forbidden write before
+it reports the cut, so the checker excuses nothing.
+
+## Why there is a drill
+
+Honest peers never ask for what they may not have, and peak.json has no faults, so from histories alone several
+checks would pass on no evidence. The drill makes the cases. Each refusal is paired with a rightful request that
+must succeed: otherwise a mistake in the hand-driven peer would look like a well-guarded host.
+
+## Nothing lost, without listing anything
+
+A machine cannot list its versions in 25 KB, and equal digests everywhere would not notice a write that everyone
+lost. So the author's machine reports the sum of what it wrote, and holders the sum of what they hold. Writes
+that were never confirmed are listed singly, and the merge tries their subsets. The sums are plain additions, which the
+product must not use, because nothing in a run crafts collisions. This has run with three supervisors on one machine's
+loopback addresses; that it can fail is shown only by unit tests.
+
+## What went wrong
+
+- The planted bug that never erases a lost scope passed every check. `blobs` stops listing a scope the moment that it is
+  lost, so the list proved nothing about the disk. The checker now searches the peer's home for an item's signature.
+- The outsider's probe first sent `Open` and `Heads` together, and on a loaded machine the real and the made-up space
+  sometimes drew different replies. The peer answers both with one `Heads` if they arrive before it writes. The replies
+  were not kept, so that cause comes from reading the code. The probe now waits for the first answer, and has not failed since.
+- Two planted bugs (read flowing into groups, a flipped bit in decryption) were too blunt: the run's set-up failed before
+  any check ran. Narrower ones replaced them.
+- The first partition of the drill never healed. That was the load tool: an empty list of sides travelled as JSON `null`.
