@@ -171,12 +171,15 @@ func TestPlacementSpreadsOwnersAndKeepsEachOnFewHosts(t *testing.T) {
 
 func TestHostCount(t *testing.T) {
 	for _, c := range []struct {
-		devices int
-		writes  float64
-		want    int
-	}{{0, 0, 3}, {450, 10, 3}, {501, 0, 4}, {450, 100, 7}, {45000, 0, maxHosts}, {10, math.NaN(), 3}, {10, math.Inf(1), maxHosts}, {-1, 1, 3}} {
-		if got := HostCount(c.devices, c.writes); got != c.want {
-			t.Errorf("HostCount(%d, %v) = %d, want %d", c.devices, c.writes, got, c.want)
+		devices       int
+		writes, bytes float64
+		want          int
+	}{
+		{0, 0, 0, 3}, {450, 10, 1e4, 3}, {501, 0, 0, 4}, {450, 100, 0, 7}, {450, 1, 1e5, 10}, {45000, 0, 0, maxHosts},
+		{10, math.NaN(), 0, 3}, {10, math.Inf(1), 0, maxHosts}, {-1, 1, 1, 3},
+	} {
+		if got := HostCount(c.devices, Traffic{c.writes, c.bytes}); got != c.want {
+			t.Errorf("HostCount(%d, %v, %v) = %d, want %d", c.devices, c.writes, c.bytes, got, c.want)
 		}
 	}
 }

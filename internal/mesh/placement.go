@@ -15,21 +15,25 @@ var ErrNoHosts = errors.New("no community peer agreed to host the space")
 
 const (
 	minHosts = 3
-	maxHosts = 16
+	maxHosts = 32
 	// One space should ask no more than this of a host, which has others to serve.
 	devicesPerHost    = 500
 	deliveriesPerHost = 10000
+	bytesPerHost      = 50e6 / 8 // a second
 	// ownerPool is how many hosts share the spaces of one owner.
 	ownerPool = 6
 	// spareHosts is how many more than were wanted are asked before giving up.
 	spareHosts = 16
 )
 
+// Traffic is what is written to a space in a second.
+type Traffic struct{ Writes, Bytes float64 }
+
 // HostCount returns how many hosts a space should have: enough to carry its audience and its
 // traffic with two of them down.
-func HostCount(devices int, writesPerSecond float64) int {
+func HostCount(devices int, traffic Traffic) int {
 	audience := float64(devices)
-	needed := math.Ceil(max(audience/devicesPerHost, audience*writesPerSecond/deliveriesPerHost))
+	needed := math.Ceil(max(audience/devicesPerHost, audience*traffic.Writes/deliveriesPerHost, audience*traffic.Bytes/bytesPerHost))
 	if !(needed > 1) { // also catches NaN
 		return minHosts
 	}

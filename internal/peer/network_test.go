@@ -203,7 +203,7 @@ func TestHostsAreFoundLaterAndGrowWithTheAudience(t *testing.T) {
 	until(t, "three hosts", func() bool { return len(must(ana.Hosts(ctx, "desk"))(t)) == 3 })
 
 	const devicesEach = 50
-	for audience := 0; mesh.HostCount(audience, 0) == 3; audience += devicesEach {
+	for audience := 0; mesh.HostCount(audience, mesh.Traffic{}) == 3; audience += devicesEach {
 		person := identity.NewRecovery()
 		card := identity.Card{Person: person.Person()}
 		for range devicesEach {

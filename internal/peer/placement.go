@@ -42,6 +42,9 @@ type placement struct {
 // placementHistory is what the last review saw of a space.
 type placementHistory struct {
 	writes uint64
+	bytes  int64
+	// growth is in bytes a second since the review before.
+	growth float64
 	// uselessFor says for how long a host has been dead, unwilling or full at every review.
 	uselessFor map[identity.DeviceID]time.Duration
 }
@@ -62,10 +65,12 @@ func (pl *placement) review(ctx context.Context) {
 		}
 		status, _ := p.node.SpaceStatus(space)
 		last, seen := before[space]
-		history := placementHistory{writes: status.Writes, uselessFor: map[identity.DeviceID]time.Duration{}}
-		var rate float64
+		history := placementHistory{writes: status.Writes, bytes: status.Bytes, uselessFor: map[identity.DeviceID]time.Duration{}}
+		var traffic mesh.Traffic
 		if seen {
-			rate = float64(status.Writes-last.writes) / elapsed.Seconds()
+			history.growth = float64(status.Bytes-last.bytes) / elapsed.Seconds()
+			// Growth counts only if it lasts, because one import should not add hosts for good.
+			traffic = mesh.Traffic{Writes: float64(status.Writes-last.writes) / elapsed.Seconds(), Bytes: min(history.growth, last.growth)}
 		}
 		var dead []identity.DeviceID
 		for _, host := range status.Peers {
@@ -84,7 +89,7 @@ func (pl *placement) review(ctx context.Context) {
 		}
 		pl.spaces[space] = history
 		if status.State != replicate.Behind {
-			p.logFailure("placing a space", p.place(ctx, space, rate, dead))
+			p.logFailure("placing a space", p.place(ctx, space, traffic, dead))
 		}
 	}
 }
@@ -145,7 +150,7 @@ func (p *Peer) downFor(device identity.DeviceID) time.Duration {
 // place adds the hosts that a space lacks, and dismisses dead ones only as far
 // as others have taken their place. A dismissed host keeps its copy until live
 // holders confirm theirs, so even a wrong verdict loses nothing.
-func (p *Peer) place(ctx context.Context, space authority.SpaceID, writesPerSecond float64, dead []identity.DeviceID) error {
+func (p *Peer) place(ctx context.Context, space authority.SpaceID, traffic mesh.Traffic, dead []identity.DeviceID) error {
 	var (
 		owners       []identity.PersonID
 		hosts, tried []identity.DeviceID
@@ -153,7 +158,7 @@ func (p *Peer) place(ctx context.Context, space authority.SpaceID, writesPerSeco
 	)
 	if err := p.node.Graph(space, func(g *authority.Graph) {
 		owners, hosts, tried = g.Owners(), g.Hosts(), slices.Concat(g.Hosts(), g.FormerHosts())
-		wanted = mesh.HostCount(len(g.Members())-len(hosts), writesPerSecond)
+		wanted = mesh.HostCount(len(g.Members())-len(hosts), traffic)
 	}); err != nil {
 		return err
 	}

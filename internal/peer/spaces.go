@@ -50,7 +50,7 @@ func (p *Peer) createSpace(ctx context.Context, req client.SpaceRequest, discree
 	}
 	space, byHand := genesis.Space(), req.NoHosts || len(hosts) > 0
 	if !byHand {
-		hosts = p.findHosts(ctx, space, genesis.Owners(), mesh.HostCount(1, 0), nil)
+		hosts = p.findHosts(ctx, space, genesis.Owners(), mesh.HostCount(1, mesh.Traffic{}), nil)
 	}
 	if discreet && len(hosts) == 0 {
 		return client.Space{}, client.Errorf(client.CodeUnavailable, "no community peer has agreed to host the space, and a source talks only to hosts").

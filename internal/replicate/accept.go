@@ -51,6 +51,18 @@ func (n *Node) Publish(it *item.Item, blobs []byte, bulk bool) error {
 	return s.publish(it, blobs, bulk)
 }
 
+// Import is Publish for an item by any author, for filling a store in bulk. The
+// caller has checked its signature and its blobs.
+func (n *Node) Import(it *item.Item, blobs []byte) error {
+	n.lock()
+	defer n.unlock()
+	s, err := n.known(it.Space)
+	if err != nil {
+		return err
+	}
+	return s.publish(it, blobs, true)
+}
+
 func (s *space) publish(it *item.Item, blobs []byte, bulk bool) error {
 	if sc := s.byScope[it.Scope]; sc == nil || !sc.held {
 		return ErrForbidden

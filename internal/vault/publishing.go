@@ -111,6 +111,20 @@ func (s *scope) sendPublishing(secret *seal.Secret, to []identity.EncryptionKey,
 	return nil
 }
 
+// AdoptPublishing gives the space's admins a publishing secret that was made
+// elsewhere, so that they can edit the public documents that it signed.
+func (v *Vault) AdoptPublishing(space authority.SpaceID, secret *seal.Secret) error {
+	root, err := v.scope(Scope{space, space.Root()})
+	if err != nil {
+		return err
+	}
+	admins, _, err := root.admins()
+	if err != nil {
+		return err
+	}
+	return root.sendPublishing(secret, admins.keys, true)
+}
+
 // sharePublishing seals each secret that this device has to the admins who lack it.
 func (s *scope) sharePublishing() error {
 	if !s.isRoot() || !s.isAdmin(s.v.me) {

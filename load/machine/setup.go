@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -17,16 +18,20 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline/client"
+	"harborline/internal/item"
 	"harborline/load/check"
 	"harborline/load/link"
 	"harborline/load/plan"
+	"harborline/load/preload"
 	"harborline/load/worker"
 	"harborline/load/workload"
 )
 
-// setUp starts every peer and makes it current. Each imports the records of its
-// spaces. Owners write the documents, and the product spreads them, so that no
-// two machines have to make the same ciphertext.
+// loadsInBulk reports whether the stores are filled before the peers start. On one
+// machine peers import their records, owners write the documents, and the product spreads them.
+func (m *machine) loadsInBulk() bool { return len(m.Hosts) > 1 }
+
+// setUp starts every peer and makes it current.
 func (m *machine) setUp(ctx context.Context) error {
 	deadline := time.Now().Add(setUpLimit)
 	if !m.Start.IsZero() {
@@ -40,6 +45,14 @@ func (m *machine) setUp(ctx context.Context) error {
 		usage.Processes++
 	}
 	m.say("%s, seed %d: starting %d of %d peers in %d processes", m.Workload.Name, m.Workload.Seed, len(m.peers), len(m.plan.Peers), len(m.packs))
+	var versions map[plan.WriteID]*item.Item
+	if m.loadsInBulk() {
+		var err error
+		if versions, err = m.fillStores(limited); err != nil {
+			return fmt.Errorf("fill the stores in time (allow more before --start): %w", err)
+		}
+		m.say("the stores are filled")
+	}
 	for _, role := range []workload.Role{workload.Community, workload.Device} {
 		packs := slices.DeleteFunc(slices.Clone(m.packs), func(p *pack) bool { return p.role != role })
 		for _, p := range packs {
@@ -57,15 +70,17 @@ func (m *machine) setUp(ctx context.Context) error {
 		clients[id] = client.New(m.dirs.Home(id))
 		defer clients[id].Close()
 	}
-	m.say("importing authority records")
-	if err := m.importRecords(limited, clients); err != nil {
-		return fmt.Errorf("set up the spaces: %w", err)
+	if !m.loadsInBulk() {
+		m.say("importing authority records")
+		if err := m.importRecords(limited, clients); err != nil {
+			return fmt.Errorf("set up the spaces: %w", err)
+		}
 	}
 	m.say("naming scopes and writing the preloaded documents")
 	if err := m.nameScopes(limited, clients); err != nil {
 		return fmt.Errorf("name the spaces: %w", err)
 	}
-	drafts, err := m.preload(limited, clients)
+	drafts, err := m.preload(limited, clients, versions)
 	if err != nil {
 		return fmt.Errorf("preload the documents: %w", err)
 	}
@@ -258,8 +273,25 @@ func (m *machine) nameScopes(ctx context.Context, clients map[plan.PeerID]*clien
 	})
 }
 
-// preload has each local owner write its documents, and returns them by author.
-func (m *machine) preload(ctx context.Context, clients map[plan.PeerID]*client.Client) (map[plan.PeerID][]*worker.Draft, error) {
+// fillStores makes the peers' homes, with all their records and documents.
+func (m *machine) fillStores(ctx context.Context) (map[plan.WriteID]*item.Item, error) {
+	spaces, err := m.spacesAtStart(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var peers []preload.Peer
+	for _, id := range m.peers {
+		if _, err := worker.MakeHome(m.dirs.Home(id), m.plan.Keys, id, m.plan.Peers[id].Person, true); err != nil {
+			return nil, err
+		}
+		peers = append(peers, preload.Peer{ID: id, Home: m.dirs.Home(id), Spaces: spaces[id]})
+	}
+	defer debug.FreeOSMemory()
+	return preload.Load(ctx, m.plan, m.journal, peers)
+}
+
+// preload has each local owner write those of its documents that are not yet loaded, and returns all by author.
+func (m *machine) preload(ctx context.Context, clients map[plan.PeerID]*client.Client, loaded map[plan.WriteID]*item.Item) (map[plan.PeerID][]*worker.Draft, error) {
 	writer := worker.NewWriter(m.plan, m.journal)
 	var writes []plan.WriteID
 	for id, w := range m.plan.Writes {
@@ -276,7 +308,12 @@ func (m *machine) preload(ctx context.Context, clients map[plan.PeerID]*client.C
 			return err
 		}
 		defer clients[author].Close()
-		if err := draft.Commit(ctx, clients[author], client.Local, stallLimit); err != nil {
+		if version := loaded[id]; version != nil {
+			err = draft.Loaded(version)
+		} else {
+			err = draft.Commit(ctx, clients[author], client.Local, stallLimit)
+		}
+		if err != nil {
 			return fmt.Errorf("peer %d: %w", author, err)
 		}
 		mu.Lock()

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"sync"
 
 	"harborline/internal/identity"
@@ -83,7 +84,9 @@ func (p *Plan) Hosts(id SpaceID) []PeerID {
 		}
 		space := p.Spaces[id]
 		ranked := mesh.RankHosts(entries, p.Keys.Person(space.Owner).Person(), derive(w.Seed, "space", int(id)))
-		hosts := make([]PeerID, min(mesh.HostCount(space.Size*w.Devices/w.People, space.WritesPerSecond), len(ranked)))
+		meanBlob := min(w.BlobBytes.Median*math.Exp(w.BlobBytes.Sigma*w.BlobBytes.Sigma/2), float64(w.BlobBytes.Max))
+		traffic := mesh.Traffic{Writes: space.WritesPerSecond, Bytes: space.WritesPerSecond * float64(w.Writes.BlobsPerWrite) * meanBlob}
+		hosts := make([]PeerID, min(mesh.HostCount(space.Size*w.Devices/w.People, traffic), len(ranked)))
 		for i := range hosts {
 			hosts[i] = directory[ranked[i].Key]
 		}

@@ -14,6 +14,11 @@ func derive(seed int64, purpose string, index int) [32]byte {
 	return sha256.Sum256(fmt.Appendf(nil, "harborline-load/%d/%s/%d", seed, purpose, index))
 }
 
+// Seed returns 32 bytes that depend only on the plan's seed, a purpose and an index.
+func (p *Plan) Seed(purpose string, index int) [32]byte {
+	return derive(p.Workload.Seed, purpose, index)
+}
+
 // random returns a generator of its own for each purpose, so that changing one
 // part of a workload leaves the draws of the others alone.
 func (p *Plan) random(purpose string, index int) *rand.Rand {

@@ -54,6 +54,12 @@ func (f *Founding) add(err error, records ...*authority.Record) {
 // Space returns the space's real ID.
 func (f *Founding) Space() authority.SpaceID { return f.graph.Space() }
 
+// Graph returns the records that have been built so far.
+func (f *Founding) Graph() *authority.Graph { return f.graph }
+
+// ScopeID returns a scope's real ID.
+func (f *Founding) ScopeID(id ScopeID) authority.ScopeID { return f.scopes[id] }
+
 // Scope returns the name by which any peer of the space knows a scope.
 func (f *Founding) Scope(id ScopeID) string {
 	switch space := f.plan.Spaces[f.id]; id {

@@ -61,7 +61,7 @@ func (w *worker) newMember(id plan.PeerID) *member {
 		return m
 	}
 	m.person, m.sessions = w.plan.Peers[id].Person, w.plan.Peers[id].Sessions
-	if w.began != plan.SetUp {
+	if w.began != plan.SetUp || w.Preloaded {
 		return m
 	}
 	m.lacks = map[plan.WriteID]bool{}
@@ -146,7 +146,7 @@ func (m *member) run(ctx context.Context) (err error) {
 			err = fmt.Errorf("start peer %d: %w", m.id, err)
 		}
 	}()
-	fresh, err := m.makeHome()
+	fresh, err := MakeHome(m.Home(m.id), m.keys, m.id, m.person, m.Crashes)
 	if err != nil {
 		return err
 	}
@@ -182,18 +182,18 @@ func (m *member) run(ctx context.Context) (err error) {
 	return nil
 }
 
-func (m *member) makeHome() (made bool, err error) {
-	home := m.Home(m.id)
+// MakeHome makes a peer's home unless it has one. Its person is None for a community peer.
+func MakeHome(home string, keys *plan.Keys, id plan.PeerID, person plan.PersonID, durable bool) (made bool, err error) {
 	if _, err := os.Stat(home); !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	name := fmt.Sprintf("%s-%d", check.Marker, m.person)
-	if m.plan == nil {
-		name = fmt.Sprintf("community-%d", m.id)
+	name := fmt.Sprintf("%s-%d", check.Marker, person)
+	if person == plan.None {
+		name = fmt.Sprintf("community-%d", id)
 	}
 	_, err = peer.Init(home, peer.InitOptions{
-		Name: name, Community: m.plan == nil, Device: m.device(), NoRecoveryFile: true,
-		NoSync: !m.Crashes, Settings: client.Settings{FollowStrangers: true},
+		Name: name, Community: person == plan.None, Device: keys.Device(id, person), NoRecoveryFile: true,
+		NoSync: !durable, Settings: client.Settings{FollowStrangers: true},
 	})
 	if err != nil {
 		return false, errors.Join(err, os.RemoveAll(home))

@@ -43,6 +43,8 @@ type Config struct {
 	Editors []identity.PersonID
 	// Crashes is set if the process may be killed, and must not buffer its observations.
 	Crashes bool
+	// Preloaded is set if the peers start with their documents on disk.
+	Preloaded bool
 	// Profile is a file for a CPU profile of the load.
 	Profile string
 	// Verbose makes peers log everything, and not only warnings.

@@ -107,6 +107,12 @@ func (d *Draft) report(written client.Written) (err error) {
 	return nil
 }
 
+// Loaded tells the checker of a write that was put straight into its author's store.
+func (d *Draft) Loaded(version *item.Item) error {
+	d.record.Started = time.Now()
+	return d.report(client.Written{Version: version.ID.String(), Resource: version.Resource.String()})
+}
+
 // Await waits until a committed write is on its space's hosts.
 func (d *Draft) Await(ctx context.Context, c *client.Client, limit time.Duration) error {
 	if _, err := c.Await(ctx, d.doc.Scope, d.record.Version.String(), client.WriteOptions{Wait: client.Replicated, Timeout: limit}); err != nil {
