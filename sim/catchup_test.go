@@ -9,6 +9,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/item"
+	"harborline/internal/replicate"
 )
 
 func TestReconnectCostFollowsWhatIsMissing(t *testing.T) {
@@ -37,6 +38,15 @@ func TestReconnectCostFollowsWhatIsMissing(t *testing.T) {
 			t.Errorf("with %d versions missing, it received %d bytes; at most %d should do", missing, got, most)
 		}
 	}
+}
+
+func TestWritingWhileReconnectingDoesNotDelayBeingInSync(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	n.ada.node.Commit()
+	n.ada.restart()
+	w.run(100 * time.Millisecond) // The channels are open, and the answers on their way.
+	n.write(n.ada, n.root, "story")
+	w.within(200*time.Millisecond, "in sync", func() bool { return n.status(n.ada).State == replicate.Synced })
 }
 
 func TestGrantDuringCatchUpBringsOlderDocuments(t *testing.T) {

@@ -304,7 +304,7 @@ func (c *channel) agree() {
 		switch v := &c.views[sh.slot]; {
 		case c.records.next < s.recordCount(): // What is shared may have changed since.
 			c.restartCompare(sh)
-		case v.due.IsZero():
+		case !v.doubted:
 			v.settled = true
 		}
 	}

@@ -18,6 +18,8 @@ type shelfView struct {
 	shared bool
 	// settled is set once it has been compared, and nothing is known to have been missed since.
 	settled bool
+	// doubted is set once something may have been missed, which a matching summary does not rule out.
+	doubted bool
 	// due is when to compare it next, and until when to give up on the comparison under way.
 	due, until time.Time
 	// lacks collects what the other end turns out to lack, to be sent in order at the end.
@@ -27,7 +29,7 @@ type shelfView struct {
 // restartCompare follows anything that may have made the other end miss items.
 // Both ends usually notice, and the one that opened the channel goes first.
 func (c *channel) restartCompare(sh *shelf) {
-	c.views[sh.slot].settled = false
+	c.views[sh.slot].settled, c.views[sh.slot].doubted = false, true
 	if c.opener {
 		c.compareLater(sh, 0)
 	} else {
