@@ -2,6 +2,7 @@ package folder
 
 import (
 	"path"
+	"slices"
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -22,73 +23,82 @@ type trace struct {
 // holdBack stops the uploads that would show a file from another folder to
 // people who could not read it there. A hold lasts through edits and renames.
 func (f *folder) holdBack(batch []*upload) {
-	bySum, byTrace := map[sum][]*upload{}, map[trace][]*upload{}
-	hold := func(uploads []*upload, from vault.Scope) {
-		for _, u := range uploads {
-			u.err = heldError{from}
-		}
-	}
+	var candidates []*upload
 	for _, u := range batch {
-		if u.err != nil || u.isVersion() || f.level < authority.Write || f.allowed.has(u.key) || u.was != nil && u.was.Sum == u.sum {
+		if u.err != nil || !u.needsContent() || f.allowed.has(u.key) {
 			continue
-		}
-		if r := f.index.records[held][u.key]; r != nil {
-			hold([]*upload{u}, r.From)
+		} else if r := f.index.records[held][u.key]; r != nil {
+			f.hold(u, r.From)
 		} else if u.stamp.Size > 0 {
-			bySum[u.sum] = append(bySum[u.sum], u)
-			if t := (trace{u.stamp.Inode, path.Base(u.name)}); t.inode != 0 && u.was == nil {
-				byTrace[t] = append(byTrace[t], u)
-			}
+			candidates = append(candidates, u)
 		}
 	}
-	suspects := map[*upload][]vault.Scope{}
-	for _, other := range f.siblings() {
-		other.index.mu.RLock()
-		for k, records := range other.index.records {
-			if other.scope == f.scope && kind(k) != held {
-				continue
-			}
-			for _, r := range records {
-				from := other.scope
-				if r.Kind == held {
-					from = r.From
-				}
-				for _, uploads := range [][]*upload{bySum[r.Sum], byTrace[trace{r.Stamp.Inode, path.Base(r.Name)}]} {
-					for _, u := range uploads {
-						if list := suspects[u]; len(list) == 0 || list[len(list)-1] != from {
-							suspects[u] = append(list, from)
-						}
-					}
-				}
-			}
-		}
-		other.index.mu.RUnlock()
-	}
-	if len(suspects) > 0 {
-		// What this scope has already is no news to its readers.
-		for _, r := range f.index.records[tracked] {
-			for _, u := range bySum[r.Sum] {
-				delete(suspects, u)
-			}
-		}
+	if len(candidates) == 0 {
+		return
 	}
 	wider := map[vault.Scope]bool{}
-	for u, scopes := range suspects {
-		for _, from := range scopes {
+	for u, scopes := range f.origins(candidates) {
+		for from := range scopes {
 			if _, known := wider[from]; !known {
 				wider[from] = f.widens(from)
 			}
 			if wider[from] {
-				hold([]*upload{u}, from)
+				f.hold(u, from)
+				f.OnHold(f.scope)
+				break
 			}
 		}
 	}
-	for _, u := range batch {
-		if h, ok := u.err.(heldError); ok { //nolint:errorlint // it is set just above, and never wrapped
-			known := f.index.records[held][u.key] != nil
-			f.index.put(record{Kind: held, Name: u.name, Sum: u.sum, Stamp: u.stamp, From: h.from})
-			if !known && f.OnHold != nil {
-				f.OnHold(f.scope)
+}
+
+func (f *folder) hold(u *upload, from vault.Scope) {
+	u.err = heldError{from}
+	f.index.put(record{Kind: held, Name: u.name, Sum: u.sum, Stamp: u.stamp, From: from})
+}
+
+// origins finds the other scopes whose folders have, or had, the uploads' files.
+func (f *folder) origins(uploads []*upload) map[*upload]set[vault.Scope] {
+	bySum, byTrace := map[sum][]*upload{}, map[trace][]*upload{}
+	for _, u := range uploads {
+		bySum[u.sum] = append(bySum[u.sum], u)
+		if t := (trace{u.stamp.Inode, path.Base(u.name)}); t.inode != 0 && u.was == nil {
+			byTrace[t] = append(byTrace[t], u)
+		}
+	}
+	found := map[*upload]set[vault.Scope]{}
+	for _, other := range f.siblings() {
+		other.eachForeign(f.scope, func(r *record, from vault.Scope) {
+			for _, u := range slices.Concat(bySum[r.Sum], byTrace[trace{r.Stamp.Inode, path.Base(r.Name)}]) {
+				if found[u] == nil {
+					found[u] = set[vault.Scope]{}
+				}
+				found[u].add(from)
+			}
+		})
+	}
+	if len(found) > 0 {
+		// What this scope has already is no news to its readers.
+		for _, r := range f.index.records[tracked] {
+			for _, u := range bySum[r.Sum] {
+				delete(found, u)
+			}
+		}
+	}
+	return found
+}
+
+// eachForeign visits the records of files that belong to a scope other than to.
+// Any goroutine may call it.
+func (f *folder) eachForeign(to vault.Scope, visit func(r *record, from vault.Scope)) {
+	f.index.mu.RLock()
+	defer f.index.mu.RUnlock()
+	for _, r := range f.index.records[held] {
+		visit(r, r.From)
+	}
+	if f.scope != to {
+		for _, k := range []kind{tracked, departed} {
+			for _, r := range f.index.records[k] {
+				visit(r, f.scope)
 			}
 		}
 	}

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"harborline/internal/item"
 	"harborline/internal/vault"
 )
@@ -146,17 +144,4 @@ func (f *folder) refresh(news []item.ResourceID) {
 			f.catalog.set(resource, docs[i], f.queue)
 		}
 	}
-}
-
-func inParallel(n int, do func(i int)) {
-	var group errgroup.Group
-	for worker := range min(n, workers) {
-		group.Go(func() error {
-			for i := worker; i < n; i += workers {
-				do(i)
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // there are no errors
 }

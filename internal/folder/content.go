@@ -2,6 +2,7 @@ package folder
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -93,13 +94,18 @@ func (in dir) snapshot(base string, keep bool) (snapshot, error) {
 		shot.data, shot.sum = data.Bytes(), sha256.Sum256(data.Bytes())
 		return shot, err
 	}
-	shot.sum, err = copySum(io.Discard, file)
+	shot.sum, err = copySum(in.disk.ctx, io.Discard, file)
 	return shot, err
 }
 
-func copySum(to io.Writer, from io.Reader) (sum, error) {
+// until is a writer that fails once a context has ended.
+type until struct{ ctx context.Context }
+
+func (u until) Write(p []byte) (int, error) { return len(p), u.ctx.Err() }
+
+func copySum(ctx context.Context, to io.Writer, from io.Reader) (sum, error) {
 	hash := sha256.New()
-	_, err := io.Copy(io.MultiWriter(hash, to), from)
+	_, err := io.Copy(io.MultiWriter(until{ctx}, hash, to), from)
 	return sum(hash.Sum(nil)), err
 }
 
@@ -109,7 +115,7 @@ func (f *folder) copyVersion(to io.Writer, resource item.ResourceID, version ite
 	if err != nil {
 		return sum{}, err
 	}
-	return copySum(to, r)
+	return copySum(f.ctx, to, r)
 }
 
 func (f *folder) versionSum(resource item.ResourceID, version item.ID) (sum, error) {

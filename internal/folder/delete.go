@@ -16,7 +16,7 @@ func (f *folder) pushDeletions() error {
 	}
 	renaming := false
 	for k, c := range f.changes {
-		renaming = renaming || c.err == nil && f.index.at(k) == nil
+		renaming = renaming || c.err == nil && !c.sending && f.index.at(k) == nil
 	}
 	var due []*task
 	for k, since := range f.missing {
@@ -69,7 +69,7 @@ func (f *folder) pushDeletions() error {
 // Otherwise the file comes back, with the changes that the user has not seen.
 func (f *folder) pushDeletion(r *record) error {
 	doc := f.catalog.docs[r.Resource]
-	if doc != nil && !r.Doubted && f.level >= authority.Write && (doc.version == r.Version || doc.forked && f.hasContent(r.Resource, doc.version, r.Stamp.Size, r.Sum)) {
+	if doc != nil && !r.Doubted && f.level >= authority.Write && f.hasSeen(r, doc) {
 		if _, err := f.Vault.RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{doc.version}); err != nil {
 			return err
 		}
@@ -79,4 +79,13 @@ func (f *folder) pushDeletion(r *record) error {
 	f.unsynced.entry(r.Name)
 	f.queue(r.Resource)
 	return nil
+}
+
+// hasSeen reports whether a document's current version has nothing that its file lacked.
+func (f *folder) hasSeen(r *record, doc *listed) bool {
+	if doc.version == r.Version {
+		return true
+	}
+	seen, err := f.Vault.Stat(f.scope, r.Resource, r.Version)
+	return err == nil && seen.Path == doc.path && f.hasContent(r.Resource, doc.version, r.Stamp.Size, r.Sum)
 }

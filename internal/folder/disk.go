@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"io/fs"
@@ -9,8 +10,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // Op is a step of file I/O, for [Options.Intercept].
@@ -81,6 +80,8 @@ func (s stamp) fresh() bool { return time.Since(time.Unix(0, s.Modified)).Abs() 
 
 // disk is a folder's directory, open for one pass: an open one would keep its drive from being unmounted.
 type disk struct {
+	// ctx ends long reads and writes.
+	ctx       context.Context
 	top       dir
 	device    uint64
 	home      fs.FileInfo
@@ -95,7 +96,7 @@ type dir struct {
 	disk *disk
 }
 
-func openDisk(location string, home fs.FileInfo, intercept func(Op, string) error) (*disk, error) {
+func openDisk(ctx context.Context, location string, home fs.FileInfo, intercept func(Op, string) error) (*disk, error) {
 	root, err := os.OpenRoot(location)
 	if err != nil {
 		return nil, err
@@ -104,7 +105,7 @@ func openDisk(location string, home fs.FileInfo, intercept func(Op, string) erro
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
-	d := &disk{device: sysOf(info).device, home: home, intercept: intercept}
+	d := &disk{ctx: ctx, device: sysOf(info).device, home: home, intercept: intercept}
 	d.top = dir{root, top, d}
 	return d, nil
 }
@@ -325,49 +326,4 @@ func (in dir) removeEmpty(base string) error {
 		return errors.Join(err, errChanged)
 	}
 	return in.root.Remove(base)
-}
-
-// job is work on one file.
-type job interface {
-	file() string
-	// failed returns the place of the job's error. A job that has one is over.
-	failed() *error
-}
-
-// task is the common part of jobs.
-type task struct {
-	name string
-	err  error
-}
-
-func (t *task) file() string   { return t.name }
-func (t *task) failed() *error { return &t.err }
-
-// each does the jobs that have not failed, in parallel, each with its file's
-// directory open. Jobs that are sorted by name share the opening.
-func each[J job](d *disk, jobs []J, create bool, do func(j J, in dir, base string) error) {
-	jobs = slices.DeleteFunc(slices.Clone(jobs), func(j J) bool { return *j.failed() != nil })
-	var group errgroup.Group
-	group.SetLimit(workers)
-	for len(jobs) > 0 {
-		n, parent := 1, path.Dir(jobs[0].file())
-		for n < min(len(jobs), maxRun) && path.Dir(jobs[n].file()) == parent {
-			n++
-		}
-		run := jobs[:n]
-		jobs = jobs[n:]
-		group.Go(func() error {
-			in, err := d.open(parent, create)
-			for _, j := range run {
-				if *j.failed() = err; err == nil {
-					*j.failed() = do(j, in, path.Base(j.file()))
-				}
-			}
-			if err == nil {
-				in.close()
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // errors stay with their jobs
 }

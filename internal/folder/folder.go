@@ -85,6 +85,12 @@ type view struct {
 	caughtUp bool
 	lastNews time.Time
 
+	// transfer is the large file in hand. staged is a large download that
+	// waits to be placed, and spared the temporary name that scans leave to it.
+	transfer *transfer
+	staged   *download
+	spared   string
+
 	retrying bool
 	retryAt  time.Time
 	backoff  time.Duration
@@ -143,7 +149,7 @@ func (f *folder) pass() (err error) {
 	for _, call := range m.calls {
 		call()
 	}
-	if f.disk, err = openDisk(f.location, f.homeInfo, f.Intercept); err != nil {
+	if f.disk, err = openDisk(f.ctx, f.location, f.homeInfo, f.Intercept); err != nil {
 		return fmt.Errorf("cannot open the folder; syncing resumes when it is back: %w", cause(err))
 	}
 	defer f.disk.close()
@@ -174,6 +180,8 @@ func (f *folder) pass() (err error) {
 }
 
 func (f *folder) sync(m mail) error {
+	f.collect()
+	f.readWritten()
 	f.retry(&m)
 	f.refresh(keys(m.news))
 	f.checkCaughtUp(len(m.news) > 0)
@@ -252,6 +260,7 @@ func (f *folder) openView(m *mail) {
 
 func (f *folder) dropView() {
 	if f.view != nil && f.watcher != nil {
+		f.abandon()
 		f.watcher.close()
 	}
 	f.view = nil

@@ -98,8 +98,8 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 	return joined, losers, nil
 }
 
-// split applies rule 1. A version is no edit if it only repeats the one that
-// was deleted, as when two devices resolved one conflict.
+// split applies rule 1. A resolution, or the start of a conflict copy, is no
+// edit if it only repeats what was deleted: two devices dealt with one conflict.
 func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
 	for _, id := range versions {
 		switch d, err := j.load(id); {
@@ -122,7 +122,7 @@ func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
 				continue
 			}
 			live = slices.DeleteFunc(live, func(d *draft) bool {
-				if len(d.Parents) == 1 || !slices.Equal(d.Parents, deleted.Parents) {
+				if len(d.Parents) == 1 {
 					return false
 				}
 				same, _ := j.sameState(d, deleted) // in doubt, the version stays

@@ -15,6 +15,8 @@ const (
 	bulkFrom = 64
 	// maxBuffered is the largest file that is read once, into memory.
 	maxBuffered = 1 << 20
+	// A file of largeFrom bytes or more is transferred in the background.
+	largeFrom = 8 << 20
 	// workers is how many files are read or written at once, and syncers how many are synced.
 	workers, syncers = 8, 32
 	// maxRun is how many files of one directory a worker takes at a time.

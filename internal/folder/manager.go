@@ -43,7 +43,7 @@ type Config struct {
 	Vault  *vault.Vault
 	// ScopeName names a scope for the user.
 	ScopeName func(vault.Scope) string
-	// OnHold, if set, is told when a file is kept from a scope with a wider audience.
+	// OnHold is told when a file is kept from a scope with a wider audience.
 	OnHold func(vault.Scope)
 }
 
@@ -251,7 +251,7 @@ func (m *Manager) claim(location string, s *setting) error {
 	if err := os.MkdirAll(location, 0o700); err != nil {
 		return err
 	}
-	d, err := openDisk(location, m.homeInfo, nil)
+	d, err := openDisk(context.Background(), location, m.homeInfo, nil)
 	if err != nil {
 		return err
 	}
@@ -265,7 +265,7 @@ func (m *Manager) claim(location string, s *setting) error {
 // release removes a folder's index and, if its drive is there, its marker.
 func (m *Manager) release(location string, s setting) {
 	_ = os.RemoveAll(m.Home.Path(IndexDir, s.ID))
-	if d, err := openDisk(location, m.homeInfo, nil); err == nil {
+	if d, err := openDisk(context.Background(), location, m.homeInfo, nil); err == nil {
 		defer d.close()
 		if _, err := d.checkMarker(s.ID); err == nil {
 			d.top.discard(MarkerName)

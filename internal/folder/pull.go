@@ -1,13 +1,8 @@
 package folder
 
 import (
-	"cmp"
 	"errors"
-	"io/fs"
-	"os"
-	"path"
 	"slices"
-	"time"
 
 	"harborline/internal/item"
 	"harborline/internal/replicate"
@@ -20,49 +15,42 @@ var (
 	errAwaited  = errors.New("the version that it was made from has not come back to this device yet")
 )
 
-// download is one document on its way to becoming a file.
-type download struct {
-	task
-	doc listed
-	// was is the record of the file that is there, and over that file as last seen.
-	was  *record
-	over stamp
-	// temp is the staged file, until it is placed.
-	temp string
-	sum  sum
-	// placed is the file's stamp in the end.
-	placed stamp
-}
-
-// removal is a file that leaves its name: for good, or for a new one.
-type removal struct {
-	task
-	was *record
-	to  string
-	// moved is set if it has the new name, with this stamp.
-	moved *stamp
-}
-
 // pull brings a batch of files into line with their documents.
 func (f *folder) pull() error {
 	var removals []*removal
 	var downloads []*download
+	var large *download
 	for resource := range f.queued {
 		switch r, d, err := f.plan(resource); {
 		case r != nil:
 			removals = append(removals, r)
+		case d != nil && isLarge(d.doc.size):
+			if d.temp = tempName(); f.stageLarge(d) != nil {
+				large = f.staged
+			}
 		case d != nil:
 			downloads = append(downloads, d)
 		default:
 			f.finish(resource, err)
 		}
 	}
+	if large != nil {
+		f.staged, f.more = nil, true
+		return f.commit([]*download{large})
+	} else if f.staged != nil {
+		f.dropStaged()
+	}
 	if len(removals) > 0 {
 		// They free names, so what is left is planned again afterwards.
 		f.more = true
 		return f.takeAway(firstBatch(f, removals, func(*removal) (bool, int64) { return false, 0 }), false)
 	}
-	return f.fetch(firstBatch(f, downloads, func(d *download) (bool, int64) { return d.was != nil, d.doc.size }))
+	downloads = firstBatch(f, downloads, func(d *download) (bool, int64) { return d.was != nil, d.doc.size })
+	for _, d := range downloads {
+		d.temp = tempName()
+	}
+	each(f.disk, downloads, true, f.stage)
+	return f.commit(downloads)
 }
 
 // finish takes a document off the queue. With an error, it is tried again later.
@@ -183,90 +171,6 @@ func (f *folder) makeWay(name string) (bool, error) {
 	return err == nil, err
 }
 
-// move renames a file to a free name, and returns its new stamp.
-func (f *folder) move(from, to string) (*stamp, error) {
-	source, err := f.disk.open(path.Dir(from), false)
-	if err != nil {
-		return nil, err
-	}
-	defer source.close()
-	target, err := f.disk.open(path.Dir(to), true)
-	if err != nil {
-		return nil, err
-	}
-	defer target.close()
-	if err := moveToFree(source, path.Base(from), target, path.Base(to)); err != nil {
-		return nil, err
-	}
-	info, err := target.stat(path.Base(to))
-	if err != nil {
-		return nil, err
-	}
-	return new(stampOf(info)), nil
-}
-
-// untouched reads a file, and fails unless it is what its record says. Stamps
-// are not trusted for this, because what follows destroys the file.
-func (in dir) untouched(base string, r *record) (stamp, error) {
-	shot, err := in.snapshot(base, false)
-	if err == nil && shot.sum != r.Sum {
-		err = errChanged
-	}
-	return shot.stamp, err
-}
-
-// takeAway removes or renames files that are as their records say. With force,
-// it does so even if an editor has them open.
-func (f *folder) takeAway(batch []*removal, force bool) error {
-	// If a crash comes before the records are dropped, the absences must not be read as the user's.
-	for _, j := range batch {
-		if f.index.doubt(j.was); j.to != "" {
-			if k := f.Naming.key(j.to); f.index.at(k) != nil || f.changes[k] != nil {
-				j.to = ""
-			}
-		}
-	}
-	if err := f.flush(nil); err != nil {
-		return err
-	}
-	each(f.disk, batch, false, func(j *removal, in dir, base string) error {
-		if !force && in.inUse(base) {
-			return errInUse
-		}
-		was, err := in.untouched(base, j.was)
-		if err != nil {
-			return err
-		}
-		if j.to != "" {
-			if j.moved, err = f.move(j.name, j.to); err == nil {
-				return nil
-			}
-		}
-		return in.remove(base, was) // and the new name, if any, gets a download
-	})
-	for _, j := range batch {
-		switch {
-		case j.err != nil && !absent(j.err):
-			if !force {
-				f.index.put(*j.was)
-			}
-			f.failedAt(j.was, j.was.Resource, j.name, j.err)
-			continue
-		case j.moved != nil:
-			moved := *j.was
-			moved.Name, moved.Stamp, moved.Fresh = j.to, *j.moved, true
-			f.index.put(moved)
-			f.unsynced.entry(j.to)
-		default:
-			f.index.forget(j.was)
-		}
-		f.disk.prune(j.name)
-		f.unsynced.entry(j.name)
-		f.retrying = true
-	}
-	return nil
-}
-
 // failedAt deals with a file that could not be brought up to date.
 func (f *folder) failedAt(was *record, resource item.ResourceID, name string, err error) {
 	f.finish(resource, err)
@@ -279,130 +183,4 @@ func (f *folder) failedAt(was *record, resource item.ResourceID, name string, er
 	if errors.Is(err, errChanged) || errors.Is(err, errOccupied) || was != nil && absent(err) {
 		f.hint(name)
 	}
-}
-
-// fetch writes a batch of files under temporary names, makes them durable all
-// at once, and only then gives them their names. So no crash leaves an empty or
-// partial file where the user, or a scan, would take it for the document.
-func (f *folder) fetch(batch []*download) (err error) {
-	if len(batch) == 0 {
-		return nil
-	}
-	each(f.disk, batch, true, f.stage)
-	staged := unsynced{}
-	for _, d := range batch {
-		if d.temp != "" {
-			staged[path.Join(path.Dir(d.name), d.temp)] = d.name
-		}
-	}
-	if len(staged) > 0 {
-		err = f.flush(staged)
-	}
-	each(f.disk, batch, false, func(d *download, in dir, base string) error {
-		if d.temp == "" {
-			return nil
-		}
-		failed := err
-		if failed == nil {
-			failed = place(d, in, base)
-		}
-		if failed != nil {
-			in.discard(d.temp)
-		}
-		return failed
-	})
-	for _, d := range batch {
-		if d.err != nil {
-			f.failedAt(d.was, d.doc.resource, d.name, d.err)
-			continue
-		}
-		r := record{Name: d.name, Resource: d.doc.resource, Version: d.doc.version, Sum: d.sum, Stamp: d.placed, Fresh: d.placed.fresh()}
-		if d.was != nil {
-			r.Anchor = d.was.Anchor
-		}
-		f.track(r)
-		f.unsynced.entry(d.name)
-		f.finish(r.Resource, nil)
-	}
-	return err
-}
-
-func (f *folder) stage(d *download, in dir, base string) error {
-	content, err := f.Vault.Open(f.scope, d.doc.resource, d.doc.version)
-	if err = cmp.Or(err, f.ctx.Err()); err != nil {
-		return err
-	}
-	// Of a version's mode, only whether it is executable counts.
-	executable, perm := content.Entry.Mode&0o100 != 0, fs.FileMode(0o666)
-	if d.was != nil {
-		if f.sameFile(d, executable) {
-			d.sum, d.placed = d.was.Sum, d.was.Stamp
-			return nil
-		} else if in.inUse(base) {
-			return errInUse
-		}
-		info, err := in.stat(base)
-		if err != nil {
-			return err
-		}
-		perm = info.Mode().Perm() &^ 0o111
-		if d.over, err = in.untouched(base, d.was); err != nil {
-			return err
-		}
-	}
-	if executable {
-		perm |= perm & 0o444 >> 2
-	}
-	if err := in.disk.step(OpWrite, d.name); err != nil {
-		return err
-	}
-	temp := tempName()
-	file, err := in.root.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL|noWait, perm)
-	if err != nil {
-		return err
-	}
-	if d.sum, err = copySum(file, content); err == nil && d.was != nil {
-		_ = file.Chmod(perm) // past the umask; some filesystems have no modes
-	}
-	if err = cmp.Or(err, file.Close()); err != nil {
-		in.discard(temp)
-		return err
-	}
-	// The time is the author's claim. One in the future would keep the stamp fresh.
-	_ = in.root.Chtimes(temp, time.Time{}, earliest(time.Now(), content.Entry.Time))
-	d.temp = temp
-	return nil
-}
-
-// sameFile reports whether a new version leaves the file as it is.
-func (f *folder) sameFile(d *download, executable bool) bool {
-	if d.doc.size != d.was.Stamp.Size {
-		return false
-	}
-	old, err := f.Vault.Stat(f.scope, d.was.Resource, d.was.Version)
-	return err == nil && (old.Mode&0o100 != 0) == executable && f.hasContent(d.doc.resource, d.doc.version, d.doc.size, d.was.Sum)
-}
-
-func place(d *download, in dir, base string) error {
-	staged, err := in.stat(d.temp)
-	if err = cmp.Or(err, in.disk.step(OpPlace, d.name)); err != nil {
-		return err
-	}
-	if d.was != nil {
-		err = in.replace(d.temp, base, d.over)
-	} else if err = moveToFree(in, d.temp, in, base); errors.Is(err, fs.ErrExist) {
-		if _, err = in.stat(base); !absent(err) || in.removeEmpty(base) != nil {
-			return errOccupied
-		}
-		err = moveToFree(in, d.temp, in, base)
-	}
-	if err != nil {
-		return err
-	}
-	// The rename has changed the stamp. So may a save since, which must not pass for the download.
-	d.placed = stampOf(staged)
-	if info, err := in.stat(base); err == nil && stampOf(info).sameButMoved(d.placed) {
-		d.placed = stampOf(info)
-	}
-	return nil
 }

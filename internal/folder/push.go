@@ -2,7 +2,6 @@ package folder
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -45,6 +44,10 @@ func (f *folder) push() {
 		return
 	}
 	each(f.disk, batch, false, func(u *upload, in dir, base string) (err error) {
+		if read := u.change.read; read != nil {
+			u.snapshot = *read
+			return in.unchanged(base, read.stamp)
+		}
 		if u.snapshot, err = in.snapshot(base, true); err != nil {
 			return err
 		}
@@ -65,7 +68,19 @@ func (f *folder) push() {
 			f.recognise(u)
 		}
 	})
+	for _, u := range batch {
+		if u.err == nil && !u.isVersion() && f.level < authority.Write {
+			u.err = errReadOnly
+		}
+	}
 	f.holdBack(batch)
+	batch = slices.DeleteFunc(batch, func(u *upload) bool {
+		large := u.err == nil && isLarge(u.stamp.Size) && u.needsContent()
+		if large && f.transfer == nil {
+			f.sendLarge(*u)
+		}
+		return large
+	})
 	bulk := len(batch) >= bulkFrom
 	each(f.disk, batch, false, func(u *upload, in dir, base string) error { return f.send(u, in, base, bulk) })
 	for _, u := range batch {
@@ -75,41 +90,29 @@ func (f *folder) push() {
 
 // dueUploads picks a batch, with edits before new files.
 func (f *folder) dueUploads() (batch []*upload) {
-	now := time.Now()
+	var unread *upload
+	now, ready := time.Now(), false
 	for k, c := range f.changes {
 		switch was := f.index.at(k); {
 		case c.err != nil || was == nil && !f.caughtUp:
 		case c.due.After(now):
 			f.wakeAt(c.due)
+		case isLarge(c.stamp.Size) && f.transfer != nil:
 		default:
-			batch = append(batch, &upload{task: task{name: c.name}, key: k, change: c, was: was})
+			u := &upload{task: task{name: c.name}, key: k, change: c, was: was}
+			if isLarge(c.stamp.Size) && c.read == nil {
+				unread = u
+			} else {
+				batch, ready = append(batch, u), ready || c.read != nil
+			}
 		}
+	}
+	if unread != nil && ready {
+		f.more = true // the one that has been read goes first
+	} else if unread != nil {
+		f.readLarge(unread)
 	}
 	return firstBatch(f, batch, func(u *upload) (bool, int64) { return u.was != nil, u.change.stamp.Size })
-}
-
-// firstBatch sorts jobs, the urgent ones first and then by name, and returns as many as one pass takes.
-func firstBatch[J job](f *folder, jobs []J, describe func(J) (urgent bool, size int64)) []J {
-	slices.SortFunc(jobs, func(a, b J) int {
-		urgentA, _ := describe(a)
-		urgentB, _ := describe(b)
-		switch {
-		case urgentA == urgentB:
-			return cmp.Compare(a.file(), b.file())
-		case urgentA:
-			return -1
-		}
-		return 1
-	})
-	var total int64
-	for i, j := range jobs {
-		_, size := describe(j)
-		if total += size; i == maxBatch || i > 0 && total > maxBatchBytes {
-			f.more = true
-			return jobs[:i]
-		}
-	}
-	return jobs
 }
 
 // pairRenames gives a new file the record of a missing one that has the same
@@ -216,13 +219,13 @@ func (f *folder) hasContent(resource item.ResourceID, version item.ID, size int6
 
 func (u *upload) isVersion() bool { return u.version != item.ID{} }
 
+func (u *upload) needsContent() bool { return !u.isVersion() && (u.was == nil || u.was.Sum != u.sum) }
+
 // send writes a file as a version. Its only parent is the version that the file
 // was made from, so whatever has come since stays concurrent, and is not lost.
 func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
 	if u.isVersion() {
 		return nil
-	} else if f.level < authority.Write {
-		return errReadOnly
 	}
 	w := vault.Write{Time: time.Unix(0, u.stamp.Modified), Bulk: bulk}
 	if u.was == nil || u.was.Stamp.Executable != u.stamp.Executable {
@@ -241,13 +244,13 @@ func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
 
 	var entry vault.Entry
 	switch {
-	case u.was != nil && u.was.Sum == u.sum:
-		entry, err = f.Vault.Amend(f.ctx, f.scope, w)
+	case !u.needsContent():
+		entry, err = f.Vault.Amend(in.disk.ctx, f.scope, w)
 	case u.data != nil:
-		entry, err = f.Vault.Put(f.ctx, f.scope, w, bytes.NewReader(u.data))
+		entry, err = f.Vault.Put(in.disk.ctx, f.scope, w, bytes.NewReader(u.data))
 	default:
 		err = in.stream(base, u.stamp, func(content io.Reader) (err error) {
-			entry, err = f.Vault.Put(f.ctx, f.scope, w, content)
+			entry, err = f.Vault.Put(in.disk.ctx, f.scope, w, content)
 			return err
 		})
 	}
@@ -283,7 +286,7 @@ func (f *folder) pushed(u *upload) {
 		f.wakeAt(u.change.due)
 		return
 	case errors.Is(u.err, errChanged) || absent(u.err):
-		u.change.stamp, u.change.due = stamp{}, time.Now().Add(settleEdit)
+		u.change.stamp, u.change.read, u.change.due = stamp{}, nil, time.Now().Add(settleEdit)
 		f.hint(u.name)
 		return
 	case u.err != nil:

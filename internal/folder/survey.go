@@ -16,6 +16,10 @@ type change struct {
 	stamp stamp
 	// since is when it was first noticed, and due when it may be read.
 	since, due time.Time
+	// read is a large file as it was read in the background, and sending is
+	// set while it is being sent there.
+	read    *snapshot
+	sending bool
 	// err is why it has not been sent.
 	err error
 }
@@ -121,7 +125,7 @@ func (s survey) walk(in dir) {
 		return
 	}
 	for _, base := range bases {
-		if isTemp(base) {
+		if isTemp(base) && base != s.spared {
 			in.discard(base)
 		} else if !ignored(base) {
 			s.look(in, base)
@@ -198,12 +202,13 @@ func (s survey) saw(name string, info fs.FileInfo) {
 	case r == nil:
 		settle = settleNew
 	}
-	c.name, c.stamp = name, now
+	c.name, c.stamp, c.read = name, now, nil
 	c.due = earliest(earliest(time.Now(), info.ModTime()).Add(settle), c.since.Add(maxWait))
 }
 
 // lost notes that there is no file at k.
 func (f *folder) lost(k key) {
+	delete(f.allowed, k)
 	if _, noted := f.missing[k]; !noted && (f.index.at(k) != nil || f.index.records[held][k] != nil) {
 		f.missing[k], f.lastMissing = time.Now(), time.Now()
 	}

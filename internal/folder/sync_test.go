@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -310,4 +311,40 @@ func TestNoPathLeadsThroughALinkOrIntoTheFoldersOwnFiles(t *testing.T) {
 	}
 	bob.AwaitText("news:file", "planted")
 	bob.wantVersions("swapped/b", 2)
+}
+
+func TestALargeFileDelaysNoSave(t *testing.T) {
+	_, ann, bob := pair(t, files{"note": "0"})
+	want := files{"note": "0"}
+	// Each side is held up in the middle of the large file until a save has gone through.
+	reached, proceed := make(chan struct{}), make(chan struct{})
+	stallAt := func(at folder.Op, times int64) func(folder.Op, string) error {
+		var seen atomic.Int64
+		return func(op folder.Op, name string) error {
+			if op == at && name == "video" && seen.Add(1) <= times {
+				reached <- struct{}{}
+				<-proceed
+			}
+			return nil
+		}
+	}
+	ann.onIO(stallAt(folder.OpRead, 2)) // once to know it, and once to send it
+	bob.onIO(stallAt(folder.OpWrite, 1))
+	large := strings.Repeat("frame\x00", 1_500_000)
+	ann.save(files{"video": large})
+	for i := range 3 {
+		<-reached
+		want["note"] = fmt.Sprint(i + 1)
+		ann.save(want)
+		bob.awaitFiles(want)
+		proceed <- struct{}{}
+	}
+	want["video"] = large
+	settle(want, ann, bob)
+
+	bob.save(files{"video": large + "end"})
+	settle(files{"note": "3", "video": large + "end"}, ann, bob)
+	bob.rename("video", "film")
+	settle(files{"note": "3", "film": large + "end"}, ann, bob)
+	ann.wantVersions("film", 3)
 }

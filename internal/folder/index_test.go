@@ -1,0 +1,47 @@
+package folder
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"harborline/internal/item"
+)
+
+// Enough changes to compact the log leave, after reopening, just what was committed.
+func TestTheIndexKeepsWhatWasCommitted(t *testing.T) {
+	dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
+	x, err := openIndex(dir, loosest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for round := range 30 {
+		for range 400 {
+			r := record{Name: fmt.Sprint("Dir/", random.IntN(500)), Resource: item.ResourceID{byte(random.IntN(256))}, Version: item.ID{byte(round)}}
+			if old := x.at(loosest.key(r.Name)); old != nil && random.IntN(3) == 0 {
+				x.forget(old)
+			} else {
+				x.put(r)
+			}
+		}
+		if err := x.commit(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	want, unsaved := maps.Clone(x.records[tracked]), x.unsaved
+	x.put(record{Name: "never committed"})
+	if err := x.log.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if x, err = openIndex(dir, loosest); err != nil {
+		t.Fatal(err)
+	}
+	defer x.log.Close()
+	if !maps.EqualFunc(x.records[tracked], want, func(a, b *record) bool { return *a == *b }) {
+		t.Errorf("%d records came back, of %d, or others", len(x.records[tracked]), len(want))
+	}
+	if len(x.byResource) != len(want) || x.dirs["dir"] != len(want) || x.unsaved != unsaved || len(x.garbage) > minGarbage+len(want) {
+		t.Errorf("of %d records: %d by resource, %d counted, %d unsaved, %d superseded", len(want), len(x.byResource), x.dirs["dir"], x.unsaved, len(x.garbage))
+	}
+}

@@ -1,0 +1,96 @@
+package folder
+
+import "path"
+
+// removal is a file that leaves its name: for good, or for a new one.
+type removal struct {
+	task
+	was *record
+	to  string
+	// moved is set if it has the new name, with this stamp.
+	moved *stamp
+}
+
+// move renames a file to a free name, and returns its new stamp.
+func (f *folder) move(from, to string) (*stamp, error) {
+	source, err := f.disk.open(path.Dir(from), false)
+	if err != nil {
+		return nil, err
+	}
+	defer source.close()
+	target, err := f.disk.open(path.Dir(to), true)
+	if err != nil {
+		return nil, err
+	}
+	defer target.close()
+	if err := moveToFree(source, path.Base(from), target, path.Base(to)); err != nil {
+		return nil, err
+	}
+	info, err := target.stat(path.Base(to))
+	if err != nil {
+		return nil, err
+	}
+	return new(stampOf(info)), nil
+}
+
+// untouched reads a file, and fails unless it is what its record says. Stamps
+// are not trusted for this, because what follows destroys the file.
+func (in dir) untouched(base string, r *record) (stamp, error) {
+	shot, err := in.snapshot(base, false)
+	if err == nil && shot.sum != r.Sum {
+		err = errChanged
+	}
+	return shot.stamp, err
+}
+
+// takeAway removes or renames files that are as their records say. With force,
+// it does so even if an editor has them open.
+func (f *folder) takeAway(batch []*removal, force bool) error {
+	// If a crash comes before the records are dropped, the absences must not be read as the user's.
+	for _, j := range batch {
+		if f.index.doubt(j.was); j.to != "" {
+			if k := f.Naming.key(j.to); f.index.at(k) != nil || f.changes[k] != nil {
+				j.to = ""
+			}
+		}
+	}
+	if err := f.flush(nil); err != nil {
+		return err
+	}
+	each(f.disk, batch, false, func(j *removal, in dir, base string) error {
+		if !force && in.inUse(base) {
+			return errInUse
+		}
+		was, err := in.untouched(base, j.was)
+		if err != nil {
+			return err
+		}
+		if j.to != "" {
+			if j.moved, err = f.move(j.name, j.to); err == nil {
+				return nil
+			}
+		}
+		return in.remove(base, was) // and the new name, if any, gets a download
+	})
+	for _, j := range batch {
+		switch {
+		case j.err != nil && !absent(j.err):
+			if !force {
+				f.index.put(*j.was)
+			}
+			f.failedAt(j.was, j.was.Resource, j.name, j.err)
+			continue
+		case j.moved != nil:
+			moved := *j.was
+			moved.Name, moved.Stamp, moved.Fresh = j.to, *j.moved, true
+			f.index.put(moved)
+			f.unsynced.entry(j.to)
+		default:
+			f.index.forget(j.was)
+		}
+		f.disk.prune(j.name)
+		f.unsynced.entry(j.name)
+		f.retrying = true
+	}
+	return nil
+}
