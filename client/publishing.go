@@ -24,10 +24,20 @@ type PublishRequest struct {
 	Timeout Duration `json:"timeout,omitempty"`
 }
 
+// WarningKind says what a [Warning] gives away.
+type WarningKind string
+
+// The kinds of warning.
+const (
+	WarnAuthor   WarningKind = "author"
+	WarnLocation WarningKind = "location"
+	// WarnUnchecked is a file, or a part of one, that may carry metadata and could not be read.
+	WarnUnchecked WarningKind = "unchecked"
+)
+
 // Warning is something inside a file that its publisher may not mean to show.
 type Warning struct {
-	// Kind is "author", "location", or "unchecked" for a file that could not be examined.
-	Kind string `json:"kind"`
+	Kind WarningKind `json:"kind"`
 	// Field says where in the file it is.
 	Field string `json:"field"`
 	Value string `json:"value"`

@@ -32,12 +32,7 @@ func (p publishCreateCmd) Run(ctx context.Context, e *env, c *client.Client) err
 	if !stands(err) {
 		return err
 	}
-	if len(done.Warnings) > 0 {
-		e.note("Warning: the file itself can tell readers more than its text does.")
-	}
-	for _, w := range done.Warnings {
-		e.note("  %s: %s (%s)", w.Kind, w.Value, w.Field)
-	}
+	e.warn(done.Path, done.Warnings)
 	if p.DryRun {
 		return e.result(done, func() {
 			e.say("Would %s %s, %s.", cmp.Or(when(done.Update, "update"), "publish"), done.Path, size(done.Size))

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -57,6 +56,7 @@ type sourceJoinCmd struct {
 	Direct  bool          `xor:"route" help:"Use no proxy. Community peers then see this machine's address."`
 	Send    []string      `placeholder:"FILE" sep:"none" help:"Send a file or folder, and exit once it is saved on a host. Repeatable."`
 	Timeout time.Duration `default:"24h" help:"With --send, how long to wait for the reporter's device, and then for each file."`
+	Yes     bool          `short:"y" help:"Send files even if their metadata names a person or a place."`
 	protectFlags
 }
 
@@ -68,10 +68,8 @@ func (s sourceJoinCmd) Run(ctx context.Context, e *env, c *client.Client) error 
 	if s.Proxy == "" && !s.Direct {
 		return usage("pass --proxy 127.0.0.1:9050 for Tor, or --direct to let community peers see your address", "say how to connect")
 	}
-	for _, file := range s.Send {
-		if _, err := os.Stat(file); err != nil {
-			return fileError("read", err)
-		}
+	if err := e.checkBeforeSending(ctx, s.Send, s.Yes); err != nil {
+		return err
 	}
 	dir, err := e.homeDir()
 	if err != nil {

@@ -40,10 +40,12 @@ func (x *examination) image(where string, file []byte) error {
 		x.pngText(where, file)
 	}
 	_, err := imagemeta.Decode(imagemeta.Options{
-		R: bytes.NewReader(file), ImageFormat: format, Sources: imagemeta.EXIF | imagemeta.IPTC | imagemeta.XMP, Timeout: maxTime,
+		R: bytes.NewReader(file), ImageFormat: format, Sources: imagemeta.EXIF | imagemeta.IPTC | imagemeta.XMP,
 		ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return revealing(tag.Tag) != "" },
 		HandleTag: func(tag imagemeta.TagInfo) error {
-			x.add(revealing(tag.Tag), where+tag.Source.String()+" "+tag.Tag, fmt.Sprint(tag.Value))
+			if value := fmt.Sprint(tag.Value); value != "0" { // what a camera with no GPS fix writes
+				x.add(revealing(tag.Tag), where+tag.Source.String()+" "+tag.Tag, value)
+			}
 			return x.ctx.Err()
 		},
 		HandleXMP: func(r io.Reader) error { return x.xml(where+"XMP", r) },

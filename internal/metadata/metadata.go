@@ -10,35 +10,20 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"harborline/client"
 )
-
-// Kind says what a Finding gives away.
-type Kind string
-
-// The kinds of finding.
-const (
-	Author   Kind = "author"
-	Location Kind = "location"
-	// Unchecked is a file, or a part, of a type that carries metadata and that could not be read.
-	Unchecked Kind = "unchecked"
-)
-
-// Finding is one revealing field.
-type Finding struct {
-	Kind         Kind
-	Field, Value string
-}
 
 // revealing returns what a field of this name gives away, in EXIF, IPTC, XMP or an office file's XML.
-func revealing(name string) Kind {
+func revealing(name string) client.WarningKind {
 	switch strings.ToLower(name) {
 	case "author", "creator", "initial-creator", "lastmodifiedby", "printed-by", "manager", "company", "contributor",
 		"artist", "xpauthor", "ownername", "cameraownername", "copyright", "copyrightnotice", "by-line", "credit",
 		"writer-editor", "captionwriter", "personinimage", "serialnumber", "bodyserialnumber":
-		return Author
+		return client.WarnAuthor
 	case "gpslatitude", "gpslongitude", "gpsdestlatitude", "gpsdestlongitude", "gpsareainformation",
 		"city", "sub-location", "sublocation", "location", "province-state":
-		return Location
+		return client.WarnLocation
 	}
 	return ""
 }
@@ -46,14 +31,14 @@ func revealing(name string) Kind {
 // examination collects the findings of one file.
 type examination struct {
 	ctx      context.Context
-	findings []Finding
+	findings []client.Warning
 	// room is how many more bytes may be decompressed.
 	room int64
 }
 
 // Examine reads a file from its start, and returns what it gives away. The
 // content decides the type, not the name. Other types give no findings.
-func Examine(ctx context.Context, r io.Reader, size int64) []Finding {
+func Examine(ctx context.Context, r io.Reader, size int64) []client.Warning {
 	ctx, cancel := context.WithTimeout(ctx, maxTime)
 	defer cancel()
 	x := &examination{ctx: ctx, room: maxUnpacked}
@@ -97,23 +82,23 @@ func (x *examination) examiner(start []byte) func([]byte) error {
 func (x *examination) attempt(part string, examine func() error) {
 	defer func() {
 		if recover() != nil {
-			x.add(Unchecked, part, "it is malformed")
+			x.add(client.WarnUnchecked, part, "it is malformed")
 		}
 	}()
 	if err := examine(); err != nil {
-		x.add(Unchecked, part, err.Error())
+		x.add(client.WarnUnchecked, part, err.Error())
 	}
 }
 
 // add notes a value once. A field of no kind is ignored.
-func (x *examination) add(kind Kind, field, value string) {
+func (x *examination) add(kind client.WarningKind, field, value string) {
 	value = fmt.Sprintf("%.*s", maxValue, strings.Trim(strings.ToValidUTF8(value, "?"), " \t\r\n\x00"))
 	if kind == "" || value == "" || len(x.findings) > maxFindings ||
-		slices.ContainsFunc(x.findings, func(f Finding) bool { return f.Kind == kind && f.Value == value }) {
+		slices.ContainsFunc(x.findings, func(f client.Warning) bool { return f.Kind == kind && f.Value == value }) {
 		return
 	}
 	if len(x.findings) == maxFindings {
-		kind, field, value = Unchecked, "the file", "there is more than can be listed"
+		kind, field, value = client.WarnUnchecked, "the file", "there is more than can be listed"
 	}
-	x.findings = append(x.findings, Finding{kind, fmt.Sprintf("%.*s", maxValue, field), value})
+	x.findings = append(x.findings, client.Warning{Kind: kind, Field: fmt.Sprintf("%.*s", maxValue, field), Value: value})
 }

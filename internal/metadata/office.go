@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"golang.org/x/net/html/charset"
+
+	"harborline/client"
 )
 
 // office reads an Office Open XML or OpenDocument file: its properties, the
@@ -93,7 +95,7 @@ func (x *examination) attributes(where string, element xml.StartElement) {
 		kind := revealing(a.Name.Local)
 		switch {
 		case isPerson && (a.Name.Local == "name" || a.Name.Local == "displayName"):
-			kind = Author
+			kind = client.WarnAuthor
 		case a.Name.Local == "location" && !strings.Contains(a.Name.Space, "ns.adobe.com"): // a link's target in a spreadsheet
 			continue
 		}

@@ -8,6 +8,8 @@ import (
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu"
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/model"
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/types"
+
+	"harborline/client"
 )
 
 // pdf reads every object: the document's properties, XMP, annotations, signatures and photographs.
@@ -35,7 +37,7 @@ func (x *examination) pdf(file []byte) error {
 }
 
 func (x *examination) pdfDict(doc *model.Context, dict types.Dict) {
-	field := func(kind Kind, key, name string) {
+	field := func(kind client.WarningKind, key, name string) {
 		if value, ok := dict.Find(key); ok {
 			if text, err := doc.DereferenceText(value); err == nil {
 				x.add(kind, name, text)
@@ -43,14 +45,14 @@ func (x *examination) pdfDict(doc *model.Context, dict types.Dict) {
 		}
 	}
 	has := func(key string) bool { return dict[key] != nil }
-	field(Author, "Author", "PDF Author")
-	field(Author, "Company", "PDF Company")
+	field(client.WarnAuthor, "Author", "PDF Author")
+	field(client.WarnAuthor, "Company", "PDF Company")
 	if subtype := dict.Subtype(); has("Rect") && subtype != nil && *subtype != "Widget" {
-		field(Author, "T", "PDF annotation")
+		field(client.WarnAuthor, "T", "PDF annotation")
 	}
 	if has("ByteRange") {
-		field(Author, "Name", "PDF signature")
-		field(Location, "Location", "PDF signature")
+		field(client.WarnAuthor, "Name", "PDF signature")
+		field(client.WarnLocation, "Location", "PDF signature")
 	}
 }
 
@@ -62,7 +64,7 @@ func (x *examination) pdfStream(stream types.StreamDict) error {
 		}
 		return x.xml("PDF XMP", bytes.NewReader(stream.Content))
 	case kind != nil && *kind == "EmbeddedFile":
-		x.add(Unchecked, "PDF attachment", "the files attached to a PDF are not read")
+		x.add(client.WarnUnchecked, "PDF attachment", "the files attached to a PDF are not read")
 	case stream.HasSoleFilterNamed("DCTDecode"):
 		return x.image("PDF photograph: ", stream.Raw)
 	}

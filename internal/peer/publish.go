@@ -47,9 +47,7 @@ func (p *Peer) Publish(ctx context.Context, req client.PublishRequest) (out clie
 		return out, errTooLargeToFollow()
 	}
 	out = client.Published{From: r.Entry.Version.String(), Warnings: []client.Warning{}}
-	for _, found := range metadata.Examine(ctx, r, r.Entry.Size) {
-		out.Warnings = append(out.Warnings, client.Warning{Kind: string(found.Kind), Field: found.Field, Value: found.Value})
-	}
+	out.Warnings = append(out.Warnings, metadata.Examine(ctx, r, r.Entry.Size)...)
 	out.Held = req.DryRun || len(out.Warnings) > 0 && !req.Despite
 
 	written, err := func() (vault.Entry, error) {
