@@ -47,7 +47,27 @@ func (c change) isInsertion() bool { return c.start == c.end }
 func changes(a, b []string) []change {
 	var d differ
 	d.compare(a, b, 0, maxAnchorDepth)
-	return d.found
+	return slide(a, d.found)
+}
+
+// slide moves each plain insertion or deletion as far on as gives the same text.
+// Otherwise one change, made on both sides, could be found in two places and applied twice.
+func slide(a []string, found []change) []change {
+	for i := len(found) - 1; i >= 0; i-- {
+		c, limit := &found[i], len(a)
+		if i+1 < len(found) {
+			limit = found[i+1].start - 1
+		}
+		for c.end < limit {
+			if c.isInsertion() && c.with[0] == a[c.end] {
+				c.with = append(slices.Clip(c.with[1:]), a[c.end])
+			} else if len(c.with) > 0 || a[c.start] != a[c.end] {
+				break
+			}
+			c.start, c.end = c.start+1, c.end+1
+		}
+	}
+	return found
 }
 
 // differ is a patience diff. It pins the tokens that occur once on each side,

@@ -1,9 +1,14 @@
 package merge
 
 import (
+	"errors"
 	"maps"
 	"slices"
+	"strings"
 )
+
+// ErrTangled is a history that would take too long to merge. To guess at a base instead can lose words.
+var ErrTangled = errors.New("the versions' history is too tangled to merge")
 
 // History is the versions of one document.
 type History struct {
@@ -18,31 +23,43 @@ type History struct {
 // merged and edited on, the base is the merge of those. Versions with no common
 // ancestor have an empty base.
 func (h History) Merge(versions []string, three Func) (Result, error) {
-	budget := maxBaseMerges
-	return h.fold(slices.Compact(slices.Sorted(slices.Values(versions))), three, &budget)
+	f := folding{History: h, three: three, done: map[string]Result{}}
+	return f.fold(slices.Compact(slices.Sorted(slices.Values(versions))))
 }
 
-func (h History) fold(versions []string, three Func, budget *int) (out Result, err error) {
+// folding is one call of [History.Merge]. It remembers each set's merge, since a criss-cross history needs the same bases many times.
+type folding struct {
+	History
+	three Func
+	done  map[string]Result
+	work  int
+}
+
+func (f *folding) fold(versions []string) (out Result, err error) {
+	key := strings.Join(versions, " ")
+	if known, ok := f.done[key]; ok {
+		return known, nil
+	}
 	for i, version := range versions {
-		text, err := h.Read(version)
+		text, err := f.Read(version)
 		if err != nil {
 			return Result{}, err
+		}
+		if f.work += max(len(text), leastWork); f.work > maxWork {
+			return Result{}, ErrTangled
 		}
 		if i == 0 {
 			out.Text = text
 			continue
 		}
-		bases := h.Bases(versions[:i], versions[i:i+1])
-		if *budget -= len(bases) - 1; *budget < 0 {
-			bases = bases[:min(1, len(bases))]
-		}
-		base, err := h.fold(bases, three, budget)
+		base, err := f.fold(f.Bases(versions[:i], versions[i:i+1]))
 		if err != nil {
 			return Result{}, err
 		}
-		merged := three(base.Text, out.Text, text)
+		merged := f.three(base.Text, out.Text, text)
 		out = Result{merged.Text, out.Conflicts + merged.Conflicts}
 	}
+	f.done[key] = out
 	return out, nil
 }
 

@@ -39,6 +39,8 @@ func TestCases(t *testing.T) {
 		{"Latin-1, mixed line ends, no last one", Lines, "\xe9\r\nb\nc", "\xc9\r\nb\nc", "\xe9\r\nb\n\xe7", "\xc9\r\nb\n\xe7", 0},
 		{"one paragraph", Words, "The port was sold.\n", "The old port was sold.\n", "The port was leased.\n", "The old port was leased.\n", 0},
 		{"one word", Words, "It cost 4 million.", "It cost 5 million.", "It cost 6 million.", "It cost 5 6 million.", 1},
+		{"two halves of a number", Words, "$4.2m.", "$5.2m.", "$4.3m.", "$4.3m 5.2m.", 1},
+		{"one insertion that fits in two places", Words, "One. Two.", "One. Two. Three.", "Now one. Two. Three.", "Now one. Two. Three.", 0},
 		{"both append", Words, "Go", "Go left", "Go right", "Go left right", 1},
 		{"a word grows and another follows", Words, "The har", "The harbor", "The har closed", "The harbor closed", 0},
 		{"typing in a deleted sentence", Words, "Keep. Cut this.", "Keep.", "Keep. Cut not this.", "Keep. Cut not this.", 1},
@@ -136,6 +138,19 @@ func TestCrissCrossRepeatsNothing(t *testing.T) {
 	delete(texts, "0")
 	if _, err := h.Merge([]string{"a", "b"}, Lines); !errors.Is(err, unreadable) {
 		t.Errorf("an unreadable base gave %v", err)
+	}
+}
+
+func TestATangledHistoryIsRefused(t *testing.T) {
+	text := make([]byte, MaxText)
+	h := History{Parents: map[string][]string{}, Read: func(string) ([]byte, error) { return text, nil }}
+	var heads []string
+	for i := range maxWork / MaxText {
+		next := []string{fmt.Sprint("a", i), fmt.Sprint("b", i)}
+		h.Parents[next[0]], h.Parents[next[1]], heads = heads, heads, next
+	}
+	if _, err := h.Merge(heads, Lines); !errors.Is(err, ErrTangled) {
+		t.Errorf("got %v", err)
 	}
 }
 

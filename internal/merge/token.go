@@ -26,7 +26,7 @@ func words(text string) (tokens []string) {
 		}
 		for inWord(r) && n < len(text) {
 			next, size := utf8.DecodeRuneInString(text[n:])
-			if !inWord(next) {
+			if !inWord(next) && !inNumber(text, n) {
 				break
 			}
 			n += size
@@ -43,6 +43,13 @@ func inWord(r rune) bool {
 		return false
 	}
 	return r == utf8.RuneError || unicode.IsLetter(r) || unicode.IsDigit(r) || unicode.IsMark(r)
+}
+
+// inNumber reports whether the byte at i is a separator between two digits. Were a
+// number several words, one edit to each half of 4.2 would merge into a figure that nobody wrote.
+func inNumber(text string, i int) bool {
+	isDigit := func(i int) bool { return i < len(text) && '0' <= text[i] && text[i] <= '9' }
+	return strings.IndexByte(".,:/-", text[i]) >= 0 && isDigit(i-1) && isDigit(i+1)
 }
 
 func join(tokens []string) string { return strings.Join(tokens, "") }
