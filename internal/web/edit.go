@@ -2,7 +2,6 @@ package web
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -51,14 +50,12 @@ func (s *Server) edit(ctx context.Context, req editRequest) (editResult, error) 
 	if err != nil {
 		return editResult{}, err
 	}
-	opts := local()
-	opts.Base, opts.Fork = current.Version, true // a version that arrives meanwhile is merged in the next round
-	shared := merge.Result{Text: []byte(req.Base)}
+	shared := combination{Result: merge.Result{Text: []byte(req.Base)}}
 	switch {
 	case current.Deleted && !req.Settle:
 		return editResult{Edits: []textEdit{}, Document: current}, nil
 	case !current.Deleted:
-		if shared, opts.Merge, err = s.combined(ctx, current); err != nil {
+		if shared, err = s.combined(ctx, current); err != nil {
 			return editResult{}, err
 		}
 	}
@@ -67,9 +64,12 @@ func (s *Server) edit(ctx context.Context, req editRequest) (editResult, error) 
 		return editResult{}, errNotText()
 	}
 	merged := merge.Words([]byte(req.Base), []byte(req.Text), theirs)
-	if !bytes.Equal(merged.Text, theirs) || req.Settle && (current.Deleted || len(opts.Merge) > 0) {
-		opts.Executable = current.Executable
-		if _, err := s.peer.Put(ctx, req.Doc, bytes.NewReader(fromEditor(merged.Text, shared.Text)), opts); err != nil {
+	if !bytes.Equal(merged.Text, theirs) || req.Settle && (current.Deleted || len(shared.joined) > 0) {
+		opts := local()
+		opts.Base, opts.Merge, opts.Executable = current.Version, shared.joined, current.Executable
+		opts.Fork = true // a version that arrives meanwhile is merged in the next round
+		target := client.Doc{Scope: current.Scope, Resource: current.Resource, Path: shared.renamed}
+		if _, err := s.peer.Put(ctx, target, bytes.NewReader(fromEditor(merged.Text, shared.Text)), opts); err != nil {
 			return editResult{}, err
 		}
 		if current, err = s.peer.Stat(ctx, req.Doc); err != nil {
@@ -84,14 +84,22 @@ func errNotText() error {
 		WithHint("download it, and edit it in another program")
 }
 
-// combined returns a document's text, and the concurrent versions that it merged
-// to get it. Versions that it cannot merge stay concurrent, so that nothing is lost.
-func (s *Server) combined(ctx context.Context, current client.Document) (merge.Result, []string, error) {
+// combination is a document as the editor shows it.
+type combination struct {
+	merge.Result
+	// joined are the concurrent versions that went into it, beside the current one.
+	joined []string
+	// renamed is the path that one of those gave the document.
+	renamed string
+}
+
+// combined merges a document's concurrent versions. If it cannot, it returns
+// the current one alone, and the others stay concurrent.
+func (s *Server) combined(ctx context.Context, current client.Document) (combination, error) {
 	doc := client.Doc{Scope: current.Scope, Resource: current.Resource}
-	history := merge.History{Parents: map[string][]string{}}
-	deleted := map[string]bool{}
+	history, versions := merge.History{Parents: map[string][]string{}}, map[string]client.Version{}
 	history.Read = func(version string) ([]byte, error) {
-		if deleted[version] {
+		if versions[version].Deleted {
 			return nil, nil
 		}
 		content, err := s.readUpTo(ctx, doc, version, 2*maxEditable) // line ends may double it
@@ -103,20 +111,28 @@ func (s *Server) combined(ctx context.Context, current client.Document) (merge.R
 	if len(current.Concurrent) > 0 {
 		log, err := s.peer.Log(ctx, doc)
 		if err != nil {
-			return merge.Result{}, nil, err
+			return combination{}, err
 		}
 		for _, v := range log {
-			history.Parents[v.Version], deleted[v.Version] = v.Parents, v.Deleted
+			history.Parents[v.Version], versions[v.Version] = v.Parents, v
 		}
-		// An edit outlives a concurrent deletion.
-		edited := slices.DeleteFunc(slices.Clone(current.Concurrent), func(v string) bool { return deleted[v] })
-		merged, err := history.Merge(append(edited, current.Version), mergeAnyLineEnds)
-		if err == nil {
-			return merged, current.Concurrent, nil
+		out, edited := combination{joined: current.Concurrent}, []string{current.Version}
+		for _, other := range current.Concurrent {
+			if versions[other].Deleted { // an edit outlives a concurrent deletion
+				continue
+			}
+			edited = append(edited, other)
+			if path := versions[other].Path; path != current.Path && slices.ContainsFunc(history.Bases(edited[:1], []string{other}),
+				func(base string) bool { return versions[base].Path == current.Path }) {
+				out.renamed = path
+			}
+		}
+		if out.Result, err = history.Merge(edited, mergeAnyLineEnds); err == nil {
+			return out, nil
 		}
 	}
 	text, err := history.Read(current.Version)
-	return merge.Result{Text: text}, nil, err
+	return combination{Result: merge.Result{Text: text}}, err
 }
 
 // mergeAnyLineEnds is [merge.Words] for versions that a text field can hold, whose line ends may differ.
@@ -169,20 +185,4 @@ func textEdits(before, after string) []textEdit {
 		edits = append(edits, textEdit{unitsTo(e.Start), unitsTo(e.End), e.Text})
 	}
 	return edits
-}
-
-// choose ends concurrent versions that cannot be merged, by writing one of them anew on top of all.
-func (s *Server) choose(ctx context.Context, req versionRequest) (client.Written, error) {
-	current, err := s.peer.Stat(ctx, req.Doc)
-	if err != nil {
-		return client.Written{}, err
-	}
-	content, err := s.peer.Get(ctx, req.Doc, cmp.Or(req.Version, current.Version))
-	if err != nil {
-		return client.Written{}, err
-	}
-	defer content.Close()
-	opts := local()
-	opts.Base, opts.Merge, opts.Executable = current.Version, current.Concurrent, current.Executable
-	return s.peer.Put(ctx, req.Doc, content, opts)
 }

@@ -18,6 +18,7 @@ type overview struct {
 	Contacts []client.Contact     `json:"contacts"`
 	Notices  []client.Notice      `json:"notices"`
 	SetAside []client.Version     `json:"set_aside"`
+	Folders  []client.Folder      `json:"folders"`
 	LateCuts []lateCut            `json:"late_cuts"`
 }
 
@@ -45,6 +46,9 @@ func (s *Server) overview(ctx context.Context, _ client.Done) (o overview, err e
 		return o, err
 	}
 	if o.SetAside, err = s.peer.SetAside(ctx, ""); err != nil {
+		return o, err
+	}
+	if o.Folders, err = s.peer.Folders(ctx); err != nil {
 		return o, err
 	}
 	for _, space := range status.Spaces {

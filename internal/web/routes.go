@@ -62,7 +62,11 @@ func (s *Server) routes() http.Handler {
 		"accept": call(func(ctx context.Context, r versionRequest) (client.Written, error) {
 			return c.Accept(ctx, r.Doc, r.Version, local())
 		}),
-		"choose": call(s.choose),
+		"choose":  call(s.choose),
+		"decline": call(s.decline),
+		"allow": call(func(ctx context.Context, r client.AllowRequest) (client.Allowed, error) {
+			return c.AllowFile(ctx, r.Path)
+		}),
 
 		"space": call(c.CreateSpace),
 		"join":  call(c.JoinWith),

@@ -93,12 +93,27 @@ func TestOthersTextStaysTextAndFetchesNothing(t *testing.T) {
 	b.downloaded("page.html", page)
 	b.click("History")
 	b.seeIn(".versions", markup)
-	b.seeIn("ins", page)
+	b.seeIn(".change", page)
 	b.click("Who can see this")
 	b.seeIn(".graph", markup)
 	b.press("k", chromedp.ModifierCtrl)
 	b.press("alert")
 	b.seeIn(".snippet", "<script>")
+}
+
+func TestAFileMovedToAWiderFolderWaitsForConsent(t *testing.T) {
+	t.Parallel()
+	n, narrow, wide := newNewsroom(t), t.TempDir(), t.TempDir()
+	must(n.editor.CreateGroup(t.Context(), "Courier/Investigations"))(t)
+	n.editor.Write("Courier/Investigations:tip.md", story, client.Saved)
+	must(n.editor.AddFolder(t.Context(), narrow, "Courier/Investigations"))(t)
+	must(n.editor.AddFolder(t.Context(), wide, "Courier"))(t)
+	b := open(t, n.editor)
+	testnet.Eventually(t, "the file", func() error { return os.Rename(filepath.Join(narrow, "tip.md"), filepath.Join(wide, "tip.md")) })
+	b.click("Review")
+	b.see("tip.md would reach more people")
+	b.click("Share it with")
+	n.reporter.AwaitText("Courier:tip.md", story)
 }
 
 func TestChoosingBetweenFilesThatCannotMerge(t *testing.T) {

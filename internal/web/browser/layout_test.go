@@ -109,7 +109,7 @@ func TestPhone(t *testing.T) {
 	b.seeIn(".prose table", "$4.8m")
 	b.inspect("phone-preview")
 	b.click("History")
-	b.seeIn("ins", "Harbor")
+	b.seeIn(".change", "The port authority")
 	b.inspect("phone-history")
 	b.theme("dark")
 	b.click("Who can see this")

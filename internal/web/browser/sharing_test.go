@@ -57,6 +57,45 @@ func TestFirstDay(t *testing.T) {
 	b.see("Read only")
 }
 
+func TestInvitationsAndSafetyCodes(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	newcomer := testnet.Device(t, "Photographer", n.host)
+	a, b := open(t, n.editor), open(t, newcomer)
+	invite := func() string {
+		a.click("Share")
+		a.submit("Share")
+		a.until(`() => document.querySelector('.qr')?.naturalWidth > 0`)
+		a.inspect("invitation")
+		defer a.submit("Done")
+		return a.text("dialog .copy input")
+	}
+	a.click("Courier")
+	a.click("Who can see this")
+	invite()
+	a.click("Withdraw")
+	a.seeNo("main", "Not used yet")
+
+	b.click("Join with a link")
+	b.set("link", invite())
+	b.submit("Join")
+	b.seeIn(".sidebar", "Courier")
+	a.seeIn(".graph", "Photographer")
+
+	a.click("Contacts")
+	a.click("Safety code with Photographer")
+	a.seeIn("dialog", must(newcomer.SafetyCode(t.Context(), n.editor.Self.Card))(t).Code)
+	a.inspect("safety")
+	a.submit("Done")
+	a.click("Invite a source")
+	a.set("name", "Tip line")
+	a.submit("Create invitation")
+	a.submit("Done")
+	a.seeIn(".sidebar", "Tip line")
+	a.see("A source")
+	a.inspect("contacts")
+}
+
 func TestRemovalShowsWhatFollows(t *testing.T) {
 	t.Parallel()
 	n, ctx := newNewsroom(t), t.Context()

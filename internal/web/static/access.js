@@ -48,7 +48,7 @@ export function accessView(el, signal, scope) {
     fill(body,
       h('section.card',
         h('.toolbar', h('', h('h2', 'Who can see this, and why'), h('p.muted', 'Each line runs from someone to the people they let in. Pick a person to trace their access.')),
-          graph.grants.some((g) => !g.live && g.scope === scope) && checkbox('Show people who were removed', {
+          graph.grants.some((g) => !g.live && g.scope === scope) && checkbox('Show routes that ended', {
             checked: view.former, 'data-key': 'former', onchange: (e) => draw(graph, (view.former = e.target.checked)),
           })),
         drawGraph(graph, grants, people, view, trace)),

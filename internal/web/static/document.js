@@ -7,23 +7,24 @@ import { editor } from './editor.js';
 import { deleteDocument, download, moveDocument } from './files.js';
 import { historyView } from './history.js';
 import { crumbs, whileLevel } from './scope.js';
-import { aboutDocument, lineage, live, may, scopeOf } from './store.js';
+import { aboutDocument, lineage, live, liveNames, may, scopeOf } from './store.js';
 import { button, tabs } from './ui.js';
 import { isOpaque, viewer } from './viewer.js';
-import { baseName, count, docHref, explain, folderOf, stateChip } from './words.js';
+import { baseName, count, docHref, explain, folderOf, someone, stateChip, when } from './words.js';
 
 export function documentPage(page, pageSignal, scope, resource, tab = '', version = '') {
   const at = { scope, resource };
   page.classList.add('wide');
   whileLevel(page, pageSignal, scope, (signal) => {
-    const [title, state, actions, notes, body] = [h(''), h('span.standing'), h('.actions'), h(''), h('.content')];
-    fill(page, h('header.heading', title, h('.actions', state, actions)), tabs('Views', [
+    const [title, state, byline, actions, notes, body] = [h(''), h('span'), h('span'), h('.actions'), h(''), h('.content')];
+    fill(page, h('header.heading', h('', title, h('p.sync', state, byline)), actions), tabs('Views', [
       [docHref(at), 'Document', tab === ''],
       [docHref(at, 'history'), 'History', tab === 'history'],
       [docHref(at, 'access'), 'Who can see this', tab === 'access'],
     ]), notes, body);
 
     let doc;
+    let names = {};
     let editing = false;
     let showing;
     let shownHeading;
@@ -37,6 +38,8 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
     };
 
     function showHeading() {
+      if (!doc || !scopeOf(scope)) return;
+      fill(byline, 'Last changed by ', named(someone(names, doc.author)), doc.time && ', ' + when(doc.time));
       const line = lineage(scopeOf(scope));
       const key = JSON.stringify([doc.path, doc.deleted, doc.set_aside, doc.damaged, line]);
       if (shownHeading === key) return;
@@ -66,7 +69,6 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       },
       draw: (latest) => {
         doc = latest;
-        if (!scopeOf(scope)) return;
         showHeading();
         if (tab !== '') return showState(doc.state);
         if (editing) return;
@@ -75,6 +77,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
         editor(body, signal, doc, { showState, notText: showFile });
       },
     });
+    liveNames(signal, scope, (known) => showHeading((names = known)));
     if (tab === 'history') historyView(body, signal, at, version);
     if (tab === 'access') accessView(body, signal, scope);
   });

@@ -101,6 +101,9 @@ export function editor(el, pageSignal, doc, { showState, notText }) {
     glow([]);
     draft.type(area.value.replaceAll('\0', ''));
   };
+  const [source, preview] = panes.children;
+  const room = (pane) => pane.scrollHeight - pane.clientHeight;
+  if (preview) source.onscroll = () => (preview.scrollTop = (source.scrollTop / room(source)) * room(preview));
   area.addEventListener('compositionstart', () => (draft.composing = true));
   area.addEventListener('compositionend', () => (draft.composing = false));
   area.onkeydown = (event) => {

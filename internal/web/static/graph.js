@@ -26,7 +26,7 @@ function forest(graph, grants, people, former) {
     for (const g of chain(grant, grants)) {
       if (!nodes.has(g.grant)) {
         const role = levels[g.level] + (g.scope === graph.scope ? '' : ` of ${place(g.scope)}`) + (g.can_share ? ' and invite' : '');
-        nodes.set(g.grant, { key: g.grant, person: g.person, grant: g, ended: !g.live, note: g.live ? role : 'Access ended', children: [] });
+        nodes.set(g.grant, { key: g.grant, person: g.person, grant: g, ended: !g.live, note: g.live ? role : 'This route ended', children: [] });
         (parent ?? roots.get(g.issuer)).children.push(nodes.get(g.grant));
       }
       parent = nodes.get(g.grant);

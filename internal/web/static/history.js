@@ -68,14 +68,19 @@ function tagOf(v) {
 
 function showChange(el, v, current, rivals) {
   const body = h('.prose.plain-text', { dir: 'auto' });
-  const act = (label, operation, done) => primary(label, async () => {
+  const act = (label, operation, done, make = primary) => make(label, async () => {
     await call(operation, { ...ref(v), version: v.version });
     await changed();
     toast(done);
     location.hash = docHref(v);
   });
   const action = () => {
-    if (v.set_aside) return act('Accept this version', 'accept', 'Accepted. The text that it replaced is in the history.');
+    if (v.set_aside) {
+      return [
+        current && !current.deleted && act('Keep the current text', 'decline', 'Declined. That version stays in the history.', button),
+        act('Accept this version', 'accept', 'Accepted. The text that it replaced is in the history.'),
+      ];
+    }
     if (v.deleted) return null;
     if (v.head && rivals) return act('Keep this one', 'choose', 'Kept. The other version is in the history.');
     return !v.current && act('Restore this version', 'restore', 'Restored. The text that it replaced is in the history.');
@@ -85,7 +90,7 @@ function showChange(el, v, current, rivals) {
     const mine = ++turn;
     const id = (version) => (version && !version.deleted ? version.version : '');
     const content = await call('compare', { ...ref(v), path: v.path, from: id(from), to: id(v) }).then(
-      (result) => (result.readable ? marked(result.spans) : h('p.muted', `This kind of file cannot be compared here. This version is ${size(v.size)}.`)),
+      (result) => (result.readable ? (from ? marked(result.spans) : result.spans.map((span) => span.text)) : h('p.muted', `This kind of file cannot be compared here. This version is ${size(v.size)}.`)),
       (error) => banner('bad', explain(error)),
     );
     if (mine === turn) fill(body, content);

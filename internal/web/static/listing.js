@@ -2,7 +2,7 @@
 import { call } from './api.js';
 import { banner, empty, fill, h, icon, named } from './dom.js';
 import { isProse, newDocument, uploadFiles } from './files.js';
-import { aboutAccess, aboutScope, live, may } from './store.js';
+import { aboutScope, live, liveNames, may } from './store.js';
 import { button, paged } from './ui.js';
 import { baseName, capital, count, docHref, explain, size, someone, stateChip, when } from './words.js';
 
@@ -57,7 +57,7 @@ export function listing(el, signal, scope, deleted) {
 
   const failed = (error) => fill(rows, banner('bad', explain(error)));
   live({ signal, failed, when: aboutScope(scope), gap: 200, load: () => call('documents', { scope, deleted }), draw: (all) => draw((docs = all.filter((doc) => Boolean(doc.deleted) === deleted))) });
-  live({ signal, failed, when: aboutAccess, load: async () => (await call('graph', { scope })).names, draw: (known) => draw((names = known)) });
+  liveNames(signal, scope, (known) => draw((names = known)));
 }
 
 function folderRow(name, docs, open) {

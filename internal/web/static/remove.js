@@ -15,7 +15,7 @@ export async function remove(scope, target, name) {
     const { lost, names, remaining } = shown;
     const chip = (person) => h('li', avatar(personName(names, person), person), named(personName(names, person)));
     fill(effect, notice && banner('warn', notice),
-      h('h3', lost.length ? `${count(lost.length, 'person loses', 'people lose')} access` : 'Nobody loses access'),
+      h('h3', lost.length ? `${count(lost.length, 'person loses', 'people lose')} ${remaining.length ? 'some or all ' : ''}access` : 'Nobody loses access'),
       lost.length > 0 && paged(h('ul.chips'), lost, chip, {}));
     fill(routes, remaining.map((route) => routeBanner(route, names, name)));
     confirm.textContent = remaining.length ? 'Remove what I can' : 'Remove';

@@ -7,16 +7,23 @@ import { authorOf } from './history.js';
 import { showJoined } from './spaces.js';
 import { changed, fromStore, rootOf, store } from './store.js';
 import { button, dialog, primary, toast } from './ui.js';
-import { allowance, audience, capital, count, docHref, explain, personName, place } from './words.js';
+import { allowance, audience, capital, count, docHref, explain, personName, place, scopeHref } from './words.js';
 
 /** The newest set-aside version of each document. */
 const setAside = () => [...Map.groupBy(store.set_aside, (v) => v.resource).values()].map(([newest]) => newest);
 
-export const waiting = () => store.notices.length + store.late_cuts.length + setAside().length + stuckDrafts().length;
+/** Files that a synced folder holds back, because they came from somewhere with fewer readers. */
+const held = () => store.folders.flatMap((folder) => (folder.problems ?? []).filter((p) => p.kind === 'held').map((p) => ({ folder, ...p })));
+
+export const waiting = () => held().length + store.notices.length + store.late_cuts.length + setAside().length + stuckDrafts().length;
 
 /** The peer's complaints, without those that have a card of their own. */
 const problems = () => [
   ...store.problems,
+  ...store.folders.flatMap((f) => [
+    ...(f.reason ? [`The folder ${f.dir}: ${f.reason}`] : []),
+    ...(f.problems ?? []).filter((p) => p.kind !== 'held').map((p) => `In ${f.dir}, ${p.path}: ${p.message}`),
+  ]),
   ...store.spaces.flatMap((s) => [
     ...(s.problems ?? []).filter((text) => !/set aside|reissue/.test(text)).map((text) => `${s.name || 'A space'}: ${text}`),
     ...(s.damaged ?? []).map((name) => `${name} is damaged on this device, and a good copy is being fetched`),
@@ -27,12 +34,12 @@ const card = (title, text, ...actions) => h('section.card.review', h('', h('h2',
 
 export function reviewPage(page, signal) {
   const draw = () => {
-    const cards = [...stuckDrafts().map(draftCard), ...store.late_cuts.map(lateCutCard), ...store.notices.map(noticeCard), ...setAside().map(setAsideCard)];
+    const cards = [...stuckDrafts().map(draftCard), ...store.late_cuts.map(lateCutCard), ...store.notices.map(noticeCard), ...setAside().map(setAsideCard), ...held().map(heldCard)];
     fill(page, h('header.heading', h('h1', 'To review')),
       cards.length ? cards : empty('Nothing waits for you', 'Invitations from people you do not know, and changes by people who were removed, appear here.'),
       problems().length > 0 && [h('h2.section', 'Good to know'), problems().map((message) => banner('note', explain({ message })))]);
   };
-  fromStore(signal, () => [store.notices, store.late_cuts, store.set_aside, stuckDrafts().length, problems()], draw);
+  fromStore(signal, () => [store.notices, store.late_cuts, store.set_aside, held(), stuckDrafts().length, problems()], draw);
 }
 
 function noticeCard({ id, from, from_name, space_name }) {
@@ -51,6 +58,13 @@ function setAsideCard(version) {
   return card([named(version.path || 'A locked document'), ' has a change that was set aside'],
     h('p', named(authorOf(version)), ' wrote it in ', named(place(version.scope)), ', but it arrived after they were removed. It may be honest offline work, so it was kept for you to read.'),
     link(docHref(version, 'history', version.version), 'Read the change', '.button.primary'));
+}
+
+function heldCard({ folder, path }) {
+  return card([named(path), ' would reach more people'],
+    h('p', 'It was put in the folder ', named(folder.dir), ' from a place with fewer readers, and has not been sent. To keep it private, move it back.'),
+    link(scopeHref(folder.scope, 'access'), 'Who would see it', '.button'),
+    primary(['Share it with ', named(place(folder.scope))], () => call('allow', { path: `${folder.dir}/${path}` }).then(changed)));
 }
 
 export function lateCutCard({ space, record, by, grants, names }) {

@@ -5,7 +5,7 @@ import { listing } from './listing.js';
 import { share } from './share.js';
 import { syncDot } from './sidebar.js';
 import { newGroup, renameScope } from './spaces.js';
-import { fromStore, lineage, may, readable, scopeOf, statusOf } from './store.js';
+import { fromStore, lineage, may, readable, scopeOf, statusOf, store } from './store.js';
 import { button, primary, tabs } from './ui.js';
 import { count, scopeHref, scopeName, syncWords, when } from './words.js';
 
@@ -43,15 +43,16 @@ export function scopePage(page, pageSignal, id, tab = '') {
         admin && button('New group', () => newGroup(scope)),
         !scope.public && primary('Share', () => share(scope), { drawing: 'people' })));
     });
-    fromStore(signal, () => syncLine(statusOf(space)), ([state, text]) => fill(sync, syncDot(state), text));
+    fromStore(signal, () => syncLine(statusOf(space), store.folders.filter((f) => f.scope === id)), ([state, text]) => fill(sync, syncDot(state), text));
     if (tab === 'access') accessView(body, signal, id);
     else listing(body, signal, id, tab === 'deleted');
   });
 }
 
-function syncLine({ state = 'offline', last_sync, unsaved } = {}) {
+function syncLine({ state = 'offline', last_sync, unsaved } = {}, folders = []) {
   const parts = [syncWords[state]];
   if (state === 'offline' && last_sync) parts.push(`last up to date ${when(last_sync)}`);
   if (unsaved && state !== 'in sync') parts.push(`${count(unsaved, 'change')} on this device only`);
+  for (const { dir, state: standing } of folders) parts.push(`${standing === 'paused' ? 'paused in' : 'synced with'} ${dir}`);
   return [state, parts.join(' · ')];
 }

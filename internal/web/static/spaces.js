@@ -47,7 +47,7 @@ export async function joinSpace() {
   if (joined) showJoined(joined);
 }
 
-export function showJoined({ space }) {
-  if (rootOf(space)) location.hash = scopeHref(rootOf(space).scope);
+export function showJoined({ space, waiting }) {
+  if (!waiting && rootOf(space)) location.hash = scopeHref(rootOf(space).scope);
   else toast('Accepted. The space appears here once the person who invited you is online.');
 }

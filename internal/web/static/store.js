@@ -5,7 +5,7 @@ const pollEvery = 3000; // connections come and go with no event
 const shortestGap = 60;
 
 /** The server's overview, and `failure` while it cannot be had. */
-export const store = { me: null, scopes: [], spaces: [], problems: [], contacts: [], notices: [], set_aside: [], late_cuts: [], failure: null };
+export const store = { me: null, scopes: [], spaces: [], problems: [], contacts: [], notices: [], set_aside: [], late_cuts: [], folders: [], failure: null };
 
 const bus = new EventTarget();
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -16,7 +16,7 @@ export const listen = (signal, onEvent) => bus.addEventListener('change', (e) =>
 
 const mayBeAnything = ({ kind }) => kind === 'ready' || kind === 'missed';
 const onContent = (event) => ['version', 'document', 'state'].includes(event.kind);
-export const aboutAccess = (event) => mayBeAnything(event) || ['access', 'name', 'scope_lost', 'notice', 'invitation'].includes(event.kind);
+export const aboutAccess = (event) => mayBeAnything(event) || ['access', 'name', 'scope_lost', 'notice'].includes(event.kind);
 export const aboutScope = (scope) => (event) => aboutAccess(event) || event.kind === 'in_sync' || (onContent(event) && (!scope || event.scope === scope));
 export const aboutDocument = (resource) => (event) => aboutAccess(event) || event.kind === 'in_sync' || event.resource === resource;
 
@@ -62,6 +62,9 @@ export function live({ signal, when, load, draw, failed, gap = shortestGap }) {
   run();
   return run;
 }
+
+/** Calls back with the names of the people in a scope's space, now and when they change. */
+export const liveNames = (signal, scope, draw) => live({ signal, when: aboutAccess, gap: 1000, load: async () => (await call('graph', { scope })).names, draw, failed: () => {} });
 
 /** Draws from the store now, and whenever the part that pick returns changes. */
 export function fromStore(signal, pick, draw) {

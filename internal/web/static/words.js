@@ -47,11 +47,9 @@ const states = {
   replicated: ['checks', 'Replicated', 'On this device and on the space’s hosts.'],
 };
 
-export const stateHelp = (state) => states[state][2];
-
 export function stateChip(state) {
   const [drawing, label, help] = states[state];
-  return h('span.state.' + state, { title: help }, icon(drawing), label);
+  return h('span.state.' + state, { title: help }, icon(drawing), h('span', label));
 }
 
 export const syncWords = { 'in sync': 'Up to date', comparing: 'Checking for changes', behind: 'Catching up', offline: 'Offline' };
