@@ -54,6 +54,11 @@ func (m *machine) setUp(ctx context.Context) error {
 		m.say("the stores are filled")
 	}
 	for _, role := range []workload.Role{workload.Community, workload.Device} {
+		if role == workload.Device {
+			if err := link.Sleep(limited, time.Until(m.devicesDue(deadline))); err != nil {
+				return err
+			}
+		}
 		packs := slices.DeleteFunc(slices.Clone(m.packs), func(p *pack) bool { return p.role != role })
 		for _, p := range packs {
 			if err := m.launch(p); err != nil {
@@ -102,6 +107,16 @@ func (m *machine) setUp(ctx context.Context) error {
 	m.summary.SetUp = time.Since(m.began)
 	m.mu.Unlock()
 	return m.rest(ctx)
+}
+
+// devicesDue returns when this machine starts its devices. Several machines take turns in the
+// second fifth of set-up, so that the community peers are up, and are not all called at once.
+func (m *machine) devicesDue(deadline time.Time) time.Time {
+	if len(m.Hosts) == 1 {
+		return m.began
+	}
+	fifth := deadline.Sub(m.began) / 5
+	return m.began.Add(fifth + fifth*time.Duration(m.Index)/time.Duration(len(m.Hosts)))
 }
 
 // rest stops the devices that start offline, and starts the clock. With a start

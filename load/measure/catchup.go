@@ -76,6 +76,9 @@ func (d *device) catchUp(cause Cause, start time.Duration, base *Observation) {
 			if o != nil && o.At < start || !d.available(id, start) {
 				continue
 			}
+			if o == nil && p.Writes[id].Kind == plan.Preloaded && spans[0].From == plan.SetUp && len(d.wipes) == 0 {
+				continue // It was loaded in bulk, and so never arrived.
+			}
 			if o == nil || o.At >= permitted.To {
 				// A write that was not seen to come may never have been made, which only its
 				// author's machine knows, or may have come as the device was stopping.
