@@ -59,9 +59,10 @@ func (x *examination) pdfDict(doc *model.Context, dict types.Dict) {
 func (x *examination) pdfStream(stream types.StreamDict) error {
 	switch kind := stream.Type(); {
 	case kind != nil && *kind == "Metadata":
-		if err := stream.Decode(); err != nil {
+		if err := stream.DecodeWithLimit(max(1, x.room)); err != nil {
 			return err
 		}
+		x.room -= int64(len(stream.Content))
 		return x.xml("PDF XMP", bytes.NewReader(stream.Content))
 	case kind != nil && *kind == "EmbeddedFile":
 		x.add(client.WarnUnchecked, "PDF attachment", "the files attached to a PDF are not read")

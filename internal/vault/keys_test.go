@@ -241,7 +241,7 @@ func TestPublicDocumentsAreSignedByAdminsOnly(t *testing.T) {
 		writer, leaver := r.hire(authority.Write), r.hire(authority.Admin)
 		draft := writer.put(r.root, "private-name", "the story")
 		r.settle()
-		first := ok(r.owner.Copy(t.Context(), r.root, draft.Resource, r.public, "story"))
+		first := ok(r.owner.Put(t.Context(), r.public, Write{Path: "story"}, ok(r.owner.Open(r.root, draft.Resource, item.ID{}))))
 		later := r.hire(authority.Admin)
 		second := later.put(r.public, "story", "the story, corrected")
 		r.settle()

@@ -74,20 +74,6 @@ func (v *Vault) Accept(ctx context.Context, in Scope, resource item.ResourceID, 
 	})
 }
 
-// Copy writes the current content of a document to a path, with none of its
-// history, keys or times. Publishing is a copy to the public scope.
-func (v *Vault) Copy(ctx context.Context, from Scope, resource item.ResourceID, to Scope, path string) (Entry, error) {
-	r, err := v.Open(from, resource, item.ID{})
-	if err != nil {
-		return Entry{}, err
-	}
-	w := Write{Path: path, Mode: r.Entry.Mode}
-	if to.ID == to.Space.Public() {
-		w.Mode = 0
-	}
-	return v.Put(ctx, to, w, sized{r, r.Entry.Size})
-}
-
 // sized tells the chunker how much to expect.
 type sized struct {
 	io.Reader

@@ -1,0 +1,34 @@
+# Serving a public document to outsiders
+
+An outsider must get the current content and nothing else. The members' `Fetch` could not be opened up for that:
+its answer carries the whole item, which names the space, the author, the authority heads and the parents.
+
+## How an outsider names what it wants
+
+These were weighed by reasoning. Only the last was built.
+
+| Request | What the host must do | Drawback |
+|---|---|---|
+| A blob's hash | Serve any blob of the resource | Serves the blobs of replaced and set-aside versions to whoever kept a manifest |
+| A blob's hash | Keep the set of the current version's blobs | State for each document, built at a stranger's request: about 390,000 entries for 4 GiB |
+| A byte offset | Run the ordinary reader from there, and send the blobs that it touches | An update downloads the whole document again |
+
+The offset won because the request has no way to name another version, and the host keeps nothing. Public
+documents were expected to be mostly articles, for which downloading again is cheap. On loopback, on a busy
+machine, `follow` fetched, verified and saved 200 MB in 3.2 s (one run).
+
+Followers poll, and are not pushed to, because a push needs a connection that a stranger may hold open for ever.
+
+## When a host may answer
+
+The gate's usual test, that the host has caught up, is about records. A correction or a withdrawal is an item, and
+comes later. With that test alone, the simulation (`TestRestartedHostNeverShowsWhatWasReplacedMeanwhile`) shows a
+restarted host serving the replaced text. So a host also waits for its first finished comparison of items.
+
+## Metadata
+
+PDFs are read with pdfcpu and images with bep/imagemeta. Office files are ZIP and XML, which the standard library reads.
+A first run over imagemeta's sample photographs warned of a location in six that report a latitude of 0 and,
+in five of them, no other position. That value is now ignored.
+
+A warning holds the document back until the publisher agrees, since a warning after publication would come too late.
