@@ -75,7 +75,7 @@ func TestADownloadIsNeverAPage(t *testing.T) {
 	const page, name = "<html><script>alert(1)</script>", `é"; filename="x.html`
 	doc := a.write("page.html", page)
 	doc.Path = "folder/" + name
-	address := "/download/" + must(a.offerDownload(t.Context(), versionRequest{Doc: doc}))(t).Ticket
+	address := "/download/" + must(a.offerVersion(t.Context(), versionRequest{Doc: doc}))(t).Ticket
 	got := a.request(http.MethodGet, address, nil, "Authorization", "")
 	kind, params, err := mime.ParseMediaType(got.header.Get("Content-Disposition"))
 	if err != nil || got.body != page || kind != "attachment" || params["filename"] != name || got.header.Get("Content-Type") != client.ContentBinary ||
@@ -91,7 +91,7 @@ func TestADownloadIsNeverAPage(t *testing.T) {
 func TestWhatThePagesNameExistsAndIsGuarded(t *testing.T) {
 	t.Parallel()
 	a := alone(t)
-	files, operations := regexp.MustCompile(`(?:from '\.|href="|src=")(/[\w.]+)`), regexp.MustCompile(`(?:call\(|open\(|act\('[^']*', )'([a-z/]+)'`)
+	files, operations := regexp.MustCompile(`(?:from '\.|href="|src=")(/[\w.]+)`), regexp.MustCompile(`(?:call\(|open\(|saveFrom\(|keep\(\w+, |act\('[^']*', )'([a-z/]+)'`)
 	checked := map[string]bool{"login": true}
 	for _, name := range must(fs.Glob(static, "static/*"))(t) {
 		source := string(must(static.ReadFile(name))(t))

@@ -43,7 +43,7 @@ func (s *Server) routes() http.Handler {
 		"read":     call(s.read),
 		"compare":  call(s.compare),
 		"upload":   s.upload,
-		"download": call(s.offerDownload),
+		"download": call(s.offerVersion),
 
 		"documents": call(func(ctx context.Context, r listRequest) ([]client.Document, error) {
 			return c.List(ctx, r.Scope, client.ListOptions{Deleted: r.Deleted})
@@ -67,6 +67,22 @@ func (s *Server) routes() http.Handler {
 		"allow": call(func(ctx context.Context, r client.AllowRequest) (client.Allowed, error) {
 			return c.AllowFile(ctx, r.Path)
 		}),
+
+		"publish":              call(c.Publish),
+		"publication/withdraw": call(c.Withdraw),
+		"publications": call(func(ctx context.Context, _ client.Done) ([]client.Publication, error) {
+			return c.Publications(ctx, "")
+		}),
+		"follow": call(func(ctx context.Context, r client.FollowRequest) (client.Followed, error) {
+			return c.Follow(ctx, r.Link)
+		}),
+		"unfollow": command(func(ctx context.Context, r client.FollowRequest) error {
+			return c.Unfollow(ctx, r.Link)
+		}),
+		"following": call(func(ctx context.Context, _ client.Done) ([]client.Followed, error) {
+			return c.Following(ctx)
+		}),
+		"following/download": call(s.offerFollowed),
 
 		"space": call(c.CreateSpace),
 		"join":  call(c.JoinWith),
@@ -97,7 +113,7 @@ func (s *Server) routes() http.Handler {
 		"invitations": call(func(ctx context.Context, _ client.Done) ([]client.Invitation, error) {
 			return c.Invitations(ctx)
 		}),
-		"withdraw": call(func(ctx context.Context, r client.InvitationRequest) (client.Invitation, error) {
+		"invitation/withdraw": call(func(ctx context.Context, r client.InvitationRequest) (client.Invitation, error) {
 			return c.WithdrawInvitation(ctx, r.ID)
 		}),
 		"notice/accept": call(func(ctx context.Context, r client.NoticeRequest) (client.Joined, error) {

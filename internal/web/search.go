@@ -115,14 +115,14 @@ func (s *Server) search(ctx context.Context, req searchRequest) (searchResult, e
 	return result, ctx.Err()
 }
 
-// everyDocument lists the documents of all the scopes that this device may read.
+// everyDocument lists the documents of all the scopes that this device may read, without their public copies.
 func (s *Server) everyDocument(ctx context.Context) (docs []client.Document, err error) {
 	scopes, err := s.peer.Scopes(ctx, "")
 	if err != nil {
 		return nil, err
 	}
 	for _, scope := range scopes {
-		if scope.Level == client.None || scope.Level == client.Hold {
+		if scope.Public || scope.Level == client.None || scope.Level == client.Hold {
 			continue
 		}
 		listed, err := s.peer.List(ctx, scope.Scope, client.ListOptions{})

@@ -32,7 +32,7 @@ type Server struct {
 	http  *http.Server
 
 	logins    tickets[struct{}]
-	downloads tickets[versionRequest]
+	downloads tickets[offer]
 	index     index
 }
 

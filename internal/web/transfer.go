@@ -23,26 +23,45 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
 	reply(w, written, err)
 }
 
-// offerDownload issues the ticket with which the browser itself streams a version to disk.
-func (s *Server) offerDownload(ctx context.Context, req versionRequest) (ticket, error) {
-	content, err := s.peer.Get(ctx, client.Doc{Scope: req.Scope, Resource: req.Resource}, req.Version)
+// offer is a file that a ticket lets the browser itself stream to disk.
+type offer struct {
+	name string
+	open func(context.Context) (*client.Content, error)
+}
+
+// offerVersion issues the ticket for a version of a document.
+func (s *Server) offerVersion(ctx context.Context, req versionRequest) (ticket, error) {
+	return s.offer(ctx, offer{path.Base(req.Path), func(ctx context.Context) (*client.Content, error) {
+		return s.peer.Get(ctx, client.Doc{Scope: req.Scope, Resource: req.Resource}, req.Version)
+	}})
+}
+
+// offerFollowed issues the ticket for the copy of a public document.
+func (s *Server) offerFollowed(ctx context.Context, doc client.Doc) (ticket, error) {
+	return s.offer(ctx, offer{path.Base(doc.Path), func(ctx context.Context) (*client.Content, error) {
+		return s.peer.GetFollowed(ctx, doc.Resource)
+	}})
+}
+
+// offer opens the file first, while the page can still explain a failure.
+func (s *Server) offer(ctx context.Context, file offer) (ticket, error) {
+	content, err := file.open(ctx)
 	if err != nil {
 		return ticket{}, err
 	}
 	defer content.Close()
-	req.Version = content.Version
-	return ticket{s.downloads.issue(req)}, nil
+	return ticket{s.downloads.issue(file)}, nil
 }
 
-// download sends a version as a file to save. Should a browser show it
+// download sends a file to save. Should a browser show it
 // nonetheless, the sandbox gives it an origin of its own and no scripts.
 func (s *Server) download(w http.ResponseWriter, r *http.Request) {
-	req, ok := s.downloads.redeem(r.PathValue("ticket"))
+	file, ok := s.downloads.redeem(r.PathValue("ticket"))
 	if !ok {
 		fail(w, errUnauthorized())
 		return
 	}
-	content, err := s.peer.Get(r.Context(), client.Doc{Scope: req.Scope, Resource: req.Resource}, req.Version)
+	content, err := file.open(r.Context())
 	if err != nil {
 		fail(w, err)
 		return
@@ -51,7 +70,7 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request) {
 	header := w.Header()
 	header.Set("Content-Type", client.ContentBinary)
 	header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
-	header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(req.Path)}))
+	header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": file.name}))
 	header.Set("Content-Length", strconv.FormatInt(content.Size, 10))
 	_, _ = io.Copy(w, content) // the browser reports a body that stops short of its length
 }

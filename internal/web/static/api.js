@@ -57,8 +57,8 @@ export function upload(target, body, onProgress = () => {}) {
 /** Picks a document in a request. */
 export const ref = ({ scope, resource }) => ({ scope, resource });
 
-/** Returns an address that gives a version's bytes, once. */
-export async function downloadAddress(doc) {
-  const { ticket } = await call('download', { ...ref(doc), path: doc.path, version: doc.version });
-  return '/download/' + ticket;
-}
+/** Picks a version in a request. */
+export const versionRef = (v) => ({ ...ref(v), path: v.path, version: v.version });
+
+/** Returns an address that gives a file's bytes, once. */
+export const downloadAddress = async (operation, file) => '/download/' + (await call(operation, file)).ticket;

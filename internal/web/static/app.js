@@ -5,6 +5,7 @@ import { documentPage } from './document.js';
 import { resumeDrafts } from './draft.js';
 import { homePage } from './home.js';
 import { peoplePage } from './people.js';
+import { publishedPage } from './publish.js';
 import { reviewPage } from './review.js';
 import { scopePage } from './scope.js';
 import { searchPage } from './search.js';
@@ -14,7 +15,7 @@ import { toast, toasts } from './ui.js';
 import { explain } from './words.js';
 
 // A page fills its element, and keeps it current until the signal ends.
-const pages = { '': homePage, in: scopePage, doc: documentPage, people: peoplePage, review: reviewPage, search: searchPage };
+const pages = { '': homePage, in: scopePage, doc: documentPage, people: peoplePage, published: publishedPage, review: reviewPage, search: searchPage };
 
 const main = h('main', { tabindex: -1 });
 const menu = h('button.plain', { 'aria-label': 'Menu', 'aria-expanded': 'false', onclick: () => showMenu(menu.ariaExpanded !== 'true') }, icon('menu'));

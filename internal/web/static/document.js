@@ -4,8 +4,9 @@ import { call, ref } from './api.js';
 import { banner, empty, fill, h, link, named } from './dom.js';
 import { hasUnsent } from './draft.js';
 import { editor } from './editor.js';
-import { deleteDocument, download, moveDocument } from './files.js';
+import { deleteDocument, download, moveDocument, settled } from './files.js';
 import { historyView } from './history.js';
+import { mayPublish, publish } from './publish.js';
 import { crumbs, whileLevel } from './scope.js';
 import { aboutDocument, lineage, live, liveNames, may, scopeOf } from './store.js';
 import { button, tabs } from './ui.js';
@@ -41,15 +42,16 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       if (!doc || !scopeOf(scope)) return;
       fill(byline, 'Last changed by ', named(someone(names, doc.author)), doc.time && ', ' + when(doc.time));
       const line = lineage(scopeOf(scope));
-      const key = JSON.stringify([doc.path, doc.deleted, doc.set_aside, doc.damaged, line]);
+      const key = JSON.stringify([doc.path, doc.deleted, doc.set_aside, doc.damaged, line, mayPublish(scope)]);
       if (shownHeading === key) return;
       shownHeading = key;
       const trail = crumbs(line);
       if (folderOf(doc.path)) trail.append(h('span', named(folderOf(doc.path).slice(0, -1))));
       fill(title, trail, h('h1', named(baseName(doc.path))));
       fill(actions, !doc.deleted && [
-        button('Download', () => download(doc)),
+        button('Download', () => settled(doc).then(() => download({ ...doc, version: '' }))),
         may('write', scope) && [button('Rename or move', () => moveDocument(doc)), button('Delete', () => deleteDocument(doc))],
+        may('write', scope) && mayPublish(scope) && button('Publish', () => publish(doc), { drawing: 'globe' }),
       ]);
       const toHistory = tab !== 'history' && link(docHref(at, 'history'), 'Open history', '.button');
       fill(notes,

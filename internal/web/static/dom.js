@@ -43,7 +43,6 @@ export function avatar(name, id) {
 }
 
 const drawings = {
-  back: 'M15 6l-6 6 6 6',
   check: 'M5 13l4 4L19 7',
   checks: 'M2 13l4 4L16 7M12 16l1 1L23 7',
   device: 'M5 6h14v10H5zM2 19h20',

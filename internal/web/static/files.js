@@ -1,7 +1,8 @@
 // Making, uploading, downloading, moving and deleting documents.
-import { call, downloadAddress, ref, upload } from './api.js';
+import { call, downloadAddress, ref, upload, versionRef } from './api.js';
 import { banner, fill, h, named } from './dom.js';
-import { atLeast, changed, may, readable } from './store.js';
+import { hasUnsent, stuckDrafts } from './draft.js';
+import { atLeast, changed, may, readable, sleep } from './store.js';
 import { dialog, field, input, report, select, toast } from './ui.js';
 import { baseName, count, docHref, explain, list, personName, place, scopeHref } from './words.js';
 
@@ -48,7 +49,16 @@ export async function uploadFiles(scope, folder, files) {
 
 const save = (href, name) => h('a', { href, download: name }).click();
 
-export const download = async (version) => save(await downloadAddress(version), baseName(version.path));
+export const saveFrom = async (operation, file) => save(await downloadAddress(operation, file), baseName(file.path));
+export const download = (version) => saveFrom('download', versionRef(version));
+
+/** Waits until the peer has all that was typed into a document, so that a copy of it lacks nothing. */
+export async function settled({ resource }) {
+  while (hasUnsent(resource)) {
+    if (stuckDrafts().some((draft) => draft.doc.resource === resource)) throw new Error('your latest typing is not saved yet');
+    await sleep(50);
+  }
+}
 
 /** Saves text that exists only in the page. */
 export function downloadText(path, text) {
@@ -66,6 +76,7 @@ async function newReaders(from, to) {
 }
 
 export async function moveDocument(doc) {
+  await settled(doc);
   const effect = h('', { role: 'status' });
   const where = select('scope', readable().filter((s) => may('write', s.scope)).map((s) => [s.scope, place(s.scope)]), doc.scope);
   let explained = doc.scope;
@@ -88,6 +99,7 @@ export async function moveDocument(doc) {
 }
 
 export async function deleteDocument(doc) {
+  await settled(doc);
   const done = await dialog({
     title: ['Delete ', named(baseName(doc.path)), '?'],
     body: h('p', `It leaves the list for everyone. Its history is not erased: anyone in ${place(doc.scope)} can still read it under Deleted.`),

@@ -37,7 +37,7 @@ export function scopePage(page, pageSignal, id, tab = '') {
     fromStore(signal, () => scopeOf(id) && lineage(scopeOf(id)), (line) => {
       if (!line) return;
       const scope = line.at(-1);
-      const admin = may('admin', id) && !scope.public;
+      const admin = may('admin', id);
       fill(heading, h('', line.length > 1 && crumbs(line.slice(0, -1)), h('h1', named(scopeName(scope))), sync), h('.actions',
         admin && button('Rename', () => renameScope(scope)),
         admin && button('New group', () => newGroup(scope)),

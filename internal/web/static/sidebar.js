@@ -22,6 +22,7 @@ export function sidebar() {
       link('#/', [icon('home'), 'Recent']),
       link('#/review', [icon('inbox'), 'To review', waiting() > 0 && h('span.badge', String(waiting()))]),
       link('#/people', [icon('people'), 'Contacts']),
+      link('#/published', [icon('globe'), 'Published']),
       h('h2', 'Spaces'),
       tree(),
       button('New space', newSpace, { style: '.plain', drawing: 'plus' }),

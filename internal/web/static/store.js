@@ -129,7 +129,9 @@ export const atLeast = (level, wanted) => ranks.indexOf(level) >= ranks.indexOf(
 export const scopeOf = (id) => store.scopes.find((s) => s.scope === id);
 export const rootOf = (space) => store.scopes.find((s) => s.space === space && !s.parent && !s.public);
 export const statusOf = (space) => store.spaces.find((s) => s.space === space);
-export const may = (wanted, id) => atLeast(scopeOf(id)?.level, wanted);
+
+/** Public copies change only by publishing, never by typing or uploading, which would skip its checks. */
+export const may = (wanted, id) => atLeast(scopeOf(id)?.public ? 'read' : scopeOf(id)?.level, wanted);
 
 /** The scopes that the user can open, parents first. */
 export const readable = () => store.scopes.filter((s) => atLeast(s.level, 'read') && !s.public);

@@ -1,5 +1,5 @@
 // Shows a document that the editor cannot open: a picture, the words of an office file, or only its size.
-import { call, downloadAddress, ref } from './api.js';
+import { call, downloadAddress, versionRef } from './api.js';
 import { banner, empty, fill, h, link } from './dom.js';
 import { download } from './files.js';
 import { primary } from './ui.js';
@@ -16,7 +16,7 @@ export const isOpaque = (doc) => Boolean(pictureType(doc.path)) || /\.pdf$/i.tes
 /** Returns an address for an img, good until the signal ends. The type is ours, whatever the bytes say. */
 export async function picture(doc, signal) {
   if (doc.size > maxPicture) throw new Error('the picture is too large to show here');
-  const bytes = await (await fetch(await downloadAddress(doc), { signal })).arrayBuffer();
+  const bytes = await (await fetch(await downloadAddress('download', versionRef(doc)), { signal })).arrayBuffer();
   const address = URL.createObjectURL(new Blob([bytes], { type: pictureType(doc.path) }));
   signal.addEventListener('abort', () => URL.revokeObjectURL(address));
   return address;
@@ -28,7 +28,7 @@ export async function viewer(el, signal, doc) {
   if (doc.deleted) return;
   try {
     if (pictureType(doc.path) && doc.size <= maxPicture) return fill(body, h('img.picture', { src: await picture(doc, signal), alt: doc.path }));
-    const { readable, text } = await call('read', { ...ref(doc), path: doc.path, version: doc.version });
+    const { readable, text } = await call('read', versionRef(doc));
     if (readable) return fill(body, banner('note', 'These are the words alone. To change this file, download it and upload it again, or use a synced folder.'), h('article.prose.plain-text', { dir: 'auto' }, text));
     fill(body, empty('This file has no preview', size(doc.size), primary('Download', () => download(doc), { drawing: 'down' })));
   } catch (error) {

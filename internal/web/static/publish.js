@@ -1,0 +1,83 @@
+// Publishing a document, and the page of what is published and followed.
+import { call, ref } from './api.js';
+import { banner, fill, h, icon, link, named } from './dom.js';
+import { saveFrom, settled } from './files.js';
+import { aboutScope, changed, live, may, rootOf, scopeOf } from './store.js';
+import { button, checkbox, copyBox, dialog, field, input, pasteBox } from './ui.js';
+import { docHref, explain, place, size, stateChip, when } from './words.js';
+
+const warningWords = { author: 'Names a person', location: 'Gives a place', unchecked: 'Could not be checked' };
+
+export const mayPublish = (scope) => may('admin', rootOf(scopeOf(scope)?.space)?.scope);
+
+export async function publish(doc) {
+  await settled(doc);
+  if ((await call('document', ref(doc))).concurrent) throw new Error('this was changed in two places at once; settle which text stands, then publish');
+  const plan = await call('publish', { doc: ref(doc), dry_run: true }).catch((error) => {
+    // The default name belongs to another public document, so the user has to pick one.
+    if (error.code !== 'exists') throw error;
+    return call('publish', { doc: ref(doc), dry_run: true, as: `${Date.now()}-${doc.path.split('/').pop()}` });
+  });
+  const warnings = plan.warnings ?? [];
+  const done = await dialog({
+    title: plan.update ? 'Update the public copy?' : 'Publish for anyone to read?',
+    action: 'Publish',
+    body: [
+      h('p', 'The public copy is the document as it is now, with no history and no authors. Later edits stay private until you publish again.'),
+      field('Public name', input('as', { value: plan.path })),
+      warnings.length > 0 && [
+        banner('warn', h('strong', 'The file carries more than its words.')),
+        h('ul.warnings', warnings.map((w) => h('li', h('strong', warningWords[w.kind], ': '), named(w.value), h('small', named(w.field))))),
+        checkbox('Publish it with these in it', { required: true }),
+      ],
+    ],
+    submit: ({ as }) => call('publish', { doc: ref(doc), version: plan.from, as, despite: warnings.length > 0, wait: 'local' }),
+  });
+  if (done) await showLink(done);
+}
+
+const showLink = (publication) => dialog({
+  title: ['The link to ', named(publication.path)],
+  body: [h('p', 'Anyone with Harborline can follow it, once the space’s hosts have the copy. It says nothing of your space or its members.'), copyBox('Public link', publication.link)],
+});
+
+export function publishedPage(page, signal) {
+  const [ours, followed] = [h(''), h('')];
+  fill(page, h('header.heading', h('h1', 'Published'), button('Follow a link', followLink, { drawing: 'plus' })), ours, followed);
+  const keep = (el, operation, draw) => live({
+    signal,
+    when: (event) => event.kind === 'overview' || aboutScope()(event),
+    gap: 500,
+    load: () => call(operation),
+    draw: (all) => fill(el, draw(all ?? [])),
+    failed: (error) => fill(el, banner('bad', explain(error))),
+  });
+  keep(ours, 'publications', (all) => (all.length ? h('ul.rows.people', all.map(publicationRow)) : h('p.muted', 'Your spaces have published nothing. An admin can publish from any document’s page.')));
+  keep(followed, 'following', (all) => all.length > 0 && [h('h2.section', 'Following'), h('ul.rows.people', all.map(followedRow))]);
+}
+
+function publicationRow(p) {
+  const withdraw = () => dialog({
+    title: ['Withdraw ', named(p.path), '?'],
+    body: h('p', 'The link stops working. Copies that readers saved cannot be taken back.'),
+    action: 'Withdraw',
+    danger: true,
+    submit: () => call('publication/withdraw', { doc: ref(p), wait: 'local' }),
+  });
+  return h('li.row', icon('globe'), h('span.what', h('strong', link(docHref(p), named(p.path))), h('small', `${place(p.scope)} · ${size(p.size)}`)), p.state && stateChip(p.state),
+    h('.actions', button('Link', () => showLink(p), { 'aria-label': `Link to ${p.path}` }), mayPublish(p.scope) && button('Withdraw', withdraw, { 'aria-label': `Withdraw ${p.path}` })));
+}
+
+const followLink = () => dialog({
+  title: 'Follow a public document',
+  action: 'Follow',
+  body: field('Link', pasteBox('link'), 'This device keeps a copy up to date. The hosts see your network address, but not who you are.'),
+  submit: (form) => call('follow', form),
+});
+
+function followedRow(f) {
+  const standing = f.withdrawn ? 'Withdrawn by its publisher' : [when(f.time), size(f.size), f.stale && 'may be out of date'].filter(Boolean).join(' · ');
+  return h('li.row', icon('globe'), h('span.what', h('strong', named(f.path || 'A public document')), h('small', standing)), h('.actions',
+    !f.withdrawn && button('Download', () => saveFrom('following/download', { resource: f.resource, path: f.path }), { 'aria-label': `Download ${f.path}` }),
+    button('Stop following', () => call('unfollow', { link: f.resource }).then(changed), { 'data-key': f.resource })));
+}
