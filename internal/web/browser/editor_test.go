@@ -35,6 +35,10 @@ func TestTwoPeopleTypeInOneParagraph(t *testing.T) {
 	n.editor.AwaitText("Courier:draft.md", want)
 	n.reporter.AwaitText("Courier:draft.md", want)
 	a.seeNo(".banner", "same words")
+
+	// Undo never takes a colleague's words away.
+	a.until(`() => { for (let i = 0; i < 100; i++) document.execCommand('undo'); return true }`)
+	a.seeIn(".sheet textarea", second)
 }
 
 func TestTwoPeopleTypeAtOnePoint(t *testing.T) {

@@ -28,6 +28,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
     let names = {};
     let editing = false;
     let showing;
+    let refused; // the version that the editor could not open
     let shownHeading;
     const showState = (now) => state.firstChild?.classList.contains(now) || fill(state, stateChip(now));
     const showFile = () => {
@@ -40,7 +41,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
 
     function showHeading() {
       if (!doc || !scopeOf(scope)) return;
-      fill(byline, 'Last changed by ', named(someone(names, doc.author)), doc.time && ', ' + when(doc.time));
+      fill(byline, 'Changed by ', named(someone(names, doc.author)), doc.time && ', ' + when(doc.time));
       const line = lineage(scopeOf(scope));
       const key = JSON.stringify([doc.path, doc.deleted, doc.set_aside, doc.damaged, line, mayPublish(scope)]);
       if (shownHeading === key) return;
@@ -50,7 +51,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       fill(title, trail, h('h1', named(baseName(doc.path))));
       fill(actions, !doc.deleted && [
         button('Download', () => settled(doc).then(() => download({ ...doc, version: '' }))),
-        may('write', scope) && [button('Rename or move', () => moveDocument(doc)), button('Delete', () => deleteDocument(doc))],
+        may('write', scope) && [button(h('span', 'Rename', h('span.roomy', ' or move')), () => moveDocument(doc)), button('Delete', () => deleteDocument(doc))],
         may('write', scope) && mayPublish(scope) && button('Publish', () => publish(doc), { drawing: 'globe' }),
       ]);
       const toHistory = tab !== 'history' && link(docHref(at, 'history'), 'Open history', '.button');
@@ -74,9 +75,9 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
         showHeading();
         if (tab !== '') return showState(doc.state);
         if (editing) return;
-        if (!hasUnsent(resource) && (showing || doc.deleted || isOpaque(doc))) return showFile();
-        editing = true;
-        editor(body, signal, doc, { showState, notText: showFile });
+        if (!hasUnsent(resource) && (doc.version === refused || doc.deleted || isOpaque(doc))) return showFile();
+        [editing, showing] = [true, undefined];
+        editor(body, signal, doc, { showState, notText: () => showFile((refused = doc.version)) });
       },
     });
     liveNames(signal, scope, (known) => showHeading((names = known)));

@@ -26,9 +26,9 @@ export async function publish(doc) {
       h('p', 'The public copy is the document as it is now, with no history and no authors. Later edits stay private until you publish again.'),
       field('Public name', input('as', { value: plan.path })),
       warnings.length > 0 && [
-        banner('warn', h('strong', 'The file carries more than its words.')),
+        banner('warn', h('strong', 'The file may give away more than its words.')),
         h('ul.warnings', warnings.map((w) => h('li', h('strong', warningWords[w.kind], ': '), named(w.value), h('small', named(w.field))))),
-        checkbox('Publish it with these in it', { required: true }),
+        checkbox('Publish it anyway', { required: true }),
       ],
     ],
     submit: ({ as }) => call('publish', { doc: ref(doc), version: plan.from, as, despite: warnings.length > 0, wait: 'local' }),
