@@ -167,7 +167,7 @@ func (c canvass[T]) run(ctx context.Context, hedge time.Duration) (answers []T, 
 				err = o.err
 			}
 		case <-ticker.C:
-			if len(rest) > 0 {
+			if len(rest) > 0 && flying < c.width+maxHedges {
 				launch()
 			}
 		}

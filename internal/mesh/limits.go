@@ -53,6 +53,14 @@ const (
 	serverIdle        = time.Minute
 )
 
+// What one peer asks of a network that is slow, and perhaps overloaded.
+const (
+	maxHedges = 2 // attempts beyond those that a search needs
+	// A splice costs home peers up to four handshakes, so a device starts a few at once, and then one a second.
+	spliceBurst   = 4
+	splicesPerSec = 1
+)
+
 // timing holds the intervals that shape the protocol, so that tests can shorten them.
 type timing struct {
 	attempt    time.Duration // a dial, or a request and its reply

@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"harborline/internal/identity"
 	"harborline/internal/wire"
 )
@@ -116,7 +118,8 @@ type Mesh struct {
 	resident *resident
 	inbox    *inbox
 	outbox   *outbox
-	calls    atomic.Int32 // splices taken
+	calls    atomic.Int32  // splices taken
+	ringing  *rate.Limiter // paces the splices made
 
 	// Only a community peer has these.
 	gossiper *gossiper
@@ -131,11 +134,12 @@ func Open(config Config) (_ *Mesh, err error) {
 		return nil, err
 	}
 	m := &Mesh{
-		config: config,
-		timing: cmp.Or(config.timing, defaultTiming),
-		log:    cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
-		listed: make(chan struct{}),
-		disk:   newTurnstile(),
+		ringing: rate.NewLimiter(splicesPerSec, spliceBurst),
+		config:  config,
+		timing:  cmp.Or(config.timing, defaultTiming),
+		log:     cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+		listed:  make(chan struct{}),
+		disk:    newTurnstile(),
 	}
 	if config.Role == RoleSource {
 		m.timing.attempt *= proxyPatience

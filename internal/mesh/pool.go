@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	poolSize = 12
+	poolSize = 256
 	poolIdle = serverIdle / 4
 )
 

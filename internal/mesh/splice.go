@@ -36,6 +36,9 @@ func (m *Mesh) Splice(ctx context.Context, person identity.PersonID, device iden
 	if m.config.Role == RoleSource {
 		return nil, errors.New("a source connects only to hosts")
 	}
+	if err := m.ringing.Wait(ctx); err != nil {
+		return nil, fmt.Errorf("wait to call another device: %w", err)
+	}
 	present := func(c *wire.Conn) bool { return c != nil }
 	release := func(c *wire.Conn) {
 		if present(c) {

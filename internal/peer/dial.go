@@ -94,7 +94,7 @@ func (p *Peer) dialMember(ctx context.Context, person identity.PersonID, device 
 	for _, address := range addresses {
 		try(func() (*wire.Conn, error) { return p.endpoint.Dial(ctx, address, wire.Sync, device) })
 	}
-	canSplice := p.mesh.Status().Live > 0
+	canSplice := p.mesh.Status().Attached // or else home peers are out of reach, or overloaded
 	splice := func() {
 		if canSplice {
 			canSplice = false

@@ -21,6 +21,10 @@ const (
 	maxHandshakeBytes = 16 << 10
 	// maxPending is how many inbound connections may be short of a finished handshake.
 	maxPending = 4096
+	// With more than fewHandshakes under way they take turns, turnsPerCore at a time for turnPause.
+	fewHandshakes = 8
+	turnsPerCore  = 8
+	turnPause     = time.Millisecond
 	// fairShare is how many slots an address may hold and still use the reserve of a nearly full table.
 	fairShare = 32
 

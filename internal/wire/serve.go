@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,12 +26,13 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 		open:     slots{limit: e.config.MaxConns},
 		pending:  slots{limit: maxPending},
 		pace:     rate.NewLimiter(rate.Limit(e.config.HandshakesPerSecond), 1+e.config.HandshakesPerSecond/4),
+		turns:    turns{free: turnsPerCore * runtime.GOMAXPROCS(0)},
 		tls:      tlsConfig(e.cert, Sync, Mesh),
 	}
 	// This hook runs once the hello has arrived and before any public-key work, so a wave waits in
 	// line here while silent connections use up nobody's turn.
 	s.tls.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, s.pace.Wait(hello.Context())
+		return nil, s.awaitTurn(hello.Context(), hello.Conn)
 	}
 
 	defer s.running.Wait()
@@ -58,6 +61,8 @@ type server struct {
 	handle        func(*Conn)
 	open, pending slots
 	pace          *rate.Limiter
+	turns         turns
+	shaking       atomic.Int32 // handshakes under way
 	tls           *tls.Config
 	running       sync.WaitGroup
 }
@@ -66,6 +71,7 @@ func (s *server) admit(ctx context.Context, stream net.Conn) {
 	from := originOf(stream.RemoteAddr())
 	if s.open.take(from) {
 		if s.pending.take(from) {
+			s.shaking.Add(1)
 			s.running.Go(func() { s.establish(ctx, stream, from) })
 			return
 		}
@@ -75,10 +81,25 @@ func (s *server) admit(ctx context.Context, stream net.Conn) {
 	stream.Close()
 }
 
+// awaitTurn holds a handshake back until its public-key work may start.
+func (s *server) awaitTurn(ctx context.Context, c net.Conn) error {
+	if s.shaking.Load() > fewHandshakes {
+		if err := s.turns.take(ctx); err != nil {
+			return err
+		}
+		defer s.turns.give()
+		if err := stillWaiting(c); err != nil {
+			return err
+		}
+	}
+	return s.pace.Wait(ctx)
+}
+
 func (s *server) establish(ctx context.Context, stream net.Conn, from origin) {
 	limited, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	c, err := s.endpoint.secure(limited, stream, tls.Server, s.tls)
 	cancel()
+	s.shaking.Add(-1)
 	s.pending.give(from)
 	if err != nil {
 		s.open.give(from)
