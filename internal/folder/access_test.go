@@ -52,6 +52,26 @@ func TestRevocationTakesSyncedFilesAndLeavesUnsentWork(t *testing.T) {
 	settle(files{"dir/confidential": "1", "edited": "a local version", "unseen": "3", "his": "sent", "new": "another", "newer": "nor this"}, ann, bob)
 }
 
+func TestRevocationDuringADownloadLeavesNothing(t *testing.T) {
+	n, ann, bob := pair(t, files{"a": "1"})
+	placing, revoked := make(chan struct{}), make(chan struct{})
+	bob.onIO(func(op folder.Op, _ string) error {
+		if op == folder.OpPlace {
+			close(placing)
+			<-revoked
+		}
+		return nil
+	})
+	ann.save(files{"dir/b": "2"})
+	<-placing
+	bob.save(files{"dir/.harborline-tmp-left": "by a crash"})
+	n.revoke(client.RevokeRequest{Who: bob.Self.Person, Scope: "news"})
+	bob.AwaitStatus("to hear of it", func(s client.Status) bool { return s.Spaces[0].Removed })
+	close(revoked)
+	bob.awaitState(client.FolderRemoved)
+	bob.awaitFiles(files{})
+}
+
 func TestLosingAGroupEmptiesOnlyItsFolder(t *testing.T) {
 	n := newNewsroom(t)
 	ann, bob := n.ann, n.device("Bob", false)

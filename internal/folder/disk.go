@@ -236,6 +236,19 @@ func (in dir) hasRoom(base string) error {
 // discard removes a temporary file. If that fails, the next scan does it.
 func (in dir) discard(temp string) { _ = in.root.Remove(temp) }
 
+// sweep removes the downloads that were never placed, where no scan will come to do it.
+func (in dir) sweep() {
+	bases, _ := in.list() // what cannot be listed cannot be cleaned
+	for _, base := range bases {
+		if isTemp(base) {
+			in.discard(base)
+		} else if below, err := in.child(base, false); err == nil {
+			below.sweep()
+			below.close()
+		}
+	}
+}
+
 // moveToFree renames a file, and fails with [fs.ErrExist] if the name is taken.
 func moveToFree(from dir, oldBase string, to dir, newBase string) error {
 	err := renameAt(from.root, oldBase, to.root, newBase, renameToFree)

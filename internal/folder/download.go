@@ -20,6 +20,8 @@ type download struct {
 	temp   string
 	staged bool
 	sum    sum
+	// foreign is set if another device wrote the version.
+	foreign bool
 	// placed is the file's stamp in the end.
 	placed stamp
 }
@@ -59,6 +61,9 @@ func (f *folder) commit(batch []*download) (err error) {
 		if d.was != nil {
 			r.Anchor, r.Fresh = d.was.Anchor, r.Fresh || !d.staged && d.was.Fresh
 		}
+		if d.foreign {
+			r.Anchor = r.Version // the Node cannot say so, if the scope has just been lost
+		}
 		f.track(r)
 		f.unsynced.entry(d.name)
 		f.finish(r.Resource, nil)
@@ -72,6 +77,7 @@ func (f *folder) stage(d *download, in dir, base string) error {
 	if err = cmp.Or(err, in.disk.ctx.Err()); err != nil {
 		return err
 	}
+	d.foreign = content.Entry.Author != f.Device
 	// Of a version's mode, only whether it is executable counts.
 	executable, perm := content.Entry.Mode&0o100 != 0, fs.FileMode(0o666)
 	if d.was != nil {

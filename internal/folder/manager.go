@@ -268,6 +268,7 @@ func (m *Manager) release(location string, s setting) {
 	if d, err := openDisk(context.Background(), location, m.homeInfo, nil); err == nil {
 		defer d.close()
 		if _, err := d.checkMarker(s.ID); err == nil {
+			d.top.sweep()
 			d.top.discard(MarkerName)
 		}
 	}

@@ -4,6 +4,7 @@
 //	device.key      the device's secret and its certificate chain, perhaps under a passphrase
 //	recovery.key    the person's secret, until they move it somewhere safe
 //	*.json          card, contacts, spaces, pending notices, invitations
+//	folders/        the index of each synced folder
 //	outbox/         notices not yet acknowledged
 //	unsaved/        work exported when access to a scope was lost
 //	store/          everything that can be fetched again
