@@ -72,6 +72,7 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 		}
 		return in.remove(base, was) // and the new name, if any, gets a download
 	})
+	pruned := top
 	for _, j := range batch {
 		switch {
 		case j.err != nil && !absent(j.err):
@@ -88,7 +89,10 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 		default:
 			f.index.forget(j.was)
 		}
-		f.disk.prune(j.name)
+		if dir := path.Dir(j.name); dir != pruned {
+			f.disk.prune(j.name)
+			pruned = dir
+		}
 		f.unsynced.entry(j.name)
 		f.retrying = true
 	}
