@@ -86,7 +86,15 @@ func windowsOf(p *plan.Plan, imports measure.Series, outages []plan.Span) []wind
 		add("import", busy, imp.At, time.Duration(min(took, millis(p.End))*Number(time.Millisecond)))
 	}
 	slices.SortFunc(outages, func(a, b plan.Span) int { return cmp.Compare(a.From, b.From) })
+	var joined []plan.Span // machines that were down together make one phase
 	for _, outage := range outages {
+		if n := len(joined); n > 0 && outage.From <= joined[n-1].To {
+			joined[n-1].To = max(joined[n-1].To, outage.To)
+		} else {
+			joined = append(joined, outage)
+		}
+	}
+	for _, outage := range joined {
 		if outage.From = max(outage.From, 0); outage.From < p.End {
 			add("outage", hostLost, outage.From, outage.To-outage.From+failover)
 		}
