@@ -47,7 +47,7 @@ const (
 	// maxEventBytes holds bulk work back while the observer is behind.
 	maxEventBytes = 16 << 20
 	// bulkInFlight is how many bulk frames of one connection are verified at once.
-	bulkInFlight = 32
+	bulkInFlight = 12
 )
 
 // Timing.

@@ -46,6 +46,8 @@ type Link struct {
 	received        uint64
 	// pongBy is set while a Ping is unanswered.
 	pingedAt, pongBy time.Time
+	// beforePong is the bytes that had arrived when the Pong was last missed.
+	beforePong uint64
 	// patience is the share of the usual silence after which this link is pinged.
 	patience float64
 	stalled  bool

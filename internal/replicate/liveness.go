@@ -30,7 +30,7 @@ func (l *Link) suspect() { l.ping(min(max(minPingWait, 4*l.roundTrip), routinePi
 
 func (l *Link) ping(wait time.Duration) {
 	if l.pongBy.IsZero() {
-		l.pingedAt = l.n.now
+		l.pingedAt, l.beforePong = l.n.now, l.port.Received()
 		l.send(&protocol.Ping{})
 	}
 	l.pongBy = earlier(l.pongBy, l.n.now.Add(wait))
@@ -42,6 +42,14 @@ func (l *Link) lookAt(t time.Time) {
 		l.n.linksAt = earlier(l.n.linksAt, t)
 		l.n.wakeAt(l.n.linksAt)
 	}
+}
+
+// streaming reports whether so much has arrived since it was last asked that a Pong may be queued behind it.
+// Leaving such a host would only fetch the same again from another.
+func (l *Link) streaming() bool {
+	before := l.beforePong
+	l.beforePong = l.port.Received()
+	return l.beforePong-before >= batchBytes/4 && l.n.now.Sub(l.pingedAt) < deadAfter
 }
 
 func (l *Link) onPong() {
@@ -93,6 +101,9 @@ func (n *Node) tickLinks() {
 		if n.reached(l.flushAt) {
 			l.flushAt = time.Time{}
 			l.pumpNow.raise()
+		}
+		if n.reached(l.pongBy) && !l.stalled && l.streaming() {
+			l.pongBy = n.now.Add(routinePingWait)
 		}
 		if n.reached(l.pongBy) {
 			l.setStalled(true)
