@@ -56,6 +56,21 @@ func TestDevicesSyncDirectlyWithNoHost(t *testing.T) {
 	n.converge(10 * time.Second)
 }
 
+// A reader with many connections writes nothing itself, so only its own tests can tell it of a partition.
+func TestIdleReaderNoticesAPartition(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	side := []*peer{n.ada, n.ben, n.cam}
+	for i := range 9 {
+		host := w.host(fmt.Sprint("other", i))
+		w.space(n.cam, host)
+		side = append(side, host)
+	}
+	w.run(5 * time.Second)
+	w.net.split(side...)
+	wr := n.write(n.ada, n.root, "story")
+	w.within(6*time.Second, "delivered among the devices", wr.savedAndReaches(n.ben, n.cam))
+}
+
 func TestOfflineWriteStaysLocal(t *testing.T) {
 	w, n := newNewsroom(t, 3)
 	w.net.split(n.ada)

@@ -57,13 +57,12 @@ const (
 	tickEvery = time.Second
 	sleepGap  = 4 * time.Second
 
-	// A community peer pings a host that has been silent for pingAfter. A device waits
-	// that long for each connection that it has, up to beatAfter.
-	pingAfter = 1500 * time.Millisecond
-	// A peer that does not answer a ping is not relied on: after minPingWait or four round
-	// trips if it was already suspect, and otherwise after routinePingWait.
+	// A peer that should push is pinged after at most pingAfter of silence, and a standby after beatAfter.
+	pingAfter = 2500 * time.Millisecond
+	// A peer that does not answer a ping is not relied on: after minPingWait if it was
+	// already suspect and otherwise after routinePingWait, or four round trips if that is longer.
 	minPingWait     = 300 * time.Millisecond
-	routinePingWait = 1500 * time.Millisecond
+	routinePingWait = time.Second
 	// deadAfter closes a connection that is still silent so long after a ping.
 	deadAfter = 4 * time.Second
 	// The side that dialled says something every beatAfter, and abandonedAfter closes a connection that does not.

@@ -8,9 +8,9 @@ import (
 	"harborline/internal/protocol"
 )
 
-// A link is tested when it has been slow to do something, and otherwise only by
-// the end that relies on it. A device spreads its tests over all its links and,
-// when one fails, tests the rest: what cuts one link often cuts several.
+// A link is tested when it has been slow to do something, and when it is silent
+// by the end that expects pushes from it. When one of a device's links fails it
+// tests the rest: what cuts one link often cuts several.
 
 func (l *Link) well() bool { return !l.closed && !l.stalled }
 
@@ -26,14 +26,14 @@ func (l *Link) observeRoundTrip(d time.Duration) {
 
 // suspect tests a link that has been slower than it should be. Only an answer
 // clears it, so a link that has failed in one direction is caught too.
-func (l *Link) suspect() { l.ping(min(max(minPingWait, 4*l.roundTrip), routinePingWait)) }
+func (l *Link) suspect() { l.ping(minPingWait) }
 
 func (l *Link) ping(wait time.Duration) {
 	if l.pongBy.IsZero() {
 		l.pingedAt, l.beforePong = l.n.now, l.port.Received()
 		l.send(&protocol.Ping{})
 	}
-	l.pongBy = earlier(l.pongBy, l.n.now.Add(wait))
+	l.pongBy = earlier(l.pongBy, l.n.now.Add(min(max(wait, 4*l.roundTrip), deadAfter/2)))
 	l.lookAt(l.pongBy)
 }
 
@@ -120,14 +120,11 @@ func (l *Link) inspect() {
 	if received := l.port.Received(); received != l.received {
 		l.received, l.heardAt = received, n.now
 	}
-	used, reliedOn := l.uses()
+	used, quiet := l.uses()
 	if used {
 		l.usedAt = n.now
 	}
-	silence, quiet := n.now.Sub(l.heardAt), pingAfter
-	if !n.cfg.Community {
-		quiet = min(quiet*time.Duration(len(n.links)), beatAfter)
-	}
+	silence := n.now.Sub(l.heardAt)
 	unanswered := time.Duration(0)
 	if !l.pongBy.IsZero() {
 		unanswered = n.now.Sub(l.pingedAt)
@@ -135,21 +132,26 @@ func (l *Link) inspect() {
 	switch {
 	case min(silence, unanswered) >= deadAfter, max(silence, unanswered) >= abandonedAfter, n.now.Sub(l.usedAt) >= unusedAfter:
 		l.detach()
-	case reliedOn && silence >= time.Duration(l.patience*float64(quiet)):
+	case quiet > 0 && silence >= time.Duration(l.patience*float64(quiet)):
 		l.ping(routinePingWait)
 	case l.dialed && n.now.Sub(l.sentAt) >= beatAfter && len(l.control) == 0:
 		l.send(&protocol.Beat{})
 	}
 }
 
-// uses reports whether the link is of use, since strangers do not get to keep one,
-// and whether this node depends on it, as a host does not on a device.
-func (l *Link) uses() (used, reliedOn bool) {
+// uses reports whether the link is of use, since strangers do not get to keep one, and
+// how long it may be silent untested. That is zero for a host, which relies on no device.
+func (l *Link) uses() (used bool, quiet time.Duration) {
 	for _, c := range l.channels {
-		if c.opener || c.membership != authority.Stranger {
-			used = true
-			reliedOn = reliedOn || c.opener || c.host || !l.n.cfg.Community
+		if !c.opener && c.membership == authority.Stranger {
+			continue
+		}
+		if used = true; c.mode == protocol.Full && (c.opener || c.host || !l.n.cfg.Community) {
+			return true, pingAfter
 		}
 	}
-	return used, reliedOn
+	if l.dialed {
+		quiet = beatAfter
+	}
+	return used, quiet
 }
