@@ -20,11 +20,13 @@ type channel struct {
 	spaceID authority.SpaceID
 	// space is nil while this node does not have it. The channel then behaves
 	// exactly as it does towards a stranger, and collects what is offered.
-	space  *space
-	offer  offer
-	opener bool
-	opened time.Time
-	closed bool
+	space *space
+	offer *offer
+	// declined is set once the operator's policy has refused the offer.
+	declined bool
+	opener   bool
+	opened   time.Time
+	closed   bool
 
 	// The other end's place in the space, by this node's records.
 	membership authority.Membership
@@ -200,7 +202,7 @@ func (c *channel) usable() bool {
 // standing is what the other end may be told about this node's copy.
 func (c *channel) standing() protocol.Standing {
 	switch {
-	case c.offer.declined:
+	case c.declined:
 		return protocol.Declined
 	case c.membership == authority.Stranger:
 		return 0

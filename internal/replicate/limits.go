@@ -38,6 +38,8 @@ const (
 	batchBytes = 256 << 10
 	// recordsPerFrame keeps a long run of records from holding up live writes.
 	recordsPerFrame = 64
+	// manyRecords is the backlog that a device leaves to the hosts to give a new one.
+	manyRecords = 1024
 	// confirmsPerRound bounds the IDs that a space asks receipts for at one time.
 	confirmsPerRound = 4096
 	// syncAtBytes starts an fsync that nobody asked for, and throttleAtBytes holds

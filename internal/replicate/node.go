@@ -66,6 +66,9 @@ type Node struct {
 	cfg  Config
 	self identity.DeviceID
 
+	// considering is taken before mu, by the one connection that is verifying offered records.
+	considering sync.Mutex
+
 	mu     sync.Mutex
 	now    time.Time // as of taking the lock
 	jitter *rand.Rand
@@ -82,6 +85,7 @@ type Node struct {
 	routineAt, doubted time.Time
 	remotes            map[identity.DeviceID]*remote
 	dials              []Dial
+	offers             map[authority.SpaceID]*offer
 	offered            int // bytes of records of spaces not yet adopted
 
 	disk    disk

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -103,9 +104,31 @@ func (l *Link) prepareRecords(number protocol.Channel, m *protocol.RawRecords) (
 		}
 	}
 	var raws [][]byte
-	if err := l.finish(l.on(number, func(c *channel) error { raws = c.unknown(m.List, ids); return nil })); err != nil || len(raws) == 0 {
+	var offered bool
+	sift := l.on(number, func(c *channel) error {
+		raws, offered = c.unknown(slices.Clone(m.List), ids), c.space == nil
+		return nil
+	})
+	if err := l.finish(sift); err != nil || len(raws) == 0 {
 		return nil, err
 	}
+	if !offered {
+		return l.verifyRecords(number, raws)
+	}
+	// Several peers may be offering these very records.
+	l.n.considering.Lock()
+	defer l.n.considering.Unlock()
+	if err := l.finish(sift); err != nil || len(raws) == 0 {
+		return nil, err
+	}
+	step, err := l.verifyRecords(number, raws)
+	if err != nil {
+		return nil, err
+	}
+	return nil, l.finish(step)
+}
+
+func (l *Link) verifyRecords(number protocol.Channel, raws [][]byte) (func() error, error) {
 	records := make([]*authority.Record, len(raws))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -28,11 +29,12 @@ type recordFlow struct {
 	removal []authority.RecordID
 }
 
-// offer is the records of a space that a peer wants this node to host.
+// offer is the records of a space that peers want this node to host. The channels
+// that have shown its first record share it, so that it is verified and counted once.
 type offer struct {
 	graph    *authority.Graph
 	bytes    int
-	declined bool
+	channels int
 }
 
 var errOverBudget = errors.New("the peer has sent more than it may of a space that it is not in")
@@ -151,6 +153,14 @@ func (c *channel) afterHearing() {
 	s.n.fetches.changed.fire()
 }
 
+// leftToHosts reports whether the other end is a new host that lacks many records, which
+// another host can give it. If every member sent them too, it would be swamped.
+func (c *channel) leftToHosts() bool {
+	s := c.space
+	return len(c.records.backlog) > manyRecords && c.host && c.theirs&protocol.Ready == 0 && !s.host && !s.graph.IsOwner(s.n.self) &&
+		slices.ContainsFunc(s.channels, func(other *channel) bool { return other.host && other.usable() })
+}
+
 // sendRecords sends one frame of records, and reports whether more could follow.
 func (c *channel) sendRecords() bool {
 	f, s := &c.records, c.space
@@ -159,6 +169,9 @@ func (c *channel) sendRecords() bool {
 	}
 	if c.membership == authority.Stranger {
 		f.backlog, f.next = nil, s.recordCount()
+		return false
+	}
+	if c.leftToHosts() {
 		return false
 	}
 	var list []*authority.Record
@@ -191,15 +204,21 @@ func (c *channel) sendRecords() bool {
 
 // unknown filters, in place, the records that the channel's space does not have yet.
 func (c *channel) unknown(raws [][]byte, ids []authority.RecordID) [][]byte {
-	if c.offer.declined || (c.space == nil && !c.link.n.cfg.Community) {
+	if c.declined || (c.space == nil && !c.link.n.cfg.Community) {
 		return nil
 	}
-	if c.space == nil || c.space.graph == nil {
+	var g *authority.Graph
+	if c.space != nil {
+		g = c.space.graph
+	} else if c.offer != nil {
+		g = c.offer.graph
+	}
+	if g == nil {
 		return raws
 	}
 	kept := raws[:0]
 	for i, raw := range raws {
-		if !c.space.graph.Has(ids[i]) {
+		if !g.Has(ids[i]) {
 			kept = append(kept, raw)
 		}
 	}
@@ -213,9 +232,9 @@ func (c *channel) onRecords(records []*authority.Record) error {
 	}
 	s := c.space
 	if s == nil {
-		return c.consider(records, size)
+		return c.consider(records)
 	}
-	if c.offer.graph != nil { // Another peer's offer was adopted while this one was under way.
+	if c.offer != nil { // Another peer's offer was adopted while this one was under way.
 		records = slices.Concat(allRecords(c.offer.graph), records)
 		c.dropOffer()
 	}
@@ -242,23 +261,29 @@ func allRecords(g *authority.Graph) []*authority.Record {
 
 // consider collects an offered space in memory, and adopts it once its records
 // make this node a host, if the operator's policy allows.
-func (c *channel) consider(records []*authority.Record, size int) error {
-	n, o := c.link.n, &c.offer
-	o.bytes, n.offered = o.bytes+size, n.offered+size
+func (c *channel) consider(records []*authority.Record) error {
+	n := c.link.n
+	if c.offer == nil {
+		if err := c.joinOffer(records); err != nil {
+			return err
+		}
+	}
+	o, g := c.offer, c.offer.graph
+	for _, r := range records {
+		if !g.Has(r.ID()) {
+			o.bytes, n.offered = o.bytes+len(r.Bytes()), n.offered+len(r.Bytes())
+		}
+	}
 	if n.offered > maxOfferedBytes {
 		return errOverBudget
 	}
-	if _, err := grow(&o.graph, c.spaceID, records); err != nil {
+	if _, err := grow(&g, c.spaceID, records); err != nil {
 		return err
-	}
-	g := o.graph
-	if g == nil {
-		return nil
 	}
 	full := n.cfg.Quota > 0 && n.bytes >= n.cfg.Quota
 	if full || (n.cfg.Admit != nil && !n.cfg.Admit(g.Owners())) {
 		c.dropOffer()
-		o.declined = true
+		c.declined = true
 		c.wake()
 		return nil
 	}
@@ -269,7 +294,28 @@ func (c *channel) consider(records []*authority.Record, size int) error {
 	return n.space(c.spaceID).apply(allRecords(g), c)
 }
 
+func (c *channel) joinOffer(records []*authority.Record) error {
+	n, o := c.link.n, &offer{}
+	if _, err := grow(&o.graph, c.spaceID, records[:1]); err != nil || o.graph == nil {
+		return cmp.Or(err, authority.ErrMissingPast)
+	}
+	if n.offers[c.spaceID] == nil {
+		o.bytes = len(records[0].Bytes())
+		n.offered += o.bytes
+		put(&n.offers, c.spaceID, o)
+	}
+	c.offer = n.offers[c.spaceID]
+	c.offer.channels++
+	return nil
+}
+
 func (c *channel) dropOffer() {
-	c.link.n.offered -= c.offer.bytes
-	c.offer.graph, c.offer.bytes = nil, 0
+	n, o := c.link.n, c.offer
+	if c.offer = nil; o == nil {
+		return
+	}
+	if o.channels--; o.channels == 0 {
+		n.offered -= o.bytes
+		delete(n.offers, c.spaceID)
+	}
 }

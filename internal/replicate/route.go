@@ -228,6 +228,9 @@ func (s *space) routeToHosts() bool {
 
 	standby := slices.IndexFunc(good, func(c *channel) bool { return c != r.primary })
 	for _, c := range all {
+		if len(c.records.backlog) > manyRecords {
+			c.wake() // The hosts that they were left to may be gone.
+		}
 		switch {
 		case c == r.primary:
 			c.setMode(protocol.Full)

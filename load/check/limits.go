@@ -9,7 +9,7 @@ const (
 	// on several machines, so that the others can finish their drills.
 	Linger = Patience + time.Minute
 	// MaxSummary bounds a Summary as JSON.
-	MaxSummary = 25_000
+	MaxSummary = 100_000
 
 	// stall is how long a save or a delivery between two linked peers may take
 	// before the network counts as stopped. Latency has its own targets.

@@ -1,7 +1,7 @@
 package report
 
 // MaxSummary is the size limit of a machine's summary, in bytes.
-const MaxSummary = 50_000
+const MaxSummary = 150_000
 
 const (
 	maxUnpacked = 16 << 20

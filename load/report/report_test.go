@@ -89,7 +89,7 @@ func TestALostWriteIsInfiniteInJSONToo(t *testing.T) {
 }
 
 func TestLargeSummariesShrinkAndKeepTheirFigures(t *testing.T) {
-	_, summaries := invent(t, "peak")
+	_, summaries := invent(t, "full-scale")
 	summaries[1].Series[measure.Delivered].Points[12345].Value = measure.ValueOf(5000)
 	exact := merge(t, summaries).Delivered
 	for i := range summaries {
