@@ -21,3 +21,11 @@ const (
 
 // followWatchPause is how often follow --watch asks the hosts for news.
 const followWatchPause = 5 * time.Second
+
+// A peer that allocates at most idleAllocation in idleAfter is idle. It then
+// returns its free memory, if it has allocated minRelease since it last did.
+const (
+	idleAfter      = 2 * time.Second
+	idleAllocation = 512 << 10
+	minRelease     = 2 << 20
+)

@@ -47,6 +47,9 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 		Passphrase: passphrase,
 		Log:        slog.New(slog.NewTextHandler(e.Stderr, &slog.HandlerOptions{Level: s.LogLevel})),
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go releaseWhenIdle(ctx)
 	for first := true; err == nil && ctx.Err() == nil; first = false {
 		err = runPeer(ctx, config, func(p *peer.Peer) error {
 			if first {

@@ -1,0 +1,24 @@
+package cli
+
+import "testing"
+
+func TestMemoryIsReleasedOnceAfterEachBurst(t *testing.T) {
+	const mb = 1 << 20
+	var pace allocationPace
+	for i, look := range []struct {
+		allocated, live uint64
+		release         bool
+	}{
+		{200 * mb, 3 * mb, false}, // busy
+		{400 * mb, 3 * mb, false},
+		{400*mb + 100, 3 * mb, true},
+		{400*mb + 200, 3 * mb, false},
+		{410 * mb, 500 * mb, false},
+		{410 * mb, 500 * mb, false}, // too little for so large a heap
+		{410 * mb, 3 * mb, true},
+	} {
+		if got := pace.rested(look.allocated, look.live); got != look.release {
+			t.Errorf("look %d: release = %v", i, got)
+		}
+	}
+}
