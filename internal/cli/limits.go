@@ -29,3 +29,9 @@ const (
 	idleAllocation = 512 << 10
 	minRelease     = 2 << 20
 )
+
+// A busy peer collects after minGarbage bytes or minGCPercent of its live heap, whichever is more.
+const (
+	minGarbage   = 24 << 20
+	minGCPercent = 50
+)

@@ -2,11 +2,32 @@ package cli
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 )
+
+// tuneCollector sets the garbage allowed before the next collection, again after
+// each one. By default that equals the live heap, which has a device collect
+// hundreds of times a second during a sync, and doubles a full host's memory.
+// An operator's GOGC is left alone.
+func tuneCollector(ctx context.Context) {
+	if ctx.Err() != nil || os.Getenv("GOGC") != "" {
+		return
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	debug.SetGCPercent(gcPercent(live[0].Value.Uint64()))
+	runtime.AddCleanup(new([64]byte), tuneCollector, ctx)
+}
+
+func gcPercent(live uint64) int {
+	// The runtime treats a smaller heap as if it had this size.
+	const smallestHeap = 4 << 20
+	return int(max(minGCPercent, 100*minGarbage/max(live, smallestHeap)))
+}
 
 // releaseWhenIdle gives memory back to the system once a burst of work is over.
 // Left alone, the runtime keeps the garbage until its next collection, which in
