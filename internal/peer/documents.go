@@ -123,11 +123,10 @@ func (p *Peer) List(scope string, opts client.ListOptions) ([]client.Document, e
 	if err != nil {
 		return nil, err
 	}
-	listing, err := p.vault.List(in)
+	entries, err := p.vault.ListUnder(in, opts.Prefix)
 	if err != nil {
 		return nil, err
 	}
-	entries := listing.Entries
 	if opts.Deleted {
 		entries = slices.Concat(entries, p.deleted(in, entries))
 		slices.SortStableFunc(entries, func(a, b vault.Entry) int { return cmp.Compare(a.Path, b.Path) })

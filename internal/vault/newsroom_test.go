@@ -284,6 +284,19 @@ func (m *member) paths(in Scope) (paths []string) {
 	for _, e := range ok(m.List(in)).Entries {
 		paths = append(paths, e.Path)
 	}
+	// Whatever a test has done to a scope, listing by prefix must agree with the whole list.
+	for _, path := range paths[:min(len(paths), 8)] {
+		for _, prefix := range []string{path[:1], path} {
+			var got []string
+			for _, e := range ok(m.ListUnder(in, prefix)) {
+				got = append(got, e.Path)
+			}
+			want := slices.DeleteFunc(slices.Clone(paths), func(p string) bool { return !strings.HasPrefix(p, prefix) })
+			if !slices.Equal(got, want) {
+				m.room.t.Errorf("under %q: got %q, want %q", prefix, got, want)
+			}
+		}
+	}
 	return paths
 }
 

@@ -289,7 +289,41 @@ func (v *Vault) List(in Scope) (Listing, error) {
 	if err != nil {
 		return Listing{}, err
 	}
-	docs := v.node.Documents(in.Space, in.ID)
+	return s.list(v.node.Documents(in.Space, in.ID)), nil
+}
+
+// ListUnder returns the entries of List whose paths start with prefix. As a rule it opens only those.
+func (v *Vault) ListUnder(in Scope, prefix string) ([]Entry, error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return nil, err
+	}
+	var found []item.ResourceID
+	all := prefix == ""
+	if !all {
+		s.withPaths(func(x *pathIndex) {
+			// The name that a clash gives a document depends on the others.
+			all = len(x.clashes) > 0
+			for resource, slot := range x.slots {
+				if slot.live && strings.HasPrefix(slot.path, prefix) {
+					found = append(found, resource)
+				}
+			}
+		})
+	}
+	var docs []replicate.Document
+	if all {
+		docs, found = v.node.Documents(in.Space, in.ID), nil
+	}
+	for _, resource := range found {
+		if doc, ok := v.node.Document(in.Space, resource); ok {
+			docs = append(docs, doc)
+		}
+	}
+	return slices.DeleteFunc(s.list(docs).Entries, func(e Entry) bool { return !strings.HasPrefix(e.Path, prefix) }), nil
+}
+
+func (s *scope) list(docs []replicate.Document) Listing {
 	entries, locked := make([]Entry, len(docs)), make([]bool, len(docs))
 	inParallel(len(docs), 64, func(i int) {
 		shown, err := s.show(docs[i])
@@ -304,7 +338,7 @@ func (v *Vault) List(in Scope) (Listing, error) {
 		}
 	}
 	nameClashes(listing.Entries)
-	return listing, nil
+	return listing
 }
 
 // nameClashes sorts entries by path, and gives each the name that Lookup knows it by.
