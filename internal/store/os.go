@@ -45,7 +45,7 @@ func (osFS) Remove(name string) error         { return os.Remove(name) }
 type osFile struct{ *os.File }
 
 func openFile(name string, flags int) (File, error) {
-	f, err := os.OpenFile(filepath.Clean(name), flags, 0o600)
+	f, err := os.OpenFile(filepath.Clean(name), flags|openQuickly, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// openQuickly means nothing for a regular file, but saves package os four system
+// calls to set it and clear it again. Every read opens its segment.
+const openQuickly = unix.O_NONBLOCK
+
 func (osFS) SyncDir(dir string) error {
 	d, err := os.Open(filepath.Clean(dir))
 	if err != nil {

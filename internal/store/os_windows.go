@@ -7,6 +7,8 @@ import (
 	"golang.org/x/sys/windows"
 )
 
+const openQuickly = 0
+
 // SyncDir has nothing to call: NTFS journals changes to directories, and
 // flushing a file commits that journal.
 func (osFS) SyncDir(string) error { return nil }
