@@ -30,8 +30,9 @@ const (
 	minRelease     = 2 << 20
 )
 
-// A busy peer collects after minGarbage bytes or minGCPercent of its live heap, whichever is more.
+// A busy peer allows as much garbage as its live heap, but minGarbage at least,
+// and past ampleGarbage only half as much.
 const (
 	minGarbage   = 24 << 20
-	minGCPercent = 50
+	ampleGarbage = 64 << 20
 )

@@ -26,7 +26,8 @@ func tuneCollector(ctx context.Context) {
 func gcPercent(live uint64) int {
 	// The runtime treats a smaller heap as if it had this size.
 	const smallestHeap = 4 << 20
-	return int(max(minGCPercent, 100*minGarbage/max(live, smallestHeap)))
+	live = max(live, smallestHeap)
+	return int(100 * max(min(max(live, minGarbage), ampleGarbage), live/2) / live)
 }
 
 // releaseWhenIdle gives memory back to the system once a burst of work is over.

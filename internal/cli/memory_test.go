@@ -24,7 +24,7 @@ func TestMemoryIsReleasedOnceAfterEachBurst(t *testing.T) {
 }
 
 func TestGarbageIsAFloorOrAShare(t *testing.T) {
-	for live, want := range map[uint64]int{0: 600, 12 << 20: 200, 48 << 20: 50, 2 << 30: 50} {
+	for live, want := range map[uint64]int{0: 600, 12 << 20: 200, 48 << 20: 100, 80 << 20: 80, 2 << 30: 50} {
 		if got := gcPercent(live); got != want {
 			t.Errorf("%d bytes live: %d%%, want %d%%", live, got, want)
 		}

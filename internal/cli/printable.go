@@ -14,6 +14,9 @@ import (
 // actsOnTerminal reports whether r can move the cursor, start an escape
 // sequence, forge a line or reorder the text around it.
 func actsOnTerminal(r rune) bool {
+	if r >= ' ' && r <= '~' { // A long listing is nearly all this.
+		return false
+	}
 	return unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp) || r >= 0x202a && r <= 0x202e || r >= 0x2066 && r <= 0x2069
 }
 
