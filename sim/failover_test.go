@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"harborline/internal/authority"
 	"harborline/internal/replicate"
 	"harborline/internal/store/crashfs"
 )
@@ -144,4 +146,27 @@ func TestReaderThatNeverReadsDelaysNobody(t *testing.T) {
 		w.within(48*time.Millisecond, "saved and delivered", last.savedAndReaches(n.owner, n.ben))
 	}
 	w.within(15*time.Second, "the reader catches up", last.reaches(n.cam))
+}
+
+func TestEditorInManySpacesGetsAStandbyWithTheFirstWrite(t *testing.T) {
+	const spaces = 260
+	w, n := newNewsroom(t, 3)
+	for range spaces - 1 {
+		other := w.space(n.owner, n.hosts...)
+		w.must(other.grant(n.owner, n.ada, other.root, authority.Write))
+	}
+	w.run(30 * time.Second)
+	n.ada.node.Commit()
+	n.ada.crash()
+	n.ada.start()
+	w.run(5 * time.Second)
+	connected := func() int {
+		return len(slices.DeleteFunc(n.status(n.ada).Peers, func(p replicate.PeerStatus) bool { return !p.Connected }))
+	}
+	if held := len(n.ada.node.Spaces()); held != spaces || connected() != 1 {
+		t.Fatalf("in %d spaces, it talks to %d hosts about a quiet one", held, connected())
+	}
+	n.primaryOf(n.ada).pause(time.Minute)
+	w.within(time.Second, "its own write", n.write(n.ada, n.root, "story").savedAndReaches(n.ben))
+	w.within(time.Second, "another's write", n.write(n.ben, n.root, "story").savedAndReaches(n.ada))
 }

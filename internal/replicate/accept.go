@@ -230,7 +230,9 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 			s.outbox.track(e)
 		}
 		if e.kind == item.Version {
-			s.writes++
+			if s.writes++; s.writes == 1 && !s.host && len(n.order) > manySpaces {
+				s.reroute()
+			}
 		}
 		s.unstrand(it)
 		s.parked.arrived(e.id)

@@ -24,6 +24,8 @@ const (
 	directReach = 128
 	// manyLinks is where a device starts to prefer hosts that it is already connected to.
 	manyLinks = 32
+	// manySpaces is where a device keeps a standby only for the spaces that have had a write since it started.
+	manySpaces = 256
 )
 
 // routes is whom a space talks to.
@@ -202,6 +204,8 @@ func (s *space) routeToHosts() bool {
 		need = 1 // The records need come only once.
 	} else if s.graph != nil && s.graph.IsOwner(s.n.self) {
 		need = len(candidates) // An owner seeds every host, and is its witness.
+	} else if len(s.n.order) > manySpaces && s.writes == 0 {
+		need = 1 // The standby follows the first write.
 	}
 	var all, good []*channel
 	var best *channel
