@@ -114,7 +114,7 @@ func (r run) fullHost(ctx context.Context, part *Part) error {
 	if err == nil && (held.Damaged > 0 || held.Blobs != r.HostBlobs+len(desks)) {
 		err = fmt.Errorf("the host holds %d blobs, and %d damaged items", held.Blobs, held.Damaged)
 	}
-	return err
+	return errors.Join(err, part.addPeak("the host, verifying it all", host))
 }
 
 func (r run) addResting(ctx context.Context, part *Part, name string, p *cluster.Peer) error {

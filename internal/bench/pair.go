@@ -62,6 +62,7 @@ func (r run) pair(ctx context.Context) (*PairReport, error) {
 	if report.IdleMB, err = p.restingMemory(ctx); err != nil {
 		return nil, err
 	}
+	report.IdleOwnMB, _ = statusMB(p.reader.PID, "RssAnon") // only Linux tells
 	if err := p.checkDurable(ctx, c); err != nil {
 		return nil, fmt.Errorf("after the cold sync: %w", err)
 	}

@@ -66,6 +66,8 @@ type PairReport struct {
 	// The reader's resident memory at rest: after the cold sync, and after the restart.
 	IdleMB      float64 `json:"idle_rss_mb"`
 	RestartedMB float64 `json:"restarted_rss_mb"`
+	// IdleOwnMB is IdleMB without the mapped pages of the executable.
+	IdleOwnMB float64 `json:"idle_anonymous_mb,omitempty"`
 }
 
 // Latency summarises times, in milliseconds.
@@ -107,7 +109,7 @@ func (r Report) String() string {
 		line("cold sync", "%.0f blobs/s (%d blobs, %.0f MB, %.3f s)", p.BlobsPerSecond, p.Blobs, float64(p.Bytes)/1e6, p.ColdSeconds)
 		line("one 11 KB edit", "%v", p.Edit)
 		line("unchanged reconnect", "%d bytes", p.ReconnectBytes)
-		line("idle memory", "%.1f MB after the cold sync, %.1f MB after a restart", p.IdleMB, p.RestartedMB)
+		line("idle memory", "%.1f MB after the cold sync (%.1f anonymous), %.1f MB after a restart", p.IdleMB, p.IdleOwnMB, p.RestartedMB)
 	}
 	if f := r.Folder; f != nil {
 		line("folder upload", "%.3f s", f.UploadSeconds)
