@@ -127,7 +127,7 @@ func (c *channel) tickCompare() {
 
 // pollDelay is how long a comparison that cannot start waits before it looks again.
 func (c *channel) pollDelay() time.Duration {
-	if c.answered() && !c.recordsSent() && c.link.well() {
+	if c.answered() && !c.recordsSent() && !c.leftToHosts() && c.link.well() {
 		return 5 * time.Millisecond // Records are on their way out, and nothing announces the last.
 	}
 	return retryEvery
