@@ -1,0 +1,71 @@
+# Synced folders
+
+## The problem
+
+People edit in programs that know nothing of versions. A folder must turn their saves into versions, and versions into files, and
+lose neither. Users of other sync tools report the same faults again and again: an unmounted drive read as a mass deletion, empty files
+sent as edits after a power failure, a conflict copy from every peer, and names that merge on one system and not on another.
+The targets were a cold sync of 20,000 files at three times tuned Syncthing's speed, and a save visible elsewhere in 200 ms.
+
+Figures are from one 32-core AMD EPYC virtual machine with ext4, shared with other work. [The manual](../docs/folders.md#speed) has the end-to-end ones.
+
+## A file is an edit of the version that it came from
+
+The index ties each file to the version that it last equalled. A changed file is written as a child of that version, however far the
+document has moved on. The folder therefore never chooses between "local" and "remote". Conflicts exist in one form only, as
+concurrent versions, whether they came from two folders, the web page or `put`.
+
+The alternative, merging into the file before sending it, was not built: the user's text would be in no version while it was being rewritten.
+
+The index is a second segment log, outside `store/`, so that a wipe does not take it. It may lag behind the disk but never lead it.
+Lagging is repaired by content: a file that equals a version later than its record's is that version. That one rule covers a crash after a
+download, a crash after an upload, a lost index and a folder that is added again, so there is no log of intentions.
+Removals are the exception, since an absence has no content. Their records are marked as doubted, durably, first.
+
+## Making downloads durable
+
+`go -C experiments run ./foldersync` puts 20,000 files of 11 KB in place. Two runs:
+
+| | Files/s |
+|---|---|
+| Write, fsync, rename and fsync the directory, for each file, 8 at once | 1,664; 1,676 |
+| Batches of 2,048, with 32 fsyncs at once | 5,095; 10,731 |
+| Batches of 2,048, with one `syncfs` | 11,248; 16,670 |
+
+The first cannot meet the target. The product uses the third for 64 entries or more on ext4, XFS, Btrfs and F2FS, and the second
+otherwise. `syncfs` also waits for other programs' writes, so a single save never uses it. One cold sync of six ran at 1,580
+files/s where the others passed 5,200, as the machine's load doubled. Whether that was `syncfs` or the processors was not established.
+
+## One conflict copy
+
+| Option | Why not, or why |
+|---|---|
+| Each device renames the loser to a name of its own | A copy from every peer |
+| Show losing heads as files, and write nothing | Other ways in would not list them, and renaming or editing one has no meaning |
+| Write the copy as a document whose ID follows from the losing version | Chosen. Devices that make it at once write versions of one document |
+
+The join is a pure function of the versions, so resolving twice is harmless. Where two resolutions leave several nearest ancestors,
+the base is the join of those, which equals what both devices wrote. Devices take turns a second apart only to save work.
+Heads that already agree are joined by the first head's author alone, or each join would be a new head for the others to join.
+
+The later save keeps the name, by its author's clock. A wrong clock only swaps the two names. Choosing by version ID would
+let someone who keeps saving from an open editor lose, and make a copy, again and again.
+
+## Waiting
+
+A save is read after 25 ms of stillness, and that wait is nearly all of the 27 ms that it takes to arrive. Tuned Syncthing, waiting 10 ms,
+takes 18 to 19. The longer wait is there so that fewer half-written files become versions. It was chosen, not tuned against real editors.
+
+## A wider audience
+
+Asking before every new file would make folders useless, and a warning after sending is too late. So a file that another folder has, or had,
+is held if the readers differ. Matching by inode alone was rejected, because ext4 gives a deleted file's inode to the next new one.
+
+## What went wrong
+
+- A deletion was written only if the file was the current version. A test in which two devices resolved one conflict showed a deleted copy coming back:
+  the other device's identical resolution counted as an edit. Such repeats no longer count.
+- Whether a file was "on another peer" was asked of the node, which knows nothing of a scope once it is lost. A batch placed just as a
+  revocation arrived would have stayed as the user's own work. Another device's version now counts as saved without asking.
+- Large files went through the same loop as saves, and would have held them up for a whole transfer. They now move in the background.
+- The first comparison gave Syncthing 140 ms for a save. That came from saving every 100 ms; with 300 ms between saves it took 18 to 19.
