@@ -173,14 +173,14 @@ func (b *tab) seeNo(selector, text string) {
 	b.until(`(s, text) => ![...document.querySelectorAll(s)].some(el => el.innerText.includes(text))`, selector, text)
 }
 
-// click uses the mouse on the visible control with a label, or failing that one that contains it.
+// click uses the mouse on the visible control with a label, or failing that one that contains it as whole words.
 func (b *tab) click(label string) {
 	b.t.Helper()
 	testnet.Eventually(b.t, "a control named "+label, func() error {
 		at, err := evaluate[[]float64](b, `label => {
 			const all = [...(document.querySelector('dialog') ?? document).querySelectorAll('a, button, label, summary, [role=link]')].filter(el => el.checkVisibility());
 			const name = el => (el.ariaLabel ?? el.innerText).trim();
-			const el = all.find(el => name(el) === label) ?? all.findLast(el => name(el).includes(label));
+			const el = all.find(el => name(el) === label) ?? all.findLast(el => name(el).split(label).slice(1).some(rest => !/^[a-z]/.test(rest)));
 			if (!el) return [];
 			el.scrollIntoView({block: 'nearest'});
 			const box = el.getClientRects()[0];

@@ -44,9 +44,10 @@ export function reviewPage(page, signal) {
 
 function noticeCard({ id, from, from_name, space_name }) {
   const accept = async () => {
+    const here = location.hash;
     const joined = await call('notice/accept', { id });
     await changed();
-    showJoined(joined);
+    if (location.hash === here) showJoined(joined);
   };
   return card(['An invitation to ', space_name ? named(`“${space_name}”`) : 'a space'],
     h('p', 'From someone who is not in your contacts', from_name && [' and who calls themselves ', named(`“${from_name}”`)],

@@ -14,11 +14,11 @@ export const crumbs = (scopes) => h('nav.crumbs', { 'aria-label': 'Location' }, 
 /** Shows a view while the user's level on a scope stays the same, and starts it afresh when that changes. */
 export function whileLevel(page, signal, id, view) {
   let turn = new AbortController();
-  fromStore(signal, () => scopeOf(id)?.level, () => {
+  const within = () => readable().filter((s) => lineage(s).some((above) => above.scope === id));
+  fromStore(signal, () => (may('read', id) ? scopeOf(id).level : within()), (inside) => {
     turn.abort();
     turn = new AbortController();
     if (may('read', id)) return view(AbortSignal.any([signal, turn.signal]));
-    const inside = readable().filter((s) => lineage(s).some((above) => above.scope === id));
     fill(page, inside.length
       ? empty('You are in a part of this space', h('p.actions', inside.map((s) => link(scopeHref(s.scope), named(scopeName(s)), '.button'))))
       : empty('You cannot open this', 'Either you were removed, or it has not reached this device yet.', h('p', 'Anything that you typed and could not save is under ', link('#/review', 'To review'), '.')));

@@ -1,7 +1,7 @@
 // Making, joining and renaming spaces and groups.
 import { call } from './api.js';
 import { h } from './dom.js';
-import { rootOf } from './store.js';
+import { readable, rootOf } from './store.js';
 import { checkbox, dialog, field, input, pasteBox, toast } from './ui.js';
 import { scopeHref, scopeName } from './words.js';
 
@@ -48,6 +48,7 @@ export async function joinSpace() {
 }
 
 export function showJoined({ space, waiting }) {
-  if (!waiting && rootOf(space)) location.hash = scopeHref(rootOf(space).scope);
-  else toast('Accepted. The space appears here once the person who invited you is online.');
+  const first = readable().find((s) => s.space === space);
+  if (first) location.hash = scopeHref(first.scope);
+  else toast(waiting ? 'Accepted. The space appears here once the person who invited you is online.' : 'Accepted. The space is on its way.');
 }
