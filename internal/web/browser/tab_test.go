@@ -185,7 +185,10 @@ func (b *tab) click(label string) {
 			el.scrollIntoView({block: 'nearest'});
 			const box = el.getClientRects()[0];
 			window.clicked = false;
-			el.addEventListener('click', () => window.clicked = true);
+			document.addEventListener('click', e => {
+				const hit = e.target.closest(el.tagName);
+				window.clicked = hit === el || !el.isConnected && Boolean(hit) && name(hit).includes(label);
+			}, {capture: true, once: true});
 			return [box.x + box.width / 2, box.y + box.height / 2];
 		}`, label)
 		if err != nil || len(at) == 0 {

@@ -40,6 +40,15 @@ function coalesced(job, gap) {
   };
 }
 
+// A redraw between the press of a button and its release would swallow the click.
+let pressedAt = 0;
+addEventListener('pointerdown', () => (pressedAt = Date.now()), true);
+for (const type of ['click', 'pointercancel']) addEventListener(type, () => (pressedAt = 0), true);
+
+async function released() {
+  while (Date.now() - pressedAt < 1000) await sleep(30);
+}
+
 /** Loads now and after each wanted event, and draws when the answer differs. Returns the way to load again. */
 export function live({ signal, when, load, draw, failed, gap = shortestGap }) {
   let shown;
@@ -53,6 +62,7 @@ export function live({ signal, when, load, draw, failed, gap = shortestGap }) {
       shown = null;
       return failed(error);
     }
+    await released();
     const text = JSON.stringify(value);
     if (signal.aborted || text === shown) return;
     shown = text;
