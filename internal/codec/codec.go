@@ -24,7 +24,7 @@ var (
 		FieldNameMatching: cbor.FieldNameMatchingCaseSensitive,
 		MaxNestedLevels:   maxNesting,
 		MaxArrayElements:  maxElements,
-		MaxMapPairs:       maxElements,
+		MaxMapPairs:       maxPairs,
 	}.DecMode())
 )
 

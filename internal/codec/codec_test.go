@@ -104,3 +104,12 @@ func TestIDs(t *testing.T) {
 		t.Errorf("sorted as %x", set)
 	}
 }
+
+func TestShortInputCannotClaimMuchMemory(t *testing.T) {
+	const count = 1 << 19
+	nulls := append([]byte{0x9a, 0, count >> 16, 0, 0}, bytes.Repeat([]byte{0xf6}, count)...)
+	var list []struct{ Signature [64]byte }
+	if err := Unmarshal(nulls, &list); err == nil || cap(list) > 0 {
+		t.Errorf("%d bytes made %d elements: %v", len(nulls), cap(list), err)
+	}
+}
