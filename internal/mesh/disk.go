@@ -146,5 +146,8 @@ func cause(err error) error {
 	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
 		return pathErr.Err
 	}
+	if linkErr, ok := errors.AsType[*os.LinkError](err); ok { // from a rename
+		return linkErr.Err
+	}
 	return err
 }

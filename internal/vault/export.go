@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"harborline/internal/item"
+	"harborline/internal/store"
 )
 
 // export writes the latest unsaved version of each document in a lost scope as
@@ -46,9 +47,24 @@ func (v *Vault) export(id Scope) {
 		}
 		failed = errors.Join(failed, s.exportVersion(dir, ver))
 	}
+	if dir != "" && v.config.ExportDir != "" {
+		failed = errors.Join(failed, syncFolders(dir))
+	}
 	if dir != "" || failed != nil {
 		v.config.Observe(Event{Kind: Exported, Scope: id, Dir: dir, Err: failed})
 	}
+}
+
+// syncFolders makes the names of an export durable, which syncing its files does not.
+func syncFolders(dir string) error {
+	exports := filepath.Dir(dir)
+	err := filepath.WalkDir(dir, func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		return store.OS.SyncDir(name)
+	})
+	return errors.Join(err, store.OS.SyncDir(exports), store.OS.SyncDir(filepath.Dir(exports)))
 }
 
 func (s *scope) exportVersion(dir string, ver *version) error {
