@@ -116,3 +116,40 @@ func TestBlobMissingEverywhereBlocksOnlyItsDocument(t *testing.T) {
 		}
 	}
 }
+
+func TestRunningOutOfDescriptorsDamagesNothing(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	n.ada.crash()
+	wr := n.save(n.ben, n.root, "story")
+	w.run(time.Second)
+	for _, p := range []*peer{n.owner, n.ben, n.cam} {
+		p.crash()
+	}
+	n.hosts[0].noDescriptors = true
+	n.ada.start()
+	if w.until(2*time.Second, wr.reaches(n.ada)) {
+		t.Fatal("the host read its disk all the same, so the test shows nothing")
+	}
+	n.hosts[0].noDescriptors = false
+	w.within(10*time.Second, "the only copy in reach is served", wr.reaches(n.ada))
+}
+
+func TestHostsVouchCountsAlikeWhenItAlsoWrites(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	admin := w.person("admin")
+	w.must(n.grant(n.owner, admin, n.root, authority.Admin))
+	work := n.save(n.ada, n.root, "story")
+	n.converge(5 * time.Second)
+	w.must(n.remove(admin, n.ada, n.root))
+	n.converge(5 * time.Second)
+	w.must(n.remove(n.owner, admin, n.root)) // Only the host's vouch is left.
+	w.run(5 * time.Second)
+	w.must(n.grant(n.owner, n.hosts[0], n.root, authority.Write))
+	w.run(time.Second)
+	n.ben.node.Commit()
+	n.ben.restart()
+	w.run(5 * time.Second)
+	if !work.currentOn(n.ben) || !work.currentOn(n.cam) {
+		t.Error("a restart changed whether the departed writer's work is current")
+	}
+}

@@ -16,16 +16,17 @@ import (
 
 // puppet is a connection to a peer on which the test says what it likes, with a device's key.
 type puppet struct {
-	as    *peer
-	to    *peer
-	link  *replicate.Link
-	heard [][]byte
+	as     *peer
+	to     *peer
+	link   *replicate.Link
+	heard  [][]byte
+	closed bool
 }
 
 func (p *puppet) Peer() identity.DeviceID  { return p.as.id }
 func (*puppet) ReadFrame() ([]byte, error) { return nil, io.EOF }
 func (p *puppet) Received() uint64         { return uint64(p.as.w.now.UnixNano()) }
-func (*puppet) Close() error               { return nil }
+func (p *puppet) Close() error             { p.closed = true; return nil }
 
 func (p *puppet) WriteFrames(frames [][][]byte) error {
 	for _, pieces := range frames {
@@ -36,13 +37,19 @@ func (p *puppet) WriteFrames(frames [][][]byte) error {
 	return nil
 }
 
-// impersonate stops a device, and opens a space on a peer in its name.
-func impersonate(as, to *peer, space authority.SpaceID) *puppet {
+// connect stops a device, and connects to a peer in its name, or is dialled by it.
+func connect(as, to *peer, dialled bool) *puppet {
 	if as.node != nil {
 		as.crash()
 	}
 	p := &puppet{as: as, to: to}
-	p.link = to.node.Attach(p, false)
+	p.link = to.node.Attach(p, dialled)
+	return p
+}
+
+// impersonate connects, and opens a space.
+func impersonate(as, to *peer, space authority.SpaceID) *puppet {
+	p := connect(as, to, false)
 	as.w.must(p.say(1, &protocol.Open{Space: space, Mode: protocol.Full}))
 	var heads []authority.RecordID
 	if g := as.graphs[space]; g != nil {
@@ -54,6 +61,9 @@ func impersonate(as, to *peer, space authority.SpaceID) *puppet {
 
 func (p *puppet) say(ch protocol.Channel, m protocol.Message) error {
 	err := p.link.Receive(bytes.Join(protocol.Encode(ch, m), nil))
+	if err != nil {
+		p.link.Close()
+	}
 	p.to.node.Commit()
 	for more := true; more; {
 		more, _ = p.link.Pump()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"harborline/internal/authority"
@@ -24,9 +25,10 @@ type peer struct {
 	id        identity.DeviceID
 	community bool
 	// hidden devices cannot be dialled.
-	hidden bool
-	quota  int64
-	disk   *crashfs.Mem
+	hidden        bool
+	quota         int64
+	disk          *crashfs.Mem
+	noDescriptors bool
 	// invitations are what its home peers would keep for it.
 	invitations []invitation
 	// hostile peers may be refused without the test failing.
@@ -38,6 +40,7 @@ type peer struct {
 	// life counts its starts, so that what a dead process had planned does not happen.
 	life       int
 	paused     bool
+	filled     bool
 	tickAt     time.Time
 	committing bool
 	fsync      time.Duration
@@ -48,6 +51,19 @@ type peer struct {
 	durable  store.Ref
 	received map[item.ID]int
 	bytesIn  int
+}
+
+// machine is a peer's disk, on a system that can run out of file descriptors.
+type machine struct {
+	*crashfs.Mem
+	p *peer
+}
+
+func (m machine) Open(name string) (store.File, error) {
+	if m.p.noDescriptors {
+		return nil, syscall.EMFILE
+	}
+	return m.Mem.Open(name)
 }
 
 type invitation struct {
@@ -73,9 +89,9 @@ func (p *peer) start() {
 	w := p.w
 	w.logf("%s starts", p.name)
 	p.disk.SetCapacity(-1)
-	log, err := store.Open(p.disk, "store")
+	log, err := store.Open(machine{p.disk, p}, "store")
 	w.must(err)
-	p.life++
+	p.life, p.filled = p.life+1, false
 	p.graphs, p.stored, p.durable = map[authority.SpaceID]*authority.Graph{}, map[item.ID]store.Ref{}, 0
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
 	now := func() time.Time { return w.now }
@@ -84,7 +100,7 @@ func (p *peer) start() {
 	w.must(err)
 	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, ExportDir: w.t.TempDir()})
 	for _, in := range p.invitations {
-		w.mustOrNoRoom(p.node.Join(in.space, in.hosts))
+		w.must(p.node.Join(in.space, in.hosts))
 	}
 	p.settle()
 }
@@ -164,7 +180,10 @@ func (p *peer) settle() {
 		p.ends = slices.DeleteFunc(p.ends, func(e *end) bool { return e.closed })
 		for _, e := range p.ends {
 			for more := (len(e.outbound) < 16 || !e.other.deaf) && e.link.PumpWanted(); more; busy = true {
-				more, _ = e.link.Pump()
+				var err error
+				if more, err = e.link.Pump(); err != nil {
+					e.link.Close()
+				}
 			}
 		}
 		if !busy && w.count == before && next.After(w.now) {
@@ -206,6 +225,7 @@ func (p *peer) sent(to *peer, frame []byte) {
 	w.must(err)
 	fmt.Fprintf(w.history, "%d %s %s %x", w.now.UnixNano(), p.name, to.name, frame)
 	to.bytesIn += len(frame)
+	p.checkScope(to, m)
 	detail := ""
 	switch m := m.(type) {
 	case *protocol.Item:
@@ -251,6 +271,49 @@ func (p *peer) checkItem(to *peer, it *item.Item) {
 		p.w.t.Fatalf("%s sent an item whose heads it lacks", p.name)
 	case it.Kind == item.Envelope && it.To != to.id && !g.IsHost(to.id):
 		p.w.t.Fatalf("%s sent %s another device's envelope", p.name, to.name)
+	}
+}
+
+// checkScope covers what tells of a scope or a space without carrying its items or records.
+func (p *peer) checkScope(to *peer, m protocol.Message) {
+	var shelf protocol.Shelf
+	switch m := m.(type) {
+	case *protocol.Compare:
+		shelf = m.Shelf
+	case *protocol.Compared:
+		shelf = m.Shelf
+	case *protocol.Hint:
+		shelf.Scope = m.Scope
+	case *protocol.Confirm:
+		shelf.Scope = m.Scope
+	case *protocol.WantKeys:
+		shelf.Scope = m.Scope
+	case *protocol.Heads:
+		for _, id := range slices.Concat(m.Heads, m.Landmarks) {
+			for _, g := range p.graphs {
+				if r := g.Record(id); r != nil && g.Membership(to.id) != authority.Member {
+					p.checkRecord(to, r.Bytes())
+				}
+			}
+		}
+		return
+	default:
+		return
+	}
+	for _, g := range p.graphs {
+		if g.HasScope(shelf.Scope) && g.Membership(to.id) == authority.Member && g.DeviceLevel(to.id, shelf.Scope) >= authority.Hold &&
+			(!shelf.Envelopes || g.IsHost(to.id)) {
+			return
+		}
+	}
+	p.w.t.Fatalf("%s sent %s a %s about a scope that its own records forbid", p.name, to.name, describe(m))
+}
+
+// mustUnlessFull accepts a refusal for want of room, but only from a process whose disk did fill.
+func (p *peer) mustUnlessFull(err error) {
+	p.w.t.Helper()
+	if !p.filled || !errors.Is(err, replicate.ErrNoRoom) {
+		p.w.must(err)
 	}
 }
 

@@ -55,10 +55,10 @@ func TestHostWithOldDiskServesNothingUntilItCatchesUp(t *testing.T) {
 		n.converge(5 * time.Second)
 		old.node.Commit()
 		old.crash()
+		clear(n.ada.received) // It was pushed into her dead connection while she was still a member.
 		w.must(n.remove(n.owner, n.ada, n.root))
 		w.run(time.Second)
 
-		clear(n.ada.received) // It was pushed into her dead connection while she was still a member.
 		w.net.split(old, n.ada)
 		if restored {
 			old.disk = old.disk.Copy()

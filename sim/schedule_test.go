@@ -169,6 +169,7 @@ func (r *schedule) fault(p *peer) {
 		w.logf("%s's disk fills", p)
 		disk := p.disk
 		disk.SetCapacity(disk.Used())
+		p.filled = true
 		w.after(w.between(0, 5*time.Second), func() { disk.SetCapacity(-1) })
 	case n < 26:
 		r.backups[p] = p.disk.Copy()

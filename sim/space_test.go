@@ -58,7 +58,7 @@ func (s *space) change(by *peer, build func(*authority.Graph) ([]*authority.Reco
 	by.node.Commit()
 	defer by.settle()
 	if slices.ContainsFunc(records, (*authority.Record).IsCut) {
-		_ = by.vault.Rekey(s.id) // One who has just left cannot.
+		by.mustUnlessFull(by.vault.Rekey(s.id))
 	}
 	return records, nil
 }
@@ -74,7 +74,7 @@ func (s *space) grant(by, to *peer, scope authority.ScopeID, level authority.Lev
 		return err
 	}
 	s.w.logf("%s grants %s %v on %.6s", by, to, level, scope)
-	s.w.mustOrNoRoom(by.vault.Supply(s.id, []identity.DeviceID{to.id}))
+	by.mustUnlessFull(by.vault.Supply(s.id, []identity.DeviceID{to.id}))
 	by.settle()
 	s.invite(by, to)
 	return nil
@@ -91,7 +91,7 @@ func (s *space) invite(by, to *peer) {
 	}
 	to.invitations = append(to.invitations, in)
 	if to.node != nil && to != by {
-		to.later(4*s.w.net.delay, func() { s.w.mustOrNoRoom(to.node.Join(in.space, in.hosts)) })
+		to.later(4*s.w.net.delay, func() { to.mustUnlessFull(to.node.Join(in.space, in.hosts)) })
 	}
 }
 

@@ -3,7 +3,6 @@ package sim
 import (
 	"container/heap"
 	"crypto/sha256"
-	"errors"
 	"flag"
 	"fmt"
 	"hash"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"harborline/internal/identity"
-	"harborline/internal/replicate"
 )
 
 var trace = flag.Bool("frames", false, "print every frame and fault")
@@ -107,14 +105,6 @@ func pick[T any](w *world, list []T) T { return list[w.rand.IntN(len(list))] }
 func (w *world) logf(format string, args ...any) {
 	if *trace {
 		w.t.Logf("%9.3f %s", w.now.Sub(epoch).Seconds(), fmt.Sprintf(format, args...))
-	}
-}
-
-// mustOrNoRoom accepts the refusal of a full disk.
-func (w *world) mustOrNoRoom(err error) {
-	w.t.Helper()
-	if !errors.Is(err, replicate.ErrNoRoom) {
-		w.must(err)
 	}
 }
 

@@ -232,6 +232,17 @@ func (g *Graph) Enrol(chain identity.Chain) (*Record, bool) {
 	return records[0], true
 }
 
+// Merge returns a record that changes nothing, and joins as many heads as one
+// record may. It is another device record for a member's chain.
+func (g *Graph) Merge(chain identity.Chain) (*Record, error) {
+	e := g.enrolmentOf(chain)
+	if e == nil || !e.member() {
+		return nil, forbidden("this device is not a member of the space")
+	}
+	basis, _ := chooseVia(e.person, func(*grant) bool { return true })
+	return Draft{Kind: KindDevice, Space: g.space, Seen: g.seen(), Chain: chain, Target: basis.id()}.Sign(nil)
+}
+
 // batch builds records in a line, so that together they add one head.
 type batch struct {
 	g       *Graph

@@ -127,6 +127,9 @@ func (g *Graph) earliest(cuts iter.Seq[*cut]) (first *cut) {
 	return first
 }
 
+// Knows reports whether a person is an owner, or is named by a grant or a remove.
+func (g *Graph) Knows(id identity.PersonID) bool { return g.people[id] != nil }
+
 // IsOwner reports whether a device is live and acts for an owner.
 func (g *Graph) IsOwner(id identity.DeviceID) bool {
 	return slices.ContainsFunc(g.enrolmentsOf(id), func(e *enrolment) bool { return !e.dead && e.person.owner })

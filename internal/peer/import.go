@@ -29,6 +29,7 @@ func (p *Peer) Import(ctx context.Context, scope string, files iter.Seq2[client.
 	if err := p.require(in, authority.Write); err != nil {
 		return client.Imported{}, err
 	}
+	p.awaitArrival(ctx, in, func() bool { return false })
 	var (
 		mu       sync.Mutex
 		versions []item.ID

@@ -32,6 +32,9 @@ func (sc *scope) stamp(level authority.Level) (item.Stamp, error) {
 	if !ok {
 		return item.Stamp{}, ErrForbidden
 	}
+	if err := s.mergeHeads(); err != nil {
+		return item.Stamp{}, err
+	}
 	return item.Stamp{Space: s.id, Scope: sc.id, Heads: slices.Clone(s.graph.Heads()), Grants: slices.Clone(grants),
 		Rank: uint64(sc.main.set.Len())}, nil
 }
@@ -169,7 +172,7 @@ func (c *channel) take(m *protocol.Item) error {
 		return nil
 	}
 	// A former host may hold the only copy of everything, so only the quotas bound it.
-	if !c.shares(sc.main) && !slices.Contains(s.graph.FormerHosts(), c.link.peer) && !s.chargeOutsider(c, sizeOf(m)) {
+	if !c.shares(sc.main) && !slices.Contains(s.graph.FormerHosts(), c.link.peer) && !c.mayHandOver(sizeOf(m)) {
 		return errOverBudget
 	}
 	e, err := s.keep(m, c)

@@ -31,6 +31,11 @@ type channel struct {
 	// The other end's place in the space, by this node's records.
 	membership authority.Membership
 	host       bool
+	// strange is set on a channel that the other end opened, for as long as it is a stranger.
+	strange bool
+	// held are its records, until it has been introduced.
+	held       []*authority.Record
+	introduced bool
 
 	mode, sentMode protocol.Mode
 	// theirs is the other end's standing, and ours what it was last told.
@@ -73,18 +78,21 @@ func (l *Link) open(s *space) *channel {
 }
 
 func (l *Link) onOpen(number protocol.Channel, m *protocol.Open) error {
-	if l.dialed || number == 0 || l.channels[number] != nil || len(l.channels) >= maxChannels {
+	if l.dialed || number == 0 || l.channels[number] != nil || l.unattached[m.Space] != nil || !l.mayOpen() {
 		return errChannel
 	}
 	c := l.newChannel(number, m.Space)
 	c.mode, c.theirs, c.summary = m.Mode, m.Standing, m.Summary
+	c.setStrange(true)
 	s := l.n.spaces[m.Space]
 	if s == nil {
-		l.unattached = append(l.unattached, c)
+		put(&l.unattached, m.Space, c)
 		return nil
 	}
-	// The same peer on an older connection has restarted, or given up on it.
-	if i := slices.IndexFunc(s.channels, func(o *channel) bool { return !o.opener && o.link.peer == l.peer }); i >= 0 {
+	// The same member on an older connection has restarted, or given up on it.
+	if i := slices.IndexFunc(s.channels, func(o *channel) bool {
+		return !o.opener && o.link.peer == l.peer && (o.link == l || !o.strange)
+	}); i >= 0 {
 		old := s.channels[i].link
 		if old == l {
 			return errChannel
@@ -99,7 +107,7 @@ func (l *Link) onOpen(number protocol.Channel, m *protocol.Open) error {
 }
 
 func (c *channel) attach(s *space) {
-	c.link.unattached = remove(c.link.unattached, c)
+	delete(c.link.unattached, s.id)
 	c.space = s
 	s.channels = append(s.channels, c)
 	if s.graph != nil {
@@ -123,8 +131,13 @@ func (c *channel) detach() {
 	l, s := c.link, c.space
 	c.closed = true
 	delete(l.channels, c.number)
-	l.unattached = remove(l.unattached, c)
+	delete(l.unattached, c.spaceID)
+	if c.queued && !l.closed {
+		l.ready = remove(l.ready, c)
+	}
+	c.setStrange(false)
 	c.dropOffer()
+	c.takeHeld()
 	for lane := range c.lanes {
 		c.clear(laneID(lane))
 	}
@@ -229,7 +242,7 @@ func (c *channel) onStanding(st protocol.Standing) {
 // setMode changes how much flows. Whatever was missed meanwhile is found by comparing.
 func (c *channel) setMode(mode protocol.Mode) {
 	was := c.mode
-	if c.mode = mode; was == mode || c.space == nil {
+	if c.mode = mode; was == mode || c.strange {
 		return
 	}
 	c.wake()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/authority"
 	"harborline/internal/digest"
 	"harborline/internal/gate"
 	"harborline/internal/item"
@@ -95,9 +96,36 @@ func (c *channel) inSync() bool {
 func (c *channel) noteSync() {
 	if s := c.space; c.inSync() {
 		c.lastSync, s.lastSync = s.n.now, s.n.now
-		s.n.emit(Event{Kind: InSync, Space: s.id, Device: c.link.peer})
+		s.n.emit(Event{Kind: InSync, Space: s.id, Device: c.link.peer, handled: c.endFilling()})
 		s.tickCatchUp()
 	}
+}
+
+// endFilling returns what to do once the observer has heard of all that came on the channel, or nil.
+func (c *channel) endFilling() func() {
+	var filled []*scope
+	for _, sc := range c.space.scopes {
+		if !sc.filledBy.IsZero() && c.shares(sc.main) {
+			filled = append(filled, sc)
+		}
+	}
+	if len(filled) == 0 {
+		return nil
+	}
+	return func() {
+		for _, sc := range filled {
+			sc.filledBy = time.Time{}
+		}
+	}
+}
+
+// Filling reports whether this node has just been let into a scope, and its items are still to come.
+// It is so for a few seconds at most.
+func (n *Node) Filling(space authority.SpaceID, scope authority.ScopeID) bool {
+	n.lock()
+	defer n.unlock()
+	sc := n.openScope(space, scope)
+	return sc != nil && n.now.Before(sc.filledBy)
 }
 
 func (c *channel) tickCompare() {

@@ -3,6 +3,7 @@ package replicate
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/digest"
@@ -66,6 +67,8 @@ type scope struct {
 	id authority.ScopeID
 	// held is set while this node may hold the scope.
 	held bool
+	// filledBy is set from a grant until the scope's items have come, or should have.
+	filledBy time.Time
 	// main is reconciled by every holder, and sealed, with the envelopes, by hosts.
 	main, sealed *shelf
 	contents

@@ -17,11 +17,29 @@ const (
 	maxHeldBytes = 4 << 20
 	// maxParkedBytes bounds the items that wait for one that they need, for each connection.
 	maxParkedBytes = 8 << 20
+	// maxStrangeChannels bounds the channels that strangers have open over all
+	// connections. Past it, each connection may still have fewStrangeChannels.
+	maxStrangeChannels = 32768
+	fewStrangeChannels = 8
+	// maxStrangeHeads bounds the heads and landmarks that are kept for such a channel.
+	// maxHeldBack bounds its records, and maxAllHeldBack those of all such channels, in bytes.
+	maxStrangeHeads = 32
+	maxHeldBack     = 1 << 20
+	maxAllHeldBack  = 32 << 20
+	// In each recordRationEvery, a space takes memberRecordBytes of new records from a person
+	// who is no admin or host, and outsiderRecordBytes from all who are not members together.
+	memberRecordBytes   = 16 << 20
+	outsiderRecordBytes = 4 << 20
+	recordRationEvery   = 24 * time.Hour
+	// maxStampedHeads is the most heads that this node's items cite.
+	maxStampedHeads = 256
 	// maxOfferedBytes bounds the records of spaces that this peer is not yet known
 	// to belong to, over all connections.
 	maxOfferedBytes = 128 << 20
-	// maxHandOverBytes bounds what one device may send of a space or scope that it is not in.
-	maxHandOverBytes = 256 << 20
+	// maxHandOverBytes bounds what one person may send of a space's scopes that they are no
+	// longer in, and maxAllHandOverBytes what all such people may.
+	maxHandOverBytes    = 256 << 20
+	maxAllHandOverBytes = 1 << 30
 	// maxOverheadBytes bounds one author's epochs, notes and vouches in one space. It
 	// bounds its envelopes too, or in a large space envelopeBytesPerMember does.
 	maxOverheadBytes       = 256 << 20

@@ -25,7 +25,8 @@ type Link struct {
 	channels    map[protocol.Channel]*channel
 	lastChannel protocol.Channel
 	// unattached are channels for spaces that this node does not have.
-	unattached []*channel
+	unattached map[authority.SpaceID]*channel
+	strange    strangeLoad
 	usedAt     time.Time
 
 	// control and answers wait to be sent on channel 0.
@@ -113,16 +114,6 @@ func (l *Link) sortedChannels() []*channel {
 		list = append(list, c)
 	}
 	slices.SortFunc(list, func(a, b *channel) int { return int(a.number) - int(b.number) })
-	return list
-}
-
-// waiting returns the channels that were opened for a space before this node had it.
-func (l *Link) waiting(id authority.SpaceID) (list []*channel) {
-	for _, c := range l.unattached {
-		if c.spaceID == id {
-			list = append(list, c)
-		}
-	}
 	return list
 }
 

@@ -77,7 +77,7 @@ type Node struct {
 	spaces map[authority.SpaceID]*space
 	order  []*space // as first seen
 	seq    uint64   // counts the items indexed
-	bytes  int64
+	bytes  int64    // of items and records
 
 	links   []*Link
 	linksAt time.Time // when the links next need a look
@@ -87,6 +87,7 @@ type Node struct {
 	dials              []Dial
 	offers             map[authority.SpaceID]*offer
 	offered            int // bytes of records of spaces not yet adopted
+	strange            strangeLoad
 
 	disk    disk
 	events  eventQueue

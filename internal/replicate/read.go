@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -62,13 +63,20 @@ func (n *Node) readBlob(at location, it *item.Item, i int) ([]byte, error) {
 	return data, nil
 }
 
-// unreadable marks an item as damaged, whatever the error: a disk that cannot return it has lost it.
+// exhausted reports an error that says nothing about the disk. A flood of connections causes it.
+func exhausted(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// unreadable marks an item as damaged: a disk that cannot return it has lost it.
 func (n *Node) unreadable(at location, err error) error {
 	n.lock()
 	defer n.unlock()
 	switch {
 	case n.closed:
 		return ErrClosed
+	case exhausted(err):
+		return err
 	case at.entry.erased:
 		return fmt.Errorf("item %w", ErrNotFound)
 	case at.entry.ref == at.ref:

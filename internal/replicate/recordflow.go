@@ -1,12 +1,9 @@
 package replicate
 
 import (
-	"cmp"
-	"errors"
 	"slices"
 
 	"harborline/internal/authority"
-	"harborline/internal/gate"
 	"harborline/internal/item"
 	"harborline/internal/protocol"
 )
@@ -29,22 +26,13 @@ type recordFlow struct {
 	removal []authority.RecordID
 }
 
-// offer is the records of a space that peers want this node to host. The channels
-// that have shown its first record share it, so that it is verified and counted once.
-type offer struct {
-	graph    *authority.Graph
-	bytes    int
-	channels int
-}
-
-var errOverBudget = errors.New("the peer has sent more than it may of a space that it is not in")
-
 func (c *channel) recordsSent() bool {
 	return len(c.records.backlog) == 0 && c.records.next == c.space.recordCount() && !c.records.announce
 }
 
 func (c *channel) reassessRecords(membership authority.Membership) {
 	f, g := &c.records, c.space.graph
+	c.setStrange(c.strange && membership == authority.Stranger)
 	var removal []authority.RecordID
 	if membership == authority.Former {
 		removal = g.Removal(c.link.peer)
@@ -101,8 +89,9 @@ func landmarks(g *authority.Graph, heads []authority.RecordID) (list []authority
 		at, _ := g.Position(head)
 		last = max(last, at)
 	}
+	whole := slices.Equal(heads, g.Heads()) // It saves a walk for each, which a tangled graph makes slow.
 	for back := 1; back <= last; back *= 2 {
-		if id := g.At(last - back).ID(); g.Covers(heads, id) {
+		if id := g.At(last - back).ID(); whole || g.Covers(heads, id) {
 			list = append(list, id)
 		}
 	}
@@ -113,10 +102,13 @@ func (c *channel) onHeads(m *protocol.Heads) {
 	f, s := &c.records, c.space
 	first := !f.heard
 	f.heard, f.announce = true, f.announce || m.Ask
+	if c.strange && len(m.Heads)+len(m.Landmarks) > maxStrangeHeads {
+		f.heard, m.Heads, m.Landmarks = false, nil, nil // It is asked again if it turns out to be known.
+	}
 	f.known, f.missing = slices.Concat(m.Heads, m.Landmarks), m.Heads
 	c.onStanding(m.Standing)
 	c.wake()
-	if s == nil {
+	if c.strange {
 		return
 	}
 	f.missing = s.absent(f.missing)
@@ -204,7 +196,7 @@ func (c *channel) sendRecords() bool {
 
 // unknown filters, in place, the records that the channel's space does not have yet.
 func (c *channel) unknown(raws [][]byte, ids []authority.RecordID) [][]byte {
-	if c.declined || (c.space == nil && !c.link.n.cfg.Community) {
+	if c.declined || (c.introduced && c.space == nil && !c.link.n.cfg.Community) {
 		return nil
 	}
 	var g *authority.Graph
@@ -226,96 +218,20 @@ func (c *channel) unknown(raws [][]byte, ids []authority.RecordID) [][]byte {
 }
 
 func (c *channel) onRecords(records []*authority.Record) error {
-	size := 0
-	for _, r := range records {
-		size += len(r.Bytes())
+	records, err := c.introduce(records)
+	if len(records) == 0 {
+		return err
 	}
 	s := c.space
 	if s == nil {
 		return c.consider(records)
 	}
+	if !c.mayBring(records) {
+		return errOverBudget
+	}
 	if c.offer != nil { // Another peer's offer was adopted while this one was under way.
 		records = slices.Concat(allRecords(c.offer.graph), records)
 		c.dropOffer()
 	}
-	if c.membership != authority.Member && s.membership != authority.Stranger && !s.chargeOutsider(c, size) {
-		return errOverBudget
-	}
 	return s.apply(records, c)
-}
-
-// chargeOutsider counts bytes against the bound on a hand-over, and reports whether they fit.
-func (s *space) chargeOutsider(c *channel, size int) bool {
-	peer := c.link.peer
-	put(&s.fromOutsiders, peer, s.fromOutsiders[peer]+size)
-	return s.fromOutsiders[peer] <= maxHandOverBytes
-}
-
-func allRecords(g *authority.Graph) []*authority.Record {
-	list := make([]*authority.Record, g.Len())
-	for i := range list {
-		list[i] = g.At(i)
-	}
-	return list
-}
-
-// consider collects an offered space in memory, and adopts it once its records
-// make this node a host, if the operator's policy allows.
-func (c *channel) consider(records []*authority.Record) error {
-	n := c.link.n
-	if c.offer == nil {
-		if err := c.joinOffer(records); err != nil {
-			return err
-		}
-	}
-	o, g := c.offer, c.offer.graph
-	for _, r := range records {
-		if !g.Has(r.ID()) {
-			o.bytes, n.offered = o.bytes+len(r.Bytes()), n.offered+len(r.Bytes())
-		}
-	}
-	if n.offered > maxOfferedBytes {
-		return errOverBudget
-	}
-	if _, err := grow(&g, c.spaceID, records); err != nil {
-		return err
-	}
-	full := n.cfg.Quota > 0 && n.bytes >= n.cfg.Quota
-	if full || (n.cfg.Admit != nil && !n.cfg.Admit(g.Owners())) {
-		c.dropOffer()
-		c.declined = true
-		c.wake()
-		return nil
-	}
-	if !gate.IsHost(g, n.self) {
-		return nil
-	}
-	c.dropOffer()
-	return n.space(c.spaceID).apply(allRecords(g), c)
-}
-
-func (c *channel) joinOffer(records []*authority.Record) error {
-	n, o := c.link.n, &offer{}
-	if _, err := grow(&o.graph, c.spaceID, records[:1]); err != nil || o.graph == nil {
-		return cmp.Or(err, authority.ErrMissingPast)
-	}
-	if n.offers[c.spaceID] == nil {
-		o.bytes = len(records[0].Bytes())
-		n.offered += o.bytes
-		put(&n.offers, c.spaceID, o)
-	}
-	c.offer = n.offers[c.spaceID]
-	c.offer.channels++
-	return nil
-}
-
-func (c *channel) dropOffer() {
-	n, o := c.link.n, c.offer
-	if c.offer = nil; o == nil {
-		return
-	}
-	if o.channels--; o.channels == 0 {
-		n.offered -= o.bytes
-		delete(n.offers, c.spaceID)
-	}
 }

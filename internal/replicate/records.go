@@ -124,6 +124,7 @@ func (s *space) extend(records []*authority.Record) ([]*authority.Record, error)
 	if errors.Is(err, authority.ErrUnknownRules) {
 		s.problem = err
 	}
+	s.n.bytes += int64(sizeOfRecords(added))
 	for _, r := range added {
 		if r.IsCut() {
 			s.lastCut = r.ID()
@@ -147,11 +148,16 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 	for _, c := range s.channels {
 		c.link.port.Recall()
 	}
+	if s.lastCut != lastCut {
+		for _, l := range n.links { // A write outlives its channel.
+			l.port.Recall()
+		}
+	}
 	for _, r := range added {
 		n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Ref: n.storeRecord(r)})
 	}
 	n.emit(Event{Kind: RecordsAdded, Space: s.id, Records: added})
-	s.reassess()
+	s.reassess(from != nil)
 	if s.lastCut != lastCut {
 		revoker := from == nil && slices.ContainsFunc(added, func(r *authority.Record) bool {
 			return r.IsCut() && r.Signer() == n.self
@@ -164,6 +170,20 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 	return err
 }
 
+// mergeHeads joins a flood of heads, which every new item would otherwise have to cite.
+func (s *space) mergeHeads() error {
+	for len(s.graph.Heads()) > maxStampedHeads {
+		r, err := s.graph.Merge(s.n.cfg.Device.Chain())
+		if err == nil {
+			err = s.apply([]*authority.Record{r}, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *space) recordCount() int {
 	if s.graph == nil {
 		return 0
@@ -172,7 +192,8 @@ func (s *space) recordCount() int {
 }
 
 // reassess brings everything that depends on the graph in line with it.
-func (s *space) reassess() {
+// If the change was made elsewhere, a scope that it opens may have items to come.
+func (s *space) reassess(elsewhere bool) {
 	g, self := s.graph, s.n.self
 	was := s.membership
 	s.membership, s.host = g.Membership(self), gate.IsHost(g, self)
@@ -183,7 +204,11 @@ func (s *space) reassess() {
 		s.scope(id)
 	}
 	for _, sc := range s.scopes {
-		sc.setHeld(s.holds(self, sc))
+		held := s.holds(self, sc)
+		if held && !sc.held && elsewhere {
+			sc.filledBy = s.n.now.Add(catchUpWait)
+		}
+		sc.setHeld(held)
 	}
 	for _, c := range s.channels {
 		c.reassess()
@@ -205,7 +230,7 @@ func (s *space) enrolStrangers() {
 		if n.cfg.Retired != nil && n.cfg.Retired(c.link.chain) {
 			continue
 		}
-		if r, ok := s.graph.Enrol(c.link.chain); ok {
+		if r, ok := s.graph.Enrol(c.link.chain); ok && s.spend(c.link.chain.Person(), len(r.Bytes())) {
 			if err := s.apply([]*authority.Record{r}, nil); err != nil {
 				n.cfg.Log.Warn("could not enrol a device", "error", err)
 			}

@@ -143,5 +143,5 @@ func (s *space) resume() {
 			}
 		}
 	}
-	s.reassess()
+	s.reassess(false)
 }

@@ -120,9 +120,9 @@ func (l *Link) Pump() (more bool, err error) {
 		return false, err
 	}
 	if len(loads) > 0 {
-		l.load(loads)
+		err = l.load(loads)
 	}
-	return more, nil
+	return more && err == nil, err
 }
 
 // load is an item to read from disk for a queued message.
@@ -258,11 +258,13 @@ func planLoads(loads []load, queue []*outgoing) []load {
 }
 
 // load reads items from disk, outside the lock. One that cannot be read is marked damaged, and so skipped.
-func (l *Link) load(loads []load) {
+func (l *Link) load(loads []load) error {
 	messages := make([]*protocol.Item, len(loads))
 	for i, ld := range loads {
 		if it, payload, err := l.n.read(ld.at); err == nil {
 			messages[i] = &protocol.Item{Flags: ld.slot.flags, Item: it, Payload: payload}
+		} else if exhausted(err) {
+			return err // Ending the connection frees a descriptor.
 		}
 	}
 	l.n.lock()
@@ -272,6 +274,7 @@ func (l *Link) load(loads []load) {
 			ld.slot.message = messages[i]
 		}
 	}
+	return nil
 }
 
 func (l *Link) collectAnswers() {

@@ -46,9 +46,8 @@ type space struct {
 	expected []expectation
 	relays   map[*entry]*relay
 	relaysAt time.Time
-	// fromOutsiders counts what each device has sent of scopes that it is not in.
-	fromOutsiders map[identity.DeviceID]int
-	reviewAt      time.Time
+	rations  rations
+	reviewAt time.Time
 
 	// next is when tick must run, or zero.
 	next time.Time
@@ -64,7 +63,7 @@ func (n *Node) space(id authority.SpaceID) *space {
 	s.catchUp.since = n.now
 	n.spaces[id], n.order = s, append(n.order, s)
 	for _, l := range n.links {
-		for _, c := range l.waiting(id) {
+		if c := l.unattached[id]; c != nil {
 			c.attach(s)
 		}
 	}
@@ -159,6 +158,7 @@ func (s *space) tick() {
 		s.stir()
 	}
 	for _, c := range s.channels {
+		c.tickHeld()
 		c.tickCompare()
 		c.tickHints()
 	}

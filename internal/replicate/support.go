@@ -54,7 +54,7 @@ func (sc *scope) signer(it *item.Item) *signer {
 func (sc *scope) counts(sg *signer) bool {
 	g := sc.s.graph
 	level := authority.Write
-	if gate.IsHost(g, sg.device) && g.DeviceLevel(sg.device, sc.id) < authority.Write {
+	if gate.IsHost(g, sg.device) {
 		level = authority.Hold
 	}
 	return g.Entitled(sg.device, sc.id, level, sg.grants, g.Heads())

@@ -3,6 +3,7 @@ package vault
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -24,6 +25,8 @@ type epoch struct {
 	// is set there may be others.
 	waiting   []arrival
 	forgotten bool
+	// lockedAt is when it was found to be locked.
+	lockedAt time.Time
 }
 
 // tip is an open epoch that no other open epoch is known to seal. The tips lead
@@ -102,9 +105,28 @@ func (s *scope) loadKeys() {
 	for _, e := range all {
 		if e.secret == nil {
 			e.forgotten = true
-			k.locked, k.lockedChanged = append(k.locked, e), true
+			s.lock(e)
 		}
 	}
+}
+
+// lock notes that an epoch's key must be asked for.
+func (s *scope) lock(e *epoch) {
+	k := &s.keys
+	e.lockedAt, k.locked, k.lockedChanged = s.v.config.Now(), append(k.locked, e), true
+}
+
+// AwaitsKey reports whether something in a scope cannot be read for want of a key
+// that may come at any moment. Each epoch makes it so for a few seconds at most.
+func (v *Vault) AwaitsKey(in Scope) (awaits bool) {
+	if s, err := v.scope(in); err == nil && !s.public {
+		s.withKeys(func(k *keyring) {
+			awaits = slices.ContainsFunc(k.locked, func(e *epoch) bool {
+				return (e.forgotten || len(e.waiting) > 0) && v.config.Now().Sub(e.lockedAt) < keyExpectedFor
+			})
+		})
+	}
+	return awaits
 }
 
 // register returns nil for an epoch that is known already, or that nobody could open.
@@ -123,7 +145,7 @@ func (s *scope) admit(it *item.Item) {
 	k := &s.keys
 	if e := k.register(it); e != nil {
 		if s.tryAll(e, it); e.secret == nil {
-			k.locked, k.lockedChanged = append(k.locked, e), true
+			s.lock(e)
 		}
 	}
 }

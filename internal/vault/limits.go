@@ -1,5 +1,7 @@
 package vault
 
+import "time"
+
 // Caps on keys.
 const (
 	// maxInlineReaders is the largest scope whose epochs carry every reader's
@@ -14,6 +16,8 @@ const (
 	maxNewcomers = 64
 	// maxWaiting bounds the items of one scope that are remembered as waiting for a key.
 	maxWaiting = 1024
+	// keyExpectedFor is how long a key that is missing is worth waiting for.
+	keyExpectedFor = 3 * time.Second
 )
 
 // Caps on memory, and on the work that another member can cause.

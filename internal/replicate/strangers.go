@@ -1,0 +1,112 @@
+package replicate
+
+import (
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+)
+
+// A stranger that dials in must not learn whether a space is held, change the
+// space, or keep much in memory. So its channel does the same for a space that
+// is here as for one that is not, until its records show that it is no stranger.
+
+// strangeLoad is the channels that strangers have opened, and the bytes of records held back on them.
+type strangeLoad struct{ channels, bytes int }
+
+func (l *Link) countStrange(change strangeLoad) {
+	for _, load := range []*strangeLoad{&l.strange, &l.n.strange} {
+		load.channels += change.channels
+		load.bytes += change.bytes
+	}
+}
+
+// setStrange counts the channel among the strangers', or stops doing so.
+func (c *channel) setStrange(strange bool) {
+	change := 1
+	if !strange {
+		change = -1
+	}
+	if c.strange != strange {
+		c.strange = strange
+		c.link.countStrange(strangeLoad{channels: change})
+	}
+}
+
+// mayOpen reports whether there is room for one more channel of a stranger's.
+// A few on each connection always fit, so that a flood shuts nobody out.
+func (l *Link) mayOpen() bool {
+	return len(l.channels) < maxChannels && (l.n.strange.channels < maxStrangeChannels || l.strange.channels < fewStrangeChannels)
+}
+
+// introduce holds a stranger's records back until one of them is the genesis, or
+// is signed for a person whom the space knows. Anyone who has the space's ID can
+// make the other sorts without end. It returns the records that may now be applied.
+func (c *channel) introduce(records []*authority.Record) ([]*authority.Record, error) {
+	if !c.strange || c.introduced {
+		return append(c.takeHeld(), records...), nil
+	}
+	l, size := c.link, sizeOfRecords(records)
+	c.held = append(c.held, records...)
+	l.countStrange(strangeLoad{bytes: size})
+	if c.introduced = c.showsTies(c.held); c.introduced {
+		return c.takeHeld(), nil
+	}
+	if sizeOfRecords(c.held) > maxHeldBack {
+		return nil, errOverBudget
+	}
+	return nil, l.shed(func() bool { return l.n.strange.bytes > maxAllHeldBack }, func(other *Link) int { return other.strange.bytes })
+}
+
+func (c *channel) takeHeld() []*authority.Record {
+	held := c.held
+	c.held = nil
+	c.link.countStrange(strangeLoad{bytes: -sizeOfRecords(held)})
+	return held
+}
+
+func (c *channel) showsTies(records []*authority.Record) bool {
+	var g *authority.Graph
+	if c.space != nil {
+		g = c.space.graph
+	}
+	var enrolled map[identity.DeviceID]bool
+	for _, r := range records {
+		switch {
+		case r.Space() != c.spaceID:
+		case isGenesis(r):
+			return true
+		case g == nil:
+		case r.Kind() == authority.KindDevice:
+			if g.Knows(r.Chain().Person()) {
+				put(&enrolled, r.Chain().Device(), true)
+			}
+		case enrolled[r.Signer()] || g.Membership(r.Signer()) != authority.Stranger:
+			return true
+		}
+	}
+	return false
+}
+
+// tickHeld applies what was held back from a device that has turned out to be known.
+func (c *channel) tickHeld() {
+	if len(c.held) > 0 && !c.strange && c.onRecords(nil) != nil {
+		c.link.port.Close()
+	}
+}
+
+// shed closes the connection that holds the most for as long as there is too much.
+// It fails if that is this one.
+func (l *Link) shed(tooMuch func() bool, holds func(*Link) int) error {
+	for tooMuch() {
+		greediest, most := l, holds(l)
+		for _, other := range l.n.links {
+			if held := holds(other); held > most {
+				greediest, most = other, held
+			}
+		}
+		if greediest == l {
+			return errOverBudget
+		}
+		greediest.detach()
+	}
+	return nil
+}
