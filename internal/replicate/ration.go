@@ -39,7 +39,13 @@ func (c *channel) mayBring(records []*authority.Record) bool {
 	if c.membership != authority.Member && !c.opener {
 		person = identity.PersonID{}
 	}
-	return c.host || s.spend(person, sizeOfRecords(records))
+	size := 0
+	for _, r := range records {
+		if !s.graph.Has(r.ID()) { // Another peer may have brought it while it was being verified.
+			size += len(r.Bytes())
+		}
+	}
+	return c.host || size == 0 || s.spend(person, size)
 }
 
 // spend takes bytes of records from a person's ration, unless that is used up.
