@@ -204,7 +204,9 @@ func (p *peer) audit(a replicate.Audit) {
 	switch a.Kind {
 	case replicate.AuditRecord:
 		if g := p.graphs[a.Space]; g != nil {
-			p.w.must(g.Add(a.Record))
+			if !g.Has(a.Record.ID()) {
+				p.w.must(g.Add(a.Record))
+			}
 			return
 		}
 		g, err := authority.New(a.Record)

@@ -72,11 +72,11 @@ func (m *Mesh) enqueue(p parcel) error {
 	path := filepath.Join(m.config.OutboxDir, fmt.Sprintf("%016x", uint64(p.tag())))
 	m.disk.enter()
 	defer m.disk.leave()
-	if err := writeState(path, savedParcel{Parcel: p, Time: time.Now().Unix()}, durable); err != nil {
-		o.count(-1)
+	err := writeState(path, savedParcel{Parcel: p, Time: time.Now().Unix()}, durable)
+	o.post(path, p) // from memory, if the disk is full
+	if err != nil {
 		return fmt.Errorf("save a notice for sending: %w", err)
 	}
-	o.post(path, p)
 	return nil
 }
 

@@ -14,7 +14,8 @@ type AuditKind uint8
 const (
 	// AuditRecord reports that Record is in force. Nothing that it forbids is
 	// written to a connection afterwards. Records read from disk at the start
-	// are reported too. Ref is zero if the disk refused it for now.
+	// are reported too. Ref is zero if the disk refused it for now, and
+	// it is reported again once the disk has taken it.
 	AuditRecord AuditKind = iota + 1
 	// AuditItem reports that the item ID and its blobs are in the store as Ref.
 	// Peer sent it, or is this node for its own. For what is read from disk at the

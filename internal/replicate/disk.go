@@ -133,7 +133,9 @@ func (n *Node) Commit() {
 	unwritten := d.unwritten
 	d.unwritten = nil
 	for _, r := range unwritten {
-		n.storeRecord(r)
+		if ref := n.storeRecord(r); ref != 0 {
+			n.audit(Audit{Kind: AuditRecord, Space: r.Space(), Record: r, Ref: ref})
+		}
 	}
 	if len(d.unwritten) < len(unwritten) {
 		n.wantSync()

@@ -217,7 +217,11 @@ func (d *drill) write(ctx context.Context, by *actor, scope string, wait client.
 
 func (d *drill) put(ctx context.Context, by *actor, name client.Doc, size int, wait client.State) (*document, error) {
 	text, started := append([]byte(Marker), noise(size)...), time.Now()
-	written, err := by.Client.Put(ctx, name, bytes.NewReader(text), client.WriteOptions{Wait: wait, Timeout: stall})
+	limit := stall
+	if size >= backlog { // other machines' drills send theirs to the same hosts
+		limit = 3 * stall
+	}
+	written, err := by.Client.Put(ctx, name, bytes.NewReader(text), client.WriteOptions{Wait: wait, Timeout: limit})
 	if err != nil {
 		return nil, fmt.Errorf("writing on %v: %w", short(by.Peer.Device), err)
 	}

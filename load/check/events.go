@@ -48,6 +48,7 @@ const (
 	flagCommunity = 1 << iota
 	flagWiped
 	flagReplayed
+	flagFetched    // the item came from another peer
 	flagWrongBytes // the blobs were not the ones that the item accounts for
 	flagPlaintext  // the frame held Marker
 )

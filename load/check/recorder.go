@@ -27,11 +27,12 @@ type Life struct {
 type Recorder struct {
 	journal *Journal
 	life    uint32
+	device  identity.DeviceID
 }
 
 // Start begins a life. Give the peer the recorder's Tap, Audit and FS.
 func (j *Journal) Start(device identity.DeviceID, life Life) *Recorder {
-	r := &Recorder{journal: j, life: j.lives.Add(1)}
+	r := &Recorder{journal: j, life: j.lives.Add(1), device: device}
 	r.add(history.Event{Kind: evStart, C: flagIf(life.Community, flagCommunity) | flagIf(life.Wiped, flagWiped)}, device[:])
 	return r
 }
@@ -52,7 +53,7 @@ func (r *Recorder) Audit(a replicate.Audit) {
 		if a.Item != nil {
 			r.journal.define(evItemBytes, keyOf(a.ID), a.Item.Raw)
 		}
-		r.add(history.Event{Kind: evStored, A: keyOf(a.ID), B: uint64(a.Ref), C: flagIf(a.Item == nil, flagReplayed)}, nil)
+		r.add(history.Event{Kind: evStored, A: keyOf(a.ID), B: uint64(a.Ref), C: flagIf(a.Item == nil, flagReplayed) | flagIf(a.Peer != r.device && a.Peer != identity.DeviceID{}, flagFetched)}, nil)
 	case replicate.AuditErased:
 		r.add(history.Event{Kind: evErased, A: keyOf(a.Space), B: keyOf(a.Scope)}, nil)
 	case replicate.AuditReceipt:

@@ -199,7 +199,8 @@ func (r *replay) stored(e history.Event, c *content) {
 
 	if c.Author == r.peer.device && c.Kind.OfDocument() && !r.authored[c] {
 		r.authored[c] = true
-		if past := r.rules.Past(c.heads); past != nil && len(r.cuts) > 0 && !replayed {
+		// A device on a replaced machine fetches what it wrote before its history began.
+		if past := r.rules.Past(c.heads); past != nil && len(r.cuts) > 0 && e.C&(flagReplayed|flagFetched) == 0 {
 			r.found.expect(past.HasCutsOf(r.view), NoNewEnemy, "peer %v wrote %v without citing a cut that it had seen", r.name(), short(c.ID))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/document"
 	"harborline/internal/item"
+	"harborline/internal/protocol"
 	"harborline/internal/seal"
 	"harborline/load/plan"
 )
@@ -27,25 +28,37 @@ type writer struct {
 	*space
 	holders []*target
 	stamp   item.Stamp
+	signed  []protocol.Item
 	// The public scope has no epoch.
 	epoch  item.ID
 	secret *seal.Secret
 }
 
-// add signs the scope's next item and gives it to the holders.
-func (w *writer) add(body item.Body, payload []byte) (*item.Item, error) {
+// sign makes the scope's next item.
+func (w *writer) sign(body item.Body, payload []byte) (*item.Item, error) {
 	body.Stamp = w.stamp
 	w.stamp.Rank++
 	it, err := item.Sign(w.plan.Device(w.owner), body)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		w.signed = append(w.signed, protocol.Item{Item: it, Payload: payload})
 	}
+	return it, err
+}
+
+// give stores what was signed. A store draws random numbers too, so this must stay outside seeded.
+func (w *writer) give() error {
 	for _, t := range w.holders {
-		if err := errors.Join(t.node.Import(it, payload), t.store.Flush()); err != nil {
-			return nil, err
+		for _, m := range w.signed {
+			if err := t.node.Import(m.Item, m.Payload); err != nil {
+				return err
+			}
+		}
+		if err := t.store.Flush(); err != nil {
+			return err
 		}
 	}
-	return it, nil
+	w.signed = nil
+	return nil
 }
 
 // makeEpoch adds an epoch with no inline envelopes, because those are never the
@@ -54,8 +67,8 @@ func (w *writer) makeEpoch(scope plan.ScopeID) error {
 	seeded(w.plan.Seed("epoch", int(scope)), func() {
 		w.secret = seal.Domain{Purpose: seal.ForEpoch, Space: w.stamp.Space, Scope: w.stamp.Scope}.NewSecret()
 	})
-	epoch, err := w.add(item.Body{Kind: item.Epoch, Sealed: w.secret.Epoch(nil, nil)}, nil)
-	if err != nil {
+	epoch, err := w.sign(item.Body{Kind: item.Epoch, Sealed: w.secret.Epoch(nil, nil)}, nil)
+	if err = errors.Join(err, w.give()); err != nil {
 		return err
 	}
 	w.epoch = epoch.ID
@@ -84,7 +97,7 @@ func (w *writer) giveKey(t *target) (err error) {
 
 func (w *writer) write(id plan.WriteID) (err error) {
 	seeded(w.plan.Seed("document", int(id)), func() { w.versions[id], err = w.seal(id) })
-	return err
+	return errors.Join(err, w.give())
 }
 
 func (w *writer) seal(id plan.WriteID) (*item.Item, error) {
@@ -101,7 +114,7 @@ func (w *writer) seal(id plan.WriteID) (*item.Item, error) {
 	}
 	written, err := document.Draft{Public: public, Sink: func(batch document.Batch) (item.ID, error) {
 		body.Blobs = batch.Blobs
-		part, err := w.add(body, batch.Payload)
+		part, err := w.sign(body, batch.Payload)
 		if err != nil {
 			return item.ID{}, err
 		}
@@ -118,5 +131,5 @@ func (w *writer) seal(id plan.WriteID) (*item.Item, error) {
 	} else {
 		body.Sealed = manifest.Seal(w.secret, body.Nonce)
 	}
-	return w.add(body, written.Last.Payload)
+	return w.sign(body, written.Last.Payload)
 }

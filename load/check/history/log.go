@@ -29,7 +29,8 @@ type Kind uint8
 
 // Event is one entry of a log. What A, B and C mean depends on the kind.
 type Event struct {
-	// At is in nanoseconds since 1970, by the machine's clock.
+	// At is in nanoseconds since 1970, by the machine's clock, less any step that it
+	// has made since the log began.
 	At   int64
 	A, B uint64
 	C    uint32
@@ -42,6 +43,7 @@ type Log struct {
 	file      *os.File
 	data      []byte // nil once closed
 	end, room int
+	origin    time.Time
 
 	seen []atomic.Uint64
 }
@@ -59,7 +61,7 @@ func Create(dir string) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{file: f, end: logHeader, seen: seen}
+	l := &Log{file: f, end: logHeader, seen: seen, origin: time.Now()}
 	if err = l.grow(); err == nil {
 		l.data, err = mapFile(f, maxLog)
 	}
@@ -126,7 +128,7 @@ func (l *Log) Append(life uint32, e Event, data []byte) {
 	le := binary.LittleEndian
 	le.PutUint32(b, uint32(size))
 	le.PutUint32(b[4:], life)
-	le.PutUint64(b[8:], uint64(time.Now().UnixNano()))
+	le.PutUint64(b[8:], uint64(l.origin.UnixNano()+int64(time.Since(l.origin))))
 	le.PutUint64(b[16:], e.A)
 	le.PutUint64(b[24:], e.B)
 	le.PutUint32(b[32:], e.C)
