@@ -25,6 +25,7 @@ import (
 	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/item"
+	"harborline/internal/osfile"
 	"harborline/internal/replicate"
 	"harborline/internal/vault"
 )
@@ -150,7 +151,7 @@ func (f *folder) pass() (err error) {
 		call()
 	}
 	if f.disk, err = openDisk(f.ctx, f.location, f.homeInfo, f.Intercept); err != nil {
-		return fmt.Errorf("cannot open the folder; syncing resumes when it is back: %w", cause(err))
+		return fmt.Errorf("cannot open the folder; syncing resumes when it is back: %w", osfile.Cause(err))
 	}
 	defer f.disk.close()
 	if err := f.recogniseFolder(); err != nil {

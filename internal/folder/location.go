@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"harborline/client"
+	"harborline/internal/osfile"
 )
 
 // locate returns a path without links, as far as it exists.
@@ -21,7 +22,7 @@ func locate(dir string) (string, error) {
 		resolved, err = locate(parent)
 		return filepath.Join(resolved, filepath.Base(dir)), err
 	} else if err != nil {
-		return "", client.Errorf(client.CodeInvalid, "cannot reach %s: %v", dir, cause(err)).WithHint("check the path and its permissions")
+		return "", client.Errorf(client.CodeInvalid, "cannot reach %s: %v", dir, osfile.Cause(err)).WithHint("check the path and its permissions")
 	}
 	return resolved, nil
 }

@@ -14,6 +14,7 @@ import (
 	"harborline/client"
 	"harborline/internal/home"
 	"harborline/internal/identity"
+	"harborline/internal/osfile"
 	"harborline/internal/replicate"
 	"harborline/internal/vault"
 )
@@ -219,7 +220,7 @@ func (m *Manager) Add(dir string, scope vault.Scope) (client.Folder, error) {
 	}
 	s := setting{ID: rand.Text(), Space: scope.Space, ScopeID: scope.ID}
 	if err := m.claim(location, &s); err != nil {
-		return client.Folder{}, client.Errorf(client.CodeInvalid, "cannot sync %s: %v", location, cause(err)).
+		return client.Folder{}, client.Errorf(client.CodeInvalid, "cannot sync %s: %v", location, osfile.Cause(err)).
 			WithHint("name a directory that the peer's user can write to")
 	}
 	f, err := m.load(location, s)

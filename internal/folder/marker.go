@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
 
 	"harborline/internal/authority"
+	"harborline/internal/osfile"
 )
 
 // setting is what is remembered of a folder, besides its index.
@@ -37,7 +37,7 @@ func (d *disk) checkMarker(id string) (uint64, error) {
 	if absent(err) {
 		return 0, errNoMarker
 	} else if err != nil {
-		return 0, fmt.Errorf("cannot read %s: %w", MarkerName, cause(err))
+		return 0, fmt.Errorf("cannot read %s: %w", MarkerName, osfile.Cause(err))
 	}
 	defer file.close()
 	found := make([]byte, len(id))
@@ -55,7 +55,7 @@ func (f *folder) recogniseFolder() error {
 		return err
 	}
 	if found, err := f.probe(f.disk.top); err != nil {
-		return cause(err)
+		return osfile.Cause(err)
 	} else if found != f.Naming {
 		return errors.New("it is now on a filesystem with other rules for names; use `harborline folder remove` and add it again")
 	}
@@ -104,14 +104,4 @@ func (d *disk) writeMarker(id string) (uint64, error) {
 		return 0, err
 	}
 	return sysOf(info).inode, nil
-}
-
-// cause strips from an error the name that the system call used, which may be a temporary one.
-func cause(err error) error {
-	if e, ok := errors.AsType[*fs.PathError](err); ok {
-		return e.Err
-	} else if e, ok := errors.AsType[*os.LinkError](err); ok {
-		return e.Err
-	}
-	return err
 }

@@ -10,6 +10,7 @@ import (
 	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/item"
+	"harborline/internal/osfile"
 	"harborline/internal/store"
 	"harborline/internal/vault"
 )
@@ -43,7 +44,7 @@ func (f *folder) publish(failure error) {
 	case isFull(failure) || errors.Is(failure, store.ErrFull):
 		status.State, status.Reason = client.FolderPaused, diskFull
 	case failure != nil:
-		status.State, status.Reason = client.FolderPaused, cause(failure).Error()
+		status.State, status.Reason = client.FolderPaused, osfile.Cause(failure).Error()
 	case f.left:
 		status.State, status.Files, status.Unsaved = client.FolderRemoved, 0, 0
 	default:
@@ -75,7 +76,7 @@ func (r report) add(kind client.ProblemKind, name, message string) {
 }
 
 func (r report) failure(name string, err error) {
-	kind, message := client.ProblemError, cause(err).Error()
+	kind, message := client.ProblemError, osfile.Cause(err).Error()
 	hold, isHeld := errors.AsType[heldError](err)
 	switch {
 	case isHeld:

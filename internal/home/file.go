@@ -7,12 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"harborline/client"
+	"harborline/internal/osfile"
 )
 
 // File is a value kept as a JSON file at the top of a home. It is safe for
@@ -57,7 +56,7 @@ func (f *File[T]) Update(change func(T) (T, error)) error {
 	if bytes.Equal(text, encode(old)) {
 		return nil
 	}
-	if err := writeFile(f.path, text, true); err != nil {
+	if err := writeFile(f.path, text, osfile.Durable); err != nil {
 		return err
 	}
 	f.value.Store(&value)
@@ -76,32 +75,12 @@ func encode(value any) []byte {
 // WriteFile replaces the file called name, so that a crash leaves either the
 // old content or the new.
 func (h *Home) WriteFile(name string, data []byte) error {
-	return writeFile(h.Path(name), data, true)
+	return writeFile(h.Path(name), data, osfile.Durable)
 }
 
-func writeFile(path string, data []byte, durable bool) error {
-	dir := filepath.Dir(path)
-	temp, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
-	if err != nil {
+func writeFile(path string, data []byte, d osfile.Durability) error {
+	if err := osfile.Replace(path, bytes.NewReader(data), d); err != nil {
 		return fmt.Errorf("writing %s: %w", path, err)
 	}
-	_, err = temp.Write(data)
-	if err == nil && durable {
-		err = temp.Sync()
-	}
-	if err = errors.Join(err, temp.Close()); err == nil {
-		err = os.Rename(temp.Name(), path)
-	}
-	if err != nil {
-		_ = os.Remove(temp.Name())
-		return fmt.Errorf("writing %s: %w", path, err)
-	}
-	if !durable || runtime.GOOS == "windows" { // Windows cannot sync a directory
-		return nil
-	}
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
+	return nil
 }

@@ -23,6 +23,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/identity"
+	"harborline/internal/osfile"
 )
 
 // Format is the version of the home's layout that this program reads and writes.
@@ -102,15 +103,15 @@ func Create(dir string, c Contents) error {
 			return client.Errorf(client.CodeExists, "%s already exists", c.RecoveryPath).
 				WithHint("it may be another identity's recovery file; move it away first")
 		}
-		if err := writeFile(c.RecoveryPath, c.Recovery.Marshal(), !c.NoSync); err != nil {
+		if err := writeFile(c.RecoveryPath, c.Recovery.Marshal(), osfile.Durability(!c.NoSync)); err != nil {
 			return err
 		}
 	}
-	if err := h.writeDevice(c.Device, c.Passphrase, !c.NoSync); err != nil {
+	if err := h.writeDevice(c.Device, c.Passphrase, osfile.Durability(!c.NoSync)); err != nil {
 		return err
 	}
 	c.Settings.Format = Format
-	if err := writeFile(h.Path(SettingsFile), encode(c.Settings), !c.NoSync); err != nil {
+	if err := writeFile(h.Path(SettingsFile), encode(c.Settings), osfile.Durability(!c.NoSync)); err != nil {
 		return err
 	}
 	return os.RemoveAll(h.Path(linkFile))

@@ -11,6 +11,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/identity"
+	"harborline/internal/osfile"
 )
 
 // publicFile holds the chain of a device whose key is protected, so that the home can still say whose it is.
@@ -79,21 +80,21 @@ func (h *Home) damagedKey(name string, cause error) error {
 
 // SetDevice durably replaces the device's secret, or the passphrase that protects it.
 func (h *Home) SetDevice(device *identity.Device, passphrase Passphrase) error {
-	return h.writeDevice(device, passphrase, true)
+	return h.writeDevice(device, passphrase, osfile.Durable)
 }
 
-func (h *Home) writeDevice(device *identity.Device, passphrase Passphrase, durable bool) error {
+func (h *Home) writeDevice(device *identity.Device, passphrase Passphrase, d osfile.Durability) error {
 	file, err := protect(device.Marshal(), passphrase)
 	if err != nil {
 		return err
 	}
 	if passphrase != "" {
 		chain, _ := device.Chain().MarshalText() // it never fails
-		if err := writeFile(h.Path(publicFile), append(chain, '\n'), durable); err != nil {
+		if err := writeFile(h.Path(publicFile), append(chain, '\n'), d); err != nil {
 			return err
 		}
 	}
-	return writeFile(h.Path(DeviceFile), file, durable)
+	return writeFile(h.Path(DeviceFile), file, d)
 }
 
 func protect(secret []byte, passphrase Passphrase) ([]byte, error) {

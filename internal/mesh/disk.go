@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,26 +10,15 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
-	"strings"
 	"sync/atomic"
 
 	"harborline/internal/codec"
+	"harborline/internal/osfile"
 )
 
 // A state file is a CRC-32 and then one CBOR value.
 
-const tempPrefix = "."
-
 var errDamaged = errors.New("damaged file")
-
-// durability says whether a write must survive a power failure.
-type durability bool
-
-const (
-	cached  durability = false // the network has it too
-	durable durability = true
-)
 
 // turnstile bounds the writes in progress, so that a stalled disk ties up few threads.
 type turnstile struct {
@@ -49,48 +39,23 @@ func (t *turnstile) enter() {
 func (t *turnstile) leave() { <-t.slots }
 
 // writeState replaces a file atomically.
-func writeState(path string, value any, d durability) (err error) {
-	dir := filepath.Dir(path)
-	file, err := os.CreateTemp(dir, tempPrefix)
+func writeState(path string, value any, d osfile.Durability) error {
+	body := codec.Marshal(value)
+	raw := append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...)
+	err := osfile.Replace(path, bytes.NewReader(raw), d)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = makeDir(dir, d); err == nil {
-			file, err = os.CreateTemp(dir, tempPrefix)
+		if err = makeDir(filepath.Dir(path), d); err == nil {
+			err = osfile.Replace(path, bytes.NewReader(raw), d)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	body := codec.Marshal(value)
-	_, err = file.Write(append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...))
-	if err == nil && d == durable {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		discard(file.Name())
-		return err
-	}
-	return syncDir(dir, d)
+	return err
 }
 
-func makeDir(dir string, d durability) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+func makeDir(dir string, d osfile.Durability) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil || d == osfile.Cached {
 		return err
 	}
-	return syncDir(filepath.Dir(dir), d)
-}
-
-func syncDir(path string, d durability) error {
-	if d == cached || runtime.GOOS == "windows" { // which cannot open a directory for syncing
-		return nil
-	}
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return osfile.SyncDir(filepath.Dir(dir))
 }
 
 func readState[T any](path string) (value T, err error) {
@@ -109,13 +74,14 @@ func readState[T any](path string) (value T, err error) {
 func readCache[T any](path string, log *slog.Logger) T {
 	value, err := readState[T](path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		log.Warn("network state is unreadable and will be fetched again", "file", filepath.Base(path), "error", cause(err))
+		log.Warn("network state is unreadable and will be fetched again", "file", filepath.Base(path), "error", osfile.Cause(err))
 	}
 	return value
 }
 
 // readAll visits the state files in dir, and deletes those that are damaged or half written.
 func readAll[T any](dir string, log *slog.Logger, visit func(path string, value T)) error {
+	osfile.Sweep(dir)
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read network state: %w", err)
@@ -124,8 +90,6 @@ func readAll[T any](dir string, log *slog.Logger, visit func(path string, value 
 		path := filepath.Join(dir, file.Name())
 		value, err := readState[T](path)
 		switch {
-		case strings.HasPrefix(file.Name(), tempPrefix):
-			discard(path)
 		case errors.Is(err, errDamaged):
 			log.Warn("dropped a damaged file", "folder", filepath.Base(dir))
 			discard(path)
@@ -140,14 +104,3 @@ func readAll[T any](dir string, log *slog.Logger, visit func(path string, value 
 
 // discard deletes a file that is harmless if it stays: the next start discards it again.
 func discard(path string) { _ = os.Remove(path) }
-
-// cause strips the path from a file error, for the log.
-func cause(err error) error {
-	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
-		return pathErr.Err
-	}
-	if linkErr, ok := errors.AsType[*os.LinkError](err); ok { // from a rename
-		return linkErr.Err
-	}
-	return err
-}

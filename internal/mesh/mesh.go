@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"harborline/internal/identity"
+	"harborline/internal/osfile"
 	"harborline/internal/wire"
 )
 
@@ -287,7 +288,7 @@ func (m *Mesh) writeDirectory() {
 }
 
 func (m *Mesh) saveCache(path string, value any) {
-	if err := writeState(path, value, cached); err != nil {
-		m.log.Warn("cannot save network state: check the disk", "file", filepath.Base(path), "error", cause(err))
+	if err := writeState(path, value, osfile.Cached); err != nil {
+		m.log.Warn("cannot save network state: check the disk", "file", filepath.Base(path), "error", osfile.Cause(err))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/internal/osfile"
 )
 
 const (
@@ -72,7 +73,7 @@ func (m *Mesh) enqueue(p parcel) error {
 	path := filepath.Join(m.config.OutboxDir, fmt.Sprintf("%016x", uint64(p.tag())))
 	m.disk.enter()
 	defer m.disk.leave()
-	err := writeState(path, savedParcel{Parcel: p, Time: time.Now().Unix()}, durable)
+	err := writeState(path, savedParcel{Parcel: p, Time: time.Now().Unix()}, osfile.Durable)
 	o.post(path, p) // from memory, if the disk is full
 	if err != nil {
 		return fmt.Errorf("save a notice for sending: %w", err)

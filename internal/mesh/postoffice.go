@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/internal/osfile"
 )
 
 // postOffice is a community peer's part as a home peer. It keeps mailboxes, pushes their contents to
@@ -193,7 +194,7 @@ func (o *postOffice) write(s *stored) error {
 		return nil
 	}
 	if err := writeState(o.path(s), savedParcel{Parcel: s.parcel(), Time: time.Now().Unix()}, s.kind == noticeParcel); err != nil {
-		o.mesh.log.Error("cannot store mail: check the disk", "error", cause(err))
+		o.mesh.log.Error("cannot store mail: check the disk", "error", osfile.Cause(err))
 		return errStorage
 	}
 	o.mu.Lock()

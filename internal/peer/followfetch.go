@@ -17,6 +17,7 @@ import (
 	"harborline/internal/follow"
 	"harborline/internal/home"
 	"harborline/internal/item"
+	"harborline/internal/osfile"
 	"harborline/internal/wire"
 )
 
@@ -181,14 +182,6 @@ func (p *Peer) saveCopy(f followed, content io.Reader) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(filepath.Join(dir, "partial"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(file, content)
-	if err = cmp.Or(err, file.Sync(), file.Close()); err != nil {
-		_ = os.Remove(file.Name()) // the first error is the one to report
-		return err
-	}
-	return os.Rename(file.Name(), p.copyPath(f))
+	osfile.Sweep(dir)
+	return osfile.Replace(p.copyPath(f), content, osfile.Durable)
 }

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"harborline/internal/osfile"
 )
 
 // OS is the operating system's file system.
@@ -41,6 +43,7 @@ func (osFS) Open(name string) (File, error)   { return openFile(name, os.O_RDWR)
 func (osFS) Create(name string) (File, error) { return openFile(name, os.O_RDWR|os.O_CREATE) }
 func (osFS) Rename(from, to string) error     { return os.Rename(from, to) }
 func (osFS) Remove(name string) error         { return os.Remove(name) }
+func (osFS) SyncDir(dir string) error         { return osfile.SyncDir(dir) }
 
 type osFile struct{ *os.File }
 

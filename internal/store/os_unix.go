@@ -5,7 +5,6 @@ package store
 import (
 	"errors"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,14 +12,6 @@ import (
 // openQuickly means nothing for a regular file, but saves package os four system
 // calls to set it and clear it again. Every read opens its segment.
 const openQuickly = unix.O_NONBLOCK
-
-func (osFS) SyncDir(dir string) error {
-	d, err := os.Open(filepath.Clean(dir))
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
-}
 
 func (f osFile) Lock() error {
 	err := f.call("flock", func(fd int) error { return unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) })

@@ -9,10 +9,6 @@ import (
 
 const openQuickly = 0
 
-// SyncDir has nothing to call: NTFS journals changes to directories, and
-// flushing a file commits that journal.
-func (osFS) SyncDir(string) error { return nil }
-
 func (osFile) WriteBack(_, _ int64) {}
 
 func (osFile) punch(_, _ int64) error { return errors.ErrUnsupported }

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 
 	"harborline/internal/item"
-	"harborline/internal/store"
+	"harborline/internal/osfile"
 )
 
 // export writes the latest unsaved version of each document in a lost scope as
@@ -62,9 +62,9 @@ func syncFolders(dir string) error {
 		if err != nil || !entry.IsDir() {
 			return err
 		}
-		return store.OS.SyncDir(name)
+		return osfile.SyncDir(name)
 	})
-	return errors.Join(err, store.OS.SyncDir(exports), store.OS.SyncDir(filepath.Dir(exports)))
+	return errors.Join(err, osfile.SyncDir(exports), osfile.SyncDir(filepath.Dir(exports)))
 }
 
 func (s *scope) exportVersion(dir string, ver *version) error {

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"harborline/internal/osfile"
 	"harborline/load/report"
 )
 
@@ -92,9 +94,5 @@ func (m *machine) saveState() error {
 	if err != nil {
 		return err
 	}
-	next := m.statePath() + ".next"
-	if err := os.WriteFile(next, text, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(next, m.statePath())
+	return osfile.Replace(m.statePath(), bytes.NewReader(text), osfile.Cached)
 }
