@@ -3,9 +3,9 @@ package cli
 import (
 	"context"
 	"path"
-	"time"
 
 	"harborline/client"
+	"harborline/internal/await"
 )
 
 type followCmd struct {
@@ -39,10 +39,8 @@ func (f followStartCmd) Run(ctx context.Context, e *env, c *client.Client) error
 		if !f.Watch || err != nil && ctx.Err() == nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if await.Sleep(ctx, followWatchPause) != nil {
 			return nil
-		case <-time.After(followWatchPause):
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline/client"
+	"harborline/internal/await"
 )
 
 // Options describes a cluster.
@@ -80,7 +81,7 @@ func Up(ctx context.Context, opts Options) (_ *Cluster, err error) {
 		{c.Devices, join},
 		{c.Devices, c.awaitNetwork},
 	} {
-		if err := each(ctx, step.peers, step.do); err != nil {
+		if err := await.Each(ctx, step.peers, maxStarting, step.do); err != nil {
 			return nil, err
 		}
 	}
@@ -110,15 +111,6 @@ func (c *Cluster) Close() {
 	for _, p := range c.Peers() {
 		p.Kill()
 	}
-}
-
-func each(ctx context.Context, peers []*Peer, do func(context.Context, *Peer) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(32)
-	for _, p := range peers {
-		group.Go(func() error { return do(ctx, p) })
-	}
-	return group.Wait()
 }
 
 // Down stops every peer that runs in a home under dir, whoever started it, and returns how many there were.
@@ -170,10 +162,8 @@ func Poll(ctx context.Context, check func() error) error {
 		if ctx.Err() == nil || reason == nil {
 			reason = err
 		}
-		select {
-		case <-ctx.Done():
+		if await.Sleep(ctx, pause) != nil {
 			return reason
-		case <-time.After(pause):
 		}
 	}
 }

@@ -17,3 +17,6 @@ const (
 	// connections, so that a stopped peer finds its own still free.
 	firstPort, lastPort = 10000, 32000
 )
+
+// maxStarting is how many peers are set up at a time.
+const maxStarting = 32

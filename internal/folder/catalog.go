@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline/internal/await"
 	"harborline/internal/item"
 	"harborline/internal/vault"
 )
@@ -129,7 +130,7 @@ func listedOf(e vault.Entry) *listed {
 // that cannot be read stays as it was known.
 func (f *folder) refresh(news []item.ResourceID) {
 	docs, errs := make([]*listed, len(news)), make([]error, len(news))
-	inParallel(len(news), func(i int) {
+	await.Range(len(news), workers, func(i int) {
 		entry, err := f.Vault.Stat(f.scope, news[i], item.ID{})
 		if err == nil {
 			docs[i] = listedOf(entry)

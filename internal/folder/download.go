@@ -7,6 +7,8 @@ import (
 	"os"
 	"path"
 	"time"
+
+	"harborline/internal/await"
 )
 
 // download is one document on its way to becoming a file.
@@ -115,7 +117,7 @@ func (f *folder) stage(d *download, in dir, base string) error {
 		return err
 	}
 	// The time is the author's claim. One in the future would keep the stamp fresh.
-	_ = in.root.Chtimes(temp, time.Time{}, earliest(time.Now(), content.Entry.Time))
+	_ = in.root.Chtimes(temp, time.Time{}, await.Earliest(time.Now(), content.Entry.Time))
 	d.staged = true
 	return nil
 }

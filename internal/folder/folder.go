@@ -24,6 +24,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/item"
 	"harborline/internal/osfile"
 	"harborline/internal/replicate"
@@ -121,19 +122,16 @@ func (f *folder) run() {
 		}
 		timer.Reset(time.Until(f.next))
 		if err != nil {
-			select { // mail would only repeat the failure sooner
-			case <-f.ctx.Done():
-			case <-time.After(minRetry):
-			}
+			_ = await.Sleep(f.ctx, minRetry) // mail would only repeat the failure sooner
 		}
 	}
 }
 
 func (f *folder) wakeAt(t time.Time) {
 	if t.After(time.Now()) {
-		f.next = earliest(f.next, t)
+		f.next = await.Earliest(f.next, t)
 	} else {
-		f.next = earliest(f.next, time.Now().Add(gather))
+		f.next = await.Earliest(f.next, time.Now().Add(gather))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline/internal/await"
 	"harborline/internal/item"
 )
 
@@ -43,7 +44,7 @@ type inbox struct {
 	mail mail
 	// hinted is when the oldest waiting hint came.
 	hinted time.Time
-	wake   chan struct{}
+	wake   await.Bell
 }
 
 func (b *inbox) post(write func(*mail)) {
@@ -52,10 +53,7 @@ func (b *inbox) post(write func(*mail)) {
 		b.hinted = time.Now()
 	}
 	b.mu.Unlock()
-	select {
-	case b.wake <- struct{}{}:
-	default:
-	}
+	b.wake.Ring()
 }
 
 // take empties the inbox, after a moment for the rest of a save's events to come.

@@ -76,16 +76,3 @@ func firstBatch[J job](f *folder, jobs []J, describe func(J) (urgent bool, size 
 	}
 	return jobs
 }
-
-func inParallel(n int, do func(i int)) {
-	var group errgroup.Group
-	for worker := range min(n, workers) {
-		group.Go(func() error {
-			for i := worker; i < n; i += workers {
-				do(i)
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // there are no errors
-}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"harborline/client"
+	"harborline/internal/await"
 	"harborline/internal/home"
 	"harborline/internal/identity"
 	"harborline/internal/osfile"
@@ -97,7 +98,7 @@ func (m *Manager) load(location string, s setting) (*folder, error) {
 		Manager: m, setting: s, location: location, scope: vault.Scope{Space: s.Space, ID: s.ScopeID},
 		index: index, unsynced: unsynced{}, done: make(chan struct{}),
 	}
-	f.inbox.wake = make(chan struct{}, 1)
+	f.inbox.wake = await.NewBell()
 	f.status.Store(f.describe(client.FolderSyncing))
 	return f, nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/item"
 	"harborline/internal/vault"
 )
@@ -63,7 +64,7 @@ func (f *folder) push() {
 		return nil
 	})
 	f.pairRenames(batch)
-	inParallel(len(batch), func(i int) {
+	await.Range(len(batch), workers, func(i int) {
 		if u := batch[i]; u.err == nil {
 			f.recognise(u)
 		}

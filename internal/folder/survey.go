@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/await"
 	"harborline/internal/document"
 )
 
@@ -203,7 +204,7 @@ func (s survey) saw(name string, info fs.FileInfo) {
 		settle = settleNew
 	}
 	c.name, c.stamp, c.read = name, now, nil
-	c.due = earliest(earliest(time.Now(), info.ModTime()).Add(settle), c.since.Add(maxWait))
+	c.due = await.Earliest(await.Earliest(time.Now(), info.ModTime()).Add(settle), c.since.Add(maxWait))
 }
 
 // lost notes that there is no file at k.
@@ -223,11 +224,4 @@ func (f *folder) settled(k key) {
 	if doc := f.catalog.holder(string(k)); doc != nil {
 		f.queue(doc.resource)
 	}
-}
-
-func earliest(a, b time.Time) time.Time {
-	if b.Before(a) {
-		return b
-	}
-	return a
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"harborline/internal/await"
 	"harborline/internal/identity"
 )
 
@@ -65,7 +66,7 @@ func (o *postOffice) carry(ctx context.Context, key identity.DeviceID) {
 		_, err := o.mesh.pool.to(peer.seed())(ctx, &request{Put: parcelsOf(batch)})
 		// A peer that has no room took what it could, and is not pressed until it restarts.
 		if err != nil && !errors.Is(err, errFull) && !errors.Is(err, errPolicy) {
-			if !sleep(ctx, pause.next()) {
+			if await.Sleep(ctx, pause.next()) != nil {
 				return
 			}
 			continue

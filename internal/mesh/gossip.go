@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline/internal/await"
 	"harborline/internal/identity"
 )
 
@@ -22,7 +23,7 @@ const hotRounds = 10
 type gossiper struct {
 	mesh     *Mesh
 	heat     atomic.Int32 // quick rounds still to do
-	news     bell
+	news     await.Bell
 	doubting atomic.Bool // a peer that failed a round is being given more chances
 
 	mu      sync.Mutex
@@ -31,7 +32,7 @@ type gossiper struct {
 }
 
 func newGossiper(m *Mesh, address string) *gossiper {
-	g := &gossiper{mesh: m, news: newBell()}
+	g := &gossiper{mesh: m, news: await.NewBell()}
 	g.own = advert{Key: m.config.Device.ID(), Boot: rand.Uint32(), Address: address}
 	if old := m.directory.view().find(g.own.Key); old != nil {
 		g.own.Serial = old.Advert.Serial
@@ -86,7 +87,7 @@ func (g *gossiper) refute(rumour *listing) {
 
 func (g *gossiper) warm() {
 	if g.heat.Swap(hotRounds) <= 0 {
-		g.news.ring()
+		g.news.Ring()
 	}
 }
 
@@ -101,12 +102,12 @@ func (g *gossiper) spread(ctx context.Context) {
 		if g.heat.Load() > 0 {
 			g.heat.Add(-1)
 			// Resting as long as the round took makes an overloaded network slow its own gossip.
-			if !sleep(ctx, jitter(max(m.timing.hotGossip, min(time.Since(started), m.timing.retry)))) {
+			if await.Sleep(ctx, jitter(max(m.timing.hotGossip, min(time.Since(started), m.timing.retry)))) != nil {
 				return
 			}
 			continue
 		}
-		if !g.news.wait(ctx, jitter(m.timing.idleGossip)) {
+		if !g.news.Wait(ctx, jitter(m.timing.idleGossip)) {
 			return
 		}
 	}
@@ -128,7 +129,7 @@ func (g *gossiper) search(ctx context.Context) {
 		if peer, ok := pick(down); ok {
 			m.tasks.start(func(ctx context.Context) { _ = g.exchange(ctx, peer.seed()) }) // failure is expected
 		}
-		if !m.seeds.added.wait(ctx, min(pause.next(), jitter(m.timing.retry))) {
+		if !m.seeds.added.Wait(ctx, min(pause.next(), jitter(m.timing.retry))) {
 			return
 		}
 		g.advertise()
@@ -186,7 +187,7 @@ func (g *gossiper) round(ctx context.Context, peer *listing) {
 // one other at a time: otherwise the reports would keep the overload going.
 func (g *gossiper) doubt(ctx context.Context, peer *listing) {
 	for range 2 {
-		if !sleep(ctx, g.mesh.timing.idleGossip/2) {
+		if await.Sleep(ctx, g.mesh.timing.idleGossip/2) != nil {
 			return
 		}
 		if _, err := g.mesh.pool.to(peer.seed())(ctx, &request{Ping: new(complete)}); err == nil || ctx.Err() != nil {

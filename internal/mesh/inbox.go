@@ -83,7 +83,7 @@ func (in *inbox) drain(ctx context.Context) {
 			d.from.settled.Store(true)
 		}
 	}
-	in.mesh.resident.wake.ring()
+	in.mesh.resident.wake.Ring()
 }
 
 // handle applies one parcel. A home peer is not trusted, so what fails its checks is ignored.
@@ -144,7 +144,7 @@ func (m *Mesh) Recover(ctx context.Context, recovery *identity.Recovery) error {
 	if err != nil {
 		return fmt.Errorf("read this person's list of spaces from their home peers: %w", err)
 	}
-	m.resident.wake.ring()
+	m.resident.wake.Ring()
 	return nil
 }
 

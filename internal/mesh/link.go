@@ -51,7 +51,7 @@ func (l *link) close() { l.conn.Close() }
 // read hands replies to call and pushes to whoever they concern, until the connection ends.
 func (l *link) read(ctx context.Context) {
 	m := l.mesh
-	defer m.resident.wake.ring()
+	defer m.resident.wake.Ring()
 	defer l.broken.Store(true)
 	defer close(l.replies)
 	defer l.close()
@@ -72,7 +72,7 @@ func (l *link) read(ctx context.Context) {
 		}
 		if p.Outline != 0 {
 			l.outline.Store(uint64(p.Outline))
-			m.resident.wake.ring()
+			m.resident.wake.Ring()
 		}
 		if p.Call != nil && m.takesCalls() {
 			m.tasks.start(func(ctx context.Context) { m.takeCall(ctx, l.home, *p.Call) })

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"harborline/internal/await"
 	"harborline/internal/identity"
 	"harborline/internal/osfile"
 	"harborline/internal/wire"
@@ -151,7 +152,7 @@ func Open(config Config) (_ *Mesh, err error) {
 	m.noteListed(m.savedView)
 	m.saveDirectory = job{tasks: &m.tasks, work: func(context.Context) { m.writeDirectory() }, rest: 4 * m.timing.settle}
 	m.profile = openProfile(m)
-	m.resident = &resident{mesh: m, wake: newBell(), ready: make(chan struct{})}
+	m.resident = &resident{mesh: m, wake: await.NewBell(), ready: make(chan struct{})}
 	m.inbox = &inbox{mesh: m}
 	m.inbox.work = job{tasks: &m.tasks, work: m.inbox.drain}
 	if m.outbox, err = openOutbox(m); err != nil {
@@ -171,7 +172,7 @@ func Open(config Config) (_ *Mesh, err error) {
 }
 
 func (m *Mesh) openCommunity() (err error) {
-	m.seeds.added = newBell()
+	m.seeds.added = await.NewBell()
 	m.pool, m.relay = &pool{mesh: m}, newRelay(m)
 	if m.office, err = openPostOffice(m); err != nil {
 		return err
@@ -267,7 +268,7 @@ func (m *Mesh) directoryChanged(before, after *view) {
 	m.saveDirectory.kick()
 	reshaped := before.digests[outline] != after.digests[outline]
 	if reshaped {
-		m.resident.wake.ring()
+		m.resident.wake.Ring()
 	}
 	if m.gossiper != nil {
 		m.gossiper.warm()

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline/internal/await"
 	"harborline/internal/identity"
 	"harborline/internal/osfile"
 )
@@ -130,7 +131,7 @@ func (o *outbox) deliver(ctx context.Context, p parcel) bool {
 		if len(acknowledged) == 0 && m.resident.current() == nil {
 			wait += 10 * m.timing.retry // offline: the resident does the dialling for everyone
 		}
-		if !bell(online).wait(ctx, wait) {
+		if !await.Bell(online).Wait(ctx, wait) {
 			return false
 		}
 	}

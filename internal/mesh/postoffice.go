@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline/internal/await"
 	"harborline/internal/identity"
 	"harborline/internal/osfile"
 )
@@ -219,7 +220,7 @@ func (o *postOffice) card(person identity.PersonID) *reply {
 
 // sweep drops expired notices, and mailboxes that this peer is no home for and has handed on.
 func (o *postOffice) sweep(ctx context.Context) {
-	for sleep(ctx, jitter(o.mesh.timing.sweep)) {
+	for await.Sleep(ctx, jitter(o.mesh.timing.sweep)) == nil {
 		_ = o.persist(change{dropped: o.takeStale(time.Now())}) // deleting cannot fail
 	}
 }

@@ -199,7 +199,7 @@ func (p *profile) set(key string, e listEntry) error {
 	}
 	p.state.Published = 0
 	p.changed()
-	p.mesh.resident.wake.ring()
+	p.mesh.resident.wake.Ring()
 	return nil
 }
 
@@ -273,7 +273,7 @@ func (m *Mesh) UpdateCard(card identity.Card) error {
 		return errors.New("the card belongs to another person")
 	}
 	if m.profile.mergeCard(card) {
-		m.resident.wake.ring()
+		m.resident.wake.Ring()
 	}
 	return nil
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"harborline/internal/await"
 )
 
 // resident keeps this device attached to one of its person's home peers, and keeps that peer
@@ -14,7 +16,7 @@ import (
 // link's reader.
 type resident struct {
 	mesh *Mesh
-	wake bell
+	wake await.Bell
 	link atomic.Pointer[link]
 
 	ready     chan struct{} // closed once a mailbox has been handled and published to
@@ -31,7 +33,7 @@ func (r *resident) run(ctx context.Context) {
 		l, err := r.find(ctx)
 		if err != nil {
 			m.log.Debug("no home peer answered", "error", err)
-			if !r.wake.wait(ctx, pause.next()-time.Since(started)) {
+			if !r.wake.Wait(ctx, pause.next()-time.Since(started)) {
 				return
 			}
 			continue
@@ -42,7 +44,7 @@ func (r *resident) run(ctx context.Context) {
 		if time.Since(started) > m.timing.ping {
 			pause.reset()
 		}
-		if !sleep(ctx, pause.next()) { // all of a home peer's devices notice its failure together
+		if await.Sleep(ctx, pause.next()) != nil { // all of a home peer's devices notice its failure together
 			return
 		}
 	}
@@ -103,7 +105,7 @@ func (r *resident) stay(ctx context.Context, l *link) *link {
 		next := pingAt
 		if l.settled.Load() {
 			if time.Now().Before(publishAt) {
-				next = earliest(next, publishAt)
+				next = await.Earliest(next, publishAt)
 			} else if size, err := r.publish(ctx, l); err != nil {
 				break
 			} else if size > 0 { // changes gather for longer when the list is long
@@ -117,23 +119,16 @@ func (r *resident) stay(ctx context.Context, l *link) *link {
 					return moved
 				}
 			}
-			next = earliest(next, moveAt)
+			next = await.Earliest(next, moveAt)
 		}
 		if l.settled.Load() {
 			r.readyOnce.Do(func() { close(r.ready) })
 		}
-		if !r.wake.wait(ctx, time.Until(next)) {
+		if !r.wake.Wait(ctx, time.Until(next)) {
 			break
 		}
 	}
 	return nil
-}
-
-func earliest(a, b time.Time) time.Time {
-	if b.Before(a) {
-		return b
-	}
-	return a
 }
 
 // better returns the peers that rank above a link's, unless it is to a true home peer: those pass

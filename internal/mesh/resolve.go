@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline/internal/await"
 	"harborline/internal/identity"
 	"harborline/internal/wire"
 )
@@ -87,7 +88,7 @@ func (m *Mesh) refresh(ctx context.Context) {
 	}
 	done := r.done
 	r.mu.Unlock()
-	bell(done).wait(ctx, patience)
+	await.Bell(done).Wait(ctx, patience)
 }
 
 func (m *Mesh) fetchNews(ctx context.Context) {
@@ -141,6 +142,6 @@ func (m *Mesh) bootstrap(ctx context.Context) error {
 // awaitDirectory gives a device that has only just started the time to fetch its first directory.
 func (m *Mesh) awaitDirectory(ctx context.Context) {
 	if len(m.seeds.all()) > 0 {
-		bell(m.listed).wait(ctx, m.timing.attempt)
+		await.Bell(m.listed).Wait(ctx, m.timing.attempt)
 	}
 }

@@ -4,12 +4,13 @@ import (
 	"slices"
 	"sync"
 
+	"harborline/internal/await"
 	"harborline/internal/identity"
 )
 
 // seeds are the community peers that this peer was told of by its user, and not by the network.
 type seeds struct {
-	added bell
+	added await.Bell
 
 	mu   sync.Mutex
 	list []Seed
@@ -32,7 +33,7 @@ func (s *seeds) add(seed Seed) {
 		s.list = slices.Delete(s.list, maxSeeds/2, maxSeeds/2+1)
 	}
 	s.list = append(s.list, seed)
-	s.added.ring()
+	s.added.Ring()
 }
 
 func (s *seeds) all() []Seed {

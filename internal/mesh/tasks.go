@@ -2,9 +2,10 @@ package mesh
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
+
+	"harborline/internal/await"
 )
 
 // tasks owns every goroutine of a Mesh. Work started before run waits for it; work started after
@@ -68,7 +69,7 @@ func (j *job) kick() {
 func (j *job) loop(ctx context.Context) {
 	for j.claim() {
 		j.work(ctx)
-		if !sleep(ctx, j.rest) {
+		if await.Sleep(ctx, j.rest) != nil {
 			return
 		}
 	}
@@ -80,50 +81,3 @@ func (j *job) claim() bool {
 	j.active, j.wanted = j.wanted, false
 	return j.active
 }
-
-// bell wakes one loop. Rings are not counted.
-type bell chan struct{}
-
-func newBell() bell { return make(bell, 1) }
-
-func (b bell) ring() {
-	select {
-	case b <- struct{}{}:
-	default:
-	}
-}
-
-// wait returns after a ring or after d, and reports whether ctx is still live.
-func (b bell) wait(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-b:
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
-func sleep(ctx context.Context, d time.Duration) bool { return bell(nil).wait(ctx, d) }
-
-// jitter returns between three and five quarters of d.
-func jitter(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2+1) }
-
-// backoff doubles a pause up to a ceiling that itself rises with the age of the failure. So a
-// partition of a minute is seen to heal within seconds, and a laptop in flight dials twice a minute.
-type backoff struct {
-	ceiling time.Duration
-	since   time.Time
-	pause   time.Duration
-}
-
-func (b *backoff) next() time.Duration {
-	if b.since.IsZero() {
-		b.since, b.pause = time.Now(), b.ceiling/32
-	}
-	b.pause = min(2*b.pause, max(b.ceiling, min(time.Since(b.since)/30, 30*time.Second)))
-	return jitter(b.pause)
-}
-
-func (b *backoff) reset() { b.since = time.Time{} }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/await"
 	"harborline/internal/codec"
 	"harborline/internal/identity"
 	"harborline/internal/mesh"
@@ -131,9 +132,6 @@ func (p *Peer) poll(ctx context.Context, timeout time.Duration, done func() bool
 	ctx, cancel := p.bound(ctx, timeout)
 	defer cancel()
 	for pause := time.Millisecond; !done() && ctx.Err() == nil; pause = min(2*pause, 50*time.Millisecond) {
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		_ = await.Sleep(ctx, pause) // the loop ends with ctx
 	}
 }

@@ -65,7 +65,7 @@ func (p *Peer) AddContact(_ context.Context, req client.ContactRequest) (client.
 		return client.Contact{}, err
 	}
 	p.publishEntry(contactEntry, card.Person, added)
-	p.upkeep.poke() // their grants may be waiting for consent
+	p.upkeep.wake.Ring() // their grants may be waiting for consent
 	return added.describe(), nil
 }
 

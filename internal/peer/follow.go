@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/await"
 	"harborline/internal/codec"
 	"harborline/internal/home"
 	"harborline/internal/item"
@@ -123,7 +124,7 @@ func (p *Peer) Unfollow(ctx context.Context, req client.FollowRequest) error {
 }
 
 func (p *Peer) lockFollowed(ctx context.Context, resource item.ResourceID) (unlock func(), err error) {
-	return p.writing.lock(ctx, documentKey{name: resource.String()})
+	return p.lockDocument(ctx, documentKey{name: resource.String()})
 }
 
 // FollowedContent is the copy of a followed document. The caller closes it.
@@ -165,10 +166,8 @@ func (p *Peer) keepCurrent(resource item.ResourceID) {
 	}
 	p.Go(func(ctx context.Context) {
 		for pause := minFollowPause; ; pause = min(2*pause, maxFollowPause) {
-			select {
-			case <-ctx.Done():
+			if await.Sleep(ctx, pause/2+rand.N(pause/2)) != nil {
 				return
-			case <-time.After(pause/2 + rand.N(pause/2)):
 			}
 			old, ok := p.following.table.Lookup(resource)
 			if !ok {

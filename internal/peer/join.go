@@ -8,6 +8,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/identity"
 	"harborline/internal/mesh"
 	"harborline/internal/replicate"
@@ -120,10 +121,7 @@ func (p *Peer) awaitSpace(ctx context.Context, link Link, timeout time.Duration)
 				return nil
 			}
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		_ = await.Sleep(ctx, pause) // the loop ends with ctx
 	}
 	status, _ := p.node.SpaceStatus(space)
 	switch {

@@ -91,7 +91,7 @@ func (p *Peer) learnContact(id string, value []byte) error {
 	if learned.Card.Person != person {
 		return errors.New("a contact's card is another person's")
 	}
-	defer p.upkeep.poke()
+	defer p.upkeep.wake.Ring()
 	return p.contacts.Edit(func(contacts map[identity.PersonID]contact) error {
 		if known, ok := contacts[person]; ok {
 			learned.Card = known.Card.Merge(learned.Card)

@@ -2,18 +2,9 @@ package peer
 
 import (
 	"context"
-	"sync"
 
 	"harborline/internal/authority"
 )
-
-// documentLocks makes the check and the write of a conditional write one step,
-// as far as this device's other conditional writes go. Any other write that
-// slips between them becomes a concurrent version, and so is not lost either.
-type documentLocks struct {
-	mu   sync.Mutex
-	held map[documentKey]chan struct{}
-}
 
 // documentKey is a scope, and a path or a resource ID.
 type documentKey struct {
@@ -21,30 +12,12 @@ type documentKey struct {
 	name  string
 }
 
-func (l *documentLocks) lock(ctx context.Context, key documentKey) (unlock func(), err error) {
-	for {
-		l.mu.Lock()
-		released, held := l.held[key]
-		if !held {
-			break
-		}
-		l.mu.Unlock()
-		select {
-		case <-released:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+// lockDocument makes the check and the write of a conditional write one step,
+// as far as this device's other conditional writes go. Any other write that
+// slips between them becomes a concurrent version, and so is not lost either.
+func (p *Peer) lockDocument(ctx context.Context, key documentKey) (unlock func(), err error) {
+	if err := p.writing.Lock(ctx, key); err != nil {
+		return nil, err
 	}
-	defer l.mu.Unlock()
-	if l.held == nil {
-		l.held = map[documentKey]chan struct{}{}
-	}
-	released := make(chan struct{})
-	l.held[key] = released
-	return func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		delete(l.held, key)
-		close(released)
-	}, nil
+	return func() { p.writing.Unlock(key) }, nil
 }

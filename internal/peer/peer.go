@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/folder"
 	"harborline/internal/gate"
 	"harborline/internal/home"
@@ -91,7 +92,7 @@ type Peer struct {
 	catalog  catalog
 	watchers watchers
 	upkeep   upkeep
-	writing  documentLocks
+	writing  await.Locks[documentKey]
 	metrics  metrics
 
 	following following
@@ -100,7 +101,7 @@ type Peer struct {
 
 	ctx     context.Context
 	stop    context.CancelFunc
-	restart chan struct{}
+	restart await.Bell
 	tasksMu sync.Mutex
 	tasks   sync.WaitGroup
 	// closers are run in reverse once the tasks have ended.
@@ -114,7 +115,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, defaultReplaceAfter)
 	p := &Peer{config: config, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
 	p.metrics.writes = newWriteHistogram()
-	p.upkeep.wake, p.restart = make(chan struct{}, 1), make(chan struct{}, 1)
+	p.upkeep.wake, p.restart = await.NewBell(), await.NewBell()
 	p.ctx, p.stop = context.WithCancel(context.WithoutCancel(ctx))
 	p.closed = sync.OnceValue(p.shutDown)
 	for _, step := range []func() error{p.openHome, p.openStore, p.openFolders, p.openNetwork, p.startFollowing, ctx.Err} {

@@ -51,7 +51,7 @@ func (p *Peer) Publish(ctx context.Context, req client.PublishRequest) (out clie
 	out.Held = req.DryRun || len(out.Warnings) > 0 && !req.Despite
 
 	written, err := func() (vault.Entry, error) {
-		unlock, err := p.writing.lock(ctx, documentKey{public.ID, ""})
+		unlock, err := p.lockDocument(ctx, documentKey{public.ID, ""})
 		if err != nil {
 			return vault.Entry{}, err
 		}

@@ -168,10 +168,7 @@ func (p *Peer) ReplaceKey(ctx context.Context, req client.RecoveryRequest) (clie
 	if err := p.home.SetDevice(successor, passphrase); err != nil {
 		return client.Device{}, err
 	}
-	select {
-	case p.restart <- struct{}{}:
-	default:
-	}
+	p.restart.Ring()
 	return client.Device{Device: successor.ID().String(), Name: string(name), This: true}, nil
 }
 

@@ -43,7 +43,7 @@ func (p *Peer) SetSettings(_ context.Context, settings client.Settings) (client.
 	}
 	stored := p.Settings()
 	p.node.SetQuota(stored.Policy.Quota, stored.Policy.SpaceQuota)
-	p.upkeep.poke() // waiting notices may need no consent now
+	p.upkeep.wake.Ring() // waiting notices may need no consent now
 	return stored, nil
 }
 

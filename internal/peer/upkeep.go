@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/mesh"
 	"harborline/internal/note"
 	"harborline/internal/vault"
@@ -19,7 +20,7 @@ import (
 
 // upkeep collects the spaces that have changed, for one goroutine to look after.
 type upkeep struct {
-	wake chan struct{}
+	wake await.Bell
 
 	mu     sync.Mutex
 	all    bool
@@ -32,14 +33,6 @@ type upkeep struct {
 	attachedAt time.Time
 }
 
-// poke asks for a round of upkeep.
-func (u *upkeep) poke() {
-	select {
-	case u.wake <- struct{}{}:
-	default:
-	}
-}
-
 func (u *upkeep) mark(space authority.SpaceID) {
 	u.mu.Lock()
 	if u.spaces == nil {
@@ -47,14 +40,14 @@ func (u *upkeep) mark(space authority.SpaceID) {
 	}
 	u.spaces[space] = true
 	u.mu.Unlock()
-	u.poke()
+	u.wake.Ring()
 }
 
 func (u *upkeep) markAll() {
 	u.mu.Lock()
 	u.all = true
 	u.mu.Unlock()
-	u.poke()
+	u.wake.Ring()
 }
 
 func (p *Peer) takeMarked() []authority.SpaceID {
@@ -102,10 +95,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 		}
 		p.logFailure("remembering spaces", p.rememberSpaces(spaces))
 		p.logFailure("reviewing notices", p.reviewNotices())
-		select {
-		case <-ctx.Done():
-		case <-time.After(upkeepPause):
-		}
+		_ = await.Sleep(ctx, upkeepPause) // the loop ends with ctx
 	}
 }
 

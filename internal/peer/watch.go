@@ -9,6 +9,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/identity"
 	"harborline/internal/item"
 	"harborline/internal/vault"
@@ -59,7 +60,7 @@ type Watch struct {
 	opts client.WatchOptions
 	// scope is zero if the watch covers everything.
 	scope vault.Scope
-	ready chan struct{}
+	ready await.Bell
 
 	mu     sync.Mutex
 	queue  []happening
@@ -77,7 +78,7 @@ type Watch struct {
 // Watch opens an event stream. Whatever happens after it returns is delivered,
 // or counted in an event of kind [client.EventMissed].
 func (p *Peer) Watch(opts client.WatchOptions) (*Watch, error) {
-	w := &Watch{peer: p, opts: opts, ready: make(chan struct{}, 1)}
+	w := &Watch{peer: p, opts: opts, ready: await.NewBell()}
 	if opts.Scope != "" {
 		var err error
 		if w.scope, err = p.resolveScope(opts.Scope); err != nil {
@@ -107,10 +108,7 @@ func (w *Watch) offer(h happening) {
 		w.peer.metrics.missedEvents.Add(1)
 	}
 	w.mu.Unlock()
-	select {
-	case w.ready <- struct{}{}:
-	default:
-	}
+	w.ready.Ring()
 }
 
 // Next waits for an event. It reports false once ctx has ended or the peer has closed.

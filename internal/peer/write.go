@@ -99,7 +99,7 @@ func (p *Peer) writeIn(ctx context.Context, in vault.Scope, doc client.Doc, opts
 	}
 	p.awaitArrival(ctx, in, func() bool { return p.canBuildOn(in, w) })
 	if pin || opts.Base != "" || opts.Create || len(opts.Merge) > 0 {
-		unlock, err := p.writing.lock(ctx, documentKey{in.ID, cmp.Or(doc.Resource, doc.Path)})
+		unlock, err := p.lockDocument(ctx, documentKey{in.ID, cmp.Or(doc.Resource, doc.Path)})
 		if err != nil {
 			return vault.Entry{}, err
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"harborline/internal/await"
 	"harborline/internal/identity"
 	"harborline/internal/item"
 )
@@ -30,7 +31,7 @@ type owed struct {
 type chores struct {
 	mu    sync.Mutex
 	queue []*scope
-	wake  chan struct{}
+	wake  await.Bell
 }
 
 // later records work for the scope.
@@ -42,10 +43,7 @@ func (s *scope) later(add func(*owed)) {
 	if !s.owed.queued {
 		s.owed.queued, c.queue = true, append(c.queue, s)
 	}
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	c.wake.Ring()
 }
 
 // Run does the vault's background work, mainly sealing envelopes, until ctx ends.

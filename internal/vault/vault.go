@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/identity"
 	"harborline/internal/item"
 	"harborline/internal/replicate"
@@ -62,7 +63,7 @@ type Vault struct {
 	spaces map[authority.SpaceID][]*scope
 
 	recent  recent
-	writing turns
+	writing await.Locks[turn]
 	chores  chores
 	// indexBytes is the size of all indexes, and clock orders their uses.
 	indexBytes, clock atomic.Int64
@@ -80,7 +81,7 @@ func New(config Config) *Vault {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
 	v := &Vault{config: config, node: config.Node, me: config.Device.ID(), spaces: map[authority.SpaceID][]*scope{}}
-	v.chores.wake = make(chan struct{}, 1)
+	v.chores.wake = await.NewBell()
 	return v
 }
 
@@ -239,17 +240,4 @@ func (s *scope) publish(kind item.Kind, payload []byte, bulk bool, build func(*i
 func workers() int { return min(runtime.GOMAXPROCS(0), maxWorkers) }
 
 // inParallel calls fn for 0 to n-1. Up to grain calls are not worth a goroutine.
-func inParallel(n, grain int, fn func(i int)) {
-	var next atomic.Int64
-	work := func() {
-		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-			fn(i)
-		}
-	}
-	var helpers sync.WaitGroup
-	for range min(workers(), n/grain) - 1 {
-		helpers.Go(work)
-	}
-	work()
-	helpers.Wait()
-}
+func inParallel(n, grain int, fn func(i int)) { await.Range(n, min(workers(), n/grain), fn) }

@@ -51,6 +51,15 @@ func (v *Vault) Commit(ctx context.Context, in Scope, w Write, chunks []Chunk) (
 	return v.write(ctx, in, w, func(e *edit) (document.Written, error) { return e.draft().Commit(chunks) })
 }
 
+// turn is a path or a resource. This device's writes to one follow each other,
+// so that they never conflict among themselves. A write that needs both takes
+// the path first.
+type turn struct {
+	scope    *scope
+	path     string
+	resource item.ResourceID
+}
+
 // edit is one version being written.
 type edit struct {
 	ctx context.Context
@@ -99,7 +108,7 @@ func (v *Vault) begin(ctx context.Context, in Scope) (*edit, error) {
 }
 
 func (e *edit) take(t turn) error {
-	err := e.s.v.writing.take(e.ctx, t)
+	err := e.s.v.writing.Lock(e.ctx, t)
 	if err == nil {
 		e.turns = append(e.turns, t)
 	}
@@ -108,7 +117,7 @@ func (e *edit) take(t turn) error {
 
 func (e *edit) end() {
 	for _, t := range e.turns {
-		e.s.v.writing.end(t)
+		e.s.v.writing.Unlock(t)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/codec"
 	"harborline/internal/identity"
 	"harborline/internal/item"
@@ -328,7 +329,7 @@ func noise(n int) []byte {
 func eventually(ctx context.Context, try func() error) error {
 	for deadline := time.Now().Add(stall); ; {
 		err := try()
-		if err == nil || time.Now().After(deadline) || sleepUntil(ctx, time.Now().Add(20*time.Millisecond)) != nil {
+		if err == nil || time.Now().After(deadline) || await.Sleep(ctx, 20*time.Millisecond) != nil {
 			return err
 		}
 	}

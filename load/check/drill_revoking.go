@@ -9,6 +9,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/identity"
 	"harborline/internal/item"
 	"harborline/internal/protocol"
@@ -134,7 +135,7 @@ func (d *drill) awaitErasure(ctx context.Context) error {
 			d.found.expect(file == "", ExactHoldings, "removed peer %v still has the drill's space on its disk", short(d.editor.Peer.Device))
 			return nil
 		}
-		if err := sleepUntil(ctx, time.Now().Add(moment)); err != nil {
+		if err := await.Sleep(ctx, moment); err != nil {
 			return err
 		}
 	}

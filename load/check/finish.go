@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"harborline/internal/await"
 )
 
 // Finish checks one machine once the load has ended and every fault is healed.
@@ -37,7 +39,7 @@ func finish(ctx context.Context, run *Run, summary *Summary) error {
 
 	if !run.alone() {
 		// Other machines are still listing what their hosts hold.
-		if err := sleepUntil(ctx, run.Healed.Add(Patience+5*time.Second)); err != nil {
+		if err := await.Sleep(ctx, time.Until(run.Healed.Add(Patience+5*time.Second))); err != nil {
 			return err
 		}
 	}
@@ -73,7 +75,7 @@ func settle(ctx context.Context, run *Run, m *machine) (*ending, error) {
 			run.say(fmt.Sprintf("not converged %v after healing: %s", now.Sub(run.Healed).Round(time.Second), end.found.firstNote()))
 			next = time.Now().Add(max(2*quiet, now.Sub(run.Healed)/2))
 		}
-		if err := sleepUntil(ctx, time.Now().Add(min(quiet/4, time.Until(deadline)))); err != nil {
+		if err := await.Sleep(ctx, min(quiet/4, time.Until(deadline))); err != nil {
 			return nil, err
 		}
 	}
@@ -86,13 +88,4 @@ func (t tally) firstNote() string {
 		}
 	}
 	return ""
-}
-
-func sleepUntil(ctx context.Context, t time.Time) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(time.Until(t)):
-		return nil
-	}
 }

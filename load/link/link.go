@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline/internal/await"
 	"harborline/internal/wire"
 )
 
@@ -95,11 +96,11 @@ func (p *Port) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		remote = -1
 	}
 	for wait := firstRetry; p.fabric.blocked(p.peer, remote) != nil; wait *= 2 {
-		if err := Sleep(ctx, wait); err != nil {
+		if err := await.Sleep(ctx, wait); err != nil {
 			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 		}
 	}
-	if err := Sleep(ctx, 2*p.fabric.delay); err != nil {
+	if err := await.Sleep(ctx, 2*p.fabric.delay); err != nil {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 	}
 	raw, err := wire.TCP{}.Dial(ctx, addr)
@@ -130,17 +131,4 @@ func (l listener) Accept() (net.Conn, error) {
 	}
 	<-l.port.opened
 	return newConn(raw, l.port, -1), nil
-}
-
-// Sleep waits for d, or returns the error of a context that ends first.
-func Sleep(ctx context.Context, d time.Duration) error {
-	if d <= 0 {
-		return nil
-	}
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline/load/link"
+	"harborline/internal/await"
 	"harborline/load/report"
 )
 
@@ -80,7 +80,7 @@ func (c *clock) compare(ctx context.Context, address string, patience time.Durat
 			_, err = socket.Read(packet)
 		}
 		if err != nil {
-			_ = link.Sleep(ctx, probeEvery) // the loop ends with ctx
+			_ = await.Sleep(ctx, probeEvery) // the loop ends with ctx
 			continue
 		}
 		sent, theirs := time.Unix(0, int64(binary.BigEndian.Uint64(packet))), time.Unix(0, int64(binary.BigEndian.Uint64(packet[8:])))

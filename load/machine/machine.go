@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborline/internal/await"
 	"harborline/load/check"
-	"harborline/load/link"
 	"harborline/load/measure"
 	"harborline/load/plan"
 	"harborline/load/report"
@@ -212,22 +212,22 @@ func (m *machine) now() time.Duration {
 }
 
 func (m *machine) sleepUntil(ctx context.Context, t time.Duration) error {
-	return link.Sleep(ctx, t-m.now())
+	return await.Sleep(ctx, t-m.now())
 }
 
 func (m *machine) keepState(ctx context.Context) {
 	for ctx.Err() == nil {
 		if err := m.saveState(); err != nil {
 			m.say("cannot save the state for a restart: %v", err)
-			_ = link.Sleep(ctx, progressEvery) // the loop ends with ctx
+			_ = await.Sleep(ctx, progressEvery) // the loop ends with ctx
 		}
-		_ = link.Sleep(ctx, 2*pollEvery)
+		_ = await.Sleep(ctx, 2*pollEvery)
 	}
 }
 
 func poll(ctx context.Context, done func() bool) error {
 	for !done() {
-		if err := link.Sleep(ctx, pollEvery); err != nil {
+		if err := await.Sleep(ctx, pollEvery); err != nil {
 			return err
 		}
 	}

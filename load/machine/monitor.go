@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"harborline/load/link"
+	"harborline/internal/await"
 	"harborline/load/measure"
 	"harborline/load/worker"
 	"harborline/load/workload"
@@ -91,7 +91,7 @@ func (m *machine) probeDisk(ctx context.Context) (err error) {
 			took = measure.Millis(time.Since(began))
 		}
 		m.fsyncs.Add(int32(at.Milliseconds()), took)
-		if err := link.Sleep(ctx, probeEvery); err != nil {
+		if err := await.Sleep(ctx, probeEvery); err != nil {
 			return err
 		}
 	}

@@ -15,12 +15,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"harborline/client"
+	"harborline/internal/await"
 	"harborline/internal/item"
 	"harborline/load/check"
-	"harborline/load/link"
 	"harborline/load/plan"
 	"harborline/load/preload"
 	"harborline/load/worker"
@@ -55,7 +53,7 @@ func (m *machine) setUp(ctx context.Context) error {
 	}
 	for _, role := range []workload.Role{workload.Community, workload.Device} {
 		if role == workload.Device {
-			if err := link.Sleep(limited, time.Until(m.devicesDue(deadline))); err != nil {
+			if err := await.Sleep(limited, time.Until(m.devicesDue(deadline))); err != nil {
 				return err
 			}
 		}
@@ -156,7 +154,7 @@ func (m *machine) awaitCalm(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, calmLimit)
 	defer cancel()
-	for total, previous := used(), plan.Forever; link.Sleep(ctx, time.Second) == nil; {
+	for total, previous := used(), plan.Forever; await.Sleep(ctx, time.Second) == nil; {
 		latest := used() - total
 		if latest < time.Second/2 || latest > previous/4*3 {
 			return
@@ -167,17 +165,7 @@ func (m *machine) awaitCalm(ctx context.Context) {
 
 // inParallel calls do for each item, enough at a time to keep cores and disk busy.
 func inParallel[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
-	group, during := errgroup.WithContext(ctx)
-	group.SetLimit(4 * runtime.GOMAXPROCS(0))
-	for _, item := range items {
-		if during.Err() == nil {
-			group.Go(func() error { return do(during, item) })
-		}
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
+	return await.Each(ctx, items, 4*runtime.GOMAXPROCS(0), do)
 }
 
 // hasHost reports whether the machine runs a community peer. If not, it need not work out where spaces are placed.

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborline/internal/await"
 	"harborline/load/check"
 	"harborline/load/link"
 	"harborline/load/measure"
@@ -119,7 +120,7 @@ func (w *worker) now() time.Duration {
 
 // sleepUntil waits for a time in the plan, and reports whether it came before ctx ended.
 func (w *worker) sleepUntil(ctx context.Context, t time.Duration) bool {
-	return link.Sleep(ctx, t-w.now()) == nil
+	return await.Sleep(ctx, t-w.now()) == nil
 }
 
 // obey starts the peers, and follows commands until they end.
@@ -222,7 +223,7 @@ func (w *worker) profile(ctx context.Context) error {
 			return errors.Join(err, file.Close())
 		}
 		for w.now() < part.until && ctx.Err() == nil {
-			_ = link.Sleep(ctx, min(part.until-w.now(), StatusEvery)) // the loop ends with ctx
+			_ = await.Sleep(ctx, min(part.until-w.now(), StatusEvery)) // the loop ends with ctx
 		}
 		pprof.StopCPUProfile()
 		if err := file.Close(); err != nil {
@@ -233,7 +234,7 @@ func (w *worker) profile(ctx context.Context) error {
 }
 
 func (w *worker) report(ctx context.Context, out io.Writer) error {
-	for encoder := json.NewEncoder(out); link.Sleep(ctx, StatusEvery) == nil; {
+	for encoder := json.NewEncoder(out); await.Sleep(ctx, StatusEvery) == nil; {
 		s := Status{
 			Ready: w.ready.Load(), Rested: w.rested.Load(), Online: int(w.online.Load()), Unloaded: w.unloaded.Load(),
 			Counts: Counts{Saved: w.saved.Load(), SavedBlobs: w.savedBlobs.Load(), Failed: w.failed.Load(), Changes: w.changes.Load(), Deliveries: w.deliveries.Load()},
