@@ -118,6 +118,17 @@ func (c *Client) JoinWith(ctx context.Context, req JoinRequest) (Joined, error) 
 	return post[Joined](ctx, c, "/v1/join", req)
 }
 
+// CancelJoinRequest picks a space that has not arrived.
+type CancelJoinRequest struct {
+	// Space is its link, its ID, or the first 8 or more digits of that.
+	Space string `json:"space"`
+}
+
+// CancelJoin stops asking for a space that has not arrived. Joining again, or a new grant, starts afresh.
+func (c *Client) CancelJoin(ctx context.Context, space string) error {
+	return c.command(ctx, "/v1/join/cancel", CancelJoinRequest{Space: space})
+}
+
 // Host is a peer that stores and relays a space's ciphertext.
 type Host struct {
 	Person    string `json:"person"`

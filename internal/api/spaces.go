@@ -17,6 +17,7 @@ func spaceRoutes() []route {
 			func(c *call) (client.Scope, error) { return c.peer.Resolve(c.query.Get("scope")) }),
 		post("/v1/scope/rename", "Rename a space or group", (*peer.Peer).Rename),
 		post("/v1/join", "Follow a link", (*peer.Peer).Join),
+		command("/v1/join/cancel", "Stop asking for a space that has not arrived", (*peer.Peer).CancelJoin),
 		get("/v1/hosts", "List a space's hosts", []param{spaceParam},
 			func(c *call) ([]client.Host, error) { return c.peer.Hosts(c.query.Get("space")) }),
 		post("/v1/hosts", "Add a host", (*peer.Peer).AddHost),

@@ -33,7 +33,7 @@ func (g getCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	toStdout := g.Output == "" || g.Output == "-"
 	if g.Doc.isFolder() {
 		if toStdout || g.Version != "" {
-			return usage("write SCOPE:PATH for one document, or add -o DIR for the current version of all", "%s is a folder", g.Doc)
+			return usage("write SCOPE:PATH for one document, or add -o DIR for the current version of all in a folder or scope", "%s names no document", g.Doc)
 		}
 		return g.exportFolder(ctx, e, c)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/document"
 )
 
 // waitFlags belong to every command that writes a version.
@@ -90,6 +91,9 @@ func (p putCmd) importFolder(ctx context.Context, e *env, c *client.Client) erro
 	if err != nil {
 		return fileError("read", err)
 	}
+	if err := checkPaths(e, names, p.Doc.prefix()); err != nil {
+		return err
+	}
 	bar := e.progress("Importing "+count(len(names), "file"), total)
 	imported, err := c.Import(ctx, p.Doc.Scope, readFiles(root, names, p.Doc.prefix(), bar), p.options())
 	bar.stop()
@@ -135,6 +139,23 @@ func scan(e *env, root *os.Root) (names []string, total int64, err error) {
 		return nil
 	})
 	return names, total, err
+}
+
+// checkPaths refuses an import before it starts, so that one odd name does not leave it half done.
+func checkPaths(e *env, names []string, prefix string) error {
+	bad := 0
+	for _, name := range names {
+		if err := document.CheckPath(prefix + name); err != nil {
+			if bad++; bad <= maxListedPaths {
+				e.note("%s", err)
+			}
+		}
+	}
+	if bad == 0 {
+		return nil
+	}
+	return client.Errorf(client.CodeInvalid, "nothing was imported: %s would have a bad path", count(bad, "file")).
+		WithHint("rename them or move them out, and run this again")
 }
 
 // readFiles opens the named files one at a time.

@@ -94,12 +94,19 @@ func (g groupListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 type joinCmd struct {
 	Link    []string      `arg:"" help:"The link that invite or grant printed, or @FILE, or - for stdin."`
 	Timeout time.Duration `default:"10s" help:"How long to wait for the space. The peer keeps trying afterwards."`
+	Cancel  bool          `help:"Stop trying for a space that has not arrived. Takes its link, or its ID from \"status\"."`
 }
 
 func (j joinCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	link, err := e.pasted(strings.Join(j.Link, " "))
 	if err != nil {
 		return err
+	}
+	if j.Cancel {
+		if err := c.CancelJoin(ctx, link); err != nil {
+			return err
+		}
+		return e.done("This peer no longer asks for that space.")
 	}
 	return join(e, func() (client.Joined, error) {
 		return c.JoinWith(ctx, client.JoinRequest{Link: link, Timeout: client.Duration(j.Timeout)})

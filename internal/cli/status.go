@@ -37,7 +37,7 @@ func describeSpace(e *env, s client.SpaceStatus) {
 	e.say("%s: %s", cmp.Or(s.Name, s.Space), marks(
 		when(s.Removed, "removed"),
 		string(s.State),
-		when(s.State != client.InSync, "last in sync "+ago(s.LastSync)),
+		when(s.State != client.InSync && !s.LastSync.IsZero(), "last in sync "+ago(s.LastSync)),
 		when(s.Unsaved > 0, count(s.Unsaved, "unsaved write")),
 	))
 	if len(s.Peers) > 0 {

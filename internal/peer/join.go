@@ -47,6 +47,11 @@ func (p *Peer) Follow(link Link) error {
 }
 
 func (p *Peer) fetchSpace(link Link) error {
+	if cancelled, _ := p.cancelled.Lookup(link.Space); cancelled {
+		if err := p.cancelled.Delete(link.Space); err != nil {
+			return err
+		}
+	}
 	var peers []identity.DeviceID
 	for _, host := range link.Hosts {
 		if host.Key == p.device.ID() {
@@ -69,7 +74,7 @@ func (p *Peer) fetchSpace(link Link) error {
 		select {
 		case <-ctx.Done():
 		case <-time.After(hostsHeadStart):
-			if p.membership(link.Space) != authority.Member {
+			if p.membership(link.Space) != authority.Member && !p.isCancelled(link.Space) {
 				p.logFailure("joining through a member", p.node.Join(link.Space, all))
 			}
 		}
@@ -124,7 +129,7 @@ func (p *Peer) awaitSpace(ctx context.Context, link Link, timeout time.Duration)
 		_ = await.Sleep(ctx, pause) // the loop ends with ctx
 	}
 	status, _ := p.node.SpaceStatus(space)
-	switch {
+	switch mismatch := p.versionProblem(); {
 	case status.Membership == authority.Member:
 		return nil
 	case status.Problem != nil:
@@ -135,9 +140,11 @@ func (p *Peer) awaitSpace(ctx context.Context, link Link, timeout time.Duration)
 	case slices.ContainsFunc(status.Peers, func(other replicate.PeerStatus) bool { return other.Connected }):
 		return client.Errorf(client.CodeForbidden, "the peers in the link did not admit this device").
 			WithHint("a link alone grants nothing: send your card (`harborline id`) to an admin of the space, and ask for a grant")
+	case mismatch != nil:
+		return mismatch
 	default:
 		return client.Errorf(client.CodeUnavailable, "no peer in the link has given this device the space yet").
-			WithHint("this peer keeps trying; check that you are online and that your card (`harborline id`) was granted access")
+			WithHint("check that you are online and that your card (`harborline id`) was granted access; this peer keeps trying until `harborline join --cancel %.12s`", space)
 	}
 }
 

@@ -58,6 +58,10 @@ const (
 	arrivalPoll = 5 * time.Millisecond
 	// upkeepPause lets changes gather between rounds of upkeep.
 	upkeepPause = 100 * time.Millisecond
+	// saveSyncTimesEvery bounds what a crash makes a device forget of when it was in sync.
+	saveSyncTimesEvery = 10 * time.Minute
+	// mismatchMemory is how long a peer of another protocol version is reported after the last dial to it.
+	mismatchMemory = 2 * time.Minute
 	// defaultReviewEvery is how often owners' devices review their spaces' hosts.
 	defaultReviewEvery = 30 * time.Second
 	// defaultReplaceAfter is how long a host stays dead before it is replaced: longer than a reboot.

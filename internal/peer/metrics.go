@@ -75,6 +75,9 @@ func (p *Peer) collect(out chan<- prometheus.Metric) {
 	states := map[client.SyncState]int{client.InSync: 0, client.Comparing: 0, client.Behind: 0, client.Offline: 0}
 	unsaved, damaged := 0, 0
 	for _, status := range p.node.Status() {
+		if p.isCancelled(status.Space) {
+			continue
+		}
 		states[syncName(status.State)]++
 		unsaved, damaged = unsaved+status.Unsaved, damaged+len(status.Incomplete)
 	}

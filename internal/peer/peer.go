@@ -75,10 +75,15 @@ type Peer struct {
 	registered atomic.Bool
 	// unanswered holds the community peers whose last dial failed, as keys.
 	unanswered sync.Map
+	// mismatch is the latest dial that met another version of the protocol.
+	mismatch atomic.Pointer[mismatch]
+	// syncedBefore is from earlier runs, and never changes.
+	syncedBefore syncTimes
 
 	card        *home.File[*identity.Card]
 	contacts    home.Table[identity.PersonID, contact]
 	joined      home.Table[authority.SpaceID, Link]
+	cancelled   home.Table[authority.SpaceID, bool]
 	pending     home.Table[string, pendingNotice]
 	invitations home.Table[invitationID, invitation]
 
@@ -118,7 +123,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p.upkeep.wake, p.restart = await.NewBell(), await.NewBell()
 	p.ctx, p.stop = context.WithCancel(context.WithoutCancel(ctx))
 	p.closed = sync.OnceValue(p.shutDown)
-	for _, step := range []func() error{p.openHome, p.openStore, p.openFolders, p.openNetwork, p.startFollowing, ctx.Err} {
+	for _, step := range []func() error{p.openHome, p.openStore, p.loadSyncTimes, p.openFolders, p.openNetwork, p.startFollowing, ctx.Err} {
 		if err := step(); err != nil {
 			_ = p.Close() // the first failure is the one to report
 			return nil, err
@@ -168,6 +173,9 @@ func (p *Peer) loadTables() (err error) {
 		return err
 	}
 	if p.joined, err = home.LoadTable[authority.SpaceID, Link](p.home, "spaces.json"); err != nil {
+		return err
+	}
+	if p.cancelled, err = home.LoadTable[authority.SpaceID, bool](p.home, "cancelled.json"); err != nil {
 		return err
 	}
 	p.pending, err = home.LoadTable[string, pendingNotice](p.home, "notices.json")
@@ -227,7 +235,7 @@ func (p *Peer) openNetwork() error {
 			return err
 		}
 	}
-	if p.endpoint, err = wire.New(wire.Config{Device: p.device, Network: network, Tap: p.config.Tap}); err != nil {
+	if p.endpoint, err = wire.New(wire.Config{Device: p.device, Network: network, Tap: p.config.Tap, OnMismatch: p.noteMismatch}); err != nil {
 		return err
 	}
 	listener, err := p.listen(&settings)
@@ -286,6 +294,9 @@ func (p *Peer) Go(task func(context.Context)) {
 func (p *Peer) Close() error { return p.closed() }
 
 func (p *Peer) shutDown() (err error) {
+	if p.mesh != nil { // while the connections are still open
+		p.saveSyncTimes()
+	}
 	p.tasksMu.Lock()
 	p.stop()
 	p.tasksMu.Unlock()

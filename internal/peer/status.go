@@ -25,12 +25,17 @@ func (p *Peer) Status(ctx context.Context) client.Status {
 		Outbox: network.Outbox, PID: os.Getpid(), StoreBytes: p.store.Size(), Notices: len(p.pending.Get()),
 	}
 	for _, status := range p.node.Status() {
-		out.Spaces = append(out.Spaces, p.describeStatus(status))
+		if !p.isCancelled(status.Space) {
+			out.Spaces = append(out.Spaces, p.describeStatus(status))
+		}
 	}
 	slices.SortFunc(out.Spaces, func(a, b client.SpaceStatus) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Space, b.Space))
 	})
 	out.Problems = p.retirementProblems()
+	if problem := p.versionProblem(); problem != nil {
+		out.Problems = append(out.Problems, problem.Message+": "+problem.Hint)
+	}
 	// The heads above count as seen, so their cuts must be durable. A failing disk must not hide the status.
 	ctx, cancel := p.bound(ctx, time.Second)
 	defer cancel()
@@ -44,7 +49,7 @@ func (p *Peer) Status(ctx context.Context) client.Status {
 func (p *Peer) describeStatus(status replicate.SpaceStatus) client.SpaceStatus {
 	space := status.Space
 	out := client.SpaceStatus{
-		Space: space.String(), Name: p.lastName(space), State: syncName(status.State), LastSync: status.LastSync,
+		Space: space.String(), Name: p.lastName(space), State: syncName(status.State), LastSync: p.lastSync(status),
 		Unsaved: status.Unsaved, Removed: status.Membership == authority.Former, Peers: []client.PeerStatus{}, Heads: []string{},
 	}
 	problem := func(format string, args ...any) { out.Problems = append(out.Problems, fmt.Sprintf(format, args...)) }
@@ -55,7 +60,7 @@ func (p *Peer) describeStatus(status replicate.SpaceStatus) client.SpaceStatus {
 			lateCuts = len(g.LateCuts())
 		}
 	}) != nil {
-		problem("the space has not arrived yet: no peer in its link has been reached and admitted this device")
+		problem("the space has not arrived yet: no peer in its link has been reached and admitted this device; `harborline join --cancel %.12s` gives up", space)
 	}
 	var names client.Names
 	authorOf := p.authorsIn(space)

@@ -69,6 +69,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 	jittered := func() time.Duration { return p.config.ReviewEvery/2 + rand.N(p.config.ReviewEvery) }
 	review := time.NewTimer(jittered())
 	defer review.Stop()
+	timesSaved := time.Now()
 	for {
 		select {
 		case <-ctx.Done():
@@ -82,6 +83,10 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 			for _, space := range p.node.Spaces() {
 				p.logFailure("introducing this device", p.introduce(space))
 				p.introduceHosts(ctx, space)
+			}
+			if time.Since(timesSaved) > saveSyncTimesEvery {
+				p.saveSyncTimes()
+				timesSaved = time.Now()
 			}
 			review.Reset(jittered())
 			continue

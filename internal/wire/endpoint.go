@@ -22,6 +22,8 @@ type Config struct {
 	Network Network
 	// Tap, if set, sees each Sync frame just before it is written. It must not keep the frame.
 	Tap func(to identity.DeviceID, frame [][]byte)
+	// OnMismatch, if set, hears the address of each dial that fails with ErrVersion. It must not wait.
+	OnMismatch func(addr string)
 	// MaxConns caps the inbound connections of a listener. The default is 16,384.
 	MaxConns int
 	// HandshakesPerSecond paces the inbound handshakes of a listener. The default is 1,500.
@@ -126,6 +128,9 @@ func (e *Endpoint) dial(ctx context.Context, addr string, config *tls.Config) (*
 		return nil, err
 	}
 	c, err := e.secure(ctx, stream, tls.Client, config)
+	if errors.Is(err, ErrVersion) && e.config.OnMismatch != nil {
+		e.config.OnMismatch(addr)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", addr, err)
 	}
