@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -159,4 +160,33 @@ func TestGarbageOnTheWireHarmsNothing(t *testing.T) {
 	reader.reads("desk:second.md", "second")
 	host.holdsExactly(first, second)
 	host.run("verify")
+}
+
+func TestHostsCardIsNotGivenKeysByMistake(t *testing.T) {
+	hosts, people := network(t, 1, 1)
+	owner, host := people[0], hosts[0]
+	owner.run("space", "create", "paper")
+	if o := owner.try("grant", host.Card, "paper", "--level", "read"); o.code != 1 || !strings.Contains(o.stderr, "host add") {
+		t.Errorf("granting read to a host's card: %v", o)
+	}
+	if o := owner.try("can", host.Card, "read", "paper"); o.code != 1 {
+		t.Errorf("the host may read: %v", o)
+	}
+}
+
+func TestImportWithABadNameImportsNothing(t *testing.T) {
+	_, people := network(t, 0, 1)
+	p, dir := people[0], t.TempDir()
+	p.run("space", "create", "paper", "--no-hosts")
+	for _, name := range []string{"a.txt", "line\nbreak", `y\z`} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(name), 0o600); err != nil {
+			t.Skipf("this file system does not allow the name: %v", err)
+		}
+	}
+	if o := p.try("put", dir, "paper:", "--wait", "local"); o.code != 1 || !strings.Contains(o.stderr, `line\nbreak`) || !strings.Contains(o.stderr, "2 files") {
+		t.Errorf("want both bad names reported: %v", o)
+	}
+	if docs := ask[[]client.Document](p, "ls", "paper"); len(docs) != 0 {
+		t.Errorf("imported %+v", docs)
+	}
 }
