@@ -76,7 +76,11 @@ func Main(ctx context.Context, p Process) int {
 		return e.fail(usage("see `"+command+" --help`", "%v", err))
 	}
 	e.home, e.json = grammar.Home, grammar.JSON
-	err = parsed.Run()
+	if parsed.Command() == "serve" {
+		err = grammar.Serve.Run(ctx, e) // Called by the parser, it would keep the parser's model in memory for good.
+	} else {
+		err = parsed.Run()
+	}
 	if err != nil && ctx.Err() != nil {
 		err = errors.New("interrupted")
 	}
