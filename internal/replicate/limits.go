@@ -66,10 +66,8 @@ const (
 	throttleAtBytes = 16 << 20
 	// maxEventBytes holds bulk work back while the observer is behind.
 	maxEventBytes = 16 << 20
-	// bulkInFlight bounds the bytes of one connection's bulk frames that are being verified.
-	// A frame counts as minBulkWeight at least.
-	bulkInFlight  = 3 << 20
-	minBulkWeight = 8 << 10
+	// bulkInFlight is how many bulk frames of one connection are verified at once.
+	bulkInFlight = 12
 )
 
 // Timing.

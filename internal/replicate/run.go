@@ -135,7 +135,7 @@ func (l *Link) readAll(ctx context.Context) error {
 		_, isEnd := m.(*protocol.Compared)
 		start := time.Now()
 		if isEnd || (isItem && it.Flags&protocol.Bulk != 0) {
-			bulk.add(bulkMessage{number, m, len(frame)})
+			bulk.add(number, m)
 		} else if err := l.receive(number, m); err != nil {
 			return err
 		}
@@ -150,4 +150,37 @@ func (l *Link) readAll(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// pipeline verifies messages in parallel and applies them in order.
+type pipeline struct {
+	link  *Link
+	slots chan struct{}
+	// previous is closed once the last message added has been applied.
+	previous chan struct{}
+	done     sync.WaitGroup
+}
+
+func (p *pipeline) add(number protocol.Channel, m protocol.Message) {
+	if p.slots == nil {
+		p.slots = make(chan struct{}, bulkInFlight)
+	}
+	p.slots <- struct{}{}
+	previous, applied := p.previous, make(chan struct{})
+	p.previous = applied
+	p.done.Go(func() {
+		step, err := p.link.prepare(number, m)
+		if previous != nil {
+			<-previous
+		}
+		if err == nil {
+			err = p.link.finish(step)
+		}
+		if err != nil {
+			p.link.n.cfg.Log.Debug("a connection ended", "error", err)
+			p.link.Close()
+		}
+		close(applied)
+		<-p.slots
+	})
 }
