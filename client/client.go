@@ -17,7 +17,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -163,19 +162,4 @@ func flag(on bool) string {
 		return "true"
 	}
 	return ""
-}
-
-// WaitReady blocks until the peer answers and reports that it is ready, or ctx ends.
-func (c *Client) WaitReady(ctx context.Context) error {
-	for pause := time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
-		health, err := c.Health(ctx)
-		if err == nil && health.Ready {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return errors.Join(ctx.Err(), err)
-		case <-time.After(pause):
-		}
-	}
 }

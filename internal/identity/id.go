@@ -42,11 +42,6 @@ func (id DeviceID) MarshalText() ([]byte, error) { return []byte(id.String()), n
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (id *DeviceID) UnmarshalText(text []byte) error { return codec.UnmarshalID(id, "device ID", text) }
 
-// ParseEncryptionKey reads the form that String writes.
-func ParseEncryptionKey(text string) (EncryptionKey, error) {
-	return codec.ParseID[EncryptionKey]("public key", text)
-}
-
 // String returns lower-case hexadecimal.
 func (id EncryptionKey) String() string { return codec.FormatID(id) }
 

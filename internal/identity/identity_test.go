@@ -21,20 +21,23 @@ var (
 	other  = DeviceFromSeed(RecoveryFromSeed([32]byte{5}), [32]byte{6})
 )
 
-// link goes through the text forms, as two people at two screens would.
+// link goes through the encoded forms, as two devices would.
 func link(issuer *Device, secret byte) *Device {
 	seed := [32]byte{secret}
 	request := must(ParseRequest(NewRequest(seed).String()))
-	return must(Accept(seed, must(ParseCertificate(must(issuer.Certify(request)).String()))))
+	var certificate Certificate
+	if err := codec.Unmarshal(codec.Marshal(must(issuer.Certify(request))), &certificate); err != nil {
+		panic(err)
+	}
+	return must(Accept(seed, certificate))
 }
 
 // A change to the derivation would lock everyone out of their recovery files.
 func TestKeysArePinned(t *testing.T) {
-	got := fmt.Sprintf("%s %s %s %x", ann.Person(), laptop.ID(), laptop.EncryptionKey(), laptop.Derive("label"))
+	got := fmt.Sprintf("%s %s %s", ann.Person(), laptop.ID(), laptop.EncryptionKey())
 	want := "f93465861c2be3309a6654e7edde87f516e7e954c9183a44a7d47459940a9735 " +
 		"47b089596b9fb217f85d8fe9807e04b80c36f215ce7b181358f4aa3163edf30b " +
-		"e8496d722bc3f0df059f95cc1bbe30b5aa78201970cdd8e07b0037c9c735d144 " +
-		"999e0a2bea0b6dd95b9c5b45caf9006e94c99f9748d1f9750fe7e59fe8773fd4"
+		"e8496d722bc3f0df059f95cc1bbe30b5aa78201970cdd8e07b0037c9c735d144"
 	if got != want {
 		t.Errorf("got %s", got)
 	}
@@ -124,7 +127,7 @@ func TestWhoMayRetireADevice(t *testing.T) {
 }
 
 func TestSecretsRoundTripAndStayOutOfLogs(t *testing.T) {
-	if got := must(ParseDevice(phone.Marshal())); got.Chain() != phone.Chain() || got.Derive("x") != phone.Derive("x") {
+	if got := must(ParseDevice(phone.Marshal())); got.Chain() != phone.Chain() || got.seed != phone.seed {
 		t.Error("the device changed")
 	}
 	windows := "\ufeff" + strings.ReplaceAll(string(ann.Marshal()), "\n", "\r\n")

@@ -76,10 +76,6 @@ func (k *keys) Open(info, sealed []byte) ([]byte, error) {
 	return msg, nil
 }
 
-// Derive returns a secret for the purpose that label names. It reveals nothing
-// about the keys or about another label's secret.
-func (k *keys) Derive(label string) [32]byte { return derive(k.seed, "derived "+label) }
-
 // Verify reports whether sig is key's signature of msg in domain.
 func Verify(key DeviceID, domain string, msg []byte, sig [64]byte) bool {
 	return ed25519.Verify(key[:], signed(domain, msg), sig[:])

@@ -8,10 +8,7 @@ import (
 	"harborline/internal/codec"
 )
 
-const (
-	requestPrefix     = "hlrequest1"
-	certificatePrefix = "hlcert1"
-)
+const requestPrefix = "hlrequest1"
 
 // Request asks to become one of a person's devices. Linking takes two public
 // messages, so no secret travels:
@@ -58,18 +55,6 @@ func (k *keys) certify(above []byte, r Request) Certificate {
 	statement := slices.Concat(above, r.marshal())
 	sig := k.Sign(certifyDomain, statement)
 	return Certificate{string(statement) + string(sig[:])}
-}
-
-// String returns the certificate as a pasteable word.
-func (c Certificate) String() string { return codec.Armor(certificatePrefix, []byte(c.raw)) }
-
-// ParseCertificate reads what String wrote.
-func ParseCertificate(text string) (Certificate, error) {
-	raw, err := codec.Dearmor(certificatePrefix, text)
-	if err != nil {
-		return Certificate{}, fmt.Errorf("read certificate: %w", err)
-	}
-	return Certificate{string(raw)}, nil
 }
 
 // MarshalBinary lets a Certificate be a field of a CBOR value.

@@ -42,9 +42,9 @@ func hashPair(domain string, a, b [32]byte) [32]byte {
 // HashBlob returns the ID of a blob.
 func HashBlob(ciphertext []byte) BlobID { return sha256.Sum256(ciphertext) }
 
-func (id ID) String() string         { return hex.EncodeToString(id[:]) }
-func (id BlobID) String() string     { return hex.EncodeToString(id[:]) }
-func (id ResourceID) String() string { return hex.EncodeToString(id[:]) }
+func (id ID) String() string         { return codec.FormatID(id) }
+func (id BlobID) String() string     { return codec.FormatID(id) }
+func (id ResourceID) String() string { return codec.FormatID(id) }
 
 // MarshalText writes the ID as lower-case hex.
 func (id ID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
@@ -56,21 +56,14 @@ func (id BlobID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id
 func (id ResourceID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
 
 // UnmarshalText reads what MarshalText wrote.
-func (id *ID) UnmarshalText(text []byte) (err error) {
-	*id, err = ParseID(string(text))
-	return err
-}
+func (id *ID) UnmarshalText(text []byte) error { return codec.UnmarshalID(id, "version ID", text) }
 
 // UnmarshalText reads what MarshalText wrote.
-func (id *BlobID) UnmarshalText(text []byte) (err error) {
-	*id, err = ParseBlobID(string(text))
-	return err
-}
+func (id *BlobID) UnmarshalText(text []byte) error { return codec.UnmarshalID(id, "blob hash", text) }
 
 // UnmarshalText reads what MarshalText wrote.
-func (id *ResourceID) UnmarshalText(text []byte) (err error) {
-	*id, err = ParseResourceID(string(text))
-	return err
+func (id *ResourceID) UnmarshalText(text []byte) error {
+	return codec.UnmarshalID(id, "resource ID", text)
 }
 
 // ParseID reads a version ID from hex.

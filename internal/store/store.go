@@ -73,13 +73,6 @@ func (s *Store) Last() Ref {
 	return s.last
 }
 
-// Buffered returns how many bytes are held in memory, waiting for Flush.
-func (s *Store) Buffered() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.buffer.size
-}
-
 // Size returns the bytes of all the entries held, with their headers.
 func (s *Store) Size() int64 {
 	s.mu.Lock()

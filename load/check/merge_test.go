@@ -61,7 +61,7 @@ func TestNothingPassesWithoutItsData(t *testing.T) {
 }
 
 func TestASummaryFitsItsLimit(t *testing.T) {
-	// 200 spaces are about one machine's share of the brief's network. The larger
+	// 200 spaces are about one machine's share of the full-scale workload. The larger
 	// case also fails every check, at length.
 	for spaces, sampled := range map[int]bool{200: false, 9000: true} {
 		s := Summary{Checks: tally{}}
