@@ -1,0 +1,97 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"harborline/client"
+	"harborline/internal/peer"
+)
+
+// call is one request in progress.
+type call struct {
+	peer  *peer.Peer
+	ctx   context.Context
+	w     http.ResponseWriter
+	r     *http.Request
+	query url.Values
+}
+
+func (c *call) parseQuery(params []param) (err error) {
+	if c.query, err = url.ParseQuery(c.r.URL.RawQuery); err != nil {
+		return client.Errorf(client.CodeInvalid, "the query is malformed: %v", err)
+	}
+	known := 0
+	for _, p := range params {
+		if c.query.Has(p.name) {
+			known++
+		}
+		if p.required && c.query.Get(p.name) == "" {
+			return client.Errorf(client.CodeInvalid, "the parameter %q is missing", p.name).WithHint("%s", p.about)
+		}
+	}
+	if known == len(c.query) {
+		return nil
+	}
+	for name := range c.query {
+		if !slices.ContainsFunc(params, func(p param) bool { return p.name == name }) {
+			return client.Errorf(client.CodeInvalid, "%s has no parameter %q", c.r.URL.Path, name).
+				WithHint("GET /v1/openapi.json lists the parameters")
+		}
+	}
+	return nil
+}
+
+// reply sends the result of an operation, or passes its error on.
+func (c *call) reply(out any, err error) error {
+	if err == nil {
+		c.send(http.StatusOK, out)
+	}
+	return err
+}
+
+func (c *call) send(status int, out any) {
+	c.w.Header().Set("Content-Type", client.ContentJSON)
+	c.w.WriteHeader(status)
+	_ = json.NewEncoder(c.w).Encode(out) // fails only if the caller has gone
+}
+
+func (c *call) fail(err error) {
+	e := peer.Explain(err)
+	c.send(statusOf(e.Code), client.Failure{Error: e})
+}
+
+func statusOf(code client.Code) int {
+	switch code {
+	case client.CodeInvalid:
+		return http.StatusBadRequest
+	case client.CodeTooLarge:
+		return http.StatusRequestEntityTooLarge
+	case client.CodeNotFound:
+		return http.StatusNotFound
+	case client.CodeForbidden:
+		return http.StatusForbidden
+	case client.CodeAmbiguous, client.CodeExists, client.CodeConflict, client.CodeStillHasAccess:
+		return http.StatusConflict
+	case client.CodeFull:
+		return http.StatusInsufficientStorage
+	case client.CodeNoKey, client.CodeDamaged, client.CodeUnavailable:
+		return http.StatusServiceUnavailable
+	case client.CodeTimeout:
+		return http.StatusGatewayTimeout
+	default:
+		return http.StatusInternalServerError
+	}
+}
+
+func badBody(err error) error {
+	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return client.Errorf(client.CodeTooLarge, "the request is larger than %d bytes", tooLarge.Limit)
+	}
+	return client.Errorf(client.CodeInvalid, "the request's body is malformed: %v", err).
+		WithHint("GET /v1/openapi.json describes it")
+}

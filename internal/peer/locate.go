@@ -1,0 +1,105 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+
+	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/item"
+	"harborline/internal/vault"
+)
+
+// located is a document that has been found.
+type located struct {
+	scope    vault.Scope
+	resource item.ResourceID
+}
+
+// readableScope resolves a scope whose documents this device may read.
+func (p *Peer) readableScope(text string) (vault.Scope, error) {
+	scope, err := p.resolveScope(text)
+	if err != nil {
+		return scope, err
+	}
+	return scope, p.require(scope, authority.Read)
+}
+
+// require fails, and says what this device has instead, unless it has a level on a scope.
+func (p *Peer) require(scope vault.Scope, wanted authority.Level) error {
+	level, err := inGraph(p, scope.Space, func(g *authority.Graph) (authority.Level, error) {
+		return g.DeviceLevel(p.device.ID(), scope.ID), nil
+	})
+	if err != nil || level >= wanted {
+		return err
+	}
+	has := "only " + level.String()
+	if level == authority.None {
+		has = "no"
+	}
+	return client.Errorf(client.CodeForbidden, "this takes %s access to %s, and this device has %s access", wanted, p.scopePath(scope), has).
+		WithHint("`harborline can me %s SCOPE` says why; an admin can grant it", wanted)
+}
+
+// locate finds a document, even a deleted or set-aside one.
+func (p *Peer) locate(doc client.Doc) (at located, err error) {
+	if at.scope, err = p.readableScope(doc.Scope); err != nil {
+		return at, err
+	}
+	if doc.Resource != "" {
+		at.resource, err = parseID[item.ResourceID]("resource ID", doc.Resource)
+		return at, err
+	}
+	if doc.Path == "" {
+		return at, errNoPath()
+	}
+	entry, err := p.vault.LookupAny(at.scope, doc.Path)
+	at.resource = entry.Resource
+	return at, about(doc, err)
+}
+
+func errNoPath() error {
+	return client.Errorf(client.CodeInvalid, "no document was named").WithHint("write SCOPE:PATH")
+}
+
+// about says which document an error concerns.
+func about(doc client.Doc, err error) error {
+	if _, explained := errors.AsType[*client.Error](err); err == nil || explained {
+		return err
+	}
+	e := Explain(err)
+	e.Message = fmt.Sprintf("%q: %s", clip(doc.String()), e.Message)
+	return e
+}
+
+// locateVersion finds a version by its ID or the start of it. No text means the current one, as the zero ID.
+func (p *Peer) locateVersion(at located, text string) (item.ID, error) {
+	if text == "" {
+		return item.ID{}, nil
+	}
+	if id, err := item.ParseID(text); err == nil && id != (item.ID{}) {
+		return id, nil
+	}
+	var ids []item.ID
+	for _, revision := range p.node.History(at.scope.Space, at.resource) {
+		ids = append(ids, revision.ID)
+	}
+	switch ids = withPrefix(ids, text); len(ids) {
+	case 0:
+		return item.ID{}, client.Errorf(client.CodeNotFound, "the document has no version %q", clip(text)).
+			WithHint("`harborline log` lists its versions; give at least %d digits of one", minIDPrefix)
+	case 1:
+		return ids[0], nil
+	default:
+		return item.ID{}, ambiguous("versions", text, ids)
+	}
+}
+
+func (p *Peer) locateWithVersion(doc client.Doc, version string) (located, item.ID, error) {
+	at, err := p.locate(doc)
+	if err != nil {
+		return at, item.ID{}, err
+	}
+	id, err := p.locateVersion(at, version)
+	return at, id, err
+}

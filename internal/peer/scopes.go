@@ -1,0 +1,147 @@
+package peer
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/note"
+	"harborline/internal/vault"
+)
+
+// CreateGroup makes the group that the last part of the scope names.
+func (p *Peer) CreateGroup(ctx context.Context, req client.ScopeRequest) (client.Scope, error) {
+	text := strings.TrimSuffix(req.Scope, "/")
+	split := strings.LastIndex(text, "/")
+	if split < 0 {
+		return client.Scope{}, client.Errorf(client.CodeInvalid, "%q does not say where the group belongs", clip(text)).
+			WithHint("write SPACE/GROUP")
+	}
+	name, err := cleanName(text[split+1:])
+	if err != nil {
+		return client.Scope{}, err
+	}
+	parent, err := p.resolveScope(text[:split])
+	if err != nil {
+		return client.Scope{}, err
+	}
+	if len(p.groupsCalled(parent, name)) > 0 {
+		return client.Scope{}, client.Errorf(client.CodeExists, "%s already has a group called %q", p.scopePath(parent), name)
+	}
+	if len(p.lineage(parent)) > maxGroupDepth {
+		return client.Scope{}, client.Errorf(client.CodeTooLarge, "groups nest at most %d deep", maxGroupDepth)
+	}
+	group := vault.Scope{Space: parent.Space}
+	if err := p.change(parent.Space, func(g *authority.Graph) ([]*authority.Record, error) {
+		record, err := g.Group(p.device, parent.ID, identity.NewSeed())
+		if err == nil {
+			group.ID = authority.ScopeID(record.ID())
+		}
+		return one(record, err)
+	}); err != nil {
+		return client.Scope{}, err
+	}
+	if err := p.writeNote(group, note.Name{Path: append(p.namePath(parent), name)}); err != nil {
+		return client.Scope{}, err
+	}
+	p.upkeep.mark(group.Space)
+	return p.describeScope(group), p.node.Sync(ctx)
+}
+
+// namePath returns the names from the space down to a scope; empty where unknown.
+func (p *Peer) namePath(scope vault.Scope) (path []string) {
+	names := p.scopeNames(scope.Space)
+	for _, id := range p.lineage(scope) {
+		path = append(path, names[id])
+	}
+	return path
+}
+
+// Rename gives a space or group a new name, in its own note and in those of the groups below it.
+func (p *Peer) Rename(ctx context.Context, req client.RenameRequest) (client.Scope, error) {
+	name, err := cleanName(req.Name)
+	if err != nil {
+		return client.Scope{}, err
+	}
+	scope, err := p.resolveScope(req.Scope)
+	if err != nil {
+		return client.Scope{}, err
+	}
+	if described := p.describeScope(scope); described.Public || described.Level != client.Admin {
+		return client.Scope{}, client.Errorf(client.CodeForbidden, "you cannot rename %s", described.Path).
+			WithHint("only an admin renames a space or group")
+	}
+	line := p.lineage(scope)
+	depth := len(line) - 1
+	if depth > 0 {
+		taken := p.groupsCalled(vault.Scope{Space: scope.Space, ID: line[depth-1]}, name)
+		if len(taken) > 0 && !slices.Contains(taken, scope.ID) {
+			return client.Scope{}, client.Errorf(client.CodeExists, "there is already a group called %q", name)
+		}
+	}
+	for _, id := range p.readableScopes(scope.Space) {
+		below := vault.Scope{Space: scope.Space, ID: id}
+		if !slices.Contains(p.lineage(below), scope.ID) {
+			continue
+		}
+		path := p.namePath(below)
+		path[depth] = name
+		renamed := p.nameNote(below)
+		renamed.Path, renamed.Revision = path, renamed.Revision+1
+		if err := p.writeNote(below, renamed); err != nil {
+			return client.Scope{}, err
+		}
+	}
+	return p.describeScope(scope), p.node.Sync(ctx)
+}
+
+// Scopes lists the scopes of a space, parents first; or of every space if space is empty.
+func (p *Peer) Scopes(space string) ([]client.Scope, error) {
+	spaces := []string{space}
+	if space == "" {
+		spaces = nil
+		for _, described := range p.Spaces() {
+			spaces = append(spaces, described.Space)
+		}
+	}
+	scopes := []client.Scope{}
+	for _, text := range spaces {
+		id, err := p.resolveSpace(text)
+		if err != nil {
+			return nil, err
+		}
+		scopes = append(scopes, p.describeScopes(id)...)
+	}
+	return scopes, nil
+}
+
+// Resolve looks a scope up by name or ID.
+func (p *Peer) Resolve(text string) (client.Scope, error) {
+	scope, err := p.resolveScope(text)
+	if err != nil {
+		return client.Scope{}, err
+	}
+	return p.describeScope(scope), nil
+}
+
+func (p *Peer) describeScopes(space authority.SpaceID) (scopes []client.Scope) {
+	for _, id := range p.scopesOf(space) {
+		scopes = append(scopes, p.describeScope(vault.Scope{Space: space, ID: id}))
+	}
+	return scopes
+}
+
+func (p *Peer) describeScope(scope vault.Scope) client.Scope {
+	out := client.Scope{
+		Scope: scope.ID.String(), Space: scope.Space.String(), Public: scope.ID == scope.Space.Public(),
+		Name: p.scopeNames(scope.Space)[scope.ID], Path: p.scopePath(scope),
+	}
+	_ = p.node.Graph(scope.Space, func(g *authority.Graph) {
+		parent, _ := g.Parent(scope.ID)
+		out.Parent, out.Level = hexOrEmpty(parent), levelName(g.DeviceLevel(p.device.ID(), scope.ID))
+	})
+	return out
+}
