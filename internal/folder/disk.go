@@ -9,7 +9,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 )
 
 // Op is a step of file I/O, for [Options.Intercept].
@@ -45,38 +44,6 @@ var (
 
 // absent reports whether an error proves that a file is not there. No other error does.
 func absent(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errNotDirectory) }
-
-// stamp is what the filesystem says of a file. If it has not changed, nor has the file.
-type stamp struct {
-	_                 struct{} `cbor:",toarray"`
-	Size              int64
-	Modified, Changed int64
-	Inode             uint64
-	Executable        bool
-}
-
-func stampOf(info fs.FileInfo) stamp {
-	sys := sysOf(info)
-	return stamp{
-		Size: info.Size(), Modified: info.ModTime().UnixNano(), Changed: sys.changed, Inode: sys.inode,
-		Executable: info.Mode()&0o100 != 0,
-	}
-}
-
-// sysInfo is what only some systems tell of a file.
-type sysInfo struct {
-	device, inode uint64
-	changed       int64
-}
-
-// sameButMoved compares the parts that a rename leaves alone.
-func (s stamp) sameButMoved(other stamp) bool {
-	s.Changed = other.Changed
-	return s == other
-}
-
-// fresh reports whether the file could be written again without a new stamp.
-func (s stamp) fresh() bool { return time.Since(time.Unix(0, s.Modified)).Abs() < coarsestClock }
 
 // disk is a folder's directory, open for one pass: an open one would keep its drive from being unmounted.
 type disk struct {
@@ -247,77 +214,6 @@ func (in dir) sweep() {
 			below.close()
 		}
 	}
-}
-
-// moveToFree renames a file, and fails with [fs.ErrExist] if the name is taken.
-func moveToFree(from dir, oldBase string, to dir, newBase string) error {
-	err := renameAt(from.root, oldBase, to.root, newBase, renameToFree)
-	if !errors.Is(err, errors.ErrUnsupported) {
-		return err
-	}
-	if _, err := to.root.Lstat(newBase); err == nil {
-		return fs.ErrExist
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return from.disk.top.root.Rename(from.join(oldBase), to.join(newBase))
-}
-
-type renameMode uint8
-
-const (
-	renameToFree renameMode = iota
-	renameSwapping
-)
-
-// unchanged fails unless the file at base is the one with that stamp.
-func (in dir) unchanged(base string, was stamp) error {
-	info, err := in.stat(base)
-	if absent(err) || err == nil && !stampOf(info).sameButMoved(was) {
-		return errChanged
-	}
-	return err
-}
-
-// replace puts temp in the place of a file that has not changed. Where the two
-// can be swapped, even a save in the last instant is noticed, and put back.
-func (in dir) replace(temp, base string, was stamp) error {
-	if err := in.unchanged(base, was); err != nil {
-		return err
-	}
-	err := renameAt(in.root, temp, in.root, base, renameSwapping)
-	if errors.Is(err, errors.ErrUnsupported) {
-		return in.root.Rename(temp, base)
-	} else if err != nil {
-		return err
-	}
-	if err = in.unchanged(temp, was); err == nil {
-		in.discard(temp)
-	} else if renameAt(in.root, temp, in.root, base, renameSwapping) != nil {
-		in.rescue(temp, base)
-	}
-	return err
-}
-
-// remove deletes a file that has not changed, checking once it is out of reach.
-func (in dir) remove(base string, was stamp) error {
-	temp := tempName()
-	if err := in.root.Rename(base, temp); err != nil {
-		return err
-	}
-	err := in.unchanged(temp, was)
-	if err == nil {
-		return in.root.Remove(temp)
-	}
-	if moveToFree(in, temp, in, base) != nil {
-		in.rescue(temp, base)
-	}
-	return err
-}
-
-// rescue gives a user's file, which could not go back to its name, one that no scan deletes.
-func (in dir) rescue(temp, base string) {
-	_ = in.root.Rename(temp, path.Base(conflictName(base, sumOf([]byte(temp)))))
 }
 
 // prune removes the directories above a removed file, as far as they are empty.

@@ -1,0 +1,112 @@
+package folder
+
+import (
+	"path"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/item"
+)
+
+// pairRenames gives a new file the record of a missing one that has the same
+// bytes, or the same name but for case. It waits until that one is surely gone,
+// since an editor may have moved it aside only to write it anew.
+func (f *folder) pairRenames(batch []*upload) {
+	bySum, byName := map[sum][]*record{}, map[key]*record{}
+	for k := range f.missing {
+		if r := f.index.at(k); r != nil && !r.Doubted && f.level >= authority.Write {
+			bySum[r.Sum], byName[loosest.key(r.Name)] = append(bySum[r.Sum], r), r
+		}
+	}
+	taken := set[*record]{}
+	for _, u := range batch {
+		if u.err != nil {
+			continue
+		}
+		if u.was != nil {
+			u.renamed = f.Naming.respelled(u.was.Name, u.name)
+			continue
+		}
+		from, best := byName[loosest.key(u.name)], 0
+		for _, r := range bySum[u.sum] {
+			if likeness := likeness(r, u); likeness > best && !taken.has(r) {
+				from, best = r, likeness
+			}
+		}
+		if from == nil || taken.has(from) {
+			u.rival = f.catalog.holder(u.name)
+			continue
+		}
+		taken.add(from)
+		if sure := f.missing[f.Naming.key(from.Name)].Add(grace); time.Now().Before(sure) {
+			u.change.due, u.err = sure, errLater
+		} else {
+			u.was, u.renamed = from, true
+		}
+	}
+}
+
+// likeness ranks the missing files that have a new file's bytes.
+func likeness(r *record, u *upload) int {
+	score := 1
+	if r.Stamp.Inode == u.stamp.Inode {
+		score += 2
+	}
+	if path.Base(r.Name) == path.Base(u.name) {
+		score++
+	}
+	return score
+}
+
+// recognise finds out whether a file is a version that exists already, as it
+// is after a crash between writing the file and the index.
+func (f *folder) recognise(u *upload) {
+	was := u.was
+	switch {
+	case u.renamed:
+	case was == nil:
+		if u.rival != nil && f.index.byResource[u.rival.resource] == nil {
+			u.resource, u.version = u.rival.resource, f.findVersion(u.rival.resource, item.ID{}, u.snapshot)
+		}
+	case was.Sum == u.sum:
+		if was.Stamp.Executable == u.stamp.Executable || was.Doubted {
+			u.resource, u.version = was.Resource, was.Version
+		}
+	case was.Doubted:
+		u.resource, u.version = was.Resource, f.findVersion(was.Resource, item.ID{}, u.snapshot)
+	default:
+		if doc := f.catalog.docs[was.Resource]; doc == nil || doc.forked || doc.version != was.Version {
+			u.resource, u.version = was.Resource, f.findVersion(was.Resource, was.Version, u.snapshot)
+		}
+	}
+}
+
+// findVersion returns a recent version with a file's bytes, or zero. The past
+// of known does not count, since going back to an earlier text is an edit.
+func (f *folder) findVersion(resource item.ResourceID, known item.ID, file snapshot) item.ID {
+	past, tried := set[item.ID]{known: {}}, 0
+	for _, revision := range slices.Backward(f.Node.History(f.scope.Space, resource)) {
+		if past.has(revision.ID) {
+			for _, parent := range revision.Parents {
+				past.add(parent)
+			}
+			continue
+		}
+		if tried++; tried > maxCandidates {
+			break
+		}
+		if !revision.SetAside && f.hasContent(resource, revision.ID, file.stamp.Size, file.sum) {
+			return revision.ID
+		}
+	}
+	return item.ID{}
+}
+
+func (f *folder) hasContent(resource item.ResourceID, version item.ID, size int64, want sum) bool {
+	if entry, err := f.Vault.Stat(f.scope, resource, version); err != nil || entry.Size != size {
+		return false
+	}
+	got, err := f.versionSum(resource, version)
+	return err == nil && got == want
+}

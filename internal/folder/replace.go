@@ -1,0 +1,78 @@
+package folder
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+)
+
+type renameMode uint8
+
+const (
+	renameToFree renameMode = iota
+	renameSwapping
+)
+
+// moveToFree renames a file, and fails with [fs.ErrExist] if the name is taken.
+func moveToFree(from dir, oldBase string, to dir, newBase string) error {
+	err := renameAt(from.root, oldBase, to.root, newBase, renameToFree)
+	if !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	if _, err := to.root.Lstat(newBase); err == nil {
+		return fs.ErrExist
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return from.disk.top.root.Rename(from.join(oldBase), to.join(newBase))
+}
+
+// unchanged fails unless the file at base is the one with that stamp.
+func (in dir) unchanged(base string, was stamp) error {
+	info, err := in.stat(base)
+	if absent(err) || err == nil && !stampOf(info).sameButMoved(was) {
+		return errChanged
+	}
+	return err
+}
+
+// replace puts temp in the place of a file that has not changed. Where the two
+// can be swapped, even a save in the last instant is noticed, and put back.
+func (in dir) replace(temp, base string, was stamp) error {
+	if err := in.unchanged(base, was); err != nil {
+		return err
+	}
+	err := renameAt(in.root, temp, in.root, base, renameSwapping)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return in.root.Rename(temp, base)
+	} else if err != nil {
+		return err
+	}
+	if err = in.unchanged(temp, was); err == nil {
+		in.discard(temp)
+	} else if renameAt(in.root, temp, in.root, base, renameSwapping) != nil {
+		in.rescue(temp, base)
+	}
+	return err
+}
+
+// remove deletes a file that has not changed, checking once it is out of reach.
+func (in dir) remove(base string, was stamp) error {
+	temp := tempName()
+	if err := in.root.Rename(base, temp); err != nil {
+		return err
+	}
+	err := in.unchanged(temp, was)
+	if err == nil {
+		return in.root.Remove(temp)
+	}
+	if moveToFree(in, temp, in, base) != nil {
+		in.rescue(temp, base)
+	}
+	return err
+}
+
+// rescue gives a user's file, which could not go back to its name, one that no scan deletes.
+func (in dir) rescue(temp, base string) {
+	_ = in.root.Rename(temp, path.Base(conflictName(base, sumOf([]byte(temp)))))
+}
