@@ -1,0 +1,104 @@
+package check
+
+import (
+	"slices"
+
+	"harborline/internal/identity"
+	"harborline/internal/item"
+	"harborline/load/check/history"
+	"harborline/load/check/model"
+)
+
+func (r *replay) sent(e history.Event, to identity.DeviceID) {
+	m := r.machine
+	switch e.Kind {
+	case evSentItem:
+		r.sentItem(e, to, m.items[e.B])
+	case evSentScope:
+		r.sentContent(to, m.scopes[e.B].id, "a digest or hint")
+	case evSentRecords:
+		r.sentRecords(to, r.life.list(e), m.copies)
+	case evSentHeads:
+		r.sentRecords(to, r.life.list(e), m.records)
+	case evSentSpace:
+		// A peer that is joining names the space to those in its link, so the
+		// question is whether anyone admitted the receiver.
+		if r.view.Known(r.peer.device) {
+			r.found.expect(r.all.Known(to), NoMetadata, "peer %v named space %v to %v, which was never admitted", r.name(), short(r.id), short(to))
+		}
+	case evSentReceipt:
+		c := m.items[e.B]
+		at, ok := r.itemDurable[c]
+		r.found.expect(ok && at <= e.At, SavedMeansTwo, "peer %v sent a receipt for %v before an fsync covered it", r.name(), short(c.ID))
+	}
+}
+
+// sentContent judges anything that belongs to a scope by the sender's records.
+func (r *replay) sentContent(to identity.DeviceID, scope model.ID, what string) (permitted bool) {
+	permitted = r.view.DeviceLevel(to, scope) >= model.Hold
+	if permitted && scope != r.id.Public() {
+		r.found.pass(PermittedSends)
+		if len(r.cuts) > 0 {
+			r.found.pass(NothingAfterRevocation)
+		}
+		return true
+	}
+	r.found.expect(r.view.Admitted(to), NoMetadata, "peer %v sent %s of space %v to %v, which it has not admitted", r.name(), what, short(r.id), short(to))
+	r.found.expect(permitted, PermittedSends, "peer %v sent %s of scope %v to %v, which its records do not allow", r.name(), what, short(scope), short(to))
+	if !permitted && r.view.LevelWithoutCuts(to, scope) >= model.Hold {
+		r.found.fail(NothingAfterRevocation, "peer %v sent %s of scope %v to %v after seeing it cut", r.name(), what, short(scope), short(to))
+	}
+	return permitted
+}
+
+func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
+	permitted := r.sentContent(to, c.Scope, "an item")
+	past := r.rules.Past(c.heads)
+	switch {
+	case past == nil || !r.view.HasAll(c.heads):
+		r.found.fail(NoNewEnemy, "peer %v sent %v to %v without holding the authority heads that it cites", r.name(), short(c.ID), short(to))
+	case !permitted && past.DeviceLevel(to, c.Scope) < model.Hold && past.LevelWithoutCuts(to, c.Scope) >= model.Hold:
+		r.found.fail(NoNewEnemy, "peer %v sent %v to %v, whom its author had seen cut", r.name(), short(c.ID), short(to))
+	default:
+		r.found.pass(NoNewEnemy)
+	}
+
+	_, stored := r.itemDurable[c]
+	switch {
+	case !stored:
+		r.found.fail(NoSideDoor, "peer %v sent %v, which it never stored whole", r.name(), short(c.ID))
+	case e.C&flagWrongBytes != 0:
+		r.found.fail(NoSideDoor, "peer %v sent bytes that item %v does not account for", r.name(), short(c.ID))
+	default:
+		r.found.pass(NoSideDoor)
+	}
+	if e.C&flagPlaintext != 0 {
+		r.found.fail(NoMetadata, "peer %v sent plaintext in %v to %v", r.name(), short(c.ID), short(to))
+	}
+	if c.Kind == item.Envelope {
+		r.found.expect(to == c.To || r.view.Host(to), KeysToReaders, "peer %v sent %v an envelope for someone else", r.name(), short(to))
+	}
+	if permitted && len(c.Blobs) > 0 {
+		r.noteExposure(e.At, to, c)
+	}
+}
+
+func (r *replay) sentRecords(to identity.DeviceID, keys []key, by map[key]*record) {
+	if !r.view.Admitted(to) {
+		r.found.fail(NoMetadata, "peer %v sent records or heads of space %v to %v, which it has not admitted", r.name(), short(r.id), short(to))
+		return
+	}
+	r.found.pass(NoMetadata)
+	if r.view.Member(to) {
+		return
+	}
+	var notices []*model.View
+	for _, cut := range r.view.CutsAgainst(to) {
+		notices = append(notices, r.rules.Past([]model.ID{cut.ID}))
+	}
+	later := slices.IndexFunc(keys, func(k key) bool {
+		rec := by[k]
+		return rec == nil || rec.space != r.space || !slices.ContainsFunc(notices, func(v *model.View) bool { return v.Has(rec.node) })
+	})
+	r.found.expect(later < 0, RemovalEndsNews, "peer %v told removed device %v of a record from after its removal", r.name(), short(to))
+}
