@@ -200,11 +200,12 @@ func (s *space) candidates() []identity.DeviceID {
 func (s *space) routeToHosts() bool {
 	r := &s.routes
 	need, candidates := hostsPerDevice, s.candidates()
-	if s.membership != authority.Member && s.bytes == 0 {
+	switch {
+	case s.membership != authority.Member && s.bytes == 0:
 		need = 1 // The records need come only once.
-	} else if s.graph != nil && s.graph.IsOwner(s.n.self) {
+	case s.graph != nil && s.graph.IsOwner(s.n.self):
 		need = len(candidates) // An owner seeds every host, and is its witness.
-	} else if len(s.n.order) > manySpaces && s.writes == 0 {
+	case len(s.n.order) > manySpaces && s.writes == 0:
 		need = 1 // The standby follows the first write.
 	}
 	var all, good []*channel
