@@ -8,7 +8,7 @@ another host than the one it left. A writer can craft its IDs, so sums and XORs 
 
 ## The options
 
-1. **A cursor and a digest**, the starting design. The device remembers its position in one host's order of arrival. A hash
+1. **A cursor and a digest**, the first plan. The device remembers its position in one host's order of arrival. A hash
    proves the result, and a comparison by ID repairs a mismatch or stands in for a missing cursor.
 2. **A tree ordered by ID.** Both sides split the spans whose hashes differ, 16 ways at a time.
 3. **A tree ordered by rank, then ID.** An item's rank is how many items its author held in the scope, which is nearly a clock

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The starting design sends a version record and then its blobs, and lists three things that must not go wrong in
+The first plan was to send a version record and then its blobs. Three things must then not go wrong in
 between: a blob that arrives early, a version that is half there, and a 2 GB version that has to stream and resume.
 Each needs state on the receiver: a staging area, a count of missing blobs, a resume point.
 

@@ -15,9 +15,9 @@ one slow step, such as adding a thousand records, holds up a peer's other spaces
 Between the gate's decision and the write there is a gap with no lock held. A cut closes it by looking at each
 connection's batch in flight: if the batch is now forbidden, it closes the connection and waits for the write to return.
 
-## Departures from the starting design
+## Departures from the first plan
 
-| Design | Built | Why |
+| Planned | Built | Why |
 |---|---|---|
 | A cursor for each peer and store | None; see [digests.md](digests.md) | A rank-ordered digest resumes in one round trip with any host |
 | Hand-over costs one digest | One ID for each document | The host has moved on, so digests differ. Comparing a prefix would let a removed member test whether anything was written since |

@@ -32,7 +32,7 @@ The saved times follow the disk's own fsync p99, which moved between 5 and 65 ms
 ## What failed
 
 - **Hints after 1.2 s.** They would have batched far better, but the test of a link that is cut in one direction allows
-  one second, as the design does. The delay went back to what fits.
+  one second, which is the target. The delay went back to what fits.
 - **Spreading a device's pings over its connections**, one interval for each connection that it has. After a common
   event all its connections fell silent together, so none was tested for 7 to 15 s. In `split.json` idle readers then
   took up to 11.7 s to get a write, and the no-centre check failed. Primaries are now tested every 2.5 s regardless.
