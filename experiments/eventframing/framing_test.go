@@ -43,7 +43,8 @@ func BenchmarkFraming(b *testing.B) {
 			}
 			wire.Write(chunk)
 			line, rest, _ := bytes.Cut(wire.Bytes(), []byte("\n"))
-			out.Data = append(received[:0], rest...)
+			received = append(received[:0], rest...)
+			out.Data = received
 			return json.Unmarshal(line, &out.Event)
 		}},
 		{"cbor", func(out *withData) error {

@@ -18,8 +18,8 @@ import (
 // The product has, on purpose, no way to choose a key or a nonce.
 func seeded(seed [32]byte, do func()) {
 	system := crand.Reader
-	defer func() { crand.Reader = system }() //nolint:reassign // See above.
-	crand.Reader = rand.NewChaCha8(seed)     //nolint:reassign // See above.
+	defer func() { crand.Reader = system }()
+	crand.Reader = rand.NewChaCha8(seed)
 	do()
 }
 
