@@ -265,16 +265,3 @@ func (d *dag) Missing(known []RecordID) []int {
 	}
 	return missing
 }
-
-// Past returns, in ascending order, the positions of the held ones of ids and
-// of everything in their past.
-func (d *dag) Past(ids []RecordID) []int {
-	past, _ := d.viewOf(ids)
-	var positions []int
-	for _, s := range past {
-		for at := s.start; at < s.end; at++ {
-			positions = append(positions, int(at))
-		}
-	}
-	return positions
-}

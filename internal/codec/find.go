@@ -5,9 +5,6 @@ import (
 	"unicode"
 )
 
-// maxFindWords bounds the pieces that Find joins, since it checks after each.
-const maxFindWords = 512
-
 // Find is [Dearmor] for text with more in it than the value, such as a whole
 // message: it starts at the prefix, and stops where the checksum fits.
 func Find(prefix, text string) ([]byte, error) {

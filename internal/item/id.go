@@ -69,9 +69,6 @@ func (id *ResourceID) UnmarshalText(text []byte) error {
 // ParseID reads a version ID from hex.
 func ParseID(s string) (ID, error) { return codec.ParseID[ID]("version ID", s) }
 
-// ParseBlobID reads a blob hash from hex.
-func ParseBlobID(s string) (BlobID, error) { return codec.ParseID[BlobID]("blob hash", s) }
-
 // ParseResourceID reads a resource ID from hex.
 func ParseResourceID(s string) (ResourceID, error) {
 	return codec.ParseID[ResourceID]("resource ID", s)

@@ -18,10 +18,7 @@ type box struct {
 	Ciphertext []byte
 }
 
-const (
-	padUnit    = 512
-	maxBoxKeys = identity.MaxCardDevices + 1 // and the recovery key
-)
+const padUnit = 512
 
 // opener is a device or a recovery key.
 type opener interface {

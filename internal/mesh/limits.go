@@ -1,6 +1,10 @@
 package mesh
 
-import "time"
+import (
+	"time"
+
+	"harborline/internal/identity"
+)
 
 // MaxNotice is the size of the largest payload of a notice, in bytes.
 const MaxNotice = 32 << 10
@@ -88,3 +92,12 @@ var defaultTiming = timing{
 
 // proxyPatience stretches a source's timeouts, since its proxy may be an onion network.
 const proxyPatience = 4
+
+const (
+	// maxBoxKeys is how many recipients a box has: a card's devices and the recovery key.
+	maxBoxKeys = identity.MaxCardDevices + 1
+	// maxSending bounds the notices that are on the network at once.
+	maxSending = 32
+	// maxHosts bounds the hosts that are proposed for one space.
+	maxHosts = 32
+)

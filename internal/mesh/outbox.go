@@ -19,8 +19,6 @@ const (
 	noticeCopies = 2
 	// lonelyPasses is how often a second peer is sought after one has acknowledged.
 	lonelyPasses = 3
-	// maxSending bounds the notices that are on the network at once.
-	maxSending = 32
 )
 
 // outbox holds sealed notices on disk until community peers have them.

@@ -15,7 +15,6 @@ var ErrNoHosts = errors.New("no community peer agreed to host the space")
 
 const (
 	minHosts = 3
-	maxHosts = 32
 	// One space should ask no more than this of a host, which has others to serve.
 	devicesPerHost    = 500
 	deliveriesPerHost = 10000
