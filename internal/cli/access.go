@@ -58,7 +58,11 @@ type canCmd struct {
 }
 
 func (q canCmd) Run(ctx context.Context, e *env, c *client.Client) error {
-	answer, err := c.Can(ctx, q.Who, q.Action, q.Target)
+	who, err := e.pasted(q.Who)
+	if err != nil {
+		return err
+	}
+	answer, err := c.Can(ctx, who, q.Action, q.Target)
 	if err != nil {
 		return err
 	}

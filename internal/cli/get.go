@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline/client"
+	"harborline/internal/vault"
 )
 
 type getCmd struct {
@@ -132,8 +133,18 @@ func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) erro
 	defer root.Close()
 
 	result := exported{Documents: len(docs)}
+	dirs := map[string]bool{}
 	for _, doc := range docs {
 		result.Size += doc.Size
+		for dir := path.Dir(doc.Path); dir != "." && !dirs[dir]; dir = path.Dir(dir) {
+			dirs[dir] = true
+		}
+	}
+	for i, doc := range docs {
+		if dirs[doc.Path] { // a scope may have both "a" and "a/b", and a disk may not
+			docs[i].Path = vault.ConflictName(doc.Path, doc.Resource[:8])
+			e.note("%s is also a folder, so the document is written as %s.", doc.Path, docs[i].Path)
+		}
 	}
 	bar := e.progress("Exporting "+count(len(docs), "document"), result.Size)
 	group, ctx := errgroup.WithContext(ctx)

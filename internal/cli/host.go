@@ -48,7 +48,11 @@ type hostRemoveCmd struct {
 }
 
 func (r hostRemoveCmd) Run(ctx context.Context, e *env, c *client.Client) error {
-	hosts, err := c.RemoveHost(ctx, r.Space, r.Host)
+	host, err := e.pasted(r.Host)
+	if err != nil {
+		return err
+	}
+	hosts, err := c.RemoveHost(ctx, r.Space, host)
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,11 @@ type revokeCmd struct {
 }
 
 func (r revokeCmd) Run(ctx context.Context, e *env, c *client.Client) error {
-	req := client.RevokeRequest{Who: r.Who, Scope: r.Scope, KeepInvitees: r.KeepInvitees, DryRun: r.DryRun || !r.Yes}
+	who, err := e.pasted(r.Who)
+	if err != nil {
+		return err
+	}
+	req := client.RevokeRequest{Who: who, Scope: r.Scope, KeepInvitees: r.KeepInvitees, DryRun: r.DryRun || !r.Yes}
 	if r.Grant {
 		req.Who, req.Grant = "", r.Who
 	}

@@ -36,6 +36,12 @@ func (s *sizeArg) UnmarshalText(text []byte) error {
 }
 
 func (s settingsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	for _, people := range []*[]string{&s.HostFor, &s.Refuse} {
+		var err error
+		if *people, err = e.allPasted(*people); err != nil {
+			return err
+		}
+	}
 	settings, err := c.Settings(ctx)
 	if err != nil {
 		return err

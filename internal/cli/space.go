@@ -27,8 +27,12 @@ func (s spaceCreateCmd) Run(ctx context.Context, e *env, c *client.Client) error
 	if err != nil {
 		return err
 	}
+	owners, err := e.allPasted(s.Owner)
+	if err != nil {
+		return err
+	}
 	space, err := during(e, "Finding hosts", func() (client.Space, error) {
-		return c.CreateSpace(ctx, client.SpaceRequest{Name: s.Name, Hosts: hosts, NoHosts: s.NoHosts, Owners: s.Owner})
+		return c.CreateSpace(ctx, client.SpaceRequest{Name: s.Name, Hosts: hosts, NoHosts: s.NoHosts, Owners: owners})
 	})
 	if err != nil {
 		return err
