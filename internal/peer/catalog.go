@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -145,22 +146,46 @@ func (p *Peer) writeNote(scope vault.Scope, n note.Note) error {
 	return err
 }
 
-// nameNote picks the note that names a scope: the latest revision by a present
-// admin. If the admins who named it are gone, the oldest note stands.
-func (p *Peer) nameNote(scope vault.Scope) (best note.Name) {
-	notes, _ := readNotes[note.Name](p, scope) // without a key there is no name
-	if len(notes) == 0 {
-		return best
-	}
-	best, byAdmin := notes[len(notes)-1].note, false
+// adminsNames returns the name notes of a scope by present admins, on devices live and retired.
+func (p *Peer) adminsNames(scope vault.Scope, notes []authored[note.Name]) (live, retired []note.Name) {
 	_ = p.node.Graph(scope.Space, func(g *authority.Graph) {
 		for _, n := range notes {
-			if g.DeviceLevel(n.author, scope.ID) == authority.Admin && (!byAdmin || n.note.Revision > best.Revision) {
-				best, byAdmin = n.note, true
+			if person, known := g.PersonOf(n.author); g.DeviceLevel(n.author, scope.ID) == authority.Admin {
+				live = append(live, n.note)
+			} else if known && g.Level(person, scope.ID) == authority.Admin {
+				retired = append(retired, n.note)
 			}
 		}
 	})
-	return best
+	return live, retired
+}
+
+// nameNote picks the note that names a scope: the latest revision by a present
+// admin, from a live device if there is one. If the admins who named it are
+// gone, the oldest note stands.
+func (p *Peer) nameNote(scope vault.Scope) note.Name {
+	notes, _ := readNotes[note.Name](p, scope) // without a key there is no name
+	if len(notes) == 0 {
+		return note.Name{}
+	}
+	believed, retired := p.adminsNames(scope, notes)
+	if len(believed) == 0 {
+		believed = retired
+	}
+	if len(believed) == 0 {
+		return notes[len(notes)-1].note
+	}
+	return slices.MaxFunc(believed, func(a, b note.Name) int { return cmp.Compare(a.Revision, b.Revision) })
+}
+
+// isDiscreet reports whether a scope may be shared with a source, who could write
+// a note that says it is not. So one admin's word is enough, and a space counts
+// as a source's until an admin's note has been read.
+func (p *Peer) isDiscreet(scope vault.Scope) bool {
+	root := rootOf(scope.Space)
+	notes, _ := readNotes[note.Name](p, root) // a group's reader may have none
+	believed := slices.Concat(p.adminsNames(root, notes))
+	return len(believed) == 0 && scope == root || slices.ContainsFunc(believed, func(n note.Name) bool { return n.Discreet })
 }
 
 // readNames takes a scope's name from its own note, or else from that of a group below it.
@@ -196,9 +221,10 @@ func (p *Peer) lastName(space authority.SpaceID) string {
 
 func (p *Peer) readMembers(space authority.SpaceID) map[identity.DeviceID]note.Member {
 	members := map[identity.DeviceID]note.Member{}
-	discreet := p.nameNote(rootOf(space)).Discreet // dialling an address that a source gave would show it this device's
 	for _, scope := range p.readableScopes(space) {
-		notes, _ := readNotes[note.Member](p, vault.Scope{Space: space, ID: scope}) // those that can be read will do
+		in := vault.Scope{Space: space, ID: scope}
+		discreet := p.isDiscreet(in)              // dialling an address that a source gave would show it this device's
+		notes, _ := readNotes[note.Member](p, in) // those that can be read will do
 		for _, n := range notes {
 			member := members[n.author]
 			if member.Name == "" {

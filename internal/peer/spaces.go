@@ -130,13 +130,12 @@ func (p *Peer) found(records []*authority.Record, name string, hostsByHand, disc
 			return err
 		}
 	}
-	// Upkeep would do this a moment later. By then a member may have gone offline with no address to come back to.
-	if p.role == mesh.RoleDevice {
-		if err := p.writeNote(root, p.introduction(root)); err != nil {
-			return err
-		}
+	// The name goes first, because it decides whether the introduction has addresses.
+	if err := p.writeNote(root, note.Name{Path: []string{name}, Discreet: discreet}); err != nil || p.role != mesh.RoleDevice {
+		return err
 	}
-	return p.writeNote(root, note.Name{Path: []string{name}, Discreet: discreet})
+	// Upkeep would do this a moment later. By then a member may have gone offline with no address to come back to.
+	return p.writeNote(root, p.introduction(root))
 }
 
 // Spaces lists the spaces whose records this peer holds, by name.

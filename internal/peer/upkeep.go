@@ -140,7 +140,7 @@ func (p *Peer) introduction(scope vault.Scope) (member note.Member) {
 	device := p.device.ID()
 	lot := sha256.Sum256(slices.Concat(scope.ID[:], device[:]))
 	drawn := float64(binary.BigEndian.Uint32(lot[:]))/math.MaxUint32*float64(readers) <= hintSample
-	if addresses := p.ownAddresses(); (admin || drawn) && !p.nameNote(rootOf(scope.Space)).Discreet && allDialable(addresses) {
+	if addresses := p.ownAddresses(); (admin || drawn) && !p.isDiscreet(scope) && allDialable(addresses) {
 		member.Addresses = addresses
 	}
 	return member
