@@ -10,6 +10,35 @@ import (
 	"harborline/internal/testnet"
 )
 
+// The first answer after a start must be right: nothing here retries.
+func TestOldOrEmptyStoreCatchesUpBeforeItAnswers(t *testing.T) {
+	host := testnet.Community(t, 1)[0]
+	ana, ben, cam := testnet.Device(t, "ana", host), testnet.Device(t, "ben", host), testnet.Device(t, "cam", host)
+	newSpace(t, ana, "desk", host)
+	ana.Share(ben, "desk", client.Read)
+	for i, lose := range []func(){ben.Stop, func() { ben.Wipe() }, func() { ben.Wipe("spaces.json") }} {
+		ana.Share(cam, "desk", client.Read)
+		ben.AwaitStatus("to be listed at its home peer", func(s client.Status) bool { return s.Attached })
+		testnet.Eventually(t, "ben to hear of the grant", func() error {
+			if answer, err := ben.Can(t.Context(), cam.Self.Card, client.Read, "desk"); err != nil || !answer.Allowed {
+				return fmt.Errorf("%+v: %w", answer, err)
+			}
+			return nil
+		})
+		lose()
+		text := fmt.Sprint("draft ", i)
+		must(ana.Revoke(t.Context(), client.RevokeRequest{Who: cam.Self.Card, Scope: "desk"}))(t)
+		ana.Write("desk:story", text, client.Replicated)
+		ben.Start()
+		if got := must(ben.ReadAll(t.Context(), testnet.Doc("desk:story"), ""))(t); string(got) != text {
+			t.Errorf("case %d: it read %q", i, got)
+		}
+		if must(ben.Can(t.Context(), cam.Self.Card, client.Read, "desk"))(t).Allowed {
+			t.Errorf("case %d: it still allows the person who was removed", i)
+		}
+	}
+}
+
 func TestWriteJustAfterAGrantFindsItsDocument(t *testing.T) {
 	host := testnet.Community(t, 1)[0]
 	ana := testnet.Device(t, "ana", host)

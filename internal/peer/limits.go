@@ -54,6 +54,8 @@ const (
 	spliceDelay = 250 * time.Millisecond
 	// hostsHeadStart is how long a join asks only the hosts, before it turns to the link's maker as well.
 	hostsHeadStart = 2 * time.Second
+	// listPatience is how long after a start an unknown name waits for the list of spaces.
+	listPatience = 3 * time.Second
 	// arrivalPoll is how often a write looks whether its document and key have come.
 	arrivalPoll = 5 * time.Millisecond
 	// upkeepPause lets changes gather between rounds of upkeep.

@@ -18,7 +18,7 @@ type located struct {
 
 // readableScope resolves a scope whose documents this device may read.
 func (p *Peer) readableScope(text string) (vault.Scope, error) {
-	scope, err := p.resolveScope(text)
+	scope, err := p.currentScope(text)
 	if err != nil {
 		return scope, err
 	}
@@ -96,10 +96,27 @@ func (p *Peer) locateVersion(at located, text string) (item.ID, error) {
 }
 
 func (p *Peer) locateWithVersion(doc client.Doc, version string) (located, item.ID, error) {
+	if at, id, ok := p.held(doc, version); ok {
+		return at, id, nil
+	}
 	at, err := p.locate(doc)
 	if err != nil {
 		return at, item.ID{}, err
 	}
 	id, err := p.locateVersion(at, version)
 	return at, id, err
+}
+
+// held finds a version that is named in full and is here. No catching up can change it.
+func (p *Peer) held(doc client.Doc, version string) (at located, id item.ID, ok bool) {
+	id, versionErr := item.ParseID(version)
+	resource, resourceErr := item.ParseResourceID(doc.Resource)
+	if versionErr != nil || resourceErr != nil || id == (item.ID{}) {
+		return at, id, false
+	}
+	scope, err := p.lookUpScope(doc.Scope)
+	if err == nil {
+		_, err = p.vault.Stat(scope, resource, id)
+	}
+	return located{scope, resource}, id, err == nil
 }

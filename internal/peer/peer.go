@@ -61,11 +61,12 @@ type Config struct {
 
 // Peer is a running peer. Its methods are safe for concurrent use.
 type Peer struct {
-	config Config
-	log    *slog.Logger
-	home   *home.Home
-	device *identity.Device
-	role   mesh.Role
+	config  Config
+	log     *slog.Logger
+	home    *home.Home
+	device  *identity.Device
+	role    mesh.Role
+	started time.Time
 	// addresses are where this peer can be reached, the best first.
 	addresses atomic.Pointer[[]string]
 	// registered is set once a home peer has had this person's card and list.

@@ -13,7 +13,31 @@ import (
 )
 
 // resolveScope reads SPACE[/GROUP...], each part a name or an ID. The first may be any scope's ID.
-func (p *Peer) resolveScope(text string) (vault.Scope, error) {
+// While spaces are still arriving, as on a wiped device, a name that is unknown is waited for.
+func (p *Peer) resolveScope(text string) (scope vault.Scope, err error) {
+	p.waitWhile(p.ctx, func() bool {
+		if scope, err = p.lookUpScope(text); client.CodeOf(err) != client.CodeNotFound {
+			return false
+		}
+		if p.findingSpaces() {
+			return true
+		}
+		scope, err = p.lookUpScope(text) // The last may have arrived in between.
+		return false
+	})
+	return scope, err
+}
+
+// currentScope is resolveScope for a question whose answer must not come from an old disk.
+func (p *Peer) currentScope(text string) (vault.Scope, error) {
+	scope, err := p.resolveScope(text)
+	if err == nil {
+		p.awaitCatchUp(scope)
+	}
+	return scope, err
+}
+
+func (p *Peer) lookUpScope(text string) (vault.Scope, error) {
 	first, rest, _ := strings.Cut(text, "/")
 	scope, err := p.resolveFirst(first)
 	for part := range strings.SplitSeq(rest, "/") {
@@ -27,7 +51,7 @@ func (p *Peer) resolveScope(text string) (vault.Scope, error) {
 // resolveTarget reads SCOPE or SCOPE:PATH. A document has the access of its scope.
 func (p *Peer) resolveTarget(text string) (vault.Scope, error) {
 	scope, _, _ := strings.Cut(text, ":")
-	return p.resolveScope(scope)
+	return p.currentScope(scope)
 }
 
 // resolveSpace is resolveScope for an operation on a whole space.

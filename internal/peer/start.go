@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/await"
@@ -23,7 +24,7 @@ import (
 func Start(ctx context.Context, config Config) (*Peer, error) {
 	config.ReviewEvery = cmp.Or(config.ReviewEvery, defaultReviewEvery)
 	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, defaultReplaceAfter)
-	p := &Peer{config: config, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
+	p := &Peer{config: config, started: time.Now(), log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
 	p.metrics.writes = newWriteHistogram()
 	p.upkeep.wake, p.restart = await.NewBell(), await.NewBell()
 	p.ctx, p.stop = context.WithCancel(context.WithoutCancel(ctx))

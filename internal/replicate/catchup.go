@@ -14,6 +14,8 @@ type catchUp struct {
 	// done is set once the node has compared records since it started or woke.
 	done  bool
 	since time.Time
+	// reconciled is set once it has compared content too, and the observer has heard of what came.
+	reconciled bool
 	// slept is set if it had caught up before, in this process, so its disk is not old.
 	slept bool
 	// witness is set if the space has caught up in this incarnation of the store.
@@ -40,7 +42,7 @@ func (s *space) current() bool {
 // fallBehind makes the space catch up again.
 func (s *space) fallBehind() {
 	u := &s.catchUp
-	u.slept, u.done, u.since = u.slept || u.done, false, s.n.now
+	u.slept, u.done, u.reconciled, u.since = u.slept || u.done, false, false, s.n.now
 	s.wakeIn(0)
 }
 
@@ -164,6 +166,28 @@ func (s *space) finishCatchUp() {
 	}
 	s.reroute()
 	s.stir()
+}
+
+// CatchingUp reports whether a space, or with the zero ID any, has yet to be compared
+// since the node started, woke or joined it, and a peer to compare with is in reach.
+// What is held may be old meanwhile. It is so for catchUpPatience at most.
+func (n *Node) CatchingUp(id authority.SpaceID) bool {
+	n.lock()
+	defer n.unlock()
+	if id == (authority.SpaceID{}) {
+		return slices.ContainsFunc(n.order, (*space).catchingUp)
+	}
+	s := n.spaces[id]
+	return s != nil && s.catchingUp()
+}
+
+func (s *space) catchingUp() bool {
+	u := &s.catchUp
+	if u.reconciled || s.n.reached(u.since.Add(catchUpPatience)) || (u.done && s.membership == authority.Former) {
+		return false
+	}
+	return s.routes.inReach || s.n.reached(s.routes.at) || u.behindHost ||
+		slices.ContainsFunc(s.channels, func(c *channel) bool { return c.opener && len(c.records.missing) > 0 })
 }
 
 // Release lets a space be served by the records that are here. It is for an

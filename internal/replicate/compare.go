@@ -109,10 +109,11 @@ func (c *channel) endFilling() func() {
 			filled = append(filled, sc)
 		}
 	}
-	if len(filled) == 0 {
+	if len(filled) == 0 && c.space.catchUp.reconciled {
 		return nil
 	}
 	return func() {
+		c.space.catchUp.reconciled = true
 		for _, sc := range filled {
 			sc.filledBy = time.Time{}
 		}

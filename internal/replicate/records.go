@@ -53,6 +53,7 @@ func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record) error
 	err := s.apply(records, nil)
 	if created && s.graph != nil {
 		s.finishCatchUp()
+		s.catchUp.reconciled = true
 	}
 	return err
 }

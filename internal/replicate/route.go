@@ -34,6 +34,8 @@ type routes struct {
 	at time.Time
 	// primary is the host that a device takes pushes from.
 	primary *channel
+	// inReach is set if the last choice found a peer that is up or hopeful.
+	inReach bool
 	// seeds were named by a link or a notice.
 	seeds []identity.DeviceID
 	// emptied are former hosts with nothing left to hand over.
@@ -69,6 +71,7 @@ func (s *space) route() {
 	for _, c := range s.channels {
 		c.wanted = false
 	}
+	r.inReach = false
 	handingOver := slices.ContainsFunc(s.scopes, func(sc *scope) bool { return sc.handOver != nil })
 	switch {
 	case s.problem != nil:
@@ -133,6 +136,7 @@ func (s *space) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time.D
 	}
 	c.wanted = true
 	if c.usable() {
+		s.routes.inReach = s.routes.inReach || mode == protocol.Full || c.host
 		return c, up
 	}
 	return c, s.hope(c.link.well() && c.theirs&unwilling == 0, c.opened)
@@ -141,6 +145,7 @@ func (s *space) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time.D
 func (s *space) hope(possible bool, since time.Time) health {
 	if until := since.Add(grace); possible && s.n.now.Before(until) {
 		s.rerouteAt(until)
+		s.routes.inReach = true
 		return hopeful
 	}
 	return down
