@@ -52,7 +52,7 @@ func Examine(ctx context.Context, r io.Reader, size int64) []client.Warning {
 			return nil
 		}
 		if size > maxFile {
-			return fmt.Errorf("it is larger than %d MiB", maxFile>>20)
+			return unread(fmt.Sprintf("it is larger than %d MiB", maxFile>>20))
 		}
 		file.Grow(int(size))
 		if _, err := file.ReadFrom(io.LimitReader(r, maxFile)); err != nil {
@@ -71,23 +71,47 @@ func (x *examination) examiner(start []byte) func([]byte) error {
 	case has("PK\x03\x04"):
 		return x.office
 	case has("\xd0\xcf\x11\xe0"), has(`{\rtf`):
-		return func([]byte) error { return errors.New("older and password-protected Office formats are not read") }
+		return func([]byte) error { return unread("older and password-protected Office formats are not read") }
+	case len(start) > 8 && string(start[4:8]) == "ftyp":
+		return func([]byte) error {
+			return unread("recordings are not read, and a phone's often say where they were made")
+		}
 	case bytes.Contains(start, []byte("%PDF-")):
 		return x.pdf
 	}
 	return nil
 }
 
-// attempt turns a failure, or a parser's panic on a hostile file, into a finding.
+// unread is a reason for not reading something that is fit to show. A parser's errors are not.
+type unread string
+
+func (u unread) Error() string { return string(u) }
+
+const errDamaged unread = "it is damaged or locked, so it was not read"
+
+// attempt turns a failure into a finding.
 func (x *examination) attempt(part string, examine func() error) {
+	err := survive(examine)
+	reason, worded := errors.AsType[unread](err)
+	switch {
+	case err == nil:
+		return
+	case x.ctx.Err() != nil:
+		reason = "it took too long to read"
+	case !worded:
+		reason = errDamaged
+	}
+	x.add(client.WarnUnchecked, part, string(reason))
+}
+
+// survive turns a parser's panic on a hostile file into an error.
+func survive(examine func() error) (err error) {
 	defer func() {
 		if recover() != nil {
-			x.add(client.WarnUnchecked, part, "it is malformed")
+			err = errDamaged
 		}
 	}()
-	if err := examine(); err != nil {
-		x.add(client.WarnUnchecked, part, err.Error())
-	}
+	return examine()
 }
 
 // add notes a value once. A field of no kind is ignored.

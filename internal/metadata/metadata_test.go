@@ -44,6 +44,13 @@ func pdf(objects ...string) string {
 		file, len(objects)+1, table, len(file))
 }
 
+// revised replaces a PDF's properties as exiftool does: by appending, which leaves the old ones in the file.
+func revised(file, properties string) string {
+	object := "3 0 obj\n" + properties + "\nendobj\n"
+	return fmt.Sprintf("%s%sxref\n0 1\n0000000000 65535 f \n3 1\n%010d 00000 n \ntrailer\n<</Size 4/Root 1 0 R/Info 3 0 R/Prev %d>>\nstartxref\n%d\n%%%%EOF\n",
+		file, object, len(file), strings.Index(file, "xref\n"), len(file)+len(object))
+}
+
 func stream(keys, data string) string {
 	return fmt.Sprintf("<<%s/Length %d>>\nstream\n%s\nendstream", keys, len(data), data)
 }
@@ -92,6 +99,10 @@ func examples() []example {
 		{"a PDF's XMP", pdf("<<>>", stream("/Type/Metadata/Subtype/XML", xmp)), "location Oslo, author Ada"},
 		{"a PDF's comment", pdf("<<>>", "<</Subtype/Text/Rect[0 0 1 1]/T(Ben)>>", "<</Subtype/Widget/Rect[0 0 1 1]/T(field)>>"), "author Ben"},
 		{"a PDF's photograph", pdf("<<>>", stream("/Subtype/Image/Filter/DCTDecode", photo(51))), "author Ada, location 51"},
+		{"a PDF whose author was removed by an update", revised(pdf("<</Author(Ada)>>"), "<<>>"), "author Ada"},
+		{"a clean PDF with an update", revised(pdf("<<>>"), "<</Title(T)>>"), ""},
+		{"a phone's video", "\x00\x00\x00\x14ftypqt  \x00\x00\x00\x00qt  ", "unchecked"},
+		{"a Word file nested without end", word("word/document.xml", strings.Repeat("<a>", 5000)+strings.Repeat("</a>", 5000)), "unchecked"},
 		{"a damaged PDF", "%PDF-1.7\nrubbish", "unchecked"},
 		{"a clean Word file", word("docProps/core.xml", "<c><dc:creator/></c>", "word/document.xml", "<w:t>Ada</w:t>"), ""},
 		{"Word's properties", word("docProps/core.xml", "<c><dc:creator>Ada</dc:creator><cp:lastModifiedBy>Ben</cp:lastModifiedBy></c>"), "author Ada, author Ben"},
@@ -126,6 +137,15 @@ func TestAHugeFileIsReportedAsUnchecked(t *testing.T) {
 	found := metadata.Examine(t.Context(), strings.NewReader(plainPhoto()), 1<<30)
 	if len(found) != 1 || found[0].Kind != client.WarnUnchecked {
 		t.Errorf("found %q", found)
+	}
+}
+
+func TestADamagedFileIsDescribedInOurOwnWords(t *testing.T) {
+	for _, file := range []string{"%PDF-1.7\nrubbish", "PK\x03\x04rubbish"} {
+		found := metadata.Examine(t.Context(), strings.NewReader(file), int64(len(file)))
+		if len(found) != 1 || found[0].Value != "it is damaged or locked, so it was not read" {
+			t.Errorf("%q: found %q", file, found)
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/html/charset"
 
 	"harborline/client"
+	"harborline/internal/safexml"
 )
 
 // office reads an Office Open XML or OpenDocument file: its properties, the
@@ -24,7 +25,7 @@ func (x *examination) office(file []byte) error {
 		return err
 	}
 	if !slices.ContainsFunc(archive.File, func(f *zip.File) bool { return f.Name == "[Content_Types].xml" || f.Name == "mimetype" }) {
-		return errors.New("the files in an archive are not read")
+		return unread("the files in an archive are not read")
 	}
 	for _, f := range archive.File {
 		if err := x.ctx.Err(); err != nil {
@@ -52,14 +53,14 @@ func (x *examination) office(file []byte) error {
 func (x *examination) unpack(r io.Reader) ([]byte, error) {
 	part, err := io.ReadAll(io.LimitReader(r, x.room))
 	if x.room -= int64(len(part)); x.room == 0 {
-		err = errors.New("it unpacks to too much")
+		err = unread("it unpacks to too much")
 	}
 	return part, err
 }
 
 // xml reports the text of revealing elements, at any depth, and revealing attributes.
 func (x *examination) xml(where string, r io.Reader) error {
-	d := xml.NewDecoder(r)
+	d := safexml.NewDecoder(r)
 	d.Strict, d.CharsetReader = false, charset.NewReaderLabel
 	// field is the outermost revealing element that is open, and depth how far inside it the decoder is.
 	field, depth := "", 0

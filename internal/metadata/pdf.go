@@ -12,9 +12,34 @@ import (
 	"harborline/client"
 )
 
-// pdf reads every object: the document's properties, XMP, annotations, signatures and photographs.
+// pdf reads a file as it is, and as it was before each update. An update is
+// appended, so a name that a tool has removed is often still there.
 func (x *examination) pdf(file []byte) error {
-	doc, err := pdfcpu.Read(x.ctx, bytes.NewReader(file), model.NewStatelessConfiguration())
+	if err := x.pdfRevision(file); err != nil {
+		return err
+	}
+	const end = "%%EOF"
+	current := len(x.findings)
+	for earlier := 0; ; earlier++ {
+		at := bytes.LastIndex(file[:max(0, bytes.LastIndex(file, []byte(end)))], []byte(end))
+		if at < 0 {
+			return x.ctx.Err()
+		} else if earlier == maxRevisions {
+			return unread("it has more earlier revisions than are read")
+		}
+		file = file[:at+len(end)]
+		_ = survive(func() error { return x.pdfRevision(file) }) // not every such mark ends a whole revision
+		for ; current < len(x.findings); current++ {
+			x.findings[current].Field += ", in an earlier revision"
+		}
+	}
+}
+
+// pdfRevision reads every object: the document's properties, XMP, annotations, signatures and photographs.
+func (x *examination) pdfRevision(file []byte) error {
+	config := model.NewStatelessConfiguration()
+	config.Limits.MaxDecodeBytes, config.Limits.MaxObjectCount, config.Limits.MaxXRefEntries = maxUnpacked, maxObjects, maxObjects
+	doc, err := pdfcpu.Read(x.ctx, bytes.NewReader(file), config)
 	if err != nil {
 		return err
 	}
