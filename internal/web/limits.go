@@ -7,6 +7,11 @@ const (
 	maxEditable = 1 << 20
 	// maxRequest holds two such texts with every character escaped.
 	maxRequest = 16 << 20
+	// What a preview may cost: bytes searched, open blocks visited, cells of tables, and bytes of HTML.
+	maxPreviewSearch = 1 << 30
+	maxPreviewVisits = 1 << 24
+	maxPreviewCells  = 200_000
+	maxPreviewBytes  = 16 << 20
 	// maxReadable is the largest file whose words are searched, shown and compared.
 	maxReadable = 8 << 20
 	// maxOfficeXML caps what is unpacked from a Word or OpenDocument file.

@@ -31,9 +31,14 @@ func preview(_ context.Context, req previewRequest) (previewResult, error) {
 	if len(req.Text) > maxEditable {
 		return previewResult{}, errNotText()
 	}
-	var out strings.Builder
-	err := markdown().Convert([]byte(strings.TrimPrefix(req.Text, "\uFEFF")), &out)
-	return previewResult{allowedHTML().Sanitize(out.String())}, err
+	if isIntricate(req.Text) {
+		return previewResult{}, errIntricate()
+	}
+	var out boundedHTML
+	if err := markdown().Convert([]byte(strings.TrimPrefix(req.Text, "\uFEFF")), &out); err != nil {
+		return previewResult{}, err
+	}
+	return previewResult{allowedHTML().Sanitize(out.text.String())}, nil
 }
 
 // markdown has no parser for HTML, so tags in a document are shown as the text that they are.

@@ -91,6 +91,33 @@ func TestPreviewShowsTagsAndRefersToNothing(t *testing.T) {
 	}
 }
 
+func TestPreviewRefusesASmallTextThatCostsWithoutBound(t *testing.T) {
+	repeat := strings.Repeat
+	for name, text := range map[string]string{
+		"cells that are filled in": repeat("|a", 600) + "\n" + repeat("|-", 600) + "\n" + repeat("a\n", 600),
+		"a long link, used often":  "[a]: " + repeat("x", 8000) + "\n\n" + repeat("[a]\n\n", 4000),
+		"links that never close":   repeat("[a](", 20_000),
+		"lists within lists":       repeat("- ", 4000) + "a" + repeat("\n", 10_000),
+	} {
+		if got, err := preview(t.Context(), previewRequest{text}); client.CodeOf(err) != client.CodeTooLarge {
+			t.Errorf("%s: %d bytes gave %d, %v", name, len(text), len(got.HTML), err)
+		}
+	}
+	ordinary := repeat("> A *long* [story](a.md), with a list:\n\n- one\n  - two\n\n", 10_000) + "a|b|c\n-|-|-\n" + repeat("1|**2**|3\n", 2000)
+	if got := must(preview(t.Context(), previewRequest{ordinary}))(t).HTML; strings.Count(got, "<tr>") != 2001 {
+		t.Errorf("an ordinary text has %d rows", strings.Count(got, "<tr>"))
+	}
+}
+
+func TestAnOfficeFileNestedWithoutEndHasNoWords(t *testing.T) {
+	nested := strings.Repeat("<a>", 5000) + strings.Repeat("</a>", 5000)
+	for _, body := range []string{"<p>" + nested + "</p>", "<pPr>" + nested + "</pPr>"} {
+		if wordsOf([]byte(zipped(t, "content.xml", body))).Readable {
+			t.Errorf("%.12s was read", body)
+		}
+	}
+}
+
 func FuzzPreview(f *testing.F) {
 	f.Add("[a](\"onclick=x) <https://example.org> ![b][c] <img src=x>\n\n[c]: javascript:x\n\n|a|\n|-:|\n\n- [x] y\n\n```\"x\n```")
 	harmless := regexp.MustCompile(`</?(p|br|hr|h[1-6]|blockquote|pre|code|em|strong|del|ul|ol|li|table|thead|tbody|tr|th|td|span|input)( (data-link|data-image|start|align|type|checked|disabled)="[^"<>]*")*/?>`)

@@ -13,6 +13,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/merge"
+	"harborline/internal/safexml"
 )
 
 // readUpTo returns a version's bytes, or an error of [client.CodeTooLarge].
@@ -75,7 +76,7 @@ func wordsOf(content []byte) wording {
 // the same names for little, but none of them for different things.
 func officeText(body io.Reader) (string, error) {
 	var text strings.Builder
-	decoder := xml.NewDecoder(body)
+	decoder := safexml.NewDecoder(body)
 	for depth := 0; text.Len() <= maxReadable; {
 		token, err := decoder.Token()
 		if errors.Is(err, io.EOF) {
