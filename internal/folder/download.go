@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"time"
@@ -101,6 +102,9 @@ func (f *folder) stage(d *download, in dir, base string) error {
 	if executable {
 		perm |= perm & 0o444 >> 2
 	}
+	if isLarge(d.doc.size) && d.doc.size > f.room(in.disk)-spareRoom {
+		return errTooLarge
+	}
 	if err := in.disk.step(OpWrite, d.name); err != nil {
 		return err
 	}
@@ -120,6 +124,19 @@ func (f *folder) stage(d *download, in dir, base string) error {
 	_ = in.root.Chtimes(temp, time.Time{}, await.Earliest(time.Now(), content.Entry.Time))
 	d.staged = true
 	return nil
+}
+
+// errTooLarge spares a download that would fill the drive, fail, and start again.
+var errTooLarge = errors.New("it is larger than the free space on this drive, and is fetched once there is room")
+
+func (f *folder) room(d *disk) int64 {
+	if f.Room != nil {
+		return f.Room()
+	}
+	if free, known := freeBytes(d.top.root); known {
+		return free
+	}
+	return math.MaxInt64
 }
 
 // sameFile reports whether a new version leaves the file as it is.

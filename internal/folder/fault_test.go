@@ -7,6 +7,7 @@ import (
 	"path"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -89,6 +90,27 @@ func TestAFullDiskPausesSyncing(t *testing.T) {
 			ann.wantVersions("b", 1)
 		})
 	}
+}
+
+// Chunks can repeat, so a writer needs no large disk to make a large document.
+func TestADocumentLargerThanTheDiskIsNotStarted(t *testing.T) {
+	n := newNewsroom(t)
+	n.ann.onIO(func(op folder.Op, name string) error {
+		if op == folder.OpWrite && name == "huge" {
+			t.Error("the download began")
+			return syscall.EIO
+		}
+		return nil
+	})
+	n.ann.Stop()
+	n.ann.Config.Folders.Room = func() int64 { return 100 << 20 }
+	n.ann.Start()
+	bob := n.member("Bob", client.Write, false)
+	doc, local := client.Doc{Scope: "news", Path: "small"}, client.WriteOptions{Wait: client.Local}
+	doc.Resource = must(bob.Commit(t.Context(), doc, []client.Piece{client.NewChunk(make([]byte, 1<<20))}, local)).Resource
+	doc.Path = "huge"
+	must(bob.Commit(t.Context(), doc, slices.Repeat([]client.Piece{client.KeepAll()}, 200), local))
+	n.ann.awaitProblem(client.ProblemError, "huge")
 }
 
 func TestAnErrorIsNeverADeletion(t *testing.T) {

@@ -188,7 +188,7 @@ func (f *folder) sync(m mail) error {
 	if f.watcher.blind {
 		every = pollEvery
 	}
-	if time.Since(f.scanned) >= every {
+	if time.Since(f.scanned) >= every || f.watcher.outgrown(len(f.index.records[tracked])) {
 		m.hint(top)
 	}
 	f.survey(m.hints)

@@ -31,6 +31,11 @@ const (
 	maxCandidates = 64
 	// maxDeparted is how many deleted files are recognised in other folders.
 	maxDeparted = 50_000
+	// spareRoom is what a large download leaves free on its drive, for the store and the user's saves.
+	spareRoom = 64 << 20
+	// maxWatchedFiles bounds the descriptors of one folder's watcher, on systems
+	// where it opens every file. They are the store's and the network's too.
+	maxWatchedFiles = 2000
 	// maxProblems bounds the problems that are listed.
 	maxProblems = 100
 	// minGarbage is how many superseded entries the index's log may always hold.

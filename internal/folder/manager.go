@@ -34,6 +34,8 @@ type Options struct {
 	Intercept func(op Op, name string) error
 	// FoldNames takes names that differ only in case or Unicode form for the same.
 	FoldNames bool
+	// Room, if set, gives the free bytes of the folder's drive.
+	Room func() int64
 }
 
 // Config is what a Manager needs.

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/cases"
@@ -27,8 +28,9 @@ const (
 
 // Files of editors, file managers and version control, in lower case.
 var (
-	ignoredNames = []string{
-		".git", ".hg", ".svn", ".ds_store", "thumbs.db", "desktop.ini", "lost+found", "4913", "$recycle.bin",
+	repositoryNames = []string{".git", ".hg", ".svn"}
+	ignoredNames    = []string{
+		".ds_store", "thumbs.db", "desktop.ini", "lost+found", "4913", "$recycle.bin",
 		"system volume information", ".trashes", ".fseventsd", ".spotlight-v100", ".temporaryitems", ".stfolder",
 	}
 	ignoredPrefixes = []string{reserved, ".~lock.", "~$", ".#", "._", ".goutputstream-", ".trash-", ".nfs", ".fuse_hidden"}
@@ -40,11 +42,30 @@ var (
 // ignored reports whether one part of a name is left out of syncing, in both directions.
 func ignored(part string) bool {
 	part = loosest.fold(part)
-	return slices.Contains(ignoredNames, part) ||
+	return isRepository(part) || slices.Contains(ignoredNames, part) ||
 		slices.ContainsFunc(ignoredPrefixes, func(prefix string) bool { return strings.HasPrefix(part, prefix) }) ||
 		slices.ContainsFunc(ignoredSuffixes, func(suffix string) bool { return strings.HasSuffix(part, suffix) }) ||
 		len(part) > 2 && part[0] == '#' && part[len(part)-1] == '#'
 }
+
+// isRepository takes a folded name. It allows for HFS+, which skips invisible
+// characters, and for Windows, which has short names and drops final dots.
+func isRepository(part string) bool {
+	part = strings.Map(func(r rune) rune {
+		if r >= utf8.RuneSelf && unicode.Is(unicode.Cf, r) {
+			return -1
+		}
+		return r
+	}, part)
+	return part == "git~1" || slices.Contains(repositoryNames, strings.TrimRight(part, ". "))
+}
+
+// InRepository reports whether a slash-separated path is among a version control
+// system's own files. Those can make it run a program.
+func InRepository(name string) bool { return anyPart(loosest.fold(name), isRepository) }
+
+// IsLeftover reports whether a file's name shows it to be a program's, and not the user's.
+func IsLeftover(base string) bool { return ignored(base) }
 
 func anyPart(name string, is func(part string) bool) bool {
 	for part := range strings.SplitSeq(name, "/") {

@@ -12,6 +12,17 @@ import (
 	"harborline/internal/item"
 )
 
+func TestEverySpellingOfARepositoryIsLeftOut(t *testing.T) {
+	for name, want := range map[string]bool{
+		"a/.git/config": true, ".GIT": true, ".g\u200cit/hooks/x": true, "GIT~1/config": true, ".git./config": true,
+		".gitignore": false, "git/notes": false,
+	} {
+		if InRepository(name) != want || anyPart(name, ignored) != want {
+			t.Errorf("%q: want %v", name, want)
+		}
+	}
+}
+
 func TestWordsLockNames(t *testing.T) {
 	for base, lock := range map[string]string{"ab.docx": "~$ab.docx", "seven77.docx": "~$even77.docx", "Document.docx": "~$cument.docx", "Document.xlsx": "~$Document.xlsx"} {
 		if !slices.Contains(lockNames(base), lock) || !ignored(lock) || ignored(base) {

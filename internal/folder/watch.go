@@ -1,8 +1,10 @@
 package folder
 
 import (
+	"os"
 	"path"
 	"path/filepath"
+	"runtime"
 
 	"github.com/fsnotify/fsnotify"
 )
@@ -17,10 +19,17 @@ type watcher struct {
 	dirs map[key]string
 	// blind is set if some directory could not be watched.
 	blind bool
+	// budget is how many more files may be watched, and spent what each directory
+	// took of it. spent is nil where a watch costs nothing for each file.
+	budget int
+	spent  map[key]int
 }
 
 func newWatcher(location string, to *inbox) *watcher {
 	w := &watcher{location: location, done: make(chan struct{}), dirs: map[key]string{}}
+	if runtime.GOOS == "darwin" { // kqueue
+		w.limit(maxWatchedFiles)
+	}
 	var err error
 	if w.events, err = fsnotify.NewBufferedWatcher(256); err != nil {
 		w.events, w.blind = nil, true
@@ -28,6 +37,13 @@ func newWatcher(location string, to *inbox) *watcher {
 	}
 	go w.run(to)
 	return w
+}
+
+func (w *watcher) limit(files int) { w.budget, w.spent = files, map[key]int{} }
+
+// outgrown reports whether files that came since the last scan may have passed the budget.
+func (w *watcher) outgrown(files int) bool {
+	return w.spent != nil && !w.blind && files > maxWatchedFiles
 }
 
 func (w *watcher) run(to *inbox) {
@@ -68,6 +84,14 @@ func (w *watcher) add(k key, name string) {
 	if w.events == nil {
 		return
 	}
+	if w.spent != nil {
+		entries, _ := os.ReadDir(w.path(name)) // the scan reports a failure
+		if len(entries) >= w.budget+w.spent[k] {
+			w.blind = true
+			return
+		}
+		w.budget, w.spent[k] = w.budget+w.spent[k]-len(entries)-1, len(entries)+1
+	}
 	if err := w.events.Add(w.path(name)); err != nil && !absent(err) {
 		w.blind = true
 	}
@@ -78,6 +102,8 @@ func (w *watcher) add(k key, name string) {
 func (w *watcher) drop(roots set[key]) {
 	for k, name := range w.dirs {
 		if within(roots, k) {
+			w.budget += w.spent[k]
+			delete(w.spent, k)
 			if delete(w.dirs, k); w.events != nil {
 				_ = w.events.Remove(w.path(name)) // it may have gone with its directory
 			}
