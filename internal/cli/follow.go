@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"os"
 	"path"
+	"path/filepath"
 
 	"harborline/client"
 	"harborline/internal/await"
@@ -20,7 +22,7 @@ type followStartCmd struct {
 	Watch  bool   `help:"Keep running, and write each new version to FILE."`
 }
 
-func (f followStartCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+func (f *followStartCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if f.Output == "-" {
 		f.Output = ""
 	}
@@ -45,7 +47,7 @@ func (f followStartCmd) Run(ctx context.Context, e *env, c *client.Client) error
 	}
 }
 
-func (f followStartCmd) show(ctx context.Context, e *env, c *client.Client, doc client.Followed) error {
+func (f *followStartCmd) show(ctx context.Context, e *env, c *client.Client, doc client.Followed) error {
 	content, err := c.GetFollowed(ctx, doc.Resource)
 	if err != nil {
 		return err
@@ -58,11 +60,28 @@ func (f followStartCmd) show(ctx context.Context, e *env, c *client.Client, doc 
 		return cutShort(e.stream(content))
 	}
 	if f.Output != "" {
+		if err := f.chooseFile(doc.Path); err != nil {
+			return err
+		}
 		if err := saveAs(f.Output, publicName(doc.Path), content); err != nil {
 			return err
 		}
 	}
 	return e.result(doc, func() { e.say("%s: %s, published %s", doc.Path, size(doc.Size), timestamp(doc.Time)) })
+}
+
+// chooseFile turns an Output that is a folder into a file in it, once. The
+// publisher picks that name, so it must not be one of the user's.
+func (f *followStartCmd) chooseFile(public string) error {
+	if info, _ := os.Stat(f.Output); info == nil || !info.IsDir() { // saving reports any failure
+		return nil
+	}
+	f.Output = filepath.Join(f.Output, publicName(public))
+	if _, err := os.Lstat(f.Output); err == nil {
+		return client.Errorf(client.CodeExists, "%s already exists, and the publisher chose that name", f.Output).
+			WithHint("to replace a file, name it with -o FILE")
+	}
+	return nil
 }
 
 // publicName is a file name that a stranger chose. It is never a hidden one, such as a shell's start-up file.

@@ -10,11 +10,13 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborline/client"
+	"harborline/internal/folder"
 	"harborline/internal/vault"
 )
 
@@ -132,6 +134,13 @@ func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) erro
 	}
 	defer root.Close()
 
+	docs = slices.DeleteFunc(docs, func(doc client.Document) bool {
+		planted := folder.InRepository(strings.TrimPrefix(doc.Path, g.Doc.prefix()))
+		if planted {
+			e.note("Skipped %s: a repository's own files can make it run a program. Name it to get it.", doc.Path)
+		}
+		return planted
+	})
 	result := exported{Documents: len(docs)}
 	dirs := map[string]bool{}
 	for _, doc := range docs {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"harborline/client"
+	"harborline/internal/folder"
 	"harborline/internal/metadata"
 )
 
@@ -24,6 +25,13 @@ func (e *env) warn(name string, warnings []client.Warning) {
 func (e *env) checkBeforeSending(ctx context.Context, names []string, yes bool) error {
 	warned := false
 	visit := func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && folder.IsLeftover(entry.Name()) {
+			warned = true
+			e.warn(name, []client.Warning{{Kind: client.WarnUnchecked, Field: "its name", Value: "a program left it, and it may name its user or machine"}})
+			if entry.IsDir() {
+				return fs.SkipDir
+			}
+		}
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}

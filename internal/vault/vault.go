@@ -48,8 +48,11 @@ type Config struct {
 	Observe func(Event)
 	// ExportDir receives unsaved work when a scope is lost.
 	ExportDir string
-	Now       func() time.Time
-	Log       *slog.Logger
+	// HideFileTimes dates every version by when it is written. A file's own time
+	// says when a source copied it.
+	HideFileTimes bool
+	Now           func() time.Time
+	Log           *slog.Logger
 }
 
 // Vault is one device's documents and keys.

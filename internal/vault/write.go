@@ -200,7 +200,7 @@ func (e *edit) describe(w Write) (err error) {
 	} else if e.nonce = w.Seed; e.nonce == [32]byte{} {
 		rand.Read(e.nonce[:])
 	}
-	if e.meta.Mode = cmp.Or(e.meta.Mode, 0o644); w.Time.IsZero() {
+	if e.meta.Mode = cmp.Or(e.meta.Mode, 0o644); w.Time.IsZero() || e.s.v.config.HideFileTimes {
 		e.meta.Time = e.s.v.config.Now()
 	}
 	if err := e.meta.Check(); err != nil || !e.s.public {
