@@ -138,7 +138,7 @@ func TestOnlyLiveAndWillingHostsAreProposed(t *testing.T) {
 
 func TestADeviceIsNotTakenForACommunityPeer(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, quick)
+	w := newWorld(t, 1, steady)
 	listening := w.peer(newDevice())
 	listening.listen = "127.0.0.1:0"
 	if _, err := w.hosts[0].HostCard(t.Context(), listening.start().seed()); !errors.Is(err, errNotCommunity) {

@@ -26,6 +26,13 @@ var quick = timing{
 	sweep:      time.Hour,
 }
 
+// steady is for tests in which no link falls silent. They make single requests, which must not time out on a busy machine.
+var steady = func() timing {
+	t := quick
+	t.attempt = patience
+	return t
+}()
+
 // world is a network of real peers on loopback, whose links can be cut.
 type world struct {
 	t      testing.TB

@@ -305,7 +305,7 @@ func TestASourceOnlyCollectsNotices(t *testing.T) {
 
 func TestOnlyAPersonsDevicesCanAttach(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, quick)
+	w := newWorld(t, 1, steady)
 	victim, stranger := w.device(newDevice()), w.device(newDevice())
 	c := must(stranger.dialNamed(t.Context(), w.hosts[0].seed()))(t)
 	defer c.Close()

@@ -31,7 +31,7 @@ func fill(t *testing.T, o *postOffice, next func() parcel) (n int) {
 
 func TestAFloodedMailboxErasesNoNotice(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, quick)
+	w := newWorld(t, 1, steady)
 	sender, receiver := w.device(newDevice()), w.device(newDevice())
 	receiver.stop()
 	notify(t, sender, receiver.Card(), "before")
@@ -45,7 +45,7 @@ func TestAFloodedMailboxErasesNoNotice(t *testing.T) {
 
 func TestStrangersCannotFillAHomePeerAgainstItsResidents(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 0, quick)
+	w := newWorld(t, 0, steady)
 	h := w.host(func(c *Config) { c.MailQuota = 100 << 10 })
 	d := w.device(newDevice())
 	if n := fill(t, h.office, func() parcel { return junk(identity.NewSeed(), 2000) }); n < 10 || n > 25 {
@@ -72,7 +72,7 @@ func TestStrangersCannotFillAHomePeerAgainstItsResidents(t *testing.T) {
 
 func TestAHomePeerRefusesWhatItsPersonDidNotSign(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, quick)
+	w := newWorld(t, 1, steady)
 	victim, forger := newDevice(), newDevice()
 	list := must(sealList(forger, listReaders(victim, victim.Card()), 1, 1, entries{"k": {}}))(t)
 	card := parcelOfCard(forger.Card())
