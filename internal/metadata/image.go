@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"io"
 
@@ -37,7 +36,10 @@ func (x *examination) image(where string, file []byte) error {
 		return nil
 	}
 	if format == imagemeta.PNG {
-		x.pngText(where, file)
+		// This goes first, because the library unpacks text without a limit.
+		if err := x.pngText(where, file); err != nil {
+			return err
+		}
 	}
 	_, err := imagemeta.Decode(imagemeta.Options{
 		R: bytes.NewReader(file), ImageFormat: format, Sources: imagemeta.EXIF | imagemeta.IPTC | imagemeta.XMP,
@@ -51,20 +53,4 @@ func (x *examination) image(where string, file []byte) error {
 		HandleXMP: func(r io.Reader) error { return x.xml(where+"XMP", r) },
 	})
 	return err
-}
-
-// pngText reads PNG's own uncompressed text chunks, which the library passes over.
-func (x *examination) pngText(where string, file []byte) {
-	const signature, framing = 8, 12
-	for rest := file[min(signature, len(file)):]; len(rest) >= framing; {
-		size := binary.BigEndian.Uint32(rest)
-		if int64(size) > int64(len(rest)-framing) {
-			return
-		}
-		key, text, _ := bytes.Cut(rest[8:8+size], []byte{0})
-		if kind := string(rest[4:8]); kind == "tEXt" || kind == "iTXt" && bytes.HasPrefix(text, []byte{0}) {
-			x.add(revealing(string(key)), where+"PNG "+string(key), string(text[bytes.LastIndexByte(text, 0)+1:]))
-		}
-		rest = rest[framing+size:]
-	}
 }

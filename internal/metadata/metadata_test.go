@@ -3,6 +3,7 @@ package metadata_test
 import (
 	"archive/zip"
 	"bytes"
+	"compress/zlib"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -73,10 +74,18 @@ func photo(latitude uint32) string {
 	return "\xff\xd8\xff\xe1" + string(binary.BigEndian.AppendUint16(nil, uint16(len(exif)+2))) + string(exif) + plainPhoto()[2:]
 }
 
-func drawing(text string) string {
+func deflated(text string) string {
+	var b bytes.Buffer
+	w := zlib.NewWriter(&b)
+	fmt.Fprint(w, text)
+	_ = w.Close()
+	return b.String()
+}
+
+func drawing(kind, text string) string {
 	var b bytes.Buffer
 	_ = png.Encode(&b, image.NewGray(image.Rect(0, 0, 1, 1)))
-	chunk := append(binary.BigEndian.AppendUint32(nil, uint32(len(text))), "tEXt"+text...)
+	chunk := append(binary.BigEndian.AppendUint32(nil, uint32(len(text))), kind+text...)
 	chunk = binary.BigEndian.AppendUint32(chunk, crc32.ChecksumIEEE(chunk[4:]))
 	const header = 33
 	return b.String()[:header] + string(chunk) + b.String()[header:]
@@ -92,7 +101,11 @@ func examples() []example {
 		{"a clean photograph", plainPhoto(), ""},
 		{"a photograph", photo(51), "author Ada, location 51"},
 		{"a photograph with no GPS fix", photo(0), "author Ada"},
-		{"a PNG", drawing("Author\x00Ada"), "author Ada"},
+		{"a PNG", drawing("tEXt", "Author\x00Ada"), "author Ada"},
+		{"a PNG's XMP", drawing("iTXt", "XML:com.adobe.xmp\x00\x00\x00\x00\x00"+xmp), "location Oslo, author Ada"},
+		{"a PNG's compressed text", drawing("zTXt", "Author\x00\x00"+deflated("Ada")), "author Ada"},
+		{"a PNG's compressed international text", drawing("iTXt", "Author\x00\x01\x00en\x00\x00"+deflated("Ada")), "author Ada"},
+		{"a Word file with a workbook inside", word("word/embeddings/a.xlsx", word("docProps/core.xml", "<c><dc:creator>Ada</dc:creator></c>")), "unchecked"},
 		{"a clean PDF", pdf("<</Producer(Writer)/Author()>>"), ""},
 		{"a PDF's author in UTF-16", pdf("<</Author<FEFF00C50073>>>"), "author Ås"},
 		{"a PDF's author in another object", pdf("<</Author 4 0 R>>", "(Ada)"), "author Ada"},

@@ -44,6 +44,9 @@ func (x *examination) office(file []byte) error {
 			if path.Ext(f.Name) == ".xml" && len(part) > 0 {
 				return x.xml(f.Name, bytes.NewReader(part))
 			}
+			if _, isImage := imageFormat(part); !isImage && x.examiner(part[:min(len(part), 1024)]) != nil {
+				return unread("a file inside another is not read")
+			}
 			return x.image(f.Name+": ", part)
 		})
 	}
