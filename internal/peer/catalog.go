@@ -178,14 +178,20 @@ func (p *Peer) nameNote(scope vault.Scope) note.Name {
 	return slices.MaxFunc(believed, func(a, b note.Name) int { return cmp.Compare(a.Revision, b.Revision) })
 }
 
-// isDiscreet reports whether a scope may be shared with a source, who could write
-// a note that says it is not. So one admin's word is enough, and a space counts
-// as a source's until an admin's note has been read.
+// forSource reports whether a space is shared with a source, and whether any
+// admin's note that would say so has been read. The source could write one that
+// denies it, so one admin's word is enough.
+func (p *Peer) forSource(space authority.SpaceID) (is, known bool) {
+	notes, _ := readNotes[note.Name](p, rootOf(space)) // a group's reader may have none
+	believed := slices.Concat(p.adminsNames(rootOf(space), notes))
+	return slices.ContainsFunc(believed, func(n note.Name) bool { return n.Discreet }), len(believed) > 0
+}
+
+// isDiscreet reports whether no address is to be announced in a scope, or taken
+// from it. A source is let into the space itself, so there doubt is enough.
 func (p *Peer) isDiscreet(scope vault.Scope) bool {
-	root := rootOf(scope.Space)
-	notes, _ := readNotes[note.Name](p, root) // a group's reader may have none
-	believed := slices.Concat(p.adminsNames(root, notes))
-	return len(believed) == 0 && scope == root || slices.ContainsFunc(believed, func(n note.Name) bool { return n.Discreet })
+	is, known := p.forSource(scope.Space)
+	return is || !known && scope == rootOf(scope.Space)
 }
 
 // readNames takes a scope's name from its own note, or else from that of a group below it.

@@ -102,3 +102,13 @@ func TestASourcesSpaceStaysDiscreetOnceTheDeviceThatMadeItIsRetired(t *testing.T
 		t.Errorf("the space is called %q", name)
 	}
 }
+
+func TestALinkToASourcesSpaceHasNoAddressWhileItsHostsAreDown(t *testing.T) {
+	host, p := startOnLoopback(t, InitOptions{Community: true}), startOnLoopback(t, InitOptions{Name: "reporter"})
+	card := host.Card().String()
+	mustDo(t)(nil, host.Close())
+	mustDo(t)(p.createSpace(t.Context(), client.SpaceRequest{Name: "tips", Hosts: []string{card}}, true))
+	if said := p.linkTo(p.node.Spaces()[0]).Member.Addresses; len(said) > 0 {
+		t.Errorf("a second grant would tell the source %v", said)
+	}
+}

@@ -110,7 +110,9 @@ func (p *Peer) linkTo(space authority.SpaceID) Link {
 	}
 	link.Member = &LinkMember{Person: p.device.Person(), Device: p.device.ID()}
 	if addresses := p.ownAddresses(); !slices.ContainsFunc(link.Hosts, p.seemsUp()) && allDialable(addresses) {
-		link.Member.Addresses = addresses
+		if forSource, _ := p.forSource(space); !forSource {
+			link.Member.Addresses = addresses
+		}
 	}
 	return link
 }

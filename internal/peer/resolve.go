@@ -7,6 +7,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
+	"harborline/internal/codec"
 	"harborline/internal/home"
 	"harborline/internal/identity"
 	"harborline/internal/vault"
@@ -75,10 +76,8 @@ func (p *Peer) resolveFirst(text string) (vault.Scope, error) {
 	if name == "" {
 		return vault.Scope{}, client.Errorf(client.CodeInvalid, "no space was named").WithHint("write SPACE or SPACE/GROUP")
 	}
-	found := p.spacesCalled(name)
-	if len(found) == 0 {
-		found = withPrefix(p.node.Spaces(), name)
-	}
+	// Neither reading wins, or an admin could name a space after the start of another's ID.
+	found := codec.SortIDs(append(p.spacesCalled(name), withPrefix(p.node.Spaces(), name)...))
 	switch {
 	case len(found) > 1:
 		return vault.Scope{}, ambiguous("spaces", name, found)
@@ -115,10 +114,7 @@ func (p *Peer) resolveChild(parent vault.Scope, text string) (vault.Scope, error
 		}
 	}
 	name := normalName(text)
-	found := p.groupsCalled(parent, name)
-	if len(found) == 0 {
-		found = withPrefix(p.groupsIn(parent), name)
-	}
+	found := codec.SortIDs(append(p.groupsCalled(parent, name), withPrefix(p.groupsIn(parent), name)...))
 	switch len(found) {
 	case 0:
 		return vault.Scope{}, client.Errorf(client.CodeNotFound, "%s has no group %q that you can read", p.scopePath(parent), clip(name)).

@@ -342,3 +342,17 @@ func TestAGrantFromAStaleCardSkipsARetiredDevice(t *testing.T) {
 		t.Error("the retired device joined")
 	}
 }
+
+func TestANameNeverStandsInForAnotherSpacesID(t *testing.T) {
+	p := testnet.Device(t, "ann")
+	first, err := p.CreateSpace(t.Context(), client.SpaceRequest{Name: "news"})
+	if err == nil {
+		_, err = p.CreateSpace(t.Context(), client.SpaceRequest{Name: first.Space[:12]})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if found, err := p.Resolve(t.Context(), first.Space[:12]); client.CodeOf(err) != client.CodeAmbiguous {
+		t.Errorf("the short ID of news means %+v, %v", found, err)
+	}
+}
