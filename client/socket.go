@@ -31,7 +31,11 @@ func DefaultHome() (string, error) {
 }
 
 func dataDir() (string, error) {
-	if runtime.GOOS == "windows" || runtime.GOOS == "darwin" {
+	switch runtime.GOOS {
+	case "windows":
+		// This is %LocalAppData%. A domain copies %AppData%, keys and all, to its server and to other machines.
+		return os.UserCacheDir()
+	case "darwin":
 		return os.UserConfigDir()
 	}
 	if dir := os.Getenv("XDG_DATA_HOME"); filepath.IsAbs(dir) {
