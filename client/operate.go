@@ -16,7 +16,7 @@ const (
 	Comparing SyncState = "comparing"
 	Behind    SyncState = "behind"
 	Offline   SyncState = "offline"
-	// Standby is the state only of a host: one that is not needed now, and not known to be down.
+	// Standby is a host that is not needed now and not known to be down, or a device that uses another host.
 	Standby SyncState = "standby"
 )
 

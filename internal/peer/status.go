@@ -128,7 +128,7 @@ func (p *Peer) peerState(space replicate.SyncState, other replicate.PeerStatus) 
 	switch {
 	case other.Connected && other.InSync:
 		return client.InSync
-	case other.Host && space == replicate.Synced && p.role != mesh.RoleCommunity && (other.Connected || !unanswered):
+	case other.Standby, other.Host && space == replicate.Synced && p.role != mesh.RoleCommunity && (other.Connected || !unanswered):
 		return client.Standby
 	case !other.Connected:
 		return client.Offline

@@ -39,7 +39,9 @@ type PeerStatus struct {
 	// Connected is set if it answers, and Ready if it has caught up.
 	Connected, Ready, InSync bool
 	Declined, NoRoom         bool
-	LastSync                 time.Time
+	// Standby is set if the two exchange records, and content goes another way.
+	Standby  bool
+	LastSync time.Time
 }
 
 // SpaceStatus is how one space stands.
@@ -146,7 +148,7 @@ func (s *space) peers() []PeerStatus {
 		if c.membership == authority.Member && c.records.heard && c.link.well() {
 			add(PeerStatus{Device: c.link.peer, Host: c.host, Connected: true, Ready: c.theirs&protocol.Ready != 0,
 				InSync: c.inSync(), Declined: c.theirs&protocol.Declined != 0, NoRoom: c.theirs&protocol.NoRoom != 0,
-				LastSync: c.lastSync})
+				Standby: c.mode != protocol.Full, LastSync: c.lastSync})
 		}
 	}
 	return list
