@@ -81,7 +81,7 @@ func playSchedule(t *testing.T, seed uint64) []byte {
 		p.disk.SetCapacity(-1)
 		p.settle()
 	}
-	w.run(time.Second) // A store that was full tries its disk again once a second.
+	w.run(time.Second) // A store that was full takes writes again within a second.
 	r.converge(59 * time.Second)
 	// The space must still work.
 	last := r.write(r.owner, r.root, "last")

@@ -119,7 +119,8 @@ func (n *Node) Commit() {
 			n.cfg.Log.Error("the store cannot write", "error", err)
 		}
 		d.err = fmt.Errorf("%w: %w", ErrNoRoom, err)
-		d.lazyAt = n.now.Add(retryEvery)
+		d.lazyAt = n.now.Add(diskRetry)
+		n.wakeAt(d.lazyAt)
 		for _, owed := range d.owed {
 			owed.to.space.refuse()
 		}

@@ -135,6 +135,8 @@ const (
 	compareTimeout = 5 * time.Second
 	// compareEvery repeats the comparison of a scope that has changed.
 	compareEvery = 30 * time.Second
+	// diskRetry paces commits while they fail. With the fsync itself, writing resumes within a second of there being room.
+	diskRetry = 500 * time.Millisecond
 	// retryEvery paces whatever is asked again until it is answered.
 	retryEvery = time.Second
 	maxRetry   = 8 * time.Second
