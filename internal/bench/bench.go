@@ -149,15 +149,3 @@ func inSync(ctx context.Context, p *cluster.Peer) error {
 		return nil
 	})
 }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d <= 0 {
-		return ctx.Err()
-	}
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
-}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/await"
 	"harborline/internal/cluster"
 )
 
@@ -132,7 +133,7 @@ func (s synced) fill(ctx context.Context, space string, files int) error {
 func (r run) saves(ctx context.Context, author, reader synced, name func(i int) string) (Latency, error) {
 	data, times := newSource(r.Seed, "saved content", 0), make([]time.Duration, r.Saves)
 	for i := range times {
-		if err := sleep(ctx, savePause); err != nil {
+		if err := await.Sleep(ctx, savePause); err != nil {
 			return Latency{}, err
 		}
 		file, content, start := name(i), data.bytes(editSize), time.Now()
@@ -145,7 +146,7 @@ func (r run) saves(ctx context.Context, author, reader synced, name func(i int) 
 				break
 			} else if time.Since(start) > patience {
 				return Latency{}, fmt.Errorf("a save of %s never arrived", file)
-			} else if err := sleep(ctx, lookEvery); err != nil {
+			} else if err := await.Sleep(ctx, lookEvery); err != nil {
 				return Latency{}, err
 			}
 		}

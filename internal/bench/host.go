@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/cluster"
 	"harborline/internal/identity"
 	"harborline/internal/item"
@@ -118,7 +119,7 @@ func (r run) fullHost(ctx context.Context, part *Part) error {
 }
 
 func (r run) addResting(ctx context.Context, part *Part, name string, p *cluster.Peer) error {
-	if err := sleep(ctx, r.Idle); err != nil {
+	if err := await.Sleep(ctx, r.Idle); err != nil {
 		return err
 	}
 	mb, err := residentMB(ctx, p.PID)

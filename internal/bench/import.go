@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline/client"
+	"harborline/internal/await"
 	"harborline/internal/cluster"
 )
 
@@ -63,7 +64,7 @@ func (r run) largeImport(ctx context.Context, part *Part) error {
 	})
 	var writes []*write
 	draw := newSource(r.Seed, "edits", 0)
-	for at := time.Duration(0); sleep(importing, time.Until(start.Add(at))) == nil; at += gap(draw, editsPerSecond) {
+	for at := time.Duration(0); await.Sleep(importing, time.Until(start.Add(at))) == nil; at += gap(draw, editsPerSecond) {
 		blob := draw.bytes(editSize)
 		w := &write{at: at, space: s, author: s.members[draw.IntN(len(s.members))], resource: s.documents[draw.zipf(len(s.documents))], sum: sha256.Sum256(blob)}
 		writes = append(writes, w)

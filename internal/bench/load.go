@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline/client"
+	"harborline/internal/await"
 	"harborline/internal/cluster"
 )
 
@@ -78,7 +79,7 @@ func (r run) load(ctx context.Context) (*LoadReport, error) {
 	for i, w := range writes {
 		blob := newSource(r.Seed, "write", i).blob()
 		w.sum = sha256.Sum256(blob)
-		if sleep(running, time.Until(start.Add(w.at))) != nil {
+		if await.Sleep(running, time.Until(start.Add(w.at))) != nil {
 			break
 		}
 		group.Go(func() error { return w.commit(running, blob) })
@@ -171,7 +172,7 @@ func (r run) comeAndGo(ctx context.Context, start time.Time, spaces []*space, in
 	for at := gap(draw, rate); at < r.Duration; at += gap(draw, rate) {
 		s := spaces[draw.IntN(len(spaces))]
 		owner := s.members[0].Client
-		if err := sleep(ctx, time.Until(start.Add(at))); err != nil {
+		if err := await.Sleep(ctx, time.Until(start.Add(at))); err != nil {
 			return err
 		}
 		from := time.Now()
@@ -179,7 +180,7 @@ func (r run) comeAndGo(ctx context.Context, start time.Time, spaces []*space, in
 			return fmt.Errorf("a grant: %w", err)
 		}
 		at = min(at+gap(draw, rate), r.Duration)
-		if err := sleep(ctx, time.Until(start.Add(at))); err != nil {
+		if err := await.Sleep(ctx, time.Until(start.Add(at))); err != nil {
 			return err
 		}
 		done, err := owner.Revoke(ctx, client.RevokeRequest{Who: guest.Person, Scope: s.id})

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline/client"
+	"harborline/internal/await"
 	"harborline/internal/cluster"
 )
 
@@ -194,7 +195,7 @@ func (p *pair) checkDurable(ctx context.Context, c *cluster.Cluster) error {
 
 // restingMemory lets the reader idle, and returns its resident memory in MB.
 func (p *pair) restingMemory(ctx context.Context) (float64, error) {
-	if err := sleep(ctx, p.Idle); err != nil {
+	if err := await.Sleep(ctx, p.Idle); err != nil {
 		return 0, err
 	}
 	return residentMB(ctx, p.reader.PID)
@@ -232,7 +233,7 @@ func (p *pair) edits(ctx context.Context) (Latency, error) {
 		if !bytes.Equal(got, content) {
 			return Latency{}, fmt.Errorf("edit %d arrived with the wrong content", i)
 		}
-		if err := sleep(ctx, editPause); err != nil {
+		if err := await.Sleep(ctx, editPause); err != nil {
 			return Latency{}, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline/client"
+	"harborline/internal/await"
 	"harborline/internal/cluster"
 	"harborline/internal/gate"
 	"harborline/internal/home"
@@ -41,7 +42,7 @@ func (r run) reconnects(ctx context.Context, part *Part) error {
 		if err := inSync(ctx, device); err != nil {
 			return err
 		}
-		if err := sleep(ctx, r.Idle); err != nil {
+		if err := await.Sleep(ctx, r.Idle); err != nil {
 			return err
 		}
 		bytes, err := restartTraffic(ctx, device)
@@ -111,7 +112,7 @@ func restartTraffic(ctx context.Context, device *cluster.Peer) (uint64, error) {
 	if err := inSync(ctx, device); err != nil {
 		return 0, err
 	}
-	if err := sleep(ctx, settle); err != nil {
+	if err := await.Sleep(ctx, settle); err != nil {
 		return 0, err
 	}
 	status, err := device.Client.Status(ctx)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/cluster"
 	"harborline/internal/replicate"
 	"harborline/internal/vault"
@@ -134,7 +135,7 @@ func (x *relayRun) write(ctx context.Context, writer *member, in vault.Scope, fi
 		for j := range chunks {
 			chunks[j].Data = x.blob(i, j)
 		}
-		if err := sleep(ctx, time.Until(x.due(i))); err != nil {
+		if err := await.Sleep(ctx, time.Until(x.due(i))); err != nil {
 			return err
 		}
 		if last, err = writer.vault.Commit(ctx, in, vault.Write{Path: strconv.Itoa(i), New: true}, chunks); err != nil {
