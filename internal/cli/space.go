@@ -37,7 +37,7 @@ func (s spaceCreateCmd) Run(ctx context.Context, e *env, c *client.Client) error
 	if err != nil {
 		return err
 	}
-	if hosts, err := c.Hosts(ctx, space.Space); err == nil && len(hosts) == 0 && !s.NoHosts {
+	if len(space.Hosts) == 0 && !s.NoHosts {
 		e.note("No host was found, so a write is saved only once another member is online. `harborline status` shows what this peer knows of the network.")
 	}
 	return e.result(space, func() { e.say("Created the space %s (%s).", space.Name, short(space.Space)) })
