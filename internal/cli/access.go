@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"harborline/client"
-	"harborline/internal/identity"
 )
 
 type grantCmd struct {
@@ -23,11 +22,6 @@ func (g grantCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	who, err := e.pasted(g.Who)
 	if err != nil {
 		return err
-	}
-	// Only a community peer's card has an address, and a key cannot be taken back.
-	if card, err := identity.ParseCard(who); err == nil && card.Address != "" && g.Level != client.Hold {
-		return client.Errorf(client.CodeInvalid, "that is a community peer's card, and %s access would let its operator read every document", g.Level).
-			WithHint("to make it a host, run `harborline host add SPACE CARD`; if you do mean this, add it as a contact and grant by name")
 	}
 	req := client.GrantRequest{Who: who, Scope: g.Scope, Level: g.Level, CanShare: g.CanShare, Via: g.Via, Quiet: g.Quiet}
 	if g.Group {

@@ -27,6 +27,11 @@ func (p *Peer) Grant(ctx context.Context, req client.GrantRequest) (client.Grant
 			return client.Granted{}, err
 		}
 	}
+	// Only a community peer's card has an address, and a key cannot be taken back.
+	if card, err := identity.ParseCard(req.Who); err == nil && card.Address != "" && terms.Level != authority.Hold {
+		return client.Granted{}, client.Errorf(client.CodeInvalid, "that is a community peer's card, and %s access would let its operator read every document", req.Level).
+			WithHint("to make it a host, run `harborline host add SPACE CARD`; if you do mean this, add it as a contact and grant by name")
+	}
 	out := client.Granted{Space: scope.Space.String(), Scope: scope.ID.String()}
 	var grant authority.RecordID
 	switch {
