@@ -122,7 +122,7 @@ func (c *channel) attach(s *space) {
 func (c *channel) close() {
 	if !c.greeting {
 		c.link.closing = append(c.link.closing, c.number)
-		c.link.pumpNow.raise()
+		c.link.pumpNow.Ring()
 	}
 	c.detach()
 }

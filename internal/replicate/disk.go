@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/store"
 )
 
@@ -23,7 +24,7 @@ type disk struct {
 	owed      []owedReceipt
 	erasures  []erasure
 
-	commitNow signal
+	commitNow await.Bell
 	lazyAt    time.Time
 }
 
@@ -77,7 +78,7 @@ func (n *Node) storeRecord(r *authority.Record) store.Ref {
 	return 0
 }
 
-func (n *Node) wantSync() { n.disk.commitNow.raise() }
+func (n *Node) wantSync() { n.disk.commitNow.Ring() }
 
 // syncWithin asks for a commit, unless one comes in time for another reason.
 func (n *Node) syncWithin(wait time.Duration) {
@@ -98,7 +99,7 @@ func (n *Node) tickDisk() {
 
 // CommitWanted reports, once, whether anything has asked for a Commit. It is for
 // a caller that drives the node itself.
-func (n *Node) CommitWanted() bool { return n.disk.commitNow.take() }
+func (n *Node) CommitWanted() bool { return n.disk.commitNow.Take() }
 
 // Commit makes everything so far durable, and sends the receipts that waited for
 // it. Only one goroutine may call it.

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/identity"
 	"harborline/internal/item"
 )
@@ -49,7 +50,7 @@ type Event struct {
 type eventQueue struct {
 	list  []Event
 	bytes int
-	ready signal
+	ready await.Bell
 }
 
 func (e *Event) size() int {
@@ -65,7 +66,7 @@ func (n *Node) emit(e Event) {
 	}
 	n.events.list = append(n.events.list, e)
 	n.events.bytes += e.size()
-	n.events.ready.raise()
+	n.events.ready.Ring()
 }
 
 // Dispatch hands the waiting events to the observer, and reports whether there

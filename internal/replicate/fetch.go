@@ -177,7 +177,7 @@ func (l *Link) prepareFetch(m *protocol.Fetch) func() error {
 			l.send(&protocol.Absent{Request: m.Request})
 		} else {
 			l.answers = append(l.answers, *found)
-			l.pumpNow.raise()
+			l.pumpNow.Ring()
 		}
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/gate"
 	"harborline/internal/identity"
 	"harborline/internal/protocol"
@@ -39,7 +40,7 @@ type Link struct {
 	ready       []*channel
 	heldBytes   int
 	parkedBytes int
-	pumpNow     signal
+	pumpNow     await.Bell
 	// flushAt is set while unhurried messages wait.
 	flushAt time.Time
 
@@ -63,7 +64,7 @@ type Link struct {
 func (n *Node) Attach(t gate.Transport, dialed bool) *Link {
 	n.lock()
 	defer n.unlock()
-	l := &Link{n: n, port: gate.NewPort(t), peer: t.Peer(), dialed: dialed, pumpNow: newSignal(),
+	l := &Link{n: n, port: gate.NewPort(t), peer: t.Peer(), dialed: dialed, pumpNow: await.NewBell(),
 		since: n.now, usedAt: n.now, sentAt: n.now, heardAt: n.now, wellSince: n.now, patience: 1 - n.jitter.Float64()/2}
 	n.links = append(n.links, l)
 	if dialed {
@@ -90,7 +91,7 @@ func (l *Link) detach() {
 	n := l.n
 	l.closed = true
 	l.port.Close()
-	l.pumpNow.raise()
+	l.pumpNow.Ring()
 	n.links = remove(n.links, l)
 	for _, c := range l.sortedChannels() {
 		c.detach()
@@ -124,7 +125,7 @@ func (l *Link) send(m protocol.Message) {
 		return
 	}
 	l.control = append(l.control, m)
-	l.pumpNow.raise()
+	l.pumpNow.Ring()
 }
 
 // sendSoon lets what is queued wait for other traffic to go with, but not for long.

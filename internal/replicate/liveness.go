@@ -100,7 +100,7 @@ func (n *Node) tickLinks() {
 		}
 		if n.reached(l.flushAt) {
 			l.flushAt = time.Time{}
-			l.pumpNow.raise()
+			l.pumpNow.Ring()
 		}
 		if n.reached(l.pongBy) && !l.stalled && l.streaming() {
 			l.pongBy = n.now.Add(routinePingWait)

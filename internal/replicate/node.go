@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/gate"
 	"harborline/internal/identity"
 	"harborline/internal/store"
@@ -124,7 +125,7 @@ func Open(cfg Config) (*Node, error) {
 		remotes: map[identity.DeviceID]*remote{},
 		awaited: map[*entry]*broadcast{},
 	}
-	n.disk.commitNow, n.events.ready = newSignal(), newSignal()
+	n.disk.commitNow, n.events.ready = await.NewBell(), await.NewBell()
 	if err := n.replay(); err != nil {
 		return nil, fmt.Errorf("reading the store: %w", err)
 	}

@@ -176,7 +176,7 @@ func (l *Link) prepareReadPublic(m *protocol.ReadPublic) func() error {
 			l.send(&protocol.Absent{Request: m.Request})
 		} else {
 			l.public = found
-			l.pumpNow.raise()
+			l.pumpNow.Ring()
 		}
 		return nil
 	}

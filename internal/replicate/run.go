@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"harborline/internal/await"
 	"harborline/internal/gate"
 	"harborline/internal/protocol"
 )
@@ -17,11 +18,11 @@ import (
 // connection and makes everything durable. The store stays open.
 func (n *Node) Run(ctx context.Context) {
 	var group sync.WaitGroup
-	onSignal := func(s signal, step func()) {
+	onRing := func(bell await.Bell, step func()) {
 		group.Go(func() {
 			for {
 				select {
-				case <-s:
+				case <-bell:
 					step()
 				case <-ctx.Done():
 					return
@@ -29,12 +30,12 @@ func (n *Node) Run(ctx context.Context) {
 			}
 		})
 	}
-	onSignal(n.disk.commitNow, func() {
+	onRing(n.disk.commitNow, func() {
 		next := time.Now().Add(commitGap)
 		n.Commit()
 		time.Sleep(time.Until(next))
 	})
-	onSignal(n.events.ready, func() { n.Dispatch() })
+	onRing(n.events.ready, func() { n.Dispatch() })
 
 	var sweeping sync.Mutex
 	timer := time.NewTimer(0)
@@ -107,7 +108,7 @@ func (l *Link) run() {
 	})
 	err := l.readAll(ctx)
 	l.Close()
-	l.pumpNow.raise()
+	l.pumpNow.Ring()
 	writer.Wait()
 	if !errors.Is(err, io.EOF) {
 		l.n.cfg.Log.Debug("a connection ended", "error", err)

@@ -2,27 +2,6 @@ package replicate
 
 import "context"
 
-// signal wakes one goroutine. Raising it never blocks.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-func (s signal) take() bool {
-	select {
-	case <-s:
-		return true
-	default:
-		return false
-	}
-}
-
 // broadcast wakes every goroutine that waits. The node's lock guards it.
 type broadcast struct{ ch chan struct{} }
 
