@@ -76,3 +76,15 @@ One 100-machine run moved far more data in set-up than the one before. The first
 different bytes, because a store draws a salt for each new segment. That hole was real and is closed, but the cause was
 elsewhere: two machines were still running the previous run, with the same keys and addresses, and its peers had passed
 their writes to the new ones. The run was stopped and not counted.
+
+## On 1,000 machines
+
+The first run passed every check, so nothing was changed for it. The hosts' machines were given a second core, because on 100
+one-core machines the busiest reached 100% as the partition healed. Whether one core would have done was not tried.
+
+Still open:
+
+- Steady p99 is 43 ms saved and 226 ms delivered, against targets of 26 and 52. For the first 50 s the delivered p99 sat at about
+  230 ms, and later at 90 to 160. That suggests one 200 ms timer, such as TCP's least retransmission timeout. It was not traced.
+- Single hosts received 110 to 220 MB/s for tens of seconds. The likely cause is a newly added host being sent the same
+  content by many peers. Only the records were made to come once.
