@@ -48,9 +48,12 @@ func startProxy(t *testing.T, routes map[string]string) *socksProxy {
 func (s *socksProxy) serve(conn net.Conn) {
 	defer conn.Close()
 	in := bufio.NewReader(conn)
+	var broken error
 	read := func(n int) []byte {
 		b := make([]byte, n)
-		_, _ = io.ReadFull(in, b) // zeros name no route
+		if broken == nil {
+			_, broken = io.ReadFull(in, b)
+		}
 		return b
 	}
 	read(int(read(2)[1]))
@@ -62,6 +65,9 @@ func (s *socksProxy) serve(conn net.Conn) {
 		host = net.IP(read(4)).String()
 	}
 	port := read(2)
+	if broken != nil { // the client left before it asked for anything
+		return
+	}
 	target := net.JoinHostPort(host, strconv.Itoa(int(port[0])<<8|int(port[1])))
 	s.mu.Lock()
 	s.asked = append(s.asked, target)

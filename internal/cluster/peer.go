@@ -83,7 +83,7 @@ func (p *Peer) prepare(ctx context.Context) error {
 	address, err := os.ReadFile(file)
 	if errors.Is(err, os.ErrNotExist) {
 		var free string
-		if free, err = freeAddress(); err == nil {
+		if free, err = FreeAddress(); err == nil {
 			address = []byte(free)
 			err = os.WriteFile(file, address, 0o600)
 		}

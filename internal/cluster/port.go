@@ -15,8 +15,8 @@ var (
 	portsTaken atomic.Int64
 )
 
-// freeAddress returns a loopback address on which nothing listens.
-func freeAddress() (string, error) {
+// FreeAddress returns a loopback address on which nothing listens.
+func FreeAddress() (string, error) {
 	var err error
 	for range lastPort - firstPort {
 		port := firstPort + (portOffset+portsTaken.Add(1))%(lastPort-firstPort)
