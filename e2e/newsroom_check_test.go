@@ -68,6 +68,9 @@ func (n *newsroom) check() {
 			promise{"saved-writes-stay", n.savedWritesStay}, promise{"exact-holdings", n.exactHoldings},
 			promise{"one-invitation-one-person", n.invitationsAdmitOne}, promise{"readers-get-the-last-edition", n.lastEditionIsServed})
 	})
+	if n.t.Failed() {
+		n.keep("histories.txt", n.histories())
+	}
 	if err := judge(promise{"nothing-to-outsiders", n.nothingReachesOutsiders}, promise{"intact-reads", n.readsAreIntact},
 		promise{"only-public-bytes", n.onlyPublicBytes}, promise{"no-plaintext-at-rest", n.homesKeepNoSecret}); err != nil {
 		n.t.Error(err)

@@ -16,6 +16,9 @@ import (
 // wordPattern matches the words of which all private text and file names are made.
 var wordPattern = regexp.MustCompile(`hush[0-9]{6}x`)
 
+// clock is how evidence shows a time.
+const clock = "04:05.000"
+
 // kind says what an exchange was for, and so which promises it bears on.
 type kind string
 
@@ -51,7 +54,6 @@ type exchange struct {
 func (e *exchange) ok() bool { return e.got.code == 0 }
 
 func (e *exchange) String() string {
-	const clock = "04:05.000"
 	return fmt.Sprintf("%s-%s %s %s %s sent %.80q got %d %s %.200q %.200q", e.start.Format(clock), e.end.Format(clock),
 		e.who.Name, e.kind, e.target, e.sent, e.got.code, e.written.State, e.got.stdout, e.got.stderr)
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -70,8 +71,7 @@ func TestNewsroomUnderFaults(t *testing.T) {
 	t.Logf("seed %d", *newsroomSeed)
 	t.Cleanup(func() {
 		if t.Failed() {
-			must(t, os.WriteFile(filepath.Join(t.ArtifactDir(), "record.txt"), []byte(n.String()), 0o600))
-			t.Log("go test -artifacts keeps the record of every exchange")
+			n.keep("record.txt", n.String())
 		}
 	})
 
@@ -96,6 +96,27 @@ func TestNewsroomUnderFaults(t *testing.T) {
 	n.healed.Store(true)
 	working.Wait()
 	n.check()
+}
+
+// keep writes evidence of a failure, which go test -artifacts leaves in place.
+func (n *newsroom) keep(name, text string) {
+	must(n.t, os.WriteFile(filepath.Join(n.t.ArtifactDir(), name), []byte(text), 0o600))
+}
+
+// histories lists every version of the documents that several people write.
+func (n *newsroom) histories() string {
+	var text strings.Builder
+	for _, scope := range []string{paper, inquiry} {
+		for _, path := range []string{typedDoc, mixedDoc, logFile} {
+			doc := client.Doc{Scope: scope, Path: path}
+			versions, _ := n.editor.Client.Log(n.t.Context(), doc) // as much as can be had
+			for _, v := range slices.Backward(versions) {
+				content, _ := n.editor.Client.ReadAll(n.t.Context(), doc, v.Version)
+				fmt.Fprintf(&text, "%s:%s %s %s %.8s %.8s %q\n", scope, path, v.Time.Format(clock), v.AuthorName, v.Version, v.Parents, content)
+			}
+		}
+	}
+	return text.String()
 }
 
 func between(random *rand.Rand, least, most time.Duration) time.Duration {
