@@ -69,8 +69,10 @@ func (d *disk) syncOne(name string) error {
 // flush makes durable every change to the folder so far, and the staged
 // downloads if there are any. Only then may the index speak of those changes:
 // if it did sooner, a power failure could undo one and leave what looks like an
-// edit or a deletion.
+// edit or a deletion. The versions that were staged become durable too, since
+// a file whose version a crash took from the store would also look like an edit.
 func (f *folder) flush(staged unsynced) error {
+	downloading := len(staged) > 0
 	if staged == nil {
 		staged = unsynced{}
 	}
@@ -81,10 +83,10 @@ func (f *folder) flush(staged unsynced) error {
 		return err
 	}
 	clear(f.unsynced)
-	if !f.index.dirty() {
+	if !downloading && !f.index.dirty() {
 		return nil
 	}
-	if err := f.Node.Sync(f.ctx); err != nil {
+	if err := f.Node.Sync(f.ctx); err != nil || !f.index.dirty() {
 		return err
 	}
 	return f.index.commit()

@@ -222,6 +222,20 @@ func TestAPowerFailureAfterDownloadsUploadsNothing(t *testing.T) {
 	}
 }
 
+func TestAnEditOfADownloadThatACrashLeftUnrecordedBuildsOnIt(t *testing.T) {
+	_, ann, bob := pair(t, files{"story.md": "One.\n\nEnd.\n"})
+	bob.Stop()
+	ann.save(files{"story.md": "One. Two.\n\nEnd.\n"})
+	settle(files{"story.md": "One. Two.\n\nEnd.\n"}, ann)
+	ann.save(files{"story.md": "One. Two. Three.\n\nEnd.\n"})
+	settle(files{"story.md": "One. Two. Three.\n\nEnd.\n"}, ann)
+
+	// Bob's file had become Ann's second version, though his index has the first.
+	bob.save(files{"story.md": "One. Two.\n\nEnd.\nBob's line.\n"})
+	bob.Start()
+	settle(files{"story.md": "One. Two. Three.\n\nEnd.\nBob's line.\n"}, bob, ann)
+}
+
 func TestAWipedStoreLosesNothing(t *testing.T) {
 	n, ann, bob := pair(t, files{"kept": "1", "edited.txt": "1\n2\n3\n", "deleted": "3"})
 	n.host.Stop()

@@ -80,11 +80,15 @@ type view struct {
 	queued        set[item.ResourceID]
 	stuck, unread map[item.ResourceID]error
 	conflicts     map[item.ResourceID]*conflict
+	// inherited are the documents whose records are from before the view, and so may be behind their files.
+	inherited set[item.ResourceID]
 	// written are the documents that this pass has changed.
 	written []item.ResourceID
 	// caughtUp is set once the scope's documents are here, or seem not to be
-	// coming. Until then a file without a record may be one of them.
+	// coming. Until then a file may be one of them if it has no record, or
+	// changed before the view was opened: a crash can come between a download and its record.
 	caughtUp bool
+	opened   time.Time
 	lastNews time.Time
 
 	// transfer is the large file in hand. staged is a large download that
@@ -241,7 +245,7 @@ func (f *folder) emptyView() *view {
 	return &view{
 		changes: map[key]*change{}, missing: map[key]time.Time{}, skipped: map[key]skipped{}, allowed: set[key]{},
 		catalog: newCatalog(f.Naming), queued: set[item.ResourceID]{}, conflicts: map[item.ResourceID]*conflict{},
-		stuck: map[item.ResourceID]error{}, unread: map[item.ResourceID]error{}, lastNews: time.Now(),
+		stuck: map[item.ResourceID]error{}, unread: map[item.ResourceID]error{}, opened: time.Now(), lastNews: time.Now(),
 	}
 }
 
@@ -252,7 +256,9 @@ func (f *folder) openView(m *mail) {
 	for _, doc := range f.Node.Documents(f.scope.Space, f.scope.ID) {
 		m.tell(doc.Resource)
 	}
+	f.inherited = set[item.ResourceID]{}
 	for resource := range f.index.byResource {
+		f.inherited.add(resource)
 		m.tell(resource)
 	}
 }

@@ -29,6 +29,8 @@ const (
 	maxBases, maxBaseDepth = 4, 3
 	// maxCandidates is how many versions a changed file is compared with.
 	maxCandidates = 64
+	// maxBaseSearch is how many bytes are compared to find what a text was made from, after a restart.
+	maxBaseSearch = 32 << 20
 	// maxDeparted is how many deleted files are recognised in other folders.
 	maxDeparted = 50_000
 	// spareRoom is what a large download leaves free on its drive, for the store and the user's saves.

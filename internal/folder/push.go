@@ -2,6 +2,7 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -29,6 +30,8 @@ type upload struct {
 	// was is the file's record, under this name or the one that it had before.
 	was     *record
 	renamed bool
+	// madeFrom is set if the file builds on a later version than its record's.
+	madeFrom item.ID
 	// rival is a document that has the name of a new file.
 	rival *listed
 	// resource and version are what the file turns out to be, and wrote is set if that is new.
@@ -94,7 +97,7 @@ func (f *folder) dueUploads() (batch []*upload) {
 	now, ready := time.Now(), false
 	for k, c := range f.changes {
 		switch was := f.index.at(k); {
-		case c.err != nil || was == nil && !f.caughtUp:
+		case c.err != nil || !f.caughtUp && (was == nil || c.stamp.Modified < f.opened.UnixNano()):
 		case c.due.After(now):
 			f.wakeAt(c.due)
 		case isLarge(c.stamp.Size) && f.transfer != nil:
@@ -131,7 +134,7 @@ func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
 	}
 	switch {
 	case u.was != nil:
-		if w.Resource, w.Parents = u.was.Resource, []item.ID{u.was.Version}; u.renamed {
+		if w.Resource, w.Parents = u.was.Resource, []item.ID{cmp.Or(u.madeFrom, u.was.Version)}; u.renamed {
 			w.Path = u.name
 		}
 	case u.rival != nil:
@@ -215,6 +218,9 @@ func (f *folder) pushed(u *upload) {
 
 // track puts a file's record in the index, with its anchor brought up to date.
 func (f *folder) track(r record) {
+	if old := f.index.byResource[r.Resource]; old == nil || old.Version != r.Version {
+		delete(f.inherited, r.Resource)
+	}
 	if f.isSaved(r.Version) {
 		r.Anchor = r.Version
 	}

@@ -1,12 +1,14 @@
 package folder
 
 import (
+	"bytes"
 	"path"
 	"slices"
 	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/item"
+	"harborline/internal/merge"
 )
 
 // pairRenames gives a new file the record of a missing one that has the same
@@ -78,6 +80,9 @@ func (f *folder) recognise(u *upload) {
 	default:
 		if doc := f.catalog.docs[was.Resource]; doc == nil || doc.forked || doc.version != was.Version {
 			u.resource, u.version = was.Resource, f.findVersion(was.Resource, was.Version, u.snapshot)
+			if !u.isVersion() && f.inherited.has(was.Resource) {
+				u.madeFrom = f.findBase(u)
+			}
 		}
 	}
 }
@@ -98,6 +103,52 @@ func (f *folder) findVersion(resource item.ResourceID, known item.ID, file snaps
 		}
 		if !revision.SetAside && f.hasContent(resource, revision.ID, file.stamp.Size, file.sum) {
 			return revision.ID
+		}
+	}
+	return item.ID{}
+}
+
+// findBase returns the latest version after a file's record whose changes the
+// file has all of, or zero. There is one if a crash came between a download and
+// its record, and the user then edited the text. As a child of the record's
+// version, the file would claim those changes as its own, and a merge could repeat them.
+func (f *folder) findBase(u *upload) item.ID {
+	three := mergerFor(u.name, u.data)
+	if u.data == nil || three == nil || !merge.IsText(u.data) {
+		return item.ID{}
+	}
+	read := func(version item.ID) ([]byte, bool) {
+		entry, err := f.Vault.Stat(f.scope, u.was.Resource, version)
+		if err != nil || entry.Deleted || entry.Size > maxBuffered {
+			return nil, false
+		}
+		var text bytes.Buffer
+		_, err = f.copyVersion(&text, u.was.Resource, version)
+		return text.Bytes(), err == nil
+	}
+	recorded, ok := read(u.was.Version)
+	if !ok {
+		return item.ID{}
+	}
+	var later []item.ID
+	descends := set[item.ID]{u.was.Version: {}}
+	for _, revision := range f.Node.History(f.scope.Space, u.was.Resource) {
+		if !revision.SetAside && slices.ContainsFunc(revision.Parents, descends.has) {
+			descends.add(revision.ID)
+			later = append(later, revision.ID)
+		}
+	}
+	work := 0
+	for _, version := range slices.Backward(later) {
+		text, ok := read(version)
+		if work += len(text) + len(u.data); work > maxBaseSearch {
+			break
+		}
+		if !ok || bytes.Equal(text, recorded) {
+			continue
+		}
+		if merged := three(recorded, text, u.data); merged.Conflicts == 0 && bytes.Equal(merged.Text, u.data) {
+			return version
 		}
 	}
 	return item.ID{}
