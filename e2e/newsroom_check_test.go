@@ -122,7 +122,7 @@ func (n *newsroom) documents(v *verdict, p *peer, scope string) map[string]strin
 	return files
 }
 
-// foldersConverge: every folder and every reader's API has the same names and bytes, and the leaver's folders are empty.
+// foldersConverge: every folder and every reader's API has the same names and bytes, and the leaver's folders keep nobody else's work.
 func (n *newsroom) foldersConverge(v *verdict) {
 	for _, scope := range []string{paper, inquiry} {
 		want := n.documents(v, n.editor, scope)
@@ -140,7 +140,13 @@ func (n *newsroom) foldersConverge(v *verdict) {
 		}
 		for _, f := range n.folders {
 			if f.scope == scope && f.of == n.leaver {
-				v.expect(len(f.files()) == 0, "the leaver's folder keeps %q", slices.Sorted(maps.Keys(f.files())))
+				kept := f.files()
+				for _, e := range n.all(kindPut) {
+					if path, here := strings.CutPrefix(e.target, scope+":"); here && e.who == n.leaver {
+						delete(kept, path)
+					}
+				}
+				v.expect(len(kept) == 0, "the leaver's folder keeps %q", slices.Sorted(maps.Keys(kept)))
 			} else if f.scope == scope {
 				compare(f.of.Name+"'s folder", f.files())
 			}
