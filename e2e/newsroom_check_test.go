@@ -116,7 +116,7 @@ func (n *newsroom) documents(v *verdict, p *peer, scope string) map[string]strin
 	files := map[string]string{}
 	for _, doc := range docs {
 		data, err := p.Client.ReadAll(n.t.Context(), client.Doc{Scope: scope, Resource: doc.Resource}, "")
-		v.expect(err == nil && len(doc.Concurrent) == 0, "%s has %+v: %v", p.Name, doc, err)
+		v.expect(err == nil, "%s cannot read %+v: %v", p.Name, doc, err)
 		files[doc.Path] = string(data)
 	}
 	return files

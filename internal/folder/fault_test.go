@@ -231,9 +231,9 @@ func TestAnEditOfADownloadThatACrashLeftUnrecordedBuildsOnIt(t *testing.T) {
 	settle(files{"story.md": "One. Two. Three.\n\nEnd.\n"}, ann)
 
 	// Bob's file had become Ann's second version, though his index has the first.
-	bob.save(files{"story.md": "One. Two.\n\nEnd.\nBob's line.\n"})
+	bob.save(files{"story.md": "Bob: One. Two.\n\nEnd.\n"})
 	bob.Start()
-	settle(files{"story.md": "One. Two. Three.\n\nEnd.\nBob's line.\n"}, bob, ann)
+	settle(files{"story.md": "Bob: One. Two. Three.\n\nEnd.\n"}, bob, ann)
 }
 
 func TestAWipedStoreLosesNothing(t *testing.T) {

@@ -109,12 +109,11 @@ func (f *folder) findVersion(resource item.ResourceID, known item.ID, file snaps
 }
 
 // findBase returns the latest version after a file's record whose changes the
-// file has all of, or zero. There is one if a crash came between a download and
+// file has all of, or zero. There is one if a crash came between a transfer and
 // its record, and the user then edited the text. As a child of the record's
 // version, the file would claim those changes as its own, and a merge could repeat them.
 func (f *folder) findBase(u *upload) item.ID {
-	three := mergerFor(u.name, u.data)
-	if u.data == nil || three == nil || !merge.IsText(u.data) {
+	if u.data == nil || mergerFor(u.name, u.data) == nil || !merge.IsText(u.data) {
 		return item.ID{}
 	}
 	read := func(version item.ID) ([]byte, bool) {
@@ -144,10 +143,7 @@ func (f *folder) findBase(u *upload) item.ID {
 		if work += len(text) + len(u.data); work > maxBaseSearch {
 			break
 		}
-		if !ok || bytes.Equal(text, recorded) {
-			continue
-		}
-		if merged := three(recorded, text, u.data); merged.Conflicts == 0 && bytes.Equal(merged.Text, u.data) {
+		if ok && !bytes.Equal(text, recorded) && merge.Between(recorded, text, u.data) {
 			return version
 		}
 	}
