@@ -127,7 +127,9 @@ func TestAFileMovedToAWiderAudienceWaitsForConsent(t *testing.T) {
 	must(ann.CreateSpace(t.Context(), client.SpaceRequest{Name: "private"}))
 	private := ann.beside("private", "private")
 	secrets := files{"moved": "source 1", "copied": "source 2", "offline": "source 3", "late": "source 4"}
+	private.awaitFolder("its first scan", func(f client.Folder) bool { return f.State == client.FolderInSync })
 	private.save(secrets)
+	private.awaitFolder("it to know the secrets", func(f client.Folder) bool { return f.Files == len(secrets) })
 	settle(secrets, private)
 	events := must(ann.Watch(t.Context(), client.WatchOptions{Kinds: []client.EventKind{client.EventHeld}}))
 	defer events.Close()

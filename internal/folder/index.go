@@ -146,11 +146,12 @@ func (x *index) count(r *record, k key, delta int) {
 
 // put adds a record. A document has one file, so its record under another name goes.
 func (x *index) put(r record) {
-	if old := x.byResource[r.Resource]; old != nil && r.Kind == tracked && x.slot(old) != x.slot(&r) {
-		x.forget(old)
-	}
+	old := x.byResource[r.Resource]
 	x.apply(&r)
 	x.pending[x.slot(&r)] = &r
+	if old != nil && r.Kind == tracked && x.slot(old) != x.slot(&r) {
+		x.forget(old) // last, so that another folder always finds one of the two
+	}
 }
 
 func (x *index) forget(r *record) {
@@ -161,8 +162,8 @@ func (x *index) forget(r *record) {
 
 // depart forgets a deleted file, but for enough to recognise it elsewhere.
 func (x *index) depart(r *record) {
-	x.forget(r)
 	x.put(record{Kind: departed, Name: path.Base(r.Name), Sum: r.Sum, Stamp: r.Stamp})
+	x.forget(r) // last, as in put
 }
 
 func (x *index) doubt(r *record) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"harborline/internal/item"
+	"harborline/internal/vault"
 )
 
 // Enough changes to compact the log leave, after reopening, just what was committed.
@@ -43,5 +44,43 @@ func TestTheIndexKeepsWhatWasCommitted(t *testing.T) {
 	}
 	if len(x.byResource) != len(want) || x.dirs["dir"] != len(want) || x.unsaved != unsaved || len(x.garbage) > minGarbage+len(want) {
 		t.Errorf("of %d records: %d by resource, %d counted, %d unsaved, %d superseded", len(want), len(x.byResource), x.dirs["dir"], x.unsaved, len(x.garbage))
+	}
+}
+
+// Another folder may look at any moment, and sends a file that it does not find here.
+func TestAFileIsNeverAbsentWhileItIsRenamedAndDeleted(t *testing.T) {
+	x, err := openIndex(t.TempDir(), loosest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = x.log.Close() }()
+	r := record{Name: "first", Resource: item.ResourceID{1}, Sum: sumOf([]byte("secret"))}
+	x.put(r)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for i := range 20_000 {
+			r.Name = fmt.Sprint(i % 2)
+			x.put(r)
+			x.depart(x.byResource[r.Resource])
+			x.put(r)
+			x.forget(x.all(departed)[0])
+		}
+	}()
+	absences := 0
+	for f := (&folder{index: x}); ; {
+		found := false
+		f.eachForeign(vault.Scope{ID: [32]byte{1}}, func(*record, vault.Scope) { found = true })
+		if !found {
+			absences++
+		}
+		select {
+		case <-done:
+			if absences > 0 {
+				t.Errorf("the file was absent %d times", absences)
+			}
+			return
+		default:
+		}
 	}
 }
