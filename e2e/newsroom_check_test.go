@@ -66,7 +66,7 @@ func (n *newsroom) check() {
 	n.within(func() error {
 		return judge(promise{"folders-converge", n.foldersConverge}, promise{"no-text-lost", n.noTextLost},
 			promise{"saved-writes-stay", n.savedWritesStay}, promise{"exact-holdings", n.exactHoldings},
-			promise{"one-invitation-one-person", n.invitationsAdmitOne}, promise{"readers-get-the-last-edition", n.lastEditionIsServed})
+			promise{"one-invitation-one-person", n.invitationsAdmitOne}, promise{"last-edition", n.lastEditionIsServed})
 	})
 	if n.t.Failed() {
 		n.keep("histories.txt", n.histories())
