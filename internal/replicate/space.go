@@ -62,8 +62,12 @@ func (n *Node) space(id authority.SpaceID) *space {
 	s = &space{n: n, id: id}
 	s.catchUp.since = n.now
 	n.spaces[id], n.order = s, append(n.order, s)
-	for _, l := range n.links {
-		if c := l.unattached[id]; c != nil {
+	for _, l := range slices.Clone(n.links) {
+		switch c := l.unattached[id]; {
+		case c == nil:
+		case c.introduced && !n.cfg.Community:
+			l.detach() // Its records were ignored, and it sends them again only on a new connection.
+		default:
 			c.attach(s)
 		}
 	}
