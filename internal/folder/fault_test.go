@@ -225,10 +225,11 @@ func TestAPowerFailureAfterDownloadsUploadsNothing(t *testing.T) {
 func TestAnEditOfADownloadThatACrashLeftUnrecordedBuildsOnIt(t *testing.T) {
 	_, ann, bob := pair(t, files{"story.md": "One.\n\nEnd.\n"})
 	bob.Stop()
-	ann.save(files{"story.md": "One. Two.\n\nEnd.\n"})
-	settle(files{"story.md": "One. Two.\n\nEnd.\n"}, ann)
-	ann.save(files{"story.md": "One. Two. Three.\n\nEnd.\n"})
-	settle(files{"story.md": "One. Two. Three.\n\nEnd.\n"}, ann)
+	for _, text := range []string{"One. Two.\n\nEnd.\n", "One. Two. Three.\n\nEnd.\n"} {
+		ann.save(files{"story.md": text})
+		ann.AwaitText("news:story.md", text) // A folder is in sync until it has noticed the save.
+		settle(files{"story.md": text}, ann)
+	}
 
 	// Bob's file had become Ann's second version, though his index has the first.
 	bob.save(files{"story.md": "Bob: One. Two.\n\nEnd.\n"})
