@@ -41,4 +41,4 @@ two of three met the 25 ms target, and none of three later runs of the full 60 s
 
 To save time, Syncthing's edits were first sent 50 ms apart, and took 195 ms each. At 100 ms apart they took 141. Pause and latency
 add up to about 250 ms both times, so those runs timed its batching of changes, and would have made Harborline look 70 times faster.
-They were discarded.
+They were discarded. With 300 ms between edits it takes 17 to 18 ms, and the target of a tenth is missed.
