@@ -4,7 +4,6 @@ import (
 	"archive/zip"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/cluster"
 )
 
 func (p *peer) publish(doc string, flags ...string) client.Published {
@@ -162,11 +162,9 @@ func wordFile(t *testing.T, author string) string {
 func TestTheGatewayServesPublicDocumentsAndNothingElse(t *testing.T) {
 	hosts, people := network(t, 1, 1)
 	host, editor := hosts[0], people[0]
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	address, err := cluster.FreeAddress()
 	must(t, err)
-	address := free.Addr().String()
 	stop(host)
-	must(t, free.Close())
 	must(t, host.Start(t.Context(), "--gateway", address))
 	get := func(path string) (*http.Response, string) {
 		resp, err := http.Get("http://" + address + path)

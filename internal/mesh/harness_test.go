@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline/internal/cluster"
 	"harborline/internal/identity"
 	"harborline/internal/wire"
 )
@@ -71,7 +72,7 @@ func newWorld(t testing.TB, hosts int, timing timing) *world {
 
 func (w *world) host(options ...func(*Config)) *peer {
 	p := w.peer(newDevice(), options...)
-	p.config.Role, p.listen = RoleCommunity, "127.0.0.1:0"
+	p.config.Role, p.listen = RoleCommunity, must(cluster.FreeAddress())(w.t) // It may restart on that port.
 	w.hosts = append(w.hosts, p)
 	return p.start()
 }

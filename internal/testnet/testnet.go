@@ -13,6 +13,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/api"
+	"harborline/internal/cluster"
 	"harborline/internal/home"
 	"harborline/internal/peer"
 )
@@ -44,6 +45,11 @@ func New(t testing.TB, opts peer.InitOptions, bootstrap ...*Peer) *Peer {
 		t.Fatal(err)
 	}
 	p := &Peer{Client: client.New(dir), Self: made.Identity, Config: peer.Config{Home: dir, Listen: "127.0.0.1:0"}, t: t}
+	if opts.Community { // It must get the same port back after a restart.
+		if p.Config.Listen, err = cluster.FreeAddress(); err != nil {
+			t.Fatal(err)
+		}
+	}
 	for _, other := range bootstrap {
 		p.Config.Peers = append(p.Config.Peers, other.Self.Card)
 	}
