@@ -40,3 +40,9 @@ connection's batch in flight: if the batch is now forbidden, it closes the conne
 
 - That fsyncs were nearly free at 0.4 ms. The test disk does about 13,000 a second in all, and beyond that takes
   hundreds of milliseconds. Commits are now at least 3 ms apart, and a mere receiver syncs every 10 to 20 s.
+
+## What split.json found
+
+Seed 4 at 40 ms failed `exact-holdings` once, because a newly placed host never adopted the large space
+([scale.md](scale.md)), and `no-centre` once, because a partition was noticed too slowly
+([small-messages.md](small-messages.md)). The simulation had neither a graph that large nor a device with that many connections.
