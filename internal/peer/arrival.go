@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/mesh"
 	"harborline/internal/vault"
 )
@@ -35,10 +36,8 @@ func (p *Peer) findingSpaces() bool {
 
 func (p *Peer) waitWhile(ctx context.Context, waiting func() bool) {
 	for waiting() {
-		select {
-		case <-ctx.Done():
+		if await.Sleep(ctx, arrivalPoll) != nil {
 			return
-		case <-time.After(arrivalPoll):
 		}
 	}
 }
