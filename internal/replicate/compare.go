@@ -223,7 +223,7 @@ func (c *channel) onCompared(m *protocol.Compared) {
 	}
 	v.settled = true
 	if s.n.disk.unsynced > 0 {
-		s.n.wantSync()
+		s.n.syncWithin(unhurried, s.n.disk.last)
 	}
 	c.noteSync()
 }

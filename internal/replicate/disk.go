@@ -14,6 +14,8 @@ import (
 // disk tracks what the store has made durable, and who is waiting for it.
 type disk struct {
 	last, durable store.Ref
+	// wanted is how far a prompt commit has been asked for.
+	wanted store.Ref
 	// lastCut and lastRepair are the latest entries of those sorts.
 	lastCut, lastRepair store.Ref
 	unsynced            int // bytes
@@ -78,12 +80,19 @@ func (n *Node) storeRecord(r *authority.Record) store.Ref {
 	return 0
 }
 
-func (n *Node) wantSync() { n.disk.commitNow.Ring() }
+// wantSync asks for a prompt commit of all that has been appended.
+func (n *Node) wantSync() { n.wantSyncTo(n.disk.last) }
 
-// syncWithin asks for a commit, unless one comes in time for another reason.
-func (n *Node) syncWithin(wait time.Duration) {
+// wantSyncTo asks for a prompt commit, unless the one under way turns out to cover ref.
+func (n *Node) wantSyncTo(ref store.Ref) {
+	n.disk.wanted = max(n.disk.wanted, ref)
+	n.disk.commitNow.Ring()
+}
+
+// syncWithin asks for a commit that covers ref, unless one comes in time for another reason.
+func (n *Node) syncWithin(wait time.Duration, ref store.Ref) {
 	if wait == 0 {
-		n.wantSync()
+		n.wantSyncTo(ref)
 		return
 	}
 	n.disk.lazyAt = earlier(n.disk.lazyAt, n.now.Add(wait))
@@ -131,6 +140,9 @@ func (n *Node) Commit() {
 	d.unsynced -= bytes
 	n.audit(Audit{Kind: AuditDurable, Ref: d.durable})
 	n.payReceipts()
+	if d.wanted <= d.durable {
+		d.commitNow.Take() // What asked meanwhile is covered, and whatever else was appended can wait.
+	}
 
 	unwritten := d.unwritten
 	d.unwritten = nil
@@ -164,7 +176,7 @@ func (n *Node) syncTo(ctx context.Context, target func() store.Ref) error {
 		if len(n.disk.unwritten) == 0 && n.disk.durable >= ref {
 			return nil, nil
 		}
-		n.wantSync()
+		n.wantSyncTo(ref)
 		return &n.progress, n.disk.err
 	})
 }

@@ -148,8 +148,9 @@ const (
 	reviewAfter = time.Second
 	// lazySync is how long what nobody waits for may stay unsynced.
 	lazySync = 10 * time.Second
-	// commitGap is the least time between the starts of two fsyncs, so that a busy peer groups its commits.
-	commitGap = 3 * time.Millisecond
+	// After commitBurst fsyncs in a row they start commitGap apart, so that a busy peer groups its commits.
+	commitGap   = 3 * time.Millisecond
+	commitBurst = 4
 )
 
 // Bounds on serving public documents to outsiders.

@@ -32,7 +32,7 @@ func (c *channel) owe(e *entry, copies protocol.Copies, wait time.Duration) {
 		c.space.refuse()
 	case len(n.disk.owed) < maxQueuedBulk:
 		n.disk.owed = append(n.disk.owed, owed)
-		n.syncWithin(wait)
+		n.syncWithin(wait, owed.ref)
 	}
 }
 

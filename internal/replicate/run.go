@@ -30,10 +30,10 @@ func (n *Node) Run(ctx context.Context) {
 			}
 		})
 	}
+	commits := rate.NewLimiter(rate.Every(commitGap), commitBurst)
 	onRing(n.disk.commitNow, func() {
-		next := time.Now().Add(commitGap)
+		_ = commits.Wait(ctx) // It fails only as the node stops, which commits too.
 		n.Commit()
-		time.Sleep(time.Until(next))
 	})
 	onRing(n.events.ready, func() { n.Dispatch() })
 

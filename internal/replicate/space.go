@@ -112,8 +112,8 @@ func (n *Node) Join(id authority.SpaceID, peers []identity.DeviceID) error {
 	s.routes.seeds = slices.Clone(peers[:min(len(peers), maxSeeds)])
 	s.routes.lingerUntil = n.now.Add(lingerAfterRemoval)
 	s.reroute()
-	n.wantSync()
 	_, err := n.append(joinMark(id, s.routes.seeds))
+	n.wantSync()
 	return err
 }
 

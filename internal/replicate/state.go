@@ -72,7 +72,7 @@ func (n *Node) Await(ctx context.Context, space authority.SpaceID, id item.ID, w
 			n.awaited[e] = &broadcast{}
 		}
 		if state == Pending {
-			n.wantSync()
+			n.wantSyncTo(e.ref)
 			return n.awaited[e], n.disk.err
 		}
 		if state == Saved && !asked {
