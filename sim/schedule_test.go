@@ -22,14 +22,17 @@ var (
 // healing, all peers must hold exactly what they may, and no saved write be gone.
 func TestFaultSchedules(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSchedule(t, seed) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSchedule(t, seed, 0) })
+		if seed%2 == 0 {
+			t.Run(fmt.Sprint(seed, " with hosts that share the audience"), func(t *testing.T) { playSchedule(t, seed, 3) })
+		}
 	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
 	var runs [3][]byte
 	for i, seed := range []uint64{7, 7, 8} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runs[i] = playSchedule(t, seed) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runs[i] = playSchedule(t, seed, 0) })
 	}
 	if !bytes.Equal(runs[0], runs[1]) || bytes.Equal(runs[0], runs[2]) {
 		t.Fatalf("histories of seeds 7, 7 and 8: %x", runs)
@@ -46,12 +49,12 @@ type schedule struct {
 	lostDisk bool
 }
 
-func playSchedule(t *testing.T, seed uint64) []byte {
+func playSchedule(t *testing.T, seed uint64, moreHosts int) []byte {
 	t.Helper()
 	w := newWorld(t, seed)
 	w.net.delay = pick(w, []time.Duration{time.Millisecond, 20 * time.Millisecond, 60 * time.Millisecond})
 	r := &schedule{backups: map[*peer]*crashfs.Mem{}}
-	for i := range 4 {
+	for i := range 4 + moreHosts {
 		r.hosts = append(r.hosts, w.host(fmt.Sprint("host", i)))
 	}
 	for i := range 3 + w.rand.IntN(4) {
@@ -59,7 +62,7 @@ func playSchedule(t *testing.T, seed uint64) []byte {
 		p.hidden, p.fsync = w.rand.IntN(4) == 0, w.between(time.Millisecond, 50*time.Millisecond)
 		r.people = append(r.people, p)
 	}
-	r.space = w.space(r.people[0], r.hosts[:pick(w, []int{1, 2, 3, 3, 3})]...)
+	r.space = w.space(r.people[0], r.hosts[:moreHosts+pick(w, []int{1, 2, 3, 3, 3})]...)
 	r.scopes = []authority.ScopeID{r.root, r.root, r.group(r.owner), r.id.Public()}
 	r.staff(r.people[1:3]...)
 	w.net.loss = pick(w, []float64{0, 0, 0.02})

@@ -96,6 +96,8 @@ const proxyPatience = 4
 const (
 	// maxBoxKeys is how many recipients a box has: a card's devices and the recovery key.
 	maxBoxKeys = identity.MaxCardDevices + 1
+	// lookoutPings is how many pings of a device's first link go to one of its second.
+	lookoutPings = 8
 	// maxSending bounds the notices that are on the network at once.
 	maxSending = 32
 	// maxHosts bounds the hosts that are proposed for one space.

@@ -21,6 +21,8 @@ type link struct {
 	outline atomic.Uint64 // the digest that the home peer last gave
 	settled atomic.Bool   // the mailbox as it was at first has been handled
 	broken  atomic.Bool
+	// noticesOnly marks a second link, whose other parcels come by the first.
+	noticesOnly bool
 
 	following sync.Mutex
 	followed  digest // the home peer's outline when it was last copied
@@ -69,6 +71,9 @@ func (l *link) read(ctx context.Context) {
 			default:
 				return // nothing was asked
 			}
+		}
+		if l.noticesOnly {
+			p = &push{Parcels: slices.DeleteFunc(p.Parcels, func(p parcel) bool { return p.Kind != noticeParcel })}
 		}
 		if p.Outline != 0 {
 			l.outline.Store(uint64(p.Outline))

@@ -21,7 +21,7 @@ func (m *Mesh) LookupCard(ctx context.Context, person identity.PersonID) (identi
 	var found []identity.Card
 	_, err := canvass[*identity.Card]{
 		peers: m.directory.view().window(person),
-		width: 2,
+		width: homeCount, // so that one that is frozen costs nothing
 		try: func(ctx context.Context, home Seed) (*identity.Card, error) {
 			card, err := m.askCard(ctx, home, person)
 			if card != nil { // a second opinion is not worth a long wait

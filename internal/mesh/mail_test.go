@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"harborline/internal/identity"
 	"harborline/internal/wire"
@@ -106,6 +107,21 @@ func TestADeviceLeavesAHomePeerThatItCannotHear(t *testing.T) {
 	w.block(func(from, to *peer) bool { return from.id() == home && to == receiver })
 	notify(t, sender, receiver.Card(), "around")
 	receiver.await("around")
+}
+
+func TestANoticePassesAFrozenHomePeerBeforeThatIsNoticed(t *testing.T) {
+	t.Parallel()
+	unsuspecting := steady
+	unsuspecting.ping = time.Hour
+	w := newWorld(t, 4, unsuspecting)
+	sender, receiver := w.device(newDevice()), w.device(newDevice())
+	home := receiver.resident.current().home.Key
+	w.block(func(from, to *peer) bool { return from.id() == home && to == receiver })
+	notify(t, sender, receiver.Card(), "around")
+	receiver.await("around")
+	if now := receiver.resident.current(); now == nil || now.home.Key != home {
+		t.Error("the device left its home peer, so the second link was not tested")
+	}
 }
 
 func TestANoticeThatFailsComesAgain(t *testing.T) {

@@ -168,6 +168,9 @@ func Open(config Config) (_ *Mesh, err error) {
 		m.seeds.add(seed)
 	}
 	m.tasks.start(m.resident.run)
+	if config.Role == RoleDevice {
+		m.tasks.start(m.resident.lookOut)
+	}
 	return m, nil
 }
 

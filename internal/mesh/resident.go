@@ -12,8 +12,7 @@ import (
 )
 
 // resident keeps this device attached to one of its person's home peers, and keeps that peer
-// supplied with the person's card and list. It is all that an idle device runs: this loop and the
-// link's reader.
+// supplied with the person's card and list.
 type resident struct {
 	mesh *Mesh
 	wake await.Bell
@@ -55,23 +54,23 @@ func (r *resident) run(ctx context.Context) {
 func (r *resident) find(ctx context.Context) (*link, error) {
 	m := r.mesh
 	before := m.directory.view()
-	l, err := r.attach(ctx, before.window(m.person()))
+	l, err := r.attach(ctx, before.window(m.person()), m.takesCalls())
 	if err == nil || m.gossiper != nil {
 		return l, err
 	}
 	if failure := m.bootstrap(ctx); failure != nil || m.directory.view() == before {
 		return nil, errors.Join(err, failure)
 	}
-	return r.attach(ctx, m.directory.view().window(m.person()))
+	return r.attach(ctx, m.directory.view().window(m.person()), m.takesCalls())
 }
 
-func (r *resident) attach(ctx context.Context, peers []Seed) (*link, error) {
+func (r *resident) attach(ctx context.Context, peers []Seed, takesCalls bool) (*link, error) {
 	m := r.mesh
 	links, err := canvass[*link]{
 		peers: peers,
 		width: 1,
 		try: func(ctx context.Context, home Seed) (*link, error) {
-			return m.attach(ctx, home, m.profile.have(), m.takesCalls())
+			return m.attach(ctx, home, m.profile.have(), takesCalls)
 		},
 		release: (*link).close,
 	}.run(ctx, m.timing.hedge)
@@ -115,7 +114,7 @@ func (r *resident) stay(ctx context.Context, l *link) *link {
 		if better := r.better(l); len(better) > 0 {
 			if !time.Now().Before(moveAt) {
 				moveAt = time.Now().Add(moving.next())
-				if moved, err := r.attach(ctx, better); err == nil {
+				if moved, err := r.attach(ctx, better, m.takesCalls()); err == nil {
 					return moved
 				}
 			}

@@ -118,6 +118,8 @@ const (
 	Repair
 	// WantReceipt asks for a Receipt.
 	WantReceipt
+	// Copy marks a write that its author sends to every host, so that none need pass it to the others.
+	Copy
 )
 
 // Item carries an item and its blobs. As decoded, neither is verified.

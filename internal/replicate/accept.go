@@ -95,6 +95,7 @@ func (s *space) publish(it *item.Item, blobs []byte, bulk bool) error {
 	if it.Kind == item.Version && m.Flags == protocol.Live {
 		s.n.wantSync()
 		s.hedgeLater(e)
+		s.noteOwnWrite()
 	}
 	return nil
 }
@@ -180,6 +181,7 @@ func (c *channel) take(m *protocol.Item) error {
 		s.n.stats.Refused++
 		return nil //nolint:nilerr // The standing says NoRoom, and the connection is still good.
 	}
+	e.shelf().turn.extend(c, sizeOf(m))
 	s.n.stats.ItemsReceived++
 	s.n.stats.BlobsReceived += uint64(len(it.Blobs))
 	if m.Flags&protocol.WantReceipt != 0 {

@@ -119,8 +119,12 @@ func (s *space) heardEnough() bool {
 			byHost, byOwner, byMember = byHost || c.host, byOwner || s.graph.IsOwner(c.link.peer), true
 		}
 	}
-	// A device that has one host's word gives the others only a moment.
-	impatient := waited || (byHost && !s.host && s.due(u.since.Add(grace)))
+	// A device that has one host's word gives the others only a moment, and less if it has nothing to serve.
+	moment := grace
+	if len(s.items) == 0 {
+		moment = s.patience()
+	}
+	impatient := waited || (byHost && !s.host && s.due(u.since.Add(moment)))
 	alone := true
 	for _, host := range s.graph.Hosts() {
 		if host != self {

@@ -145,6 +145,10 @@ func (c *channel) detach() {
 		return
 	}
 	s.channels = remove(s.channels, c)
+	s.recordTurn.end(c)
+	for _, sh := range s.shelves {
+		sh.turn.end(c)
+	}
 	if c.host && len(c.records.missing) > 0 {
 		s.catchUp.lostHeads, s.catchUp.lostUntil = c.records.missing, s.wakeIn(2*deadAfter)
 	}

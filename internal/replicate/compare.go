@@ -21,6 +21,8 @@ type shelfView struct {
 	settled bool
 	// doubted is set once something may have been missed, which a matching summary does not rule out.
 	doubted bool
+	// probed is set from this node's start of a comparison until the first answer.
+	probed bool
 	// due is when to compare it next, and until when to give up on the comparison under way.
 	due, until time.Time
 	// lacks collects what the other end turns out to lack, to be sent in order at the end.
@@ -134,7 +136,7 @@ func (c *channel) tickCompare() {
 	for i := range c.views {
 		v, sh := &c.views[i], s.shelves[i]
 		if s.due(v.until) {
-			v.until, v.lacks = time.Time{}, nil
+			v.until, v.lacks, v.probed = time.Time{}, nil, false
 			c.compareLater(sh, 0)
 		}
 		switch {
@@ -142,10 +144,10 @@ func (c *channel) tickCompare() {
 		case !v.shared || c.mode != protocol.Full:
 			v.due = time.Time{}
 		case c.view().Content(c.link.peer, sh.Scope) != gate.Send || !c.takesContent() || c.theirs&protocol.NoRoom != 0 && v.settled,
-			v.settled && len(c.lanes[bulkLane]) > 0:
+			v.settled && len(c.lanes[bulkLane]) > 0, !c.mayCompare(sh):
 			s.wakeIn(c.pollDelay())
 		default:
-			v.due, v.until = time.Time{}, s.wakeIn(compareTimeout)
+			v.due, v.until, v.probed = time.Time{}, s.wakeIn(compareTimeout), true
 			c.send(storedLane, &protocol.Compare{Shelf: sh.Shelf, Data: sh.set.Probe()})
 			if !v.settled && !sh.Envelopes {
 				c.offerOwnEnvelopes(sh.scope)
@@ -182,6 +184,9 @@ func (c *channel) onCompare(m *protocol.Compare) error {
 	if sh == nil {
 		return nil
 	}
+	if digest.IsProbe(m.Data) && c.passesOver(sh) {
+		return nil
+	}
 	reply, send, err := sh.set.Step(m.Data)
 	if err != nil {
 		return err
@@ -190,7 +195,7 @@ func (c *channel) onCompare(m *protocol.Compare) error {
 	if digest.IsProbe(m.Data) {
 		v.due = time.Time{}
 	}
-	v.until = s.wakeIn(compareTimeout)
+	v.until, v.probed = s.wakeIn(compareTimeout), false
 	for _, id := range send {
 		v.lacks = append(v.lacks, s.items[id])
 	}
@@ -215,8 +220,9 @@ func (c *channel) onCompared(m *protocol.Compared) {
 		c.concede(sh, false)
 	}
 	s, v := c.space, &c.views[sh.slot]
-	v.until = time.Time{}
+	v.until, v.probed = time.Time{}, false
 	s.wakeAt(v.due)
+	sh.turn.end(c)
 	if v.settled {
 		c.lastSync, s.lastSync = s.n.now, s.n.now
 		return

@@ -101,6 +101,8 @@ type shelf struct {
 	// slot is its place in the space's shelves, and in each channel's views.
 	slot int
 	set  digest.Set
+	// turn is the channel that fills it.
+	turn turn
 }
 
 func (s *space) scope(id authority.ScopeID) *scope {

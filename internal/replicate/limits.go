@@ -66,6 +66,13 @@ const (
 	throttleAtBytes = 16 << 20
 	// maxEventBytes holds bulk work back while the observer is behind.
 	maxEventBytes = 16 << 20
+	// farBehind is how many landmarks a node must lack to take records from one peer at a time.
+	// They double in distance, so that is 16 records.
+	farBehind = 5
+	// turnBytesPerSecond is the pace at which a peer that goes first must bring news.
+	turnBytesPerSecond = 16 << 10
+	// uplinkBytesPerSecond is what a device is assumed to be able to send: 25 Mbit/s.
+	uplinkBytesPerSecond = 25e6 / 8
 	// bulkInFlight is how many bulk frames of one connection are verified at once.
 	bulkInFlight = 12
 )
@@ -133,6 +140,8 @@ const (
 	compareYield = time.Second
 	// compareTimeout restarts a comparison that has made no progress.
 	compareTimeout = 5 * time.Second
+	// turnPatience is how long other peers wait for one that goes first and brings nothing.
+	turnPatience = 2 * time.Second
 	// compareEvery repeats the comparison of a scope that has changed.
 	compareEvery = 30 * time.Second
 	// diskRetry paces commits while they fail. With the fsync itself, writing resumes within a second of there being room.

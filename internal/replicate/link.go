@@ -55,8 +55,8 @@ type Link struct {
 	stalled  bool
 	// wellSince is when the link last recovered, or began.
 	wellSince time.Time
-	// roundTrip is a running average of the time to an answer.
-	roundTrip time.Duration
+	// roundTrip is a running average of the time to an answer, and leastTrip the shortest.
+	roundTrip, leastTrip time.Duration
 }
 
 // Attach starts using a connection. The caller must feed its frames to Receive,

@@ -19,10 +19,14 @@ func (l *Link) silent() bool { return l.port.Received() == l.received }
 
 func (l *Link) observeRoundTrip(d time.Duration) {
 	if l.roundTrip == 0 {
-		l.roundTrip = d
+		l.roundTrip, l.leastTrip = d, d
 	}
+	l.leastTrip = min(l.leastTrip, d)
 	l.roundTrip += (d - l.roundTrip) / 8
 }
+
+// answerTime is how long an answer over the link may take: least, or four round trips.
+func (l *Link) answerTime(least time.Duration) time.Duration { return max(least, 4*l.roundTrip) }
 
 // suspect tests a link that has been slower than it should be. Only an answer
 // clears it, so a link that has failed in one direction is caught too.
@@ -33,7 +37,7 @@ func (l *Link) ping(wait time.Duration) {
 		l.pingedAt, l.beforePong = l.n.now, l.port.Received()
 		l.send(&protocol.Ping{})
 	}
-	l.pongBy = earlier(l.pongBy, l.n.now.Add(min(max(wait, 4*l.roundTrip), deadAfter/2)))
+	l.pongBy = earlier(l.pongBy, l.n.now.Add(min(l.answerTime(wait), deadAfter/2)))
 	l.lookAt(l.pongBy)
 }
 

@@ -96,7 +96,7 @@ func (c *channel) collectUrgent(loads *[]load) (busy bool) {
 		c.sentMode = c.mode
 		c.put(&protocol.SetMode{Mode: c.mode})
 	}
-	if c.records.announce {
+	if c.records.announce && c.mayAnnounce() {
 		c.sendHeads()
 	}
 	busy = c.sendRecords()

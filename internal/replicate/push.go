@@ -12,7 +12,9 @@ import (
 // everyone, and what another host gave it to its own devices. A device pushes to
 // everyone that it reconciles with. Those with another way to get it are only told of it.
 func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
-	flags := m.Flags &^ protocol.WantReceipt
+	flags := m.Flags &^ (protocol.WantReceipt | protocol.Copy)
+	onHosts := from != nil && (from.host || m.Flags&protocol.Copy != 0) // They have it another way.
+	copies := from == nil && s.worthCopies(m)
 	if from == nil && e.kind == item.Version {
 		flags |= protocol.WantReceipt
 	}
@@ -24,15 +26,17 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 		}
 		c.changed(e.shelf())
 		switch {
+		case copies && c.mode != protocol.Full && c.host && c.usable():
+			c.push(e, &protocol.Item{Flags: protocol.Live | protocol.Copy, Item: m.Item, Payload: m.Payload})
 		case from != nil && c.link.peer == from.link.peer, c.mode == protocol.Quiet:
 		case c.mode == protocol.Standby:
 			if !c.opener {
-				c.hint(e, flags, from)
+				c.hint(e, flags, !onHosts)
 			}
 		case flags&protocol.Repair != 0 && (c.host || !addressed):
 			c.compareLater(e.shelf(), compareSoon)
-		case from != nil && from.host && c.host:
-			c.hint(e, flags, from)
+		case onHosts && c.host:
+			c.hint(e, flags, false)
 		default:
 			c.push(e, relayed)
 		}
@@ -64,7 +68,7 @@ func (c *channel) push(e *entry, m *protocol.Item) {
 
 // hint tells of an item shortly. Bulk may rightly be a long time coming, so of
 // that it tells a device only that something is happening.
-func (c *channel) hint(e *entry, flags protocol.ItemFlags, from *channel) {
+func (c *channel) hint(e *entry, flags protocol.ItemFlags, urgent bool) {
 	switch {
 	case e.kind == item.Envelope, flags&protocol.Bulk != 0 && c.host:
 		return
@@ -73,7 +77,7 @@ func (c *channel) hint(e *entry, flags protocol.ItemFlags, from *channel) {
 	default:
 		c.hints = append(c.hints[max(0, len(c.hints)+1-protocol.MaxIDs):], e) // The newest lead to the rest.
 	}
-	c.hintsUrgent = c.hintsUrgent || from == nil || !from.host
+	c.hintsUrgent = c.hintsUrgent || urgent
 	if c.hintsAt.IsZero() {
 		c.hintsAt = c.link.n.now.Add(hintDelay).Truncate(flushGrid / 2)
 		c.space.wakeAt(c.hintsAt)

@@ -15,6 +15,8 @@ type recordFlow struct {
 	heard bool
 	// announce is set while this end owes its own.
 	announce bool
+	// far is set if this node is far behind the other end, and has yet to tell it so.
+	far bool
 	// known are records that the other end holds, with their past.
 	known []authority.RecordID
 	// missing are the heads that it announced and that are not here yet.
@@ -46,6 +48,7 @@ func (c *channel) reassessRecords(membership authority.Membership) {
 	}
 	if len(f.missing) > 0 {
 		if f.missing = c.space.absent(f.missing); len(f.missing) == 0 {
+			c.space.recordTurn.end(c)
 			c.replan(f.next) // Much of what arrived meanwhile is in the past of its heads.
 		}
 	}
@@ -115,6 +118,7 @@ func (c *channel) onHeads(m *protocol.Heads) {
 	if first {
 		if c.opener {
 			c.link.observeRoundTrip(s.n.now.Sub(c.opened))
+			f.far = len(s.absent(m.Landmarks)) >= farBehind
 		}
 		c.replan(0)
 		for _, sh := range s.shelves[:len(c.views)] {

@@ -142,6 +142,9 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 	if len(added) == 0 {
 		return err
 	}
+	if from != nil {
+		s.recordTurn.extend(from, sizeOfRecords(added))
+	}
 	if caughtUp {
 		from.records.next = s.recordCount() // No need to send them back.
 	}

@@ -17,6 +17,10 @@ import (
 const (
 	// hostsPerDevice is a primary and a standby.
 	hostsPerDevice = 2
+	// fewHosts is the most hosts among which all devices prefer the same one.
+	fewHosts = 3
+	// maxShortcutHosts is the most hosts that a writer sends its writes to itself.
+	maxShortcutHosts = 6
 	// directPeers is how many members a device keeps in step with when no host is in reach.
 	directPeers = 2
 	// directDials is how many members it tries at once, and directReach how far down the list it goes.
@@ -143,12 +147,20 @@ func (s *space) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time.D
 }
 
 func (s *space) hope(possible bool, since time.Time) health {
-	if until := since.Add(grace); possible && s.n.now.Before(until) {
+	if until := since.Add(s.patience()); possible && s.n.now.Before(until) {
 		s.rerouteAt(until)
 		s.routes.inReach = true
 		return hopeful
 	}
 	return down
+}
+
+// patience is how long a host may take to answer. One that has answered shows what to expect.
+func (s *space) patience() time.Duration {
+	if i := slices.IndexFunc(s.channels, func(c *channel) bool { return c.host && c.usable() }); i >= 0 {
+		return min(grace, s.channels[i].link.answerTime(minPingWait))
+	}
+	return grace
 }
 
 // join is reach, with the mode set too.
@@ -162,9 +174,13 @@ func (s *space) join(peer identity.DeviceID, mode protocol.Mode, ceiling time.Du
 
 // ranked sorts devices by rendezvous hash, so that every peer of a space gets the same order.
 func (s *space) ranked(devices []identity.DeviceID) []identity.DeviceID {
+	return rankedFor(s.id[:], devices)
+}
+
+func rankedFor(subject []byte, devices []identity.DeviceID) []identity.DeviceID {
 	score := make(map[identity.DeviceID]uint64, len(devices))
 	for _, d := range devices {
-		sum := sha256.Sum256(slices.Concat(s.id[:], d[:]))
+		sum := sha256.Sum256(slices.Concat(subject, d[:]))
 		score[d] = binary.BigEndian.Uint64(sum[:])
 	}
 	return slices.SortedFunc(slices.Values(devices), func(a, b identity.DeviceID) int { return cmp.Compare(score[a], score[b]) })
@@ -172,16 +188,14 @@ func (s *space) ranked(devices []identity.DeviceID) []identity.DeviceID {
 
 // candidates lists the hosts that a device would use, best first. In a space with
 // three, everyone prefers the same, so that a write crosses one host. More hosts
-// are there to share the audience.
+// are there to share the audience, and one more takes only its share from the others.
 func (s *space) candidates() []identity.DeviceID {
 	n := s.n
 	var list []identity.DeviceID
-	if s.graph != nil {
+	if s.graph != nil && len(s.graph.Hosts()) > fewHosts {
+		list = rankedFor(n.self[:], s.graph.Hosts())
+	} else if s.graph != nil {
 		list = s.ranked(s.graph.Hosts())
-	}
-	if len(list) > 3 {
-		first := int(n.self[0]) % len(list)
-		list = slices.Concat(list[first:], list[:first])
 	}
 	if len(n.links) > manyLinks {
 		unlinked := func(d identity.DeviceID) int {
@@ -206,10 +220,12 @@ func (s *space) routeToHosts() bool {
 	r := &s.routes
 	need, candidates := hostsPerDevice, s.candidates()
 	switch {
-	case s.membership != authority.Member && s.bytes == 0:
-		need = 1 // The records need come only once.
+	case s.membership == authority.Former && s.bytes == 0:
+		need = 1 // It only listens for a new grant.
 	case s.graph != nil && s.graph.IsOwner(s.n.self):
 		need = len(candidates) // An owner seeds every host, and is its witness.
+	case s.graph != nil && s.takesShortcuts():
+		need = len(candidates)
 	case len(s.n.order) > manySpaces && s.writes == 0:
 		need = 1 // The standby follows the first write.
 	}

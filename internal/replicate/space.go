@@ -36,6 +36,12 @@ type space struct {
 	// noRoomUntil is set while items are being refused for want of room.
 	noRoomUntil time.Time
 
+	// wrote is set once this node has written a version since it started.
+	wrote bool
+
+	// recordTurn is the channel that brings a long run of records.
+	recordTurn turn
+
 	channels []*channel
 	routes   routes
 	catchUp  catchUp
@@ -151,6 +157,9 @@ func (s *space) tick() {
 	s.next = time.Time{}
 	if s.due(s.routes.at) {
 		s.route()
+	}
+	for _, c := range s.channels {
+		c.tickAnnounce()
 	}
 	if s.graph == nil {
 		return

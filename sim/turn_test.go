@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/store/crashfs"
+)
+
+// missGrants makes records while a device is off, and returns their size.
+func (n newsroom) missGrants(p *peer, count int) (size int) {
+	p.node.Commit()
+	p.crash()
+	g := n.owner.graphs[n.id]
+	from := g.Len()
+	for range count {
+		n.w.must(n.grant(n.owner, n.cam, n.root, authority.Read))
+	}
+	n.w.run(2 * time.Second)
+	for i := from; i < g.Len(); i++ {
+		size += len(g.At(i).Bytes())
+	}
+	return size
+}
+
+func TestReturningDeviceIsSentMissedRecordsOnce(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	size, before := n.missGrants(n.ada, 300), n.ada.bytesIn
+	n.ada.start()
+	n.converge(time.Second)
+	w.run(5 * time.Second)
+	if got := n.ada.bytesIn - before; got > size*5/4 {
+		t.Errorf("it received %d bytes for %d of records", got, size)
+	}
+}
+
+func TestHostThatFreezesInItsTurnDelaysRecordsBriefly(t *testing.T) {
+	for _, first := range []int{0, 1, 2} {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			w, n := newNewsroom(t, 3)
+			n.missGrants(n.ada, 100)
+			wr := n.save(n.ben, n.root, "story")
+			n.ada.start()
+			w.run(115 * time.Millisecond) // Its heads are on their way, and it has not heard the device's.
+			n.hosts[first].pause(time.Minute)
+			w.within(5*time.Second, "caught up", wr.reaches(n.ada))
+		})
+	}
+}
+
+func TestEmptyHostIsSentTheContentOnce(t *testing.T) {
+	arrivals := map[string]func(w *world, n newsroom) *peer{
+		"wiped": func(_ *world, n newsroom) *peer {
+			n.hosts[0].replaceDisk(crashfs.New(1))
+			return n.hosts[0]
+		},
+		"added": func(w *world, n newsroom) *peer {
+			host := w.host("added")
+			w.must(n.grant(n.owner, host, n.root, authority.Hold))
+			return host
+		},
+	}
+	for name, arrive := range arrivals {
+		t.Run(name, func(t *testing.T) {
+			w, n, _ := newCrowd(t, 5)
+			for i := range 100 {
+				n.write(n.ben, n.root, fmt.Sprint("doc", i))
+			}
+			n.converge(10 * time.Second)
+			w.run(5 * time.Second)
+			host := arrive(w, n)
+			clear(host.received)
+			n.converge(10 * time.Second)
+			w.run(5 * time.Second)
+			for _, wr := range n.writes {
+				if got := host.received[wr.entry.Version]; got != 1 {
+					t.Fatalf("it was sent %s %d times", wr.entry.Path, got)
+				}
+			}
+		})
+	}
+}
