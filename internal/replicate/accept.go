@@ -220,7 +220,9 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	if m.Flags&protocol.Bulk == 0 {
 		event.Blobs = m.Payload
 	}
-	n.emit(event)
+	if s.byScope[it.Scope].readable { // A host has no use for it, and would wake a goroutine for each.
+		n.emit(event)
+	}
 	if e != nil {
 		n.discard(e.ref)
 		e.ref, n.disk.lastRepair = st.ref, st.ref

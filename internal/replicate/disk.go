@@ -25,6 +25,8 @@ type disk struct {
 	unwritten []*authority.Record
 	owed      []owedReceipt
 	erasures  []erasure
+	// unindexed is set when a segment has filled up, until Sweep has the store index it.
+	unindexed bool
 
 	commitNow await.Bell
 	lazyAt    time.Time
@@ -119,7 +121,7 @@ func (n *Node) Commit() {
 	d.lazyAt = time.Time{}
 	n.unlock()
 
-	ref, err := n.cfg.Store.Sync()
+	ref, err := n.cfg.Store.Commit()
 
 	n.lock()
 	defer n.unlock()
@@ -140,6 +142,9 @@ func (n *Node) Commit() {
 	d.unsynced -= bytes
 	n.audit(Audit{Kind: AuditDurable, Ref: d.durable})
 	n.payReceipts()
+	if d.unindexed = n.cfg.Store.Unindexed(); d.unindexed {
+		n.wakeAt(n.now)
+	}
 	if d.wanted <= d.durable {
 		d.commitNow.Take() // What asked meanwhile is covered, and whatever else was appended can wait.
 	}
@@ -200,12 +205,16 @@ func (n *Node) erase(e erasure) {
 	n.wakeAt(n.now)
 }
 
-// Sweep removes from the store what the node has dropped. Only one goroutine may call it.
+// Sweep does the store's slow work: it removes what the node has dropped, and writes indexes.
+// Only one goroutine may call it.
 func (n *Node) Sweep() {
 	n.lock()
-	list := n.disk.erasures
-	n.disk.erasures = nil
+	list, unindexed := n.disk.erasures, n.disk.unindexed
+	n.disk.erasures, n.disk.unindexed = nil, false
 	n.unlock()
+	if unindexed {
+		n.cfg.Store.Index()
+	}
 	if len(list) == 0 {
 		return
 	}

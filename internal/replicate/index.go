@@ -67,6 +67,8 @@ type scope struct {
 	id authority.ScopeID
 	// held is set while this node may hold the scope.
 	held bool
+	// readable is set while it may also read it.
+	readable bool
 	// filledBy is set from a grant until the scope's items have come, or should have.
 	filledBy time.Time
 	// main is reconciled by every holder, and sealed, with the envelopes, by hosts.

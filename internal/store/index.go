@@ -95,6 +95,24 @@ func (s *Store) saveIndex(seg *segment, content []byte) {
 	})
 }
 
+// Unindexed reports whether Index has work to do.
+func (s *Store) Unindexed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.unindexed) > 0
+}
+
+// Index writes the indexes of the segments that have filled up, unless an erasure is
+// under way. That reads each of them, and appends and commits go on meanwhile.
+func (s *Store) Index() {
+	if s.tidyMu.TryLock() {
+		defer s.tidyMu.Unlock()
+		if s.checkOpen() == nil {
+			s.writeIndexes()
+		}
+	}
+}
+
 // writeIndexes retires the segments that are sealed and durable: it closes
 // their files and writes their indexes. It needs tidyMu.
 func (s *Store) writeIndexes() {

@@ -125,16 +125,16 @@ func (s *Store) writeChunk(c *chunk) error {
 	return nil
 }
 
-// Sync makes every earlier append durable. It returns the Ref up to which the
+// Commit makes every earlier append durable. It returns the Ref up to which the
 // log is durable, also along with an error. Concurrent callers share one fsync.
-// A failure wraps ErrFull and loses nothing: a later Sync tries it all again.
+// A failure wraps ErrFull and loses nothing: a later Commit tries it all again.
+func (s *Store) Commit() (Ref, error) { return s.syncTo(s.Last()) }
+
+// Sync is Commit and then Index, for a caller that nobody waits for.
 func (s *Store) Sync() (Ref, error) {
-	durable, err := s.syncTo(s.Last())
-	if err == nil && s.tidyMu.TryLock() {
-		if s.checkOpen() == nil {
-			s.writeIndexes()
-		}
-		s.tidyMu.Unlock()
+	durable, err := s.Commit()
+	if err == nil {
+		s.Index()
 	}
 	return durable, err
 }
