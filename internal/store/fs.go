@@ -33,6 +33,8 @@ type File interface {
 	Truncate(size int64) error
 	// Zero makes n bytes within the file read as zeros, and may free their space.
 	Zero(off, n int64) error
+	// Reserve hints that the file will grow over a range. It does not change the length.
+	Reserve(off, n int64)
 	// WriteBack hints that a range will be synced soon. It promises nothing.
 	WriteBack(off, n int64)
 	// Sync makes the file's content and length durable. After a failure, what

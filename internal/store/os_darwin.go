@@ -8,6 +8,7 @@ import (
 
 // Sync comes from os.File, which asks for F_FULLFSYNC on this system.
 
+func (osFile) Reserve(_, _ int64)   {}
 func (osFile) WriteBack(_, _ int64) {}
 
 func (osFile) punch(_, _ int64) error { return errors.ErrUnsupported }

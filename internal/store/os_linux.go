@@ -4,6 +4,10 @@ import "golang.org/x/sys/unix"
 
 func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
 
+func (f osFile) Reserve(off, n int64) {
+	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, off, n) // A lack of room is for the write to report.
+}
+
 func (f osFile) WriteBack(off, n int64) {
 	// Without a flag to wait, this leaves any write error for Sync to report.
 	_ = unix.SyncFileRange(int(f.Fd()), off, n, unix.SYNC_FILE_RANGE_WRITE)

@@ -9,6 +9,7 @@ import (
 
 const openQuickly = 0
 
+func (osFile) Reserve(_, _ int64)   {}
 func (osFile) WriteBack(_, _ int64) {}
 
 func (osFile) punch(_, _ int64) error { return errors.ErrUnsupported }

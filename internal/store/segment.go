@@ -59,6 +59,7 @@ type segment struct {
 	// Under Store.flushMu.
 	file        File // open for appending, or nil
 	writtenBack int64
+	reserved    int64
 
 	// Under Store.syncMu.
 	synced int64

@@ -147,6 +147,7 @@ func (f *memFile) Sync() error {
 	})
 }
 
+func (*memFile) Reserve(_, _ int64)   {}
 func (*memFile) WriteBack(_, _ int64) {}
 
 func (f *memFile) Size() (size int64, err error) {
