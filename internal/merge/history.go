@@ -4,7 +4,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 )
 
 // ErrTangled is a history that would take too long to merge. To guess at a base instead can lose words.
@@ -18,49 +17,43 @@ type History struct {
 	Read func(version string) ([]byte, error)
 }
 
-// Merge combines one or more concurrent versions, given in any order. Where they
-// have several nearest common ancestors, as they do once two peers have each
-// merged and edited on, the base is the merge of those. Versions with no common
-// ancestor have an empty base.
-func (h History) Merge(versions []string, three Func) (Result, error) {
-	f := folding{History: h, three: three, done: map[string]Result{}}
-	return f.fold(slices.Compact(slices.Sorted(slices.Values(versions))))
+// Merge combines one or more concurrent versions of prose, given in any order.
+//
+// It replays the edits since they parted, so a word goes only if someone removed
+// it. Merging three texts at a time cannot promise that: peers that meet insertions
+// in different orders arrange them differently, and later merges take that for edits.
+func (h History) Merge(versions []string) (Result, error) {
+	heads := slices.Compact(slices.Sorted(slices.Values(versions)))
+	shown, err := h.replay(heads)
+	switch {
+	case errors.Is(err, ErrTangled):
+		return h.direct(heads)
+	case err != nil:
+		return Result{}, err
+	case len(shown.restored) > 0 && !slices.ContainsFunc(h.span(heads)[1:], h.isMerge):
+		// A passage that was cut and then put back would be there twice. The texts alone do not show that it was ever gone.
+		if merged, err := h.direct(heads); err == nil && merged.Conflicts == 0 {
+			return merged, nil
+		}
+	}
+	return shown.result(), nil
 }
 
-// folding is one call of [History.Merge]. It remembers each set's merge, since a criss-cross history needs the same bases many times.
-type folding struct {
-	History
-	three Func
-	done  map[string]Result
-	work  int
-}
+func (h History) isMerge(version string) bool { return len(h.Parents[version]) > 1 }
 
-func (f *folding) fold(versions []string) (out Result, err error) {
-	key := strings.Join(versions, " ")
-	if known, ok := f.done[key]; ok {
-		return known, nil
+// direct merges two versions with [Words], if they have one nearest common ancestor.
+func (h History) direct(heads []string) (_ Result, err error) {
+	bases := h.Bases(heads[:1], heads[1:])
+	if len(heads) != 2 || len(bases) != 1 {
+		return Result{}, ErrTangled
 	}
-	for i, version := range versions {
-		text, err := f.Read(version)
-		if err != nil {
+	var texts [3][]byte
+	for i, version := range append(bases, heads...) {
+		if texts[i], err = h.Read(version); err != nil {
 			return Result{}, err
 		}
-		if f.work += max(len(text), leastWork); f.work > maxWork {
-			return Result{}, ErrTangled
-		}
-		if i == 0 {
-			out.Text = text
-			continue
-		}
-		base, err := f.fold(f.Bases(versions[:i], versions[i:i+1]))
-		if err != nil {
-			return Result{}, err
-		}
-		merged := f.three(base.Text, out.Text, text)
-		out = Result{merged.Text, out.Conflicts + merged.Conflicts}
 	}
-	f.done[key] = out
-	return out, nil
+	return Words(texts[0], texts[1], texts[2]), nil
 }
 
 // Bases returns the nearest common ancestors of two sets of versions, sorted.

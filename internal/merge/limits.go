@@ -6,6 +6,12 @@ const (
 	// maxWork bounds the bytes that one merge of a history reads. A version counts as at least leastWork.
 	maxWork   = 256 << 20
 	leastWork = 32 << 10
+	// maxCells bounds the tokens that a replay holds.
+	maxCells = 2 << 20
+	// maxHeads is how many versions a replay can join at once: the bits of a [headSet].
+	maxHeads = 64
+	// maxStretch is how many saves in a row, with no fork or merge, are replayed one by one.
+	maxStretch = 32
 	// maxAnchorDepth bounds how often a gap between anchors is searched for more.
 	maxAnchorDepth = 16
 )

@@ -52,7 +52,12 @@ type resolver func(out *output, base, a, b []string)
 // output is a result being written.
 type output struct{ Result }
 
+// write adds tokens. If the two sides' changes would run two words into one, that is a conflict, and a space parts them.
 func (o *output) write(tokens []string) {
+	if len(tokens) > 0 && endsWord(o.Text) && startsWord(tokens[0]) {
+		o.Text = append(o.Text, ' ')
+		o.Conflicts++
+	}
 	for _, token := range tokens {
 		o.Text = append(o.Text, token...)
 	}
@@ -64,7 +69,7 @@ func (o *output) both(a, b, gap string) {
 	if first == "" || strings.HasSuffix(first, "\n") || gap == " " && (endsBlank(first) || endsBlank(second[:1])) {
 		gap = ""
 	}
-	o.write([]string{first, gap, second})
+	o.write([]string{first + gap + second})
 	o.Conflicts++
 }
 

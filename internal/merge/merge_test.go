@@ -20,6 +20,13 @@ func either(t rapid.TB, three Func, base, a, b string) (string, int) {
 	return string(x.Text), x.Conflicts
 }
 
+// replayed is a [Func] that uses a ledger.
+func replayed(base, a, b []byte) Result {
+	var l ledger
+	first := []*step{l.add("base", nil, words(string(base)))}
+	return l.show([]*step{l.add("a", first, words(string(a))), l.add("b", first, words(string(b)))}).result()
+}
+
 func TestCases(t *testing.T) {
 	for _, c := range []struct {
 		name             string
@@ -44,11 +51,18 @@ func TestCases(t *testing.T) {
 		{"both append", Words, "Go", "Go left", "Go right", "Go left right", 1},
 		{"a word grows and another follows", Words, "The har", "The harbor", "The har closed", "The harbor closed", 0},
 		{"typing in a deleted sentence", Words, "Keep. Cut this.", "Keep.", "Keep. Cut not this.", "Keep. Cut not this.", 1},
+		{"a word where the other took the space away", Words, "Go to ", "Go home", "Go to bed", "Go home bed", 1},
+		{"each removes half of what parts two words", Words, "port, closed", "port closed", "port,closed", "port closed", 1},
 		{"no spaces", Words, "港口关闭", "新港口关闭", "港口开放", "新港口开放", 0},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			if got, conflicts := either(t, c.three, c.base, c.a, c.b); got != c.want || conflicts != c.conflicts {
 				t.Errorf("got %q with %d conflicts, want %q with %d", got, conflicts, c.want, c.conflicts)
+			}
+			if byWords, conflicts := either(t, Words, c.base, c.a, c.b); conflicts == 0 || byWords == c.want {
+				if got, _ := either(t, replayed, c.base, c.a, c.b); got != byWords {
+					t.Errorf("a replay gives %q, want %q", got, byWords)
+				}
 			}
 		})
 	}
@@ -82,7 +96,7 @@ func TestNoNewWordIsLost(t *testing.T) {
 			return join(text)
 		}
 		a, b := edit(), edit()
-		for _, three := range []Func{Lines, Words} {
+		for _, three := range []Func{Lines, Words, replayed} {
 			got, _ := either(t, three, join(base), a, b)
 			for _, word := range added {
 				if want := strings.Count(a+b, word); strings.Count(got, word) != want {
@@ -96,7 +110,7 @@ func TestNoNewWordIsLost(t *testing.T) {
 func FuzzMerge(f *testing.F) {
 	f.Add("a b\nc\n", "a B\r\nc", "\xff b\nc\nd\n")
 	f.Fuzz(func(t *testing.T, base, a, b string) {
-		for _, three := range []Func{Lines, Words} {
+		for _, three := range []Func{Lines, Words, replayed} {
 			either(t, three, base, a, b)
 			for _, other := range []string{base, a} {
 				if got, conflicts := either(t, three, base, a, other); got != a || conflicts != 0 {
@@ -130,13 +144,13 @@ func TestCrissCrossRepeatsNothing(t *testing.T) {
 		},
 	}
 	for _, heads := range [][]string{{"aa", "bb", "c"}, {"c", "bb", "aa", "c"}} {
-		got, err := h.Merge(heads, Lines)
+		got, err := h.Merge(heads)
 		if want := "one a a\ntwo c\nthree b b\n"; err != nil || string(got.Text) != want || got.Conflicts != 0 {
 			t.Errorf("%v: got %q with %d conflicts (%v), want %q", heads, got.Text, got.Conflicts, err, want)
 		}
 	}
 	delete(texts, "0")
-	if _, err := h.Merge([]string{"a", "b"}, Lines); !errors.Is(err, unreadable) {
+	if _, err := h.Merge([]string{"a", "b"}); !errors.Is(err, unreadable) {
 		t.Errorf("an unreadable base gave %v", err)
 	}
 }
@@ -149,7 +163,7 @@ func TestATangledHistoryIsRefused(t *testing.T) {
 		next := []string{fmt.Sprint("a", i), fmt.Sprint("b", i)}
 		h.Parents[next[0]], h.Parents[next[1]], heads = heads, heads, next
 	}
-	if _, err := h.Merge(heads, Lines); !errors.Is(err, ErrTangled) {
+	if _, err := h.Merge(heads); !errors.Is(err, ErrTangled) {
 		t.Errorf("got %v", err)
 	}
 }

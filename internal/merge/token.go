@@ -45,6 +45,16 @@ func inWord(r rune) bool {
 	return r == utf8.RuneError || unicode.IsLetter(r) || unicode.IsDigit(r) || unicode.IsMark(r)
 }
 
+func startsWord(text string) bool {
+	r, n := utf8.DecodeRuneInString(text)
+	return n > 0 && inWord(r)
+}
+
+func endsWord(text []byte) bool {
+	r, n := utf8.DecodeLastRune(text)
+	return n > 0 && inWord(r)
+}
+
 // inNumber reports whether the byte at i is a separator between two digits. Were a
 // number several words, one edit to each half of 4.2 would merge into a figure that nobody wrote.
 func inNumber(text string, i int) bool {

@@ -16,19 +16,20 @@ var seeds = flag.Uint64("seeds", 2, "how many sessions of each kind the typists 
 // top of the merge of all that has reached them, and sees the others' saves up to lag ticks late.
 type session struct {
 	typists, ticks, lag int
-	// place picks the word before which someone types, given the text's words and the last one that they typed.
-	place func(random *rand.Rand, who int, words []string, last string) int
 }
 
-// run returns how many typed words the final text lacks, and how many it has more than once.
-func (s session) run(t *testing.T, seed uint64) (lost, repeated int) {
+// keyboard returns what someone saves, given the merge of what has reached them.
+type keyboard func(random *rand.Rand, who, tick int, merged string) string
+
+// run returns the text once every save has reached everyone.
+func (s session) run(t *testing.T, seed uint64, save keyboard) string {
 	t.Helper()
 	random := rand.New(rand.NewPCG(seed, 0))
-	texts := map[string]string{"start": "One two three. Four five six. Seven eight nine. End"}
+	texts := map[string]string{"start": opening}
 	h := History{Parents: map[string][]string{}, Read: func(v string) ([]byte, error) { return []byte(texts[v]), nil }}
 	merged := func(known []string) ([]string, string) {
 		heads := h.Bases(known, known)
-		result, err := h.Merge(heads, Words)
+		result, err := h.Merge(heads)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -38,7 +39,6 @@ func (s session) run(t *testing.T, seed uint64) (lost, repeated int) {
 	for who := range saves {
 		saves[who], seen[who] = []string{"start"}, make([]int, s.typists)
 	}
-	word := func(who, tick int) string { return fmt.Sprintf("w%dx%dx ", who, tick) }
 	var latest []string
 	for tick := range s.ticks {
 		latest = nil
@@ -49,13 +49,27 @@ func (s session) run(t *testing.T, seed uint64) (lost, repeated int) {
 				known = append(known, saves[other][seen[who][other]])
 			}
 			heads, text := merged(known)
-			words := strings.SplitAfter(text, " ")
-			text = join(slices.Insert(words, s.place(random, who, words, word(who, tick-1)), word(who, tick)))
 			id := fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, seed, who, tick)))[:8]
-			texts[id], h.Parents[id], saves[who], latest = text, heads, append(saves[who], id), append(latest, id)
+			texts[id], h.Parents[id], saves[who], latest = save(random, who, tick, text), heads, append(saves[who], id), append(latest, id)
 		}
 	}
 	_, text := merged(latest)
+	return text
+}
+
+const opening = "One two three. Four five six. Seven eight nine. End"
+
+// placer picks the word before which someone types, given the text's words and the last one that they typed.
+type placer func(random *rand.Rand, who int, words []string, last string) int
+
+// insert has each save add one word. It returns how many of them the final text lacks, and how many it has more than once.
+func (s session) insert(t *testing.T, seed uint64, place placer) (lost, repeated int) {
+	t.Helper()
+	word := func(who, tick int) string { return fmt.Sprintf("w%dx%dx ", who, tick) }
+	text := s.run(t, seed, func(random *rand.Rand, who, tick int, merged string) string {
+		words := strings.SplitAfter(merged, " ")
+		return join(slices.Insert(words, place(random, who, words, word(who, tick-1)), word(who, tick)))
+	})
 	for i := range s.typists * s.ticks {
 		n := strings.Count(text, word(i%s.typists, i/s.typists))
 		lost, repeated = lost+max(0, 1-n), repeated+max(0, n-1)
@@ -64,7 +78,7 @@ func (s session) run(t *testing.T, seed uint64) (lost, repeated int) {
 }
 
 func TestTypistsWhoNeverCatchUp(t *testing.T) {
-	from := func(start func(who int) string) func(*rand.Rand, int, []string, string) int {
+	from := func(start func(who int) string) placer {
 		return func(_ *rand.Rand, who int, words []string, last string) int {
 			if at := slices.Index(words, last); at >= 0 {
 				return at + 1
@@ -72,7 +86,7 @@ func TestTypistsWhoNeverCatchUp(t *testing.T) {
 			return slices.Index(words, start(who))
 		}
 	}
-	for name, place := range map[string]func(*rand.Rand, int, []string, string) int{
+	for name, place := range map[string]placer{
 		"apart":    from(func(who int) string { return []string{"Four ", "Seven ", "End"}[who] }),
 		"together": from(func(int) string { return "End" }),
 		"anywhere": func(random *rand.Rand, _ int, words []string, _ string) int { return random.IntN(len(words)) },
@@ -80,12 +94,11 @@ func TestTypistsWhoNeverCatchUp(t *testing.T) {
 		for _, typists := range []int{2, 3} {
 			var lost, repeated int
 			for seed := range *seeds {
-				l, r := session{typists, 30, 2, place}.run(t, seed)
+				l, r := session{typists, 30, 2}.insert(t, seed, place)
 				lost, repeated = lost+l, repeated+r
 			}
 			t.Logf("%s, %d typists: of %d words, %d lost and %d repeated", name, typists, 30*typists*int(*seeds), lost, repeated)
-			// A known limit: peers can order three insertions at one point differently, and a later merge takes that for a move.
-			if lost+repeated > 0 && (name != "together" || typists < 3) {
+			if lost+repeated > 0 {
 				t.Fail()
 			}
 		}

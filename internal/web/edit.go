@@ -127,7 +127,7 @@ func (s *Server) combined(ctx context.Context, current client.Document) (combina
 				out.renamed = path
 			}
 		}
-		if out.Result, err = history.Merge(edited, mergeAnyLineEnds); err == nil {
+		if out.Result, err = mergeAnyLineEnds(history, edited); err == nil {
 			return out, nil
 		}
 	}
@@ -135,12 +135,19 @@ func (s *Server) combined(ctx context.Context, current client.Document) (combina
 	return combination{Result: merge.Result{Text: text}}, err
 }
 
-// mergeAnyLineEnds is [merge.Words] for versions that a text field can hold, whose line ends may differ.
-func mergeAnyLineEnds(base, a, b []byte) merge.Result {
-	plain := func(text []byte) []byte { return bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")) }
-	merged := merge.Words(plain(base), plain(a), plain(b))
-	merged.Text = fromEditor(merged.Text, slices.Concat(a, b))
-	return merged
+// mergeAnyLineEnds merges versions that a text field can hold, whose line ends may differ. The result has CRLF if any of the versions has.
+func mergeAnyLineEnds(history merge.History, versions []string) (merge.Result, error) {
+	var withCRLF []byte
+	merged, err := merge.History{Parents: history.Parents, Read: func(version string) ([]byte, error) {
+		content, err := history.Read(version)
+		text, _ := toEditor(content)
+		if len(text) < len(content) && slices.Contains(versions, version) {
+			withCRLF = content
+		}
+		return text, err
+	}}.Merge(versions)
+	merged.Text = fromEditor(merged.Text, withCRLF)
+	return merged, err
 }
 
 // toEditor returns content with line feeds alone, as a text field has it. It
