@@ -32,7 +32,7 @@ type crowd struct {
 // save edits the page, which is one round behind, and merges it as a round of the editor does.
 func (c *crowd) save(random *rand.Rand, who, tick int, merged string) string {
 	p := &c.pages[who]
-	start, end := strings.LastIndex(p.text, "End"), 0
+	start := strings.LastIndex(p.text, "End")
 	last, choice := "", random.IntN(8)
 	if n := len(p.written); n > 0 && strings.Contains(p.text, p.written[n-1]+" ") {
 		last = p.written[n-1]
@@ -40,7 +40,8 @@ func (c *crowd) save(random *rand.Rand, who, tick int, merged string) string {
 	}
 	word := fmt.Sprintf("%c%dx%dx", 'a'+random.IntN(26), who, tick)
 	typed := []string{word}
-	switch end = start; {
+	end := start
+	switch {
 	case last == "":
 	case choice < 3:
 		end, p.written = start+len(last)+1, p.written[:len(p.written)-1]

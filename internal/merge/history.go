@@ -30,13 +30,19 @@ func (h History) Merge(versions []string) (Result, error) {
 		return h.direct(heads)
 	case err != nil:
 		return Result{}, err
-	case len(shown.restored) > 0 && !slices.ContainsFunc(h.span(heads)[1:], h.isMerge):
+	case len(shown.restored) > 0 && !h.Crossed(heads):
 		// A passage that was cut and then put back would be there twice. The texts alone do not show that it was ever gone.
 		if merged, err := h.direct(heads); err == nil && merged.Conflicts == 0 {
 			return merged, nil
 		}
 	}
 	return shown.result(), nil
+}
+
+// Crossed reports whether anyone has merged since concurrent versions parted. Then
+// their texts and a base do not tell what people changed from what merges did.
+func (h History) Crossed(versions []string) bool {
+	return len(versions) > 1 && slices.ContainsFunc(h.span(versions)[1:], h.isMerge)
 }
 
 func (h History) isMerge(version string) bool { return len(h.Parents[version]) > 1 }

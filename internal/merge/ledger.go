@@ -21,7 +21,9 @@ func (s *step) saw(other *step) bool { return s.past.Bit(other.index) == 1 }
 type cell struct {
 	text  string
 	typed *step
-	// kept are the steps that showed it again although it had been cut.
+	// movedFrom is the cell that was first typed, if this one is a copy.
+	movedFrom *cell
+	// kept are the steps that typed it anew, in effect: only a cut that saw them removes it.
 	kept []*step
 	cuts []*cut
 	// twins are the cuts that hid a copy of it.
@@ -29,6 +31,8 @@ type cell struct {
 	// before are the runs that replaced it, and after those that were typed behind it, in the order of the text.
 	before, after []*run
 }
+
+func (c *cell) original() *cell { return cmp.Or(c.movedFrom, c) }
 
 // cut is one step's removal of a stretch of cells.
 type cut struct {
@@ -72,6 +76,7 @@ func (l *ledger) add(version string, parents []*step, tokens []string) *step {
 	}
 	shown := l.show(parents).adopt(s)
 	l.steps = append(l.steps, s)
+	var removed, typed []*cell
 	for _, c := range changes(texts(shown), tokens) {
 		r := newRun(s, c.with)
 		r.left, r.replaced, r.cut = &l.start, slices.Clone(shown[c.start:c.end]), &cut{by: s}
@@ -82,6 +87,7 @@ func (l *ledger) add(version string, parents []*step, tokens []string) *step {
 			r.right = shown[c.end]
 		}
 		r.cut.remove(r.replaced)
+		removed, typed = append(removed, r.replaced...), append(typed, r.cells...)
 		switch {
 		case len(c.with) == 0:
 			continue
@@ -92,7 +98,39 @@ func (l *ledger) add(version string, parents []*step, tokens []string) *step {
 		}
 		l.runs, l.size = append(l.runs, r), l.size+len(r.cells)
 	}
+	if len(parents) > 1 {
+		traceMoves(removed, typed)
+		s.keepCopies(shown, removed)
+	}
 	return s
+}
+
+// traceMoves takes a token that a merge both removed and typed for one that it moved. A merge
+// by a synced folder or by an older release may put words in another order than a replay does.
+func traceMoves(removed, typed []*cell) {
+	byText := map[string][]*cell{}
+	for _, c := range removed {
+		byText[c.text] = append(byText[c.text], c)
+	}
+	for _, c := range typed {
+		if from := byText[c.text]; len(from) > 0 {
+			c.movedFrom, byText[c.text] = from[0].original(), from[1:]
+		}
+	}
+}
+
+// keepCopies has s insist on the copy that it kept of a moved word. Two moves of
+// one word leave two copies, and two merges that each kept another would leave none.
+func (s *step) keepCopies(shown, removed []*cell) {
+	gone, thinned := map[*cell]bool{}, map[*cell]bool{}
+	for _, c := range removed {
+		gone[c], thinned[c.original()] = true, true
+	}
+	for _, c := range shown {
+		if thinned[c.original()] && !gone[c] {
+			c.kept = append(c.kept, s)
+		}
+	}
 }
 
 func (c *cut) remove(cells []*cell) {

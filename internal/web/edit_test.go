@@ -81,6 +81,20 @@ func TestSettlingJoinsAnEditWithARenameOrADeletion(t *testing.T) {
 	}
 }
 
+func TestConcurrentVersionsMergeWhateverTheirLineEnds(t *testing.T) {
+	t.Parallel()
+	a := alone(t)
+	doc := a.write("a.md", "One.\nTwo.\n")
+	base := must(a.peer.Stat(t.Context(), doc))(t).Version
+	for _, text := range []string{"One.\r\nTwo.\r\nc\r\n", "One.\nTwo.\na\n", "One.\nTwo.\nb\n"} {
+		a.fork(doc, base, text)
+	}
+	if got := must(a.edit(t.Context(), editRequest{Doc: doc, Settle: true}))(t); got.Conflicts != 2 {
+		t.Errorf("there are %d conflicts, want 2", got.Conflicts)
+	}
+	a.peer.AwaitText("desk:a.md", "One.\r\nTwo.\r\na\r\nb\r\nc\r\n")
+}
+
 func TestThreeTypistsLoseAndRepeatNothing(t *testing.T) {
 	t.Parallel()
 	const typists, words = 3, 30
