@@ -80,6 +80,24 @@ func TestResolvingAConflictTwiceChangesNothing(t *testing.T) {
 	settle(want, ann, bob)
 }
 
+// Two merges put a word in different places. Their joined base has it twice, and each head has only one of the two.
+func TestAWordThatMergesMovedIsNotLost(t *testing.T) {
+	ann := newNewsroom(t).ann
+	check(t, ann.RemoveFolder(t.Context(), ann.dir))
+	save := func(text string, parents ...string) string {
+		opts := client.WriteOptions{Base: parents[0], Merge: parents[1:], Fork: true}
+		return must(ann.Put(t.Context(), client.Doc{Scope: "news", Path: "a.md"}, strings.NewReader(text), opts)).Version
+	}
+	first := ann.Write("news:a.md", "a b c d e f g", client.Saved).Version
+	x, y := save("a WORD b c d e f g", first), save("a b c d e f g.", first)
+	p, q := save("a b c WORD d e f g.", x, y), save("a b c d e WORD f g.", x, y)
+	heads := []string{"So a b c WORD d e f g.", "a b c d e WORD f g. End"}
+	for _, text := range heads {
+		save(text, p, q)
+	}
+	converge(having(heads...), ann.add("news"))
+}
+
 func TestEditsSurviveDeletionsAndFollowRenames(t *testing.T) {
 	n, ann, bob := pair(t, files{"deleted": "1", "renamed": "2", "both": "3"})
 	n.apart(map[*desk]func(*desk){

@@ -34,6 +34,7 @@ type joiner struct {
 
 func newJoiner(f *folder, resource item.ResourceID) *joiner {
 	j := &joiner{folder: f, resource: resource, history: merge.History{Parents: map[string][]string{}}, sums: map[item.ID]sum{}}
+	j.history.Read = j.read
 	for i, revision := range f.Node.History(f.scope.Space, resource) {
 		if j.history.Parents[string(revision.ID[:])] = labels(revision.Parents); i == 0 {
 			j.oldest = revision.ID
@@ -58,7 +59,8 @@ func (j *joiner) load(version item.ID) (*draft, error) {
 //
 //  1. An edit survives a deletion.
 //  2. Each side's change of name or mode is kept. If both changed it, the later save's is.
-//  3. Texts merge if they were changed in separate places.
+//  3. Texts merge if they were changed in separate places. Where
+//     there have been merges since they parted, a replay must give the same text.
 //  4. Otherwise the later save wins, and the other is a loser.
 func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*draft, err error) {
 	live, deletions, err := j.split(versions)
@@ -80,7 +82,7 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 		if joined.Mode == base.Mode {
 			joined.Mode = next.Mode
 		}
-		kept, err := j.takeContent(joined, base, next)
+		kept, err := j.takeContent(joined, base, next, append(labels(done), string(next.Version[:])))
 		for _, other := range losers {
 			if !kept && err == nil {
 				kept, err = j.same(other, next)
@@ -158,8 +160,8 @@ func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
 	return base, err
 }
 
-// takeContent adds next's change to joined, and reports whether it could (rule 3).
-func (j *joiner) takeContent(joined, base, next *draft) (bool, error) {
+// takeContent adds next's change to joined, and reports whether it could (rule 3). The two stand for versions.
+func (j *joiner) takeContent(joined, base, next *draft, versions []string) (bool, error) {
 	for _, other := range []*draft{joined, base} {
 		if same, err := j.same(other, next); same || err != nil {
 			return same, err
@@ -171,12 +173,9 @@ func (j *joiner) takeContent(joined, base, next *draft) (bool, error) {
 	}
 	var texts [3][]byte
 	for i, d := range []*draft{base, joined, next} {
-		if d.Deleted || d.Size > merge.MaxText {
-			return false, nil
-		}
 		var err error
-		if texts[i], err = j.text(d); err != nil || !merge.IsText(texts[i]) {
-			return false, err
+		if texts[i], err = j.text(d); err != nil {
+			return false, unlessUnmergeable(err)
 		}
 	}
 	three := mergerFor(joined.Path, texts[0])
@@ -184,10 +183,26 @@ func (j *joiner) takeContent(joined, base, next *draft) (bool, error) {
 		return false, nil
 	}
 	result := three(texts[0], texts[1], texts[2])
-	if result.Conflicts == 0 {
-		joined.merged, joined.text, joined.Size = true, result.Text, int64(len(result.Text))
+	if result.Conflicts > 0 {
+		return false, nil
 	}
-	return result.Conflicts == 0, nil
+	if j.history.Crossed(versions) {
+		if replayed, err := j.history.Merge(versions); err != nil || !bytes.Equal(replayed.Text, result.Text) {
+			return false, unlessUnmergeable(err)
+		}
+	}
+	joined.merged, joined.text, joined.Size = true, result.Text, int64(len(result.Text))
+	return true, nil
+}
+
+var errNotText = errors.New("the version is not text")
+
+// unlessUnmergeable drops the errors that every device would meet, to which the answer is a conflict copy.
+func unlessUnmergeable(err error) error {
+	if errors.Is(err, errNotText) || errors.Is(err, merge.ErrTangled) || errors.Is(err, document.ErrInvalid) {
+		return nil
+	}
+	return err
 }
 
 // mergerFor merges prose by words, since a line of it is a whole paragraph, and
@@ -204,12 +219,27 @@ func mergerFor(name string, content []byte) merge.Func {
 }
 
 func (j *joiner) text(d *draft) ([]byte, error) {
-	if d.merged {
+	if d.Deleted || d.Size > merge.MaxText {
+		return nil, errNotText
+	} else if d.merged {
 		return d.text, nil
 	}
 	text := bytes.NewBuffer(make([]byte, 0, d.Size))
-	_, err := j.copyVersion(text, j.resource, d.Version)
-	return text.Bytes(), err
+	if _, err := j.copyVersion(text, j.resource, d.Version); err != nil {
+		return nil, err
+	} else if !merge.IsText(text.Bytes()) {
+		return nil, errNotText
+	}
+	return text.Bytes(), nil
+}
+
+// read is [merge.History.Read].
+func (j *joiner) read(version string) ([]byte, error) {
+	d, err := j.load(item.ID([]byte(version)))
+	if err != nil || d.Deleted {
+		return nil, err
+	}
+	return j.text(d)
 }
 
 func (j *joiner) sum(d *draft) (_ sum, err error) {
