@@ -19,8 +19,8 @@ func (s *step) saw(other *step) bool { return s.past.Bit(other.index) == 1 }
 
 // cell is one token that someone typed. It keeps its identity and its place for good, shown or not.
 type cell struct {
-	text  string
-	typed *step
+	text string
+	run  *run
 	// movedFrom is the cell that was first typed, if this one is a copy.
 	movedFrom *cell
 	// kept are the steps that typed it anew, in effect: only a cut that saw them removes it.
@@ -144,7 +144,7 @@ func newRun(by *step, tokens []string) *run {
 	r := &run{by: by, text: strings.Clone(join(tokens)), cells: make([]*cell, len(tokens))}
 	cells, rest := make([]cell, len(tokens)), r.text
 	for i, token := range tokens {
-		cells[i], rest = cell{text: rest[:len(token)], typed: by}, rest[len(token):]
+		cells[i], rest = cell{text: rest[:len(token)], run: r}, rest[len(token):]
 		r.cells[i] = &cells[i]
 	}
 	return r

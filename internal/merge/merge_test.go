@@ -53,6 +53,7 @@ func TestCases(t *testing.T) {
 		{"typing in a deleted sentence", Words, "Keep. Cut this.", "Keep.", "Keep. Cut not this.", "Keep. Cut not this.", 1},
 		{"a word where the other took the space away", Words, "Go to ", "Go home", "Go to bed", "Go home bed", 1},
 		{"each removes half of what parts two words", Words, "port, closed", "port closed", "port,closed", "port closed", 1},
+		{"a word is replaced between an insertion and a deletion", Words, "Go b c End", "Go a b End", "Go B c End", "Go a B End", 0},
 		{"no spaces", Words, "港口关闭", "新港口关闭", "港口开放", "新港口开放", 0},
 	} {
 		t.Run(c.name, func(t *testing.T) {

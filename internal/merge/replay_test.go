@@ -47,6 +47,7 @@ func TestStories(t *testing.T) {
 			"0: End", "a 0: The End", "b 0: The End", "ab a b: The End", "aa a: The cat End", "bb b: The dog End",
 		}, "The cat The dog End", 2},
 		{"a word that both began and one went on with", story{"0: Go ", "a 0: Go a", "b 0: Go a", "ab a b: Go a", "aa a: Go and"}, "Go and a", 2},
+		{"different insertions are cut down to one word", story{"0: End", "a 0: the cat End", "aa a: the End", "b 0: the dog End", "bb b: the End"}, "the the End", 1},
 		{"one correction made twice", story{"0: thx end", "a 0: t end", "aa a: the end", "b 0: the end"}, "the end", 0},
 		{"a wording is chosen", story{"0: It is 4.", "a 0: It is 5.", "b 0: It is 6.", "ab a b: It is 6.", "aa a: So It is 5."}, "So It is 6.", 0},
 		{"two merges part two words once", story{"0: 4", "a 0: 5", "b 0: 6", "ab a b: 5 6.", "ba a b: (5 6"}, "(5 6.", 0},

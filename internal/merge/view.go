@@ -90,7 +90,7 @@ func (v *view) has(c *cell, disputed map[*cut][]*run) bool {
 				!slices.ContainsFunc(disputed[k], func(r *run) bool { return !slices.Contains(c.cuts, r.cut) })
 		})
 	}
-	return stands(c.typed) || slices.ContainsFunc(c.kept, stands)
+	return stands(c.run.by) || slices.ContainsFunc(c.kept, stands)
 }
 
 // arrange applies rules 3 and 4, to stretches of cells that the same heads have seen.
@@ -99,13 +99,13 @@ func (v *view) arrange(present []*cell) {
 	v.cells = make([]*cell, 0, len(present))
 	for len(present) > 0 {
 		n := 1
-		for n < len(present) && v.heads(present[n].typed) == v.heads(present[0].typed) {
+		for n < len(present) && v.heads(present[n].run.by) == v.heads(present[0].run.by) {
 			n++
 		}
 		next := present[:n]
 		present = present[n:]
-		if last != nil && v.apart(last[0].typed, next[0].typed) {
-			if slices.EqualFunc(last, next, func(a, b *cell) bool { return a.text == b.text }) {
+		if last != nil && v.apart(last[0].run.by, next[0].run.by) {
+			if slices.Equal(texts(last), texts(next)) && asTyped(last) && asTyped(next) {
 				v.twins = append(v.twins, twin{last, next})
 				continue
 			}
@@ -123,6 +123,15 @@ func (v *view) arrange(present []*cell) {
 	if len(v.restored) > 0 {
 		v.conflicts++
 	}
+}
+
+// asTyped reports whether cells are whole runs. What is left of two different insertions is equal only by chance.
+func asTyped(cells []*cell) bool {
+	present := map[*run]int{}
+	for _, c := range cells {
+		present[c.run]++
+	}
+	return !slices.ContainsFunc(cells, func(c *cell) bool { return present[c.run] < len(c.run.cells) })
 }
 
 func (v *view) result() Result {
