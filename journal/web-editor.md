@@ -42,12 +42,45 @@ Two typists were exact in all three. The budget ran out because the same bases w
 matters because ". Three" before a full stop and " Three." after it are one insertion, and two diffs could pick differently. A history
 that is too costly is now an error, and its versions stay concurrent.
 
-With 100 seeds, three typists at one point still lose 2 words and repeat 5 of 9,000. The likely cause is that a three-way merge is not associative:
-peers order three insertions differently, and a later merge reads that as a move. Giving each word an identity by
-replaying the history should end it, at the price of a diff for every version since the last common one. That was not tried.
-
 A screenshot showed "4.8" and "4.9" merged as "4.8 .9", because the point split the number. By the same rule, edits to
 each half of 4.2 would have merged cleanly into a figure that nobody wrote. A number is now one word.
+
+## Three people at one point
+
+With 100 seeds, three typists at one point still lost 2 words and repeated 5 of 9,000. A three-way merge is not associative. A peer
+that merges A with C, and then B, writes "A C B", where another writes "A B C". Later merges read that as a move. Two moves of one
+word leave two copies in a base, and if each side has a different one, both count as deleted.
+
+Three designs were run on five typists, up to three saves behind, who saved 14 times each in 100 seeds. Each save added a unique word and a common one:
+
+| Of 7,000 of each | Unique words lost / repeated | Common words lost / repeated |
+|---|---|---|
+| Three-way merges | 17 / 2,382 | 6 / 2,199 |
+| The same, with the base corrected for removals that no save had made | 0 / 804 | 23 / 663 |
+| A replay, in which each token has an identity and a place in a tree | 0 / 0 | 0 / 0 |
+
+The second would have passed the old test, whose words were all unique, while losing more of "the" and "a". Using the replay only
+after a conflict was also tried. The two merges then disagreed about order, and with erasures 4 deleted words came back. So the editor
+always replays. That costs 3.7 ms instead of 0.1 for two versions of 5,000 words, and 107 instead of 12 for 200. Nothing new is stored.
+
+`TestACrowdAtOnePointLosesNoWord` adds corrections, paragraphs and the page's rounds. The replay passed its first 100 seeds, and then lost
+5 words and revived 4 in 2,000 others. Two insertions that had been cut down to "the" were taken for one change, and a diff pinned a space instead
+of a word. With those fixed, it ran on 4,000 seeds that had not been used, from 2,000,000:
+
+| Lost / extra / out of order | Three typists, 212,710 words | Five typists, 213,980 words |
+|---|---|---|
+| Three-way merges | 17 / 2,362 / 504 | 285 / 85,276 / 3,031 |
+| Replay | 0 / 0 / 0 | 0 / 0 / 0 |
+
+A comparison of the two merges also showed that the three-way one could run two words into one, when each side changed what parted them.
+
+What remains was measured with variants of that test that were not kept:
+
+- More than 32 saves in a row are replayed as one edit, so that a day offline stays cheap. A peer that has only part of them can order
+  words differently. Three typists at one point, apart for 35 saves, lost none and had 80 extra in 15,881.
+- A merge by another program can look like a move, so a merge now insists on the copy of a moved word that it kept. Where four typists
+  changed from the old merge to the new halfway, that cut the loss from 18 to 2 of 11,292.
+- While one of four stays on the old merge, 21 of 11,292 are lost. With all four on it, 6 are.
 
 ## Access to the app
 
