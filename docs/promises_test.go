@@ -11,8 +11,8 @@ import (
 func TestPromisesPageNamesRealTests(t *testing.T) {
 	var source strings.Builder
 	tree := os.DirFS("..")
-	if err := fs.WalkDir(tree, ".", func(path string, _ fs.DirEntry, err error) error {
-		if path == ".git" {
+	if err := fs.WalkDir(tree, ".", func(path string, entry fs.DirEntry, err error) error {
+		if path == ".git" && entry.IsDir() { // In a worktree it is a file, and SkipDir would end the walk.
 			return fs.SkipDir
 		} else if err != nil || !strings.HasSuffix(path, "_test.go") {
 			return err
