@@ -191,7 +191,9 @@ func (s *space) catchingUp() bool {
 		return false
 	}
 	return s.routes.inReach || s.n.reached(s.routes.at) || u.behindHost ||
-		slices.ContainsFunc(s.channels, func(c *channel) bool { return c.opener && len(c.records.missing) > 0 })
+		slices.ContainsFunc(s.channels, func(c *channel) bool { return c.opener && len(c.records.missing) > 0 }) ||
+		// A host that is past its grace is slow, and not yet out of reach.
+		slices.ContainsFunc(s.routes.seeds, s.awaits) || (s.graph != nil && !s.host && slices.ContainsFunc(s.graph.Hosts(), s.awaits))
 }
 
 // Release lets a space be served by the records that are here. It is for an

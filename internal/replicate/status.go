@@ -50,6 +50,8 @@ type SpaceStatus struct {
 	Membership authority.Membership
 	State      SyncState
 	LastSync   time.Time
+	// Compared is set once the copy has been compared with another since the node started or woke, or was made here.
+	Compared bool
 	// Peers has every other host, and the other peers that are connected.
 	Peers []PeerStatus
 	// Unsaved and Unreplicated count this device's versions, and SetAside everyone's.
@@ -86,7 +88,7 @@ func (n *Node) SpaceStatus(id authority.SpaceID) (SpaceStatus, bool) {
 }
 
 func (s *space) status() SpaceStatus {
-	st := SpaceStatus{Space: s.id, Membership: s.membership, State: s.syncState(), LastSync: s.lastSync,
+	st := SpaceStatus{Space: s.id, Membership: s.membership, State: s.syncState(), LastSync: s.lastSync, Compared: s.catchUp.reconciled,
 		Peers: s.peers(), Incomplete: s.incomplete(), Bytes: s.bytes, Writes: s.writes, Problem: s.trouble()}
 	for _, e := range s.outbox.list {
 		if e.kind == item.Version && e.own() && !e.erased && !e.replicated {
