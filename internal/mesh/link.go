@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"harborline/internal/codec"
 	"harborline/internal/wire"
@@ -23,6 +24,8 @@ type link struct {
 	broken  atomic.Bool
 	// noticesOnly marks a second link, whose other parcels come by the first.
 	noticesOnly bool
+	doubted     atomic.Bool               // a ping is wanted now
+	pinged      atomic.Pointer[time.Time] // when the last one that was answered was sent
 
 	following sync.Mutex
 	followed  digest // the home peer's outline when it was last copied
@@ -106,8 +109,10 @@ func (l *link) call(ctx context.Context, q *request) (*reply, error) {
 }
 
 func (l *link) ping(ctx context.Context) error {
+	sent := time.Now()
 	r, err := l.call(ctx, &request{Ping: new(outline)})
 	if err == nil {
+		l.pinged.Store(&sent)
 		l.outline.Store(uint64(r.Digest))
 	}
 	return err

@@ -17,6 +17,8 @@ type resident struct {
 	mesh *Mesh
 	wake await.Bell
 	link atomic.Pointer[link]
+	// misses counts the searches since one last found a home peer.
+	misses atomic.Int64
 
 	ready     chan struct{} // closed once a mailbox has been handled and published to
 	readyOnce sync.Once
@@ -31,12 +33,14 @@ func (r *resident) run(ctx context.Context) {
 		started := time.Now()
 		l, err := r.find(ctx)
 		if err != nil {
+			r.misses.Add(1)
 			m.log.Debug("no home peer answered", "error", err)
 			if !r.wake.Wait(ctx, pause.next()-time.Since(started)) {
 				return
 			}
 			continue
 		}
+		r.misses.Store(0)
 		for l != nil {
 			l = r.stay(ctx, l)
 		}
@@ -100,6 +104,9 @@ func (r *resident) stay(ctx context.Context, l *link) *link {
 			pingAt = time.Now().Add(jitter(m.timing.ping))
 			m.inbox.retry()
 			continue
+		}
+		if l.doubted.Swap(false) && l.ping(ctx) != nil {
+			break
 		}
 		next := pingAt
 		if l.settled.Load() {
