@@ -32,18 +32,16 @@ func (p *Peer) Join(ctx context.Context, req client.JoinRequest) (client.Joined,
 	return client.Joined{Space: link.Space.String(), Name: p.scopeNames(link.Space)[link.Space.Root()]}, err
 }
 
-// Follow starts fetching a space, and remembers it for later starts.
+// Follow starts fetching a space, even if the disk is full, and remembers it for later starts.
 func (p *Peer) Follow(link Link) error {
-	if err := p.joined.Edit(func(joined map[authority.SpaceID]Link) error {
+	err := p.joined.Edit(func(joined map[authority.SpaceID]Link) error {
 		// What this device has learned as a member is better than what an old link says.
 		if _, known := joined[link.Space]; !known || p.membership(link.Space) != authority.Member {
 			joined[link.Space] = link
 		}
 		return nil
-	}); err != nil {
-		return err
-	}
-	return p.fetchSpace(link)
+	})
+	return cmp.Or(err, p.fetchSpace(link))
 }
 
 func (p *Peer) fetchSpace(link Link) error {
@@ -52,6 +50,7 @@ func (p *Peer) fetchSpace(link Link) error {
 			return err
 		}
 	}
+	p.expect(link)
 	var peers []identity.DeviceID
 	for _, host := range link.Hosts {
 		if host.Key == p.device.ID() {
@@ -99,12 +98,24 @@ func (p *Peer) rejoin() {
 			}
 		}
 	}
+	// The mesh reports an entry of the list only once, and a crash may have come before it was remembered.
+	for key, value := range p.mesh.List() {
+		if space, ok := listedSpace(key); ok && !held[space] && !p.isCancelled(space) {
+			if _, remembered := p.joined.Lookup(space); !remembered {
+				p.logFailure("joining a listed space", p.learnSpace(value))
+			}
+		}
+	}
 	p.upkeep.markAll()
 }
 
 func (p *Peer) membership(space authority.SpaceID) authority.Membership {
+	return p.membershipOf(p.device.ID(), space)
+}
+
+func (p *Peer) membershipOf(device identity.DeviceID, space authority.SpaceID) authority.Membership {
 	membership := authority.Stranger
-	_ = p.node.Graph(space, func(g *authority.Graph) { membership = g.Membership(p.device.ID()) })
+	_ = p.node.Graph(space, func(g *authority.Graph) { membership = g.Membership(device) })
 	return membership
 }
 
@@ -116,8 +127,7 @@ func (p *Peer) awaitSpace(ctx context.Context, link Link, timeout time.Duration)
 	ctx, cancel := p.bound(ctx, timeout)
 	defer cancel()
 	for pause := time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 20*time.Millisecond) {
-		granted, _ := inGraph(p, space, func(g *authority.Graph) (bool, error) { return link.Grant == nil || g.Has(*link.Grant), nil })
-		membership := p.membership(space)
+		granted, membership := p.holdsGrant(space, link.Grant), p.membership(space)
 		if granted && link.Grant != nil && membership == authority.Former && !p.personHasAccess(space) {
 			break // the link's grant has been cut
 		}

@@ -20,6 +20,13 @@ const (
 
 func entryKey(kind string, id [32]byte) string { return kind + "/" + codec.FormatID(id) }
 
+// listedSpace returns the space that an entry is for, if it is for one.
+func listedSpace(key string) (authority.SpaceID, bool) {
+	id, isSpace := strings.CutPrefix(key, spaceEntry+"/")
+	space, err := authority.ParseSpaceID(id)
+	return space, isSpace && err == nil
+}
+
 // publishEntry sets an entry of the list, or deletes it if value is nil.
 func (p *Peer) publishEntry(kind string, id [32]byte, value any) {
 	if p.role != mesh.RoleDevice {

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -25,11 +26,16 @@ func (p *Peer) readableScope(text string) (vault.Scope, error) {
 	return scope, p.require(scope, authority.Read)
 }
 
-// require fails, and says what this device has instead, unless it has a level on a scope.
-func (p *Peer) require(scope vault.Scope, wanted authority.Level) error {
-	level, err := inGraph(p, scope.Space, func(g *authority.Graph) (authority.Level, error) {
+func (p *Peer) levelIn(scope vault.Scope) (authority.Level, error) {
+	return inGraph(p, scope.Space, func(g *authority.Graph) (authority.Level, error) {
 		return g.DeviceLevel(p.device.ID(), scope.ID), nil
 	})
+}
+
+// require fails, and says what this device has instead, unless it has a level on a scope.
+func (p *Peer) require(scope vault.Scope, wanted authority.Level) error {
+	p.awaitLevel(p.ctx, scope, wanted)
+	level, err := p.levelIn(scope)
 	if err != nil || level >= wanted {
 		return err
 	}
@@ -37,8 +43,9 @@ func (p *Peer) require(scope vault.Scope, wanted authority.Level) error {
 	if level == authority.None {
 		has = "no"
 	}
-	return client.Errorf(client.CodeForbidden, "this takes %s access to %s, and this device has %s access", wanted, p.scopePath(scope), has).
+	err = client.Errorf(client.CodeForbidden, "this takes %s access to %s, and this device has %s access", wanted, p.scopePath(scope), has).
 		WithHint("`harborline can me %s SCOPE` says why; an admin can grant it", wanted)
+	return cmp.Or(p.doubtUnmet(err, scope.Space, lacksGrant), err)
 }
 
 // locate finds a document, even a deleted or set-aside one.
@@ -114,7 +121,7 @@ func (p *Peer) held(doc client.Doc, version string) (at located, id item.ID, ok 
 	if versionErr != nil || resourceErr != nil || id == (item.ID{}) {
 		return at, id, false
 	}
-	scope, err := p.lookUpScope(doc.Scope)
+	scope, _, err := p.lookUpScope(doc.Scope)
 	if err == nil {
 		_, err = p.vault.Stat(scope, resource, id)
 	}

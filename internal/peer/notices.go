@@ -55,9 +55,24 @@ func (n pendingNotice) id() string {
 
 // notifyGrant tells a person's devices of a space that they can now fetch.
 func (p *Peer) notifyGrant(to identity.Card, space authority.SpaceID) error {
+	link := p.linkTo(space)
+	link.Grant = p.latestGrant(space, to.Person)
 	return p.mesh.Notify(to, grantNoticeKind, codec.Marshal(grantNotice{
-		Link: p.linkTo(space), FromName: p.home.Settings.Get().Name, SpaceName: p.scopeNames(space)[space.Root()],
+		Link: link, FromName: p.home.Settings.Get().Name, SpaceName: p.scopeNames(space)[space.Root()],
 	}))
+}
+
+// latestGrant returns the grant to a person that this device came by last, or nil if there is none.
+func (p *Peer) latestGrant(space authority.SpaceID, to identity.PersonID) (latest *authority.RecordID) {
+	_ = p.node.Graph(space, func(g *authority.Graph) {
+		last := 0
+		for _, grant := range g.GrantsTo(authority.Audience{Person: to}) {
+			if at, _ := g.Position(grant.ID); at > last {
+				last, latest = at, &grant.ID
+			}
+		}
+	})
+	return latest
 }
 
 func parseGrantNotice(payload []byte) (notice grantNotice, err error) {
@@ -76,7 +91,14 @@ func (p *Peer) receiveGrantNotice(received mesh.Notice) error {
 	}
 	notice := pendingNotice{From: received.From.Person(), grantNotice: payload}
 	if p.followsAtOnce(notice.From) {
-		return p.Follow(notice.Link)
+		if err := p.Follow(notice.Link); err != nil {
+			return err
+		}
+		return p.node.Sync(p.ctx) // The notice will not come again, and its hosts may be news.
+	}
+	// Only a member's word holds up this device's answers.
+	if p.membershipOf(received.From.Device(), notice.Link.Space) == authority.Member {
+		p.expect(notice.Link)
 	}
 	switch p.membership(notice.Link.Space) {
 	case authority.Member:

@@ -93,6 +93,7 @@ type Peer struct {
 	folders  *folder.Manager
 
 	catalog  catalog
+	expected expected
 	watchers watchers
 	upkeep   upkeep
 	writing  await.Locks[documentKey]

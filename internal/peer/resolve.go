@@ -14,18 +14,15 @@ import (
 )
 
 // resolveScope reads SPACE[/GROUP...], each part a name or an ID. The first may be any scope's ID.
-// While spaces are still arriving, as on a wiped device, a name that is unknown is waited for.
+// A scope that is not here is waited for while it may be on its way, as after a grant or a crash.
 func (p *Peer) resolveScope(text string) (scope vault.Scope, err error) {
-	p.waitWhile(p.ctx, func() bool {
-		if scope, err = p.lookUpScope(text); client.CodeOf(err) != client.CodeNotFound {
-			return false
-		}
-		if p.findingSpaces() {
-			return true
-		}
-		scope, err = p.lookUpScope(text) // The last may have arrived in between.
-		return false
+	missed, mail := p.keepLooking(p.ctx, func() (missed *search) {
+		scope, missed, err = p.lookUpScope(text)
+		return missed
 	})
+	if missed != nil {
+		err = p.explainSearch(err, *missed, mail)
+	}
 	return scope, err
 }
 
@@ -38,15 +35,22 @@ func (p *Peer) currentScope(text string) (vault.Scope, error) {
 	return scope, err
 }
 
-func (p *Peer) lookUpScope(text string) (vault.Scope, error) {
-	first, rest, _ := strings.Cut(text, "/")
-	scope, err := p.resolveFirst(first)
-	for part := range strings.SplitSeq(rest, "/") {
-		if err == nil && part != "" {
+// lookUpScope answers from what is here. If more records could change a refusal, it says what it missed.
+func (p *Peer) lookUpScope(text string) (_ vault.Scope, missed *search, _ error) {
+	part, rest, _ := strings.Cut(text, "/")
+	scope, err := p.resolveFirst(part)
+	space := scope.Space
+	for child := range strings.SplitSeq(rest, "/") {
+		if err == nil && child != "" {
+			part = child
 			scope, err = p.resolveChild(scope, part)
 		}
 	}
-	return scope, err
+	if code := client.CodeOf(err); code == client.CodeNotFound || code == client.CodeForbidden {
+		_, notID := authority.ParseScopeID(part)
+		return vault.Scope{}, &search{space: space, byID: notID == nil}, err
+	}
+	return scope, nil, err
 }
 
 // resolveTarget reads SCOPE or SCOPE:PATH. A document has the access of its scope.
@@ -66,6 +70,7 @@ func (p *Peer) resolveSpace(text string) (authority.SpaceID, error) {
 
 func rootOf(space authority.SpaceID) vault.Scope { return vault.Scope{Space: space, ID: space.Root()} }
 
+// resolveFirst returns the space with its refusal, if this device has been removed from it.
 func (p *Peer) resolveFirst(text string) (vault.Scope, error) {
 	if id, err := authority.ParseScopeID(text); err == nil {
 		if space, ok := p.spaceOf(id); ok {
@@ -84,11 +89,11 @@ func (p *Peer) resolveFirst(text string) (vault.Scope, error) {
 	case len(found) == 1 && len(p.scopesOf(found[0])) > 0:
 		return rootOf(found[0]), nil
 	}
-	if slices.ContainsFunc(p.node.Spaces(), func(space authority.SpaceID) bool {
-		return p.membership(space) == authority.Former && p.lastName(space) == name
-	}) {
-		return vault.Scope{}, client.Errorf(client.CodeForbidden, "your access to %q was revoked", name).
-			WithHint("any unsaved work is in %s; ask an admin of the space for a new grant", p.home.Path(home.UnsavedDir))
+	for _, space := range p.node.Spaces() {
+		if p.membership(space) == authority.Former && p.lastName(space) == name {
+			return rootOf(space), client.Errorf(client.CodeForbidden, "your access to %q was revoked", name).
+				WithHint("any unsaved work is in %s; ask an admin of the space for a new grant", p.home.Path(home.UnsavedDir))
+		}
 	}
 	err := client.Errorf(client.CodeNotFound, "this peer has no space %q", clip(name))
 	if waiting := len(p.pending.Get()); waiting > 0 {

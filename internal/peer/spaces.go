@@ -140,7 +140,7 @@ func (p *Peer) found(records []*authority.Record, name string, hostsByHand, disc
 
 // Spaces lists the spaces whose records this peer holds, by name.
 func (p *Peer) Spaces() []client.Space {
-	p.waitWhile(p.ctx, p.findingSpaces)
+	p.awaitSpaces()
 	spaces := []client.Space{}
 	for _, space := range p.node.Spaces() {
 		if p.membership(space) == authority.Member {
