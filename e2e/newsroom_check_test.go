@@ -117,12 +117,14 @@ func (n *newsroom) documents(v *verdict, p *peer, scope string) map[string]strin
 	for _, doc := range docs {
 		data, err := p.Client.ReadAll(n.t.Context(), client.Doc{Scope: scope, Resource: doc.Resource}, "")
 		v.expect(err == nil, "%s cannot read %+v: %v", p.Name, doc, err)
+		v.expect(len(doc.Concurrent) == 0, "%s's %s:%s has %.8s beside %.8s", p.Name, scope, doc.Path, doc.Concurrent, doc.Version)
 		files[doc.Path] = string(data)
 	}
 	return files
 }
 
-// foldersConverge: every folder and every reader's API has the same names and bytes, and the leaver's folders keep nobody else's work.
+// foldersConverge: every folder and every reader's API has the same names and bytes, with no concurrent
+// versions left, and the leaver's folders keep only their own last work.
 func (n *newsroom) foldersConverge(v *verdict) {
 	for _, scope := range []string{paper, inquiry} {
 		want := n.documents(v, n.editor, scope)
@@ -141,8 +143,8 @@ func (n *newsroom) foldersConverge(v *verdict) {
 		for _, f := range n.folders {
 			if f.scope == scope && f.of == n.leaver {
 				kept := f.files()
-				for _, e := range n.all(kindPut) {
-					if path, here := strings.CutPrefix(e.target, scope+":"); here && e.who == n.leaver {
+				for _, e := range n.lastPuts(n.leaver) {
+					if path, here := strings.CutPrefix(e.target, scope+":"); here && kept[path] == e.sent {
 						delete(kept, path)
 					}
 				}
@@ -152,6 +154,31 @@ func (n *newsroom) foldersConverge(v *verdict) {
 			}
 		}
 	}
+}
+
+// lastMoment is how long a folder may take to learn that its device's own version is saved.
+const lastMoment = time.Second
+
+// lastPuts returns the puts that a removed device's folders may keep: those that it did not know to be saved,
+// and those of its last moment with access. It had access when its last accepted put began, and time
+// for which it was killed or frozen does not count. A put that ended unsaved is saved with the next that is.
+func (n *newsroom) lastPuts(p *peer) (last []*exchange) {
+	var hadAccess, saved time.Time
+	for _, e := range slices.Backward(n.all(kindPut)) {
+		if e.who != p {
+			continue
+		}
+		if hadAccess.IsZero() && e.written.Version != "" {
+			hadAccess = e.start
+		}
+		if e.ok() {
+			saved = e.end
+		}
+		if saved.IsZero() || n.uptime(p, saved, hadAccess) < lastMoment {
+			last = append(last, e)
+		}
+	}
+	return last
 }
 
 // noTextLost: each word that was saved in a folder or typed in a page is in a current document, and in none twice.

@@ -47,7 +47,7 @@ func (n *newsroom) injectFaults(random *rand.Rand) {
 }
 
 func (n *newsroom) crash(p *peer, lasting time.Duration) {
-	n.note(exchange{kind: kindOther, who: p, target: "KILLED"}, func(*exchange) {
+	n.note(exchange{kind: kindOutage, who: p, target: "KILLED"}, func(*exchange) {
 		p.Kill()
 		n.restartAfter(p, lasting)
 	})
@@ -68,7 +68,7 @@ func (n *newsroom) restartAfter(p *peer, pause time.Duration) {
 }
 
 func (n *newsroom) freeze(p *peer, lasting time.Duration) {
-	n.note(exchange{kind: kindOther, who: p, target: "FROZEN"}, func(*exchange) {
+	n.note(exchange{kind: kindOutage, who: p, target: "FROZEN"}, func(*exchange) {
 		must(n.t, syscall.Kill(p.PID, syscall.SIGSTOP))
 		time.Sleep(lasting)
 		must(n.t, syscall.Kill(p.PID, syscall.SIGCONT))

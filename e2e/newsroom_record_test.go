@@ -36,6 +36,7 @@ const (
 	kindFollow  kind = "follow"
 	kindGateway kind = "gateway" // target is a resource, and code the HTTP status
 	kindWipe    kind = "wipe"
+	kindOutage  kind = "outage" // the peer was killed or frozen
 	kindOther   kind = "other"
 )
 
@@ -103,6 +104,18 @@ func (r *record) all(kinds ...kind) []*exchange {
 // wiped reports whether p was without its store at some time from one moment to another.
 func (r *record) wiped(p *peer, from, to time.Time) bool {
 	return slices.ContainsFunc(r.all(kindWipe), func(e *exchange) bool { return e.who == p && e.end.After(from) && e.start.Before(to) })
+}
+
+// uptime returns for how long p was neither killed nor frozen from one moment to another.
+func (r *record) uptime(p *peer, from, to time.Time) time.Duration {
+	span := to.Sub(from)
+	up := span
+	for _, e := range r.all(kindOutage) {
+		if e.who == p {
+			up -= max(0, min(e.end.Sub(from), span)-max(e.start.Sub(from), 0))
+		}
+	}
+	return up
 }
 
 func (r *record) String() string {
