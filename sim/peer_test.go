@@ -33,6 +33,8 @@ type peer struct {
 	invitations []invitation
 	// hostile peers may be refused without the test failing.
 	hostile bool
+	// stalled keeps the node's events from its observer.
+	stalled bool
 
 	node  *replicate.Node
 	vault *vault.Vault
@@ -173,7 +175,7 @@ func (p *peer) settle() {
 		p.vault.Drain()
 		n.Sweep()
 		next = n.Tick()
-		busy := n.Dispatch()
+		busy := !p.stalled && n.Dispatch()
 		for _, d := range n.Dials() {
 			w.net.dial(p, w.byID[d.Peer])
 		}

@@ -43,10 +43,14 @@ func (e *entry) state() State {
 func (n *Node) State(space authority.SpaceID, id item.ID) State {
 	n.lock()
 	defer n.unlock()
-	if e, err := n.readable(space, id); err == nil {
-		return e.state()
+	e, err := n.readable(space, id)
+	switch {
+	case err != nil:
+		return Pending
+	case !e.scope.held && slices.Contains(e.scope.toExport, id): // Handed over after the loss, so it may be set aside.
+		return min(e.state(), Local)
 	}
-	return Pending
+	return e.state()
 }
 
 // Await waits until an item has reached a state, and returns the state that it is
