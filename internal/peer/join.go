@@ -85,7 +85,7 @@ func (p *Peer) fetchSpace(link Link) error {
 func (p *Peer) rejoin() {
 	held := map[authority.SpaceID]bool{}
 	for _, space := range p.node.Spaces() {
-		held[space] = true
+		held[space] = p.membership(space) != authority.Stranger // a crash may have left only its first records
 	}
 	for space, link := range p.joined.Get() {
 		if !held[space] {

@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"sync"
@@ -104,6 +105,20 @@ func (d *desk) mustPut(scope string) {
 	}
 }
 
+// mustPutBeforeTheHostIsBack stops everyone. Ben is the first to start again, on an older store.
+func (d *desk) mustPutBeforeTheHostIsBack(disk *crashfs.Mem) {
+	d.ana.Stop()
+	d.host.Stop()
+	d.restartOn(disk)
+	answer := make(chan error, 1)
+	go func() { answer <- d.put("desk") }()
+	time.Sleep(slowStart)
+	d.host.Start()
+	if err := <-answer; err != nil {
+		d.Fatal(err)
+	}
+}
+
 func (d *desk) wantRefusal(scope string, code client.Code, cause string) {
 	d.Helper()
 	if err := d.put(scope); client.CodeOf(err) != code || !strings.Contains(err.Error(), cause) {
@@ -121,16 +136,17 @@ func TestAGrantedDeviceIsNotRefusedWhileItsSpaceIsOnTheWay(t *testing.T) {
 		},
 		"records lost, and a host that is starting too": func(d *desk) {
 			d.admit(client.Write)
-			d.ana.Stop()
-			d.host.Stop()
-			d.restartOn(crashfs.New(2))
-			answer := make(chan error)
-			go func() { answer <- d.put("desk") }()
-			time.Sleep(slowStart)
-			d.host.Start()
-			if err := <-answer; err != nil {
+			d.mustPutBeforeTheHostIsBack(crashfs.New(2))
+		},
+		"records lost from before the grant on": func(d *desk) {
+			var early bytes.Buffer
+			if err := d.ana.ExportRecords(d.Context(), "desk", &early); err != nil {
 				d.Fatal(err)
 			}
+			must(d.ben.ImportRecords(d.Context(), &early))(d.T)
+			old := d.disk.Copy()
+			d.admit(client.Write)
+			d.mustPutBeforeTheHostIsBack(old)
 		},
 		"a group's record lost, and a slow host": func(d *desk) {
 			d.admit(client.Read)
