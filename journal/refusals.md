@@ -18,7 +18,7 @@ The first suspect was a lost join mark for a new space. That alone does no harm,
 a notice counts as handled.
 
 The refusal may also have been true. The load tool makes a grant late if its signer was down, and does not put off the
-writes that depend on it. "10 s before" is by the plan.
+writes that depend on it, so a grant that the plan has 10 s earlier need not have been made yet.
 
 | Option | Why not, or why |
 |---|---|
