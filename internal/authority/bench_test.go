@@ -93,8 +93,8 @@ func TestChecksDoNotAllocate(t *testing.T) {
 	}), 0)
 }
 
-// BenchmarkCheck asks about a different random device each time, so with many
-// people it pays for cache misses.
+// BenchmarkCheck asks about a different random device each time. How many of them
+// stay in the processor's caches depends on the machine's other work.
 func BenchmarkCheck(b *testing.B) {
 	for _, people := range []int{200, 3000, 30_000} {
 		c := newCrowd(100_000-people, people)
@@ -117,7 +117,7 @@ func BenchmarkWritePath(b *testing.B) {
 	c := newCrowd(100_000, 200)
 	g, id, root := c.g, c.devices[100], c.groups[0]
 	proof, _ := g.Proof(id, root, Write)
-	heads := g.Heads()
+	heads, fork := g.Heads(), []RecordID{g.At(500).ID(), g.At(600).ID()}
 	for _, q := range []struct {
 		name string
 		ask  func()
@@ -126,6 +126,7 @@ func BenchmarkWritePath(b *testing.B) {
 		{"Proof", func() { g.Proof(id, root, Write) }},
 		{"Entitled", func() { g.Entitled(id, root, Write, proof, heads) }},
 		{"Covers", func() { g.Covers(heads, c.editor) }},
+		{"Covers-in-turn-with-two-heads", func() { g.Covers(heads, c.editor); g.Covers(fork, c.editor) }},
 		{"Clean", func() { g.Clean(root, heads) }},
 		{"Missing", func() { g.Missing(heads) }},
 	} {
@@ -173,6 +174,7 @@ func BenchmarkRemovalAfterCascade(b *testing.B) {
 func BenchmarkLoad(b *testing.B) {
 	for name, records := range map[string][]*Record{
 		"30000-grants": recordsOf(newCrowd(30_000, 90).g),
+		"10000-people": recordsOf(newCrowd(10_000, 10_000).g),
 		"3-hosts-3-people": recordsOf(tell(b, `owners olga
 			1: olga grant h1 hold /
 			2: olga grant h2 hold /
@@ -201,6 +203,24 @@ func BenchmarkLoad(b *testing.B) {
 			b.ReportMetric(kept, "B/graph")
 			b.ReportMetric(kept/float64(len(records)), "B/record")
 		})
+	}
+}
+
+// BenchmarkJoin verifies and adds about 30,000 records on one core, as a new member
+// does. Half of them are device records.
+func BenchmarkJoin(b *testing.B) {
+	g := tell(b, "owners olga").g
+	for i := range 15_000 {
+		card := identity.DeviceFromSeed(identity.RecoveryFromSeed(seed(fmt.Sprint(i))), seed(fmt.Sprint(i))).Card()
+		_, records, err := g.GrantCard(dev("olga"), card, Terms{Scope: g.Space().Root(), Level: Read})
+		equal(b, "Add", deliver(g, must(records, err), nil), nil)
+	}
+	for b.Loop() {
+		parsed := make([]*Record, g.Len())
+		for i := range parsed {
+			parsed[i] = must(Parse(g.At(i).Bytes()))
+		}
+		rebuild(parsed)
 	}
 }
 
