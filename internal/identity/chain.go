@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,6 +40,10 @@ func ParseChain(raw []byte) (Chain, error) {
 	if err != nil {
 		return Chain{}, err
 	}
+	hash := sha256.Sum256(raw)
+	if verifiedChains.has(hash) {
+		return c, nil
+	}
 	issuer := DeviceID(c.Person())
 	earlier := []DeviceID{issuer}
 	for i, device := range c.Devices() {
@@ -52,6 +57,7 @@ func ParseChain(raw []byte) (Chain, error) {
 		}
 		issuer, earlier = device, append(earlier, device)
 	}
+	verifiedChains.add(hash)
 	return c, nil
 }
 
@@ -69,7 +75,7 @@ func ParseTrustedChain(raw []byte) (Chain, error) {
 
 func (c Chain) keyAt(offset int) (key [32]byte) {
 	if !c.IsZero() {
-		copy(key[:], c.raw[offset:])
+		copy(key[:], c.raw[offset:offset+keySize])
 	}
 	return key
 }

@@ -7,13 +7,9 @@ import (
 	"crypto/hpke"
 	"crypto/rand"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 )
-
-// ErrSignature reports a signature that does not verify.
-var ErrSignature = errors.New("bad signature")
 
 // SealOverhead is how much longer Seal's result is than its message.
 const SealOverhead = 32 + 16
@@ -74,11 +70,6 @@ func (k *keys) Open(info, sealed []byte) ([]byte, error) {
 		return nil, fmt.Errorf("open sealed message: %w", err)
 	}
 	return msg, nil
-}
-
-// Verify reports whether sig is key's signature of msg in domain.
-func Verify(key DeviceID, domain string, msg []byte, sig [64]byte) bool {
-	return ed25519.Verify(key[:], signed(domain, msg), sig[:])
 }
 
 // signed returns the bytes that a signature covers. The fixed start also keeps

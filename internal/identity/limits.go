@@ -12,3 +12,10 @@ const (
 	// MaxAddressLength is the longest address on a card, in bytes.
 	MaxAddressLength = 300
 )
+
+const (
+	// cachedKeys is the most public keys kept ready for verifying, at 1.6 KB each.
+	cachedKeys = 64
+	// cachedChains is the most chains remembered as verified, at 32 bytes each.
+	cachedChains = 1024
+)

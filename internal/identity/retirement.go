@@ -39,25 +39,36 @@ func (k *keys) retire(target Chain, agents []DeviceID) (Retirement, error) {
 
 // ParseRetirement decodes a notice and verifies it.
 func ParseRetirement(raw []byte) (Retirement, error) {
+	r, signer, err := decodeRetirement(raw, ParseChain)
+	if end := len(raw) - signatureSize; err == nil && !Verify(signer, retireDomain, raw[:end], [64]byte(raw[end:])) {
+		return Retirement{}, fmt.Errorf("read retirement notice: %w", ErrSignature)
+	}
+	return r, err
+}
+
+// ParseTrustedRetirement decodes a notice that was verified before it was stored.
+func ParseTrustedRetirement(raw []byte) (Retirement, error) {
+	r, _, err := decodeRetirement(raw, ParseTrustedChain)
+	return r, err
+}
+
+func decodeRetirement(raw []byte, parseChain func([]byte) (Chain, error)) (r Retirement, signer DeviceID, err error) {
 	end := max(0, len(raw)-signatureSize)
 	var body retirementBody
 	if err := codec.Unmarshal(raw[:end], &body); err != nil {
-		return Retirement{}, fmt.Errorf("read retirement notice: %w", err)
+		return r, signer, fmt.Errorf("read retirement notice: %w", err)
 	}
 	if len(body.Agents) > MaxAgents || !codec.IsIDSet(body.Agents) {
-		return Retirement{}, fmt.Errorf("a retirement notice names at most %d other devices, in order", MaxAgents)
+		return r, signer, fmt.Errorf("a retirement notice names at most %d other devices, in order", MaxAgents)
 	}
-	chain, err := ParseChain(body.Chain)
+	chain, err := parseChain(body.Chain)
 	if err != nil {
-		return Retirement{}, fmt.Errorf("read retirement notice: %w", err)
+		return r, signer, fmt.Errorf("read retirement notice: %w", err)
 	}
 	if !chain.Answers(body.Signer) {
-		return Retirement{}, ErrCannotRetire
+		return r, signer, ErrCannotRetire
 	}
-	if !Verify(body.Signer, retireDomain, raw[:end], [64]byte(raw[end:])) {
-		return Retirement{}, fmt.Errorf("read retirement notice: %w", ErrSignature)
-	}
-	return Retirement{chain, body.Agents, string(raw)}, nil
+	return Retirement{chain, body.Agents, string(raw)}, body.Signer, nil
 }
 
 // Chain returns the retired device's chain.
