@@ -38,13 +38,13 @@ func (g *Graph) aimsAt(c *cut, x *grant) bool {
 	case c.record.kind == KindRevoke:
 		return true
 	case c.record.kind == KindRemove:
-		return c.reaches(x) && !x.record.list.contains(c.record.id)
+		return c.reaches(x) && !x.record.list().contains(c.record.id)
 	case c.record.relayed():
 		// Rule 7: whoever relays a notice has no say over what the device
 		// granted, so it cuts only grants that admit to knowing of it.
 		return c.at < x.at && g.pastOf(x.at).has(c.at)
 	default:
-		return !c.record.list.contains(x.record.id)
+		return !c.record.list().contains(x.record.id)
 	}
 }
 
@@ -52,7 +52,7 @@ func (g *Graph) aimsAt(c *cut, x *grant) bool {
 // touches (rule 6). A retire's list names grants that it does not touch, and
 // never stops a cascade.
 func (c *cut) spares(child *grant) bool {
-	return c.record.kind != KindRetire && c.record.list.contains(child.record.id)
+	return c.record.kind != KindRetire && c.record.list().contains(child.record.id)
 }
 
 // applyEarlierCuts settles a new grant against the cuts already held. No cut can

@@ -103,7 +103,7 @@ const (
 )
 
 func newGrant(r *Record, signer *enrolment, via *grant, on *scope) *grant {
-	x := &grant{record: r, signer: signer, scope: on, via: via, level: r.level, canShare: r.canShare}
+	x := &grant{record: r, signer: signer, scope: on, via: via, level: r.level, canShare: r.CanShare()}
 	x.jump = x
 	if via != nil {
 		x.depth, x.jump = via.depth+1, via

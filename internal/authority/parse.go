@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"slices"
 
@@ -13,31 +12,6 @@ const (
 	signatureSize = 64
 	recordDomain  = "record"
 )
-
-// body is the signed part of every kind of record. A record is its body
-// followed by a signature of its ID, or by zeros if it has no signer.
-type body struct {
-	Kind     Kind   `cbor:"0,keyasint"`
-	Space    []byte `cbor:"1,keyasint,omitempty"`
-	Signer   []byte `cbor:"2,keyasint,omitempty"`
-	Device   []byte `cbor:"3,keyasint,omitempty"`
-	Via      []byte `cbor:"4,keyasint,omitempty"`
-	Scope    []byte `cbor:"5,keyasint,omitempty"`
-	Person   []byte `cbor:"6,keyasint,omitempty"`
-	Target   []byte `cbor:"7,keyasint,omitempty"`
-	Nonce    []byte `cbor:"8,keyasint,omitempty"`
-	Seen     []byte `cbor:"9,keyasint,omitempty"`
-	List     []byte `cbor:"10,keyasint,omitempty"`
-	Level    Level  `cbor:"11,keyasint,omitempty"`
-	CanShare bool   `cbor:"12,keyasint,omitempty"`
-	Chain    []byte `cbor:"13,keyasint,omitempty"`
-	Notice   []byte `cbor:"14,keyasint,omitempty"`
-	Rules    uint64 `cbor:"15,keyasint,omitempty"`
-}
-
-func (b *body) ids() [idFields][]byte {
-	return [...][]byte{b.Space, b.Signer, b.Device, b.Via, b.Scope, b.Person, b.Target, b.Nonce}
-}
 
 // fieldSet has a bit for each optional field of a body, in the order of keys.
 type fieldSet uint16
@@ -73,20 +47,6 @@ var shapes = [...]struct{ must, may fieldSet }{
 	KindRetire:  {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice},
 }
 
-func (b *body) present() (set fieldSet) {
-	for f, value := range b.ids() {
-		if len(value) > 0 {
-			set |= 1 << f
-		}
-	}
-	for i, is := range [...]bool{len(b.Seen) > 0, len(b.List) > 0, b.Level != None, b.CanShare, len(b.Chain) > 0, len(b.Notice) > 0, b.Rules != 0} {
-		if is {
-			set |= hasSeen << i
-		}
-	}
-	return set
-}
-
 // IDOf returns the ID of an encoded record without decoding or verifying it.
 func IDOf(raw []byte) (RecordID, error) {
 	if len(raw) <= signatureSize || len(raw) > MaxRecordSize {
@@ -103,7 +63,7 @@ func IDOf(raw []byte) (RecordID, error) {
 // Parse decodes a record and checks all that needs no other record, signatures
 // included. It copies raw, and is safe for concurrent use.
 func Parse(raw []byte) (*Record, error) {
-	r, err := decode(raw, identity.ParseChain)
+	r, err := decode(raw, verifying)
 	if err != nil {
 		return nil, err
 	}
@@ -116,30 +76,36 @@ func Parse(raw []byte) (*Record, error) {
 }
 
 // ParseTrusted is Parse for a record that this peer verified before storing it.
-func ParseTrusted(raw []byte) (*Record, error) { return decode(raw, identity.ParseTrustedChain) }
+func ParseTrusted(raw []byte) (*Record, error) { return decode(raw, trusting) }
 
-type chainParser func([]byte) (identity.Chain, error)
+// proofParsers read the fields that carry signatures of their own.
+type proofParsers struct {
+	chain  func([]byte) (identity.Chain, error)
+	notice func([]byte) (identity.Retirement, error)
+}
 
-func decode(raw []byte, parseChain chainParser) (*Record, error) {
+var (
+	verifying = proofParsers{identity.ParseChain, identity.ParseRetirement}
+	trusting  = proofParsers{identity.ParseTrustedChain, identity.ParseTrustedRetirement}
+)
+
+func decode(raw []byte, parse proofParsers) (*Record, error) {
 	id, err := IDOf(raw)
 	if err != nil {
 		return nil, err
 	}
-	var b body
-	if err := codec.Unmarshal(raw[:len(raw)-signatureSize], &b); err != nil {
-		return nil, malformed("%w", err)
-	}
-	if b.Kind < KindGenesis || b.Kind > KindRetire {
-		return nil, malformed("kind %d is unknown", b.Kind)
-	}
-	if shape, present := shapes[b.Kind], b.present(); present&^shape.may != shape.must {
-		return nil, malformed("wrong fields for a %s record", b.Kind)
-	}
-	r := &Record{raw: slices.Clone(raw), id: id, kind: b.Kind, level: b.Level, canShare: b.CanShare}
-	if err := r.locate(&b); err != nil {
+	r := &Record{raw: slices.Clone(raw), id: id}
+	rare, err := r.scan()
+	if err != nil {
 		return nil, err
 	}
-	if err := r.decodeRare(&b, parseChain); err != nil {
+	if shape := shapes[r.kind]; r.fields&^shape.may != shape.must {
+		return nil, malformed("wrong fields for a %s record", r.kind)
+	}
+	if !r.seen().valid() || !r.list().valid() {
+		return nil, malformed("a list is not IDs in ascending order")
+	}
+	if err := r.decodeRare(rare, parse); err != nil {
 		return nil, err
 	}
 	if err := r.checkAlone(); err != nil {
@@ -148,38 +114,83 @@ func decode(raw []byte, parseChain chainParser) (*Record, error) {
 	return r, nil
 }
 
-// locate points the record's fields into its own bytes, so that a graph holds
-// each ID once. Any occurrence of a field's value serves as well as the field.
-func (r *Record) locate(b *body) error {
-	for f, value := range b.ids() {
-		if len(value) == 0 {
-			continue
-		}
-		if len(value) != idSize || [32]byte(value) == [32]byte{} {
-			return malformed("field %d is not an ID", f+1)
-		}
-		r.at[f] = uint32(1 + bytes.Index(r.raw[1:], value))
-	}
-	seen, list := bytes.Index(r.raw, b.Seen), bytes.Index(r.raw, b.List)
-	r.seen, r.list = r.raw[seen:seen+len(b.Seen)], r.raw[list:list+len(b.List)]
-	if !r.seen.valid() || !r.list.valid() {
-		return malformed("a list is not IDs in ascending order")
-	}
-	return nil
+// rawRareFields are the rareFields as they lie in a body.
+type rawRareFields struct {
+	chain, notice []byte
+	rules         uint64
 }
 
-func (r *Record) decodeRare(b *body, parseChain chainParser) error {
+// scan finds the fields in the record's own bytes, so that a graph holds each ID
+// once. It accepts only what a [body] encodes to: the kind, then the fields that
+// are not empty, in the order of their keys.
+func (r *Record) scan() (rare rawRareFields, err error) {
+	s := codec.Scan(r.raw[:len(r.raw)-signatureSize])
+	pairs := s.Map()
+	s.Require(pairs > 0 && s.Uint() == 0)
+	kind, level := s.Uint(), uint64(None)
+	filled := func() []byte {
+		value := s.Bytes()
+		s.Require(len(value) > 0)
+		return value
+	}
+	for ; pairs > 1; pairs-- {
+		key := s.Uint()
+		field := fieldSet(1) << (key - 1)
+		if !s.Require(field > r.fields && field <= hasRules) {
+			break
+		}
+		switch r.fields |= field; field {
+		case hasSeen:
+			r.seenAt = extentOf(filled(), &s)
+		case hasList:
+			r.listAt = extentOf(filled(), &s)
+		case hasLevel:
+			level = s.Uint()
+			s.Require(level > 0)
+		case hasCanShare:
+			s.True()
+		case hasChain:
+			rare.chain = filled()
+		case hasNotice:
+			rare.notice = filled()
+		case hasRules:
+			rare.rules = s.Uint()
+			s.Require(rare.rules > 0)
+		default:
+			if id := filled(); len(id) > 0 && (len(id) != idSize || [idSize]byte(id) == [idSize]byte{}) {
+				return rare, malformed("field %d is not an ID", key)
+			}
+		}
+	}
+	switch err := s.Close(); {
+	case err != nil:
+		return rare, malformed("%w", err)
+	case kind < uint64(KindGenesis) || kind > uint64(KindRetire):
+		return rare, malformed("kind %d is unknown", kind)
+	case level > uint64(Admin):
+		return rare, malformed("level %d is unknown", level)
+	}
+	r.kind, r.level = Kind(kind), Level(level)
+	return rare, nil
+}
+
+// extentOf locates the value that s has just read.
+func extentOf(value []byte, s *codec.Scanner) extent {
+	return extent{uint32(s.Offset() - len(value)), uint32(s.Offset())}
+}
+
+func (r *Record) decodeRare(rare rawRareFields, parse proofParsers) error {
 	switch {
-	case len(b.Chain) > 0 && len(b.Notice) > 0:
+	case rare.chain != nil && rare.notice != nil:
 		return malformed("a retire has a chain or a notice, not both")
-	case len(b.Chain) > 0:
-		chain, err := parseChain(b.Chain)
+	case rare.chain != nil:
+		chain, err := parse.chain(rare.chain)
 		if err != nil {
 			return malformed("%w", err)
 		}
-		r.rare = &rareFields{rules: b.Rules, chain: chain}
-	case len(b.Notice) > 0:
-		notice, err := identity.ParseRetirement(b.Notice)
+		r.rare = &rareFields{rules: rare.rules, chain: chain}
+	case rare.notice != nil:
+		notice, err := parse.notice(rare.notice)
 		if err != nil {
 			return malformed("%w", err)
 		}

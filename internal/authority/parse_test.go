@@ -169,3 +169,59 @@ func FuzzRecord(f *testing.F) {
 		}
 	})
 }
+
+// scanAgrees holds the scanner to the general decoder, which defines the encoding.
+func scanAgrees(t *testing.T, encoded []byte) {
+	var want body
+	valid := codec.Unmarshal(encoded, &want) == nil && want.Kind >= KindGenesis && want.Kind <= KindRetire && want.Level <= Admin
+	for _, id := range [][]byte{want.Space, want.Signer, want.Device, want.Via, want.Scope, want.Person, want.Target, want.Nonce} {
+		valid = valid && (len(id) == 0 || len(id) == idSize && [idSize]byte(id) != [idSize]byte{})
+	}
+	r := &Record{raw: slices.Concat(encoded, make([]byte, signatureSize))}
+	rare, err := r.scan()
+	if valid != (err == nil) {
+		t.Fatalf("%x: the scanner says %v, and the decoder accepts it: %v", encoded, err, valid)
+	}
+	if err != nil {
+		return
+	}
+	id := func(f idField) []byte { return optional(r.field(f)) }
+	got := body{
+		r.kind, id(fieldSpace), id(fieldSigner), id(fieldDevice), id(fieldVia), id(fieldScope), id(fieldPerson), id(fieldTarget),
+		id(fieldNonce), r.seen(), r.list(), r.level, r.CanShare(), rare.chain, rare.notice, rare.rules,
+	}
+	if !bytes.Equal(codec.Marshal(got), encoded) {
+		t.Fatalf("%x was read as %+v", encoded, got)
+	}
+}
+
+func fullBody() []byte {
+	id := func(b byte) []byte { return optional(filled(b)) }
+	return codec.Marshal(body{KindGrant, id(1), id(2), id(3), id(4), id(5), id(6), id(7), id(8), id(9), id(10), Write, true, []byte{1}, []byte{2}, 300})
+}
+
+func TestScanAgreesWithTheDecoderAfterAnyChangeOfOneByte(t *testing.T) {
+	t.Parallel()
+	whole := fullBody()
+	for i := range whole {
+		scanAgrees(t, whole[:i])
+		scanAgrees(t, slices.Delete(slices.Clone(whole), i, i+1))
+		for b := range 256 {
+			scanAgrees(t, slices.Replace(slices.Clone(whole), i, i+1, byte(b)))
+			scanAgrees(t, slices.Insert(slices.Clone(whole), i, byte(b)))
+		}
+	}
+}
+
+func FuzzScanAgreesWithTheDecoder(f *testing.F) {
+	f.Add(fullBody())
+	for _, small := range []string{
+		"\xa0", "\xa1\x00\x07", "\xa2\x00\x07\x00\x07", "\xa2\x0b\x01\x00\x04", "\xa3\x00\x04\x0b\x01\x0b\x01", "\xa3\x00\x04\x0c\xf5\x0b\x01",
+		"\xa2\x00\x07\x01\x40", "\xa2\x00\x07\x09\x40", "\xa2\x00\x07\x0d\x40", "\xa2\x00\x07\x0f\x00", "\xa2\x00\x07\x10\x01",
+		"\xa2\x00\x07\x01\x58\x20" + string(make([]byte, idSize)), "\xa1\x00\x19\x01\x04", "\xa2\x00\x04\x0b\x19\x01\x02",
+		"\xbb\xff\xff\xff\xff\xff\xff\xff\xff\x00\x07",
+	} {
+		f.Add([]byte(small))
+	}
+	f.Fuzz(scanAgrees)
+}

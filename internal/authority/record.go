@@ -2,6 +2,7 @@ package authority
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"harborline/internal/identity"
@@ -45,18 +46,24 @@ func (k *Kind) UnmarshalText(text []byte) error {
 // Record is one parsed authority record. It is immutable and safe to share.
 // An accessor for a field that the record lacks returns the zero value.
 type Record struct {
-	raw        []byte
-	id         RecordID
-	at         [idFields]uint32 // where each ID field lies in raw; 0 if absent
-	kind       Kind
-	level      Level
-	canShare   bool
-	seen, list idList
-	rare       *rareFields
+	raw            []byte
+	id             RecordID
+	rare           *rareFields
+	seenAt, listAt extent
+	fields         fieldSet
+	kind           Kind
+	level          Level
 }
 
+// extent is a part of a record's bytes.
+type extent struct{ start, end uint32 }
+
+func (r *Record) seen() idList { return r.raw[r.seenAt.start:r.seenAt.end] }
+
+func (r *Record) list() idList { return r.raw[r.listAt.start:r.listAt.end] }
+
 // idField numbers the fields that hold one 32-byte value.
-type idField int
+type idField uint8
 
 const (
 	fieldSpace idField = iota
@@ -67,7 +74,6 @@ const (
 	fieldPerson
 	fieldTarget
 	fieldNonce
-	idFields
 )
 
 // rareFields are those that grants and most cuts lack.
@@ -77,13 +83,16 @@ type rareFields struct {
 	notice *identity.Retirement
 }
 
-func (r *Record) has(f idField) bool { return r.at[f] != 0 }
+func (r *Record) has(f idField) bool { return r.fields&(1<<f) != 0 }
 
 func (r *Record) field(f idField) [32]byte {
 	if !r.has(f) {
 		return [32]byte{}
 	}
-	return [32]byte(r.raw[r.at[f]:])
+	// The ID fields follow the map's size and the kind, each after its key and length.
+	const first, header = 3, 3
+	earlier := bits.OnesCount16(uint16(r.fields) & (1<<f - 1))
+	return [32]byte(r.raw[first+earlier*(header+idSize)+header:])
 }
 
 // ID returns the hash of the record's body.
@@ -107,7 +116,7 @@ func (r *Record) Space() SpaceID {
 }
 
 // Seen returns the heads that the record's maker held.
-func (r *Record) Seen() []RecordID { return unpack[RecordID](r.seen) }
+func (r *Record) Seen() []RecordID { return unpack[RecordID](r.seen()) }
 
 // Signer returns the key that signed the record. Device records and relayed
 // retires have none.
@@ -141,7 +150,7 @@ func (r *Record) Audience() Audience {
 func (r *Record) Level() Level { return r.level }
 
 // CanShare reports whether a grant's audience may pass it on.
-func (r *Record) CanShare() bool { return r.canShare }
+func (r *Record) CanShare() bool { return r.fields&hasCanShare != 0 }
 
 // Overrides returns the removes that a grant is exempt from.
 func (r *Record) Overrides() []RecordID { return listIf[RecordID](r, r.kind == KindGrant) }
@@ -158,7 +167,7 @@ func listIf[T ~[32]byte](r *Record, applies bool) []T {
 	if !applies {
 		return nil
 	}
-	return unpack[T](r.list)
+	return unpack[T](r.list())
 }
 
 // Rules returns the rule set that a genesis fixes.
@@ -184,7 +193,7 @@ func (r *Record) Past() []RecordID {
 	if r.kind == KindGenesis {
 		return nil
 	}
-	past := make([]RecordID, 0, r.seen.len()+r.list.len()+5)
+	past := make([]RecordID, 0, r.seen().len()+r.list().len()+5)
 	for id := range r.named {
 		past = append(past, id)
 	}
@@ -198,7 +207,7 @@ func (r *Record) named(yield func(RecordID) bool) {
 			return
 		}
 	}
-	for _, list := range [...]idList{r.seen, r.list} {
+	for _, list := range [...]idList{r.seen(), r.list()} {
 		for i := range list.len() {
 			if !yield(list.at(i)) {
 				return

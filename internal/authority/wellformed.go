@@ -19,10 +19,10 @@ func (r *Record) checkAlone() error {
 }
 
 func (r *Record) checkGenesis() error {
-	if r.list.len() > MaxOwners {
+	if r.list().len() > MaxOwners {
 		return malformed("a space has at most %d owners", MaxOwners)
 	}
-	if r.Signer() != r.Chain().Device() || !r.list.contains(r.Chain().Person()) {
+	if r.Signer() != r.Chain().Device() || !r.list().contains(r.Chain().Person()) {
 		return malformed("a genesis must be signed by an owner's device")
 	}
 	return nil
@@ -32,13 +32,11 @@ func (r *Record) checkGenesis() error {
 func (r *Record) checkTerms() error {
 	toScope := r.has(fieldTarget)
 	switch {
-	case r.level > Admin:
-		return malformed("level %d is unknown", r.level)
 	case toScope == r.has(fieldPerson):
 		return malformed("a grant is to one person or one scope")
-	case r.level == Hold && (toScope || r.canShare || r.has(fieldVia) || r.Scope() != r.Space().Root()):
+	case r.level == Hold && (toScope || r.CanShare() || r.has(fieldVia) || r.Scope() != r.Space().Root()):
 		return malformed("hold is granted only by an owner, to a person, on the whole space, and cannot be shared")
-	case toScope && (r.level > Write || r.canShare):
+	case toScope && (r.level > Write || r.CanShare()):
 		return malformed("a grant to a group is read or write, and cannot be shared")
 	}
 	return nil
@@ -51,7 +49,7 @@ func (r *Record) checkRetire() error {
 	case r.Chain().IsZero():
 		return malformed("a retire names no device")
 	case r.relayed():
-		if notice == nil || r.list.len() > 0 {
+		if notice == nil || r.list().len() > 0 {
 			return malformed("an unsigned retire carries a notice and keeps nothing")
 		}
 	case !r.Chain().Answers(r.Signer()) && (notice == nil || !notice.Names(r.Signer())):
@@ -137,8 +135,8 @@ func (g *Graph) resolveGrant(r *Record) (*grant, error) {
 	if via == nil && !signer.person.owner || via != nil && !via.canIssue(on, r.level, r.has(fieldTarget)) {
 		return nil, malformed("a grant must come from an owner, or narrow a grant that may be passed on")
 	}
-	for i := range r.list.len() {
-		if c := lookup[cut](g, r.list.at(i)); c == nil || c.record.kind != KindRemove || c.record.Person() != r.Person() {
+	for i := range r.list().len() {
+		if c := lookup[cut](g, r.list().at(i)); c == nil || c.record.kind != KindRemove || c.record.Person() != r.Person() {
 			return nil, malformed("a grant overrides only removes of its audience")
 		}
 	}
@@ -156,8 +154,8 @@ func (x *grant) canIssue(on *scope, level Level, toScope bool) bool {
 
 // resolveCut checks a cut without changing the graph.
 func (g *Graph) resolveCut(r *Record) (c *cut, err error) {
-	for i := range r.list.len() {
-		if lookup[grant](g, r.list.at(i)) == nil {
+	for i := range r.list().len() {
+		if lookup[grant](g, r.list().at(i)) == nil {
 			return nil, malformed("a cut keeps only grants")
 		}
 	}
