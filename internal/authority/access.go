@@ -8,12 +8,17 @@ import (
 
 // Level returns what a person may do in a scope. It does not allocate.
 func (g *Graph) Level(id identity.PersonID, on ScopeID) Level {
-	return g.levelOn(g.people[id], on, liveOnly)
+	return g.personLevel(g.people[id], on, liveOnly)
 }
 
 // DeviceLevel returns what a device may do in a scope: what its person may,
-// while it has a live device record. It does not allocate.
+// while it has a live device record. It allocates only when the badges grow.
 func (g *Graph) DeviceLevel(id identity.DeviceID, on ScopeID) Level {
+	if s := g.badgeOf(&id); s != nil {
+		var room [badgeScopes]holding
+		p := s.standing(&room)
+		return g.levelOn(&p, on, liveOnly)
+	}
 	return g.deviceLevel(id, on, liveOnly)
 }
 
@@ -24,29 +29,37 @@ func (g *Graph) EverHeld(id identity.DeviceID, on ScopeID) bool {
 
 func (g *Graph) deviceLevel(id identity.DeviceID, on ScopeID, l lens) Level {
 	if p := g.devices[id].actsFor; p != nil {
-		return g.levelOn(p, on, l)
+		return g.personLevel(p, on, l)
 	}
-	best := g.levelOn(nil, on, l)
+	best := g.personLevel(nil, on, l)
 	for _, e := range g.enrolmentsOf(id) {
 		if !e.dead || l == ignoringCuts {
-			best = max(best, g.levelOn(e.person, on, l))
+			best = max(best, g.personLevel(e.person, on, l))
 		}
 	}
 	return best
 }
 
-// levelOn takes a nil p as someone whom no record names.
-func (g *Graph) levelOn(p *person, on ScopeID, l lens) Level {
+// personLevel takes a nil p as someone whom no record names.
+func (g *Graph) personLevel(p *person, on ScopeID, l lens) Level {
+	switch {
+	case p != nil:
+		return g.levelOn(&p.standing, on, l)
+	case on == g.public: // Rule 9.
+		return Read
+	default:
+		return None
+	}
+}
+
+func (g *Graph) levelOn(p *standing, on ScopeID, l lens) Level {
 	if on == g.public { // Rule 9.
-		if p != nil && g.directLevel(p, g.root(), l) == Admin {
+		if p.directLevel(g.root(), l) == Admin {
 			return Admin
 		}
 		return Read
 	}
-	if p == nil {
-		return None
-	}
-	if s := g.scopeByID[on]; s != nil {
+	if s := g.scope(on); s != nil {
 		return g.level(p, s, l)
 	}
 	return None
@@ -54,8 +67,8 @@ func (g *Graph) levelOn(p *person, on ScopeID, l lens) Level {
 
 // level is rule 8. Grants to scopes give only read or write, so the least fixed
 // point is two searches, one for each.
-func (g *Graph) level(p *person, s *scope, l lens) Level {
-	direct := g.directLevel(p, s, l)
+func (g *Graph) level(p *standing, s *scope, l lens) Level {
+	direct := p.directLevel(s, l)
 	for want := Write; want > max(direct, Hold) && len(s.feeders) > 0; want-- {
 		g.walk++
 		if g.fed(p, s, want, l) {
@@ -66,7 +79,7 @@ func (g *Graph) level(p *person, s *scope, l lens) Level {
 }
 
 // directLevel is the part of rule 8 that involves no grant to a scope.
-func (g *Graph) directLevel(p *person, s *scope, l lens) Level {
+func (p *standing) directLevel(s *scope, l lens) Level {
 	if p.owner { // Rule 1.
 		return Admin
 	}
@@ -78,7 +91,7 @@ func (g *Graph) directLevel(p *person, s *scope, l lens) Level {
 	if levels := p.levelsOn(s, l); levels != 0 {
 		return levels.best()
 	}
-	if s.parent != nil && g.hosting(p, l) {
+	if s.parent != nil && p.hosting(l) {
 		return Hold
 	}
 	return None
@@ -86,17 +99,17 @@ func (g *Graph) directLevel(p *person, s *scope, l lens) Level {
 
 // hosting reports whether p has a hold grant. Those are on the root, whose holding
 // comes first.
-func (g *Graph) hosting(p *person, l lens) bool {
+func (p *standing) hosting(l lens) bool {
 	return len(p.holdings) > 0 && p.holdings[0].levels[l].has(Hold)
 }
 
 // fed reports whether grants to scopes, each of at least want, lead to s from a
 // scope where p has at least want.
-func (g *Graph) fed(p *person, s *scope, want Level, l lens) bool {
+func (g *Graph) fed(p *standing, s *scope, want Level, l lens) bool {
 	s.visit = g.walk
 	for _, t := range s.feeders {
 		if t.from.visit != g.walk && t.levels[l].best() >= want &&
-			(g.directLevel(p, t.from, l) >= want || g.fed(p, t.from, want, l)) {
+			(p.directLevel(t.from, l) >= want || g.fed(p, t.from, want, l)) {
 			return true
 		}
 	}

@@ -50,7 +50,7 @@ func (g *Graph) draft(kind Kind, signer *identity.Device) (Draft, *enrolment, er
 	if e.dead {
 		return Draft{}, nil, forbidden("this device is retired")
 	}
-	return Draft{Kind: kind, Space: g.space, Seen: g.seen(), DeviceRecord: g.nodes[e.records[0]].record.id}, e, nil
+	return Draft{Kind: kind, Space: g.space, Seen: g.seen(), DeviceRecord: g.node(e.records[0]).record.id}, e, nil
 }
 
 // seen returns the heads for a new record to cite.

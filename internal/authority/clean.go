@@ -41,11 +41,11 @@ func (g *Graph) threatens(c *cut, sources []*approach) bool {
 		return slices.ContainsFunc(sources, func(a *approach) bool { return x.gives(a.scope, Read) })
 	}
 	everRead := func(p *person) bool {
-		return p != nil && slices.ContainsFunc(sources, func(a *approach) bool { return g.directLevel(p, a.scope, ignoringCuts) >= Read })
+		return p != nil && slices.ContainsFunc(sources, func(a *approach) bool { return p.directLevel(a.scope, ignoringCuts) >= Read })
 	}
 	switch c.record.kind {
 	case KindRevoke:
-		return opens(c.target) && slices.Contains(c.target.revokes, c)
+		return opens(c.target) && c.touched.has(0)
 	case KindRemove:
 		return slices.ContainsFunc(g.people[c.record.Person()].grants, func(x *grant) bool { return c.touched.has(x.index) && opens(x) })
 	default:

@@ -2,6 +2,9 @@ package authority
 
 import (
 	"encoding/binary"
+	"fmt"
+	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -56,15 +59,45 @@ func BenchmarkCold(b *testing.B) {
 	b.Run("DeviceLevel-first-time", func(b *testing.B) { timeCold(b, all, func() { g = rebuild(records) }, level) })
 }
 
+// BenchmarkColdCascade revokes 30,000 grants that are in none of the processor's
+// caches, with every device's badge to spoil.
+func BenchmarkColdCascade(b *testing.B) {
+	for _, people := range []int{90, 30_000} {
+		c := newCrowd(30_000, people)
+		records, cut := recordsOf(c.g), must(c.g.Revoke(dev("olga"), c.editor, false))
+		b.Run(fmt.Sprint("people=", people), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				g := rebuild(records)
+				for _, id := range c.devices {
+					g.Membership(id)
+				}
+				emptyCaches()
+				b.StartTimer()
+				if g.Add(cut) != nil || g.DeviceLevel(c.devices[people-1], c.groups[0]) != None {
+					b.Fatal("the cascade fell short")
+				}
+			}
+		})
+	}
+}
+
+var ballast = sync.OnceValue(func() []byte { return make([]byte, 256<<20) })
+
+func emptyCaches() {
+	bytes := ballast()
+	runtime.GC() // so that no collection runs alongside
+	for i := 0; i < len(bytes); i += 64 {
+		bytes[i]++
+	}
+}
+
 func timeCold(b *testing.B, all []asker, prepare func(), ask func(*asker) bool) {
-	ballast, batch := make([]byte, 256<<20), make([]asker, 1000)
+	batch := make([]asker, 1000)
 	var spent time.Duration
 	for round := 0; b.Loop(); round++ {
 		prepare()
-		heapInUse() // so that no collection runs alongside
-		for i := 0; i < len(ballast); i += 64 {
-			ballast[i]++
-		}
+		emptyCaches()
 		copy(batch, all[round*len(batch)%len(all):])
 		var took time.Duration
 		for i, start := 0, time.Now(); i < len(batch); i++ {

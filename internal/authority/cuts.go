@@ -74,7 +74,8 @@ func (g *Graph) applyEarlierCuts(x *grant) {
 		}
 	}
 	if doomed {
-		g.setState(x, deadWithRest)
+		x.state = deadWithRest
+		g.count(x, -1)
 	}
 }
 
@@ -84,7 +85,8 @@ func (g *Graph) addCut(c *cut) {
 	switch c.record.kind {
 	case KindRevoke:
 		for _, x := range victims {
-			x.revokes = append(x.revokes, c)
+			c.earlier, x.revoke = x.revoke, c
+			c.touched.add(0)
 		}
 	case KindRemove:
 		p := g.ensurePerson(c.record.Person())
@@ -139,10 +141,10 @@ func (g *Graph) retiredBy(c *cut) []*enrolment {
 // strike kills what c cuts, and cascades (rule 6).
 func (g *Graph) strike(c *cut, victims []*grant) {
 	for _, e := range g.retiredBy(c) {
-		if g.trial != nil && !e.dead {
-			g.trial.enrolments = append(g.trial.enrolments, e)
+		if !e.dead {
+			c.retired = append(c.retired, e)
+			g.setDead(e, true)
 		}
-		g.setDead(e, true)
 	}
 	for _, x := range victims {
 		if x.state == deadWithRest {
@@ -153,33 +155,41 @@ func (g *Graph) strike(c *cut, victims []*grant) {
 			if c.spares(child) {
 				state = dead
 			} else {
-				g.killSubtree(child)
+				g.killSubtree(c, child)
 			}
 		}
-		g.setState(x, state)
+		g.setState(c, x, state)
 	}
 }
 
 // killSubtree visits each grant once in the life of the graph. Its recursion is
 // bounded by MaxAncestors.
-func (g *Graph) killSubtree(x *grant) {
+func (g *Graph) killSubtree(c *cut, x *grant) {
 	if x.state == deadWithRest {
 		return
 	}
-	g.setState(x, deadWithRest)
+	g.setState(c, x, deadWithRest)
 	for child := x.child; child != nil; child = child.sibling {
-		g.killSubtree(child)
+		g.killSubtree(c, child)
 	}
 }
 
-func (g *Graph) setState(x *grant, state grantState) {
-	if g.trial != nil {
-		g.trial.grants = append(g.trial.grants, grantChange{x, x.state})
-	}
-	if x.live() {
-		x.count(-1)
+func (g *Graph) setState(c *cut, x *grant, state grantState) {
+	switch {
+	case x.live():
+		x.killedAfter, c.lastKilled = c.lastKilled, x
+		g.count(x, -1)
+	case g.trial != nil:
+		g.trial.deepened = append(g.trial.deepened, x)
 	}
 	x.state = state
+}
+
+// killed yields the grants that were live until c arrived.
+func (c *cut) killed(yield func(*grant) bool) {
+	for x := c.lastKilled; x != nil && yield(x); {
+		x = x.killedAfter
+	}
 }
 
 // retires yields the cuts that kill e.
@@ -228,7 +238,7 @@ func (g *Graph) killers(x *grant) iter.Seq[*cut] {
 // touching yields the cuts that touch x.
 func (g *Graph) touching(x *grant) iter.Seq[*cut] {
 	return func(yield func(*cut) bool) {
-		for _, c := range x.revokes {
+		for c := x.revoke; c != nil; c = c.earlier {
 			if !yield(c) {
 				return
 			}

@@ -16,29 +16,46 @@ import (
 // a record stores its parents instead, and questions walk back to records that
 // have runs. Memory stays linear whatever the shape.
 type dag struct {
-	nodes     []node
+	pages     [][]node // of nodesPerPage each but the last, so that growing copies little
+	count     position
 	positions map[RecordID]position
 	tips      []position // the heads, and some that no longer are
 	headCount int
 	heads     []RecordID // cache; nil when stale
 	search    uint32     // counts walks through scattered records
+
+	// Items come in runs that cite the same heads, whose past never changes.
+	recent struct {
+		heads []RecordID
+		past  view
+	}
 }
 
 // position is a record's place in the order of addition.
 type position = int32
 
 type node struct {
-	record    *Record
-	form      any      // *grant, *cut or *enrolment
-	past      view     // the record and its past; nil if that is too scattered
-	scattered *scatter // set when past is nil
-	height    int32    // the longest path to the genesis
-	cited     bool     // some record names it
+	record *Record
+	form   any     // a pointer to a workingForm
+	prefix [1]span // the record and its past, unless it is on a branch
+	branch *branch
+	height int32 // the longest path to the genesis
+	cited  bool  // some record names it
 }
 
-type scatter struct {
-	parents []position
-	search  uint32 // the last walk that reached it
+// branch belongs to a record that some earlier record is not in the past of.
+type branch struct {
+	past    view       // nil if that is too scattered
+	parents []position // set when past is nil
+	search  uint32     // the last walk that reached it
+}
+
+// past returns the record and its past, or nil if that is too scattered.
+func (n *node) past() view {
+	if n.branch == nil {
+		return n.prefix[:]
+	}
+	return n.branch.past
 }
 
 // view is a set of positions that is closed under "is in the past of", as
@@ -49,6 +66,9 @@ type view []span
 type span struct{ start, end position }
 
 func (v view) has(at position) bool {
+	if len(v) <= 1 {
+		return at < v.prefix()
+	}
 	_, found := slices.BinarySearchFunc(v, at, func(s span, at position) int {
 		if at >= s.end {
 			return -1
@@ -80,15 +100,26 @@ func (v view) merged() view {
 	return out
 }
 
-func (d *dag) next() position { return position(len(d.nodes)) }
+func (d *dag) next() position { return d.count }
+
+func (d *dag) node(at position) *node { return &d.pages[at/nodesPerPage][at%nodesPerPage] }
+
+func (d *dag) push(n node) {
+	if d.count%nodesPerPage == 0 {
+		d.pages = append(d.pages, make([]node, 0, min(d.count, nodesPerPage)))
+	}
+	last := &d.pages[len(d.pages)-1]
+	*last = append(*last, n)
+	d.count++
+}
 
 func (d *dag) append(r *Record, parents []position, form any) position {
 	at, n := d.next(), node{record: r, form: form}
 	scattered := false
 	for _, p := range parents {
-		parent := &d.nodes[p]
+		parent := d.node(p)
 		n.height = max(n.height, parent.height+1)
-		scattered = scattered || parent.past == nil
+		scattered = scattered || parent.past() == nil
 		if !parent.cited {
 			parent.cited = true
 			d.headCount--
@@ -96,16 +127,17 @@ func (d *dag) append(r *Record, parents []position, form any) position {
 	}
 	switch {
 	case d.headCount == 0:
-		n.past = view{{0, at + 1}}
+		n.prefix[0] = span{0, at + 1}
 	case !scattered || at%remeasureEvery == 0:
 		if past := append(slices.Clip(d.pastOf(parents...)), span{at, at + 1}).merged(); len(past) <= maxSpans {
-			n.past = slices.Clone(past)
+			n.branch = &branch{past: slices.Clone(past)}
+			break
 		}
+		fallthrough
+	default:
+		n.branch = &branch{parents: slices.Clone(parents)}
 	}
-	if n.past == nil {
-		n.scattered = &scatter{parents: slices.Clone(parents)}
-	}
-	d.nodes = append(d.nodes, n)
+	d.push(n)
 	d.positions[r.id] = at
 
 	d.headCount++
@@ -117,29 +149,29 @@ func (d *dag) append(r *Record, parents []position, form any) position {
 }
 
 func (d *dag) pruneTips() {
-	d.tips = slices.DeleteFunc(d.tips, func(at position) bool { return d.nodes[at].cited })
+	d.tips = slices.DeleteFunc(d.tips, func(at position) bool { return d.node(at).cited })
 }
 
 // pastOf returns the given records and their past. The caller must not change
 // the result.
 func (d *dag) pastOf(tops ...position) view {
-	if len(tops) == 1 && d.nodes[tops[0]].past != nil {
-		return d.nodes[tops[0]].past
+	if len(tops) == 1 && d.node(tops[0]).past() != nil {
+		return d.node(tops[0]).past()
 	}
 	d.search++
 	var runs view
-	for stack := slices.Clone(tops); len(stack) > 0; {
+	for stack := append(make([]position, 0, 16), tops...); len(stack) > 0; {
 		at := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
-		switch n := &d.nodes[at]; {
-		case len(n.past) == 1 && len(runs) > 0 && runs[0].start == 0:
-			runs[0].end = max(runs[0].end, n.past[0].end)
-		case n.past != nil:
-			runs = append(runs, n.past...)
-		case n.scattered.search != d.search:
-			n.scattered.search = d.search
+		switch n := d.node(at); {
+		case len(n.past()) == 1 && len(runs) > 0 && runs[0].start == 0:
+			runs[0].end = max(runs[0].end, n.past()[0].end)
+		case n.past() != nil:
+			runs = append(runs, n.past()...)
+		case n.branch.search != d.search:
+			n.branch.search = d.search
 			runs = append(runs, span{at, at + 1})
-			stack = append(stack, n.scattered.parents...)
+			stack = append(stack, n.branch.parents...)
 		}
 	}
 	return runs.merged()
@@ -159,12 +191,12 @@ func (d *dag) follows(marks []position) func(position) bool {
 	var known, found bitset
 	var test func(position) bool
 	test = func(at position) bool {
-		n := &d.nodes[at]
-		if n.past != nil {
-			return slices.ContainsFunc(n.past, marked)
+		n := d.node(at)
+		if n.past() != nil {
+			return slices.ContainsFunc(n.past(), marked)
 		}
 		if !known.has(at) {
-			if known.add(at); marked(span{at, at + 1}) || slices.ContainsFunc(n.scattered.parents, test) {
+			if known.add(at); marked(span{at, at + 1}) || slices.ContainsFunc(n.branch.parents, test) {
 				found.add(at)
 			}
 		}
@@ -175,28 +207,35 @@ func (d *dag) follows(marks []position) func(position) bool {
 
 // viewOf returns the past of the held ones of ids, and whether all are held.
 func (d *dag) viewOf(ids []RecordID) (view, bool) {
+	if slices.Equal(ids, d.recent.heads) {
+		return d.recent.past, true
+	}
 	tops := make([]position, 0, 8)
 	for _, id := range ids {
 		if at, held := d.positions[id]; held {
 			tops = append(tops, at)
 		}
 	}
-	return d.pastOf(tops...), len(tops) == len(ids)
+	past, held := d.pastOf(tops...), len(tops) == len(ids)
+	if held && len(ids) <= maxRecentHeads {
+		d.recent.heads, d.recent.past = append(d.recent.heads[:0], ids...), past
+	}
+	return past, held
 }
 
 // compareAge orders records alike on every peer, each after those in its past.
 func (d *dag) compareAge(a, b position) int {
-	if order := cmp.Compare(d.nodes[a].height, d.nodes[b].height); order != 0 {
+	if order := cmp.Compare(d.node(a).height, d.node(b).height); order != 0 {
 		return order
 	}
-	return codec.CompareIDs(d.nodes[a].record.id, d.nodes[b].record.id)
+	return codec.CompareIDs(d.node(a).record.id, d.node(b).record.id)
 }
 
 // Len returns the number of records.
-func (d *dag) Len() int { return len(d.nodes) }
+func (d *dag) Len() int { return int(d.count) }
 
 // At returns the i'th record added, from 0. A record comes after its whole past.
-func (d *dag) At(i int) *Record { return d.nodes[i].record }
+func (d *dag) At(i int) *Record { return d.node(position(i)).record }
 
 // Has reports whether a record is held.
 func (d *dag) Has(id RecordID) bool {
@@ -213,7 +252,7 @@ func (d *dag) Position(id RecordID) (int, bool) {
 // Record returns a held record, or nil.
 func (d *dag) Record(id RecordID) *Record {
 	if at, held := d.positions[id]; held {
-		return d.nodes[at].record
+		return d.node(at).record
 	}
 	return nil
 }
@@ -231,7 +270,7 @@ func (d *dag) Heads() []RecordID {
 func (d *dag) idsAt(positions []position) []RecordID {
 	ids := make([]RecordID, len(positions))
 	for i, at := range positions {
-		ids[i] = d.nodes[at].record.id
+		ids[i] = d.node(at).record.id
 	}
 	return ids
 }

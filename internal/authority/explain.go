@@ -73,7 +73,7 @@ type Access struct {
 // Why explains whether a person has a level on a scope.
 func (g *Graph) Why(id identity.PersonID, on ScopeID, want Level) Explanation {
 	p := g.people[id]
-	e := Explanation{Person: id, Scope: on, Wanted: want, Level: g.levelOn(p, on, liveOnly), Public: on == g.public}
+	e := Explanation{Person: id, Scope: on, Wanted: want, Level: g.personLevel(p, on, liveOnly), Public: on == g.public}
 	e.Allowed = e.Level >= max(want, Hold)
 	if p == nil {
 		return e
@@ -110,7 +110,7 @@ func (g *Graph) ended(p *person, on ScopeID, want Level) []Grant {
 	}
 	var grants []*grant
 	for _, a := range g.approaches(s, want, ignoringCuts) {
-		if g.directLevel(p, a.scope, ignoringCuts) < a.needs(want) {
+		if p.directLevel(a.scope, ignoringCuts) < a.needs(want) {
 			continue
 		}
 		candidates := slices.DeleteFunc(slices.Clone(p.grants), func(x *grant) bool { return !x.gives(a.scope, a.needs(want)) })
@@ -131,7 +131,7 @@ func (g *Graph) ended(p *person, on ScopeID, want Level) []Grant {
 func (g *Graph) Who(on ScopeID) []Access {
 	var all []Access
 	for _, p := range g.sortedPeople() {
-		level := g.levelOn(p, on, liveOnly)
+		level := g.personLevel(p, on, liveOnly)
 		if path, ok := g.route(p, on, level); ok {
 			access := Access{Person: p.id, Level: level, Owner: p.owner}
 			for _, x := range path {
@@ -144,11 +144,7 @@ func (g *Graph) Who(on ScopeID) []Access {
 	return all
 }
 
-func (g *Graph) sortedPeople() []*person {
-	return slices.SortedFunc(maps.Values(g.people), comparePeople)
-}
-
-func comparePeople(a, b *person) int { return codec.CompareIDs(a.id, b.id) }
+func (g *Graph) sortedPeople() []*person { return sortPeople(slices.Collect(maps.Values(g.people))) }
 
 // Describe returns a held grant.
 func (g *Graph) Describe(id RecordID) (Grant, bool) {
@@ -171,8 +167,8 @@ func (g *Graph) Grants() []Grant { return g.describeAll(g.allGrants()) }
 func (g *Graph) GrantsTo(who Audience) []Grant { return g.describeAll(g.grantsTo(who)) }
 
 func (g *Graph) allGrants() (grants []*grant) {
-	for i := range g.nodes {
-		if x, ok := g.nodes[i].form.(*grant); ok {
+	for i := range g.next() {
+		if x, ok := g.node(i).form.(*grant); ok {
 			grants = append(grants, x)
 		}
 	}
@@ -230,7 +226,7 @@ func (g *Graph) cutters(x *grant) []identity.PersonID {
 		}
 	}
 	for _, p := range g.admins {
-		if (x.level == Read || x.level == Write) && g.directLevel(p, x.scope, liveOnly) == Admin {
+		if (x.level == Read || x.level == Write) && p.directLevel(x.scope, liveOnly) == Admin {
 			ids = append(ids, p.id)
 		}
 	}

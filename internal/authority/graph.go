@@ -28,6 +28,7 @@ type Graph struct {
 	holders    []*person // those ever granted hold
 	admins     []*person // those ever granted admin
 
+	badges         badges
 	hosts, members []identity.DeviceID // caches; nil when stale
 	walk           uint64              // counts walks over scopes
 	trial          *trial              // set while a preview is in force
@@ -49,43 +50,49 @@ func New(genesis *Record) (*Graph, error) {
 		scopeByID: map[ScopeID]*scope{},
 		people:    map[identity.PersonID]*person{},
 		devices:   map[identity.DeviceID]deviceEntry{},
+		badges:    newBadges(2),
 	}
 	for _, id := range g.owners {
 		g.ensurePerson(id).owner = true
 	}
 	g.addScope(&scope{id: g.space.Root()})
-	g.append(genesis, nil, g.enrol(genesis.Chain()))
+	g.append(genesis, nil, g.enrol(genesis.Chain(), g.people[genesis.Chain().Person()]))
 	return g, nil
 }
 
 // Add applies a record. It returns ErrDuplicate, ErrMissingPast or ErrMalformed
 // and changes nothing if the record cannot be added.
 func (g *Graph) Add(r *Record) error {
+	if err := g.screen(r); err != nil {
+		return err
+	}
 	var buffer [8]position
-	parents, err := g.parentsOf(r, buffer[:0])
+	l := g.linksOf(r)
+	parents, err := g.parentsOf(r, l, buffer[:0])
 	if err != nil {
 		return err
 	}
 	switch r.kind {
 	case KindDevice:
-		if err = g.resolveDevice(r); err == nil {
-			g.append(r, parents, g.enrol(r.Chain()))
+		var p *person
+		if p, err = g.resolveDevice(r, l); err == nil {
+			g.append(r, parents, g.enrol(r.Chain(), p))
 		}
 	case KindGroup:
 		var s *scope
-		if s, err = g.resolveGroup(r); err == nil {
-			g.append(r, parents, nil)
+		if s, err = g.resolveGroup(r, l); err == nil {
+			g.append(r, parents, s)
 			g.addScope(s)
 		}
 	case KindGrant:
 		var x *grant
-		if x, err = g.resolveGrant(r); err == nil {
+		if x, err = g.resolveGrant(r, l); err == nil {
 			x.at = g.append(r, parents, x)
 			g.addGrant(x)
 		}
 	default:
 		var c *cut
-		if c, err = g.resolveCut(r); err == nil {
+		if c, err = g.resolveCut(r, l); err == nil {
 			g.append(r, parents, c)
 			g.addCut(c)
 		}
@@ -94,39 +101,99 @@ func (g *Graph) Add(r *Record) error {
 	return err
 }
 
-// parentsOf appends the positions of the records that a new record names.
-func (g *Graph) parentsOf(r *Record, parents []position) ([]position, error) {
-	if g.Has(r.id) {
-		return nil, ErrDuplicate
+// screen refuses a record that is held, or that no past could make well formed.
+func (g *Graph) screen(r *Record) error {
+	switch {
+	case g.Has(r.id):
+		return ErrDuplicate
+	case r.Space() != g.space:
+		return malformed("it belongs to another space")
+	case r.Scope() == g.public || ScopeID(r.Target()) == g.public: // Rule 9.
+		return malformed("no record may name the public scope")
+	default:
+		return nil
 	}
-	if r.Space() != g.space {
-		return nil, malformed("it belongs to another space")
-	}
-	if r.Scope() == g.public || ScopeID(r.Target()) == g.public { // Rule 9.
-		return nil, malformed("no record may name the public scope")
-	}
-	for id := range r.named {
-		at, held := g.positions[id]
-		if !held {
-			return nil, ErrMissingPast
+}
+
+// links holds where the records are that one names in single fields, so that each
+// is looked up once.
+type links struct{ device, via, scope, target position }
+
+// The values of a link that are not positions.
+const (
+	unnamed position = -1 - iota
+	notHeld
+)
+
+func (g *Graph) linksOf(r *Record) links {
+	link := func(f idField) position {
+		if !r.has(f) {
+			return unnamed
 		}
-		parents = append(parents, at)
+		return g.find(r.field(f))
+	}
+	return links{link(fieldDevice), link(fieldVia), link(fieldScope), link(fieldTarget)}
+}
+
+// find returns a record's position, or notHeld. Most records name the genesis and
+// the one before them.
+func (g *Graph) find(id RecordID) position {
+	if SpaceID(id) == g.space {
+		return 0
+	}
+	if last := g.next() - 1; id == g.node(last).record.id {
+		return last
+	}
+	if at, held := g.positions[id]; held {
+		return at
+	}
+	return notHeld
+}
+
+// parentsOf appends the positions of the records that a new record names.
+func (g *Graph) parentsOf(r *Record, l links, parents []position) ([]position, error) {
+	for _, at := range [...]position{0, l.device, l.via, l.scope, l.target} {
+		if at != unnamed {
+			parents = append(parents, at)
+		}
+	}
+	for _, list := range [...]idList{r.seen(), r.list()} {
+		for i := range list.len() {
+			parents = append(parents, g.find(list.at(i)))
+		}
+	}
+	if slices.Contains(parents, notHeld) {
+		return nil, ErrMissingPast
 	}
 	return parents, nil
 }
 
 // lookup returns the working form of a record, or nil if the record is not held
 // or is of another kind.
-func lookup[T grant | cut | enrolment](g *Graph, id RecordID) *T {
-	if at, held := g.positions[id]; held {
-		if form, ok := g.nodes[at].form.(*T); ok {
-			return form
-		}
+func lookup[T workingForm](g *Graph, id RecordID) *T { return formAt[T](g, g.find(id)) }
+
+type workingForm interface {
+	grant | cut | enrolment | scope
+}
+
+// formAt is lookup for a link.
+func formAt[T workingForm](g *Graph, at position) *T {
+	if at < 0 {
+		return nil
 	}
-	return nil
+	form, _ := g.node(at).form.(*T)
+	return form
 }
 
 func (g *Graph) root() *scope { return g.scopes[0] }
+
+// scope returns the root or a group, or nil.
+func (g *Graph) scope(id ScopeID) *scope {
+	if id == g.space.Root() {
+		return g.root()
+	}
+	return g.scopeByID[id]
+}
 
 func (g *Graph) addScope(s *scope) {
 	s.index = int32(len(g.scopes))
@@ -148,6 +215,7 @@ func (g *Graph) ensureDevice(id identity.DeviceID) *device {
 	d := g.devices[id].device
 	if d == nil {
 		d = &device{}
+		d.enrolments, d.below = d.room[:0:1], d.room[1:1]
 		g.devices[id] = deviceEntry{device: d}
 	}
 	return d
@@ -170,18 +238,19 @@ func (g *Graph) enrolmentOf(chain identity.Chain) *enrolment {
 	return nil
 }
 
-// enrol notes that the next record carries chain.
-func (g *Graph) enrol(chain identity.Chain) *enrolment {
+// enrol notes that the next record carries chain, which is p's.
+func (g *Graph) enrol(chain identity.Chain, p *person) *enrolment {
 	e := g.enrolmentOf(chain)
 	if e == nil {
-		e = &enrolment{chain: chain, person: g.people[chain.Person()]}
+		e = &enrolment{chain: chain, person: p}
+		e.records, e.path = e.room.record[:0], e.room.device[:0]
 		for _, id := range chain.Devices() {
 			d := g.ensureDevice(id)
 			d.below = append(d.below, e)
 			e.path = append(e.path, d)
 			e.dead = e.dead || len(d.retires) > 0 // Rule 7.
 		}
-		own := e.path[len(e.path)-1]
+		own := e.device()
 		own.enrolments = append(own.enrolments, e)
 		e.person.devices = append(e.person.devices, e)
 		g.enrolments = append(g.enrolments, e)
@@ -194,11 +263,16 @@ func (g *Graph) enrol(chain identity.Chain) *enrolment {
 // setDead records whether e is dead, and keeps its device's entry in step.
 func (g *Graph) setDead(e *enrolment, dead bool) {
 	e.dead = dead
-	entry := deviceEntry{device: e.path[len(e.path)-1]}
+	id := e.chain.Device()
+	entry := g.devices[id]
+	if entry.actsFor != nil {
+		g.badges.spoil(entry.actsFor)
+	}
+	entry.actsFor = nil
 	if !dead && len(entry.enrolments) == 1 {
 		entry.actsFor = e.person
 	}
-	g.devices[e.chain.Device()] = entry
+	g.devices[id] = entry
 }
 
 // addGrant files a grant as live, then applies the cuts that came before it.
@@ -210,7 +284,7 @@ func (g *Graph) addGrant(x *grant) {
 	}
 	x.tally.grants = append(x.tally.grants, x)
 	x.tally.levels[ignoringCuts] |= 1 << x.level
-	x.count(+1)
+	g.count(x, +1)
 	x.signer.issued = append(x.signer.issued, x)
 	if x.via != nil {
 		x.sibling, x.via.child = x.via.child, x
@@ -221,8 +295,11 @@ func (g *Graph) addGrant(x *grant) {
 func (g *Graph) fileUnderPerson(x *grant, p *person) {
 	i, found := p.findTally(x.scope)
 	if !found {
-		p.tallies = slices.Insert(p.tallies, i, &tally{scope: x.scope})
+		p.tallies = slices.Insert(p.tallies, i, &tally{})
 		p.holdings = slices.Insert(p.holdings, i, holding{scope: x.scope.index})
+		for j := i; j < len(p.tallies); j++ {
+			p.tallies[j].holding = int32(j)
+		}
 	}
 	x.to, x.tally, x.index = p, p.tallies[i], int32(len(p.grants))
 	p.grants = append(p.grants, x)
@@ -240,18 +317,18 @@ func (s *scope) ensureFeeder(from *scope) *tally {
 			return t
 		}
 	}
-	t := &tally{scope: s, from: from}
+	t := &tally{from: from}
 	s.feeders = append(s.feeders, t)
 	return t
 }
 
 // count adds x to the live grants, or takes it out.
-func (x *grant) count(delta int32) {
+func (g *Graph) count(x *grant, delta int32) {
 	x.tally.count(x.level, delta)
 	if x.to != nil {
-		i, _ := x.to.findTally(x.scope)
-		x.to.holdings[i].levels = x.tally.levels
+		x.to.holdings[x.tally.holding].levels = x.tally.levels
 		x.to.liveGrants += delta
+		g.badges.spoil(x.to)
 	}
 }
 

@@ -24,6 +24,12 @@ const (
 	// remeasureEvery is how often a record that descends from a scattered past
 	// has its own past measured, in case the branches have merged.
 	remeasureEvery = 32
+	// nodesPerPage is how many records' nodes are allocated together.
+	nodesPerPage = 1024
+	// badgeScopes is the most scopes with live grants that fit a badge.
+	badgeScopes = 8
+	// maxRecentHeads is the longest list of heads whose past is remembered.
+	maxRecentHeads = 16
 	// MaxRoutes is the most routes, or ended grants, in one explanation.
 	MaxRoutes = 16
 )

@@ -34,7 +34,7 @@ func (e *enrolment) member() bool { return !e.dead && e.person.member() }
 
 // Membership returns where a device stands with the space.
 func (g *Graph) Membership(id identity.DeviceID) Membership {
-	if p := g.devices[id].actsFor; p != nil && p.member() {
+	if s := g.badgeOf(&id); s != nil && s.member() {
 		return Member
 	}
 	switch enrolments := g.enrolmentsOf(id); {
@@ -137,10 +137,15 @@ func (g *Graph) IsOwner(id identity.DeviceID) bool {
 
 // IsHost reports whether a device is one of Hosts.
 func (g *Graph) IsHost(id identity.DeviceID) bool {
-	return slices.ContainsFunc(g.enrolmentsOf(id), g.isHost)
+	if s := g.badgeOf(&id); s != nil {
+		var room [badgeScopes]holding
+		p := s.standing(&room)
+		return p.hosting(liveOnly)
+	}
+	return slices.ContainsFunc(g.enrolmentsOf(id), (*enrolment).host)
 }
 
-func (g *Graph) isHost(e *enrolment) bool { return !e.dead && g.hosting(e.person, liveOnly) }
+func (e *enrolment) host() bool { return !e.dead && e.person.hosting(liveOnly) }
 
 // ChainOf returns the chain of a device that has a device record, live or not.
 // Should the device have countersigned several, every peer picks the same.
@@ -195,7 +200,7 @@ func (g *Graph) hasRetire(chain identity.Chain, counts func(*cut) bool) bool {
 // Hosts returns the live devices of people with a live hold grant, in order.
 func (g *Graph) Hosts() []identity.DeviceID {
 	if g.hosts == nil {
-		g.hosts = deviceIDs(g.holderDevices(), g.isHost)
+		g.hosts = deviceIDs(g.holderDevices(), (*enrolment).host)
 	}
 	return g.hosts
 }
@@ -234,7 +239,7 @@ func deviceIDs(enrolments []*enrolment, wanted func(*enrolment) bool) []identity
 
 // Readers returns the members' devices that may read a scope, in order.
 func (g *Graph) Readers(on ScopeID) []identity.Chain {
-	return chainsOf(g.enrolments, func(e *enrolment) bool { return e.member() && g.levelOn(e.person, on, liveOnly) >= Read })
+	return chainsOf(g.enrolments, func(e *enrolment) bool { return e.member() && g.personLevel(e.person, on, liveOnly) >= Read })
 }
 
 // Devices returns a person's live devices, in order.

@@ -28,18 +28,29 @@ func (s *scope) within(outer *scope) bool {
 
 // person is an owner, or anyone whom a grant or remove names.
 type person struct {
-	// All that a check reads comes first, to fit one cache line.
-	holdings   []holding // by scope index; in room until they outgrow it
+	// All that a check reads and a cascade writes comes first.
+	standing   // its holdings are in room until they outgrow it
 	room       [4]holding
-	owner      bool
-	everAdmin  bool  // without it, a check need not look at the scopes above
-	liveGrants int32 // how many of grants are live
+	liveGrants int32       // how many of grants are live
+	badge      badgeNumber // the first that is not stale
 
 	id      identity.PersonID
 	tallies []*tally // one for each holding
 	grants  []*grant
 	removes []*cut
 	devices []*enrolment
+	visit   uint64 // the last walk that reached it
+}
+
+// standing is all that rule 8 needs to know of a person.
+type standing struct {
+	holdings []holding // by scope index
+	rank
+}
+
+type rank struct {
+	owner     bool
+	everAdmin bool // without it, a check need not look at the scopes above
 }
 
 // holding is a copy of a tally's levels, kept beside the person.
@@ -59,39 +70,50 @@ type device struct {
 	enrolments []*enrolment // chains that end at it: one, unless it countersigned several
 	below      []*enrolment // chains that pass through or end at it
 	retires    []*cut
+	room       [2]*enrolment // for the first of enrolments and of below
 }
 
 // enrolment stands for all the device records that carry one chain.
 type enrolment struct {
-	chain   identity.Chain
+	// All that Entitled reads comes first.
 	person  *person
-	path    []*device // the chain's devices
 	records []position
-	issued  []*grant
 	dead    bool
+	room    struct { // for the first of records and of path
+		record [1]position
+		device [1]*device
+	}
+
+	chain  identity.Chain
+	path   []*device // the chain's devices
+	issued []*grant
 
 	wasMember bool                          // see Graph.wasMember
 	judged    struct{ records, grants int } // how many wasMember has tried together
 }
 
+// device returns the one that the chain ends at.
+func (e *enrolment) device() *device { return e.path[len(e.path)-1] }
+
 // grant is a grant record.
 type grant struct {
-	record   *Record
-	signer   *enrolment
-	scope    *scope
-	to       *person // nil for a grant to a scope
-	tally    *tally
-	via      *grant
-	jump     *grant // an ancestor, spaced so that finding any takes O(log depth) steps
-	child    *grant // the newest child
-	sibling  *grant // the next older child of via
-	revokes  []*cut // those that touch it
-	at       position
-	index    int32 // in to.grants
-	depth    int32 // how many ancestors it has
-	level    Level
-	canShare bool
-	state    grantState
+	record      *Record
+	signer      *enrolment
+	scope       *scope
+	to          *person // nil for a grant to a scope
+	tally       *tally
+	via         *grant
+	jump        *grant // an ancestor, spaced so that finding any takes O(log depth) steps
+	child       *grant // the newest child
+	sibling     *grant // the next older child of via
+	revoke      *cut   // the newest that touches it
+	killedAfter *grant // the one that the same cut killed just before
+	at          position
+	index       int32 // in to.grants
+	depth       int32 // how many ancestors it has
+	level       Level
+	canShare    bool
+	state       grantState
 }
 
 type grantState uint8
@@ -138,17 +160,22 @@ type cut struct {
 	signer  *enrolment // nil for a retire
 	via     *grant
 	target  *grant // revoke
+	earlier *cut   // revoke: the one before it that touches target
 	scope   *scope // remove
-	touched bitset // remove: which of the person's grants it touches
+	touched bitset // which of the person's grants a remove touches; 0 for a revoke's target
+
+	// What was live until this cut arrived. Unlike the above, it depends on order.
+	lastKilled *grant
+	retired    []*enrolment
 }
 
 // tally sums up the grants to one audience on one scope, so that a check costs
 // the same however many there are.
 type tally struct {
 	levels  [lenses]levelSet
-	scope   *scope
-	from    *scope // the audience, if that is a scope
+	holding int32 // its index in the audience's holdings, if that is a person
 	counts  [Admin + 1]int32
+	from    *scope // the audience, if that is a scope
 	grants  []*grant
 	witness *grant // the grant that liveAt last returned
 }
@@ -185,7 +212,7 @@ func (t *tally) liveAt(level Level) *grant {
 }
 
 // findTally is a binary search, written out so that it is inlined into a check.
-func (p *person) findTally(s *scope) (int, bool) {
+func (p *standing) findTally(s *scope) (int, bool) {
 	low, high := 0, len(p.holdings)
 	for low < high {
 		if middle := (low + high) / 2; p.holdings[middle].scope < s.index {
@@ -204,7 +231,7 @@ func (p *person) tallyOn(s *scope) *tally {
 }
 
 // levelsOn returns the levels of p's grants on s itself.
-func (p *person) levelsOn(s *scope, l lens) levelSet {
+func (p *standing) levelsOn(s *scope, l lens) levelSet {
 	if i, found := p.findTally(s); found {
 		return p.holdings[i].levels[l]
 	}

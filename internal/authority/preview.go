@@ -6,33 +6,11 @@ import (
 	"harborline/internal/identity"
 )
 
-// Effect is what some cuts would do.
-type Effect struct {
-	Grants  int                 `json:"grants"`  // how many would die
-	Losses  []Loss              `json:"losses"`  // by person, then scope
-	Lost    []identity.PersonID `json:"lost"`    // the people in Losses, in order
-	Devices []identity.DeviceID `json:"devices"` // that would stop being members, in order
-}
-
-// Loss is a fall in one person's level on one scope.
-type Loss struct {
-	Person identity.PersonID `json:"person"`
-	Scope  ScopeID           `json:"scope"`
-	Before Level             `json:"before"`
-	After  Level             `json:"after"`
-}
-
 // trial logs what cuts change, so that they can be applied in place and undone.
 // That keeps a preview as cheap as the cut, where a copy would cost the graph.
 type trial struct {
-	cuts       []*cut
-	grants     []grantChange
-	enrolments []*enrolment
-}
-
-type grantChange struct {
-	grant  *grant
-	before grantState
+	cuts     []*cut
+	deepened []*grant // that were dead, though not with the rest, when a cut reached them
 }
 
 // suppose calls ask while cuts are in force, and leaves the graph as it was.
@@ -47,7 +25,7 @@ func (g *Graph) suppose(records []*Record, ask func(*trial)) error {
 		if !r.IsCut() || r.Space() != g.space {
 			return malformed("only this space's cuts can be previewed")
 		}
-		c, err := g.resolveCut(r)
+		c, err := g.resolveCut(r, g.linksOf(r))
 		if err != nil {
 			return err
 		}
@@ -63,71 +41,22 @@ func (g *Graph) suppose(records []*Record, ask func(*trial)) error {
 }
 
 func (g *Graph) undoTrial() {
-	for _, change := range slices.Backward(g.trial.grants) {
-		if change.grant.state = change.before; change.before == live {
-			change.grant.count(+1)
-		}
+	for _, x := range g.trial.deepened {
+		x.state = dead
 	}
-	for _, e := range g.trial.enrolments {
-		g.setDead(e, false)
+	for _, c := range g.trial.cuts {
+		for x := range c.killed {
+			x.state = live
+		}
+		g.recount(c, +1)
 	}
 	g.trial = nil
 }
 
 // Preview returns what adding cuts would do, without adding them.
-func (g *Graph) Preview(cuts []*Record) (Effect, error) {
-	var (
-		effect  Effect
-		people  []*person
-		after   []Level
-		outside []*enrolment
-	)
-	err := g.suppose(cuts, func(t *trial) {
-		effect.Grants, people = g.affected(t)
-		outside = slices.Clone(t.enrolments)
-		for _, p := range people {
-			for _, s := range g.scopes {
-				after = append(after, g.level(p, s, liveOnly))
-			}
-			outside = append(outside, p.devices...)
-		}
-		outside = slices.DeleteFunc(outside, func(e *enrolment) bool {
-			return slices.ContainsFunc(g.enrolmentsOf(e.chain.Device()), (*enrolment).member)
-		})
-	})
-	if err != nil {
-		return Effect{}, err
-	}
-	for i, p := range people {
-		for j, s := range g.scopes {
-			if loss := (Loss{p.id, s.id, g.level(p, s, liveOnly), after[i*len(g.scopes)+j]}); loss.After < loss.Before {
-				effect.Losses, effect.Lost = append(effect.Losses, loss), append(effect.Lost, p.id)
-			}
-		}
-	}
-	effect.Lost = slices.Compact(effect.Lost)
-	effect.Devices = deviceIDs(outside, (*enrolment).member)
-	return effect, nil
-}
-
-// affected counts the grants that a trial killed, and returns in order the
-// people whose levels it may have lowered.
-func (g *Graph) affected(t *trial) (killed int, people []*person) {
-	noted := map[*person]bool{}
-	for _, change := range t.grants {
-		if change.before != live {
-			continue
-		}
-		killed++
-		if p := change.grant.to; !noted[p] {
-			noted[p], people = true, append(people, p)
-		}
-	}
-	if noted[nil] { // a grant to a scope, which anyone may have relied on
-		return killed, g.sortedPeople()
-	}
-	slices.SortFunc(people, comparePeople)
-	return killed, people
+func (g *Graph) Preview(cuts []*Record) (effect Effect, err error) {
+	err = g.suppose(cuts, func(t *trial) { effect = g.effectOf(t.cuts) })
+	return effect, err
 }
 
 // Remaining returns the routes by which a person would still have access to a

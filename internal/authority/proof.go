@@ -34,7 +34,7 @@ func grantIDs(grants []*grant) (ids []RecordID) {
 func (g *Graph) goal(on ScopeID, want Level) (s *scope, level Level, ok bool) {
 	switch {
 	case on != g.public:
-		s = g.scopeByID[on]
+		s = g.scope(on)
 		return s, max(want, Hold), s != nil && want <= Admin
 	case want > Read:
 		return g.root(), Admin, want <= Admin
@@ -93,6 +93,7 @@ func (g *Graph) Entitled(id identity.DeviceID, on ScopeID, want Level, grants, h
 	if !ok || !held {
 		return false
 	}
+	enrolments := g.enrolmentsOf(id) // early, so that its cache misses overlap the grants'
 	named := make([]*grant, 0, 4)
 	for _, id := range grants {
 		x := lookup[grant](g, id)
@@ -101,9 +102,9 @@ func (g *Graph) Entitled(id identity.DeviceID, on ScopeID, want Level, grants, h
 		}
 		named = append(named, x)
 	}
-	for _, e := range g.enrolmentsOf(id) {
+	for _, e := range enrolments {
 		if slices.ContainsFunc(e.records, past.has) && !e.deadIn(past) &&
-			(e.person.owner || g.suffices(named, e.person, s, want)) {
+			(g.suffices(named, e.person, s, want) || e.person.owner) {
 			return true
 		}
 	}

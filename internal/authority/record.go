@@ -194,24 +194,15 @@ func (r *Record) Past() []RecordID {
 		return nil
 	}
 	past := make([]RecordID, 0, r.seen().len()+r.list().len()+5)
-	for id := range r.named {
-		past = append(past, id)
-	}
-	return past
-}
-
-// named yields what Past returns, for a record other than a genesis.
-func (r *Record) named(yield func(RecordID) bool) {
 	for _, f := range [...]idField{fieldSpace, fieldDevice, fieldVia, fieldScope, fieldTarget} {
-		if r.has(f) && !yield(r.field(f)) {
-			return
+		if r.has(f) {
+			past = append(past, r.field(f))
 		}
 	}
 	for _, list := range [...]idList{r.seen(), r.list()} {
 		for i := range list.len() {
-			if !yield(list.at(i)) {
-				return
-			}
+			past = append(past, list.at(i))
 		}
 	}
+	return past
 }

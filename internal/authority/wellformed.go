@@ -62,15 +62,15 @@ func (r *Record) checkRetire() error {
 func (r *Record) relayed() bool { return r.kind == KindRetire && !r.has(fieldSigner) }
 
 // authorityOf resolves the signer's device record and via.
-func (g *Graph) authorityOf(r *Record) (*enrolment, *grant, error) {
-	signer := lookup[enrolment](g, r.DeviceRecord())
+func (g *Graph) authorityOf(r *Record, l links) (*enrolment, *grant, error) {
+	signer := formAt[enrolment](g, l.device)
 	if signer == nil || signer.chain.Device() != r.Signer() {
 		return nil, nil, malformed("the signer is not the device that the record names")
 	}
 	if !r.has(fieldVia) {
 		return signer, nil, nil
 	}
-	via := lookup[grant](g, r.Via())
+	via := formAt[grant](g, l.via)
 	if via == nil || via.to != signer.person {
 		return nil, nil, malformed("via is not a grant to the signer")
 	}
@@ -79,31 +79,35 @@ func (g *Graph) authorityOf(r *Record) (*enrolment, *grant, error) {
 
 // namedScope resolves a scope that a record names. The public scope is not
 // among them (rule 9).
-func (g *Graph) namedScope(id ScopeID) (*scope, error) {
-	if s := g.scopeByID[id]; s != nil {
+func (g *Graph) namedScope(at position) (*scope, error) {
+	if at == 0 {
+		return g.root(), nil
+	}
+	if s := formAt[scope](g, at); s != nil {
 		return s, nil
 	}
 	return nil, malformed("it names something other than the space or a group as a scope")
 }
 
-func (g *Graph) resolveDevice(r *Record) error {
-	holder := g.people[r.Chain().Person()]
+// resolveDevice returns the device's person.
+func (g *Graph) resolveDevice(r *Record, l links) (*person, error) {
+	id := r.Chain().Person()
 	if r.has(fieldTarget) {
-		if basis := lookup[grant](g, r.Target()); basis != nil && holder != nil && basis.to == holder {
-			return nil
+		if basis := formAt[grant](g, l.target); basis != nil && basis.to != nil && basis.to.id == id {
+			return basis.to, nil
 		}
-	} else if holder != nil && holder.owner {
-		return nil
+	} else if holder := g.people[id]; holder != nil && holder.owner {
+		return holder, nil
 	}
-	return malformed("a device's person must be an owner, or the audience of the grant that it names")
+	return nil, malformed("a device's person must be an owner, or the audience of the grant that it names")
 }
 
-func (g *Graph) resolveGroup(r *Record) (*scope, error) {
-	signer, via, err := g.authorityOf(r)
+func (g *Graph) resolveGroup(r *Record, l links) (*scope, error) {
+	signer, via, err := g.authorityOf(r, l)
 	if err != nil {
 		return nil, err
 	}
-	parent, err := g.namedScope(r.Scope())
+	parent, err := g.namedScope(l.scope)
 	if err != nil {
 		return nil, err
 	}
@@ -117,17 +121,17 @@ func (g *Graph) resolveGroup(r *Record) (*scope, error) {
 }
 
 // resolveGrant returns the grant with all but its audience filled in.
-func (g *Graph) resolveGrant(r *Record) (*grant, error) {
-	signer, via, err := g.authorityOf(r)
+func (g *Graph) resolveGrant(r *Record, l links) (*grant, error) {
+	signer, via, err := g.authorityOf(r, l)
 	if err != nil {
 		return nil, err
 	}
-	on, err := g.namedScope(r.Scope())
+	on, err := g.namedScope(l.scope)
 	if err != nil {
 		return nil, err
 	}
 	if r.has(fieldTarget) {
-		if _, err := g.namedScope(ScopeID(r.Target())); err != nil {
+		if _, err := g.namedScope(l.target); err != nil {
 			return nil, err
 		}
 	}
@@ -153,7 +157,7 @@ func (x *grant) canIssue(on *scope, level Level, toScope bool) bool {
 }
 
 // resolveCut checks a cut without changing the graph.
-func (g *Graph) resolveCut(r *Record) (c *cut, err error) {
+func (g *Graph) resolveCut(r *Record, l links) (c *cut, err error) {
 	for i := range r.list().len() {
 		if lookup[grant](g, r.list().at(i)) == nil {
 			return nil, malformed("a cut keeps only grants")
@@ -163,16 +167,16 @@ func (g *Graph) resolveCut(r *Record) (c *cut, err error) {
 	if r.kind == KindRetire {
 		return c, nil
 	}
-	if c.signer, c.via, err = g.authorityOf(r); err != nil {
+	if c.signer, c.via, err = g.authorityOf(r, l); err != nil {
 		return nil, err
 	}
 	if r.kind == KindRevoke {
-		if c.target = lookup[grant](g, r.Target()); c.target == nil || !mayCut(c.signer.person, c.via, c.target) {
+		if c.target = formAt[grant](g, l.target); c.target == nil || !mayCut(c.signer.person, c.via, c.target) {
 			return nil, malformed("the signer may not revoke that grant")
 		}
 		return c, nil
 	}
-	if c.scope, err = g.namedScope(r.Scope()); err != nil {
+	if c.scope, err = g.namedScope(l.scope); err != nil {
 		return nil, err
 	}
 	if c.via == nil && !c.signer.person.owner && c.signer.person.id != r.Person() {

@@ -2,6 +2,8 @@ package codec
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -32,6 +34,9 @@ func UnmarshalID[T ~[32]byte](id *T, what string, text []byte) (err error) {
 
 // CompareIDs orders IDs bytewise.
 func CompareIDs[T ~[32]byte](a, b T) int {
+	if x, y := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); x != y {
+		return cmp.Compare(x, y)
+	}
 	return bytes.Compare(a[:], b[:])
 }
 
