@@ -1,8 +1,10 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -36,46 +38,75 @@ func (p *Peer) Revoke(_ context.Context, req client.RevokeRequest) (client.Revoc
 	if err != nil {
 		return client.Revocation{}, err
 	}
-	space := target.scope.Space
-	names := p.namesIn(space)
-	var out client.Revocation
+	space, names := target.scope.Space, p.namesBefore(target)
+	var (
+		cuts    []*authority.Record
+		refusal error
+	)
+	// The cut goes first, since working out who loses costs more than the cascade.
 	err = p.change(space, func(g *authority.Graph) ([]*authority.Record, error) {
-		cuts, err := target.cuts(g, p.device, req.KeepInvitees)
-		// With nothing in reach to cut, the person may still have access, and the user must hear how.
-		if err != nil && !errors.Is(err, authority.ErrNotFound) && !errors.Is(err, authority.ErrForbidden) {
-			return nil, err
-		}
-		var previewErr error
-		if out, previewErr = p.preview(g, target, cuts, req, names); previewErr != nil {
-			return nil, previewErr
-		}
-		if errors.Is(err, authority.ErrNotFound) && len(out.Remaining) == 0 {
-			return nil, client.Errorf(client.CodeNotFound, "there is nothing to revoke: %v", err).
-				WithHint("`harborline who` lists everyone with access")
-		}
-		if err != nil && len(out.Remaining) == 0 {
-			return nil, err
-		}
-		if req.DryRun || len(cuts) == 0 {
+		if cuts, refusal = target.cuts(g, p.device, req.KeepInvitees); req.DryRun {
 			return nil, nil
 		}
-		out.Record = cuts[len(cuts)-1].ID().String()
 		return cuts, nil
 	})
-	if err != nil || req.DryRun {
-		return out, err
+	if err != nil {
+		return client.Revocation{}, err
 	}
-	if out.Record != "" {
+	// With nothing in reach to cut, the person may still have access, and the user must hear how.
+	if refusal != nil && !errors.Is(refusal, authority.ErrNotFound) && !errors.Is(refusal, authority.ErrForbidden) {
+		return client.Revocation{}, refusal
+	}
+	out, err := p.report(target, cuts, req, names())
+	if len(cuts) > 0 && !req.DryRun {
+		out.Record = cuts[len(cuts)-1].ID().String()
 		p.metrics.revocations.Add(1)
 		// The cut is in force, so it must become durable even if the caller has gone.
-		if err := p.node.Sync(p.ctx); err != nil {
-			return out, err
+		err = cmp.Or(p.node.Sync(p.ctx), err)
+	}
+	switch {
+	case err != nil:
+		return out, err
+	case len(out.Remaining) > 0 && !req.DryRun:
+		return out, stillHasAccess(out.Names.Of(target.audience.Person.String()), out)
+	case len(out.Remaining) > 0:
+		return out, nil
+	case errors.Is(refusal, authority.ErrNotFound):
+		return out, client.Errorf(client.CodeNotFound, "there is nothing to revoke: %v", refusal).
+			WithHint("`harborline who` lists everyone with access")
+	default:
+		return out, refusal
+	}
+}
+
+// namesBefore returns a function that gives the space's names as they were before
+// the cut. Members' names take long to read in a large space, so they wait, unless
+// the cut may leave this device unable to read them.
+func (p *Peer) namesBefore(target revocation) func() client.Names {
+	space := target.scope.Space
+	atRisk, _ := inGraph(p, space, func(g *authority.Graph) (bool, error) {
+		who := target.audience
+		if grant := g.Record(target.grant); grant != nil {
+			who = grant.Audience()
+		}
+		return g.ReliesOn(p.device.Person(), who), nil
+	})
+	if atRisk {
+		names := p.namesIn(space)
+		return func() client.Names { return names }
+	}
+	// A scope's name rests on its admins' word, which the cut may end.
+	paths := client.Names{}
+	for scope, name := range p.scopeNames(space) {
+		if name != "" {
+			paths[scope.String()] = p.scopePath(vault.Scope{Space: space, ID: scope})
 		}
 	}
-	if len(out.Remaining) > 0 {
-		return out, stillHasAccess(names.Of(target.audience.Person.String()), out)
+	return func() client.Names {
+		names := p.namesIn(space)
+		maps.Copy(names, paths)
+		return names
 	}
-	return out, nil
 }
 
 func (p *Peer) resolveRevocation(req client.RevokeRequest) (target revocation, err error) {
@@ -109,38 +140,43 @@ func (p *Peer) resolveRevocation(req client.RevokeRequest) (target revocation, e
 	return target, client.Errorf(client.CodeNotFound, "this peer holds no grant %s", target.grant)
 }
 
-// preview says what cuts would do. It runs under the node's lock.
-func (p *Peer) preview(g *authority.Graph, target revocation, cuts []*authority.Record, req client.RevokeRequest, names client.Names) (client.Revocation, error) {
-	out := client.Revocation{Lost: []string{}, Invitees: []string{}, Remaining: []client.Route{}, Names: names}
-	if len(cuts) > 0 {
-		effect, err := g.Preview(cuts)
-		if err != nil {
-			return out, err
+// report says what cuts did, or in a dry run what they would do.
+func (p *Peer) report(target revocation, cuts []*authority.Record, req client.RevokeRequest, names client.Names) (client.Revocation, error) {
+	out := client.Revocation{Invitees: []string{}, Names: names}
+	effect, err := inGraph(p, target.scope.Space, func(g *authority.Graph) (effect authority.Effect, err error) {
+		if out.Remaining, err = remaining(g, target, cuts, names); err != nil || len(cuts) == 0 {
+			return effect, err
 		}
-		out.Lost = hexes(effect.Lost)
-		// A second preview of a large cascade would delay the cut, so only a dry run pays for one.
-		if req.DryRun {
-			if out.Invitees, err = p.invitees(g, target, req.KeepInvitees, effect.Lost); err != nil {
-				return out, err
-			}
+		if !req.DryRun {
+			return g.Outcome(cuts), nil
 		}
-	}
+		if effect, err = g.Preview(cuts); err == nil {
+			out.Invitees, err = p.invitees(g, target, req.KeepInvitees, effect.Lost)
+		}
+		return effect, err
+	})
+	out.Lost = hexes(effect.Lost)
+	return out, err
+}
+
+// remaining returns the routes by which the target's person has access despite cuts.
+func remaining(g *authority.Graph, target revocation, cuts []*authority.Record, names client.Names) ([]client.Route, error) {
 	person := target.audience.Person
 	if person == (identity.PersonID{}) {
-		return out, nil
+		return []client.Route{}, nil
 	}
 	if slices.Contains(g.Owners(), person) {
-		out.Remaining = append(out.Remaining, client.Route{
+		return []client.Route{{
 			Scope: target.scope.ID.String(), Level: client.Admin, Owner: true,
 			Why: names.Of(person.String()) + " owns the space, and owners cannot be removed",
-		})
-		return out, nil
+		}}, nil
 	}
 	routes, err := g.Remaining(cuts, person, target.scope.ID)
-	for _, route := range routes {
-		out.Remaining = append(out.Remaining, describeRoute(route, names))
+	described := make([]client.Route, len(routes))
+	for i, route := range routes {
+		described[i] = describeRoute(route, names)
 	}
-	return out, err
+	return described, err
 }
 
 // invitees returns the people whose access depends on whether invitees are kept.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/base64"
 	"fmt"
+	"maps"
+	"reflect"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +17,43 @@ import (
 	"harborline/internal/replicate"
 	"harborline/internal/testnet"
 )
+
+func TestARevocationReportsWhatItsDryRunDid(t *testing.T) {
+	t.Parallel()
+	ana := testnet.Device(t, "Ana")
+	req := importEditor(t, ana, 10, 4)
+	req.DryRun = true
+	foretold := must(ana.Revoke(t.Context(), req))(t)
+	req.DryRun = false
+	done := must(ana.Revoke(t.Context(), req))(t)
+	if len(done.Lost) != 5 || done.Record == "" {
+		t.Fatalf("the editor and four invitees should have lost access: %+v", done)
+	}
+	foretold.Record, foretold.Invitees = done.Record, []string{}
+	if !reflect.DeepEqual(done, foretold) {
+		t.Fatalf("foretold %+v, and then reported %+v", foretold, done)
+	}
+	_, err := ana.Revoke(t.Context(), req)
+	wantCode(t, err, client.CodeNotFound)
+}
+
+func TestWhoeverLeavesASpaceIsStillToldItsNames(t *testing.T) {
+	t.Parallel()
+	host := testnet.Community(t, 1)[0]
+	ana, ben := testnet.Device(t, "Ana", host), testnet.Device(t, "Ben", host)
+	space := newSpace(t, ana, "desk", host)
+	ana.Share(ben, "desk", client.Write)
+	req := client.RevokeRequest{Who: "me", Scope: space.Space, DryRun: true}
+	var foretold client.Revocation
+	until(t, "Ben to learn the names", func() bool {
+		foretold, _ = ben.Revoke(t.Context(), req) // it fails until the space has arrived
+		return foretold.Names[space.Space] == "desk" && foretold.Names[ana.Self.Person] == "Ana"
+	})
+	req.DryRun = false
+	if done := must(ben.Revoke(t.Context(), req))(t); !maps.Equal(done.Names, foretold.Names) {
+		t.Fatalf("got the names %v, want %v", done.Names, foretold.Names)
+	}
+}
 
 // BenchmarkRevocationInForce reports how long after the call a cut is in force,
 // for an editor with 30,000 grants below them. Give it a count, such as -benchtime 3x.
