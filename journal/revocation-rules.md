@@ -47,7 +47,7 @@ Nothing dead revives, so whether a cut touches a grant is settled once, when the
 A record's past is stored as runs of arrival positions, usually one. Vector clocks were passed over without
 a trial, because one member can make the graph as wide as they like.
 
-Figures are from `go test -bench . ./internal/authority` on a 32-core AMD EPYC that was busy with other work
+The first figures are from `go test -bench . ./internal/authority` on a 32-core AMD EPYC that was busy with other work
 (load average 7 to 25), as the range of three runs unless marked.
 
 | Measure | Target | Result |
@@ -65,6 +65,50 @@ from key to device to enrolment to person to tally. Pointing the key at the pers
 inline, brought it to the figure above. Looking the key up and reading one field of the person already takes
 171 to 256 ns. A wrong guess: packing those fields into separate 64-byte objects made no difference in three
 alternating runs (314 to 631 ns against 333 to 700), and was taken out.
+
+## A second look at speed
+
+Each comparison is three alternating runs of old and new on three cores of the same busy machine. [The rules](../docs/rules.md#speed)
+have today's figures, and [signatures](signatures.md) have a page of their own.
+
+**The check.** The old benchmark measured the neighbours: the code that had taken 281 to 691 ns now took 42 to 153, when the shared
+cache happened to hold the graph. So a new one empties the caches, and keeps misses from overlapping. In it one read of memory takes
+233 to 286 ns with the clock's 25, so no design meets 200 ns there, and the aim became one read. A device now gets a
+**badge**: its key and its person's live levels, in one 64-byte line of an open-addressed table.
+
+| Cold, ns | Before | With badges |
+|---|---|---|
+| `DeviceLevel` | 631 to 736 | 271 to 309 |
+| `IsHost` | 1,051 to 1,532 | 258 to 318 |
+| All that the gate asks about a frame | 873 to 1,284 | 299 to 352 |
+| `DeviceLevel`, the first time for a device | 706 to 720 | 933 to 969 |
+
+A badge is made by the first question, not by the record, and a change only marks it stale. So loading a graph pays nothing, and a
+device that talks to three hosts does not keep 4 MB for 30,000 colleagues. A shorter fingerprint of the key would shrink the
+table, but would make the answer only probably right. `Entitled` needs the grants themselves, so a badge is of no use to it. It went
+from 1,631 to 1,830 ns to 1,178 to 1,347, by keeping a device's first enrolment and record inline, and remembering the past of the last heads.
+
+**Revocation.** The preview could not be made free, since it must visit everyone who loses. So the cut goes first, and remembers what it
+killed, as a list through the grants. The report counts those in again for a moment, to learn the levels before. Members' names
+are also read afterwards, unless the cut may cost the revoker their own access. Among 30,000 people the mean time from the call until the cut is in force fell
+from 50 to 66 ms to 4.3 to 9.0, and the worst call from 85 ms to 11.8.
+
+The cascade itself got slower, from 4.6 to 4.7 ms to 5.1 to 5.8, when it has 30,000 badges to spoil. A wrong guess: gathering the dead in a
+slice, so that their counting could overlap cache misses, took 5.7 to 6.3 ms. Walking breadth first without branches as well took 4.8 to 5.1
+against the plain recursion's 5.2 to 5.5, too little for its code and its allocations.
+
+**Loading.** The general decoder built a struct by reflection, encoded it again to prove it canonical, and then the fields were searched for in the bytes.
+A scanner now reads them in place, and a fuzz target holds it to the decoder. Growing the slice of nodes was 30% of all that was still allocated, so they lie in pages.
+
+| 30,000 records | Before | After |
+|---|---|---|
+| Restart, grants among 90 people | 61 to 71 ms; 62 MB in 427,000 allocations | 27 to 30 ms; 25 MB in 95,000 |
+| Restart, 10,000 people | 69 to 88 ms; 75 MB in 559,000 | 40 to 45 ms; 36 MB in 229,000 |
+| Bytes kept for each record, in those two | 805; 1,130 | 710; 1,040 |
+| Joining, on one core | 1.68 to 1.76 s | 1.15 to 1.21 s |
+
+Nearly half of what a grant keeps is its own bytes, which a peer must be able to pass on. Joining is almost all signatures, and none can be
+skipped: a record's ID leaves its signature out, so a later record that cites it proves nothing about it.
 
 ## Hostile graphs
 
