@@ -46,7 +46,9 @@ files/s where the others passed 5,200, as the machine's load doubled. Whether th
 
 The join is a pure function of the versions, so resolving twice is harmless. Where two resolutions leave several nearest ancestors,
 the base is the join of those, which equals what both devices wrote. Devices take turns a second apart only to save work.
-Heads that already agree are joined by the first head's author alone, or each join would be a new head for the others to join.
+Heads that already agree are joined by any device with a folder, unless one of them is itself such a join: then only by its
+author, or each join would be a new head for the others to join. Leaving them always to the first head's author left them
+concurrent for good when that author had no folder, or had been removed.
 
 The later save keeps the name, by its author's clock. A wrong clock only swaps the two names. Choosing by version ID would
 let someone who keeps saving from an open editor lose, and make a copy, again and again.

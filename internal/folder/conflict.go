@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/item"
 	"harborline/internal/vault"
 )
@@ -129,7 +130,7 @@ func (f *folder) resolve(resource item.ResourceID, heads []item.ID) error {
 	if err != nil {
 		return err
 	}
-	if len(losers) == 0 && !f.isOwn(heads[0]) {
+	if len(losers) == 0 && j.leftToAnother(heads) {
 		// If everyone joined heads that need no joining, their versions would be new heads for ever.
 		if same, err := j.sameState(joined, &draft{Entry: shown}); same || err != nil {
 			return err
@@ -146,6 +147,35 @@ func (f *folder) resolve(resource item.ResourceID, heads []item.ID) error {
 		_, err = f.Vault.Amend(f.ctx, f.scope, w)
 	}
 	return err
+}
+
+// leftToAnother reports whether heads that agree are another device's to join. They belong to the author of
+// the first that is itself such a join, if it may still write. Other authors may have no folder.
+func (j *joiner) leftToAnother(heads []item.ID) bool {
+	for _, head := range heads {
+		if it, err := j.Node.Item(j.scope.Space, head); err == nil && j.mayWrite(it.Author) && j.onlyJoins(head) {
+			return it.Author != j.Device
+		}
+	}
+	return false
+}
+
+func (f *folder) mayWrite(device identity.DeviceID) (may bool) {
+	_ = f.Node.Graph(f.scope.Space, func(g *authority.Graph) { may = g.DeviceLevel(device, f.scope.ID) >= authority.Write })
+	return may
+}
+
+// onlyJoins reports whether a version has several parents, and equals one of them. In doubt it does.
+func (j *joiner) onlyJoins(version item.ID) bool {
+	d, err := j.load(version)
+	return err != nil || len(d.Parents) > 1 && slices.ContainsFunc(d.Parents[:min(len(d.Parents), maxHeads)], func(id item.ID) bool {
+		parent, err := j.load(id)
+		if err != nil {
+			return true
+		}
+		same, err := j.sameState(d, parent)
+		return same || err != nil
+	})
 }
 
 // saveCopy makes a losing version a document of its own. Its ID and name follow
