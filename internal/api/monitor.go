@@ -3,10 +3,6 @@ package api
 import (
 	"net/http"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"harborline/client"
 	"harborline/internal/peer"
 )
@@ -24,11 +20,9 @@ func monitorRoutes() []route {
 	}
 }
 
-// serveMetrics builds its registry for each scrape, so a peer that nobody scrapes pays nothing.
 func serveMetrics(c *call) error {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(c.peer.Collector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(c.w, c.r)
+	c.w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+	c.peer.WriteMetrics(c.w)
 	return nil
 }
 

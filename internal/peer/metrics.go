@@ -1,10 +1,14 @@
 package peer
 
 import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
+	vm "github.com/VictoriaMetrics/metrics"
 
 	"harborline/client"
 )
@@ -14,32 +18,35 @@ type metrics struct {
 	grants, revocations       atomic.Uint64
 	hostsAdded, hostsReplaced atomic.Uint64
 	missedEvents              atomic.Uint64
-	writes                    *prometheus.HistogramVec
+	// writes has the time from the start of a write to its answer, by the state that it had reached.
+	writes *vm.Set
 }
 
-func newWriteHistogram() *prometheus.HistogramVec {
-	return prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name:    "harborline_write_seconds",
-		Help:    "Time from the start of a write to its answer, by the state that it had reached.",
-		Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),
-	}, []string{"state"})
-}
+func newWriteHistogram() *vm.Set { return vm.NewSet() }
+
+var writeBuckets = vm.ExponentialBuckets(0.001, 2, 16)
 
 func (m *metrics) observeWrite(state client.State, took time.Duration) {
-	m.writes.WithLabelValues(string(state)).Observe(took.Seconds())
+	m.writes.GetOrCreatePrometheusHistogramExt(`harborline_write_seconds{state="`+string(state)+`"}`, writeBuckets).Update(took.Seconds())
 }
 
-// Collector returns the peer's Prometheus metrics.
-func (p *Peer) Collector() prometheus.Collector { return prometheus.CollectorFunc(p.collect) }
+// WriteMetrics writes the metrics of the peer and its process, in Prometheus's text format.
+func (p *Peer) WriteMetrics(w io.Writer) {
+	vm.ExposeMetadata(true)
+	vm.WriteProcessMetrics(w)
+	vm.WriteFDMetrics(w)
+	p.metrics.writes.WritePrometheus(w)
 
-func (p *Peer) collect(out chan<- prometheus.Metric) {
-	emit := func(kind prometheus.ValueType, name, help string, value float64) {
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("harborline_"+name, help, nil, nil), kind, value)
+	// The library has no place for a metric's help.
+	describe := func(kind, name, help string) {
+		fmt.Fprintf(w, "# HELP harborline_%s %s\n# TYPE harborline_%[1]s %[3]s\n", name, help, kind)
 	}
-	counter := func(name, help string, value uint64) {
-		emit(prometheus.CounterValue, name+"_total", help, float64(value))
+	emit := func(kind, name, help string, value uint64) {
+		describe(kind, name, help)
+		fmt.Fprintf(w, "harborline_%s %d\n", name, value)
 	}
-	gauge := func(name, help string, value int) { emit(prometheus.GaugeValue, name, help, float64(value)) }
+	counter := func(name, help string, value uint64) { emit("counter", name+"_total", help, value) }
+	gauge := func(name, help string, value int) { emit("gauge", name, help, uint64(value)) }
 
 	traffic := p.endpoint.Stats()
 	counter("sent_bytes", "Bytes sent to other peers.", traffic.Sent)
@@ -56,7 +63,7 @@ func (p *Peer) collect(out chan<- prometheus.Metric) {
 	counter("refusals", "Things from other peers that were refused.", node.Refused)
 	counter("failovers", "Switches to a standby host.", node.Failovers)
 	gauge("items", "Items held.", node.Items)
-	emit(prometheus.GaugeValue, "store_bytes", "Size of the store.", float64(p.store.Size()))
+	emit("gauge", "store_bytes", "Size of the store.", uint64(p.store.Size()))
 
 	network := p.mesh.Status()
 	gauge("directory_peers", "Community peers known.", network.Peers)
@@ -70,7 +77,6 @@ func (p *Peer) collect(out chan<- prometheus.Metric) {
 	counter("hosts_added", "Hosts added by automatic placement.", p.metrics.hostsAdded.Load())
 	counter("hosts_replaced", "Dead hosts dismissed by automatic placement.", p.metrics.hostsReplaced.Load())
 	counter("missed_events", "Events dropped because a watcher fell behind.", p.metrics.missedEvents.Load())
-	p.metrics.writes.Collect(out)
 
 	states := map[client.SyncState]int{client.InSync: 0, client.Comparing: 0, client.Behind: 0, client.Offline: 0}
 	unsaved, damaged := 0, 0
@@ -83,8 +89,8 @@ func (p *Peer) collect(out chan<- prometheus.Metric) {
 	}
 	gauge("unsaved_writes", "Writes that no other peer has confirmed.", unsaved)
 	gauge("damaged_documents", "Documents that await repair.", damaged)
-	spaces := prometheus.NewDesc("harborline_spaces", "Spaces, by how they stand with other peers.", []string{"state"}, nil)
-	for state, count := range states {
-		out <- prometheus.MustNewConstMetric(spaces, prometheus.GaugeValue, float64(count), string(state))
+	describe("gauge", "spaces", "Spaces, by how they stand with other peers.")
+	for _, state := range slices.Sorted(maps.Keys(states)) {
+		fmt.Fprintf(w, "harborline_spaces{state=%q} %d\n", state, states[state])
 	}
 }
