@@ -224,7 +224,7 @@ func (c *Client) ExportRecords(ctx context.Context, space string, w io.Writer) e
 	if err != nil {
 		return err
 	}
-	defer closeBody(resp)
+	defer resp.Body.Close()
 	_, err = io.Copy(w, resp.Body)
 	return err
 }

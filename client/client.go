@@ -19,10 +19,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
-	"time"
 )
 
 // Content types of the API's bodies.
@@ -41,16 +39,7 @@ type Client struct {
 }
 
 // New returns a client for the peer that runs in home. It connects on first use.
-func New(home string) *Client {
-	return Over(&http.Transport{
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return dial(ctx, home)
-		},
-		MaxIdleConnsPerHost: 64,
-		IdleConnTimeout:     time.Minute,
-		DisableCompression:  true,
-	})
-}
+func New(home string) *Client { return Over(newSocketTransport(home)) }
 
 // Over returns a client that sends its requests through transport.
 func Over(transport http.RoundTripper) *Client {
@@ -92,19 +81,13 @@ func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
 	if resp.StatusCode < http.StatusMultipleChoices {
 		return resp, nil
 	}
-	defer closeBody(resp)
+	defer resp.Body.Close()
 	var failure Failure
-	if err := json.NewDecoder(resp.Body).Decode(&failure); err != nil || failure.Error == nil {
+	if err := decodeAnswer(resp, &failure); err != nil || failure.Error == nil {
 		return nil, Errorf(CodeInternal, "the peer answered %q", resp.Status).
 			WithHint("check that the peer and this program are the same version")
 	}
 	return nil, failure.Error
-}
-
-// closeBody reads what is left of a short body, so that the connection is reused.
-func closeBody(resp *http.Response) {
-	_, _ = io.CopyN(io.Discard, resp.Body, 1024)
-	_ = resp.Body.Close()
 }
 
 // do sends a request and decodes its JSON answer.
@@ -114,8 +97,8 @@ func do[Out any](ctx context.Context, c *Client, r request) (Out, error) {
 	if err != nil {
 		return out, err
 	}
-	defer closeBody(resp)
-	if err := json.NewDecoder(resp.Body).Decode(&out); err != nil {
+	defer resp.Body.Close()
+	if err := decodeAnswer(resp, &out); err != nil {
 		return out, fmt.Errorf("reading the peer's answer: %w", err)
 	}
 	return out, nil

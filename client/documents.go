@@ -194,7 +194,7 @@ func (c *Client) ReadAll(ctx context.Context, doc Doc, version string) ([]byte, 
 		return nil, err
 	}
 	defer func() { _ = content.Close() }()
-	return io.ReadAll(content)
+	return readBody(content, content.Size)
 }
 
 // Chunk is a piece of a version's content, stored as one blob.

@@ -3,12 +3,13 @@ package client
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
+
+	fastjson "github.com/segmentio/encoding/json"
 )
 
 // EventKind says what happened.
@@ -85,9 +86,6 @@ type WatchOptions struct {
 	Chunks bool
 }
 
-// eventBuffer lets a typical event and its chunk arrive in one system call.
-const eventBuffer = 16 << 10
-
 // Events is an open event stream, for one goroutine to read.
 type Events struct {
 	body  io.Closer
@@ -105,7 +103,7 @@ func (c *Client) Watch(ctx context.Context, opts WatchOptions) (*Events, error) 
 	if err != nil {
 		return nil, err
 	}
-	events := &Events{body: resp.Body, lines: bufio.NewReaderSize(resp.Body, eventBuffer)}
+	events := &Events{body: resp.Body, lines: bufio.NewReaderSize(resp.Body, answerBuffer)}
 	if _, err := events.Next(); err != nil {
 		_ = events.Close()
 		return nil, err
@@ -132,7 +130,7 @@ func (s *Events) NextInto(buffer []byte) (Event, []byte, error) {
 		return Event{}, buffer, err
 	}
 	var e Event
-	if err := json.Unmarshal(line, &e); err != nil {
+	if err := fastjson.Unmarshal(line, &e); err != nil {
 		return Event{}, buffer, fmt.Errorf("reading an event: %w", err)
 	}
 	total := 0

@@ -114,7 +114,7 @@ func (c *Client) Fetch(ctx context.Context, req FetchRequest) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer closeBody(resp)
+	defer resp.Body.Close()
 	return io.ReadAll(resp.Body)
 }
 
