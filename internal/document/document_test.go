@@ -91,7 +91,13 @@ func (s *shelf) expect(t failer, c Content, want []byte) {
 	if _, err := c.NewReader(s).WriteTo(&got); err != nil || !bytes.Equal(got.Bytes(), want) || c.Size() != int64(len(want)) {
 		t.Fatal("read", got.Len(), "bytes that differ from the", len(want), "written:", err)
 	}
+	got.Reset()
+	if n, err := c.CopyTo(&got, s.source); err != nil || n != c.Size() || !bytes.Equal(got.Bytes(), want) {
+		t.Fatal("copied", n, "bytes that differ from the", len(want), "written:", err)
+	}
 }
+
+func (s *shelf) source() Source { return s }
 
 func noise(seed byte) io.Reader { return rand.NewChaCha8([32]byte{seed}) }
 
@@ -152,6 +158,43 @@ func TestRewritingRepairsADamagedChunk(t *testing.T) {
 	}
 	if s.write(t, c, data); s.blobs != 1 {
 		t.Errorf("the repair added %d blobs", s.blobs)
+	}
+}
+
+func TestACopyStopsJustBeforeDamage(t *testing.T) {
+	s, data := newShelf(), random(9, 4<<20)
+	c := s.write(t, Content{}, data)
+	var chunks []*Ref
+	if err := c.EachRef(s, func(ref *Ref) error { chunks = append(chunks, ref); return nil }); err != nil {
+		t.Fatal(err)
+	}
+	for _, ref := range []*Ref{chunks[0], chunks[len(chunks)/2], chunks[len(chunks)-1], &c.root[len(c.root)/2]} {
+		blob, _ := s.Blob(ref)
+		blob[0] ^= 1
+		want, _ := io.ReadAll(c.NewReader(s))
+		var got bytes.Buffer
+		n, err := c.CopyTo(&got, s.source)
+		if !errors.Is(err, ErrInvalid) || int(n) != len(want) || !bytes.Equal(got.Bytes(), data[:n]) {
+			t.Errorf("copied %d bytes where a reader gets %d: %v", n, len(want), err)
+		}
+		blob[0] ^= 1
+	}
+}
+
+func TestReadsOfAnySizeGetTheSameBytes(t *testing.T) {
+	s, data := newShelf(), random(10, 200<<10)
+	c := s.write(t, Content{}, data)
+	first := int(c.root[0].Length)
+	for _, size := range []int{1000, first - 1, first, seal.Padded(first), 50_000} {
+		var got []byte
+		r, buffer := c.NewReader(s), make([]byte, size)
+		for n, err := r.Read(buffer); err == nil; n, err = r.Read(buffer) {
+			got = append(got, buffer[:n]...)
+			clear(buffer)
+		}
+		if !bytes.Equal(got, data) {
+			t.Errorf("reads of %d bytes got %d that differ", size, len(got))
+		}
 	}
 }
 

@@ -23,6 +23,10 @@ const (
 	maxDepth = 10
 )
 
+// maxReadAhead bounds the goroutines that decrypt for one reader. Each holds
+// about 1 MB, or 3 MB if the chunks are the largest.
+const maxReadAhead = 4
+
 // Bounds on the memory of one write.
 const (
 	// window is how much input is cut and encrypted at a time.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"sync"
 
 	"harborline/internal/item"
 	"harborline/internal/seal"
@@ -83,20 +84,19 @@ func (c Content) EachChunk(src Source, within func(item.ID) bool, fn func(index 
 		// A page cannot list a blob that was written after it.
 		walk.skip = func(ref *Ref) bool { return !within(ref.Item) }
 	}
-	longest := 0
-	for i := range c.root {
-		if within == nil || within(c.root[i].Item) {
-			longest = max(longest, int(c.root[i].Length))
-		}
-	}
-	data := make([]byte, 0, seal.Padded(longest))
-	return walk.each(func(ref *Ref) (err error) {
-		if data, err = c.open(data[:0], src, ref); err != nil {
+	scratch := chunkBuffers.Get().(*[]byte)
+	defer chunkBuffers.Put(scratch)
+	return walk.each(func(ref *Ref) error {
+		data, err := c.open((*scratch)[:0], src, ref)
+		if err != nil {
 			return err
 		}
+		*scratch = data
 		return fn(walk.index-1, data)
 	})
 }
+
+var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // EachRef calls fn with the Ref of each chunk, in order. It reads only pages.
 func (c Content) EachRef(src Source, fn func(*Ref) error) error { return c.cursor(src).each(fn) }
@@ -114,11 +114,9 @@ type Reader struct {
 // NewReader reads the content from its start.
 func (c Content) NewReader(src Source) *Reader { return &Reader{content: c, src: src} }
 
-// fill loads the chunk at the reader's offset, unless some of it is unread.
-func (r *Reader) fill() error {
-	if len(r.unread) > 0 {
-		return nil
-	}
+// fill loads the chunk at the reader's offset. It decrypts into room if that can
+// take all of it, and then unread is valid only until room is next written.
+func (r *Reader) fill(room []byte) error {
 	if r.walk == nil {
 		walk := r.content.cursor(r.src)
 		walk.skip = func(ref *Ref) bool { return walk.offset+ref.Size <= r.offset }
@@ -126,31 +124,32 @@ func (r *Reader) fill() error {
 	}
 	ref, err := r.walk.next()
 	if err == nil {
-		r.chunk, err = r.content.open(r.chunk[:0], r.src, ref)
+		if passed := ref.Size - (r.walk.offset - r.offset); passed == 0 && seal.Padded(int(ref.Length)) <= len(room) {
+			r.unread, err = r.content.open(room[:0:len(room)], r.src, ref)
+		} else if r.chunk, err = r.content.open(r.chunk[:0], r.src, ref); err == nil {
+			r.unread = r.chunk[passed:]
+		}
 	}
 	if err != nil {
 		r.walk = nil // a retry must not pass over the chunk that failed
-		return err
 	}
-	r.unread = r.chunk[ref.Size-(r.walk.offset-r.offset):]
-	return nil
+	return err
 }
-
-func (r *Reader) advance(n int) { r.unread, r.offset = r.unread[n:], r.offset+int64(n) }
 
 // Read implements io.Reader.
 func (r *Reader) Read(p []byte) (int, error) {
 	n := 0
 	for n < len(p) {
-		if err := r.fill(); err != nil {
-			if n > 0 {
-				break
+		if len(r.unread) == 0 {
+			if err := r.fill(p[n:]); err != nil {
+				if n > 0 {
+					break
+				}
+				return 0, err
 			}
-			return 0, err
 		}
 		copied := copy(p[n:], r.unread)
-		r.advance(copied)
-		n += copied
+		r.unread, r.offset, n = r.unread[copied:], r.offset+int64(copied), n+copied
 	}
 	return n, nil
 }

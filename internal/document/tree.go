@@ -28,8 +28,6 @@ type Draft struct {
 	Base   Content
 	Source Source
 	Sink   Sink
-	// Buffers, if set, is working memory that Write reuses.
-	Buffers *Buffers
 }
 
 // Written is the end of a write. The Version that carries Content must carry

@@ -2,7 +2,6 @@ package document
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -74,7 +73,8 @@ func (d Draft) Commit(chunks []Chunk) (Written, error) {
 // Write cuts and encrypts a stream. Its memory does not grow with the stream.
 func (d Draft) Write(r io.Reader) (Written, error) {
 	t := newTree(d)
-	s := stream{tree: t, Buffers: cmp.Or(d.Buffers, &Buffers{})}
+	s := stream{tree: t, buffers: writeBuffers.Get().(*buffers)}
+	defer writeBuffers.Put(s.buffers)
 	input := slices.Grow(s.input[:0], firstRead(r))
 	for last := false; !last; {
 		var err error
@@ -129,15 +129,17 @@ type piece struct {
 // stream writes content a window at a time.
 type stream struct {
 	*tree
-	*Buffers
+	*buffers
 	cutter *cutter
 }
 
-// Buffers saves allocations over many writes, one at a time. The zero value is ready.
-type Buffers struct {
+// buffers is the working memory of a write, which the next one reuses.
+type buffers struct {
 	input, scratch []byte
 	pieces         []piece
 }
+
+var writeBuffers = sync.Pool{New: func() any { return new(buffers) }}
 
 // write adds the whole chunks at the start of input, and returns their length.
 func (s *stream) write(input []byte, last bool) (used int, err error) {

@@ -26,8 +26,6 @@ const (
 	maxNamedDevices = 500
 	// maxQueuedEvents is how far a watcher may fall behind before it misses events.
 	maxQueuedEvents = 1 << 16
-	// maxKeptEventBytes caps the buffer that a watcher keeps between events.
-	maxKeptEventBytes = 32 << 10
 	// maxEventRecords caps the record IDs in one event.
 	maxEventRecords = 64
 	// maxBufferedFile is the largest file of an import that is read ahead, to be sealed in parallel.

@@ -71,9 +71,11 @@ type Watch struct {
 	next  int
 	// takenMissed counts what was dropped after that batch.
 	takenMissed int
-	// data backs the chunks of the last event.
-	data []byte
+	// data backs the chunks of the last event. A watch that has run dry holds none.
+	data *[]byte
 }
+
+var eventData = sync.Pool{New: func() any { return new([]byte) }}
 
 // Watch opens an event stream. Whatever happens after it returns is delivered,
 // or counted in an event of kind [client.EventMissed].
@@ -130,6 +132,10 @@ func (w *Watch) Next(ctx context.Context) (client.Event, bool) {
 func (w *Watch) Poll() (client.Event, bool) {
 	for {
 		if w.next == len(w.taken) && !w.take() {
+			if w.data != nil {
+				eventData.Put(w.data)
+				w.data = nil
+			}
 			return client.Event{}, false
 		}
 		h := &w.taken[w.next]
@@ -193,7 +199,11 @@ func (w *Watch) describe(h *happening) client.Event {
 }
 
 func (w *Watch) addedChunks(h *happening) (chunks []client.Chunk, err error) {
-	all := w.data[:0]
+	if w.data == nil {
+		w.data = eventData.Get().(*[]byte)
+	}
+	all := (*w.data)[:0]
+	chunks = make([]client.Chunk, 0, 4)
 	err = w.peer.vault.Chunks(h.scope, h.resource, h.version, true, func(index int, data []byte) error {
 		if len(all)+len(data) > client.MaxEventBytes {
 			return errors.New("too many chunks for an event")
@@ -202,9 +212,7 @@ func (w *Watch) addedChunks(h *happening) (chunks []client.Chunk, err error) {
 		chunks = append(chunks, client.Chunk{Index: index, Size: len(data)})
 		return nil
 	})
-	if cap(all) <= maxKeptEventBytes {
-		w.data = all
-	}
+	*w.data = all
 	for i := range chunks {
 		size := chunks[i].Size
 		chunks[i].Data, all = all[:size:size], all[size:]

@@ -31,7 +31,6 @@ func (v *Vault) Import(ctx context.Context, in Scope, files iter.Seq2[File, erro
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers())
 	var reporting sync.Mutex
-	buffers := sync.Pool{New: func() any { return new(document.Buffers) }}
 	for file, err := range files {
 		if running.Err() != nil {
 			break
@@ -40,9 +39,7 @@ func (v *Vault) Import(ctx context.Context, in Scope, files iter.Seq2[File, erro
 			if err != nil {
 				return err
 			}
-			memory := buffers.Get().(*document.Buffers)
-			defer buffers.Put(memory)
-			entry, err := v.importFile(running, in, file, memory)
+			entry, err := v.importFile(running, in, file)
 			if err != nil {
 				return fmt.Errorf("import %q: %w", file.Path, err)
 			}
@@ -63,7 +60,7 @@ func (v *Vault) Import(ctx context.Context, in Scope, files iter.Seq2[File, erro
 	return ctx.Err()
 }
 
-func (v *Vault) importFile(ctx context.Context, in Scope, file File, memory *document.Buffers) (Entry, error) {
+func (v *Vault) importFile(ctx context.Context, in Scope, file File) (Entry, error) {
 	w := Write{Path: file.Path, Mode: file.Mode, Time: file.Time, Bulk: true}
 	return v.write(ctx, in, w, func(e *edit) (document.Written, error) {
 		content, err := file.Open()
@@ -71,9 +68,7 @@ func (v *Vault) importFile(ctx context.Context, in Scope, file File, memory *doc
 			return document.Written{}, err
 		}
 		defer content.Close()
-		draft := e.draft()
-		draft.Buffers = memory
-		written, err := draft.Write(content)
+		written, err := e.draft().Write(content)
 		if err == nil && e.base != nil && e.listed() == nil && e.meta.Mode == e.base.Mode && written.Content.Same(e.base.Content) {
 			err = errUnchanged
 		}

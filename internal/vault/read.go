@@ -3,6 +3,7 @@ package vault
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -44,6 +45,18 @@ func (v *Vault) Stat(in Scope, resource item.ResourceID, version item.ID) (Entry
 type Reader struct {
 	*document.Reader
 	Entry Entry
+	s     *scope
+	ver   *version
+}
+
+// WriteTo implements io.WriterTo. From the start of a long version, it decrypts on several cores.
+func (r *Reader) WriteTo(w io.Writer) (int64, error) {
+	if offset, _ := r.Seek(0, io.SeekCurrent); offset > 0 || r.Entry.Size <= item.TargetPayload {
+		return r.Reader.WriteTo(w)
+	}
+	written, err := r.ver.CopyTo(w, func() document.Source { return r.s.runs(r.ver) })
+	_, _ = r.Seek(written, io.SeekStart) // only a negative offset fails
+	return written, err
 }
 
 var errDeleted = fmt.Errorf("%w: it was deleted", ErrNotFound)
@@ -57,7 +70,7 @@ func (v *Vault) Open(in Scope, resource item.ResourceID, version item.ID) (*Read
 	if ver.Deleted {
 		return nil, errDeleted
 	}
-	return &Reader{ver.NewReader(s.runs(ver)), entry}, nil
+	return &Reader{ver.NewReader(s.runs(ver)), entry, s, ver}, nil
 }
 
 // Chunks calls fn with each chunk of a version, or with only those that the
