@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"bytes"
-	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -10,7 +9,6 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/testnet"
 )
 
 // BenchmarkCommit times an 11 KB commit through the socket, without the wait
@@ -20,6 +18,7 @@ func BenchmarkCommit(b *testing.B) {
 		b.Run(fmt.Sprint("watchers=", watchers), func(b *testing.B) {
 			ctx := b.Context()
 			ana, doc := desk(b)
+			b.ReportAllocs()
 			var read sync.WaitGroup
 			for range watchers {
 				events, err := ana.Watch(ctx, client.WatchOptions{Kinds: []client.EventKind{client.EventVersion}, Chunks: true})
@@ -46,36 +45,12 @@ func BenchmarkCommit(b *testing.B) {
 	}
 }
 
-// desk returns a device with no other peer, and a document in its one space.
-func desk(b *testing.B) (*testnet.Peer, client.Doc) {
-	b.Helper()
-	ana := testnet.Device(b, "Ana")
-	space, err := ana.CreateSpace(b.Context(), client.SpaceRequest{Name: "desk"})
-	if err != nil {
-		b.Fatal(err)
-	}
-	b.ReportAllocs()
-	return ana, client.Doc{Scope: space.Space, Path: "draft"}
-}
-
-func noise(size int) []byte {
-	data := make([]byte, size)
-	rand.Read(data)
-	return data
-}
-
-func put(b *testing.B, p *testnet.Peer, doc client.Doc, content io.Reader) {
-	b.Helper()
-	if _, err := p.Put(b.Context(), doc, content, client.WriteOptions{Wait: client.Pending}); err != nil {
-		b.Fatal(err)
-	}
-}
-
 // BenchmarkPut replaces a document with other bytes, without the wait for the disk.
 func BenchmarkPut(b *testing.B) {
 	for _, size := range []int{11_000, 200_000_000} {
 		b.Run(fmt.Sprint("bytes=", size), func(b *testing.B) {
 			ana, doc := desk(b)
+			b.ReportAllocs()
 			data := noise(size)
 			b.SetBytes(int64(size))
 			for b.Loop() {
@@ -92,6 +67,7 @@ func BenchmarkGet(b *testing.B) {
 	for _, size := range []int{11_000, 200_000_000} {
 		b.Run(fmt.Sprint("bytes=", size), func(b *testing.B) {
 			ana, doc := desk(b)
+			b.ReportAllocs()
 			put(b, ana, doc, bytes.NewReader(noise(size)))
 			b.SetBytes(int64(size))
 			for b.Loop() {
@@ -110,6 +86,7 @@ func BenchmarkGet(b *testing.B) {
 func BenchmarkList(b *testing.B) {
 	const documents = 20_000
 	ana, doc := desk(b)
+	b.ReportAllocs()
 	data := noise(1000)
 	if _, err := ana.Import(b.Context(), doc.Scope, func(yield func(client.File, error) bool) {
 		for i := 0; i < documents && yield(client.File{Path: fmt.Sprintf("d%d/%d", i/30, i), Size: 1000, Content: bytes.NewReader(data)}, nil); i++ {
@@ -127,6 +104,7 @@ func BenchmarkList(b *testing.B) {
 func BenchmarkLog(b *testing.B) {
 	const versions = 10_000
 	ana, doc := desk(b)
+	b.ReportAllocs()
 	for range versions {
 		put(b, ana, doc, bytes.NewReader(noise(1000)))
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 
 	"harborline/client"
 	"harborline/internal/peer"
@@ -54,10 +55,18 @@ func (c *call) reply(out any, err error) error {
 	return err
 }
 
+// send announces the answer's length, so that the caller can read it into one buffer.
 func (c *call) send(status int, out any) {
+	text, err := json.Marshal(out)
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	text = append(text, '\n')
 	c.w.Header().Set("Content-Type", client.ContentJSON)
+	c.w.Header().Set("Content-Length", strconv.Itoa(len(text)))
 	c.w.WriteHeader(status)
-	_ = json.NewEncoder(c.w).Encode(out) // fails only if the caller has gone
+	_, _ = c.w.Write(text) // fails only if the caller has gone
 }
 
 func (c *call) fail(err error) {

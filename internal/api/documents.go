@@ -1,7 +1,9 @@
 package api
 
 import (
+	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"harborline/client"
@@ -51,5 +53,12 @@ func (c *call) sendContent(content *peer.Content) {
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set(client.HeaderResource, content.Resource)
 	header.Set(client.HeaderVersion, content.Version)
+	if whole, ok := content.ReadSeeker.(io.WriterTo); ok && content.Size > largeContent && c.r.Header.Get("Range") == "" {
+		// ServeContent would have it decrypted on one core, 32 KB at a time.
+		header.Set("Accept-Ranges", "bytes")
+		header.Set("Content-Length", strconv.FormatInt(content.Size, 10))
+		_, _ = whole.WriteTo(c.w) // the caller learns of a failure from a body that stops short
+		return
+	}
 	http.ServeContent(c.w, c.r, "", time.Time{}, content)
 }

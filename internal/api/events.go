@@ -2,9 +2,10 @@ package api
 
 import (
 	"bytes"
-	"encoding/json"
 	"net/http"
 	"sync"
+
+	fastjson "github.com/segmentio/encoding/json"
 
 	"harborline/client"
 )
@@ -66,8 +67,10 @@ func streamEvents(c *call) (err error) {
 	return nil
 }
 
+// appendEvent uses an encoder that knows no omitzero, which an Event must therefore do without.
 func appendEvent(batch *bytes.Buffer, event *client.Event) {
-	_ = json.NewEncoder(batch).Encode(event) // an Event always encodes
+	line, _ := fastjson.Append(batch.AvailableBuffer(), event, fastjson.EscapeHTML) // an Event always encodes
+	batch.Write(append(line, '\n'))
 	for _, chunk := range event.Chunks {
 		batch.Write(chunk.Data)
 	}

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"slices"
+	"sync"
 
 	"harborline/client"
 )
@@ -46,8 +48,11 @@ func readFrameLine(r *bufio.Reader, v any) error {
 	}
 }
 
-// readCommit reads a commit's pieces, with the data of the new chunks.
-func readCommit(body io.Reader) ([]client.Piece, error) {
+// commitBuffers hold the new chunks of commits, which a write encrypts and does not keep.
+var commitBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// readCommit reads a commit's pieces. It puts the data of the new chunks in buffer, which it may grow.
+func readCommit(body io.Reader, buffer *[]byte) ([]client.Piece, error) {
 	r := bufio.NewReaderSize(body, 512) // chunks bypass so small a buffer
 	var header client.CommitHeader
 	if err := readFrameLine(r, &header); errors.Is(err, io.EOF) {
@@ -66,7 +71,8 @@ func readCommit(body io.Reader) ([]client.Piece, error) {
 		}
 		total += piece.Size
 	}
-	data := make([]byte, total)
+	*buffer = slices.Grow((*buffer)[:0], total)
+	data := (*buffer)[:total]
 	if _, err := io.ReadFull(r, data); err != nil {
 		return nil, badBody(io.ErrUnexpectedEOF)
 	}

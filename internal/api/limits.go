@@ -7,6 +7,8 @@ const (
 	maxJSONBody = 4 << 20
 	// maxFrameLine caps a JSON line of a framed body. The largest lists a commit's pieces.
 	maxFrameLine = 4 << 20
+	// largeContent is the size past which a document is worth decrypting on several cores.
+	largeContent = 512 << 10
 	// headerTimeout is how long a caller may take over a request's header.
 	headerTimeout = 10 * time.Second
 	// monitorTimeout bounds a whole exchange on the TCP address, where callers are strangers.

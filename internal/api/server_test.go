@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -102,6 +103,20 @@ func TestBadRequestsGetTypedErrors(t *testing.T) {
 	}
 }
 
+func TestALargeDocumentIsServedWholeOrInPart(t *testing.T) {
+	ana, doc := desk(t)
+	data := noise(3 << 20)
+	put(t, ana, doc, bytes.NewReader(data))
+	for part, want := range map[string][]byte{"": data, "bytes=1000000-1999999": data[1e6:2e6]} {
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/v1/content?scope=desk&path="+doc.Path, nil)
+		r.Header.Set("Range", part)
+		api.Handler(ana.Running).ServeHTTP(w, r)
+		if !bytes.Equal(w.Body.Bytes(), want) || w.Header().Get("Content-Length") != strconv.Itoa(len(want)) {
+			t.Errorf("range %q: %d bytes, with %v", part, w.Body.Len(), w.Header())
+		}
+	}
+}
+
 func TestTheTCPAddressServesOnlyMetricsAndHealth(t *testing.T) {
 	ana := testnet.New(t, peer.InitOptions{Name: "Ana"})
 	ana.Config.Metrics = "127.0.0.1:0"
@@ -130,8 +145,11 @@ func TestTheTCPAddressServesOnlyMetricsAndHealth(t *testing.T) {
 		}
 	}
 	_, metrics := fetch(address, "/metrics")
-	if !bytes.Contains(metrics, []byte("harborline_unsaved_writes 1")) {
-		t.Errorf("the metrics do not show the unsaved write:\n%s", metrics)
+	for _, want := range []string{"harborline_unsaved_writes 1", "# TYPE harborline_unsaved_writes gauge",
+		`harborline_write_seconds_count{state="local"} 1`, "# TYPE harborline_write_seconds histogram", "go_goroutines "} {
+		if !bytes.Contains(metrics, []byte("\n"+want)) {
+			t.Errorf("the metrics lack %q:\n%s", want, metrics)
+		}
 	}
 	for _, secret := range []string{"harbour-inquiry", "draft.md", space.Space, ana.Self.Person} {
 		if bytes.Contains(metrics, []byte(secret)) {

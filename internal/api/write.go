@@ -51,7 +51,9 @@ func writeRoutes() []route {
 		waiting(http.MethodPost, "/v1/commit", "Write a version from the application's own chunks", writeParams,
 			body{client.ContentFrames, new(client.CommitHeader)},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
-				pieces, err := readCommit(c.r.Body)
+				buffer := commitBuffers.Get().(*[]byte)
+				defer commitBuffers.Put(buffer)
+				pieces, err := readCommit(c.r.Body, buffer)
 				if err != nil {
 					return client.Written{}, err
 				}
