@@ -9,7 +9,8 @@ import (
 
 // FormatID returns an ID in lower-case hexadecimal.
 func FormatID[T ~[32]byte](id T) string {
-	return hex.EncodeToString(id[:])
+	var text [64]byte // on the stack, so that only the string is allocated
+	return string(hex.AppendEncode(text[:0], id[:]))
 }
 
 // ParseID reads the form that FormatID writes. what names the kind of ID in

@@ -124,10 +124,11 @@ func (p *Peer) history(at located, names client.Names) ([]client.Version, error)
 	}
 	current, _ := p.vault.Stat(at.scope, at.resource, item.ID{}) // there is none if all are set aside or locked
 	versions, authorOf := make([]client.Version, 0, len(log)), p.authorsIn(at.scope.Space)
+	resource, scope := at.resource.String(), at.scope.ID.String()
 	for _, r := range slices.Backward(log) {
 		author := authorOf(r.Author)
 		versions = append(versions, client.Version{
-			Version: r.Version.String(), Resource: at.resource.String(), Scope: at.scope.ID.String(), Parents: hexes(r.Parents),
+			Version: r.Version.String(), Resource: resource, Scope: scope, Parents: hexes(r.Parents),
 			Path: r.Path, Size: r.Size, Time: r.Time, Author: author, AuthorName: names[author], Device: r.Author.String(),
 			State: stateName(p.node.State(at.scope.Space, r.Version)), Deleted: r.Deleted,
 			Current: r.Version == current.Version, SetAside: r.SetAside, Locked: r.Locked,

@@ -150,10 +150,9 @@ func (s *scope) list(docs []replicate.Document) Listing {
 
 // nameClashes sorts entries by path, and gives each the name that Lookup knows it by.
 func nameClashes(entries []Entry) {
-	byPath := func(a, b Entry) int {
-		return cmp.Or(strings.Compare(a.Path, b.Path), bytes.Compare(a.Resource[:], b.Resource[:]))
+	if !sortByPath(entries) {
+		return
 	}
-	slices.SortFunc(entries, byPath)
 	x := pathIndex{byPath: make(map[string][]*slot, len(entries)), clashes: map[string]struct{}{}}
 	for i := range entries {
 		e := &entries[i]
@@ -163,10 +162,30 @@ func nameClashes(entries []Entry) {
 	for name, loser := range x.renames() {
 		names[loser.resource] = name
 	}
-	if len(names) > 0 {
-		for i := range entries {
-			entries[i].Path = cmp.Or(names[entries[i].Resource], entries[i].Path)
-		}
-		slices.SortFunc(entries, byPath)
+	for i := range entries {
+		entries[i].Path = cmp.Or(names[entries[i].Resource], entries[i].Path)
 	}
+	sortByPath(entries)
+}
+
+// sortByPath orders entries by path and then resource, and reports whether two
+// share a path. An Entry is large, so it sorts their positions and moves each once.
+func sortByPath(entries []Entry) (clash bool) {
+	order := make([]int, len(entries))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(i, j int) int {
+		a, b := &entries[i], &entries[j]
+		if byPath := strings.Compare(a.Path, b.Path); byPath != 0 {
+			return byPath
+		}
+		return bytes.Compare(a.Resource[:], b.Resource[:])
+	})
+	unsorted := slices.Clone(entries)
+	for to, from := range order {
+		entries[to] = unsorted[from]
+		clash = clash || to > 0 && entries[to].Path == entries[to-1].Path
+	}
+	return clash
 }
