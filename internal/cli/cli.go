@@ -51,9 +51,11 @@ func usage(hint, format string, args ...any) error {
 // Main runs the command in p.Args and returns its exit code.
 func Main(ctx context.Context, p Process) int {
 	e := &env{Process: p, interrupted: ctx.Done()}
-	var grammar commands
+	tuneCollector(ctx)
+	args := shorthand(p.Args)
+	grammar := grammarFor(args)
 	answered := false // by --help
-	parser := kong.Must(&grammar,
+	parser := kong.Must(grammar.Interface(),
 		kong.Name("harborline"),
 		kong.Description("A peer-to-peer document network with computed access.\n\n"+
 			"SCOPE is SPACE[/GROUP...], by name or ID. DOC is SCOPE:PATH. WHO is a contact's name, a person ID, a card or \"me\"."),
@@ -64,7 +66,7 @@ func Main(ctx context.Context, p Process) int {
 		kong.Bind(e),
 		kong.BindSingletonProvider(e.connect),
 	)
-	parsed, err := parser.Parse(shorthand(p.Args))
+	parsed, err := parser.Parse(args)
 	if answered {
 		return exitDone
 	}
@@ -75,9 +77,10 @@ func Main(ctx context.Context, p Process) int {
 		}
 		return e.fail(usage("see `"+command+" --help`", "%v", err))
 	}
-	e.home, e.json = grammar.Home, grammar.JSON
-	if parsed.Command() == "serve" {
-		err = grammar.Serve.Run(ctx, e) // Called by the parser, it would keep the parser's model in memory for good.
+	flags := globalsOf(grammar)
+	e.home, e.json = flags.Home, flags.JSON
+	if serve, ok := parsed.Selected().Target.Interface().(serveCmd); ok {
+		err = serve.Run(ctx, e) // Called by the parser, it would keep the parser's model in memory for good.
 	} else {
 		err = parsed.Run()
 	}

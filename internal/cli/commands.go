@@ -1,9 +1,14 @@
 package cli
 
-// commands is the grammar, in the order of the help page.
-type commands struct {
+// globals are the flags that go before any command. commandWord knows them too.
+type globals struct {
 	Home string `type:"path" placeholder:"DIR" help:"The peer's home (default: HARBORLINE_HOME, or the platform's data folder)."`
 	JSON bool   `help:"Print one JSON value on stdout."`
+}
+
+// commands is the grammar, in the order of the help page.
+type commands struct {
+	Globals globals `embed:""`
 
 	Demo    demoCmd    `cmd:"" group:"Try it" help:"Play the main job on a throwaway network of real processes."`
 	Cluster clusterCmd `cmd:"" group:"Try it" help:"Start and stop a network on this machine."`

@@ -11,7 +11,8 @@ import (
 
 // tuneCollector sets the garbage allowed before the next collection, again after
 // each one. By default that equals the live heap, which has a device collect
-// hundreds of times a second during a sync, and doubles a full host's memory.
+// hundreds of times a second during a sync and a command collect before it has
+// begun, and doubles a full host's memory.
 // An operator's GOGC is left alone.
 func tuneCollector(ctx context.Context) {
 	if ctx.Err() != nil || os.Getenv("GOGC") != "" {

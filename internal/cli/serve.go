@@ -49,7 +49,6 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	tuneCollector(ctx)
 	go releaseWhenIdle(ctx)
 	for first := true; err == nil && ctx.Err() == nil; first = false {
 		err = runPeer(ctx, config, func(p *peer.Peer) error {

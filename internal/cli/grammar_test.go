@@ -1,0 +1,23 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+)
+
+func TestOnlyTheNamedCommandIsModelled(t *testing.T) {
+	modelled := func(args ...string) []*kong.Node { return kong.Must(grammarFor(args).Interface()).Model.Children }
+	all := kong.Must(new(commands)).Model.Children
+	for _, command := range all {
+		if got := modelled("--json", "--home", "ls", command.Name, "get"); !command.Hidden && (len(got) != 1 || got[0].Name != command.Name) {
+			t.Errorf("%s: %d commands, the first %s", command.Name, len(got), got[0].Name)
+		}
+	}
+	for _, args := range []string{"", "--help", "--help ls", "--version", "--home ls", "lss", "globals", "__complete ls"} {
+		if got := modelled(strings.Fields(args)...); len(got) != len(all) {
+			t.Errorf("%q: %d commands of %d", args, len(got), len(all))
+		}
+	}
+}
