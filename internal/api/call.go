@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -62,11 +63,11 @@ func (c *call) send(status int, out any) {
 		c.fail(err)
 		return
 	}
-	text = append(text, '\n')
 	c.w.Header().Set("Content-Type", client.ContentJSON)
-	c.w.Header().Set("Content-Length", strconv.Itoa(len(text)))
+	c.w.Header().Set("Content-Length", strconv.Itoa(len(text)+1))
 	c.w.WriteHeader(status)
 	_, _ = c.w.Write(text) // fails only if the caller has gone
+	_, _ = io.WriteString(c.w, "\n")
 }
 
 func (c *call) fail(err error) {
