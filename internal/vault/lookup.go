@@ -96,10 +96,11 @@ func (v *Vault) List(in Scope) (Listing, error) {
 	if err != nil {
 		return Listing{}, err
 	}
-	return s.list(v.node.Documents(in.Space, in.ID)), nil
+	return s.list(v.node.Documents(in.Space, in.ID), nil), nil
 }
 
-// ListUnder returns the entries of List whose paths start with prefix. As a rule it opens only those.
+// ListUnder returns the entries of List whose paths start with prefix. As a rule
+// the path index knows them: it then opens no version, and leaves Parents out.
 func (v *Vault) ListUnder(in Scope, prefix string) ([]Entry, error) {
 	s, err := v.scope(in)
 	if err != nil {
@@ -127,12 +128,33 @@ func (v *Vault) ListUnder(in Scope, prefix string) ([]Entry, error) {
 			docs = append(docs, doc)
 		}
 	}
-	return slices.DeleteFunc(s.list(docs).Entries, func(e Entry) bool { return !strings.HasPrefix(e.Path, prefix) }), nil
+	indexed := make([]*slot, len(docs))
+	s.withPaths(func(x *pathIndex) {
+		for i := range docs {
+			indexed[i] = x.slots[docs[i].Resource]
+		}
+	})
+	return slices.DeleteFunc(s.list(docs, indexed).Entries, func(e Entry) bool { return !strings.HasPrefix(e.Path, prefix) }), nil
 }
 
-func (s *scope) list(docs []replicate.Document) Listing {
+// describes reports whether the slot is of the version that show would pick.
+func (sl *slot) describes(doc *replicate.Document) bool {
+	return sl != nil && !doc.Damaged && len(doc.Heads) == 1 && doc.Heads[0] == sl.version
+}
+
+// list describes documents. indexed, unless nil, has the slot of each or nil.
+func (s *scope) list(docs []replicate.Document, indexed []*slot) Listing {
 	entries, locked := make([]Entry, len(docs)), make([]bool, len(docs))
 	inParallel(len(docs), 64, func(i int) {
+		if doc := &docs[i]; indexed != nil && indexed[i].describes(doc) {
+			if sl := indexed[i]; sl.live {
+				entries[i] = Entry{
+					Scope: s.Scope, Resource: sl.resource, Version: sl.version, Author: sl.author,
+					Path: sl.path, Size: sl.size, Mode: sl.mode, Time: sl.time, Heads: doc.Heads, SetAside: doc.SetAside,
+				}
+			}
+			return
+		}
 		shown, err := s.show(docs[i])
 		if locked[i] = shown.locked; err == nil && shown.live() {
 			entries[i] = shown.entry()

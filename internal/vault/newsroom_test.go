@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -281,19 +282,20 @@ func (m *member) expect(in Scope, path, want string) {
 }
 
 func (m *member) paths(in Scope) (paths []string) {
-	for _, e := range ok(m.List(in)).Entries {
-		paths = append(paths, e.Path)
+	all := ok(m.List(in)).Entries
+	for i := range all {
+		paths, all[i].Parents = append(paths, all[i].Path), nil
 	}
 	// Whatever a test has done to a scope, listing by prefix must agree with the whole list.
 	for _, path := range paths[:min(len(paths), 8)] {
-		for _, prefix := range []string{path[:1], path} {
-			var got []string
-			for _, e := range ok(m.ListUnder(in, prefix)) {
-				got = append(got, e.Path)
+		for _, prefix := range []string{"", path[:1], path} {
+			got := ok(m.ListUnder(in, prefix))
+			for i := range got {
+				got[i].Parents = nil
 			}
-			want := slices.DeleteFunc(slices.Clone(paths), func(p string) bool { return !strings.HasPrefix(p, prefix) })
-			if !slices.Equal(got, want) {
-				m.room.t.Errorf("under %q: got %q, want %q", prefix, got, want)
+			want := slices.DeleteFunc(slices.Clone(all), func(e Entry) bool { return !strings.HasPrefix(e.Path, prefix) })
+			if !reflect.DeepEqual(got, want) {
+				m.room.t.Errorf("under %q: got %+v, want %+v", prefix, got, want)
 			}
 		}
 	}

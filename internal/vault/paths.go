@@ -3,10 +3,13 @@ package vault
 import (
 	"bytes"
 	"cmp"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
+	"harborline/internal/identity"
 	"harborline/internal/item"
 	"harborline/internal/replicate"
 )
@@ -34,10 +37,20 @@ type slot struct {
 	version  item.ID
 	path     string
 	live     bool
+	// The rest spares a listing the reading of the version.
+	mode   fs.FileMode
+	size   int64
+	time   time.Time
+	author identity.DeviceID
+}
+
+func newSlot(ver *version, live bool) *slot {
+	stored := ver.Time.Round(0).Local() // this device's own write still has the writer's zone
+	return &slot{ver.item.Resource, ver.item.ID, ver.Path, live, ver.Mode, ver.Size(), stored, ver.item.Author}
 }
 
 // slotOverhead estimates a slot and its places in the maps, in bytes.
-const slotOverhead = 220
+const slotOverhead = 284
 
 // change is what is known of why a document is stale.
 type change struct {
@@ -112,7 +125,7 @@ func (s *scope) updatePaths() {
 	found := make([]*slot, len(docs))
 	inParallel(len(docs), 64, func(i int) {
 		if shown, err := s.show(docs[i]); err == nil {
-			found[i] = &slot{docs[i].Resource, shown.item.ID, shown.Path, shown.live()}
+			found[i] = newSlot(shown.version, shown.live())
 		}
 	})
 	for i, doc := range docs {
@@ -124,7 +137,7 @@ func (s *scope) updatePaths() {
 func (s *scope) wrote(ver *version) {
 	c := change{version: ver.item.ID}
 	if len(ver.item.Parents) == 0 {
-		c.created = &slot{ver.item.Resource, ver.item.ID, ver.Path, !ver.Deleted}
+		c.created = newSlot(ver, !ver.Deleted)
 	}
 	s.mark(ver.item.Resource, c)
 }
