@@ -5,6 +5,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sync"
 
 	"harborline/internal/item"
 	"harborline/internal/seal"
@@ -50,11 +51,8 @@ func (s *stretch) open(c Content, src Source) error {
 func (c Content) CopyTo(w io.Writer, source func() Source) (written int64, err error) {
 	ahead := min(runtime.GOMAXPROCS(0), maxReadAhead) + 1
 	var queue []*stretch
-	defer func() {
-		for _, s := range queue {
-			<-s.done
-		}
-	}()
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	walk := c.cursor(source())
 	next, walkErr := walk.next()
 	var spare *stretch
@@ -66,7 +64,7 @@ func (c Content) CopyTo(w io.Writer, source func() Source) (written int64, err e
 			}
 			next, walkErr = s.take(walk, next)
 			queue = append(queue, s)
-			go func() { s.done <- s.open(c, source()) }()
+			workers.Go(func() { s.done <- s.open(c, source()) })
 		}
 		if len(queue) == 0 {
 			break
