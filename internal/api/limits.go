@@ -9,6 +9,8 @@ const (
 	maxFrameLine = 4 << 20
 	// largeContent is the size past which a document is worth decrypting on several cores.
 	largeContent = 512 << 10
+	// sendBuffer is how much of an answer may wait in the socket.
+	sendBuffer = 1 << 20
 	// headerTimeout is how long a caller may take over a request's header.
 	headerTimeout = 10 * time.Second
 	// monitorTimeout bounds a whole exchange on the TCP address, where callers are strangers.

@@ -37,7 +37,7 @@ func Serve(p *peer.Peer) (*Server, error) {
 		cancel()
 		return nil, fmt.Errorf("opening the API's socket: %w", err)
 	}
-	s.start(ctx, socket, &http.Server{Handler: Handler(p), ReadHeaderTimeout: headerTimeout})
+	s.start(ctx, socket, &http.Server{Handler: Handler(p), ReadHeaderTimeout: headerTimeout, ConnContext: widen})
 
 	if err := s.startGateway(ctx, p); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -54,6 +54,14 @@ func Serve(p *peer.Peer) (*Server, error) {
 			&http.Server{Handler: monitorHandler(p), ReadTimeout: monitorTimeout, WriteTimeout: monitorTimeout})
 	}
 	return s, nil
+}
+
+// widen lets a download run ahead of its reader, where the system allows so large a buffer.
+func widen(ctx context.Context, conn net.Conn) context.Context {
+	if socket, ok := conn.(*net.UnixConn); ok {
+		_ = socket.SetWriteBuffer(sendBuffer) // without it, a download is only slower
+	}
+	return ctx
 }
 
 // listen binds the socket. The peer holds the home's lock, so a socket that is
