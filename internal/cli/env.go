@@ -48,7 +48,9 @@ func (e *env) result(value any, text func()) error {
 	if err != nil {
 		return err
 	}
-	e.write(printableJSON(string(encoded)) + "\n")
+	if e.writeErr == nil {
+		_, e.writeErr = e.Stdout.Write(append(printableJSON(encoded), '\n'))
+	}
 	return e.writeErr
 }
 

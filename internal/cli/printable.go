@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -40,19 +41,19 @@ func printable(s string) string {
 }
 
 // printableJSON escapes what encoding/json leaves raw. The value is unchanged.
-func printableJSON(encoded string) string {
-	if !strings.ContainsFunc(encoded, actsOnTerminal) {
+func printableJSON(encoded []byte) []byte {
+	if !bytes.ContainsFunc(encoded, actsOnTerminal) {
 		return encoded
 	}
-	var out strings.Builder
-	for _, r := range encoded {
+	var out []byte
+	for _, r := range string(encoded) {
 		if actsOnTerminal(r) {
-			fmt.Fprintf(&out, `\u%04x`, r)
+			out = fmt.Appendf(out, `\u%04x`, r)
 		} else {
-			out.WriteRune(r)
+			out = utf8.AppendRune(out, r)
 		}
 	}
-	return out.String()
+	return out
 }
 
 // copyPrintable copies a document to a terminal, keeping its lines and tabs.
