@@ -185,6 +185,7 @@ func (c *channel) onCompare(m *protocol.Compare) error {
 		return nil
 	}
 	if digest.IsProbe(m.Data) && c.passesOver(sh) {
+		c.compareLater(sh, 0) // The one under way may have been answered before the other end had news.
 		return nil
 	}
 	reply, send, err := sh.set.Step(m.Data)

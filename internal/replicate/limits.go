@@ -142,8 +142,9 @@ const (
 	compareTimeout = 5 * time.Second
 	// turnPatience is how long other peers wait for one that goes first and brings nothing.
 	turnPatience = 2 * time.Second
-	// compareEvery repeats the comparison of a scope that has changed.
-	compareEvery = 30 * time.Second
+	// compareEvery, and up to as long again, repeats the comparison of a scope that has changed.
+	// That must leave time to converge within 60 s.
+	compareEvery = 20 * time.Second
 	// diskRetry paces commits while they fail. With the fsync itself, writing resumes within a second of there being room.
 	diskRetry = 500 * time.Millisecond
 	// retryEvery paces whatever is asked again until it is answered.

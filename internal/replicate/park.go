@@ -104,10 +104,13 @@ func (s *space) tickParked() {
 		case pi.gone:
 		case s.due(pi.until):
 			s.release(pi)
-			if it.Kind.OfDocument() && len(p.stuck) < maxExpected {
-				put(&p.stuck, it.Resource, it.ID)
+			wait := compareEvery
+			if _, again := p.stuck[it.Resource]; it.Kind.OfDocument() && len(p.stuck) < maxExpected {
+				if put(&p.stuck, it.Resource, it.ID); !again {
+					wait = retryEvery // What it needs may only be slow, and not missing everywhere.
+				}
 			}
-			pi.from.compareLater(s.byScope[it.Scope].main, compareEvery)
+			pi.from.compareLater(s.byScope[it.Scope].main, wait)
 		case s.due(pi.askAt):
 			pi.askAt = s.wakeIn(retryEvery)
 			for _, id := range pi.missing {

@@ -81,18 +81,14 @@ func (c *channel) mayCompare(sh *shelf) bool {
 	return true
 }
 
-// passesOver reports whether to leave the start of a comparison unanswered, because
-// one of this node's own does the job. Two at once would send everything twice.
+// passesOver reports whether to leave the start of a comparison unanswered, and to start one
+// when this node is free to. Two at once would send everything twice.
 func (c *channel) passesOver(sh *shelf) bool {
 	s := c.space
 	if c.views[sh.slot].probed {
 		return c.supplies(sh) && (c.opener || s.filling()) // Never at both ends.
 	}
-	if s.filling() && (!s.catchUp.done || !c.mayCompare(sh)) {
-		c.compareLater(sh, 0)
-		return true
-	}
-	return false
+	return s.filling() && (!s.catchUp.done || !c.mayCompare(sh))
 }
 
 // supplies reports whether the other end is likely to have all of a shelf, and to send it.
