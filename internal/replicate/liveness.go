@@ -22,8 +22,17 @@ func (l *Link) observeRoundTrip(d time.Duration) {
 		l.roundTrip, l.leastTrip = d, d
 	}
 	l.leastTrip = min(l.leastTrip, d)
-	l.roundTrip += (d - l.roundTrip) / 8
+	l.roundTrip += (min(d, deadAfter) - l.roundTrip) / 2
 }
+
+// hedgeTime is how long to wait for something before asking elsewhere: least, or two round trips.
+// Where everyone is slow, asking twice would only make them slower.
+func (l *Link) hedgeTime(least time.Duration) time.Duration {
+	return min(max(least, 2*l.roundTrip), deadAfter)
+}
+
+// sluggish reports whether answers have lately taken much longer than they can.
+func (l *Link) sluggish() bool { return l.roundTrip > 2*l.leastTrip+minHedge }
 
 // answerTime is how long an answer over the link may take: least, or four round trips.
 func (l *Link) answerTime(least time.Duration) time.Duration { return max(least, 4*l.roundTrip) }
@@ -57,6 +66,9 @@ func (l *Link) streaming() bool {
 }
 
 func (l *Link) onPong() {
+	if !l.pongBy.IsZero() {
+		l.observeRoundTrip(l.n.now.Sub(l.pingedAt))
+	}
 	l.pongBy, l.patience = time.Time{}, 1-l.n.jitter.Float64()/2
 	l.setStalled(false)
 }
@@ -136,7 +148,8 @@ func (l *Link) inspect() {
 	switch {
 	case min(silence, unanswered) >= deadAfter, max(silence, unanswered) >= abandonedAfter, n.now.Sub(l.usedAt) >= unusedAfter:
 		l.detach()
-	case quiet > 0 && silence >= time.Duration(l.patience*float64(quiet)):
+	case quiet > 0 && silence >= time.Duration(l.patience*float64(quiet)),
+		l.sluggish() && n.now.Sub(l.pingedAt) >= pingAfter: // To see it recover.
 		l.ping(routinePingWait)
 	case l.dialed && n.now.Sub(l.sentAt) >= beatAfter && len(l.control) == 0:
 		l.send(&protocol.Beat{})

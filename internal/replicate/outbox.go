@@ -47,7 +47,7 @@ func (s *space) askAgain() {
 func (s *space) hedgeLater(e *entry) {
 	wait := minHedge
 	if primary := s.routes.primary; primary != nil {
-		wait = min(max(wait, 2*primary.link.roundTrip), retryEvery/2)
+		wait = primary.link.hedgeTime(wait)
 	}
 	s.outbox.hedges = append(s.outbox.hedges, hedge{e, s.n.now, s.wakeIn(wait)})
 }

@@ -124,7 +124,7 @@ func (c *channel) onHint(m *protocol.Hint) {
 	}
 	for _, id := range m.IDs {
 		if s.items[id] == nil && len(s.expected) < maxExpected {
-			s.expected = append(s.expected, expectation{id, c, s.wakeIn(hintPatience)})
+			s.expected = append(s.expected, expectation{id, c, s.wakeIn(c.link.hedgeTime(hintPatience))})
 		}
 	}
 }
@@ -142,7 +142,10 @@ func (s *space) tickExpected() {
 	if len(s.expected) == 0 {
 		s.expected = nil
 	}
-	asks.each((*channel).want)
+	asks.each(func(c *channel, ids []item.ID) {
+		c.want(ids)
+		c.link.ping(routinePingWait) // It may be no quicker.
+	})
 	if primary := s.routes.primary; len(asks.keys) > 0 && primary != nil {
 		primary.link.suspect()
 	}
