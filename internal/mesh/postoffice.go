@@ -23,6 +23,7 @@ type postOffice struct {
 	reroute  job // after home peers have changed or restarted
 	announce job // after the directory's outline has changed
 	checking sync.Mutex
+	writing  await.Locks[*stored]
 
 	mu       sync.Mutex
 	boxes    map[identity.PersonID]*mailbox
@@ -191,6 +192,11 @@ func (o *postOffice) write(s *stored) error {
 	}
 	disk.enter()
 	defer disk.leave()
+	// The sender and the other home peers bring their copies at about the same time.
+	if err := o.writing.Lock(context.Background(), s); err != nil {
+		return err
+	}
+	defer o.writing.Unlock(s)
 	if o.written(s) { // by another copy, during the wait
 		return nil
 	}

@@ -18,10 +18,10 @@ const (
 	// on it, so that a bulk transfer's last Sync has little left to wait for.
 	writeBackSize = 1 << 20
 
-	// A segment's room is reserved in a few steps, from minReserve up by reserveFactor. A file
-	// in many pieces has a block that lists them, which every sync would have to write too.
-	minReserve    = 1 << 20
-	reserveFactor = 6
+	// A segment's room is reserved ahead: the first one's from minReserve up by reserveFactor.
+	// A file in many pieces has a block that lists them, which every sync would have to write too.
+	minReserve    = 2 << 20
+	reserveFactor = 8
 	// compactShare is the least waste for which a segment is rewritten, as a
 	// fraction of segmentSize: 256 KiB.
 	compactShare = 128

@@ -116,7 +116,10 @@ func (s *Store) writeChunk(c *chunk) error {
 		seg.file, seg.writtenBack = f, c.off
 	}
 	if end := c.off + int64(len(c.data)); end > seg.reserved && end < s.segmentSize {
-		seg.reserved = min(max(minReserve, reserveFactor*end), s.segmentSize)
+		seg.reserved = s.segmentSize
+		if seg.first == 1 { // Most stores stay small.
+			seg.reserved = min(max(minReserve, reserveFactor*end), s.segmentSize)
+		}
 		seg.file.Reserve(c.off, seg.reserved-c.off)
 	}
 	if _, err := seg.file.WriteAt(c.data, c.off); err != nil {
