@@ -97,8 +97,12 @@ func (s *space) restoreGraph(refs []store.Ref) error {
 	var list []*authority.Record
 	refOf := make(map[*authority.Record]store.Ref, len(refs))
 	intact := true
-	for _, ref := range refs {
-		raw, err := s.n.cfg.Store.Read(ref)
+	var run [][]byte
+	for i, ref := range refs {
+		var err error
+		if len(run) == 0 {
+			run, err = s.n.cfg.Store.ReadRun(refs[i:])
+		}
 		if errors.Is(err, store.ErrCorrupt) {
 			intact = false
 			s.n.discard(ref)
@@ -107,10 +111,11 @@ func (s *space) restoreGraph(refs []store.Ref) error {
 		if err != nil {
 			return err
 		}
-		r, err := authority.ParseTrusted(raw)
+		r, err := authority.ParseTrusted(run[0])
 		if err != nil {
 			return err
 		}
+		run = run[1:]
 		list, refOf[r] = append(list, r), ref
 	}
 	added, err := s.extend(inCausalOrder(list))

@@ -13,6 +13,8 @@ const (
 	magic       = "harborline store"
 	format      = 1
 	sectorSize  = 512
+	atClosed    = 256 // between the copies, so that writing the header clears it
+	closedMark  = "closed"
 	atIntent    = 2 * sectorSize
 	controlSize = 4096 // reserved, so that a full disk has room for an intent
 	maxRef      = 1 << 62
@@ -70,6 +72,15 @@ func (s *Store) writeHeader() error {
 	s.head.put(s.headBytes[sectorSize:])
 	_, err := s.control.WriteAt(s.headBytes[:], 0)
 	return err
+}
+
+// markClosed tells the next Open that nothing is left in the page cache only. It need not sync.
+func (s *Store) markClosed() {
+	_, _ = s.control.WriteAt([]byte(closedMark), atClosed) // Without it Open is only slower.
+}
+
+func markedClosed(control []byte) bool {
+	return bytes.HasPrefix(control[min(atClosed, len(control)):], []byte(closedMark))
 }
 
 // intent says which entries an erasure removes. Once it is durable they are

@@ -49,6 +49,18 @@ func (s *Store) recover() error {
 	if err != nil {
 		return err
 	}
+	file, err := s.control.Identity()
+	if err != nil {
+		return err
+	}
+	// The mark goes before anything changes. It can return only with a power cut, after
+	// which all that is on the disk is durable too.
+	closed := known && file == head.file && markedClosed(control)
+	if s.head = head; closed {
+		if err := s.writeHeader(); err != nil {
+			return err
+		}
+	}
 	erasure := parseIntent(control)
 	if n := len(erasure.runs); n > 0 && known {
 		// The header may be older than the intent, and a killed process may have
@@ -62,7 +74,7 @@ func (s *Store) recover() error {
 		}
 	}
 	s.last = head.durable
-	ld := loader{Store: s, trusted: head.durable}
+	ld := loader{Store: s, trusted: head.durable, closed: closed}
 	if !known {
 		ld.trusted = maxRef
 	}
@@ -74,15 +86,15 @@ func (s *Store) recover() error {
 		return err
 	}
 	s.writeIndexes()
-	return s.renew(head, known, len(control))
+	if closed && len(erasure.runs) == 0 && s.last == head.durable && uint64(s.last)-s.entries == head.absent && len(control) >= controlSize {
+		s.recovery.Last, s.incarnation = s.last, head.incarnation
+		return nil
+	}
+	return s.renew(head, known, file, len(control))
 }
 
 // renew compares the header with what was found, and brings it up to date.
-func (s *Store) renew(old header, known bool, size int) error {
-	file, err := s.control.Identity()
-	if err != nil {
-		return err
-	}
+func (s *Store) renew(old header, known bool, file FileID, size int) error {
 	s.head = header{incarnation: old.incarnation, file: file, durable: s.last, absent: uint64(s.last) - s.entries}
 	s.recovery.Created = !known && s.last == 0
 	s.recovery.Restored = !s.recovery.Created && file != old.file
@@ -110,6 +122,7 @@ func (s *Store) renew(old header, known bool, size int) error {
 type loader struct {
 	*Store
 	trusted Ref
+	closed  bool // the store was closed in good order, so what needs no repair needs no sync
 	scanner scanner
 	found   Ref  // the latest entry so far
 	torn    bool // the surviving prefix has ended
@@ -121,8 +134,10 @@ func (ld *loader) load() error {
 		return err
 	}
 	// What a killed process left must be durable before anything is removed.
-	if err := ld.fs.SyncDir(ld.dir); err != nil {
-		return err
+	if !ld.closed {
+		if err := ld.fs.SyncDir(ld.dir); err != nil {
+			return err
+		}
 	}
 	for _, name := range names {
 		// A segment is indexed only once the log is durable up to its end.
@@ -228,9 +243,9 @@ func (ld *loader) loadIndex(seg *segment, limit Ref, size int64) bool {
 	return false
 }
 
-// loadLog scans a segment and cuts off what follows its last entry. It always
-// syncs, because a killed process may have left entries, or that very cut, only
-// in the page cache.
+// loadLog scans a segment and cuts off what follows its last entry. Unless the store
+// was closed it syncs even with nothing to cut, because a killed process may have
+// left entries, or that very cut, only in the page cache.
 func (ld *loader) loadLog(seg *segment, f File, limit Ref) error {
 	err := ld.scanner.scan(f, seg.salt, func(e slot, _ []byte) error {
 		if ld.torn || !seg.follows(e, limit) {
@@ -247,7 +262,7 @@ func (ld *loader) loadLog(seg *segment, f File, limit Ref) error {
 		seg.slots, seg.end, ld.found = append(seg.slots, e), e.end(), e.ref
 		return nil
 	})
-	if err != nil || len(seg.slots) == 0 {
+	if err != nil || len(seg.slots) == 0 || ld.closed && seg.synced == ld.scanner.size {
 		return err
 	}
 	if err := f.Truncate(seg.end); err != nil {

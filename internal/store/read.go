@@ -11,41 +11,74 @@ import (
 // Read returns the body of an entry, checked against its checksum, in a new
 // slice. The entry need not have been flushed.
 func (s *Store) Read(ref Ref) ([]byte, error) {
-	raw, e, err := s.fetch(ref, func(e slot) extent { return extent{e.start(), e.size()} })
+	bodies, err := s.readAdjacent([]Ref{ref})
 	if err != nil {
 		return nil, err
 	}
-	if !e.intact(raw) {
-		return nil, fmt.Errorf("%w: entry %d fails its checksum", ErrCorrupt, ref)
+	return bodies[0], nil
+}
+
+// ReadRun is Read for the first of refs, and for as many of the next as can be had with
+// the same read. Their bodies share memory. An error is about the first.
+func (s *Store) ReadRun(refs []Ref) ([][]byte, error) {
+	bodies, err := s.readAdjacent(refs)
+	if err != nil && len(refs) > 1 {
+		return s.readAdjacent(refs[:1])
 	}
-	return raw[headSize+e.metaSize:], nil
+	return bodies, err
+}
+
+func (s *Store) readAdjacent(refs []Ref) ([][]byte, error) {
+	var run []slot
+	raw, err := s.fetch(refs[0], func(slots []slot) extent {
+		n, start := 1, slots[0].start()
+		for n < min(len(refs), len(slots)) && slots[n].ref == refs[n] && slots[n].start() == slots[n-1].end() && slots[n].end()-start <= largeChunk {
+			n++
+		}
+		run = slots[:n]
+		return extent{start, run[n-1].end() - start}
+	})
+	if err != nil {
+		return nil, err
+	}
+	bodies := make([][]byte, 0, len(run))
+	for _, e := range run {
+		if !e.intact(raw[:e.size()]) {
+			break
+		}
+		bodies, raw = append(bodies, raw[headSize+e.metaSize:e.size():e.size()]), raw[e.size():]
+	}
+	if len(bodies) == 0 {
+		return nil, fmt.Errorf("%w: entry %d fails its checksum", ErrCorrupt, refs[0])
+	}
+	return bodies, nil
 }
 
 // ReadAt returns n bytes of an entry's body from off, in a new slice. They are
 // not checked. A range outside the body is ErrNotFound.
 func (s *Store) ReadAt(ref Ref, off, n int) ([]byte, error) {
-	raw, _, err := s.fetch(ref, func(e slot) extent {
+	return s.fetch(ref, func(slots []slot) extent {
+		e := slots[0]
 		if off < 0 || n > int(e.bodySize)-off {
 			return extent{size: -1}
 		}
 		return extent{e.body() + int64(off), int64(n)}
 	})
-	return raw, err
 }
 
-// fetch reads the part of an entry that choose picks; a negative size means
-// that there is none. The file is opened for each read, which costs a few
+// fetch reads what choose picks, given an entry and those after it in its segment; a
+// negative size means that there is nothing. The file is opened for each read, which costs a few
 // microseconds and keeps descriptors few.
-func (s *Store) fetch(ref Ref, choose func(slot) extent) ([]byte, slot, error) {
+func (s *Store) fetch(ref Ref, choose func([]slot) extent) ([]byte, error) {
 	s.readMu.RLock()
 	defer s.readMu.RUnlock()
-	seg, e, err := s.locate(ref)
+	seg, slots, err := s.locate(ref)
 	if err != nil {
-		return nil, e, err
+		return nil, err
 	}
-	part := choose(e)
+	part := choose(slots)
 	if part.size < 0 {
-		return nil, e, fmt.Errorf("%w: the range is outside entry %d", ErrNotFound, ref)
+		return nil, fmt.Errorf("%w: the range is outside entry %d", ErrNotFound, ref)
 	}
 	raw := make([]byte, part.size)
 
@@ -64,25 +97,25 @@ func (s *Store) fetch(ref Ref, choose func(slot) extent) ([]byte, slot, error) {
 	}
 	switch {
 	case errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist):
-		return nil, e, fmt.Errorf("%w: the file of entry %d is cut short or gone", ErrCorrupt, ref)
+		return nil, fmt.Errorf("%w: the file of entry %d is cut short or gone", ErrCorrupt, ref)
 	case err != nil:
-		return nil, e, err
+		return nil, err
 	}
-	return raw, e, nil
+	return raw, nil
 }
 
-func (s *Store) locate(ref Ref) (*segment, slot, error) {
+func (s *Store) locate(ref Ref) (*segment, []slot, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
-		return nil, slot{}, ErrClosed
+		return nil, nil, ErrClosed
 	}
 	if seg := s.segmentOf(ref); seg != nil {
 		if i, found := findSlot(seg.slots, ref); found {
-			return seg, seg.slots[i], nil
+			return seg, seg.slots[i:], nil
 		}
 	}
-	return nil, slot{}, ErrNotFound
+	return nil, nil, ErrNotFound
 }
 
 // Replay calls visit for each entry that Open found, in order, and stops at its

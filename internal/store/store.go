@@ -108,6 +108,9 @@ func (s *Store) Close() error {
 	for _, seg := range s.segments {
 		err = errors.Join(err, seg.closeFile())
 	}
+	if err == nil && !s.erasing && len(s.doomed) == 0 {
+		s.markClosed()
+	}
 	return errors.Join(err, s.control.Close())
 }
 

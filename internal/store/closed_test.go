@@ -1,0 +1,96 @@
+package store_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+
+	"harborline/internal/store"
+	"harborline/internal/store/crashfs"
+)
+
+func TestOnlyAStoreThatWasClosedOpensWithoutASync(t *testing.T) {
+	r := newRig(t, 1)
+	r.add(30, 500)
+	syncsToOpen := func() (syncs int) {
+		r.disk.SetFault(func(op crashfs.Op, _ string) error {
+			if op == crashfs.Sync || op == crashfs.SyncDir {
+				syncs++
+			}
+			return nil
+		})
+		defer r.disk.SetFault(nil)
+		r.open()
+		r.checkOpened()
+		return syncs
+	}
+	r.must(r.Close())
+	if syncs := syncsToOpen(); syncs > 0 {
+		t.Errorf("%d syncs after a close", syncs)
+	}
+	r.disk.Kill()
+	if syncsToOpen() == 0 {
+		t.Error("no sync after a kill that followed a close")
+	}
+}
+
+// The mark of a close is never synced, so any crash may bring an old one back.
+func TestCrashesBetweenCloses(t *testing.T) {
+	for seed := range *seeds * 30 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := newHistory(t, seed, seed)
+			for range 12 {
+				h.dieAfter(h.rng.IntN(60))
+				var err error
+				for steps := h.rng.IntN(12); steps > 0 && err == nil; steps-- {
+					err = h.step()
+				}
+				if last := h.Last(); err == nil && h.rng.IntN(3) > 0 && h.Close() == nil {
+					h.durable = last
+				}
+				for patience := h.rng.IntN(4); ; patience++ {
+					if h.rng.IntN(2) == 0 {
+						h.disk.Kill()
+					} else {
+						h.disk.Crash()
+					}
+					if h.dieAfter(patience); h.tryOpen() == nil {
+						break
+					}
+				}
+				h.disk.SetFault(nil)
+				h.judge()
+			}
+		})
+	}
+}
+
+func TestReadRunGivesWhatReadDoes(t *testing.T) {
+	r := newRig(t, 1)
+	r.add(40, 200)
+	r.sync()
+	r.erase(7)
+	name, off := r.place(12)
+	r.overwrite(name, int64(off)+60, []byte("rot"))
+	r.add(5, 200) // still buffered
+	refs, reads := append(span(1, 20), span(22, 45)...), 0
+	for ; len(refs) > 0; reads++ {
+		bodies, err := r.ReadRun(refs)
+		if refs[0] == 7 && errors.Is(err, store.ErrNotFound) || refs[0] == 12 && errors.Is(err, store.ErrCorrupt) {
+			refs = refs[1:]
+			continue
+		}
+		r.must(err)
+		for _, body := range bodies {
+			if refs[0] == 12 || !bytes.Equal(body, r.held[refs[0]].body) {
+				t.Fatalf("entry %d was read as %q", refs[0], body)
+			}
+			refs = refs[1:]
+		}
+	}
+	if reads > 10 {
+		t.Errorf("44 entries took %d reads", reads)
+	}
+}
