@@ -74,9 +74,12 @@ func (s *Store) writeHeader() error {
 	return err
 }
 
-// markClosed tells the next Open that nothing is left in the page cache only. It need not sync.
+// markClosed tells the next Open that nothing, not even the header, is left in the page cache only.
+// The mark itself need not be durable: without it Open is only slower.
 func (s *Store) markClosed() {
-	_, _ = s.control.WriteAt([]byte(closedMark), atClosed) // Without it Open is only slower.
+	if s.control.Sync() == nil {
+		_, _ = s.control.WriteAt([]byte(closedMark), atClosed)
+	}
 }
 
 func markedClosed(control []byte) bool {
