@@ -20,7 +20,9 @@ type entry struct{ meta, body []byte }
 // newEntry returns an entry whose meta and body both repeat a tag of its own.
 func newEntry(serial, size int) entry {
 	tag := fmt.Appendf(nil, "<%07d>", serial)
-	return entry{meta: tag, body: bytes.Repeat(tag, size/len(tag)+1)[:size]}
+	// The body is cut at the front: the start of a tag and the next entry's salt can spell another tag.
+	body := bytes.Repeat(tag, size/len(tag)+1)
+	return entry{meta: tag, body: body[len(body)-size:]}
 }
 
 // rig is a store on a crashable disk, with a model of what it should hold.
