@@ -19,6 +19,12 @@ const (
 	devicesPerHost    = 500
 	deliveriesPerHost = 10000
 	bytesPerHost      = 50e6 / 8 // a second
+	// burstPerHost bounds the copies of one write, since the last reader waits for all of them to be
+	// sent: 16 ms at 1 Gbit/s. Writes larger than urgentWrite are files, which may take longer.
+	burstPerHost = 2e6
+	urgentWrite  = 64 << 10
+	// steadyWrites is the least rate that says how large a space's writes usually are.
+	steadyWrites = 0.5
 	// ownerPool is how many hosts share the spaces of one owner.
 	ownerPool = 6
 	// spareHosts is how many more than were wanted are asked before giving up.
@@ -32,7 +38,11 @@ type Traffic struct{ Writes, Bytes float64 }
 // traffic with two of them down.
 func HostCount(devices int, traffic Traffic) int {
 	audience := float64(devices)
-	needed := math.Ceil(max(audience/devicesPerHost, audience*traffic.Writes/deliveriesPerHost, audience*traffic.Bytes/bytesPerHost))
+	var burst float64
+	if traffic.Writes >= steadyWrites {
+		burst = audience * min(traffic.Bytes/traffic.Writes, urgentWrite)
+	}
+	needed := math.Ceil(max(audience/devicesPerHost, audience*traffic.Writes/deliveriesPerHost, audience*traffic.Bytes/bytesPerHost, burst/burstPerHost))
 	if !(needed > 1) { // also catches NaN
 		return minHosts
 	}
