@@ -46,6 +46,23 @@ func TestLosingThePrimaryCostsUnderASecond(t *testing.T) {
 	}
 }
 
+func TestDeviceDoesNotReturnToAHostThatHasFrozenSince(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	w.run(15 * time.Second)
+	preferred := n.primaryOf(n.ben)
+	preferred.pause(2 * time.Second)
+	n.save(n.ada, n.root, "story")
+	w.run(9 * time.Second)
+	if n.primaryOf(n.ben) == preferred {
+		t.Fatal("the reader never left its host, or is back too soon")
+	}
+	preferred.pause(time.Minute)
+	for i := range 30 {
+		w.within(48*time.Millisecond, fmt.Sprint("write ", i), n.write(n.ada, n.root, "story").savedAndReaches(n.ben))
+		w.run(200 * time.Millisecond)
+	}
+}
+
 func TestDevicesSyncDirectlyWithNoHost(t *testing.T) {
 	w, n := newNewsroom(t, 3)
 	w.net.split(n.ada, n.ben, n.cam)

@@ -31,6 +31,11 @@ func (l *Link) hedgeTime(least time.Duration) time.Duration {
 	return min(max(least, 2*l.roundTrip), deadAfter)
 }
 
+// justAnswered reports whether a recent ping has had its answer.
+func (l *Link) justAnswered() bool {
+	return l.pongBy.IsZero() && l.n.now.Sub(l.pingedAt) <= 2*l.answerTime(minPingWait)
+}
+
 // sluggish reports whether answers have lately taken much longer than they can.
 func (l *Link) sluggish() bool { return l.roundTrip > 2*l.leastTrip+minHedge }
 

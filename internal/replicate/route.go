@@ -280,10 +280,13 @@ func (s *space) choosePrimary(best *channel, good, all []*channel, hope bool) {
 	switch {
 	case slices.Contains(good, old):
 		if best != old && best.usable() {
-			if at := later(best.link.wellSince, best.opened).Add(returnAfter); s.n.reached(at) {
-				r.primary = best
-			} else {
+			if at := later(best.link.wellSince, best.opened).Add(returnAfter); !s.n.reached(at) {
 				s.rerouteAt(at)
+			} else if best.link.justAnswered() {
+				r.primary = best
+			} else { // A standby is tested too seldom to be left for on trust.
+				best.link.ping(routinePingWait)
+				s.rerouteAt(s.n.now.Add(best.link.answerTime(minPingWait)))
 			}
 		}
 	case old != nil && old != best && len(good) > 0:
