@@ -145,7 +145,7 @@ func (n *Node) Commit() {
 	if d.unindexed = n.cfg.Store.Unindexed(); d.unindexed {
 		n.wakeAt(n.now)
 	}
-	if d.wanted <= d.durable {
+	if d.wanted <= d.durable && d.unsynced < syncAtBytes { // The count can be too high, until the next commit.
 		d.commitNow.Take() // What asked meanwhile is covered, and whatever else was appended can wait.
 	}
 
