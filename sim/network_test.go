@@ -19,6 +19,8 @@ type network struct {
 	loss float64
 	// cut has the pairs, from and to, between which nothing gets through.
 	cut map[[2]*peer]bool
+	// withhold, if set, picks frames that are never sent, as if they were stuck in a long queue.
+	withhold func(from *end, frame []byte) bool
 }
 
 // end is one end of a connection, and a gate.Transport.
@@ -34,6 +36,8 @@ type end struct {
 	closed   bool
 	// deaf is set on an end that takes nothing in, so that the other's writes block.
 	deaf bool
+	// narrow is set on an end that writes only when the test pumps it.
+	narrow bool
 }
 
 func (e *end) Peer() identity.DeviceID  { return e.other.owner.id }
@@ -46,6 +50,9 @@ func (e *end) WriteFrames(frames [][][]byte) error {
 	}
 	for _, pieces := range frames {
 		frame := bytes.Join(pieces, nil)
+		if withhold := e.owner.w.net.withhold; withhold != nil && withhold(e, frame) {
+			continue
+		}
 		e.owner.sent(e.other.owner, frame)
 		e.transmit(frame)
 	}

@@ -181,7 +181,7 @@ func (p *peer) settle() {
 		}
 		p.ends = slices.DeleteFunc(p.ends, func(e *end) bool { return e.closed })
 		for _, e := range p.ends {
-			for more := (len(e.outbound) < 16 || !e.other.deaf) && e.link.PumpWanted(); more; busy = true {
+			for more := !e.narrow && (len(e.outbound) < 16 || !e.other.deaf) && e.link.PumpWanted(); more; busy = true {
 				var err error
 				if more, err = e.link.Pump(); err != nil {
 					e.link.Close()

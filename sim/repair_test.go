@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline/internal/protocol"
+)
+
+func decoded[M protocol.Message](frame []byte) (M, bool) {
+	_, message, _ := protocol.Decode(frame)
+	m, ok := message.(M)
+	return m, ok
+}
+
+// A host gets news while its answer to a comparison is still crawling to a device. It starts
+// another, which the device passes over.
+func TestNewsThatComesDuringALongCatchUpFollowsIt(t *testing.T) {
+	w, n := newNewsroom(t, 2)
+	host, other := n.hosts[0], n.hosts[1]
+	n.ada.node.Commit()
+	n.ada.crash()
+	for i := range 24 {
+		_, err := n.tryWrite(n.ben, n.root, fmt.Sprint("photo", i), 200_000)
+		w.must(err)
+	}
+	n.converge(10 * time.Second)
+	oldest := n.writes[1]
+	w.net.split(host, n.ada)
+	news := n.save(n.ben, n.root, "news")
+	w.run(15 * time.Second) // The connections end, so the news will come by a comparison and not be pushed on.
+
+	var toAda *end
+	w.net.withhold = func(from *end, frame []byte) bool {
+		if _, ok := decoded[*protocol.Compare](frame); ok && from.owner == n.ada && toAda == nil {
+			toAda = from.other
+			toAda.narrow = true
+		}
+		return false
+	}
+	n.ada.start()
+	w.within(10*time.Second, "the catch-up begins", func() bool { return toAda != nil })
+	delete(w.net.cut, [2]*peer{host, other})
+	delete(w.net.cut, [2]*peer{other, host})
+	other.restart()
+	for range 100 {
+		if w.run(250 * time.Millisecond); oldest.reaches(n.ada)() {
+			break
+		}
+		_, err := toAda.link.Pump()
+		w.must(err)
+	}
+	if host.stored[news.entry.Version] == 0 || news.reaches(n.ada)() || !oldest.reaches(n.ada)() {
+		t.Fatal("the news did not come to the host in the course of the catch-up")
+	}
+	toAda.narrow = false
+	host.settle()
+	w.within(2*time.Second, "the news follows", news.reaches(n.ada))
+}
