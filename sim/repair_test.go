@@ -59,3 +59,21 @@ func TestNewsThatComesDuringALongCatchUpFollowsIt(t *testing.T) {
 	host.settle()
 	w.within(2*time.Second, "the news follows", news.reaches(n.ada))
 }
+
+func TestVersionWhoseParentWasSlowIsFetchedSoonAfterItsWait(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	for range 2 { // The second time is no different.
+		parent := n.write(n.ada, n.root, "story")
+		w.net.withhold = func(from *end, frame []byte) bool {
+			m, ok := decoded[*protocol.Item](frame)
+			return ok && from.other.owner == n.cam && m.Item.ID == parent.entry.Version
+		}
+		child := n.save(n.ada, n.root, "story")
+		if w.run(10500 * time.Millisecond); child.reaches(n.cam)() {
+			t.Fatal("the version did not wait for its parent")
+		}
+		w.net.withhold = nil
+		w.within(time.Second, "both have come", child.reaches(n.cam))
+		w.run(time.Minute)
+	}
+}

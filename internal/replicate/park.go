@@ -105,8 +105,8 @@ func (s *space) tickParked() {
 		case s.due(pi.until):
 			s.release(pi)
 			wait := compareEvery
-			if _, again := p.stuck[it.Resource]; it.Kind.OfDocument() && len(p.stuck) < maxExpected {
-				if put(&p.stuck, it.Resource, it.ID); !again {
+			if last, before := p.stuck[it.Resource]; it.Kind.OfDocument() && len(p.stuck) < maxExpected {
+				if put(&p.stuck, it.Resource, it.ID); !before || s.items[last] != nil {
 					wait = retryEvery // What it needs may only be slow, and not missing everywhere.
 				}
 			}
