@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"harborline/internal/authority"
 	"harborline/internal/protocol"
+	"harborline/internal/vault"
 )
 
 func decoded[M protocol.Message](frame []byte) (M, bool) {
@@ -75,5 +77,37 @@ func TestVersionWhoseParentWasSlowIsFetchedSoonAfterItsWait(t *testing.T) {
 		w.net.withhold = nil
 		w.within(time.Second, "both have come", child.reaches(n.cam))
 		w.run(time.Minute)
+	}
+}
+
+// The observer hears of the cut only when the host reads again, and so keeps the index that it had.
+func TestHostThatReadsAgainListsWhatCameMeanwhile(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	host := n.hosts[0]
+	list := func() int {
+		entries, err := host.vault.ListUnder(vault.Scope{Space: n.id, ID: n.root}, "meanwhile")
+		w.must(err)
+		return len(entries)
+	}
+	w.must(n.grant(n.owner, host, n.root, authority.Read))
+	w.run(2 * time.Second)
+	list() // This builds the index.
+	grants := n.owner.graphs[n.id].GrantsTo(authority.Audience{Person: host.device.Person()})
+	reading := grants[slices.IndexFunc(grants, func(x authority.Grant) bool { return x.Level == authority.Read })]
+
+	host.stalled = true
+	_, err := n.change(n.owner, func(g *authority.Graph) ([]*authority.Record, error) {
+		r, err := g.Revoke(n.owner.device, reading.ID, false)
+		return []*authority.Record{r}, err
+	})
+	w.must(err)
+	w.run(time.Second)
+	n.save(n.ada, n.root, "meanwhile")
+	w.must(n.grant(n.owner, host, n.root, authority.Read))
+	w.run(time.Second)
+	host.stalled = false
+	w.run(10 * time.Second)
+	if got := list(); got != 1 {
+		t.Errorf("it lists the document %d times", got)
 	}
 }

@@ -220,7 +220,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	if m.Flags&protocol.Bulk == 0 {
 		event.Blobs = m.Payload
 	}
-	if s.byScope[it.Scope].readable { // A host has no use for it, and would wake a goroutine for each.
+	if s.byScope[it.Scope].everReadable { // A host has no use for it, and would wake a goroutine for each.
 		n.emit(event)
 	}
 	if e != nil {

@@ -14,7 +14,7 @@ type EventKind uint8
 const (
 	// RecordsAdded reports new Records. It also comes, with none, for each space found on disk.
 	RecordsAdded EventKind = iota + 1
-	// ItemAdded reports a new Item of a scope that this node may read, its own included. Blobs is nil for bulk traffic.
+	// ItemAdded reports a new Item of a scope that this node may or could read, its own included. Blobs is nil for bulk traffic.
 	ItemAdded
 	// DocumentChanged reports that a vouch or a cut changed the heads of Resource.
 	DocumentChanged

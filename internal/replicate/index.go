@@ -67,8 +67,8 @@ type scope struct {
 	id authority.ScopeID
 	// held is set while this node may hold the scope.
 	held bool
-	// readable is set while it may also read it.
-	readable bool
+	// everReadable is set once it may also read it. An observer that is behind can miss a time when it may not.
+	everReadable bool
 	// filledBy is set from a grant until the scope's items have come, or should have.
 	filledBy time.Time
 	// main is reconciled by every holder, and sealed, with the envelopes, by hosts.

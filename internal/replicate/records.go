@@ -212,7 +212,7 @@ func (s *space) reassess(elsewhere bool) {
 		if held && !sc.held && elsewhere {
 			sc.filledBy = s.n.now.Add(catchUpWait)
 		}
-		sc.readable = g.DeviceLevel(self, sc.id) >= authority.Read
+		sc.everReadable = sc.everReadable || g.DeviceLevel(self, sc.id) >= authority.Read
 		sc.setHeld(held)
 	}
 	for _, c := range s.channels {
