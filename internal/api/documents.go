@@ -53,7 +53,7 @@ func (c *call) sendContent(content *peer.Content) {
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set(client.HeaderResource, content.Resource)
 	header.Set(client.HeaderVersion, content.Version)
-	if whole, ok := content.ReadSeeker.(io.WriterTo); ok && content.Size > largeContent && c.r.Header.Get("Range") == "" {
+	if whole, ok := content.ReadSeeker.(io.WriterTo); ok && content.Size > largeContent && wantsAll(c.r) {
 		// ServeContent would have it decrypted on one core, 32 KB at a time.
 		header.Set("Accept-Ranges", "bytes")
 		header.Set("Content-Length", strconv.FormatInt(content.Size, 10))
@@ -61,4 +61,9 @@ func (c *call) sendContent(content *peer.Content) {
 		return
 	}
 	http.ServeContent(c.w, c.r, "", time.Time{}, content)
+}
+
+// wantsAll reports whether a request is for a whole body, on no condition.
+func wantsAll(r *http.Request) bool {
+	return r.Method == http.MethodGet && r.Header.Get("Range")+r.Header.Get("If-Match")+r.Header.Get("If-None-Match") == ""
 }

@@ -117,6 +117,23 @@ func TestALargeDocumentIsServedWholeOrInPart(t *testing.T) {
 	}
 }
 
+func TestConditionsApplyToADocumentOfAnySize(t *testing.T) {
+	ana, doc := desk(t)
+	for _, size := range []int{100, 1 << 20} {
+		put(t, ana, doc, bytes.NewReader(noise(size)))
+		for _, c := range []struct {
+			header, value string
+			want          int
+		}{{"If-None-Match", "*", http.StatusNotModified}, {"If-Match", `"other"`, http.StatusPreconditionFailed}} {
+			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/v1/content?scope=desk&path="+doc.Path, nil)
+			r.Header.Set(c.header, c.value)
+			if api.Handler(ana.Running).ServeHTTP(w, r); w.Code != c.want {
+				t.Errorf("%d bytes with %s: got %d, want %d", size, c.header, w.Code, c.want)
+			}
+		}
+	}
+}
+
 func TestTheTCPAddressServesOnlyMetricsAndHealth(t *testing.T) {
 	ana := testnet.New(t, peer.InitOptions{Name: "Ana"})
 	ana.Config.Metrics = "127.0.0.1:0"
