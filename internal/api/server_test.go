@@ -168,7 +168,7 @@ func TestTheTCPAddressServesOnlyMetricsAndHealth(t *testing.T) {
 			t.Errorf("the metrics lack %q:\n%s", want, metrics)
 		}
 	}
-	for _, secret := range []string{"harbour-inquiry", "draft.md", space.Space, ana.Self.Person} {
+	for _, secret := range []string{"harbour-inquiry", "draft.md", space.Space, ana.Self.Person, "GOROOT"} {
 		if bytes.Contains(metrics, []byte(secret)) {
 			t.Errorf("the metrics contain %q", secret)
 		}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -30,10 +31,21 @@ func (m *metrics) observeWrite(state client.State, took time.Duration) {
 	m.writes.GetOrCreatePrometheusHistogramExt(`harborline_write_seconds{state="`+string(state)+`"}`, writeBuckets).Update(took.Seconds())
 }
 
+// writeProcessMetrics leaves out go_info_ext. It has the toolchain's path, which often has a user's name.
+func writeProcessMetrics(w io.Writer) {
+	var all strings.Builder
+	vm.WriteProcessMetrics(&all)
+	for line := range strings.Lines(all.String()) {
+		if !strings.Contains(line, "go_info_ext") {
+			fmt.Fprint(w, line)
+		}
+	}
+}
+
 // WriteMetrics writes the metrics of the peer and its process, in Prometheus's text format.
 func (p *Peer) WriteMetrics(w io.Writer) {
 	vm.ExposeMetadata(true)
-	vm.WriteProcessMetrics(w)
+	writeProcessMetrics(w)
 	vm.WriteFDMetrics(w)
 	p.metrics.writes.WritePrometheus(w)
 
