@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/protocol"
 	"harborline/internal/store/crashfs"
 )
 
@@ -81,4 +82,25 @@ func TestEmptyHostIsSentTheContentOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestMembersWhoSendNothingCannotKeepTheTurnAmongThemselves(t *testing.T) {
+	w, n, readers := newCrowd(t, 5)
+	host, story := n.hosts[0], n.writes[len(n.writes)-1]
+	w.net.withhold = func(from *end, frame []byte) bool {
+		_, compare := decoded[*protocol.Compare](frame)
+		_, compared := decoded[*protocol.Compared](frame)
+		return from.other.owner == host && !from.owner.community && (compare || compared)
+	}
+	w.net.split(append(readers[1:], n.ada, host)...) // With no witness, so it is still empty when it meets the hosts.
+	host.replaceDisk(crashfs.New(1))
+	w.run(30 * time.Second)
+	if host.graphs[n.id] == nil || host.stored[story.entry.Version] != 0 {
+		t.Fatal("the host should have the records and no content")
+	}
+	for _, other := range n.hosts {
+		delete(w.net.cut, [2]*peer{host, other})
+		delete(w.net.cut, [2]*peer{other, host})
+	}
+	w.within(15*time.Second, "the host has the content", func() bool { return host.stored[story.entry.Version] != 0 })
 }

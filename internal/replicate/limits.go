@@ -69,6 +69,8 @@ const (
 	// farBehind is how many landmarks a node must lack to take records from one peer at a time.
 	// They double in distance, so that is 16 records.
 	farBehind = 5
+	// maxLapses is how many peers may go first in vain before nobody waits, or they could take turns for ever.
+	maxLapses = 2
 	// turnBytesPerSecond is the pace at which a peer that goes first must bring news.
 	turnBytesPerSecond = 16 << 10
 	// uplinkBytesPerSecond is what a device is assumed to be able to send: 25 Mbit/s.

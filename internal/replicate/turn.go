@@ -14,15 +14,20 @@ import (
 type turn struct {
 	holder *channel
 	until  time.Time
+	// lapses counts the holders in a row that lost it without finishing.
+	lapses int
 }
 
 // taken reports whether another channel has the turn, and if so books a tick for its end.
 func (t *turn) taken(c *channel) bool {
-	return t.holder != nil && t.holder != c && t.holder.link.well() && !c.space.due(t.until)
+	return t.holder != nil && t.holder != c && t.lapses < maxLapses && t.holder.link.well() && !c.space.due(t.until)
 }
 
 func (t *turn) take(c *channel) {
 	if t.holder != c {
+		if t.holder != nil {
+			t.lapses++
+		}
 		t.holder, t.until = c, c.link.n.now.Add(turnPatience)
 	}
 }
