@@ -54,6 +54,8 @@ const (
 const (
 	// batchBytes is where a write to a connection stops taking more messages.
 	batchBytes = 256 << 10
+	// streamingBytes is how much must arrive during a wait to suggest that more is queued behind it.
+	streamingBytes = batchBytes / 4
 	// recordsPerFrame keeps a long run of records from holding up live writes.
 	recordsPerFrame = 64
 	// manyRecords is the backlog that a device leaves to the hosts to give a new one.

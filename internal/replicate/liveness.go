@@ -63,11 +63,12 @@ func (l *Link) lookAt(t time.Time) {
 }
 
 // streaming reports whether so much has arrived since it was last asked that a Pong may be queued behind it.
-// Leaving such a host would only fetch the same again from another.
+// Leaving such a host would only fetch the same again from another. If it does not hear this
+// node, writes go to the standby meanwhile, and abandonedAfter ends the wait.
 func (l *Link) streaming() bool {
 	before := l.beforePong
 	l.beforePong = l.port.Received()
-	return l.beforePong-before >= batchBytes/4 && l.n.now.Sub(l.pingedAt) < deadAfter
+	return l.beforePong-before >= streamingBytes
 }
 
 func (l *Link) onPong() {

@@ -42,11 +42,7 @@ func (c *channel) park(m *protocol.Item, missing []item.ID) {
 		}
 		return
 	}
-	wait := time.Duration(0)
-	if c.comparing() {
-		wait = retryEvery // It is most likely among what is on its way.
-	}
-	pi := &parkedItem{message: m, from: c, missing: missing, askAt: s.wakeIn(wait), until: s.n.now.Add(parkFor)}
+	pi := &parkedItem{message: m, from: c, missing: missing, askAt: s.wakeIn(0), until: s.n.now.Add(parkFor)}
 	c.link.parkedBytes += sizeOf(m)
 	p.list = append(p.list, pi)
 	put(&p.byID, m.Item.ID, pi)
@@ -114,7 +110,8 @@ func (s *space) tickParked() {
 		case s.due(pi.askAt):
 			pi.askAt = s.wakeIn(retryEvery)
 			for _, id := range pi.missing {
-				if s.items[id] == nil && p.byID[id] == nil && !asked[id] {
+				// A comparison most likely has it on its way.
+				if s.items[id] == nil && p.byID[id] == nil && !asked[id] && !pi.from.comparing() {
 					asked[id] = true
 					asks.add(pi.from, id)
 				}

@@ -112,6 +112,20 @@ type expectation struct {
 	id   item.ID
 	from *channel
 	by   time.Time
+	// received is how much had come from the primary when the wait began.
+	received uint64
+}
+
+func (c *channel) expect(id item.ID) {
+	s := c.space
+	s.expected = append(s.expected, expectation{id, c, s.wakeIn(c.link.hedgeTime(hintPatience)), s.fromPrimary()})
+}
+
+func (s *space) fromPrimary() uint64 {
+	if s.routes.primary == nil {
+		return 0
+	}
+	return s.routes.primary.link.port.Received()
 }
 
 func (c *channel) onHint(m *protocol.Hint) {
@@ -124,7 +138,7 @@ func (c *channel) onHint(m *protocol.Hint) {
 	}
 	for _, id := range m.IDs {
 		if s.items[id] == nil && len(s.expected) < maxExpected {
-			s.expected = append(s.expected, expectation{id, c, s.wakeIn(c.link.hedgeTime(hintPatience))})
+			c.expect(id)
 		}
 	}
 }
@@ -135,7 +149,11 @@ func (s *space) tickExpected() {
 	for len(s.expected) > 0 && s.due(s.expected[0].by) {
 		x := s.expected[0]
 		s.expected = s.expected[1:]
-		if s.items[x.id] == nil && s.parked.byID[x.id] == nil {
+		switch {
+		case s.items[x.id] != nil || s.parked.byID[x.id] != nil:
+		case s.fromPrimary() >= x.received+streamingBytes: // It is probably queued behind all that.
+			x.from.expect(x.id)
+		default:
 			asks.add(x.from, x.id)
 		}
 	}
