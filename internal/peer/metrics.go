@@ -23,8 +23,6 @@ type metrics struct {
 	writes *vm.Set
 }
 
-func newWriteHistogram() *vm.Set { return vm.NewSet() }
-
 var writeBuckets = vm.ExponentialBuckets(0.001, 2, 16)
 
 func (m *metrics) observeWrite(state client.State, took time.Duration) {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	vm "github.com/VictoriaMetrics/metrics"
+
 	"harborline/internal/authority"
 	"harborline/internal/await"
 	"harborline/internal/gate"
@@ -25,7 +27,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	config.ReviewEvery = cmp.Or(config.ReviewEvery, defaultReviewEvery)
 	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, defaultReplaceAfter)
 	p := &Peer{config: config, started: time.Now(), log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
-	p.metrics.writes = newWriteHistogram()
+	p.metrics.writes = vm.NewSet()
 	p.upkeep.wake, p.restart = await.NewBell(), await.NewBell()
 	p.ctx, p.stop = context.WithCancel(context.WithoutCancel(ctx))
 	p.closed = sync.OnceValue(p.shutDown)
