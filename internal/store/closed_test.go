@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"testing"
 
 	"harborline/internal/store"
@@ -92,5 +93,48 @@ func TestReadRunGivesWhatReadDoes(t *testing.T) {
 	}
 	if reads > 10 {
 		t.Errorf("44 entries took %d reads", reads)
+	}
+}
+
+// A release from before the mark leaves it in place until it has finished opening.
+func TestSegmentThatAnOlderReleaseRemovedStaysRemoved(t *testing.T) {
+	const atMark = 256
+	for seed := range uint64(40) {
+		r := newRig(t, seed)
+		r.add(1, 100)
+		r.must(r.Close())
+		mark := r.disk.Files()[control][atMark:512]
+
+		// A power cut brings back the mark, and keeps a new segment but not the entries before it.
+		r.open()
+		name, _ := r.place(1)
+		size := len(r.disk.Files()[name])
+		r.add(5, 1000)
+		r.must(r.Flush())
+		r.must(r.disk.SyncDir("s"))
+		r.edit(r.files(".log")[1], func(store.File) error { return nil })
+		r.edit(name, func(f store.File) error { return f.Truncate(int64(size)) })
+		r.disk.Crash()
+		maps.DeleteFunc(r.held, func(ref store.Ref, _ entry) bool { return ref > 1 })
+
+		// The older release is killed once it has removed that segment.
+		removed := false
+		r.disk.SetFault(func(op crashfs.Op, _ string) error {
+			if removed {
+				return crashfs.ErrCrashed
+			}
+			removed = op == crashfs.Remove
+			return nil
+		})
+		wantError(t, r.tryOpen(), crashfs.ErrCrashed)
+		r.disk.SetFault(nil)
+		r.disk.Kill()
+		r.overwrite(control, atMark, mark)
+
+		r.open()
+		r.add(10, 100)
+		r.sync()
+		r.crash()
+		r.checkOpened()
 	}
 }

@@ -210,7 +210,9 @@ func (ld *loader) loadSegment(seg *segment, limit Ref) (indexed bool, err error)
 		return ld.loadLog(seg, f, limit)
 	})
 	seg.slots = slices.Clone(seg.slots) // without spare capacity
-	seg.written, seg.synced, seg.listed = seg.end, seg.end, true
+	// An older release leaves the mark while it repairs, and may be killed with a removal unsynced.
+	// So the directory is synced with the first commit, if it has not been by now.
+	seg.written, seg.synced, seg.listed = seg.end, seg.end, !ld.closed
 	for _, e := range seg.slots {
 		ld.found = e.ref
 		ld.entries++
