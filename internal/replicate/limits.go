@@ -132,6 +132,9 @@ const (
 	// still take to come by its usual way.
 	hintDelay    = 250 * time.Millisecond
 	hintPatience = 150 * time.Millisecond
+	// queuedPatience is how long a missing item is taken to be queued behind what keeps arriving.
+	// The sender may be busy and not have it at all.
+	queuedPatience = parkFor / 2
 	// relayedHintDelay is added for an item that came from another host, which is then
 	// known to have been alive, so that the hint only guards against a cut link.
 	relayedHintDelay = 450 * time.Millisecond

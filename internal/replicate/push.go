@@ -111,14 +111,15 @@ func (c *channel) tickHints() {
 type expectation struct {
 	id   item.ID
 	from *channel
-	by   time.Time
+	// by is the end of this wait, and hinted the start of the first.
+	by, hinted time.Time
 	// received is how much had come from the primary when the wait began.
 	received uint64
 }
 
-func (c *channel) expect(id item.ID) {
+func (c *channel) expect(id item.ID, hinted time.Time) {
 	s := c.space
-	s.expected = append(s.expected, expectation{id, c, s.wakeIn(c.link.hedgeTime(hintPatience)), s.fromPrimary()})
+	s.expected = append(s.expected, expectation{id, c, s.wakeIn(c.link.hedgeTime(hintPatience)), hinted, s.fromPrimary()})
 }
 
 func (s *space) fromPrimary() uint64 {
@@ -138,7 +139,7 @@ func (c *channel) onHint(m *protocol.Hint) {
 	}
 	for _, id := range m.IDs {
 		if s.items[id] == nil && len(s.expected) < maxExpected {
-			c.expect(id)
+			c.expect(id, s.n.now)
 		}
 	}
 }
@@ -151,8 +152,8 @@ func (s *space) tickExpected() {
 		s.expected = s.expected[1:]
 		switch {
 		case s.items[x.id] != nil || s.parked.byID[x.id] != nil:
-		case s.fromPrimary() >= x.received+streamingBytes: // It is probably queued behind all that.
-			x.from.expect(x.id)
+		case s.fromPrimary() >= x.received+streamingBytes && s.n.now.Sub(x.hinted) < queuedPatience:
+			x.from.expect(x.id, x.hinted) // It is probably queued behind all that.
 		default:
 			asks.add(x.from, x.id)
 		}
