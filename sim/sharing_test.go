@@ -81,12 +81,19 @@ func TestCopyThatOnlyOneHostGetsReachesEveryone(t *testing.T) {
 }
 
 func TestFrozenHostDelaysANewMemberBriefly(t *testing.T) {
-	w, n := newNewsroom(t, 3)
-	wr := n.save(n.ada, n.root, "story")
-	w.run(15 * time.Second)
-	n.primaryOf(n.ada).pause(time.Minute)
-	w.run(5 * time.Second)
-	dan := w.person("dan")
-	w.must(n.grant(n.owner, dan, n.root, authority.Read))
-	w.within(600*time.Millisecond, "a first document", wr.reaches(dan))
+	// For its first 10 s a device may use another host than the one that a new member prefers.
+	for _, age := range []time.Duration{0, 15 * time.Second} {
+		for _, frozen := range []time.Duration{0, time.Second, 5 * time.Second} {
+			t.Run(fmt.Sprintf("after %v, for %v", age, frozen), func(t *testing.T) {
+				w, n := newNewsroom(t, 3)
+				wr := n.save(n.ada, n.root, "story")
+				w.run(age)
+				n.primaryOf(n.owner).pause(time.Minute)
+				w.run(frozen)
+				dan := w.person("dan")
+				w.must(n.grant(n.owner, dan, n.root, authority.Read))
+				w.within(600*time.Millisecond, "a first document", wr.reaches(dan))
+			})
+		}
+	}
 }

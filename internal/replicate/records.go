@@ -55,8 +55,14 @@ func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record) error
 		s.finishCatchUp()
 		s.catchUp.reconciled = true
 	}
+	// A grant's keys go to the primary alone and bring no receipt, so only a test shows that they are stuck there.
+	if primary := s.routes.primary; primary != nil && slices.ContainsFunc(records, isGrant) {
+		primary.link.suspect()
+	}
 	return err
 }
+
+func isGrant(r *authority.Record) bool { return r.Kind() == authority.KindGrant }
 
 func isGenesis(r *authority.Record) bool { return r.ID() == authority.RecordID(r.Space()) }
 
