@@ -38,16 +38,18 @@ func TestReturningDeviceIsSentMissedRecordsOnce(t *testing.T) {
 }
 
 func TestHostThatFreezesInItsTurnDelaysRecordsBriefly(t *testing.T) {
-	for _, first := range []int{0, 1, 2} {
-		t.Run(fmt.Sprint(first), func(t *testing.T) {
-			w, n := newNewsroom(t, 3)
-			n.missGrants(n.ada, 100)
-			wr := n.save(n.ben, n.root, "story")
-			n.ada.start()
-			w.run(115 * time.Millisecond) // Its heads are on their way, and it has not heard the device's.
-			n.hosts[first].pause(time.Minute)
-			w.within(5*time.Second, "caught up", wr.reaches(n.ada))
-		})
+	for _, missed := range []int{0, 3, 100} { // Hosts take turns only if it is far behind.
+		for first := range 3 {
+			t.Run(fmt.Sprintf("%d records, host %d", missed, first), func(t *testing.T) {
+				w, n := newNewsroom(t, 3)
+				n.missGrants(n.ada, missed)
+				wr := n.save(n.ben, n.root, "story")
+				n.ada.start()
+				w.run(115 * time.Millisecond) // Its heads are on their way, and it has not heard the device's.
+				n.hosts[first].pause(time.Minute)
+				w.within(2*time.Second, "caught up", wr.reaches(n.ada))
+			})
+		}
 	}
 }
 

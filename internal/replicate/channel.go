@@ -47,6 +47,9 @@ type channel struct {
 	// views has one element for each of the space's shelves.
 	views    []shelfView
 	lastSync time.Time
+	// answerBy is when to test the link, if an answer is owed and no more than received has come over it.
+	answerBy time.Time
+	received uint64
 
 	lanes   [laneCount][]*outgoing
 	queued  bool // among the link's ready channels

@@ -150,6 +150,7 @@ func (c *channel) tickCompare() {
 			v.due, v.until, v.probed = time.Time{}, s.wakeIn(compareTimeout), true
 			c.send(storedLane, &protocol.Compare{Shelf: sh.Shelf, Data: sh.set.Probe()})
 			if !v.settled && !sh.Envelopes {
+				c.awaitAnswer()
 				c.offerOwnEnvelopes(sh.scope)
 			}
 		}

@@ -46,6 +46,28 @@ func (l *Link) answerTime(least time.Duration) time.Duration { return max(least,
 // clears it, so a link that has failed in one direction is caught too.
 func (l *Link) suspect() { l.ping(minPingWait) }
 
+// awaitAnswer follows a question that a catch-up waits on.
+func (c *channel) awaitAnswer() {
+	if c.opener {
+		c.answerBy, c.received = c.space.wakeIn(c.link.hedgeTime(minPingWait)), c.link.port.Received()
+	}
+}
+
+// tickAnswer tests a peer that is silent while it owes records, or its first word in a comparison.
+// It gets the longer wait, because hosts are at their busiest when many devices catch up.
+func (c *channel) tickAnswer() {
+	if !c.space.due(c.answerBy) {
+		return
+	}
+	c.answerBy = time.Time{}
+	if len(c.records.missing) > 0 || slices.ContainsFunc(c.views, func(v shelfView) bool { return v.probed }) {
+		if c.link.port.Received() == c.received {
+			c.link.ping(routinePingWait)
+		}
+		c.awaitAnswer()
+	}
+}
+
 func (l *Link) ping(wait time.Duration) {
 	if l.pongBy.IsZero() {
 		l.pingedAt, l.beforePong = l.n.now, l.port.Received()

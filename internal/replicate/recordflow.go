@@ -83,6 +83,9 @@ func (c *channel) sendHeads() {
 		m.Landmarks = landmarks(g, m.Heads)
 	}
 	c.put(m)
+	if len(c.records.missing) > 0 {
+		c.awaitAnswer()
+	}
 }
 
 // landmarks picks records from the past of some heads, each twice as far back as the last.

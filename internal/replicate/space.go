@@ -160,6 +160,7 @@ func (s *space) tick() {
 	}
 	for _, c := range s.channels {
 		c.tickAnnounce()
+		c.tickAnswer()
 	}
 	if s.graph == nil {
 		return
