@@ -111,3 +111,28 @@ func TestHostThatReadsAgainListsWhatCameMeanwhile(t *testing.T) {
 		t.Errorf("it lists the document %d times", got)
 	}
 }
+
+// Each end's start of a comparison goes unanswered, as when it comes before the other end is
+// ready for it. Both then wait, while colleagues keep writing.
+func TestAnUnansweredComparisonIsRepeatedThoughWritesKeepComing(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	n.ada.node.Commit()
+	n.ada.crash()
+	missed := n.save(n.ben, n.root, "missed")
+	w.run(time.Second)
+
+	w.net.withhold = func(_ *end, frame []byte) bool {
+		_, ok := decoded[*protocol.Compare](frame)
+		return ok
+	}
+	n.ada.start()
+	w.run(2 * time.Second)
+	w.net.withhold = nil
+	for i := range 10 {
+		n.save(n.ben, n.root, fmt.Sprint("live", i))
+		w.run(time.Second)
+	}
+	if !missed.reaches(n.ada)() {
+		t.Error("the missed write has not come")
+	}
+}

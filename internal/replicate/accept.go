@@ -130,7 +130,7 @@ func (c *channel) screen(m *protocol.Item) bool {
 		c.link.n.stats.Refused++
 		return false
 	}
-	c.progressed()
+	c.progressed(m.Flags)
 	e := s.items[it.ID]
 	if e == nil || e.damaged {
 		return true

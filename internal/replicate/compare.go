@@ -79,10 +79,11 @@ func (c *channel) comparing() bool {
 	return slices.ContainsFunc(c.views, func(v shelfView) bool { return !v.until.IsZero() })
 }
 
-// progressed keeps comparisons alive while items are arriving.
-func (c *channel) progressed() {
+// progressed keeps comparisons alive while items are arriving. One that has had no answer may
+// never get one, so only bulk counts for it: live writes need never stop.
+func (c *channel) progressed(flags protocol.ItemFlags) {
 	for i := range c.views {
-		if v := &c.views[i]; !v.until.IsZero() {
+		if v := &c.views[i]; !v.until.IsZero() && (!v.probed || flags&protocol.Bulk != 0) {
 			v.until = c.link.n.now.Add(compareTimeout)
 		}
 	}
