@@ -9,6 +9,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/item"
+	"harborline/internal/protocol"
 	"harborline/internal/replicate"
 )
 
@@ -151,5 +152,47 @@ func TestHostsVouchCountsAlikeWhenItAlsoWrites(t *testing.T) {
 	w.run(5 * time.Second)
 	if !work.currentOn(n.ben) || !work.currentOn(n.cam) {
 		t.Error("a restart changed whether the departed writer's work is current")
+	}
+}
+
+// A device and its primary host miss the same write, and return together.
+func TestAHostThatIsItselfCatchingUpDoesNotEndADevicesWait(t *testing.T) {
+	for slow := time.Duration(0); slow < 2*time.Second; slow += 130 * time.Millisecond {
+		w, n := newNewsroom(t, 3)
+		w.run(15 * time.Second) // It settles on the host that it prefers.
+		host := n.primaryOf(n.ada)
+		for _, p := range []*peer{host, n.ada} {
+			p.node.Commit()
+			p.crash()
+		}
+		missed := n.save(n.ben, n.root, "missed")
+		w.run(time.Second)
+
+		var narrowed []*end
+		w.net.withhold = func(from *end, frame []byte) bool {
+			if _, ok := decoded[*protocol.Compare](frame); ok && from.owner == host && from.other.owner != n.ada && !from.other.narrow {
+				from.other.narrow, narrowed = true, append(narrowed, from.other)
+			}
+			return false
+		}
+		host.start()
+		w.within(time.Second, "the host has the records", func() bool { return n.status(host).State == replicate.Comparing })
+		n.ada.start()
+		answers := func() bool { return !n.ada.node.CatchingUp(n.id) }
+		for waited := time.Duration(0); !answers(); waited += 10 * time.Millisecond {
+			if waited > slow+time.Second {
+				t.Fatalf("with a host that is %v late, it still waits", slow)
+			}
+			if w.run(10 * time.Millisecond); waited >= slow {
+				w.net.withhold = nil
+				for _, e := range narrowed {
+					e.narrow = false
+					e.owner.settle()
+				}
+			}
+		}
+		if !missed.reaches(n.ada)() {
+			t.Errorf("with a host that is %v late, it answers without the write", slow)
+		}
 	}
 }

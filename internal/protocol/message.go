@@ -49,6 +49,8 @@ const (
 	Emptied
 	// Removed means that it is no longer a member, and hears no news of the space.
 	Removed
+	// Refilling means that it is a host that has been away, and is still fetching what it missed from the others.
+	Refilling
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.

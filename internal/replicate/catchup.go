@@ -22,6 +22,9 @@ type catchUp struct {
 	witness bool
 	// seeding is set while a host that had an empty or restored store fetches content.
 	seeding bool
+	// refilling is set while any host that has started or woken fetches what it missed. It serves
+	// meanwhile, but a device does not take a comparison with it for the last word.
+	refilling bool
 
 	// behindHost and behindDevice are set while such a member has announced heads that are not here.
 	behindHost, behindDevice bool
@@ -88,6 +91,7 @@ func (s *space) tickCatchUp() {
 	if !u.done && s.membership != authority.Stranger && s.heardEnough() {
 		seed := s.host && !u.witness
 		s.finishCatchUp()
+		u.refilling = s.host
 		if u.seeding = u.seeding || seed; seed {
 			s.compareAll(nil, 0)
 		}
@@ -96,6 +100,15 @@ func (s *space) tickCatchUp() {
 		u.seeding = false
 		s.stir()
 	}
+	if u.refilling && (slices.ContainsFunc(s.channels, (*channel).hasRefilled) || !slices.ContainsFunc(s.channels, (*channel).mayHaveMore)) {
+		u.refilling = false
+		s.stir()
+	}
+}
+
+// hasRefilled reports whether this node has all that a host has which missed nothing itself.
+func (c *channel) hasRefilled() bool {
+	return c.host && c.theirs&(protocol.Ready|protocol.Refilling) == protocol.Ready && c.inSync()
 }
 
 // mayHaveMore reports whether the other end is a host whose content has yet to be compared.

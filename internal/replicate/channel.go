@@ -239,6 +239,9 @@ func (c *channel) onStanding(st protocol.Standing) {
 		s.routes.emptied = append(s.routes.emptied, c.link.peer)
 		s.n.remember(emptiedMark(s.id, c.link.peer))
 	}
+	if was&^st&protocol.Refilling != 0 && !s.host && !s.catchUp.reconciled {
+		c.compareAfresh()
+	}
 	if c.opener || c.host {
 		s.reroute()
 	}

@@ -23,6 +23,8 @@ type shelfView struct {
 	doubted bool
 	// probed is set from this node's start of a comparison until the first answer.
 	probed bool
+	// outdated is set if the comparison under way began too early to settle it.
+	outdated bool
 	// due is when to compare it next, and until when to give up on the comparison under way.
 	due, until time.Time
 	// lacks collects what the other end turns out to lack, to be sent in order at the end.
@@ -37,6 +39,15 @@ func (c *channel) restartCompare(sh *shelf) {
 		c.compareLater(sh, 0)
 	} else {
 		c.compareLater(sh, compareYield)
+	}
+}
+
+// compareAfresh sets aside what has been compared so far, and what is being compared.
+func (c *channel) compareAfresh() {
+	for _, sh := range c.space.shelves[:len(c.views)] {
+		c.restartCompare(sh)
+		v := &c.views[sh.slot]
+		v.outdated = !v.until.IsZero()
 	}
 }
 
@@ -115,8 +126,9 @@ func (c *channel) endFilling() func() {
 	if len(filled) == 0 && c.space.catchUp.reconciled {
 		return nil
 	}
+	complete := c.space.host || c.theirs&protocol.Refilling == 0
 	return func() {
-		c.space.catchUp.reconciled = true
+		c.space.catchUp.reconciled = c.space.catchUp.reconciled || complete
 		for _, sc := range filled {
 			sc.filledBy = time.Time{}
 		}
@@ -226,6 +238,11 @@ func (c *channel) onCompared(m *protocol.Compared) {
 	v.until, v.probed = time.Time{}, false
 	s.wakeAt(v.due)
 	sh.turn.end(c)
+	if v.outdated {
+		v.outdated = false
+		c.restartCompare(sh)
+		return
+	}
 	if v.settled {
 		c.lastSync, s.lastSync = s.n.now, s.n.now
 		return

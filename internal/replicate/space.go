@@ -191,7 +191,9 @@ func (s *space) tick() {
 func (s *space) standing() protocol.Standing {
 	var st protocol.Standing
 	if s.catchUp.done && !s.catchUp.seeding {
-		st |= protocol.Ready
+		if st |= protocol.Ready; s.catchUp.refilling {
+			st |= protocol.Refilling
+		}
 	}
 	if s.catchUp.witness {
 		st |= protocol.Witness
