@@ -28,6 +28,13 @@ func (p *Peer) awaitCatchUp(in vault.Scope) {
 	}
 }
 
+// awaitFilling waits, for a few seconds after a grant, until the scope's documents and keys have come.
+func (p *Peer) awaitFilling(in vault.Scope) {
+	if p.node.Filling(in.Space, in.ID) {
+		p.waitWhile(p.ctx, func() bool { return p.node.Filling(in.Space, in.ID) || p.vault.AwaitsKey(in) })
+	}
+}
+
 // awaitLevel waits while this device lacks a level on a scope, and records that could give it are on their way.
 func (p *Peer) awaitLevel(ctx context.Context, in vault.Scope, wanted authority.Level) {
 	p.keepLooking(ctx, func() *search {

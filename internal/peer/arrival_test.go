@@ -74,3 +74,32 @@ func TestWriteJustAfterAGrantFindsItsDocument(t *testing.T) {
 		writer.Stop()
 	}
 }
+
+// The device is in the space already, so it has no first comparison to wait for.
+func TestReadJustAfterAGrantFindsItsDocument(t *testing.T) {
+	host := testnet.Community(t, 1)[0]
+	ana, ben := testnet.Device(t, "ana", host), testnet.Device(t, "ben", host)
+	newSpace(t, ana, "desk", host)
+	ana.Share(ben, "desk", client.Read)
+	for i := range 3 {
+		group := must(ana.CreateGroup(t.Context(), fmt.Sprint("desk/inquiry", i)))(t).Scope
+		ana.Write(group+":story", "first", client.Saved)
+		for i := range 100 { // These are newer, so they arrive before it.
+			ana.Write(fmt.Sprint(group, ":filler", i), strings.Repeat("x", 50_000), client.Pending)
+		}
+		ana.Write(group+":last", "", client.Saved)
+		listed := make(chan int, 1)
+		go func() {
+			for ; t.Context().Err() == nil; time.Sleep(100 * time.Microsecond) {
+				if docs, err := ben.List(t.Context(), group, client.ListOptions{}); err == nil {
+					listed <- len(docs)
+					return
+				}
+			}
+		}()
+		must(ana.Grant(t.Context(), client.GrantRequest{Who: ben.Self.Card, Scope: group, Level: client.Read}))(t)
+		if got := <-listed; got != 102 {
+			t.Fatalf("its first listing has %d documents of 102", got)
+		}
+	}
+}

@@ -23,7 +23,10 @@ func (p *Peer) readableScope(text string) (vault.Scope, error) {
 	if err != nil {
 		return scope, err
 	}
-	return scope, p.require(scope, authority.Read)
+	if err = p.require(scope, authority.Read); err == nil {
+		p.awaitFilling(scope)
+	}
+	return scope, err
 }
 
 func (p *Peer) levelIn(scope vault.Scope) (authority.Level, error) {
