@@ -196,3 +196,22 @@ func TestAHostThatIsItselfCatchingUpDoesNotEndADevicesWait(t *testing.T) {
 		}
 	}
 }
+
+// No other member is in reach, so only the hosts can keep it waiting.
+func TestADeviceThatSleptCatchesUpBeforeItAnswers(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	n.owner.crash()
+	n.cam.crash()
+	for i := range 3 {
+		n.ada.pause(7 * time.Second)
+		missed := n.save(n.ben, n.root, fmt.Sprint("missed", i))
+		n.ben.crash()
+		w.within(8*time.Second, "it wakes", n.ada.running)
+		w.within(time.Second, "it answers", func() bool { return !n.ada.node.CatchingUp(n.id) })
+		if !missed.reaches(n.ada)() {
+			t.Errorf("after sleep %d it answers without the write", i)
+		}
+		w.run(10 * time.Second)
+		n.ben.start()
+	}
+}

@@ -155,6 +155,9 @@ func (n *Node) woke() {
 	for len(n.links) > 0 {
 		n.links[0].detach()
 	}
+	for _, r := range n.remotes {
+		r.failures = 0 // Or its peers would count as out of reach before they had been tried.
+	}
 	for _, s := range n.order {
 		s.fallBehind()
 	}
