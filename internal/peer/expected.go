@@ -23,6 +23,9 @@ type expectation struct {
 // overdue reports whether requests have stopped waiting for it.
 func (e *expectation) overdue() bool { return time.Since(e.since) > joinWait }
 
+// stale reports whether it has been unmet for so long that it may never be met.
+func (e *expectation) stale() bool { return time.Since(e.since) > nameDoubt }
+
 // lack is what has yet to come of an expectation. The parts come in this order, from the last up.
 type lack uint8
 

@@ -44,6 +44,8 @@ const (
 	cardLookupTimeout = 30 * time.Second
 	// joinWait is how long a join waits for the space by default.
 	joinWait = 10 * time.Second
+	// nameDoubt is how long something that was announced and has not come may be what an unknown name means.
+	nameDoubt = 10 * time.Minute
 	// placementTimeout bounds one search for hosts.
 	placementTimeout = 5 * time.Second
 	// askTimeout bounds a single question to another peer.

@@ -38,9 +38,13 @@ func mayBeOld(status replicate.SpaceStatus) bool {
 // doubtUnmet returns refusal with what has not arrived, or nil if nothing is expected.
 func (p *Peer) doubtUnmet(refusal error, space authority.SpaceID, least lack) error {
 	for e, lacks := range p.unmet(space, least) {
+		if space == anySpace && least == lacksNames && e.stale() {
+			continue // Or one dead link would keep every mistyped name from being not found.
+		}
 		switch lacks {
 		case lacksSpace:
-			return doubt(refusal, "the space %.12s has not arrived: no peer in its link has been reached and admitted this device", e.space)
+			return doubt(refusal, "the space %.12s has not arrived: no peer in its link has been reached and admitted this device", e.space).
+				WithHint("this peer keeps trying until `harborline join --cancel %.12s`, and `harborline status` shows how far it is", e.space)
 		case lacksGrant:
 			return doubt(refusal, "a new grant in %s has not arrived", p.scopePath(rootOf(e.space)))
 		case lacksNames, lacksNothing:
@@ -50,7 +54,7 @@ func (p *Peer) doubtUnmet(refusal error, space authority.SpaceID, least lack) er
 	return nil
 }
 
-func doubt(refusal error, format string, args ...any) error {
+func doubt(refusal error, format string, args ...any) *client.Error {
 	return client.Errorf(client.CodeUnavailable, "%s; but %s", Explain(refusal).Message, fmt.Sprintf(format, args...)).
 		WithHint("this peer keeps trying, and `harborline status` shows how far it is; try again then")
 }

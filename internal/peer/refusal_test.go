@@ -271,6 +271,22 @@ func TestARefusalNamesWhatHasNotArrived(t *testing.T) {
 			}
 			d.wantRefusal(d.space, client.CodeNotFound, "no space")
 		},
+		"a space that never comes": func(d *desk) {
+			d.silence(wire.Sync)
+			d.grant("desk", client.Write)
+			d.ana.Stop()
+			d.wantRefusal("diary", client.CodeUnavailable, "has not arrived")
+			d.ben.Running.AgeExpectations(11 * time.Minute)
+			d.wantRefusal("diary", client.CodeNotFound, "no space")
+			d.wantRefusal(d.space, client.CodeUnavailable, "has not arrived")
+		},
+		"a stranger's space, which is not waited for": func(d *desk) {
+			d.ben = testnet.New(d.T, peer.InitOptions{Name: "cam"}, d.host).Start()
+			d.ben.AwaitStatus("to attach", func(s client.Status) bool { return s.Attached })
+			d.grant("desk", client.Write)
+			until(d.T, "the notice", func() bool { return len(d.ben.Running.Notices()) == 1 })
+			d.wantRefusal("diary", client.CodeNotFound, "no space")
+		},
 		"a grant": func(d *desk) {
 			d.admit(client.Read)
 			d.silence(wire.Sync)
