@@ -5,9 +5,11 @@ import (
 	"errors"
 	"time"
 
+	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/await"
 	"harborline/internal/mesh"
+	"harborline/internal/replicate"
 	"harborline/internal/vault"
 )
 
@@ -28,11 +30,20 @@ func (p *Peer) awaitCatchUp(in vault.Scope) {
 	}
 }
 
-// awaitFilling waits, for a few seconds after a grant, until the scope's documents and keys have come.
-func (p *Peer) awaitFilling(in vault.Scope) {
-	if p.node.Filling(in.Space, in.ID) {
-		p.waitWhile(p.ctx, func() bool { return p.node.Filling(in.Space, in.ID) || p.vault.AwaitsKey(in) })
+// awaitBacklog waits while a backlog of at least some depth is arriving. It refuses if that outlasts
+// joinWait from when the question was asked, since what is here would give a short or old answer.
+func (p *Peer) awaitBacklog(in vault.Scope, least replicate.Backlog, asked time.Time) error {
+	behind := func() bool { return p.node.Backlog(in.Space, in.ID) >= least }
+	if !behind() {
+		return nil
 	}
+	p.waitWhile(p.ctx, func() bool { return behind() && time.Since(asked) < joinWait })
+	if behind() {
+		return client.Errorf(client.CodeUnavailable, "this peer is still fetching what it missed in %s", p.scopePath(rootOf(in.Space))).
+			WithHint("try again when `harborline status` shows the space in sync; writes work meanwhile")
+	}
+	p.waitWhile(p.ctx, func() bool { return p.vault.AwaitsKey(in) })
+	return nil
 }
 
 // awaitLevel waits while this device lacks a level on a scope, and records that could give it are on their way.
@@ -88,7 +99,14 @@ func (p *Peer) onItsWay(space authority.SpaceID, least lack) bool {
 			return true
 		}
 	}
-	return p.node.CatchingUp(space)
+	return p.node.CatchingUp(space) || space == anySpace && p.awaitsOffers()
+}
+
+// awaitsOffers reports whether this is a community peer that has just started with an empty or restored
+// store. It has no list of its spaces, and learns of each when another peer connects.
+func (p *Peer) awaitsOffers() bool {
+	found := p.store.Recovery()
+	return p.role == mesh.RoleCommunity && (found.Created || found.Restored || found.Lost > 0) && time.Since(p.started) < joinWait
 }
 
 // checkMail reports whether this device has had the notices and the list that its home peers held at a time.

@@ -34,7 +34,7 @@ func (p *Peer) folderScopeName(scope vault.Scope) string {
 
 // AddFolder starts keeping a directory in step with a scope.
 func (p *Peer) AddFolder(_ context.Context, req client.FolderRequest) (client.Folder, error) {
-	scope, err := p.readableScope(req.Scope)
+	scope, err := p.permittedScope(req.Scope)
 	if err != nil {
 		return client.Folder{}, err
 	}

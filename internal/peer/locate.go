@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/item"
+	"harborline/internal/replicate"
 	"harborline/internal/vault"
 )
 
@@ -17,14 +19,21 @@ type located struct {
 	resource item.ResourceID
 }
 
-// readableScope resolves a scope whose documents this device may read.
-func (p *Peer) readableScope(text string) (vault.Scope, error) {
+// permittedScope resolves a scope whose documents this device may read.
+func (p *Peer) permittedScope(text string) (vault.Scope, error) {
 	scope, err := p.currentScope(text)
 	if err != nil {
 		return scope, err
 	}
-	if err = p.require(scope, authority.Read); err == nil {
-		p.awaitFilling(scope)
+	return scope, p.require(scope, authority.Read)
+}
+
+// readableScope is permittedScope for a question that needs those documents to be here.
+func (p *Peer) readableScope(text string) (vault.Scope, error) {
+	asked := time.Now()
+	scope, err := p.permittedScope(text)
+	if err == nil {
+		err = p.awaitBacklog(scope, replicate.ItemBacklog, asked)
 	}
 	return scope, err
 }

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/codec"
 	"harborline/internal/home"
 	"harborline/internal/identity"
+	"harborline/internal/replicate"
 	"harborline/internal/vault"
 )
 
@@ -55,8 +57,13 @@ func (p *Peer) lookUpScope(text string) (_ vault.Scope, missed *search, _ error)
 
 // resolveTarget reads SCOPE or SCOPE:PATH. A document has the access of its scope.
 func (p *Peer) resolveTarget(text string) (vault.Scope, error) {
-	scope, _, _ := strings.Cut(text, ":")
-	return p.currentScope(scope)
+	asked := time.Now()
+	name, _, _ := strings.Cut(text, ":")
+	scope, err := p.currentScope(name)
+	if err == nil {
+		err = p.awaitBacklog(scope, replicate.RecordBacklog, asked)
+	}
+	return scope, err
 }
 
 // resolveSpace is resolveScope for an operation on a whole space.

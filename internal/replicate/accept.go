@@ -182,6 +182,9 @@ func (c *channel) take(m *protocol.Item) error {
 		return nil //nolint:nilerr // The standing says NoRoom, and the connection is still good.
 	}
 	e.shelf().turn.extend(c, sizeOf(m))
+	if m.Flags&protocol.Live == 0 {
+		s.noteNews()
+	}
 	s.n.stats.ItemsReceived++
 	s.n.stats.BlobsReceived += uint64(len(it.Blobs))
 	if m.Flags&protocol.WantReceipt != 0 {

@@ -16,6 +16,8 @@ type catchUp struct {
 	since time.Time
 	// reconciled is set once it has compared content too, and the observer has heard of what came.
 	reconciled bool
+	// newsAt is when a backlog last brought something.
+	newsAt time.Time
 	// slept is set if it had caught up before, in this process, so its disk is not old.
 	slept bool
 	// witness is set if the space has caught up in this incarnation of the store.
@@ -96,11 +98,11 @@ func (s *space) tickCatchUp() {
 			s.compareAll(nil, 0)
 		}
 	}
-	if u.seeding && !slices.ContainsFunc(s.channels, (*channel).mayHaveMore) {
+	if u.seeding && !s.hostsMayHaveMore() {
 		u.seeding = false
 		s.stir()
 	}
-	if u.refilling && (slices.ContainsFunc(s.channels, (*channel).hasRefilled) || !slices.ContainsFunc(s.channels, (*channel).mayHaveMore)) {
+	if u.refilling && (slices.ContainsFunc(s.channels, (*channel).hasRefilled) || !s.hostsMayHaveMore()) {
 		u.refilling = false
 		s.stir()
 	}
@@ -111,9 +113,22 @@ func (c *channel) hasRefilled() bool {
 	return c.host && c.theirs&(protocol.Ready|protocol.Refilling) == protocol.Ready && c.inSync()
 }
 
-// mayHaveMore reports whether the other end is a host whose content has yet to be compared.
-func (c *channel) mayHaveMore() bool {
-	return c.host && c.space.host && c.mode == protocol.Full && c.theirs&protocol.Ready != 0 && c.link.well() && !c.inSync()
+// hostsMayHaveMore reports whether this host has yet to compare content with another.
+// One that is slow to answer is passed over only if another has been compared.
+func (s *space) hostsMayHaveMore() bool {
+	var compared, slow bool
+	for _, c := range s.channels {
+		switch {
+		case !s.host || !c.host || c.mode != protocol.Full || c.theirs&protocol.Ready == 0:
+		case c.inSync():
+			compared = true
+		case c.link.well():
+			return true
+		default:
+			slow = true
+		}
+	}
+	return slow && !compared
 }
 
 // heardEnough applies the rule for catching up. Every reachable host that the
@@ -203,8 +218,7 @@ func (s *space) catchingUp() bool {
 	if u.reconciled || s.n.reached(u.since.Add(catchUpPatience)) || (u.done && s.membership == authority.Former) {
 		return false
 	}
-	return s.routes.inReach || s.n.reached(s.routes.at) || u.behindHost ||
-		slices.ContainsFunc(s.channels, func(c *channel) bool { return c.opener && len(c.records.missing) > 0 }) ||
+	return s.routes.inReach || s.n.reached(s.routes.at) || s.lacksRecords() ||
 		// A host that is past its grace is slow, and not yet out of reach.
 		slices.ContainsFunc(s.routes.seeds, s.awaits) || (s.graph != nil && !s.host && slices.ContainsFunc(s.graph.Hosts(), s.awaits))
 }

@@ -119,7 +119,7 @@ const (
 
 	// catchUpWait is how long a starting peer waits for hosts that do not answer.
 	catchUpWait = 3 * time.Second
-	// catchUpPatience is how long a user's question waits for the first comparison.
+	// catchUpPatience is how long a user's question waits for a first comparison that brings nothing.
 	catchUpPatience = 10 * time.Second
 	// Devices that announce records and do not deliver them may pause a space
 	// for pauseBudget in every pauseWindow.

@@ -122,6 +122,9 @@ func (c *channel) onHeads(m *protocol.Heads) {
 		if c.opener {
 			c.link.observeRoundTrip(s.n.now.Sub(c.opened))
 			f.far = len(s.absent(m.Landmarks)) >= farBehind
+			if c.mode == protocol.Full && !s.catchUp.reconciled { // It may have started with no peer in reach.
+				s.noteNews()
+			}
 		}
 		c.replan(0)
 		for _, sh := range s.shelves[:len(c.views)] {

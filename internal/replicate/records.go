@@ -150,6 +150,9 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 	}
 	if from != nil {
 		s.recordTurn.extend(from, sizeOfRecords(added))
+		if len(from.records.missing) > 0 {
+			s.noteNews()
+		}
 	}
 	if caughtUp {
 		from.records.next = s.recordCount() // No need to send them back.
@@ -217,6 +220,7 @@ func (s *space) reassess(elsewhere bool) {
 		held := s.holds(self, sc)
 		if held && !sc.held && elsewhere {
 			sc.filledBy = s.n.now.Add(catchUpWait)
+			s.noteNews()
 		}
 		sc.everReadable = sc.everReadable || g.DeviceLevel(self, sc.id) >= authority.Read
 		sc.setHeld(held)

@@ -5,15 +5,27 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"harborline/internal/wire"
 )
 
-// Network is one peer's way out to the others, which can fall silent. Set it as the peer's Config.Network.
+const packetSize = 1500
+
+// Network is one peer's way out to the others, which can fall silent or be slow. Set it as the peer's Config.Network.
 type Network struct {
 	wire.TCP
 	// silences has, for a protocol, a channel that is closed when it is answered again.
 	silences sync.Map
+	// perByte is how long each byte that the peer reads takes.
+	perByte atomic.Int64
+}
+
+// Throttle limits what the peer reads from each connection that it dials, until lift is called.
+func (n *Network) Throttle(bytesPerSecond int) (lift func()) {
+	n.perByte.Store(int64(time.Second) / int64(bytesPerSecond))
+	return func() { n.perByte.Store(0) }
 }
 
 // Silence holds up every answer on the connections that the peer dials for a protocol, open or
@@ -55,7 +67,12 @@ func (c *heldConn) Write(b []byte) (int, error) {
 }
 
 func (c *heldConn) Read(b []byte) (int, error) {
+	perByte := time.Duration(c.network.perByte.Load())
+	if perByte > 0 {
+		b = b[:min(len(b), packetSize)]
+	}
 	n, err := c.Conn.Read(b)
+	time.Sleep(time.Duration(n) * perByte)
 	if over, ok := c.network.silences.Load(c.protocol); ok {
 		select {
 		case <-over.(chan struct{}):
