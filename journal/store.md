@@ -63,6 +63,7 @@ that a saved write may take. Zeroing ahead carried 16,000 syncs a second where t
 more, keeps up to 256 KiB for every idle store, and failed like the others under heavy lazy traffic. So the store appends
 plainly. What counts is the number of syncs, which is up to the caller. If a measurement ever shows a peer just over the cliff,
 zeroing ahead for the busiest stores is the thing to try, and the format already allows trailing zeros.
+Later runs did show that, and the store now reserves its room: see [disk-tail.md](disk-tail.md).
 
 The wrong guess was that a sync into zeroed space would cost two requests, the data and a flush. It cost nearly three, most
 likely because this file system writes the inode even when only its time has changed. One with a journal was not measured, and

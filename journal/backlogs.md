@@ -1,0 +1,45 @@
+# Fetching a backlog, and answering meanwhile
+
+## The same bytes from everyone
+
+In split.json a returning device received up to 1.43 times the bytes allowed, and on 1,000 machines a new host received 110 to 220 MB/s. Traces of frames
+showed why: a peer tells everyone that it talks to what it has, and each sends the whole difference.
+
+| Option | Result |
+|---|---|
+| Ask everyone | 1.43 of the allowance, p99 |
+| Ask one peer, and others only when it has failed | A peer that freezes in mid-transfer, or trickles, holds up everything. Not built |
+| Split the backlog among peers | Needs a list of what is missing first, and so another round trip. Not built |
+| **One goes first, for as long as it keeps a pace** | 0.98 |
+
+Three faults came with it, each found later under load or by a reader who had not written it:
+
+- A comparison that was passed over was not made up for, so news could wait up to 60 s for the routine one.
+- Three members who answered nothing could pass the turn among themselves for ever. After two lapses nobody waits.
+- Any live write kept an unanswered comparison alive, and both ends then passed over each other's. Two hosts stayed so for two minutes.
+
+Two of its tests were also made to pass by giving them more time. Both had shown real delays of 4 s, when a host froze just after its first answer, or just
+before a grant. A host that owes an answer is now pinged, as is the primary when a grant is made, and the tests have stricter bounds than at first.
+
+## A frozen home peer
+
+In storm.json a grant's first document took 4.1 to 4.5 s at p99. Each slow one was for a person whose home peer was the frozen host: the notice lay there until a ping failed.
+
+| Option | Cost | Result |
+|---|---|---|
+| Ping every second | Five times the idle traffic of 60,000 devices, and still a wait | Not built |
+| **A second link, for notices only** | One connection, 1.6 KB for each start, a ping every 40 s; a second peer sees the device's address | About 1 s |
+
+## Answering in mid-fetch
+
+Questions waited for a catch-up for 10 s after a start and 3 s after a grant, and were then answered from what had come. On a link of 100 KB/s that
+gave the old text of a story, 10 documents of 102, and 99 people of 402. No load run had a link slow enough to show it.
+
+| Option | Why not, or why |
+|---|---|
+| Answer, with a warning | A script cannot be relied on to look |
+| Wait until it ends | A command could hang for an hour |
+| Fetch the document that is asked for first | The best for `get`, and no help to `ls`. The protocol cannot ask for a document's heads |
+| **Wait 10 s, and then refuse as `unavailable`** | No wrong answer. The price is that a long catch-up blocks reading in that space, except through a synced folder |
+
+The refusal lasts only while the backlog brings something every 10 s. Otherwise a full disk, which never finishes comparing, would lock a user out for good.
