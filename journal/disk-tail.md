@@ -21,13 +21,13 @@ The counts are at three times the brief's rate, 3,000 writes a second, one run e
 
 ## What is left
 
-About every 30 s the disk is slow for 3 s, at an unchanged rate of requests. Nothing in the peers has that period, and a synthetic load of fsyncs
-shows a slight bump with it too, so it is probably the write-back of the machine that hosts the disk. At the brief's rate the disk has room to ride
+About every 30 s the disk is slow for 3 s, at an unchanged rate of requests. A synthetic load of fsyncs shows only a slight bump with
+that period. The likeliest cause is the write-back of the machine that hosts the disk, which cannot be seen from inside. At the brief's rate the disk has room to ride
 it out. At three times the rate it is 70% busy, the spell tips it over, and that sets the p99. A real network has a disk for each peer.
 
 ## Wrong guesses
 
-- That `fallocate` was useless, as the first experiment had said. That compared latencies below the cliff, where nothing matters, and had few fragmented files.
+- That `fallocate` was useless, as the first experiment had said. It saved a tenth of the requests there too, which matters only at the cliff.
 - That the reconnect wave was short of CPU. The returning devices were waiting for their syncs, and opening a file for each record.
 - That the mark of a clean close needed no more care. It took two more fixes: the durable mark must be synced before it, and the first commit after it must
   sync the directory, because the previous release can repair a store without clearing it. A directed test found that; 20,000 random histories had not.
