@@ -22,6 +22,8 @@ const (
 	// A file in many pieces has a block that lists them, which every sync would have to write too.
 	minReserve    = 2 << 20
 	reserveFactor = 8
+	// reserveShare keeps a reservation to a fraction of the free space, since room matters more than speed.
+	reserveShare = 256
 	// compactShare is the least waste for which a segment is rewritten, as a
 	// fraction of segmentSize: 256 KiB.
 	compactShare = 128

@@ -5,7 +5,10 @@ import "golang.org/x/sys/unix"
 func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
 
 func (f osFile) Reserve(off, n int64) {
-	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, off, n) // A lack of room is for the write to report.
+	var disk unix.Statfs_t
+	if unix.Fstatfs(int(f.Fd()), &disk) == nil && uint64(n) <= disk.Bavail*uint64(disk.Bsize)/reserveShare {
+		_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, off, n) // A lack of room is for the write to report.
+	}
 }
 
 func (f osFile) WriteBack(off, n int64) {
