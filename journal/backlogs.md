@@ -12,6 +12,9 @@ showed why: a peer tells everyone that it talks to what it has, and each sends t
 | Split the backlog among peers | Needs a list of what is missing first, and so another round trip. Not built |
 | **One goes first, for as long as it keeps a pace** | 0.98 |
 
+Each figure is one run of seed 4. Other seeds still have a few devices about 2 MB over the allowance. The first guess was records that were on the wire when
+the last document came, but one device was still as far over 15 s later. The cause is open.
+
 Three faults came with it, each found later under load or by a reader who had not written it:
 
 - A comparison that was passed over was not made up for, so news could wait up to 60 s for the routine one.
