@@ -215,3 +215,36 @@ func TestADeviceThatSleptCatchesUpBeforeItAnswers(t *testing.T) {
 		n.ben.start()
 	}
 }
+
+// The host falls silent for long enough to be doubted, and its answer arrives just ahead of the Pong that clears it.
+func TestAComparisonThatEndsOnAStalledLinkEndsTheBacklog(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	group := n.group(n.owner)
+	story := n.save(n.owner, group, "story")
+	var late []func()
+	w.net.withhold = func(from *end, frame []byte) bool {
+		_, ends := decoded[*protocol.Compared](frame)
+		held := from.other.owner == n.ada && from.owner == n.hosts[0] && (ends || late != nil)
+		if held {
+			late = append(late, func() { from.transmit(frame) })
+		}
+		return held
+	}
+	w.must(n.grant(n.owner, n.ada, group, authority.Read))
+	w.within(time.Second, "the host answers", func() bool { return late != nil })
+	for _, p := range []*peer{n.owner, n.ben, n.cam} { // Or it would compare with them instead.
+		p.crash()
+	}
+	w.run(3 * time.Second)
+	w.net.withhold = nil
+	for _, send := range late {
+		send()
+	}
+	w.run(time.Second)
+	if !story.reaches(n.ada)() || n.status(n.ada).State != replicate.Synced {
+		t.Fatal("it has not caught up")
+	}
+	if n.ada.node.Backlog(n.id, story.entry.Scope.ID) != replicate.NoBacklog {
+		t.Error("it is in sync, and still holds up questions for a backlog")
+	}
+}

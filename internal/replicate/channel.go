@@ -47,6 +47,8 @@ type channel struct {
 	// views has one element for each of the space's shelves.
 	views    []shelfView
 	lastSync time.Time
+	// syncDue is set from the end of a comparison until the channel has been reported as in sync.
+	syncDue bool
 	// answerBy is when to test the link, if an answer is owed and no more than received has come over it.
 	answerBy time.Time
 	received uint64

@@ -107,8 +107,11 @@ func (c *channel) inSync() bool {
 		!slices.ContainsFunc(c.views, func(v shelfView) bool { return v.shared && !v.settled })
 }
 
+// noteSync follows the end of a comparison. If the channel is not in sync yet, each tick looks
+// again: what stands in the way may be a stalled link or a record, and no comparison follows those.
 func (c *channel) noteSync() {
-	if s := c.space; c.inSync() {
+	c.syncDue = !c.inSync()
+	if s := c.space; !c.syncDue {
 		c.lastSync, s.lastSync = s.n.now, s.n.now
 		s.n.emit(Event{Kind: InSync, Space: s.id, Device: c.link.peer, handled: c.endFilling()})
 		s.tickCatchUp()
@@ -146,6 +149,9 @@ func (n *Node) Filling(space authority.SpaceID, scope authority.ScopeID) bool {
 
 func (c *channel) tickCompare() {
 	s := c.space
+	if c.syncDue {
+		c.noteSync()
+	}
 	for i := range c.views {
 		v, sh := &c.views[i], s.shelves[i]
 		if s.due(v.until) {
