@@ -11,6 +11,7 @@ import (
 	"harborline/internal/item"
 	"harborline/internal/protocol"
 	"harborline/internal/replicate"
+	"harborline/internal/store/crashfs"
 )
 
 func TestReconnectCostFollowsWhatIsMissing(t *testing.T) {
@@ -246,5 +247,20 @@ func TestAComparisonThatEndsOnAStalledLinkEndsTheBacklog(t *testing.T) {
 	}
 	if n.ada.node.Backlog(n.id, story.entry.Scope.ID) != replicate.NoBacklog {
 		t.Error("it is in sync, and still holds up questions for a backlog")
+	}
+}
+
+// The first to offer the space may be anyone, with old records.
+func TestAWipedHostIsCatchingUpUntilItHasAWitness(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	host := n.hosts[0]
+	n.owner.crash()
+	host.replaceDisk(crashfs.New(1))
+	w.within(5*time.Second, "a member offers the space", func() bool { return n.status(host).Membership == authority.Member })
+	for range 20 {
+		if !host.node.CatchingUp(n.id) {
+			t.Fatal("it would answer from a member's word alone")
+		}
+		w.run(50 * time.Millisecond)
 	}
 }

@@ -219,6 +219,8 @@ func (s *space) catchingUp() bool {
 		return false
 	}
 	return s.routes.inReach || s.n.reached(s.routes.at) || s.lacksRecords() ||
+		// A host with an empty or restored store may have its records from a peer that is behind.
+		(s.host && !u.witness) ||
 		// A host that is past its grace is slow, and not yet out of reach.
 		slices.ContainsFunc(s.routes.seeds, s.awaits) || (s.graph != nil && !s.host && slices.ContainsFunc(s.graph.Hosts(), s.awaits))
 }
