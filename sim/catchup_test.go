@@ -264,3 +264,85 @@ func TestAWipedHostIsCatchingUpUntilItHasAWitness(t *testing.T) {
 		w.run(50 * time.Millisecond)
 	}
 }
+
+// Two devices that missed a write return, and what the hosts that have it send them is slow to come.
+func TestAPeerThatIsBehindDoesNotEndADevicesWait(t *testing.T) {
+	for _, wiped := range []bool{false, true} {
+		for gap := time.Duration(0); gap < 300*time.Millisecond; gap += 5 * time.Millisecond {
+			w, n := newNewsroom(t, 3)
+			w.run(15 * time.Second)
+			primary := n.primaryOf(n.ada)
+			for _, p := range []*peer{n.ada, n.cam} {
+				p.node.Commit()
+				p.crash()
+			}
+			missed := n.save(n.ben, n.root, "missed")
+			w.run(time.Second)
+			n.ben.crash()
+			n.owner.crash()
+
+			var late []func()
+			held := map[*end]bool{}
+			w.net.withhold = func(from *end, frame []byte) bool {
+				_, isItem := decoded[*protocol.Item](frame)
+				if slices.Contains(n.hosts, from.owner) && (!wiped || isItem) {
+					held[from] = true
+				}
+				if held[from] {
+					late = append(late, func() { from.transmit(frame) })
+				}
+				return held[from]
+			}
+			if wiped {
+				primary.replaceDisk(crashfs.New(1))
+				w.run(gap)
+			}
+			n.ada.start()
+			n.cam.start()
+			for waited := time.Duration(0); n.ada.node.CatchingUp(n.id); waited += time.Millisecond {
+				if waited > 7*time.Second {
+					t.Fatalf("wiped %v, gap %v: it still waits", wiped, gap)
+				}
+				if w.run(time.Millisecond); waited == 3400*time.Millisecond {
+					w.net.withhold = nil
+					for _, send := range late {
+						send()
+					}
+				}
+			}
+			if !missed.reaches(n.ada)() {
+				t.Errorf("wiped %v, gap %v: it answers without the write", wiped, gap)
+			}
+		}
+	}
+}
+
+// It has the records from the owner, and no content, before it has found the other hosts.
+func TestAWipedHostThatHasMetNoOtherHostDoesNotEndADevicesWait(t *testing.T) {
+	w, n := newNewsroom(t, 2)
+	w.run(15 * time.Second)
+	host := n.primaryOf(n.ada)
+	other := n.hosts[1-slices.Index(n.hosts, host)]
+	for _, p := range []*peer{n.ada, n.owner} {
+		p.node.Commit()
+		p.crash()
+	}
+	missed := n.save(n.ben, n.root, "missed")
+	w.run(time.Second)
+	other.node.Commit()
+	for _, p := range []*peer{n.ben, n.cam, other} {
+		p.crash()
+	}
+	host.replaceDisk(crashfs.New(1))
+	n.owner.start()
+	w.run(time.Second)
+	n.ada.start()
+	for waited := time.Duration(0); n.ada.node.CatchingUp(n.id); waited += 10 * time.Millisecond {
+		if w.run(10 * time.Millisecond); waited == time.Second {
+			other.start()
+		}
+	}
+	if !missed.reaches(n.ada)() {
+		t.Error("it answers without the write")
+	}
+}

@@ -102,15 +102,21 @@ func (s *space) tickCatchUp() {
 		u.seeding = false
 		s.stir()
 	}
-	if u.refilling && (slices.ContainsFunc(s.channels, (*channel).hasRefilled) || !s.hostsMayHaveMore()) {
+	if u.refilling && (slices.ContainsFunc(s.channels, (*channel).hasRefilled) || !s.hostsMayHaveMore() && !s.expectsHosts()) {
 		u.refilling = false
 		s.stir()
 	}
 }
 
+// expectsHosts reports whether this host has met none of the others, and they may only be redialling.
+func (s *space) expectsHosts() bool {
+	met := slices.ContainsFunc(s.channels, func(c *channel) bool { return c.host && c.inSync() })
+	return !met && len(s.graph.Hosts()) > 1 && !s.due(s.catchUp.since.Add(catchUpWait))
+}
+
 // hasRefilled reports whether this node has all that a host has which missed nothing itself.
 func (c *channel) hasRefilled() bool {
-	return c.host && c.theirs&(protocol.Ready|protocol.Refilling) == protocol.Ready && c.inSync()
+	return c.host && whole(c.theirs) && c.inSync()
 }
 
 // hostsMayHaveMore reports whether this host has yet to compare content with another.

@@ -47,7 +47,7 @@ type channel struct {
 	// views has one element for each of the space's shelves.
 	views    []shelfView
 	lastSync time.Time
-	// syncDue is set from the end of a comparison until the channel has been reported as in sync.
+	// syncDue is set from the end of a comparison until the channel has been reported as in sync, conclusively.
 	syncDue bool
 	// answerBy is when to test the link, if an answer is owed and no more than received has come over it.
 	answerBy time.Time
@@ -241,7 +241,7 @@ func (c *channel) onStanding(st protocol.Standing) {
 		s.routes.emptied = append(s.routes.emptied, c.link.peer)
 		s.n.remember(emptiedMark(s.id, c.link.peer))
 	}
-	if was&^st&protocol.Refilling != 0 && !s.host && !s.catchUp.reconciled {
+	if c.host && !s.host && whole(st) && !whole(was) && (c.syncDue || c.comparing()) {
 		c.compareAfresh()
 	}
 	if c.opener || c.host {

@@ -107,15 +107,34 @@ func (c *channel) inSync() bool {
 		!slices.ContainsFunc(c.views, func(v shelfView) bool { return v.shared && !v.settled })
 }
 
-// noteSync follows the end of a comparison. If the channel is not in sync yet, each tick looks
+// noteSync follows the end of a comparison. If that has not settled the matter, each tick looks
 // again: what stands in the way may be a stalled link or a record, and no comparison follows those.
 func (c *channel) noteSync() {
-	c.syncDue = !c.inSync()
-	if s := c.space; !c.syncDue {
+	c.syncDue = !c.inSync() || !c.conclusive()
+	if s := c.space; c.inSync() {
 		c.lastSync, s.lastSync = s.n.now, s.n.now
 		s.n.emit(Event{Kind: InSync, Space: s.id, Device: c.link.peer, handled: c.endFilling()})
 		s.tickCatchUp()
 	}
+}
+
+// conclusive reports whether being in sync with the other end shows that nothing has been missed.
+// A device takes a member's word only if no host will give it one.
+func (c *channel) conclusive() bool {
+	s := c.space
+	switch {
+	case s.host:
+		return s.catchUp.done
+	case c.host:
+		return whole(c.theirs)
+	}
+	serves := func(o *channel) bool { return o.host && o.theirs&(protocol.Ready|unwilling) == protocol.Ready }
+	return !slices.ContainsFunc(s.channels, serves) && !slices.ContainsFunc(s.graph.Hosts(), s.awaits)
+}
+
+// whole reports whether a host with this standing has fetched what it missed.
+func whole(st protocol.Standing) bool {
+	return st&(protocol.Ready|protocol.Refilling) == protocol.Ready
 }
 
 // endFilling returns what to do once the observer has heard of all that came on the channel, or nil.
@@ -126,12 +145,11 @@ func (c *channel) endFilling() func() {
 			filled = append(filled, sc)
 		}
 	}
-	if len(filled) == 0 && c.space.catchUp.reconciled {
+	if len(filled) == 0 && c.space.catchUp.reconciled || !c.conclusive() {
 		return nil
 	}
-	complete := c.space.host || c.theirs&protocol.Refilling == 0
 	return func() {
-		c.space.catchUp.reconciled = c.space.catchUp.reconciled || complete
+		c.space.catchUp.reconciled = true
 		for _, sc := range filled {
 			sc.filledBy = time.Time{}
 		}
@@ -149,7 +167,7 @@ func (n *Node) Filling(space authority.SpaceID, scope authority.ScopeID) bool {
 
 func (c *channel) tickCompare() {
 	s := c.space
-	if c.syncDue {
+	if c.syncDue && c.conclusive() {
 		c.noteSync()
 	}
 	for i := range c.views {
