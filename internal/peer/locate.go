@@ -57,6 +57,9 @@ func (p *Peer) require(scope vault.Scope, wanted authority.Level) error {
 	}
 	err = client.Errorf(client.CodeForbidden, "this takes %s access to %s, and this device has %s access", wanted, p.scopePath(scope), has).
 		WithHint("`harborline can me %s SCOPE` says why; an admin can grant it", wanted)
+	if p.membership(scope.Space) == authority.Former { // The space was named by ID, or just before its name was forgotten.
+		err = p.errRevoked(cmp.Or(p.lastName(scope.Space), scope.Space.String()))
+	}
 	return cmp.Or(p.doubtUnmet(err, scope.Space, lacksGrant), err)
 }
 

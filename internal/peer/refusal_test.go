@@ -260,6 +260,7 @@ func TestARefusalNamesWhatHasNotArrived(t *testing.T) {
 			d.wantRefusal("desk", client.CodeForbidden, "only read access")
 			d.remove()
 			d.wantRefusal("desk", client.CodeForbidden, "revoked")
+			d.wantRefusal(d.space, client.CodeForbidden, "revoked")
 		},
 		"the space": func(d *desk) {
 			d.silence(wire.Sync)

@@ -98,8 +98,7 @@ func (p *Peer) resolveFirst(text string) (vault.Scope, error) {
 	}
 	for _, space := range p.node.Spaces() {
 		if p.membership(space) == authority.Former && p.lastName(space) == name {
-			return rootOf(space), client.Errorf(client.CodeForbidden, "your access to %q was revoked", name).
-				WithHint("any unsaved work is in %s; ask an admin of the space for a new grant", p.home.Path(home.UnsavedDir))
+			return rootOf(space), p.errRevoked(name)
 		}
 	}
 	err := client.Errorf(client.CodeNotFound, "this peer has no space %q", clip(name))
@@ -107,6 +106,11 @@ func (p *Peer) resolveFirst(text string) (vault.Scope, error) {
 		return vault.Scope{}, err.WithHint("%d grants from people who are not contacts wait for your consent; `harborline status` shows them", waiting)
 	}
 	return vault.Scope{}, err.WithHint("`harborline ls` lists its spaces, and `harborline join LINK` adds one")
+}
+
+func (p *Peer) errRevoked(space string) error {
+	return client.Errorf(client.CodeForbidden, "your access to %q was revoked", space).
+		WithHint("any unsaved work is in %s; ask an admin of the space for a new grant", p.home.Path(home.UnsavedDir))
 }
 
 func (p *Peer) spacesCalled(name string) []authority.SpaceID {
