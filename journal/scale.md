@@ -82,9 +82,21 @@ their writes to the new ones. The run was stopped and not counted.
 The first run passed every check, so nothing was changed for it. The hosts' machines were given a second core, because on 100
 one-core machines the busiest reached 100% as the partition healed. Whether one core would have done was not tried.
 
-Still open:
+That run left two things open, which [fan-out.md](fan-out.md) and [backlogs.md](backlogs.md) take up:
 
 - Steady p99 is 43 ms saved and 226 ms delivered, against targets of 26 and 52. For the first 50 s the delivered p99 sat at about
   230 ms, and later at 90 to 160. That suggests one 200 ms timer, such as TCP's least retransmission timeout. It was not traced.
 - Single hosts received 110 to 220 MB/s for tens of seconds. The likely cause is a newly added host being sent the same
   content by many peers. Only the records were made to come once.
+
+## The same workload after the work on speed
+
+1,000 machines could not be had, so the peers were packed closer.
+
+**On 350 machines, at b1730f9, five checks failed and nine were not completed.** One machine's 8 GB disk filled 170 s into the load. Its 173 homes held 4.5 GB at the start, and had reserved
+another 2 GB, which was new. Every violation that a machine found was on that one: its peers could not store what they were sent, and `nothing-lost` failed because they could not read it. The merge also found
+428 differences between machines, which were not traced one by one. The checks of sends found no leak. Before the partition, p99 over writes of all sizes was 19.5 ms saved and 42.5 ms delivered.
+A store now reserves room only where there is plenty.
+
+**On 175 machines, at d3f02bc, all passed**, with 13.9 and 35.9 ms. Those had larger disks, so the run does not show that the change alone would have been enough. Nor is it a fair comparison
+with 43 and 226 ms: these machines were fewer and faster, and had more cores each.
