@@ -346,3 +346,34 @@ func TestAWipedHostThatHasMetNoOtherHostDoesNotEndADevicesWait(t *testing.T) {
 		t.Error("it answers without the write")
 	}
 }
+
+// The peer that has the write is a moment later than those that lack it.
+func TestHostsThatAreAllBehindDoNotEndADevicesWait(t *testing.T) {
+	for _, hosts := range []int{1, 3} {
+		w, n := newNewsroom(t, hosts)
+		w.run(15 * time.Second)
+		for _, p := range []*peer{n.ada, n.cam, n.owner} {
+			p.node.Commit()
+			p.crash()
+		}
+		missed := n.save(n.ben, n.root, "missed")
+		w.run(time.Second)
+		n.ben.crash()
+		wiped, holder := n.hosts, n.ben
+		if hosts > 1 {
+			wiped, holder = n.hosts[1:], n.hosts[0]
+			holder.node.Commit()
+			holder.crash()
+		}
+		for _, host := range wiped {
+			host.replaceDisk(crashfs.New(1))
+		}
+		w.after(1500*time.Millisecond, holder.start)
+		n.owner.start()
+		n.ada.start()
+		w.within(5*time.Second, "it answers", func() bool { return !n.ada.node.CatchingUp(n.id) })
+		if !missed.reaches(n.ada)() {
+			t.Errorf("with %d hosts it answers without the write", hosts)
+		}
+	}
+}

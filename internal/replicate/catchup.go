@@ -27,6 +27,8 @@ type catchUp struct {
 	// refilling is set while any host that has started or woken fetches what it missed. It serves
 	// meanwhile, but a device does not take a comparison with it for the last word.
 	refilling bool
+	// rebuilding is set if it is the only host, began with an empty or restored store, and has several members to hear from.
+	rebuilding bool
 
 	// behindHost and behindDevice are set while such a member has announced heads that are not here.
 	behindHost, behindDevice bool
@@ -94,6 +96,7 @@ func (s *space) tickCatchUp() {
 		seed := s.host && !u.witness
 		s.finishCatchUp()
 		u.refilling = s.host
+		u.rebuilding = seed && len(s.graph.Hosts()) == 1 && len(s.graph.Members()) > 2
 		if u.seeding = u.seeding || seed; seed {
 			s.compareAll(nil, 0)
 		}
@@ -102,16 +105,23 @@ func (s *space) tickCatchUp() {
 		u.seeding = false
 		s.stir()
 	}
-	if u.refilling && (slices.ContainsFunc(s.channels, (*channel).hasRefilled) || !s.hostsMayHaveMore() && !s.expectsHosts()) {
+	if u.refilling && (slices.ContainsFunc(s.channels, (*channel).hasRefilled) || !s.hostsMayHaveMore() && !s.expectsPeers()) {
 		u.refilling = false
 		s.stir()
 	}
 }
 
-// expectsHosts reports whether this host has met none of the others, and they may only be redialling.
-func (s *space) expectsHosts() bool {
-	met := slices.ContainsFunc(s.channels, func(c *channel) bool { return c.host && c.inSync() })
-	return !met && len(s.graph.Hosts()) > 1 && !s.due(s.catchUp.since.Add(catchUpWait))
+// expectsPeers reports whether a peer that may have more than this host may only be redialling:
+// another host, or any member if the only host has lost its store.
+func (s *space) expectsPeers() bool {
+	u := &s.catchUp
+	if u.rebuilding {
+		return !s.due(later(u.since, u.newsAt).Add(catchUpWait))
+	}
+	unmet := func(host identity.DeviceID) bool {
+		return host != s.n.self && !slices.ContainsFunc(s.channels, func(c *channel) bool { return c.link.peer == host && c.inSync() })
+	}
+	return slices.ContainsFunc(s.graph.Hosts(), unmet) && !s.due(u.since.Add(catchUpWait))
 }
 
 // hasRefilled reports whether this node has all that a host has which missed nothing itself.

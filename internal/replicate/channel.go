@@ -241,7 +241,8 @@ func (c *channel) onStanding(st protocol.Standing) {
 		s.routes.emptied = append(s.routes.emptied, c.link.peer)
 		s.n.remember(emptiedMark(s.id, c.link.peer))
 	}
-	if c.host && !s.host && whole(st) && !whole(was) && (c.syncDue || c.comparing()) {
+	// What was compared with a host before it was whole proves nothing to a node that is waiting for that.
+	if c.host && whole(st) && !whole(was) && (s.catchUp.refilling && c.records.heard || !s.host && (c.syncDue || c.comparing())) {
 		c.compareAfresh()
 	}
 	if c.opener || c.host {
