@@ -5,23 +5,33 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
-	"sync/atomic"
+	"sync"
 )
 
-// Ports are handed out in turn from a random start, so that the clusters of one
-// process never take the port of a peer that is stopped or about to start.
-var (
-	portOffset = rand.Int64N(lastPort - firstPort)
-	portsTaken atomic.Int64
-)
+// A process hands out ports in turn from blocks that it has claimed, by listening on the first port of
+// each. So no cluster, here or in another process, takes the port of a peer that is stopped or about to start.
+var ports = struct {
+	sync.Mutex
+	next   int // counts from firstPort
+	claims []net.Listener
+}{next: rand.IntN((lastPort-firstPort)/portBlock) * portBlock}
 
 // FreeAddress returns a loopback address on which nothing listens.
 func FreeAddress() (string, error) {
+	ports.Lock()
+	defer ports.Unlock()
 	var err error
 	for range lastPort - firstPort {
-		port := firstPort + (portOffset+portsTaken.Add(1))%(lastPort-firstPort)
+		offset := ports.next % (lastPort - firstPort)
+		ports.next++
 		var probe net.Listener
-		if probe, err = net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.FormatInt(port, 10))); err == nil {
+		probe, err = net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+offset)))
+		switch first := offset%portBlock == 0; {
+		case first && err != nil:
+			ports.next += portBlock - 1
+		case first:
+			ports.claims = append(ports.claims, probe)
+		case err == nil:
 			return probe.Addr().String(), probe.Close()
 		}
 	}
