@@ -45,8 +45,8 @@ gave the old text of a story, 10 documents of 102, and 99 people of 402. No load
 | Fetch the document that is asked for first | The best for `get`, and no help to `ls`. The protocol cannot ask for a document's heads |
 | **Wait 10 s, and then refuse as `unavailable`** | No wrong answer. The price is that a long catch-up blocks reading in that space, except through a synced folder |
 
-The harder part was knowing when a catch-up has ended. "In sync with someone" was wrong four times: with a host that had restarted and was itself fetching,
-with a wiped host that had not yet found the others, with another returning device, and never at all if the last comparison ended on a stalled link. A driver that
-restores and wipes real processes together found them. The load tool asks its questions only after the faults, and so cannot.
+The harder part was knowing when a catch-up has ended. "In sync with someone" was wrong five times: with a host that had restarted and was itself fetching,
+with a wiped host that had not yet found the others, with hosts that were all behind and vouched for each other, with another returning device, and never at all if the last comparison ended on a stalled link. A driver that
+restores and wipes real processes together found most, and simulation the rest. The load tool asks its questions only after the faults, and so cannot.
 
 The refusal lasts only while the backlog brings something every 10 s. Otherwise a full disk, which never finishes comparing, would lock a user out for good.

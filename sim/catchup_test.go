@@ -156,18 +156,24 @@ func TestHostsVouchCountsAlikeWhenItAlsoWrites(t *testing.T) {
 	}
 }
 
+// writeMissedBy stops some peers with all that they hold on disk, and has Ben save a write that reaches the rest.
+func (n newsroom) writeMissedBy(away ...*peer) *write {
+	for _, p := range away {
+		p.node.Commit()
+		p.crash()
+	}
+	missed := n.save(n.ben, n.root, "missed")
+	n.ben.w.run(time.Second)
+	return missed
+}
+
 // A device and its primary host miss the same write, and return together.
 func TestAHostThatIsItselfCatchingUpDoesNotEndADevicesWait(t *testing.T) {
 	for slow := time.Duration(0); slow < 2*time.Second; slow += 130 * time.Millisecond {
 		w, n := newNewsroom(t, 3)
 		w.run(15 * time.Second) // It settles on the host that it prefers.
 		host := n.primaryOf(n.ada)
-		for _, p := range []*peer{host, n.ada} {
-			p.node.Commit()
-			p.crash()
-		}
-		missed := n.save(n.ben, n.root, "missed")
-		w.run(time.Second)
+		missed := n.writeMissedBy(host, n.ada)
 
 		var narrowed []*end
 		w.net.withhold = func(from *end, frame []byte) bool {
@@ -272,12 +278,7 @@ func TestAPeerThatIsBehindDoesNotEndADevicesWait(t *testing.T) {
 			w, n := newNewsroom(t, 3)
 			w.run(15 * time.Second)
 			primary := n.primaryOf(n.ada)
-			for _, p := range []*peer{n.ada, n.cam} {
-				p.node.Commit()
-				p.crash()
-			}
-			missed := n.save(n.ben, n.root, "missed")
-			w.run(time.Second)
+			missed := n.writeMissedBy(n.ada, n.cam)
 			n.ben.crash()
 			n.owner.crash()
 
@@ -323,12 +324,7 @@ func TestAWipedHostThatHasMetNoOtherHostDoesNotEndADevicesWait(t *testing.T) {
 	w.run(15 * time.Second)
 	host := n.primaryOf(n.ada)
 	other := n.hosts[1-slices.Index(n.hosts, host)]
-	for _, p := range []*peer{n.ada, n.owner} {
-		p.node.Commit()
-		p.crash()
-	}
-	missed := n.save(n.ben, n.root, "missed")
-	w.run(time.Second)
+	missed := n.writeMissedBy(n.ada, n.owner)
 	other.node.Commit()
 	for _, p := range []*peer{n.ben, n.cam, other} {
 		p.crash()
@@ -352,12 +348,7 @@ func TestHostsThatAreAllBehindDoNotEndADevicesWait(t *testing.T) {
 	for _, hosts := range []int{1, 3} {
 		w, n := newNewsroom(t, hosts)
 		w.run(15 * time.Second)
-		for _, p := range []*peer{n.ada, n.cam, n.owner} {
-			p.node.Commit()
-			p.crash()
-		}
-		missed := n.save(n.ben, n.root, "missed")
-		w.run(time.Second)
+		missed := n.writeMissedBy(n.ada, n.cam, n.owner)
 		n.ben.crash()
 		wiped, holder := n.hosts, n.ben
 		if hosts > 1 {

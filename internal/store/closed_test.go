@@ -118,17 +118,7 @@ func TestSegmentThatAnOlderReleaseRemovedStaysRemoved(t *testing.T) {
 		maps.DeleteFunc(r.held, func(ref store.Ref, _ entry) bool { return ref > 1 })
 
 		// The older release is killed once it has removed that segment.
-		removed := false
-		r.disk.SetFault(func(op crashfs.Op, _ string) error {
-			if removed {
-				return crashfs.ErrCrashed
-			}
-			removed = op == crashfs.Remove
-			return nil
-		})
-		wantError(t, r.tryOpen(), crashfs.ErrCrashed)
-		r.disk.SetFault(nil)
-		r.disk.Kill()
+		r.killOpenAfter(t, crashfs.Remove)
 		r.overwrite(control, atMark, mark)
 
 		r.open()

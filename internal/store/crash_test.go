@@ -243,17 +243,7 @@ func TestTornTailNeverReturns(t *testing.T) {
 		r.disk.Crash()
 
 		// The process is killed after cutting off the tail, before syncing the cut.
-		cut := false
-		r.disk.SetFault(func(op crashfs.Op, _ string) error {
-			if cut {
-				return crashfs.ErrCrashed
-			}
-			cut = op == crashfs.Truncate
-			return nil
-		})
-		wantError(t, r.tryOpen(), crashfs.ErrCrashed)
-		r.disk.SetFault(nil)
-		r.disk.Kill()
+		r.killOpenAfter(t, crashfs.Truncate)
 		r.open()
 		r.add(1, 471)
 		r.must(r.Flush())

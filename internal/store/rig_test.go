@@ -206,3 +206,19 @@ func wantError(t testing.TB, got, want error) {
 		t.Fatalf("got %v, want %v", got, want)
 	}
 }
+
+// killOpenAfter starts to open the store, and kills the process just after its first operation of a kind.
+func (r *rig) killOpenAfter(t *testing.T, last crashfs.Op) {
+	t.Helper()
+	done := false
+	r.disk.SetFault(func(op crashfs.Op, _ string) error {
+		if done {
+			return crashfs.ErrCrashed
+		}
+		done = op == last
+		return nil
+	})
+	wantError(t, r.tryOpen(), crashfs.ErrCrashed)
+	r.disk.SetFault(nil)
+	r.disk.Kill()
+}
