@@ -11,6 +11,10 @@ const (
 	maxUnpacked = 256 << 20
 	maxTime     = 20 * time.Second
 	maxFindings = 40
+	maxMemory   = 2 << 30
+	// maxReport bounds the encoded findings, and maxAnswer those with the cleaned copy.
+	maxReport = 1 << 20
+	maxAnswer = maxReport + maxFile
 	// maxObjects bounds the objects of a PDF, and maxRevisions its earlier revisions.
 	maxObjects   = 2 << 20
 	maxRevisions = 16

@@ -1,128 +1,112 @@
-// Package metadata finds the names and places that PDFs, office files and
-// images carry besides what they show.
+// Package metadata finds what a file carries besides what it shows, and makes a
+// copy without it. A file is clean only if all of it was understood. The parsers
+// run in a [sandbox.Job], never in the caller's process.
 package metadata
 
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 
-	"harborline/client"
+	"harborline/internal/sandbox"
 )
 
-// revealing returns what a field of this name gives away, in EXIF, IPTC, XMP or an office file's XML.
-func revealing(name string) client.WarningKind {
-	switch strings.ToLower(name) {
-	case "author", "creator", "initial-creator", "lastmodifiedby", "printed-by", "manager", "company", "contributor",
-		"artist", "xpauthor", "ownername", "cameraownername", "copyright", "copyrightnotice", "by-line", "credit",
-		"writer-editor", "captionwriter", "personinimage", "serialnumber", "bodyserialnumber":
-		return client.WarnAuthor
-	case "gpslatitude", "gpslongitude", "gpsdestlatitude", "gpsdestlongitude", "gpsareainformation",
-		"city", "sub-location", "sublocation", "location", "province-state":
-		return client.WarnLocation
+// Kind says what a [Finding] gives away.
+type Kind string
+
+// The kinds of finding.
+const (
+	// Author is a person, an account or an organisation.
+	Author   Kind = "author"
+	Location Kind = "location"
+	// Unchecked is a file, or a part of one, that was not understood and so may carry anything.
+	Unchecked Kind = "unchecked"
+	// Hidden is content that a reader is not shown: a thumbnail, an earlier revision, deleted words.
+	Hidden Kind = "hidden"
+	// Device is a camera, a printer or a program.
+	Device Kind = "device"
+	Time   Kind = "time"
+	// Detail is any other description: a title, a comment, a path on someone's disk.
+	Detail Kind = "detail"
+)
+
+// Finding is something in a file that its sender may not mean to show.
+type Finding struct {
+	Kind Kind
+	// Field says where in the file it is.
+	Field string
+	Value string
+}
+
+// Cleaned is the result of [Clean].
+type Cleaned struct {
+	// Found is what the original gives away.
+	Found []Finding
+	// Copy is the cleaned file. It is nil if there was nothing that could be removed.
+	Copy []byte
+	// Left is what Copy gives away, or the original if there is no Copy.
+	Left []Finding
+}
+
+var inspectJob, cleanJob sandbox.Job
+
+func init() {
+	limits := sandbox.Limits{Time: maxTime, Memory: maxMemory, Output: maxAnswer}
+	inspectJob = sandbox.NewJob("inspect", limits, func(file []byte, w io.Writer) error { return answer(w, file, false) })
+	cleanJob = sandbox.NewJob("clean", limits, func(file []byte, w io.Writer) error { return answer(w, file, true) })
+}
+
+// Inspect returns what a file gives away, the worst first. The content decides
+// the type, not the name. It fails only if r does or ctx ends: whatever the file
+// itself causes is an [Unchecked] finding.
+func Inspect(ctx context.Context, r io.Reader, size int64) ([]Finding, error) {
+	found, _, err := ask(ctx, inspectJob, r, size)
+	return found, err
+}
+
+// Clean inspects a file, makes a copy without what can be removed, and inspects
+// that copy in a fresh process. It fails as [Inspect] does.
+func Clean(ctx context.Context, r io.Reader, size int64) (Cleaned, error) {
+	found, cleaned, err := ask(ctx, cleanJob, r, size)
+	if err != nil || len(cleaned) == 0 {
+		return Cleaned{Found: found, Left: found}, err
 	}
-	return ""
-}
-
-// examination collects the findings of one file.
-type examination struct {
-	ctx      context.Context
-	findings []client.Warning
-	// room is how many more bytes may be decompressed.
-	room int64
-}
-
-// Examine reads a file from its start, and returns what it gives away. The
-// content decides the type, not the name. Other types give no findings.
-func Examine(ctx context.Context, r io.Reader, size int64) []client.Warning {
-	ctx, cancel := context.WithTimeout(ctx, maxTime)
-	defer cancel()
-	x := &examination{ctx: ctx, room: maxUnpacked}
-	x.attempt("the file", func() error {
-		var file bytes.Buffer
-		if _, err := file.ReadFrom(io.LimitReader(r, 1024)); err != nil {
-			return err
-		}
-		examine := x.examiner(file.Bytes())
-		if examine == nil {
-			return nil
-		}
-		if size > maxFile {
-			return unread(fmt.Sprintf("it is larger than %d MiB", maxFile>>20))
-		}
-		file.Grow(int(size))
-		if _, err := file.ReadFrom(io.LimitReader(r, maxFile)); err != nil {
-			return err
-		}
-		return examine(file.Bytes())
-	})
-	return x.findings
-}
-
-func (x *examination) examiner(start []byte) func([]byte) error {
-	has := func(prefix string) bool { return bytes.HasPrefix(start, []byte(prefix)) }
-	switch _, isImage := imageFormat(start); {
-	case isImage:
-		return func(file []byte) error { return x.image("", file) }
-	case has("PK\x03\x04"):
-		return x.office
-	case has("\xd0\xcf\x11\xe0"), has(`{\rtf`):
-		return func([]byte) error { return unread("older and password-protected Office formats are not read") }
-	case len(start) > 8 && string(start[4:8]) == "ftyp":
-		return func([]byte) error {
-			return unread("recordings are not read, and a phone's often say where they were made")
-		}
-	case bytes.Contains(start, []byte("%PDF-")):
-		return x.pdf
+	left, err := Inspect(ctx, bytes.NewReader(cleaned), int64(len(cleaned)))
+	if err != nil {
+		return Cleaned{}, err
 	}
-	return nil
+	return Cleaned{found, cleaned, left}, nil
 }
 
-// unread is a reason for not reading something that is fit to show. A parser's errors are not.
-type unread string
+// answer runs in the sandbox. It writes a line of findings, and then the cleaned copy if there is one.
+func answer(w io.Writer, file []byte, _ bool) error {
+	return json.NewEncoder(w).Encode(examine(context.Background(), bytes.NewReader(file), int64(len(file))))
+}
 
-func (u unread) Error() string { return string(u) }
-
-const errDamaged unread = "it is damaged or locked, so it was not read"
-
-// attempt turns a failure into a finding.
-func (x *examination) attempt(part string, examine func() error) {
-	err := survive(examine)
-	reason, worded := errors.AsType[unread](err)
+func ask(ctx context.Context, job sandbox.Job, r io.Reader, size int64) (found []Finding, cleaned []byte, _ error) {
+	unchecked := func(reason string) ([]Finding, []byte, error) {
+		return []Finding{{Unchecked, "the file", reason}}, nil, nil
+	}
+	tooLarge := fmt.Sprintf("it is larger than %d MiB", maxFile>>20)
+	if size > maxFile {
+		return unchecked(tooLarge)
+	}
+	in := &io.LimitedReader{R: r, N: maxFile + 1}
+	output, err := job.Run(ctx, in)
 	switch {
-	case err == nil:
-		return
-	case x.ctx.Err() != nil:
-		reason = "it took too long to read"
-	case !worded:
-		reason = errDamaged
+	case errors.Is(err, sandbox.ErrTime), errors.Is(err, sandbox.ErrMemory), errors.Is(err, sandbox.ErrCrashed):
+		return unchecked(err.Error())
+	case err != nil:
+		return nil, nil, err
+	case in.N == 0:
+		return unchecked(tooLarge)
 	}
-	x.add(client.WarnUnchecked, part, string(reason))
-}
-
-// survive turns a parser's panic on a hostile file into an error.
-func survive(examine func() error) (err error) {
-	defer func() {
-		if recover() != nil {
-			err = errDamaged
-		}
-	}()
-	return examine()
-}
-
-// add notes a value once. A field of no kind is ignored.
-func (x *examination) add(kind client.WarningKind, field, value string) {
-	value = fmt.Sprintf("%.*s", maxValue, strings.Trim(strings.ToValidUTF8(value, "?"), " \t\r\n\x00"))
-	if kind == "" || value == "" || len(x.findings) > maxFindings ||
-		slices.ContainsFunc(x.findings, func(f client.Warning) bool { return f.Kind == kind && f.Value == value }) {
-		return
+	line, cleaned, _ := bytes.Cut(output, []byte("\n"))
+	if len(line) > maxReport || json.Unmarshal(line, &found) != nil {
+		return unchecked(sandbox.ErrCrashed.Error())
 	}
-	if len(x.findings) == maxFindings {
-		kind, field, value = client.WarnUnchecked, "the file", "there is more than can be listed"
-	}
-	x.findings = append(x.findings, client.Warning{Kind: kind, Field: fmt.Sprintf("%.*s", maxValue, field), Value: value})
+	return found, cleaned, nil
 }

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/net/html/charset"
 
-	"harborline/client"
 	"harborline/internal/safexml"
 )
 
@@ -99,7 +98,7 @@ func (x *examination) attributes(where string, element xml.StartElement) {
 		kind := revealing(a.Name.Local)
 		switch {
 		case isPerson && (a.Name.Local == "name" || a.Name.Local == "displayName"):
-			kind = client.WarnAuthor
+			kind = Author
 		case a.Name.Local == "location" && !strings.Contains(a.Name.Space, "ns.adobe.com"): // a link's target in a spreadsheet
 			continue
 		}

@@ -8,8 +8,6 @@ import (
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu"
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/model"
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/types"
-
-	"harborline/client"
 )
 
 // pdf reads a file as it is, and as it was before each update. An update is
@@ -62,7 +60,7 @@ func (x *examination) pdfRevision(file []byte) error {
 }
 
 func (x *examination) pdfDict(doc *model.Context, dict types.Dict) {
-	field := func(kind client.WarningKind, key, name string) {
+	field := func(kind Kind, key, name string) {
 		if value, ok := dict.Find(key); ok {
 			if text, err := doc.DereferenceText(value); err == nil {
 				x.add(kind, name, text)
@@ -70,14 +68,14 @@ func (x *examination) pdfDict(doc *model.Context, dict types.Dict) {
 		}
 	}
 	has := func(key string) bool { return dict[key] != nil }
-	field(client.WarnAuthor, "Author", "PDF Author")
-	field(client.WarnAuthor, "Company", "PDF Company")
+	field(Author, "Author", "PDF Author")
+	field(Author, "Company", "PDF Company")
 	if subtype := dict.Subtype(); has("Rect") && subtype != nil && *subtype != "Widget" {
-		field(client.WarnAuthor, "T", "PDF annotation")
+		field(Author, "T", "PDF annotation")
 	}
 	if has("ByteRange") {
-		field(client.WarnAuthor, "Name", "PDF signature")
-		field(client.WarnLocation, "Location", "PDF signature")
+		field(Author, "Name", "PDF signature")
+		field(Location, "Location", "PDF signature")
 	}
 }
 
@@ -90,7 +88,7 @@ func (x *examination) pdfStream(stream types.StreamDict) error {
 		x.room -= int64(len(stream.Content))
 		return x.xml("PDF XMP", bytes.NewReader(stream.Content))
 	case kind != nil && *kind == "EmbeddedFile":
-		x.add(client.WarnUnchecked, "PDF attachment", "the files attached to a PDF are not read")
+		x.add(Unchecked, "PDF attachment", "the files attached to a PDF are not read")
 	case stream.HasSoleFilterNamed("DCTDecode"):
 		return x.image("PDF photograph: ", stream.Raw)
 	}

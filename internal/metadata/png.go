@@ -5,8 +5,6 @@ import (
 	"compress/zlib"
 	"encoding/binary"
 	"strings"
-
-	"harborline/client"
 )
 
 // pngText reads PNG's text chunks, XMP among them, which the library passes over.
@@ -24,7 +22,7 @@ func (x *examination) pngText(where string, file []byte) error {
 		case key == "XML:com.adobe.xmp":
 			x.attempt(where+"XMP", func() error { return x.xml(where+"XMP", bytes.NewReader(text)) })
 		case strings.HasPrefix(key, "Raw profile type ") && !strings.HasSuffix(key, " icc") && !strings.HasSuffix(key, " iptc"):
-			x.add(client.WarnUnchecked, where+"PNG "+key, "metadata that a converter copied in as text is not read")
+			x.add(Unchecked, where+"PNG "+key, "metadata that a converter copied in as text is not read")
 		default:
 			x.add(revealing(key), where+"PNG "+key, string(text))
 		}

@@ -1,0 +1,34 @@
+//go:build unix
+
+package sandbox
+
+import (
+	"errors"
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// confine leaves the process its standard streams and no way to get another
+// descriptor, so it can open no file and no socket. A crash writes no core.
+func confine(limits Limits) error {
+	return errors.Join(
+		closeInherited(),
+		unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{}),
+		unix.Setrlimit(unix.RLIMIT_CORE, &unix.Rlimit{}),
+		filterSystemCalls(limits),
+	)
+}
+
+// closeInherited closes what the parent had itself inherited. All that Go opens is marked close-on-exec.
+func closeInherited() error {
+	open, err := os.ReadDir("/dev/fd")
+	for _, entry := range open {
+		fd, _ := strconv.Atoi(entry.Name())
+		if flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFD, 0); fd > 2 && err == nil && flags&unix.FD_CLOEXEC == 0 {
+			_ = unix.Close(fd)
+		}
+	}
+	return err
+}
