@@ -8,6 +8,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -84,6 +85,9 @@ func post[In, Out any](path, summary string, op func(*peer.Peer, context.Context
 					return err
 				}
 			}
+			if err := c.actIn(scopeOf(in)); err != nil {
+				return err
+			}
 			return c.reply(op(c.peer, c.ctx, in))
 		},
 	}
@@ -124,6 +128,9 @@ func (c *call) dispatch() error {
 			WithHint("GET /v1/openapi.json lists the operations")
 	}
 	if err := c.parseQuery(candidates[i].params); err != nil {
+		return err
+	}
+	if err := c.actIn(cmp.Or(c.query.Get(scopeParam.name), c.query.Get(spaceParam.name), c.query.Get(targetParam.name))); err != nil {
 		return err
 	}
 	return candidates[i].handle(c)

@@ -37,6 +37,9 @@ type Config struct {
 	Listen, Advertise, Metrics string
 	// Gateway is where to serve public documents over HTTP. It is remembered, and off by default.
 	Gateway string
+	// Proxy is a SOCKS5 proxy for every connection, and SourceProxy one for those
+	// of sources' spaces alone. They are remembered, and off by default.
+	Proxy, SourceProxy string
 	// Peers are the cards or addresses of community peers. They are remembered too.
 	Peers []string
 
@@ -100,6 +103,8 @@ type Peer struct {
 	metrics  metrics
 
 	following following
+	aliases   aliases
+	cover     cover
 	// changing makes each change of authority see the one before it.
 	changing sync.Mutex
 

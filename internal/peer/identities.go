@@ -1,0 +1,75 @@
+package peer
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/authority"
+)
+
+// A reporter meets each source as an alias: a person made for that one space,
+// and run as a Peer nested in the everyday one. This file decides which of them
+// an operation belongs to.
+
+// Identities returns this peer, and then the aliases that it runs.
+func (p *Peer) Identities() []*Peer { return append([]*Peer{p}, p.aliases.running()...) }
+
+// everyday returns the peer that runs this one, or p if it is no alias.
+func (p *Peer) everyday() *Peer { return cmp.Or(p.cover.everyday, p) }
+
+// holder returns the one of this person's identities that a space belongs to.
+func (p *Peer) holder(space authority.SpaceID) *Peer {
+	p = p.everyday()
+	for _, q := range p.aliases.running() {
+		if q.cover.space == space {
+			return q
+		}
+	}
+	return p
+}
+
+// For returns the identity that acts in SCOPE or SCOPE:PATH. That is the everyday
+// one unless the scope is an alias's, so the operation itself explains an unknown name.
+func (p *Peer) For(scope string) (*Peer, error) {
+	p = p.everyday()
+	if len(p.aliases.running()) == 0 && !p.aliases.changing() {
+		return p, nil
+	}
+	first, _, _ := strings.Cut(scope, ":")
+	first, _, _ = strings.Cut(first, "/")
+	var holders []*Peer
+	var spaces []authority.SpaceID
+	look := func(q *Peer) {
+		if found, err := q.resolveFirst(first); err == nil || client.CodeOf(err) == client.CodeForbidden {
+			holders, spaces = append(holders, q), append(spaces, found.Space)
+		}
+	}
+	asked := time.Now()
+	p.waitWhile(p.ctx, func() bool {
+		coming := p.aliases.changing() || slices.ContainsFunc(p.aliases.running(), (*Peer).awaitsItsSpace)
+		for _, q := range p.aliases.running() {
+			look(q)
+		}
+		if len(holders) > 0 || coming {
+			look(p)
+		}
+		return coming && len(holders) == 0 && time.Since(asked) < joinWait
+	})
+	switch len(holders) {
+	case 0:
+		return p, nil
+	case 1:
+		return holders[0], nil
+	default:
+		return nil, ambiguous("spaces", first, spaces)
+	}
+}
+
+// awaitsItsSpace reports whether an alias has just started, and cannot name its space yet.
+func (p *Peer) awaitsItsSpace() bool {
+	space := p.cover.space
+	return time.Since(p.started) < joinWait && p.scopeNames(space)[space.Root()] == ""
+}
