@@ -131,7 +131,7 @@ func (d *differ) add(c change) {
 type pin struct{ a, b int }
 
 // anchors returns the longest run, in the same order on both sides, of tokens that occur once on each.
-// A space is never one: it could take the place of a word, which would then seem to have been removed and typed again.
+// A gap is never one: it could take the place of a word, which would then seem to have been removed and typed again.
 func anchors(a, b []string) []pin {
 	type tally struct{ inA, inB, atB int }
 	seen := make(map[string]tally, len(a))
@@ -150,7 +150,7 @@ func anchors(a, b []string) []pin {
 	var best []*run // best[n] is the run of n+1 pins that ends earliest in b
 	for i, token := range a {
 		t := seen[token]
-		if t.inA != 1 || t.inB != 1 || token == " " {
+		if t.inA != 1 || t.inB != 1 || isGap(token) {
 			continue
 		}
 		n, _ := slices.BinarySearchFunc(best, t.atB, func(r *run, at int) int { return r.b - at })

@@ -12,6 +12,12 @@ const (
 	maxHeads = 64
 	// maxStretch is how many saves in a row, with no fork or merge, are replayed one by one.
 	maxStretch = 32
+	// maxSettings is the largest YAML or TOML text that is checked, and so merged. Their parsers can take quadratic time.
+	maxSettings = 256 << 10
+	// maxIndent is how far into a line the start of a block is looked for.
+	maxIndent = 64
+	// maxAbbreviationBytes is more than any word that could be an abbreviation.
+	maxAbbreviationBytes = 32
 	// maxAnchorDepth bounds how often a gap between anchors is searched for more.
 	maxAnchorDepth = 16
 )

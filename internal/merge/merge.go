@@ -27,20 +27,20 @@ type Func func(base, a, b []byte) Result
 // one line conflict, as do different insertions at one point, and an insertion
 // right next to a line that the other side changed.
 func Lines(base, a, b []byte) Result {
-	return byLines(base, a, b, func(out *output, _, a, b []string) { out.both(join(a), join(b), "\n") })
+	return weaveLines(base, a, b, func(out *output, _, a, b []string) { out.both(join(a), join(b), "\n") })
 }
 
 // Words merges prose, in which one line is a whole paragraph. It is [Lines], but
 // looks again at each conflict word by word. Different changes to one word
 // conflict, as do different insertions at one point.
 func Words(base, a, b []byte) Result {
-	return byLines(base, a, b, func(out *output, base, a, b []string) {
+	return weaveLines(base, a, b, func(out *output, base, a, b []string) {
 		out.weave(words(join(base)), words(join(a)), words(join(b)), false,
 			func(out *output, _, a, b []string) { out.both(join(a), join(b), " ") })
 	})
 }
 
-func byLines(base, a, b []byte, clash resolver) Result {
+func weaveLines(base, a, b []byte, clash resolver) Result {
 	out := output{Result{Text: make([]byte, 0, max(len(a), len(b)))}}
 	out.weave(lines(string(base)), lines(string(a)), lines(string(b)), true, clash)
 	return out.Result

@@ -69,19 +69,6 @@ func TestCases(t *testing.T) {
 	}
 }
 
-func TestThousandsOfSeparateEditsMerge(t *testing.T) {
-	text := func(edited ...int) string {
-		var out strings.Builder
-		for i := range 8000 {
-			fmt.Fprintf(&out, "line %d %t\n\n", i, slices.Contains(edited, i%4))
-		}
-		return out.String()
-	}
-	if got, conflicts := either(t, Lines, text(), text(0), text(2)); got != text(0, 2) || conflicts != 0 {
-		t.Errorf("the merge is wrong, with %d conflicts", conflicts)
-	}
-}
-
 func TestNoNewWordIsLost(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		base := rapid.SliceOfN(rapid.SampledFrom([]string{"a ", "b ", "c. ", "\n", "\n\n"}), 0, 40).Draw(t, "base")

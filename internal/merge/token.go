@@ -36,13 +36,12 @@ func words(text string) (tokens []string) {
 	return tokens
 }
 
-// inWord takes bytes that are not UTF-8 for letters of another encoding. In
-// scripts that are written without spaces, each character stands alone.
+// inWord lets each character stand alone in scripts that are written without spaces.
 func inWord(r rune) bool {
 	if r >= utf8.RuneSelf && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana) {
 		return false
 	}
-	return r == utf8.RuneError || unicode.IsLetter(r) || unicode.IsDigit(r) || unicode.IsMark(r)
+	return isWordRune(r)
 }
 
 func startsWord(text string) bool {

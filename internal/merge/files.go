@@ -1,0 +1,83 @@
+package merge
+
+import (
+	"bytes"
+	"path"
+	"slices"
+	"strings"
+)
+
+// Files merges a and b, two saves of the named file that were both made from
+// base. It reports false, with no text, unless all of these hold:
+//
+//  1. All three are text, in a format that can be edited piece by piece.
+//  2. No sentence, and outside prose no line, was changed by both in different ways.
+//  3. Nothing that one side cut would come back through the other side's changes.
+//  4. The result has one encoding and one kind of line end, and is well formed if its format has a grammar.
+func Files(name string, base, a, b []byte) (text []byte, clean bool) {
+	if !Mergeable(base) || !Mergeable(a) || !Mergeable(b) { // 1
+		return nil, false
+	}
+	switch {
+	case bytes.Equal(a, b), bytes.Equal(base, b):
+		return a, true
+	case bytes.Equal(base, a):
+		return b, true
+	}
+	ext := extension(name)
+	var merged string
+	if slices.Contains(proseExtensions, ext) { // 2 and 3
+		merged, clean = bySentences(string(base), string(a), string(b))
+	} else if merged, clean = byLines(string(base), string(a), string(b)); clean && !slices.Contains(recordExtensions, ext) {
+		// Any other file may hold prose that is wrapped over several lines.
+		_, clean = bySentences(string(base), string(a), string(b))
+	}
+	text = []byte(merged)
+	if !clean || !sameEncoding(a, b) || mixesLineEnds(text) && !mixesLineEnds(a) && !mixesLineEnds(b) || !wellFormed(ext, a, b, text) { // 4
+		return nil, false
+	}
+	return text, true
+}
+
+var (
+	// In prose one line is often a whole paragraph.
+	proseExtensions = []string{".md", ".markdown", ".txt", ".text", ".rst", ".adoc", ".org", ""}
+	// In these formats no sentence runs from one line to the next.
+	recordExtensions = []string{".csv", ".tsv", ".json", ".geojson", ".jsonl", ".ndjson"}
+	// These formats look like text, but hold byte offsets or tables that the rest refers to.
+	opaqueStarts = []string{"%PDF-", "%!PS", `{\rtf`}
+)
+
+func extension(name string) string { return strings.ToLower(path.Ext(name)) }
+
+// Mergeable reports whether [Files] could merge a file with this content.
+func Mergeable(content []byte) bool {
+	return IsText(content) && !slices.ContainsFunc(opaqueStarts, func(start string) bool { return bytes.HasPrefix(content, []byte(start)) })
+}
+
+// byLines merges whole lines. An insertion right next to a line that the other side changed is a conflict.
+func byLines(base, a, b string) (string, bool) {
+	return weave(lines(base), lines(a), lines(b), func(first, second change) bool {
+		return first.isInsertion() || second.isInsertion()
+	})
+}
+
+// bySentences merges whole sentences, and never makes one that neither side has.
+func bySentences(base, a, b string) (string, bool) {
+	old, ofA, ofB := sentences(base), sentences(a), sentences(b)
+	merged, clean := weave(old, withoutCutMoves(old, ofA, ofB), withoutCutMoves(old, ofB, ofA), func(first, second change) bool {
+		if first.isInsertion() || second.isInsertion() {
+			return first.isInsertion() && second.isInsertion()
+		}
+		// Two lines with no stop between them may be one sentence.
+		last := old[first.end-1]
+		return !isGap(last) && strings.HasSuffix(last, "\n")
+	})
+	written := map[string]bool{}
+	for _, sentence := range slices.Concat(ofA, ofB) {
+		written[strings.TrimSpace(sentence)] = true
+	}
+	return merged, clean && !slices.ContainsFunc(sentences(merged), func(sentence string) bool {
+		return !isGap(sentence) && !written[strings.TrimSpace(sentence)]
+	})
+}
