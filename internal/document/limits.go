@@ -10,6 +10,8 @@ const (
 	MaxChunks = 1 << 29
 	// MaxKept bounds the chunks of a version from which Commit keeps some.
 	MaxKept = 1 << 18
+	// MaxEdits bounds the editing state of one version, in bytes.
+	MaxEdits = 960 << 10
 	// MaxPath bounds a path, and MaxName each part of it, in bytes.
 	MaxPath = 1024
 	MaxName = 255

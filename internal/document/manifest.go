@@ -24,7 +24,9 @@ import (
 var ErrInvalid = errors.New("invalid document")
 
 const (
-	manifestFormat = 1
+	// A public manifest has no [Provenance]. Nor has a private one of an earlier release.
+	plainFormat      = 1
+	provenanceFormat = 2
 
 	flagDeleted = 1 << 0
 	flagPublic  = 1 << 1
@@ -35,9 +37,11 @@ type Meta struct {
 	Path string
 	// Mode holds permission bits only.
 	Mode fs.FileMode
+	// Time is the file's own date, which a writer may choose.
 	Time time.Time
 	// Deleted marks a version that removes the document. It has no content.
 	Deleted bool
+	Provenance
 }
 
 // Content is the root of a version's tree of chunks. The zero value is empty.
@@ -82,15 +86,19 @@ func (m *Manifest) append(b []byte) []byte {
 	if m.Deleted {
 		flags |= flagDeleted
 	}
+	format := byte(provenanceFormat)
 	if m.public {
-		flags |= flagPublic
+		format, flags = plainFormat, flags|flagPublic
 	}
-	b = append(b, manifestFormat, flags, byte(m.depth))
+	b = append(b, format, flags, byte(m.depth))
 	b = binary.BigEndian.AppendUint16(b, uint16(m.Mode.Perm()))
 	b = binary.BigEndian.AppendUint64(b, uint64(m.Time.Unix()))
 	b = binary.BigEndian.AppendUint32(b, uint32(m.Time.Nanosecond()))
 	b = append(b, m.cutKey[:]...)
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(m.Path))), m.Path...)
+	if format == provenanceFormat {
+		b = m.Provenance.append(b)
+	}
 	return m.appendRefs(b, m.root)
 }
 
@@ -102,12 +110,16 @@ func (m *Meta) Check() error {
 	if s := m.Time.Unix(); s < -1<<32 || s > lastSecond {
 		return fmt.Errorf("%w: its time must be between the years 1834 and 9999", ErrInvalid)
 	}
+	if len(m.Edits) > MaxEdits {
+		return fmt.Errorf("%w: its editing state is over %d KiB", ErrInvalid, MaxEdits>>10)
+	}
 	return CheckPath(m.Path)
 }
 
 func parseManifest(raw []byte, self item.ID, public bool) (*Manifest, error) {
 	r := flat.NewReader(raw)
-	if format := r.Uint8(); format != manifestFormat {
+	format := r.Uint8()
+	if format != plainFormat && (format != provenanceFormat || public) {
 		return nil, fmt.Errorf("%w: format %d is not known; a newer Harborline may read it", ErrInvalid, format)
 	}
 	flags := r.Uint8()
@@ -118,13 +130,16 @@ func parseManifest(raw []byte, self item.ID, public bool) (*Manifest, error) {
 	m.Time = time.Unix(seconds, int64(nanos))
 	copy(m.cutKey[:], r.Take(len(m.cutKey)))
 	m.Path = string(r.Take(int(r.Uint16())))
+	if m.Written = m.Time; format == provenanceFormat {
+		m.Provenance.read(&r)
+	}
 	var err error
 	if m.root, err = m.parseRefs(r.Rest(), self, maxRoot); err != nil {
 		return nil, err
 	}
 	size, chunks := total(m.root)
 	if flags > flagDeleted|flagPublic || m.public != public || m.Mode != m.Mode.Perm() || nanos >= 1e9 ||
-		m.depth > maxDepth || size > MaxSize || chunks > MaxChunks || (m.Deleted && size > 0) {
+		m.depth > maxDepth || size > MaxSize || chunks > MaxChunks || (m.Deleted && size > 0) || (m.Action == MovedAway && !m.Deleted) {
 		return nil, fmt.Errorf("%w: a field of its manifest is out of range", ErrInvalid)
 	}
 	if err := m.Check(); err != nil {

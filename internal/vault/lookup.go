@@ -150,7 +150,8 @@ func (s *scope) list(docs []replicate.Document, indexed []*slot) Listing {
 			if sl := indexed[i]; sl.live {
 				entries[i] = Entry{
 					Scope: s.Scope, Resource: sl.resource, Version: sl.version, Author: sl.author,
-					Path: sl.path, Size: sl.size, Mode: sl.mode, Time: sl.time, Heads: doc.Heads, SetAside: doc.SetAside,
+					Path: sl.path, Size: sl.size, Mode: sl.mode, Time: sl.time, Written: sl.written, Action: sl.action, Since: sl.since,
+					Heads: doc.Heads, SetAside: doc.SetAside,
 				}
 			}
 			return
@@ -190,7 +191,7 @@ func nameClashes(entries []Entry) {
 	sortByPath(entries)
 }
 
-// sortByPath orders entries by path and then resource, and reports whether two
+// sortByPath orders entries by path and then by their claim to it, and reports whether two
 // share a path. An Entry is large, so it sorts their positions and moves each once.
 func sortByPath(entries []Entry) (clash bool) {
 	order := make([]int, len(entries))
@@ -202,7 +203,7 @@ func sortByPath(entries []Entry) (clash bool) {
 		if byPath := strings.Compare(a.Path, b.Path); byPath != 0 {
 			return byPath
 		}
-		return bytes.Compare(a.Resource[:], b.Resource[:])
+		return cmp.Or(cmp.Compare(a.Since, b.Since), bytes.Compare(a.Resource[:], b.Resource[:]))
 	})
 	unsorted := slices.Clone(entries)
 	for to, from := range order {

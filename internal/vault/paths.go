@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline/internal/document"
 	"harborline/internal/identity"
 	"harborline/internal/item"
 	"harborline/internal/replicate"
@@ -23,7 +24,7 @@ type pathIndex struct {
 
 	mu    sync.Mutex
 	slots map[item.ResourceID]*slot
-	// byPath has each path's documents, the live ones first, then by resource.
+	// byPath has each path's documents, first the live ones from the earliest there, then the others from the latest.
 	byPath map[string][]*slot
 	// clashes are the paths of more than one live document. renamed has the
 	// names that all but the first of those go by, and is nil when out of date.
@@ -37,20 +38,22 @@ type slot struct {
 	version  item.ID
 	path     string
 	live     bool
+	since    int64
 	// The rest spares a listing the reading of the version.
-	mode   fs.FileMode
-	size   int64
-	time   time.Time
-	author identity.DeviceID
+	mode          fs.FileMode
+	size          int64
+	time, written time.Time
+	action        document.Action
+	author        identity.DeviceID
 }
 
 func newSlot(ver *version, live bool) *slot {
 	stored := ver.Time.Round(0).Local() // this device's own write still has the writer's zone
-	return &slot{ver.item.Resource, ver.item.ID, ver.Path, live, ver.Mode, ver.Size(), stored, ver.item.Author}
+	return &slot{ver.item.Resource, ver.item.ID, ver.Path, live, ver.Since, ver.Mode, ver.Size(), stored, ver.Written, ver.Action, ver.item.Author}
 }
 
 // slotOverhead estimates a slot and its places in the maps, in bytes.
-const slotOverhead = 284
+const slotOverhead = 324
 
 // change is what is known of why a document is stale.
 type change struct {
@@ -163,8 +166,10 @@ func (s *scope) setSlot(resource item.ResourceID, fresh *slot) {
 
 func compareSlots(a, b *slot) int {
 	switch {
+	case a.live && b.live:
+		return cmp.Or(cmp.Compare(a.since, b.since), bytes.Compare(a.resource[:], b.resource[:]))
 	case a.live == b.live:
-		return bytes.Compare(a.resource[:], b.resource[:])
+		return cmp.Or(b.written.Compare(a.written), bytes.Compare(a.resource[:], b.resource[:]))
 	case a.live:
 		return -1
 	}
@@ -194,7 +199,7 @@ func (x *pathIndex) find(name string) *slot {
 	return slots[0]
 }
 
-// renames names the documents that lost their path to one with a lower ID. It
+// renames names the documents that lost their path to one that had it before. It
 // depends only on the set of documents, so every device uses the same names.
 func (x *pathIndex) renames() map[string]*slot {
 	if x.renamed != nil || len(x.clashes) == 0 {

@@ -23,7 +23,9 @@ func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *v
 		if err != nil {
 			return nil, nil, Entry{}, err
 		}
-		return s, ver, ver.entry(), nil
+		entry := ver.entry()
+		entry.Edits = ver.Edits
+		return s, ver, entry, nil
 	}
 	shown, err := s.view(resource)
 	if err == nil && shown.setAside {
@@ -32,7 +34,9 @@ func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *v
 	if err != nil {
 		return nil, nil, Entry{}, err
 	}
-	return s, shown.version, shown.entry(), nil
+	entry := shown.entry()
+	entry.Edits = shown.Edits
+	return s, shown.version, entry, nil
 }
 
 // Stat describes a version, or the current one if version is zero. It may be a deletion.

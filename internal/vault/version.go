@@ -24,8 +24,14 @@ type Entry struct {
 	Path    string
 	Size    int64
 	Mode    fs.FileMode
-	Time    time.Time
 	Deleted bool
+	// Time is the file's own date, and Written is when the version was made.
+	Time, Written time.Time
+	Action        document.Action
+	// Since orders the documents that have one path: the least keeps the name, and then the least Resource.
+	Since int64
+	// Edits is set by Stat and Open. It must not be modified.
+	Edits []byte
 	// Heads are the document's concurrent versions, the current one first.
 	// With SetAside and Damaged, they are set only if no version was asked for.
 	Heads    []item.ID
@@ -49,6 +55,7 @@ func (ver *version) entry() Entry {
 		Scope: Scope{ver.item.Space, ver.item.Scope}, Resource: ver.item.Resource, Version: ver.item.ID,
 		Parents: ver.item.Parents, Author: ver.item.Author,
 		Path: ver.Path, Size: ver.Size(), Mode: ver.Mode, Time: ver.Time, Deleted: ver.Deleted,
+		Written: ver.Written, Action: ver.Action, Since: ver.Since,
 	}
 }
 

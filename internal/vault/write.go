@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -31,8 +32,11 @@ type Write struct {
 	// a head until a write names it.
 	Parents []item.ID
 	// Mode defaults to the parent's, and Time to now.
-	Mode fs.FileMode
-	Time time.Time
+	Mode   fs.FileMode
+	Time   time.Time
+	Action document.Action
+	// Edits is an editor's state. No later version inherits it, and a public one has none.
+	Edits []byte
 	// Bulk yields to live edits.
 	Bulk bool
 }
@@ -200,11 +204,15 @@ func (e *edit) describe(w Write) (err error) {
 	} else if e.nonce = w.Seed; e.nonce == [32]byte{} {
 		rand.Read(e.nonce[:])
 	}
+	now := time.Unix(0, e.s.v.config.Now().UnixNano())
 	if e.meta.Mode = cmp.Or(e.meta.Mode, 0o644); w.Time.IsZero() || e.s.v.config.HideFileTimes {
-		e.meta.Time = e.s.v.config.Now()
+		e.meta.Time = now
 	}
+	e.meta.Provenance = document.Provenance{Action: w.Action, Written: now, Since: now.UnixNano(), Edits: slices.Clone(w.Edits)}
 	if err := e.meta.Check(); err != nil || !e.s.public {
 		return err
+	} else if len(w.Edits) > 0 {
+		return fmt.Errorf("%w: a public version carries no editing state", document.ErrInvalid)
 	}
 	if e.publicKey, err = e.s.publicKey(e.base, e.heads); err == nil {
 		e.nonce = e.publicKey.Nonce()
@@ -253,6 +261,11 @@ func (e *edit) publish(kind item.Kind, batch document.Batch, seal func(*item.Bod
 // finish publishes the version. Only now are the keys of its blobs sealed, so a
 // cut that came during a long write keeps all of it from the people it removed.
 func (e *edit) finish(written document.Written) (Entry, error) {
+	if e.s.public {
+		e.meta.Provenance = document.Provenance{Written: e.meta.Time.Local()}
+	} else if since, had := e.hadPath(); had {
+		e.meta.Since = since
+	}
 	ver := &version{Manifest: &document.Manifest{Meta: e.meta, Content: written.Content}}
 	var err error
 	ver.item, err = e.publish(item.Version, written.Last, func(body *item.Body) error {
@@ -277,6 +290,20 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 	entry := ver.entry()
 	entry.Blobs = e.blobs
 	return entry, nil
+}
+
+// hadPath reports whether a parent had the new version's path, and since when.
+func (e *edit) hadPath() (since int64, had bool) {
+	for i, id := range e.parents[:min(len(e.parents), maxVersionsTried)] {
+		parent := e.base
+		if i > 0 || id != e.base.item.ID {
+			parent, _ = e.s.version(e.base.item.Resource, id) // one that does not open has no path
+		}
+		if parent != nil && parent.Manifest != nil && parent.Path == e.meta.Path && !parent.Deleted {
+			return parent.Since, true
+		}
+	}
+	return 0, false
 }
 
 // serial follows every parent's. It is a time where it can be, so that it does
