@@ -15,7 +15,8 @@ import (
 )
 
 // homesDir has a directory for each release that changed a format: an owner's home, the home of the
-// space's only host, and what they held. Once released, none is ever rewritten. Their keys guard nothing.
+// space's only host, and what they held; from format-1 on, also a home with a passphrase.
+// Once released, none is ever rewritten. Their keys guard nothing.
 const homesDir = "testdata/homes"
 
 var writeHomes = flag.String("write-homes", "", "write this version's homes to "+homesDir+"/`VERSION`")
@@ -94,16 +95,24 @@ func TestWriteHomes(t *testing.T) {
 	want := expected{Space: space, HostAddress: host.Address, Revoked: leaves.Person, Records: owner.records(space), Blobs: owner.blobs(), Readable: owner.readable()}
 	stop(stays, leaves, owner, host)
 	dir := filepath.Join(homesDir, *writeHomes)
-	must(t, os.RemoveAll(dir))
-	for name, p := range map[string]*peer{"owner": owner, "host": host} {
-		for _, incidental := range []string{"lock", "serve.log", "serve.pid", "cluster.address"} {
-			must(t, os.RemoveAll(filepath.Join(p.Home, incidental)))
-		}
-		must(t, os.CopyFS(filepath.Join(dir, name), os.DirFS(p.Home)))
+	keepHome(owner, filepath.Join(dir, "owner"))
+	keepHome(host, filepath.Join(dir, "host"))
+	keepJSON(t, want, filepath.Join(dir, "expected.json"))
+}
+
+// keepHome makes a fixture of a stopped peer's home.
+func keepHome(p *peer, dir string) {
+	for _, incidental := range []string{"lock", "serve.log", "serve.pid", "cluster.address"} {
+		must(p.t, os.RemoveAll(filepath.Join(p.Home, incidental)))
 	}
-	text, err := json.MarshalIndent(want, "", "  ")
+	must(p.t, os.RemoveAll(dir))
+	must(p.t, os.CopyFS(dir, os.DirFS(p.Home)))
+}
+
+func keepJSON(t *testing.T, value any, file string) {
+	text, err := json.MarshalIndent(value, "", "  ")
 	must(t, err)
-	must(t, os.WriteFile(filepath.Join(dir, "expected.json"), append(text, '\n'), 0o600))
+	must(t, os.WriteFile(file, append(text, '\n'), 0o600))
 }
 
 // copyOfHome copies a home, without the port that it once had. With a proxy, it dials nothing else.
