@@ -20,7 +20,7 @@ import (
 	"harborline/client"
 )
 
-//go:embed static
+//go:embed static/*.html static/*.css static/*.js static/*.svg static/*.txt
 var static embed.FS
 
 // Server is a running web app.
@@ -77,7 +77,7 @@ func serveStatic(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", map[string]string{
-		".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml",
+		".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml", ".txt": "text/plain",
 	}[path.Ext(name)]+"; charset=utf-8")
 	_, _ = w.Write(content) // fails only if the browser has gone
 }
