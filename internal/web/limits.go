@@ -14,13 +14,13 @@ const (
 	maxPreviewBytes  = 16 << 20
 	// maxReadable is the largest file whose words are searched, shown and compared.
 	maxReadable = 8 << 20
-	// maxOfficeXML caps what is unpacked from a Word or OpenDocument file.
-	maxOfficeXML = 32 << 20
 	// maxSearchCache caps the text that is kept in memory between searches.
 	maxSearchCache = 128 << 20
 	// maxHits caps the results of a search, and maxTerms the words looked for.
 	maxHits  = 100
 	maxTerms = 16
+	// catchUpPatience is how long a search waits for the spaces that are catching up, before it leaves them out.
+	catchUpPatience = time.Second
 	// maxRecent caps the list on the first page.
 	maxRecent = 30
 	// snippetBefore and snippetAfter are the characters shown around a match.

@@ -85,10 +85,3 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 }
-
-// recent returns the documents that changed last, by their authors' clocks.
-func (s *Server) recent(ctx context.Context, _ client.Done) ([]client.Document, error) {
-	docs, err := s.everyDocument(ctx)
-	slices.SortStableFunc(docs, func(a, b client.Document) int { return b.Time.Compare(a.Time) })
-	return append([]client.Document{}, docs[:min(len(docs), maxRecent)]...), err
-}

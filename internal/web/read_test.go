@@ -109,15 +109,6 @@ func TestPreviewRefusesASmallTextThatCostsWithoutBound(t *testing.T) {
 	}
 }
 
-func TestAnOfficeFileNestedWithoutEndHasNoWords(t *testing.T) {
-	nested := strings.Repeat("<a>", 5000) + strings.Repeat("</a>", 5000)
-	for _, body := range []string{"<p>" + nested + "</p>", "<pPr>" + nested + "</pPr>"} {
-		if wordsOf([]byte(zipped(t, "content.xml", body))).Readable {
-			t.Errorf("%.12s was read", body)
-		}
-	}
-}
-
 func FuzzPreview(f *testing.F) {
 	f.Add("[a](\"onclick=x) <https://example.org> ![b][c] <img src=x>\n\n[c]: javascript:x\n\n|a|\n|-:|\n\n- [x] y\n\n```\"x\n```")
 	harmless := regexp.MustCompile(`</?(p|br|hr|h[1-6]|blockquote|pre|code|em|strong|del|ul|ol|li|table|thead|tbody|tr|th|td|span|input)( (data-link|data-image|start|align|type|checked|disabled)="[^"<>]*")*/?>`)
@@ -128,19 +119,16 @@ func FuzzPreview(f *testing.F) {
 	})
 }
 
-func FuzzWords(f *testing.F) {
-	f.Add(wordBody, "ging")
-	f.Add(zipped(f, "word/document.xml", wordBody), `"É b"`)
-	f.Fuzz(func(t *testing.T, content, query string) {
-		office, _ := officeText(strings.NewReader(content))
-		for _, text := range []string{office, wordsOf([]byte(content)).Text} {
-			body, shown := newSearchable(text), ""
-			for _, s := range body.snippet(terms(query)) {
-				shown += s.Text
-			}
-			if !strings.Contains(body.text, strings.Trim(shown, "…")) {
-				t.Errorf("%q is not part of %q", shown, body.text)
-			}
+func FuzzSnippet(f *testing.F) {
+	f.Add("Dredging bids", "ging")
+	f.Add("The CAFÉ by the harbor", `"É b"`)
+	f.Fuzz(func(t *testing.T, text, query string) {
+		body, shown := newSearchable(strings.ToValidUTF8(text, "\uFFFD")), ""
+		for _, s := range body.snippet(terms(query)) {
+			shown += s.Text
+		}
+		if !strings.Contains(body.text, strings.Trim(shown, "…")) {
+			t.Errorf("%q is not part of %q", shown, body.text)
 		}
 	})
 }

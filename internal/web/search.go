@@ -22,7 +22,8 @@ type searchResult struct {
 	Hits  []hit `json:"hits"`
 	Total int   `json:"total"`
 	// Skipped counts the documents that could not be read just now.
-	Skipped int `json:"skipped"`
+	Skipped int       `json:"skipped"`
+	LeftOut []leftOut `json:"left_out"`
 }
 
 type hit struct {
@@ -72,18 +73,19 @@ func terms(query string) (found []string) {
 
 // search finds the documents on this device that have every term in their name or text.
 func (s *Server) search(ctx context.Context, req searchRequest) (searchResult, error) {
-	result, wanted := searchResult{Hits: []hit{}}, terms(req.Query)
+	result, wanted := searchResult{Hits: []hit{}, LeftOut: []leftOut{}}, terms(req.Query)
 	if len(wanted) == 0 {
 		return result, nil
 	}
-	docs, err := s.everyDocument(ctx)
+	all, err := s.everyDocument(ctx)
 	if err != nil {
 		return result, err
 	}
+	result.LeftOut = all.LeftOut
 	s.index.mu.Lock()
 	defer s.index.mu.Unlock()
 	kept, room := map[string]searchable{}, maxSearchCache
-	for _, doc := range docs {
+	for _, doc := range all.Documents {
 		body, known := s.index.texts[doc.Version]
 		if !known && doc.Size <= maxReadable {
 			words, err := s.read(ctx, versionRequest{client.Doc{Scope: doc.Scope, Resource: doc.Resource, Path: doc.Path}, doc.Version})
@@ -104,7 +106,7 @@ func (s *Server) search(ctx context.Context, req searchRequest) (searchResult, e
 	slices.SortStableFunc(result.Hits, func(a, b hit) int {
 		switch {
 		case a.byName == b.byName:
-			return b.Time.Compare(a.Time)
+			return newestFirst(a.Document, b.Document)
 		case a.byName:
 			return -1
 		default:
@@ -113,25 +115,6 @@ func (s *Server) search(ctx context.Context, req searchRequest) (searchResult, e
 	})
 	result.Total, result.Hits = len(result.Hits), result.Hits[:min(len(result.Hits), maxHits)]
 	return result, ctx.Err()
-}
-
-// everyDocument lists the documents of all the scopes that this device may read, without their public copies.
-func (s *Server) everyDocument(ctx context.Context) (docs []client.Document, err error) {
-	scopes, err := s.peer.Scopes(ctx, "")
-	if err != nil {
-		return nil, err
-	}
-	for _, scope := range scopes {
-		if scope.Public || scope.Level == client.None || scope.Level == client.Hold {
-			continue
-		}
-		listed, err := s.peer.List(ctx, scope.Scope, client.ListOptions{})
-		if err != nil && client.CodeOf(err) != client.CodeForbidden { // lost a moment ago
-			return nil, err
-		}
-		docs = append(docs, listed...)
-	}
-	return docs, nil
 }
 
 // snippet returns the text around the first match, or else its start, with the terms marked.

@@ -1,11 +1,8 @@
 package web
 
 import (
-	"archive/zip"
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/xml"
-	"errors"
 	"io"
 	"path"
 	"slices"
@@ -13,7 +10,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/merge"
-	"harborline/internal/safexml"
+	"harborline/internal/officetext"
 )
 
 // readUpTo returns a version's bytes, or an error of [client.CodeTooLarge].
@@ -44,7 +41,7 @@ func (s *Server) read(ctx context.Context, req versionRequest) (wording, error) 
 	if client.CodeOf(err) == client.CodeTooLarge {
 		return wording{}, nil
 	}
-	return wordsOf(content), err
+	return wordsOf(ctx, content), cmp.Or(err, ctx.Err())
 }
 
 // isOpaque spares the reading of common files that have no words for [wordsOf] to find.
@@ -54,58 +51,10 @@ func isOpaque(name string) bool {
 }
 
 // wordsOf reads plain text, Word and OpenDocument files.
-func wordsOf(content []byte) wording {
+func wordsOf(ctx context.Context, content []byte) wording {
 	if merge.IsText(content) {
 		return wording{strings.ToValidUTF8(string(content), "\uFFFD"), true}
 	}
-	archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
-	if err != nil {
-		return wording{}
-	}
-	for _, name := range []string{"word/document.xml", "content.xml"} {
-		if body, err := archive.Open(name); err == nil {
-			text, err := officeText(io.LimitReader(body, maxOfficeXML))
-			_ = body.Close()
-			return wording{text, err == nil}
-		}
-	}
-	return wording{}
-}
-
-// officeText returns the paragraphs of a document body. The two formats use
-// the same names for little, but none of them for different things.
-func officeText(body io.Reader) (string, error) {
-	var text strings.Builder
-	decoder := safexml.NewDecoder(body)
-	for depth := 0; text.Len() <= maxReadable; {
-		token, err := decoder.Token()
-		if errors.Is(err, io.EOF) {
-			return text.String(), nil
-		} else if err != nil {
-			return "", err
-		}
-		switch t := token.(type) {
-		case xml.StartElement:
-			switch t.Name.Local {
-			case "p", "h":
-				depth++
-			case "s", "tab", "br", "line-break":
-				text.WriteByte(' ')
-			case "instrText", "delText", "tracked-changes", "pPr": // field codes, deleted words and layout
-				if err := decoder.Skip(); err != nil {
-					return "", err
-				}
-			}
-		case xml.EndElement:
-			if t.Name.Local == "p" || t.Name.Local == "h" {
-				depth--
-				text.WriteString("\n\n")
-			}
-		case xml.CharData:
-			if depth > 0 {
-				text.Write(t)
-			}
-		}
-	}
-	return "", errors.New("the text is too long")
+	text, ok := officetext.Extract(ctx, content)
+	return wording{text, ok}
 }

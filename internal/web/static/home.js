@@ -3,6 +3,7 @@ import { call } from './api.js';
 import { banner, empty, fill, h, link } from './dom.js';
 import { documentRow } from './listing.js';
 import { waiting } from './review.js';
+import { leftOut } from './search.js';
 import { joinSpace, newSpace } from './spaces.js';
 import { aboutScope, fromStore, live, readable, store } from './store.js';
 import { button, copyBox, primary } from './ui.js';
@@ -18,10 +19,9 @@ export function homePage(page, signal) {
     gap: 1000,
     load: async () => [await call('recent'), readable()],
     failed: (error) => fill(body, banner('bad', explain(error))),
-    draw: ([docs, scopes]) => {
-      if (docs.length) fill(body, h('ul.rows', docs.map((doc) => documentRow(doc, { detail: place(doc.scope) }))));
-      else fill(body, scopes.length ? empty('No documents yet', 'Open a space to write or upload the first one.') : welcome());
-    },
+    draw: ([{ documents, left_out }, scopes]) => fill(body, leftOut(left_out), documents.length
+      ? h('ul.rows', documents.map((doc) => documentRow(doc, { detail: place(doc.scope) })))
+      : !left_out.length && (scopes.length ? empty('No documents yet', 'Open a space to write or upload the first one.') : welcome())),
   });
   fromStore(signal, readable, reload);
 }

@@ -3,7 +3,7 @@ import { call } from './api.js';
 import { banner, empty, fill, h, icon, spans } from './dom.js';
 import { documentRow } from './listing.js';
 import { aboutScope, live } from './store.js';
-import { count, explain, place } from './words.js';
+import { count, explain, list, place } from './words.js';
 
 const box = h('input', { type: 'search', placeholder: 'Search', 'aria-label': 'Search all documents', 'aria-keyshortcuts': '/', spellcheck: 'false' });
 
@@ -19,6 +19,10 @@ export function searchBox() {
   return h('form.search', { role: 'search', autocomplete: 'off', onsubmit }, icon('search'), box);
 }
 
+/** Says which spaces and groups a list of everything lacks. */
+export const leftOut = (scopes) => [...Map.groupBy(scopes, (s) => s.reason)].map(([reason, alike]) => banner('warn',
+  `This leaves out ${list(alike.map((s) => place(s.scope)))}. ${explain({ message: reason ?? 'this device is still catching up there' })}`));
+
 export function searchPage(page, signal) {
   const [summary, body] = [h('p.muted', { role: 'status' }, 'Searching…'), h('')];
   fill(page, h('header.heading', h('', h('h1', 'Search'), summary)), body);
@@ -31,11 +35,11 @@ export function searchPage(page, signal) {
       return { query, ...(await call('search', { query }, signal)) };
     },
     failed: (error) => fill(body, banner('bad', explain(error))),
-    draw: ({ query, hits, total, skipped }) => {
+    draw: ({ query, hits, total, skipped, left_out }) => {
       summary.textContent = query && `${count(total, 'document')} for ${query}${total > hits.length ? `; showing ${hits.length}` : ''}`;
-      fill(body, skipped > 0 && banner('warn', `${count(skipped, 'document')} could not be read just now.`), hits.length
+      fill(body, leftOut(left_out), skipped > 0 && banner('warn', `${count(skipped, 'document')} could not be read just now.`), hits.length
         ? h('ul.rows', hits.map((hit) => documentRow(hit, { detail: place(hit.scope), extra: h('span.snippet', { dir: 'auto' }, spans(hit.snippet)) })))
-        : empty(query ? 'Nothing found' : 'Search everything you can read', 'Search looks at titles, and inside text, Word and OpenDocument files. Put a phrase in quotes. What you look for never leaves this device.'));
+        : empty(query ? (left_out.length ? 'Nothing found elsewhere' : 'Nothing found') : 'Search everything you can read', 'Search looks at titles, and inside text, Word and OpenDocument files. Put a phrase in quotes. What you look for never leaves this device.'));
     },
   });
   box.addEventListener('input', reload, { signal });
