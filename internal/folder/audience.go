@@ -117,7 +117,7 @@ func (f *folder) widens(from vault.Scope) bool {
 
 func (f *folder) readers(scope vault.Scope) set[identity.PersonID] {
 	people := set[identity.PersonID]{}
-	_ = f.Node.Graph(scope.Space, func(g *authority.Graph) { // an unknown space has no known readers
+	_ = f.Holder(scope.Space).Node.Graph(scope.Space, func(g *authority.Graph) { // an unknown space has no known readers
 		for _, device := range g.Readers(scope.ID) {
 			people.add(device.Person())
 		}

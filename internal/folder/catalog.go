@@ -131,7 +131,7 @@ func listedOf(e vault.Entry) *listed {
 func (f *folder) refresh(news []item.ResourceID) {
 	docs, errs := make([]*listed, len(news)), make([]error, len(news))
 	await.Range(len(news), workers, func(i int) {
-		entry, err := f.Vault.Stat(f.scope, news[i], item.ID{})
+		entry, err := f.vault().Stat(f.scope, news[i], item.ID{})
 		if err == nil {
 			docs[i] = listedOf(entry)
 		} else if !errors.Is(err, vault.ErrNotFound) {

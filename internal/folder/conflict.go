@@ -40,7 +40,7 @@ type conflict struct {
 }
 
 func (f *folder) heads(doc *listed) []item.ID {
-	found, _ := f.Node.Document(f.scope.Space, doc.resource)
+	found, _ := f.node().Document(f.scope.Space, doc.resource)
 	return found.Heads[:min(len(found.Heads), maxHeads)]
 }
 
@@ -69,12 +69,12 @@ func (f *folder) placeInLine(heads []item.ID) time.Duration {
 	case i > 0:
 		return turn
 	}
-	return 2*turn + turn*time.Duration(f.Device[0])/256
+	return 2*turn + turn*time.Duration(f.device()[0])/256
 }
 
 func (f *folder) isOwn(version item.ID) bool {
-	it, err := f.Node.Item(f.scope.Space, version)
-	return err == nil && it.Author == f.Device
+	it, err := f.node().Item(f.scope.Space, version)
+	return err == nil && it.Author == f.device()
 }
 
 // resolveConflicts deals with the conflicts whose turn has come.
@@ -108,7 +108,7 @@ func (f *folder) resolveConflicts() {
 func (f *folder) dropTwin(doc, twin *listed) error {
 	content, err := f.versionSum(doc.resource, doc.version)
 	if err == nil && f.hasContent(twin.resource, twin.version, doc.size, content) {
-		_, err = f.Vault.RemoveSeen(f.ctx, f.scope, doc.resource, []item.ID{doc.version})
+		_, err = f.vault().RemoveSeen(f.ctx, f.scope, doc.resource, []item.ID{doc.version})
 	}
 	return err
 }
@@ -126,7 +126,7 @@ func (f *folder) resolve(resource item.ResourceID, heads []item.ID) error {
 			return err
 		}
 	}
-	shown, err := f.Vault.Stat(f.scope, resource, item.ID{})
+	shown, err := f.vault().Stat(f.scope, resource, item.ID{})
 	if err != nil {
 		return err
 	}
@@ -140,11 +140,11 @@ func (f *folder) resolve(resource item.ResourceID, heads []item.ID) error {
 	w := vault.Write{Resource: resource, Parents: parents, Path: joined.Path, Mode: joined.Mode, Time: joined.Time}
 	switch {
 	case joined.Deleted:
-		_, err = f.Vault.RemoveSeen(f.ctx, f.scope, resource, parents)
+		_, err = f.vault().RemoveSeen(f.ctx, f.scope, resource, parents)
 	case joined.merged:
-		_, err = f.Vault.Put(f.ctx, f.scope, w, bytes.NewReader(joined.text))
+		_, err = f.vault().Put(f.ctx, f.scope, w, bytes.NewReader(joined.text))
 	default:
-		_, err = f.Vault.Amend(f.ctx, f.scope, w)
+		_, err = f.vault().Amend(f.ctx, f.scope, w)
 	}
 	return err
 }
@@ -153,15 +153,15 @@ func (f *folder) resolve(resource item.ResourceID, heads []item.ID) error {
 // the first that is itself such a join, if it may still write. Other authors may have no folder.
 func (j *joiner) leftToAnother(heads []item.ID) bool {
 	for _, head := range heads {
-		if it, err := j.Node.Item(j.scope.Space, head); err == nil && j.mayWrite(it.Author) && j.onlyJoins(head) {
-			return it.Author != j.Device
+		if it, err := j.node().Item(j.scope.Space, head); err == nil && j.mayWrite(it.Author) && j.onlyJoins(head) {
+			return it.Author != j.device()
 		}
 	}
 	return false
 }
 
 func (f *folder) mayWrite(device identity.DeviceID) (may bool) {
-	_ = f.Node.Graph(f.scope.Space, func(g *authority.Graph) { may = g.DeviceLevel(device, f.scope.ID) >= authority.Write })
+	_ = f.node().Graph(f.scope.Space, func(g *authority.Graph) { may = g.DeviceLevel(device, f.scope.ID) >= authority.Write })
 	return may
 }
 
@@ -186,15 +186,15 @@ func (f *folder) saveCopy(j *joiner, loser *draft, beside string) error {
 		return err
 	}
 	seed := sumOf([]byte("harborline conflict copy"), origin[:])
-	if _, made := f.Node.Document(f.scope.Space, item.AnchorOf(f.scope.Space, f.scope.ID).Resource(seed)); made {
+	if _, made := f.node().Document(f.scope.Space, item.AnchorOf(f.scope.Space, f.scope.ID).Resource(seed)); made {
 		return nil
 	}
 	var content io.Reader
-	if content, err = f.Vault.Open(f.scope, loser.Resource, loser.Version); err != nil {
+	if content, err = f.vault().Open(f.scope, loser.Resource, loser.Version); err != nil {
 		return err
 	}
 	w := vault.Write{New: true, Seed: seed, Path: conflictName(beside, sum(origin)), Mode: loser.Mode, Time: loser.Time}
-	_, err = f.Vault.Put(f.ctx, f.scope, w, content)
+	_, err = f.vault().Put(f.ctx, f.scope, w, content)
 	return err
 }
 

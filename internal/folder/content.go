@@ -111,7 +111,7 @@ func copySum(ctx context.Context, to io.Writer, from io.Reader) (sum, error) {
 
 // copyVersion writes a version's bytes, and returns their sum.
 func (f *folder) copyVersion(to io.Writer, resource item.ResourceID, version item.ID) (sum, error) {
-	r, err := f.Vault.Open(f.scope, resource, version)
+	r, err := f.vault().Open(f.scope, resource, version)
 	if err != nil {
 		return sum{}, err
 	}

@@ -70,7 +70,7 @@ func (f *folder) pushDeletions() error {
 func (f *folder) pushDeletion(r *record) error {
 	doc := f.catalog.docs[r.Resource]
 	if doc != nil && !r.Doubted && f.level >= authority.Write && f.hasSeen(r, doc) {
-		if _, err := f.Vault.RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{doc.version}); err != nil {
+		if _, err := f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{doc.version}); err != nil {
 			return err
 		}
 		f.written = append(f.written, r.Resource)
@@ -86,6 +86,6 @@ func (f *folder) hasSeen(r *record, doc *listed) bool {
 	if doc.version == r.Version {
 		return true
 	}
-	seen, err := f.Vault.Stat(f.scope, r.Resource, r.Version)
+	seen, err := f.vault().Stat(f.scope, r.Resource, r.Version)
 	return err == nil && seen.Path == doc.path && f.hasContent(r.Resource, doc.version, r.Stamp.Size, r.Sum)
 }

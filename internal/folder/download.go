@@ -76,11 +76,11 @@ func (f *folder) commit(batch []*download) (err error) {
 
 // stage writes a download under its temporary name, unless the file needs no change.
 func (f *folder) stage(d *download, in dir, base string) error {
-	content, err := f.Vault.Open(f.scope, d.doc.resource, d.doc.version)
+	content, err := f.vault().Open(f.scope, d.doc.resource, d.doc.version)
 	if err = cmp.Or(err, in.disk.ctx.Err()); err != nil {
 		return err
 	}
-	d.foreign = content.Entry.Author != f.Device
+	d.foreign = content.Entry.Author != f.device()
 	// Of a version's mode, only whether it is executable counts.
 	executable, perm := content.Entry.Mode&0o100 != 0, fs.FileMode(0o666)
 	if d.was != nil {
@@ -144,7 +144,7 @@ func (f *folder) sameFile(d *download, executable bool) bool {
 	if d.doc.size != d.was.Stamp.Size {
 		return false
 	}
-	old, err := f.Vault.Stat(f.scope, d.was.Resource, d.was.Version)
+	old, err := f.vault().Stat(f.scope, d.was.Resource, d.was.Version)
 	return err == nil && (old.Mode&0o100 != 0) == executable && f.hasContent(d.doc.resource, d.doc.version, d.doc.size, d.was.Sum)
 }
 

@@ -86,7 +86,7 @@ func (f *folder) flush(staged unsynced) error {
 	if !downloading && !f.index.dirty() {
 		return nil
 	}
-	if err := f.Node.Sync(f.ctx); err != nil || !f.index.dirty() {
+	if err := f.node().Sync(f.ctx); err != nil || !f.index.dirty() {
 		return err
 	}
 	return f.index.commit()

@@ -225,17 +225,17 @@ func (f *folder) readWritten() {
 // graph that is still arriving, as after a wipe, proves no loss.
 func (f *folder) access() (level authority.Level, lost bool) {
 	former := false
-	_ = f.Node.Graph(f.scope.Space, func(g *authority.Graph) { // an unknown space gives no level
-		level = g.DeviceLevel(f.Device, f.scope.ID)
-		lost = level < authority.Read && g.EverHeld(f.Device, f.scope.ID)
-		former = g.Membership(f.Device) == authority.Former
+	_ = f.node().Graph(f.scope.Space, func(g *authority.Graph) { // an unknown space gives no level
+		level = g.DeviceLevel(f.device(), f.scope.ID)
+		lost = level < authority.Read && g.EverHeld(f.device(), f.scope.ID)
+		former = g.Membership(f.device()) == authority.Former
 	})
 	return level, lost && (f.left || former || f.spaceState() != replicate.Behind)
 }
 
 func (f *folder) spaceState() replicate.SyncState {
 	if time.Since(f.stateAt) > gather {
-		status, _ := f.Node.SpaceStatus(f.scope.Space)
+		status, _ := f.node().SpaceStatus(f.scope.Space)
 		f.state, f.stateAt = status.State, time.Now()
 	}
 	return f.state
@@ -253,7 +253,7 @@ func (f *folder) emptyView() *view {
 func (f *folder) openView(m *mail) {
 	f.view = f.emptyView()
 	f.watcher = newWatcher(f.location, &f.inbox)
-	for _, doc := range f.Node.Documents(f.scope.Space, f.scope.ID) {
+	for _, doc := range f.node().Documents(f.scope.Space, f.scope.ID) {
 		m.tell(doc.Resource)
 	}
 	f.inherited = set[item.ResourceID]{}
@@ -285,7 +285,7 @@ func (f *folder) checkCaughtUp(news bool) {
 	if state == replicate.Synced && len(f.unread) == 0 || time.Since(f.lastNews) >= quiet {
 		// The Node is ahead of its events.
 		f.caughtUp = true
-		for _, doc := range f.Node.Documents(f.scope.Space, f.scope.ID) {
+		for _, doc := range f.node().Documents(f.scope.Space, f.scope.ID) {
 			if f.catalog.docs[doc.Resource] == nil {
 				f.written = append(f.written, doc.Resource)
 			}

@@ -35,7 +35,7 @@ type joiner struct {
 func newJoiner(f *folder, resource item.ResourceID) *joiner {
 	j := &joiner{folder: f, resource: resource, history: merge.History{Parents: map[string][]string{}}, sums: map[item.ID]sum{}}
 	j.history.Read = j.read
-	for i, revision := range f.Node.History(f.scope.Space, resource) {
+	for i, revision := range f.node().History(f.scope.Space, resource) {
 		if j.history.Parents[string(revision.ID[:])] = labels(revision.Parents); i == 0 {
 			j.oldest = revision.ID
 		}
@@ -51,7 +51,7 @@ func labels(ids []item.ID) (list []string) {
 }
 
 func (j *joiner) load(version item.ID) (*draft, error) {
-	entry, err := j.Vault.Stat(j.scope, j.resource, version)
+	entry, err := j.vault().Stat(j.scope, j.resource, version)
 	return &draft{Entry: entry}, err
 }
 

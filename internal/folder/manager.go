@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"harborline/client"
+	"harborline/internal/authority"
 	"harborline/internal/await"
 	"harborline/internal/home"
 	"harborline/internal/identity"
@@ -41,15 +42,25 @@ type Options struct {
 // Config is what a Manager needs.
 type Config struct {
 	Options
-	Home   *home.Home
-	Device identity.DeviceID
-	Node   *replicate.Node
-	Vault  *vault.Vault
+	Home *home.Home
+	// Holder finds the identity under which this peer has a space. The answer may change.
+	Holder func(authority.SpaceID) Holder
 	// ScopeName names a scope for the user.
 	ScopeName func(vault.Scope) string
 	// OnHold is told when a file is kept from a scope with a wider audience.
 	OnHold func(vault.Scope)
 }
+
+// Holder is one of a peer's identities, with its copies of its spaces.
+type Holder struct {
+	Device identity.DeviceID
+	Node   *replicate.Node
+	Vault  *vault.Vault
+}
+
+func (f *folder) device() identity.DeviceID { return f.Holder(f.scope.Space).Device }
+func (f *folder) node() *replicate.Node     { return f.Holder(f.scope.Space).Node }
+func (f *folder) vault() *vault.Vault       { return f.Holder(f.scope.Space).Vault }
 
 // Manager runs a peer's folders. It is safe for concurrent use, and costs
 // nothing while there are none.
@@ -75,7 +86,7 @@ func Open(config Config) (*Manager, error) {
 	if m.settings, err = home.LoadTable[string, setting](config.Home, settingsFile); err != nil {
 		return nil, err
 	}
-	if m.homeInfo, err = os.Stat(config.Home.Dir()); err != nil {
+	if m.homeInfo, err = os.Stat(config.Home.Dir()); err != nil && !absent(err) { // a home may be in memory
 		return nil, err
 	}
 	// All are loaded before any runs, so that each knows the files of the others.

@@ -110,7 +110,7 @@ func (f *folder) plan(resource item.ResourceID) (*removal, *download, error) {
 }
 
 func (f *folder) isSaved(version item.ID) bool {
-	return f.Node.State(f.scope.Space, version) >= replicate.Saved
+	return f.node().State(f.scope.Space, version) >= replicate.Saved
 }
 
 // checkFooting reports whether a file may give way to another version, which
@@ -118,8 +118,8 @@ func (f *folder) isSaved(version item.ID) bool {
 // wiped, or this device's own version was set aside, that may not be so. Then
 // the file becomes an unsent edit of the last version that others had.
 func (f *folder) checkFooting(r *record) (bool, error) {
-	entry, err := f.Vault.Stat(f.scope, r.Resource, r.Version)
-	if err == nil && (entry.Author != f.Device || !f.isSetAside(r.Resource, r.Version)) {
+	entry, err := f.vault().Stat(f.scope, r.Resource, r.Version)
+	if err == nil && (entry.Author != f.device() || !f.isSetAside(r.Resource, r.Version)) {
 		return true, nil
 	} else if err != nil && !errors.Is(err, vault.ErrNotFound) {
 		return false, err
@@ -142,8 +142,8 @@ func (f *folder) checkFooting(r *record) (bool, error) {
 }
 
 func (f *folder) isSetAside(resource item.ResourceID, version item.ID) bool {
-	doc, _ := f.Node.Document(f.scope.Space, resource)
-	return doc.SetAside > 0 && slices.ContainsFunc(f.Node.History(f.scope.Space, resource), func(r replicate.Revision) bool {
+	doc, _ := f.node().Document(f.scope.Space, resource)
+	return doc.SetAside > 0 && slices.ContainsFunc(f.node().History(f.scope.Space, resource), func(r replicate.Revision) bool {
 		return r.ID == version && r.SetAside
 	})
 }

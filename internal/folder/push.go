@@ -146,12 +146,12 @@ func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
 	var entry vault.Entry
 	switch {
 	case !u.needsContent():
-		entry, err = f.Vault.Amend(in.disk.ctx, f.scope, w)
+		entry, err = f.vault().Amend(in.disk.ctx, f.scope, w)
 	case u.data != nil:
-		entry, err = f.Vault.Put(in.disk.ctx, f.scope, w, bytes.NewReader(u.data))
+		entry, err = f.vault().Put(in.disk.ctx, f.scope, w, bytes.NewReader(u.data))
 	default:
 		err = in.stream(base, u.stamp, func(content io.Reader) (err error) {
-			entry, err = f.Vault.Put(in.disk.ctx, f.scope, w, content)
+			entry, err = f.vault().Put(in.disk.ctx, f.scope, w, content)
 			return err
 		})
 	}

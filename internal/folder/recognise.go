@@ -91,7 +91,7 @@ func (f *folder) recognise(u *upload) {
 // of known does not count, since going back to an earlier text is an edit.
 func (f *folder) findVersion(resource item.ResourceID, known item.ID, file snapshot) item.ID {
 	past, tried := set[item.ID]{known: {}}, 0
-	for _, revision := range slices.Backward(f.Node.History(f.scope.Space, resource)) {
+	for _, revision := range slices.Backward(f.node().History(f.scope.Space, resource)) {
 		if past.has(revision.ID) {
 			for _, parent := range revision.Parents {
 				past.add(parent)
@@ -117,7 +117,7 @@ func (f *folder) findBase(u *upload) item.ID {
 		return item.ID{}
 	}
 	read := func(version item.ID) ([]byte, bool) {
-		entry, err := f.Vault.Stat(f.scope, u.was.Resource, version)
+		entry, err := f.vault().Stat(f.scope, u.was.Resource, version)
 		if err != nil || entry.Deleted || entry.Size > maxBuffered {
 			return nil, false
 		}
@@ -131,7 +131,7 @@ func (f *folder) findBase(u *upload) item.ID {
 	}
 	var later []item.ID
 	descends := set[item.ID]{u.was.Version: {}}
-	for _, revision := range f.Node.History(f.scope.Space, u.was.Resource) {
+	for _, revision := range f.node().History(f.scope.Space, u.was.Resource) {
 		if !revision.SetAside && slices.ContainsFunc(revision.Parents, descends.has) {
 			descends.add(revision.ID)
 			later = append(later, revision.ID)
@@ -151,7 +151,7 @@ func (f *folder) findBase(u *upload) item.ID {
 }
 
 func (f *folder) hasContent(resource item.ResourceID, version item.ID, size int64, want sum) bool {
-	if entry, err := f.Vault.Stat(f.scope, resource, version); err != nil || entry.Size != size {
+	if entry, err := f.vault().Stat(f.scope, resource, version); err != nil || entry.Size != size {
 		return false
 	}
 	got, err := f.versionSum(resource, version)

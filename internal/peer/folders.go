@@ -6,13 +6,18 @@ import (
 	"slices"
 
 	"harborline/client"
+	"harborline/internal/authority"
 	"harborline/internal/folder"
 	"harborline/internal/vault"
 )
 
 func (p *Peer) openFolders() (err error) {
 	p.folders, err = folder.Open(folder.Config{
-		Options: p.config.Folders, Home: p.home, Device: p.device.ID(), Node: p.node, Vault: p.vault,
+		Options: p.config.Folders, Home: p.home,
+		Holder: func(space authority.SpaceID) folder.Holder {
+			q := p.holder(space)
+			return folder.Holder{Device: q.device.ID(), Node: q.node, Vault: q.vault}
+		},
 		ScopeName: p.folderScopeName,
 		OnHold:    func(scope vault.Scope) { p.watchers.publish(happening{kind: client.EventHeld, scope: scope}) },
 	})
@@ -24,9 +29,10 @@ func (p *Peer) openFolders() (err error) {
 
 // folderScopeName also names a scope whose space has been wiped or lost.
 func (p *Peer) folderScopeName(scope vault.Scope) string {
-	if name := p.lastName(scope.Space); name != "" && scope.ID == scope.Space.Root() {
+	q := p.holder(scope.Space)
+	if name := q.lastName(scope.Space); name != "" && scope.ID == scope.Space.Root() {
 		return name
-	} else if name = p.scopePath(scope); name != "" {
+	} else if name = q.scopePath(scope); name != "" {
 		return name
 	}
 	return scope.ID.String()
@@ -34,7 +40,11 @@ func (p *Peer) folderScopeName(scope vault.Scope) string {
 
 // AddFolder starts keeping a directory in step with a scope.
 func (p *Peer) AddFolder(_ context.Context, req client.FolderRequest) (client.Folder, error) {
-	scope, err := p.permittedScope(req.Scope)
+	q, err := p.For(req.Scope)
+	if err != nil {
+		return client.Folder{}, err
+	}
+	scope, err := q.permittedScope(req.Scope)
 	if err != nil {
 		return client.Folder{}, err
 	}
