@@ -113,7 +113,7 @@ func (f *folder) findVersion(resource item.ResourceID, known item.ID, file snaps
 // its record, and the user then edited the text. As a child of the record's
 // version, the file would claim those changes as its own, and a merge could repeat them.
 func (f *folder) findBase(u *upload) item.ID {
-	if u.data == nil || mergerFor(u.name, u.data) == nil || !merge.IsText(u.data) {
+	if u.data == nil || !merge.Mergeable(u.data) {
 		return item.ID{}
 	}
 	read := func(version item.ID) ([]byte, bool) {
