@@ -6,36 +6,57 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"sync"
 	"sync/atomic"
 
 	"harborline/client"
+	"harborline/internal/atrest"
 	"harborline/internal/osfile"
 )
 
 // File is a value kept as a JSON file at the top of a home. It is safe for
 // concurrent use, and reading never waits for the disk.
 type File[T any] struct {
-	path    string
+	write   func(T) error
 	writing sync.Mutex
 	value   atomic.Pointer[T]
 }
 
-// Load reads the file called name. A missing file holds the zero value.
+// Load reads the file called name, which must end in ".json". A missing file holds
+// the zero value. If the home has a passphrase, the file is sealed.
 func Load[T any](h *Home, name string) (*File[T], error) {
-	f := &File[T]{path: h.Path(name)}
-	var value T
-	text, err := os.ReadFile(f.path)
+	if h.transient != nil {
+		return newTransientFile(*new(T)), nil
+	}
+	key, path := h.key, h.Path(name)
+	if name == CardFile && !h.inner {
+		key = nil
+	} else if h.sealed && key == nil {
+		return nil, errLocked()
+	}
+	value, err := readJSON[T](key, path)
+	return newFile(value, func(value T) error { return writeFile(path, key.Seal(encode(value)), osfile.Durable) }), err
+}
+
+func newFile[T any](value T, write func(T) error) *File[T] {
+	f := &File[T]{write: write}
+	f.value.Store(&value)
+	return f
+}
+
+func readJSON[T any](key *atrest.Key, path string) (value T, err error) {
+	text, err := key.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(text, &value)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, client.Errorf(client.CodeDamaged, "cannot read %s: %v", f.path, err).
-			WithHint("repair the file or restore it from a backup")
+		return value, damaged(path, err)
 	}
-	f.value.Store(&value)
-	return f, nil
+	return value, nil
+}
+
+func damaged(path string, cause error) error {
+	return client.Errorf(client.CodeDamaged, "cannot read %s: %v", path, cause).WithHint("repair the file or restore it from a backup")
 }
 
 // Get returns the value. The caller must not change what it refers to.
@@ -52,11 +73,10 @@ func (f *File[T]) Update(change func(T) (T, error)) error {
 	if err != nil {
 		return err
 	}
-	text := encode(value)
-	if bytes.Equal(text, encode(old)) {
+	if bytes.Equal(encode(value), encode(old)) {
 		return nil
 	}
-	if err := writeFile(f.path, text, osfile.Durable); err != nil {
+	if err := f.write(value); err != nil {
 		return err
 	}
 	f.value.Store(&value)
@@ -70,12 +90,6 @@ func encode(value any) []byte {
 		panic(err)
 	}
 	return append(text, '\n')
-}
-
-// WriteFile replaces the file called name, so that a crash leaves either the
-// old content or the new.
-func (h *Home) WriteFile(name string, data []byte) error {
-	return writeFile(h.Path(name), data, osfile.Durable)
 }
 
 func writeFile(path string, data []byte, d osfile.Durability) error {

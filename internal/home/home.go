@@ -18,52 +18,28 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/gofrs/flock"
 
 	"harborline/client"
+	"harborline/internal/atrest"
 	"harborline/internal/identity"
 	"harborline/internal/osfile"
 )
-
-// Format is the version of the home's layout that this program reads and writes.
-const Format = 1
 
 // The names of the entries of a home.
 const (
 	SettingsFile = "settings.json"
 	DeviceFile   = "device.key"
 	RecoveryFile = "recovery.key"
+	CardFile     = "card.json"
+	FoldersDir   = "folders"
 	OutboxDir    = "outbox"
 	UnsavedDir   = "unsaved"
 	StoreDir     = "store"
 	lockFile     = "lock"
 )
-
-// Settings is the content of settings.json.
-type Settings struct {
-	Format int `json:"format"`
-	// Name is what the person is called in their spaces. A community peer has none.
-	Name      string `json:"name,omitempty"`
-	Community bool   `json:"community,omitempty"`
-	// Source marks an identity that never listens, shares no address and dials only hosts.
-	Source bool `json:"source,omitempty"`
-	// Proxy is a SOCKS5 proxy for every connection.
-	Proxy     string `json:"proxy,omitempty"`
-	Listen    string `json:"listen,omitempty"`
-	Advertise string `json:"advertise,omitempty"`
-	Metrics   string `json:"metrics,omitempty"`
-	Gateway   string `json:"gateway,omitempty"`
-	// Peers are the community peers through which to find the network.
-	Peers []Peer `json:"peers,omitempty"`
-	client.Settings
-}
-
-// Peer is a remembered community peer. A zero Key accepts whoever answers.
-type Peer struct {
-	Key     identity.DeviceID `json:"key,omitzero"`
-	Address string            `json:"address"`
-}
 
 // Home is an open home.
 type Home struct {
@@ -71,6 +47,13 @@ type Home struct {
 	// Settings is the home's settings.json.
 	Settings *File[Settings]
 	lock     *flock.Flock
+	// sealed is what settings.json says. key and passphrase are known after Unlock.
+	sealed     bool
+	key        *atrest.Key
+	passphrase atomic.Pointer[Passphrase]
+	inner      bool
+	// transient is the device of a home in memory.
+	transient *identity.Device
 }
 
 // Contents is what a new home starts with.
@@ -86,11 +69,12 @@ type Contents struct {
 }
 
 // Create makes a home in dir, which need not exist. It never replaces an identity.
-func Create(dir string, c Contents) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+func Create(dir string, c Contents) error { return (&Home{dir: dir}).create(c) }
+
+func (h *Home) create(c Contents) error {
+	if err := os.MkdirAll(h.dir, 0o700); err != nil {
 		return fmt.Errorf("making the home: %w", err)
 	}
-	h := &Home{dir: dir}
 	if err := h.Lock(); err != nil {
 		return err
 	}
@@ -107,11 +91,10 @@ func Create(dir string, c Contents) error {
 			return err
 		}
 	}
-	if err := h.writeDevice(c.Device, c.Passphrase, osfile.Durability(!c.NoSync)); err != nil {
+	if err := h.writeSecrets(secrets{c.Device, h.key}, c.Passphrase, osfile.Durability(!c.NoSync)); err != nil {
 		return err
 	}
-	c.Settings.Format = Format
-	if err := writeFile(h.Path(SettingsFile), encode(c.Settings), osfile.Durability(!c.NoSync)); err != nil {
+	if err := writeFile(h.Path(SettingsFile), encodeSettings(c.Settings, h.key), osfile.Durability(!c.NoSync)); err != nil {
 		return err
 	}
 	return os.RemoveAll(h.Path(linkFile))
@@ -128,26 +111,18 @@ func (h *Home) checkVacant() error {
 }
 
 // Open reads the home in dir. It takes no lock, so it also works beside a running peer.
-func Open(dir string) (*Home, error) {
-	dir, err := filepath.Abs(dir)
-	if err != nil {
+// If the home has a passphrase, most of its settings and files wait for [Home.Unlock].
+func Open(dir string) (*Home, error) { return (&Home{dir: dir}).open() }
+
+func (h *Home) open() (_ *Home, err error) {
+	if h.dir, err = filepath.Abs(h.dir); err != nil {
 		return nil, err
 	}
-	h := &Home{dir: dir}
 	if _, err := os.Stat(h.Path(SettingsFile)); errors.Is(err, fs.ErrNotExist) {
-		return nil, client.Errorf(client.CodeNotFound, "there is no identity in %s", dir).
+		return nil, client.Errorf(client.CodeNotFound, "there is no identity in %s", h.dir).
 			WithHint("make one with `harborline init --name NAME`, or pick another directory with --home")
 	}
-	// The version is read alone, since a later format may give other fields other types.
-	version, err := Load[struct{ Format int }](h, SettingsFile)
-	if err != nil {
-		return nil, err
-	}
-	if found := version.Get().Format; found != Format {
-		return nil, client.Errorf(client.CodeInvalid, "the home %s has format %d, and this program knows only format %d", dir, found, Format).
-			WithHint("upgrade harborline; nothing in the home was changed")
-	}
-	if h.Settings, err = Load[Settings](h, SettingsFile); err != nil {
+	if err := h.loadSettings(h.key); err != nil {
 		return nil, err
 	}
 	return h, nil
@@ -163,6 +138,9 @@ func (h *Home) Path(elem ...string) string {
 
 // Lock claims the home for this process until Close, and closes it to other users.
 func (h *Home) Lock() error {
+	if h.transient != nil {
+		return nil
+	}
 	// The directory's mode is all that keeps other users from the API's socket.
 	if err := os.Chmod(h.dir, 0o700); err != nil {
 		return fmt.Errorf("making the home private: %w", err)

@@ -10,12 +10,16 @@ import (
 	"filippo.io/age"
 
 	"harborline/client"
+	"harborline/internal/atrest"
 	"harborline/internal/identity"
 	"harborline/internal/osfile"
 )
 
 // publicFile holds the chain of a device whose key is protected, so that the home can still say whose it is.
 const publicFile = "device.pub"
+
+// keyPrefix starts the line of device.key that has the home's key.
+const keyPrefix = "AGE-SECRET-KEY-"
 
 // Passphrase protects a device's key at rest, as an age file. The empty one does not.
 type Passphrase string
@@ -27,31 +31,60 @@ func isProtected(file []byte) bool { return bytes.HasPrefix(file, []byte("age-en
 
 // Protected reports whether the device's key needs a passphrase.
 func (h *Home) Protected() bool {
+	if h.inner || h.transient != nil {
+		return false
+	}
 	file, _ := os.ReadFile(h.Path(DeviceFile)) // Device reports a failure
 	return isProtected(file)
 }
 
+// secrets is the content of device.key, a line for each. Being in one file, they change together.
+type secrets struct {
+	device *identity.Device
+	// key is there for as long as any file may be sealed.
+	key *atrest.Key
+}
+
 // Device reads the device's secret. A key that is not protected needs no passphrase.
 func (h *Home) Device(passphrase Passphrase) (*identity.Device, error) {
+	s, err := h.readSecrets(passphrase)
+	return s.device, err
+}
+
+func errLocked() error {
+	return client.Errorf(client.CodeForbidden, "this device's key is protected by a passphrase").
+		WithHint("run this at a terminal to type it, or pass --passphrase-file FILE")
+}
+
+func (h *Home) readSecrets(passphrase Passphrase) (s secrets, err error) {
+	switch {
+	case h.transient != nil:
+		return secrets{h.transient, h.key}, nil
+	case h.inner:
+		device, err := h.readInnerDevice()
+		return secrets{device, h.key}, err
+	}
 	file, err := os.ReadFile(h.Path(DeviceFile))
 	if err == nil && isProtected(file) {
 		if passphrase == "" {
-			return nil, client.Errorf(client.CodeForbidden, "this device's key is protected by a passphrase").
-				WithHint("run this at a terminal to type it, or pass --passphrase-file FILE")
+			return s, errLocked()
 		}
 		if file, err = unprotect(file, passphrase); errors.As(err, new(*age.NoIdentityMatchError)) {
-			return nil, client.Errorf(client.CodeForbidden, "the passphrase is wrong").
+			return s, client.Errorf(client.CodeForbidden, "the passphrase is wrong").
 				WithHint("try again; if it is forgotten, make a new device with `harborline recover`")
 		}
 	}
-	if err != nil {
-		return nil, h.damagedKey(DeviceFile, err)
+	if at := bytes.Index(file, []byte(keyPrefix)); err == nil && at >= 0 {
+		s.key, err = atrest.ParseKey(file[at:])
+		file = file[:at]
 	}
-	device, err := identity.ParseDevice(file)
-	if err != nil {
-		return nil, h.damagedKey(DeviceFile, err)
+	if err == nil {
+		s.device, err = identity.ParseDevice(file)
 	}
-	return device, nil
+	if err != nil {
+		return secrets{}, h.damagedKey(DeviceFile, err)
+	}
+	return s, nil
 }
 
 // Chain returns the device's public part, which needs no passphrase.
@@ -80,16 +113,26 @@ func (h *Home) damagedKey(name string, cause error) error {
 
 // SetDevice durably replaces the device's secret, or the passphrase that protects it.
 func (h *Home) SetDevice(device *identity.Device, passphrase Passphrase) error {
-	return h.writeDevice(device, passphrase, osfile.Durable)
+	return h.writeSecrets(secrets{device, h.key}, passphrase, osfile.Durable)
 }
 
-func (h *Home) writeDevice(device *identity.Device, passphrase Passphrase, d osfile.Durability) error {
-	file, err := protect(device.Marshal(), passphrase)
+func (h *Home) writeSecrets(s secrets, passphrase Passphrase, d osfile.Durability) error {
+	switch {
+	case h.transient != nil:
+		return client.Errorf(client.CodeForbidden, "this peer keeps nothing on the disk, and its key cannot change")
+	case h.inner:
+		return h.writeInnerDevice(s.device, d)
+	}
+	text := s.device.Marshal()
+	if s.key != nil {
+		text = append(text, s.key.Marshal()...)
+	}
+	file, err := protect(text, passphrase)
 	if err != nil {
 		return err
 	}
 	if passphrase != "" {
-		chain, _ := device.Chain().MarshalText() // it never fails
+		chain, _ := s.device.Chain().MarshalText() // it never fails
 		if err := writeFile(h.Path(publicFile), append(chain, '\n'), d); err != nil {
 			return err
 		}
@@ -151,5 +194,5 @@ func LinkSeed(dir string, create bool) (seed [32]byte, err error) {
 		return seed, err
 	}
 	seed = identity.NewSeed()
-	return seed, h.WriteFile(linkFile, seed[:])
+	return seed, writeFile(h.Path(linkFile), seed[:], osfile.Durable)
 }
