@@ -2,6 +2,7 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"path"
 	"regexp"
@@ -19,6 +20,8 @@ type listed struct {
 	version  item.ID
 	path     string
 	size     int64
+	// since orders the documents that have one path, as in the vault.
+	since int64
 	// forked is set if it has concurrent versions.
 	forked bool
 }
@@ -28,7 +31,7 @@ type listed struct {
 type catalog struct {
 	naming naming
 	docs   map[item.ResourceID]*listed
-	// alike groups documents by their loosest key, in order of resource.
+	// alike groups documents by their loosest key, in the order of their claims to it.
 	alike map[key][]*listed
 	dirs  tally
 	// noted are the documents that the user should hear of.
@@ -49,7 +52,7 @@ func (c *catalog) set(resource item.ResourceID, doc *listed, touch func(item.Res
 		}
 	}
 	old := c.docs[resource]
-	if old != nil && doc != nil && old.path == doc.path {
+	if old != nil && doc != nil && old.path == doc.path && old.since == doc.since {
 		*old = *doc
 		touch(resource)
 		return
@@ -66,7 +69,9 @@ func (c *catalog) set(resource item.ResourceID, doc *listed, touch func(item.Res
 	}
 	if doc != nil {
 		k := loosest.key(doc.path)
-		i, _ := slices.BinarySearchFunc(c.alike[k], doc, func(a, b *listed) int { return bytes.Compare(a.resource[:], b.resource[:]) })
+		i, _ := slices.BinarySearchFunc(c.alike[k], doc, func(a, b *listed) int {
+			return cmp.Or(cmp.Compare(a.since, b.since), bytes.Compare(a.resource[:], b.resource[:]))
+		})
 		c.docs[resource], c.alike[k] = doc, slices.Insert(c.alike[k], i, doc)
 		c.dirs.count(c.naming.key(doc.path), 1, touchAlike)
 		touchAlike(k)
@@ -88,8 +93,8 @@ func (c *catalog) note(doc *listed) {
 }
 
 // holder returns the document that goes by its own path at name, or nil. Of
-// those that the filesystem cannot tell apart, that is the one with the lowest
-// ID, as in the vault's listing. A directory comes before them all.
+// those that the filesystem cannot tell apart, that is the one that has had it
+// longest, as in the vault's listing. A directory comes before them all.
 func (c *catalog) holder(name string) *listed {
 	k := c.naming.key(name)
 	for _, doc := range c.alike[loosest.key(name)] {
@@ -123,7 +128,7 @@ func listedOf(e vault.Entry) *listed {
 	if e.Deleted {
 		return nil
 	}
-	return &listed{e.Resource, e.Version, e.Path, e.Size, len(e.Heads) > 1}
+	return &listed{e.Resource, e.Version, e.Path, e.Size, e.Since, len(e.Heads) > 1}
 }
 
 // refresh reads the documents that have changed, and queues their files. One

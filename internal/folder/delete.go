@@ -73,7 +73,9 @@ func (f *folder) pushDeletion(r *record) error {
 		if _, err := f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{doc.version}); err != nil {
 			return err
 		}
-		f.written = append(f.written, r.Resource)
+		if f.written = append(f.written, r.Resource); f.OnDelete != nil {
+			f.OnDelete(f.scope, r.Resource)
+		}
 	}
 	f.index.depart(r)
 	f.unsynced.entry(r.Name)

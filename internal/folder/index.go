@@ -77,8 +77,8 @@ type index struct {
 	pending map[slot]*record
 }
 
-func openIndex(dir string, n naming) (*index, error) {
-	log, err := store.Open(store.OS, dir)
+func openIndex(fsys store.FS, dir string, n naming) (*index, error) {
+	log, err := store.Open(fsys, dir)
 	if err != nil {
 		return nil, err
 	}

@@ -7,13 +7,14 @@ import (
 	"testing"
 
 	"harborline/internal/item"
+	"harborline/internal/store"
 	"harborline/internal/vault"
 )
 
 // Enough changes to compact the log leave, after reopening, just what was committed.
 func TestTheIndexKeepsWhatWasCommitted(t *testing.T) {
 	dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
-	x, err := openIndex(dir, loosest)
+	x, err := openIndex(store.OS, dir, loosest)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -35,7 +36,7 @@ func TestTheIndexKeepsWhatWasCommitted(t *testing.T) {
 	if err := x.log.Close(); err != nil {
 		t.Fatal(err)
 	}
-	if x, err = openIndex(dir, loosest); err != nil {
+	if x, err = openIndex(store.OS, dir, loosest); err != nil {
 		t.Fatal(err)
 	}
 	defer x.log.Close()
@@ -49,7 +50,7 @@ func TestTheIndexKeepsWhatWasCommitted(t *testing.T) {
 
 // Another folder may look at any moment, and sends a file that it does not find here.
 func TestAFileIsNeverAbsentWhileItIsRenamedAndDeleted(t *testing.T) {
-	x, err := openIndex(t.TempDir(), loosest)
+	x, err := openIndex(store.OS, t.TempDir(), loosest)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -16,8 +16,10 @@ import (
 	"harborline/internal/await"
 	"harborline/internal/home"
 	"harborline/internal/identity"
+	"harborline/internal/item"
 	"harborline/internal/osfile"
 	"harborline/internal/replicate"
+	"harborline/internal/store"
 	"harborline/internal/vault"
 )
 
@@ -49,6 +51,8 @@ type Config struct {
 	ScopeName func(vault.Scope) string
 	// OnHold is told when a file is kept from a scope with a wider audience.
 	OnHold func(vault.Scope)
+	// OnDelete, if set, is told when a folder has deleted a document.
+	OnDelete func(vault.Scope, item.ResourceID)
 }
 
 // Holder is one of a peer's identities, with its copies of its spaces.
@@ -103,7 +107,7 @@ func Open(config Config) (*Manager, error) {
 }
 
 func (m *Manager) load(location string, s setting) (*folder, error) {
-	index, err := openIndex(m.Home.Path(IndexDir, s.ID), s.Naming)
+	index, err := openIndex(m.Home.LogFS(store.OS), m.Home.Path(IndexDir, s.ID), s.Naming)
 	if err != nil {
 		return nil, err
 	}
