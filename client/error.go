@@ -18,6 +18,7 @@ const (
 	CodeForbidden      Code = "forbidden"        // this device lacks the right
 	CodeConflict       Code = "conflict"         // the document changed; see Error.Current
 	CodeStillHasAccess Code = "still_has_access" // a revocation left a route; see Error.Revocation
+	CodeHeld           Code = "held"             // the write needs the user's consent; see Error.Disclosure
 	CodeNoKey          Code = "no_key"           // the content is here but its key is not yet
 	CodeDamaged        Code = "damaged"          // stored data failed its check
 	CodeFull           Code = "full"             // the disk or a quota is full
@@ -39,6 +40,8 @@ type Error struct {
 	Current *Document `json:"current,omitempty"`
 	// Revocation is what an incomplete revocation did, and what it left.
 	Revocation *Revocation `json:"revocation,omitempty"`
+	// Disclosure is what a write that was held back would show, and to whom.
+	Disclosure *Disclosure `json:"disclosure,omitempty"`
 }
 
 // Failure is the body of every response with an error status.

@@ -16,31 +16,14 @@ type PublishRequest struct {
 	As string `json:"as,omitempty"`
 	// Replace takes over the name and link of a public document that came from elsewhere.
 	Replace bool `json:"replace,omitempty"`
-	// Despite publishes even if there are warnings. Without it they hold the document back.
+	// Despite publishes even if warnings stay in the copy. Without it they hold the document back.
 	Despite bool `json:"despite,omitempty"`
-	DryRun  bool `json:"dry_run,omitempty"`
+	// KeepMetadata publishes the file as it is, instead of a cleaned copy.
+	KeepMetadata bool `json:"keep_metadata,omitempty"`
+	DryRun       bool `json:"dry_run,omitempty"`
 	// Wait and Timeout are as in [WriteOptions].
 	Wait    State    `json:"wait,omitempty"`
 	Timeout Duration `json:"timeout,omitempty"`
-}
-
-// WarningKind says what a [Warning] gives away.
-type WarningKind string
-
-// The kinds of warning.
-const (
-	WarnAuthor   WarningKind = "author"
-	WarnLocation WarningKind = "location"
-	// WarnUnchecked is a file, or a part of one, that may carry metadata and could not be read.
-	WarnUnchecked WarningKind = "unchecked"
-)
-
-// Warning is something inside a file that its publisher may not mean to show.
-type Warning struct {
-	Kind WarningKind `json:"kind"`
-	// Field says where in the file it is.
-	Field string `json:"field"`
-	Value string `json:"value"`
 }
 
 // Publication is a public document, as its space sees it.
@@ -59,13 +42,15 @@ type Publication struct {
 // Published is the result of publishing.
 type Published struct {
 	Publication
-	// Held means that nothing was written: it was a dry run, or there are warnings.
+	// Held means that nothing was written: it was a dry run, or warnings stay in the copy.
 	Held bool `json:"held,omitempty"`
 	// Update means that the public document existed already.
 	Update bool `json:"update,omitempty"`
 	// From is the version that was examined. Pass it as Version to publish exactly that.
-	From     string    `json:"from"`
+	From string `json:"from"`
+	// Warnings is all that was found, and Removed the part of it that the public copy lacks.
 	Warnings []Warning `json:"warnings"`
+	Removed  []Warning `json:"removed,omitempty"`
 }
 
 // Publish makes or updates the public copy of a document, which takes an admin
@@ -82,6 +67,19 @@ func (c *Client) Publish(ctx context.Context, req PublishRequest) (Published, er
 // Publications lists the public documents of a space, or of all if space is empty.
 func (c *Client) Publications(ctx context.Context, space string) ([]Publication, error) {
 	return get[[]Publication](ctx, c, "/v1/publications", params("space", space))
+}
+
+// PublicCopy returns the public copy of a document, or fails with [CodeNotFound].
+func (c *Client) PublicCopy(ctx context.Context, doc Doc) (Publication, error) {
+	return get[Publication](ctx, c, "/v1/publication", doc.params())
+}
+
+// Takedown is what became of the public copy of a document that was deleted.
+type Takedown struct {
+	// Path is the public name.
+	Path string `json:"path"`
+	// Withdrawn is false while that waits for the device of an admin.
+	Withdrawn bool `json:"withdrawn"`
 }
 
 // WithdrawRequest names a public document, or the document that it was copied from.

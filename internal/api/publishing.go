@@ -15,6 +15,8 @@ func publishingRoutes() []route {
 		post("/v1/publications", "Make or update the public copy of a document", (*peer.Peer).Publish),
 		get("/v1/publications", "List public documents, with their links", []param{{"space", "Default: every space.", false}},
 			func(c *call) ([]client.Publication, error) { return c.peer.Publications(c.query.Get("space")) }),
+		get("/v1/publication", "The public copy of a document", docParams,
+			func(c *call) (client.Publication, error) { return c.peer.PublicCopy(c.doc()) }),
 		post("/v1/publications/withdraw", "Take a public document back", (*peer.Peer).Withdraw),
 		post("/v1/following", "Fetch a public document now, and keep the copy current", (*peer.Peer).FollowPublic),
 		get("/v1/following", "List the followed documents", nil,

@@ -18,28 +18,31 @@ type publishCreateCmd struct {
 	As      string `placeholder:"NAME" help:"The name that everyone sees (default: the file's, without its folders)."`
 	Version string `placeholder:"V" help:"Publish this version instead of the current one."`
 	Replace bool   `help:"Take over the name and link of a public document that came from elsewhere."`
-	confirmFlags
+	DryRun  bool   `help:"Show what would happen, and change nothing."`
+	consentFlags
 	waitFlags
 }
 
 func (p publishCreateCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	req := client.PublishRequest{
 		Doc: p.Doc.Doc, Version: p.Version, As: p.As, Replace: p.Replace, Despite: p.Yes, DryRun: p.DryRun,
-		Wait: p.Wait, Timeout: client.Duration(p.options().Timeout),
+		KeepMetadata: p.KeepMetadata,
+		Wait:         p.Wait, Timeout: client.Duration(p.options().Timeout),
 	}
 	publish := func() (client.Published, error) { return c.Publish(ctx, req) }
 	done, err := during(e, "Publishing", publish)
 	if !stands(err) {
 		return err
 	}
-	e.warn(done.Path, done.Warnings)
+	e.listWarnings("The public copy is cleaned, and leaves out:", done.Removed)
+	e.listWarnings("Warning: readers of "+done.Path+" could find:", client.Staying(done.Warnings, done.Removed))
 	if p.DryRun {
 		return e.result(done, func() {
 			e.say("Would %s %s, %s.", cmp.Or(when(done.Update, "update"), "publish"), done.Path, size(done.Size))
 		})
 	}
 	if done.Held {
-		if err := e.confirm(ctx, "Publish it as it is?"); err != nil {
+		if err := e.confirm(ctx, "Publish it all the same?"); err != nil {
 			return err
 		}
 		req.Version, req.Despite = done.From, true

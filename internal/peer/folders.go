@@ -18,6 +18,7 @@ func (p *Peer) openFolders() (err error) {
 			q := p.holder(space)
 			return folder.Holder{Device: q.device.ID(), Node: q.node, Vault: q.vault}
 		},
+		OnDelete:  p.takeDownLater,
 		ScopeName: p.folderScopeName,
 		OnHold:    func(scope vault.Scope) { p.watchers.publish(happening{kind: client.EventHeld, scope: scope}) },
 	})

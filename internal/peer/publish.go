@@ -4,28 +4,35 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"path"
-	"slices"
 	"time"
 
 	"harborline/client"
+	"harborline/internal/audience"
 	"harborline/internal/authority"
 	"harborline/internal/item"
-	"harborline/internal/metadata"
+	"harborline/internal/publication"
 	"harborline/internal/vault"
 )
 
-// publishedTopic, with a document's ID, is the note that names its public copy.
-// It is in the document's own scope, so only its readers can connect the two.
-const publishedTopic = "published/"
+func publicOf(space authority.SpaceID) vault.Scope { return publication.ScopeOf(space) }
 
-func publicOf(space authority.SpaceID) vault.Scope {
-	return vault.Scope{Space: space, ID: space.Public()}
+func (p *Peer) publications() publication.Register {
+	return publication.Register{Node: p.node, Vault: p.vault}
 }
 
-// Publish makes or updates the public copy of a document, unless the result
-// says that it was held back. A wait that runs out shows only in its State.
+func (at located) doc() publication.Doc {
+	return publication.Doc{Scope: at.scope, Resource: at.resource}
+}
+
+// lockPublic keeps two writes from taking one public name.
+func (p *Peer) lockPublic(ctx context.Context, public vault.Scope) (unlock func(), err error) {
+	return p.lockDocument(ctx, documentKey{public.ID, ""})
+}
+
+// Publish makes or updates the public copy of a document, unless the result says
+// that it was held back. A wait that runs out shows only in its State. If ctx ends
+// first, the public sees what it saw before.
 func (p *Peer) Publish(ctx context.Context, req client.PublishRequest) (out client.Published, err error) {
 	wait, err := newWait(client.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)})
 	if err != nil {
@@ -35,7 +42,7 @@ func (p *Peer) Publish(ctx context.Context, req client.PublishRequest) (out clie
 	if err != nil {
 		return out, err
 	}
-	public := publicOf(from.scope.Space)
+	public := p.publicScopeFor(from)
 	if err := p.mayPublish(public); err != nil {
 		return out, err
 	}
@@ -46,30 +53,70 @@ func (p *Peer) Publish(ctx context.Context, req client.PublishRequest) (out clie
 	if r.Entry.Size > maxPublicSize {
 		return out, errTooLargeToFollow()
 	}
-	out = client.Published{From: r.Entry.Version.String(), Warnings: []client.Warning{}}
-	out.Warnings = append(out.Warnings, metadata.Examine(ctx, r, r.Entry.Size)...)
-	out.Held = req.DryRun || len(out.Warnings) > 0 && !req.Despite
-
+	consent := client.Consent{Confirmed: req.Despite, KeepMetadata: req.KeepMetadata}
+	passed, err := p.guard().Pass(ctx, audience.Passage{To: public, Publishing: true, Consent: consent}, r)
+	if err != nil && client.CodeOf(err) != client.CodeHeld {
+		return out, about(req.Doc, err)
+	}
+	out = client.Published{
+		From: r.Entry.Version.String(), Held: req.DryRun || err != nil,
+		Warnings: append(append([]client.Warning{}, passed.Warnings...), passed.Removed...), Removed: passed.Removed,
+	}
 	written, err := func() (vault.Entry, error) {
-		unlock, err := p.lockDocument(ctx, documentKey{public.ID, ""})
+		unlock, err := p.lockPublic(ctx, public)
 		if err != nil {
 			return vault.Entry{}, err
 		}
 		defer unlock()
-		w, err := p.placeCopy(from, path.Base(r.Entry.Path), req)
+		w, err := p.placeCopy(from, public, path.Base(r.Entry.Path), req)
 		out.Update = len(w.Parents) > 0
-		out.Publication = client.Publication{Scope: public.ID.String(), Path: w.Path, Size: r.Entry.Size}
+		out.Publication = client.Publication{Scope: public.ID.String(), Path: w.Path, Size: cmp.Or(passed.Size, r.Entry.Size)}
 		if err != nil || out.Held {
 			return vault.Entry{}, err
 		}
-		return p.writeCopy(ctx, from, r, w)
+		written, err := p.vault.Put(ctx, public, w, passed.Content)
+		if err == nil && from.scope != public {
+			err = p.publications().Record(from.doc(), written.Resource)
+		}
+		return written, err
 	}()
-	if err != nil || out.Held {
-		return out, about(req.Doc, err)
+	if err == nil && !out.Held {
+		out.Publication = p.describePublication(written)
+		err = cmp.Or(p.await(ctx, public.Space, wait, []item.ID{written.Version}, func(_ int, s client.State) { out.State = s }), ctx.Err())
 	}
-	out.Publication = p.describePublication(written)
-	err = p.await(ctx, public.Space, wait, []item.ID{written.Version}, func(_ int, s client.State) { out.State = s })
-	return out, err
+	if err != nil && written.Version != (item.ID{}) {
+		p.logFailure("undoing a publication", p.unpublish(context.WithoutCancel(ctx), written))
+	}
+	return out, about(req.Doc, err)
+}
+
+// unpublish undoes a publication that was cancelled or failed after it was written, unless another has followed.
+func (p *Peer) unpublish(ctx context.Context, written vault.Entry) error {
+	unlock, err := p.lockPublic(ctx, written.Scope)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	switch current, err := p.vault.Stat(written.Scope, written.Resource, item.ID{}); {
+	case err != nil || current.Version != written.Version:
+		return err
+	case len(written.Parents) == 0:
+		_, err = p.vault.Remove(ctx, written.Scope, written.Resource)
+		return cmp.Or(err, p.node.Sync(ctx))
+	default:
+		_, err = p.vault.Restore(ctx, written.Scope, written.Resource, written.Parents[0])
+		return cmp.Or(err, p.node.Sync(ctx))
+	}
+}
+
+// publicScopeFor is that of a document's own space, unless it was published in another and moved since.
+func (p *Peer) publicScopeFor(from located) vault.Scope {
+	if old, known := p.publications().CopyOf(from.doc()); known {
+		if level, _ := p.levelIn(old.Scope); level == authority.Admin || !old.Deleted {
+			return old.Scope
+		}
+	}
+	return publicOf(from.scope.Space)
 }
 
 func errTooLargeToFollow() error {
@@ -88,10 +135,11 @@ func (p *Peer) mayPublish(public vault.Scope) error {
 }
 
 // placeCopy decides which public document a publication is a version of.
-func (p *Peer) placeCopy(from located, name string, req client.PublishRequest) (vault.Write, error) {
-	old, known := p.publicCopy(from)
+func (p *Peer) placeCopy(from located, public vault.Scope, name string, req client.PublishRequest) (vault.Write, error) {
+	old, known := p.publications().CopyOf(from.doc())
+	known = known && old.Scope == public
 	name = cmp.Or(req.As, old.Path, name)
-	taken, err := p.vault.Lookup(publicOf(from.scope.Space), name)
+	taken, err := p.vault.Lookup(public, name)
 	switch {
 	case errors.Is(err, vault.ErrNotFound), err == nil && known && taken.Resource == old.Resource:
 	case err != nil:
@@ -112,37 +160,17 @@ func (p *Peer) placeCopy(from located, name string, req client.PublishRequest) (
 	return vault.Write{Path: name, Resource: old.Resource, Parents: old.Heads[:min(len(old.Heads), item.MaxLinks)]}, nil
 }
 
-func (p *Peer) writeCopy(ctx context.Context, from located, r io.ReadSeeker, w vault.Write) (vault.Entry, error) {
-	if _, err := r.Seek(0, io.SeekStart); err != nil {
-		return vault.Entry{}, err
+// PublicCopy describes the public copy of a document. A public document is its own.
+func (p *Peer) PublicCopy(doc client.Doc) (client.Publication, error) {
+	at, err := p.locate(doc)
+	if err != nil {
+		return client.Publication{}, err
 	}
-	written, err := p.vault.Put(ctx, publicOf(from.scope.Space), w, r)
-	if err == nil && from.scope != written.Scope {
-		_, err = p.vault.SetNote(from.scope, publishedTopic+from.resource.String(), written.Resource[:])
+	public, ok := p.publications().Claimed(at.doc())
+	if !ok || public.Deleted {
+		return client.Publication{}, errNoPublicCopy(doc)
 	}
-	return written, err
-}
-
-// publicCopy returns the public copy of a document, even a withdrawn one. Any
-// reader can write a note, so only an admin's is believed.
-func (p *Peer) publicCopy(of located) (vault.Entry, bool) {
-	public := publicOf(of.scope.Space)
-	resource, found := of.resource, of.scope == public
-	notes, _ := p.vault.Notes(of.scope, publishedTopic+of.resource.String()) // with none, it was never published
-	_ = p.node.Graph(public.Space, func(g *authority.Graph) {
-		i := slices.IndexFunc(notes, func(note vault.Note) bool {
-			person, _ := g.PersonOf(note.Author)
-			return len(note.Value) == len(resource) && g.Level(person, public.ID) == authority.Admin
-		})
-		if i >= 0 {
-			resource, found = item.ResourceID(notes[i].Value), true
-		}
-	})
-	if !found {
-		return vault.Entry{}, false
-	}
-	entry, err := p.vault.Stat(public, resource, item.ID{})
-	return entry, err == nil
+	return p.describePublication(public), nil
 }
 
 func (p *Peer) describePublication(entry vault.Entry) client.Publication {
@@ -178,24 +206,4 @@ func (p *Peer) Publications(space string) ([]client.Publication, error) {
 		}
 	}
 	return list, nil
-}
-
-// Withdraw deletes a public document, which is named itself or by the document
-// that it was copied from. A wait that runs out shows only in the State.
-func (p *Peer) Withdraw(ctx context.Context, req client.WithdrawRequest) (client.Written, error) {
-	at, err := p.locate(req.Doc)
-	if err != nil {
-		return client.Written{}, err
-	}
-	public, ok := p.publicCopy(at)
-	if !ok || public.Deleted {
-		return client.Written{}, client.Errorf(client.CodeNotFound, "%q has no public copy", clip(req.Doc.String())).
-			WithHint("`harborline publish list` shows what is public; name one as SPACE/%s:NAME", client.PublicScope)
-	}
-	doc := client.Doc{Scope: public.Scope.ID.String(), Resource: public.Resource.String()}
-	written, err := p.Remove(ctx, doc, client.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)})
-	if client.CodeOf(err) == client.CodeTimeout {
-		err = nil
-	}
-	return written, err
 }

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -244,3 +245,19 @@ func workers() int { return min(runtime.GOMAXPROCS(0), maxWorkers) }
 
 // inParallel calls fn for 0 to n-1. Up to grain calls are not worth a goroutine.
 func inParallel(n, grain int, fn func(i int)) { await.Range(n, min(workers(), n/grain), fn) }
+
+// Topics returns the topics that start with prefix and have a note in a scope, in no order.
+func (v *Vault) Topics(in Scope, prefix string) (topics []string) {
+	s, err := v.scope(in)
+	if err != nil || s.public {
+		return nil
+	}
+	s.withNotes(func(x *noteIndex) {
+		for topic := range x.topics {
+			if strings.HasPrefix(topic, prefix) {
+				topics = append(topics, topic)
+			}
+		}
+	})
+	return topics
+}
