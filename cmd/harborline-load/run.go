@@ -29,6 +29,8 @@ type runCommand struct {
 	Index         int    `group:"Several machines" help:"This machine's place in the list, from 0." placeholder:"N"`
 	Start         string `group:"Several machines" help:"When the load starts, in Unix seconds or RFC 3339. Set-up comes before it." placeholder:"TIME"`
 	Summary       string `group:"Several machines" help:"Write this machine's summary here." placeholder:"FILE"`
+	HostsApart    bool   `group:"Several machines" help:"Give each community peer one of the first machines to itself."`
+	OutsideLinks  bool   `group:"Several machines" help:"Do not limit the community peers' links, because their machines are capped from outside."`
 	OutsideFaults bool   `group:"Several machines" help:"Expect the machine to lose power; the same command then resumes the run."`
 
 	Port    int    `group:"Files and ports" default:"10000" help:"The first port to use. Each peer on a machine takes one more."`
@@ -66,7 +68,8 @@ func (c *runCommand) Run(ctx context.Context) error {
 
 func (c *runCommand) options() (o machine.Options, err error) {
 	o = machine.Options{
-		RoundTrip: c.RTT, Index: c.Index, Port: c.Port, OutsideFaults: c.OutsideFaults,
+		RoundTrip: c.RTT, RateFactor: c.RateFactor, Index: c.Index, Port: c.Port,
+		HostsApart: c.HostsApart, OutsideLinks: c.OutsideLinks, OutsideFaults: c.OutsideFaults,
 		Dir: c.Dir, DataDir: c.Data, Keep: c.Keep, ProfileDir: c.Profile, Verbose: c.Verbose, Progress: os.Stderr,
 	}
 	if o.Workload, err = c.workload(); err != nil {

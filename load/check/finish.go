@@ -43,6 +43,9 @@ func finish(ctx context.Context, run *Run, summary *Summary) error {
 			return err
 		}
 	}
+	if run.BeforeDrill != nil {
+		run.BeforeDrill()
+	}
 	run.say("playing the drill")
 	summary.Checks.add(playDrill(ctx, run, m))
 

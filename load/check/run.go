@@ -66,6 +66,8 @@ type Run struct {
 	// Control is nil in a run on several machines.
 	Control  Control
 	Progress func(string)
+	// BeforeDrill, if set, is called once the end state has been judged. The drill's time limits assume fast links.
+	BeforeDrill func()
 }
 
 func (r *Run) alone() bool { return r.Machines <= 1 }

@@ -9,14 +9,6 @@ import (
 	"time"
 )
 
-const (
-	// window is the most bytes in flight on a connection. It caps one
-	// connection at 50 MB/s with a round trip of 40 ms.
-	window = 1 << 20
-	// closeTimeout is how long a closed connection keeps trying to send what is in flight.
-	closeTimeout = 30 * time.Second
-)
-
 // segment is one write in flight.
 type segment struct {
 	due  time.Time
@@ -43,6 +35,8 @@ type conn struct {
 	readDeadline, writeDeadline time.Time
 	// changed is made by a waiter, and closed when it should look again.
 	changed chan struct{}
+	// drained, if set, is called under the lock after each segment is delivered.
+	drained func()
 }
 
 func newConn(raw net.Conn, port *Port, remote int) *conn {
@@ -51,8 +45,11 @@ func newConn(raw net.Conn, port *Port, remote int) *conn {
 
 func (c *conn) blocked() <-chan struct{} { return c.port.fabric.blocked(c.port.peer, c.remote) }
 
+// instant reports whether only a partition ever holds a write back.
+func (c *conn) instant() bool { return c.port.fabric.delay == 0 && !c.port.line.shaped }
+
 // direct reports whether a write may go straight to the socket.
-func (c *conn) direct() bool { return c.port.fabric.delay == 0 && !c.pumping && c.blocked() == nil }
+func (c *conn) direct() bool { return c.instant() && !c.pumping && c.blocked() == nil }
 
 func (c *conn) notify() {
 	if c.changed != nil {
@@ -88,7 +85,7 @@ func (c *conn) wait(also <-chan struct{}, deadline time.Time) error {
 func (c *conn) Read(p []byte) (int, error) {
 	if len(c.heldData) == 0 && c.heldErr == nil {
 		n, err := c.Conn.Read(p)
-		c.port.received.Add(int64(n))
+		c.port.count(n)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			return n, c.closedOr(err)
 		}
@@ -125,7 +122,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	if c.direct() {
 		c.mu.Unlock()
-		return c.Conn.Write(p)
+		return c.transmit(p)
 	}
 	defer c.mu.Unlock()
 	for c.inFlight >= window && c.failed == nil {
@@ -139,26 +136,33 @@ func (c *conn) Write(p []byte) (int, error) {
 	case c.failed != nil:
 		return 0, c.failed
 	case len(p) > 0:
-		c.send(bytes.Clone(p))
+		c.send(bytes.Clone(p), time.Now())
 	}
 	return len(p), nil
 }
 
-func (c *conn) send(data []byte) {
-	delay := c.port.fabric.delay
-	c.queue = append(c.queue, segment{time.Now().Add(delay), data})
+func (c *conn) transmit(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.port.line.sent.Add(int64(n))
+	return n, err
+}
+
+// send puts data in flight from the time at which it leaves the peer.
+func (c *conn) send(data []byte, leaves time.Time) {
+	due := leaves.Add(c.port.fabric.delay)
+	c.queue = append(c.queue, segment{due, data})
 	c.inFlight += len(data)
 	if c.pumping {
 		return
 	}
 	c.pumping = true
-	if delay == 0 && !c.closed {
+	if c.instant() && !c.closed {
 		_ = c.Conn.SetWriteDeadline(time.Time{}) // the caller's deadline now applies to the queue
 	}
 	if c.timer == nil {
-		c.timer = time.AfterFunc(delay, c.pump)
+		c.timer = time.AfterFunc(time.Until(due), c.pump)
 	} else {
-		c.timer.Reset(delay)
+		c.timer.Reset(time.Until(due))
 	}
 }
 
@@ -188,9 +192,12 @@ func (c *conn) pump() {
 		c.queue = c.queue[1:]
 		c.inFlight -= len(next.data)
 		c.notify()
+		if c.drained != nil {
+			c.drained()
+		}
 	}
 	c.queue, c.pumping = nil, false
-	if fabric.delay == 0 {
+	if c.instant() {
 		_ = c.Conn.SetWriteDeadline(c.writeDeadline) // fails only once closed
 	}
 }
@@ -202,7 +209,7 @@ func (c *conn) deliver(data []byte) error {
 	if data == nil {
 		return c.Conn.Close()
 	}
-	_, err := c.Conn.Write(data)
+	_, err := c.transmit(data)
 	return err
 }
 
@@ -218,10 +225,25 @@ func (c *conn) Close() error {
 	if c.direct() {
 		return c.Conn.Close()
 	}
-	now := time.Now()
-	err := errors.Join(c.Conn.SetReadDeadline(now), c.Conn.SetWriteDeadline(now.Add(closeTimeout)))
-	c.send(nil)
+	err := c.linger()
+	c.send(nil, time.Now())
 	return err
+}
+
+// linger ends the socket's reads, and bounds the time left for its writes.
+func (c *conn) linger() error {
+	now := time.Now()
+	return errors.Join(c.Conn.SetReadDeadline(now), c.Conn.SetWriteDeadline(now.Add(closeTimeout)))
+}
+
+// setDeadline changes one of the deadlines under the lock, and wakes whoever waits for it.
+func (c *conn) setDeadline(deadline *time.Time, t time.Time) error {
+	if c.closed {
+		return net.ErrClosed
+	}
+	*deadline = t
+	c.notify()
+	return nil
 }
 
 func (c *conn) SetDeadline(t time.Time) error {
@@ -231,24 +253,17 @@ func (c *conn) SetDeadline(t time.Time) error {
 func (c *conn) SetReadDeadline(t time.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.closed {
-		return net.ErrClosed
+	if err := c.setDeadline(&c.readDeadline, t); err != nil {
+		return err
 	}
-	c.readDeadline = t
-	c.notify()
 	return c.Conn.SetReadDeadline(t)
 }
 
 func (c *conn) SetWriteDeadline(t time.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.closed {
-		return net.ErrClosed
-	}
-	c.writeDeadline = t
-	c.notify()
-	if c.port.fabric.delay > 0 || c.pumping {
-		return nil
+	if err := c.setDeadline(&c.writeDeadline, t); err != nil || !c.instant() || c.pumping {
+		return err
 	}
 	return c.Conn.SetWriteDeadline(t)
 }

@@ -1,13 +1,17 @@
 // Package link carries the traffic between the peers of a load test over real
-// TCP, and adds delay and partitions to it.
+// TCP, and adds delay, partitions and the limits of each peer's link to it.
 //
 // Each end delays what it sends by half the round trip. A partition is enforced
 // by the end that dialled, in both directions, because only it knows who is at
-// the other end.
+// the other end. A peer's link is enforced by its own end, so it does not matter
+// which process or machine has the other.
 package link
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -17,14 +21,16 @@ import (
 	"harborline/internal/wire"
 )
 
-// firstRetry is when TCP first repeats an unanswered SYN. The wait doubles after that.
-const firstRetry = time.Second
-
 // Fabric is the network as one process sees it.
 type Fabric struct {
 	delay  time.Duration
 	peerAt func(addr string) (peer int, ok bool)
 	cut    atomic.Pointer[cut]
+	links  Links
+	// shaping is set while the links apply.
+	shaping atomic.Bool
+	// lines holds each local peer's line.
+	lines sync.Map
 	// delayed and delays measure how long data was really held back.
 	delayed, delays atomic.Int64
 }
@@ -37,8 +43,11 @@ type cut struct {
 
 // New returns a fabric with a round trip. peerAt tells which peer listens at an
 // address; others are never cut off.
-func New(roundTrip time.Duration, peerAt func(addr string) (peer int, ok bool)) *Fabric {
-	f := &Fabric{delay: roundTrip / 2, peerAt: peerAt}
+func New(roundTrip time.Duration, peerAt func(addr string) (peer int, ok bool), links Links) *Fabric {
+	if links.Of == nil {
+		links.Of = func(int) (Rates, bool) { return Rates{}, false }
+	}
+	f := &Fabric{delay: roundTrip / 2, peerAt: peerAt, links: links}
 	f.cut.Store(&cut{over: make(chan struct{})})
 	return f
 }
@@ -46,6 +55,24 @@ func New(roundTrip time.Duration, peerAt func(addr string) (peer int, ok bool)) 
 // Partition lets peers reach each other only if their entries in sides are equal. Nil heals.
 func (f *Fabric) Partition(sides []byte) {
 	close(f.cut.Swap(&cut{sides, make(chan struct{})}).over)
+}
+
+// Shape turns the links' rates and losses on or off. They start off.
+func (f *Fabric) Shape(on bool) { f.shaping.Store(on) }
+
+// Carried returns the bytes that a peer has sent and received, in all its lives in this process.
+func (f *Fabric) Carried(peer int) (sent, received int64) {
+	l := f.line(peer)
+	return l.sent.Load(), l.received.Load()
+}
+
+func (f *Fabric) line(peer int) *line {
+	l, ok := f.lines.Load(peer)
+	if !ok {
+		rates, shaped := f.links.Of(peer)
+		l, _ = f.lines.LoadOrStore(peer, &line{shaped: shaped, up: queue{rate: rates.Up}, down: queue{rate: rates.Down}})
+	}
+	return l.(*line)
 }
 
 // Held returns for how long writes were held back in all, and how many there
@@ -67,6 +94,7 @@ func (f *Fabric) blocked(a, b int) <-chan struct{} {
 type Port struct {
 	fabric   *Fabric
 	peer     int
+	line     *line
 	opened   chan struct{}
 	once     sync.Once
 	received atomic.Int64
@@ -74,7 +102,7 @@ type Port struct {
 
 // Port returns a network for a peer.
 func (f *Fabric) Port(peer int) *Port {
-	return &Port{fabric: f, peer: peer, opened: make(chan struct{})}
+	return &Port{fabric: f, peer: peer, line: f.line(peer), opened: make(chan struct{})}
 }
 
 // Open lets traffic flow. Until then the caller can subscribe to a peer's
@@ -83,6 +111,11 @@ func (p *Port) Open() { p.once.Do(func() { close(p.opened) }) }
 
 // Received counts the bytes that the peer has read.
 func (p *Port) Received() int64 { return p.received.Load() }
+
+func (p *Port) count(read int) {
+	p.received.Add(int64(read))
+	p.line.received.Add(int64(read))
+}
 
 // Dial connects after one round trip. Across a partition it waits as TCP would.
 func (p *Port) Dial(ctx context.Context, addr string) (net.Conn, error) {
@@ -103,11 +136,25 @@ func (p *Port) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err := await.Sleep(ctx, 2*p.fabric.delay); err != nil {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 	}
+	began := time.Now()
 	raw, err := wire.TCP{}.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	return newConn(raw, p, remote), nil
+	roundTrip := cmp.Or(2*p.fabric.delay, time.Since(began))
+	if _, shaped := p.fabric.links.Of(remote); shaped {
+		if err := binary.Write(raw, binary.BigEndian, greeting{greetingMark, int32(p.peer), roundTrip}); err != nil {
+			return nil, errors.Join(err, raw.Close())
+		}
+	}
+	c := newConn(raw, p, remote)
+	if !p.line.shaped {
+		return c, nil
+	}
+	s := newShapedConn(c)
+	s.meet(remote, roundTrip)
+	go s.fill(false)
+	return s, nil
 }
 
 // Listen accepts connections whose writes are delayed.
@@ -130,5 +177,11 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	<-l.port.opened
-	return newConn(raw, l.port, -1), nil
+	c := newConn(raw, l.port, -1)
+	if !l.port.line.shaped {
+		return c, nil
+	}
+	s := newShapedConn(c)
+	go s.fill(true)
+	return s, nil
 }

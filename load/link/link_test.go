@@ -12,10 +12,18 @@ import (
 	"time"
 )
 
-// pair connects peer 0 to peer 1.
-func pair(t *testing.T, roundTrip time.Duration) (f *Fabric, dial func(context.Context) (net.Conn, error), dialled, accepted net.Conn) {
+// pairs makes connections from peer 0 to peer 1.
+type pairs struct {
+	*Fabric
+	t        *testing.T
+	from     *Port
+	listener net.Listener
+}
+
+func newPairs(t *testing.T, roundTrip time.Duration, links Links) pairs {
 	t.Helper()
-	f = New(roundTrip, func(string) (int, bool) { return 1, true })
+	f := New(roundTrip, func(string) (int, bool) { return 1, true }, links)
+	f.Shape(true)
 	from, to := f.Port(0), f.Port(1)
 	from.Open()
 	to.Open()
@@ -23,15 +31,32 @@ func pair(t *testing.T, roundTrip time.Duration) (f *Fabric, dial func(context.C
 	if err != nil {
 		t.Fatal(err)
 	}
-	dial = func(ctx context.Context) (net.Conn, error) { return from.Dial(ctx, ln.Addr().String()) }
-	if dialled, err = dial(t.Context()); err != nil {
-		t.Fatal(err)
+	t.Cleanup(func() { f.Partition(nil); ln.Close() })
+	return pairs{f, t, from, ln}
+}
+
+func (n pairs) dial(ctx context.Context) (net.Conn, error) {
+	return n.from.Dial(ctx, n.listener.Addr().String())
+}
+
+func (n pairs) keep(c net.Conn, err error) net.Conn {
+	if err != nil {
+		n.t.Fatal(err)
 	}
-	if accepted, err = ln.Accept(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { f.Partition(nil); ln.Close(); dialled.Close(); accepted.Close() })
-	return f, dial, dialled, accepted
+	n.t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func (n pairs) accept() net.Conn { return n.keep(n.listener.Accept()) }
+
+func (n pairs) connect() (dialled, accepted net.Conn) {
+	return n.keep(n.dial(n.t.Context())), n.accept()
+}
+
+// withAndWithoutLinks runs a test on both kinds of connection.
+func withAndWithoutLinks(t *testing.T, test func(*testing.T, Links)) {
+	t.Run("without links", func(t *testing.T) { test(t, Links{}) })
+	t.Run("with links", func(t *testing.T) { test(t, linked(0, fast, fast)) })
 }
 
 func write(t *testing.T, c net.Conn, data []byte) {
@@ -42,77 +67,92 @@ func write(t *testing.T, c net.Conn, data []byte) {
 }
 
 func TestConnectingAndAnExchangeEachCostARoundTrip(t *testing.T) {
-	const roundTrip = 60 * time.Millisecond
-	began := time.Now()
-	_, _, a, b := pair(t, roundTrip)
-	for _, ends := range [][2]net.Conn{{a, b}, {b, a}} {
-		write(t, ends[0], []byte{1})
-		if _, err := io.ReadFull(ends[1], make([]byte, 1)); err != nil {
-			t.Fatal(err)
+	withAndWithoutLinks(t, func(t *testing.T, links Links) {
+		const roundTrip = 60 * time.Millisecond
+		began := time.Now()
+		a, b := newPairs(t, roundTrip, links).connect()
+		for _, ends := range [][2]net.Conn{{a, b}, {b, a}} {
+			write(t, ends[0], []byte{1})
+			if _, err := io.ReadFull(ends[1], make([]byte, 1)); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	if took := time.Since(began); took < 2*roundTrip {
-		t.Errorf("took only %v", took)
-	}
+		if took := time.Since(began); took < 2*roundTrip {
+			t.Errorf("took only %v", took)
+		}
+	})
 }
 
 func TestDataInFlightOutlivesClose(t *testing.T) {
-	_, _, a, b := pair(t, 10*time.Millisecond)
-	sent := make([]byte, 3*window)
-	rand.Read(sent)
-	go func() {
-		for rest := sent; len(rest) > 0; rest = rest[4096:] {
-			write(t, a, rest[:4096])
+	withAndWithoutLinks(t, func(t *testing.T, links Links) {
+		a, b := newPairs(t, 10*time.Millisecond, links).connect()
+		sent := make([]byte, 3*window)
+		rand.Read(sent)
+		go func() {
+			for rest := sent; len(rest) > 0; rest = rest[4096:] {
+				write(t, a, rest[:4096])
+			}
+			a.Close()
+		}()
+		if got, err := io.ReadAll(b); err != nil || !bytes.Equal(got, sent) {
+			t.Errorf("got %d of %d bytes: %v", len(got), len(sent), err)
 		}
-		a.Close()
-	}()
-	if got, err := io.ReadAll(b); err != nil || !bytes.Equal(got, sent) {
-		t.Errorf("got %d of %d bytes: %v", len(got), len(sent), err)
-	}
+	})
 }
 
 func TestAPartitionIsSilentAndLosesNothing(t *testing.T) {
-	for _, roundTrip := range []time.Duration{0, 4 * time.Millisecond} {
-		f, dial, a, b := pair(t, roundTrip)
-		f.Partition([]byte{0, 1})
-		write(t, a, []byte("out"))
-		write(t, b, []byte("back"))
-		for _, c := range []net.Conn{a, b} {
-			_ = c.SetReadDeadline(time.Now().Add(50 * time.Millisecond))
-			if n, err := c.Read(make([]byte, 8)); n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
-				t.Errorf("read %d bytes across the partition: %v", n, err)
+	withAndWithoutLinks(t, func(t *testing.T, links Links) {
+		for _, roundTrip := range []time.Duration{0, 4 * time.Millisecond} {
+			f := newPairs(t, roundTrip, links)
+			a, b := f.connect()
+			f.Partition([]byte{0, 1})
+			write(t, a, []byte("out"))
+			write(t, b, []byte("back"))
+			for _, c := range []net.Conn{a, b} {
+				_ = c.SetReadDeadline(time.Now().Add(50 * time.Millisecond))
+				if n, err := c.Read(make([]byte, 8)); n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+					t.Errorf("read %d bytes across the partition: %v", n, err)
+				}
+				_ = c.SetReadDeadline(time.Time{})
 			}
-			_ = c.SetReadDeadline(time.Time{})
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Millisecond)
-		if _, err := dial(ctx); !errors.Is(err, context.DeadlineExceeded) {
-			t.Errorf("a dial across the partition gave %v", err)
-		}
-		cancel()
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Millisecond)
+			if _, err := f.dial(ctx); !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("a dial across the partition gave %v", err)
+			}
+			cancel()
 
-		f.Partition(nil)
-		for c, want := range map[net.Conn]string{a: "back", b: "out"} {
-			got := make([]byte, len(want))
-			if _, err := io.ReadFull(c, got); err != nil || string(got) != want {
-				t.Errorf("after healing, read %q: %v", got, err)
+			f.Partition(nil)
+			for c, want := range map[net.Conn]string{a: "back", b: "out"} {
+				got := make([]byte, len(want))
+				if _, err := io.ReadFull(c, got); err != nil || string(got) != want {
+					t.Errorf("after healing, read %q: %v", got, err)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestCloseUnblocksAcrossAPartition(t *testing.T) {
-	f, _, a, b := pair(t, 0)
-	f.Partition([]byte{0, 1})
-	write(t, b, []byte("held"))
-	write(t, a, make([]byte, window))
-	results := make(chan error)
-	go func() { _, err := a.Read(make([]byte, 8)); results <- err }()
-	go func() { _, err := a.Write([]byte{1}); results <- err }()
-	time.Sleep(20 * time.Millisecond)
-	a.Close()
-	for range 2 {
-		if err := <-results; !errors.Is(err, net.ErrClosed) {
-			t.Errorf("got %v, want a closed connection", err)
+	withAndWithoutLinks(t, func(t *testing.T, links Links) {
+		f := newPairs(t, 0, links)
+		a, b := f.connect()
+		f.Partition([]byte{0, 1})
+		write(t, b, []byte("held"))
+		results := make(chan error)
+		go func() { _, err := a.Read(make([]byte, 8)); results <- err }()
+		go func() {
+			var err error
+			for err == nil {
+				_, err = a.Write(make([]byte, window))
+			}
+			results <- err
+		}()
+		time.Sleep(20 * time.Millisecond)
+		a.Close()
+		for range 2 {
+			if err := <-results; !errors.Is(err, net.ErrClosed) {
+				t.Errorf("got %v, want a closed connection", err)
+			}
 		}
-	}
+	})
 }

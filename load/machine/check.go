@@ -18,7 +18,7 @@ import (
 func (m *machine) check(ctx context.Context) error {
 	run := check.Run{
 		Dir: m.dirs.History(), Machine: m.Index, Machines: len(m.Hosts), Healed: m.start.Add(m.plan.End),
-		Progress: func(text string) { m.say("%s", text) },
+		Progress: func(text string) { m.say("%s", text) }, BeforeDrill: m.freeLinks,
 	}
 	control := drillControl{m, m.acquaintances()}
 	for _, id := range m.peers {

@@ -23,6 +23,14 @@ func (m *machine) partition(sides []byte) {
 	m.broadcast(worker.Command{Partition: &worker.Partition{Sides: sides}})
 }
 
+// freeLinks lifts the limits of the workload's links.
+func (m *machine) freeLinks() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.linksFree = true
+	m.broadcast(worker.Command{FreeLinks: true})
+}
+
 func (m *machine) followPartitions(ctx context.Context) error {
 	var moments []time.Duration
 	for _, part := range m.plan.Partitions {

@@ -40,9 +40,11 @@ type machine struct {
 	mu      sync.Mutex
 	spawned []*process
 	// start is on this machine's monotonic clock, and zero during set-up.
-	start   time.Time
-	sides   []byte
-	summary report.Summary
+	start time.Time
+	sides []byte
+	// linksFree is set once the links' limits are lifted.
+	linksFree bool
+	summary   report.Summary
 }
 
 // Run does a machine's share of a run. Whatever happens, it leaves no process
@@ -57,7 +59,7 @@ func Run(ctx context.Context, options Options) (report.Summary, error) {
 	if options.Progress == nil {
 		options.Progress = io.Discard
 	}
-	m := &machine{Options: options, began: time.Now(), layout: plan.NewLayout(options.Hosts, options.Port), plan: plan.New(options.Workload)}
+	m := &machine{Options: options, began: time.Now(), layout: plan.NewLayout(options.Hosts, options.Port, options.apart()), plan: plan.New(options.Workload)}
 	ctx, m.abort = context.WithCancelCause(ctx)
 	defer m.abort(nil)
 	if last := m.layout.Port(plan.PeerID(len(m.plan.Peers) - 1)); m.Port < 1 || last > maxPort {
@@ -65,7 +67,7 @@ func Run(ctx context.Context, options Options) (report.Summary, error) {
 	}
 	m.peers = m.layout.Share(m.Index, len(m.plan.Peers))
 	m.summary = report.Summary{
-		Format: report.Format, Workload: m.Workload, Plan: m.plan.Fingerprint(), RoundTrip: m.RoundTrip,
+		Format: report.Format, Workload: m.Workload, Plan: m.plan.Fingerprint(), RoundTrip: m.RoundTrip, RateFactor: m.RateFactor,
 		Machine: m.Index, Machines: len(m.Hosts), Cores: runtime.GOMAXPROCS(0),
 		Roles: map[workload.Role]*report.Usage{workload.Community: {}, workload.Device: {}}, Problems: map[string]int{},
 	}

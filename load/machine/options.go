@@ -21,11 +21,17 @@ type Options struct {
 	Workload workload.Workload
 	// RoundTrip is added between any two peers.
 	RoundTrip time.Duration
+	// RateFactor is what the workload's rates have been multiplied by. It picks the targets.
+	RateFactor float64
 
 	// Hosts are the addresses of all machines, and Index is this one's. Without
 	// any, the run keeps to this machine's loopback interface.
 	Hosts []string
 	Index int
+	// HostsApart gives each community peer one of the first machines to itself.
+	HostsApart bool
+	// OutsideLinks leaves it to something else to limit the community peers' links.
+	OutsideLinks bool
 	// Port is the first of the ports that each machine uses.
 	Port int
 	// Start is when the load starts, by the first machine's clock. If it is zero,
@@ -78,12 +84,22 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--index is %d; with %d machines it must be from 0 to %d", o.Index, machines, machines-1)
 	case o.RoundTrip < 0:
 		return errors.New("--rtt must not be negative")
+	case o.apart() >= machines:
+		return fmt.Errorf("--hosts-apart needs a machine for each of the %d community peers, and at least one more for the devices", o.apart())
 	case o.Start.IsZero() && (len(o.Hosts) > 1 || o.OutsideFaults):
 		return errors.New("give every machine the same --start, far enough ahead for set-up")
 	case o.OutsideFaults && (o.Dir == "" || len(o.Hosts) == 0):
 		return errors.New("--outside-faults needs --dir and --machines, so that a restarted machine finds its files and its address")
 	}
 	return o.Workload.Validate()
+}
+
+// apart is how many peers have a machine to themselves.
+func (o Options) apart() int {
+	if o.HostsApart {
+		return o.Workload.CommunityPeers
+	}
+	return 0
 }
 
 // privateLoopback returns a loopback address that other runs are unlikely to

@@ -86,8 +86,8 @@ func (m *machine) spawn(p *pack) (_ *process, err error) {
 	}()
 	config := worker.Config{
 		Dirs: m.dirs, Workload: m.Workload, Hosts: m.Hosts, Port: m.Port, RoundTrip: m.RoundTrip, Peers: p.peers, Verbose: m.Verbose,
-		Preloaded: m.loadsInBulk(),
-		Crashes:   m.OutsideFaults || p.role == workload.Community || len(m.plan.Peers[p.peers[0]].Faults) > 0,
+		Apart: m.apart(), OutsideLinks: m.OutsideLinks, Preloaded: m.loadsInBulk(),
+		Crashes: m.OutsideFaults || p.role == workload.Community || len(m.plan.Peers[p.peers[0]].Faults) > 0,
 	}
 	for _, c := range m.plan.Cascades {
 		config.Editors = append(config.Editors, m.plan.Keys.Person(m.plan.Grants[c.Editor].Person).Person())
@@ -173,7 +173,7 @@ func (m *machine) activate(p *pack, proc *process, down time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p.process = proc
-	proc.send(worker.Command{Start: m.wallStart(), Down: down, Partition: &worker.Partition{Sides: m.sides}})
+	proc.send(worker.Command{Start: m.wallStart(), Down: down, FreeLinks: m.linksFree, Partition: &worker.Partition{Sides: m.sides}})
 }
 
 // launch starts a pack's peers.

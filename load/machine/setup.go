@@ -44,7 +44,7 @@ func (m *machine) setUp(ctx context.Context) error {
 		}
 		m.say("the stores are filled")
 	}
-	for _, role := range []workload.Role{workload.Community, workload.Device} {
+	for _, role := range workload.Roles() {
 		if role == workload.Device {
 			if err := await.Sleep(limited, time.Until(m.devicesDue(deadline))); err != nil {
 				return err

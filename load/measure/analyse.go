@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborline/load/check"
 	"harborline/load/plan"
 	"harborline/load/workload"
 )
@@ -56,6 +57,12 @@ func (c Cause) FirstDocument() Name { return Name(c + " first") }
 // Current names the series of times until all missing versions are readable.
 func (c Cause) Current() Name { return Name(c + " current") }
 
+// Backlog names the series of times that the missing payload needs on the device's downlink.
+func (c Cause) Backlog() Name { return Name(c + " backlog") }
+
+// BeyondLink names the series of times until all missing versions are readable, less the backlog's time.
+func (c Cause) BeyondLink() Name { return Name(c + " beyond") }
+
 // Bytes names the series of bytes received until then, as a share of those allowed.
 func (c Cause) Bytes() Name { return Name(c + " bytes") }
 
@@ -84,6 +91,7 @@ func (s Set) Get(name Name) *Series {
 // analysis joins one machine's observations with the plan.
 type analysis struct {
 	plan    *plan.Plan
+	content *plan.Content
 	local   map[plan.PeerID]bool
 	outages []plan.Span
 	// savedAt is when each local write was saved, or plan.Forever.
@@ -99,7 +107,7 @@ type analysis struct {
 // dir. During outages the whole machine was down, and began nothing.
 func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string) (Set, error) {
 	a := &analysis{
-		plan: p, local: map[plan.PeerID]bool{}, outages: outages, set: Set{},
+		plan: p, content: plan.NewContent(p, check.Marker), local: map[plan.PeerID]bool{}, outages: outages, set: Set{},
 		savedAt: slices.Repeat([]time.Duration{plan.Forever}, len(p.Writes)), delivered: make([]Value, len(p.Writes)),
 	}
 	for _, id := range peers {
@@ -107,6 +115,7 @@ func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string)
 	}
 	changedAt := slices.Repeat([]time.Duration{plan.Forever}, len(p.Changes))
 	seen := map[plan.PeerID][]Observation{}
+	carried := map[plan.PeerID][]Observation{}
 	cutSeen := map[peerCut]time.Duration{}
 	err := ReadLogs(dir, func(o Observation) {
 		switch o.Kind {
@@ -123,6 +132,8 @@ func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string)
 			if at, ok := cutSeen[peerCut{o.Peer, o.ID}]; !ok || o.At < at {
 				cutSeen[peerCut{o.Peer, o.ID}] = o.At
 			}
+		case Carried:
+			carried[o.Peer] = append(carried[o.Peer], o)
 		case Delivery, Granted, Stopped:
 			seen[o.Peer] = append(seen[o.Peer], o)
 		}
@@ -146,6 +157,9 @@ func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string)
 		a.finished(Imported, id, imp.Author, imp.At, end)
 	}
 	a.spread(cutSeen)
+	for _, id := range peers {
+		a.linkUse(id, carried[id])
+	}
 
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))

@@ -63,6 +63,8 @@ func (d *device) catchUp(cause Cause, start time.Duration, base *Observation) {
 	}
 	arrivals := d.arrivalsAt(start)
 	first, last := plan.Forever, &Observation{At: plan.SetUp}
+	link, limited := p.Links.Of(d.id)
+	var backlog time.Duration
 	for scope, spans := range d.access {
 		permitted, ok := plan.Find(spans, start)
 		if !ok || cause == Grant && permitted.From != start {
@@ -87,6 +89,9 @@ func (d *device) catchUp(cause Cause, start time.Duration, base *Observation) {
 				}
 				o = &Observation{At: plan.Forever}
 			}
+			if limited {
+				backlog += time.Duration(float64(d.content.AddedSize(id)) / link.Down.BytesPerSecond() * float64(time.Second))
+			}
 			if first = min(first, o.At); o.At > last.At {
 				last = o
 			}
@@ -104,6 +109,11 @@ func (d *device) catchUp(cause Cause, start time.Duration, base *Observation) {
 	}
 	if v, counts := waited(start, last.At, until); counts {
 		d.set.Get(cause.Current()).Add(key, v)
+		if limited {
+			beyond, _ := waited(start+backlog, last.At, until)
+			d.set.Get(cause.Backlog()).Add(key, Millis(backlog))
+			d.set.Get(cause.BeyondLink()).Add(key, beyond)
+		}
 	}
 	if base != nil && last.At < until {
 		d.set.Get(cause.Bytes()).Add(key, ValueOf(float64(last.Received-base.Received)/float64(last.Allowed-base.Allowed+baseAllowance)))

@@ -35,6 +35,8 @@ const (
 	CutSeen
 	// Stopped is a device having closed, as it was due to at the millisecond ID.
 	Stopped
+	// Carried is the bytes that a peer Sent and Received in the time Lag from At.
+	Carried
 )
 
 // Observation is one thing that a worker saw.
@@ -49,11 +51,12 @@ type Observation struct {
 	// Received counts the bytes that the device has read from the network since
 	// it started, and Allowed the bytes that the target allows for what it gained.
 	Received, Allowed int64
+	Sent              int64
 }
 
 const (
 	logPattern = "observed-*.bin"
-	rowSize    = 41
+	rowSize    = 49
 )
 
 // Log appends observations to a file of its own. It is safe for concurrent use.
@@ -83,7 +86,7 @@ func (l *Log) Add(o Observation) {
 	le := binary.LittleEndian
 	row := append(l.buffer.AvailableBuffer(), byte(o.Kind))
 	row = le.AppendUint32(le.AppendUint32(row, uint32(o.Peer)), uint32(o.ID))
-	for _, v := range [...]int64{int64(o.At), int64(o.Lag), o.Received, o.Allowed} {
+	for _, v := range [...]int64{int64(o.At), int64(o.Lag), o.Received, o.Allowed, o.Sent} {
 		row = le.AppendUint64(row, uint64(v))
 	}
 	_, _ = l.buffer.Write(row) // the writer keeps its first error
@@ -127,7 +130,7 @@ func readLog(path string, visit func(Observation)) error {
 		visit(Observation{
 			Kind: Kind(row[0]), Peer: plan.PeerID(le.Uint32(row[1:])), ID: int32(le.Uint32(row[5:])),
 			At: time.Duration(le.Uint64(row[9:])), Lag: time.Duration(le.Uint64(row[17:])),
-			Received: int64(le.Uint64(row[25:])), Allowed: int64(le.Uint64(row[33:])),
+			Received: int64(le.Uint64(row[25:])), Allowed: int64(le.Uint64(row[33:])), Sent: int64(le.Uint64(row[41:])),
 		})
 	}
 }

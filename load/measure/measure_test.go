@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline/load/plan"
+	"harborline/load/workload"
 )
 
 const (
@@ -22,6 +23,7 @@ func story() *plan.Plan {
 	always := []plan.Span{{From: plan.SetUp, To: plan.Forever}}
 	return &plan.Plan{
 		End:    60 * s,
+		Links:  plan.DealLinks(workload.Workload{}),
 		Peers:  []plan.Peer{{Sessions: always}, {Sessions: always}, {Sessions: always}},
 		People: []plan.Person{{Devices: []plan.PeerID{author, reader, another}, Owns: []plan.SpaceID{0}}},
 		Spaces: []plan.Space{{Root: 0, Public: 1}},
@@ -162,4 +164,36 @@ func TestSampledMachinesStillGiveEachWritesMaximum(t *testing.T) {
 	if kept != worst {
 		t.Errorf("the maximum is %v, want %v", kept, worst)
 	}
+}
+
+// slowStory gives every device 1,000 bytes a second each way, and makes the write 4,000 bytes long.
+func slowStory() *plan.Plan {
+	p := story()
+	p.Workload = workload.Workload{
+		Devices: 3, BlobBytes: workload.BlobBytes{Median: 4000, Max: 4000}, Events: []workload.Event{{At: 10}},
+		Links: &workload.Links{Device: []workload.LinkClass{{Share: 1, Up: 0.008, Down: 0.008}}},
+	}
+	p.Links = plan.DealLinks(p.Workload)
+	return p
+}
+
+func TestALinksUseCountsOnlyTheTimeThatItsPeerRan(t *testing.T) {
+	p := slowStory()
+	p.Peers[reader].Sessions = []plan.Span{{From: plan.SetUp, To: 20 * s}}
+	set := analyse(t, p, nil,
+		Observation{Kind: Carried, Peer: reader, At: 2 * s, Lag: s, Sent: 300},
+		Observation{Kind: Carried, Peer: reader, At: 12 * s, Lag: s, Sent: 700, Received: 100})
+	up := Up.Series(workload.Device)
+	expect(t, set, up.Share, 0, ValueOf(5), 0)
+	expect(t, set, up.Steady, 0, ValueOf(3), 0)
+	expect(t, set, up.Peak, 0, ValueOf(70), 0)
+	expect(t, set, Down.Series(workload.Device).Peak, 0, ValueOf(10), 0)
+}
+
+func TestCatchingUpIsAllowedWhatTheLinkNeeds(t *testing.T) {
+	p := slowStory()
+	p.Peers[another].Sessions = []plan.Span{{From: 30 * s, To: plan.Forever}}
+	set := analyse(t, p, nil, Observation{Kind: WriteSaved, Peer: author, At: 21 * s}, Observation{Kind: Delivery, Peer: another, At: 37 * s})
+	expect(t, set, Reconnect.Current(), Millis(7*s))
+	expect(t, set, Reconnect.BeyondLink(), Millis(3*s))
 }

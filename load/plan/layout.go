@@ -9,25 +9,30 @@ import (
 type Layout struct {
 	hosts []string
 	port  int
-	// order lists the machines in the order of dealing, and turn is its inverse, by host.
+	// The first apart peers each have the machine of that index to themselves.
+	apart int
+	// order lists the other machines in the order of dealing. turn gives each host's first peer.
 	order []int
 	turn  map[string]int
 }
 
 // NewLayout lays peers out on hosts. Each machine uses port for its clock and
-// the ports after it for its peers.
-func NewLayout(hosts []string, port int) *Layout {
-	n := len(hosts)
+// the ports after it for its peers. The first apart machines run one peer each.
+func NewLayout(hosts []string, port, apart int) *Layout {
+	n := len(hosts) - apart
 	// Dealing in steps of the golden ratio spreads the community peers, who come
 	// first, evenly over a list in which neighbours share a site.
 	step := max(n*618/1000, 1)
 	for gcd(step, n) != 1 {
 		step++
 	}
-	l := &Layout{hosts: hosts, port: port, order: make([]int, n), turn: make(map[string]int, n)}
+	l := &Layout{hosts: hosts, port: port, apart: apart, order: make([]int, n), turn: make(map[string]int, len(hosts))}
+	for id, host := range hosts[:apart] {
+		l.turn[host] = id
+	}
 	for turn := range n {
-		l.order[turn] = turn * step % n
-		l.turn[hosts[l.order[turn]]] = turn
+		l.order[turn] = apart + turn*step%n
+		l.turn[hosts[l.order[turn]]] = apart + turn
 	}
 	return l
 }
@@ -40,19 +45,27 @@ func gcd(a, b int) int {
 }
 
 // Machine returns the index of the machine that runs a peer.
-func (l *Layout) Machine(id PeerID) int { return l.order[int(id)%len(l.order)] }
+func (l *Layout) Machine(id PeerID) int {
+	if int(id) < l.apart {
+		return int(id)
+	}
+	return l.order[(int(id)-l.apart)%len(l.order)]
+}
 
 // Share returns the peers of one machine, out of a total.
 func (l *Layout) Share(machine, total int) []PeerID {
+	if machine < l.apart {
+		return []PeerID{PeerID(machine)}
+	}
 	var peers []PeerID
-	for id := l.turn[l.hosts[machine]]; id < total; id += len(l.hosts) {
+	for id := l.turn[l.hosts[machine]]; id < total; id += len(l.order) {
 		peers = append(peers, PeerID(id))
 	}
 	return peers
 }
 
 // Port returns the port on which a peer listens.
-func (l *Layout) Port(id PeerID) int { return l.port + 1 + int(id)/len(l.hosts) }
+func (l *Layout) Port(id PeerID) int { return l.port + 1 + max(int(id)-l.apart, 0)/len(l.order) }
 
 // Address returns where others reach a peer.
 func (l *Layout) Address(id PeerID) string {
@@ -85,5 +98,5 @@ func (l *Layout) PeerAt(address string) (int, bool) {
 	}
 	port, err := strconv.Atoi(text)
 	turn, known := l.turn[host]
-	return (port-l.port-1)*len(l.hosts) + turn, err == nil && known && port > l.port
+	return (port-l.port-1)*len(l.order) + turn, err == nil && known && port > l.port
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"math"
 	"time"
 
@@ -56,6 +57,7 @@ func (s Span) Overlaps(o Span) bool { return s.From < o.To && o.From < s.To }
 type Plan struct {
 	Workload workload.Workload
 	Keys     *Keys
+	Links    *Links
 	// End is when writes, changes, churn and faults stop.
 	End time.Duration
 
@@ -203,7 +205,7 @@ type Cascade struct {
 
 // New derives the plan of a valid workload.
 func New(w workload.Workload) *Plan {
-	p := &Plan{Workload: w, Keys: NewKeys(w.Seed), End: w.Duration.Duration()}
+	p := &Plan{Workload: w, Keys: NewKeys(w.Seed), Links: DealLinks(w), End: w.Duration.Duration()}
 	p.populate()
 	p.addCascades()
 	p.addPartitions()
@@ -220,7 +222,7 @@ func (p *Plan) ScopeOf(w WriteID) ScopeID { return p.Docs[p.Writes[w].Doc].Scope
 // FirstDevice returns the device that acts for a person in set-up and in events.
 func (p *Plan) FirstDevice(person PersonID) PeerID { return p.People[person].Devices[0] }
 
-// Fingerprint differs between plans that schedule different operations.
+// Fingerprint differs between plans that schedule different operations, or have different links.
 func (p *Plan) Fingerprint() string {
 	h := sha256.New()
 	var row []byte
@@ -237,6 +239,9 @@ func (p *Plan) Fingerprint() string {
 	}
 	for _, c := range p.Changes {
 		add(int64(c.At), int64(c.Grant), int64(c.Signer))
+	}
+	if links := p.Workload.Links; links != nil {
+		fmt.Fprint(h, *links)
 	}
 	return hex.EncodeToString(h.Sum(nil)[:8])
 }

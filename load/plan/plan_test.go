@@ -196,15 +196,15 @@ func TestContentIsRecognisedAndDamageIsNot(t *testing.T) {
 }
 
 func TestLayoutGivesEachPeerOneMachineAndAddress(t *testing.T) {
-	for _, machines := range []int{1, 2, 20, 100} {
+	for machines, apart := range map[int]int{1: 0, 2: 1, 20: 0, 70: 35, 100: 0} {
 		hosts := make([]string, machines)
 		for i := range hosts {
 			hosts[i] = "m" + strconv.Itoa(i)
 		}
-		l, dealt := NewLayout(hosts, 9000), 0
+		l, dealt := NewLayout(hosts, 9000, apart), 0
 		for machine := range machines {
 			for _, id := range l.Share(machine, 333) {
-				if at, ok := l.PeerAt(l.Address(id)); !ok || PeerID(at) != id || l.Machine(id) != machine {
+				if at, ok := l.PeerAt(l.Address(id)); !ok || PeerID(at) != id || l.Machine(id) != machine || machine < apart && int(id) != machine {
 					t.Fatalf("of %d machines, %d has peer %d at %s", machines, machine, id, l.Address(id))
 				}
 				dealt++
@@ -213,6 +213,31 @@ func TestLayoutGivesEachPeerOneMachineAndAddress(t *testing.T) {
 		if dealt != 333 {
 			t.Errorf("%d machines hold %d of 333 peers", machines, dealt)
 		}
+	}
+}
+
+func TestLinksAreDealtByShareAndSeed(t *testing.T) {
+	w := example(t, "real-links-small")
+	w.Links.Community = nil
+	w.Links.Device = []workload.LinkClass{{Share: 3, Up: 10, Down: 50}, {Share: 1, Up: 1, Down: 5}}
+	slowOnes := func(seed int64) (slow []int) {
+		w.Seed = seed
+		links := DealLinks(w)
+		for id := range w.CommunityPeers + w.Devices {
+			class, limited := links.Of(PeerID(id))
+			if limited != (id >= w.CommunityPeers) {
+				t.Fatalf("peer %d has the link %+v", id, class)
+			} else if class.Up == 1 {
+				slow = append(slow, id)
+			}
+		}
+		if _, limited := links.Of(PeerID(w.CommunityPeers + w.Devices)); !limited {
+			t.Error("a device that a cascade adds has no link")
+		}
+		return slow
+	}
+	if first := slowOnes(1); len(first) != w.Devices/4 || !slices.Equal(first, slowOnes(1)) || slices.Equal(first, slowOnes(2)) {
+		t.Errorf("%d of %d devices are slow, or the seed does not fix which", len(first), w.Devices)
 	}
 }
 

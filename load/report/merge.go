@@ -43,6 +43,7 @@ type Report struct {
 
 	Rates   Rates                       `json:"rates"`
 	Roles   map[workload.Role]Resources `json:"roles"`
+	Links   []LinkUse                   `json:"links"`
 	Busiest Busiest                     `json:"busiest_machine"`
 	Network Network                     `json:"network"`
 	Fsync   Figure                      `json:"fsync_ms"`
@@ -136,7 +137,7 @@ func Merge(summaries []Summary) (*Report, error) {
 	r := &Report{
 		Workload: first.Workload, Machines: first.Machines, windows: m.windows,
 		Passed: verdict.Passed(), Checks: verdict.Verdicts(), Evidence: verdict.Checks, Sent: verdict.Exposure,
-		Convergence: describe([]measure.Value{measure.Millis(verdict.Converged)}, 0).against(millis(convergenceTarget)),
+		Convergence: describe([]measure.Value{measure.Millis(verdict.Converged)}, 0).against(millis(convergenceTarget) + m.finalBacklog()),
 		Saved:       figureOf(m.series[measure.Saved], nil), Delivered: figureOf(m.series[measure.Delivered], nil),
 		Import: figureOf(m.series[measure.Imported], nil), Spread: figureOf(m.series[measure.Spread], nil).against(millis(spreadTarget)),
 		Fsync: figureOf(m.series[measure.Fsync], nil), Lag: figureOf(m.series[measure.Lag], nil),
@@ -144,7 +145,7 @@ func Merge(summaries []Summary) (*Report, error) {
 	m.addResources(r)
 	m.addAuthority(r)
 	m.addRemarks(r)
-	r.Phases, r.CatchUps, r.Timeline = m.phases(), m.catchUps(), m.timeline()
+	r.Phases, r.CatchUps, r.Timeline, r.Links = m.phases(), m.catchUps(), m.timeline(), m.linkUse()
 	return r, nil
 }
 

@@ -36,8 +36,19 @@ const (
 	divided // no target
 )
 
-func (c condition) targets(rtt time.Duration) (saved, delivered Number) {
-	switch c {
+// targets returns the p99 targets of a condition, in milliseconds.
+func (m *merger) targets(c condition) (saved, delivered Number) {
+	if links := m.plan.Workload.Links; links != nil {
+		switch strained := m.summaries[0].RateFactor >= 2 || links.LossPercent >= 1; {
+		case c == steady && strained:
+			return 250, 500
+		case c == steady:
+			return 150, 250
+		case c == busy:
+			return 300, 1000
+		}
+	}
+	switch rtt := m.roundTrip; c {
 	case steady:
 		return millis(rtt + 25*time.Millisecond), millis(2*rtt + 50*time.Millisecond)
 	case busy:
@@ -61,6 +72,10 @@ func windowsOf(p *plan.Plan, imports measure.Series, outages []plan.Span) []wind
 	add := func(name string, c condition, from, length time.Duration) {
 		windows = append(windows, window{fmt.Sprintf("%s at %.4g s", name, from.Seconds()), plan.Span{From: from, To: min(from+length, p.End)}, c})
 	}
+	healing := divided
+	if p.Workload.Links != nil {
+		healing = busy
+	}
 	for _, e := range p.Workload.Events {
 		at, length := e.At.Duration(), e.For.Duration()
 		switch name := string(e.Kind); {
@@ -73,7 +88,7 @@ func windowsOf(p *plan.Plan, imports measure.Series, outages []plan.Span) []wind
 		case e.Kind == workload.Partition:
 			add(name, divided, at, length)
 			if at+length < p.End {
-				add("healing", divided, at+length, plan.Settle)
+				add("healing", healing, at+length, plan.Settle)
 			}
 		case e.Role == workload.Community:
 			add(name+" host", hostLost, at, failover)
@@ -143,7 +158,7 @@ func (m *merger) phases() []Phase {
 	var phases []Phase
 	for i, r := range rows {
 		wanted := func(key int32) bool { return row[key] == i }
-		saved, delivered := r.condition.targets(m.roundTrip)
+		saved, delivered := m.targets(r.condition)
 		phase := Phase{r.name, figureOf(m.series[measure.Saved], wanted).against(saved), figureOf(m.series[measure.Delivered], wanted).against(delivered)}
 		if phase.Saved.Count > 0 {
 			phases = append(phases, phase)
@@ -157,6 +172,8 @@ type CatchUp struct {
 	Name          string `json:"name"`
 	FirstDocument Figure `json:"first_document_ms"`
 	FullyCurrent  Figure `json:"fully_current_ms"`
+	// BeyondLink is FullyCurrent less the time that the missing payload needs on the device's link. With links, it has the target.
+	BeyondLink Figure `json:"beyond_link_ms,omitzero"`
 	// Bytes is what a device received, as a share of what the target allows.
 	Bytes Figure `json:"bytes_of_allowed"`
 }
@@ -180,9 +197,14 @@ func (m *merger) catchUps() []CatchUp {
 			c := CatchUp{
 				Name: string(cause) + when, FirstDocument: figureOf(m.series[cause.FirstDocument()], wanted),
 				FullyCurrent: figureOf(m.series[cause.Current()], wanted), Bytes: figureOf(m.series[cause.Bytes()], wanted),
+				BeyondLink: figureOf(m.series[cause.BeyondLink()], wanted),
 			}
 			if when != apart {
-				c.FullyCurrent, c.Bytes = c.FullyCurrent.against(millis(currentTarget)), c.Bytes.against(1)
+				current := &c.FullyCurrent
+				if c.BeyondLink.Count > 0 {
+					current = &c.BeyondLink
+				}
+				*current, c.Bytes = current.against(millis(currentTarget)), c.Bytes.against(1)
 				if cause == measure.Reconnect || cause == measure.Grant {
 					c.FirstDocument = c.FirstDocument.against(millis(firstDocumentTarget))
 				}

@@ -73,6 +73,24 @@ func TestEachWriteCountsOnceInItsPhase(t *testing.T) {
 	}
 }
 
+func TestLinksHaveTargetsOfTheirOwn(t *testing.T) {
+	_, summaries := invent(t, "real-links-small")
+	for factor, steady := range map[float64][2]Number{1: {150, 250}, 2: {250, 500}} {
+		summaries[0].RateFactor = factor
+		got := map[string][2]Number{}
+		for _, phase := range merge(t, summaries).Phases {
+			got[phase.Name] = [2]Number{phase.Saved.Target, phase.Delivered.Target}
+		}
+		for name, want := range map[string][2]Number{
+			"steady": steady, "kill host at 90 s": {1000, 2000}, "reconnect at 120 s": {300, 1000}, "partition at 160 s": {}, "healing at 205 s": {300, 1000},
+		} {
+			if got[name] != want {
+				t.Errorf("at %v times the rate, %s has the targets %v, want %v", factor, name, got[name], want)
+			}
+		}
+	}
+}
+
 func TestALostWriteIsInfiniteInJSONToo(t *testing.T) {
 	_, summaries := invent(t, "smoke")
 	summaries[0].Series[measure.Saved].Points[0].Value = measure.Late

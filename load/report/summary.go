@@ -31,10 +31,12 @@ type Summary struct {
 	// Plan is the fingerprint of the plan that the machine derived.
 	Plan      string        `json:"plan"`
 	RoundTrip time.Duration `json:"rtt_ns"`
-	Machine   int           `json:"machine"`
-	Machines  int           `json:"machines"`
-	Cores     int           `json:"cores"`
-	SetUp     time.Duration `json:"set_up_ns"`
+	// RateFactor is by how much the workload's rates were multiplied.
+	RateFactor float64       `json:"rate_factor,omitempty"`
+	Machine    int           `json:"machine"`
+	Machines   int           `json:"machines"`
+	Cores      int           `json:"cores"`
+	SetUp      time.Duration `json:"set_up_ns"`
 	// Clock compares the machine with the first before the run. ClockAfter compares
 	// its corrected clock with another machine's after the load.
 	Clock      Clock `json:"clock"`

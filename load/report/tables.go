@@ -73,6 +73,7 @@ func (r *Report) tables() []table {
 	for _, c := range r.CatchUps {
 		catchUp.addFigure(c.Name+": first document (ms)", c.FirstDocument)
 		catchUp.addFigure(c.Name+": fully current (ms)", c.FullyCurrent)
+		catchUp.addFigure(c.Name+": beyond what the link needs (ms)", c.BeyondLink)
 		catchUp.addFigure(c.Name+": bytes / allowed", c.Bytes)
 	}
 
@@ -98,7 +99,7 @@ func (r *Report) tables() []table {
 		{"deliveries", "", r.Rates.Deliveries.String()},
 	}
 	roles := table{{"Resources", "peers", "processes", "cores", "busiest process", "MB", "largest process"}}
-	for _, role := range []workload.Role{workload.Community, workload.Device} {
+	for _, role := range workload.Roles() {
 		u := r.Roles[role]
 		roles = append(roles, []string{string(role), fmt.Sprint(u.Peers), fmt.Sprint(u.Processes), u.Cores.String(), u.BusiestCores.String(), u.Memory.String(), u.LargestMemory.String()})
 	}
@@ -110,7 +111,7 @@ func (r *Report) tables() []table {
 	}
 
 	var tables []table
-	for _, t := range []table{saved, delivered, catchUp, other, rates, roles, checks} {
+	for _, t := range []table{saved, delivered, catchUp, other, rates, linkTable(r.Links), roles, checks} {
 		if len(t) > 1 {
 			tables = append(tables, t)
 		}

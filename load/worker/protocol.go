@@ -33,10 +33,14 @@ func (d Dirs) History() string { return filepath.Join(d.Records, "history") }
 // Config is what a worker needs to start.
 type Config struct {
 	Dirs
-	Workload  workload.Workload
-	Hosts     []string
-	Port      int
+	Workload workload.Workload
+	Hosts    []string
+	Port     int
+	// Apart is how many community peers have a machine to themselves.
+	Apart     int
 	RoundTrip time.Duration
+	// OutsideLinks is set if something else limits the community peers' links.
+	OutsideLinks bool
 	// Peers is one community peer, or some devices.
 	Peers []plan.PeerID
 	// Editors are the people whom the plan's cascades revoke.
@@ -61,6 +65,8 @@ type Command struct {
 	// Down is for how long the machine was down before this first command. The
 	// authority changes that it missed are made late, because the plan builds on them.
 	Down time.Duration `json:",omitempty"`
+	// FreeLinks lifts the limits of the workload's links, which apply from Start.
+	FreeLinks bool `json:",omitempty"`
 	// Partition replaces the one in force.
 	Partition *Partition `json:",omitempty"`
 }

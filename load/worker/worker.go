@@ -83,11 +83,11 @@ func newWorker(config Config, logs io.Writer) (*worker, error) {
 		level = slog.LevelDebug
 	}
 	w := &worker{
-		Config: config, keys: plan.NewKeys(config.Workload.Seed), layout: plan.NewLayout(config.Hosts, config.Port),
+		Config: config, keys: plan.NewKeys(config.Workload.Seed), layout: plan.NewLayout(config.Hosts, config.Port, config.Apart),
 		log:     slog.New(slog.NewTextHandler(logs, &slog.HandlerOptions{Level: level})),
 		members: map[plan.PeerID]*member{}, problems: map[string]int{}, reads: make(chan struct{}, maxReads),
 	}
-	w.fabric = link.New(config.RoundTrip, w.layout.PeerAt)
+	w.fabric = link.New(config.RoundTrip, w.layout.PeerAt, config.links())
 	var err error
 	if w.journal, err = check.OpenJournal(config.History()); err != nil {
 		return nil, err
@@ -107,6 +107,7 @@ func (w *worker) setStart(wall time.Time) {
 	if !wall.IsZero() && w.start.Load() == nil {
 		start := time.Now().Add(time.Until(wall))
 		w.start.Store(&start)
+		w.fabric.Shape(true)
 	}
 }
 
@@ -166,6 +167,9 @@ func (w *worker) obey(ctx context.Context, group *errgroup.Group, c Command, dec
 	}
 	w.ready.Store(true)
 	for {
+		if c.FreeLinks {
+			w.fabric.Shape(false)
+		}
 		if c.Rest {
 			if err := w.eachMember((*member).rest); err != nil {
 				return err
@@ -200,6 +204,7 @@ func (w *worker) play(ctx context.Context, group *errgroup.Group) {
 	for _, m := range w.members {
 		group.Go(func() error { m.followSessions(ctx); return nil })
 	}
+	group.Go(func() error { w.meter(ctx); return nil })
 	if w.plan != nil {
 		group.Go(func() error { w.drive(ctx); return nil })
 	}

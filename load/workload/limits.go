@@ -21,3 +21,9 @@ const (
 	maxSigma      = 10
 	maxFactor     = 1000
 )
+
+// The range of a link's rates, and the most loss under which TCP still works.
+const (
+	minMbit, maxMbit = 0.01, 100_000
+	maxLossPercent   = 50
+)

@@ -47,6 +47,9 @@ func (w Workload) Validate() error {
 	within(p, "authority.revoke_fraction", w.Authority.RevokeFraction, 0, 1)
 	within(p, "online_fraction", w.OnlineFraction, 0, 1)
 	within(p, "churn_per_s", w.Churn, 0, maxOperations)
+	if w.Links != nil {
+		w.Links.validate(p)
+	}
 
 	writes := w.Writes.PerSecond() * float64(w.Duration)
 	for i, e := range w.Events {
@@ -60,6 +63,23 @@ func (w Workload) Validate() error {
 		p.addf("the run has %.0f operations of one kind, and the most is %d; lower the rates or duration_s", most, maxOperations)
 	}
 	return errors.Join(*p...)
+}
+
+func (l *Links) validate(p *problems) {
+	within(p, "links.loss_percent", l.LossPercent, 0, maxLossPercent)
+	for _, role := range Roles() {
+		total := 0.0
+		for i, class := range l.Classes(role) {
+			prefix := fmt.Sprintf("links.%s[%d].", role, i)
+			within(p, prefix+"share", class.Share, 0, maxPeers)
+			within(p, prefix+"up_mbit", class.Up, minMbit, maxMbit)
+			within(p, prefix+"down_mbit", class.Down, minMbit, maxMbit)
+			total += class.Share
+		}
+		if len(l.Classes(role)) > 0 && total == 0 {
+			p.addf("links.%s has no class with a share above 0", role)
+		}
+	}
 }
 
 func (w Workload) validateEvent(p *problems, prefix string, e Event) {

@@ -38,8 +38,40 @@ type Workload struct {
 	Authority      Authority `json:"authority"`
 	OnlineFraction float64   `json:"online_fraction"`
 	Churn          float64   `json:"churn_per_s"`
+	Links          *Links    `json:"links,omitempty"`
 	Events         []Event   `json:"events"`
 }
+
+// Links describes how the peers are connected. A role without classes has no limits.
+type Links struct {
+	Community   []LinkClass `json:"community"`
+	Device      []LinkClass `json:"device"`
+	LossPercent float64     `json:"loss_percent"`
+}
+
+// Classes returns the classes of a role. The links may be nil.
+func (l *Links) Classes(role Role) []LinkClass {
+	switch {
+	case l == nil:
+		return nil
+	case role == Community:
+		return l.Community
+	}
+	return l.Device
+}
+
+// LinkClass is a kind of link. Its share counts in proportion to those of its role's other classes.
+type LinkClass struct {
+	Share float64 `json:"share"`
+	Up    Mbit    `json:"up_mbit"`
+	Down  Mbit    `json:"down_mbit"`
+}
+
+// Mbit is a rate in millions of bits a second.
+type Mbit float64
+
+// BytesPerSecond converts m.
+func (m Mbit) BytesPerSecond() float64 { return float64(m) * 1e6 / 8 }
 
 // SpaceSize gives the number of people in a space by its rank.
 type SpaceSize struct {
@@ -113,6 +145,9 @@ const (
 	Community Role = "community"
 	Device    Role = "device"
 )
+
+// Roles lists the roles.
+func Roles() []Role { return []Role{Community, Device} }
 
 // Event is something that happens once. Which fields count depends on the kind.
 type Event struct {

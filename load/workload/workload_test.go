@@ -30,6 +30,9 @@ func TestBadFilesNameTheirFault(t *testing.T) {
 		{`"at_s": 4`, `"at_s": 21`, "events[0].at_s is 21"},
 		{`"online_fraction": 0.8`, `"online_fraction": 80`, "online_fraction is 80"},
 		{`"blobs_per_s": 40`, `"blobs_per_s": 1e7`, "lower the rates"},
+		{`"events"`, `"links": {"device": [{"share": 1, "up_mbit": 10}]}, "events"`, "links.device[0].down_mbit is 0"},
+		{`"events"`, `"links": {"community": [{"up_mbit": 1, "down_mbit": 1}]}, "events"`, "links.community has no class with a share"},
+		{`"events"`, `"links": {"loss_percent": 100}, "events"`, "links.loss_percent is 100"},
 	} {
 		_, err := Parse([]byte(strings.Replace(string(example(t, "smoke")), c.from, c.to, 1)))
 		if err == nil || !strings.Contains(err.Error(), c.want) {
@@ -65,7 +68,7 @@ func TestScalingKeepsTheLoadOnEachPeer(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	for _, name := range []string{"smoke", "peak", "storm", "split", "full-scale"} {
+	for _, name := range []string{"smoke", "peak", "storm", "split", "full-scale", "real-links"} {
 		f.Add(example(f, name))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {

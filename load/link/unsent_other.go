@@ -1,0 +1,7 @@
+//go:build !linux && !darwin
+
+package link
+
+import "net"
+
+func unsentLimit(net.Conn) int { return defaultUnsent }

@@ -1,0 +1,22 @@
+//go:build linux || darwin
+
+package link
+
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// unsentLimit returns how many unsent bytes the product lets a socket hold.
+func unsentLimit(c net.Conn) int {
+	limit := 0
+	if socket, err := c.(*net.TCPConn).SyscallConn(); err == nil {
+		// Both calls fail only on a closed socket, for which any limit will do.
+		_ = socket.Control(func(fd uintptr) { limit, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT) })
+	}
+	if limit <= 0 {
+		return defaultUnsent
+	}
+	return limit
+}
