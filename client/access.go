@@ -32,6 +32,12 @@ type GrantRequest struct {
 	Via string `json:"via,omitempty"`
 	// Quiet sends no notice and looks nothing up: the link is passed by hand.
 	Quiet bool `json:"quiet,omitempty"`
+	// Name also saves the person as a contact. If it cannot, as when the card is
+	// that of a contact with another name, nothing is granted.
+	Name string `json:"name,omitempty"`
+	// Lower also cuts the audience's grants of a higher level on the scope itself. Their invitees stay.
+	Lower bool `json:"lower,omitempty"`
+	Waiting
 }
 
 // Granted is the answer to a grant.
@@ -42,6 +48,11 @@ type Granted struct {
 	Scope string `json:"scope"`
 	// Person is empty for a grant to a group.
 	Person string `json:"person,omitempty"`
+	// Level is what the audience has on the scope now. It is above the level
+	// asked for if they had more, since a grant only adds.
+	Level Level `json:"level"`
+	// Why tells in words where a higher Level comes from.
+	Why string `json:"why,omitempty"`
 }
 
 // Grant issues a grant, shares the keys and notifies the person.
@@ -54,7 +65,7 @@ type Grant struct {
 	Grant string `json:"grant"`
 	// Issuer is the person who signed it.
 	Issuer string `json:"issuer"`
-	// Either Person or Group (a scope ID) is the audience.
+	// Either Person or Group (a scope ID, or [ClosedGroup]) is the audience.
 	Person   string `json:"person,omitempty"`
 	Group    string `json:"group,omitempty"`
 	Scope    string `json:"scope"`
@@ -65,6 +76,9 @@ type Grant struct {
 	Live bool   `json:"live"`
 }
 
+// ClosedGroup stands in for the ID of a group that this person cannot read.
+const ClosedGroup = "closed"
+
 // Names maps person and scope IDs to the names that this device knows them by.
 // A contact's name wins over the name that a member gave themselves.
 type Names map[string]string
@@ -73,6 +87,9 @@ type Names map[string]string
 func (n Names) Of(id string) string {
 	if name := n[id]; name != "" {
 		return name
+	}
+	if id == ClosedGroup {
+		return "a closed group"
 	}
 	return id[:min(len(id), 12)]
 }
@@ -88,19 +105,57 @@ type RevokeRequest struct {
 	KeepInvitees bool `json:"keep_invitees,omitempty"`
 	// DryRun reports what would happen and changes nothing.
 	DryRun bool `json:"dry_run,omitempty"`
+	// Expect is the Digest of a dry run. If the effect would now be another,
+	// nothing is cut, and the error is of [CodeConflict].
+	Expect string `json:"expect,omitempty"`
+	Waiting
 }
 
 // Revocation is the effect of a revocation, or its preview.
 type Revocation struct {
 	// Record is the ID of the cut; empty in a preview or if nothing could be cut.
 	Record string `json:"record"`
-	// Lost lists the people whose level drops on some scope.
+	// Lost lists the people who are out: they have nothing left on the scope, or on a group inside it.
 	Lost []string `json:"lost"`
+	// Changes has an entry for everyone whose level drops somewhere, out or not.
+	Changes []Change `json:"changes"`
+	// UnlistedLose is set if the members of a closed group lose access. They are not listed.
+	UnlistedLose bool `json:"unlisted_lose,omitempty"`
+	// UnlistedKeep is what the members of closed groups still have on the scope and inside
+	// it. Whoever is listed as out and is in such a group keeps that.
+	UnlistedKeep []Holding `json:"unlisted_keep,omitempty"`
+	// Digest identifies the effect, for [RevokeRequest.Expect].
+	Digest string `json:"digest"`
 	// Invitees lists the people whom KeepInvitees would spare. Only a dry run fills it.
 	Invitees []string `json:"invitees"`
 	// Remaining lists the routes by which the person keeps access.
 	Remaining []Route `json:"remaining"`
 	Names     Names   `json:"names"`
+}
+
+// Change is what a revocation does to one person.
+type Change struct {
+	Person string `json:"person"`
+	// Out is set for the people in [Revocation.Lost].
+	Out   bool   `json:"out"`
+	Drops []Drop `json:"drops"`
+	// Keeps is all that they have left in the space.
+	Keeps []Holding `json:"keeps"`
+}
+
+// Drop is a fall in someone's level on a scope.
+type Drop struct {
+	Scope string `json:"scope"`
+	From  Level  `json:"from"`
+	To    Level  `json:"to"`
+}
+
+// Holding is a level on a scope.
+type Holding struct {
+	Scope string `json:"scope"`
+	// Path is the scope's name, as in [Scope].
+	Path  string `json:"path"`
+	Level Level  `json:"level"`
 }
 
 // Route is one way in which a person has access to a scope.
@@ -136,11 +191,12 @@ type Answer struct {
 	Rules int `json:"rules"`
 	// Heads identify the set of records from which the answer was computed.
 	Heads []string `json:"heads"`
-	// Level is the person's level on the scope.
+	// Level is the person's level on the scope, without what a group that is closed to the asker adds.
 	Level Level `json:"level"`
 }
 
 // Can asks whether who has at least the level on target, which is SCOPE or SCOPE:PATH.
+// A question whose answer would tell who is in a closed group gets [CodeForbidden].
 func (c *Client) Can(ctx context.Context, who string, level Level, target string) (Answer, error) {
 	return get[Answer](ctx, c, "/v1/can", params("who", who, "level", string(level), "target", target))
 }
@@ -155,11 +211,21 @@ type Access struct {
 	Grants []string `json:"grants,omitempty"`
 	// Through describes them in words.
 	Through string `json:"through"`
+	// Closed marks the one entry, with no Person, that stands for the members of closed groups.
+	Closed bool `json:"closed,omitempty"`
+	// Groups is set for someone whose Level is [None], and who is only in groups inside the scope.
+	Groups []Holding `json:"groups,omitempty"`
 }
 
 // Who lists everyone with access to target, which is SCOPE or SCOPE:PATH.
 func (c *Client) Who(ctx context.Context, target string) ([]Access, error) {
 	return get[[]Access](ctx, c, "/v1/who", params("target", target))
+}
+
+// Members is [Client.Who], followed by the people who are only in groups inside
+// target. It covers the groups that this person reads.
+func (c *Client) Members(ctx context.Context, target string) ([]Access, error) {
+	return get[[]Access](ctx, c, "/v1/members", params("target", target))
 }
 
 // Graph is a space's delegation graph, seen from one scope.
@@ -168,12 +234,14 @@ type Graph struct {
 	Scope  string   `json:"scope"`
 	Owners []string `json:"owners"`
 	Scopes []Scope  `json:"scopes"`
-	// Grants are all of the space's grants, dead ones too, each after its Via.
+	// Grants are the space's grants outside closed groups, dead ones too, each after its Via.
 	Grants []Grant `json:"grants"`
 	// Access is everyone with access to Scope.
 	Access []Access `json:"access"`
-	Names  Names    `json:"names"`
-	Heads  []string `json:"heads"`
+	// InGroups are the people who are only in groups inside Scope.
+	InGroups []Access `json:"in_groups"`
+	Names    Names    `json:"names"`
+	Heads    []string `json:"heads"`
 }
 
 // Graph returns what is needed to draw who can see target, and why.

@@ -30,10 +30,22 @@ type ContactRequest struct {
 	Card string `json:"card,omitempty"`
 }
 
-// AddContact remembers a person. Adding the same person again renames them
-// and merges the cards.
+// AddContact remembers a person. Adding the same person again merges the cards.
+// It fails with [CodeExists] if the name is another's, or the person has another name.
 func (c *Client) AddContact(ctx context.Context, name, card string) (Contact, error) {
 	return post[Contact](ctx, c, "/v1/contacts", ContactRequest{Name: name, Card: card})
+}
+
+// RenameContactRequest gives a contact a new name.
+type RenameContactRequest struct {
+	// Who is the contact's name, person ID or card.
+	Who  string `json:"who"`
+	Name string `json:"name"`
+}
+
+// RenameContact changes what this person calls a contact.
+func (c *Client) RenameContact(ctx context.Context, req RenameContactRequest) (Contact, error) {
+	return post[Contact](ctx, c, "/v1/contacts/rename", req)
 }
 
 // RemoveContact forgets a person's name. It revokes nothing.

@@ -45,12 +45,13 @@ func (c *Client) Spaces(ctx context.Context) ([]Space, error) {
 
 // Scope is a space itself, one of its groups, or its public scope.
 type Scope struct {
-	Scope  string `json:"scope"`
-	Space  string `json:"space"`
+	Scope string `json:"scope"`
+	Space string `json:"space"`
+	// Parent is the nearest scope above that is not a closed group.
 	Parent string `json:"parent,omitempty"`
 	// Name is the scope's own name; empty if this device cannot read it.
 	Name string `json:"name,omitempty"`
-	// Path is SPACE/GROUP..., with an ID in place of each unknown name.
+	// Path is SPACE/GROUP..., without closed groups, and with an ID in place of each unknown name.
 	Path   string `json:"path"`
 	Public bool   `json:"public,omitempty"`
 	// Level is this device's level on the scope.
@@ -68,6 +69,7 @@ func (c *Client) CreateGroup(ctx context.Context, scope string) (Scope, error) {
 }
 
 // Scopes lists the scopes of a space, parents first; or of all spaces if space is empty.
+// It leaves out the groups that are closed to this person.
 func (c *Client) Scopes(ctx context.Context, space string) ([]Scope, error) {
 	return get[[]Scope](ctx, c, "/v1/scopes", params("space", space))
 }
@@ -157,9 +159,15 @@ func (c *Client) AddHost(ctx context.Context, space, card string) ([]Host, error
 }
 
 // RemoveHost dismisses a host, and returns the hosts. The dismissed peer keeps
-// its copy until live holders confirm that they have everything.
+// its copy until live holders confirm that they have everything. From then on
+// the space's hosts are chosen by hand, until [Client.AutoHosts].
 func (c *Client) RemoveHost(ctx context.Context, space, host string) ([]Host, error) {
 	return post[[]Host](ctx, c, "/v1/hosts/remove", HostRequest{Space: space, Host: host})
+}
+
+// AutoHosts has the owners' devices choose a space's hosts again, and returns the hosts.
+func (c *Client) AutoHosts(ctx context.Context, space string) ([]Host, error) {
+	return post[[]Host](ctx, c, "/v1/hosts/auto", ScopeRequest{Scope: space})
 }
 
 // ReleaseRequest picks a space.

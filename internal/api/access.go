@@ -20,6 +20,8 @@ func accessRoutes() []route {
 			}),
 		get("/v1/who", "List everyone with access", []param{targetParam},
 			func(c *call) ([]client.Access, error) { return c.peer.Who(c.ctx, c.query.Get("target")) }),
+		get("/v1/members", "List everyone with access, and then those who are only in groups inside", []param{targetParam},
+			func(c *call) ([]client.Access, error) { return c.peer.Members(c.ctx, c.query.Get("target")) }),
 		get("/v1/graph", "The delegation graph", []param{targetParam},
 			func(c *call) (client.Graph, error) { return c.peer.Graph(c.ctx, c.query.Get("target")) }),
 		get("/v1/late-cuts", "List cuts signed by someone who has been cut", []param{spaceParam},

@@ -12,6 +12,7 @@ func peopleRoutes() []route {
 		get("/v1/contacts", "List the contacts", nil,
 			func(c *call) ([]client.Contact, error) { return c.peer.Contacts(), nil }),
 		post("/v1/contacts", "Remember a person", (*peer.Peer).AddContact),
+		post("/v1/contacts/rename", "Rename a contact", (*peer.Peer).RenameContact),
 		command("/v1/contacts/remove", "Forget a contact", (*peer.Peer).RemoveContact),
 		get("/v1/notices", "List strangers' grants that wait for consent", nil,
 			func(c *call) ([]client.Notice, error) { return c.peer.Notices(), nil }),

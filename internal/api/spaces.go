@@ -22,6 +22,7 @@ func spaceRoutes() []route {
 			func(c *call) ([]client.Host, error) { return c.peer.Hosts(c.query.Get("space")) }),
 		post("/v1/hosts", "Add a host", (*peer.Peer).AddHost),
 		post("/v1/hosts/remove", "Dismiss a host", (*peer.Peer).RemoveHost),
+		post("/v1/hosts/auto", "Have the owners' devices choose the hosts again", (*peer.Peer).AutoHosts),
 		command("/v1/hosts/release", "Serve a space whose other hosts are gone for good", (*peer.Peer).Release),
 	}
 }

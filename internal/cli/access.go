@@ -16,6 +16,7 @@ type grantCmd struct {
 	Group    bool         `help:"Give the access to everyone who reads the scope WHO."`
 	Via      string       `placeholder:"GRANT" help:"Which of your own grants to delegate from."`
 	Quiet    bool         `help:"Send no notice: you pass the link by hand."`
+	Lower    bool         `help:"If they have more on this scope, take that away. Their invitees stay."`
 }
 
 func (g grantCmd) Run(ctx context.Context, e *env, c *client.Client) error {
@@ -23,7 +24,7 @@ func (g grantCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	req := client.GrantRequest{Who: who, Scope: g.Scope, Level: g.Level, CanShare: g.CanShare, Via: g.Via, Quiet: g.Quiet}
+	req := client.GrantRequest{Who: who, Scope: g.Scope, Level: g.Level, CanShare: g.CanShare, Via: g.Via, Quiet: g.Quiet, Lower: g.Lower}
 	if g.Group {
 		req.Who, req.Group = "", g.Who
 	}
@@ -31,8 +32,16 @@ func (g grantCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
+	if granted.Level != g.Level {
+		e.note("They have %s on %s, which is more than %s: %s", granted.Level, g.Scope, g.Level, granted.Why)
+		if g.Lower {
+			e.note("That does not come from a grant to them on this scope, so it was not lowered.")
+		} else {
+			e.note("A grant only adds. To take the rest away, run this again with --lower.")
+		}
+	}
 	return e.result(granted, func() {
-		e.say("Granted %s on %s.", g.Level, g.Scope)
+		e.say("Granted %s on %s%s.", g.Level, g.Scope, when(granted.Level != g.Level, "; their level is still "+string(granted.Level)))
 		switch {
 		case g.Group:
 			return
@@ -69,15 +78,20 @@ func (q canCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 
 type whoCmd struct {
 	Target string `arg:"" name:"scope|doc" complete:"scope"`
+	Groups bool   `help:"With --json, also list those who are only in groups inside the scope. The table always does."`
 }
 
 func (w whoCmd) Run(ctx context.Context, e *env, c *client.Client) error {
-	access, err := c.Who(ctx, w.Target)
+	ask := c.Who
+	if w.Groups || !e.json && !strings.Contains(w.Target, ":") {
+		ask = c.Members
+	}
+	access, err := ask(ctx, w.Target)
 	if err != nil {
 		return err
 	}
 	return list(e, access, "Nobody has access.", func(a client.Access) []string {
-		return []string{cmp.Or(a.Name, "-"), short(a.Person), string(a.Level), a.Through}
+		return []string{cmp.Or(a.Name, "-"), cmp.Or(short(a.Person), "-"), string(a.Level), a.Through}
 	})
 }
 

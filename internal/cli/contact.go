@@ -11,6 +11,7 @@ import (
 type contactCmd struct {
 	Add    contactAddCmd    `cmd:"" help:"Remember a person. Their grants are then followed without asking."`
 	List   contactListCmd   `cmd:"" default:"1" help:"List the contacts."`
+	Rename contactRenameCmd `cmd:"" help:"Change what you call a contact."`
 	Verify contactVerifyCmd `cmd:"" help:"Show the safety code to compare with a person."`
 	Remove contactRemoveCmd `cmd:"" help:"Forget a name. This revokes nothing."`
 }
@@ -43,6 +44,19 @@ func (contactListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	return list(e, contacts, "No contacts yet. Add one with `harborline contact add NAME CARD`.", func(c client.Contact) []string {
 		return []string{c.Name, c.Person}
 	})
+}
+
+type contactRenameCmd struct {
+	Who  string `arg:"" complete:"who"`
+	Name string `arg:"" help:"The new name."`
+}
+
+func (r contactRenameCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	contact, err := c.RenameContact(ctx, client.RenameContactRequest{Who: r.Who, Name: r.Name})
+	if err != nil {
+		return err
+	}
+	return e.result(contact, func() { e.say("Person %s is now %s.", short(contact.Person), contact.Name) })
 }
 
 type contactRemoveCmd struct {

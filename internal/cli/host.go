@@ -10,6 +10,7 @@ type hostCmd struct {
 	List    hostListCmd    `cmd:"" help:"List a space's hosts."`
 	Add     hostAddCmd     `cmd:"" help:"Make a community peer a host. For owners."`
 	Remove  hostRemoveCmd  `cmd:"" help:"Dismiss a host. For owners."`
+	Auto    hostAutoCmd    `cmd:"" help:"Let the owners' devices choose the hosts again."`
 	Release hostReleaseCmd `cmd:"" help:"On a restarted host, serve a space whose other hosts are gone for good."`
 }
 
@@ -53,6 +54,19 @@ func (r hostRemoveCmd) Run(ctx context.Context, e *env, c *client.Client) error 
 		return err
 	}
 	hosts, err := c.RemoveHost(ctx, r.Space, host)
+	if err != nil {
+		return err
+	}
+	e.note("No host takes its place until you run `harborline host add` or `harborline host auto`.")
+	return listHosts(e, hosts)
+}
+
+type hostAutoCmd struct {
+	Space string `arg:"" complete:"scope"`
+}
+
+func (a hostAutoCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	hosts, err := during(e, "Finding hosts", func() ([]client.Host, error) { return c.AutoHosts(ctx, a.Space) })
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
+	"strings"
 
 	"harborline/client"
 )
@@ -14,7 +17,7 @@ type confirmFlags struct {
 }
 
 type revokeCmd struct {
-	Who          string `arg:"" complete:"who" help:"The person, or with --grant the ID of one grant."`
+	Who          string `arg:"" complete:"who" help:"The person, also by the name or ID that \"harborline who\" prints; or with --grant the ID of one grant."`
 	Scope        string `arg:"" complete:"scope" help:"They lose this scope and the groups below it."`
 	KeepInvitees bool   `help:"Spare the people whom they let in."`
 	Grant        bool   `help:"Cut only the grant WHO, as listed by \"harborline grants\"."`
@@ -42,7 +45,7 @@ func (r revokeCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		if err := e.confirm(ctx, "Revoke?"); err != nil {
 			return err
 		}
-		req.DryRun = false
+		req.DryRun, req.Expect = false, preview.Digest
 	}
 	done, err := during(e, "Revoking", func() (client.Revocation, error) { return c.Revoke(ctx, req) })
 	if err != nil && client.CodeOf(err) != client.CodeStillHasAccess {
@@ -52,7 +55,17 @@ func (r revokeCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 }
 
 func (r revokeCmd) describe(line func(string, ...any), v client.Revocation, verb string) {
-	line("%s access: %s", verb, cmp.Or(people(v.Names, v.Lost), "nobody"))
+	line("%s access: %s", verb, cmp.Or(marks(people(v.Names, v.Lost), when(v.UnlistedLose, "members of a closed group")), "nobody"))
+	partial := slices.DeleteFunc(slices.Clone(v.Changes), func(c client.Change) bool { return c.Out && len(c.Keeps) == 0 })
+	for _, change := range partial[:min(len(partial), maxListedPeople)] {
+		line("%s", describeChange(v.Names, change))
+	}
+	if more := len(partial) - maxListedPeople; more > 0 {
+		line("Others who keep something: %d. --json lists them.", more)
+	}
+	if len(v.UnlistedKeep) > 0 {
+		line("Whoever is in a closed group keeps %s. An admin of the space can tell who that is.", describeHoldings(v.UnlistedKeep))
+	}
 	switch {
 	case len(v.Invitees) == 0:
 	case r.KeepInvitees:
@@ -66,6 +79,26 @@ func (r revokeCmd) describe(line func(string, ...any), v client.Revocation, verb
 			line("  That can be cut by: %s", people(v.Names, route.CutBy))
 		}
 	}
+}
+
+// describeChange tells what happens to someone who keeps something.
+func describeChange(names client.Names, c client.Change) string {
+	if c.Out {
+		return fmt.Sprintf("%s keeps, elsewhere in the space: %s", names.Of(c.Person), describeHoldings(c.Keeps))
+	}
+	drops := make([]string, len(c.Drops))
+	for i, drop := range c.Drops {
+		drops[i] = fmt.Sprintf("%s to %s on %s", drop.From, drop.To, names.Of(drop.Scope))
+	}
+	return fmt.Sprintf("%s is not out: drops from %s; keeps %s", names.Of(c.Person), strings.Join(drops, ", from "), describeHoldings(c.Keeps))
+}
+
+func describeHoldings(held []client.Holding) string {
+	words := make([]string, len(held))
+	for i, h := range held {
+		words[i] = fmt.Sprintf("%s on %s", h.Level, h.Path)
+	}
+	return strings.Join(words, ", ")
 }
 
 type reissueCmd struct {

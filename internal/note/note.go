@@ -13,8 +13,9 @@ type Note interface {
 
 // Name says what a scope is called. An admin writes it.
 type Name struct {
-	// Path has the names from the space down to the scope, so that someone who
-	// may read only a group can still address it. An unknown name is empty.
+	// Path has a place for each scope from the space down to this one. The first is the
+	// space's name, so that someone who may read only a group can address it, and the
+	// last is the scope's own. Those between are empty: they may be closed to its readers.
 	Path []string `cbor:"1,keyasint"`
 	// Revision grows with each renaming, so that no clock picks the name.
 	Revision uint64 `cbor:"2,keyasint,omitempty"`

@@ -194,7 +194,7 @@ func (p *Peer) isDiscreet(scope vault.Scope) bool {
 	return is || !known && scope == rootOf(scope.Space)
 }
 
-// readNames takes a scope's name from its own note, or else from that of a group below it.
+// readNames takes each scope's name from its own note, and the space's from a group's if it must.
 func (p *Peer) readNames(space authority.SpaceID) map[authority.ScopeID]string {
 	names := map[authority.ScopeID]string{}
 	for _, id := range p.readableScopes(space) {
@@ -203,11 +203,8 @@ func (p *Peer) readNames(space authority.SpaceID) map[authority.ScopeID]string {
 		if len(path) != len(line) {
 			continue
 		}
-		for i, above := range line {
-			if names[above] == "" {
-				names[above] = nameOrNothing(path[i])
-			}
-		}
+		names[space.Root()] = cmp.Or(names[space.Root()], nameOrNothing(path[0]))
+		names[id] = cmp.Or(names[id], nameOrNothing(path[len(path)-1]))
 	}
 	if name := names[space.Root()]; name != "" {
 		p.catalog.mu.Lock()

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/codec"
 	"harborline/internal/identity"
 )
 
@@ -35,38 +37,76 @@ func (p *Peer) Contacts() []client.Contact {
 	return list
 }
 
-// AddContact remembers a person. It never points an existing name at someone else.
+// AddContact remembers a person. It never points a name at someone else, nor gives a known person another name.
 func (p *Peer) AddContact(_ context.Context, req client.ContactRequest) (client.Contact, error) {
-	name, err := cleanName(req.Name)
-	if err != nil {
-		return client.Contact{}, err
-	}
-	if name == me {
-		return client.Contact{}, client.Errorf(client.CodeInvalid, "%q always means yourself", me).WithHint("pick another name")
-	}
 	card, err := parseCard(req.Card)
 	if err != nil {
 		return client.Contact{}, err
 	}
-	added := contact{Name: name, Card: card}
+	return p.saveContact(req.Name, card, checkNewContact)
+}
+
+// RenameContact changes what this person calls a contact.
+func (p *Peer) RenameContact(_ context.Context, req client.RenameContactRequest) (client.Contact, error) {
+	card, err := p.resolvePerson(req.Who)
+	if err != nil {
+		return client.Contact{}, err
+	}
+	return p.saveContact(req.Name, card, func(contacts map[identity.PersonID]contact, c contact) error {
+		if _, known := contacts[card.Person]; !known {
+			return client.Errorf(client.CodeNotFound, "that person is not a contact").WithHint("add them with `harborline contact add NAME CARD`")
+		}
+		return checkNameIsFree(contacts, c)
+	})
+}
+
+func newContact(name string, card identity.Card) (contact, error) {
+	name, err := cleanName(name)
+	if err == nil && name == me {
+		err = client.Errorf(client.CodeInvalid, "%q always means yourself", me).WithHint("pick another name")
+	}
+	return contact{name, card}, err
+}
+
+func (p *Peer) saveContact(name string, card identity.Card, check func(map[identity.PersonID]contact, contact) error) (client.Contact, error) {
+	saved, err := newContact(name, card)
+	if err != nil {
+		return client.Contact{}, err
+	}
 	if err := p.contacts.Edit(func(contacts map[identity.PersonID]contact) error {
-		for person, other := range contacts {
-			if other.Name == name && person != card.Person {
-				return client.Errorf(client.CodeExists, "the contact %q is someone else", name).
-					WithHint("pick another name, or remove that contact first")
-			}
+		if err := check(contacts, saved); err != nil {
+			return err
 		}
 		if known, ok := contacts[card.Person]; ok {
-			added.Card = known.Card.Merge(card)
+			saved.Card = known.Card.Merge(card)
 		}
-		contacts[card.Person] = added
+		contacts[card.Person] = saved
 		return nil
 	}); err != nil {
 		return client.Contact{}, err
 	}
-	p.publishEntry(contactEntry, card.Person, added)
+	p.publishEntry(contactEntry, card.Person, saved)
 	p.upkeep.wake.Ring() // their grants may be waiting for consent
-	return added.describe(), nil
+	return saved.describe(), nil
+}
+
+// checkNewContact refuses a known card under another name: whoever sent it may be passing for someone else.
+func checkNewContact(contacts map[identity.PersonID]contact, c contact) error {
+	if known, ok := contacts[c.Card.Person]; ok && known.Name != c.Name {
+		return client.Errorf(client.CodeExists, "that is the card of your contact %q, not of someone new called %q", known.Name, c.Name).
+			WithHint("check who sent it; if you only want another name for them, rename the contact")
+	}
+	return checkNameIsFree(contacts, c)
+}
+
+func checkNameIsFree(contacts map[identity.PersonID]contact, c contact) error {
+	for person, other := range contacts {
+		if other.Name == c.Name && person != c.Card.Person {
+			return client.Errorf(client.CodeExists, "the contact %q is someone else", c.Name).
+				WithHint("pick another name, or remove that contact first")
+		}
+	}
+	return nil
 }
 
 // RemoveContact forgets a person's name.
@@ -139,6 +179,37 @@ func (p *Peer) resolvePerson(who string) (identity.Card, error) {
 	}
 	return identity.Card{}, client.Errorf(client.CodeNotFound, "there is no contact called %q", clip(who)).
 		WithHint("add them with `harborline contact add NAME CARD`, or give their card or person ID")
+}
+
+// resolveMember is resolvePerson, and also reads the name or the start of the ID by which a space
+// lists someone. Members pick those themselves, so they serve to ask and to remove, never to grant.
+func (p *Peer) resolveMember(space authority.SpaceID, who string) (identity.PersonID, error) {
+	card, unknown := p.resolvePerson(who)
+	if client.CodeOf(unknown) != client.CodeNotFound {
+		return card.Person, unknown
+	}
+	who, names := normalName(who), p.namesIn(space)
+	people, _ := inGraph(p, space, func(g *authority.Graph) (people []identity.PersonID, _ error) {
+		for _, access := range p.viewOf(g).Who(g, space.Public()) { // which lists every member
+			people = append(people, access.Person)
+		}
+		return people, nil
+	})
+	found := withPrefix(people, who)
+	for _, person := range people {
+		if who != "" && names[person.String()] == who {
+			found = append(found, person)
+		}
+	}
+	switch found = codec.SortIDs(found); len(found) {
+	case 0:
+		return identity.PersonID{}, client.Errorf(client.CodeNotFound, "there is no contact or member called %q", clip(who)).
+			WithHint("`harborline who SPACE` lists the members by name and ID")
+	case 1:
+		return found[0], nil
+	default:
+		return identity.PersonID{}, ambiguous("people", who, found)
+	}
 }
 
 func parseCard(text string) (identity.Card, error) {

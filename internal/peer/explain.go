@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"regexp"
 	"syscall"
 
 	"harborline/client"
@@ -53,8 +54,14 @@ func Explain(err error) *client.Error {
 		{context.DeadlineExceeded, client.CodeUnavailable, "check the network, and try again"},
 	} {
 		if errors.Is(err, known.cause) {
-			return &client.Error{Code: known.code, Message: err.Error(), Hint: known.hint}
+			return &client.Error{Code: known.code, Message: shortenIDs(err.Error()), Hint: known.hint}
 		}
 	}
-	return &client.Error{Code: client.CodeInternal, Message: err.Error()}
+	return &client.Error{Code: client.CodeInternal, Message: shortenIDs(err.Error())}
 }
+
+// wholeID matches an ID that stands as a word, and so is no part of a path.
+var wholeID = regexp.MustCompile(`(^|[\s(])([0-9a-f]{12})[0-9a-f]{52}\b`)
+
+// shortenIDs cuts the IDs that the layers below put in their errors to what a person can read.
+func shortenIDs(message string) string { return wholeID.ReplaceAllString(message, "$1$2") }

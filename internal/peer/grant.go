@@ -27,56 +27,145 @@ func (p *Peer) Grant(ctx context.Context, req client.GrantRequest) (client.Grant
 			return client.Granted{}, err
 		}
 	}
-	// Only a community peer's card has an address, and a key cannot be taken back.
-	if card, err := identity.ParseCard(req.Who); err == nil && card.Address != "" && terms.Level != authority.Hold {
-		return client.Granted{}, client.Errorf(client.CodeInvalid, "that is a community peer's card, and %s access would let its operator read every document", req.Level).
-			WithHint("to make it a host, run `harborline host add SPACE CARD`; if you do mean this, add it as a contact and grant by name")
-	}
 	out := client.Granted{Space: scope.Space.String(), Scope: scope.ID.String()}
-	var grant authority.RecordID
+	var card identity.Card
 	switch {
 	case (req.Who == "") == (req.Group == ""):
 		err = client.Errorf(client.CodeInvalid, "a grant is to either a person or a group")
 	case req.Group != "":
-		grant, err = p.grantToGroup(ctx, scope, req.Group, terms)
+		terms.To.Scope, err = p.resolveAudience(ctx, scope, req.Group)
 	default:
-		var card identity.Card
-		if card, err = p.resolvePerson(req.Who); err == nil {
-			out.Person = card.Person.String()
-			grant, err = p.grantToPerson(ctx, scope, card, terms, req.Quiet)
-		}
+		card, err = p.resolveGrantee(req)
+		terms.To.Person, out.Person = card.Person, card.Person.String()
+	}
+	if err != nil {
+		return client.Granted{}, err
+	}
+	o := &granting{scope: scope, terms: terms, lower: req.Lower}
+	if req.Group != "" {
+		err = p.changeDurably(ctx, scope.Space, func(g *authority.Graph) ([]*authority.Record, error) { return o.records(g, p.device, nil) })
+	} else {
+		err = p.grantToPerson(ctx, o, card, req.Quiet)
 	}
 	if err != nil {
 		return client.Granted{}, err
 	}
 	p.metrics.grants.Add(1)
 	link := p.linkTo(scope.Space)
-	link.Grant = &grant
-	out.Grant, out.Link = grant.String(), link.String()
-	return out, nil
+	link.Grant = &o.grant
+	out.Grant, out.Link = o.grant.String(), link.String()
+	out.Level, out.Why = p.standingAfter(o)
+	if req.Name != "" {
+		_, err = p.saveContact(req.Name, card, checkNewContact)
+	}
+	return out, err
 }
 
-func (p *Peer) grantToGroup(ctx context.Context, scope vault.Scope, group string, terms authority.Terms) (id authority.RecordID, _ error) {
+// granting is a grant on its way into the graph.
+type granting struct {
+	scope vault.Scope
+	terms authority.Terms
+	// lower also cuts the audience's higher grants on the scope.
+	lower bool
+	// grant is set once the records are built.
+	grant authority.RecordID
+}
+
+// records builds the grant, to the person on a card if there is one.
+func (o *granting) records(g *authority.Graph, signer *identity.Device, card *identity.Card) (records []*authority.Record, err error) {
+	var grant *authority.Record
+	if card != nil {
+		grant, records, err = g.GrantCard(signer, *card, o.terms)
+	} else if grant, err = g.Grant(signer, o.terms); err == nil {
+		records = append(records, grant)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if o.grant = grant.ID(); !o.lower {
+		return records, nil
+	}
+	for _, higher := range g.GrantsTo(o.terms.To) {
+		if higher.EndedBy == nil && higher.Scope == o.terms.Scope && higher.Level > o.terms.Level {
+			cut, err := g.Revoke(signer, higher.ID, true)
+			if err != nil {
+				return nil, err
+			}
+			records = append(records, cut)
+		}
+	}
+	return records, nil
+}
+
+// standingAfter returns the level that a grant's audience has, and why if that is more than the grant gives.
+func (p *Peer) standingAfter(o *granting) (level client.Level, why string) {
+	has, to := o.terms.Level, o.terms.To
+	var explain func(authority.Names) string
+	_ = p.node.Graph(o.scope.Space, func(g *authority.Graph) {
+		if to.Scope != (authority.ScopeID{}) {
+			for _, other := range g.GrantsTo(to) {
+				if other.EndedBy == nil && other.Scope == o.scope.ID && other.Level > has {
+					has, explain = other.Level, func(n authority.Names) string { return other.Text(n) + "." }
+				}
+			}
+			return
+		}
+		if g.Level(to.Person, o.scope.ID) <= has {
+			return
+		}
+		view := p.viewOf(g)
+		if shown := view.Level(g, to.Person, o.scope.ID); shown > has {
+			explanation, _ := view.Why(g, to.Person, o.scope.ID, shown) // a yes is always certain
+			has, explain = shown, explanation.Text
+		}
+	})
+	if explain != nil {
+		why = explain(wordsFrom(p.namesIn(o.scope.Space)))
+	}
+	return levelName(has), why
+}
+
+func (p *Peer) resolveAudience(ctx context.Context, scope vault.Scope, group string) (authority.ScopeID, error) {
 	audience, err := p.resolveScope(group)
 	if err != nil {
-		return id, err
+		return audience.ID, err
 	}
 	if audience.Space != scope.Space {
-		return id, client.Errorf(client.CodeInvalid, "%s is in another space", p.scopePath(audience)).
+		return audience.ID, client.Errorf(client.CodeInvalid, "%s is in another space", p.scopePath(audience)).
 			WithHint("a group gets access only within its own space")
 	}
-	terms.To.Scope = audience.ID
-	err = p.changeDurably(ctx, scope.Space, func(g *authority.Graph) ([]*authority.Record, error) {
-		grant, err := g.Grant(p.device, terms)
-		if err == nil {
-			id = grant.ID()
-		}
-		return one(grant, err)
-	})
-	return id, err
+	// Nobody should let in people whom they cannot list, and who could then be told apart by what they do.
+	return audience.ID, p.checkOpen(ctx, audience)
 }
 
-func (p *Peer) grantToPerson(ctx context.Context, scope vault.Scope, card identity.Card, terms authority.Terms, quiet bool) (id authority.RecordID, _ error) {
+// resolveGrantee also makes sure that the person can become a contact, if they are to.
+func (p *Peer) resolveGrantee(req client.GrantRequest) (identity.Card, error) {
+	card, err := p.resolvePerson(req.Who)
+	if err != nil || req.Name == "" {
+		return card, err
+	}
+	named, err := newContact(req.Name, card)
+	if err != nil {
+		return card, err
+	}
+	return card, checkNewContact(p.contacts.Get(), named)
+}
+
+// checkMayRead refuses a community peer, however it was named: a key cannot be taken back.
+// Only their cards have an address, and only their devices are in the directory or a link's hosts.
+func (p *Peer) checkMayRead(card identity.Card) error {
+	if card.Address != "" || slices.ContainsFunc(card.Devices, func(chain identity.Chain) bool {
+		_, listed := p.mesh.Address(chain.Device())
+		return listed
+	}) {
+		return client.Errorf(client.CodeInvalid, "that is a community peer, and its operator would read every document").
+			WithHint("to make it a host, run `harborline host add SPACE CARD`; to let its operator in, ask for their personal card")
+	}
+	return nil
+}
+
+func (p *Peer) grantToPerson(ctx context.Context, o *granting, card identity.Card, quiet bool) error {
+	scope, terms := o.scope, o.terms
 	// A community peer has one device and no mailbox: the space is offered to it directly.
 	// Any other card's address is ignored, or a grantee could learn where this device is.
 	if card.Address != "" && terms.Level == authority.Hold {
@@ -87,18 +176,20 @@ func (p *Peer) grantToPerson(ctx context.Context, scope vault.Scope, card identi
 	if !quiet {
 		card, late = p.refreshCard(ctx, card)
 	}
+	card, err := inGraph(p, scope.Space, func(g *authority.Graph) (identity.Card, error) { return withEnrolled(g, card), nil })
+	if err == nil && terms.Level > authority.Hold {
+		err = p.checkMayRead(card)
+	}
+	if err != nil {
+		return err
+	}
 	if err := p.change(scope.Space, func(g *authority.Graph) ([]*authority.Record, error) {
-		card = withEnrolled(g, card)
-		if len(card.Live()) == 0 {
+		if card = withEnrolled(g, card); len(card.Live()) == 0 {
 			return nil, errNoDevices(card)
 		}
-		grant, records, err := g.GrantCard(p.device, card, terms)
-		if err == nil {
-			id = grant.ID()
-		}
-		return records, err
+		return o.records(g, p.device, &card)
 	}); err != nil {
-		return id, err
+		return err
 	}
 	if late != nil {
 		p.Go(func(context.Context) {
@@ -114,12 +205,12 @@ func (p *Peer) grantToPerson(ctx context.Context, scope vault.Scope, card identi
 			notified <- p.notifyGrant(card, scope.Space)
 		}
 	}()
-	err := p.node.Sync(ctx)
+	err = p.node.Sync(ctx)
 	if failure := <-notified; err == nil && failure != nil {
 		err = client.Errorf(Explain(failure).Code, "the grant stands, but its notice could not be queued: %v", failure).
 			WithHint("send them this link: %s", p.linkTo(scope.Space))
 	}
-	return id, err
+	return err
 }
 
 // withEnrolled returns a card with the devices that a space knows for its
@@ -131,7 +222,7 @@ func withEnrolled(g *authority.Graph, card identity.Card) identity.Card {
 }
 
 func errNoDevices(card identity.Card) error {
-	return client.Errorf(client.CodeNotFound, "no live device is known for the person %s", card.Person).
+	return client.Errorf(client.CodeNotFound, "no live device is known for the person %.12s", card.Person).
 		WithHint("ask them for their current card, which `harborline id` prints")
 }
 
@@ -159,7 +250,7 @@ func (p *Peer) refreshCard(ctx context.Context, card identity.Card) (identity.Ca
 	return card, outcome
 }
 
-// freshCard resolves a person, who must have a device.
+// freshCard resolves someone who is to read: a person with a device, and no community peer.
 func (p *Peer) freshCard(ctx context.Context, who string) (identity.Card, error) {
 	card, err := p.resolvePerson(who)
 	if err != nil {
@@ -168,7 +259,7 @@ func (p *Peer) freshCard(ctx context.Context, who string) (identity.Card, error)
 	if card, _ = p.refreshCard(ctx, card); len(card.Live()) == 0 {
 		return card, errNoDevices(card)
 	}
-	return card, nil
+	return card, p.checkMayRead(card)
 }
 
 // admitLate applies a card that arrived after the grant had been made with an older one.

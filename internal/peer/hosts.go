@@ -9,6 +9,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/mesh"
+	"harborline/internal/note"
 )
 
 // hostCard reads a community peer's card or contact name, or asks an address for its card.
@@ -149,17 +150,76 @@ func (p *Peer) RemoveHost(ctx context.Context, req client.HostRequest) ([]client
 	if err != nil {
 		return nil, err
 	}
-	if err := p.changeDurably(ctx, space, func(g *authority.Graph) ([]*authority.Record, error) { return p.dismissal(g, device) }); err != nil {
+	dismiss := func(g *authority.Graph) ([]*authority.Record, error) { return p.dismissal(g, device) }
+	if _, err := inGraph(p, space, dismiss); err != nil {
+		return nil, err
+	}
+	// The note goes first, so that the last host still carries it to the owners' other devices.
+	if err := p.chooseHostsByHand(space, true); err != nil {
+		return nil, err
+	}
+	if err := p.changeDurably(ctx, space, dismiss); err != nil {
 		return nil, err
 	}
 	return p.describeHosts(space)
 }
 
+// afterDismissal leaves the choice of hosts to the owners, if a user's cuts took a host away.
+func (p *Peer) afterDismissal(space authority.SpaceID, cuts []*authority.Record) error {
+	dismissed, err := inGraph(p, space, func(g *authority.Graph) (bool, error) {
+		return slices.ContainsFunc(holdGrants(g, g.FormerHosts()), func(grant authority.Grant) bool {
+			return grant.EndedBy != nil && slices.ContainsFunc(cuts, func(cut *authority.Record) bool { return cut.ID() == grant.EndedBy.ID })
+		}), nil
+	})
+	if !dismissed {
+		return err
+	}
+	return p.chooseHostsByHand(space, true)
+}
+
+// chooseHostsByHand says who picks a space's hosts. Only an owner's word counts, so another's device says nothing.
+func (p *Peer) chooseHostsByHand(space authority.SpaceID, byHand bool) error {
+	if !p.owns(space) {
+		return nil
+	}
+	return p.writeNote(rootOf(space), note.Placement{ByHand: byHand})
+}
+
+func (p *Peer) owns(space authority.SpaceID) bool {
+	owner, _ := inGraph(p, space, func(g *authority.Graph) (bool, error) { return g.IsOwner(p.device.ID()), nil })
+	return owner
+}
+
+// AutoHosts has the owners' devices choose a space's hosts again, starting now. They never pick one that was dismissed.
+func (p *Peer) AutoHosts(ctx context.Context, req client.ScopeRequest) ([]client.Host, error) {
+	space, err := p.resolveSpace(req.Scope)
+	if err != nil {
+		return nil, err
+	}
+	if !p.owns(space) {
+		return nil, client.Errorf(client.CodeForbidden, "only an owner chooses a space's hosts").WithHint("`harborline who SPACE` lists the owners")
+	}
+	if err := p.place(ctx, space, mesh.Traffic{}, nil); err != nil {
+		return nil, err
+	}
+	hosts, err := p.describeHosts(space)
+	if err == nil && len(hosts) == 0 {
+		err = client.Errorf(client.CodeUnavailable, "no community peer that you have not dismissed has agreed to host the space").
+			WithHint("check that you are online, or name one with `harborline host add SPACE CARD`")
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := p.chooseHostsByHand(space, false); err != nil {
+		return nil, err
+	}
+	return hosts, p.node.Sync(ctx)
+}
+
 // dismissal cuts the hold grants of a host, and nothing else that its person has.
 func (p *Peer) dismissal(g *authority.Graph, host identity.DeviceID) (cuts []*authority.Record, _ error) {
-	person, _ := g.PersonOf(host)
-	for _, grant := range g.GrantsTo(authority.Audience{Person: person}) {
-		if grant.Level == authority.Hold && grant.EndedBy == nil {
+	for _, grant := range holdGrants(g, []identity.DeviceID{host}) {
+		if grant.EndedBy == nil {
 			cut, err := g.Revoke(p.device, grant.ID, false)
 			if err != nil {
 				return nil, err
@@ -168,6 +228,15 @@ func (p *Peer) dismissal(g *authority.Graph, host identity.DeviceID) (cuts []*au
 		}
 	}
 	return cuts, nil
+}
+
+// holdGrants returns the grants, live or dead, that made some devices hosts.
+func holdGrants(g *authority.Graph, hosts []identity.DeviceID) (grants []authority.Grant) {
+	for _, host := range hosts {
+		person, _ := g.PersonOf(host)
+		grants = append(grants, g.GrantsTo(authority.Audience{Person: person})...)
+	}
+	return slices.DeleteFunc(grants, func(grant authority.Grant) bool { return grant.Level != authority.Hold })
 }
 
 // Release makes a restarted host serve a space without hearing from its other hosts first.

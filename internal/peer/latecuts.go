@@ -15,12 +15,23 @@ func (p *Peer) LateCuts(space string) ([]client.LateCut, error) {
 	if err != nil {
 		return nil, err
 	}
-	late, err := inGraph(p, id, func(g *authority.Graph) ([]authority.LateCut, error) { return g.LateCuts(), nil })
+	late, err := inGraph(p, id, func(g *authority.Graph) ([]authority.LateCut, error) { return p.shownLateCuts(g), nil })
 	out, names := make([]client.LateCut, len(late)), p.namesIn(id)
 	for i, cut := range late {
 		out[i] = client.LateCut{Record: cut.Cut.ID.String(), By: cut.Cut.By.String(), Grants: describeGrants(cut.Lost), Names: names}
 	}
 	return out, err
+}
+
+// shownLateCuts returns the late cuts, each with what it took outside closed groups.
+func (p *Peer) shownLateCuts(g *authority.Graph) (shown []authority.LateCut) {
+	view := p.viewOf(g)
+	for _, late := range g.LateCuts() {
+		if late.Lost = view.Grants(g, late.Lost, g.Space().Root()); len(late.Lost) > 0 {
+			shown = append(shown, late)
+		}
+	}
+	return shown
 }
 
 // Reissue grants again, on this person's authority, what late cuts took.
@@ -33,7 +44,7 @@ func (p *Peer) Reissue(ctx context.Context, req client.ReissueRequest) (client.R
 	notify := map[identity.PersonID]bool{}
 	err = p.changeDurably(ctx, space, func(g *authority.Graph) ([]*authority.Record, error) {
 		var lost []authority.RecordID
-		for _, late := range g.LateCuts() {
+		for _, late := range p.shownLateCuts(g) {
 			if strings.HasPrefix(late.Cut.ID.String(), req.Cut) {
 				for _, grant := range late.Lost {
 					lost = append(lost, grant.ID)
@@ -48,10 +59,10 @@ func (p *Peer) Reissue(ctx context.Context, req client.ReissueRequest) (client.R
 		for _, record := range records {
 			if record.Kind() == authority.KindGrant {
 				notify[record.Audience().Person] = !req.DryRun && record.Level() > authority.Hold
-				out.Grants = append(out.Grants, describeGrant(authority.Grant{
+				out.Grants = append(out.Grants, describeGrants(p.viewOf(g).Grants(g, []authority.Grant{{
 					ID: record.ID(), By: p.device.Person(), To: record.Audience(), Scope: record.Scope(),
 					Level: record.Level(), CanShare: record.CanShare(), Via: record.Via(),
-				}))
+				}}, space.Root()))...)
 			}
 		}
 		if req.DryRun {

@@ -20,7 +20,7 @@ func cleanName(name string) (string, error) {
 	name = normalName(name)
 	var fault string
 	switch {
-	case name == "":
+	case !strings.ContainsFunc(name, hasInk):
 		fault = "is empty"
 	case len(name) > maxName:
 		fault = "is too long"
@@ -46,6 +46,12 @@ func nameOrNothing(name string) string {
 // isInvisible reports whether r can move a terminal's cursor or reorder the text around it.
 func isInvisible(r rune) bool {
 	return unicode.IsControl(r) || unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
+}
+
+// hasInk reports whether r leaves a mark. Several characters besides the spaces leave none.
+func hasInk(r rune) bool {
+	const blankBraille = '\u2800'
+	return r != blankBraille && !unicode.In(r, unicode.White_Space, unicode.Cf, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector)
 }
 
 func isID(text string) bool {
@@ -96,7 +102,7 @@ func parseID[ID ~[32]byte](what, text string) (ID, error) {
 func ambiguous[ID ~[32]byte](what, name string, ids []ID) error {
 	err := client.Errorf(client.CodeAmbiguous, "%q fits %d %s", clip(name), len(ids), what)
 	err.Candidates = hexes(codec.SortIDs(ids))
-	return err.WithHint("give an ID instead: %s", strings.Join(err.Candidates, " or "))
+	return err.WithHint("give the ID of the one that you mean")
 }
 
 // hexOrEmpty formats an ID, or nothing for the zero ID.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/mesh"
@@ -96,7 +97,7 @@ func (pl *placement) review(ctx context.Context) {
 
 // placesHosts reports whether this device is to choose a space's hosts.
 func (p *Peer) placesHosts(space authority.SpaceID) bool {
-	owner, _ := inGraph(p, space, func(g *authority.Graph) (bool, error) { return g.IsOwner(p.device.ID()), nil })
+	owner, _ := inGraph(p, space, func(g *authority.Graph) (bool, error) { return g.IsOwner(p.device.ID()) && !hostsDismissed(g), nil })
 	// Until the name can be read, a note that says "by hand" may be unreadable too.
 	if !owner || len(p.nameNote(rootOf(space)).Path) == 0 {
 		return false
@@ -111,6 +112,23 @@ func (p *Peer) placesHosts(space authority.SpaceID) bool {
 		return false, nil
 	})
 	return err == nil && !byHand
+}
+
+// hostsDismissed reports whether someone has taken away a space's last host. Placement never does.
+// The records alone show it, so a device that has missed the note does not undo it either.
+func hostsDismissed(g *authority.Graph) (dismissed bool) {
+	if len(g.Hosts()) > 0 {
+		return false
+	}
+	last := -1
+	for _, grant := range holdGrants(g, g.FormerHosts()) {
+		if cut := grant.EndedBy; cut != nil {
+			if at, _ := g.Position(cut.ID); at > last {
+				last, dismissed = at, cut.Kind != authority.KindRetire // a retired device's hosts go by no one's choice
+			}
+		}
+	}
+	return dismissed
 }
 
 // isUseless reports whether a host refuses the space, is full, or is dead. A
@@ -155,9 +173,11 @@ func (p *Peer) place(ctx context.Context, space authority.SpaceID, traffic mesh.
 		owners       []identity.PersonID
 		hosts, tried []identity.DeviceID
 		wanted       int
+		dismissed    int
 	)
 	if err := p.node.Graph(space, func(g *authority.Graph) {
 		owners, hosts, tried = g.Owners(), g.Hosts(), slices.Concat(g.Hosts(), g.FormerHosts())
+		dismissed = len(g.FormerHosts())
 		wanted = mesh.HostCount(len(g.Members())-len(hosts), traffic)
 	}); err != nil {
 		return err
@@ -165,7 +185,12 @@ func (p *Peer) place(ctx context.Context, space authority.SpaceID, traffic mesh.
 	working := len(hosts) - len(dead)
 	if working < wanted {
 		for _, card := range p.findHosts(ctx, space, owners, wanted-working, tried) {
-			if err := p.change(space, func(g *authority.Graph) ([]*authority.Record, error) { return p.hostRecords(g, card) }); err != nil {
+			if err := p.change(space, func(g *authority.Graph) ([]*authority.Record, error) {
+				if len(g.FormerHosts()) != dismissed {
+					return nil, client.Errorf(client.CodeConflict, "a host was dismissed during the search for another").WithHint("try again")
+				}
+				return p.hostRecords(g, card)
+			}); err != nil {
 				return err
 			}
 			working++

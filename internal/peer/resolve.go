@@ -13,6 +13,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/replicate"
 	"harborline/internal/vault"
+	"harborline/internal/visible"
 )
 
 // resolveScope reads SPACE[/GROUP...], each part a name or an ID. The first may be any scope's ID.
@@ -134,7 +135,7 @@ func (p *Peer) resolveChild(parent vault.Scope, text string) (vault.Scope, error
 	switch len(found) {
 	case 0:
 		return vault.Scope{}, client.Errorf(client.CodeNotFound, "%s has no group %q that you can read", p.scopePath(parent), clip(name)).
-			WithHint("`harborline ls` lists the groups; an admin can grant you one, or make it with `harborline group create`")
+			WithHint("`harborline group list` has the path of each that you can; an admin can grant you another, or make it with `harborline group create`")
 	case 1:
 		return vault.Scope{Space: space, ID: found[0]}, nil
 	default:
@@ -142,10 +143,12 @@ func (p *Peer) resolveChild(parent vault.Scope, text string) (vault.Scope, error
 	}
 }
 
+// groupsIn returns the groups in a scope that this device is shown. Those inside a closed group take its place.
 func (p *Peer) groupsIn(parent vault.Scope) (groups []authority.ScopeID) {
 	_ = p.node.Graph(parent.Space, func(g *authority.Graph) {
-		for _, scope := range g.Scopes() {
-			if above, ok := g.Parent(scope); ok && above == parent.ID && scope != parent.Space.Public() {
+		view := p.viewOf(g)
+		for _, scope := range view.Scopes(g) {
+			if above, ok := view.Parent(g, scope); ok && above == parent.ID {
 				groups = append(groups, scope)
 			}
 		}
@@ -158,29 +161,37 @@ func (p *Peer) groupsCalled(parent vault.Scope, name string) []authority.ScopeID
 	return slices.DeleteFunc(p.groupsIn(parent), func(group authority.ScopeID) bool { return names[group] != name })
 }
 
-// scopePath returns SPACE/GROUP..., with an ID in place of each unknown name.
-func (p *Peer) scopePath(scope vault.Scope) string {
-	names := p.scopeNames(scope.Space)
+// scopePath returns SPACE/GROUP..., without the closed groups on the way, and with an ID in place of each unknown name.
+func (p *Peer) scopePath(scope vault.Scope) string { return p.describeScope(scope).Path }
+
+func pathIn(g *authority.Graph, view visible.View, names map[authority.ScopeID]string, scope authority.ScopeID) string {
 	var parts []string
-	for _, id := range p.lineage(scope) {
-		if id == scope.Space.Public() {
+	for _, id := range lineage(g, scope) {
+		switch {
+		case id == g.Space().Public():
 			parts = append(parts, client.PublicScope)
-		} else {
+		case id == scope || !view.Closed(id):
 			parts = append(parts, cmp.Or(names[id], id.String()))
 		}
 	}
 	return strings.Join(parts, "/")
 }
 
+// scopePaths returns the paths of the scopes whose names this device can read.
+func (p *Peer) scopePaths(space authority.SpaceID) client.Names {
+	paths := client.Names{}
+	for _, scope := range p.describeScopes(space) {
+		if scope.Name != "" {
+			paths[scope.Scope] = scope.Path
+		}
+	}
+	return paths
+}
+
 // namesIn returns the names of a space's scopes and people. A name that a
 // member gave themselves never passes for a contact's, or for another member's.
 func (p *Peer) namesIn(space authority.SpaceID) client.Names {
-	names := client.Names{}
-	for _, scope := range p.scopesOf(space) {
-		if p.scopeNames(space)[scope] != "" {
-			names[scope.String()] = p.scopePath(vault.Scope{Space: space, ID: scope})
-		}
-	}
+	names := p.scopePaths(space)
 	members := p.membersOf(space)
 	claimed := map[identity.PersonID]string{}
 	known := map[identity.PersonID]string{}
@@ -189,8 +200,9 @@ func (p *Peer) namesIn(space authority.SpaceID) client.Names {
 	}
 	known[p.device.Person()] = cmp.Or(p.home.Settings.Get().Name, me)
 	_ = p.node.Graph(space, func(g *authority.Graph) {
+		view := p.viewOf(g)
 		for device, member := range members {
-			if person, ok := g.PersonOf(device); ok && known[person] == "" && member.Name > claimed[person] {
+			if person, ok := g.PersonOf(device); ok && known[person] == "" && member.Name > claimed[person] && view.Shows(g, person) {
 				claimed[person] = member.Name
 			}
 		}

@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"maps"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"harborline/internal/codec"
 	"harborline/internal/identity"
 	"harborline/internal/vault"
+	"harborline/internal/visible"
 )
 
 // revocation is what a request to revoke picks out.
@@ -21,20 +23,35 @@ type revocation struct {
 	// Either grant or audience is set.
 	grant    authority.RecordID
 	audience authority.Audience
+	// view is from before the cut, which may close groups to this device.
+	view visible.View
 }
 
 func (r revocation) cuts(g *authority.Graph, signer *identity.Device, keepInvitees bool) ([]*authority.Record, error) {
 	if r.grant != (authority.RecordID{}) {
 		return one(g.Revoke(signer, r.grant, keepInvitees))
 	}
-	return g.Remove(signer, r.audience, r.scope.ID, keepInvitees)
+	cuts, err := g.Remove(signer, r.audience, r.scope.ID, keepInvitees)
+	if errors.Is(err, authority.ErrForbidden) && r.audience.Scope == (authority.ScopeID{}) && !r.isShown(g) {
+		err = authority.ErrNotFound // or the refusal would tell that they are in a closed group
+	}
+	return cuts, err
+}
+
+// isShown reports whether the person is an owner, or has a live grant within the scope that this device is shown.
+func (r revocation) isShown(g *authority.Graph) bool {
+	inside := r.view.Below(g, r.scope.ID)
+	return r.scope.ID == g.Space().Public() || slices.Contains(g.Owners(), r.audience.Person) ||
+		slices.ContainsFunc(r.view.GrantsTo(g, r.audience.Person), func(grant authority.Grant) bool {
+			return grant.EndedBy == nil && slices.Contains(inside, grant.Scope)
+		})
 }
 
 // Revoke cuts access, makes new keys, and returns once the cut is durable. If
 // the person keeps access by another route, the result comes with an error of
 // [client.CodeStillHasAccess].
-func (p *Peer) Revoke(_ context.Context, req client.RevokeRequest) (client.Revocation, error) {
-	target, err := p.resolveRevocation(req)
+func (p *Peer) Revoke(ctx context.Context, req client.RevokeRequest) (client.Revocation, error) {
+	target, err := p.resolveRevocation(ctx, req)
 	if err != nil {
 		return client.Revocation{}, err
 	}
@@ -45,10 +62,11 @@ func (p *Peer) Revoke(_ context.Context, req client.RevokeRequest) (client.Revoc
 	)
 	// The cut goes first, since working out who loses costs more than the cascade.
 	err = p.change(space, func(g *authority.Graph) ([]*authority.Record, error) {
+		target.view = p.viewOf(g)
 		if cuts, refusal = target.cuts(g, p.device, req.KeepInvitees); req.DryRun {
 			return nil, nil
 		}
-		return cuts, nil
+		return cuts, target.checkExpected(g, cuts, req.Expect)
 	})
 	if err != nil {
 		return client.Revocation{}, err
@@ -61,6 +79,7 @@ func (p *Peer) Revoke(_ context.Context, req client.RevokeRequest) (client.Revoc
 	if len(cuts) > 0 && !req.DryRun {
 		out.Record = cuts[len(cuts)-1].ID().String()
 		p.metrics.revocations.Add(1)
+		p.logFailure("leaving the choice of hosts to the owner", p.afterDismissal(space, cuts))
 		// The cut is in force, so it must become durable even if the caller has gone.
 		err = cmp.Or(p.node.Sync(p.ctx), err)
 	}
@@ -72,11 +91,24 @@ func (p *Peer) Revoke(_ context.Context, req client.RevokeRequest) (client.Revoc
 	case len(out.Remaining) > 0:
 		return out, nil
 	case errors.Is(refusal, authority.ErrNotFound):
-		return out, client.Errorf(client.CodeNotFound, "there is nothing to revoke: %v", refusal).
+		return out, client.Errorf(client.CodeNotFound, "there is nothing to revoke: you see no live grant to them on %s or below", p.scopePath(target.scope)).
 			WithHint("`harborline who` lists everyone with access")
 	default:
 		return out, refusal
 	}
+}
+
+// checkExpected refuses cuts whose effect is not the one that the user was shown.
+func (r revocation) checkExpected(g *authority.Graph, cuts []*authority.Record, digest string) error {
+	if digest == "" {
+		return nil
+	}
+	now, err := r.describe(g, cuts, nil)
+	if err == nil && now.Digest != digest {
+		return client.Errorf(client.CodeConflict, "nothing was revoked: access has changed since you were shown who would lose it").
+			WithHint("look at the new list, and confirm again")
+	}
+	return err
 }
 
 // namesBefore returns a function that gives the space's names as they were before
@@ -96,12 +128,7 @@ func (p *Peer) namesBefore(target revocation) func() client.Names {
 		return func() client.Names { return names }
 	}
 	// A scope's name rests on its admins' word, which the cut may end.
-	paths := client.Names{}
-	for scope, name := range p.scopeNames(space) {
-		if name != "" {
-			paths[scope.String()] = p.scopePath(vault.Scope{Space: space, ID: scope})
-		}
-	}
+	paths := p.scopePaths(space)
 	return func() client.Names {
 		names := p.namesIn(space)
 		maps.Copy(names, paths)
@@ -109,7 +136,7 @@ func (p *Peer) namesBefore(target revocation) func() client.Names {
 	}
 }
 
-func (p *Peer) resolveRevocation(req client.RevokeRequest) (target revocation, err error) {
+func (p *Peer) resolveRevocation(ctx context.Context, req client.RevokeRequest) (target revocation, err error) {
 	if (req.Who == "") == (req.Grant == "") {
 		return target, client.Errorf(client.CodeInvalid, "name either a person or one grant to revoke")
 	}
@@ -117,61 +144,102 @@ func (p *Peer) resolveRevocation(req client.RevokeRequest) (target revocation, e
 		if target.scope, err = p.resolveScope(req.Scope); err != nil {
 			return target, err
 		}
-	}
-	if req.Who != "" {
-		card, err := p.resolvePerson(req.Who)
-		if err != nil && strings.Contains(req.Who, "/") { // a name has no slash, so this is a group
-			audience, err := p.resolveScope(req.Who)
-			target.audience.Scope = audience.ID
+		if err := p.checkOpen(ctx, target.scope); err != nil {
 			return target, err
 		}
-		target.audience.Person = card.Person
+	}
+	if req.Who == "" {
+		return p.resolveGrant(req.Grant, target.scope.Space)
+	}
+	target.audience.Person, err = p.resolveMember(target.scope.Space, req.Who)
+	if err != nil && strings.Contains(req.Who, "/") { // a name has no slash, so this is a group
+		audience, err := p.resolveScope(req.Who)
+		if err != nil {
+			return target, err
+		}
+		target.audience.Scope = audience.ID
+		return target, p.checkOpen(ctx, audience)
+	}
+	return target, err
+}
+
+// resolveGrant finds a grant that this device is shown, in a space or in [anySpace].
+func (p *Peer) resolveGrant(text string, in authority.SpaceID) (target revocation, err error) {
+	if target.grant, err = parseID[authority.RecordID]("grant ID", text); err != nil {
 		return target, err
 	}
-	if target.grant, err = parseID[authority.RecordID]("grant ID", req.Grant); err != nil || req.Scope != "" {
-		return target, err
+	spaces := []authority.SpaceID{in}
+	if in == anySpace {
+		spaces = p.node.Spaces()
 	}
-	for _, space := range p.node.Spaces() {
-		if held, _ := inGraph(p, space, func(g *authority.Graph) (bool, error) { return g.Has(target.grant), nil }); held {
-			target.scope = rootOf(space)
+	for _, space := range spaces {
+		shown, _ := inGraph(p, space, func(g *authority.Graph) ([]authority.Grant, error) {
+			if grant, held := g.Describe(target.grant); held {
+				return p.viewOf(g).Grants(g, []authority.Grant{grant}, space.Root()), nil
+			}
+			return nil, nil
+		})
+		if len(shown) > 0 {
+			target.scope = vault.Scope{Space: space, ID: shown[0].Scope}
 			return target, nil
 		}
 	}
-	return target, client.Errorf(client.CodeNotFound, "this peer holds no grant %s", target.grant)
+	return target, client.Errorf(client.CodeNotFound, "this peer holds no grant %.12s", target.grant).WithHint("`harborline grants SPACE` lists them")
 }
 
 // report says what cuts did, or in a dry run what they would do.
 func (p *Peer) report(target revocation, cuts []*authority.Record, req client.RevokeRequest, names client.Names) (client.Revocation, error) {
-	out := client.Revocation{Invitees: []string{}, Names: names}
-	effect, err := inGraph(p, target.scope.Space, func(g *authority.Graph) (effect authority.Effect, err error) {
-		if out.Remaining, err = remaining(g, target, cuts, names); err != nil || len(cuts) == 0 {
-			return effect, err
+	return inGraph(p, target.scope.Space, func(g *authority.Graph) (client.Revocation, error) {
+		out, err := target.describe(g, cuts, names)
+		if err == nil && req.DryRun && len(cuts) > 0 {
+			out.Invitees, err = p.invitees(g, target, req.KeepInvitees, out.Changes)
 		}
-		if !req.DryRun {
-			return g.Outcome(cuts), nil
-		}
-		if effect, err = g.Preview(cuts); err == nil {
-			out.Invitees, err = p.invitees(g, target, req.KeepInvitees, effect.Lost)
-		}
-		return effect, err
+		return out, err
 	})
-	out.Lost = hexes(effect.Lost)
-	return out, err
+}
+
+// describe gives the effect of cuts, whether or not they are held.
+func (r revocation) describe(g *authority.Graph, cuts []*authority.Record, names client.Names) (client.Revocation, error) {
+	out := client.Revocation{Lost: []string{}, Invitees: []string{}, Names: names}
+	effect, err := r.view.Effect(g, cuts, r.scope.ID)
+	if err != nil {
+		return out, err
+	}
+	if out.Remaining, err = r.remaining(g, cuts, names); err != nil {
+		return out, err
+	}
+	out.UnlistedLose, out.UnlistedKeep = effect.UnlistedLose, describeHoldings(effect.UnlistedKeep, names)
+	out.Changes = make([]client.Change, len(effect.Changes))
+	for i, change := range effect.Changes {
+		described := client.Change{Person: change.Person.String(), Out: change.Out, Keeps: describeHoldings(change.Keeps, names)}
+		for _, loss := range change.Losses {
+			described.Drops = append(described.Drops, client.Drop{Scope: loss.Scope.String(), From: levelName(loss.Before), To: levelName(loss.After)})
+		}
+		if out.Changes[i] = described; change.Out {
+			out.Lost = append(out.Lost, described.Person)
+		}
+	}
+	var routes [][]client.Grant
+	for _, route := range out.Remaining {
+		routes = append(routes, route.Grants)
+	}
+	out.Digest = codec.FormatID(sha256.Sum256(codec.Marshal([]any{effect, routes})))
+	return out, nil
 }
 
 // remaining returns the routes by which the target's person has access despite cuts.
-func remaining(g *authority.Graph, target revocation, cuts []*authority.Record, names client.Names) ([]client.Route, error) {
-	person := target.audience.Person
+func (r revocation) remaining(g *authority.Graph, cuts []*authority.Record, names client.Names) ([]client.Route, error) {
+	person := r.audience.Person
 	if person == (identity.PersonID{}) {
 		return []client.Route{}, nil
 	}
 	if slices.Contains(g.Owners(), person) {
 		return []client.Route{{
-			Scope: target.scope.ID.String(), Level: client.Admin, Owner: true,
+			Scope: r.scope.ID.String(), Level: client.Admin, Owner: true,
 			Why: names.Of(person.String()) + " owns the space, and owners cannot be removed",
 		}}, nil
 	}
-	routes, err := g.Remaining(cuts, person, target.scope.ID)
+	routes, err := r.view.Remaining(g, cuts, person, r.scope.ID)
 	described := make([]client.Route, len(routes))
 	for i, route := range routes {
 		described[i] = describeRoute(route, names)
@@ -180,23 +248,28 @@ func remaining(g *authority.Graph, target revocation, cuts []*authority.Record, 
 }
 
 // invitees returns the people whose access depends on whether invitees are kept.
-func (p *Peer) invitees(g *authority.Graph, target revocation, kept bool, lost []identity.PersonID) ([]string, error) {
-	other, err := target.cuts(g, p.device, !kept)
+func (p *Peer) invitees(g *authority.Graph, target revocation, kept bool, changes []client.Change) ([]string, error) {
+	cuts, err := target.cuts(g, p.device, !kept)
 	if errors.Is(err, authority.ErrNotFound) { // only grants that an earlier cut kept were left
-		other, err = nil, nil
+		cuts, err = nil, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	effect, err := g.Preview(other)
-	all, regardless := lost, effect.Lost
+	other, err := target.describe(g, cuts, nil)
+	all, regardless := changes, other.Changes
 	if kept {
 		all, regardless = regardless, all
 	}
-	return hexes(slices.DeleteFunc(slices.Clone(all), func(person identity.PersonID) bool {
-		_, found := slices.BinarySearchFunc(regardless, person, codec.CompareIDs)
-		return found
-	})), err
+	invitees := []string{}
+	for _, change := range all {
+		if _, found := slices.BinarySearchFunc(regardless, change.Person, func(c client.Change, person string) int {
+			return strings.Compare(c.Person, person)
+		}); !found {
+			invitees = append(invitees, change.Person)
+		}
+	}
+	return invitees, err
 }
 
 func stillHasAccess(name string, out client.Revocation) error {

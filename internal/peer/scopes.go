@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -10,6 +11,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/note"
 	"harborline/internal/vault"
+	"harborline/internal/visible"
 )
 
 // CreateGroup makes the group that the last part of the scope names.
@@ -44,23 +46,21 @@ func (p *Peer) CreateGroup(ctx context.Context, req client.ScopeRequest) (client
 	}); err != nil {
 		return client.Scope{}, err
 	}
-	if err := p.writeNote(group, note.Name{Path: append(p.namePath(parent), name)}); err != nil {
+	if err := p.writeNote(group, note.Name{Path: p.namePath(group, p.scopeNames(group.Space)[group.Space.Root()], name)}); err != nil {
 		return client.Scope{}, err
 	}
 	p.upkeep.mark(group.Space)
 	return p.describeScope(group), p.node.Sync(ctx)
 }
 
-// namePath returns the names from the space down to a scope; empty where unknown.
-func (p *Peer) namePath(scope vault.Scope) (path []string) {
-	names := p.scopeNames(scope.Space)
-	for _, id := range p.lineage(scope) {
-		path = append(path, names[id])
-	}
+// namePath returns the path for a scope's name note.
+func (p *Peer) namePath(scope vault.Scope, spaceName, ownName string) []string {
+	path := make([]string, len(p.lineage(scope)))
+	path[len(path)-1], path[0] = ownName, spaceName
 	return path
 }
 
-// Rename gives a space or group a new name, in its own note and in those of the groups below it.
+// Rename gives a space or group a new name. A space's goes into the notes of its groups too.
 func (p *Peer) Rename(ctx context.Context, req client.RenameRequest) (client.Scope, error) {
 	name, err := cleanName(req.Name)
 	if err != nil {
@@ -82,13 +82,14 @@ func (p *Peer) Rename(ctx context.Context, req client.RenameRequest) (client.Sco
 			return client.Scope{}, client.Errorf(client.CodeExists, "there is already a group called %q", name)
 		}
 	}
+	names, root := maps.Clone(p.scopeNames(scope.Space)), scope.Space.Root()
+	names[scope.ID] = name
 	for _, id := range p.readableScopes(scope.Space) {
-		below := vault.Scope{Space: scope.Space, ID: id}
-		if !slices.Contains(p.lineage(below), scope.ID) {
+		if id != scope.ID && scope.ID != root {
 			continue
 		}
-		path := p.namePath(below)
-		path[depth] = name
+		below := vault.Scope{Space: scope.Space, ID: id}
+		path := p.namePath(below, names[root], names[id])
 		renamed := p.nameNote(below)
 		renamed.Path, renamed.Revision = path, renamed.Revision+1
 		if err := p.writeNote(below, renamed); err != nil {
@@ -127,21 +128,29 @@ func (p *Peer) Resolve(text string) (client.Scope, error) {
 	return p.describeScope(scope), nil
 }
 
-func (p *Peer) describeScopes(space authority.SpaceID) (scopes []client.Scope) {
-	for _, id := range p.scopesOf(space) {
-		scopes = append(scopes, p.describeScope(vault.Scope{Space: space, ID: id}))
-	}
+func (p *Peer) describeScopes(space authority.SpaceID) []client.Scope {
+	names := p.scopeNames(space)
+	scopes, _ := inGraph(p, space, func(g *authority.Graph) (scopes []client.Scope, _ error) {
+		view := p.viewOf(g)
+		for _, id := range view.Scopes(g) {
+			scopes = append(scopes, p.describeInView(g, view, names, id))
+		}
+		return scopes, nil
+	})
 	return scopes
 }
 
 func (p *Peer) describeScope(scope vault.Scope) client.Scope {
-	out := client.Scope{
-		Scope: scope.ID.String(), Space: scope.Space.String(), Public: scope.ID == scope.Space.Public(),
-		Name: p.scopeNames(scope.Space)[scope.ID], Path: p.scopePath(scope),
-	}
-	_ = p.node.Graph(scope.Space, func(g *authority.Graph) {
-		parent, _ := g.Parent(scope.ID)
-		out.Parent, out.Level = hexOrEmpty(parent), levelName(g.DeviceLevel(p.device.ID(), scope.ID))
-	})
+	names := p.scopeNames(scope.Space)
+	out := client.Scope{Scope: scope.ID.String(), Space: scope.Space.String()}
+	_ = p.node.Graph(scope.Space, func(g *authority.Graph) { out = p.describeInView(g, p.viewOf(g), names, scope.ID) })
 	return out
+}
+
+func (p *Peer) describeInView(g *authority.Graph, view visible.View, names map[authority.ScopeID]string, id authority.ScopeID) client.Scope {
+	parent, _ := view.Parent(g, id)
+	return client.Scope{
+		Scope: id.String(), Space: g.Space().String(), Parent: hexOrEmpty(parent), Public: id == g.Space().Public(),
+		Name: names[id], Path: pathIn(g, view, names, id), Level: levelName(g.DeviceLevel(p.device.ID(), id)),
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"harborline/internal/mesh"
 	"harborline/internal/note"
 	"harborline/internal/vault"
+	"harborline/internal/visible"
 )
 
 // upkeep collects the spaces that have changed, for one goroutine to look after.
@@ -113,6 +114,12 @@ func (p *Peer) introduce(space authority.SpaceID) error {
 	for _, id := range p.readableScopes(space) {
 		scope := vault.Scope{Space: space, ID: id}
 		if p.upkeep.introduced[id] || len(p.nameNote(scope).Path) == 0 {
+			continue
+		}
+		// To speak up in a scope that was given to a group would tell its readers who is in that group.
+		if direct, _ := inGraph(p, space, func(g *authority.Graph) (bool, error) {
+			return visible.GivenDirectly(g, p.device.Person(), id), nil
+		}); !direct {
 			continue
 		}
 		if member := p.introduction(scope); member.Name != "" || len(member.Addresses) > 0 {

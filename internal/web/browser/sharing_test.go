@@ -131,7 +131,9 @@ func TestRemovalShowsWhatFollows(t *testing.T) {
 	b.seeIn("dialog", "Reporter keeps access")
 	b.seeIn("dialog", "You let everyone in Courier read")
 	b.click("Keep the people they invited")
-	b.seeIn("dialog", "1 person loses")
+	b.seeIn("dialog", "1 person keeps some access")
+	b.seeIn(".lowered", "Can no longer edit Courier / Investigations. Can still edit Courier and read Courier / Investigations.")
+	b.seeNo("dialog", "loses access")
 	b.inspect("remove-route")
 	b.submit("Remove what I can")
 	b.seeIn("dialog", "Reporter can still get in")
@@ -144,6 +146,64 @@ func TestRemovalShowsWhatFollows(t *testing.T) {
 	b.click("Remove everyone in Courier")
 	b.submit("Remove")
 	n.can(t, n.reporter, client.Read, group, false)
+}
+
+func TestAClosedGroupStaysClosedOnEveryPage(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNewsroom(t), t.Context()
+	const group = "Courier/Investigations"
+	must(n.editor.CreateGroup(ctx, group))(t)
+	stringer := n.hire(t, "Stringer", n.editor, group, client.Read)
+	must(n.reporter.AddContact(ctx, "Stringer", stringer.Self.Card))(t)
+	intern := n.hire(t, "Intern", n.reporter, "Courier", client.Read)
+	admit(t, n.editor, intern, group, client.Write)
+
+	a := open(t, n.editor)
+	a.click("Courier")
+	a.click("Who can see this")
+	a.see("1 person is only in groups inside it")
+	a.seeIn(".guests", "Can read in Courier / Investigations")
+	a.inspect("guests")
+	must(n.editor.Grant(ctx, client.GrantRequest{Group: group, Scope: "Courier", Level: client.Write}))(t)
+
+	b := open(t, n.reporter)
+	b.click("Courier")
+	b.click("Who can see this")
+	b.see("3 people and a closed group can read", "Everyone in a closed group")
+	b.inspect("closed-group")
+	b.click("Remove Intern")
+	b.seeIn("dialog", "1 person loses access")
+	b.seeIn("dialog", "Whoever is in a closed group can still edit Courier")
+	b.inspect("remove-closed")
+	for _, secret := range []string{"Stringer", "Investigations", "Intern keeps"} {
+		b.seeNo("body", secret)
+	}
+}
+
+func TestSharingSaysWhatItWillNotDo(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	b := open(t, n.editor)
+	b.click("Courier")
+	b.click("Share")
+	b.set("who", "Someone new, by their card")
+	b.set("name", "Lawyer")
+	b.set("card", n.host.Self.Card)
+	b.click("Share")
+	b.seeIn("dialog", "That is a community peer")
+	b.set("card", n.reporter.Self.Card)
+	b.click("Share")
+	b.seeIn("dialog", `That is the card of your contact "Reporter"`)
+
+	b.set("who", "Reporter")
+	b.set("level", "Can read")
+	b.submit("Share")
+	b.seeIn("dialog", "Their access is still “Can edit”")
+	b.inspect("share-lower")
+	b.submit("Lower to “Can read”")
+	n.can(t, n.reporter, client.Write, "Courier", false)
+	n.can(t, n.reporter, client.Read, "Courier", true)
+	n.can(t, n.host, client.Read, "Courier", false)
 }
 
 func TestReviewOfWhatARemovedAdminDid(t *testing.T) {

@@ -1,6 +1,6 @@
 // "Who can see this, and why": the people, and the graph of who let whom in.
 import { call } from './api.js';
-import { avatar, banner, empty, fill, h, named } from './dom.js';
+import { avatar, banner, empty, fill, h, link, named } from './dom.js';
 import { drawGraph, reasons } from './graph.js';
 import { invitationList } from './invite.js';
 import { remove } from './remove.js';
@@ -8,13 +8,13 @@ import { lateCutCard } from './review.js';
 import { share } from './share.js';
 import { aboutAccess, atLeast, fromStore, live, may, scopeOf, store } from './store.js';
 import { button, checkbox, paged } from './ui.js';
-import { audience, capital, count, explain, levels, personName, place } from './words.js';
+import { audience, capital, count, explain, levels, personName, place, scopeHref } from './words.js';
 
 export function accessView(el, signal, scope) {
   const { space } = scopeOf(scope);
   if (scopeOf(scope).public) return fill(el, empty('Anyone can read this', 'What is published is public. Only the space’s admins can change it.'));
   const [cuts, body, invitations] = [h(''), h(''), h('')];
-  const paging = {};
+  const [paging, guestPaging] = [{}, {}];
   const view = { former: false, person: null, paging: new Map() };
   fill(el, cuts, body, invitations);
   fromStore(signal, () => store.late_cuts.filter((cut) => cut.space === space), (late) => fill(cuts, late.map(lateCutCard)));
@@ -22,8 +22,9 @@ export function accessView(el, signal, scope) {
 
   function draw(graph) {
     const grants = new Map((graph.grants ??= []).map((g) => [g.grant, g]));
-    const people = graph.access.filter((a) => atLeast(a.level, 'read'));
-    const hosts = graph.access.length - people.length;
+    const people = graph.access.filter((a) => atLeast(a.level, 'read') && !a.closed);
+    const hosts = graph.access.filter((a) => a.level === 'hold').length;
+    const unlisted = graph.access.some((a) => a.closed);
     const toGroups = graph.grants.filter((g) => g.live && g.group && g.scope === scope);
     const hasInvited = new Set(graph.grants.filter((g) => g.issuer === store.me.person).map((g) => g.grant));
     const removable = (grant) => may('admin', scope) || (grant && (hasInvited.has(grant.grant) || removable(grants.get(grant.via))));
@@ -41,9 +42,15 @@ export function accessView(el, signal, scope) {
         h('span.end', !a.owner && (mine || (a.grants ?? []).some((id) => removable(grants.get(id)))) && button(mine ? 'Leave' : 'Remove',
           () => remove(scope, { who: a.person }, mine ? 'yourself' : name), { 'aria-label': mine ? 'Leave' : `Remove ${name}` })));
     };
-    const groupRow = (g) => h('li.row', avatar('∗', g.group), h('span.what', h('strong', named(capital(audience(g)))), h('small', 'This includes whoever joins it later.')),
+    const groupRow = (g) => h('li.row', avatar('∗', g.group), h('span.what', h('strong', named(capital(audience(g)))), h('small', g.group === 'closed' ? 'Only its members and admins see who is in it.' : 'This includes whoever joins it later.')),
       h('span.level', levels[g.level]),
       h('span.end', removable(g) && button('Remove', () => remove(scope, { grant: g.grant }, audience(g)), { 'aria-label': `Remove ${audience(g)}` })));
+    const guestRow = (a) => {
+      const name = personName(graph.names, a.person);
+      return h('li.row', avatar(name, a.person),
+        h('span.what', h('strong', named(name)), a.groups.map((held) => h('small', `${levels[held.level]} in `, link(scopeHref(held.scope, 'access'), named(place(held.scope)))))),
+        h('span.end', may('admin', scope) && button('Remove', () => remove(scope, { who: a.person }, name), { 'aria-label': `Remove ${name}` })));
+    };
 
     fill(body,
       h('section.card',
@@ -52,8 +59,12 @@ export function accessView(el, signal, scope) {
             checked: view.former, 'data-key': 'former', onchange: (e) => draw(graph, (view.former = e.target.checked)),
           })),
         drawGraph(graph, grants, people, view, trace)),
-      h('.toolbar', h('h2', `${count(people.length, 'person', 'people')} can read everything in `, named(place(scope))), button('Add people', () => share(scopeOf(scope)), { drawing: 'plus' })),
+      h('.toolbar', h('h2', `${count(people.length, 'person', 'people')}${unlisted ? ' and a closed group' : ''} can read everything in `, named(place(scope))), button('Add people', () => share(scopeOf(scope)), { drawing: 'plus' })),
       paged(h('ul.rows.people'), [...toGroups, ...people], (entry) => (entry.group ? groupRow(entry) : personRow(entry)), paging),
+      graph.in_groups.length > 0 && [
+        h('h2.section', `${count(graph.in_groups.length, 'person is', 'people are')} only in groups inside it`),
+        paged(h('ul.rows.people.guests'), graph.in_groups, guestRow, guestPaging),
+      ],
       h('p.muted', hosts ? `${count(hosts, 'host keeps', 'hosts keep')} an encrypted copy, and cannot read the documents, their titles or your names.` : 'No host keeps a copy, so changes travel only while two members are online together.'));
   }
 

@@ -2,36 +2,30 @@
 import { call } from './api.js';
 import { avatar, banner, fill, h, named } from './dom.js';
 import { checkbox, dialog, paged, report, toast } from './ui.js';
-import { capital, count, grantSentence, list, personName, place, someone } from './words.js';
+import { allowance, capital, count, grantSentence, list, personName, place, someone } from './words.js';
 
 /** Removes target, which is a person as {who} or a whole group's access as {grant}. */
 export async function remove(scope, target, name) {
-  const request = (keep_invitees, dry_run) => call('revoke', { scope, ...target, keep_invitees, dry_run });
-  let shown = await request(false, true);
-  let [kept, confirm] = [false, null];
+  const request = (more) => call('revoke', { scope, ...target, ...more });
+  const keeping = () => ({ keep_invitees: keepBox?.firstChild.checked ?? false });
+  let shown = await request({ dry_run: true });
+  let confirm = null;
   const [effect, routes] = [h('.stack', { role: 'status' }), h('.stack')];
 
   function draw(notice) {
-    const { lost, names, remaining } = shown;
-    const chip = (person) => h('li', avatar(personName(names, person), person), named(personName(names, person)));
-    fill(effect, notice && banner('warn', notice),
-      h('h3', lost.length ? `${count(lost.length, 'person loses', 'people lose')} ${remaining.length ? 'some or all ' : ''}access` : 'Nobody loses access'),
-      lost.length > 0 && paged(h('ul.chips'), lost, chip, {}));
-    fill(routes, remaining.map((route) => routeBanner(route, names, name)));
-    confirm.textContent = remaining.length ? 'Remove what I can' : 'Remove';
+    fill(effect, notice && banner('warn', notice), describeEffect(shown, scope));
+    fill(routes, shown.remaining.map((route) => routeBanner(route, shown.names, name)));
+    confirm.textContent = shown.remaining.length ? 'Remove what I can' : 'Remove';
   }
 
-  async function preview() {
-    const keep = keepBox?.firstChild.checked ?? false;
-    const latest = await request(keep, true);
-    const same = keep === kept && JSON.stringify([latest.lost, latest.remaining]) === JSON.stringify([shown.lost, shown.remaining]);
-    [shown, kept] = [latest, keep];
-    return same;
+  async function preview(notice) {
+    shown = await request({ ...keeping(), dry_run: true });
+    draw(notice);
   }
 
   const invitees = shown.invitees.map((person) => personName(shown.names, person));
   const keepBox = invitees.length ? checkbox(`Keep the people they invited: ${list(invitees.length > 12 ? [...invitees.slice(0, 10), `${invitees.length - 10} others`] : invitees)}`,
-    { onchange: () => preview().then(() => draw(), report) }, 'For a friendly departure. If you no longer trust their choices, leave this off and invite people again yourself.') : null;
+    { onchange: () => preview().catch(report) }, 'For a friendly departure. If you no longer trust their choices, leave this off and invite people again yourself.') : null;
 
   const done = await dialog({
     title: ['Remove ', named(name), ' from ', named(place(scope)), '?'],
@@ -39,15 +33,44 @@ export async function remove(scope, target, name) {
     danger: true,
     body: [effect, keepBox, routes, h('p.muted', 'This covers the groups inside too. It cannot take back what someone has already read or copied. Their work stays.')],
     opened: (parts) => draw(void (confirm = parts.confirm)),
-    submit: async () => {
-      if (await preview()) return request(kept, false).catch((error) => error.revocation ?? Promise.reject(error));
-      draw('Access changed while this was open. Check the list again.');
+    submit: () => request({ ...keeping(), expect: shown.digest }).catch(async (error) => {
+      if (error.code !== 'conflict') return error.revocation ?? Promise.reject(error);
+      await preview('Access changed while this was open. Check the list again.');
       return false;
-    },
+    }),
   });
   if (!done) return;
-  if (!done.remaining.length) return void toast(`${count(done.lost.length, 'person', 'people')} lost access.`);
+  if (!done.remaining.length) return void toast(summary(done));
   await dialog({ title: [named(capital(name)), ' can still get in'], body: done.remaining.map((route) => routeBanner(route, done.names, name)) });
+}
+
+const holdings = (held) => list(held.map(allowance));
+
+/** Who is out, who only drops a level, and what each keeps. */
+function describeEffect({ changes, names, unlisted_lose, unlisted_keep }, scope) {
+  const [out, lowered] = [changes.filter((c) => c.out), changes.filter((c) => !c.out)];
+  const who = ({ person }) => [avatar(personName(names, person), person), named(personName(names, person))];
+  const drop = (d) => (d.to === 'none' ? `can no longer open ${place(d.scope)}` : `can no longer ${allowance({ level: d.from, scope: d.scope })}`);
+  const row = (c) => h('li.row', who(c)[0], h('span.what', h('strong', who(c)[1]),
+    h('small', !c.out && `${capital(list(c.drops.map(drop)))}. `, `Can still ${holdings(c.keeps)}.`)));
+  const elsewhere = out.filter((c) => c.keeps.length > 0);
+  return [
+    out.length > 0 && [h('h3', `${count(out.length, 'person loses', 'people lose')} access to `, named(place(scope))), paged(h('ul.chips'), out, (c) => h('li', who(c)), {})],
+    elsewhere.length > 0 && paged(h('ul.rows.keeps'), elsewhere, row, {}, 5),
+    lowered.length > 0 && [h('h3', `${count(lowered.length, 'person keeps', 'people keep')} some access`), paged(h('ul.rows.lowered'), lowered, row, {}, 5)],
+    unlisted_lose ? h('p', 'The members of a closed group lose access, unless they have it in another way.') : !changes.length && h('h3', 'Nobody loses access'),
+    unlisted_keep && banner('warn', `Whoever is in a closed group can still ${holdings(unlisted_keep)}. An admin of the space can tell who that is.`),
+  ];
+}
+
+function summary({ lost, changes, unlisted_lose }) {
+  const lowered = changes.length - lost.length;
+  const parts = [
+    lost.length > 0 && `${count(lost.length, 'person', 'people')} lost access.`,
+    lowered > 0 && `${count(lowered, 'person has', 'people have')} less access.`,
+    unlisted_lose && 'A closed group lost access.',
+  ];
+  return parts.filter(Boolean).join(' ') || 'Removed. Nobody’s access changed.';
 }
 
 function routeBanner(route, names, name) {

@@ -46,6 +46,7 @@ export async function share(scope) {
   };
   who.onchange();
 
+  let request;
   const done = await dialog({
     title,
     action: 'Share',
@@ -54,14 +55,28 @@ export async function share(scope) {
       const terms = { scope: scope.scope, level: form.level, can_share: Boolean(form.can_share) };
       const [kind, id] = form.who.split(':');
       if (kind === 'invite') return { invitation: await call('invite', { ...terms, for: form.name, expires: form.expires, qr: true }) };
-      if (kind === 'group') return call('grant', { ...terms, group: id });
-      return call('grant', { ...terms, who: id ?? (await call('contact', { name: form.name, card: form.card })).person });
+      request = kind === 'group' ? { ...terms, group: id } : { ...terms, who: id ?? form.card, name: form.name };
+      return call('grant', request);
     },
   });
   if (done?.invitation) return showInvitation(done.invitation, 'They paste it into “Join with a link”.');
+  if (done && done.level !== request.level) return offerToLower(request, done);
   if (!done?.person) return done && toast('Shared.');
   return dialog({
     title: 'Shared',
     body: [banner('good', 'Their devices are being told. If you are not yet their contact, it waits for them under “To review”.'), h('p', 'You can also send them this link, which works for nobody else.'), copyBox('Link', done.link)],
   });
+}
+
+/** Sharing only adds, so someone who had more still has it. */
+async function offerToLower(request, { level, why }) {
+  const lowered = await dialog({
+    title: 'They already have more',
+    action: `Lower to “${levels[request.level]}”`,
+    body: [banner('warn', `Their access is still “${levels[level]}”. ${why}`), h('p', 'Lowering it keeps the people they invited.')],
+    submit: () => call('grant', { ...request, lower: true }),
+  });
+  if (!lowered) return;
+  if (lowered.level === request.level) return void toast(`Their access is now “${levels[request.level]}”.`);
+  await dialog({ title: 'They still have more', body: banner('warn', `Their access is “${levels[lowered.level]}”, and has to be changed where it comes from. ${lowered.why}`) });
 }

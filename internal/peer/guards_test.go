@@ -1,0 +1,200 @@
+package peer_test
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/identity"
+	"harborline/internal/peer"
+	"harborline/internal/testnet"
+)
+
+func TestACommunityPeerNeverReadsHoweverItIsNamed(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana := testnet.Device(t, "Ana", host)
+	newSpace(t, ana, "desk")
+	bare := must(identity.ParseCard(host.Self.Card))(t)
+	bare.Address = ""
+	refused := func(who, name string) {
+		t.Helper()
+		_, err := ana.Grant(ctx, client.GrantRequest{Who: who, Name: name, Scope: "desk", Level: client.Read})
+		wantCode(t, err, client.CodeInvalid)
+	}
+	refused(host.Self.Card, "Hal")
+	refused(bare.String(), "")
+	refused(host.Self.Person, "")
+	if contacts := must(ana.Contacts(ctx))(t); len(contacts) != 0 {
+		t.Errorf("a refused grant left the contacts %+v", contacts)
+	}
+	must(ana.AddContact(ctx, "Hal", host.Self.Card))(t)
+	refused("Hal", "")
+	_, err := ana.CreateSpace(ctx, client.SpaceRequest{Name: "other", Owners: []string{"Hal"}})
+	wantCode(t, err, client.CodeInvalid)
+	if must(ana.Can(ctx, "Hal", client.Read, "desk"))(t).Allowed {
+		t.Error("the host may read")
+	}
+}
+
+func TestAKnownCardKeepsItsName(t *testing.T) {
+	t.Parallel()
+	ctx, ana, ben := t.Context(), testnet.Device(t, "Ana"), testnet.New(t, peer.InitOptions{Name: "Ben"})
+	newSpace(t, ana, "desk")
+	befriend(t, ana, ben, ben)
+	_, err := ana.AddContact(ctx, "The lawyer", ben.Self.Card)
+	wantCode(t, err, client.CodeExists)
+	_, err = ana.Grant(ctx, client.GrantRequest{Who: ben.Self.Card, Name: "The lawyer", Scope: "desk", Level: client.Read})
+	wantCode(t, err, client.CodeExists)
+	if must(ana.Can(ctx, "Ben", client.Read, "desk"))(t).Allowed {
+		t.Error("Ben was let in as someone else")
+	}
+	must(ana.RenameContact(ctx, client.RenameContactRequest{Who: "Ben", Name: "Benedict"}))(t)
+	if contacts := must(ana.Contacts(ctx))(t); len(contacts) != 1 || contacts[0].Name != "Benedict" {
+		t.Errorf("the contacts are %+v", contacts)
+	}
+}
+
+func TestANameMustBeVisible(t *testing.T) {
+	t.Parallel()
+	ana := testnet.Device(t, "Ana")
+	for _, name := range []string{"   ", "\u00a0\u3000", "\u200b", "\u3164", "\u2800 \ufeff"} {
+		_, err := ana.CreateSpace(t.Context(), client.SpaceRequest{Name: name})
+		wantCode(t, err, client.CodeInvalid)
+	}
+}
+
+func TestErrorsFromBelowShowShortIDs(t *testing.T) {
+	id := strings.Repeat("ab", 32)
+	got := peer.Explain(errors.New("version " + id + " of " + id + ": open /store/" + id)).Message
+	if want := "version abababababab of abababababab: open /store/" + id; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestRevokeTakesWhatWhoPrints(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana, ben, namesake := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Ben")
+	newSpace(t, ana, "desk", host)
+	ana.Share(ben, "desk", client.Read)
+	ana.Share(namesake, "desk", client.Read)
+	var readers []client.Access
+	until(t, "both names", func() bool {
+		readers = slices.DeleteFunc(must(ana.Who(ctx, "desk"))(t), func(a client.Access) bool { return a.Level != client.Read || a.Name == "" })
+		return len(readers) == 2
+	})
+	for _, reader := range readers {
+		for _, who := range []string{reader.Name, reader.Person[:12]} {
+			if got := must(ana.Revoke(ctx, client.RevokeRequest{Who: who, Scope: "desk", DryRun: true}))(t); !slices.Equal(got.Lost, []string{reader.Person}) {
+				t.Errorf("%s stands for %v", who, got.Lost)
+			}
+			_, err := ana.Grant(ctx, client.GrantRequest{Who: who, Scope: "desk", Level: client.Admin})
+			wantCode(t, err, client.CodeNotFound)
+		}
+	}
+}
+
+func TestARemovalSaysWhoIsOutAndWhatEachKeeps(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
+	space := newSpace(t, ana, "desk", host).Space
+	group := must(ana.CreateGroup(ctx, "desk/legal"))(t).Scope
+	ana.Share(ben, "desk", client.Write)
+	invite := func(name, alsoOn string) string {
+		invitee := testnet.New(t, peer.InitOptions{Name: name}).Self
+		must(ben.Grant(ctx, client.GrantRequest{Who: invitee.Card, Scope: "desk", Level: client.Write}))(t)
+		until(t, "Ana to hear of "+name, func() bool { return must(ana.Can(ctx, invitee.Card, client.Write, "desk"))(t).Allowed })
+		if alsoOn != "" {
+			must(ana.Grant(ctx, client.GrantRequest{Who: invitee.Card, Scope: alsoOn, Level: client.Read}))(t)
+		}
+		return invitee.Person
+	}
+	lowered, inGroup := invite("Cleo", "desk"), invite("Dara", "desk/legal")
+	req := client.RevokeRequest{Who: ben.Self.Card, Scope: "desk", DryRun: true}
+	stale := must(ana.Revoke(ctx, req))(t)
+	gone := invite("Eli", "")
+	fresh := must(ana.Revoke(ctx, req))(t)
+
+	req.DryRun, req.Expect = false, stale.Digest
+	_, err := ana.Revoke(ctx, req)
+	wantCode(t, err, client.CodeConflict)
+	req.Expect = fresh.Digest
+	done := must(ana.Revoke(ctx, req))(t)
+
+	all := []client.Drop{{Scope: space, From: client.Write, To: client.None}}
+	want := []client.Change{
+		{Person: ben.Self.Person, Out: true, Drops: all, Keeps: []client.Holding{}},
+		{Person: gone, Out: true, Drops: all, Keeps: []client.Holding{}},
+		{Person: inGroup, Drops: all, Keeps: []client.Holding{{Scope: group, Path: "desk/legal", Level: client.Read}}},
+		{Person: lowered, Drops: []client.Drop{{Scope: space, From: client.Write, To: client.Read}}, Keeps: []client.Holding{{Scope: space, Path: "desk", Level: client.Read}}},
+	}
+	slices.SortFunc(want, func(a, b client.Change) int { return strings.Compare(a.Person, b.Person) })
+	if !reflect.DeepEqual(done.Changes, want) || !slices.Equal(done.Lost, slices.Sorted(slices.Values([]string{ben.Self.Person, gone}))) {
+		t.Errorf("the revocation is %+v", done)
+	}
+}
+
+func TestSharingAtALowerLevelSaysSoAndCanLower(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.New(t, peer.InitOptions{Name: "Cleo"})
+	newSpace(t, ana, "desk", host)
+	ana.Share(ben, "desk", client.Write)
+	must(ben.Grant(ctx, client.GrantRequest{Who: cleo.Self.Card, Scope: "desk", Level: client.Write}))(t)
+	writes := func(p *testnet.Peer) bool { return must(ana.Can(ctx, p.Self.Card, client.Write, "desk"))(t).Allowed }
+	until(t, "Ana to hear of Cleo", func() bool { return writes(cleo) })
+
+	req := client.GrantRequest{Who: ben.Self.Card, Scope: "desk", Level: client.Read}
+	if granted := must(ana.Grant(ctx, req))(t); granted.Level != client.Write || granted.Why == "" {
+		t.Errorf("the grant is %+v", granted)
+	}
+	req.Lower = true
+	if granted := must(ana.Grant(ctx, req))(t); granted.Level != client.Read || writes(ben) || !writes(cleo) {
+		t.Errorf("after lowering, the grant is %+v, Ben writes: %t, Cleo writes: %t", granted, writes(ben), writes(cleo))
+	}
+	ana.Write("desk:after", "still a reader", client.Saved)
+	ben.AwaitText("desk:after", "still a reader")
+}
+
+func TestASpaceWhoseHostsWereRemovedStaysWithout(t *testing.T) {
+	t.Parallel()
+	ctx, peers := t.Context(), testnet.Community(t, 5)
+	owner := func(name string) *testnet.Peer {
+		p := testnet.New(t, peer.InitOptions{Name: name}, peers...)
+		p.Config.ReviewEvery = 20 * time.Millisecond
+		return p.Start()
+	}
+	ana, ben := owner("Ana"), owner("Ben")
+	space := must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "desk", Owners: []string{ben.Self.Card}}))(t)
+	must(ben.Join(ctx, space.Link))(t)
+	hosts := func(p *testnet.Peer) int { return len(must(p.Hosts(ctx, space.Space))(t)) }
+	reviewed := func(p *testnet.Peer) {
+		p.AwaitStatus("to attach", func(s client.Status) bool { return s.Attached })
+		p.Running.ReviewHosts(ctx)
+	}
+	for i, host := range space.Hosts {
+		must(ana.RemoveHost(ctx, "desk", host))(t)
+		if reviewed(ana); hosts(ana) != len(space.Hosts)-1-i {
+			t.Fatalf("after %d removals the space has %d hosts", i+1, hosts(ana))
+		}
+	}
+	until(t, "Ben to hear of it", func() bool { return hosts(ben) == 0 })
+	for _, p := range []*testnet.Peer{ana, ben} {
+		p.Stop()
+		if reviewed(p.Start()); hosts(p) != 0 {
+			t.Fatalf("%s gave the space a host", p.Self.Name)
+		}
+	}
+	for _, host := range must(ana.AutoHosts(ctx, "desk"))(t) {
+		if slices.Contains(space.Hosts, host.Device) {
+			t.Error("a dismissed host was picked again")
+		}
+	}
+	ana.Write("desk:a", "hosted again", client.Saved)
+}
