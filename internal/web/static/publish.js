@@ -1,12 +1,11 @@
 // Publishing a document, and the page of what is published and followed.
 import { call, ref } from './api.js';
+import { metadataFields } from './consent.js';
 import { banner, fill, h, icon, link, named } from './dom.js';
 import { saveFrom, settled } from './files.js';
 import { aboutScope, changed, live, may, rootOf, scopeOf } from './store.js';
 import { button, checkbox, copyBox, dialog, field, input, pasteBox } from './ui.js';
 import { docHref, explain, place, size, stateChip, when } from './words.js';
-
-const warningWords = { author: 'Names a person', location: 'Gives a place', unchecked: 'Could not be checked' };
 
 export const mayPublish = (scope) => may('admin', rootOf(scopeOf(scope)?.space)?.scope);
 
@@ -18,22 +17,41 @@ export async function publish(doc) {
     if (error.code !== 'exists') throw error;
     return call('publish', { doc: ref(doc), dry_run: true, as: `${Date.now()}-${doc.path.split('/').pop()}` });
   });
-  const warnings = plan.warnings ?? [];
+  const removed = plan.removed ?? [];
+  const staying = (plan.warnings ?? []).filter((w) => !removed.some((r) => JSON.stringify(r) === JSON.stringify(w)));
   const done = await dialog({
     title: plan.update ? 'Update the public copy?' : 'Publish for anyone to read?',
     action: 'Publish',
     body: [
       h('p', 'The public copy is the document as it is now, with no history and no authors. Later edits stay private until you publish again.'),
       field('Public name', input('as', { value: plan.path })),
-      warnings.length > 0 && [
-        banner('warn', h('strong', 'The file may give away more than its words.')),
-        h('ul.warnings', warnings.map((w) => h('li', h('strong', warningWords[w.kind], ': '), named(w.value), h('small', named(w.field))))),
-        checkbox('Publish it anyway', { required: true }),
-      ],
+      metadataFields(staying, removed),
+      staying.length > 0 && checkbox('Publish it anyway', { required: true }),
     ],
-    submit: ({ as }) => call('publish', { doc: ref(doc), version: plan.from, as, despite: warnings.length > 0, wait: 'local' }),
+    submit: (form, cancelled) => {
+      const keep = 'keep_metadata' in form;
+      return call('publish', { doc: ref(doc), version: plan.from, as: form.as, keep_metadata: keep, despite: keep || staying.length > 0, wait: 'local' }, cancelled);
+    },
   });
   if (done) await showLink(done);
+}
+
+/** Says, for as long as it is so, that a document has a public copy. */
+export function publicBanner(signal, doc) {
+  const el = h('');
+  const isPublic = scopeOf(doc.scope)?.public;
+  live({
+    signal,
+    when: (event) => event.kind === 'overview' || aboutScope()(event),
+    gap: 500,
+    load: () => call('publication', ref(doc)).catch((error) => (error.code === 'not_found' ? null : Promise.reject(error))),
+    draw: (p) => fill(el, p && banner('note',
+      [h('strong', 'Public. '), isPublic ? 'Anyone with the link can read this.' : ['Anyone with the link can read a copy of this, as ', named(p.path), '. Edits stay private until it is published again. Deleting this takes the copy down.']],
+      button('Public link', () => showLink(p)),
+      mayPublish(p.scope) && button('Withdraw', () => withdraw(p)))),
+    failed: () => {}, // the page around it reports that
+  });
+  return el;
 }
 
 const showLink = (publication) => dialog({
@@ -56,16 +74,17 @@ export function publishedPage(page, signal) {
   keep(followed, 'following', (all) => all.length > 0 && [h('h2.section', 'Following'), h('ul.rows.people', all.map(followedRow))]);
 }
 
+const withdraw = (p) => dialog({
+  title: ['Withdraw ', named(p.path), '?'],
+  body: h('p', 'The link stops working. Copies that readers saved cannot be taken back.'),
+  action: 'Withdraw',
+  danger: true,
+  submit: () => call('publication/withdraw', { doc: ref(p), wait: 'local' }),
+});
+
 function publicationRow(p) {
-  const withdraw = () => dialog({
-    title: ['Withdraw ', named(p.path), '?'],
-    body: h('p', 'The link stops working. Copies that readers saved cannot be taken back.'),
-    action: 'Withdraw',
-    danger: true,
-    submit: () => call('publication/withdraw', { doc: ref(p), wait: 'local' }),
-  });
   return h('li.row', icon('globe'), h('span.what', h('strong', link(docHref(p), named(p.path))), h('small', `${place(p.scope)} · ${size(p.size)}`)), p.state && stateChip(p.state),
-    h('.actions', button('Link', () => showLink(p), { 'aria-label': `Link to ${p.path}` }), mayPublish(p.scope) && button('Withdraw', withdraw, { 'aria-label': `Withdraw ${p.path}` })));
+    h('.actions', button('Link', () => showLink(p), { 'aria-label': `Link to ${p.path}` }), mayPublish(p.scope) && button('Withdraw', () => withdraw(p), { 'aria-label': `Withdraw ${p.path}` })));
 }
 
 const followLink = () => dialog({
