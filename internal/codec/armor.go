@@ -10,9 +10,12 @@ import (
 	"unicode"
 )
 
-const checksumSize = 4
+const (
+	checksumSize  = 4
+	armorAlphabet = "abcdefghijklmnopqrstuvwxyz234567"
+)
 
-var armorEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+var armorEncoding = base32.NewEncoding(armorAlphabet).WithPadding(base32.NoPadding)
 
 // Armor returns data as one word that survives mail and chat: prefix, then
 // base32 of the data and a checksum. The prefix is lower-case letters and

@@ -1,36 +1,52 @@
 package codec
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"strings"
 	"unicode"
 )
 
 // Find is [Dearmor] for text with more in it than the value, such as a whole
-// message: it starts at the prefix, and stops where the checksum fits.
+// message: it starts at the prefix, and stops where the checksum fits. No space
+// need set the value apart from what is around it.
 func Find(prefix, text string) ([]byte, error) {
 	data, err := Dearmor(prefix, text)
 	if err == nil || len(text) > MaxArmorSize {
 		return data, err
 	}
-	text = strings.ToLower(text)
-	start := strings.Index(text, prefix)
-	if start < 0 {
-		return nil, err
-	}
-	word, pieces := "", 0
-	for piece := range strings.FieldsFuncSeq(text[start:], func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }) {
-		word += piece
-		if data, err = Dearmor(prefix, word); err == nil {
-			return data, nil
-		}
-		if pieces++; pieces == maxFindWords {
+	for _, rest := range strings.Split(letters(text), prefix)[1:] {
+		if data, err = Dearmor(prefix, prefix+armoredStart(prefix, rest)); err == nil {
 			break
 		}
 	}
-	return nil, err
+	return data, err
+}
+
+// armoredStart returns the shortest start of text that ends in its own checksum, or nothing.
+func armoredStart(prefix, text string) string {
+	text = text[:len(text)-len(strings.TrimLeft(text, armorAlphabet))]
+	raw, _ := armorEncoding.DecodeString(text + "aaaaaaa"[:-len(text)&7]) // whole groups of the alphabet always decode
+	hash, sum := sha256.New(), make([]byte, 0, sha256.Size)
+	hash.Write([]byte(prefix))
+	for n := 0; armorEncoding.EncodedLen(n+checksumSize) <= len(text); n++ {
+		if bytes.Equal(hash.Sum(sum)[:checksumSize], raw[n:n+checksumSize]) {
+			return text[:armorEncoding.EncodedLen(n+checksumSize)]
+		}
+		hash.Write(raw[n : n+1])
+	}
+	return ""
 }
 
 // Mentions reports whether text holds something meant as a value with this prefix.
-func Mentions(prefix, text string) bool {
-	return IsArmored(prefix, text) || strings.Contains(strings.ToLower(text), prefix)
+func Mentions(prefix, text string) bool { return strings.Contains(letters(text), prefix) }
+
+// letters returns the letters and digits of text, in lower case.
+func letters(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, text)
 }

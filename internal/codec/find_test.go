@@ -14,6 +14,11 @@ func TestFindReadsAValueInAMessage(t *testing.T) {
 	for _, text := range []string{
 		word,
 		strings.ToUpper(word),
+		"链接" + word + "谢谢",
+		word + "12:45",
+		word + "thanks",
+		"It starts with hltest1: " + word + word,
+		"Use " + word[:4] + "\n" + word[4:] + "ok",
 		"Hi! Use " + word + ", before Friday.",
 		`{"id":"1","link":"` + word + `","state":"open"}`,
 		"**(" + word[:30] + "=\r\n" + word[30:50] + "-\n> " + word[50:] + ")**",
@@ -32,7 +37,7 @@ func TestFindReadsAValueInAMessage(t *testing.T) {
 func FuzzFind(f *testing.F) {
 	f.Add("Hi ", []byte("data"), "bye")
 	f.Fuzz(func(t *testing.T, before string, data []byte, after string) {
-		text := before + " " + codec.Armor("hltest1", data) + " " + after
+		text := before + codec.Armor("hltest1", data) + after
 		if got, err := codec.Find("hltest1", text); !codec.Mentions("hltest1", before) && (err != nil || !bytes.Equal(got, data)) {
 			t.Fatalf("%q gives %q, %v", text, got, err)
 		}

@@ -9,6 +9,3 @@ const (
 	// MaxArmorSize is the longest text that Dearmor reads.
 	MaxArmorSize = 1 << 20
 )
-
-// maxFindWords bounds the pieces that Find joins, since it checks after each.
-const maxFindWords = 512
