@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -46,6 +47,9 @@ func tuneSocket(_, _ string, socket syscall.RawConn) error {
 // SOCKS5 returns a Network that makes every connection through a proxy, which it reaches by via.
 // The proxy is written host:port or socks5://user:password@host:port. Targets' names are passed to
 // the proxy unresolved, and listening is refused.
+//
+// Unless the address has credentials, each Network makes up its own. Tor then
+// keeps its streams off the circuits of every other.
 func SOCKS5(address string, via Network) (Network, error) {
 	if !strings.Contains(address, "://") {
 		address = "socks5://" + address
@@ -53,6 +57,9 @@ func SOCKS5(address string, via Network) (Network, error) {
 	u, err := url.Parse(address)
 	if err != nil || (u.Scheme != "socks5" && u.Scheme != "socks5h") || u.Hostname() == "" || u.Port() == "" {
 		return nil, errors.New("the proxy address is not valid: write it as host:port or socks5://user:password@host:port")
+	}
+	if u.User == nil {
+		u.User = url.UserPassword(rand.Text(), rand.Text())
 	}
 	if via == nil {
 		via = TCP{}

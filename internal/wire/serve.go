@@ -18,7 +18,7 @@ const acceptPause = 50 * time.Millisecond
 
 // Serve accepts connections until ctx ends or the listener is closed. It calls handle in a goroutine
 // for each, and closes the connection when handle returns. At the end it closes the listener and
-// every connection, and waits for the handlers.
+// every connection, and waits for the handlers. On a [Knocked] listener it answers only a knock.
 func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func(*Conn)) error {
 	s := &server{
 		endpoint: e,
@@ -33,6 +33,9 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 	// line here while silent connections use up nobody's turn.
 	s.tls.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, s.awaitTurn(hello.Context(), hello.Conn)
+	}
+	if knocked, ok := listener.(Knocked); ok {
+		requireKnock(s.tls, knocked.Knock)
 	}
 
 	defer s.running.Wait()
