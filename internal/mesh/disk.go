@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 
+	"harborline/internal/atrest"
 	"harborline/internal/codec"
 	"harborline/internal/osfile"
 )
@@ -39,13 +39,16 @@ func (t *turnstile) enter() {
 func (t *turnstile) leave() { <-t.slots }
 
 // writeState replaces a file atomically.
-func writeState(path string, value any, d osfile.Durability) error {
+func (m *Mesh) writeState(path string, value any, d osfile.Durability) error {
+	if m.config.Forgetful {
+		return nil
+	}
 	body := codec.Marshal(value)
 	raw := append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...)
-	err := osfile.Replace(path, bytes.NewReader(raw), d)
+	err := m.config.FileKey.Replace(path, bytes.NewReader(raw), d)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = makeDir(filepath.Dir(path), d); err == nil {
-			err = osfile.Replace(path, bytes.NewReader(raw), d)
+			err = m.config.FileKey.Replace(path, bytes.NewReader(raw), d)
 		}
 	}
 	return err
@@ -58,9 +61,11 @@ func makeDir(dir string, d osfile.Durability) error {
 	return osfile.SyncDir(filepath.Dir(dir))
 }
 
-func readState[T any](path string) (value T, err error) {
-	raw, err := os.ReadFile(path)
-	if err != nil {
+func readState[T any](m *Mesh, path string) (value T, err error) {
+	raw, err := m.config.FileKey.ReadFile(path)
+	if errors.Is(err, atrest.ErrNotSealed) {
+		return value, errDamaged
+	} else if err != nil {
 		return value, err
 	}
 	var decoded T
@@ -71,16 +76,16 @@ func readState[T any](path string) (value T, err error) {
 }
 
 // readCache returns the zero value for a file that is missing or unreadable.
-func readCache[T any](path string, log *slog.Logger) T {
-	value, err := readState[T](path)
+func readCache[T any](m *Mesh, path string) T {
+	value, err := readState[T](m, path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		log.Warn("network state is unreadable and will be fetched again", "file", filepath.Base(path), "error", osfile.Cause(err))
+		m.log.Warn("network state is unreadable and will be fetched again", "file", filepath.Base(path), "error", osfile.Cause(err))
 	}
 	return value
 }
 
 // readAll visits the state files in dir, and deletes those that are damaged or half written.
-func readAll[T any](dir string, log *slog.Logger, visit func(path string, value T)) error {
+func readAll[T any](m *Mesh, dir string, visit func(path string, value T)) error {
 	osfile.Sweep(dir)
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -88,10 +93,10 @@ func readAll[T any](dir string, log *slog.Logger, visit func(path string, value 
 	}
 	for _, file := range files {
 		path := filepath.Join(dir, file.Name())
-		value, err := readState[T](path)
+		value, err := readState[T](m, path)
 		switch {
 		case errors.Is(err, errDamaged):
-			log.Warn("dropped a damaged file", "folder", filepath.Base(dir))
+			m.log.Warn("dropped a damaged file", "folder", filepath.Base(dir))
 			discard(path)
 		case err != nil:
 			return fmt.Errorf("read network state: %w", err)

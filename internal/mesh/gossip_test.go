@@ -141,7 +141,7 @@ func TestADeviceIsNotTakenForACommunityPeer(t *testing.T) {
 	w := newWorld(t, 1, steady)
 	listening := w.peer(newDevice())
 	listening.listen = "127.0.0.1:0"
-	if _, err := w.hosts[0].HostCard(t.Context(), listening.start().seed()); !errors.Is(err, errNotCommunity) {
-		t.Fatal(err)
+	if _, err := w.hosts[0].HostCard(t.Context(), listening.start().seed()); err == nil {
+		t.Fatal("it gave a card")
 	}
 }

@@ -90,7 +90,7 @@ var defaultTiming = timing{
 	sweep:      10 * time.Minute,
 }
 
-// proxyPatience stretches a source's timeouts, since its proxy may be an onion network.
+// proxyPatience stretches timeouts behind a proxy, which may be an onion network.
 const proxyPatience = 4
 
 const (

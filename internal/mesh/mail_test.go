@@ -293,7 +293,7 @@ func TestSplice(t *testing.T) {
 	})
 }
 
-func TestASourceOnlyCollectsNotices(t *testing.T) {
+func TestASourcePublishesNoCardAndTakesNoCalls(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, quick)
 	reporter, source := w.device(newDevice()), w.device(newDevice(), func(c *Config) { c.Role = RoleSource })
@@ -311,7 +311,7 @@ func TestASourceOnlyCollectsNotices(t *testing.T) {
 	if _, err := source.Splice(t.Context(), reporter.person(), reporter.id()); err == nil {
 		t.Error("the source called a device")
 	}
-	w.awaitHomes(source.person(), listParcel, 0)
+	w.awaitHomes(source.person(), listParcel, 1)
 	listening := source.Mesh.config
 	listening.Listener = w.hosts[0].Mesh.config.Listener
 	if _, err := Open(listening); err == nil {

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"harborline/internal/atrest"
 	"harborline/internal/await"
 	"harborline/internal/identity"
 	"harborline/internal/osfile"
@@ -33,7 +34,7 @@ const (
 	RoleDevice Role = iota
 	// RoleCommunity is listed in the directory, keeps mailboxes and relays splices.
 	RoleCommunity
-	// RoleSource never listens, takes no calls and publishes nothing. It only collects its notices.
+	// RoleSource never listens, takes no calls and publishes no card.
 	RoleSource
 )
 
@@ -46,10 +47,15 @@ type Config struct {
 	Listener net.Listener
 	// Advertise is the host and port that a community peer publishes. The default is the listener's.
 	Advertise string
+	// Proxied says that connections go through a proxy, which may be slow.
+	Proxied bool
 	// Bootstrap are community peers to join through. Any one is enough.
 	Bootstrap []Seed
 	// Dir holds what can be fetched again, and OutboxDir the notices that are not yet sent.
 	Dir, OutboxDir string
+	// FileKey, if set, seals those files. Forgetful writes none.
+	FileKey   *atrest.Key
+	Forgetful bool
 	// Card is the person's card as last known here. The caller keeps it: see OnCard.
 	Card identity.Card
 
@@ -57,6 +63,8 @@ type Config struct {
 	Policy func() Policy
 	// Admit says whether a community peer would host a space of these owners. The default is yes.
 	Admit func(owners []identity.PersonID) bool
+	// Avoid, if set, says which community peers to propose as hosts last, or not at all.
+	Avoid func() Circle
 	// MailQuota caps the bytes of all mailboxes on a community peer. The default is 256 MiB.
 	MailQuota int64
 
@@ -143,11 +151,11 @@ func Open(config Config) (_ *Mesh, err error) {
 		listed:  make(chan struct{}),
 		disk:    newTurnstile(),
 	}
-	if config.Role == RoleSource {
+	if config.Proxied {
 		m.timing.attempt *= proxyPatience
 		m.timing.hedge *= proxyPatience
 	}
-	m.directory = newDirectory(readCache[[]listing](m.directoryPath(), m.log), m.directoryChanged)
+	m.directory = newDirectory(readCache[[]listing](m, m.directoryPath()), m.directoryChanged)
 	m.savedView = m.directory.view()
 	m.noteListed(m.savedView)
 	m.saveDirectory = job{tasks: &m.tasks, work: func(context.Context) { m.writeDirectory() }, rest: 4 * m.timing.settle}
@@ -292,7 +300,7 @@ func (m *Mesh) writeDirectory() {
 }
 
 func (m *Mesh) saveCache(path string, value any) {
-	if err := writeState(path, value, osfile.Cached); err != nil {
+	if err := m.writeState(path, value, osfile.Cached); err != nil {
 		m.log.Warn("cannot save network state: check the disk", "file", filepath.Base(path), "error", osfile.Cause(err))
 	}
 }

@@ -78,7 +78,6 @@ const (
 	errFull
 	errPolicy
 	errStorage
-	errNotCommunity
 )
 
 func (r refusal) Error() string {
@@ -91,8 +90,6 @@ func (r refusal) Error() string {
 		return "the peer's operator does not allow it"
 	case errStorage:
 		return "the peer cannot write to its disk"
-	case errNotCommunity:
-		return "that is a person's device, not a community peer"
 	}
 	return "the peer refused"
 }

@@ -33,7 +33,7 @@ type outbox struct {
 
 func openOutbox(m *Mesh) (*outbox, error) {
 	o := &outbox{mesh: m, sending: make(chan struct{}, maxSending), online: make(chan struct{})}
-	return o, readAll(m.config.OutboxDir, m.log, func(path string, saved savedParcel) {
+	return o, readAll(m, m.config.OutboxDir, func(path string, saved savedParcel) {
 		if time.Since(time.Unix(saved.Time, 0)) > noticeLifetime {
 			discard(path)
 			return
@@ -72,7 +72,7 @@ func (m *Mesh) enqueue(p parcel) error {
 	path := filepath.Join(m.config.OutboxDir, fmt.Sprintf("%016x", uint64(p.tag())))
 	m.disk.enter()
 	defer m.disk.leave()
-	err := writeState(path, savedParcel{Parcel: p, Time: time.Now().Unix()}, osfile.Durable)
+	err := m.writeState(path, savedParcel{Parcel: p, Time: time.Now().Unix()}, osfile.Durable)
 	o.post(path, p) // from memory, if the disk is full
 	if err != nil {
 		return fmt.Errorf("save a notice for sending: %w", err)

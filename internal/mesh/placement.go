@@ -106,6 +106,9 @@ func (m *Mesh) candidates(owner identity.PersonID, salt [32]byte) []Seed {
 			peers = append(peers, seed)
 		}
 	}
+	if m.config.Avoid != nil {
+		return m.config.Avoid().Farthest(peers)
+	}
 	return peers
 }
 

@@ -53,7 +53,7 @@ func openPostOffice(m *Mesh) (*postOffice, error) {
 
 func (o *postOffice) load() error {
 	var found []*stored
-	err := readAll(o.dir, o.mesh.log, func(path string, saved savedParcel) {
+	err := readAll(o.mesh, o.dir, func(path string, saved savedParcel) {
 		s, err := check(saved.Parcel)
 		if err != nil {
 			discard(path)
@@ -200,7 +200,7 @@ func (o *postOffice) write(s *stored) error {
 	if o.written(s) { // by another copy, during the wait
 		return nil
 	}
-	if err := writeState(o.path(s), savedParcel{Parcel: s.parcel(), Time: time.Now().Unix()}, s.kind == noticeParcel); err != nil {
+	if err := o.mesh.writeState(o.path(s), savedParcel{Parcel: s.parcel(), Time: time.Now().Unix()}, s.kind == noticeParcel); err != nil {
 		o.mesh.log.Error("cannot store mail: check the disk", "error", osfile.Cause(err))
 		return errStorage
 	}

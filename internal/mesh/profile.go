@@ -49,7 +49,7 @@ func openProfile(m *Mesh) *profile {
 	p := &profile{mesh: m, path: filepath.Join(m.config.Dir, "profile")}
 	p.save = job{tasks: &m.tasks, work: func(context.Context) { p.write() }, rest: m.timing.settle}
 	p.card = mergeCards(m.person(), m.config.Device.Card(), m.config.Card)
-	if p.state = readCache[profileState](p.path, m.log); p.state.Writer == 0 {
+	if p.state = readCache[profileState](m, p.path); p.state.Writer == 0 {
 		p.state = profileState{Writer: rand.Uint64() | 1, List: entries{}, Slots: map[slot]tag{}, Notices: map[tag]int64{}}
 	}
 	for key, e := range p.state.List {
@@ -223,7 +223,7 @@ func (p *profile) unpublished(held func(tag) bool) (parcels []parcel, err error)
 		parcels = append(parcels, list)
 		p.changed()
 	}
-	if card := parcelOfCard(p.card); !held(card.tag()) {
+	if card := parcelOfCard(p.card); !held(card.tag()) && p.mesh.config.Role != RoleSource {
 		parcels = append(parcels, card)
 	}
 	return parcels, nil

@@ -155,9 +155,6 @@ func (r *resident) better(l *link) []Seed {
 // goes first, since the card may retire this very device.
 func (r *resident) publish(ctx context.Context, l *link) (size int, err error) {
 	m := r.mesh
-	if m.config.Role == RoleSource {
-		return 0, nil
-	}
 	parcels, err := m.profile.unpublished(l.holding)
 	if err != nil || len(parcels) == 0 {
 		return 0, err
@@ -171,4 +168,13 @@ func (r *resident) publish(ctx context.Context, l *link) (size int, err error) {
 		size += len(p.Body)
 	}
 	return size, err
+}
+
+// Published reports whether a home peer has been given the list as it stands.
+func (m *Mesh) Published() bool {
+	l := m.resident.current()
+	m.profile.mu.Lock()
+	published := m.profile.state.Published
+	m.profile.mu.Unlock()
+	return l != nil && published != 0 && l.holding(published)
 }

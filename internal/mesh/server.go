@@ -19,12 +19,6 @@ func (m *Mesh) accept(ctx context.Context, c *wire.Conn) {
 		}
 	case m.config.Role == RoleCommunity:
 		m.serve(ctx, c)
-	default:
-		if c.SetDeadline(time.Now().Add(m.timing.attempt)) == nil {
-			if _, err := c.ReadFrame(); err == nil {
-				_ = send(c, &reply{Refusal: errNotCommunity}) // the connection ends either way
-			}
-		}
 	}
 }
 

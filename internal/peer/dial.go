@@ -34,9 +34,7 @@ func (p *Peer) dial(ctx context.Context, space authority.SpaceID, device identit
 	addresses := p.membersOf(space)[device].Addresses
 	if link, _ := p.joined.Lookup(space); link.Member != nil && link.Member.Device == device {
 		person, known = link.Member.Person, true
-		if len(addresses) == 0 {
-			addresses = link.Member.Addresses
-		}
+		addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(addresses, link.Member.Addresses)))) // either may be the newer
 	}
 	if host || !known {
 		// The directory may just be out of date. Failing that, a person's device can be a host too.
@@ -92,7 +90,8 @@ func (p *Peer) dialMember(ctx context.Context, person identity.PersonID, device 
 		}()
 	}
 	for _, address := range addresses {
-		try(func() (*wire.Conn, error) { return p.endpoint.Dial(ctx, address, wire.Sync, device) })
+		knock, address := splitKnock(address, device)
+		try(func() (*wire.Conn, error) { return p.endpoint.DialDevice(ctx, address, knock, device) })
 	}
 	canSplice := p.mesh.Status().Attached // or else home peers are out of reach, or overloaded
 	splice := func() {

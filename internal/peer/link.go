@@ -76,10 +76,6 @@ func (l Link) check() error {
 	return nil
 }
 
-func allDialable(addresses []string) bool {
-	return !slices.ContainsFunc(addresses, func(address string) bool { return !isDialable(address) })
-}
-
 // hostsLink returns a link with the space's present hosts.
 func (p *Peer) hostsLink(space authority.SpaceID) Link {
 	link, _ := p.joined.Lookup(space)

@@ -29,7 +29,7 @@ func listedSpace(key string) (authority.SpaceID, bool) {
 
 // publishEntry sets an entry of the list, or deletes it if value is nil.
 func (p *Peer) publishEntry(kind string, id [32]byte, value any) {
-	if p.role != mesh.RoleDevice {
+	if p.role == mesh.RoleCommunity {
 		return
 	}
 	key := entryKey(kind, id)

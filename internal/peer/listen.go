@@ -2,19 +2,25 @@ package peer
 
 import (
 	"cmp"
+	"encoding/hex"
 	"net"
 	"net/netip"
 	"slices"
 	"strconv"
+	"strings"
 
 	"harborline/client"
 	"harborline/internal/home"
 	"harborline/internal/identity"
 	"harborline/internal/mesh"
+	"harborline/internal/wire"
 )
 
 // apply returns the remembered settings, changed by those given for this start.
 func (c Config) apply(s home.Settings) (home.Settings, error) {
+	if !s.Community {
+		c.Listen, s.Listen = deviceListen(c.Listen, s.Listen, cmp.Or(c.Advertise, s.Advertise))
+	}
 	if c.Listen != "" && c.Listen != s.Listen {
 		// "Any port" keeps the port of the last start, which cards and hints already carry.
 		if host, port, _ := net.SplitHostPort(c.Listen); port == "0" && hostOf(s.Listen) == host && s.Listen != Off && s.Listen != "" {
@@ -25,6 +31,11 @@ func (c Config) apply(s home.Settings) (home.Settings, error) {
 	s.Advertise = orOff(c.Advertise, s.Advertise)
 	s.Metrics = orOff(c.Metrics, s.Metrics)
 	s.Gateway = orOff(c.Gateway, s.Gateway)
+	var err, other error
+	s.Proxy, err = numericProxy(orOff(c.Proxy, s.Proxy))
+	if s.SourceProxy, other = numericProxy(orOff(c.SourceProxy, s.SourceProxy)); err != nil || other != nil {
+		return s, cmp.Or(err, other)
+	}
 	if s.Advertise != "" && !isDialable(s.Advertise) {
 		return s, client.Errorf(client.CodeInvalid, "%q is not an address that others can dial", s.Advertise).
 			WithHint("pass --advertise HOST:PORT")
@@ -42,6 +53,21 @@ func (c Config) apply(s home.Settings) (home.Settings, error) {
 	}
 	s.Peers = s.Peers[max(0, len(s.Peers)-maxSeeds):]
 	return s, nil
+}
+
+// deviceListen tells a port that the user chose for every interface, which is
+// remembered with a host, from one that an earlier version picked and remembered without.
+func deviceListen(given, remembered, advertise string) (string, string) {
+	switch {
+	case given == Auto:
+		return "", ""
+	case strings.HasPrefix(given, ":"):
+		given = netip.IPv4Unspecified().String() + given
+	}
+	if strings.HasPrefix(remembered, ":") && advertise == "" {
+		remembered = ""
+	}
+	return given, remembered
 }
 
 func orOff(given, remembered string) string {
@@ -64,6 +90,11 @@ func (p *Peer) listen(s *home.Settings) (net.Listener, error) {
 	if s.Source || s.Proxy != "" || s.Listen == Off {
 		return nil, nil
 	}
+	if !s.Community && s.Listen == "" && s.Advertise == "" {
+		p.roaming = p.endpoint.Roam()
+		p.findAddresses(*s)
+		return p.roaming, nil
+	}
 	address := cmp.Or(s.Listen, ":0")
 	listener, err := p.endpoint.Listen(address)
 	// Nobody depends on a device's old port, so a device moves rather than fail to start.
@@ -79,7 +110,40 @@ func (p *Peer) listen(s *home.Settings) (net.Listener, error) {
 	}
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	s.Listen = net.JoinHostPort(hostOf(address), port)
-	return listener, nil
+	p.findAddresses(*s)
+	if s.Community {
+		return listener, nil
+	}
+	return p.endpoint.Fixed(listener), nil
+}
+
+// findAddresses works out where the peer can be reached now, and has a roaming device listen there.
+func (p *Peer) findAddresses(s home.Settings) {
+	addresses := reachableAt(s)
+	if p.roaming != nil {
+		for _, at := range p.roaming.Move(p.config.interfaceIPs()) {
+			knock := p.roaming.Knock(at)
+			addresses = append(addresses, hex.EncodeToString(knock[:])+"@"+at.String())
+		}
+	}
+	p.addresses.Store(&addresses)
+}
+
+// splitKnock reads a device's address, [KNOCK@]HOST:PORT. Without one of its own it has the knock of its key.
+func splitKnock(address string, device identity.DeviceID) (wire.Knock, string) {
+	text, rest, _ := strings.Cut(address, "@")
+	if raw, err := hex.DecodeString(text); err == nil && len(raw) == len(wire.Knock{}) {
+		return wire.Knock(raw), rest
+	}
+	return wire.KnockOf(device), address
+}
+
+// allDialable is isDialable for the addresses of a device.
+func allDialable(addresses []string) bool {
+	return !slices.ContainsFunc(addresses, func(address string) bool {
+		_, address = splitKnock(address, identity.DeviceID{})
+		return !isDialable(address)
+	})
 }
 
 // reachableAt returns the addresses at which a peer with these settings can be dialled, the best first.
@@ -141,11 +205,13 @@ func isDialable(address string) bool {
 // Address returns where the peer can be reached, or "" if it does not listen.
 func (p *Peer) Address() string {
 	if addresses := p.ownAddresses(); len(addresses) > 0 {
-		return addresses[0]
+		_, address := splitKnock(addresses[0], p.device.ID())
+		return address
 	}
 	return ""
 }
 
+// ownAddresses returns what to give to those who may dial this peer.
 func (p *Peer) ownAddresses() []string {
 	if addresses := p.addresses.Load(); addresses != nil {
 		return *addresses
@@ -155,13 +221,12 @@ func (p *Peer) ownAddresses() []string {
 
 // hasMoved looks the device's addresses up again, since laptops change networks, and reports whether they differ.
 func (p *Peer) hasMoved() bool {
-	old := p.ownAddresses()
-	if len(old) == 0 {
+	old := p.addresses.Load()
+	if old == nil {
 		return false
 	}
-	now := reachableAt(p.home.Settings.Get())
-	p.addresses.Store(&now)
-	return !slices.Equal(old, now)
+	p.findAddresses(p.home.Settings.Get())
+	return !slices.Equal(*old, p.ownAddresses())
 }
 
 // MetricsAddress returns the TCP address for metrics and health, or "" if there is none.

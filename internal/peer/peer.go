@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,14 +27,19 @@ import (
 	"harborline/internal/wire"
 )
 
-// Off is the address in a [Config] that turns a listener off.
-const Off = "off"
+const (
+	// Off is the address in a [Config] that turns a listener or a proxy off.
+	Off = "off"
+	// Auto is the Listen of a device that forgets the address that it was given, and picks its own again.
+	Auto = "auto"
+)
 
 // Config says how to run a peer. Only Home is required.
 type Config struct {
 	Home string
 	// Listen, Advertise and Metrics are remembered for the next start, and
-	// left as they were if empty. A peer listens on a free port by default.
+	// left as they were if empty. By default a community peer listens on a
+	// free port, and a device roams: see [wire.Roaming].
 	Listen, Advertise, Metrics string
 	// Gateway is where to serve public documents over HTTP. It is remembered, and off by default.
 	Gateway string
@@ -60,6 +66,9 @@ type Config struct {
 	Audit func(replicate.Audit)
 	// Log never receives a name, a path, an ID of a person or space, or content.
 	Log *slog.Logger
+
+	// interfaceIPs lets a test move a device between networks.
+	interfaceIPs func() []netip.Addr
 }
 
 // Peer is a running peer. Its methods are safe for concurrent use.
@@ -72,6 +81,8 @@ type Peer struct {
 	started time.Time
 	// addresses are where this peer can be reached, the best first.
 	addresses atomic.Pointer[[]string]
+	// roaming is the listener of a device that was given no address.
+	roaming *wire.Roaming
 	// registered is set once a home peer has had this person's card and list.
 	registered atomic.Bool
 	// unanswered holds the community peers whose last dial failed, as keys.

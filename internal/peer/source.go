@@ -47,10 +47,8 @@ func InitSource(dir, link, proxy string, passphrase home.Passphrase) error {
 		return client.Errorf(client.CodeInvalid, "this invitation is for a colleague, not for a source").
 			WithHint("accept it with `harborline join`, or ask the reporter for a link from `harborline source invite`")
 	}
-	if proxy != "" {
-		if proxy, err = numericProxy(proxy); err != nil {
-			return err
-		}
+	if proxy, err = numericProxy(proxy); err != nil {
+		return err
 	}
 	h, err := home.Open(dir)
 	switch {
@@ -77,6 +75,9 @@ func InitSource(dir, link, proxy string, passphrase home.Passphrase) error {
 
 // numericProxy refuses a proxy that could be found only by a DNS look-up.
 func numericProxy(proxy string) (string, error) {
+	if proxy == "" {
+		return "", nil
+	}
 	if !strings.Contains(proxy, "://") {
 		proxy = "socks5://" + proxy
 	}

@@ -26,6 +26,9 @@ import (
 func Start(ctx context.Context, config Config) (*Peer, error) {
 	config.ReviewEvery = cmp.Or(config.ReviewEvery, defaultReviewEvery)
 	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, defaultReplaceAfter)
+	if config.interfaceIPs == nil {
+		config.interfaceIPs = interfaceIPs
+	}
 	p := &Peer{config: config, started: time.Now(), log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
 	p.metrics.writes = vm.NewSet()
 	p.upkeep.wake, p.restart = await.NewBell(), await.NewBell()
@@ -58,14 +61,14 @@ func (p *Peer) openHome() (err error) {
 		return err
 	}
 	p.closers = append(p.closers, p.home.Close)
+	if p.device, err = p.home.Unlock(p.config.Passphrase); err != nil {
+		return err
+	}
 	switch settings := p.home.Settings.Get(); {
 	case settings.Community:
 		p.role = mesh.RoleCommunity
 	case settings.Source:
 		p.role = mesh.RoleSource
-	}
-	if p.device, err = p.home.Device(p.config.Passphrase); err != nil {
-		return err
 	}
 	return p.loadTables()
 }
@@ -95,7 +98,7 @@ func (p *Peer) openStore() (err error) {
 	if fs == nil {
 		fs = store.OS
 	}
-	if p.store, err = store.Open(fs, StoreDir(p.home.Dir())); err != nil {
+	if p.store, err = store.Open(p.home.LogFS(fs), StoreDir(p.home.Dir())); err != nil {
 		return err
 	}
 	p.closers = append(p.closers, p.store.Close)
@@ -152,7 +155,6 @@ func (p *Peer) openNetwork() error {
 		return err
 	}
 	if listener != nil {
-		p.addresses.Store(new(reachableAt(settings)))
 		p.closers = append(p.closers, func() error {
 			_ = listener.Close() // the mesh has closed it, if it ever ran
 			return nil
@@ -173,6 +175,8 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 		Advertise: p.Address(),
 		Dir:       p.home.Path(home.StoreDir, "mesh"),
 		OutboxDir: p.home.Path(home.OutboxDir),
+		FileKey:   p.home.Key(),
+		Proxied:   settings.Proxy != "",
 		Card:      p.Card(),
 		Policy:    p.hostingOffer,
 		Admit:     p.admits,

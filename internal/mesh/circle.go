@@ -1,0 +1,65 @@
+package mesh
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline/internal/identity"
+)
+
+// Closeness is how much a community peer has to do with another identity of the same human being.
+type Closeness uint8
+
+// The degrees of closeness.
+const (
+	// Unrelated is a peer that has nothing to do with it.
+	Unrelated Closeness = iota
+	// Acquainted is one that it connects to, or is likely to.
+	Acquainted
+	// Insider is one that hosts its spaces, or may belong to its newsroom.
+	Insider
+)
+
+// Circle has the community peers that are not [Unrelated].
+type Circle map[identity.DeviceID]Closeness
+
+// Farthest returns the peers, the least close first and otherwise in their order. It
+// leaves out insiders unless there are only insiders, as in a newsroom's own small network.
+func (c Circle) Farthest(peers []Seed) []Seed {
+	outside := slices.DeleteFunc(slices.Clone(peers), func(s Seed) bool { return c[s.Key] == Insider })
+	if len(outside) == 0 {
+		return peers
+	}
+	slices.SortStableFunc(outside, func(a, b Seed) int { return cmp.Compare(c[a.Key], c[b.Key]) })
+	return outside
+}
+
+// Acquaintances returns the community peers that this identity connects to whatever its spaces,
+// or would pick as hosts. Any peer that hosts only for a list counts as an insider.
+func (m *Mesh) Acquaintances() Circle {
+	c, entries := Circle{}, m.Directory()
+	pool := RankHosts(entries, m.person(), [32]byte{})
+	for _, e := range pool[:min(len(pool), ownerPool)] {
+		c[e.Key] = Acquainted
+	}
+	for _, key := range m.Homes(m.person()) {
+		c[key] = Acquainted
+	}
+	for _, seed := range m.config.Bootstrap {
+		c[seed.Key] = Acquainted
+	}
+	for _, e := range entries {
+		if e.Hosting != HostAnyone {
+			c[e.Key] = Insider
+		}
+	}
+	return c
+}
+
+// Homes returns the community peers that would keep a person's mailbox.
+func (m *Mesh) Homes(person identity.PersonID) (keys []identity.DeviceID) {
+	for _, home := range m.directory.view().homes(person) {
+		keys = append(keys, home.key())
+	}
+	return keys
+}

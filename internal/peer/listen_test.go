@@ -1,0 +1,66 @@
+package peer
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/home"
+	"harborline/internal/identity"
+	"harborline/internal/wire"
+)
+
+// startRoaming starts a device with default settings, on a machine that has only loopback.
+func startRoaming(t *testing.T, dir string) *Peer {
+	t.Helper()
+	p, err := Start(t.Context(), Config{Home: dir, interfaceIPs: func() []netip.Addr { return []netip.Addr{netip.MustParseAddr("127.0.0.1")} }})
+	mustDo(t)(nil, err)
+	t.Cleanup(func() { _ = p.Close() })
+	return p
+}
+
+func TestALaptopAnswersItsColleaguesAndNobodyElse(t *testing.T) {
+	check, ctx := mustDo(t), t.Context()
+	anaHome, benHome := t.TempDir(), t.TempDir()
+	check(Init(anaHome, InitOptions{Name: "ana", NoSync: true}))
+	check(Init(benHome, InitOptions{Name: "ben", NoSync: true}))
+	ana, ben := startRoaming(t, anaHome), startRoaming(t, benHome)
+	check(ana.CreateSpace(ctx, client.SpaceRequest{Name: "desk", NoHosts: true}))
+	granted, err := ana.Grant(ctx, client.GrantRequest{Who: ben.Card().String(), Scope: "desk", Level: client.Write})
+	check(nil, err)
+	check(ben.Join(ctx, client.JoinRequest{Link: granted.Link, Timeout: client.Duration(time.Minute)}))
+
+	check(nil, ana.Close())
+	ana = startRoaming(t, anaHome)
+	check(ben.Put(ctx, client.Doc{Scope: "desk", Path: "a"}, strings.NewReader("no host has this"), client.WriteOptions{Timeout: time.Minute}))
+
+	stranger, err := wire.New(wire.Config{Device: identity.NewDevice(identity.NewRecovery())})
+	check(nil, err)
+	if conn, err := stranger.DialAnonymously(ctx, ana.Address(), identity.DeviceID{}); err == nil {
+		t.Errorf("a stranger was shown %v", conn.Peer())
+	}
+	if _, err := stranger.DialDevice(ctx, ana.Address(), wire.KnockOf(ana.device.ID()), ana.device.ID()); err == nil {
+		t.Error("someone with her card recognised her laptop")
+	}
+}
+
+func TestOnlyAnAddressThatTheUserChoseIsKept(t *testing.T) {
+	for _, c := range []struct {
+		given string
+		old   home.Settings
+		want  string
+	}{
+		{"", home.Settings{Listen: ":43211"}, ""},
+		{"", home.Settings{Listen: ":43211", Community: true}, ":43211"},
+		{"", home.Settings{Listen: ":43211", Advertise: "laptop.invalid:7"}, ":43211"},
+		{":7420", home.Settings{}, "0.0.0.0:7420"},
+		{"", home.Settings{Listen: "0.0.0.0:7420"}, "0.0.0.0:7420"},
+		{Auto, home.Settings{Listen: "0.0.0.0:7420"}, ""},
+	} {
+		if got, err := (Config{Listen: c.given}).apply(c.old); err != nil || got.Listen != c.want {
+			t.Errorf("%q with %+v gives %q, %v", c.given, c.old, got.Listen, err)
+		}
+	}
+}
