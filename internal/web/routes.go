@@ -69,6 +69,7 @@ func (s *Server) routes() http.Handler {
 		}),
 
 		"publish":              call(c.Publish),
+		"publication":          call(c.PublicCopy),
 		"publication/withdraw": call(c.Withdraw),
 		"publications": call(func(ctx context.Context, _ client.Done) ([]client.Publication, error) {
 			return c.Publications(ctx, "")
@@ -123,6 +124,9 @@ func (s *Server) routes() http.Handler {
 			return c.DeclineNotice(ctx, r.ID)
 		}),
 	} {
+		mux.Handle("POST /api/"+name, s.authorized(handler))
+	}
+	for name, handler := range sharingRoutes(c) {
 		mux.Handle("POST /api/"+name, s.authorized(handler))
 	}
 	return mux

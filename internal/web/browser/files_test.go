@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
 	"harborline/client"
@@ -57,6 +58,30 @@ func TestUploadReplaceMoveAndDownload(t *testing.T) {
 	b.see("tape.bin", "All documents")
 }
 
+func TestAReloadNamesTheUploadsThatItDropped(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	b := open(t, n.editor)
+	b.click("Courier")
+	b.upload("notes.txt", "Short.")
+	b.see("Added 1 file")
+	must(chromedp.Call(b.ctx, network.EmulateNetworkConditionsByRule, network.EmulateNetworkConditionsByRuleParams{
+		MatchedNetworkConditions: []*network.Conditions{{DownloadThroughput: -1, UploadThroughput: 50_000}},
+	}))(t)
+	b.upload("interview.wav", strings.Repeat("sound", 4<<20))
+	b.see("Uploading interview.wav")
+	b.do(chromedp.Reload())
+	b.see("before 1 upload finished: interview.wav.")
+	b.inspect("dropped-upload")
+	if _, err := n.editor.Stat(t.Context(), testnet.Doc("Courier:interview.wav")); client.CodeOf(err) != client.CodeNotFound {
+		t.Errorf("part of the file became a document: %v", err)
+	}
+	b.click("Dismiss")
+	b.do(chromedp.Reload())
+	b.see("notes.txt")
+	b.seeNo("body", "interview.wav")
+}
+
 func TestOthersTextStaysTextAndFetchesNothing(t *testing.T) {
 	t.Parallel()
 	outside := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("the browser fetched %s", r.URL) }))
@@ -68,7 +93,7 @@ func TestOthersTextStaysTextAndFetchesNothing(t *testing.T) {
 	if err := png.Encode(&dot, image.NewGray(image.Rect(0, 0, 7, 7))); err != nil {
 		t.Fatal(err)
 	}
-	must(n.editor.AddContact(t.Context(), markup, n.reporter.Self.Card))(t)
+	must(n.editor.RenameContact(t.Context(), client.RenameContactRequest{Who: n.reporter.Self.Card, Name: markup}))(t)
 	must(n.editor.CreateGroup(t.Context(), "Courier/"+markup))(t)
 	n.reporter.Write("Courier:map one.png", dot.String(), client.Saved)
 	n.reporter.Write("Courier:page.html", page, client.Saved)

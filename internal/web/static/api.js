@@ -21,11 +21,12 @@ export async function signIn() {
 
 async function open(operation, input, signal) {
   const request = { method: 'POST', headers: { Authorization: authorization() }, body: JSON.stringify(input), signal };
-  const response = await fetch('/api/' + operation, request).catch(() => Promise.reject(unreachable()));
+  const response = await fetch('/api/' + operation, request).catch((error) => Promise.reject(signal?.aborted ? error : unreachable()));
   if (!response.ok) throw new Failure((await response.json()).error);
   return response;
 }
 
+/** @type {(operation: string, input?: object, signal?: AbortSignal) => Promise<any>} */
 export async function call(operation, input = {}, signal = undefined) {
   return (await open(operation, input, signal)).json();
 }
@@ -40,7 +41,10 @@ export async function watch(signal, onEvent) {
   }
 }
 
-/** Stores a file as a document. Fetch cannot report an upload's progress. */
+/**
+ * Stores a file as a document. Fetch cannot report an upload's progress.
+ * @type {(target: object, body: Blob | string, onProgress?: (part: number) => void) => Promise<any>}
+ */
 export function upload(target, body, onProgress = () => {}) {
   return new Promise((resolve, reject) => {
     const request = new XMLHttpRequest();

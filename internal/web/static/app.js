@@ -12,6 +12,7 @@ import { searchPage } from './search.js';
 import { sidebar } from './sidebar.js';
 import { follow, fromStore, listen, refresh, sleep, store } from './store.js';
 import { toast, toasts } from './ui.js';
+import { guardUploads } from './uploads.js';
 import { explain } from './words.js';
 
 // A page fills its element, and keeps it current until the signal ends.
@@ -71,6 +72,7 @@ async function start() {
   // A file dropped outside a list would otherwise replace the app.
   for (const type of ['dragover', 'drop']) addEventListener(type, (event) => event.dataTransfer.types.includes('Files') && event.preventDefault());
   document.querySelector('.sidebar').addEventListener('click', (event) => event.target.closest('a') && showMenu(false));
+  guardUploads();
   route();
   follow();
 }

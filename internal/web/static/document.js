@@ -6,7 +6,7 @@ import { hasUnsent } from './draft.js';
 import { editor } from './editor.js';
 import { deleteDocument, download, moveDocument, settled } from './files.js';
 import { historyView } from './history.js';
-import { mayPublish, publish } from './publish.js';
+import { mayPublish, publicBanner, publish } from './publish.js';
 import { crumbs, whileLevel } from './scope.js';
 import { aboutDocument, lineage, live, liveNames, may, scopeOf } from './store.js';
 import { button, tabs } from './ui.js';
@@ -22,7 +22,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       [docHref(at), 'Document', tab === ''],
       [docHref(at, 'history'), 'History', tab === 'history'],
       [docHref(at, 'access'), 'Who can see this', tab === 'access'],
-    ]), notes, body);
+    ]), publicBanner(signal, at), notes, body);
 
     let doc;
     let names = {};

@@ -1,10 +1,11 @@
 // Making, uploading, downloading, moving and deleting documents.
 import { call, downloadAddress, ref, upload, versionRef } from './api.js';
+import { withConsent } from './consent.js';
 import { banner, fill, h, named } from './dom.js';
 import { hasUnsent, stuckDrafts } from './draft.js';
 import { atLeast, changed, may, readable, sleep } from './store.js';
-import { dialog, field, input, report, select, toast } from './ui.js';
-import { baseName, count, docHref, explain, list, personName, place, scopeHref } from './words.js';
+import { dialog, field, input, report, select } from './ui.js';
+import { baseName, count, docHref, list, personName, place, scopeHref } from './words.js';
 
 export const isMarkdown = (path) => /\.(md|markdown)$/i.test(path);
 export const isProse = (path) => isMarkdown(path) || /\.(txt|docx|odt)$/i.test(path);
@@ -21,30 +22,6 @@ export async function newDocument(scope, folder) {
     },
   });
   if (made) location.hash = docHref({ scope, resource: made.resource });
-}
-
-export async function uploadFiles(scope, folder, files) {
-  let stored = 0;
-  for (const file of files) {
-    const target = { scope, path: folder + file.name };
-    try {
-      const taken = await call('document', target).then(() => true, () => false);
-      const replace = taken && (await dialog({
-        title: ['Replace ', named(file.name), '?'],
-        body: h('p', 'A document with this name is already here. What it holds now stays in its history.'),
-        action: 'Replace',
-      }));
-      if (taken && !replace) continue;
-      const bar = h('progress');
-      const shown = toast([h('span', 'Uploading ', named(file.name)), bar], { stay: true });
-      await upload({ ...target, replace }, file, (part) => (bar.value = part || 0)).finally(() => shown.remove());
-      stored++;
-    } catch (error) {
-      report(new Error(`${file.name}: ${explain(error)}`));
-    }
-  }
-  if (stored) toast(`Added ${count(stored, 'file')}.`);
-  await changed();
 }
 
 const save = (href, name) => h('a', { href, download: name }).click();
@@ -105,7 +82,7 @@ export async function deleteDocument(doc) {
     body: h('p', `It leaves the list for everyone. Its history is not erased: anyone in ${place(doc.scope)} can still read it under Deleted.`),
     action: 'Delete',
     danger: true,
-    submit: () => call('delete', ref(doc)),
+    submit: () => withConsent(() => call('delete', ref(doc))),
   });
   if (done) location.hash = scopeHref(doc.scope);
 }

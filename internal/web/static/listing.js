@@ -1,9 +1,10 @@
 // The documents of a scope, folder by folder.
 import { call } from './api.js';
 import { banner, empty, fill, h, icon, named } from './dom.js';
-import { isProse, newDocument, uploadFiles } from './files.js';
+import { isProse, newDocument } from './files.js';
 import { aboutScope, live, liveNames, may } from './store.js';
 import { button, paged } from './ui.js';
+import { uploadFiles } from './uploads.js';
 import { baseName, capital, count, docHref, explain, size, someone, stateChip, when } from './words.js';
 
 /** The folder last opened in each scope. It stays out of the address, which holds no names. */

@@ -15,7 +15,10 @@ export function toast(content, { stay = false, bad = false } = {}) {
 
 export const report = (error) => toast(explain(error), { bad: true });
 
-/** A button whose action runs once at a time, and whose failure is shown. */
+/**
+ * A button whose action runs once at a time, and whose failure is shown.
+ * @type {(label: unknown, action: () => unknown, more?: { style?: string, drawing?: string, [attribute: string]: unknown }) => HTMLButtonElement}
+ */
 export function button(label, action, { style = '', drawing, ...attributes } = {}) {
   const el = h('button' + style, { type: 'button', ...attributes }, drawing && icon(drawing), label);
   el.onclick = async () => {
@@ -36,6 +39,11 @@ export const primary = (label, action, more) => button(label, action, { style: '
 /**
  * Opens a modal form. `submit` gets its values: if it throws the form shows why, and
  * if it returns false the form stays open. Resolves to its result, or to nothing if cancelled.
+ * @type {(options: {
+ *   title: unknown, body?: unknown, action?: string | false, danger?: boolean,
+ *   submit?: (values: Record<string, any>, closed: AbortSignal) => unknown,
+ *   opened?: (parts: { form: HTMLFormElement, confirm: HTMLButtonElement }) => void,
+ * }) => Promise<any>}
  */
 export function dialog({ title, body, action, danger, submit = () => true, opened }) {
   const problem = h('', { role: 'alert' });
@@ -43,6 +51,7 @@ export function dialog({ title, body, action, danger, submit = () => true, opene
   const cancel = h('button', { type: 'button', onclick: () => el.close() }, action ? 'Cancel' : 'Done');
   const form = h('form', { autocomplete: 'off' }, h('h2', { id: 'dialog-title' }, title), body, problem, h('.actions', cancel, confirm));
   const el = h('dialog', { 'aria-labelledby': 'dialog-title' }, form);
+  const closed = new AbortController();
   let result;
   form.onsubmit = async (event) => {
     event.preventDefault();
@@ -50,11 +59,11 @@ export function dialog({ title, body, action, danger, submit = () => true, opene
     form.ariaBusy = 'true';
     fill(problem);
     try {
-      result = (await submit(Object.fromEntries(new FormData(form)))) ?? true;
+      result = (await submit(Object.fromEntries(new FormData(form)), closed.signal)) ?? true;
       if (result) await changed().then(() => el.close());
     } catch (error) {
       if (el.open) fill(problem, banner('bad', explain(error)));
-      else report(error);
+      else if (error.name !== 'AbortError') report(error);
     }
     form.ariaBusy = 'false';
   };
@@ -63,6 +72,7 @@ export function dialog({ title, body, action, danger, submit = () => true, opene
   opened?.({ form, confirm });
   return new Promise((resolve) => {
     el.onclose = () => {
+      closed.abort();
       el.remove();
       resolve(result);
     };
