@@ -67,5 +67,10 @@ func examineFile(ctx context.Context, name string) ([]client.Warning, error) {
 	if err != nil {
 		return nil, err
 	}
-	return metadata.Examine(ctx, f, info.Size()), nil
+	found, err := metadata.Inspect(ctx, f, info.Size())
+	var warnings []client.Warning
+	for _, f := range found {
+		warnings = append(warnings, client.Warning{Kind: client.WarningKind(f.Kind), Field: f.Field, Value: f.Value})
+	}
+	return warnings, err
 }

@@ -1,81 +1,91 @@
 package metadata
 
 import (
-	"bytes"
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 )
 
-// revealing returns what a field of this name gives away, in EXIF, IPTC, XMP or an office file's XML.
-func revealing(name string) Kind {
-	switch strings.ToLower(name) {
-	case "author", "creator", "initial-creator", "lastmodifiedby", "printed-by", "manager", "company", "contributor",
-		"artist", "xpauthor", "ownername", "cameraownername", "copyright", "copyrightnotice", "by-line", "credit",
-		"writer-editor", "captionwriter", "personinimage", "serialnumber", "bodyserialnumber":
-		return Author
-	case "gpslatitude", "gpslongitude", "gpsdestlatitude", "gpsdestlongitude", "gpsareainformation",
-		"city", "sub-location", "sublocation", "location", "province-state":
-		return Location
-	}
-	return ""
-}
+// A reader walks a file of one type. It copies what it knows to be part of what
+// the file shows, and reports everything else that could tell something. So one
+// walk both inspects and cleans, and the two cannot disagree about what is there.
+// A reader that fails leaves the file as it was.
+type reader func(p part, file []byte) (cleaned []byte, err error)
 
-// examination collects the findings of one file.
+// examination is the state of reading one file, with all that is inside it.
 type examination struct {
-	ctx      context.Context
-	findings []Finding
+	found map[Kind][]Finding
 	// room is how many more bytes may be decompressed.
 	room int64
+	// wantCopy is false when the cleaned copy will be thrown away, which spares compressing it.
+	wantCopy bool
 }
 
-// examine reads a file from its start, and returns what it gives away. The
-// content decides the type, not the name. Other types give no findings.
-func examine(ctx context.Context, r io.Reader, size int64) []Finding {
-	ctx, cancel := context.WithTimeout(ctx, maxTime)
-	defer cancel()
-	x := &examination{ctx: ctx, room: maxUnpacked}
-	x.attempt("the file", func() error {
-		var file bytes.Buffer
-		if _, err := file.ReadFrom(io.LimitReader(r, 1024)); err != nil {
-			return err
-		}
-		examine := x.examiner(file.Bytes())
-		if examine == nil {
-			return nil
-		}
-		if size > maxFile {
-			return unread(fmt.Sprintf("it is larger than %d MiB", maxFile>>20))
-		}
-		file.Grow(int(size))
-		if _, err := file.ReadFrom(io.LimitReader(r, maxFile)); err != nil {
-			return err
-		}
-		return examine(file.Bytes())
-	})
-	return x.findings
+// part is a place in the file under examination.
+type part struct {
+	*examination
+	// where names it for the user. It is empty for the file itself.
+	where   string
+	nesting int
 }
 
-func (x *examination) examiner(start []byte) func([]byte) error {
-	has := func(prefix string) bool { return bytes.HasPrefix(start, []byte(prefix)) }
-	switch _, isImage := imageFormat(start); {
-	case isImage:
-		return func(file []byte) error { return x.image("", file) }
-	case has("PK\x03\x04"):
-		return x.office
-	case has("\xd0\xcf\x11\xe0"), has(`{\rtf`):
-		return func([]byte) error { return unread("older and password-protected Office formats are not read") }
-	case len(start) > 8 && string(start[4:8]) == "ftyp":
-		return func([]byte) error {
-			return unread("recordings are not read, and a phone's often say where they were made")
-		}
-	case bytes.Contains(start, []byte("%PDF-")):
-		return x.pdf
+var worstFirst = []Kind{Author, Location, Unchecked, Hidden, Device, Time, Detail}
+
+func examine(file []byte, wantCopy bool) (found []Finding, cleaned []byte) {
+	x := &examination{found: map[Kind][]Finding{}, room: maxUnpacked, wantCopy: wantCopy}
+	cleaned = part{examination: x}.read(file)
+	for _, kind := range worstFirst {
+		found = append(found, x.found[kind]...)
 	}
-	return nil
+	if len(found) > maxFindings {
+		found = append(found[:maxFindings], Finding{Unchecked, "the file", "there is more than can be listed"})
+	}
+	return found, cleaned
+}
+
+// in returns a place inside p.
+func (p part) in(name string) part {
+	p.where = p.field(name)
+	return p
+}
+
+func (p part) field(name string) string {
+	if p.where == "" || name == "" {
+		return cmp.Or(p.where, name, "the file")
+	}
+	return p.where + ": " + name
+}
+
+// read examines a file of any type, and returns its cleaned copy.
+func (p part) read(file []byte) []byte { return p.readAs(readerFor(file), file) }
+
+// readAs turns a reader's failure into a finding. Readers leave it to Go to check
+// offsets and panic from deep in a walk, so a panic is a failure like any other.
+func (p part) readAs(read reader, file []byte) (cleaned []byte) {
+	var err error = errDamaged
+	defer func() {
+		if cause, is := recover().(error); is {
+			err = cause
+		}
+		if err != nil {
+			reason, worded := errors.AsType[unread](err)
+			if !worded {
+				reason = errDamaged
+			}
+			p.add(Unchecked, "", string(reason))
+			cleaned = file
+		}
+	}()
+	if p.nesting++; p.nesting > maxNesting {
+		err = unread("it is inside too many other files")
+		return file
+	}
+	cleaned, err = read(p, slices.Clip(file))
+	return cleaned
 }
 
 // unread is a reason for not reading something that is fit to show. A parser's errors are not.
@@ -83,42 +93,83 @@ type unread string
 
 func (u unread) Error() string { return string(u) }
 
-const errDamaged unread = "it is damaged or locked, so it was not read"
+const (
+	errDamaged  unread = "it is damaged or locked, so it was not read"
+	errTooLarge unread = "it unpacks to too much"
+)
 
-// attempt turns a failure into a finding.
-func (x *examination) attempt(part string, examine func() error) {
-	err := survive(examine)
-	reason, worded := errors.AsType[unread](err)
-	switch {
-	case err == nil:
+// add notes a value once. An empty value, or one of no kind, tells nothing.
+func (p part) add(kind Kind, field, value string) {
+	known := p.found[kind]
+	if kind == "" || len(known) > maxFindings {
 		return
-	case x.ctx.Err() != nil:
-		reason = "it took too long to read"
-	case !worded:
-		reason = errDamaged
 	}
-	x.add(Unchecked, part, string(reason))
+	f := Finding{kind, printable(p.field(field)), printable(value)}
+	if f.Value != "" && !slices.ContainsFunc(known, func(k Finding) bool { return k == f || kind != Unchecked && k.Value == f.Value }) {
+		p.found[kind] = append(known, f)
+	}
 }
 
-// survive turns a parser's panic on a hostile file into an error.
-func survive(examine func() error) (err error) {
-	defer func() {
-		if recover() != nil {
-			err = errDamaged
+// unknown reports a part that no reader knows, unless it is only padding.
+func (p part) unknown(field string, data []byte) {
+	if !isPadding(data) {
+		p.add(Unchecked, field, "this part is not understood")
+	}
+}
+
+// trailing reports what follows the end of a file, such as the video of a motion photo or what was cropped away.
+func (p part) trailing(data []byte) {
+	if !isPadding(data) {
+		p.add(Hidden, "", "there is more data after its end")
+		p.in("after its end").read(data)
+	}
+}
+
+func isPadding(data []byte) bool {
+	return !slices.ContainsFunc(data, func(b byte) bool { return strings.IndexByte("\x00\xff \t\r\n", b) < 0 })
+}
+
+// printable makes text from a file fit for one line of a terminal.
+func printable(text string) string {
+	words := strings.FieldsFunc(strings.ToValidUTF8(text, "?"), func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) })
+	return fmt.Sprintf("%.*s", maxValue, strings.Join(words[:min(len(words), maxValue)], " "))
+}
+
+// unpack reads what a decompressor gives, within the examination's room.
+func (x *examination) unpack(r io.Reader) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(r, x.room))
+	if x.room -= int64(len(data)); x.room <= 0 {
+		return nil, errTooLarge
+	}
+	return data, err
+}
+
+// span is the bytes of a file from start up to end.
+type span struct{ start, end int }
+
+func (s span) of(file []byte) []byte { return file[s.start:s.end:s.end] }
+
+// gaps returns what the spans leave out of a file of this size.
+func gaps(size int, spans []span) (between []span) {
+	slices.SortFunc(spans, func(a, b span) int { return a.start - b.start })
+	at := 0
+	for _, s := range append(spans, span{size, size}) {
+		if s.start > at {
+			between = append(between, span{at, s.start})
 		}
-	}()
-	return examine()
+		at = max(at, s.end)
+	}
+	return between
 }
 
-// add notes a value once. A field of no kind is ignored.
-func (x *examination) add(kind Kind, field, value string) {
-	value = fmt.Sprintf("%.*s", maxValue, strings.Trim(strings.ToValidUTF8(value, "?"), " \t\r\n\x00"))
-	if kind == "" || value == "" || len(x.findings) > maxFindings ||
-		slices.ContainsFunc(x.findings, func(f Finding) bool { return f.Kind == kind && f.Value == value }) {
-		return
+// overwrite replaces the start of place with data, and the rest with zeros, for formats whose offsets must not move.
+func overwrite(place, data []byte) {
+	if len(data) > len(place) {
+		data = nil
 	}
-	if len(x.findings) == maxFindings {
-		kind, field, value = Unchecked, "the file", "there is more than can be listed"
-	}
-	x.findings = append(x.findings, Finding{Kind: kind, Field: fmt.Sprintf("%.*s", maxValue, field), Value: value})
+	clear(place[copy(place, data):])
+}
+
+func hasAt(file []byte, offset int, text string) bool {
+	return len(file) >= offset+len(text) && string(file[offset:offset+len(text)]) == text
 }

@@ -6,18 +6,22 @@ import "time"
 const (
 	// maxFile bounds the files that are examined, which are held in memory.
 	maxFile = 256 << 20
-	// maxUnpacked bounds what is decompressed from one file, in all. The PDF
-	// library takes it for each stream of objects, and allows 1 GiB for them all.
-	maxUnpacked = 256 << 20
-	maxTime     = 20 * time.Second
-	maxFindings = 40
-	maxMemory   = 2 << 30
-	// maxReport bounds the encoded findings, and maxAnswer those with the cleaned copy.
-	maxReport = 1 << 20
-	maxAnswer = maxReport + maxFile
-	// maxObjects bounds the objects of a PDF, and maxRevisions its earlier revisions.
+	// maxUnpacked bounds what is decompressed from one file, in all.
+	maxUnpacked = 512 << 20
+	// maxTime and maxMemory bound the process that reads one file.
+	maxTime   = 20 * time.Second
+	maxMemory = 2 << 30
+	// maxNesting bounds files within files, and maxXMLDepth elements within elements.
+	maxNesting  = 12
+	maxXMLDepth = 1000
+	// maxObjects bounds the objects of a PDF, and maxRevisions the earlier revisions whose findings are named.
 	maxObjects   = 2 << 20
 	maxRevisions = 16
-	// maxValue is where a value is cut off, in characters.
+
+	maxFindings = 40
+	// maxValue is where a finding's field and value are cut off, in characters.
 	maxValue = 120
+	// maxReport bounds the encoded findings, and maxAnswer those with the cleaned copy.
+	maxReport = 1 << 20
+	maxAnswer = maxReport + 2*maxFile
 )

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"harborline/internal/sandbox"
 )
@@ -75,15 +76,20 @@ func Clean(ctx context.Context, r io.Reader, size int64) (Cleaned, error) {
 		return Cleaned{Found: found, Left: found}, err
 	}
 	left, err := Inspect(ctx, bytes.NewReader(cleaned), int64(len(cleaned)))
-	if err != nil {
-		return Cleaned{}, err
+	if err != nil || slices.Equal(left, found) {
+		return Cleaned{Found: found, Left: found}, err
 	}
 	return Cleaned{found, cleaned, left}, nil
 }
 
 // answer runs in the sandbox. It writes a line of findings, and then the cleaned copy if there is one.
-func answer(w io.Writer, file []byte, _ bool) error {
-	return json.NewEncoder(w).Encode(examine(context.Background(), bytes.NewReader(file), int64(len(file))))
+func answer(w io.Writer, file []byte, wantCopy bool) error {
+	found, cleaned := examine(file, wantCopy)
+	if err := json.NewEncoder(w).Encode(found); err != nil || !wantCopy || len(found) == 0 || bytes.Equal(cleaned, file) {
+		return err
+	}
+	_, err := w.Write(cleaned)
+	return err
 }
 
 func ask(ctx context.Context, job sandbox.Job, r io.Reader, size int64) (found []Finding, cleaned []byte, _ error) {

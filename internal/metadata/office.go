@@ -1,107 +1,82 @@
 package metadata
 
 import (
-	"archive/zip"
-	"bytes"
-	"cmp"
-	"encoding/xml"
-	"errors"
-	"io"
-	"path"
+	"regexp"
 	"slices"
 	"strings"
-
-	"golang.org/x/net/html/charset"
-
-	"harborline/internal/safexml"
 )
 
-// office reads an Office Open XML or OpenDocument file: its properties, the
-// authors of its comments and tracked changes, and its pictures.
-func (x *examination) office(file []byte) error {
-	archive, err := zip.NewReader(bytes.NewReader(file), int64(len(file)))
-	if err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(archive.File, func(f *zip.File) bool { return f.Name == "[Content_Types].xml" || f.Name == "mimetype" }) {
-		return unread("the files in an archive are not read")
-	}
-	for _, f := range archive.File {
-		if err := x.ctx.Err(); err != nil {
-			return err
-		}
-		x.attempt(f.Name, func() error {
-			r, err := f.Open()
-			if err != nil {
-				return err
-			}
-			defer r.Close()
-			part, err := x.unpack(r)
-			if err != nil {
-				return err
-			}
-			if path.Ext(f.Name) == ".xml" && len(part) > 0 {
-				return x.xml(f.Name, bytes.NewReader(part))
-			}
-			if _, isImage := imageFormat(part); !isImage && x.examiner(part[:min(len(part), 1024)]) != nil {
-				return unread("a file inside another is not read")
-			}
-			return x.image(f.Name+": ", part)
-		})
-	}
-	return nil
+// This file has what the two families of office formats share.
+
+// sidePart is a kind of member that an office file can do without.
+type sidePart struct {
+	name *regexp.Regexp
+	// kind and what describe it. One with no kind tells nothing.
+	kind Kind
+	what string
 }
 
-func (x *examination) unpack(r io.Reader) ([]byte, error) {
-	part, err := io.ReadAll(io.LimitReader(r, x.room))
-	if x.room -= int64(len(part)); x.room == 0 {
-		err = unread("it unpacks to too much")
-	}
-	return part, err
+func side(pattern string, kind Kind, what string) sidePart {
+	return sidePart{regexp.MustCompile(pattern), kind, what}
 }
 
-// xml reports the text of revealing elements, at any depth, and revealing attributes.
-func (x *examination) xml(where string, r io.Reader) error {
-	d := safexml.NewDecoder(r)
-	d.Strict, d.CharsetReader = false, charset.NewReaderLabel
-	// field is the outermost revealing element that is open, and depth how far inside it the decoder is.
-	field, depth := "", 0
-	for x.ctx.Err() == nil {
-		token, err := d.Token()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		switch t := token.(type) {
-		case xml.StartElement:
-			x.attributes(where, t)
-			if field != "" || revealing(t.Name.Local) != "" {
-				field, depth = cmp.Or(field, t.Name.Local), depth+1
-			}
-		case xml.EndElement:
-			if depth = max(0, depth-1); depth == 0 {
-				field = ""
-			}
-		case xml.CharData:
-			if field != "" {
-				x.add(revealing(field), where+" "+field, string(t))
-			}
-		}
+func findSidePart(parts []sidePart, name string) (sidePart, bool) {
+	if i := slices.IndexFunc(parts, func(s sidePart) bool { return s.name.MatchString(name) }); i >= 0 {
+		return parts[i], true
 	}
-	return x.ctx.Err()
+	return sidePart{}, false
 }
 
-func (x *examination) attributes(where string, element xml.StartElement) {
-	isPerson := slices.Contains([]string{"cmAuthor", "author", "person"}, element.Name.Local)
-	for _, a := range element.Attr {
-		kind := revealing(a.Name.Local)
-		switch {
-		case isPerson && (a.Name.Local == "name" || a.Name.Local == "displayName"):
-			kind = Author
-		case a.Name.Local == "location" && !strings.Contains(a.Name.Space, "ns.adobe.com"): // a link's target in a spreadsheet
-			continue
+// withoutSideParts reports on them, and returns the other members.
+func (p part) withoutSideParts(members []member, parts []sidePart) []member {
+	return slices.DeleteFunc(members, func(m member) bool {
+		s, is := findSidePart(parts, m.Name)
+		if !is || s.kind == "" || len(m.content) == 0 || strings.HasSuffix(m.Name, ".rels") {
+			return is
 		}
-		x.add(kind, where+" "+a.Name.Local, a.Value)
+		inside := p.in(m.Name)
+		if s.what != "" {
+			inside.add(s.kind, "", s.what)
+		}
+		if strings.HasSuffix(m.Name, ".xml") {
+			inside.readAs(xmlReader(func(p part, e *element) {
+				if e.depth == 1 {
+					e.remove(s.kind)
+				} else if e.is("cmAuthor", "author") {
+					p.add(Author, e.Name.Local, e.attr("name"))
+				}
+			}), m.content)
+		}
+		return true
+	})
+}
+
+func xmlReader(rule func(p part, e *element)) reader {
+	return func(p part, file []byte) ([]byte, error) {
+		return p.editXML(file, func(e *element) { rule(p, e) })
 	}
 }
+
+// statistics are the properties that could be counted from the document itself, or are the same for everyone.
+var statistics = setOf(`Pages Words Characters CharactersWithSpaces Lines Paragraphs Slides Notes HiddenSlides MMClips DocSecurity ScaleCrop
+	LinksUpToDate SharedDoc HyperlinksChanged HeadingPairs PresentationFormat AppVersion document-statistic`)
+
+// emptyProperties removes all of a document's properties.
+func emptyProperties(_ part, e *element) {
+	switch {
+	case e.removed, e.depth == 1, e.is("meta") && e.depth == 2:
+	case statistics[e.Name.Local]:
+		e.remove("")
+	default:
+		e.remove(Detail)
+	}
+}
+
+// What is left in a cleaned copy, because removing it could change what the document shows.
+const (
+	croppedPicture = "a cropped picture, whose edges are still in the file"
+	hiddenSheet    = "a hidden sheet"
+	hiddenCells    = "hidden rows or columns"
+	hiddenSlide    = "a hidden slide"
+	hiddenText     = "text that is formatted as hidden"
+)

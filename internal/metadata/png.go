@@ -4,53 +4,97 @@ import (
 	"bytes"
 	"compress/zlib"
 	"encoding/binary"
-	"strings"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"unicode"
 )
 
-// pngText reads PNG's text chunks, XMP among them, which the library passes over.
-func (x *examination) pngText(where string, file []byte) error {
-	const signature, framing = 8, 12
-	for rest := file[min(signature, len(file)):]; len(rest) >= framing && x.ctx.Err() == nil; {
-		size := binary.BigEndian.Uint32(rest)
-		if int64(size) > int64(len(rest)-framing) {
-			break
+const pngSignature = "\x89PNG\r\n\x1a\n"
+
+// pngPicture is the chunks that draw the picture.
+var pngPicture = setOf("IHDR PLTE IDAT IEND tRNS gAMA cHRM sRGB sBIT pHYs bKGD hIST cICP mDCV cLLI acTL fcTL fdAT")
+
+func readPNG(p part, file []byte) ([]byte, error) {
+	out := append(make([]byte, 0, len(file)), pngSignature...)
+	for rest := file[len(pngSignature):]; ; {
+		end := 8 + int(binary.BigEndian.Uint32(rest))
+		kind, data := string(rest[4:8]), rest[8:end:end]
+		rest = rest[end+4:]
+		kept, err := pngChunk(p, kind, data)
+		if err != nil {
+			return nil, err
 		}
-		key, text, err := x.pngChunk(string(rest[4:8]), rest[8:8+size])
-		switch {
-		case err != nil:
-			return err
-		case key == "XML:com.adobe.xmp":
-			x.attempt(where+"XMP", func() error { return x.xml(where+"XMP", bytes.NewReader(text)) })
-		case strings.HasPrefix(key, "Raw profile type ") && !strings.HasSuffix(key, " icc") && !strings.HasSuffix(key, " iptc"):
-			x.add(Unchecked, where+"PNG "+key, "metadata that a converter copied in as text is not read")
-		default:
-			x.add(revealing(key), where+"PNG "+key, string(text))
+		if kept != nil {
+			start := len(out) + 4
+			out = append(append(binary.BigEndian.AppendUint32(out, uint32(len(kept))), kind...), kept...)
+			out = binary.BigEndian.AppendUint32(out, crc32.ChecksumIEEE(out[start:]))
 		}
-		rest = rest[framing+size:]
+		if kind == "IEND" {
+			p.trailing(rest)
+			return out, nil
+		}
 	}
-	return x.ctx.Err()
 }
 
-// pngChunk returns the keyword and text of a chunk, or nothing if it is of another kind.
-func (x *examination) pngChunk(kind string, data []byte) (key string, text []byte, _ error) {
+// pngChunk returns what to keep of a chunk, or nil.
+func pngChunk(p part, kind string, data []byte) (kept []byte, err error) {
 	keyword, text, _ := bytes.Cut(data, []byte{0})
-	compressed := kind == "zTXt"
-	switch {
-	case kind == "tEXt":
-	case kind == "zTXt" && len(text) > 0:
-		text = text[1:] // past the method
-	case kind == "iTXt" && len(text) > 1:
-		parts := bytes.SplitN(text[2:], []byte{0}, 3) // language, translated keyword, text
-		compressed, text = text[0] != 0, parts[len(parts)-1]
+	switch kind {
+	case "eXIf":
+		return p.exif(data), nil
+	case "iCCP":
+		if name := string(keyword); !bytes.HasPrefix(bytes.ToLower(keyword), []byte("icc")) && !stockText.MatchString(name) {
+			p.add(Device, "colour profile", name)
+		}
+		profile, err := p.inflate(text[1:])
+		if err != nil {
+			return nil, err
+		}
+		return slices.Concat([]byte("icc\x00\x00"), deflate(p.profile(profile))), nil
+	case "tIME":
+		p.add(Time, "PNG time", fmt.Sprintf("%d-%02d-%02d %02d:%02d", binary.BigEndian.Uint16(data), data[2], data[3], data[4], data[5]))
+		return nil, nil
+	case "tEXt":
+	case "zTXt":
+		text, err = p.inflate(text[1:])
+	case "iTXt":
+		compressed := text[0] != 0
+		if text = bytes.SplitN(text[2:], []byte{0}, 3)[2]; compressed { // past the language and the translated keyword
+			text, err = p.inflate(text)
+		}
 	default:
-		return "", nil, nil
+		if pngPicture[kind] {
+			return data, nil
+		} else if unicode.IsUpper(rune(kind[0])) { // the picture cannot be drawn without it
+			return nil, errDamaged
+		}
+		p.unknown("PNG chunk "+kind, data)
+		return nil, nil
 	}
-	if !compressed {
-		return string(keyword), text, nil
+	switch key := string(keyword); {
+	case key == "XML:com.adobe.xmp":
+		p.xmp(text)
+	case hasAt(keyword, 0, "Raw profile type "):
+		p.add(Unchecked, key, "metadata that a converter copied in as text is not read")
+	default:
+		p.in("PNG").describe(key, string(text))
 	}
-	r, err := zlib.NewReader(bytes.NewReader(text))
-	if err == nil {
-		text, err = x.unpack(r)
+	return nil, err
+}
+
+func (x *examination) inflate(data []byte) ([]byte, error) {
+	r, err := zlib.NewReader(bytes.NewReader(data))
+	if err != nil {
+		return nil, err
 	}
-	return string(keyword), text, err
+	return x.unpack(r)
+}
+
+func deflate(data []byte) []byte {
+	var b bytes.Buffer
+	w := zlib.NewWriter(&b)
+	_, _ = w.Write(data) // a buffer does not fail
+	_ = w.Close()
+	return b.Bytes()
 }

@@ -10,7 +10,6 @@ import (
 	"io"
 	"strings"
 
-	"harborline/internal/safexml"
 	"harborline/internal/sandbox"
 )
 
@@ -54,7 +53,7 @@ func extract(file []byte, out io.Writer) error {
 // the same names for little, but none of them for different things.
 func paragraphs(body io.Reader) (string, error) {
 	var text strings.Builder
-	decoder := safexml.NewDecoder(body)
+	decoder := xml.NewDecoder(body)
 	for depth := 0; text.Len() <= maxText; {
 		token, err := decoder.Token()
 		if errors.Is(err, io.EOF) {

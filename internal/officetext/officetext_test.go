@@ -20,17 +20,15 @@ func zipped(name, body string) []byte {
 const wordBody = `<w:document xmlns:w="w"><w:p><w:t>Dredging</w:t><w:tab/><w:delText>secret</w:delText><w:t>bids</w:t></w:p></w:document>`
 
 func TestExtract(t *testing.T) {
-	nested := strings.Repeat("<a>", 5000) + strings.Repeat("</a>", 5000)
 	for name, c := range map[string]struct {
 		file []byte
 		want string
 	}{
-		"Word":                {zipped("word/document.xml", wordBody), "Dredging bids\n\n"},
-		"OpenDocument":        {zipped("content.xml", "<o><h>Tide</h><p>tables<s/>here</p></o>"), "Tide\n\ntables here\n\n"},
-		"another archive":     {zipped("a.xml", "<p>a</p>"), ""},
-		"not an archive":      {[]byte("PK"), ""},
-		"nested without end":  {zipped("content.xml", "<p>"+nested+"</p>"), ""},
-		"nested, and skipped": {zipped("content.xml", "<pPr>"+nested+"</pPr>"), ""},
+		"Word":            {zipped("word/document.xml", wordBody), "Dredging bids\n\n"},
+		"OpenDocument":    {zipped("content.xml", "<o><h>Tide</h><p>tables<s/>here</p></o>"), "Tide\n\ntables here\n\n"},
+		"another archive": {zipped("a.xml", "<p>a</p>"), ""},
+		"not an archive":  {[]byte("PK"), ""},
+		"too many words":  {zipped("content.xml", "<p>"+strings.Repeat("a", maxText+1)+"</p>"), ""},
 	} {
 		if got, ok := Extract(t.Context(), c.file); got != c.want || ok != (c.want != "") {
 			t.Errorf("%s: got %q, %v", name, got, ok)

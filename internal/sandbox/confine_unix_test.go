@@ -20,7 +20,7 @@ func TestAJobInheritsNoDescriptor(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer unix.Close(fd)
+	defer func() { _ = unix.Close(fd) }()
 	if got := ask(t, fmt.Sprint("descriptor ", fd)); got != "refused" {
 		t.Errorf("reading the parent's file is %s", got)
 	}

@@ -1,0 +1,101 @@
+package metadata
+
+import (
+	"encoding/xml"
+	"path"
+	"regexp"
+	"strings"
+)
+
+var openDocumentSideParts = []sidePart{
+	side(`^Thumbnails/`, Hidden, thumbnail),
+	side(`^(Versions/|VersionList\.xml$)`, Hidden, "earlier versions"),
+	side(`^META-INF/.*signatures\.xml$`, Author, "a digital signature"),
+	side(`^ObjectReplacements/`, Unchecked, "previews of charts and objects are not read"),
+	side(`^Configurations2/`, Detail, "the author's menus and shortcuts"),
+	side(`^layout-cache$`, "", ""),
+}
+
+// readOpenDocument reads a file of LibreOffice and its kind.
+func readOpenDocument(p part, members []member) []member {
+	members = p.withoutSideParts(members, openDocumentSideParts)
+	for i, m := range members {
+		read := embeddedReader(m)
+		switch path.Base(m.Name) { // a chart or a formula is a folder with the same files
+		case "mimetype":
+			continue
+		case "meta.xml":
+			read = xmlReader(emptyProperties)
+		case "settings.xml":
+			read = xmlReader(openDocumentSetting)
+		case "content.xml", "styles.xml":
+			read = xmlReader(openDocumentElement)
+		case "manifest.xml":
+			read = xmlReader(func(_ part, e *element) {
+				if _, gone := findSidePart(openDocumentSideParts, e.attr("full-path")); gone {
+					e.remove("")
+				}
+			})
+		case "manifest.rdf":
+			read = xmlReader(func(_ part, e *element) {
+				if !e.removed && !e.is("RDF", "Description", "type", "hasPart") {
+					e.remove(Detail)
+				}
+			})
+		}
+		members[i].content = p.in(m.Name).readAs(read, m.content)
+	}
+	return members
+}
+
+// openDocumentSetting keeps the numbers and switches, which affect the layout, and drops the words.
+func openDocumentSetting(p part, e *element) {
+	switch name, kind := e.attr("name"), e.attr("type"); {
+	case !e.is("config-item"):
+	case name == "PrinterName", name == "PrinterSetup":
+		e.remove(Device)
+		e.field = name
+	case strings.HasPrefix(name, "Rsid"), name == "ViewId", name == "ActiveTable":
+		e.remove("")
+	case (kind == "string" || kind == "base64Binary") && name != "PrinterIndependentLayout" && !e.parent.parent.isNamed("ForbiddenCharacters"):
+		e.remove(Detail)
+		e.field = name
+	}
+}
+
+func (e *element) isNamed(name string) bool { return e != nil && e.attr("name") == name }
+
+var clipped = regexp.MustCompile(`[ (,]0*\.?0*[1-9]`)
+
+func openDocumentElement(p part, e *element) {
+	switch {
+	case e.removed:
+		return
+	// Tracked changes are accepted, and comments and speaker's notes deleted.
+	case e.is("annotation") && e.Name.Space == "office", e.is("tracked-changes"), e.is("notes") && !e.parent.is("master-page"):
+		e.remove(Hidden)
+		return
+	case e.is("annotation-end", "change", "change-start", "change-end"):
+		e.remove("")
+	case e.is("binary-data"):
+		e.editText = func(text string) string { return string(p.encodedFiles([]byte(text))) }
+	case e.is("script"):
+		p.add(Unchecked, "", "macros are not read")
+	case e.is("table-properties") && e.attr("display") == "false":
+		p.add(Hidden, "", hiddenSheet)
+	case e.is("table-row", "table-column") && e.attr("visibility") != "" && e.attr("visibility") != "visible":
+		p.add(Hidden, "", hiddenCells)
+	case e.is("drawing-page-properties") && e.attr("visibility") == "hidden":
+		p.add(Hidden, "", hiddenSlide)
+	case e.is("hidden-text", "hidden-paragraph"), e.is("text-properties", "section") && e.attr("display") == "none":
+		p.add(Hidden, "", hiddenText)
+	case clipped.MatchString(e.attr("clip")):
+		p.add(Hidden, "", croppedPicture)
+	}
+	e.editAttrs(func(a *xml.Attr) bool {
+		if a.Name.Local == "href" || a.Name.Local == "formula" || a.Name.Local == "name" {
+			a.Value = p.withoutFolders("link", a.Value)
+		}
+		return !strings.HasSuffix(a.Name.Local, "rsid")
+	})
+}
