@@ -56,6 +56,8 @@ func textExamples() []example {
 		{"an SVG's editor", `<!-- Ada --><svg inkscape:export-filename="/home/Ada/a.png"/>`, "detail", ""},
 		{"an SVG's photograph", `<svg><image href="data:image/jpeg;base64,` + inBase64(photo(51)) + `"/></svg>`, inPhoto, ""},
 		{"an SVG's hidden layer", `<svg><g style="display: none"/></svg>`, "hidden", "hidden"},
+		{"a plain web page", `<!DOCTYPE html><meta charset="utf-8"><title>Tides</title><p>Ben`, "", ""},
+		{"a saved web page", `<!-- saved from --><html><meta name="author" content="Ben"><input type="hidden">`, "author Ben, hidden, detail", "author Ben, hidden, detail"},
 		{"other XML", `<?xml version="1.0"?><gpx><author>Ben</author></gpx>`, "author Ben, unchecked", "author Ben, unchecked"},
 	}
 }
@@ -64,7 +66,7 @@ func unreadExamples() (all []example) {
 	for name, file := range map[string]string{
 		"a phone's video": "\x00\x00\x00\x14ftypqt  \x00\x00\x00\x00qt  ", "MP3": "ID3\x03\x00\x00", "WAV": riff("RIFF", "WAVE"),
 		"JPEG XL": boxed("JXL ", "\r\n\x87\n"), "PSD": "8BPS\x00\x01", "an old Word file": "\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1",
-		"RTF": `{\rtf1}`, "a web page": "<!DOCTYPE html><p>", "PostScript": "%!PS-Adobe", "bytes": "\x01\x02\x03", "7z": "7z\xbc\xaf\x27\x1c\x00\x04",
+		"RTF": `{\rtf1}`, "a web page's data": `<html><script>user="Ben"</script>`, "PostScript": "%!PS-Adobe", "bytes": "\x01\x02\x03", "7z": "7z\xbc\xaf\x27\x1c\x00\x04",
 		"a damaged PDF": "%PDF-1.7\nrubbish", "a damaged archive": "PK\x03\x04rubbish", "a damaged photograph": plainPhoto()[:30],
 		"a raw photograph": "MM\x00*\x00\x00\x00\x0aCR\x00\x00\x00\x00\x00\x00",
 	} {

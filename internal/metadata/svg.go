@@ -16,7 +16,7 @@ func readSVG(p part, file []byte) ([]byte, error) {
 			e.remove(Detail)
 		case e.is("style"):
 			e.editText = func(text string) string { return string(p.encodedFiles([]byte(text))) }
-		case e.attr("display") == "none" || strings.Contains(strings.ReplaceAll(e.attr("style"), " ", ""), "display:none"):
+		case e.attr("display") == "none" || isNotDisplayed(e.attr("style")):
 			p.add(Hidden, e.attr("id"), "a layer that is not displayed")
 		}
 		e.editAttrs(func(a *xml.Attr) bool {

@@ -37,8 +37,7 @@ func readText(p part, file []byte) ([]byte, error) {
 	case svgStart.Match(start):
 		return readSVG(p, file)
 	case webPageStart.Match(start):
-		p.encodedFiles(text)
-		return nil, unread("web pages are not read, and a saved one can name the account that it was shown to")
+		return readHTML(p, file)
 	case xmlStart.Match(start):
 		p.encodedFiles(text)
 		return nil, describeUnknownXML(p, file)
