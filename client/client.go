@@ -20,7 +20,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
+	"sync/atomic"
 )
 
 // Content types of the API's bodies.
@@ -92,6 +94,20 @@ func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
 
 // do sends a request and decodes its JSON answer.
 func do[Out any](ctx context.Context, c *Client, r request) (Out, error) {
+	if r.method == http.MethodGet {
+		return exchange[Out](ctx, c, r)
+	}
+	var sent atomic.Bool
+	trace := httptrace.ClientTrace{WroteRequest: func(info httptrace.WroteRequestInfo) { sent.Store(info.Err == nil) }}
+	out, err := exchange[Out](httptrace.WithClientTrace(ctx, &trace), c, r)
+	if err != nil && CodeOf(err) == "" && sent.Load() {
+		err = fmt.Errorf("%w: %w", Errorf(CodeInDoubt, "handed to the peer but not confirmed, so it may yet take effect").
+			WithHint("check that the peer is running, and look whether it was done before you do it again"), err)
+	}
+	return out, err
+}
+
+func exchange[Out any](ctx context.Context, c *Client, r request) (Out, error) {
 	var out Out
 	resp, err := c.open(ctx, r)
 	if err != nil {

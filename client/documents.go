@@ -75,13 +75,16 @@ type Document struct {
 	Version  string `json:"version"`
 	Size     int64  `json:"size"`
 	Scope    string `json:"scope"`
-	// Time is by the author's clock, and decides nothing.
-	Time time.Time `json:"time,omitzero"`
+	// Time is the file's own date, and Written is when the version was made. Both are by the author's clock.
+	Time    time.Time `json:"time,omitzero"`
+	Written time.Time `json:"written,omitzero"`
 	// Author is the person who wrote the version.
 	Author     string `json:"author"`
 	State      State  `json:"state"`
 	Deleted    bool   `json:"deleted,omitempty"`
 	Executable bool   `json:"executable,omitempty"`
+	// Moved marks a deleted document that went on in another place. It takes no more writes.
+	Moved bool `json:"moved,omitempty"`
 	// Concurrent lists the other versions that nothing has built on yet.
 	Concurrent []string `json:"concurrent,omitempty"`
 	// SetAside counts the versions that wait for review.
@@ -92,13 +95,20 @@ type Document struct {
 
 // Version is one entry of a document's history.
 type Version struct {
-	Version  string    `json:"version"`
-	Resource string    `json:"resource"`
-	Scope    string    `json:"scope"`
-	Parents  []string  `json:"parents"`
-	Path     string    `json:"path"`
-	Size     int64     `json:"size"`
+	Version  string   `json:"version"`
+	Resource string   `json:"resource"`
+	Scope    string   `json:"scope"`
+	Parents  []string `json:"parents"`
+	Path     string   `json:"path"`
+	Size     int64    `json:"size"`
+	// Time is when the version was made, and Modified is the file's own date. Both are by the author's clock.
 	Time     time.Time `json:"time,omitzero"`
+	Modified time.Time `json:"modified,omitzero"`
+	Action   Action    `json:"action,omitempty"`
+	// Typed marks a version from the editor.
+	Typed bool `json:"typed,omitempty"`
+	// Spell is the last version of the spell of work that this one belongs to.
+	Spell string `json:"spell"`
 	// Author is a person, and Device the device that signed.
 	Author     string `json:"author"`
 	AuthorName string `json:"author_name,omitempty"`
@@ -108,9 +118,25 @@ type Version struct {
 	Current    bool   `json:"current,omitempty"`
 	// SetAside marks a version that arrived after its author lost access.
 	SetAside bool `json:"set_aside,omitempty"`
+	// LeftBehind marks an edit that was made while the document was being moved away. It waits for review too.
+	LeftBehind bool `json:"left_behind,omitempty"`
 	// Locked marks a version whose key has not arrived. It has no path, size or time.
 	Locked bool `json:"locked,omitempty"`
 }
+
+// Action is how a version came about, unless by an edit, a rename or a deletion.
+type Action string
+
+// The actions.
+const (
+	MovedHere  Action = "moved_here" // it came from another scope
+	MovedAway  Action = "moved_away" // it went on as another document
+	Restored   Action = "restored"   // it repeats an earlier version
+	Accepted   Action = "accepted"   // it takes in a version that was set aside
+	Declined   Action = "declined"   // it ends the review of one, and changes nothing
+	Merged     Action = "merged"     // it joins concurrent versions
+	Conflicted Action = "conflicted" // it joins versions that did not merge, or begins the conflict copy
+)
 
 // ListOptions narrows or widens a listing.
 type ListOptions struct {
@@ -118,11 +144,13 @@ type ListOptions struct {
 	Prefix string
 	// Deleted includes deleted documents.
 	Deleted bool
+	// Partial lists what can be read, even if some latest versions wait for their key.
+	Partial bool
 }
 
 // List returns the documents of a scope, by path. Groups are separate scopes.
 func (c *Client) List(ctx context.Context, scope string, opts ListOptions) ([]Document, error) {
-	return get[[]Document](ctx, c, "/v1/documents", params("scope", scope, "prefix", opts.Prefix, "deleted", flag(opts.Deleted)))
+	return get[[]Document](ctx, c, "/v1/documents", params("scope", scope, "prefix", opts.Prefix, "deleted", flag(opts.Deleted), "partial", flag(opts.Partial)))
 }
 
 // Stat returns a document's current version and state.
@@ -136,7 +164,7 @@ func (c *Client) Log(ctx context.Context, doc Doc) ([]Version, error) {
 }
 
 // SetAside lists the versions that wait for review in a scope and its groups,
-// or everywhere if scope is empty. [Client.Accept] takes one in.
+// or everywhere if scope is empty. [Client.Accept] takes one in, and [Client.Decline] does not.
 func (c *Client) SetAside(ctx context.Context, scope string) ([]Version, error) {
 	return get[[]Version](ctx, c, "/v1/set-aside", params("scope", scope))
 }

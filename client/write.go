@@ -14,6 +14,12 @@ import (
 	"time"
 )
 
+// The error codes of writes alone.
+const (
+	CodeMoved   Code = "moved"    // the document has gone to another scope
+	CodeInDoubt Code = "in_doubt" // all of the request was sent and no answer came, so it may have taken effect
+)
+
 // DefaultTimeout is how long a write waits for its state unless told otherwise.
 const DefaultTimeout = 30 * time.Second
 
@@ -38,18 +44,24 @@ type WriteOptions struct {
 	Time time.Time
 	// Executable marks the document as a program, for synced folders.
 	Executable bool
+	// Consent answers an error of [CodeHeld].
+	Consent
 }
 
 func (o WriteOptions) params(doc Doc, more ...string) url.Values {
 	if !o.Time.IsZero() {
 		more = append(more, "time", o.Time.Format(time.RFC3339Nano))
 	}
+	more = append(more, "confirmed", flag(o.Confirmed), "keep_metadata", flag(o.KeepMetadata))
 	return doc.params(append(more, "executable", flag(o.Executable), "wait", string(o.Wait), "timeout", nanoseconds(o.Timeout),
 		"base", o.Base, "fork", flag(o.Fork), "merge", strings.Join(o.Merge, ","), "create", flag(o.Create))...)
 }
 
 // Check returns an error of [CodeTimeout] if got is short of the state to wait for.
-func (o WriteOptions) Check(got State) error {
+func (o WriteOptions) Check(got State) error { return o.Explain(got, "") }
+
+// Explain is Check for a write whose result may have a Trouble.
+func (o WriteOptions) Explain(got State, trouble string) error {
 	want := o.Wait
 	if want == "" {
 		want = Saved
@@ -57,7 +69,10 @@ func (o WriteOptions) Check(got State) error {
 	if got.Reached(want) {
 		return nil
 	}
-	return Errorf(CodeTimeout, "the write is %s, but not yet %s", got, want).
+	if trouble != "" {
+		trouble = ": " + trouble
+	}
+	return Errorf(CodeTimeout, "done here, not yet confirmed: the write is %s, but not yet %s%s", got, want, trouble).
 		WithHint("the peer keeps trying; `harborline status` shows which peers are in reach")
 }
 
@@ -69,6 +84,14 @@ type Written struct {
 	// Blobs are the hashes of the blobs that the write added.
 	Blobs []string `json:"blobs"`
 	Path  string   `json:"path"`
+	// Removed is the metadata that was left out, if a cleaned copy was written.
+	Removed []Warning `json:"removed,omitempty"`
+	// Takedown is set if a deleted document had a public copy.
+	Takedown *Takedown `json:"takedown,omitempty"`
+	// ConflictCopy is the path of a new document that has what did not merge.
+	ConflictCopy string `json:"conflict_copy,omitempty"`
+	// Trouble is what kept the write from its state, if more than time did.
+	Trouble string `json:"trouble,omitempty"`
 }
 
 func (c *Client) write(ctx context.Context, r request, opts WriteOptions) (Written, error) {
@@ -76,7 +99,7 @@ func (c *Client) write(ctx context.Context, r request, opts WriteOptions) (Writt
 	if err != nil {
 		return w, err
 	}
-	return w, opts.Check(w.State)
+	return w, opts.Explain(w.State, w.Trouble)
 }
 
 // Put writes content as a new version of doc, creating the document if need
@@ -94,19 +117,30 @@ func (c *Client) Remove(ctx context.Context, doc Doc, opts WriteOptions) (Writte
 }
 
 // Move renames a document. A move to another scope makes a new document there,
-// without the history, and deletes the old one. It never overwrites.
+// without the history, and deletes the old one for good. It never overwrites.
 func (c *Client) Move(ctx context.Context, from, to Doc, opts WriteOptions) (Written, error) {
 	return c.write(ctx, request{method: http.MethodPost, path: "/v1/move", query: opts.params(from, "to_scope", to.Scope, "to_path", to.Path)}, opts)
 }
 
-// Restore makes an earlier version current again, by writing it anew.
+// Restore makes an earlier version's text current again, by writing it anew on top of every concurrent version.
 func (c *Client) Restore(ctx context.Context, doc Doc, version string, opts WriteOptions) (Written, error) {
 	return c.write(ctx, request{method: http.MethodPost, path: "/v1/restore", query: opts.params(doc, "version", version)}, opts)
 }
 
-// Accept makes a set-aside version current, by writing a version that builds on it.
+// Accept takes the changes of a set-aside version into the current text. Where others
+// have changed the same sentence since, theirs stays, and the version becomes a conflict copy.
 func (c *Client) Accept(ctx context.Context, doc Doc, version string, opts WriteOptions) (Written, error) {
 	return c.write(ctx, request{method: http.MethodPost, path: "/v1/set-aside/accept", query: opts.params(doc, "version", version)}, opts)
+}
+
+// Decline ends the review of a set-aside version, and leaves the document as it is. The version stays in the history.
+func (c *Client) Decline(ctx context.Context, doc Doc, version string, opts WriteOptions) (Written, error) {
+	return c.write(ctx, request{method: http.MethodPost, path: "/v1/set-aside/decline", query: opts.params(doc, "version", version)}, opts)
+}
+
+// Settle joins a document's concurrent versions in one. A text that does not merge becomes a conflict copy.
+func (c *Client) Settle(ctx context.Context, doc Doc, opts WriteOptions) (Written, error) {
+	return c.write(ctx, request{method: http.MethodPost, path: "/v1/settle", query: opts.params(doc)}, opts)
 }
 
 // Progress is the state of one version.
@@ -183,12 +217,25 @@ type Imported struct {
 	// State is the lowest state among the documents.
 	State     State     `json:"state"`
 	Documents []Written `json:"documents"`
+	// Removed is the metadata that was left out of cleaned copies.
+	Removed []Warning `json:"removed,omitempty"`
+	// LeftOut are the files that could not be imported.
+	LeftOut []LeftOut `json:"left_out,omitempty"`
+	// Trouble is as in [Written].
+	Trouble string `json:"trouble,omitempty"`
+}
+
+// LeftOut is a file that an import went on without.
+type LeftOut struct {
+	Path   string `json:"path"`
+	Reason string `json:"reason"`
 }
 
 // Import writes many files into a scope in one streamed request, as bulk
-// traffic that does not delay live edits. Of opts, only Wait and Timeout
+// traffic that does not delay live edits. Of opts, only Wait, Timeout and Consent
 // apply, and the wait starts after the last file. If it fails midway, the
-// files before the failure stay; importing again is harmless.
+// files before the failure stay; importing again is harmless. A file whose name
+// cannot be a path is left out, and the result then comes with an error.
 func (c *Client) Import(ctx context.Context, scope string, files iter.Seq2[File, error], opts WriteOptions) (Imported, error) {
 	r, w := io.Pipe()
 	sent := make(chan error, 1)
@@ -205,7 +252,10 @@ func (c *Client) Import(ctx context.Context, scope string, files iter.Seq2[File,
 	if err != nil {
 		return out, err
 	}
-	return out, opts.Check(out.State)
+	if len(out.LeftOut) > 0 {
+		return out, Errorf(CodeInvalid, "all but %d of the files were imported: %s", len(out.LeftOut), out.LeftOut[0].Reason)
+	}
+	return out, opts.Explain(out.State, out.Trouble)
 }
 
 func writeFiles(w io.Writer, files iter.Seq2[File, error]) error {

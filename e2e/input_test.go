@@ -174,19 +174,20 @@ func TestHostsCardIsNotGivenKeysByMistake(t *testing.T) {
 	}
 }
 
-func TestImportWithABadNameImportsNothing(t *testing.T) {
+func TestImportGoesOnWithoutABadName(t *testing.T) {
 	_, people := network(t, 0, 1)
 	p, dir := people[0], t.TempDir()
 	p.run("space", "create", "paper", "--no-hosts")
-	for _, name := range []string{"a.txt", "line\nbreak", `y\z`} {
-		if err := os.WriteFile(filepath.Join(dir, name), []byte(name), 0o600); err != nil {
+	for _, name := range []string{"a.txt", "line\nbreak", `y\z`, "caf\xe9/a.txt", "z.txt"} {
+		file := filepath.Join(dir, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(file), 0o700), os.WriteFile(file, []byte(name), 0o600)); err != nil {
 			t.Skipf("this file system does not allow the name: %v", err)
 		}
 	}
-	if o := p.try("put", dir, "paper:", "--wait", "local"); o.code != 1 || !strings.Contains(o.stderr, `line\nbreak`) || !strings.Contains(o.stderr, "2 files") {
-		t.Errorf("want both bad names reported: %v", o)
+	if o := p.try("put", dir, "paper:", "--wait", "local"); o.code != 1 || !strings.Contains(o.stderr, `line\nbreak`) || !strings.Contains(o.stderr, "3 names") {
+		t.Errorf("want all bad names reported: %v", o)
 	}
-	if docs := ask[[]client.Document](p, "ls", "paper"); len(docs) != 0 {
+	if docs := ask[[]client.Document](p, "ls", "paper"); len(docs) != 2 {
 		t.Errorf("imported %+v", docs)
 	}
 }

@@ -13,9 +13,10 @@ import (
 func documentRoutes() []route {
 	return []route{
 		get("/v1/documents", "List the documents of a scope",
-			[]param{scopeParam, {"prefix", "Keep the paths that start with this.", false}, {"deleted", "true: include deleted documents.", false}},
+			[]param{scopeParam, {"prefix", "Keep the paths that start with this.", false}, {"deleted", "true: include deleted documents.", false},
+				{"partial", "true: list what can be read, even if some latest versions wait for their key.", false}},
 			func(c *call) (_ []client.Document, err error) {
-				opts := client.ListOptions{Prefix: c.query.Get("prefix"), Deleted: c.flag(&err, "deleted")}
+				opts := client.ListOptions{Prefix: c.query.Get("prefix"), Deleted: c.flag(&err, "deleted"), Partial: c.flag(&err, "partial")}
 				if err != nil {
 					return nil, err
 				}

@@ -69,6 +69,8 @@ func (c *call) writeOptions() (opts client.WriteOptions, err error) {
 	}
 	opts.Fork = c.flag(&err, "fork")
 	opts.Create = c.flag(&err, "create")
+	opts.Confirmed = c.flag(&err, "confirmed")
+	opts.KeepMetadata = c.flag(&err, "keep_metadata")
 	opts.Executable = c.flag(&err, "executable")
 	parse(c, &err, "timeout", "30s", &opts.Timeout, time.ParseDuration)
 	parse(c, &err, "time", time.RFC3339, &opts.Time, func(s string) (time.Time, error) { return time.Parse(time.RFC3339, s) })

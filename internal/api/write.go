@@ -39,6 +39,11 @@ func writeRoutes() []route {
 	version := param{"version", "A version's ID, or a unique start of it.", true}
 	base := param{"base", "If another version than this is current, the answer is a conflict.", false}
 	changeParams := with(with(docParams, waitParams...), base)
+	consent := []param{
+		{"confirmed", "true: go ahead, after an answer of held.", false},
+		{"keep_metadata", "true: write the file as it is, where the default is a cleaned copy.", false},
+	}
+	writeParams, guardedParams := with(writeParams, consent...), with(changeParams, consent...)
 	return []route{
 		waiting(http.MethodPut, "/v1/content", "Write a version", writeParams, body{contentType: client.ContentBinary},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
@@ -59,7 +64,7 @@ func writeRoutes() []route {
 				}
 				return c.peer.Commit(c.ctx, c.doc(), pieces, opts)
 			}),
-		waiting(http.MethodPost, "/v1/import", "Write many files", with(waitParams, scopeParam),
+		waiting(http.MethodPost, "/v1/import", "Write many files", with(with(waitParams, scopeParam), consent...),
 			body{client.ContentFrames, new(client.File)},
 			func(c *call, opts client.WriteOptions) (client.Imported, error) {
 				return c.peer.Import(c.ctx, c.query.Get("scope"), readFiles(c.r.Body), opts)
@@ -69,17 +74,25 @@ func writeRoutes() []route {
 				return c.peer.Remove(c.ctx, c.doc(), opts)
 			}),
 		waiting(http.MethodPost, "/v1/move", "Rename a document, or move it to another scope",
-			with(changeParams, param{"to_scope", "Default: the same scope.", false}, param{"to_path", "The new path.", true}), body{},
+			with(guardedParams, param{"to_scope", "Default: the same scope.", false}, param{"to_path", "The new path.", true}), body{},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
 				return c.peer.Move(c.ctx, c.doc(), client.Doc{Scope: c.query.Get("to_scope"), Path: c.query.Get("to_path")}, opts)
 			}),
-		waiting(http.MethodPost, "/v1/restore", "Make an earlier version current again", with(changeParams, version), body{},
+		waiting(http.MethodPost, "/v1/restore", "Make an earlier version current again", with(guardedParams, version), body{},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
 				return c.peer.Restore(c.ctx, c.doc(), c.query.Get("version"), opts)
 			}),
-		waiting(http.MethodPost, "/v1/set-aside/accept", "Make a set-aside version current", with(changeParams, version), body{},
+		waiting(http.MethodPost, "/v1/set-aside/accept", "Take the changes of a set-aside version into the current text", with(guardedParams, version), body{},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
 				return c.peer.Accept(c.ctx, c.doc(), c.query.Get("version"), opts)
+			}),
+		waiting(http.MethodPost, "/v1/set-aside/decline", "End the review of a set-aside version, and change nothing", with(changeParams, version), body{},
+			func(c *call, opts client.WriteOptions) (client.Written, error) {
+				return c.peer.Decline(c.ctx, c.doc(), c.query.Get("version"), opts)
+			}),
+		waiting(http.MethodPost, "/v1/settle", "Join concurrent versions, with a conflict copy of what does not merge", changeParams, body{},
+			func(c *call, opts client.WriteOptions) (client.Written, error) {
+				return c.peer.Settle(c.ctx, c.doc(), opts)
 			}),
 		waiting(http.MethodGet, "/v1/state", "Wait until a version reaches a state",
 			with(waitParams, scopeParam, param{"version", "A version's ID.", true}), body{},

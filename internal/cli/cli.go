@@ -84,10 +84,15 @@ func Main(ctx context.Context, p Process) int {
 	} else {
 		err = parsed.Run()
 	}
-	if err != nil && ctx.Err() != nil {
+	if err != nil && ctx.Err() != nil && !unconfirmed(err) {
 		err = errors.New("interrupted")
 	}
 	return e.fail(cmp.Or(err, e.writeErr))
+}
+
+// unconfirmed reports whether what ended in err has taken effect, or may yet.
+func unconfirmed(err error) bool {
+	return client.CodeOf(err) == client.CodeTimeout || client.CodeOf(err) == client.CodeInDoubt
 }
 
 // fail reports err, if there is one, and returns its exit code.
@@ -110,7 +115,7 @@ func (e *env) fail(err error) int {
 	switch {
 	case errors.As(err, new(usageError)):
 		return exitUsage
-	case client.CodeOf(err) == client.CodeTimeout:
+	case unconfirmed(err):
 		return exitTimeout
 	default:
 		return exitFailed

@@ -30,6 +30,8 @@ type getCmd struct {
 type exported struct {
 	Documents int   `json:"documents"`
 	Size      int64 `json:"size"`
+	// GroupsLeftOut are the groups below an exported scope that this device may read.
+	GroupsLeftOut []string `json:"groups_left_out,omitempty"`
 }
 
 func (g getCmd) Run(ctx context.Context, e *env, c *client.Client) error {
@@ -63,7 +65,7 @@ func (g getCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	return e.result(exported{1, content.Size}, func() {})
+	return e.result(exported{Documents: 1, Size: content.Size}, func() {})
 }
 
 // cutShort words the failure of a download that had begun.
@@ -122,6 +124,10 @@ func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) erro
 	if err != nil {
 		return err
 	}
+	groups, err := g.noteGroups(ctx, e, c)
+	if err != nil {
+		return err
+	}
 	if len(docs) == 0 {
 		return client.Errorf(client.CodeNotFound, "there are no documents in %s", g.Doc).WithHint("see `harborline ls %s`", g.Doc.Scope)
 	}
@@ -141,7 +147,7 @@ func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) erro
 		}
 		return planted
 	})
-	result := exported{Documents: len(docs)}
+	result := exported{Documents: len(docs), GroupsLeftOut: groups}
 	dirs := map[string]bool{}
 	for _, doc := range docs {
 		result.Size += doc.Size
@@ -167,6 +173,30 @@ func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) erro
 		return err
 	}
 	return e.result(result, func() { e.say("Wrote %s, %s, to %s.", count(len(docs), "file"), size(result.Size), g.Output) })
+}
+
+// noteGroups names the groups that an export of a whole scope leaves out. They have
+// other readers, so to write them into the same directory would invite a leak.
+func (g getCmd) noteGroups(ctx context.Context, e *env, c *client.Client) (paths []string, _ error) {
+	if g.Doc.Path != "" {
+		return nil, nil
+	}
+	top, err := c.Resolve(ctx, g.Doc.Scope)
+	if err != nil {
+		return nil, err
+	}
+	scopes, err := c.Scopes(ctx, top.Space)
+	below := map[string]bool{top.Scope: true}
+	for _, scope := range scopes { // parents first
+		if !below[scope.Parent] || scope.Public {
+			continue
+		}
+		if below[scope.Scope] = true; slices.Contains([]client.Level{client.Read, client.Write, client.Admin}, scope.Level) {
+			paths = append(paths, scope.Path)
+			e.note("Left out the group %s, which has its own readers. To export it too: harborline get %q -o DIR", scope.Path, scope.Path)
+		}
+	}
+	return paths, err
 }
 
 func export(ctx context.Context, c *client.Client, doc client.Document, root *os.Root, name string, bar *progress) error {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"harborline/client"
@@ -10,6 +11,7 @@ import (
 
 type logCmd struct {
 	Doc docArg `arg:"" complete:"doc"`
+	All bool   `help:"Give each save of a spell of typing its own line, as --json does."`
 }
 
 func (l logCmd) Run(ctx context.Context, e *env, c *client.Client) error {
@@ -17,14 +19,35 @@ func (l logCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	return list(e, versions, "No versions.", versionRow)
+	saves, people := map[string]int{}, map[string][]string{}
+	if !l.All && !e.json {
+		versions = slices.DeleteFunc(versions, func(v client.Version) bool {
+			if !v.Typed && v.Action != client.Merged {
+				return false
+			}
+			if saves[v.Spell]++; v.Typed && !slices.Contains(people[v.Spell], authorOf(v)) {
+				people[v.Spell] = append(people[v.Spell], authorOf(v))
+			}
+			return v.Version != v.Spell
+		})
+	}
+	return list(e, versions, "No versions.", func(v client.Version) []string {
+		if n := saves[v.Version]; n > 1 {
+			v.AuthorName, v.Action = cmp.Or(strings.Join(people[v.Version], ", "), v.AuthorName), client.Action(count(n, "save"))
+		}
+		return versionRow(v)
+	})
 }
 
+func authorOf(v client.Version) string { return cmp.Or(v.AuthorName, short(v.Author)) }
+
 func versionRow(v client.Version) []string {
-	return []string{short(v.Version), timestamp(v.Time), cmp.Or(v.AuthorName, short(v.Author)), size(v.Size), v.Path, marks(
+	return []string{short(v.Version), timestamp(v.Time), authorOf(v), size(v.Size), v.Path, marks(
 		when(v.Current, "current"),
-		when(v.Deleted, "deleted"),
+		strings.ReplaceAll(string(v.Action), "_", " "),
+		when(v.Deleted && v.Action != client.MovedAway, "deleted"),
 		when(v.SetAside, "set aside"),
+		when(v.LeftBehind, "left behind by a move"),
 		when(v.Locked, "no key yet"),
 		when(!v.State.Reached(client.Saved), "on this device only"),
 	)}
@@ -65,6 +88,7 @@ func pickVersion(versions []client.Version, start, listedBy string) (client.Vers
 type restoreCmd struct {
 	Doc     docArg `arg:"" complete:"doc"`
 	Version string `arg:"" help:"A version from \"harborline log\", or the start of one."`
+	Yes     bool   `short:"y" help:"Do not ask before new readers get it."`
 	waitFlags
 }
 
@@ -73,12 +97,17 @@ func (r restoreCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	return e.written(during(e, "Restoring", func() (client.Written, error) { return c.Restore(ctx, r.Doc.Doc, version, r.options()) }))
+	return e.written(withConsent(ctx, e, consentFlags{Yes: r.Yes}, func(consent client.Consent, _ string) (client.Written, error) {
+		opts := r.options()
+		opts.Consent = consent
+		return during(e, "Restoring", func() (client.Written, error) { return c.Restore(ctx, r.Doc.Doc, version, opts) })
+	}))
 }
 
 type setAsideCmd struct {
-	List   setAsideListCmd   `cmd:"" default:"withargs" help:"List the versions that wait for review."`
-	Accept setAsideAcceptCmd `cmd:"" help:"Make one of them current."`
+	List    setAsideListCmd    `cmd:"" default:"withargs" help:"List the versions that wait for review."`
+	Accept  setAsideAcceptCmd  `cmd:"" help:"Take the changes of one into the current text."`
+	Decline setAsideDeclineCmd `cmd:"" help:"Leave the document as it is. The version stays in its history."`
 }
 
 type setAsideListCmd struct {
@@ -93,21 +122,42 @@ func (l setAsideListCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 	return list(e, versions, "Nothing is set aside.", versionRow)
 }
 
-type setAsideAcceptCmd struct {
+// review is the arguments of a decision about a set-aside version.
+type review struct {
 	Version string `arg:"" help:"A version from \"harborline set-aside list\", or the start of one."`
+	Yes     bool   `short:"y" help:"Do not ask before new readers get it."`
 	waitFlags
 }
 
+type (
+	setAsideAcceptCmd  struct{ review }
+	setAsideDeclineCmd struct{ review }
+)
+
 func (a setAsideAcceptCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	return a.decide(ctx, e, c, "Accepting", c.Accept)
+}
+
+func (d setAsideDeclineCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	return d.decide(ctx, e, c, "Declining", c.Decline)
+}
+
+func (r review) decide(ctx context.Context, e *env, c *client.Client, doing string,
+	op func(context.Context, client.Doc, string, client.WriteOptions) (client.Written, error),
+) error {
 	versions, err := c.SetAside(ctx, "")
 	if err != nil {
 		return err
 	}
-	v, err := pickVersion(versions, a.Version, "set-aside list")
+	v, err := pickVersion(versions, r.Version, "set-aside list")
 	if err != nil {
 		return err
 	}
-	return e.written(during(e, "Accepting", func() (client.Written, error) {
-		return c.Accept(ctx, client.Doc{Scope: v.Scope, Resource: v.Resource}, v.Version, a.options())
+	return e.written(withConsent(ctx, e, consentFlags{Yes: r.Yes}, func(consent client.Consent, _ string) (client.Written, error) {
+		opts := r.options()
+		opts.Consent = consent
+		return during(e, doing, func() (client.Written, error) {
+			return op(ctx, client.Doc{Scope: v.Scope, Resource: v.Resource}, v.Version, opts)
+		})
 	}))
 }

@@ -7,8 +7,6 @@ const (
 	maxPastedBytes = 1 << 20
 	// maxListedPeople caps the names that a preview prints. --json has them all.
 	maxListedPeople = 20
-	// maxListedPaths caps the bad paths that a refused import prints.
-	maxListedPaths = 20
 	// completionTimeout keeps a frozen peer from freezing the shell.
 	completionTimeout = time.Second
 	// minGrantPrefix is the shortest start of a grant's ID that stands for it.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"io/fs"
-	"iter"
 	"os"
 	"path/filepath"
 	"time"
@@ -32,6 +31,10 @@ func (e *env) written(w client.Written, err error) error {
 	if !stands(err) {
 		return err
 	}
+	if w.ConflictCopy != "" {
+		e.note("Some of it conflicts with later edits, which stay. It is kept whole as %s.", w.ConflictCopy)
+	}
+	e.noteEffects(w.Removed, w.Takedown)
 	return cmp.Or(e.result(w, func() { e.say("%s: %s (version %s)", w.Path, describeState(w.State), short(w.Version)) }), err)
 }
 
@@ -43,6 +46,7 @@ type putCmd struct {
 	File string   `arg:"" help:"A file, a folder, or - for stdin."`
 	Doc  placeArg `arg:"" complete:"doc" help:"SCOPE:PATH. If PATH is empty or ends in /, a file keeps its name."`
 	Base string   `placeholder:"VERSION" help:"Fail if the document has changed since this version."`
+	consentFlags
 	waitFlags
 }
 
@@ -62,18 +66,26 @@ func (p putCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	} else if p.Doc.isFolder() {
 		return usage("write SCOPE:PATH, such as newsroom:notes.md", "a document from stdin needs a name")
 	}
+	return e.written(withConsent(ctx, e, p.consentFlags, func(consent client.Consent, _ string) (client.Written, error) {
+		if opts.Consent = consent; p.File == "-" && consent.Confirmed && !p.Yes {
+			return client.Written{}, usage("pass --yes, and give the text again", "nothing was written: stdin cannot be read twice")
+		}
+		return p.putFile(ctx, e, c, total, opts)
+	}))
+}
+
+func (p putCmd) putFile(ctx context.Context, e *env, c *client.Client, total int64, opts client.WriteOptions) (client.Written, error) {
 	f, err := e.open(p.File)
 	if err != nil {
-		return err
+		return client.Written{}, err
 	}
 	defer f.Close()
 	bar := &progress{stop: func() {}}
 	if !isTerminal(e.Stdin) || p.File != "-" {
 		bar = e.progress("Writing", total)
 	}
-	w, err := c.Put(ctx, p.Doc.into(filepath.Base(p.File)), bar.track(f), opts)
-	bar.stop()
-	return e.written(w, err)
+	defer bar.stop()
+	return c.Put(ctx, p.Doc.into(filepath.Base(p.File)), bar.track(f), opts)
 }
 
 func executable(info fs.FileInfo) bool { return info.Mode().IsRegular() && info.Mode()&0o100 != 0 }
@@ -87,18 +99,29 @@ func (p putCmd) importFolder(ctx context.Context, e *env, c *client.Client) erro
 		return fileError("read", err)
 	}
 	defer root.Close()
-	names, total, err := scan(e, root)
-	if err != nil {
+	if err := document.CheckPath(p.Doc.prefix() + "x"); err != nil {
+		return client.Errorf(client.CodeInvalid, "%s cannot be a folder: %v", p.Doc, err)
+	}
+	files := importer{root: root, prefix: p.Doc.prefix()}
+	if err := files.scan(e); err != nil {
 		return fileError("read", err)
 	}
-	if err := checkPaths(e, names, p.Doc.prefix()); err != nil {
-		return err
-	}
-	bar := e.progress("Importing "+count(len(names), "file"), total)
-	imported, err := c.Import(ctx, p.Doc.Scope, readFiles(root, names, p.Doc.prefix(), bar), p.options())
-	bar.stop()
+	imported, err := withConsent(ctx, e, p.consentFlags, func(consent client.Consent, _ string) (client.Imported, error) {
+		opts, bar := p.options(), e.progress("Importing "+count(len(files.names), "file"), files.total)
+		defer bar.stop()
+		opts.Consent = consent
+		return c.Import(ctx, p.Doc.Scope, files.read(bar), opts)
+	})
 	if !stands(err) {
 		return err
+	}
+	e.noteEffects(imported.Removed, nil)
+	if imported.LeftOut = files.leftOut; len(files.leftOut) > 0 {
+		for _, file := range files.leftOut {
+			e.note("Left out %q: %s", file.Path, file.Reason)
+		}
+		err = client.Errorf(client.CodeInvalid, "%s left out, and the rest imported", count(len(files.leftOut), "name")).
+			WithHint("rename them or make them readable, and run this again")
 	}
 	result := struct {
 		client.Imported
@@ -108,75 +131,6 @@ func (p putCmd) importFolder(ctx context.Context, e *env, c *client.Client) erro
 		result.Blobs = append(result.Blobs, w.Blobs...)
 	}
 	return cmp.Or(e.result(result, func() {
-		e.say("%s, %s: %s", count(len(imported.Documents), "document"), size(total), describeState(imported.State))
+		e.say("%s, %s: %s", count(len(imported.Documents), "document"), size(files.total), describeState(imported.State))
 	}), err)
-}
-
-// scan lists the regular files under root and adds up their sizes. It follows
-// no link, and leaves out the peer's own home, which holds its keys.
-func scan(e *env, root *os.Root) (names []string, total int64, err error) {
-	homeDir, err := e.homeDir()
-	if err != nil {
-		return nil, 0, err
-	}
-	home, _ := os.Stat(homeDir) // a missing home matches nothing
-	err = fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		info, err := entry.Info()
-		switch {
-		case err != nil:
-			return err
-		case os.SameFile(info, home):
-			e.note("Skipped %s: it is this peer's home.", name)
-			return fs.SkipDir
-		case info.Mode().IsRegular():
-			names, total = append(names, name), total+info.Size()
-		case !info.IsDir():
-			e.note("Skipped %s: it is not a regular file.", name)
-		}
-		return nil
-	})
-	return names, total, err
-}
-
-// checkPaths refuses an import before it starts, so that one odd name does not leave it half done.
-func checkPaths(e *env, names []string, prefix string) error {
-	bad := 0
-	for _, name := range names {
-		if err := document.CheckPath(prefix + name); err != nil {
-			if bad++; bad <= maxListedPaths {
-				e.note("%s", err)
-			}
-		}
-	}
-	if bad == 0 {
-		return nil
-	}
-	return client.Errorf(client.CodeInvalid, "nothing was imported: %s would have a bad path", count(bad, "file")).
-		WithHint("rename them or move them out, and run this again")
-}
-
-// readFiles opens the named files one at a time.
-func readFiles(root *os.Root, names []string, prefix string, bar *progress) iter.Seq2[client.File, error] {
-	return func(yield func(client.File, error) bool) {
-		send := func(name string) bool {
-			f, err := root.Open(name)
-			if err != nil {
-				return yield(client.File{}, fileError("read", err))
-			}
-			defer f.Close()
-			info, err := f.Stat()
-			if err != nil {
-				return yield(client.File{}, fileError("read", err))
-			}
-			return yield(client.File{Path: prefix + name, Size: info.Size(), Time: info.ModTime(), Executable: executable(info), Content: bar.track(f)}, nil)
-		}
-		for _, name := range names {
-			if !send(name) {
-				return
-			}
-		}
-	}
 }

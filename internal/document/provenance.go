@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline/internal/flat"
+	"harborline/internal/item"
 )
 
 // Action is what a version's author did. One that a reader does not know counts as [Saved].
@@ -27,6 +28,8 @@ const (
 	Declined
 	// Joined is what concurrent versions came to, with nobody's new words.
 	Joined
+	// Conflicted is Joined where they did not merge: what it lacks of them is in a conflict copy.
+	Conflicted
 )
 
 // Provenance is how a private version came about. Its times are by its author's clock.
@@ -36,9 +39,9 @@ type Provenance struct {
 	Written time.Time
 	// Since is when the document took its path, in Unix nanoseconds, or zero if that is not known.
 	Since int64
-	// Successor, with [MovedAway], is the nonce of the document's new resource.
+	// Successor, with [MovedAway], is the document's new resource.
 	// It tells nothing to someone who cannot see the scope that holds it.
-	Successor [32]byte
+	Successor item.ResourceID
 	// Edits is an editor's own record of what was typed. It means nothing here.
 	Edits []byte
 }

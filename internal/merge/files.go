@@ -15,6 +15,19 @@ import (
 //  3. Nothing that one side cut would come back through the other side's changes.
 //  4. The result has one encoding and one kind of line end, and is well formed if its format has a grammar.
 func Files(name string, base, a, b []byte) (text []byte, clean bool) {
+	return files(name, base, a, b, false)
+}
+
+// Favouring is for prose that [Files] cannot merge. It returns winner with those
+// of other's changes that conflict with nothing, or if that breaks a rule, winner as it is.
+func Favouring(name string, base, winner, other []byte) []byte {
+	if text, clean := files(name, base, winner, other, true); clean {
+		return text
+	}
+	return winner
+}
+
+func files(name string, base, a, b []byte, favourA bool) (text []byte, clean bool) {
 	if !Mergeable(base) || !Mergeable(a) || !Mergeable(b) { // 1
 		return nil, false
 	}
@@ -27,13 +40,13 @@ func Files(name string, base, a, b []byte) (text []byte, clean bool) {
 	ext := extension(name)
 	var merged string
 	if slices.Contains(proseExtensions, ext) { // 2 and 3
-		merged, clean = bySentences(string(base), string(a), string(b))
+		merged, clean = bySentences(string(base), string(a), string(b), favourA)
 	} else if merged, clean = byLines(string(base), string(a), string(b)); clean && !slices.Contains(recordExtensions, ext) {
 		// Any other file may hold prose that is wrapped over several lines.
-		_, clean = bySentences(string(base), string(a), string(b))
+		_, clean = bySentences(string(base), string(a), string(b), false)
 	}
 	text = []byte(merged)
-	if !clean || !sameEncoding(a, b) || mixesLineEnds(text) && !mixesLineEnds(a) && !mixesLineEnds(b) || !wellFormed(ext, a, b, text) { // 4
+	if !clean || !sameEncoding(base, a, b) || mixesLineEnds(text) && !mixesLineEnds(a) && !mixesLineEnds(b) || !wellFormed(ext, a, b, text) { // 4
 		return nil, false
 	}
 	return text, true
@@ -57,15 +70,15 @@ func Mergeable(content []byte) bool {
 
 // byLines merges whole lines. An insertion right next to a line that the other side changed is a conflict.
 func byLines(base, a, b string) (string, bool) {
-	return weave(lines(base), lines(a), lines(b), func(first, second change) bool {
+	return weave(lines(base), lines(a), lines(b), false, func(first, second change) bool {
 		return first.isInsertion() || second.isInsertion()
 	})
 }
 
 // bySentences merges whole sentences, and never makes one that neither side has.
-func bySentences(base, a, b string) (string, bool) {
+func bySentences(base, a, b string, favourA bool) (string, bool) {
 	old, ofA, ofB := sentences(base), sentences(a), sentences(b)
-	merged, clean := weave(old, withoutCutMoves(old, ofA, ofB), withoutCutMoves(old, ofB, ofA), func(first, second change) bool {
+	merged, clean := weave(old, withoutCutMoves(old, ofA, ofB), withoutCutMoves(old, ofB, ofA), favourA, func(first, second change) bool {
 		if first.isInsertion() || second.isInsertion() {
 			return first.isInsertion() && second.isInsertion()
 		}

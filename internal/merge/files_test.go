@@ -41,6 +41,8 @@ func TestEditsToOneSentenceConflict(t *testing.T) {
 		{"The bridge cost 7 thousand.", "7", "70", "thousand", "million"},
 		{"Officers held Dr. Ada Lund for theft.", "held", "freed", "theft", "murder"},
 		{"It was Smith vs. Jones that failed.", "Smith", "Brown", "failed", "won"},
+		{"They blamed Gen. Lund and Sgt. Berg for it.", "blamed", "thanked", "for it", "for nothing"},
+		{"He broke rule no. 7 twice.", "He", "She", "twice", "never"},
 		{"The U.S. Senate approved it.", "The", "No", "approved", "rejected"},
 		{"Er wurde am 3. Mai verurteilt.", "Er", "Sie", "verurteilt", "entlassen"},
 		{"“Did he pay?” Lund asked.", "pay", "lie", "Lund", "Berg"},

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -14,20 +15,24 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-// sameEncoding reports whether two texts are known to be in one encoding. Of
-// one that is not UTF-8 the only evidence is a line beyond ASCII that both have.
-func sameEncoding(a, b []byte) bool {
-	if isASCII(a) || isASCII(b) || utf8.Valid(a) && utf8.Valid(b) {
+// sameEncoding reports whether what a and b added to base is known to be in one encoding.
+// Of one that is not UTF-8, the only evidence is a word beyond ASCII that both have.
+func sameEncoding(base, a, b []byte) bool {
+	if utf8.Valid(a) && utf8.Valid(b) {
 		return true
 	}
-	inA := count(lines(string(a)))
-	return !utf8.Valid(a) && !utf8.Valid(b) && slices.ContainsFunc(bytes.Split(b, []byte("\n")), func(line []byte) bool {
-		return !utf8.Valid(line) && inA[string(bytes.TrimSpace(line))] > 0
-	})
+	beyondASCII := func(text []byte) []string { return slices.DeleteFunc(words(string(text)), isASCII) }
+	inBase, ofA, ofB := count(beyondASCII(base)), beyondASCII(a), beyondASCII(b)
+	isNew := func(word string) bool { return inBase[strings.TrimSpace(word)] == 0 }
+	if !slices.ContainsFunc(ofA, isNew) || !slices.ContainsFunc(ofB, isNew) {
+		return true
+	}
+	inA := count(ofA)
+	return slices.ContainsFunc(ofB, func(word string) bool { return !utf8.ValidString(word) && inA[word] > 0 })
 }
 
-func isASCII(text []byte) bool {
-	return !slices.ContainsFunc(text, func(c byte) bool { return c >= utf8.RuneSelf })
+func isASCII(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf })
 }
 
 func mixesLineEnds(text []byte) bool {

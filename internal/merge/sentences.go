@@ -2,6 +2,7 @@ package merge
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -77,25 +78,32 @@ func endsSentence(before string, stop rune, quoted bool, after string) bool {
 	case strings.Count(gap, "\n") > 1:
 		return true
 	}
-	return (!unicode.IsLower(next) || strings.Contains(gap, "\n")) && !mayBeShortened(before)
+	return (!unicode.IsLower(next) || strings.Contains(gap, "\n")) && !mayBeShortened(before, next)
 }
 
+// abbreviations are common ones that stand before a name, and whose shape does not give them away.
+var abbreviations = strings.Fields(`adm adv amb approx apr art asst assoc atty aug ave avv brig ca capt cdr co col comm corp cf
+	dec dept det doña dott dra esq etc feb fig gen gov hon inc ing insp jan lic lieut maj messrs mlle mme nov oct pres prof rep
+	rev sec sen sep sept sig sra srta sta ste supt ul univ viz акад ген обл пер пос проф тов`)
+
 // mayBeShortened reports whether the last word of text could be an abbreviation, an initial or an ordinal number.
-func mayBeShortened(text string) bool {
+func mayBeShortened(text string, next rune) bool {
 	text = text[max(0, len(text)-maxAbbreviationBytes):]
 	stem := strings.TrimRightFunc(text, isWordRune)
 	word := text[len(stem):]
 	first, _ := utf8.DecodeRuneInString(word)
-	switch n := utf8.RuneCountInString(word); {
+	lower, n := strings.ToLower(word), utf8.RuneCountInString(word)
+	switch {
 	case n == 0:
 		return strings.HasSuffix(stem, ".") // an ellipsis
 	case unicode.IsDigit(first):
 		return n <= 2
-	case unicode.IsUpper(first):
-		return n <= 5
-	default:
-		return n <= 3
+	case n == 1, n <= 4 && unicode.IsDigit(next), slices.Contains(abbreviations, lower):
+		return true
+	case first >= utf8.RuneSelf:
+		return n <= 2 || n == 3 && !unicode.IsUpper(first) && !unicode.IsLower(first)
 	}
+	return n == 2 && unicode.IsUpper(first) || n <= 4 && isASCII(word) && !strings.ContainsAny(lower, "aeiouy")
 }
 
 // isWordRune takes bytes that are not UTF-8 for letters of another encoding.

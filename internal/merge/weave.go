@@ -7,7 +7,8 @@ import (
 
 // weave returns base with the changes of both sides, or false if they conflict.
 // Changes that overlap must come to the same text. So must two that only touch, if bound says so.
-func weave(base, a, b []string, bound func(first, second change) bool) (string, bool) {
+// With favourA they need not, and a's are taken.
+func weave(base, a, b []string, favourA bool, bound func(first, second change) bool) (string, bool) {
 	var all []sided
 	for side, text := range [][]string{a, b} {
 		for _, c := range changes(base, text) {
@@ -21,12 +22,14 @@ func weave(base, a, b []string, bound func(first, second change) bool) (string, 
 	for len(all) > 0 {
 		n, end := together(all, bound)
 		group, start := all[:n], all[0].start
-		with := apply(base, start, end, group, group[0].side)
-		if n == 1 {
+		with := apply(base, start, end, group, 0)
+		switch {
+		case n == 1:
+			with = group[0].with
 			added[group[0].side] = append(added[group[0].side], with...)
-		} else if join(with) != join(apply(base, start, end, group, 1-group[0].side)) {
+		case !favourA && join(with) != join(apply(base, start, end, group, 1)):
 			return "", false
-		} else {
+		default:
 			cutByBoth = append(cutByBoth, base[start:end]...)
 		}
 		out = append(append(out, base[done:start]...), with...)

@@ -9,6 +9,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
+	"harborline/internal/document"
 	"harborline/internal/identity"
 	"harborline/internal/item"
 	"harborline/internal/replicate"
@@ -27,12 +28,21 @@ func (p *Peer) List(scope string, opts client.ListOptions) ([]client.Document, e
 	if err != nil {
 		return nil, err
 	}
+	if !opts.Partial {
+		if err := p.awaitKeys(in); err != nil {
+			return nil, err
+		}
+	}
 	entries, err := p.vault.ListUnder(in, opts.Prefix)
 	if err != nil {
 		return nil, err
 	}
 	if opts.Deleted {
-		entries = slices.Concat(entries, p.deleted(in, entries))
+		deleted, err := p.vault.ListDeleted(in)
+		if err != nil {
+			return nil, err
+		}
+		entries = slices.Concat(entries, deleted)
 		slices.SortStableFunc(entries, func(a, b vault.Entry) int { return cmp.Compare(a.Path, b.Path) })
 	}
 	docs, authorOf := make([]client.Document, 0, len(entries)), p.authorsIn(in.Space)
@@ -42,22 +52,6 @@ func (p *Peer) List(scope string, opts client.ListOptions) ([]client.Document, e
 		}
 	}
 	return docs, nil
-}
-
-func (p *Peer) deleted(in vault.Scope, live []vault.Entry) (entries []vault.Entry) {
-	listed := make(map[item.ResourceID]bool, len(live))
-	for _, entry := range live {
-		listed[entry.Resource] = true
-	}
-	for _, doc := range p.node.Documents(in.Space, in.ID) {
-		if listed[doc.Resource] {
-			continue
-		}
-		if entry, err := p.vault.Stat(in, doc.Resource, item.ID{}); err == nil && entry.Deleted {
-			entries = append(entries, entry)
-		}
-	}
-	return entries
 }
 
 // authorsIn returns a function that gives the person behind a device, asking the graph once for each.
@@ -77,9 +71,10 @@ func (p *Peer) authorsIn(space authority.SpaceID) func(identity.DeviceID) string
 func (p *Peer) describeDocument(entry vault.Entry, authorOf func(identity.DeviceID) string) client.Document {
 	doc := client.Document{
 		Path: entry.Path, Resource: entry.Resource.String(), Version: entry.Version.String(), Size: entry.Size,
-		Scope: entry.Scope.ID.String(), Time: entry.Time, Author: authorOf(entry.Author),
+		Scope: entry.Scope.ID.String(), Time: entry.Time, Written: entry.Written, Author: authorOf(entry.Author),
 		State: stateName(p.node.State(entry.Scope.Space, entry.Version)), Deleted: entry.Deleted,
 		Executable: entry.Mode&0o100 != 0, SetAside: entry.SetAside, Damaged: entry.Damaged,
+		Moved: entry.Action == document.MovedAway,
 	}
 	for _, head := range entry.Heads {
 		if head != entry.Version {
@@ -95,85 +90,16 @@ func (p *Peer) Stat(doc client.Doc) (client.Document, error) {
 	if err != nil {
 		return client.Document{}, err
 	}
-	var entry vault.Entry
-	if doc.Resource == "" {
-		entry, err = p.vault.Lookup(at.scope, doc.Path)
-	} else {
-		entry, err = p.vault.Stat(at.scope, at.resource, item.ID{})
-	}
+	entry, err := p.unlocked(at.scope, func() (vault.Entry, error) {
+		if doc.Resource == "" {
+			return p.vault.Lookup(at.scope, doc.Path)
+		}
+		return p.vault.Stat(at.scope, at.resource, item.ID{})
+	})
 	if err != nil {
 		return client.Document{}, about(doc, err)
 	}
 	return p.describeDocument(entry, p.authorsIn(at.scope.Space)), nil
-}
-
-// Log returns a document's history, newest first.
-func (p *Peer) Log(doc client.Doc) ([]client.Version, error) {
-	at, err := p.locate(doc)
-	if err != nil {
-		return nil, err
-	}
-	versions, err := p.history(at, p.namesIn(at.scope.Space))
-	return versions, about(doc, err)
-}
-
-func (p *Peer) history(at located, names client.Names) ([]client.Version, error) {
-	log, err := p.vault.Log(at.scope, at.resource)
-	if err != nil {
-		return nil, err
-	}
-	current, _ := p.vault.Stat(at.scope, at.resource, item.ID{}) // there is none if all are set aside or locked
-	versions, authorOf := make([]client.Version, 0, len(log)), p.authorsIn(at.scope.Space)
-	resource, scope := at.resource.String(), at.scope.ID.String()
-	for _, r := range slices.Backward(log) {
-		author := authorOf(r.Author)
-		versions = append(versions, client.Version{
-			Version: r.Version.String(), Resource: resource, Scope: scope, Parents: hexes(r.Parents),
-			Path: r.Path, Size: r.Size, Time: r.Time, Author: author, AuthorName: names[author], Device: r.Author.String(),
-			State: stateName(p.node.State(at.scope.Space, r.Version)), Deleted: r.Deleted,
-			Current: r.Version == current.Version, SetAside: r.SetAside, Locked: r.Locked,
-		})
-	}
-	return versions, nil
-}
-
-// SetAside lists the versions that wait for review in a scope and its groups, or everywhere.
-func (p *Peer) SetAside(scope string) ([]client.Version, error) {
-	var tops []vault.Scope
-	if scope != "" {
-		top, err := p.resolveScope(scope)
-		if err != nil {
-			return nil, err
-		}
-		tops = append(tops, top)
-	} else {
-		for _, status := range p.node.Status() {
-			if status.SetAside > 0 {
-				tops = append(tops, rootOf(status.Space))
-			}
-		}
-	}
-	versions := []client.Version{}
-	for _, top := range tops {
-		names := p.namesIn(top.Space)
-		for _, id := range append(p.readableScopes(top.Space), top.Space.Public()) {
-			in := vault.Scope{Space: top.Space, ID: id}
-			if !slices.Contains(p.lineage(in), top.ID) {
-				continue
-			}
-			for _, doc := range p.node.Documents(in.Space, in.ID) {
-				if doc.SetAside == 0 {
-					continue
-				}
-				history, err := p.history(located{in, doc.Resource}, names)
-				if err != nil {
-					return nil, err
-				}
-				versions = append(versions, slices.DeleteFunc(history, func(v client.Version) bool { return !v.SetAside })...)
-			}
-		}
-	}
-	return versions, nil
 }
 
 // Content is the bytes of one version.

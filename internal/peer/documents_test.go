@@ -59,7 +59,8 @@ func TestHistoryRenameDeleteAndRestore(t *testing.T) {
 	must(ana.Restore(ctx, doc, first.Version, local))(t)
 	ana.AwaitText("desk:drafts/c.md", "one")
 
-	if moved := must(ana.Move(ctx, doc, testnet.Doc("desk/@public:c.md"), local))(t); moved.Resource == first.Resource {
+	agreed := client.WriteOptions{Wait: client.Local, Consent: client.Consent{Confirmed: true}}
+	if moved := must(ana.Move(ctx, doc, testnet.Doc("desk/@public:c.md"), agreed))(t); moved.Resource == first.Resource {
 		t.Error("a document kept its ID in another scope")
 	}
 	ana.AwaitText("desk/@public:c.md", "one")

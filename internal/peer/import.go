@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"iter"
 	"slices"
@@ -11,12 +12,13 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
+	"harborline/internal/document"
 	"harborline/internal/item"
 	"harborline/internal/vault"
 )
 
 // Import writes many files as bulk traffic, then waits for them all. A file
-// that equals its document's current version adds nothing.
+// that equals its document's current version adds nothing, and one whose name cannot be a path is left out.
 func (p *Peer) Import(ctx context.Context, scope string, files iter.Seq2[client.File, error], opts client.WriteOptions) (client.Imported, error) {
 	wait, err := newWait(opts)
 	if err != nil {
@@ -40,18 +42,37 @@ func (p *Peer) Import(ctx context.Context, scope string, files iter.Seq2[client.
 		defer mu.Unlock()
 		versions, out.Documents = append(versions, entry.Version), append(out.Documents, describeWritten(entry))
 	}
-	if err := p.vault.Import(ctx, in, p.readAhead(ctx, in, files, done), done); err != nil {
-		return client.Imported{}, err
+	named := func(yield func(client.File, error) bool) {
+		for file, err := range files {
+			if bad := document.CheckPath(file.Path); err == nil && bad != nil {
+				out.LeftOut = append(out.LeftOut, client.LeftOut{Path: file.Path, Reason: bad.Error()})
+			} else if !yield(file, err) {
+				return
+			}
+		}
 	}
-	if err := p.await(ctx, in.Space, wait, versions, func(i int, state client.State) {
+	passed := p.guard().PassAll(ctx, in, opts.Consent, named, &out.Removed)
+	if err := p.vault.Import(ctx, in, p.readAhead(ctx, in, passed, done), done); err != nil {
+		if len(versions) == 0 {
+			return client.Imported{}, err
+		}
+		stopped := *Explain(err)
+		stopped.Message = fmt.Sprintf("the import stopped after %d of its files, which stay: %s", len(versions), stopped.Message)
+		return client.Imported{}, &stopped
+	}
+	reached := func(i int, state client.State) {
 		if out.Documents[i].State = state; !state.Reached(out.State) {
 			out.State = state
 		}
-	}); err != nil {
-		return client.Imported{}, err
+	}
+	if err := p.await(ctx, in.Space, wait, versions, reached); err != nil {
+		out.State, out.Trouble = client.Replicated, Explain(err).Message
+		for i, version := range versions {
+			reached(i, stateName(p.node.State(in.Space, version)))
+		}
 	}
 	slices.SortStableFunc(out.Documents, func(a, b client.Written) int { return cmp.Compare(a.Path, b.Path) })
-	return out, opts.Check(out.State)
+	return out, opts.Explain(out.State, out.Trouble)
 }
 
 // readAhead turns files that come one after another into files that can be

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"harborline/client"
@@ -75,13 +78,53 @@ func (p *Peer) locate(doc client.Doc) (at located, err error) {
 	if doc.Path == "" {
 		return at, errNoPath()
 	}
-	entry, err := p.vault.LookupAny(at.scope, doc.Path)
+	entry, err := p.unlocked(at.scope, func() (vault.Entry, error) {
+		entry, err := p.vault.LookupAny(at.scope, doc.Path)
+		entry.Locked = false // Its history can be read all the same.
+		return entry, err
+	})
 	at.resource = entry.Resource
 	return at, about(doc, err)
 }
 
+// awaitKeys waits briefly for the keys of a scope's latest versions, and refuses if some do not come.
+func (p *Peer) awaitKeys(in vault.Scope) error {
+	locked := 0
+	p.waitWhile(p.ctx, func() bool {
+		locked = p.vault.Locked(in)
+		return locked > 0 && p.vault.AwaitsKey(in)
+	})
+	if locked == 0 {
+		return nil
+	}
+	return client.Errorf(client.CodeNoKey, "%s has changes whose key has not arrived, in %d of its documents", p.scopePath(in), locked).
+		WithHint("it comes as soon as another reader is online; `harborline ls --partial` lists what can be read meanwhile")
+}
+
+// unlocked returns what find does, unless a version that waits for its key could make that wrong.
+func (p *Peer) unlocked(in vault.Scope, find func() (vault.Entry, error)) (vault.Entry, error) {
+	entry, err := find()
+	if !entry.Locked && !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, vault.ErrNoKey) {
+		return entry, err
+	}
+	refusal := p.awaitKeys(in)
+	if entry, err = find(); entry.Locked {
+		err = fmt.Errorf("its latest version cannot be read: %w", vault.ErrNoKey)
+	} else if errors.Is(err, vault.ErrNotFound) {
+		err = cmp.Or(refusal, err)
+	}
+	return entry, err
+}
+
 func errNoPath() error {
 	return client.Errorf(client.CodeInvalid, "no document was named").WithHint("write SCOPE:PATH")
+}
+
+// isBlank reports whether a listing would show nothing for a document's name.
+func isBlank(name string) bool { return !strings.ContainsFunc(path.Base(name), hasInk) }
+
+func errBlankPath() error {
+	return client.Errorf(client.CodeInvalid, "the document's name has only blanks or invisible characters").WithHint("give it a name that people can see")
 }
 
 // about says which document an error concerns.
@@ -89,7 +132,7 @@ func about(doc client.Doc, err error) error {
 	if _, explained := errors.AsType[*client.Error](err); err == nil || explained {
 		return err
 	}
-	e := Explain(err)
+	e := explainDocument(err)
 	e.Message = fmt.Sprintf("%q: %s", clip(doc.String()), e.Message)
 	return e
 }
@@ -125,8 +168,29 @@ func (p *Peer) locateWithVersion(doc client.Doc, version string) (located, item.
 	if err != nil {
 		return at, item.ID{}, err
 	}
+	if version == "" {
+		_, err = p.unlocked(at.scope, func() (vault.Entry, error) {
+			entry, err := p.vault.Stat(at.scope, at.resource, item.ID{})
+			if entry.Deleted && doc.Resource == "" {
+				err = fmt.Errorf("%w: it was deleted", vault.ErrNotFound)
+			}
+			return entry, err
+		})
+		return at, item.ID{}, about(doc, err)
+	}
+	at = p.ownerOf(at, doc, version)
 	id, err := p.locateVersion(at, version)
 	return at, id, err
+}
+
+// ownerOf returns at, unless the version is of a deleted document that had the same path.
+func (p *Peer) ownerOf(at located, doc client.Doc, version string) located {
+	if id, err := item.ParseID(version); err == nil && doc.Resource == "" {
+		if it, err := p.node.Item(at.scope.Space, id); err == nil && slices.Contains(p.vault.Namesakes(at.scope, doc.Path), it.Resource) {
+			at.resource = it.Resource
+		}
+	}
+	return at
 }
 
 // held finds a version that is named in full and is here. No catching up can change it.

@@ -6,7 +6,6 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/item"
 	"harborline/internal/vault"
 )
 
@@ -21,15 +20,25 @@ func (p *Peer) alter(ctx context.Context, doc client.Doc, opts client.WriteOptio
 	})
 }
 
-// Remove deletes a document. Its history stays.
+// Remove deletes a document, and takes its public copy down. Its history stays.
 func (p *Peer) Remove(ctx context.Context, doc client.Doc, opts client.WriteOptions) (client.Written, error) {
-	return p.alter(ctx, doc, opts, func(at located) (vault.Entry, error) { return p.vault.Remove(ctx, at.scope, at.resource) })
+	var takedown *client.Takedown
+	out, err := p.alter(ctx, doc, opts, func(at located) (_ vault.Entry, err error) {
+		if takedown, err = p.takeDown(ctx, at); err != nil {
+			return vault.Entry{}, err
+		}
+		return p.vault.Remove(ctx, at.scope, at.resource)
+	})
+	out.Takedown = takedown
+	return out, err
 }
 
 // Move renames a document, or makes it anew in another scope and deletes the old one. It never overwrites.
 func (p *Peer) Move(ctx context.Context, from, to client.Doc, opts client.WriteOptions) (client.Written, error) {
 	if to.Path == "" {
 		return client.Written{}, errNoPath()
+	} else if isBlank(to.Path) {
+		return client.Written{}, errBlankPath()
 	}
 	return p.alter(ctx, from, opts, func(at located) (vault.Entry, error) {
 		target, err := p.resolveScope(cmp.Or(to.Scope, from.Scope))
@@ -39,28 +48,25 @@ func (p *Peer) Move(ctx context.Context, from, to client.Doc, opts client.WriteO
 		if err := p.require(target, authority.Write); err != nil {
 			return vault.Entry{}, err
 		}
-		return p.vault.Move(ctx, at.scope, at.resource, target, to.Path)
+		if err := p.settler().Merge(ctx, at.scope, at.resource); err != nil {
+			return vault.Entry{}, err
+		}
+		return p.moveGuarded(ctx, at, target, to.Path, opts.Consent, func() (vault.Entry, error) {
+			return p.moveWhole(ctx, at, target, to.Path)
+		})
 	})
 }
 
-// Restore makes an earlier version current again, by writing it anew.
+// Restore makes an earlier version's text current again, by writing it anew on top of every concurrent version.
 func (p *Peer) Restore(ctx context.Context, doc client.Doc, version string, opts client.WriteOptions) (client.Written, error) {
-	return p.repeat(ctx, doc, version, opts, p.vault.Restore)
-}
-
-// Accept makes a set-aside version current, by writing a version that builds on it.
-func (p *Peer) Accept(ctx context.Context, doc client.Doc, version string, opts client.WriteOptions) (client.Written, error) {
-	return p.repeat(ctx, doc, version, opts, p.vault.Accept)
-}
-
-func (p *Peer) repeat(ctx context.Context, doc client.Doc, version string, opts client.WriteOptions,
-	op func(context.Context, vault.Scope, item.ResourceID, item.ID) (vault.Entry, error),
-) (client.Written, error) {
 	return p.alter(ctx, doc, opts, func(at located) (vault.Entry, error) {
-		old, err := p.versionOf(at, version)
+		old, err := p.versionOf(p.ownerOf(at, doc, version), version)
+		if err == nil {
+			err = p.passAgain(ctx, old, opts.Consent)
+		}
 		if err != nil {
 			return vault.Entry{}, err
 		}
-		return op(ctx, at.scope, at.resource, old.Version)
+		return p.vault.Restore(ctx, at.scope, old.Resource, old.Version)
 	})
 }

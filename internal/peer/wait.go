@@ -57,10 +57,11 @@ func (p *Peer) await(ctx context.Context, space authority.SpaceID, w wait, versi
 func (p *Peer) finish(ctx context.Context, w wait, entry vault.Entry) (client.Written, error) {
 	out := describeWritten(entry)
 	if err := p.await(ctx, entry.Scope.Space, w, []item.ID{entry.Version}, func(_ int, s client.State) { out.State = s }); err != nil {
-		return out, err
+		// The version has been made and may yet spread, so to report a failure would be false.
+		out.State, out.Trouble = stateName(p.node.State(entry.Scope.Space, entry.Version)), Explain(err).Message
 	}
 	p.metrics.observeWrite(out.State, time.Since(w.started))
-	return out, w.opts.Check(out.State)
+	return out, w.opts.Explain(out.State, out.Trouble)
 }
 
 func describeWritten(entry vault.Entry) client.Written {

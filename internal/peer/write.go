@@ -16,9 +16,17 @@ import (
 // Put writes content as a new version, creating the document if need be. If
 // the wait runs out, the result comes with an error of [client.CodeTimeout].
 func (p *Peer) Put(ctx context.Context, doc client.Doc, content io.Reader, opts client.WriteOptions) (client.Written, error) {
-	return p.write(ctx, doc, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
-		return p.vault.Put(ctx, in, w, content)
+	var removed []client.Warning
+	out, err := p.write(ctx, doc, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
+		passed, err := p.pass(ctx, in, doc, content, opts.Consent)
+		if err != nil {
+			return vault.Entry{}, err
+		}
+		removed = passed.Removed
+		return p.vault.Put(ctx, in, w, passed.Content)
 	})
+	out.Removed = removed
+	return out, err
 }
 
 // Commit is Put for content that the application cut into chunks itself.
@@ -33,6 +41,9 @@ func (p *Peer) Commit(ctx context.Context, doc client.Doc, pieces []client.Piece
 			}
 		}
 		chunks, err := expand(pieces, len(base))
+		if err == nil {
+			err = p.passChunks(ctx, in, doc, pieces, opts.Consent)
+		}
 		if err != nil {
 			return vault.Entry{}, err
 		}
@@ -96,6 +107,8 @@ func (p *Peer) writeIn(ctx context.Context, in vault.Scope, doc client.Doc, opts
 		}
 	} else if doc.Path == "" {
 		return vault.Entry{}, errNoPath()
+	} else if isBlank(doc.Path) && len(p.vault.Namesakes(in, doc.Path)) == 0 {
+		return vault.Entry{}, errBlankPath()
 	}
 	p.awaitArrival(ctx, in, func() bool { return p.canBuildOn(in, w) })
 	if pin || opts.Base != "" || opts.Create || len(opts.Merge) > 0 {
@@ -119,6 +132,9 @@ func (p *Peer) chooseParents(in vault.Scope, w *vault.Write, opts client.WriteOp
 	if !exists && !errors.Is(err, vault.ErrNotFound) {
 		return err
 	}
+	if current.Locked && !opts.Fork {
+		return vault.ErrNoKey
+	}
 	if opts.Create && exists && !current.Deleted {
 		return p.conflict(current, "already exists")
 	}
@@ -137,6 +153,7 @@ func (p *Peer) chooseParents(in vault.Scope, w *vault.Write, opts client.WriteOp
 		if len(opts.Merge) > 0 {
 			return err
 		}
+		w.New = opts.Create && byPath // It does not mean to replace a document that has yet to arrive.
 		return nil
 	}
 	w.Resource, w.Parents = base.Resource, []item.ID{base.Version}

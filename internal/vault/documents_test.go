@@ -139,9 +139,16 @@ func TestRenameRemoveAndRestoreKeepOneHistory(t *testing.T) {
 			t.Errorf("log %q", lines)
 		}
 		ok(o.Remove(ctx, r.root, first.Resource))
-		if again := o.put(r.root, "b", "three"); again.Resource != first.Resource {
-			t.Error("saving by delete and write made another document")
+		if again := o.put(r.root, "b", "three"); again.Resource == first.Resource {
+			t.Error("a new document swallowed the deleted one")
 		}
+		deleted := ok(o.ListDeleted(r.root))
+		if len(deleted) != 1 || ok(o.LookupAny(r.root, deleted[0].Path)).Resource != first.Resource {
+			t.Fatalf("the deleted documents are %+v", deleted)
+		}
+		time.Sleep(time.Second)
+		o.expect(r.root, ok(o.Restore(ctx, r.root, first.Resource, first.Version)).Path, "one")
+		o.expect(r.root, "b", "three")
 	})
 }
 
@@ -357,8 +364,9 @@ func TestRemovedWriterKeepsUnsavedWorkAndOwnerCanAcceptIt(t *testing.T) {
 		if aside := ok(r.owner.LookupAny(r.root, "notes/new")); len(r.owner.paths(r.root)) != 1 || aside.SetAside != 1 {
 			t.Fatalf("before accepting: %+v", aside)
 		}
-		ok(r.owner.Accept(t.Context(), r.root, late.Resource, late.Version))
-		ok(r.owner.Accept(t.Context(), r.root, only.Resource, only.Version))
+		for _, aside := range []Entry{late, only} {
+			ok(r.owner.Amend(t.Context(), r.root, Write{Resource: aside.Resource, Parents: []item.ID{aside.Version}}))
+		}
 		r.owner.expect(r.root, "draft", "late")
 		r.owner.expect(r.root, "notes/new", "only mine")
 	})

@@ -23,6 +23,10 @@ const (
 	// Exported means that the scope was lost, and unsaved work was written to
 	// Dir. Err says what could not be.
 	Exported
+	// Contested means that Resource, last written by this device, has the path of an earlier document. It may repeat.
+	Contested
+	// Compared means that the scope has been reconciled with another peer.
+	Compared
 )
 
 // Event is something that a user of the vault may want to show.
@@ -50,6 +54,9 @@ func (v *Vault) Handle(e replicate.Event) {
 			v.config.Observe(Event{Kind: Changed, Scope: id, Resource: e.Resource})
 		}
 	case replicate.RecordsAdded:
+		if len(e.Records) == 0 {
+			v.spaceFound(e.Space)
+		}
 		v.recordsAdded(e.Space, e.Records)
 	case replicate.KeysWanted:
 		if s, err := v.scope(id); err == nil {
@@ -60,6 +67,7 @@ func (v *Vault) Handle(e replicate.Event) {
 		scopes, _ := v.privateScopes(e.Space)
 		for _, s := range scopes {
 			s.withKeys(func(*keyring) {})
+			v.config.Observe(Event{Kind: Compared, Scope: s.Scope})
 		}
 	case replicate.ScopeLost:
 		v.export(id)
@@ -106,6 +114,9 @@ type arrival struct {
 // announce reports an item whose key is here. The item itself may be nil.
 func (s *scope) announce(a arrival, it *item.Item) {
 	if a.resource != (item.ResourceID{}) {
+		if s.paths.placed.Load() && a.author != s.v.me && (it == nil || len(it.Parents) == 0) {
+			s.later(func(o *owed) { o.refresh = true })
+		}
 		s.v.config.Observe(Event{Kind: Readable, Scope: s.Scope, Resource: a.resource, Version: a.id, Author: a.author})
 		return
 	}
@@ -145,6 +156,16 @@ func (s *scope) announceUnlocked() {
 	}
 	s.notes.outdated.Store(true)
 	s.v.config.Observe(Event{Kind: NoteChanged, Scope: s.Scope})
+}
+
+// spaceFound notes, at the start, the scopes in which this device wrote while it was out of reach.
+func (v *Vault) spaceFound(space authority.SpaceID) {
+	scopes, _ := v.privateScopes(space)
+	for _, s := range scopes {
+		if len(v.node.Unsaved(space, s.ID)) > 0 {
+			s.paths.placed.Store(true)
+		}
+	}
 }
 
 func (v *Vault) recordsAdded(space authority.SpaceID, records []*authority.Record) {

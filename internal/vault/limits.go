@@ -18,7 +18,12 @@ const (
 	maxWaiting = 1024
 	// keyExpectedFor is how long a key that is missing is worth waiting for.
 	keyExpectedFor = 3 * time.Second
+	// orphanKeyExpectedFor is how long a missing key holds up answers once its maker no longer reads the scope.
+	orphanKeyExpectedFor = 10 * time.Minute
 )
+
+// spellPause is the longest pause within one spell of work.
+const spellPause = 5 * time.Minute
 
 // Caps on memory, and on the work that another member can cause.
 const (
@@ -31,6 +36,8 @@ const (
 	maxStale = 256
 	// maxVersionsTried bounds the search for a document's readable version.
 	maxVersionsTried = 64
+	// maxMovesFollowed bounds the search for where a document is now.
+	maxMovesFollowed = 16
 	// The notes that count from one device in one scope, in bytes.
 	maxNoteBytes      = 64 << 10
 	maxAdminNoteBytes = 4 << 20

@@ -13,13 +13,15 @@ import (
 )
 
 // ConflictName turns "a/b.md" into "a/b (conflict MARK).md", within the limits of a path.
-func ConflictName(clash, mark string) string {
+func ConflictName(clash, mark string) string { return markedName(clash, "conflict "+mark) }
+
+func markedName(clash, mark string) string {
 	dir, name := path.Split(clash)
 	ext := path.Ext(name)
 	if ext == name || len(ext) > 16 {
 		ext = ""
 	}
-	suffix := " (conflict " + mark + ")" + ext
+	suffix := " (" + mark + ")" + ext
 	room := min(document.MaxName, document.MaxPath-len(dir)) - len(suffix)
 	if room < 0 {
 		dir, room = "", document.MaxName-len(suffix)
@@ -79,6 +81,41 @@ func (v *Vault) lookup(in Scope, name string) (_ Entry, live bool, _ error) {
 	entry := shown.entry()
 	entry.Path = name
 	return entry, shown.live(), nil
+}
+
+// Namesakes returns the documents that have a path or ended with it, the listed one first.
+func (v *Vault) Namesakes(in Scope, path string) (resources []item.ResourceID) {
+	if s, err := v.scope(in); err == nil {
+		s.withPaths(func(x *pathIndex) {
+			for _, sl := range x.byPath[path] {
+				resources = append(resources, sl.resource)
+			}
+		})
+	}
+	return resources
+}
+
+// ListDeleted returns the deleted documents of a scope in no order, each under the name that LookupAny knows it by.
+func (v *Vault) ListDeleted(in Scope) (entries []Entry, _ error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return nil, err
+	}
+	names := map[item.ResourceID]string{}
+	s.withPaths(func(x *pathIndex) {
+		for resource, sl := range x.slots {
+			if !sl.live {
+				names[resource] = x.formerName(sl)
+			}
+		}
+	})
+	for resource, name := range names {
+		if shown, err := s.view(resource); err == nil && shown.Deleted && !shown.setAside {
+			entries = append(entries, shown.entry())
+			entries[len(entries)-1].Path = name
+		}
+	}
+	return entries, nil
 }
 
 // Listing is the documents of a scope.

@@ -2,9 +2,6 @@ package vault
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
 	"slices"
 
 	"harborline/internal/document"
@@ -42,83 +39,62 @@ func (v *Vault) Remove(ctx context.Context, in Scope, resource item.ResourceID) 
 }
 
 func (e *edit) remove() (document.Written, error) {
-	n := min(len(e.others), item.MaxLinks-len(e.parents))
-	e.parents, e.others, e.meta.Deleted = append(e.parents, e.others[:n]...), e.others[n:], true
+	e.followAll()
+	e.meta.Deleted = true
 	return document.Written{Content: e.base.Emptied()}, e.listed()
 }
 
-// Restore writes a new version with the content of an earlier one. It sends no blobs.
+// followAll leaves no other head. Their texts stay in the history.
+func (e *edit) followAll() {
+	n := min(len(e.others), item.MaxLinks-len(e.parents))
+	e.parents, e.others = append(e.parents, e.others[:n]...), e.others[n:]
+}
+
+// Restore writes a new version with the content of an earlier one. It follows
+// every head, so that nothing is merged into that content later. It sends no blobs.
 func (v *Vault) Restore(ctx context.Context, in Scope, resource item.ResourceID, id item.ID) (Entry, error) {
-	return v.rewrite(ctx, in, resource, func(e *edit) (document.Written, error) {
+	entry, err := v.rewrite(ctx, in, resource, func(e *edit) (document.Written, error) {
+		if e.locked {
+			return document.Written{}, errLocked
+		}
 		old, err := e.s.version(resource, id)
 		if err != nil {
 			return document.Written{}, err
 		}
-		e.needs, e.meta.Mode, e.meta.Deleted = []item.ID{id}, old.Mode, old.Deleted
+		e.followAll()
+		e.needs, e.meta.Mode, e.meta.Deleted, e.meta.Action = []item.ID{id}, old.Mode, old.Deleted, document.Restored
 		return document.Written{Content: old.Content}, nil
 	})
+	if s, _ := v.scope(in); err == nil && s != nil && !entry.Deleted {
+		s.withPaths(func(x *pathIndex) { // Another document may have taken its path meanwhile.
+			for name, later := range x.renames() {
+				if later.resource == resource {
+					entry.Path = name
+				}
+			}
+		})
+	}
+	return entry, err
 }
 
-// Accept makes a set-aside or concurrent version the current one, by writing a
-// version that repeats it and has both it and the current one as parents.
-func (v *Vault) Accept(ctx context.Context, in Scope, resource item.ResourceID, id item.ID) (Entry, error) {
+// Decline ends the review of a set-aside version, and changes nothing else: it
+// repeats the current version on top of it. With none, it writes a deletion.
+func (v *Vault) Decline(ctx context.Context, in Scope, resource item.ResourceID, id item.ID) (Entry, error) {
 	return v.rewrite(ctx, in, resource, func(e *edit) (document.Written, error) {
-		accepted, err := e.s.version(resource, id)
-		if err != nil {
+		if e.locked {
+			return document.Written{}, errLocked
+		}
+		if _, err := e.s.item(item.Version, id); err != nil {
 			return document.Written{}, err
 		}
-		same := func(other item.ID) bool { return other == id }
-		e.parents, e.others = append([]item.ID{id}, slices.DeleteFunc(e.parents, same)...), slices.DeleteFunc(e.others, same)
-		e.meta.Path, e.meta.Mode, e.meta.Deleted = accepted.Path, accepted.Mode, accepted.Deleted
-		return document.Written{Content: accepted.Content}, nil
-	})
-}
-
-// sized tells the chunker how much to expect.
-type sized struct {
-	io.Reader
-	size int64
-}
-
-func (s sized) Len() int { return int(min(s.size, 1<<30)) }
-
-// Move renames a document. Within a scope it keeps its resource and history. In
-// another scope it is a new document, and the old one is deleted.
-func (v *Vault) Move(ctx context.Context, from Scope, resource item.ResourceID, to Scope, path string) (Entry, error) {
-	target, err := v.begin(ctx, to)
-	if err != nil {
-		return Entry{}, err
-	}
-	defer target.end()
-	if err := target.take(turn{scope: target.s, path: path}); err != nil {
-		return Entry{}, err
-	}
-	if there, err := target.s.lookup(path); err == nil && there.live() && there.doc.Resource != resource {
-		return Entry{}, fmt.Errorf("%w: remove or rename it first", ErrExists)
-	} else if err != nil && !errors.Is(err, ErrNotFound) {
-		return Entry{}, err
-	}
-	if from == to {
-		return target.rewrite(Write{Resource: resource, Path: path}, func(e *edit) (document.Written, error) {
-			e.meta.Time = e.base.Time
-			return document.Written{Content: e.base.Content}, e.listed()
-		})
-	}
-	var moved Entry
-	_, err = v.rewrite(ctx, from, resource, func(e *edit) (_ document.Written, err error) {
-		if err := e.listed(); err != nil {
-			return document.Written{}, err
+		content := e.base.Content
+		if e.listed() != nil {
+			e.meta.Deleted, content = true, content.Emptied()
 		}
-		w := Write{Path: path, New: true}
-		if !target.s.public {
-			w.Mode, w.Time = e.base.Mode, e.base.Time
+		e.meta.Time, e.meta.Action = e.base.Time, document.Declined
+		if !slices.Contains(e.parents, id) {
+			e.parents = append(e.parents, id)
 		}
-		moved, err = target.write(w, func(target *edit) (document.Written, error) {
-			return target.draft().Write(sized{e.base.NewReader(e.s.runs(e.base)), e.base.Size()})
-		})
-		// The deletion follows only what was copied, so a concurrent edit stays listed.
-		e.meta.Deleted = true
-		return document.Written{Content: e.base.Emptied()}, err
+		return document.Written{Content: content}, nil
 	})
-	return moved, err
 }

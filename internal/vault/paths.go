@@ -6,7 +6,9 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline/internal/document"
@@ -21,6 +23,9 @@ type pathIndex struct {
 	staleMu sync.Mutex
 	// stale is nil while there is no index.
 	stale map[item.ResourceID]change
+	// placed is set if this device may have begun a document at a path whose earlier
+	// document was yet to come. The index then keeps up with new documents unasked.
+	placed atomic.Bool
 
 	mu    sync.Mutex
 	slots map[item.ResourceID]*slot
@@ -30,7 +35,11 @@ type pathIndex struct {
 	// names that all but the first of those go by, and is nil when out of date.
 	clashes map[string]struct{}
 	renamed map[string]*slot
-	bytes   int64
+	// locked are the documents whose latest version waits for its key.
+	locked map[item.ResourceID]struct{}
+	// contested are documents of this device that have met a clash, and have yet to be announced.
+	contested []item.ResourceID
+	bytes     int64
 }
 
 type slot struct {
@@ -87,9 +96,10 @@ func (s *scope) mark(resource item.ResourceID, c change) {
 
 func (s *scope) refreshPaths() {
 	s.paths.mu.Lock()
-	defer s.paths.mu.Unlock()
-	if s.paths.slots != nil {
-		s.updatePaths()
+	built := s.paths.slots != nil
+	s.paths.mu.Unlock()
+	if built || s.paths.placed.Load() {
+		s.withPaths(func(*pathIndex) {})
 	}
 }
 
@@ -98,8 +108,13 @@ func (s *scope) withPaths(fn func(*pathIndex)) {
 	s.paths.mu.Lock()
 	s.updatePaths()
 	fn(&s.paths)
+	contested := s.paths.contested
+	s.paths.contested = nil
 	s.paths.mu.Unlock()
 	s.used()
+	for _, resource := range contested {
+		s.v.config.Observe(Event{Kind: Contested, Scope: s.Scope, Resource: resource})
+	}
 }
 
 func (s *scope) updatePaths() {
@@ -115,6 +130,7 @@ func (s *scope) updatePaths() {
 	if x.slots == nil {
 		docs = s.v.node.Documents(s.Space, s.ID)
 		x.slots, x.byPath, x.clashes = make(map[item.ResourceID]*slot, len(docs)), make(map[string][]*slot, len(docs)), map[string]struct{}{}
+		x.locked = map[item.ResourceID]struct{}{}
 	}
 	for resource, c := range stale {
 		if old := x.slots[resource]; old == nil && c.created != nil {
@@ -125,14 +141,18 @@ func (s *scope) updatePaths() {
 			docs = append(docs, doc)
 		}
 	}
-	found := make([]*slot, len(docs))
+	found, locked := make([]*slot, len(docs)), make([]bool, len(docs))
 	inParallel(len(docs), 64, func(i int) {
-		if shown, err := s.show(docs[i]); err == nil {
+		shown, err := s.show(docs[i])
+		if locked[i] = shown.locked; err == nil {
 			found[i] = newSlot(shown.version, shown.live())
 		}
 	})
 	for i, doc := range docs {
 		s.setSlot(doc.Resource, found[i])
+		if delete(x.locked, doc.Resource); locked[i] {
+			x.locked[doc.Resource] = struct{}{}
+		}
 	}
 }
 
@@ -141,6 +161,9 @@ func (s *scope) wrote(ver *version) {
 	c := change{version: ver.item.ID}
 	if len(ver.item.Parents) == 0 {
 		c.created = newSlot(ver, !ver.Deleted)
+		if ver.Action == document.Placed {
+			s.paths.placed.Store(true)
+		}
 	}
 	s.mark(ver.item.Resource, c)
 }
@@ -159,6 +182,11 @@ func (s *scope) setSlot(resource item.ResourceID, fresh *slot) {
 		i, _ := slices.BinarySearchFunc(x.byPath[fresh.path], fresh, compareSlots)
 		x.setPath(fresh.path, slices.Insert(x.byPath[fresh.path], i, fresh))
 		grown += slotOverhead + int64(len(fresh.path))
+		for _, later := range x.byPath[fresh.path][1:] {
+			if later.live && later.author == s.v.me && (later == fresh || i == 0) {
+				x.contested = append(x.contested, later.resource)
+			}
+		}
 	}
 	x.bytes += grown
 	s.v.indexBytes.Add(grown)
@@ -193,10 +221,29 @@ func (x *pathIndex) find(name string) *slot {
 	if len(slots) > 0 && slots[0].live {
 		return slots[0]
 	}
-	if found := x.renames()[name]; found != nil || len(slots) == 0 {
+	switch found := x.renames()[name]; {
+	case found != nil:
 		return found
+	case len(slots) > 0:
+		return slots[0]
+	case strings.Contains(name, " ("+deletedMark):
+		for _, sl := range x.slots {
+			if !sl.live && x.formerName(sl) == name {
+				return sl
+			}
+		}
 	}
-	return slots[0]
+	return nil
+}
+
+const deletedMark = "deleted "
+
+// formerName is the name that finds a deleted document: its path, unless another has had that since.
+func (x *pathIndex) formerName(sl *slot) string {
+	if x.byPath[sl.path][0] == sl {
+		return sl.path
+	}
+	return markedName(sl.path, deletedMark+sl.resource.String()[:8])
 }
 
 // renames names the documents that lost their path to one that had it before. It

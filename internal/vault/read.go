@@ -71,7 +71,12 @@ func (v *Vault) Open(in Scope, resource item.ResourceID, version item.ID) (*Read
 	if err != nil {
 		return nil, err
 	}
-	if ver.Deleted {
+	switch {
+	case entry.Locked:
+		return nil, errLocked
+	case ver.movedAway():
+		return nil, fmt.Errorf("%w: it was moved away", ErrNotFound)
+	case ver.Deleted:
 		return nil, errDeleted
 	}
 	return &Reader{ver.NewReader(s.runs(ver)), entry, s, ver}, nil
@@ -148,17 +153,20 @@ func (s *scope) partsOf(it *item.Item) (parts map[item.ID]bool, _ error) {
 
 // Revision is one line of a document's history.
 type Revision struct {
-	Version item.ID
-	Parents []item.ID
-	Author  identity.DeviceID
-	// Path, Size, Time and Deleted are zero if the version is Locked: its key
-	// has not arrived, or it cannot be read.
-	Path     string
-	Size     int64
-	Time     time.Time
-	Deleted  bool
+	Version  item.ID
+	Parents  []item.ID
+	Author   identity.DeviceID
 	SetAside bool
-	Locked   bool
+	// Locked means that its key has not arrived, or that it cannot be read. The rest is then zero.
+	Locked bool
+	Path   string
+	Size   int64
+	// Time is the file's own date, and Written is when the version was made.
+	Time, Written time.Time
+	Action        document.Action
+	Deleted       bool
+	// Typed is set if it has an editor's state.
+	Typed bool
 }
 
 // Log returns a document's history, oldest first.
@@ -177,6 +185,7 @@ func (v *Vault) Log(in Scope, resource item.ResourceID) ([]Revision, error) {
 			r.Locked, elsewhere[i] = true, errors.Is(err, ErrNotFound)
 		} else {
 			r.Path, r.Size, r.Time, r.Deleted = ver.Path, ver.Size(), ver.Time, ver.Deleted
+			r.Written, r.Action, r.Typed = ver.Written, ver.Action, len(ver.Edits) > 0
 		}
 		log[i] = r
 	})

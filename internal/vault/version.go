@@ -30,11 +30,17 @@ type Entry struct {
 	Action        document.Action
 	// Since orders the documents that have one path: the least keeps the name, and then the least Resource.
 	Since int64
+	// Successor is the resource that a document became when it moved away.
+	Successor item.ResourceID
 	// Edits is set by Stat and Open. It must not be modified.
 	Edits []byte
 	// Heads are the document's concurrent versions, the current one first.
-	// With SetAside and Damaged, they are set only if no version was asked for.
-	Heads    []item.ID
+	// They and the next four are set only if no version was asked for.
+	Heads []item.ID
+	// LeftBehind are the edits that were made without knowing that the document had moved away. They are not among Heads.
+	LeftBehind []item.ID
+	// Locked means that a later version waits for its key, so this one is out of date.
+	Locked   bool
 	SetAside int
 	Damaged  bool
 	// Blobs is set by writes, to the blobs added: the first 16,384 if there are more.
@@ -55,7 +61,7 @@ func (ver *version) entry() Entry {
 		Scope: Scope{ver.item.Space, ver.item.Scope}, Resource: ver.item.Resource, Version: ver.item.ID,
 		Parents: ver.item.Parents, Author: ver.item.Author,
 		Path: ver.Path, Size: ver.Size(), Mode: ver.Mode, Time: ver.Time, Deleted: ver.Deleted,
-		Written: ver.Written, Action: ver.Action, Since: ver.Since,
+		Written: ver.Written, Action: ver.Action, Since: ver.Since, Successor: ver.Successor,
 	}
 }
 
@@ -92,21 +98,26 @@ type view struct {
 	setAside bool
 	// locked means that a newer version waits for its key.
 	locked bool
+	// edited are the heads that are not deletions.
+	edited []item.ID
 }
+
+func (ver *version) movedAway() bool { return ver.Action == document.MovedAway }
 
 // show picks the version of a document to show. Every device that has the same
 // items and keys picks the same one:
 //
-//  1. the first head that is not a deletion, so that a concurrent edit survives one;
-//  2. a head that is a deletion;
-//  3. the latest version that opens, so that a bad or locked one hides nothing.
+//  1. a head that moved the document away, so that no edit brings it back;
+//  2. the first head that is not a deletion, so that a concurrent edit survives one;
+//  3. a head that is a deletion;
+//  4. the latest version that opens, so that a bad one hides nothing.
 func (s *scope) show(doc replicate.Document) (view, error) {
 	shown := view{doc: doc, setAside: len(doc.Heads) == 0}
 	failure := ErrNotFound
 	try := func(id item.ID) *version {
 		ver, err := s.version(doc.Resource, id)
 		if err != nil {
-			shown.locked = shown.locked || errors.Is(err, ErrNoKey)
+			shown.locked = shown.locked || errors.Is(err, ErrNoKey) && !shown.setAside && s.awaitsKeyOf(id)
 			shown.doc.Damaged = shown.doc.Damaged || !errors.Is(err, ErrNoKey)
 			failure = err
 			return nil
@@ -114,10 +125,15 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 		return ver
 	}
 	for _, head := range doc.Heads[:min(len(doc.Heads), maxVersionsTried)] {
-		if ver := try(head); ver != nil && (shown.version == nil || !ver.Deleted) {
-			if shown.version = ver; !ver.Deleted {
-				break
-			}
+		ver := try(head)
+		if ver == nil {
+			continue
+		}
+		if !ver.Deleted {
+			shown.edited = append(shown.edited, head)
+		}
+		if shown.version == nil || !shown.movedAway() && (ver.movedAway() || shown.Deleted && !ver.Deleted) {
+			shown.version = ver
 		}
 	}
 	if shown.version != nil {
@@ -145,8 +161,10 @@ func (w *view) live() bool { return !w.Deleted && !w.setAside }
 
 func (w *view) entry() Entry {
 	e := w.version.entry()
-	e.Heads, e.SetAside, e.Damaged = w.doc.Heads, w.doc.SetAside, w.doc.Damaged
-	if i := slices.Index(e.Heads, e.Version); i > 0 {
+	e.Heads, e.SetAside, e.Damaged, e.Locked = w.doc.Heads, w.doc.SetAside, w.doc.Damaged, w.locked
+	if w.movedAway() && !w.setAside {
+		e.Heads, e.LeftBehind = []item.ID{e.Version}, w.edited
+	} else if i := slices.Index(e.Heads, e.Version); i > 0 {
 		e.Heads = slices.Concat(e.Heads[i:i+1], e.Heads[:i], e.Heads[i+1:])
 	}
 	return e

@@ -18,7 +18,7 @@ import (
 
 // Write says which document a new version belongs to.
 type Write struct {
-	// Path finds the document, unless Resource, Parents or New says otherwise.
+	// Path finds the listed document or else begins one, unless Resource, Parents or New says otherwise.
 	// Then it is the path of the new version, and empty keeps the parent's.
 	Path     string
 	Resource item.ResourceID
@@ -73,8 +73,12 @@ type edit struct {
 	turns []turn
 
 	// base is nil for a new document.
-	base    *version
+	base *version
+	// locked is set if the base is out of date, for want of a key.
+	locked  bool
 	parents []item.ID
+	// unlisted is set if all the document's versions are set aside, so it has no claim to its path.
+	unlisted bool
 	// others are the heads that the write leaves concurrent.
 	others    []item.ID
 	nonce     [32]byte
@@ -130,6 +134,9 @@ func (e *edit) write(w Write, fill func(*edit) (document.Written, error)) (Entry
 	if err := e.locate(&w); err != nil {
 		return Entry{}, err
 	}
+	if err := e.stillHere(w); err != nil {
+		return Entry{}, err
+	}
 	if err := e.describe(w); err != nil {
 		return Entry{}, err
 	}
@@ -160,7 +167,8 @@ func (e *edit) locate(w *Write) (err error) {
 			return err
 		}
 		shown, err := e.s.lookup(w.Path)
-		if errors.Is(err, ErrNotFound) || (err == nil && shown.setAside) {
+		if errors.Is(err, ErrNotFound) || (err == nil && !shown.live()) {
+			w.Action = document.Placed // A deleted document keeps its history to itself.
 			return nil
 		} else if err != nil {
 			return err
@@ -175,7 +183,7 @@ func (e *edit) locate(w *Write) (err error) {
 	if err != nil {
 		return err
 	}
-	if e.base = shown.version; !shown.setAside {
+	if e.base, e.locked = shown.version, shown.locked; !shown.setAside {
 		e.parents = append(e.parents, shown.item.ID)
 	}
 	for i, head := range shown.doc.Heads {
@@ -194,6 +202,18 @@ func (e *edit) locate(w *Write) (err error) {
 func (s *scope) holdsNoText(resource item.ResourceID, id item.ID) bool {
 	ver, err := s.version(resource, id)
 	return errors.Is(err, document.ErrInvalid) || (err == nil && ver.Deleted)
+}
+
+// stillHere refuses to write where a document was before it moved away.
+func (e *edit) stillHere(w Write) error {
+	if e.base == nil || w.Action == document.MovedAway {
+		return nil
+	}
+	shown, err := e.s.view(e.base.item.Resource)
+	if e.unlisted = err == nil && shown.setAside; err == nil && !shown.setAside && shown.movedAway() {
+		return ErrMoved
+	}
+	return nil
 }
 
 // describe settles the version's metadata and resource, before any content is read.
@@ -263,7 +283,7 @@ func (e *edit) publish(kind item.Kind, batch document.Batch, seal func(*item.Bod
 func (e *edit) finish(written document.Written) (Entry, error) {
 	if e.s.public {
 		e.meta.Provenance = document.Provenance{Written: e.meta.Time.Local()}
-	} else if since, had := e.hadPath(); had {
+	} else if since, had := e.hadPath(); had && !e.unlisted {
 		e.meta.Since = since
 	}
 	ver := &version{Manifest: &document.Manifest{Meta: e.meta, Content: written.Content}}

@@ -1,12 +1,14 @@
-package folder
+package settle
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
-	"path"
+	"fmt"
+	"io"
 	"slices"
-	"strings"
 
 	"harborline/internal/document"
 	"harborline/internal/item"
@@ -25,17 +27,20 @@ type draft struct {
 // joiner works out what concurrent versions of one document come to. The
 // outcome depends only on the versions, so it is the same on every device.
 type joiner struct {
-	*folder
+	Settler
+	ctx      context.Context
+	scope    vault.Scope
 	resource item.ResourceID
 	history  merge.History
 	oldest   item.ID
 	sums     map[item.ID]sum
 }
 
-func newJoiner(f *folder, resource item.ResourceID) *joiner {
-	j := &joiner{folder: f, resource: resource, history: merge.History{Parents: map[string][]string{}}, sums: map[item.ID]sum{}}
-	j.history.Read = j.read
-	for i, revision := range f.node().History(f.scope.Space, resource) {
+type sum [sha256.Size]byte
+
+func (s Settler) joiner(ctx context.Context, in vault.Scope, resource item.ResourceID) *joiner {
+	j := &joiner{Settler: s, ctx: ctx, scope: in, resource: resource, history: merge.History{Parents: map[string][]string{}}, sums: map[item.ID]sum{}}
+	for i, revision := range s.Node.History(in.Space, resource) {
 		if j.history.Parents[string(revision.ID[:])] = labels(revision.Parents); i == 0 {
 			j.oldest = revision.ID
 		}
@@ -51,7 +56,7 @@ func labels(ids []item.ID) (list []string) {
 }
 
 func (j *joiner) load(version item.ID) (*draft, error) {
-	entry, err := j.vault().Stat(j.scope, j.resource, version)
+	entry, err := j.Vault.Stat(j.scope, j.resource, version)
 	return &draft{Entry: entry}, err
 }
 
@@ -59,9 +64,9 @@ func (j *joiner) load(version item.ID) (*draft, error) {
 //
 //  1. An edit survives a deletion.
 //  2. Each side's change of name or mode is kept. If both changed it, the later save's is.
-//  3. Texts merge if they were changed in separate places. Where
-//     there have been merges since they parted, a replay must give the same text.
-//  4. Otherwise the later save wins, and the other is a loser.
+//  3. Texts merge if [merge.Files] can merge them.
+//  4. Otherwise the later save wins, and the other is a loser. A loser that was
+//     typed may be hours of work, so its changes to other sentences are kept too.
 func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*draft, err error) {
 	live, deletions, err := j.split(versions)
 	if err != nil {
@@ -76,13 +81,7 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 		if err != nil {
 			return nil, nil, err
 		}
-		if joined.Path == base.Path { // 2
-			joined.Path = next.Path
-		}
-		if joined.Mode == base.Mode {
-			joined.Mode = next.Mode
-		}
-		kept, err := j.takeContent(joined, base, next, append(labels(done), string(next.Version[:])))
+		kept, err := j.take(joined, base, next, len(next.Edits) > 0)
 		for _, other := range losers {
 			if !kept && err == nil {
 				kept, err = j.same(other, next)
@@ -118,7 +117,7 @@ func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
 		return nil, nil, errNoHeads
 	}
 	for _, deletion := range deletions {
-		for _, id := range deletion.Parents[:min(len(deletion.Parents), maxHeads)] {
+		for _, id := range deletion.Parents[:min(len(deletion.Parents), MaxHeads)] {
 			deleted, err := j.load(id)
 			if err != nil {
 				continue
@@ -160,15 +159,28 @@ func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
 	return base, err
 }
 
-// takeContent adds next's change to joined, and reports whether it could (rule 3). The two stand for versions.
-func (j *joiner) takeContent(joined, base, next *draft, versions []string) (bool, error) {
+// take adds next's changes to joined (rules 2 and 3), and reports whether it could add them all.
+// If it cannot, it adds none to the text, or with partly those that conflict with nothing.
+func (j *joiner) take(joined, base, next *draft, partly bool) (bool, error) {
+	if joined.Path == base.Path {
+		joined.Path = next.Path
+	}
+	if joined.Mode == base.Mode {
+		joined.Mode = next.Mode
+	}
+	return j.takeContent(joined, base, next, partly)
+}
+
+func (j *joiner) takeContent(joined, base, next *draft, partly bool) (bool, error) {
 	for _, other := range []*draft{joined, base} {
 		if same, err := j.same(other, next); same || err != nil {
 			return same, err
 		}
 	}
 	if same, err := j.same(base, joined); same || err != nil {
-		joined.Version, joined.Parents, joined.Size, joined.merged, joined.text = next.Version, next.Parents, next.Size, false, nil
+		path, mode, date := joined.Path, joined.Mode, joined.Time
+		*joined = *next
+		joined.Path, joined.Mode, joined.Time = path, mode, date
 		return same, err
 	}
 	var texts [3][]byte
@@ -178,44 +190,33 @@ func (j *joiner) takeContent(joined, base, next *draft, versions []string) (bool
 			return false, unlessUnmergeable(err)
 		}
 	}
-	three := mergerFor(joined.Path, texts[0])
-	if three == nil {
+	text, clean := merge.Files(joined.Path, texts[0], texts[1], texts[2])
+	if !clean && !partly {
 		return false, nil
+	} else if !clean {
+		text = merge.Favouring(joined.Path, texts[0], texts[1], texts[2])
 	}
-	result := three(texts[0], texts[1], texts[2])
-	if result.Conflicts > 0 {
-		return false, nil
-	}
-	if j.history.Crossed(versions) {
-		if replayed, err := j.history.Merge(versions); err != nil || !bytes.Equal(replayed.Text, result.Text) {
-			return false, unlessUnmergeable(err)
-		}
-	}
-	joined.merged, joined.text, joined.Size = true, result.Text, int64(len(result.Text))
-	return true, nil
+	joined.merged, joined.text, joined.Size = true, text, int64(len(text))
+	return clean, nil
 }
 
-var errNotText = errors.New("the version is not text")
+var (
+	errNotText = errors.New("the version is not text")
+	errNoHeads = fmt.Errorf("%w: none of its concurrent versions can be read", document.ErrInvalid)
+)
+
+// byRecency puts the latest save first. It keeps the name, so someone who goes
+// on saving from an open editor causes one copy, and not one for each save.
+func byRecency(a, b *draft) int {
+	return cmp.Or(b.Time.Compare(a.Time), bytes.Compare(a.Version[:], b.Version[:]))
+}
 
 // unlessUnmergeable drops the errors that every device would meet, to which the answer is a conflict copy.
 func unlessUnmergeable(err error) error {
-	if errors.Is(err, errNotText) || errors.Is(err, merge.ErrTangled) || errors.Is(err, document.ErrInvalid) {
+	if errors.Is(err, errNotText) || errors.Is(err, document.ErrInvalid) {
 		return nil
 	}
 	return err
-}
-
-// mergerFor merges prose by words, since a line of it is a whole paragraph, and
-// other text by lines. It returns nil for formats that only look like text.
-func mergerFor(name string, content []byte) merge.Func {
-	if bytes.HasPrefix(content, []byte("%PDF-")) {
-		return nil // it holds byte offsets
-	}
-	switch strings.ToLower(path.Ext(name)) {
-	case ".md", ".markdown", ".txt", ".text", ".rst", ".adoc", ".org":
-		return merge.Words
-	}
-	return merge.Lines
 }
 
 func (j *joiner) text(d *draft) ([]byte, error) {
@@ -225,34 +226,30 @@ func (j *joiner) text(d *draft) ([]byte, error) {
 		return d.text, nil
 	}
 	text := bytes.NewBuffer(make([]byte, 0, d.Size))
-	if _, err := j.copyVersion(text, j.resource, d.Version); err != nil {
-		return nil, err
-	} else if !merge.IsText(text.Bytes()) {
-		return nil, errNotText
-	}
-	return text.Bytes(), nil
+	err := j.copy(text, d)
+	return text.Bytes(), err
 }
 
-// read is [merge.History.Read].
-func (j *joiner) read(version string) ([]byte, error) {
-	d, err := j.load(item.ID([]byte(version)))
-	if err != nil || d.Deleted {
-		return nil, err
+func (j *joiner) copy(to io.Writer, d *draft) error {
+	content, err := j.Vault.Open(d.Scope, d.Resource, d.Version)
+	if err == nil {
+		_, err = content.WriteTo(to)
 	}
-	return j.text(d)
+	return cmp.Or(err, j.ctx.Err())
 }
 
-func (j *joiner) sum(d *draft) (_ sum, err error) {
+func (j *joiner) sum(d *draft) (sum, error) {
 	if d.merged {
 		return sha256.Sum256(d.text), nil
 	}
-	content, known := j.sums[d.Version]
-	if !known {
-		if content, err = j.versionSum(j.resource, d.Version); err == nil {
-			j.sums[d.Version] = content
+	if _, known := j.sums[d.Version]; !known {
+		hash := sha256.New()
+		if err := j.copy(hash, d); err != nil {
+			return sum{}, err
 		}
+		j.sums[d.Version] = sum(hash.Sum(nil))
 	}
-	return content, err
+	return j.sums[d.Version], nil
 }
 
 // same compares content.
@@ -276,7 +273,7 @@ func (j *joiner) sameState(a, b *draft) (bool, error) {
 // origin returns the version that first had a draft's content, looking back
 // through resolutions, so that a copy's name does not depend on their order.
 func (j *joiner) origin(d *draft) (item.ID, error) {
-	for range maxCandidates {
+	for range maxJoinsCrossed {
 		if len(d.Parents) < 2 {
 			break
 		}

@@ -1,0 +1,23 @@
+package settle
+
+import "time"
+
+const (
+	// MaxHeads is how many concurrent versions are joined at a time.
+	MaxHeads = 16
+	// A common base is joined from at most maxBases versions, to a depth of maxBaseDepth.
+	maxBases, maxBaseDepth = 4, 3
+	// maxJoinsCrossed is how far back the origin of a text is looked for.
+	maxJoinsCrossed = 64
+	// maxWatched is how many changed documents are remembered one by one. Past it, their scopes are searched.
+	maxWatched = 4096
+
+	// turn is how long a device leaves a conflict to the one before it in line.
+	turn = time.Second
+	// typingPause is how long typed versions are left to the editors that are open, which join them exactly.
+	typingPause = 5 * time.Second
+	// lookEvery is how often waiting documents are looked at.
+	lookEvery = 250 * time.Millisecond
+	// retryAfter is how long a document waits after a failure.
+	retryAfter = 30 * time.Second
+)
