@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -14,7 +15,7 @@ import (
 	"harborline/load/check/model"
 )
 
-// graphsPerSpace is how many members of a space with cuts are asked for the
+// graphsPerSpace is how many members of a space with cuts, besides one host, are asked for the
 // state of every grant. All of them are asked who has access.
 const graphsPerSpace = 3
 
@@ -30,6 +31,8 @@ func scopeName(s *space, scope model.ID) string {
 func (e *ending) question(ctx context.Context, s *space, members, former []standing, found tally) {
 	var shared *model.View // most members hold the same records, and so share a view's caches
 	var heads []string
+	// A host goes first, because no group is closed to it.
+	members = slices.SortedStableFunc(slices.Values(members), func(a, b standing) int { return cmp.Compare(flagIf(b.Community, 1), flagIf(a.Community, 1)) })
 	for i, st := range slices.Concat(members, former) {
 		if st.view.Len() == 0 {
 			continue
@@ -38,13 +41,13 @@ func (e *ending) question(ctx context.Context, s *space, members, former []stand
 			shared, heads = st.view, headNames(st.view)
 		}
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		err := compareAnswers(ctx, st.Client, s, shared, heads)
+		err := compareAnswers(ctx, st.Peer, s, shared, heads)
 		if _, refused := errors.AsType[*client.Error](err); !refused || i < len(members) {
 			// A removed peer need not answer at all.
 			found.expect(err == nil, SameAnswers, "peer %v in space %v: %v", short(st.Device), short(s.id), err)
 		}
-		if i < min(graphsPerSpace, len(members)) && shared.HasCuts() {
-			err := compareGrants(ctx, st.Client, s, shared)
+		if (i == 0 || i >= len(members)-graphsPerSpace) && i < len(members) && shared.HasCuts() {
+			err := compareGrants(ctx, st.Peer, s, shared)
 			found.expect(err == nil, FullCascade, "peer %v in space %v: %v", short(st.Device), short(s.id), err)
 		}
 		cancel()
@@ -60,11 +63,25 @@ func headNames(v *model.View) []string {
 	return names
 }
 
+// closedTo reports whether a scope is a group of which a peer must tell its user nothing.
+// A host, or a stranger who was handed the records, is shown everything.
+func closedTo(p Peer, s *space, view *model.View, scope model.ID) bool {
+	return !p.Community && view.Known(p.Device) && scope != s.id.Root() && view.DeviceLevel(p.Device, scope) < model.Read
+}
+
 // compareAnswers asks, for each scope, who has access, and whether one person
 // may do one thing.
-func compareAnswers(ctx context.Context, c *client.Client, s *space, view *model.View, heads []string) error {
-	people := s.rules.People()
+func compareAnswers(ctx context.Context, p Peer, s *space, view *model.View, heads []string) error {
+	c, people := p.Client, s.rules.People()
 	for _, scope := range view.Scopes() {
+		if closedTo(p, s, view, scope) {
+			if _, err := c.Who(ctx, scopeName(s, scope)); err == nil {
+				return fmt.Errorf("it lists the members of %v, which is closed to it", short(scope))
+			} else if client.CodeOf(err) != client.CodeForbidden {
+				return err
+			}
+			continue
+		}
 		person, action := people[rand.IntN(len(people))], model.Hold+model.Level(rand.IntN(4))
 		answer, err := c.Can(ctx, hex.EncodeToString(person[:]), client.Level(action.String()), scopeName(s, scope))
 		if err != nil {
@@ -107,9 +124,9 @@ func compareWho(ctx context.Context, c *client.Client, s *space, view *model.Vie
 	return nil
 }
 
-// compareGrants checks of every grant whether it is live.
-func compareGrants(ctx context.Context, c *client.Client, s *space, view *model.View) error {
-	graph, err := c.Graph(ctx, s.id.String())
+// compareGrants checks of every grant outside closed groups whether it is live.
+func compareGrants(ctx context.Context, p Peer, s *space, view *model.View) error {
+	graph, err := p.Client.Graph(ctx, s.id.String())
 	if err != nil {
 		return err
 	}
@@ -118,7 +135,7 @@ func compareGrants(ctx context.Context, c *client.Client, s *space, view *model.
 		live[g.Grant] = g.Live
 	}
 	for n := range view.All() {
-		if n.Kind != model.Grant || n.Flaw != "" {
+		if n.Kind != model.Grant || n.Flaw != "" || closedTo(p, s, view, n.Scope) {
 			continue
 		}
 		if got, ok := live[hex.EncodeToString(n.ID[:])]; !ok || got != view.Live(n) {

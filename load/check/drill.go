@@ -110,7 +110,7 @@ func (d *drill) cast(ctx context.Context) error {
 		if err != nil || len(card.Devices) == 0 {
 			return errors.Join(err, errors.New("a host's card is unusable"))
 		}
-		d.hosts = append(d.hosts, target{card.Devices[0].Device(), card.Address})
+		d.hosts = append(d.hosts, target{device: card.Devices[0].Device(), address: card.Address})
 	}
 	var people []*actor
 	for _, p := range slices.Backward(d.run.Peers) {

@@ -20,7 +20,7 @@ func (d *drill) targets(ctx context.Context) ([]target, error) {
 	if err != nil || status.Address == "" {
 		return d.hosts, err
 	}
-	return append(slices.Clone(d.hosts), target{d.owner.Peer.Device, status.Address}), nil
+	return append(slices.Clone(d.hosts), target{device: d.owner.Peer.Device, address: status.Address, personal: true}), nil
 }
 
 // askByHash has an outsider and a member outside the group ask for real blobs.

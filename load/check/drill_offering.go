@@ -202,8 +202,8 @@ func (d *drill) compare(ctx context.Context, check ID, a *actor) error {
 		s := d.machine.spaces[keyOf(d.space)]
 		s.build()
 		st, _ := d.machine.stand(s, d.machine.peers[keyOf(a.Peer.Device)])
-		if differs = compareAnswers(ctx, a.Client, s, st.view, headNames(st.view)); differs == nil {
-			differs = compareGrants(ctx, a.Client, s, st.view)
+		if differs = compareAnswers(ctx, a.Peer, s, st.view, headNames(st.view)); differs == nil {
+			differs = compareGrants(ctx, a.Peer, s, st.view)
 		}
 		return differs
 	})

@@ -23,6 +23,15 @@ var errHungUp = errors.New("the peer closed the connection")
 type target struct {
 	device  identity.DeviceID
 	address string
+	// personal is set for a person's device, which answers only those who knock.
+	personal bool
+}
+
+func (t target) dial(ctx context.Context, from *wire.Endpoint) (*wire.Conn, error) {
+	if t.personal {
+		return from.DialDevice(ctx, t.address, wire.KnockOf(t.device), t.device)
+	}
+	return from.Dial(ctx, t.address, wire.Sync, t.device)
 }
 
 // puppet is a connection that speaks the real protocol, and says whatever the
@@ -41,7 +50,7 @@ func dialPuppet(ctx context.Context, network wire.Network, as *identity.Device, 
 	if err != nil {
 		return nil, err
 	}
-	conn, err := endpoint.Dial(ctx, to.address, wire.Sync, to.device)
+	conn, err := to.dial(ctx, endpoint)
 	if err != nil {
 		return nil, err
 	}
