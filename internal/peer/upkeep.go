@@ -97,6 +97,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 		for _, space := range spaces {
 			p.logFailure("finishing retirements", p.finishRetirements(space))
 			p.logFailure("enrolling this person's devices", p.enrolOwnDevices(space))
+			p.logFailure("withdrawing public copies", p.withdrawDue(ctx, space))
 			p.logFailure("introducing this device", p.introduce(space))
 		}
 		p.logFailure("remembering spaces", p.rememberSpaces(spaces))

@@ -31,7 +31,7 @@ func TestFirstDay(t *testing.T) {
 	a.seeIn("h1", "Investigations")
 	a.click("New document")
 	a.press("Port" + kb.Enter)
-	a.until(`() => document.activeElement.matches('.sheet textarea')`)
+	a.until(`() => document.activeElement.matches('.sheet textarea, .cm-content')`)
 	a.press("First words.")
 	editor.AwaitText("Courier/Investigations:Port.md", "# Port\n\nFirst words.")
 	a.see("Replicated")
