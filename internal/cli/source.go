@@ -129,6 +129,7 @@ func (s sourceJoinCmd) join(ctx context.Context, e *env, c *client.Client, link 
 func (s sourceJoinCmd) send(ctx context.Context, e *env, c *client.Client, joined client.Joined) error {
 	for _, file := range s.Send {
 		put := putCmd{File: file, Doc: placeArg{client.Doc{Scope: joined.Space}}, waitFlags: waitFlags{client.Saved, s.Timeout}}
+		put.Yes = true
 		quiet := &env{Process: e.Process, home: e.home}
 		quiet.Stdout = e.Stderr
 		if err := put.Run(ctx, quiet, c); err != nil {

@@ -22,6 +22,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/mesh"
 	"harborline/internal/replicate"
+	"harborline/internal/settle"
 	"harborline/internal/store"
 	"harborline/internal/vault"
 	"harborline/internal/wire"
@@ -105,6 +106,7 @@ type Peer struct {
 	vault    *vault.Vault
 	mesh     *mesh.Mesh
 	folders  *folder.Manager
+	settling *settle.Watcher
 
 	catalog  catalog
 	expected expected

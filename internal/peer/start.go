@@ -44,6 +44,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p.Go(func(ctx context.Context) { p.node.Run(ctx) })
 	p.Go(func(ctx context.Context) { p.logFailure("running the mesh", p.mesh.Run(ctx)) })
 	p.Go(p.vault.Run)
+	p.Go(p.settling.Run)
 	p.Go(p.register)
 	p.folders.Start(p.ctx)
 	if p.role != mesh.RoleCommunity {
@@ -130,6 +131,7 @@ func (p *Peer) openStore() (err error) {
 		Device: p.device, Node: p.node, Observe: p.observeVault, ExportDir: p.home.Path(home.UnsavedDir), Log: p.log,
 		HideFileTimes: p.role == mesh.RoleSource,
 	})
+	p.settling = p.newSettleWatcher()
 	return nil
 }
 
