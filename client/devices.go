@@ -15,8 +15,34 @@ type Device struct {
 	// LinkedBy is the device that certified it, or empty if the recovery key did.
 	LinkedBy string `json:"linked_by,omitempty"`
 	Retired  bool   `json:"retired,omitempty"`
+	// New marks a device that the user has not confirmed on this one. See [Client.ConfirmDevice].
+	New bool `json:"new,omitempty"`
 	// Unreviewed counts the spaces in which a retired device's grants still await review.
 	Unreviewed int `json:"unreviewed,omitempty"`
+}
+
+// EventNewDevice is a device that has begun to act as this person, and that this one did not link.
+const EventNewDevice EventKind = "new_device"
+
+// ConfirmDeviceRequest names a device, as in [RenameDeviceRequest].
+type ConfirmDeviceRequest struct {
+	Device string `json:"device"`
+}
+
+// ConfirmDevice says that a new device is the user's, so that this one stops announcing it.
+func (c *Client) ConfirmDevice(ctx context.Context, device string) error {
+	return c.command(ctx, "/v1/devices/confirm", ConfirmDeviceRequest{device})
+}
+
+// PassphraseRequest sets, changes or removes the passphrase of the home. Empty means none.
+type PassphraseRequest struct {
+	Old string `json:"old,omitempty"`
+	New string `json:"new,omitempty"`
+}
+
+// SetPassphrase changes the passphrase. If that adds or removes one, the peer then restarts to seal or unseal its files.
+func (c *Client) SetPassphrase(ctx context.Context, req PassphraseRequest) error {
+	return c.command(ctx, "/v1/devices/passphrase", req)
 }
 
 // Devices lists this person's devices, the retired ones last.
@@ -63,7 +89,7 @@ func (c *Client) RenameDevice(ctx context.Context, device, name string) error {
 type RetireRequest struct {
 	Device string `json:"device"`
 	// Recovery is the text of the recovery file. It is needed unless this device
-	// linked the other, and defaults to the file in the home.
+	// linked the other.
 	Recovery string `json:"recovery,omitempty"`
 	DryRun   bool   `json:"dry_run,omitempty"`
 	// Reviewed are the IDs of the spaces whose grants the user has seen. There,
@@ -82,7 +108,22 @@ type Retirement struct {
 	NewKey bool `json:"new_key,omitempty"`
 	// Spaces are those where the retirement was not yet final.
 	Spaces []SpaceRetirement `json:"spaces"`
+	// Recovery says whether the device had the recovery file, which no retirement
+	// locks out. RecoveryUntil is when it reported that the file had been moved.
+	Recovery      RecoveryCustody `json:"recovery"`
+	RecoveryUntil time.Time       `json:"recovery_until,omitzero"`
 }
+
+// RecoveryCustody is what a device last said about the recovery file.
+type RecoveryCustody string
+
+// The answers.
+const (
+	RecoveryHeld    RecoveryCustody = "held" // it was in the home, or where `init` wrote it
+	RecoveryMoved   RecoveryCustody = "moved"
+	RecoveryAbsent  RecoveryCustody = "absent"
+	RecoveryUnknown RecoveryCustody = "unknown" // it never said, and may have been made by `init`
+)
 
 // SpaceRetirement is a retirement in one space.
 type SpaceRetirement struct {

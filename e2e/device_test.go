@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -23,7 +22,7 @@ func (p *peer) link(name string, flags ...string) *peer {
 
 // takeRecoveryFile moves it off the device, by way of an editor that changes its encoding and line ends.
 func (p *peer) takeRecoveryFile() string {
-	path := filepath.Join(p.Home, "recovery.key")
+	path := p.RecoveryFile()
 	text, err := os.ReadFile(path)
 	must(p.t, err)
 	must(p.t, os.Remove(path))

@@ -54,13 +54,13 @@ func seize(p *peer, space string) seized {
 	log, err := store.Open(store.OS, product.StoreDir(p.Home))
 	must(p.t, err)
 	p.t.Cleanup(func() { _ = log.Close() })
-	node, err := replicate.Open(replicate.Config{Device: secret(p, home.DeviceFile, identity.ParseDevice), Community: true, Store: log})
+	node, err := replicate.Open(replicate.Config{Device: secret(p, filepath.Join(p.Home, home.DeviceFile), identity.ParseDevice), Community: true, Store: log})
 	must(p.t, err)
 	return seized{p.t, node, seal.Domain{Purpose: seal.ForEpoch, Space: id, Scope: id.Root()}}
 }
 
 func secret[T any](p *peer, file string, parse func([]byte) (T, error)) T {
-	text, err := os.ReadFile(filepath.Join(p.Home, file))
+	text, err := os.ReadFile(file)
 	must(p.t, err)
 	key, err := parse(text)
 	must(p.t, err)
@@ -80,7 +80,7 @@ func (s seized) items(kind item.Kind) []*item.Item {
 // secrets tries p's device and recovery keys on every envelope, whoever it is
 // for, and follows the links from each epoch that opens to those before it.
 func (s seized) secrets(p *peer) map[item.ID]*seal.Secret {
-	keys := []seal.Recipient{secret(p, home.DeviceFile, identity.ParseDevice), secret(p, home.RecoveryFile, identity.ParseRecovery)}
+	keys := []seal.Recipient{secret(p, filepath.Join(p.Home, home.DeviceFile), identity.ParseDevice), secret(p, p.RecoveryFile(), identity.ParseRecovery)}
 	found, parsed := map[item.ID]*seal.Secret{}, map[item.ID]seal.Epoch{}
 	epochs := s.items(item.Epoch)
 	for _, it := range epochs {

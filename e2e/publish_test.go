@@ -135,13 +135,13 @@ func TestPublishingNeedsAnAdminAFreeNameAndConsentToMetadata(t *testing.T) {
 	reporter.refuses("not a link", "follow", one.Link[:len(one.Link)-9])
 
 	editor.put("paper:memo.docx", wordFile(t, "Ada Quill"), client.Saved)
-	if o := editor.try("publish", "paper:memo.docx"); o.code == 0 || !strings.Contains(o.stderr, "author: Ada Quill") {
+	if o := editor.try("publish", "paper:memo.docx", "--keep-metadata"); o.code == 0 || !strings.Contains(o.stderr, "author: Ada Quill") {
 		t.Fatalf("publishing a file that names its author: %v", o)
 	}
 	if all := ask[[]client.Publication](editor, "publish", "list"); len(all) != 1 {
 		t.Fatalf("before consent, %+v is public", all)
 	}
-	if memo := editor.publish("paper:memo.docx", "--yes"); memo.Link == "" || len(memo.Warnings) != 1 {
+	if memo := editor.publish("paper:memo.docx", "--keep-metadata", "--yes"); memo.Link == "" || len(memo.Warnings) != 1 {
 		t.Fatalf("with consent: %+v", memo)
 	}
 }

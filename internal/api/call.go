@@ -85,7 +85,7 @@ func statusOf(code client.Code) int {
 		return http.StatusNotFound
 	case client.CodeForbidden:
 		return http.StatusForbidden
-	case client.CodeAmbiguous, client.CodeExists, client.CodeConflict, client.CodeStillHasAccess, client.CodeHeld:
+	case client.CodeAmbiguous, client.CodeExists, client.CodeConflict, client.CodeStillHasAccess, client.CodeHeld, client.CodeMoved:
 		return http.StatusConflict
 	case client.CodeFull:
 		return http.StatusInsufficientStorage

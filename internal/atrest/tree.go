@@ -77,14 +77,30 @@ func (t Tree) Open(name string) (File, error) {
 }
 
 // Remove deletes a file, if it is there, and the directories that this empties.
-func (t Tree) Remove(name string) error {
-	if err := os.Remove(t.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (t Tree) Remove(name string) error { return t.remove(t.path(name)) }
+
+func (t Tree) remove(path string) error {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for dir := filepath.Dir(t.path(name)); dir != filepath.Clean(t.Dir) && os.Remove(dir) == nil; {
+	for dir := filepath.Dir(path); dir != filepath.Clean(t.Dir) && os.Remove(dir) == nil; {
 		dir = filepath.Dir(dir)
 	}
 	return nil
+}
+
+// Prune deletes what it can of all but the files named, and so of what a crash left behind. No Put may be in progress.
+func (t Tree) Prune(keep []string) {
+	kept := map[string]bool{}
+	for _, name := range keep {
+		kept[t.path(name)] = true
+	}
+	_ = fs.WalkDir(os.DirFS(t.Dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if path := filepath.Join(t.Dir, name); err == nil && !entry.IsDir() && !kept[path] {
+			_ = t.remove(path)
+		}
+		return nil
+	})
 }
 
 // Names lists the files, in order.
@@ -135,44 +151,53 @@ func (t Tree) nameIn(path string) (string, error) {
 	return strings.TrimSuffix(name, "\x00"), nil
 }
 
-// CopyTo copies a file to another tree, and returns its name there. It replaces
-// nothing: if the name is taken by other content, or the file system refuses it, it picks another.
+// Add writes a file under the first of the names that is free and that the file system takes,
+// and returns that name. It replaces nothing, and is content with a file that has the same bytes.
+// open returns the content from its start.
+func (t Tree) Add(open func() io.Reader, names ...string) (name string, err error) {
+	for _, name := range names {
+		if !t.Has(name) {
+			err = t.Put(name, open())
+		} else if err = nil; !t.holds(name, open()) {
+			err = &fs.PathError{Op: "write", Path: t.path(name), Err: fs.ErrExist}
+		}
+		if err == nil {
+			return name, nil
+		}
+	}
+	return "", err
+}
+
+func (t Tree) holds(name string, content io.Reader) bool {
+	file, err := t.Open(name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	there, readErr := checksum(file)
+	wanted, err := checksum(content)
+	return readErr == nil && err == nil && there == wanted
+}
+
+func checksum(content io.Reader) ([sha256.Size]byte, error) {
+	hash := sha256.New()
+	_, err := io.Copy(hash, content)
+	return [sha256.Size]byte(hash.Sum(nil)), err
+}
+
+// CopyTo adds a file to another tree, and returns its name there.
 func (t Tree) CopyTo(other Tree, name string) (string, error) {
 	file, err := t.Open(name)
 	if err != nil {
 		return "", err
 	}
 	defer file.Close()
-	sum, err := checksum(file)
+	open := func() io.Reader { return io.NewSectionReader(file, 0, file.Size()) }
+	sum, err := checksum(open())
 	if err != nil {
 		return "", err
 	}
-	for _, as := range []string{name, hex.EncodeToString(sum[:8]) + ".unsaved"} {
-		if other.holds(as, sum) {
-			return as, nil
-		} else if other.Has(as) {
-			err = &fs.PathError{Op: "write", Path: other.path(as), Err: fs.ErrExist}
-		} else if err = other.Put(as, io.NewSectionReader(file, 0, file.Size())); err == nil {
-			return as, nil
-		}
-	}
-	return "", err
-}
-
-func checksum(file File) (sum [sha256.Size]byte, err error) {
-	hash := sha256.New()
-	_, err = io.Copy(hash, io.NewSectionReader(file, 0, file.Size()))
-	return [sha256.Size]byte(hash.Sum(nil)), err
-}
-
-func (t Tree) holds(name string, want [sha256.Size]byte) bool {
-	file, err := t.Open(name)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	sum, err := checksum(file)
-	return err == nil && sum == want
+	return other.Add(open, name, hex.EncodeToString(sum[:8])+".unsaved")
 }
 
 // Convert puts every file in the state given. A file is removed only once its

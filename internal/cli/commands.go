@@ -13,12 +13,12 @@ type commands struct {
 	Demo    demoCmd    `cmd:"" group:"Try it" help:"Play the main job on a throwaway network of real processes."`
 	Cluster clusterCmd `cmd:"" group:"Try it" help:"Start and stop a network on this machine."`
 
-	Init    initCmd    `cmd:"" group:"This device" help:"Make an identity and a recovery file."`
+	Init    initCmd    `cmd:"" group:"This device" help:"Make an identity and its recovery secret."`
 	Serve   serveCmd   `cmd:"" group:"This device" help:"Run the peer in the foreground."`
 	ID      idCmd      `cmd:"" group:"This device" help:"Print this person's card."`
 	Open    openCmd    `cmd:"" group:"This device" help:"Open the web app in a browser."`
 	Device  deviceCmd  `cmd:"" group:"This device" help:"Link, list and retire your devices, and set a passphrase."`
-	Recover recoverCmd `cmd:"" group:"This device" help:"Get everything back from the recovery file."`
+	Recover recoverCmd `cmd:"" group:"This device" help:"Get everything back with the recovery secret."`
 
 	Contact contactCmd `cmd:"" group:"Sharing" help:"Remember people by name."`
 	Space   spaceCmd   `cmd:"" group:"Sharing" help:"Create, list and rename spaces."`
@@ -42,6 +42,7 @@ type commands struct {
 	Mv       mvCmd       `cmd:"" group:"Documents" help:"Rename a document, or move it to another scope."`
 	Restore  restoreCmd  `cmd:"" group:"Documents" help:"Make an earlier version current again."`
 	SetAside setAsideCmd `cmd:"" group:"Documents" help:"Review versions that arrived after their author lost access."`
+	Unsaved  unsavedCmd  `cmd:"" group:"Documents" help:"List or copy out the work that was unsaved when you lost access."`
 	Folder   folderCmd   `cmd:"" group:"Documents" help:"Keep a directory in step with a space or group."`
 	Watch    watchCmd    `cmd:"" group:"Documents" help:"Print a line for each event."`
 

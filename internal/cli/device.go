@@ -10,11 +10,12 @@ import (
 )
 
 type deviceCmd struct {
-	Link       deviceLinkCmd   `cmd:"" help:"Make another device yours. Start on the new one, with no argument."`
-	List       deviceListCmd   `cmd:"" default:"1" help:"List your devices."`
-	Rename     deviceRenameCmd `cmd:"" help:"Name a device."`
-	Retire     deviceRetireCmd `cmd:"" help:"Lock a lost device out of every space, after reviewing what it granted."`
-	Passphrase passphraseCmd   `cmd:"" help:"Set, change or remove the passphrase of this device's key."`
+	Link       deviceLinkCmd    `cmd:"" help:"Make another device yours. Start on the new one, with no argument."`
+	List       deviceListCmd    `cmd:"" default:"1" help:"List your devices."`
+	Rename     deviceRenameCmd  `cmd:"" help:"Name a device."`
+	Confirm    deviceConfirmCmd `cmd:"" help:"Say that a new device is yours, so that this one stops announcing it."`
+	Retire     deviceRetireCmd  `cmd:"" help:"Lock a lost device out of every space, after reviewing what it granted."`
+	Passphrase passphraseCmd    `cmd:"" help:"Set, change or remove the passphrase that seals this device's home."`
 }
 
 type deviceLinkCmd struct {
@@ -67,7 +68,7 @@ func requestLink(e *env, dir string) error {
 }
 
 func (l deviceLinkCmd) answer(ctx context.Context, e *env, c *client.Client, request string) error {
-	recovery, err := e.fileText(l.RecoveryFile)
+	recovery, err := e.recoveryText(ctx, l.RecoveryFile)
 	if err != nil {
 		return err
 	}
@@ -116,10 +117,21 @@ func (deviceListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	return list(e, devices, "No devices.", func(d client.Device) []string {
 		return []string{short(d.Device), cmp.Or(d.Name, "-"), marks(
-			when(d.This, "this device"), when(d.LinkedBy != "", "linked by "+short(d.LinkedBy)), when(d.Retired, "retired"),
+			when(d.This, "this device"), when(d.New, "new: confirm or retire it"), when(d.LinkedBy != "", "linked by "+short(d.LinkedBy)), when(d.Retired, "retired"),
 			when(d.Unreviewed > 0, "grants to review in "+count(d.Unreviewed, "space")),
 		)}
 	})
+}
+
+type deviceConfirmCmd struct {
+	Device string `arg:"" help:"Its name or ID."`
+}
+
+func (d deviceConfirmCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	if err := c.ConfirmDevice(ctx, d.Device); err != nil {
+		return err
+	}
+	return e.done("This device no longer announces it.")
 }
 
 type deviceRenameCmd struct {

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"harborline/client"
 	"harborline/internal/identity"
@@ -11,7 +13,7 @@ import (
 type initCmd struct {
 	Name            string `required:"" help:"The name that colleagues see. Hosts never do."`
 	Community       bool   `help:"Make an always-on peer that hosts other people's ciphertext."`
-	RecoveryFile    string `type:"path" placeholder:"FILE" help:"Where to write the recovery file (default: in the home)."`
+	RecoveryFile    string `type:"path" placeholder:"FILE" help:"Write the recovery secret to this file, best on another drive, instead of showing it once."`
 	FollowStrangers bool   `help:"Join a space as soon as anyone grants access, without asking."`
 	protectFlags
 }
@@ -37,8 +39,15 @@ func (i initCmd) Run(ctx context.Context, e *env) error {
 	}
 	return e.result(made, func() {
 		e.say("Made an identity for %s in %s.", i.Name, home)
-		e.say("The recovery file is %s.", made.RecoveryFile)
-		e.say("Move it off this device and keep it safe: whoever has it can act as you.")
+		if made.RecoveryFile != "" {
+			e.say("The recovery file is %s. Keep it off this device, and safe: whoever has it can act as you.", made.RecoveryFile)
+		} else if made.Recovery != "" {
+			e.say("Write down this recovery secret now. It is shown only once, and is kept nowhere:")
+			e.say("")
+			e.say("    %s", inGroups(made.Recovery))
+			e.say("")
+			e.say("You need it when this device is lost. Keep it away from your devices: whoever has it can act as you.")
+		}
 		if i.Community {
 			e.say("Next: harborline serve --listen :PORT --advertise HOST:PORT, and --peer CARD to join an existing network.")
 		} else {
@@ -47,9 +56,19 @@ func (i initCmd) Run(ctx context.Context, e *env) error {
 	})
 }
 
+// inGroups spaces out an armored word after its prefix, to be copied by hand.
+func inGroups(word string) string {
+	body := strings.IndexByte(word, '1') + 1
+	groups := []string{word[:body]}
+	for group := range slices.Chunk([]byte(word[body:]), 5) {
+		groups = append(groups, string(group))
+	}
+	return strings.Join(groups, " ")
+}
+
 type idCmd struct{}
 
-func (idCmd) Run(e *env) error {
+func (idCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	home, err := e.homeDir()
 	if err != nil {
 		return err
@@ -57,6 +76,10 @@ func (idCmd) Run(e *env) error {
 	id, err := peer.Identify(home)
 	if err != nil {
 		return err
+	}
+	if e.json && id.Name == "" && !id.Community {
+		running, _ := c.Identity(ctx) // only a running peer knows a name that is sealed
+		id.Name = running.Name
 	}
 	if card, err := identity.ParseCard(id.Card); err == nil && id.Community && card.Address == "" {
 		e.note("This card has no address yet. Run `harborline serve` once, then ask again.")

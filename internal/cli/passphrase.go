@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"golang.org/x/term"
 	"golang.org/x/text/unicode/norm"
 
 	"harborline/client"
+	"harborline/internal/await"
 	"harborline/internal/home"
 )
 
@@ -35,7 +37,7 @@ func (u unlockFlags) unlock(ctx context.Context, e *env, dir string) (home.Passp
 
 // protectFlags belong to a command that makes a device's key.
 type protectFlags struct {
-	Passphrase bool `help:"Ask for a passphrase to protect the device's key."`
+	Passphrase bool `help:"Ask for a passphrase to seal the home with."`
 	unlockFlags
 }
 
@@ -119,13 +121,19 @@ func (e *env) fileText(name string) (string, error) {
 	return text, err
 }
 
+const (
+	// resealTimeout is how long a running peer gets to rewrite its home, and resealPoll how often it is looked at.
+	resealTimeout = 10 * time.Minute
+	resealPoll    = 50 * time.Millisecond
+)
+
 type passphraseCmd struct {
 	NewFile string `placeholder:"FILE" xor:"new" help:"Read the new passphrase from FILE, or - for stdin."`
-	Remove  bool   `xor:"new" help:"Keep the key unprotected from now on."`
+	Remove  bool   `xor:"new" help:"Keep the home unprotected from now on."`
 	unlockFlags
 }
 
-func (p passphraseCmd) Run(ctx context.Context, e *env) error {
+func (p passphraseCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	dir, err := e.homeDir()
 	if err != nil {
 		return err
@@ -134,27 +142,56 @@ func (p passphraseCmd) Run(ctx context.Context, e *env) error {
 	if err != nil {
 		return err
 	}
-	passphrase, err := p.unlock(ctx, e, dir)
+	old, err := p.unlock(ctx, e, dir)
 	if err != nil {
 		return err
 	}
-	device, err := h.Device(passphrase)
-	if err != nil {
+	if _, err := h.Device(old); err != nil { // before a new one is typed in vain
 		return err
 	}
-	if passphrase = ""; !p.Remove {
+	var passphrase home.Passphrase
+	if !p.Remove {
 		if passphrase, err = e.newPassphrase(ctx, p.NewFile); err != nil {
 			return err
 		}
 	}
-	if err := h.SetDevice(device, passphrase); err != nil {
+	if _, err := during(e, "Rewriting the home", func() (struct{}, error) { return struct{}{}, setPassphrase(ctx, c, h, old, passphrase) }); err != nil {
 		return err
 	}
 	if p.Remove {
-		return e.done("The device's key has no passphrase now.")
+		return e.done("The home has no passphrase now.")
 	}
-	if _, err := os.Stat(h.Path(home.RecoveryFile)); err == nil {
-		e.note("The passphrase protects nothing until you move %s off this device.", h.Path(home.RecoveryFile))
+	if path, inHome := h.FindRecovery(); inHome {
+		e.note("The passphrase protects nothing until you move %s off this device.", path)
 	}
-	return e.done("The device's key is protected. `harborline serve` asks for the passphrase.")
+	return e.done("The home is sealed. `harborline serve` asks for the passphrase.")
+}
+
+// setPassphrase returns once the home's files are sealed or unsealed, by this process or by a running peer.
+func setPassphrase(ctx context.Context, c *client.Client, h *home.Home, old, passphrase home.Passphrase) error {
+	switch err := h.Lock(); {
+	case err == nil:
+		defer h.Close()
+		if err = h.SetPassphrase(old, passphrase); err == nil {
+			_, err = h.Unlock(passphrase)
+		}
+		return err
+	case client.CodeOf(err) != client.CodeExists:
+		return err
+	}
+	if err := c.SetPassphrase(ctx, client.PassphraseRequest{Old: string(old), New: string(passphrase)}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, resealTimeout)
+	defer cancel()
+	for await.Sleep(ctx, resealPoll) == nil {
+		// The settings change only after the old peer has stopped, so whoever answers then is the new one.
+		if now, err := home.Open(h.Dir()); err == nil && now.Sealed() == (passphrase != "") {
+			if _, err := c.Health(ctx); err == nil {
+				return nil
+			}
+		}
+	}
+	return client.Errorf(client.CodeTimeout, "the passphrase is changed, but the peer has not finished rewriting the home").
+		WithHint("look at its output; if it has stopped, `harborline serve` carries on")
 }

@@ -11,7 +11,7 @@ import (
 )
 
 type recoverCmd struct {
-	File    string        `arg:"" help:"The recovery file, or - for stdin."`
+	File    string        `arg:"" help:"The recovery file, or - to type the secret."`
 	Peer    []string      `placeholder:"CARD" sep:"none" help:"Any community peer of your network. Repeatable."`
 	Name    string        `help:"The name that colleagues see. Default: the one that you had."`
 	Listen  string        `placeholder:"ADDR" help:"As for serve."`
@@ -20,7 +20,7 @@ type recoverCmd struct {
 }
 
 func (r recoverCmd) Run(ctx context.Context, e *env, c *client.Client) error {
-	file, err := e.fileText(r.File)
+	file, err := e.recoveryText(ctx, r.File)
 	if err != nil {
 		return err
 	}
@@ -67,12 +67,20 @@ func (r recoverCmd) withNewPeer(ctx context.Context, e *env, file string, work f
 		return err
 	}
 	if fresh {
-		opts := peer.InitOptions{Name: r.Name, Recovery: recovery, NoRecoveryFile: true, Passphrase: config.Passphrase}
+		opts := peer.InitOptions{Name: r.Name, Recovery: recovery, Passphrase: config.Passphrase}
 		if _, err := peer.Init(config.Home, opts); err != nil {
 			return err
 		}
 	}
 	return runPeer(ctx, config, func(*peer.Peer) error { return work() })
+}
+
+// recoveryText returns a recovery file's text. At a terminal, "-" asks for the secret.
+func (e *env) recoveryText(ctx context.Context, file string) (string, error) {
+	if file != "-" || !isTerminal(e.Stdin) {
+		return e.fileText(file)
+	}
+	return e.ask(ctx, "Recovery secret: ")
 }
 
 func describeRecovery(e *env, found client.Recovered) {

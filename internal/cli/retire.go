@@ -13,12 +13,12 @@ type deviceRetireCmd struct {
 	Device       string   `arg:"" help:"Its name or ID, as \"harborline device list\" shows."`
 	Keep         []string `placeholder:"GRANT" help:"Keep these of its grants, and its hosts, and end the rest. Also \"all\" or \"none\"."`
 	Drop         []string `placeholder:"GRANT" help:"End these of its grants. Without --keep, the rest stay."`
-	RecoveryFile string   `placeholder:"FILE" help:"Needed unless this device linked that one."`
+	RecoveryFile string   `placeholder:"FILE" help:"Needed unless this device linked that one. With -, type the secret."`
 	confirmFlags
 }
 
 func (r deviceRetireCmd) Run(ctx context.Context, e *env, c *client.Client) error {
-	recovery, err := e.fileText(r.RecoveryFile)
+	recovery, err := e.recoveryText(ctx, r.RecoveryFile)
 	if err != nil {
 		return err
 	}
@@ -101,6 +101,7 @@ func (r deviceRetireCmd) choose(ctx context.Context, e *env, review client.Retir
 
 func describeReview(line func(string, ...any), review client.Retirement) {
 	line("Device %s is to be locked out of %s.", short(review.Device), count(len(review.Spaces), "space"))
+	describeCustody(line, review)
 	for _, d := range review.Also {
 		if d.This {
 			line("It linked this device, which will take a new key and carry on. Its open invitations end.")
@@ -122,7 +123,25 @@ func describeReview(line func(string, ...any), review client.Retirement) {
 	}
 }
 
+func describeCustody(line func(string, ...any), r client.Retirement) {
+	const remedy = "Retiring cannot lock out whoever has that file: they can add devices as you. " +
+		"Make a new identity, have colleagues revoke this one, and move the documents of spaces that you own to new ones."
+	switch r.Recovery {
+	case client.RecoveryHeld:
+		line("It had your recovery file. %s", remedy)
+	case client.RecoveryMoved:
+		line("It had your recovery file until %s. A deleted file can sometimes be read back from a disk, and from a backup. %s", timestamp(r.RecoveryUntil), "If that is a risk: "+remedy)
+	case client.RecoveryUnknown:
+		line("It never said whether it has your recovery file. Earlier versions left one in the home of your first device. If it was there: %s", remedy)
+	case client.RecoveryAbsent:
+		line("It did not have your recovery file, unless you copied it there.")
+	}
+}
+
 func describeRetirement(e *env, done client.Retirement) {
+	if done.Recovery == client.RecoveryHeld {
+		defer describeCustody(e.say, done)
+	}
 	e.say("Retired %s in %s, with new keys.", short(done.Device), count(len(done.Spaces), "space"))
 	for _, space := range done.Spaces {
 		for _, g := range space.Grants {

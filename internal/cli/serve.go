@@ -11,12 +11,14 @@ import (
 )
 
 type serveCmd struct {
-	Listen    string     `placeholder:"ADDR" help:"Where to accept connections, as HOST:PORT, or \"off\"."`
-	Advertise string     `placeholder:"ADDR" help:"The address that other peers dial, if it differs."`
-	Peer      []string   `placeholder:"CARD" sep:"none" help:"A community peer to join the network through. Repeatable."`
-	Metrics   string     `placeholder:"ADDR" help:"Where to serve /metrics and /healthz, or \"off\"."`
-	Gateway   string     `placeholder:"ADDR" help:"Where to serve the public documents that this peer hosts over HTTP, or \"off\"."`
-	LogLevel  slog.Level `placeholder:"LEVEL" default:"info" help:"debug, info, warn or error."`
+	Listen      string     `placeholder:"ADDR" help:"Where to accept connections, as HOST:PORT; \"off\"; or \"auto\", the default, which on a device differs on each network."`
+	Advertise   string     `placeholder:"ADDR" help:"The address that other peers dial, if it differs."`
+	Peer        []string   `placeholder:"CARD" sep:"none" help:"A community peer to join the network through. Repeatable."`
+	Proxy       string     `placeholder:"ADDR" help:"A SOCKS5 proxy for every connection, as IP:PORT, or \"off\"."`
+	SourceProxy string     `placeholder:"ADDR" help:"A SOCKS5 proxy for the connections of sources' spaces only, or \"off\"."`
+	Metrics     string     `placeholder:"ADDR" help:"Where to serve /metrics and /healthz, or \"off\"."`
+	Gateway     string     `placeholder:"ADDR" help:"Where to serve the public documents that this peer hosts over HTTP, or \"off\"."`
+	LogLevel    slog.Level `placeholder:"LEVEL" default:"info" help:"debug, info, warn or error."`
 	unlockFlags
 }
 
@@ -38,14 +40,16 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 		return err
 	}
 	config := peer.Config{
-		Home:       home,
-		Listen:     s.Listen,
-		Advertise:  s.Advertise,
-		Peers:      peers,
-		Metrics:    s.Metrics,
-		Gateway:    s.Gateway,
-		Passphrase: passphrase,
-		Log:        slog.New(slog.NewTextHandler(e.Stderr, &slog.HandlerOptions{Level: s.LogLevel})),
+		Home:        home,
+		Listen:      s.Listen,
+		Advertise:   s.Advertise,
+		Peers:       peers,
+		Proxy:       s.Proxy,
+		SourceProxy: s.SourceProxy,
+		Metrics:     s.Metrics,
+		Gateway:     s.Gateway,
+		Passphrase:  passphrase,
+		Log:         slog.New(slog.NewTextHandler(e.Stderr, &slog.HandlerOptions{Level: s.LogLevel})),
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -53,6 +57,9 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 	for first := true; err == nil && ctx.Err() == nil; first = false {
 		err = runPeer(ctx, config, func(p *peer.Peer) error {
 			if first {
+				if p.RecoveryProblem() != "" {
+					e.note("Your recovery file is still in this home. Move it off the device: `harborline status` says how.")
+				}
 				if err := announce(e, p.Address()); err != nil {
 					return err
 				}
@@ -60,6 +67,7 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 			select {
 			case <-ctx.Done():
 			case <-p.Restart():
+				config.Passphrase = p.Home().Passphrase()
 			}
 			return nil
 		})

@@ -54,6 +54,9 @@ func PeerAt(binary, home string) *Peer {
 	return &Peer{Name: filepath.Base(home), Home: home, Client: client.New(home), opts: Options{Binary: binary}}
 }
 
+// RecoveryFile is beside the home of a device that a cluster made.
+func (p *Peer) RecoveryFile() string { return p.Home + ".recovery" }
+
 // command runs the binary on p's home, and decodes its answer.
 func (p *Peer) command(ctx context.Context, answer any, args ...string) error {
 	cmd := exec.CommandContext(ctx, p.opts.Binary, append([]string{"--home", p.Home, "--json"}, args...)...)
@@ -70,9 +73,11 @@ func (p *Peer) command(ctx context.Context, answer any, args ...string) error {
 func (p *Peer) prepare(ctx context.Context) error {
 	args := []string{"id"}
 	if _, err := os.Stat(p.Home); errors.Is(err, os.ErrNotExist) {
-		args = []string{"init", "--name", p.Name, "--follow-strangers"}
+		args = []string{"init", "--name", p.Name, "--follow-strangers", "--recovery-file", p.RecoveryFile()}
 		if p.community {
-			args[3] = "--community"
+			args = append(args[:3], "--community")
+		} else if err := os.Remove(p.RecoveryFile()); err != nil && !errors.Is(err, os.ErrNotExist) { // of a home that was deleted
+			return err
 		}
 	}
 	var id client.Identity

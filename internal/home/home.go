@@ -1,15 +1,15 @@
 // Package home is the directory that one peer lives in.
 //
 //	settings.json   format version, role, addresses, policy
-//	device.key      the device's secret and its certificate chain, perhaps under a passphrase
-//	recovery.key    the person's secret, until they move it somewhere safe
+//	device.key      the device's secret and its certificate chain; under a passphrase, also the home's key
 //	*.json          card, contacts, spaces, pending notices, invitations
 //	folders/        the index of each synced folder
 //	outbox/         notices not yet acknowledged
 //	unsaved/        work exported when access to a scope was lost
 //	store/          everything that can be fetched again
 //
-// Only the user can enter it, and only one running peer can hold it.
+// Only the user can enter it, and only one running peer can hold it. With a
+// passphrase all of it is sealed, but for the person's card and the addresses to listen on.
 package home
 
 import (
@@ -18,6 +18,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/gofrs/flock"
@@ -32,12 +33,14 @@ import (
 const (
 	SettingsFile = "settings.json"
 	DeviceFile   = "device.key"
+	// RecoveryFile is where earlier versions left the person's secret.
 	RecoveryFile = "recovery.key"
 	CardFile     = "card.json"
 	FoldersDir   = "folders"
 	OutboxDir    = "outbox"
 	UnsavedDir   = "unsaved"
 	StoreDir     = "store"
+	FollowingDir = StoreDir + "/following"
 	lockFile     = "lock"
 )
 
@@ -48,10 +51,11 @@ type Home struct {
 	Settings *File[Settings]
 	lock     *flock.Flock
 	// sealed is what settings.json says. key and passphrase are known after Unlock.
-	sealed     bool
-	key        *atrest.Key
-	passphrase atomic.Pointer[Passphrase]
-	inner      bool
+	sealed      bool
+	key         *atrest.Key
+	passphrase  atomic.Pointer[Passphrase]
+	changingKey sync.Mutex
+	inner       bool
 	// transient is the device of a home in memory.
 	transient *identity.Device
 }
@@ -83,13 +87,12 @@ func (h *Home) create(c Contents) error {
 		return err
 	}
 	if c.Recovery != nil && c.RecoveryPath != "" {
-		if _, err := os.Lstat(c.RecoveryPath); err == nil {
-			return client.Errorf(client.CodeExists, "%s already exists", c.RecoveryPath).
-				WithHint("it may be another identity's recovery file; move it away first")
-		}
-		if err := writeFile(c.RecoveryPath, c.Recovery.Marshal(), osfile.Durability(!c.NoSync)); err != nil {
+		if err := h.writeRecovery(&c); err != nil {
 			return err
 		}
+	}
+	if c.Passphrase != "" && !h.inner {
+		h.key = atrest.NewKey()
 	}
 	if err := h.writeSecrets(secrets{c.Device, h.key}, c.Passphrase, osfile.Durability(!c.NoSync)); err != nil {
 		return err

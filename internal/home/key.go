@@ -18,6 +18,9 @@ import (
 // publicFile holds the chain of a device whose key is protected, so that the home can still say whose it is.
 const publicFile = "device.pub"
 
+// workFactor is the logarithm of what scrypt spends on each guess at a passphrase: 256 MiB. Tests lower it.
+var workFactor = 18
+
 // keyPrefix starts the line of device.key that has the home's key.
 const keyPrefix = "AGE-SECRET-KEY-"
 
@@ -111,9 +114,16 @@ func (h *Home) damagedKey(name string, cause error) error {
 		WithHint("restore it from a backup, or make a new device from the recovery file with `harborline recover`")
 }
 
-// SetDevice durably replaces the device's secret, or the passphrase that protects it.
-func (h *Home) SetDevice(device *identity.Device, passphrase Passphrase) error {
-	return h.writeSecrets(secrets{device, h.key}, passphrase, osfile.Durable)
+// SetDevice durably replaces the device's secret, in a home that has been unlocked.
+func (h *Home) SetDevice(device *identity.Device) error {
+	h.changingKey.Lock()
+	defer h.changingKey.Unlock()
+	s, err := h.readSecrets(h.Passphrase())
+	if err != nil {
+		return err
+	}
+	s.device = device
+	return h.writeSecrets(s, h.Passphrase(), osfile.Durable)
 }
 
 func (h *Home) writeSecrets(s secrets, passphrase Passphrase, d osfile.Durability) error {
@@ -148,6 +158,7 @@ func protect(secret []byte, passphrase Passphrase) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	recipient.SetWorkFactor(workFactor)
 	var file bytes.Buffer
 	w, err := age.Encrypt(&file, recipient)
 	if err != nil {

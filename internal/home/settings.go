@@ -33,6 +33,10 @@ type Settings struct {
 	Gateway     string `json:"gateway,omitempty"`
 	// Peers are the community peers through which to find the network.
 	Peers []Peer `json:"peers,omitempty"`
+	// RecoveryFile is where `init` was told to write the person's secret.
+	RecoveryFile string `json:"recovery_file,omitempty"`
+	// KnownDevices are the person's other devices that the user has confirmed on this one.
+	KnownDevices []identity.DeviceID `json:"known_devices,omitempty"`
 	client.Settings
 }
 

@@ -97,7 +97,7 @@ func (c Card) String() string { return codec.Armor(cardPrefix, c.Marshal()) }
 // ParseCard reads and verifies what String wrote, however it was wrapped or
 // quoted on the way.
 func ParseCard(text string) (Card, error) {
-	raw, err := codec.Dearmor(cardPrefix, text)
+	raw, err := codec.Find(cardPrefix, text)
 	if err != nil {
 		return Card{}, fmt.Errorf("%w: %w", ErrCard, err)
 	}

@@ -47,8 +47,14 @@ func (r *Recovery) Marshal() []byte {
 # Whoever holds this file can act as you. Keep it off your devices: print it, or
 # put it on a drive that you lock away. You need it when a device is lost.
 %s
-`, r.Person(), codec.Armor(recoveryPrefix, r.seed[:]))
+`, r.Person(), r.Secret())
 }
+
+// Secret returns the one word of the recovery file that matters. [ParseRecovery] takes it alone, with or without spaces.
+func (r *Recovery) Secret() string { return codec.Armor(recoveryPrefix, r.seed[:]) }
+
+// MentionsRecovery reports whether a file holds something meant as a recovery secret.
+func MentionsRecovery(file []byte) bool { return codec.Mentions(recoveryPrefix, string(file)) }
 
 // ParseRecovery reads a recovery file, with or without its comment lines.
 func ParseRecovery(file []byte) (*Recovery, error) {

@@ -92,16 +92,16 @@ func (p *Peer) passAgain(ctx context.Context, old vault.Entry, consent client.Co
 }
 
 // passDocument takes the current version of a document through the guard, on its way to another scope.
-func (p *Peer) passDocument(ctx context.Context, at located, to vault.Scope, consent client.Consent) (audience.Passed, error) {
+func (p *Peer) passDocument(ctx context.Context, at located, to vault.Scope, consent client.Consent) (audience.Passed, item.ID, error) {
 	content, err := p.vault.Open(at.scope, at.resource, item.ID{})
 	if err != nil {
-		return audience.Passed{}, err
+		return audience.Passed{}, item.ID{}, err
 	}
 	passed, err := p.guard().Pass(ctx, audience.Passage{From: []vault.Scope{at.scope}, To: to, Name: content.Entry.Path, Consent: consent}, content)
 	if held, ok := errors.AsType[*client.Error](err); ok && held.Disclosure != nil {
 		held.Disclosure.Version = content.Entry.Version.String()
 	}
-	return passed, err
+	return passed, content.Entry.Version, err
 }
 
 // moveGuarded lets move take a document to a scope, if the guard does. Its public copy stays its own.
@@ -112,12 +112,12 @@ func (p *Peer) moveGuarded(ctx context.Context, at located, to vault.Scope, path
 	if err := p.require(at.scope, authority.Write); err != nil {
 		return vault.Entry{}, err
 	}
-	passed, err := p.passDocument(ctx, at, to, consent)
+	passed, version, err := p.passDocument(ctx, at, to, consent)
 	if err != nil {
 		return vault.Entry{}, err
 	}
 	if to == publicOf(to.Space) {
-		return p.moveToPublic(ctx, at, to, path, passed.Content)
+		return p.moveToPublic(ctx, at, version, to, path, passed.Content)
 	}
 	moved, err := move()
 	if err != nil {
@@ -127,7 +127,7 @@ func (p *Peer) moveGuarded(ctx context.Context, at located, to vault.Scope, path
 }
 
 // moveToPublic writes what the guard passed, which may be a cleaned copy. The original stays in its history.
-func (p *Peer) moveToPublic(ctx context.Context, at located, public vault.Scope, path string, content io.Reader) (vault.Entry, error) {
+func (p *Peer) moveToPublic(ctx context.Context, at located, version item.ID, public vault.Scope, path string, content io.Reader) (vault.Entry, error) {
 	unlock, err := p.lockPublic(ctx, public)
 	if err != nil {
 		return vault.Entry{}, err
@@ -140,7 +140,7 @@ func (p *Peer) moveToPublic(ctx context.Context, at located, public vault.Scope,
 	}
 	moved, err := p.vault.Put(ctx, public, vault.Write{Path: path, New: true}, content)
 	if err == nil {
-		_, err = p.vault.Remove(context.WithoutCancel(ctx), at.scope, at.resource)
+		_, err = p.vault.Supersede(context.WithoutCancel(ctx), at.scope, at.resource, []item.ID{version}, moved.Resource)
 	}
 	return moved, err
 }

@@ -42,7 +42,7 @@ func (p *Peer) Devices() []client.Device {
 	card, names := p.Card(), p.mesh.List()
 	var live, retired []client.Device
 	for id, chain := range p.ownDevices() {
-		d := client.Device{Device: id.String(), Name: nameOrNothing(string(names[entryKey(deviceEntry, id)])), This: id == p.device.ID()}
+		d := client.Device{Device: id.String(), Name: nameOrNothing(string(names[entryKey(deviceEntry, id)])), This: id == p.device.ID(), New: p.isNew(chain, card)}
 		if line := chain.Devices(); len(line) > 1 {
 			d.LinkedBy = line[len(line)-2].String()
 		}

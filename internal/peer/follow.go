@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -44,6 +43,11 @@ func (p *Peer) startFollowing() (err error) {
 	if p.following.table, err = home.LoadTable[item.ResourceID, followed](p.home, "following.json"); err != nil {
 		return err
 	}
+	var current []string
+	for _, f := range p.following.table.Get() {
+		current = append(current, f.copyName())
+	}
+	p.copies().Prune(current)
 	for resource := range p.following.table.Get() {
 		p.keepCurrent(resource)
 	}
@@ -116,11 +120,12 @@ func (p *Peer) Unfollow(ctx context.Context, req client.FollowRequest) error {
 		return err
 	}
 	defer unlock()
-	if _, ok := p.following.table.Lookup(link.Resource); !ok {
+	f, ok := p.following.table.Lookup(link.Resource)
+	if !ok {
 		return errNotFollowed()
 	}
 	p.following.stale.Delete(link.Resource)
-	return errors.Join(p.following.table.Delete(link.Resource), os.RemoveAll(p.copyDir(link.Resource)))
+	return errors.Join(p.following.table.Delete(link.Resource), p.copies().Remove(f.copyName()))
 }
 
 func (p *Peer) lockFollowed(ctx context.Context, resource item.ResourceID) (unlock func(), err error) {
@@ -148,7 +153,7 @@ func (p *Peer) GetFollowed(text string) (*FollowedContent, error) {
 			return nil, client.Errorf(client.CodeNotFound, "its publisher has withdrawn %q", f.Path).
 				WithHint("it comes back if they publish it again; `harborline follow stop` forgets it")
 		}
-		file, err := os.Open(p.copyPath(f))
+		file, err := p.copies().Open(f.copyName())
 		if err == nil {
 			return &FollowedContent{Content{file, link.Resource.String(), f.Version.String(), f.Size}, file.Close}, nil
 		}

@@ -7,27 +7,24 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"harborline/client"
+	"harborline/internal/atrest"
 	"harborline/internal/document"
 	"harborline/internal/follow"
 	"harborline/internal/home"
 	"harborline/internal/item"
-	"harborline/internal/osfile"
 	"harborline/internal/wire"
 )
 
-func (p *Peer) copyDir(resource item.ResourceID) string {
-	return p.home.Path(home.StoreDir, "following", resource.String())
+// copies holds the content of the followed documents.
+func (p *Peer) copies() atrest.Tree {
+	return atrest.Tree{Dir: p.home.Path(home.FollowingDir), Key: p.home.Key()}
 }
 
-func (p *Peer) copyPath(f followed) string {
-	return filepath.Join(p.copyDir(f.Link.Resource), f.Digest)
-}
+func (f followed) copyName() string { return f.Link.Resource.String() + "/" + f.Digest }
 
 // refresh brings the copy of a document up to date, or with add makes the first.
 // If no host answers, a copy that exists stays, and is marked stale.
@@ -66,11 +63,8 @@ func (p *Peer) refresh(ctx context.Context, link publicLink, add bool) (followed
 	if err := p.following.table.Put(link.Resource, now); err != nil {
 		return old, err
 	}
-	files, _ := os.ReadDir(p.copyDir(link.Resource)) // what cannot be removed now is removed at the next update
-	for _, file := range files {
-		if file.Name() != now.Digest {
-			_ = os.Remove(filepath.Join(p.copyDir(link.Resource), file.Name()))
-		}
+	if known && old.Digest != now.Digest {
+		_ = p.copies().Remove(old.copyName()) // what stays is removed at the next start
 	}
 	return now, nil
 }
@@ -175,13 +169,8 @@ func (p *Peer) saveCopy(f followed, content io.Reader) error {
 	if f.Size > maxPublicSize {
 		return errTooLargeToFollow()
 	}
-	if _, err := os.Stat(p.copyPath(f)); err == nil || f.Withdrawn {
+	if f.Withdrawn || p.copies().Has(f.copyName()) {
 		return nil
 	}
-	dir := p.copyDir(f.Link.Resource)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	osfile.Sweep(dir)
-	return osfile.Replace(p.copyPath(f), content, osfile.Durable)
+	return p.copies().Put(f.copyName(), content)
 }

@@ -25,8 +25,9 @@ type InitOptions struct {
 	// person is made; with neither, a new person.
 	Device   *identity.Device
 	Recovery *identity.Recovery
-	// RecoveryFile is where the person's secret is written. Default: in the home.
-	RecoveryFile   string
+	// RecoveryFile is where the person's secret is written. Default: nowhere.
+	RecoveryFile string
+	// NoRecoveryFile does nothing.
 	NoRecoveryFile bool
 	// NoSync skips every fsync, for making many homes at once.
 	NoSync   bool
@@ -36,8 +37,11 @@ type InitOptions struct {
 // Initialized describes a new identity.
 type Initialized struct {
 	client.Identity
-	// RecoveryFile should be moved off the device.
+	// RecoveryFile has the person's secret, if a file was asked for.
 	RecoveryFile string `json:"recovery_file,omitempty"`
+	// Recovery is the secret of a new person otherwise. It is kept nowhere.
+	// A community peer and a source have none, since neither can be recovered.
+	Recovery string `json:"recovery,omitempty"`
 }
 
 // Init makes a home in dir. It never replaces an identity.
@@ -52,25 +56,25 @@ func Init(dir string, opts InitOptions) (Initialized, error) {
 			return Initialized{}, err
 		}
 	}
-	contents := home.Contents{Settings: settings, Device: opts.Device, Passphrase: opts.Passphrase, Recovery: opts.Recovery, NoSync: opts.NoSync}
+	contents := home.Contents{Settings: settings, Device: opts.Device, Passphrase: opts.Passphrase, Recovery: opts.Recovery, RecoveryPath: opts.RecoveryFile, NoSync: opts.NoSync}
 	if contents.Device == nil {
 		if contents.Recovery == nil {
 			contents.Recovery = identity.NewRecovery()
 		}
 		contents.Device = identity.NewDevice(contents.Recovery)
 	}
-	if contents.Recovery != nil && !opts.NoRecoveryFile {
-		if contents.RecoveryPath = opts.RecoveryFile; opts.RecoveryFile == "" {
-			contents.RecoveryPath = filepath.Join(dir, home.RecoveryFile)
-		}
-	}
 	if err := home.Create(dir, contents); err != nil {
 		return Initialized{}, err
 	}
-	return Initialized{describeSelf(contents.Device.Chain(), contents.Device.Card(), settings), contents.RecoveryPath}, nil
+	made := Initialized{Identity: describeSelf(contents.Device.Chain(), contents.Device.Card(), settings), RecoveryFile: opts.RecoveryFile}
+	if contents.Recovery != opts.Recovery && opts.RecoveryFile == "" && !opts.Community && !opts.Source {
+		made.Recovery = contents.Recovery.Secret()
+	}
+	return made, nil
 }
 
 // Identify returns the identity in a home, whether or not its peer is running.
+// The name is missing if a passphrase seals it.
 func Identify(dir string) (client.Identity, error) {
 	h, err := home.Open(dir)
 	if err != nil {
@@ -110,7 +114,7 @@ func describeSelf(device identity.Chain, card identity.Card, settings home.Setti
 
 // loadCard reads what is known of the person's other devices. It is nil until there are any.
 func loadCard(h *home.Home) (*home.File[*identity.Card], error) {
-	return home.Load[*identity.Card](h, "card.json")
+	return home.Load[*identity.Card](h, home.CardFile)
 }
 
 // ownCard puts an address only on a community peer's card: a person's would say where they are.
@@ -128,12 +132,14 @@ func ownCard(device identity.Chain, stored *home.File[*identity.Card], settings 
 
 // learnOwnCard keeps the devices and retirements that the person's other devices published.
 func (p *Peer) learnOwnCard(card identity.Card) {
+	var before identity.Card
 	err := p.card.Update(func(known *identity.Card) (*identity.Card, error) {
 		if known != nil {
-			card = known.Merge(card)
+			before, card = *known, known.Merge(card)
 		}
 		return &card, nil
 	})
 	p.logFailure("keeping the card", err)
+	p.announceDevices(before, card)
 	p.upkeep.markAll()
 }

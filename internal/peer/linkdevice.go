@@ -27,6 +27,8 @@ type welcome struct {
 	// Spaces and Contacts come this way only if there is no home peer to bring them.
 	Spaces   []Link    `cbor:"4,keyasint,omitempty"`
 	Contacts []contact `cbor:"5,keyasint,omitempty"`
+	// Known are the devices that the user has confirmed, which the new one need not announce.
+	Known []identity.DeviceID `cbor:"6,keyasint,omitempty"`
 }
 
 // IsLinkAnswer reports whether text is meant as the answer to a device's request.
@@ -53,6 +55,7 @@ func (p *Peer) LinkDevice(_ context.Context, req client.LinkDeviceRequest) (clie
 			WithHint("`harborline device list` shows it; a retired device starts again in a new home")
 	}
 	w := welcome{Name: p.home.Settings.Get().Name, Seeds: p.someSeeds()}
+	w.Known = slices.Concat(p.home.Settings.Get().KnownDevices, p.device.Chain().Devices())
 	if w.Certificate, err = p.certify(request, req.Recovery); err != nil {
 		return client.LinkedDevice{}, err
 	}
@@ -76,6 +79,9 @@ func (p *Peer) LinkDevice(_ context.Context, req client.LinkDeviceRequest) (clie
 		if err := p.nameDevice(request.Device, req.Name); err != nil {
 			return client.LinkedDevice{}, err
 		}
+	}
+	if err := confirmDevices(p.home, request.Device); err != nil {
+		return client.LinkedDevice{}, err
 	}
 	out.Answer = codec.Armor(welcomePrefix, sealed)
 	return out, nil
@@ -111,7 +117,7 @@ func FinishLink(dir, answer string, passphrase home.Passphrase) (client.Identity
 	if err != nil {
 		return client.Identity{}, err
 	}
-	return made.Identity, w.seed(dir)
+	return made.Identity, w.seed(dir, passphrase)
 }
 
 func openWelcome(seed [32]byte, answer string) (device *identity.Device, w welcome, err error) {
@@ -140,16 +146,23 @@ func readWelcome(seed [32]byte, plain []byte) (device *identity.Device, w welcom
 	return device, w, err
 }
 
-// seed puts the spaces and contacts in a new home.
-func (w welcome) seed(dir string) (err error) {
+// seed puts the spaces, contacts and known devices in a new home.
+func (w welcome) seed(dir string, passphrase home.Passphrase) (err error) {
 	p := new(Peer)
 	if p.home, err = home.Open(dir); err != nil {
+		return err
+	}
+	if err := p.home.Lock(); err != nil {
+		return err
+	}
+	defer p.home.Close()
+	if _, err := p.home.Unlock(passphrase); err != nil {
 		return err
 	}
 	if err := p.loadTables(); err != nil {
 		return err
 	}
-	return errors.Join(p.joined.Edit(func(joined map[authority.SpaceID]Link) error {
+	return errors.Join(confirmDevices(p.home, w.Known...), p.joined.Edit(func(joined map[authority.SpaceID]Link) error {
 		for _, link := range w.Spaces {
 			joined[link.Space] = link
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -22,18 +23,18 @@ func ParseRecovery(text string) (*identity.Recovery, error) {
 	recovery, err := identity.ParseRecovery([]byte(text))
 	if err != nil {
 		return nil, client.Errorf(client.CodeInvalid, "%v", err).
-			WithHint("give the file that `harborline init` wrote, called %s unless you renamed it", home.RecoveryFile)
+			WithHint("give the file that `harborline init` wrote, or - and then type the secret that it showed")
 	}
 	return recovery, nil
 }
 
-// ownRecovery reads this person's recovery file: the text given, or else the one in the home.
+// ownRecovery reads this person's recovery file: the text given, or else one that an earlier version left in the home.
 func (p *Peer) ownRecovery(text string) (*identity.Recovery, error) {
 	if text == "" {
 		file, err := os.ReadFile(p.home.Path(home.RecoveryFile))
 		if errors.Is(err, fs.ErrNotExist) {
-			return nil, client.Errorf(client.CodeForbidden, "this takes your recovery file, which is not in the home").
-				WithHint("pass --recovery-file FILE; without it, a device retires only those that it linked")
+			return nil, client.Errorf(client.CodeForbidden, "this takes your recovery file or secret").
+				WithHint("pass --recovery-file FILE, or - to type the secret; without it, a device retires only those that it linked")
 		} else if err != nil {
 			return nil, err
 		}
@@ -76,6 +77,10 @@ func (p *Peer) Recover(ctx context.Context, req client.RecoveryRequest) (client.
 	})
 	p.vault.Recover(nil)
 	if err := cmp.Or(p.recoverName(), p.rememberSpaces(p.node.Spaces()), p.node.Sync(ctx)); err != nil {
+		return client.Recovered{}, err
+	}
+	// The answer lists the other devices, so they need no announcing.
+	if err := confirmDevices(p.home, slices.Collect(maps.Keys(p.ownDevices()))...); err != nil {
 		return client.Recovered{}, err
 	}
 	return client.Recovered{
@@ -134,15 +139,8 @@ func (p *Peer) ReplaceKey(ctx context.Context, req client.RecoveryRequest) (clie
 	if err != nil {
 		return client.Device{}, err
 	}
-	var passphrase home.Passphrase
-	if p.home.Protected() {
-		passphrase = p.config.Passphrase
-		if _, err := p.home.Device(passphrase); err != nil {
-			return client.Device{}, client.Errorf(client.CodeConflict, "the passphrase has changed since the peer started").WithHint("restart it first")
-		}
-	}
 	successor := identity.NewDevice(recovery)
-	if err := p.extendCard(successor.Card()); err != nil {
+	if err := cmp.Or(confirmDevices(p.home, append(p.device.Chain().Devices(), successor.ID())...), p.extendCard(successor.Card())); err != nil {
 		return client.Device{}, err
 	}
 	for _, space := range p.node.Spaces() {
@@ -165,12 +163,25 @@ func (p *Peer) ReplaceKey(ctx context.Context, req client.RecoveryRequest) (clie
 	if err := cmp.Or(withdrawing, p.node.Sync(ctx)); err != nil {
 		return client.Device{}, err
 	}
-	if err := p.home.SetDevice(successor, passphrase); err != nil {
+	if err := p.home.SetDevice(successor); err != nil {
 		return client.Device{}, err
 	}
 	p.restart.Ring()
 	return client.Device{Device: successor.ID().String(), Name: string(name), This: true}, nil
 }
 
-// Restart receives when the home has a new device key. Whoever runs the peer then closes it and starts it again.
+// SetPassphrase sets, changes or removes the home's passphrase. If its files
+// have to be sealed or unsealed for that, it asks for a restart: see [Peer.Restart].
+func (p *Peer) SetPassphrase(_ context.Context, req client.PassphraseRequest) error {
+	if err := p.home.SetPassphrase(home.Passphrase(req.Old), home.Passphrase(req.New)); err != nil {
+		return err
+	}
+	if p.home.Sealed() != (req.New != "") {
+		p.restart.Ring()
+	}
+	return nil
+}
+
+// Restart receives when the home has a new device key, or has gained or lost its passphrase.
+// Whoever runs the peer then closes it and starts it again, with [home.Home.Passphrase].
 func (p *Peer) Restart() <-chan struct{} { return p.restart }

@@ -9,6 +9,7 @@ import (
 	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/mesh"
 	"harborline/internal/replicate"
 )
 
@@ -101,6 +102,7 @@ func (p *Peer) review(notice identity.Retirement) client.Retirement {
 	out := client.Retirement{
 		Device: notice.Device().String(), NewKey: notice.Retires(p.device.Chain()), Also: []client.Device{}, Spaces: []client.SpaceRetirement{},
 	}
+	out.Recovery, out.RecoveryUntil = p.recoveryCustody(notice.Chain())
 	chains := p.ownDevices()
 	for _, d := range p.Devices() {
 		if id, _ := identity.ParseDeviceID(d.Device); !d.Retired && id != notice.Device() && notice.Retires(chains[id]) {
@@ -173,19 +175,24 @@ func (p *Peer) finishRetirements(space authority.SpaceID) (err error) {
 	return err
 }
 
-// retirementProblems says what the status should about this person's retired devices.
+// retirementProblems says what the status should about this person's devices and recovery file.
 func (p *Peer) retirementProblems() (problems []string) {
-	card := p.card.Get()
-	if card == nil || len(card.Retirements) == 0 {
+	if p.role != mesh.RoleDevice {
 		return nil
 	}
-	if card.Retired(p.device.Chain()) {
+	if p.isRetired(p.device.Chain()) {
 		return []string{"this device has been retired"}
 	}
 	for _, d := range p.Devices() {
+		if d.New {
+			problems = append(problems, describeNewDevice(d))
+		}
 		if d.Unreviewed > 0 {
 			problems = append(problems, "grants that a retired device made await review: run `harborline device retire "+d.Device[:minIDPrefix]+"`")
 		}
+	}
+	if problem := p.RecoveryProblem(); problem != "" {
+		problems = append(problems, problem)
 	}
 	return problems
 }

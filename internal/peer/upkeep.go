@@ -66,6 +66,7 @@ func (p *Peer) takeMarked() []authority.SpaceID {
 // runUpkeep does a device's background work: after each change, and at intervals.
 func (p *Peer) runUpkeep(ctx context.Context) {
 	p.upkeep.introduced = map[authority.ScopeID]bool{}
+	p.reportRecoveryFile()
 	placement := newPlacement(p)
 	jittered := func() time.Duration { return p.config.ReviewEvery/2 + rand.N(p.config.ReviewEvery) }
 	review := time.NewTimer(jittered())
@@ -78,6 +79,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 		case <-review.C:
 			placement.review(ctx)
 			p.logFailure("closing invitations", p.closeExpiredInvitations())
+			p.reportRecoveryFile()
 			if p.hasMoved() {
 				clear(p.upkeep.introduced)
 			}

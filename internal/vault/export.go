@@ -1,21 +1,16 @@
 package vault
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
 	"io"
-	"io/fs"
-	"os"
-	"path"
 	"path/filepath"
 
+	"harborline/internal/atrest"
 	"harborline/internal/item"
-	"harborline/internal/osfile"
 )
 
 // export writes the latest unsaved version of each document in a lost scope as
-// a plain file, because nobody else may ever accept it.
+// a file, because nobody else may ever accept it.
 func (v *Vault) export(id Scope) {
 	unsaved := v.node.Unsaved(id.Space, id.ID)
 	s := find(v.loaded(id.Space), id.ID)
@@ -36,79 +31,35 @@ func (v *Vault) export(id Scope) {
 			failed = errors.Join(failed, err)
 		}
 	}
-	var dir string
+	var batch string
 	for _, ver := range work {
 		if followed[ver.item.ID] || ver.Deleted {
 			continue
 		}
 		// The name follows the work, so exporting again after a crash makes no second copy.
-		if dir == "" {
-			dir = filepath.Join(v.config.ExportDir, id.ID.String()[:8]+"-"+ver.item.ID.String()[:8])
+		if batch == "" {
+			batch = id.ID.String()[:8] + "-" + ver.item.ID.String()[:8]
 		}
-		failed = errors.Join(failed, s.exportVersion(dir, ver))
+		failed = errors.Join(failed, s.exportVersion(batch, ver))
 	}
-	if dir != "" && v.config.ExportDir != "" {
-		failed = errors.Join(failed, syncFolders(dir))
+	if batch == "" && failed == nil {
+		return
 	}
-	if dir != "" || failed != nil {
-		v.config.Observe(Event{Kind: Exported, Scope: id, Dir: dir, Err: failed})
+	exported := Event{Kind: Exported, Scope: id, Err: failed}
+	if batch != "" {
+		exported.Dir = v.config.ExportDir
+		if v.config.ExportKey == nil {
+			exported.Dir = filepath.Join(exported.Dir, batch)
+		}
 	}
+	v.config.Observe(exported)
 }
 
-// syncFolders makes the names of an export durable, which syncing its files does not.
-func syncFolders(dir string) error {
-	exports := filepath.Dir(dir)
-	err := filepath.WalkDir(dir, func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.IsDir() {
-			return err
-		}
-		return osfile.SyncDir(name)
-	})
-	return errors.Join(err, osfile.SyncDir(exports), osfile.SyncDir(filepath.Dir(exports)))
-}
-
-func (s *scope) exportVersion(dir string, ver *version) error {
+func (s *scope) exportVersion(batch string, ver *version) error {
 	if s.v.config.ExportDir == "" {
 		return errors.New("no folder is set for unsaved work")
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	root, err := os.OpenRoot(dir)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	// The second name is for a path that is taken, or that this filesystem refuses.
-	if s.writeFile(root, ver.Path, ver) == nil {
-		return nil
-	}
-	return s.writeFile(root, ver.item.ID.String()[:16]+".unsaved", ver)
-}
-
-// writeFile never replaces a file, and is content with one that has the same bytes.
-func (s *scope) writeFile(root *os.Root, name string, ver *version) error {
-	if err := root.MkdirAll(path.Dir(name), 0o700); err != nil {
-		return err
-	}
-	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) && s.exported(root, name, ver) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	_, err = ver.NewReader(s.runs(ver)).WriteTo(file)
-	return errors.Join(err, file.Sync(), file.Close())
-}
-
-func (s *scope) exported(root *os.Root, name string, ver *version) bool {
-	file, err := root.Open(name)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	there, wanted := sha256.New(), sha256.New()
-	_, readErr := io.Copy(there, file)
-	_, openErr := ver.NewReader(s.runs(ver)).WriteTo(wanted)
-	return readErr == nil && openErr == nil && bytes.Equal(there.Sum(nil), wanted.Sum(nil))
+	exports := atrest.Tree{Dir: s.v.config.ExportDir, Key: s.v.config.ExportKey}
+	_, err := exports.Add(func() io.Reader { return ver.NewReader(s.runs(ver)) }, batch+"/"+ver.Path, batch+"/"+ver.item.ID.String()[:16]+".unsaved")
+	return err
 }

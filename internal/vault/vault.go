@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline/internal/atrest"
 	"harborline/internal/authority"
 	"harborline/internal/await"
 	"harborline/internal/identity"
@@ -48,7 +49,9 @@ type Config struct {
 	// Recover, with no lock held, and must be quick.
 	Observe func(Event)
 	// ExportDir receives unsaved work when a scope is lost.
+	// With an ExportKey it is sealed there, names too.
 	ExportDir string
+	ExportKey *atrest.Key
 	// HideFileTimes dates every version by when it is written. A file's own time
 	// says when a source copied it.
 	HideFileTimes bool
