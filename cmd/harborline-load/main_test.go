@@ -104,7 +104,9 @@ func await(t *testing.T, cmd *exec.Cmd, text string) {
 
 func TestSmoke(t *testing.T) {
 	dir, page := t.TempDir(), filepath.Join(t.TempDir(), "report.html")
-	expectPass(t, command(t, "run", smoke, "--json", "--dir", dir, "--html", page))
+	if r := expectPass(t, command(t, "run", smoke, "--json", "--dir", dir, "--html", page)); r.Saved.Late > 0 {
+		t.Errorf("%d writes were never saved: %q", r.Saved.Late, r.Problems)
+	}
 	expectEmpty(t, dir)
 	if text, err := os.ReadFile(page); err != nil || !bytes.Contains(text, []byte("partition at 9 s")) {
 		t.Errorf("the page does not mark the partition: %v", err)

@@ -192,7 +192,7 @@ func MakeHome(home string, keys *plan.Keys, id plan.PeerID, person plan.PersonID
 		name = fmt.Sprintf("community-%d", id)
 	}
 	_, err = peer.Init(home, peer.InitOptions{
-		Name: name, Community: person == plan.None, Device: keys.Device(id, person), NoRecoveryFile: true,
+		Name: name, Community: person == plan.None, Device: keys.Device(id, person),
 		NoSync: !durable, Settings: client.Settings{FollowStrangers: true},
 	})
 	if err != nil {
