@@ -55,7 +55,7 @@ func InitSource(dir, link, proxy string, passphrase home.Passphrase) error {
 	case client.CodeOf(err) == client.CodeNotFound && time.Now().After(t.expiry()):
 		return refusal(client.InvitationExpired, t.expiry())
 	case client.CodeOf(err) == client.CodeNotFound:
-		_, err = Init(dir, InitOptions{Source: true, Proxy: proxy, NoRecoveryFile: true, Passphrase: passphrase})
+		_, err = Init(dir, InitOptions{Source: true, Proxy: proxy, Passphrase: passphrase})
 		return err
 	case err != nil:
 		return err

@@ -129,7 +129,7 @@ func (p *Peer) openStore() (err error) {
 	}
 	p.vault = vault.New(vault.Config{
 		Device: p.device, Node: p.node, Observe: p.observeVault, ExportDir: p.home.Path(home.UnsavedDir), Log: p.log,
-		HideFileTimes: p.role == mesh.RoleSource,
+		ExportKey: p.home.Key(), HideFileTimes: p.role == mesh.RoleSource,
 	})
 	p.settling = p.newSettleWatcher()
 	return nil
