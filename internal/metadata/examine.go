@@ -42,7 +42,7 @@ func examine(file []byte, wantCopy bool) (found []Finding, cleaned []byte) {
 		found = append(found, x.found[kind]...)
 	}
 	if len(found) > maxFindings {
-		found = append(found[:maxFindings], Finding{Unchecked, "the file", "there is more than can be listed"})
+		found = append(found[:maxFindings], Finding{found[maxFindings].Kind, "the file", "there is more than can be listed"})
 	}
 	return found, cleaned
 }

@@ -43,7 +43,14 @@ func kindOf(name string, otherwise Kind) Kind {
 func (p part) describe(name, value string) { p.add(kindOf(name, Detail), name, value) }
 
 // folders matches the start of a path on someone's disk or file server, up to the file's own name.
-var folders = regexp.MustCompile(`(?i)(^|["'\s(=])(file:|[a-z]:[\\/]|\\\\\w|/(Users|home|Volumes|media|mnt|tmp|var|root)/|\.\./)([^"'<>|]*[\\/])?`)
+var folders = func() *regexp.Regexp {
+	const (
+		letter  = `(?:[^"'<>|]|'\pL)`
+		account = `(?:Users|home)[\\/]+[^\\/"<>|]+`
+		root    = `(?:file:/*(?:[a-z]:/)?|[a-z]:[\\/]+)(?:` + account + `)?|/` + account + `|\\\\\w|/(?:Volumes|media|mnt|tmp|var|root)/|\.\./`
+	)
+	return regexp.MustCompile(`(?i)(^|["'\s(=])(?:` + root + `)(?:` + letter + `*[\\/])?`)
+}()
 
 // withoutFolders reports the paths in a value, which usually name the user's account, and cuts each down to the file's name.
 func (p part) withoutFolders(field, value string) string {

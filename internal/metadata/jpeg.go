@@ -40,9 +40,9 @@ func readJPEG(p part, file []byte) ([]byte, error) {
 	c := jpegCopy{out: append(make([]byte, 0, len(file)), file[:2]...)}
 	rest := file[2:]
 	for len(rest) > 0 {
-		if rest[0] != 0xff {
-			return nil, errDamaged
-		}
+		stray := bytes.IndexByte(rest, 0xff)
+		p.unknown("bytes between segments", rest[:stray])
+		rest = rest[stray:]
 		for rest[0] == 0xff {
 			rest = rest[1:]
 		}

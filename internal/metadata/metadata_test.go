@@ -95,6 +95,7 @@ func pictureExamples() []example {
 		{"IPTC", withSegment(plainPhoto(), 0xed, photoshopPrefix+encode("8BIM\x04\x04\x00\x00", uint32(len(iptc)), iptc)), "author Ada", ""},
 		{"a comment", withSegment(plainPhoto(), 0xfe, "Ada"), "detail", ""},
 		{"an unknown segment", withSegment(plainPhoto(), 0xeb, "\xc5da"), "unchecked", ""},
+		{"bytes between segments", plainPhoto()[:2] + "\xff\xfe\x00\x02Ada" + plainPhoto()[2:], "unchecked", ""},
 		{"a second photograph after the first", plainPhoto() + photo(51), inPhoto + ", hidden", ""},
 		{"a stock colour profile", withProfile("sRGB IEC61966-2.1"), "", ""},
 		{"a monitor's colour profile", withProfile("Ada's monitor"), "device", ""},
@@ -159,6 +160,8 @@ func officeExamples() []example {
 		{"comments", word("word/comments.xml", `<c><w:comment w:author="Ada"><w:t>Who?</w:t></w:comment></c>`), "author Ada, hidden", ""},
 		{"pictures", word("word/media/image1.jpeg", photo(51)), inPhoto, ""},
 		{"a picture's path", word(body, `<wp:docPr descr="C:\Users\Ada\My Pictures\a.jpg"/>`), "detail", ""},
+		{"a path with an apostrophe", word(body, `<wp:docPr descr="C:\Pay\O'Ada\a.jpg" title="/home/Ada"/>`), "detail", ""},
+		{"a path in a field", word(body, `<w:instrText>LINK "C:\\Users\\Ada"</w:instrText>`), "detail", ""},
 		{"a cropped picture", word(body, `<a:srcRect l="9000"/>`), "hidden", "hidden"},
 		{"a template's path", word("word/_rels/settings.xml.rels", link("attachedTemplate", "file:///C:/Users/Ada/a.dotx")), "detail", ""},
 		{"a link to the web", word("word/_rels/document.xml.rels", link("hyperlink", "https://example.org/home/a")), "", ""},
@@ -296,7 +299,7 @@ func TestANameIsListedHoweverManyDetailsComeFirst(t *testing.T) {
 	for i := range 2 * maxFindings {
 		file = withSegment(file, 0xfe, "\x1b[2J"+strings.Repeat("a", i))
 	}
-	if found := clean(t, file).Found; summary(found) != inPhoto+", detail, unchecked" || strings.Contains(found[2].Value, "\x1b") {
+	if found := clean(t, file).Found; summary(found) != inPhoto+", detail" || len(found) != maxFindings+1 || strings.Contains(found[2].Value, "\x1b") {
 		t.Errorf("found %q", found)
 	}
 }

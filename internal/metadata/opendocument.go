@@ -65,6 +65,10 @@ func openDocumentSetting(p part, e *element) {
 
 func (e *element) isNamed(name string) bool { return e != nil && e.attr("name") == name }
 
+// propertyFields show a property on the page. They become plain text, since the property will be gone.
+var propertyFields = setOf(`title subject description keywords user-defined initial-creator creator printed-by
+	creation-date creation-time modification-date modification-time print-date print-time`)
+
 var clipped = regexp.MustCompile(`[ (,]0*\.?0*[1-9]`)
 
 func openDocumentElement(p part, e *element) {
@@ -77,6 +81,8 @@ func openDocumentElement(p part, e *element) {
 		return
 	case e.is("annotation-end", "change", "change-start", "change-end"):
 		e.remove("")
+	case e.Name.Space == "text" && propertyFields[e.Name.Local]:
+		e.unwrapped = true
 	case e.is("binary-data"):
 		e.editText = func(text string) string { return string(p.encodedFiles([]byte(text))) }
 	case e.is("script"):

@@ -130,6 +130,8 @@ func openXMLElement(p part, e *element) {
 		e.remove(Hidden)
 	case "moveFromRangeEnd", "moveToRangeEnd", "commentRangeStart", "commentRangeEnd", "commentReference", "permEnd":
 		e.remove("")
+	case "dataBinding": // Word would replace the text of a field by the property that is gone
+		e.remove("")
 	case "ClientData": // the box of a cell's comment
 		if e.attr("ObjectType") == "Note" {
 			e.parent.remove("")

@@ -15,7 +15,7 @@ import (
 var (
 	// pdfShownStrings is the keys whose strings are shown, read aloud, or needed to find or draw something.
 	pdfShownStrings = setOf(`Title Contents RC DS DA V DV T TU Opt CA AC URI Alt ActualText E Lang Summary Headers ID P D Dest Names Limits Fields
-		Registry Ordering CharSet FontFamily Panose Name Indexed OutputCondition OutputConditionIdentifier RegistryName Info Order F UF`)
+		Registry Ordering CharSet FontFamily Panose Name Indexed OutputCondition OutputConditionIdentifier RegistryName Info Order Tabs F UF`)
 	// pdfDrawingStreams is the keys whose streams are fonts or tables, and pdfDrawingTypes the keys that mark a stream as one that draws.
 	pdfDrawingStreams = setOf("FontFile FontFile2 FontFile3 ToUnicode CIDToGIDMap CIDSet Encoding UseCMap Indexed JBIG2Globals RC V")
 	pdfDrawingTypes   = []string{"FunctionType", "ShadingType", "HalftoneType"}
@@ -51,7 +51,7 @@ func (d *pdf) copy(object types.Object, at pdfPlace) types.Object {
 		if text := d.text(object); !pdfShownStrings[at.key] {
 			d.in("PDF").describe(at.key, text)
 			return nil
-		} else if at.key == "F" || at.key == "UF" || at.key == "URI" {
+		} else if slices.Contains([]string{"F", "UF", "URI", "Alt", "Title"}, at.key) {
 			return d.fileName(object, text)
 		}
 	case types.Array:
