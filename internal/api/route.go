@@ -28,6 +28,7 @@ func allRoutes() []route {
 		accessRoutes(),
 		documentRoutes(),
 		writeRoutes(),
+		typingRoutes(),
 		publishingRoutes(),
 		folderRoutes(),
 		eventRoutes(),

@@ -64,4 +64,4 @@ func (s *Server) recent(ctx context.Context, _ client.Done) (catalog, error) {
 	return all, err
 }
 
-func newestFirst(a, b client.Document) int { return b.Time.Compare(a.Time) }
+func newestFirst(a, b client.Document) int { return b.Written.Compare(a.Written) }

@@ -42,7 +42,7 @@ func TestOnlyTheAppsOwnPagesAreAnswered(t *testing.T) {
 	if got := a.request(http.MethodGet, "/v1/records?space=desk", nil); got.status != http.StatusNotFound {
 		t.Errorf("the peer's own API answered %d", got.status)
 	}
-	if got := a.request(http.MethodPost, "/api/edit", "no object"); got.status != http.StatusBadRequest || !strings.Contains(got.body, "malformed") {
+	if got := a.request(http.MethodPost, "/api/typing/save", "no object"); got.status != http.StatusBadRequest || !strings.Contains(got.body, "malformed") {
 		t.Errorf("a malformed request gave %d %s", got.status, got.body)
 	}
 }
@@ -108,7 +108,7 @@ func TestWhatThePagesNameExistsAndIsGuarded(t *testing.T) {
 			checked[m[1]] = true
 		}
 	}
-	if !checked["edit"] || !checked["restore"] || !checked["/app.js"] {
+	if !checked["typing/save"] || !checked["restore"] || !checked["/app.js"] {
 		t.Errorf("the patterns found only %v", checked)
 	}
 }

@@ -3,9 +3,7 @@ package web
 import "time"
 
 const (
-	// maxEditable is the largest text that opens in the editor. Each save sends all of it.
-	maxEditable = 1 << 20
-	// maxRequest holds two such texts with every character escaped.
+	// maxRequest holds a text of the editor with every character escaped, and its edits.
 	maxRequest = 16 << 20
 	// What a preview may cost: bytes searched, open blocks visited, cells of tables, and bytes of HTML.
 	maxPreviewSearch = 1 << 30

@@ -15,6 +15,9 @@ import (
 	"github.com/yuin/goldmark/parser"
 	"github.com/yuin/goldmark/renderer"
 	"github.com/yuin/goldmark/util"
+
+	"harborline/client"
+	"harborline/internal/typing"
 )
 
 type previewRequest struct {
@@ -28,8 +31,8 @@ type previewResult struct {
 // preview renders Markdown as HTML that refers to nothing: it has no href and
 // no src. The page decides what a link or a picture may do.
 func preview(_ context.Context, req previewRequest) (previewResult, error) {
-	if len(req.Text) > maxEditable {
-		return previewResult{}, errNotText()
+	if len(req.Text) > typing.MaxText {
+		return previewResult{}, client.Errorf(client.CodeTooLarge, "a text of more than %d MiB has no preview", typing.MaxText>>20)
 	}
 	if isIntricate(req.Text) {
 		return previewResult{}, errIntricate()

@@ -13,6 +13,12 @@ type versionRequest struct {
 	Version string `json:"version"`
 }
 
+// repeatRequest picks a version to make current again.
+type repeatRequest struct {
+	versionRequest
+	client.Consent
+}
+
 type listRequest struct {
 	Scope   string `json:"scope"`
 	Deleted bool   `json:"deleted"`
@@ -21,10 +27,15 @@ type listRequest struct {
 type moveRequest struct {
 	From client.Doc `json:"from"`
 	To   client.Doc `json:"to"`
+	client.Consent
 }
 
 // local makes a write return once it is on this device's disk. The pages show how it fares from there.
 func local() client.WriteOptions { return client.WriteOptions{Wait: client.Local} }
+
+func consenting(consent client.Consent) client.WriteOptions {
+	return client.WriteOptions{Wait: client.Local, Consent: consent}
+}
 
 // routes lists all that the token allows. The rest of the peer's API is out of a page's reach.
 func (s *Server) routes() http.Handler {
@@ -38,12 +49,15 @@ func (s *Server) routes() http.Handler {
 		"events":   s.events,
 		"recent":   call(s.recent),
 		"search":   call(s.search),
-		"edit":     call(s.edit),
 		"preview":  call(preview),
 		"read":     call(s.read),
 		"compare":  call(s.compare),
 		"upload":   s.upload,
 		"download": call(s.offerVersion),
+
+		"typing/save":    call(c.SaveTyped),
+		"typing/updates": call(c.Typed),
+		"changes":        call(s.changes),
 
 		"documents": call(func(ctx context.Context, r listRequest) ([]client.Document, error) {
 			return c.List(ctx, r.Scope, client.ListOptions{Deleted: r.Deleted})
@@ -54,16 +68,18 @@ func (s *Server) routes() http.Handler {
 			return c.Remove(ctx, doc, local())
 		}),
 		"move": call(func(ctx context.Context, r moveRequest) (client.Written, error) {
-			return c.Move(ctx, r.From, r.To, local())
+			return c.Move(ctx, r.From, r.To, consenting(r.Consent))
 		}),
-		"restore": call(func(ctx context.Context, r versionRequest) (client.Written, error) {
-			return c.Restore(ctx, r.Doc, r.Version, local())
+		"restore": call(func(ctx context.Context, r repeatRequest) (client.Written, error) {
+			return c.Restore(ctx, r.Doc, r.Version, consenting(r.Consent))
 		}),
-		"accept": call(func(ctx context.Context, r versionRequest) (client.Written, error) {
-			return c.Accept(ctx, r.Doc, r.Version, local())
+		"accept": call(func(ctx context.Context, r repeatRequest) (client.Written, error) {
+			return c.Accept(ctx, r.Doc, r.Version, consenting(r.Consent))
 		}),
-		"choose":  call(s.choose),
-		"decline": call(s.decline),
+		"decline": call(func(ctx context.Context, r versionRequest) (client.Written, error) {
+			return c.Decline(ctx, r.Doc, r.Version, local())
+		}),
+		"choose": call(s.choose),
 		"allow": call(func(ctx context.Context, r client.AllowRequest) (client.Allowed, error) {
 			return c.AllowFile(ctx, r.Path)
 		}),

@@ -13,7 +13,8 @@ import (
 
 // upload streams the request's body into a document. It replaces one only if asked to.
 func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
-	query, opts := r.URL.Query(), local()
+	query := r.URL.Query()
+	opts := consenting(client.Consent{Confirmed: query.Get("confirmed") == "true", KeepMetadata: query.Get("keep_metadata") == "true"})
 	opts.Create = query.Get("replace") != "true"
 	written, err := s.peer.Put(r.Context(), client.Doc{Scope: query.Get("scope"), Path: query.Get("path")}, r.Body, opts)
 	if err != nil {

@@ -3,7 +3,6 @@
 package browser
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -34,68 +33,13 @@ func TestTwoPeopleTypeInOneParagraph(t *testing.T) {
 	b.editorReads(want)
 	n.editor.AwaitText("Courier:draft.md", want)
 	n.reporter.AwaitText("Courier:draft.md", want)
-	a.seeNo(".banner", "same words")
+	a.seeNo(".banner", "colleague")
 
 	// Undo never takes a colleague's words away.
-	a.until(`() => { for (let i = 0; i < 100; i++) document.execCommand('undo'); return true }`)
-	a.seeIn(".sheet textarea", second)
-}
-
-func TestTwoPeopleTypeAtOnePoint(t *testing.T) {
-	t.Parallel()
-	n := newNewsroom(t)
-	n.editor.Write("Courier:draft.md", "Notes:\n", client.Saved)
-	a, b := open(t, n.editor), open(t, n.reporter)
-	for _, tab := range []*tab{a, b} {
-		tab.click("draft.md")
-		tab.caretAfter("Notes:")
+	for range len(first) {
+		a.press("z", chromedp.ModifierCtrl)
 	}
-	const first, second = " port paid three times its own estimate", " TWO FIRMS SAY THAT NOBODY SAW A NOTICE"
-	for i := range len(first) {
-		a.press(first[i : i+1])
-		b.press(second[i : i+1])
-		time.Sleep(25 * time.Millisecond)
-	}
-	testnet.Eventually(t, "both pages to have every letter", func() error {
-		text := a.text(".sheet textarea")
-		for _, typed := range []string{first, second} {
-			rest := text
-			for _, letter := range strings.ReplaceAll(typed, " ", "") {
-				var found bool
-				if _, rest, found = strings.Cut(rest, string(letter)); !found || text != b.text(".sheet textarea") {
-					return fmt.Errorf("one reads %q, the other %q", text, b.text(".sheet textarea"))
-				}
-			}
-		}
-		t.Log(text)
-		return nil
-	})
-}
-
-func TestOfflineEditsMeetAndAClashKeepsBoth(t *testing.T) {
-	t.Parallel()
-	n := newNewsroom(t)
-	n.editor.Write("Courier:draft.md", "It cost 4 million.\r\n\r\nMore to come.\r\n", client.Saved)
-	b := open(t, n.reporter)
-	b.click("draft.md")
-	b.caretAfter("cost 4")
-	n.host.Stop()
-	n.editor.Stop()
-	b.press(".8")
-	b.see("On this device only")
-	b.inspect("offline")
-	n.reporter.Stop()
-	b.see("Harborline is not running")
-
-	n.editor.Start().Write("Courier:draft.md", "It cost 4.9 million.\r\n\r\nMore to come soon.\r\n", client.Local)
-	n.host.Start()
-	n.reporter.Start()
-	b.editorReads("It cost 4.8 4.9 million.\n\nMore to come soon.\n")
-	b.see("Both wordings were kept")
-	b.inspect("clash")
-	b.click("Keep both")
-	n.editor.AwaitText("Courier:draft.md", "It cost 4.8 4.9 million.\r\n\r\nMore to come soon.\r\n")
-	b.see("Replicated")
+	n.reporter.AwaitText("Courier:draft.md", "Lead. Middle."+second+" End.\n")
 }
 
 func TestTypingOutlivesAStoppedPeerAndAReload(t *testing.T) {

@@ -47,7 +47,7 @@ func TestTour(t *testing.T) {
 	b.seeIn(".prose table", "$4.8m")
 	const added = " One has asked the state auditor to look into it."
 	n.reporter.Write(dredging, strings.Replace(story, "the notice.", "the notice."+added, 1), client.Saved)
-	b.seeIn(".twin mark", "state auditor")
+	b.seeIn(".glow", "state auditor")
 	b.seeIn(".prose", added)
 	b.inspect("editor")
 	b.theme("dark")

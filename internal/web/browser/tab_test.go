@@ -178,7 +178,7 @@ func (b *tab) click(label string) {
 	b.t.Helper()
 	testnet.Eventually(b.t, "a control named "+label, func() error {
 		at, err := evaluate[[]float64](b, `label => {
-			const all = [...(document.querySelector('dialog') ?? document).querySelectorAll('a, button, label, summary, [role=link]')].filter(el => el.checkVisibility());
+			const all = [...([...document.querySelectorAll('dialog')].at(-1) ?? document).querySelectorAll('a, button, label, summary, [role=link]')].filter(el => el.checkVisibility());
 			const name = el => (el.ariaLabel ?? el.innerText).trim();
 			const el = all.find(el => name(el) === label) ?? all.findLast(el => name(el).split(label).slice(1).some(rest => !/^[a-z]/.test(rest)));
 			if (!el) return [];
@@ -226,26 +226,53 @@ func (b *tab) submit(label string) {
 	b.until(`() => !window.submitted.isConnected`)
 }
 
+// inEditor is a JavaScript function whose body has the editor's view, its text, and the arguments as args.
+func inEditor(body string) string {
+	return `async (...args) => {
+		const el = document.querySelector('.cm-editor');
+		const view = el && (await import('/libraries.js')).EditorView.findFromDOM(el);
+		const text = view?.state.doc.toString() ?? '';` + body + `}`
+}
+
 // caretAfter puts the editor's caret behind some words.
 func (b *tab) caretAfter(words string) {
 	b.t.Helper()
-	b.until(`words => {
-		const el = document.querySelector('.sheet textarea:not([readonly])');
-		if (!el?.value.includes(words)) return false;
-		el.focus();
-		el.selectionStart = el.selectionEnd = el.value.indexOf(words) + words.length;
-		return true;
-	}`, words)
+	b.selectText(words, len(words))
+}
+
+// selectText selects some words of the editor, but for the first skip bytes.
+func (b *tab) selectText(words string, skip int) {
+	b.t.Helper()
+	b.until(inEditor(`
+		const [words, skipped] = args, at = text.indexOf(words);
+		if (at < 0 || !view.contentDOM.isContentEditable) return false;
+		view.focus();
+		view.dispatch({selection: {anchor: at + skipped.length, head: at + words.length}, scrollIntoView: true});
+		return true`), words, words[:skip])
+}
+
+func (b *tab) editorText() string {
+	text, _ := evaluate[string](b, inEditor(`return text`))
+	return text
 }
 
 func (b *tab) editorReads(text string) {
 	b.t.Helper()
 	testnet.Eventually(b.t, "the editor's text", func() error {
-		if got := b.text(".sheet textarea"); got != text {
-			return fmt.Errorf("it reads %q, want %q", got, text)
+		if got := b.editorText(); got != text {
+			return fmt.Errorf("it reads %.2000q, want %.2000q", got, text)
 		}
 		return nil
 	})
+}
+
+// paste inserts text at once.
+func (b *tab) paste(text string) {
+	b.t.Helper()
+	b.until(inEditor(`
+		const clipboardData = new DataTransfer();
+		clipboardData.setData('text/plain', args[0]);
+		return !view.contentDOM.dispatchEvent(new ClipboardEvent('paste', {clipboardData, bubbles: true, cancelable: true}))`), text)
 }
 
 func (b *tab) downloaded(name, content string) {
@@ -279,7 +306,7 @@ func (b *tab) inspect(name string) {
 	}
 	for _, fault := range must(evaluate[[]string](b, `() => [
 		...[...document.querySelectorAll('html, main, dialog')].filter(el => el.scrollWidth > el.clientWidth).map(el => el.tagName + ' scrolls sideways'),
-		...[...document.querySelectorAll('a, button, input, select, textarea')]
+		...[...document.querySelectorAll('a, button, input, select, textarea, [role=textbox]')]
 			.filter(el => el.checkVisibility() && !el.disabled && !(el.ariaLabel || el.innerText.trim() || el.labels?.length)).map(el => el.outerHTML + ' has no name'),
 	]`))(b.t) {
 		b.t.Errorf("%s: %s", name, fault)

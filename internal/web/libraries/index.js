@@ -3,8 +3,9 @@
 import { StyleModule } from 'style-mod';
 
 export * as Y from 'yjs';
-export { standardKeymap } from '@codemirror/commands';
-export { Compartment, EditorSelection, EditorState, StateEffect, StateField } from '@codemirror/state';
+export { fromBase64, toBase64, toHexString } from 'lib0/buffer';
+export { insertNewline, standardKeymap } from '@codemirror/commands';
+export { EditorSelection, EditorState, StateEffect, StateField } from '@codemirror/state';
 export { Decoration, EditorView, WidgetType, keymap } from '@codemirror/view';
 export { yCollab, ySyncAnnotation, yUndoManagerKeymap } from 'y-codemirror.next';
 

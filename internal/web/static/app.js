@@ -41,7 +41,7 @@ function route() {
 
 function shortcuts(event) {
   if (event.key === 'Escape') showMenu(false);
-  const typing = event.target.closest?.('input, textarea, select');
+  const typing = event.target.closest?.('input, textarea, select, [contenteditable=true]');
   if (document.querySelector('dialog') || !(event.ctrlKey || event.metaKey ? event.key === 'k' : event.key === '/' && !typing)) return;
   event.preventDefault();
   showMenu(true);

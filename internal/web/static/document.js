@@ -2,7 +2,7 @@
 import { accessView } from './access.js';
 import { call, ref } from './api.js';
 import { banner, empty, fill, h, link, named } from './dom.js';
-import { hasUnsent } from './draft.js';
+import { draftOf } from './draft.js';
 import { editor } from './editor.js';
 import { deleteDocument, download, moveDocument, settled } from './files.js';
 import { historyView } from './history.js';
@@ -11,7 +11,7 @@ import { crumbs, whileLevel } from './scope.js';
 import { aboutDocument, lineage, live, liveNames, may, scopeOf } from './store.js';
 import { button, tabs } from './ui.js';
 import { isOpaque, viewer } from './viewer.js';
-import { baseName, count, docHref, explain, folderOf, someone, stateChip, when } from './words.js';
+import { baseName, count, docHref, explain, folderOf, personName, someone, stateChip, when } from './words.js';
 
 export function documentPage(page, pageSignal, scope, resource, tab = '', version = '') {
   const at = { scope, resource };
@@ -41,7 +41,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
 
     function showHeading() {
       if (!doc || !scopeOf(scope)) return;
-      fill(byline, 'Changed by ', named(someone(names, doc.author)), doc.time && ', ' + when(doc.time));
+      fill(byline, 'Changed by ', named(someone(names, doc.author)), doc.written && ', ' + when(doc.written));
       const line = lineage(scopeOf(scope));
       const key = JSON.stringify([doc.path, doc.deleted, doc.set_aside, doc.damaged, line, mayPublish(scope)]);
       if (shownHeading === key) return;
@@ -75,9 +75,9 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
         showHeading();
         if (tab !== '') return showState(doc.state);
         if (editing) return;
-        if (!hasUnsent(resource) && (doc.version === refused || doc.deleted || isOpaque(doc))) return showFile();
+        if (!draftOf(resource)?.unsent && (doc.version === refused || doc.deleted || isOpaque(doc))) return showFile();
         [editing, showing] = [true, undefined];
-        editor(body, signal, doc, { showState, notText: () => showFile((refused = doc.version)) });
+        editor(body, signal, doc, { showState, nameOf: (person) => personName(names, person), notText: () => showFile((refused = doc.version)) });
       },
     });
     liveNames(signal, scope, (known) => showHeading((names = known)));

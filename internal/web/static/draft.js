@@ -1,38 +1,78 @@
-// A document's text in this tab, and the rounds that save it and bring in colleagues' changes.
+// @ts-check
+// A document's text in this tab, and the rounds that save it and bring in colleagues' edits.
 //
-// The text is only ever changed by the user, or by edits that the server computed
-// against exactly that text. A draft goes on saving after its page is left, and
-// waits in sessionStorage until the peer has it.
+// A draft goes on saving after its page is left, and waits in sessionStorage until the peer has it.
 import { call, ref } from './api.js';
+import { Broken, Replica } from './replica.js';
+import { may } from './store.js';
+
+/**
+ * @typedef {{ scope: string, resource: string, path: string, version: string, state: string, deleted?: boolean, moved?: boolean }} Doc
+ * @typedef {import('./replica.js').Step} Step
+ * @typedef {{ document: Doc, sum?: string, base: string[], origin: string, reset?: boolean, steps: Step[], whole?: boolean, overlap?: boolean, conflicts?: Conflict[] }} Typed
+ * @typedef {{ kept: string, other: string, copy: Doc }} Conflict
+ * @typedef {Error & { code?: string }} Failure
+ * @typedef {{ steps?: Step[], overlap?: boolean, conflicted?: boolean }} News
+ */
 
 const pause = 300; // between a keystroke and the round that saves it
 const retryAfter = 2000;
-const prefix = 'draft:';
+const fetchPatience = 2000; // how long typing waits to be saved behind a slow fetch
+const prefix = 'typing:';
+/** Answers after which nothing was written. */
+const refusals = ['not_text', 'too_large', 'forbidden', 'invalid', 'conflict', 'moved'];
+/** @type {Map<string, Draft>} */
 const drafts = new Map();
 
-class Draft extends EventTarget {
-  /** The text that the last round ended with. */
-  base = '';
-  text = '';
-  /** The text of a round that got no answer. It may have been written, so it is repeated as it was. */
-  sent = null;
-  loaded = false;
+export class Draft extends EventTarget {
+  /** @type {Replica | null} Null until the document has been opened. It is replaced if the edits get a new origin. */
+  replica = null;
+  /** @type {Failure | null} */
   failure = null;
-  /** Set by the page while an input method is composing, when the text must not change under it. */
-  composing = false;
+  /** Where the user's caret is. */
+  caret = 0;
   viewers = 0;
+  /** @type {Map<string, Conflict>} The conflicts that the document was found to have, by their copies. */
+  conflicts = new Map();
+  /** What a reload must not lose, beside the replica. */
+  #memory = {
+    /** @type {string[]} The versions that the replica holds. */
+    base: [],
+    origin: '',
+    whole: false,
+    /** When the first edit that is not in a save was made, and whether one revised a sentence. */
+    since: '',
+    revises: false,
+    /** @type {{ request: { since?: string, revises: boolean, whole: boolean }, count: number } | null} A save with no answer. It may have been written, so it is repeated as it was. */
+    sent: null,
+  };
+  /** How safe the text is, apart from pending edits. */
+  #standing = 'pending';
+  /** @type {{ due: number, id: number } | null} */
   #timer = null;
-  #busy = false;
+  #joinTimer = 0;
+  #fetching = { since: Infinity, stop: new AbortController() };
+  /** @type {Promise<void> | null} */
+  #running = null;
   #again = false;
-  #settle = false;
+  #wanted = { join: false, revive: false };
 
+  /**
+   * @param {Doc} doc
+   * @param {{ replica: import('./replica.js').Kept, memory: any }} [kept]
+   */
   constructor(doc, kept) {
     super();
-    Object.assign(this, { doc }, kept);
+    this.doc = doc;
+    if (kept) [this.replica, this.#memory] = [this.#newReplica(kept.replica), kept.memory];
+  }
+
+  get text() {
+    return this.replica?.text.toString() ?? '';
   }
 
   get unsent() {
-    return this.text !== this.base || (this.sent !== null && this.sent !== this.base);
+    return Boolean(this.replica?.pending.length);
   }
 
   /** Set when typed text cannot be saved without the user's help. */
@@ -40,11 +80,28 @@ class Draft extends EventTarget {
     return this.unsent && Boolean(this.failure || this.doc.deleted);
   }
 
-  type(text) {
-    this.text = text;
-    this.#keep();
-    this.#later(pause);
-    this.#tell();
+  /** It is a state of the document only while every reader gets the text that is shown. */
+  get state() {
+    return this.stuck ? 'unsent' : this.unsent ? 'pending' : this.#standing;
+  }
+
+  get #joinable() {
+    return this.#memory.base.length > 1 && !this.doc.deleted && may('write', this.doc.scope);
+  }
+
+  /** @param {import('./replica.js').Kept} [kept] */
+  #newReplica(kept) {
+    return new Replica((undone) => {
+      this.#memory.since ||= new Date().toISOString();
+      this.#memory.revises ||= undone;
+      this.#later(pause);
+      queueMicrotask(() => this.#tell()); // the editor is still applying the edit
+    }, kept);
+  }
+
+  /** Takes note that an edit changed a sentence that was there. */
+  revised() {
+    this.#memory.revises = true;
   }
 
   /** Takes note that the document changed. With typing unsent it does not hurry, or every keystroke would become a version. */
@@ -53,67 +110,125 @@ class Draft extends EventTarget {
     else this.sync();
   }
 
+  /** @param {number} delay */
   #later(delay) {
-    if (this.#timer !== null && this.#timer.due <= Date.now() + delay) return;
+    if (this.#timer && this.#timer.due <= Date.now() + delay) return;
     clearTimeout(this.#timer?.id);
     this.#timer = { due: Date.now() + delay, id: setTimeout(() => this.sync(), delay) };
   }
 
-  /** Runs a round now. With settle, it writes even if nothing was typed. */
-  async sync(settle = false) {
+  /**
+   * Runs a round now. With join, it saves concurrent versions as one even if nothing was typed.
+   * @param {{ join?: boolean, revive?: boolean }} [wanted]
+   */
+  sync(wanted = {}) {
     clearTimeout(this.#timer?.id);
-    this.#timer = null;
-    this.#settle ||= settle;
-    this.#again = true;
-    if (this.#busy) return;
-    this.#busy = true;
-    while (this.#again) {
-      this.#again = false;
-      await this.#round();
-    }
-    this.#busy = false;
-    this.release();
+    [this.#timer, this.#again] = [null, true];
+    Object.assign(this.#wanted, wanted);
+    if (this.unsent && Date.now() - this.#fetching.since > fetchPatience) this.#fetching.stop.abort();
+    else if (this.unsent && this.#running) this.#later(pause);
+    return (this.#running ??= (async () => {
+      do {
+        this.#again = false;
+        await this.#round();
+      } while (this.#again);
+      this.#running = null;
+      this.release();
+    })());
   }
 
   async #round() {
-    const [text, settle] = [(this.sent ??= this.text), this.#settle];
-    this.#settle = false;
-    this.#keep();
-    let answer;
+    /** @type {News} */
+    let news = {};
+    let saved = false;
     try {
-      answer = await call('edit', { ...ref(this.doc), base: this.base, text, settle });
-    } catch (failure) {
-      this.failure = failure;
-      if (['not_text', 'forbidden', 'invalid'].includes(failure.code) || text === this.base) this.sent = null; // nothing was written
+      await this.#save();
+      [saved, this.failure] = [true, null];
+      news = await this.#fetch();
+    } catch (error) {
+      const failure = /** @type {Failure} */ (error);
+      if (!saved || !this.replica || (failure.code === 'not_text' && !this.unsent)) this.failure = failure;
       if (failure.code !== 'not_text') this.#later(retryAfter);
-      this.#keep();
-      return this.#tell();
     }
-    const first = !this.loaded;
-    Object.assign(this, { doc: answer.document, failure: null, sent: null, loaded: true });
-    let edits = [];
-    if (!this.doc.deleted) {
-      this.base = text;
-      if (this.text === text && !this.composing) {
-        edits = answer.edits;
-        this.base = this.text = edits.reduceRight((t, e) => t.slice(0, e.start) + e.text + t.slice(e.end), text);
-      } else {
-        this.#later(answer.edits.length && !this.composing ? 0 : pause);
-      }
-    }
-    this.#keep();
-    this.#tell({ edits, first, conflicts: answer.conflicts });
+    this.keep();
+    this.#tell(news);
   }
 
+  async #save() {
+    const [{ replica }, memory, { join, revive }] = [this, this.#memory, this.#wanted];
+    this.#wanted = { join: false, revive: false };
+    if (!replica || (this.doc.deleted && !revive && !memory.sent)) return;
+    if (!memory.sent && (this.unsent || (join && this.#joinable))) {
+      const { base, origin, whole, since, revises } = memory;
+      const typed = since ? { since, caret: replica.anchor(this.caret) } : {};
+      const request = { ...ref(this.doc), base, origin, whole, revises, revive, ...typed, ...replica.pack(whole) };
+      Object.assign(memory, { sent: { request, count: replica.pending.length }, since: '', revises: false });
+    }
+    if (!memory.sent) return;
+    const { request, count } = memory.sent;
+    try {
+      const { version } = await call('typing/save', request);
+      replica.saved(count);
+      Object.assign(memory, { base: [version], whole: false, sent: null });
+      this.#standing = 'local';
+    } catch (error) {
+      const { code = '' } = /** @type {Failure} */ (error);
+      if (refusals.includes(code)) Object.assign(memory, { sent: null, whole: true, since: request.since ?? memory.since, revises: request.revises || memory.revises });
+      if (code !== 'conflict' && code !== 'moved') throw error; // the document is gone, which the fetch reports
+    }
+  }
+
+  /** Brings in what the replica lacks. If that does not give the stored text, it opens the document anew, and at last without its recorded edits. */
+  async #fetch() {
+    const { base, origin } = this.#memory;
+    for (const held of [...(base.length ? [{ base, origin }] : []), {}, { afresh: true }]) {
+      this.#fetching = { since: Date.now(), stop: new AbortController() };
+      try {
+        return await this.#takeIn(await call('typing/updates', { ...ref(this.doc), ...held }, this.#fetching.stop.signal));
+      } catch (error) {
+        if (!(error instanceof Broken)) throw error;
+      } finally {
+        this.#fetching.since = Infinity;
+      }
+    }
+    throw new Error('the document could not be opened');
+  }
+
+  /**
+   * @param {Typed} typed
+   * @returns {Promise<News>}
+   */
+  async #takeIn({ document: doc, sum, base, origin, reset, steps, whole, overlap, conflicts = [] }) {
+    const replica = reset || !this.replica ? this.#newReplica() : this.replica;
+    const differ = (/** @type {string} */ text, /** @type {string} */ version) => call('changes', { ...ref(doc), text, version });
+    const shown = await replica.takeIn(steps, differ, String(base) === doc.version ? sum : undefined);
+    this.doc = doc;
+    for (const conflict of conflicts) this.conflicts.set(conflict.copy.resource, conflict);
+    if (replica !== this.replica && this.unsent) { // what was typed is saved on the old base first
+      if (!doc.deleted) this.#later(0);
+      return {};
+    }
+    const moved = String(base) !== String(this.#memory.base);
+    this.replica = replica;
+    Object.assign(this.#memory, { base, origin, whole });
+    const agreed = shown === sum;
+    this.#standing = agreed || doc.deleted ? doc.state : 'joining';
+    if (moved) clearTimeout(this.#joinTimer);
+    // The wait leaves the join to whoever is typing. It is random so that idle tabs do not all join, again and again.
+    if (moved && this.#joinable) this.#joinTimer = setTimeout(() => this.sync({ join: true }), (agreed ? 1000 : 200) * (1 + 2 * Math.random()));
+    return { steps, overlap: moved && overlap, conflicted: conflicts.length > 0 };
+  }
+
+  /** @param {News} [detail] */
   #tell(detail = {}) {
     this.dispatchEvent(new CustomEvent('change', { detail }));
   }
 
-  #keep() {
-    const { doc, base, text, sent } = this;
+  /** Puts unsent typing where a reload finds it. */
+  keep() {
     try {
-      sessionStorage.removeItem(prefix + doc.resource);
-      if (this.unsent) sessionStorage.setItem(prefix + doc.resource, JSON.stringify({ doc, base, text, sent, loaded: true }));
+      sessionStorage.removeItem(prefix + this.doc.resource);
+      if (this.unsent) sessionStorage.setItem(prefix + this.doc.resource, JSON.stringify({ doc: this.doc, replica: this.replica, memory: this.#memory }));
     } catch {
       // Storage is full or off. The text is still in the page, which warns before it closes.
     }
@@ -121,33 +236,38 @@ class Draft extends EventTarget {
 
   /** Forgets the draft once no page shows it and the peer has all of it. */
   release() {
-    if (this.viewers || this.unsent || this.#busy) return;
+    if (this.viewers || this.unsent || this.#running) return;
     clearTimeout(this.#timer?.id);
+    clearTimeout(this.#joinTimer);
     if (drafts.get(this.doc.resource) === this) drafts.delete(this.doc.resource);
   }
 
   discard() {
-    Object.assign(this, { text: this.base, sent: null });
-    this.#keep();
+    this.replica?.pending.splice(0); // a round may still hold it
+    this.replica = null;
+    Object.assign(this.#memory, { base: [], sent: null, since: '', revises: false });
+    this.keep();
     this.release();
   }
 }
 
-/** Returns a document's draft, for a page to show until the signal ends. */
+/**
+ * Returns a document's draft, for a page to show until the signal ends.
+ * @param {Doc} doc
+ * @param {AbortSignal} signal
+ */
 export function openDraft(doc, signal) {
-  if (!drafts.has(doc.resource)) drafts.set(doc.resource, new Draft(doc));
-  const draft = drafts.get(doc.resource);
+  const draft = drafts.get(doc.resource) ?? new Draft(doc);
+  drafts.set(doc.resource, draft);
   draft.viewers++;
   signal.addEventListener('abort', () => {
     draft.viewers--;
-    draft.composing = false;
-    if (draft.unsent) draft.sync();
-    else draft.release();
+    draft.sync({ join: true });
   });
   return draft;
 }
 
-export const hasUnsent = (resource) => Boolean(drafts.get(resource)?.unsent);
+export const draftOf = (/** @type {string} */ resource) => drafts.get(resource);
 export const stuckDrafts = () => [...drafts.values()].filter((draft) => draft.stuck);
 
 /** Takes up what a reload interrupted, and guards against closing the tab too early. */
@@ -158,9 +278,9 @@ export function resumeDrafts() {
     drafts.set(kept.doc.resource, new Draft(kept.doc, kept));
   }
   drafts.forEach((draft) => draft.sync());
+  addEventListener('pagehide', () => drafts.forEach((draft) => draft.keep()));
   addEventListener('beforeunload', (event) => {
-    const unsent = [...drafts.values()].filter((draft) => draft.unsent);
-    unsent.forEach((draft) => draft.sync());
-    if (unsent.length) event.preventDefault();
+    drafts.forEach((draft) => draft.sync({ join: true }));
+    if ([...drafts.values()].some((draft) => draft.unsent)) event.preventDefault();
   });
 }

@@ -16,7 +16,7 @@ export function documentRow(doc, { label = doc.path, detail, extra } = {}) {
     icon(isProse(doc.path) ? 'text' : 'file'),
     h('span.what',
       h('strong', named(label), doc.set_aside > 0 && flag('warn', 'To review'), doc.concurrent && flag('warn', 'Edited in two places'), doc.damaged && flag('bad', 'Being repaired')),
-      h('small', [detail, when(doc.time), !doc.deleted && size(doc.size)].filter(Boolean).join(' · ')),
+      h('small', [detail, when(doc.written), !doc.deleted && size(doc.size)].filter(Boolean).join(' · ')),
       extra),
     stateChip(doc.state)));
 }

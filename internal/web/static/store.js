@@ -136,6 +136,8 @@ export async function follow() {
 
 const ranks = ['none', 'hold', 'read', 'write', 'admin'];
 export const atLeast = (level, wanted) => ranks.indexOf(level) >= ranks.indexOf(wanted);
+/** In a source's space the user acts under an alias. */
+export const isMe = (id) => id === store.me.person || Boolean(store.me.aliases?.includes(id));
 export const scopeOf = (id) => store.scopes.find((s) => s.scope === id);
 export const rootOf = (space) => store.scopes.find((s) => s.space === space && !s.parent && !s.public);
 export const statusOf = (space) => store.spaces.find((s) => s.space === space);

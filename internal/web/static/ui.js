@@ -46,11 +46,12 @@ export const primary = (label, action, more) => button(label, action, { style: '
  * }) => Promise<any>}
  */
 export function dialog({ title, body, action, danger, submit = () => true, opened }) {
+  const id = 'dialog-title-' + document.querySelectorAll('dialog').length; // one can open over another
   const problem = h('', { role: 'alert' });
   const confirm = action && h(danger ? 'button.danger' : 'button.primary', action);
   const cancel = h('button', { type: 'button', onclick: () => el.close() }, action ? 'Cancel' : 'Done');
-  const form = h('form', { autocomplete: 'off' }, h('h2', { id: 'dialog-title' }, title), body, problem, h('.actions', cancel, confirm));
-  const el = h('dialog', { 'aria-labelledby': 'dialog-title' }, form);
+  const form = h('form', { autocomplete: 'off' }, h('h2', { id }, title), body, problem, h('.actions', cancel, confirm));
+  const el = h('dialog', { 'aria-labelledby': id }, form);
   const closed = new AbortController();
   let result;
   form.onsubmit = async (event) => {

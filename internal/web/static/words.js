@@ -1,6 +1,6 @@
 // The newsroom's words for the peer's terms, and the app's addresses.
 import { h, icon } from './dom.js';
-import { lineage, scopeOf, store } from './store.js';
+import { isMe, lineage, scopeOf, store } from './store.js';
 
 export const count = (n, one, many = one + 's') => `${n.toLocaleString('en')} ${n === 1 ? one : many}`;
 export const list = (items, type = 'conjunction') => new Intl.ListFormat('en', { type }).format(items);
@@ -29,7 +29,7 @@ export function personName(names, id) {
 }
 
 /** A person's name in a sentence about them. */
-export const someone = (names, id) => (id === store.me.person ? 'you' : personName(names, id));
+export const someone = (names, id) => (isMe(id) ? 'you' : personName(names, id));
 export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
 export const levels = { read: 'Can read', write: 'Can edit', admin: 'Admin' };
@@ -42,6 +42,7 @@ export const grantSentence = (grant, names) => `${capital(someone(names, grant.i
 const states = {
   unsent: ['warn', 'Not saved', 'What you typed is only in this tab.'],
   pending: ['device', 'Saving…', 'Not yet on this device’s disk.'],
+  joining: ['people', 'Combining…', 'Colleagues’ changes are being combined. Other readers may still get one side’s text.'],
   local: ['device', 'On this device only', 'No one else has it yet. It is sent as soon as there is a connection.'],
   saved: ['check', 'Saved', 'On this device and at least one other.'],
   replicated: ['checks', 'Replicated', 'On this device and on the space’s hosts.'],

@@ -1,0 +1,26 @@
+package typing
+
+import "time"
+
+const (
+	// MaxText is the largest text that can be edited. Each save sends all of it to the peer.
+	MaxText = 1 << 20
+	// maxState bounds a whole editing state, unpacked.
+	maxState = 16 << 20
+	maxCaret = 64
+	// maxDepth is how many saves in a row may hold only their own edits. It bounds the work of opening a document.
+	maxDepth = 500
+	// One plain version in freshOneIn is a new origin, unless an editor made one of the freshAfter before it.
+	freshOneIn = 32
+	freshAfter = 8
+	// maxPlainSteps and maxStepBytes bound one answer. Past them the editor begins afresh.
+	maxPlainSteps = 1024
+	maxStepBytes  = 64 << 20
+	// maxJoinsSearched is how far back undecided conflicts are looked for.
+	maxJoinsSearched = 4096
+	// An edit that a colleague's version still lacks after this long was made apart from it. Other devices' clocks get more room.
+	ownApart    = 3 * time.Second
+	othersApart = 15 * time.Second
+	// caretLife is how long after a save its caret is still handed out.
+	caretLife = time.Minute
+)

@@ -1,0 +1,196 @@
+// @ts-check
+// A document's editing state in this tab: what the peer has, and the edits that it lacks.
+import { Y, fromBase64, toBase64, toHexString } from './libraries.js';
+
+/**
+ * @typedef {{ version: string, update?: string, after?: number[], caret?: string, author?: string }} Step
+ * @typedef {{ start: number, end: number, text: string }} Change
+ * @typedef {(text: string, version: string) => Promise<Change[]>} Differ finds the changes from a text to a version's
+ * @typedef {{ stored: string, pending: string[] }} Kept
+ */
+
+const phrasePause = 1500; // typing with no longer pause than this is undone as one
+const fromPeer = Symbol('from the peer');
+
+/** @param {Y.Doc} doc */
+const textOf = (doc) => doc.getText('text');
+
+/** @param {string} text */
+export const sumOf = async (text) => toHexString(new Uint8Array(await crypto.subtle.digest('SHA-256', new TextEncoder().encode(text))));
+
+/** @param {Y.Doc} doc */
+function copyOf(doc) {
+  const copy = new Y.Doc();
+  Y.applyUpdate(copy, Y.encodeStateAsUpdate(doc));
+  return copy;
+}
+
+/**
+ * Runs one transaction, and returns its update. Yjs has dropped deleted text by then.
+ * @param {Y.Doc} doc
+ * @param {() => void} change
+ */
+function recorded(doc, change) {
+  /** @type {Uint8Array} */
+  let update = Y.encodeStateAsUpdate(new Y.Doc());
+  const keep = (/** @type {Uint8Array} */ made) => (update = made);
+  doc.on('update', keep);
+  change();
+  doc.off('update', keep);
+  return update;
+}
+
+/**
+ * Makes the edits of a plain version on its parents' state. They are the same in
+ * every tab, since even the ID of their author comes from the change itself.
+ * @param {Y.Doc} doc
+ * @param {Step} step
+ * @param {string[]} past the versions in doc
+ * @param {Differ} differ
+ */
+async function derive(doc, step, past, differ) {
+  const [text, own] = [textOf(doc), doc.clientID];
+  const before = text.toString();
+  const changes = await differ(before, step.version);
+  doc.clientID = parseInt((await sumOf(JSON.stringify([past.toSorted(), before, changes]))).slice(0, 13), 16);
+  const update = recorded(doc, () => doc.transact(() => {
+    for (const { start, end, text: inserted } of changes.toReversed()) {
+      text.delete(start, end - start);
+      text.insert(start, inserted);
+    }
+  }));
+  doc.clientID = own;
+  return update;
+}
+
+/** The recorded edits do not lead to a text that the editor can show. */
+export class Broken extends Error {}
+
+/**
+ * @param {Y.Doc} doc
+ * @param {Uint8Array[]} updates
+ */
+function applyAll(doc, updates) {
+  try {
+    updates.forEach((update) => Y.applyUpdate(doc, update));
+  } catch (cause) {
+    throw new Broken('an edit is malformed', { cause });
+  }
+}
+
+export class Replica {
+  /** What the user edits. It holds deleted text, for undo, so it is never sent. */
+  text = textOf(new Y.Doc());
+  undoer = new Y.UndoManager(this.text, { trackedOrigins: new Set(), captureTimeout: phrasePause });
+  /** @type {Uint8Array[]} */
+  pending = [];
+  /** Exactly the versions that the tab has taken in or saved. */
+  #stored = new Y.Doc();
+  /** @type {Map<string, Uint8Array>} */
+  #derived = new Map();
+
+  /**
+   * @param {(undone: boolean) => void} edited is called after each of the user's edits
+   * @param {Kept} [kept]
+   */
+  constructor(edited, kept) {
+    if (kept) {
+      Y.applyUpdate(this.#stored, fromBase64(kept.stored));
+      this.pending = kept.pending.map(fromBase64);
+      applyAll(this.#live, [fromBase64(kept.stored), ...this.pending]);
+    }
+    this.#live.on('update', (update, origin) => {
+      if (origin === fromPeer) return;
+      this.pending.push(update);
+      edited(origin === this.undoer);
+    });
+  }
+
+  get #live() {
+    return /** @type {Y.Doc} */ (this.text.doc);
+  }
+
+  /** @returns {Kept} */
+  toJSON() {
+    return { stored: toBase64(Y.encodeStateAsUpdate(this.#stored)), pending: this.pending.map(toBase64) };
+  }
+
+  /**
+   * Returns the text with the pending edits, and an update that has no other text.
+   * @param {boolean} whole
+   */
+  pack(whole) {
+    const next = copyOf(this.#stored);
+    const update = recorded(next, () => Y.applyUpdate(next, Y.mergeUpdates(this.pending)));
+    return { text: textOf(next).toString(), update: toBase64(whole ? Y.encodeStateAsUpdate(next) : update) };
+  }
+
+  /**
+   * Takes note that the peer has the first pending edits.
+   * @param {number} count
+   */
+  saved(count) {
+    applyAll(this.#stored, this.pending.splice(0, count));
+  }
+
+  /**
+   * Takes in other versions, unless they come to a text whose sum is not the required one. Returns the sum.
+   * @param {Step[]} steps
+   * @param {Differ} differ
+   * @param {string} [required]
+   */
+  async takeIn(steps, differ, required) {
+    const next = steps.length ? copyOf(this.#stored) : this.#stored;
+    applyAll(next, await this.#updatesOf(steps, differ));
+    const text = textOf(next).toString();
+    const sum = await sumOf(text);
+    if ((required && sum !== required) || text.length !== textOf(next).length || /[\0\r]/.test(text)) throw new Broken('the edits do not match the text');
+    if (steps.length) Y.applyUpdate(this.#live, Y.encodeStateAsUpdate(next, Y.encodeStateVector(this.#stored)), fromPeer);
+    this.#stored = next;
+    return sum;
+  }
+
+  /**
+   * @param {Step[]} steps
+   * @param {Differ} differ
+   */
+  async #updatesOf(steps, differ) {
+    /** @type {Uint8Array[]} */
+    const updates = [];
+    // A row of plain versions is derived on one document, which holds the steps in `held`.
+    let [doc, held] = [new Y.Doc(), /** @type {Set<number>} */ (new Set())];
+    for (const step of steps) {
+      let update = step.update ? fromBase64(step.update) : this.#derived.get(step.version);
+      if (!update) {
+        const after = new Set(step.after);
+        if (!held.isSubsetOf(after)) [doc, held] = [new Y.Doc(), new Set()];
+        applyAll(doc, [...after.difference(held)].map((i) => updates[i]));
+        update = await derive(doc, step, [...after].map((i) => steps[i].version), differ);
+        held = after.add(updates.length);
+        this.#derived.set(step.version, update);
+      }
+      updates.push(update);
+    }
+    return updates;
+  }
+
+  /**
+   * Names a place in the text, in a way that outlasts edits. It stays with the character before it.
+   * @param {number} index
+   */
+  anchor(index) {
+    return toBase64(Y.encodeRelativePosition(Y.createRelativePositionFromTypeIndex(this.text, index, -1)));
+  }
+
+  /**
+   * Returns where a colleague's anchor is now, if it can be found.
+   * @param {string} anchor
+   */
+  locate(anchor) {
+    try {
+      return Y.createAbsolutePositionFromRelativePosition(Y.decodeRelativePosition(fromBase64(anchor)), this.#live, false)?.index;
+    } catch {
+      return undefined;
+    }
+  }
+}

@@ -1,0 +1,174 @@
+// @ts-check
+// The field that is typed in: CodeMirror, bound to a draft.
+import { Run, carets, fade, glow, isBroughtIn, placeCaret } from './company.js';
+import { EditorSelection, EditorState, EditorView, insertNewline, keymap, standardKeymap, yCollab, yUndoManagerKeymap } from './libraries.js';
+
+/**
+ * @typedef {import('./libraries.js').Transaction} Transaction
+ * @typedef {import('./replica.js').Replica} Replica
+ */
+
+export class Sheet {
+  /** @type {Replica | null} */
+  #replica = null;
+  #run = new Run();
+  #spelling = false;
+  #draft;
+  #options;
+
+  /**
+   * @param {Element} parent
+   * @param {AbortSignal} signal
+   * @param {import('./draft.js').Draft} draft
+   * @param {{ writable: boolean, undercut: () => void }} options `undercut` is called when a colleague deletes the passage being typed in
+   */
+  constructor(parent, signal, draft, options) {
+    this.#draft = draft;
+    this.#options = options;
+    const state = EditorState.create({ extensions: [EditorView.editable.of(false), EditorView.contentAttributes.of({ 'aria-label': 'Text' })] });
+    this.view = new EditorView({ parent, state, dispatchTransactions: (all) => this.#apply(all) });
+    const fading = setInterval(() => this.view.composing || this.view.dispatch({ effects: fade.of(null) }), 1000);
+    signal.addEventListener('abort', () => {
+      clearInterval(fading);
+      this.view.destroy();
+    });
+  }
+
+  /** Shows the draft's replica, if it is a new one. */
+  bind() {
+    const { replica, text } = this.#draft;
+    if (!replica || replica === this.#replica) return;
+    const { writable } = this.#options;
+    const untouched = !this.#replica && writable && /^(#.*)?\s*$/.test(text); // only a title, ready to be written
+    const caret = untouched ? text.length : this.#replica ? carry(this.view.state.selection.main.head, this.view.state.doc.toString(), text) : 0;
+    [this.#replica, this.#run, this.#draft.caret] = [replica, new Run(), caret];
+    const command = (/** @type {() => unknown} */ action) => () => (action(), true);
+    this.#steadily(() => this.view.setState(EditorState.create({
+      doc: text,
+      selection: { anchor: caret },
+      extensions: [
+        EditorView.lineWrapping,
+        EditorView.perLineTextDirection.of(true),
+        EditorView.editable.of(writable),
+        EditorState.readOnly.of(!writable),
+        EditorView.contentAttributes.of(() => ({ 'aria-label': 'Text', spellcheck: String(this.#spelling), autocapitalize: 'sentences', tabindex: '0' })),
+        EditorView.clipboardInputFilter.of((pasted) => pasted.replaceAll('\0', '').toWellFormed()),
+        EditorView.scrollMargins.of(() => ({ top: 64, bottom: 32 })), // clear of the toolbar, where it floats
+        keymap.of([
+          { key: 'Enter', run: insertNewline, shift: insertNewline },
+          { key: 'Mod-s', run: command(() => this.#draft.sync({ join: true })) },
+          { key: 'Mod-b', run: command(() => this.wrap('**')) },
+          { key: 'Mod-i', run: command(() => this.wrap('*')) },
+          ...yUndoManagerKeymap,
+          ...standardKeymap,
+        ]),
+        yCollab(replica.text, null, { undoManager: replica.undoer }),
+        glow,
+        carets,
+      ],
+    })));
+    if (untouched) this.view.focus();
+  }
+
+  /** @param {readonly Transaction[]} transactions */
+  #apply(transactions) {
+    const edits = transactions.filter((tr) => tr.docChanged);
+    let undercut = false;
+    for (const tr of edits) {
+      if (this.#replica?.undoer.undoing || this.#replica?.undoer.redoing) this.#run = new Run();
+      else if (isBroughtIn(tr)) undercut = this.#run.changed(tr) || undercut;
+      else {
+        const { began, revises } = this.#run.typed(tr);
+        if (began) this.#replica?.undoer.stopCapturing();
+        if (revises) this.#draft.revised();
+      }
+    }
+    if (edits.some(isBroughtIn)) this.#steadily(() => this.view.update(transactions));
+    else this.view.update(transactions);
+    this.#draft.caret = this.view.state.selection.main.head;
+    if (undercut) this.#options.undercut();
+  }
+
+  /**
+   * Makes a change, and scrolls so that the caret stays where it was on the screen.
+   * @param {() => void} change
+   */
+  #steadily(change) {
+    const { view } = this;
+    const scroller = view.scrollDOM.scrollHeight > view.scrollDOM.clientHeight ? view.scrollDOM : view.dom.closest('main');
+    const caretTop = () => view.coordsAtPos(view.state.selection.main.head)?.top ?? NaN;
+    const [before, frame] = [view.hasFocus ? caretTop() : NaN, scroller?.getBoundingClientRect()];
+    change();
+    if (!scroller || !frame || !(before >= frame.top && before <= frame.bottom)) return;
+    // Lines out of sight have estimated heights, which scrolling corrects.
+    for (let tries = 0, drift; tries < 4 && Math.abs((drift = caretTop() - before)) >= 1; tries++) {
+      scroller.scrollTop += drift;
+      view.requestMeasure();
+    }
+  }
+
+  /**
+   * @param {import('./replica.js').Step[]} steps
+   * @param {(person: string) => string} nameOf
+   */
+  showCarets(steps, nameOf) {
+    const effects = steps.flatMap(({ caret, author }) => {
+      const at = caret ? this.#replica?.locate(caret) : undefined;
+      return author && at !== undefined && at <= this.view.state.doc.length ? [placeCaret.of({ person: author, name: nameOf(author), at })] : [];
+    });
+    if (effects.length) this.view.dispatch({ effects });
+  }
+
+  /** @param {boolean} on */
+  checkSpelling(on) {
+    this.#spelling = on;
+    this.view.dispatch({});
+  }
+
+  /**
+   * Rewords a passage. Reports whether it was there, and only once.
+   * @param {string} before
+   * @param {string} after
+   */
+  replace(before, after) {
+    const text = this.view.state.doc.toString();
+    const from = text.indexOf(before);
+    if (from < 0 || from !== text.lastIndexOf(before)) return false;
+    this.view.dispatch({ changes: { from, to: from + before.length, insert: after } });
+    return true;
+  }
+
+  /** @param {string} sign */
+  wrap(sign) {
+    const { from, to } = this.view.state.selection.main;
+    this.#format({ changes: [{ from, insert: sign }, { from: to, insert: sign }], selection: EditorSelection.range(from + sign.length, to + sign.length) });
+  }
+
+  /** @param {string} sign */
+  startLine(sign) {
+    const { head } = this.view.state.selection.main;
+    this.#format({ changes: { from: this.view.state.doc.lineAt(head).from, insert: sign }, selection: { anchor: head + sign.length } });
+  }
+
+  /** @param {import('./libraries.js').TransactionSpec} spec */
+  #format(spec) {
+    if (!this.#replica || this.view.state.readOnly) return;
+    this.view.dispatch(spec);
+    this.view.focus();
+  }
+}
+
+/**
+ * Returns the place in `after` of a place in `before`, by the longest stretch just before it that both have.
+ * @param {number} at
+ * @param {string} before
+ * @param {string} after
+ */
+function carry(at, before, after) {
+  if (after.startsWith(before.slice(0, at))) return at;
+  for (let length = 256; length >= 4; length /= 2) {
+    const lead = before.slice(Math.max(0, at - length), at);
+    if (after.includes(lead)) return after.indexOf(lead) + lead.length;
+  }
+  return Math.min(at, after.length);
+}
