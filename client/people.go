@@ -10,6 +10,8 @@ type Identity struct {
 	Card      string `json:"card"`
 	Name      string `json:"name"`
 	Community bool   `json:"community"`
+	// Aliases are the person IDs under which this person meets sources, one for each.
+	Aliases []string `json:"aliases,omitempty"`
 }
 
 // Identity returns this person's IDs and card.

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strconv"
 	"strings"
 	"testing"
@@ -44,7 +45,7 @@ func TestADeepHomeHasASocket(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, err := c.Identity(t.Context()); err != nil || got != made.Identity {
+	if got, err := c.Identity(t.Context()); err != nil || !reflect.DeepEqual(got, made.Identity) {
 		t.Errorf("the identity is %+v, %v; want %+v", got, err, made.Identity)
 	}
 	events, err := c.Watch(t.Context(), client.WatchOptions{Kinds: []client.EventKind{client.EventVersion}})

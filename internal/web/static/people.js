@@ -31,6 +31,12 @@ function contactRow({ name, person }) {
       h('p', 'Read it to each other in person or on a call. If you both see the same digits, nobody swapped a card on its way.'),
     ],
   });
+  const rename = () => dialog({
+    title: ['Rename ', named(name)],
+    action: 'Rename',
+    body: field('Name', input('name', { value: name }), 'Only you see this name.'),
+    submit: (form) => call('contact/rename', { who: person, name: form.name }),
+  });
   const forget = () => dialog({
     title: ['Forget ', named(name), '?'],
     body: h('p', 'They keep whatever you have shared. To take that away, remove them under “Who can see this”.'),
@@ -38,5 +44,5 @@ function contactRow({ name, person }) {
     submit: () => call('contact/remove', { name }),
   });
   return h('li.row', avatar(name, person), h('span.what', h('strong', named(name))),
-    h('.actions', button('Safety code', verify, { 'aria-label': `Safety code with ${name}` }), button('Forget', forget, { 'aria-label': `Forget ${name}` })));
+    h('.actions', button('Safety code', verify, { 'aria-label': `Safety code with ${name}` }), button('Rename', rename, { 'aria-label': `Rename ${name}` }), button('Forget', forget, { 'aria-label': `Forget ${name}` })));
 }
