@@ -66,7 +66,7 @@ func unreadExamples() (all []example) {
 	for name, file := range map[string]string{
 		"a phone's video": "\x00\x00\x00\x14ftypqt  \x00\x00\x00\x00qt  ", "MP3": "ID3\x03\x00\x00", "WAV": riff("RIFF", "WAVE"),
 		"JPEG XL": boxed("JXL ", "\r\n\x87\n"), "PSD": "8BPS\x00\x01", "an old Word file": "\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1",
-		"RTF": `{\rtf1}`, "a web page's data": `<html><script>user="Ben"</script>`, "PostScript": "%!PS-Adobe", "bytes": "\x01\x02\x03", "7z": "7z\xbc\xaf\x27\x1c\x00\x04",
+		"RTF": `{\rtf1}`, "a web page's data": `<html><script>user="Ben"</script>`, "PostScript": "%!PS-Adobe", "text with a NUL": "a\x00b", "bytes": "\x01\x02\x03", "7z": "7z\xbc\xaf\x27\x1c\x00\x04",
 		"a damaged PDF": "%PDF-1.7\nrubbish", "a damaged archive": "PK\x03\x04rubbish", "a damaged photograph": plainPhoto()[:30],
 		"a raw photograph": "MM\x00*\x00\x00\x00\x0aCR\x00\x00\x00\x00\x00\x00",
 	} {
@@ -138,6 +138,8 @@ func pdfExamples() []example {
 		{"an attachment", pdfFile("/AF[<</F(a.jpg)/EF<</F 4 0 R>>>>]", none, stream("", photo(51))), inPhoto, ""},
 		{"a program's own string", pdfFile("/PTEX.FileName(Ada)", none), "detail", ""},
 		{"a program's own stream", pdfFile("/Private 4 0 R", none, stream("", "Ada")), "unchecked", ""},
+		{"a deleted page", pdfFile("/Annots[<</Dest[4 0 R/Fit]>>]", none, "<</Type/Page/Contents 5 0 R>>", stream("", "(Ada) Tj")), "hidden", ""},
+		{"an object at offset 0, as macOS writes", strings.NewReplacer("0 4\n", "0 5\n", "trailer", "0000000000 00000 n \ntrailer").Replace(pdfFile("", "<</Author(Ada)>>")), "author Ada", ""},
 		{"an unlinked object", pdfFile("", none, stream("/Subtype/XML", xmp)), inXMP + ", hidden", ""},
 		{"an author that an update removed", revised(pdfFile("", "<</Author(Ada)>>"), none), "author Ada, hidden", ""},
 		{"bytes after its end", pdfFile("", none) + "Ada", "unchecked", ""},

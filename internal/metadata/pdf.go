@@ -25,6 +25,8 @@ type pdf struct {
 	queue   []pdfReference
 	// seen is the objects that something refers to, whether or not they are kept.
 	seen map[int]bool
+	// pages is the objects in the tree of pages.
+	pages map[int]bool
 }
 
 // pdfReference is an object, and the place where it was first referred to.
@@ -40,7 +42,7 @@ func openPDF(p part, file []byte) (*pdf, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &pdf{part: p, doc: doc, numbers: map[int]int{}, seen: map[int]bool{}}, nil
+	return &pdf{part: p, doc: doc, numbers: map[int]int{}, seen: map[int]bool{}, pages: map[int]bool{}}, nil
 }
 
 func readPDF(p part, file []byte) ([]byte, error) {
@@ -63,6 +65,7 @@ func (d *pdf) write() []byte {
 	}
 	out := fmt.Appendf(nil, "%%PDF-%s\n%%\xe2\xe3\xcf\xd3\n", d.doc.XRefTable.Version())
 	table := []byte("0000000000 65535 f \n")
+	d.findPages(d.resolve(*d.doc.Root).(types.Dict)["Pages"])
 	d.copy(*d.doc.Root, pdfPlace{key: "Root"})
 	for i := 0; i < len(d.queue); i++ {
 		table = fmt.Appendf(table, "%010d 00000 n \n", len(out))
@@ -79,6 +82,20 @@ func (d *pdf) write() []byte {
 		out = append(out, "\nendobj\n"...)
 	}
 	return fmt.Appendf(out, "xref\n0 %d\n%strailer\n<</Size %[1]d/Root 1 0 R>>\nstartxref\n%[3]d\n%s\n", len(d.queue)+1, table, len(out), pdfEnd)
+}
+
+func (d *pdf) findPages(node types.Object) {
+	if reference, is := node.(types.IndirectRef); is {
+		if d.pages[int(reference.ObjectNumber)] {
+			return
+		}
+		d.pages[int(reference.ObjectNumber)] = true
+	}
+	dict, _ := d.resolve(node).(types.Dict)
+	kids, _ := d.resolve(dict["Kids"]).(types.Array)
+	for _, kid := range kids {
+		d.findPages(kid)
+	}
 }
 
 // resolve follows a reference. An object that the library could not parse makes the whole file unreadable.

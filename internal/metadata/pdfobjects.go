@@ -87,7 +87,11 @@ func (d *pdf) reference(to types.IndirectRef, at pdfPlace) types.Object {
 		case types.StringLiteral, types.HexLiteral: // judged in each place where it is used
 			return d.copy(target, at)
 		case types.Dict:
-			if d.isRemoved(target) {
+			if d.name(target["Type"]) == "Page" && !d.pages[number] {
+				d.add(Hidden, "PDF", "a deleted page that a link or a bookmark still holds on to")
+				d.discard(target)
+				return nil
+			} else if d.isRemoved(target) {
 				return nil
 			}
 		}

@@ -45,8 +45,8 @@ func readerFor(file []byte) reader {
 		return notRead("older and password-protected Office formats are not read; save it as DOCX, XLSX or PDF")
 	case hasAt(file, 4, "ftyp"), starts("RIFF", "ID3", "OggS", "fLaC", "\x1a\x45\xdf\xa3", "\xff\xfb"):
 		return notRead("recordings are not read, and they often say where, when and on what they were made")
-	case len(file) > 3 && (file[0] == 0) != (file[1] == 0) && (file[0] == 0) == (file[2] == 0) && isText(bytes.ReplaceAll(file, []byte{0}, nil)):
-		return notRead("it may be UTF-16 text with no byte order mark, which is not read; save it as UTF-8")
+	case isText(bytes.ReplaceAll(file, []byte{0}, nil)):
+		return notRead("it has NUL bytes, so it is not read as text; if it is text, save it as UTF-8")
 	}
 	return notRead("files of this type are not read")
 }

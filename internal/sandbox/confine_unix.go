@@ -23,9 +23,14 @@ func confine(limits Limits) error {
 
 // closeInherited closes what the parent had itself inherited. All that Go opens is marked close-on-exec.
 func closeInherited() error {
-	open, err := os.ReadDir("/dev/fd")
-	for _, entry := range open {
-		fd, _ := strconv.Atoi(entry.Name())
+	dir, err := os.Open("/dev/fd")
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	open, err := dir.Readdirnames(0)
+	for _, name := range open {
+		fd, _ := strconv.Atoi(name)
 		if flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFD, 0); fd > 2 && err == nil && flags&unix.FD_CLOEXEC == 0 {
 			_ = unix.Close(fd)
 		}

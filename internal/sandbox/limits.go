@@ -3,8 +3,8 @@ package sandbox
 import "time"
 
 const (
-	// maxProcesses bounds the jobs that run at once. Others wait their turn.
-	maxProcesses = 4
+	// maxProcesses bounds the runs of one job at once. Others wait their turn.
+	maxProcesses = 2
 	// memoryCheck is how often a job's process looks at its own size.
 	memoryCheck = 10 * time.Millisecond
 )

@@ -27,12 +27,11 @@ var (
 // marker is the first argument of a job's process. The second is the job's name.
 const marker = "--sandboxed-job"
 
-var running = make(chan struct{}, maxProcesses)
-
 // Job is work that is only ever done in a confined process.
 type Job struct {
-	name   string
-	limits Limits
+	name    string
+	limits  Limits
+	running chan struct{}
 }
 
 // NewJob declares a job, and belongs in an init function. In a process that was
@@ -42,15 +41,15 @@ func NewJob(name string, limits Limits, work func(input []byte, output io.Writer
 	if len(os.Args) == 3 && os.Args[1] == marker && os.Args[2] == name {
 		syscall.Exit(serve(limits, work)) // os.Exit would sleep for a second under the race detector
 	}
-	return Job{name, limits}
+	return Job{name, limits, make(chan struct{}, maxProcesses)}
 }
 
 // Run does the job on all of the input and returns its output, which deserves no
 // more trust than the input did.
 func (j Job) Run(ctx context.Context, input io.Reader) ([]byte, error) {
 	select {
-	case running <- struct{}{}:
-		defer func() { <-running }()
+	case j.running <- struct{}{}:
+		defer func() { <-j.running }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -61,6 +60,7 @@ func (j Job) Run(ctx context.Context, input io.Reader) ([]byte, error) {
 	in, out := &feed{r: input}, &cappedBuffer{room: j.limits.Output}
 	cmd := exec.CommandContext(ctx, program, marker, j.name)
 	cmd.Env, cmd.Dir, cmd.Stdout = []string{}, string(os.PathSeparator), out
+	cmd.WaitDelay = j.limits.Time // for a process that forked, and left its output open
 	stdin, err := cmd.StdinPipe()
 	if err == nil {
 		err = cmd.Start()
