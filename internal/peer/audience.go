@@ -112,6 +112,10 @@ func (p *Peer) moveGuarded(ctx context.Context, at located, to vault.Scope, path
 	if err := p.require(at.scope, authority.Write); err != nil {
 		return vault.Entry{}, err
 	}
+	if old, ok := p.publications().Claimed(at.doc()); ok && !old.Deleted && old.Scope != at.scope && to == publicOf(to.Space) {
+		return vault.Entry{}, client.Errorf(client.CodeExists, "this document is public already, as %q", old.Path).
+			WithHint("`harborline publish` updates that copy, at the same link")
+	}
 	passed, version, err := p.passDocument(ctx, at, to, consent)
 	if err != nil {
 		return vault.Entry{}, err

@@ -27,8 +27,6 @@ type InitOptions struct {
 	Recovery *identity.Recovery
 	// RecoveryFile is where the person's secret is written. Default: nowhere.
 	RecoveryFile string
-	// NoRecoveryFile does nothing.
-	NoRecoveryFile bool
 	// NoSync skips every fsync, for making many homes at once.
 	NoSync   bool
 	Settings client.Settings

@@ -140,6 +140,9 @@ func (p *Peer) placeCopy(from located, public vault.Scope, name string, req clie
 	known = known && old.Scope == public
 	name = cmp.Or(req.As, old.Path, name)
 	taken, err := p.vault.Lookup(public, name)
+	if errors.Is(err, vault.ErrNotFound) && req.Replace && !known { // a withdrawn document's link can be taken over too
+		taken, err = p.vault.LookupAny(public, name)
+	}
 	switch {
 	case errors.Is(err, vault.ErrNotFound), err == nil && known && taken.Resource == old.Resource:
 	case err != nil:

@@ -145,3 +145,33 @@ func TestConversionKeepsEveryEntryAndTheIncarnation(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkLog(b *testing.B) {
+	for name, key := range map[string]*atrest.Key{"plain": nil, "sealed": atrest.NewKey()} {
+		for _, size := range []int{6 << 10, 256 << 10} {
+			s, err := store.Open(Over(store.OS, key), b.TempDir())
+			if err != nil {
+				b.Fatal(err)
+			}
+			data := make([]byte, size)
+			run := func(what string, step func() error) {
+				b.Run(fmt.Sprintf("%s/%s/%d", what, name, size), func(b *testing.B) {
+					for b.SetBytes(int64(size)); b.Loop(); {
+						if err := step(); err != nil {
+							b.Fatal(err)
+						}
+					}
+				})
+			}
+			run("append", func() error {
+				_, err := s.Append(nil, data)
+				return errors.Join(err, s.Flush())
+			})
+			run("read", func() error {
+				_, err := s.Read(1)
+				return err
+			})
+			_ = s.Close()
+		}
+	}
+}
