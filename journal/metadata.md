@@ -1,0 +1,62 @@
+# Metadata: clean only if understood
+
+## The problem
+
+The first check looked for about thirty field names in three families of formats. Whatever it did not look for came out the same as
+a clean file. Eight small files that each carried a name or a position (tar.gz, mail, JPEG XL, RW2, PSD, MP3, WAV, SVG) gave no
+warning. Inside the known types it missed makers' notes, extended XMP, photographs behind chained PDF filters, inline annotations and
+a workbook's saved path. It also ran in the peer, beside the keys, where a parser's loop or allocation could not be stopped.
+
+## Reading
+
+| Option | For | Against |
+|---|---|---|
+| Add names and formats to the list | Least work | The next unknown field is again silent |
+| Run exiftool or mat2 | Know far more formats | The product is one Go binary, on machines where a source can install nothing. exiftool's edits to a PDF are appended, and keep the old values |
+| Draw every page or picture again | Removes what no parser knows of | Needs an office suite and a PDF renderer, and loses text and quality |
+| Copy what is known to draw, and report the rest | An unknown part is loud, and one walk both inspects and cleans | A reader for each container |
+
+We chose the last. The other three were judged, not built. bep/imagemeta went, because it gives the tags that it knows and
+cannot say which bytes it passed over. pdfcpu still parses PDFs, but the copy is written here from the objects that the catalog leads
+to, so earlier revisions and unlinked objects are gone by construction.
+
+A list of every PDF key would never be complete. But words and data can only be in strings and streams, so only those must be in a
+known place. Office XML has no such short cut. Its parts are on an allowlist, and within them the rules go by element name, which is
+the weakest point of the design.
+
+Comments and tracked changes could have been kept under a blank author. A deleted sentence is as likely to name a source as the
+author field is, so they go. Hidden sheets and cropped pictures stay with a warning, since formulas and layout depend on them.
+Mail is not cleaned, since its signatures are what makes it evidence.
+
+The second inspection shares the first one's blind spots. It catches a copy that is damaged or only partly cleaned, and exiftool
+is the independent judge.
+
+## The process
+
+The program starts itself again, and a job takes over in its package's `init`. A hidden command would have needed a `TestMain` in every
+package whose tests start a peer. Landlock and `sandbox-exec` were passed over: the first is missing from many kernels, and the second
+could not be tried. A limit of zero descriptors closes files and sockets on any Unix, and seccomp closes the rest on Linux.
+
+One process for each file means that a hostile file never sees another. On a busy 32-core Linux machine:
+
+| File | Time |
+|---|---|
+| Two bytes of text, in the whole program | 18 ms |
+| A 2 MB HEIC photo, cleaned and inspected again | 71 ms |
+| A PDF of 2,160 pages, inspected | 0.8 s |
+| 200 MB of text | 2.0 s |
+| A workbook with 91 MB of XML, cleaned and inspected again | 9.6 s |
+| A 2 MB ZIP that unpacks to 2 GB, refused | 2.7 s |
+
+## Trials, and what went wrong
+
+We ran 450 pictures, PDFs and other files from installed packages' samples. 277 were clean, 123 got a clean copy, and 50 were left:
+49 JPEGs that ImageMagick also rejects or warns of, and one animated AVIF. The 115 cleaned pictures that ImageMagick compared had the same pixels, as did
+an iPhone's HEIC in libheif. Of 35 office files drawn by LibreOffice before and after, 32 were the same.
+
+- Two of the three lost their title, because it was a field that showed the property. Such fields now become plain text.
+- In the third, a workbook with a comment, LibreOffice drew a chart a few points shorter. We did not find out why.
+- The first comparison of pixels passed because the converter was missing, and both sides were empty.
+- `bytes.TrimLeft` with `"\xff"` trims every byte that is not UTF-8, which made any such bytes count as padding.
+- Calling every web page `unchecked` held back plain pages that had been published without a question. HTML is now read.
+- Colour profiles looked like part of the picture. A screenshot's profile names the monitor, so they are read too.
