@@ -50,6 +50,9 @@ type Invitation struct {
 	// Scope is SPACE/GROUP..., as far as this device knows it.
 	Scope string `json:"scope,omitempty"`
 	Level Level  `json:"level,omitempty"`
+	// SharedHosts marks a new source's space that has a host which also holds your other spaces:
+	// you named it, or the network has no other.
+	SharedHosts bool `json:"shared_hosts,omitempty"`
 	// Person and Name are the other side, once known.
 	Person string `json:"person,omitempty"`
 	Name   string `json:"name,omitempty"`
@@ -86,7 +89,7 @@ type SourceRequest struct {
 	QR      bool     `json:"qr,omitempty"`
 }
 
-// InviteSource makes a space for this person and one outside source, and the
+// InviteSource makes a space for one outside source and a fresh alias of this person, and the
 // link that the source passes to `harborline source join`.
 func (c *Client) InviteSource(ctx context.Context, req SourceRequest) (Invitation, error) {
 	return post[Invitation](ctx, c, "/v1/sources", req)

@@ -215,7 +215,7 @@ func (n *newsroom) tipping(*rand.Rand) {
 		timeout = patience
 	}
 	n.command(exchange{kind: kindTip, who: n.source, target: tips + ":" + word + ".txt", sent: content},
-		"source", "join", n.sourceLink, "--proxy", n.proxy.Addr().String(), "--send", file, "--timeout", timeout.String())
+		"source", "join", n.sourceLink, "--proxy", n.proxy.Addr().String(), "--keep", "--send", file, "--timeout", timeout.String())
 }
 
 // publish makes text public. The versions of the original before and after it stay private.

@@ -136,7 +136,7 @@ func TestSourceSendsThroughAProxyAndLearnsNothing(t *testing.T) {
 	source.refuses("DNS look-up", "source", "join", invited.Link, "--proxy", "proxy.invalid:9050")
 	ledger, content := filepath.Join(t.TempDir(), "ledger.csv"), prose(100_000)
 	must(t, os.WriteFile(ledger, []byte(content), 0o600))
-	send := []string{"source", "join", "@" + asMailed(t, invited.Link), "--proxy", proxy.Addr().String(), "--send", ledger}
+	send := []string{"source", "join", "@" + asMailed(t, invited.Link), "--proxy", proxy.Addr().String(), "--keep", "--send", ledger}
 
 	stop(reporter)
 	if o := source.try(append(send, "--timeout", "300ms")...); o.code != 3 || !strings.Contains(o.stderr, "nothing was sent") {

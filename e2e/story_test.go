@@ -96,7 +96,7 @@ func TestAnInvestigationFromFirstDraftToPublication(t *testing.T) {
 	}
 	source, invoice, content := emptyHome(t, "source"), filepath.Join(t.TempDir(), "invoice.docx"), wordFile(t, "Clerk Quill")
 	must(t, os.WriteFile(invoice, []byte(content), 0o600))
-	send := []string{"source", "join", tips.Link, "--proxy", startProxy(t, routes).Addr().String(), "--send", invoice, patiently}
+	send := []string{"source", "join", tips.Link, "--proxy", startProxy(t, routes).Addr().String(), "--keep", "--send", invoice, "--keep-metadata", patiently}
 	source.refuses("Clerk Quill", send...)
 	source.run(append(send, "--yes")...)
 	ana.reads("tips:invoice.docx", content)

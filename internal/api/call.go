@@ -16,7 +16,7 @@ import (
 
 // call is one request in progress.
 type call struct {
-	peer  *peer.Peer
+	peer  peer.Combined
 	ctx   context.Context
 	w     http.ResponseWriter
 	r     *http.Request

@@ -16,9 +16,17 @@ func (c *call) actIn(scope string) error {
 	}
 	actor, err := c.peer.For(scope)
 	if err == nil {
-		c.peer = actor
+		c.peer.Peer = actor
 	}
 	return err
+}
+
+// actFor is actIn for a JSON request.
+func (c *call) actFor(request any) error {
+	if revoke, ok := request.(client.RevokeRequest); ok {
+		c.peer.Peer = c.peer.ForGrant(revoke.Grant)
+	}
+	return c.actIn(scopeOf(request))
 }
 
 // scopeOf returns the Scope, Space or Doc field of a JSON request, whichever is set.

@@ -86,10 +86,10 @@ func post[In, Out any](path, summary string, op func(*peer.Peer, context.Context
 					return err
 				}
 			}
-			if err := c.actIn(scopeOf(in)); err != nil {
+			if err := c.actFor(in); err != nil {
 				return err
 			}
-			return c.reply(op(c.peer, c.ctx, in))
+			return c.reply(op(c.peer.Peer, c.ctx, in))
 		},
 	}
 }
@@ -114,7 +114,7 @@ var routesByPath = sync.OnceValue(func() map[string][]route {
 // anywhere but on the home's socket must authenticate first.
 func Handler(p *peer.Peer) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := &call{peer: p, ctx: r.Context(), w: w, r: r}
+		c := &call{peer: peer.Combined{Peer: p}, ctx: r.Context(), w: w, r: r}
 		if err := c.dispatch(); err != nil {
 			c.fail(err)
 		}

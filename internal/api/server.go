@@ -17,12 +17,15 @@ import (
 	"harborline/internal/peer"
 )
 
+// errStopping tells a request that it was not its caller who cancelled it.
+var errStopping = errors.New("the peer is stopping")
+
 // Server serves a peer's API.
 type Server struct {
 	socket  string
 	monitor net.Addr
 	servers []*http.Server
-	cancel  context.CancelFunc
+	cancel  context.CancelCauseFunc
 	serving sync.WaitGroup
 }
 
@@ -30,11 +33,11 @@ type Server struct {
 // health on the peer's TCP address for them, if it has one. It returns once
 // both accept connections.
 func Serve(p *peer.Peer) (*Server, error) {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancelCause(context.Background())
 	s := &Server{socket: filepath.Join(p.Home().Dir(), client.SocketName), cancel: cancel}
 	socket, err := s.listen()
 	if err != nil {
-		cancel()
+		cancel(errStopping)
 		return nil, fmt.Errorf("opening the API's socket: %w", err)
 	}
 	s.start(ctx, socket, &http.Server{Handler: Handler(p), ReadHeaderTimeout: headerTimeout, ConnContext: widen})
@@ -99,7 +102,7 @@ func (s *Server) MetricsAddr() net.Addr { return s.monitor }
 
 // Close cancels the requests in progress, ends the event streams and removes the socket.
 func (s *Server) Close() error {
-	s.cancel()
+	s.cancel(errStopping)
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownGrace)
 	defer cancel()
 	for _, server := range s.servers {

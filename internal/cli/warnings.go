@@ -7,27 +7,16 @@ import (
 	"path/filepath"
 
 	"harborline/client"
+	"harborline/internal/audience"
 	"harborline/internal/folder"
-	"harborline/internal/metadata"
 )
 
-// warn lists what a file gives away, if anything.
-func (e *env) warn(name string, warnings []client.Warning) {
-	if len(warnings) > 0 {
-		e.note("Warning: %s can tell its readers more than it shows.", name)
-	}
-	for _, w := range warnings {
-		e.note("  %s: %s (%s)", w.Kind, w.Value, w.Field)
-	}
-}
-
-// checkBeforeSending warns of the metadata in files and folders and, unless yes is set, asks whether to go on.
-func (e *env) checkBeforeSending(ctx context.Context, names []string, yes bool) error {
-	warned := false
+// checkBeforeSending lists what a source's files would still give away once cleaned, and asks whether to go on.
+func (e *env) checkBeforeSending(ctx context.Context, names []string, flags consentFlags) error {
+	var left []client.Warning
 	visit := func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && folder.IsLeftover(entry.Name()) {
-			warned = true
-			e.warn(name, []client.Warning{{Kind: client.WarnUnchecked, Field: "its name", Value: "a program left it, and it may name its user or machine"}})
+			left = append(left, client.Warning{Path: name, Kind: client.WarnUnchecked, Field: "its name", Value: "a program left it, and it may name its user or machine"})
 			if entry.IsDir() {
 				return fs.SkipDir
 			}
@@ -35,9 +24,11 @@ func (e *env) checkBeforeSending(ctx context.Context, names []string, yes bool) 
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}
-		warnings, err := examineFile(ctx, name)
-		e.warn(name, warnings)
-		warned = warned || len(warnings) > 0
+		warnings, err := examineFile(ctx, name, flags.KeepMetadata)
+		for _, w := range warnings {
+			w.Path = name
+			left = append(left, w)
+		}
 		return err
 	}
 	for _, name := range names {
@@ -48,29 +39,23 @@ func (e *env) checkBeforeSending(ctx context.Context, names []string, yes bool) 
 			return fileError("read", err)
 		}
 	}
+	e.listWarnings("The reporter could find:", left)
 	switch {
-	case !warned || yes:
+	case len(left) == 0 || flags.Yes:
 		return nil
 	case !isTerminal(e.Stdin):
-		return usage("clean the files, or pass --yes to send them as they are", "nothing was sent")
+		return usage("clean the files, or pass --yes to send them all the same", "nothing was sent")
 	}
-	return e.confirm(ctx, "Send as it is?")
+	return e.confirm(ctx, "Send all the same?")
 }
 
-func examineFile(ctx context.Context, name string) ([]client.Warning, error) {
+// examineFile asks the guard that the source's peer will ask.
+func examineFile(ctx context.Context, name string, keepMetadata bool) ([]client.Warning, error) {
 	f, err := os.Open(name)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return nil, err
-	}
-	found, err := metadata.Inspect(ctx, f, info.Size())
-	var warnings []client.Warning
-	for _, f := range found {
-		warnings = append(warnings, client.Warning{Kind: client.WarningKind(f.Kind), Field: f.Field, Value: f.Value})
-	}
-	return warnings, err
+	passed, err := audience.Guard{Source: true}.Pass(ctx, audience.Passage{Consent: client.Consent{Confirmed: true, KeepMetadata: keepMetadata}}, f)
+	return passed.Warnings, err
 }

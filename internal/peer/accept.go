@@ -13,66 +13,86 @@ import (
 	"harborline/internal/mesh"
 )
 
-// accept sends an invitation's secret to the inviter, and waits for the verdict
-// and the space. Repeating it is how to ask again.
+// accept takes up an invitation, and waits for the verdict and the space. Repeating it is how to ask again.
+//
+// While the caller waits it only enquires, and accepts once the inviter's device has
+// answered. So a caller who cancels a slow join has used up nothing. When the wait
+// runs out it accepts regardless, unless this identity may not outlive the wait.
 func (p *Peer) accept(ctx context.Context, req client.JoinRequest) (client.Joined, error) {
 	t, err := parseTicket(req.Link)
 	if err != nil {
 		return client.Joined{}, err
 	}
-	if err := p.sendAcceptance(t); err != nil {
-		return client.Joined{}, err
-	}
-	var i invitation
+	id := t.Secret.id()
+	i, earlier := p.invitations.Lookup(id)
 	decided := func() bool {
-		i, _ = p.invitations.Lookup(t.Secret.id())
-		return i.State != client.InvitationWaiting
+		err = p.sendAcceptance(t, !i.Heard)
+		i, _ = p.invitations.Lookup(id)
+		return err != nil || i.State != client.InvitationWaiting
 	}
-	if !decided() && !req.NoWait {
+	if !req.NoWait && !decided() {
 		p.poll(ctx, cmp.Or(time.Duration(req.Timeout), joinWait), decided)
 	}
-	switch i.State {
+	switch {
+	case err != nil:
+	case isCancel(ctx) && !earlier:
+		i, _ = p.invitations.Lookup(id)
+		err = cmp.Or(p.invitations.Delete(id), p.abandonJoin(i.Space), ctx.Err())
+	case !p.isFleeting():
+		err = p.sendAcceptance(t, false)
+	}
+	if err != nil {
+		return client.Joined{}, err
+	}
+	switch i, _ = p.invitations.Lookup(id); i.State {
 	case client.InvitationWaiting:
 		return client.Joined{Waiting: true}, ctx.Err()
 	case client.InvitationAdmitted:
 		link, _ := p.joined.Lookup(i.Space)
 		link.Space, link.Grant = i.Space, i.Grant
-		req.Link = link.String()
-		return p.Join(ctx, req)
+		return p.joinSpace(ctx, link, req, !earlier)
 	default:
 		return client.Joined{}, refusal(i.State, i.Expires)
 	}
 }
 
-func (p *Peer) sendAcceptance(t ticket) error {
+// sendAcceptance sends the invitation's secret to the inviter, unless that has been done.
+func (p *Peer) sendAcceptance(t ticket, enquiry bool) error {
 	id := t.Secret.id()
 	i, known := p.invitations.Lookup(id)
+	enquiry = enquiry && (!known || i.Enquiring)
 	switch {
 	case p.role == mesh.RoleCommunity:
 		return client.Errorf(client.CodeForbidden, "a community peer cannot accept an invitation").WithHint("join on a person's device")
-	case t.Person == p.device.Person() || known && !i.Received:
+	case t.Person == p.device.Person() || p.aliases.peerOf(t.Person) != nil || known && !i.Received:
 		return client.Errorf(client.CodeInvalid, "this is your own invitation").WithHint("send it to the person whom it is for")
 	case t.Source && p.role != mesh.RoleSource:
 		return client.Errorf(client.CodeInvalid, "this link is for a source, and joining with it here would show who you are").
 			WithHint("run `harborline --home NEW-FOLDER source join LINK`")
-	case !known && p.role == mesh.RoleSource && (!t.Source || len(p.invitations.Get()) > 0):
+	case !known && p.role == mesh.RoleSource && (!t.Source || len(p.invitations.Get())+len(p.node.Spaces()) > 0):
 		return client.Errorf(client.CodeInvalid, "a source's identity is for one reporter only").WithHint("pick a new folder with --home")
-	case known && (i.State != client.InvitationWaiting || time.Since(i.Sent) < acceptanceRepeat):
+	case known && (i.State != client.InvitationWaiting || enquiry == i.Enquiring && time.Since(i.Sent) < acceptanceRepeat):
 		return nil
-	case !known && time.Now().After(t.expiry()):
+	case !known && time.Now().After(t.expiry()) && !p.isForgetful(): // a source who comes back may have been let in already
 		return refusal(client.InvitationExpired, t.expiry())
 	}
 	if err := p.adoptSeeds(t.Seeds); err != nil {
 		return err
 	}
-	waiting := invitation{State: client.InvitationWaiting, Expires: t.expiry(), Received: true, Source: t.Source, Person: t.Person, Device: t.Device}
+	waiting := invitation{
+		State: client.InvitationWaiting, Expires: t.expiry(), Received: true, Source: t.Source, Person: t.Person, Device: t.Device, Enquiring: enquiry,
+	}
 	if err := p.addInvitation(id, waiting); err != nil {
 		return err
 	}
-	if err := p.mesh.NotifyKey(t.Person, t.Key, acceptanceKind, codec.Marshal(acceptance{t.Secret, p.Card(), p.home.Settings.Get().Name})); err != nil {
+	a := acceptance{Secret: t.Secret, Card: p.Card(), Enquiry: enquiry}
+	if !enquiry {
+		a.Name = p.home.Settings.Get().Name
+	}
+	if err := p.mesh.NotifyKey(t.Person, t.Key, acceptanceKind, codec.Marshal(a)); err != nil {
 		return err
 	}
-	_, err := p.editInvitation(id, func(i *invitation) { i.Sent = time.Now() })
+	_, err := p.editInvitation(id, func(i *invitation) { i.Sent, i.Enquiring = time.Now(), enquiry })
 	return err
 }
 
@@ -100,9 +120,16 @@ func (p *Peer) receiveVerdict(notice mesh.Notice) error {
 	if !i.Received || i.State != client.InvitationWaiting || notice.From.Person() != i.Person || notice.From.Device() != i.Device {
 		return nil
 	}
+	if v.State == client.InvitationOpen {
+		_, err := p.editInvitation(v.ID, func(i *invitation) { i.Heard = true })
+		return err
+	}
 	refusals := []client.InvitationState{client.InvitationUsed, client.InvitationExpired, client.InvitationWithdrawn}
 	i.State = client.InvitationFailed
 	if a := v.Admitted; a != nil && a.Card.Person == i.Person && a.Link.check() == nil {
+		if i.Source {
+			a.Name = "reporter"
+		}
 		name, err := p.befriend(a.Card, nameOrNothing(a.Name))
 		if err = cmp.Or(err, p.Follow(a.Link)); err != nil {
 			return err
@@ -113,14 +140,15 @@ func (p *Peer) receiveVerdict(notice mesh.Notice) error {
 	} else if slices.Contains(refusals, v.State) {
 		i.State = v.State
 	}
-	return p.invitations.Put(v.ID, i)
+	_, err := p.editInvitation(v.ID, func(stored *invitation) { *stored = i })
+	return err
 }
 
 // awaitsVerdictFrom reports whether this device has accepted a person's invitation,
 // which is consent to their grant.
 func (p *Peer) awaitsVerdictFrom(person identity.PersonID) bool {
 	for _, i := range p.invitations.Get() {
-		if i.Received && i.State == client.InvitationWaiting && i.Person == person {
+		if i.Received && i.State == client.InvitationWaiting && !i.Enquiring && i.Person == person {
 			return true
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"harborline/internal/mesh"
 )
 
-// An invitation takes two notices: the acceptance, and the inviter's verdict.
+// An invitation takes two notices: the acceptance, and the inviter's verdict. An enquiry is a trial of both.
 const (
 	acceptanceKind = "acceptance"
 	verdictKind    = "verdict"
@@ -22,6 +22,8 @@ type acceptance struct {
 	Secret ticketSecret  `cbor:"1,keyasint"`
 	Card   identity.Card `cbor:"2,keyasint"`
 	Name   string        `cbor:"3,keyasint,omitempty"`
+	// Enquiry asks only whether the invitation is open, and does not use it up.
+	Enquiry bool `cbor:"4,keyasint,omitempty"`
 }
 
 // verdict tells someone who was refused nothing but why.
@@ -55,11 +57,15 @@ func (p *Peer) receiveAcceptance(notice mesh.Notice) error {
 	if card.Address = ""; card.Retired(notice.From) {
 		return nil
 	}
+	inTime := false
 	i, err := p.editInvitation(id, func(i *invitation) {
-		if i.State == client.InvitationOpen && !notice.Posted.After(i.Expires) {
+		if inTime = i.State == client.InvitationOpen && !notice.Posted.After(i.Expires); inTime && !a.Enquiry {
 			i.State, i.Person = client.InvitationWaiting, person
 		}
 	})
+	if inTime && a.Enquiry {
+		return p.mesh.Notify(card, verdictKind, codec.Marshal(verdict{ID: id, State: client.InvitationOpen}))
+	}
 	if err == nil && i.State == client.InvitationWaiting && i.Person == person {
 		i, err = p.admit(id, i, card, nameOrNothing(a.Name))
 	}

@@ -1,10 +1,35 @@
 package peer
 
 import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 
+	"harborline/client"
+	"harborline/internal/alias"
+	"harborline/internal/atrest"
 	"harborline/internal/authority"
+	"harborline/internal/await"
+	"harborline/internal/codec"
+	"harborline/internal/home"
+	"harborline/internal/identity"
+	"harborline/internal/mesh"
 )
+
+// The kinds of entry by which the person's list brings aliases to their other devices.
+const (
+	aliasEntry    = "alias"
+	aliasKeyEntry = "alias-key"
+)
+
+// aliasDir has a home for each alias, under a name that says nothing.
+const aliasDir = "aliases"
 
 // cover is what makes a Peer an alias. It is zero in any other.
 type cover struct {
@@ -13,11 +38,24 @@ type cover struct {
 	space authority.SpaceID
 }
 
+// keptAlias is an alias as this device keeps it. It only ever gains keys: a stolen
+// device can rewrite the list, and must not undo what it takes to retire it.
+type keptAlias struct {
+	alias.Alias
+	Keys alias.Keys `json:"keys"`
+	// HomeKey seals its home on this device.
+	HomeKey string `json:"home_key"`
+}
+
 // aliases are the peers nested in an everyday one.
 type aliases struct {
+	table home.Table[identity.PersonID, keptAlias]
 	peers atomic.Pointer[[]*Peer]
-	// due counts the reasons to expect that more will start.
-	due atomic.Int32
+	// mu is held while the table changes, and while peers start or stop.
+	mu sync.Mutex
+	// due counts the pokes that tending has yet to answer.
+	due  atomic.Int32
+	wake await.Bell
 }
 
 // running returns a slice that is never modified.
@@ -28,4 +66,251 @@ func (a *aliases) running() []*Peer {
 	return nil
 }
 
+// peerOf returns nil for an alias that is not running.
+func (a *aliases) peerOf(person identity.PersonID) *Peer {
+	running := a.running()
+	if i := slices.IndexFunc(running, func(q *Peer) bool { return q.device.Person() == person }); i >= 0 {
+		return running[i]
+	}
+	return nil
+}
+
+// install puts q in the place of any earlier peer of its alias.
+func (a *aliases) install(q *Peer) {
+	old := a.peerOf(q.device.Person())
+	a.peers.Store(new(append(slices.DeleteFunc(slices.Clone(a.running()), func(other *Peer) bool { return other == old }), q)))
+}
+
+// owns reports whether a space is an alias's, even one that this device cannot run yet.
+func (a *aliases) owns(space authority.SpaceID) bool {
+	for _, kept := range a.table.Get() {
+		if kept.Space == space {
+			return true
+		}
+	}
+	return false
+}
+
+// pokeAliases asks for a round of tending.
+func (p *Peer) pokeAliases() {
+	if p = p.everyday(); p.role == mesh.RoleDevice {
+		p.aliases.due.Add(1)
+		p.aliases.wake.Ring()
+	}
+}
+
 func (a *aliases) changing() bool { return a.due.Load() > 0 }
+
+func (a *aliases) close() (err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, q := range a.running() {
+		err = errors.Join(err, q.Close())
+	}
+	return err
+}
+
+// startAliases runs those that this device has a key of. One that fails does not hold up the others.
+func (p *Peer) startAliases() error {
+	p.aliases.mu.Lock()
+	defer p.aliases.mu.Unlock()
+	for _, kept := range p.aliases.table.Get() {
+		p.logFailure("starting an alias", p.runAlias(kept))
+	}
+	return nil
+}
+
+// runAlias starts an alias, or starts it again if this device has been given a better key of it.
+func (p *Peer) runAlias(kept keptAlias) error {
+	old := p.aliases.peerOf(kept.Person)
+	var card identity.Card
+	if old != nil {
+		card = old.Card()
+	}
+	var device *identity.Device
+	for _, key := range kept.Keys.Live(p.device.ID(), card) {
+		if device, _ = key.Open(p.device); device != nil {
+			break
+		}
+	}
+	switch {
+	case old == nil:
+	case old.ctx.Err() == nil && (device == nil || device.ID() == old.device.ID()):
+		return nil
+	case old.ctx.Err() == nil:
+		if err := old.handOver(device); err != nil {
+			return err
+		}
+	}
+	q, err := p.startAlias(kept, device)
+	if q != nil {
+		p.aliases.install(q)
+		p.watchers.publish(happening{kind: client.EventAccess, scope: rootOf(kept.Space)})
+	}
+	return err
+}
+
+// handOver leaves an alias's home to another of its keys, and stops its peer.
+func (p *Peer) handOver(successor *identity.Device) error {
+	// Their acceptances would be sealed to the old key.
+	withdrawing := p.closeInvitations(client.InvitationWithdrawn, func(invitation) bool { return true })
+	if err := cmp.Or(withdrawing, p.enrol(successor.Card())); err != nil {
+		return err
+	}
+	p.vault.Drain()
+	if err := p.node.Sync(p.ctx); err != nil {
+		return err
+	}
+	return errors.Join(p.home.SetDevice(successor), p.Close())
+}
+
+// enrol adds devices or retirements to an alias's card, and to its space.
+func (p *Peer) enrol(addition identity.Card) error {
+	return cmp.Or(p.extendCard(addition), p.enrolOwnDevices(p.cover.space))
+}
+
+func (p *Peer) aliasHome(kept keptAlias) (dir string, key *atrest.Key, err error) {
+	if key, err = atrest.ParseKey([]byte(kept.HomeKey)); err != nil {
+		return "", nil, err
+	}
+	name := key.Derive("name of an alias's home")
+	return p.home.Path(aliasDir, hex.EncodeToString(name[:8])), key, nil
+}
+
+// startAlias starts the peer in an alias's home. If there is none it makes one for device, or with no device returns nil.
+func (p *Peer) startAlias(kept keptAlias, device *identity.Device) (*Peer, error) {
+	dir, key, err := p.aliasHome(kept)
+	if err != nil {
+		return nil, err
+	}
+	h, err := home.OpenInner(dir, key)
+	if client.CodeOf(err) == client.CodeNotFound {
+		if device == nil {
+			return nil, nil
+		}
+		contents := home.Contents{Device: device, Settings: home.Settings{Peers: homePeers(p.seedsOutside(p.circle()))}}
+		if err = os.RemoveAll(dir); err == nil { // a crash may have left it half made
+			err = home.CreateInner(dir, key, contents)
+		}
+		if err == nil {
+			h, err = home.OpenInner(dir, key)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	settings, shared := p.home.Settings.Get(), p.config
+	return Start(p.ctx, Config{
+		Listen: Off, Proxy: cmp.Or(settings.SourceProxy, settings.Proxy, Off),
+		ReviewEvery: shared.ReviewEvery, ReplaceAfter: shared.ReplaceAfter,
+		Network: shared.Network, FS: shared.FS, Tap: shared.Tap, Audit: shared.Audit, Log: shared.Log,
+		opened: h, cover: cover{p, kept.Space},
+	})
+}
+
+// circle returns the community peers that know this person's everyday identity.
+func (p *Peer) circle() mesh.Circle {
+	p = p.everyday()
+	circle := p.mesh.Acquaintances()
+	for _, space := range p.node.Spaces() {
+		_ = p.node.Graph(space, func(g *authority.Graph) {
+			for _, host := range slices.Concat(g.Hosts(), g.FormerHosts()) {
+				circle[host] = mesh.Insider
+			}
+		})
+	}
+	return circle
+}
+
+// tendAliases keeps the aliases in step with the person's devices and list.
+func (p *Peer) tendAliases(ctx context.Context) {
+	a := &p.aliases
+	for a.wake.Wait(ctx, p.config.ReviewEvery) {
+		due := a.due.Load()
+		a.mu.Lock()
+		p.logFailure("learning of aliases", p.learnAliases())
+		for _, kept := range a.table.Get() {
+			p.logFailure("tending an alias", p.tendAlias(kept))
+		}
+		a.mu.Unlock()
+		a.due.Add(-due)
+	}
+}
+
+// learnAliases adds to the table what the person's list has.
+func (p *Peer) learnAliases() error {
+	var (
+		listed []alias.Alias
+		keys   alias.Keys
+	)
+	for name, value := range p.mesh.List() {
+		var a alias.Alias
+		var key alias.Key
+		switch kind, _, _ := strings.Cut(name, "/"); {
+		case kind == aliasEntry && codec.Unmarshal(value, &a) == nil:
+			listed = append(listed, a)
+		case kind == aliasKeyEntry && codec.Unmarshal(value, &key) == nil:
+			keys = append(keys, key)
+		}
+	}
+	return p.aliases.table.Edit(func(table map[identity.PersonID]keptAlias) error {
+		for _, a := range listed {
+			if _, known := table[a.Person]; !known && len(table) < alias.MaxAliases {
+				table[a.Person] = keptAlias{Alias: a, HomeKey: string(atrest.NewKey().Marshal())}
+			}
+		}
+		for _, key := range keys {
+			if kept, known := table[key.Chain.Person()]; known {
+				kept.Keys = kept.Keys.With(key)
+				table[kept.Person] = kept
+			}
+		}
+		return nil
+	})
+}
+
+// tendAlias runs an alias, gives keys of it to new devices, and takes them from retired ones.
+func (p *Peer) tendAlias(kept keptAlias) error {
+	if err := p.runAlias(kept); err != nil || p.checkManagesDevices() != nil {
+		return err
+	}
+	q, own := p.aliases.peerOf(kept.Person), p.Card()
+	if q == nil || q.checkManagesDevices() != nil {
+		return p.keepAlias(kept)
+	}
+	var retirements []identity.Retirement
+	for _, key := range kept.Keys.Lapsed(own, q.Card()).Topmost() {
+		if notice, err := q.device.Retire(key.Chain, q.device.ID()); err == nil && !notice.Retires(q.device.Chain()) {
+			retirements = append(retirements, notice)
+		}
+	}
+	if p.registered.Load() { // until then another device may have issued them unseen
+		for _, holder := range kept.Keys.Owed(p.device.ID(), own.Live(), q.Card()) {
+			key, err := alias.Issue(q.device.Certify, holder)
+			if err != nil {
+				p.logFailure("issuing a key of an alias", err)
+				continue
+			}
+			kept.Keys = kept.Keys.With(key)
+		}
+	}
+	// The table goes first: a key that it lacked could not be retired with its holder.
+	if err := p.keepAlias(kept); err != nil {
+		return errors.Join(err, q.enrol(identity.Card{Retirements: retirements}))
+	}
+	return q.enrol(identity.Card{Devices: kept.Keys.Chains(), Retirements: retirements})
+}
+
+// keepAlias durably stores an alias, and puts it on the person's list.
+func (p *Peer) keepAlias(kept keptAlias) error {
+	if old, _ := p.aliases.table.Lookup(kept.Person); len(old.Keys) != len(kept.Keys) {
+		if err := p.aliases.table.Put(kept.Person, kept); err != nil {
+			return err
+		}
+	}
+	p.publishEntry(aliasEntry, kept.Person, kept.Alias)
+	for _, key := range kept.Keys {
+		p.publishEntry(aliasKeyEntry, key.Chain.Device(), key)
+	}
+	return nil
+}

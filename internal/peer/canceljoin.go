@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"harborline/client"
@@ -34,15 +35,26 @@ func (p *Peer) CancelJoin(_ context.Context, req client.CancelJoinRequest) error
 		return client.Errorf(client.CodeNotFound, "this peer is not waiting for a space %q", clip(prefix)).
 			WithHint("give the link, or the ID that `harborline status` shows; to leave a space that has arrived, run `harborline revoke me SPACE`")
 	}
-	// The node keeps its entry for a space for good, so the table says which to leave out of a status.
-	if err := p.cancelled.Put(found[0], true); err != nil {
-		return err
-	}
-	if err := p.joined.Delete(found[0]); err != nil {
-		return err
-	}
-	return p.node.Join(found[0], nil)
+	return p.abandonJoin(found[0])
 }
+
+// abandonJoin stops asking for a space, unless it has arrived.
+func (p *Peer) abandonJoin(space authority.SpaceID) error {
+	if space == anySpace || slices.Contains(p.node.Spaces(), space) {
+		return nil
+	}
+	// The node keeps its entry for a space for good, so the table says which to leave out of a status.
+	if err := p.cancelled.Put(space, true); err != nil {
+		return err
+	}
+	if err := p.joined.Delete(space); err != nil {
+		return err
+	}
+	return p.node.Join(space, nil)
+}
+
+// isCancel reports whether the caller has given up, as opposed to a deadline passing or the peer stopping.
+func isCancel(ctx context.Context) bool { return errors.Is(context.Cause(ctx), context.Canceled) }
 
 // isCancelled reports whether the user gave up on a space that has still not arrived.
 func (p *Peer) isCancelled(space authority.SpaceID) bool {

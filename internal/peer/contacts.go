@@ -153,6 +153,9 @@ func (p *Peer) isRetired(chain identity.Chain) bool {
 
 // resolvePerson reads a contact's name, a person ID, a card or "me".
 func (p *Peer) resolvePerson(who string) (identity.Card, error) {
+	if p.meansEverydaySelf(who) {
+		return p.Card(), nil
+	}
 	who = normalName(who)
 	var named []identity.PersonID
 	for person, c := range p.contacts.Get() {

@@ -42,7 +42,7 @@ func (p *Peer) dial(ctx context.Context, space authority.SpaceID, device identit
 			return conn, err
 		}
 	}
-	if p.role != mesh.RoleDevice || !known {
+	if p.role != mesh.RoleDevice || p.isAlias() || !known {
 		return nil, mesh.ErrNoAddress
 	}
 	return p.dialMember(ctx, person, device, addresses)

@@ -20,6 +20,17 @@ func (p *Peer) Identities() []*Peer { return append([]*Peer{p}, p.aliases.runnin
 // everyday returns the peer that runs this one, or p if it is no alias.
 func (p *Peer) everyday() *Peer { return cmp.Or(p.cover.everyday, p) }
 
+func (p *Peer) isAlias() bool { return p.cover.everyday != nil }
+
+// meansEverydaySelf reports whether an alias is told of its person's everyday name or key, which stands for the alias.
+func (p *Peer) meansEverydaySelf(who string) bool {
+	if !p.isAlias() {
+		return false
+	}
+	card, err := p.everyday().resolvePerson(who)
+	return err == nil && card.Person == p.everyday().device.Person()
+}
+
 // holder returns the one of this person's identities that a space belongs to.
 func (p *Peer) holder(space authority.SpaceID) *Peer {
 	p = p.everyday()
@@ -66,6 +77,18 @@ func (p *Peer) For(scope string) (*Peer, error) {
 	default:
 		return nil, ambiguous("spaces", first, spaces)
 	}
+}
+
+// ForGrant returns the identity whose space has a grant.
+func (p *Peer) ForGrant(id string) *Peer {
+	if grant, err := parseID[authority.RecordID]("grant ID", id); err == nil {
+		for _, q := range p.aliases.running() {
+			if q.holdsGrant(q.cover.space, &grant) {
+				return q
+			}
+		}
+	}
+	return p
 }
 
 // awaitsItsSpace reports whether an alias has just started, and cannot name its space yet.

@@ -33,6 +33,9 @@ type invitation struct {
 	Device identity.DeviceID `json:"device,omitzero"`
 	// Grant is the one that it led to.
 	Grant *authority.RecordID `json:"grant,omitempty"`
+	// Enquiring says that this device has only asked whether it is open, and Heard that it is.
+	Enquiring bool `json:"enquiring,omitempty"`
+	Heard     bool `json:"heard,omitempty"`
 	// Sent is when this device last sent its acceptance.
 	Sent time.Time `json:"sent,omitzero"`
 }
@@ -165,6 +168,12 @@ func (p *Peer) Invitations() []client.Invitation {
 // WithdrawInvitation takes back an invitation that has admitted nobody.
 func (p *Peer) WithdrawInvitation(_ context.Context, req client.InvitationRequest) (client.Invitation, error) {
 	id, err := p.resolveInvitation(req.ID)
+	for _, q := range p.aliases.running() {
+		if client.CodeOf(err) == client.CodeNotFound {
+			p = q
+			id, err = q.resolveInvitation(req.ID)
+		}
+	}
 	if err != nil {
 		return client.Invitation{}, err
 	}

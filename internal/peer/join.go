@@ -23,17 +23,33 @@ func (p *Peer) Join(ctx context.Context, req client.JoinRequest) (client.Joined,
 	if err != nil {
 		return client.Joined{}, err
 	}
+	if p = p.holder(link.Space); p.aliases.owns(link.Space) {
+		return client.Joined{}, client.Errorf(client.CodeUnavailable, "that is the space of one of your sources, and this device has no key of it yet").
+			WithHint("bring the device that linked this one online, or run `harborline recover`")
+	}
+	_, earlier := p.joined.Lookup(link.Space)
+	return p.joinSpace(ctx, link, req, !earlier)
+}
+
+// joinSpace follows a link. If the caller cancels a join that it began, the peer stops trying too.
+func (p *Peer) joinSpace(ctx context.Context, link Link, req client.JoinRequest, began bool) (_ client.Joined, err error) {
 	if err := p.Follow(link); err != nil {
 		return client.Joined{}, err
 	}
 	if !req.NoWait {
 		err = p.awaitSpace(ctx, link, cmp.Or(time.Duration(req.Timeout), joinWait))
 	}
+	if began && isCancel(ctx) {
+		return client.Joined{}, cmp.Or(p.abandonJoin(link.Space), ctx.Err())
+	}
 	return client.Joined{Space: link.Space.String(), Name: p.scopeNames(link.Space)[link.Space.Root()]}, err
 }
 
 // Follow starts fetching a space, even if the disk is full, and remembers it for later starts.
 func (p *Peer) Follow(link Link) error {
+	if p.aliases.owns(link.Space) { // its hosts must never see this key ask for it
+		return nil
+	}
 	err := p.joined.Edit(func(joined map[authority.SpaceID]Link) error {
 		// What this device has learned as a member is better than what an old link says.
 		if _, known := joined[link.Space]; !known || p.membership(link.Space) != authority.Member {

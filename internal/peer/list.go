@@ -32,6 +32,9 @@ func (p *Peer) publishEntry(kind string, id [32]byte, value any) {
 	if p.role == mesh.RoleCommunity {
 		return
 	}
+	if kind == contactEntry {
+		p = p.everyday()
+	}
 	key := entryKey(kind, id)
 	if value == nil {
 		p.mesh.Delete(key)
@@ -48,11 +51,12 @@ func (p *Peer) register(ctx context.Context) {
 	}
 	listed := p.mesh.List()
 	for person, c := range p.contacts.Get() {
-		if listed[entryKey(contactEntry, person)] == nil {
+		if listed[entryKey(contactEntry, person)] == nil && !p.isAlias() {
 			p.publishEntry(contactEntry, person, c)
 		}
 	}
 	p.registered.Store(true)
+	p.pokeAliases()
 }
 
 // learnListEntry applies a change that another of the person's devices made. A nil value is a deletion.
@@ -63,6 +67,8 @@ func (p *Peer) learnListEntry(key string, value []byte) {
 		err = p.learnSpace(value)
 	case contactEntry:
 		err = p.learnContact(id, value)
+	case aliasEntry, aliasKeyEntry:
+		p.pokeAliases()
 	}
 	p.logFailure("applying the list", err)
 }

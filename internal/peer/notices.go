@@ -20,7 +20,7 @@ const grantNoticeKind = "grant"
 // receiveNotice passes a notice to the handler for its kind. A notice may come
 // more than once, and comes again if its handler fails.
 func (p *Peer) receiveNotice(notice mesh.Notice) error {
-	if p.role == mesh.RoleCommunity || p.isRetired(notice.From) {
+	if p.role == mesh.RoleCommunity || p.isRetired(notice.From) || p.isAlias() && notice.Kind != acceptanceKind {
 		return nil
 	}
 	handlers := map[string]func(mesh.Notice) error{

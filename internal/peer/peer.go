@@ -68,6 +68,11 @@ type Config struct {
 	// Log never receives a name, a path, an ID of a person or space, or content.
 	Log *slog.Logger
 
+	// opened is a home to use in place of Home, and cover makes the peer an alias.
+	opened *home.Home
+	cover  cover
+	// visit is set by [StartSource].
+	visit Visit
 	// interfaceIPs lets a test move a device between networks.
 	interfaceIPs func() []netip.Addr
 }
@@ -110,7 +115,7 @@ type Peer struct {
 
 	catalog  catalog
 	expected expected
-	watchers watchers
+	watchers *watchers
 	upkeep   upkeep
 	writing  await.Locks[documentKey]
 	metrics  metrics

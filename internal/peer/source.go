@@ -2,96 +2,128 @@ package peer
 
 import (
 	"context"
-	"crypto/rand"
-	"net"
-	"net/netip"
-	"net/url"
-	"strings"
 	"time"
 
 	"harborline/client"
-	"harborline/internal/authority"
 	"harborline/internal/home"
-	"harborline/internal/wire"
+	"harborline/internal/identity"
+	"harborline/internal/scratchfs"
 )
 
-// InviteSource makes a space for this person and one outside source, and the link that admits the source.
-func (p *Peer) InviteSource(ctx context.Context, req client.SourceRequest) (client.Invitation, error) {
-	t, err := p.newTicket(req.Expires)
-	if err != nil {
-		return client.Invitation{}, err
-	}
-	if req.Name == "" {
-		req.Name = "source-" + strings.ToLower(rand.Text()[:6])
-	}
-	made, err := p.createSpace(ctx, client.SpaceRequest{Name: req.Name, Hosts: req.Hosts}, true)
-	if err != nil {
-		return client.Invitation{}, err
-	}
-	space, err := authority.ParseSpaceID(made.Space)
-	if err != nil {
-		return client.Invitation{}, err
-	}
-	return p.issue(t, invitation{Source: true, Space: space, Scope: space.Root(), Level: client.Write}, req.QR)
+// Visit describes one run of a source's peer.
+type Visit struct {
+	// Link is the reporter's. A source who has been let in may give Peers instead.
+	Link  string
+	Peers []string
+	// Proxy is a SOCKS5 proxy, or empty to connect directly.
+	Proxy string
+	// Device is who the source is. Without one, that is kept in the home.
+	Device *identity.Device
+	// First says that Device is new, and may never be used again.
+	First bool
+	// Passphrase protects an identity that is kept.
+	Passphrase home.Passphrase
 }
 
-// InitSource makes a home with a nameless identity that cannot be recovered, for
-// the source's link given. A source's home that is already there is kept, so that
-// the step can be repeated. An empty proxy connects directly.
-func InitSource(dir, link, proxy string, passphrase home.Passphrase) error {
-	t, err := parseTicket(link)
-	if err != nil {
+// Check finds what is wrong with a visit before anything is made or sent.
+func (v Visit) Check() error {
+	if _, err := (Config{Proxy: v.Proxy, Peers: v.Peers}).apply(home.Settings{}); err != nil || v.Link == "" {
 		return err
 	}
-	if !t.Source {
-		return client.Errorf(client.CodeInvalid, "this invitation is for a colleague, not for a source").
-			WithHint("accept it with `harborline join`, or ask the reporter for a link from `harborline source invite`")
-	}
-	if proxy, err = numericProxy(proxy); err != nil {
-		return err
-	}
-	h, err := home.Open(dir)
+	t, err := parseTicket(v.Link)
 	switch {
-	case client.CodeOf(err) == client.CodeNotFound && time.Now().After(t.expiry()):
-		return refusal(client.InvitationExpired, t.expiry())
-	case client.CodeOf(err) == client.CodeNotFound:
-		_, err = Init(dir, InitOptions{Source: true, Proxy: proxy, Passphrase: passphrase})
-		return err
 	case err != nil:
 		return err
-	case !h.Settings.Get().Source:
-		return client.Errorf(client.CodeExists, "%s holds your usual identity, and a source needs a fresh one", dir).
-			WithHint("put --home NEW-FOLDER before the command")
+	case !t.Source:
+		return client.Errorf(client.CodeInvalid, "this invitation is for a colleague, not for a source").
+			WithHint("accept it with `harborline join`, or ask the reporter for a link from `harborline source invite`")
+	case v.First && time.Now().After(t.expiry()):
+		return refusal(client.InvitationExpired, t.expiry())
 	}
-	if err := h.Lock(); err != nil {
-		return err
-	}
-	defer h.Close()
-	return h.Settings.Update(func(s home.Settings) (home.Settings, error) {
-		s.Proxy = proxy
-		return s, nil
-	})
+	return nil
 }
 
-// numericProxy refuses a proxy that could be found only by a DNS look-up.
-func numericProxy(proxy string) (string, error) {
-	if proxy == "" {
-		return "", nil
+// StartSource runs a source's peer. Given a Device it writes nothing to dir, and keeps
+// nothing anywhere. Otherwise dir is its home, which on a First visit it makes.
+func StartSource(ctx context.Context, dir string, v Visit) (p *Peer, err error) {
+	config := Config{Home: dir, Proxy: Off, Peers: v.Peers, Passphrase: v.Passphrase, visit: v}
+	if v.Proxy != "" {
+		config.Proxy = v.Proxy
 	}
-	if !strings.Contains(proxy, "://") {
-		proxy = "socks5://" + proxy
+	if v.Device != nil {
+		config.opened = home.InMemory(dir, home.Contents{Device: v.Device, Settings: home.Settings{Source: true}})
+		config.FS = scratchfs.New()
+	} else if v.First {
+		if _, err := Init(dir, InitOptions{Source: true, Passphrase: v.Passphrase}); err != nil {
+			return nil, err
+		}
 	}
-	u, err := url.Parse(proxy)
-	if _, invalid := wire.SOCKS5(proxy, nil); err != nil || invalid != nil {
-		return "", client.Errorf(client.CodeInvalid, "the proxy's address is not valid").
-			WithHint("write IP:PORT or socks5://USER:PASSWORD@IP:PORT; Tor's is 127.0.0.1:9050")
+	return Start(ctx, config)
+}
+
+// CheckSourceHome reports whether dir holds a source's identity, and refuses one that holds any other.
+// A home under a passphrase shows neither until it is started.
+func CheckSourceHome(dir string) (kept bool, err error) {
+	h, err := home.Open(dir)
+	switch {
+	case client.CodeOf(err) == client.CodeNotFound:
+		return false, nil
+	case err == nil && !h.Protected() && !h.Settings.Get().Source:
+		return false, errNotASource(dir)
 	}
-	if strings.EqualFold(u.Hostname(), "localhost") {
-		u.Host = net.JoinHostPort("127.0.0.1", u.Port())
+	return err == nil, err
+}
+
+func errNotASource(dir string) error {
+	return client.Errorf(client.CodeExists, "%s holds your usual identity, and a source needs a fresh one", dir).
+		WithHint("put --home NEW-FOLDER before the command")
+}
+
+// isForgetful reports whether this peer keeps nothing when it stops.
+func (p *Peer) isForgetful() bool { return p.config.visit.Device != nil }
+
+// isFleeting reports whether nobody may ever use this identity again.
+func (p *Peer) isFleeting() bool { return p.isForgetful() && p.config.visit.First }
+
+// beginVisit accepts the link before the mailbox is read, where the answer to an earlier visit may lie.
+func (p *Peer) beginVisit() error {
+	if p.config.visit.Link == "" {
+		return nil
 	}
-	if _, err := netip.ParseAddr(u.Hostname()); err != nil {
-		return "", client.Errorf(client.CodeInvalid, "finding the proxy %q would take a DNS look-up", clip(u.Hostname())).
-			WithHint("give its IP address")
+	t, err := parseTicket(p.config.visit.Link)
+	if err != nil {
+		return err
 	}
-	return u.String(), nil
+	return p.sendAcceptance(t, p.isFleeting())
+}
+
+// JoinReporter waits for a source's space. One who has been there before finds it
+// on their own list, and does not need the reporter's device to be online.
+func (p *Peer) JoinReporter(ctx context.Context, timeout time.Duration) (client.Joined, error) {
+	req := client.JoinRequest{Link: p.config.visit.Link, Timeout: client.Duration(timeout)}
+	if !p.config.visit.First {
+		p.poll(ctx, timeout, p.registered.Load)
+	}
+	for key, value := range p.mesh.List() {
+		if _, isSpace := listedSpace(key); isSpace {
+			if link, err := unmarshalLink(value); err == nil {
+				req.Link = link.String()
+			}
+		}
+	}
+	switch {
+	case req.Link != "":
+		return p.Join(ctx, req)
+	case !p.registered.Load():
+		return client.Joined{}, client.Errorf(client.CodeUnavailable, "no community peer has answered")
+	default:
+		return client.Joined{}, client.Errorf(client.CodeNotFound, "this network has no trace of that code").
+			WithHint("check the words and their order; if the reporter has yet to let you in, give their link as well")
+	}
+}
+
+// AwaitWayBack waits until a source's home peers know of their space, so that the code alone leads back to it.
+func (p *Peer) AwaitWayBack(ctx context.Context, timeout time.Duration) {
+	p.logFailure("remembering spaces", p.rememberSpaces(p.node.Spaces()))
+	p.poll(ctx, timeout, p.mesh.Published)
 }

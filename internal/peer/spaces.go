@@ -54,6 +54,9 @@ func (p *Peer) createSpace(ctx context.Context, req client.SpaceRequest, discree
 		return client.Space{}, client.Errorf(client.CodeUnavailable, "no community peer has agreed to host the space, and a source talks only to hosts").
 			WithHint("check that you are online, or name one with --host CARD")
 	}
+	if err := ctx.Err(); err != nil { // the search for hosts may have been cut short
+		return client.Space{}, err
+	}
 	records, err := p.founding(genesis, append(owners, p.Card()), hosts)
 	if err != nil {
 		return client.Space{}, err
@@ -114,12 +117,21 @@ func (p *Peer) founding(genesis *authority.Record, owners, hosts []identity.Card
 	return all, nil
 }
 
+func (p *Peer) checkSpaceNameIsFree(name string) error {
+	for _, q := range p.Identities() {
+		if slices.ContainsFunc(q.spacesCalled(name), func(other authority.SpaceID) bool { return q.membership(other) == authority.Member }) {
+			return client.Errorf(client.CodeExists, "you already have a space called %q", name).WithHint("pick another name")
+		}
+	}
+	return nil
+}
+
 // found adds a new space and its first notes, before anything else can change it.
 func (p *Peer) found(records []*authority.Record, name string, hostsByHand, discreet bool) error {
 	p.changing.Lock()
 	defer p.changing.Unlock()
-	if slices.ContainsFunc(p.spacesCalled(name), func(other authority.SpaceID) bool { return p.membership(other) == authority.Member }) {
-		return client.Errorf(client.CodeExists, "you already have a space called %q", name).WithHint("pick another name")
+	if err := p.checkSpaceNameIsFree(name); err != nil {
+		return err
 	}
 	if err := p.node.AddRecords(records); err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/mesh"
 	"harborline/internal/replicate"
+	"harborline/internal/scratchfs"
 	"harborline/internal/store"
 	"harborline/internal/vault"
 	"harborline/internal/wire"
@@ -29,12 +30,13 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	if config.interfaceIPs == nil {
 		config.interfaceIPs = interfaceIPs
 	}
-	p := &Peer{config: config, started: time.Now(), log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
+	p := &Peer{config: config, cover: config.cover, started: time.Now(), log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
 	p.metrics.writes = vm.NewSet()
-	p.upkeep.wake, p.restart = await.NewBell(), await.NewBell()
+	p.watchers = cmp.Or(p.everyday().watchers, new(watchers))
+	p.upkeep.wake, p.aliases.wake, p.restart = await.NewBell(), await.NewBell(), await.NewBell()
 	p.ctx, p.stop = context.WithCancel(context.WithoutCancel(ctx))
 	p.closed = sync.OnceValue(p.shutDown)
-	for _, step := range []func() error{p.openHome, p.openStore, p.loadSyncTimes, p.openFolders, p.openNetwork, p.startFollowing, ctx.Err} {
+	for _, step := range []func() error{p.openHome, p.openStore, p.loadSyncTimes, p.openShared, p.openNetwork, p.startFollowing, p.startAliases, p.beginVisit, ctx.Err} {
 		if err := step(); err != nil {
 			_ = p.Close() // the first failure is the one to report
 			return nil, err
@@ -46,17 +48,26 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p.Go(p.vault.Run)
 	p.Go(p.settling.Run)
 	p.Go(p.register)
-	p.folders.Start(p.ctx)
+	if !p.isAlias() {
+		p.folders.Start(p.ctx)
+	}
+	if !p.isAlias() && p.role == mesh.RoleDevice {
+		p.Go(p.tendAliases)
+	}
 	if p.role != mesh.RoleCommunity {
 		p.Go(p.runUpkeep)
 	}
-	p.log.Info("peer started", "community", p.role == mesh.RoleCommunity, "spaces", len(p.node.Spaces()))
+	if !p.isAlias() { // a log should not count someone's sources
+		p.log.Info("peer started", "community", p.role == mesh.RoleCommunity, "spaces", len(p.node.Spaces()))
+	}
 	return p, nil
 }
 
 func (p *Peer) openHome() (err error) {
-	if p.home, err = home.Open(p.config.Home); err != nil {
-		return err
+	if p.home = p.config.opened; p.home == nil {
+		if p.home, err = home.Open(p.config.Home); err != nil {
+			return err
+		}
 	}
 	if err := p.home.Lock(); err != nil {
 		return err
@@ -70,6 +81,9 @@ func (p *Peer) openHome() (err error) {
 		p.role = mesh.RoleCommunity
 	case settings.Source:
 		p.role = mesh.RoleSource
+	}
+	if p.config.visit.Link != "" && p.role != mesh.RoleSource {
+		return errNotASource(p.home.Dir())
 	}
 	return p.loadTables()
 }
@@ -90,6 +104,9 @@ func (p *Peer) loadTables() (err error) {
 	if p.cancelled, err = home.LoadTable[authority.SpaceID, bool](p.home, "cancelled.json"); err != nil {
 		return err
 	}
+	if p.aliases.table, err = home.LoadTable[identity.PersonID, keptAlias](p.home, "aliases.json"); err != nil {
+		return err
+	}
 	p.pending, err = home.LoadTable[string, pendingNotice](p.home, "notices.json")
 	return err
 }
@@ -99,6 +116,9 @@ func (p *Peer) openStore() (err error) {
 	if fs == nil {
 		fs = store.OS
 	}
+	if scratch, ok := fs.(*scratchfs.FS); ok {
+		p.closers = append(p.closers, scratch.Close)
+	}
 	if p.store, err = store.Open(p.home.LogFS(fs), StoreDir(p.home.Dir())); err != nil {
 		return err
 	}
@@ -107,7 +127,7 @@ func (p *Peer) openStore() (err error) {
 	p.node, err = replicate.Open(replicate.Config{
 		Device:    p.device,
 		Community: p.role == mesh.RoleCommunity,
-		HostsOnly: p.role == mesh.RoleSource,
+		HostsOnly: p.role == mesh.RoleSource || p.isAlias(),
 		Store:     p.store,
 		Dial: func(ctx context.Context, space authority.SpaceID, device identity.DeviceID) (gate.Transport, error) {
 			conn, err := p.dial(ctx, space, device)
@@ -127,12 +147,26 @@ func (p *Peer) openStore() (err error) {
 	if err != nil {
 		return err
 	}
+	exportDir := p.everyday().home.Path(home.UnsavedDir)
+	if p.isForgetful() {
+		exportDir = ""
+	}
 	p.vault = vault.New(vault.Config{
-		Device: p.device, Node: p.node, Observe: p.observeVault, ExportDir: p.home.Path(home.UnsavedDir), Log: p.log,
-		ExportKey: p.home.Key(), HideFileTimes: p.role == mesh.RoleSource,
+		Device: p.device, Node: p.node, Observe: p.observeVault, ExportDir: exportDir, Log: p.log,
+		ExportKey: p.everyday().home.Key(), HideFileTimes: p.role == mesh.RoleSource,
 	})
 	p.settling = p.newSettleWatcher()
 	return nil
+}
+
+// openShared opens what a person has once, however many aliases they have.
+func (p *Peer) openShared() error {
+	if p.isAlias() {
+		p.contacts, p.folders = p.everyday().contacts, p.everyday().folders
+		return nil
+	}
+	p.closers = append(p.closers, p.aliases.close) // after the folders, which use them
+	return p.openFolders()
 }
 
 func (p *Peer) openNetwork() error {
@@ -178,15 +212,22 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 		Dir:       p.home.Path(home.StoreDir, "mesh"),
 		OutboxDir: p.home.Path(home.OutboxDir),
 		FileKey:   p.home.Key(),
+		Forgetful: p.isForgetful(),
 		Proxied:   settings.Proxy != "",
 		Card:      p.Card(),
 		Policy:    p.hostingOffer,
 		Admit:     p.admits,
 		OnSync:    func(conn *wire.Conn) { p.node.Serve(conn) },
 		OnNotice:  p.receiveNotice,
-		OnCard:    p.learnOwnCard,
-		OnList:    p.learnListEntry,
-		Log:       p.log,
+		OnCard: func(card identity.Card) {
+			p.learnOwnCard(card)
+			p.pokeAliases()
+		},
+		OnList: p.learnListEntry,
+		Log:    p.log,
+	}
+	if p.isAlias() { // it takes no calls, and keeps to peers that do not know the person
+		config.OnSync, config.Avoid = nil, p.circle
 	}
 	for _, seed := range settings.Peers {
 		config.Bootstrap = append(config.Bootstrap, mesh.Seed(seed))

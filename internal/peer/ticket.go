@@ -75,22 +75,34 @@ func checkSeeds(seeds []LinkHost) error {
 
 // someSeeds picks community peers at random, so that they say nothing of this person's spaces.
 func (p *Peer) someSeeds() []LinkHost {
-	var live, others []LinkHost
+	if p.isAlias() {
+		return p.seedsOutside(p.circle())
+	}
+	return p.seedsOutside(nil)
+}
+
+// seedsOutside picks community peers at random, as far from a circle as there are any.
+func (p *Peer) seedsOutside(circle mesh.Circle) (picked []LinkHost) {
+	var live, others []mesh.Seed
 	for _, entry := range p.mesh.Directory() {
-		if entry.Down {
-			others = append(others, LinkHost{entry.Key, entry.Address})
+		if seed := (mesh.Seed{Key: entry.Key, Address: entry.Address}); entry.Down {
+			others = append(others, seed)
 		} else {
-			live = append(live, LinkHost{entry.Key, entry.Address})
+			live = append(live, seed)
 		}
 	}
 	if len(live)+len(others) == 0 {
 		for _, seed := range p.home.Settings.Get().Peers {
-			others = append(others, LinkHost(seed))
+			others = append(others, mesh.Seed(seed))
 		}
 	}
 	rand.Shuffle(len(live), func(i, j int) { live[i], live[j] = live[j], live[i] })
-	seeds := slices.DeleteFunc(append(live, others...), func(s LinkHost) bool { return !isDialable(s.Address) })
-	return seeds[:min(len(seeds), maxTicketSeeds)]
+	for _, seed := range append(circle.Farthest(live), circle.Farthest(others)...) {
+		if len(picked) < maxTicketSeeds && isDialable(seed.Address) {
+			picked = append(picked, LinkHost(seed))
+		}
+	}
+	return picked
 }
 
 // adoptSeeds lets a device that knows no community peer use these, now and at later starts.

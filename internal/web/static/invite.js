@@ -35,13 +35,15 @@ export async function inviteSource() {
     title: 'Invite a source',
     action: 'Create invitation',
     body: [
-      h('p', 'This makes a space for you and one outside source. They learn nothing of your other spaces, and your colleagues learn nothing of them.'),
+      h('p', 'This makes a space for you and one outside source. You are in it under a fresh identity, so neither they nor its hosts learn your usual one, and your colleagues learn nothing of them.'),
       field('Name of the space (optional)', input('name', { required: false }), 'The source sees it too. Do not use their name.'),
       expiry(),
     ],
-    submit: ({ name, expires }) => call('source', { name, expires, qr: true }),
+    submit: ({ name, expires }, closed) => call('source', { name, expires, qr: true }, closed),
   });
-  if (invitation) await showInvitation(invitation, 'The source passes it to “harborline source join”.');
+  if (!invitation) return;
+  const shared = invitation.shared_hosts ? ' This network has only hosts that hold your other spaces too. They could match the two by your address.' : '';
+  await showInvitation(invitation, 'The source passes it to “harborline source join”.' + shared);
 }
 
 /** Keeps el showing the wanted invitations, or nothing if there are none. */

@@ -14,7 +14,7 @@ export async function newSpace() {
       h('details', h('summary', 'Storage'), checkbox('Keep it only on members’ devices', { name: 'no_hosts' },
         'Normally a few always-on hosts keep an encrypted copy, which they cannot read. Without them, changes travel only while two members are online together.')),
     ],
-    submit: ({ name, no_hosts }) => call('space', { name, no_hosts: Boolean(no_hosts) }),
+    submit: ({ name, no_hosts }, closed) => call('space', { name, no_hosts: Boolean(no_hosts) }, closed),
   });
   if (made) location.hash = scopeHref(rootOf(made.space).scope);
 }
@@ -24,7 +24,7 @@ export async function newGroup(parent) {
     title: `New group in ${scopeName(parent)}`,
     action: 'Create group',
     body: field('Name', input('name', { pattern: '[^\\/:]+', title: 'A name has no / or :' }),
-      'A group has its own documents and its own members. Being in the space does not open it, but the space’s owners and admins can always read it.'),
+      'A group has its own documents and its own members. Being in the space does not open it, but the space’s owners and admins can always read it. A determined member of the space could work out who is in it. If that matters, make a new space instead.'),
     submit: ({ name }) => call('group', { scope: `${parent.scope}/${name}` }),
   });
   if (made) location.hash = scopeHref(made.scope);
@@ -42,7 +42,10 @@ export async function joinSpace() {
     title: 'Join with a link',
     action: 'Join',
     body: field('Link', pasteBox('link'), 'Paste the invitation or link that a colleague sent you.'),
-    submit: ({ link }) => call('join', { link }),
+    submit: ({ link }, closed) => call('join', { link }, closed).catch((error) => {
+      // A refused link has a cause of its own, and one that was used may have been intercepted.
+      throw error.code === 'forbidden' ? Object.assign(error, { code: 'invalid' }) : error;
+    }),
   });
   if (joined) showJoined(joined);
 }
