@@ -10,6 +10,7 @@ package atrest
 import (
 	"bytes"
 	"crypto/hkdf"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 
 	"filippo.io/age"
 
+	"harborline/internal/codec"
 	"harborline/internal/osfile"
 )
 
@@ -25,28 +27,48 @@ import (
 var ErrNotSealed = errors.New("it is damaged, or was not sealed with this home's key")
 
 // Key is a home's random secret. The passphrase protects it, and can change without it.
-type Key struct{ identity *age.X25519Identity }
+type Key struct {
+	text      string
+	recipient *age.ScryptRecipient
+	identity  *age.ScryptIdentity
+}
+
+// KeyPrefix starts the text of a key.
+const KeyPrefix = "hlhomekey1"
+
+const keySize = 32
 
 // NewKey makes a key.
 func NewKey() *Key {
-	identity, err := age.GenerateX25519Identity()
-	if err != nil {
-		panic(err) // crypto/rand does not fail
-	}
-	return &Key{identity}
+	secret := make([]byte, keySize)
+	rand.Read(secret)
+	return keyOf(secret)
+}
+
+// keyOf uses the secret as a passphrase, which is age's only symmetric mode. A random one needs no stretching.
+func keyOf(secret []byte) *Key {
+	k := &Key{text: codec.Armor(KeyPrefix, secret)}
+	k.recipient, _ = age.NewScryptRecipient(k.text) // only an empty one is refused
+	k.identity, _ = age.NewScryptIdentity(k.text)
+	k.recipient.SetWorkFactor(1)
+	k.identity.SetMaxWorkFactor(1)
+	return k
 }
 
 // ParseKey reads what [Key.Marshal] wrote.
 func ParseKey(text []byte) (*Key, error) {
-	identity, err := age.ParseX25519Identity(string(bytes.TrimSpace(text)))
-	if err != nil {
-		return nil, err
+	secret, err := codec.Dearmor(KeyPrefix, string(text))
+	if err == nil && len(secret) != keySize {
+		err = codec.ErrEncoding
 	}
-	return &Key{identity}, nil
+	if err != nil {
+		return nil, fmt.Errorf("read a home's key: %w", err)
+	}
+	return keyOf(secret), nil
 }
 
 // Marshal returns the secret as one line of text.
-func (k *Key) Marshal() []byte { return []byte(k.identity.String() + "\n") }
+func (k *Key) Marshal() []byte { return []byte(k.text + "\n") }
 
 // String keeps it out of logs.
 func (*Key) String() string { return "[home key]" }
@@ -64,7 +86,7 @@ func (k *Key) sealing(content io.Reader) io.Reader {
 	if k == nil {
 		return content
 	}
-	sealed, err := age.EncryptReader(content, k.identity.Recipient())
+	sealed, err := age.EncryptReader(content, k.recipient)
 	if err != nil {
 		panic(err) // it reads nothing yet, and the recipient is sound
 	}

@@ -21,9 +21,6 @@ const publicFile = "device.pub"
 // workFactor is the logarithm of what scrypt spends on each guess at a passphrase: 256 MiB. Tests lower it.
 var workFactor = 18
 
-// keyPrefix starts the line of device.key that has the home's key.
-const keyPrefix = "AGE-SECRET-KEY-"
-
 // Passphrase protects a device's key at rest, as an age file. The empty one does not.
 type Passphrase string
 
@@ -77,7 +74,7 @@ func (h *Home) readSecrets(passphrase Passphrase) (s secrets, err error) {
 				WithHint("try again; if it is forgotten, make a new device with `harborline recover`")
 		}
 	}
-	if at := bytes.Index(file, []byte(keyPrefix)); err == nil && at >= 0 {
+	if at := bytes.Index(file, []byte("\n"+atrest.KeyPrefix)); err == nil && at >= 0 {
 		s.key, err = atrest.ParseKey(file[at:])
 		file = file[:at]
 	}

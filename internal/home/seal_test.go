@@ -19,10 +19,9 @@ import (
 	"harborline/internal/store"
 )
 
-const (
-	words  Passphrase = "tide ledger owl"
-	secret            = "Secretname"
-)
+const words Passphrase = "tide ledger owl"
+
+const secret = "Secretname"
 
 func TestMain(m *testing.M) {
 	workFactor = 2
@@ -163,7 +162,7 @@ func TestSealingAndUnsealingCarryOnAfterACrash(t *testing.T) {
 			crashed := interrupted(t, before, after, rand.New(rand.NewPCG(seed, 0)))
 			if checkWhole(t, unlock(t, crashed, step.next)); step.next != "" {
 				checkShowsNothing(t, crashed)
-			} else if strings.Contains(snapshot(t, crashed)[DeviceFile], keyPrefix) {
+			} else if strings.Contains(snapshot(t, crashed)[DeviceFile], atrest.KeyPrefix) {
 				t.Fatal("the key outlives the passphrase")
 			}
 		}

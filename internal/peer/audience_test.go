@@ -174,7 +174,9 @@ func TestPublishingCleansByDefault(t *testing.T) {
 	n, ctx := newPaper(t), t.Context()
 	n.editor.Write("paper:memo.docx", signedMemo(t), client.Local)
 	n.editor.Write("paper:unread.bin", unreadFile, client.Local)
-	copyOf := func(name string) []byte { return must(n.editor.ReadAll(ctx, testnet.Doc("paper/@public:"+name), ""))(t) }
+	copyOf := func(name string) []byte {
+		return must(n.editor.ReadAll(ctx, testnet.Doc("paper/@public:"+name), ""))(t)
+	}
 	if done := n.publish("paper:memo.docx"); done.Held || len(done.Removed) == 0 || namesTheClerk(t, copyOf("memo.docx")) {
 		t.Fatalf("by default: %+v", done)
 	}
