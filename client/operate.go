@@ -50,8 +50,18 @@ type SpaceStatus struct {
 	State SyncState `json:"state"`
 	// Peers are those that it syncs with.
 	Peers []PeerStatus `json:"peers"`
-	// LastSync is when it was last found equal to another peer's copy.
+	// Reason says why it is not in sync.
+	Reason string `json:"reason,omitempty"`
+	// LastSync is when it was last in sync.
 	LastSync time.Time `json:"last_sync,omitzero"`
+	// LeaseSeconds is how long a peer goes on serving without word from most of the hosts. Zero is for ever.
+	LeaseSeconds int `json:"lease_seconds"`
+	// Serving is set while this peer may send the space's content to devices.
+	Serving bool `json:"serving"`
+	// Pending are the changes made here that are not confirmed yet.
+	Pending []PendingChange `json:"pending,omitempty"`
+	// ToReview counts, for an admin, the records that someone handed over after their removal.
+	ToReview int `json:"to_review,omitempty"`
 	// Unsaved counts this device's writes that no other peer has confirmed.
 	Unsaved int `json:"unsaved"`
 	// Heads identify the set of authority records.

@@ -185,7 +185,7 @@ func TestAHostThatIsItselfCatchingUpDoesNotEndADevicesWait(t *testing.T) {
 		host.start()
 		w.within(time.Second, "the host has the records", func() bool { return n.status(host).State == replicate.Comparing })
 		n.ada.start()
-		answers := func() bool { return !n.ada.node.CatchingUp(n.id) }
+		answers := func() bool { return !n.makesWait(n.ada) }
 		for waited := time.Duration(0); !answers(); waited += 10 * time.Millisecond {
 			if waited > slow+time.Second {
 				t.Fatalf("with a host that is %v late, it still waits", slow)
@@ -214,7 +214,7 @@ func TestADeviceThatSleptCatchesUpBeforeItAnswers(t *testing.T) {
 		missed := n.save(n.ben, n.root, fmt.Sprint("missed", i))
 		n.ben.crash()
 		w.within(8*time.Second, "it wakes", n.ada.running)
-		w.within(time.Second, "it answers", func() bool { return !n.ada.node.CatchingUp(n.id) })
+		w.within(time.Second, "it answers", func() bool { return !n.makesWait(n.ada) })
 		if !missed.reaches(n.ada)() {
 			t.Errorf("after sleep %d it answers without the write", i)
 		}
@@ -251,7 +251,7 @@ func TestAComparisonThatEndsOnAStalledLinkEndsTheBacklog(t *testing.T) {
 	if !story.reaches(n.ada)() || n.status(n.ada).State != replicate.Synced {
 		t.Fatal("it has not caught up")
 	}
-	if n.ada.node.Backlog(n.id, story.entry.Scope.ID) != replicate.NoBacklog {
+	if !n.ada.node.Freshness(n.id, story.entry.Scope.ID).State.Current() {
 		t.Error("it is in sync, and still holds up questions for a backlog")
 	}
 }
@@ -264,7 +264,7 @@ func TestAWipedHostIsCatchingUpUntilItHasAWitness(t *testing.T) {
 	host.replaceDisk(crashfs.New(1))
 	w.within(5*time.Second, "a member offers the space", func() bool { return n.status(host).Membership == authority.Member })
 	for range 20 {
-		if !host.node.CatchingUp(n.id) {
+		if !n.makesWait(host) {
 			t.Fatal("it would answer from a member's word alone")
 		}
 		w.run(50 * time.Millisecond)
@@ -300,7 +300,7 @@ func TestAPeerThatIsBehindDoesNotEndADevicesWait(t *testing.T) {
 			}
 			n.ada.start()
 			n.cam.start()
-			for waited := time.Duration(0); n.ada.node.CatchingUp(n.id); waited += time.Millisecond {
+			for waited := time.Duration(0); n.makesWait(n.ada); waited += time.Millisecond {
 				if waited > 7*time.Second {
 					t.Fatalf("wiped %v, gap %v: it still waits", wiped, gap)
 				}
@@ -333,7 +333,7 @@ func TestAWipedHostThatHasMetNoOtherHostDoesNotEndADevicesWait(t *testing.T) {
 	n.owner.start()
 	w.run(time.Second)
 	n.ada.start()
-	for waited := time.Duration(0); n.ada.node.CatchingUp(n.id); waited += 10 * time.Millisecond {
+	for waited := time.Duration(0); n.makesWait(n.ada); waited += 10 * time.Millisecond {
 		if w.run(10 * time.Millisecond); waited == time.Second {
 			other.start()
 		}
@@ -362,7 +362,7 @@ func TestHostsThatAreAllBehindDoNotEndADevicesWait(t *testing.T) {
 		w.after(1500*time.Millisecond, holder.start)
 		n.owner.start()
 		n.ada.start()
-		w.within(5*time.Second, "it answers", func() bool { return !n.ada.node.CatchingUp(n.id) })
+		w.within(5*time.Second, "it answers", func() bool { return !n.makesWait(n.ada) })
 		if !missed.reaches(n.ada)() {
 			t.Errorf("with %d hosts it answers without the write", hosts)
 		}

@@ -22,6 +22,7 @@ func newNewsroom(t *testing.T, hosts int) (*world, newsroom) {
 	for _, name := range []string{"host0", "host1", "host2"}[:hosts] {
 		n.hosts = append(n.hosts, w.host(name))
 	}
+	w.run(time.Second) // A host can then tell that the space is new, and not one that it has lost.
 	n.space = w.space(w.person("owner"), n.hosts...)
 	n.ada, n.ben, n.cam = w.person("ada"), w.person("ben"), w.person("cam")
 	n.staff(n.ada, n.ben, n.cam)
@@ -45,3 +46,6 @@ func (n newsroom) status(p *peer) replicate.SpaceStatus {
 	st, _ := p.node.SpaceStatus(n.id)
 	return st
 }
+
+// makesWait reports whether a question about the space's documents would wait.
+func (n newsroom) makesWait(p *peer) bool { return p.node.Freshness(n.id, n.root).State.InProgress() }

@@ -8,6 +8,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/item"
 	"harborline/internal/replicate"
+	"harborline/internal/vault"
 )
 
 func TestRemovedDeviceLearnsOfItAndErases(t *testing.T) {
@@ -67,8 +68,8 @@ func TestHostWithOldDiskServesNothingUntilItCatchesUp(t *testing.T) {
 		n.ada.start()
 		backdated := n.write(n.ada, n.root, "first")
 		w.run(time.Minute)
-		if backdated.isSaved() {
-			t.Error("a host that has not caught up took a write")
+		if !backdated.isSaved() {
+			t.Error("a host with no lease did not store a write")
 		}
 		w.net.heal()
 		n.converge(10 * time.Second)
@@ -113,7 +114,7 @@ func TestBackdatedEditIsSetAsideUntilAccepted(t *testing.T) {
 	if i := slices.IndexFunc(history, func(r replicate.Revision) bool { return r.SetAside }); i < 0 || history[i].ID != late.entry.Version {
 		t.Fatalf("the backdated edit is not the one set aside: %+v", history)
 	}
-	_, err := n.owner.vault.Accept(t.Context(), late.entry.Scope, late.entry.Resource, late.entry.Version)
+	_, err := n.owner.vault.Amend(t.Context(), late.entry.Scope, vault.Write{Resource: late.entry.Resource, Parents: []item.ID{late.entry.Version}})
 	w.must(err)
 	n.owner.settle()
 	n.converge(5 * time.Second)

@@ -25,8 +25,9 @@ type Graph struct {
 	devices    map[identity.DeviceID]deviceEntry
 	enrolments []*enrolment
 	cuts       []*cut
-	holders    []*person // those ever granted hold
-	admins     []*person // those ever granted admin
+	settings   []*setting // the latest
+	holders    []*person  // those ever granted hold
+	admins     []*person  // those ever granted admin
 
 	badges         badges
 	hosts, members []identity.DeviceID // caches; nil when stale
@@ -89,6 +90,12 @@ func (g *Graph) Add(r *Record) error {
 		if x, err = g.resolveGrant(r, l); err == nil {
 			x.at = g.append(r, parents, x)
 			g.addGrant(x)
+		}
+	case KindSetting:
+		var s *setting
+		if s, err = g.resolveSetting(r, l); err == nil {
+			g.append(r, parents, s)
+			g.addSetting(s)
 		}
 	default:
 		var c *cut

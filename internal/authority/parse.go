@@ -32,6 +32,7 @@ const (
 	hasChain
 	hasNotice
 	hasRules
+	hasLease
 
 	byMember = hasSpace | hasSigner | hasDevice
 )
@@ -45,6 +46,7 @@ var shapes = [...]struct{ must, may fieldSet }{
 	KindRevoke:  {byMember | hasTarget, hasSeen | hasVia | hasList},
 	KindRemove:  {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList},
 	KindRetire:  {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice},
+	KindSetting: {byMember | hasLease, hasSeen},
 }
 
 // IDOf returns the ID of an encoded record without decoding or verifying it.
@@ -117,7 +119,7 @@ func decode(raw []byte, parse proofParsers) (*Record, error) {
 // rawRareFields are the rareFields as they lie in a body.
 type rawRareFields struct {
 	chain, notice []byte
-	rules         uint64
+	rules, lease  uint64
 }
 
 // scan finds the fields in the record's own bytes, so that a graph holds each ID
@@ -136,7 +138,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 	for ; pairs > 1; pairs-- {
 		key := s.Uint()
 		field := fieldSet(1) << (key - 1)
-		if !s.Require(field > r.fields && field <= hasRules) {
+		if !s.Require(field > r.fields) {
 			break
 		}
 		switch r.fields |= field; field {
@@ -156,6 +158,9 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		case hasRules:
 			rare.rules = s.Uint()
 			s.Require(rare.rules > 0)
+		case hasLease:
+			rare.lease = s.Uint()
+			s.Require(rare.lease <= uint64(NoLease) && LeaseSeconds(rare.lease).valid())
 		default:
 			if id := filled(); len(id) > 0 && (len(id) != idSize || [idSize]byte(id) == [idSize]byte{}) {
 				return rare, malformed("field %d is not an ID", key)
@@ -165,7 +170,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 	switch err := s.Close(); {
 	case err != nil:
 		return rare, malformed("%w", err)
-	case kind < uint64(KindGenesis) || kind > uint64(KindRetire):
+	case kind < uint64(KindGenesis) || kind > uint64(KindSetting):
 		return rare, malformed("kind %d is unknown", kind)
 	case level > uint64(Admin):
 		return rare, malformed("level %d is unknown", level)
@@ -183,6 +188,8 @@ func (r *Record) decodeRare(rare rawRareFields, parse proofParsers) error {
 	switch {
 	case rare.chain != nil && rare.notice != nil:
 		return malformed("a retire has a chain or a notice, not both")
+	case rare.lease != 0:
+		r.rare = &rareFields{lease: LeaseSeconds(rare.lease)}
 	case rare.chain != nil:
 		chain, err := parse.chain(rare.chain)
 		if err != nil {

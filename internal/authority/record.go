@@ -14,7 +14,7 @@ const Rules = 1
 // Kind says what a record does.
 type Kind uint8
 
-// The kinds of record. The last three are the cuts.
+// The kinds of record. Revoke, remove and retire are the cuts.
 const (
 	KindGenesis Kind = iota + 1 // starts a space
 	KindDevice                  // enrols a device for a person
@@ -23,9 +23,10 @@ const (
 	KindRevoke                  // cuts one grant
 	KindRemove                  // cuts a person's grants on a scope and below
 	KindRetire                  // cuts a device
+	KindSetting                 // sets the lease, which no rule depends on
 )
 
-var kindNames = [...]string{"none", "genesis", "device", "group", "grant", "revoke", "remove", "retire"}
+var kindNames = [...]string{"none", "genesis", "device", "group", "grant", "revoke", "remove", "retire", "setting"}
 
 // String returns the kind's name.
 func (k Kind) String() string { return nameOf(kindNames[:], k) }
@@ -79,6 +80,7 @@ const (
 // rareFields are those that grants and most cuts lack.
 type rareFields struct {
 	rules  uint64
+	lease  LeaseSeconds
 	chain  identity.Chain
 	notice *identity.Retirement
 }
@@ -105,7 +107,7 @@ func (r *Record) Bytes() []byte { return r.raw }
 func (r *Record) Kind() Kind { return r.kind }
 
 // IsCut reports whether the record is a revoke, a remove or a retire.
-func (r *Record) IsCut() bool { return r.kind >= KindRevoke }
+func (r *Record) IsCut() bool { return r.kind >= KindRevoke && r.kind <= KindRetire }
 
 // Space returns the space that the record belongs to.
 func (r *Record) Space() SpaceID {
@@ -172,6 +174,9 @@ func listIf[T ~[32]byte](r *Record, applies bool) []T {
 
 // Rules returns the rule set that a genesis fixes.
 func (r *Record) Rules() uint64 { return r.extras().rules }
+
+// Lease returns the length that a setting gives the lease.
+func (r *Record) Lease() LeaseSeconds { return r.extras().lease }
 
 // Chain returns the device that a genesis or device record enrols, or that a
 // retire cuts.

@@ -3,8 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"time"
 
 	"harborline/client"
+	"harborline/internal/authority"
 )
 
 type statusCmd struct{}
@@ -38,8 +41,16 @@ func describeSpace(e *env, s client.SpaceStatus) {
 		when(s.Removed, "removed"),
 		string(s.State),
 		when(s.State != client.InSync && !s.LastSync.IsZero(), "last in sync "+ago(s.LastSync)),
+		when(s.LeaseSeconds == 0 && len(s.Heads) > 0, "no lease"),
+		when(s.LeaseSeconds != 0 && s.LeaseSeconds != int(authority.DefaultLease), fmt.Sprint("lease of ", time.Duration(s.LeaseSeconds)*time.Second)),
 		when(s.Unsaved > 0, count(s.Unsaved, "unsaved write")),
 	))
+	if s.Reason != "" && s.State != client.Comparing {
+		e.say("  %s", s.Reason)
+	}
+	for _, p := range s.Pending {
+		e.say("  ! pending: the %s %s is in force here, and not yet confirmed by other peers", p.Kind, short(p.Record))
+	}
 	if len(s.Peers) > 0 {
 		table(e, s.Peers, "", func(p client.PeerStatus) []string {
 			return []string{"  " + when(p.Host, "host ") + cmp.Or(p.Name, short(p.Device)), string(p.State), when(!p.LastSync.IsZero(), ago(p.LastSync))}

@@ -36,13 +36,20 @@ type View struct {
 	// Agreed is set if the sender holds every head that the receiver announced,
 	// and its own records have gone out first.
 	Agreed bool
-	// Current is set if the sender has caught up since it started or woke, and
-	// does not know itself to be behind.
-	Current bool
+	// Paused is set if the sender knows of records that it lacks.
+	Paused bool
+	// Lease is the sender's lease of the space, or nil.
+	Lease Lease
 	// Hosting is set if the sender is a live host, and Latest has the supported
 	// heads of the public document that was asked for. Only a Public needs them.
 	Hosting bool
 	Latest  []item.ID
+}
+
+// Lease is a peer's right to send a space's content to devices. Package freshness decides it.
+type Lease interface {
+	// Held reports whether the right lasts at this moment.
+	Held() bool
 }
 
 // Holds reports whether a device may hold a scope. The public scope replicates
@@ -63,7 +70,8 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 //  1. the receiver may hold the scope by the sender's records now;
 //  2. the sender holds every authority head that the item cites;
 //  3. the two agree about the graph;
-//  4. the sender is current, unless this is a live write passing through.
+//  4. the sender knows of no records that it lacks, unless this is a live write passing through;
+//  5. the receiver is a host, or the sender holds a lease.
 //
 // Records and heads need live membership. A former member gets only the cut
 // that removed it and that cut's past, and answers to what it hands over.
@@ -74,22 +82,30 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 	case *protocol.Hello, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Fetch,
 		*protocol.ReadPublic, *protocol.Absent, *protocol.SetMode, *protocol.Close:
 		return Send // These say nothing about any space.
+	case *protocol.Renew, *protocol.Renewed:
+		return Send // These say only which of the connection's channels have had their records.
 
 	case *protocol.Open:
 		if m.Summary != (protocol.Summary{}) {
-			return allow(v.membership(to) == authority.Member)
+			return allow(v.Summarises(to))
 		}
 		return allow(v.Invited || v.known(to))
 	case *protocol.Same:
-		return allow(v.membership(to) == authority.Member && v.Current)
+		return allow(v.Summarises(to) && !v.Paused)
 	case *protocol.Update:
 		return allow(m.Standing == protocol.Declined || v.known(to))
 	case *protocol.Heads:
 		return allow((m.Standing == 0 || v.known(to)) && v.mayKnow(to, m.Heads...) && v.mayKnow(to, m.Landmarks...))
 	case *protocol.Records:
 		return allow(!slices.ContainsFunc(m.List, func(r *authority.Record) bool { return !v.mayKnow(to, r.ID()) }))
-	case *protocol.Want, *protocol.Receipt:
+	case *protocol.Want, *protocol.Receipt, *protocol.Dismiss:
 		return allow(v.known(to))
+	case *protocol.Check:
+		return allow(v.mayKnow(to, m.Cuts...) && v.mayKnow(to, m.Changes...))
+	case *protocol.Checked:
+		return allow(v.mayKnow(to, m.Kept...) && v.mayKnow(to, m.Confirmed...))
+	case *protocol.Review:
+		return allow(v.membership(to) == authority.Member && v.Graph.DeviceLevel(to, v.Graph.Space().Root()) == authority.Admin)
 
 	case *protocol.Item:
 		return v.item(to, m.Item, m.Flags&protocol.Live != 0)
@@ -151,10 +167,21 @@ func (v View) Content(to identity.DeviceID, scope authority.ScopeID) Verdict {
 		return Drop
 	case !v.Agreed: // Rule 3.
 		return Wait
-	case !v.Current: // Rule 4.
+	case v.Paused: // Rule 4.
+		return Wait
+	case !v.serves(to): // Rule 5.
 		return Wait
 	}
 	return Send
+}
+
+func (v View) serves(to identity.DeviceID) bool { return v.leased() || IsHost(v.Graph, to) }
+
+func (v View) leased() bool { return v.Lease != nil && v.Lease.Held() }
+
+// Summarises reports whether a device may be told the digest of all that the two share.
+func (v View) Summarises(to identity.DeviceID) bool {
+	return v.membership(to) == authority.Member && v.serves(to)
 }
 
 func (v View) item(to identity.DeviceID, it *item.Item, live bool) Verdict {
@@ -164,7 +191,7 @@ func (v View) item(to identity.DeviceID, it *item.Item, live bool) Verdict {
 	if it.Kind == item.Envelope && it.To != to && !IsHost(v.Graph, to) {
 		return Drop
 	}
-	v.Current = v.Current || live
+	v.Paused = v.Paused && !live
 	return v.Content(to, it.Scope)
 }
 

@@ -63,7 +63,11 @@ func (s *story) remove(whom *identity.Device) {
 	s.add(must(s.g.Remove(s.owner, authority.Audience{Person: whom.Person()}, s.g.Space().Root(), false))...)
 }
 
-func (s *story) view() gate.View { return gate.View{Graph: s.g, Agreed: true, Current: true} }
+func (s *story) view() gate.View { return gate.View{Graph: s.g, Agreed: true, Lease: lease(true)} }
+
+type lease bool
+
+func (l lease) Held() bool { return bool(l) }
 
 // item returns an epoch of the desk, changed as given.
 func (s *story) item(change func(*item.Body)) *protocol.Item {
@@ -141,9 +145,11 @@ func TestStoredContentWaitsUntilTheSenderIsSure(t *testing.T) {
 		view         gate.View
 		stored, live gate.Verdict
 	}{
-		{gate.View{Graph: s.g, Agreed: true}, gate.Wait, gate.Send},
-		{gate.View{Graph: s.g, Current: true}, gate.Wait, gate.Wait},
-		{gate.View{Agreed: true, Current: true, Invited: true}, gate.Drop, gate.Drop},
+		{gate.View{Graph: s.g, Agreed: true, Paused: true, Lease: lease(true)}, gate.Wait, gate.Send},
+		{gate.View{Graph: s.g, Agreed: true, Lease: lease(false)}, gate.Wait, gate.Wait},
+		{gate.View{Graph: s.g, Agreed: true}, gate.Wait, gate.Wait},
+		{gate.View{Graph: s.g, Lease: lease(true)}, gate.Wait, gate.Wait},
+		{gate.View{Agreed: true, Lease: lease(true), Invited: true}, gate.Drop, gate.Drop},
 	} {
 		if a, b := gate.Decide(s.reporter.ID(), c.view, stored), gate.Decide(s.reporter.ID(), c.view, live); a != c.stored || b != c.live {
 			t.Errorf("%+v: stored %d, live %d", c.view, a, b)

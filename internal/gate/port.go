@@ -104,12 +104,12 @@ func emptied[T any](s []T) []T {
 	return s[:0]
 }
 
-// Recall makes a cut final for this connection. If a write is under way that
-// the graphs now forbid, it closes the connection and waits for the write to end.
+// Recall makes a cut, or the end of a lease, final for this connection. If a write is under way
+// that is now forbidden, it closes the connection and waits for the write to end.
 func (p *Port) Recall() {
 	p.mu.Lock()
 	forbidden := slices.ContainsFunc(p.admitted, func(a admission) bool {
-		return Decide(p.peer, a.view, a.message) == Drop
+		return Decide(p.peer, a.view, a.message) != Send
 	})
 	p.mu.Unlock()
 	if forbidden {

@@ -34,11 +34,12 @@ func TestOnlyACurrentPublicVersionReachesOutsiders(t *testing.T) {
 		{"a version that cites unknown records", early, early, nil, gate.Drop},
 		{"a replaced or set-aside version", story, story, func(v *gate.View) { v.Latest = []item.ID{other.ID} }, gate.Drop},
 		{"from a member's device", story, story, func(v *gate.View) { v.Hosting = false }, gate.Drop},
-		{"from a host that is behind", story, story, func(v *gate.View) { v.Current = false }, gate.Drop},
+		{"from a host that is behind", story, story, func(v *gate.View) { v.Paused = true }, gate.Drop},
+		{"from a host with no lease", story, story, func(v *gate.View) { v.Lease = lease(false) }, gate.Drop},
 		{"by another space's records", story, story, func(v *gate.View) { v.Graph = newStory(t).g }, gate.Drop},
 		{"with no records", story, story, func(v *gate.View) { v.Graph = nil }, gate.Drop},
 	} {
-		v := gate.View{Graph: s.g, Current: true, Hosting: true, Latest: []item.ID{c.version.ID}}
+		v := gate.View{Graph: s.g, Lease: lease(true), Hosting: true, Latest: []item.ID{c.version.ID}}
 		if c.change != nil {
 			c.change(&v)
 		}
@@ -50,7 +51,7 @@ func TestOnlyACurrentPublicVersionReachesOutsiders(t *testing.T) {
 		}
 	}
 
-	v := gate.View{Graph: s.g, Agreed: true, Current: true, Hosting: true, Latest: []item.ID{story.ID}}
+	v := gate.View{Graph: s.g, Agreed: true, Lease: lease(true), Hosting: true, Latest: []item.ID{story.ID}}
 	for _, m := range []protocol.Message{&protocol.Item{Item: story}, &protocol.Blob{Item: story}, &protocol.RawPublic{}} {
 		if gate.Decide(s.stranger.ID(), v, m) != gate.Drop {
 			t.Errorf("a stranger gets a %T, which shows more than a proof", m)

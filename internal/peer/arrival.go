@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/await"
+	"harborline/internal/freshness"
 	"harborline/internal/mesh"
 	"harborline/internal/replicate"
 	"harborline/internal/vault"
@@ -19,31 +19,20 @@ import (
 func (p *Peer) awaitArrival(ctx context.Context, in vault.Scope, here func() bool) {
 	p.awaitLevel(ctx, in, authority.Write)
 	// In this order: documents come first, and are what makes a key awaited.
-	p.waitWhile(ctx, func() bool { return (p.node.Filling(in.Space, in.ID) || p.vault.AwaitsKey(in)) && !here() })
+	asked := time.Now()
+	opening := func() bool {
+		return p.node.Freshness(in.Space, in.ID).Opening && time.Since(asked) < freshness.StartWait
+	}
+	p.waitWhile(ctx, func() bool { return (opening() || p.vault.AwaitsKey(in)) && !here() })
 }
 
-// awaitCatchUp waits until a scope has been compared with another peer's copy since
-// the start, and its keys have come. With no peer in reach it returns at once.
-func (p *Peer) awaitCatchUp(in vault.Scope) {
-	if p.node.CatchingUp(in.Space) {
-		p.waitWhile(p.ctx, func() bool { return p.node.CatchingUp(in.Space) || p.vault.AwaitsKey(in) })
+func (p *Peer) awaitBacklog(in vault.Scope, least replicate.Backlog, asked time.Time) (err error) {
+	if least == replicate.RecordBacklog {
+		_, err = p.awaitRecords(in, asked)
+	} else {
+		_, err = p.awaitItems(in, asked)
 	}
-}
-
-// awaitBacklog waits while a backlog of at least some depth is arriving. It refuses if that outlasts
-// joinWait from when the question was asked, since what is here would give a short or old answer.
-func (p *Peer) awaitBacklog(in vault.Scope, least replicate.Backlog, asked time.Time) error {
-	behind := func() bool { return p.node.Backlog(in.Space, in.ID) >= least }
-	if !behind() {
-		return nil
-	}
-	p.waitWhile(p.ctx, func() bool { return behind() && time.Since(asked) < joinWait })
-	if behind() {
-		return client.Errorf(client.CodeUnavailable, "this peer is still fetching what it missed in %s", p.scopePath(rootOf(in.Space))).
-			WithHint("try again when `harborline status` shows the space in sync; writes work meanwhile")
-	}
-	p.waitWhile(p.ctx, func() bool { return p.vault.AwaitsKey(in) })
-	return nil
+	return err
 }
 
 // awaitLevel waits while this device lacks a level on a scope, and records that could give it are on their way.
@@ -99,7 +88,10 @@ func (p *Peer) onItsWay(space authority.SpaceID, least lack) bool {
 			return true
 		}
 	}
-	return p.node.CatchingUp(space) || space == anySpace && p.awaitsOffers()
+	if space == anySpace {
+		return p.node.Opening() || p.awaitsOffers()
+	}
+	return p.node.RecordFreshness(space).Opening
 }
 
 // awaitsOffers reports whether this is a community peer that has just started with an empty or restored
@@ -125,7 +117,7 @@ func (p *Peer) checkMail(asOf time.Time) mesh.Mail {
 func (p *Peer) awaitSpaces() {
 	p.waitWhile(p.ctx, func() bool {
 		starting := !p.registered.Load() && time.Since(p.started) < joinWait
-		return starting && p.checkMail(p.started) == mesh.MailAwaited || p.node.CatchingUp(anySpace)
+		return starting && p.checkMail(p.started) == mesh.MailAwaited || p.node.Opening()
 	})
 }
 

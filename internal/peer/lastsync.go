@@ -1,13 +1,14 @@
 package peer
 
 import (
+	"bytes"
 	"encoding/json"
-	"os"
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/freshness"
 	"harborline/internal/home"
-	"harborline/internal/replicate"
+	"harborline/internal/osfile"
 )
 
 // syncTimes says when each space was last in sync. It is kept with the store,
@@ -18,30 +19,28 @@ func (p *Peer) syncTimesPath() string { return p.home.Path(home.StoreDir, "last-
 
 // loadSyncTimes reads what earlier runs noted. A missing or torn file says nothing.
 func (p *Peer) loadSyncTimes() error {
-	if text, err := os.ReadFile(p.syncTimesPath()); err == nil && json.Unmarshal(text, &p.syncedBefore) != nil {
+	if text, err := p.home.Key().ReadFile(p.syncTimesPath()); err == nil && json.Unmarshal(text, &p.syncedBefore) != nil {
 		p.syncedBefore = nil
 	}
 	return nil
 }
 
 // lastSync returns when a space was last in sync, in this run or an earlier one.
-func (p *Peer) lastSync(status replicate.SpaceStatus) time.Time {
-	if status.LastSync.IsZero() {
-		return p.syncedBefore[status.Space]
+func (p *Peer) lastSync(space authority.SpaceID, report freshness.Report) time.Time {
+	if report.AsOf.IsZero() && !report.Unproven {
+		return p.syncedBefore[space]
 	}
-	return status.LastSync
+	return report.AsOf
 }
 
 func (p *Peer) saveSyncTimes() {
 	times := syncTimes{}
 	for _, status := range p.node.Status() {
-		if status.State == replicate.Synced {
-			times[status.Space] = time.Now()
-		} else if last := p.lastSync(status); !last.IsZero() {
+		if last := p.lastSync(status.Space, status.Freshness); !last.IsZero() {
 			times[status.Space] = last
 		}
 	}
 	if text, err := json.Marshal(times); err == nil && len(times) > 0 {
-		_ = os.WriteFile(p.syncTimesPath(), text, 0o600) // a full disk is reported elsewhere
+		_ = p.home.Key().Replace(p.syncTimesPath(), bytes.NewReader(text), osfile.Cached) // a full disk is reported elsewhere
 	}
 }

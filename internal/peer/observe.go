@@ -23,17 +23,22 @@ func (p *Peer) observeNode(e replicate.Event) {
 		p.watchers.publish(happening{kind: client.EventScopeLost, scope: scope})
 	case replicate.StateChanged:
 		p.watchers.publish(happening{kind: client.EventState, scope: scope, resource: e.Resource})
-	case replicate.InSync:
+	case replicate.BecameCurrent:
 		if card := p.card.Get(); card != nil && len(card.Retirements) > 0 {
 			p.upkeep.mark(e.Space)
 		}
-		p.watchers.publish(happening{kind: client.EventInSync, scope: vault.Scope{Space: e.Space}, device: e.Device})
+		news := happening{kind: client.EventInSync, scope: vault.Scope{Space: e.Space}}
+		if p.showsDevice(e.Space, e.Device) {
+			news.device = e.Device
+		}
+		p.watchers.publish(news)
 	default:
 	}
 }
 
 // observeVault hears of what has become readable. It must not wait.
 func (p *Peer) observeVault(e vault.Event) {
+	p.settling.Handle(e)
 	p.folders.HandleVault(e)
 	switch e.Kind {
 	case vault.Readable:

@@ -57,7 +57,7 @@ func (p *Peer) ImportRecords(ctx context.Context, r io.Reader) (client.RecordsIm
 	var refusal error
 	for _, space := range spaces {
 		known := p.countHeld(space, bySpace[space])
-		refusal = errors.Join(refusal, p.node.AddRecords(bySpace[space]))
+		refusal = errors.Join(refusal, p.node.ImportRecords(bySpace[space]))
 		out.Known += known
 		out.Added += p.countHeld(space, bySpace[space]) - known
 		p.catalog.forget(space)

@@ -32,7 +32,7 @@ func (p *Peer) explainSearch(refusal error, s search, mail mesh.Mail) error {
 }
 
 func mayBeOld(status replicate.SpaceStatus) bool {
-	return status.Membership == authority.Member && !status.Compared && len(status.Peers) > 0
+	return status.Membership == authority.Member && status.Freshness.AsOf.IsZero() && len(status.Peers) > 0
 }
 
 // doubtUnmet returns refusal with what has not arrived, or nil if nothing is expected.

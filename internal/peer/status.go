@@ -49,15 +49,27 @@ func (p *Peer) Status(ctx context.Context) client.Status {
 func (p *Peer) describeStatus(status replicate.SpaceStatus) client.SpaceStatus {
 	space := status.Space
 	out := client.SpaceStatus{
-		Space: space.String(), Name: p.lastName(space), State: syncName(status.State), LastSync: p.lastSync(status),
+		Space: space.String(), Name: p.lastName(space), State: syncName(status.State), LastSync: p.lastSync(space, status.Freshness),
+		Serving: status.Serving, ToReview: status.ToReview,
 		Unsaved: status.Unsaved, Removed: status.Membership == authority.Former, Peers: []client.PeerStatus{}, Heads: []string{},
 	}
 	problem := func(format string, args ...any) { out.Problems = append(out.Problems, fmt.Sprintf(format, args...)) }
+	if status.Lease != authority.NoLease {
+		out.LeaseSeconds = int(status.Lease)
+	}
+	if out.State != client.InSync {
+		out.Reason = reasons[status.Freshness.State]
+	} else if locked := p.lockedDocuments(space); locked > 0 {
+		out.State, out.Reason = client.Behind, fmt.Sprintf("%d documents wait for a key, which comes when a colleague's device is online", locked)
+	}
 	hosts, lateCuts := 0, 0
 	if p.node.Graph(space, func(g *authority.Graph) {
 		out.Heads, hosts = hexes(g.Heads()), len(g.Hosts())
+		out.Pending = describePending(g, status)
 		if g.DeviceLevel(p.device.ID(), space.Root()) == authority.Admin {
-			lateCuts = len(g.LateCuts())
+			lateCuts = len(p.shownLateCuts(g))
+		} else {
+			out.ToReview = 0
 		}
 	}) != nil {
 		problem("the space has not arrived yet: no peer in its link has been reached and admitted this device; `harborline join --cancel %.12s` gives up", space)
@@ -65,6 +77,9 @@ func (p *Peer) describeStatus(status replicate.SpaceStatus) client.SpaceStatus {
 	var names client.Names
 	authorOf := p.authorsIn(space)
 	for _, other := range status.Peers {
+		if !other.Host && !p.showsDevice(space, other.Device) {
+			continue
+		}
 		described := client.PeerStatus{Device: other.Device.String(), Host: other.Host, State: p.peerState(status.State, other), LastSync: other.LastSync}
 		if !other.Host && p.role != mesh.RoleCommunity {
 			if names == nil {
@@ -89,6 +104,13 @@ func (p *Peer) describeStatus(status replicate.SpaceStatus) client.SpaceStatus {
 	if hosts == 0 && status.Membership == authority.Member {
 		problem("the space has no host, so it syncs only between devices that are online together")
 	}
+	if status.Freshness.Unproven && !status.Freshness.State.InProgress() && p.role == mesh.RoleCommunity {
+		problem("this copy is new or was put back from a backup, so it serves nobody until the other hosts or an admin's device have answered; "+
+			"if they are gone for good, see `harborline host release %.12s`", space)
+	}
+	if out.ToReview > 0 {
+		problem("%d records were handed over by someone who had been removed, and have no effect until an admin reviews them", out.ToReview)
+	}
 	if status.SetAside > 0 && p.role != mesh.RoleCommunity {
 		problem("%d versions arrived after their authors lost access, and are set aside for review", status.SetAside)
 	}
@@ -96,6 +118,38 @@ func (p *Peer) describeStatus(status replicate.SpaceStatus) client.SpaceStatus {
 		problem("%d cuts were signed by someone who has been removed; review them, and reissue what they took", lateCuts)
 	}
 	return out
+}
+
+// lockedDocuments counts the documents whose latest version this device cannot read yet.
+func (p *Peer) lockedDocuments(space authority.SpaceID) (count int) {
+	if p.role != mesh.RoleCommunity {
+		for _, id := range p.readableScopes(space) {
+			count += p.vault.Locked(vault.Scope{Space: space, ID: id})
+		}
+	}
+	return count
+}
+
+// describePending leaves out the adding of a host, which takes nothing from anyone.
+func describePending(g *authority.Graph, status replicate.SpaceStatus) (list []client.PendingChange) {
+	for _, r := range status.Pending {
+		kind := client.PendingRevocation
+		switch target, _ := g.Describe(r.Target()); {
+		case r.Kind() == authority.KindSetting:
+			kind = client.PendingLease
+		case !r.IsCut():
+			continue
+		case r.Kind() == authority.KindRetire:
+			kind = client.PendingRetirement
+		case target.Level == authority.Hold:
+			kind = client.PendingHostRemoval
+		}
+		list = append(list, client.PendingChange{Record: r.ID().String(), Kind: kind})
+	}
+	for _, resource := range status.PendingPublic {
+		list = append(list, client.PendingChange{Record: resource.String(), Kind: client.PendingPublication})
+	}
+	return list
 }
 
 // documentName returns SCOPE:PATH, or the resource ID if the path cannot be read.

@@ -43,15 +43,15 @@ func (d *decoder) message(t tag) Message {
 	case tagPong:
 		return &Pong{}
 	case tagOpen:
-		m := &Open{Space: d.Key(), Mode: d.mode(), Standing: Standing(d.Uint8())}
+		m := &Open{Space: d.Key(), Mode: d.mode(), Standing: Standing(d.Uint16())}
 		copy(m.Summary[:], d.Take(len(m.Summary)))
 		return m
 	case tagSame:
-		return &Same{Standing: Standing(d.Uint8())}
+		return &Same{Standing: Standing(d.Uint16())}
 	case tagHeads:
-		return &Heads{Standing: Standing(d.Uint8()), Ask: d.Bool(), Heads: d.recordIDs(item.MaxHeads), Landmarks: d.recordIDs(MaxLandmarks)}
+		return &Heads{Standing: Standing(d.Uint16()), Ask: d.Bool(), Heads: d.recordIDs(item.MaxHeads), Landmarks: d.recordIDs(MaxLandmarks)}
 	case tagUpdate:
-		return &Update{Standing: Standing(d.Uint8())}
+		return &Update{Standing: Standing(d.Uint16())}
 	case tagSetMode:
 		return &SetMode{Mode: d.mode()}
 	case tagClose:
@@ -82,6 +82,18 @@ func (d *decoder) message(t tag) Message {
 		return d.readPublic()
 	case tagPublic:
 		return d.public()
+	case tagRenew:
+		return &Renew{Ask: d.Uint8()}
+	case tagRenewed:
+		return d.renewed()
+	case tagCheck:
+		return &Check{Cuts: d.recordIDs(MaxRecords), Changes: d.recordIDs(MaxRecords)}
+	case tagChecked:
+		return &Checked{Kept: d.recordIDs(2 * MaxRecords), Confirmed: d.recordIDs(2 * MaxRecords)}
+	case tagReview:
+		return &Review{List: d.records().List}
+	case tagDismiss:
+		return &Dismiss{IDs: d.recordIDs(MaxRecords)}
 	case tagAbsent:
 		return &Absent{Request: d.Uint32()}
 	}

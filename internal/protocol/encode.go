@@ -34,6 +34,12 @@ const (
 	tagAbsent
 	tagReadPublic
 	tagPublic
+	tagRenew
+	tagRenewed
+	tagCheck
+	tagChecked
+	tagReview
+	tagDismiss
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.
@@ -72,18 +78,20 @@ func (*Beat) encode(b []byte) ([]byte, [][]byte)      { return b, nil }
 func (*Ping) encode(b []byte) ([]byte, [][]byte)      { return b, nil }
 func (*Pong) encode(b []byte) ([]byte, [][]byte)      { return b, nil }
 func (*Close) encode(b []byte) ([]byte, [][]byte)     { return b, nil }
-func (m *Same) encode(b []byte) ([]byte, [][]byte)    { return append(b, byte(m.Standing)), nil }
-func (m *Update) encode(b []byte) ([]byte, [][]byte)  { return append(b, byte(m.Standing)), nil }
+func (m *Same) encode(b []byte) ([]byte, [][]byte)    { return m.Standing.appendTo(b), nil }
+func (m *Update) encode(b []byte) ([]byte, [][]byte)  { return m.Standing.appendTo(b), nil }
 func (m *SetMode) encode(b []byte) ([]byte, [][]byte) { return append(b, byte(m.Mode)), nil }
 func (m *Want) encode(b []byte) ([]byte, [][]byte)    { return flat.AppendKeys(b, m.IDs), nil }
 
+func (st Standing) appendTo(b []byte) []byte { return binary.BigEndian.AppendUint16(b, uint16(st)) }
+
 func (m *Open) encode(b []byte) ([]byte, [][]byte) {
-	b = append(flat.AppendKey(b, m.Space), byte(m.Mode), byte(m.Standing))
+	b = m.Standing.appendTo(append(flat.AppendKey(b, m.Space), byte(m.Mode)))
 	return append(b, m.Summary[:]...), nil
 }
 
 func (m *Heads) encode(b []byte) ([]byte, [][]byte) {
-	b = flat.AppendBool(append(b, byte(m.Standing)), m.Ask)
+	b = flat.AppendBool(m.Standing.appendTo(b), m.Ask)
 	return flat.AppendKeys(flat.AppendKeys(b, m.Heads), m.Landmarks), nil
 }
 

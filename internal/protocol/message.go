@@ -33,11 +33,11 @@ const (
 )
 
 // Standing is what a peer says about its own copy of a space.
-type Standing uint8
+type Standing uint16
 
 // The bits of a Standing.
 const (
-	// Ready means that the peer has caught up, and serves and takes content.
+	// Ready means that the peer sends content to the receiver, and compares with it.
 	Ready Standing = 1 << iota
 	// Witness means that its records were not wiped or restored since it last caught up.
 	Witness
@@ -49,8 +49,14 @@ const (
 	Emptied
 	// Removed means that it is no longer a member, and hears no news of the space.
 	Removed
-	// Refilling means that it is a host that has been away, and is still fetching what it missed from the others.
+	// Refilling means that it has been away, and is still fetching what it missed.
 	Refilling
+	// Saving means that it is a host that takes writes, as it does without a lease too.
+	Saving
+	// Current means that it is a host in step with enough of the others to have what a majority has.
+	Current
+	// Lagging means that it would be Current, but that new items reach it or the receiver late.
+	Lagging
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.
@@ -179,6 +185,8 @@ const (
 	Twice Copies = 1 << iota
 	// OnHosts means on every host of the space.
 	OnHosts
+	// OnMost means on a majority of them.
+	OnMost
 )
 
 // Receipt says that items, and all that is needed to read them, are durable on the sender.

@@ -115,10 +115,6 @@ func (c *channel) accepts(sc *scope) bool {
 	if sc == nil || !sc.held || c.membership == authority.Stranger {
 		return false
 	}
-	// A host with an old disk would vouch for what a removed writer slipped in meanwhile.
-	if s.host && !c.host && !s.catchUp.done {
-		return false
-	}
 	return c.shares(sc.main) || s.graph.EverHeld(c.link.peer, sc.id)
 }
 
@@ -183,7 +179,7 @@ func (c *channel) take(m *protocol.Item) error {
 	}
 	e.shelf().turn.extend(c, sizeOf(m))
 	if m.Flags&protocol.Live == 0 {
-		s.noteNews()
+		s.fresh.Receive(s.n.now)
 	}
 	s.n.stats.ItemsReceived++
 	s.n.stats.BlobsReceived += uint64(len(it.Blobs))
@@ -207,10 +203,15 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	err := ErrNoRoom
 	// A vouch is taken past the quota: without it a departed reporter's work would be set aside.
 	if len(n.disk.unwritten) == 0 && (e != nil || it.Kind == item.Vouch || s.fits(sizeOf(m))) {
-		st.ref, err = n.append(st.meta(), it.Raw, m.Payload)
+		if err = s.markArrival(from); err == nil {
+			st.ref, err = n.append(st.meta(), it.Raw, m.Payload)
+		}
 	}
 	if err != nil {
-		s.refuse()
+		if from != nil {
+			s.byScope[it.Scope].fresh.Refused = true
+			s.refuse(sizeOf(m))
+		}
 		return nil, err
 	}
 	sender := n.self

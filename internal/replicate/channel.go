@@ -9,7 +9,9 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/codec"
 	"harborline/internal/flat"
+	"harborline/internal/freshness"
 	"harborline/internal/gate"
+	"harborline/internal/item"
 	"harborline/internal/protocol"
 )
 
@@ -47,13 +49,18 @@ type channel struct {
 	// views has one element for each of the space's shelves.
 	views    []shelfView
 	lastSync time.Time
-	// syncDue is set from the end of a comparison until the channel has been reported as in sync, conclusively.
-	syncDue bool
+	// undigested counts the ends of comparisons that the observer has yet to hear of.
+	undigested int
+	// gave is when this node last asked for all the other end's records and got them,
+	// and leased when the lease that came with them began.
+	gave, leased time.Time
+	checks       checks
 	// answerBy is when to test the link, if an answer is owed and no more than received has come over it.
 	answerBy time.Time
 	received uint64
 
 	lanes   [laneCount][]*outgoing
+	lag     lag
 	queued  bool // among the link's ready channels
 	hints   []*entry
 	hintsAt time.Time
@@ -155,7 +162,7 @@ func (c *channel) detach() {
 		sh.turn.end(c)
 	}
 	if c.host && len(c.records.missing) > 0 {
-		s.catchUp.lostHeads, s.catchUp.lostUntil = c.records.missing, s.wakeIn(2*deadAfter)
+		s.lostHeads, s.lostUntil = c.records.missing, s.wakeIn(2*deadAfter)
 	}
 	if len(c.records.missing) > 0 {
 		s.updatePause()
@@ -166,6 +173,7 @@ func (c *channel) detach() {
 	if c.opener || c.host || !s.host {
 		s.reroute()
 	}
+	c.restep()
 }
 
 // reassess brings the channel in line with the graph.
@@ -199,7 +207,8 @@ func (c *channel) view() gate.View {
 		Graph:   s.graph,
 		Invited: c.opener && slices.Contains(s.routes.seeds, c.link.peer),
 		Agreed:  c.answered() && c.recordsSent(),
-		Current: s.current(),
+		Paused:  s.fresh.Paused(),
+		Lease:   lease{s},
 	}
 }
 
@@ -207,9 +216,9 @@ func (c *channel) view() gate.View {
 func (c *channel) answered() bool { return c.records.heard && len(c.records.missing) == 0 }
 
 // takesContent reports whether the other end would take items from this node.
-// A host that has not caught up takes them only from other hosts.
+// A host that has only just started takes them only from other hosts.
 func (c *channel) takesContent() bool {
-	return !c.host || c.space.host || c.theirs&protocol.Ready != 0
+	return !c.host || c.space.host || c.theirs&protocol.Saving != 0
 }
 
 // unwilling are the standings of a peer that will save nothing.
@@ -221,6 +230,11 @@ func (c *channel) usable() bool {
 		c.takesContent() && c.theirs&unwilling == 0 && (c.theirs != 0 || !c.host)
 }
 
+// serves reports whether the other end is usable, and would send this node content too.
+func (c *channel) serves() bool {
+	return c.usable() && (!c.host || c.space.host || c.theirs&protocol.Ready != 0)
+}
+
 // standing is what the other end may be told about this node's copy.
 func (c *channel) standing() protocol.Standing {
 	switch {
@@ -229,7 +243,11 @@ func (c *channel) standing() protocol.Standing {
 	case c.membership == authority.Stranger:
 		return 0
 	}
-	return c.space.standing()
+	st := c.space.claims(c.host)
+	if c.lag != 0 && c.mode == protocol.Full && (st&protocol.Current != 0 || !c.space.host && !c.host) {
+		st |= protocol.Lagging
+	}
+	return st
 }
 
 func (c *channel) onStanding(st protocol.Standing) {
@@ -241,10 +259,25 @@ func (c *channel) onStanding(st protocol.Standing) {
 		s.routes.emptied = append(s.routes.emptied, c.link.peer)
 		s.n.remember(emptiedMark(s.id, c.link.peer))
 	}
-	// What was compared with a host before it was whole proves nothing to a node that is waiting for that.
-	if c.host && whole(st) && !whole(was) && (s.catchUp.refilling && c.records.heard || !s.host && (c.syncDue || c.comparing())) {
+	gained := func(claim protocol.Standing) bool { return st&claim != 0 && was&claim == 0 }
+	switch {
+	case gained(protocol.NoRoom):
+		if c.drop(func(o *outgoing) bool { return o.entry != nil && o.entry.kind != item.Vouch }) {
+			c.withhold()
+		}
+	case !c.records.heard || c.strange:
+	// What was compared with a host before it was current proves nothing to a node that is waiting for that.
+	case c.host && gained(protocol.Current|protocol.Lagging) && (!s.host || s.fresh.Phase() < freshness.Running),
+		was&^st&protocol.NoRoom != 0 && c.lag&lagWithheld != 0:
 		c.compareAfresh()
+	case gained(protocol.Ready):
+		c.retryComparisons()
 	}
+	if c.records.heard && (gained(protocol.Witness) || gained(protocol.Ready)) {
+		c.renewSoon()
+		s.recheck()
+	}
+	c.restep()
 	if c.opener || c.host {
 		s.reroute()
 	}
@@ -259,6 +292,7 @@ func (c *channel) setMode(mode protocol.Mode) {
 		return
 	}
 	c.wake()
+	c.restep()
 	if was == protocol.Full {
 		c.dropPushes()
 	}
@@ -266,6 +300,7 @@ func (c *channel) setMode(mode protocol.Mode) {
 		for _, sh := range c.space.shelves[:len(c.views)] {
 			c.restartCompare(sh)
 		}
+		c.renewSoon()
 		c.space.askAgain()
 		for _, h := range c.space.outbox.hedges {
 			c.resend(h.entry)
@@ -275,7 +310,7 @@ func (c *channel) setMode(mode protocol.Mode) {
 
 // summarise digests the heads and every shelf that both ends hold.
 func (c *channel) summarise() protocol.Summary {
-	if c.membership != authority.Member || c.space.membership != authority.Member {
+	if c.membership != authority.Member || c.space.membership != authority.Member || !c.view().Summarises(c.link.peer) {
 		return protocol.Summary{}
 	}
 	var sums [][32]byte

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/authority"
 	"harborline/internal/digest"
 	"harborline/internal/gate"
 	"harborline/internal/item"
@@ -19,8 +18,12 @@ type shelfView struct {
 	shared bool
 	// settled is set once it has been compared, and nothing is known to have been missed since.
 	settled bool
+	// digested is set once the observer has heard of all that the comparison brought.
+	digested bool
 	// doubted is set once something may have been missed, which a matching summary does not rule out.
 	doubted bool
+	// named is set once the latest items have been named to a device that cannot compare.
+	named bool
 	// probed is set from this node's start of a comparison until the first answer.
 	probed bool
 	// outdated is set if the comparison under way began too early to settle it.
@@ -34,7 +37,12 @@ type shelfView struct {
 // restartCompare follows anything that may have made the other end miss items.
 // Both ends usually notice, and the one that opened the channel goes first.
 func (c *channel) restartCompare(sh *shelf) {
-	c.views[sh.slot].settled, c.views[sh.slot].doubted = false, true
+	v := &c.views[sh.slot]
+	v.settled, v.digested, v.doubted = false, false, true
+	if v.shared && c.mode == protocol.Full && c.matters() {
+		c.space.fresh.Expect(c.link.n.now)
+		c.space.restep()
+	}
 	if c.opener {
 		c.compareLater(sh, 0)
 	} else {
@@ -48,6 +56,15 @@ func (c *channel) compareAfresh() {
 		c.restartCompare(sh)
 		v := &c.views[sh.slot]
 		v.outdated = !v.until.IsZero()
+	}
+}
+
+// retryComparisons starts again those that the other end was not ready for.
+func (c *channel) retryComparisons() {
+	for i := range c.views {
+		if v := &c.views[i]; v.probed {
+			v.until = c.space.wakeIn(0)
+		}
 	}
 }
 
@@ -102,74 +119,44 @@ func (c *channel) progressed(flags protocol.ItemFlags) {
 
 // inSync reports whether the two ends hold the same, but for what is on its way.
 func (c *channel) inSync() bool {
-	return c.mode == protocol.Full && c.answered() && c.link.well() &&
-		slices.ContainsFunc(c.views, func(v shelfView) bool { return v.shared }) &&
+	return c.mode == protocol.Full && c.answered() && c.link.well() && c.settled()
+}
+
+// settled reports whether the two ends share something, and have compared all of it.
+func (c *channel) settled() bool {
+	return slices.ContainsFunc(c.views, func(v shelfView) bool { return v.shared }) &&
 		!slices.ContainsFunc(c.views, func(v shelfView) bool { return v.shared && !v.settled })
 }
 
-// noteSync follows the end of a comparison. If that has not settled the matter, each tick looks
-// again: what stands in the way may be a stalled link or a record, and no comparison follows those.
+// noteSync follows the end of a comparison. What it brought counts once the observer has heard of it.
 func (c *channel) noteSync() {
-	c.syncDue = !c.inSync() || !c.conclusive()
-	if s := c.space; c.inSync() {
-		c.lastSync, s.lastSync = s.n.now, s.n.now
-		s.n.emit(Event{Kind: InSync, Space: s.id, Device: c.link.peer, handled: c.endFilling()})
-		s.tickCatchUp()
+	if c.mode != protocol.Full || !c.settled() {
+		return
 	}
-}
-
-// conclusive reports whether being in sync with the other end shows that nothing has been missed.
-// A device takes a member's word only if no host will give it one.
-func (c *channel) conclusive() bool {
 	s := c.space
-	switch {
-	case s.host:
-		return s.catchUp.done
-	case c.host:
-		return whole(c.theirs)
+	c.lastSync = s.n.now
+	if c.theirs&protocol.NoRoom == 0 {
+		c.setLag(lagWithheld, false)
 	}
-	serves := func(o *channel) bool { return o.host && o.theirs&(protocol.Ready|unwilling) == protocol.Ready }
-	return !slices.ContainsFunc(s.channels, serves) && !slices.ContainsFunc(s.graph.Hosts(), s.awaits)
-}
-
-// whole reports whether a host with this standing has fetched what it missed.
-func whole(st protocol.Standing) bool {
-	return st&(protocol.Ready|protocol.Refilling) == protocol.Ready
-}
-
-// endFilling returns what to do once the observer has heard of all that came on the channel, or nil.
-func (c *channel) endFilling() func() {
-	var filled []*scope
-	for _, sc := range c.space.scopes {
-		if !sc.filledBy.IsZero() && c.shares(sc.main) {
-			filled = append(filled, sc)
+	c.undigested++
+	s.n.emit(Event{Kind: InSync, Space: s.id, Device: c.link.peer, handled: func() {
+		if c.undigested--; c.undigested > 0 || !c.settled() {
+			return
 		}
-	}
-	if len(filled) == 0 && c.space.catchUp.reconciled || !c.conclusive() {
-		return nil
-	}
-	return func() {
-		c.space.catchUp.reconciled = true
-		for _, sc := range filled {
-			sc.filledBy = time.Time{}
+		for i := range c.views {
+			c.views[i].digested = c.views[i].settled
 		}
-	}
+		if c.matters() {
+			s.step()
+		}
+	}})
 }
 
-// Filling reports whether this node has just been let into a scope, and its items are still to come.
-// It is so for a few seconds at most.
-func (n *Node) Filling(space authority.SpaceID, scope authority.ScopeID) bool {
-	n.lock()
-	defer n.unlock()
-	sc := n.openScope(space, scope)
-	return sc != nil && n.now.Before(sc.filledBy)
-}
+// compares reports whether the other end would answer a comparison.
+func (c *channel) compares() bool { return c.theirs&protocol.Ready != 0 || c.host && c.space.host }
 
 func (c *channel) tickCompare() {
 	s := c.space
-	if c.syncDue && c.conclusive() {
-		c.noteSync()
-	}
 	for i := range c.views {
 		v, sh := &c.views[i], s.shelves[i]
 		if s.due(v.until) {
@@ -180,7 +167,11 @@ func (c *channel) tickCompare() {
 		case !v.until.IsZero() || !s.due(v.due):
 		case !v.shared || c.mode != protocol.Full:
 			v.due = time.Time{}
-		case c.view().Content(c.link.peer, sh.Scope) != gate.Send || !c.takesContent() || c.theirs&protocol.NoRoom != 0 && v.settled,
+		case !v.named && !v.settled && !c.host && !c.compares() && c.view().Content(c.link.peer, sh.Scope) == gate.Send:
+			v.named = true
+			c.nameLatest(sh.scope)
+			s.wakeIn(retryEvery)
+		case c.view().Content(c.link.peer, sh.Scope) != gate.Send || !c.compares() || c.theirs&protocol.NoRoom != 0 && v.settled,
 			v.settled && len(c.lanes[bulkLane]) > 0, !c.mayCompare(sh):
 			s.wakeIn(c.pollDelay())
 		default:
@@ -191,6 +182,24 @@ func (c *channel) tickCompare() {
 				c.offerOwnEnvelopes(sh.scope)
 			}
 		}
+	}
+}
+
+// nameLatest hints at a scope's latest items. A device with no lease may receive, but may not
+// send the digests of a comparison. It asks for the ones that it lacks, and for what those need.
+func (c *channel) nameLatest(sc *scope) {
+	var list []item.ID
+	for _, e := range slices.Backward(sc.entries) {
+		if len(list) >= confirmsPerRound {
+			break
+		}
+		if e.kind != item.Envelope {
+			list = append(list, e.id)
+		}
+		list = append(list, ids(c.space.envelopes[address{e, c.link.peer}])...)
+	}
+	for batch := range slices.Chunk(list, protocol.MaxIDs) {
+		c.send(storedLane, &protocol.Hint{Scope: sc.id, IDs: batch})
 	}
 }
 
@@ -219,7 +228,7 @@ func (c *channel) shelf(name protocol.Shelf) *shelf {
 
 func (c *channel) onCompare(m *protocol.Compare) error {
 	sh := c.shelf(m.Shelf)
-	if sh == nil {
+	if sh == nil || !c.view().Summarises(c.link.peer) { // It starts again when it hears that this node is ready.
 		return nil
 	}
 	if digest.IsProbe(m.Data) && c.passesOver(sh) {
@@ -268,7 +277,7 @@ func (c *channel) onCompared(m *protocol.Compared) {
 		return
 	}
 	if v.settled {
-		c.lastSync, s.lastSync = s.n.now, s.n.now
+		c.lastSync = s.n.now
 		return
 	}
 	v.settled = true
@@ -283,9 +292,6 @@ func (c *channel) concede(sh *shelf, ask bool) {
 	v := &c.views[sh.slot]
 	lacks := v.lacks
 	v.lacks = nil
-	if c.theirs&protocol.NoRoom != 0 {
-		lacks = nil // It compares again when it has room.
-	}
 	slices.SortFunc(lacks, forCatchUp)
 	var list []*entry
 	for _, e := range lacks {

@@ -96,7 +96,7 @@ func (n *Node) disconnected(l *Link) {
 	if n.now.Sub(l.since) > 2*deadAfter {
 		r.failures = 0
 	}
-	if n.now.Sub(l.usedAt) >= unusedAfter {
+	if n.now.Sub(l.usedAt) >= unusedAfter || n.now.Sub(n.wokeAt) < deadAfter && l.since.Before(n.wokeAt) {
 		n.settle(r, nil) // Nothing went wrong.
 	} else {
 		n.failed(r)

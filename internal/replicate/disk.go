@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborline/internal/authority"
@@ -18,7 +19,9 @@ type disk struct {
 	wanted store.Ref
 	// lastCut and lastRepair are the latest entries of those sorts.
 	lastCut, lastRepair store.Ref
-	unsynced            int // bytes
+	// checking are the spaces whose vote on a record waits for a commit.
+	checking []*space
+	unsynced int // bytes
 	// err is why the last append or sync failed.
 	err error
 	// unwritten are records in force that the store has not taken yet.
@@ -27,6 +30,8 @@ type disk struct {
 	erasures  []erasure
 	// unindexed is set when a segment has filled up, until Sweep has the store index it.
 	unindexed bool
+	// sweepAt is when a sweep that failed may be tried again.
+	sweepAt time.Time
 
 	commitNow await.Bell
 	lazyAt    time.Time
@@ -36,6 +41,8 @@ type disk struct {
 type erasure struct {
 	refs []store.Ref
 	done func()
+	// lost is set if they are a lost scope's, so that nothing need reach the disk first.
+	lost bool
 }
 
 // append buffers an entry. It is synced soon, or at once after wantSync.
@@ -45,6 +52,10 @@ func (n *Node) append(meta []byte, body ...[]byte) (store.Ref, error) {
 		d.lazyAt = n.now.Add(lazySync + time.Duration(n.jitter.Int64N(int64(lazySync))))
 	}
 	ref, err := n.cfg.Store.Append(meta, body...)
+	if errors.Is(err, store.ErrFull) && d.err == nil {
+		n.wantSync() // It finds out when there is room again.
+		d.err = fmt.Errorf("%w: %w", ErrNoRoom, err)
+	}
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrNoRoom, err)
 	}
@@ -67,14 +78,18 @@ func (n *Node) remember(mark []byte) {
 }
 
 // storeRecord appends a record, or keeps it for later if the disk is full.
-func (n *Node) storeRecord(r *authority.Record) store.Ref {
-	d := &n.disk
+func (s *space) storeRecord(r *authority.Record) store.Ref {
+	n, d, tag := s.n, &s.n.disk, tagRecord
+	if s.pending.find(r.ID()) != nil {
+		tag = tagPendingRecord
+	}
 	if len(d.unwritten) == 0 {
-		if ref, err := n.append(meta(tagRecord, r.Space(), 0), r.Bytes()); err == nil {
+		if ref, err := n.append(meta(tag, s.id, 0), r.Bytes()); err == nil {
 			if r.IsCut() {
 				d.lastCut = ref
 				n.wantSync()
 			}
+			s.pending.lastRecord = ref
 			return ref
 		}
 	}
@@ -134,7 +149,7 @@ func (n *Node) Commit() {
 		d.lazyAt = n.now.Add(diskRetry)
 		n.wakeAt(d.lazyAt)
 		for _, owed := range d.owed {
-			owed.to.space.refuse()
+			owed.to.space.refuse(0)
 		}
 		return
 	}
@@ -152,12 +167,22 @@ func (n *Node) Commit() {
 	unwritten := d.unwritten
 	d.unwritten = nil
 	for _, r := range unwritten {
-		if ref := n.storeRecord(r); ref != 0 {
+		if ref := n.spaces[r.Space()].storeRecord(r); ref != 0 {
 			n.audit(Audit{Kind: AuditRecord, Space: r.Space(), Record: r, Ref: ref})
 		}
 	}
 	if len(d.unwritten) < len(unwritten) {
 		n.wantSync()
+	}
+	checking := d.checking
+	d.checking = nil
+	for _, s := range checking {
+		s.countVotes()
+		for _, c := range s.channels {
+			if len(c.checks.theirs) > 0 {
+				c.wake()
+			}
+		}
 	}
 }
 
@@ -224,6 +249,9 @@ func (n *Node) Sweep() {
 	}
 	// The cut, or the copy that replaces these, goes to disk first.
 	_, syncErr := n.cfg.Store.Sync()
+	if syncErr != nil {
+		n.eraseDurable(list)
+	}
 	err := errors.Join(syncErr, n.cfg.Store.Erase(refs))
 
 	n.lock()
@@ -231,11 +259,28 @@ func (n *Node) Sweep() {
 	if err != nil {
 		n.cfg.Log.Error("the store cannot erase", "error", err)
 		n.disk.erasures = append(n.disk.erasures, list...)
+		n.disk.sweepAt = n.now.Add(diskRetry)
 		return
 	}
 	for _, e := range list {
 		if e.done != nil {
 			e.done()
+		}
+	}
+}
+
+// eraseDurable makes room on a full disk, where an erasure could not otherwise begin: it has to write what is
+// buffered first. It takes what lost scopes have on the disk already, in pieces whose intents need no room.
+func (n *Node) eraseDurable(list []erasure) {
+	n.lock()
+	durable := n.disk.durable
+	n.unlock()
+	for _, e := range list {
+		end, _ := slices.BinarySearch(e.refs, durable+1)
+		for piece := range slices.Chunk(e.refs[:end], store.ErasableWhenFull) {
+			if !e.lost || n.cfg.Store.Erase(piece) != nil {
+				break
+			}
 		}
 	}
 }

@@ -27,8 +27,13 @@ const (
 	ScopeErased
 	// StateChanged reports that this node's write of Resource is now saved or replicated.
 	StateChanged
-	// InSync reports that the space has been reconciled with Device.
+	// InSync reports that the space has been reconciled with Device, which may itself be behind.
 	InSync
+	// FreshnessChanged reports that the space has become current, or stopped being so, or has
+	// another reason for not being so. It also reports a change in what is pending or held for review.
+	FreshnessChanged
+	// BecameCurrent follows a FreshnessChanged that makes every scope current. Device is a peer that it is in step with, if any.
+	BecameCurrent
 )
 
 // Event is something that the layers above may act on. What it points to is immutable.

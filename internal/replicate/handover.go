@@ -11,7 +11,8 @@ import (
 	"harborline/internal/store"
 )
 
-// handOver gets a lost scope into safe hands before it is erased. A receipt covers
+// handOver gets a lost scope into safe hands before it is erased. The cut must be confirmed too,
+// which one that a removed person made is not until an admin agrees. A receipt covers
 // a version's ancestors, so the usual case costs one ID for each document.
 type handOver struct {
 	// tips are the latest versions that two live holders have not confirmed yet.
@@ -93,7 +94,7 @@ func (sc *scope) tickHandOver() {
 	}
 	h.tips = slices.DeleteFunc(h.tips, func(e *entry) bool { return h.safe[e] })
 	if len(h.tips) == 0 {
-		if sc.exporting == 0 {
+		if sc.exporting == 0 && !s.awaitsOthersCut() {
 			sc.erase()
 		}
 		return
@@ -172,7 +173,7 @@ func (sc *scope) erase() {
 	sc.contents, sc.handOver = contents{}, nil
 	sc.main.set, sc.sealed.set = digest.Set{}, digest.Set{}
 	n.audit(Audit{Kind: AuditErased, Space: s.id, Scope: sc.id})
-	n.erase(erasure{refs: refs, done: func() { n.emit(Event{Kind: ScopeErased, Space: s.id, Scope: sc.id}) }})
+	n.erase(erasure{refs: refs, lost: true, done: func() { n.emit(Event{Kind: ScopeErased, Space: s.id, Scope: sc.id}) }})
 	s.reroute()
 	s.stir()
 }

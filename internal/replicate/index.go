@@ -3,10 +3,10 @@ package replicate
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/digest"
+	"harborline/internal/freshness"
 	"harborline/internal/identity"
 	"harborline/internal/item"
 	"harborline/internal/protocol"
@@ -35,7 +35,9 @@ type entry struct {
 	damaged    bool // the stored bytes are bad, so it is not in the digest
 	erased     bool
 	saved      bool // known to be durable on another peer
+	confirmed  bool // known to be durable on a majority of the hosts
 	replicated bool // known to be durable on every host
+	arrival    arrival
 }
 
 // index finds a space's items.
@@ -69,8 +71,7 @@ type scope struct {
 	held bool
 	// everReadable is set once it may also read it. An observer that is behind can miss a time when it may not.
 	everReadable bool
-	// filledBy is set from a grant until the scope's items have come, or should have.
-	filledBy time.Time
+	fresh        freshness.Scope
 	// main is reconciled by every holder, and sealed, with the envelopes, by hosts.
 	main, sealed *shelf
 	contents
@@ -176,6 +177,7 @@ func (s *space) insert(st stored) *entry {
 	e := &entry{id: it.ID, ref: st.ref, seq: s.n.seq, rank: it.Rank, scope: sc, signer: sc.signer(it),
 		rawSize: st.rawSize, size: st.size, kind: it.Kind}
 	e.saved = !e.own()
+	s.noteArrival(e, s.arrival)
 	put(&s.items, e.id, e)
 	sc.entries = append(sc.entries, e)
 	e.shelf().set.Add(e.rank, e.id)

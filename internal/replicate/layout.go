@@ -28,6 +28,16 @@ const (
 	tagReplicated
 	// tagEmptied has a former host that has handed over all it held.
 	tagEmptied
+	// tagPendingRecord is a tagRecord that is yet to be confirmed, and tagConfirmed has the IDs of those that have been.
+	tagPendingRecord
+	tagConfirmed
+	// tagHeldRecord has a record that waits for review as its body, and tagDismissed the IDs of those that were declined.
+	tagHeldRecord
+	tagDismissed
+	// tagArrival says how the items after it came.
+	tagArrival
+	// tagLeased says that the lease has come back.
+	tagLeased
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,
@@ -50,7 +60,7 @@ func witnessMark(space authority.SpaceID, incarnation [16]byte) []byte {
 	return append(meta(tagWitness, space, 16), incarnation[:]...)
 }
 
-func stateMark(tag metaTag, space authority.SpaceID, ids []item.ID) []byte {
+func stateMark[ID flat.Key](tag metaTag, space authority.SpaceID, ids []ID) []byte {
 	return flat.AppendKeys(meta(tag, space, 2+32*len(ids)), ids)
 }
 

@@ -44,6 +44,9 @@ const (
 	// bounds its envelopes too, or in a large space envelopeBytesPerMember does.
 	maxOverheadBytes       = 256 << 20
 	envelopeBytesPerMember = 256 << 10
+	// maxReviewRecords and maxReviewBytes bound what a space keeps for an admin's review.
+	maxReviewRecords = 64
+	maxReviewBytes   = 256 << 10
 	// maxExpected bounds the hinted items that a space is waiting for.
 	maxExpected = 8192
 	// maxSeeds bounds the peers that a link or notice may name.
@@ -87,6 +90,12 @@ const (
 	// that this process was suspended.
 	tickEvery = time.Second
 	sleepGap  = 4 * time.Second
+	// clockGap is how far the wall clock must get ahead of the monotonic one to mean a sleep.
+	clockGap = 500 * time.Millisecond
+	// A host renews its leases hostRenewals times in a lease's length, and a device deviceRenewals times.
+	// So a host that is cut off has about 53 s of the usual 60 left, and a device about 40.
+	hostRenewals   = 12
+	deviceRenewals = 6
 
 	// A peer that should push is pinged after at most pingAfter of silence, and a standby after beatAfter.
 	pingAfter = 2500 * time.Millisecond
@@ -117,15 +126,6 @@ const (
 	// lingerAfterRemoval is how long a removed device listens for a new grant.
 	lingerAfterRemoval = 10 * time.Minute
 
-	// catchUpWait is how long a starting peer waits for hosts that do not answer.
-	catchUpWait = 3 * time.Second
-	// catchUpPatience is how long a user's question waits for a first comparison that brings nothing.
-	catchUpPatience = 10 * time.Second
-	// Devices that announce records and do not deliver them may pause a space
-	// for pauseBudget in every pauseWindow.
-	pauseBudget = 2 * time.Second
-	pauseWindow = 30 * time.Second
-
 	// minHedge is the least wait for a receipt before a second peer is asked.
 	minHedge = 100 * time.Millisecond
 	// hintDelay gathers hints, and hintPatience is how long a hinted item may
@@ -154,6 +154,8 @@ const (
 	compareEvery = 20 * time.Second
 	// diskRetry paces commits while they fail. With the fsync itself, writing resumes within a second of there being room.
 	diskRetry = 500 * time.Millisecond
+	// reportEvery is how often a question that is waiting looks again.
+	reportEvery = 20 * time.Millisecond
 	// retryEvery paces whatever is asked again until it is answered.
 	retryEvery = time.Second
 	maxRetry   = 8 * time.Second

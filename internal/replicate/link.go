@@ -44,6 +44,8 @@ type Link struct {
 	// flushAt is set while unhurried messages wait.
 	flushAt time.Time
 
+	renewal renewal
+
 	sentAt, heardAt time.Time
 	received        uint64
 	// pongBy is set while a Ping is unanswered.
@@ -126,6 +128,18 @@ func (l *Link) send(m protocol.Message) {
 	}
 	l.control = append(l.control, m)
 	l.pumpNow.Ring()
+}
+
+// resume asks again, after this process was stopped for a while, what the other end has now.
+func (l *Link) resume() {
+	l.heardAt, l.pongBy, l.renewal.askedAt = l.n.now, time.Time{}, time.Time{}
+	l.ping(routinePingWait)
+	for _, c := range l.sortedChannels() {
+		if c.space != nil && c.matters() {
+			c.compareAfresh()
+			l.renew(0)
+		}
+	}
 }
 
 // sendSoon lets what is queued wait for other traffic to go with, but not for long.

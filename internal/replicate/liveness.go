@@ -110,6 +110,7 @@ func (l *Link) setStalled(stalled bool) {
 	for _, c := range l.sortedChannels() {
 		if c.space != nil {
 			c.space.reroute()
+			c.restep()
 		}
 	}
 	if stalled {
@@ -167,6 +168,10 @@ func (l *Link) inspect() {
 	used, quiet := l.uses()
 	if used {
 		l.usedAt = n.now
+	}
+	l.tickRenewal()
+	for _, c := range l.channels {
+		c.inspectLag()
 	}
 	silence := n.now.Sub(l.heardAt)
 	unanswered := time.Duration(0)

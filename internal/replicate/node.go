@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,6 +75,8 @@ type Node struct {
 	now    time.Time // as of taking the lock
 	jitter *rand.Rand
 	closed bool
+	// born is when the node was opened, and wokeAt when it last found that it had been stopped.
+	born, wokeAt time.Time
 
 	spaces map[authority.SpaceID]*space
 	order  []*space // as first seen
@@ -102,6 +105,8 @@ type Node struct {
 	timer *time.Timer
 	// progress fires when the store has synced or the observer has caught up.
 	progress broadcast
+	// stepped fires when a space's freshness may have changed, or a record been confirmed.
+	stepped broadcast
 	// awaited fires for an item when its state changes.
 	awaited map[*entry]*broadcast
 }
@@ -125,13 +130,15 @@ func Open(cfg Config) (*Node, error) {
 		remotes: map[identity.DeviceID]*remote{},
 		awaited: map[*entry]*broadcast{},
 	}
+	n.born = n.now
 	n.disk.commitNow, n.events.ready = await.NewBell(), await.NewBell()
 	if err := n.replay(); err != nil {
 		return nil, fmt.Errorf("reading the store: %w", err)
 	}
 	n.now = cfg.Now()
 	for _, s := range n.order {
-		s.catchUp.since = n.now
+		s.fresh.Resume(n.now, s.witnessed)
+		s.step()
 	}
 	return n, nil
 }
@@ -142,24 +149,32 @@ func (n *Node) lock() {
 	n.mu.Lock()
 	before := n.now
 	n.now = n.cfg.Now()
-	// The monotonic clock stops while a laptop sleeps, and the wall clock can be set back.
-	if max(n.now.Sub(before), n.now.Round(0).Sub(before.Round(0))) > sleepGap {
-		n.woke()
+	// The monotonic clock stops while a laptop sleeps, and the wall clock does not.
+	ran := n.now.Sub(before)
+	if clockStopped := n.now.Round(0).Sub(before.Round(0))-ran > clockGap; clockStopped || ran > sleepGap {
+		n.woke(before, clockStopped)
 	}
 }
 
 func (n *Node) unlock() { n.mu.Unlock() }
 
-// woke starts over as after a restart: what is waiting in old connections proves nothing.
-func (n *Node) woke() {
-	for len(n.links) > 0 {
-		n.links[0].detach()
+// woke follows a time in which the node did nothing: what is waiting in its connections proves
+// nothing about the present. After a short stall they are asked again. After a sleep they are likely dead.
+func (n *Node) woke(since time.Time, clockStopped bool) {
+	for _, s := range n.order {
+		s.fresh.Wake(since, n.now, clockStopped)
+		s.restep()
+	}
+	n.wokeAt = n.now
+	for _, l := range slices.Clone(n.links) {
+		if clockStopped || n.now.Sub(since) >= abandonedAfter/2 {
+			l.detach()
+		} else {
+			l.resume()
+		}
 	}
 	for _, r := range n.remotes {
 		r.failures = 0 // Or its peers would count as out of reach before they had been tried.
-	}
-	for _, s := range n.order {
-		s.fallBehind()
 	}
 }
 

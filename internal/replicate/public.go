@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	content "harborline/internal/document"
+	"harborline/internal/freshness"
 	"harborline/internal/gate"
 	"harborline/internal/identity"
 	"harborline/internal/item"
@@ -42,11 +43,10 @@ func (s *space) publicView(resource item.ResourceID) gate.View {
 		return gate.View{}
 	}
 	// Having the records is not enough: a withdrawal is an item.
-	comparing := s.lastSync.Before(s.catchUp.since) &&
-		slices.ContainsFunc(s.channels, func(c *channel) bool { return c.host && c.link.well() && !c.inSync() })
+	state := s.told.state
 	return gate.View{
 		Graph: s.graph, Hosting: s.host, Latest: ids(d.heads[:min(len(d.heads), maxPublicHeads)]),
-		Current: s.current() && s.standing()&protocol.Ready != 0 && !comparing,
+		Lease: lease{s}, Paused: s.fresh.Paused() || state.InProgress() || state == freshness.Full,
 	}
 }
 

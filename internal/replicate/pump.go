@@ -80,6 +80,7 @@ func (l *Link) collect() (loads []load) {
 		}
 	}
 	l.ready = append(l.ready, served...)
+	l.collectRenewal()
 	l.collectAnswers()
 	l.collectPublic()
 	return loads
@@ -107,6 +108,7 @@ func (c *channel) collectUrgent(loads *[]load) (busy bool) {
 		c.ours = st
 		c.put(&protocol.Update{Standing: st})
 	}
+	c.collectChecks()
 	for lane := controlLane; lane < bulkLane; lane++ {
 		busy = c.drain(lane, loads) || busy
 	}

@@ -54,6 +54,7 @@ func (c *channel) push(e *entry, m *protocol.Item) {
 	}
 	if len(c.lanes[lane]) >= limit {
 		c.dropPushes()
+		c.withhold()
 		for _, sh := range c.space.shelves[:len(c.views)] {
 			c.restartCompare(sh)
 		}
@@ -138,7 +139,7 @@ func (c *channel) onHint(m *protocol.Hint) {
 		primary.link.suspect()
 	}
 	for _, id := range m.IDs {
-		if s.items[id] == nil && len(s.expected) < maxExpected {
+		if s.items[id] == nil && len(s.expected) < maxExpected && !s.room.short() {
 			c.expect(id, s.n.now)
 		}
 	}

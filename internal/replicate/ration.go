@@ -32,7 +32,7 @@ func sizeOfRecords(records []*authority.Record) (size int) {
 // There is none for those who run the space, or where this node may be far behind.
 func (c *channel) mayBring(records []*authority.Record) bool {
 	s := c.space
-	if !s.catchUp.witness || s.graph == nil || (c.opener && c.membership != authority.Former) {
+	if !s.witnessed || s.graph == nil || (c.opener && c.membership != authority.Former) {
 		return true
 	}
 	person, _ := s.graph.PersonOf(c.link.peer)

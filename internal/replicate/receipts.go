@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/authority"
 	"harborline/internal/item"
 	"harborline/internal/protocol"
 	"harborline/internal/store"
@@ -29,7 +30,7 @@ func (c *channel) owe(e *entry, copies protocol.Copies, wait time.Duration) {
 	case owed.ref <= n.disk.durable:
 		owed.pay()
 	case n.disk.err != nil:
-		c.space.refuse()
+		c.space.refuse(0)
 	case len(n.disk.owed) < maxQueuedBulk:
 		n.disk.owed = append(n.disk.owed, owed)
 		n.syncWithin(wait, owed.ref)
@@ -40,6 +41,9 @@ func (o owedReceipt) pay() {
 	c := o.to
 	if !o.entry.scope.held || !o.entry.whole() {
 		return
+	}
+	if s := c.space; !s.host && o.entry.arrival&withoutLease != 0 {
+		return // Should the author turn out to be cut, this device would not vouch for it.
 	}
 	if queue := c.lanes[controlLane]; len(queue) > 0 {
 		last, ok := queue[len(queue)-1].message.(*protocol.Receipt)
@@ -121,7 +125,7 @@ func (c *channel) onConfirm(m *protocol.Confirm) {
 		}
 	}
 	// An unhurried question may have overtaken an import, and will be asked again.
-	if len(lacking) > 0 && s.noRoomUntil.IsZero() && !m.Unhurried {
+	if len(lacking) > 0 && !s.room.short() && !m.Unhurried {
 		c.want(lacking)
 	}
 	if m.Relay && len(held) > 0 {
@@ -185,13 +189,15 @@ func (s *space) tell(e *entry, r *relay, alone bool) {
 	if alone || len(r.by) > 0 {
 		copies |= protocol.Twice
 	}
-	hosts := s.graph.Hosts()
-	if len(hosts) > 0 {
-		copies |= protocol.OnHosts
-	}
+	hosts, holding := s.graph.Hosts(), 0
 	for _, host := range hosts {
-		if host != s.n.self && !slices.ContainsFunc(r.by, func(c *channel) bool { return c.link.peer == host }) {
-			copies &^= protocol.OnHosts
+		if host == s.n.self || slices.ContainsFunc(r.by, func(c *channel) bool { return c.link.peer == host }) {
+			holding++
+		}
+	}
+	if 2*holding > len(hosts) {
+		if copies |= protocol.OnMost; holding == len(hosts) {
+			copies |= protocol.OnHosts
 		}
 	}
 	for _, c := range r.askers {
@@ -199,12 +205,14 @@ func (s *space) tell(e *entry, r *relay, alone bool) {
 		wanted := protocol.OnHosts
 		if !c.shares(e.scope.main) {
 			wanted = protocol.Twice
+		} else if r.wait == 0 {
+			wanted |= protocol.OnMost
 		}
 		if copies&^r.told&wanted != 0 {
 			c.owe(e, copies, r.wait)
 		}
 	}
-	if r.told = copies; copies == protocol.Twice|protocol.OnHosts {
+	if r.told = copies; copies == protocol.Twice|protocol.OnMost|protocol.OnHosts {
 		delete(s.relays, e)
 	}
 }
@@ -217,6 +225,15 @@ func (s *space) tickRelays() {
 	if s.relaysAt = (time.Time{}); len(s.relays) > 0 {
 		s.relaysAt = s.wakeIn(maxRetry)
 	}
+}
+
+// saves reports whether the other end's receipt makes an item saved. A device's does only under
+// a lease, since it may have been cut. Where there are hosts it must also be a writer's:
+// were the author cut before a host had the item, only a writer could vouch for it.
+func (c *channel) saves(e *entry) bool {
+	s := c.space
+	return c.host || s.fresh.Serves(s.n.now) &&
+		(len(s.graph.Hosts()) == 0 || s.graph.DeviceLevel(c.link.peer, e.scope.id) >= authority.Write)
 }
 
 func (c *channel) onReceipt(m *protocol.Receipt) {
@@ -232,7 +249,14 @@ func (c *channel) onReceipt(m *protocol.Receipt) {
 			s.tell(e, r, false)
 		}
 		e.scope.handOver.confirmed(e, c, m.Copies)
+		if !c.saves(e) {
+			continue
+		}
 		// Only a host speaks for the hosts.
+		if c.host && m.Copies&protocol.OnMost != 0 && !e.confirmed {
+			e.confirmed = true
+			s.n.awaited[e].fire()
+		}
 		onHosts := c.host && (m.Copies&protocol.OnHosts != 0 || len(s.graph.Hosts()) == 1)
 		switch {
 		case onHosts && !e.replicated:

@@ -68,6 +68,8 @@ func (l *Link) prepare(number protocol.Channel, m protocol.Message) (func() erro
 		return l.prepareHello(m)
 	case *protocol.RawRecords:
 		return l.prepareRecords(number, m)
+	case *protocol.Review:
+		return l.prepareReview(number, m)
 	case *protocol.Item:
 		return l.prepareItem(number, m)
 	case *protocol.Fetch:
@@ -129,6 +131,14 @@ func (l *Link) prepareRecords(number protocol.Channel, m *protocol.RawRecords) (
 }
 
 func (l *Link) verifyRecords(number protocol.Channel, raws [][]byte) (func() error, error) {
+	records, err := parseRecords(raws)
+	if err != nil {
+		return nil, err
+	}
+	return l.on(number, func(c *channel) error { return c.onRecords(records) }), nil
+}
+
+func parseRecords(raws [][]byte) ([]*authority.Record, error) {
 	records := make([]*authority.Record, len(raws))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -142,10 +152,7 @@ func (l *Link) verifyRecords(number protocol.Channel, raws [][]byte) (func() err
 	for from := share; from < len(raws); from += share {
 		group.Go(func() error { return parse(from) })
 	}
-	if err := errors.Join(parse(0), group.Wait()); err != nil {
-		return nil, err
-	}
-	return l.on(number, func(c *channel) error { return c.onRecords(records) }), nil
+	return records, errors.Join(parse(0), group.Wait())
 }
 
 // prepareItem checks the signature and the blobs of an item, unless it is of no use here.
@@ -174,6 +181,10 @@ func (l *Link) handle(m protocol.Message) error {
 		l.send(&protocol.Pong{})
 	case *protocol.Pong:
 		l.onPong()
+	case *protocol.Renew:
+		l.onRenew(m)
+	case *protocol.Renewed:
+		l.onRenewed(m)
 	case *protocol.Blob:
 		l.onFetched(m.Request, m.Data)
 	case *protocol.Absent:
@@ -222,6 +233,12 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.onConfirm(m)
 	case *protocol.Receipt:
 		c.onReceipt(m)
+	case *protocol.Check:
+		c.onCheck(m)
+	case *protocol.Checked:
+		c.onChecked(m)
+	case *protocol.Dismiss:
+		c.onDismiss(m)
 	case *protocol.WantKeys:
 		c.onWantKeys(m)
 	default:

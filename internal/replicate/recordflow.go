@@ -50,6 +50,7 @@ func (c *channel) reassessRecords(membership authority.Membership) {
 		if f.missing = c.space.absent(f.missing); len(f.missing) == 0 {
 			c.space.recordTurn.end(c)
 			c.replan(f.next) // Much of what arrived meanwhile is in the past of its heads.
+			c.afterAgreeing()
 		}
 	}
 }
@@ -117,14 +118,13 @@ func (c *channel) onHeads(m *protocol.Heads) {
 	if c.strange {
 		return
 	}
-	f.missing = s.absent(f.missing)
+	if f.missing = s.absent(f.missing); len(f.missing) > 0 && (c.opener || c.host) {
+		s.fresh.Expect(s.n.now)
+	}
 	if first {
 		if c.opener {
 			c.link.observeRoundTrip(s.n.now.Sub(c.opened))
 			f.far = len(s.absent(m.Landmarks)) >= farBehind
-			if c.mode == protocol.Full && !s.catchUp.reconciled { // It may have started with no peer in reach.
-				s.noteNews()
-			}
 		}
 		c.replan(0)
 		for _, sh := range s.shelves[:len(c.views)] {
@@ -147,20 +147,30 @@ func (c *channel) afterHearing() {
 		s.reroute()
 		s.askAgain()
 	}
-	if s.graph != nil {
-		s.updatePause()
-		s.tickCatchUp()
+	s.updatePause()
+	if c.matters() {
+		s.step()
+	}
+	if c.answered() {
+		c.afterAgreeing()
 	}
 	c.wake()
 	s.n.fetches.changed.fire()
+}
+
+// afterAgreeing follows the arrival of all the records that the other end announced.
+func (c *channel) afterAgreeing() {
+	c.renewSoon()
+	c.space.recheck()
+	c.offerForReview()
 }
 
 // leftToHosts reports whether the other end is a new host that lacks many records, which
 // another host can give it. If every member sent them too, it would be swamped.
 func (c *channel) leftToHosts() bool {
 	s := c.space
-	return len(c.records.backlog) > manyRecords && c.host && c.theirs&protocol.Ready == 0 && !s.host && !s.graph.IsOwner(s.n.self) &&
-		slices.ContainsFunc(s.channels, func(other *channel) bool { return other.host && other.usable() })
+	return len(c.records.backlog) > manyRecords && c.host && c.theirs&protocol.Witness == 0 && !s.host && !s.graph.IsOwner(s.n.self) &&
+		slices.ContainsFunc(s.channels, func(other *channel) bool { return other.host && other.usable() && other.theirs&protocol.Witness != 0 })
 }
 
 // sendRecords sends one frame of records, and reports whether more could follow.
@@ -242,6 +252,9 @@ func (c *channel) onRecords(records []*authority.Record) error {
 	if c.offer != nil { // Another peer's offer was adopted while this one was under way.
 		records = slices.Concat(allRecords(c.offer.graph), records)
 		c.dropOffer()
+	}
+	if s.witnessed && s.graph != nil && c.membership != authority.Member && (c.membership == authority.Former || !c.opener) {
+		return c.applyFromOutsider(records)
 	}
 	return s.apply(records, c)
 }

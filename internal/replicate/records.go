@@ -1,11 +1,13 @@
 package replicate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/freshness"
 	"harborline/internal/gate"
 	"harborline/internal/identity"
 )
@@ -24,7 +26,13 @@ func (n *Node) Graph(id authority.SpaceID, f func(*authority.Graph)) error {
 
 // AddRecords applies verified records, given in any order and of any spaces, and
 // passes them on. It applies all that it can, and reports the first that it cannot.
-func (n *Node) AddRecords(records []*authority.Record) error {
+func (n *Node) AddRecords(records []*authority.Record) error { return n.addRecords(records, true) }
+
+// ImportRecords is AddRecords for records that may be old. A space whose first record
+// this device signed is not taken to have been made just now.
+func (n *Node) ImportRecords(records []*authority.Record) error { return n.addRecords(records, false) }
+
+func (n *Node) addRecords(records []*authority.Record, justMade bool) error {
 	records = inCausalOrder(records)
 	var first error
 	for len(records) > 0 {
@@ -33,7 +41,7 @@ func (n *Node) AddRecords(records []*authority.Record) error {
 		for run < min(len(records), 1024) && records[run].Space() == id {
 			run++
 		}
-		if err := n.addLocal(id, records[:run]); first == nil {
+		if err := n.addLocal(id, records[:run], justMade); first == nil {
 			first = err
 		}
 		records = records[run:]
@@ -41,7 +49,7 @@ func (n *Node) AddRecords(records []*authority.Record) error {
 	return first
 }
 
-func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record) error {
+func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record, justMade bool) error {
 	n.lock()
 	defer n.unlock()
 	genesis := isGenesis(records[0])
@@ -49,11 +57,14 @@ func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record) error
 		return fmt.Errorf("%w: the space's first record is not among them", authority.ErrMissingPast)
 	}
 	s := n.space(id)
-	created := s.graph == nil && genesis && records[0].Signer() == n.self && len(s.routes.seeds) == 0
+	created := justMade && s.graph == nil && genesis && records[0].Signer() == n.self && len(s.routes.seeds) == 0
+	hostless := justMade && s.graph != nil && s.witnessed && s.voters().Len() == 0
+	if created {
+		s.fresh.Make(n.now)
+	}
 	err := s.apply(records, nil)
-	if created && s.graph != nil {
-		s.finishCatchUp()
-		s.catchUp.reconciled = true
+	if s.graph != nil && (created || hostless && len(s.graph.Hosts()) > 0) {
+		s.trust() // With no host before these, no cut can have been confirmed.
 	}
 	// A grant's keys go to the primary alone and bring no receipt, so only a test shows that they are stuck there.
 	if primary := s.routes.primary; primary != nil && slices.ContainsFunc(records, isGrant) {
@@ -126,8 +137,19 @@ func grow(g **authority.Graph, space authority.SpaceID, records []*authority.Rec
 }
 
 // extend adds records to the space's graph, and does nothing about them.
-func (s *space) extend(records []*authority.Record) ([]*authority.Record, error) {
-	added, err := grow(&s.graph, s.id, records)
+func (s *space) extend(records []*authority.Record, track func(*authority.Record) tracking) (added []*authority.Record, err error) {
+	for i, r := range records {
+		how := track(r)
+		before := s.hostsIf(how != trackNever)
+		one, refusal := grow(&s.graph, s.id, records[i:i+1])
+		if err = cmp.Or(err, refusal); len(one) == 0 {
+			continue
+		}
+		added = append(added, r)
+		if change := freshness.Changed(before, s.hostsIf(how != trackNever)); how == trackAlways || !change.IsZero() {
+			s.track(r.ID(), change)
+		}
+	}
 	if errors.Is(err, authority.ErrUnknownRules) {
 		s.problem = err
 	}
@@ -140,18 +162,33 @@ func (s *space) extend(records []*authority.Record) ([]*authority.Record, error)
 	return added, err
 }
 
+func (s *space) hostsIf(wanted bool) []identity.DeviceID {
+	if !wanted || s.graph == nil {
+		return nil
+	}
+	return s.graph.Hosts()
+}
+
 // apply puts records into force. They came on a channel, or with nil from this node's user.
 func (s *space) apply(records []*authority.Record, from *channel) error {
 	n, lastCut := s.n, s.lastCut
 	caughtUp := from != nil && from.records.next == s.recordCount()
-	added, err := s.extend(records)
+	added, err := s.extend(records, func(r *authority.Record) tracking {
+		if from == nil && (r.IsCut() || r.Kind() == authority.KindSetting) {
+			return trackAlways
+		}
+		return trackHostChanges
+	})
 	if len(added) == 0 {
 		return err
+	}
+	if s.lastCut != lastCut {
+		s.trackLosses(added)
 	}
 	if from != nil {
 		s.recordTurn.extend(from, sizeOfRecords(added))
 		if len(from.records.missing) > 0 {
-			s.noteNews()
+			s.fresh.Receive(n.now)
 		}
 	}
 	if caughtUp {
@@ -167,10 +204,14 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 		}
 	}
 	for _, r := range added {
-		n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Ref: n.storeRecord(r)})
+		n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Ref: s.storeRecord(r)})
 	}
 	n.emit(Event{Kind: RecordsAdded, Space: s.id, Records: added})
-	s.reassess(from != nil)
+	if from != nil {
+		s.reassess(fromPeer)
+	} else {
+		s.reassess(fromUser)
+	}
 	if s.lastCut != lastCut {
 		revoker := from == nil && slices.ContainsFunc(added, func(r *authority.Record) bool {
 			return r.IsCut() && r.Signer() == n.self
@@ -204,9 +245,17 @@ func (s *space) recordCount() int {
 	return s.graph.Len()
 }
 
+// origin is where a change of the graph came from.
+type origin uint8
+
+const (
+	fromDisk origin = iota
+	fromUser
+	fromPeer
+)
+
 // reassess brings everything that depends on the graph in line with it.
-// If the change was made elsewhere, a scope that it opens may have items to come.
-func (s *space) reassess(elsewhere bool) {
+func (s *space) reassess(origin origin) {
 	g, self := s.graph, s.n.self
 	was := s.membership
 	s.membership, s.host = g.Membership(self), gate.IsHost(g, self)
@@ -218,9 +267,11 @@ func (s *space) reassess(elsewhere bool) {
 	}
 	for _, sc := range s.scopes {
 		held := s.holds(self, sc)
-		if held && !sc.held && elsewhere {
-			sc.filledBy = s.n.now.Add(catchUpWait)
-			s.noteNews()
+		if held && !sc.held && origin == fromPeer {
+			sc.fresh = freshness.Scope{Granted: s.n.now}
+			s.fresh.Expect(s.n.now)
+		} else if held && !sc.held && origin == fromUser && g.Record(sc.record()).Signer() == self {
+			sc.fresh = freshness.Scope{Made: s.n.now}
 		}
 		sc.everReadable = sc.everReadable || g.DeviceLevel(self, sc.id) >= authority.Read
 		sc.setHeld(held)
@@ -230,8 +281,19 @@ func (s *space) reassess(elsewhere bool) {
 	}
 	s.routes.members = nil
 	s.reroute()
+	s.forgetAdmitted()
 	s.updatePause()
-	s.tickCatchUp()
+	if origin != fromDisk {
+		s.step()
+	}
+}
+
+// record returns the record that made the scope.
+func (sc *scope) record() authority.RecordID {
+	if sc.id == sc.s.id.Public() {
+		return authority.RecordID(sc.s.id)
+	}
+	return authority.RecordID(sc.id)
 }
 
 // enrolStrangers admits connected devices whose chains show that they act for a member.

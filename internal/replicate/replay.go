@@ -13,16 +13,41 @@ import (
 	"harborline/internal/store"
 )
 
+// storedRecords is what the store says about a space's records.
+type storedRecords struct {
+	refs, held []store.Ref
+	pending    map[store.Ref]bool
+	confirmed  map[authority.RecordID]bool
+}
+
 // replay rebuilds the node from its store. It checks no signature again.
 func (n *Node) replay() error {
-	records := map[*space][]store.Ref{}
+	found := map[*space]*storedRecords{}
 	incarnation := n.cfg.Store.Incarnation()
 	err := n.cfg.Store.Replay(func(ref store.Ref, b []byte) error {
 		r := flat.NewReader(b)
 		tag, s := metaTag(r.Uint8()), n.space(r.Key())
-		switch tag {
+		if found[s] == nil {
+			found[s] = &storedRecords{}
+		}
+		switch records := found[s]; tag {
+		case tagPendingRecord:
+			put(&records.pending, ref, true)
+			fallthrough
 		case tagRecord:
-			records[s] = append(records[s], ref)
+			records.refs = append(records.refs, ref)
+		case tagConfirmed:
+			for _, id := range flat.Keys[authority.RecordID](&r) {
+				put(&records.confirmed, id, true)
+			}
+		case tagHeldRecord:
+			records.held = append(records.held, ref)
+		case tagDismissed:
+			s.review.dismissed = append(s.review.dismissed, flat.Keys[authority.RecordID](&r)...)
+		case tagArrival:
+			s.arrival = arrival(r.Uint8())
+		case tagLeased:
+			s.clearDoubts()
 		case tagItem:
 			if st := readStored(&r, s.id, ref); r.Done() {
 				s.restore(st)
@@ -30,7 +55,7 @@ func (n *Node) replay() error {
 		case tagJoin:
 			s.routes.seeds = flat.Keys[identity.DeviceID](&r)
 		case tagWitness:
-			s.catchUp.witness = bytes.Equal(r.Rest(), incarnation[:])
+			s.witnessed = bytes.Equal(r.Rest(), incarnation[:])
 		case tagSaved, tagReplicated:
 			for _, e := range s.entries(flat.Keys[item.ID](&r)) {
 				e.saved, e.replicated = true, e.replicated || tag == tagReplicated
@@ -47,9 +72,10 @@ func (n *Node) replay() error {
 		return err
 	}
 	for _, s := range n.order {
-		if err := s.restoreGraph(records[s]); err != nil {
+		if err := s.restoreGraph(found[s]); err != nil {
 			return err
 		}
+		s.restoreHeld(found[s].held)
 	}
 	// What a killed process left in the page cache is not durable yet.
 	n.disk.last = n.cfg.Store.Last()
@@ -93,7 +119,8 @@ func (s *space) unstrand(it *item.Item) {
 }
 
 // restoreGraph adds the stored records, in any order that their pasts allow.
-func (s *space) restoreGraph(refs []store.Ref) error {
+func (s *space) restoreGraph(found *storedRecords) error {
+	refs := found.refs
 	var list []*authority.Record
 	refOf := make(map[*authority.Record]store.Ref, len(refs))
 	intact := true
@@ -118,11 +145,16 @@ func (s *space) restoreGraph(refs []store.Ref) error {
 		run = run[1:]
 		list, refOf[r] = append(list, r), ref
 	}
-	added, err := s.extend(inCausalOrder(list))
+	added, err := s.extend(inCausalOrder(list), func(r *authority.Record) tracking {
+		if found.pending[refOf[r]] && !found.confirmed[r.ID()] {
+			return trackAlways
+		}
+		return trackNever
+	})
 	if err != nil || !intact {
 		// A lost record may have been a cut, so this copy vouches for nothing until it has caught up.
 		s.n.cfg.Log.Warn("stored authority records are damaged and will be fetched again")
-		s.catchUp.witness = false
+		s.witnessed = false
 		s.n.remember(witnessMark(s.id, [16]byte{}))
 	}
 	for _, r := range added {
@@ -138,8 +170,12 @@ func (s *space) restoreGraph(refs []store.Ref) error {
 func (s *space) resume() {
 	s.n.emit(Event{Kind: RecordsAdded, Space: s.id})
 	s.routes.lingerUntil = s.n.now.Add(lingerAfterRemoval)
+	stranded := map[authority.ScopeID]bool{}
+	for _, list := range s.stranded {
+		stranded[list[0].item.Scope] = true
+	}
 	for _, sc := range s.scopes {
-		sc.held = len(sc.entries) > 0 // So that a hand-over that was cut short starts again.
+		sc.held = len(sc.entries) > 0 || stranded[sc.id] // So that a hand-over that was cut short starts again.
 		sc.retireSigners()
 		sc.recount()
 		for _, e := range sc.entries {
@@ -148,5 +184,5 @@ func (s *space) resume() {
 			}
 		}
 	}
-	s.reassess(false)
+	s.reassess(fromDisk)
 }

@@ -38,8 +38,8 @@ type routes struct {
 	at time.Time
 	// primary is the host that a device takes pushes from.
 	primary *channel
-	// inReach is set if the last choice found a peer that is up or hopeful.
-	inReach bool
+	// hopeful is set if the last choice is waiting on a first attempt that is still within its grace.
+	hopeful bool
 	// seeds were named by a link or a notice.
 	seeds []identity.DeviceID
 	// emptied are former hosts with nothing left to hand over.
@@ -75,7 +75,8 @@ func (s *space) route() {
 	for _, c := range s.channels {
 		c.wanted = false
 	}
-	r.inReach = false
+	r.hopeful = false
+	defer s.restep()
 	handingOver := slices.ContainsFunc(s.scopes, func(sc *scope) bool { return sc.handOver != nil })
 	switch {
 	case s.problem != nil:
@@ -84,8 +85,13 @@ func (s *space) route() {
 		for _, host := range s.graph.Hosts() {
 			s.join(host, protocol.Full, hostBackoff)
 		}
-	case s.membership != authority.Former || handingOver || s.n.now.Before(r.lingerUntil):
-		if s.membership == authority.Former && !handingOver {
+		for _, host := range s.voters().Changing { // One that is leaving still has a vote on that.
+			if !s.graph.IsHost(host) {
+				s.join(host, protocol.Quiet, hostBackoff)
+			}
+		}
+	case s.membership != authority.Former || handingOver || len(s.pending.list) > 0 || s.n.now.Before(r.lingerUntil):
+		if s.membership == authority.Former && s.n.now.Before(r.lingerUntil) {
 			s.rerouteAt(r.lingerUntil)
 		}
 		if !s.routeToHosts() && s.graph != nil && !s.n.cfg.HostsOnly && !s.n.cfg.Community {
@@ -95,7 +101,7 @@ func (s *space) route() {
 	if s.graph != nil && s.graph.IsOwner(s.n.self) {
 		// A former host cannot dial a device, and may hold the last copy of a write.
 		for _, host := range s.graph.FormerHosts() {
-			if s.graph.Membership(host) == authority.Former && !slices.Contains(r.emptied, host) {
+			if s.graph.Membership(host) == authority.Former && (!slices.Contains(r.emptied, host) || s.voters().Has(host)) {
 				s.join(host, protocol.Quiet, otherBackoff)
 			}
 		}
@@ -139,8 +145,7 @@ func (s *space) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time.D
 		c = r.link.open(s)
 	}
 	c.wanted = true
-	if c.usable() {
-		s.routes.inReach = s.routes.inReach || mode == protocol.Full || c.host
+	if c.serves() {
 		return c, up
 	}
 	return c, s.hope(c.link.well() && c.theirs&unwilling == 0, c.opened)
@@ -149,7 +154,7 @@ func (s *space) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time.D
 func (s *space) hope(possible bool, since time.Time) health {
 	if until := since.Add(s.patience()); possible && s.n.now.Before(until) {
 		s.rerouteAt(until)
-		s.routes.inReach = true
+		s.routes.hopeful = true
 		return hopeful
 	}
 	return down
@@ -157,7 +162,7 @@ func (s *space) hope(possible bool, since time.Time) health {
 
 // patience is how long a host may take to answer. One that has answered shows what to expect.
 func (s *space) patience() time.Duration {
-	if i := slices.IndexFunc(s.channels, func(c *channel) bool { return c.host && c.usable() }); i >= 0 {
+	if i := slices.IndexFunc(s.channels, func(c *channel) bool { return c.host && c.serves() }); i >= 0 {
 		return min(grace, s.channels[i].link.answerTime(minPingWait))
 	}
 	return grace
@@ -224,6 +229,8 @@ func (s *space) routeToHosts() bool {
 		need = 1 // It only listens for a new grant.
 	case s.graph != nil && s.graph.IsOwner(s.n.self):
 		need = len(candidates) // An owner seeds every host, and is its witness.
+	case s.fresh.DoubtsDisk():
+		need = len(candidates)
 	case s.graph != nil && s.takesShortcuts():
 		need = len(candidates)
 	case len(s.n.order) > manySpaces && s.writes == 0:
@@ -279,7 +286,7 @@ func (s *space) choosePrimary(best *channel, good, all []*channel, hope bool) {
 	}
 	switch {
 	case slices.Contains(good, old):
-		if best != old && best.usable() {
+		if best != old && best.serves() {
 			if at := later(best.link.wellSince, best.opened).Add(returnAfter); !s.n.reached(at) {
 				s.rerouteAt(at)
 			} else if best.link.justAnswered() {
@@ -294,8 +301,12 @@ func (s *space) choosePrimary(best *channel, good, all []*channel, hope bool) {
 		s.n.stats.Failovers++
 	case best != nil:
 		r.primary = best
-	case r.primary == nil && !hope: // A host with no room still serves what it has.
-		if i := slices.IndexFunc(all, func(c *channel) bool { return c.theirs&protocol.Ready != 0 }); i >= 0 {
+	case !hope && !r.primary.usable(): // A host with no lease still saves, and one with no room still serves what it has.
+		i := slices.IndexFunc(all, (*channel).usable)
+		if i < 0 && r.primary == nil {
+			i = slices.IndexFunc(all, func(c *channel) bool { return c.theirs&protocol.Ready != 0 })
+		}
+		if i >= 0 {
 			r.primary = all[i]
 		}
 	}

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/freshness"
 	"harborline/internal/gate"
+	"harborline/internal/item"
 	"harborline/internal/protocol"
 )
 
@@ -32,6 +34,8 @@ type outgoing struct {
 	pushed bool
 	// held is the bytes counted against the link for keeping the message in memory.
 	held int
+	// queuedAt is when an item was queued.
+	queuedAt time.Time
 }
 
 // answer is the reply to a Fetch. It does not wait in a lane, since a delay would show that the blob exists.
@@ -78,7 +82,10 @@ func (c *channel) wakeWithin(wait time.Duration) {
 }
 
 func (c *channel) enqueue(lane laneID, o *outgoing) {
-	if !c.closed {
+	if c.theirs&protocol.NoRoom != 0 && o.entry.kind != item.Vouch {
+		c.withhold()
+	} else if !c.closed {
+		o.queuedAt = c.link.n.now
 		c.link.heldBytes += o.held
 		c.lanes[lane] = append(c.lanes[lane], o)
 		c.wake()
@@ -98,13 +105,49 @@ func (c *channel) put(m protocol.Message) gate.Verdict {
 }
 
 // dropPushes forgets the queued items that nobody asked for.
-func (c *channel) dropPushes() {
+func (c *channel) dropPushes() { c.drop(func(o *outgoing) bool { return o.pushed }) }
+
+// drop forgets some queued messages, and reports whether there were any.
+func (c *channel) drop(unwanted func(*outgoing) bool) (some bool) {
 	for lane := range c.lanes {
 		c.lanes[lane] = slices.DeleteFunc(c.lanes[lane], func(o *outgoing) bool {
-			if o.pushed {
-				c.link.heldBytes -= o.held
+			if !unwanted(o) {
+				return false
 			}
-			return o.pushed
+			some, c.link.heldBytes = true, c.link.heldBytes-o.held
+			return true
 		})
 	}
+	return some
+}
+
+// lag is why the other end may lack items that have been here for a while.
+type lag uint8
+
+const (
+	// lagQueued is items that have waited long for their turn.
+	lagQueued lag = 1 << iota
+	// lagWithheld is items that were not queued, and that the next comparison will find.
+	lagWithheld
+)
+
+func (c *channel) setLag(why lag, on bool) {
+	was := c.lag
+	if c.lag &^= why; on {
+		c.lag |= why
+	}
+	if c.lag != was {
+		c.wake()
+	}
+}
+
+func (c *channel) withhold() { c.setLag(lagWithheld, true) }
+
+func (c *channel) inspectLag() {
+	late := false
+	for _, queue := range c.lanes[liveLane:] {
+		i := slices.IndexFunc(queue, func(o *outgoing) bool { return o.entry != nil })
+		late = late || i >= 0 && c.link.n.now.Sub(queue[i].queuedAt) >= freshness.LagAfter
+	}
+	c.setLag(lagQueued, late)
 }

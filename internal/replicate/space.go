@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/freshness"
 	"harborline/internal/gate"
 	"harborline/internal/identity"
 	"harborline/internal/item"
-	"harborline/internal/protocol"
 )
 
 // space is everything that a node knows about one space.
@@ -33,8 +33,7 @@ type space struct {
 	index
 	bytes  int64
 	writes uint64
-	// noRoomUntil is set while items are being refused for want of room.
-	noRoomUntil time.Time
+	room   room
 
 	// wrote is set once this node has written a version since it started.
 	wrote bool
@@ -44,8 +43,13 @@ type space struct {
 
 	channels []*channel
 	routes   routes
-	catchUp  catchUp
-	lastSync time.Time
+	standing
+	pending pendingRecords
+	review  heldForReview
+	// arrival is how the last item in the store came.
+	arrival arrival
+	// doubted are the items that have come since the lease ran out.
+	doubted []*entry
 
 	outbox   outbox
 	parked   parking
@@ -66,7 +70,7 @@ func (n *Node) space(id authority.SpaceID) *space {
 		return s
 	}
 	s = &space{n: n, id: id}
-	s.catchUp.since = n.now
+	s.fresh = freshness.NewCopy(n.born, n.now, n.lostDisk())
 	n.spaces[id], n.order = s, append(n.order, s)
 	for _, l := range slices.Clone(n.links) {
 		switch c := l.unattached[id]; {
@@ -162,14 +166,10 @@ func (s *space) tick() {
 		c.tickAnnounce()
 		c.tickAnswer()
 	}
+	s.tickRoom()
+	s.tickStanding()
 	if s.graph == nil {
 		return
-	}
-	s.tickCatchUp()
-	if s.due(s.noRoomUntil) {
-		s.noRoomUntil = time.Time{}
-		s.compareAll(nil, 0)
-		s.stir()
 	}
 	for _, c := range s.channels {
 		c.tickHeld()
@@ -179,6 +179,7 @@ func (s *space) tick() {
 	s.tickExpected()
 	s.tickParked()
 	s.tickOutbox()
+	s.tickPending()
 	s.tickRelays()
 	s.tickReview()
 	for _, sc := range s.scopes {
@@ -187,52 +188,9 @@ func (s *space) tick() {
 	}
 }
 
-// standing is what this node tells members about its copy.
-func (s *space) standing() protocol.Standing {
-	var st protocol.Standing
-	if s.catchUp.done && !s.catchUp.seeding {
-		if st |= protocol.Ready; s.catchUp.refilling {
-			st |= protocol.Refilling
-		}
-	}
-	if s.catchUp.witness {
-		st |= protocol.Witness
-	}
-	if !s.noRoomUntil.IsZero() {
-		st |= protocol.NoRoom
-	}
-	if s.membership == authority.Former {
-		if st |= protocol.Removed; len(s.items) == 0 {
-			st |= protocol.Emptied
-		}
-	}
-	return st
-}
-
 // holds reports whether a device may hold one of the space's scopes.
 func (s *space) holds(device identity.DeviceID, sc *scope) bool {
 	return gate.Holds(s.graph, device, sc.id)
-}
-
-// fits reports whether the quotas leave room for an item.
-func (s *space) fits(size int) bool {
-	cfg, more := &s.n.cfg, int64(size)
-	return (cfg.Quota == 0 || s.n.bytes+more <= cfg.Quota) && (cfg.SpaceQuota == 0 || s.bytes+more <= cfg.SpaceQuota)
-}
-
-// refuse tells the space's peers, for a while, that there is no room here.
-func (s *space) refuse() {
-	if s.noRoomUntil.IsZero() {
-		s.noRoomUntil = s.wakeIn(maxRetry)
-		s.stir()
-	}
-}
-
-// SetQuota changes the bounds on the bytes held in all and for one space. Zero is no bound.
-func (n *Node) SetQuota(total, perSpace int64) {
-	n.lock()
-	defer n.unlock()
-	n.cfg.Quota, n.cfg.SpaceQuota = total, perSpace
 }
 
 func ids(entries []*entry) []item.ID {

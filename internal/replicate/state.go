@@ -72,12 +72,9 @@ func (n *Node) Await(ctx context.Context, space authority.SpaceID, id item.ID, w
 		if state = e.state(); state >= want {
 			return nil, nil
 		}
-		if n.awaited[e] == nil {
-			n.awaited[e] = &broadcast{}
-		}
 		if state == Pending {
 			n.wantSyncTo(e.ref)
-			return n.awaited[e], n.disk.err
+			return n.awaiting(e), n.disk.err
 		}
 		if state == Saved && !asked {
 			if asked = true; !e.own() {
@@ -85,19 +82,32 @@ func (n *Node) Await(ctx context.Context, space authority.SpaceID, id item.ID, w
 			}
 			s.outbox.retry.start(s, 0)
 		}
-		return n.awaited[e], nil
+		return n.awaiting(e), nil
 	})
+	if trouble := n.stopAwaiting(e); err != nil {
+		err = errors.Join(err, trouble)
+	}
+	return state, err
+}
+
+// awaiting returns what fires when an item's state changes.
+func (n *Node) awaiting(e *entry) *broadcast {
+	if n.awaited[e] == nil {
+		n.awaited[e] = &broadcast{}
+	}
+	return n.awaited[e]
+}
+
+// stopAwaiting ends a wait for an item, which may be nil, and returns what may have held it up.
+func (n *Node) stopAwaiting(e *entry) error {
 	if e == nil {
-		return state, err
+		return nil
 	}
 	n.lock()
 	defer n.unlock()
 	n.awaited[e].fire() // Anyone else who waits for it makes a new one.
 	delete(n.awaited, e)
-	if err != nil {
-		err = errors.Join(err, e.scope.s.trouble())
-	}
-	return state, err
+	return e.scope.s.trouble()
 }
 
 // Unsaved lists this device's versions in a scope that no other peer is known to have.

@@ -8,23 +8,24 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/codec"
+	"harborline/internal/freshness"
 	"harborline/internal/identity"
 	"harborline/internal/item"
 	"harborline/internal/protocol"
 )
 
-// SyncState is how a space stands with other peers.
+// SyncState is a space's [freshness.State] in the four words that `status` uses.
 type SyncState uint8
 
 // The states of a space.
 const (
 	// Offline means that no peer of the space is in reach.
 	Offline SyncState = iota
-	// Behind means that this node lacks records, or cannot yet be sure that it does not.
+	// Behind means that this node lacks something, or cannot be sure that it does not.
 	Behind
 	// Comparing means that content is being reconciled.
 	Comparing
-	// Synced means that this node holds what its peers do.
+	// Synced means that every scope is current.
 	Synced
 )
 
@@ -49,9 +50,17 @@ type SpaceStatus struct {
 	Space      authority.SpaceID
 	Membership authority.Membership
 	State      SyncState
-	LastSync   time.Time
-	// Compared is set once the copy has been compared with another since the node started or woke, or was made here.
-	Compared bool
+	// Freshness is that of the scope that stands worst.
+	Freshness freshness.Report
+	// Lease is the length of the space's lease, and Serving is set while content may go to devices.
+	Lease   authority.LeaseSeconds
+	Serving bool
+	// Pending are the cuts, changes of hosts and settings made here that are not confirmed yet.
+	Pending []*authority.Record
+	// PendingPublic are the public documents whose latest version made here is not confirmed yet.
+	PendingPublic []item.ResourceID
+	// ToReview counts the records that wait for an admin.
+	ToReview int
 	// Peers has every other host, and the other peers that are connected.
 	Peers []PeerStatus
 	// Unsaved and Unreplicated count this device's versions, and SetAside everyone's.
@@ -88,12 +97,20 @@ func (n *Node) SpaceStatus(id authority.SpaceID) (SpaceStatus, bool) {
 }
 
 func (s *space) status() SpaceStatus {
-	st := SpaceStatus{Space: s.id, Membership: s.membership, State: s.syncState(), LastSync: s.lastSync, Compared: s.catchUp.reconciled,
+	report := s.overall()
+	st := SpaceStatus{Space: s.id, Membership: s.membership, State: s.syncState(report.State), Freshness: report,
+		Serving: s.fresh.Serves(s.n.now), Pending: s.ownPending(), ToReview: len(s.review.list),
 		Peers: s.peers(), Incomplete: s.incomplete(), Bytes: s.bytes, Writes: s.writes, Problem: s.trouble()}
+	if s.graph != nil {
+		st.Lease = s.graph.Lease()
+	}
 	for _, e := range s.outbox.list {
 		if e.kind == item.Version && e.own() && !e.erased && !e.replicated {
 			if st.Unreplicated++; !e.saved {
 				st.Unsaved++
+			}
+			if e.scope.id == s.id.Public() && !s.itemConfirmed(e) && slices.Contains(e.doc.heads, e) {
+				st.PendingPublic = append(st.PendingPublic, e.doc.id)
 			}
 		}
 	}
@@ -108,25 +125,23 @@ func (s *space) status() SpaceStatus {
 	return st
 }
 
-func (s *space) syncState() SyncState {
-	var connected, synced, comparing bool
-	for _, c := range s.channels {
-		if c.records.heard && c.link.well() && (c.opener || c.membership == authority.Member) {
-			connected = true
-			synced = synced || c.inSync()
-			// A host is not kept waiting by each device that is catching up from it.
-			comparing = comparing || (c.mode == protocol.Full && c.usable() && c.host && !c.inSync())
-		}
-	}
+func (s *space) syncState(state freshness.State) SyncState {
+	connected := slices.ContainsFunc(s.channels, func(c *channel) bool {
+		return c.records.heard && c.link.well() && (c.opener || c.membership == authority.Member)
+	})
 	switch {
-	case !connected:
-		return Offline
-	case !s.current() || s.membership == authority.Stranger:
+	case state == freshness.Full:
 		return Behind
-	case s.membership == authority.Former || (synced && !comparing):
+	case s.membership == authority.Member && state == freshness.Current && (connected || s.host):
 		return Synced
+	case !connected || state == freshness.Offline && s.membership == authority.Member:
+		return Offline
+	case s.membership == authority.Former:
+		return Synced
+	case s.membership == authority.Member && (state == freshness.Fetching || state == freshness.Connecting || state == freshness.New):
+		return Comparing
 	}
-	return Comparing
+	return Behind
 }
 
 func (s *space) peers() []PeerStatus {
@@ -194,7 +209,7 @@ func (s *space) trouble() error {
 		return s.problem
 	case s.n.disk.err != nil:
 		return s.n.disk.err
-	case !s.noRoomUntil.IsZero():
+	case s.room.short():
 		return fmt.Errorf("%w on this peer", ErrNoRoom)
 	case says(protocol.NoRoom):
 		return fmt.Errorf("%w on a host", ErrNoRoom)

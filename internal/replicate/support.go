@@ -88,8 +88,8 @@ func (d *document) add(version *entry) {
 	d.setAside++
 }
 
-// support marks a version and its ancestors, and reports whether that was news.
-func (d *document) support(version *entry) bool {
+// support marks a version and its ancestors on the word of an item, and reports whether that was news.
+func (d *document) support(version, by *entry) bool {
 	if version.supported {
 		return false
 	}
@@ -98,6 +98,9 @@ func (d *document) support(version *entry) bool {
 		e := todo[len(todo)-1]
 		todo = todo[:len(todo)-1]
 		d.setAside--
+		if !e.signer.live {
+			e.scope.s.noteArrival(e, by.arrival&withoutLease)
+		}
 		for _, parent := range e.links {
 			if !parent.supported {
 				parent.supported = true
@@ -124,11 +127,11 @@ func (e *entry) lend() (changed []*document) {
 		return nil
 	}
 	if e.kind == item.Version {
-		e.doc.support(e)
+		e.doc.support(e, e)
 		return nil
 	}
 	for _, version := range e.links {
-		if version.doc.support(version) {
+		if version.doc.support(version, e) {
 			changed = append(changed, version.doc)
 		}
 	}
@@ -156,22 +159,12 @@ func (sc *scope) recount() [][]*entry {
 	return former
 }
 
-// review recounts, and tells the observer of the documents that changed.
-// With vouch set, it first vouches for the heads that have lost their support.
-func (sc *scope) review(vouch bool) {
+// review recounts, and tells the observer of the documents that changed. It first vouches
+// for the heads that have lost their support, or for as much of their history as is trusted.
+func (sc *scope) review(trusted func(*entry) bool) {
 	former := sc.recount()
-	var lost []*entry
-	for _, heads := range former {
-		for _, e := range heads {
-			if vouch && !e.supported {
-				lost = append(lost, e)
-			}
-		}
-	}
-	for batch := range slices.Chunk(lost, item.MaxLinks) {
-		if err := sc.vouch(batch); err != nil {
-			sc.s.n.cfg.Log.Warn("could not vouch for a removed writer's versions", "error", err)
-		}
+	if trusted != nil {
+		sc.vouch(latestOf(slices.Concat(former...), func(e *entry) bool { return e.supported }, trusted))
 	}
 	for i, d := range sc.documents {
 		if !slices.Equal(d.heads, former[i]) {
@@ -180,16 +173,35 @@ func (sc *scope) review(vouch bool) {
 	}
 }
 
-func (sc *scope) vouch(versions []*entry) error {
-	stamp, err := sc.stamp(sc.vouchLevel())
-	if err != nil {
-		return err
+// latestOf returns the latest wanted versions among some and their ancestors. It does not look behind one that is safe.
+func latestOf(versions []*entry, safe, wanted func(*entry) bool) (found []*entry) {
+	seen := map[*entry]bool{}
+	for i := 0; i < len(versions); i++ {
+		switch e := versions[i]; {
+		case safe(e) || seen[e]:
+		case wanted(e):
+			seen[e], found = true, append(found, e)
+		default:
+			seen[e], versions = true, append(versions, e.links...)
+		}
 	}
-	it, err := item.Sign(sc.s.n.cfg.Device, item.Body{Stamp: stamp, Kind: item.Vouch, Needs: ids(versions)})
-	if err != nil {
-		return err
+	return found
+}
+
+func (sc *scope) vouch(versions []*entry) {
+	for batch := range slices.Chunk(versions, item.MaxLinks) {
+		var it *item.Item
+		stamp, err := sc.stamp(sc.vouchLevel())
+		if err == nil {
+			it, err = item.Sign(sc.s.n.cfg.Device, item.Body{Stamp: stamp, Kind: item.Vouch, Needs: ids(batch)})
+		}
+		if err == nil {
+			err = sc.s.publish(it, nil, false)
+		}
+		if err != nil {
+			sc.s.n.cfg.Log.Warn("could not vouch for a removed writer's versions", "error", err)
+		}
 	}
-	return sc.s.publish(it, nil, false)
 }
 
 // vouchLevel returns the level that makes this node's vouch count, or None.
@@ -203,25 +215,39 @@ func (sc *scope) vouchLevel() authority.Level {
 	return authority.None
 }
 
-// retireSigners notes the signers that are no longer live, and reports whether there were any.
-func (sc *scope) retireSigners() (some bool) {
+// retireSigners notes the signers that are no longer live, and returns them.
+func (sc *scope) retireSigners() (retired []*signer) {
 	for _, sg := range sc.signers {
 		if sg.live && !sc.counts(sg) {
-			sg.live, some = false, true
+			sg.live, retired = false, append(retired, sg)
 		}
 	}
-	return some
+	return retired
 }
 
-// afterCut deals with the versions that a cut leaves without support. Hosts and
-// the revoker vouch for them. Others keep their view until those vouches can have arrived.
+// afterCut deals with the versions that a cut leaves without support. The revoker vouches for
+// all that it has, and a host for what it got under a lease. A writer vouches for what it saved
+// for another device, and like a reader keeps its view until the other vouches can have arrived.
 func (sc *scope) afterCut(revoker bool) {
-	if !sc.retireSigners() {
+	retired := sc.retireSigners()
+	if len(retired) == 0 {
 		return
 	}
-	if sc.held && (sc.s.host || revoker) && sc.vouchLevel() != authority.None {
-		sc.review(true)
+	switch {
+	case !sc.held || sc.vouchLevel() == authority.None:
+	case revoker:
+		sc.review(func(*entry) bool { return true })
 		return
+	case sc.s.host:
+		sc.review(func(e *entry) bool { return e.arrival&withoutLease == 0 })
+		return
+	default:
+		var heads []*entry
+		for _, d := range sc.documents {
+			heads = append(heads, d.heads...)
+		}
+		others := func(e *entry) bool { return e.arrival&direct == 0 || !slices.Contains(retired, e.signer) }
+		sc.vouch(latestOf(heads, others, func(e *entry) bool { return e.arrival&withoutLease == 0 }))
 	}
 	sc.unreviewed = true
 	sc.s.reviewAt = sc.s.wakeIn(reviewAfter)
@@ -238,7 +264,7 @@ func (s *space) tickReview() {
 	s.reviewAt = time.Time{}
 	for _, sc := range s.scopes {
 		if sc.unreviewed && sc.held {
-			sc.review(false)
+			sc.review(nil)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/freshness"
 	"harborline/internal/protocol"
 )
 
@@ -93,7 +94,7 @@ func (c *channel) passesOver(sh *shelf) bool {
 	if c.views[sh.slot].probed {
 		return c.supplies(sh) && (c.opener || s.filling()) // Never at both ends.
 	}
-	return s.filling() && (!s.catchUp.done || !c.mayCompare(sh))
+	return s.filling() && (!s.witnessed || !c.mayCompare(sh))
 }
 
 // supplies reports whether the other end is likely to have all of a shelf, and to send it.
@@ -103,4 +104,4 @@ func (c *channel) supplies(sh *shelf) bool {
 
 // filling reports whether this node is a host that started with an empty or restored store,
 // and has yet to fetch the content.
-func (s *space) filling() bool { return s.host && (!s.catchUp.witness || s.catchUp.seeding) }
+func (s *space) filling() bool { return s.host && s.fresh.Phase() <= freshness.Rebuilding }

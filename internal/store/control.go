@@ -20,6 +20,9 @@ const (
 	maxRef      = 1 << 62
 )
 
+// ErasableWhenFull is how many entries one Erase can remove without needing room for its intent.
+const ErasableWhenFull = (controlSize - atIntent - 32) / (2 * binary.MaxVarintLen64)
+
 // header is the store's state outside its log.
 type header struct {
 	incarnation [16]byte

@@ -42,8 +42,17 @@ type File interface {
 	Sync() error
 	// Lock takes an exclusive lock until Close, or fails with ErrLocked.
 	Lock() error
-	// Identity tells the file apart from its copies. It survives a renaming.
-	Identity() (FileID, error)
+	// Identity tells the file apart from its copies. It survives a renaming of its directory.
+	Identity() (Identity, error)
+}
+
+// Identity is what the system says about a file that no program can set.
+type Identity struct {
+	FileID
+	// Changed is when anything about the file last changed.
+	Changed uint64
+	// Backdated is set if its last change was not a write, as when a copy is given its original's time.
+	Backdated bool
 }
 
 // FileID is a file's number and time of birth, where the system keeps them.

@@ -49,13 +49,13 @@ func (s *Store) recover() error {
 	if err != nil {
 		return err
 	}
-	file, err := s.control.Identity()
+	file, err := s.identify()
 	if err != nil {
 		return err
 	}
 	// The mark goes before anything changes. It can return only with a power cut, after
 	// which all that is on the disk is durable too.
-	closed := known && file == head.file && markedClosed(control)
+	closed := known && file == head.file && file != (FileID{}) && markedClosed(control)
 	if s.head = head; closed {
 		if err := s.writeHeader(); err != nil {
 			return err
@@ -86,7 +86,7 @@ func (s *Store) recover() error {
 		return err
 	}
 	s.writeIndexes()
-	if closed && len(erasure.runs) == 0 && s.last == head.durable && uint64(s.last)-s.entries == head.absent && len(control) >= controlSize {
+	if closed && len(erasure.runs) == 0 && s.last == head.durable && uint64(s.last)-s.entries == head.absent && len(control) >= controlSize && s.anchored() {
 		s.recovery.Last, s.incarnation = s.last, head.incarnation
 		return nil
 	}
@@ -97,7 +97,7 @@ func (s *Store) recover() error {
 func (s *Store) renew(old header, known bool, file FileID, size int) error {
 	s.head = header{incarnation: old.incarnation, file: file, durable: s.last, absent: uint64(s.last) - s.entries}
 	s.recovery.Created = !known && s.last == 0
-	s.recovery.Restored = !s.recovery.Created && file != old.file
+	s.recovery.Restored = !s.recovery.Created && (file != old.file || file == FileID{})
 	if known && s.head.absent > old.absent {
 		s.recovery.Lost = s.head.absent - old.absent
 	}
@@ -111,7 +111,14 @@ func (s *Store) renew(old header, known bool, file FileID, size int) error {
 			return err
 		}
 	}
-	if err := s.writeHeader(); err != nil {
+	err := s.writeHeader()
+	if err == nil {
+		s.head.file, err = s.anchor()
+	}
+	if err == nil {
+		err = s.writeHeader()
+	}
+	if err != nil {
 		return err
 	}
 	return s.control.Sync()

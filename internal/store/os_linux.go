@@ -22,13 +22,14 @@ func (f osFile) punch(off, n int64) error {
 	})
 }
 
-func (f osFile) Identity() (FileID, error) {
-	var x unix.Statx_t
-	if unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &x) == nil {
-		return FileID{Number: x.Ino, Born: uint64(x.Btime.Sec)*1e9 + uint64(x.Btime.Nsec)}, nil
-	}
-	// Old kernels and some sandboxes have no statx.
+func (f osFile) Identity() (Identity, error) {
 	var st unix.Stat_t
 	err := f.call("fstat", func(fd int) error { return unix.Fstat(fd, &st) })
-	return FileID{Number: st.Ino}, err
+	id := Identity{FileID{Number: st.Ino}, uint64(st.Ctim.Nano()), st.Ctim != st.Mtim}
+	// Old kernels and some sandboxes have no statx.
+	var x unix.Statx_t
+	if unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &x) == nil {
+		id.Born = uint64(x.Btime.Sec)*1e9 + uint64(x.Btime.Nsec)
+	}
+	return id, err
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/windows"
 )
@@ -24,11 +25,18 @@ func (f osFile) Lock() error {
 	return os.NewSyscallError("LockFileEx", err)
 }
 
-func (f osFile) Identity() (FileID, error) {
+// Identity never says Backdated, because this system updates a file's two times at different moments.
+func (f osFile) Identity() (Identity, error) {
 	var info windows.ByHandleFileInformation
-	err := windows.GetFileInformationByHandle(windows.Handle(f.Fd()), &info)
-	return FileID{
+	var basic struct {
+		creation, access, write, change int64
+		attributes, _                   uint32
+	}
+	handle := windows.Handle(f.Fd())
+	err := errors.Join(windows.GetFileInformationByHandle(handle, &info),
+		windows.GetFileInformationByHandleEx(handle, windows.FileBasicInfo, (*byte)(unsafe.Pointer(&basic)), uint32(unsafe.Sizeof(basic))))
+	return Identity{Changed: uint64(basic.change), FileID: FileID{
 		Number: uint64(info.FileIndexHigh)<<32 | uint64(info.FileIndexLow),
 		Born:   uint64(info.CreationTime.Nanoseconds()),
-	}, os.NewSyscallError("GetFileInformationByHandle", err)
+	}}, os.NewSyscallError("GetFileInformationByHandle", err)
 }

@@ -180,6 +180,23 @@ func (m *Mem) Copy() *Mem {
 	return backup
 }
 
+// Restore writes a backup's files over this disk's, in place, as a crashed or stopped machine's operator would.
+// Files that the backup lacks are left as they are.
+func (m *Mem) Restore(backup *Mem) {
+	files := backup.Files()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		node := m.names[name]
+		if node == nil {
+			node = m.newInode()
+		}
+		node.replaced++
+		node.cache, node.disk = slices.Clone(files[name]), slices.Clone(files[name])
+		m.names[name], m.durable[name] = node, node
+	}
+}
+
 // Used returns the total length of the files.
 func (m *Mem) Used() int64 {
 	m.mu.Lock()

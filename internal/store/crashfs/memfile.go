@@ -15,6 +15,8 @@ const sectorSize = 512
 
 // inode is a file's content, as reads see it and as a power cut would leave it.
 type inode struct {
+	// replaced counts the times that Restore has written over it.
+	replaced uint64
 	number   uint64
 	cache    []byte
 	disk     []byte
@@ -168,8 +170,8 @@ func (f *memFile) Lock() error {
 	})
 }
 
-func (f *memFile) Identity() (store.FileID, error) {
-	return store.FileID{Number: f.node.number}, nil
+func (f *memFile) Identity() (store.Identity, error) {
+	return store.Identity{FileID: store.FileID{Number: f.node.number}, Changed: f.node.replaced}, nil
 }
 
 func (f *memFile) Close() error {

@@ -1,0 +1,67 @@
+package authority
+
+import (
+	"errors"
+	"slices"
+
+	"harborline/internal/identity"
+)
+
+// Lapsed reports whether a record, which need not be held, is a cut or a setting whose signer has
+// lost the authority that it names. It would count all the same (rule 3), were it added.
+func (g *Graph) Lapsed(r *Record) bool {
+	if !r.IsCut() && r.kind != KindSetting {
+		return false
+	}
+	if r.kind == KindRetire {
+		signers := g.enrolmentsOf(r.Signer())
+		return len(signers) > 0 && !slices.ContainsFunc(signers, func(e *enrolment) bool { return !e.dead })
+	}
+	signer, via, err := g.authorityOf(r, g.linksOf(r))
+	return err == nil && (!signer.member() || via != nil && !via.live())
+}
+
+// Disputed reports whether a held record is a late cut that still costs someone access.
+// It is so until a live admin reissues what it cut, or agrees with it.
+func (g *Graph) Disputed(id RecordID) bool {
+	c := lookup[cut](g, id)
+	if c == nil || !g.isLate(c) {
+		return false
+	}
+	killedByIt := func(lost Grant) bool { return slices.Contains(slices.Collect(g.killers(lookup[grant](g, lost.ID))), c) }
+	return slices.ContainsFunc(g.LateCuts(), func(late LateCut) bool { return slices.ContainsFunc(late.Lost, killedByIt) })
+}
+
+// AgreeToLateCuts cuts again, on the signer's own authority, what one late cut took, or with
+// the zero ID what they all did. It returns the grants that are beyond the signer as skipped.
+func (g *Graph) AgreeToLateCuts(signer *identity.Device, id RecordID) (records []*Record, skipped []RecordID, err error) {
+	b := batch{g: g}
+	for _, late := range g.LateCuts() {
+		if id != (RecordID{}) && id != late.Cut.ID {
+			continue
+		}
+		agreed := map[RecordID]bool{}
+		for _, lost := range late.Lost { // Parents come before their children, which fall with them.
+			if agreed[lost.Via] {
+				agreed[lost.ID] = true
+				continue
+			}
+			switch d, err := g.draftRevoke(signer, lost.ID, true); {
+			case errors.Is(err, ErrForbidden):
+				skipped = append(skipped, lost.ID)
+			case err != nil:
+				return nil, nil, err
+			default:
+				agreed[lost.ID] = true
+				b.add(d, signer)
+			}
+		}
+	}
+	records, err = b.result()
+	return records, skipped, err
+}
+
+// Admins returns the live devices of the owners and of the admins of the whole space, in order.
+func (g *Graph) Admins() []identity.DeviceID {
+	return deviceIDs(g.enrolments, func(e *enrolment) bool { return !e.dead && g.personLevel(e.person, g.space.Root(), liveOnly) == Admin })
+}

@@ -1,0 +1,73 @@
+package authority
+
+import (
+	"fmt"
+	"slices"
+
+	"harborline/internal/identity"
+)
+
+// LeaseSeconds is how long a peer may go on serving a space without word from a majority
+// of its hosts. A setting record carries it so that every peer sees it. No rule depends on it.
+type LeaseSeconds uint32
+
+// The lengths that a lease can have.
+const (
+	MinLease     LeaseSeconds = 15
+	DefaultLease LeaseSeconds = 60
+	MaxLease     LeaseSeconds = 30 * 24 * 60 * 60
+	// NoLease lets peers serve for as long as they are cut off.
+	NoLease LeaseSeconds = 1<<32 - 1
+)
+
+func (l LeaseSeconds) valid() bool { return l >= MinLease && l <= MaxLease || l == NoLease }
+
+// setting is a setting record.
+type setting struct {
+	record *Record
+	signer *enrolment
+}
+
+func (g *Graph) resolveSetting(r *Record, l links) (*setting, error) {
+	signer, _, err := g.authorityOf(r, l)
+	if err == nil && !signer.person.owner {
+		err = malformed("a setting is made by an owner")
+	}
+	return &setting{r, signer}, err
+}
+
+// addSetting keeps only the settings that no other has in its past.
+func (g *Graph) addSetting(s *setting) {
+	replaces := func(old *setting) bool { return g.Covers([]RecordID{s.record.id}, old.record.id) }
+	g.settings = append(slices.DeleteFunc(g.settings, replaces), s)
+}
+
+// Lease returns the length of the space's lease: that of the latest setting, or the shortest
+// of several made at once. One whose device is retired can only shorten the default.
+func (g *Graph) Lease() LeaseSeconds {
+	if len(g.settings) == 0 {
+		return DefaultLease
+	}
+	lease := NoLease
+	for _, s := range g.settings {
+		if lease = min(lease, s.record.Lease()); s.signer.dead {
+			lease = min(lease, DefaultLease)
+		}
+	}
+	return lease
+}
+
+// SetLease returns an owner's record that changes the length of the lease.
+func (g *Graph) SetLease(signer *identity.Device, lease LeaseSeconds) (*Record, error) {
+	d, e, err := g.draft(KindSetting, signer)
+	switch {
+	case err != nil:
+		return nil, err
+	case !e.person.owner:
+		return nil, forbidden("only an owner can change a space's lease")
+	case !lease.valid():
+		return nil, fmt.Errorf("%w: a lease lasts from %d seconds to %d days, or for ever", ErrMalformed, MinLease, MaxLease/(24*60*60))
+	}
+	d.Lease = lease
+	return d.Sign(signer)
+}

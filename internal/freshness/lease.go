@@ -1,0 +1,63 @@
+package freshness
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/identity"
+)
+
+// lease is the right to send content to devices. It rests on one fact: this peer has
+// every cut that was confirmed before the lease began. A confirmed cut is on a majority
+// of the hosts, and the lease came from a majority, so one host is in both.
+type lease struct {
+	began time.Time
+	// length is zero where no lease is needed.
+	length time.Duration
+	// own is set on a host that is a majority by itself. Its lease always begins now.
+	own bool
+}
+
+// renew takes the best lease that the peers' answers give.
+func (l *lease) renew(s Situation, witness bool) {
+	l.length = 0
+	if s.leased() {
+		l.length = s.Lease
+	}
+	var votes []Peer
+	for _, p := range s.Peers {
+		// A device passes no lease on, since it could be the one that was revoked.
+		if p.Role == Host {
+			l.began = later(l.began, p.Leased)
+		}
+		if !p.Gave.IsZero() && s.Voters.Has(p.ID) {
+			votes = append(votes, p)
+		}
+	}
+	var voted []identity.DeviceID
+	if witness && s.Voters.Has(s.Self) {
+		voted = append(voted, s.Self)
+	}
+	if l.own = len(voted) > 0 && s.Voters.Majority(voted); l.own {
+		l.began = s.Now
+	}
+	slices.SortFunc(votes, func(a, b Peer) int { return b.Gave.Compare(a.Gave) })
+	for _, vote := range votes {
+		if voted = append(voted, vote.ID); s.Voters.Majority(voted) {
+			l.began = later(l.began, vote.Gave)
+			break
+		}
+	}
+}
+
+// end returns when a lease that began at some time runs out.
+func (l *lease) end(began time.Time) time.Time { return began.Add(l.length - l.length/leaseMargin) }
+
+func (l *lease) held(now time.Time) bool { return l.length == 0 || l.own || now.Before(l.end(l.began)) }
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

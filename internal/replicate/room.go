@@ -1,0 +1,56 @@
+package replicate
+
+import "time"
+
+// room is set while a space takes no items, because the disk or a quota is full.
+// Its peers are told, and send nothing until there is room again.
+type room struct {
+	// checkAt is when to look again.
+	checkAt time.Time
+	// wanted is the size of the largest item that was refused.
+	wanted int
+}
+
+func (r *room) short() bool { return !r.checkAt.IsZero() }
+
+// fits reports whether the quotas leave room for an item.
+func (s *space) fits(size int) bool {
+	cfg, more := &s.n.cfg, int64(size)
+	return (cfg.Quota == 0 || s.n.bytes+more <= cfg.Quota) && (cfg.SpaceQuota == 0 || s.bytes+more <= cfg.SpaceQuota)
+}
+
+// refuse tells the space's peers that there is no room here for an item of some size.
+func (s *space) refuse(size int) {
+	if !s.room.short() {
+		s.room.checkAt = s.wakeIn(diskRetry)
+		s.stir()
+	}
+	s.room.wanted = max(s.room.wanted, size)
+	s.restep()
+}
+
+func (s *space) tickRoom() {
+	if !s.due(s.room.checkAt) {
+		return
+	}
+	if d := &s.n.disk; d.err != nil || len(d.unwritten) > 0 || !s.fits(s.room.wanted) {
+		s.room.checkAt = s.wakeIn(diskRetry)
+		return
+	}
+	s.room = room{}
+	for _, sc := range s.scopes {
+		sc.fresh.Refused = false
+	}
+	for _, c := range s.channels {
+		c.compareAfresh()
+	}
+	s.restep()
+	s.stir()
+}
+
+// SetQuota changes the bounds on the bytes held in all and for one space. Zero is no bound.
+func (n *Node) SetQuota(total, perSpace int64) {
+	n.lock()
+	defer n.unlock()
+	n.cfg.Quota, n.cfg.SpaceQuota = total, perSpace
+}
