@@ -19,9 +19,11 @@ func operatorRoutes() []route {
 		get("/v1/status", "The state of every space", nil,
 			func(c *call) (client.Status, error) { return c.peer.Status(c.ctx), nil }),
 		command("/v1/sync", "Make everything received durable",
-			func(p *peer.Peer, ctx context.Context, _ client.Done) error { return p.Sync(ctx) }),
+			func(p *peer.Peer, ctx context.Context, _ client.Done) error { return peer.Combined{Peer: p}.Sync(ctx) }),
 		post("/v1/verify", "Rehash the store and repair it from peers",
-			func(p *peer.Peer, ctx context.Context, _ client.Done) (client.Verified, error) { return p.Verify(ctx) }),
+			func(p *peer.Peer, ctx context.Context, _ client.Done) (client.Verified, error) {
+				return peer.Combined{Peer: p}.Verify(ctx)
+			}),
 		get("/v1/settings", "The settings", nil,
 			func(c *call) (client.Settings, error) { return c.peer.Settings(), nil }),
 		post("/v1/settings", "Replace the settings", (*peer.Peer).SetSettings),

@@ -56,13 +56,14 @@ func (p *Peer) ImportRecords(ctx context.Context, r io.Reader) (client.RecordsIm
 	out := client.RecordsImported{Spaces: hexes(spaces)}
 	var refusal error
 	for _, space := range spaces {
+		p := p.holder(space) // a source's space belongs to an alias
 		known := p.countHeld(space, bySpace[space])
 		refusal = errors.Join(refusal, p.node.ImportRecords(bySpace[space]))
 		out.Known += known
 		out.Added += p.countHeld(space, bySpace[space]) - known
 		p.catalog.forget(space)
 	}
-	if err := p.node.Sync(ctx); err != nil {
+	if err := (Combined{p}).Sync(ctx); err != nil {
 		return out, err
 	}
 	if left := len(records) - out.Known - out.Added; left > 0 {

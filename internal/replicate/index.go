@@ -51,10 +51,10 @@ type index struct {
 	stranded map[item.ID][]stored
 }
 
-// allowance keeps envelopes apart, so that too many of them never stop an author's next epoch.
+// allowance keeps the kinds apart, so that too many envelopes or notes never stop an author's next epoch.
 type allowance struct {
-	author    identity.DeviceID
-	envelopes bool
+	author identity.DeviceID
+	kind   item.Kind
 }
 
 // address is the epoch and addressee of an envelope.
@@ -209,16 +209,16 @@ func (s *space) account(e *entry, sign int) {
 	s.n.bytes += int64(size)
 	s.n.stats.Items += sign
 	if !e.kind.OfDocument() {
-		a := allowance{e.signer.device, e.kind == item.Envelope}
+		a := allowance{e.signer.device, e.kind}
 		put(&s.overhead, a, s.overhead[a]+size)
 	}
 }
 
 // overAllowance reports whether an item's author has used up its room outside documents.
 func (s *space) overAllowance(it *item.Item) bool {
-	a := allowance{it.Author, it.Kind == item.Envelope}
+	a := allowance{it.Author, it.Kind}
 	used := s.overhead[a] + len(it.Raw)
-	return !it.Kind.OfDocument() && used > maxOverheadBytes && (!a.envelopes || used/envelopeBytesPerMember >= len(s.graph.Members()))
+	return !it.Kind.OfDocument() && used > maxOverheadBytes && (it.Kind != item.Envelope || used/envelopeBytesPerMember >= len(s.graph.Members()))
 }
 
 // entries returns the held items among ids.

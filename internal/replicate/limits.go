@@ -40,7 +40,7 @@ const (
 	// longer in, and maxAllHandOverBytes what all such people may.
 	maxHandOverBytes    = 256 << 20
 	maxAllHandOverBytes = 1 << 30
-	// maxOverheadBytes bounds one author's epochs, notes and vouches in one space. It
+	// maxOverheadBytes bounds each of one author's epochs, notes and vouches in one space. It
 	// bounds its envelopes too, or in a large space envelopeBytesPerMember does.
 	maxOverheadBytes       = 256 << 20
 	envelopeBytesPerMember = 256 << 10
