@@ -26,14 +26,16 @@ const (
 	ProblemHeld ProblemKind = "held"
 	// ProblemUnsent is a change that this device has no right to write.
 	ProblemUnsent ProblemKind = "unsent"
-	// ProblemError is a file that could not be read or written. It is tried again.
+	// ProblemError is a file that could not be read or written, or whose save a full disk cut short.
 	ProblemError ProblemKind = "error"
-	// ProblemInUse is a file that is updated once its editor has closed it.
+	// ProblemInUse is a file that is synced once a program has closed it.
 	ProblemInUse ProblemKind = "in_use"
 	// ProblemConflict is a conflict copy.
 	ProblemConflict ProblemKind = "conflict"
 	// ProblemClash is a name that some filesystems cannot tell from another.
 	ProblemClash ProblemKind = "clash"
+	// ProblemRestored is an old copy from a backup, which has given way to later work. It is listed for some minutes.
+	ProblemRestored ProblemKind = "restored"
 	// ProblemSkipped is a file or document that folders do not sync.
 	ProblemSkipped ProblemKind = "skipped"
 )
@@ -70,12 +72,21 @@ type Folder struct {
 type FolderRequest struct {
 	Dir   string `json:"dir"`
 	Scope string `json:"scope,omitempty"`
+	// Confirmed adds a directory that was last synced with a scope with fewer readers.
+	// Its files that carry metadata are still held back.
+	Confirmed bool `json:"confirmed,omitempty"`
 }
 
 // AddFolder starts keeping dir in step with a scope, making dir if need be.
 // Files that are already there are sent. Adding the same pair again does nothing.
+// If dir was last synced with a scope with fewer readers, it fails with [CodeHeld].
 func (c *Client) AddFolder(ctx context.Context, dir, scope string) (Folder, error) {
-	return post[Folder](ctx, c, "/v1/folders", FolderRequest{Dir: dir, Scope: scope})
+	return c.AddFolderWith(ctx, FolderRequest{Dir: dir, Scope: scope})
+}
+
+// AddFolderWith is [Client.AddFolder] with the user's consent, if they have given it.
+func (c *Client) AddFolderWith(ctx context.Context, req FolderRequest) (Folder, error) {
+	return post[Folder](ctx, c, "/v1/folders", req)
 }
 
 // RemoveFolder stops syncing dir. Its files and the scope's documents stay.

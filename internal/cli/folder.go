@@ -11,16 +11,19 @@ type folderCmd struct {
 	Add    folderAddCmd    `cmd:"" help:"Start syncing a directory. Files that are already there are sent."`
 	List   folderListCmd   `cmd:"" default:"1" help:"List the folders, and the files that need attention."`
 	Remove folderRemoveCmd `cmd:"" help:"Stop syncing a directory. Its files and the documents stay."`
-	Allow  folderAllowCmd  `cmd:"" help:"Send files that came from a scope with fewer readers."`
+	Allow  folderAllowCmd  `cmd:"" help:"Send files that the folder holds back."`
 }
 
 type folderAddCmd struct {
 	Dir   string `arg:"" type:"path" help:"The directory. It is made if need be."`
 	Scope string `arg:"" complete:"scope" help:"SPACE[/GROUP...]. Its groups are not included."`
+	Yes   bool   `short:"y" help:"Go ahead although it was last synced with a scope with fewer readers."`
 }
 
 func (a folderAddCmd) Run(ctx context.Context, e *env, c *client.Client) error {
-	folder, err := c.AddFolder(ctx, a.Dir, a.Scope)
+	folder, err := withConsent(ctx, e, consentFlags{Yes: a.Yes}, func(consent client.Consent, _ string) (client.Folder, error) {
+		return c.AddFolderWith(ctx, client.FolderRequest{Dir: a.Dir, Scope: a.Scope, Confirmed: consent.Confirmed})
+	})
 	if err != nil {
 		return err
 	}

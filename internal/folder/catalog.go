@@ -137,9 +137,12 @@ func (f *folder) refresh(news []item.ResourceID) {
 	docs, errs := make([]*listed, len(news)), make([]error, len(news))
 	await.Range(len(news), workers, func(i int) {
 		entry, err := f.vault().Stat(f.scope, news[i], item.ID{})
-		if err == nil {
+		switch {
+		case err == nil && entry.Locked:
+			errs[i] = vault.ErrNoKey // what can be read is out of date
+		case err == nil:
 			docs[i] = listedOf(entry)
-		} else if !errors.Is(err, vault.ErrNotFound) {
+		case !errors.Is(err, vault.ErrNotFound):
 			errs[i] = err
 		}
 	})

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -28,9 +29,12 @@ func conflictName(name string, mark sum) string {
 type steady struct {
 	file  *os.File
 	stamp stamp
+	// growing allows the file to get longer. Reading still ends at the stamp's size.
+	growing bool
+	done    int64
 }
 
-func (in dir) read(base string) (*steady, error) {
+func (in dir) read(base string, growing bool) (*steady, error) {
 	if err := in.disk.step(OpRead, in.join(base)); err != nil {
 		return nil, err
 	}
@@ -42,7 +46,7 @@ func (in dir) read(base string) (*steady, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &steady{file, stampOf(info)}
+	s := &steady{file: file, stamp: stampOf(info), growing: growing}
 	// A link that took the file's place in between has been followed.
 	if err := s.check(); err != nil {
 		s.close()
@@ -52,19 +56,26 @@ func (in dir) read(base string) (*steady, error) {
 }
 
 func (s *steady) check() error {
-	info, err := s.file.Stat()
-	if err == nil && stampOf(info) != s.stamp {
+	info, err := fstat(s.file)
+	if err == nil && !s.accepts(stampOf(info)) {
 		return errChanged
 	}
 	return err
 }
 
+func (s *steady) accepts(now stamp) bool {
+	return now == s.stamp || s.growing && now.grownFrom(s.stamp)
+}
+
 func (s *steady) Read(p []byte) (int, error) {
+	if s.growing && s.done == s.stamp.Size {
+		return 0, cmp.Or(s.check(), io.EOF)
+	} else if s.growing {
+		p = p[:min(int64(len(p)), s.stamp.Size-s.done)]
+	}
 	n, err := s.file.Read(p)
-	if errors.Is(err, io.EOF) {
-		if err := s.check(); err != nil {
-			return 0, err
-		}
+	if s.done += int64(n); errors.Is(err, io.EOF) {
+		err = cmp.Or(s.check(), err)
 	}
 	return n, err
 }
@@ -75,20 +86,29 @@ func (s *steady) close() { _ = s.file.Close() }
 type snapshot struct {
 	stamp stamp
 	sum   sum
+	id    fileID
 	// fresh is set if the stamp was too young to vouch for the bytes.
 	fresh bool
 	// data is nil for a large file, or if it was not asked for.
 	data []byte
 }
 
-func (in dir) snapshot(base string, keep bool) (snapshot, error) {
-	file, err := in.read(base)
+// reading says how to take a snapshot.
+type reading struct {
+	// keep asks for the bytes too.
+	keep bool
+	// growing takes a file that is getting longer, as far as it has got.
+	growing bool
+}
+
+func (in dir) snapshot(base string, how reading) (snapshot, error) {
+	file, err := in.read(base, how.growing)
 	if err != nil {
 		return snapshot{}, err
 	}
 	defer file.close()
-	shot := snapshot{stamp: file.stamp, fresh: file.stamp.fresh()}
-	if keep && file.stamp.Size <= maxBuffered {
+	shot := snapshot{stamp: file.stamp, id: identify(file.file), fresh: file.stamp.fresh()}
+	if how.keep && file.stamp.Size <= maxBuffered {
 		data := bytes.NewBuffer(make([]byte, 0, file.stamp.Size+bytes.MinRead))
 		_, err = data.ReadFrom(file)
 		shot.data, shot.sum = data.Bytes(), sha256.Sum256(data.Bytes())

@@ -4,11 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path"
-	"slices"
 	"strings"
+	"sync"
 )
 
 // Op is a step of file I/O, for [Options.Intercept].
@@ -53,6 +54,9 @@ type disk struct {
 	device    uint64
 	home      fs.FileInfo
 	intercept func(Op, string) error
+	locks     *locks
+	// writers lists the files that were open for writing when it was first called.
+	writers func() set[inodeOn]
 }
 
 // dir is an open directory that was reached without following a link. All I/O
@@ -73,8 +77,16 @@ func openDisk(ctx context.Context, location string, home fs.FileInfo, intercept 
 		return nil, errors.Join(err, root.Close())
 	}
 	d := &disk{ctx: ctx, device: sysOf(info).device, home: home, intercept: intercept}
-	d.top = dir{root, top, d}
+	d.top, d.writers = dir{root, top, d}, sync.OnceValue(func() set[inodeOn] { return listWriters(ctx) })
 	return d, nil
+}
+
+func (f *folder) openDisk(ctx context.Context) (*disk, error) {
+	d, err := openDisk(ctx, f.location, f.homeInfo, f.Intercept)
+	if err == nil {
+		d.locks = &f.locks
+	}
+	return d, err
 }
 
 func (d *disk) close() { _ = d.top.root.Close() }
@@ -112,6 +124,9 @@ func (in dir) join(base string) string { return path.Join(in.name, base) }
 
 func (in dir) child(base string, create bool) (dir, error) {
 	info, err := in.root.Lstat(base)
+	if create && err == nil && info.Mode().IsRegular() && in.whyLeftOut(base) != nil && in.stepAside(base) == nil {
+		err = fs.ErrNotExist
+	}
 	if create && errors.Is(err, fs.ErrNotExist) {
 		if err = in.root.Mkdir(base, 0o777); err == nil || errors.Is(err, fs.ErrExist) {
 			info, err = in.root.Lstat(base)
@@ -168,7 +183,7 @@ func (in dir) list() ([]string, error) {
 
 // stat describes a regular file. A directory in its place counts as its absence.
 func (in dir) stat(base string) (fs.FileInfo, error) {
-	info, err := in.root.Lstat(base)
+	info, err := lstat(in.root, base)
 	switch {
 	case err != nil:
 		return nil, err
@@ -180,25 +195,47 @@ func (in dir) stat(base string) (fs.FileInfo, error) {
 	return info, nil
 }
 
-// inUse reports whether an office program has the file open.
-func (in dir) inUse(base string) bool {
-	return slices.ContainsFunc(lockNames(base), func(lock string) bool {
-		_, err := in.root.Lstat(lock)
-		return err == nil
-	})
+// openRegular opens a file for a look at it.
+func (in dir) openRegular(base string) (*os.File, error) {
+	if _, err := in.stat(base); err != nil {
+		return nil, err
+	}
+	return in.root.OpenFile(base, os.O_RDONLY|noWait, 0)
 }
+
+func (in dir) startsWith(base, magic string) bool {
+	file, err := in.openRegular(base)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	head := make([]byte, len(magic))
+	_, err = io.ReadFull(file, head)
+	return err == nil && string(head) == magic
+}
+
+// identify returns a file's ID, or zero.
+func (in dir) identify(base string) fileID {
+	file, err := in.root.OpenFile(base, os.O_RDONLY|noWait, 0)
+	if err != nil {
+		return fileID{}
+	}
+	defer file.Close()
+	return identify(file)
+}
+
+func (d *disk) identify(name string) fileID {
+	in, err := d.open(path.Dir(name), false)
+	if err != nil {
+		return fileID{}
+	}
+	defer in.close()
+	return in.identify(path.Base(name))
+}
+
+func (in dir) id() fileID { return in.identify(top) }
 
 func tempName() string { return tempPrefix + rand.Text()[:16] }
-
-// hasRoom fails if the disk does not take a small file.
-func (in dir) hasRoom(base string) error {
-	if err := in.disk.step(OpWrite, in.join(base)); err != nil {
-		return err
-	}
-	temp := tempName()
-	defer in.discard(temp)
-	return in.root.WriteFile(temp, make([]byte, 64<<10), 0o600)
-}
 
 // discard removes a temporary file. If that fails, the next scan does it.
 func (in dir) discard(temp string) { _ = in.root.Remove(temp) }
@@ -214,25 +251,4 @@ func (in dir) sweep() {
 			below.close()
 		}
 	}
-}
-
-// prune removes the directories above a removed file, as far as they are empty.
-func (d *disk) prune(name string) {
-	for empty := range parents(name) {
-		in, err := d.open(path.Dir(empty), false)
-		if err != nil {
-			return
-		}
-		err = in.removeEmpty(path.Base(empty))
-		if in.close(); err != nil {
-			return
-		}
-	}
-}
-
-func (in dir) removeEmpty(base string) error {
-	if info, err := in.root.Lstat(base); err != nil || !info.IsDir() {
-		return errors.Join(err, errChanged)
-	}
-	return in.root.Remove(base)
 }

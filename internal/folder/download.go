@@ -26,7 +26,8 @@ type download struct {
 	// foreign is set if another device wrote the version.
 	foreign bool
 	// placed is the file's stamp in the end.
-	placed stamp
+	placed  stamp
+	id, dir fileID
 }
 
 // commit makes staged files durable all at once, and only then gives them their
@@ -60,13 +61,14 @@ func (f *folder) commit(batch []*download) (err error) {
 			f.failedAt(d.was, d.doc.resource, d.name, d.err)
 			continue
 		}
-		r := record{Name: d.name, Resource: d.doc.resource, Version: d.doc.version, Sum: d.sum, Stamp: d.placed, Fresh: d.placed.fresh()}
+		r := record{Name: d.name, Resource: d.doc.resource, Version: d.doc.version, Sum: d.sum, Stamp: d.placed, File: d.id, Dir: d.dir, Fresh: d.placed.fresh()}
 		if d.was != nil {
 			r.Anchor, r.Fresh = d.was.Anchor, r.Fresh || !d.staged && d.was.Fresh
 		}
 		if d.foreign {
 			r.Anchor = r.Version // the Node cannot say so, if the scope has just been lost
 		}
+		f.release(f.Naming.key(d.name), false)
 		f.track(r)
 		f.unsynced.entry(d.name)
 		f.finish(r.Resource, nil)
@@ -80,14 +82,15 @@ func (f *folder) stage(d *download, in dir, base string) error {
 	if err = cmp.Or(err, in.disk.ctx.Err()); err != nil {
 		return err
 	}
-	d.foreign = content.Entry.Author != f.device()
+	d.foreign, d.dir = content.Entry.Author != f.device(), in.id()
 	// Of a version's mode, only whether it is executable counts.
 	executable, perm := content.Entry.Mode&0o100 != 0, fs.FileMode(0o666)
 	if d.was != nil {
-		if f.sameFile(d, executable) {
-			d.sum, d.placed = d.was.Sum, d.was.Stamp
+		inUse := in.inUse(base)
+		if (!inUse || !isLarge(d.doc.size)) && f.sameFile(d, executable) {
+			d.sum, d.placed, d.id = d.was.Sum, d.was.Stamp, d.was.File
 			return nil
-		} else if in.inUse(base) {
+		} else if inUse {
 			return errInUse
 		}
 		info, err := in.stat(base)
@@ -98,6 +101,8 @@ func (f *folder) stage(d *download, in dir, base string) error {
 		if d.over, err = in.untouched(base, d.was); err != nil {
 			return err
 		}
+	} else if database, beside := databaseOf(base); beside && in.isDatabase(database) {
+		return errSideFile
 	}
 	if executable {
 		perm |= perm & 0o444 >> 2
@@ -153,10 +158,13 @@ func place(d *download, in dir, base string) error {
 	if err = cmp.Or(err, in.disk.step(OpPlace, d.name)); err != nil {
 		return err
 	}
-	if d.was != nil {
+	if d.id = in.identify(d.temp); d.was != nil {
+		if in.isLocked(base) || in.hasLiveJournal(base) {
+			return errInUse
+		}
 		err = in.replace(d.temp, base, d.over)
 	} else if err = moveToFree(in, d.temp, in, base); errors.Is(err, fs.ErrExist) {
-		if _, err = in.stat(base); !absent(err) || in.removeEmpty(base) != nil {
+		if _, err = in.stat(base); !absent(err) || !in.clear(base) {
 			return errOccupied
 		}
 		err = moveToFree(in, d.temp, in, base)

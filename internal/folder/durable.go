@@ -39,7 +39,10 @@ func (d *disk) sync(list unsynced) error {
 	for name := range list {
 		group.Go(func() error { return d.syncOne(name) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || len(list) == 0 {
+		return err
+	}
+	return flushDrive(d.top.root)
 }
 
 func (d *disk) syncOne(name string) error {
@@ -60,10 +63,15 @@ func (d *disk) syncOne(name string) error {
 	} else if err != nil {
 		return err
 	}
-	if err = file.Sync(); errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
-		err = nil // this filesystem has no such call
+	return cmp.Or(unlessUnsupported(syncFile(file)), file.Close())
+}
+
+// unlessUnsupported drops the error of a filesystem that has no way to sync.
+func unlessUnsupported(err error) error {
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
 	}
-	return cmp.Or(err, file.Close())
+	return err
 }
 
 // flush makes durable every change to the folder so far, and the staged
@@ -75,6 +83,16 @@ func (f *folder) flush(staged unsynced) error {
 	downloading := len(staged) > 0
 	if staged == nil {
 		staged = unsynced{}
+	}
+	if f.index.ahead && f.restore == nil {
+		// The marker is never behind the index unless it has been put back, and then it must stay so.
+		if original, err := f.isOriginal(); err != nil {
+			return err
+		} else if original {
+			if err := f.advanceMarker(); err != nil {
+				return err
+			}
+		}
 	}
 	for name := range f.unsynced {
 		staged[name] = name

@@ -40,6 +40,7 @@ type folder struct {
 	scope    vault.Scope
 	index    *index
 	inbox    inbox
+	locks    locks
 	status   atomic.Pointer[client.Folder]
 
 	ctx  context.Context
@@ -53,6 +54,8 @@ type folder struct {
 	// state is how the space stood at stateAt.
 	state   replicate.SyncState
 	stateAt time.Time
+	// restore is set while a backup is being put back.
+	restore *restore
 	// left is set once the files of a lost scope have been removed.
 	left bool
 	// view is nil while the folder is paused or its scope is lost.
@@ -69,10 +72,20 @@ type view struct {
 	scanned time.Time
 	changes map[key]*change
 	// missing has the time since which each known file has been absent.
-	missing     map[key]time.Time
-	lastMissing time.Time
-	skipped     map[key]skipped
-	allowed     set[key]
+	missing map[key]time.Time
+	// stirred is when a known file last went missing, or was rewritten with nothing new.
+	stirred time.Time
+	// rewritten has the change times of such files, and gaveWay those that a restore had made old.
+	rewritten map[key]int64
+	gaveWay   map[string]time.Time
+	// formerPaths has the documents that once had the names of the files that a restore brought.
+	formerPaths map[key][]item.ResourceID
+	// shuffled is set if files may have been renamed. Those that are moving wait until that is sure.
+	shuffled bool
+	moving   set[key]
+	spells   map[key]*spell
+	skipped  map[key]skipped
+	allowed  set[key]
 
 	catalog *catalog
 	// queued are the documents whose files may be out of date. The stuck ones
@@ -100,6 +113,7 @@ type view struct {
 	retrying bool
 	retryAt  time.Time
 	backoff  time.Duration
+	inUseAt  time.Time
 }
 
 func (f *folder) run() {
@@ -152,11 +166,11 @@ func (f *folder) pass() (err error) {
 	for _, call := range m.calls {
 		call()
 	}
-	if f.disk, err = openDisk(f.ctx, f.location, f.homeInfo, f.Intercept); err != nil {
+	if f.disk, err = f.openDisk(f.ctx); err != nil {
 		return fmt.Errorf("cannot open the folder; syncing resumes when it is back: %w", osfile.Cause(err))
 	}
 	defer f.disk.close()
-	if err := f.recogniseFolder(); err != nil {
+	if _, err := f.isOriginal(); err != nil {
 		return err
 	}
 	level, lost := f.access()
@@ -198,9 +212,15 @@ func (f *folder) sync(m mail) error {
 	f.survey(m.hints)
 	f.wakeAt(f.scanned.Add(every))
 
-	f.push()
-	if err := f.pushDeletions(); err != nil {
-		return err
+	if f.restore != nil {
+		if over, err := f.endRestore(); !over || err != nil {
+			return err
+		}
+	}
+	for _, step := range []func() error{f.followMoves, f.push, f.pushDeletions} {
+		if err := step(); err != nil || f.restore != nil {
+			return err
+		}
 	}
 	f.readWritten()
 	f.resolveConflicts()
@@ -212,7 +232,10 @@ func (f *folder) sync(m mail) error {
 	if f.more && len(f.index.pending) <= maxBatch && len(f.queued) > 0 {
 		return f.ctx.Err() // the next batch of downloads syncs anyway
 	}
-	return f.flush(nil)
+	if err := f.flush(nil); err != nil {
+		return err
+	}
+	return f.settleFormer()
 }
 
 // readWritten brings the catalog up to date with this pass's own writes, ahead of their events.
@@ -244,6 +267,7 @@ func (f *folder) spaceState() replicate.SyncState {
 func (f *folder) emptyView() *view {
 	return &view{
 		changes: map[key]*change{}, missing: map[key]time.Time{}, skipped: map[key]skipped{}, allowed: set[key]{},
+		rewritten: map[key]int64{}, gaveWay: map[string]time.Time{}, spells: map[key]*spell{},
 		catalog: newCatalog(f.Naming), queued: set[item.ResourceID]{}, conflicts: map[item.ResourceID]*conflict{},
 		stuck: map[item.ResourceID]error{}, unread: map[item.ResourceID]error{}, opened: time.Now(), lastNews: time.Now(),
 	}
@@ -252,12 +276,15 @@ func (f *folder) emptyView() *view {
 // openView starts afresh from both sides.
 func (f *folder) openView(m *mail) {
 	f.view = f.emptyView()
-	f.watcher = newWatcher(f.location, &f.inbox)
+	f.watcher = newWatcher(f.location, &f.inbox, &f.locks)
 	for _, doc := range f.node().Documents(f.scope.Space, f.scope.ID) {
 		m.tell(doc.Resource)
 	}
 	f.inherited = set[item.ResourceID]{}
-	for resource := range f.index.byResource {
+	for resource, r := range f.index.byResource {
+		if ignored(r.Name) {
+			f.index.forget(r) // an earlier release synced it
+		}
 		f.inherited.add(resource)
 		m.tell(resource)
 	}

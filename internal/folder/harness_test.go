@@ -193,6 +193,30 @@ func (d *desk) awaitFiles(want files) {
 	})
 }
 
+func (d *desk) awaitFile(name, want string) {
+	d.t.Helper()
+	testnet.Eventually(d.t, name, func() error {
+		if got, err := os.ReadFile(d.path(name)); err != nil || string(got) != want {
+			return fmt.Errorf("it has %.60q (%w): %+v", got, err, d.status())
+		}
+		return nil
+	})
+}
+
+func (d *desk) awaitFileCount(n int) {
+	d.t.Helper()
+	d.awaitFolder("its files", func(f client.Folder) bool { return f.State == client.FolderInSync && f.Files == n })
+}
+
+// resources maps the paths of the documents to their IDs.
+func (d *desk) resources() map[string]string {
+	found := map[string]string{}
+	for _, doc := range must(d.List(d.t.Context(), "news", client.ListOptions{})) {
+		found[doc.Path] = doc.Resource
+	}
+	return found
+}
+
 // converge waits until the folders are at rest and alike, and ok accepts their files.
 func converge(ok func(files) bool, desks ...*desk) (agreed files) {
 	desks[0].t.Helper()

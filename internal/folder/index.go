@@ -10,45 +10,7 @@ import (
 	"harborline/internal/codec"
 	"harborline/internal/item"
 	"harborline/internal/store"
-	"harborline/internal/vault"
 )
-
-// record says that a file and a version were once equal. A change to either is
-// measured from it. A record is never modified once it is in the index.
-type record struct {
-	_    struct{} `cbor:",toarray"`
-	Kind kind
-	Name string
-	// Version is what the file was, and Anchor the last version before it, or
-	// itself, that is known to be on another peer.
-	Resource        item.ResourceID
-	Version, Anchor item.ID
-	Sum             sum
-	Stamp           stamp
-	// Fresh means that the stamp may have survived a change.
-	Fresh bool
-	// Doubted means that the file's absence is no deletion, and that content
-	// which any version has had is no edit.
-	Doubted bool
-	// From is the scope that a held file came from.
-	From vault.Scope
-	// Void marks an entry of the log that cancels the one before it.
-	Void bool
-}
-
-type kind uint8
-
-const (
-	// tracked is a synced file.
-	tracked kind = iota
-	// held is a file that waits for the user's consent.
-	held
-	// departed is a file that was deleted here, and may turn up in another folder.
-	departed
-	kinds
-)
-
-func (r *record) unsaved() bool { return r.Kind == tracked && r.Anchor != r.Version }
 
 // slot is a record's place in the index.
 type slot struct {
@@ -70,6 +32,9 @@ type index struct {
 	byResource map[item.ResourceID]*record
 	dirs       tally
 	unsaved    int
+	// generation is the marker's, and ahead is set if some record has the next one.
+	generation uint64
+	ahead      bool
 	// refs locates each committed record, and garbage is the rest of the log.
 	refs    map[slot]store.Ref
 	garbage []store.Ref
@@ -90,12 +55,18 @@ func openIndex(fsys store.FS, dir string, n naming) (*index, error) {
 		x.records[k] = map[key]*record{}
 	}
 	err = log.Replay(func(ref store.Ref, meta []byte) error {
-		r := new(record)
-		if err := codec.Unmarshal(meta, r); err != nil || r.Kind >= kinds {
-			return cmp.Or(err, codec.ErrEncoding)
+		r, err := decodeRecord(meta)
+		if err != nil {
+			return err
+		}
+		// A crash may have come between a file's new name and the void of its old one.
+		if old := x.byResource[r.Resource]; old != nil && r.Kind == tracked && !r.Void && x.slot(old) != x.slot(r) {
+			x.forget(old)
 		}
 		x.apply(r)
 		x.logged(r, ref)
+		delete(x.pending, x.slot(r))
+		x.generation = max(x.generation, r.Generation)
 		return nil
 	})
 	if err != nil {
@@ -145,7 +116,11 @@ func (x *index) count(r *record, k key, delta int) {
 }
 
 // put adds a record. A document has one file, so its record under another name goes.
+// A tracked or departed record with no generation gets the next.
 func (x *index) put(r record) {
+	if r.Generation == 0 && r.Kind != held {
+		r.Generation, x.ahead = x.generation+1, true
+	}
 	old := x.byResource[r.Resource]
 	x.apply(&r)
 	x.pending[x.slot(&r)] = &r
@@ -155,14 +130,19 @@ func (x *index) put(r record) {
 }
 
 func (x *index) forget(r *record) {
-	void := &record{Kind: r.Kind, Name: r.Name, Sum: r.Sum, Void: true}
+	void := &record{Kind: r.Kind, Name: r.Name, Resource: r.Resource, Sum: r.Sum, Void: true}
 	x.apply(void)
 	x.pending[x.slot(r)] = void
 }
 
-// depart forgets a deleted file, but for enough to recognise it elsewhere.
+// remember keeps enough of a file to recognise it again.
+func (x *index) remember(r *record) {
+	x.put(record{Kind: departed, Name: path.Base(r.Name), Sum: r.Sum, Stamp: r.Stamp, File: r.File, From: r.From})
+}
+
+// depart forgets a file that has gone, but for what remember keeps.
 func (x *index) depart(r *record) {
-	x.put(record{Kind: departed, Name: path.Base(r.Name), Sum: r.Sum, Stamp: r.Stamp})
+	x.remember(r)
 	x.forget(r) // last, as in put
 }
 
@@ -196,17 +176,26 @@ func (x *index) logged(r *record, ref store.Ref) {
 }
 
 // commit makes the changes durable. A crash keeps a prefix of them, so voids go
-// first: a record too few is made up for by comparing content.
+// first: a record too few is made up for by comparing content. Those of renamed
+// files go last, so that no document loses its file.
 func (x *index) commit() error {
 	x.trimDeparted()
 	if _, err := x.log.Sync(); err != nil { // which also clears an earlier failure
 		return err
 	}
-	for _, void := range []bool{true, false} {
-		for _, r := range x.pending {
-			if r.Void != void {
-				continue
-			}
+	var voids, puts, renamed []*record
+	for _, r := range x.pending {
+		switch {
+		case !r.Void:
+			puts = append(puts, r)
+		case r.Kind == tracked && x.byResource[r.Resource] != nil:
+			renamed = append(renamed, r)
+		default:
+			voids = append(voids, r)
+		}
+	}
+	for _, records := range [][]*record{voids, puts, renamed} {
+		for _, r := range records {
 			ref, err := x.log.Append(codec.Marshal(r))
 			if err != nil {
 				return err

@@ -69,9 +69,9 @@ func TestAFileIsNeverAbsentWhileItIsRenamedAndDeleted(t *testing.T) {
 		}
 	}()
 	absences := 0
-	for f := (&folder{index: x}); ; {
+	for {
 		found := false
-		f.eachForeign(vault.Scope{ID: [32]byte{1}}, func(*record, vault.Scope) { found = true })
+		x.eachForeign(vault.Scope{}, vault.Scope{ID: [32]byte{1}}, func(*record, vault.Scope) { found = true })
 		if !found {
 			absences++
 		}

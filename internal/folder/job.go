@@ -53,26 +53,68 @@ func each[J job](d *disk, jobs []J, create bool, do func(j J, in dir, base strin
 	_ = group.Wait() // errors stay with their jobs
 }
 
-// firstBatch sorts jobs, the urgent ones first and then by name, and returns as many as one pass takes.
-func firstBatch[J job](f *folder, jobs []J, describe func(J) (urgent bool, size int64)) []J {
-	slices.SortFunc(jobs, func(a, b J) int {
-		urgentA, _ := describe(a)
-		urgentB, _ := describe(b)
-		switch {
-		case urgentA == urgentB:
-			return cmp.Compare(a.file(), b.file())
-		case urgentA:
-			return -1
-		}
-		return 1
-	})
-	var total int64
-	for i, j := range jobs {
-		_, size := describe(j)
-		if total += size; i == maxBatch || i > 0 && total > maxBatchBytes {
-			f.more = true
-			return jobs[:i]
-		}
+// rank orders work: the lower class first, and then by name.
+type rank struct {
+	class int
+	name  string
+}
+
+func (r rank) compare(other rank) int {
+	if r.class != other.class {
+		return cmp.Compare(r.class, other.class)
 	}
-	return jobs
+	return cmp.Compare(r.name, other.name)
+}
+
+// The classes of work.
+const (
+	// ready work holds up other work until it is done.
+	ready = iota
+	edit
+	addition
+	// waiting work stays in line while a large file is in hand.
+	waiting
+)
+
+// batcher picks the work that one pass takes, in time linear in the work that waits.
+type batcher[T any] struct {
+	picks []pick[T]
+	// full is set once something has been left for a later pass, and last is then the worst that is in.
+	full bool
+	last rank
+}
+
+type pick[T any] struct {
+	rank
+	size int64
+	work T
+}
+
+func (b *batcher[T]) offer(r rank, size int64, work T) {
+	if b.full && r.compare(b.last) > 0 {
+		return
+	}
+	if b.picks = append(b.picks, pick[T]{r, size, work}); len(b.picks) == 2*maxBatch {
+		b.trim()
+	}
+}
+
+func (b *batcher[T]) trim() {
+	slices.SortFunc(b.picks, func(x, y pick[T]) int { return x.compare(y.rank) })
+	if len(b.picks) > maxBatch {
+		b.picks, b.full, b.last = b.picks[:maxBatch], true, b.picks[maxBatch-1].rank
+	}
+}
+
+// take returns the batch in order, and whether there is more to do at once.
+func (b *batcher[T]) take() (batch []T, more bool) {
+	b.trim()
+	var total int64
+	for i, p := range b.picks {
+		if total += p.size; i > 0 && total > maxBatchBytes {
+			return batch, true
+		}
+		batch = append(batch, p.work)
+	}
+	return batch, b.full && b.last.class != waiting
 }

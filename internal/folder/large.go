@@ -27,7 +27,7 @@ func inBackground[J job](f *folder, j J, create bool, do func(j J, in dir, base 
 	go func() {
 		defer f.inbox.post(func(*mail) {})
 		defer close(t.done)
-		d, err := openDisk(ctx, f.location, f.homeInfo, f.Intercept)
+		d, err := f.openDisk(ctx)
 		if *j.failed() = err; err != nil {
 			return
 		}
@@ -43,7 +43,7 @@ func (f *folder) collect() {
 	if t := f.transfer; t != nil {
 		select {
 		case <-t.done:
-			f.transfer = nil
+			f.transfer, f.shuffled = nil, true
 			t.cancel()
 			t.finish()
 		default:
@@ -61,17 +61,17 @@ func (f *folder) abandon() {
 
 // readLarge leaves a snapshot with a file's change.
 func (f *folder) readLarge(u *upload) {
-	was := u.change.stamp
+	was, growing := u.change.stamp, u.change.overdue
 	inBackground(f, u, false, func(u *upload, in dir, base string) (err error) {
-		u.snapshot, err = in.snapshot(base, false)
+		u.snapshot, err = in.snapshot(base, reading{growing: growing})
 		return err
 	}, func() {
-		switch {
-		case f.changes[u.key] != u.change || u.change.stamp != was:
+		switch c := u.change; {
+		case f.changes[u.key] != c:
 		case u.err != nil:
 			f.pushed(u)
-		default:
-			u.change.stamp, u.change.read = u.stamp, &u.snapshot
+		case c.stamp == was || growing && c.overdue:
+			c.stamp, c.read = u.stamp, &u.snapshot
 		}
 	})
 }

@@ -23,14 +23,15 @@ const (
 	maxRun = 32
 	// maxHints is how many changed paths are remembered. More cause a full scan.
 	maxHints = 1 << 16
-	// maxHeads is how many concurrent versions one resolution joins.
-	maxHeads = 16
-	// A common base is joined from at most maxBases versions, to a depth of maxBaseDepth.
-	maxBases, maxBaseDepth = 4, 3
 	// maxCandidates is how many versions a changed file is compared with.
 	maxCandidates = 64
 	// maxBaseSearch is how many bytes are compared to find what a text was made from, after a restart.
 	maxBaseSearch = 32 << 20
+	// Every save is compared with maxQuickVersions earlier versions, and at most maxQuickBytes
+	// of them. One that may come from a backup is compared with maxOldVersions.
+	maxQuickVersions, maxQuickBytes, maxOldVersions = 16, 4 << 20, 4096
+	// A held text is known by sketchSize of its phrases, of phraseWords words each.
+	sketchSize, phraseWords = 32, 3
 	// maxDeparted is how many deleted files are recognised in other folders.
 	maxDeparted = 50_000
 	// spareRoom is what a large download leaves free on its drive, for the store and the user's saves.
@@ -38,6 +39,10 @@ const (
 	// maxWatchedFiles bounds the descriptors of one folder's watcher, on systems
 	// where it opens every file. They are the store's and the network's too.
 	maxWatchedFiles = 2000
+	// diskBlock is the unit in which drives give out room, and maxTrailer how far from a file's end its format may close.
+	diskBlock, maxTrailer = 4096, 66 << 10
+	// freeAppends is how many times in quick succession a file may grow, and be sent each time.
+	freeAppends = 6
 	// maxProblems bounds the problems that are listed.
 	maxProblems = 100
 	// minGarbage is how many superseded entries the index's log may always hold.
@@ -58,10 +63,26 @@ const (
 	grace = time.Second
 	// maxWait ends the wait for a file, or for a run of deletions, to come to rest.
 	maxWait = 30 * time.Second
+	// A file that keeps being written is read once it has rested: for restOpen or more
+	// while a program has it open, and otherwise for restAppended. If it never does,
+	// it is read after pauses that double, up to maxPause.
+	restOpen, restAppended, maxPause = 2 * time.Second, time.Second, 5 * time.Minute
+	// closePoll is how often a changed file is checked for its closing, and inUsePoll one that is held up by a program.
+	closePoll, inUsePoll = 100 * time.Millisecond, time.Second
+	// lockGrace is how long a lock file still counts after it has gone.
+	lockGrace = 2 * time.Second
+	// maxListing bounds the wait for lsof.
+	maxListing = 10 * time.Second
+	// A restore is over once the folder has been still for restoreRest, or after maxRestore.
+	restoreRest, maxRestore = 3 * time.Second, 10 * time.Minute
+	// together is the most by which the times of files that were copied in one go differ from the next.
+	together = 2 * time.Second
+	// noticeFor is how long a folder lists a file that it has put right after a restore.
+	noticeFor = 10 * time.Minute
+	// After a held file has gone, a file like it is held for likeFor, and one with its name or its words for nameFor.
+	likeFor, nameFor = time.Minute, 24 * time.Hour
 	// coarsestClock is the tick of FAT's timestamps. Within it, an equal stamp proves nothing.
 	coarsestClock = 2 * time.Second
-	// turn is how long a device leaves a conflict to the one before it in line.
-	turn = time.Second
 	// New files wait for the scope's documents until none has come for this long.
 	quietOffline, quietOnline = 2 * time.Second, 10 * time.Second
 	// The whole folder is scanned this often, with and without events.

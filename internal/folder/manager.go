@@ -10,8 +10,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"harborline/client"
+	"harborline/internal/audience"
 	"harborline/internal/authority"
 	"harborline/internal/await"
 	"harborline/internal/home"
@@ -47,6 +49,8 @@ type Config struct {
 	Home *home.Home
 	// Holder finds the identity under which this peer has a space. The answer may change.
 	Holder func(authority.SpaceID) Holder
+	// Guard decides whether a file may reach new readers.
+	Guard audience.Guard
 	// ScopeName names a scope for the user.
 	ScopeName func(vault.Scope) string
 	// OnHold is told when a file is kept from a scope with a wider audience.
@@ -73,6 +77,8 @@ type Manager struct {
 	settings home.Table[string, setting]
 	homeInfo fs.FileInfo
 	folders  atomic.Pointer[[]*folder]
+	// former is nil until a folder has been removed. It changes only while changing is held.
+	former atomic.Pointer[index]
 
 	// changing is held while folders are added, removed, started or stopped.
 	changing sync.Mutex
@@ -91,6 +97,9 @@ func Open(config Config) (*Manager, error) {
 		return nil, err
 	}
 	if m.homeInfo, err = os.Stat(config.Home.Dir()); err != nil && !absent(err) { // a home may be in memory
+		return nil, err
+	}
+	if err := m.openFormer(false); err != nil {
 		return nil, err
 	}
 	// All are loaded before any runs, so that each knows the files of the others.
@@ -115,7 +124,7 @@ func (m *Manager) load(location string, s setting) (*folder, error) {
 		Manager: m, setting: s, location: location, scope: vault.Scope{Space: s.Space, ID: s.ScopeID},
 		index: index, unsynced: unsynced{}, done: make(chan struct{}),
 	}
-	f.inbox.wake = await.NewBell()
+	f.inbox.wake, f.locks.gone = await.NewBell(), map[key]time.Time{}
 	f.status.Store(f.describe(client.FolderSyncing))
 	return f, nil
 }
@@ -150,6 +159,9 @@ func (m *Manager) Close() (err error) {
 	m.ctx = nil
 	for _, f := range *m.folders.Swap(new([]*folder)) {
 		err = errors.Join(err, f.close())
+	}
+	if former := m.former.Load(); former != nil {
+		err = errors.Join(err, former.log.Close())
 	}
 	return err
 }
@@ -215,8 +227,9 @@ func (f *folder) current() client.Folder {
 	return status
 }
 
-// Add starts keeping a directory in step with a scope.
-func (m *Manager) Add(dir string, scope vault.Scope) (client.Folder, error) {
+// Add starts keeping a directory in step with a scope. One that was last
+// synced with fewer readers is added only if the user has confirmed that.
+func (m *Manager) Add(ctx context.Context, dir string, scope vault.Scope, confirmed bool) (client.Folder, error) {
 	if scope.ID == scope.Space.Public() {
 		return client.Folder{}, client.Errorf(client.CodeInvalid, "a folder cannot be synced with a public scope: anyone could read whatever lands in it").
 			WithHint("publish documents one at a time with `harborline publish`")
@@ -236,7 +249,12 @@ func (m *Manager) Add(dir string, scope vault.Scope) (client.Folder, error) {
 	if err := m.checkFree(location); err != nil {
 		return client.Folder{}, err
 	}
-	s := setting{ID: rand.Text(), Space: scope.Space, ScopeID: scope.ID}
+	s := setting{ID: rand.Text(), Space: scope.Space, ScopeID: scope.ID, Former: m.formerScopes(location, scope)}
+	if len(s.Former) > 0 && !confirmed {
+		if err := m.askToAdd(ctx, location, s.Former, scope); err != nil {
+			return client.Folder{}, err
+		}
+	}
 	if err := m.claim(location, &s); err != nil {
 		return client.Folder{}, client.Errorf(client.CodeInvalid, "cannot sync %s: %v", location, osfile.Cause(err)).
 			WithHint("name a directory that the peer's user can write to")
@@ -248,7 +266,7 @@ func (m *Manager) Add(dir string, scope vault.Scope) (client.Folder, error) {
 		}
 	}
 	if err != nil {
-		m.release(location, s)
+		m.unclaim(location, s)
 		return client.Folder{}, err
 	}
 	m.folders.Store(new(append(slices.Clone(m.siblings()), f)))
@@ -281,8 +299,8 @@ func (m *Manager) claim(location string, s *setting) error {
 	return err
 }
 
-// release removes a folder's index and, if its drive is there, its marker.
-func (m *Manager) release(location string, s setting) {
+// unclaim removes a folder's index and, if its drive is there, its marker.
+func (m *Manager) unclaim(location string, s setting) {
 	_ = os.RemoveAll(m.Home.Path(IndexDir, s.ID))
 	if d, err := openDisk(context.Background(), location, m.homeInfo, nil); err == nil {
 		defer d.close()
@@ -308,7 +326,15 @@ func (m *Manager) Remove(dir string) error {
 	if !known {
 		return client.Errorf(client.CodeNotFound, "%s is not a synced folder", location).WithHint("`harborline folder list` shows them")
 	}
-	if f := m.find(location); f != nil {
+	f := m.find(location)
+	var files *index
+	if f != nil {
+		files = f.index
+	}
+	if err := m.retire(location, vault.Scope{Space: s.Space, ID: s.ScopeID}, files); err != nil {
+		return err
+	}
+	if f != nil {
 		m.folders.Store(new(slices.DeleteFunc(slices.Clone(m.siblings()), func(other *folder) bool { return other == f })))
 		_ = f.close() // its index is about to go
 	}
@@ -317,7 +343,7 @@ func (m *Manager) Remove(dir string) error {
 		return err
 	}
 	m.broken.Delete(location)
-	m.release(location, s)
+	m.unclaim(location, s)
 	return nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
-	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -26,47 +25,6 @@ const (
 	tempPrefix = reserved + "tmp-"
 )
 
-// Files of editors, file managers and version control, in lower case.
-var (
-	repositoryNames = []string{".git", ".hg", ".svn"}
-	ignoredNames    = []string{
-		".ds_store", "thumbs.db", "desktop.ini", "lost+found", "4913", "$recycle.bin",
-		"system volume information", ".trashes", ".fseventsd", ".spotlight-v100", ".temporaryitems", ".stfolder",
-	}
-	ignoredPrefixes = []string{reserved, ".~lock.", "~$", ".#", "._", ".goutputstream-", ".trash-", ".nfs", ".fuse_hidden"}
-	ignoredSuffixes = []string{
-		"~", ".tmp", ".swp", ".swo", ".swx", ".kate-swp", ".crswap", ".crdownload", ".part", "___jb_tmp___", "___jb_old___",
-	}
-)
-
-// ignored reports whether one part of a name is left out of syncing, in both directions.
-func ignored(part string) bool {
-	part = loosest.fold(part)
-	return isRepository(part) || slices.Contains(ignoredNames, part) ||
-		slices.ContainsFunc(ignoredPrefixes, func(prefix string) bool { return strings.HasPrefix(part, prefix) }) ||
-		slices.ContainsFunc(ignoredSuffixes, func(suffix string) bool { return strings.HasSuffix(part, suffix) }) ||
-		len(part) > 2 && part[0] == '#' && part[len(part)-1] == '#'
-}
-
-// isRepository takes a folded name. It allows for HFS+, which skips invisible
-// characters, and for Windows, which has short names and drops final dots.
-func isRepository(part string) bool {
-	part = strings.Map(func(r rune) rune {
-		if r >= utf8.RuneSelf && unicode.Is(unicode.Cf, r) {
-			return -1
-		}
-		return r
-	}, part)
-	return part == "git~1" || slices.Contains(repositoryNames, strings.TrimRight(part, ". "))
-}
-
-// InRepository reports whether a slash-separated path is among a version control
-// system's own files. Those can make it run a program.
-func InRepository(name string) bool { return anyPart(loosest.fold(name), isRepository) }
-
-// IsLeftover reports whether a file's name shows it to be a program's, and not the user's.
-func IsLeftover(base string) bool { return ignored(base) }
-
 func anyPart(name string, is func(part string) bool) bool {
 	for part := range strings.SplitSeq(name, "/") {
 		if is(part) {
@@ -81,30 +39,13 @@ var windowsAlias = regexp.MustCompile(`[<>:"|?*]|[. ]$|^[^~]{1,6}~[0-9]+(\.[^.]{
 
 // unplaceable says why a document's path cannot be a file here, or returns "".
 func unplaceable(name string) string {
-	if anyPart(name, ignored) {
+	if ignored(name) {
 		return "folders leave out names like this one; `harborline get` reads it"
 	}
 	if _, err := filepath.Localize(name); err != nil || runtime.GOOS == "windows" && anyPart(name, windowsAlias.MatchString) {
 		return "this system does not allow the name; rename it with `harborline mv`"
 	}
 	return ""
-}
-
-// lockNames are the files by which LibreOffice and Microsoft Office mark a file as open.
-func lockNames(base string) []string {
-	names := []string{".~lock." + base + "#", "~$" + base}
-	// Word drops up to two letters of a long name.
-	if ext := strings.ToLower(path.Ext(base)); strings.HasPrefix(ext, ".do") || ext == ".rtf" {
-		letters := []rune(base)
-		if drop := min(2, len(letters)-len(ext)-6); drop > 0 {
-			names = append(names, "~$"+string(letters[drop:]))
-		}
-	}
-	return names
-}
-
-func isLock(base string) bool {
-	return strings.HasPrefix(base, ".~lock.") || strings.HasPrefix(base, "~$")
 }
 
 // naming says which names a filesystem takes for the same.
@@ -127,8 +68,23 @@ func (n naming) fold(name string) string {
 		return n.spelling(name)
 	case !strings.ContainsFunc(name, func(r rune) bool { return r >= utf8.RuneSelf }):
 		return strings.ToLower(name)
+	case !n.Normalizes:
+		// NTFS and exFAT go letter by letter, so "Maße" and "Masse" are two names there.
+		return strings.Map(foldLetter, name)
 	}
 	return n.spelling(cases.Fold().String(n.spelling(name)))
+}
+
+// foldLetter gives all the cases of one letter the same value.
+func foldLetter(r rune) rune {
+	least := r
+	for other := unicode.SimpleFold(r); other != r; other = unicode.SimpleFold(other) {
+		least = min(least, other)
+	}
+	if least < utf8.RuneSelf {
+		return unicode.ToLower(least)
+	}
+	return least
 }
 
 // spelling hides the changes that the filesystem itself may make to a name.

@@ -17,7 +17,7 @@ func TestEverySpellingOfARepositoryIsLeftOut(t *testing.T) {
 		"a/.git/config": true, ".GIT": true, ".g\u200cit/hooks/x": true, "GIT~1/config": true, ".git./config": true,
 		".gitignore": false, "git/notes": false,
 	} {
-		if InRepository(name) != want || anyPart(name, ignored) != want {
+		if InRepository(name) != want || ignored(name) != want {
 			t.Errorf("%q: want %v", name, want)
 		}
 	}
@@ -78,4 +78,16 @@ func FuzzNames(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestFoldingFollowsTheFilesystem(t *testing.T) {
+	ntfs := naming{FoldsCase: true}
+	for _, c := range []struct {
+		a, b         string
+		onNTFS, apfs bool
+	}{{"Maße", "Masse", false, true}, {"ﬁn", "fin", false, true}, {"Über", "üBER", true, true}, {"kır", "kir", false, false}, {"Éa", "éA", true, true}} {
+		if got := ntfs.key(c.a) == ntfs.key(c.b); got != c.onNTFS || loosest.key(c.a) == loosest.key(c.b) != c.apfs {
+			t.Errorf("%+v: alike on NTFS: %v", c, got)
+		}
+	}
 }

@@ -16,3 +16,28 @@ func rename(from int, oldBase string, to int, newBase string, mode renameMode) e
 }
 
 func syncFilesystem(*os.Root) error { return errors.ErrUnsupported }
+
+const lsof = "/usr/sbin/lsof"
+
+func identify(file *os.File) fileID {
+	var st unix.Stat_t
+	if unix.Fstat(int(file.Fd()), &st) != nil {
+		return fileID{}
+	}
+	return fileID{Inode: st.Ino, Born: max(0, st.Btim.Nano())}
+}
+
+func isOpenForWriting(*os.File) (open, known bool) { return false, false }
+
+// syncFile only hands a file to the drive. [os.File.Sync] would flush the drive's whole cache for each.
+func syncFile(file *os.File) error { return unix.Fsync(int(file.Fd())) }
+
+// flushDrive makes durable all that syncFile has handed over.
+func flushDrive(root *os.Root) error {
+	file, err := root.Open(top)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return unlessUnsupported(file.Sync())
+}

@@ -30,3 +30,37 @@ func syncFilesystem(root *os.Root) error {
 		return errors.ErrUnsupported
 	})
 }
+
+const lsof = "lsof"
+
+func identify(file *os.File) fileID {
+	var x unix.Statx_t
+	if unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &x) != nil || x.Mask&unix.STATX_BTIME == 0 {
+		return fileID{}
+	}
+	return fileID{Inode: x.Ino, Born: x.Btime.Sec*1e9 + int64(x.Btime.Nsec)}
+}
+
+// isOpenForWriting takes a read lease for an instant. The kernel refuses one
+// while any process has the file open, or mapped, for writing.
+func isOpenForWriting(file *os.File) (open, known bool) {
+	fd := file.Fd()
+	_, err := unix.FcntlInt(fd, unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, _ = unix.FcntlInt(fd, unix.F_SETLEASE, unix.F_UNLCK) // closing ends it too
+		return false, true
+	}
+	var st unix.Statfs_t
+	if !errors.Is(err, unix.EAGAIN) || unix.Fstatfs(int(fd), &st) != nil {
+		return false, false
+	}
+	switch uint32(st.Type) {
+	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
+		return false, false // these also refuse whenever their server has not lent them the file
+	}
+	return true, true
+}
+
+func syncFile(file *os.File) error { return file.Sync() }
+
+func flushDrive(*os.Root) error { return nil }

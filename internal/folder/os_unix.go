@@ -54,3 +54,9 @@ func freeBytes(root *os.Root) (free int64, known bool) {
 	err := withDescriptor(root, func(fd int) error { return unix.Fstatfs(fd, &st) })
 	return int64(min(st.Bavail*uint64(st.Bsize), math.MaxInt64)), err == nil && st.Blocks > 0
 }
+
+func lstat(root *os.Root, base string) (fs.FileInfo, error) { return root.Lstat(base) }
+
+func fstat(file *os.File) (fs.FileInfo, error) { return file.Stat() }
+
+func isBusy(error) bool { return false }

@@ -10,17 +10,44 @@ import (
 )
 
 var (
-	errInUse    = errors.New("it is open in an editor, and is brought up to date once that closes it")
 	errOccupied = errors.New("another file is in the way")
 	errAwaited  = errors.New("the version that it was made from has not come back to this device yet")
 )
+
+// nextQueued picks the documents for one pass.
+func (f *folder) nextQueued() []item.ResourceID {
+	var b batcher[item.ResourceID]
+	for resource := range f.queued {
+		doc, r := f.catalog.docs[resource], f.index.byResource[resource]
+		switch {
+		case f.staged != nil && f.staged.doc.resource == resource:
+			b.offer(rank{class: ready}, 0, resource)
+		case r != nil && (doc == nil || doc.path != r.Name || doc.version == r.Version):
+			b.offer(rank{edit, r.Name}, 0, resource)
+		case doc == nil:
+			delete(f.queued, resource)
+			delete(f.stuck, resource)
+		case isLarge(doc.size):
+			b.offer(rank{waiting, doc.path}, 0, resource)
+		case r != nil:
+			b.offer(rank{edit, r.Name}, doc.size, resource)
+		default:
+			b.offer(rank{addition, doc.path}, doc.size, resource)
+		}
+	}
+	batch, more := b.take()
+	f.more = f.more || more
+	return batch
+}
 
 // pull brings a batch of files into line with their documents.
 func (f *folder) pull() error {
 	var removals []*removal
 	var downloads []*download
 	var large *download
-	for resource := range f.queued {
+	batch, before := f.nextQueued(), len(f.queued)
+	defer func() { f.more = f.more || len(batch) == maxBatch && len(f.queued) < before }()
+	for _, resource := range batch {
 		switch r, d, err := f.plan(resource); {
 		case r != nil:
 			removals = append(removals, r)
@@ -43,9 +70,8 @@ func (f *folder) pull() error {
 	if len(removals) > 0 {
 		// They free names, so what is left is planned again afterwards.
 		f.more = true
-		return f.takeAway(firstBatch(f, removals, func(*removal) (bool, int64) { return false, 0 }), false)
+		return f.takeAway(removals, false)
 	}
-	downloads = firstBatch(f, downloads, func(d *download) (bool, int64) { return d.was != nil, d.doc.size })
 	for _, d := range downloads {
 		d.temp = tempName()
 	}
@@ -106,6 +132,9 @@ func (f *folder) plan(resource item.ResourceID) (*removal, *download, error) {
 	if stays {
 		return nil, &download{task: task{name: r.Name}, doc: *doc, was: r}, nil
 	}
+	if name != "" && name != doc.path && f.isLeaving(f.catalog.holder(doc.path)) {
+		return nil, nil, nil // it is queued again when that one has gone
+	}
 	return &removal{task: task{name: r.Name}, was: r, to: name}, nil, nil
 }
 
@@ -130,6 +159,8 @@ func (f *folder) checkFooting(r *record) (bool, error) {
 	base := r.Anchor
 	if len(entry.Parents) > 0 {
 		base = entry.Parents[0]
+	} else if _, lacks := f.vault().Stat(f.scope, r.Resource, base); lacks != nil || base == (item.ID{}) {
+		base = f.sureAncestor(r)
 	}
 	if base != r.Version && base != (item.ID{}) {
 		f.index.put(record{Name: r.Name, Resource: r.Resource, Version: base, Anchor: base, Stamp: stamp{Executable: r.Stamp.Executable}})
@@ -139,6 +170,19 @@ func (f *folder) checkFooting(r *record) (bool, error) {
 	f.hint(r.Name)
 	f.inbox.post(func(m *mail) { m.tell(r.Resource) })
 	return false, nil
+}
+
+// sureAncestor returns a version that a lost one must have come from, or zero:
+// the last that this device wrote before it, or else the document's first.
+func (f *folder) sureAncestor(r *record) (ancestor item.ID) {
+	log, _ := f.vault().Log(f.scope, r.Resource) // with none, the file is a new document
+	for i, revision := range log {
+		if !revision.SetAside && !revision.Locked && !revision.Deleted &&
+			(i == 0 || revision.Author == f.device() && revision.Time.UnixNano() <= r.Stamp.Modified) {
+			ancestor = revision.Version
+		}
+	}
+	return ancestor
 }
 
 func (f *folder) isSetAside(resource item.ResourceID, version item.ID) bool {
@@ -162,17 +206,27 @@ func (f *folder) makeWay(name string) (bool, error) {
 	case !errors.Is(c.err, errReadOnly):
 		return false, nil
 	}
-	aside := conflictName(c.name, sumOf([]byte(tempName())))
-	_, err := f.move(c.name, aside)
+	err := f.setAside(c.name)
 	if err == nil {
 		delete(f.changes, k)
-		f.hint(aside)
 	}
 	return err == nil, err
 }
 
+// setAside gives a file a conflict name, under which it is a new file.
+func (f *folder) setAside(name string) error {
+	aside := asideName(name)
+	_, err := f.move(name, aside)
+	f.hint(name)
+	f.hint(aside)
+	return err
+}
+
 // failedAt deals with a file that could not be brought up to date.
 func (f *folder) failedAt(was *record, resource item.ResourceID, name string, err error) {
+	if isBusy(err) {
+		err = errInUse
+	}
 	f.finish(resource, err)
 	if was != nil && errors.Is(err, errChanged) {
 		// It has to be read, whatever its stamp says.

@@ -2,94 +2,56 @@ package folder
 
 import (
 	"bytes"
-	"path"
 	"slices"
-	"time"
 
-	"harborline/internal/authority"
 	"harborline/internal/item"
 	"harborline/internal/merge"
 )
-
-// pairRenames gives a new file the record of a missing one that has the same
-// bytes, or the same name but for case. It waits until that one is surely gone,
-// since an editor may have moved it aside only to write it anew.
-func (f *folder) pairRenames(batch []*upload) {
-	bySum, byName := map[sum][]*record{}, map[key]*record{}
-	for k := range f.missing {
-		if r := f.index.at(k); r != nil && !r.Doubted && f.level >= authority.Write {
-			bySum[r.Sum], byName[loosest.key(r.Name)] = append(bySum[r.Sum], r), r
-		}
-	}
-	taken := set[*record]{}
-	for _, u := range batch {
-		if u.err != nil {
-			continue
-		}
-		if u.was != nil {
-			u.renamed = f.Naming.respelled(u.was.Name, u.name)
-			continue
-		}
-		from, best := byName[loosest.key(u.name)], 0
-		for _, r := range bySum[u.sum] {
-			if likeness := likeness(r, u); likeness > best && !taken.has(r) {
-				from, best = r, likeness
-			}
-		}
-		if from == nil || taken.has(from) {
-			u.rival = f.catalog.holder(u.name)
-			continue
-		}
-		taken.add(from)
-		if sure := f.missing[f.Naming.key(from.Name)].Add(grace); time.Now().Before(sure) {
-			u.change.due, u.err = sure, errLater
-		} else {
-			u.was, u.renamed = from, true
-		}
-	}
-}
-
-// likeness ranks the missing files that have a new file's bytes.
-func likeness(r *record, u *upload) int {
-	score := 1
-	if r.Stamp.Inode == u.stamp.Inode {
-		score += 2
-	}
-	if path.Base(r.Name) == path.Base(u.name) {
-		score++
-	}
-	return score
-}
 
 // recognise finds out whether a file is a version that exists already, as it
 // is after a crash between writing the file and the index.
 func (f *folder) recognise(u *upload) {
 	was := u.was
 	switch {
-	case u.renamed:
 	case was == nil:
+		if rival := f.catalog.holder(u.name); !f.isLeaving(rival) {
+			u.rival = rival
+		}
 		if u.rival != nil && f.index.byResource[u.rival.resource] == nil {
-			u.resource, u.version = u.rival.resource, f.findVersion(u.rival.resource, item.ID{}, u.snapshot)
+			u.resource, u.version = u.rival.resource, f.findVersion(u.rival.resource, item.ID{}, u.snapshot, maxOldVersions)
+		}
+		if !u.isVersion() && u.change.restored && f.isSuperseded(u) {
+			u.err = errSuperseded
+		}
+	case u.renamed:
+		if doc := f.catalog.docs[was.Resource]; doc != nil && doc.path == u.name && f.hasContent(doc.resource, doc.version, u.stamp.Size, u.sum) {
+			u.resource, u.version = doc.resource, doc.version
 		}
 	case was.Sum == u.sum:
 		if was.Stamp.Executable == u.stamp.Executable || was.Doubted {
 			u.resource, u.version = was.Resource, was.Version
 		}
 	case was.Doubted:
-		u.resource, u.version = was.Resource, f.findVersion(was.Resource, item.ID{}, u.snapshot)
+		u.resource, u.version = was.Resource, f.findVersion(was.Resource, item.ID{}, u.snapshot, maxOldVersions)
+		if !u.isVersion() && was.Behind {
+			u.err = errDoubtful
+		}
 	default:
 		if doc := f.catalog.docs[was.Resource]; doc == nil || doc.forked || doc.version != was.Version {
-			u.resource, u.version = was.Resource, f.findVersion(was.Resource, was.Version, u.snapshot)
+			u.resource, u.version = was.Resource, f.findVersion(was.Resource, was.Version, u.snapshot, maxCandidates)
 			if !u.isVersion() && f.inherited.has(was.Resource) {
 				u.madeFrom = f.findBase(u)
 			}
 		}
+		if !u.isVersion() {
+			u.undoes = f.findUndoing(u)
+		}
 	}
 }
 
-// findVersion returns a recent version with a file's bytes, or zero. The past
+// findVersion returns one of the last versions with a file's bytes, or zero. The past
 // of known does not count, since going back to an earlier text is an edit.
-func (f *folder) findVersion(resource item.ResourceID, known item.ID, file snapshot) item.ID {
+func (f *folder) findVersion(resource item.ResourceID, known item.ID, file snapshot, limit int) item.ID {
 	past, tried := set[item.ID]{known: {}}, 0
 	for _, revision := range slices.Backward(f.node().History(f.scope.Space, resource)) {
 		if past.has(revision.ID) {
@@ -98,7 +60,7 @@ func (f *folder) findVersion(resource item.ResourceID, known item.ID, file snaps
 			}
 			continue
 		}
-		if tried++; tried > maxCandidates {
+		if tried++; tried > limit {
 			break
 		}
 		if !revision.SetAside && f.hasContent(resource, revision.ID, file.stamp.Size, file.sum) {
@@ -150,8 +112,13 @@ func (f *folder) findBase(u *upload) item.ID {
 	return item.ID{}
 }
 
+func (f *folder) hasSize(resource item.ResourceID, version item.ID, size int64) bool {
+	entry, err := f.vault().Stat(f.scope, resource, version)
+	return err == nil && !entry.Deleted && entry.Size == size
+}
+
 func (f *folder) hasContent(resource item.ResourceID, version item.ID, size int64, want sum) bool {
-	if entry, err := f.vault().Stat(f.scope, resource, version); err != nil || entry.Size != size {
+	if !f.hasSize(resource, version, size) {
 		return false
 	}
 	got, err := f.versionSum(resource, version)

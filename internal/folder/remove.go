@@ -36,7 +36,7 @@ func (f *folder) move(from, to string) (*stamp, error) {
 // untouched reads a file, and fails unless it is what its record says. Stamps
 // are not trusted for this, because what follows destroys the file.
 func (in dir) untouched(base string, r *record) (stamp, error) {
-	shot, err := in.snapshot(base, false)
+	shot, err := in.snapshot(base, reading{})
 	if err == nil && shot.sum != r.Sum {
 		err = errChanged
 	}
@@ -46,9 +46,14 @@ func (in dir) untouched(base string, r *record) (stamp, error) {
 // takeAway removes or renames files that are as their records say. With force,
 // it does so even if an editor has them open.
 func (f *folder) takeAway(batch []*removal, force bool) error {
+	if !force {
+		each(f.disk, batch, false, func(_ *removal, in dir, base string) error { return in.unlessInUse(base) })
+	}
 	// If a crash comes before the records are dropped, the absences must not be read as the user's.
 	for _, j := range batch {
-		if f.index.doubt(j.was); j.to != "" {
+		if j.err != nil && !absent(j.err) {
+			continue
+		} else if f.index.doubt(j.was); j.to != "" {
 			if k := f.Naming.key(j.to); f.index.at(k) != nil || f.changes[k] != nil {
 				j.to = ""
 			}
@@ -58,10 +63,10 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 		return err
 	}
 	each(f.disk, batch, false, func(j *removal, in dir, base string) error {
-		if !force && in.inUse(base) {
-			return errInUse
-		}
 		was, err := in.untouched(base, j.was)
+		if err == nil && !force && in.isLocked(base) {
+			err = errInUse
+		}
 		if err != nil {
 			return err
 		}
@@ -70,24 +75,26 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 				return nil
 			}
 		}
-		return in.remove(base, was) // and the new name, if any, gets a download
+		return in.remove(base, was, force) // and the new name, if any, gets a download
 	})
 	pruned := top
 	for _, j := range batch {
 		switch {
 		case j.err != nil && !absent(j.err):
-			if !force {
+			if !force && f.index.byResource[j.was.Resource] != j.was {
 				f.index.put(*j.was)
 			}
 			f.failedAt(j.was, j.was.Resource, j.name, j.err)
 			continue
 		case j.moved != nil:
 			moved := *j.was
-			moved.Name, moved.Stamp, moved.Fresh = j.to, *j.moved, true
+			moved.Name, moved.Stamp, moved.Dir, moved.Fresh, moved.Generation = j.to, *j.moved, fileID{}, true, 0
 			f.index.put(moved)
 			f.unsynced.entry(j.to)
-		default:
+		case force:
 			f.index.forget(j.was)
+		default:
+			f.departRemoved(j.was)
 		}
 		if dir := path.Dir(j.name); dir != pruned {
 			f.disk.prune(j.name)

@@ -36,6 +36,14 @@ func (in dir) unchanged(base string, was stamp) error {
 	return err
 }
 
+// abandoned fails unless a file that has just lost its name is unchanged, and will stay so.
+func (in dir) abandoned(temp string, was stamp) error {
+	if open, _ := in.hasWriter(temp); open {
+		return errInUse
+	}
+	return in.unchanged(temp, was)
+}
+
 // replace puts temp in the place of a file that has not changed. Where the two
 // can be swapped, even a save in the last instant is noticed, and put back.
 func (in dir) replace(temp, base string, was stamp) error {
@@ -48,7 +56,7 @@ func (in dir) replace(temp, base string, was stamp) error {
 	} else if err != nil {
 		return err
 	}
-	if err = in.unchanged(temp, was); err == nil {
+	if err = in.abandoned(temp, was); err == nil {
 		in.discard(temp)
 	} else if renameAt(in.root, temp, in.root, base, renameSwapping) != nil {
 		in.rescue(temp, base)
@@ -57,12 +65,16 @@ func (in dir) replace(temp, base string, was stamp) error {
 }
 
 // remove deletes a file that has not changed, checking once it is out of reach.
-func (in dir) remove(base string, was stamp) error {
+// With force, it does so even if a program has it open.
+func (in dir) remove(base string, was stamp, force bool) error {
 	temp := tempName()
 	if err := in.root.Rename(base, temp); err != nil {
 		return err
 	}
-	err := in.unchanged(temp, was)
+	err := in.abandoned(temp, was)
+	if force && errors.Is(err, errInUse) {
+		err = in.unchanged(temp, was)
+	}
 	if err == nil {
 		return in.root.Remove(temp)
 	}

@@ -9,11 +9,12 @@ import (
 func parked(err error) bool {
 	_, isHeld := errors.AsType[heldError](err)
 	_, isSkipped := errors.AsType[skipError](err)
-	return isHeld || isSkipped || errors.Is(err, errReadOnly)
+	return isHeld || isSkipped || errors.Is(err, errReadOnly) || errors.Is(err, errCutShort)
 }
 
 // unpark has another look at everything, after this device's level has changed.
 func (f *folder) unpark() {
+	f.shuffled = true
 	for _, c := range f.changes {
 		c.err = nil
 	}
@@ -26,6 +27,7 @@ func (f *folder) unpark() {
 
 // retry queues again what has failed, if it is time or if something has changed.
 func (f *folder) retry(m *mail) {
+	f.retryInUse()
 	if !m.retry && !f.retrying && (f.retryAt.IsZero() || time.Now().Before(f.retryAt)) {
 		return
 	}
@@ -53,10 +55,39 @@ func (f *folder) retry(m *mail) {
 	}
 }
 
-func (f *folder) planRetry() {
-	failing := len(f.stuck)+len(f.unread) > 0
+// retryInUse looks often at the files that programs have open, since no event tells of their closing.
+func (f *folder) retryInUse() {
+	if f.inUseAt.IsZero() || time.Now().Before(f.inUseAt) {
+		return
+	}
+	f.inUseAt = time.Time{}
+	for resource, err := range f.stuck {
+		if errors.Is(err, errInUse) {
+			f.queue(resource)
+		}
+	}
 	for _, c := range f.changes {
-		failing = failing || c.err != nil && !parked(c.err)
+		if errors.Is(c.err, errInUse) {
+			c.err = nil
+		}
+	}
+}
+
+func (f *folder) planRetry() {
+	failing, inUse := len(f.stuck)+len(f.unread) > 0, false
+	for _, err := range f.stuck {
+		inUse = inUse || errors.Is(err, errInUse)
+	}
+	for _, c := range f.changes {
+		if c.err != nil {
+			failing, inUse = failing || !parked(c.err), inUse || errors.Is(c.err, errInUse)
+		}
+	}
+	if inUse && f.inUseAt.IsZero() {
+		f.inUseAt = time.Now().Add(inUsePoll)
+	}
+	if inUse {
+		f.wakeAt(f.inUseAt)
 	}
 	for _, s := range f.skipped {
 		failing = failing || !parked(s.err)

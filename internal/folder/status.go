@@ -20,7 +20,7 @@ const diskFull = "the disk is full; syncing resumes when there is room"
 // urgency orders problems.
 var urgency = []client.ProblemKind{
 	client.ProblemHeld, client.ProblemUnsent, client.ProblemError, client.ProblemInUse,
-	client.ProblemConflict, client.ProblemClash, client.ProblemSkipped,
+	client.ProblemConflict, client.ProblemClash, client.ProblemRestored, client.ProblemSkipped,
 }
 
 func (f *folder) describe(state client.FolderState) *client.Folder {
@@ -52,7 +52,7 @@ func (f *folder) publish(failure error) {
 		r := report{f, status, map[vault.Scope]string{}}
 		r.files()
 		r.documents()
-		if status.State == client.FolderInSync && (status.Pending > 0 || f.more || !f.caughtUp) {
+		if status.State == client.FolderInSync && (status.Pending > 0 || f.more || !f.caughtUp || f.restore != nil) {
 			status.State = client.FolderSyncing
 		}
 		slices.SortFunc(status.Problems, func(a, b client.FolderProblem) int {
@@ -67,8 +67,8 @@ func (f *folder) publish(failure error) {
 type report struct {
 	*folder
 	out *client.Folder
-	// holds has the message for the files held back from each scope.
-	holds map[vault.Scope]string
+	// origins has the sentence for the files held back from each scope.
+	origins map[vault.Scope]string
 }
 
 func (r report) add(kind client.ProblemKind, name, message string) {
@@ -80,15 +80,15 @@ func (r report) failure(name string, err error) {
 	hold, isHeld := errors.AsType[heldError](err)
 	switch {
 	case isHeld:
-		if r.holds[hold.from] == "" {
-			r.holds[hold.from] = fmt.Sprintf("not sent: it comes from %s, and more people can read %s; "+
-				"send it with `harborline folder allow`, or move it back", r.ScopeName(hold.from), r.ScopeName(r.scope))
+		if _, known := r.origins[hold.from]; !known && hold.from.ID != (authority.ScopeID{}) {
+			r.origins[hold.from] = " It seems to come from " + r.ScopeName(hold.from) + "."
 		}
-		kind, message = client.ProblemHeld, r.holds[hold.from]
+		kind, message = client.ProblemHeld, hold.reason+"."+r.origins[hold.from]+" Send it with `harborline folder allow`, or take it out"
 	case errors.Is(err, errReadOnly):
 		kind = client.ProblemUnsent
 	case errors.Is(err, errInUse):
 		kind = client.ProblemInUse
+	case errors.Is(err, errCutShort):
 	case parked(err):
 		kind = client.ProblemSkipped
 	case errors.Is(err, errChanged), errors.Is(err, errAwaited), errors.Is(err, vault.ErrNoKey):
@@ -111,6 +111,9 @@ func (r report) files() {
 	}
 	for _, s := range r.skipped {
 		r.failure(s.name, s.err)
+	}
+	for name := range r.gaveWay {
+		r.add(client.ProblemRestored, name, "an old copy of it was put back, and has given way to what happened since; `harborline restore` goes back on purpose")
 	}
 }
 

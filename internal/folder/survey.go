@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"errors"
 	"io/fs"
 	"maps"
 	"path"
@@ -15,8 +16,18 @@ import (
 type change struct {
 	name  string
 	stamp stamp
-	// since is when it was first noticed, and due when it may be read.
-	since, due time.Time
+	// since is when it was first noticed, written when it last changed, and due when it may be read.
+	since, written, due time.Time
+	// At its deadline it is overdue, and is read although it has not come to rest.
+	deadline time.Time
+	overdue  bool
+	// rest is how long it must be still, after it changed while it was read.
+	rest time.Duration
+	// id and seen are what is known of it from the search for renames.
+	id   fileID
+	seen snapshot
+	// restored is set if it has no record, and may have come from a backup.
+	restored bool
 	// read is a large file as it was read in the background, and sending is
 	// set while it is being sent there.
 	read    *snapshot
@@ -39,6 +50,7 @@ func (f *folder) survey(hints set[string]) {
 		return
 	}
 	s := survey{f, set[key]{}, set[key]{}}
+	f.shuffled = true
 	roots, trees := set[key]{}, set[key]{}
 	for name := range hints {
 		k := f.Naming.key(name)
@@ -54,6 +66,10 @@ func (f *folder) survey(hints set[string]) {
 	if roots.has(top) {
 		s.walk(f.disk.top)
 		f.scanned = time.Now()
+		f.locks.expire()
+		f.endSpells()
+		f.expireHolds()
+		f.forgetRestores()
 	} else {
 		byParent := map[string][]string{}
 		for name := range hints {
@@ -128,7 +144,7 @@ func (s survey) walk(in dir) {
 	for _, base := range bases {
 		if isTemp(base) && base != s.spared {
 			in.discard(base)
-		} else if !ignored(base) {
+		} else {
 			s.look(in, base)
 		}
 	}
@@ -136,7 +152,7 @@ func (s survey) walk(in dir) {
 
 func (s survey) look(in dir, base string) {
 	name := in.join(base)
-	info, err := in.root.Lstat(base)
+	info, err := lstat(in.root, base)
 	if err == nil {
 		if bad := document.CheckPath(name); bad != nil {
 			err = skipError(bad.Error())
@@ -144,8 +160,19 @@ func (s survey) look(in dir, base string) {
 	}
 	switch {
 	case err != nil:
-	case info.Mode().IsRegular():
-		s.saw(name, info)
+	case !info.IsDir():
+		if isLock(base) {
+			s.locks.note(name, true)
+		}
+		if why := in.whyLeftOut(base); why != nil {
+			s.leftOut(name, why)
+		} else if info.Mode().IsRegular() {
+			s.saw(name, info)
+		} else {
+			err = notRegular(info)
+		}
+	case whyNoDirectory(base) != nil:
+		s.leftOut(name, whyNoDirectory(base))
 	default:
 		var below dir
 		if below, err = in.child(base, false); err == nil {
@@ -155,6 +182,12 @@ func (s survey) look(in dir, base string) {
 	}
 	if err != nil {
 		s.failed(name, err)
+	}
+}
+
+func (s survey) leftOut(name string, why error) {
+	if !errors.Is(why, errNobodys) {
+		s.skipped[s.Naming.key(name)] = skipped{name, why}
 	}
 }
 
@@ -181,16 +214,26 @@ func (s survey) saw(name string, info fs.FileInfo) {
 	}
 	r, c := s.index.at(k), s.changes[k]
 	switch {
-	case r != nil && r.Stamp == now && !r.Fresh && !r.Doubted && !s.Naming.respelled(r.Name, name):
+	case s.isNamesake(name, now, r, c):
+		if err := s.setAside(name); err != nil {
+			s.failed(name, err)
+		}
+		return
+	case r != nil && r.Stamp == now && !r.Fresh && !r.Doubted && !r.Moved && !s.Naming.respelled(r.Name, name):
 		if c != nil {
 			s.settled(k)
 		}
 		return
 	case c != nil && c.stamp == now && c.name == name:
 		return
+	case c != nil && c.err == nil && c.overdue && now.grownFrom(c.stamp):
+		return // it is read as far as it has got
 	case c == nil || c.err != nil:
-		c = &change{since: time.Now()}
+		c = &change{since: time.Now(), deadline: time.Now().Add(maxWait)}
 		s.changes[k] = c
+	}
+	if s.restore != nil {
+		s.stirred = time.Now()
 	}
 	settle := settleEdit
 	switch {
@@ -203,15 +246,36 @@ func (s survey) saw(name string, info fs.FileInfo) {
 	case r == nil:
 		settle = settleNew
 	}
-	c.name, c.stamp, c.read = name, now, nil
-	c.due = await.Earliest(await.Earliest(time.Now(), info.ModTime()).Add(settle), c.since.Add(maxWait))
+	c.name, c.stamp, c.read, c.id, c.overdue = name, now, nil, fileID{}, false
+	c.written = await.Earliest(time.Now(), info.ModTime())
+	c.due = await.Earliest(c.written.Add(max(settle, c.rest)), c.deadline)
+	if soon := c.since.Add(settleEdit); r != nil && r.Stamp != now && c.due.Before(soon) && now.Inode != r.Stamp.Inode {
+		c.due = soon // the next events may tell where the file that had this name has gone
+	}
+}
+
+// isNamesake reports whether a file shares its key with another that is known
+// and still there. The filesystem then tells more names apart than its naming says.
+func (s survey) isNamesake(name string, now stamp, r *record, c *change) bool {
+	other := name
+	if r != nil && r.Name != name {
+		other = r.Name
+	} else if r == nil && c != nil {
+		other = c.name
+	}
+	if other == name {
+		return false
+	}
+	info, err := lstat(s.disk.top.root, other)
+	return err == nil && info.Mode().IsRegular() && stampOf(info).Inode != now.Inode
 }
 
 // lost notes that there is no file at k.
 func (f *folder) lost(k key) {
 	delete(f.allowed, k)
-	if _, noted := f.missing[k]; !noted && (f.index.at(k) != nil || f.index.records[held][k] != nil) {
-		f.missing[k], f.lastMissing = time.Now(), time.Now()
+	hold := f.index.records[held][k]
+	if _, noted := f.missing[k]; !noted && (f.index.at(k) != nil || hold != nil && hold.Hold.Gone == 0) {
+		f.missing[k], f.stirred = time.Now(), time.Now()
 	}
 }
 

@@ -25,7 +25,7 @@ type watcher struct {
 	spent  map[key]int
 }
 
-func newWatcher(location string, to *inbox) *watcher {
+func newWatcher(location string, to *inbox, locks *locks) *watcher {
 	w := &watcher{location: location, done: make(chan struct{}), dirs: map[key]string{}}
 	if runtime.GOOS == "darwin" { // kqueue
 		w.limit(maxWatchedFiles)
@@ -35,7 +35,7 @@ func newWatcher(location string, to *inbox) *watcher {
 		w.events, w.blind = nil, true
 		return w
 	}
-	go w.run(to)
+	go w.run(to, locks)
 	return w
 }
 
@@ -46,7 +46,7 @@ func (w *watcher) outgrown(files int) bool {
 	return w.spent != nil && !w.blind && files > maxWatchedFiles
 }
 
-func (w *watcher) run(to *inbox) {
+func (w *watcher) run(to *inbox, locks *locks) {
 	defer close(w.done)
 	for {
 		select {
@@ -58,20 +58,31 @@ func (w *watcher) run(to *inbox) {
 			if err != nil || !filepath.IsLocal(name) {
 				name = top
 			}
-			switch name = filepath.ToSlash(name); {
-			case path.Base(name) == MarkerName:
-				to.post(func(m *mail) { m.hint(path.Dir(name)) })
-			case isLock(path.Base(name)):
-				to.post(func(m *mail) { m.retry = true })
-			case !anyPart(name, ignored):
-				to.post(func(m *mail) { m.hint(name) })
-			}
+			notice(to, locks, filepath.ToSlash(name), event.Has(fsnotify.Remove|fsnotify.Rename))
 		case _, open := <-w.events.Errors:
 			if !open {
 				return
 			}
 			to.post(func(m *mail) { m.hint(top) }) // events were lost
 		}
+	}
+}
+
+// notice passes on that something has happened to a name.
+func notice(to *inbox, locks *locks, name string, gone bool) {
+	base := path.Base(name)
+	if isLock(base) {
+		if locks.note(name, true); gone {
+			locks.note(name, false)
+		}
+	}
+	switch {
+	case name == MarkerName:
+		to.post(func(*mail) {}) // every pass reads it
+	case base == MarkerName:
+		to.post(func(m *mail) { m.hint(path.Dir(name)) })
+	case !isTemp(base):
+		to.post(func(m *mail) { m.hint(name) })
 	}
 }
 

@@ -19,7 +19,7 @@ func TestAWatcherThatOpensEachFileGivesUpOnALargeFolder(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	w := newWatcher(dir, &inbox{wake: await.NewBell()})
+	w := newWatcher(dir, &inbox{wake: await.NewBell()}, nil)
 	defer w.close()
 	w.limit(3)
 	for range 3 {

@@ -13,7 +13,7 @@ import (
 
 func (p *Peer) openFolders() (err error) {
 	p.folders, err = folder.Open(folder.Config{
-		Options: p.config.Folders, Home: p.home,
+		Options: p.config.Folders, Home: p.home, Guard: p.guard(),
 		Holder: func(space authority.SpaceID) folder.Holder {
 			q := p.holder(space)
 			return folder.Holder{Device: q.device.ID(), Node: q.node, Vault: q.vault}
@@ -40,7 +40,7 @@ func (p *Peer) folderScopeName(scope vault.Scope) string {
 }
 
 // AddFolder starts keeping a directory in step with a scope.
-func (p *Peer) AddFolder(_ context.Context, req client.FolderRequest) (client.Folder, error) {
+func (p *Peer) AddFolder(ctx context.Context, req client.FolderRequest) (client.Folder, error) {
 	q, err := p.For(req.Scope)
 	if err != nil {
 		return client.Folder{}, err
@@ -49,7 +49,7 @@ func (p *Peer) AddFolder(_ context.Context, req client.FolderRequest) (client.Fo
 	if err != nil {
 		return client.Folder{}, err
 	}
-	return p.folders.Add(req.Dir, scope)
+	return p.folders.Add(ctx, req.Dir, scope, req.Confirmed)
 }
 
 // RemoveFolder stops syncing a directory, and leaves its files.
