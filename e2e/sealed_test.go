@@ -1,11 +1,16 @@
 package e2e
 
 import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"harborline/client"
@@ -132,4 +137,110 @@ func TestWriteHomesWithAPassphrase(t *testing.T) {
 	must(t, os.RemoveAll(filepath.Join(dir, "locked-folder")))
 	must(t, os.CopyFS(filepath.Join(dir, "locked-folder"), os.DirFS(used.Folder)))
 	keepJSON(t, used, filepath.Join(dir, "locked.json"))
+}
+
+// showsNothing searches every name and byte of a stopped peer's home, for each secret in every likely encoding.
+// It also fails on a file that is neither sealed nor known to be harmless, whatever it holds today.
+func (p *peer) showsNothing(secrets []string) {
+	p.t.Helper()
+	plain := []string{"settings.json", "device.pub", "card.json", "recovery.key", "lock", "serve.log", "serve.pid", "control"}
+	searched := 0
+	must(p.t, fs.WalkDir(os.DirFS(p.Home), ".", func(name string, entry fs.DirEntry, err error) error {
+		var content []byte
+		if err == nil && entry.Type().IsRegular() {
+			content, err = os.ReadFile(filepath.Join(p.Home, name))
+			isSealed := bytes.HasPrefix(content, []byte("age-encryption.org/")) || strings.Contains(name, ".sealed-")
+			if !isSealed && len(content) > 0 && !slices.Contains(plain, entry.Name()) {
+				p.t.Errorf("%s is not sealed", name)
+			}
+		}
+		searched += len(content)
+		for _, secret := range secrets {
+			forms := [][]byte{[]byte(secret), []byte(hex.EncodeToString([]byte(secret))), []byte(base64.StdEncoding.EncodeToString([]byte(secret[:6])))}
+			if id, notID := hex.DecodeString(secret); notID == nil {
+				forms = append(forms, id[:8], []byte(secret[:8]))
+			}
+			if slices.ContainsFunc(forms, func(form []byte) bool { return bytes.Contains(append([]byte(name), content...), form) }) {
+				p.t.Errorf("%s shows %s", name, secret)
+			}
+		}
+		return err
+	}))
+	if searched < 20_000 {
+		p.t.Errorf("only %d bytes were searched", searched)
+	}
+}
+
+// stillHas checks a running peer against what useEverything left with it.
+func (p *peer) stillHas(used usedHome, flags ...string) {
+	p.t.Helper()
+	eventually(p.t, func() error {
+		if got := p.shown(); !slices.Equal(got, used.Shown) {
+			return fmt.Errorf("got:\n%s\nwant:\n%s", strings.Join(got, "\n"), strings.Join(used.Shown, "\n"))
+		}
+		return nil
+	})
+	out := p.t.TempDir()
+	names := ask[[]string](p, append([]string{"unsaved", "-o", out}, flags...)...)
+	if len(names) != 1 || !strings.HasSuffix(names[0], "/notes/Unsavedfile.md") || readTree(p.t, out)[names[0]] != "Unsavedtext" {
+		p.t.Fatalf("the unsaved work is %v", readTree(p.t, out))
+	}
+}
+
+func TestAPassphraseSealsAllOfAUsedHome(t *testing.T) {
+	hosts, people := network(t, 1, 2)
+	reporter, words := protectedNewcomer(t, hosts[0]), passphraseFile(t)
+	used := useEverything(t, hosts[0], reporter, people[0], people[1])
+	used.Secrets = append(used.Secrets, "hlrecovery1", "hlsecret1", "hlhomekey1", passphrase)
+	reporter.showsNothing(used.Secrets)
+	reporter.refuses("protected by a passphrase", "unsaved")
+
+	// Taking the passphrase off and putting one on again loses nothing, whether the peer runs or not.
+	reporter.run("device", "passphrase", "--remove", "--passphrase-file", words)
+	start(reporter)
+	reporter.stillHas(used)
+	reporter.run("device", "passphrase", "--new-file", words)
+	reporter.stillHas(used, "--passphrase-file", words)
+	kill(reporter)
+	reporter.showsNothing(used.Secrets)
+}
+
+func TestProtectedHomesOfEveryVersionOpenWholeAndAreSealed(t *testing.T) {
+	t.Parallel()
+	found, _ := filepath.Glob(filepath.Join(homesDir, "*", "locked.json"))
+	if len(found) == 0 {
+		t.Fatalf("no protected homes in %s", homesDir)
+	}
+	for _, file := range found {
+		dir := filepath.Dir(file)
+		t.Run(filepath.Base(dir), func(t *testing.T) {
+			used, words := decode[usedHome](t, contents(t, dir)[file]), passphraseFile(t)
+			p := copyOfHome(t, dir, "locked", startProxy(t, nil))
+			folder := filepath.Join(t.TempDir(), "Syncedfolder")
+			must(t, os.CopyFS(folder, os.DirFS(filepath.Join(dir, "locked-folder"))))
+			list := filepath.Join(p.Home, "folders.json")
+			must(t, os.WriteFile(list, []byte(strings.ReplaceAll(contents(t, p.Home)[list], used.Folder, filepath.ToSlash(folder))), 0o600))
+
+			p.serve("--passphrase-file", words).stillHas(used, "--passphrase-file", words)
+			p.put("Spacename:Keptfile.md", "edited since", client.Local)
+			eventually(t, func() error {
+				if got := readTree(t, folder); got["Keptfile.md"] != "edited since" || len(got) != 3 {
+					return fmt.Errorf("the folder has %v", got)
+				}
+				return nil
+			})
+
+			// The recovery file of an earlier version is asked about until it has left the home.
+			recovery := filepath.Join(p.Home, "recovery.key")
+			p.answers(0, "move "+recovery, "status")
+			must(t, os.Rename(recovery, recovery+".bak"))
+			p.answers(0, "move "+recovery+".bak", "status")
+			must(t, os.Remove(recovery+".bak"))
+			if status := p.run("status"); strings.Contains(status, "recovery") {
+				t.Errorf("it still asks: %s", status)
+			}
+			stop(p)
+			p.showsNothing(used.Secrets)
+		})
+	}
 }
