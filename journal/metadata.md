@@ -21,8 +21,8 @@ cannot say which bytes it passed over. pdfcpu still parses PDFs, but the copy is
 to, so earlier revisions and unlinked objects are gone by construction.
 
 A list of every PDF key would never be complete. But words and data can only be in strings and streams, so only those must be in a
-known place. Office XML has no such short cut. Its parts are on an allowlist, and within them the rules go by element name, which is
-the weakest point of the design.
+known place. Office files have allowlists of parts, of namespaces and of the elements that may hold words. Their attributes are too
+many to list, so those go by name and by whether they hold a path, which is the weakest point of the design.
 
 Comments and tracked changes could have been kept under a blank author. A deleted sentence is as likely to name a source as the
 author field is, so they go. Hidden sheets and cropped pictures stay with a warning, since formulas and layout depend on them.

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"encoding/xml"
 	"regexp"
 	"slices"
 	"strings"
@@ -55,6 +56,57 @@ func xmlReader(rule func(p part, e *element)) reader {
 	return func(p part, file []byte) ([]byte, error) {
 		return p.editXML(file, func(e *element) { rule(p, e) })
 	}
+}
+
+// officeNamespace matches the namespaces of the standards and of the two office suites.
+var officeNamespace = regexp.MustCompile(`^(http://(schemas\.(openxmlformats\.org|microsoft\.com)|purl\.(oclc\.)?org|www\.w3\.org|(www\.)?openoffice\.org|sun\.com)/|` +
+	`urn:(schemas-microsoft-com|oasis|openoffice|org:documentfoundation):|$)`)
+
+func (e *element) noteNamespaces() {
+	for _, a := range e.Attr {
+		if a.Name.Space == "xmlns" || a.Name.Local == "xmlns" {
+			if e.foreign == nil {
+				e.foreign = map[string]bool{}
+			}
+			e.foreign[strings.TrimPrefix(a.Name.Local, "xmlns")] = !officeNamespace.MatchString(a.Value)
+		}
+	}
+}
+
+// isForeign reports whether a prefix stands for another namespace at this element.
+func (e *element) isForeign(prefix string) bool {
+	for ; e != nil; e = e.parent {
+		if foreign, declared := e.foreign[prefix]; declared {
+			return foreign
+		}
+	}
+	return false
+}
+
+// bodyReader reads a part that makes up what the document shows. Besides applying
+// rule, it removes what other programs added in namespaces of their own, and reports
+// words in an element where they are not known to be shown or to set the layout.
+func bodyReader(rule func(part, *element), holdsText func(*element) bool) reader {
+	return xmlReader(func(p part, e *element) {
+		if e.removed {
+			return
+		}
+		e.noteNamespaces()
+		if e.isForeign(e.Name.Space) && e.depth > 1 {
+			p.add(Unchecked, e.Name.Local, "another program's data is not understood")
+			e.remove(Detail)
+			return
+		}
+		e.editAttrs(func(a *xml.Attr) bool {
+			if a.Name.Space == "" || !e.isForeign(a.Name.Space) {
+				return true
+			}
+			p.describe(a.Name.Local, a.Value)
+			return false
+		})
+		rule(p, e)
+		e.strange = !holdsText(e)
+	})
 }
 
 // statistics are the properties that could be counted from the document itself, or are the same for everyone.

@@ -29,7 +29,7 @@ func readOpenDocument(p part, members []member) []member {
 		case "settings.xml":
 			read = xmlReader(openDocumentSetting)
 		case "content.xml", "styles.xml":
-			read = xmlReader(openDocumentElement)
+			read = bodyReader(openDocumentElement, holdsOpenDocumentText)
 		case "manifest.xml":
 			read = xmlReader(func(_ part, e *element) {
 				if _, gone := findSidePart(openDocumentSideParts, e.attr("full-path")); gone {
@@ -69,12 +69,24 @@ func (e *element) isNamed(name string) bool { return e != nil && e.attr("name") 
 var propertyFields = setOf(`title subject description keywords user-defined initial-creator creator printed-by
 	creation-date creation-time modification-date modification-time print-date print-time`)
 
+// holdsOpenDocumentText reports whether an element is in a paragraph or a formula, or is a label or a format.
+func holdsOpenDocumentText(e *element) bool {
+	if e.Name.Space == "number" || e.is("title", "desc", "text", "binary-data", "index-title-template", "index-entry-span", "option",
+		"note-continuation-notice-forward", "note-continuation-notice-backward") {
+		return true
+	}
+	for ; e != nil; e = e.parent {
+		if e.is("p", "h", "math") {
+			return true
+		}
+	}
+	return false
+}
+
 var clipped = regexp.MustCompile(`[ (,]0*\.?0*[1-9]`)
 
 func openDocumentElement(p part, e *element) {
 	switch {
-	case e.removed:
-		return
 	// Tracked changes are accepted, and comments and speaker's notes deleted.
 	case e.is("annotation") && e.Name.Space == "office", e.is("tracked-changes"), e.is("notes") && !e.parent.is("master-page"):
 		e.remove(Hidden)

@@ -23,6 +23,9 @@ var (
 		side(`^docMetadata/`, Author, "an organisation's label"),
 		side(`^(customXml/|\[trash\]/|(word|xl|ppt)/(webextensions/|tags/|intelligence|documenttasks|recipientData))`, Detail, "data of add-ins or of a document server"),
 	}
+	// openXMLText is the elements whose text is shown, is a formula, or sets the layout.
+	openXMLText = setOf(`t v f instrText formula formula1 formula2 definedName calculatedColumnFormula totalsRowFormula sqref formatCode separator name
+		oddHeader oddFooter evenHeader evenFooter firstHeader firstFooter align attrName tableStyleId txfldGUID pt lvl`)
 	// openXMLBody is the parts that make up what the document shows.
 	openXMLBody = regexp.MustCompile(`^(word/(glossary/)?(document|styles|stylesWithEffects|settings|webSettings|fontTable|numbering|footnotes|endnotes|header|footer)` +
 		`|xl/(workbook|styles|sharedStrings|calcChain|metadata|(worksheets|chartsheets|tables|pivotTables|pivotCache|externalLinks|ctrlProps)/\w+)` +
@@ -59,12 +62,10 @@ func readOpenXML(p part, members []member) []member {
 		case path.Dir(m.Name) == "docProps" && path.Ext(m.Name) == ".xml":
 			read = xmlReader(emptyProperties)
 		case openXMLBody.MatchString(m.Name):
-			read = xmlReader(func(p part, e *element) {
-				if !e.removed {
-					openXMLElement(p, e)
-					openXMLAttributes(p, e, cut[m.Name])
-				}
-			})
+			read = bodyReader(func(p part, e *element) {
+				openXMLElement(p, e)
+				openXMLAttributes(p, e, cut[m.Name])
+			}, func(e *element) bool { return openXMLText[e.Name.Local] || e.parent.is("ClientData") })
 		default:
 			read = embeddedReader(m)
 		}

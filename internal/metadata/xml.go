@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/net/html/charset"
 )
@@ -27,6 +28,10 @@ type element struct {
 	field string
 	// editText, if set, rewrites the text directly inside it.
 	editText func(string) string
+	// strange is set when words directly inside it would not be understood.
+	strange bool
+	// foreign says, for each prefix that it declares, whether the namespace is an unknown one.
+	foreign map[string]bool
 	// start is where it begins in the copy.
 	start int
 }
@@ -117,7 +122,9 @@ func (p part) editXML(file []byte, rule func(e *element)) ([]byte, error) {
 			case open.editText != nil:
 				_ = xml.EscapeText(&out, []byte(open.editText(string(t))))
 			default:
-				out.Write(source)
+				if out.Write(source); open.strange && bytes.ContainsFunc(t, unicode.IsLetter) {
+					p.unknown(open.Name.Local, t)
+				}
 			}
 		case xml.Comment:
 			p.describe("XML comment", string(t))
