@@ -6,8 +6,8 @@ import (
 	"harborline/client"
 )
 
-// The Markdown renderer has no limits and cannot be interrupted. Its time and
-// its output can grow with the square of a text, which may be anyone's.
+// The Markdown renderer's time can grow with the square of a text, which may be
+// anyone's. The sandbox would stop it, but only after a wait.
 
 func errIntricate() error {
 	return client.Errorf(client.CodeTooLarge, "this text is too intricate to preview").WithHint("read it as it is written")
@@ -43,14 +43,4 @@ func countOf(text, signs string) (n int) {
 		n += strings.Count(text, string(sign))
 	}
 	return n
-}
-
-// boundedHTML collects a preview. A link that is defined once is written out at each use.
-type boundedHTML struct{ text strings.Builder }
-
-func (b *boundedHTML) Write(p []byte) (int, error) {
-	if b.text.Len()+len(p) > maxPreviewBytes {
-		return 0, errIntricate()
-	}
-	return b.text.Write(p)
 }

@@ -10,6 +10,9 @@ const (
 	maxPreviewVisits = 1 << 24
 	maxPreviewCells  = 200_000
 	maxPreviewBytes  = 16 << 20
+	// maxPreviewTime and maxPreviewMemory bound the process that renders it.
+	maxPreviewTime   = 20 * time.Second
+	maxPreviewMemory = 1 << 30
 	// maxReadable is the largest file whose words are searched, shown and compared.
 	maxReadable = 8 << 20
 	// maxSearchCache caps the text that is kept in memory between searches.

@@ -2,8 +2,10 @@ package web
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"html"
+	"io"
 	"regexp"
 	"strings"
 	"sync"
@@ -17,6 +19,7 @@ import (
 	"github.com/yuin/goldmark/util"
 
 	"harborline/client"
+	"harborline/internal/sandbox"
 	"harborline/internal/typing"
 )
 
@@ -30,18 +33,25 @@ type previewResult struct {
 
 // preview renders Markdown as HTML that refers to nothing: it has no href and
 // no src. The page decides what a link or a picture may do.
-func preview(_ context.Context, req previewRequest) (previewResult, error) {
+func preview(ctx context.Context, req previewRequest) (previewResult, error) {
 	if len(req.Text) > typing.MaxText {
 		return previewResult{}, client.Errorf(client.CodeTooLarge, "a text of more than %d MiB has no preview", typing.MaxText>>20)
 	}
 	if isIntricate(req.Text) {
 		return previewResult{}, errIntricate()
 	}
-	var out boundedHTML
-	if err := markdown().Convert([]byte(strings.TrimPrefix(req.Text, "\uFEFF")), &out); err != nil {
-		return previewResult{}, err
+	out, err := renderJob.Run(ctx, strings.NewReader(strings.TrimPrefix(req.Text, "\uFEFF")))
+	if errors.Is(err, sandbox.ErrTime) || errors.Is(err, sandbox.ErrMemory) {
+		return previewResult{}, errIntricate()
 	}
-	return previewResult{allowedHTML().Sanitize(out.text.String())}, nil
+	return previewResult{allowedHTML().Sanitize(string(out))}, err
+}
+
+var renderJob sandbox.Job
+
+func init() {
+	limits := sandbox.Limits{Time: maxPreviewTime, Memory: maxPreviewMemory, Output: maxPreviewBytes}
+	renderJob = sandbox.NewJob("markdown", limits, func(text []byte, w io.Writer) error { return markdown().Convert(text, w) })
 }
 
 // markdown has no parser for HTML, so tags in a document are shown as the text that they are.
