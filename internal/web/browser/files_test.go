@@ -55,6 +55,7 @@ func TestUploadReplaceMoveAndDownload(t *testing.T) {
 	b.seeIn("dialog .warnings", "Reporter")
 	b.click("Go ahead")
 	n.reporter.AwaitText("Courier:evidence/tape.bin", content)
+	b.seeIn(".crumbs", "evidence")
 	b.click("Courier")
 	b.click("evidence")
 	b.see("tape.bin", "All documents")

@@ -17,13 +17,21 @@ export const isBroughtIn = (/** @type {Transaction} */ tr) => tr.annotation(ySyn
 
 /** Takes away the marks whose time is up. */
 export const fade = StateEffect.define();
-const lasting = (/** @type {DecorationSet} */ marks) => marks.update({ filter: (_from, _to, mark) => mark.spec.until > Date.now() });
+
+/**
+ * @param {DecorationSet} marks
+ * @param {Transaction} tr
+ */
+function lasting(marks, tr) {
+  const moved = marks.map(tr.changes);
+  return tr.effects.some((effect) => effect.is(fade)) ? moved.update({ filter: (_from, _to, mark) => mark.spec.until > Date.now() }) : moved;
+}
 
 /** Highlights what just came in. */
 export const glow = StateField.define({
   create: () => Decoration.none,
   update(marks, tr) {
-    marks = lasting(marks.map(tr.changes));
+    marks = lasting(marks, tr);
     const mark = Decoration.mark({ class: 'glow', until: Date.now() + glowFor });
     if (isBroughtIn(tr)) tr.changes.iterChangedRanges((_a, _b, from, to) => from < to && (marks = marks.update({ add: [mark.range(from, to)] })));
     return marks;
@@ -70,7 +78,7 @@ export const carets = StateField.define({
   update: (marks, tr) => tr.effects.filter((effect) => effect.is(placeCaret)).reduce((shown, { value: caret }) => shown.update({
     filter: (_from, _to, mark) => mark.spec.widget.person !== caret.person,
     add: [Decoration.widget({ widget: new CaretFlag(caret), side: 1, until: Date.now() + caretFor }).range(caret.at)],
-  }), lasting(marks.map(tr.changes))),
+  }), lasting(marks, tr)),
   provide: (field) => EditorView.decorations.from(field),
 });
 

@@ -31,6 +31,8 @@ export class Draft extends EventTarget {
   failure = null;
   /** Where the user's caret is. */
   caret = 0;
+  /** Reports whether an input method is composing, when the text must not change under it. */
+  composing = () => false;
   viewers = 0;
   /** @type {Map<string, Conflict>} The conflicts that the document was found to have, by their copies. */
   conflicts = new Map();
@@ -82,7 +84,7 @@ export class Draft extends EventTarget {
 
   /** It is a state of the document only while every reader gets the text that is shown. */
   get state() {
-    return this.stuck ? 'unsent' : this.unsent ? 'pending' : this.#standing;
+    return this.stuck ? 'unsent' : this.unsent || this.replica?.unshown.length ? 'pending' : this.#standing;
   }
 
   get #joinable() {
@@ -151,6 +153,15 @@ export class Draft extends EventTarget {
       if (failure.code !== 'not_text') this.#later(retryAfter);
     }
     this.keep();
+    this.show(news);
+  }
+
+  /**
+   * Shows what has come in, unless the user is composing.
+   * @param {News} [news]
+   */
+  show(news) {
+    if (!this.composing()) this.replica?.show();
     this.#tell(news);
   }
 
@@ -262,6 +273,7 @@ export function openDraft(doc, signal) {
   draft.viewers++;
   signal.addEventListener('abort', () => {
     draft.viewers--;
+    draft.composing = () => false;
     draft.sync({ join: true });
   });
   return draft;

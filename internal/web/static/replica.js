@@ -84,6 +84,8 @@ export class Replica {
   undoer = new Y.UndoManager(this.text, { trackedOrigins: new Set(), captureTimeout: phrasePause });
   /** @type {Uint8Array[]} */
   pending = [];
+  /** @type {Uint8Array[]} What was taken in, and is not in the text yet. */
+  unshown = [];
   /** Exactly the versions that the tab has taken in or saved. */
   #stored = new Y.Doc();
   /** @type {Map<string, Uint8Array>} */
@@ -145,9 +147,14 @@ export class Replica {
     const text = textOf(next).toString();
     const sum = await sumOf(text);
     if ((required && sum !== required) || text.length !== textOf(next).length || /[\0\r]/.test(text)) throw new Broken('the edits do not match the text');
-    if (steps.length) Y.applyUpdate(this.#live, Y.encodeStateAsUpdate(next, Y.encodeStateVector(this.#stored)), fromPeer);
+    if (steps.length) this.unshown.push(Y.encodeStateAsUpdate(next, Y.encodeStateVector(this.#stored)));
     this.#stored = next;
     return sum;
+  }
+
+  /** Brings what was taken in into the text. */
+  show() {
+    for (const update of this.unshown.splice(0)) Y.applyUpdate(this.#live, update, fromPeer);
   }
 
   /**

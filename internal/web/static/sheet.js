@@ -8,6 +8,8 @@ import { EditorSelection, EditorState, EditorView, insertNewline, keymap, standa
  * @typedef {import('./replica.js').Replica} Replica
  */
 
+const afterComposing = 60; // CodeMirror reads the composed text a moment after the event
+
 export class Sheet {
   /** @type {Replica | null} */
   #replica = null;
@@ -27,6 +29,8 @@ export class Sheet {
     this.#options = options;
     const state = EditorState.create({ extensions: [EditorView.editable.of(false), EditorView.contentAttributes.of({ 'aria-label': 'Text' })] });
     this.view = new EditorView({ parent, state, dispatchTransactions: (all) => this.#apply(all) });
+    draft.composing = () => this.view.composing;
+    this.view.contentDOM.addEventListener('compositionend', () => setTimeout(() => draft.show(), afterComposing));
     const fading = setInterval(() => this.view.composing || this.view.dispatch({ effects: fade.of(null) }), 1000);
     signal.addEventListener('abort', () => {
       clearInterval(fading);
@@ -116,7 +120,7 @@ export class Sheet {
       const at = caret ? this.#replica?.locate(caret) : undefined;
       return author && at !== undefined && at <= this.view.state.doc.length ? [placeCaret.of({ person: author, name: nameOf(author), at })] : [];
     });
-    if (effects.length) this.view.dispatch({ effects });
+    if (effects.length && !this.view.composing) this.view.dispatch({ effects });
   }
 
   /** @param {boolean} on */
