@@ -6,34 +6,46 @@ import { aboutDocument, changed, live, may } from './store.js';
 import { button, checkbox, paged, primary, toast } from './ui.js';
 import { capital, count, docHref, explain, personName, size, someone, when } from './words.js';
 
-const sitting = 5 * 60 * 1000; // saves closer together than this are one stretch of work
 const context = 240; // characters kept on each side of a change
 
 export const authorOf = (version) => capital(someone({ [version.author]: version.author_name }, version.author));
 
-/** Folds each run of one device's saves into its last, which remembers in `from` where the run began. */
-function stretches(versions, everySave) {
+/** Whether a version waits for someone's decision. */
+const toReview = (v) => v.set_aside || v.left_behind;
+
+/** One row for each spell of work: its last version, with who took part and in `from` the text that it began with. */
+function spells(versions, everySave) {
   const byID = new Map(versions.map((v) => [v.version, v]));
-  const children = Map.groupBy(versions.flatMap((v) => v.parents ?? []), (parent) => parent);
-  const folded = new Set();
-  const continues = (v, parent) => parent && v.parents.length === 1 && children.get(parent.version).length === 1 && parent.parents?.length > 0
-    && ['device', 'path', 'set_aside', 'deleted'].every((key) => v[key] === parent[key]) && Math.abs(new Date(v.time) - new Date(parent.time)) < sitting && !parent.current;
-  return versions.flatMap((v) => {
-    if (folded.has(v.version)) return [];
-    let [first, saves] = [v, 1];
-    for (let parent; !everySave && continues(first, (parent = byID.get(first.parents?.[0]))); first = parent, saves++) folded.add(parent.version);
-    return { ...v, saves, from: byID.get(first.parents?.[0]), head: !children.has(v.version) };
+  const followed = new Set(versions.flatMap((v) => v.parents ?? []));
+  return [...Map.groupBy(versions, (v) => (everySave ? v.version : v.spell)).values()].map((saves) => {
+    const [last] = saves;
+    let from = byID.get(saves.at(-1).parents?.[0]);
+    // To accept a version is to accept all that it builds on.
+    while (last.set_aside && from?.set_aside) from = byID.get(from.parents?.[0]);
+    const written = saves.filter((v) => v.action !== 'merged');
+    const people = [...new Set((written.length ? written : saves).map(authorOf))];
+    return { ...last, saves: written.length, people, from, head: !followed.has(last.version), earlier: (last.parents ?? []).map((id) => byID.get(id)) };
   });
 }
 
+const actions = {
+  moved_here: 'Moved here', moved_away: 'Moved away', restored: 'Restored an earlier version',
+  accepted: 'Accepted a change', declined: 'Declined a change',
+};
+
 function summary(v) {
   if (v.locked) return 'Still locked';
+  if (v.action === 'moved_away' && v.earlier.some((parent) => parent?.action === 'moved_away')) return 'Dealt with a late change';
+  if (v.action === 'conflicted') return v.from ? 'Conflict: one text was kept as a copy' : 'Kept from a conflict';
+  if (actions[v.action]) return actions[v.action];
   if (v.deleted) return 'Deleted';
   if (!v.from) return 'Created';
   if (v.from.deleted) return 'Restored';
-  if (v.from.path !== v.path) return `Renamed from ${v.from.path}`;
-  return v.parents.length > 1 ? 'Combined versions' : 'Edited';
+  if (v.earlier.every((parent) => parent && !parent.locked && parent.path !== v.path)) return `Renamed from ${v.from.path}`;
+  return v.saves === 0 || (v.parents.length > 1 && !v.typed) ? 'Combined versions' : 'Edited';
 }
+
+const peopleOf = (row) => row.people.flatMap((name, i) => [i > 0 && ', ', named(name)]);
 
 export function historyView(el, signal, at, wanted) {
   const [rows, detail] = [h('ul.versions'), h('section.change', { 'aria-label': 'Changes' })];
@@ -41,17 +53,18 @@ export function historyView(el, signal, at, wanted) {
   let [versions, everySave, chosen, shown] = [[], false, wanted, ''];
 
   function draw() {
-    const entries = stretches(versions, everySave);
-    const selected = entries.find((v) => v.version === chosen) ?? entries.find((v) => v.set_aside) ?? entries[0];
+    const entries = spells(versions, everySave);
+    const selected = entries.find((v) => v.version === chosen) ?? entries.find((v) => v.spell === versions.find((old) => old.version === chosen)?.spell)
+      ?? entries.find(toReview) ?? entries[0];
     if (!selected) return;
     chosen = selected.version;
     const current = versions.find((v) => v.current);
     paged(rows, entries, (v) => h('li', button([
       avatar(personName({ [v.author]: v.author_name }, v.author), v.author),
-      h('span.what', h('strong', named(authorOf(v)), tagOf(v)), h('small', [summary(v), when(v.time), v.saves > 1 && count(v.saves, 'save')].filter(Boolean).join(' · '))),
+      h('span.what', h('strong', peopleOf(v), tagOf(v)), h('small', [summary(v), when(v.time), v.saves > 1 && count(v.saves, 'save')].filter(Boolean).join(' · '))),
     ], () => draw((chosen = v.version)), { style: '.row', 'data-key': v.version, 'aria-current': v === selected && 'true' })), paging);
-    const rivals = entries.filter((v) => v.head && !v.set_aside).length > 1;
-    const key = [chosen, selected.from?.version, selected.set_aside, current?.version, rivals].join();
+    const rivals = entries.filter((v) => v.head && !toReview(v)).length > 1;
+    const key = [chosen, selected.from?.version, toReview(selected), current?.version, rivals].join();
     if (key !== shown) showChange(detail, selected, current, rivals);
     shown = key;
   }
@@ -63,26 +76,27 @@ export function historyView(el, signal, at, wanted) {
 function tagOf(v) {
   if (v.current) return h('span.tag.good', 'Current');
   if (v.set_aside) return h('span.tag.warn', 'Set aside');
+  if (v.left_behind) return h('span.tag.warn', 'Left behind');
   return v.head && h('span.tag.warn', 'Made at the same time');
 }
 
 function showChange(el, v, current, rivals) {
   const body = h('.prose.plain-text', { dir: 'auto' });
   const act = (label, operation, done, make = primary) => make(label, async () => {
-    await call(operation, { ...ref(v), version: v.version });
+    const written = await call(operation, { ...ref(v), version: v.version });
     await changed();
-    toast(done);
-    location.hash = docHref(v);
+    toast(written.conflict_copy ? `Part of it conflicts with later edits, which stay. All of it is kept as ${written.conflict_copy}.` : done);
+    if (operation !== 'decline' || (current && !current.deleted)) location.hash = docHref(v);
   });
   const action = () => {
-    if (v.set_aside) {
+    if (toReview(v)) {
       return [
-        current && !current.deleted && act('Keep the current text', 'decline', 'Declined. That version stays in the history.', button),
-        act('Accept this version', 'accept', 'Accepted. The text that it replaced is in the history.'),
+        act(current && !current.deleted ? 'Keep the current text' : 'Decline', 'decline', 'Declined. That version stays in the history.', button),
+        act('Accept this version', 'accept', 'Accepted. Its changes are now in the document.'),
       ];
     }
-    if (v.deleted) return null;
-    if (v.head && rivals) return act('Keep this one', 'choose', 'Kept. The other version is in the history.');
+    if (v.deleted || current?.action === 'moved_away') return null;
+    if (v.head && rivals) return act('Keep this one', 'restore', 'Kept. The other version is in the history.');
     return !v.current && act('Restore this version', 'restore', 'Restored. The text that it replaced is in the history.');
   };
   let turn = 0;
@@ -95,15 +109,15 @@ function showChange(el, v, current, rivals) {
     );
     if (mine === turn) fill(body, content);
   };
-  const againstCurrent = Boolean(v.set_aside && current);
   fill(el,
     h('.toolbar',
-      h('', h('h2', named(authorOf(v)), ' · ', when(v.time)),
-        current && !v.current && checkbox('Compare with the current text', { checked: againstCurrent, onchange: (e) => compare(e.target.checked ? current : v.from) })),
+      h('', h('h2', peopleOf(v), ' · ', when(v.time)),
+        current && !v.current && checkbox('Compare with the current text', { onchange: (e) => compare(e.target.checked ? current : v.from) })),
       !v.locked && h('.actions', !v.deleted && button('Download this version', () => download(v)), may('write', v.scope) && action())),
-    v.set_aside && banner('warn', 'This arrived after its author was removed, and its date cannot be trusted. Accepting it makes it the current text.'),
+    v.set_aside && banner('warn', 'This arrived after its author was removed, and its date cannot be trusted. Accepting it adds its changes to the current text.'),
+    v.left_behind && banner('warn', 'This was written while the document was being moved elsewhere. Accepting it adds its changes to the document where it is now.'),
     body);
-  compare(againstCurrent ? current : v.from);
+  compare(v.from);
 }
 
 /** The differences, with long unchanged stretches folded away. */

@@ -56,9 +56,14 @@ function noticeCard({ id, from, from_name, space_name }) {
 }
 
 function setAsideCard(version) {
+  const read = link(docHref(version, 'history', version.version), 'Read the change', '.button.primary');
+  if (version.left_behind) {
+    return card([named(version.path), ' has a change that a move left behind'],
+      h('p', named(authorOf(version)), ' wrote it in ', named(place(version.scope)), ' while the document was being moved elsewhere. It is not in the document yet.'), read);
+  }
   return card([named(version.path || 'A locked document'), ' has a change that was set aside'],
     h('p', named(authorOf(version)), ' wrote it in ', named(place(version.scope)), ', but it arrived after they were removed. It may be honest offline work, so it was kept for you to read.'),
-    link(docHref(version, 'history', version.version), 'Read the change', '.button.primary'));
+    read);
 }
 
 function heldCard({ folder, path }) {
