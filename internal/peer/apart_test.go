@@ -100,30 +100,21 @@ func TestAStoryMovedToAClosedPlaceDoesNotComeBackThroughAnOfflineEdit(t *testing
 	for _, invited := range []bool{true, false} {
 		t.Run(fmt.Sprint("the editor is invited there: ", invited), func(t *testing.T) {
 			c, ctx := newColleagues(t), t.Context()
-			// Everyone in a space reads its ordinary groups, so the narrower place is the space, and the wider one a group.
-			dan := testnet.Device(t, "Dan", c.host)
-			must(c.ana.CreateGroup(ctx, "news/open"))(t)
-			c.ana.Share(dan, "news/open", client.Write)
-			must(c.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/open:story.md"), confirmed))(t)
-
-			outsider := dan
-			if !invited {
-				c.ben, outsider = dan, testnet.Device(t, "Eve", c.host)
-				c.ana.Share(outsider, "news/open", client.Read)
+			must(c.ana.CreateGroup(ctx, "news/closed"))(t)
+			if invited {
+				c.ana.Share(c.ben, "news/closed", client.Write)
 			}
-			c.ben.AwaitText("news/open:story.md", draft)
-			c.story = c.stat(c.ana, "news/open:story.md")
 			var late client.Written
 			c.apart(func() {
-				must(c.ana.Move(ctx, testnet.Doc("news/open:story.md"), testnet.Doc("news:story.md"), client.WriteOptions{}))(t)
-				c.ana.Write("news:story.md", anasEdit, client.Saved)
+				must(c.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/closed:story.md"), client.WriteOptions{}))(t)
+				c.ana.Write("news/closed:story.md", anasEdit, client.Saved)
 			}, func() {
-				c.ben.Write("news/open:story.md", "The port was sold.\n", client.Local)
-				late = c.ben.Write("news/open:story.md", bensEdit, client.Local)
+				c.ben.Write("news:story.md", "The port was sold.\n", client.Local)
+				late = c.ben.Write("news:story.md", bensEdit, client.Local)
 			})
-			c.awaitVersion(outsider, late.Version)
-			c.awaitPaths(outsider, "news/open")
-			if waiting := must(outsider.SetAside(ctx, "news/open"))(t); len(waiting) > 0 {
+			c.awaitVersion(c.cat, late.Version)
+			c.awaitPaths(c.cat, "news")
+			if waiting := must(c.cat.SetAside(ctx, "news"))(t); len(waiting) > 0 {
 				t.Errorf("someone who stayed behind is asked to review %+v", waiting)
 			}
 			old := client.Doc{Scope: c.story.Scope, Resource: c.story.Resource}
@@ -133,9 +124,9 @@ func TestAStoryMovedToAClosedPlaceDoesNotComeBackThroughAnOfflineEdit(t *testing
 				wantCode(t, err, client.CodeMoved)
 				must(c.ana.Accept(ctx, old, c.awaitReview(c.ana, 1)[0].Version, client.WriteOptions{}))(t)
 			}
-			c.ana.AwaitText("news:story.md", bothEdit)
+			c.ana.AwaitText("news/closed:story.md", bothEdit)
 			c.awaitReview(c.ana, 0)
-			c.awaitPaths(c.ben, "news/open")
+			c.awaitPaths(c.ben, "news")
 
 			_, err := c.ben.Put(ctx, old, strings.NewReader("again"), client.WriteOptions{Base: late.Version, Fork: true})
 			wantCode(t, err, client.CodeMoved)
@@ -148,6 +139,7 @@ func TestAStoryMovedToAClosedPlaceDoesNotComeBackThroughAnOfflineEdit(t *testing
 func TestAnOfflineEditDoesNotFollowAMoveToMoreReadersUnasked(t *testing.T) {
 	c, ctx := newColleagues(t), t.Context()
 	must(c.ana.CreateGroup(ctx, "news/open"))(t)
+	c.ana.Share(c.ben, "news/open", client.Write)
 	c.ana.Share(testnet.Device(t, "Dan", c.host), "news/open", client.Read)
 	c.apart(func() {
 		must(c.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/open:story.md"), confirmed))(t)
@@ -165,6 +157,7 @@ func TestAnOfflineEditDoesNotFollowAMoveToMoreReadersUnasked(t *testing.T) {
 func TestAMoveTakesEveryConcurrentVersionAlong(t *testing.T) {
 	c, ctx := newColleagues(t), t.Context()
 	must(c.ana.CreateGroup(ctx, "news/desk"))(t)
+	must(c.ana.CreateGroup(ctx, "news/desk/inner"))(t)
 	for _, text := range []string{anasEdit, bensEdit} {
 		must(c.ana.Put(ctx, testnet.Doc("news:story.md"), strings.NewReader(text), client.WriteOptions{Base: c.story.Version, Fork: true}))(t)
 	}
@@ -175,9 +168,9 @@ func TestAMoveTakesEveryConcurrentVersionAlong(t *testing.T) {
 	for _, text := range []string{"Mine.", "Yours."} {
 		must(c.ana.Put(ctx, testnet.Doc("news/desk:story.md"), strings.NewReader(text), client.WriteOptions{Base: base, Fork: true}))(t)
 	}
-	must(c.ana.Move(ctx, testnet.Doc("news/desk:story.md"), testnet.Doc("news:story.md"), local))(t)
+	must(c.ana.Move(ctx, testnet.Doc("news/desk:story.md"), testnet.Doc("news/desk/inner:story.md"), local))(t)
 	c.awaitPaths(c.ana, "news/desk")
-	if docs := must(c.ana.List(ctx, "news", client.ListOptions{}))(t); len(docs) != 2 {
+	if docs := must(c.ana.List(ctx, "news/desk/inner", client.ListOptions{}))(t); len(docs) != 2 {
 		t.Errorf("want the story and a conflict copy: %+v", docs)
 	}
 }

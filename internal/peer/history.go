@@ -59,7 +59,7 @@ func (p *Peer) SetAside(scope string) ([]client.Version, error) {
 		tops = append(tops, top)
 	} else {
 		for _, status := range p.node.Status() {
-			if status.SetAside > 0 {
+			if status.SetAside > 0 || p.settling.LeftBehindIn(status.Space) {
 				tops = append(tops, rootOf(status.Space))
 			}
 		}
