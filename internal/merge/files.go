@@ -1,3 +1,8 @@
+// Package merge combines two edits of a text that were made apart, or says that it cannot.
+//
+// The result of [Files] depends only on the texts, never on which of them is "ours", so
+// peers that merge the same versions get the same bytes. Nothing is converted or
+// normalized: any encoding that keeps ASCII's line feed passes through exactly.
 package merge
 
 import (

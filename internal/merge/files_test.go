@@ -211,3 +211,15 @@ func FuzzFiles(f *testing.F) {
 		}
 	})
 }
+
+func TestFavouringKeepsWhatConflictsWithNothing(t *testing.T) {
+	const base, winner = "It rained. Ships waited. Prices rose.", "It snowed. Ships waited. Prices rose."
+	for other, want := range map[string]string{
+		"It froze. Ships waited. Prices fell.":        "It snowed. Ships waited. Prices fell.",
+		"Ships waited. Prices rose. Later it rained.": winner,
+	} {
+		if got := Favouring("a.md", []byte(base), []byte(winner), []byte(other)); string(got) != want {
+			t.Errorf("with %q: got %q, want %q", other, got, want)
+		}
+	}
+}

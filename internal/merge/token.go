@@ -44,18 +44,7 @@ func inWord(r rune) bool {
 	return isWordRune(r)
 }
 
-func startsWord(text string) bool {
-	r, n := utf8.DecodeRuneInString(text)
-	return n > 0 && inWord(r)
-}
-
-func endsWord(text []byte) bool {
-	r, n := utf8.DecodeLastRune(text)
-	return n > 0 && inWord(r)
-}
-
-// inNumber reports whether the byte at i is a separator between two digits. Were a
-// number several words, one edit to each half of 4.2 would merge into a figure that nobody wrote.
+// inNumber reports whether the byte at i is a separator between two digits, as in 4.2.
 func inNumber(text string, i int) bool {
 	isDigit := func(i int) bool { return i < len(text) && '0' <= text[i] && text[i] <= '9' }
 	return strings.IndexByte(".,:/-", text[i]) >= 0 && isDigit(i-1) && isDigit(i+1)

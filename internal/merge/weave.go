@@ -5,6 +5,12 @@ import (
 	"slices"
 )
 
+// sided is a change, and the side that made it.
+type sided struct {
+	change
+	side int
+}
+
 // weave returns base with the changes of both sides, or false if they conflict.
 // Changes that overlap must come to the same text. So must two that only touch, if bound says so.
 // With favourA they need not, and a's are taken.
@@ -54,4 +60,15 @@ func together(all []sided, bound func(first, second change) bool) (n, end int) {
 		}
 	}
 	return n, last.end
+}
+
+// apply returns base[start:end] as one side has it.
+func apply(base []string, start, end int, group []sided, side int) (tokens []string) {
+	for _, c := range group {
+		if c.side == side {
+			tokens = append(append(tokens, base[start:c.start]...), c.with...)
+			start = c.end
+		}
+	}
+	return append(tokens, base[start:end]...)
 }

@@ -94,8 +94,6 @@ func (c *colleagues) awaitVersion(p *testnet.Peer, version string) {
 	})
 }
 
-var confirmed = client.WriteOptions{Consent: client.Consent{Confirmed: true}}
-
 func TestAStoryMovedToAClosedPlaceDoesNotComeBackThroughAnOfflineEdit(t *testing.T) {
 	for _, invited := range []bool{true, false} {
 		t.Run(fmt.Sprint("the editor is invited there: ", invited), func(t *testing.T) {

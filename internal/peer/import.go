@@ -51,7 +51,7 @@ func (p *Peer) Import(ctx context.Context, scope string, files iter.Seq2[client.
 			}
 		}
 	}
-	passed := p.guard().PassAll(ctx, in, opts.Consent, named, &out.Removed)
+	passed := p.guard().PassAll(ctx, in, opts.Consent, p.allBesideEarlier(in, named), &out.Removed)
 	if err := p.vault.Import(ctx, in, p.readAhead(ctx, in, passed, done), done); err != nil {
 		if len(versions) == 0 {
 			return client.Imported{}, err

@@ -171,7 +171,7 @@ func (w *Watch) covers(scope vault.Scope) bool {
 }
 
 func (w *Watch) describe(h *happening) client.Event {
-	p := w.peer
+	p := w.peer.holder(h.scope.Space)
 	event := client.Event{
 		Kind: h.kind, Space: hexOrEmpty(h.scope.Space), Scope: hexOrEmpty(h.scope.ID), Resource: hexOrEmpty(h.resource),
 		Version: hexOrEmpty(h.version), Device: hexOrEmpty(h.device), Own: h.device == p.device.ID(), Exported: h.exported,
@@ -204,7 +204,7 @@ func (w *Watch) addedChunks(h *happening) (chunks []client.Chunk, err error) {
 	}
 	all := (*w.data)[:0]
 	chunks = make([]client.Chunk, 0, 4)
-	err = w.peer.vault.Chunks(h.scope, h.resource, h.version, true, func(index int, data []byte) error {
+	err = w.peer.holder(h.scope.Space).vault.Chunks(h.scope, h.resource, h.version, true, func(index int, data []byte) error {
 		if len(all)+len(data) > client.MaxEventBytes {
 			return errors.New("too many chunks for an event")
 		}

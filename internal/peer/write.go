@@ -16,6 +16,10 @@ import (
 // Put writes content as a new version, creating the document if need be. If
 // the wait runs out, the result comes with an error of [client.CodeTimeout].
 func (p *Peer) Put(ctx context.Context, doc client.Doc, content io.Reader, opts client.WriteOptions) (client.Written, error) {
+	doc, opts, err := p.besideEarlier(ctx, doc, opts)
+	if err != nil {
+		return client.Written{}, err
+	}
 	var removed []client.Warning
 	out, err := p.write(ctx, doc, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
 		passed, err := p.pass(ctx, in, doc, content, opts.Consent)
