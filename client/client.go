@@ -80,6 +80,7 @@ func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	tellIfStale(ctx, resp.Header)
 	if resp.StatusCode < http.StatusMultipleChoices {
 		return resp, nil
 	}

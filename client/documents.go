@@ -91,6 +91,8 @@ type Document struct {
 	SetAside int `json:"set_aside,omitempty"`
 	// Damaged is set while some of its data awaits repair.
 	Damaged bool `json:"damaged,omitempty"`
+	// Freshness is set by Stat if this peer's copy is not current. See [OnStale] for other answers.
+	Freshness *Freshness `json:"freshness,omitempty"`
 }
 
 // Version is one entry of a document's history.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
 	"strconv"
@@ -20,12 +21,27 @@ func documentRoutes() []route {
 				if err != nil {
 					return nil, err
 				}
+				if _, err := c.dateAnswer(); err != nil {
+					return nil, err
+				}
 				return c.peer.List(c.query.Get("scope"), opts)
 			}),
 		get("/v1/document", "A document's current version and state", docParams,
-			func(c *call) (client.Document, error) { return c.peer.Stat(c.doc()) }),
+			func(c *call) (doc client.Document, _ error) {
+				stale, err := c.dateAnswer()
+				if err == nil {
+					doc, err = c.peer.Stat(c.doc())
+					doc.Freshness = stale
+				}
+				return doc, err
+			}),
 		get("/v1/history", "A document's versions, newest first", docParams,
-			func(c *call) ([]client.Version, error) { return c.peer.Log(c.doc()) }),
+			func(c *call) ([]client.Version, error) {
+				if _, err := c.dateAnswer(); err != nil {
+					return nil, err
+				}
+				return c.peer.Log(c.doc())
+			}),
 		get("/v1/set-aside", "List the versions that wait for review", []param{scopeParam.optional("Default: everywhere.")},
 			func(c *call) ([]client.Version, error) { return c.peer.SetAside(c.query.Get("scope")) }),
 		get("/v1/chunks", "List the chunks of a version", with(docParams, versionParam),
@@ -38,7 +54,24 @@ func documentRoutes() []route {
 	}
 }
 
+// dateAnswer comes before a question about a scope's documents. If this peer's copy is
+// not current, it returns as of when it is, and puts that in a header of whatever is answered.
+func (c *call) dateAnswer() (*client.Freshness, error) {
+	fresh, err := c.peer.Freshness(c.query.Get("scope"))
+	if err != nil || fresh.Current {
+		return nil, err
+	}
+	text, err := json.Marshal(fresh)
+	c.w.Header().Set(client.HeaderFreshness, string(text))
+	return &fresh, err
+}
+
 func serveContent(c *call) error {
+	if c.query.Get("version") == "" { // A version that is named is never out of date.
+		if _, err := c.dateAnswer(); err != nil {
+			return err
+		}
+	}
 	content, err := c.peer.Get(c.doc(), c.query.Get("version"))
 	if err != nil {
 		return err

@@ -51,6 +51,7 @@ func usage(hint, format string, args ...any) error {
 // Main runs the command in p.Args and returns its exit code.
 func Main(ctx context.Context, p Process) int {
 	e := &env{Process: p, interrupted: ctx.Done()}
+	ctx = client.OnStale(ctx, e.noteStale)
 	tuneCollector(ctx)
 	args := shorthand(p.Args)
 	grammar := grammarFor(args)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync/atomic"
 	"text/tabwriter"
 
 	"golang.org/x/term"
@@ -20,6 +21,15 @@ type env struct {
 	json        bool
 	interrupted <-chan struct{}
 	writeErr    error // the first failure to write to stdout
+	// stale is set once an answer has come from a copy that is not current.
+	stale atomic.Pointer[client.Freshness]
+}
+
+// noteStale says, once, as of when the command's answers are.
+func (e *env) noteStale(f client.Freshness) {
+	if e.stale.CompareAndSwap(nil, &f) {
+		e.note("%s", f.Notice())
+	}
 }
 
 // homeDir returns the home that the user picked.

@@ -31,7 +31,8 @@ type exported struct {
 	Documents int   `json:"documents"`
 	Size      int64 `json:"size"`
 	// GroupsLeftOut are the groups below an exported scope that this device may read.
-	GroupsLeftOut []string `json:"groups_left_out,omitempty"`
+	GroupsLeftOut []string          `json:"groups_left_out,omitempty"`
+	Freshness     *client.Freshness `json:"freshness,omitempty"`
 }
 
 func (g getCmd) Run(ctx context.Context, e *env, c *client.Client) error {
@@ -65,7 +66,7 @@ func (g getCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	return e.result(exported{Documents: 1, Size: content.Size}, func() {})
+	return e.result(exported{Documents: 1, Size: content.Size, Freshness: e.stale.Load()}, func() {})
 }
 
 // cutShort words the failure of a download that had begun.
@@ -147,7 +148,7 @@ func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) erro
 		}
 		return planted
 	})
-	result := exported{Documents: len(docs), GroupsLeftOut: groups}
+	result := exported{Documents: len(docs), GroupsLeftOut: groups, Freshness: e.stale.Load()}
 	dirs := map[string]bool{}
 	for _, doc := range docs {
 		result.Size += doc.Size

@@ -131,7 +131,7 @@ func parseManifest(raw []byte, self item.ID, public bool) (*Manifest, error) {
 	copy(m.cutKey[:], r.Take(len(m.cutKey)))
 	m.Path = string(r.Take(int(r.Uint16())))
 	if m.Written = m.Time; format == provenanceFormat {
-		m.Provenance.read(&r)
+		m.Provenance = parseProvenance(&r)
 	}
 	var err error
 	if m.root, err = m.parseRefs(r.Rest(), self, maxRoot); err != nil {

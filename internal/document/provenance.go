@@ -55,7 +55,7 @@ func (p *Provenance) append(b []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(b, uint32(len(p.Edits))), p.Edits...)
 }
 
-func (p *Provenance) read(r *flat.Reader) {
+func parseProvenance(r *flat.Reader) (p Provenance) {
 	p.Action, p.Written, p.Since = Action(r.Uint8()), time.Unix(0, int64(r.Uint64())), int64(r.Uint64())
 	if p.Action == MovedAway {
 		p.Successor = r.Key()
@@ -63,4 +63,5 @@ func (p *Provenance) read(r *flat.Reader) {
 	if n := min(r.Uint32(), MaxEdits+1); n > 0 {
 		p.Edits = r.Take(int(n))
 	}
+	return p
 }

@@ -1,6 +1,9 @@
 package merge
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestIsText(t *testing.T) {
 	if !IsText([]byte("caf\xe9\r\n")) || IsText([]byte("a\x00b\x00")) || IsText([]byte(strings.Repeat("a", MaxText+1))) {

@@ -396,3 +396,20 @@ func TestAPutWhoseAnswerIsLostIsInDoubt(t *testing.T) {
 	_, err := c.ben.Put(ctx, testnet.Doc("news:story.md"), strings.NewReader(bensEdit), client.WriteOptions{})
 	wantCode(t, err, client.CodeInDoubt)
 }
+
+func TestAnOfflineAnswerSaysAsOfWhen(t *testing.T) {
+	c, doc := newColleagues(t), testnet.Doc("news:story.md")
+	var told []client.Freshness
+	ctx := client.OnStale(t.Context(), func(f client.Freshness) { told = append(told, f) })
+	until(t, "an answer to be current", func() bool { return c.stat(c.ben, "news:story.md").Freshness == nil })
+	c.apart(func() {}, func() {
+		must(c.ben.List(ctx, "news", client.ListOptions{}))(t)
+		must(c.ben.Log(ctx, doc))(t)
+		must(c.ben.ReadAll(ctx, doc, ""))(t)
+		_, err := c.ben.ReadAll(ctx, testnet.Doc("news:absent"), "")
+		wantCode(t, err, client.CodeNotFound)
+		if stale := c.stat(c.ben, "news:story.md").Freshness; len(told) != 4 || stale == nil || stale.AsOf.IsZero() || !told[0].AsOf.Equal(stale.AsOf) {
+			t.Errorf("the answers came with %+v and %+v", told, stale)
+		}
+	})
+}

@@ -12,7 +12,6 @@ import (
 	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/item"
-	"harborline/internal/replicate"
 	"harborline/internal/vault"
 )
 
@@ -33,12 +32,22 @@ func (p *Peer) permittedScope(text string) (vault.Scope, error) {
 
 // readableScope is permittedScope for a question that needs those documents to be here.
 func (p *Peer) readableScope(text string) (vault.Scope, error) {
-	asked := time.Now()
-	scope, err := p.permittedScope(text)
-	if err == nil {
-		err = p.awaitBacklog(scope, replicate.ItemBacklog, asked)
-	}
+	scope, _, err := p.awaitScope(text)
 	return scope, err
+}
+
+// Freshness waits as a question about a scope's documents would, and says what an answer from now on is worth at least.
+func (p *Peer) Freshness(scope string) (client.Freshness, error) {
+	_, fresh, err := p.awaitScope(scope)
+	return fresh, err
+}
+
+func (p *Peer) awaitScope(text string) (scope vault.Scope, fresh client.Freshness, err error) {
+	asked := time.Now()
+	if scope, err = p.permittedScope(text); err == nil {
+		fresh, err = p.awaitItems(scope, asked)
+	}
+	return scope, fresh, err
 }
 
 func (p *Peer) levelIn(scope vault.Scope) (authority.Level, error) {

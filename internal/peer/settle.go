@@ -9,7 +9,6 @@ import (
 	"harborline/internal/audience"
 	"harborline/internal/document"
 	"harborline/internal/item"
-	"harborline/internal/replicate"
 	"harborline/internal/settle"
 	"harborline/internal/vault"
 )
@@ -20,9 +19,7 @@ func (p *Peer) settler() settle.Settler {
 
 // newSettleWatcher returns what settles this device's work in the background.
 func (p *Peer) newSettleWatcher() *settle.Watcher {
-	current := func(in vault.Scope) bool {
-		return !p.node.Filling(in.Space, in.ID) && p.node.Backlog(in.Space, in.ID) < replicate.ItemBacklog
-	}
+	current := func(in vault.Scope) bool { return p.node.Freshness(in.Space, in.ID).State.Current() }
 	return settle.NewWatcher(p.settler(), current, func(err error) { p.logFailure("settling concurrent versions", err) })
 }
 

@@ -105,13 +105,14 @@ func (p *Peer) writeIn(ctx context.Context, in vault.Scope, doc client.Doc, opts
 	if opts.Executable {
 		w.Mode = executableMode
 	}
-	if doc.Resource != "" {
+	switch {
+	case doc.Resource != "":
 		if w.Resource, err = parseID[item.ResourceID]("resource ID", doc.Resource); err != nil {
 			return vault.Entry{}, err
 		}
-	} else if doc.Path == "" {
+	case doc.Path == "":
 		return vault.Entry{}, errNoPath()
-	} else if isBlank(doc.Path) && len(p.vault.Namesakes(in, doc.Path)) == 0 {
+	case isBlank(doc.Path) && len(p.vault.Namesakes(in, doc.Path)) == 0:
 		return vault.Entry{}, errBlankPath()
 	}
 	p.awaitArrival(ctx, in, func() bool { return p.canBuildOn(in, w) })
