@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -74,12 +75,30 @@ func (c *Client) PublicCopy(ctx context.Context, doc Doc) (Publication, error) {
 	return get[Publication](ctx, c, "/v1/publication", doc.params())
 }
 
-// Takedown is what became of the public copy of a document that was deleted.
+// Takedown is how far the withdrawal of a public document has come.
 type Takedown struct {
-	// Path is the public name.
-	Path string `json:"path"`
+	// Scope, Resource and Path are the public document's.
+	Scope    string `json:"scope"`
+	Resource string `json:"resource"`
+	Path     string `json:"path"`
 	// Withdrawn is false while that waits for the device of an admin.
 	Withdrawn bool `json:"withdrawn"`
+	// Confirmed is set once the withdrawal is on the disks of more than half of the space's hosts.
+	Confirmed bool `json:"confirmed"`
+}
+
+// Check returns an error of [CodeTimeout] if there is a withdrawal and it is
+// not confirmed, unless the write was to wait for no other peer.
+func (t *Takedown) Check(wait State) error {
+	switch {
+	case t == nil || t.Confirmed || wait != "" && !wait.Reached(Saved):
+		return nil
+	case !t.Withdrawn:
+		return Errorf(CodeTimeout, "done here, but %q is still public: withdrawing it takes an admin of the space", t.Path).
+			WithHint("the next admin's device to come online does it; `harborline publish list` shows what is public")
+	}
+	return Errorf(CodeTimeout, "done here, but not yet confirmed: most of the space's hosts may still serve %q", t.Path).
+		WithHint("keep this device online; `harborline status` shows it as pending until they have the withdrawal")
 }
 
 // WithdrawRequest names a public document, or the document that it was copied from.
@@ -90,12 +109,13 @@ type WithdrawRequest struct {
 }
 
 // Withdraw makes hosts stop serving a public document, and followers drop their copies.
+// If most hosts have not confirmed that in time, the result comes with an error of [CodeTimeout].
 func (c *Client) Withdraw(ctx context.Context, req WithdrawRequest) (Written, error) {
 	w, err := post[Written](ctx, c, "/v1/publications/withdraw", req)
 	if err != nil {
 		return w, err
 	}
-	return w, WriteOptions{Wait: req.Wait}.Check(w.State)
+	return w, cmp.Or(w.Takedown.Check(req.Wait), WriteOptions{Wait: req.Wait}.Check(w.State))
 }
 
 // Followed is this peer's verified copy of someone's public document.

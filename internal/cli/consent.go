@@ -55,9 +55,11 @@ func (e *env) noteEffects(removed []client.Warning, takedown *client.Takedown) {
 	e.listWarnings("A cleaned copy was written, without:", removed)
 	switch {
 	case takedown == nil:
+	case takedown.Confirmed:
+		e.note("The public copy %s is withdrawn. Copies that readers saved cannot be taken back.", takedown.Path)
 	case takedown.Withdrawn:
-		e.note("Its public copy %s is withdrawn. Copies that readers saved cannot be taken back.", takedown.Path)
+		e.note("The public copy %s stays up until the hosts hear of this.", takedown.Path)
 	default:
-		e.note("Its public copy %s is still up. It comes down when the device of an admin of the space is next online.", takedown.Path)
+		e.note("The public copy %s stays up until the device of an admin of the space is next online.", takedown.Path)
 	}
 }

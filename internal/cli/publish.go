@@ -83,6 +83,10 @@ func (p publishWithdrawCmd) Run(ctx context.Context, e *env, c *client.Client) e
 		return err
 	}
 	return cmp.Or(e.result(w, func() {
-		e.say("Withdrew %s: %s. Copies that readers saved cannot be taken back.", w.Path, describeState(w.State))
+		if w.Takedown != nil && w.Takedown.Confirmed {
+			e.say("Withdrew %s, and most hosts have confirmed it. Copies that readers saved cannot be taken back.", w.Path)
+		} else {
+			e.say("The withdrawal of %s is pending: hosts serve it until they hear of this.", w.Path)
+		}
 	}), err)
 }

@@ -314,7 +314,7 @@ func TestDeletingAStoryTakesItsPublicCopyDown(t *testing.T) {
 
 	// A writer cannot withdraw, so the next admin to come online does.
 	n.editor.Stop()
-	if gone := must(n.reporter.Remove(ctx, testnet.Doc("paper:writer.md"), client.WriteOptions{}))(t); gone.Takedown == nil || gone.Takedown.Withdrawn {
+	if gone := must(n.reporter.Remove(ctx, testnet.Doc("paper:writer.md"), unasked))(t); gone.Takedown == nil || gone.Takedown.Withdrawn {
 		t.Fatalf("a writer's deletion: %+v", gone)
 	}
 	n.editor.Start()

@@ -7,7 +7,7 @@ import { checkbox, dialog, toast } from './ui.js';
  * @typedef {{kind: string, field: string, value: string, path?: string}} Warning
  * @typedef {{anyone?: boolean, readers?: string[], warnings?: Warning[], removed?: Warning[], version?: string}} Disclosure
  * @typedef {{confirmed?: boolean, keep_metadata?: boolean}} Consent
- * @typedef {{removed?: Warning[], takedown?: {path: string, withdrawn: boolean}}} Effects
+ * @typedef {{removed?: Warning[], takedown?: {path: string, withdrawn: boolean, confirmed: boolean}}} Effects
  */
 
 /** @type {Record<string, string>} */
@@ -41,7 +41,7 @@ export const metadataFields = (staying, removed) => [
 /** @param {Effects} effects */
 function tell({ removed = [], takedown }) {
   if (removed.length > 0) toast(`A cleaned copy was written, without ${removed.length === 1 ? 'one hidden detail' : `${removed.length} hidden details`} of the original.`);
-  if (takedown?.withdrawn) toast(['Its public copy ', named(takedown.path), ' is withdrawn.']);
+  if (takedown?.withdrawn) toast(['Its public copy ', named(takedown.path), takedown.confirmed ? ' is withdrawn.' : ' is withdrawn as soon as the hosts hear of it.']);
   else if (takedown) toast(['Its public copy ', named(takedown.path), ' is still up. It comes down when an admin of the space is next online.']);
 }
 

@@ -76,7 +76,7 @@ export function publishedPage(page, signal) {
 
 const withdraw = (p) => dialog({
   title: ['Withdraw ', named(p.path), '?'],
-  body: h('p', 'The link stops working. Copies that readers saved cannot be taken back.'),
+  body: h('p', 'The link stops working once the space’s hosts have heard. Copies that readers saved cannot be taken back.'),
   action: 'Withdraw',
   danger: true,
   submit: () => call('publication/withdraw', { doc: ref(p), wait: 'local' }),
