@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -53,11 +55,14 @@ type Granted struct {
 	Level Level `json:"level"`
 	// Why tells in words where a higher Level comes from.
 	Why string `json:"why,omitempty"`
+	// Confirmation is set if [GrantRequest.Lower] cut something.
+	Confirmation *Confirmation `json:"confirmation,omitempty"`
 }
 
-// Grant issues a grant, shares the keys and notifies the person.
+// Grant issues a grant, shares the keys and notifies the person. An error of
+// [CodeTimeout] comes with the result, and means that the grant stands.
 func (c *Client) Grant(ctx context.Context, req GrantRequest) (Granted, error) {
-	return post[Granted](ctx, c, "/v1/grants", req)
+	return postChange[Granted](ctx, c, "/v1/grants", req)
 }
 
 // Grant is one edge of the delegation graph.
@@ -126,6 +131,8 @@ type Revocation struct {
 	UnlistedKeep []Holding `json:"unlisted_keep,omitempty"`
 	// Digest identifies the effect, for [RevokeRequest.Expect].
 	Digest string `json:"digest"`
+	// Confirmation is set if something was cut.
+	Confirmation *Confirmation `json:"confirmation,omitempty"`
 	// Invitees lists the people whom KeepInvitees would spare. Only a dry run fills it.
 	Invitees []string `json:"invitees"`
 	// Remaining lists the routes by which the person keeps access.
@@ -172,13 +179,16 @@ type Route struct {
 	Why string `json:"why"`
 }
 
-// Revoke cuts access, makes new keys, and returns once the cut is durable. If
+// Revoke cuts access, makes new keys, and waits until the cut is confirmed. If
 // a person was named and a route remains, it returns what was done together
-// with an error of [CodeStillHasAccess]. A dry run is never that error.
+// with an error of [CodeStillHasAccess]; otherwise, if the cut is not confirmed
+// in time, with one of [CodeTimeout]. The cut stands in both cases, and a dry run is neither.
 func (c *Client) Revoke(ctx context.Context, req RevokeRequest) (Revocation, error) {
-	out, err := post[Revocation](ctx, c, "/v1/revoke", req)
+	out, err := postChange[Revocation](ctx, c, "/v1/revoke", req)
 	if e, ok := errors.AsType[*Error](err); ok && e.Revocation != nil {
 		out = *e.Revocation
+	} else if ok && e.Code == CodeTimeout {
+		e.Revocation = new(out)
 	}
 	return out, err
 }
@@ -193,6 +203,8 @@ type Answer struct {
 	Heads []string `json:"heads"`
 	// Level is the person's level on the scope, without what a group that is closed to the asker adds.
 	Level Level `json:"level"`
+	// Freshness says whether those records may lack something.
+	Freshness Freshness `json:"freshness"`
 }
 
 // Can asks whether who has at least the level on target, which is SCOPE or SCOPE:PATH.
@@ -222,10 +234,25 @@ func (c *Client) Who(ctx context.Context, target string) ([]Access, error) {
 	return get[[]Access](ctx, c, "/v1/who", params("target", target))
 }
 
-// Members is [Client.Who], followed by the people who are only in groups inside
-// target. It covers the groups that this person reads.
-func (c *Client) Members(ctx context.Context, target string) ([]Access, error) {
-	return get[[]Access](ctx, c, "/v1/members", params("target", target))
+// Roster is a list of people, and how current it is.
+type Roster struct {
+	Access    []Access
+	Freshness Freshness
+}
+
+// Roster is [Client.Who] with its freshness. With groups, the list goes on with the people
+// who are only in groups inside target. It covers the groups that this person reads.
+func (c *Client) Roster(ctx context.Context, target string, groups bool) (Roster, error) {
+	out := Roster{Freshness: Freshness{Current: true}}
+	resp, err := c.open(ctx, request{method: http.MethodGet, path: "/v1/who", query: params("target", target, "groups", flag(groups))})
+	if err != nil {
+		return out, err
+	}
+	defer resp.Body.Close()
+	if header := resp.Header.Get(HeaderFreshness); header != "" {
+		err = json.Unmarshal([]byte(header), &out.Freshness)
+	}
+	return out, cmp.Or(err, decodeAnswer(resp, &out.Access))
 }
 
 // Graph is a space's delegation graph, seen from one scope.
@@ -239,9 +266,10 @@ type Graph struct {
 	// Access is everyone with access to Scope.
 	Access []Access `json:"access"`
 	// InGroups are the people who are only in groups inside Scope.
-	InGroups []Access `json:"in_groups"`
-	Names    Names    `json:"names"`
-	Heads    []string `json:"heads"`
+	InGroups  []Access  `json:"in_groups"`
+	Names     Names     `json:"names"`
+	Heads     []string  `json:"heads"`
+	Freshness Freshness `json:"freshness"`
 }
 
 // Graph returns what is needed to draw who can see target, and why.
@@ -250,14 +278,44 @@ func (c *Client) Graph(ctx context.Context, target string) (Graph, error) {
 }
 
 // LateCut is a cut signed by a person or device that has itself been cut. It
-// counts, and may have been made in spite.
+// may have been made in spite, so it waits for an admin's review.
 type LateCut struct {
 	Record string `json:"record"`
+	// Held is set if it is kept out of the graph, and has no effect unless it is accepted.
+	// Otherwise it got in: it stops service, and nothing is erased unless it is accepted.
+	Held bool `json:"held,omitempty"`
 	// By is the person who signed it.
 	By string `json:"by"`
-	// Grants are the grants that it killed and that nothing has replaced.
+	// Also says in words what a held one would do besides ending grants.
+	Also []string `json:"also,omitempty"`
+	// Grants are the grants that it would end, or that it ended and that nothing has replaced.
 	Grants []Grant `json:"grants"`
 	Names  Names   `json:"names"`
+}
+
+// LateCutReview is an admin's decision about a late cut.
+type LateCutReview struct {
+	Space string `json:"space"`
+	// Record is the cut's ID, or the first 8 or more digits of that.
+	Record string `json:"record"`
+	// Accept makes the cut the admin's own. Otherwise it is dropped, or what it took is granted again.
+	Accept bool `json:"accept"`
+	Waiting
+}
+
+// ReviewedCut is the outcome of a review.
+type ReviewedCut struct {
+	LateCut
+	// Skipped are the IDs of the grants that only an owner can restore.
+	Skipped []string `json:"skipped"`
+	// Confirmation is set if the cut was accepted.
+	Confirmation *Confirmation `json:"confirmation,omitempty"`
+}
+
+// ReviewLateCut accepts a late cut or turns it down. It takes an admin of the space.
+// An error of [CodeTimeout] comes with the result, and means that the decision stands.
+func (c *Client) ReviewLateCut(ctx context.Context, req LateCutReview) (ReviewedCut, error) {
+	return postChange[ReviewedCut](ctx, c, "/v1/late-cuts/review", req)
 }
 
 // LateCuts lists the late cuts of a space.
@@ -283,7 +341,7 @@ type Reissued struct {
 
 // Reissue grants again, from this device, what late cuts took away.
 func (c *Client) Reissue(ctx context.Context, req ReissueRequest) (Reissued, error) {
-	return post[Reissued](ctx, c, "/v1/reissue", req)
+	return postChange[Reissued](ctx, c, "/v1/reissue", req)
 }
 
 // ExportRecords writes a space's authority records to w, one on each line in base64.

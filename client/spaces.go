@@ -65,7 +65,7 @@ type ScopeRequest struct {
 
 // CreateGroup makes the group that the last part of scope names.
 func (c *Client) CreateGroup(ctx context.Context, scope string) (Scope, error) {
-	return post[Scope](ctx, c, "/v1/groups", ScopeRequest{Scope: scope})
+	return postChange[Scope](ctx, c, "/v1/groups", ScopeRequest{Scope: scope})
 }
 
 // Scopes lists the scopes of a space, parents first; or of all spaces if space is empty.
@@ -146,6 +146,8 @@ type Host struct {
 type HostRequest struct {
 	Space string `json:"space"`
 	Host  string `json:"host"`
+	// Waiting applies to a removal.
+	Waiting
 }
 
 // Hosts lists a space's hosts.
@@ -155,19 +157,25 @@ func (c *Client) Hosts(ctx context.Context, space string) ([]Host, error) {
 
 // AddHost makes a community peer a host, and returns the hosts. It takes an owner.
 func (c *Client) AddHost(ctx context.Context, space, card string) ([]Host, error) {
-	return post[[]Host](ctx, c, "/v1/hosts", HostRequest{Space: space, Host: card})
+	return postChange[[]Host](ctx, c, "/v1/hosts", HostRequest{Space: space, Host: card})
 }
 
 // RemoveHost dismisses a host, and returns the hosts. The dismissed peer keeps
 // its copy until live holders confirm that they have everything. From then on
-// the space's hosts are chosen by hand, until [Client.AutoHosts].
+// the space's hosts are chosen by hand, until [Client.AutoHosts]. If the dismissal
+// is not confirmed in time it stands, and the hosts come with an error of [CodeTimeout].
 func (c *Client) RemoveHost(ctx context.Context, space, host string) ([]Host, error) {
-	return post[[]Host](ctx, c, "/v1/hosts/remove", HostRequest{Space: space, Host: host})
+	return c.RemoveHostWith(ctx, HostRequest{Space: space, Host: host})
+}
+
+// RemoveHostWith is [Client.RemoveHost] with control over the wait.
+func (c *Client) RemoveHostWith(ctx context.Context, req HostRequest) ([]Host, error) {
+	return postChange[[]Host](ctx, c, "/v1/hosts/remove", req)
 }
 
 // AutoHosts has the owners' devices choose a space's hosts again, and returns the hosts.
 func (c *Client) AutoHosts(ctx context.Context, space string) ([]Host, error) {
-	return post[[]Host](ctx, c, "/v1/hosts/auto", ScopeRequest{Scope: space})
+	return postChange[[]Host](ctx, c, "/v1/hosts/auto", ScopeRequest{Scope: space})
 }
 
 // ReleaseRequest picks a space.

@@ -44,9 +44,10 @@ func TestRevocationCutsOffInvitees(t *testing.T) {
 	editor.isRefused(behind, secret)
 	start(owner)
 	behind.holdsExactly(old, work, secret)
-	owner.isServed(behind, secret)
+	owner.isRefused(behind, secret) // One host of three has no lease.
 
 	start(current...)
+	owner.isServed(behind, secret)
 	for _, removed := range []*peer{editor, invitee} {
 		for _, host := range hosts {
 			removed.isRefused(host, secret)
@@ -109,8 +110,8 @@ func TestOwnerRecoversWriteOfRevokedAuthorAndHost(t *testing.T) {
 	w := author.put("desk:story.md", "filed at the last minute", client.Saved)
 	kill(author, host)
 	start(owner)
-	owner.run("revoke", author.Person, "desk", "--yes")
-	owner.run("host", "remove", "desk", host.Card)
+	owner.run("revoke", author.Person, "desk", "--yes", "--no-wait")
+	owner.run("host", "remove", "desk", host.Card, "--no-wait")
 	start(host, author)
 
 	// Nobody who is still trusted saw the write before the cuts, so it waits for the owner's word.

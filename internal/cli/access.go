@@ -17,6 +17,7 @@ type grantCmd struct {
 	Via      string       `placeholder:"GRANT" help:"Which of your own grants to delegate from."`
 	Quiet    bool         `help:"Send no notice: you pass the link by hand."`
 	Lower    bool         `help:"If they have more on this scope, take that away. Their invitees stay."`
+	waitingFlags
 }
 
 func (g grantCmd) Run(ctx context.Context, e *env, c *client.Client) error {
@@ -24,14 +25,15 @@ func (g grantCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	req := client.GrantRequest{Who: who, Scope: g.Scope, Level: g.Level, CanShare: g.CanShare, Via: g.Via, Quiet: g.Quiet, Lower: g.Lower}
+	req := client.GrantRequest{Who: who, Scope: g.Scope, Level: g.Level, CanShare: g.CanShare, Via: g.Via, Quiet: g.Quiet, Lower: g.Lower, Waiting: g.waiting()}
 	if g.Group {
 		req.Who, req.Group = "", g.Who
 	}
 	granted, err := c.Grant(ctx, req)
-	if err != nil {
-		return err
-	}
+	return changed(err, func() error { return g.show(e, granted) })
+}
+
+func (g grantCmd) show(e *env, granted client.Granted) error {
 	if granted.Level != g.Level {
 		e.note("They have %s on %s, which is more than %s: %s", granted.Level, g.Scope, g.Level, granted.Why)
 		if g.Lower {
@@ -42,6 +44,7 @@ func (g grantCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	return e.result(granted, func() {
 		e.say("Granted %s on %s%s.", g.Level, g.Scope, when(granted.Level != g.Level, "; their level is still "+string(granted.Level)))
+		e.confirmation(granted.Confirmation)
 		switch {
 		case g.Group:
 			return
@@ -69,11 +72,19 @@ func (q canCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
+	e.noteAge(answer.Freshness)
 	verdict, exit := "yes", error(nil)
 	if !answer.Allowed {
 		verdict, exit = "no", errNo
 	}
 	return cmp.Or(e.result(answer, func() { e.say("%s: %s", verdict, answer.Why) }), exit)
+}
+
+// noteAge warns of an answer that is not current.
+func (e *env) noteAge(f client.Freshness) {
+	if !f.Current {
+		e.note("%s", f.Notice())
+	}
 }
 
 type whoCmd struct {
@@ -82,15 +93,12 @@ type whoCmd struct {
 }
 
 func (w whoCmd) Run(ctx context.Context, e *env, c *client.Client) error {
-	ask := c.Who
-	if w.Groups || !e.json && !strings.Contains(w.Target, ":") {
-		ask = c.Members
-	}
-	access, err := ask(ctx, w.Target)
+	roster, err := c.Roster(ctx, w.Target, w.Groups || !e.json && !strings.Contains(w.Target, ":"))
 	if err != nil {
 		return err
 	}
-	return list(e, access, "Nobody has access.", func(a client.Access) []string {
+	e.noteAge(roster.Freshness)
+	return list(e, roster.Access, "Nobody has access.", func(a client.Access) []string {
 		return []string{cmp.Or(a.Name, "-"), cmp.Or(short(a.Person), "-"), string(a.Level), a.Through}
 	})
 }
@@ -105,6 +113,7 @@ func (g grantsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
+	e.noteAge(graph.Freshness)
 	below := map[string][]client.Grant{}
 	for _, grant := range graph.Grants {
 		below[grant.Via] = append(below[grant.Via], grant)

@@ -11,6 +11,7 @@ type hostCmd struct {
 	Add     hostAddCmd     `cmd:"" help:"Make a community peer a host. For owners."`
 	Remove  hostRemoveCmd  `cmd:"" help:"Dismiss a host. For owners."`
 	Auto    hostAutoCmd    `cmd:"" help:"Let the owners' devices choose the hosts again."`
+	Abandon hostAbandonCmd `cmd:"" help:"Give up hosts that are gone for good, when too few are left to confirm it. For owners."`
 	Release hostReleaseCmd `cmd:"" help:"On a restarted host, serve a space whose other hosts are gone for good."`
 }
 
@@ -37,15 +38,13 @@ func (a hostAddCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		return err
 	}
 	hosts, err := c.AddHost(ctx, a.Space, card)
-	if err != nil {
-		return err
-	}
-	return listHosts(e, hosts)
+	return changed(err, func() error { return listHosts(e, hosts) })
 }
 
 type hostRemoveCmd struct {
 	Space string `arg:"" complete:"scope"`
 	Host  string `arg:"" help:"Its card, or its ID from \"host list\"."`
+	waitingFlags
 }
 
 func (r hostRemoveCmd) Run(ctx context.Context, e *env, c *client.Client) error {
@@ -53,12 +52,13 @@ func (r hostRemoveCmd) Run(ctx context.Context, e *env, c *client.Client) error 
 	if err != nil {
 		return err
 	}
-	hosts, err := c.RemoveHost(ctx, r.Space, host)
-	if err != nil {
-		return err
-	}
-	e.note("No host takes its place until you run `harborline host add` or `harborline host auto`.")
-	return listHosts(e, hosts)
+	hosts, err := during(e, "Removing", func() ([]client.Host, error) {
+		return c.RemoveHostWith(ctx, client.HostRequest{Space: r.Space, Host: host, Waiting: r.waiting()})
+	})
+	return changed(err, func() error {
+		e.note("No host takes its place until you run `harborline host add` or `harborline host auto`.")
+		return listHosts(e, hosts)
+	})
 }
 
 type hostAutoCmd struct {
@@ -67,10 +67,29 @@ type hostAutoCmd struct {
 
 func (a hostAutoCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	hosts, err := during(e, "Finding hosts", func() ([]client.Host, error) { return c.AutoHosts(ctx, a.Space) })
+	return changed(err, func() error { return listHosts(e, hosts) })
+}
+
+type hostAbandonCmd struct {
+	Space string   `arg:"" complete:"scope"`
+	Hosts []string `arg:"" optional:"" help:"Their cards, or their IDs from \"host list\". None, if you have removed them already."`
+	Yes   bool     `short:"y" help:"Do not ask."`
+}
+
+func (hostAbandonCmd) Help() string { return client.AbandonCost }
+
+func (a hostAbandonCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	gone, err := e.allPasted(a.Hosts)
 	if err != nil {
 		return err
 	}
-	return listHosts(e, hosts)
+	if e.note("%s", client.AbandonCost); !a.Yes {
+		if err := e.confirm(ctx, "Are they gone for good?"); err != nil {
+			return err
+		}
+	}
+	hosts, err := c.AbandonHosts(ctx, client.AbandonRequest{Space: a.Space, Hosts: gone, AcceptCost: true})
+	return changed(err, func() error { return listHosts(e, hosts) })
 }
 
 func listHosts(e *env, hosts []client.Host) error {

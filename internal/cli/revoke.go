@@ -22,6 +22,7 @@ type revokeCmd struct {
 	KeepInvitees bool   `help:"Spare the people whom they let in."`
 	Grant        bool   `help:"Cut only the grant WHO, as listed by \"harborline grants\"."`
 	confirmFlags
+	waitingFlags
 }
 
 func (r revokeCmd) Run(ctx context.Context, e *env, c *client.Client) error {
@@ -29,7 +30,7 @@ func (r revokeCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	req := client.RevokeRequest{Who: who, Scope: r.Scope, KeepInvitees: r.KeepInvitees, DryRun: r.DryRun || !r.Yes}
+	req := client.RevokeRequest{Who: who, Scope: r.Scope, KeepInvitees: r.KeepInvitees, DryRun: r.DryRun || !r.Yes, Waiting: r.waiting()}
 	if r.Grant {
 		req.Who, req.Grant = "", r.Who
 	}
@@ -48,10 +49,17 @@ func (r revokeCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		req.DryRun, req.Expect = false, preview.Digest
 	}
 	done, err := during(e, "Revoking", func() (client.Revocation, error) { return c.Revoke(ctx, req) })
-	if err != nil && client.CodeOf(err) != client.CodeStillHasAccess {
+	if err != nil && done.Record == "" && client.CodeOf(err) != client.CodeStillHasAccess {
 		return err
 	}
-	return cmp.Or(e.result(done, func() { r.describe(e.say, done, "Lost") }), err)
+	verb := "Lost"
+	if c := done.Confirmation; c != nil && !c.Confirmed && (c.Hosts > 0 || err != nil) {
+		verb = "Will lose"
+	}
+	return cmp.Or(e.result(done, func() {
+		r.describe(e.say, done, verb)
+		e.confirmation(done.Confirmation)
+	}), err)
 }
 
 func (r revokeCmd) describe(line func(string, ...any), v client.Revocation, verb string) {
@@ -116,14 +124,11 @@ func (r reissueCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		}
 		found := false
 		for _, cut := range cuts {
-			if r.Cut != "" && r.Cut != cut.Record {
+			if cut.Held || !strings.HasPrefix(cut.Record, r.Cut) {
 				continue
 			}
 			found = true
-			e.note("%s, who was removed, cut these with record %s:", cut.Names.Of(cut.By), cut.Record)
-			for _, grant := range cut.Grants {
-				e.note("  %s", describeGrant(cut.Names, grant))
-			}
+			describeLateCut(e.note, cut)
 		}
 		if req.DryRun = !found; found {
 			if err := e.confirm(ctx, "Grant them again?"); err != nil {
@@ -132,16 +137,15 @@ func (r reissueCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		}
 	}
 	reissued, err := c.Reissue(ctx, req)
-	if err != nil {
-		return err
-	}
 	verb := "Granted again"
 	if req.DryRun {
 		verb = "Would grant again"
 	}
-	return e.result(reissued, func() {
-		table(e, reissued.Grants, "There is nothing to reissue.", func(g client.Grant) []string {
-			return []string{verb, describeGrant(reissued.Names, g)}
+	return changed(err, func() error {
+		return e.result(reissued, func() {
+			table(e, reissued.Grants, "There is nothing to reissue.", func(g client.Grant) []string {
+				return []string{verb, describeGrant(reissued.Names, g)}
+			})
 		})
 	})
 }

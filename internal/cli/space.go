@@ -13,6 +13,7 @@ type spaceCmd struct {
 	Create spaceCreateCmd `cmd:"" help:"Make a space that you own."`
 	List   spaceListCmd   `cmd:"" default:"1" help:"List the spaces."`
 	Rename renameCmd      `cmd:"" help:"Rename a space for all its members."`
+	Lease  leaseCmd       `cmd:"" help:"Show or set how long a peer that is cut off from the hosts goes on serving."`
 }
 
 type spaceCreateCmd struct {
@@ -80,10 +81,7 @@ type groupCreateCmd struct {
 
 func (g groupCreateCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	scope, err := c.CreateGroup(ctx, g.Scope)
-	if err != nil {
-		return err
-	}
-	return e.result(scope, func() { e.say("Created the group %s.", scope.Path) })
+	return changed(err, func() error { return e.result(scope, func() { e.say("Created the group %s.", scope.Path) }) })
 }
 
 type groupListCmd struct {

@@ -29,7 +29,7 @@ func (p *Peer) Can(ctx context.Context, who string, level client.Level, target s
 	if err != nil {
 		return client.Answer{}, err
 	}
-	scope, err := p.resolveTarget(target)
+	scope, fresh, err := p.resolveTarget(target)
 	if err != nil {
 		return client.Answer{}, err
 	}
@@ -51,7 +51,9 @@ func (p *Peer) Can(ctx context.Context, who string, level client.Level, target s
 		} else if !view.Closed(scope.ID) {
 			why, certain = view.Why(g, person, scope.ID, wanted)
 		}
-		return client.Answer{Allowed: why.Allowed, Why: why.Text(wordsFrom(names)), Rules: authority.Rules, Heads: hexes(g.Heads()), Level: levelName(why.Level)}
+		return client.Answer{
+			Allowed: why.Allowed, Why: why.Text(wordsFrom(names)), Rules: authority.Rules, Heads: hexes(g.Heads()), Level: levelName(why.Level), Freshness: fresh,
+		}
 	})
 	if err == nil && !certain {
 		return client.Answer{}, client.Errorf(client.CodeForbidden, "that depends on whether %s is in a closed group that has access to %s", names.Of(person.String()), p.scopePath(scope)).
@@ -65,9 +67,15 @@ func (p *Peer) Who(ctx context.Context, target string) ([]client.Access, error) 
 	return askRoster(ctx, p, target, roster.access)
 }
 
-// Members is Who, followed by the people who are only in groups inside target.
-func (p *Peer) Members(ctx context.Context, target string) ([]client.Access, error) {
-	return askRoster(ctx, p, target, func(r roster) []client.Access { return append(r.access(), r.inGroups()...) })
+// Roster is Who with its freshness. With groups, it goes on with the people who are only in groups inside target.
+func (p *Peer) Roster(ctx context.Context, target string, groups bool) (client.Roster, error) {
+	return askRoster(ctx, p, target, func(r roster) client.Roster {
+		out := client.Roster{Access: r.access(), Freshness: r.fresh}
+		if groups {
+			out.Access = append(out.Access, r.inGroups()...)
+		}
+		return out
+	})
 }
 
 // Graph returns the delegation graph of target's space, with everyone who has access to target.
@@ -77,7 +85,7 @@ func (p *Peer) Graph(ctx context.Context, target string) (client.Graph, error) {
 		space = r.g.Space()
 		return client.Graph{
 			Space: space.String(), Scope: r.scope.String(), Owners: hexes(r.g.Owners()), Heads: hexes(r.g.Heads()), Names: r.names,
-			Grants: describeGrants(r.view.Grants(r.g, r.g.Grants(), r.scope)), Access: r.access(), InGroups: r.inGroups(),
+			Grants: describeGrants(r.view.Grants(r.g, r.g.Grants(), r.scope)), Access: r.access(), InGroups: r.inGroups(), Freshness: r.fresh,
 		}
 	})
 	out.Scopes = p.describeScopes(space)
@@ -90,10 +98,11 @@ type roster struct {
 	view  visible.View
 	scope authority.ScopeID
 	names client.Names
+	fresh client.Freshness
 }
 
 func askRoster[T any](ctx context.Context, p *Peer, target string, ask func(roster) T) (out T, _ error) {
-	scope, err := p.resolveTarget(target)
+	scope, fresh, err := p.resolveTarget(target)
 	if err != nil {
 		return out, err
 	}
@@ -106,7 +115,7 @@ func askRoster[T any](ctx context.Context, p *Peer, target string, ask func(rost
 		if view.Closed(scope.ID) { // lost just now
 			return out, errClosed()
 		}
-		return ask(roster{g, view, scope.ID, names}), nil
+		return ask(roster{g, view, scope.ID, names, fresh}), nil
 	})
 	if err != nil {
 		return out, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/codec"
 	"harborline/internal/identity"
@@ -12,6 +13,7 @@ import (
 // change adds the records that build makes from a space's graph, and puts the
 // keys in step with them: a new epoch after a cut, envelopes for new readers.
 // build runs under the node's lock. The records are not yet durable on return.
+// An error means that none was added, unless it is of [client.CodeTimeout].
 func (p *Peer) change(space authority.SpaceID, build func(*authority.Graph) ([]*authority.Record, error)) error {
 	p.changing.Lock()
 	defer p.changing.Unlock()
@@ -19,8 +21,9 @@ func (p *Peer) change(space authority.SpaceID, build func(*authority.Graph) ([]*
 	if err != nil || len(records) == 0 {
 		return err
 	}
-	if err := p.node.AddRecords(records); err != nil {
-		return err
+	refusal := p.node.AddRecords(records)
+	if refusal != nil && p.countHeld(space, records) == 0 {
+		return refusal
 	}
 	p.catalog.forget(space)
 	// The records stand whatever happens to the keys, which any writer or reader can also supply.
@@ -33,7 +36,7 @@ func (p *Peer) change(space authority.SpaceID, build func(*authority.Graph) ([]*
 	if readers := p.newReaders(space, records); len(readers) > 0 {
 		p.logFailure("sharing keys", p.vault.Supply(space, readers))
 	}
-	return nil
+	return doneHere(refusal)
 }
 
 // changeDurably is change, and then waits for the disk.
@@ -41,8 +44,11 @@ func (p *Peer) changeDurably(ctx context.Context, space authority.SpaceID, build
 	if err := p.change(space, build); err != nil {
 		return err
 	}
-	return p.node.Sync(ctx)
+	return doneHere(p.node.Sync(ctx))
 }
+
+// failed reports whether an error from a change means that it was not made.
+func failed(err error) bool { return err != nil && client.CodeOf(err) != client.CodeTimeout }
 
 // newReaders returns the devices that records enrol, or whose people they let read.
 func (p *Peer) newReaders(space authority.SpaceID, records []*authority.Record) (devices []identity.DeviceID) {

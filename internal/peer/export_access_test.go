@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"harborline/internal/authority"
 	"harborline/internal/note"
 )
 
@@ -26,3 +27,10 @@ func (p *Peer) NamePaths(scope string) (paths [][]string) {
 
 // ReviewHosts makes one review of the spaces' hosts now.
 func (p *Peer) ReviewHosts(ctx context.Context) { newPlacement(p).review(ctx) }
+
+// CountRecords returns how many records of a space are in force here, on the disk or not.
+func (p *Peer) CountRecords(space string) int {
+	id, _ := p.resolveSpace(space)
+	count, _ := inGraph(p, id, func(g *authority.Graph) (int, error) { return g.Len(), nil })
+	return count
+}

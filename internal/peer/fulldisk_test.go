@@ -26,7 +26,7 @@ func TestANoticeIsSentFromAFullDisk(t *testing.T) {
 	disk.SetCapacity(0)
 
 	_, err := d.ana.Grant(t.Context(), client.GrantRequest{Who: d.ben.Self.Card, Scope: "desk", Level: client.Read})
-	wantCode(t, err, client.CodeFull)
+	wantCode(t, err, client.CodeTimeout)
 	d.ben.AwaitStatus("to hear of the space", func(s client.Status) bool { return len(s.Spaces) == 1 })
 	disk.SetCapacity(-1)
 	d.ben.AwaitText("desk:story", "first")

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,6 +15,9 @@ import (
 // Grant issues a grant, shares the keys, and notifies the person. It returns
 // once the grant is durable here.
 func (p *Peer) Grant(ctx context.Context, req client.GrantRequest) (client.Granted, error) {
+	if err := checkWaiting(req.Waiting); err != nil {
+		return client.Granted{}, err
+	}
 	scope, err := p.resolveScope(req.Scope)
 	if err != nil {
 		return client.Granted{}, err
@@ -47,7 +51,7 @@ func (p *Peer) Grant(ctx context.Context, req client.GrantRequest) (client.Grant
 	} else {
 		err = p.grantToPerson(ctx, o, card, req.Quiet)
 	}
-	if err != nil {
+	if failed(err) {
 		return client.Granted{}, err
 	}
 	p.metrics.grants.Add(1)
@@ -56,7 +60,12 @@ func (p *Peer) Grant(ctx context.Context, req client.GrantRequest) (client.Grant
 	out.Grant, out.Link = o.grant.String(), link.String()
 	out.Level, out.Why = p.standingAfter(o)
 	if req.Name != "" {
-		_, err = p.saveContact(req.Name, card, checkNewContact)
+		_, unsaved := p.saveContact(req.Name, card, checkNewContact)
+		err = cmp.Or(err, doneHere(unsaved))
+	}
+	if len(o.cuts) > 0 {
+		confirmation, unconfirmed := p.confirmRecords(ctx, scope, req.Waiting, o.cuts...)
+		out.Confirmation, err = &confirmation, cmp.Or(unconfirmed, err)
 	}
 	return out, err
 }
@@ -67,8 +76,9 @@ type granting struct {
 	terms authority.Terms
 	// lower also cuts the audience's higher grants on the scope.
 	lower bool
-	// grant is set once the records are built.
+	// grant and cuts are set once the records are built.
 	grant authority.RecordID
+	cuts  []*authority.Record
 }
 
 // records builds the grant, to the person on a card if there is one.
@@ -91,10 +101,10 @@ func (o *granting) records(g *authority.Graph, signer *identity.Device, card *id
 			if err != nil {
 				return nil, err
 			}
-			records = append(records, cut)
+			o.cuts = append(o.cuts, cut)
 		}
 	}
-	return records, nil
+	return append(records, o.cuts...), nil
 }
 
 // standingAfter returns the level that a grant's audience has, and why if that is more than the grant gives.
@@ -205,9 +215,9 @@ func (p *Peer) grantToPerson(ctx context.Context, o *granting, card identity.Car
 			notified <- p.notifyGrant(card, scope.Space)
 		}
 	}()
-	err = p.node.Sync(ctx)
+	err = doneHere(p.node.Sync(ctx))
 	if failure := <-notified; err == nil && failure != nil {
-		err = client.Errorf(Explain(failure).Code, "the grant stands, but its notice could not be queued: %v", failure).
+		err = client.Errorf(client.CodeTimeout, "the grant stands, but its notice could not be queued: %v", failure).
 			WithHint("send them this link: %s", p.linkTo(scope.Space))
 	}
 	return err

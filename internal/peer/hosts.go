@@ -1,7 +1,9 @@
 package peer
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -118,23 +120,71 @@ func (p *Peer) AddHost(ctx context.Context, req client.HostRequest) ([]client.Ho
 	if err != nil {
 		return nil, err
 	}
-	if err := p.changeDurably(ctx, space, func(g *authority.Graph) ([]*authority.Record, error) { return p.hostRecords(g, card) }); err != nil {
-		return nil, err
-	}
-	return p.describeHosts(space)
+	return p.hostsAfter(space, p.changeDurably(ctx, space, func(g *authority.Graph) ([]*authority.Record, error) { return p.hostRecords(g, card) }))
 }
 
-// RemoveHost dismisses a host. It keeps its copy until live holders confirm theirs.
+// hostsAfter returns a space's hosts with the outcome of a change to them, unless that failed.
+func (p *Peer) hostsAfter(space authority.SpaceID, outcome error) ([]client.Host, error) {
+	if failed(outcome) {
+		return nil, outcome
+	}
+	hosts, err := p.describeHosts(space)
+	return hosts, cmp.Or(outcome, doneHere(err))
+}
+
+// RemoveHost dismisses a host, and waits until that is confirmed. The host keeps its copy until live holders confirm theirs.
 func (p *Peer) RemoveHost(ctx context.Context, req client.HostRequest) ([]client.Host, error) {
+	if err := checkWaiting(req.Waiting); err != nil {
+		return nil, err
+	}
 	space, err := p.resolveSpace(req.Space)
 	if err != nil {
 		return nil, err
 	}
-	hosts, err := p.describeHosts(space)
+	host, err := p.resolveHost(space, req.Host)
 	if err != nil {
 		return nil, err
 	}
-	wanted := strings.TrimSpace(req.Host)
+	cuts, err := p.dismiss(space, host)
+	if err == nil {
+		_, err = p.confirmRecords(ctx, rootOf(space), req.Waiting, cuts...)
+		if pending, ok := errors.AsType[*client.Error](err); ok {
+			pending.Hint += "; if half of the hosts or more are gone for good, see `harborline host abandon`"
+		}
+	}
+	return p.hostsAfter(space, err)
+}
+
+// AbandonHosts dismisses hosts that are gone for good, and settles that without their majority.
+func (p *Peer) AbandonHosts(ctx context.Context, req client.AbandonRequest) ([]client.Host, error) {
+	space, err := p.ownedSpace(req.Space)
+	if err != nil {
+		return nil, err
+	}
+	gone, err := resolveAll(req.Hosts, func(text string) (client.Host, error) { return p.resolveHost(space, text) })
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(gone, func(h client.Host) bool { return h.Connected }); i >= 0 {
+		return nil, client.Errorf(client.CodeConflict, "the host %.12s is not gone: it is connected now", gone[i].Device).
+			WithHint("dismiss it with `harborline host remove`")
+	}
+	if !req.AcceptCost {
+		return nil, client.Errorf(client.CodeInvalid, "nothing was changed, because abandoning hosts has a cost that you have not accepted").WithHint("%s", client.AbandonCost)
+	}
+	if _, err := p.dismiss(space, gone...); failed(err) {
+		return nil, err
+	}
+	return p.hostsAfter(space, doneHere(cmp.Or(p.node.Release(space), p.node.Sync(ctx))))
+}
+
+// resolveHost reads the card, contact name, address, or start of the ID of one of a space's hosts.
+func (p *Peer) resolveHost(space authority.SpaceID, text string) (client.Host, error) {
+	hosts, err := p.describeHosts(space)
+	if err != nil {
+		return client.Host{}, err
+	}
+	wanted := strings.TrimSpace(text)
 	if card, err := p.resolvePerson(wanted); err == nil {
 		wanted = card.Person.String()
 	}
@@ -143,38 +193,45 @@ func (p *Peer) RemoveHost(ctx context.Context, req client.HostRequest) ([]client
 		return !byID && (wanted == "" || wanted != h.Address)
 	})
 	if len(hosts) != 1 {
-		return nil, client.Errorf(client.CodeNotFound, "%q is not one host of this space", clip(req.Host)).
+		return client.Host{}, client.Errorf(client.CodeNotFound, "%q is not one host of this space", clip(text)).
 			WithHint("list the space's hosts, and give one's ID")
 	}
-	device, err := identity.ParseDeviceID(hosts[0].Device)
-	if err != nil {
-		return nil, err
+	return hosts[0], nil
+}
+
+// dismiss cuts hosts at the user's word, and leaves it to the user to name others.
+func (p *Peer) dismiss(space authority.SpaceID, hosts ...client.Host) (cuts []*authority.Record, _ error) {
+	if len(hosts) == 0 {
+		return nil, nil
 	}
-	dismiss := func(g *authority.Graph) ([]*authority.Record, error) { return p.dismissal(g, device) }
-	if _, err := inGraph(p, space, dismiss); err != nil {
-		return nil, err
+	devices := make([]identity.DeviceID, len(hosts))
+	for i, host := range hosts {
+		devices[i], _ = identity.ParseDeviceID(host.Device) // describeHosts wrote it
 	}
 	// The note goes first, so that the last host still carries it to the owners' other devices.
 	if err := p.chooseHostsByHand(space, true); err != nil {
 		return nil, err
 	}
-	if err := p.changeDurably(ctx, space, dismiss); err != nil {
-		return nil, err
-	}
-	return p.describeHosts(space)
+	err := p.change(space, func(g *authority.Graph) (_ []*authority.Record, err error) {
+		cuts, err = p.dismissal(g, devices...)
+		return cuts, err
+	})
+	return cuts, err
 }
 
-// afterDismissal leaves the choice of hosts to the owners, if a user's cuts took a host away.
-func (p *Peer) afterDismissal(space authority.SpaceID, cuts []*authority.Record) error {
-	dismissed, err := inGraph(p, space, func(g *authority.Graph) (bool, error) {
-		return slices.ContainsFunc(holdGrants(g, g.FormerHosts()), func(grant authority.Grant) bool {
-			return grant.EndedBy != nil && slices.ContainsFunc(cuts, func(cut *authority.Record) bool { return cut.ID() == grant.EndedBy.ID })
-		}), nil
-	})
-	if !dismissed {
-		return err
+// dismissedBy counts the hosts that some held cuts took away.
+func (p *Peer) dismissedBy(space authority.SpaceID, cuts []*authority.Record) (hosts int) {
+	endedByThem := func(grant authority.Grant) bool {
+		return grant.EndedBy != nil && slices.ContainsFunc(cuts, func(cut *authority.Record) bool { return cut.ID() == grant.EndedBy.ID })
 	}
-	return p.chooseHostsByHand(space, true)
+	_ = p.node.Graph(space, func(g *authority.Graph) {
+		for _, host := range g.FormerHosts() {
+			if slices.ContainsFunc(holdGrants(g, []identity.DeviceID{host}), endedByThem) {
+				hosts++
+			}
+		}
+	})
+	return hosts
 }
 
 // chooseHostsByHand says who picks a space's hosts. Only an owner's word counts, so another's device says nothing.
@@ -190,14 +247,20 @@ func (p *Peer) owns(space authority.SpaceID) bool {
 	return owner
 }
 
+// ownedSpace is resolveSpace for a choice of hosts.
+func (p *Peer) ownedSpace(text string) (authority.SpaceID, error) {
+	space, err := p.resolveSpace(text)
+	if err == nil && !p.owns(space) {
+		err = client.Errorf(client.CodeForbidden, "only an owner chooses a space's hosts").WithHint("`harborline who SPACE` lists the owners")
+	}
+	return space, err
+}
+
 // AutoHosts has the owners' devices choose a space's hosts again, starting now. They never pick one that was dismissed.
 func (p *Peer) AutoHosts(ctx context.Context, req client.ScopeRequest) ([]client.Host, error) {
-	space, err := p.resolveSpace(req.Scope)
+	space, err := p.ownedSpace(req.Scope)
 	if err != nil {
 		return nil, err
-	}
-	if !p.owns(space) {
-		return nil, client.Errorf(client.CodeForbidden, "only an owner chooses a space's hosts").WithHint("`harborline who SPACE` lists the owners")
 	}
 	if err := p.place(ctx, space, mesh.Traffic{}, nil); err != nil {
 		return nil, err
@@ -210,15 +273,12 @@ func (p *Peer) AutoHosts(ctx context.Context, req client.ScopeRequest) ([]client
 	if err != nil {
 		return nil, err
 	}
-	if err := p.chooseHostsByHand(space, false); err != nil {
-		return nil, err
-	}
-	return hosts, p.node.Sync(ctx)
+	return hosts, doneHere(cmp.Or(p.chooseHostsByHand(space, false), p.node.Sync(ctx)))
 }
 
-// dismissal cuts the hold grants of a host, and nothing else that its person has.
-func (p *Peer) dismissal(g *authority.Graph, host identity.DeviceID) (cuts []*authority.Record, _ error) {
-	for _, grant := range holdGrants(g, []identity.DeviceID{host}) {
+// dismissal cuts the hold grants of hosts, and nothing else that their people have.
+func (p *Peer) dismissal(g *authority.Graph, hosts ...identity.DeviceID) (cuts []*authority.Record, _ error) {
+	for _, grant := range holdGrants(g, hosts) {
 		if grant.EndedBy == nil {
 			cut, err := g.Revoke(p.device, grant.ID, false)
 			if err != nil {
@@ -244,6 +304,9 @@ func (p *Peer) Release(_ context.Context, req client.ReleaseRequest) error {
 	space, err := p.resolveSpace(req.Space)
 	if err != nil {
 		return err
+	}
+	if p.owns(space) { // where it would also settle a change of hosts
+		return client.Errorf(client.CodeInvalid, "this is for a host's operator").WithHint("as an owner, run `harborline host abandon`, which says what it gives up")
 	}
 	return p.node.Release(space)
 }

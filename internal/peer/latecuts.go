@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"harborline/client"
@@ -9,17 +10,102 @@ import (
 	"harborline/internal/identity"
 )
 
-// LateCuts lists the cuts that were signed by someone who has been cut, and that still cost someone access.
+// LateCuts lists what was signed by someone who has been cut and waits for review: the
+// cuts that are held back, and those that got in and still cost someone access.
 func (p *Peer) LateCuts(space string) ([]client.LateCut, error) {
 	id, err := p.resolveSpace(space)
 	if err != nil {
 		return nil, err
 	}
-	late, err := inGraph(p, id, func(g *authority.Graph) ([]authority.LateCut, error) { return p.shownLateCuts(g), nil })
-	out, names := make([]client.LateCut, len(late)), p.namesIn(id)
-	for i, cut := range late {
-		out[i] = client.LateCut{Record: cut.Cut.ID.String(), By: cut.Cut.By.String(), Grants: describeGrants(cut.Lost), Names: names}
+	return p.lateCutsIn(id)
+}
+
+func (p *Peer) lateCutsIn(space authority.SpaceID) ([]client.LateCut, error) {
+	out, err := p.heldCuts(space)
+	if err != nil {
+		return nil, err
 	}
+	late, err := inGraph(p, space, func(g *authority.Graph) ([]authority.LateCut, error) { return p.shownLateCuts(g), nil })
+	for _, cut := range late {
+		out = append(out, client.LateCut{Record: cut.Cut.ID.String(), By: cut.Cut.By.String(), Grants: describeGrants(cut.Lost)})
+	}
+	names := p.namesIn(space)
+	for i := range out {
+		out[i].Names = names
+	}
+	return out, err
+}
+
+// ReviewLateCut accepts a late cut or turns it down.
+func (p *Peer) ReviewLateCut(ctx context.Context, req client.LateCutReview) (client.ReviewedCut, error) {
+	if err := checkWaiting(req.Waiting); err != nil {
+		return client.ReviewedCut{}, err
+	}
+	space, err := p.resolveSpace(req.Space)
+	if err != nil {
+		return client.ReviewedCut{}, err
+	}
+	if level, _ := p.levelIn(rootOf(space)); level != authority.Admin {
+		return client.ReviewedCut{}, client.Errorf(client.CodeForbidden, "only an admin of the space reviews late cuts").WithHint("`harborline who SPACE` lists them")
+	}
+	cut, id, err := p.resolveLateCut(space, req.Record)
+	if err != nil {
+		return client.ReviewedCut{}, err
+	}
+	out := client.ReviewedCut{LateCut: cut, Skipped: []string{}}
+	switch {
+	case req.Accept:
+		return p.acceptLateCut(ctx, space, id, out, req.Waiting)
+	case cut.Held:
+		if err := p.node.Review(space, id, false); err != nil {
+			return client.ReviewedCut{}, err
+		}
+		return out, doneHere(p.node.Sync(ctx))
+	default:
+		reissued, err := p.Reissue(ctx, client.ReissueRequest{Space: space.String(), Cut: cut.Record})
+		out.Skipped = append(out.Skipped, reissued.Skipped...)
+		return out, err
+	}
+}
+
+func (p *Peer) resolveLateCut(space authority.SpaceID, text string) (client.LateCut, authority.RecordID, error) {
+	cuts, err := p.lateCutsIn(space)
+	if err != nil {
+		return client.LateCut{}, authority.RecordID{}, err
+	}
+	prefix := strings.ToLower(strings.TrimSpace(text))
+	cuts = slices.DeleteFunc(cuts, func(cut client.LateCut) bool {
+		return len(prefix) < minIDPrefix || !strings.HasPrefix(cut.Record, prefix)
+	})
+	if len(cuts) != 1 {
+		return client.LateCut{}, authority.RecordID{}, client.Errorf(client.CodeNotFound, "%q is not one late cut that waits for review", clip(text)).
+			WithHint("`harborline late list SPACE` has their IDs")
+	}
+	id, err := authority.ParseRecordID(cuts[0].Record)
+	return cuts[0], id, err
+}
+
+// acceptLateCut signs this admin's agreement, and waits until that is confirmed.
+func (p *Peer) acceptLateCut(ctx context.Context, space authority.SpaceID, id authority.RecordID, out client.ReviewedCut, w client.Waiting) (client.ReviewedCut, error) {
+	var agreement []*authority.Record
+	var err error
+	if out.Held {
+		agreement, err = p.admitHeld(space, id)
+	} else {
+		err = p.change(space, func(g *authority.Graph) (_ []*authority.Record, err error) {
+			var skipped []authority.RecordID
+			if agreement, skipped, err = g.AgreeToLateCuts(p.device, id); err == nil && len(agreement) == 0 {
+				err = client.Errorf(client.CodeForbidden, "only an owner can agree to this cut").WithHint("`harborline who SPACE` lists the owners")
+			}
+			out.Skipped = hexes(skipped)
+			return agreement, err
+		})
+	}
+	if err != nil {
+		return out, err
+	}
+	confirmation, err := p.confirmRecords(ctx, rootOf(space), w, agreement...)
+	out.Confirmation = &confirmation
 	return out, err
 }
 
@@ -74,7 +160,7 @@ func (p *Peer) Reissue(ctx context.Context, req client.ReissueRequest) (client.R
 		card := p.knownCard(person)
 		card, _ = inGraph(p, space, func(g *authority.Graph) (identity.Card, error) { return withEnrolled(g, card), nil })
 		if err == nil && wanted && len(card.Live()) > 0 {
-			err = p.notifyGrant(card, space)
+			err = doneHere(p.notifyGrant(card, space))
 		}
 	}
 	return out, err

@@ -42,6 +42,8 @@ const (
 	// with the one at hand. The look-up continues for cardLookupTimeout.
 	cardWait          = 750 * time.Millisecond
 	cardLookupTimeout = 30 * time.Second
+	// confirmWait is how long a change that takes access away waits to be confirmed by default.
+	confirmWait = 10 * time.Second
 	// joinWait is how long a join waits for the space by default.
 	joinWait = 10 * time.Second
 	// nameDoubt is how long something that was announced and has not come may be what an unknown name means.

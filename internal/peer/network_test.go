@@ -124,7 +124,8 @@ func TestAHostThatStaysDeadIsReplaced(t *testing.T) {
 	}
 
 	must(ana.AddHost(ctx, "pinned", spare.Running.Address()))(t)
-	if hosts := must(ana.RemoveHost(ctx, "pinned", dead.Self.Card))(t); len(hosts) != 1 || hosts[0].Device != spare.Self.Device {
+	abandon := client.AbandonRequest{Space: "pinned", Hosts: []string{dead.Self.Card}, AcceptCost: true}
+	if hosts := must(ana.AbandonHosts(ctx, abandon))(t); len(hosts) != 1 || hosts[0].Device != spare.Self.Device {
 		t.Errorf("the hosts are %+v", hosts)
 	}
 	ana.Write("pinned:a", "text", client.Replicated)

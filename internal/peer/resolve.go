@@ -11,7 +11,6 @@ import (
 	"harborline/internal/codec"
 	"harborline/internal/home"
 	"harborline/internal/identity"
-	"harborline/internal/replicate"
 	"harborline/internal/vault"
 	"harborline/internal/visible"
 )
@@ -56,15 +55,17 @@ func (p *Peer) lookUpScope(text string) (_ vault.Scope, missed *search, _ error)
 	return scope, nil, err
 }
 
-// resolveTarget reads SCOPE or SCOPE:PATH. A document has the access of its scope.
-func (p *Peer) resolveTarget(text string) (vault.Scope, error) {
+// resolveTarget reads SCOPE or SCOPE:PATH for a question of access, and says how current
+// the answer will be. A document has the access of its scope.
+func (p *Peer) resolveTarget(text string) (vault.Scope, client.Freshness, error) {
 	asked := time.Now()
 	name, _, _ := strings.Cut(text, ":")
 	scope, err := p.currentScope(name)
-	if err == nil {
-		err = p.awaitBacklog(scope, replicate.RecordBacklog, asked)
+	if err != nil {
+		return scope, client.Freshness{}, err
 	}
-	return scope, err
+	fresh, err := p.awaitRecords(scope, asked)
+	return scope, fresh, err
 }
 
 // resolveSpace is resolveScope for an operation on a whole space.

@@ -47,10 +47,13 @@ func (r revocation) isShown(g *authority.Graph) bool {
 		})
 }
 
-// Revoke cuts access, makes new keys, and returns once the cut is durable. If
-// the person keeps access by another route, the result comes with an error of
-// [client.CodeStillHasAccess].
+// Revoke cuts access, makes new keys, and waits until the cut is confirmed. The result comes
+// with an error of [client.CodeStillHasAccess] if the person keeps access by another route,
+// and otherwise with one of [client.CodeTimeout] if the cut is not yet confirmed.
 func (p *Peer) Revoke(ctx context.Context, req client.RevokeRequest) (client.Revocation, error) {
+	if err := checkWaiting(req.Waiting); err != nil {
+		return client.Revocation{}, err
+	}
 	target, err := p.resolveRevocation(ctx, req)
 	if err != nil {
 		return client.Revocation{}, err
@@ -61,15 +64,15 @@ func (p *Peer) Revoke(ctx context.Context, req client.RevokeRequest) (client.Rev
 		refusal error
 	)
 	// The cut goes first, since working out who loses costs more than the cascade.
-	err = p.change(space, func(g *authority.Graph) ([]*authority.Record, error) {
+	unfinished := p.change(space, func(g *authority.Graph) ([]*authority.Record, error) {
 		target.view = p.viewOf(g)
 		if cuts, refusal = target.cuts(g, p.device, req.KeepInvitees); req.DryRun {
 			return nil, nil
 		}
 		return cuts, target.checkExpected(g, cuts, req.Expect)
 	})
-	if err != nil {
-		return client.Revocation{}, err
+	if failed(unfinished) {
+		return client.Revocation{}, unfinished
 	}
 	// With nothing in reach to cut, the person may still have access, and the user must hear how.
 	if refusal != nil && !errors.Is(refusal, authority.ErrNotFound) && !errors.Is(refusal, authority.ErrForbidden) {
@@ -79,15 +82,17 @@ func (p *Peer) Revoke(ctx context.Context, req client.RevokeRequest) (client.Rev
 	if len(cuts) > 0 && !req.DryRun {
 		out.Record = cuts[len(cuts)-1].ID().String()
 		p.metrics.revocations.Add(1)
-		p.logFailure("leaving the choice of hosts to the owner", p.afterDismissal(space, cuts))
-		// The cut is in force, so it must become durable even if the caller has gone.
-		err = cmp.Or(p.node.Sync(p.ctx), err)
+		if p.dismissedBy(space, cuts) > 0 {
+			p.logFailure("leaving the choice of hosts to the owner", p.chooseHostsByHand(space, true))
+		}
+		confirmation, unconfirmed := p.confirmRecords(ctx, target.scope, req.Waiting, cuts...)
+		out.Confirmation, err = &confirmation, cmp.Or(unfinished, unconfirmed, doneHere(err))
 	}
 	switch {
-	case err != nil:
-		return out, err
 	case len(out.Remaining) > 0 && !req.DryRun:
 		return out, stillHasAccess(out.Names.Of(target.audience.Person.String()), out)
+	case err != nil:
+		return out, err
 	case len(out.Remaining) > 0:
 		return out, nil
 	case errors.Is(refusal, authority.ErrNotFound):

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -46,11 +47,9 @@ func (p *Peer) CreateGroup(ctx context.Context, req client.ScopeRequest) (client
 	}); err != nil {
 		return client.Scope{}, err
 	}
-	if err := p.writeNote(group, note.Name{Path: p.namePath(group, p.scopeNames(group.Space)[group.Space.Root()], name)}); err != nil {
-		return client.Scope{}, err
-	}
+	err = p.writeNote(group, note.Name{Path: p.namePath(group, p.scopeNames(group.Space)[group.Space.Root()], name)})
 	p.upkeep.mark(group.Space)
-	return p.describeScope(group), p.node.Sync(ctx)
+	return p.describeScope(group), doneHere(cmp.Or(err, p.node.Sync(ctx)))
 }
 
 // namePath returns the path for a scope's name note.

@@ -212,14 +212,14 @@ func TestALateCutIsShownAndReissued(t *testing.T) {
 	ana.Share(ben, "desk", client.Admin)
 
 	ana.Stop()
-	must(ben.Revoke(ctx, client.RevokeRequest{Who: cleo.Self.Card, Scope: "desk"}))(t)
+	must(ben.Revoke(ctx, client.RevokeRequest{Who: cleo.Self.Card, Scope: "desk", Waiting: client.Waiting{NoWait: true}}))(t)
 	var export bytes.Buffer
 	if err := ben.ExportRecords(ctx, "desk", &export); err != nil {
 		t.Fatal(err)
 	}
 	ben.Stop()
 	ana.Start()
-	must(ana.Revoke(ctx, client.RevokeRequest{Who: ben.Self.Card, Scope: "desk"}))(t)
+	must(ana.Revoke(ctx, client.RevokeRequest{Who: ben.Self.Card, Scope: "desk", Waiting: client.Waiting{NoWait: true}}))(t)
 	lines := strings.Fields(export.String())
 	slices.Reverse(lines)
 	if got := must(ana.ImportRecords(ctx, strings.NewReader(strings.Join(lines, "\r\n"))))(t); got.Added != 1 || got.Known != len(lines)-1 {

@@ -210,6 +210,64 @@ func TestSharingSaysWhatItWillNotDo(t *testing.T) {
 	n.can(t, n.host, client.Read, "Courier", false)
 }
 
+func TestARemovalThatNoHostHasIsShownAsPending(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	b := open(t, n.editor)
+	b.click("Courier")
+	b.click("Who can see this")
+	n.reporter.Stop()
+	n.host.Stop()
+	b.see("This list is as of")
+	b.click("Remove Reporter")
+	b.submit("Remove")
+	b.seeIn("dialog", "Not confirmed yet")
+	b.seeIn("dialog", "So far it is on 0 of 1 host")
+	b.inspect("remove-pending")
+	b.submit("Done")
+	n.can(t, n.reporter, client.Read, "Courier", false)
+}
+
+func TestAnOwnerManagesHostsAndTheLease(t *testing.T) {
+	t.Parallel()
+	n, spare := newNewsroom(t), testnet.Community(t, 1)[0]
+	a, b := open(t, n.editor), open(t, n.reporter)
+	for _, tab := range []*tab{a, b} {
+		tab.click("Courier")
+		tab.click("Who can see this")
+		tab.see("1 host keeps an encrypted copy", "at most 1 minute after")
+	}
+	b.seeNo("main", "Add a host")
+	a.click("Change the time limit")
+	a.set("length", "No limit")
+	a.submit("Change")
+	b.see("Removals have no time limit here")
+	a.inspect("hosts")
+
+	a.click("Add a host")
+	a.set("host", spare.Self.Card)
+	a.submit("Add")
+	a.see("2 hosts keep")
+	a.click("Remove the host " + n.host.Running.Address())
+	a.submit("Remove")
+	a.see("1 host keeps")
+
+	address := spare.Running.Address()
+	spare.Stop()
+	testnet.Eventually(t, "the host to be missed", func() error {
+		if must(n.editor.Hosts(t.Context(), "Courier"))(t)[0].Connected {
+			return client.Errorf(client.CodeConflict, "it is connected")
+		}
+		return nil
+	})
+	a.click("Hosts are gone for good")
+	a.seeIn("dialog", "A revocation that only those hosts had is forgotten")
+	a.until(`(address) => [...document.querySelectorAll('dialog .choice')].some((label) => label.textContent === address && !label.click())`, address)
+	a.inspect("abandon")
+	a.submit("Give them up")
+	a.see("No host keeps a copy")
+}
+
 func TestReviewOfWhatARemovedAdminDid(t *testing.T) {
 	t.Parallel()
 	n, ctx := newNewsroom(t), t.Context()
@@ -226,7 +284,7 @@ func TestReviewOfWhatARemovedAdminDid(t *testing.T) {
 	n.host.Stop()
 	deputy.Start().Write("Courier:draft.md", "The port paid twice.\n", client.Local)
 	deputy.Write("Courier:notes.md", "Spite.\n", client.Local)
-	must(deputy.Revoke(ctx, client.RevokeRequest{Who: n.reporter.Self.Card, Scope: "Courier"}))(t)
+	must(deputy.Revoke(ctx, client.RevokeRequest{Who: n.reporter.Self.Card, Scope: "Courier", Waiting: client.Waiting{NoWait: true}}))(t)
 	var records bytes.Buffer
 	if err := deputy.ExportRecords(ctx, "Courier", &records); err != nil {
 		t.Fatal(err)

@@ -2,31 +2,35 @@
 import { call } from './api.js';
 import { avatar, banner, empty, fill, h, link, named } from './dom.js';
 import { drawGraph, reasons } from './graph.js';
+import { hostsView } from './hosts.js';
 import { invitationList } from './invite.js';
+import { lateCutCard } from './late.js';
 import { remove } from './remove.js';
-import { lateCutCard } from './review.js';
 import { share } from './share.js';
-import { aboutAccess, atLeast, fromStore, live, may, scopeOf, store } from './store.js';
+import { aboutAccess, atLeast, fromStore, isMe, live, may, scopeOf, statusOf, store } from './store.js';
 import { button, checkbox, paged } from './ui.js';
-import { audience, capital, count, explain, levels, personName, place, scopeHref } from './words.js';
+import { audience, capital, count, explain, levels, personName, place, scopeHref, when } from './words.js';
 
 export function accessView(el, signal, scope) {
   const { space } = scopeOf(scope);
   if (scopeOf(scope).public) return fill(el, empty('Anyone can read this', 'What is published is public. Only the space’s admins can change it.'));
-  const [cuts, body, invitations] = [h(''), h(''), h('')];
+  const [cuts, body, invitations, hosts] = [h(''), h(''), h(''), h('')];
   const [paging, guestPaging] = [{}, {}];
   const view = { former: false, person: null, paging: new Map() };
-  fill(el, cuts, body, invitations);
+  fill(el, cuts, body, invitations, hosts);
+  let owner = false;
+  const redrawHosts = hostsView(hosts, signal, space, () => owner && scope === space);
   fromStore(signal, () => store.late_cuts.filter((cut) => cut.space === space), (late) => fill(cuts, late.map(lateCutCard)));
   invitationList(invitations, signal, (invitation) => !invitation.received && invitation.scope === scopeOf(scope)?.path && ['open', 'waiting'].includes(invitation.state));
 
   function draw(graph) {
+    owner = graph.owners.some(isMe);
+    redrawHosts();
     const grants = new Map((graph.grants ??= []).map((g) => [g.grant, g]));
     const people = graph.access.filter((a) => atLeast(a.level, 'read') && !a.closed);
-    const hosts = graph.access.filter((a) => a.level === 'hold').length;
     const unlisted = graph.access.some((a) => a.closed);
     const toGroups = graph.grants.filter((g) => g.live && g.group && g.scope === scope);
-    const hasInvited = new Set(graph.grants.filter((g) => g.issuer === store.me.person).map((g) => g.grant));
+    const hasInvited = new Set(graph.grants.filter((g) => isMe(g.issuer)).map((g) => g.grant));
     const removable = (grant) => may('admin', scope) || (grant && (hasInvited.has(grant.grant) || removable(grants.get(grant.via))));
     const trace = (person) => {
       view.person = view.person === person ? null : person;
@@ -35,7 +39,7 @@ export function accessView(el, signal, scope) {
 
     const personRow = (a) => {
       const name = personName(graph.names, a.person);
-      const mine = a.person === store.me.person;
+      const mine = isMe(a.person);
       return h('li.row' + (view.person === a.person ? '.traced' : ''), avatar(name, a.person),
         h('span.what', h('strong', named(name), mine && h('span.tag', 'You')), h('small', reasons(a, grants, graph.names))),
         h('span.level', a.owner ? 'Owner' : levels[a.level]),
@@ -53,6 +57,7 @@ export function accessView(el, signal, scope) {
     };
 
     fill(body,
+      !graph.freshness.current && banner('note', `${graph.freshness.as_of ? `This list is as of ${when(graph.freshness.as_of)}` : 'This list may be out of date'}: ${graph.freshness.reason}.`),
       h('section.card',
         h('.toolbar', h('', h('h2', 'Who can see this, and why'), h('p.muted', 'Each line runs from someone to the people they let in. Pick a person to trace their access.')),
           graph.grants.some((g) => !g.live && g.scope === scope) && checkbox('Show routes that ended', {
@@ -64,9 +69,14 @@ export function accessView(el, signal, scope) {
       graph.in_groups.length > 0 && [
         h('h2.section', `${count(graph.in_groups.length, 'person is', 'people are')} only in groups inside it`),
         paged(h('ul.rows.people.guests'), graph.in_groups, guestRow, guestPaging),
-      ],
-      h('p.muted', hosts ? `${count(hosts, 'host keeps', 'hosts keep')} an encrypted copy, and cannot read the documents, their titles or your names.` : 'No host keeps a copy, so changes travel only while two members are online together.'));
+      ]);
   }
 
-  live({ signal, when: aboutAccess, gap: 300, load: () => call('graph', { scope }), draw: (graph) => draw(graph), failed: (error) => fill(body, banner('bad', explain(error))) });
+  // When it was last current keeps changing, and matters only once it is not.
+  const load = async () => {
+    const graph = await call('graph', { scope });
+    return graph.freshness.current ? { ...graph, freshness: { current: true } } : graph;
+  };
+  const reload = live({ signal, when: aboutAccess, gap: 300, load, draw: (graph) => draw(graph), failed: (error) => fill(body, banner('bad', explain(error))) });
+  fromStore(signal, () => statusOf(space)?.state, reload);
 }

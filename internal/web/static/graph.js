@@ -1,6 +1,6 @@
 // Draws the delegation graph as nested lists, which a screen reader follows and a phone has room for.
 import { avatar, h, icon, named } from './dom.js';
-import { store } from './store.js';
+import { isMe } from './store.js';
 import { paged } from './ui.js';
 import { audience, capital, grantSentence, levels, personName, place } from './words.js';
 
@@ -54,7 +54,7 @@ export function drawGraph(graph, grants, people, view, trace) {
     const name = node.person ? personName(graph.names, node.person) : capital(audience(node.grant));
     const label = [
       node.person ? avatar(name, node.person) : h('span.avatar', icon('people')),
-      h('span.what', h('strong', named(name), node.person === store.me.person && ' (you)'), h('small', node.note)),
+      h('span.what', h('strong', named(name), isMe(node.person) && ' (you)'), h('small', node.note)),
     ];
     const style = '.node' + (node.ended ? '.ended' : '');
     if (!view.paging.has(key)) view.paging.set(key, {});

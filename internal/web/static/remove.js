@@ -1,5 +1,6 @@
 // Removing someone, after showing all that follows from it.
 import { call } from './api.js';
+import { heldBy, showPending } from './confirmation.js';
 import { avatar, banner, fill, h, named } from './dom.js';
 import { checkbox, dialog, paged, report, toast } from './ui.js';
 import { allowance, capital, count, grantSentence, list, personName, place, someone } from './words.js';
@@ -34,14 +35,19 @@ export async function remove(scope, target, name) {
     body: [effect, keepBox, routes, h('p.muted', 'This covers the groups inside too. It cannot take back what someone has already read or copied. Their work stays.')],
     opened: (parts) => draw(void (confirm = parts.confirm)),
     submit: () => request({ ...keeping(), expect: shown.digest }).catch(async (error) => {
-      if (error.code !== 'conflict') return error.revocation ?? Promise.reject(error);
+      if (error.code !== 'conflict') return error.revocation ? { ...error.revocation, pending: error.code === 'timeout' } : Promise.reject(error);
       await preview('Access changed while this was open. Check the list again.');
       return false;
     }),
   });
   if (!done) return;
-  if (!done.remaining.length) return void toast(summary(done));
-  await dialog({ title: [named(capital(name)), ' can still get in'], body: done.remaining.map((route) => routeBanner(route, done.names, name)) });
+  const progress = done.confirmation ? heldBy(done.confirmation) : '';
+  if (done.pending) return showPending(progress);
+  if (!done.remaining.length) return void toast(`${summary(done)} ${progress}`);
+  await dialog({
+    title: [named(capital(name)), ' can still get in'],
+    body: [done.remaining.map((route) => routeBanner(route, done.names, name)), progress && h('p.muted', `The rest was removed. ${progress}`)],
+  });
 }
 
 const holdings = (held) => list(held.map(allowance));

@@ -1,8 +1,9 @@
 // Sharing a space or group with a contact, a pasted card, a whole group, or whoever gets an invitation.
 import { call } from './api.js';
+import { changeDialog } from './confirmation.js';
 import { banner, fill, h } from './dom.js';
 import { expiry, showInvitation } from './invite.js';
-import { atLeast, may, readable, store } from './store.js';
+import { atLeast, isMe, may, readable, store } from './store.js';
 import { checkbox, copyBox, dialog, field, input, pasteBox, select, toast } from './ui.js';
 import { levels, place, scopeName } from './words.js';
 
@@ -15,7 +16,7 @@ const levelHelp = {
 export async function share(scope) {
   const admin = may('admin', scope.scope);
   const { grants } = await call('graph', { scope: scope.scope });
-  const mine = (grants ?? []).filter((g) => g.live && g.can_share && g.person === store.me.person && g.scope === scope.scope);
+  const mine = (grants ?? []).filter((g) => g.live && g.can_share && isMe(g.person) && g.scope === scope.scope);
   const offered = Object.keys(levels).filter((level) => admin || mine.some((g) => atLeast(g.level, level)));
   const title = `Share ${scopeName(scope)}`;
   if (!offered.length) return dialog({ title, body: h('p', 'You cannot invite people here. Ask one of the admins, who are listed under “Who can see this”.') });
@@ -47,7 +48,7 @@ export async function share(scope) {
   who.onchange();
 
   let request;
-  const done = await dialog({
+  const done = await changeDialog({
     title,
     action: 'Share',
     body: [field('With', who), more, h('label.field', h('span', 'Access'), level, help), invites],
@@ -70,7 +71,7 @@ export async function share(scope) {
 
 /** Sharing only adds, so someone who had more still has it. */
 async function offerToLower(request, { level, why }) {
-  const lowered = await dialog({
+  const lowered = await changeDialog({
     title: 'They already have more',
     action: `Lower to “${levels[request.level]}”`,
     body: [banner('warn', `Their access is still “${levels[level]}”. ${why}`), h('p', 'Lowering it keeps the people they invited.')],

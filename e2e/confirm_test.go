@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"harborline/client"
+)
+
+func TestTakingAccessAwayExits3UntilTheHostsHaveIt(t *testing.T) {
+	hosts, people := network(t, 3, 2)
+	owner, leaver := people[0], people[1]
+	owner.run("space", "create", "desk")
+	owner.grant(leaver, "desk", client.Write)
+	owner.put("desk:a.md", "text", client.Replicated)
+	if o := owner.try("grant", leaver.Card, "desk", "--level", "read"); o.code != 0 || !strings.Contains(o.stdout, "still write") || !strings.Contains(o.stderr, "--lower") {
+		t.Errorf("granting less than they have: %v", o)
+	}
+	if out := owner.run("grant", leaver.Card, "desk", "--level", "read", "--lower"); !strings.Contains(out, "Confirmed") {
+		t.Errorf("lowering: %s", out)
+	}
+
+	stop(hosts[0], hosts[1], leaver)
+	o := owner.try("revoke", leaver.Person[:12], "desk", "--yes", "--timeout", "300ms")
+	if o.code != 3 || strings.Contains(o.stdout, "Lost access") || !strings.Contains(o.stdout, "Pending") || !strings.Contains(o.stderr, "not yet confirmed") {
+		t.Errorf("revoke: %v", o)
+	}
+	for _, args := range [][]string{{"host", "remove", "desk", hosts[0].Card}, {"space", "lease", "desk", "10m"}} {
+		if o := owner.try(append(args, "--timeout", "300ms")...); o.code != 3 {
+			t.Errorf("%v: %v", args, o)
+		}
+	}
+	if pending := owner.status().Spaces[0].Pending; len(pending) != 3 {
+		t.Errorf("pending: %+v", pending)
+	}
+	start(hosts[0], hosts[1])
+	eventually(t, func() error {
+		if pending := owner.status().Spaces[0].Pending; len(pending) > 0 {
+			return client.Errorf(client.CodeTimeout, "pending: %+v", pending)
+		}
+		return nil
+	})
+}
