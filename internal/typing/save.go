@@ -90,6 +90,8 @@ func (s *Story) depthAfter(base []*version, origin item.ID) (depth uint16, _ err
 	for _, v := range base {
 		if err := s.open(v); err != nil || v.record == nil || v.record.Origin != origin || v.record.Depth >= maxDepth {
 			return 0, err
+		} else if !v.record.whole() && s.underNewKey(v) { // a newcomer may have no key to what it builds on
+			return 0, nil
 		}
 		depth = max(depth, v.record.Depth+1)
 	}

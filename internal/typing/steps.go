@@ -127,7 +127,7 @@ func (p *plan) needed(tips []*version, known past) (needed []*version, _ error) 
 			if !v.entry.Deleted {
 				needed = append(needed, v)
 			}
-			if v.record == nil || !v.record.whole() {
+			if v.id != p.origin && (v.record == nil || !v.record.whole()) {
 				marks = wanted
 			}
 		}
@@ -144,7 +144,9 @@ func (p *plan) step(v *version) (step client.TypedStep, err error) {
 		if p.plain++; p.plain > maxPlainSteps {
 			return step, errTooLong
 		}
-		step.After, err = p.reach(v.parents, p.pastOf())
+		if v.id != p.origin {
+			step.After, err = p.reach(v.parents, p.pastOf())
+		}
 		return step, err
 	}
 	if v.entry.Author != p.settler.Device && len(v.record.Caret) > 0 && p.now.Sub(v.entry.Written) < caretLife {

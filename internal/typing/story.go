@@ -127,13 +127,14 @@ func (s *Story) textOf(v *version) ([]byte, error) {
 func (s *Story) originOf(v *version) (item.ID, error) {
 	var heirs []*version
 	for ; v.origin == (item.ID{}); v = v.parents[0] {
-		fresh, err := s.beginsAfresh(v)
-		if err != nil {
+		if err := s.open(v); err != nil {
 			return item.ID{}, err
-		}
-		if v.record != nil {
+		} else if v.record != nil {
 			v.origin = v.record.Origin
 			break
+		}
+		if fresh, err := s.beginsAfresh(v); err != nil {
+			return item.ID{}, err
 		} else if fresh {
 			v.origin = v.id
 			break
@@ -146,11 +147,11 @@ func (s *Story) originOf(v *version) (item.ID, error) {
 	return v.origin, nil
 }
 
-// beginsAfresh picks some of a long row of plain versions as origins, by their
-// IDs, so that opening a document never takes a difference for each of them.
+// beginsAfresh reports whether a plain version is an origin. The first under a new key is, since its past may be
+// closed to a newcomer. So are some of a long row, by their IDs, or opening would take a difference for each.
 func (s *Story) beginsAfresh(v *version) (bool, error) {
-	if err := s.open(v); err != nil || len(v.parents) == 0 {
-		return true, err
+	if len(v.parents) == 0 || s.underNewKey(v) && !v.entry.Deleted {
+		return true, nil
 	} else if v.id[0]%freshOneIn != 0 || v.entry.Deleted {
 		return false, nil
 	}
@@ -164,6 +165,19 @@ func (s *Story) beginsAfresh(v *version) (bool, error) {
 		}
 	}
 	return v.record == nil, nil
+}
+
+// underNewKey reports whether none of a version's parents is sealed under its key.
+func (s *Story) underNewKey(v *version) bool {
+	epochOf := func(v *version) item.ID {
+		it, err := s.settler.Node.Item(s.Current.Scope.Space, v.id)
+		if err != nil {
+			return item.ID{}
+		}
+		return it.Epoch
+	}
+	own := epochOf(v)
+	return !slices.ContainsFunc(v.parents, func(parent *version) bool { return epochOf(parent) == own })
 }
 
 // past is a set of versions, by index, that has the ancestors of each.

@@ -181,6 +181,27 @@ func TestOpeningALongHistoryTakesFewSteps(t *testing.T) {
 	}
 }
 
+func TestUnderANewKeyAnEditorSoonNeedsNoOlderVersion(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "A.")
+	rekey := func() {
+		other := testnet.Device(t, "Reporter", d.host)
+		d.Share(other, "desk", client.Read)
+		must(d.Revoke(t.Context(), client.RevokeRequest{Who: other.Self.Card, Scope: "desk"}))(t)
+	}
+	held := d.save(d.open(), "B.")
+	rekey()
+	held = d.save(d.catchUp(d.save(held, "C.")), "D.")
+	if got := labels(d.open()); got != "to D." {
+		t.Errorf("after two saves the steps are %q", got)
+	}
+	rekey()
+	d.put(held, "E.")
+	if got := d.catchUp(held); labels(got) != "plain[]" || !got.Reset {
+		t.Errorf("after a plain write the steps are %q", labels(got))
+	}
+}
+
 func TestWhatAnEditorMayJoin(t *testing.T) {
 	t.Parallel()
 	const base = "He was cleared.\n\nMore to come.\n"

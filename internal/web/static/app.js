@@ -3,6 +3,7 @@ import { signIn } from './api.js';
 import { banner, empty, fill, h, icon, link } from './dom.js';
 import { documentPage } from './document.js';
 import { resumeDrafts } from './draft.js';
+import { pendingBanners } from './freshness.js';
 import { homePage } from './home.js';
 import { peoplePage } from './people.js';
 import { publishedPage } from './publish.js';
@@ -62,7 +63,7 @@ async function start() {
     h('button.skip', { onclick: () => main.focus() }, 'Skip to the page'),
     h('header.topbar', menu, link('#/', 'Harborline', '.brand')),
     sidebar(),
-    h('.stage', outage, main),
+    h('.stage', outage, pendingBanners(), main),
     toasts,
   );
   fromStore(undefined, () => store.failure && explain(store.failure), (text) => fill(outage, text && banner('bad', text)));

@@ -5,6 +5,7 @@ import { banner, empty, fill, h, link, named } from './dom.js';
 import { draftOf } from './draft.js';
 import { editor } from './editor.js';
 import { deleteDocument, download, moveDocument, settled } from './files.js';
+import { staleTag } from './freshness.js';
 import { historyView } from './history.js';
 import { mayPublish, publicBanner, publish } from './publish.js';
 import { crumbs, whileLevel } from './scope.js';
@@ -18,7 +19,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
   page.classList.add('wide');
   whileLevel(page, pageSignal, scope, (signal) => {
     const [title, state, byline, actions, notes, body] = [h(''), h('span'), h('span'), h('.actions'), h(''), h('.content')];
-    fill(page, h('header.heading', h('', title, h('p.sync', state, byline)), actions), tabs('Views', [
+    fill(page, h('header.heading', h('', title, h('p.sync', state, byline, staleTag(signal, scopeOf(scope).space))), actions), tabs('Views', [
       [docHref(at), 'Document', tab === ''],
       [docHref(at, 'history'), 'History', tab === 'history'],
       [docHref(at, 'access'), 'Who can see this', tab === 'access'],

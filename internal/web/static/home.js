@@ -1,6 +1,7 @@
 // The first page: what changed lately, or how to begin.
 import { call } from './api.js';
 import { banner, empty, fill, h, link } from './dom.js';
+import { staleBanner } from './freshness.js';
 import { documentRow } from './listing.js';
 import { waiting } from './review.js';
 import { leftOut } from './search.js';
@@ -11,7 +12,7 @@ import { count, explain, place } from './words.js';
 
 export function homePage(page, signal) {
   const [notice, body] = [h(''), h('')];
-  fill(page, h('header.heading', h('h1', 'Recent')), notice, body);
+  fill(page, h('header.heading', h('h1', 'Recent')), notice, staleBanner(signal), body);
   fromStore(signal, waiting, (n) => fill(notice, n > 0 && banner('warn', `${count(n, 'thing waits', 'things wait')} for your review.`, link('#/review', 'Review', '.button'))));
   const reload = live({
     signal,

@@ -1,13 +1,14 @@
 // The page of a space or a group.
 import { accessView } from './access.js';
 import { empty, fill, h, link, named } from './dom.js';
+import { asOf } from './freshness.js';
 import { listing } from './listing.js';
 import { share } from './share.js';
 import { syncDot } from './sidebar.js';
 import { newGroup, renameScope } from './spaces.js';
 import { fromStore, lineage, may, readable, scopeOf, statusOf, store } from './store.js';
 import { button, primary, tabs } from './ui.js';
-import { count, scopeHref, scopeName, syncWords, when } from './words.js';
+import { count, scopeHref, scopeName, syncWords } from './words.js';
 
 export const crumbs = (scopes) => h('nav.crumbs', { 'aria-label': 'Location' }, scopes.map((s) => (may('read', s.scope) ? link(scopeHref(s.scope), named(scopeName(s))) : h('span', named(scopeName(s))))));
 
@@ -49,9 +50,10 @@ export function scopePage(page, pageSignal, id, tab = '') {
   });
 }
 
-function syncLine({ state = 'offline', last_sync, unsaved } = {}, folders = []) {
+function syncLine({ state = 'offline', last_sync, reason, unsaved } = {}, folders = []) {
   const parts = [syncWords[state]];
-  if (state === 'offline' && last_sync) parts.push(`last up to date ${when(last_sync)}`);
+  if (state === 'offline' || state === 'behind') parts.push(asOf({ last_sync }));
+  if (state === 'behind' && reason) parts.push(reason);
   if (unsaved && state !== 'in sync') parts.push(`${count(unsaved, 'change')} on this device only`);
   for (const { dir, state: standing } of folders) parts.push(`${standing === 'paused' ? 'paused in' : 'synced with'} ${dir}`);
   return [state, parts.join(' · ')];

@@ -1,6 +1,7 @@
 // Search through the documents on this device. The query stays out of the address, and so out of the browser's history.
 import { call } from './api.js';
 import { banner, empty, fill, h, icon, spans } from './dom.js';
+import { staleBanner } from './freshness.js';
 import { documentRow } from './listing.js';
 import { aboutScope, live } from './store.js';
 import { count, explain, list, place } from './words.js';
@@ -25,7 +26,7 @@ export const leftOut = (scopes) => [...Map.groupBy(scopes, (s) => s.reason)].map
 
 export function searchPage(page, signal) {
   const [summary, body] = [h('p.muted', { role: 'status' }, 'Searching…'), h('')];
-  fill(page, h('header.heading', h('', h('h1', 'Search'), summary)), body);
+  fill(page, h('header.heading', h('', h('h1', 'Search'), summary)), staleBanner(signal), body);
   const reload = live({
     signal,
     when: aboutScope(),
