@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -86,7 +87,7 @@ type Written struct {
 	Path  string   `json:"path"`
 	// Removed is the metadata that was left out, if a cleaned copy was written.
 	Removed []Warning `json:"removed,omitempty"`
-	// Takedown is set if a deleted document had a public copy.
+	// Takedown is set if the write withdraws a public document.
 	Takedown *Takedown `json:"takedown,omitempty"`
 	// ConflictCopy is the path of a new document that has what did not merge.
 	ConflictCopy string `json:"conflict_copy,omitempty"`
@@ -99,7 +100,7 @@ func (c *Client) write(ctx context.Context, r request, opts WriteOptions) (Writt
 	if err != nil {
 		return w, err
 	}
-	return w, opts.Explain(w.State, w.Trouble)
+	return w, cmp.Or(w.Takedown.Check(opts.Wait), opts.Explain(w.State, w.Trouble))
 }
 
 // Put writes content as a new version of doc, creating the document if need

@@ -30,7 +30,7 @@ func (p *Peer) Remove(ctx context.Context, doc client.Doc, opts client.WriteOpti
 		return p.vault.Remove(ctx, at.scope, at.resource)
 	})
 	out.Takedown = takedown
-	return out, err
+	return out, p.confirmTakedown(ctx, takedown, opts, err)
 }
 
 // Move renames a document, or makes it anew in another scope and deletes the old one. It never overwrites.
@@ -40,7 +40,8 @@ func (p *Peer) Move(ctx context.Context, from, to client.Doc, opts client.WriteO
 	} else if isBlank(to.Path) {
 		return client.Written{}, errBlankPath()
 	}
-	return p.alter(ctx, from, opts, func(at located) (vault.Entry, error) {
+	var takedown *client.Takedown
+	out, err := p.alter(ctx, from, opts, func(at located) (vault.Entry, error) {
 		target, err := p.resolveScope(cmp.Or(to.Scope, from.Scope))
 		if err != nil {
 			return vault.Entry{}, err
@@ -51,10 +52,13 @@ func (p *Peer) Move(ctx context.Context, from, to client.Doc, opts client.WriteO
 		if err := p.settler().Merge(ctx, at.scope, at.resource); err != nil {
 			return vault.Entry{}, err
 		}
+		takedown = p.leavingPublic(at, target)
 		return p.moveGuarded(ctx, at, target, to.Path, opts.Consent, func() (vault.Entry, error) {
 			return p.moveWhole(ctx, at, target, to.Path)
 		})
 	})
+	out.Takedown = takedown
+	return out, p.confirmTakedown(ctx, takedown, opts, err)
 }
 
 // Restore makes an earlier version's text current again, by writing it anew on top of every concurrent version.
