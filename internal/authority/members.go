@@ -211,6 +211,21 @@ func (g *Graph) FormerHosts() []identity.DeviceID {
 	return deviceIDs(g.holderDevices(), func(e *enrolment) bool { return !g.IsHost(e.chain.Device()) && g.wasMember(e) })
 }
 
+// Senior returns, of some past or present hosts, the one that was granted hold first.
+func (g *Graph) Senior(hosts []identity.DeviceID) (senior identity.DeviceID) {
+	var first *grant
+	for _, id := range codec.SortIDs(slices.Clone(hosts)) {
+		for _, e := range g.enrolmentsOf(id) {
+			for _, x := range e.person.grants {
+				if x.level == Hold && (first == nil || g.compareAge(x.at, first.at) < 0) {
+					senior, first = id, x
+				}
+			}
+		}
+	}
+	return senior
+}
+
 func (g *Graph) holderDevices() (all []*enrolment) {
 	for _, p := range g.holders {
 		all = append(all, p.devices...)

@@ -80,7 +80,7 @@ func (c *Copy) provenHost(s Situation) bool {
 		return true
 	}
 	// Rule 3.
-	return s.all(s.Voters.all(), func(p Peer) bool { return p.Progress >= Agreed }) &&
+	return s.all(s.Voters.All(), func(p Peer) bool { return p.Progress >= Agreed }) &&
 		(s.Now.Before(c.lease.end(began)) || len(s.Admins) > 0 && s.all(s.Admins, Peer.testifies))
 }
 
@@ -113,5 +113,5 @@ func (c *Copy) started(s Situation) bool {
 		return true
 	}
 	return !s.anyHost(Peer.supplies) &&
-		(s.all(s.Voters.all(), matched) || c.past(s, c.awake.Add(StartWait)))
+		(s.all(s.Voters.All(), matched) || c.past(s, c.awake.Add(StartWait)))
 }

@@ -47,7 +47,8 @@ func VotersOf(hosts []identity.DeviceID, unconfirmed []Change) Voters {
 // Len returns the number of voters.
 func (v Voters) Len() int { return len(v.Steady) + len(v.Changing) }
 
-func (v Voters) all() []identity.DeviceID { return slices.Concat(v.Steady, v.Changing) }
+// All returns every voter.
+func (v Voters) All() []identity.DeviceID { return slices.Concat(v.Steady, v.Changing) }
 
 // Has reports whether a device is a voter.
 func (v Voters) Has(id identity.DeviceID) bool {
@@ -58,6 +59,12 @@ func (v Voters) Has(id identity.DeviceID) bool {
 func (v Voters) Majority(some []identity.DeviceID) bool {
 	in, size := v.worstSet(some)
 	return 2*in > size || size == 0
+}
+
+// Settles reports whether some devices are enough to confirm a change of hosts. Exactly half will do if the
+// senior host is among them, since two such halves overlap too. So a second host that never came can be removed.
+func (v Voters) Settles(some []identity.DeviceID, senior identity.DeviceID) bool {
+	return v.Majority(some) || v.Overlaps(some) && slices.Contains(v.Steady, senior) && slices.Contains(some, senior)
 }
 
 // Overlaps reports whether every possible majority has one of these devices in it.

@@ -83,7 +83,7 @@ func (c *channel) putChecked() {
 	leaving := s.membership == authority.Former
 	finished := func(k check) bool { return k.confirmed && (!leaving || k.toldKept) }
 	owesVote := slices.ContainsFunc(c.checks.theirs, func(k check) bool { return !k.toldKept && !finished(k) })
-	kept := owesVote && (s.witnessed || s.voters().Len() == 0) && s.recordsDurable()
+	kept := owesVote && s.mayVote() && s.recordsDurable()
 	for i := range c.checks.theirs {
 		k := &c.checks.theirs[i]
 		if kept && !k.toldKept {

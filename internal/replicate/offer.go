@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"cmp"
+	"slices"
 
 	"harborline/internal/authority"
 	"harborline/internal/gate"
@@ -54,7 +55,7 @@ func (c *channel) consider(records []*authority.Record) error {
 		c.wake()
 		return nil
 	}
-	if !gate.IsHost(g, n.self) {
+	if !gate.IsHost(g, n.self) && !slices.Contains(g.FormerHosts(), n.self) { // One that is leaving has a vote on that.
 		return nil
 	}
 	c.dropOffer()

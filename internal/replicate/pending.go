@@ -163,13 +163,20 @@ func (s *space) countVotes() {
 	}
 }
 
+// mayVote reports whether this node's word that it has a record counts. A host that was
+// removed before it ever caught up is no witness, and must still be able to let go.
+func (s *space) mayVote() bool { return s.witnessed || s.membership == authority.Former || s.voters().Len() == 0 }
+
 func (s *space) hasVotes(p *pending) bool {
 	voters, kept := s.votersOn(p), p.keptBy
 	if voters.Len() == 0 {
 		return !p.change.IsZero() || s.reachedDevices(p)
 	}
-	if voters.Has(s.n.self) && s.witnessed && s.recordsDurable() {
+	if voters.Has(s.n.self) && s.mayVote() && s.recordsDurable() {
 		kept = append(slices.Clip(kept), s.n.self)
+	}
+	if !p.change.IsZero() {
+		return voters.Settles(kept, s.graph.Senior(voters.All()))
 	}
 	return voters.Majority(kept)
 }
