@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -35,6 +36,11 @@ type peer struct {
 	hostile bool
 	// stalled keeps the node's events from its observer.
 	stalled bool
+	// drift is the share by which its clock runs fast, and slept how long that has stood still.
+	drift float64
+	slept time.Duration
+	// disks counts the times that its disk has been replaced or put back.
+	disks int
 
 	node  *replicate.Node
 	vault *vault.Vault
@@ -96,9 +102,9 @@ func (p *peer) start() {
 	p.life, p.filled = p.life+1, false
 	p.graphs, p.stored, p.durable = map[authority.SpaceID]*authority.Graph{}, map[item.ID]store.Ref{}, 0
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
-	now := func() time.Time { return w.now }
+	now := p.clock
 	p.node, err = replicate.Open(replicate.Config{Device: p.device, Store: log, Community: p.community, Quota: p.quota,
-		Now: now, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
+		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
 	w.must(err)
 	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, ExportDir: w.t.TempDir()})
 	for _, in := range p.invitations {
@@ -130,7 +136,33 @@ func (p *peer) replaceDisk(disk *crashfs.Mem) {
 	}
 	p.w.logf("%s gets another disk", p.name)
 	p.disk = disk
+	p.disks++
 	p.start()
+}
+
+// restoreInPlace restarts the peer with a backup copied over its files.
+func (p *peer) restoreInPlace(backup *crashfs.Mem) {
+	if p.node != nil {
+		p.crash()
+	}
+	p.disk.Restore(backup)
+	p.replaceDisk(p.disk)
+}
+
+// clock is the peer's own idea of the time.
+func (p *peer) clock() time.Time {
+	return p.w.now.Add(time.Duration(p.drift*float64(p.w.now.Sub(epoch))) - p.slept)
+}
+
+// sleep is a pause in which the clock stands still too, as a laptop's does.
+func (p *peer) sleep(d time.Duration) {
+	life := p.life
+	p.w.after(d, func() {
+		if p.life == life && p.paused {
+			p.slept += d - time.Second
+		}
+	})
+	p.pause(d)
 }
 
 func (p *peer) pause(d time.Duration) {
@@ -174,7 +206,10 @@ func (p *peer) settle() {
 		before := w.count
 		p.vault.Drain()
 		n.Sweep()
-		next = n.Tick()
+		next = w.now
+		if wait := n.Tick().Sub(p.clock()); wait > 0 {
+			next = next.Add(time.Duration(math.Ceil(float64(wait) / (1 + p.drift))))
+		}
 		busy := !p.stalled && n.Dispatch()
 		for _, d := range n.Dials() {
 			w.net.dial(p, w.byID[d.Peer])
@@ -230,6 +265,9 @@ func (p *peer) sent(to *peer, frame []byte) {
 	fmt.Fprintf(w.history, "%d %s %s %x", w.now.UnixNano(), p.name, to.name, frame)
 	to.bytesIn += len(frame)
 	p.checkScope(to, m)
+	if w.onSend != nil {
+		w.onSend(p, to, m)
+	}
 	detail := ""
 	switch m := m.(type) {
 	case *protocol.Item:
@@ -257,6 +295,10 @@ func (p *peer) sent(to *peer, frame []byte) {
 	case *protocol.Open:
 		detail = fmt.Sprintf("mode %d standing %05b", m.Mode, m.Standing)
 	case *protocol.Update, *protocol.SetMode, *protocol.Same:
+		detail = fmt.Sprintf("%+v", m)
+	case *protocol.Check, *protocol.Checked:
+		detail = fmt.Sprintf("%.6s", m)
+	case *protocol.Renewed:
 		detail = fmt.Sprintf("%+v", m)
 	case *protocol.Want:
 		detail = fmt.Sprintf("%.6s", m.IDs)

@@ -22,9 +22,10 @@ var (
 // healing, all peers must hold exactly what they may, and no saved write be gone.
 func TestFaultSchedules(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSchedule(t, seed, 0) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSchedule(t, seed, 0, brief) })
+		t.Run(fmt.Sprint(seed, " with long faults"), func(t *testing.T) { playSchedule(t, seed, int(seed%2), long) })
 		if seed%2 == 0 {
-			t.Run(fmt.Sprint(seed, " with hosts that share the audience"), func(t *testing.T) { playSchedule(t, seed, 3) })
+			t.Run(fmt.Sprint(seed, " with hosts that share the audience"), func(t *testing.T) { playSchedule(t, seed, 3, brief) })
 		}
 	}
 }
@@ -32,12 +33,22 @@ func TestFaultSchedules(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	var runs [3][]byte
 	for i, seed := range []uint64{7, 7, 8} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runs[i] = playSchedule(t, seed, 0) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runs[i] = playSchedule(t, seed, 0, brief) })
 	}
 	if !bytes.Equal(runs[0], runs[1]) || bytes.Equal(runs[0], runs[2]) {
 		t.Fatalf("histories of seeds 7, 7 and 8: %x", runs)
 	}
 }
+
+// pace is how long a schedule's faults last.
+type pace uint8
+
+const (
+	// brief faults last seconds.
+	brief pace = iota
+	// long ones outlast the lease. Clocks also drift and stop, and backups are restored in place.
+	long
+)
 
 // schedule is the state of one random run.
 type schedule struct {
@@ -47,13 +58,14 @@ type schedule struct {
 	backups       map[*peer]*crashfs.Mem
 	// lostDisk is set once a disk has been lost. The promise covers a single loss.
 	lostDisk bool
+	pace     pace
 }
 
-func playSchedule(t *testing.T, seed uint64, moreHosts int) []byte {
+func playSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) []byte {
 	t.Helper()
 	w := newWorld(t, seed)
 	w.net.delay = pick(w, []time.Duration{time.Millisecond, 20 * time.Millisecond, 60 * time.Millisecond})
-	r := &schedule{backups: map[*peer]*crashfs.Mem{}}
+	r := &schedule{pace: pace, backups: map[*peer]*crashfs.Mem{}}
 	for i := range 4 + moreHosts {
 		r.hosts = append(r.hosts, w.host(fmt.Sprint("host", i)))
 	}
@@ -66,10 +78,18 @@ func playSchedule(t *testing.T, seed uint64, moreHosts int) []byte {
 	r.scopes = []authority.ScopeID{r.root, r.root, r.group(r.owner), r.id.Public()}
 	r.staff(r.people[1:3]...)
 	w.net.loss = pick(w, []float64{0, 0, 0.02})
+	gaps := []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second}
+	if pace == long {
+		gaps = append(gaps, gaps[2], 15*time.Second, 50*time.Second)
+		for _, p := range w.peers {
+			p.drift = (w.rand.Float64() - 0.5) * 0.04
+		}
+	}
+	r.watch()
 
 	for range 60 {
 		r.act()
-		w.until(w.between(0, pick(w, []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second})), func() bool {
+		w.until(w.between(0, pick(w, gaps)), func() bool {
 			r.noteSaved()
 			return false
 		})
@@ -85,6 +105,9 @@ func playSchedule(t *testing.T, seed uint64, moreHosts int) []byte {
 		p.settle()
 	}
 	w.run(time.Second) // A store that was full takes writes again within a second.
+	for _, after := range []time.Duration{10 * time.Second, 20 * time.Second} {
+		w.after(after, r.review) // Whom a removed person cut erases nothing until an admin agrees.
+	}
 	r.converge(59 * time.Second)
 	// The space must still work.
 	last := r.write(r.owner, r.root, "last")
@@ -150,6 +173,8 @@ func (r *schedule) fault(p *peer) {
 	switch n := w.rand.IntN(30); {
 	case p.node == nil:
 		p.start()
+	case r.pace == long && w.rand.IntN(3) == 0:
+		r.longFault(p)
 	case n < 6:
 		p.crash()
 		w.after(w.between(0, 8*time.Second), func() {
@@ -184,6 +209,30 @@ func (r *schedule) fault(p *peer) {
 		} else {
 			p.replaceDisk(crashfs.New(w.rand.Uint64()))
 		}
+	}
+}
+
+func (r *schedule) longFault(p *peer) {
+	w := r.w
+	lasts := w.between(10*time.Second, 150*time.Second)
+	switch n := w.rand.IntN(6); {
+	case p.paused:
+	case n == 0:
+		p.pause(lasts)
+	case n == 1:
+		p.sleep(lasts)
+	case n == 2:
+		w.logf("%s's disk fills for %v", p, lasts)
+		disk := p.disk
+		disk.SetCapacity(disk.Used())
+		p.filled = true
+		w.after(lasts, func() { disk.SetCapacity(-1) })
+	case n == 3 && r.backups[p] != nil && !r.lostDisk && r.mayLoseDisk(p):
+		r.lostDisk = true
+		p.restoreInPlace(r.backups[p])
+	default: // A host or two, with some of the people.
+		w.net.heal()
+		w.net.split(pick(w, r.hosts), pick(w, r.hosts), pick(w, r.people), pick(w, r.people), pick(w, r.people))
 	}
 }
 

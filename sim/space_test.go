@@ -17,11 +17,12 @@ import (
 
 // space is one space as its users see it, with all that they were promised about it.
 type space struct {
-	w      *world
-	id     authority.SpaceID
-	root   authority.ScopeID
-	owner  *peer
-	writes []*write
+	w       *world
+	id      authority.SpaceID
+	root    authority.ScopeID
+	owner   *peer
+	writes  []*write
+	watched *watch
 }
 
 type write struct {
@@ -57,6 +58,11 @@ func (s *space) change(by *peer, build func(*authority.Graph) ([]*authority.Reco
 	s.w.must(by.node.AddRecords(records))
 	by.node.Commit()
 	defer by.settle()
+	for _, r := range records {
+		if s.watched != nil && r.IsCut() {
+			s.watched.cuts = append(s.watched.cuts, cutMade{r.ID(), by})
+		}
+	}
 	if slices.ContainsFunc(records, (*authority.Record).IsCut) {
 		by.mustUnlessFull(by.vault.Rekey(s.id))
 	}
@@ -103,6 +109,19 @@ func (s *space) remove(by, whom *peer, scope authority.ScopeID) error {
 		s.w.logf("%s removes %s from %.6s", by, whom, scope)
 	}
 	return err
+}
+
+// review has the owner accept every cut that is held back, and agree with every late one.
+func (s *space) review() {
+	for _, r := range slices.Backward(s.owner.node.HeldForReview(s.id)) {
+		if !s.owner.graphs[s.id].Has(r.ID()) {
+			s.w.must(s.owner.node.Review(s.id, r.ID(), true))
+		}
+	}
+	_, _ = s.change(s.owner, func(g *authority.Graph) ([]*authority.Record, error) {
+		records, _, err := g.AgreeToLateCuts(s.owner.device, authority.RecordID{})
+		return records, err
+	})
 }
 
 func (s *space) group(by *peer) authority.ScopeID {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/internal/protocol"
 )
 
 var trace = flag.Bool("frames", false, "print every frame and fault")
@@ -29,6 +30,8 @@ type world struct {
 	net   network
 	// history digests every frame with its time, to show that a seed replays exactly.
 	history hash.Hash
+	// onSend, if set, sees every message as it is written.
+	onSend func(from, to *peer, m protocol.Message)
 }
 
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)

@@ -21,6 +21,17 @@ func (g *Graph) Lapsed(r *Record) bool {
 	return err == nil && (!signer.member() || via != nil && !via.live())
 }
 
+// Harmless reports whether a cut that is not held would take nothing from anyone but its signer:
+// it revokes what is dead already, or removes its own signer, who has nothing left.
+func (g *Graph) Harmless(r *Record) bool {
+	signer, _ := g.PersonOf(r.Signer())
+	if r.kind != KindRevoke && (r.kind != KindRemove || r.Person() != signer) {
+		return false
+	}
+	effect, err := g.Preview([]*Record{r})
+	return err == nil && effect.Grants == 0
+}
+
 // Disputed reports whether a held record is a late cut that still costs someone access.
 // It is so until a live admin reissues what it cut, or agrees with it.
 func (g *Graph) Disputed(id RecordID) bool {

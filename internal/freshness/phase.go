@@ -64,7 +64,8 @@ func (c *Copy) proven(s Situation) bool {
 //  1. it has the records of a witness in every majority that it could have been in; or
 //  2. it has those of a host or an admin whose lease began after this process did; or
 //  3. it has those of every other host, so only a cut that all its holders lost is in doubt,
-//     and those of a host or admin that still holds a lease, or of all the admins' devices.
+//     and those of a host or admin that still holds a lease, or of all the admins' devices,
+//     one of which is a witness.
 //
 // So hosts that were restored together are not each other's witnesses. Where the owner has
 // chosen to do without a lease, the word of any host or admin that is a witness will do.
@@ -72,16 +73,17 @@ func (c *Copy) provenHost(s Situation) bool {
 	if s.Voters.Overlaps(s.those(Peer.testifies)) { // Rule 1.
 		return true
 	}
+	adminTestifies := func(p Peer) bool { return p.Role >= Admin && p.testifies() }
 	if s.Lease == 0 {
-		return s.any(func(p Peer) bool { return p.Role >= Admin && p.testifies() })
+		return s.any(adminTestifies)
 	}
 	began := adminsLease(s)
 	if began.After(c.born) { // Rule 2.
 		return true
 	}
 	// Rule 3.
-	return s.all(s.Voters.All(), func(p Peer) bool { return p.Progress >= Agreed }) &&
-		(s.Now.Before(c.lease.end(began)) || len(s.Admins) > 0 && s.all(s.Admins, Peer.testifies))
+	agreed := func(p Peer) bool { return p.Progress >= Agreed }
+	return s.all(s.Voters.All(), agreed) && (s.Now.Before(c.lease.end(began)) || s.any(adminTestifies) && s.all(s.Admins, agreed))
 }
 
 // adminsLease returns when the latest lease that a host or an admin has shown began.

@@ -82,7 +82,7 @@ func (c *Copy) RecordReport(s Situation) Report {
 		state = FetchingRecords
 	case c.phase != Unproven && c.hasRecords(s):
 		state = Current
-	case s.Now.Before(c.made.Add(newFor)):
+	case c.isNew(s, c.made):
 		state = New
 	default:
 		state = c.unanswered(s)
@@ -104,12 +104,16 @@ func (c *Copy) judge(s Situation, scope Scope) State {
 	switch {
 	case c.lacksRecords(s):
 		return FetchingRecords
-	case scope.Refused, state != Current && s.NoRoom && s.any(func(p Peer) bool { return p.says(protocol.Lagging) }):
+	case scope.Refused, s.NoRoom && s.any(func(p Peer) bool { return p.says(protocol.Lagging) }):
 		return Full
-	case state != Current && !c.past(s, scope.Made.Add(newFor)):
+	case state != Current && c.isNew(s, scope.Made):
 		return New
 	}
 	return state
+}
+
+func (c *Copy) isNew(s Situation, made time.Time) bool {
+	return !made.Before(c.awake) && !c.past(s, made.Add(newFor))
 }
 
 func (c *Copy) lacksRecords(s Situation) bool {

@@ -9,7 +9,6 @@ import (
 	"harborline/internal/await"
 	"harborline/internal/freshness"
 	"harborline/internal/mesh"
-	"harborline/internal/replicate"
 	"harborline/internal/vault"
 )
 
@@ -24,15 +23,6 @@ func (p *Peer) awaitArrival(ctx context.Context, in vault.Scope, here func() boo
 		return p.node.Freshness(in.Space, in.ID).Opening && time.Since(asked) < freshness.StartWait
 	}
 	p.waitWhile(ctx, func() bool { return (opening() || p.vault.AwaitsKey(in)) && !here() })
-}
-
-func (p *Peer) awaitBacklog(in vault.Scope, least replicate.Backlog, asked time.Time) (err error) {
-	if least == replicate.RecordBacklog {
-		_, err = p.awaitRecords(in, asked)
-	} else {
-		_, err = p.awaitItems(in, asked)
-	}
-	return err
 }
 
 // awaitLevel waits while this device lacks a level on a scope, and records that could give it are on their way.

@@ -109,13 +109,13 @@ func (p *Peer) describeStatus(status replicate.SpaceStatus) client.SpaceStatus {
 			"if they are gone for good, see `harborline host release %.12s`", space)
 	}
 	if out.ToReview > 0 {
-		problem("%d records were handed over by someone who had been removed, and have no effect until an admin reviews them", out.ToReview)
+		problem("%d records were handed over by someone who had been removed, and have no effect until an admin reviews them; see `harborline late list %.12s`", out.ToReview, space)
 	}
 	if status.SetAside > 0 && p.role != mesh.RoleCommunity {
 		problem("%d versions arrived after their authors lost access, and are set aside for review", status.SetAside)
 	}
 	if lateCuts > 0 {
-		problem("%d cuts were signed by someone who has been removed; review them, and reissue what they took", lateCuts)
+		problem("%d cuts were signed by someone who has been removed; see `harborline late list %.12s`", lateCuts, space)
 	}
 	return out
 }

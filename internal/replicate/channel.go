@@ -66,8 +66,8 @@ type channel struct {
 	hintsAt time.Time
 	// hintsUrgent is set if one of the hinted items came from a device, whose primary may be dead.
 	hintsUrgent bool
-	// stirring is the scope that last had bulk traffic.
-	stirring *scope
+	// stirring are the scopes that have had bulk traffic since the last hints.
+	stirring []*scope
 	// wanted marks a channel that routing still has a use for.
 	wanted bool
 }

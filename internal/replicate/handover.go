@@ -58,7 +58,7 @@ func (sc *scope) tips() []*entry {
 	for _, d := range sc.documents {
 		built := map[*entry]bool{}
 		for _, e := range slices.Backward(d.versions) {
-			if e.damaged {
+			if e.beyondHandOver() {
 				continue
 			}
 			if !built[e] {
@@ -70,6 +70,11 @@ func (sc *scope) tips() []*entry {
 		}
 	}
 	return tips
+}
+
+// beyondHandOver reports whether no holder could take a version. One that is unsaved has been exported.
+func (e *entry) beyondHandOver() bool {
+	return e.damaged || e.scope.s.review.refused && e.own() && !e.saved
 }
 
 // confirmed counts a receipt that came after the scope was lost.
@@ -92,6 +97,9 @@ func (sc *scope) tickHandOver() {
 	if h == nil {
 		return
 	}
+	if slices.ContainsFunc(h.tips, (*entry).beyondHandOver) {
+		h.tips = sc.tips()
+	}
 	h.tips = slices.DeleteFunc(h.tips, func(e *entry) bool { return h.safe[e] })
 	if len(h.tips) == 0 {
 		if sc.exporting == 0 && !s.awaitsOthersCut() {
@@ -101,9 +109,6 @@ func (sc *scope) tickHandOver() {
 	}
 	if !s.due(h.retry.at) {
 		return
-	}
-	if slices.ContainsFunc(h.tips, func(e *entry) bool { return e.damaged }) {
-		h.tips = sc.tips()
 	}
 	h.retry.again(s)
 	tips, rest := ids(h.tips[:min(len(h.tips), confirmsPerRound)]), ids(sc.unconfirmed())

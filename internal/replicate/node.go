@@ -59,7 +59,9 @@ type Config struct {
 	Observe func(Event)
 	// Audit, if set, is called under the lock for every change of state.
 	Audit func(Audit)
+	// Now is the clock. Slept, if set, returns how long in all it has stood still, which the system's clock tells by itself.
 	Now   func() time.Time
+	Slept func() time.Duration
 	Log   *slog.Logger
 }
 
@@ -77,6 +79,7 @@ type Node struct {
 	closed bool
 	// born is when the node was opened, and wokeAt when it last found that it had been stopped.
 	born, wokeAt time.Time
+	slept        time.Duration
 
 	spaces map[authority.SpaceID]*space
 	order  []*space // as first seen
@@ -130,7 +133,9 @@ func Open(cfg Config) (*Node, error) {
 		remotes: map[identity.DeviceID]*remote{},
 		awaited: map[*entry]*broadcast{},
 	}
-	n.born = n.now
+	if n.born = n.now; cfg.Slept != nil {
+		n.slept = cfg.Slept()
+	}
 	n.disk.commitNow, n.events.ready = await.NewBell(), await.NewBell()
 	if err := n.replay(); err != nil {
 		return nil, fmt.Errorf("reading the store: %w", err)
@@ -151,7 +156,11 @@ func (n *Node) lock() {
 	n.now = n.cfg.Now()
 	// The monotonic clock stops while a laptop sleeps, and the wall clock does not.
 	ran := n.now.Sub(before)
-	if clockStopped := n.now.Round(0).Sub(before.Round(0))-ran > clockGap; clockStopped || ran > sleepGap {
+	slept := n.now.Round(0).Sub(before.Round(0)) - ran
+	if n.cfg.Slept != nil {
+		slept, n.slept = n.cfg.Slept()-n.slept, n.cfg.Slept()
+	}
+	if clockStopped := slept > clockGap; clockStopped || ran > sleepGap {
 		n.woke(before, clockStopped)
 	}
 }

@@ -165,7 +165,9 @@ func (s *space) countVotes() {
 
 // mayVote reports whether this node's word that it has a record counts. A host that was
 // removed before it ever caught up is no witness, and must still be able to let go.
-func (s *space) mayVote() bool { return s.witnessed || s.membership == authority.Former || s.voters().Len() == 0 }
+func (s *space) mayVote() bool {
+	return s.witnessed || s.membership == authority.Former || s.voters().Len() == 0
+}
 
 func (s *space) hasVotes(p *pending) bool {
 	voters, kept := s.votersOn(p), p.keptBy

@@ -68,13 +68,13 @@ func (c *channel) push(e *entry, m *protocol.Item) {
 }
 
 // hint tells of an item shortly. Bulk may rightly be a long time coming, so of
-// that it tells a device only that something is happening.
+// that it tells only that something is happening.
 func (c *channel) hint(e *entry, flags protocol.ItemFlags, urgent bool) {
 	switch {
-	case e.kind == item.Envelope, flags&protocol.Bulk != 0 && c.host:
+	case e.kind == item.Envelope:
 		return
 	case flags&protocol.Bulk != 0:
-		c.stirring = e.scope
+		c.stirring = append(remove(c.stirring, e.scope), e.scope)
 	default:
 		c.hints = append(c.hints[max(0, len(c.hints)+1-protocol.MaxIDs):], e) // The newest lead to the rest.
 	}
@@ -101,10 +101,10 @@ func (c *channel) tickHints() {
 	if c.hintsUrgent {
 		wait = 0
 	}
-	if len(c.hints) == 0 {
-		c.sendWithin(wait, storedLane, &protocol.Hint{Scope: c.stirring.id})
+	for _, sc := range c.stirring {
+		c.sendWithin(wait, storedLane, &protocol.Hint{Scope: sc.id})
 	}
-	c.hints, c.hintsAt, c.hintsUrgent = nil, time.Time{}, false
+	c.hints, c.stirring, c.hintsAt, c.hintsUrgent = nil, nil, time.Time{}, false
 	hints.each(func(sc *scope, ids []item.ID) { c.sendWithin(wait, storedLane, &protocol.Hint{Scope: sc.id, IDs: ids}) })
 }
 
@@ -132,17 +132,36 @@ func (s *space) fromPrimary() uint64 {
 
 func (c *channel) onHint(m *protocol.Hint) {
 	s := c.space
-	if sc := s.byScope[m.Scope]; sc == nil || !c.shares(sc.main) {
+	sc := s.byScope[m.Scope]
+	if sc == nil || !c.shares(sc.main) {
 		return
+	}
+	if s.room.short() {
+		sc.fresh.Refused = sc.fresh.Refused || len(s.entries(m.IDs)) < max(1, len(m.IDs))
+		s.restep()
+		return
+	}
+	if len(m.IDs) == 0 && s.host && !s.hearsAllHosts() { // The host that it should come from may be the one out of reach.
+		c.compareLater(sc.main, compareSoon)
 	}
 	if primary := s.routes.primary; len(m.IDs) == 0 && primary != nil && primary.link.silent() {
 		primary.link.suspect()
 	}
 	for _, id := range m.IDs {
-		if s.items[id] == nil && len(s.expected) < maxExpected && !s.room.short() {
+		if s.items[id] == nil && len(s.expected) < maxExpected {
 			c.expect(id, s.n.now)
 		}
 	}
+}
+
+func (s *space) hearsAllHosts() bool {
+	heard := 1
+	for _, c := range s.channels {
+		if c.host && c.inSync() {
+			heard++
+		}
+	}
+	return heard >= len(s.graph.Hosts())
 }
 
 // tickExpected fetches hinted items that have not come, and doubts the host that should have sent them.

@@ -15,6 +15,8 @@ type recordFlow struct {
 	heard bool
 	// announce is set while this end owes its own.
 	announce bool
+	// heldBack is set once a record from the other end has been kept out of the graph.
+	heldBack bool
 	// far is set if this node is far behind the other end, and has yet to tell it so.
 	far bool
 	// known are records that the other end holds, with their past.
@@ -35,6 +37,9 @@ func (c *channel) recordsSent() bool {
 func (c *channel) reassessRecords(membership authority.Membership) {
 	f, g := &c.records, c.space.graph
 	c.setStrange(c.strange && membership == authority.Stranger)
+	if f.heldBack && membership == authority.Member {
+		c.link.port.Close() // A member's graph must become this one's, so it sends them again.
+	}
 	var removal []authority.RecordID
 	if membership == authority.Former {
 		removal = g.Removal(c.link.peer)

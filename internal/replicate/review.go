@@ -15,6 +15,9 @@ type heldForReview struct {
 	// list has the cuts and the records that build on them, each after its past.
 	list      []heldRecord
 	dismissed []authority.RecordID
+	// refused is set on a removed device once a record of its own has been declined.
+	// Nobody can take the writes that cite it, so it need not keep them for handing over.
+	refused bool
 }
 
 type heldRecord struct {
@@ -44,7 +47,7 @@ func (c *channel) applyFromOutsider(records []*authority.Record) error {
 		if run < 0 {
 			run = len(records)
 		} else if run == 0 && s.needsReview(records[0]) {
-			s.hold(records[0])
+			c.holdBack(records[0])
 			records = records[1:]
 			continue
 		}
@@ -58,7 +61,15 @@ func (c *channel) applyFromOutsider(records []*authority.Record) error {
 }
 
 func (s *space) needsReview(r *authority.Record) bool {
-	return r.Space() == s.id && !s.graph.Has(r.ID()) && (s.graph.Lapsed(r) || s.review.blocks(r))
+	return r.Space() == s.id && !s.graph.Has(r.ID()) && (s.review.blocks(r) || s.graph.Lapsed(r) && !s.graph.Harmless(r))
+}
+
+func (c *channel) holdBack(r *authority.Record) {
+	s := c.space
+	c.records.heldBack = true
+	if s.hold(r); slices.Contains(s.review.dismissed, r.ID()) {
+		c.send(controlLane, &protocol.Dismiss{IDs: []authority.RecordID{r.ID()}})
+	}
 }
 
 // hold keeps a record for review, if it can be added after those that are kept already, and there is room.
@@ -121,6 +132,11 @@ func (s *space) dismiss(ids []authority.RecordID) {
 	})
 	if fresh := h.dismissed[before:]; len(fresh) > 0 {
 		s.n.remember(stateMark(tagDismissed, s.id, fresh))
+		for _, c := range s.channels {
+			if c.records.heldBack || c.host && !s.host {
+				c.send(controlLane, &protocol.Dismiss{IDs: slices.Clone(fresh)})
+			}
+		}
 		s.n.emit(Event{Kind: FreshnessChanged, Space: s.id})
 	}
 }
@@ -168,8 +184,13 @@ func (l *Link) prepareReview(number protocol.Channel, m *protocol.Review) (func(
 }
 
 func (c *channel) onDismiss(m *protocol.Dismiss) {
-	if c.space.isAdmin(c) {
-		c.space.dismiss(m.IDs)
+	s := c.space
+	switch {
+	case s.membership == authority.Former && c.membership == authority.Member:
+		s.review.refused = s.review.refused || slices.ContainsFunc(m.IDs, s.graph.Has)
+		s.wakeIn(0)
+	case s.isAdmin(c):
+		s.dismiss(m.IDs)
 	}
 }
 
@@ -200,9 +221,6 @@ func (n *Node) Review(id authority.SpaceID, record authority.RecordID, accept bo
 		return fmt.Errorf("a record that waits for review was %w", ErrNotFound)
 	case !accept:
 		s.dismiss([]authority.RecordID{record})
-		for _, c := range s.channels {
-			c.send(controlLane, &protocol.Dismiss{IDs: []authority.RecordID{record}})
-		}
 		return nil
 	}
 	needed := []authority.RecordID{record}

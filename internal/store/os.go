@@ -45,17 +45,20 @@ func (osFS) Rename(from, to string) error     { return os.Rename(from, to) }
 func (osFS) Remove(name string) error         { return os.Remove(name) }
 func (osFS) SyncDir(dir string) error         { return osfile.SyncDir(dir) }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	locked bool
+}
 
 func openFile(name string, flags int) (File, error) {
 	f, err := os.OpenFile(filepath.Clean(name), flags|openQuickly, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f}, nil
+	return &osFile{File: f}, nil
 }
 
-func (f osFile) Size() (int64, error) {
+func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err
@@ -63,7 +66,7 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-func (f osFile) Zero(off, n int64) error {
+func (f *osFile) Zero(off, n int64) error {
 	if n >= punchSize && f.punch(off, n) == nil {
 		return nil
 	}

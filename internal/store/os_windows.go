@@ -10,12 +10,12 @@ import (
 
 const openQuickly = 0
 
-func (osFile) Reserve(_, _ int64)   {}
-func (osFile) WriteBack(_, _ int64) {}
+func (*osFile) Reserve(_, _ int64)   {}
+func (*osFile) WriteBack(_, _ int64) {}
 
-func (osFile) punch(_, _ int64) error { return errors.ErrUnsupported }
+func (*osFile) punch(_, _ int64) error { return errors.ErrUnsupported }
 
-func (f osFile) Lock() error {
+func (f *osFile) Lock() error {
 	const flags = windows.LOCKFILE_EXCLUSIVE_LOCK | windows.LOCKFILE_FAIL_IMMEDIATELY
 	// The locked byte is far past the end, so that backups can read the file.
 	err := windows.LockFileEx(windows.Handle(f.Fd()), flags, 0, 1, 0, &windows.Overlapped{OffsetHigh: 1})
@@ -26,7 +26,7 @@ func (f osFile) Lock() error {
 }
 
 // Identity never says Backdated, because this system updates a file's two times at different moments.
-func (f osFile) Identity() (Identity, error) {
+func (f *osFile) Identity() (Identity, error) {
 	var info windows.ByHandleFileInformation
 	var basic struct {
 		creation, access, write, change int64

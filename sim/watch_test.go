@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/item"
+	"harborline/internal/protocol"
+)
+
+// The bounds that the README promises.
+const (
+	exposureBound  = 60 * time.Second
+	stalenessBound = 10 * time.Second
+)
+
+// watch holds a space's peers, at every moment, to the two promises that involve time.
+type watch struct {
+	*space
+	// cuts are those that have been made, and confirmedAt has the ones that their authors call confirmed.
+	cuts        []cutMade
+	confirmedAt map[authority.RecordID]time.Time
+	// durableSince says since when each host has had each write on its disk.
+	durableSince map[*peer]map[item.ID]time.Time
+}
+
+type cutMade struct {
+	id authority.RecordID
+	by *peer
+}
+
+func (s *space) watch() {
+	wa := &watch{space: s, confirmedAt: map[authority.RecordID]time.Time{}, durableSince: map[*peer]map[item.ID]time.Time{}}
+	s.watched, s.w.onSend = wa, wa.checkExposure
+	var look func()
+	look = func() {
+		wa.noteConfirmed()
+		wa.noteDurable()
+		wa.checkAnswers()
+		s.w.after(500*time.Millisecond, look)
+	}
+	look()
+}
+
+func (wa *watch) noteConfirmed() {
+	wa.cuts = slices.DeleteFunc(wa.cuts, func(c cutMade) bool {
+		if !c.by.running() || c.by.graphs[wa.id] == nil || !c.by.graphs[wa.id].Has(c.id) {
+			return false
+		}
+		st, _ := c.by.node.SpaceStatus(wa.id)
+		c.by.settle()
+		if slices.ContainsFunc(st.Pending, func(r *authority.Record) bool { return r.ID() == c.id }) {
+			return false
+		}
+		if c.by.disks == 0 { // On another disk it may have fetched its own cut like anyone's.
+			wa.confirmedAt[c.id] = wa.w.now
+		}
+		return true
+	})
+}
+
+// checkExposure requires a peer that sends content to a device to hold every cut that was confirmed a minute ago.
+func (wa *watch) checkExposure(from, to *peer, m protocol.Message) {
+	switch m.(type) {
+	case *protocol.Item, *protocol.Blob, *protocol.Compare, *protocol.Hint, *protocol.Confirm, *protocol.WantKeys, *protocol.Same:
+	default:
+		return
+	}
+	g := from.graphs[wa.id]
+	for id, at := range wa.confirmedAt {
+		if age := wa.w.now.Sub(at); age >= exposureBound && !g.Has(id) && !g.IsHost(to.id) {
+			wa.w.t.Fatalf("at %v: %s sent %s a %s without the cut %.6s, confirmed %v ago", wa.w.now.Sub(epoch), from, to, describe(m), id, age)
+		}
+	}
+}
+
+func (wa *watch) noteDurable() {
+	for _, p := range wa.w.peers {
+		if !p.community || p.node == nil {
+			continue
+		}
+		since := map[item.ID]time.Time{}
+		for _, wr := range wa.writes {
+			id := wr.entry.Version
+			if ref := p.stored[id]; ref != 0 && ref <= p.durable && p.has(wa.id, id) {
+				if since[id] = wa.durableSince[p][id]; since[id].IsZero() {
+					since[id] = wa.w.now
+				}
+			}
+		}
+		wa.durableSince[p] = since
+	}
+}
+
+// has reports whether a peer holds an item, without waking it.
+func (p *peer) has(space authority.SpaceID, id item.ID) bool {
+	if p.paused {
+		return true
+	}
+	_, err := p.node.Item(space, id)
+	return err == nil
+}
+
+// checkAnswers requires a peer that calls a scope current to have what a majority of its hosts had ten seconds ago.
+func (wa *watch) checkAnswers() {
+	for _, p := range wa.w.peers {
+		g := p.graphs[wa.id]
+		if !p.running() || g == nil || g.Membership(p.id) != authority.Member {
+			continue
+		}
+		for _, wr := range wa.writes {
+			scope, id := wr.entry.Scope.ID, wr.entry.Version
+			if p.stored[id] != 0 || !g.HasScope(scope) || g.DeviceLevel(p.id, scope) < authority.Hold {
+				continue
+			}
+			holders := 0
+			for _, host := range g.Hosts() {
+				if since, held := wa.durableSince[wa.w.byID[host]][id]; held && wa.w.now.Sub(since) >= stalenessBound {
+					holders++
+				}
+			}
+			if 2*holders > len(g.Hosts()) && p.node.Freshness(wa.id, scope).State.Current() {
+				wa.w.t.Fatalf("at %v: %s calls %.6s current without %.6s", wa.w.now.Sub(epoch), p, scope, id)
+			}
+		}
+		p.settle()
+	}
+}
