@@ -97,6 +97,7 @@ type RetireRequest struct {
 	// is locked out too, but its grants stand until they are reviewed.
 	Reviewed []string `json:"reviewed,omitempty"`
 	Keep     []string `json:"keep,omitempty"`
+	Waiting
 }
 
 // Retirement says what retiring a device did, or would do.
@@ -108,6 +109,8 @@ type Retirement struct {
 	NewKey bool `json:"new_key,omitempty"`
 	// Spaces are those where the retirement was not yet final.
 	Spaces []SpaceRetirement `json:"spaces"`
+	// Pending names the spaces in which most hosts do not have it yet.
+	Pending []string `json:"pending,omitempty"`
 	// Recovery says whether the device had the recovery file, which no retirement
 	// locks out. RecoveryUntil is when it reported that the file had been moved.
 	Recovery      RecoveryCustody `json:"recovery"`
@@ -136,12 +139,15 @@ type SpaceRetirement struct {
 	Stale bool `json:"stale,omitempty"`
 	// Record made the retirement final here. It is empty while a review is owed.
 	Record string `json:"record,omitempty"`
+	// Confirmation is missing in a dry run.
+	Confirmation *Confirmation `json:"confirmation,omitempty"`
 }
 
 // RetireDevice locks a device out of every space, and makes new keys. Calling
-// it again settles the spaces that still await review.
+// it again settles the spaces that still await review. If a space's hosts have not
+// confirmed it in time, it stands, and the result comes with an error of [CodeTimeout].
 func (c *Client) RetireDevice(ctx context.Context, req RetireRequest) (Retirement, error) {
-	return post[Retirement](ctx, c, "/v1/devices/retire", req)
+	return postChange[Retirement](ctx, c, "/v1/devices/retire", req)
 }
 
 // RecoveryRequest carries the text of the recovery file. The peer does not keep it.

@@ -157,7 +157,7 @@ func TestGrantsInASpaceThatArrivesLaterAwaitReview(t *testing.T) {
 	stop(laptop, hosts[0])
 
 	start(desktop)
-	desktop.run("device", "retire", "laptop", "--yes")
+	desktop.run("device", "retire", "laptop", "--yes", "--no-wait")
 	start(hosts[0])
 	desktop.run("join", link, patiently)
 	desktop.answers(0, "await review", "status")

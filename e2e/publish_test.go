@@ -192,3 +192,44 @@ func TestTheGatewayServesPublicDocumentsAndNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestAWithdrawalIsPendingUntilMostHostsHaveIt(t *testing.T) {
+	hosts, people := network(t, 3, 2)
+	editor, stranger := people[0], people[1]
+	editor.run("space", "create", "paper")
+	withdrawals := map[string][]string{
+		"withdrawn.md": {"publish", "withdraw", "paper:withdrawn.md"},
+		"deleted.md":   {"rm", "paper:deleted.md"},
+		"public.md":    {"rm", "paper/@public:public.md"},
+		"moved.md":     {"mv", "paper/@public:moved.md", "paper:back.md"},
+	}
+	var links []string
+	for name := range withdrawals {
+		editor.put("paper:"+name, "Wrong.\n", client.Saved)
+		links = append(links, editor.publish("paper:"+name).Link)
+	}
+
+	stop(hosts[1], hosts[2]) // one host is enough for "saved", and is no majority
+	for _, command := range withdrawals {
+		if o := editor.try(append(command, "--timeout", "1s")...); o.code != 3 || !strings.Contains(o.stderr, "may still serve") {
+			t.Errorf("%v with one host of three: %v", command, o)
+		}
+	}
+	if o := editor.try("publish", "withdraw", "paper:withdrawn.md", "--timeout", "1s"); o.code != 3 {
+		t.Errorf("asking again: %v", o)
+	}
+	if pending := editor.status().Spaces[0].Pending; len(pending) != len(withdrawals) {
+		t.Errorf("the status has %+v as pending", pending)
+	}
+
+	start(hosts[1], hosts[2])
+	eventually(t, func() error {
+		if pending := editor.status().Spaces[0].Pending; len(pending) > 0 {
+			return fmt.Errorf("%+v are pending", pending)
+		}
+		return nil
+	})
+	for _, link := range links {
+		stranger.refuses("no host serves", "follow", link)
+	}
+}

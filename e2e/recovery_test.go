@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -110,4 +111,35 @@ func TestEachDeviceAnnouncesANewOneUntilItIsConfirmedOrRetired(t *testing.T) {
 	laptop.answers(0, "new: confirm or retire it", "device", "list")
 	laptop.run("device", "retire", id, "--recovery-file", recovery, "--keep", "none", "--yes")
 	quiet(laptop)
+}
+
+func TestARetirementIsPendingUntilMostHostsHaveIt(t *testing.T) {
+	hosts, people := network(t, 3, 1)
+	desktop := people[0]
+	desktop.run("space", "create", "wide")
+	desktop.run("space", "create", "narrow", "--host", hosts[0].Card)
+	desktop.put("wide:notes.md", "wide", client.Replicated)
+	desktop.put("narrow:notes.md", "narrow", client.Replicated)
+	laptop := desktop.link("laptop")
+	laptop.reads("wide:notes.md", "wide")
+	laptop.reads("narrow:notes.md", "narrow")
+	stop(laptop, hosts[1], hosts[2])
+
+	retire := []string{"--json", "device", "retire", "laptop", "--keep", "all", "--yes"}
+	for _, when := range []string{"at first", "after a restart"} {
+		o := desktop.try(append(retire, "--timeout", "5s")...)
+		if o.code != 3 || !slices.Equal(decode[client.Retirement](t, o.stdout).Pending, []string{"wide"}) {
+			t.Fatalf("%s, with one host of three: %v", when, o)
+		}
+		if wide := desktop.status().Spaces[1]; len(wide.Pending) == 0 || wide.Pending[0].Kind != client.PendingRetirement {
+			t.Fatalf("%s the status is %+v", when, wide)
+		}
+		stop(desktop)
+		start(desktop)
+	}
+	start(hosts[1])
+	desktop.answers(0, "", retire...)
+	stop(desktop)
+	start(laptop)
+	laptop.answers(0, "has been retired", "status")
 }

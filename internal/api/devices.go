@@ -13,7 +13,7 @@ func deviceRoutes() []route {
 		command("/v1/devices/rename", "Name a device", (*peer.Peer).RenameDevice),
 		command("/v1/devices/confirm", "Say that a new device is yours", (*peer.Peer).ConfirmDevice),
 		command("/v1/devices/passphrase", "Set, change or remove the passphrase", (*peer.Peer).SetPassphrase),
-		post("/v1/devices/retire", "Review what a device granted, or retire it", (*peer.Peer).RetireWithAliases),
+		change("/v1/devices/retire", "Review what a device granted, or retire it", (*peer.Peer).Retire),
 		post("/v1/devices/replace-key", "Give this device a key of its own, and restart", (*peer.Peer).ReplaceKey),
 		post("/v1/recover", "Find spaces, contacts and keys with the recovery file", (*peer.Peer).RecoverWithAliases),
 	}

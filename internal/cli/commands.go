@@ -30,6 +30,7 @@ type commands struct {
 	Notice  noticeCmd  `cmd:"" group:"Sharing" help:"Accept or decline strangers' grants."`
 	Revoke  revokeCmd  `cmd:"" group:"Sharing" help:"Take access away, after showing who loses it."`
 	Reissue reissueCmd `cmd:"" group:"Sharing" help:"Grant again what a removed person cut."`
+	Late    lateCmd    `cmd:"" group:"Sharing" help:"Review cuts that were signed by someone already removed."`
 	Can     canCmd     `cmd:"" group:"Sharing" help:"Say whether a person may do something, and why."`
 	Who     whoCmd     `cmd:"" group:"Sharing" help:"List everyone with access, and through what."`
 	Grants  grantsCmd  `cmd:"" group:"Sharing" help:"Show who let whom into a space."`

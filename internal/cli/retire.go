@@ -15,6 +15,7 @@ type deviceRetireCmd struct {
 	Drop         []string `placeholder:"GRANT" help:"End these of its grants. Without --keep, the rest stay."`
 	RecoveryFile string   `placeholder:"FILE" help:"Needed unless this device linked that one. With -, type the secret."`
 	confirmFlags
+	waitingFlags
 }
 
 func (r deviceRetireCmd) Run(ctx context.Context, e *env, c *client.Client) error {
@@ -32,7 +33,7 @@ func (r deviceRetireCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 		return e.result(review, func() { describeReview(e.say, review) })
 	}
 	describeReview(e.note, review)
-	req := client.RetireRequest{Device: review.Device, Recovery: recovery}
+	req := client.RetireRequest{Device: review.Device, Recovery: recovery, Waiting: r.waiting()}
 	for _, space := range review.Spaces {
 		req.Reviewed = append(req.Reviewed, space.Space)
 	}
@@ -54,10 +55,7 @@ func (r deviceRetireCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 		}
 		return c.RetireDevice(ctx, req)
 	})
-	if err != nil {
-		return err
-	}
-	return e.result(done, func() { describeRetirement(e, done) })
+	return changed(err, func() error { return e.result(done, func() { describeRetirement(e, done) }) })
 }
 
 // choose returns the grants to keep. It never guesses: a thief may have made any of them.
@@ -142,7 +140,11 @@ func describeRetirement(e *env, done client.Retirement) {
 	if done.Recovery == client.RecoveryHeld {
 		defer describeCustody(e.say, done)
 	}
-	e.say("Retired %s in %s, with new keys.", short(done.Device), count(len(done.Spaces), "space"))
+	if len(done.Pending) == 0 {
+		e.say("Retired %s in %s, with new keys.", short(done.Device), count(len(done.Spaces), "space"))
+	} else {
+		e.say("The retirement of %s is pending in %s: %s.", short(done.Device), count(len(done.Pending), "space"), strings.Join(done.Pending, ", "))
+	}
 	for _, space := range done.Spaces {
 		for _, g := range space.Grants {
 			if !g.Live {

@@ -15,7 +15,6 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/home"
 	"harborline/internal/identity"
-	"harborline/internal/replicate"
 )
 
 // ParseRecovery reads the text of a recovery file.
@@ -99,7 +98,7 @@ func (p *Peer) recoveredSpaces() []client.RecoveredSpace {
 		if !listed || err != nil || status.Membership == authority.Former {
 			continue
 		}
-		arrived := status.Membership == authority.Member && status.State == replicate.Synced
+		arrived := status.Membership == authority.Member && status.Freshness.State.Current()
 		spaces = append(spaces, client.RecoveredSpace{
 			Space: id, Name: p.scopeNames(space)[space.Root()], Arrived: arrived, Locked: arrived && !p.knowsNames(space),
 		})

@@ -10,7 +10,6 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/mesh"
-	"harborline/internal/replicate"
 )
 
 // A retirement has two strengths. The notice on the person's card, which any
@@ -33,7 +32,7 @@ func (p *Peer) RetireDevice(ctx context.Context, req client.RetireRequest) (clie
 		return client.Retirement{}, err
 	}
 	if req.DryRun {
-		p.poll(ctx, reviewWait, func() bool { return !slices.ContainsFunc(p.node.Status(), isCatchingUp) })
+		p.poll(ctx, reviewWait, func() bool { return !slices.ContainsFunc(p.node.Spaces(), p.awaitsRecords) })
 	}
 	out := p.review(notice)
 	if req.DryRun {
@@ -84,8 +83,12 @@ func (p *Peer) retirementOf(target identity.Chain, recoveryFile string) (identit
 	return recovery.Retire(target, self)
 }
 
-func isCatchingUp(status replicate.SpaceStatus) bool {
-	return status.State == replicate.Behind || status.State == replicate.Comparing
+func (p *Peer) awaitsRecords(space authority.SpaceID) bool {
+	return p.node.RecordFreshness(space).State.InProgress()
+}
+
+func (p *Peer) hasCurrentRecords(space authority.SpaceID) bool {
+	return p.node.RecordFreshness(space).State.Current()
 }
 
 // atStake returns the live grants that a device signed in a space, and whether its retirement there is not yet final.
@@ -109,11 +112,12 @@ func (p *Peer) review(notice identity.Retirement) client.Retirement {
 			out.Also = append(out.Also, d)
 		}
 	}
-	for _, status := range p.node.Status() {
-		if grants, owed := p.atStake(status.Space, notice.Chain()); owed {
+	for _, space := range p.node.Spaces() {
+		stale := !p.hasCurrentRecords(space) // asked first, so that it covers what is read next
+		if grants, owed := p.atStake(space, notice.Chain()); owed {
 			out.Spaces = append(out.Spaces, client.SpaceRetirement{
-				Space: status.Space.String(), Name: p.scopeNames(status.Space)[status.Space.Root()],
-				Grants: describeGrants(grants), Names: p.namesIn(status.Space), Stale: status.State != replicate.Synced,
+				Space: space.String(), Name: p.scopeNames(space)[space.Root()],
+				Grants: describeGrants(grants), Names: p.namesIn(space), Stale: stale,
 			})
 		}
 	}
@@ -154,7 +158,7 @@ func (p *Peer) retireIn(space authority.SpaceID, notice identity.Retirement, rev
 }
 
 // finishRetirements makes final, in a space that has arrived or changed since,
-// those that leave nothing to review. It waits to be in sync: part of a graph
+// those that leave nothing to review. It waits for current records: part of a graph
 // can hide grants, which the record would then end unseen.
 func (p *Peer) finishRetirements(space authority.SpaceID) (err error) {
 	card := p.card.Get()
@@ -162,7 +166,7 @@ func (p *Peer) finishRetirements(space authority.SpaceID) (err error) {
 		return nil
 	}
 	for _, notice := range card.Retirements {
-		if status, _ := p.node.SpaceStatus(space); !notice.Names(p.device.ID()) || status.State != replicate.Synced {
+		if !notice.Names(p.device.ID()) || !p.hasCurrentRecords(space) {
 			continue
 		}
 		err = errors.Join(err, p.change(space, func(g *authority.Graph) ([]*authority.Record, error) {
