@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -59,6 +60,9 @@ func (o *postOffice) load() error {
 			discard(path)
 			return
 		}
+		if path != o.path(s) { // its name used to show whose it is
+			_ = os.Rename(path, o.path(s)) // it is read again next time
+		}
 		s.arrived = s.arrived.Add(-max(0, time.Since(time.Unix(saved.Time, 0))))
 		found = append(found, s)
 	})
@@ -77,7 +81,7 @@ func (o *postOffice) load() error {
 }
 
 func (o *postOffice) path(s *stored) string {
-	return filepath.Join(o.dir, fmt.Sprintf("%x-%016x", s.person[:8], uint64(s.tag)))
+	return filepath.Join(o.dir, fmt.Sprintf("%016x", uint64(s.tag)))
 }
 
 // allowance returns how much may be in use after a parcel is taken. Strangers' new mailboxes are
