@@ -57,7 +57,7 @@ func (s sourceJoinCmd) Run(ctx context.Context, e *env, c *client.Client) error 
 	code := passcode.New()
 	v.Device = code.Device()
 	e.note("Your code is:  %s", code.Reveal())
-	e.note("Learn it if you want replies: with `harborline source return` and the link, it opens all that you send and receive.")
+	e.note("Learn it if you want replies: with `harborline source return`, it opens all that you send and receive.")
 	e.note("Nothing is kept on this machine. Close this terminal afterwards.")
 	return s.visit(ctx, e, c, dir, v, code.Reveal())
 }
@@ -179,8 +179,12 @@ func (f visitFlags) visit(ctx context.Context, e *env, c *client.Client, dir str
 		}); err != nil {
 			return err
 		}
-		<-ctx.Done()
-		return nil
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-p.Restart():
+			return client.Errorf(client.CodeUnavailable, "the peer has stopped, since its passphrase changed").WithHint("run this again")
+		}
 	}
 	private, stop := api.Private(p)
 	defer stop()

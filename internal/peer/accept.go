@@ -52,7 +52,11 @@ func (p *Peer) accept(ctx context.Context, req client.JoinRequest) (client.Joine
 		link.Space, link.Grant = i.Space, i.Grant
 		return p.joinSpace(ctx, link, req, !earlier)
 	default:
-		return client.Joined{}, refusal(i.State, i.Expires)
+		refused := refusal(i.State, i.Expires)
+		if i.State == client.InvitationUsed && p.isFleeting() {
+			refused.Hint = "if that was you, run `harborline source return` with the code that you were shown then; otherwise " + refused.Hint
+		}
+		return client.Joined{}, refused
 	}
 }
 
@@ -96,7 +100,7 @@ func (p *Peer) sendAcceptance(t ticket, enquiry bool) error {
 	return err
 }
 
-func refusal(state client.InvitationState, expires time.Time) error {
+func refusal(state client.InvitationState, expires time.Time) *client.Error {
 	const askAgain = "ask for a new one"
 	switch state {
 	case client.InvitationExpired:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -93,7 +94,7 @@ func (a *aliases) owns(space authority.SpaceID) bool {
 
 // pokeAliases asks for a round of tending.
 func (p *Peer) pokeAliases() {
-	if p = p.everyday(); p.role == mesh.RoleDevice {
+	if p = p.everyday(); p.isEveryday() {
 		p.aliases.due.Add(1)
 		p.aliases.wake.Ring()
 	}
@@ -199,19 +200,28 @@ func (p *Peer) startAlias(kept keptAlias, device *identity.Device) (*Peer, error
 	if err != nil {
 		return nil, err
 	}
-	settings, shared := p.home.Settings.Get(), p.config
+	shared := p.config
 	return Start(p.ctx, Config{
-		Listen: Off, Proxy: cmp.Or(settings.SourceProxy, settings.Proxy, Off),
+		Listen: Off, Proxy: cmp.Or(p.sourceProxy(), Off),
 		ReviewEvery: shared.ReviewEvery, ReplaceAfter: shared.ReplaceAfter,
 		Network: shared.Network, FS: shared.FS, Tap: shared.Tap, Audit: shared.Audit, Log: shared.Log,
 		opened: h, cover: cover{p, kept.Space},
 	})
 }
 
-// circle returns the community peers that know this person's everyday identity.
+// sourceProxy returns the proxy for this person's aliases, if they have one.
+func (p *Peer) sourceProxy() string {
+	settings := p.home.Settings.Get()
+	return cmp.Or(settings.SourceProxy, settings.Proxy)
+}
+
+// circle returns the community peers that an alias keeps away from, since they know the everyday identity.
 func (p *Peer) circle() mesh.Circle {
 	p = p.everyday()
 	circle := p.mesh.Acquaintances()
+	if p.sourceProxy() != "" { // they see no address to match, and whom an alias avoids is itself a hint
+		maps.DeleteFunc(circle, func(_ identity.DeviceID, c mesh.Closeness) bool { return c == mesh.Acquainted })
+	}
 	for _, space := range p.node.Spaces() {
 		_ = p.node.Graph(space, func(g *authority.Graph) {
 			for _, host := range slices.Concat(g.Hosts(), g.FormerHosts()) {

@@ -51,7 +51,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	if !p.isAlias() {
 		p.folders.Start(p.ctx)
 	}
-	if !p.isAlias() && p.role == mesh.RoleDevice {
+	if p.isEveryday() {
 		p.Go(p.tendAliases)
 	}
 	if p.role != mesh.RoleCommunity {
