@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -16,6 +18,8 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/cluster"
+	"harborline/internal/metadata"
 )
 
 // socksProxy is a SOCKS5 server on loopback that connects only to the peers of its test.
@@ -205,5 +209,124 @@ func TestSourceNeverFallsBackFromItsProxy(t *testing.T) {
 	}
 	if listed := ask[[]client.Invitation](reporter, "source", "list"); len(listed) != 1 || listed[0].State != client.InvitationOpen {
 		t.Fatalf("the reporter heard from the source: %+v", listed)
+	}
+}
+
+// visitor is a source whose home and temporary directory are both in one folder, to be searched afterwards.
+type visitor struct {
+	t       *testing.T
+	machine string
+}
+
+func (v visitor) command(stdin string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(v.t.Context(), binary(v.t), append([]string{"--home", filepath.Join(v.machine, "home"), "--json"}, args...)...)
+	cmd.Env, cmd.Stdin = append(os.Environ(), "TMPDIR="+v.machine, "HOME="+v.machine), strings.NewReader(stdin)
+	return cmd
+}
+
+func (v visitor) run(stdin string, args ...string) string {
+	v.t.Helper()
+	var stderr strings.Builder
+	cmd := v.command(stdin, args...)
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		v.t.Fatalf("%.40q: %v: %s", args, err, &stderr)
+	}
+	return string(out)
+}
+
+// begin starts a command, and returns the function that ends it with a signal.
+func (v visitor) begin(stdin string, args ...string) (end func(os.Signal)) {
+	cmd := v.command(stdin, args...)
+	must(v.t, cmd.Start())
+	return func(signal os.Signal) {
+		must(v.t, cmd.Process.Signal(signal))
+		_ = cmd.Wait() // it was told to end
+	}
+}
+
+func (v visitor) leftNothing() {
+	v.t.Helper()
+	if left, _ := os.ReadDir(v.machine); len(left) > 0 {
+		v.t.Fatalf("the source's machine has %v", left)
+	}
+}
+
+func TestASourceLeavesNothingAndComesBackWithACode(t *testing.T) {
+	hosts, people := network(t, 2, 1)
+	reporter, source := people[0], visitor{t, t.TempDir()}
+	link, ledger := ask[client.Invitation](reporter, "source", "invite", "tips").Link, filepath.Join(t.TempDir(), "ledger.txt")
+	must(t, os.WriteFile(ledger, []byte("January"), 0o600))
+
+	t.Log("Runs that end while the reporter is away leave nothing, and do not use up the link.")
+	stop(reporter)
+	for _, signal := range []os.Signal{os.Interrupt, os.Kill} {
+		proxy := startProxy(t, map[string]string{hosts[0].Address: hosts[0].Address, hosts[1].Address: hosts[1].Address})
+		end := source.begin("", "source", "join", link, "--proxy", proxy.Addr().String(), "--send", ledger)
+		eventually(t, func() error {
+			if len(proxy.targets()) < len(hosts) {
+				return errors.New("the source has not written to the reporter")
+			}
+			return nil
+		})
+		end(signal)
+		source.leftNothing()
+	}
+	start(reporter)
+	code := decode[struct{ Code string }](t, source.run("", "source", "join", link, "--direct", "--send", ledger, patiently)).Code
+	source.leftNothing()
+	reporter.reads("tips:ledger.txt", "January")
+	emptyHome(t, "other").refuses("already been used", "source", "join", link, "--direct", "--send", ledger, patiently)
+	reporter.put("tips:question", "and February?", client.Replicated)
+
+	t.Log("With the code and any community peer, the source reads the reply and sends more. The reporter is away.")
+	stop(reporter)
+	back := []string{"source", "return", "--code-file", "-", "--direct", patiently}
+	end := source.begin(code, append(back, "--peer", hosts[1].Address)...)
+	adopt(t, []*cluster.Peer{cluster.PeerAt(binary(t), filepath.Join(source.machine, "home"))})[0].reads("tips:question", "and February?")
+	end(os.Interrupt)
+	must(t, os.WriteFile(ledger, []byte("February"), 0o600))
+	source.run(strings.ToUpper(code), append(back, link, "--send", ledger)...)
+	source.leftNothing()
+	start(reporter)
+	reporter.reads("tips:ledger.txt", "January")
+	reporter.reads("tips:ledger (2).txt", "February")
+
+	words := strings.Fields(code)
+	slices.Reverse(words)
+	if o := emptyHome(t, "guesser").feed(strings.Join(words, " "), append(back, "--peer", hosts[0].Address)...); !strings.Contains(o.stderr, "no trace") {
+		t.Errorf("with the words in the wrong order: %v", o)
+	}
+}
+
+func TestAReportersSourcesGoThroughTheirProxy(t *testing.T) {
+	hosts, _ := network(t, 1, 0)
+	proxy, reporter := startProxy(t, nil), emptyHome(t, "reporter")
+	reporter.run("init", "--name", "rita", "--recovery-file", filepath.Join(t.TempDir(), "recovery"))
+	reporter.serve("--peer", hosts[0].Card, "--source-proxy", proxy.Addr().String())
+	reporter.run("space", "create", "paper")
+	reporter.put("paper:a", "direct", client.Saved)
+	if len(proxy.targets()) > 0 {
+		t.Error("the everyday identity used the proxy")
+	}
+	reporter.refuses("no community peer", "source", "invite")
+	if !slices.Equal(proxy.targets(), []string{hosts[0].Address}) {
+		t.Errorf("the proxy, which connects to nothing, was asked for %v", proxy.targets())
+	}
+}
+
+func TestASourceSendsACleanedCopyUnasked(t *testing.T) {
+	_, people := network(t, 1, 1)
+	reporter, source := people[0], visitor{t, t.TempDir()}
+	invoice, original := filepath.Join(t.TempDir(), "invoice.docx"), wordFile(t, "Clerk Quill")
+	must(t, os.WriteFile(invoice, []byte(original), 0o600))
+	source.run("", "source", "join", ask[client.Invitation](reporter, "source", "invite", "tips").Link, "--direct", "--send", invoice, patiently)
+	source.leftNothing()
+	reporter.answers(0, "invoice.docx", "ls", "tips")
+	received := reporter.run("get", "tips:invoice.docx")
+	found, err := metadata.Inspect(t.Context(), strings.NewReader(received), int64(len(received)))
+	if err != nil || len(found) > 0 {
+		t.Errorf("the reporter's copy has %+v (%v)", found, err)
 	}
 }

@@ -1,0 +1,99 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"harborline/client"
+)
+
+// withSource starts a network and a reporter who has a source, and returns the reporter's recovery file too.
+func withSource(t *testing.T) (hosts []*peer, reporter, source *peer, recovery string) {
+	hosts, _ = network(t, 2, 0)
+	reporter, source, recovery = emptyHome(t, "laptop"), emptyHome(t, "source"), filepath.Join(t.TempDir(), "recovery")
+	reporter.run("init", "--name", "rita", "--recovery-file", recovery)
+	reporter.serve("--peer", hosts[0].Card)
+	tip := filepath.Join(t.TempDir(), "tip")
+	must(t, os.WriteFile(tip, []byte("a tip"), 0o600))
+	link := ask[client.Invitation](reporter, "source", "invite", "tips").Link
+	source.run("source", "join", link, "--direct", "--keep", "--send", tip, patiently)
+	reporter.reads("tips:tip", "a tip")
+	return hosts, reporter, source.serve(), recovery
+}
+
+// hasLost waits until a retired device holds nothing of a source's space, and checks that the others carry on.
+func (p *peer) hasLost(space string, reporter, source *peer) {
+	p.t.Helper()
+	reporter.put(space+":question", "after the theft", client.Replicated)
+	source.reads(space+":question", "after the theft")
+	source.put(space+":answer", "under the new key", client.Replicated)
+	reporter.reads(space+":answer", "under the new key")
+	eventually(p.t, func() error {
+		if spaces := p.status().Spaces; slices.ContainsFunc(spaces, func(s client.SpaceStatus) bool { return !s.Removed }) {
+			return fmt.Errorf("%s still has %+v", p.Name, spaces)
+		}
+		return nil
+	})
+	p.holdsExactly()
+	if problems := reporter.status().Problems; len(problems) > 0 {
+		p.t.Errorf("%s reports %q", reporter.Name, problems)
+	}
+}
+
+func TestALinkedDeviceSharesSourcesUntilItIsRetired(t *testing.T) {
+	_, laptop, source, _ := withSource(t)
+	phone := laptop.link("phone")
+	phone.reads("tips:tip", "a tip")
+
+	// One that the phone makes is the laptop's too, and the laptop can take it from the phone.
+	second := ask[client.Invitation](phone, "source", "invite", "second")
+	phone.put("second:welcome", "from the phone", client.Replicated)
+	laptop.reads("second:welcome", "from the phone")
+	clerk := emptyHome(t, "clerk")
+	clerk.run("source", "join", second.Link, "--direct", "--keep", "--send", savedOnWindows(t, "a ledger"), patiently)
+	laptop.answers(0, "", "can", clerk.serve().Person, "write", "second")
+
+	stop(phone)
+	laptop.refuses("which of its grants stay", "device", "retire", "phone", "--yes")
+	laptop.run("device", "retire", "phone", "--keep", "all", "--yes")
+	start(phone)
+	phone.hasLost("tips", laptop, source)
+	phone.hasLost("second", laptop, clerk)
+}
+
+func TestRecoveryBringsSourcesBack(t *testing.T) {
+	hosts, laptop, source, recovery := withSource(t)
+	lost := laptop.deviceID()
+	stop(laptop)
+	replacement := emptyHome(t, "replacement")
+	found := ask[client.Recovered](replacement, "recover", recovery, "--peer", hosts[1].Card, "--listen", "off")
+	if len(found.Spaces) != 1 || found.Spaces[0].Name != "tips" {
+		t.Fatalf("recovered %+v", found.Spaces)
+	}
+	replacement.serve().reads("tips:tip", "a tip")
+	replacement.run("device", "retire", lost, "--recovery-file", recovery, "--keep", "all", "--yes")
+	start(laptop)
+	laptop.hasLost("tips", replacement, source)
+}
+
+func TestSourcesOutliveTheDeviceThatLinkedThisOne(t *testing.T) {
+	for name, flags := range map[string][]string{"by its key": nil, "with the recovery file": {"--recovery-file"}} {
+		t.Run(name, func(t *testing.T) {
+			_, laptop, source, recovery := withSource(t)
+			if flags != nil {
+				flags = append(flags, recovery)
+			}
+			phone := laptop.link("phone", flags...)
+			phone.reads("tips:tip", "a tip")
+			lost := laptop.deviceID()
+			stop(laptop)
+			phone.run("device", "retire", lost, "--recovery-file", recovery, "--keep", "all", "--yes")
+			phone.reads("tips:tip", "a tip")
+			start(laptop)
+			laptop.hasLost("tips", phone, source)
+		})
+	}
+}
