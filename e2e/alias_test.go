@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"harborline/client"
@@ -96,4 +97,21 @@ func TestSourcesOutliveTheDeviceThatLinkedThisOne(t *testing.T) {
 			laptop.hasLost("tips", phone, source)
 		})
 	}
+}
+
+func TestASealedHomeDoesNotShowWhichSpacesAreSources(t *testing.T) {
+	_, reporter, source, _ := withSource(t)
+	space, alias := ask[[]client.Space](reporter, "space", "list")[0].Space, ask[[]client.Space](source, "space", "list")[0].Owners[0]
+	passphrase := savedOnWindows(t, "several plain words")
+	reporter.run("device", "passphrase", "--new-file", passphrase)
+	reporter.reads("tips:tip", "a tip")
+	stop(reporter)
+	reporter.neverSaw(space, alias, source.Person, "tips")
+	must(t, filepath.WalkDir(reporter.Home, func(path string, _ os.DirEntry, err error) error {
+		if strings.Contains(path, space[:8]) || strings.Contains(path, alias[:8]) {
+			t.Errorf("the name %s shows it", path)
+		}
+		return err
+	}))
+	reporter.serve("--passphrase-file", passphrase).reads("tips:tip", "a tip")
 }

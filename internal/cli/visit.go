@@ -13,6 +13,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/api"
+	"harborline/internal/await"
 	"harborline/internal/home"
 	"harborline/internal/passcode"
 	"harborline/internal/peer"
@@ -181,6 +182,10 @@ func (f visitFlags) visit(ctx context.Context, e *env, c *client.Client, dir str
 		}
 		select {
 		case <-ctx.Done():
+			if slices.ContainsFunc(p.Status(context.WithoutCancel(ctx)).Spaces, func(s client.SpaceStatus) bool { return s.Unsaved > 0 }) && v.Device != nil {
+				return client.Errorf(client.CodeUnavailable, "some of what you wrote had reached no host, and is not kept here").
+					WithHint("send it again with `harborline source return`")
+			}
 			return nil
 		case <-p.Restart():
 			return client.Errorf(client.CodeUnavailable, "the peer has stopped, since its passphrase changed").WithHint("run this again")
@@ -238,7 +243,8 @@ func (f visitFlags) join(ctx context.Context, e *env, p *peer.Peer, v peer.Visit
 // send saves the files, and then gives the other hosts a moment, since the copy here is about to go.
 func (f visitFlags) send(ctx context.Context, e *env, c *client.Client, space string) error {
 	before, err := c.List(ctx, space, client.ListOptions{})
-	for client.CodeOf(err) == client.CodeUnavailable && ctx.Err() == nil { // what was sent earlier is still arriving
+	for deadline := time.Now().Add(f.Timeout); client.CodeOf(err) == client.CodeUnavailable && time.Now().Before(deadline); {
+		_ = await.Sleep(ctx, time.Second) // what was sent earlier is still arriving; List fails once ctx ends
 		before, err = c.List(ctx, space, client.ListOptions{})
 	}
 	if err != nil {

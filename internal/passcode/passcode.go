@@ -53,9 +53,9 @@ func Parse(text string) (Code, error) {
 
 // vocabulary is the list, which is indexed by five throws of a die.
 var vocabulary = sync.OnceValue(func() map[string]bool {
-	words := map[string]bool{}
+	list, words := diceware.WordListEffLarge(), map[string]bool{}
 	for throws := 11111; throws <= 66666; throws++ {
-		words[diceware.WordAt(throws)] = true
+		words[list.WordAt(throws)] = true
 	}
 	return words
 })

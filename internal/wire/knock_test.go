@@ -46,9 +46,9 @@ func (r recorded) Read(p []byte) (int, error) {
 }
 
 func serveOn(t *testing.T, e *Endpoint, listener net.Listener) {
-	done := make(chan error, 1)
-	go func() { done <- e.Serve(t.Context(), listener, echo) }()
-	t.Cleanup(func() { <-done })
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = e.Serve(t.Context(), listener, echo) }) // it ends with the test
+	t.Cleanup(serving.Wait)
 }
 
 func TestADeviceSaysNothingToWhoeverDoesNotKnock(t *testing.T) {
