@@ -47,7 +47,7 @@ func (p *Peer) Typed(ctx context.Context, req client.TypedRequest) (client.Typed
 	// An editor that cannot settle, as a reader's, stays with one head until someone has.
 	if settled, err := story.Settle(ctx); err == nil {
 		story = settled
-	} else if !errors.Is(err, vault.ErrForbidden) && ctx.Err() == nil {
+	} else if !errors.Is(err, vault.ErrForbidden) && !errors.Is(err, vault.ErrNoKey) && ctx.Err() == nil {
 		p.logFailure("settling concurrent versions", err)
 	}
 	authorOf := p.authorsIn(at.scope.Space)

@@ -43,7 +43,8 @@ func (s *Server) everyDocument(ctx context.Context) (catalog, error) {
 		}) {
 			within = briefly
 		}
-		switch listed, err := s.peer.List(within, scope.Scope, client.ListOptions{}); {
+		listed, err := s.peer.List(within, scope.Scope, client.ListOptions{Partial: true})
+		switch {
 		case err == nil:
 			all.Documents = append(all.Documents, listed...)
 		case client.CodeOf(err) == client.CodeForbidden: // lost a moment ago

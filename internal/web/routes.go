@@ -60,7 +60,7 @@ func (s *Server) routes() http.Handler {
 		"changes":        call(s.changes),
 
 		"documents": call(func(ctx context.Context, r listRequest) ([]client.Document, error) {
-			return c.List(ctx, r.Scope, client.ListOptions{Deleted: r.Deleted})
+			return c.List(ctx, r.Scope, client.ListOptions{Deleted: r.Deleted, Partial: true}) // the page says if some wait for a key
 		}),
 		"document": call(c.Stat),
 		"history":  call(c.Log),
@@ -79,7 +79,6 @@ func (s *Server) routes() http.Handler {
 		"decline": call(func(ctx context.Context, r versionRequest) (client.Written, error) {
 			return c.Decline(ctx, r.Doc, r.Version, local())
 		}),
-		"choose": call(s.choose),
 		"allow": call(func(ctx context.Context, r client.AllowRequest) (client.Allowed, error) {
 			return c.AllowFile(ctx, r.Path)
 		}),

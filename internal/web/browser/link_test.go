@@ -21,6 +21,8 @@ import (
 type link struct {
 	wire.TCP
 	delay time.Duration
+	// stalled is locked while nothing gets through.
+	stalled sync.RWMutex
 
 	mu    sync.Mutex
 	down  bool
@@ -63,7 +65,9 @@ func (l *link) relay(to io.WriteCloser, from io.Reader) {
 		defer to.Close()
 		for p := range flying {
 			time.Sleep(time.Until(p.due))
+			l.stalled.RLock()
 			_, _ = to.Write(p.data) // the other direction ends the connection
+			l.stalled.RUnlock()
 		}
 	}()
 	defer close(flying)
@@ -90,6 +94,12 @@ func (l *link) cut() (mend func()) {
 		defer l.mu.Unlock()
 		l.down = false
 	}
+}
+
+// stall holds up all traffic, with no sign to either end, until mend is called.
+func (l *link) stall() (mend func()) {
+	l.stalled.Lock()
+	return l.stalled.Unlock
 }
 
 // typist is a person with the editor open.

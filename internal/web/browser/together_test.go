@@ -68,7 +68,7 @@ func TestThreePeopleTypeAtOnePointThroughDelayAndOfflineSpells(t *testing.T) {
 			var mend func()
 			for round := range 6 {
 				if round == spells[i][0] {
-					mend = who.cut()
+					mend = []func() func(){who.cut, who.stall, who.cut}[i]()
 				}
 				phrase := fmt.Sprintf(phrases[i], round)
 				who.write(phrase[:9] + "xq" + kb.Backspace + kb.Backspace + phrase[9:])
@@ -156,6 +156,63 @@ func TestEditsMadeApartToOneSentenceAreAConflict(t *testing.T) {
 	for _, page := range []*tab{a.tab, b.tab, late} {
 		page.seeNo(".banner", "while apart")
 	}
+}
+
+func TestALinkThatDiesInSilenceCountsAsApart(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	people := n.typists(t, "It cost 4 million.\n", 0, "Courts desk", "Night desk")
+	a, b := people[0], people[1]
+	mend := a.stall()
+	a.caretAfter("cost 4")
+	a.write("0")
+	b.selectText("million", 0)
+	b.write("billion")
+	time.Sleep(4 * time.Second) // people who hear of each other within 3 are typing together
+	mend()
+	b.see("changed the same sentence while apart")
+	if text := n.agree(t, people); text != "It cost 40 million.\n" && text != "It cost 4 billion.\n" {
+		t.Errorf("the text is %q", text)
+	}
+}
+
+func TestAReaderWatchesPeopleType(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	people := n.typists(t, "Notes: \n", 100*time.Millisecond, "Courts desk", "Night desk")
+	reader := open(t, n.hire(t, "Lawyer", n.editor, "Courier", client.Read))
+	reader.click("draft.md")
+	reader.click("Source")
+	var typing sync.WaitGroup
+	for _, who := range people {
+		who.caretAfter("Notes: ")
+	}
+	for _, who := range people {
+		typing.Go(func() { who.write(who.peer.Self.Name + " has the story, and more. ") })
+	}
+	typing.Wait()
+	text := n.agree(t, people)
+	reader.editorReads(text)
+	reader.until(inEditor(`view.focus(); return true`))
+	reader.press("x" + kb.Enter + kb.Backspace + kb.Backspace)
+	reader.press("b", chromedp.ModifierCtrl)
+	reader.editorReads(text)
+	reader.see("Read only", "Saved")
+}
+
+func TestTypingInAMovedDocumentDoesNotBringItBack(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a := n.typists(t, "One.\n", 0, "Courts desk")[0]
+	must(n.editor.CreateGroup(t.Context(), "Courier/Investigations"))(t)
+	a.caretAfter("One.")
+	must(n.editor.Move(t.Context(), testnet.Doc(draft), testnet.Doc("Courier/Investigations:draft.md"), client.WriteOptions{}))(t)
+	a.see("moved")
+	a.press(" Two.")
+	a.see("Not saved", "Your text is only in this tab")
+	a.seeNo("button", "Bring it back")
+	a.click("Download my text")
+	a.downloaded("draft.md", "One. Two.\n")
 }
 
 func TestOneCorrectionMadeTwiceApartIsMadeOnce(t *testing.T) {

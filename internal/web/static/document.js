@@ -44,7 +44,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       if (!doc || !scopeOf(scope)) return;
       fill(byline, 'Changed by ', named(someone(names, doc.author)), doc.written && ', ' + when(doc.written));
       const line = lineage(scopeOf(scope));
-      const key = JSON.stringify([doc.path, doc.deleted, doc.set_aside, doc.damaged, line, mayPublish(scope)]);
+      const key = JSON.stringify([doc.path, doc.deleted, doc.moved, doc.set_aside, doc.damaged, line, mayPublish(scope)]);
       if (shownHeading === key) return;
       shownHeading = key;
       const trail = crumbs(line);
@@ -57,8 +57,8 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       ]);
       const toHistory = tab !== 'history' && link(docHref(at, 'history'), 'Open history', '.button');
       fill(notes,
-        doc.deleted && banner('warn', 'This document was deleted or moved away. An earlier version can be restored.', toHistory),
-        doc.set_aside > 0 && banner('warn', `${count(doc.set_aside, 'version')} arrived after the author was removed. Nothing of that is in the document unless someone accepts it.`, toHistory),
+        doc.deleted && banner('warn', doc.moved ? 'This document was moved to another space or group. Its history stays here.' : 'This document was deleted. An earlier version can be restored.', toHistory),
+        doc.set_aside > 0 && banner('warn', `${count(doc.set_aside, 'version')} arrived after ${doc.moved ? 'the move' : 'the author was removed'}. Nothing of that is in the document unless someone accepts it.`, toHistory),
         doc.damaged && banner('bad', explain({ code: 'damaged' })));
     }
 

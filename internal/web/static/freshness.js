@@ -36,7 +36,7 @@ export function staleTag(signal, space) {
  */
 export function staleBanner(signal) {
   const el = h('', { role: 'status' });
-  const pick = () => statuses().filter(isStale).map((s) => `${nameOf(s)} (${standing(s)})`);
+  const pick = () => statuses().filter(isStale).map((s) => `${nameOf(s)} (${standing(s)}${s.state === 'behind' && s.reason ? ': ' + s.reason : ''})`);
   fromStore(signal, pick, (/** @type {string[]} */ stale) => fill(el, stale.length > 0 && banner('note', ['Newer changes may be missing from ', named(list(stale)), '.'])));
   return el;
 }

@@ -55,6 +55,7 @@ export class Sheet {
         EditorView.perLineTextDirection.of(true),
         EditorView.editable.of(writable),
         EditorState.readOnly.of(!writable),
+        EditorState.changeFilter.of((tr) => writable || isBroughtIn(tr)), // not every command heeds readOnly
         EditorView.contentAttributes.of(() => ({ 'aria-label': 'Text', spellcheck: String(this.#spelling), autocapitalize: 'sentences', tabindex: '0' })),
         EditorView.clipboardInputFilter.of((pasted) => pasted.replaceAll('\0', '').toWellFormed()),
         EditorView.scrollMargins.of(() => ({ top: 64, bottom: 32 })), // clear of the toolbar, where it floats
