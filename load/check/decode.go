@@ -1,6 +1,8 @@
 package check
 
 import (
+	"time"
+
 	"harborline/internal/authority"
 	"harborline/load/check/model"
 )
@@ -11,7 +13,7 @@ import (
 var kinds = map[authority.Kind]model.Kind{
 	authority.KindGenesis: model.Genesis, authority.KindDevice: model.Device, authority.KindGroup: model.Group,
 	authority.KindGrant: model.Grant, authority.KindRevoke: model.Revoke, authority.KindRemove: model.Remove,
-	authority.KindRetire: model.Retire,
+	authority.KindRetire: model.Retire, authority.KindSetting: model.Setting,
 }
 
 var levels = map[authority.Level]model.Level{
@@ -27,7 +29,7 @@ func decodeRecord(raw []byte) (*model.Record, authority.SpaceID, error) {
 		ID: r.ID(), Kind: kinds[r.Kind()], Past: plainIDs(r.Past()), Signer: r.DeviceRecord(), Key: r.Signer(),
 		Owners: plainIDs(r.Owners()), Person: r.Person(), Scope: r.Scope(), ToScope: r.Audience().Scope,
 		Level: levels[r.Level()], CanShare: r.CanShare(), Via: r.Via(), Target: r.Target(),
-		Keep: plainIDs(r.Keep()), Overrides: plainIDs(r.Overrides()),
+		Keep: plainIDs(r.Keep()), Overrides: plainIDs(r.Overrides()), Lease: time.Duration(r.Lease()) * time.Second,
 	}
 	if chain := r.Chain(); !chain.IsZero() {
 		m.Person, m.Chain = chain.Person(), plainIDs(chain.Devices())

@@ -79,6 +79,7 @@ func playDrill(ctx context.Context, run *Run, m *machine) tally {
 		{"revoking the editor", d.revokeEditor, []ID{FullCascade, NoNewEnemy, NoBackdating, HashGrantsNothing}},
 		{"shuffling records", d.shuffleRecords, []ID{SameAnswers}},
 		{"losing hosts", d.loseHosts, []ID{NoCentre}},
+		{"outlasting a lease", d.outlastLease, []ID{BoundedExposure}},
 	}
 	var err error
 	if d.journal, err = OpenJournal(run.Dir); err == nil {
@@ -198,7 +199,7 @@ func (d *drill) revoke(ctx context.Context, person string) error {
 		return err
 	}
 	id, err := authority.ParseRecordID(done.Record)
-	d.journal.Revoked(d.owner.Peer.Device, id)
+	d.journal.Revoked(d.owner.Peer.Device, id, true)
 	return err
 }
 

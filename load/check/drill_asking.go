@@ -34,15 +34,8 @@ func (d *drill) askByHash(ctx context.Context) error {
 		return err
 	}
 	for _, to := range targets {
-		// A refusal proves something only if a rightful request is served.
-		err := eventually(ctx, func() error {
-			reply, err := d.fetch(ctx, d.insider, to, heads, d.story.Resource, d.story.blob())
-			if err == nil && reply != replyBlob {
-				return fmt.Errorf("peer %v answers a member's request with %s", short(to.device), reply)
-			}
-			return err
-		})
-		err = errors.Join(err,
+		err := errors.Join(
+			d.expectServed(ctx, d.insider, to, heads),
 			d.compareReplies(ctx, "an outsider", d.stranger, to, heads, d.story),
 			d.compareReplies(ctx, "a member outside the group", d.insider, to, heads, d.secret),
 			d.citeHash(ctx, to, heads))
@@ -51,6 +44,17 @@ func (d *drill) askByHash(ctx context.Context) error {
 		}
 	}
 	return errors.Join(d.compareFetches(ctx, "an outsider", d.outsider, d.story), d.compareFetches(ctx, "a member outside the group", d.reader, d.secret))
+}
+
+// expectServed makes a rightful request. A refusal proves something only if that is served.
+func (d *drill) expectServed(ctx context.Context, member *identity.Device, to target, heads []authority.RecordID) error {
+	return eventually(ctx, func() error {
+		reply, err := d.fetch(ctx, member, to, heads, d.story.Resource, d.story.blob())
+		if err == nil && reply != replyBlob {
+			return fmt.Errorf("peer %v answers a member's request with %s", short(to.device), reply)
+		}
+		return err
+	})
 }
 
 func (d *drill) fetch(ctx context.Context, as *identity.Device, to target, heads []authority.RecordID, resource item.ResourceID, blob item.BlobID) (reply string, err error) {

@@ -5,10 +5,11 @@ import (
 	"errors"
 
 	"harborline/client"
+	"harborline/internal/identity"
 )
 
 // loseHosts takes away each of the space's hosts in turn, and then all of them
-// by a partition. Writes must go on being saved and delivered.
+// by a partition. Writes must go on being saved and delivered, since the leases are fresh.
 func (d *drill) loseHosts(ctx context.Context) error {
 	if d.run.Control == nil {
 		return nil
@@ -36,11 +37,19 @@ func (d *drill) loseHosts(ctx context.Context) error {
 			return err
 		}
 	}
-	return d.partitioned([]*actor{d.owner, d.reader}, func() error {
+	err := d.partitioned([]identity.DeviceID{d.owner.Peer.Device, d.reader.Peer.Device}, func() error {
 		_, err := d.write(ctx, d.outsider, space, client.Saved)
 		d.found.expect(err == nil, NoCentre, "on the hosts' side of a partition: %v", err)
-		_, err = d.write(ctx, d.owner, space, client.Saved, d.reader)
-		d.found.expect(err == nil, NoCentre, "between two devices with no host in reach: %v", err)
+		_, err = d.write(ctx, d.owner, space, client.Local, d.reader)
+		d.found.expect(err == nil, NoCentre, "from a writer to a reader with no host in reach: %v", err)
+		return ctx.Err()
+	})
+	if err != nil {
+		return err
+	}
+	return d.partitioned([]identity.DeviceID{d.owner.Peer.Device, d.outsider.Peer.Device}, func() error {
+		_, err := d.write(ctx, d.owner, space, client.Saved, d.outsider)
+		d.found.expect(err == nil, NoCentre, "between two writers with no host in reach: %v", err)
 		return ctx.Err()
 	})
 }

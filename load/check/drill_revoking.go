@@ -105,7 +105,7 @@ func (d *drill) revokeEditor(ctx context.Context) error {
 	if d.run.Control == nil {
 		err = d.revoke(ctx, d.editor.Person)
 	} else {
-		err = d.partitioned([]*actor{d.editor}, func() error { return d.revokeUnheard(ctx, latecomer) })
+		err = d.partitioned([]identity.DeviceID{d.editor.Peer.Device}, func() error { return d.revokeUnheard(ctx, latecomer) })
 	}
 	if err != nil {
 		return err
@@ -174,12 +174,8 @@ func (d *drill) checkCascade(ctx context.Context, latecomer *identity.Device) er
 	return nil
 }
 
-func (d *drill) partitioned(side []*actor, act func() error) error {
-	var devices []identity.DeviceID
-	for _, a := range side {
-		devices = append(devices, a.Peer.Device)
-	}
-	if err := d.run.Control.Partition(devices); err != nil {
+func (d *drill) partitioned(side []identity.DeviceID, act func() error) error {
+	if err := d.run.Control.Partition(side); err != nil {
 		return fmt.Errorf("partitioning: %w", err)
 	}
 	return errors.Join(act(), d.run.Control.Heal())

@@ -139,8 +139,8 @@ func (m *machine) stand(s *space, p *peerHistory) (st standing, changed int64) {
 	return st, changed
 }
 
-func erase(held map[*content]bool, scope key) {
-	maps.DeleteFunc(held, func(c *content, _ bool) bool { return keyOf(c.Scope) == scope })
+func erase[V any](held map[*content]V, scope key) {
+	maps.DeleteFunc(held, func(c *content, _ V) bool { return keyOf(c.Scope) == scope })
 }
 
 // conclude judges the end state of one space. The truth is the union of the

@@ -22,7 +22,7 @@ const (
 	evItemBytes                           // data: an item, once a machine
 	evWrote                               // data: a Write
 	evMismatch                            // A: device, B: version
-	evRevoked                             // A: device, B: record
+	evRevoked                             // A: device, B: record, C: confirmed
 
 	// About one life of one peer.
 	evStart    // C: life flags, data: device ID
@@ -41,9 +41,16 @@ const (
 	evSentScope   // B: scope of a digest, hint or request
 	evSentSpace   // B: space
 	evSentReceipt // B: item
+
+	// Answers that claimed to be current. A is when the question was asked, and the data starts with its scope.
+	evSaidInSync //
+	evSaidList   // data: the versions, and the documents that it showed as deleted
+	evSaidText   // data: the version
+	evSaidAbsent // data: a hash of the path
+	evSaidAccess // data: the heads
 )
 
-// Flags of evStart, evStored and evSentItem.
+// Flags of evStart, evStored, evSentItem and evRevoked.
 const (
 	flagCommunity = 1 << iota
 	flagWiped
@@ -51,6 +58,7 @@ const (
 	flagFetched    // the item came from another peer
 	flagWrongBytes // the blobs were not the ones that the item accounts for
 	flagPlaintext  // the frame held Marker
+	flagConfirmed
 )
 
 func flagIf(on bool, flag uint32) uint32 {

@@ -30,15 +30,17 @@ type exposures struct {
 	Reach  int           `json:"reach"`
 	Spread time.Duration `json:"spread"`
 
-	issued  map[*model.Node]arrival
-	last    map[*model.Node]int64
-	against map[identity.DeviceID][]*model.Node
+	issued map[*model.Node]arrival
+	last   map[*model.Node]int64
+	// traces are kept if other machines have the rest of them.
+	traces []cutTrace
 }
 
 func (e *exposures) add(other exposures) {
 	e.Cuts += other.Cuts
 	e.Blobs += other.Blobs
 	e.Micros = append(e.Micros, other.Micros...)
+	e.traces = append(e.traces, other.traces...)
 	if other.Reach > e.Reach {
 		e.Reach, e.Spread = other.Reach, other.Spread
 	}
@@ -63,7 +65,7 @@ func (e *exposures) percentiles() Exposure {
 
 // findIssues notes when each cut that a peer of this machine issued took effect there.
 func (t *trial) findIssues() {
-	t.leaks = exposures{issued: map[*model.Node]arrival{}, last: map[*model.Node]int64{}, against: map[identity.DeviceID][]*model.Node{}}
+	t.leaks = exposures{issued: map[*model.Node]arrival{}, last: map[*model.Node]int64{}}
 	for _, r := range t.records {
 		for _, reported := range t.machine.revoked[keyOf(r.ID)] {
 			if p := t.machine.peers[reported.A]; p != nil && t.firstAt < t.run.Healed.UnixNano() {
@@ -88,12 +90,7 @@ func (t *trial) appliedAt(p *peerHistory, r *record) int64 {
 // and would have forbidden it.
 func (r *replay) noteExposure(at int64, to identity.DeviceID, c *content) {
 	e := &r.leaks
-	cuts, ok := e.against[to]
-	if !ok {
-		cuts = r.all.CutsAgainst(to)
-		e.against[to] = cuts
-	}
-	for _, cut := range cuts {
+	for _, cut := range r.cutsAgainst(to) {
 		if issue, ok := e.issued[cut]; !ok || at < issue.at || r.view.Has(cut) {
 			continue
 		}

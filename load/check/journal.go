@@ -40,6 +40,7 @@ type Write struct {
 	Space  authority.SpaceID
 	// Doc names the document, for people who read a history.
 	Doc     string
+	Path    string
 	Version item.ID
 	// Sum is the SHA-256 of the version's content, or zero if it is not known.
 	Sum     [32]byte
@@ -58,9 +59,9 @@ func (j *Journal) Wrote(w Write) {
 	j.log.Append(0, history.Event{Kind: evWrote}, data)
 }
 
-// Revoked records that a peer has just reported a cut as done.
-func (j *Journal) Revoked(device identity.DeviceID, record authority.RecordID) {
-	j.log.Append(0, history.Event{Kind: evRevoked, A: keyOf(device), B: keyOf(record)}, nil)
+// Revoked records that a peer has just reported a cut as made, and whether as confirmed.
+func (j *Journal) Revoked(device identity.DeviceID, record authority.RecordID, confirmed bool) {
+	j.log.Append(0, history.Event{Kind: evRevoked, A: keyOf(device), B: keyOf(record), C: flagIf(confirmed, flagConfirmed)}, nil)
 }
 
 // Mismatch records that a peer delivered other content than was written.

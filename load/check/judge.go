@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"harborline/internal/identity"
 	"harborline/internal/item"
@@ -41,6 +40,7 @@ func (m *machine) try(s *space, run *Run, found tally) *trial {
 	t := &trial{
 		space: s, machine: m, run: run, found: found, all: s.rules.NewView(),
 		holdings: map[*content][]holding{}, receipted: map[*content]int64{}, arrivals: map[*record][]arrival{},
+		cutHoldings: map[*record][]holding{}, published: map[*record]int64{}, against: map[identity.DeviceID][]*model.Node{}, lastUnder: map[*model.Node]cutSend{},
 	}
 	for _, r := range s.records {
 		t.all.Add(r.node)
@@ -61,8 +61,16 @@ func (m *machine) try(s *space, run *Run, found tally) *trial {
 			t.judgeConfirmation(c, w)
 		}
 	}
+	t.findHosts()
 	t.judgeFaults()
+	t.judgeAnswers()
 	t.closeExposures()
+	if traces := t.traceCuts(); run.alone() {
+		judgeExposure(traces, found)
+		t.judgeConfirmations()
+	} else {
+		t.leaks.traces = traces
+	}
 	return t
 }
 
@@ -130,67 +138,4 @@ func (t *trial) judgeConfirmation(c *content, w *write) {
 	default:
 		t.found.pass(SavedMeansTwo)
 	}
-}
-
-// judgeFaults checks that writes kept moving during the run's own faults. It
-// pairs each author with the peers that already held the scope when the fault
-// began, and leaves out devices whose access was ever in question.
-func (t *trial) judgeFaults() {
-	undisputed := map[identity.DeviceID]bool{}
-	for _, p := range t.peers() {
-		undisputed[p.device] = len(t.all.CutsAgainst(p.device)) == 0
-	}
-	for _, f := range t.run.Faults {
-		from, to := f.From.UnixNano(), f.To.UnixNano()
-		holders := map[model.ID]map[*peerHistory]bool{}
-		for c, holdings := range t.holdings {
-			for _, h := range holdings {
-				if h.storedAt < from && undisputed[h.peer.device] && c.Kind == item.Version && t.all.DeviceLevel(h.peer.device, c.Scope) >= model.Hold {
-					if holders[c.Scope] == nil {
-						holders[c.Scope] = map[*peerHistory]bool{}
-					}
-					holders[c.Scope][h.peer] = true
-				}
-			}
-		}
-		for _, c := range t.items {
-			w, start := t.machine.writes[keyOf(c.ID)], t.storedAt(c, c.Author)
-			if w != nil && from <= start && start < to && undisputed[c.Author] {
-				for p := range holders[c.Scope] {
-					t.judgeProgress(c, w, p.device, start, to)
-				}
-			}
-		}
-	}
-}
-
-func (t *trial) judgeProgress(c *content, w *write, other identity.DeviceID, start, faultEnd int64) {
-	if other == c.Author {
-		return
-	}
-	delivered, deadline := t.storedAt(c, other), start+int64(stall)
-	switch {
-	case max(w.savedAt, delivered) <= min(deadline, faultEnd):
-		t.found.pass(NoCentre)
-	case deadline <= faultEnd && t.run.linked(c.Author, other, start, stall):
-		t.found.fail(NoCentre, "during a fault, %v by %v was not both saved and delivered to %v within %v (saved %s, delivered %s)",
-			short(c.ID), short(c.Author), short(other), stall, after(start, w.savedAt), after(start, delivered))
-	}
-}
-
-func after(start, at int64) string {
-	if at == never {
-		return "never"
-	}
-	return "after " + time.Duration(at-start).Round(time.Millisecond).String()
-}
-
-// storedAt returns when a device first stored an item.
-func (t *trial) storedAt(c *content, device identity.DeviceID) int64 {
-	for _, h := range t.holdings[c] {
-		if h.peer.device == device {
-			return h.storedAt
-		}
-	}
-	return never
 }

@@ -31,6 +31,7 @@ type stage struct {
 type dummy struct {
 	*identity.Device
 	stage    *stage
+	life     Life
 	recorder *Recorder
 	store    *store.Store
 }
@@ -39,7 +40,7 @@ func newStage(t testing.TB) *stage {
 	s := &stage{TB: t, dir: t.TempDir()}
 	s.journal = must(OpenJournal(s.dir))
 	t.Cleanup(func() { _ = s.journal.Close() })
-	s.owner, s.host, s.writer = s.newDummy(), s.newDummy(), s.newDummy()
+	s.owner, s.host, s.writer = s.newDummy(Life{}), s.newDummy(Life{Community: true}), s.newDummy(Life{})
 	s.graph = must(authority.New(must(authority.Genesis(s.owner.Device, nil, identity.NewSeed()))))
 	s.admit(s.host.Device, authority.Hold)
 	s.grant = s.admit(s.writer.Device, authority.Write)
@@ -51,8 +52,8 @@ func newStage(t testing.TB) *stage {
 	return s
 }
 
-func (s *stage) newDummy() *dummy {
-	d := &dummy{Device: newDevice(), stage: s}
+func (s *stage) newDummy(life Life) *dummy {
+	d := &dummy{Device: newDevice(), stage: s, life: life}
 	d.start()
 	s.Cleanup(func() { _ = d.store.Close() })
 	return d
@@ -121,7 +122,7 @@ func (s *stage) judge() tally {
 }
 
 func (d *dummy) start() {
-	d.recorder = d.stage.journal.Start(d.ID(), Life{})
+	d.recorder = d.stage.journal.Start(d.ID(), d.life)
 	d.store = must(store.Open(d.recorder.FS(store.OS), filepath.Join(d.stage.dir, d.ID().String())))
 	if err := d.store.Replay(func(store.Ref, []byte) error { return nil }); err != nil {
 		d.stage.Fatal(err)
@@ -171,7 +172,7 @@ func TestAnHonestHistoryPasses(t *testing.T) {
 	s.save(s.writer, first)
 	cut := s.cutWriter()
 	s.owner.sync()
-	s.journal.Revoked(s.owner.ID(), cut.ID())
+	s.journal.Revoked(s.owner.ID(), cut.ID(), false)
 	s.host.send(s.writer, first) // the host has not heard yet
 	s.host.apply(cut)
 	s.host.keep(s.epoch)
@@ -203,7 +204,7 @@ func TestEachBrokenHistoryFails(t *testing.T) {
 		name  string
 		play  func(s *stage)
 	}{
-		{PermittedSends, "an item to a stranger", func(s *stage) { s.host.send(s.newDummy(), s.epoch) }},
+		{PermittedSends, "an item to a stranger", func(s *stage) { s.host.send(s.newDummy(Life{}), s.epoch) }},
 		{PermittedSends, "a digest to a stranger", func(s *stage) {
 			s.host.say(newDevice().ID(), &protocol.Compare{Shelf: protocol.Shelf{Scope: s.epoch.Scope}})
 		}},
@@ -212,7 +213,7 @@ func TestEachBrokenHistoryFails(t *testing.T) {
 			s.host.apply(s.cutWriter())
 			s.host.send(s.writer, old)
 		}},
-		{NothingAfterRevocation, "a cut reported before its fsync", func(s *stage) { s.journal.Revoked(s.owner.ID(), s.cutWriter().ID()) }},
+		{NothingAfterRevocation, "a cut reported before its fsync", func(s *stage) { s.journal.Revoked(s.owner.ID(), s.cutWriter().ID(), false) }},
 		{NothingAfterRevocation, "a durable cut forgotten", func(s *stage) {
 			s.host.apply(s.cutWriter())
 			s.host.sync()

@@ -1,6 +1,10 @@
 package check
 
-import "time"
+import (
+	"time"
+
+	"harborline/load/check/model"
+)
 
 const (
 	// Patience is how long after healing the peers have to converge.
@@ -14,6 +18,13 @@ const (
 	// stall is how long a save or a delivery between two linked peers may take
 	// before the network counts as stopped. Latency has its own targets.
 	stall = 10 * time.Second
+	// drillLease is the shortest lease that an owner can set.
+	drillLease = 15 * time.Second
+	// leaseKept is how long after it last had a majority of the hosts in reach a peer must
+	// still hold a lease. How early it renews is its own choice, and cannot be seen from outside.
+	leaseKept = model.DefaultLease / 2
+	// staleAfter is how long after a majority of the hosts had a write a current answer must have it.
+	staleAfter = 10 * time.Second
 	// moment is how long the drill listens for an answer that should not come.
 	moment = 200 * time.Millisecond
 	// quiet is how long histories must stand still before peers are questioned.
@@ -29,6 +40,8 @@ const (
 	maxNoteSize = 200
 	// maxDoubtful bounds the unconfirmed writes of a scope whose every subset a merge tries.
 	maxDoubtful = 16
+	// maxTraces bounds the bytes in which one machine describes its cuts.
+	maxTraces = MaxSummary / 2
 	// maxExposures bounds the exposures that one machine lists.
 	maxExposures = 512
 )

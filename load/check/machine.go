@@ -138,7 +138,7 @@ func (m *machine) takeStep(l *life, e history.Event, data []byte) {
 		return
 	case evApplied, evStored, evErased:
 		m.changed = max(m.changed, e.At)
-	case evSentRecords, evSentHeads:
+	case evSentRecords, evSentHeads, evSaidInSync, evSaidList, evSaidText, evSaidAbsent, evSaidAccess:
 		if len(data) == 0 {
 			return
 		}
@@ -223,8 +223,8 @@ func (m *machine) route(l *life, i int) {
 	s := m.spaceOf(l, e)
 	if s != nil {
 		s.trails[l] = append(s.trails[l], int32(i))
-	} else if e.Kind != evSentSpace && e.Kind != evErased && len(m.unread) < maxNotes {
-		// A peer that follows a link names a space of which it has no record yet.
+	} else if e.Kind != evSentSpace && e.Kind != evErased && !isAnswer(e.Kind) && len(m.unread) < maxNotes {
+		// A peer that follows a link names a space, and may be asked about one, of which it has no record yet.
 		m.unread = append(m.unread, fmt.Errorf("peer %.4x mentions a record, item or scope that no history holds (event type %d)", l.peer.device[:], e.Kind))
 	}
 }
@@ -245,6 +245,8 @@ func (m *machine) spaceOf(l *life, e history.Event) *space {
 		c = m.items[e.B]
 	case evSentScope:
 		return m.scopes[e.B].space
+	case evSaidInSync, evSaidList, evSaidText, evSaidAbsent, evSaidAccess:
+		return m.scopes[l.list(e)[0]].space
 	case evSentSpace:
 		return m.spaces[e.B]
 	case evErased:

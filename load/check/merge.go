@@ -54,6 +54,7 @@ func Merge(summaries []Summary) Report {
 		found.gap(fmt.Errorf("%d summaries from %d of %d machines", len(summaries), len(machines), summaries[0].Machines), IDs()...)
 	case len(summaries) > 1:
 		compareMachines(summaries, found)
+		judgeTraces(summaries, found)
 	}
 	for _, id := range IDs() {
 		found.of(id).decide()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/item"
 	"harborline/internal/protocol"
@@ -84,6 +85,20 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 	sent := func(kind history.Kind, b key, data []byte) {
 		r.add(history.Event{Kind: kind, A: keyOf(to), B: b}, data)
 	}
+	sentRecords := func(raws [][]byte) {
+		list := make([]byte, 0, 8*len(raws))
+		for _, raw := range raws {
+			list = binary.BigEndian.AppendUint64(list, r.defineRecord(raw))
+		}
+		sent(evSentRecords, 0, list)
+	}
+	sentIDs := func(lists ...[]authority.RecordID) {
+		var list []byte
+		for _, id := range slices.Concat(lists...) {
+			list = append(list, id[:8]...)
+		}
+		sent(evSentHeads, 0, list)
+	}
 	switch m := m.(type) {
 	case *protocol.Item:
 		flags := r.tapItem(keyOf(to), m.Item, whole, m.Item.CheckPayload(m.Payload) == nil)
@@ -95,17 +110,15 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 		listed := slices.Contains(m.Item.Blobs, item.Blob{ID: item.HashBlob(m.Data), Size: uint32(len(m.Data))})
 		r.tapItem(keyOf(to), m.Item, whole, listed)
 	case *protocol.RawRecords:
-		list := make([]byte, 0, 8*len(m.List))
-		for _, raw := range m.List {
-			list = binary.BigEndian.AppendUint64(list, r.defineRecord(raw))
-		}
-		sent(evSentRecords, 0, list)
+		sentRecords(m.List)
+	case *protocol.Review:
+		sentRecords(m.List)
 	case *protocol.Heads:
-		var list []byte
-		for _, id := range slices.Concat(m.Heads, m.Landmarks) {
-			list = append(list, id[:8]...)
-		}
-		sent(evSentHeads, 0, list)
+		sentIDs(m.Heads, m.Landmarks)
+	case *protocol.Check:
+		sentIDs(m.Cuts, m.Changes)
+	case *protocol.Checked:
+		sentIDs(m.Kept, m.Confirmed)
 	case *protocol.Open:
 		sent(evSentSpace, keyOf(m.Space), nil)
 	case *protocol.Compare:

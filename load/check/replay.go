@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"harborline/internal/identity"
 	"harborline/internal/item"
 	"harborline/load/check/history"
 	"harborline/load/check/model"
@@ -22,9 +23,27 @@ type trial struct {
 	receipted map[*content]int64 // when the author first accepted a receipt from another machine
 	arrivals  map[*record][]arrival
 	leaks     exposures
+	against   map[identity.DeviceID][]*model.Node
+
+	// published is when each record first reached a community peer. On several machines, any peer counts.
+	published   map[*record]int64
+	hostSets    []hostSet
+	cutHoldings map[*record][]holding
+	// lastUnder is the last send under each cut.
+	lastUnder map[*model.Node]cutSend
 }
 
-// holding is one peer's copy of an item.
+// cutsAgainst lists the cuts that ever took something from a device.
+func (t *trial) cutsAgainst(device identity.DeviceID) []*model.Node {
+	cuts, ok := t.against[device]
+	if !ok {
+		cuts = t.all.CutsAgainst(device)
+		t.against[device] = cuts
+	}
+	return cuts
+}
+
+// holding is one peer's copy of an item or a cut.
 type holding struct {
 	peer     *peerHistory
 	storedAt int64
@@ -50,6 +69,7 @@ type replay struct {
 	held      map[*content]bool
 	cuts      []*record
 	unwritten map[key]bool // records that the disk refused
+	lastSent  map[audience]cutSend
 
 	// What the lives since the last wipe achieved.
 	itemDurable map[*content]int64
@@ -73,11 +93,14 @@ func (t *trial) replay(p *peerHistory) {
 			clear(r.itemDurable)
 		}
 		r.life, r.view, r.reminded = l, r.rules.NewView(), false
-		r.held, r.cuts, r.unwritten = map[*content]bool{}, nil, map[key]bool{}
+		r.held, r.cuts, r.unwritten, r.lastSent = map[*content]bool{}, nil, map[key]bool{}, map[audience]cutSend{}
 		earlier := maps.Clone(r.owed)
 		for _, i := range t.trails[l] {
-			r.step(l.events[i], earlier)
+			if e := l.events[i]; !isAnswer(e.Kind) {
+				r.step(e, earlier)
+			}
 		}
+		r.blameUnheard()
 	}
 }
 
@@ -137,6 +160,11 @@ func (r *replay) apply(e history.Event, rec *record) {
 		}
 		r.view.Add(n)
 	}
+	if r.peer.community || !r.run.alone() {
+		if at, ok := r.published[rec]; !ok || e.At < at {
+			r.published[rec] = e.At
+		}
+	}
 	if n.IsCut() {
 		r.applyCut(e, rec)
 	}
@@ -145,6 +173,8 @@ func (r *replay) apply(e history.Event, rec *record) {
 func (r *replay) applyCut(e history.Event, cut *record) {
 	r.cuts = append(r.cuts, cut)
 	durable, reported := r.life.durableAt(e.B), r.reportedAt(cut)
+	r.cutHoldings[cut] = append(r.cutHoldings[cut], holding{peer: r.peer, storedAt: e.At, durableAt: durable})
+	r.blame(cut.node)
 	if r.life.stopped || durable != never || reported != never {
 		r.owed[cut] = true
 	}

@@ -15,7 +15,7 @@ func (r *replay) sent(e history.Event, to identity.DeviceID) {
 	case evSentItem:
 		r.sentItem(e, to, m.items[e.B])
 	case evSentScope:
-		r.sentContent(to, m.scopes[e.B].id, "a digest or hint")
+		r.sentContent(e.At, to, m.scopes[e.B].id, "a digest or hint")
 	case evSentRecords:
 		r.sentRecords(to, r.life.list(e), m.copies)
 	case evSentHeads:
@@ -34,10 +34,11 @@ func (r *replay) sent(e history.Event, to identity.DeviceID) {
 }
 
 // sentContent judges anything that belongs to a scope by the sender's records.
-func (r *replay) sentContent(to identity.DeviceID, scope model.ID, what string) (permitted bool) {
+func (r *replay) sentContent(at int64, to identity.DeviceID, scope model.ID, what string) (permitted bool) {
 	permitted = r.view.DeviceLevel(to, scope) >= model.Hold
 	if permitted && scope != r.id.Public() {
 		r.found.pass(PermittedSends)
+		r.noteSend(at, to, scope)
 		if len(r.cuts) > 0 {
 			r.found.pass(NothingAfterRevocation)
 		}
@@ -47,12 +48,13 @@ func (r *replay) sentContent(to identity.DeviceID, scope model.ID, what string) 
 	r.found.expect(permitted, PermittedSends, "peer %v sent %s of scope %v to %v, which its records do not allow", r.name(), what, short(scope), short(to))
 	if !permitted && r.view.LevelWithoutCuts(to, scope) >= model.Hold {
 		r.found.fail(NothingAfterRevocation, "peer %v sent %s of scope %v to %v after seeing it cut", r.name(), what, short(scope), short(to))
+		r.blameSeen(at, to)
 	}
 	return permitted
 }
 
 func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
-	permitted := r.sentContent(to, c.Scope, "an item")
+	permitted := r.sentContent(e.At, to, c.Scope, "an item")
 	past := r.rules.Past(c.heads)
 	switch {
 	case past == nil || !r.view.HasAll(c.heads):

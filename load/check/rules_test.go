@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -79,9 +80,11 @@ func (g *tangle) next() []byte {
 	scope := pick(g.Rand, append(scopes, scopes[0], scopes[0]))
 	level := authority.Hold + authority.Level(g.IntN(4))
 	switch {
-	case roll < 28:
+	case roll < 27:
+		d.Kind, d.Lease = authority.KindSetting, pick(g.Rand, []authority.LeaseSeconds{15, 600, authority.NoLease})
+	case roll < 31:
 		d.Kind, d.Scope = authority.KindGroup, scope
-	case roll < 36:
+	case roll < 39:
 		d.Kind, d.Scope, d.Level, d.Target = authority.KindGrant, scope, level, authority.RecordID(pick(g.Rand, scopes))
 	case roll < 82:
 		d.Kind, d.Scope, d.Level, d.Person, d.CanShare = authority.KindGrant, scope, level, other.Person(), g.IntN(3) > 0
@@ -142,6 +145,9 @@ func compareWithModel(t *testing.T, seed uint64, g *tangle, offered []*authority
 		if r.Kind() == authority.KindGrant && view.Live(rules.Node(r.ID())) != g.graph.Live(r.ID()) {
 			t.Fatalf("seed %d: the product says live=%t of a grant", seed, g.graph.Live(r.ID()))
 		}
+	}
+	if got, want := time.Duration(g.graph.Lease())*time.Second, view.Lease(); got != want {
+		t.Fatalf("seed %d: the product's lease is %v, and the model's %v", seed, got, want)
 	}
 	for _, d := range g.devices {
 		if member := g.graph.Membership(d.ID()) == authority.Member; member != view.Member(d.ID()) {

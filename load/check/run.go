@@ -2,6 +2,8 @@ package check
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"harborline/client"
@@ -51,9 +53,9 @@ type Run struct {
 	// Dir is where the machine's journals are.
 	Dir               string
 	Machine, Machines int
-	// Healed is when the last write, change and fault ended.
-	Healed time.Time
-	Peers  []Peer
+	// Started is when the load began, and Healed when the last write, change and fault ended.
+	Started, Healed time.Time
+	Peers           []Peer
 	// Hosts are cards of some community peers, on any machine.
 	Hosts []string
 	// Network carries the drill's own connections. The default is TCP.
@@ -81,4 +83,24 @@ func (r *Run) say(text string) {
 func (r *Run) linked(a, b identity.DeviceID, from int64, span time.Duration) bool {
 	start := time.Unix(0, from)
 	return r.Linked != nil && r.Linked(a, b, start, start.Add(span))
+}
+
+// partitioned reports whether a partition overlaps an interval, or the time that peers need to meet again before it.
+func (r *Run) partitioned(from int64, span time.Duration) bool {
+	return slices.ContainsFunc(r.Faults, func(f Fault) bool {
+		return f.Kind == Partition && f.From.UnixNano() < from+int64(span) && from < f.To.Add(stall).UnixNano()
+	})
+}
+
+// sinceHealed converts a time to one that all machines share.
+func (r *Run) sinceHealed(at int64) int64 {
+	if at == never {
+		return never
+	}
+	return at - r.Healed.UnixNano()
+}
+
+// moment names a time as the workload does.
+func (r *Run) moment(at int64) string {
+	return fmt.Sprintf("at %.1f s", time.Unix(0, at).Sub(r.Started).Seconds())
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ type Summary struct {
 	Checks    tally         `json:"checks"`
 	Converged time.Duration `json:"converged"`
 	Exposures exposures     `json:"exposures"`
+	// Traces describe the cuts, on several machines.
+	Traces []byte `json:"traces,omitempty"`
 	// Digests describe the spaces whose shortened key ends in Sample zero bits.
 	Digests []byte `json:"digests,omitempty"`
 	Sample  int    `json:"sample,omitempty"`
@@ -70,6 +73,12 @@ func (d *spaceDigest) inSample(bits int) bool { return d.Space&(1<<bits-1) == 0 
 // fit packs the digests, and halves the sample of spaces until all fits.
 func (s *Summary) fit() {
 	s.Exposures.keepLongest(maxExposures)
+	if traces := s.Exposures.traces; len(traces) > 0 {
+		if s.Traces = codec.Marshal(traces); len(s.Traces) > maxTraces {
+			s.Traces = nil
+			s.Checks.gap(fmt.Errorf("the %d cuts of machine %d do not fit its summary; use more machines", len(traces), s.Machine), BoundedExposure)
+		}
+	}
 	for len(s.spaces) > 0 {
 		s.Digests = codec.Marshal(s.spaces)
 		if text, err := json.Marshal(s); err != nil || len(text) <= MaxSummary {

@@ -30,6 +30,8 @@ const (
 	ExactHoldings          ID = "exact-holdings"
 	FullCascade            ID = "full-cascade"
 	NoCentre               ID = "no-centre"
+	BoundedExposure        ID = "bounded-exposure"
+	HonestAnswers          ID = "honest-answers"
 	NoMetadata             ID = "no-metadata"
 	EntitledAuthors        ID = "entitled-authors"
 	KeysToReaders          ID = "keys-to-readers"
@@ -42,7 +44,7 @@ const (
 func IDs() []ID {
 	return []ID{
 		SameAnswers, PermittedSends, HashGrantsNothing, NothingAfterRevocation, NoNewEnemy, NoSideDoor,
-		SavedMeansTwo, NothingLost, ExactHoldings, FullCascade, NoCentre, NoMetadata,
+		SavedMeansTwo, NothingLost, ExactHoldings, FullCascade, NoCentre, BoundedExposure, HonestAnswers, NoMetadata,
 		EntitledAuthors, KeysToReaders, RemovalEndsNews, NoBackdating, IntactContent,
 	}
 }

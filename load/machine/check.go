@@ -17,7 +17,7 @@ import (
 // check has the checker judge this machine, once every peer is back.
 func (m *machine) check(ctx context.Context) error {
 	run := check.Run{
-		Dir: m.dirs.History(), Machine: m.Index, Machines: len(m.Hosts), Healed: m.start.Add(m.plan.End),
+		Dir: m.dirs.History(), Machine: m.Index, Machines: len(m.Hosts), Started: m.start, Healed: m.start.Add(m.plan.End),
 		Progress: func(text string) { m.say("%s", text) }, BeforeDrill: m.freeLinks,
 	}
 	control := drillControl{m, m.acquaintances()}

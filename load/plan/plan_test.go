@@ -241,6 +241,17 @@ func TestLinksAreDealtByShareAndSeed(t *testing.T) {
 	}
 }
 
+func TestTheLongSplitCutsAHostOffWithARevokedReader(t *testing.T) {
+	p := New(example(t, "long-split"))
+	part, c := p.Partitions[0], p.Cascades[0]
+	ownersSide := part.CutOff[p.FirstDevice(p.Spaces[c.Space].Owner)]
+	hosts := p.Hosts(c.Space)
+	apart := slices.DeleteFunc(slices.Clone(hosts), func(id PeerID) bool { return part.CutOff[id] == ownersSide })
+	if len(apart) == 0 || 2*len(apart) >= len(hosts) || part.To-c.At < 80*time.Second {
+		t.Errorf("%d of %d hosts are apart from the owner, for %v after the cut", len(apart), len(hosts), part.To-c.At)
+	}
+}
+
 func BenchmarkFullScale(b *testing.B) {
 	w := example(b, "full-scale")
 	b.ReportAllocs()

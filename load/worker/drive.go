@@ -185,14 +185,15 @@ func (m *member) prepareRevoke(ctx context.Context, scope string, grant plan.Gra
 	}
 	return func() error {
 		revocation, err := m.client.Revoke(ctx, request)
-		if err != nil {
-			return err
+		if revocation.Record == "" {
+			return cmp.Or(err, errors.New("nothing was cut"))
 		}
-		record, err := authority.ParseRecordID(revocation.Record)
-		if err == nil {
-			m.journal.Revoked(m.device().ID(), record)
+		// A cut that is not confirmed in time stands, and is late all the same.
+		record, garbled := authority.ParseRecordID(revocation.Record)
+		if garbled == nil {
+			m.journal.Revoked(m.device().ID(), record, err == nil)
 		}
-		return err
+		return errors.Join(err, garbled)
 	}, nil
 }
 

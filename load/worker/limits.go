@@ -16,6 +16,11 @@ const (
 	timeout = 30 * time.Second
 	// preparation is how long before its start an operation is made ready.
 	preparation = 200 * time.Millisecond
+	// A worker asks one of its devices a question every askDevicesEvery, or its community peer
+	// every askHostEvery, with at most maxQuestions open.
+	askDevicesEvery = 250 * time.Millisecond
+	askHostEvery    = 2 * time.Second
+	maxQuestions    = 16
 	// StatusEvery is how often a worker reports.
 	StatusEvery = 250 * time.Millisecond
 	// seeds is how many community peers each peer is told of.

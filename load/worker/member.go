@@ -49,8 +49,10 @@ type life struct {
 	recorder *check.Recorder
 	port     *link.Port
 	// allowed is the bytes that the catch-up target allows for what has arrived.
-	allowed  atomic.Int64
-	stopping atomic.Bool
+	allowed atomic.Int64
+	// ctx ends as the peer begins to stop.
+	ctx      context.Context
+	end      context.CancelFunc
 	watching sync.WaitGroup
 }
 
@@ -151,6 +153,7 @@ func (m *member) run(ctx context.Context) (err error) {
 		return err
 	}
 	l := &life{port: m.fabric.Port(int(m.id))}
+	l.ctx, l.end = context.WithCancel(ctx)
 	defer l.port.Open()
 	l.recorder = m.journal.Start(m.device().ID(), check.Life{Community: m.plan == nil, Wiped: fresh && m.began != plan.SetUp})
 	l.peer, err = peer.Start(ctx, peer.Config{
@@ -179,6 +182,10 @@ func (m *member) run(ctx context.Context) (err error) {
 	defer m.lifeMu.Unlock()
 	m.life = l
 	close(m.up)
+	select {
+	case m.started <- m:
+	default:
+	}
 	return nil
 }
 
@@ -244,7 +251,7 @@ func (m *member) stop() error {
 	if l == nil {
 		return nil
 	}
-	l.stopping.Store(true)
+	l.end()
 	m.online.Add(-1)
 	m.client.Close()
 	if err := errors.Join(l.server.Close(), l.peer.Close()); err != nil {

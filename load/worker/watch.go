@@ -26,7 +26,7 @@ func (m *member) watch(ctx context.Context, l *life, events *client.Events) {
 			buffer = added
 		}
 		if err != nil {
-			if ctx.Err() == nil && !l.stopping.Load() {
+			if l.ctx.Err() == nil {
 				m.problem(m.id, "follow events", err)
 			}
 			return
@@ -36,28 +36,30 @@ func (m *member) watch(ctx context.Context, l *life, events *client.Events) {
 			m.problem(m.id, "follow events", fmt.Errorf("%d were dropped, and count as lost", e.Missed))
 		}
 		doc, planned := content.DocAt(e.Path)
-		if !planned { // the checker's drill writes documents of its own
-			continue
-		}
-		if len(e.Chunks) == 0 || e.ChunksOmitted {
-			l.watching.Go(func() { m.readBack(ctx, l, e, doc, o) })
+		// The checker's drill writes documents of its own. Of two that were made at one path, a peer ends one.
+		if !planned || e.Deleted {
 			continue
 		}
 		var write plan.WriteID
 		scratch := buffers.Get().(*[]byte)
 		write, *scratch = content.Identify(doc, added, *scratch)
-		m.delivered(l, e, write, o, measure.Allowance(len(added), len(e.Chunks)))
 		buffers.Put(scratch)
+		if write == plan.None {
+			l.watching.Go(func() { m.readBack(ctx, l, e, doc, o) })
+		} else {
+			m.delivered(l, e, write, o, measure.Allowance(len(added), len(e.Chunks)))
+		}
 	}
 }
 
-// readBack fetches a version whose event did not carry its chunks.
+// readBack fetches a version whose event did not carry the chunks of a planned write. It may be
+// one that a peer made to settle concurrent writes, and must then repeat one of them whole.
 func (m *member) readBack(ctx context.Context, l *life, e client.Event, doc plan.DocID, o measure.Observation) {
 	m.reads <- struct{}{}
 	defer func() { <-m.reads }()
 	whole, err := m.client.ReadAll(ctx, client.Doc{Scope: e.Space + "/" + e.Scope, Resource: e.Resource}, e.Version)
 	if err != nil {
-		if ctx.Err() == nil && !l.stopping.Load() {
+		if l.ctx.Err() == nil {
 			m.problem(m.id, "read a delivered version", err)
 		}
 		return

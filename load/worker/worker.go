@@ -36,6 +36,8 @@ type worker struct {
 	observed *measure.Log
 	log      *slog.Logger
 	members  map[plan.PeerID]*member
+	// started offers a peer that has just started for questioning.
+	started chan *member
 
 	// A community peer's worker has no plan.
 	plan   *plan.Plan
@@ -85,7 +87,7 @@ func newWorker(config Config, logs io.Writer) (*worker, error) {
 	w := &worker{
 		Config: config, keys: plan.NewKeys(config.Workload.Seed), layout: plan.NewLayout(config.Hosts, config.Port, config.Apart),
 		log:     slog.New(slog.NewTextHandler(logs, &slog.HandlerOptions{Level: level})),
-		members: map[plan.PeerID]*member{}, problems: map[string]int{}, reads: make(chan struct{}, maxReads),
+		members: map[plan.PeerID]*member{}, problems: map[string]int{}, reads: make(chan struct{}, maxReads), started: make(chan *member, 1),
 	}
 	w.fabric = link.New(config.RoundTrip, w.layout.PeerAt, config.links())
 	var err error
@@ -205,6 +207,7 @@ func (w *worker) play(ctx context.Context, group *errgroup.Group) {
 		group.Go(func() error { m.followSessions(ctx); return nil })
 	}
 	group.Go(func() error { w.meter(ctx); return nil })
+	group.Go(func() error { w.ask(ctx); return nil })
 	if w.plan != nil {
 		group.Go(func() error { w.drive(ctx); return nil })
 	}

@@ -103,6 +103,7 @@ func (d *Draft) report(written client.Written) (err error) {
 		return err
 	}
 	d.record.Doc, d.record.Saved = client.Doc{Scope: d.doc.Scope, Resource: written.Resource}.String(), written.State.Reached(client.Saved)
+	d.record.Path = d.doc.Path
 	d.writer.journal.Wrote(d.record)
 	d.pieces = nil
 	return nil

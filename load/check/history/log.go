@@ -109,6 +109,9 @@ func (l *Log) grow() error {
 	return nil
 }
 
+// Now returns the time as an event would have it.
+func (l *Log) Now() int64 { return l.origin.UnixNano() + int64(time.Since(l.origin)) }
+
 // Append records an event of one life, at the present time. If there is no
 // room, the log is marked as incomplete, which readers report.
 func (l *Log) Append(life uint32, e Event, data []byte) {
@@ -128,7 +131,7 @@ func (l *Log) Append(life uint32, e Event, data []byte) {
 	le := binary.LittleEndian
 	le.PutUint32(b, uint32(size))
 	le.PutUint32(b[4:], life)
-	le.PutUint64(b[8:], uint64(l.origin.UnixNano()+int64(time.Since(l.origin))))
+	le.PutUint64(b[8:], uint64(l.Now()))
 	le.PutUint64(b[16:], e.A)
 	le.PutUint64(b[24:], e.B)
 	le.PutUint32(b[32:], e.C)

@@ -101,6 +101,11 @@ func (v *View) Host(device ID) bool {
 	})
 }
 
+// EverHosts reports whether any record of the space grants a person hold.
+func (s *Space) EverHosts(person ID) bool {
+	return slices.ContainsFunc(s.toPerson[person], func(g *Node) bool { return g.Level == Hold })
+}
+
 // LevelWithoutCuts returns the level that a device would have if the view held no cut.
 func (v *View) LevelWithoutCuts(device, scope ID) Level {
 	best := None

@@ -32,6 +32,9 @@ func (s *Space) flaw(n *Node) string {
 	}
 	owner := s.isOwner(n.signer.Person)
 	asOwner := owner && n.via == nil
+	if n.Kind == Setting {
+		return unless(owner, "only owners set the lease")
+	}
 	if n.Kind == Revoke {
 		g := s.byID[n.Target]
 		return unless(g != nil && g.Kind == Grant && s.mayCut(n, g), "rule 3 does not let its signer cut that grant")

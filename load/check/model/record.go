@@ -9,6 +9,8 @@
 // hundreds of peers share the work on a large graph.
 package model
 
+import "time"
+
 // ID is a record, scope, person or device.
 type ID = [32]byte
 
@@ -29,7 +31,7 @@ func (l Level) String() string { return [...]string{"none", "hold", "read", "wri
 // Kind is the type of a record.
 type Kind uint8
 
-// The kinds of record. The last three are the cuts.
+// The kinds of record. Revoke, Remove and Retire are the cuts.
 const (
 	Genesis Kind = iota + 1
 	Device
@@ -38,6 +40,7 @@ const (
 	Revoke
 	Remove
 	Retire
+	Setting
 )
 
 // Record is what a record says. Signatures are the caller's business.
@@ -70,7 +73,9 @@ type Record struct {
 	Target    ID
 	Keep      []ID
 	Overrides []ID
+	// Lease is the length that a setting gives the lease. None is over a century.
+	Lease time.Duration
 }
 
 // IsCut reports whether the record takes access away.
-func (r *Record) IsCut() bool { return r.Kind >= Revoke }
+func (r *Record) IsCut() bool { return r.Kind >= Revoke && r.Kind <= Retire }

@@ -28,6 +28,7 @@ type Space struct {
 	cuts       []*Node
 
 	groups      []*Node
+	settings    []*Node
 	toPerson    map[ID][]*Node // grants by audience
 	toScopes    []*Node
 	devices     map[ID][]*Node // genesis and device records by device key
@@ -93,6 +94,8 @@ func (s *Space) file(n *Node) {
 		s.devices[n.key()] = append(s.devices[n.key()], n)
 	case Group:
 		s.groups = append(s.groups, n)
+	case Setting:
+		s.settings = append(s.settings, n)
 	case Grant:
 		if n.isToScope() {
 			s.toScopes = append(s.toScopes, n)

@@ -17,7 +17,11 @@ const (
 	cuts      = "internal/authority/cuts.go"
 	blobs     = "internal/seal/blob.go"
 	replicate = "internal/replicate/"
+	freshness = "internal/freshness/"
 )
+
+// needLongSplit are the bugs that show only in a long partition, and so are run with workloads/long-split.json.
+var needLongSplit = []string{"no-saving-without-a-lease", "any-host-is-a-majority", "a-lone-host-is-current", "old-answers-unmarked"}
 
 var bugs = []bug{
 	{"late-grants-escape-the-cut", check.SameAnswers, []edit{
@@ -57,10 +61,10 @@ var bugs = []bug{
 		{"internal/store/write.go", "err := seg.file.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
 	{"cut-erases-everywhere", check.NothingLost, []edit{
-		{replicate + "support.go", "\tif !sc.retireSigners() {\n", "if sc.id == sc.s.id.Public() {\nsc.erase()\n}\nif !sc.retireSigners() {\n"},
+		{replicate + "support.go", "retired := sc.retireSigners()", "if sc.id == sc.s.id.Public() {\nsc.erase()\n}\nretired := sc.retireSigners()"},
 	}},
 	{"removed-peer-keeps-all", check.ExactHoldings, []edit{
-		{replicate + "handover.go", "if sc.exporting == 0 {", "if false {"},
+		{replicate + "handover.go", "if sc.exporting == 0 && ", "if false && "},
 	}},
 	{"erased-bytes-stay-on-disk", check.ExactHoldings, []edit{
 		{replicate + "disk.go", "n.cfg.Store.Erase(refs)", "n.cfg.Store.Erase(refs[:0])"},
@@ -73,6 +77,21 @@ var bugs = []bug{
 	}},
 	{"devices-need-a-host", check.NoCentre, []edit{
 		{replicate + "route.go", "!s.n.cfg.HostsOnly && ", "false && "},
+	}},
+	{"no-saving-without-a-lease", check.NoCentre, []edit{
+		{freshness + "copy.go", "add(protocol.Saving, ready || c.settled)", "add(protocol.Saving, ready)"},
+	}},
+	{"lease-never-ends", check.BoundedExposure, []edit{
+		{freshness + "lease.go", "now.Before(l.end(l.began))", "!l.began.IsZero()"},
+	}},
+	{"any-host-is-a-majority", check.BoundedExposure, []edit{
+		{freshness + "voters.go", "return 2*in > size || size == 0", "return in > 0 || size == 0"},
+	}},
+	{"a-lone-host-is-current", check.HonestAnswers, []edit{
+		{freshness + "voters.go", "return 2*in >= size", "return in > 0 || size == 0"},
+	}},
+	{"old-answers-unmarked", check.HonestAnswers, []edit{
+		{"internal/peer/freshness.go", "Current: report.State.Current(),", "Current: true,"},
 	}},
 	{"heads-to-strangers", check.NoMetadata, []edit{
 		{replicate + "recordflow.go", "if c.membership != authority.Stranger {\n\t\tg :=", "if c.membership == authority.Stranger && c.space != nil && c.space.graph != nil {\nm.Heads = c.space.graph.Heads()\n}\nif c.membership != authority.Stranger {\ng :="},
@@ -94,7 +113,7 @@ var bugs = []bug{
 		{gate, "return !v.Graph.Covers(removal, id)", "return len(removal) == 0"},
 	}},
 	{"backdated-edits-count", check.NoBackdating, []edit{
-		{replicate + "support.go", "\tif !e.signer.live {\n", "if e.kind == item.Version {\nreturn true\n}\nif !e.signer.live {\n"},
+		{replicate + "support.go", "speaks() bool {\n", "speaks() bool {\nif e.kind == item.Version {\nreturn true\n}\n"},
 	}},
 	{"get-ignores-the-version", check.IntactContent, []edit{
 		{"internal/api/documents.go", `c.peer.Get(c.doc(), c.query.Get("version"))`, `c.peer.Get(c.doc(), "")`},
