@@ -173,7 +173,7 @@ func (s *space) save(by *peer, scope authority.ScopeID, path string) *write {
 }
 
 func (wr *write) state() replicate.State {
-	if wr.author.node == nil {
+	if !wr.author.running() { // To ask a frozen process would let it see time pass.
 		return replicate.Pending
 	}
 	return wr.author.node.State(wr.entry.Scope.Space, wr.entry.Version)

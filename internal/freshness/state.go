@@ -141,8 +141,8 @@ func (c *Copy) judgeContent(s Situation) State {
 	switch {
 	case s.Hosting:
 		enough = func(test func(Peer) bool) bool {
-			// A host that is still being filled has nothing that this one lacks.
-			empty := func(p Peer) bool { return p.testifies() && !p.says(protocol.Ready) }
+			// A host that is still being filled has nothing that a current one lacks.
+			empty := func(p Peer) bool { return c.state == Current && p.testifies() && !p.says(protocol.Ready) }
 			hosts := s.those(func(p Peer) bool { return test(p) || empty(p) })
 			return c.phase == Running && s.Voters.Overlaps(append(hosts, s.Self))
 		}

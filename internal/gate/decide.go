@@ -98,12 +98,10 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return allow((m.Standing == 0 || v.known(to)) && v.mayKnow(to, m.Heads...) && v.mayKnow(to, m.Landmarks...))
 	case *protocol.Records:
 		return allow(!slices.ContainsFunc(m.List, func(r *authority.Record) bool { return !v.mayKnow(to, r.ID()) }))
-	case *protocol.Want, *protocol.Receipt, *protocol.Dismiss:
-		return allow(v.known(to))
+	case *protocol.Want, *protocol.Receipt, *protocol.Checked, *protocol.Dismiss:
+		return allow(v.known(to)) // These repeat IDs that the receiver has named.
 	case *protocol.Check:
 		return allow(v.mayKnow(to, m.Cuts...) && v.mayKnow(to, m.Changes...))
-	case *protocol.Checked:
-		return allow(v.mayKnow(to, m.Kept...) && v.mayKnow(to, m.Confirmed...))
 	case *protocol.Review:
 		return allow(v.membership(to) == authority.Member && v.Graph.DeviceLevel(to, v.Graph.Space().Root()) == authority.Admin)
 

@@ -244,7 +244,7 @@ func (c *channel) standing() protocol.Standing {
 		return 0
 	}
 	st := c.space.claims(c.host)
-	if c.lag != 0 && c.mode == protocol.Full && (st&protocol.Current != 0 || !c.space.host && !c.host) {
+	if c.lag != 0 && c.mode == protocol.Full && (st&protocol.Current != 0 || c.space.host == c.host) {
 		st |= protocol.Lagging
 	}
 	return st

@@ -103,8 +103,7 @@ func (c *channel) onCheck(m *protocol.Check) {
 	s := c.space
 	c.checks.theirs = nil
 	for i, id := range slices.Concat(m.Cuts, m.Changes) {
-		known := c.membership == authority.Member && s.graph.Has(id) || s.graph.Covers(c.records.removal, id)
-		if !known || s.graph.Disputed(id) {
+		if !s.graph.Has(id) || s.graph.Disputed(id) {
 			continue
 		}
 		k := check{id: id}
@@ -133,7 +132,7 @@ func (c *channel) onChecked(m *protocol.Checked) {
 		}
 	}
 	for _, id := range m.Confirmed {
-		if p := s.pending.find(id); p != nil && (c.host || s.graph.IsOwner(c.link.peer)) && !s.graph.Disputed(id) {
+		if p := s.pending.find(id); p != nil && (c.host || s.graph.IsOwner(c.link.peer)) {
 			s.confirm(p)
 		}
 	}
