@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/item"
 	"harborline/internal/protocol"
 )
@@ -23,6 +24,13 @@ type watch struct {
 	confirmedAt map[authority.RecordID]time.Time
 	// durableSince says since when each host has had each write on its disk.
 	durableSince map[*peer]map[item.ID]time.Time
+	hostsSince   map[*peer]hostsKnown
+}
+
+// hostsKnown is who the hosts are by one peer's records, and since when.
+type hostsKnown struct {
+	hosts []identity.DeviceID
+	since time.Time
 }
 
 type cutMade struct {
@@ -31,7 +39,8 @@ type cutMade struct {
 }
 
 func (s *space) watch() {
-	wa := &watch{space: s, confirmedAt: map[authority.RecordID]time.Time{}, durableSince: map[*peer]map[item.ID]time.Time{}}
+	wa := &watch{space: s, confirmedAt: map[authority.RecordID]time.Time{}, durableSince: map[*peer]map[item.ID]time.Time{},
+		hostsSince: map[*peer]hostsKnown{}}
 	s.watched, s.w.onSend = wa, wa.checkExposure
 	var look func()
 	look = func() {
@@ -107,6 +116,12 @@ func (wa *watch) checkAnswers() {
 	for _, p := range wa.w.peers {
 		g := p.graphs[wa.id]
 		if !p.running() || g == nil || g.Membership(p.id) != authority.Member {
+			continue
+		}
+		if !slices.Equal(wa.hostsSince[p].hosts, g.Hosts()) {
+			wa.hostsSince[p] = hostsKnown{g.Hosts(), wa.w.now}
+		}
+		if wa.w.now.Sub(wa.hostsSince[p].since) < stalenessBound { // These were not the hosts then.
 			continue
 		}
 		for _, wr := range wa.writes {

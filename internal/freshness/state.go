@@ -124,7 +124,7 @@ func (c *Copy) lacksRecords(s Situation) bool {
 func (c *Copy) hasRecords(s Situation) bool {
 	switch {
 	case s.Hosting:
-		return s.Voters.Overlaps(append(s.those(Peer.testifies), s.Self))
+		return s.Voters.Prevails(append(s.those(Peer.testifies), s.Self))
 	case s.Voters.Len() == 0:
 		return s.Others == 0 || s.any(Peer.testifies)
 	}
@@ -144,7 +144,7 @@ func (c *Copy) judgeContent(s Situation) State {
 			// A host that is still being filled has nothing that a current one lacks.
 			empty := func(p Peer) bool { return c.state == Current && p.testifies() && !p.says(protocol.Ready) }
 			hosts := s.those(func(p Peer) bool { return test(p) || empty(p) })
-			return c.phase == Running && s.Voters.Overlaps(append(hosts, s.Self))
+			return c.phase == Running && s.Voters.Prevails(append(hosts, s.Self))
 		}
 	case s.Voters.Len() == 0:
 		enough = func(test func(Peer) bool) bool {

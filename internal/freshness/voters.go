@@ -14,6 +14,8 @@ import (
 type Voters struct {
 	// Steady are hosts in all of those sets, and Changing in some.
 	Steady, Changing []identity.DeviceID
+	// Senior is the one that has been a host the longest.
+	Senior identity.DeviceID
 }
 
 // Change is what one record did to a space's hosts.
@@ -61,10 +63,11 @@ func (v Voters) Majority(some []identity.DeviceID) bool {
 	return 2*in > size || size == 0
 }
 
-// Settles reports whether some devices are enough to confirm a change of hosts. Exactly half will do if the
-// senior host is among them, since two such halves overlap too. So a second host that never came can be removed.
-func (v Voters) Settles(some []identity.DeviceID, senior identity.DeviceID) bool {
-	return v.Majority(some) || v.Overlaps(some) && slices.Contains(v.Steady, senior) && slices.Contains(some, senior)
+// Prevails reports whether some devices are a majority, or exactly half with the senior host among them.
+// Any two such sets overlap. That is enough to confirm a change of hosts, so that a second
+// host that never came can be removed, and for a host to know that it has missed no write.
+func (v Voters) Prevails(some []identity.DeviceID) bool {
+	return v.Majority(some) || v.Overlaps(some) && slices.Contains(v.Steady, v.Senior) && slices.Contains(some, v.Senior)
 }
 
 // Overlaps reports whether every possible majority has one of these devices in it.

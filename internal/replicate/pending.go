@@ -112,7 +112,11 @@ func (s *space) votersOn(subject *pending) freshness.Voters {
 			unconfirmed = append(unconfirmed, p.change)
 		}
 	}
-	return freshness.VotersOf(hosts, unconfirmed)
+	voters := freshness.VotersOf(hosts, unconfirmed)
+	if len(voters.Steady)%2 == 0 || len(voters.Changing) > 0 { // Or there can be no tie.
+		voters.Senior = s.graph.Senior(voters.All())
+	}
+	return voters
 }
 
 // recheck follows a change that may let a pending record be confirmed.
@@ -178,7 +182,7 @@ func (s *space) hasVotes(p *pending) bool {
 		kept = append(slices.Clip(kept), s.n.self)
 	}
 	if !p.change.IsZero() {
-		return voters.Settles(kept, s.graph.Senior(voters.All()))
+		return voters.Prevails(kept)
 	}
 	return voters.Majority(kept)
 }
