@@ -15,8 +15,6 @@ type InitOptions struct {
 	Community bool
 	// Source makes an identity that never listens, shares no address and dials only hosts.
 	Source bool
-	// Proxy is a SOCKS5 proxy for every connection.
-	Proxy string
 	// Peers are community peers to start from.
 	Peers []home.Peer
 	// Passphrase protects the device's key at rest.
@@ -44,7 +42,7 @@ type Initialized struct {
 
 // Init makes a home in dir. It never replaces an identity.
 func Init(dir string, opts InitOptions) (Initialized, error) {
-	settings := home.Settings{Community: opts.Community, Source: opts.Source, Proxy: opts.Proxy, Peers: opts.Peers, Settings: opts.Settings}
+	settings := home.Settings{Community: opts.Community, Source: opts.Source, Peers: opts.Peers, Settings: opts.Settings}
 	if opts.Community && opts.Source {
 		return Initialized{}, client.Errorf(client.CodeInvalid, "a community peer cannot be a source")
 	}
