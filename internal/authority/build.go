@@ -23,6 +23,8 @@ type Terms struct {
 	Scope    ScopeID
 	Level    Level
 	CanShare bool
+	// NoHistory keeps from the audience the versions from before the scope's latest horizon.
+	NoHistory bool
 	// Via is the signer's grant to issue this one under. If it is zero, an owner
 	// uses none, and anyone else the one nearest an owner.
 	Via RecordID
@@ -145,7 +147,7 @@ func (g *Graph) draftGrant(signer *identity.Device, t Terms) (Draft, error) {
 		return Draft{}, err
 	}
 	d.Via, d.Scope, d.Level, d.CanShare = via.id(), t.Scope, t.Level, t.CanShare
-	d.Person, d.Target = t.To.Person, RecordID(t.To.Scope)
+	d.Person, d.Target, d.NoHistory = t.To.Person, RecordID(t.To.Scope), t.NoHistory
 	if p := g.people[t.To.Person]; p != nil && len(p.removes) > 0 {
 		planned := newGrant(&Record{level: t.Level}, e, via, on)
 		planned.to = p

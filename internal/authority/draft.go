@@ -29,6 +29,7 @@ type Draft struct {
 	Nonce        [32]byte
 	Level        Level
 	CanShare     bool
+	NoHistory    bool
 	Overrides    []RecordID
 	Keep         []RecordID
 	Owners       []identity.PersonID
@@ -42,23 +43,24 @@ type Draft struct {
 // followed by a signature of its ID, or by zeros if it has no signer. It is
 // written by reflection, and read by [Record.scan].
 type body struct {
-	Kind     Kind         `cbor:"0,keyasint"`
-	Space    []byte       `cbor:"1,keyasint,omitempty"`
-	Signer   []byte       `cbor:"2,keyasint,omitempty"`
-	Device   []byte       `cbor:"3,keyasint,omitempty"`
-	Via      []byte       `cbor:"4,keyasint,omitempty"`
-	Scope    []byte       `cbor:"5,keyasint,omitempty"`
-	Person   []byte       `cbor:"6,keyasint,omitempty"`
-	Target   []byte       `cbor:"7,keyasint,omitempty"`
-	Nonce    []byte       `cbor:"8,keyasint,omitempty"`
-	Seen     []byte       `cbor:"9,keyasint,omitempty"`
-	List     []byte       `cbor:"10,keyasint,omitempty"`
-	Level    Level        `cbor:"11,keyasint,omitempty"`
-	CanShare bool         `cbor:"12,keyasint,omitempty"`
-	Chain    []byte       `cbor:"13,keyasint,omitempty"`
-	Notice   []byte       `cbor:"14,keyasint,omitempty"`
-	Rules    uint64       `cbor:"15,keyasint,omitempty"`
-	Lease    LeaseSeconds `cbor:"16,keyasint,omitempty"`
+	Kind      Kind         `cbor:"0,keyasint"`
+	Space     []byte       `cbor:"1,keyasint,omitempty"`
+	Signer    []byte       `cbor:"2,keyasint,omitempty"`
+	Device    []byte       `cbor:"3,keyasint,omitempty"`
+	Via       []byte       `cbor:"4,keyasint,omitempty"`
+	Scope     []byte       `cbor:"5,keyasint,omitempty"`
+	Person    []byte       `cbor:"6,keyasint,omitempty"`
+	Target    []byte       `cbor:"7,keyasint,omitempty"`
+	Nonce     []byte       `cbor:"8,keyasint,omitempty"`
+	Seen      []byte       `cbor:"9,keyasint,omitempty"`
+	List      []byte       `cbor:"10,keyasint,omitempty"`
+	Level     Level        `cbor:"11,keyasint,omitempty"`
+	CanShare  bool         `cbor:"12,keyasint,omitempty"`
+	Chain     []byte       `cbor:"13,keyasint,omitempty"`
+	Notice    []byte       `cbor:"14,keyasint,omitempty"`
+	Rules     uint64       `cbor:"15,keyasint,omitempty"`
+	Lease     LeaseSeconds `cbor:"16,keyasint,omitempty"`
+	NoHistory bool         `cbor:"17,keyasint,omitempty"`
 }
 
 // Encode returns the signed record without checking it. signer is nil for a
@@ -68,7 +70,7 @@ func (d Draft) Encode(signer Signer) []byte {
 		Kind: d.Kind, Space: optional(d.Space), Device: optional(d.DeviceRecord), Via: optional(d.Via),
 		Scope: optional(d.Scope), Person: optional(d.Person), Target: optional(d.Target), Nonce: optional(d.Nonce),
 		Seen: pack(d.Seen), List: slices.Concat(pack(d.Overrides), pack(d.Keep), pack(d.Owners)),
-		Level: d.Level, CanShare: d.CanShare, Chain: d.Chain.Marshal(), Rules: d.Rules, Lease: d.Lease,
+		Level: d.Level, CanShare: d.CanShare, Chain: d.Chain.Marshal(), Rules: d.Rules, Lease: d.Lease, NoHistory: d.NoHistory,
 	}
 	if d.Notice != nil {
 		b.Notice = d.Notice.Marshal()

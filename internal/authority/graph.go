@@ -25,9 +25,10 @@ type Graph struct {
 	devices    map[identity.DeviceID]deviceEntry
 	enrolments []*enrolment
 	cuts       []*cut
-	settings   []*setting // the latest
-	holders    []*person  // those ever granted hold
-	admins     []*person  // those ever granted admin
+	settings   []*setting           // the latest
+	horizons   map[*scope][]horizon // in order of addition
+	holders    []*person            // those ever granted hold
+	admins     []*person            // those ever granted admin
 
 	badges         badges
 	hosts, members []identity.DeviceID // caches; nil when stale
@@ -90,6 +91,11 @@ func (g *Graph) Add(r *Record) error {
 		if x, err = g.resolveGrant(r, l); err == nil {
 			x.at = g.append(r, parents, x)
 			g.addGrant(x)
+		}
+	case KindHorizon:
+		var s *scope
+		if s, err = g.resolveHorizon(r, l); err == nil {
+			g.addHorizon(s, horizon{r, g.append(r, parents, nil)})
 		}
 	case KindSetting:
 		var s *setting

@@ -14,7 +14,7 @@ const (
 )
 
 // fieldSet has a bit for each optional field of a body, in the order of keys.
-type fieldSet uint16
+type fieldSet uint32
 
 const (
 	hasSpace fieldSet = 1 << iota
@@ -33,6 +33,7 @@ const (
 	hasNotice
 	hasRules
 	hasLease
+	hasNoHistory
 
 	byMember = hasSpace | hasSigner | hasDevice
 )
@@ -42,11 +43,12 @@ var shapes = [...]struct{ must, may fieldSet }{
 	KindGenesis: {hasSigner | hasList | hasChain | hasRules, hasNonce},
 	KindDevice:  {hasSpace | hasChain, hasSeen | hasTarget},
 	KindGroup:   {byMember | hasScope, hasSeen | hasVia | hasNonce},
-	KindGrant:   {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasList | hasCanShare},
+	KindGrant:   {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasList | hasCanShare | hasNoHistory},
 	KindRevoke:  {byMember | hasTarget, hasSeen | hasVia | hasList},
 	KindRemove:  {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList},
 	KindRetire:  {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice},
 	KindSetting: {byMember | hasLease, hasSeen},
+	KindHorizon: {byMember | hasScope, hasSeen},
 }
 
 // IDOf returns the ID of an encoded record without decoding or verifying it.
@@ -138,7 +140,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 	for ; pairs > 1; pairs-- {
 		key := s.Uint()
 		field := fieldSet(1) << (key - 1)
-		if !s.Require(field > r.fields) {
+		if !s.Require(field > r.fields && field <= hasNoHistory) {
 			break
 		}
 		switch r.fields |= field; field {
@@ -149,7 +151,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		case hasLevel:
 			level = s.Uint()
 			s.Require(level > 0)
-		case hasCanShare:
+		case hasCanShare, hasNoHistory:
 			s.True()
 		case hasChain:
 			rare.chain = filled()
@@ -170,7 +172,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 	switch err := s.Close(); {
 	case err != nil:
 		return rare, malformed("%w", err)
-	case kind < uint64(KindGenesis) || kind > uint64(KindSetting):
+	case kind < uint64(KindGenesis) || kind > uint64(KindHorizon):
 		return rare, malformed("kind %d is unknown", kind)
 	case level > uint64(Admin):
 		return rare, malformed("level %d is unknown", level)

@@ -76,7 +76,7 @@ func TestParseNamesTheFault(t *testing.T) {
 	}
 	for mentions, raw := range map[string][]byte{
 		"is not between":    make([]byte, MaxRecordSize+1),
-		"is unknown":        encode(body{Kind: KindSetting + 1}),
+		"is unknown":        encode(body{Kind: KindHorizon + 1}),
 		"wrong fields":      encode(body{Kind: KindDevice, Space: one, Chain: chain.Marshal(), Level: Read}),
 		"is not an ID":      encode(body{Kind: KindDevice, Space: one[1:], Chain: chain.Marshal()}),
 		"ascending order":   encode(body{Kind: KindDevice, Space: one, Chain: chain.Marshal(), Seen: slices.Concat(one, one)}),
@@ -173,7 +173,7 @@ func FuzzRecord(f *testing.F) {
 // scanAgrees holds the scanner to the general decoder, which defines the encoding.
 func scanAgrees(t *testing.T, encoded []byte) {
 	var want body
-	valid := codec.Unmarshal(encoded, &want) == nil && want.Kind >= KindGenesis && want.Kind <= KindSetting && want.Level <= Admin &&
+	valid := codec.Unmarshal(encoded, &want) == nil && want.Kind >= KindGenesis && want.Kind <= KindHorizon && want.Level <= Admin &&
 		(want.Lease == 0 || want.Lease.valid())
 	for _, id := range [][]byte{want.Space, want.Signer, want.Device, want.Via, want.Scope, want.Person, want.Target, want.Nonce} {
 		valid = valid && (len(id) == 0 || len(id) == idSize && [idSize]byte(id) != [idSize]byte{})
@@ -189,7 +189,7 @@ func scanAgrees(t *testing.T, encoded []byte) {
 	id := func(f idField) []byte { return optional(r.field(f)) }
 	got := body{
 		r.kind, id(fieldSpace), id(fieldSigner), id(fieldDevice), id(fieldVia), id(fieldScope), id(fieldPerson), id(fieldTarget),
-		id(fieldNonce), r.seen(), r.list(), r.level, r.CanShare(), rare.chain, rare.notice, rare.rules, LeaseSeconds(rare.lease),
+		id(fieldNonce), r.seen(), r.list(), r.level, r.CanShare(), rare.chain, rare.notice, rare.rules, LeaseSeconds(rare.lease), r.NoHistory(),
 	}
 	if !bytes.Equal(codec.Marshal(got), encoded) {
 		t.Fatalf("%x was read as %+v", encoded, got)
@@ -198,7 +198,7 @@ func scanAgrees(t *testing.T, encoded []byte) {
 
 func fullBody() []byte {
 	id := func(b byte) []byte { return optional(filled(b)) }
-	return codec.Marshal(body{KindGrant, id(1), id(2), id(3), id(4), id(5), id(6), id(7), id(8), id(9), id(10), Write, true, []byte{1}, []byte{2}, 300, 90})
+	return codec.Marshal(body{KindGrant, id(1), id(2), id(3), id(4), id(5), id(6), id(7), id(8), id(9), id(10), Write, true, []byte{1}, []byte{2}, 300, 90, true})
 }
 
 func TestScanAgreesWithTheDecoderAfterAnyChangeOfOneByte(t *testing.T) {

@@ -24,9 +24,10 @@ const (
 	KindRemove                  // cuts a person's grants on a scope and below
 	KindRetire                  // cuts a device
 	KindSetting                 // sets the lease, which no rule depends on
+	KindHorizon                 // parts a scope's keys, which no rule depends on
 )
 
-var kindNames = [...]string{"none", "genesis", "device", "group", "grant", "revoke", "remove", "retire", "setting"}
+var kindNames = [...]string{"none", "genesis", "device", "group", "grant", "revoke", "remove", "retire", "setting", "horizon"}
 
 // String returns the kind's name.
 func (k Kind) String() string { return nameOf(kindNames[:], k) }
@@ -130,7 +131,7 @@ func (r *Record) DeviceRecord() RecordID { return r.field(fieldDevice) }
 // Via returns the grant whose authority the signer used.
 func (r *Record) Via() RecordID { return r.field(fieldVia) }
 
-// Scope returns the scope of a grant or remove, or the parent of a group.
+// Scope returns the scope of a grant, remove or horizon, or the parent of a group.
 func (r *Record) Scope() ScopeID { return r.field(fieldScope) }
 
 // Person returns whom a grant is to, or whom a remove cuts.
@@ -153,6 +154,9 @@ func (r *Record) Level() Level { return r.level }
 
 // CanShare reports whether a grant's audience may pass it on.
 func (r *Record) CanShare() bool { return r.fields&hasCanShare != 0 }
+
+// NoHistory reports whether a grant comes without the versions from before it.
+func (r *Record) NoHistory() bool { return r.fields&hasNoHistory != 0 }
 
 // Overrides returns the removes that a grant is exempt from.
 func (r *Record) Overrides() []RecordID { return listIf[RecordID](r, r.kind == KindGrant) }

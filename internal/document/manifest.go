@@ -159,8 +159,8 @@ func (m *Manifest) Seal(epoch *seal.Secret, nonce [32]byte) []byte {
 }
 
 // Open returns the manifest of a private version.
-func Open(version *item.Item, epoch *seal.Secret) (*Manifest, error) {
-	plain, err := epoch.Open(sealContext(version.Nonce), version.Sealed)
+func Open(version *item.Item, key seal.Opener) (*Manifest, error) {
+	plain, err := key.Open(sealContext(version.Nonce), version.Sealed)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}

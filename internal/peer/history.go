@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"errors"
 	"slices"
 
 	"harborline/client"
@@ -103,6 +104,9 @@ func (p *Peer) toReview(in vault.Scope, doc replicate.Document, names client.Nam
 	}
 	me := p.device.Person().String()
 	history, err := p.history(located{in, doc.Resource}, names)
+	if errors.Is(err, vault.ErrNotFound) { // It was deleted before this device was let in.
+		return nil, nil
+	}
 	return slices.DeleteFunc(history, func(v client.Version) bool {
 		return !v.SetAside && (!v.LeftBehind || !mayCarry && v.Author != me)
 	}), err

@@ -7,13 +7,16 @@ import (
 )
 
 const (
-	epochFormat = 1
-	linkContext = "harborline epoch link 1"
-	linkSize    = nonceSize + padUnit + tagSize
+	epochFormat   = 1
+	historyFormat = 2
+	linkContext   = "harborline epoch link 1"
+	linkSize      = nonceSize + padUnit + tagSize
 )
 
 // Epoch is the sealed part of an Epoch item.
 type Epoch struct {
+	// History marks an epoch that only inventories of earlier versions use.
+	History bool
 	// Links has one entry for each of the item's parents, in order.
 	Links []Link
 	// Bundle commits to the epoch's secret and carries its inline envelopes.
@@ -32,19 +35,25 @@ func (s *Secret) Epoch(earlier []*Secret, inline []identity.EncryptionKey) []byt
 	return s.Bundle(inline).Append(raw)
 }
 
+// HistoryEpoch encodes an epoch for inventories of earlier versions. It opens no other.
+func (s *Secret) HistoryEpoch(inline []identity.EncryptionKey) []byte {
+	return s.Bundle(inline).Append([]byte{historyFormat})
+}
+
 // ParseEpoch decodes the sealed part of an item that has this many parents.
 // The result keeps raw.
 func ParseEpoch(raw []byte, parents int) (Epoch, error) {
-	if len(raw) < 1+parents*linkSize || raw[0] != epochFormat {
+	if len(raw) < 1+parents*linkSize || raw[0] != epochFormat && raw[0] != historyFormat {
 		return Epoch{}, fmt.Errorf("%w: truncated epoch, or an unknown format", ErrInvalid)
 	}
+	history := raw[0] == historyFormat
 	raw = raw[1:]
 	links := make([]Link, parents)
 	for i := range links {
 		links[i], raw = raw[:linkSize:linkSize], raw[linkSize:]
 	}
 	bundle, err := ParseBundle(raw)
-	return Epoch{Links: links, Bundle: bundle}, err
+	return Epoch{History: history, Links: links, Bundle: bundle}, err
 }
 
 // OpenLink returns the earlier secret that c commits to, and nothing else.

@@ -2,6 +2,8 @@ package seal
 
 // Size caps.
 const (
+	// MaxListings is how many fit on one page of an inventory.
+	MaxListings = 60
 	// MaxInline bounds the envelopes that one Bundle carries.
 	MaxInline = 2048
 	// MaxTopic bounds a note's topic, in bytes.

@@ -43,7 +43,16 @@ func (s *Secret) SealNote(author identity.DeviceID, n Note) ([]byte, error) {
 
 // OpenNote returns the note that SealNote encrypted.
 func (s *Secret) OpenNote(author identity.DeviceID, sealed []byte) (Note, error) {
-	plain, err := s.Open(noteContext(author), sealed)
+	return openNote(s, author, sealed)
+}
+
+// OpenNote is [Secret.OpenNote] for the one note that the key opens.
+func (k MessageKey) OpenNote(author identity.DeviceID, sealed []byte) (Note, error) {
+	return openNote(k, author, sealed)
+}
+
+func openNote(key Opener, author identity.DeviceID, sealed []byte) (Note, error) {
+	plain, err := key.Open(noteContext(author), sealed)
 	if err != nil {
 		return Note{}, err
 	}

@@ -1,7 +1,6 @@
 package seal
 
 import (
-	"bytes"
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
@@ -90,13 +89,5 @@ func (s *Secret) Open(context, sealed []byte) ([]byte, error) {
 	if len(sealed) < nonceSize {
 		return nil, ErrInvalid
 	}
-	body, err := must(chacha20poly1305.NewX(s.cipherKey[:])).Open(nil, sealed[:nonceSize], sealed[nonceSize:], context)
-	if err != nil {
-		return nil, ErrInvalid
-	}
-	message, marked := bytes.CutSuffix(bytes.TrimRight(body, "\x00"), []byte{padMark})
-	if !marked {
-		return nil, ErrInvalid
-	}
-	return message, nil
+	return unpad(must(chacha20poly1305.NewX(s.cipherKey[:])).Open(nil, sealed[:nonceSize], sealed[nonceSize:], context))
 }

@@ -153,7 +153,7 @@ func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
 		return &draft{Entry: vault.Entry{Deleted: true}}, nil
 	}
 	base, err := j.load(bases[0])
-	if errors.Is(err, document.ErrInvalid) {
+	if errors.Is(err, document.ErrInvalid) || errors.Is(err, vault.ErrWithheld) {
 		return &draft{Entry: vault.Entry{Deleted: true}}, nil
 	}
 	return base, err

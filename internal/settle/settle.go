@@ -75,6 +75,8 @@ func (s Settler) join(ctx context.Context, in vault.Scope, resource item.Resourc
 	shown, err := s.Vault.Stat(in, resource, item.ID{})
 	if err != nil || shown.Action == document.MovedAway || in.ID == in.Space.Public() { // Only a person publishes a text.
 		return err
+	} else if shown.Locked {
+		return vault.ErrNoKey
 	}
 	j := s.joiner(ctx, in, resource)
 	joined, losers, err := j.join(heads, 0)

@@ -25,6 +25,8 @@ type owed struct {
 	// share asks for the publishing secrets to be sealed to new admins.
 	share   bool
 	refresh bool
+	// topUp asks for the inventory to be brought up to date, and unlisted for a look at what it lacks for this device.
+	topUp, unlisted bool
 }
 
 // chores is the scopes that have work for Run. Its lock guards every scope's owed.
@@ -100,6 +102,12 @@ func (v *Vault) step() bool {
 	}
 	if work.share {
 		v.report("share publishing keys", s.sharePublishing())
+	}
+	if work.topUp {
+		v.report("list late writes", s.topUp())
+	}
+	if work.unlisted {
+		s.askForListings()
 	}
 	if work.refresh {
 		s.refreshPaths()

@@ -100,6 +100,11 @@ func (v *Vault) itemAdded(it *item.Item, payload []byte) {
 	default:
 		if a := (arrival{it.ID, it.Resource, it.Author}); s.public || !s.waitForKey(it.Epoch, a) {
 			s.announce(a, it)
+		} else if s.isClosed(it.Epoch) {
+			s.announceClosed(it)
+		}
+		if !s.public && it.Author != v.me {
+			s.lateArrival(it)
 		}
 	}
 }
@@ -146,11 +151,18 @@ func (s *scope) announceUnlocked() {
 	if len(forgotten) == 0 {
 		return
 	}
+	s.inventory.forget()
+	limited := s.hasClosedEpochs()
+	if limited {
+		s.later(func(o *owed) { o.unlisted = true })
+	}
 	for _, doc := range s.v.node.Documents(s.Space, s.ID) {
 		s.touch(doc.Resource)
 		for _, head := range doc.Heads {
 			if it, err := s.item(item.Version, head); err == nil && forgotten[it.Epoch] && !told[head] {
 				s.announce(arrival{head, doc.Resource, it.Author}, it)
+			} else if err == nil && limited && s.isClosed(it.Epoch) {
+				s.announceClosed(it)
 			}
 		}
 	}
@@ -179,6 +191,7 @@ func (v *Vault) recordsAdded(space authority.SpaceID, records []*authority.Recor
 			v.drop(s.Scope)
 		} else if !s.public {
 			s.admitted(records)
+			s.horizonsAdded(records)
 		}
 	}
 }

@@ -19,6 +19,9 @@ type epoch struct {
 	commitment seal.Commitment
 	secret     *seal.Secret
 	heads      []authority.RecordID
+	history    bool
+	// closed is set if this device is not to have it. It is then not among the locked ones.
+	closed bool
 	// tried counts the envelopes for this device that have been tried.
 	tried int
 	// waiting are items that arrived while the epoch was locked. If forgotten
@@ -36,7 +39,11 @@ type tip struct {
 	maker  identity.DeviceID
 	secret *seal.Secret
 	heads  []authority.RecordID
+	// history marks an epoch that only inventories of earlier versions use.
+	history bool
 }
+
+func (e *epoch) tip() *tip { return &tip{e.id, e.maker, e.secret, e.heads, e.history} }
 
 // keyring is the epochs of one scope.
 type keyring struct {
@@ -45,6 +52,9 @@ type keyring struct {
 	// tips is in order of opening. It is replaced, never modified.
 	tips   []*tip
 	locked []*epoch
+	// closedAt is when an epoch was last found to be closed, and unlisted are the closed ones that hold up a document.
+	closedAt time.Time
+	unlisted []item.ID
 	// waiting counts the arrivals in all locked epochs.
 	waiting int
 	// clean was found to be clean under the authority heads cleanAt.
@@ -110,9 +120,17 @@ func (s *scope) loadKeys() {
 	}
 }
 
-// lock notes that an epoch's key must be asked for.
+// lock notes that an epoch's key must be asked for, unless the epoch is closed to this device.
 func (s *scope) lock(e *epoch) {
 	k := &s.keys
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
+		e.closed = g.DeviceLevel(s.v.me, s.ID) >= authority.Read && !g.MayOpen(s.v.me, s.ID, e.heads, e.history)
+	})
+	if e.closed {
+		e.forgotten, k.closedAt = true, s.v.config.Now()
+		s.later(func(o *owed) { o.unlisted = true })
+		return
+	}
 	e.lockedAt, k.locked, k.lockedChanged = s.v.config.Now(), append(k.locked, e), true
 }
 
@@ -120,13 +138,29 @@ func (s *scope) lock(e *epoch) {
 // that may come at any moment. Each epoch makes it so for a few seconds at most.
 func (v *Vault) AwaitsKey(in Scope) (awaits bool) {
 	if s, err := v.scope(in); err == nil && !s.public {
+		justClosed := false
 		s.withKeys(func(k *keyring) {
+			justClosed = v.config.Now().Sub(k.closedAt) < keyExpectedFor
 			awaits = slices.ContainsFunc(k.locked, func(e *epoch) bool {
 				return (e.forgotten || len(e.waiting) > 0) && v.config.Now().Sub(e.lockedAt) < keyExpectedFor
 			})
 		})
+		awaits = awaits || justClosed && len(s.lockedDocuments()) > 0
 	}
 	return awaits
+}
+
+func (s *scope) isClosed(id item.ID) (closed bool) {
+	s.withKeys(func(*keyring) {
+		e := s.epoch(id)
+		closed = e != nil && e.closed && e.secret == nil
+	})
+	return closed
+}
+
+func (s *scope) hasClosedEpochs() (some bool) {
+	s.withKeys(func(k *keyring) { some = !k.closedAt.IsZero() })
+	return some
 }
 
 // register returns nil for an epoch that is known already, or that nobody could open.
@@ -135,7 +169,7 @@ func (k *keyring) register(it *item.Item) *epoch {
 	if err != nil || k.epochs[it.ID] != nil {
 		return nil
 	}
-	e := &epoch{id: it.ID, maker: it.Author, commitment: sealed.Commitment, heads: it.Heads}
+	e := &epoch{id: it.ID, maker: it.Author, commitment: sealed.Commitment, heads: it.Heads, history: sealed.History}
 	k.epochs[it.ID] = e
 	return e
 }
@@ -222,7 +256,7 @@ func (s *scope) tryEnvelope(e *epoch, envelope *item.Item) {
 func (s *scope) open(first *epoch, secret *seal.Secret, it *item.Item) {
 	k := &s.keys
 	first.secret = secret
-	tips := append(slices.Clone(k.tips), &tip{first.id, first.maker, secret, first.heads})
+	tips := append(slices.Clone(k.tips), first.tip())
 	for queue := []*epoch{first}; len(queue) > 0; queue, it = queue[1:], nil {
 		e := queue[0]
 		k.release(e)
@@ -258,12 +292,13 @@ func (k *keyring) release(e *epoch) {
 		}
 		k.rescan[e.id] = true
 	}
-	e.heads, e.waiting = nil, nil
+	e.waiting = nil
 }
 
 // askForKeys asks first for the epochs that hold up content, then for the newest.
 func (s *scope) askForKeys() {
-	var wanted, others []item.ID
+	var others []item.ID
+	wanted := slices.Clone(s.keys.unlisted)
 	for _, e := range slices.Backward(s.keys.locked) {
 		if len(e.waiting) > 0 {
 			wanted = append(wanted, e.id)
@@ -294,7 +329,7 @@ func (s *scope) waitForKey(id item.ID, a arrival) (locked bool) {
 	s.withKeys(func(k *keyring) {
 		e := s.epoch(id)
 		switch locked = e == nil || e.secret == nil; {
-		case !locked || e == nil:
+		case !locked || e == nil || e.closed:
 		case k.waiting < maxWaiting:
 			k.lockedChanged = k.lockedChanged || len(e.waiting) == 0
 			e.waiting, k.waiting = append(e.waiting, a), k.waiting+1

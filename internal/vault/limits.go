@@ -36,6 +36,8 @@ const (
 	maxStale = 256
 	// maxVersionsTried bounds the search for a document's readable version.
 	maxVersionsTried = 64
+	// maxListedSaves is how many of a document's latest typed versions an inventory lists. Of earlier ones it lists the last of each spell.
+	maxListedSaves = 256
 	// maxMovesFollowed bounds the search for where a document is now.
 	maxMovesFollowed = 16
 	// The notes that count from one device in one scope, in bytes.

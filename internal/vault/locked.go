@@ -13,23 +13,24 @@ var errLocked = fmt.Errorf("its latest version cannot be read: %w", ErrNoKey)
 
 // Locked counts the documents of a scope whose latest version waits for its key.
 // While there are any, a listing may be short or out of date.
-func (v *Vault) Locked(in Scope) (documents int) {
+func (v *Vault) Locked(in Scope) int {
 	s, err := v.scope(in)
 	if err != nil || s.public {
 		return 0
 	}
+	return len(s.lockedDocuments())
+}
+
+func (s *scope) lockedDocuments() (locked []item.ResourceID) {
 	lacksKeys := false
-	s.withKeys(func(k *keyring) { lacksKeys = len(k.locked) > 0 })
+	s.withKeys(func(k *keyring) { lacksKeys = len(k.locked) > 0 || !k.closedAt.IsZero() })
 	if lacksKeys {
-		var locked []item.ResourceID
 		s.withPaths(func(x *pathIndex) { locked = slices.Collect(maps.Keys(x.locked)) })
-		for _, resource := range locked {
-			if shown, _ := s.view(resource); shown.locked {
-				documents++
-			}
-		}
 	}
-	return documents
+	return slices.DeleteFunc(locked, func(resource item.ResourceID) bool {
+		shown, _ := s.view(resource)
+		return !shown.locked
+	})
 }
 
 // awaitsKeyOf reports whether the key of a locked version is still expected. It

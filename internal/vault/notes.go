@@ -49,17 +49,20 @@ type heldNote struct {
 // noteOverhead estimates a note's place in the index, in bytes.
 const noteOverhead = 256
 
-func (s *scope) openNote(it *item.Item) (seal.Note, error) {
-	secret, err := s.secret(it.Epoch)
-	if err != nil {
-		return seal.Note{}, err
-	}
-	return secret.OpenNote(it.Author, it.Sealed)
+func (s *scope) openNote(it *item.Item) (note seal.Note, _ error) {
+	err := s.unseal(it, func(key seal.Opener) (err error) {
+		note, err = key.OpenNote(it.Author, it.Sealed)
+		return err
+	})
+	return note, err
 }
 
 func (s *scope) noteAdded(it *item.Item) {
 	note, err := s.openNote(it)
 	if err != nil {
+		if page, err := s.openPage(it); err == nil {
+			s.pageAdded(it, page)
+		}
 		return
 	}
 	if s.notes.active.Load() {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"harborline/internal/document"
@@ -169,7 +168,7 @@ type Revision struct {
 	Typed bool
 }
 
-// Log returns a document's history, oldest first.
+// Log returns a document's history, oldest first, without the versions that are withheld from this device.
 func (v *Vault) Log(in Scope, resource item.ResourceID) ([]Revision, error) {
 	s, err := v.scope(in)
 	if err != nil {
@@ -177,20 +176,26 @@ func (v *Vault) Log(in Scope, resource item.ResourceID) ([]Revision, error) {
 	}
 	history := v.node.History(in.Space, resource)
 	log := make([]Revision, len(history))
-	elsewhere := make([]bool, len(history))
+	hidden := make([]bool, len(history))
 	inParallel(len(history), 64, func(i int) {
 		h := history[i]
 		r := Revision{Version: h.ID, Parents: h.Parents, Author: h.Author, SetAside: h.SetAside}
 		if ver, err := s.version(resource, h.ID); err != nil {
-			r.Locked, elsewhere[i] = true, errors.Is(err, ErrNotFound)
+			r.Locked, hidden[i] = true, errors.Is(err, ErrNotFound)
 		} else {
 			r.Path, r.Size, r.Time, r.Deleted = ver.Path, ver.Size(), ver.Time, ver.Deleted
 			r.Written, r.Action, r.Typed = ver.Written, ver.Action, len(ver.Edits) > 0
 		}
 		log[i] = r
 	})
-	if !slices.Contains(elsewhere, false) {
+	shown := log[:0]
+	for i, r := range log {
+		if !hidden[i] {
+			shown = append(shown, r)
+		}
+	}
+	if len(shown) == 0 {
 		return nil, ErrNotFound
 	}
-	return log, nil
+	return shown, nil
 }

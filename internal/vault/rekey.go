@@ -26,8 +26,11 @@ func (v *Vault) Rekey(space authority.SpaceID) error {
 
 // writeKey returns a clean epoch, and makes one if there is none. If the caller
 // gives the authority heads of its stamp, the answer is remembered for them.
-func (s *scope) writeKey(heads []authority.RecordID) (*tip, error) {
-	if t := s.cleanTip(heads); t != nil {
+func (s *scope) writeKey(heads []authority.RecordID) (*tip, error) { return s.cleanKey(heads, false) }
+
+// cleanKey is writeKey for either kind of epoch.
+func (s *scope) cleanKey(heads []authority.RecordID, history bool) (*tip, error) {
+	if t := s.cleanTip(heads, history); t != nil {
 		return t, nil
 	}
 	s.making.Lock()
@@ -39,21 +42,21 @@ func (s *scope) writeKey(heads []authority.RecordID) (*tip, error) {
 			s.epoch(id)
 		}
 	})
-	if t := s.cleanTip(heads); t != nil {
+	if t := s.cleanTip(heads, history); t != nil {
 		return t, nil
 	}
-	return s.makeEpoch()
+	return s.makeEpoch(history)
 }
 
-// cleanTip returns an epoch whose maker is live and that knew of every cut that
-// cost the scope a reader, or nil.
-func (s *scope) cleanTip(heads []authority.RecordID) (clean *tip) {
+// cleanTip returns an epoch whose maker is live, and that knew of every horizon
+// and of every cut that cost the scope a reader; or nil.
+func (s *scope) cleanTip(heads []authority.RecordID, history bool) (clean *tip) {
 	s.withKeys(func(k *keyring) {
 		if k.clean == nil || heads == nil || !slices.Equal(k.cleanAt, heads) {
 			k.clean, k.cleanAt = nil, heads
 			_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
 				if i := slices.IndexFunc(k.tips, func(t *tip) bool {
-					return g.DeviceLevel(t.maker, s.ID) >= authority.Read && g.Clean(s.ID, t.heads)
+					return t.history == history && g.DeviceLevel(t.maker, s.ID) >= authority.Read && g.Clean(s.ID, t.heads) && !g.Behind(s.ID, t.heads)
 				}); i >= 0 {
 					k.clean = k.tips[i]
 				}
@@ -66,13 +69,20 @@ func (s *scope) cleanTip(heads []authority.RecordID) (clean *tip) {
 
 // makeEpoch publishes a new epoch. In a large scope it carries envelopes for
 // the maker and the owners only, and the rest follow without holding up writes.
-func (s *scope) makeEpoch() (*tip, error) {
+func (s *scope) makeEpoch(history bool) (*tip, error) {
 	var secret *seal.Secret
 	var everyone bool
 	it, err := s.publish(item.Epoch, nil, false, func(body *item.Body) error {
 		var readers []identity.Chain
 		var owners []identity.PersonID
-		if err := s.v.node.Graph(s.Space, func(g *authority.Graph) { readers, owners = g.Readers(s.ID), g.Owners() }); err != nil {
+		tips := slices.Clone(s.tips())
+		if err := s.v.node.Graph(s.Space, func(g *authority.Graph) {
+			if readers, owners = g.Readers(s.ID), g.Owners(); history {
+				readers = slices.DeleteFunc(slices.Clone(readers), func(r identity.Chain) bool { return !g.MayOpen(r.Device(), s.ID, body.Heads, true) })
+			}
+			// It leads only to the epochs that all its readers may have, now and later.
+			tips = slices.DeleteFunc(tips, func(t *tip) bool { return history || t.history || g.Behind(s.ID, t.heads) })
+		}); err != nil {
 			return err
 		}
 		everyone = len(readers) <= maxInlineReaders
@@ -86,12 +96,15 @@ func (s *scope) makeEpoch() (*tip, error) {
 			}
 		}
 		var earlier []*seal.Secret
-		tips := s.tips()
 		for _, t := range tips[:min(len(tips), item.MaxLinks)] {
 			body.Parents, earlier = append(body.Parents, t.id), append(earlier, t.secret)
 		}
 		secret = s.domain(seal.ForEpoch).NewSecret()
-		body.Sealed = secret.Epoch(earlier, inline.keys)
+		if history {
+			body.Sealed = secret.HistoryEpoch(inline.keys)
+		} else {
+			body.Sealed = secret.Epoch(earlier, inline.keys)
+		}
 		return nil
 	})
 	if err != nil {
@@ -108,7 +121,7 @@ func (s *scope) makeEpoch() (*tip, error) {
 	if !everyone || !unchanged {
 		s.later(func(o *owed) { o.everyone = true })
 	}
-	return &tip{it.ID, s.v.me, secret, it.Heads}, nil
+	return &tip{it.ID, s.v.me, secret, it.Heads, history}, nil
 }
 
 // keySet lists encryption keys once each, in order.

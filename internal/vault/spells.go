@@ -48,5 +48,8 @@ func (r Revision) isSave() bool {
 
 // renames reports whether a version has a path that none of its parents has.
 func (r Revision) renames(log []Revision, place map[item.ID]int) bool {
-	return !slices.ContainsFunc(r.Parents, func(id item.ID) bool { return log[place[id]].Path == r.Path })
+	return !slices.ContainsFunc(r.Parents, func(id item.ID) bool {
+		at, held := place[id]
+		return !held || log[at].Path == r.Path
+	})
 }

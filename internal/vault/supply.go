@@ -139,9 +139,9 @@ func (s *scope) cover(devices []identity.DeviceID, bulk bool) error {
 		inline := sealed.Addresses()
 		failures := make([]error, len(devices))
 		inParallel(len(devices), 4, func(i int) {
-			key, reads := s.readerKey(devices[i])
+			key, reads := s.readerKey(devices[i], t)
 			if reads && !slices.Contains(inline, seal.AddressOf(key)) && len(s.v.node.Envelopes(s.Space, t.id, devices[i])) == 0 {
-				failures[i] = s.sendEnvelope(t.id, t.secret, devices[i], bulk)
+				failures[i] = s.sendEnvelope(t, devices[i], bulk)
 			}
 		})
 		if i := slices.IndexFunc(failures, func(err error) bool { return err != nil }); i >= 0 {
@@ -160,17 +160,23 @@ func (s *scope) answer(r request) error {
 		for _, id := range r.epochs {
 			if e := s.epoch(id); e == nil || e.secret == nil {
 				continue
-			} else if t := (&tip{id: id, secret: e.secret}); slices.ContainsFunc(k.tips, func(t *tip) bool { return t.id == id }) {
+			} else if t := e.tip(); slices.ContainsFunc(k.tips, func(t *tip) bool { return t.id == id }) {
 				tips = append(tips, t)
 			} else {
 				others = append(others, t)
 			}
 		}
 	})
+	if len(s.latestHorizons()) > 0 { // It may want versions under epochs that it is not to have.
+		s.later(func(o *owed) { o.topUp = true })
+	}
 	for _, group := range [][]*tip{tips, others} {
-		group = slices.DeleteFunc(group, func(t *tip) bool { return s.sentBefore(t.id, r.device) })
+		group = slices.DeleteFunc(group, func(t *tip) bool {
+			_, may := s.readerKey(r.device, t)
+			return !may || s.sentBefore(t.id, r.device)
+		})
 		for _, t := range group {
-			if err := s.sendEnvelope(t.id, t.secret, r.device, false); err != nil {
+			if err := s.sendEnvelope(t, r.device, false); err != nil {
 				return err
 			}
 		}
@@ -188,10 +194,12 @@ func (s *scope) sentBefore(epoch item.ID, to identity.DeviceID) bool {
 	})
 }
 
-// readerKey returns a device's encryption key, if it may read the scope now.
-func (s *scope) readerKey(device identity.DeviceID) (key identity.EncryptionKey, reads bool) {
+// readerKey returns a device's encryption key, if it may have an epoch now. A
+// person's devices share all that they have, so a horizon does not come between them.
+func (s *scope) readerKey(device identity.DeviceID, t *tip) (key identity.EncryptionKey, reads bool) {
 	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
-		if chain, ok := g.ChainOf(device); ok && g.DeviceLevel(device, s.ID) >= authority.Read {
+		if chain, ok := g.ChainOf(device); ok && (g.MayOpen(device, s.ID, t.heads, t.history) ||
+			chain.Person() == s.v.config.Device.Person() && g.DeviceLevel(device, s.ID) >= authority.Read) {
 			key, reads = chain.EncryptionKey(), true
 		}
 	})
@@ -201,14 +209,14 @@ func (s *scope) readerKey(device identity.DeviceID) (key identity.EncryptionKey,
 var errNoEnvelope = errors.New("the device may not read, or its key is unusable")
 
 // sendEnvelope is the only place where a key goes to one more device.
-func (s *scope) sendEnvelope(epoch item.ID, secret *seal.Secret, to identity.DeviceID, bulk bool) error {
+func (s *scope) sendEnvelope(t *tip, to identity.DeviceID, bulk bool) error {
 	_, err := s.publish(item.Envelope, nil, bulk, func(body *item.Body) (err error) {
-		key, reads := s.readerKey(to)
+		key, reads := s.readerKey(to, t)
 		if !reads {
 			return errNoEnvelope
 		}
-		body.Epoch, body.To = epoch, to
-		if body.Sealed, err = secret.Envelope(key); err != nil {
+		body.Epoch, body.To = t.id, to
+		if body.Sealed, err = t.secret.Envelope(key); err != nil {
 			return errNoEnvelope
 		}
 		return nil

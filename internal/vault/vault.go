@@ -101,10 +101,15 @@ type scope struct {
 
 	keys keyring
 	// making is held while an epoch is made, so that writers share one.
-	making     sync.Mutex
-	owed       owed
-	paths      pathIndex
-	notes      noteIndex
+	making    sync.Mutex
+	owed      owed
+	paths     pathIndex
+	notes     noteIndex
+	inventory inventory
+	// stocktaking is held while pages of the inventory are written.
+	stocktaking sync.Mutex
+	// wroteLate is set while this device has writes from behind a horizon that it has yet to list.
+	wroteLate  atomic.Bool
 	publishing publishing
 	lastUse    atomic.Int64
 }

@@ -10,6 +10,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/item"
 	"harborline/internal/replicate"
+	"harborline/internal/seal"
 )
 
 // Entry describes one version of a document.
@@ -82,12 +83,11 @@ func (s *scope) openVersion(it *item.Item) (*version, error) {
 		p, name, err := document.OpenPublic(it)
 		return &version{p.Manifest, it, p.Serial, name}, err
 	}
-	secret, err := s.secret(it.Epoch)
-	if err != nil {
-		return nil, err
-	}
-	m, err := document.Open(it, secret)
-	return &version{Manifest: m, item: it}, err
+	ver := &version{item: it}
+	return ver, s.unseal(it, func(key seal.Opener) (err error) {
+		ver.Manifest, err = document.Open(it, key)
+		return err
+	})
 }
 
 // view is a document as this device shows it.
@@ -113,10 +113,16 @@ func (ver *version) movedAway() bool { return ver.Action == document.MovedAway }
 //  4. the latest version that opens, so that a bad one hides nothing.
 func (s *scope) show(doc replicate.Document) (view, error) {
 	shown := view{doc: doc, setAside: len(doc.Heads) == 0}
-	failure := ErrNotFound
+	failure, withheld := ErrNotFound, false
 	try := func(id item.ID) *version {
 		ver, err := s.version(doc.Resource, id)
-		if err != nil {
+		if errors.Is(err, ErrWithheld) {
+			if slices.Contains(doc.Heads, id) { // It waits for an inventory, unless one says that it is not for this device.
+				withheld = withheld || s.isWithheld(id)
+				shown.locked, failure = shown.locked || !s.isWithheld(id), ErrNoKey
+			}
+			return nil
+		} else if err != nil {
 			shown.locked = shown.locked || errors.Is(err, ErrNoKey) && !shown.setAside && s.awaitsKeyOf(id)
 			shown.doc.Damaged = shown.doc.Damaged || !errors.Is(err, ErrNoKey)
 			failure = err
@@ -136,7 +142,11 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 			shown.version = ver
 		}
 	}
-	if shown.version != nil {
+	if withheld && !shown.locked {
+		return view{doc: doc}, ErrWithheld
+	} else if withheld {
+		return view{doc: doc, locked: true}, ErrNoKey
+	} else if shown.version != nil {
 		return shown, nil
 	}
 	history := slices.DeleteFunc(s.v.node.History(s.Space, doc.Resource), func(r replicate.Revision) bool { return r.SetAside && !shown.setAside })
