@@ -191,3 +191,20 @@ func TestImportGoesOnWithoutABadName(t *testing.T) {
 		t.Errorf("imported %+v", docs)
 	}
 }
+
+func TestAnExportNamesTheGroupsThatItLeavesOut(t *testing.T) {
+	_, people := network(t, 0, 1)
+	p, file := people[0], filepath.Join(t.TempDir(), "a.txt")
+	if err := os.WriteFile(file, []byte("text"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	p.run("space", "create", "paper", "--no-hosts")
+	p.run("group", "create", "paper/probe")
+	p.run("group", "create", "paper/probe/inner")
+	for _, scope := range []string{"paper/probe", "paper"} { // First with no document of its own.
+		p.run("put", file, scope+":", "--wait", "local")
+		if o := p.try("get", "paper", "-o", t.TempDir()); strings.Count(o.stderr, "Left out the group paper/probe") != 2 {
+			t.Errorf("want both groups named: %v", o)
+		}
+	}
+}

@@ -163,3 +163,23 @@ func BenchmarkWriteAfterRevocation(b *testing.B) {
 	b.ReportMetric(slices.Max(saved), "worst-saved-ms")
 	b.ReportMetric(slices.Max(sealed), "worst-all-keys-ms")
 }
+
+// BenchmarkHorizon lets someone into a scope whose documents have ten versions each, just after a deletion.
+func BenchmarkHorizon(b *testing.B) {
+	for _, documents := range []int{700, 20_000} {
+		b.Run(fmt.Sprint(documents), func(b *testing.B) {
+			r := newNewsroom(b, true)
+			for i := range 10 * documents {
+				r.owner.put(r.root, fmt.Sprint(i%documents), "text")
+			}
+			before := r.owner.count(r.root, item.Note)
+			for b.Loop() {
+				ok(r.owner.Remove(b.Context(), r.root, r.owner.put(r.root, "notes", "").Resource))
+				newcomer := r.person()
+				newcomer.setOffline(true)
+				r.owner.letIn(newcomer, r.toWrite())
+			}
+			b.ReportMetric(float64(r.owner.count(r.root, item.Note)-before)/float64(b.N), "pages/op")
+		})
+	}
+}

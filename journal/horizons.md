@@ -1,0 +1,40 @@
+# Horizons: what a newcomer can read
+
+## The problem
+
+Each epoch sealed the ones before it, so one envelope opened a scope's whole history. Someone granted after `rm` listed and read the
+deleted notes. Hosts cannot tell a deletion from an edit, and all holders of a scope share one digest, so the gate cannot help.
+
+## Options
+
+Only the last was built. The others fell to counterexamples or to arithmetic.
+
+| Option | Why not |
+|---|---|
+| Write every live document again under a new epoch | A granter with `read` cannot. It changes every version ID and author, and forks against every offline edit |
+| A new epoch that seals no earlier one, with no record | Records travel before items. A reader who has the grant and not yet the epoch hands over the old key |
+| Cut off at every grant | Every grant would cost a new key for all readers and a list of all documents, with nothing to hide |
+| Pass on the manifests themselves | The newcomer cannot check them against the signed ciphertext, so any reader could forge a colleague's text |
+| A horizon record, and an inventory of keys to single messages | Chosen |
+
+XChaCha20 already derives a subkey for each message, so versions of earlier releases have such keys too, and no format had to migrate.
+
+## Cost
+
+A grant in a scope with no deletion since its last horizon costs only the look. Otherwise it costs a new epoch, as a revocation does, and 64 bytes for
+each version. `go test -run - -bench Horizon ./internal/vault`, three runs each on a busy AMD EPYC:
+
+| Documents, of ten versions each | The grant takes | Pages of 4 KB |
+|---|---|---|
+| 700 | 0.19 s | 117 |
+| 20,000 | 4.6 s | 3,334 |
+
+Old inventories are not collected. A key for each document and epoch, in place of one for each version, would shrink them, but only for
+versions written from then on.
+
+## Wrong guesses
+
+- Any reader that is in sync could list a late write. But the grant can reach the hosts before the deletion does, and such a reader
+  would then list the deleted document. It must hold the granter's whole inventory first.
+- One inventory could serve all newcomers. But a later grant with history would then give it to an earlier one without. Earlier versions
+  have an epoch of their own.

@@ -1,0 +1,43 @@
+# Merging: the sentence is the unit
+
+## The problem
+
+Prose merged word by word. "Was not cleared" and "was convicted" gave "was not convicted", and "40 million" and "4 billion" gave
+"40 billion", with no conflict. A diff also shows a move as a cut and an insertion, so a passage that one person cut came back where
+another had moved it.
+
+## Options
+
+Two people each change one or three random words of a text of 470 words in about 37 sentences, 2,000 times. These are the merges that
+gave a conflict, from one run with a fixed seed against the last release's code and the new:
+
+| Unit | One word each | Three words each | Can make a sentence that nobody wrote |
+|---|---|---|---|
+| Word | 4 | 29 | Yes: 63 and 536 merged edits that sentences refuse |
+| Sentence | 67 | 565 | No |
+| Line, which is a paragraph | 233 | 1,243 | Only in wrapped text |
+
+Sentences cost about a third to a half of the conflicts that lines do. A last check cuts the result into sentences again, and refuses
+it if one is in neither side.
+
+Unicode's sentence rules were not used. They end a sentence at every line end and after "Dr.", and each false end lets two halves of a
+claim merge. A false continuation costs only a conflict, so the rules here lean that way.
+
+## What failed
+
+- The first rule took every short word before a stop for an abbreviation. "The mayor said no. The council met late." became one sentence.
+  It now goes by shape (one letter, two with a capital, no vowel, a number next) and a short list.
+- Requiring a gap between two changes made neighbouring Chinese sentences conflict. Only lines with no stop between them need one.
+- For encodings, requiring a shared line beyond ASCII refused a Latin-1 table in which only one side touched such a line.
+
+## Who merges
+
+Folders and the editor each had a merge of their own, and `get` had none, so a page could show a text that no other reader got.
+Merging on every read would have given texts with no version ID. Merging every fork in the background would have made conflict copies of
+applications' own data. So one package writes the merge as a version, and the peer runs it unasked only for typed versions.
+
+## A put to a path that has not arrived
+
+A resource ID derived from the path would make both writes one document. It needs a key that never changes, or hosts could guess paths,
+and a removed reader would keep that key. Refusing such a put would end offline work. The stray document is instead folded into the first by
+its author's device, as the version that the put would have made.
