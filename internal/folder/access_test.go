@@ -14,6 +14,7 @@ import (
 
 // revoke returns once the host has the cut.
 func (n *newsroom) revoke(req client.RevokeRequest) {
+	req.NoWait = true
 	cut := must(n.ann.Revoke(n.t.Context(), req))
 	n.host.AwaitStatus("to have the cut", func(s client.Status) bool { return slices.Contains(s.Spaces[0].Heads, cut.Record) })
 }

@@ -68,7 +68,10 @@ func (f *folder) resolveConflicts() {
 		case !slices.Equal(c.heads, f.heads(doc)):
 			delete(f.conflicts, resource)
 			f.written = append(f.written, resource)
-		case time.Now().Before(c.due) || !f.caughtUp:
+		case !f.caughtUp || !f.isInformed():
+			f.wakeAt(time.Now().Add(minRetry))
+			continue
+		case time.Now().Before(c.due):
 			f.wakeAt(c.due)
 			continue
 		default:

@@ -267,3 +267,27 @@ func TestALostIndexLosesNothing(t *testing.T) {
 	settle(files{"a": "one", "b": "2"}, bob, ann)
 	ann.wantDocuments("a", "b")
 }
+
+// Bob's last save had reached the host, and then both lost their stores. Ann has only the text before it.
+func TestOlderTextNeverReplacesTheNewestSave(t *testing.T) {
+	n, ann, bob := pair(t, files{"a": "first"})
+	bob.save(files{"a": "second"})
+	settle(files{"a": "second"}, ann, bob)
+	ann.Stop()
+	bob.save(files{"a": "newest"})
+	bob.AwaitText("news:a", "newest")
+	settle(files{"a": "newest"}, bob)
+	bob.Wipe()
+	n.host.Wipe()
+	n.host.Start()
+	bob.onIO(func(op folder.Op, name string) error {
+		if op == folder.OpPlace {
+			t.Errorf("%s was replaced", name)
+		}
+		return nil
+	})
+	bob.Start()
+	ann.Start()
+	settle(files{"a": "newest"}, ann, bob)
+	ann.wantDocuments("a")
+}

@@ -25,9 +25,9 @@ import (
 	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/await"
+	"harborline/internal/freshness"
 	"harborline/internal/item"
 	"harborline/internal/osfile"
-	"harborline/internal/replicate"
 	"harborline/internal/vault"
 )
 
@@ -51,9 +51,8 @@ type folder struct {
 	disk     *disk
 	unsynced unsynced
 	level    authority.Level
-	// state is how the space stood at stateAt.
-	state   replicate.SyncState
-	stateAt time.Time
+	// standing is how far this device's copy of the scope could be trusted when the pass began.
+	standing freshness.Report
 	// restore is set while a backup is being put back.
 	restore *restore
 	// left is set once the files of a lost scope have been removed.
@@ -71,6 +70,8 @@ type view struct {
 	watcher *watcher
 	scanned time.Time
 	changes map[key]*change
+	// backlog has the next changes in line, while no other has been noticed. It spares going through them all.
+	backlog []key
 	// missing has the time since which each known file has been absent.
 	missing map[key]time.Time
 	// stirred is when a known file last went missing, or was rewritten with nothing new.
@@ -97,12 +98,11 @@ type view struct {
 	inherited set[item.ResourceID]
 	// written are the documents that this pass has changed.
 	written []item.ResourceID
-	// caughtUp is set once the scope's documents are here, or seem not to be
-	// coming. Until then a file may be one of them if it has no record, or
+	// caughtUp is set once the folder has been informed of the scope's
+	// documents. Until then a file may be one of them if it has no record, or
 	// changed before the view was opened: a crash can come between a download and its record.
 	caughtUp bool
 	opened   time.Time
-	lastNews time.Time
 
 	// transfer is the large file in hand. staged is a large download that
 	// waits to be placed, and spared the temporary name that scans leave to it.
@@ -162,6 +162,7 @@ var errNoSpace = errors.New("the scope has not come back to this device yet; `ha
 // pass does one round of work. An error pauses the folder.
 func (f *folder) pass() (err error) {
 	f.working()
+	f.standing = f.node().Freshness(f.scope.Space, f.scope.ID)
 	m := f.inbox.take()
 	for _, call := range m.calls {
 		call()
@@ -201,7 +202,7 @@ func (f *folder) sync(m mail) error {
 	f.readWritten()
 	f.retry(&m)
 	f.refresh(keys(m.news))
-	f.checkCaughtUp(len(m.news) > 0)
+	f.checkCaughtUp()
 	every := rescanEvery
 	if f.watcher.blind {
 		every = pollEvery
@@ -253,15 +254,14 @@ func (f *folder) access() (level authority.Level, lost bool) {
 		lost = level < authority.Read && g.EverHeld(f.device(), f.scope.ID)
 		former = g.Membership(f.device()) == authority.Former
 	})
-	return level, lost && (f.left || former || f.spaceState() != replicate.Behind)
+	return level, lost && (f.left || former || !f.node().RecordFreshness(f.scope.Space).State.InProgress())
 }
 
-func (f *folder) spaceState() replicate.SyncState {
-	if time.Since(f.stateAt) > gather {
-		status, _ := f.node().SpaceStatus(f.scope.Space)
-		f.state, f.stateAt = status.State, time.Now()
-	}
-	return f.state
+// isInformed reports whether the scope's documents are here, or as many as can be
+// had. A store that was lost or put back may lack any of them until a peer has said otherwise.
+func (f *folder) isInformed() bool {
+	state := f.standing.State
+	return state.Current() || !state.InProgress() && state != freshness.Full && !f.standing.Unproven
 }
 
 func (f *folder) emptyView() *view {
@@ -269,7 +269,7 @@ func (f *folder) emptyView() *view {
 		changes: map[key]*change{}, missing: map[key]time.Time{}, skipped: map[key]skipped{}, allowed: set[key]{},
 		rewritten: map[key]int64{}, gaveWay: map[string]time.Time{}, spells: map[key]*spell{},
 		catalog: newCatalog(f.Naming), queued: set[item.ResourceID]{}, conflicts: map[item.ResourceID]*conflict{},
-		stuck: map[item.ResourceID]error{}, unread: map[item.ResourceID]error{}, opened: time.Now(), lastNews: time.Now(),
+		stuck: map[item.ResourceID]error{}, unread: map[item.ResourceID]error{}, opened: time.Now(),
 	}
 }
 
@@ -298,27 +298,19 @@ func (f *folder) dropView() {
 	f.view = nil
 }
 
-func (f *folder) checkCaughtUp(news bool) {
+func (f *folder) checkCaughtUp() {
 	if f.caughtUp {
 		return
-	}
-	if news {
-		f.lastNews = time.Now()
-	}
-	state, quiet := f.spaceState(), quietOnline
-	if state == replicate.Offline {
-		quiet = quietOffline
-	}
-	if state == replicate.Synced && len(f.unread) == 0 || time.Since(f.lastNews) >= quiet {
-		// The Node is ahead of its events.
-		f.caughtUp = true
-		for _, doc := range f.node().Documents(f.scope.Space, f.scope.ID) {
-			if f.catalog.docs[doc.Resource] == nil {
-				f.written = append(f.written, doc.Resource)
-			}
-		}
-		f.readWritten()
-	} else {
+	} else if !f.isInformed() || len(f.unread) > 0 && f.vault().AwaitsKey(f.scope) {
 		f.wakeAt(time.Now().Add(minRetry))
+		return
 	}
+	f.caughtUp = true
+	// The Node is ahead of its events.
+	for _, doc := range f.node().Documents(f.scope.Space, f.scope.ID) {
+		if known := f.catalog.docs[doc.Resource]; known == nil || len(doc.Heads) != 1 || doc.Heads[0] != known.version {
+			f.written = append(f.written, doc.Resource)
+		}
+	}
+	f.readWritten()
 }

@@ -107,7 +107,7 @@ func (x *index) apply(r *record) {
 }
 
 func (x *index) count(r *record, k key, delta int) {
-	if r.Kind != departed {
+	if r.Kind == tracked {
 		x.dirs.count(k, delta, nil)
 	}
 	if r.unsaved() {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"harborline/internal/codec"
 	"harborline/internal/item"
 	"harborline/internal/store"
 	"harborline/internal/vault"
@@ -83,5 +84,36 @@ func TestAFileIsNeverAbsentWhileItIsRenamedAndDeleted(t *testing.T) {
 			return
 		default:
 		}
+	}
+}
+
+func TestAnIndexOfTheFirstReleaseOpens(t *testing.T) {
+	dir := t.TempDir()
+	log, err := store.Open(store.OS, dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	kept := firstRecord{Name: "dir/kept", Resource: item.ResourceID{1}, Version: item.ID{2}, Sum: sumOf([]byte("text")), Stamp: stamp{Size: 4}, Doubted: true}
+	for _, r := range []firstRecord{
+		kept, {Name: "gone", Resource: item.ResourceID{2}}, {Name: "gone", Void: true}, {Kind: held, Name: "secret", From: vault.Scope{ID: [32]byte{3}}},
+	} {
+		if _, err := log.Append(codec.Marshal(r)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := log.Close(); err != nil {
+		t.Fatal(err)
+	}
+	x, err := openIndex(store.OS, dir, naming{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer x.log.Close()
+	want := record{Name: kept.Name, Resource: kept.Resource, Version: kept.Version, Sum: kept.Sum, Stamp: kept.Stamp, Doubted: true, Fresh: true}
+	if got := x.all(tracked); len(got) != 1 || *got[0] != want {
+		t.Errorf("got %+v", got)
+	}
+	if r := x.records[held]["secret"]; r == nil || r.From.ID != [32]byte{3} || r.Hold == nil {
+		t.Errorf("the hold is %+v", r)
 	}
 }

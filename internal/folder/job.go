@@ -78,11 +78,15 @@ const (
 
 // batcher picks the work that one pass takes, in time linear in the work that waits.
 type batcher[T any] struct {
-	picks []pick[T]
-	// full is set once something has been left for a later pass, and last is then the worst that is in.
+	// batches is how many to keep in order, if more than one.
+	batches int
+	picks   []pick[T]
+	// full is set once something has been dropped, and last is then the worst that is in.
 	full bool
 	last rank
 }
+
+func (b *batcher[T]) limit() int { return max(1, b.batches) * maxBatch }
 
 type pick[T any] struct {
 	rank
@@ -94,27 +98,37 @@ func (b *batcher[T]) offer(r rank, size int64, work T) {
 	if b.full && r.compare(b.last) > 0 {
 		return
 	}
-	if b.picks = append(b.picks, pick[T]{r, size, work}); len(b.picks) == 2*maxBatch {
+	if b.picks = append(b.picks, pick[T]{r, size, work}); len(b.picks) == 2*b.limit() {
 		b.trim()
 	}
 }
 
 func (b *batcher[T]) trim() {
 	slices.SortFunc(b.picks, func(x, y pick[T]) int { return x.compare(y.rank) })
-	if len(b.picks) > maxBatch {
-		b.picks, b.full, b.last = b.picks[:maxBatch], true, b.picks[maxBatch-1].rank
+	if n := b.limit(); len(b.picks) > n {
+		b.picks, b.full, b.last = b.picks[:n], true, b.picks[n-1].rank
 	}
 }
 
-// take returns the batch in order, and whether there is more to do at once.
+// take returns the first batch in order, and whether there is more to do at once.
 func (b *batcher[T]) take() (batch []T, more bool) {
 	b.trim()
 	var total int64
 	for i, p := range b.picks {
-		if total += p.size; i > 0 && total > maxBatchBytes {
-			return batch, true
+		if total += p.size; i == maxBatch || i > 0 && total > maxBatchBytes {
+			return batch, p.class != waiting
 		}
 		batch = append(batch, p.work)
 	}
 	return batch, b.full && b.last.class != waiting
+}
+
+// rest returns the work that follows the first n picks, and need not wait.
+func (b *batcher[T]) rest(n int) (work []T) {
+	for _, p := range b.picks[n:] {
+		if p.class != waiting {
+			work = append(work, p.work)
+		}
+	}
+	return work
 }

@@ -43,7 +43,7 @@ func (f *folder) collect() {
 	if t := f.transfer; t != nil {
 		select {
 		case <-t.done:
-			f.transfer, f.shuffled = nil, true
+			f.transfer, f.shuffled, f.backlog = nil, true, nil
 			t.cancel()
 			t.finish()
 		default:

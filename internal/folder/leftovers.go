@@ -111,6 +111,8 @@ func InRepository(name string) bool { return anyPart(loosest.fold(name), isRepos
 func IsLeftover(base string) bool { return whyNoFile(base) != nil }
 
 // ignored reports whether a file is left out for its name, or that of a directory above it.
-func ignored(name string) bool {
-	return IsLeftover(path.Base(name)) || anyPart(path.Dir(name), func(part string) bool { return whyNoDirectory(part) != nil })
+func ignored(name string) bool { return IsLeftover(path.Base(name)) || inLeftOutDirectory(name) }
+
+func inLeftOutDirectory(name string) bool {
+	return anyPart(path.Dir(name), func(part string) bool { return whyNoDirectory(part) != nil })
 }

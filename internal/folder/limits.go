@@ -10,6 +10,8 @@ const (
 	// waits behind one batch of a large transfer and not behind all of it.
 	maxBatch      = 2048
 	maxBatchBytes = 32 << 20
+	// batchesAhead is how many batches of changes are put in order at a time.
+	batchesAhead = 8
 	// A batch of bulkFrom files or more yields to live edits on the network,
 	// and is made durable by one sync of the filesystem where there is one.
 	bulkFrom = 64
@@ -83,8 +85,6 @@ const (
 	likeFor, nameFor = time.Minute, 24 * time.Hour
 	// coarsestClock is the tick of FAT's timestamps. Within it, an equal stamp proves nothing.
 	coarsestClock = 2 * time.Second
-	// New files wait for the scope's documents until none has come for this long.
-	quietOffline, quietOnline = 2 * time.Second, 10 * time.Second
 	// The whole folder is scanned this often, with and without events.
 	rescanEvery, pollEvery = time.Minute, 3 * time.Second
 	// What failed is tried again after a pause that doubles.

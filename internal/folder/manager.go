@@ -183,7 +183,7 @@ func (m *Manager) HandleNode(e replicate.Event) {
 		case replicate.ScopeLost, replicate.ScopeErased:
 			// A new grant may follow before the folder looks.
 			f.inbox.post(func(m *mail) { m.calls = append(m.calls, f.dropView) })
-		case replicate.RecordsAdded, replicate.InSync:
+		case replicate.RecordsAdded, replicate.FreshnessChanged:
 			f.inbox.post(func(m *mail) { m.retry = true })
 		default:
 		}

@@ -66,8 +66,9 @@ func (f *folder) followMoves() error {
 		for _, r := range s.strays() {
 			f.moving.add(f.Naming.key(r.Name))
 		}
-		f.shuffled = true
-		f.wakeAt(at)
+		if f.shuffled = true; f.caughtUp {
+			f.wakeAt(at)
+		}
 		return nil
 	}
 	if sound, err := f.isOriginal(); !sound {

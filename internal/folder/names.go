@@ -35,7 +35,10 @@ func anyPart(name string, is func(part string) bool) bool {
 }
 
 // windowsAlias matches names that Windows refuses, or reads as another name.
-var windowsAlias = regexp.MustCompile(`[<>:"|?*]|[. ]$|^[^~]{1,6}~[0-9]+(\.[^.]{1,3})?$`)
+var windowsAlias = regexp.MustCompile(`[<>:"|?*]|[. ]$|` + shortName)
+
+// shortName is the pattern of the second names that Windows gives to files, such as "REPORT~1.DOC".
+const shortName = `^[^~]{1,6}~[0-9]+(\.[^.]{1,3})?$`
 
 // unplaceable says why a document's path cannot be a file here, or returns "".
 func unplaceable(name string) string {

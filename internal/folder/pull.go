@@ -100,7 +100,10 @@ func (f *folder) plan(resource item.ResourceID) (*removal, *download, error) {
 		r = f.index.byResource[resource]
 	}
 	if r != nil && (doc == nil || doc.version != r.Version) {
-		if sound, err := f.checkFooting(r); !sound {
+		// While versions are missing, an early one can look concurrent with the file's, and be the one that is shown.
+		if doc != nil && doc.forked && !f.isInformed() {
+			return nil, nil, errAwaited
+		} else if sound, err := f.checkFooting(r); !sound {
 			return nil, nil, err
 		}
 	}
@@ -153,7 +156,7 @@ func (f *folder) checkFooting(r *record) (bool, error) {
 	} else if err != nil && !errors.Is(err, vault.ErrNotFound) {
 		return false, err
 	}
-	if f.spaceState() != replicate.Synced {
+	if !f.standing.State.Current() {
 		return false, errAwaited
 	}
 	base := r.Anchor

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -121,10 +122,15 @@ func (u *upload) isOnlyMoved() bool {
 
 // dueUploads picks a batch, with edits before new files.
 func (f *folder) dueUploads() []*upload {
-	var b batcher[key]
-	now := time.Now()
-	for k, c := range f.changes {
-		if c.err != nil || f.moving.has(k) {
+	b := batcher[key]{batches: batchesAhead}
+	now, candidates := time.Now(), maps.Keys(f.changes)
+	partial := len(f.backlog) > 0
+	if partial {
+		candidates = slices.Values(f.backlog)
+	}
+	for k := range candidates {
+		c := f.changes[k]
+		if c == nil || c.err != nil || f.moving.has(k) {
 			continue
 		}
 		was := f.index.at(k)
@@ -148,6 +154,7 @@ func (f *folder) dueUploads() []*upload {
 		}
 	}
 	due, more := b.take()
+	f.backlog, more = b.rest(len(due)), more || partial
 	batch := make([]*upload, len(due))
 	for i, k := range due {
 		c, was := f.changes[k], f.index.at(k)

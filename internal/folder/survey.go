@@ -50,7 +50,7 @@ func (f *folder) survey(hints set[string]) {
 		return
 	}
 	s := survey{f, set[key]{}, set[key]{}}
-	f.shuffled = true
+	f.shuffled, f.backlog = true, nil
 	roots, trees := set[key]{}, set[key]{}
 	for name := range hints {
 		k := f.Naming.key(name)
@@ -83,11 +83,13 @@ func (f *folder) survey(hints set[string]) {
 	}
 
 	if len(trees) > 0 {
-		for _, known := range [][]key{keys(f.index.records[tracked]), keys(f.index.records[held]), keys(f.changes)} {
-			for _, k := range known {
-				if within(trees, k) {
-					roots.add(k)
-				}
+		known := slices.Concat(keys(f.index.records[held]), keys(f.changes))
+		if !s.foundAll(trees) {
+			known = slices.AppendSeq(known, maps.Keys(f.index.records[tracked]))
+		}
+		for _, k := range known {
+			if !s.found.has(k) && within(trees, k) {
+				roots.add(k)
 			}
 		}
 	}
@@ -100,6 +102,25 @@ func (f *folder) survey(hints set[string]) {
 			}
 		}
 	}
+}
+
+// foundAll reports whether every synced file in some directories was seen, without going through the whole index.
+func (s survey) foundAll(trees set[key]) bool {
+	unseen := 0
+	for k := range trees {
+		if k == top {
+			unseen = len(s.index.records[tracked])
+			break
+		} else if !within(trees, key(path.Dir(string(k)))) {
+			unseen += s.index.dirs[k]
+		}
+	}
+	for k := range s.found {
+		if s.index.at(k) != nil && within(trees, key(path.Dir(string(k)))) {
+			unseen--
+		}
+	}
+	return unseen == 0
 }
 
 func keys[K comparable, V any](m map[K]V) []K {

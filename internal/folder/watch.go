@@ -1,8 +1,9 @@
+//go:build !windows
+
 package folder
 
 import (
 	"os"
-	"path"
 	"path/filepath"
 	"runtime"
 
@@ -65,24 +66,6 @@ func (w *watcher) run(to *inbox, locks *locks) {
 			}
 			to.post(func(m *mail) { m.hint(top) }) // events were lost
 		}
-	}
-}
-
-// notice passes on that something has happened to a name.
-func notice(to *inbox, locks *locks, name string, gone bool) {
-	base := path.Base(name)
-	if isLock(base) {
-		if locks.note(name, true); gone {
-			locks.note(name, false)
-		}
-	}
-	switch {
-	case name == MarkerName:
-		to.post(func(*mail) {}) // every pass reads it
-	case base == MarkerName:
-		to.post(func(m *mail) { m.hint(path.Dir(name)) })
-	case !isTemp(base):
-		to.post(func(m *mail) { m.hint(name) })
 	}
 }
 

@@ -46,7 +46,19 @@ func Replace(path string, content io.Reader, d Durability) error {
 	if d == Cached {
 		return nil
 	}
+	if runtime.GOOS == "windows" {
+		return syncRenamed(path)
+	}
 	return SyncDir(dir)
+}
+
+// syncRenamed flushes a file under its new name. On NTFS that commits the journal, and the rename with it.
+func syncRenamed(path string) error {
+	file, err := os.OpenFile(filepath.Clean(path), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // Sweep deletes what a crash during Replace left in dir. No Replace may be in
