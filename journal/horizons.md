@@ -36,5 +36,7 @@ versions written from then on.
 
 - Any reader that is in sync could list a late write. But the grant can reach the hosts before the deletion does, and such a reader
   would then list the deleted document. It must hold the granter's whole inventory first.
+- The granter could list a late write as soon as it came. But a document arrives before its deletion, and a test under the race detector
+  caught one being listed. A device now waits until it is in sync. A deleter whose link drops between the two is still not covered.
 - One inventory could serve all newcomers. But a later grant with history would then give it to an earlier one without. Earlier versions
   have an epoch of their own.

@@ -67,7 +67,12 @@ func (v *Vault) Handle(e replicate.Event) {
 		scopes, _ := v.privateScopes(e.Space)
 		for _, s := range scopes {
 			s.withKeys(func(*keyring) {})
+			s.resumeTopUp()
 			v.config.Observe(Event{Kind: Compared, Scope: s.Scope})
+		}
+	case replicate.BecameCurrent:
+		for _, s := range v.loaded(e.Space) {
+			s.resumeTopUp()
 		}
 	case replicate.ScopeLost:
 		v.export(id)

@@ -71,14 +71,25 @@ func (s *scope) hasWholeInventory(horizon *authority.Record) (whole bool) {
 	})
 }
 
-// topUp lists what has come under earlier epochs since the inventory, such as a write that was made offline.
+// topUp lists what has come under earlier epochs since the inventory, such as a write that was made
+// offline. It waits until this device is current, since a document's deletion comes after the document.
 func (s *scope) topUp() error {
+	if s.owesTopUp.Store(true); !s.v.node.Freshness(s.Space, s.ID).State.Current() {
+		return nil
+	}
 	err := s.takeStock(context.Background(), authority.RecordID{})
 	if errors.Is(err, ErrNewHorizon) {
 		return nil
 	}
-	s.wroteLate.Store(false)
+	s.owesTopUp.Store(false)
 	return err
+}
+
+// resumeTopUp is called when something has come that a top-up may have waited for.
+func (s *scope) resumeTopUp() {
+	if s.owesTopUp.Load() {
+		s.later(func(o *owed) { o.topUp = true })
+	}
 }
 
 // lateArrival has the device that drew the latest horizon list an item that was written without knowledge of it.
@@ -96,7 +107,7 @@ func (s *scope) lateArrival(it *item.Item) {
 func (s *scope) horizonsAdded(records []*authority.Record) {
 	if slices.ContainsFunc(records, func(r *authority.Record) bool { return r.Kind() == authority.KindHorizon && r.Scope() == s.ID }) &&
 		len(s.v.node.Unsaved(s.Space, s.ID)) > 0 {
-		s.wroteLate.Store(true)
+		s.owesTopUp.Store(true)
 	}
 }
 

@@ -157,17 +157,18 @@ func TestAWriteFromBehindAHorizonReachesTheNewcomer(t *testing.T) {
 				late := writer.put(r.root, "story", "two")
 				scrap := writer.put(r.root, "scrap", "the judge")
 				ok(writer.Remove(t.Context(), r.root, scrap.Resource))
-				o.setOffline(helper != "the granter")
+				o.setOffline(true)
 				writer.mute = helper != "the writer"
 				writer.restart()
 				writer.setOffline(false)
 				r.settle()
-				if helper == "a bystander" {
+				if helper != "the writer" {
 					if _, err := newcomer.Open(r.root, late.Resource, item.ID{}); !errors.Is(err, ErrNoKey) || newcomer.Locked(r.root) != 2 {
 						t.Errorf("before anyone has listed the write: %v", err)
 					}
 					writer.setOffline(true)
-					bystander.setOffline(false)
+					o.setOffline(helper != "the granter")
+					bystander.setOffline(helper != "a bystander")
 					for range 10 {
 						r.settle()
 					}

@@ -130,9 +130,7 @@ func (s *scope) pageAdded(it *item.Item, page seal.Inventory) {
 	s.inventory.mu.Lock()
 	s.inventory.add(it, page)
 	s.inventory.mu.Unlock()
-	if s.wroteLate.Load() {
-		s.later(func(o *owed) { o.topUp = true })
-	}
+	s.resumeTopUp()
 	if !s.hasClosedEpochs() {
 		return
 	}
@@ -141,9 +139,10 @@ func (s *scope) pageAdded(it *item.Item, page seal.Inventory) {
 		if err != nil || !s.isClosed(listed.Epoch) {
 			continue
 		}
-		if listed.Kind == item.Note {
+		switch listed.Kind {
+		case item.Note:
 			s.noteAdded(listed)
-		} else if listed.Kind == item.Version {
+		case item.Version:
 			s.touch(listed.Resource)
 			if doc, _ := s.v.node.Document(s.Space, listed.Resource); slices.Contains(doc.Heads, listed.ID) {
 				s.announceClosed(listed)

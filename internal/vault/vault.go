@@ -108,8 +108,8 @@ type scope struct {
 	inventory inventory
 	// stocktaking is held while pages of the inventory are written.
 	stocktaking sync.Mutex
-	// wroteLate is set while this device has writes from behind a horizon that it has yet to list.
-	wroteLate  atomic.Bool
+	// owesTopUp is set while this device has reason to add to the inventory, and may not yet.
+	owesTopUp  atomic.Bool
 	publishing publishing
 	lastUse    atomic.Int64
 }

@@ -142,11 +142,12 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 			shown.version = ver
 		}
 	}
-	if withheld && !shown.locked {
+	switch {
+	case withheld && !shown.locked:
 		return view{doc: doc}, ErrWithheld
-	} else if withheld {
+	case withheld:
 		return view{doc: doc, locked: true}, ErrNoKey
-	} else if shown.version != nil {
+	case shown.version != nil:
 		return shown, nil
 	}
 	history := slices.DeleteFunc(s.v.node.History(s.Space, doc.Resource), func(r replicate.Revision) bool { return r.SetAside && !shown.setAside })
