@@ -1,9 +1,7 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -234,25 +232,10 @@ func (c *Client) Who(ctx context.Context, target string) ([]Access, error) {
 	return get[[]Access](ctx, c, "/v1/who", params("target", target))
 }
 
-// Roster is a list of people, and how current it is.
-type Roster struct {
-	Access    []Access
-	Freshness Freshness
-}
-
-// Roster is [Client.Who] with its freshness. With groups, the list goes on with the people
-// who are only in groups inside target. It covers the groups that this person reads.
-func (c *Client) Roster(ctx context.Context, target string, groups bool) (Roster, error) {
-	out := Roster{Freshness: Freshness{Current: true}}
-	resp, err := c.open(ctx, request{method: http.MethodGet, path: "/v1/who", query: params("target", target, "groups", flag(groups))})
-	if err != nil {
-		return out, err
-	}
-	defer resp.Body.Close()
-	if header := resp.Header.Get(HeaderFreshness); header != "" {
-		err = json.Unmarshal([]byte(header), &out.Freshness)
-	}
-	return out, cmp.Or(err, decodeAnswer(resp, &out.Access))
+// WhoWithGroups is [Client.Who], followed by the people who are only in groups
+// inside target. It covers the groups that this person reads.
+func (c *Client) WhoWithGroups(ctx context.Context, target string) ([]Access, error) {
+	return get[[]Access](ctx, c, "/v1/who", params("target", target, "groups", flag(true)))
 }
 
 // Graph is a space's delegation graph, seen from one scope.

@@ -22,7 +22,7 @@ type Confirmation struct {
 	// Confirmed is set once it is on the disks of more than half of the space's
 	// hosts; in a space without hosts, once it is on another device.
 	Confirmed bool `json:"confirmed"`
-	// Hosts is how many hosts the space has.
+	// Hosts is how many hosts the space has, with those whose dismissal is in question.
 	Hosts int `json:"hosts"`
 	// HeldBy are the other peers that have it.
 	HeldBy []Holder `json:"held_by"`

@@ -17,7 +17,8 @@ func accessRoutes() []route {
 		get("/v1/can", "Say whether a person has a level, and why",
 			[]param{{"who", "A contact's name, a person ID, a card, or me.", true}, {"level", "hold, read, write or admin.", true}, targetParam},
 			func(c *call) (client.Answer, error) {
-				return c.peer.Can(c.ctx, c.query.Get("who"), client.Level(c.query.Get("level")), c.query.Get("target"))
+				answer, err := c.peer.Can(c.ctx, c.query.Get("who"), client.Level(c.query.Get("level")), c.query.Get("target"))
+				return answer, c.dated(answer.Freshness, err)
 			}),
 		get("/v1/who", "List everyone with access", []param{targetParam, {"groups", "true: go on with those who are only in groups inside it.", false}},
 			func(c *call) (_ []client.Access, err error) {
@@ -25,15 +26,14 @@ func accessRoutes() []route {
 				if err != nil {
 					return nil, err
 				}
-				roster, err := c.peer.Roster(c.ctx, c.query.Get("target"), groups)
-				if err == nil && !roster.Freshness.Current {
-					header, _ := json.Marshal(roster.Freshness) // its fields all have a form in JSON
-					c.w.Header().Set(client.HeaderFreshness, string(header))
-				}
-				return roster.Access, err
+				access, fresh, err := c.peer.Roster(c.ctx, c.query.Get("target"), groups)
+				return access, c.dated(fresh, err)
 			}),
 		get("/v1/graph", "The delegation graph", []param{targetParam},
-			func(c *call) (client.Graph, error) { return c.peer.Graph(c.ctx, c.query.Get("target")) }),
+			func(c *call) (client.Graph, error) {
+				graph, err := c.peer.Graph(c.ctx, c.query.Get("target"))
+				return graph, c.dated(graph.Freshness, err)
+			}),
 		get("/v1/late-cuts", "List cuts signed by someone who has been cut", []param{spaceParam},
 			func(c *call) ([]client.LateCut, error) { return c.peer.LateCuts(c.query.Get("space")) }),
 		change("/v1/late-cuts/review", "Agree with a late cut, or turn it down", (*peer.Peer).ReviewLateCut),
@@ -52,4 +52,14 @@ func accessRoutes() []route {
 			handle: func(c *call) error { return c.reply(c.peer.ImportRecords(c.ctx, c.r.Body)) },
 		},
 	}
+}
+
+// dated says in a header if an answer is not current, and passes on its error.
+func (c *call) dated(fresh client.Freshness, err error) error {
+	if err != nil || fresh.Current {
+		return err
+	}
+	text, err := json.Marshal(fresh)
+	c.w.Header().Set(client.HeaderFreshness, string(text))
+	return err
 }

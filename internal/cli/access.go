@@ -72,19 +72,11 @@ func (q canCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	e.noteAge(answer.Freshness)
 	verdict, exit := "yes", error(nil)
 	if !answer.Allowed {
 		verdict, exit = "no", errNo
 	}
 	return cmp.Or(e.result(answer, func() { e.say("%s: %s", verdict, answer.Why) }), exit)
-}
-
-// noteAge warns of an answer that is not current.
-func (e *env) noteAge(f client.Freshness) {
-	if !f.Current {
-		e.note("%s", f.Notice())
-	}
 }
 
 type whoCmd struct {
@@ -93,12 +85,15 @@ type whoCmd struct {
 }
 
 func (w whoCmd) Run(ctx context.Context, e *env, c *client.Client) error {
-	roster, err := c.Roster(ctx, w.Target, w.Groups || !e.json && !strings.Contains(w.Target, ":"))
+	ask := c.Who
+	if w.Groups || !e.json && !strings.Contains(w.Target, ":") {
+		ask = c.WhoWithGroups
+	}
+	access, err := ask(ctx, w.Target)
 	if err != nil {
 		return err
 	}
-	e.noteAge(roster.Freshness)
-	return list(e, roster.Access, "Nobody has access.", func(a client.Access) []string {
+	return list(e, access, "Nobody has access.", func(a client.Access) []string {
 		return []string{cmp.Or(a.Name, "-"), cmp.Or(short(a.Person), "-"), string(a.Level), a.Through}
 	})
 }
@@ -113,7 +108,6 @@ func (g grantsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	e.noteAge(graph.Freshness)
 	below := map[string][]client.Grant{}
 	for _, grant := range graph.Grants {
 		below[grant.Via] = append(below[grant.Via], grant)

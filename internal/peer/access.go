@@ -68,14 +68,14 @@ func (p *Peer) Who(ctx context.Context, target string) ([]client.Access, error) 
 }
 
 // Roster is Who with its freshness. With groups, it goes on with the people who are only in groups inside target.
-func (p *Peer) Roster(ctx context.Context, target string, groups bool) (client.Roster, error) {
-	return askRoster(ctx, p, target, func(r roster) client.Roster {
-		out := client.Roster{Access: r.access(), Freshness: r.fresh}
-		if groups {
-			out.Access = append(out.Access, r.inGroups()...)
+func (p *Peer) Roster(ctx context.Context, target string, groups bool) (_ []client.Access, fresh client.Freshness, _ error) {
+	access, err := askRoster(ctx, p, target, func(r roster) []client.Access {
+		if fresh = r.fresh; groups {
+			return append(r.access(), r.inGroups()...)
 		}
-		return out
+		return r.access()
 	})
+	return access, fresh, err
 }
 
 // Graph returns the delegation graph of target's space, with everyone who has access to target.

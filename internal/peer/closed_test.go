@@ -66,7 +66,7 @@ func TestAnOutsiderIsShownNothingOfAClosedGroup(t *testing.T) {
 	secrets := []string{"probe", d.group.Scope[:12], d.dara.Self.Person[:12], d.dara.Self.Device[:12], "Dara"}
 	for what, ask := range map[string]func() (any, error){
 		"graph":   func() (any, error) { return d.cleo.Graph(ctx, "desk") },
-		"members": func() (any, error) { return d.cleo.Roster(ctx, "desk", true) },
+		"members": func() (any, error) { return d.cleo.WhoWithGroups(ctx, "desk") },
 		"public":  func() (any, error) { return d.cleo.Who(ctx, "desk/@public") },
 		"scopes":  func() (any, error) { return d.cleo.Scopes(ctx, "") },
 		"can":     func() (any, error) { return d.cleo.Can(ctx, "Ben", client.Read, "desk") },

@@ -45,7 +45,9 @@ func (p *Peer) confirmRecords(ctx context.Context, in vault.Scope, w client.Wait
 	}
 	return p.confirm(ctx, in, w, func(ctx context.Context) (replicate.Confirmation, error) {
 		reached, err := p.node.AwaitConfirmed(ctx, in.Space, ids...)
-		reached.Hosts += p.dismissedBy(in.Space, records) // they have a say in their own dismissal
+		// A host has a say until its own dismissal is confirmed.
+		status, _ := p.node.SpaceStatus(in.Space)
+		reached.Hosts += p.dismissedBy(in.Space, slices.Concat(records, status.Pending))
 		return reached, err
 	})
 }

@@ -88,6 +88,11 @@ func TestRemovingTheLastHostWaitsForIt(t *testing.T) {
 	if wantCode(t, err, client.CodeTimeout); len(left) != 0 {
 		t.Fatalf("the hosts are %+v", left)
 	}
+	// Everyone else still takes it for a host, so a revocation now has it to wait for too.
+	ben := testnet.New(t, peer.InitOptions{Name: "Ben"}).Self.Card
+	must(ana.Grant(ctx, client.GrantRequest{Who: ben, Scope: "desk", Level: client.Read, Quiet: true}))(t)
+	_, err = ana.Revoke(ctx, client.RevokeRequest{Who: ben, Scope: "desk", Waiting: briefly})
+	wantCode(t, err, client.CodeTimeout)
 	awaitPending(ana, true)
 	host.Start()
 	awaitPending(ana, false)
@@ -256,18 +261,16 @@ func TestAnAdminReviewsWhatARemovedAdminHandsOver(t *testing.T) {
 func TestAnAnswerOfAccessSaysWhenItIsOld(t *testing.T) {
 	t.Parallel()
 	hosts, ana, _ := hostedDesk(t)
-	current := func() (all []bool) {
-		ctx := t.Context()
-		for _, f := range []client.Freshness{
-			must(ana.Can(ctx, "me", client.Read, "desk"))(t).Freshness, must(ana.Roster(ctx, "desk", false))(t).Freshness, must(ana.Graph(ctx, "desk"))(t).Freshness,
-		} {
-			all = append(all, f.Current || f.Reason == "")
-		}
-		return all
+	stale := func() (answers int) {
+		ctx := client.OnStale(t.Context(), func(client.Freshness) { answers++ })
+		must(ana.Can(ctx, "me", client.Read, "desk"))(t)
+		must(ana.Who(ctx, "desk"))(t)
+		must(ana.Graph(ctx, "desk"))(t)
+		return answers
 	}
-	until(t, "current answers", func() bool { return !slices.Contains(current(), false) })
+	until(t, "current answers", func() bool { return stale() == 0 })
 	for _, host := range hosts {
 		host.Stop()
 	}
-	until(t, "answers that say why they are old", func() bool { return !slices.Contains(current(), true) })
+	until(t, "answers that say why they are old", func() bool { return stale() == 3 })
 }
