@@ -127,8 +127,8 @@ type Revocation struct {
 	// UnlistedKeep is what the members of closed groups still have on the scope and inside
 	// it. Whoever is listed as out and is in such a group keeps that.
 	UnlistedKeep []Holding `json:"unlisted_keep,omitempty"`
-	// Digest identifies the effect, for [RevokeRequest.Expect].
-	Digest string `json:"digest"`
+	// Digest identifies the effect of a dry run, for [RevokeRequest.Expect].
+	Digest string `json:"digest,omitempty"`
 	// Confirmation is set if something was cut.
 	Confirmation *Confirmation `json:"confirmation,omitempty"`
 	// Invitees lists the people whom KeepInvitees would spare. Only a dry run fills it.

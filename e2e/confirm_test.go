@@ -41,3 +41,46 @@ func TestTakingAccessAwayExits3UntilTheHostsHaveIt(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAnOwnerReviewsALateCutAndAbandonsAHost(t *testing.T) {
+	hosts, people := network(t, 1, 3)
+	host, owner, admin, writer := hosts[0], people[0], people[1], people[2]
+	owner.run("space", "create", "desk")
+	owner.grant(writer, "desk", client.Write)
+	owner.grant(admin, "desk", client.Admin)
+	owner.put("desk:a.md", "text", client.Replicated)
+	admin.reads("desk:a.md", "text")
+	stop(admin, writer)
+	owner.run("revoke", admin.Card, "desk", "--yes")
+	stop(owner, host)
+	start(admin)
+	admin.run("revoke", writer.Card, "desk", "--yes", "--no-wait")
+	start(host, owner)
+
+	var late []client.LateCut
+	eventually(t, func() error {
+		if late = ask[[]client.LateCut](owner, "late", "list", "desk"); len(late) != 1 {
+			return client.Errorf(client.CodeNotFound, "the late cuts are %+v", late)
+		}
+		return nil
+	})
+	if out := owner.run("late", "list", "desk"); !strings.Contains(out, "held back") {
+		t.Errorf("late list: %s", out)
+	}
+	owner.run("late", "reject", "desk", late[0].Record[:12])
+	owner.run("can", writer.Card, "write", "desk")
+
+	stop(host)
+	if o := owner.try("host", "abandon", "desk", host.Card); o.code != 2 || !strings.Contains(o.stderr, "forgotten") {
+		t.Errorf("abandoning without being asked: %v", o)
+	}
+	eventually(t, func() error {
+		if o := owner.try("host", "abandon", "desk", host.Card, "--yes"); o.code != 0 {
+			return client.Errorf(client.CodeConflict, "%v", o)
+		}
+		return nil
+	})
+	if pending := owner.status().Spaces[0].Pending; len(pending) > 0 {
+		t.Errorf("pending: %+v", pending)
+	}
+}

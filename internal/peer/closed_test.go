@@ -169,3 +169,30 @@ func TestThoseWhoMayKnowSeeWhoIsOnlyInAGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusAndEventsLeaveOutAClosedGroupsDevices(t *testing.T) {
+	t.Parallel()
+	ctx, ana, cleo, dara := t.Context(), testnet.Device(t, "Ana"), testnet.Device(t, "Cleo"), testnet.Device(t, "Dara")
+	befriend(t, cleo, dara)
+	must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "desk", NoHosts: true}))(t)
+	must(ana.CreateGroup(ctx, "desk/probe"))(t)
+	must(ana.Grant(ctx, client.GrantRequest{Group: "desk/probe", Scope: "desk", Level: client.Read}))(t)
+	ana.Share(cleo, "desk", client.Write)
+	events := cleo.Events(client.WatchOptions{})
+	ana.Share(dara, "desk/probe", client.Read)
+	ana.Write("desk:first", "so that they have met", client.Saved)
+	dara.AwaitText("desk:first", "so that they have met")
+	cleo.AwaitText("desk:first", "so that they have met")
+	until(t, "Dara to learn where Cleo is", func() bool { return dara.Running.HasSpokenUp("desk", cleo.Self.Device) })
+	ana.Stop()
+	cleo.Write("desk:rota", "handed over directly", client.Local)
+	dara.AwaitText("desk:rota", "handed over directly")
+
+	secrets := []string{"Dara", dara.Self.Device[:12], dara.Self.Person[:12]}
+	wantUnsaid(t, "the status", must(cleo.Status(ctx))(t), nil, secrets...)
+	last := cleo.Write("desk:last", "the end", client.Local)
+	for event := (client.Event{}); event.Version != last.Version; {
+		event = must(events.Next())(t)
+		wantUnsaid(t, "an event", event, nil, secrets...)
+	}
+}

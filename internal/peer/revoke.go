@@ -4,14 +4,15 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/codec"
 	"harborline/internal/identity"
 	"harborline/internal/vault"
 	"harborline/internal/visible"
@@ -109,7 +110,7 @@ func (r revocation) checkExpected(g *authority.Graph, cuts []*authority.Record, 
 		return nil
 	}
 	now, err := r.describe(g, cuts, nil)
-	if err == nil && now.Digest != digest {
+	if err == nil && digestOf(now) != digest {
 		return client.Errorf(client.CodeConflict, "nothing was revoked: access has changed since you were shown who would lose it").
 			WithHint("look at the new list, and confirm again")
 	}
@@ -196,7 +197,10 @@ func (p *Peer) resolveGrant(text string, in authority.SpaceID) (target revocatio
 func (p *Peer) report(target revocation, cuts []*authority.Record, req client.RevokeRequest, names client.Names) (client.Revocation, error) {
 	return inGraph(p, target.scope.Space, func(g *authority.Graph) (client.Revocation, error) {
 		out, err := target.describe(g, cuts, names)
-		if err == nil && req.DryRun && len(cuts) > 0 {
+		if err != nil || !req.DryRun {
+			return out, err
+		}
+		if out.Digest = digestOf(out); len(cuts) > 0 {
 			out.Invitees, err = p.invitees(g, target, req.KeepInvitees, out.Changes)
 		}
 		return out, err
@@ -224,12 +228,28 @@ func (r revocation) describe(g *authority.Graph, cuts []*authority.Record, names
 			out.Lost = append(out.Lost, described.Person)
 		}
 	}
-	var routes [][]client.Grant
-	for _, route := range out.Remaining {
-		routes = append(routes, route.Grants)
-	}
-	out.Digest = codec.FormatID(sha256.Sum256(codec.Marshal([]any{effect, routes})))
 	return out, nil
+}
+
+// digestOf identifies what a revocation does, whatever its people and scopes are called.
+func digestOf(v client.Revocation) string {
+	sum := sha256.New()
+	say := func(words ...any) { fmt.Fprintln(sum, words...) }
+	sayHeld := func(held []client.Holding) {
+		for _, h := range held {
+			say(h.Scope, h.Level)
+		}
+	}
+	say(v.UnlistedLose)
+	sayHeld(v.UnlistedKeep)
+	for _, change := range v.Changes {
+		say(change.Person, change.Out, change.Drops)
+		sayHeld(change.Keeps)
+	}
+	for _, route := range v.Remaining {
+		say(route.Grants)
+	}
+	return hex.EncodeToString(sum.Sum(nil))
 }
 
 // remaining returns the routes by which the target's person has access despite cuts.

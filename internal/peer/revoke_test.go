@@ -29,6 +29,7 @@ func TestARevocationReportsWhatItsDryRunDid(t *testing.T) {
 	if len(done.Lost) != 5 || done.Record == "" {
 		t.Fatalf("the editor and four invitees should have lost access: %+v", done)
 	}
+	foretold.Digest = ""
 	foretold.Record, foretold.Invitees, foretold.Confirmation = done.Record, []string{}, done.Confirmation
 	if !reflect.DeepEqual(done, foretold) {
 		t.Fatalf("foretold %+v, and then reported %+v", foretold, done)

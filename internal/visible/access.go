@@ -90,14 +90,17 @@ type Guest struct {
 
 // Guests returns the people who are only in open groups inside an open scope.
 func (v View) Guests(g *authority.Graph, top authority.ScopeID) (guests []Guest) {
-	scopes, seen := v.Below(g, top), map[identity.PersonID]bool{}
+	scopes := v.Below(g, top)
+	if len(scopes) == 1 {
+		return nil
+	}
 	v.openly(g, func() {
-		for _, scope := range scopes[1:] {
-			for _, access := range g.Who(scope) {
-				if person := access.Person; !seen[person] && g.Level(person, top) == authority.None {
-					seen[person] = true
-					guests = append(guests, Guest{person, v.holdings(g, person, scopes)})
-				}
+		for _, member := range g.Who(g.Space().Public()) { // which lists them all
+			if g.Level(member.Person, top) > authority.None {
+				continue
+			}
+			if groups := v.holdings(g, member.Person, scopes); len(groups) > 0 {
+				guests = append(guests, Guest{member.Person, groups})
 			}
 		}
 	})

@@ -268,6 +268,36 @@ func TestAnOwnerManagesHostsAndTheLease(t *testing.T) {
 	a.see("No host keeps a copy")
 }
 
+func TestReviewOfACutThatWasHeldBack(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNewsroom(t), t.Context()
+	lawyer := n.hire(t, "Lawyer", n.editor, "Courier", client.Read)
+	deputy := n.hire(t, "Deputy", n.editor, "Courier", client.Admin)
+	deputy.Stop()
+	must(n.editor.Revoke(ctx, client.RevokeRequest{Who: "Deputy", Scope: "Courier"}))(t)
+	for _, p := range []*testnet.Peer{n.editor, n.reporter, lawyer, n.host} {
+		p.Stop()
+	}
+	deputy.Start()
+	for _, victim := range []*testnet.Peer{lawyer, n.reporter} {
+		must(deputy.Revoke(ctx, client.RevokeRequest{Who: victim.Self.Card, Scope: "Courier", Waiting: client.Waiting{NoWait: true}}))(t)
+	}
+	n.host.Start()
+
+	b := open(t, n.editor.Start())
+	b.click("Review")
+	b.see("Deputy tried to remove others after being removed", "Lawyer can read Courier", "Reporter can edit Courier")
+	b.inspect("review-held")
+	b.click("Agree to it")
+	b.seeNo("dialog", "Reporter")
+	b.submit("Agree")
+	n.can(t, lawyer, client.Read, "Courier", false)
+	b.seeNo("main", "Lawyer can read")
+	b.click("Ignore it")
+	b.see("Nothing waits for you")
+	n.can(t, n.reporter, client.Write, "Courier", true)
+}
+
 func TestReviewOfWhatARemovedAdminDid(t *testing.T) {
 	t.Parallel()
 	n, ctx := newNewsroom(t), t.Context()

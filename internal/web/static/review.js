@@ -4,10 +4,11 @@ import { banner, empty, fill, h, link, named } from './dom.js';
 import { stuckDrafts } from './draft.js';
 import { downloadText } from './files.js';
 import { authorOf } from './history.js';
+import { lateCutCard } from './late.js';
 import { showJoined } from './spaces.js';
-import { changed, fromStore, rootOf, store } from './store.js';
-import { button, dialog, primary, toast } from './ui.js';
-import { allowance, audience, capital, count, docHref, explain, personName, place, scopeHref } from './words.js';
+import { changed, fromStore, store } from './store.js';
+import { button, dialog, primary } from './ui.js';
+import { docHref, explain, place, scopeHref } from './words.js';
 
 /** The newest set-aside version of each document. */
 const setAside = () => [...Map.groupBy(store.set_aside, (v) => v.resource).values()].map(([newest]) => newest);
@@ -25,7 +26,7 @@ const problems = () => [
     ...(f.problems ?? []).filter((p) => p.kind !== 'held').map((p) => `In ${f.dir}, ${p.path}: ${p.message}`),
   ]),
   ...store.spaces.flatMap((s) => [
-    ...(s.problems ?? []).filter((text) => !/set aside|reissue/.test(text)).map((text) => `${s.name || 'A space'}: ${text}`),
+    ...(s.problems ?? []).filter((text) => !/set aside|reissue|until an admin reviews|harborline late/.test(text)).map((text) => `${s.name || 'A space'}: ${text}`),
     ...(s.damaged ?? []).map((name) => `${name} is damaged on this device, and a good copy is being fetched`),
   ]),
 ];
@@ -71,18 +72,6 @@ function heldCard({ folder, path }) {
     h('p', 'It was put in the folder ', named(folder.dir), ' from a place with fewer readers, and has not been sent. To keep it private, move it back.'),
     link(scopeHref(folder.scope, 'access'), 'Who would see it', '.button'),
     primary(['Share it with ', named(place(folder.scope))], () => call('allow', { path: `${folder.dir}/${path}` }).then(changed)));
-}
-
-export function lateCutCard({ space, record, by, grants, names }) {
-  const reissue = async () => {
-    const { skipped } = await call('reissue', { space, cut: record });
-    await changed();
-    toast(skipped?.length ? `${count(skipped.length, 'permission')} can be restored only by an owner.` : 'Access restored.');
-  };
-  return card([named(personName(names, by)), ' removed others after being removed'], [
-    h('p', 'It took effect in ', named(place(rootOf(space)?.scope)), ', and may have been done in spite. Restoring gives back, in your name:'),
-    h('ul', grants.map((grant) => h('li', `${capital(audience(grant, names))} can ${allowance(grant)}`))),
-  ], primary('Restore their access', reissue));
 }
 
 function draftCard(draft) {
