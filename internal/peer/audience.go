@@ -23,12 +23,21 @@ func (p *Peer) guard() audience.Guard {
 	return audience.Guard{Readers: p.otherReaders, Describe: p.describeReaders, Source: p.everyday().role == mesh.RoleSource}
 }
 
+// otherReaders goes by what this device is shown, or who is missing from a list of new readers would tell who is
+// in a closed group. The scope's ID stands for the members of those that read it, who thus always count as new.
 func (p *Peer) otherReaders(scope vault.Scope) (people []identity.PersonID) {
 	p = p.holder(scope.Space)
 	_ = p.node.Graph(scope.Space, func(g *authority.Graph) { // an unknown space has no known readers
-		for _, device := range g.Readers(scope.ID) {
-			if device.Person() != p.device.Person() {
-				people = append(people, device.Person())
+		view := p.viewOf(g)
+		if view.Closed(scope.ID) || view.Unlisted(g, scope.ID) >= authority.Read {
+			people = append(people, identity.PersonID(scope.ID))
+		}
+		if view.Closed(scope.ID) {
+			return
+		}
+		for _, access := range view.Who(g, scope.ID) {
+			if access.Level >= authority.Read && access.Person != p.device.Person() {
+				people = append(people, access.Person)
 			}
 		}
 	})

@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -194,5 +195,20 @@ func TestStatusAndEventsLeaveOutAClosedGroupsDevices(t *testing.T) {
 	for event := (client.Event{}); event.Version != last.Version; {
 		event = must(events.Next())(t)
 		wantUnsaid(t, "an event", event, nil, secrets...)
+	}
+}
+
+func TestAWarningOfNewReadersDoesNotTellWhoIsInAClosedGroup(t *testing.T) {
+	t.Parallel()
+	d, ctx := newClosedDesk(t), t.Context()
+	must(d.ana.CreateGroup(ctx, "desk/legal"))(t)
+	must(d.ana.Grant(ctx, client.GrantRequest{Group: "desk/probe", Scope: "desk/legal", Level: client.Read}))(t)
+	d.ana.Share(d.cleo, "desk/legal", client.Write)
+	d.cleo.Write("desk/legal:advice", "wait", client.Saved)
+	// Ben reads it already, through the closed group. To leave him out would say so.
+	_, err := d.cleo.Move(ctx, testnet.Doc("desk/legal:advice"), testnet.Doc("desk:advice"), local)
+	held, _ := errors.AsType[*client.Error](err)
+	if wantCode(t, err, client.CodeHeld); !slices.Equal(held.Disclosure.Readers, []string{"Ben"}) {
+		t.Errorf("the new readers are %v", held.Disclosure.Readers)
 	}
 }
