@@ -28,6 +28,8 @@ type GrantRequest struct {
 	Scope    string `json:"scope"`
 	Level    Level  `json:"level"`
 	CanShare bool   `json:"can_share,omitempty"`
+	// NoHistory keeps the documents' earlier versions from the audience. What was deleted or moved away never goes with a grant.
+	NoHistory bool `json:"no_history,omitempty"`
 	// Via is the granter's own grant to delegate from. By default the peer picks one.
 	Via string `json:"via,omitempty"`
 	// Quiet sends no notice and looks nothing up: the link is passed by hand.

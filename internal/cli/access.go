@@ -9,14 +9,15 @@ import (
 )
 
 type grantCmd struct {
-	Who      string       `arg:"" complete:"who" help:"The person, or with --group a scope of the same space."`
-	Scope    string       `arg:"" complete:"scope"`
-	Level    client.Level `required:"" enum:"hold,read,write,admin" placeholder:"L" help:"hold, read, write or admin."`
-	CanShare bool         `help:"Let them invite others, up to the same level."`
-	Group    bool         `help:"Give the access to everyone who reads the scope WHO."`
-	Via      string       `placeholder:"GRANT" help:"Which of your own grants to delegate from."`
-	Quiet    bool         `help:"Send no notice: you pass the link by hand."`
-	Lower    bool         `help:"If they have more on this scope, take that away. Their invitees stay."`
+	Who       string       `arg:"" complete:"who" help:"The person, or with --group a scope of the same space."`
+	Scope     string       `arg:"" complete:"scope"`
+	Level     client.Level `required:"" enum:"hold,read,write,admin" placeholder:"L" help:"hold, read, write or admin."`
+	CanShare  bool         `help:"Let them invite others, up to the same level."`
+	NoHistory bool         `help:"Give them each document as it is now, without its earlier versions."`
+	Group     bool         `help:"Give the access to everyone who reads the scope WHO."`
+	Via       string       `placeholder:"GRANT" help:"Which of your own grants to delegate from."`
+	Quiet     bool         `help:"Send no notice: you pass the link by hand."`
+	Lower     bool         `help:"If they have more on this scope, take that away. Their invitees stay."`
 	waitingFlags
 }
 
@@ -25,7 +26,7 @@ func (g grantCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	req := client.GrantRequest{Who: who, Scope: g.Scope, Level: g.Level, CanShare: g.CanShare, Via: g.Via, Quiet: g.Quiet, Lower: g.Lower, Waiting: g.waiting()}
+	req := client.GrantRequest{Who: who, Scope: g.Scope, Level: g.Level, CanShare: g.CanShare, NoHistory: g.NoHistory, Via: g.Via, Quiet: g.Quiet, Lower: g.Lower, Waiting: g.waiting()}
 	if g.Group {
 		req.Who, req.Group = "", g.Who
 	}
@@ -45,6 +46,9 @@ func (g grantCmd) show(e *env, granted client.Granted) error {
 	return e.result(granted, func() {
 		e.say("Granted %s on %s%s.", g.Level, g.Scope, when(granted.Level != g.Level, "; their level is still "+string(granted.Level)))
 		e.confirmation(granted.Confirmation)
+		if g.Level != client.Hold {
+			e.say("%s", describeHistory(g.NoHistory))
+		}
 		switch {
 		case g.Group:
 			return
@@ -55,6 +59,14 @@ func (g grantCmd) show(e *env, granted client.Granted) error {
 		}
 		e.say("%s", granted.Link)
 	})
+}
+
+// describeHistory says what of the past goes with a grant.
+func describeHistory(noHistory bool) string {
+	if noHistory {
+		return "Earlier versions do not go with it, nor does what was deleted or moved away."
+	}
+	return "Earlier versions of the documents go with it, unless you use --no-history. What was deleted or moved away does not."
 }
 
 type canCmd struct {

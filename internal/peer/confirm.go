@@ -9,6 +9,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
+	"harborline/internal/await"
 	"harborline/internal/identity"
 	"harborline/internal/replicate"
 	"harborline/internal/vault"
@@ -52,8 +53,8 @@ func (p *Peer) confirmRecords(ctx context.Context, in vault.Scope, w client.Wait
 	})
 }
 
-// confirm makes a change durable, and then waits with await. Any error is of [client.CodeTimeout].
-func (p *Peer) confirm(ctx context.Context, in vault.Scope, w client.Waiting, await func(context.Context) (replicate.Confirmation, error)) (client.Confirmation, error) {
+// confirm makes a change durable, and then waits for what ask reports. Any error is of [client.CodeTimeout].
+func (p *Peer) confirm(ctx context.Context, in vault.Scope, w client.Waiting, ask func(context.Context) (replicate.Confirmation, error)) (client.Confirmation, error) {
 	// The change is in force, so it must become durable even if the caller has gone.
 	if err := p.node.Sync(p.ctx); err != nil {
 		return client.Confirmation{HeldBy: []client.Holder{}}, client.Errorf(client.CodeTimeout, "in force on this device, but not yet on its disk: %s", Explain(err).Message).
@@ -65,7 +66,11 @@ func (p *Peer) confirm(ctx context.Context, in vault.Scope, w client.Waiting, aw
 	}
 	ctx, cancel := p.bound(ctx, patience)
 	defer cancel()
-	reached, err := await(ctx)
+	reached, err := ask(ctx)
+	// The node stops waiting when no peer is in reach, but a host that is restarting is back in a moment.
+	for err == nil && !reached.Confirmed && reached.Hosts > 0 && await.Sleep(ctx, confirmRetry) == nil {
+		reached, err = ask(ctx)
+	}
 	out := p.describeConfirmation(in.Space, reached)
 	switch {
 	case err != nil:

@@ -22,7 +22,7 @@ func (p *Peer) Grant(ctx context.Context, req client.GrantRequest) (client.Grant
 	if err != nil {
 		return client.Granted{}, err
 	}
-	terms := authority.Terms{Scope: scope.ID, CanShare: req.CanShare}
+	terms := authority.Terms{Scope: scope.ID, CanShare: req.CanShare, NoHistory: req.NoHistory}
 	if terms.Level, err = parseLevel(req.Level); err != nil {
 		return client.Granted{}, err
 	}
@@ -46,10 +46,10 @@ func (p *Peer) Grant(ctx context.Context, req client.GrantRequest) (client.Grant
 		return client.Granted{}, err
 	}
 	o := &granting{scope: scope, terms: terms, lower: req.Lower}
-	if req.Group != "" {
-		err = p.changeDurably(ctx, scope.Space, func(g *authority.Graph) ([]*authority.Record, error) { return o.records(g, p.device, nil) })
-	} else {
+	if req.Group == "" {
 		err = p.grantToPerson(ctx, o, card, req.Quiet)
+	} else if err = p.closePast(ctx, scope.Space, terms); err == nil {
+		err = p.changeDurably(ctx, scope.Space, func(g *authority.Graph) ([]*authority.Record, error) { return o.records(g, p.device, nil) })
 	}
 	if failed(err) {
 		return client.Granted{}, err
@@ -189,6 +189,9 @@ func (p *Peer) grantToPerson(ctx context.Context, o *granting, card identity.Car
 	card, err := inGraph(p, scope.Space, func(g *authority.Graph) (identity.Card, error) { return withEnrolled(g, card), nil })
 	if err == nil && terms.Level > authority.Hold {
 		err = p.checkMayRead(card)
+	}
+	if err == nil {
+		err = p.closePast(ctx, scope.Space, terms)
 	}
 	if err != nil {
 		return err

@@ -44,6 +44,8 @@ const (
 	cardLookupTimeout = 30 * time.Second
 	// confirmWait is how long a change that takes access away waits to be confirmed by default.
 	confirmWait = 10 * time.Second
+	// confirmRetry is how often it looks meanwhile whether a host has come in reach.
+	confirmRetry = 100 * time.Millisecond
 	// joinWait is how long a join waits for the space by default.
 	joinWait = 10 * time.Second
 	// nameDoubt is how long something that was announced and has not come may be what an unknown name means.

@@ -31,6 +31,7 @@ export async function share(scope) {
   const level = select('level', offered.map((l) => [l, levels[l]]), offered.includes('write') ? 'write' : 'read');
   const [more, help] = [h('.stack'), h('small')];
   const invites = checkbox('May invite others', { name: 'can_share' }, 'If you remove this person later, you choose whether their invitees stay.');
+  const history = checkbox('Include earlier versions', { name: 'history', checked: true }, 'They show what was cut from a text. Deleted documents are never included.');
   const adjust = () => {
     const toGroup = who.value.startsWith('group:');
     for (const option of level.options) option.disabled = toGroup && option.value === 'admin';
@@ -51,9 +52,9 @@ export async function share(scope) {
   const done = await changeDialog({
     title,
     action: 'Share',
-    body: [field('With', who), more, h('label.field', h('span', 'Access'), level, help), invites],
+    body: [field('With', who), more, h('label.field', h('span', 'Access'), level, help), invites, history],
     submit: async (form) => {
-      const terms = { scope: scope.scope, level: form.level, can_share: Boolean(form.can_share) };
+      const terms = { scope: scope.scope, level: form.level, can_share: Boolean(form.can_share), no_history: !form.history };
       const [kind, id] = form.who.split(':');
       if (kind === 'invite') return { invitation: await call('invite', { ...terms, for: form.name, expires: form.expires, qr: true }) };
       request = kind === 'group' ? { ...terms, group: id } : { ...terms, who: id ?? form.card, name: form.name };
