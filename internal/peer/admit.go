@@ -81,7 +81,7 @@ func (p *Peer) admit(id invitationID, i invitation, card identity.Card, claimed 
 	}
 	// A source is not looked up, gets no link with this device in it, and does not
 	// become a contact, whose grants this device would follow to any address.
-	granted, err := p.Grant(p.ctx, client.GrantRequest{Who: card.String(), Scope: i.Scope.String(), Level: i.Level, CanShare: i.CanShare, Quiet: i.Source})
+	granted, err := p.Grant(p.ctx, client.GrantRequest{Who: card.String(), Scope: i.Scope.String(), Level: i.Level, CanShare: i.CanShare, NoHistory: i.NoHistory, Quiet: i.Source})
 	state := client.InvitationAdmitted
 	switch {
 	case err != nil && !slices.Contains([]client.Code{client.CodeForbidden, client.CodeNotFound, client.CodeInvalid}, Explain(err).Code):

@@ -3,6 +3,8 @@ package peer_test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -412,4 +414,23 @@ func TestAnOfflineAnswerSaysAsOfWhen(t *testing.T) {
 			t.Errorf("the answers came with %+v and %+v", told, stale)
 		}
 	})
+}
+
+func TestAnInvitationCanLeaveEarlierVersionsOut(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.ana.Write("news:story.md", anasEdit, client.Saved)
+	link := must(c.ana.Invite(ctx, client.InviteRequest{Scope: "news", NoHistory: true}))(t).Link
+	dan, dir := testnet.Device(t, "Dan", c.host), t.TempDir()
+	must(dan.JoinWith(ctx, client.JoinRequest{Link: link, Timeout: client.Duration(testnet.Patience)}))(t)
+	must(dan.AddFolder(ctx, dir, "news"))(t)
+	until(t, "the story to reach the folder", func() bool {
+		text, _ := os.ReadFile(filepath.Join(dir, "story.md"))
+		return string(text) == anasEdit
+	})
+	_, err := dan.ReadAll(ctx, testnet.Doc("news:story.md"), c.story.Version)
+	wantCode(t, err, client.CodeNotFound)
+	if err := os.WriteFile(filepath.Join(dir, "story.md"), []byte(bothEdit), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c.ben.AwaitText("news:story.md", bothEdit)
 }

@@ -19,14 +19,15 @@ import (
 // invitation is one that this device made or accepted. It stays on this device:
 // were it shared with the person's others, each could admit someone.
 type invitation struct {
-	State    client.InvitationState `json:"state"`
-	Expires  time.Time              `json:"expires"`
-	Received bool                   `json:"received,omitempty"`
-	Source   bool                   `json:"source,omitempty"`
-	Space    authority.SpaceID      `json:"space,omitzero"`
-	Scope    authority.ScopeID      `json:"scope,omitzero"`
-	Level    client.Level           `json:"level,omitempty"`
-	CanShare bool                   `json:"can_share,omitempty"`
+	State     client.InvitationState `json:"state"`
+	Expires   time.Time              `json:"expires"`
+	Received  bool                   `json:"received,omitempty"`
+	Source    bool                   `json:"source,omitempty"`
+	Space     authority.SpaceID      `json:"space,omitzero"`
+	Scope     authority.ScopeID      `json:"scope,omitzero"`
+	Level     client.Level           `json:"level,omitempty"`
+	CanShare  bool                   `json:"can_share,omitempty"`
+	NoHistory bool                   `json:"no_history,omitempty"`
 	// Person and Name are the other side. Device is the inviter's, which alone may answer.
 	Person identity.PersonID `json:"person,omitzero"`
 	Name   string            `json:"name,omitempty"`
@@ -44,7 +45,7 @@ func (i invitation) scope() vault.Scope { return vault.Scope{Space: i.Space, ID:
 
 // Invite makes a link that admits one person.
 func (p *Peer) Invite(_ context.Context, req client.InviteRequest) (client.Invitation, error) {
-	offer := invitation{Level: cmp.Or(req.Level, client.Write), CanShare: req.CanShare}
+	offer := invitation{Level: cmp.Or(req.Level, client.Write), CanShare: req.CanShare, NoHistory: req.NoHistory}
 	level, err := parseLevel(offer.Level)
 	if err != nil {
 		return client.Invitation{}, err
