@@ -22,7 +22,6 @@ func newNewsroom(t *testing.T, hosts int) (*world, newsroom) {
 	for _, name := range []string{"host0", "host1", "host2"}[:hosts] {
 		n.hosts = append(n.hosts, w.host(name))
 	}
-	w.run(time.Second) // A host can then tell that the space is new, and not one that it has lost.
 	n.space = w.space(w.person("owner"), n.hosts...)
 	n.ada, n.ben, n.cam = w.person("ada"), w.person("ben"), w.person("cam")
 	n.staff(n.ada, n.ben, n.cam)

@@ -23,6 +23,8 @@ type space struct {
 	owner   *peer
 	writes  []*write
 	watched *watch
+	// appointed are the peers that the owner has made hosts, now or before.
+	appointed []*peer
 }
 
 type write struct {
@@ -78,6 +80,9 @@ func (s *space) grant(by, to *peer, scope authority.ScopeID, level authority.Lev
 	})
 	if err != nil {
 		return err
+	}
+	if level == authority.Hold && by == s.owner {
+		s.appointed = append(s.appointed, to)
 	}
 	s.w.logf("%s grants %s %v on %.6s", by, to, level, scope)
 	by.mustUnlessFull(by.vault.Supply(s.id, []identity.DeviceID{to.id}))

@@ -78,11 +78,14 @@ func (wa *watch) checkExposure(from, to *peer, m protocol.Message) {
 	}
 	g := from.graphs[wa.id]
 	for id, at := range wa.confirmedAt {
-		if age := wa.w.now.Sub(at); age >= exposureBound && !g.Has(id) && !g.IsHost(to.id) {
+		if age := wa.w.now.Sub(at); age >= exposureBound && !g.Has(id) && !wa.isHost(to) {
 			wa.w.t.Fatalf("at %v: %s sent %s a %s without the cut %.6s, confirmed %v ago", wa.w.now.Sub(epoch), from, to, describe(m), id, age)
 		}
 	}
 }
+
+// isHost reports whether the space's owner has ever appointed a peer. An upload to one needs no lease.
+func (wa *watch) isHost(p *peer) bool { return slices.Contains(wa.appointed, p) }
 
 func (wa *watch) noteDurable() {
 	for _, p := range wa.w.peers {

@@ -32,6 +32,7 @@ type Graph struct {
 
 	badges         badges
 	hosts, members []identity.DeviceID // caches; nil when stale
+	disputed       map[*cut]bool       // likewise
 	walk           uint64              // counts walks over scopes
 	trial          *trial              // set while a preview is in force
 }
@@ -110,7 +111,7 @@ func (g *Graph) Add(r *Record) error {
 			g.addCut(c)
 		}
 	}
-	g.hosts, g.members = nil, nil
+	g.hosts, g.members, g.disputed = nil, nil, nil
 	return err
 }
 

@@ -39,8 +39,17 @@ func (g *Graph) Disputed(id RecordID) bool {
 	if c == nil || !g.isLate(c) {
 		return false
 	}
-	killedByIt := func(lost Grant) bool { return slices.Contains(slices.Collect(g.killers(lookup[grant](g, lost.ID))), c) }
-	return slices.ContainsFunc(g.LateCuts(), func(late LateCut) bool { return slices.ContainsFunc(late.Lost, killedByIt) })
+	if g.disputed == nil {
+		g.disputed = map[*cut]bool{}
+		for _, late := range g.LateCuts() {
+			for _, lost := range late.Lost {
+				for killer := range g.killers(lookup[grant](g, lost.ID)) {
+					g.disputed[killer] = true
+				}
+			}
+		}
+	}
+	return g.disputed[c]
 }
 
 // AgreeToLateCuts cuts again, on the signer's own authority, what one late cut took, or with

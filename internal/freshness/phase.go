@@ -18,7 +18,7 @@ const (
 	// Rebuilding has the records again, and is fetching the content.
 	Rebuilding
 	// Gathering is a space's only host, which gets the content back from the members.
-	// It is passed over for a space that is younger than the process.
+	// It is passed over by a host that never had the space.
 	Gathering
 	// Starting is finding out what it missed while it was away.
 	Starting
@@ -32,7 +32,7 @@ func (c *Copy) advance(s Situation) {
 		c.phase, c.news, c.received = Rebuilding, s.Now, s.Now
 	}
 	if c.phase == Rebuilding && c.rebuilt(s) {
-		if c.phase = Starting; s.Hosting && s.Voters.Len() == 1 && s.Others > 1 && !adminsLease(s).After(c.born) {
+		if c.phase = Starting; s.Hosting && s.Voters.Len() == 1 && s.Others > 1 && !s.any(func(p Peer) bool { return p.says(protocol.Newcomer) }) {
 			c.phase = Gathering
 		}
 	}
@@ -59,37 +59,41 @@ func (c *Copy) proven(s Situation) bool {
 	return !s.leased() && (s.Others == 0 || s.any(Peer.testifies) && (s.Voters.Len() == 0 || c.past(s, c.awake.Add(StartWait))))
 }
 
-// provenHost reports whether a host has again every cut that it could have confirmed:
+// provenHost reports whether a host has again every cut that it could have confirmed. It has if:
 //
 //  1. it has the records of a witness in every majority that it could have been in; or
-//  2. it has those of a host or an admin whose lease began after this process did; or
-//  3. it has those of every other host, so only a cut that all its holders lost is in doubt,
-//     and those of a host or admin that still holds a lease, or of all the admins' devices,
-//     one of which is a witness.
+//  2. it has those of a host or an owner whose lease began after this process did; or
+//  3. the owner who appointed it says that it never had the space; or
+//  4. it has those of every other host, so that only a cut that all its holders lost is in doubt, and
+//     a. a host or an owner still holds a lease, or a host says that this one never had the space; or
+//     b. it has the records of all the admins' devices too, one of which is a witness.
 //
 // So hosts that were restored together are not each other's witnesses. Where the owner has
 // chosen to do without a lease, the word of any host or admin that is a witness will do.
 func (c *Copy) provenHost(s Situation) bool {
-	if s.Voters.Overlaps(s.those(Peer.testifies)) { // Rule 1.
-		return true
-	}
 	adminTestifies := func(p Peer) bool { return p.Role >= Admin && p.testifies() }
-	if s.Lease == 0 {
-		return s.any(adminTestifies)
+	welcomes := func(role Role) bool {
+		return s.any(func(p Peer) bool { return p.Role == role && p.testifies() && p.says(protocol.Newcomer) })
 	}
-	began := adminsLease(s)
-	if began.After(c.born) { // Rule 2.
-		return true
-	}
-	// Rule 3.
 	agreed := func(p Peer) bool { return p.Progress >= Agreed }
-	return s.all(s.Voters.All(), agreed) && (s.Now.Before(c.lease.end(began)) || s.any(adminTestifies) && s.all(s.Admins, agreed))
+	began := shownLease(s)
+	switch {
+	case s.Voters.Prevails(s.those(Peer.testifies)), began.After(c.born), welcomes(Owner): // Rules 1 to 3.
+		return true
+	case s.Lease == 0:
+		return s.any(adminTestifies)
+	case !s.all(s.Voters.All(), agreed):
+		return false
+	}
+	return s.Now.Before(c.lease.end(began)) || welcomes(Host) || // Rule 4a.
+		s.any(adminTestifies) && s.all(s.Admins, agreed) // Rule 4b.
 }
 
-// adminsLease returns when the latest lease that a host or an admin has shown began.
-func adminsLease(s Situation) (began time.Time) {
+// shownLease returns when the latest lease that a host or an owner has shown began.
+// An admin's does not count, since the forgotten cut could be that admin's removal.
+func shownLease(s Situation) (began time.Time) {
 	for _, p := range s.Peers {
-		if p.Role >= Admin {
+		if p.Role >= Owner {
 			began = later(began, p.Leased)
 		}
 	}

@@ -36,8 +36,10 @@ type Role uint8
 const (
 	// Member is any other device.
 	Member Role = iota
-	// Admin is a device of an owner, or of an admin of the whole space.
+	// Admin is a device of an admin of the whole space.
 	Admin
+	// Owner is a device of an owner.
+	Owner
 	// Host is a live host.
 	Host
 )

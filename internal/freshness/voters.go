@@ -67,13 +67,8 @@ func (v Voters) Majority(some []identity.DeviceID) bool {
 // Any two such sets overlap. That is enough to confirm a change of hosts, so that a second
 // host that never came can be removed, and for a host to know that it has missed no write.
 func (v Voters) Prevails(some []identity.DeviceID) bool {
-	return v.Majority(some) || v.Overlaps(some) && slices.Contains(v.Steady, v.Senior) && slices.Contains(some, v.Senior)
-}
-
-// Overlaps reports whether every possible majority has one of these devices in it.
-func (v Voters) Overlaps(some []identity.DeviceID) bool {
 	in, size := v.worstSet(some)
-	return 2*in >= size
+	return v.Majority(some) || 2*in == size && slices.Contains(v.Steady, v.Senior) && slices.Contains(some, v.Senior)
 }
 
 // worstSet sizes the set of hosts in which some devices have the least share, and counts them in it.

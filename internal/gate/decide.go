@@ -38,6 +38,8 @@ type View struct {
 	Agreed bool
 	// Paused is set if the sender knows of records that it lacks.
 	Paused bool
+	// Doubted is set if the receiver's appointment as a host is not known to be confirmed.
+	Doubted bool
 	// Lease is the sender's lease of the space, or nil.
 	Lease Lease
 	// Hosting is set if the sender is a live host, and Latest has the supported
@@ -71,7 +73,7 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 //  2. the sender holds every authority head that the item cites;
 //  3. the two agree about the graph;
 //  4. the sender knows of no records that it lacks, unless this is a live write passing through;
-//  5. the receiver is a host, or the sender holds a lease.
+//  5. the receiver is a confirmed host with no key, or the sender holds a lease.
 //
 // Records and heads need live membership. A former member gets only the cut
 // that removed it and that cut's past, and answers to what it hands over.
@@ -167,19 +169,27 @@ func (v View) Content(to identity.DeviceID, scope authority.ScopeID) Verdict {
 		return Wait
 	case v.Paused: // Rule 4.
 		return Wait
-	case !v.serves(to): // Rule 5.
+	case !v.serves(to, scope): // Rule 5.
 		return Wait
 	}
 	return Send
 }
 
-func (v View) serves(to identity.DeviceID) bool { return v.leased() || IsHost(v.Graph, to) }
+func (v View) serves(to identity.DeviceID, scope authority.ScopeID) bool {
+	if v.leased() {
+		return true
+	}
+	if scope == v.Graph.Space().Public() { // Anyone may read that.
+		scope = v.Graph.Space().Root()
+	}
+	return IsHost(v.Graph, to) && !v.Doubted && v.Graph.DeviceLevel(to, scope) == authority.Hold
+}
 
 func (v View) leased() bool { return v.Lease != nil && v.Lease.Held() }
 
 // Summarises reports whether a device may be told the digest of all that the two share.
 func (v View) Summarises(to identity.DeviceID) bool {
-	return v.membership(to) == authority.Member && v.serves(to)
+	return v.membership(to) == authority.Member && v.serves(to, v.Graph.Space().Root())
 }
 
 func (v View) item(to identity.DeviceID, it *item.Item, live bool) Verdict {

@@ -89,7 +89,7 @@ func (d *decoder) message(t tag) Message {
 	case tagCheck:
 		return &Check{Cuts: d.recordIDs(MaxRecords), Changes: d.recordIDs(MaxRecords)}
 	case tagChecked:
-		return &Checked{Kept: d.recordIDs(2 * MaxRecords), Confirmed: d.recordIDs(2 * MaxRecords)}
+		return d.checked()
 	case tagReview:
 		return &Review{List: d.records().List}
 	case tagDismiss:

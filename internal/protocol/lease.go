@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/flat"
+	"harborline/internal/identity"
 )
 
 // Renew asks for all the receiver's records, in every space on the connection. The answer is Renewed.
@@ -48,7 +49,7 @@ func (r Renewal) Age() (time.Duration, bool) { return time.Duration(r) * time.Mi
 
 // Check asks whether records that the receiver has been sent are confirmed. It replaces the last Check.
 type Check struct {
-	// Changes changed the space's hosts, and Cuts are the others.
+	// Changes changed the space's hosts or its lease, and Cuts are the others.
 	Cuts, Changes []authority.RecordID
 }
 
@@ -56,6 +57,29 @@ type Check struct {
 type Checked struct {
 	// Kept are durable on the sender, and Confirmed on a majority of the hosts.
 	Kept, Confirmed []authority.RecordID
+	// Overrides stand in for the majority of some of those that are Confirmed.
+	Overrides []Override
+}
+
+// Override is the signature of a change of hosts by an owner's recovery key.
+type Override struct {
+	Record    authority.RecordID
+	Owner     identity.PersonID
+	Signature [64]byte
+}
+
+const overrideSize = 32 + 32 + 64
+
+// AppendTo encodes the override.
+func (o Override) AppendTo(b []byte) []byte {
+	return append(flat.AppendKey(flat.AppendKey(b, o.Record), o.Owner), o.Signature[:]...)
+}
+
+// ReadOverride decodes one.
+func ReadOverride(r *flat.Reader) Override {
+	o := Override{Record: r.Key(), Owner: r.Key()}
+	copy(o.Signature[:], r.Take(len(o.Signature)))
+	return o
 }
 
 // Review carries records that a removed device handed over, and that wait outside the graph
@@ -90,7 +114,20 @@ func (m *Check) encode(b []byte) ([]byte, [][]byte) {
 }
 
 func (m *Checked) encode(b []byte) ([]byte, [][]byte) {
-	return flat.AppendKeys(flat.AppendKeys(b, m.Kept), m.Confirmed), nil
+	b = binary.BigEndian.AppendUint16(flat.AppendKeys(flat.AppendKeys(b, m.Kept), m.Confirmed), uint16(len(m.Overrides)))
+	for _, o := range m.Overrides {
+		b = o.AppendTo(b)
+	}
+	return b, nil
+}
+
+func (d *decoder) checked() *Checked {
+	m := &Checked{Kept: d.recordIDs(2 * MaxRecords), Confirmed: d.recordIDs(2 * MaxRecords)}
+	for range d.Count(overrideSize) {
+		m.Overrides = append(m.Overrides, ReadOverride(&d.Reader))
+	}
+	d.limit("overrides", len(m.Overrides), MaxRecords)
+	return m
 }
 
 func (d *decoder) renewed() *Renewed {

@@ -57,6 +57,8 @@ const (
 	Current
 	// Lagging means that it would be Current, but that new items reach it or the receiver late.
 	Lagging
+	// Newcomer means that the receiver is a host that, for all it knows, has never had the space before.
+	Newcomer
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.

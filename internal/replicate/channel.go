@@ -209,6 +209,7 @@ func (c *channel) view() gate.View {
 		Agreed:  c.answered() && c.recordsSent(),
 		Paused:  s.fresh.Paused(),
 		Lease:   lease{s},
+		Doubted: c.host && s.pending.doubts(c.link.peer),
 	}
 }
 
@@ -243,7 +244,10 @@ func (c *channel) standing() protocol.Standing {
 	case c.membership == authority.Stranger:
 		return 0
 	}
-	st := c.space.claims(c.host)
+	st := c.space.claims(c.host && !c.space.pending.doubts(c.link.peer))
+	if slices.Contains(c.space.newcomers.hosts, c.link.peer) {
+		st |= protocol.Newcomer
+	}
 	if c.lag != 0 && c.mode == protocol.Full && (st&protocol.Current != 0 || c.space.host == c.host) {
 		st |= protocol.Lagging
 	}

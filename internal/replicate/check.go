@@ -66,7 +66,7 @@ func (c *channel) putCheck() {
 	for _, p := range s.pending.list[:min(len(s.pending.list), protocol.MaxRecords)] {
 		switch {
 		case c.membership != authority.Member && !s.graph.Covers(c.records.removal, p.id):
-		case p.change.IsZero():
+		case !p.followedByAll():
 			m.Cuts = append(m.Cuts, p.id)
 		default:
 			m.Changes = append(m.Changes, p.id)
@@ -94,7 +94,7 @@ func (c *channel) putChecked() {
 		}
 	}
 	c.checks.theirs = slices.DeleteFunc(c.checks.theirs, finished)
-	if len(m.Kept)+len(m.Confirmed) > 0 {
+	if m.Overrides = s.overridesOf(m.Confirmed); len(m.Kept)+len(m.Confirmed) > 0 {
 		c.put(m)
 	}
 }
@@ -109,9 +109,9 @@ func (c *channel) onCheck(m *protocol.Check) {
 		k := check{id: id}
 		switch isChange := i >= len(m.Cuts); {
 		case s.pending.find(id) != nil:
-		case isChange: // Every peer follows every change of hosts until it is confirmed.
+		case isChange: // Every peer follows every such change until it is confirmed.
 			k.confirmed = !slices.ContainsFunc(s.pending.list, func(p *pending) bool {
-				return !p.change.IsZero() && !s.graph.Covers([]authority.RecordID{p.id}, id)
+				return p.followedByAll() && !s.graph.Covers([]authority.RecordID{p.id}, id)
 			})
 		case s.host && !c.host && len(s.pending.list) < protocol.MaxRecords: // A device cannot ask every host itself.
 			s.track(id, freshness.Change{}).relayed = true
@@ -127,14 +127,25 @@ func (c *channel) onChecked(m *protocol.Checked) {
 		return // It is asked again once its records are here.
 	}
 	for _, id := range m.Kept {
-		if p := s.pending.find(id); p != nil && !slices.Contains(p.keptBy, c.link.peer) {
-			p.keptBy = append(p.keptBy, c.link.peer)
+		if p := s.pending.find(id); p != nil {
+			p.keptOn = append(slices.DeleteFunc(p.keptOn, func(o *channel) bool { return o.closed || o.link.peer == c.link.peer }), c)
 		}
 	}
 	for _, id := range m.Confirmed {
-		if p := s.pending.find(id); p != nil && (c.host || s.graph.IsOwner(c.link.peer)) {
+		if p := s.pending.find(id); p != nil && c.believed(p) {
 			s.confirm(p)
 		}
 	}
+	for _, o := range m.Overrides {
+		s.takeOverride(o)
+	}
 	s.countVotes()
+}
+
+// believed reports whether the other end's word that a record is confirmed will do. An owner, or a host
+// that was appointed unseen, is believed only by a device that can reach none of the hosts that it knew.
+func (c *channel) believed(p *pending) bool {
+	s := c.space
+	known := func(o *channel) bool { return o.host && o.link.well() && !s.pending.doubts(o.link.peer) }
+	return known(c) || (c.host || s.graph.IsOwner(c.link.peer)) && (p.trusted || !s.host && !slices.ContainsFunc(s.channels, known))
 }

@@ -30,11 +30,19 @@ type disk struct {
 	erasures  []erasure
 	// unindexed is set when a segment has filled up, until Sweep has the store index it.
 	unindexed bool
+	// anchored is the latest cut that no copy of the store could lack unnoticed.
+	anchored store.Ref
 	// sweepAt is when a sweep that failed may be tried again.
 	sweepAt time.Time
 
 	commitNow await.Bell
 	lazyAt    time.Time
+}
+
+func (d *disk) wantsAnchor() bool { return d.lastCut > d.anchored && d.lastCut <= d.durable }
+
+func (d *disk) wantsSweep(now time.Time) bool {
+	return (len(d.erasures) > 0 || d.unindexed || d.wantsAnchor()) && !now.Before(d.sweepAt)
 }
 
 // erasure is entries to remove from the store, and what to do once they are gone.
@@ -80,7 +88,9 @@ func (n *Node) remember(mark []byte) {
 // storeRecord appends a record, or keeps it for later if the disk is full.
 func (s *space) storeRecord(r *authority.Record) store.Ref {
 	n, d, tag := s.n, &s.n.disk, tagRecord
-	if s.pending.find(r.ID()) != nil {
+	if p := s.pending.find(r.ID()); p != nil && p.trusted {
+		tag = tagTrustedRecord
+	} else if p != nil {
 		tag = tagPendingRecord
 	}
 	if len(d.unwritten) == 0 {
@@ -157,7 +167,7 @@ func (n *Node) Commit() {
 	d.unsynced -= bytes
 	n.audit(Audit{Kind: AuditDurable, Ref: d.durable})
 	n.payReceipts()
-	if d.unindexed = n.cfg.Store.Unindexed(); d.unindexed {
+	if d.unindexed = n.cfg.Store.Unindexed(); d.unindexed || d.wantsAnchor() {
 		n.wakeAt(n.now)
 	}
 	if d.wanted <= d.durable && d.unsynced < syncAtBytes { // The count can be too high, until the next commit.
@@ -236,7 +246,16 @@ func (n *Node) Sweep() {
 	n.lock()
 	list, unindexed := n.disk.erasures, n.disk.unindexed
 	n.disk.erasures, n.disk.unindexed = nil, false
+	reanchor := n.disk.wantsAnchor()
+	if reanchor {
+		n.disk.anchored = n.disk.lastCut
+	}
 	n.unlock()
+	if reanchor {
+		if err := n.cfg.Store.Reanchor(); err != nil {
+			n.cfg.Log.Warn("could not mark the store against restores", "error", err)
+		}
+	}
 	if unindexed {
 		n.cfg.Store.Index()
 	}

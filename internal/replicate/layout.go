@@ -38,6 +38,12 @@ const (
 	tagArrival
 	// tagLeased says that the lease has come back.
 	tagLeased
+	// tagTrustedRecord is a tagPendingRecord that came from this node's user, or with its first copy of the space.
+	tagTrustedRecord
+	// tagNewcomers has the hosts that are yet to catch up for the first time.
+	tagNewcomers
+	// tagOverride has an owner's word that a change of hosts needs no majority.
+	tagOverride
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

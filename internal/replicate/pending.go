@@ -8,17 +8,19 @@ import (
 	"harborline/internal/freshness"
 	"harborline/internal/identity"
 	"harborline/internal/item"
+	"harborline/internal/protocol"
 	"harborline/internal/store"
 )
 
 // pendingRecords are the records that this node is waiting to see confirmed: durable on a
 // majority of the hosts. It waits for the cuts that it made or that cost it a scope, for
-// every change of hosts, and on a host for the cuts that a device has asked about.
+// every change of hosts or of the lease, and on a host for the cuts that a device has asked about.
 type pendingRecords struct {
 	list  []*pending
 	retry backoff
 	// lastOwn is the latest record of this device's to have been confirmed, for a caller that asks a moment late.
-	lastOwn *pending
+	lastOwn   *pending
+	overrides []protocol.Override
 	// lastRecord is the space's latest record in the store.
 	lastRecord store.Ref
 }
@@ -27,11 +29,34 @@ type pending struct {
 	id authority.RecordID
 	// change is zero unless the record changed the hosts.
 	change freshness.Change
-	// keptBy have said that it is durable with them.
-	keptBy    []identity.DeviceID
+	// leaseBefore is set if the record is a setting. A longer lease counts only once it is confirmed.
+	leaseBefore authority.LeaseSeconds
+	// trusted is set if it came from this node's user, or with this node's first copy of the space.
+	// Any other may be the work of an owner's device that has been retired, unknown to this node.
+	trusted bool
+	// keptOn are the channels whose peers have said that it is durable with them.
+	// A vote ends with its channel, since the disk may be replaced.
+	keptOn []*channel
+	// heldBy are those peers when it was confirmed.
+	heldBy    []identity.DeviceID
 	confirmed bool
 	// relayed is set if only a device is waiting, so that it is not in the store.
 	relayed bool
+}
+
+// followedByAll reports whether every peer keeps the record pending until it is confirmed.
+func (p *pending) followedByAll() bool { return !p.change.IsZero() || p.leaseBefore != 0 }
+
+func (p *pending) keptBy() (peers []identity.DeviceID) {
+	if p.confirmed {
+		return p.heldBy
+	}
+	for _, c := range p.keptOn {
+		if !c.closed && c.link.well() {
+			peers = append(peers, c.link.peer)
+		}
+	}
+	return peers
 }
 
 // tracking says which of the records that are being added become pending.
@@ -55,6 +80,11 @@ func (ps *pendingRecords) concerns(host identity.DeviceID) bool {
 	return slices.ContainsFunc(ps.list, func(p *pending) bool {
 		return slices.Contains(p.change.Added, host) || slices.Contains(p.change.Removed, host)
 	})
+}
+
+// doubts reports whether a host's appointment is pending, and not trusted. Such a host counts as a device.
+func (ps *pendingRecords) doubts(host identity.DeviceID) bool {
+	return slices.ContainsFunc(ps.list, func(p *pending) bool { return !p.trusted && slices.Contains(p.change.Added, host) })
 }
 
 // awaitsOthersCut reports whether someone else's cut is pending.
@@ -174,7 +204,7 @@ func (s *space) mayVote() bool {
 }
 
 func (s *space) hasVotes(p *pending) bool {
-	voters, kept := s.votersOn(p), p.keptBy
+	voters, kept := s.votersOn(p), p.keptBy()
 	if voters.Len() == 0 {
 		return !p.change.IsZero() || s.reachedDevices(p)
 	}
@@ -191,13 +221,14 @@ func (s *space) hasVotes(p *pending) bool {
 func (s *space) reachedDevices(p *pending) bool {
 	isMember := func(id identity.DeviceID) bool { return s.graph.Membership(id) == authority.Member }
 	lacks := func(c *channel) bool {
-		return c.membership == authority.Member && c.link.well() && !slices.Contains(p.keptBy, c.link.peer)
+		return c.membership == authority.Member && c.link.well() && !slices.Contains(p.keptOn, c)
 	}
-	return s.others(nil) == 0 || slices.ContainsFunc(p.keptBy, isMember) && !slices.ContainsFunc(s.channels, lacks)
+	return s.others(nil) == 0 || slices.ContainsFunc(p.keptBy(), isMember) && !slices.ContainsFunc(s.channels, lacks)
 }
 
 func (s *space) confirm(p *pending) {
-	p.confirmed = true
+	p.heldBy = p.keptBy()
+	p.confirmed, p.keptOn = true, nil
 	s.pending.list = remove(s.pending.list, p)
 	if s.graph.Record(p.id).Signer() == s.n.self {
 		s.pending.lastOwn = p
@@ -210,9 +241,10 @@ func (s *space) confirm(p *pending) {
 		c.checks.confirm(c, p.id)
 	}
 	s.n.stepped.fire()
-	if !p.change.IsZero() {
+	if p.followedByAll() {
 		s.restep()
 		s.reroute()
+		s.stir()
 	}
 	s.wakeIn(0) // A lost scope may be waiting to be erased.
 }
@@ -242,7 +274,7 @@ func (n *Node) AwaitConfirmed(ctx context.Context, id authority.SpaceID, records
 				watched[record] = last
 			}
 			if p := watched[record]; p != nil {
-				out.Confirmed, out.HeldBy = out.Confirmed && p.confirmed, slices.Clone(p.keptBy)
+				out.Confirmed, out.HeldBy = out.Confirmed && p.confirmed, p.keptBy()
 			}
 		}
 		return out, &n.stepped, nil

@@ -62,7 +62,11 @@ func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record, justM
 	if created {
 		s.fresh.Make(n.now)
 	}
+	before := s.hostsIf(true)
 	err := s.apply(records, nil)
+	if justMade {
+		s.noteNewcomers(freshness.Changed(before, s.hostsIf(true)).Added)
+	}
 	if s.graph != nil && (created || hostless && len(s.graph.Hosts()) > 0) {
 		s.trust() // With no host before these, no cut can have been confirmed.
 	}
@@ -140,14 +144,17 @@ func grow(g **authority.Graph, space authority.SpaceID, records []*authority.Rec
 func (s *space) extend(records []*authority.Record, track func(*authority.Record) tracking) (added []*authority.Record, err error) {
 	for i, r := range records {
 		how := track(r)
-		before := s.hostsIf(how != trackNever)
+		before, lease := s.hostsIf(how != trackNever), authority.LeaseSeconds(0)
+		if r.Kind() == authority.KindSetting && s.graph != nil && how != trackNever {
+			how, lease = trackAlways, s.graph.Lease()
+		}
 		one, refusal := grow(&s.graph, s.id, records[i:i+1])
 		if err = cmp.Or(err, refusal); len(one) == 0 {
 			continue
 		}
 		added = append(added, r)
 		if change := freshness.Changed(before, s.hostsIf(how != trackNever)); how == trackAlways || !change.IsZero() {
-			s.track(r.ID(), change)
+			s.track(r.ID(), change).leaseBefore = lease
 		}
 	}
 	if errors.Is(err, authority.ErrUnknownRules) {
@@ -173,8 +180,9 @@ func (s *space) hostsIf(wanted bool) []identity.DeviceID {
 func (s *space) apply(records []*authority.Record, from *channel) error {
 	n, lastCut := s.n, s.lastCut
 	caughtUp := from != nil && from.records.next == s.recordCount()
+	tracked, hosts := len(s.pending.list), s.hostsIf(s.host && s.witnessed)
 	added, err := s.extend(records, func(r *authority.Record) tracking {
-		if from == nil && (r.IsCut() || r.Kind() == authority.KindSetting) {
+		if from == nil && r.IsCut() {
 			return trackAlways
 		}
 		return trackHostChanges
@@ -182,9 +190,17 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 	if len(added) == 0 {
 		return err
 	}
+	for _, p := range s.pending.list[tracked:] {
+		p.trusted = from == nil || !s.witnessed
+	}
+	if hosts != nil {
+		s.noteNewcomers(freshness.Changed(hosts, s.graph.Hosts()).Added)
+	}
 	if s.lastCut != lastCut {
 		s.trackLosses(added)
 	}
+	// A cut that its signer has only just made came after everything that is here.
+	justMade := from != nil && from.answered() && s.host
 	if from != nil {
 		s.recordTurn.extend(from, sizeOfRecords(added))
 		if len(from.records.missing) > 0 {
@@ -213,11 +229,10 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 		s.reassess(fromUser)
 	}
 	if s.lastCut != lastCut {
-		revoker := from == nil && slices.ContainsFunc(added, func(r *authority.Record) bool {
-			return r.IsCut() && r.Signer() == n.self
-		})
+		revoker := from == nil && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() == n.self })
+		heardAtOnce := justMade && !slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() != from.link.peer })
 		for _, sc := range s.scopes {
-			sc.afterCut(revoker)
+			sc.afterCut(revoker || heardAtOnce && s.graph.DeviceLevel(from.link.peer, sc.id) >= authority.Write)
 		}
 	}
 	s.enrolStrangers()

@@ -10,13 +10,14 @@ import (
 	"harborline/internal/flat"
 	"harborline/internal/identity"
 	"harborline/internal/item"
+	"harborline/internal/protocol"
 	"harborline/internal/store"
 )
 
 // storedRecords is what the store says about a space's records.
 type storedRecords struct {
 	refs, held []store.Ref
-	pending    map[store.Ref]bool
+	pending    map[store.Ref]metaTag
 	confirmed  map[authority.RecordID]bool
 }
 
@@ -31,8 +32,8 @@ func (n *Node) replay() error {
 			found[s] = &storedRecords{}
 		}
 		switch records := found[s]; tag {
-		case tagPendingRecord:
-			put(&records.pending, ref, true)
+		case tagPendingRecord, tagTrustedRecord:
+			put(&records.pending, ref, tag)
 			fallthrough
 		case tagRecord:
 			records.refs = append(records.refs, ref)
@@ -46,6 +47,10 @@ func (n *Node) replay() error {
 			s.review.dismissed = append(s.review.dismissed, flat.Keys[authority.RecordID](&r)...)
 		case tagArrival:
 			s.arrival = arrival(r.Uint8())
+		case tagNewcomers:
+			s.newcomers.hosts = flat.Keys[identity.DeviceID](&r)
+		case tagOverride:
+			s.pending.overrides = append(s.pending.overrides, protocol.ReadOverride(&r))
 		case tagLeased:
 			s.clearDoubts()
 		case tagItem:
@@ -146,11 +151,16 @@ func (s *space) restoreGraph(found *storedRecords) error {
 		list, refOf[r] = append(list, r), ref
 	}
 	added, err := s.extend(inCausalOrder(list), func(r *authority.Record) tracking {
-		if found.pending[refOf[r]] && !found.confirmed[r.ID()] {
+		if found.pending[refOf[r]] != 0 && !found.confirmed[r.ID()] {
 			return trackAlways
 		}
 		return trackNever
 	})
+	for _, r := range added {
+		if found.pending[refOf[r]] == tagTrustedRecord && !found.confirmed[r.ID()] {
+			s.pending.find(r.ID()).trusted = true
+		}
+	}
 	if err != nil || !intact {
 		// A lost record may have been a cut, so this copy vouches for nothing until it has caught up.
 		s.n.cfg.Log.Warn("stored authority records are damaged and will be fetched again")

@@ -56,7 +56,13 @@ func (s *space) parts(whole freshness.Situation) (parts []freshness.Part) {
 }
 
 func (s *space) leaseLength() time.Duration {
-	if lease := s.graph.Lease(); lease != authority.NoLease {
+	lease := s.graph.Lease()
+	for _, p := range s.pending.list {
+		if p.leaseBefore != 0 {
+			lease = min(lease, p.leaseBefore)
+		}
+	}
+	if lease != authority.NoLease {
 		return time.Duration(lease) * time.Second
 	}
 	return 0
@@ -88,8 +94,13 @@ func (c *channel) describe(sc *scope) freshness.Peer {
 	switch {
 	case c.membership != authority.Member:
 		p.Says = 0
+	case c.host && s.pending.doubts(p.ID):
+		p.Leased = time.Time{}
+		p.Role = freshness.Host
 	case c.host:
 		p.Role = freshness.Host
+	case s.graph.IsOwner(p.ID):
+		p.Role = freshness.Owner
 	case s.graph.DeviceLevel(p.ID, s.id.Root()) == authority.Admin:
 		p.Role = freshness.Admin
 	}

@@ -19,6 +19,7 @@ type standing struct {
 	recallAt time.Time
 	// witnessed is set if it has been a witness in this incarnation of the store.
 	witnessed bool
+	newcomers newcomers
 	// told is what followed from the last step.
 	told outlook
 	// lostHeads were announced by a host whose connection then ended.
@@ -60,6 +61,10 @@ func (s *space) tickStanding() {
 	if s.due(s.stepAt) {
 		s.step()
 	}
+	if s.told.serves && len(s.doubted) > 0 { // Not in a step: that may come before the cut that it follows is dealt with.
+		s.clearDoubts()
+		s.n.remember(meta(tagLeased, s.id, 0))
+	}
 	if s.due(s.recallAt) {
 		s.recallAt = time.Time{}
 		for _, l := range s.n.links { // A write outlives its channel.
@@ -80,14 +85,11 @@ func (s *space) step() {
 	if !s.witnessed && s.fresh.Phase() != freshness.Unproven {
 		s.becomeWitness()
 	}
+	s.forgetNewcomers()
 	was := s.told
 	s.told = outlook{s.fresh.Claims(n.now, true), s.fresh.Claims(n.now, false),
 		s.fresh.Overall(n.now).State, s.fresh.Serves(n.now), s.fresh.Paused()}
 	n.stepped.fire()
-	if s.told.serves && len(s.doubted) > 0 {
-		s.clearDoubts()
-		n.remember(meta(tagLeased, s.id, 0))
-	}
 	if was.serves && !s.told.serves {
 		s.recallAt = s.wakeIn(0) // Not from here, which may be in the middle of a write.
 	}
@@ -122,29 +124,6 @@ func (s *space) becomeWitness() {
 	}
 	s.recheck()
 	s.reroute()
-}
-
-// trust takes the records that are here to be all that were ever confirmed, and their hosts to be the voters.
-func (s *space) trust() {
-	s.fresh.Trust(s.n.now)
-	for _, p := range slices.Clone(s.pending.list) {
-		if !p.change.IsZero() {
-			s.confirm(p)
-		}
-	}
-	s.step()
-}
-
-// Release lets a space be served by the records that are here. It is for an owner, or a
-// host's operator, who knows that the hosts that would make a majority are gone for good.
-func (n *Node) Release(id authority.SpaceID) error {
-	n.lock()
-	defer n.unlock()
-	s, err := n.known(id)
-	if err == nil {
-		s.trust()
-	}
-	return err
 }
 
 // updatePause follows a change in what members have announced, or in what is held.

@@ -49,13 +49,13 @@ func (s *Store) recover() error {
 	if err != nil {
 		return err
 	}
-	file, err := s.identify()
+	ours, anchored, err := s.owns(head.file)
 	if err != nil {
 		return err
 	}
 	// The mark goes before anything changes. It can return only with a power cut, after
 	// which all that is on the disk is durable too.
-	closed := known && file == head.file && file != (FileID{}) && markedClosed(control)
+	closed := known && ours && markedClosed(control)
 	if s.head = head; closed {
 		if err := s.writeHeader(); err != nil {
 			return err
@@ -86,18 +86,18 @@ func (s *Store) recover() error {
 		return err
 	}
 	s.writeIndexes()
-	if closed && len(erasure.runs) == 0 && s.last == head.durable && uint64(s.last)-s.entries == head.absent && len(control) >= controlSize && s.anchored() {
+	if closed && len(erasure.runs) == 0 && s.last == head.durable && uint64(s.last)-s.entries == head.absent && len(control) >= controlSize && anchored {
 		s.recovery.Last, s.incarnation = s.last, head.incarnation
 		return nil
 	}
-	return s.renew(head, known, file, len(control))
+	return s.renew(head, known, ours, anchored, len(control))
 }
 
 // renew compares the header with what was found, and brings it up to date.
-func (s *Store) renew(old header, known bool, file FileID, size int) error {
-	s.head = header{incarnation: old.incarnation, file: file, durable: s.last, absent: uint64(s.last) - s.entries}
+func (s *Store) renew(old header, known, ours, anchored bool, size int) error {
+	s.head = header{incarnation: old.incarnation, file: old.file, durable: s.last, absent: uint64(s.last) - s.entries}
 	s.recovery.Created = !known && s.last == 0
-	s.recovery.Restored = !s.recovery.Created && (file != old.file || file == FileID{})
+	s.recovery.Restored = !s.recovery.Created && !ours
 	if known && s.head.absent > old.absent {
 		s.recovery.Lost = s.head.absent - old.absent
 	}
@@ -111,14 +111,10 @@ func (s *Store) renew(old header, known bool, file FileID, size int) error {
 			return err
 		}
 	}
-	err := s.writeHeader()
-	if err == nil {
-		s.head.file, err = s.anchor()
+	if !ours || !anchored {
+		return s.reanchor()
 	}
-	if err == nil {
-		err = s.writeHeader()
-	}
-	if err != nil {
+	if err := s.writeHeader(); err != nil {
 		return err
 	}
 	return s.control.Sync()
