@@ -44,8 +44,8 @@ linters:
         - (io.ReadCloser).Close
         - (net.Conn).Close
         - (net.Listener).Close
-        - (*harborline/internal/wire.Conn).Close
-        - (*harborline/internal/wire.socket).Close
+        - (*harborline/internal/net/wire.Conn).Close
+        - (*harborline/internal/net/wire.socket).Close
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -78,51 +78,51 @@ linters:
           deny:
             - {pkg: harborline/internal, desc: the public package depends on nothing internal}
         ways-in:
-          files: ["**/internal/**", "!**/internal/cli/**", "!**/internal/bench/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/ui/cli/**", "!**/tools/bench/**", "!$test"]
           deny:
-            - {pkg: harborline/internal/cli, desc: nothing builds on the command line}
+            - {pkg: harborline/internal/ui/cli, desc: nothing builds on the command line}
         peer:
           files: ["**/internal/peer/**", "!$test"]
           deny:
-            - {pkg: harborline/internal/api, desc: ways in build on the peer}
-            - {pkg: harborline/internal/web, desc: ways in build on the peer}
+            - {pkg: harborline/internal/ui/api, desc: ways in build on the peer}
+            - {pkg: harborline/internal/ui/web, desc: ways in build on the peer}
         no-network:
           files:
-            - "**/internal/replicate/**"
-            - "**/internal/vault/**"
-            - "**/internal/store/**"
-            - "**/internal/digest/**"
-            - "**/internal/document/**"
-            - "**/internal/seal/**"
-            - "**/internal/item/**"
+            - "**/internal/sync/replicate/**"
+            - "**/internal/content/vault/**"
+            - "**/internal/sync/store/**"
+            - "**/internal/sync/digest/**"
+            - "**/internal/content/document/**"
+            - "**/internal/content/seal/**"
+            - "**/internal/sync/item/**"
             - "**/internal/authority/**"
             - "!$test"
           deny:
             - {pkg: net, desc: bytes leave a peer only through the gate}
             - {pkg: crypto/tls, desc: bytes leave a peer only through the gate}
-            - {pkg: harborline/internal/wire, desc: bytes leave a peer only through the gate}
-            - {pkg: harborline/internal/mesh, desc: imports point down}
+            - {pkg: harborline/internal/net/wire, desc: bytes leave a peer only through the gate}
+            - {pkg: harborline/internal/net/mesh, desc: imports point down}
             - {pkg: harborline/internal/peer, desc: imports point down}
         ciphertext-only:
-          files: ["**/internal/replicate/**", "**/internal/gate/**", "**/internal/store/**", "!$test"]
+          files: ["**/internal/sync/replicate/**", "**/internal/sync/gate/**", "**/internal/sync/store/**", "!$test"]
           deny:
-            - {pkg: harborline/internal/vault, desc: replication handles ciphertext only}
-            - {pkg: harborline/internal/seal, desc: replication handles ciphertext only}
+            - {pkg: harborline/internal/content/vault, desc: replication handles ciphertext only}
+            - {pkg: harborline/internal/content/seal, desc: replication handles ciphertext only}
         no-content:
-          files: ["**/internal/mesh/**", "**/internal/wire/**", "!$test"]
+          files: ["**/internal/net/mesh/**", "**/internal/net/wire/**", "!$test"]
           deny:
-            - {pkg: harborline/internal/store, desc: code that talks to the network outside the gate has no way to reach content}
-            - {pkg: harborline/internal/replicate, desc: code that talks to the network outside the gate has no way to reach content}
-            - {pkg: harborline/internal/vault, desc: code that talks to the network outside the gate has no way to reach content}
+            - {pkg: harborline/internal/sync/store, desc: code that talks to the network outside the gate has no way to reach content}
+            - {pkg: harborline/internal/sync/replicate, desc: code that talks to the network outside the gate has no way to reach content}
+            - {pkg: harborline/internal/content/vault, desc: code that talks to the network outside the gate has no way to reach content}
             - {pkg: harborline/internal/peer, desc: imports point down}
         pure-rules:
           files: ["**/internal/authority/*.go", "!$test"]
           deny:
             - {pkg: os, desc: answers are a pure function of the records}
             - {pkg: time, desc: answers are a pure function of the records}
-            - {pkg: harborline/internal/store, desc: imports point down}
-            - {pkg: harborline/internal/item, desc: imports point down}
-            - {pkg: harborline/internal/replicate, desc: imports point down}
+            - {pkg: harborline/internal/sync/store, desc: imports point down}
+            - {pkg: harborline/internal/sync/item, desc: imports point down}
+            - {pkg: harborline/internal/sync/replicate, desc: imports point down}
         independent-checker:
           files: ["**/load/check/model/**", "!$test"]
           deny:

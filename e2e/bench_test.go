@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline/internal/bench"
+	"harborline/tools/bench"
 )
 
 // The benchmark has to keep working in every version. It checks its own answers.

@@ -18,8 +18,8 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/cluster"
 	"harborline/internal/identity"
+	"harborline/internal/ui/cluster"
 )
 
 // contents returns every file under dir.

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/cluster"
+	"harborline/internal/ui/cluster"
 )
 
 // patience is the promised time to converge. A passing test never waits for it.

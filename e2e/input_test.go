@@ -17,7 +17,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/identity"
-	"harborline/internal/wire"
+	"harborline/internal/net/wire"
 )
 
 // exportedRecords makes a space that lives on owner alone, and returns its ID and the lines of its records.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/cluster"
+	"harborline/internal/ui/cluster"
 )
 
 // emptyHome returns a peer that has no identity yet.

@@ -6,15 +6,15 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/app/home"
 	"harborline/internal/authority"
-	"harborline/internal/document"
-	"harborline/internal/home"
+	"harborline/internal/content/document"
+	"harborline/internal/content/seal"
 	"harborline/internal/identity"
-	"harborline/internal/item"
 	product "harborline/internal/peer"
-	"harborline/internal/replicate"
-	"harborline/internal/seal"
-	"harborline/internal/store"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
 )
 
 // A removed editor who is handed a host's whole disk still cannot read what came after.

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"testing"
 
-	"harborline/internal/cluster"
+	"harborline/internal/ui/cluster"
 )
 
 var buildDir string

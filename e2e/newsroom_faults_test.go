@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/cluster"
+	"harborline/internal/ui/cluster"
 )
 
 // injectFaults runs rounds of overlapping faults, and returns with every peer running.

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/cluster"
+	"harborline/internal/ui/cluster"
 )
 
 var (

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/cluster"
+	"harborline/internal/ui/cluster"
 )
 
 func (p *peer) publish(doc string, flags ...string) client.Published {

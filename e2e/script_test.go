@@ -10,7 +10,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"harborline/internal/cluster"
+	"harborline/internal/ui/cluster"
 )
 
 // TestScripts runs the sessions in testdata, which pin what users and their scripts see.

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/cluster"
+	"harborline/internal/ui/cluster"
 )
 
 func TestDemo(t *testing.T) {

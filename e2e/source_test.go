@@ -18,8 +18,8 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/cluster"
-	"harborline/internal/metadata"
+	"harborline/internal/content/metadata"
+	"harborline/internal/ui/cluster"
 )
 
 // socksProxy is a SOCKS5 server on loopback that connects only to the peers of its test.

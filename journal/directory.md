@@ -3,7 +3,7 @@
 ## The problem
 
 350 community peers and 60,000 devices must find each other, hosts and new grants with no coordinator, at a cost for each peer
-that does not grow with the network. Figures are from the benchmarks in `internal/mesh`, with all peers in one process on a shared
+that does not grow with the network. Figures are from the benchmarks in `internal/net/mesh`, with all peers in one process on a shared
 32-core AMD EPYC. Those marked "by arithmetic" were not built.
 
 ## Liveness

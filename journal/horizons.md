@@ -22,7 +22,7 @@ XChaCha20 already derives a subkey for each message, so versions of earlier rele
 ## Cost
 
 A grant in a scope with no deletion since its last horizon costs only the look. Otherwise it costs a new epoch, as a revocation does, and 64 bytes for
-each version. `go test -run - -bench Horizon ./internal/vault`, three runs each on a busy AMD EPYC:
+each version. `go test -run - -bench Horizon ./internal/content/vault`, three runs each on a busy AMD EPYC:
 
 | Documents, of ten versions each | The grant takes | Pages of 4 KB |
 |---|---|---|

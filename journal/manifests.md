@@ -36,7 +36,7 @@ ones can take many chunks to fall back in step. Bytes of chunks resent, over 300
 | 4, none, 20 | 11,026 | 13,703 | 75,935 | 106,951 | 12 |
 
 The usual edit now costs 2.5 KB more, and the worst costs less than half as much. The bound is still statistical. To
-repeat a row, change the sizes in `internal/document/cut.go` and run `BenchmarkEditLine`, which also counts pages.
+repeat a row, change the sizes in `internal/content/document/cut.go` and run `BenchmarkEditLine`, which also counts pages.
 
 The chunking library keeps the table of every key that it has seen, for the life of the process. With a key for each
 document that is a leak of 2 KB a document, so Harborline fills the table itself and uses only the library's cutting loop.

@@ -41,7 +41,7 @@ disk can also replace the program, so authentication would add little to the sto
 | Append 256 KiB | 2,600 MB/s | 1,230 MB/s |
 | Read 256 KiB | 2,860 MB/s | 1,530 MB/s |
 
-That is one run of `go test ./internal/atrest/sealedlog -bench Log -benchtime 2000x` on a busy 32-core machine. An fsync takes about 300 µs.
+That is one run of `go test ./internal/sync/store/sealedlog -bench Log -benchtime 2000x` on a busy 32-core machine. An fsync takes about 300 µs.
 
 ## The recovery file of an existing home
 

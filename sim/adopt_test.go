@@ -8,7 +8,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/protocol"
+	"harborline/internal/sync/protocol"
 )
 
 // enlarge has the owner grant many people access at once, and returns the bytes of all the space's records.

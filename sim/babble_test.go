@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/digest"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/protocol"
+	"harborline/internal/sync/digest"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
 )
 
 // babbler makes well-formed messages in no sensible order, out of what a space really holds.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/protocol"
+	"harborline/internal/sync/protocol"
 )
 
 // newBusyNewsroom has the host that everyone prefers send Ben 2 MB a second of another space, for a while.

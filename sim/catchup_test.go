@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/item"
-	"harborline/internal/protocol"
-	"harborline/internal/replicate"
-	"harborline/internal/store/crashfs"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/replicate"
+	"harborline/tools/crashfs"
 )
 
 func TestReconnectCostFollowsWhatIsMissing(t *testing.T) {

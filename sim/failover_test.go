@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/replicate"
-	"harborline/internal/store/crashfs"
+	"harborline/internal/sync/replicate"
+	"harborline/tools/crashfs"
 )
 
 // The times in these tests are virtual, so they are exact. A round trip is 40 to 44 ms.

@@ -9,8 +9,8 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/protocol"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
 )
 
 // reenrolments returns device records for one chain, each a head of its own. They need no signature.

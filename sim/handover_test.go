@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline/internal/replicate"
+	"harborline/internal/sync/replicate"
 )
 
 // A folder removes the files of a lost scope that it takes for saved, and keeps the others.

@@ -9,9 +9,9 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/protocol"
-	"harborline/internal/replicate"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/replicate"
 )
 
 // puppet is a connection to a peer on which the test says what it likes, with a device's key.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
-	"harborline/internal/replicate"
+	"harborline/internal/sync/replicate"
 )
 
 // network carries frames as TCP would: in order, late when packets are lost, and

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline/internal/replicate"
+	"harborline/internal/sync/replicate"
 )
 
 // newsroom is the cast of the scripted tests: a space with its hosts, an owner and three writers.

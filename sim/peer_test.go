@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/protocol"
-	"harborline/internal/replicate"
-	"harborline/internal/store"
-	"harborline/internal/store/crashfs"
-	"harborline/internal/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
+	"harborline/tools/crashfs"
 )
 
 // peer is one machine, and the process on it while that runs.

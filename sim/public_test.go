@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"harborline/internal/app/follow"
 	"harborline/internal/authority"
-	"harborline/internal/document"
-	"harborline/internal/follow"
-	"harborline/internal/item"
-	"harborline/internal/protocol"
+	"harborline/internal/content/document"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
 )
 
 // outsider is a puppet that package follow can talk through. Each answer passes through tamper.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/item"
-	"harborline/internal/replicate"
-	"harborline/internal/vault"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 func TestRemovedDeviceLearnsOfItAndErases(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/protocol"
-	"harborline/internal/vault"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/protocol"
 )
 
 func decoded[M protocol.Message](frame []byte) (M, bool) {

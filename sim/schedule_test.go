@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/store/crashfs"
+	"harborline/tools/crashfs"
 )
 
 var (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/replicate"
+	"harborline/internal/sync/replicate"
 )
 
 // newCrowd returns a space whose audience is spread over its hosts, and the readers.

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/replicate"
-	"harborline/internal/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // space is one space as its users see it, with all that they were promised about it.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/protocol"
-	"harborline/internal/store/crashfs"
+	"harborline/internal/sync/protocol"
+	"harborline/tools/crashfs"
 )
 
 // missGrants makes records while a device is off, and returns their size.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
-	"harborline/internal/protocol"
+	"harborline/internal/sync/protocol"
 )
 
 var trace = flag.Bool("frames", false, "print every frame and fault")

@@ -13,7 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"harborline/internal/bench"
+	"harborline/tools/bench"
 )
 
 func main() {

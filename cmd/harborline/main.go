@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"harborline/internal/cli"
+	"harborline/internal/ui/cli"
 )
 
 // version is replaced by the release build.

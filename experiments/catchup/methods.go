@@ -4,7 +4,7 @@ import (
 	"log"
 	"time"
 
-	"harborline/internal/digest"
+	"harborline/internal/sync/digest"
 )
 
 // tree returns a set whose hashes are cached, as those of a running peer are.

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"harborline/internal/content/seal"
 	"harborline/internal/identity"
-	"harborline/internal/seal"
 )
 
 // buckets spreads the readers over about √n key pairs, and seals each new secret

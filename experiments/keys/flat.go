@@ -1,8 +1,8 @@
 package main
 
 import (
+	"harborline/internal/content/seal"
 	"harborline/internal/identity"
-	"harborline/internal/seal"
 )
 
 // flat seals each new secret to every reader: in an item of its own, or, if

@@ -18,9 +18,9 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"harborline/internal/content/seal"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/seal"
+	"harborline/internal/sync/item"
 )
 
 var domain = seal.Domain{Purpose: seal.ForEpoch, Space: [32]byte{1}, Scope: [32]byte{2}}

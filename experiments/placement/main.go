@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
+	"harborline/internal/net/mesh"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"harborline/internal/store"
+	"harborline/internal/sync/store"
 )
 
 // engine is what a peer needs of a store.

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"harborline/internal/store"
+	"harborline/internal/sync/store"
 )
 
 type appendLog interface {

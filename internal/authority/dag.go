@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 )
 
 // dag holds a space's records in the order of their addition, and answers

@@ -3,7 +3,7 @@ package authority
 import (
 	"slices"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 

@@ -3,7 +3,7 @@ package authority
 import (
 	"crypto/sha256"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 )
 
 // RecordID is the hash of a record's body, without its signature.

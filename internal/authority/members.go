@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 

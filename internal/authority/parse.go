@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 

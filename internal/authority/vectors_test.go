@@ -9,7 +9,7 @@ import (
 	"os"
 	"testing"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 

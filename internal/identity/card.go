@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 )
 
 // ErrCard reports a card that is not valid.

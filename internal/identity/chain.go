@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 )
 
 // ErrChain reports a certificate chain that is not valid.

@@ -7,7 +7,7 @@
 // person's public part in one pasteable word.
 package identity
 
-import "harborline/internal/codec"
+import "harborline/internal/base/codec"
 
 // PersonID is a person's Ed25519 public key.
 type PersonID [32]byte

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 )
 
 var (

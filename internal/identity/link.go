@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 )
 
 const requestPrefix = "hlrequest1"

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 )
 
 // ErrCannotRetire reports a signer that has no say over a device.

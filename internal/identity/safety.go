@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 )
 
 // Someone in the middle picks a key for each side, so needs only a collision:

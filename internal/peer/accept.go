@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/await"
-	"harborline/internal/codec"
+	"harborline/internal/base/await"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
+	"harborline/internal/net/mesh"
 )
 
 // accept takes up an invitation, and waits for the verdict and the space. Repeating it is how to ask again.

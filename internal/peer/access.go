@@ -6,11 +6,11 @@ import (
 	"strings"
 
 	"harborline/client"
+	"harborline/internal/app/visible"
 	"harborline/internal/authority"
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/vault"
-	"harborline/internal/visible"
 )
 
 // answer asks a space's graph a question, and returns once every cut that the

@@ -6,9 +6,9 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
+	"harborline/internal/net/mesh"
 )
 
 // An invitation takes two notices: the acceptance, and the inviter's verdict. An enquiry is a trial of both.

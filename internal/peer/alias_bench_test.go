@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/testnet"
+	"harborline/tools/testnet"
 )
 
 // BenchmarkAliases measures what 50 sources cost a reporter's device. The memory includes the three hosts'.

@@ -13,9 +13,9 @@ import (
 
 	"harborline/client"
 	"harborline/internal/identity"
+	"harborline/internal/net/wire"
 	"harborline/internal/peer"
-	"harborline/internal/testnet"
-	"harborline/internal/wire"
+	"harborline/tools/testnet"
 )
 
 // admitSource invites a source, who joins and sends SPACE:tip.

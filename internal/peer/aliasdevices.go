@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"harborline/client"
-	"harborline/internal/alias"
+	"harborline/internal/app/alias"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 )

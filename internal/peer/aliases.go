@@ -13,14 +13,14 @@ import (
 	"sync/atomic"
 
 	"harborline/client"
-	"harborline/internal/alias"
-	"harborline/internal/atrest"
+	"harborline/internal/app/alias"
+	"harborline/internal/app/home"
 	"harborline/internal/authority"
-	"harborline/internal/await"
-	"harborline/internal/codec"
-	"harborline/internal/home"
+	"harborline/internal/base/atrest"
+	"harborline/internal/base/await"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
+	"harborline/internal/net/mesh"
 )
 
 // The kinds of entry by which the person's list brings aliases to their other devices.

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/store/crashfs"
-	"harborline/internal/testnet"
+	"harborline/tools/crashfs"
+	"harborline/tools/testnet"
 )
 
 const (

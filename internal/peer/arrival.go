@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/await"
-	"harborline/internal/freshness"
-	"harborline/internal/mesh"
-	"harborline/internal/vault"
+	"harborline/internal/base/await"
+	"harborline/internal/content/vault"
+	"harborline/internal/net/mesh"
+	"harborline/internal/sync/freshness"
 )
 
 // awaitArrival waits while a scope's documents or keys are on their way, as just

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/testnet"
+	"harborline/tools/testnet"
 )
 
 // The first answer after a start must be right: nothing here retries.

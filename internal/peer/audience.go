@@ -8,14 +8,14 @@ import (
 	"slices"
 
 	"harborline/client"
-	"harborline/internal/audience"
+	"harborline/internal/app/audience"
+	"harborline/internal/app/publication"
 	"harborline/internal/authority"
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/mesh"
-	"harborline/internal/publication"
-	"harborline/internal/vault"
+	"harborline/internal/net/mesh"
+	"harborline/internal/sync/item"
 )
 
 // guard returns what every write that may reach new readers has to pass.

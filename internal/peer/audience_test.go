@@ -15,7 +15,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/peer"
-	"harborline/internal/testnet"
+	"harborline/tools/testnet"
 )
 
 const clerk = "Clerk Quill"

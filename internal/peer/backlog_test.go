@@ -9,7 +9,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/identity"
-	"harborline/internal/testnet"
+	"harborline/tools/testnet"
 )
 
 // A backlog of fillers takes 30 s at slowLink, which outlasts every wait.

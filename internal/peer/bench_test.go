@@ -10,7 +10,7 @@ import (
 	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/testnet"
+	"harborline/tools/testnet"
 )
 
 // BenchmarkIdleDevice reports what one more device costs a process, with one space and its API.

@@ -5,10 +5,10 @@ import (
 	"errors"
 
 	"harborline/client"
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/replicate"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // Sync returns once everything received so far is durable.

@@ -7,7 +7,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 )
 
 // CancelJoin stops asking for a space that has not arrived.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync"
 
+	"harborline/internal/app/note"
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/note"
-	"harborline/internal/vault"
 )
 
 // catalog caches what the notes and graphs of the spaces say about names and

@@ -6,7 +6,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/testnet"
+	"harborline/tools/testnet"
 )
 
 // closedDesk is a space in which Cleo writes and may share, with a group that is closed to her.

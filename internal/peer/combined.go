@@ -8,8 +8,8 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/codec"
-	"harborline/internal/item"
+	"harborline/internal/base/codec"
+	"harborline/internal/sync/item"
 )
 
 // Combined is a peer as its user sees it: one person, with their aliases' spaces

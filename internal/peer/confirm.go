@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/visible"
 	"harborline/internal/authority"
-	"harborline/internal/await"
+	"harborline/internal/base/await"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/replicate"
-	"harborline/internal/vault"
-	"harborline/internal/visible"
+	"harborline/internal/sync/replicate"
 )
 
 // A record cannot be taken back once it has been added: it is in force here, and on its way to

@@ -9,8 +9,8 @@ import (
 	"harborline/client"
 	"harborline/internal/identity"
 	"harborline/internal/peer"
-	"harborline/internal/store/crashfs"
-	"harborline/internal/testnet"
+	"harborline/tools/crashfs"
+	"harborline/tools/testnet"
 )
 
 var (

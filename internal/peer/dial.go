@@ -8,8 +8,8 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
-	"harborline/internal/wire"
+	"harborline/internal/net/mesh"
+	"harborline/internal/net/wire"
 )
 
 // dial connects to a device of a space: a community peer through the directory,

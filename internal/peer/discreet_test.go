@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/note"
 	"harborline/internal/authority"
+	"harborline/internal/content/seal"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/note"
-	"harborline/internal/seal"
+	"harborline/internal/sync/item"
 )
 
 func mustDo(t *testing.T) func(any, error) {

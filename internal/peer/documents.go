@@ -9,11 +9,11 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/document"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/replicate"
-	"harborline/internal/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // The two modes that the API tells apart.

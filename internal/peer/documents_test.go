@@ -14,7 +14,7 @@ import (
 	"testing/iotest"
 
 	"harborline/client"
-	"harborline/internal/testnet"
+	"harborline/tools/testnet"
 )
 
 func noise(n int) []byte {

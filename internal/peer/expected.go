@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/replicate"
+	"harborline/internal/sync/replicate"
 )
 
 // expected holds an [expectation] for each space that a link or a notice has named, until it is met.

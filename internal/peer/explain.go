@@ -9,10 +9,10 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/document"
-	"harborline/internal/replicate"
-	"harborline/internal/store"
-	"harborline/internal/vault"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
 )
 
 // Explain gives any error from a peer a code and, where there is one, a next step.

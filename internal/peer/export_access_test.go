@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"harborline/internal/app/note"
 	"harborline/internal/authority"
-	"harborline/internal/note"
 )
 
 // HasSpokenUp reports whether this device holds a device's member note in a scope.

@@ -6,9 +6,9 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/item"
-	"harborline/internal/seal"
-	"harborline/internal/vault"
+	"harborline/internal/content/seal"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 )
 
 // WriteLocked writes a version of a document, or of a new one if it has no Resource, under a key that nobody gets.

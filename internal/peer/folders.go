@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"harborline/client"
+	"harborline/internal/app/folder"
 	"harborline/internal/authority"
-	"harborline/internal/folder"
-	"harborline/internal/vault"
+	"harborline/internal/content/vault"
 )
 
 func (p *Peer) openFolders() (err error) {

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/await"
-	"harborline/internal/codec"
-	"harborline/internal/home"
-	"harborline/internal/item"
+	"harborline/internal/app/home"
+	"harborline/internal/base/await"
+	"harborline/internal/base/codec"
+	"harborline/internal/sync/item"
 )
 
 // following is the public documents that this peer keeps copies of.

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/atrest"
-	"harborline/internal/document"
-	"harborline/internal/follow"
-	"harborline/internal/home"
-	"harborline/internal/item"
-	"harborline/internal/wire"
+	"harborline/internal/app/follow"
+	"harborline/internal/app/home"
+	"harborline/internal/base/atrest"
+	"harborline/internal/content/document"
+	"harborline/internal/net/wire"
+	"harborline/internal/sync/item"
 )
 
 // copies holds the content of the followed documents.

@@ -6,8 +6,8 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/freshness"
-	"harborline/internal/vault"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/freshness"
 )
 
 // Package freshness decides whether a copy is current. This file makes questions wait for that, and puts it in words.

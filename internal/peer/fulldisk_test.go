@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/home"
-	"harborline/internal/store/crashfs"
+	"harborline/internal/app/home"
+	"harborline/tools/crashfs"
 )
 
 // Only the store's disk can be made to fill. A home's other files fail here because something else has their place.

@@ -1,7 +1,7 @@
 package peer
 
 import (
-	"harborline/internal/item"
+	"harborline/internal/sync/item"
 )
 
 // PublicContent is a public document as an outsider may read it.

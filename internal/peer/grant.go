@@ -8,8 +8,8 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/vault"
 )
 
 // Grant issues a grant, shares the keys, and notifies the person. It returns

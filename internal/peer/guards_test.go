@@ -11,7 +11,7 @@ import (
 	"harborline/client"
 	"harborline/internal/identity"
 	"harborline/internal/peer"
-	"harborline/internal/testnet"
+	"harborline/tools/testnet"
 )
 
 func TestACommunityPeerNeverReadsHoweverItIsNamed(t *testing.T) {

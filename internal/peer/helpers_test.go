@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/testnet"
+	"harborline/tools/testnet"
 )
 
 // must returns a function that passes a result on, and fails the test if it came with an error:

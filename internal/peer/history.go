@@ -6,10 +6,10 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/document"
-	"harborline/internal/item"
-	"harborline/internal/replicate"
-	"harborline/internal/vault"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // Log returns a document's history, newest first.

@@ -7,8 +7,8 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/freshness"
-	"harborline/internal/vault"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/freshness"
 )
 
 // closePast comes before a grant. In each scope that the grant would open, and where the newcomer could otherwise

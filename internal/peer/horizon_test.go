@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/testnet"
+	"harborline/tools/testnet"
 )
 
 func TestNoWayInOpensWhatWasDeletedBefore(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"strings"
 
 	"harborline/client"
+	"harborline/internal/app/note"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
-	"harborline/internal/note"
+	"harborline/internal/net/mesh"
 )
 
 // hostCard reads a community peer's card or contact name, or asks an address for its card.

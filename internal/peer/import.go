@@ -12,9 +12,9 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/document"
-	"harborline/internal/item"
-	"harborline/internal/vault"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 )
 
 // Import writes many files as bulk traffic, then waits for them all. A file

@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 
 	"harborline/client"
-	"harborline/internal/home"
+	"harborline/internal/app/home"
 	"harborline/internal/identity"
 )
 

@@ -11,9 +11,9 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/qr"
-	"harborline/internal/vault"
+	"harborline/internal/ui/qr"
 )
 
 // invitation is one that this device made or accepted. It stays on this device:

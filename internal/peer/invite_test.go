@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/net/wire"
 	"harborline/internal/peer"
-	"harborline/internal/testnet"
-	"harborline/internal/wire"
+	"harborline/tools/testnet"
 )
 
 func acceptWithoutWaiting(t *testing.T, p *testnet.Peer, link string) {

@@ -10,11 +10,11 @@ import (
 	"strings"
 
 	"harborline/client"
-	"harborline/internal/alias"
-	"harborline/internal/atrest"
+	"harborline/internal/app/alias"
 	"harborline/internal/authority"
+	"harborline/internal/base/atrest"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
+	"harborline/internal/net/mesh"
 )
 
 // InviteSource makes an alias, a space for it and one outside source, and the link that

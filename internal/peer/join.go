@@ -8,10 +8,10 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/await"
+	"harborline/internal/base/await"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
-	"harborline/internal/replicate"
+	"harborline/internal/net/mesh"
+	"harborline/internal/sync/replicate"
 )
 
 // Join accepts an invitation or follows a link, and waits until the space has arrived.

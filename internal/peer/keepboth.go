@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"harborline/client"
-	"harborline/internal/mesh"
-	"harborline/internal/vault"
+	"harborline/internal/content/vault"
+	"harborline/internal/net/mesh"
 )
 
 // A source sends evidence, often on separate days and with no memory of what went

@@ -5,10 +5,10 @@ import (
 	"encoding/json"
 	"time"
 
+	"harborline/internal/app/home"
 	"harborline/internal/authority"
-	"harborline/internal/freshness"
-	"harborline/internal/home"
-	"harborline/internal/osfile"
+	"harborline/internal/base/osfile"
+	"harborline/internal/sync/freshness"
 )
 
 // syncTimes says when each space was last in sync. It is kept with the store,

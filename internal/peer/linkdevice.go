@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"harborline/client"
+	"harborline/internal/app/home"
 	"harborline/internal/authority"
-	"harborline/internal/codec"
-	"harborline/internal/home"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 

@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"harborline/internal/authority"
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
+	"harborline/internal/net/mesh"
 )
 
 // The person's self-sealed list, which their home peers keep, has an entry for

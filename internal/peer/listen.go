@@ -10,10 +10,10 @@ import (
 	"strings"
 
 	"harborline/client"
-	"harborline/internal/home"
+	"harborline/internal/app/home"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
-	"harborline/internal/wire"
+	"harborline/internal/net/mesh"
+	"harborline/internal/net/wire"
 )
 
 // apply returns the remembered settings, changed by those given for this start.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/home"
+	"harborline/internal/app/home"
 	"harborline/internal/identity"
-	"harborline/internal/wire"
+	"harborline/internal/net/wire"
 )
 
 // startRoaming starts a device with default settings, on a machine that has only loopback.

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"harborline/client"
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 

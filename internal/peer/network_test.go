@@ -8,9 +8,9 @@ import (
 
 	"harborline/client"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
+	"harborline/internal/net/mesh"
 	"harborline/internal/peer"
-	"harborline/internal/testnet"
+	"harborline/tools/testnet"
 )
 
 func TestAWriteStaysLocalUntilAnotherPeerHasIt(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"harborline/client"
-	"harborline/internal/codec"
-	"harborline/internal/home"
+	"harborline/internal/app/home"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 

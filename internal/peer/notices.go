@@ -9,9 +9,9 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
+	"harborline/internal/net/mesh"
 )
 
 // grantNoticeKind announces a grant to its audience.

@@ -2,10 +2,10 @@ package peer
 
 import (
 	"harborline/client"
+	"harborline/internal/app/note"
 	"harborline/internal/authority"
-	"harborline/internal/note"
-	"harborline/internal/replicate"
-	"harborline/internal/vault"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/replicate"
 )
 
 // observeNode hears of everything that replication does, in order. It must not wait.

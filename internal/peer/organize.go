@@ -6,7 +6,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/vault"
+	"harborline/internal/content/vault"
 )
 
 // alter is write for an operation on a document that exists, or once did.

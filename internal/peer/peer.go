@@ -15,17 +15,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline/internal/app/folder"
+	"harborline/internal/app/home"
+	"harborline/internal/app/settle"
 	"harborline/internal/authority"
-	"harborline/internal/await"
-	"harborline/internal/folder"
-	"harborline/internal/home"
+	"harborline/internal/base/await"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
-	"harborline/internal/replicate"
-	"harborline/internal/settle"
-	"harborline/internal/store"
-	"harborline/internal/vault"
-	"harborline/internal/wire"
+	"harborline/internal/net/mesh"
+	"harborline/internal/net/wire"
+	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
 )
 
 const (

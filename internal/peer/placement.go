@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/note"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
-	"harborline/internal/note"
-	"harborline/internal/replicate"
+	"harborline/internal/net/mesh"
+	"harborline/internal/sync/replicate"
 )
 
 // findHosts asks the best-ranked community peers to host a space. It returns

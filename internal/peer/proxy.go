@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"harborline/client"
-	"harborline/internal/wire"
+	"harborline/internal/net/wire"
 )
 
 // numericProxy refuses a proxy that could be found only by a DNS look-up.

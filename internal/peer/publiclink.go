@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"harborline/client"
-	"harborline/internal/codec"
-	"harborline/internal/item"
+	"harborline/internal/base/codec"
+	"harborline/internal/sync/item"
 )
 
 const publicLinkPrefix = "hlpub1"

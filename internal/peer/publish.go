@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/audience"
+	"harborline/internal/app/audience"
+	"harborline/internal/app/publication"
 	"harborline/internal/authority"
-	"harborline/internal/item"
-	"harborline/internal/publication"
-	"harborline/internal/vault"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 )
 
 func publicOf(space authority.SpaceID) vault.Scope { return publication.ScopeOf(space) }

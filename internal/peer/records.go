@@ -13,7 +13,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 )
 
 // ExportRecords writes a space's authority records, one on each line in base64.

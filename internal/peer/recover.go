@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/home"
 	"harborline/internal/authority"
-	"harborline/internal/home"
 	"harborline/internal/identity"
 )
 

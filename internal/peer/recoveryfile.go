@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
+	"harborline/internal/net/mesh"
 )
 
 // recoveryEntry is the kind of entry in the person's list by which a device says

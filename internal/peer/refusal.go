@@ -5,8 +5,8 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/mesh"
-	"harborline/internal/replicate"
+	"harborline/internal/net/mesh"
+	"harborline/internal/sync/replicate"
 )
 
 // A device refuses by its own records. Where it knows that they lack something, the refusal

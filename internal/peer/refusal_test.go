@@ -10,10 +10,10 @@ import (
 
 	"harborline/client"
 	"harborline/internal/identity"
+	"harborline/internal/net/wire"
 	"harborline/internal/peer"
-	"harborline/internal/store/crashfs"
-	"harborline/internal/testnet"
-	"harborline/internal/wire"
+	"harborline/tools/crashfs"
+	"harborline/tools/testnet"
 )
 
 // Delays that outlast the patience with one dial, and with a start.

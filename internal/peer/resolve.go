@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/home"
+	"harborline/internal/app/visible"
 	"harborline/internal/authority"
-	"harborline/internal/codec"
-	"harborline/internal/home"
+	"harborline/internal/base/codec"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/vault"
-	"harborline/internal/visible"
 )
 
 // resolveScope reads SPACE[/GROUP...], each part a name or an ID. The first may be any scope's ID.

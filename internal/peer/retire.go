@@ -9,7 +9,7 @@ import (
 	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
+	"harborline/internal/net/mesh"
 )
 
 // A retirement has two strengths. The notice on the person's card, which any

@@ -9,7 +9,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/replicate"
+	"harborline/internal/sync/replicate"
 )
 
 // Retire locks a device out of the spaces of all this person's identities, and only then

@@ -12,10 +12,10 @@ import (
 	"strings"
 
 	"harborline/client"
+	"harborline/internal/app/visible"
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/vault"
-	"harborline/internal/visible"
 )
 
 // revocation is what a request to revoke picks out.

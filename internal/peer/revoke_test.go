@@ -14,8 +14,8 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/peer"
-	"harborline/internal/replicate"
-	"harborline/internal/testnet"
+	"harborline/internal/sync/replicate"
+	"harborline/tools/testnet"
 )
 
 func TestARevocationReportsWhatItsDryRunDid(t *testing.T) {

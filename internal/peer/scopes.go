@@ -8,11 +8,11 @@ import (
 	"strings"
 
 	"harborline/client"
+	"harborline/internal/app/note"
+	"harborline/internal/app/visible"
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/note"
-	"harborline/internal/vault"
-	"harborline/internal/visible"
 )
 
 // CreateGroup makes the group that the last part of the scope names.

@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	"harborline/client"
-	"harborline/internal/codec"
-	"harborline/internal/home"
+	"harborline/internal/app/home"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
+	"harborline/internal/net/mesh"
 )
 
 // Settings returns the choices that can change while the peer runs.

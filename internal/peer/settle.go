@@ -6,11 +6,11 @@ import (
 	"errors"
 
 	"harborline/client"
-	"harborline/internal/audience"
-	"harborline/internal/document"
-	"harborline/internal/item"
-	"harborline/internal/settle"
-	"harborline/internal/vault"
+	"harborline/internal/app/audience"
+	"harborline/internal/app/settle"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 )
 
 func (p *Peer) settler() settle.Settler {

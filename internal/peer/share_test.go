@@ -15,7 +15,7 @@ import (
 	"harborline/client"
 	"harborline/internal/identity"
 	"harborline/internal/peer"
-	"harborline/internal/testnet"
+	"harborline/tools/testnet"
 )
 
 // logBuffer collects the logs of several peers.

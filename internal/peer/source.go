@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/home"
+	"harborline/internal/app/home"
 	"harborline/internal/identity"
-	"harborline/internal/scratchfs"
+	"harborline/internal/sync/store/scratchfs"
 )
 
 // Visit describes one run of a source's peer.

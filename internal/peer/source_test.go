@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/note"
+	"harborline/internal/app/note"
 )
 
 func TestASourcesSpaceHasNoAddressesEvenAfterARenaming(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"harborline/client"
+	"harborline/internal/app/note"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
-	"harborline/internal/note"
+	"harborline/internal/net/mesh"
 )
 
 // CreateSpace makes a space. It works offline: hosts are then found later.

@@ -10,17 +10,17 @@ import (
 
 	vm "github.com/VictoriaMetrics/metrics"
 
+	"harborline/internal/app/home"
 	"harborline/internal/authority"
-	"harborline/internal/await"
-	"harborline/internal/gate"
-	"harborline/internal/home"
+	"harborline/internal/base/await"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
-	"harborline/internal/replicate"
-	"harborline/internal/scratchfs"
-	"harborline/internal/store"
-	"harborline/internal/vault"
-	"harborline/internal/wire"
+	"harborline/internal/net/mesh"
+	"harborline/internal/net/wire"
+	"harborline/internal/sync/gate"
+	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
+	"harborline/internal/sync/store/scratchfs"
 )
 
 // Start runs the peer that lives in config.Home, until [Peer.Close]. ctx bounds only the start.

@@ -10,10 +10,10 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/item"
-	"harborline/internal/mesh"
-	"harborline/internal/replicate"
-	"harborline/internal/vault"
+	"harborline/internal/content/vault"
+	"harborline/internal/net/mesh"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // Status reports on the peer and on every space.

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/codec"
-	"harborline/internal/home"
+	"harborline/internal/app/home"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
+	"harborline/internal/net/mesh"
 )
 
 const ticketPrefix = "hlinvite1"

@@ -3,7 +3,7 @@ package peer
 import (
 	"testing"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 

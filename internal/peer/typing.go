@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/item"
-	"harborline/internal/typing"
-	"harborline/internal/vault"
+	"harborline/internal/app/typing"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 )
 
 // SaveTyped writes a version with the edits that led to it.

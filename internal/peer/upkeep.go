@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
+	"harborline/internal/app/note"
+	"harborline/internal/app/visible"
 	"harborline/internal/authority"
-	"harborline/internal/await"
-	"harborline/internal/mesh"
-	"harborline/internal/note"
-	"harborline/internal/vault"
-	"harborline/internal/visible"
+	"harborline/internal/base/await"
+	"harborline/internal/content/vault"
+	"harborline/internal/net/mesh"
 )
 
 // upkeep collects the spaces that have changed, for one goroutine to look after.

@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"harborline/client"
+	"harborline/internal/app/visible"
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
-	"harborline/internal/vault"
-	"harborline/internal/visible"
+	"harborline/internal/net/mesh"
 )
 
 // viewOf returns what this device shows its user of a space. Whatever names a person, a grant or a

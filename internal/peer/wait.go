@@ -7,9 +7,9 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/item"
-	"harborline/internal/replicate"
-	"harborline/internal/vault"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // wait is a checked choice of what to wait for after a write.

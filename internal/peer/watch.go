@@ -9,10 +9,10 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/await"
+	"harborline/internal/base/await"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/vault"
+	"harborline/internal/sync/item"
 )
 
 // happening is an event as it waits in a queue: IDs only. Each watcher opens

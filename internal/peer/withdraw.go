@@ -9,8 +9,8 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/item"
-	"harborline/internal/vault"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 )
 
 // Withdraw deletes a public document, which is named itself or by the document that it was

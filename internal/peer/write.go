@@ -9,8 +9,8 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/item"
-	"harborline/internal/vault"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 )
 
 // Put writes content as a new version, creating the document if need be. If

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/load/check/model"
 )

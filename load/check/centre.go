@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
-	"harborline/internal/item"
+	"harborline/internal/sync/item"
 	"harborline/load/check/model"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"sync"
 
-	"harborline/internal/store"
+	"harborline/internal/sync/store"
 	"harborline/load/check/history"
 )
 

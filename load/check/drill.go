@@ -14,11 +14,11 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/await"
-	"harborline/internal/codec"
+	"harborline/internal/base/await"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/protocol"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
 )
 
 // A workload holds only honest peers, and may hold no fault. The drill supplies

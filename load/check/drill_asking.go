@@ -10,8 +10,8 @@ import (
 	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/protocol"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
 )
 
 // targets are the hosts, and the owner's device if it listens.

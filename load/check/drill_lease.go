@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/await"
+	"harborline/internal/base/await"
 	"harborline/internal/identity"
-	"harborline/internal/protocol"
+	"harborline/internal/sync/protocol"
 )
 
 // outlastLease cuts one host off, revokes a reader on the other side, and has that reader go on

@@ -12,8 +12,8 @@ import (
 	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/protocol"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
 )
 
 // bait is an offer of blobs that no peer may take.

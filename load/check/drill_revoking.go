@@ -9,10 +9,10 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
-	"harborline/internal/await"
+	"harborline/internal/base/await"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/protocol"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
 )
 
 // backlog is more than the buffers of a connection hold.

@@ -6,7 +6,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/item"
+	"harborline/internal/sync/item"
 	"harborline/load/check/history"
 	"harborline/load/check/model"
 )

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"harborline/internal/await"
+	"harborline/internal/base/await"
 )
 
 // Finish checks one machine once the load has ended and every fault is healed.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/item"
+	"harborline/internal/sync/item"
 	"harborline/load/check/model"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"harborline/internal/item"
+	"harborline/internal/sync/item"
 	"harborline/load/check/history"
 	"harborline/load/check/model"
 )

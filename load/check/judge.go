@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"harborline/internal/identity"
-	"harborline/internal/item"
+	"harborline/internal/sync/item"
 	"harborline/load/check/model"
 )
 

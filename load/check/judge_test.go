@@ -9,10 +9,10 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/protocol"
-	"harborline/internal/replicate"
-	"harborline/internal/store"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
 )
 
 // stage is a space with an owner, a host and a writer, whose histories a test

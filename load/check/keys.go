@@ -1,7 +1,7 @@
 package check
 
 import (
-	"harborline/internal/item"
+	"harborline/internal/sync/item"
 	"harborline/load/check/model"
 )
 

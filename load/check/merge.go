@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 )
 
 // Report is the outcome of a whole run.

@@ -9,9 +9,9 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/protocol"
-	"harborline/internal/wire"
+	"harborline/internal/net/wire"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
 )
 
 // spaceChannel is the one channel that a puppet opens.

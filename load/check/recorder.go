@@ -11,9 +11,9 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/item"
-	"harborline/internal/protocol"
-	"harborline/internal/replicate"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/replicate"
 	"harborline/load/check/history"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"harborline/internal/identity"
-	"harborline/internal/item"
+	"harborline/internal/sync/item"
 	"harborline/load/check/history"
 	"harborline/load/check/model"
 )

@@ -8,7 +8,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/identity"
-	"harborline/internal/wire"
+	"harborline/internal/net/wire"
 )
 
 // Peer is one of the peers on this machine.

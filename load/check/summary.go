@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/codec"
+	"harborline/internal/base/codec"
 )
 
 // digestShift shortens a space's key to 40 bits.

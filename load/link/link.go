@@ -17,8 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline/internal/await"
-	"harborline/internal/wire"
+	"harborline/internal/base/await"
+	"harborline/internal/net/wire"
 )
 
 // Fabric is the network as one process sees it.

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline/internal/await"
+	"harborline/internal/base/await"
 	"harborline/load/report"
 )
 

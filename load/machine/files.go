@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"harborline/internal/osfile"
+	"harborline/internal/base/osfile"
 	"harborline/load/report"
 )
 

@@ -12,7 +12,7 @@ import (
 	"sync"
 
 	"harborline/client"
-	"harborline/internal/item"
+	"harborline/internal/sync/item"
 	"harborline/load/check"
 	"harborline/load/plan"
 	"harborline/load/preload"

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"harborline/internal/await"
+	"harborline/internal/base/await"
 	"harborline/load/check"
 	"harborline/load/measure"
 	"harborline/load/plan"

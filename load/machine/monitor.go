@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"harborline/internal/await"
+	"harborline/internal/base/await"
 	"harborline/load/measure"
 	"harborline/load/worker"
 	"harborline/load/workload"

@@ -18,10 +18,10 @@ import (
 	"time"
 
 	"harborline/internal/peer"
-	"harborline/internal/store/crashfs"
 	"harborline/load/plan"
 	"harborline/load/worker"
 	"harborline/load/workload"
+	"harborline/tools/crashfs"
 )
 
 // pack is the peers that share a process, and so their faults.

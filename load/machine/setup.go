@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/await"
-	"harborline/internal/item"
+	"harborline/internal/base/await"
+	"harborline/internal/sync/item"
 	"harborline/load/check"
 	"harborline/load/plan"
 	"harborline/load/worker"

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"harborline/internal/identity"
-	"harborline/internal/mesh"
+	"harborline/internal/net/mesh"
 )
 
 // Keys derives the identities of a run from its seed, each when first needed.

@@ -11,13 +11,13 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/content/seal"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/item"
 	"harborline/internal/peer"
-	"harborline/internal/replicate"
-	"harborline/internal/seal"
-	"harborline/internal/store"
-	"harborline/internal/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
 	"harborline/load/check"
 	"harborline/load/plan"
 )

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"harborline/internal/item"
+	"harborline/internal/sync/item"
 	"harborline/load/check"
 	"harborline/load/plan"
 	"harborline/load/workload"

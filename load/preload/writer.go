@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/document"
-	"harborline/internal/item"
-	"harborline/internal/protocol"
-	"harborline/internal/seal"
+	"harborline/internal/content/document"
+	"harborline/internal/content/seal"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
 	"harborline/load/plan"
 )
 

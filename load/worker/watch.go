@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"harborline/client"
-	"harborline/internal/item"
+	"harborline/internal/sync/item"
 	"harborline/load/measure"
 	"harborline/load/plan"
 )

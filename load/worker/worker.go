@@ -19,7 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"harborline/internal/await"
+	"harborline/internal/base/await"
 	"harborline/load/check"
 	"harborline/load/link"
 	"harborline/load/measure"

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/item"
+	"harborline/internal/sync/item"
 	"harborline/load/check"
 	"harborline/load/plan"
 )

@@ -13,11 +13,11 @@ type bug struct {
 type edit struct{ file, old, new string }
 
 const (
-	gate      = "internal/gate/decide.go"
+	gate      = "internal/sync/gate/decide.go"
 	cuts      = "internal/authority/cuts.go"
-	blobs     = "internal/seal/blob.go"
-	replicate = "internal/replicate/"
-	freshness = "internal/freshness/"
+	blobs     = "internal/content/seal/blob.go"
+	replicate = "internal/sync/replicate/"
+	freshness = "internal/sync/freshness/"
 )
 
 // needLongSplit are the bugs that show only in a long partition, and so are run with workloads/long-split.json.
@@ -58,7 +58,7 @@ var bugs = []bug{
 		{replicate + "receipts.go", "case owed.ref <= n.disk.durable:", "case true:"},
 	}},
 	{"store-skips-fsync", check.SavedMeansTwo, []edit{
-		{"internal/store/write.go", "err := seg.file.Sync(); err != nil", "err := error(nil); err != nil"},
+		{"internal/sync/store/write.go", "err := seg.file.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
 	{"cut-erases-everywhere", check.NothingLost, []edit{
 		{replicate + "support.go", "retired := sc.retireSigners()", "if sc.id == sc.s.id.Public() {\nsc.erase()\n}\nretired := sc.retireSigners()"},
@@ -116,6 +116,6 @@ var bugs = []bug{
 		{replicate + "support.go", "speaks() bool {\n", "speaks() bool {\nif e.kind == item.Version {\nreturn true\n}\n"},
 	}},
 	{"get-ignores-the-version", check.IntactContent, []edit{
-		{"internal/api/documents.go", `c.peer.Get(c.doc(), c.query.Get("version"))`, `c.peer.Get(c.doc(), "")`},
+		{"internal/ui/api/documents.go", `c.peer.Get(c.doc(), c.query.Get("version"))`, `c.peer.Get(c.doc(), "")`},
 	}},
 }

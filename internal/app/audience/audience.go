@@ -1,0 +1,171 @@
+// Package audience is the guard on every write that shows content to new
+// readers: a move or a synced file that reaches a wider scope, anything that
+// becomes public, and whatever a source sends.
+//
+//  1. New readers need the user's consent.
+//  2. A file that reaches new readers, or comes from a source, is examined for metadata.
+//  3. What becomes public or comes from a source is replaced by a cleaned copy, unless the user says to keep it.
+//     Between colleagues a file stays as it is.
+//  4. Metadata that stays needs the user's consent.
+package audience
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"harborline/client"
+	"harborline/internal/content/metadata"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+)
+
+// Guard decides for one peer. It keeps no state.
+type Guard struct {
+	// Readers returns the other people who may read a scope: none if it is unknown.
+	Readers func(vault.Scope) []identity.PersonID
+	// Describe names some readers of a scope, as far as the user may know them.
+	Describe func(context.Context, vault.Scope, []identity.PersonID) []string
+	// Source is set on a source's machine.
+	Source bool
+}
+
+// Passage is content on its way into a scope.
+type Passage struct {
+	// From are the scopes that it is known to come from, if any.
+	From []vault.Scope
+	To   vault.Scope
+	// Name is what to call it in a message.
+	Name string
+	// Publishing means that the user has asked for the public as its audience in so many words.
+	Publishing bool
+	client.Consent
+}
+
+// Gain is who can read something after a passage, and could not before.
+type Gain struct {
+	Anyone bool
+	People []identity.PersonID
+}
+
+// Any reports whether there is anyone.
+func (g Gain) Any() bool { return g.Anyone || len(g.People) > 0 }
+
+func isPublic(scope vault.Scope) bool { return scope.ID == scope.Space.Public() }
+
+// Gain returns who reads to and not from.
+func (g Guard) Gain(from, to vault.Scope) Gain {
+	if isPublic(to) || isPublic(from) || from == to {
+		return Gain{Anyone: isPublic(to)}
+	}
+	before := map[identity.PersonID]bool{}
+	for _, person := range g.Readers(from) {
+		before[person] = true
+	}
+	return Gain{People: slices.DeleteFunc(g.Readers(to), func(person identity.PersonID) bool { return before[person] })}
+}
+
+func (g Guard) gainOf(p Passage) Gain {
+	gain := Gain{Anyone: isPublic(p.To)}
+	for _, from := range p.From {
+		gain.People = append(gain.People, g.Gain(from, p.To).People...)
+	}
+	return gain
+}
+
+// Examines reports whether every file that goes into a scope is examined, wherever it comes from.
+func (g Guard) Examines(to vault.Scope) bool { return g.Source || isPublic(to) }
+
+// Passed is what may be written.
+type Passed struct {
+	// Content is the original, or a cleaned copy. Cleaned says which, and Size is the copy's.
+	Content io.Reader
+	Cleaned bool
+	Size    int64
+	client.Disclosure
+}
+
+// Pass returns the content to write. If that needs consent which p lacks, it
+// also fails with [client.CodeHeld]. It reads nothing of a file that no rule concerns.
+func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, error) {
+	out, gain := Passed{Content: content}, g.gainOf(p)
+	if !g.Examines(p.To) && (p.Confirmed || !gain.Any()) {
+		return out, nil
+	}
+	out.Anyone = gain.Anyone
+	if len(gain.People) > 0 {
+		out.Readers = g.Describe(ctx, p.To, gain.People)
+	}
+	if err := out.examine(ctx, g.Examines(p.To) && !p.KeepMetadata); err != nil { // 2, 3
+		return Passed{}, err
+	}
+	if !p.Confirmed && (gain.Any() && !p.Publishing || len(out.Warnings) > 0) { // 1, 4
+		return out, Held(p.Name, out.Disclosure)
+	}
+	return out, nil
+}
+
+// Check is Pass for content that will be written as it is.
+func (g Guard) Check(ctx context.Context, p Passage, content io.Reader) error {
+	if p.KeepMetadata = true; p.Confirmed {
+		return nil
+	}
+	_, err := g.Pass(ctx, p, content)
+	return err
+}
+
+func (p *Passed) examine(ctx context.Context, clean bool) error {
+	var start bytes.Buffer
+	if _, err := start.ReadFrom(io.LimitReader(p.Content, maxExamined+1)); err != nil {
+		return err
+	}
+	file := start.Bytes()
+	p.Content = io.MultiReader(&start, p.Content)
+	if len(file) > maxExamined {
+		p.Warnings = []client.Warning{{Kind: client.WarnUnchecked, Field: "the file", Value: fmt.Sprintf("it is larger than %d MiB", maxExamined>>20)}}
+		return nil
+	}
+	if !clean {
+		found, err := metadata.Inspect(ctx, bytes.NewReader(file), int64(len(file)))
+		p.Warnings = warnings(found)
+		return err
+	}
+	cleaned, err := metadata.Clean(ctx, bytes.NewReader(file), int64(len(file)))
+	p.Warnings = warnings(cleaned.Left)
+	if cleaned.Copy != nil {
+		p.Content, p.Cleaned, p.Size = bytes.NewReader(cleaned.Copy), true, int64(len(cleaned.Copy))
+		p.Removed = client.Staying(warnings(cleaned.Found), p.Warnings)
+	}
+	return err
+}
+
+func warnings(findings []metadata.Finding) (list []client.Warning) {
+	for _, f := range findings {
+		list = append(list, client.Warning{Kind: client.WarningKind(f.Kind), Field: f.Field, Value: f.Value})
+	}
+	return list
+}
+
+// Held returns the error for a write that waits for consent.
+func Held(name string, d client.Disclosure) *client.Error {
+	var reasons []string
+	switch more := len(d.Readers) - maxNamesInMessage; {
+	case d.Anyone:
+		reasons = append(reasons, "anyone could read it")
+	case more > 0:
+		reasons = append(reasons, fmt.Sprintf("%s and %d more could newly read it", strings.Join(d.Readers[:maxNamesInMessage], ", "), more))
+	case len(d.Readers) > 0:
+		reasons = append(reasons, strings.Join(d.Readers, ", ")+" could newly read it")
+	}
+	if len(d.Warnings) > 0 {
+		worst := d.Warnings[0]
+		reasons = append(reasons, fmt.Sprintf("it can tell its readers more than it shows (%s: %s)", worst.Kind, worst.Value))
+	}
+	err := client.Errorf(client.CodeHeld, "%q is held back: %s", name, strings.Join(reasons, ", and ")).
+		WithHint("if that is what you mean, do it again and confirm; on the command line, pass --yes")
+	err.Disclosure = &d
+	return err
+}

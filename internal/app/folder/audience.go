@@ -1,0 +1,265 @@
+package folder
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"path"
+	"slices"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/app/audience"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// hold is why a file waits for consent, and how to know it again.
+type hold struct {
+	// Reason is the guard's.
+	Reason string `cbor:"1,keyasint,omitzero"`
+	// Words is nil unless the file is text.
+	Words sketch `cbor:"2,keyasint,omitempty"`
+	// Gone is when the file left its name, in Unix seconds. The hold outlasts it.
+	Gone int64 `cbor:"3,keyasint,omitzero"`
+}
+
+// heldError keeps a file back until the user allows it.
+type heldError struct {
+	from   vault.Scope
+	reason string
+}
+
+func (e heldError) Error() string { return e.reason }
+
+// holdBack asks the guard about each upload, with the scopes that its content is known to come from.
+func (f *folder) holdBack(batch []*upload) {
+	batch = slices.DeleteFunc(slices.Clone(batch), func(u *upload) bool {
+		return u.err != nil || !u.needsContent() || f.allowed.has(u.key)
+	})
+	if len(batch) == 0 {
+		return
+	}
+	f.traceHolds(batch)
+	f.traceFolders(batch)
+	wider := map[vault.Scope]bool{}
+	isNarrower := func(from vault.Scope) bool {
+		if _, known := wider[from]; !known {
+			wider[from] = from != vault.Scope{} && f.Guard.Gain(from, f.scope).Any()
+		}
+		return wider[from]
+	}
+	var asked []*upload
+	for _, u := range batch {
+		if r := f.index.records[held][u.key]; r != nil && r.Sum == u.sum && r.Hold.Reason != "" {
+			f.hold(u, heldError{r.From, r.Hold.Reason})
+			continue
+		}
+		u.from = slices.DeleteFunc(u.from, func(from vault.Scope) bool { return !isNarrower(from) })
+		if len(u.from) > 0 || f.Guard.Examines(f.scope) || u.was == nil && len(f.Former) > 0 {
+			asked = append(asked, u)
+		}
+	}
+	each(f.disk, asked, false, f.ask)
+	for _, u := range asked {
+		if hold, isHeld := errors.AsType[heldError](u.err); isHeld {
+			f.hold(u, hold)
+			f.OnHold(f.scope)
+		}
+	}
+}
+
+// ask puts an upload to the guard.
+func (f *folder) ask(u *upload, in dir, base string) error {
+	from := u.from
+	// The user has agreed to new readers for what the directory had when it was added, but has not seen its metadata.
+	agreed := u.was == nil && len(f.Former) > 0 && !slices.ContainsFunc(from, func(s vault.Scope) bool { return !slices.Contains(f.Former, s) })
+	if agreed {
+		from = f.Former
+	}
+	check := func(content io.Reader) error {
+		return f.Guard.Check(in.disk.ctx, audience.Passage{From: from, To: f.scope, Name: base}, content)
+	}
+	var err error
+	if u.data != nil {
+		err = check(bytes.NewReader(u.data))
+	} else {
+		err = in.stream(base, u.stamp, u.growing, check)
+	}
+	refusal, refused := errors.AsType[*client.Error](err)
+	switch {
+	case !refused || refusal.Disclosure == nil:
+		return err
+	case agreed && len(refusal.Disclosure.Warnings) == 0:
+		return nil
+	case len(from) == 0:
+		return heldError{reason: refusal.Message}
+	}
+	return heldError{from[0], refusal.Message}
+}
+
+func (f *folder) hold(u *upload, why heldError) {
+	u.err = why
+	r := record{Kind: held, Name: u.name, Sum: u.sum, Stamp: u.stamp, File: u.id, From: why.from, Hold: &hold{Reason: why.reason}}
+	old := f.index.records[held][u.key]
+	if old != nil && old.Sum == u.sum && old.Stamp == u.stamp && old.Hold.Gone == 0 && old.Hold.Reason != "" {
+		return
+	} else if old != nil && old.Sum != u.sum {
+		f.index.remember(old)
+	}
+	if r.Hold.Words = sketchOf(u.data); r.Hold.Words == nil && old != nil {
+		r.Hold.Words = old.Hold.Words // a save may empty the file first
+	}
+	f.index.put(r)
+}
+
+// elsewhere stands for the scope that a document was moved to, which its former readers are not told.
+func (f *folder) elsewhere() vault.Scope { return vault.Scope{Space: f.scope.Space} }
+
+const movedAway = "its document has been moved to another scope, and this would bring it back here"
+
+// holdMoved keeps an edit of a document that has moved away from coming back as a new one.
+func (f *folder) holdMoved(u *upload) {
+	f.hold(u, heldError{f.elsewhere(), movedAway})
+	f.index.forget(u.was)
+	f.OnHold(f.scope)
+}
+
+// departRemoved forgets a file that went with its document. If that has moved
+// to another scope, an editor that still shows the file must not save it back.
+func (f *folder) departRemoved(r *record) {
+	if now, err := f.vault().Stat(f.scope, r.Resource, item.ID{}); err != nil || now.Action != document.MovedAway {
+		f.index.depart(r)
+		return
+	}
+	var text bytes.Buffer
+	if r.Stamp.Size <= maxBuffered {
+		_, _ = f.copyVersion(&text, r.Resource, r.Version) // without it, the file is known by its name and its bytes
+	}
+	f.index.put(record{
+		Kind: held, Name: r.Name, Sum: r.Sum, Stamp: r.Stamp, From: f.elsewhere(),
+		Hold: &hold{Reason: movedAway, Words: sketchOf(text.Bytes()), Gone: time.Now().Unix()},
+	})
+	f.index.forget(r)
+}
+
+// release drops the hold on a file that has been sent, or whose name a document has taken.
+func (f *folder) release(k key, sent bool) {
+	if r := f.index.records[held][k]; r != nil && sent {
+		f.index.forget(r)
+	} else if r != nil {
+		f.index.depart(r)
+	}
+}
+
+// holdGone notes that a held file has left its name.
+func (f *folder) holdGone(r *record) {
+	gone, hold := *r, *r.Hold
+	hold.Gone, gone.Hold = time.Now().Unix(), &hold
+	f.index.put(gone)
+}
+
+// expireHolds keeps only the bytes and the ID of the held files that went long ago.
+func (f *folder) expireHolds() {
+	for _, r := range f.index.all(held) {
+		if r.Hold.Gone != 0 && time.Since(time.Unix(r.Hold.Gone, 0)) > nameFor {
+			f.index.depart(r)
+		}
+	}
+}
+
+// trace recognises a file that was edited and moved before the edit was seen.
+type trace struct {
+	id fileID
+	// base makes up for an ID that is not certain.
+	base string
+}
+
+func traceOf(id fileID, at stamp, name string) trace {
+	if id.certain() {
+		return trace{id: id}
+	}
+	return trace{fileID{Inode: at.Inode}, path.Base(name)}
+}
+
+// traceFolders finds the other scopes whose folders have, or had, the uploads' files.
+func (f *folder) traceFolders(batch []*upload) {
+	bySum, byTrace := map[sum][]*upload{}, map[trace][]*upload{}
+	for _, u := range batch {
+		if u.stamp.Size == 0 {
+			continue
+		}
+		if bySum[u.sum] = append(bySum[u.sum], u); u.stamp.Inode != 0 && u.isAnotherFile() {
+			for _, t := range slices.Compact([]trace{traceOf(u.id, u.stamp, u.name), traceOf(fileID{}, u.stamp, u.name)}) {
+				byTrace[t] = append(byTrace[t], u)
+			}
+		}
+	}
+	found := map[*upload]set[vault.Scope]{}
+	visit := func(r *record, from vault.Scope) {
+		for _, u := range slices.Concat(bySum[r.Sum], byTrace[traceOf(r.File, r.Stamp, r.Name)]) {
+			if found[u] == nil {
+				found[u] = set[vault.Scope]{}
+			}
+			found[u].add(from)
+		}
+	}
+	for _, other := range f.siblings() {
+		other.index.eachForeign(other.scope, f.scope, visit)
+	}
+	if former := f.former.Load(); former != nil {
+		former.eachForeign(f.scope, f.scope, visit)
+	}
+	if len(found) > 0 {
+		// What this scope has already is no news to its readers.
+		for _, r := range f.index.records[tracked] {
+			for _, u := range bySum[r.Sum] {
+				delete(found, u)
+			}
+		}
+	}
+	for u, scopes := range found {
+		u.from = append(u.from, keys(scopes)...)
+	}
+}
+
+// isAnotherFile reports whether an upload is not the very file that its record knows.
+func (u *upload) isAnotherFile() bool {
+	return u.was == nil || u.stamp.Inode != u.was.Stamp.Inode || u.was.File.certain() && u.id != u.was.File
+}
+
+// eachForeign visits the records of files that belong to a scope other than to.
+// Those that name no scope belong to own. Any goroutine may call it.
+func (x *index) eachForeign(own, to vault.Scope, visit func(r *record, from vault.Scope)) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	for k, records := range x.records {
+		if kind(k) == tracked && own == to {
+			continue
+		}
+		for _, r := range records {
+			if r.From != (vault.Scope{}) {
+				visit(r, r.From)
+			} else if own != to {
+				visit(r, own)
+			}
+		}
+	}
+}
+
+// allow releases the files that wait for the user at or under a name, and returns how many there were.
+func (f *folder) allow(name string) (n int) {
+	if f.view == nil {
+		return 0
+	}
+	roots := set[key]{f.Naming.key(name): {}}
+	for k, c := range f.changes {
+		if _, isHeld := errors.AsType[heldError](c.err); (isHeld || errors.Is(c.err, errCutShort)) && within(roots, k) {
+			f.allowed.add(k)
+			c.err = nil
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,124 @@
+package folder
+
+import (
+	"cmp"
+	"errors"
+	"path"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+)
+
+// pushDeletions deletes the documents of files that have stayed away. It waits
+// for a run of deletions to end, since that may be the whole folder going.
+func (f *folder) pushDeletions() error {
+	var b batcher[*task]
+	for k, since := range f.missing {
+		switch r, at := cmp.Or(f.index.at(k), f.index.records[held][k]), f.restAt(since); {
+		case r == nil:
+			delete(f.missing, k)
+		case f.moving.has(k) || !f.caughtUp:
+		case time.Now().Before(at) && !r.Doubted:
+			f.wakeAt(at)
+		default:
+			b.offer(rank{edit, r.Name}, 0, &task{name: r.Name})
+		}
+	}
+	due, more := b.take()
+	if f.more = f.more || more; len(due) == 0 {
+		return nil
+	}
+	each(f.disk, due, false, func(_ *task, in dir, base string) error {
+		_, err := in.stat(base)
+		return err
+	})
+	// The files were absent from the real folder only if its marker is still there.
+	if original, err := f.isOriginal(); !original {
+		return err
+	}
+	hidden := f.hiddenFiles()
+	for _, t := range due {
+		k := f.Naming.key(t.name)
+		if !absent(t.err) {
+			delete(f.missing, k)
+			f.hint(t.name)
+			continue
+		}
+		if hold := f.index.records[held][k]; hold != nil {
+			f.holdGone(hold)
+		}
+		if r := f.index.at(k); r != nil {
+			if hidden.stamps.has(r.Stamp.unmoved()) || hidden.ids.has(r.File) {
+				f.index.doubt(r)
+				r = f.index.at(k)
+			}
+			if err := f.pushDeletion(r); err != nil {
+				return err
+			}
+		}
+		delete(f.missing, k)
+	}
+	return nil
+}
+
+// hidden are the files that are in the folder under names that it leaves out.
+// To give a file such a name is not to delete its document: the file comes back.
+type hidden struct {
+	stamps set[stamp]
+	ids    set[fileID]
+}
+
+func (f *folder) hiddenFiles() hidden {
+	found := hidden{set[stamp]{}, set[fileID]{}}
+	var visit func(in dir, base string, identify bool)
+	visit = func(in dir, base string, identify bool) {
+		if info, err := in.stat(base); err == nil {
+			if found.stamps.add(stampOf(info).unmoved()); identify {
+				if id := in.identify(base); id.certain() {
+					found.ids.add(id)
+				}
+			}
+		} else if below, err := in.child(base, false); err == nil {
+			defer below.close()
+			names, _ := below.list() // what cannot be listed shows nothing
+			for _, name := range names {
+				visit(below, name, identify)
+			}
+		}
+	}
+	for _, s := range f.skipped {
+		if in, err := f.disk.open(path.Dir(s.name), false); err == nil {
+			visit(in, path.Base(s.name), !errors.Is(s.err, errRepository))
+			in.close()
+		}
+	}
+	return found
+}
+
+// pushDeletion deletes a document only if the file was its current version.
+// Otherwise the file comes back, with the changes that the user has not seen.
+func (f *folder) pushDeletion(r *record) error {
+	doc := f.catalog.docs[r.Resource]
+	if doc != nil && !r.Doubted && r.Cut == (sum{}) && f.level >= authority.Write && f.hasSeen(r, doc) {
+		if _, err := f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{doc.version}); err != nil {
+			return err
+		}
+		if f.written = append(f.written, r.Resource); f.OnDelete != nil {
+			f.OnDelete(f.scope, r.Resource)
+		}
+	}
+	f.index.depart(r)
+	f.unsynced.entry(r.Name)
+	f.queue(r.Resource)
+	return nil
+}
+
+// hasSeen reports whether a document's current version has nothing that its file lacked.
+func (f *folder) hasSeen(r *record, doc *listed) bool {
+	if doc.version == r.Version {
+		return true
+	}
+	seen, err := f.vault().Stat(f.scope, r.Resource, r.Version)
+	return err == nil && seen.Path == doc.path && f.hasContent(r.Resource, doc.version, r.Stamp.Size, r.Sum)
+}

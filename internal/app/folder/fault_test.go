@@ -1,0 +1,293 @@
+package folder_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"harborline/client"
+	"harborline/internal/app/folder"
+)
+
+func TestAnUnmountedDrivePausesSyncing(t *testing.T) {
+	_, ann, bob := pair(t, files{"a": "1", "dir/b": "2"})
+	away := bob.dir + " away"
+	check(t, os.Rename(bob.dir, away))
+	bob.awaitState(client.FolderPaused)
+	check(t, os.Mkdir(bob.dir, 0o755)) // the bare mount point
+	bob.Stop()
+	bob.Start()
+	ann.save(files{"c": "3"})
+	bob.AwaitText("news:c", "3")
+	bob.awaitFolder("the reason", func(f client.Folder) bool { return strings.Contains(f.Reason, "not mounted") })
+	bob.AwaitStatus("to mention the folder", func(s client.Status) bool { return len(s.Problems) == 1 })
+	bob.awaitFiles(files{})
+
+	check(t, os.Remove(bob.dir))
+	check(t, os.Rename(away, bob.dir))
+	bob.save(files{"dir/b": "two"})
+	settle(files{"a": "1", "dir/b": "two", "c": "3"}, bob, ann)
+	ann.wantVersions("a", 1)
+}
+
+func TestDeletingTheWholeFolderDeletesNoDocument(t *testing.T) {
+	_, ann, bob := pair(t, files{"a": "1", "dir/b": "2"})
+	bob.remove(".")
+	bob.awaitState(client.FolderPaused)
+	check(t, bob.RemoveFolder(t.Context(), bob.dir))
+	settle(files{"a": "1", "dir/b": "2"}, bob.add("news"), ann)
+	ann.wantVersions("a", 1)
+}
+
+func TestAFolderRestoredFromABackupUndoesNothing(t *testing.T) {
+	_, ann, bob := pair(t, files{"a": "1"})
+	backup := filepath.Join(t.TempDir(), "backup")
+	check(t, os.CopyFS(backup, os.DirFS(bob.dir)))
+	ann.save(files{"a": "newer", "b": "new"})
+	settle(files{"a": "newer", "b": "new"}, ann, bob)
+	bob.Stop()
+	bob.remove(".")
+	check(t, os.Rename(backup, bob.dir))
+	bob.Start()
+	settle(files{"a": "newer", "b": "new"}, bob, ann)
+	ann.wantVersions("a", 2)
+}
+
+func TestAFullDiskPausesSyncing(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows has another error for it")
+	}
+	for _, failing := range []folder.Op{folder.OpWrite, folder.OpSync} {
+		t.Run(string(failing), func(t *testing.T) {
+			_, ann, bob := pair(t, files{"a": "1", "mine": "text"})
+			bob.onIO(func(op folder.Op, _ string) error {
+				if op == failing {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			ann.save(files{"a": "one", "b": "2"})
+			bob.awaitFolder("a pause", func(f client.Folder) bool {
+				return f.State == client.FolderPaused && strings.Contains(f.Reason, "full")
+			})
+			bob.awaitFiles(files{"a": "1", "mine": "text"})
+			if failing == folder.OpWrite {
+				bob.save(files{"mine": ""}) // a save that got no further than emptying the file
+				bob.awaitProblem(client.ProblemError, "mine")
+			}
+			bob.save(files{"mine": "saved again"})
+			bob.onIO(nil)
+			settle(files{"a": "one", "b": "2", "mine": "saved again"}, ann, bob)
+			ann.wantVersions("mine", 2)
+			ann.wantVersions("b", 1)
+		})
+	}
+}
+
+// Chunks can repeat, so a writer needs no large disk to make a large document.
+func TestADocumentLargerThanTheDiskIsNotStarted(t *testing.T) {
+	n := newNewsroom(t)
+	n.ann.onIO(func(op folder.Op, name string) error {
+		if op == folder.OpWrite && name == "huge" {
+			t.Error("the download began")
+			return syscall.EIO
+		}
+		return nil
+	})
+	n.ann.Stop()
+	n.ann.Config.Folders.Room = func() int64 { return 100 << 20 }
+	n.ann.Start()
+	bob := n.member("Bob", client.Write, false)
+	doc, local := client.Doc{Scope: "news", Path: "small"}, client.WriteOptions{Wait: client.Local}
+	doc.Resource = must(bob.Commit(t.Context(), doc, []client.Piece{client.NewChunk(make([]byte, 1<<20))}, local)).Resource
+	doc.Path = "huge"
+	must(bob.Commit(t.Context(), doc, slices.Repeat([]client.Piece{client.KeepAll()}, 200), local))
+	n.ann.awaitProblem(client.ProblemError, "huge")
+}
+
+func TestAnErrorIsNeverADeletion(t *testing.T) {
+	_, ann, bob := pair(t, files{"dir/a": "1", "b": "2", "gone": "3"})
+	bob.Stop()
+	bob.save(files{"b": "two"})
+	bob.remove("gone")
+	bob.onIO(func(op folder.Op, name string) error {
+		if op == folder.OpList && name == "dir" || op == folder.OpRead && name == "b" {
+			return syscall.EIO
+		}
+		return nil
+	})
+	bob.Start()
+	bob.awaitProblem(client.ProblemError, "dir")
+	bob.awaitProblem(client.ProblemError, "b")
+	settle(files{"dir/a": "1", "b": "2"}, ann) // the real deletion has come, so a false one would have
+	bob.onIO(nil)
+	settle(files{"dir/a": "1", "b": "two"}, ann, bob)
+	ann.wantVersions("dir/a", 1)
+}
+
+func TestASaveInTheLastInstantIsNotOverwritten(t *testing.T) {
+	_, ann, bob := pair(t, files{"a": "start"})
+	var once [2]sync.Once
+	bob.onIO(func(op folder.Op, name string) (err error) {
+		if op == folder.OpPlace && len(name) == 1 {
+			once[name[0]-'a'].Do(func() { err = os.WriteFile(bob.path(name), []byte("Bob's "+name), 0o644) })
+		}
+		return err
+	})
+	ann.save(files{"a": "Ann's a", "b": "Ann's b"})
+	converge(having("Ann's a", "Ann's b", "Bob's a", "Bob's b"), ann, bob)
+}
+
+// powerCut follows what a folder has made durable, and fails all I/O after a number of steps.
+type powerCut struct {
+	mu    sync.Mutex
+	steps int
+	cut   chan struct{}
+	// unsynced files may lose their content, and unlisted ones their new directory entry.
+	unsynced, placed, unlisted map[string]bool
+}
+
+func (p *powerCut) step(op folder.Op, name string) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if op == folder.OpList || op == folder.OpRead {
+		return nil
+	}
+	if p.steps--; p.steps == -1 {
+		close(p.cut)
+	}
+	switch {
+	case p.steps < 0:
+		return errors.New("the power has failed")
+	case op == folder.OpWrite:
+		p.unsynced[name] = true
+	case op == folder.OpPlace:
+		p.placed[name], p.unlisted[name] = true, true
+	default:
+		delete(p.unsynced, name)
+		for file := range p.unlisted {
+			if path.Dir(file) == name {
+				delete(p.unlisted, file)
+			}
+		}
+	}
+	return nil
+}
+
+// The power fails at each step of a download. With lose, the disk then keeps as
+// little as it may; without, it keeps files of which the index knows nothing.
+func TestAPowerFailureAfterDownloadsUploadsNothing(t *testing.T) {
+	const lastStep = 7 // two files are written, synced and placed, and two directories synced
+	for _, lose := range []bool{true, false} {
+		t.Run(fmt.Sprint("lose=", lose), func(t *testing.T) {
+			want := files{"old": "0"}
+			_, ann, bob := pair(t, want)
+			for steps := range lastStep + 1 {
+				bob.Stop()
+				before, fresh := want["old"], fmt.Sprint("dir/new", steps)
+				want["old"], want[fresh] = fmt.Sprint("text ", steps), "new"
+				ann.save(files{"old": want["old"], fresh: "new"})
+				settle(want, ann)
+
+				p := &powerCut{steps: steps, cut: make(chan struct{}), unsynced: map[string]bool{}, placed: map[string]bool{}, unlisted: map[string]bool{}}
+				bob.onIO(p.step)
+				bob.Start()
+				<-p.cut
+				bob.Stop()
+				for name := range p.placed {
+					switch {
+					case p.unsynced[name]:
+						bob.save(files{name: ""})
+					case lose && p.unlisted[name] && name == "old":
+						bob.save(files{name: before})
+					case lose && p.unlisted[name]:
+						bob.remove(name)
+					}
+				}
+				bob.onIO(nil)
+				bob.Start()
+				settle(want, bob, ann)
+				bob.wantVersions("old", steps+2)
+				bob.wantVersions(fresh, 1)
+			}
+		})
+	}
+}
+
+func TestAnEditOfADownloadThatACrashLeftUnrecordedBuildsOnIt(t *testing.T) {
+	_, ann, bob := pair(t, files{"story.md": "One.\n\nEnd.\n"})
+	bob.Stop()
+	for _, text := range []string{"One. Two.\n\nEnd.\n", "One. Two. Three.\n\nEnd.\n"} {
+		ann.save(files{"story.md": text})
+		ann.AwaitText("news:story.md", text) // A folder is in sync until it has noticed the save.
+		settle(files{"story.md": text}, ann)
+	}
+
+	// Bob's file had become Ann's second version, though his index has the first.
+	bob.save(files{"story.md": "Bob: One. Two.\n\nEnd.\n"})
+	bob.Start()
+	settle(files{"story.md": "Bob: One. Two. Three.\n\nEnd.\n"}, bob, ann)
+}
+
+func TestAWipedStoreLosesNothing(t *testing.T) {
+	n, ann, bob := pair(t, files{"kept": "1", "edited.txt": "1\n2\n3\n", "deleted": "3"})
+	n.host.Stop()
+	bob.save(files{"edited.txt": "one\n2\n3\n", "new": "only here"})
+	bob.awaitUnsaved(2)
+	bob.Wipe()
+	bob.Start()
+	bob.awaitState(client.FolderPaused)
+	bob.awaitFiles(files{"kept": "1", "edited.txt": "one\n2\n3\n", "deleted": "3", "new": "only here"})
+	bob.Stop()
+
+	n.host.Start()
+	ann.save(files{"edited.txt": "1\n2\nthree\n"})
+	ann.remove("deleted")
+	settle(files{"kept": "1", "edited.txt": "1\n2\nthree\n"}, ann)
+	bob.Start()
+	settle(files{"kept": "1", "edited.txt": "one\n2\nthree\n", "new": "only here"}, ann, bob)
+	ann.wantVersions("kept", 1)
+}
+
+func TestALostIndexLosesNothing(t *testing.T) {
+	_, ann, bob := pair(t, files{"a": "1", "b": "2"})
+	bob.Wipe(folder.IndexDir)
+	bob.remove("b")
+	ann.save(files{"a": "one"})
+	settle(files{"a": "one", "b": "2"}, ann)
+	bob.Start()
+	settle(files{"a": "one", "b": "2"}, bob, ann)
+	ann.wantDocuments("a", "b")
+}
+
+// Bob's last save had reached the host, and then both lost their stores. Ann has only the text before it.
+func TestOlderTextNeverReplacesTheNewestSave(t *testing.T) {
+	n, ann, bob := pair(t, files{"a": "first"})
+	bob.save(files{"a": "second"})
+	settle(files{"a": "second"}, ann, bob)
+	ann.Stop()
+	bob.save(files{"a": "newest"})
+	bob.AwaitText("news:a", "newest")
+	settle(files{"a": "newest"}, bob)
+	bob.Wipe()
+	n.host.Wipe()
+	n.host.Start()
+	bob.onIO(func(op folder.Op, name string) error {
+		if op == folder.OpPlace {
+			t.Errorf("%s was replaced", name)
+		}
+		return nil
+	})
+	bob.Start()
+	ann.Start()
+	settle(files{"a": "newest"}, ann, bob)
+	ann.wantDocuments("a")
+}

@@ -1,0 +1,131 @@
+package folder
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"harborline/client"
+	"harborline/internal/app/audience"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/store"
+)
+
+// The files of a folder that has been removed still come from its scope. One
+// index knows them, and the directories themselves, by hashes and IDs alone.
+const formerIndex = "former"
+
+// openFormer opens that index, if there is one or create is set.
+func (m *Manager) openFormer(create bool) error {
+	dir := m.Home.Path(IndexDir, formerIndex)
+	if _, err := os.Stat(dir); m.former.Load() != nil || absent(err) && !create {
+		return nil
+	}
+	x, err := openIndex(m.Home.LogFS(store.OS), dir, naming{})
+	if err == nil {
+		m.former.Store(x)
+	}
+	return err
+}
+
+func directoryMark(location string) sum { return sumOf([]byte("directory\x00"), []byte(location)) }
+
+func identifyPath(location string) fileID {
+	file, err := os.OpenFile(location, os.O_RDONLY|noWait, 0)
+	if err != nil {
+		return fileID{}
+	}
+	defer file.Close()
+	return identify(file)
+}
+
+// retire remembers a directory as it stops being synced, and the files of its index if that could be opened.
+func (m *Manager) retire(location string, scope vault.Scope, files *index) error {
+	if err := m.openFormer(true); err != nil {
+		return err
+	}
+	former := m.former.Load()
+	// With the latest time, it is the last to be trimmed.
+	former.put(record{Kind: departed, Sum: directoryMark(location), File: identifyPath(location), Stamp: stamp{Modified: math.MaxInt64}, From: scope})
+	if files != nil {
+		files.eachForeign(scope, vault.Scope{}, func(r *record, from vault.Scope) {
+			former.put(record{Kind: departed, Sum: r.Sum, File: r.File, Stamp: stamp{Modified: r.Stamp.Modified}, From: from})
+		})
+	}
+	return former.commit()
+}
+
+// formerScopes returns the scopes with fewer readers than to, with which a
+// directory that has files was last synced: itself, one above it or one inside it.
+func (m *Manager) formerScopes(location string, to vault.Scope) (scopes []vault.Scope) {
+	former := m.former.Load()
+	if former == nil {
+		return nil
+	}
+	byMark, byID := map[sum]vault.Scope{}, map[fileID]vault.Scope{}
+	former.eachForeign(to, to, func(r *record, from vault.Scope) {
+		if r.Stamp.Modified == math.MaxInt64 && m.Guard.Gain(from, to).Any() {
+			if byMark[r.Sum] = from; r.File.certain() {
+				byID[r.File] = from
+			}
+		}
+	})
+	if len(byMark) == 0 {
+		return nil
+	}
+	check := func(dir string) {
+		for _, from := range []vault.Scope{byMark[directoryMark(dir)], byID[identifyPath(dir)]} {
+			if from != (vault.Scope{}) && !slices.Contains(scopes, from) {
+				scopes = append(scopes, from)
+			}
+		}
+	}
+	for dir, last := location, ""; dir != last; dir, last = filepath.Dir(dir), dir {
+		check(dir)
+	}
+	hasFiles := false
+	_ = filepath.WalkDir(location, func(name string, entry fs.DirEntry, err error) error { // what cannot be listed is not sent either
+		if err == nil && entry.IsDir() {
+			check(name)
+		}
+		hasFiles = hasFiles || err == nil && entry.Type().IsRegular() && !IsLeftover(entry.Name())
+		return nil
+	})
+	if !hasFiles {
+		return nil
+	}
+	return scopes
+}
+
+// askToAdd returns the guard's refusal to show a directory's files to new readers.
+func (m *Manager) askToAdd(ctx context.Context, location string, from []vault.Scope, to vault.Scope) error {
+	err := m.Guard.Check(ctx, audience.Passage{From: from, To: to, Name: location}, strings.NewReader(""))
+	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Disclosure != nil {
+		refusal.Disclosure.Warnings = nil // each file is examined on its way
+		refusal.Message = audience.Held(location, *refusal.Disclosure).Message + ". It was last synced with " + m.ScopeName(from[0])
+	}
+	return err
+}
+
+// settleFormer ends the time in which a folder's new files count as coming from its former scopes.
+func (f *folder) settleFormer() error {
+	if len(f.Former) == 0 || !f.caughtUp || f.restore != nil {
+		return nil
+	}
+	for k, c := range f.changes {
+		if f.index.at(k) == nil && (f.index.records[held][k] == nil || c.err == nil) {
+			return nil
+		}
+	}
+	for _, s := range f.skipped {
+		if !parked(s.err) {
+			return nil
+		}
+	}
+	return f.updateSetting(func(s *setting) { s.Former = nil })
+}

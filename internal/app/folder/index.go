@@ -1,0 +1,238 @@
+package folder
+
+import (
+	"cmp"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+
+	"harborline/internal/base/codec"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/store"
+)
+
+// slot is a record's place in the index.
+type slot struct {
+	kind kind
+	key  key
+}
+
+// index is a folder's records. Changes take effect in memory at once, and reach
+// the log on commit. It lives outside the peer's store, which may be wiped.
+//
+// Only the folder's goroutine changes it, so that one reads without the lock.
+type index struct {
+	naming naming
+	log    *store.Store
+
+	mu      sync.RWMutex
+	records [kinds]map[key]*record
+
+	byResource map[item.ResourceID]*record
+	dirs       tally
+	unsaved    int
+	// generation is the marker's, and ahead is set if some record has the next one.
+	generation uint64
+	ahead      bool
+	// refs locates each committed record, and garbage is the rest of the log.
+	refs    map[slot]store.Ref
+	garbage []store.Ref
+	// pending has the last record, or void, of each slot that has changed.
+	pending map[slot]*record
+}
+
+func openIndex(fsys store.FS, dir string, n naming) (*index, error) {
+	log, err := store.Open(fsys, dir)
+	if err != nil {
+		return nil, err
+	}
+	x := &index{
+		naming: n, log: log, byResource: map[item.ResourceID]*record{}, dirs: tally{},
+		refs: map[slot]store.Ref{}, pending: map[slot]*record{},
+	}
+	for k := range x.records {
+		x.records[k] = map[key]*record{}
+	}
+	err = log.Replay(func(ref store.Ref, meta []byte) error {
+		r, err := decodeRecord(meta)
+		if err != nil {
+			return err
+		}
+		// A crash may have come between a file's new name and the void of its old one.
+		if old := x.byResource[r.Resource]; old != nil && r.Kind == tracked && !r.Void && x.slot(old) != x.slot(r) {
+			x.forget(old)
+		}
+		x.apply(r)
+		x.logged(r, ref)
+		delete(x.pending, x.slot(r))
+		x.generation = max(x.generation, r.Generation)
+		return nil
+	})
+	if err != nil {
+		_ = log.Close()
+		return nil, err
+	}
+	if found := log.Recovery(); found.Restored || found.Lost > 0 {
+		x.doubtAll()
+	}
+	return x, nil
+}
+
+func (x *index) slot(r *record) slot {
+	if r.Kind == departed {
+		return slot{departed, key(r.Sum[:])}
+	}
+	return slot{r.Kind, x.naming.key(r.Name)}
+}
+
+func (x *index) at(k key) *record { return x.records[tracked][k] }
+
+func (x *index) apply(r *record) {
+	at := x.slot(r)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if old := x.records[at.kind][at.key]; old != nil {
+		delete(x.records[at.kind], at.key)
+		if x.count(old, at.key, -1); x.byResource[old.Resource] == old {
+			delete(x.byResource, old.Resource)
+		}
+	}
+	if !r.Void {
+		x.records[at.kind][at.key] = r
+		if x.count(r, at.key, 1); r.Kind == tracked {
+			x.byResource[r.Resource] = r
+		}
+	}
+}
+
+func (x *index) count(r *record, k key, delta int) {
+	if r.Kind == tracked {
+		x.dirs.count(k, delta, nil)
+	}
+	if r.unsaved() {
+		x.unsaved += delta
+	}
+}
+
+// put adds a record. A document has one file, so its record under another name goes.
+// A tracked or departed record with no generation gets the next.
+func (x *index) put(r record) {
+	if r.Generation == 0 && r.Kind != held {
+		r.Generation, x.ahead = x.generation+1, true
+	}
+	old := x.byResource[r.Resource]
+	x.apply(&r)
+	x.pending[x.slot(&r)] = &r
+	if old != nil && r.Kind == tracked && x.slot(old) != x.slot(&r) {
+		x.forget(old) // last, so that another folder always finds one of the two
+	}
+}
+
+func (x *index) forget(r *record) {
+	void := &record{Kind: r.Kind, Name: r.Name, Resource: r.Resource, Sum: r.Sum, Void: true}
+	x.apply(void)
+	x.pending[x.slot(r)] = void
+}
+
+// remember keeps enough of a file to recognise it again.
+func (x *index) remember(r *record) {
+	x.put(record{Kind: departed, Name: path.Base(r.Name), Sum: r.Sum, Stamp: r.Stamp, File: r.File, From: r.From})
+}
+
+// depart forgets a file that has gone, but for what remember keeps.
+func (x *index) depart(r *record) {
+	x.remember(r)
+	x.forget(r) // last, as in put
+}
+
+func (x *index) doubt(r *record) {
+	if !r.Doubted {
+		doubted := *r
+		doubted.Doubted = true
+		x.put(doubted)
+	}
+}
+
+func (x *index) doubtAll() {
+	for _, r := range x.all(tracked) {
+		x.doubt(r)
+	}
+}
+
+func (x *index) all(k kind) []*record { return slices.Collect(maps.Values(x.records[k])) }
+
+func (x *index) dirty() bool { return len(x.pending) > 0 }
+
+func (x *index) logged(r *record, ref store.Ref) {
+	at := x.slot(r)
+	if old, ok := x.refs[at]; ok {
+		x.garbage = append(x.garbage, old)
+	}
+	if x.refs[at] = ref; r.Void {
+		delete(x.refs, at)
+		x.garbage = append(x.garbage, ref)
+	}
+}
+
+// commit makes the changes durable. A crash keeps a prefix of them, so voids go
+// first: a record too few is made up for by comparing content. Those of renamed
+// files go last, so that no document loses its file.
+func (x *index) commit() error {
+	x.trimDeparted()
+	if _, err := x.log.Sync(); err != nil { // which also clears an earlier failure
+		return err
+	}
+	var voids, puts, renamed []*record
+	for _, r := range x.pending {
+		switch {
+		case !r.Void:
+			puts = append(puts, r)
+		case r.Kind == tracked && x.byResource[r.Resource] != nil:
+			renamed = append(renamed, r)
+		default:
+			voids = append(voids, r)
+		}
+	}
+	for _, records := range [][]*record{voids, puts, renamed} {
+		for _, r := range records {
+			ref, err := x.log.Append(codec.Marshal(r))
+			if err != nil {
+				return err
+			}
+			x.logged(r, ref)
+		}
+	}
+	if _, err := x.log.Sync(); err != nil {
+		return err
+	}
+	x.pending = map[slot]*record{}
+	if len(x.garbage) > minGarbage+len(x.refs) {
+		return x.compact()
+	}
+	return nil
+}
+
+// compact erases from the disk all that the index no longer says.
+func (x *index) compact() error {
+	if len(x.garbage) == 0 {
+		return nil
+	}
+	err := x.log.Erase(x.garbage)
+	if err == nil {
+		x.garbage = nil
+	}
+	return err
+}
+
+// trimDeparted drops the files that were changed longest ago.
+func (x *index) trimDeparted() {
+	if len(x.records[departed]) <= maxDeparted {
+		return
+	}
+	list := x.all(departed)
+	slices.SortFunc(list, func(a, b *record) int { return cmp.Compare(b.Stamp.Modified, a.Stamp.Modified) })
+	for _, r := range list[maxDeparted*9/10:] {
+		x.forget(r)
+	}
+}

@@ -1,0 +1,374 @@
+package folder
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/app/audience"
+	"harborline/internal/app/home"
+	"harborline/internal/authority"
+	"harborline/internal/base/await"
+	"harborline/internal/base/osfile"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
+)
+
+// The entries of a home that belong to folders.
+const (
+	settingsFile = "folders.json"
+	// IndexDir has each folder's index.
+	IndexDir = "folders"
+)
+
+// Options let a test play the part of another filesystem.
+type Options struct {
+	// Intercept, if set, is called before each step of I/O in a folder, from any
+	// goroutine. An error that it returns is the step's.
+	Intercept func(op Op, name string) error
+	// FoldNames takes names that differ only in case or Unicode form for the same.
+	FoldNames bool
+	// Room, if set, gives the free bytes of the folder's drive.
+	Room func() int64
+}
+
+// Config is what a Manager needs.
+type Config struct {
+	Options
+	Home *home.Home
+	// Holder finds the identity under which this peer has a space. The answer may change.
+	Holder func(authority.SpaceID) Holder
+	// Guard decides whether a file may reach new readers.
+	Guard audience.Guard
+	// ScopeName names a scope for the user.
+	ScopeName func(vault.Scope) string
+	// OnHold is told when a file is kept from a scope with a wider audience.
+	OnHold func(vault.Scope)
+	// OnDelete, if set, is told when a folder has deleted a document.
+	OnDelete func(vault.Scope, item.ResourceID)
+}
+
+// Holder is one of a peer's identities, with its copies of its spaces.
+type Holder struct {
+	Device identity.DeviceID
+	Node   *replicate.Node
+	Vault  *vault.Vault
+}
+
+func (f *folder) device() identity.DeviceID { return f.Holder(f.scope.Space).Device }
+func (f *folder) node() *replicate.Node     { return f.Holder(f.scope.Space).Node }
+func (f *folder) vault() *vault.Vault       { return f.Holder(f.scope.Space).Vault }
+
+// Manager runs a peer's folders. It is safe for concurrent use, and costs
+// nothing while there are none.
+type Manager struct {
+	Config
+	settings home.Table[string, setting]
+	homeInfo fs.FileInfo
+	folders  atomic.Pointer[[]*folder]
+	// former is nil until a folder has been removed. It changes only while changing is held.
+	former atomic.Pointer[index]
+
+	// changing is held while folders are added, removed, started or stopped.
+	changing sync.Mutex
+	// ctx is nil until Start.
+	ctx context.Context
+	// broken are the folders whose index could not be opened.
+	broken sync.Map
+}
+
+// Open loads the remembered folders. Pass the Manager the events of the Node
+// and the Vault, and call Start.
+func Open(config Config) (*Manager, error) {
+	m := &Manager{Config: config}
+	var err error
+	if m.settings, err = home.LoadTable[string, setting](config.Home, settingsFile); err != nil {
+		return nil, err
+	}
+	if m.homeInfo, err = os.Stat(config.Home.Dir()); err != nil && !absent(err) { // a home may be in memory
+		return nil, err
+	}
+	if err := m.openFormer(false); err != nil {
+		return nil, err
+	}
+	// All are loaded before any runs, so that each knows the files of the others.
+	var folders []*folder
+	for location, s := range m.settings.Get() {
+		if f, err := m.load(location, s); err != nil {
+			m.broken.Store(location, err)
+		} else {
+			folders = append(folders, f)
+		}
+	}
+	m.folders.Store(&folders)
+	return m, nil
+}
+
+func (m *Manager) load(location string, s setting) (*folder, error) {
+	index, err := openIndex(m.Home.LogFS(store.OS), m.Home.Path(IndexDir, s.ID), s.Naming)
+	if err != nil {
+		return nil, err
+	}
+	f := &folder{
+		Manager: m, setting: s, location: location, scope: vault.Scope{Space: s.Space, ID: s.ScopeID},
+		index: index, unsynced: unsynced{}, done: make(chan struct{}),
+	}
+	f.inbox.wake, f.locks.gone = await.NewBell(), map[key]time.Time{}
+	f.status.Store(f.describe(client.FolderSyncing))
+	return f, nil
+}
+
+// Start syncs the folders until ctx ends or the Manager is closed.
+func (m *Manager) Start(ctx context.Context) {
+	m.changing.Lock()
+	defer m.changing.Unlock()
+	m.ctx = ctx
+	for _, f := range m.siblings() {
+		f.start(ctx)
+	}
+}
+
+func (f *folder) start(ctx context.Context) {
+	f.ctx, f.stop = context.WithCancel(ctx)
+	go f.run()
+}
+
+func (f *folder) close() error {
+	if f.stop != nil {
+		f.stop()
+		<-f.done
+	}
+	return f.index.log.Close()
+}
+
+// Close stops the folders.
+func (m *Manager) Close() (err error) {
+	m.changing.Lock()
+	defer m.changing.Unlock()
+	m.ctx = nil
+	for _, f := range *m.folders.Swap(new([]*folder)) {
+		err = errors.Join(err, f.close())
+	}
+	if former := m.former.Load(); former != nil {
+		err = errors.Join(err, former.log.Close())
+	}
+	return err
+}
+
+// siblings returns the running folders. The slice is never modified.
+func (m *Manager) siblings() []*folder { return *m.folders.Load() }
+
+// HandleNode takes one event of the Node. It never waits.
+func (m *Manager) HandleNode(e replicate.Event) {
+	for _, f := range m.siblings() {
+		if f.scope.Space != e.Space {
+			continue
+		}
+		switch e.Kind {
+		case replicate.StateChanged:
+			if f.scope.ID == e.Scope {
+				f.inbox.post(func(m *mail) { m.tell(e.Resource) })
+			}
+		case replicate.ScopeLost, replicate.ScopeErased:
+			// A new grant may follow before the folder looks.
+			f.inbox.post(func(m *mail) { m.calls = append(m.calls, f.dropView) })
+		case replicate.RecordsAdded, replicate.FreshnessChanged:
+			f.inbox.post(func(m *mail) { m.retry = true })
+		default:
+		}
+	}
+}
+
+// HandleVault takes one event of the Vault. It never waits.
+func (m *Manager) HandleVault(e vault.Event) {
+	for _, f := range m.siblings() {
+		if f.scope == e.Scope && (e.Kind == vault.Readable || e.Kind == vault.Changed) {
+			f.inbox.post(func(m *mail) { m.tell(e.Resource) })
+		}
+	}
+}
+
+// List describes the folders, by directory.
+func (m *Manager) List() []client.Folder {
+	list := []client.Folder{}
+	for _, f := range m.siblings() {
+		list = append(list, f.current())
+	}
+	for location, s := range m.settings.Get() {
+		if err, broken := m.broken.Load(location); broken {
+			list = append(list, client.Folder{
+				Dir: location, Scope: s.ScopeID.String(), ScopeName: m.ScopeName(vault.Scope{Space: s.Space, ID: s.ScopeID}),
+				State: client.FolderPaused, Problems: []client.FolderProblem{},
+				Reason: "cannot open its index (" + err.(error).Error() + "); use `harborline folder remove` and add it again",
+			})
+		}
+	}
+	slices.SortFunc(list, func(a, b client.Folder) int { return cmp.Compare(a.Dir, b.Dir) })
+	return list
+}
+
+func (f *folder) current() client.Folder {
+	busy := f.inbox.busy()
+	status := *f.status.Load()
+	if status.ScopeName = f.ScopeName(f.scope); busy && status.State == client.FolderInSync {
+		status.State = client.FolderSyncing
+	}
+	return status
+}
+
+// Add starts keeping a directory in step with a scope. One that was last
+// synced with fewer readers is added only if the user has confirmed that.
+func (m *Manager) Add(ctx context.Context, dir string, scope vault.Scope, confirmed bool) (client.Folder, error) {
+	if scope.ID == scope.Space.Public() {
+		return client.Folder{}, client.Errorf(client.CodeInvalid, "a folder cannot be synced with a public scope: anyone could read whatever lands in it").
+			WithHint("publish documents one at a time with `harborline publish`")
+	}
+	location, err := locate(dir)
+	if err != nil {
+		return client.Folder{}, err
+	}
+	m.changing.Lock()
+	defer m.changing.Unlock()
+	if m.ctx == nil {
+		return client.Folder{}, replicate.ErrClosed
+	}
+	if f := m.find(location); f != nil && f.scope == scope {
+		return f.current(), nil
+	}
+	if err := m.checkFree(location); err != nil {
+		return client.Folder{}, err
+	}
+	s := setting{ID: rand.Text(), Space: scope.Space, ScopeID: scope.ID, Former: m.formerScopes(location, scope)}
+	if len(s.Former) > 0 && !confirmed {
+		if err := m.askToAdd(ctx, location, s.Former, scope); err != nil {
+			return client.Folder{}, err
+		}
+	}
+	if err := m.claim(location, &s); err != nil {
+		return client.Folder{}, client.Errorf(client.CodeInvalid, "cannot sync %s: %v", location, osfile.Cause(err)).
+			WithHint("name a directory that the peer's user can write to")
+	}
+	f, err := m.load(location, s)
+	if err == nil {
+		if err = m.settings.Put(location, s); err != nil {
+			_ = f.close()
+		}
+	}
+	if err != nil {
+		m.unclaim(location, s)
+		return client.Folder{}, err
+	}
+	m.folders.Store(new(append(slices.Clone(m.siblings()), f)))
+	f.start(m.ctx)
+	return f.current(), nil
+}
+
+func (m *Manager) find(location string) *folder {
+	for _, f := range m.siblings() {
+		if f.location == location {
+			return f
+		}
+	}
+	return nil
+}
+
+// claim makes the directory, which only the user may enter, and its marker.
+func (m *Manager) claim(location string, s *setting) error {
+	if err := os.MkdirAll(location, 0o700); err != nil {
+		return err
+	}
+	d, err := openDisk(context.Background(), location, m.homeInfo, nil)
+	if err != nil {
+		return err
+	}
+	defer d.close()
+	if s.Naming, err = m.probe(d.top); err == nil {
+		s.Inode, err = d.writeMarker(s.ID)
+	}
+	return err
+}
+
+// unclaim removes a folder's index and, if its drive is there, its marker.
+func (m *Manager) unclaim(location string, s setting) {
+	_ = os.RemoveAll(m.Home.Path(IndexDir, s.ID))
+	if d, err := openDisk(context.Background(), location, m.homeInfo, nil); err == nil {
+		defer d.close()
+		if _, err := d.checkMarker(s.ID); err == nil {
+			d.top.sweep()
+			d.top.discard(MarkerName)
+		}
+	}
+}
+
+// Remove stops syncing a directory. Its files and the scope's documents stay.
+func (m *Manager) Remove(dir string) error {
+	location, err := locate(dir)
+	if err != nil {
+		return err
+	}
+	m.changing.Lock()
+	defer m.changing.Unlock()
+	if _, exact := m.settings.Lookup(dir); exact {
+		location = dir // a link may have taken the folder's place
+	}
+	s, known := m.settings.Lookup(location)
+	if !known {
+		return client.Errorf(client.CodeNotFound, "%s is not a synced folder", location).WithHint("`harborline folder list` shows them")
+	}
+	f := m.find(location)
+	var files *index
+	if f != nil {
+		files = f.index
+	}
+	if err := m.retire(location, vault.Scope{Space: s.Space, ID: s.ScopeID}, files); err != nil {
+		return err
+	}
+	if f != nil {
+		m.folders.Store(new(slices.DeleteFunc(slices.Clone(m.siblings()), func(other *folder) bool { return other == f })))
+		_ = f.close() // its index is about to go
+	}
+	if err := m.settings.Delete(location); err != nil {
+		m.broken.Store(location, err)
+		return err
+	}
+	m.broken.Delete(location)
+	m.unclaim(location, s)
+	return nil
+}
+
+// Allow sends the held files at or under a path, and returns how many there were.
+func (m *Manager) Allow(ctx context.Context, path string) (int, error) {
+	location, err := locate(path)
+	if err != nil {
+		return 0, err
+	}
+	for _, f := range m.siblings() {
+		name, inside := nameIn(f.location, location)
+		if !inside {
+			continue
+		}
+		result := make(chan int, 1)
+		f.inbox.post(func(m *mail) { m.calls = append(m.calls, func() { result <- f.allow(name) }) })
+		select {
+		case n := <-result:
+			if n > 0 {
+				return n, nil
+			}
+		case <-f.done:
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+	return 0, client.Errorf(client.CodeNotFound, "no file is held back at %s", location).WithHint("`harborline folder list` shows those that are")
+}

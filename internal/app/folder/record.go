@@ -1,0 +1,92 @@
+package folder
+
+import (
+	"harborline/internal/base/codec"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// record says that a file and a version were once equal. A change to either is
+// measured from it. A record is never modified once it is in the index.
+type record struct {
+	Kind kind   `cbor:"1,keyasint,omitzero"`
+	Name string `cbor:"2,keyasint,omitzero"`
+	// Version is what the file was, and Anchor the last version before it, or
+	// itself, that is known to be on another peer.
+	Resource item.ResourceID `cbor:"3,keyasint,omitzero"`
+	Version  item.ID         `cbor:"4,keyasint,omitzero"`
+	Anchor   item.ID         `cbor:"5,keyasint,omitzero"`
+	Sum      sum             `cbor:"6,keyasint,omitzero"`
+	Stamp    stamp           `cbor:"7,keyasint,omitzero"`
+	// File and Dir identify the file and its directory.
+	File fileID `cbor:"8,keyasint,omitzero"`
+	Dir  fileID `cbor:"9,keyasint,omitzero"`
+	// Generation is the marker's, from when the file had this name and content.
+	Generation uint64 `cbor:"10,keyasint,omitzero"`
+	// Fresh means that the stamp may have survived a change.
+	Fresh bool `cbor:"11,keyasint,omitzero"`
+	// Doubted means that the file's absence is no deletion, and that content
+	// which any version has had is no edit.
+	Doubted bool `cbor:"12,keyasint,omitzero"`
+	// Behind means that the file was put back from before Version, so other content is no edit of that.
+	Behind bool `cbor:"13,keyasint,omitzero"`
+	// Moved means that the file has been renamed to Name, and its document not yet.
+	Moved bool `cbor:"14,keyasint,omitzero"`
+	// Cut is the content of a save that a full disk cut short.
+	Cut sum `cbor:"15,keyasint,omitzero"`
+	// From is the scope that a held or departed file came from, if not the folder's.
+	From vault.Scope `cbor:"16,keyasint,omitzero"`
+	// Hold is set for a held file.
+	Hold *hold `cbor:"17,keyasint,omitzero"`
+	// Void marks an entry of the log that cancels the one before it.
+	Void bool `cbor:"18,keyasint,omitzero"`
+}
+
+type kind uint8
+
+const (
+	// tracked is a synced file.
+	tracked kind = iota
+	// held is a file that waits for the user's consent.
+	held
+	// departed is a file that has gone from here, and may turn up again or in another folder.
+	departed
+	kinds
+)
+
+func (r *record) unsaved() bool { return r.Kind == tracked && r.Anchor != r.Version }
+
+// firstRecord is a record as the first releases stored it.
+type firstRecord struct {
+	_               struct{} `cbor:",toarray"`
+	Kind            kind
+	Name            string
+	Resource        item.ResourceID
+	Version, Anchor item.ID
+	Sum             sum
+	Stamp           stamp
+	Fresh, Doubted  bool
+	From            vault.Scope
+	Void            bool
+}
+
+func decodeRecord(entry []byte) (*record, error) {
+	r := new(record)
+	if err := codec.Unmarshal(entry, r); err != nil {
+		var old firstRecord
+		if codec.Unmarshal(entry, &old) != nil {
+			return nil, err
+		}
+		// It lacks the file's ID. As a fresh one it is read once more, and then written anew.
+		*r = record{
+			Kind: old.Kind, Name: old.Name, Resource: old.Resource, Version: old.Version, Anchor: old.Anchor, Sum: old.Sum,
+			Stamp: old.Stamp, Fresh: true, Doubted: old.Doubted, From: old.From, Void: old.Void,
+		}
+	}
+	if r.Kind == held && r.Hold == nil {
+		r.Hold = new(hold)
+	} else if r.Kind >= kinds {
+		return nil, codec.ErrEncoding
+	}
+	return r, nil
+}

@@ -1,0 +1,100 @@
+package home
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"harborline/client"
+	"harborline/internal/base/atrest"
+	"harborline/internal/base/osfile"
+)
+
+// File is a value kept as a JSON file at the top of a home. It is safe for
+// concurrent use, and reading never waits for the disk.
+type File[T any] struct {
+	write   func(T) error
+	writing sync.Mutex
+	value   atomic.Pointer[T]
+}
+
+// Load reads the file called name, which must end in ".json". A missing file holds
+// the zero value. If the home has a passphrase, the file is sealed.
+func Load[T any](h *Home, name string) (*File[T], error) {
+	if h.transient != nil {
+		return newTransientFile(*new(T)), nil
+	}
+	key, path := h.key, h.Path(name)
+	if name == CardFile && !h.inner {
+		key = nil
+	} else if h.sealed && key == nil {
+		return nil, errLocked()
+	}
+	value, err := readJSON[T](key, path)
+	return newFile(value, func(value T) error { return writeFile(path, key.Seal(encode(value)), osfile.Durable) }), err
+}
+
+func newFile[T any](value T, write func(T) error) *File[T] {
+	f := &File[T]{write: write}
+	f.value.Store(&value)
+	return f
+}
+
+func readJSON[T any](key *atrest.Key, path string) (value T, err error) {
+	text, err := key.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &value)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return value, damaged(path, err)
+	}
+	return value, nil
+}
+
+func damaged(path string, cause error) error {
+	return client.Errorf(client.CodeDamaged, "cannot read %s: %v", path, cause).WithHint("repair the file or restore it from a backup")
+}
+
+// Get returns the value. The caller must not change what it refers to.
+func (f *File[T]) Get() T { return *f.value.Load() }
+
+// Update replaces the value by what change makes of it, durably. change must
+// copy any map or slice before altering it. If change or the write fails, the
+// value stays as it was. An equal value costs no write.
+func (f *File[T]) Update(change func(T) (T, error)) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	old := f.Get()
+	value, err := change(old)
+	if err != nil {
+		return err
+	}
+	if bytes.Equal(encode(value), encode(old)) {
+		return nil
+	}
+	if err := f.write(value); err != nil {
+		return err
+	}
+	f.value.Store(&value)
+	return nil
+}
+
+// encode panics only on a type that has no JSON form, which is a mistake in the program.
+func encode(value any) []byte {
+	text, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		panic(err)
+	}
+	return append(text, '\n')
+}
+
+func writeFile(path string, data []byte, d osfile.Durability) error {
+	if err := osfile.Replace(path, bytes.NewReader(data), d); err != nil {
+		return fmt.Errorf("writing %s: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+// Package home is the directory that one peer lives in.
+//
+//	settings.json   format version, role, addresses, policy
+//	device.key      the device's secret and its certificate chain; under a passphrase, also the home's key
+//	*.json          card, contacts, spaces, pending notices, invitations
+//	folders/        the index of each synced folder
+//	outbox/         notices not yet acknowledged
+//	unsaved/        work exported when access to a scope was lost
+//	store/          everything that can be fetched again
+//
+// Only the user can enter it, and only one running peer can hold it. With a
+// passphrase all of it is sealed, but for the person's card and the addresses to listen on.
+package home
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gofrs/flock"
+
+	"harborline/client"
+	"harborline/internal/base/atrest"
+	"harborline/internal/base/osfile"
+	"harborline/internal/identity"
+)
+
+// The names of the entries of a home.
+const (
+	SettingsFile = "settings.json"
+	DeviceFile   = "device.key"
+	// RecoveryFile is where earlier versions left the person's secret.
+	RecoveryFile = "recovery.key"
+	CardFile     = "card.json"
+	FoldersDir   = "folders"
+	OutboxDir    = "outbox"
+	UnsavedDir   = "unsaved"
+	StoreDir     = "store"
+	FollowingDir = StoreDir + "/following"
+	lockFile     = "lock"
+)
+
+// Home is an open home.
+type Home struct {
+	dir string
+	// Settings is the home's settings.json.
+	Settings *File[Settings]
+	lock     *flock.Flock
+	// sealed is what settings.json says. key and passphrase are known after Unlock.
+	sealed      bool
+	key         *atrest.Key
+	passphrase  atomic.Pointer[Passphrase]
+	changingKey sync.Mutex
+	inner       bool
+	// transient is the device of a home in memory.
+	transient *identity.Device
+}
+
+// Contents is what a new home starts with.
+type Contents struct {
+	Settings   Settings
+	Device     *identity.Device
+	Passphrase Passphrase
+	// Recovery is written to RecoveryPath, if both are set.
+	Recovery     *identity.Recovery
+	RecoveryPath string
+	// NoSync skips every fsync.
+	NoSync bool
+}
+
+// Create makes a home in dir, which need not exist. It never replaces an identity.
+func Create(dir string, c Contents) error { return (&Home{dir: dir}).create(c) }
+
+func (h *Home) create(c Contents) error {
+	if err := os.MkdirAll(h.dir, 0o700); err != nil {
+		return fmt.Errorf("making the home: %w", err)
+	}
+	if err := h.Lock(); err != nil {
+		return err
+	}
+	defer h.Close()
+	if err := h.checkVacant(); err != nil {
+		return err
+	}
+	if c.Recovery != nil && c.RecoveryPath != "" {
+		if err := h.writeRecovery(&c); err != nil {
+			return err
+		}
+	}
+	if c.Passphrase != "" && !h.inner {
+		h.key = atrest.NewKey()
+	}
+	if err := h.writeSecrets(secrets{c.Device, h.key}, c.Passphrase, osfile.Durability(!c.NoSync)); err != nil {
+		return err
+	}
+	if err := writeFile(h.Path(SettingsFile), encodeSettings(c.Settings, h.key), osfile.Durability(!c.NoSync)); err != nil {
+		return err
+	}
+	return os.RemoveAll(h.Path(linkFile))
+}
+
+func (h *Home) checkVacant() error {
+	for _, name := range []string{SettingsFile, DeviceFile} {
+		if _, err := os.Lstat(h.Path(name)); err == nil {
+			return client.Errorf(client.CodeExists, "%s already holds an identity", h.dir).
+				WithHint("show it with `harborline id`, or pick another directory with --home")
+		}
+	}
+	return nil
+}
+
+// Open reads the home in dir. It takes no lock, so it also works beside a running peer.
+// If the home has a passphrase, most of its settings and files wait for [Home.Unlock].
+func Open(dir string) (*Home, error) { return (&Home{dir: dir}).open() }
+
+func (h *Home) open() (_ *Home, err error) {
+	if h.dir, err = filepath.Abs(h.dir); err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(h.Path(SettingsFile)); errors.Is(err, fs.ErrNotExist) {
+		return nil, client.Errorf(client.CodeNotFound, "there is no identity in %s", h.dir).
+			WithHint("make one with `harborline init --name NAME`, or pick another directory with --home")
+	}
+	if err := h.loadSettings(h.key); err != nil {
+		return nil, err
+	}
+	return h, nil
+}
+
+// Dir returns the home's absolute path.
+func (h *Home) Dir() string { return h.dir }
+
+// Path returns the path of an entry of the home.
+func (h *Home) Path(elem ...string) string {
+	return filepath.Join(append([]string{h.dir}, elem...)...)
+}
+
+// Lock claims the home for this process until Close, and closes it to other users.
+func (h *Home) Lock() error {
+	if h.transient != nil {
+		return nil
+	}
+	// The directory's mode is all that keeps other users from the API's socket.
+	if err := os.Chmod(h.dir, 0o700); err != nil {
+		return fmt.Errorf("making the home private: %w", err)
+	}
+	lock := flock.New(h.Path(lockFile))
+	held, err := lock.TryLock()
+	if err != nil {
+		return fmt.Errorf("locking the home: %w", err)
+	}
+	if !held {
+		return client.Errorf(client.CodeExists, "a peer is already running in %s", h.dir).
+			WithHint("stop it first, or pick another directory with --home")
+	}
+	h.lock = lock
+	return nil
+}
+
+// Close gives up the lock, if it is held.
+func (h *Home) Close() error {
+	if h.lock == nil {
+		return nil
+	}
+	return h.lock.Close()
+}

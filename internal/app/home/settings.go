@@ -1,0 +1,120 @@
+package home
+
+import (
+	"encoding/json"
+
+	"harborline/client"
+	"harborline/internal/base/atrest"
+	"harborline/internal/base/osfile"
+	"harborline/internal/identity"
+)
+
+// The versions of a home's layout that this program reads and writes.
+const (
+	plainFormat = 1
+	// sealedFormat keeps a program that cannot open sealed files from taking them for damaged.
+	sealedFormat = 2
+)
+
+// Settings is the content of settings.json.
+type Settings struct {
+	// Name is what the person is called in their spaces. A community peer has none.
+	Name      string `json:"name,omitempty"`
+	Community bool   `json:"community,omitempty"`
+	// Source marks an identity that never listens, shares no address and dials only hosts.
+	Source bool `json:"source,omitempty"`
+	// Proxy is a SOCKS5 proxy for every connection.
+	Proxy string `json:"proxy,omitempty"`
+	// SourceProxy is one for the connections of sources' spaces only.
+	SourceProxy string `json:"source_proxy,omitempty"`
+	Listen      string `json:"listen,omitempty"`
+	Advertise   string `json:"advertise,omitempty"`
+	Metrics     string `json:"metrics,omitempty"`
+	Gateway     string `json:"gateway,omitempty"`
+	// Peers are the community peers through which to find the network.
+	Peers []Peer `json:"peers,omitempty"`
+	// RecoveryFile is where `init` was told to write the person's secret.
+	RecoveryFile string `json:"recovery_file,omitempty"`
+	// KnownDevices are the person's other devices that the user has confirmed on this one.
+	KnownDevices []identity.DeviceID `json:"known_devices,omitempty"`
+	client.Settings
+}
+
+// Peer is a remembered community peer. A zero Key accepts whoever answers.
+type Peer struct {
+	Key     identity.DeviceID `json:"key,omitzero"`
+	Address string            `json:"address"`
+}
+
+// plainSettings is settings.json in a home with no passphrase.
+type plainSettings struct {
+	Format int `json:"format"`
+	Settings
+}
+
+// sealedSettings is settings.json in a home with one. It shows only what a card
+// is made from. Any other field that the user adds by hand counts too.
+type sealedSettings struct {
+	Format    int    `json:"format"`
+	Community bool   `json:"community,omitempty"`
+	Listen    string `json:"listen,omitempty"`
+	Advertise string `json:"advertise,omitempty"`
+	Sealed    []byte `json:"sealed"`
+}
+
+func encodeSettings(s Settings, key *atrest.Key) []byte {
+	if key == nil {
+		return encode(plainSettings{plainFormat, s})
+	}
+	return encode(sealedSettings{sealedFormat, s.Community, s.Listen, s.Advertise, key.Seal(encode(s))})
+}
+
+// loadSettings reads as much of the settings as key opens.
+func (h *Home) loadSettings(key *atrest.Key) error {
+	path := h.Path(SettingsFile)
+	text, err := readJSON[json.RawMessage](nil, path)
+	if err != nil {
+		return err
+	}
+	// The version is read alone, since a later format may give other fields other types.
+	var version struct{ Format int }
+	if err := json.Unmarshal(text, &version); err != nil {
+		return damaged(path, err)
+	}
+	if version.Format != plainFormat && version.Format != sealedFormat {
+		return client.Errorf(client.CodeInvalid, "the home %s has format %d, and this program knows only formats up to %d", h.dir, version.Format, sealedFormat).
+			WithHint("upgrade harborline; nothing in the home was changed")
+	}
+	h.sealed = version.Format == sealedFormat
+	var s Settings
+	if h.sealed && key != nil {
+		if s, err = unsealSettings(text, key); err != nil {
+			return damaged(path, err)
+		}
+	}
+	if err := json.Unmarshal(text, &s); err != nil {
+		return damaged(path, err)
+	}
+	h.Settings = newFile(s, h.writeSettings)
+	return nil
+}
+
+func unsealSettings(text []byte, key *atrest.Key) (s Settings, err error) {
+	var outer sealedSettings
+	if err := json.Unmarshal(text, &outer); err != nil {
+		return s, err
+	}
+	inner, err := key.Unseal(outer.Sealed)
+	if err == nil {
+		err = json.Unmarshal(inner, &s)
+	}
+	s.Listen, s.Advertise = "", "" // the user may have deleted them outside
+	return s, err
+}
+
+func (h *Home) writeSettings(s Settings) error {
+	if h.sealed && h.key == nil {
+		return errLocked()
+	}
+	return writeFile(h.Path(SettingsFile), encodeSettings(s, h.key), osfile.Durable)
+}

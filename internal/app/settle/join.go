@@ -1,0 +1,290 @@
+package settle
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"harborline/internal/content/document"
+	"harborline/internal/content/merge"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// draft is a version, or what several come to when they are joined.
+type draft struct {
+	// Entry is the version whose content it has or, if merged, builds on.
+	vault.Entry
+	merged bool
+	text   []byte
+}
+
+// joiner works out what concurrent versions of one document come to. The
+// outcome depends only on the versions, so it is the same on every device.
+type joiner struct {
+	Settler
+	ctx      context.Context
+	scope    vault.Scope
+	resource item.ResourceID
+	history  merge.History
+	oldest   item.ID
+	sums     map[item.ID]sum
+}
+
+type sum [sha256.Size]byte
+
+func (s Settler) joiner(ctx context.Context, in vault.Scope, resource item.ResourceID) *joiner {
+	j := &joiner{Settler: s, ctx: ctx, scope: in, resource: resource, history: merge.History{Parents: map[string][]string{}}, sums: map[item.ID]sum{}}
+	for i, revision := range s.Node.History(in.Space, resource) {
+		if j.history.Parents[string(revision.ID[:])] = labels(revision.Parents); i == 0 {
+			j.oldest = revision.ID
+		}
+	}
+	return j
+}
+
+func labels(ids []item.ID) (list []string) {
+	for _, id := range ids {
+		list = append(list, string(id[:]))
+	}
+	return list
+}
+
+func (j *joiner) load(version item.ID) (*draft, error) {
+	entry, err := j.Vault.Stat(j.scope, j.resource, version)
+	return &draft{Entry: entry}, err
+}
+
+// join returns what versions come to, and those whose content is not part of it.
+//
+//  1. An edit survives a deletion.
+//  2. Each side's change of name or mode is kept. If both changed it, the later save's is.
+//  3. Texts merge if [merge.Files] can merge them.
+//  4. Otherwise the later save wins, and the other is a loser. A loser that was
+//     typed may be hours of work, so its changes to other sentences are kept too.
+func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*draft, err error) {
+	live, deletions, err := j.split(versions)
+	if err != nil {
+		return nil, nil, err
+	} else if len(live) == 0 {
+		return deletions[0], nil, nil
+	}
+	slices.SortFunc(live, byRecency)
+	joined, done := new(*live[0]), []item.ID{live[0].Version}
+	for _, next := range live[1:] {
+		base, err := j.base(done, next.Version, depth)
+		if err != nil {
+			return nil, nil, err
+		}
+		kept, err := j.take(joined, base, next, len(next.Edits) > 0)
+		for _, other := range losers {
+			if !kept && err == nil {
+				kept, err = j.same(other, next)
+			}
+		}
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case kept:
+			done = append(done, next.Version)
+		default: // 4
+			losers = append(losers, next)
+		}
+	}
+	return joined, losers, nil
+}
+
+// split applies rule 1. A resolution, or the start of a conflict copy, is no
+// edit if it only repeats what was deleted: two devices dealt with one conflict.
+func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
+	for _, id := range versions {
+		switch d, err := j.load(id); {
+		case errors.Is(err, document.ErrInvalid):
+		case err != nil:
+			return nil, nil, err
+		case d.Deleted:
+			deletions = append(deletions, d)
+		default:
+			live = append(live, d)
+		}
+	}
+	if len(live)+len(deletions) == 0 {
+		return nil, nil, errNoHeads
+	}
+	for _, deletion := range deletions {
+		for _, id := range deletion.Parents[:min(len(deletion.Parents), MaxHeads)] {
+			deleted, err := j.load(id)
+			if err != nil {
+				continue
+			}
+			live = slices.DeleteFunc(live, func(d *draft) bool {
+				if len(d.Parents) == 1 {
+					return false
+				}
+				same, _ := j.sameState(d, deleted) // in doubt, the version stays
+				return same
+			})
+		}
+	}
+	return live, deletions, nil
+}
+
+// base returns what the versions in done and next were both made from. Several
+// nearest ancestors are joined in turn. With none, the document is a conflict
+// copy that several devices made, and its first versions are all alike.
+func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
+	var bases []item.ID
+	for _, label := range j.history.Bases(labels(done), labels([]item.ID{next})) {
+		bases = append(bases, item.ID([]byte(label)))
+	}
+	switch {
+	case len(bases) == 0:
+		bases = []item.ID{j.oldest}
+	case len(bases) > 1 && len(bases) <= maxBases && depth < maxBaseDepth:
+		joined, _, err := j.join(bases, depth+1)
+		return joined, err
+	case len(bases) > 1:
+		// A wrong base could undo a change. None at all gives a conflict copy.
+		return &draft{Entry: vault.Entry{Deleted: true}}, nil
+	}
+	base, err := j.load(bases[0])
+	if errors.Is(err, document.ErrInvalid) || errors.Is(err, vault.ErrWithheld) {
+		return &draft{Entry: vault.Entry{Deleted: true}}, nil
+	}
+	return base, err
+}
+
+// take adds next's changes to joined (rules 2 and 3), and reports whether it could add them all.
+// If it cannot, it adds none to the text, or with partly those that conflict with nothing.
+func (j *joiner) take(joined, base, next *draft, partly bool) (bool, error) {
+	if joined.Path == base.Path {
+		joined.Path = next.Path
+	}
+	if joined.Mode == base.Mode {
+		joined.Mode = next.Mode
+	}
+	return j.takeContent(joined, base, next, partly)
+}
+
+func (j *joiner) takeContent(joined, base, next *draft, partly bool) (bool, error) {
+	for _, other := range []*draft{joined, base} {
+		if same, err := j.same(other, next); same || err != nil {
+			return same, err
+		}
+	}
+	if same, err := j.same(base, joined); same || err != nil {
+		path, mode, date := joined.Path, joined.Mode, joined.Time
+		*joined = *next
+		joined.Path, joined.Mode, joined.Time = path, mode, date
+		return same, err
+	}
+	var texts [3][]byte
+	for i, d := range []*draft{base, joined, next} {
+		var err error
+		if texts[i], err = j.text(d); err != nil {
+			return false, unlessUnmergeable(err)
+		}
+	}
+	text, clean := merge.Files(joined.Path, texts[0], texts[1], texts[2])
+	if !clean && !partly {
+		return false, nil
+	} else if !clean {
+		text = merge.Favouring(joined.Path, texts[0], texts[1], texts[2])
+	}
+	joined.merged, joined.text, joined.Size = true, text, int64(len(text))
+	return clean, nil
+}
+
+var (
+	errNotText = errors.New("the version is not text")
+	errNoHeads = fmt.Errorf("%w: none of its concurrent versions can be read", document.ErrInvalid)
+)
+
+// byRecency puts the latest save first. It keeps the name, so someone who goes
+// on saving from an open editor causes one copy, and not one for each save.
+func byRecency(a, b *draft) int {
+	return cmp.Or(b.Time.Compare(a.Time), bytes.Compare(a.Version[:], b.Version[:]))
+}
+
+// unlessUnmergeable drops the errors that every device would meet, to which the answer is a conflict copy.
+func unlessUnmergeable(err error) error {
+	if errors.Is(err, errNotText) || errors.Is(err, document.ErrInvalid) {
+		return nil
+	}
+	return err
+}
+
+func (j *joiner) text(d *draft) ([]byte, error) {
+	if d.Deleted || d.Size > merge.MaxText {
+		return nil, errNotText
+	} else if d.merged {
+		return d.text, nil
+	}
+	text := bytes.NewBuffer(make([]byte, 0, d.Size))
+	err := j.copy(text, d)
+	return text.Bytes(), err
+}
+
+func (j *joiner) copy(to io.Writer, d *draft) error {
+	content, err := j.Vault.Open(d.Scope, d.Resource, d.Version)
+	if err == nil {
+		_, err = content.WriteTo(to)
+	}
+	return cmp.Or(err, j.ctx.Err())
+}
+
+func (j *joiner) sum(d *draft) (sum, error) {
+	if d.merged {
+		return sha256.Sum256(d.text), nil
+	}
+	if _, known := j.sums[d.Version]; !known {
+		hash := sha256.New()
+		if err := j.copy(hash, d); err != nil {
+			return sum{}, err
+		}
+		j.sums[d.Version] = sum(hash.Sum(nil))
+	}
+	return j.sums[d.Version], nil
+}
+
+// same compares content.
+func (j *joiner) same(a, b *draft) (bool, error) {
+	if a.Deleted || b.Deleted || a.Size != b.Size {
+		return false, nil
+	}
+	sumA, errA := j.sum(a)
+	sumB, errB := j.sum(b)
+	err := errors.Join(errA, errB)
+	return err == nil && sumA == sumB, err
+}
+
+func (j *joiner) sameState(a, b *draft) (bool, error) {
+	if a.Path != b.Path || a.Mode != b.Mode {
+		return false, nil
+	}
+	return j.same(a, b)
+}
+
+// origin returns the version that first had a draft's content, looking back
+// through resolutions, so that a copy's name does not depend on their order.
+func (j *joiner) origin(d *draft) (item.ID, error) {
+	for range maxJoinsCrossed {
+		if len(d.Parents) < 2 {
+			break
+		}
+		parent, err := j.load(d.Parents[0])
+		if err != nil {
+			break
+		}
+		if same, err := j.same(d, parent); !same {
+			return d.Version, err
+		}
+		d = parent
+	}
+	return d.Version, nil
+}

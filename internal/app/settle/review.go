@@ -1,0 +1,140 @@
+package settle
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// Errors, for errors.Is.
+var (
+	ErrEditedSince = errors.New("it is a deletion, and others have edited the document since")
+	ErrOutOfReach  = errors.New("the document has been moved to a place where this device may not write")
+)
+
+// Outcome is the version that a decision wrote.
+type Outcome struct {
+	vault.Entry
+	// Copy is the conflict copy that has what did not merge, if anything did not.
+	Copy *vault.Entry
+}
+
+// Accept takes the changes of a version that was set aside or left behind into
+// the current text. Where others have changed the same sentence since, their
+// wording stays, and the version is kept whole as a conflict copy.
+func (s Settler) Accept(ctx context.Context, in vault.Scope, resource item.ResourceID, version item.ID) (Outcome, error) {
+	j := s.joiner(ctx, in, resource)
+	accepted, err := j.load(version)
+	if err != nil {
+		return Outcome{}, err
+	}
+	current, err := s.Vault.Stat(in, resource, item.ID{})
+	var out Outcome
+	switch {
+	case errors.Is(err, vault.ErrNotFound): // every version is set aside
+		out.Entry, err = j.write(accepted, nil, document.Accepted)
+		return out, err
+	case err != nil:
+		return out, err
+	case current.Locked:
+		return out, vault.ErrNoKey
+	case current.Action == document.MovedAway:
+		return j.carry(current, accepted)
+	}
+	joined := &draft{Entry: current}
+	base, err := j.base([]item.ID{current.Version}, version, 0)
+	if err != nil {
+		return out, err
+	}
+	switch {
+	case current.Deleted:
+		joined = accepted
+	case accepted.Deleted:
+		if same, err := j.same(base, joined); err != nil {
+			return out, err
+		} else if !same {
+			return out, ErrEditedSince
+		}
+		joined = accepted
+	default:
+		if kept, err := j.take(joined, base, accepted, true); err != nil {
+			return out, err
+		} else if !kept {
+			made, err := j.saveCopy(accepted, in, joined.Path)
+			if err != nil {
+				return out, err
+			}
+			out.Copy = &made
+		}
+	}
+	out.Entry, err = j.write(joined, []item.ID{current.Version, version}, document.Accepted)
+	return out, err
+}
+
+// Decline ends the review of a version that was set aside or left behind. It stays in the history.
+func (s Settler) Decline(ctx context.Context, in vault.Scope, resource item.ResourceID, version item.ID) (vault.Entry, error) {
+	if current, err := s.Vault.Stat(in, resource, item.ID{}); err == nil && current.Action == document.MovedAway {
+		return s.dismiss(ctx, current, version)
+	}
+	return s.Vault.Decline(ctx, in, resource, version)
+}
+
+// dismiss lets the end of a moved document follow a version, which then waits no more.
+func (s Settler) dismiss(ctx context.Context, moved vault.Entry, version item.ID) (vault.Entry, error) {
+	return s.Vault.Supersede(ctx, moved.Scope, moved.Resource, slices.Compact([]item.ID{moved.Version, version}), moved.Successor)
+}
+
+// carry takes an edit that a move left behind to where the document is now. It can be repeated after a crash.
+func (j *joiner) carry(moved vault.Entry, edit *draft) (out Outcome, err error) {
+	there, found := j.Vault.Successor(moved)
+	if !found || !j.mayWrite(j.Device, there.Scope) {
+		return out, ErrOutOfReach
+	} else if there.Locked {
+		return out, vault.ErrNoKey
+	}
+	base, err := j.base([]item.ID{moved.Version}, edit.Version, 0)
+	if err != nil {
+		return out, err
+	}
+	joined, kept := &draft{Entry: there}, edit.Deleted
+	if !kept {
+		if kept, err = j.takeContent(joined, base, edit, true); err != nil {
+			return out, err
+		}
+	}
+	if out.Entry = there; !kept {
+		made, err := j.saveCopy(edit, there.Scope, there.Path)
+		if err != nil {
+			return out, err
+		}
+		out.Copy = &made
+	}
+	if same, err := j.same(joined, &draft{Entry: there}); err != nil {
+		return out, err
+	} else if !same && !there.Deleted {
+		if out.Entry, err = j.copyOnto(there, joined, document.Accepted); err != nil {
+			return out, err
+		}
+	}
+	_, err = j.dismiss(j.ctx, moved, edit.Version)
+	return out, err
+}
+
+// copyOnto writes a draft's content as the successor of a version of another document.
+func (j *joiner) copyOnto(parent vault.Entry, d *draft, action document.Action) (vault.Entry, error) {
+	w := vault.Write{Resource: parent.Resource, Parents: []item.ID{parent.Version}, Mode: d.Mode, Action: action}
+	if d.merged {
+		return j.Vault.Put(j.ctx, parent.Scope, w, bytes.NewReader(d.text))
+	}
+	content, err := j.Vault.Open(d.Scope, d.Resource, d.Version)
+	if err != nil {
+		return vault.Entry{}, err
+	}
+	w.Time = d.Time
+	return j.Vault.Put(j.ctx, parent.Scope, w, content)
+}

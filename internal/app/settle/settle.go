@@ -1,0 +1,191 @@
+// Package settle decides what work that was done apart comes to, and writes that
+// as new versions: concurrent versions of one document, an edit that was set aside,
+// an edit that a move left behind, and two documents that were put at one path.
+//
+// What does not merge is never dropped: it becomes a conflict copy, a document
+// of its own beside the first.
+package settle
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// Settler writes as one device. It keeps no state, and is safe for concurrent use.
+type Settler struct {
+	Vault  *vault.Vault
+	Node   *replicate.Node
+	Device identity.DeviceID
+}
+
+// Heads returns the concurrent versions of a document that one [Settler.Join] takes.
+func (s Settler) Heads(in vault.Scope, resource item.ResourceID) []item.ID {
+	found, _ := s.Node.Document(in.Space, resource)
+	return found.Heads[:min(len(found.Heads), MaxHeads)]
+}
+
+// Delay returns how long heads should have been as they are before this device
+// joins them unasked. It spares most duplicate work: the author of the first head
+// goes first, then the other authors, then anyone. Duplicates are harmless.
+func (s Settler) Delay(in vault.Scope, resource item.ResourceID, heads []item.ID) (delay time.Duration) {
+	place := -1
+	for i, head := range slices.Backward(heads) {
+		entry, _ := s.Vault.Stat(in, resource, head) // one that does not open is nobody's
+		if len(entry.Edits) > 0 {
+			delay = typingPause
+		}
+		if entry.Author == s.Device {
+			place = i
+		}
+	}
+	switch {
+	case place == 0:
+		return delay
+	case place > 0:
+		return delay + turn
+	}
+	return delay + 2*turn + turn*time.Duration(s.Device[0])/256
+}
+
+// Join writes one version that follows heads, after saving each text that does not merge as a conflict copy.
+func (s Settler) Join(ctx context.Context, in vault.Scope, resource item.ResourceID, heads []item.ID) error {
+	return s.join(ctx, in, resource, heads, true)
+}
+
+// Merge is Join if the document's heads all merge. Otherwise it writes nothing.
+func (s Settler) Merge(ctx context.Context, in vault.Scope, resource item.ResourceID) error {
+	if heads := s.Heads(in, resource); len(heads) > 1 {
+		return s.join(ctx, in, resource, heads, false)
+	}
+	return nil
+}
+
+func (s Settler) join(ctx context.Context, in vault.Scope, resource item.ResourceID, heads []item.ID, copies bool) error {
+	shown, err := s.Vault.Stat(in, resource, item.ID{})
+	if err != nil || shown.Action == document.MovedAway || in.ID == in.Space.Public() { // Only a person publishes a text.
+		return err
+	} else if shown.Locked {
+		return vault.ErrNoKey
+	}
+	j := s.joiner(ctx, in, resource)
+	joined, losers, err := j.join(heads, 0)
+	if err != nil || len(losers) > 0 && !copies {
+		return err
+	}
+	action := document.Joined
+	for _, loser := range losers {
+		action = document.Conflicted
+		if _, err := j.saveCopy(loser, in, joined.Path); err != nil {
+			return err
+		}
+	}
+	if len(losers) == 0 && j.leftToAnother(heads) {
+		// If everyone joined heads that need no joining, their versions would be new heads for ever.
+		if same, err := j.sameState(joined, &draft{Entry: shown}); same || err != nil {
+			return err
+		}
+	}
+	_, err = j.write(joined, heads, action)
+	return err
+}
+
+// write makes a draft the successor of versions.
+func (j *joiner) write(d *draft, versions []item.ID, action document.Action) (vault.Entry, error) {
+	parents := append([]item.ID{d.Version}, slices.DeleteFunc(slices.Clone(versions), func(id item.ID) bool { return id == d.Version })...)
+	w := vault.Write{Resource: j.resource, Parents: parents, Path: d.Path, Mode: d.Mode, Time: d.Time, Action: action}
+	switch {
+	case d.Deleted:
+		return j.Vault.RemoveSeen(j.ctx, j.scope, j.resource, parents)
+	case d.merged:
+		return j.Vault.Put(j.ctx, j.scope, w, bytes.NewReader(d.text))
+	default:
+		return j.Vault.Amend(j.ctx, j.scope, w)
+	}
+}
+
+// leftToAnother reports whether heads that agree are another device's to join. They belong to the author of
+// the first that is itself such a join, if it may still write. Other authors may never join anything.
+func (j *joiner) leftToAnother(heads []item.ID) bool {
+	for _, head := range heads {
+		if d, err := j.load(head); err == nil && j.mayWrite(d.Author, j.scope) && j.onlyJoins(d) {
+			return d.Author != j.Device
+		}
+	}
+	return false
+}
+
+func (s Settler) mayWrite(device identity.DeviceID, in vault.Scope) (may bool) {
+	_ = s.Node.Graph(in.Space, func(g *authority.Graph) { may = g.DeviceLevel(device, in.ID) >= authority.Write })
+	return may
+}
+
+// onlyJoins reports whether a version has several parents, and equals one of them. In doubt it does.
+func (j *joiner) onlyJoins(d *draft) bool {
+	return len(d.Parents) > 1 && slices.ContainsFunc(d.Parents[:min(len(d.Parents), MaxHeads)], func(id item.ID) bool {
+		parent, err := j.load(id)
+		if err != nil {
+			return true
+		}
+		same, err := j.sameState(d, parent)
+		return same || err != nil
+	})
+}
+
+// copySeed makes the ID of a conflict copy follow from its text's origin, so all the devices that make it make the same one.
+func copySeed(origin item.ID) [32]byte {
+	return sha256.Sum256(append([]byte("harborline conflict copy"), origin[:]...))
+}
+
+func (s Settler) copyOf(origin item.ID, in vault.Scope) (vault.Entry, error) {
+	return s.Vault.Stat(in, item.AnchorOf(in.Space, in.ID).Resource(copySeed(origin)), item.ID{})
+}
+
+// saveCopy makes a losing version a document of its own, beside a path.
+func (j *joiner) saveCopy(loser *draft, in vault.Scope, beside string) (vault.Entry, error) {
+	origin, err := j.origin(loser)
+	if err != nil {
+		return vault.Entry{}, err
+	}
+	if made, err := j.copyOf(origin, in); err == nil {
+		return made, nil
+	}
+	content, err := j.Vault.Open(loser.Scope, loser.Resource, loser.Version)
+	if err != nil {
+		return vault.Entry{}, err
+	}
+	return j.Vault.Put(j.ctx, in, vault.Write{
+		New: true, Seed: copySeed(origin), Path: vault.ConflictName(beside, hex.EncodeToString(origin[:4])),
+		Mode: loser.Mode, Time: loser.Time, Action: document.Conflicted,
+	}, content)
+}
+
+// Copy is a version that did not merge, and the conflict copy that has its text.
+type Copy struct {
+	Of       item.ID
+	Document vault.Entry
+}
+
+// Copies returns the conflict copies that were made with a version, and that nobody has deleted since.
+func (s Settler) Copies(ctx context.Context, version vault.Entry) (copies []Copy) {
+	j := s.joiner(ctx, version.Scope, version.Resource)
+	for _, parent := range version.Parents[:min(len(version.Parents), MaxHeads)] {
+		if d, err := j.load(parent); err == nil {
+			origin, _ := j.origin(d) // on failure it is the parent, which has no copy
+			if made, err := s.copyOf(origin, version.Scope); err == nil && !made.Deleted {
+				copies = append(copies, Copy{parent, made})
+			}
+		}
+	}
+	return copies
+}

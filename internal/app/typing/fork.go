@@ -1,0 +1,201 @@
+package typing
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/app/settle"
+	"harborline/internal/content/document"
+	"harborline/internal/content/merge"
+	"harborline/internal/sync/item"
+)
+
+// verdict says what may be done with a document's concurrent versions.
+type verdict uint8
+
+const (
+	// join lets an editor combine their edits.
+	join verdict = iota
+	// joinAndTell is join, with a word to the people typing.
+	joinAndTell
+	// toSettle leaves them to the merge of texts, which makes a conflict of two changes to one sentence.
+	toSettle
+)
+
+// Settle joins the heads by their texts if an editor may not join them, and then reads the
+// document again. It leaves alone what an editor cannot open.
+func (s *Story) Settle(ctx context.Context) (*Story, error) {
+	if _, err := s.textOf(s.byID[s.Current.Version]); err != nil || s.judge() != toSettle {
+		return s, nil
+	}
+	in, resource := s.Current.Scope, s.Current.Resource
+	err := s.settler.Join(ctx, in, resource, s.Current.Heads[:min(len(s.Current.Heads), settle.MaxHeads)])
+	if err != nil {
+		return s, err
+	}
+	return Load(s.settler, in, resource, s.now)
+}
+
+// Conflict is a wording that did not merge.
+type Conflict struct {
+	// Kept is the version that settled it.
+	Kept item.ID
+	settle.Copy
+}
+
+// Conflicts returns the conflicts that an editor has not met, and that nobody has decided.
+func (s *Story) Conflicts(ctx context.Context, req client.TypedRequest) (found []Conflict) {
+	base, _, _ := s.held(req.Base, req.Origin) // with no valid base, it has met none
+	known, looked := s.pastOf(base...), 0
+	for _, v := range slices.Backward(s.versions) {
+		if known[v.index] || len(v.parents) < 2 {
+			continue
+		} else if looked++; looked > maxJoinsSearched {
+			break
+		}
+		if s.open(v) == nil && v.entry.Action == document.Conflicted {
+			for _, made := range s.settler.Copies(ctx, *v.entry) {
+				found = append(found, Conflict{v.id, made})
+			}
+		}
+	}
+	return found
+}
+
+func (s *Story) heads() []*version {
+	heads, _ := s.find(s.Current.Heads)
+	if current := s.byID[s.Current.Version]; !slices.Contains(heads, current) {
+		return []*version{current}
+	}
+	return heads
+}
+
+// judge decides about the heads. Combining edits never fails, so it could make
+// a sentence that nobody wrote. That is safe only if people see it happen:
+//
+//  1. People who type together are joined, wherever they type.
+//  2. So are people who were apart and only wrote on. They are told if it was at one place.
+//  3. A revision made apart, or a plain version, is settled, which checks each sentence.
+//  4. But not if that would make a conflict of 1 or 2, while the revision itself clashes with nothing.
+func (s *Story) judge() verdict {
+	heads := s.heads()
+	if len(heads) == 1 {
+		return join
+	} else if len(heads) > settle.MaxHeads || !s.shareOrigin(heads) {
+		return toSettle
+	}
+	heads = slices.DeleteFunc(heads, func(v *version) bool { return v.entry.Deleted })
+	pasts := make([]past, len(heads))
+	for i, head := range heads {
+		pasts[i] = s.pastOf(head)
+	}
+	var unseen, overlap bool
+	for i := range heads {
+		for j, other := range heads {
+			revision, notable, err := s.lastNotable(pasts[i], pasts[j])
+			if err != nil || revision != nil && s.clash(revision, other) { // 3
+				return toSettle
+			}
+			unseen = unseen || revision != nil
+			overlap = overlap || notable != nil && s.clash(notable, other)
+		}
+	}
+	switch {
+	case unseen && !s.anyClash(heads): // 3, 4
+		return toSettle
+	case overlap: // 2
+		return joinAndTell
+	}
+	return join // 1
+}
+
+func (s *Story) shareOrigin(heads []*version) bool {
+	for _, head := range heads {
+		if origin, err := s.originOf(head); err != nil || origin != heads[0].origin {
+			return false
+		}
+	}
+	return true
+}
+
+// lastNotable looks through the versions that one side has and the other lacks. It returns the last that
+// revised the text unseen, and the last after it that either revised it or was unseen.
+func (s *Story) lastNotable(side, other past) (revision, notable *version, _ error) {
+	for _, v := range slices.Backward(s.versions) {
+		if !side[v.index] || other[v.index] {
+			continue
+		} else if err := s.open(v); err != nil {
+			return nil, nil, err
+		}
+		switch r := v.record; {
+		case v.entry.Deleted || v.entry.Action == document.Joined:
+		case r == nil && !s.keepsText(v), r != nil && r.Revises && s.madeApart(v):
+			return v, notable, nil
+		case r != nil && notable == nil && (r.Revises || s.madeApart(v)):
+			notable = v
+		}
+	}
+	return nil, notable, nil
+}
+
+// madeApart reports whether a typed version, which some head lacks, was made out of sight of that head's author.
+// A link that has died in silence shows only in the version's age.
+func (s *Story) madeApart(v *version) bool {
+	age := s.now.Sub(time.UnixMilli(v.record.Since))
+	return v.record.Alone || age > othersApart || age > ownApart && v.entry.Author == s.settler.Device
+}
+
+// keepsText reports whether a version has its only parent's text, as a rename does.
+func (s *Story) keepsText(v *version) bool {
+	if len(v.parents) != 1 {
+		return false
+	}
+	before, errBefore := s.textOf(v.parents[0])
+	after, errAfter := s.textOf(v)
+	return errBefore == nil && errAfter == nil && bytes.Equal(before, after)
+}
+
+// clash reports whether two versions' texts conflict, or cannot be compared.
+func (s *Story) clash(a, b *version) bool {
+	var texts [3][]byte
+	for i, v := range []*version{s.latestShared(a, b), a, b} {
+		var err error
+		if v == nil {
+			return true
+		} else if texts[i], err = s.textOf(v); err != nil {
+			return true
+		}
+	}
+	_, clean := merge.Files(s.Current.Path, texts[0], texts[1], texts[2])
+	return !clean
+}
+
+func (s *Story) anyClash(heads []*version) bool {
+	for i, head := range heads {
+		if slices.ContainsFunc(heads[:i], func(other *version) bool { return s.clash(head, other) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// namerFirst puts first the head whose path and mode a join should have: one that changed them, if any did.
+func (s *Story) namerFirst(heads []*version) []*version {
+	first := heads[0]
+	for _, head := range heads[1:] {
+		if head.entry.Deleted || sameName(head, first) {
+			continue
+		}
+		if shared := s.latestShared(first, head); shared != nil && s.open(shared) == nil && sameName(shared, first) {
+			first = head
+		}
+	}
+	return append([]*version{first}, slices.DeleteFunc(heads, func(v *version) bool { return v == first })...)
+}
+
+func sameName(a, b *version) bool {
+	return a.entry.Path == b.entry.Path && a.entry.Mode == b.entry.Mode
+}

@@ -1,0 +1,160 @@
+package typing
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"slices"
+
+	"harborline/client"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+var errTooLong = errors.New("the recorded edits are too many to follow")
+
+// CatchUp returns what an editor lacks, but for the description of the document.
+func (s *Story) CatchUp(req client.TypedRequest, authorOf func(identity.DeviceID) string) (client.Typed, error) {
+	base, origin, err := s.held(req.Base, req.Origin)
+	if err != nil && !errors.Is(err, vault.ErrNotFound) { // a base that is gone means a reset
+		return client.Typed{}, err
+	}
+	current := s.byID[s.Current.Version]
+	text, err := s.textOf(current)
+	if err != nil {
+		return client.Typed{}, err
+	}
+	var out client.Typed
+	if !req.Afresh {
+		out, err = s.follow(base, origin, authorOf)
+	}
+	// Edits that cannot be read must not keep anyone from the text. A missing key is worth waiting for, in an open editor.
+	if req.Afresh || err != nil && (len(base) == 0 || !errors.Is(err, vault.ErrNoKey)) {
+		id := current.id.String()
+		out, err = client.Typed{Base: []string{id}, Origin: id, Reset: true, Whole: true, Steps: []client.TypedStep{{Version: id}}}, nil
+	}
+	if sum := sha256.Sum256(text); !s.Current.Deleted {
+		out.Sum = hex.EncodeToString(sum[:])
+	}
+	return out, err
+}
+
+// follow leads an editor from its base to the heads. While those wait to be settled, it stays with one.
+func (s *Story) follow(base []*version, origin item.ID, authorOf func(identity.DeviceID) string) (out client.Typed, err error) {
+	target, verdict := s.heads(), s.judge()
+	if verdict == toSettle {
+		i := slices.IndexFunc(target, func(head *version) bool { return s.pastOf(head).hasAll(base) })
+		if i < 0 && s.pastOf(target...).hasAll(base) {
+			target = base
+		} else {
+			target = target[max(i, 0):][:1]
+		}
+	} else {
+		target = s.namerFirst(target)
+	}
+	out = client.Typed{Overlap: verdict == joinAndTell, Steps: []client.TypedStep{}}
+	if known := s.pastOf(base...); !known.hasAll(target) || !s.pastOf(target...).hasAll(base) {
+		theirs, err := s.originOf(target[0])
+		if err != nil {
+			return out, err
+		}
+		if out.Reset = theirs != origin || len(base) == 0 || !s.pastOf(target...).hasAll(base); out.Reset {
+			known, origin = s.pastOf(), theirs
+		}
+		p := plan{Story: s, origin: origin, authorOf: authorOf, placed: map[*version]int{}, steps: out.Steps}
+		if _, err := p.reach(target, known); err != nil {
+			return out, err
+		}
+		out.Steps = p.steps
+	}
+	for _, v := range target {
+		out.Base = append(out.Base, v.id.String())
+	}
+	depth, err := s.depthAfter(target, origin)
+	out.Origin, out.Whole = origin.String(), depth == 0
+	return out, err
+}
+
+// plan is a list of steps being made.
+type plan struct {
+	*Story
+	origin   item.ID
+	authorOf func(identity.DeviceID) string
+
+	steps        []client.TypedStep
+	placed       map[*version]int
+	plain, bytes int
+}
+
+// reach adds the steps that take an editor from known to the tips, and returns their indexes.
+func (p *plan) reach(tips []*version, known past) (indexes []int, _ error) {
+	needed, err := p.needed(tips, known)
+	if err != nil {
+		return nil, err
+	}
+	for _, v := range slices.Backward(needed) {
+		if _, placed := p.placed[v]; !placed {
+			step, err := p.step(v)
+			if err != nil {
+				return nil, err
+			}
+			p.placed[v], p.steps = len(p.steps), append(p.steps, step)
+		}
+		indexes = append(indexes, p.placed[v])
+	}
+	return indexes, nil
+}
+
+// needed returns, latest first, the versions whose edits make up the tips. It leaves out
+// what is known, what a whole state among them stands for, and what has another origin.
+func (p *plan) needed(tips []*version, known past) (needed []*version, _ error) {
+	wanted, covered := make([]bool, len(p.versions)), slices.Clone(known)
+	for _, v := range tips {
+		wanted[v.index] = true
+	}
+	for _, v := range slices.Backward(p.versions) {
+		marks := covered
+		if !covered[v.index] {
+			if !wanted[v.index] {
+				continue
+			}
+			if origin, err := p.originOf(v); err != nil {
+				return nil, err
+			} else if origin != p.origin {
+				continue
+			}
+			if !v.entry.Deleted {
+				needed = append(needed, v)
+			}
+			if v.id != p.origin && (v.record == nil || !v.record.whole()) {
+				marks = wanted
+			}
+		}
+		for _, parent := range v.parents {
+			marks[parent.index] = true
+		}
+	}
+	return needed, nil
+}
+
+func (p *plan) step(v *version) (step client.TypedStep, err error) {
+	step.Version = v.id.String()
+	if v.record == nil {
+		if p.plain++; p.plain > maxPlainSteps {
+			return step, errTooLong
+		}
+		if v.id != p.origin {
+			step.After, err = p.reach(v.parents, p.pastOf())
+		}
+		return step, err
+	}
+	if v.entry.Author != p.settler.Device && len(v.record.Caret) > 0 && p.now.Sub(v.entry.Written) < caretLife {
+		step.Caret, step.Author = v.record.Caret, p.authorOf(v.entry.Author)
+	}
+	step.Update, err = v.record.update()
+	if p.bytes += len(step.Update); p.bytes > maxStepBytes {
+		return step, errTooLong
+	}
+	return step, err
+}

@@ -1,0 +1,67 @@
+package document
+
+import (
+	"encoding/binary"
+	"time"
+
+	"harborline/internal/base/flat"
+	"harborline/internal/sync/item"
+)
+
+// Action is what a version's author did. One that a reader does not know counts as [Saved].
+type Action uint8
+
+// The actions.
+const (
+	// Saved is an edit, a rename or a deletion: the parents show which.
+	Saved Action = iota
+	// Placed begins a document whose author meant to replace whatever had its path, and found nothing there.
+	Placed
+	// MovedHere begins a document that came from another scope.
+	MovedHere
+	// MovedAway is a deletion that is final: the document goes on as another one.
+	MovedAway
+	// Restored repeats an earlier version.
+	Restored
+	// Accepted and Declined end the review of a version that was set aside.
+	Accepted
+	Declined
+	// Joined is what concurrent versions came to, with nobody's new words.
+	Joined
+	// Conflicted is Joined where they did not merge: what it lacks of them is in a conflict copy.
+	Conflicted
+)
+
+// Provenance is how a private version came about. Its times are by its author's clock.
+type Provenance struct {
+	Action Action
+	// Written is when the version was made.
+	Written time.Time
+	// Since is when the document took its path, in Unix nanoseconds, or zero if that is not known.
+	Since int64
+	// Successor, with [MovedAway], is the document's new resource.
+	// It tells nothing to someone who cannot see the scope that holds it.
+	Successor item.ResourceID
+	// Edits is an editor's own record of what was typed. It means nothing here.
+	Edits []byte
+}
+
+func (p *Provenance) append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, byte(p.Action)), uint64(p.Written.UnixNano()))
+	b = binary.BigEndian.AppendUint64(b, uint64(p.Since))
+	if p.Action == MovedAway {
+		b = flat.AppendKey(b, p.Successor)
+	}
+	return append(binary.BigEndian.AppendUint32(b, uint32(len(p.Edits))), p.Edits...)
+}
+
+func parseProvenance(r *flat.Reader) (p Provenance) {
+	p.Action, p.Written, p.Since = Action(r.Uint8()), time.Unix(0, int64(r.Uint64())), int64(r.Uint64())
+	if p.Action == MovedAway {
+		p.Successor = r.Key()
+	}
+	if n := min(r.Uint32(), MaxEdits+1); n > 0 {
+		p.Edits = r.Take(int(n))
+	}
+	return p
+}

@@ -1,0 +1,104 @@
+package document
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"harborline/internal/base/flat"
+	"harborline/internal/content/seal"
+	"harborline/internal/sync/item"
+)
+
+// KeyName says how a publisher derives a public document's signing key. Members
+// see it and outsiders do not, because it links a space's documents together.
+type KeyName struct {
+	// Secret commits to one of the space's publishing secrets.
+	Secret seal.Commitment
+	Salt   [32]byte
+}
+
+// PublicKey signs the versions of one public document.
+type PublicKey struct {
+	name KeyName
+	key  ed25519.PrivateKey
+}
+
+// NewPublicKey returns the key of a new public document.
+func NewPublicKey(publishing *seal.Secret) *PublicKey {
+	var salt [32]byte
+	rand.Read(salt[:])
+	return DerivePublicKey(publishing, salt)
+}
+
+// DerivePublicKey returns the key of the document whose KeyName has this salt.
+func DerivePublicKey(publishing *seal.Secret, salt [32]byte) *PublicKey {
+	seed := publishing.Derive(salt[:])
+	return &PublicKey{KeyName{publishing.Commitment(), salt}, ed25519.NewKeyFromSeed(seed[:])}
+}
+
+// Nonce returns the resource's nonce, which is the public half of the key.
+func (k *PublicKey) Nonce() [32]byte { return [32]byte(k.key[ed25519.SeedSize:]) }
+
+// Publication is a verified version of a public document.
+type Publication struct {
+	*Manifest
+	// Serial grows with each version, so that a follower can refuse an older one.
+	Serial uint64
+	// ID and Digest are set by VerifyProof. ID is the version as the host names it,
+	// which nothing signs. Digest is the hash of what is signed.
+	ID     item.ID
+	Digest [32]byte
+}
+
+const keyNameSize = 64
+
+func signedMessage(resource item.ResourceID, body []byte) []byte {
+	return append(append([]byte("harborline publication 1"), resource[:]...), body...)
+}
+
+// Sign returns the sealed part of a public version.
+func (k *PublicKey) Sign(anchor item.Anchor, p Publication) []byte {
+	body := p.append(binary.BigEndian.AppendUint64(nil, p.Serial))
+	signature := ed25519.Sign(k.key, signedMessage(anchor.Resource(k.Nonce()), body))
+	sealed := flat.AppendKey(flat.AppendKey(nil, k.name.Secret), k.name.Salt)
+	return append(append(sealed, signature...), body...)
+}
+
+// Proof returns all that an outsider needs to verify a public version, given
+// only its resource ID. It names no space, author, parent or other document.
+func Proof(version *item.Item) ([]byte, error) {
+	if version.Kind != item.Version || version.Scope != version.Space.Public() || len(version.Sealed) < keyNameSize {
+		return nil, fmt.Errorf("%w: not a version of a public document", ErrInvalid)
+	}
+	proof := flat.AppendKey(nil, item.AnchorOf(version.Space, version.Scope))
+	proof = flat.AppendKey(flat.AppendKey(proof, version.Nonce), version.ID)
+	return append(proof, version.Sealed[keyNameSize:]...), nil
+}
+
+// VerifyProof checks a Proof against a resource ID. Reading the result checks
+// every blob against a signed hash, so its Source need not be trusted. A Ref's
+// Item and Index only help that Source to find the blob.
+func VerifyProof(resource item.ResourceID, proof []byte) (Publication, error) {
+	r := flat.NewReader(proof)
+	anchor, nonce, self := item.Anchor(r.Key()), r.Key(), item.ID(r.Key())
+	signature, body := r.Take(ed25519.SignatureSize), r.Rest()
+	if !r.Done() || len(body) < 8 || anchor.Resource(nonce) != resource ||
+		!ed25519.Verify(nonce[:], signedMessage(resource, body), signature) {
+		return Publication{}, fmt.Errorf("%w: it is not signed by the key that its ID commits to", ErrInvalid)
+	}
+	m, err := parseManifest(body[8:], self, true)
+	return Publication{m, binary.BigEndian.Uint64(body), self, sha256.Sum256(body)}, err
+}
+
+// OpenPublic returns what a public version says, checked as an outsider would.
+func OpenPublic(version *item.Item) (Publication, KeyName, error) {
+	proof, err := Proof(version)
+	if err != nil {
+		return Publication{}, KeyName{}, err
+	}
+	p, err := VerifyProof(version.Resource, proof)
+	return p, KeyName{seal.Commitment(version.Sealed), [32]byte(version.Sealed[32:])}, err
+}

@@ -1,0 +1,32 @@
+package vault
+
+import (
+	"context"
+
+	"harborline/internal/content/document"
+	"harborline/internal/sync/item"
+)
+
+// Amend writes a version that follows w.Parents and has the content of the
+// first. It sends no blobs. A concurrent version that w does not name stays a head.
+func (v *Vault) Amend(ctx context.Context, in Scope, w Write) (Entry, error) {
+	return v.rewriteParents(ctx, in, w, func(e *edit) (document.Written, error) {
+		return document.Written{Content: e.base.Content}, e.listed()
+	})
+}
+
+// RemoveSeen writes a deletion that follows only the given versions, so that
+// an edit which the caller has not seen survives it.
+func (v *Vault) RemoveSeen(ctx context.Context, in Scope, resource item.ResourceID, seen []item.ID) (Entry, error) {
+	return v.rewriteParents(ctx, in, Write{Resource: resource, Parents: seen}, func(e *edit) (document.Written, error) {
+		e.meta.Deleted = true
+		return document.Written{Content: e.base.Emptied()}, nil
+	})
+}
+
+func (v *Vault) rewriteParents(ctx context.Context, in Scope, w Write, fill func(*edit) (document.Written, error)) (Entry, error) {
+	if w.New || len(w.Parents) == 0 {
+		return Entry{}, ErrNotFound
+	}
+	return v.write(ctx, in, w, fill)
+}

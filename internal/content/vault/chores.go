@@ -1,0 +1,139 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"harborline/internal/base/await"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+// owed is the work that one scope has left for Run.
+type owed struct {
+	queued bool
+	// everyone and devices are the readers to check for missing envelopes.
+	everyone bool
+	devices  []identity.DeviceID
+	// backlog is the rest of a fan-out. It yields to devices and requests.
+	backlog  []identity.DeviceID
+	requests []request
+	// newcomers are the devices that this one admitted last.
+	newcomers []identity.DeviceID
+	// share asks for the publishing secrets to be sealed to new admins.
+	share   bool
+	refresh bool
+	// topUp asks for the inventory to be brought up to date, and unlisted for a look at what it lacks for this device.
+	topUp, unlisted bool
+}
+
+// chores is the scopes that have work for Run. Its lock guards every scope's owed.
+type chores struct {
+	mu    sync.Mutex
+	queue []*scope
+	wake  await.Bell
+}
+
+// later records work for the scope.
+func (s *scope) later(add func(*owed)) {
+	c := &s.v.chores
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	add(&s.owed)
+	if !s.owed.queued {
+		s.owed.queued, c.queue = true, append(c.queue, s)
+	}
+	c.wake.Ring()
+}
+
+// Run does the vault's background work, mainly sealing envelopes, until ctx ends.
+func (v *Vault) Run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-v.chores.wake:
+			for ctx.Err() == nil && v.step() {
+			}
+		}
+	}
+}
+
+// Drain does what Run would, and returns when nothing is left.
+func (v *Vault) Drain() {
+	for v.step() {
+	}
+}
+
+// step gives one scope a bounded turn, and reports whether any had work.
+func (v *Vault) step() bool {
+	c := &v.chores
+	c.mu.Lock()
+	if len(c.queue) == 0 {
+		c.queue = nil
+		c.mu.Unlock()
+		return false
+	}
+	s := c.queue[0]
+	c.queue[0], c.queue = nil, c.queue[1:]
+	work := s.owed
+	s.owed = owed{newcomers: work.newcomers}
+	c.mu.Unlock()
+	if find(v.loaded(s.Space), s.ID) != s {
+		return true
+	}
+
+	for _, r := range work.requests {
+		v.report("answer a request for keys", s.answer(r))
+	}
+	backlog := work.backlog
+	if work.everyone {
+		backlog = s.readers()
+	}
+	if len(work.devices) > 0 {
+		backlog = slices.Concat(work.devices, backlog)
+	}
+	n := min(len(backlog), envelopeRun)
+	v.report("supply keys", s.cover(backlog[:n], len(backlog) > n))
+	if n < len(backlog) {
+		s.later(func(o *owed) { o.backlog = append(backlog[n:], o.backlog...) })
+	}
+	if work.share {
+		v.report("share publishing keys", s.sharePublishing())
+	}
+	if work.topUp {
+		v.report("list late writes", s.topUp())
+	}
+	if work.unlisted {
+		s.askForListings()
+	}
+	if work.refresh {
+		s.refreshPaths()
+	}
+	return true
+}
+
+// report logs a failure of background work. A device that still lacks a key asks again.
+func (v *Vault) report(what string, err error) {
+	if err != nil && !errors.Is(err, ErrForbidden) {
+		v.config.Log.Warn("could not "+what, "error", err)
+	}
+}
+
+// request is a device asking for the keys of some epochs.
+type request struct {
+	device identity.DeviceID
+	epochs []item.ID
+}
+
+// asked keeps the latest request of each device.
+func (s *scope) asked(device identity.DeviceID, epochs []item.ID) {
+	s.later(func(o *owed) {
+		o.requests = slices.DeleteFunc(o.requests, func(r request) bool { return r.device == device })
+		if len(o.requests) < envelopeRun {
+			o.requests = append(o.requests, request{device, epochs[:min(len(epochs), maxWantedEpochs)]})
+		}
+	})
+}

@@ -1,0 +1,263 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/content/seal"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// This file writes the inventories that inventory.go reads.
+
+// NeedsHorizon reports whether someone who was let into a scope now, with no new horizon, could
+// read a document that is deleted or moved away. Without history, an earlier version counts too.
+func (v *Vault) NeedsHorizon(in Scope, history bool) bool {
+	s, err := v.scope(in)
+	if err != nil || s.public {
+		return false
+	} else if !history {
+		return len(v.node.Documents(in.Space, in.ID)) > 0
+	}
+	t := newStocktake(s)
+	latest := t.latest
+	if len(latest) > 1 || len(latest) == 1 && !s.hasWholeInventory(latest[0]) || v.Locked(in) > 0 {
+		return true
+	}
+	var gone []item.ResourceID
+	s.withPaths(func(x *pathIndex) {
+		for resource, sl := range x.slots {
+			if !sl.live {
+				gone = append(gone, resource)
+			}
+		}
+	})
+	return slices.ContainsFunc(gone, func(resource item.ResourceID) bool {
+		doc, _ := v.node.Document(in.Space, resource)
+		return slices.ContainsFunc(doc.Heads, func(head item.ID) bool { return len(latest) == 0 || !t.listed(head, seal.MessageKey{}) })
+	})
+}
+
+// TakeInventory follows a horizon that this device has just drawn. It lists the keys
+// of the notes, of the documents that are not deleted, and of their earlier versions.
+func (v *Vault) TakeInventory(ctx context.Context, in Scope, horizon authority.RecordID) error {
+	s, err := v.scope(in)
+	if err != nil {
+		return err
+	}
+	return s.takeStock(ctx, horizon)
+}
+
+func (s *scope) latestHorizons() (latest []*authority.Record) {
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) { latest = g.LatestHorizons(s.ID) })
+	return latest
+}
+
+// hasWholeInventory reports whether this device has every page that came with a horizon,
+// and every version that those withhold. It then knows of each deletion that the horizon hides.
+func (s *scope) hasWholeInventory(horizon *authority.Record) (whole bool) {
+	var withheld []item.ID
+	s.withInventory(func(x *inventory) {
+		if drawn := x.drawn[drawing{horizon.ID(), horizon.Signer()}]; drawn != nil {
+			whole, withheld = drawn.held >= drawn.all, drawn.withheld
+		}
+	})
+	return whole && !slices.ContainsFunc(withheld, func(id item.ID) bool {
+		_, err := s.anyItem(id)
+		return err != nil
+	})
+}
+
+// topUp lists what has come under earlier epochs since the inventory, such as a write that was made
+// offline. It waits until this device is current, since a document's deletion comes after the document.
+func (s *scope) topUp() error {
+	if s.owesTopUp.Store(true); !s.v.node.Freshness(s.Space, s.ID).State.Current() {
+		return nil
+	}
+	err := s.takeStock(context.Background(), authority.RecordID{})
+	if errors.Is(err, ErrNewHorizon) {
+		return nil
+	}
+	s.owesTopUp.Store(false)
+	return err
+}
+
+// resumeTopUp is called when something has come that a top-up may have waited for.
+func (s *scope) resumeTopUp() {
+	if s.owesTopUp.Load() {
+		s.later(func(o *owed) { o.topUp = true })
+	}
+}
+
+// lateArrival has the device that drew the latest horizon list an item that was written without knowledge of it.
+func (s *scope) lateArrival(it *item.Item) {
+	mine := false
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
+		mine = g.Behind(s.ID, it.Heads) && slices.ContainsFunc(g.LatestHorizons(s.ID), func(h *authority.Record) bool { return h.Signer() == s.v.me })
+	})
+	if mine {
+		s.later(func(o *owed) { o.topUp = true })
+	}
+}
+
+// horizonsAdded notes whether this device has writes that a new horizon's inventory cannot know of.
+func (s *scope) horizonsAdded(records []*authority.Record) {
+	if slices.ContainsFunc(records, func(r *authority.Record) bool { return r.Kind() == authority.KindHorizon && r.Scope() == s.ID }) &&
+		len(s.v.node.Unsaved(s.Space, s.ID)) > 0 {
+		s.owesTopUp.Store(true)
+	}
+}
+
+// stocktake gathers the listings that the inventory since the latest horizon lacks.
+type stocktake struct {
+	*scope
+	// latest are the latest horizons at its start.
+	latest           []*authority.Record
+	behind           map[item.ID]bool
+	current, history []seal.Listing
+}
+
+func newStocktake(s *scope) *stocktake {
+	return &stocktake{scope: s, latest: s.latestHorizons(), behind: map[item.ID]bool{}}
+}
+
+// isBehind reports whether an epoch is behind a horizon.
+func (t *stocktake) isBehind(id item.ID) bool {
+	behind, known := t.behind[id]
+	if !known {
+		it, err := t.item(item.Epoch, id)
+		_ = t.v.node.Graph(t.Space, func(g *authority.Graph) { behind = err != nil || g.Behind(t.ID, it.Heads) })
+		t.behind[id] = behind
+	}
+	return behind
+}
+
+func (t *stocktake) listed(id item.ID, key seal.MessageKey) bool {
+	return slices.ContainsFunc(t.listingsOf(id), func(l listing) bool { return l.key == key && !t.isBehind(l.epoch) })
+}
+
+// disclose adds the key of an item to a list, if it needs one, lacks it, and this device has it.
+func (t *stocktake) disclose(list *[]seal.Listing, id item.ID) {
+	it, err := t.anyItem(id)
+	if err != nil || !t.isBehind(it.Epoch) {
+		return
+	}
+	var keys []seal.MessageKey
+	if secret, err := t.secret(it.Epoch); err == nil {
+		if key, err := secret.MessageKey(it.Sealed); err == nil {
+			keys = append(keys, key)
+		}
+	} else {
+		for _, l := range t.listingsOf(id) {
+			if !l.withholds() && !slices.Contains(keys, l.key) {
+				keys = append(keys, l.key)
+			}
+		}
+	}
+	for _, key := range keys {
+		if !t.listed(id, key) {
+			*list = append(*list, seal.Listing{Item: id, Key: key})
+		}
+	}
+}
+
+// document lists one document. With all, it does so even if its heads need no listing.
+func (t *stocktake) document(doc replicate.Document, all bool) {
+	shown, err := t.show(doc)
+	if shown.locked {
+		return // It is left to a reader who knows whether it is deleted.
+	} else if err != nil || shown.Deleted && !shown.setAside {
+		for _, head := range doc.Heads {
+			if !t.listed(head, seal.MessageKey{}) {
+				t.current = append(t.current, seal.Listing{Item: head})
+			}
+		}
+		return
+	}
+	before := len(t.current)
+	for _, head := range doc.Heads {
+		t.disclose(&t.current, head)
+	}
+	if !all && len(t.current) == before && doc.SetAside == 0 {
+		return
+	}
+	log, _ := t.v.Log(t.Scope, doc.Resource) // with none there is nothing more to list
+	for i, spell := range Spells(log) {
+		switch r := log[i]; {
+		case slices.Contains(doc.Heads, r.Version):
+		case r.SetAside:
+			t.disclose(&t.current, r.Version)
+		case !r.Typed || spell == r.Version || len(log)-i <= maxListedSaves:
+			t.disclose(&t.history, r.Version)
+		}
+	}
+}
+
+// takeStock writes the pages that are due. The horizon is zero unless this device has just drawn it.
+func (s *scope) takeStock(ctx context.Context, horizon authority.RecordID) error {
+	s.stocktaking.Lock()
+	defer s.stocktaking.Unlock()
+	t, drawn := newStocktake(s), horizon != authority.RecordID{}
+	if len(t.latest) == 0 || slices.ContainsFunc(t.latest, func(h *authority.Record) bool { return h.ID() != horizon && !s.hasWholeInventory(h) }) {
+		return ErrNewHorizon
+	}
+	for _, doc := range s.v.node.Documents(s.Space, s.ID) {
+		if t.document(doc, drawn); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	var notes []item.ID
+	s.withNotes(func(x *noteIndex) {
+		for _, topic := range x.topics {
+			for _, note := range topic {
+				notes = append(notes, note.id)
+			}
+		}
+	})
+	for _, id := range notes {
+		t.disclose(&t.current, id)
+	}
+	for listings := range slices.Chunk(t.history, seal.MaxListings) {
+		if err := t.publishPage(seal.Inventory{Listings: listings}, true); err != nil {
+			return err
+		}
+	}
+	pages := slices.Collect(slices.Chunk(t.current, seal.MaxListings))
+	page := seal.Inventory{Horizon: horizon}
+	if drawn {
+		if len(pages) == 0 {
+			pages = append(pages, nil)
+		}
+		page.Pages = uint32(len(pages))
+	}
+	for _, page.Listings = range pages {
+		if err := t.publishPage(page, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ErrNewHorizon stops an inventory: there is a horizon that may hide deletions which this device has yet to hear of.
+var ErrNewHorizon = errors.New("someone else is letting a person in at the same time")
+
+// publishPage seals a page under a clean epoch. Earlier versions are listed under one that only they use.
+func (t *stocktake) publishPage(page seal.Inventory, history bool) error {
+	it, err := t.publish(item.Note, nil, false, func(body *item.Body) error {
+		key, err := t.cleanKey(nil, history)
+		if !slices.Equal(t.latest, t.latestHorizons()) {
+			return ErrNewHorizon
+		}
+		if err == nil {
+			body.Epoch, body.Sealed = key.id, key.secret.SealInventory(page)
+		}
+		return err
+	})
+	if err == nil {
+		t.withInventory(func(x *inventory) { x.add(it, page) })
+	}
+	return err
+}

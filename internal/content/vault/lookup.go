@@ -1,0 +1,251 @@
+package vault
+
+import (
+	"bytes"
+	"cmp"
+	"path"
+	"slices"
+	"strings"
+
+	"harborline/internal/content/document"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// ConflictName turns "a/b.md" into "a/b (conflict MARK).md", within the limits of a path.
+func ConflictName(clash, mark string) string { return markedName(clash, "conflict "+mark) }
+
+func markedName(clash, mark string) string {
+	dir, name := path.Split(clash)
+	ext := path.Ext(name)
+	if ext == name || len(ext) > 16 {
+		ext = ""
+	}
+	suffix := " (" + mark + ")" + ext
+	room := min(document.MaxName, document.MaxPath-len(dir)) - len(suffix)
+	if room < 0 {
+		dir, room = "", document.MaxName-len(suffix)
+	}
+	stem := strings.TrimSuffix(name, ext)
+	return dir + strings.ToValidUTF8(stem[:min(len(stem), room)], "") + suffix
+}
+
+func (s *scope) lookup(name string) (view, error) {
+	if err := document.CheckPath(name); err != nil {
+		return view{}, err
+	}
+	for {
+		var found *slot
+		s.withPaths(func(x *pathIndex) { found = x.find(name) })
+		if found == nil {
+			return view{}, ErrNotFound
+		}
+		shown, err := s.view(found.resource)
+		if err != nil || (shown.Path == found.path && shown.live() == found.live) {
+			return shown, err
+		}
+		// The Node is ahead of its events.
+		s.paths.mu.Lock()
+		if s.paths.slots != nil {
+			s.setSlot(found.resource, nil)
+		}
+		s.paths.mu.Unlock()
+		s.touch(found.resource)
+	}
+}
+
+// LookupAny is Lookup, but also finds a document that is deleted or wholly set aside.
+func (v *Vault) LookupAny(in Scope, name string) (Entry, error) {
+	entry, _, err := v.lookup(in, name)
+	return entry, err
+}
+
+// Lookup describes the current version of the document that is listed under a name.
+func (v *Vault) Lookup(in Scope, name string) (Entry, error) {
+	entry, live, err := v.lookup(in, name)
+	if err == nil && !live {
+		return Entry{}, ErrNotFound
+	}
+	return entry, err
+}
+
+func (v *Vault) lookup(in Scope, name string) (_ Entry, live bool, _ error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return Entry{}, false, err
+	}
+	shown, err := s.lookup(name)
+	if err != nil {
+		return Entry{}, false, err
+	}
+	entry := shown.entry()
+	entry.Path = name
+	return entry, shown.live(), nil
+}
+
+// Namesakes returns the documents that have a path or ended with it, the listed one first.
+func (v *Vault) Namesakes(in Scope, path string) (resources []item.ResourceID) {
+	if s, err := v.scope(in); err == nil {
+		s.withPaths(func(x *pathIndex) {
+			for _, sl := range x.byPath[path] {
+				resources = append(resources, sl.resource)
+			}
+		})
+	}
+	return resources
+}
+
+// ListDeleted returns the deleted documents of a scope in no order, each under the name that LookupAny knows it by.
+func (v *Vault) ListDeleted(in Scope) (entries []Entry, _ error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return nil, err
+	}
+	names := map[item.ResourceID]string{}
+	s.withPaths(func(x *pathIndex) {
+		for resource, sl := range x.slots {
+			if !sl.live {
+				names[resource] = x.formerName(sl)
+			}
+		}
+	})
+	for resource, name := range names {
+		if shown, err := s.view(resource); err == nil && shown.Deleted && !shown.setAside {
+			entries = append(entries, shown.entry())
+			entries[len(entries)-1].Path = name
+		}
+	}
+	return entries, nil
+}
+
+// Listing is the documents of a scope.
+type Listing struct {
+	// Entries are in order of path.
+	Entries []Entry
+	// Locked counts the documents whose latest version waits for its key. One
+	// with an earlier readable version is also among the Entries.
+	Locked int
+}
+
+// List returns the documents of a scope, without the deleted ones.
+func (v *Vault) List(in Scope) (Listing, error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return Listing{}, err
+	}
+	return s.list(v.node.Documents(in.Space, in.ID), nil), nil
+}
+
+// ListUnder returns the entries of List whose paths start with prefix. As a rule
+// the path index knows them: it then opens no version, and leaves Parents out.
+func (v *Vault) ListUnder(in Scope, prefix string) ([]Entry, error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return nil, err
+	}
+	var found []item.ResourceID
+	all := prefix == ""
+	if !all {
+		s.withPaths(func(x *pathIndex) {
+			// The name that a clash gives a document depends on the others.
+			all = len(x.clashes) > 0
+			for resource, slot := range x.slots {
+				if slot.live && strings.HasPrefix(slot.path, prefix) {
+					found = append(found, resource)
+				}
+			}
+		})
+	}
+	var docs []replicate.Document
+	if all {
+		docs, found = v.node.Documents(in.Space, in.ID), nil
+	}
+	for _, resource := range found {
+		if doc, ok := v.node.Document(in.Space, resource); ok {
+			docs = append(docs, doc)
+		}
+	}
+	indexed := make([]*slot, len(docs))
+	s.withPaths(func(x *pathIndex) {
+		for i := range docs {
+			indexed[i] = x.slots[docs[i].Resource]
+		}
+	})
+	return slices.DeleteFunc(s.list(docs, indexed).Entries, func(e Entry) bool { return !strings.HasPrefix(e.Path, prefix) }), nil
+}
+
+// describes reports whether the slot is of the version that show would pick.
+func (sl *slot) describes(doc *replicate.Document) bool {
+	return sl != nil && !doc.Damaged && len(doc.Heads) == 1 && doc.Heads[0] == sl.version
+}
+
+// list describes documents. indexed, unless nil, has the slot of each or nil.
+func (s *scope) list(docs []replicate.Document, indexed []*slot) Listing {
+	entries, locked := make([]Entry, len(docs)), make([]bool, len(docs))
+	inParallel(len(docs), 64, func(i int) {
+		if doc := &docs[i]; indexed != nil && indexed[i].describes(doc) {
+			if sl := indexed[i]; sl.live {
+				entries[i] = Entry{
+					Scope: s.Scope, Resource: sl.resource, Version: sl.version, Author: sl.author,
+					Path: sl.path, Size: sl.size, Mode: sl.mode, Time: sl.time, Written: sl.written, Action: sl.action, Since: sl.since,
+					Heads: doc.Heads, SetAside: doc.SetAside,
+				}
+			}
+			return
+		}
+		shown, err := s.show(docs[i])
+		if locked[i] = shown.locked; err == nil && shown.live() {
+			entries[i] = shown.entry()
+		}
+	})
+	listing := Listing{Entries: slices.DeleteFunc(entries, func(e Entry) bool { return e.Path == "" })}
+	for _, waits := range locked {
+		if waits {
+			listing.Locked++
+		}
+	}
+	nameClashes(listing.Entries)
+	return listing
+}
+
+// nameClashes sorts entries by path, and gives each the name that Lookup knows it by.
+func nameClashes(entries []Entry) {
+	if !sortByPath(entries) {
+		return
+	}
+	x := pathIndex{byPath: make(map[string][]*slot, len(entries)), clashes: map[string]struct{}{}}
+	for i := range entries {
+		e := &entries[i]
+		x.setPath(e.Path, append(x.byPath[e.Path], &slot{resource: e.Resource, live: true}))
+	}
+	names := map[item.ResourceID]string{}
+	for name, loser := range x.renames() {
+		names[loser.resource] = name
+	}
+	for i := range entries {
+		entries[i].Path = cmp.Or(names[entries[i].Resource], entries[i].Path)
+	}
+	sortByPath(entries)
+}
+
+// sortByPath orders entries by path and then by their claim to it, and reports whether two
+// share a path. An Entry is large, so it sorts their positions and moves each once.
+func sortByPath(entries []Entry) (clash bool) {
+	order := make([]int, len(entries))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(i, j int) int {
+		a, b := &entries[i], &entries[j]
+		if byPath := strings.Compare(a.Path, b.Path); byPath != 0 {
+			return byPath
+		}
+		return cmp.Or(cmp.Compare(a.Since, b.Since), bytes.Compare(a.Resource[:], b.Resource[:]))
+	})
+	unsorted := slices.Clone(entries)
+	for to, from := range order {
+		entries[to] = unsorted[from]
+		clash = clash || to > 0 && entries[to].Path == entries[to-1].Path
+	}
+	return clash
+}

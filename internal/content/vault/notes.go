@@ -1,0 +1,206 @@
+package vault
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline/internal/content/seal"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+// Note is one device's latest word on a topic.
+type Note struct {
+	Author identity.DeviceID
+	// Value must not be modified.
+	Value []byte
+	// Time is what the author claims.
+	Time time.Time
+}
+
+// noteIndex is the latest notes of one scope. It is built on first use.
+type noteIndex struct {
+	// setting is held while this device writes a note.
+	setting sync.Mutex
+	// outdated means that keys have arrived for notes that were skipped.
+	outdated atomic.Bool
+	// active is set from the moment that building starts.
+	active atomic.Bool
+
+	mu       sync.Mutex
+	topics   map[string]map[identity.DeviceID]heldNote
+	byAuthor map[identity.DeviceID]int
+	bytes    int64
+}
+
+type heldNote struct {
+	id    item.ID
+	time  int64
+	value []byte
+}
+
+// noteOverhead estimates a note's place in the index, in bytes.
+const noteOverhead = 256
+
+func (s *scope) openNote(it *item.Item) (note seal.Note, _ error) {
+	err := s.unseal(it, func(key seal.Opener) (err error) {
+		note, err = key.OpenNote(it.Author, it.Sealed)
+		return err
+	})
+	return note, err
+}
+
+func (s *scope) noteAdded(it *item.Item) {
+	note, err := s.openNote(it)
+	if err != nil {
+		if page, err := s.openPage(it); err == nil {
+			s.pageAdded(it, page)
+		}
+		return
+	}
+	if s.notes.active.Load() {
+		s.notes.mu.Lock()
+		s.indexNote(it, note)
+		s.notes.mu.Unlock()
+	}
+	if !strings.HasPrefix(note.Topic, publishingTopic) {
+		s.v.config.Observe(Event{Kind: NoteChanged, Scope: s.Scope, Author: it.Author, Topic: note.Topic})
+	} else if it.Author != s.v.me || s.v.recovery.Load() != nil {
+		s.later(func(o *owed) { o.share = true })
+	}
+}
+
+// fits reports whether an author has room for a note, and what it would add.
+func (s *scope) fits(author identity.DeviceID, note seal.Note) (grown int, ok bool) {
+	grown = noteOverhead + len(note.Topic) + len(note.Value)
+	if old, had := s.notes.topics[note.Topic][author]; had {
+		grown = len(note.Value) - len(old.value)
+	}
+	total := s.notes.byAuthor[author] + grown
+	return grown, total <= maxNoteBytes || (total <= maxAdminNoteBytes && s.isAdmin(author))
+}
+
+func (s *scope) indexNote(it *item.Item, note seal.Note) {
+	x := &s.notes
+	old, had := x.topics[note.Topic][it.Author]
+	if x.topics == nil || (had && cmp.Or(cmp.Compare(note.Time, old.time), bytes.Compare(it.ID[:], old.id[:])) <= 0) {
+		return
+	}
+	grown, ok := s.fits(it.Author, note)
+	if !ok {
+		return
+	}
+	if x.topics[note.Topic] == nil {
+		x.topics[note.Topic] = map[identity.DeviceID]heldNote{}
+	}
+	x.topics[note.Topic][it.Author] = heldNote{it.ID, note.Time, note.Value}
+	x.byAuthor[it.Author] += grown
+	x.bytes += int64(grown)
+	s.v.indexBytes.Add(int64(grown))
+}
+
+func (s *scope) forgetNotes() {
+	x := &s.notes
+	s.v.indexBytes.Add(-x.bytes)
+	x.active.Store(false)
+	x.topics, x.byAuthor, x.bytes = nil, nil, 0
+}
+
+// withNotes runs fn with the index built and locked.
+func (s *scope) withNotes(fn func(*noteIndex)) {
+	x := &s.notes
+	x.mu.Lock()
+	if x.outdated.Swap(false) || x.topics == nil {
+		s.forgetNotes()
+		x.active.Store(true)
+		x.topics, x.byAuthor = map[string]map[identity.DeviceID]heldNote{}, map[identity.DeviceID]int{}
+		for _, id := range s.v.node.Items(s.Space, s.ID, item.Note) {
+			if it, err := s.item(item.Note, id); err == nil {
+				if note, err := s.openNote(it); err == nil {
+					s.indexNote(it, note)
+				}
+			}
+		}
+	}
+	fn(x)
+	x.mu.Unlock()
+	s.used()
+}
+
+var errPublicNote = errors.New("the public scope has no notes")
+
+// Notes returns each device's latest note on a topic, the newest first. Any past
+// or present reader may have written one: the caller decides whose to believe.
+func (v *Vault) Notes(in Scope, topic string) ([]Note, error) {
+	s, err := v.scope(in)
+	if err != nil || s.public {
+		return nil, err
+	}
+	var notes []Note
+	s.withNotes(func(x *noteIndex) {
+		for author, note := range x.topics[topic] {
+			notes = append(notes, Note{author, note.value, time.UnixMilli(note.time)})
+		}
+	})
+	slices.SortFunc(notes, func(a, b Note) int {
+		return cmp.Or(b.Time.Compare(a.Time), bytes.Compare(a.Author[:], b.Author[:]))
+	})
+	return notes, nil
+}
+
+// SetNote sets this device's note on a topic, and returns its item. If the note
+// has that value already, nothing is written.
+func (v *Vault) SetNote(in Scope, topic string, value []byte) (item.ID, error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return item.ID{}, err
+	}
+	if s.public {
+		return item.ID{}, errPublicNote
+	}
+	return s.setNote(topic, value)
+}
+
+func (s *scope) setNote(topic string, value []byte) (item.ID, error) {
+	note := seal.Note{Topic: topic, Time: s.v.config.Now().UnixMilli(), Value: bytes.Clone(value)}
+	if err := note.Check(); err != nil {
+		return item.ID{}, err
+	}
+	s.notes.setting.Lock()
+	defer s.notes.setting.Unlock()
+	var old heldNote
+	var had, room bool
+	s.withNotes(func(x *noteIndex) {
+		old, had = x.topics[topic][s.v.me]
+		_, room = s.fits(s.v.me, note)
+	})
+	switch {
+	case had && bytes.Equal(old.value, value):
+		return old.id, nil
+	case !room:
+		return item.ID{}, fmt.Errorf("this device's notes in the scope are over their limit of %d KiB, or %d for an admin", maxNoteBytes>>10, maxAdminNoteBytes>>10)
+	case had:
+		note.Time = max(note.Time, old.time+1) // even if the clock went back
+	}
+	it, err := s.publish(item.Note, nil, false, func(body *item.Body) error {
+		key, err := s.writeKey(body.Heads)
+		if err != nil {
+			return err
+		}
+		body.Epoch = key.id
+		body.Sealed, err = key.secret.SealNote(s.v.me, note)
+		return err
+	})
+	if err != nil {
+		return item.ID{}, err
+	}
+	s.withNotes(func(*noteIndex) { s.indexNote(it, note) })
+	return it.ID, nil
+}

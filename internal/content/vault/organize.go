@@ -1,0 +1,100 @@
+package vault
+
+import (
+	"context"
+	"slices"
+
+	"harborline/internal/content/document"
+	"harborline/internal/sync/item"
+)
+
+// rewrite is write for a document that must exist. A zero resource must not mean a new one.
+func (e *edit) rewrite(w Write, fill func(*edit) (document.Written, error)) (Entry, error) {
+	if w.Resource == (item.ResourceID{}) {
+		return Entry{}, ErrNotFound
+	}
+	return e.write(w, fill)
+}
+
+func (v *Vault) rewrite(ctx context.Context, in Scope, resource item.ResourceID, fill func(*edit) (document.Written, error)) (Entry, error) {
+	e, err := v.begin(ctx, in)
+	if err != nil {
+		return Entry{}, err
+	}
+	defer e.end()
+	return e.rewrite(Write{Resource: resource}, fill)
+}
+
+// listed fails unless the edit is of a document that List shows.
+func (e *edit) listed() error {
+	if e.base.Deleted || len(e.parents) == 0 {
+		return errDeleted
+	}
+	return nil
+}
+
+// Remove writes a deletion that follows every head. The history stays.
+func (v *Vault) Remove(ctx context.Context, in Scope, resource item.ResourceID) (Entry, error) {
+	return v.rewrite(ctx, in, resource, (*edit).remove)
+}
+
+func (e *edit) remove() (document.Written, error) {
+	e.followAll()
+	e.meta.Deleted = true
+	return document.Written{Content: e.base.Emptied()}, e.listed()
+}
+
+// followAll leaves no other head. Their texts stay in the history.
+func (e *edit) followAll() {
+	n := min(len(e.others), item.MaxLinks-len(e.parents))
+	e.parents, e.others = append(e.parents, e.others[:n]...), e.others[n:]
+}
+
+// Restore writes a new version with the content of an earlier one. It follows
+// every head, so that nothing is merged into that content later. It sends no blobs.
+func (v *Vault) Restore(ctx context.Context, in Scope, resource item.ResourceID, id item.ID) (Entry, error) {
+	entry, err := v.rewrite(ctx, in, resource, func(e *edit) (document.Written, error) {
+		if e.locked {
+			return document.Written{}, errLocked
+		}
+		old, err := e.s.version(resource, id)
+		if err != nil {
+			return document.Written{}, err
+		}
+		e.followAll()
+		e.needs, e.meta.Mode, e.meta.Deleted, e.meta.Action = []item.ID{id}, old.Mode, old.Deleted, document.Restored
+		return document.Written{Content: old.Content}, nil
+	})
+	if s, _ := v.scope(in); err == nil && s != nil && !entry.Deleted {
+		s.withPaths(func(x *pathIndex) { // Another document may have taken its path meanwhile.
+			for name, later := range x.renames() {
+				if later.resource == resource {
+					entry.Path = name
+				}
+			}
+		})
+	}
+	return entry, err
+}
+
+// Decline ends the review of a set-aside version, and changes nothing else: it
+// repeats the current version on top of it. With none, it writes a deletion.
+func (v *Vault) Decline(ctx context.Context, in Scope, resource item.ResourceID, id item.ID) (Entry, error) {
+	return v.rewrite(ctx, in, resource, func(e *edit) (document.Written, error) {
+		if e.locked {
+			return document.Written{}, errLocked
+		}
+		if _, err := e.s.item(item.Version, id); err != nil {
+			return document.Written{}, err
+		}
+		content := e.base.Content
+		if e.listed() != nil {
+			e.meta.Deleted, content = true, content.Emptied()
+		}
+		e.meta.Time, e.meta.Action = e.base.Time, document.Declined
+		if !slices.Contains(e.parents, id) {
+			e.parents = append(e.parents, id)
+		}
+		return document.Written{Content: content}, nil
+	})
+}

@@ -1,0 +1,268 @@
+package vault
+
+import (
+	"bytes"
+	"cmp"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline/internal/content/document"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// pathIndex finds the documents of one scope by path. It is built on first use.
+// After that a change only marks its document, and the next use reads it.
+type pathIndex struct {
+	staleMu sync.Mutex
+	// stale is nil while there is no index.
+	stale map[item.ResourceID]change
+	// placed is set if this device may have begun a document at a path whose earlier
+	// document was yet to come. The index then keeps up with new documents unasked.
+	placed atomic.Bool
+
+	mu    sync.Mutex
+	slots map[item.ResourceID]*slot
+	// byPath has each path's documents, first the live ones from the earliest there, then the others from the latest.
+	byPath map[string][]*slot
+	// clashes are the paths of more than one live document. renamed has the
+	// names that all but the first of those go by, and is nil when out of date.
+	clashes map[string]struct{}
+	renamed map[string]*slot
+	// locked are the documents whose latest version waits for its key.
+	locked map[item.ResourceID]struct{}
+	// contested are documents of this device that have met a clash, and have yet to be announced.
+	contested []item.ResourceID
+	bytes     int64
+}
+
+type slot struct {
+	resource item.ResourceID
+	version  item.ID
+	path     string
+	live     bool
+	since    int64
+	// The rest spares a listing the reading of the version.
+	mode          fs.FileMode
+	size          int64
+	time, written time.Time
+	action        document.Action
+	author        identity.DeviceID
+}
+
+func newSlot(ver *version, live bool) *slot {
+	stored := ver.Time.Round(0).Local() // this device's own write still has the writer's zone
+	return &slot{ver.item.Resource, ver.item.ID, ver.Path, live, ver.Since, ver.Mode, ver.Size(), stored, ver.Written, ver.Action, ver.item.Author}
+}
+
+// slotOverhead estimates a slot and its places in the maps, in bytes.
+const slotOverhead = 324
+
+// change is what is known of why a document is stale.
+type change struct {
+	// version is set if its arrival is all that happened.
+	version item.ID
+	// created is set if this device began the document with that version.
+	created *slot
+}
+
+// touch notes that a document may have changed in any way.
+func (s *scope) touch(resource item.ResourceID) { s.mark(resource, change{}) }
+
+func (s *scope) mark(resource item.ResourceID, c change) {
+	x := &s.paths
+	x.staleMu.Lock()
+	if x.stale != nil {
+		if old, marked := x.stale[resource]; marked && old.version == c.version {
+			c.created = cmp.Or(c.created, old.created)
+		} else if marked {
+			c = change{}
+		}
+		x.stale[resource] = c
+	}
+	piled := len(x.stale) == maxStale
+	x.staleMu.Unlock()
+	if piled {
+		// Otherwise the next edit would pay for the whole of somebody's import.
+		s.later(func(o *owed) { o.refresh = true })
+	}
+}
+
+func (s *scope) refreshPaths() {
+	s.paths.mu.Lock()
+	built := s.paths.slots != nil
+	s.paths.mu.Unlock()
+	if built || s.paths.placed.Load() {
+		s.withPaths(func(*pathIndex) {})
+	}
+}
+
+// withPaths runs fn with the index locked and up to date.
+func (s *scope) withPaths(fn func(*pathIndex)) {
+	s.paths.mu.Lock()
+	s.updatePaths()
+	fn(&s.paths)
+	contested := s.paths.contested
+	s.paths.contested = nil
+	s.paths.mu.Unlock()
+	s.used()
+	for _, resource := range contested {
+		s.v.config.Observe(Event{Kind: Contested, Scope: s.Scope, Resource: resource})
+	}
+}
+
+func (s *scope) updatePaths() {
+	x := &s.paths
+	x.staleMu.Lock()
+	var stale map[item.ResourceID]change
+	if x.stale == nil || len(x.stale) > 0 {
+		stale, x.stale = x.stale, map[item.ResourceID]change{}
+	}
+	x.staleMu.Unlock()
+
+	var docs []replicate.Document
+	if x.slots == nil {
+		docs = s.v.node.Documents(s.Space, s.ID)
+		x.slots, x.byPath, x.clashes = make(map[item.ResourceID]*slot, len(docs)), make(map[string][]*slot, len(docs)), map[string]struct{}{}
+		x.locked = map[item.ResourceID]struct{}{}
+	}
+	for resource, c := range stale {
+		if old := x.slots[resource]; old == nil && c.created != nil {
+			s.setSlot(resource, c.created)
+		} else if old == nil || old.version != c.version {
+			doc, _ := s.v.node.Document(s.Space, resource)
+			doc.Resource = resource
+			docs = append(docs, doc)
+		}
+	}
+	found, locked := make([]*slot, len(docs)), make([]bool, len(docs))
+	inParallel(len(docs), 64, func(i int) {
+		shown, err := s.show(docs[i])
+		if locked[i] = shown.locked; err == nil {
+			found[i] = newSlot(shown.version, shown.live())
+		}
+	})
+	for i, doc := range docs {
+		s.setSlot(doc.Resource, found[i])
+		if delete(x.locked, doc.Resource); locked[i] {
+			x.locked[doc.Resource] = struct{}{}
+		}
+	}
+}
+
+// wrote tells the index of this device's own write. A new document then costs no read.
+func (s *scope) wrote(ver *version) {
+	c := change{version: ver.item.ID}
+	if len(ver.item.Parents) == 0 {
+		c.created = newSlot(ver, !ver.Deleted)
+		if ver.Action == document.Placed {
+			s.paths.placed.Store(true)
+		}
+	}
+	s.mark(ver.item.Resource, c)
+}
+
+// setSlot replaces a document's slot. A nil slot removes it.
+func (s *scope) setSlot(resource item.ResourceID, fresh *slot) {
+	x := &s.paths
+	var grown int64
+	if old := x.slots[resource]; old != nil {
+		delete(x.slots, resource)
+		x.setPath(old.path, slices.DeleteFunc(x.byPath[old.path], func(other *slot) bool { return other == old }))
+		grown -= slotOverhead + int64(len(old.path))
+	}
+	if fresh != nil {
+		x.slots[resource] = fresh
+		i, _ := slices.BinarySearchFunc(x.byPath[fresh.path], fresh, compareSlots)
+		x.setPath(fresh.path, slices.Insert(x.byPath[fresh.path], i, fresh))
+		grown += slotOverhead + int64(len(fresh.path))
+		for _, later := range x.byPath[fresh.path][1:] {
+			if later.live && later.author == s.v.me && (later == fresh || i == 0) {
+				x.contested = append(x.contested, later.resource)
+			}
+		}
+	}
+	x.bytes += grown
+	s.v.indexBytes.Add(grown)
+}
+
+func compareSlots(a, b *slot) int {
+	switch {
+	case a.live && b.live:
+		return cmp.Or(cmp.Compare(a.since, b.since), bytes.Compare(a.resource[:], b.resource[:]))
+	case a.live == b.live:
+		return cmp.Or(b.written.Compare(a.written), bytes.Compare(a.resource[:], b.resource[:]))
+	case a.live:
+		return -1
+	}
+	return 1
+}
+
+func (x *pathIndex) setPath(name string, slots []*slot) {
+	x.byPath[name], x.renamed = slots, nil
+	delete(x.clashes, name)
+	if len(slots) == 0 {
+		delete(x.byPath, name)
+	} else if len(slots) > 1 && slots[1].live {
+		x.clashes[name] = struct{}{}
+	}
+}
+
+// find returns the document that is listed under a name, or else one that had
+// that path before it was deleted or set aside.
+func (x *pathIndex) find(name string) *slot {
+	slots := x.byPath[name]
+	if len(slots) > 0 && slots[0].live {
+		return slots[0]
+	}
+	switch found := x.renames()[name]; {
+	case found != nil:
+		return found
+	case len(slots) > 0:
+		return slots[0]
+	case strings.Contains(name, " ("+deletedMark):
+		for _, sl := range x.slots {
+			if !sl.live && x.formerName(sl) == name {
+				return sl
+			}
+		}
+	}
+	return nil
+}
+
+const deletedMark = "deleted "
+
+// formerName is the name that finds a deleted document: its path, unless another has had that since.
+func (x *pathIndex) formerName(sl *slot) string {
+	if x.byPath[sl.path][0] == sl {
+		return sl.path
+	}
+	return markedName(sl.path, deletedMark+sl.resource.String()[:8])
+}
+
+// renames names the documents that lost their path to one that had it before. It
+// depends only on the set of documents, so every device uses the same names.
+func (x *pathIndex) renames() map[string]*slot {
+	if x.renamed != nil || len(x.clashes) == 0 {
+		return x.renamed
+	}
+	x.renamed = map[string]*slot{}
+	for _, clash := range slices.Sorted(maps.Keys(x.clashes)) {
+		for _, loser := range x.byPath[clash][1:] {
+			for mark := loser.resource; loser.live; mark = item.ResourceID(item.HashBlob(mark[:])) {
+				name := ConflictName(clash, mark.String()[:8])
+				if taken := x.byPath[name]; x.renamed[name] == nil && (len(taken) == 0 || !taken[0].live) {
+					x.renamed[name] = loser
+					break
+				}
+			}
+		}
+	}
+	return x.renamed
+}

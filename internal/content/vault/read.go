@@ -1,0 +1,201 @@
+package vault
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"harborline/internal/content/document"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+// pick opens one version of a document, or the current one if id is zero.
+func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *version, Entry, error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return nil, nil, Entry{}, err
+	}
+	if id != (item.ID{}) {
+		ver, err := s.version(resource, id)
+		if err != nil {
+			return nil, nil, Entry{}, err
+		}
+		entry := ver.entry()
+		entry.Edits = ver.Edits
+		return s, ver, entry, nil
+	}
+	shown, err := s.view(resource)
+	if err == nil && shown.setAside {
+		err = fmt.Errorf("%w: all its versions are set aside", ErrNotFound)
+	}
+	if err != nil {
+		return nil, nil, Entry{}, err
+	}
+	entry := shown.entry()
+	entry.Edits = shown.Edits
+	return s, shown.version, entry, nil
+}
+
+// Stat describes a version, or the current one if version is zero. It may be a deletion.
+func (v *Vault) Stat(in Scope, resource item.ResourceID, version item.ID) (Entry, error) {
+	_, _, entry, err := v.pick(in, resource, version)
+	return entry, err
+}
+
+// Reader streams one version. It is not goroutine-safe.
+type Reader struct {
+	*document.Reader
+	Entry Entry
+	s     *scope
+	ver   *version
+}
+
+// WriteTo implements io.WriterTo. From the start of a long version, it decrypts on several cores.
+func (r *Reader) WriteTo(w io.Writer) (int64, error) {
+	if offset, _ := r.Seek(0, io.SeekCurrent); offset > 0 || r.Entry.Size <= item.TargetPayload {
+		return r.Reader.WriteTo(w)
+	}
+	written, err := r.ver.CopyTo(w, func() document.Source { return r.s.runs(r.ver) })
+	_, _ = r.Seek(written, io.SeekStart) // only a negative offset fails
+	return written, err
+}
+
+var errDeleted = fmt.Errorf("%w: it was deleted", ErrNotFound)
+
+// Open reads a version, or the current one if version is zero.
+func (v *Vault) Open(in Scope, resource item.ResourceID, version item.ID) (*Reader, error) {
+	s, ver, entry, err := v.pick(in, resource, version)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case entry.Locked:
+		return nil, errLocked
+	case ver.movedAway():
+		return nil, fmt.Errorf("%w: it was moved away", ErrNotFound)
+	case ver.Deleted:
+		return nil, errDeleted
+	}
+	return &Reader{ver.NewReader(s.runs(ver)), entry, s, ver}, nil
+}
+
+// Chunks calls fn with each chunk of a version, or with only those that the
+// version added. The data is valid only during the call.
+func (v *Vault) Chunks(in Scope, resource item.ResourceID, version item.ID, onlyAdded bool, fn func(index int, data []byte) error) error {
+	s, ver, _, err := v.pick(in, resource, version)
+	if err != nil {
+		return err
+	}
+	if !onlyAdded {
+		return ver.EachChunk(s.runs(ver), nil, fn)
+	}
+	parts, err := s.partsOf(ver.item)
+	if err != nil {
+		return err
+	}
+	return ver.EachChunk(s.runs(ver), func(id item.ID) bool { return id == ver.item.ID || parts[id] }, fn)
+}
+
+// ChunkInfo describes one chunk.
+type ChunkInfo struct {
+	Blob item.BlobID
+	// Size is the length of its plaintext.
+	Size int
+}
+
+// Layout lists the chunks of a version without reading them.
+func (v *Vault) Layout(in Scope, resource item.ResourceID, version item.ID) ([]ChunkInfo, error) {
+	s, ver, _, err := v.pick(in, resource, version)
+	if err != nil {
+		return nil, err
+	}
+	if ver.Chunks() > document.MaxKept {
+		return nil, fmt.Errorf("the document has more than %d chunks: read it as a stream", document.MaxKept)
+	}
+	layout := make([]ChunkInfo, 0, ver.Chunks())
+	carrier := ver.item
+	err = ver.EachRef(blobs{s, ver.item.Resource}, func(ref *document.Ref) (err error) {
+		if carrier.ID != ref.Item {
+			if carrier, err = s.anyItem(ref.Item); err != nil {
+				return err
+			}
+		}
+		if carrier.Resource != ver.item.Resource || int(ref.Index) >= len(carrier.Blobs) {
+			return errForeignBlob
+		}
+		layout = append(layout, ChunkInfo{carrier.Blobs[ref.Index].ID, int(ref.Length)})
+		return nil
+	})
+	return layout, err
+}
+
+var errForeignBlob = fmt.Errorf("%w: it names a blob that it does not have", document.ErrInvalid)
+
+// partsOf follows the chain of parts that were written with a version.
+func (s *scope) partsOf(it *item.Item) (parts map[item.ID]bool, _ error) {
+	for len(it.Needs) > 0 {
+		var err error
+		if it, err = s.item(item.Part, it.Needs[0]); errors.Is(err, ErrNotFound) {
+			break // a restored version needs the version that it restores
+		} else if err != nil {
+			return nil, err
+		}
+		if parts == nil {
+			parts = map[item.ID]bool{}
+		}
+		parts[it.ID] = true
+	}
+	return parts, nil
+}
+
+// Revision is one line of a document's history.
+type Revision struct {
+	Version  item.ID
+	Parents  []item.ID
+	Author   identity.DeviceID
+	SetAside bool
+	// Locked means that its key has not arrived, or that it cannot be read. The rest is then zero.
+	Locked bool
+	Path   string
+	Size   int64
+	// Time is the file's own date, and Written is when the version was made.
+	Time, Written time.Time
+	Action        document.Action
+	Deleted       bool
+	// Typed is set if it has an editor's state.
+	Typed bool
+}
+
+// Log returns a document's history, oldest first, without the versions that are withheld from this device.
+func (v *Vault) Log(in Scope, resource item.ResourceID) ([]Revision, error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return nil, err
+	}
+	history := v.node.History(in.Space, resource)
+	log := make([]Revision, len(history))
+	hidden := make([]bool, len(history))
+	inParallel(len(history), 64, func(i int) {
+		h := history[i]
+		r := Revision{Version: h.ID, Parents: h.Parents, Author: h.Author, SetAside: h.SetAside}
+		if ver, err := s.version(resource, h.ID); err != nil {
+			r.Locked, hidden[i] = true, errors.Is(err, ErrNotFound)
+		} else {
+			r.Path, r.Size, r.Time, r.Deleted = ver.Path, ver.Size(), ver.Time, ver.Deleted
+			r.Written, r.Action, r.Typed = ver.Written, ver.Action, len(ver.Edits) > 0
+		}
+		log[i] = r
+	})
+	shown := log[:0]
+	for i, r := range log {
+		if !hidden[i] {
+			shown = append(shown, r)
+		}
+	}
+	if len(shown) == 0 {
+		return nil, ErrNotFound
+	}
+	return shown, nil
+}

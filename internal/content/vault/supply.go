@@ -1,0 +1,228 @@
+package vault
+
+import (
+	"errors"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/content/seal"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+// Supply seals this device's keys to those of the devices that may read them
+// and have no envelope yet. Call it after a local grant or enrolment. With no
+// devices it checks every reader. A long list is finished by Run.
+func (v *Vault) Supply(space authority.SpaceID, devices []identity.DeviceID) error {
+	scopes, err := v.privateScopes(space)
+	for _, s := range scopes {
+		due := devices
+		if len(due) == 0 {
+			due = s.readers()
+		}
+		v.chores.mu.Lock()
+		watched := slices.Concat(s.owed.newcomers, devices)
+		s.owed.newcomers = watched[max(0, len(watched)-maxNewcomers):]
+		v.chores.mu.Unlock()
+		if len(due) > envelopeRun {
+			s.later(func(o *owed) { o.backlog, o.share = append(o.backlog, due...), true })
+		} else if failed := s.supply(due); !errors.Is(failed, ErrForbidden) {
+			err = errors.Join(err, failed)
+		}
+	}
+	return err
+}
+
+func (s *scope) supply(devices []identity.DeviceID) error {
+	if err := s.cover(devices, false); err != nil {
+		return err
+	}
+	if s.isRoot() && slices.ContainsFunc(devices, s.isAdmin) {
+		return s.sharePublishing()
+	}
+	return nil
+}
+
+func (s *scope) isRoot() bool { return s.ID == s.Space.Root() }
+
+func (s *scope) isAdmin(device identity.DeviceID) bool {
+	return s.v.level(s.Scope, device) == authority.Admin
+}
+
+func (s *scope) readers() (devices []identity.DeviceID) {
+	var chains []identity.Chain
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) { chains = g.Readers(s.ID) })
+	for _, chain := range chains {
+		devices = append(devices, chain.Device())
+	}
+	return devices
+}
+
+// keysOpened passes new keys on to those whom their maker may not have known:
+// the devices that this one admitted, and itself if it used the recovery key.
+func (s *scope) keysOpened(toEveryone bool) {
+	s.later(func(o *owed) {
+		o.everyone = o.everyone || toEveryone
+		if len(o.devices) < envelopeRun {
+			o.devices = append(o.devices, o.newcomers...)
+		}
+		if s.v.recovery.Load() != nil {
+			o.devices = append(o.devices, s.v.me)
+		}
+	})
+}
+
+// admitted looks in new records for readers whom nobody else may supply: those
+// granted without knowledge of an epoch that this device made, and devices that
+// come without a grant, whose records may be from a peer that has no keys.
+func (s *scope) admitted(records []*authority.Record) {
+	var mine []*tip
+	for _, t := range s.tips() {
+		if t.maker == s.v.me {
+			mine = append(mine, t)
+		}
+	}
+	var devices []identity.DeviceID
+	var everyone, share bool
+	root := s.isRoot()
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
+		if len(records) > envelopeRun {
+			everyone, share = len(mine) > 0, root
+			return
+		}
+		for _, r := range records {
+			switch r.Kind() {
+			case authority.KindDevice:
+				chain := r.Chain()
+				withGrant := slices.ContainsFunc(records, func(grant *authority.Record) bool { return grant.ID() == r.Target() })
+				if !withGrant && (len(mine) > 0 || chain.Person() == s.v.config.Device.Person()) {
+					devices = append(devices, chain.Device())
+				}
+				share = share || (root && g.DeviceLevel(chain.Device(), s.ID) == authority.Admin)
+			case authority.KindGrant:
+				share = share || (root && r.Level() == authority.Admin)
+				if !slices.ContainsFunc(mine, func(t *tip) bool { return !knew(g, r, t) }) {
+					continue
+				}
+				everyone = everyone || r.Person() == identity.PersonID{}
+				for _, chain := range g.Devices(r.Person()) {
+					devices = append(devices, chain.Device())
+				}
+			}
+		}
+	})
+	if everyone || share || len(devices) > 0 {
+		s.later(func(o *owed) {
+			o.everyone, o.share, o.devices = o.everyone || everyone, o.share || share, append(o.devices, devices...)
+		})
+	}
+}
+
+// knew reports whether a record was made with all that an epoch cites.
+func knew(g *authority.Graph, r *authority.Record, t *tip) bool {
+	past := r.Past()
+	return !slices.ContainsFunc(t.heads, func(head authority.RecordID) bool { return !g.Covers(past, head) })
+}
+
+// cover seals each tip to those of the devices that have no envelope for it.
+func (s *scope) cover(devices []identity.DeviceID, bulk bool) error {
+	devices = slices.DeleteFunc(slices.Clone(devices), func(d identity.DeviceID) bool { return s.v.level(s.Scope, d) < authority.Read })
+	if devices = slices.Compact(codec.SortIDs(devices)); len(devices) == 0 {
+		return nil
+	}
+	for _, t := range s.tips() {
+		_, sealed, err := s.sealedEpoch(t.id, nil)
+		if err != nil {
+			return err
+		}
+		inline := sealed.Addresses()
+		failures := make([]error, len(devices))
+		inParallel(len(devices), 4, func(i int) {
+			key, reads := s.readerKey(devices[i], t)
+			if reads && !slices.Contains(inline, seal.AddressOf(key)) && len(s.v.node.Envelopes(s.Space, t.id, devices[i])) == 0 {
+				failures[i] = s.sendEnvelope(t, devices[i], bulk)
+			}
+		})
+		if i := slices.IndexFunc(failures, func(err error) bool { return err != nil }); i >= 0 {
+			return failures[i]
+		}
+	}
+	return nil
+}
+
+// answer supplies a device that says it lacks keys. What others sent it may be
+// bad, so only this device's own envelopes count, and it sends each once. The
+// tips come first, and the other epochs only if those did not help.
+func (s *scope) answer(r request) error {
+	var tips, others []*tip
+	s.withKeys(func(k *keyring) {
+		for _, id := range r.epochs {
+			if e := s.epoch(id); e == nil || e.secret == nil {
+				continue
+			} else if t := e.tip(); slices.ContainsFunc(k.tips, func(t *tip) bool { return t.id == id }) {
+				tips = append(tips, t)
+			} else {
+				others = append(others, t)
+			}
+		}
+	})
+	if len(s.latestHorizons()) > 0 { // It may want versions under epochs that it is not to have.
+		s.later(func(o *owed) { o.topUp = true })
+	}
+	for _, group := range [][]*tip{tips, others} {
+		group = slices.DeleteFunc(group, func(t *tip) bool {
+			_, may := s.readerKey(r.device, t)
+			return !may || s.sentBefore(t.id, r.device)
+		})
+		for _, t := range group {
+			if err := s.sendEnvelope(t, r.device, false); err != nil {
+				return err
+			}
+		}
+		if len(group) > 0 {
+			break
+		}
+	}
+	return nil
+}
+
+func (s *scope) sentBefore(epoch item.ID, to identity.DeviceID) bool {
+	return slices.ContainsFunc(s.v.node.Envelopes(s.Space, epoch, to), func(id item.ID) bool {
+		it, err := s.item(item.Envelope, id)
+		return err == nil && it.Author == s.v.me
+	})
+}
+
+// readerKey returns a device's encryption key, if it may have an epoch now. A
+// person's devices share all that they have, so a horizon does not come between them.
+func (s *scope) readerKey(device identity.DeviceID, t *tip) (key identity.EncryptionKey, reads bool) {
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
+		if chain, ok := g.ChainOf(device); ok && (g.MayOpen(device, s.ID, t.heads, t.history) ||
+			chain.Person() == s.v.config.Device.Person() && g.DeviceLevel(device, s.ID) >= authority.Read) {
+			key, reads = chain.EncryptionKey(), true
+		}
+	})
+	return key, reads
+}
+
+var errNoEnvelope = errors.New("the device may not read, or its key is unusable")
+
+// sendEnvelope is the only place where a key goes to one more device.
+func (s *scope) sendEnvelope(t *tip, to identity.DeviceID, bulk bool) error {
+	_, err := s.publish(item.Envelope, nil, bulk, func(body *item.Body) (err error) {
+		key, reads := s.readerKey(to, t)
+		if !reads {
+			return errNoEnvelope
+		}
+		body.Epoch, body.To = t.id, to
+		if body.Sealed, err = t.secret.Envelope(key); err != nil {
+			return errNoEnvelope
+		}
+		return nil
+	})
+	if errors.Is(err, errNoEnvelope) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,182 @@
+package vault
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"harborline/internal/content/document"
+	"harborline/internal/content/seal"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// Entry describes one version of a document.
+type Entry struct {
+	Scope    Scope
+	Resource item.ResourceID
+	Version  item.ID
+	Parents  []item.ID
+	Author   identity.DeviceID
+	// Path is the version's own, except from List and Lookup, which give each
+	// of several documents with one path a name that is unique in the scope.
+	Path    string
+	Size    int64
+	Mode    fs.FileMode
+	Deleted bool
+	// Time is the file's own date, and Written is when the version was made.
+	Time, Written time.Time
+	Action        document.Action
+	// Since orders the documents that have one path: the least keeps the name, and then the least Resource.
+	Since int64
+	// Successor is the resource that a document became when it moved away.
+	Successor item.ResourceID
+	// Edits is set by Stat and Open. It must not be modified.
+	Edits []byte
+	// Heads are the document's concurrent versions, the current one first.
+	// They and the next four are set only if no version was asked for.
+	Heads []item.ID
+	// LeftBehind are the edits that were made without knowing that the document had moved away. They are not among Heads.
+	LeftBehind []item.ID
+	// Locked means that a later version waits for its key, so this one is out of date.
+	Locked   bool
+	SetAside int
+	Damaged  bool
+	// Blobs is set by writes, to the blobs added: the first 16,384 if there are more.
+	Blobs []item.BlobID
+}
+
+// version is a Version item with its manifest opened.
+type version struct {
+	*document.Manifest
+	item *item.Item
+	// serial and keyName are for public documents.
+	serial  uint64
+	keyName document.KeyName
+}
+
+func (ver *version) entry() Entry {
+	return Entry{
+		Scope: Scope{ver.item.Space, ver.item.Scope}, Resource: ver.item.Resource, Version: ver.item.ID,
+		Parents: ver.item.Parents, Author: ver.item.Author,
+		Path: ver.Path, Size: ver.Size(), Mode: ver.Mode, Time: ver.Time, Deleted: ver.Deleted,
+		Written: ver.Written, Action: ver.Action, Since: ver.Since, Successor: ver.Successor,
+	}
+}
+
+// version opens a version. A zero resource accepts any.
+func (s *scope) version(resource item.ResourceID, id item.ID) (*version, error) {
+	it, err := s.item(item.Version, id)
+	if err != nil {
+		return nil, err
+	}
+	if resource != it.Resource && resource != (item.ResourceID{}) {
+		return nil, ErrNotFound
+	}
+	return s.v.recent.opened(id, func() (*version, error) { return s.openVersion(it) })
+}
+
+func (s *scope) openVersion(it *item.Item) (*version, error) {
+	if s.public {
+		p, name, err := document.OpenPublic(it)
+		return &version{p.Manifest, it, p.Serial, name}, err
+	}
+	ver := &version{item: it}
+	return ver, s.unseal(it, func(key seal.Opener) (err error) {
+		ver.Manifest, err = document.Open(it, key)
+		return err
+	})
+}
+
+// view is a document as this device shows it.
+type view struct {
+	*version
+	doc replicate.Document
+	// setAside means that every version is, and this is the latest of them.
+	setAside bool
+	// locked means that a newer version waits for its key.
+	locked bool
+	// edited are the heads that are not deletions.
+	edited []item.ID
+}
+
+func (ver *version) movedAway() bool { return ver.Action == document.MovedAway }
+
+// show picks the version of a document to show. Every device that has the same
+// items and keys picks the same one:
+//
+//  1. a head that moved the document away, so that no edit brings it back;
+//  2. the first head that is not a deletion, so that a concurrent edit survives one;
+//  3. a head that is a deletion;
+//  4. the latest version that opens, so that a bad one hides nothing.
+func (s *scope) show(doc replicate.Document) (view, error) {
+	shown := view{doc: doc, setAside: len(doc.Heads) == 0}
+	failure, withheld := ErrNotFound, false
+	try := func(id item.ID) *version {
+		ver, err := s.version(doc.Resource, id)
+		if errors.Is(err, ErrWithheld) {
+			if slices.Contains(doc.Heads, id) { // It waits for an inventory, unless one says that it is not for this device.
+				withheld = withheld || s.isWithheld(id)
+				shown.locked, failure = shown.locked || !s.isWithheld(id), ErrNoKey
+			}
+			return nil
+		} else if err != nil {
+			shown.locked = shown.locked || errors.Is(err, ErrNoKey) && !shown.setAside && s.awaitsKeyOf(id)
+			shown.doc.Damaged = shown.doc.Damaged || !errors.Is(err, ErrNoKey)
+			failure = err
+			return nil
+		}
+		return ver
+	}
+	for _, head := range doc.Heads[:min(len(doc.Heads), maxVersionsTried)] {
+		ver := try(head)
+		if ver == nil {
+			continue
+		}
+		if !ver.Deleted {
+			shown.edited = append(shown.edited, head)
+		}
+		if shown.version == nil || !shown.movedAway() && (ver.movedAway() || shown.Deleted && !ver.Deleted) {
+			shown.version = ver
+		}
+	}
+	switch {
+	case withheld && !shown.locked:
+		return view{doc: doc}, ErrWithheld
+	case withheld:
+		return view{doc: doc, locked: true}, ErrNoKey
+	case shown.version != nil:
+		return shown, nil
+	}
+	history := slices.DeleteFunc(s.v.node.History(s.Space, doc.Resource), func(r replicate.Revision) bool { return r.SetAside && !shown.setAside })
+	for _, r := range slices.Backward(history[max(0, len(history)-maxVersionsTried):]) {
+		if shown.version = try(r.ID); shown.version != nil {
+			return shown, nil
+		}
+	}
+	return shown, failure
+}
+
+func (s *scope) view(resource item.ResourceID) (view, error) {
+	doc, ok := s.v.node.Document(s.Space, resource)
+	if !ok {
+		return view{}, ErrNotFound
+	}
+	return s.show(doc)
+}
+
+// live reports whether the document is listed.
+func (w *view) live() bool { return !w.Deleted && !w.setAside }
+
+func (w *view) entry() Entry {
+	e := w.version.entry()
+	e.Heads, e.SetAside, e.Damaged, e.Locked = w.doc.Heads, w.doc.SetAside, w.doc.Damaged, w.locked
+	if w.movedAway() && !w.setAside {
+		e.Heads, e.LeftBehind = []item.ID{e.Version}, w.edited
+	} else if i := slices.Index(e.Heads, e.Version); i > 0 {
+		e.Heads = slices.Concat(e.Heads[i:i+1], e.Heads[:i], e.Heads[i+1:])
+	}
+	return e
+}

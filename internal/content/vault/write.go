@@ -1,0 +1,341 @@
+package vault
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/content/document"
+	"harborline/internal/sync/item"
+)
+
+// Write says which document a new version belongs to.
+type Write struct {
+	// Path finds the listed document or else begins one, unless Resource, Parents or New says otherwise.
+	// Then it is the path of the new version, and empty keeps the parent's.
+	Path     string
+	Resource item.ResourceID
+	// New makes a new document even if another has the path.
+	New bool
+	// Seed, with New, fixes the document's ID: devices that use one seed write
+	// versions of one document. Zero means a random one.
+	Seed [32]byte
+	// Parents are the versions that the caller has seen. The first is the base
+	// of the write. Nil means the current version only: a concurrent edit stays
+	// a head until a write names it.
+	Parents []item.ID
+	// Mode defaults to the parent's, and Time to now.
+	Mode   fs.FileMode
+	Time   time.Time
+	Action document.Action
+	// Edits is an editor's state. No later version inherits it, and a public one has none.
+	Edits []byte
+	// Bulk yields to live edits.
+	Bulk bool
+}
+
+// Chunk is one piece of a Commit: new bytes, or a chunk of the base.
+type Chunk = document.Chunk
+
+// Put writes a new version from a stream of any length.
+func (v *Vault) Put(ctx context.Context, in Scope, w Write, content io.Reader) (Entry, error) {
+	return v.write(ctx, in, w, func(e *edit) (document.Written, error) { return e.draft().Write(content) })
+}
+
+// Commit writes a new version from chunks that the caller cut. Each new chunk
+// is exactly one blob, and a document of up to 32 chunks needs no others.
+func (v *Vault) Commit(ctx context.Context, in Scope, w Write, chunks []Chunk) (Entry, error) {
+	return v.write(ctx, in, w, func(e *edit) (document.Written, error) { return e.draft().Commit(chunks) })
+}
+
+// turn is a path or a resource. This device's writes to one follow each other,
+// so that they never conflict among themselves. A write that needs both takes
+// the path first.
+type turn struct {
+	scope    *scope
+	path     string
+	resource item.ResourceID
+}
+
+// edit is one version being written.
+type edit struct {
+	ctx context.Context
+	s   *scope
+	// heads are the authority heads at the start.
+	heads []authority.RecordID
+	turns []turn
+
+	// base is nil for a new document.
+	base *version
+	// locked is set if the base is out of date, for want of a key.
+	locked  bool
+	parents []item.ID
+	// unlisted is set if all the document's versions are set aside, so it has no claim to its path.
+	unlisted bool
+	// others are the heads that the write leaves concurrent.
+	others    []item.ID
+	nonce     [32]byte
+	publicKey *document.PublicKey
+	meta      document.Meta
+	needs     []item.ID
+	bulk      bool
+	parts     int
+	blobs     []item.BlobID
+}
+
+// errUnchanged ends an edit without a new version.
+var errUnchanged = errors.New("unchanged")
+
+// write finds the document, lets fill make the content, and publishes the version.
+func (v *Vault) write(ctx context.Context, in Scope, w Write, fill func(*edit) (document.Written, error)) (Entry, error) {
+	e, err := v.begin(ctx, in)
+	if err != nil {
+		return Entry{}, err
+	}
+	defer e.end()
+	return e.write(w, fill)
+}
+
+func (v *Vault) begin(ctx context.Context, in Scope) (*edit, error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return nil, err
+	}
+	stamp, err := v.node.Stamp(in.Space, in.ID, authority.Write)
+	if err != nil {
+		return nil, err
+	}
+	return &edit{ctx: ctx, s: s, heads: stamp.Heads}, nil
+}
+
+func (e *edit) take(t turn) error {
+	err := e.s.v.writing.Lock(e.ctx, t)
+	if err == nil {
+		e.turns = append(e.turns, t)
+	}
+	return err
+}
+
+func (e *edit) end() {
+	for _, t := range e.turns {
+		e.s.v.writing.Unlock(t)
+	}
+}
+
+func (e *edit) write(w Write, fill func(*edit) (document.Written, error)) (Entry, error) {
+	name := w.Path
+	if err := e.locate(&w); err != nil {
+		return Entry{}, err
+	}
+	if err := e.stillHere(w); err != nil {
+		return Entry{}, err
+	}
+	if err := e.describe(w); err != nil {
+		return Entry{}, err
+	}
+	written, err := fill(e)
+	var entry Entry
+	if errors.Is(err, errUnchanged) {
+		entry = e.base.entry()
+	} else if err != nil {
+		return Entry{}, err
+	} else if entry, err = e.finish(written); err != nil {
+		return Entry{}, err
+	}
+	entry.Path, entry.Heads = cmp.Or(name, entry.Path), append([]item.ID{entry.Version}, e.others...)
+	return entry, nil
+}
+
+// locate finds the base and the parents.
+func (e *edit) locate(w *Write) (err error) {
+	switch {
+	case w.New:
+		return nil
+	case len(w.Parents) > 0:
+		e.parents = w.Parents
+		e.base, err = e.s.version(w.Resource, w.Parents[0])
+		return err
+	case w.Resource == item.ResourceID{}:
+		if err := e.take(turn{scope: e.s, path: w.Path}); err != nil {
+			return err
+		}
+		shown, err := e.s.lookup(w.Path)
+		if errors.Is(err, ErrNotFound) || (err == nil && !shown.live()) {
+			w.Action = document.Placed // A deleted document keeps its history to itself.
+			return nil
+		} else if err != nil {
+			return err
+		}
+		// The name may be one that a clash gave it, which is not its path.
+		w.Resource, w.Path = shown.doc.Resource, ""
+	}
+	if err := e.take(turn{scope: e.s, resource: w.Resource}); err != nil {
+		return err
+	}
+	shown, err := e.s.view(w.Resource)
+	if err != nil {
+		return err
+	}
+	if e.base, e.locked = shown.version, shown.locked; !shown.setAside {
+		e.parents = append(e.parents, shown.item.ID)
+	}
+	for i, head := range shown.doc.Heads {
+		switch {
+		case head == shown.item.ID:
+		case i < maxVersionsTried && e.s.holdsNoText(w.Resource, head):
+			e.parents = append(e.parents, head)
+		default:
+			e.others = append(e.others, head)
+		}
+	}
+	return nil
+}
+
+// holdsNoText reports whether a write can follow a version unseen and lose nothing.
+func (s *scope) holdsNoText(resource item.ResourceID, id item.ID) bool {
+	ver, err := s.version(resource, id)
+	return errors.Is(err, document.ErrInvalid) || (err == nil && ver.Deleted)
+}
+
+// stillHere refuses to write where a document was before it moved away.
+func (e *edit) stillHere(w Write) error {
+	if e.base == nil || w.Action == document.MovedAway {
+		return nil
+	}
+	shown, err := e.s.view(e.base.item.Resource)
+	if e.unlisted = err == nil && shown.setAside; err == nil && !shown.setAside && shown.movedAway() {
+		return ErrMoved
+	}
+	return nil
+}
+
+// describe settles the version's metadata and resource, before any content is read.
+func (e *edit) describe(w Write) (err error) {
+	e.bulk, e.meta = w.Bulk, document.Meta{Path: w.Path, Mode: w.Mode.Perm(), Time: w.Time}
+	if e.base != nil {
+		e.nonce, e.meta.Path, e.meta.Mode = e.base.item.Nonce, cmp.Or(w.Path, e.base.Path), cmp.Or(e.meta.Mode, e.base.Mode)
+	} else if e.nonce = w.Seed; e.nonce == [32]byte{} {
+		rand.Read(e.nonce[:])
+	}
+	now := time.Unix(0, e.s.v.config.Now().UnixNano())
+	if e.meta.Mode = cmp.Or(e.meta.Mode, 0o644); w.Time.IsZero() || e.s.v.config.HideFileTimes {
+		e.meta.Time = now
+	}
+	e.meta.Provenance = document.Provenance{Action: w.Action, Written: now, Since: now.UnixNano(), Edits: slices.Clone(w.Edits)}
+	if err := e.meta.Check(); err != nil || !e.s.public {
+		return err
+	} else if len(w.Edits) > 0 {
+		return fmt.Errorf("%w: a public version carries no editing state", document.ErrInvalid)
+	}
+	if e.publicKey, err = e.s.publicKey(e.base, e.heads); err == nil {
+		e.nonce = e.publicKey.Nonce()
+	}
+	return err
+}
+
+func (e *edit) draft() document.Draft {
+	d := document.Draft{Public: e.s.public, Sink: e.part}
+	if e.base != nil && len(e.parents) > 0 {
+		d.Base, d.Source = e.base.Content, blobs{e.s, e.base.item.Resource}
+	}
+	return d
+}
+
+func (e *edit) part(batch document.Batch) (item.ID, error) {
+	e.parts++
+	e.bulk = e.bulk || e.parts > liveParts
+	it, err := e.publish(item.Part, batch, func(*item.Body) error { return nil })
+	if err != nil {
+		return item.ID{}, err
+	}
+	e.needs = []item.ID{it.ID}
+	return it.ID, nil
+}
+
+func (e *edit) publish(kind item.Kind, batch document.Batch, seal func(*item.Body) error) (*item.Item, error) {
+	err := e.ctx.Err()
+	if err == nil && e.bulk {
+		err = e.s.v.node.Throttle(e.ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reported := batch.Blobs[:min(len(batch.Blobs), maxReportedBlobs-len(e.blobs))]
+	e.blobs = slices.Grow(e.blobs, len(reported))
+	for _, blob := range reported {
+		e.blobs = append(e.blobs, blob.ID)
+	}
+	return e.s.publish(kind, batch.Payload, e.bulk, func(body *item.Body) error {
+		body.Nonce, body.Needs, body.Blobs = e.nonce, e.needs, batch.Blobs
+		return seal(body)
+	})
+}
+
+// finish publishes the version. Only now are the keys of its blobs sealed, so a
+// cut that came during a long write keeps all of it from the people it removed.
+func (e *edit) finish(written document.Written) (Entry, error) {
+	if e.s.public {
+		e.meta.Provenance = document.Provenance{Written: e.meta.Time.Local()}
+	} else if since, had := e.hadPath(); had && !e.unlisted {
+		e.meta.Since = since
+	}
+	ver := &version{Manifest: &document.Manifest{Meta: e.meta, Content: written.Content}}
+	var err error
+	ver.item, err = e.publish(item.Version, written.Last, func(body *item.Body) error {
+		body.Parents = e.parents
+		if e.s.public {
+			body.Sealed = e.publicKey.Sign(item.AnchorOf(e.s.Space, e.s.ID), document.Publication{Manifest: ver.Manifest, Serial: e.serial()})
+			return nil
+		}
+		key, err := e.s.writeKey(body.Heads)
+		if err == nil {
+			body.Epoch, body.Sealed = key.id, ver.Seal(key.secret, e.nonce)
+		}
+		return err
+	})
+	if err != nil {
+		return Entry{}, err
+	}
+	if !e.bulk {
+		e.s.v.recent.put(ver.item, written.Last.Payload)
+	}
+	e.s.wrote(ver)
+	entry := ver.entry()
+	entry.Blobs = e.blobs
+	return entry, nil
+}
+
+// hadPath reports whether a parent had the new version's path, and since when.
+func (e *edit) hadPath() (since int64, had bool) {
+	for i, id := range e.parents[:min(len(e.parents), maxVersionsTried)] {
+		parent := e.base
+		if i > 0 || id != e.base.item.ID {
+			parent, _ = e.s.version(e.base.item.Resource, id) // one that does not open has no path
+		}
+		if parent != nil && parent.Manifest != nil && parent.Path == e.meta.Path && !parent.Deleted {
+			return parent.Since, true
+		}
+	}
+	return 0, false
+}
+
+// serial follows every parent's. It is a time where it can be, so that it does
+// not tell outsiders how many versions there were.
+func (e *edit) serial() uint64 {
+	serial := uint64(max(0, e.s.v.config.Now().Unix()))
+	for i, id := range e.parents {
+		if i == 0 && id == e.base.item.ID {
+			serial = max(serial, e.base.serial+1)
+		} else if parent, err := e.s.version(e.base.item.Resource, id); err == nil {
+			serial = max(serial, parent.serial+1)
+		}
+	}
+	return serial
+}

@@ -1,0 +1,105 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"harborline/internal/base/await"
+	"harborline/internal/identity"
+)
+
+// Whoever holds a parcel sees to it that each of the person's home peers has it, and remembers which
+// run of each peer does. That one rule covers a sender with another view of the directory, a home
+// peer that was unreachable or wiped, and a directory that has grown.
+
+// courier is the mail that waits for one other home peer. It exists only while there is some.
+type courier struct {
+	people map[identity.PersonID]struct{}
+}
+
+func (s *stored) heldBy(peer *listing) {
+	s.holders = append(slices.DeleteFunc(s.holders, func(h holder) bool { return h.key == peer.key() }), peer.holder())
+	if len(s.holders) > homeWindow {
+		s.holders = slices.Delete(s.holders, 0, 1)
+	}
+}
+
+// lacking returns the parcels that a peer is not known to have.
+func (b *mailbox) lacking(peer *listing) []*stored {
+	return slices.DeleteFunc(b.parcels(), func(s *stored) bool { return slices.Contains(s.holders, peer.holder()) })
+}
+
+// route gives a mailbox to the courier of each home peer that lacks some of it. The lock is held.
+func (o *postOffice) route(person identity.PersonID, b *mailbox) {
+	for _, home := range o.mesh.directory.view().homes(person) {
+		key := home.key()
+		if key == o.mesh.config.Device.ID() || len(b.lacking(home)) == 0 {
+			continue
+		}
+		c := o.couriers[key]
+		if c == nil {
+			c = &courier{people: make(map[identity.PersonID]struct{})}
+			o.couriers[key] = c
+			o.mesh.tasks.start(func(ctx context.Context) { o.carry(ctx, key) })
+		}
+		c.people[person] = struct{}{}
+	}
+}
+
+func (o *postOffice) routeAll(context.Context) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for person, b := range o.boxes {
+		o.route(person, b)
+	}
+}
+
+// carry sends batches to one peer until it lacks nothing or is no longer a home for any of it.
+func (o *postOffice) carry(ctx context.Context, key identity.DeviceID) {
+	pause := backoff{ceiling: o.mesh.timing.retry}
+	for {
+		peer, batch := o.nextBatch(key)
+		if len(batch) == 0 {
+			return
+		}
+		_, err := o.mesh.pool.to(peer.seed())(ctx, &request{Put: parcelsOf(batch)})
+		// A peer that has no room took what it could, and is not pressed until it restarts.
+		if err != nil && !errors.Is(err, errFull) && !errors.Is(err, errPolicy) {
+			if await.Sleep(ctx, pause.next()) != nil {
+				return
+			}
+			continue
+		}
+		pause.reset()
+		o.mu.Lock()
+		for _, s := range batch {
+			s.heldBy(peer)
+		}
+		o.mu.Unlock()
+	}
+}
+
+// nextBatch returns what to send next. If there is nothing, it ends the courier.
+func (o *postOffice) nextBatch(key identity.DeviceID) (peer *listing, batch []*stored) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	v, c := o.mesh.directory.view(), o.couriers[key]
+	peer = v.find(key)
+	for person := range c.people {
+		var lacking []*stored
+		if b := o.boxes[person]; b != nil && slices.Contains(v.homes(person), peer) {
+			lacking = b.lacking(peer)
+		}
+		if len(lacking) == 0 {
+			delete(c.people, person)
+		}
+		if batch = append(batch, lacking...); len(batch) >= maxBatchParcels {
+			break
+		}
+	}
+	if len(batch) == 0 {
+		delete(o.couriers, key)
+	}
+	return peer, batchOf(batch)
+}

@@ -1,0 +1,111 @@
+package mesh
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"harborline/internal/base/atrest"
+	"harborline/internal/base/codec"
+	"harborline/internal/base/osfile"
+)
+
+// A state file is a CRC-32 and then one CBOR value.
+
+var errDamaged = errors.New("damaged file")
+
+// turnstile bounds the writes in progress, so that a stalled disk ties up few threads.
+type turnstile struct {
+	slots   chan struct{}
+	waiting atomic.Int32
+}
+
+func newTurnstile() *turnstile { return &turnstile{slots: make(chan struct{}, maxWriters)} }
+
+func (t *turnstile) crowded() bool { return t.waiting.Load() >= maxWaitingWrites }
+
+func (t *turnstile) enter() {
+	t.waiting.Add(1)
+	t.slots <- struct{}{}
+	t.waiting.Add(-1)
+}
+
+func (t *turnstile) leave() { <-t.slots }
+
+// writeState replaces a file atomically.
+func (m *Mesh) writeState(path string, value any, d osfile.Durability) error {
+	if m.config.Forgetful {
+		return nil
+	}
+	body := codec.Marshal(value)
+	raw := append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...)
+	err := m.config.FileKey.Replace(path, bytes.NewReader(raw), d)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = makeDir(filepath.Dir(path), d); err == nil {
+			err = m.config.FileKey.Replace(path, bytes.NewReader(raw), d)
+		}
+	}
+	return err
+}
+
+func makeDir(dir string, d osfile.Durability) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil || d == osfile.Cached {
+		return err
+	}
+	return osfile.SyncDir(filepath.Dir(dir))
+}
+
+func readState[T any](m *Mesh, path string) (value T, err error) {
+	raw, err := m.config.FileKey.ReadFile(path)
+	if errors.Is(err, atrest.ErrNotSealed) {
+		return value, errDamaged
+	} else if err != nil {
+		return value, err
+	}
+	var decoded T
+	if len(raw) < 4 || binary.BigEndian.Uint32(raw) != crc32.ChecksumIEEE(raw[4:]) || codec.Unmarshal(raw[4:], &decoded) != nil {
+		return value, errDamaged
+	}
+	return decoded, nil
+}
+
+// readCache returns the zero value for a file that is missing or unreadable.
+func readCache[T any](m *Mesh, path string) T {
+	value, err := readState[T](m, path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		m.log.Warn("network state is unreadable and will be fetched again", "file", filepath.Base(path), "error", osfile.Cause(err))
+	}
+	return value
+}
+
+// readAll visits the state files in dir, and deletes those that are damaged or half written.
+func readAll[T any](m *Mesh, dir string, visit func(path string, value T)) error {
+	osfile.Sweep(dir)
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read network state: %w", err)
+	}
+	for _, file := range files {
+		path := filepath.Join(dir, file.Name())
+		value, err := readState[T](m, path)
+		switch {
+		case errors.Is(err, errDamaged):
+			m.log.Warn("dropped a damaged file", "folder", filepath.Base(dir))
+			discard(path)
+		case err != nil:
+			return fmt.Errorf("read network state: %w", err)
+		default:
+			visit(path, value)
+		}
+	}
+	return nil
+}
+
+// discard deletes a file that is harmless if it stays: the next start discards it again.
+func discard(path string) { _ = os.Remove(path) }

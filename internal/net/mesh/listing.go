@@ -1,0 +1,161 @@
+package mesh
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"strconv"
+	"strings"
+	"time"
+
+	"harborline/internal/base/codec"
+	"harborline/internal/identity"
+)
+
+// Hosting says whom a community peer offers to host spaces for.
+type Hosting uint8
+
+// The offers that an operator can make. Who is on a list is not published.
+const (
+	HostAnyone Hosting = iota
+	HostListed
+	HostNobody
+)
+
+// Policy is what a community peer publishes about its willingness to host.
+type Policy struct {
+	Hosting Hosting
+	// Room is how many more bytes it will store. Negative means no limit.
+	Room int64
+}
+
+func (p Policy) full() bool { return p.Room >= 0 && p.Room < minRoom }
+
+// Entry describes one community peer in the directory.
+type Entry struct {
+	Key     identity.DeviceID
+	Address string
+	Hosting Hosting
+	Full    bool
+	// Down reports that the peer has stopped answering, and DownFor since how long. A community
+	// peer knows within half a minute. A device is told only of a peer that has stayed down for minutes.
+	Down    bool
+	DownFor time.Duration
+}
+
+// advert is what a community peer signs about itself.
+type advert struct {
+	_       struct{} `cbor:",toarray"`
+	Key     identity.DeviceID
+	Serial  uint64 // the higher one wins
+	Boot    uint32 // new at each start, when the peer may have lost its mailboxes
+	Address string
+	Hosting Hosting
+	Full    bool
+}
+
+const advertDomain = "harborline mesh advert"
+
+// listing is an advert and what is known of its peer's health. At one serial, down beats up, so
+// a report of death spreads until the peer itself answers it with a higher serial.
+type listing struct {
+	_         struct{} `cbor:",toarray"`
+	Advert    advert
+	Signature [64]byte
+	// DownSince is zero while the peer is up. In memory and on disk it is a local Unix time in
+	// milliseconds. In a message it is an age, because clocks differ: see flipAges.
+	DownSince int64
+	// Gone is set once the peer has been down for so long that its duties move to others.
+	Gone bool
+}
+
+func signAdvert(device *identity.Device, a advert) listing {
+	return listing{Advert: a, Signature: device.Sign(advertDomain, codec.Marshal(a))}
+}
+
+func (l *listing) key() identity.DeviceID { return l.Advert.Key }
+func (l *listing) down() bool             { return l.DownSince != 0 }
+func (l *listing) seed() Seed             { return Seed{Key: l.key(), Address: l.Advert.Address} }
+
+func (l *listing) downFor(now time.Time) time.Duration {
+	if !l.down() {
+		return 0
+	}
+	return max(0, now.Sub(time.UnixMilli(l.DownSince)))
+}
+
+func (l *listing) wellFormed() bool {
+	return l.Advert.Hosting <= HostNobody && checkAddress(l.Advert.Address) == nil && (l.down() || !l.Gone)
+}
+
+func (l *listing) signed() bool {
+	return identity.Verify(l.key(), advertDomain, codec.Marshal(l.Advert), l.Signature)
+}
+
+func (l *listing) sameAdvert(other *listing) bool {
+	return l.Advert == other.Advert && l.Signature == other.Signature
+}
+
+// supersedes orders two listings of one key. Signatures break ties, so that peers agree even about
+// one that signed two adverts with the same serial.
+func (l *listing) supersedes(old *listing) bool {
+	if l.sameAdvert(old) {
+		return l.down() && !old.down()
+	}
+	return cmp.Or(cmp.Compare(l.Advert.Serial, old.Advert.Serial), bytes.Compare(l.Signature[:], old.Signature[:])) > 0
+}
+
+// flipAges turns the times in listings into ages for sending, or received ages back into times.
+func flipAges(listings []listing) []listing {
+	now := time.Now().UnixMilli()
+	for i := range listings {
+		if l := &listings[i]; l.down() {
+			l.DownSince = min(max(now-l.DownSince, 1), now)
+		}
+	}
+	return listings
+}
+
+// checkAddress accepts a host and port that is fit for others to dial.
+func checkAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	number, portErr := strconv.ParseUint(port, 10, 16)
+	if err != nil || portErr != nil || number == 0 || host == "" || len(address) > identity.MaxAddressLength ||
+		strings.ContainsFunc(host, func(r rune) bool { return r <= ' ' || r > '~' || r == '/' }) {
+		return errors.New("it is not a host and port, such as peer.example.org:7420")
+	}
+	if ip, err := netip.ParseAddr(host); err == nil && !ip.Unmap().IsGlobalUnicast() && !ip.IsLoopback() {
+		return errors.New("other peers cannot dial that IP address: give this machine's own address or name")
+	}
+	return nil
+}
+
+// Seed is a way into the network: one community peer.
+type Seed struct {
+	// Key is the peer's device key. If it is zero, whoever answers at the address is believed.
+	Key     identity.DeviceID
+	Address string
+}
+
+// ParseSeed reads a community peer's card, or a bare host and port.
+func ParseSeed(text string) (Seed, error) {
+	seed := Seed{Address: strings.TrimSpace(text)}
+	if identity.IsCard(text) {
+		card, err := identity.ParseCard(text)
+		if err != nil {
+			return Seed{}, err
+		}
+		live := card.Live()
+		if card.Address == "" || len(live) == 0 {
+			return Seed{}, errors.New("that card has no address: use the card that `harborline id` prints on a running community peer")
+		}
+		seed = Seed{Key: live[0].Device(), Address: card.Address}
+	}
+	if err := checkAddress(seed.Address); err != nil {
+		return Seed{}, fmt.Errorf("peer address %q: %w", seed.Address, err)
+	}
+	return seed, nil
+}

@@ -1,0 +1,306 @@
+// Package mesh is how peers find each other, with no coordinator. It keeps the gossiped directory of
+// community peers, proposes hosts for spaces, gives each person a mailbox on a few home peers, and
+// splices connections between devices.
+//
+// It carries only signed addresses, cards and sealed boxes. It knows nothing of spaces, and hands
+// sync connections to its user unread.
+package mesh
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"harborline/internal/base/atrest"
+	"harborline/internal/base/await"
+	"harborline/internal/base/osfile"
+	"harborline/internal/identity"
+	"harborline/internal/net/wire"
+)
+
+// Role says what part a peer plays in the network.
+type Role uint8
+
+const (
+	// RoleDevice dials out, is in no directory, and takes spliced calls.
+	RoleDevice Role = iota
+	// RoleCommunity is listed in the directory, keeps mailboxes and relays splices.
+	RoleCommunity
+	// RoleSource never listens, takes no calls and publishes no card.
+	RoleSource
+)
+
+// Config describes a Mesh. Device, Endpoint, Dir and OutboxDir are required.
+type Config struct {
+	Device   *identity.Device
+	Endpoint *wire.Endpoint
+	Role     Role
+	// Listener is required of a community peer and refused of a source. Run serves and closes it.
+	Listener net.Listener
+	// Advertise is the host and port that a community peer publishes. The default is the listener's.
+	Advertise string
+	// Proxied says that connections go through a proxy, which may be slow.
+	Proxied bool
+	// Bootstrap are community peers to join through. Any one is enough.
+	Bootstrap []Seed
+	// Dir holds what can be fetched again, and OutboxDir the notices that are not yet sent.
+	Dir, OutboxDir string
+	// FileKey, if set, seals those files. Forgetful writes none.
+	FileKey   *atrest.Key
+	Forgetful bool
+	// Card is the person's card as last known here. The caller keeps it: see OnCard.
+	Card identity.Card
+
+	// Policy is polled for a community peer's offer. The default is to host anyone, without limit.
+	Policy func() Policy
+	// Admit says whether a community peer would host a space of these owners. The default is yes.
+	Admit func(owners []identity.PersonID) bool
+	// Avoid, if set, says which community peers to propose as hosts last, or not at all.
+	Avoid func() Circle
+	// MailQuota caps the bytes of all mailboxes on a community peer. The default is 256 MiB.
+	MailQuota int64
+
+	// OnSync serves an inbound sync connection, direct or spliced, which is closed when it returns.
+	OnSync func(*wire.Conn)
+	// OnNotice receives each notice at least once. If it fails, the notice comes again later.
+	// It, OnCard and OnList run one at a time, and may call the Mesh.
+	OnNotice func(Notice) error
+	// OnCard receives the person's card when the network has added to it.
+	OnCard func(identity.Card)
+	// OnList receives each change that the network makes to the person's list. A nil value is a deletion.
+	OnList func(key string, value []byte)
+
+	Log *slog.Logger
+
+	timing timing // the zero value means defaultTiming
+}
+
+func (c *Config) check() error {
+	switch {
+	case c.Device == nil || c.Endpoint == nil || c.Dir == "" || c.OutboxDir == "":
+		return errors.New("a mesh needs a device, an endpoint and its two folders")
+	case c.Role > RoleSource || c.MailQuota < 0:
+		return errors.New("a mesh needs a known role and a quota that is not negative")
+	case c.Role == RoleSource && c.Listener != nil:
+		return errors.New("a source never listens: remove the listen address")
+	case c.Role == RoleCommunity && c.Listener == nil:
+		return errors.New("a community peer must listen: give --listen")
+	case c.Role == RoleCommunity:
+		c.Advertise = cmp.Or(c.Advertise, c.Listener.Addr().String())
+		if err := checkAddress(c.Advertise); err != nil {
+			return fmt.Errorf("cannot advertise %q (set --advertise): %w", c.Advertise, err)
+		}
+	}
+	for _, seed := range c.Bootstrap {
+		if err := checkAddress(seed.Address); err != nil {
+			return fmt.Errorf("peer address %q: %w", seed.Address, err)
+		}
+	}
+	return nil
+}
+
+// Mesh is one peer's place in the network. It is safe for concurrent use.
+type Mesh struct {
+	config Config
+	timing timing
+	log    *slog.Logger
+	tasks  tasks
+	disk   *turnstile
+	ran    atomic.Bool
+
+	directory     *directory
+	saveDirectory job
+	savedView     *view         // what the file holds
+	listed        chan struct{} // closed once the directory has an entry
+	listedOnce    sync.Once
+	seeds         seeds
+	refresher     refresher
+
+	profile  *profile
+	resident *resident
+	inbox    *inbox
+	outbox   *outbox
+	calls    atomic.Int32  // splices taken
+	ringing  *rate.Limiter // paces the splices made
+
+	// Only a community peer has these.
+	gossiper *gossiper
+	office   *postOffice
+	relay    *relay
+	pool     *pool
+}
+
+// Open reads the peer's saved state. Nothing happens in the background until Run.
+func Open(config Config) (_ *Mesh, err error) {
+	if err := config.check(); err != nil {
+		return nil, err
+	}
+	m := &Mesh{
+		ringing: rate.NewLimiter(splicesPerSec, spliceBurst),
+		config:  config,
+		timing:  cmp.Or(config.timing, defaultTiming),
+		log:     cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+		listed:  make(chan struct{}),
+		disk:    newTurnstile(),
+	}
+	if config.Proxied {
+		m.timing.attempt *= proxyPatience
+		m.timing.hedge *= proxyPatience
+	}
+	m.directory = newDirectory(readCache[[]listing](m, m.directoryPath()), m.directoryChanged)
+	m.savedView = m.directory.view()
+	m.noteListed(m.savedView)
+	m.saveDirectory = job{tasks: &m.tasks, work: func(context.Context) { m.writeDirectory() }, rest: 4 * m.timing.settle}
+	m.profile = openProfile(m)
+	m.resident = &resident{mesh: m, wake: await.NewBell(), ready: make(chan struct{})}
+	m.inbox = &inbox{mesh: m}
+	m.inbox.work = job{tasks: &m.tasks, work: m.inbox.drain}
+	if m.outbox, err = openOutbox(m); err != nil {
+		return nil, err
+	}
+	m.seeds.added = m.resident.wake
+	if config.Role == RoleCommunity {
+		if err := m.openCommunity(); err != nil {
+			return nil, err
+		}
+	}
+	for _, seed := range config.Bootstrap {
+		m.seeds.add(seed)
+	}
+	m.tasks.start(m.resident.run)
+	if config.Role == RoleDevice {
+		m.tasks.start(m.resident.lookOut)
+	}
+	return m, nil
+}
+
+func (m *Mesh) openCommunity() (err error) {
+	m.seeds.added = await.NewBell()
+	m.pool, m.relay = &pool{mesh: m}, newRelay(m)
+	if m.office, err = openPostOffice(m); err != nil {
+		return err
+	}
+	m.gossiper = newGossiper(m, m.config.Advertise)
+	m.gossiper.advertise()
+	m.tasks.start(m.gossiper.spread)
+	m.tasks.start(m.gossiper.search)
+	m.tasks.start(m.office.sweep)
+	return nil
+}
+
+// Run takes part in the network until ctx ends or the listener fails. When it returns, every
+// goroutine and connection of the Mesh has ended. It can be called once.
+func (m *Mesh) Run(ctx context.Context) (err error) {
+	if m.ran.Swap(true) {
+		return errors.New("the mesh has already run")
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if listener := m.config.Listener; listener != nil {
+		m.tasks.start(func(ctx context.Context) {
+			defer stop()
+			err = m.config.Endpoint.Serve(ctx, listener, func(c *wire.Conn) { m.accept(ctx, c) })
+		})
+	}
+	m.tasks.run(ctx)
+	if m.pool != nil {
+		m.pool.trim(0)
+	}
+	m.writeDirectory()
+	m.profile.write()
+	return err
+}
+
+// Ready returns once the peer has attached to a home peer, handled its mailbox and published its card.
+// With no community peer in reach, that is never.
+func (m *Mesh) Ready(ctx context.Context) error {
+	select {
+	case <-m.resident.ready:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("no community peer has answered: %w", ctx.Err())
+	}
+}
+
+// Status is a summary of a Mesh. It names nobody.
+type Status struct {
+	Peers, Live int  // community peers in the directory, and those not known to be down
+	Attached    bool // to a home peer
+	Outbox      int  // notices not yet acknowledged
+	Mailboxes   int  // kept for others
+	Splices     int  // relayed for others, or taken by this device
+}
+
+// Status returns the present state.
+func (m *Mesh) Status() Status {
+	listings := m.directory.view().listings
+	s := Status{Peers: len(listings), Attached: m.resident.current() != nil, Outbox: m.outbox.count(0), Splices: int(m.calls.Load())}
+	for i := range listings {
+		if !listings[i].down() {
+			s.Live++
+		}
+	}
+	if m.office != nil {
+		m.office.mu.Lock()
+		s.Mailboxes = len(m.office.boxes)
+		m.office.mu.Unlock()
+		m.relay.mu.Lock()
+		s.Splices = m.relay.total
+		m.relay.mu.Unlock()
+	}
+	return s
+}
+
+func (m *Mesh) person() identity.PersonID { return m.config.Device.Person() }
+
+func (m *Mesh) policy() Policy {
+	if m.config.Policy == nil {
+		return Policy{Room: -1}
+	}
+	return m.config.Policy()
+}
+
+func (m *Mesh) noteListed(v *view) {
+	if len(v.listings) > 0 {
+		m.listedOnce.Do(func() { close(m.listed) })
+	}
+}
+
+func (m *Mesh) directoryChanged(before, after *view) {
+	m.noteListed(after)
+	m.saveDirectory.kick()
+	reshaped := before.digests[outline] != after.digests[outline]
+	if reshaped {
+		m.resident.wake.Ring()
+	}
+	if m.gossiper != nil {
+		m.gossiper.warm()
+		m.office.reroute.kick()
+		if reshaped {
+			m.office.announce.kick()
+		}
+	}
+}
+
+func (m *Mesh) directoryPath() string { return filepath.Join(m.config.Dir, "directory") }
+
+func (m *Mesh) writeDirectory() {
+	if v := m.directory.view(); v != m.savedView {
+		m.savedView = v
+		m.saveCache(m.directoryPath(), v.listings)
+	}
+}
+
+func (m *Mesh) saveCache(path string, value any) {
+	if err := m.writeState(path, value, osfile.Cached); err != nil {
+		m.log.Warn("cannot save network state: check the disk", "file", filepath.Base(path), "error", osfile.Cause(err))
+	}
+}

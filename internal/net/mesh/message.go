@@ -1,0 +1,132 @@
+package mesh
+
+import (
+	"errors"
+
+	"harborline/internal/base/codec"
+	"harborline/internal/identity"
+	"harborline/internal/net/wire"
+)
+
+// request asks a community peer for one thing; exactly one field is set. Each request gets one
+// reply, in order, except that after Answer the connection carries a splice.
+type request struct {
+	// Ping asks for the digest of the directory.
+	Ping *detail `cbor:"1,keyasint,omitempty"`
+	// Compare asks for the listings in the buckets that differ.
+	Compare *comparison `cbor:"2,keyasint,omitempty"`
+	// Tell passes gossip on. The reply has the peer's own listing.
+	Tell []listing `cbor:"3,keyasint,omitempty"`
+	// Host asks for the peer's card, provided that it would host a space of these owners.
+	Host *hostQuery `cbor:"4,keyasint,omitempty"`
+	// Card asks for a person's card.
+	Card *identity.PersonID `cbor:"5,keyasint,omitempty"`
+	// Put leaves parcels in mailboxes.
+	Put []parcel `cbor:"6,keyasint,omitempty"`
+	// Attach asks for the contents of the caller's mailbox, now and as they arrive.
+	Attach *attachment `cbor:"7,keyasint,omitempty"`
+	// Splice asks to be joined to an attached device.
+	Splice *spliceTarget `cbor:"8,keyasint,omitempty"`
+	// Answer takes a call: this connection is the other half of that splice.
+	Answer *callToken `cbor:"9,keyasint,omitempty"`
+}
+
+type comparison struct {
+	_       struct{} `cbor:",toarray"`
+	Detail  detail
+	Buckets [bucketCount]digest
+}
+
+type hostQuery struct {
+	_      struct{}            `cbor:",toarray"`
+	Owners []identity.PersonID // none, to get the card whatever the policy
+}
+
+type attachment struct {
+	_      struct{} `cbor:",toarray"`
+	Chain  []byte   // must end at the key of the connection
+	Have   []tag    // parcels not to send
+	Splice bool     // the device takes calls
+}
+
+// reply answers a request or, on an attached connection, carries a Push.
+type reply struct {
+	Refusal  refusal   `cbor:"1,keyasint,omitempty"`
+	Digest   digest    `cbor:"2,keyasint,omitempty"`
+	Buckets  bucketSet `cbor:"3,keyasint,omitempty"`
+	Listings []listing `cbor:"4,keyasint,omitempty"`
+	Card     []byte    `cbor:"5,keyasint,omitempty"`
+	Holds    []tag     `cbor:"6,keyasint,omitempty"` // the mailbox's card and lists
+	Push     *push     `cbor:"7,keyasint,omitempty"`
+}
+
+// push is what a home peer tells an attached device unasked.
+type push struct {
+	Parcels []parcel `cbor:"1,keyasint,omitempty"`
+	// Drained says that the device has now been sent the whole mailbox.
+	Drained bool `cbor:"2,keyasint,omitempty"`
+	// Outline is the digest of the directory's outline, which has changed.
+	Outline digest     `cbor:"3,keyasint,omitempty"`
+	Call    *callToken `cbor:"4,keyasint,omitempty"`
+}
+
+// refusal is a peer's reason for saying no. It is a code, so no stranger's words reach a user.
+type refusal uint8
+
+const (
+	errAbsent refusal = iota + 1
+	errFull
+	errPolicy
+	errStorage
+)
+
+func (r refusal) Error() string {
+	switch r {
+	case errAbsent:
+		return "the peer has nothing under that key"
+	case errFull:
+		return "the peer has no room"
+	case errPolicy:
+		return "the peer's operator does not allow it"
+	case errStorage:
+		return "the peer cannot write to its disk"
+	}
+	return "the peer refused"
+}
+
+func (r *reply) err() error {
+	if r.Refusal == 0 {
+		return nil
+	}
+	return r.Refusal
+}
+
+func refused(err error) bool {
+	_, ok := errors.AsType[refusal](err)
+	return ok
+}
+
+var errProtocol = errors.New("the peer broke the mesh protocol")
+
+func send(c *wire.Conn, message any) error { return c.WriteFrame(codec.Marshal(message)) }
+
+func receive[T request | reply](c *wire.Conn) (*T, error) {
+	frame, err := c.ReadFrame()
+	if err != nil {
+		return nil, err
+	}
+	message := new(T)
+	return message, codec.Unmarshal(frame, message)
+}
+
+// batchOf returns as many of the first parcels as go in one message.
+func batchOf(parcels []*stored) []*stored {
+	size := 0
+	for i, p := range parcels {
+		if i == maxBatchParcels || size > maxBatchBytes {
+			return parcels[:i]
+		}
+		size += len(p.body)
+	}
+	return parcels
+}

@@ -1,0 +1,279 @@
+package mesh
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"harborline/internal/base/codec"
+	"harborline/internal/identity"
+)
+
+// profile is a device's copy of its person's mailbox: the card, the list, and what it has handled.
+type profile struct {
+	mesh *Mesh
+	path string
+	save job
+
+	mu      sync.Mutex
+	card    identity.Card
+	state   profileState
+	size    int  // of state.List
+	unsaved bool // state differs from its file
+}
+
+// profileState is the part that is kept on disk.
+type profileState struct {
+	_       struct{} `cbor:",toarray"`
+	List    entries
+	Writer  uint64
+	Version uint64
+	// Published is the last list sealed, zero if the list has changed since. Readers sums up the keys
+	// that it was sealed to.
+	Published tag
+	Readers   digest
+	Slots     map[slot]tag  // the list last read from each other slot
+	Notices   map[tag]int64 // when each was handled, in Unix seconds
+}
+
+func openProfile(m *Mesh) *profile {
+	p := &profile{mesh: m, path: filepath.Join(m.config.Dir, "profile")}
+	p.save = job{tasks: &m.tasks, work: func(context.Context) { p.write() }, rest: m.timing.settle}
+	p.card = mergeCards(m.person(), m.config.Device.Card(), m.config.Card)
+	if p.state = readCache[profileState](m, p.path); p.state.Writer == 0 {
+		p.state = profileState{Writer: rand.Uint64() | 1, List: entries{}, Slots: map[slot]tag{}, Notices: map[tag]int64{}}
+	}
+	for key, e := range p.state.List {
+		p.size += e.size(key)
+	}
+	return p
+}
+
+// changed schedules a save. The lock is held.
+func (p *profile) changed() {
+	p.unsaved = true
+	p.save.kick()
+}
+
+func (p *profile) write() {
+	p.mu.Lock()
+	if !p.unsaved {
+		p.mu.Unlock()
+		return
+	}
+	state := p.state
+	state.List, state.Slots, state.Notices = maps.Clone(state.List), maps.Clone(state.Slots), maps.Clone(state.Notices)
+	p.unsaved = false
+	p.mu.Unlock()
+	p.mesh.saveCache(p.path, state)
+}
+
+// have returns the parcels that a home peer need not send.
+func (p *profile) have() []tag {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	card := parcelOfCard(p.card)
+	tags := slices.AppendSeq([]tag{card.tag(), p.state.Published}, maps.Values(p.state.Slots))
+	oldest := time.Now().Add(-2 * noticeLifetime).Unix()
+	maps.DeleteFunc(p.state.Notices, func(_ tag, handled int64) bool { return handled < oldest })
+	return slices.AppendSeq(tags, maps.Keys(p.state.Notices))
+}
+
+func (p *profile) sawNotice(t tag) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, seen := p.state.Notices[t]
+	return seen
+}
+
+func (p *profile) noteNotice(t tag) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	seen := p.state.Notices
+	if len(seen) >= maxSeenNotices {
+		delete(seen, slices.MinFunc(slices.Collect(maps.Keys(seen)), func(a, b tag) int { return cmp.Compare(seen[a], seen[b]) }))
+	}
+	seen[t] = time.Now().Unix()
+	p.changed()
+}
+
+// mergeCard reports whether the card gained anything.
+func (p *profile) mergeCard(card identity.Card) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	before := p.card.Marshal()
+	p.card = mergeCards(p.card.Person, p.card, card)
+	return !bytes.Equal(before, p.card.Marshal())
+}
+
+// mergeList takes in another slot, and reports each entry that changed. Only a recovery reads what a
+// retired device wrote: a thief may have written it, but it may also be all that is left.
+func (p *profile) mergeList(from parcel, recovery *identity.Recovery, report func(key string, value []byte)) {
+	header, sealed, err := verifyList(from.Person, from.Body)
+	if err != nil {
+		return
+	}
+	var list entries // stays empty if it is not sealed to this device; its writer will seal it again
+	if recovery != nil {
+		list, _ = openList(sealed, recovery, from.Person)
+	} else if !p.mesh.Card().Retired(header.chain) {
+		list, _ = openList(sealed, p.mesh.config.Device, from.Person)
+	}
+	for _, key := range slices.Sorted(maps.Keys(list)) {
+		if e := list[key]; p.adopt(key, e) && report != nil {
+			report(key, e.visible())
+		}
+	}
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	defer p.changed()
+	if header.chain.Device() == p.mesh.config.Device.ID() {
+		if header.version >= p.state.Version && from.tag() != p.state.Published { // this device was wiped or restored
+			p.state.Version, p.state.Published = header.version, 0
+		}
+		if header.writer == p.state.Writer {
+			return
+		}
+	}
+	if len(p.state.Slots) >= maxLists {
+		clear(p.state.Slots)
+	}
+	p.state.Slots[header.slot()] = from.tag()
+	if recovery != nil {
+		p.state.Published = 0
+	}
+}
+
+// visible returns a copy of the value that is nil only for a deletion.
+func (e listEntry) visible() []byte {
+	if e.Deleted {
+		return nil
+	}
+	return append([]byte{}, e.Value...)
+}
+
+// adopt takes an entry if it is newer, and reports whether the key's value changed.
+func (p *profile) adopt(key string, e listEntry) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	old, existed := p.state.List[key]
+	if (existed && !e.supersedes(old)) || p.store(key, e) != nil {
+		return false
+	}
+	return !existed || old.Deleted != e.Deleted || !bytes.Equal(old.Value, e.Value)
+}
+
+// store replaces an entry, within the size limit. The lock is held.
+func (p *profile) store(key string, e listEntry) error {
+	size := p.size + e.size(key)
+	if old, ok := p.state.List[key]; ok {
+		size -= old.size(key)
+	}
+	if size > maxListSize {
+		return fmt.Errorf("this person's list of spaces and contacts is full at %d KiB: remove some", maxListSize>>10)
+	}
+	p.state.List[key], p.size = e, size
+	return nil
+}
+
+func (p *profile) set(key string, e listEntry) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	old, existed := p.state.List[key]
+	if (existed && old.Deleted == e.Deleted && bytes.Equal(old.Value, e.Value)) || (!existed && e.Deleted) {
+		return nil
+	}
+	e.Stamp = nextSerial(old.Stamp)
+	if err := p.store(key, e); err != nil {
+		return err
+	}
+	p.state.Published = 0
+	p.changed()
+	p.mesh.resident.wake.Ring()
+	return nil
+}
+
+// nextSerial returns a number above last. The clock makes it likely to be above any that was lost.
+func nextSerial(last uint64) uint64 { return max(last+1, uint64(max(0, time.Now().UnixMilli()))) }
+
+// unpublished returns the list and the card, as far as a home peer lacks them.
+func (p *profile) unpublished(held func(tag) bool) (parcels []parcel, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	device, s := p.mesh.config.Device, &p.state
+	readers := listReaders(device, p.card)
+	sum := digestOf(codec.Marshal(readers))
+	if len(s.List) > 0 && (s.Published == 0 || s.Readers != sum || !held(s.Published)) {
+		s.Version = nextSerial(s.Version)
+		list, err := sealList(device, readers, s.Writer, s.Version, s.List)
+		if err != nil {
+			return nil, err
+		}
+		s.Published, s.Readers = list.tag(), sum
+		parcels = append(parcels, list)
+		p.changed()
+	}
+	if card := parcelOfCard(p.card); !held(card.tag()) && p.mesh.config.Role != RoleSource {
+		parcels = append(parcels, card)
+	}
+	return parcels, nil
+}
+
+// Set puts a value in the person's list, which their devices share and home peers keep sealed. The
+// last write to a key wins. Setting the value that a key already has costs nothing.
+func (m *Mesh) Set(key string, value []byte) error {
+	if key == "" || len(key) > maxKeyLength || !utf8.ValidString(key) {
+		return fmt.Errorf("a key in the list must be 1 to %d bytes of UTF-8", maxKeyLength)
+	}
+	return m.profile.set(key, listEntry{Value: bytes.Clone(value)})
+}
+
+// Delete takes a key out of the person's list, on all their devices.
+func (m *Mesh) Delete(key string) {
+	_ = m.profile.set(key, listEntry{Deleted: true}) // only growth can fail
+}
+
+// List returns a copy of the person's list.
+func (m *Mesh) List() map[string][]byte {
+	p := m.profile
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	list := make(map[string][]byte, len(p.state.List))
+	for key, e := range p.state.List {
+		if !e.Deleted {
+			list[key] = e.visible()
+		}
+	}
+	return list
+}
+
+// Card returns this person's card, without an address.
+func (m *Mesh) Card() identity.Card {
+	p := m.profile
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	card := p.card
+	card.Devices, card.Retirements = slices.Clone(card.Devices), slices.Clone(card.Retirements)
+	return card
+}
+
+// UpdateCard merges devices and retirements into this person's card, and publishes the result.
+func (m *Mesh) UpdateCard(card identity.Card) error {
+	if card.Person != m.person() {
+		return errors.New("the card belongs to another person")
+	}
+	if m.profile.mergeCard(card) {
+		m.resident.wake.Ring()
+	}
+	return nil
+}

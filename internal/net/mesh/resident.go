@@ -1,0 +1,180 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline/internal/base/await"
+)
+
+// resident keeps this device attached to one of its person's home peers, and keeps that peer
+// supplied with the person's card and list.
+type resident struct {
+	mesh *Mesh
+	wake await.Bell
+	link atomic.Pointer[link]
+	// misses counts the searches since one last found a home peer.
+	misses atomic.Int64
+
+	ready     chan struct{} // closed once a mailbox has been handled and published to
+	readyOnce sync.Once
+}
+
+func (r *resident) current() *link { return r.link.Load() }
+
+func (r *resident) run(ctx context.Context) {
+	m := r.mesh
+	pause := backoff{ceiling: m.timing.retry}
+	for {
+		started := time.Now()
+		l, err := r.find(ctx)
+		if err != nil {
+			r.misses.Add(1)
+			m.log.Debug("no home peer answered", "error", err)
+			if !r.wake.Wait(ctx, pause.next()-time.Since(started)) {
+				return
+			}
+			continue
+		}
+		r.misses.Store(0)
+		for l != nil {
+			l = r.stay(ctx, l)
+		}
+		if time.Since(started) > m.timing.ping {
+			pause.reset()
+		}
+		if await.Sleep(ctx, pause.next()) != nil { // all of a home peer's devices notice its failure together
+			return
+		}
+	}
+}
+
+// find attaches to the best home peer in reach. A device that reaches none may hold a directory that
+// is empty or out of date, so it turns to its seeds.
+func (r *resident) find(ctx context.Context) (*link, error) {
+	m := r.mesh
+	before := m.directory.view()
+	l, err := r.attach(ctx, before.window(m.person()), m.takesCalls())
+	if err == nil || m.gossiper != nil {
+		return l, err
+	}
+	if failure := m.bootstrap(ctx); failure != nil || m.directory.view() == before {
+		return nil, errors.Join(err, failure)
+	}
+	return r.attach(ctx, m.directory.view().window(m.person()), m.takesCalls())
+}
+
+func (r *resident) attach(ctx context.Context, peers []Seed, takesCalls bool) (*link, error) {
+	m := r.mesh
+	links, err := canvass[*link]{
+		peers: peers,
+		width: 1,
+		try: func(ctx context.Context, home Seed) (*link, error) {
+			return m.attach(ctx, home, m.profile.have(), takesCalls)
+		},
+		release: (*link).close,
+	}.run(ctx, m.timing.hedge)
+	if err != nil {
+		return nil, err
+	}
+	return links[0], nil
+}
+
+// stay uses a link until it fails, or returns a link to a better home peer.
+func (r *resident) stay(ctx context.Context, l *link) *link {
+	m := r.mesh
+	m.tasks.start(l.read)
+	r.link.Store(l)
+	m.outbox.reconnected()
+	defer r.link.Store(nil)
+	defer l.close()
+
+	var moveAt, publishAt time.Time
+	pingAt := time.Now().Add(jitter(m.timing.ping))
+	moving := backoff{ceiling: m.timing.retry}
+	for !l.broken.Load() && l.followDirectory(ctx) == nil {
+		if !time.Now().Before(pingAt) {
+			if l.ping(ctx) != nil {
+				break
+			}
+			pingAt = time.Now().Add(jitter(m.timing.ping))
+			m.inbox.retry()
+			continue
+		}
+		if l.doubted.Swap(false) && l.ping(ctx) != nil {
+			break
+		}
+		next := pingAt
+		if l.settled.Load() {
+			if time.Now().Before(publishAt) {
+				next = await.Earliest(next, publishAt)
+			} else if size, err := r.publish(ctx, l); err != nil {
+				break
+			} else if size > 0 { // changes gather for longer when the list is long
+				publishAt = time.Now().Add(m.timing.settle + time.Duration(size)*time.Second/(16*slowLink))
+			}
+		}
+		if better := r.better(l); len(better) > 0 {
+			if !time.Now().Before(moveAt) {
+				moveAt = time.Now().Add(moving.next())
+				if moved, err := r.attach(ctx, better, m.takesCalls()); err == nil {
+					return moved
+				}
+			}
+			next = await.Earliest(next, moveAt)
+		}
+		if l.settled.Load() {
+			r.readyOnce.Do(func() { close(r.ready) })
+		}
+		if !r.wake.Wait(ctx, time.Until(next)) {
+			break
+		}
+	}
+	return nil
+}
+
+// better returns the peers that rank above a link's, unless it is to a true home peer: those pass
+// mail among themselves, so any one will do.
+func (r *resident) better(l *link) []Seed {
+	window := r.mesh.directory.view().window(r.mesh.person())
+	switch at := slices.IndexFunc(window, func(s Seed) bool { return s.Key == l.home.Key }); {
+	case at < 0:
+		return window
+	case at < homeCount:
+		return nil
+	default:
+		return window[:at]
+	}
+}
+
+// publish sends the list and the card, if the home peer lacks them, and returns their size. The list
+// goes first, since the card may retire this very device.
+func (r *resident) publish(ctx context.Context, l *link) (size int, err error) {
+	m := r.mesh
+	parcels, err := m.profile.unpublished(l.holding)
+	if err != nil || len(parcels) == 0 {
+		return 0, err
+	}
+	if _, err = l.call(ctx, &request{Put: parcels}); refused(err) {
+		m.log.Warn("a home peer did not keep this person's card or list", "error", err)
+		err = nil
+	}
+	for _, p := range parcels {
+		l.noteHeld(p.tag())
+		size += len(p.Body)
+	}
+	return size, err
+}
+
+// Published reports whether a home peer has been given the list as it stands.
+func (m *Mesh) Published() bool {
+	l := m.resident.current()
+	m.profile.mu.Lock()
+	published := m.profile.state.Published
+	m.profile.mu.Unlock()
+	return l != nil && published != 0 && l.holding(published)
+}

@@ -1,0 +1,83 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"harborline/internal/net/wire"
+)
+
+// accept handles one inbound connection.
+func (m *Mesh) accept(ctx context.Context, c *wire.Conn) {
+	switch {
+	case c.Protocol() == wire.Sync:
+		if m.config.OnSync != nil {
+			m.config.OnSync(c)
+		}
+	case m.config.Role == RoleCommunity:
+		m.serve(ctx, c)
+	}
+}
+
+// serve answers requests until the connection idles, breaks the protocol or becomes a splice.
+func (m *Mesh) serve(ctx context.Context, c *wire.Conn) {
+	var attached *session
+	defer func() {
+		if attached != nil {
+			m.office.detach(attached)
+		}
+	}()
+	pace := rate.NewLimiter(requestsPerSecond, requestsPerSecond)
+	for pace.Wait(ctx) == nil && c.SetDeadline(time.Now().Add(serverIdle)) == nil {
+		q, err := receive[request](c)
+		switch {
+		case err != nil:
+		case q.Splice != nil && attached == nil:
+			m.relay.connect(ctx, c, q.Splice)
+			return
+		case q.Answer != nil && attached == nil:
+			m.relay.answer(ctx, c, *q.Answer)
+			return
+		case q.Attach != nil && attached == nil:
+			attached, err = m.office.attach(c, q.Attach)
+		default:
+			var r *reply
+			if r, err = m.respond(m.directory.view().find(c.Peer()), q); err == nil {
+				err = send(c, r)
+			}
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// respond answers the requests that need no state of the connection. from is nil unless a listed
+// community peer is asking. An error means that the asker is not worth a reply.
+func (m *Mesh) respond(from *listing, q *request) (*reply, error) {
+	v := m.directory.view()
+	switch {
+	case q.Ping != nil && *q.Ping <= complete:
+		return &reply{Digest: v.digests[*q.Ping]}, nil
+	case q.Compare != nil && q.Compare.Detail <= complete:
+		differing := v.differences(&q.Compare.Buckets, q.Compare.Detail)
+		return &reply{Digest: v.digests[q.Compare.Detail], Buckets: differing, Listings: flipAges(v.filter(differing.covers))}, nil
+	case len(q.Tell) > 0:
+		err := m.gossiper.hear(flipAges(q.Tell))
+		return &reply{Listings: []listing{*m.directory.view().find(m.config.Device.ID())}}, err
+	case q.Host != nil:
+		return m.offerHosting(q.Host.Owners), nil
+	case q.Card != nil:
+		return m.office.card(*q.Card), nil
+	case len(q.Put) > 0:
+		err := m.office.put(q.Put, from)
+		if reason, ok := errors.AsType[refusal](err); ok {
+			return &reply{Refusal: reason}, nil
+		}
+		return &reply{}, err
+	}
+	return nil, errProtocol
+}

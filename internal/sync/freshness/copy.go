@@ -1,0 +1,188 @@
+package freshness
+
+import (
+	"cmp"
+	"time"
+
+	"harborline/internal/sync/protocol"
+)
+
+// Copy is one peer's copy of one space. Events are told to it by its methods,
+// and [Copy.Step] then works out what follows.
+type Copy struct {
+	phase Phase
+	state State
+	lease lease
+	pause pause
+
+	hosting bool
+	// lostDisk is set if the store may once have had the space.
+	lostDisk bool
+	// settled is set once StartWait has passed. Until then a space with no lease is hesitant while a host has yet to answer.
+	settled, hesitant bool
+	// born is when the process started, and awake when it last woke or first heard of the space.
+	born, awake time.Time
+	// made is when the space was made here, if it was.
+	made time.Time
+	// news is when a catch-up last began, or brought something, and received when it last brought something.
+	news, received time.Time
+	// currentSince is when the copy became current, and asOf when it last was.
+	currentSince, asOf time.Time
+	// comparingSince is set while a host that counts as current is comparing with the others.
+	comparingSince time.Time
+	// next is when to step again.
+	next time.Time
+}
+
+// NewCopy returns an [Unproven] copy, in a process that started at born.
+// lostDisk says that the store was found empty or restored a moment ago.
+func NewCopy(born, now time.Time, lostDisk bool) Copy {
+	return Copy{state: Connecting, born: born, awake: now, news: now, lostDisk: lostDisk, lease: lease{length: time.Nanosecond}}
+}
+
+// Resume follows the reading of the store, which says whether the copy was a witness.
+func (c *Copy) Resume(now time.Time, witness bool) {
+	c.awake, c.news = now, now
+	if witness {
+		c.phase = Starting
+	}
+}
+
+// Make follows the making of the space on this peer.
+func (c *Copy) Make(now time.Time) {
+	c.made = now
+	c.Trust(now)
+}
+
+// Trust takes the records that are here to be all that were ever confirmed.
+// That is so for a new space. Otherwise only a person can decide it.
+func (c *Copy) Trust(now time.Time) {
+	c.phase, c.lease.began = max(c.phase, Starting), now
+}
+
+// Expect follows the start of a catch-up.
+func (c *Copy) Expect(now time.Time) { c.news = now }
+
+// Receive follows the arrival of a part of one.
+func (c *Copy) Receive(now time.Time) { c.news, c.received = now, now }
+
+// Wake follows a time in which the process did not run, which began at from. If the
+// clock stood still meanwhile, as while a laptop sleeps, the lease's age is unknown.
+func (c *Copy) Wake(from, now time.Time, clockStopped bool) {
+	c.leave(from, Connecting)
+	c.phase, c.awake, c.news = min(c.phase, Starting), now, now
+	if clockStopped {
+		c.lease.began = time.Time{}
+	}
+}
+
+// Part is one scope, or all that stand alike, with the peers' progress in it.
+type Part struct {
+	Situation
+	Scope
+}
+
+// Step works out the phase, the lease and the state. It returns when to step again if nothing happens, or zero.
+func (c *Copy) Step(s Situation, parts []Part) time.Time {
+	c.next, c.hosting = c.pause.end(), s.Hosting
+	c.Renew(s)
+	c.advance(s)
+	state := Current
+	for _, part := range parts {
+		state = min(state, c.judge(part.Situation, part.Scope))
+	}
+	// Without this, each new group and each redial would make all a host's devices compare again.
+	if !s.Hosting || c.state != Current || state != Fetching {
+		c.comparingSince = time.Time{}
+	} else if c.comparingSince = cmp.Or(c.comparingSince, s.Now); !c.past(s, c.comparingSince.Add(LagAfter)) {
+		state = Current
+	}
+	if state != Current {
+		c.leave(s.Now, state)
+	} else if c.state != Current {
+		c.state, c.currentSince = Current, s.Now
+	}
+	c.advance(s)
+	c.Renew(s)
+	if c.lease.length > 0 && !c.lease.own {
+		c.past(s, c.lease.end(c.lease.began))
+	}
+	if s.Hosting && !c.Serves(s.Now) {
+		c.past(s, c.currentSince.Add(StartWait)) // Until then its lease is expected.
+	}
+	c.settled = c.past(s, c.awake.Add(StartWait))
+	c.hesitant = s.Lease == 0 && !c.settled && s.anyHost(func(p Peer) bool { return p.Progress < Agreed })
+	return c.next
+}
+
+// Renew takes the lease that the peers' latest answers give. [Copy.Step] does that too.
+func (c *Copy) Renew(s Situation) { c.lease.renew(s, c.phase != Unproven) }
+
+// leave enters a state other than Current.
+func (c *Copy) leave(at time.Time, state State) {
+	if c.state == Current {
+		c.asOf = later(c.currentSince, at.Add(-noticeWithin))
+	}
+	c.state = state
+}
+
+// past reports whether a time has come, and otherwise books a step for it.
+func (c *Copy) past(s Situation, t time.Time) bool {
+	if !s.Now.Before(t) {
+		return true
+	}
+	if c.next.IsZero() || t.Before(c.next) {
+		c.next = t
+	}
+	return false
+}
+
+// Phase returns how far the copy has come.
+func (c *Copy) Phase() Phase { return c.phase }
+
+// Awake returns when the process last started or woke. What a peer said before then proves nothing.
+func (c *Copy) Awake() time.Time { return c.awake }
+
+// DoubtsDisk reports whether this peer should hear from every host before it trusts its records.
+func (c *Copy) DoubtsDisk() bool { return c.phase == Unproven && c.lostDisk }
+
+// Overall reports on the scope that stands worst, as of the last step.
+func (c *Copy) Overall(now time.Time) Report { return c.report(Situation{Now: now}, c.state) }
+
+// Serves reports whether content may go to a device or to the public.
+func (c *Copy) Serves(now time.Time) bool {
+	return c.phase != Unproven && !c.hesitant && c.lease.held(now)
+}
+
+// LeaseAge returns how long ago the lease began, for passing it on.
+func (c *Copy) LeaseAge(now time.Time) (age time.Duration, held bool) {
+	switch {
+	case !c.Serves(now) || c.lease.length == 0:
+		return 0, false
+	case c.lease.own:
+		return 0, true
+	}
+	return now.Sub(c.lease.began), true
+}
+
+// Claims returns what this peer tells a host, or a device, about its copy.
+func (c *Copy) Claims(now time.Time, toHost bool) (st protocol.Standing) {
+	add := func(claim protocol.Standing, holds bool) {
+		if holds {
+			st |= claim
+		}
+	}
+	ready := toHost || c.Serves(now)
+	if c.hosting {
+		ready = ready && c.phase > Rebuilding
+		add(protocol.Saving, ready || c.settled)
+		add(protocol.Current, ready && c.state >= Current)
+		add(protocol.Lagging, ready && c.state == Trailing && !toHost)
+		add(protocol.Refilling, c.state.InProgress() || !ready && c.state == Current && now.Before(c.currentSince.Add(StartWait)))
+	} else {
+		add(protocol.Refilling, !toHost && c.phase <= Rebuilding)
+	}
+	add(protocol.Ready, ready)
+	add(protocol.Witness, c.phase != Unproven)
+	return st
+}

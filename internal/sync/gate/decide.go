@@ -1,0 +1,211 @@
+// Package gate is the only way out to the network for anything that belongs to
+// a space. Decide holds the rules, and a Port owns the connection and asks
+// Decide about every message at the moment that it is written.
+package gate
+
+import (
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// Verdict is the gate's answer about one message.
+type Verdict uint8
+
+// The verdicts. The zero value refuses.
+const (
+	// Drop means that the receiver may not have the message.
+	Drop Verdict = iota
+	// Wait means that it may, as far as the sender knows, but the sender may not know enough.
+	Wait
+	// Send means that it goes out now.
+	Send
+)
+
+// View is what the sender knows about the channel that a message would go out on.
+// The zero View lets out nothing about any space.
+type View struct {
+	// Graph is the sender's records of the space, or nil if it has none.
+	Graph *authority.Graph
+	// Invited is set if the receiver was named in the link or notice that the
+	// sender is following, and so is known to have heard of the space.
+	Invited bool
+	// Agreed is set if the sender holds every head that the receiver announced,
+	// and its own records have gone out first.
+	Agreed bool
+	// Paused is set if the sender knows of records that it lacks.
+	Paused bool
+	// Doubted is set if the receiver's appointment as a host is not known to be confirmed.
+	Doubted bool
+	// Lease is the sender's lease of the space, or nil.
+	Lease Lease
+	// Hosting is set if the sender is a live host, and Latest has the supported
+	// heads of the public document that was asked for. Only a Public needs them.
+	Hosting bool
+	Latest  []item.ID
+}
+
+// Lease is a peer's right to send a space's content to devices. Package freshness decides it.
+type Lease interface {
+	// Held reports whether the right lasts at this moment.
+	Held() bool
+}
+
+// Holds reports whether a device may hold a scope. The public scope replicates
+// within the space, so it takes membership like any other.
+func Holds(g *authority.Graph, device identity.DeviceID, scope authority.ScopeID) bool {
+	return g != nil && g.Membership(device) == authority.Member && g.DeviceLevel(device, scope) >= authority.Hold
+}
+
+// IsHost reports whether a device is a live host.
+func IsHost(g *authority.Graph, device identity.DeviceID) bool {
+	return g != nil && g.IsHost(device)
+}
+
+// Decide says whether a message may go to a device.
+//
+// Content, which includes its digests, IDs and keys, goes out only if:
+//
+//  1. the receiver may hold the scope by the sender's records now;
+//  2. the sender holds every authority head that the item cites;
+//  3. the two agree about the graph;
+//  4. the sender knows of no records that it lacks, unless this is a live write passing through;
+//  5. the receiver is a confirmed host with no key, or the sender holds a lease.
+//
+// Records and heads need live membership. A former member gets only the cut
+// that removed it and that cut's past, and answers to what it hands over.
+// A stranger gets what it would get about a space that does not exist, and
+// public documents by a rule of their own.
+func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
+	switch m := m.(type) {
+	case *protocol.Hello, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Fetch,
+		*protocol.ReadPublic, *protocol.Absent, *protocol.SetMode, *protocol.Close:
+		return Send // These say nothing about any space.
+	case *protocol.Renew, *protocol.Renewed:
+		return Send // These say only which of the connection's channels have had their records.
+
+	case *protocol.Open:
+		if m.Summary != (protocol.Summary{}) {
+			return allow(v.Summarises(to))
+		}
+		return allow(v.Invited || v.known(to))
+	case *protocol.Same:
+		return allow(v.Summarises(to) && !v.Paused)
+	case *protocol.Update:
+		return allow(m.Standing == protocol.Declined || v.known(to))
+	case *protocol.Heads:
+		return allow((m.Standing == 0 || v.known(to)) && v.mayKnow(to, m.Heads...) && v.mayKnow(to, m.Landmarks...))
+	case *protocol.Records:
+		return allow(!slices.ContainsFunc(m.List, func(r *authority.Record) bool { return !v.mayKnow(to, r.ID()) }))
+	case *protocol.Want, *protocol.Receipt, *protocol.Checked, *protocol.Dismiss:
+		return allow(v.known(to)) // These repeat IDs that the receiver has named.
+	case *protocol.Check:
+		return allow(v.mayKnow(to, m.Cuts...) && v.mayKnow(to, m.Changes...))
+	case *protocol.Review:
+		return allow(v.membership(to) == authority.Member && v.Graph.DeviceLevel(to, v.Graph.Space().Root()) == authority.Admin)
+
+	case *protocol.Item:
+		return v.item(to, m.Item, m.Flags&protocol.Live != 0)
+	case *protocol.Blob:
+		return v.item(to, m.Item, false)
+	case *protocol.Public:
+		return v.public(m)
+	case *protocol.Compare:
+		return v.shelf(to, m.Shelf)
+	case *protocol.Compared:
+		return v.shelf(to, m.Shelf)
+	case *protocol.Hint:
+		return v.Content(to, m.Scope)
+	case *protocol.Confirm:
+		return v.Content(to, m.Scope)
+	case *protocol.WantKeys:
+		return v.Content(to, m.Scope)
+	}
+	return Drop
+}
+
+func allow(ok bool) Verdict {
+	if ok {
+		return Send
+	}
+	return Drop
+}
+
+func (v View) membership(to identity.DeviceID) authority.Membership {
+	if v.Graph == nil {
+		return authority.Stranger
+	}
+	return v.Graph.Membership(to)
+}
+
+func (v View) known(to identity.DeviceID) bool { return v.membership(to) != authority.Stranger }
+
+// mayKnow reports whether a device may have all of these records.
+func (v View) mayKnow(to identity.DeviceID, ids ...authority.RecordID) bool {
+	switch v.membership(to) {
+	case authority.Member:
+		return v.holdsAll(ids)
+	case authority.Former:
+		removal := v.Graph.Removal(to)
+		return !slices.ContainsFunc(ids, func(id authority.RecordID) bool { return !v.Graph.Covers(removal, id) })
+	default:
+		return len(ids) == 0
+	}
+}
+
+func (v View) holdsAll(ids []authority.RecordID) bool {
+	return !slices.ContainsFunc(ids, func(id authority.RecordID) bool { return !v.Graph.Has(id) })
+}
+
+// Content decides about stored content of a scope in general.
+func (v View) Content(to identity.DeviceID, scope authority.ScopeID) Verdict {
+	switch {
+	case !Holds(v.Graph, to, scope): // Rule 1.
+		return Drop
+	case !v.Agreed: // Rule 3.
+		return Wait
+	case v.Paused: // Rule 4.
+		return Wait
+	case !v.serves(to, scope): // Rule 5.
+		return Wait
+	}
+	return Send
+}
+
+func (v View) serves(to identity.DeviceID, scope authority.ScopeID) bool {
+	if v.leased() {
+		return true
+	}
+	if scope == v.Graph.Space().Public() { // Anyone may read that.
+		scope = v.Graph.Space().Root()
+	}
+	return IsHost(v.Graph, to) && !v.Doubted && v.Graph.DeviceLevel(to, scope) == authority.Hold
+}
+
+func (v View) leased() bool { return v.Lease != nil && v.Lease.Held() }
+
+// Summarises reports whether a device may be told the digest of all that the two share.
+func (v View) Summarises(to identity.DeviceID) bool {
+	return v.membership(to) == authority.Member && v.serves(to, v.Graph.Space().Root())
+}
+
+func (v View) item(to identity.DeviceID, it *item.Item, live bool) Verdict {
+	if v.Graph == nil || v.Graph.Space() != it.Space || !v.holdsAll(it.Heads) { // Rule 2.
+		return Drop
+	}
+	if it.Kind == item.Envelope && it.To != to && !IsHost(v.Graph, to) {
+		return Drop
+	}
+	v.Paused = v.Paused && !live
+	return v.Content(to, it.Scope)
+}
+
+func (v View) shelf(to identity.DeviceID, s protocol.Shelf) Verdict {
+	if s.Envelopes && !IsHost(v.Graph, to) {
+		return Drop
+	}
+	return v.Content(to, s.Scope)
+}

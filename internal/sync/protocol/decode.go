@@ -1,0 +1,145 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/flat"
+	"harborline/internal/sync/item"
+)
+
+// ErrMalformed is wrapped by every refusal of a frame.
+var ErrMalformed = errors.New("malformed frame")
+
+// Decode reads one frame. The message keeps parts of it.
+func Decode(frame []byte) (Channel, Message, error) {
+	d := decoder{Reader: flat.NewReader(frame)}
+	t, ch := tag(d.Uint8()), Channel(d.Uint32())
+	m := d.message(t)
+	if d.err == nil && !d.Done() {
+		d.err = errors.New("truncated, or followed by other bytes")
+	}
+	if d.err != nil {
+		return 0, nil, fmt.Errorf("%w of type %d: %w", ErrMalformed, t, d.err)
+	}
+	return ch, m, nil
+}
+
+type decoder struct {
+	flat.Reader
+	err error
+}
+
+func (d *decoder) message(t tag) Message {
+	switch t {
+	case tagHello:
+		d.limit("bytes of chain", d.Len(), MaxChain)
+		return &Hello{Chain: d.Rest()}
+	case tagBeat:
+		return &Beat{}
+	case tagPing:
+		return &Ping{}
+	case tagPong:
+		return &Pong{}
+	case tagOpen:
+		m := &Open{Space: d.Key(), Mode: d.mode(), Standing: Standing(d.Uint16())}
+		copy(m.Summary[:], d.Take(len(m.Summary)))
+		return m
+	case tagSame:
+		return &Same{Standing: Standing(d.Uint16())}
+	case tagHeads:
+		return &Heads{Standing: Standing(d.Uint16()), Ask: d.Bool(), Heads: d.recordIDs(item.MaxHeads), Landmarks: d.recordIDs(MaxLandmarks)}
+	case tagUpdate:
+		return &Update{Standing: Standing(d.Uint16())}
+	case tagSetMode:
+		return &SetMode{Mode: d.mode()}
+	case tagClose:
+		return &Close{}
+	case tagRecords:
+		return d.records()
+	case tagItem:
+		return &Item{Flags: ItemFlags(d.Uint8()), Item: d.item(), Payload: d.Rest()}
+	case tagCompare:
+		return &Compare{Shelf: d.shelf(), Data: d.Rest()}
+	case tagCompared:
+		return &Compared{Shelf: d.shelf(), Ask: d.Bool()}
+	case tagHint:
+		return &Hint{Scope: d.Key(), IDs: d.ids()}
+	case tagWant:
+		return &Want{IDs: d.ids()}
+	case tagConfirm:
+		return &Confirm{Scope: d.Key(), Relay: d.Bool(), Unhurried: d.Bool(), IDs: d.ids()}
+	case tagReceipt:
+		return &Receipt{Copies: Copies(d.Uint8()), IDs: d.ids()}
+	case tagWantKeys:
+		return &WantKeys{Scope: d.Key(), Device: d.Key(), Again: d.Bool(), Epochs: d.ids()}
+	case tagFetch:
+		return &Fetch{Request: d.Uint32(), Resource: d.Key(), Blob: d.Key()}
+	case tagBlob:
+		return &Blob{Request: d.Uint32(), Item: d.item(), Data: d.Rest()}
+	case tagReadPublic:
+		return d.readPublic()
+	case tagPublic:
+		return d.public()
+	case tagRenew:
+		return &Renew{Ask: d.Uint8()}
+	case tagRenewed:
+		return d.renewed()
+	case tagCheck:
+		return &Check{Cuts: d.recordIDs(MaxRecords), Changes: d.recordIDs(MaxRecords)}
+	case tagChecked:
+		return d.checked()
+	case tagReview:
+		return &Review{List: d.records().List}
+	case tagDismiss:
+		return &Dismiss{IDs: d.recordIDs(MaxRecords)}
+	case tagAbsent:
+		return &Absent{Request: d.Uint32()}
+	}
+	d.err = errors.New("unknown type")
+	return nil
+}
+
+func (d *decoder) limit(what string, n, most int) {
+	if n > most {
+		d.err = fmt.Errorf("%d %s, over the limit of %d", n, what, most)
+	}
+}
+
+func (d *decoder) mode() Mode {
+	m := Mode(d.Uint8())
+	d.limit("as the mode", int(m), int(Full))
+	return m
+}
+
+func (d *decoder) shelf() Shelf { return Shelf{Scope: d.Key(), Envelopes: d.Bool()} }
+
+func (d *decoder) ids() []item.ID {
+	ids := flat.Keys[item.ID](&d.Reader)
+	d.limit("item IDs", len(ids), MaxIDs)
+	return ids
+}
+
+func (d *decoder) recordIDs(most int) []authority.RecordID {
+	ids := flat.Keys[authority.RecordID](&d.Reader)
+	d.limit("record IDs", len(ids), most)
+	return ids
+}
+
+func (d *decoder) records() *RawRecords {
+	m := &RawRecords{List: make([][]byte, d.Count(4))}
+	d.limit("records", len(m.List), MaxRecords)
+	for i := range m.List {
+		m.List[i] = d.Bytes()
+	}
+	return m
+}
+
+func (d *decoder) item() *item.Item {
+	it, err := item.Parse(d.Bytes())
+	if err != nil {
+		d.err = err
+	}
+	return it
+}

@@ -1,0 +1,139 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/flat"
+	"harborline/internal/identity"
+)
+
+// Renew asks for all the receiver's records, in every space on the connection. The answer is Renewed.
+type Renew struct{ Ask uint8 }
+
+// Renewed follows the records that a Renew asked for.
+type Renewed struct {
+	Ask uint8
+	// Usual is the answer for every channel that Except does not list.
+	Usual  Renewal
+	Except []ChannelRenewal
+}
+
+// ChannelRenewal is the answer for one channel.
+type ChannelRenewal struct {
+	Channel Channel
+	Renewal Renewal
+}
+
+// Renewal says that the sender is a witness and has sent all its records of a space.
+// It is the age of the sender's lease in milliseconds, or one of the values below.
+type Renewal uint32
+
+// The renewals that pass no lease on.
+const (
+	// NoLease is from a sender that has none.
+	NoLease Renewal = math.MaxUint32 - 1
+	// NotRenewed says nothing at all. It is also the answer to a stranger, and about an unknown space.
+	NotRenewed Renewal = math.MaxUint32
+)
+
+// RenewalOf rounds a lease's age up.
+func RenewalOf(age time.Duration) Renewal {
+	return Renewal(min((age+time.Millisecond-1)/time.Millisecond, time.Duration(NoLease)))
+}
+
+// Age returns the age of the sender's lease, if it has one.
+func (r Renewal) Age() (time.Duration, bool) { return time.Duration(r) * time.Millisecond, r < NoLease }
+
+// Check asks whether records that the receiver has been sent are confirmed. It replaces the last Check.
+type Check struct {
+	// Changes changed the space's hosts or its lease, and Cuts are the others.
+	Cuts, Changes []authority.RecordID
+}
+
+// Checked answers a Check, after all the sender's records. More may follow.
+type Checked struct {
+	// Kept are durable on the sender, and Confirmed on a majority of the hosts.
+	Kept, Confirmed []authority.RecordID
+	// Overrides stand in for the majority of some of those that are Confirmed.
+	Overrides []Override
+}
+
+// Override is the signature of a change of hosts by an owner's recovery key.
+type Override struct {
+	Record    authority.RecordID
+	Owner     identity.PersonID
+	Signature [64]byte
+}
+
+const overrideSize = 32 + 32 + 64
+
+// AppendTo encodes the override.
+func (o Override) AppendTo(b []byte) []byte {
+	return append(flat.AppendKey(flat.AppendKey(b, o.Record), o.Owner), o.Signature[:]...)
+}
+
+// ReadOverride decodes one.
+func ReadOverride(r *flat.Reader) Override {
+	o := Override{Record: r.Key(), Owner: r.Key()}
+	copy(o.Signature[:], r.Take(len(o.Signature)))
+	return o
+}
+
+// Review carries records that a removed device handed over, and that wait outside the graph
+// for an admin. As decoded, none is verified.
+type Review struct{ List [][]byte }
+
+// Dismiss says that an admin has declined such records.
+type Dismiss struct{ IDs []authority.RecordID }
+
+func (*Renew) tag() tag   { return tagRenew }
+func (*Renewed) tag() tag { return tagRenewed }
+func (*Check) tag() tag   { return tagCheck }
+func (*Checked) tag() tag { return tagChecked }
+func (*Review) tag() tag  { return tagReview }
+func (*Dismiss) tag() tag { return tagDismiss }
+
+func (m *Renew) encode(b []byte) ([]byte, [][]byte)   { return append(b, m.Ask), nil }
+func (m *Dismiss) encode(b []byte) ([]byte, [][]byte) { return flat.AppendKeys(b, m.IDs), nil }
+func (m *Review) encode(b []byte) ([]byte, [][]byte)  { return (&RawRecords{List: m.List}).encode(b) }
+
+func (m *Renewed) encode(b []byte) ([]byte, [][]byte) {
+	b = binary.BigEndian.AppendUint32(append(b, m.Ask), uint32(m.Usual))
+	b = binary.BigEndian.AppendUint16(b, uint16(len(m.Except)))
+	for _, x := range m.Except {
+		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(x.Channel)), uint32(x.Renewal))
+	}
+	return b, nil
+}
+
+func (m *Check) encode(b []byte) ([]byte, [][]byte) {
+	return flat.AppendKeys(flat.AppendKeys(b, m.Cuts), m.Changes), nil
+}
+
+func (m *Checked) encode(b []byte) ([]byte, [][]byte) {
+	b = binary.BigEndian.AppendUint16(flat.AppendKeys(flat.AppendKeys(b, m.Kept), m.Confirmed), uint16(len(m.Overrides)))
+	for _, o := range m.Overrides {
+		b = o.AppendTo(b)
+	}
+	return b, nil
+}
+
+func (d *decoder) checked() *Checked {
+	m := &Checked{Kept: d.recordIDs(2 * MaxRecords), Confirmed: d.recordIDs(2 * MaxRecords)}
+	for range d.Count(overrideSize) {
+		m.Overrides = append(m.Overrides, ReadOverride(&d.Reader))
+	}
+	d.limit("overrides", len(m.Overrides), MaxRecords)
+	return m
+}
+
+func (d *decoder) renewed() *Renewed {
+	m := &Renewed{Ask: d.Uint8(), Usual: Renewal(d.Uint32())}
+	for range d.Count(8) {
+		m.Except = append(m.Except, ChannelRenewal{Channel(d.Uint32()), Renewal(d.Uint32())})
+	}
+	return m
+}

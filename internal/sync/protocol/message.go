@@ -1,0 +1,224 @@
+// Package protocol defines the messages that peers exchange and their encoding.
+// It has no state and does no I/O. docs/protocol.md describes the conversation.
+package protocol
+
+import (
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+// Channel numbers one space on one connection. The side that dialled picks the
+// numbers. Channel 0 is the connection itself.
+type Channel uint32
+
+// Message is one frame's meaning. Only this package defines messages.
+type Message interface {
+	// encode appends the fields to b. A long tail is returned apart, uncopied.
+	encode(b []byte) (head []byte, tail [][]byte)
+	tag() tag
+}
+
+// Mode is how much of a space flows on a channel.
+type Mode uint8
+
+// The modes. Authority records flow in all of them.
+const (
+	// Quiet carries content only on request.
+	Quiet Mode = iota
+	// Standby adds hints of new items, to the side that opened the channel.
+	Standby
+	// Full pushes new items both ways and reconciles.
+	Full
+)
+
+// Standing is what a peer says about its own copy of a space.
+type Standing uint16
+
+// The bits of a Standing.
+const (
+	// Ready means that the peer sends content to the receiver, and compares with it.
+	Ready Standing = 1 << iota
+	// Witness means that its records were not wiped or restored since it last caught up.
+	Witness
+	// NoRoom means that its disk or quota is full.
+	NoRoom
+	// Declined means that its operator does not host this space.
+	Declined
+	// Emptied means that it was removed and holds no content any more.
+	Emptied
+	// Removed means that it is no longer a member, and hears no news of the space.
+	Removed
+	// Refilling means that it has been away, and is still fetching what it missed.
+	Refilling
+	// Saving means that it is a host that takes writes, as it does without a lease too.
+	Saving
+	// Current means that it is a host in step with enough of the others to have what a majority has.
+	Current
+	// Lagging means that it would be Current, but that new items reach it or the receiver late.
+	Lagging
+	// Newcomer means that the receiver is a host that, for all it knows, has never had the space before.
+	Newcomer
+)
+
+// Summary is a digest of a space's heads and of every scope that two peers share.
+type Summary [16]byte
+
+// Hello is the first message of the side that dialled. It proves whose device this is.
+type Hello struct{ Chain []byte }
+
+// Beat shows that an otherwise silent connection is alive.
+type Beat struct{}
+
+// Ping asks for a Pong.
+type Ping struct{}
+
+// Pong answers a Ping.
+type Pong struct{}
+
+// Open starts a channel. The answer is Same or Heads.
+type Open struct {
+	Space    authority.SpaceID
+	Mode     Mode
+	Standing Standing
+	// Summary is zero if the opener has nothing to compare.
+	Summary Summary
+}
+
+// Same answers an Open whose summary matched: there is nothing to exchange.
+type Same struct{ Standing Standing }
+
+// Heads announces the sender's records. With no heads it is also the answer
+// to a stranger, and the answer about an unknown space.
+type Heads struct {
+	Standing Standing
+	// Ask requests the receiver's Heads in return.
+	Ask   bool
+	Heads []authority.RecordID
+	// Landmarks are ever older records, which bound what the receiver must send
+	// when it lacks some of the heads.
+	Landmarks []authority.RecordID
+}
+
+// Update reports a new Standing.
+type Update struct{ Standing Standing }
+
+// SetMode changes a channel's mode. Only its opener sends it.
+type SetMode struct{ Mode Mode }
+
+// Close ends a channel. Only its opener sends it.
+type Close struct{}
+
+// Records carries authority records, each after its past. It decodes as RawRecords.
+type Records struct{ List []*authority.Record }
+
+// RawRecords is a Records message as received: nothing in it is verified.
+type RawRecords struct{ List [][]byte }
+
+// ItemFlags say why an item was sent.
+type ItemFlags uint8
+
+// The bits of ItemFlags.
+const (
+	// Live marks a new write passing through, as opposed to stored content.
+	Live ItemFlags = 1 << iota
+	// Bulk marks what may wait behind live writes.
+	Bulk
+	// Repair marks what a comparison found missing, which others may well have.
+	Repair
+	// WantReceipt asks for a Receipt.
+	WantReceipt
+	// Copy marks a write that its author sends to every host, so that none need pass it to the others.
+	Copy
+)
+
+// Item carries an item and its blobs. As decoded, neither is verified.
+type Item struct {
+	Flags   ItemFlags
+	Item    *item.Item
+	Payload []byte
+}
+
+// Shelf names one reconciled set: a scope's envelopes, or all its other items.
+type Shelf struct {
+	Scope     authority.ScopeID
+	Envelopes bool
+}
+
+// Compare is one step of package digest's exchange.
+type Compare struct {
+	Shelf Shelf
+	Data  []byte
+}
+
+// Compared ends an exchange. It follows every item that the sender found missing.
+type Compared struct {
+	Shelf Shelf
+	// Ask requests the receiver's items and its own Compared.
+	Ask bool
+}
+
+// Hint names new items that the receiver should get from elsewhere. With no IDs
+// it says only that there are some.
+type Hint struct {
+	Scope authority.ScopeID
+	IDs   []item.ID
+}
+
+// Want asks for items that the receiver itself has named.
+type Want struct{ IDs []item.ID }
+
+// Confirm asks for a Receipt for items. The receiver wants those that it lacks.
+type Confirm struct {
+	Scope authority.ScopeID
+	// Relay asks the receiver to find out who else has them.
+	Relay bool
+	// Unhurried means that nobody is waiting, so the receipt is worth no fsync or packet of its own.
+	Unhurried bool
+	IDs       []item.ID
+}
+
+// Copies says where else an item is durable.
+type Copies uint8
+
+// The bits of Copies.
+const (
+	// Twice means on a second live holder too, or that there is no second.
+	Twice Copies = 1 << iota
+	// OnHosts means on every host of the space.
+	OnHosts
+	// OnMost means on a majority of them.
+	OnMost
+)
+
+// Receipt says that items, and all that is needed to read them, are durable on the sender.
+type Receipt struct {
+	Copies Copies
+	IDs    []item.ID
+}
+
+// WantKeys asks for envelopes of some epochs for one device.
+type WantKeys struct {
+	Scope  authority.ScopeID
+	Device identity.DeviceID
+	// Again means that the stored envelopes did not help.
+	Again  bool
+	Epochs []item.ID
+}
+
+// Fetch asks for one blob. A zero Resource means any that the asker may hold.
+type Fetch struct {
+	Request  uint32
+	Resource item.ResourceID
+	Blob     item.BlobID
+}
+
+// Blob answers a Fetch with a blob, and the item that accounts for it.
+type Blob struct {
+	Request uint32
+	Item    *item.Item
+	Data    []byte
+}
+
+// Absent answers a Fetch or a ReadPublic for what is missing, orphaned or forbidden.
+type Absent struct{ Request uint32 }

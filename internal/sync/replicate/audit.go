@@ -1,0 +1,43 @@
+package replicate
+
+import (
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/store"
+)
+
+// AuditKind says what an Audit reports.
+type AuditKind uint8
+
+// The kinds of Audit.
+const (
+	// AuditRecord reports that Record is in force. Nothing that it forbids is
+	// written to a connection afterwards. Records read from disk at the start
+	// are reported too. Ref is zero if the disk refused it for now, and
+	// it is reported again once the disk has taken it.
+	AuditRecord AuditKind = iota + 1
+	// AuditItem reports that the item ID and its blobs are in the store as Ref.
+	// Peer sent it, or is this node for its own. For what is read from disk at the
+	// start, Item is nil and Peer is zero.
+	AuditItem
+	// AuditDurable reports that the store is durable up to Ref.
+	AuditDurable
+	// AuditErased reports that the node no longer holds Scope.
+	AuditErased
+	// AuditReceipt reports that Peer's receipt for the item ID was accepted.
+	AuditReceipt
+)
+
+// Audit is one change of a node's state, for a program that checks its history.
+// It is delivered under the node's lock, so it is ordered with the gate's decisions.
+type Audit struct {
+	Kind   AuditKind
+	Space  authority.SpaceID
+	Scope  authority.ScopeID
+	Record *authority.Record
+	ID     item.ID
+	Item   *item.Item
+	Peer   identity.DeviceID
+	Ref    store.Ref
+}

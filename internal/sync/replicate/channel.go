@@ -1,0 +1,380 @@
+package replicate
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/base/flat"
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/gate"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// channel is one space on one link.
+type channel struct {
+	link    *Link
+	number  protocol.Channel
+	spaceID authority.SpaceID
+	// space is nil while this node does not have it. The channel then behaves
+	// exactly as it does towards a stranger, and collects what is offered.
+	space *space
+	offer *offer
+	// declined is set once the operator's policy has refused the offer.
+	declined bool
+	opener   bool
+	opened   time.Time
+	closed   bool
+
+	// The other end's place in the space, by this node's records.
+	membership authority.Membership
+	host       bool
+	// strange is set on a channel that the other end opened, for as long as it is a stranger.
+	strange bool
+	// held are its records, until it has been introduced.
+	held       []*authority.Record
+	introduced bool
+
+	mode, sentMode protocol.Mode
+	// theirs is the other end's standing, and ours what it was last told.
+	theirs, ours protocol.Standing
+	// greeting is the Open or its answer, if that is still to be sent.
+	greeting bool
+	summary  protocol.Summary
+	records  recordFlow
+	// views has one element for each of the space's shelves.
+	views    []shelfView
+	lastSync time.Time
+	// undigested counts the ends of comparisons that the observer has yet to hear of.
+	undigested int
+	// gave is when this node last asked for all the other end's records and got them,
+	// and leased when the lease that came with them began.
+	gave, leased time.Time
+	checks       checks
+	// answerBy is when to test the link, if an answer is owed and no more than received has come over it.
+	answerBy time.Time
+	received uint64
+
+	lanes   [laneCount][]*outgoing
+	lag     lag
+	queued  bool // among the link's ready channels
+	hints   []*entry
+	hintsAt time.Time
+	// hintsUrgent is set if one of the hinted items came from a device, whose primary may be dead.
+	hintsUrgent bool
+	// stirring are the scopes that have had bulk traffic since the last hints.
+	stirring []*scope
+	// wanted marks a channel that routing still has a use for.
+	wanted bool
+}
+
+var errChannel = errors.New("a channel was opened twice, by the wrong side, or past the limit")
+
+func (l *Link) newChannel(number protocol.Channel, id authority.SpaceID) *channel {
+	c := &channel{link: l, number: number, spaceID: id, opener: l.dialed, opened: l.n.now, greeting: true}
+	put(&l.channels, number, c)
+	c.wake()
+	return c
+}
+
+// open starts a channel on a link that this node dialled.
+func (l *Link) open(s *space) *channel {
+	l.lastChannel++
+	c := l.newChannel(l.lastChannel, s.id)
+	c.attach(s)
+	return c
+}
+
+func (l *Link) onOpen(number protocol.Channel, m *protocol.Open) error {
+	if l.dialed || number == 0 || l.channels[number] != nil || l.unattached[m.Space] != nil || !l.mayOpen() {
+		return errChannel
+	}
+	c := l.newChannel(number, m.Space)
+	c.mode, c.theirs, c.summary = m.Mode, m.Standing, m.Summary
+	c.setStrange(true)
+	s := l.n.spaces[m.Space]
+	if s == nil {
+		put(&l.unattached, m.Space, c)
+		return nil
+	}
+	// The same member on an older connection has restarted, or given up on it.
+	if i := slices.IndexFunc(s.channels, func(o *channel) bool {
+		return !o.opener && o.link.peer == l.peer && (o.link == l || !o.strange)
+	}); i >= 0 {
+		old := s.channels[i].link
+		if old == l {
+			return errChannel
+		}
+		old.detach()
+	}
+	c.attach(s)
+	if c.membership == authority.Stranger && s.graph != nil {
+		s.enrolStrangers()
+	}
+	return nil
+}
+
+func (c *channel) attach(s *space) {
+	delete(c.link.unattached, s.id)
+	c.space = s
+	s.channels = append(s.channels, c)
+	if s.graph != nil {
+		c.reassess()
+	}
+	if !c.opener && (c.host || !s.host) {
+		s.reroute()
+	}
+}
+
+// close ends a channel that this node opened.
+func (c *channel) close() {
+	if !c.greeting {
+		c.link.closing = append(c.link.closing, c.number)
+		c.link.pumpNow.Ring()
+	}
+	c.detach()
+}
+
+func (c *channel) detach() {
+	l, s := c.link, c.space
+	c.closed = true
+	delete(l.channels, c.number)
+	delete(l.unattached, c.spaceID)
+	if c.queued && !l.closed {
+		l.ready = remove(l.ready, c)
+	}
+	c.setStrange(false)
+	c.dropOffer()
+	c.takeHeld()
+	for lane := range c.lanes {
+		c.clear(laneID(lane))
+	}
+	if s == nil {
+		return
+	}
+	s.channels = remove(s.channels, c)
+	s.recordTurn.end(c)
+	for _, sh := range s.shelves {
+		sh.turn.end(c)
+	}
+	if c.host && len(c.records.missing) > 0 {
+		s.lostHeads, s.lostUntil = c.records.missing, s.wakeIn(2*deadAfter)
+	}
+	if len(c.records.missing) > 0 {
+		s.updatePause()
+	}
+	if c.host && s.host {
+		s.compareHosts() // It may have died halfway through passing something on.
+	}
+	if c.opener || c.host || !s.host {
+		s.reroute()
+	}
+	c.restep()
+}
+
+// reassess brings the channel in line with the graph.
+func (c *channel) reassess() {
+	s := c.space
+	c.host = gate.IsHost(s.graph, c.link.peer)
+	c.reassessRecords(s.graph.Membership(c.link.peer))
+	c.views = append(c.views, make([]shelfView, len(s.shelves)-len(c.views))...)
+	for _, sh := range s.shelves {
+		shared := sh.scope.held && (!sh.Envelopes || (s.host && c.host)) && s.holds(c.link.peer, sh.scope)
+		if v := &c.views[sh.slot]; v.shared != shared {
+			*v = shelfView{shared: shared}
+			if c.records.heard {
+				c.restartCompare(sh)
+			}
+		}
+	}
+	c.wake()
+}
+
+// shares reports whether both ends hold a shelf.
+func (c *channel) shares(sh *shelf) bool { return sh.slot < len(c.views) && c.views[sh.slot].shared }
+
+// view is what the gate needs to know.
+func (c *channel) view() gate.View {
+	s := c.space
+	if s == nil {
+		return gate.View{}
+	}
+	return gate.View{
+		Graph:   s.graph,
+		Invited: c.opener && slices.Contains(s.routes.seeds, c.link.peer),
+		Agreed:  c.answered() && c.recordsSent(),
+		Paused:  s.fresh.Paused(),
+		Lease:   lease{s},
+		Doubted: c.host && s.pending.doubts(c.link.peer),
+	}
+}
+
+// answered reports whether the other end has announced its heads, and all of them are here.
+func (c *channel) answered() bool { return c.records.heard && len(c.records.missing) == 0 }
+
+// takesContent reports whether the other end would take items from this node.
+// A host that has only just started takes them only from other hosts.
+func (c *channel) takesContent() bool {
+	return !c.host || c.space.host || c.theirs&protocol.Saving != 0
+}
+
+// unwilling are the standings of a peer that will save nothing.
+const unwilling = protocol.NoRoom | protocol.Declined | protocol.Removed
+
+// usable reports whether the other end can be relied on to save a write.
+func (c *channel) usable() bool {
+	return c != nil && !c.closed && c.link.well() && c.records.heard && c.membership == authority.Member &&
+		c.takesContent() && c.theirs&unwilling == 0 && (c.theirs != 0 || !c.host)
+}
+
+// serves reports whether the other end is usable, and would send this node content too.
+func (c *channel) serves() bool {
+	return c.usable() && (!c.host || c.space.host || c.theirs&protocol.Ready != 0)
+}
+
+// standing is what the other end may be told about this node's copy.
+func (c *channel) standing() protocol.Standing {
+	switch {
+	case c.declined:
+		return protocol.Declined
+	case c.membership == authority.Stranger:
+		return 0
+	}
+	st := c.space.claims(c.host && !c.space.pending.doubts(c.link.peer))
+	if slices.Contains(c.space.newcomers.hosts, c.link.peer) {
+		st |= protocol.Newcomer
+	}
+	if c.lag != 0 && c.mode == protocol.Full && (st&protocol.Current != 0 || c.space.host == c.host) {
+		st |= protocol.Lagging
+	}
+	return st
+}
+
+func (c *channel) onStanding(st protocol.Standing) {
+	was, s := c.theirs, c.space
+	if c.theirs = st; s == nil || was == st {
+		return
+	}
+	if st&protocol.Emptied != 0 && c.opener && c.membership == authority.Former && !slices.Contains(s.routes.emptied, c.link.peer) {
+		s.routes.emptied = append(s.routes.emptied, c.link.peer)
+		s.n.remember(emptiedMark(s.id, c.link.peer))
+	}
+	gained := func(claim protocol.Standing) bool { return st&claim != 0 && was&claim == 0 }
+	switch {
+	case gained(protocol.NoRoom):
+		if c.drop(func(o *outgoing) bool { return o.entry != nil && o.entry.kind != item.Vouch }) {
+			c.withhold()
+		}
+	case !c.records.heard || c.strange:
+	// What was compared with a host before it was current proves nothing to a node that is waiting for that.
+	case c.host && gained(protocol.Current|protocol.Lagging) && (!s.host || s.fresh.Phase() < freshness.Running),
+		was&^st&protocol.NoRoom != 0 && c.lag&lagWithheld != 0:
+		c.compareAfresh()
+	case gained(protocol.Ready):
+		c.retryComparisons()
+	}
+	if c.records.heard && (gained(protocol.Witness) || gained(protocol.Ready)) {
+		c.renewSoon()
+		s.recheck()
+	}
+	c.restep()
+	if c.opener || c.host {
+		s.reroute()
+	}
+	c.wake()
+	s.wakeIn(0)
+}
+
+// setMode changes how much flows. Whatever was missed meanwhile is found by comparing.
+func (c *channel) setMode(mode protocol.Mode) {
+	was := c.mode
+	if c.mode = mode; was == mode || c.strange {
+		return
+	}
+	c.wake()
+	c.restep()
+	if was == protocol.Full {
+		c.dropPushes()
+	}
+	if mode == protocol.Full && !c.greeting {
+		for _, sh := range c.space.shelves[:len(c.views)] {
+			c.restartCompare(sh)
+		}
+		c.renewSoon()
+		c.space.askAgain()
+		for _, h := range c.space.outbox.hedges {
+			c.resend(h.entry)
+		}
+	}
+}
+
+// summarise digests the heads and every shelf that both ends hold.
+func (c *channel) summarise() protocol.Summary {
+	if c.membership != authority.Member || c.space.membership != authority.Member || !c.view().Summarises(c.link.peer) {
+		return protocol.Summary{}
+	}
+	var sums [][32]byte
+	for _, sh := range c.space.shelves {
+		if c.shares(sh) {
+			sum := sh.set.Sum()
+			sums = append(sums, sha256.Sum256(flat.AppendBool(slices.Concat(sh.Scope[:], sum[:]), sh.Envelopes)))
+		}
+	}
+	// Two peers with the same groups may have met them in different orders.
+	b := flat.AppendKeys([]byte("harborline summary 1"), c.space.graph.Heads())
+	sum := sha256.Sum256(flat.AppendKeys(b, codec.SortIDs(sums)))
+	return protocol.Summary(sum[:])
+}
+
+// greet sends the Open, or answers it. Both are made at the moment of sending,
+// so that they describe exactly what this node holds.
+func (c *channel) greet() {
+	c.greeting = false
+	c.ours, c.sentMode = c.standing(), c.mode
+	if c.opener {
+		c.summary, c.records.next = c.summarise(), c.space.recordCount()
+		c.records.announce = false
+		c.opened = c.link.n.now
+		if c.put(&protocol.Open{Space: c.spaceID, Mode: c.mode, Standing: c.ours, Summary: c.summary}) != gate.Send {
+			c.greeting = true
+			c.close()
+		}
+		return
+	}
+	if c.summary != (protocol.Summary{}) && c.summary == c.summarise() && c.put(&protocol.Same{Standing: c.ours}) == gate.Send {
+		c.records.next, c.records.announce = c.space.recordCount(), false
+		c.agree()
+		return
+	}
+	c.records.announce = true
+}
+
+func (c *channel) onSame(m *protocol.Same) {
+	if !c.opener || c.records.heard || c.summary == (protocol.Summary{}) {
+		return
+	}
+	c.link.observeRoundTrip(c.link.n.now.Sub(c.opened))
+	c.onStanding(m.Standing)
+	c.agree()
+}
+
+// agree follows matching summaries: each end holds what the other did when it spoke.
+func (c *channel) agree() {
+	s := c.space
+	c.records.heard = true
+	c.records.known = []authority.RecordID{s.graph.At(c.records.next - 1).ID()}
+	for _, sh := range s.shelves {
+		switch v := &c.views[sh.slot]; {
+		case c.records.next < s.recordCount(): // What is shared may have changed since.
+			c.restartCompare(sh)
+		case !v.doubted:
+			v.settled = true
+		}
+	}
+	c.afterHearing()
+	c.noteSync()
+}

@@ -1,0 +1,305 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/await"
+	"harborline/internal/sync/store"
+)
+
+// disk tracks what the store has made durable, and who is waiting for it.
+type disk struct {
+	last, durable store.Ref
+	// wanted is how far a prompt commit has been asked for.
+	wanted store.Ref
+	// lastCut and lastRepair are the latest entries of those sorts.
+	lastCut, lastRepair store.Ref
+	// checking are the spaces whose vote on a record waits for a commit.
+	checking []*space
+	unsynced int // bytes
+	// err is why the last append or sync failed.
+	err error
+	// unwritten are records in force that the store has not taken yet.
+	unwritten []*authority.Record
+	owed      []owedReceipt
+	erasures  []erasure
+	// unindexed is set when a segment has filled up, until Sweep has the store index it.
+	unindexed bool
+	// anchored is the latest cut that no copy of the store could lack unnoticed.
+	anchored store.Ref
+	// sweepAt is when a sweep that failed may be tried again.
+	sweepAt time.Time
+
+	commitNow await.Bell
+	lazyAt    time.Time
+}
+
+func (d *disk) wantsAnchor() bool { return d.lastCut > d.anchored && d.lastCut <= d.durable }
+
+func (d *disk) wantsSweep(now time.Time) bool {
+	return (len(d.erasures) > 0 || d.unindexed || d.wantsAnchor()) && !now.Before(d.sweepAt)
+}
+
+// erasure is entries to remove from the store, and what to do once they are gone.
+type erasure struct {
+	refs []store.Ref
+	done func()
+	// lost is set if they are a lost scope's, so that nothing need reach the disk first.
+	lost bool
+}
+
+// append buffers an entry. It is synced soon, or at once after wantSync.
+func (n *Node) append(meta []byte, body ...[]byte) (store.Ref, error) {
+	d := &n.disk
+	if d.lazyAt.IsZero() {
+		d.lazyAt = n.now.Add(lazySync + time.Duration(n.jitter.Int64N(int64(lazySync))))
+	}
+	ref, err := n.cfg.Store.Append(meta, body...)
+	if errors.Is(err, store.ErrFull) && d.err == nil {
+		n.wantSync() // It finds out when there is room again.
+		d.err = fmt.Errorf("%w: %w", ErrNoRoom, err)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrNoRoom, err)
+	}
+	d.last = ref
+	d.unsynced += len(meta)
+	for _, piece := range body {
+		d.unsynced += len(piece)
+	}
+	if d.unsynced >= syncAtBytes {
+		n.wantSync()
+	}
+	return ref, nil
+}
+
+// remember appends a mark whose loss would only cost a repeated question.
+func (n *Node) remember(mark []byte) {
+	if _, err := n.append(mark); err != nil {
+		n.cfg.Log.Debug("a mark was not stored", "error", err)
+	}
+}
+
+// storeRecord appends a record, or keeps it for later if the disk is full.
+func (s *space) storeRecord(r *authority.Record) store.Ref {
+	n, d, tag := s.n, &s.n.disk, tagRecord
+	if p := s.pending.find(r.ID()); p != nil && p.trusted {
+		tag = tagTrustedRecord
+	} else if p != nil {
+		tag = tagPendingRecord
+	}
+	if len(d.unwritten) == 0 {
+		if ref, err := n.append(meta(tag, s.id, 0), r.Bytes()); err == nil {
+			if r.IsCut() {
+				d.lastCut = ref
+				n.wantSync()
+			}
+			s.pending.lastRecord = ref
+			return ref
+		}
+	}
+	d.unwritten = append(d.unwritten, r)
+	return 0
+}
+
+// wantSync asks for a prompt commit of all that has been appended.
+func (n *Node) wantSync() { n.wantSyncTo(n.disk.last) }
+
+// wantSyncTo asks for a prompt commit, unless the one under way turns out to cover ref.
+func (n *Node) wantSyncTo(ref store.Ref) {
+	n.disk.wanted = max(n.disk.wanted, ref)
+	n.disk.commitNow.Ring()
+}
+
+// syncWithin asks for a commit that covers ref, unless one comes in time for another reason.
+func (n *Node) syncWithin(wait time.Duration, ref store.Ref) {
+	if wait == 0 {
+		n.wantSyncTo(ref)
+		return
+	}
+	n.disk.lazyAt = earlier(n.disk.lazyAt, n.now.Add(wait))
+	n.wakeAt(n.disk.lazyAt)
+}
+
+func (n *Node) tickDisk() {
+	if n.reached(n.disk.lazyAt) {
+		n.disk.lazyAt = time.Time{}
+		n.wantSync()
+	}
+}
+
+// CommitWanted reports, once, whether anything has asked for a Commit. It is for
+// a caller that drives the node itself.
+func (n *Node) CommitWanted() bool { return n.disk.commitNow.Take() }
+
+// Commit makes everything so far durable, and sends the receipts that waited for
+// it. Only one goroutine may call it.
+func (n *Node) Commit() {
+	d := &n.disk
+	n.lock()
+	bytes := d.unsynced
+	d.lazyAt = time.Time{}
+	n.unlock()
+
+	ref, err := n.cfg.Store.Commit()
+
+	n.lock()
+	defer n.unlock()
+	defer n.progress.fire()
+	if err != nil {
+		if d.err == nil {
+			n.cfg.Log.Error("the store cannot write", "error", err)
+		}
+		d.err = fmt.Errorf("%w: %w", ErrNoRoom, err)
+		d.lazyAt = n.now.Add(diskRetry)
+		n.wakeAt(d.lazyAt)
+		for _, owed := range d.owed {
+			owed.to.space.refuse(0)
+		}
+		return
+	}
+	d.err, d.durable = nil, max(d.durable, ref)
+	d.unsynced -= bytes
+	n.audit(Audit{Kind: AuditDurable, Ref: d.durable})
+	n.payReceipts()
+	if d.unindexed = n.cfg.Store.Unindexed(); d.unindexed || d.wantsAnchor() {
+		n.wakeAt(n.now)
+	}
+	if d.wanted <= d.durable && d.unsynced < syncAtBytes { // The count can be too high, until the next commit.
+		d.commitNow.Take() // What asked meanwhile is covered, and whatever else was appended can wait.
+	}
+
+	unwritten := d.unwritten
+	d.unwritten = nil
+	for _, r := range unwritten {
+		if ref := n.spaces[r.Space()].storeRecord(r); ref != 0 {
+			n.audit(Audit{Kind: AuditRecord, Space: r.Space(), Record: r, Ref: ref})
+		}
+	}
+	if len(d.unwritten) < len(unwritten) {
+		n.wantSync()
+	}
+	checking := d.checking
+	d.checking = nil
+	for _, s := range checking {
+		s.countVotes()
+		for _, c := range s.channels {
+			if len(c.checks.theirs) > 0 {
+				c.wake()
+			}
+		}
+	}
+}
+
+// Sync returns once everything that the node holds now is durable.
+func (n *Node) Sync(ctx context.Context) error {
+	return n.syncTo(ctx, func() store.Ref { return n.disk.last })
+}
+
+// Seen returns once every cut that is in force is durable. Call it before
+// reporting anything that depends on one.
+func (n *Node) Seen(ctx context.Context) error {
+	return n.syncTo(ctx, func() store.Ref { return n.disk.lastCut })
+}
+
+func (n *Node) syncTo(ctx context.Context, target func() store.Ref) error {
+	var ref store.Ref
+	return n.wait(ctx, func() (*broadcast, error) {
+		if ref == 0 && len(n.disk.unwritten) == 0 {
+			ref = target()
+		}
+		if len(n.disk.unwritten) == 0 && n.disk.durable >= ref {
+			return nil, nil
+		}
+		n.wantSyncTo(ref)
+		return &n.progress, n.disk.err
+	})
+}
+
+// Throttle holds bulk work back while the disk or the observer is behind, which
+// keeps memory bounded however much there is to write.
+func (n *Node) Throttle(ctx context.Context) error {
+	return n.wait(ctx, func() (*broadcast, error) {
+		if n.disk.unsynced < throttleAtBytes && n.events.bytes <= maxEventBytes {
+			return nil, nil
+		}
+		return &n.progress, n.disk.err
+	})
+}
+
+// discard removes an entry that a later one replaces.
+func (n *Node) discard(ref store.Ref) { n.erase(erasure{refs: []store.Ref{ref}}) }
+
+func (n *Node) erase(e erasure) {
+	n.disk.erasures = append(n.disk.erasures, e)
+	n.wakeAt(n.now)
+}
+
+// Sweep does the store's slow work: it removes what the node has dropped, and writes indexes.
+// Only one goroutine may call it.
+func (n *Node) Sweep() {
+	n.lock()
+	list, unindexed := n.disk.erasures, n.disk.unindexed
+	n.disk.erasures, n.disk.unindexed = nil, false
+	reanchor := n.disk.wantsAnchor()
+	if reanchor {
+		n.disk.anchored = n.disk.lastCut
+	}
+	n.unlock()
+	if reanchor {
+		if err := n.cfg.Store.Reanchor(); err != nil {
+			n.cfg.Log.Warn("could not mark the store against restores", "error", err)
+		}
+	}
+	if unindexed {
+		n.cfg.Store.Index()
+	}
+	if len(list) == 0 {
+		return
+	}
+	var refs []store.Ref
+	for _, e := range list {
+		refs = append(refs, e.refs...)
+	}
+	// The cut, or the copy that replaces these, goes to disk first.
+	_, syncErr := n.cfg.Store.Sync()
+	if syncErr != nil {
+		n.eraseDurable(list)
+	}
+	err := errors.Join(syncErr, n.cfg.Store.Erase(refs))
+
+	n.lock()
+	defer n.unlock()
+	if err != nil {
+		n.cfg.Log.Error("the store cannot erase", "error", err)
+		n.disk.erasures = append(n.disk.erasures, list...)
+		n.disk.sweepAt = n.now.Add(diskRetry)
+		return
+	}
+	for _, e := range list {
+		if e.done != nil {
+			e.done()
+		}
+	}
+}
+
+// eraseDurable makes room on a full disk, where an erasure could not otherwise begin: it has to write what is
+// buffered first. It takes what lost scopes have on the disk already, in pieces whose intents need no room.
+func (n *Node) eraseDurable(list []erasure) {
+	n.lock()
+	durable := n.disk.durable
+	n.unlock()
+	for _, e := range list {
+		end, _ := slices.BinarySearch(e.refs, durable+1)
+		for piece := range slices.Chunk(e.refs[:end], store.ErasableWhenFull) {
+			if !e.lost || n.cfg.Store.Erase(piece) != nil {
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package replicate
+
+import (
+	"harborline/internal/authority"
+	"harborline/internal/base/await"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+// EventKind says what an Event reports.
+type EventKind uint8
+
+// The kinds of Event.
+const (
+	// RecordsAdded reports new Records. It also comes, with none, for each space found on disk.
+	RecordsAdded EventKind = iota + 1
+	// ItemAdded reports a new Item of a scope that this node may or could read, its own included. Blobs is nil for bulk traffic.
+	ItemAdded
+	// DocumentChanged reports that a vouch or a cut changed the heads of Resource.
+	DocumentChanged
+	// KeysWanted reports that Device, which may read Scope, lacks the keys of Epochs.
+	KeysWanted
+	// ScopeLost reports that this node may no longer hold Scope. Its items can be
+	// read until the observer returns, so that unsaved work can be exported.
+	ScopeLost
+	// ScopeErased reports that a lost scope has left the disk.
+	ScopeErased
+	// StateChanged reports that this node's write of Resource is now saved or replicated.
+	StateChanged
+	// InSync reports that the space has been reconciled with Device, which may itself be behind.
+	InSync
+	// FreshnessChanged reports that the space has become current, or stopped being so, or has
+	// another reason for not being so. It also reports a change in what is pending or held for review.
+	FreshnessChanged
+	// BecameCurrent follows a FreshnessChanged that makes every scope current. Device is a peer that it is in step with, if any.
+	BecameCurrent
+)
+
+// Event is something that the layers above may act on. What it points to is immutable.
+type Event struct {
+	Kind     EventKind
+	Space    authority.SpaceID
+	Scope    authority.ScopeID
+	Item     *item.Item
+	Blobs    []byte
+	Resource item.ResourceID
+	Device   identity.DeviceID
+	Epochs   []item.ID
+	Records  []*authority.Record
+
+	// handled runs under the lock once the observer has returned.
+	handled func()
+}
+
+type eventQueue struct {
+	list  []Event
+	bytes int
+	ready await.Bell
+}
+
+func (e *Event) size() int {
+	if e.Item == nil {
+		return 256
+	}
+	return 512 + len(e.Item.Raw) + len(e.Blobs)
+}
+
+func (n *Node) emit(e Event) {
+	if n.cfg.Observe == nil && e.handled == nil {
+		return
+	}
+	n.events.list = append(n.events.list, e)
+	n.events.bytes += e.size()
+	n.events.ready.Ring()
+}
+
+// Dispatch hands the waiting events to the observer, and reports whether there
+// were any. Only one goroutine may call it.
+func (n *Node) Dispatch() bool {
+	n.lock()
+	list := n.events.list
+	n.events.list = nil
+	n.unlock()
+	for _, e := range list {
+		if n.cfg.Observe != nil {
+			n.cfg.Observe(e)
+		}
+	}
+	n.lock()
+	defer n.unlock()
+	if n.events.bytes > maxEventBytes {
+		n.progress.fire()
+	}
+	for _, e := range list {
+		n.events.bytes -= e.size()
+		if e.handled != nil {
+			e.handled()
+		}
+	}
+	return len(list) > 0
+}

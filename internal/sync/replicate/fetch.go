@@ -1,0 +1,198 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/gate"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// ErrUnreachable reports that a peer could not be asked.
+var ErrUnreachable = errors.New("the peer could not be reached")
+
+// fetches are the single blobs that this node's user is waiting for.
+type fetches struct {
+	last    uint32
+	pending map[uint32]*fetch
+	// changed fires when a connection, a channel or an answer has come.
+	changed broadcast
+}
+
+type fetch struct {
+	link     *Link
+	answered bool
+	data     []byte
+}
+
+// Fetch asks one peer for one blob, of a resource or with zero of any. A blob
+// that is absent and one that is forbidden both give ErrNotFound.
+func (n *Node) Fetch(ctx context.Context, peer identity.DeviceID, resource item.ResourceID, blob item.BlobID) ([]byte, error) {
+	data, err := n.fetchOnce(ctx, peer, resource, blob)
+	if errors.Is(err, ErrUnreachable) { // The connection may have been dead already, or closed by a cut.
+		return n.fetchOnce(ctx, peer, resource, blob)
+	}
+	return data, err
+}
+
+func (n *Node) fetchOnce(ctx context.Context, peer identity.DeviceID, resource item.ResourceID, blob item.BlobID) ([]byte, error) {
+	l, leave, err := n.visit(ctx, peer)
+	defer leave()
+	if err != nil {
+		return nil, err
+	}
+	f := &fetch{link: l}
+	n.lock()
+	n.fetches.last++
+	request := n.fetches.last
+	put(&n.fetches.pending, request, f)
+	l.send(&protocol.Fetch{Request: request, Resource: resource, Blob: blob})
+	n.unlock()
+
+	err = n.wait(ctx, func() (*broadcast, error) {
+		switch {
+		case f.answered:
+			return nil, nil
+		case l.closed:
+			return nil, ErrUnreachable
+		}
+		return &n.fetches.changed, nil
+	})
+	n.lock()
+	defer n.unlock()
+	delete(n.fetches.pending, request)
+	if err == nil && (len(f.data) == 0 || item.HashBlob(f.data) != blob) {
+		err = fmt.Errorf("blob %w", ErrNotFound)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return f.data, nil
+}
+
+// visit connects to a peer, and opens the spaces that the two share until leave is called.
+func (n *Node) visit(ctx context.Context, peer identity.DeviceID) (l *Link, leave func(), err error) {
+	n.lock()
+	var shared []*space
+	dial := Dial{Peer: peer}
+	for _, s := range n.order {
+		if s.graph != nil && s.graph.Membership(peer) == authority.Member {
+			shared, dial.Space = append(shared, s), s.id
+			s.routes.guests = append(s.routes.guests, peer)
+			s.reroute()
+		}
+	}
+	r := n.remote(peer)
+	if r.link == nil && !r.dialing {
+		n.dial(r, dial)
+	}
+	n.unlock()
+	leave = func() {
+		n.lock()
+		defer n.unlock()
+		for _, s := range shared {
+			s.routes.guests = remove(s.routes.guests, peer)
+			s.reroute()
+		}
+	}
+	err = n.wait(ctx, func() (*broadcast, error) {
+		if l = r.link; l != nil {
+			l.usedAt = n.now
+			return nil, nil
+		}
+		if !r.dialing {
+			return nil, ErrUnreachable
+		}
+		return &n.fetches.changed, nil
+	})
+	if err != nil {
+		return nil, leave, err
+	}
+	// The peer serves nothing until it has this node's heads. If they never agree, it says so.
+	patience, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	_ = n.wait(patience, func() (*broadcast, error) {
+		for _, s := range shared {
+			if !slices.ContainsFunc(s.channels, func(c *channel) bool { return c.link == l && c.answered() && c.recordsSent() }) {
+				return &n.fetches.changed, nil
+			}
+		}
+		return nil, nil
+	})
+	return l, leave, ctx.Err()
+}
+
+func (l *Link) onFetched(request uint32, data []byte) {
+	if f := l.n.fetches.pending[request]; f != nil && f.link == l {
+		f.answered, f.data = true, data
+		l.n.fetches.changed.fire()
+	}
+}
+
+// prepareFetch looks for a blob only among what the asker may be sent, so neither
+// the answer nor the time that it takes depends on anything else that is held.
+func (l *Link) prepareFetch(m *protocol.Fetch) func() error {
+	n := l.n
+	var candidates batches[*channel, location]
+	n.lock()
+	for _, c := range l.sortedChannels() {
+		if c.membership != authority.Member {
+			continue
+		}
+		only := c.space.documents[m.Resource]
+		if only == nil && m.Resource != (item.ResourceID{}) {
+			continue
+		}
+		view := c.view()
+		view.Agreed = c.answered() // Its records go out before the answer does.
+		for _, sc := range c.space.scopes {
+			if sc.held && view.Content(l.peer, sc.id) == gate.Send {
+				for _, at := range sc.withBlobs(nil, only) {
+					candidates.add(c, at)
+				}
+			}
+		}
+	}
+	n.unlock()
+
+	var found *answer
+	candidates.each(func(c *channel, list []location) {
+		for _, at := range list {
+			if found != nil {
+				return
+			}
+			if it, data := n.findBlob(at, m.Blob); data != nil {
+				found = &answer{c, &protocol.Blob{Request: m.Request, Item: it, Data: data}}
+			}
+		}
+	})
+	return func() error {
+		if found == nil || len(l.answers) >= 8 {
+			l.send(&protocol.Absent{Request: m.Request})
+		} else {
+			l.answers = append(l.answers, *found)
+			l.pumpNow.Ring()
+		}
+		return nil
+	}
+}
+
+// findBlob returns a blob and its item, if the item has it intact.
+func (n *Node) findBlob(at location, id item.BlobID) (*item.Item, []byte) {
+	it, err := n.readItem(at)
+	if err != nil {
+		return nil, nil
+	}
+	i := slices.IndexFunc(it.Blobs, func(b item.Blob) bool { return b.ID == id })
+	if i < 0 {
+		return nil, nil
+	}
+	data, _ := n.readBlob(at, it, i)
+	return it, data
+}

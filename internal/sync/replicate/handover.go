@@ -1,0 +1,184 @@
+package replicate
+
+import (
+	"maps"
+	"slices"
+
+	"harborline/internal/identity"
+	"harborline/internal/sync/digest"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/store"
+)
+
+// handOver gets a lost scope into safe hands before it is erased. The cut must be confirmed too,
+// which one that a removed person made is not until an admin agrees. A receipt covers
+// a version's ancestors, so the usual case costs one ID for each document.
+type handOver struct {
+	// tips are the latest versions that two live holders have not confirmed yet.
+	tips []*entry
+	// first is the one holder that has confirmed an item, and safe marks those with two.
+	first map[*entry]identity.DeviceID
+	safe  map[*entry]bool
+	// asked is set once the tips have been offered.
+	asked bool
+	retry backoff
+}
+
+func (sc *scope) setHeld(held bool) {
+	if sc.held == held {
+		return
+	}
+	s := sc.s
+	sc.held, sc.handOver, sc.keys = held, nil, wantedKeys{}
+	if held {
+		if sc.unreviewed {
+			s.reviewAt = s.wakeIn(reviewAfter)
+		}
+		for _, d := range sc.documents { // Let back in before the erasure.
+			d.announceChange()
+		}
+		return
+	}
+	sc.toExport = sc.unsaved()
+	sc.exporting++
+	sc.handOver = &handOver{tips: sc.tips()}
+	sc.handOver.retry.start(s, 0)
+	s.n.emit(Event{Kind: ScopeLost, Space: s.id, Scope: sc.id, handled: func() {
+		if sc.exporting--; sc.exporting == 0 {
+			sc.toExport = nil
+		}
+		s.wakeIn(0)
+	}})
+}
+
+// tips returns the intact versions that no intact version builds on.
+func (sc *scope) tips() []*entry {
+	var tips []*entry
+	for _, d := range sc.documents {
+		built := map[*entry]bool{}
+		for _, e := range slices.Backward(d.versions) {
+			if e.beyondHandOver() {
+				continue
+			}
+			if !built[e] {
+				tips = append(tips, e)
+			}
+			for _, parent := range e.links {
+				built[parent] = true
+			}
+		}
+	}
+	return tips
+}
+
+// beyondHandOver reports whether no holder could take a version. One that is unsaved has been exported.
+func (e *entry) beyondHandOver() bool {
+	return e.damaged || e.scope.s.review.refused && e.own() && !e.saved
+}
+
+// confirmed counts a receipt that came after the scope was lost.
+func (h *handOver) confirmed(e *entry, by *channel, copies protocol.Copies) {
+	if h == nil || !h.asked {
+		return
+	}
+	first, seen := h.first[e]
+	if !seen {
+		put(&h.first, e, by.link.peer)
+	}
+	if copies&protocol.Twice != 0 || (seen && first != by.link.peer && e.scope.s.holds(first, e.scope)) {
+		put(&h.safe, e, true)
+		e.scope.s.wakeIn(0)
+	}
+}
+
+func (sc *scope) tickHandOver() {
+	s, h := sc.s, sc.handOver
+	if h == nil {
+		return
+	}
+	if slices.ContainsFunc(h.tips, (*entry).beyondHandOver) {
+		h.tips = sc.tips()
+	}
+	h.tips = slices.DeleteFunc(h.tips, func(e *entry) bool { return h.safe[e] })
+	if len(h.tips) == 0 {
+		if sc.exporting == 0 && !s.awaitsOthersCut() {
+			sc.erase()
+		}
+		return
+	}
+	if !s.due(h.retry.at) {
+		return
+	}
+	h.retry.again(s)
+	tips, rest := ids(h.tips[:min(len(h.tips), confirmsPerRound)]), ids(sc.unconfirmed())
+	holders := 0
+	for _, c := range s.channels {
+		if holders < 2 && c.usable() && s.holds(c.link.peer, sc) {
+			holders++
+			h.asked = true
+			for batch := range slices.Chunk(rest, protocol.MaxIDs) {
+				c.confirm(protocol.Confirm{Scope: sc.id, IDs: batch})
+			}
+			for batch := range slices.Chunk(tips, protocol.MaxIDs) {
+				c.confirm(protocol.Confirm{Scope: sc.id, Relay: true, IDs: batch})
+			}
+		}
+	}
+	if len(h.tips) > len(tips) || len(rest) == confirmsPerRound {
+		h.retry.start(s, retryEvery)
+	}
+}
+
+// unconfirmed returns what the tips that nobody had may need, in order, so that
+// a holder can ask for all that it lacks at once.
+func (sc *scope) unconfirmed() (list []*entry) {
+	h := sc.handOver
+	lacked := map[*document]bool{}
+	for _, e := range h.tips {
+		if _, seen := h.first[e]; h.asked && !seen {
+			lacked[e.doc] = true
+		}
+	}
+	for _, e := range sc.entries {
+		if len(lacked) == 0 || len(list) == confirmsPerRound {
+			break
+		}
+		if _, seen := h.first[e]; !seen && !e.damaged && (e.kind == item.Epoch || lacked[e.doc]) {
+			list = append(list, e)
+		}
+	}
+	return list
+}
+
+// erase drops a scope that is still lost. A new grant starts it from nothing.
+func (sc *scope) erase() {
+	s, n := sc.s, sc.s.n
+	var refs []store.Ref
+	for _, e := range sc.entries {
+		refs = append(refs, e.ref)
+		e.erased = true
+		delete(s.items, e.id)
+		s.account(e, -1)
+	}
+	for _, d := range sc.documents {
+		delete(s.documents, d.id)
+	}
+	maps.DeleteFunc(s.envelopes, func(a address, _ []*entry) bool { return a.epoch.scope == sc })
+	maps.DeleteFunc(s.stranded, func(_ item.ID, list []stored) bool {
+		if list[0].item.Scope != sc.id {
+			return false
+		}
+		for _, st := range list {
+			refs = append(refs, st.ref)
+		}
+		return true
+	})
+	slices.Sort(refs)
+	sc.contents, sc.handOver = contents{}, nil
+	sc.main.set, sc.sealed.set = digest.Set{}, digest.Set{}
+	n.audit(Audit{Kind: AuditErased, Space: s.id, Scope: sc.id})
+	n.erase(erasure{refs: refs, lost: true, done: func() { n.emit(Event{Kind: ScopeErased, Space: s.id, Scope: sc.id}) }})
+	s.reroute()
+	s.stir()
+}

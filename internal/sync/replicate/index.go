@@ -1,0 +1,269 @@
+package replicate
+
+import (
+	"errors"
+	"fmt"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/digest"
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/store"
+)
+
+// entry is a held item as the index knows it. Its bytes are in the store.
+// Whatever an entry needs has an entry too, with a lower seq.
+type entry struct {
+	id     item.ID
+	ref    store.Ref
+	seq    uint64
+	rank   uint64
+	scope  *scope
+	signer *signer
+	// doc is set for a version or a part.
+	doc *document
+	// links are a version's parents, or the versions that a vouch speaks for.
+	links []*entry
+	// rawSize is the item's size, and size includes its blobs.
+	rawSize, size uint32
+	depth         uint32
+	kind          item.Kind
+
+	supported  bool // a version that may be current
+	damaged    bool // the stored bytes are bad, so it is not in the digest
+	erased     bool
+	saved      bool // known to be durable on another peer
+	confirmed  bool // known to be durable on a majority of the hosts
+	replicated bool // known to be durable on every host
+	arrival    arrival
+}
+
+// index finds a space's items.
+type index struct {
+	items     map[item.ID]*entry
+	documents map[item.ResourceID]*document
+	envelopes map[address][]*entry
+	// overhead counts each author's bytes outside documents.
+	overhead map[allowance]int
+	// stranded are items on disk that lack something they need, by what they lack.
+	stranded map[item.ID][]stored
+}
+
+// allowance keeps the kinds apart, so that too many envelopes or notes never stop an author's next epoch.
+type allowance struct {
+	author identity.DeviceID
+	kind   item.Kind
+}
+
+// address is the epoch and addressee of an envelope.
+type address struct {
+	epoch *entry
+	to    identity.DeviceID
+}
+
+// scope is the part of a space that a peer holds whole or not at all.
+type scope struct {
+	s  *space
+	id authority.ScopeID
+	// held is set while this node may hold the scope.
+	held bool
+	// everReadable is set once it may also read it. An observer that is behind can miss a time when it may not.
+	everReadable bool
+	fresh        freshness.Scope
+	// main is reconciled by every holder, and sealed, with the envelopes, by hosts.
+	main, sealed *shelf
+	contents
+
+	// exporting counts the ScopeLost events that the observer has not finished with.
+	exporting int
+	// toExport is what was unsaved when the scope was lost, until those events are finished.
+	toExport []item.ID
+	handOver *handOver
+	keys     wantedKeys
+}
+
+// contents is what erasing a scope takes away.
+type contents struct {
+	entries   []*entry
+	documents []*document
+	signers   []*signer
+	bySigner  map[string]*signer
+	// ownEnvelopes are addressed to this node.
+	ownEnvelopes  []*entry
+	damagedEpochs int
+	// unreviewed is set while versions may still count as supported that no longer are.
+	unreviewed bool
+}
+
+// shelf is one set of items with one digest.
+type shelf struct {
+	protocol.Shelf
+	scope *scope
+	// slot is its place in the space's shelves, and in each channel's views.
+	slot int
+	set  digest.Set
+	// turn is the channel that fills it.
+	turn turn
+}
+
+func (s *space) scope(id authority.ScopeID) *scope {
+	if sc := s.byScope[id]; sc != nil {
+		return sc
+	}
+	sc := &scope{s: s, id: id}
+	sc.main = &shelf{Shelf: protocol.Shelf{Scope: id}, scope: sc, slot: len(s.shelves)}
+	sc.sealed = &shelf{Shelf: protocol.Shelf{Scope: id, Envelopes: true}, scope: sc, slot: len(s.shelves) + 1}
+	s.scopes, s.shelves = append(s.scopes, sc), append(s.shelves, sc.main, sc.sealed)
+	put(&s.byScope, id, sc)
+	return sc
+}
+
+// put sets a key of a map that is made on first use, since most stay empty.
+func put[K comparable, V any](m *map[K]V, key K, value V) {
+	if *m == nil {
+		*m = map[K]V{}
+	}
+	(*m)[key] = value
+}
+
+func (e *entry) shelf() *shelf {
+	if e.kind == item.Envelope {
+		return e.scope.sealed
+	}
+	return e.scope.main
+}
+
+func (e *entry) own() bool { return e.signer.device == e.scope.s.n.self }
+
+// whole reports whether everything needed to read the item is intact, as far as is known.
+func (e *entry) whole() bool {
+	return !e.damaged && !e.erased && e.scope.damagedEpochs == 0 && (e.doc == nil || e.doc.damaged == 0)
+}
+
+var errBadLink = errors.New("an item names another of the wrong kind, scope or document")
+
+// lacking returns the items that one needs and that are not here. It fails if
+// one that is here is not of a sort that the item may name.
+func (s *space) lacking(it *item.Item) (missing []item.ID, err error) {
+	need := func(list []item.ID, kinds ...item.Kind) {
+		for _, id := range list {
+			switch e := s.items[id]; {
+			case e == nil:
+				missing = append(missing, id)
+			case e.scope.id != it.Scope, e.kind != kinds[0] && e.kind != kinds[len(kinds)-1],
+				e.doc != nil && it.Kind.OfDocument() && e.doc.id != it.Resource:
+				err = errBadLink
+			}
+		}
+	}
+	if it.Epoch != (item.ID{}) {
+		need([]item.ID{it.Epoch}, item.Epoch)
+	}
+	need(it.Parents, it.Kind)
+	if it.Kind == item.Vouch {
+		need(it.Needs, item.Version)
+	} else {
+		need(it.Needs, item.Version, item.Part)
+	}
+	return missing, err
+}
+
+// insert indexes a stored item that lacks nothing.
+func (s *space) insert(st stored) *entry {
+	it, sc := st.item, s.scope(st.item.Scope)
+	s.n.seq++
+	e := &entry{id: it.ID, ref: st.ref, seq: s.n.seq, rank: it.Rank, scope: sc, signer: sc.signer(it),
+		rawSize: st.rawSize, size: st.size, kind: it.Kind}
+	e.saved = !e.own()
+	s.noteArrival(e, s.arrival)
+	put(&s.items, e.id, e)
+	sc.entries = append(sc.entries, e)
+	e.shelf().set.Add(e.rank, e.id)
+	s.account(e, 1)
+
+	switch it.Kind {
+	case item.Part:
+		e.doc = sc.document(it.Resource)
+	case item.Version:
+		e.doc, e.links = sc.document(it.Resource), s.entries(it.Parents)
+		e.doc.add(e)
+	case item.Vouch:
+		e.links = s.entries(it.Needs)
+	case item.Envelope:
+		key := address{s.items[it.Epoch], it.To}
+		put(&s.envelopes, key, append(s.envelopes[key], e))
+		if it.To == s.n.self {
+			sc.ownEnvelopes = append(sc.ownEnvelopes, e)
+		}
+	case item.Epoch, item.Note:
+	}
+	return e
+}
+
+// account adds an item's size to the totals, or with a sign of -1 takes it off.
+func (s *space) account(e *entry, sign int) {
+	size := sign * int(e.size)
+	s.bytes += int64(size)
+	s.n.bytes += int64(size)
+	s.n.stats.Items += sign
+	if !e.kind.OfDocument() {
+		a := allowance{e.signer.device, e.kind}
+		put(&s.overhead, a, s.overhead[a]+size)
+	}
+}
+
+// overAllowance reports whether an item's author has used up its room outside documents.
+func (s *space) overAllowance(it *item.Item) bool {
+	a := allowance{it.Author, it.Kind}
+	used := s.overhead[a] + len(it.Raw)
+	return !it.Kind.OfDocument() && used > maxOverheadBytes && (it.Kind != item.Envelope || used/envelopeBytesPerMember >= len(s.graph.Members()))
+}
+
+// entries returns the held items among ids.
+func (s *space) entries(ids []item.ID) []*entry {
+	list := make([]*entry, 0, len(ids))
+	for _, id := range ids {
+		if e := s.items[id]; e != nil {
+			list = append(list, e)
+		}
+	}
+	return list
+}
+
+// setDamaged takes an item out of its digest, so that the next comparison
+// brings it back, or returns it there once it has been.
+func (e *entry) setDamaged(damaged bool) {
+	if e.damaged == damaged || e.erased {
+		return
+	}
+	e.damaged = damaged
+	change := -1
+	if damaged {
+		change = 1
+		e.shelf().set.Remove(e.rank, e.id)
+		e.scope.s.compareAll(e.shelf(), 0)
+		e.scope.s.n.cfg.Log.Warn("a stored item is damaged and will be fetched again")
+	} else {
+		e.shelf().set.Add(e.rank, e.id)
+	}
+	if e.doc != nil {
+		e.doc.damaged += change
+	} else if e.kind == item.Epoch {
+		e.scope.damagedEpochs += change
+	}
+}
+
+// readable returns an item that the local user may be shown.
+func (n *Node) readable(space authority.SpaceID, id item.ID) (*entry, error) {
+	if s := n.spaces[space]; s != nil {
+		if e := s.items[id]; e != nil && e.scope.open() {
+			return e, nil
+		}
+	}
+	return nil, fmt.Errorf("item %w", ErrNotFound)
+}
+
+// open reports whether the scope's items may be read locally.
+func (sc *scope) open() bool { return sc != nil && (sc.held || sc.exporting > 0) }

@@ -1,0 +1,125 @@
+package replicate
+
+import (
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// Devices do not reconcile envelopes. Each gets its own with the epoch, or as it
+// is made, and asks for any that it still lacks. A host answers from its store,
+// and passes the question to readers who can make a new one.
+
+// wantedKeys are the epochs of a scope that this device cannot open.
+type wantedKeys struct {
+	epochs []item.ID
+	retry  backoff
+}
+
+// NeedKeys sets the epochs of a scope whose keys are asked of other peers, again
+// and again until the list is cleared.
+func (n *Node) NeedKeys(space authority.SpaceID, scope authority.ScopeID, epochs []item.ID) {
+	n.lock()
+	defer n.unlock()
+	s := n.spaces[space]
+	if s == nil || s.byScope[scope] == nil || !s.byScope[scope].held {
+		return
+	}
+	k := &s.byScope[scope].keys
+	epochs = epochs[max(0, len(epochs)-protocol.MaxIDs):]
+	switch {
+	case len(epochs) == 0:
+		*k = wantedKeys{}
+	case !slices.Equal(k.epochs, epochs):
+		k.epochs = slices.Clone(epochs)
+		k.retry.start(s, keyPatience)
+	}
+}
+
+func (sc *scope) tickKeys() {
+	s, k := sc.s, &sc.keys
+	if !s.due(k.retry.at) {
+		return
+	}
+	m := &protocol.WantKeys{Scope: sc.id, Device: s.n.self, Again: k.retry.wait > 0, Epochs: k.epochs}
+	k.retry.again(s)
+	for _, c := range s.channels {
+		// A standby has other readers connected, so it is asked if the first try failed.
+		if c.usable() && c.shares(sc.main) && (c.mode == protocol.Full || m.Again) {
+			c.send(storedLane, m)
+		}
+	}
+}
+
+func (c *channel) onWantKeys(m *protocol.WantKeys) {
+	s := c.space
+	sc := s.byScope[m.Scope]
+	if sc == nil || !c.shares(sc.main) || s.graph.DeviceLevel(m.Device, sc.id) < authority.Read || (m.Device != c.link.peer && !c.host) {
+		return
+	}
+	var stored []*entry
+	var unanswered []item.ID
+	for _, epoch := range s.entries(m.Epochs) {
+		if epoch.kind != item.Epoch || epoch.scope != sc {
+			continue
+		}
+		envelopes := s.envelopes[address{epoch, m.Device}]
+		stored = append(stored, envelopes[max(0, len(envelopes)-4):]...)
+		if len(envelopes) == 0 || m.Again {
+			unanswered = append(unanswered, epoch.id)
+		}
+	}
+	if len(c.lanes[storedLane]) < maxQueuedLive {
+		c.queueStored(storedLane, stored, 0)
+	}
+	if len(unanswered) == 0 {
+		return
+	}
+	if s.graph.DeviceLevel(s.n.self, sc.id) >= authority.Read {
+		s.n.emit(Event{Kind: KeysWanted, Space: s.id, Scope: sc.id, Device: m.Device, Epochs: unanswered})
+	}
+	if s.host {
+		c.askReaders(sc, &protocol.WantKeys{Scope: sc.id, Device: m.Device, Again: m.Again, Epochs: unanswered})
+	}
+}
+
+// askReaders passes a question to two connected readers, chosen at random. If it
+// came from the device itself and has failed before, the other hosts ask theirs too.
+func (c *channel) askReaders(sc *scope, m *protocol.WantKeys) {
+	s := c.space
+	readers, start := 0, s.n.jitter.IntN(len(s.channels))
+	for i := range s.channels {
+		o := s.channels[(start+i)%len(s.channels)]
+		if o == c || o.link.peer == m.Device || !o.usable() || !o.shares(sc.main) || len(o.lanes[storedLane]) >= maxQueuedLive {
+			continue
+		}
+		if o.host && !c.host && m.Again {
+			o.send(storedLane, m)
+		} else if !o.host && o.mode == protocol.Full && readers < 2 {
+			readers++
+			o.send(storedLane, m)
+		}
+	}
+}
+
+// offerOwnEnvelopes makes sure that a host has the keys that this device writes
+// with, so that what the host saves can be read again if this device is wiped.
+func (c *channel) offerOwnEnvelopes(sc *scope) {
+	if own := sc.ownEnvelopes; c.host && !c.space.host && len(own) > 0 {
+		c.confirm(protocol.Confirm{Scope: sc.id, IDs: ids(own[max(0, len(own)-4):])})
+	}
+}
+
+// Envelopes lists the held envelopes of an epoch for one device.
+func (n *Node) Envelopes(space authority.SpaceID, epoch item.ID, to identity.DeviceID) []item.ID {
+	n.lock()
+	defer n.unlock()
+	e, err := n.readable(space, epoch)
+	if err != nil {
+		return nil
+	}
+	return ids(e.scope.s.envelopes[address{e, to}])
+}

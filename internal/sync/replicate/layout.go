@@ -1,0 +1,106 @@
+package replicate
+
+import (
+	"encoding/binary"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/flat"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/store"
+)
+
+// Every entry in the store has a short meta part, which is all that is read at
+// the start. It begins with one of these tags and the ID of a space.
+type metaTag uint8
+
+const (
+	// tagRecord has an authority record as its body.
+	tagRecord metaTag = iota + 1
+	// tagItem has what the index needs. Its body is the item and then its blobs.
+	tagItem
+	// tagJoin has the peers that a link or a notice named.
+	tagJoin
+	// tagWitness has the incarnation of the store in which the space caught up.
+	tagWitness
+	// tagSaved and tagReplicated have the IDs of this node's writes that are so.
+	tagSaved
+	tagReplicated
+	// tagEmptied has a former host that has handed over all it held.
+	tagEmptied
+	// tagPendingRecord is a tagRecord that is yet to be confirmed, and tagConfirmed has the IDs of those that have been.
+	tagPendingRecord
+	tagConfirmed
+	// tagHeldRecord has a record that waits for review as its body, and tagDismissed the IDs of those that were declined.
+	tagHeldRecord
+	tagDismissed
+	// tagArrival says how the items after it came.
+	tagArrival
+	// tagLeased says that the lease has come back.
+	tagLeased
+	// tagTrustedRecord is a tagPendingRecord that came from this node's user, or with its first copy of the space.
+	tagTrustedRecord
+	// tagNewcomers has the hosts that are yet to catch up for the first time.
+	tagNewcomers
+	// tagOverride has an owner's word that a change of hosts needs no majority.
+	tagOverride
+)
+
+// stored is an item in the store. Read back from meta, the item has no Raw,
+// Heads, Blobs or Sealed.
+type stored struct {
+	item          *item.Item
+	ref           store.Ref
+	rawSize, size uint32
+}
+
+func meta(tag metaTag, space authority.SpaceID, room int) []byte {
+	return flat.AppendKey(append(make([]byte, 0, 33+room), byte(tag)), space)
+}
+
+func joinMark(space authority.SpaceID, peers []identity.DeviceID) []byte {
+	return flat.AppendKeys(meta(tagJoin, space, 0), peers)
+}
+
+func witnessMark(space authority.SpaceID, incarnation [16]byte) []byte {
+	return append(meta(tagWitness, space, 16), incarnation[:]...)
+}
+
+func stateMark[ID flat.Key](tag metaTag, space authority.SpaceID, ids []ID) []byte {
+	return flat.AppendKeys(meta(tag, space, 2+32*len(ids)), ids)
+}
+
+func emptiedMark(space authority.SpaceID, host identity.DeviceID) []byte {
+	return flat.AppendKey(meta(tagEmptied, space, 32), host)
+}
+
+func (st stored) meta() []byte {
+	it := st.item
+	b := append(meta(tagItem, it.Space, 192+32*(len(it.Grants)+len(it.Parents)+len(it.Needs))), byte(it.Kind))
+	b = flat.AppendKey(flat.AppendKey(flat.AppendKey(b, it.ID), it.Scope), it.Author)
+	b = binary.BigEndian.AppendUint64(b, it.Rank)
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, st.rawSize), st.size)
+	b = flat.AppendKey(b, it.Epoch)
+	if it.Kind == item.Envelope {
+		b = flat.AppendKey(b, it.To)
+	} else {
+		b = flat.AppendKey(b, it.Resource)
+	}
+	return flat.AppendKeys(flat.AppendKeys(flat.AppendKeys(b, it.Grants), it.Parents), it.Needs)
+}
+
+func readStored(r *flat.Reader, space authority.SpaceID, ref store.Ref) stored {
+	it := new(item.Item)
+	it.Space, it.Kind = space, item.Kind(r.Uint8())
+	it.ID, it.Scope, it.Author, it.Rank = r.Key(), r.Key(), r.Key(), r.Uint64()
+	st := stored{item: it, ref: ref, rawSize: r.Uint32(), size: r.Uint32()}
+	it.Epoch = r.Key()
+	if it.Kind == item.Envelope {
+		it.To = r.Key()
+	} else {
+		it.Resource = r.Key()
+	}
+	it.Grants = flat.Keys[authority.RecordID](r)
+	it.Parents, it.Needs = flat.Keys[item.ID](r), flat.Keys[item.ID](r)
+	return st
+}

@@ -1,0 +1,238 @@
+// Package replicate keeps a peer's spaces in step with other peers: it holds the
+// authority graphs and the items, pushes new writes, issues receipts, repairs
+// differences and chooses whom to talk to. It sees only ciphertext.
+//
+// A Node is a state machine under one lock. Signatures, hashes, disk reads and
+// socket writes happen outside it. Run drives the machine with goroutines and
+// real time; a simulation can call the same steps itself (Tick, Dials, Attach,
+// Link.Receive, Link.Pump, Commit, Sweep and Dispatch).
+package replicate
+
+import (
+	"context"
+	crand "crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/await"
+	"harborline/internal/identity"
+	"harborline/internal/sync/gate"
+	"harborline/internal/sync/store"
+)
+
+// Errors that callers tell apart.
+var (
+	ErrNotFound  = errors.New("not found")
+	ErrForbidden = errors.New("this device does not have that access")
+	ErrStale     = errors.New("access changed while the write was being prepared")
+	ErrDamaged   = errors.New("the stored copy is damaged, and is being fetched again from other peers")
+	ErrNoRoom    = errors.New("the disk or the quota is full")
+	ErrClosed    = errors.New("the peer is shutting down")
+)
+
+// Config describes a Node. Device and Store are required.
+type Config struct {
+	Device *identity.Device
+	Store  *store.Store
+	// Community makes the node accept spaces that name it as a host.
+	Community bool
+	// HostsOnly keeps the node from ever dialling a device that is not a host.
+	HostsOnly bool
+	// Dial connects to a peer of a space. It fails at once if no address is known.
+	Dial func(ctx context.Context, space authority.SpaceID, peer identity.DeviceID) (gate.Transport, error)
+	// Admit says whether a community peer hosts for these owners. Nil admits all.
+	// It is called under the node's lock.
+	Admit func(owners []identity.PersonID) bool
+	// Quota and SpaceQuota bound the bytes held in all and for one space. Zero is no bound.
+	Quota, SpaceQuota int64
+	// Retired reports whether a chain passes through a key known to be retired.
+	// It is called under the node's lock.
+	Retired func(identity.Chain) bool
+	// Observe gets every event in order, outside the lock. It may call the node.
+	Observe func(Event)
+	// Audit, if set, is called under the lock for every change of state.
+	Audit func(Audit)
+	// Now is the clock. Slept, if set, returns how long in all it has stood still, which the system's clock tells by itself.
+	Now   func() time.Time
+	Slept func() time.Duration
+	Log   *slog.Logger
+}
+
+// Node is one peer's replication state. Its methods are safe for concurrent use.
+type Node struct {
+	cfg  Config
+	self identity.DeviceID
+
+	// considering is taken before mu, by the one connection that is verifying offered records.
+	considering sync.Mutex
+
+	mu     sync.Mutex
+	now    time.Time // as of taking the lock
+	jitter *rand.Rand
+	closed bool
+	// born is when the node was opened, and wokeAt when it last found that it had been stopped.
+	born, wokeAt time.Time
+	slept        time.Duration
+
+	spaces map[authority.SpaceID]*space
+	order  []*space // as first seen
+	seq    uint64   // counts the items indexed
+	bytes  int64    // of items and records
+
+	links   []*Link
+	linksAt time.Time // when the links next need a look
+	// routineAt is when they are next all inspected, and doubted when they were last all tested.
+	routineAt, doubted time.Time
+	remotes            map[identity.DeviceID]*remote
+	dials              []Dial
+	offers             map[authority.SpaceID]*offer
+	offered            int // bytes of records of spaces not yet adopted
+	strange            strangeLoad
+
+	disk    disk
+	events  eventQueue
+	fetches fetches
+	stats   Stats
+	// outsiders are the links that have been sent public content.
+	outsiders []*Link
+
+	nextTick time.Time
+	// timer is Run's. It is set for nextTick.
+	timer *time.Timer
+	// progress fires when the store has synced or the observer has caught up.
+	progress broadcast
+	// stepped fires when a space's freshness may have changed, or a record been confirmed.
+	stepped broadcast
+	// awaited fires for an item when its state changes.
+	awaited map[*entry]*broadcast
+}
+
+// Open reads the store and returns a node that has not caught up yet.
+func Open(cfg Config) (*Node, error) {
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	var seed [8]byte
+	crand.Read(seed[:])
+	n := &Node{
+		cfg:     cfg,
+		self:    cfg.Device.ID(),
+		now:     cfg.Now(),
+		jitter:  rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), 0)),
+		spaces:  map[authority.SpaceID]*space{},
+		remotes: map[identity.DeviceID]*remote{},
+		awaited: map[*entry]*broadcast{},
+	}
+	if n.born = n.now; cfg.Slept != nil {
+		n.slept = cfg.Slept()
+	}
+	n.disk.commitNow, n.events.ready = await.NewBell(), await.NewBell()
+	if err := n.replay(); err != nil {
+		return nil, fmt.Errorf("reading the store: %w", err)
+	}
+	n.now = cfg.Now()
+	for _, s := range n.order {
+		s.fresh.Resume(n.now, s.witnessed)
+		s.step()
+	}
+	return n, nil
+}
+
+// lock takes the node's lock and reads the clock. Every way in comes through
+// here, so a process that was suspended notices before it answers anything.
+func (n *Node) lock() {
+	n.mu.Lock()
+	before := n.now
+	n.now = n.cfg.Now()
+	// The monotonic clock stops while a laptop sleeps, and the wall clock does not.
+	ran := n.now.Sub(before)
+	slept := n.now.Round(0).Sub(before.Round(0)) - ran
+	if n.cfg.Slept != nil {
+		slept, n.slept = n.cfg.Slept()-n.slept, n.cfg.Slept()
+	}
+	if clockStopped := slept > clockGap; clockStopped || ran > sleepGap {
+		n.woke(before, clockStopped)
+	}
+}
+
+func (n *Node) unlock() { n.mu.Unlock() }
+
+// woke follows a time in which the node did nothing: what is waiting in its connections proves
+// nothing about the present. After a short stall they are asked again. After a sleep they are likely dead.
+func (n *Node) woke(since time.Time, clockStopped bool) {
+	for _, s := range n.order {
+		s.fresh.Wake(since, n.now, clockStopped)
+		s.restep()
+	}
+	n.wokeAt = n.now
+	for _, l := range slices.Clone(n.links) {
+		if clockStopped || n.now.Sub(since) >= abandonedAfter/2 {
+			l.detach()
+		} else {
+			l.resume()
+		}
+	}
+	for _, r := range n.remotes {
+		r.failures = 0 // Or its peers would count as out of reach before they had been tried.
+	}
+}
+
+// wakeAt asks for a tick no later than t.
+func (n *Node) wakeAt(t time.Time) {
+	if t.Before(n.nextTick) {
+		n.nextTick = t
+		if n.timer != nil {
+			n.timer.Reset(t.Sub(n.now))
+		}
+	}
+}
+
+// reached reports whether a deadline is set and has passed.
+func (n *Node) reached(t time.Time) bool { return !t.IsZero() && !n.now.Before(t) }
+
+// Tick does what is due, and returns when to call it again at the latest.
+func (n *Node) Tick() time.Time {
+	n.lock()
+	defer n.unlock()
+	n.nextTick = time.Time{} // The timer is set at the end.
+	if !n.now.Before(n.linksAt) {
+		n.tickLinks()
+	}
+	n.tickDisk()
+	for _, s := range n.order {
+		if n.reached(s.next) {
+			s.tick()
+		}
+	}
+	next := earlier(n.linksAt, n.disk.lazyAt)
+	for _, s := range n.order {
+		next = earlier(next, s.next)
+	}
+	n.nextTick = next.Add(1)
+	n.wakeAt(next)
+	return next
+}
+
+// earlier returns the earlier of two deadlines, of which zero is none.
+func earlier(a, b time.Time) time.Time {
+	if a.IsZero() || (!b.IsZero() && b.Before(a)) {
+		return b
+	}
+	return a
+}
+
+func (n *Node) audit(a Audit) {
+	if n.cfg.Audit != nil {
+		n.cfg.Audit(a)
+	}
+}

@@ -1,0 +1,102 @@
+package replicate
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/gate"
+)
+
+// offer is the records of a space that peers want this node to host. The channels
+// that have shown its first record share it, so that it is verified and counted once.
+type offer struct {
+	graph    *authority.Graph
+	bytes    int
+	channels int
+}
+
+func allRecords(g *authority.Graph) []*authority.Record {
+	list := make([]*authority.Record, g.Len())
+	for i := range list {
+		list[i] = g.At(i)
+	}
+	return list
+}
+
+// consider collects an offered space in memory, and adopts it once its records
+// make this node a host, if the operator's policy allows.
+func (c *channel) consider(records []*authority.Record) error {
+	n := c.link.n
+	if !n.cfg.Community {
+		return nil
+	}
+	if c.offer == nil {
+		if err := c.joinOffer(records); err != nil {
+			return err
+		}
+	}
+	o, g := c.offer, c.offer.graph
+	for _, r := range records {
+		if !g.Has(r.ID()) {
+			o.bytes, n.offered = o.bytes+len(r.Bytes()), n.offered+len(r.Bytes())
+		}
+	}
+	if err := c.link.shedOffers(); err != nil {
+		return err
+	}
+	if _, err := grow(&g, c.spaceID, records); err != nil {
+		return err
+	}
+	full := n.cfg.Quota > 0 && n.bytes >= n.cfg.Quota
+	if full || (n.cfg.Admit != nil && !n.cfg.Admit(g.Owners())) {
+		c.dropOffer()
+		c.declined = true
+		c.wake()
+		return nil
+	}
+	if !gate.IsHost(g, n.self) && !slices.Contains(g.FormerHosts(), n.self) { // One that is leaving has a vote on that.
+		return nil
+	}
+	c.dropOffer()
+	return n.space(c.spaceID).apply(allRecords(g), c)
+}
+
+func (c *channel) joinOffer(records []*authority.Record) error {
+	n, o := c.link.n, &offer{}
+	if _, err := grow(&o.graph, c.spaceID, records[:1]); err != nil || o.graph == nil {
+		return cmp.Or(err, authority.ErrMissingPast)
+	}
+	if n.offers[c.spaceID] == nil {
+		o.bytes = len(records[0].Bytes())
+		n.offered += o.bytes
+		put(&n.offers, c.spaceID, o)
+	}
+	c.offer = n.offers[c.spaceID]
+	c.offer.channels++
+	return nil
+}
+
+func (c *channel) dropOffer() {
+	n, o := c.link.n, c.offer
+	if c.offer = nil; o == nil {
+		return
+	}
+	if o.channels--; o.channels == 0 {
+		n.offered -= o.bytes
+		delete(n.offers, c.spaceID)
+	}
+}
+
+// shedOffers ends the greediest connection while the offers are over their limit,
+// so that one that holds on to them keeps no other space out.
+func (l *Link) shedOffers() error {
+	return l.shed(func() bool { return l.n.offered > maxOfferedBytes }, func(other *Link) (bytes int) {
+		for _, c := range other.channels {
+			if c.offer != nil {
+				bytes += c.offer.bytes
+			}
+		}
+		return bytes
+	})
+}

@@ -1,0 +1,136 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// outbox follows this node's own items until they are replicated.
+type outbox struct {
+	list  []*entry
+	retry backoff
+	// hedges are recent live writes, oldest first.
+	hedges []hedge
+}
+
+type hedge struct {
+	entry    *entry
+	sent, at time.Time
+}
+
+// track follows an item. A part is covered by its version, and a vouch needs no receipt.
+func (o *outbox) track(e *entry) {
+	if !e.replicated && e.kind != item.Part && e.kind != item.Vouch {
+		o.list = append(o.list, e)
+		o.retry.start(e.scope.s, confirmAfter)
+	}
+}
+
+// askAgain follows a new way to a peer: whatever waits for an answer is asked now.
+func (s *space) askAgain() {
+	if len(s.outbox.list) > 0 {
+		s.outbox.retry.start(s, 0)
+	}
+	for _, sc := range s.scopes {
+		if len(sc.keys.epochs) > 0 {
+			sc.keys.retry.start(s, keyPatience)
+		}
+		if sc.handOver != nil {
+			sc.handOver.retry.start(s, 0)
+		}
+	}
+}
+
+func (s *space) hedgeLater(e *entry) {
+	wait := minHedge
+	if primary := s.routes.primary; primary != nil {
+		wait = primary.link.hedgeTime(wait)
+	}
+	s.outbox.hedges = append(s.outbox.hedges, hedge{e, s.n.now, s.wakeIn(wait)})
+}
+
+// advance records a receipt for one of this node's items.
+func (s *space) advance(e *entry, by *channel, replicated bool) {
+	if i := slices.IndexFunc(s.outbox.hedges, func(h hedge) bool { return h.entry == e }); i >= 0 {
+		by.link.observeRoundTrip(s.n.now.Sub(s.outbox.hedges[i].sent))
+		s.outbox.hedges = slices.Delete(s.outbox.hedges, i, i+1)
+	}
+	e.saved, e.replicated = true, replicated
+	if o := &s.outbox; replicated && len(o.list) > 0 && o.list[0] == e {
+		if o.list = o.list[1:]; !o.retry.at.IsZero() && o.retry.wait == 0 && len(s.n.awaited) == 0 {
+			o.retry.at = s.n.now.Add(confirmAfter) // Answers are coming unasked.
+		}
+	}
+	s.n.awaited[e].fire()
+	if e.kind == item.Version {
+		s.n.emit(Event{Kind: StateChanged, Space: s.id, Scope: e.scope.id, Resource: e.doc.id})
+	}
+}
+
+func (s *space) tickOutbox() {
+	o := &s.outbox
+	for len(o.hedges) > 0 && s.due(o.hedges[0].at) {
+		s.hedge(o.hedges[0].entry)
+		o.retry.start(s, retryEvery)
+		o.hedges = o.hedges[1:]
+	}
+	if !s.due(o.retry.at) {
+		return
+	}
+	o.list = slices.DeleteFunc(o.list, func(e *entry) bool { return e.replicated || e.erased })
+	if len(o.list) == 0 {
+		o.list, o.retry = nil, backoff{}
+		return
+	}
+	o.retry.again(s)
+	for _, c := range s.channels {
+		if c.mode == protocol.Full && c.usable() && len(c.lanes[bulkLane]) == 0 {
+			c.confirmOutbox()
+		} else if len(c.lanes[bulkLane]) > 0 {
+			o.retry.start(s, retryEvery)
+		}
+	}
+}
+
+// hedge gives a write whose receipt is late to a second peer.
+func (s *space) hedge(e *entry) {
+	spare := true
+	for _, c := range s.channels {
+		switch {
+		case !c.shares(e.scope.main):
+		case c.mode == protocol.Full:
+			c.link.suspect()
+		case spare && c.opener && c.usable():
+			spare = false
+			c.resend(e)
+		}
+	}
+}
+
+// resend pushes a recent write of this node's to one more peer.
+func (c *channel) resend(e *entry) {
+	c.enqueue(liveLane, &outgoing{entry: e, flags: protocol.Live | protocol.WantReceipt})
+}
+
+// confirmOutbox asks for receipts: first for what is unsaved or awaited, then for the rest.
+func (c *channel) confirmOutbox() {
+	s := c.space
+	var asks batches[*scope, item.ID]
+	room := confirmsPerRound
+	for _, urgent := range []bool{true, false} {
+		for _, e := range s.outbox.list {
+			useful := c.host || (!e.saved && e.kind != item.Envelope)
+			if room > 0 && useful && c.shares(e.scope.main) && urgent == (!e.saved || s.n.awaited[e] != nil) {
+				asks.add(e.scope, e.id)
+				room--
+			}
+		}
+	}
+	if room == 0 {
+		s.outbox.retry.start(s, retryEvery)
+	}
+	asks.each(func(sc *scope, ids []item.ID) { c.confirm(protocol.Confirm{Scope: sc.id, Relay: c.host, IDs: ids}) })
+}

@@ -1,0 +1,125 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// parking holds verified items that came before one that they need, which happens
+// when the two take different ways. They are in memory only, and nobody can see them.
+type parking struct {
+	list []*parkedItem
+	byID map[item.ID]*parkedItem
+	// waitingFor finds them by the first thing that they lack.
+	waitingFor map[item.ID][]*parkedItem
+	// freed lack that no longer.
+	freed []*parkedItem
+	// stuck are documents with a version that waited in vain.
+	stuck map[item.ResourceID]item.ID
+}
+
+type parkedItem struct {
+	message      *protocol.Item
+	from         *channel
+	missing      []item.ID
+	askAt, until time.Time
+	gone         bool
+}
+
+func (c *channel) park(m *protocol.Item, missing []item.ID) {
+	s, p := c.space, &c.space.parked
+	if c.link.parkedBytes+sizeOf(m) > maxParkedBytes || p.byID[m.Item.ID] != nil {
+		sc := s.byScope[m.Item.Scope]
+		if old := p.byID[m.Item.ID]; old == nil {
+			c.compareLater(sc.main, retryEvery)
+			c.compareLater(sc.sealed, retryEvery)
+		} else if old.from.closed {
+			s.release(old)
+			c.park(m, missing)
+		}
+		return
+	}
+	pi := &parkedItem{message: m, from: c, missing: missing, askAt: s.wakeIn(0), until: s.n.now.Add(parkFor)}
+	c.link.parkedBytes += sizeOf(m)
+	p.list = append(p.list, pi)
+	put(&p.byID, m.Item.ID, pi)
+	put(&p.waitingFor, missing[0], append(p.waitingFor[missing[0]], pi))
+}
+
+func (p *parking) arrived(id item.ID) {
+	if list := p.waitingFor[id]; list != nil {
+		p.freed = append(p.freed, list...)
+		delete(p.waitingFor, id)
+	}
+}
+
+// release takes an item out of the parking.
+func (s *space) release(pi *parkedItem) {
+	p, lacked := &s.parked, pi.missing[0]
+	pi.gone = true
+	pi.from.link.parkedBytes -= sizeOf(pi.message)
+	delete(p.byID, pi.message.Item.ID)
+	if list := remove(p.waitingFor[lacked], pi); len(list) > 0 {
+		p.waitingFor[lacked] = list
+	} else {
+		delete(p.waitingFor, lacked)
+	}
+}
+
+// unpark tries again the items whose wait is over.
+func (s *space) unpark() {
+	p := &s.parked
+	for len(p.freed) > 0 {
+		pi := p.freed[0]
+		p.freed = p.freed[1:]
+		if pi.gone {
+			continue
+		}
+		s.release(pi)
+		if err := pi.from.take(pi.message); err != nil {
+			pi.from.link.port.Close()
+		}
+	}
+	p.freed = nil
+}
+
+func (s *space) tickParked() {
+	p := &s.parked
+	if len(p.list) == 0 {
+		return
+	}
+	s.unpark()
+	var asks batches[*channel, item.ID]
+	asked := map[item.ID]bool{}
+	for _, pi := range p.list {
+		it := pi.message.Item
+		switch {
+		case pi.gone:
+		case s.due(pi.until):
+			s.release(pi)
+			wait := compareEvery
+			if last, before := p.stuck[it.Resource]; it.Kind.OfDocument() && len(p.stuck) < maxExpected {
+				if put(&p.stuck, it.Resource, it.ID); !before || s.items[last] != nil {
+					wait = retryEvery // What it needs may only be slow, and not missing everywhere.
+				}
+			}
+			pi.from.compareLater(s.byScope[it.Scope].main, wait)
+		case s.due(pi.askAt):
+			pi.askAt = s.wakeIn(retryEvery)
+			if pi.from.comparing() && s.n.now.Before(pi.until.Add(queuedPatience-parkFor)) {
+				continue // What it needs is most likely on its way.
+			}
+			for _, id := range pi.missing {
+				if s.items[id] == nil && p.byID[id] == nil && !asked[id] {
+					asked[id] = true
+					asks.add(pi.from, id)
+				}
+			}
+		}
+	}
+	p.list = slices.DeleteFunc(p.list, func(pi *parkedItem) bool { return pi.gone })
+	asks.each((*channel).want)
+}

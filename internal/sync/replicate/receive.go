@@ -1,0 +1,248 @@
+package replicate
+
+import (
+	"bytes"
+	"errors"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+var (
+	errUnexpected = errors.New("a message came on the wrong channel, or from the wrong side")
+	errNotTheirs  = errors.New("the certificate chain is for another device")
+)
+
+// Receive handles one frame. After an error the link must be closed.
+func (l *Link) Receive(frame []byte) error {
+	number, m, err := protocol.Decode(frame)
+	if err != nil {
+		return err
+	}
+	return l.receive(number, m)
+}
+
+func (l *Link) receive(number protocol.Channel, m protocol.Message) error {
+	step, err := l.prepare(number, m)
+	if err != nil {
+		return err
+	}
+	return l.finish(step)
+}
+
+// finish runs the part of handling a message that needs the lock.
+func (l *Link) finish(step func() error) error {
+	if step == nil {
+		return nil
+	}
+	l.n.lock()
+	defer l.n.unlock()
+	if l.closed {
+		return ErrClosed
+	}
+	return step()
+}
+
+// on returns a step for a channel. A channel that is gone was closed while the message was on its way.
+func (l *Link) on(number protocol.Channel, step func(*channel) error) func() error {
+	return func() error {
+		if c := l.channels[number]; c != nil {
+			return step(c)
+		}
+		return nil
+	}
+}
+
+// prepare does the slow part of handling a message, outside the lock, and returns the rest.
+func (l *Link) prepare(number protocol.Channel, m protocol.Message) (func() error, error) {
+	switch m := m.(type) {
+	case *protocol.Beat:
+		return nil, nil
+	case *protocol.Hello:
+		return l.prepareHello(m)
+	case *protocol.RawRecords:
+		return l.prepareRecords(number, m)
+	case *protocol.Review:
+		return l.prepareReview(number, m)
+	case *protocol.Item:
+		return l.prepareItem(number, m)
+	case *protocol.Fetch:
+		return l.prepareFetch(m), nil
+	case *protocol.ReadPublic:
+		return l.prepareReadPublic(m), nil
+	case *protocol.Open:
+		return func() error { return l.onOpen(number, m) }, nil
+	}
+	if number == 0 {
+		return func() error { return l.handle(m) }, nil
+	}
+	return l.on(number, func(c *channel) error { return c.handle(m) }), nil
+}
+
+func (l *Link) prepareHello(m *protocol.Hello) (func() error, error) {
+	chain, err := identity.ParseChain(m.Chain)
+	if err != nil {
+		return nil, err
+	}
+	if chain.Device() != l.peer {
+		return nil, errNotTheirs
+	}
+	return func() error { l.chain = chain; return nil }, nil
+}
+
+// prepareRecords verifies, in parallel, the records that are new.
+func (l *Link) prepareRecords(number protocol.Channel, m *protocol.RawRecords) (func() error, error) {
+	ids := make([]authority.RecordID, len(m.List))
+	for i, raw := range m.List {
+		var err error
+		if ids[i], err = authority.IDOf(raw); err != nil {
+			return nil, err
+		}
+	}
+	var raws [][]byte
+	var offered bool
+	sift := l.on(number, func(c *channel) error {
+		raws, offered = c.unknown(slices.Clone(m.List), ids), c.space == nil
+		return nil
+	})
+	if err := l.finish(sift); err != nil || len(raws) == 0 {
+		return nil, err
+	}
+	if !offered {
+		return l.verifyRecords(number, raws)
+	}
+	// Several peers may be offering these very records.
+	l.n.considering.Lock()
+	defer l.n.considering.Unlock()
+	if err := l.finish(sift); err != nil || len(raws) == 0 {
+		return nil, err
+	}
+	step, err := l.verifyRecords(number, raws)
+	if err != nil {
+		return nil, err
+	}
+	return nil, l.finish(step)
+}
+
+func (l *Link) verifyRecords(number protocol.Channel, raws [][]byte) (func() error, error) {
+	records, err := parseRecords(raws)
+	if err != nil {
+		return nil, err
+	}
+	return l.on(number, func(c *channel) error { return c.onRecords(records) }), nil
+}
+
+func parseRecords(raws [][]byte) ([]*authority.Record, error) {
+	records := make([]*authority.Record, len(raws))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	const share = 8
+	parse := func(from int) (err error) {
+		for i := from; i < min(from+share, len(raws)) && err == nil; i++ {
+			records[i], err = authority.Parse(raws[i])
+		}
+		return err
+	}
+	for from := share; from < len(raws); from += share {
+		group.Go(func() error { return parse(from) })
+	}
+	return records, errors.Join(parse(0), group.Wait())
+}
+
+// prepareItem checks the signature and the blobs of an item, unless it is of no use here.
+func (l *Link) prepareItem(number protocol.Channel, m *protocol.Item) (func() error, error) {
+	var isNew bool
+	if err := l.finish(l.on(number, func(c *channel) error { isNew = c.screen(m); return nil })); err != nil || !isNew {
+		return nil, err
+	}
+	if err := errors.Join(m.Item.Verify(), m.Item.CheckPayload(m.Payload)); err != nil {
+		return nil, err
+	}
+	if m.Flags&protocol.Bulk != 0 && len(m.Payload) > 0 {
+		// Whoever keeps the item must not keep the whole frame alive with it.
+		var err error
+		if m.Item, err = item.Parse(bytes.Clone(m.Item.Raw)); err != nil {
+			return nil, err
+		}
+	}
+	return l.on(number, func(c *channel) error { return c.onItem(m) }), nil
+}
+
+// handle deals with a message on channel 0.
+func (l *Link) handle(m protocol.Message) error {
+	switch m := m.(type) {
+	case *protocol.Ping:
+		l.send(&protocol.Pong{})
+	case *protocol.Pong:
+		l.onPong()
+	case *protocol.Renew:
+		l.onRenew(m)
+	case *protocol.Renewed:
+		l.onRenewed(m)
+	case *protocol.Blob:
+		l.onFetched(m.Request, m.Data)
+	case *protocol.Absent:
+		l.onFetched(m.Request, nil)
+	default:
+		return errUnexpected
+	}
+	return nil
+}
+
+func (c *channel) handle(m protocol.Message) error {
+	switch m := m.(type) {
+	case *protocol.Same:
+		c.onSame(m)
+	case *protocol.Heads:
+		c.onHeads(m)
+	case *protocol.Update:
+		c.onStanding(m.Standing)
+	case *protocol.SetMode:
+		if c.opener {
+			return errUnexpected
+		}
+		c.setMode(m.Mode)
+	case *protocol.Close:
+		c.detach()
+	default:
+		if c.membership != authority.Stranger {
+			return c.handleContent(m)
+		}
+	}
+	return nil
+}
+
+// handleContent deals with a message from a present or former member.
+func (c *channel) handleContent(m protocol.Message) error {
+	switch m := m.(type) {
+	case *protocol.Compare:
+		return c.onCompare(m)
+	case *protocol.Compared:
+		c.onCompared(m)
+	case *protocol.Hint:
+		c.onHint(m)
+	case *protocol.Want:
+		c.onWant(m)
+	case *protocol.Confirm:
+		c.onConfirm(m)
+	case *protocol.Receipt:
+		c.onReceipt(m)
+	case *protocol.Check:
+		c.onCheck(m)
+	case *protocol.Checked:
+		c.onChecked(m)
+	case *protocol.Dismiss:
+		c.onDismiss(m)
+	case *protocol.WantKeys:
+		c.onWantKeys(m)
+	default:
+		return errUnexpected
+	}
+	return nil
+}

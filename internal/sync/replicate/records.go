@@ -1,0 +1,331 @@
+package replicate
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/gate"
+)
+
+// Graph calls f with a space's records. It holds the node's lock meanwhile, so f
+// must be quick and must not call the node or keep the graph.
+func (n *Node) Graph(id authority.SpaceID, f func(*authority.Graph)) error {
+	n.lock()
+	defer n.unlock()
+	s, err := n.known(id)
+	if err == nil {
+		f(s.graph)
+	}
+	return err
+}
+
+// AddRecords applies verified records, given in any order and of any spaces, and
+// passes them on. It applies all that it can, and reports the first that it cannot.
+func (n *Node) AddRecords(records []*authority.Record) error { return n.addRecords(records, true) }
+
+// ImportRecords is AddRecords for records that may be old. A space whose first record
+// this device signed is not taken to have been made just now.
+func (n *Node) ImportRecords(records []*authority.Record) error { return n.addRecords(records, false) }
+
+func (n *Node) addRecords(records []*authority.Record, justMade bool) error {
+	records = inCausalOrder(records)
+	var first error
+	for len(records) > 0 {
+		// A run at a time, so that a large import does not hold the lock for long.
+		id, run := records[0].Space(), 1
+		for run < min(len(records), 1024) && records[run].Space() == id {
+			run++
+		}
+		if err := n.addLocal(id, records[:run], justMade); first == nil {
+			first = err
+		}
+		records = records[run:]
+	}
+	return first
+}
+
+func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record, justMade bool) error {
+	n.lock()
+	defer n.unlock()
+	genesis := isGenesis(records[0])
+	if n.spaces[id] == nil && !genesis {
+		return fmt.Errorf("%w: the space's first record is not among them", authority.ErrMissingPast)
+	}
+	s := n.space(id)
+	created := justMade && s.graph == nil && genesis && records[0].Signer() == n.self && len(s.routes.seeds) == 0
+	hostless := justMade && s.graph != nil && s.witnessed && s.voters().Len() == 0
+	if created {
+		s.fresh.Make(n.now)
+	}
+	before := s.hostsIf(true)
+	err := s.apply(records, nil)
+	if justMade {
+		s.noteNewcomers(freshness.Changed(before, s.hostsIf(true)).Added)
+	}
+	if s.graph != nil && (created || hostless && len(s.graph.Hosts()) > 0) {
+		s.trust() // With no host before these, no cut can have been confirmed.
+	}
+	// A grant's keys go to the primary alone and bring no receipt, so only a test shows that they are stuck there.
+	if primary := s.routes.primary; primary != nil && slices.ContainsFunc(records, isGrant) {
+		primary.link.suspect()
+	}
+	return err
+}
+
+func isGrant(r *authority.Record) bool { return r.Kind() == authority.KindGrant }
+
+func isGenesis(r *authority.Record) bool { return r.ID() == authority.RecordID(r.Space()) }
+
+// inCausalOrder sorts records so that each follows those of its past that are among them.
+func inCausalOrder(records []*authority.Record) []*authority.Record {
+	if len(records) < 2 {
+		return records
+	}
+	unplaced := make(map[authority.RecordID]*authority.Record, len(records))
+	for _, r := range records {
+		unplaced[r.ID()] = r
+	}
+	type visit struct {
+		record *authority.Record
+		past   []authority.RecordID
+	}
+	var sorted []*authority.Record
+	var stack []visit
+	enter := func(id authority.RecordID) {
+		if r := unplaced[id]; r != nil {
+			delete(unplaced, id)
+			stack = append(stack, visit{r, r.Past()})
+		}
+	}
+	for _, r := range records {
+		for enter(r.ID()); len(stack) > 0; {
+			if top := &stack[len(stack)-1]; len(top.past) > 0 {
+				id := top.past[0]
+				top.past = top.past[1:]
+				enter(id)
+			} else {
+				sorted, stack = append(sorted, top.record), stack[:len(stack)-1]
+			}
+		}
+	}
+	return sorted
+}
+
+// grow adds records to a graph, which is nil before its genesis. It returns those
+// that were new, and the first refusal.
+func grow(g **authority.Graph, space authority.SpaceID, records []*authority.Record) (added []*authority.Record, first error) {
+	for _, r := range records {
+		var err error
+		switch {
+		case r.Space() != space:
+			err = fmt.Errorf("%w: it belongs to another space", authority.ErrMalformed)
+		case *g != nil:
+			err = (*g).Add(r)
+		case isGenesis(r):
+			*g, err = authority.New(r)
+		default:
+			err = authority.ErrMissingPast
+		}
+		if err == nil {
+			added = append(added, r)
+		} else if first == nil && !errors.Is(err, authority.ErrDuplicate) {
+			first = fmt.Errorf("record %.16s: %w", r.ID(), err)
+		}
+	}
+	return added, first
+}
+
+// extend adds records to the space's graph, and does nothing about them.
+func (s *space) extend(records []*authority.Record, track func(*authority.Record) tracking) (added []*authority.Record, err error) {
+	for i, r := range records {
+		how := track(r)
+		before, lease := s.hostsIf(how != trackNever), authority.LeaseSeconds(0)
+		if r.Kind() == authority.KindSetting && s.graph != nil && how != trackNever {
+			how, lease = trackAlways, s.graph.Lease()
+		}
+		one, refusal := grow(&s.graph, s.id, records[i:i+1])
+		if err = cmp.Or(err, refusal); len(one) == 0 {
+			continue
+		}
+		added = append(added, r)
+		if change := freshness.Changed(before, s.hostsIf(how != trackNever)); how == trackAlways || !change.IsZero() {
+			s.track(r.ID(), change).leaseBefore = lease
+		}
+	}
+	if errors.Is(err, authority.ErrUnknownRules) {
+		s.problem = err
+	}
+	s.n.bytes += int64(sizeOfRecords(added))
+	for _, r := range added {
+		if r.IsCut() {
+			s.lastCut = r.ID()
+		}
+	}
+	return added, err
+}
+
+func (s *space) hostsIf(wanted bool) []identity.DeviceID {
+	if !wanted || s.graph == nil {
+		return nil
+	}
+	return s.graph.Hosts()
+}
+
+// apply puts records into force. They came on a channel, or with nil from this node's user.
+func (s *space) apply(records []*authority.Record, from *channel) error {
+	n, lastCut := s.n, s.lastCut
+	caughtUp := from != nil && from.records.next == s.recordCount()
+	tracked, hosts := len(s.pending.list), s.hostsIf(s.host && s.witnessed)
+	added, err := s.extend(records, func(r *authority.Record) tracking {
+		if from == nil && r.IsCut() {
+			return trackAlways
+		}
+		return trackHostChanges
+	})
+	if len(added) == 0 {
+		return err
+	}
+	for _, p := range s.pending.list[tracked:] {
+		p.trusted = from == nil || !s.witnessed
+	}
+	if hosts != nil {
+		s.noteNewcomers(freshness.Changed(hosts, s.graph.Hosts()).Added)
+	}
+	if s.lastCut != lastCut {
+		s.trackLosses(added)
+	}
+	// A cut that its signer has only just made came after everything that is here.
+	justMade := from != nil && from.answered() && s.host
+	if from != nil {
+		s.recordTurn.extend(from, sizeOfRecords(added))
+		if len(from.records.missing) > 0 {
+			s.fresh.Receive(n.now)
+		}
+	}
+	if caughtUp {
+		from.records.next = s.recordCount() // No need to send them back.
+	}
+	// Any record can take access away: a device record may pass through a retired key.
+	for _, c := range s.channels {
+		c.link.port.Recall()
+	}
+	if s.lastCut != lastCut {
+		for _, l := range n.links { // A write outlives its channel.
+			l.port.Recall()
+		}
+	}
+	for _, r := range added {
+		n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Ref: s.storeRecord(r)})
+	}
+	n.emit(Event{Kind: RecordsAdded, Space: s.id, Records: added})
+	if from != nil {
+		s.reassess(fromPeer)
+	} else {
+		s.reassess(fromUser)
+	}
+	if s.lastCut != lastCut {
+		revoker := from == nil && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() == n.self })
+		heardAtOnce := justMade && !slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() != from.link.peer })
+		for _, sc := range s.scopes {
+			sc.afterCut(revoker || heardAtOnce && s.graph.DeviceLevel(from.link.peer, sc.id) >= authority.Write)
+		}
+	}
+	s.enrolStrangers()
+	return err
+}
+
+// mergeHeads joins a flood of heads, which every new item would otherwise have to cite.
+func (s *space) mergeHeads() error {
+	for len(s.graph.Heads()) > maxStampedHeads {
+		r, err := s.graph.Merge(s.n.cfg.Device.Chain())
+		if err == nil {
+			err = s.apply([]*authority.Record{r}, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *space) recordCount() int {
+	if s.graph == nil {
+		return 0
+	}
+	return s.graph.Len()
+}
+
+// origin is where a change of the graph came from.
+type origin uint8
+
+const (
+	fromDisk origin = iota
+	fromUser
+	fromPeer
+)
+
+// reassess brings everything that depends on the graph in line with it.
+func (s *space) reassess(origin origin) {
+	g, self := s.graph, s.n.self
+	was := s.membership
+	s.membership, s.host = g.Membership(self), gate.IsHost(g, self)
+	if s.membership == authority.Former && was == authority.Member {
+		s.routes.lingerUntil = s.n.now.Add(lingerAfterRemoval)
+	}
+	for _, id := range g.Scopes() {
+		s.scope(id)
+	}
+	for _, sc := range s.scopes {
+		held := s.holds(self, sc)
+		if held && !sc.held && origin == fromPeer {
+			sc.fresh = freshness.Scope{Granted: s.n.now}
+			s.fresh.Expect(s.n.now)
+		} else if held && !sc.held && origin == fromUser && g.Record(sc.record()).Signer() == self {
+			sc.fresh = freshness.Scope{Made: s.n.now}
+		}
+		sc.everReadable = sc.everReadable || g.DeviceLevel(self, sc.id) >= authority.Read
+		sc.setHeld(held)
+	}
+	for _, c := range s.channels {
+		c.reassess()
+	}
+	s.routes.members = nil
+	s.reroute()
+	s.forgetAdmitted()
+	s.updatePause()
+	if origin != fromDisk {
+		s.step()
+	}
+}
+
+// record returns the record that made the scope.
+func (sc *scope) record() authority.RecordID {
+	if sc.id == sc.s.id.Public() {
+		return authority.RecordID(sc.s.id)
+	}
+	return authority.RecordID(sc.id)
+}
+
+// enrolStrangers admits connected devices whose chains show that they act for a member.
+func (s *space) enrolStrangers() {
+	n := s.n
+	for i := 0; i < len(s.channels); i++ {
+		c := s.channels[i]
+		if c.membership != authority.Stranger || c.link.chain == (identity.Chain{}) || s.membership != authority.Member {
+			continue
+		}
+		if n.cfg.Retired != nil && n.cfg.Retired(c.link.chain) {
+			continue
+		}
+		if r, ok := s.graph.Enrol(c.link.chain); ok && s.spend(c.link.chain.Person(), len(r.Bytes())) {
+			if err := s.apply([]*authority.Record{r}, nil); err != nil {
+				n.cfg.Log.Warn("could not enrol a device", "error", err)
+			}
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package replicate
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/flat"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/store"
+)
+
+// storedRecords is what the store says about a space's records.
+type storedRecords struct {
+	refs, held []store.Ref
+	pending    map[store.Ref]metaTag
+	confirmed  map[authority.RecordID]bool
+}
+
+// replay rebuilds the node from its store. It checks no signature again.
+func (n *Node) replay() error {
+	found := map[*space]*storedRecords{}
+	incarnation := n.cfg.Store.Incarnation()
+	err := n.cfg.Store.Replay(func(ref store.Ref, b []byte) error {
+		r := flat.NewReader(b)
+		tag, s := metaTag(r.Uint8()), n.space(r.Key())
+		if found[s] == nil {
+			found[s] = &storedRecords{}
+		}
+		switch records := found[s]; tag {
+		case tagPendingRecord, tagTrustedRecord:
+			put(&records.pending, ref, tag)
+			fallthrough
+		case tagRecord:
+			records.refs = append(records.refs, ref)
+		case tagConfirmed:
+			for _, id := range flat.Keys[authority.RecordID](&r) {
+				put(&records.confirmed, id, true)
+			}
+		case tagHeldRecord:
+			records.held = append(records.held, ref)
+		case tagDismissed:
+			s.review.dismissed = append(s.review.dismissed, flat.Keys[authority.RecordID](&r)...)
+		case tagArrival:
+			s.arrival = arrival(r.Uint8())
+		case tagNewcomers:
+			s.newcomers.hosts = flat.Keys[identity.DeviceID](&r)
+		case tagOverride:
+			s.pending.overrides = append(s.pending.overrides, protocol.ReadOverride(&r))
+		case tagLeased:
+			s.clearDoubts()
+		case tagItem:
+			if st := readStored(&r, s.id, ref); r.Done() {
+				s.restore(st)
+			}
+		case tagJoin:
+			s.routes.seeds = flat.Keys[identity.DeviceID](&r)
+		case tagWitness:
+			s.witnessed = bytes.Equal(r.Rest(), incarnation[:])
+		case tagSaved, tagReplicated:
+			for _, e := range s.entries(flat.Keys[item.ID](&r)) {
+				e.saved, e.replicated = true, e.replicated || tag == tagReplicated
+			}
+		case tagEmptied:
+			s.routes.emptied = append(s.routes.emptied, r.Key())
+		}
+		if !r.Done() {
+			return fmt.Errorf("entry %d, of type %d, is not one that this version wrote: upgrade harborline", ref, tag)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, s := range n.order {
+		if err := s.restoreGraph(found[s]); err != nil {
+			return err
+		}
+		s.restoreHeld(found[s].held)
+	}
+	// What a killed process left in the page cache is not durable yet.
+	n.disk.last = n.cfg.Store.Last()
+	n.Commit()
+	return nil
+}
+
+// restore indexes an item found on disk. If corruption took one that it needs,
+// it is left out until that one is back.
+func (s *space) restore(first stored) {
+	for todo := []stored{first}; len(todo) > 0; {
+		st := todo[0]
+		todo = todo[1:]
+		if e := s.items[st.item.ID]; e != nil { // The later copy repaired the earlier.
+			s.n.discard(min(e.ref, st.ref))
+			e.ref = max(e.ref, st.ref)
+			continue
+		}
+		if missing, _ := s.lacking(st.item); len(missing) > 0 {
+			put(&s.stranded, missing[0], append(s.stranded[missing[0]], st))
+			continue
+		}
+		e := s.insert(st)
+		s.n.audit(Audit{Kind: AuditItem, Space: s.id, Scope: e.scope.id, ID: e.id, Ref: e.ref})
+		todo = append(todo, s.stranded[e.id]...)
+		delete(s.stranded, e.id)
+	}
+}
+
+// unstrand drops the unindexed copy of an item that has been fetched again.
+// Being out of the digest, all of them are, in order.
+func (s *space) unstrand(it *item.Item) {
+	for lacked, list := range s.stranded {
+		if i := slices.IndexFunc(list, func(st stored) bool { return st.item.ID == it.ID }); i >= 0 {
+			s.n.discard(list[i].ref)
+			if s.stranded[lacked] = slices.Delete(list, i, i+1); len(list) == 1 {
+				delete(s.stranded, lacked)
+			}
+		}
+	}
+}
+
+// restoreGraph adds the stored records, in any order that their pasts allow.
+func (s *space) restoreGraph(found *storedRecords) error {
+	refs := found.refs
+	var list []*authority.Record
+	refOf := make(map[*authority.Record]store.Ref, len(refs))
+	intact := true
+	var run [][]byte
+	for i, ref := range refs {
+		var err error
+		if len(run) == 0 {
+			run, err = s.n.cfg.Store.ReadRun(refs[i:])
+		}
+		if errors.Is(err, store.ErrCorrupt) {
+			intact = false
+			s.n.discard(ref)
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		r, err := authority.ParseTrusted(run[0])
+		if err != nil {
+			return err
+		}
+		run = run[1:]
+		list, refOf[r] = append(list, r), ref
+	}
+	added, err := s.extend(inCausalOrder(list), func(r *authority.Record) tracking {
+		if found.pending[refOf[r]] != 0 && !found.confirmed[r.ID()] {
+			return trackAlways
+		}
+		return trackNever
+	})
+	for _, r := range added {
+		if found.pending[refOf[r]] == tagTrustedRecord && !found.confirmed[r.ID()] {
+			s.pending.find(r.ID()).trusted = true
+		}
+	}
+	if err != nil || !intact {
+		// A lost record may have been a cut, so this copy vouches for nothing until it has caught up.
+		s.n.cfg.Log.Warn("stored authority records are damaged and will be fetched again")
+		s.witnessed = false
+		s.n.remember(witnessMark(s.id, [16]byte{}))
+	}
+	for _, r := range added {
+		s.n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Ref: refOf[r]})
+	}
+	if s.graph != nil {
+		s.resume()
+	}
+	return nil
+}
+
+// resume works out what follows from the graph and the items that were on disk.
+func (s *space) resume() {
+	s.n.emit(Event{Kind: RecordsAdded, Space: s.id})
+	s.routes.lingerUntil = s.n.now.Add(lingerAfterRemoval)
+	stranded := map[authority.ScopeID]bool{}
+	for _, list := range s.stranded {
+		stranded[list[0].item.Scope] = true
+	}
+	for _, sc := range s.scopes {
+		sc.held = len(sc.entries) > 0 || stranded[sc.id] // So that a hand-over that was cut short starts again.
+		sc.retireSigners()
+		sc.recount()
+		for _, e := range sc.entries {
+			if e.own() {
+				s.outbox.track(e)
+			}
+		}
+	}
+	s.reassess(fromDisk)
+}

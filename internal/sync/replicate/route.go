@@ -1,0 +1,345 @@
+package replicate
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/identity"
+	"harborline/internal/sync/gate"
+	"harborline/internal/sync/protocol"
+)
+
+const (
+	// hostsPerDevice is a primary and a standby.
+	hostsPerDevice = 2
+	// fewHosts is the most hosts among which all devices prefer the same one.
+	fewHosts = 3
+	// maxShortcutHosts is the most hosts that a writer sends its writes to itself.
+	maxShortcutHosts = 6
+	// directPeers is how many members a device keeps in step with when no host is in reach.
+	directPeers = 2
+	// directDials is how many members it tries at once, and directReach how far down the list it goes.
+	directDials = 8
+	directReach = 128
+	// manyLinks is where a device starts to prefer hosts that it is already connected to.
+	manyLinks = 32
+	// manySpaces is where a device keeps a standby only for the spaces that have had a write since it started.
+	manySpaces = 256
+)
+
+// routes is whom a space talks to.
+type routes struct {
+	// at is when to choose again, or zero.
+	at time.Time
+	// primary is the host that a device takes pushes from.
+	primary *channel
+	// hopeful is set if the last choice is waiting on a first attempt that is still within its grace.
+	hopeful bool
+	// seeds were named by a link or a notice.
+	seeds []identity.DeviceID
+	// emptied are former hosts with nothing left to hand over.
+	emptied []identity.DeviceID
+	// guests are peers that a Fetch is waiting on.
+	guests []identity.DeviceID
+	// members caches the live devices that are not hosts, in the order that everyone ranks them.
+	members     []identity.DeviceID
+	lingerUntil time.Time
+}
+
+// health is how far a peer can be counted on.
+type health uint8
+
+const (
+	down health = iota
+	// hopeful is a first attempt that is still within its grace.
+	hopeful
+	up
+)
+
+func (s *space) reroute() { s.rerouteAt(s.n.now) }
+
+func (s *space) rerouteAt(t time.Time) {
+	s.routes.at = earlier(s.routes.at, t)
+	s.wakeAt(t)
+}
+
+// route chooses the space's peers: it dials, opens channels, sets their modes and closes the rest.
+func (s *space) route() {
+	r := &s.routes
+	r.at = time.Time{}
+	for _, c := range s.channels {
+		c.wanted = false
+	}
+	r.hopeful = false
+	defer s.restep()
+	handingOver := slices.ContainsFunc(s.scopes, func(sc *scope) bool { return sc.handOver != nil })
+	switch {
+	case s.problem != nil:
+	case s.host:
+		r.primary = nil
+		for _, host := range s.graph.Hosts() {
+			s.join(host, protocol.Full, hostBackoff)
+		}
+		for _, host := range s.voters().Changing { // One that is leaving still has a vote on that.
+			if !s.graph.IsHost(host) {
+				s.join(host, protocol.Quiet, hostBackoff)
+			}
+		}
+	case s.membership != authority.Former || handingOver || len(s.pending.list) > 0 || s.n.now.Before(r.lingerUntil):
+		if s.membership == authority.Former && s.n.now.Before(r.lingerUntil) {
+			s.rerouteAt(r.lingerUntil)
+		}
+		if !s.routeToHosts() && s.graph != nil && !s.n.cfg.HostsOnly && !s.n.cfg.Community {
+			s.routeToMembers()
+		}
+	}
+	if s.graph != nil && s.graph.IsOwner(s.n.self) {
+		// A former host cannot dial a device, and may hold the last copy of a write.
+		for _, host := range s.graph.FormerHosts() {
+			if s.graph.Membership(host) == authority.Former && (!slices.Contains(r.emptied, host) || s.voters().Has(host)) {
+				s.join(host, protocol.Quiet, otherBackoff)
+			}
+		}
+	}
+	for _, guest := range r.guests {
+		s.reach(guest, protocol.Quiet, hostBackoff)
+	}
+	for _, c := range slices.Clone(s.channels) {
+		if c.opener && !c.wanted {
+			c.close()
+		}
+	}
+}
+
+// reach keeps a channel to a peer, or works towards one. One that the peer opened
+// will do if its mode is enough; if each has opened one, the lower key's stays.
+func (s *space) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time.Duration) (*channel, health) {
+	n := s.n
+	if peer == n.self {
+		return nil, down
+	}
+	var ours, theirs *channel
+	for _, c := range s.channels {
+		switch {
+		case c.link.peer != peer:
+		case c.opener:
+			ours = c
+		case c.mode >= mode && mode == protocol.Full && c.link.well():
+			theirs = c
+		}
+	}
+	c := ours
+	if theirs != nil && (ours == nil || codec.CompareIDs(peer, n.self) < 0) {
+		c = theirs
+	}
+	if c == nil {
+		r := s.connect(peer, ceiling)
+		if r.link == nil {
+			return nil, s.hope(r.dialing && r.failures == 0, r.at)
+		}
+		c = r.link.open(s)
+	}
+	c.wanted = true
+	if c.serves() {
+		return c, up
+	}
+	return c, s.hope(c.link.well() && c.theirs&unwilling == 0, c.opened)
+}
+
+func (s *space) hope(possible bool, since time.Time) health {
+	if until := since.Add(s.patience()); possible && s.n.now.Before(until) {
+		s.rerouteAt(until)
+		s.routes.hopeful = true
+		return hopeful
+	}
+	return down
+}
+
+// patience is how long a host may take to answer. One that has answered shows what to expect.
+func (s *space) patience() time.Duration {
+	if i := slices.IndexFunc(s.channels, func(c *channel) bool { return c.host && c.serves() }); i >= 0 {
+		return min(grace, s.channels[i].link.answerTime(minPingWait))
+	}
+	return grace
+}
+
+// join is reach, with the mode set too.
+func (s *space) join(peer identity.DeviceID, mode protocol.Mode, ceiling time.Duration) health {
+	c, h := s.reach(peer, mode, ceiling)
+	if c != nil && c.opener {
+		c.setMode(mode)
+	}
+	return h
+}
+
+// ranked sorts devices by rendezvous hash, so that every peer of a space gets the same order.
+func (s *space) ranked(devices []identity.DeviceID) []identity.DeviceID {
+	return rankedFor(s.id[:], devices)
+}
+
+func rankedFor(subject []byte, devices []identity.DeviceID) []identity.DeviceID {
+	score := make(map[identity.DeviceID]uint64, len(devices))
+	for _, d := range devices {
+		sum := sha256.Sum256(slices.Concat(subject, d[:]))
+		score[d] = binary.BigEndian.Uint64(sum[:])
+	}
+	return slices.SortedFunc(slices.Values(devices), func(a, b identity.DeviceID) int { return cmp.Compare(score[a], score[b]) })
+}
+
+// candidates lists the hosts that a device would use, best first. In a space with
+// three, everyone prefers the same, so that a write crosses one host. More hosts
+// are there to share the audience, and one more takes only its share from the others.
+func (s *space) candidates() []identity.DeviceID {
+	n := s.n
+	var list []identity.DeviceID
+	if s.graph != nil && len(s.graph.Hosts()) > fewHosts {
+		list = rankedFor(n.self[:], s.graph.Hosts())
+	} else if s.graph != nil {
+		list = s.ranked(s.graph.Hosts())
+	}
+	if len(n.links) > manyLinks {
+		unlinked := func(d identity.DeviceID) int {
+			if r := n.remotes[d]; r != nil && r.link != nil {
+				return 0
+			}
+			return 1
+		}
+		slices.SortStableFunc(list, func(a, b identity.DeviceID) int { return unlinked(a) - unlinked(b) })
+	}
+	// The hosts that are known may all have been replaced.
+	for _, seed := range s.ranked(s.routes.seeds) {
+		if !slices.Contains(list, seed) && (s.membership != authority.Member || s.graph.Membership(seed) == authority.Stranger) {
+			list = append(list, seed)
+		}
+	}
+	return list
+}
+
+// routeToHosts picks a primary and a standby, and reports whether any host is up or hopeful.
+func (s *space) routeToHosts() bool {
+	r := &s.routes
+	need, candidates := hostsPerDevice, s.candidates()
+	switch {
+	case s.membership == authority.Former && s.bytes == 0:
+		need = 1 // It only listens for a new grant.
+	case s.graph != nil && s.graph.IsOwner(s.n.self):
+		need = len(candidates) // An owner seeds every host, and is its witness.
+	case s.fresh.DoubtsDisk():
+		need = len(candidates)
+	case s.graph != nil && s.takesShortcuts():
+		need = len(candidates)
+	case len(s.n.order) > manySpaces && s.writes == 0:
+		need = 1 // The standby follows the first write.
+	}
+	var all, good []*channel
+	var best *channel
+	counted := 0
+	for _, host := range candidates {
+		if counted >= need && (r.primary == nil || r.primary.link.peer != host) {
+			continue
+		}
+		c, h := s.reach(host, protocol.Quiet, hostBackoff)
+		if c != nil {
+			all = append(all, c)
+		}
+		if h == down {
+			continue
+		}
+		if counted++; counted == 1 {
+			best = c
+		}
+		if h == up {
+			good = append(good, c)
+		}
+	}
+	s.choosePrimary(best, good, all, counted > 0)
+
+	standby := slices.IndexFunc(good, func(c *channel) bool { return c != r.primary })
+	for _, c := range all {
+		if len(c.records.backlog) > manyRecords {
+			c.wake() // The hosts that they were left to may be gone.
+		}
+		switch {
+		case c == r.primary:
+			c.setMode(protocol.Full)
+		case standby >= 0 && c == good[standby], standby < 0 && c.greeting:
+			c.setMode(protocol.Standby)
+		case standby >= 0 || c.mode == protocol.Full:
+			c.setMode(protocol.Quiet)
+		}
+	}
+	return counted > 0
+}
+
+// choosePrimary keeps a primary that works, until a better host has been well for a while.
+// best is the preferred host that is up or hopeful, and nil while it is being dialled.
+func (s *space) choosePrimary(best *channel, good, all []*channel, hope bool) {
+	r := &s.routes
+	old := r.primary
+	if !slices.Contains(all, old) {
+		r.primary = nil
+	}
+	switch {
+	case slices.Contains(good, old):
+		if best != old && best.serves() {
+			if at := later(best.link.wellSince, best.opened).Add(returnAfter); !s.n.reached(at) {
+				s.rerouteAt(at)
+			} else if best.link.justAnswered() {
+				r.primary = best
+			} else { // A standby is tested too seldom to be left for on trust.
+				best.link.ping(routinePingWait)
+				s.rerouteAt(s.n.now.Add(best.link.answerTime(minPingWait)))
+			}
+		}
+	case old != nil && old != best && len(good) > 0:
+		r.primary = good[0]
+		s.n.stats.Failovers++
+	case best != nil:
+		r.primary = best
+	case !hope && !r.primary.usable(): // A host with no lease still saves, and one with no room still serves what it has.
+		i := slices.IndexFunc(all, (*channel).usable)
+		if i < 0 && r.primary == nil {
+			i = slices.IndexFunc(all, func(c *channel) bool { return c.theirs&protocol.Ready != 0 })
+		}
+		if i >= 0 {
+			r.primary = all[i]
+		}
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+// routeToMembers keeps each scope in step with the first few of its holders that
+// answer. Everyone goes down the same list, so those who can reach each other meet.
+func (s *space) routeToMembers() {
+	r := &s.routes
+	if r.members == nil {
+		r.members = s.ranked(slices.DeleteFunc(slices.Clone(s.graph.Members()), func(d identity.DeviceID) bool {
+			return d == s.n.self || gate.IsHost(s.graph, d)
+		}))
+	}
+	for _, sc := range s.scopes {
+		if !sc.held && sc.handOver == nil {
+			continue
+		}
+		var count [up + 1]int
+		for _, member := range r.members {
+			if count[up] >= directPeers || count[hopeful] >= directDials || count[down] >= directReach {
+				break
+			}
+			if s.holds(member, sc) {
+				count[s.join(member, protocol.Full, otherBackoff)]++
+			}
+		}
+	}
+}

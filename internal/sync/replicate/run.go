@@ -1,0 +1,187 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"harborline/internal/base/await"
+	"harborline/internal/sync/gate"
+	"harborline/internal/sync/protocol"
+)
+
+// Run drives the node in real time until the context ends. It then closes every
+// connection and makes everything durable. The store stays open.
+func (n *Node) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	onRing := func(bell await.Bell, step func()) {
+		group.Go(func() {
+			for {
+				select {
+				case <-bell:
+					step()
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+	commits := rate.NewLimiter(rate.Every(commitGap), commitBurst)
+	onRing(n.disk.commitNow, func() {
+		_ = commits.Wait(ctx) // It fails only as the node stops, which commits too.
+		n.Commit()
+	})
+	onRing(n.events.ready, func() { n.Dispatch() })
+
+	var sweeping sync.Mutex
+	timer := time.NewTimer(0)
+	n.lock()
+	n.timer = timer
+	n.unlock()
+	for ctx.Err() == nil {
+		n.Tick()
+		for _, d := range n.Dials() {
+			group.Go(func() { n.runDial(ctx, d) })
+		}
+		if n.sweepWanted() && sweeping.TryLock() {
+			group.Go(func() { defer sweeping.Unlock(); n.Sweep() })
+		}
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+
+	n.lock()
+	n.closed = true
+	for len(n.links) > 0 {
+		n.links[0].detach()
+	}
+	n.progress.fire()
+	n.unlock()
+	group.Wait()
+	n.Commit()
+}
+
+func (n *Node) sweepWanted() bool {
+	n.lock()
+	defer n.unlock()
+	return (len(n.disk.erasures) > 0 || n.disk.unindexed) && !n.now.Before(n.disk.sweepAt)
+}
+
+func (n *Node) runDial(ctx context.Context, d Dial) {
+	if n.cfg.Dial == nil {
+		n.DialFailed(d.Peer)
+		return
+	}
+	attempt, cancel := context.WithTimeout(ctx, dialTimeout)
+	t, err := n.cfg.Dial(attempt, d.Space, d.Peer)
+	cancel()
+	if err != nil {
+		n.DialFailed(d.Peer)
+		return
+	}
+	n.Attach(t, true).run()
+}
+
+// Serve handles a connection that another peer made, until it ends.
+func (n *Node) Serve(t gate.Transport) { n.Attach(t, false).run() }
+
+func (l *Link) run() {
+	ctx, cancel := context.WithCancel(context.Background())
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		defer cancel()
+		for range l.pumpNow {
+			for more := true; more; {
+				var err error
+				if more, err = l.Pump(); err != nil {
+					l.Close()
+					return
+				}
+			}
+		}
+	})
+	err := l.readAll(ctx)
+	l.Close()
+	l.pumpNow.Ring()
+	writer.Wait()
+	if !errors.Is(err, io.EOF) {
+		l.n.cfg.Log.Debug("a connection ended", "error", err)
+	}
+}
+
+// readAll handles frames until the connection fails. Live writes are handled on
+// the spot. Bulk items go through a pipeline, which lets live writes pass.
+func (l *Link) readAll(ctx context.Context) error {
+	bulk := pipeline{link: l}
+	defer bulk.done.Wait()
+	// Everything but an item can cost much more to answer than to ask. Such questions get a
+	// quarter of a core from each connection, which the limiter counts in microseconds.
+	effort := rate.NewLimiter(250_000, 5_000_000)
+	for {
+		frame, err := l.port.ReadFrame()
+		if err != nil {
+			return err
+		}
+		number, m, err := protocol.Decode(frame)
+		if err != nil {
+			return err
+		}
+		it, isItem := m.(*protocol.Item)
+		_, isEnd := m.(*protocol.Compared)
+		start := time.Now()
+		if isEnd || (isItem && it.Flags&protocol.Bulk != 0) {
+			bulk.add(number, m)
+		} else if err := l.receive(number, m); err != nil {
+			return err
+		}
+		if isItem {
+			// A full disk refuses items by itself, so only the wait matters here.
+			if l.n.Throttle(ctx) != nil && ctx.Err() != nil {
+				return ctx.Err()
+			}
+		} else if spent := time.Since(start).Microseconds(); spent > 100 {
+			if err := effort.WaitN(ctx, int(min(spent, 1_000_000))); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// pipeline verifies messages in parallel and applies them in order.
+type pipeline struct {
+	link  *Link
+	slots chan struct{}
+	// previous is closed once the last message added has been applied.
+	previous chan struct{}
+	done     sync.WaitGroup
+}
+
+func (p *pipeline) add(number protocol.Channel, m protocol.Message) {
+	if p.slots == nil {
+		p.slots = make(chan struct{}, bulkInFlight)
+	}
+	p.slots <- struct{}{}
+	previous, applied := p.previous, make(chan struct{})
+	p.previous = applied
+	p.done.Go(func() {
+		step, err := p.link.prepare(number, m)
+		if previous != nil {
+			<-previous
+		}
+		if err == nil {
+			err = p.link.finish(step)
+		}
+		if err != nil {
+			p.link.n.cfg.Log.Debug("a connection ended", "error", err)
+			p.link.Close()
+		}
+		close(applied)
+		<-p.slots
+	})
+}

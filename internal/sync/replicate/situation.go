@@ -1,0 +1,152 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/protocol"
+)
+
+// This file describes a space to package freshness. It decides nothing.
+
+// situation describes the space, with the peers' progress in one scope or with nil in all that they share.
+func (s *space) situation(sc *scope) freshness.Situation {
+	n := s.n
+	st := freshness.Situation{Now: n.now, Self: n.self, Hosting: s.host, NoRoom: s.room.short(), Seeking: s.routes.hopeful, Others: 2,
+		Lease: time.Duration(authority.DefaultLease) * time.Second}
+	for _, c := range s.channels {
+		if c.matters() {
+			st.Peers = append(st.Peers, c.describe(sc))
+		}
+	}
+	called := s.routes.seeds
+	if s.membership != authority.Stranger {
+		called, st.Voters, st.Lease = s.graph.Hosts(), s.voters(), s.leaseLength()
+		if st.Voters.Len() <= 1 || st.Lease == 0 {
+			st.Others = s.others(sc)
+		}
+		if s.host && !s.witnessed {
+			st.Admins = s.graph.Admins()
+		}
+	}
+	for _, id := range called {
+		if s.calling(id) {
+			st.Peers = append(st.Peers, freshness.Peer{ID: id, Role: freshness.Host})
+		}
+	}
+	return st
+}
+
+// parts describes the held scopes. A host has them all, so where there are hosts they stand alike.
+func (s *space) parts(whole freshness.Situation) (parts []freshness.Part) {
+	var alike freshness.Scope
+	for _, sc := range s.scopes {
+		if sc.held && whole.Voters.Len() == 0 {
+			parts = append(parts, freshness.Part{Situation: s.situation(sc), Scope: sc.fresh})
+		}
+		alike.Refused = alike.Refused || sc.held && sc.fresh.Refused
+	}
+	if len(parts) == 0 {
+		parts = append(parts, freshness.Part{Situation: whole, Scope: alike})
+	}
+	return parts
+}
+
+func (s *space) leaseLength() time.Duration {
+	lease := s.graph.Lease()
+	for _, p := range s.pending.list {
+		if p.leaseBefore != 0 {
+			lease = min(lease, p.leaseBefore)
+		}
+	}
+	if lease != authority.NoLease {
+		return time.Duration(lease) * time.Second
+	}
+	return 0
+}
+
+// others counts, up to two, the other live devices that hold a scope, or with nil any.
+func (s *space) others(sc *scope) (count int) {
+	for _, device := range s.graph.Members() {
+		if device != s.n.self && (sc == nil || s.holds(device, sc)) {
+			if count++; count == 2 {
+				break
+			}
+		}
+	}
+	return count
+}
+
+// matters reports whether the other end's word could change the space's freshness.
+// A host that has all its own does not depend on any of its many devices.
+func (c *channel) matters() bool {
+	s := c.space
+	return c.host || c.opener || c.membership == authority.Member && (!s.host || s.fresh.Phase() <= freshness.Gathering) ||
+		c.membership == authority.Former && s.pending.concerns(c.link.peer)
+}
+
+func (c *channel) describe(sc *scope) freshness.Peer {
+	s := c.space
+	p := freshness.Peer{ID: c.link.peer, Progress: c.progress(sc), Says: c.theirs, Gave: c.gave, Leased: c.leased}
+	switch {
+	case c.membership != authority.Member:
+		p.Says = 0
+	case c.host && s.pending.doubts(p.ID):
+		p.Leased = time.Time{}
+		p.Role = freshness.Host
+	case c.host:
+		p.Role = freshness.Host
+	case s.graph.IsOwner(p.ID):
+		p.Role = freshness.Owner
+	case s.graph.DeviceLevel(p.ID, s.id.Root()) == authority.Admin:
+		p.Role = freshness.Admin
+	}
+	return p
+}
+
+func (c *channel) progress(sc *scope) freshness.Progress {
+	s := c.space
+	switch {
+	case !c.records.heard || !c.link.well() || later(c.opened, c.gave).Before(s.fresh.Awake()) && c.link.renewal.answeredAt.Before(s.fresh.Awake()):
+		return freshness.Calling
+	case len(c.records.missing) > 0 && (c.host || c.opener && c.membership != authority.Former):
+		return freshness.Announced
+	case len(c.records.missing) > 0 || c.theirs == 0 || s.membership == authority.Stranger:
+		return freshness.Calling
+	}
+	progress := freshness.Agreed
+	for _, sh := range s.shelves[:len(c.views)] {
+		switch v := &c.views[sh.slot]; {
+		case !v.shared || c.mode != protocol.Full || sc != nil && sh.scope != sc:
+		case v.digested:
+			progress = freshness.Matched
+		case !c.view().Summarises(c.link.peer):
+			return freshness.Agreed
+		default:
+			return freshness.Comparing
+		}
+	}
+	return progress
+}
+
+// calling reports whether a first attempt to reach a peer is under way.
+func (s *space) calling(peer identity.DeviceID) bool {
+	if peer == s.n.self || slices.ContainsFunc(s.channels, func(c *channel) bool { return c.link.peer == peer }) {
+		return false
+	}
+	r := s.n.remotes[peer]
+	return r != nil && r.failures == 0 && slices.Contains(r.waiting, s)
+}
+
+// awaitsItems reports whether this node has heard of an item of the scope that has not come.
+// A document whose missing piece has been waited for in vain is reported as incomplete instead.
+func (s *space) awaitsItems(sc *scope) bool {
+	return slices.ContainsFunc(s.expected, func(x expectation) bool { return s.items[x.id] == nil }) ||
+		slices.ContainsFunc(s.parked.list, func(pi *parkedItem) bool {
+			_, stuck := s.parked.stuck[pi.message.Item.Resource]
+			return !pi.gone && !stuck && pi.message.Item.Scope == sc.id
+		})
+}

@@ -1,0 +1,202 @@
+package replicate
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/gate"
+	"harborline/internal/sync/item"
+)
+
+// space is everything that a node knows about one space.
+type space struct {
+	n  *Node
+	id authority.SpaceID
+	// graph is nil until the genesis arrives.
+	graph *authority.Graph
+	// lastCut is the latest cut applied here. A new write must cite it.
+	lastCut authority.RecordID
+	// problem is why the space cannot be held, if it cannot.
+	problem error
+
+	// This node's place in the space, as of the last record.
+	membership authority.Membership
+	host       bool
+
+	scopes  []*scope
+	byScope map[authority.ScopeID]*scope
+	shelves []*shelf
+	index
+	bytes  int64
+	writes uint64
+	room   room
+
+	// wrote is set once this node has written a version since it started.
+	wrote bool
+
+	// recordTurn is the channel that brings a long run of records.
+	recordTurn turn
+
+	channels []*channel
+	routes   routes
+	standing
+	pending pendingRecords
+	review  heldForReview
+	// arrival is how the last item in the store came.
+	arrival arrival
+	// doubted are the items that have come since the lease ran out.
+	doubted []*entry
+
+	outbox   outbox
+	parked   parking
+	expected []expectation
+	relays   map[*entry]*relay
+	relaysAt time.Time
+	rations  rations
+	reviewAt time.Time
+
+	// next is when tick must run, or zero.
+	next time.Time
+}
+
+// space returns a space, which it makes if need be.
+func (n *Node) space(id authority.SpaceID) *space {
+	s := n.spaces[id]
+	if s != nil {
+		return s
+	}
+	s = &space{n: n, id: id}
+	s.fresh = freshness.NewCopy(n.born, n.now, n.lostDisk())
+	n.spaces[id], n.order = s, append(n.order, s)
+	for _, l := range slices.Clone(n.links) {
+		switch c := l.unattached[id]; {
+		case c == nil:
+		case c.introduced && !n.cfg.Community:
+			l.detach() // Its records were ignored, and it sends them again only on a new connection.
+		default:
+			c.attach(s)
+		}
+	}
+	s.reroute()
+	return s
+}
+
+// known returns a space whose genesis is here.
+func (n *Node) known(id authority.SpaceID) (*space, error) {
+	s := n.spaces[id]
+	switch {
+	case s != nil && s.problem != nil:
+		return nil, s.problem
+	case s == nil || s.graph == nil:
+		return nil, fmt.Errorf("%w: this peer has no records of that space", ErrNotFound)
+	}
+	return s, nil
+}
+
+// Spaces lists the spaces whose records this node has, in the order that it met them.
+func (n *Node) Spaces() []authority.SpaceID {
+	n.lock()
+	defer n.unlock()
+	var ids []authority.SpaceID
+	for _, s := range n.order {
+		if s.graph != nil {
+			ids = append(ids, s.id)
+		}
+	}
+	return ids
+}
+
+// Join fetches a space from the given peers, and keeps trying across restarts.
+func (n *Node) Join(id authority.SpaceID, peers []identity.DeviceID) error {
+	n.lock()
+	defer n.unlock()
+	s := n.space(id)
+	if s.membership == authority.Member && s.routes.primary.usable() {
+		return nil
+	}
+	// A member keeps them too: the link may be for a grant that follows a cut it has not seen.
+	s.routes.seeds = slices.Clone(peers[:min(len(peers), maxSeeds)])
+	s.routes.lingerUntil = n.now.Add(lingerAfterRemoval)
+	s.reroute()
+	_, err := n.append(joinMark(id, s.routes.seeds))
+	n.wantSync()
+	return err
+}
+
+func (s *space) wakeAt(t time.Time) {
+	if !t.IsZero() {
+		s.next = earlier(s.next, t)
+		s.n.wakeAt(t)
+	}
+}
+
+func (s *space) wakeIn(d time.Duration) time.Time {
+	t := s.n.now.Add(d)
+	s.wakeAt(t)
+	return t
+}
+
+// due reports whether a deadline has passed, and otherwise keeps a tick booked for it.
+func (s *space) due(t time.Time) bool {
+	if s.n.reached(t) {
+		return true
+	}
+	s.wakeAt(t)
+	return false
+}
+
+// stir follows a change that may let waiting messages out, or start a comparison.
+func (s *space) stir() {
+	for _, c := range s.channels {
+		c.wake()
+	}
+	s.wakeIn(0)
+}
+
+func (s *space) tick() {
+	s.next = time.Time{}
+	if s.due(s.routes.at) {
+		s.route()
+	}
+	for _, c := range s.channels {
+		c.tickAnnounce()
+		c.tickAnswer()
+	}
+	s.tickRoom()
+	s.tickStanding()
+	if s.graph == nil {
+		return
+	}
+	for _, c := range s.channels {
+		c.tickHeld()
+		c.tickCompare()
+		c.tickHints()
+	}
+	s.tickExpected()
+	s.tickParked()
+	s.tickOutbox()
+	s.tickPending()
+	s.tickRelays()
+	s.tickReview()
+	for _, sc := range s.scopes {
+		sc.tickKeys()
+		sc.tickHandOver()
+	}
+}
+
+// holds reports whether a device may hold one of the space's scopes.
+func (s *space) holds(device identity.DeviceID, sc *scope) bool {
+	return gate.Holds(s.graph, device, sc.id)
+}
+
+func ids(entries []*entry) []item.ID {
+	list := make([]item.ID, len(entries))
+	for i, e := range entries {
+		list[i] = e.id
+	}
+	return list
+}

@@ -1,0 +1,139 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+)
+
+// State is how safe a write is.
+type State uint8
+
+// The states, in ascending order.
+const (
+	// Pending is not yet durable anywhere that this node knows of.
+	Pending State = iota
+	// Local is durable on this node.
+	Local
+	// Saved is also durable on another permitted peer.
+	Saved
+	// Replicated is also durable on every host of the space.
+	Replicated
+)
+
+func (st State) String() string { return [...]string{"pending", "local", "saved", "replicated"}[st] }
+
+func (e *entry) state() State {
+	switch {
+	case e.own() && e.ref > e.scope.s.n.disk.durable:
+		return Pending
+	case e.replicated:
+		return Replicated
+	case e.saved:
+		return Saved
+	}
+	return Local
+}
+
+// State returns how safe an item is known to be. Another device's counts as saved.
+func (n *Node) State(space authority.SpaceID, id item.ID) State {
+	n.lock()
+	defer n.unlock()
+	e, err := n.readable(space, id)
+	switch {
+	case err != nil:
+		return Pending
+	case !e.scope.held && slices.Contains(e.scope.toExport, id): // Handed over after the loss, so it may be set aside.
+		return min(e.state(), Local)
+	}
+	return e.state()
+}
+
+// Await waits until an item has reached a state, and returns the state that it is
+// in. If the context ends first, the error wraps the context's.
+func (n *Node) Await(ctx context.Context, space authority.SpaceID, id item.ID, want State) (State, error) {
+	var e *entry
+	var state State
+	asked := false
+	err := n.wait(ctx, func() (*broadcast, error) {
+		if e == nil {
+			if s := n.spaces[space]; s != nil {
+				e = s.items[id]
+			}
+			if e == nil {
+				return nil, fmt.Errorf("item %w", ErrNotFound)
+			}
+		}
+		s := e.scope.s
+		if state = e.state(); state >= want {
+			return nil, nil
+		}
+		if state == Pending {
+			n.wantSyncTo(e.ref)
+			return n.awaiting(e), n.disk.err
+		}
+		if state == Saved && !asked {
+			if asked = true; !e.own() {
+				s.outbox.track(e)
+			}
+			s.outbox.retry.start(s, 0)
+		}
+		return n.awaiting(e), nil
+	})
+	if trouble := n.stopAwaiting(e); err != nil {
+		err = errors.Join(err, trouble)
+	}
+	return state, err
+}
+
+// awaiting returns what fires when an item's state changes.
+func (n *Node) awaiting(e *entry) *broadcast {
+	if n.awaited[e] == nil {
+		n.awaited[e] = &broadcast{}
+	}
+	return n.awaited[e]
+}
+
+// stopAwaiting ends a wait for an item, which may be nil, and returns what may have held it up.
+func (n *Node) stopAwaiting(e *entry) error {
+	if e == nil {
+		return nil
+	}
+	n.lock()
+	defer n.unlock()
+	n.awaited[e].fire() // Anyone else who waits for it makes a new one.
+	delete(n.awaited, e)
+	return e.scope.s.trouble()
+}
+
+// Unsaved lists this device's versions in a scope that no other peer is known to have.
+// During a ScopeLost event it also lists those that were handed over since the loss.
+func (n *Node) Unsaved(space authority.SpaceID, scope authority.ScopeID) []item.ID {
+	n.lock()
+	defer n.unlock()
+	if s := n.spaces[space]; s != nil {
+		for _, sc := range s.scopes {
+			if sc.id == scope {
+				return sc.unsaved()
+			}
+		}
+	}
+	return nil
+}
+
+func (sc *scope) unsaved() []item.ID {
+	list, listed := slices.Clone(sc.toExport), make(map[item.ID]bool, len(sc.toExport))
+	for _, id := range list {
+		listed[id] = true
+	}
+	for _, e := range sc.s.outbox.list {
+		if e.kind == item.Version && !e.saved && !e.erased && e.scope == sc && !listed[e.id] {
+			list = append(list, e.id)
+		}
+	}
+	return list
+}

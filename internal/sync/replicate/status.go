@@ -1,0 +1,237 @@
+package replicate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/identity"
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// SyncState is a space's [freshness.State] in the four words that `status` uses.
+type SyncState uint8
+
+// The states of a space.
+const (
+	// Offline means that no peer of the space is in reach.
+	Offline SyncState = iota
+	// Behind means that this node lacks something, or cannot be sure that it does not.
+	Behind
+	// Comparing means that content is being reconciled.
+	Comparing
+	// Synced means that every scope is current.
+	Synced
+)
+
+func (st SyncState) String() string {
+	return [...]string{"offline", "behind", "comparing", "in sync"}[st]
+}
+
+// PeerStatus is how a space stands with one peer.
+type PeerStatus struct {
+	Device identity.DeviceID
+	Host   bool
+	// Connected is set if it answers, and Ready if it has caught up.
+	Connected, Ready, InSync bool
+	Declined, NoRoom         bool
+	// Standby is set if the two exchange records, and content goes another way.
+	Standby  bool
+	LastSync time.Time
+}
+
+// SpaceStatus is how one space stands.
+type SpaceStatus struct {
+	Space      authority.SpaceID
+	Membership authority.Membership
+	State      SyncState
+	// Freshness is that of the scope that stands worst.
+	Freshness freshness.Report
+	// Lease is the length of the space's lease, and Serving is set while content may go to devices.
+	Lease   authority.LeaseSeconds
+	Serving bool
+	// Pending are the cuts, changes of hosts and settings made here that are not confirmed yet.
+	Pending []*authority.Record
+	// PendingPublic are the public documents whose latest version made here is not confirmed yet.
+	PendingPublic []item.ResourceID
+	// ToReview counts the records that wait for an admin.
+	ToReview int
+	// Peers has every other host, and the other peers that are connected.
+	Peers []PeerStatus
+	// Unsaved and Unreplicated count this device's versions, and SetAside everyone's.
+	Unsaved, Unreplicated, SetAside int
+	// Incomplete are documents with a piece that is damaged here or that no peer has supplied.
+	Incomplete []item.ResourceID
+	// HandingOver is set while a lost scope is still on disk.
+	HandingOver bool
+	Bytes       int64
+	// Writes counts the versions added since the start.
+	Writes  uint64
+	Problem error
+}
+
+// Status describes every space, those that are still being joined too.
+func (n *Node) Status() []SpaceStatus {
+	n.lock()
+	defer n.unlock()
+	list := make([]SpaceStatus, len(n.order))
+	for i, s := range n.order {
+		list[i] = s.status()
+	}
+	return list
+}
+
+// SpaceStatus describes one space.
+func (n *Node) SpaceStatus(id authority.SpaceID) (SpaceStatus, bool) {
+	n.lock()
+	defer n.unlock()
+	if s := n.spaces[id]; s != nil {
+		return s.status(), true
+	}
+	return SpaceStatus{}, false
+}
+
+func (s *space) status() SpaceStatus {
+	report := s.overall()
+	st := SpaceStatus{Space: s.id, Membership: s.membership, State: s.syncState(report.State), Freshness: report,
+		Serving: s.fresh.Serves(s.n.now), Pending: s.ownPending(), ToReview: len(s.review.list),
+		Peers: s.peers(), Incomplete: s.incomplete(), Bytes: s.bytes, Writes: s.writes, Problem: s.trouble()}
+	if s.graph != nil {
+		st.Lease = s.graph.Lease()
+	}
+	for _, e := range s.outbox.list {
+		if e.kind == item.Version && e.own() && !e.erased && !e.replicated {
+			if st.Unreplicated++; !e.saved {
+				st.Unsaved++
+			}
+			if e.scope.id == s.id.Public() && !s.itemConfirmed(e) && slices.Contains(e.doc.heads, e) {
+				st.PendingPublic = append(st.PendingPublic, e.doc.id)
+			}
+		}
+	}
+	for _, sc := range s.scopes {
+		st.HandingOver = st.HandingOver || sc.handOver != nil
+		for _, d := range sc.documents {
+			if sc.held {
+				st.SetAside += d.setAside
+			}
+		}
+	}
+	return st
+}
+
+func (s *space) syncState(state freshness.State) SyncState {
+	connected := slices.ContainsFunc(s.channels, func(c *channel) bool {
+		return c.records.heard && c.link.well() && (c.opener || c.membership == authority.Member)
+	})
+	switch {
+	case state == freshness.Full:
+		return Behind
+	case s.membership == authority.Member && state == freshness.Current && (connected || s.host):
+		return Synced
+	case !connected || state == freshness.Offline && s.membership == authority.Member:
+		return Offline
+	case s.membership == authority.Former:
+		return Synced
+	case s.membership == authority.Member && (state == freshness.Fetching || state == freshness.Connecting || state == freshness.New):
+		return Comparing
+	}
+	return Behind
+}
+
+func (s *space) peers() []PeerStatus {
+	var list []PeerStatus
+	at := map[identity.DeviceID]int{}
+	add := func(p PeerStatus) {
+		if i, seen := at[p.Device]; !seen {
+			at[p.Device], list = len(list), append(list, p)
+		} else if !list[i].InSync {
+			list[i] = p
+		}
+	}
+	if s.graph != nil {
+		for _, host := range s.graph.Hosts() {
+			if host != s.n.self {
+				add(PeerStatus{Device: host, Host: true})
+			}
+		}
+	}
+	for _, c := range s.channels {
+		if c.membership == authority.Member && c.records.heard && c.link.well() {
+			add(PeerStatus{Device: c.link.peer, Host: c.host, Connected: true, Ready: c.theirs&protocol.Ready != 0,
+				InSync: c.inSync(), Declined: c.theirs&protocol.Declined != 0, NoRoom: c.theirs&protocol.NoRoom != 0,
+				Standby: c.mode != protocol.Full, LastSync: c.lastSync})
+		}
+	}
+	return list
+}
+
+func (s *space) incomplete() []item.ResourceID {
+	var list []item.ResourceID
+	for _, sc := range s.scopes {
+		for _, d := range sc.documents {
+			if sc.held && d.damaged > 0 {
+				list = append(list, d.id)
+			}
+		}
+	}
+	for resource, id := range s.parked.stuck {
+		if s.items[id] == nil {
+			list = append(list, resource)
+		} else {
+			delete(s.parked.stuck, resource)
+		}
+	}
+	for _, stranded := range s.stranded {
+		for _, st := range stranded {
+			if st.item.Kind.OfDocument() {
+				list = append(list, st.item.Resource)
+			}
+		}
+	}
+	return codec.SortIDs(list)
+}
+
+var errDeclined = errors.New("a host's operator does not host this space: choose another host")
+
+// trouble returns what is keeping the space's writes from being stored, if anything is known to.
+func (s *space) trouble() error {
+	says := func(bit protocol.Standing) bool {
+		return slices.ContainsFunc(s.channels, func(c *channel) bool { return c.host && c.theirs&bit != 0 })
+	}
+	switch {
+	case s.problem != nil:
+		return s.problem
+	case s.n.disk.err != nil:
+		return s.n.disk.err
+	case s.room.short():
+		return fmt.Errorf("%w on this peer", ErrNoRoom)
+	case says(protocol.NoRoom):
+		return fmt.Errorf("%w on a host", ErrNoRoom)
+	case says(protocol.Declined):
+		return errDeclined
+	}
+	return nil
+}
+
+// Stats are a node's totals.
+type Stats struct {
+	Links, Spaces, Items int
+	// The rest count from the start. Refused items were not stored, and a failover
+	// is a device leaving a host that failed it.
+	ItemsSent, ItemsReceived, BlobsSent, BlobsReceived, Refused, Failovers uint64
+}
+
+// Stats returns the node's totals.
+func (n *Node) Stats() Stats {
+	n.lock()
+	defer n.unlock()
+	st := n.stats
+	st.Links, st.Spaces = len(n.links), len(n.order)
+	return st
+}

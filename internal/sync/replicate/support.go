@@ -1,0 +1,270 @@
+package replicate
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/base/flat"
+	"harborline/internal/identity"
+	"harborline/internal/sync/gate"
+	"harborline/internal/sync/item"
+)
+
+// A version is supported, and so may be a document's current text, if its author
+// is live, if a supported version builds on it, or if a live host or writer
+// vouches for it. Any other version is set aside. This file keeps that up to date.
+
+// document is the versions of one resource.
+type document struct {
+	id       item.ResourceID
+	scope    *scope
+	versions []*entry
+	// heads are the supported versions with no supported child, the current one first.
+	heads    []*entry
+	setAside int
+	damaged  int
+}
+
+// signer is an author together with the grants that it named. Once it is not
+// live it never is again, so a person who is let back in revives nothing.
+type signer struct {
+	device identity.DeviceID
+	grants []authority.RecordID
+	// live is set if its versions and vouches count.
+	live bool
+}
+
+func (sc *scope) signer(it *item.Item) *signer {
+	var buf [128]byte
+	key := flat.AppendKeys(flat.AppendKey(buf[:0], it.Author), it.Grants)
+	sg := sc.bySigner[string(key)]
+	if sg == nil {
+		sg = &signer{device: it.Author, grants: it.Grants}
+		sg.live = sc.s.graph == nil || sc.counts(sg) // While the store is read, the graph comes last.
+		put(&sc.bySigner, string(key), sg)
+		sc.signers = append(sc.signers, sg)
+	}
+	return sg
+}
+
+// counts reports whether a signer is a live writer or host of the scope.
+func (sc *scope) counts(sg *signer) bool {
+	g := sc.s.graph
+	level := authority.Write
+	if gate.IsHost(g, sg.device) {
+		level = authority.Hold
+	}
+	return g.Entitled(sg.device, sc.id, level, sg.grants, g.Heads())
+}
+
+// speaks reports whether an item lends support to versions. A host's word
+// counts in a vouch, but not for what it wrote under a grant that is now cut.
+func (e *entry) speaks() bool {
+	if !e.signer.live {
+		return false
+	}
+	g := e.scope.s.graph
+	return e.kind == item.Vouch || (e.kind == item.Version && g.DeviceLevel(e.signer.device, e.scope.id) >= authority.Write)
+}
+
+func (sc *scope) document(id item.ResourceID) *document {
+	d := sc.s.documents[id]
+	if d == nil {
+		d = &document{id: id, scope: sc}
+		put(&sc.s.documents, id, d)
+		sc.documents = append(sc.documents, d)
+	}
+	return d
+}
+
+func (d *document) add(version *entry) {
+	for _, parent := range version.links {
+		version.depth = max(version.depth, parent.depth+1)
+	}
+	d.versions = append(d.versions, version)
+	d.setAside++
+}
+
+// support marks a version and its ancestors on the word of an item, and reports whether that was news.
+func (d *document) support(version, by *entry) bool {
+	if version.supported {
+		return false
+	}
+	version.supported = true
+	for todo := []*entry{version}; len(todo) > 0; {
+		e := todo[len(todo)-1]
+		todo = todo[:len(todo)-1]
+		d.setAside--
+		if !e.signer.live {
+			e.scope.s.noteArrival(e, by.arrival&withoutLease)
+		}
+		for _, parent := range e.links {
+			if !parent.supported {
+				parent.supported = true
+				todo = append(todo, parent)
+			} else if i, found := slices.BinarySearchFunc(d.heads, parent, byCurrency); found {
+				d.heads = slices.Delete(d.heads, i, i+1)
+			}
+		}
+	}
+	i, _ := slices.BinarySearchFunc(d.heads, version, byCurrency)
+	d.heads = slices.Insert(d.heads, i, version)
+	return true
+}
+
+// byCurrency puts the longest history first, so that writing on the current
+// version stays current, and settles ties the same way everywhere.
+func byCurrency(a, b *entry) int {
+	return cmp.Or(cmp.Compare(b.depth, a.depth), codec.CompareIDs(a.id, b.id))
+}
+
+// lend applies an item's support, and returns the documents that a vouch changed.
+func (e *entry) lend() (changed []*document) {
+	if !e.speaks() {
+		return nil
+	}
+	if e.kind == item.Version {
+		e.doc.support(e, e)
+		return nil
+	}
+	for _, version := range e.links {
+		if version.doc.support(version, e) {
+			changed = append(changed, version.doc)
+		}
+	}
+	return changed
+}
+
+func (d *document) announceChange() {
+	s := d.scope.s
+	s.n.emit(Event{Kind: DocumentChanged, Space: s.id, Scope: d.scope.id, Resource: d.id})
+}
+
+// recount works out the scope's support afresh, and returns each document's former heads.
+func (sc *scope) recount() [][]*entry {
+	former := make([][]*entry, len(sc.documents))
+	for i, d := range sc.documents {
+		former[i], d.heads, d.setAside = d.heads, nil, len(d.versions)
+		for _, e := range d.versions {
+			e.supported = false
+		}
+	}
+	for _, e := range sc.entries {
+		e.lend()
+	}
+	sc.unreviewed = false
+	return former
+}
+
+// review recounts, and tells the observer of the documents that changed. It first vouches
+// for the heads that have lost their support, or for as much of their history as is trusted.
+func (sc *scope) review(trusted func(*entry) bool) {
+	former := sc.recount()
+	if trusted != nil {
+		sc.vouch(latestOf(slices.Concat(former...), func(e *entry) bool { return e.supported }, trusted))
+	}
+	for i, d := range sc.documents {
+		if !slices.Equal(d.heads, former[i]) {
+			d.announceChange()
+		}
+	}
+}
+
+// latestOf returns the latest wanted versions among some and their ancestors. It does not look behind one that is safe.
+func latestOf(versions []*entry, safe, wanted func(*entry) bool) (found []*entry) {
+	seen := map[*entry]bool{}
+	for i := 0; i < len(versions); i++ {
+		switch e := versions[i]; {
+		case safe(e) || seen[e]:
+		case wanted(e):
+			seen[e], found = true, append(found, e)
+		default:
+			seen[e], versions = true, append(versions, e.links...)
+		}
+	}
+	return found
+}
+
+func (sc *scope) vouch(versions []*entry) {
+	for batch := range slices.Chunk(versions, item.MaxLinks) {
+		var it *item.Item
+		stamp, err := sc.stamp(sc.vouchLevel())
+		if err == nil {
+			it, err = item.Sign(sc.s.n.cfg.Device, item.Body{Stamp: stamp, Kind: item.Vouch, Needs: ids(batch)})
+		}
+		if err == nil {
+			err = sc.s.publish(it, nil, false)
+		}
+		if err != nil {
+			sc.s.n.cfg.Log.Warn("could not vouch for a removed writer's versions", "error", err)
+		}
+	}
+}
+
+// vouchLevel returns the level that makes this node's vouch count, or None.
+func (sc *scope) vouchLevel() authority.Level {
+	switch s := sc.s; {
+	case s.graph.DeviceLevel(s.n.self, sc.id) >= authority.Write:
+		return authority.Write
+	case s.host:
+		return authority.Hold
+	}
+	return authority.None
+}
+
+// retireSigners notes the signers that are no longer live, and returns them.
+func (sc *scope) retireSigners() (retired []*signer) {
+	for _, sg := range sc.signers {
+		if sg.live && !sc.counts(sg) {
+			sg.live, retired = false, append(retired, sg)
+		}
+	}
+	return retired
+}
+
+// afterCut deals with the versions that a cut leaves without support. The revoker vouches for all that it has,
+// as does a host that hears of the cut as it is made. Any other host vouches for what it got under a lease. A writer vouches for what it saved
+// for another device, and like a reader keeps its view until the other vouches can have arrived.
+func (sc *scope) afterCut(revoker bool) {
+	retired := sc.retireSigners()
+	if len(retired) == 0 {
+		return
+	}
+	switch {
+	case !sc.held || sc.vouchLevel() == authority.None:
+	case revoker:
+		sc.review(func(*entry) bool { return true })
+		return
+	case sc.s.host:
+		sc.review(func(e *entry) bool { return e.arrival&withoutLease == 0 })
+		return
+	default:
+		var heads []*entry
+		for _, d := range sc.documents {
+			heads = append(heads, d.heads...)
+		}
+		others := func(e *entry) bool { return e.arrival&direct == 0 || !slices.Contains(retired, e.signer) }
+		sc.vouch(latestOf(heads, others, func(e *entry) bool { return e.arrival&withoutLease == 0 }))
+	}
+	sc.unreviewed = true
+	sc.s.reviewAt = sc.s.wakeIn(reviewAfter)
+}
+
+func (s *space) tickReview() {
+	if !s.due(s.reviewAt) {
+		return
+	}
+	if !slices.ContainsFunc(s.channels, (*channel).inSync) {
+		s.reviewAt = s.wakeIn(reviewAfter)
+		return
+	}
+	s.reviewAt = time.Time{}
+	for _, sc := range s.scopes {
+		if sc.unreviewed && sc.held {
+			sc.review(nil)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package api
+
+import (
+	"context"
+	"net"
+	"net/http"
+
+	"harborline/client"
+	"harborline/internal/peer"
+	"harborline/internal/ui/gateway"
+)
+
+func publishingRoutes() []route {
+	return []route{
+		post("/v1/publications", "Make or update the public copy of a document", (*peer.Peer).Publish),
+		get("/v1/publications", "List public documents, with their links", []param{{"space", "Default: every space.", false}},
+			func(c *call) ([]client.Publication, error) { return c.peer.Publications(c.query.Get("space")) }),
+		get("/v1/publication", "The public copy of a document", docParams,
+			func(c *call) (client.Publication, error) { return c.peer.PublicCopy(c.doc()) }),
+		post("/v1/publications/withdraw", "Take a public document back", (*peer.Peer).Withdraw),
+		post("/v1/following", "Fetch a public document now, and keep the copy current", (*peer.Peer).FollowPublic),
+		get("/v1/following", "List the followed documents", nil,
+			func(c *call) ([]client.Followed, error) { return c.peer.Following(), nil }),
+		command("/v1/following/stop", "Forget a followed document", (*peer.Peer).Unfollow),
+		{
+			method: http.MethodGet, path: "/v1/following/content", summary: "The bytes of a followed document; supports Range",
+			params: []param{{"resource", "Its resource ID.", true}}, out: body{contentType: client.ContentBinary},
+			handle: serveFollowed,
+		},
+	}
+}
+
+func serveFollowed(c *call) error {
+	content, err := c.peer.GetFollowed(c.query.Get("resource"))
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	c.sendContent(&content.Content)
+	return nil
+}
+
+// startGateway serves public documents over HTTP, if the operator has turned that on.
+func (s *Server) startGateway(ctx context.Context, p *peer.Peer) error {
+	if p.GatewayAddress() == "" {
+		return nil
+	}
+	tcp, err := net.Listen("tcp", p.GatewayAddress())
+	if err != nil {
+		return client.Errorf(client.CodeUnavailable, "cannot serve the gateway: %v", err).
+			WithHint("pass another address with --gateway, or `--gateway off`")
+	}
+	s.start(ctx, gateway.Limit(tcp), gateway.New(p.OpenPublic))
+	return nil
+}

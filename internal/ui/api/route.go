@@ -1,0 +1,138 @@
+// Package api is the HTTP face of a running peer.
+//
+// Each operation is one entry of a route table, which both dispatches requests
+// and is the source of openapi.json. To add operations, write a function that
+// returns their routes, list it in allRoutes, and run
+//
+//	go test ./internal/ui/api -run OpenAPI -update
+package api
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+
+	"harborline/client"
+	"harborline/internal/peer"
+)
+
+func allRoutes() []route {
+	return slices.Concat(
+		peopleRoutes(),
+		invitationRoutes(),
+		deviceRoutes(),
+		spaceRoutes(),
+		accessRoutes(),
+		documentRoutes(),
+		writeRoutes(),
+		typingRoutes(),
+		publishingRoutes(),
+		folderRoutes(),
+		eventRoutes(),
+		operatorRoutes(),
+		monitorRoutes(),
+	)
+}
+
+// route is one operation.
+type route struct {
+	method, path string
+	summary      string
+	params       []param
+	in, out      body
+	// waits marks an operation that answers 202 when its wait runs out.
+	waits  bool
+	handle func(*call) error
+}
+
+// param is a query parameter. A request with any other is refused.
+type param struct {
+	name, about string
+	required    bool
+}
+
+// body describes a request's or an answer's content.
+type body struct {
+	contentType string
+	// value is an instance of the JSON type: of the whole body, or of the lines of a framed one.
+	value any
+}
+
+func jsonBody[T any]() body { return body{client.ContentJSON, new(T)} }
+
+// get is a route that answers JSON from its query.
+func get[Out any](path, summary string, params []param, answer func(*call) (Out, error)) route {
+	return route{
+		method: http.MethodGet, path: path, summary: summary, params: params, out: jsonBody[Out](),
+		handle: func(c *call) error { return c.reply(answer(c)) },
+	}
+}
+
+// post is a route that takes JSON and answers JSON. op is a method of the peer.
+func post[In, Out any](path, summary string, op func(*peer.Peer, context.Context, In) (Out, error)) route {
+	return route{
+		method: http.MethodPost, path: path, summary: summary, in: jsonBody[In](), out: jsonBody[Out](),
+		handle: func(c *call) error {
+			var in In
+			text, err := io.ReadAll(http.MaxBytesReader(c.w, c.r.Body, maxJSONBody))
+			if err != nil {
+				return badBody(err)
+			}
+			if len(text) > 0 {
+				if err := decodeStrictly(text, &in); err != nil {
+					return err
+				}
+			}
+			if err := c.actFor(in); err != nil {
+				return err
+			}
+			return c.reply(op(c.peer.Peer, c.ctx, in))
+		},
+	}
+}
+
+// command is a route that takes JSON and has nothing to answer.
+func command[In any](path, summary string, op func(*peer.Peer, context.Context, In) error) route {
+	return post(path, summary, func(p *peer.Peer, ctx context.Context, in In) (client.Done, error) {
+		return client.Done{}, op(p, ctx, in)
+	})
+}
+
+// routesByPath is built once and never changed, so that packed peers share it.
+var routesByPath = sync.OnceValue(func() map[string][]route {
+	table := map[string][]route{}
+	for _, r := range allRoutes() {
+		table[r.path] = append(table[r.path], r)
+	}
+	return table
+})
+
+// Handler returns the API of p. It trusts every request: whoever mounts it
+// anywhere but on the home's socket must authenticate first.
+func Handler(p *peer.Peer) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := &call{peer: peer.Combined{Peer: p}, ctx: r.Context(), w: w, r: r}
+		if err := c.dispatch(); err != nil {
+			c.fail(err)
+		}
+	})
+}
+
+func (c *call) dispatch() error {
+	candidates := routesByPath()[c.r.URL.Path]
+	i := slices.IndexFunc(candidates, func(r route) bool { return r.method == c.r.Method })
+	if i < 0 {
+		return client.Errorf(client.CodeNotFound, "the API has no operation %s %q", c.r.Method, c.r.URL.Path).
+			WithHint("GET /v1/openapi.json lists the operations")
+	}
+	if err := c.parseQuery(candidates[i].params); err != nil {
+		return err
+	}
+	if err := c.actIn(cmp.Or(c.query.Get(scopeParam.name), c.query.Get(spaceParam.name), c.query.Get(targetParam.name))); err != nil {
+		return err
+	}
+	return candidates[i].handle(c)
+}

@@ -1,0 +1,217 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline/client"
+	"harborline/internal/app/folder"
+	"harborline/internal/content/vault"
+)
+
+type getCmd struct {
+	Doc     placeArg `arg:"" complete:"doc" help:"SCOPE:PATH. A folder, or a whole SCOPE, needs -o DIR."`
+	Version string   `placeholder:"V" help:"A version from \"harborline log\", or the start of one."`
+	Output  string   `short:"o" placeholder:"FILE" help:"Write here instead of to stdout."`
+}
+
+// exported is the answer to get -o.
+type exported struct {
+	Documents int   `json:"documents"`
+	Size      int64 `json:"size"`
+	// GroupsLeftOut are the groups below an exported scope that this device may read.
+	GroupsLeftOut []string          `json:"groups_left_out,omitempty"`
+	Freshness     *client.Freshness `json:"freshness,omitempty"`
+}
+
+func (g getCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	toStdout := g.Output == "" || g.Output == "-"
+	if g.Doc.isFolder() {
+		if toStdout || g.Version != "" {
+			return usage("write SCOPE:PATH for one document, or add -o DIR for the current version of all in a folder or scope", "%s names no document", g.Doc)
+		}
+		return g.exportFolder(ctx, e, c)
+	}
+	version, err := fullVersion(ctx, c, g.Doc.Doc, g.Version)
+	if err != nil {
+		return err
+	}
+	content, err := c.Get(ctx, g.Doc.Doc, version)
+	if client.CodeOf(err) == client.CodeNotFound && !toStdout && version == "" {
+		if folderErr := g.exportFolder(ctx, e, c); client.CodeOf(folderErr) != client.CodeNotFound {
+			return folderErr
+		}
+	}
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	if toStdout {
+		return cutShort(e.stream(content))
+	}
+	bar := e.progress("Reading", content.Size)
+	err = saveAs(g.Output, path.Base(g.Doc.Path), bar.track(content))
+	bar.stop()
+	if err != nil {
+		return err
+	}
+	return e.result(exported{Documents: 1, Size: content.Size, Freshness: e.stale.Load()}, func() {})
+}
+
+// cutShort words the failure of a download that had begun.
+func cutShort(err error) error {
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return client.Errorf(client.CodeDamaged, "the peer could not read the whole document").
+			WithHint("run `harborline verify` to repair the store, then try again")
+	}
+	return fileError("write", err)
+}
+
+// saveAs writes content to the file that the user named, or as name if that is a folder.
+func saveAs(file, name string, content io.Reader) error {
+	if info, err := os.Lstat(file); err == nil && !info.Mode().IsRegular() {
+		if target, err := os.Stat(file); err == nil && target.IsDir() {
+			file = filepath.Join(file, name)
+		} else {
+			// A device, pipe or link is written to, not replaced.
+			f, err := os.OpenFile(file, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+			if err != nil {
+				return fileError("write", err)
+			}
+			_, err = io.Copy(f, content)
+			return cutShort(cmp.Or(err, f.Close()))
+		}
+	}
+	dir, err := os.OpenRoot(filepath.Dir(file))
+	if err != nil {
+		return fileError("write in", err)
+	}
+	defer dir.Close()
+	return replace(dir, filepath.Base(file), 0o600, content)
+}
+
+// replace writes a file under root, leaving any old one in place unless all of content arrives.
+func replace(root *os.Root, name string, mode fs.FileMode, content io.Reader) error {
+	temp := path.Join(path.Dir(name), ".harborline-"+rand.Text())
+	f, err := root.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return fileError("write", &fs.PathError{Path: filepath.Join(root.Name(), name), Err: errors.Unwrap(err)})
+	}
+	_, err = io.Copy(f, content)
+	if err = cmp.Or(err, f.Close()); err == nil {
+		err = root.Rename(temp, name)
+	}
+	if err != nil {
+		_ = root.Remove(temp) // the first error is the one to report
+	}
+	return cutShort(err)
+}
+
+// exportFolder writes every document under a folder to a directory. Paths come
+// from other people, so all writing goes through an os.Root.
+func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) error {
+	docs, err := c.List(ctx, g.Doc.Scope, client.ListOptions{Prefix: g.Doc.prefix()})
+	if err != nil {
+		return err
+	}
+	groups, err := g.noteGroups(ctx, e, c)
+	if err != nil {
+		return err
+	}
+	if len(docs) == 0 {
+		return client.Errorf(client.CodeNotFound, "there are no documents in %s", g.Doc).WithHint("see `harborline ls %s`", g.Doc.Scope)
+	}
+	if err := os.MkdirAll(g.Output, 0o700); err != nil {
+		return fileError("write", err)
+	}
+	root, err := os.OpenRoot(g.Output)
+	if err != nil {
+		return fileError("write", err)
+	}
+	defer root.Close()
+
+	docs = slices.DeleteFunc(docs, func(doc client.Document) bool {
+		planted := folder.InRepository(strings.TrimPrefix(doc.Path, g.Doc.prefix()))
+		if planted {
+			e.note("Skipped %s: a repository's own files can make it run a program. Name it to get it.", doc.Path)
+		}
+		return planted
+	})
+	result := exported{Documents: len(docs), GroupsLeftOut: groups, Freshness: e.stale.Load()}
+	dirs := map[string]bool{}
+	for _, doc := range docs {
+		result.Size += doc.Size
+		for dir := path.Dir(doc.Path); dir != "." && !dirs[dir]; dir = path.Dir(dir) {
+			dirs[dir] = true
+		}
+	}
+	for i, doc := range docs {
+		if dirs[doc.Path] { // a scope may have both "a" and "a/b", and a disk may not
+			docs[i].Path = vault.ConflictName(doc.Path, doc.Resource[:8])
+			e.note("%s is also a folder, so the document is written as %s.", doc.Path, docs[i].Path)
+		}
+	}
+	bar := e.progress("Exporting "+count(len(docs), "document"), result.Size)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	for _, doc := range docs {
+		group.Go(func() error { return export(ctx, c, doc, root, strings.TrimPrefix(doc.Path, g.Doc.prefix()), bar) })
+	}
+	err = group.Wait()
+	bar.stop()
+	if err != nil {
+		return err
+	}
+	return e.result(result, func() { e.say("Wrote %s, %s, to %s.", count(len(docs), "file"), size(result.Size), g.Output) })
+}
+
+// noteGroups names the groups that an export of a whole scope leaves out. They have
+// other readers, so to write them into the same directory would invite a leak.
+func (g getCmd) noteGroups(ctx context.Context, e *env, c *client.Client) (paths []string, _ error) {
+	if g.Doc.Path != "" {
+		return nil, nil
+	}
+	top, err := c.Resolve(ctx, g.Doc.Scope)
+	if err != nil {
+		return nil, err
+	}
+	scopes, err := c.Scopes(ctx, top.Space)
+	below := map[string]bool{top.Scope: true}
+	for _, scope := range scopes { // parents first
+		if !below[scope.Parent] || scope.Public {
+			continue
+		}
+		if below[scope.Scope] = true; slices.Contains([]client.Level{client.Read, client.Write, client.Admin}, scope.Level) {
+			paths = append(paths, scope.Path)
+			e.note("Left out the group %s, which has its own readers. To export it too: harborline get %q -o DIR", scope.Path, scope.Path)
+		}
+	}
+	return paths, err
+}
+
+func export(ctx context.Context, c *client.Client, doc client.Document, root *os.Root, name string, bar *progress) error {
+	content, err := c.Get(ctx, client.Doc{Scope: doc.Scope, Resource: doc.Resource}, doc.Version)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	if err := root.MkdirAll(path.Dir(name), 0o700); err != nil {
+		return fileError("write", err)
+	}
+	mode := fs.FileMode(0o600)
+	if doc.Executable {
+		mode = 0o700
+	}
+	return replace(root, name, mode, bar.track(content))
+}

@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/content/document"
+)
+
+// waitFlags belong to every command that writes a version.
+type waitFlags struct {
+	Wait    client.State  `enum:"local,saved,replicated" default:"saved" help:"Return once the write is local, saved or replicated."`
+	Timeout time.Duration `default:"30s" help:"Exit 3 if that takes longer. The write stands, and the peer keeps trying."`
+}
+
+func (w waitFlags) options() client.WriteOptions {
+	// To the API a timeout of zero means the default; here it means no waiting.
+	return client.WriteOptions{Wait: w.Wait, Timeout: max(w.Timeout, time.Nanosecond)}
+}
+
+// stands reports whether a write was made, even if it did not reach its state in time.
+func stands(err error) bool { return err == nil || client.CodeOf(err) == client.CodeTimeout }
+
+// written prints a write's result. err is the write's, and decides the exit code.
+func (e *env) written(w client.Written, err error) error {
+	if !stands(err) {
+		return err
+	}
+	if w.ConflictCopy != "" {
+		e.note("Some of it conflicts with later edits, which stay. It is kept whole as %s.", w.ConflictCopy)
+	}
+	e.noteEffects(w.Removed, w.Takedown)
+	return cmp.Or(e.result(w, func() { e.say("%s: %s (version %s)", w.Path, describeState(w.State), short(w.Version)) }), err)
+}
+
+func describeState(s client.State) string {
+	return string(s) + when(s == client.Local, ", on this device only")
+}
+
+type putCmd struct {
+	File string   `arg:"" help:"A file, a folder, or - for stdin."`
+	Doc  placeArg `arg:"" complete:"doc" help:"SCOPE:PATH. If PATH is empty or ends in /, a file keeps its name."`
+	Base string   `placeholder:"VERSION" help:"Fail if the document has changed since this version."`
+	consentFlags
+	waitFlags
+}
+
+func (p putCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	opts := p.options()
+	opts.Base = p.Base
+	var total int64
+	if p.File != "-" {
+		info, err := os.Stat(p.File)
+		if err != nil {
+			return fileError("read", err)
+		}
+		if info.IsDir() {
+			return p.importFolder(ctx, e, c)
+		}
+		total, opts.Executable = info.Size(), executable(info)
+	} else if p.Doc.isFolder() {
+		return usage("write SCOPE:PATH, such as newsroom:notes.md", "a document from stdin needs a name")
+	}
+	return e.written(withConsent(ctx, e, p.consentFlags, func(consent client.Consent, _ string) (client.Written, error) {
+		if opts.Consent = consent; p.File == "-" && consent.Confirmed && !p.Yes {
+			return client.Written{}, usage("pass --yes, and give the text again", "nothing was written: stdin cannot be read twice")
+		}
+		return p.putFile(ctx, e, c, total, opts)
+	}))
+}
+
+func (p putCmd) putFile(ctx context.Context, e *env, c *client.Client, total int64, opts client.WriteOptions) (client.Written, error) {
+	f, err := e.open(p.File)
+	if err != nil {
+		return client.Written{}, err
+	}
+	defer f.Close()
+	bar := &progress{stop: func() {}}
+	if !isTerminal(e.Stdin) || p.File != "-" {
+		bar = e.progress("Writing", total)
+	}
+	defer bar.stop()
+	return c.Put(ctx, p.Doc.into(filepath.Base(p.File)), bar.track(f), opts)
+}
+
+func executable(info fs.FileInfo) bool { return info.Mode().IsRegular() && info.Mode()&0o100 != 0 }
+
+func (p putCmd) importFolder(ctx context.Context, e *env, c *client.Client) error {
+	if p.Base != "" {
+		return usage("leave out --base", "--base applies to one document, and %s is a folder", p.File)
+	}
+	root, err := os.OpenRoot(p.File)
+	if err != nil {
+		return fileError("read", err)
+	}
+	defer root.Close()
+	if err := document.CheckPath(p.Doc.prefix() + "x"); err != nil {
+		return client.Errorf(client.CodeInvalid, "%s cannot be a folder: %v", p.Doc, err)
+	}
+	files := importer{root: root, prefix: p.Doc.prefix()}
+	if err := files.scan(e); err != nil {
+		return fileError("read", err)
+	}
+	imported, err := withConsent(ctx, e, p.consentFlags, func(consent client.Consent, _ string) (client.Imported, error) {
+		opts, bar := p.options(), e.progress("Importing "+count(len(files.names), "file"), files.total)
+		defer bar.stop()
+		opts.Consent = consent
+		return c.Import(ctx, p.Doc.Scope, files.read(bar), opts)
+	})
+	if !stands(err) {
+		return err
+	}
+	e.noteEffects(imported.Removed, nil)
+	if imported.LeftOut = files.leftOut; len(files.leftOut) > 0 {
+		for _, file := range files.leftOut {
+			e.note("Left out %q: %s", file.Path, file.Reason)
+		}
+		err = client.Errorf(client.CodeInvalid, "%s left out, and the rest imported", count(len(files.leftOut), "name")).
+			WithHint("rename them or make them readable, and run this again")
+	}
+	result := struct {
+		client.Imported
+		Blobs []string `json:"blobs"`
+	}{imported, []string{}}
+	for _, w := range imported.Documents {
+		result.Blobs = append(result.Blobs, w.Blobs...)
+	}
+	return cmp.Or(e.result(result, func() {
+		e.say("%s, %s: %s", count(len(imported.Documents), "document"), size(files.total), describeState(imported.State))
+	}), err)
+}

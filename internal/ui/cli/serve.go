@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"harborline/internal/peer"
+	"harborline/internal/ui/api"
+	"harborline/internal/ui/cluster"
+)
+
+type serveCmd struct {
+	Listen      string     `placeholder:"ADDR" help:"Where to accept connections, as HOST:PORT; \"off\"; or \"auto\", the default, which on a device differs on each network."`
+	Advertise   string     `placeholder:"ADDR" help:"The address that other peers dial, if it differs."`
+	Peer        []string   `placeholder:"CARD" sep:"none" help:"A community peer to join the network through. Repeatable."`
+	Proxy       string     `placeholder:"ADDR" help:"A SOCKS5 proxy for every connection, as IP:PORT, or \"off\"."`
+	SourceProxy string     `placeholder:"ADDR" help:"A SOCKS5 proxy for the connections of sources' spaces only, or \"off\"."`
+	Metrics     string     `placeholder:"ADDR" help:"Where to serve /metrics and /healthz, or \"off\"."`
+	Gateway     string     `placeholder:"ADDR" help:"Where to serve the public documents that this peer hosts over HTTP, or \"off\"."`
+	LogLevel    slog.Level `placeholder:"LEVEL" default:"info" help:"debug, info, warn or error."`
+	unlockFlags
+}
+
+func (serveCmd) Help() string {
+	return "Addresses and peers are remembered, so the next start needs no flags."
+}
+
+func (s serveCmd) Run(ctx context.Context, e *env) error {
+	home, err := e.homeDir()
+	if err != nil {
+		return err
+	}
+	peers, err := e.allPasted(s.Peer)
+	if err != nil {
+		return err
+	}
+	passphrase, err := s.unlock(ctx, e, home)
+	if err != nil {
+		return err
+	}
+	config := peer.Config{
+		Home:        home,
+		Listen:      s.Listen,
+		Advertise:   s.Advertise,
+		Peers:       peers,
+		Proxy:       s.Proxy,
+		SourceProxy: s.SourceProxy,
+		Metrics:     s.Metrics,
+		Gateway:     s.Gateway,
+		Passphrase:  passphrase,
+		Log:         slog.New(slog.NewTextHandler(e.Stderr, &slog.HandlerOptions{Level: s.LogLevel})),
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go releaseWhenIdle(ctx)
+	for first := true; err == nil && ctx.Err() == nil; first = false {
+		err = runPeer(ctx, config, func(p *peer.Peer) error {
+			if first {
+				if p.RecoveryProblem() != "" {
+					e.note("Your recovery file is still in this home. Move it off the device: `harborline status` says how.")
+				}
+				if err := announce(e, p.Address()); err != nil {
+					return err
+				}
+			}
+			select {
+			case <-ctx.Done():
+			case <-p.Restart():
+				config.Passphrase = p.Home().Passphrase()
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+// announce names no person, because stdout often ends up in a system log.
+func announce(e *env, address string) error {
+	started := struct {
+		Address string `json:"address"`
+	}{address}
+	return e.result(started, func() {
+		e.say("The peer is running%s. Press Ctrl-C to stop it.", when(address != "", " at "+address))
+	})
+}
+
+// runPeer runs a peer and its API until work returns.
+func runPeer(ctx context.Context, config peer.Config, work func(*peer.Peer) error) (err error) {
+	p, err := peer.Start(ctx, config)
+	if err != nil {
+		return err
+	}
+	removePID, err := cluster.WritePID(config.Home)
+	defer func() { err = errors.Join(err, p.Close(), removePID()) }()
+	if err != nil {
+		return err
+	}
+	server, err := api.Serve(p)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, server.Close()) }()
+	return work(p)
+}

@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"context"
+
+	"harborline/internal/app/home"
+	"harborline/internal/base/atrest"
+)
+
+type unsavedCmd struct {
+	Output string `short:"o" type:"path" placeholder:"DIR" help:"Copy it all into this folder, as plain files."`
+	unlockFlags
+}
+
+func (u unsavedCmd) Run(ctx context.Context, e *env) error {
+	dir, err := e.homeDir()
+	if err != nil {
+		return err
+	}
+	passphrase, err := u.unlock(ctx, e, dir)
+	if err != nil {
+		return err
+	}
+	h, err := home.Open(dir)
+	if err != nil {
+		return err
+	}
+	work, err := h.Unsaved(passphrase)
+	if err != nil {
+		return err
+	}
+	names, err := work.Names()
+	if err != nil {
+		return fileError("read", err)
+	}
+	if u.Output != "" {
+		for i, name := range names {
+			if names[i], err = work.CopyTo(atrest.Tree{Dir: u.Output}, name); err != nil {
+				return fileError("write", err)
+			}
+		}
+		e.note("Copied %s to %s. Delete %s once you no longer need it there.", count(len(names), "file"), u.Output, work.Dir)
+	}
+	return list(e, names, "No unsaved work was exported.", func(name string) []string { return []string{name} })
+}

@@ -1,0 +1,126 @@
+// Package gateway serves public documents over HTTP, and nothing else. Its only
+// way to the peer is the function that it is given.
+package gateway
+
+import (
+	"io"
+	"log"
+	"mime"
+	"net"
+	"net/http"
+	"net/netip"
+	"path"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/net/netutil"
+	"golang.org/x/time/rate"
+
+	"harborline/internal/peer"
+	"harborline/internal/sync/item"
+)
+
+// Open opens a public document, or reports that an outsider may not have it.
+type Open func(item.ResourceID) (*peer.PublicContent, bool)
+
+type gateway struct {
+	open     Open
+	visitors *lru.Cache[netip.Prefix, *visitor]
+}
+
+type visitor struct {
+	requests  *rate.Limiter
+	downloads atomic.Int32
+}
+
+// New returns a server of GET /RESOURCE. It has no index, and keeps no log.
+func New(open Open) *http.Server {
+	visitors, _ := lru.New[netip.Prefix, *visitor](maxVisitors) // fails only for a size below 1
+	return &http.Server{
+		Handler: &gateway{open, visitors}, ErrorLog: log.New(io.Discard, "", 0),
+		MaxHeaderBytes: maxHeaderBytes, ReadTimeout: requestWait, WriteTimeout: writeWait,
+	}
+}
+
+// Limit bounds a listener's connections.
+func Limit(l net.Listener) net.Listener { return netutil.LimitListener(l, maxConns) }
+
+func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// All publishers share this origin, so nothing of theirs may run in it or load anything.
+	w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Referrer-Policy", "no-referrer")
+	w.Header().Set("Cache-Control", "no-cache") // a withdrawal takes effect at once
+
+	v := g.visitor(r.RemoteAddr)
+	defer v.downloads.Add(-1)
+	if v.downloads.Add(1) > maxDownloads || !v.requests.Allow() {
+		w.Header().Set("Retry-After", "1")
+		w.Header().Set("Connection", "close")
+		http.Error(w, "Too many requests. Try again in a moment.", http.StatusTooManyRequests)
+		return
+	}
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		w.Header().Set("Allow", "GET, HEAD")
+		http.Error(w, "This gateway is read-only.", http.StatusMethodNotAllowed)
+		return
+	}
+	if resource, err := item.ParseResourceID(strings.TrimPrefix(r.URL.Path, "/")); err == nil {
+		if doc, ok := g.open(resource); ok {
+			serve(w, r, doc)
+			return
+		}
+	}
+	http.Error(w, "There is no public document at this address.", http.StatusNotFound)
+}
+
+func (g *gateway) visitor(remote string) *visitor {
+	from, _ := netip.ParseAddrPort(remote) // whatever has no IP address shares the zero one
+	ip := from.Addr().Unmap()
+	key, _ := ip.Prefix(min(ip.BitLen(), 64))
+	v, ok := g.visitors.Get(key)
+	if !ok {
+		v = &visitor{requests: rate.NewLimiter(requestsPerSecond, requestBurst)}
+		if earlier, raced, _ := g.visitors.PeekOrAdd(key, v); raced {
+			return earlier
+		}
+	}
+	return v
+}
+
+func serve(w http.ResponseWriter, r *http.Request, doc *peer.PublicContent) {
+	start, err := io.ReadAll(io.LimitReader(doc, 512))
+	if err != nil {
+		http.Error(w, "The document cannot be read just now. Try again.", http.StatusServiceUnavailable)
+		return
+	}
+	contentType, disposition := presentation(start)
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Disposition", mime.FormatMediaType(disposition, map[string]string{"filename": path.Base(doc.Path)}))
+	w.Header().Set("ETag", `"`+doc.Version+`"`)
+	if strings.Contains(r.Header.Get("Range"), ",") {
+		r.Header.Del("Range") // many small ranges would each cost a seek
+	}
+	http.ServeContent(patient{w}, r, "", time.Time{}, doc)
+}
+
+// presentation shows raster images as images and any text, HTML and SVG included, as plain text. The rest is a download.
+func presentation(start []byte) (contentType, disposition string) {
+	switch found := http.DetectContentType(start); {
+	case found == "image/png", found == "image/jpeg", found == "image/gif", found == "image/webp", strings.HasPrefix(found, "text/plain"):
+		return found, "inline"
+	case strings.HasPrefix(found, "text/"):
+		return "text/plain; charset=utf-8", "inline"
+	}
+	return "application/octet-stream", "attachment"
+}
+
+// patient lets a long download go on for as long as it moves.
+type patient struct{ http.ResponseWriter }
+
+func (w patient) Write(b []byte) (int, error) {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeWait)) // the server's own deadline remains
+	return w.ResponseWriter.Write(b)
+}

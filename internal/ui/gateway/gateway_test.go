@@ -1,0 +1,83 @@
+package gateway_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"harborline/internal/peer"
+	"harborline/internal/sync/item"
+	"harborline/internal/ui/gateway"
+)
+
+// serving returns a way to ask a gateway that has one document.
+func serving(name, content string) func(method, from string, header ...string) *httptest.ResponseRecorder {
+	handler := gateway.New(func(item.ResourceID) (*peer.PublicContent, bool) {
+		return &peer.PublicContent{Content: peer.Content{ReadSeeker: strings.NewReader(content), Version: "v1"}, Path: name}, true
+	}).Handler
+	return func(method, from string, header ...string) *httptest.ResponseRecorder {
+		r, w := httptest.NewRequest(method, "/"+item.ResourceID{1}.String(), nil), httptest.NewRecorder()
+		if r.RemoteAddr = from; len(header) > 0 {
+			r.Header.Set(header[0], header[1])
+		}
+		handler.ServeHTTP(w, r)
+		return w
+	}
+}
+
+const local = "127.0.0.1:1"
+
+func TestContentNeverRunsAsScript(t *testing.T) {
+	const text = "text/plain; charset=utf-8"
+	for _, c := range []struct{ name, content, want string }{
+		{"page.html", "<!DOCTYPE html><script>alert(1)</script>", text},
+		{"logo.svg", `<?xml version="1.0"?><svg onload="alert(1)"/>`, text},
+		{"photo.png", "<script>alert(1)</script>", text},
+		{"app.js", "alert(1)", text},
+		{"photo.html", "\x89PNG\r\n\x1a\n", "image/png"},
+		{`a"; b=é.pdf`, "%PDF-1.7", "application/octet-stream"},
+		{"empty", "", text},
+	} {
+		w := serving(c.name, c.content)(http.MethodGet, local)
+		h := w.Header()
+		if w.Body.String() != c.content || h.Get("Content-Type") != c.want || h.Get("X-Content-Type-Options") != "nosniff" ||
+			!strings.HasPrefix(h.Get("Content-Security-Policy"), "sandbox;") || strings.Contains(h.Get("Content-Disposition"), `"; b=`) {
+			t.Errorf("%s: %v, %q", c.name, h, w.Body)
+		}
+	}
+}
+
+func TestRequests(t *testing.T) {
+	ask := serving("story.md", "0123456789")
+	for _, c := range []struct {
+		method string
+		header []string
+		want   int
+	}{
+		{http.MethodHead, nil, http.StatusOK},
+		{http.MethodPut, nil, http.StatusMethodNotAllowed},
+		{http.MethodGet, []string{"If-None-Match", `"v1"`}, http.StatusNotModified},
+		{http.MethodGet, []string{"Range", "bytes=2-3"}, http.StatusPartialContent},
+		{http.MethodGet, []string{"Range", "bytes=0-1,4-5"}, http.StatusOK},
+	} {
+		if got := ask(c.method, local, c.header...).Code; got != c.want {
+			t.Errorf("%s %v: %d, want %d", c.method, c.header, got, c.want)
+		}
+	}
+}
+
+func TestOneVisitorCannotUseUpTheGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ask, served := serving("story.md", "text"), 0
+		for range 300 {
+			if ask(http.MethodGet, local).Code == http.StatusOK {
+				served++
+			}
+		}
+		if other := ask(http.MethodGet, "[::1]:1").Code; served != 100 || other != http.StatusOK {
+			t.Errorf("%d of a burst were served, and another visitor got %d", served, other)
+		}
+	})
+}

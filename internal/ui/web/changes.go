@@ -1,0 +1,25 @@
+package web
+
+import (
+	"context"
+
+	"harborline/client"
+	"harborline/internal/app/typing"
+)
+
+type changesRequest struct {
+	versionRequest
+	Text string `json:"text"`
+}
+
+// changes returns the edits from a page's text to a version's. A version that the editor cannot hold changes nothing.
+func (s *Server) changes(ctx context.Context, req changesRequest) ([]typing.Change, error) {
+	content, err := s.readUpTo(ctx, req.Doc, req.Version, typing.MaxStored)
+	text, ok := typing.ToEditor(content)
+	if !ok || client.CodeOf(err) == client.CodeTooLarge {
+		return []typing.Change{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return typing.Changes(req.Text, string(text)), nil
+}

@@ -1,0 +1,67 @@
+package web
+
+import (
+	"context"
+	"strings"
+
+	"harborline/client"
+	"harborline/internal/content/merge"
+)
+
+// compareRequest names two versions of a document. An empty one stands for no text at all.
+type compareRequest struct {
+	client.Doc
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+// span is a stretch of text, and how to show it: "", "del", "ins" or "mark".
+type span struct {
+	Kind string `json:"kind,omitempty"`
+	Text string `json:"text"`
+}
+
+type comparison struct {
+	Readable bool   `json:"readable"`
+	Spans    []span `json:"spans"`
+}
+
+func (s *Server) compare(ctx context.Context, req compareRequest) (comparison, error) {
+	var texts [2]string
+	for i, version := range []string{req.From, req.To} {
+		if version == "" {
+			continue
+		}
+		words, err := s.read(ctx, versionRequest{req.Doc, version})
+		if err != nil || !words.Readable {
+			return comparison{}, err
+		}
+		texts[i] = words.Text
+	}
+	return comparison{true, differences(texts[0], texts[1])}, nil
+}
+
+// differences marks up a change. Edits with only a space between them read better as one.
+func differences(before, after string) []span {
+	spans := []span{}
+	add := func(kind, text string) {
+		if text != "" {
+			spans = append(spans, span{kind, text})
+		}
+	}
+	edits, done := merge.Diff(before, after), 0
+	for len(edits) > 0 {
+		start, end := edits[0].Start, edits[0].Start
+		var inserted strings.Builder
+		for ; len(edits) > 0 && strings.Trim(before[end:edits[0].Start], " ") == ""; edits = edits[1:] {
+			inserted.WriteString(before[end:edits[0].Start] + edits[0].Text)
+			end = edits[0].End
+		}
+		add("", before[done:start])
+		add("del", before[start:end])
+		add("ins", inserted.String())
+		done = end
+	}
+	add("", before[done:])
+	return spans
+}
