@@ -58,10 +58,15 @@ func TestLimitsPageMatchesTheConstants(t *testing.T) {
 // limit evaluates a constant of a package's limits.go, exported or not.
 func limit(t *testing.T, imports types.Importer, pkg, name string) int64 {
 	t.Helper()
-	dir := filepath.Join("..", "internal", pkg)
-	if pkg == "client" {
-		dir = filepath.Join("..", pkg)
+	var dirs []string
+	for _, pattern := range []string{"../", "../internal/", "../internal/*/"} {
+		found, _ := filepath.Glob(pattern + pkg + "/limits.go")
+		dirs = append(dirs, found...)
 	}
+	if len(dirs) != 1 {
+		t.Fatalf("%d packages called %s have a limits.go", len(dirs), pkg)
+	}
+	dir := filepath.Dir(dirs[0])
 	files := token.NewFileSet()
 	file, err := parser.ParseFile(files, filepath.Join(dir, "limits.go"), nil, 0)
 	if err != nil {

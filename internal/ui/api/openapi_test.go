@@ -55,7 +55,7 @@ func newSchemas(t *testing.T) *schemas {
 		}
 		return nil
 	}}
-	if err := s.reflector.AddGoComments("harborline/internal/ui/api", "../../client"); err != nil {
+	if err := s.reflector.AddGoComments("harborline/internal/ui/api", "../../../client"); err != nil {
 		t.Fatal(err)
 	}
 	return s

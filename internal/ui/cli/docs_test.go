@@ -9,7 +9,7 @@ import (
 )
 
 func TestReferenceListsEveryCommand(t *testing.T) {
-	page, err := os.ReadFile("../../docs/cli.md")
+	page, err := os.ReadFile("../../../docs/cli.md")
 	if err != nil {
 		t.Fatal(err)
 	}
