@@ -56,6 +56,8 @@ sentence into a conflict, which loses nothing.
 - That CodeMirror would keep a composition going through a colleague's change to its line. "みなと" became "み港". Colleagues'
   edits now wait until the composition ends.
 - That its read-only setting stops every command. Enter still changed a reader's text.
+- That a clash should be settled at once. While both people typed on in that sentence, each settlement clashed with the next save:
+  up to 17 copies from two short passages. A clash now waits until the other person pauses, and makes one.
 - That opening a document may settle any fork. It made a conflict copy of a recording, before anyone had chosen.
 
 CodeMirror adds a style element, which the policy forbids. A nonce would have been an exception to the policy, so its rules go

@@ -19,6 +19,9 @@ func (p *Peer) SaveTyped(ctx context.Context, save client.TypedSave) (client.Wri
 	}
 	opts := client.WriteOptions{Wait: client.Local, Base: save.Base[0], Merge: save.Base[1:], Fork: true}
 	return p.write(ctx, client.Doc{Scope: save.Scope, Resource: save.Resource}, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
+		if in.ID == in.Space.Public() {
+			return vault.Entry{}, client.Errorf(client.CodeForbidden, "a public document is changed by publishing it again")
+		}
 		story, err := typing.Load(p.settler(), in, w.Resource, time.Now())
 		if err != nil {
 			return vault.Entry{}, err

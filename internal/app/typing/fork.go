@@ -28,15 +28,49 @@ const (
 // Settle joins the heads by their texts if an editor may not join them, and then reads the
 // document again. It leaves alone what an editor cannot open.
 func (s *Story) Settle(ctx context.Context) (*Story, error) {
-	if _, err := s.textOf(s.byID[s.Current.Version]); err != nil || s.judge() != toSettle {
+	if _, err := s.textOf(s.byID[s.Current.Version]); err != nil || s.judge(s.heads()) != toSettle {
 		return s, nil
 	}
 	in, resource := s.Current.Scope, s.Current.Resource
-	err := s.settler.Join(ctx, in, resource, s.Current.Heads[:min(len(s.Current.Heads), settle.MaxHeads)])
+	var err error
+	if slices.ContainsFunc(s.heads(), s.isBeingTyped) {
+		// A conflict would clash with their next save, and that one with the next. It waits for a pause.
+		err = s.settler.Merge(ctx, in, resource)
+	} else {
+		err = s.settler.Join(ctx, in, resource, s.Current.Heads[:min(len(s.Current.Heads), settle.MaxHeads)])
+	}
 	if err != nil {
 		return s, err
 	}
 	return Load(s.settler, in, resource, s.now)
+}
+
+// isBeingTyped reports whether an editor on another device has just saved a head.
+func (s *Story) isBeingTyped(head *version) bool {
+	return s.open(head) == nil && head.record != nil && head.entry.Author != s.settler.Device && s.now.Sub(head.entry.Written) < typingPause
+}
+
+// company returns the versions that an editor goes on from: all the heads, or while
+// those wait to be settled, its own and whichever it may join with that.
+func (s *Story) company(base []*version) ([]*version, verdict) {
+	heads := s.heads()
+	if all := s.judge(heads); all != toSettle {
+		return s.namerFirst(heads), all
+	}
+	own := slices.IndexFunc(heads, func(head *version) bool { return s.pastOf(head).hasAll(base) })
+	if own < 0 && s.pastOf(heads...).hasAll(base) {
+		return base, join
+	}
+	own = max(own, 0)
+	group, verdict := []*version{heads[own]}, join
+	for i, head := range heads[:min(len(heads), settle.MaxHeads)] {
+		if wider := append(slices.Clone(group), head); i != own {
+			if with := s.judge(wider); with != toSettle {
+				group, verdict = wider, with
+			}
+		}
+	}
+	return s.namerFirst(group), verdict
 }
 
 // Conflict is a wording that did not merge.
@@ -73,21 +107,20 @@ func (s *Story) heads() []*version {
 	return heads
 }
 
-// judge decides about the heads. Combining edits never fails, so it could make
+// judge decides about some heads. Combining edits never fails, so it could make
 // a sentence that nobody wrote. That is safe only if people see it happen:
 //
 //  1. People who type together are joined, wherever they type.
 //  2. So are people who were apart and only wrote on. They are told if it was at one place.
 //  3. A revision made apart, or a plain version, is settled, which checks each sentence.
 //  4. But not if that would make a conflict of 1 or 2, while the revision itself clashes with nothing.
-func (s *Story) judge() verdict {
-	heads := s.heads()
+func (s *Story) judge(heads []*version) verdict {
 	if len(heads) == 1 {
 		return join
 	} else if len(heads) > settle.MaxHeads || !s.shareOrigin(heads) {
 		return toSettle
 	}
-	heads = slices.DeleteFunc(heads, func(v *version) bool { return v.entry.Deleted })
+	heads = slices.DeleteFunc(slices.Clone(heads), func(v *version) bool { return v.entry.Deleted })
 	pasts := make([]past, len(heads))
 	for i, head := range heads {
 		pasts[i] = s.pastOf(head)

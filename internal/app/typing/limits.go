@@ -21,6 +21,8 @@ const (
 	// An edit that a colleague's version still lacks after this long was made apart from it. Other devices' clocks get more room.
 	ownApart    = 3 * time.Second
 	othersApart = 15 * time.Second
+	// typingPause is how long after a save its author counts as still typing.
+	typingPause = 3 * time.Second
 	// caretLife is how long after a save its caret is still handed out.
 	caretLife = time.Minute
 )

@@ -40,19 +40,9 @@ func (s *Story) CatchUp(req client.TypedRequest, authorOf func(identity.DeviceID
 	return out, err
 }
 
-// follow leads an editor from its base to the heads. While those wait to be settled, it stays with one.
+// follow leads an editor from its base to the heads.
 func (s *Story) follow(base []*version, origin item.ID, authorOf func(identity.DeviceID) string) (out client.Typed, err error) {
-	target, verdict := s.heads(), s.judge()
-	if verdict == toSettle {
-		i := slices.IndexFunc(target, func(head *version) bool { return s.pastOf(head).hasAll(base) })
-		if i < 0 && s.pastOf(target...).hasAll(base) {
-			target = base
-		} else {
-			target = target[max(i, 0):][:1]
-		}
-	} else {
-		target = s.namerFirst(target)
-	}
+	target, verdict := s.company(base)
 	out = client.Typed{Overlap: verdict == joinAndTell, Steps: []client.TypedStep{}}
 	if known := s.pastOf(base...); !known.hasAll(target) || !s.pastOf(target...).hasAll(base) {
 		theirs, err := s.originOf(target[0])

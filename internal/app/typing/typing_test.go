@@ -304,8 +304,8 @@ func TestEditsStayBehindWhenADocumentIsMovedOrPublished(t *testing.T) {
 			t.Errorf("%s has the steps %q", d.doc, got)
 		}
 	}
-	if _, err := d.SaveTyped(ctx, d.saveOf(d.open(), "Typed in public.")); err == nil {
-		t.Error("a public document took edits")
+	if _, err := d.SaveTyped(ctx, d.saveOf(d.open(), "Typed in public.")); client.CodeOf(err) != client.CodeForbidden {
+		t.Errorf("a save to a public document gave %v", err)
 	}
 }
 

@@ -144,3 +144,69 @@ func TestASyncedFolderLeavesTypistsAlone(t *testing.T) {
 	})
 	n.wantNoCopy(t)
 }
+
+func TestANewcomerTypesAlongWithoutSeeingWhatWasDeletedBefore(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a := n.typists(t, "Clerk Seven spoke.\n\nNotes: \n", 80*time.Millisecond, "Courts desk")[0]
+	a.caretAfter("spoke.")
+	a.write(" At length.")
+	n.editor.AwaitText(draft, "Clerk Seven spoke. At length.\n\nNotes: \n")
+	a.selectText("Clerk Seven", 0)
+	a.write("A clerk")
+	const start = "A clerk spoke. At length.\n\nNotes: "
+	n.editor.AwaitText(draft, start+"\n")
+
+	newcomer := testnet.Device(t, "Newcomer", n.host)
+	granted := must(n.editor.Grant(t.Context(), client.GrantRequest{Who: newcomer.Self.Card, Scope: "Courier", Level: client.Write, NoHistory: true}))(t)
+	must(newcomer.Join(t.Context(), granted.Link))(t)
+	newcomer.AwaitText(draft, start+"\n")
+	for _, step := range must(newcomer.Typed(t.Context(), client.TypedRequest{Doc: testnet.Doc(draft)}))(t).Steps {
+		if strings.Contains(string(step.Update), "Seven") {
+			t.Errorf("the newcomer got %q", step.Update)
+		}
+	}
+	people := []typist{a, {tab: open(t, newcomer), peer: newcomer}}
+	people[1].click("draft.md")
+	runs := []string{strings.Repeat("The mayor said no. ", 4), strings.Repeat("The union will strike. ", 4)}
+	for _, who := range people {
+		who.caretAfter("Notes: ")
+	}
+	var typing sync.WaitGroup
+	typing.Go(func() { people[1].write(runs[1]) })
+	a.seeIn(".cm-content", "The u") // from here on, both have the newcomer's origin
+	a.write(runs[0])
+	typing.Wait()
+	wantRuns(t, n.agree(t, people), start, "\n", runs...)
+	n.wantNoCopy(t)
+}
+
+func TestAClashAmongPeopleWhoTypeOnMakesOneCopy(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	people := n.typists(t, "It cost 4 million.\n", 80*time.Millisecond, "Courts desk", "Night desk")
+	runs := []string{strings.Repeat(", the mayor said", 12), strings.Repeat(", says the union", 12)}
+	mend := people[0].cut()
+	var typing sync.WaitGroup
+	for _, who := range people {
+		who.caretAfter("million")
+	}
+	for i, who := range people {
+		typing.Go(func() {
+			if who.write(runs[i][:32]); i == 0 {
+				mend()
+			}
+			who.write(runs[i][32:])
+		})
+	}
+	typing.Wait()
+	people[0].see("changed the same sentence while apart")
+	n.agree(t, people)
+	var texts []string
+	for _, doc := range must(people[0].peer.List(t.Context(), "Courier", client.ListOptions{}))(t) {
+		texts = append(texts, string(must(people[0].peer.ReadAll(t.Context(), testnet.Doc("Courier:"+doc.Path), ""))(t)))
+	}
+	if slices.Sort(texts); !slices.Equal(texts, []string{"It cost 4 million" + runs[1] + ".\n", "It cost 4 million" + runs[0] + ".\n"}) {
+		t.Errorf("the documents read %q", texts)
+	}
+}
