@@ -171,7 +171,7 @@ func (c *channel) tickCompare() {
 			v.named = true
 			c.nameLatest(sh.scope)
 			s.wakeIn(retryEvery)
-		case c.view().Content(c.link.peer, sh.Scope) != gate.Send || !c.compares() || c.theirs&protocol.NoRoom != 0 && v.settled,
+		case c.view().Content(c.link.peer, sh.Scope) != gate.Send || !c.compares() || c.theirs&protocol.NoRoom != 0 && v.settled && c.lag&lagWithheld != 0,
 			v.settled && len(c.lanes[bulkLane]) > 0, !c.mayCompare(sh):
 			s.wakeIn(c.pollDelay())
 		default:
