@@ -25,6 +25,8 @@ type Terms struct {
 	CanShare bool
 	// NoHistory keeps from the audience the versions from before the scope's latest horizon.
 	NoHistory bool
+	// Relay makes the audience of a hold grant a relay, and not a host.
+	Relay bool
 	// Via is the signer's grant to issue this one under. If it is zero, an owner
 	// uses none, and anyone else the one nearest an owner.
 	Via RecordID
@@ -147,7 +149,7 @@ func (g *Graph) draftGrant(signer *identity.Device, t Terms) (Draft, error) {
 		return Draft{}, err
 	}
 	d.Via, d.Scope, d.Level, d.CanShare = via.id(), t.Scope, t.Level, t.CanShare
-	d.Person, d.Target, d.NoHistory = t.To.Person, RecordID(t.To.Scope), t.NoHistory
+	d.Person, d.Target, d.NoHistory, d.Relay = t.To.Person, RecordID(t.To.Scope), t.NoHistory, t.Relay
 	if p := g.people[t.To.Person]; p != nil && len(p.removes) > 0 {
 		planned := newGrant(&Record{level: t.Level}, e, via, on)
 		planned.to = p

@@ -30,6 +30,7 @@ type Draft struct {
 	Level        Level
 	CanShare     bool
 	NoHistory    bool
+	Relay        bool
 	Overrides    []RecordID
 	Keep         []RecordID
 	Owners       []identity.PersonID
@@ -61,6 +62,7 @@ type body struct {
 	Rules     uint64       `cbor:"15,keyasint,omitempty"`
 	Lease     LeaseSeconds `cbor:"16,keyasint,omitempty"`
 	NoHistory bool         `cbor:"17,keyasint,omitempty"`
+	Relay     bool         `cbor:"18,keyasint,omitempty"`
 }
 
 // Encode returns the signed record without checking it. signer is nil for a
@@ -70,7 +72,7 @@ func (d Draft) Encode(signer Signer) []byte {
 		Kind: d.Kind, Space: optional(d.Space), Device: optional(d.DeviceRecord), Via: optional(d.Via),
 		Scope: optional(d.Scope), Person: optional(d.Person), Target: optional(d.Target), Nonce: optional(d.Nonce),
 		Seen: pack(d.Seen), List: slices.Concat(pack(d.Overrides), pack(d.Keep), pack(d.Owners)),
-		Level: d.Level, CanShare: d.CanShare, Chain: d.Chain.Marshal(), Rules: d.Rules, Lease: d.Lease, NoHistory: d.NoHistory,
+		Level: d.Level, CanShare: d.CanShare, Chain: d.Chain.Marshal(), Rules: d.Rules, Lease: d.Lease, NoHistory: d.NoHistory, Relay: d.Relay,
 	}
 	if d.Notice != nil {
 		b.Notice = d.Notice.Marshal()

@@ -19,6 +19,7 @@ type Grant struct {
 	Scope    ScopeID           `json:"scope"`
 	Level    Level             `json:"level"`
 	CanShare bool              `json:"can_share"`
+	Relay    bool              `json:"relay,omitempty"`
 	Via      RecordID          `json:"via,omitzero"`
 	EndedBy  *Cut              `json:"ended_by,omitempty"` // the earliest cut that kills it; nil if it is live
 }
@@ -187,7 +188,7 @@ func (g *Graph) describeAll(grants []*grant) (described []Grant) {
 func (g *Graph) describe(x *grant) Grant {
 	described := Grant{
 		ID: x.record.id, By: x.signer.person.id, Device: x.record.Signer(), To: x.record.Audience(),
-		Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Via: x.via.id(),
+		Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Relay: x.record.Relay(), Via: x.via.id(),
 	}
 	if c := g.earliest(g.killers(x)); c != nil {
 		described.EndedBy = new(c.describe())

@@ -30,11 +30,11 @@ type Graph struct {
 	holders    []*person            // those ever granted hold
 	admins     []*person            // those ever granted admin
 
-	badges         badges
-	hosts, members []identity.DeviceID // caches; nil when stale
-	disputed       map[*cut]bool       // likewise
-	walk           uint64              // counts walks over scopes
-	trial          *trial              // set while a preview is in force
+	badges                 badges
+	hosts, relays, members []identity.DeviceID // caches; nil when stale
+	disputed               map[*cut]bool       // likewise
+	walk                   uint64              // counts walks over scopes
+	trial                  *trial              // set while a preview is in force
 }
 
 // New starts a graph from a space's genesis.
@@ -111,7 +111,7 @@ func (g *Graph) Add(r *Record) error {
 			g.addCut(c)
 		}
 	}
-	g.hosts, g.members, g.disputed = nil, nil, nil
+	g.hosts, g.relays, g.members, g.disputed = nil, nil, nil, nil
 	return err
 }
 

@@ -72,13 +72,14 @@ func (g *Graph) madeGood(x *grant, blame map[*grant]*cut) bool {
 }
 
 func (x *grant) terms() Terms {
-	return Terms{To: x.record.Audience(), Scope: x.scope.id, Level: x.level, CanShare: x.canShare}
+	return Terms{To: x.record.Audience(), Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Relay: x.record.Relay()}
 }
 
 // includes compares terms with the same audience and scope. Only a hold grant
-// makes a host, so no other level stands in for one.
+// makes a host, so no other level stands in for one, and nor does a relay's.
 func (t Terms) includes(other Terms) bool {
-	return t.Level >= other.Level && (t.Level == Hold) == (other.Level == Hold) && (t.CanShare || t.Level == Admin || !other.CanShare)
+	return t.Level >= other.Level && (t.Level == Hold) == (other.Level == Hold) && (!t.Relay || other.Relay) &&
+		(t.CanShare || t.Level == Admin || !other.CanShare)
 }
 
 // Reissue grants afresh, on the signer's own authority, what the given grants

@@ -139,13 +139,16 @@ func (g *Graph) IsOwner(id identity.DeviceID) bool {
 func (g *Graph) IsHost(id identity.DeviceID) bool {
 	if s := g.badgeOf(&id); s != nil {
 		var room [badgeScopes]holding
-		p := s.standing(&room)
-		return p.hosting(liveOnly)
+		if p := s.standing(&room); !p.hosting(liveOnly) {
+			return false
+		}
 	}
 	return slices.ContainsFunc(g.enrolmentsOf(id), (*enrolment).host)
 }
 
-func (e *enrolment) host() bool { return !e.dead && e.person.hosting(liveOnly) }
+func (e *enrolment) host() bool {
+	return !e.dead && e.person.hosting(liveOnly) && slices.ContainsFunc(e.person.grants, func(x *grant) bool { return x.live() && x.makesHost() })
+}
 
 // ChainOf returns the chain of a device that has a device record, live or not.
 // Should the device have countersigned several, every peer picks the same.
@@ -197,7 +200,7 @@ func (g *Graph) hasRetire(chain identity.Chain, counts func(*cut) bool) bool {
 	})
 }
 
-// Hosts returns the live devices of people with a live hold grant, in order.
+// Hosts returns the live devices of people with a live hold grant that is not a relay's, in order.
 func (g *Graph) Hosts() []identity.DeviceID {
 	if g.hosts == nil {
 		g.hosts = deviceIDs(g.holderDevices(), (*enrolment).host)
@@ -205,10 +208,12 @@ func (g *Graph) Hosts() []identity.DeviceID {
 	return g.hosts
 }
 
-// FormerHosts returns the past or present members whose person was granted hold
+// FormerHosts returns the past or present members whose person was made a host
 // but that are not Hosts now, in order.
 func (g *Graph) FormerHosts() []identity.DeviceID {
-	return deviceIDs(g.holderDevices(), func(e *enrolment) bool { return !g.IsHost(e.chain.Device()) && g.wasMember(e) })
+	return deviceIDs(g.holderDevices(), func(e *enrolment) bool {
+		return slices.ContainsFunc(e.person.grants, (*grant).makesHost) && !g.IsHost(e.chain.Device()) && g.wasMember(e)
+	})
 }
 
 // Senior returns, of some past or present hosts, the one that was granted hold first.
@@ -217,7 +222,7 @@ func (g *Graph) Senior(hosts []identity.DeviceID) (senior identity.DeviceID) {
 	for _, id := range codec.SortIDs(slices.Clone(hosts)) {
 		for _, e := range g.enrolmentsOf(id) {
 			for _, x := range e.person.grants {
-				if x.level == Hold && (first == nil || g.compareAge(x.at, first.at) < 0) {
+				if x.makesHost() && (first == nil || g.compareAge(x.at, first.at) < 0) {
 					senior, first = id, x
 				}
 			}

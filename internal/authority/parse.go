@@ -34,6 +34,7 @@ const (
 	hasRules
 	hasLease
 	hasNoHistory
+	hasRelay
 
 	byMember = hasSpace | hasSigner | hasDevice
 )
@@ -43,7 +44,7 @@ var shapes = [...]struct{ must, may fieldSet }{
 	KindGenesis: {hasSigner | hasList | hasChain | hasRules, hasNonce},
 	KindDevice:  {hasSpace | hasChain, hasSeen | hasTarget},
 	KindGroup:   {byMember | hasScope, hasSeen | hasVia | hasNonce},
-	KindGrant:   {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasList | hasCanShare | hasNoHistory},
+	KindGrant:   {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasList | hasCanShare | hasNoHistory | hasRelay},
 	KindRevoke:  {byMember | hasTarget, hasSeen | hasVia | hasList},
 	KindRemove:  {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList},
 	KindRetire:  {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice},
@@ -140,7 +141,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 	for ; pairs > 1; pairs-- {
 		key := s.Uint()
 		field := fieldSet(1) << (key - 1)
-		if !s.Require(field > r.fields && field <= hasNoHistory) {
+		if !s.Require(field > r.fields && field <= hasRelay) {
 			break
 		}
 		switch r.fields |= field; field {
@@ -151,7 +152,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		case hasLevel:
 			level = s.Uint()
 			s.Require(level > 0)
-		case hasCanShare, hasNoHistory:
+		case hasCanShare, hasNoHistory, hasRelay:
 			s.True()
 		case hasChain:
 			rare.chain = filled()

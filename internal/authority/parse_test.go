@@ -189,7 +189,7 @@ func scanAgrees(t *testing.T, encoded []byte) {
 	id := func(f idField) []byte { return optional(r.field(f)) }
 	got := body{
 		r.kind, id(fieldSpace), id(fieldSigner), id(fieldDevice), id(fieldVia), id(fieldScope), id(fieldPerson), id(fieldTarget),
-		id(fieldNonce), r.seen(), r.list(), r.level, r.CanShare(), rare.chain, rare.notice, rare.rules, LeaseSeconds(rare.lease), r.NoHistory(),
+		id(fieldNonce), r.seen(), r.list(), r.level, r.CanShare(), rare.chain, rare.notice, rare.rules, LeaseSeconds(rare.lease), r.NoHistory(), r.Relay(),
 	}
 	if !bytes.Equal(codec.Marshal(got), encoded) {
 		t.Fatalf("%x was read as %+v", encoded, got)
@@ -198,7 +198,7 @@ func scanAgrees(t *testing.T, encoded []byte) {
 
 func fullBody() []byte {
 	id := func(b byte) []byte { return optional(filled(b)) }
-	return codec.Marshal(body{KindGrant, id(1), id(2), id(3), id(4), id(5), id(6), id(7), id(8), id(9), id(10), Write, true, []byte{1}, []byte{2}, 300, 90, true})
+	return codec.Marshal(body{KindGrant, id(1), id(2), id(3), id(4), id(5), id(6), id(7), id(8), id(9), id(10), Write, true, []byte{1}, []byte{2}, 300, 90, true, true})
 }
 
 func TestScanAgreesWithTheDecoderAfterAnyChangeOfOneByte(t *testing.T) {

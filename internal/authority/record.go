@@ -158,6 +158,9 @@ func (r *Record) CanShare() bool { return r.fields&hasCanShare != 0 }
 // NoHistory reports whether a grant comes without the versions from before it.
 func (r *Record) NoHistory() bool { return r.fields&hasNoHistory != 0 }
 
+// Relay reports whether a hold grant makes a relay, and not a host.
+func (r *Record) Relay() bool { return r.fields&hasRelay != 0 }
+
 // Overrides returns the removes that a grant is exempt from.
 func (r *Record) Overrides() []RecordID { return listIf[RecordID](r, r.kind == KindGrant) }
 

@@ -36,6 +36,8 @@ func (r *Record) checkTerms() error {
 		return malformed("a grant is to one person or one scope")
 	case r.level == Hold && (toScope || r.CanShare() || r.has(fieldVia) || r.Scope() != r.Space().Root()):
 		return malformed("hold is granted only by an owner, to a person, on the whole space, and cannot be shared")
+	case r.Relay() && r.level != Hold:
+		return malformed("only a hold grant makes a relay")
 	case toScope && (r.level > Write || r.CanShare()):
 		return malformed("a grant to a group is read or write, and cannot be shared")
 	}
