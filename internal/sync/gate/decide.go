@@ -75,6 +75,7 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 //  4. the sender knows of no records that it lacks, unless this is a live write passing through;
 //  5. the receiver is a confirmed host with no key, or the sender holds a lease.
 //
+// Of all content, a relay gets only live versions.
 // Records and heads need live membership. A former member gets only the cut
 // that removed it and that cut's past, and answers to what it hands over.
 // A stranger gets what it would get about a space that does not exist, and
@@ -102,6 +103,8 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return allow(!slices.ContainsFunc(m.List, func(r *authority.Record) bool { return !v.mayKnow(to, r.ID()) }))
 	case *protocol.Want, *protocol.Receipt, *protocol.Checked, *protocol.Dismiss:
 		return allow(v.known(to)) // These repeat IDs that the receiver has named.
+	case *protocol.FeedFrom, *protocol.AskLoad, *protocol.Load:
+		return allow(v.membership(to) == authority.Member)
 	case *protocol.Check:
 		return allow(v.mayKnow(to, m.Cuts...) && v.mayKnow(to, m.Changes...))
 	case *protocol.Review:
@@ -162,6 +165,13 @@ func (v View) holdsAll(ids []authority.RecordID) bool {
 
 // Content decides about stored content of a scope in general.
 func (v View) Content(to identity.DeviceID, scope authority.ScopeID) Verdict {
+	if v.Graph != nil && v.Graph.IsRelay(to) {
+		return Drop
+	}
+	return v.content(to, scope)
+}
+
+func (v View) content(to identity.DeviceID, scope authority.ScopeID) Verdict {
 	switch {
 	case !Holds(v.Graph, to, scope): // Rule 1.
 		return Drop
@@ -200,6 +210,9 @@ func (v View) item(to identity.DeviceID, it *item.Item, live bool) Verdict {
 		return Drop
 	}
 	v.Paused = v.Paused && !live
+	if live && it.Kind == item.Version {
+		return v.content(to, it.Scope)
+	}
 	return v.Content(to, it.Scope)
 }
 

@@ -94,6 +94,12 @@ func (d *decoder) message(t tag) Message {
 		return &Review{List: d.records().List}
 	case tagDismiss:
 		return &Dismiss{IDs: d.recordIDs(MaxRecords)}
+	case tagFeedFrom:
+		return &FeedFrom{Carrier: d.Key()}
+	case tagAskLoad:
+		return &AskLoad{}
+	case tagLoad:
+		return &Load{Capacity: d.Uint64(), Taken: d.Uint64(), Copies: d.Uint32()}
 	case tagAbsent:
 		return &Absent{Request: d.Uint32()}
 	}
@@ -109,7 +115,7 @@ func (d *decoder) limit(what string, n, most int) {
 
 func (d *decoder) mode() Mode {
 	m := Mode(d.Uint8())
-	d.limit("as the mode", int(m), int(Full))
+	d.limit("as the mode", int(m), int(Feed))
 	return m
 }
 

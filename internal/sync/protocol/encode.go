@@ -40,6 +40,9 @@ const (
 	tagChecked
 	tagReview
 	tagDismiss
+	tagFeedFrom
+	tagAskLoad
+	tagLoad
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

@@ -30,6 +30,8 @@ const (
 	Standby
 	// Full pushes new items both ways and reconciles.
 	Full
+	// Feed pushes live versions from a host to a relay, or from either to a reader. With a host it is Standby too.
+	Feed
 )
 
 // Standing is what a peer says about its own copy of a space.

@@ -25,6 +25,7 @@ func samples(tb testing.TB) []protocol.Message {
 		&protocol.Open{Space: stamp.Space, Mode: protocol.Full, Standing: protocol.Witness, Summary: protocol.Summary{6}},
 		&protocol.Same{Standing: protocol.Ready}, &protocol.Update{Standing: protocol.NoRoom},
 		&protocol.Heads{Standing: protocol.Ready, Ask: true, Heads: stamp.Heads, Landmarks: []authority.RecordID{{7}}},
+		&protocol.FeedFrom{Carrier: [32]byte{7}}, &protocol.AskLoad{}, &protocol.Load{Capacity: 1 << 40, Taken: 2, Copies: 3},
 		&protocol.SetMode{Mode: protocol.Standby}, &protocol.Close{}, &protocol.RawRecords{List: [][]byte{{8}, {9, 10}}},
 		&protocol.Item{Flags: protocol.Live, Item: it, Payload: []byte("blobs")},
 		&protocol.Compare{Shelf: shelf, Data: []byte("probe")}, &protocol.Compared{Shelf: shelf, Ask: true},
@@ -66,7 +67,7 @@ func TestBadFramesAreRefused(t *testing.T) {
 		"trailing":     append(bytes.Clone(want), 0),
 		"lying count":  {want[0], 0, 0, 0, 1, 0xff, 0xff},
 		"too many IDs": encode(1, &protocol.Want{IDs: make([]item.ID, protocol.MaxIDs+1)}),
-		"unknown mode": encode(1, &protocol.SetMode{Mode: 3}),
+		"unknown mode": encode(1, &protocol.SetMode{Mode: protocol.Feed + 1}),
 		"long chain":   encode(0, &protocol.Hello{Chain: make([]byte, protocol.MaxChain+1)}),
 	} {
 		if _, _, err := protocol.Decode(frame); !errors.Is(err, protocol.ErrMalformed) {

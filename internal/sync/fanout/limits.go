@@ -1,0 +1,30 @@
+package fanout
+
+import "time"
+
+const (
+	// MaxCarriers bounds the peers to which one host hands readers of one space.
+	MaxCarriers = 16
+	// quickEnough is a wait that is not worth another connection.
+	quickEnough = 40 * time.Millisecond
+	// hopCost is added to a hop, for checking the write and for the chance of a queue.
+	hopCost = 8 * time.Millisecond
+	// leastGain is the share of the wait that one more carrier must save.
+	leastGain = 0.04
+	// tolerance is how much slower than the best a plan may become before readers are moved.
+	tolerance = 0.2
+	// leastSpare is the share of its capacity that a full uplink is taken to have left.
+	leastSpare = 0.1
+	// forever bounds a wait, so that sums of them cannot overflow.
+	forever = time.Hour
+
+	// ShrinkAfter is how long a carrier must have been unneeded before its readers are taken back.
+	ShrinkAfter = 30 * time.Second
+	// QuietAfter is how long after its last write a space is no longer expected to have another.
+	QuietAfter = 5 * time.Minute
+	// meterSpan is the time, and sizeSpan the number of writes, over which traffic is averaged.
+	meterSpan = 8 * time.Second
+	sizeSpan  = 8
+	// urgentWrite is the largest write that someone is taken to be waiting for. Larger ones are files.
+	urgentWrite = 64 << 10
+)

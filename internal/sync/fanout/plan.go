@@ -1,0 +1,145 @@
+// Package fanout decides how a host shares a space's readers out among other peers' uplinks.
+// It is pure: it has no clock and does no I/O.
+//
+// A peer sends the copies of a write one after another, so its last reader waits for all of them.
+// A carrier, which is a relay or another host, takes one copy and sends it to some of the readers.
+// That costs them a hop, and saves everyone most of the queue.
+package fanout
+
+import (
+	"slices"
+	"time"
+)
+
+// Traffic is a space's live writes.
+type Traffic struct {
+	// Size is the bytes of a usual write, and Rate the bytes a second that one reader gets.
+	Size, Rate float64
+}
+
+// Uplink is what a peer can send, in bytes a second.
+type Uplink struct {
+	Capacity float64
+	// Free is what the live writes of other spaces leave of it.
+	Free float64
+}
+
+// time returns how long the first few copies of a write take, on an uplink that sends so many of each.
+// The fuller the uplink, the more other writes they have to share it with.
+func (u Uplink) time(t Traffic, first, copies int) time.Duration {
+	spare := max(u.Free-float64(copies)*t.Rate, u.Capacity*leastSpare, 1)
+	return time.Duration(min(float64(first)*t.Size/spare, forever.Seconds()) * float64(time.Second))
+}
+
+// Carrier is a peer that could pass writes on.
+type Carrier struct {
+	Uplink
+	// Busy counts the copies of each write that it sends for others.
+	Busy int
+	// Hop is how long a byte takes to reach it.
+	Hop time.Duration
+}
+
+// Problem is one host's part of one space.
+type Problem struct {
+	Traffic
+	Own     Uplink
+	Readers int
+	// Carriers are in order of preference.
+	Carriers []Carrier
+}
+
+// Plan says how many readers each of a problem's carriers takes. The host serves the rest itself.
+type Plan []int
+
+// Used counts the carriers that have readers.
+func (p Plan) Used() (n int) {
+	for _, share := range p {
+		n += min(share, 1)
+	}
+	return n
+}
+
+// Wait returns how long after the host has a write its last copy leaves for a reader.
+func (p Problem) Wait(plan Plan) time.Duration {
+	copies := p.Readers + plan.Used()
+	for _, share := range plan {
+		copies -= share
+	}
+	last, place := p.Own.time(p.Traffic, copies, copies), 0
+	for i, share := range plan {
+		if share > 0 {
+			place++
+			last = max(last, p.Own.time(p.Traffic, place, copies)+p.Carriers[i].wait(p.Traffic, share))
+		}
+	}
+	return last
+}
+
+func (c Carrier) wait(t Traffic, readers int) time.Duration {
+	return c.Hop + hopCost + c.time(t, c.Busy+readers, c.Busy+readers)
+}
+
+// Crowded reports whether the host would be too slow by itself.
+func (p Problem) Crowded() bool { return p.Wait(nil) > quickEnough }
+
+// Solve takes on carriers, in order of preference, until the wait is short enough.
+// It passes over those that would not help, since each costs connections and sees the space's records.
+func (p Problem) Solve() Plan {
+	best := make(Plan, len(p.Carriers))
+	wait := p.Wait(best)
+	var chosen []int
+	for i := range p.Carriers {
+		if wait <= quickEnough || len(chosen) == MaxCarriers {
+			break
+		}
+		with := append(slices.Clip(chosen), i)
+		plan := p.deal(with)
+		if shorter := p.Wait(plan); float64(shorter) < float64(wait)*(1-leastGain) {
+			best, wait, chosen = plan, shorter, with
+		}
+	}
+	return best
+}
+
+// deal gives each reader in turn to whichever of the host and some carriers would serve it first.
+func (p Problem) deal(carriers []int) Plan {
+	plan, copies := make(Plan, len(p.Carriers)), len(carriers)
+	for range p.Readers {
+		taker, soonest := -1, p.Own.time(p.Traffic, copies+1, copies+1)
+		for place, i := range carriers {
+			if at := p.Own.time(p.Traffic, place+1, copies) + p.Carriers[i].wait(p.Traffic, plan[i]+1); at < soonest {
+				taker, soonest = i, at
+			}
+		}
+		if taker < 0 {
+			copies++
+		} else {
+			plan[taker]++
+		}
+	}
+	return plan
+}
+
+// Pacer keeps readers from being moved to and fro as the load wavers.
+type Pacer struct {
+	// surplusSince is set while the best plan has needed fewer carriers than are in use.
+	surplusSince time.Time
+}
+
+// Choose returns the plan to follow. It is the best one at once if that is
+// clearly quicker than the present one, and after a while if it is merely smaller.
+func (pc *Pacer) Choose(now time.Time, p Problem, present Plan) Plan {
+	best := p.Solve()
+	if best.Used() >= present.Used() {
+		pc.surplusSince = time.Time{}
+	} else if pc.surplusSince.IsZero() {
+		pc.surplusSince = now
+	}
+	slow := p.Wait(present) > max(quickEnough, time.Duration(float64(p.Wait(best))*(1+tolerance)))
+	if slow || !pc.surplusSince.IsZero() && now.Sub(pc.surplusSince) >= ShrinkAfter {
+		pc.surplusSince = time.Time{}
+		return best
+	}
+	return present
+}

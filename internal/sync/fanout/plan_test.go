@@ -1,0 +1,107 @@
+package fanout
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+)
+
+const mbit = 1e6 / 8
+
+func idle(mbits float64) Uplink { return Uplink{Capacity: mbits * mbit, Free: mbits * mbit} }
+
+func problem(readers int, own Uplink, carriers ...Uplink) Problem {
+	p := Problem{Traffic: Traffic{Size: 44e3, Rate: 44e3}, Own: own, Readers: readers}
+	for _, u := range carriers {
+		p.Carriers = append(p.Carriers, Carrier{Uplink: u, Hop: 20 * time.Millisecond})
+	}
+	return p
+}
+
+func pool(n int) []Uplink { return slices.Repeat([]Uplink{idle(100)}, n) }
+
+func TestAHostThatIsQuickEnoughKeepsItsReaders(t *testing.T) {
+	for name, p := range map[string]Problem{
+		"few readers": problem(8, idle(100), pool(4)...),
+		"a fast link": problem(80, idle(1000), pool(4)...),
+		"no writes":   {Own: idle(1), Readers: 400, Carriers: []Carrier{{Uplink: idle(100)}}},
+	} {
+		if plan := p.Solve(); plan.Used() != 0 || p.Crowded() {
+			t.Errorf("%s: the plan is %v", name, plan)
+		}
+	}
+}
+
+func TestALargeAudienceIsSpreadOverAsManyAsHelp(t *testing.T) {
+	p := problem(80, idle(100), pool(30)...)
+	plan := p.Solve()
+	if p.Wait(plan) > p.Wait(nil)/4 || plan.Used() < 5 || plan.Used() > 12 {
+		t.Errorf("%v takes %v, against %v alone", plan, p.Wait(plan), p.Wait(nil))
+	}
+}
+
+func TestSharesFollowSpeedAndLoad(t *testing.T) {
+	p := problem(60, idle(20), idle(2), Uplink{Capacity: 100 * mbit, Free: 40 * mbit}, idle(100), idle(100))
+	p.Carriers[3].Busy = 200
+	if plan := p.Solve(); plan[0] != 0 || plan[1] == 0 || plan[2] < 3*plan[1]/2 || plan[3] != 0 {
+		t.Errorf("the slow, the loaded, the idle and the busy carrier get %v", plan)
+	}
+}
+
+func TestDealingIsAsGoodAsTryingEveryShare(t *testing.T) {
+	for readers := 10; readers <= 60; readers += 5 {
+		p := problem(readers, idle(50), idle(30), idle(200))
+		least := time.Duration(math.MaxInt64)
+		for a := range readers + 1 {
+			for b := range readers - a + 1 {
+				least = min(least, p.Wait(Plan{a, b}))
+			}
+		}
+		if got := p.Wait(p.Solve()); float64(got) > 1.25*float64(max(least, quickEnough)) {
+			t.Errorf("%d readers wait %v, and could wait %v", readers, got, least)
+		}
+	}
+}
+
+func TestACarrierThatClaimsNothingGetsNobody(t *testing.T) {
+	if plan := problem(60, idle(100), Uplink{}).Solve(); plan.Used() != 0 {
+		t.Errorf("the plan is %v", plan)
+	}
+}
+
+func TestAPlanGrowsAtOnceAndShrinksLater(t *testing.T) {
+	var pacer Pacer
+	now, busy := time.Unix(1, 0), problem(60, idle(100), pool(10)...)
+	grown := pacer.Choose(now, busy, make(Plan, 10))
+	if grown.Used() == 0 {
+		t.Fatal("it did not grow")
+	}
+	busy.Own.Free *= 0.9
+	if plan := pacer.Choose(now, busy, grown); !slices.Equal(plan, grown) {
+		t.Errorf("a little more load made %v of %v", plan, grown)
+	}
+	calm := busy
+	calm.Traffic = Traffic{}
+	if plan := pacer.Choose(now, calm, grown); !slices.Equal(plan, grown) {
+		t.Errorf("it shrank at once, to %v", plan)
+	}
+	if plan := pacer.Choose(now.Add(ShrinkAfter), calm, grown); plan.Used() != 0 {
+		t.Errorf("it has not shrunk: %v", plan)
+	}
+}
+
+func TestAGaugeFollowsTrafficAndFallsQuiet(t *testing.T) {
+	var g Gauge
+	now := time.Unix(1, 0)
+	for range 600 {
+		now = now.Add(100 * time.Millisecond)
+		g.Add(now, 1<<20)
+	}
+	if got := g.Traffic(now); got.Size != urgentWrite || math.Abs(got.Rate/(10<<20)-1) > 0.02 {
+		t.Errorf("ten files a second are %+v", got)
+	}
+	if got := g.Traffic(now.Add(QuietAfter)); got != (Traffic{}) {
+		t.Errorf("a quiet space has %+v", got)
+	}
+}

@@ -1,0 +1,51 @@
+package gate_test
+
+import (
+	"testing"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/gate"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+func TestARelayGetsOnlyLiveVersionsAndOnlyUnderALease(t *testing.T) {
+	s, relay := newStory(t), person()
+	_, all, err := s.g.GrantCard(s.owner, relay.Card(), authority.Terms{Scope: s.g.Space().Root(), Level: authority.Hold, Relay: true})
+	s.add(must(all, err)...)
+	of := func(kind item.Kind, flags protocol.ItemFlags) *protocol.Item {
+		m := s.item(func(b *item.Body) {
+			if b.Kind = kind; kind != item.Epoch {
+				b.Epoch = item.ID{1}
+			}
+			if kind == item.Envelope {
+				b.To = relay.ID()
+			}
+		})
+		m.Flags = flags
+		return m
+	}
+	live, shelf := of(item.Version, protocol.Live), protocol.Shelf{Scope: s.desk}
+	for _, m := range []protocol.Message{of(item.Version, 0), of(item.Epoch, protocol.Live), of(item.Envelope, protocol.Live), &protocol.Blob{Item: live.Item},
+		&protocol.Compare{Shelf: shelf}, &protocol.Hint{Scope: s.desk}, &protocol.Confirm{Scope: s.desk}, &protocol.WantKeys{Scope: s.desk}} {
+		if got := gate.Decide(relay.ID(), s.view(), m); got != gate.Drop {
+			t.Errorf("%T %+v: verdict %d", m, m, got)
+		}
+	}
+	lapsed := s.view()
+	lapsed.Lease = lease(false)
+	if with, without := gate.Decide(relay.ID(), s.view(), live), gate.Decide(relay.ID(), lapsed, live); with != gate.Send || without != gate.Wait {
+		t.Errorf("a live version: verdict %d with a lease, and %d without", with, without)
+	}
+	s.remove(relay)
+	if got := gate.Decide(relay.ID(), s.view(), live); got != gate.Drop {
+		t.Errorf("after its removal: verdict %d", got)
+	}
+}
+
+func TestOnlyMembersHearOfCarriersAndTheirLoad(t *testing.T) {
+	s := newStory(t)
+	for _, m := range []protocol.Message{&protocol.FeedFrom{Carrier: s.host.ID()}, &protocol.AskLoad{}, &protocol.Load{}} {
+		s.expect(m, s.host, s.reporter, s.colleague)
+	}
+}

@@ -1,0 +1,36 @@
+package protocol
+
+import (
+	"encoding/binary"
+
+	"harborline/internal/base/flat"
+	"harborline/internal/identity"
+)
+
+// FeedFrom names a carrier: a relay or another host, from which a reader takes live versions in [Feed] mode.
+// From a host it is a request, and from its reader it says what is so. The zero ID means the host itself.
+type FeedFrom struct{ Carrier identity.DeviceID }
+
+// AskLoad is a host's question to a carrier. The answer is Load.
+type AskLoad struct{}
+
+// Load says how much more of a space a peer could send.
+type Load struct {
+	// Capacity is its uplink in bytes a second, or zero if it has never found the limit.
+	// Taken is how much of that the live writes of other spaces use.
+	Capacity, Taken uint64
+	// Copies is how many it sends of each of this space's.
+	Copies uint32
+}
+
+func (*FeedFrom) tag() tag { return tagFeedFrom }
+func (*AskLoad) tag() tag  { return tagAskLoad }
+func (*Load) tag() tag     { return tagLoad }
+
+func (m *FeedFrom) encode(b []byte) ([]byte, [][]byte) { return flat.AppendKey(b, m.Carrier), nil }
+func (*AskLoad) encode(b []byte) ([]byte, [][]byte)    { return b, nil }
+
+func (m *Load) encode(b []byte) ([]byte, [][]byte) {
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, m.Capacity), m.Taken)
+	return binary.BigEndian.AppendUint32(b, m.Copies), nil
+}
