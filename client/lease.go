@@ -41,9 +41,11 @@ type AbandonRequest struct {
 	Hosts []string `json:"hosts,omitempty"`
 	// AcceptCost must be set: the owner has read [AbandonCost].
 	AcceptCost bool `json:"accept_cost"`
+	// Recovery is the owner's recovery secret, or the text of its file. The peer does not keep it.
+	Recovery string `json:"recovery,omitempty"`
 }
 
-// AbandonHosts dismisses hosts without their majority's word, and returns those that are left. It takes an owner.
+// AbandonHosts dismisses hosts without their majority's word, and returns those that are left. It takes an owner's recovery secret.
 func (c *Client) AbandonHosts(ctx context.Context, req AbandonRequest) ([]Host, error) {
 	return postChange[[]Host](ctx, c, "/v1/hosts/abandon", req)
 }

@@ -75,7 +75,7 @@ func TestAnOwnerReviewsALateCutAndAbandonsAHost(t *testing.T) {
 		t.Errorf("abandoning without being asked: %v", o)
 	}
 	eventually(t, func() error {
-		if o := owner.try("host", "abandon", "desk", host.Card, "--yes"); o.code != 0 {
+		if o := owner.try("host", "abandon", "desk", host.Card, "--recovery-file", owner.RecoveryFile(), "--yes"); o.code != 0 {
 			return client.Errorf(client.CodeConflict, "%v", o)
 		}
 		return nil

@@ -47,9 +47,21 @@ func (p *Peer) confirmRecords(ctx context.Context, in vault.Scope, w client.Wait
 	return p.confirm(ctx, in, w, func(ctx context.Context) (replicate.Confirmation, error) {
 		reached, err := p.node.AwaitConfirmed(ctx, in.Space, ids...)
 		// A host has a say until its own dismissal is confirmed.
-		status, _ := p.node.SpaceStatus(in.Space)
-		reached.Hosts += p.dismissedBy(in.Space, slices.Concat(records, status.Pending))
+		reached.Hosts += p.dismissedBy(in.Space, slices.Concat(records, p.pendingIn(in.Space)))
 		return reached, err
+	})
+}
+
+// pendingIn returns this device's records that wait to be confirmed.
+func (p *Peer) pendingIn(space authority.SpaceID) []*authority.Record {
+	status, _ := p.node.SpaceStatus(space)
+	return status.Pending
+}
+
+// enders returns those of some cuts that ended one of some grants.
+func enders(cuts []*authority.Record, grants []authority.Grant) []*authority.Record {
+	return slices.DeleteFunc(slices.Clone(cuts), func(cut *authority.Record) bool {
+		return !slices.ContainsFunc(grants, func(grant authority.Grant) bool { return grant.EndedBy != nil && grant.EndedBy.ID == cut.ID() })
 	})
 }
 
@@ -57,7 +69,10 @@ func (p *Peer) confirmRecords(ctx context.Context, in vault.Scope, w client.Wait
 func (p *Peer) confirm(ctx context.Context, in vault.Scope, w client.Waiting, ask func(context.Context) (replicate.Confirmation, error)) (client.Confirmation, error) {
 	// The change is in force, so it must become durable even if the caller has gone.
 	if err := p.node.Sync(p.ctx); err != nil {
-		return client.Confirmation{HeldBy: []client.Holder{}}, client.Errorf(client.CodeTimeout, "in force on this device, but not yet on its disk: %s", Explain(err).Message).
+		now, cancel := p.bound(ctx, 0)
+		defer cancel()
+		reached, _ := ask(now) // the disk's trouble is the one to report
+		return p.describeConfirmation(in.Space, reached), client.Errorf(client.CodeTimeout, "in force on this device, but not yet on its disk: %s", Explain(err).Message).
 			WithHint("keep the peer running, and free some disk space; after a restart, check that it still holds")
 	}
 	patience := cmp.Or(time.Duration(w.Timeout), confirmWait)

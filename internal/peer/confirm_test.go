@@ -15,13 +15,14 @@ import (
 
 var (
 	patiently = client.Waiting{Timeout: client.Duration(testnet.Patience)}
+	anasKey   = identity.NewRecovery()
 	briefly   = client.Waiting{Timeout: client.Duration(200 * time.Millisecond)}
 )
 
 // hostedDesk is a space on three hosts that all have it, with an owner and a reader who never comes online.
 func hostedDesk(t *testing.T) (hosts []*testnet.Peer, ana *testnet.Peer, revoke client.RevokeRequest) {
 	t.Helper()
-	hosts, ana = testnet.Community(t, 3), testnet.Device(t, "Ana")
+	hosts, ana = testnet.Community(t, 3), testnet.New(t, peer.InitOptions{Name: "Ana", Recovery: anasKey}).Start()
 	space := newSpace(t, ana, "desk", hosts...)
 	ben := testnet.New(t, peer.InitOptions{Name: "Ben"})
 	must(ana.Grant(t.Context(), client.GrantRequest{Who: ben.Self.Card, Scope: "desk", Level: client.Read, Quiet: true}))(t)
@@ -73,6 +74,11 @@ func TestAnUnconfirmedRevocationStandsAndStaysPending(t *testing.T) {
 	}
 	ana.Stop()
 	awaitPending(ana.Start(), true)
+	req.Who = req.Who[:12]
+	again, err := ana.Revoke(t.Context(), req)
+	if wantCode(t, err, client.CodeTimeout); again.Record != done.Record {
+		t.Errorf("asked again, the revocation is %+v", again)
+	}
 	hosts[0].Start()
 	awaitPending(ana, false)
 	awaitAnswer(t, hosts[0], req.Who, req.Scope, false)
@@ -88,6 +94,8 @@ func TestRemovingTheLastHostWaitsForIt(t *testing.T) {
 	if wantCode(t, err, client.CodeTimeout); len(left) != 0 {
 		t.Fatalf("the hosts are %+v", left)
 	}
+	_, err = ana.RemoveHostWith(ctx, client.HostRequest{Space: "desk", Host: host.Self.Card, Waiting: briefly})
+	wantCode(t, err, client.CodeTimeout)
 	// Everyone else still takes it for a host, so a revocation now has it to wait for too.
 	ben := testnet.New(t, peer.InitOptions{Name: "Ben"}).Self.Card
 	must(ana.Grant(ctx, client.GrantRequest{Who: ben, Scope: "desk", Level: client.Read, Quiet: true}))(t)
@@ -142,7 +150,10 @@ func TestAChangeThatWasMadeIsNeverReportedAsAFailure(t *testing.T) {
 			p := ana.Running
 			for what, change := range map[string]func() error{
 				"revoke": func() error {
-					_, err := p.Revoke(ctx, client.RevokeRequest{Who: ben, Scope: space, Waiting: briefly})
+					done, err := p.Revoke(ctx, client.RevokeRequest{Who: ben, Scope: space, Waiting: briefly})
+					if done.Confirmation.Hosts == 0 {
+						t.Error("the revocation says that the space has no hosts")
+					}
 					return err
 				},
 				"grant": func() error {
@@ -210,6 +221,14 @@ func TestAnOwnerAbandonsALostMajority(t *testing.T) {
 	wantCode(t, ana.Release(ctx, "desk"), client.CodeInvalid)
 
 	req.AcceptCost = true
+	_, err = ana.AbandonHosts(ctx, req)
+	wantCode(t, err, client.CodeForbidden)
+	req.Recovery = string(identity.NewRecovery().Marshal())
+	_, err = ana.AbandonHosts(ctx, req)
+	if wantCode(t, err, client.CodeInvalid); len(must(ana.Hosts(ctx, "desk"))(t)) != 3 {
+		t.Fatal("a refusal changed the hosts")
+	}
+	req.Recovery = string(anasKey.Marshal())
 	if left := must(ana.AbandonHosts(ctx, req))(t); len(left) != 1 {
 		t.Fatalf("the hosts are %+v", left)
 	}
@@ -266,11 +285,26 @@ func TestAnAnswerOfAccessSaysWhenItIsOld(t *testing.T) {
 		must(ana.Can(ctx, "me", client.Read, "desk"))(t)
 		must(ana.Who(ctx, "desk"))(t)
 		must(ana.Graph(ctx, "desk"))(t)
+		must(ana.Scopes(ctx, ""))(t)
+		must(ana.Hosts(ctx, "desk"))(t)
+		must(ana.SetAside(ctx, ""))(t)
 		return answers
 	}
 	until(t, "current answers", func() bool { return stale() == 0 })
 	for _, host := range hosts {
 		host.Stop()
 	}
-	until(t, "answers that say why they are old", func() bool { return stale() == 3 })
+	until(t, "answers that say why they are old", func() bool { return stale() == 6 })
+}
+
+func TestAReporterAbandonsTheHostOfASourcesSpace(t *testing.T) {
+	t.Parallel()
+	ctx, hosts, key := t.Context(), testnet.Community(t, 2), identity.NewRecovery()
+	ana := testnet.New(t, peer.InitOptions{Name: "Ana", Recovery: key}, hosts[0]).Start()
+	ana.AwaitStatus("to attach", func(s client.Status) bool { return s.Attached })
+	must(ana.InviteSource(ctx, client.SourceRequest{Name: "tips", Hosts: []string{hosts[1].Self.Card}}))(t)
+	hosts[1].Stop()
+	req := client.AbandonRequest{Space: "tips", Hosts: []string{hosts[1].Self.Card}, AcceptCost: true, Recovery: string(key.Marshal())}
+	testnet.Eventually(t, "the host to be missed", func() error { _, err := ana.AbandonHosts(ctx, req); return err })
+	awaitPending(ana, false)
 }

@@ -193,10 +193,13 @@ func (p *Peer) resolveMember(space authority.SpaceID, who string) (identity.Pers
 	}
 	who, names := normalName(who), p.namesIn(space)
 	people, _ := inGraph(p, space, func(g *authority.Graph) (people []identity.PersonID, _ error) {
-		for _, access := range p.viewOf(g).Who(g, space.Public()) { // which lists every member
-			people = append(people, access.Person)
+		people = slices.Clone(g.Owners())
+		for _, grant := range p.viewOf(g).Grants(g, g.Grants(), space.Root()) {
+			if grant.To.Scope == (authority.ScopeID{}) {
+				people = append(people, grant.To.Person)
+			}
 		}
-		return people, nil
+		return codec.SortIDs(people), nil
 	})
 	found := withPrefix(people, who)
 	for _, person := range people {

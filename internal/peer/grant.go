@@ -45,6 +45,9 @@ func (p *Peer) Grant(ctx context.Context, req client.GrantRequest) (client.Grant
 	if err != nil {
 		return client.Granted{}, err
 	}
+	if req.Lower { // which must not give more of the past than they had
+		terms.NoHistory = terms.NoHistory || p.lacksHistory(scope, terms.To)
+	}
 	o := &granting{scope: scope, terms: terms, lower: req.Lower}
 	if req.Group == "" {
 		err = p.grantToPerson(ctx, o, card, req.Quiet)
@@ -105,6 +108,25 @@ func (o *granting) records(g *authority.Graph, signer *identity.Device, card *id
 		}
 	}
 	return append(records, o.cuts...), nil
+}
+
+// lacksHistory reports whether an audience has live grants on a scope, and each comes without earlier versions.
+func (p *Peer) lacksHistory(scope vault.Scope, to authority.Audience) (lacks bool) {
+	_ = p.node.Graph(scope.Space, func(g *authority.Graph) {
+		for _, grant := range g.GrantsTo(to) {
+			if grant.EndedBy != nil || grant.Scope != scope.ID {
+				continue
+			}
+			record := g.Record(grant.ID)
+			for record != nil && !record.NoHistory() {
+				record = g.Record(record.Via())
+			}
+			if lacks = record != nil; !lacks {
+				return
+			}
+		}
+	})
+	return lacks
 }
 
 // standingAfter returns the level that a grant's audience has, and why if that is more than the grant gives.

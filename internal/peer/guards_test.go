@@ -198,3 +198,21 @@ func TestASpaceWhoseHostsWereRemovedStaysWithout(t *testing.T) {
 	}
 	ana.Write("desk:a", "hosted again", client.Saved)
 }
+
+func TestLoweringGivesNoMoreOfThePast(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
+	newSpace(t, ana, "desk", host)
+	first := ana.Write("desk:draft", "names the source", client.Saved)
+	ana.Write("desk:draft", "does not", client.Saved)
+	req := client.GrantRequest{Who: ben.Self.Card, Scope: "desk", Level: client.Write, NoHistory: true}
+	must(ben.Join(ctx, must(ana.Grant(ctx, req))(t).Link))(t)
+	req.Level, req.NoHistory, req.Lower = client.Read, false, true
+	must(ana.Grant(ctx, req))(t)
+	ana.Write("desk:draft", "after", client.Saved)
+	ben.AwaitText("desk:draft", "after")
+	if text, err := ben.ReadAll(ctx, testnet.Doc("desk:draft"), first.Version); err == nil {
+		t.Errorf("Ben reads %q", text)
+	}
+}

@@ -88,9 +88,10 @@ func (p *Peer) Hosts(space string) ([]client.Host, error) {
 	return p.describeHosts(id)
 }
 
-func (p *Peer) describeHosts(space authority.SpaceID) ([]client.Host, error) {
+// describeHosts lists a space's hosts, and those that some cuts have dismissed.
+func (p *Peer) describeHosts(space authority.SpaceID, dismissals ...*authority.Record) ([]client.Host, error) {
 	chains, err := inGraph(p, space, func(g *authority.Graph) (chains []identity.Chain, _ error) {
-		for _, device := range g.Hosts() {
+		for _, device := range slices.Concat(g.Hosts(), hostsCutBy(g, dismissals)) {
 			chain, _ := g.ChainOf(device)
 			chains = append(chains, chain)
 		}
@@ -172,15 +173,35 @@ func (p *Peer) AbandonHosts(ctx context.Context, req client.AbandonRequest) ([]c
 	if !req.AcceptCost {
 		return nil, client.Errorf(client.CodeInvalid, "nothing was changed, because abandoning hosts has a cost that you have not accepted").WithHint("%s", client.AbandonCost)
 	}
+	key, err := p.ownersKey(req.Recovery)
+	if err != nil {
+		return nil, err
+	}
 	if _, err := p.dismiss(space, gone...); failed(err) {
 		return nil, err
 	}
-	return p.hostsAfter(space, doneHere(cmp.Or(p.node.Release(space), p.node.Sync(ctx))))
+	return p.hostsAfter(space, doneHere(cmp.Or(p.node.Override(space, key), p.node.Sync(ctx))))
 }
 
-// resolveHost reads the card, contact name, address, or start of the ID of one of a space's hosts.
+// ownersKey reads the person's recovery secret, and returns the key of the identity that this peer acts for.
+func (p *Peer) ownersKey(secret string) (*identity.Recovery, error) {
+	person := p.everyday()
+	key, err := person.ownRecovery(secret)
+	if secret == "" && client.CodeOf(err) == client.CodeForbidden {
+		return nil, client.Errorf(client.CodeForbidden, "nothing was changed: this takes your recovery file or secret, or a stolen device could do it").
+			WithHint("pass --recovery-file FILE, or - to type the secret; without it, the operator of a host that is left can run `harborline host release`")
+	}
+	if err != nil || person == p {
+		return key, err
+	}
+	kept, _ := person.aliases.table.Lookup(p.device.Person())
+	return kept.Open(key)
+}
+
+// resolveHost reads the card, contact name, address, or start of the ID of one of a space's hosts,
+// which may be one whose dismissal is still pending.
 func (p *Peer) resolveHost(space authority.SpaceID, text string) (client.Host, error) {
-	hosts, err := p.describeHosts(space)
+	hosts, err := p.describeHosts(space, p.pendingIn(space)...)
 	if err != nil {
 		return client.Host{}, err
 	}
@@ -200,6 +221,7 @@ func (p *Peer) resolveHost(space authority.SpaceID, text string) (client.Host, e
 }
 
 // dismiss cuts hosts at the user's word, and leaves it to the user to name others.
+// It returns the new cuts, and those of the same hosts that are still pending.
 func (p *Peer) dismiss(space authority.SpaceID, hosts ...client.Host) (cuts []*authority.Record, _ error) {
 	if len(hosts) == 0 {
 		return nil, nil
@@ -212,26 +234,28 @@ func (p *Peer) dismiss(space authority.SpaceID, hosts ...client.Host) (cuts []*a
 	if err := p.chooseHostsByHand(space, true); err != nil {
 		return nil, err
 	}
-	err := p.change(space, func(g *authority.Graph) (_ []*authority.Record, err error) {
-		cuts, err = p.dismissal(g, devices...)
-		return cuts, err
+	pending := p.pendingIn(space)
+	err := p.change(space, func(g *authority.Graph) ([]*authority.Record, error) {
+		fresh, err := p.dismissal(g, devices...)
+		cuts = append(enders(pending, holdGrants(g, devices)), fresh...)
+		return fresh, err
 	})
 	return cuts, err
 }
 
 // dismissedBy counts the hosts that some held cuts took away.
 func (p *Peer) dismissedBy(space authority.SpaceID, cuts []*authority.Record) (hosts int) {
-	endedByThem := func(grant authority.Grant) bool {
-		return grant.EndedBy != nil && slices.ContainsFunc(cuts, func(cut *authority.Record) bool { return cut.ID() == grant.EndedBy.ID })
-	}
-	_ = p.node.Graph(space, func(g *authority.Graph) {
-		for _, host := range g.FormerHosts() {
-			if slices.ContainsFunc(holdGrants(g, []identity.DeviceID{host}), endedByThem) {
-				hosts++
-			}
-		}
-	})
+	_ = p.node.Graph(space, func(g *authority.Graph) { hosts = len(hostsCutBy(g, cuts)) })
 	return hosts
+}
+
+func hostsCutBy(g *authority.Graph, cuts []*authority.Record) []identity.DeviceID {
+	if len(cuts) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(g.FormerHosts(), func(host identity.DeviceID) bool {
+		return len(enders(cuts, holdGrants(g, []identity.DeviceID{host}))) == 0
+	})
 }
 
 // chooseHostsByHand says who picks a space's hosts. Only an owner's word counts, so another's device says nothing.
@@ -305,8 +329,8 @@ func (p *Peer) Release(_ context.Context, req client.ReleaseRequest) error {
 	if err != nil {
 		return err
 	}
-	if p.owns(space) { // where it would also settle a change of hosts
-		return client.Errorf(client.CodeInvalid, "this is for a host's operator").WithHint("as an owner, run `harborline host abandon`, which says what it gives up")
+	if p.role != mesh.RoleCommunity { // or a stolen device could serve without a lease
+		return client.Errorf(client.CodeInvalid, "this is for a host's operator").WithHint("an owner can run `harborline host abandon`, which says what it gives up")
 	}
 	return p.node.Release(space)
 }

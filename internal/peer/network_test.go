@@ -104,7 +104,7 @@ func TestDevicesThatCannotListenAreSpliced(t *testing.T) {
 func TestAHostThatStaysDeadIsReplaced(t *testing.T) {
 	t.Parallel()
 	ctx, peers := t.Context(), testnet.Community(t, 4)
-	ana := testnet.New(t, peer.InitOptions{Name: "Ana"}, peers...)
+	ana := testnet.New(t, peer.InitOptions{Name: "Ana", Recovery: anasKey}, peers...)
 	ana.Config.ReviewEvery, ana.Config.ReplaceAfter = 50*time.Millisecond, 200*time.Millisecond
 	ana.Start()
 	space := newSpace(t, ana, "desk")
@@ -124,7 +124,7 @@ func TestAHostThatStaysDeadIsReplaced(t *testing.T) {
 	}
 
 	must(ana.AddHost(ctx, "pinned", spare.Running.Address()))(t)
-	abandon := client.AbandonRequest{Space: "pinned", Hosts: []string{dead.Self.Card}, AcceptCost: true}
+	abandon := client.AbandonRequest{Space: "pinned", Hosts: []string{dead.Self.Card}, AcceptCost: true, Recovery: string(anasKey.Marshal())}
 	if hosts := must(ana.AbandonHosts(ctx, abandon))(t); len(hosts) != 1 || hosts[0].Device != spare.Self.Device {
 		t.Errorf("the hosts are %+v", hosts)
 	}

@@ -41,11 +41,14 @@ func (r revocation) cuts(g *authority.Graph, signer *identity.Device, keepInvite
 
 // isShown reports whether the person is an owner, or has a live grant within the scope that this device is shown.
 func (r revocation) isShown(g *authority.Graph) bool {
-	inside := r.view.Below(g, r.scope.ID)
 	return r.scope.ID == g.Space().Public() || slices.Contains(g.Owners(), r.audience.Person) ||
-		slices.ContainsFunc(r.view.GrantsTo(g, r.audience.Person), func(grant authority.Grant) bool {
-			return grant.EndedBy == nil && slices.Contains(inside, grant.Scope)
-		})
+		slices.ContainsFunc(r.grantsInside(g), func(grant authority.Grant) bool { return grant.EndedBy == nil })
+}
+
+// grantsInside returns the audience's grants within the scope that this device is shown, live or dead.
+func (r revocation) grantsInside(g *authority.Graph) []authority.Grant {
+	inside := r.view.Below(g, r.scope.ID)
+	return slices.DeleteFunc(r.view.Grants(g, g.GrantsTo(r.audience), r.scope.ID), func(grant authority.Grant) bool { return !slices.Contains(inside, grant.Scope) })
 }
 
 // Revoke cuts access, makes new keys, and waits until the cut is confirmed. The result comes
@@ -63,11 +66,20 @@ func (p *Peer) Revoke(ctx context.Context, req client.RevokeRequest) (client.Rev
 	var (
 		cuts    []*authority.Record
 		refusal error
+		pending = p.pendingIn(space)
 	)
 	// The cut goes first, since working out who loses costs more than the cascade.
 	unfinished := p.change(space, func(g *authority.Graph) ([]*authority.Record, error) {
 		target.view = p.viewOf(g)
-		if cuts, refusal = target.cuts(g, p.device, req.KeepInvitees); req.DryRun {
+		cuts, refusal = target.cuts(g, p.device, req.KeepInvitees)
+		if errors.Is(refusal, authority.ErrNotFound) {
+			// Asking again for what is still pending waits for it again.
+			if cuts = enders(pending, target.grantsInside(g)); len(cuts) > 0 {
+				refusal = nil
+				return nil, nil
+			}
+		}
+		if req.DryRun {
 			return nil, nil
 		}
 		return cuts, target.checkExpected(g, cuts, req.Expect)

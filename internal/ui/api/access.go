@@ -35,7 +35,7 @@ func accessRoutes() []route {
 				return graph, c.dated(graph.Freshness, err)
 			}),
 		get("/v1/late-cuts", "List cuts signed by someone who has been cut", []param{spaceParam},
-			func(c *call) ([]client.LateCut, error) { return c.peer.LateCuts(c.query.Get("space")) }),
+			datedBy(peer.Combined.RecordsAsOf, "space", peer.Combined.LateCuts)),
 		change("/v1/late-cuts/review", "Agree with a late cut, or turn it down", (*peer.Peer).ReviewLateCut),
 		change("/v1/reissue", "Grant again what late cuts took", (*peer.Peer).Reissue),
 		{
@@ -51,6 +51,18 @@ func accessRoutes() []route {
 			in: body{contentType: contentText}, out: jsonBody[client.RecordsImported](),
 			handle: func(c *call) error { return c.reply(c.peer.ImportRecords(c.ctx, c.r.Body)) },
 		},
+	}
+}
+
+// datedBy answers a question about the scope in one parameter, and says as of when.
+func datedBy[Out any](asOf func(peer.Combined, string) client.Freshness, name string, ask func(peer.Combined, string) (Out, error)) func(*call) (Out, error) {
+	return func(c *call) (Out, error) {
+		before := asOf(c.peer, c.query.Get(name))
+		out, err := ask(c.peer, c.query.Get(name))
+		if !before.Current { // The question may have waited for what was missing.
+			before = asOf(c.peer, c.query.Get(name))
+		}
+		return out, c.dated(before, err)
 	}
 }
 

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/json"
 	"io"
 	"net/http"
 	"strconv"
@@ -43,7 +42,7 @@ func documentRoutes() []route {
 				return c.peer.Log(c.doc())
 			}),
 		get("/v1/set-aside", "List the versions that wait for review", []param{scopeParam.optional("Default: everywhere.")},
-			func(c *call) ([]client.Version, error) { return c.peer.SetAside(c.query.Get("scope")) }),
+			datedBy(peer.Combined.DocumentsAsOf, "scope", peer.Combined.SetAside)),
 		get("/v1/chunks", "List the chunks of a version", with(docParams, versionParam),
 			func(c *call) ([]client.Chunk, error) { return c.peer.Chunks(c.doc(), c.query.Get("version")) }),
 		{
@@ -61,9 +60,7 @@ func (c *call) dateAnswer() (*client.Freshness, error) {
 	if err != nil || fresh.Current {
 		return nil, err
 	}
-	text, err := json.Marshal(fresh)
-	c.w.Header().Set(client.HeaderFreshness, string(text))
-	return &fresh, err
+	return &fresh, c.dated(fresh, nil)
 }
 
 func serveContent(c *call) error {

@@ -71,9 +71,10 @@ func (a hostAutoCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 }
 
 type hostAbandonCmd struct {
-	Space string   `arg:"" complete:"scope"`
-	Hosts []string `arg:"" optional:"" help:"Their cards, or their IDs from \"host list\". None, if you have removed them already."`
-	Yes   bool     `short:"y" help:"Do not ask."`
+	Space        string   `arg:"" complete:"scope"`
+	Hosts        []string `arg:"" optional:"" help:"Their cards, or their IDs from \"host list\". None, if you have removed them already."`
+	RecoveryFile string   `placeholder:"FILE" help:"Your recovery file, which a stolen device would lack. With -, type the secret."`
+	Yes          bool     `short:"y" help:"Do not ask."`
 }
 
 func (hostAbandonCmd) Help() string { return client.AbandonCost }
@@ -83,12 +84,16 @@ func (a hostAbandonCmd) Run(ctx context.Context, e *env, c *client.Client) error
 	if err != nil {
 		return err
 	}
+	recovery, err := e.recoveryText(ctx, a.RecoveryFile)
+	if err != nil {
+		return err
+	}
 	if e.note("%s", client.AbandonCost); !a.Yes {
 		if err := e.confirm(ctx, "Are they gone for good?"); err != nil {
 			return err
 		}
 	}
-	hosts, err := c.AbandonHosts(ctx, client.AbandonRequest{Space: a.Space, Hosts: gone, AcceptCost: true})
+	hosts, err := c.AbandonHosts(ctx, client.AbandonRequest{Space: a.Space, Hosts: gone, AcceptCost: true, Recovery: recovery})
 	return changed(err, func() error { return listHosts(e, hosts) })
 }
 

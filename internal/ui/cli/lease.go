@@ -26,6 +26,9 @@ func (l leaseCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 			} else {
 				e.say("The lease is %v: that long after a revocation is confirmed, no peer serves under it.", time.Duration(lease.Seconds)*time.Second)
 			}
+			if l.Length != "" && lease.Seconds > 0 {
+				e.say("A peer that is cut off now keeps the old length until it hears of this.")
+			}
 			e.confirmation(lease.Confirmation)
 		})
 	})

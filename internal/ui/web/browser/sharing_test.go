@@ -9,6 +9,8 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"harborline/client"
+	"harborline/internal/identity"
+	"harborline/internal/peer"
 	"harborline/tools/testnet"
 )
 
@@ -230,7 +232,10 @@ func TestARemovalThatNoHostHasIsShownAsPending(t *testing.T) {
 
 func TestAnOwnerManagesHostsAndTheLease(t *testing.T) {
 	t.Parallel()
-	n, spare := newNewsroom(t), testnet.Community(t, 1)[0]
+	host, spare, key := testnet.Community(t, 1)[0], testnet.Community(t, 1)[0], identity.NewRecovery()
+	n := newsroom{host, testnet.New(t, peer.InitOptions{Name: "Editor", Recovery: key}, host).Start(), testnet.Device(t, "Reporter", host)}
+	must(n.editor.CreateSpace(t.Context(), client.SpaceRequest{Name: "Courier", Hosts: []string{host.Self.Card}}))(t)
+	admit(t, n.editor, n.reporter, "Courier", client.Write)
 	a, b := open(t, n.editor), open(t, n.reporter)
 	for _, tab := range []*tab{a, b} {
 		tab.click("Courier")
@@ -264,6 +269,7 @@ func TestAnOwnerManagesHostsAndTheLease(t *testing.T) {
 	a.seeIn("dialog", "A revocation that only those hosts had is forgotten")
 	a.until(`(address) => [...document.querySelectorAll('dialog .choice')].some((label) => label.textContent === address && !label.click())`, address)
 	a.inspect("abandon")
+	a.set("recovery", string(key.Marshal()))
 	a.submit("Give them up")
 	a.see("No host keeps a copy")
 }

@@ -72,11 +72,14 @@ export function accessView(el, signal, scope) {
       ]);
   }
 
+  let current = true;
   // When it was last current keeps changing, and matters only once it is not.
   const load = async () => {
     const graph = await call('graph', { scope });
-    return graph.freshness.current ? { ...graph, freshness: { current: true } } : graph;
+    current = graph.freshness.current;
+    return current ? { ...graph, freshness: { current: true } } : graph;
   };
-  const reload = live({ signal, when: aboutAccess, gap: 300, load, draw: (graph) => draw(graph), failed: (error) => fill(body, banner('bad', explain(error))) });
-  fromStore(signal, () => statusOf(space)?.state, reload);
+  // The list's freshness changes with no event, so it is asked again while it and the space's state disagree.
+  const due = (event) => aboutAccess(event) || (event.kind === 'overview' && current !== (statusOf(space)?.state === 'in sync'));
+  live({ signal, when: due, gap: 300, load, draw: (graph) => draw(graph), failed: (error) => fill(body, banner('bad', explain(error))) });
 }

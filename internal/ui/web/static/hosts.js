@@ -97,7 +97,7 @@ function changeLease(space, now) {
     title: 'How long may a removal take?',
     action: 'Change',
     body: field('Time limit', select('length', [...lengths.map((s) => [`${s}s`, length(s)]), ['none', 'No limit']], now ? `${now}s` : 'none'),
-      'A longer limit lets colleagues sync with each other through an internet shutdown. Someone you remove can then go on receiving documents for as long. Every member sees this setting.'),
+      'A longer limit lets colleagues sync with each other through an internet shutdown. Someone you remove can then go on receiving documents for as long. Every member sees this setting. A device that is cut off now keeps the old limit until it hears of the new one.'),
     submit: (form) => call('lease', form.length === 'none' ? { space, none: true } : { space, length: form.length }),
   });
 }
@@ -114,6 +114,7 @@ const abandonHosts = (space, { hosts, abandon_cost }) => changeDialog({
     h('p', 'Do this only if half or more of the hosts will never come back, so that their removal cannot be confirmed.'),
     hosts.map((host) => checkbox(nameOf(host), { name: host.device })),
     banner('warn', abandon_cost),
+    field('Your recovery secret', pasteBox('recovery'), 'It is asked for so that a stolen device cannot do this, and is not kept.'),
   ],
-  submit: (form) => call('host/abandon', { space, hosts: Object.keys(form), accept_cost: true }),
+  submit: ({ recovery, ...gone }) => call('host/abandon', { space, hosts: Object.keys(gone), recovery, accept_cost: true }),
 });
