@@ -25,7 +25,6 @@ func samples(tb testing.TB) []protocol.Message {
 		&protocol.Open{Space: stamp.Space, Mode: protocol.Full, Standing: protocol.Witness, Summary: protocol.Summary{6}},
 		&protocol.Same{Standing: protocol.Ready}, &protocol.Update{Standing: protocol.NoRoom},
 		&protocol.Heads{Standing: protocol.Ready, Ask: true, Heads: stamp.Heads, Landmarks: []authority.RecordID{{7}}},
-		&protocol.FeedFrom{Carrier: [32]byte{7}}, &protocol.AskLoad{}, &protocol.Load{Capacity: 1 << 40, Taken: 2, Copies: 3},
 		&protocol.SetMode{Mode: protocol.Standby}, &protocol.Close{}, &protocol.RawRecords{List: [][]byte{{8}, {9, 10}}},
 		&protocol.Item{Flags: protocol.Live, Item: it, Payload: []byte("blobs")},
 		&protocol.Compare{Shelf: shelf, Data: []byte("probe")}, &protocol.Compared{Shelf: shelf, Ask: true},
