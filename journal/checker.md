@@ -62,6 +62,22 @@ that were never confirmed are listed singly, and the merge tries their subsets. 
 product must not use, because nothing in a run crafts collisions. This has run with three supervisors on one machine's
 loopback addresses; that it can fail is shown only by unit tests.
 
+## Leases and current answers, seen from outside
+
+The checker could have asked the product when a cut was confirmed, or who held a lease. It would then share the product's
+mistakes, so it reads neither. A cut is confirmed when fsyncs have covered it on more than half of the hosts at once,
+and the hosts are those in the records that community peers had applied by then.
+
+Who holds a lease cannot be seen: it depends on when a peer last renewed. For safety that does not matter, since no lease
+outlasts the bound. For `no-centre` the checker demands half a lease after a majority was last in reach, and nothing after that.
+
+A run of 20 s could never break a bound of 60 s, and would pass on no evidence. So the drill sets the shortest lease, 15 s,
+and outlasts it. That made the smoke test 25 s longer. `long-split.json` tests the default. There commit 6bdd7a6 sent under
+a cut 88.6 s after its confirmation, and 2,587 of its 8,339 answers lacked something. It marks no answer as old, so all counted as current.
+
+An answer is judged by what was due when the question was asked, against what the peer held when it replied. Either
+moment alone would blame it for a race.
+
 ## What went wrong
 
 - The planted bug that never erases a lost scope passed every check. `blobs` stops listing a scope the moment that it is
@@ -72,3 +88,7 @@ loopback addresses; that it can fail is shown only by unit tests.
 - Two planted bugs (read flowing into groups, a flipped bit in decryption) were too blunt: the run's set-up failed before
   any check ran. Narrower ones replaced them.
 - The first partition of the drill never healed. That was the load tool: an empty list of sides travelled as JSON `null`.
+- A new kind of record was read as a grant without a level, and one run failed eight checks for it. An unknown kind now
+  leaves every check "not checked", and a test fails until the model has it.
+- The new `no-centre` at first demanded a save between writers with no host in reach, which is not promised. It failed three
+  times on real links: an author with no host talks to two holders, both were readers, and a reader's receipt does not count.

@@ -53,12 +53,12 @@ func (t *trial) judgeProgress(c *content, w *write, holders map[*peerHistory]boo
 				t.run.moment(start), len(inReach), len(hosts), short(c.ID), short(c.Author), step, short(other), stall, after(start, done))
 		}
 	}
-	// With no host in reach it takes another writer, since a reader could not vouch for the write if its author were cut.
-	canSave := len(inReach) > 0
+	// In a partition, saving is promised only with a host in reach.
+	canSave, whole := len(inReach) > 0, !t.run.partitioned(start, stall)
 	for p := range holders {
 		if p.device != c.Author {
 			possible := (leased || slices.Contains(hosts, p.device)) && t.run.linked(c.Author, p.device, start, stall)
-			canSave = canSave || possible && t.all.DeviceLevel(p.device, c.Scope) >= model.Write
+			canSave = canSave || whole && possible
 			expect(t.storedAt(c, p.device), possible, "delivered to", p.device)
 		}
 	}

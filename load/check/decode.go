@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"time"
 
 	"harborline/internal/authority"
@@ -13,7 +14,7 @@ import (
 var kinds = map[authority.Kind]model.Kind{
 	authority.KindGenesis: model.Genesis, authority.KindDevice: model.Device, authority.KindGroup: model.Group,
 	authority.KindGrant: model.Grant, authority.KindRevoke: model.Revoke, authority.KindRemove: model.Remove,
-	authority.KindRetire: model.Retire, authority.KindSetting: model.Setting,
+	authority.KindRetire: model.Retire, authority.KindSetting: model.Setting, authority.KindHorizon: model.Horizon,
 }
 
 var levels = map[authority.Level]model.Level{
@@ -24,6 +25,9 @@ func decodeRecord(raw []byte) (*model.Record, authority.SpaceID, error) {
 	r, err := authority.ParseTrusted(raw)
 	if err != nil {
 		return nil, authority.SpaceID{}, err
+	}
+	if kinds[r.Kind()] == 0 {
+		return nil, r.Space(), fmt.Errorf("the checker's model has no record of the kind %v", r.Kind())
 	}
 	m := &model.Record{
 		ID: r.ID(), Kind: kinds[r.Kind()], Past: plainIDs(r.Past()), Signer: r.DeviceRecord(), Key: r.Signer(),

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,6 +81,8 @@ func (g *tangle) next() []byte {
 	scope := pick(g.Rand, append(scopes, scopes[0], scopes[0]))
 	level := authority.Hold + authority.Level(g.IntN(4))
 	switch {
+	case roll < 25:
+		d.Kind, d.Scope = authority.KindHorizon, scope
 	case roll < 27:
 		d.Kind, d.Lease = authority.KindSetting, pick(g.Rand, []authority.LeaseSeconds{15, 600, authority.NoLease})
 	case roll < 31:
@@ -160,6 +163,14 @@ func compareWithModel(t *testing.T, seed uint64, g *tangle, offered []*authority
 			if got, want := g.graph.DeviceLevel(d.ID(), scope), view.DeviceLevel(d.ID(), scope); got.String() != want.String() {
 				t.Fatalf("seed %d: the product gives %v, and the model %v", seed, got, want)
 			}
+		}
+	}
+}
+
+func TestTheModelKnowsEveryKindOfRecord(t *testing.T) {
+	for kind := authority.KindGenesis; !strings.HasPrefix(kind.String(), "unknown"); kind++ {
+		if kinds[kind] == 0 {
+			t.Fatalf("add the kind %v to the model, and to decode.go", kind)
 		}
 	}
 }

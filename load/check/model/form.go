@@ -45,6 +45,8 @@ func (s *Space) flaw(n *Node) string {
 	switch n.Kind {
 	case Group:
 		return unless(asOwner || s.administers(n.via, n.Scope), "its signer does not administer the parent")
+	case Horizon:
+		return "" // anyone with a device record may draw one, since it changes nobody's level
 	case Remove:
 		return unless(owner || n.signer.Person == n.Person || n.via != nil, "its signer has no standing")
 	default:

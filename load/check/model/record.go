@@ -41,6 +41,7 @@ const (
 	Remove
 	Retire
 	Setting
+	Horizon
 )
 
 // Record is what a record says. Signatures are the caller's business.

@@ -88,7 +88,7 @@ var bugs = []bug{
 		{freshness + "voters.go", "return 2*in > size || size == 0", "return in > 0 || size == 0"},
 	}},
 	{"a-lone-host-is-current", check.HonestAnswers, []edit{
-		{freshness + "voters.go", "return 2*in >= size", "return in > 0 || size == 0"},
+		{freshness + "voters.go", "return v.Majority(some) || 2*in == size", "return in > 0 || v.Majority(some) || 2*in == size"},
 	}},
 	{"old-answers-unmarked", check.HonestAnswers, []edit{
 		{"internal/peer/freshness.go", "Current: report.State.Current(),", "Current: true,"},
