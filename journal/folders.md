@@ -53,17 +53,6 @@ concurrent for good when that author had no folder, or had been removed.
 The later save keeps the name, by its author's clock. A wrong clock only swaps the two names. Choosing by version ID would
 let someone who keeps saving from an open editor lose, and make a copy, again and again.
 
-## Merges of merges
-
-Folders shared [the editor's fault](web-editor.md#three-people-at-one-point). They never order two insertions, since that is a conflict,
-but they do join versions that the editor has merged. If two merges put a word in different places, the joined base has it twice, and a
-merge with no conflict dropped both copies. `TestAWordThatMergesMovedIsNotLost` shows it on a real peer. In a model where two of four typists'
-merges were a folder's whenever it found no conflict, 9 of 33,941 words were lost and 1,454 were extra. With the replay's text wherever there
-had been merges, none were.
-
-A folder now accepts such a merge only if a replay gives the same text. Taking the replay's text instead would put both wordings
-of a conflict into a file with no notice. Versions with no merge since they parted are joined as before, from three texts.
-
 ## Waiting
 
 A save is read after 25 ms of stillness, and that wait is nearly all of the 27 ms that it takes to arrive. Tuned Syncthing, waiting 10 ms,

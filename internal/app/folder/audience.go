@@ -101,7 +101,7 @@ func (f *folder) ask(u *upload, in dir, base string) error {
 
 func (f *folder) hold(u *upload, why heldError) {
 	u.err = why
-	r := record{Kind: held, Name: u.name, Sum: u.sum, Stamp: u.stamp, File: u.id, From: why.from, Hold: &hold{Reason: why.reason}}
+	r := record{Kind: held, Name: u.name, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, From: why.from, Hold: &hold{Reason: why.reason}}
 	old := f.index.records[held][u.key]
 	if old != nil && old.Sum == u.sum && old.Stamp == u.stamp && old.Hold.Gone == 0 && old.Hold.Reason != "" {
 		return
@@ -185,10 +185,13 @@ func traceOf(id fileID, at stamp, name string) trace {
 
 // traceFolders finds the other scopes whose folders have, or had, the uploads' files.
 func (f *folder) traceFolders(batch []*upload) {
-	bySum, byTrace := map[sum][]*upload{}, map[trace][]*upload{}
+	bySum, byTrace, byHead := map[sum][]*upload{}, map[trace][]*upload{}, map[uint64][]*upload{}
 	for _, u := range batch {
 		if u.stamp.Size == 0 {
 			continue
+		}
+		if u.head != 0 && (u.was == nil || u.was.Head != u.head) {
+			byHead[u.head] = append(byHead[u.head], u)
 		}
 		if bySum[u.sum] = append(bySum[u.sum], u); u.stamp.Inode != 0 && u.isAnotherFile() {
 			for _, t := range slices.Compact([]trace{traceOf(u.id, u.stamp, u.name), traceOf(fileID{}, u.stamp, u.name)}) {
@@ -197,12 +200,22 @@ func (f *folder) traceFolders(batch []*upload) {
 		}
 	}
 	found := map[*upload]set[vault.Scope]{}
+	note := func(u *upload, from vault.Scope) {
+		if found[u] == nil {
+			found[u] = set[vault.Scope]{}
+		}
+		found[u].add(from)
+	}
 	visit := func(r *record, from vault.Scope) {
 		for _, u := range slices.Concat(bySum[r.Sum], byTrace[traceOf(r.File, r.Stamp, r.Name)]) {
-			if found[u] == nil {
-				found[u] = set[vault.Scope]{}
+			if note(u, from); u.was == nil && r.Resource != (item.ResourceID{}) {
+				u.originals = append(u.originals, original{from, r.Resource})
 			}
-			found[u].add(from)
+		}
+		for _, u := range byHead[r.Head] {
+			if u.stamp.Size < r.Stamp.Size {
+				note(u, from) // it is a copy that is still being made
+			}
 		}
 	}
 	for _, other := range f.siblings() {
@@ -216,6 +229,7 @@ func (f *folder) traceFolders(batch []*upload) {
 		for _, r := range f.index.records[tracked] {
 			for _, u := range bySum[r.Sum] {
 				delete(found, u)
+				u.originals = nil
 			}
 		}
 	}

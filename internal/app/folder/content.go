@@ -11,6 +11,8 @@ import (
 	"os"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
@@ -87,10 +89,21 @@ type snapshot struct {
 	stamp stamp
 	sum   sum
 	id    fileID
+	head  uint64
 	// fresh is set if the stamp was too young to vouch for the bytes.
 	fresh bool
 	// data is nil for a large file, or if it was not asked for.
 	data []byte
+}
+
+// headOf hashes the start of a long file, and is zero for any other.
+func headOf(file *os.File, size int64) uint64 {
+	if size < headSize {
+		return 0
+	}
+	hash := xxhash.New()
+	_, _ = io.Copy(hash, io.NewSectionReader(file, 0, headSize)) // a failure matches no other file
+	return hash.Sum64()
 }
 
 // reading says how to take a snapshot.
@@ -107,7 +120,7 @@ func (in dir) snapshot(base string, how reading) (snapshot, error) {
 		return snapshot{}, err
 	}
 	defer file.close()
-	shot := snapshot{stamp: file.stamp, id: identify(file.file), fresh: file.stamp.fresh()}
+	shot := snapshot{stamp: file.stamp, id: identify(file.file), head: headOf(file.file, file.stamp.Size), fresh: file.stamp.fresh()}
 	if how.keep && file.stamp.Size <= maxBuffered {
 		data := bytes.NewBuffer(make([]byte, 0, file.stamp.Size+bytes.MinRead))
 		_, err = data.ReadFrom(file)

@@ -101,9 +101,11 @@ func (f *folder) hiddenFiles() hidden {
 func (f *folder) pushDeletion(r *record) error {
 	doc := f.catalog.docs[r.Resource]
 	if doc != nil && !r.Doubted && r.Cut == (sum{}) && f.level >= authority.Write && f.hasSeen(r, doc) {
-		if _, err := f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{doc.version}); err != nil {
+		deletion, err := f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{doc.version})
+		if err != nil {
 			return err
 		}
+		f.handOver(r.Resource, func(h *handover) { h.deletion = deletion.Version })
 		if f.written = append(f.written, r.Resource); f.OnDelete != nil {
 			f.OnDelete(f.scope, r.Resource)
 		}

@@ -28,6 +28,7 @@ type download struct {
 	// placed is the file's stamp in the end.
 	placed  stamp
 	id, dir fileID
+	head    uint64
 }
 
 // commit makes staged files durable all at once, and only then gives them their
@@ -61,7 +62,7 @@ func (f *folder) commit(batch []*download) (err error) {
 			f.failedAt(d.was, d.doc.resource, d.name, d.err)
 			continue
 		}
-		r := record{Name: d.name, Resource: d.doc.resource, Version: d.doc.version, Sum: d.sum, Stamp: d.placed, File: d.id, Dir: d.dir, Fresh: d.placed.fresh()}
+		r := record{Name: d.name, Resource: d.doc.resource, Version: d.doc.version, Sum: d.sum, Head: d.head, Stamp: d.placed, File: d.id, Dir: d.dir, Fresh: d.placed.fresh()}
 		if d.was != nil {
 			r.Anchor, r.Fresh = d.was.Anchor, r.Fresh || !d.staged && d.was.Fresh
 		}
@@ -88,7 +89,7 @@ func (f *folder) stage(d *download, in dir, base string) error {
 	if d.was != nil {
 		inUse := in.inUse(base)
 		if (!inUse || !isLarge(d.doc.size)) && f.sameFile(d, executable) {
-			d.sum, d.placed, d.id = d.was.Sum, d.was.Stamp, d.was.File
+			d.sum, d.placed, d.id, d.head = d.was.Sum, d.was.Stamp, d.was.File, d.was.Head
 			return nil
 		} else if inUse {
 			return errInUse
@@ -114,13 +115,14 @@ func (f *folder) stage(d *download, in dir, base string) error {
 		return err
 	}
 	temp := d.temp
-	file, err := in.root.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL|noWait, perm)
+	file, err := in.root.OpenFile(temp, os.O_RDWR|os.O_CREATE|os.O_EXCL|noWait, perm)
 	if err != nil {
 		return err
 	}
 	if d.sum, err = copySum(in.disk.ctx, file, content); err == nil && d.was != nil {
 		_ = file.Chmod(perm) // past the umask; some filesystems have no modes
 	}
+	d.head = headOf(file, d.doc.size)
 	if err = cmp.Or(err, file.Close()); err != nil {
 		in.discard(temp)
 		return err
@@ -159,7 +161,7 @@ func place(d *download, in dir, base string) error {
 		return err
 	}
 	if d.id = in.identify(d.temp); d.was != nil {
-		if in.isLocked(base) || in.hasLiveJournal(base) {
+		if in.inUse(base) {
 			return errInUse
 		}
 		err = in.replace(d.temp, base, d.over)

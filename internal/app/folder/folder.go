@@ -55,6 +55,9 @@ type folder struct {
 	standing freshness.Report
 	// restore is set while a backup is being put back.
 	restore *restore
+	// handovers are the documents that may be moving to another folder, and moved those that have.
+	handovers map[item.ResourceID]handover
+	moved     []item.ResourceID
 	// left is set once the files of a lost scope have been removed.
 	left bool
 	// view is nil while the folder is paused or its scope is lost.
@@ -218,7 +221,7 @@ func (f *folder) sync(m mail) error {
 			return err
 		}
 	}
-	for _, step := range []func() error{f.followMoves, f.push, f.pushDeletions} {
+	for _, step := range []func() error{f.followMoves, f.push, f.pushDeletions, f.endMoved} {
 		if err := step(); err != nil || f.restore != nil {
 			return err
 		}

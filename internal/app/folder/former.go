@@ -54,7 +54,7 @@ func (m *Manager) retire(location string, scope vault.Scope, files *index) error
 	former.put(record{Kind: departed, Sum: directoryMark(location), File: identifyPath(location), Stamp: stamp{Modified: math.MaxInt64}, From: scope})
 	if files != nil {
 		files.eachForeign(scope, vault.Scope{}, func(r *record, from vault.Scope) {
-			former.put(record{Kind: departed, Sum: r.Sum, File: r.File, Stamp: stamp{Modified: r.Stamp.Modified}, From: from})
+			former.put(record{Kind: departed, Sum: r.Sum, Head: r.Head, File: r.File, Stamp: stamp{Size: r.Stamp.Size, Modified: r.Stamp.Modified}, From: from})
 		})
 	}
 	return former.commit()

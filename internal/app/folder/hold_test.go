@@ -2,6 +2,7 @@ package folder_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -160,4 +161,33 @@ func TestAStoryMovedToAClosedGroupDoesNotComeBack(t *testing.T) {
 	if names := ann.resources(); len(names) > 0 {
 		t.Errorf("the open space has %q", names)
 	}
+}
+
+func TestAStoryDraggedIntoANarrowerFolderDoesNotComeBack(t *testing.T) {
+	_, ann, bob := pair(t, files{"story.md": secretText})
+	must(ann.CreateSpace(t.Context(), client.SpaceRequest{Name: "closed"}))
+	closed := ann.beside("closed", "closed")
+	bob.Stop()
+	check(t, os.Rename(ann.path("story.md"), closed.path("story.md")))
+	closed.awaitFileCount(1)
+	testnet.Eventually(t, "the move to be final", func() error {
+		if log := must(ann.Log(t.Context(), testnet.Doc("news:story.md"))); len(log) < 3 {
+			return fmt.Errorf("%+v", log)
+		}
+		return nil
+	})
+	bob.save(files{"story.md": secretText + " Checked.", "other": "news"})
+	bob.Start()
+	settle(files{"other": "news"}, ann)
+	bob.awaitUnsaved(0)
+	if names := bob.resources(); len(names) != 1 {
+		t.Errorf("the open space has %q", names)
+	}
+}
+
+func TestACopyThatIsStillBeingMadeIsHeld(t *testing.T) {
+	tape := strings.Repeat("\x00the clerk speaks", 100_000)
+	ann, _, _ := withPrivate(t, files{"tape.wav": tape})
+	ann.save(files{"clip.wav": tape[:len(tape)/3]})
+	ann.awaitProblem(client.ProblemHeld, "clip.wav")
 }

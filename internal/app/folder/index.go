@@ -137,7 +137,7 @@ func (x *index) forget(r *record) {
 
 // remember keeps enough of a file to recognise it again.
 func (x *index) remember(r *record) {
-	x.put(record{Kind: departed, Name: path.Base(r.Name), Sum: r.Sum, Stamp: r.Stamp, File: r.File, From: r.From})
+	x.put(record{Kind: departed, Name: path.Base(r.Name), Resource: r.Resource, Sum: r.Sum, Head: r.Head, Stamp: r.Stamp, File: r.File, From: r.From})
 }
 
 // depart forgets a file that has gone, but for what remember keeps.

@@ -19,6 +19,11 @@ func (f *folder) leave() error {
 	for _, r := range f.index.all(departed) {
 		f.index.forget(r)
 	}
+	for _, r := range f.index.all(held) {
+		if r.Hold.Gone != 0 {
+			f.index.forget(r)
+		}
+	}
 	f.disk.top.sweep()
 	slices.SortFunc(batch, func(a, b *removal) int { return cmp.Compare(a.name, b.name) })
 	if err := f.takeAway(batch, true); err != nil {

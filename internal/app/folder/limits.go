@@ -34,6 +34,8 @@ const (
 	maxQuickVersions, maxQuickBytes, maxOldVersions = 16, 4 << 20, 4096
 	// A held text is known by sketchSize of its phrases, of phraseWords words each.
 	sketchSize, phraseWords = 32, 3
+	// headSize is how much of a file is hashed to know a copy of it that is still being made.
+	headSize = 64 << 10
 	// maxDeparted is how many deleted files are recognised in other folders.
 	maxDeparted = 50_000
 	// spareRoom is what a large download leaves free on its drive, for the store and the user's saves.
@@ -83,6 +85,8 @@ const (
 	noticeFor = 10 * time.Minute
 	// After a held file has gone, a file like it is held for likeFor, and one with its name or its words for nameFor.
 	likeFor, nameFor = time.Minute, 24 * time.Hour
+	// maxHandover is the most by which a deletion and an addition in another folder are apart, if they are one move.
+	maxHandover = 10 * time.Minute
 	// coarsestClock is the tick of FAT's timestamps. Within it, an equal stamp proves nothing.
 	coarsestClock = 2 * time.Second
 	// The whole folder is scanned this often, with and without events.

@@ -122,7 +122,7 @@ func (m *Manager) load(location string, s setting) (*folder, error) {
 	}
 	f := &folder{
 		Manager: m, setting: s, location: location, scope: vault.Scope{Space: s.Space, ID: s.ScopeID},
-		index: index, unsynced: unsynced{}, done: make(chan struct{}),
+		index: index, unsynced: unsynced{}, handovers: map[item.ResourceID]handover{}, done: make(chan struct{}),
 	}
 	f.inbox.wake, f.locks.gone = await.NewBell(), map[key]time.Time{}
 	f.status.Store(f.describe(client.FolderSyncing))

@@ -35,7 +35,7 @@ func (f *folder) pace(batch []*upload) {
 		}
 		var rested, overdue time.Time
 		switch {
-		case u.open && u.was != nil && c.stamp.Size < u.was.Stamp.Size:
+		case u.open && u.was != nil && u.was.Stamp.grownFrom(c.stamp):
 			// It is being written anew, and a part of it must not replace the whole.
 			rested = c.written.Add(maxWait)
 			overdue = rested
@@ -46,7 +46,7 @@ func (f *folder) pace(batch []*upload) {
 			rested = c.written.Add(restAppended)
 			overdue = s.sent.Add(min(max(s.sent.Sub(s.began), 2*restAppended), maxPause))
 		default:
-			c.overdue = !now.Before(c.deadline)
+			c.overdue = !now.Before(c.deadline) && now.Sub(c.written) < max(c.rest, restAppended)
 			continue
 		}
 		if until := await.Earliest(rested, overdue); now.Before(until) {

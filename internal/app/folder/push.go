@@ -41,6 +41,8 @@ type upload struct {
 	undoes *undoing
 	// from are the other scopes that its content comes from.
 	from []vault.Scope
+	// originals are the documents there that it is the file of.
+	originals []original
 	// rival is a document that has the name of a new file.
 	rival *listed
 	// resource and version are what the file turns out to be, and wrote is set if that is new.
@@ -98,7 +100,7 @@ func (f *folder) take(u *upload, in dir, base string) (err error) {
 			err = in.unchanged(base, u.stamp)
 		}
 	case u.isOnlyMoved():
-		u.snapshot, u.dir = snapshot{stamp: u.was.Stamp, sum: u.was.Sum, id: u.was.File}, u.was.Dir
+		u.snapshot, u.dir = snapshot{stamp: u.was.Stamp, sum: u.was.Sum, id: u.was.File, head: u.was.Head}, u.was.Dir
 		return nil
 	default:
 		if u.snapshot, err = in.snapshot(base, reading{keep: true, growing: u.growing}); err == nil && u.stamp != c.stamp &&
@@ -281,7 +283,7 @@ func (f *folder) pushed(u *upload) {
 		u.change.err, f.changes[u.key] = u.err, u.change
 		return
 	}
-	r := record{Name: u.name, Resource: u.resource, Version: u.version, Sum: u.sum, Stamp: u.stamp, File: u.id, Dir: u.dir, Fresh: u.fresh}
+	r := record{Name: u.name, Resource: u.resource, Version: u.version, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Fresh: u.fresh}
 	if u.was != nil {
 		r.Anchor = u.was.Anchor
 	}
@@ -303,6 +305,7 @@ func (f *folder) pushed(u *upload) {
 	if u.wrote != nil {
 		f.written = append(f.written, u.resource)
 		f.paced(u)
+		f.announce(u)
 	}
 }
 

@@ -38,6 +38,8 @@ type record struct {
 	From vault.Scope `cbor:"16,keyasint,omitzero"`
 	// Hold is set for a held file.
 	Hold *hold `cbor:"17,keyasint,omitzero"`
+	// Head is a hash of the start of a long file.
+	Head uint64 `cbor:"19,keyasint,omitzero"`
 	// Void marks an entry of the log that cancels the one before it.
 	Void bool `cbor:"18,keyasint,omitzero"`
 }

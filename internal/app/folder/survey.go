@@ -69,6 +69,7 @@ func (f *folder) survey(hints set[string]) {
 		f.locks.expire()
 		f.endSpells()
 		f.expireHolds()
+		f.expireHandovers()
 		f.forgetRestores()
 	} else {
 		byParent := map[string][]string{}
