@@ -20,7 +20,7 @@ var trace = flag.Bool("frames", false, "print every frame and fault")
 
 // world is virtual time, and the peers that live in it.
 type world struct {
-	t     *testing.T
+	t     testing.TB
 	rand  *rand.Rand
 	now   time.Time
 	queue eventQueue
@@ -39,6 +39,11 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 func newWorld(t *testing.T, seed uint64) *world {
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed)
+	return worldOf(t, seed)
+}
+
+// worldOf returns a world whose keys are random, so that it does not replay.
+func worldOf(t testing.TB, seed uint64) *world {
 	procs := runtime.GOMAXPROCS(1) // Parallel sealing would draw its random bytes in any order.
 	t.Cleanup(func() { runtime.GOMAXPROCS(procs) })
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 1)), now: epoch, byID: map[identity.DeviceID]*peer{}, history: sha256.New()}
