@@ -70,7 +70,7 @@ func (n *Node) Run(ctx context.Context) {
 func (n *Node) sweepWanted() bool {
 	n.lock()
 	defer n.unlock()
-	return (len(n.disk.erasures) > 0 || n.disk.unindexed) && !n.now.Before(n.disk.sweepAt)
+	return n.disk.wantsSweep(n.now)
 }
 
 func (n *Node) runDial(ctx context.Context, d Dial) {
