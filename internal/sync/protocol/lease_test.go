@@ -1,0 +1,24 @@
+package protocol_test
+
+import (
+	"reflect"
+	"testing"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/protocol"
+)
+
+func TestTheMessagesOfALeaseSurviveTheWire(t *testing.T) {
+	a, b := []authority.RecordID{{1}, {2}}, []authority.RecordID{{3}}
+	for number, messages := range map[protocol.Channel][]protocol.Message{
+		0: {&protocol.Renew{Ask: 9}, &protocol.Renewed{Ask: 9, Usual: 40, Except: []protocol.ChannelRenewal{{Channel: 3, Renewal: protocol.NoLease}}}},
+		1: {&protocol.Check{Cuts: a, Changes: b}, &protocol.Review{List: [][]byte{[]byte("a record")}}, &protocol.Dismiss{IDs: a},
+			&protocol.Checked{Kept: a, Confirmed: b, Overrides: []protocol.Override{{Record: b[0], Owner: [32]byte{4}, Signature: [64]byte{5}}}}},
+	} {
+		for _, m := range messages {
+			if _, got, err := protocol.Decode(encode(number, m)); err != nil || !reflect.DeepEqual(got, m) {
+				t.Errorf("%+v came back as %+v: %v", m, got, err)
+			}
+		}
+	}
+}
