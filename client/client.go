@@ -23,15 +23,8 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"sync/atomic"
-)
 
-// Content types of the API's bodies.
-const (
-	ContentJSON   = "application/json"
-	ContentBinary = "application/octet-stream"
-	// ContentFrames is a series of JSON lines, each followed directly by as
-	// many raw bytes as it announces.
-	ContentFrames = "application/vnd.harborline.frames"
+	"harborline/schema"
 )
 
 // Client talks to one peer. It is safe for concurrent use and keeps its
@@ -136,8 +129,8 @@ func post[Out any](ctx context.Context, c *Client, path string, in any) (Out, er
 	return do[Out](ctx, c, request{method: http.MethodPost, path: path, contentType: ContentJSON, body: bytes.NewReader(body)})
 }
 
-// Done is the answer of an operation that has nothing to report.
-type Done struct{}
+// Done is [schema.Done].
+type Done = schema.Done
 
 // command sends a JSON value to an operation that answers [Done].
 func (c *Client) command(ctx context.Context, path string, in any) error {
@@ -163,3 +156,10 @@ func flag(on bool) string {
 	}
 	return ""
 }
+
+// These constants are described in package [schema].
+const (
+	ContentJSON   = schema.ContentJSON
+	ContentBinary = schema.ContentBinary
+	ContentFrames = schema.ContentFrames
+)

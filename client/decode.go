@@ -2,10 +2,9 @@ package client
 
 import (
 	"bytes"
+	"encoding/json"
 	"io"
 	"net/http"
-
-	fastjson "github.com/segmentio/encoding/json"
 )
 
 // maxPresized caps the memory that is set aside on the word of a Content-Length.
@@ -21,11 +20,11 @@ func readBody(body io.Reader, size int64) ([]byte, error) {
 	return all.Bytes(), err
 }
 
-// decodeAnswer reads a JSON answer. This decoder is seven times as fast as encoding/json's.
+// decodeAnswer reads a JSON answer.
 func decodeAnswer(resp *http.Response, out any) error {
 	text, err := readBody(resp.Body, resp.ContentLength)
 	if err != nil {
 		return err
 	}
-	return fastjson.Unmarshal(text, out)
+	return json.Unmarshal(text, out)
 }

@@ -3,41 +3,13 @@ package client
 import (
 	"context"
 	"time"
+
+	"harborline/schema"
 )
-
-// Device is one of this person's devices.
-type Device struct {
-	Device string `json:"device"`
-	// Name is known only to the person's own devices.
-	Name string `json:"name,omitempty"`
-	// This marks the device that answers.
-	This bool `json:"this,omitempty"`
-	// LinkedBy is the device that certified it, or empty if the recovery key did.
-	LinkedBy string `json:"linked_by,omitempty"`
-	Retired  bool   `json:"retired,omitempty"`
-	// New marks a device that the user has not confirmed on this one. See [Client.ConfirmDevice].
-	New bool `json:"new,omitempty"`
-	// Unreviewed counts the spaces in which a retired device's grants still await review.
-	Unreviewed int `json:"unreviewed,omitempty"`
-}
-
-// EventNewDevice is a device that has begun to act as this person, and that this one did not link.
-const EventNewDevice EventKind = "new_device"
-
-// ConfirmDeviceRequest names a device, as in [RenameDeviceRequest].
-type ConfirmDeviceRequest struct {
-	Device string `json:"device"`
-}
 
 // ConfirmDevice says that a new device is the user's, so that this one stops announcing it.
 func (c *Client) ConfirmDevice(ctx context.Context, device string) error {
-	return c.command(ctx, "/v1/devices/confirm", ConfirmDeviceRequest{device})
-}
-
-// PassphraseRequest sets, changes or removes the passphrase of the home. Empty means none.
-type PassphraseRequest struct {
-	Old string `json:"old,omitempty"`
-	New string `json:"new,omitempty"`
+	return c.command(ctx, "/v1/devices/confirm", ConfirmDeviceRequest{Device: device})
 }
 
 // SetPassphrase changes the passphrase. If that adds or removes one, the peer then restarts to seal or unseal its files.
@@ -50,34 +22,9 @@ func (c *Client) Devices(ctx context.Context) ([]Device, error) {
 	return get[[]Device](ctx, c, "/v1/devices", nil)
 }
 
-// LinkDeviceRequest asks to make another device one of this person's.
-type LinkDeviceRequest struct {
-	// Request is what `harborline device link` printed on the new device.
-	Request string `json:"request"`
-	Name    string `json:"name,omitempty"`
-	// Recovery is the text of the recovery file. With it the new device stands
-	// beside this one; without, below it.
-	Recovery string `json:"recovery,omitempty"`
-	// DryRun only reads the request.
-	DryRun bool `json:"dry_run,omitempty"`
-}
-
-// LinkedDevice is the answer to a new device.
-type LinkedDevice struct {
-	Device string `json:"device"`
-	// Answer goes back to the new device, and is of no use to any other.
-	Answer string `json:"answer,omitempty"`
-}
-
 // LinkDevice certifies a new device, which can then do all that this person can.
 func (c *Client) LinkDevice(ctx context.Context, req LinkDeviceRequest) (LinkedDevice, error) {
 	return post[LinkedDevice](ctx, c, "/v1/devices", req)
-}
-
-// RenameDeviceRequest names a device. Device is its name, its ID or the start of that, or "this".
-type RenameDeviceRequest struct {
-	Device string `json:"device"`
-	Name   string `json:"name"`
 }
 
 // RenameDevice names a device on all of this person's devices.
@@ -85,76 +32,11 @@ func (c *Client) RenameDevice(ctx context.Context, device, name string) error {
 	return c.command(ctx, "/v1/devices/rename", RenameDeviceRequest{Device: device, Name: name})
 }
 
-// RetireRequest retires a device. Ask with DryRun first, and show what it granted.
-type RetireRequest struct {
-	Device string `json:"device"`
-	// Recovery is the text of the recovery file. It is needed unless this device
-	// linked the other.
-	Recovery string `json:"recovery,omitempty"`
-	DryRun   bool   `json:"dry_run,omitempty"`
-	// Reviewed are the IDs of the spaces whose grants the user has seen. There,
-	// every grant of the device that is not in Keep ends. Elsewhere the device
-	// is locked out too, but its grants stand until they are reviewed.
-	Reviewed []string `json:"reviewed,omitempty"`
-	Keep     []string `json:"keep,omitempty"`
-	Waiting
-}
-
-// Retirement says what retiring a device did, or would do.
-type Retirement struct {
-	Device string `json:"device"`
-	// Also are the devices that it linked, which go with it.
-	Also []Device `json:"also"`
-	// NewKey is set if this device is among them. Call [Client.ReplaceKey] first.
-	NewKey bool `json:"new_key,omitempty"`
-	// Spaces are those where the retirement was not yet final.
-	Spaces []SpaceRetirement `json:"spaces"`
-	// Pending names the spaces in which most hosts do not have it yet.
-	Pending []string `json:"pending,omitempty"`
-	// Recovery says whether the device had the recovery file, which no retirement
-	// locks out. RecoveryUntil is when it reported that the file had been moved.
-	Recovery      RecoveryCustody `json:"recovery"`
-	RecoveryUntil time.Time       `json:"recovery_until,omitzero"`
-}
-
-// RecoveryCustody is what a device last said about the recovery file.
-type RecoveryCustody string
-
-// The answers.
-const (
-	RecoveryHeld    RecoveryCustody = "held" // it was in the home, or where `init` wrote it
-	RecoveryMoved   RecoveryCustody = "moved"
-	RecoveryAbsent  RecoveryCustody = "absent"
-	RecoveryUnknown RecoveryCustody = "unknown" // it never said, and may have been made by `init`
-)
-
-// SpaceRetirement is a retirement in one space.
-type SpaceRetirement struct {
-	Space string `json:"space"`
-	Name  string `json:"name,omitempty"`
-	// Grants are those that the device signed, and whether each is still live.
-	Grants []Grant `json:"grants"`
-	Names  Names   `json:"names"`
-	// Stale is set if this device is not in sync, and so may not know of them all.
-	Stale bool `json:"stale,omitempty"`
-	// Record made the retirement final here. It is empty while a review is owed.
-	Record string `json:"record,omitempty"`
-	// Confirmation is missing in a dry run.
-	Confirmation *Confirmation `json:"confirmation,omitempty"`
-}
-
 // RetireDevice locks a device out of every space, and makes new keys. Calling
 // it again settles the spaces that still await review. If a space's hosts have not
 // confirmed it in time, it stands, and the result comes with an error of [CodeTimeout].
 func (c *Client) RetireDevice(ctx context.Context, req RetireRequest) (Retirement, error) {
 	return postChange[Retirement](ctx, c, "/v1/devices/retire", req)
-}
-
-// RecoveryRequest carries the text of the recovery file. The peer does not keep it.
-type RecoveryRequest struct {
-	Recovery string `json:"recovery"`
-	// Timeout bounds the wait for other peers (default 1 minute).
-	Timeout Duration `json:"timeout,omitempty"`
 }
 
 // ReplaceKey gives this device a new key, certified by the recovery key, and
@@ -174,26 +56,45 @@ func (c *Client) ReplaceKey(ctx context.Context, recovery string) (Device, error
 	return device, err
 }
 
-// Recovered says what a recovery found.
-type Recovered struct {
-	Identity
-	Contacts int              `json:"contacts"`
-	Spaces   []RecoveredSpace `json:"spaces"`
-	// Others are the person's other devices that are not retired.
-	Others []Device `json:"others"`
-}
-
-// RecoveredSpace is one space of a recovery.
-type RecoveredSpace struct {
-	Space string `json:"space"`
-	Name  string `json:"name,omitempty"`
-	// Arrived is set once this device is a member and in sync.
-	Arrived bool `json:"arrived"`
-	// Locked is set while some keys await another reader's device.
-	Locked bool `json:"locked,omitempty"`
-}
-
 // Recover finds the person's spaces, contacts and keys with the recovery file. It can be repeated.
 func (c *Client) Recover(ctx context.Context, req RecoveryRequest) (Recovered, error) {
 	return post[Recovered](ctx, c, "/v1/recover", req)
 }
+
+type (
+	// Device is [schema.Device].
+	Device = schema.Device
+	// ConfirmDeviceRequest is [schema.ConfirmDeviceRequest].
+	ConfirmDeviceRequest = schema.ConfirmDeviceRequest
+	// PassphraseRequest is [schema.PassphraseRequest].
+	PassphraseRequest = schema.PassphraseRequest
+	// LinkDeviceRequest is [schema.LinkDeviceRequest].
+	LinkDeviceRequest = schema.LinkDeviceRequest
+	// LinkedDevice is [schema.LinkedDevice].
+	LinkedDevice = schema.LinkedDevice
+	// RenameDeviceRequest is [schema.RenameDeviceRequest].
+	RenameDeviceRequest = schema.RenameDeviceRequest
+	// RetireRequest is [schema.RetireRequest].
+	RetireRequest = schema.RetireRequest
+	// Retirement is [schema.Retirement].
+	Retirement = schema.Retirement
+	// RecoveryCustody is [schema.RecoveryCustody].
+	RecoveryCustody = schema.RecoveryCustody
+	// SpaceRetirement is [schema.SpaceRetirement].
+	SpaceRetirement = schema.SpaceRetirement
+	// RecoveryRequest is [schema.RecoveryRequest].
+	RecoveryRequest = schema.RecoveryRequest
+	// Recovered is [schema.Recovered].
+	Recovered = schema.Recovered
+	// RecoveredSpace is [schema.RecoveredSpace].
+	RecoveredSpace = schema.RecoveredSpace
+)
+
+// These constants are described in package [schema].
+const (
+	EventNewDevice  = schema.EventNewDevice
+	RecoveryHeld    = schema.RecoveryHeld
+	RecoveryMoved   = schema.RecoveryMoved
+	RecoveryAbsent  = schema.RecoveryAbsent
+	RecoveryUnknown = schema.RecoveryUnknown
+)

@@ -1,81 +1,10 @@
 package client
 
-import "context"
+import (
+	"context"
 
-// FolderState is how a synced folder stands with this device's copy of its scope.
-type FolderState string
-
-// The states of a folder.
-const (
-	// FolderInSync means that every file without a problem matches its document, durably.
-	FolderInSync FolderState = "in sync"
-	// FolderSyncing means that changes are being read or written.
-	FolderSyncing FolderState = "syncing"
-	// FolderPaused means that the folder or its disk cannot be used. See [Folder.Reason].
-	FolderPaused FolderState = "paused"
-	// FolderRemoved means that access to the scope has ended, and its files are gone.
-	FolderRemoved FolderState = "removed"
+	"harborline/schema"
 )
-
-// ProblemKind says why a file needs attention.
-type ProblemKind string
-
-// The kinds of problem.
-const (
-	// ProblemHeld is a file from a scope with fewer readers. It is not sent until [Client.AllowFile].
-	ProblemHeld ProblemKind = "held"
-	// ProblemUnsent is a change that this device has no right to write.
-	ProblemUnsent ProblemKind = "unsent"
-	// ProblemError is a file that could not be read or written, or whose save a full disk cut short.
-	ProblemError ProblemKind = "error"
-	// ProblemInUse is a file that is synced once a program has closed it.
-	ProblemInUse ProblemKind = "in_use"
-	// ProblemConflict is a conflict copy.
-	ProblemConflict ProblemKind = "conflict"
-	// ProblemClash is a name that some filesystems cannot tell from another.
-	ProblemClash ProblemKind = "clash"
-	// ProblemRestored is an old copy from a backup, which has given way to later work. It is listed for some minutes.
-	ProblemRestored ProblemKind = "restored"
-	// ProblemSkipped is a file or document that folders do not sync.
-	ProblemSkipped ProblemKind = "skipped"
-)
-
-// FolderProblem is a file that needs attention.
-type FolderProblem struct {
-	Kind ProblemKind `json:"kind"`
-	// Path is relative to the folder, with / between its parts.
-	Path    string `json:"path"`
-	Message string `json:"message"`
-}
-
-// Folder is a directory that is kept in step with a scope.
-type Folder struct {
-	Dir string `json:"dir"`
-	// Scope is the scope's ID, and ScopeName its name as SPACE[/GROUP...].
-	Scope     string      `json:"scope"`
-	ScopeName string      `json:"scope_name"`
-	State     FolderState `json:"state"`
-	// Reason says why the folder is paused, and what to do.
-	Reason   string `json:"reason,omitempty"`
-	ReadOnly bool   `json:"read_only"`
-	// Files counts the synced files, and Pending the changes still to be made.
-	Files   int `json:"files"`
-	Pending int `json:"pending"`
-	// Unsaved counts the files whose latest change is on no other peer yet.
-	Unsaved int `json:"unsaved"`
-	// Problems has the most urgent first, and MoreProblems counts those left out.
-	Problems     []FolderProblem `json:"problems"`
-	MoreProblems int             `json:"more_problems,omitempty"`
-}
-
-// FolderRequest names a directory by its absolute path. Removing a folder needs no scope.
-type FolderRequest struct {
-	Dir   string `json:"dir"`
-	Scope string `json:"scope,omitempty"`
-	// Confirmed adds a directory that was last synced with a scope with fewer readers.
-	// Its files that carry metadata are still held back.
-	Confirmed bool `json:"confirmed,omitempty"`
-}
 
 // AddFolder starts keeping dir in step with a scope, making dir if need be.
 // Files that are already there are sent. Adding the same pair again does nothing.
@@ -99,17 +28,40 @@ func (c *Client) Folders(ctx context.Context) ([]Folder, error) {
 	return get[[]Folder](ctx, c, "/v1/folders", nil)
 }
 
-// AllowRequest names a held file, or a directory of them, by its absolute path.
-type AllowRequest struct {
-	Path string `json:"path"`
-}
-
-// Allowed is the result of releasing held files.
-type Allowed struct {
-	Files int `json:"files"`
-}
-
 // AllowFile sends the files at or under path that are held with [ProblemHeld].
 func (c *Client) AllowFile(ctx context.Context, path string) (Allowed, error) {
 	return post[Allowed](ctx, c, "/v1/folders/allow", AllowRequest{Path: path})
 }
+
+type (
+	// FolderState is [schema.FolderState].
+	FolderState = schema.FolderState
+	// ProblemKind is [schema.ProblemKind].
+	ProblemKind = schema.ProblemKind
+	// FolderProblem is [schema.FolderProblem].
+	FolderProblem = schema.FolderProblem
+	// Folder is [schema.Folder].
+	Folder = schema.Folder
+	// FolderRequest is [schema.FolderRequest].
+	FolderRequest = schema.FolderRequest
+	// AllowRequest is [schema.AllowRequest].
+	AllowRequest = schema.AllowRequest
+	// Allowed is [schema.Allowed].
+	Allowed = schema.Allowed
+)
+
+// These constants are described in package [schema].
+const (
+	FolderInSync    = schema.FolderInSync
+	FolderSyncing   = schema.FolderSyncing
+	FolderPaused    = schema.FolderPaused
+	FolderRemoved   = schema.FolderRemoved
+	ProblemHeld     = schema.ProblemHeld
+	ProblemUnsent   = schema.ProblemUnsent
+	ProblemError    = schema.ProblemError
+	ProblemInUse    = schema.ProblemInUse
+	ProblemConflict = schema.ProblemConflict
+	ProblemClash    = schema.ProblemClash
+	ProblemRestored = schema.ProblemRestored
+	ProblemSkipped  = schema.ProblemSkipped
+)

@@ -2,68 +2,9 @@ package client
 
 import (
 	"context"
-	"time"
+
+	"harborline/schema"
 )
-
-// InvitationState says how far an invitation has come.
-type InvitationState string
-
-// The states of an invitation. Only the first two can still change.
-const (
-	InvitationOpen      InvitationState = "open"      // nobody has used it
-	InvitationWaiting   InvitationState = "waiting"   // accepted, and the inviter's device has not finished with it
-	InvitationAdmitted  InvitationState = "admitted"  // it let one person in
-	InvitationUsed      InvitationState = "used"      // someone else accepted it first
-	InvitationExpired   InvitationState = "expired"   // nobody accepted it in time
-	InvitationWithdrawn InvitationState = "withdrawn" // the inviter took it back
-	InvitationFailed    InvitationState = "failed"    // the inviter can no longer grant what it offered
-)
-
-// InviteRequest describes an invitation.
-type InviteRequest struct {
-	Scope string `json:"scope"`
-	// Level defaults to write.
-	Level    Level `json:"level,omitempty"`
-	CanShare bool  `json:"can_share,omitempty"`
-	// NoHistory is as in [GrantRequest].
-	NoHistory bool `json:"no_history,omitempty"`
-	// For is the contact name that whoever accepts will get. Default: the name that they give.
-	For string `json:"for,omitempty"`
-	// Expires is how long it can be accepted: 7 days by default, and 30 at most.
-	Expires Duration `json:"expires,omitempty"`
-	// QR asks for the link as an image too.
-	QR bool `json:"qr,omitempty"`
-}
-
-// Invitation is a single-use offer of access that this device made or accepted.
-type Invitation struct {
-	ID    string          `json:"id"`
-	State InvitationState `json:"state"`
-	// Link admits whoever uses it first. It is given once, when it is made, and not kept.
-	Link string `json:"link,omitempty"`
-	// QR is a PNG image of the link.
-	QR      []byte    `json:"qr,omitempty"`
-	Expires time.Time `json:"expires"`
-	// Received marks one that this device accepted.
-	Received bool `json:"received,omitempty"`
-	// Source marks one between a reporter and an outside source.
-	Source bool   `json:"source,omitempty"`
-	Space  string `json:"space,omitempty"`
-	// Scope is SPACE/GROUP..., as far as this device knows it.
-	Scope string `json:"scope,omitempty"`
-	Level Level  `json:"level,omitempty"`
-	// SharedHosts marks a new source's space that has a host which also holds your other spaces:
-	// you named it, or the network has no other.
-	SharedHosts bool `json:"shared_hosts,omitempty"`
-	// Person and Name are the other side, once known.
-	Person string `json:"person,omitempty"`
-	Name   string `json:"name,omitempty"`
-}
-
-// InvitationRequest picks an invitation by its ID or its link.
-type InvitationRequest struct {
-	ID string `json:"id"`
-}
 
 // Invite makes a link that admits one person, who passes it to [Client.Join].
 // Only this device can complete it.
@@ -81,30 +22,39 @@ func (c *Client) WithdrawInvitation(ctx context.Context, id string) (Invitation,
 	return post[Invitation](ctx, c, "/v1/invitations/withdraw", InvitationRequest{ID: id})
 }
 
-// SourceRequest describes the space to share with an outside source.
-type SourceRequest struct {
-	// Name is the space's name, which the source sees too. Default: a random one.
-	Name string `json:"name,omitempty"`
-	// Hosts, Expires and QR are as in [SpaceRequest] and [InviteRequest].
-	Hosts   []string `json:"hosts,omitempty"`
-	Expires Duration `json:"expires,omitempty"`
-	QR      bool     `json:"qr,omitempty"`
-}
-
 // InviteSource makes a space for one outside source and a fresh alias of this person, and the
 // link that the source passes to `harborline source join`.
 func (c *Client) InviteSource(ctx context.Context, req SourceRequest) (Invitation, error) {
 	return post[Invitation](ctx, c, "/v1/sources", req)
 }
 
-// SafetyCode is what two people compare to be sure of each other's keys.
-type SafetyCode struct {
-	Person string `json:"person"`
-	// Code is six groups of five digits, the same on both sides.
-	Code string `json:"code"`
-}
-
 // SafetyCode returns the code that this person shares with another.
 func (c *Client) SafetyCode(ctx context.Context, who string) (SafetyCode, error) {
 	return get[SafetyCode](ctx, c, "/v1/contacts/safety-code", params("who", who))
 }
+
+type (
+	// InvitationState is [schema.InvitationState].
+	InvitationState = schema.InvitationState
+	// InviteRequest is [schema.InviteRequest].
+	InviteRequest = schema.InviteRequest
+	// Invitation is [schema.Invitation].
+	Invitation = schema.Invitation
+	// InvitationRequest is [schema.InvitationRequest].
+	InvitationRequest = schema.InvitationRequest
+	// SourceRequest is [schema.SourceRequest].
+	SourceRequest = schema.SourceRequest
+	// SafetyCode is [schema.SafetyCode].
+	SafetyCode = schema.SafetyCode
+)
+
+// These constants are described in package [schema].
+const (
+	InvitationOpen      = schema.InvitationOpen
+	InvitationWaiting   = schema.InvitationWaiting
+	InvitationAdmitted  = schema.InvitationAdmitted
+	InvitationUsed      = schema.InvitationUsed
+	InvitationExpired   = schema.InvitationExpired
+	InvitationWithdrawn = schema.InvitationWithdrawn
+	InvitationFailed    = schema.InvitationFailed
+)

@@ -9,10 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-)
 
-// SocketName is the name of the API's socket inside a home.
-const SocketName = "api.sock"
+	"harborline/schema"
+)
 
 // maxSocketPath fits sockaddr_un on every supported system.
 const maxSocketPath = 103
@@ -95,3 +94,8 @@ func dial(ctx context.Context, home string) (conn net.Conn, err error) {
 	}
 	return nil, Errorf(CodeNotRunning, "no peer is running in %s", home).WithHint("start it with `harborline serve`")
 }
+
+// These constants are described in package [schema].
+const (
+	SocketName = schema.SocketName
+)

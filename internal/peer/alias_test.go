@@ -243,7 +243,7 @@ func TestCancellingASlowJoinUsesUpNothing(t *testing.T) {
 	sam.Start()
 	join := func(link string) func(context.Context) error {
 		return func(ctx context.Context) error {
-			_, err := sam.Running.Join(ctx, client.JoinRequest{Link: link, Timeout: client.Duration(testnet.Patience)})
+			_, err := sam.Running.Invitations.Join(ctx, client.JoinRequest{Link: link, Timeout: client.Duration(testnet.Patience)})
 			return err
 		}
 	}

@@ -12,15 +12,19 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"harborline/client"
 	"harborline/internal/app/alias"
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/events"
 	"harborline/internal/app/home"
+	"harborline/internal/app/invitations"
+	"harborline/internal/app/links"
 	"harborline/internal/authority"
 	"harborline/internal/base/atrest"
 	"harborline/internal/base/await"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
+	"harborline/schema"
 )
 
 // The kinds of entry by which the person's list brings aliases to their other devices.
@@ -94,7 +98,7 @@ func (a *aliases) owns(space authority.SpaceID) bool {
 
 // pokeAliases asks for a round of tending.
 func (p *Peer) pokeAliases() {
-	if p = p.everyday(); p.isEveryday() {
+	if p = p.everyday(); p.Self.IsEveryday() {
 		p.aliases.due.Add(1)
 		p.aliases.wake.Ring()
 	}
@@ -116,7 +120,7 @@ func (p *Peer) startAliases() error {
 	p.aliases.mu.Lock()
 	defer p.aliases.mu.Unlock()
 	for _, kept := range p.aliases.table.Get() {
-		p.logFailure("starting an alias", p.runAlias(kept))
+		p.life.LogFailure("starting an alias", p.runAlias(kept))
 	}
 	return nil
 }
@@ -126,7 +130,7 @@ func (p *Peer) runAlias(kept keptAlias) error {
 	old := p.aliases.peerOf(kept.Person)
 	var card identity.Card
 	if old != nil {
-		card = old.Card()
+		card = old.Self.Card()
 	}
 	var device *identity.Device
 	for _, key := range kept.Keys.Live(p.device.ID(), card) {
@@ -136,9 +140,9 @@ func (p *Peer) runAlias(kept keptAlias) error {
 	}
 	switch {
 	case old == nil:
-	case old.ctx.Err() == nil && (device == nil || device.ID() == old.device.ID()):
+	case old.life.Ctx.Err() == nil && (device == nil || device.ID() == old.device.ID()):
 		return nil
-	case old.ctx.Err() == nil:
+	case old.life.Ctx.Err() == nil:
 		if err := old.handOver(device); err != nil {
 			return err
 		}
@@ -146,7 +150,7 @@ func (p *Peer) runAlias(kept keptAlias) error {
 	q, err := p.startAlias(kept, device)
 	if q != nil {
 		p.aliases.install(q)
-		p.watchers.publish(happening{kind: client.EventAccess, scope: rootOf(kept.Space)})
+		p.watchers.Publish(events.Happening{Kind: schema.EventAccess, Scope: catalog.RootOf(kept.Space)})
 	}
 	return err
 }
@@ -154,12 +158,12 @@ func (p *Peer) runAlias(kept keptAlias) error {
 // handOver leaves an alias's home to another of its keys, and stops its peer.
 func (p *Peer) handOver(successor *identity.Device) error {
 	// Their acceptances would be sealed to the old key.
-	withdrawing := p.closeInvitations(client.InvitationWithdrawn, func(invitation) bool { return true })
+	withdrawing := p.Invitations.CloseInvitations(schema.InvitationWithdrawn, func(invitations.Invitation) bool { return true })
 	if err := cmp.Or(withdrawing, p.enrol(successor.Card())); err != nil {
 		return err
 	}
 	p.vault.Drain()
-	if err := p.node.Sync(p.ctx); err != nil {
+	if err := p.node.Sync(p.life.Ctx); err != nil {
 		return err
 	}
 	return errors.Join(p.home.SetDevice(successor), p.Close())
@@ -167,7 +171,7 @@ func (p *Peer) handOver(successor *identity.Device) error {
 
 // enrol adds devices or retirements to an alias's card, and to its space.
 func (p *Peer) enrol(addition identity.Card) error {
-	return cmp.Or(p.extendCard(addition), p.enrolOwnDevices(p.cover.space))
+	return cmp.Or(p.Devices.ExtendCard(addition), p.ledger.EnrolOwnDevices(p.cover.space))
 }
 
 func (p *Peer) aliasHome(kept keptAlias) (dir string, key *atrest.Key, err error) {
@@ -185,11 +189,11 @@ func (p *Peer) startAlias(kept keptAlias, device *identity.Device) (*Peer, error
 		return nil, err
 	}
 	h, err := home.OpenInner(dir, key)
-	if client.CodeOf(err) == client.CodeNotFound {
+	if schema.CodeOf(err) == schema.CodeNotFound {
 		if device == nil {
 			return nil, nil
 		}
-		contents := home.Contents{Device: device, Settings: home.Settings{Peers: homePeers(p.seedsOutside(p.circle()))}}
+		contents := home.Contents{Device: device, Settings: home.Settings{Peers: links.HomePeers(p.reach.SeedsOutside(p.circle()))}}
 		if err = os.RemoveAll(dir); err == nil { // a crash may have left it half made
 			err = home.CreateInner(dir, key, contents)
 		}
@@ -201,7 +205,7 @@ func (p *Peer) startAlias(kept keptAlias, device *identity.Device) (*Peer, error
 		return nil, err
 	}
 	shared := p.config
-	return Start(p.ctx, Config{
+	return Start(p.life.Ctx, Config{
 		Listen: Off, Proxy: cmp.Or(p.sourceProxy(), Off),
 		ReviewEvery: shared.ReviewEvery, ReplaceAfter: shared.ReplaceAfter,
 		Network: shared.Network, FS: shared.FS, Tap: shared.Tap, Audit: shared.Audit, Log: shared.Log,
@@ -238,9 +242,9 @@ func (p *Peer) tendAliases(ctx context.Context) {
 	for a.wake.Wait(ctx, p.config.ReviewEvery) {
 		due := a.due.Load()
 		a.mu.Lock()
-		p.logFailure("learning of aliases", p.learnAliases())
+		p.life.LogFailure("learning of aliases", p.learnAliases())
 		for _, kept := range a.table.Get() {
-			p.logFailure("tending an alias", p.tendAlias(kept))
+			p.life.LogFailure("tending an alias", p.tendAlias(kept))
 		}
 		a.mu.Unlock()
 		a.due.Add(-due)
@@ -281,24 +285,24 @@ func (p *Peer) learnAliases() error {
 
 // tendAlias runs an alias, gives keys of it to new devices, and takes them from retired ones.
 func (p *Peer) tendAlias(kept keptAlias) error {
-	if err := p.runAlias(kept); err != nil || p.checkManagesDevices() != nil {
+	if err := p.runAlias(kept); err != nil || p.Self.CheckManagesDevices() != nil {
 		return err
 	}
-	q, own := p.aliases.peerOf(kept.Person), p.Card()
-	if q == nil || q.checkManagesDevices() != nil {
+	q, own := p.aliases.peerOf(kept.Person), p.Self.Card()
+	if q == nil || q.Self.CheckManagesDevices() != nil {
 		return p.keepAlias(kept)
 	}
 	var retirements []identity.Retirement
-	for _, key := range kept.Keys.Lapsed(own, q.Card()).Topmost() {
+	for _, key := range kept.Keys.Lapsed(own, q.Self.Card()).Topmost() {
 		if notice, err := q.device.Retire(key.Chain, q.device.ID()); err == nil && !notice.Retires(q.device.Chain()) {
 			retirements = append(retirements, notice)
 		}
 	}
-	if p.registered.Load() { // until then another device may have issued them unseen
-		for _, holder := range kept.Keys.Owed(p.device.ID(), own.Live(), q.Card()) {
+	if p.Self.Registered.Load() { // until then another device may have issued them unseen
+		for _, holder := range kept.Keys.Owed(p.device.ID(), own.Live(), q.Self.Card()) {
 			key, err := alias.Issue(q.device.Certify, holder)
 			if err != nil {
-				p.logFailure("issuing a key of an alias", err)
+				p.life.LogFailure("issuing a key of an alias", err)
 				continue
 			}
 			kept.Keys = kept.Keys.With(key)
@@ -318,9 +322,9 @@ func (p *Peer) keepAlias(kept keptAlias) error {
 			return err
 		}
 	}
-	p.publishEntry(aliasEntry, kept.Person, kept.Alias)
+	p.ownList.Publish(aliasEntry, kept.Person, kept.Alias)
 	for _, key := range kept.Keys {
-		p.publishEntry(aliasKeyEntry, key.Chain.Device(), key)
+		p.ownList.Publish(aliasKeyEntry, key.Chain.Device(), key)
 	}
 	return nil
 }

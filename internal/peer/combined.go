@@ -6,10 +6,16 @@ import (
 	"errors"
 	"slices"
 
-	"harborline/client"
+	"harborline/internal/app/arrival"
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/documents"
+	"harborline/internal/app/input"
+	"harborline/internal/app/locate"
+	"harborline/internal/app/publication"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/sync/item"
+	"harborline/schema"
 )
 
 // Combined is a peer as its user sees it: one person, with their aliases' spaces
@@ -35,13 +41,13 @@ func gather[T any](c Combined, scope string, ask func(*Peer) ([]T, error)) ([]T,
 
 // awaitAliases waits, as [Peer.Spaces] does, while spaces may yet appear.
 func (c Combined) awaitAliases() {
-	c.awaitSpaces()
-	c.poll(c.ctx, joinWait, func() bool { return !c.aliases.changing() })
+	c.Arrival.AwaitSpaces()
+	c.life.Poll(c.life.Ctx, arrival.JoinWait, func() bool { return !c.aliases.changing() })
 }
 
 // Identity is [Peer.Identity], with the aliases' IDs.
-func (c Combined) Identity() client.Identity {
-	out := c.Peer.Identity()
+func (c Combined) Identity() schema.Identity {
+	out := c.Self.Identity()
 	for _, q := range c.aliases.running() {
 		out.Aliases = append(out.Aliases, q.device.Person().String())
 	}
@@ -49,22 +55,22 @@ func (c Combined) Identity() client.Identity {
 }
 
 // Spaces is [Peer.Spaces] for every identity.
-func (c Combined) Spaces() []client.Space {
+func (c Combined) Spaces() []schema.Space {
 	c.awaitAliases()
-	spaces, _ := gather(c, "", func(q *Peer) ([]client.Space, error) { return q.Spaces(), nil })
-	slices.SortStableFunc(spaces, func(a, b client.Space) int { return cmp.Compare(a.Name, b.Name) })
+	spaces, _ := gather(c, "", func(q *Peer) ([]schema.Space, error) { return q.Spaces.List(), nil })
+	slices.SortStableFunc(spaces, func(a, b schema.Space) int { return cmp.Compare(a.Name, b.Name) })
 	return spaces
 }
 
 // Scopes is [Peer.Scopes] for every identity.
-func (c Combined) Scopes(space string) ([]client.Scope, error) {
+func (c Combined) Scopes(space string) ([]schema.Scope, error) {
 	if space != "" {
-		return c.Peer.Scopes(space)
+		return c.Peer.Spaces.Scopes(space)
 	}
-	scopes := []client.Scope{}
+	scopes := []schema.Scope{}
 	for _, described := range c.Spaces() {
 		id, _ := authority.ParseSpaceID(described.Space) // Spaces wrote it
-		some, err := c.holder(id).Scopes(described.Space)
+		some, err := c.holder(id).Spaces.Scopes(described.Space)
 		if err != nil {
 			return nil, err
 		}
@@ -74,54 +80,56 @@ func (c Combined) Scopes(space string) ([]client.Scope, error) {
 }
 
 // SetAside is [Peer.SetAside] for every identity.
-func (c Combined) SetAside(scope string) ([]client.Version, error) {
-	return gather(c, scope, func(q *Peer) ([]client.Version, error) { return q.SetAside(scope) })
+func (c Combined) SetAside(scope string) ([]schema.Version, error) {
+	return gather(c, scope, func(q *Peer) ([]schema.Version, error) { return q.Documents.SetAside(scope) })
 }
 
 // Publications is [Peer.Publications] for every identity.
-func (c Combined) Publications(space string) ([]client.Publication, error) {
-	return gather(c, space, func(q *Peer) ([]client.Publication, error) { return q.Publications(space) })
+func (c Combined) Publications(space string) ([]schema.Publication, error) {
+	return gather(c, space, func(q *Peer) ([]schema.Publication, error) { return q.Publishing.List(space) })
 }
 
 // Invitations is [Peer.Invitations] for every identity.
-func (c Combined) Invitations() []client.Invitation {
-	list, _ := gather(c, "", func(q *Peer) ([]client.Invitation, error) { return q.Invitations(), nil })
-	slices.SortStableFunc(list, func(a, b client.Invitation) int { return a.Expires.Compare(b.Expires) })
+func (c Combined) Invitations() []schema.Invitation {
+	list, _ := gather(c, "", func(q *Peer) ([]schema.Invitation, error) { return q.Invitations.List(), nil })
+	slices.SortStableFunc(list, func(a, b schema.Invitation) int { return a.Expires.Compare(b.Expires) })
 	return list
 }
 
 // Blobs is [Peer.Blobs] for every identity.
 func (c Combined) Blobs() ([]item.BlobID, error) {
-	blobs, err := gather(c, "", (*Peer).Blobs)
+	blobs, err := gather(c, "", func(p *Peer) ([]item.BlobID, error) {
+		return p.Operator.Blobs()
+	})
 	return codec.SortIDs(blobs), err
 }
 
 // Fetch is [Peer.Fetch] as the alias that holds the blob, if one does: no host may see the everyday key ask for it.
-func (c Combined) Fetch(ctx context.Context, req client.FetchRequest) ([]byte, error) {
-	blob, _ := parseID[item.BlobID]("blob hash", req.Blob) // Fetch explains a bad one
+func (c Combined) Fetch(ctx context.Context, req schema.FetchRequest) ([]byte, error) {
+	blob, _ := input.ParseID[item.BlobID]("blob hash", req.Blob) // Fetch explains a bad one
 	for _, q := range c.aliases.running() {
-		if held, _ := q.Blobs(); slices.Contains(held, blob) {
-			return q.Fetch(ctx, req)
+		if held, _ := q.Operator.Blobs(); slices.Contains(held, blob) {
+			return q.Operator.Fetch(ctx, req)
 		}
 	}
-	return c.Peer.Fetch(ctx, req)
+	return c.Operator.Fetch(ctx, req)
 }
 
 // Status is [Peer.Status], with the aliases' spaces and totals.
-func (c Combined) Status(ctx context.Context) client.Status {
-	out := c.Peer.Status(ctx)
+func (c Combined) Status(ctx context.Context) schema.Status {
+	out := c.Peer.Status.Report(ctx)
 	for _, q := range c.aliases.running() {
-		part := q.Status(ctx)
+		part := q.Status.Report(ctx)
 		out.Spaces = append(out.Spaces, part.Spaces...)
 		out.BytesSent += part.BytesSent
 		out.BytesReceived += part.BytesReceived
 		out.StoreBytes += part.StoreBytes
 		out.Outbox += part.Outbox
-		if err := q.diskProblem(); err != nil {
+		if err := q.Status.DiskProblem(); err != nil {
 			out.Problems = append(out.Problems, "cannot write a source's space to the disk: "+err.Error())
 		}
 	}
-	slices.SortStableFunc(out.Spaces, func(a, b client.SpaceStatus) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortStableFunc(out.Spaces, func(a, b schema.SpaceStatus) int { return cmp.Compare(a.Name, b.Name) })
 	out.Problems = append(out.Problems, c.aliasProblems()...)
 	return out
 }
@@ -129,15 +137,15 @@ func (c Combined) Status(ctx context.Context) client.Status {
 // Sync is [Peer.Sync] for every identity.
 func (c Combined) Sync(ctx context.Context) (err error) {
 	for _, q := range c.Identities() {
-		err = errors.Join(err, q.Sync(ctx))
+		err = errors.Join(err, q.Operator.Sync(ctx))
 	}
 	return err
 }
 
 // Verify is [Peer.Verify] for every identity.
-func (c Combined) Verify(ctx context.Context) (out client.Verified, err error) {
+func (c Combined) Verify(ctx context.Context) (out schema.Verified, err error) {
 	for _, q := range c.Identities() {
-		part, failure := q.Verify(ctx)
+		part, failure := q.Operator.Verify(ctx)
 		out.Checked += part.Checked
 		out.Blobs += part.Blobs
 		out.Damaged += part.Damaged
@@ -148,72 +156,82 @@ func (c Combined) Verify(ctx context.Context) (out client.Verified, err error) {
 }
 
 // SafetyCode is [Peer.SafetyCode] for the identity by which the other person knows this one.
-func (c Combined) SafetyCode(who string) (client.SafetyCode, error) {
+func (c Combined) SafetyCode(who string) (schema.SafetyCode, error) {
 	for _, q := range c.aliases.running() {
-		person, err := q.resolveMember(q.cover.space, who)
-		_, isContact := c.contacts.Lookup(person)
-		invited := slices.ContainsFunc(q.Invitations(), func(i client.Invitation) bool { return i.Person == person.String() })
-		if err == nil && (invited || !isContact && slices.Contains(q.otherReaders(rootOf(q.cover.space)), person)) {
-			return q.SafetyCode(person.String())
+		person, err := q.Names.Member(q.cover.space, who)
+		_, isContact := c.Contacts.Table.Lookup(person)
+		invited := slices.ContainsFunc(q.Invitations.List(), func(i schema.Invitation) bool { return i.Person == person.String() })
+		if err == nil && (invited || !isContact && slices.Contains(q.disclosure.OtherReaders(catalog.RootOf(q.cover.space)), person)) {
+			return q.Contacts.SafetyCode(person.String())
 		}
 	}
-	return c.Peer.SafetyCode(who)
+	return c.Contacts.SafetyCode(who)
 }
 
 // Move is [Peer.Move], also into a scope of another identity.
-func (c Combined) Move(ctx context.Context, from, to client.Doc, opts client.WriteOptions) (client.Written, error) {
+func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.WriteOptions) (schema.Written, error) {
 	receiver, err := c.For(cmp.Or(to.Scope, from.Scope))
 	if err != nil {
-		return client.Written{}, err
+		return schema.Written{}, err
 	}
-	if receiver == c.Peer || isBlank(to.Path) {
-		return c.Peer.Move(ctx, from, to, opts)
+	if receiver == c.Peer || locate.IsBlank(to.Path) {
+		return c.Documents.Move(ctx, from, to, opts)
 	}
-	at, err := c.locate(from)
+	at, err := c.finder.Find(from)
 	if err != nil {
-		return client.Written{}, err
+		return schema.Written{}, err
 	}
-	if err := c.settler().Merge(ctx, at.scope, at.resource); err != nil {
-		return client.Written{}, about(from, err)
+	if err := c.Documents.Settler().Merge(ctx, at.Scope, at.Resource); err != nil {
+		return schema.Written{}, locate.About(from, err)
 	}
-	original, err := c.vault.Stat(at.scope, at.resource, item.ID{})
+	original, err := c.vault.Stat(at.Scope, at.Resource, item.ID{})
 	if err != nil {
-		return client.Written{}, about(from, err)
+		return schema.Written{}, locate.About(from, err)
 	}
-	if base, _ := c.locateVersion(at, opts.Base); opts.Base != "" && base != original.Version {
-		return client.Written{}, c.conflict(original, "has changed since the version that was to be moved")
+	if base, _ := c.finder.Version(at, opts.Base); opts.Base != "" && base != original.Version {
+		return schema.Written{}, c.Documents.Conflict(original, "has changed since the version that was to be moved")
 	}
 	if len(original.Heads) > 1 {
-		return client.Written{}, client.Errorf(client.CodeConflict, "%q has versions that were made apart, and only one would move", original.Path).
+		return schema.Written{}, schema.Errorf(schema.CodeConflict, "%q has versions that were made apart, and only one would move", original.Path).
 			WithHint("choose between them first")
 	}
-	target, err := receiver.resolveScope(to.Scope)
+	target, err := receiver.Names.Scope(to.Scope)
 	if err == nil {
-		err = cmp.Or(c.require(at.scope, authority.Write), receiver.require(target, authority.Write))
+		err = cmp.Or(c.Names.Require(at.Scope, authority.Write), receiver.Names.Require(target, authority.Write))
 	}
 	if err != nil {
-		return client.Written{}, err
+		return schema.Written{}, err
 	}
-	passed, _, err := c.passDocument(ctx, at, target, opts.Consent)
+	passed, _, err := c.disclosure.PassDocument(ctx, at, target, opts.Consent)
 	if err != nil {
-		return client.Written{}, about(from, err)
+		return schema.Written{}, locate.About(from, err)
 	}
-	copying := client.WriteOptions{Wait: client.Local, Create: true, Consent: client.Consent{Confirmed: true, KeepMetadata: true}}
-	if target != publicOf(target.Space) {
-		copying.Time, copying.Executable = original.Time, original.Mode == executableMode
+	copying := schema.WriteOptions{Wait: schema.Local, Create: true, Consent: schema.Consent{Confirmed: true, KeepMetadata: true}}
+	if target != publication.ScopeOf(target.Space) {
+		copying.Time, copying.Executable = original.Time, original.Mode == documents.ExecutableMode
 	}
-	moved, err := receiver.Put(ctx, to, passed.Content, copying)
-	if client.CodeOf(err) == client.CodeConflict {
-		return moved, client.Errorf(client.CodeExists, "there is already a document at %q", clip(to.String())).WithHint("remove or rename it first")
+	moved, err := receiver.Documents.Put(ctx, to, passed.Content, copying)
+	if schema.CodeOf(err) == schema.CodeConflict {
+		return moved, schema.Errorf(schema.CodeExists, "there is already a document at %q", input.Clip(to.String())).WithHint("remove or rename it first")
 	} else if err != nil {
 		return moved, err
 	}
 	// The deletion is of what was copied, so an edit made meanwhile stays.
-	source := client.Doc{Scope: at.scope.ID.String(), Resource: at.resource.String()}
-	if _, err := c.Remove(context.WithoutCancel(ctx), source, client.WriteOptions{Wait: client.Local, Base: original.Version.String()}); err != nil {
-		return moved, client.Errorf(client.CodeInDoubt, "the document is now at %q, but it could not be deleted where it was: %v", clip(to.String()), err).
+	source := schema.Doc{Scope: at.Scope.ID.String(), Resource: at.Resource.String()}
+	if _, err := c.Documents.Remove(context.WithoutCancel(ctx), source, schema.WriteOptions{Wait: schema.Local, Base: original.Version.String()}); err != nil {
+		return moved, schema.Errorf(schema.CodeInDoubt, "the document is now at %q, but it could not be deleted where it was: %v", input.Clip(to.String()), err).
 			WithHint("delete it there with `harborline rm`")
 	}
-	moved.State, err = receiver.Await(ctx, to.Scope, moved.Version, opts)
+	moved.State, err = receiver.Progress.Await(ctx, to.Scope, moved.Version, opts)
 	return moved, err
+}
+
+// WithdrawInvitation takes back an invitation of whichever identity made it.
+func (c Combined) WithdrawInvitation(ctx context.Context, req schema.InvitationRequest) (out schema.Invitation, err error) {
+	for _, q := range c.Identities() {
+		if out, err = q.Invitations.Withdraw(ctx, req); schema.CodeOf(err) != schema.CodeNotFound {
+			break
+		}
+	}
+	return out, err
 }

@@ -150,23 +150,26 @@ func TestAChangeThatWasMadeIsNeverReportedAsAFailure(t *testing.T) {
 			p := ana.Running
 			for what, change := range map[string]func() error{
 				"revoke": func() error {
-					done, err := p.Revoke(ctx, client.RevokeRequest{Who: ben, Scope: space, Waiting: briefly})
+					done, err := p.Access.Revoke(ctx, client.RevokeRequest{Who: ben, Scope: space, Waiting: briefly})
 					if done.Confirmation.Hosts == 0 {
 						t.Error("the revocation says that the space has no hosts")
 					}
 					return err
 				},
 				"grant": func() error {
-					_, err := p.Grant(ctx, client.GrantRequest{Who: cleo, Scope: space, Level: client.Read})
+					_, err := p.Access.Grant(ctx, client.GrantRequest{Who: cleo, Scope: space, Level: client.Read})
 					return err
 				},
-				"group": func() error { _, err := p.CreateGroup(ctx, client.ScopeRequest{Scope: space + "/legal"}); return err },
+				"group": func() error {
+					_, err := p.Spaces.CreateGroup(ctx, client.ScopeRequest{Scope: space + "/legal"})
+					return err
+				},
 				"host": func() error {
-					_, err := p.AddHost(ctx, client.HostRequest{Space: space, Host: hosts[1].Self.Card})
+					_, err := p.Hosting.Add(ctx, client.HostRequest{Space: space, Host: hosts[1].Self.Card})
 					return err
 				},
 				"lease": func() error {
-					_, err := p.SetLease(ctx, client.LeaseRequest{Space: space, None: true, Waiting: briefly})
+					_, err := p.Access.SetLease(ctx, client.LeaseRequest{Space: space, None: true, Waiting: briefly})
 					return err
 				},
 			} {

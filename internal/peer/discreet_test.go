@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/catalog"
 	"harborline/internal/app/note"
+	"harborline/internal/app/records"
 	"harborline/internal/authority"
 	"harborline/internal/content/seal"
 	"harborline/internal/identity"
@@ -37,8 +39,8 @@ func startOnLoopback(t *testing.T, opts InitOptions) *Peer {
 func TestNoNoteInASourcesSpaceEverHeldAnAddress(t *testing.T) {
 	check := mustDo(t)
 	host, p := startOnLoopback(t, InitOptions{Community: true}), startOnLoopback(t, InitOptions{Name: "reporter"})
-	check(p.createSpace(t.Context(), client.SpaceRequest{Name: "tips", Hosts: []string{host.Card().String()}}, true))
-	root := rootOf(p.node.Spaces()[0])
+	check(p.Spaces.CreateWith(t.Context(), client.SpaceRequest{Name: "tips", Hosts: []string{host.Self.Card().String()}}, true))
+	root := catalog.RootOf(p.node.Spaces()[0])
 
 	epoch, err := p.node.Item(root.Space, p.node.Items(root.Space, root.ID, item.Epoch)[0])
 	check(nil, err)
@@ -71,44 +73,46 @@ func TestASourcesSpaceStaysDiscreetOnceTheDeviceThatMadeItIsRetired(t *testing.T
 	laptop := startOnLoopback(t, InitOptions{Name: "reporter", Recovery: reporter})
 	phone := startOnLoopback(t, InitOptions{Name: "reporter", Recovery: reporter})
 	source := startOnLoopback(t, InitOptions{Name: "source"})
-	check(laptop.CreateSpace(t.Context(), client.SpaceRequest{Name: "tips", NoHosts: true}))
-	root := rootOf(laptop.node.Spaces()[0])
-	check(nil, laptop.extendCard(phone.Card()))
-	check(nil, laptop.enrolOwnDevices(root.Space))
-	granted, err := laptop.Grant(t.Context(), client.GrantRequest{Who: source.Card().String(), Scope: "tips", Level: client.Write, Quiet: true})
+	check(laptop.Spaces.Create(t.Context(), client.SpaceRequest{Name: "tips", NoHosts: true}))
+	root := catalog.RootOf(laptop.node.Spaces()[0])
+	check(nil, laptop.Devices.ExtendCard(phone.Self.Card()))
+	check(nil, laptop.ledger.EnrolOwnDevices(root.Space))
+	granted, err := laptop.Access.Grant(t.Context(), client.GrantRequest{Who: source.Self.Card().String(), Scope: "tips", Level: client.Write, Quiet: true})
 	check(nil, err)
-	check(source.Join(t.Context(), client.JoinRequest{Link: granted.Link}))
+	check(source.Invitations.Join(t.Context(), client.JoinRequest{Link: granted.Link}))
 
 	// The oldest name is the source's, as it is if the source backdates it.
-	check(nil, source.writeNote(root, note.Name{Path: []string{"chosen by the source"}}))
+	check(nil, source.catalog.WriteNote(root, note.Name{Path: []string{"chosen by the source"}}))
 	time.Sleep(2 * time.Millisecond)
-	check(nil, laptop.writeNote(root, note.Name{Path: []string{"tips"}, Discreet: true}))
-	check(phone.Join(t.Context(), client.JoinRequest{Link: granted.Link}))
-	phone.poll(t.Context(), 30*time.Second, func() bool {
-		notes, _ := readNotes[note.Name](phone, root)
-		return len(notes) == 2 && slices.ContainsFunc(notes, func(n authored[note.Name]) bool { return n.note.Discreet })
+	check(nil, laptop.catalog.WriteNote(root, note.Name{Path: []string{"tips"}, Discreet: true}))
+	check(phone.Invitations.Join(t.Context(), client.JoinRequest{Link: granted.Link}))
+	phone.life.Poll(t.Context(), 30*time.Second, func() bool {
+		notes, _ := catalog.ReadNotes[note.Name](phone.vault, root)
+		return len(notes) == 2 && slices.ContainsFunc(notes, func(n catalog.Authored[note.Name]) bool { return n.Note.Discreet })
 	})
 	notice, err := reporter.Retire(laptop.device.Chain(), phone.device.ID())
 	check(nil, err)
-	check(nil, phone.change(root.Space, func(g *authority.Graph) ([]*authority.Record, error) { return one(g.Retire(phone.device, notice, nil)) }))
+	check(nil, phone.ledger.Change(root.Space, func(g *authority.Graph) ([]*authority.Record, error) {
+		return records.One(g.Retire(phone.device, notice, nil))
+	}))
 
-	if said := phone.introduction(root).Addresses; len(said) > 0 {
+	if said := phone.Spaces.Introduction(root).Addresses; len(said) > 0 {
 		t.Errorf("the phone would announce %v", said)
 	}
-	if heard := phone.membersOf(root.Space)[source.device.ID()].Addresses; len(heard) > 0 {
+	if heard := phone.catalog.MembersOf(root.Space)[source.device.ID()].Addresses; len(heard) > 0 {
 		t.Errorf("the phone would dial the source at %v", heard)
 	}
-	if name := phone.scopeNames(root.Space)[root.ID]; name != "tips" {
+	if name := phone.catalog.ScopeNames(root.Space)[root.ID]; name != "tips" {
 		t.Errorf("the space is called %q", name)
 	}
 }
 
 func TestALinkToASourcesSpaceHasNoAddressWhileItsHostsAreDown(t *testing.T) {
 	host, p := startOnLoopback(t, InitOptions{Community: true}), startOnLoopback(t, InitOptions{Name: "reporter"})
-	card := host.Card().String()
+	card := host.Self.Card().String()
 	mustDo(t)(nil, host.Close())
-	mustDo(t)(p.createSpace(t.Context(), client.SpaceRequest{Name: "tips", Hosts: []string{card}}, true))
-	if said := p.linkTo(p.node.Spaces()[0]).Member.Addresses; len(said) > 0 {
+	mustDo(t)(p.Spaces.CreateWith(t.Context(), client.SpaceRequest{Name: "tips", Hosts: []string{card}}, true))
+	if said := p.reach.LinkTo(p.node.Spaces()[0]).Member.Addresses; len(said) > 0 {
 		t.Errorf("a second grant would tell the source %v", said)
 	}
 }

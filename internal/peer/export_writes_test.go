@@ -13,7 +13,7 @@ import (
 
 // WriteLocked writes a version of a document, or of a new one if it has no Resource, under a key that nobody gets.
 func (p *Peer) WriteLocked(doc client.Document) error {
-	in, err := p.resolveScope(doc.Scope)
+	in, err := p.Names.Scope(doc.Scope)
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (p *Peer) WriteLocked(doc client.Document) error {
 
 // Type writes a version as the editor does, on top of the given ones.
 func (p *Peer) Type(doc client.Document, text string, parents ...string) (string, error) {
-	in, err := p.resolveScope(doc.Scope)
+	in, err := p.Names.Scope(doc.Scope)
 	if err != nil {
 		return "", err
 	}
@@ -58,6 +58,6 @@ func (p *Peer) Type(doc client.Document, text string, parents ...string) (string
 		}
 		w.Parents = append(w.Parents, id)
 	}
-	entry, err := p.vault.Put(p.ctx, in, w, strings.NewReader(text))
+	entry, err := p.vault.Put(p.life.Ctx, in, w, strings.NewReader(text))
 	return entry.Version.String(), err
 }

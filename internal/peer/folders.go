@@ -5,22 +5,23 @@ import (
 	"fmt"
 	"slices"
 
-	"harborline/client"
+	"harborline/internal/app/events"
 	"harborline/internal/app/folder"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
+	"harborline/schema"
 )
 
 func (p *Peer) openFolders() (err error) {
 	p.folders, err = folder.Open(folder.Config{
-		Options: p.config.Folders, Home: p.home, Guard: p.guard(),
+		Options: p.config.Folders, Home: p.home, Guard: p.disclosure.Guard(),
 		Holder: func(space authority.SpaceID) folder.Holder {
 			q := p.holder(space)
 			return folder.Holder{Device: q.device.ID(), Node: q.node, Vault: q.vault}
 		},
-		OnDelete:  p.takeDownLater,
+		OnDelete:  p.Publishing.TakeDownLater,
 		ScopeName: p.folderScopeName,
-		OnHold:    func(scope vault.Scope) { p.watchers.publish(happening{kind: client.EventHeld, scope: scope}) },
+		OnHold:    func(scope vault.Scope) { p.watchers.Publish(events.Happening{Kind: schema.EventHeld, Scope: scope}) },
 	})
 	if err == nil {
 		p.closers = append(p.closers, p.folders.Close)
@@ -31,50 +32,50 @@ func (p *Peer) openFolders() (err error) {
 // folderScopeName also names a scope whose space has been wiped or lost.
 func (p *Peer) folderScopeName(scope vault.Scope) string {
 	q := p.holder(scope.Space)
-	if name := q.lastName(scope.Space); name != "" && scope.ID == scope.Space.Root() {
+	if name := q.catalog.LastName(scope.Space); name != "" && scope.ID == scope.Space.Root() {
 		return name
-	} else if name = q.scopePath(scope); name != "" {
+	} else if name = q.catalog.ScopePath(scope); name != "" {
 		return name
 	}
 	return scope.ID.String()
 }
 
 // AddFolder starts keeping a directory in step with a scope.
-func (p *Peer) AddFolder(ctx context.Context, req client.FolderRequest) (client.Folder, error) {
+func (p *Peer) AddFolder(ctx context.Context, req schema.FolderRequest) (schema.Folder, error) {
 	q, err := p.For(req.Scope)
 	if err != nil {
-		return client.Folder{}, err
+		return schema.Folder{}, err
 	}
-	scope, err := q.permittedScope(req.Scope)
+	scope, err := q.Names.PermittedScope(req.Scope)
 	if err != nil {
-		return client.Folder{}, err
+		return schema.Folder{}, err
 	}
 	return p.folders.Add(ctx, req.Dir, scope, req.Confirmed)
 }
 
 // RemoveFolder stops syncing a directory, and leaves its files.
-func (p *Peer) RemoveFolder(_ context.Context, req client.FolderRequest) error {
+func (p *Peer) RemoveFolder(_ context.Context, req schema.FolderRequest) error {
 	return p.folders.Remove(req.Dir)
 }
 
 // Folders lists the synced folders.
-func (p *Peer) Folders() []client.Folder { return p.folders.List() }
+func (p *Peer) Folders() []schema.Folder { return p.folders.List() }
 
 // AllowFile sends files that a folder holds back.
-func (p *Peer) AllowFile(ctx context.Context, req client.AllowRequest) (client.Allowed, error) {
+func (p *Peer) AllowFile(ctx context.Context, req schema.AllowRequest) (schema.Allowed, error) {
 	n, err := p.folders.Allow(ctx, req.Path)
-	return client.Allowed{Files: n}, err
+	return schema.Allowed{Files: n}, err
 }
 
 // folderProblems has a line for each folder that needs the user.
 func (p *Peer) folderProblems() (lines []string) {
 	for _, f := range p.Folders() {
 		switch {
-		case f.State == client.FolderPaused:
+		case f.State == schema.FolderPaused:
 			lines = append(lines, fmt.Sprintf("the folder %s is paused: %s", f.Dir, f.Reason))
-		case slices.ContainsFunc(f.Problems, func(p client.FolderProblem) bool { return p.Kind == client.ProblemHeld }):
+		case slices.ContainsFunc(f.Problems, func(p schema.FolderProblem) bool { return p.Kind == schema.ProblemHeld }):
 			lines = append(lines, fmt.Sprintf("the folder %s holds back files that more people could read there; see `harborline folder list`", f.Dir))
-		case slices.ContainsFunc(f.Problems, func(p client.FolderProblem) bool { return p.Kind != client.ProblemSkipped }):
+		case slices.ContainsFunc(f.Problems, func(p schema.FolderProblem) bool { return p.Kind != schema.ProblemSkipped }):
 			lines = append(lines, fmt.Sprintf("files in the folder %s need attention; see `harborline folder list`", f.Dir))
 		}
 	}

@@ -6,8 +6,11 @@ import (
 	"strings"
 	"time"
 
-	"harborline/client"
+	"harborline/internal/app/arrival"
+	"harborline/internal/app/input"
 	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/schema"
 )
 
 // A reporter meets each source as an alias: a person made for that one space,
@@ -20,14 +23,12 @@ func (p *Peer) Identities() []*Peer { return append([]*Peer{p}, p.aliases.runnin
 // everyday returns the peer that runs this one, or p if it is no alias.
 func (p *Peer) everyday() *Peer { return cmp.Or(p.cover.everyday, p) }
 
-func (p *Peer) isAlias() bool { return p.cover.everyday != nil }
-
 // meansEverydaySelf reports whether an alias is told of its person's everyday name or key, which stands for the alias.
 func (p *Peer) meansEverydaySelf(who string) bool {
-	if !p.isAlias() {
+	if !p.Self.IsAlias {
 		return false
 	}
-	card, err := p.everyday().resolvePerson(who)
+	card, err := p.everyday().Contacts.Resolve(who)
 	return err == nil && card.Person == p.everyday().device.Person()
 }
 
@@ -54,12 +55,12 @@ func (p *Peer) For(scope string) (*Peer, error) {
 	var holders []*Peer
 	var spaces []authority.SpaceID
 	look := func(q *Peer) {
-		if found, err := q.resolveFirst(first); err == nil || client.CodeOf(err) == client.CodeForbidden {
+		if found, err := q.Names.First(first); err == nil || schema.CodeOf(err) == schema.CodeForbidden {
 			holders, spaces = append(holders, q), append(spaces, found.Space)
 		}
 	}
 	asked := time.Now()
-	p.waitWhile(p.ctx, func() bool {
+	p.life.WaitWhile(p.life.Ctx, func() bool {
 		coming := p.aliases.changing() || slices.ContainsFunc(p.aliases.running(), (*Peer).awaitsItsSpace)
 		for _, q := range p.aliases.running() {
 			look(q)
@@ -67,7 +68,7 @@ func (p *Peer) For(scope string) (*Peer, error) {
 		if len(holders) > 0 || coming {
 			look(p)
 		}
-		return coming && len(holders) == 0 && time.Since(asked) < joinWait
+		return coming && len(holders) == 0 && time.Since(asked) < arrival.JoinWait
 	})
 	switch len(holders) {
 	case 0:
@@ -75,15 +76,15 @@ func (p *Peer) For(scope string) (*Peer, error) {
 	case 1:
 		return holders[0], nil
 	default:
-		return nil, ambiguous("spaces", first, spaces)
+		return nil, input.Ambiguous("spaces", first, spaces)
 	}
 }
 
 // ForGrant returns the identity whose space has a grant.
 func (p *Peer) ForGrant(id string) *Peer {
-	if grant, err := parseID[authority.RecordID]("grant ID", id); err == nil {
+	if grant, err := input.ParseID[authority.RecordID]("grant ID", id); err == nil {
 		for _, q := range p.aliases.running() {
-			if q.holdsGrant(q.cover.space, &grant) {
+			if q.catalog.HoldsGrant(q.cover.space, &grant) {
 				return q
 			}
 		}
@@ -94,5 +95,9 @@ func (p *Peer) ForGrant(id string) *Peer {
 // awaitsItsSpace reports whether an alias has just started, and cannot name its space yet.
 func (p *Peer) awaitsItsSpace() bool {
 	space := p.cover.space
-	return time.Since(p.started) < joinWait && p.scopeNames(space)[space.Root()] == ""
+	return time.Since(p.life.Started) < arrival.JoinWait && p.catalog.ScopeNames(space)[space.Root()] == ""
 }
+
+func (p *Peer) isOwnAlias(person identity.PersonID) bool { return p.aliases.peerOf(person) != nil }
+
+func (p *Peer) isAliasSpace(space authority.SpaceID) bool { return p.aliases.owns(space) }

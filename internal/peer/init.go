@@ -3,9 +3,11 @@ package peer
 import (
 	"path/filepath"
 
-	"harborline/client"
 	"harborline/internal/app/home"
+	"harborline/internal/app/input"
+	"harborline/internal/app/self"
 	"harborline/internal/identity"
+	"harborline/schema"
 )
 
 // InitOptions describes a new home.
@@ -27,12 +29,12 @@ type InitOptions struct {
 	RecoveryFile string
 	// NoSync skips every fsync, for making many homes at once.
 	NoSync   bool
-	Settings client.Settings
+	Settings schema.Settings
 }
 
 // Initialized describes a new identity.
 type Initialized struct {
-	client.Identity
+	schema.Identity
 	// RecoveryFile has the person's secret, if a file was asked for.
 	RecoveryFile string `json:"recovery_file,omitempty"`
 	// Recovery is the secret of a new person otherwise. It is kept nowhere.
@@ -44,11 +46,11 @@ type Initialized struct {
 func Init(dir string, opts InitOptions) (Initialized, error) {
 	settings := home.Settings{Community: opts.Community, Source: opts.Source, Peers: opts.Peers, Settings: opts.Settings}
 	if opts.Community && opts.Source {
-		return Initialized{}, client.Errorf(client.CodeInvalid, "a community peer cannot be a source")
+		return Initialized{}, schema.Errorf(schema.CodeInvalid, "a community peer cannot be a source")
 	}
 	if opts.Name != "" && !opts.Community {
 		var err error
-		if settings.Name, err = cleanName(opts.Name); err != nil {
+		if settings.Name, err = input.CleanName(opts.Name); err != nil {
 			return Initialized{}, err
 		}
 	}
@@ -62,7 +64,7 @@ func Init(dir string, opts InitOptions) (Initialized, error) {
 	if err := home.Create(dir, contents); err != nil {
 		return Initialized{}, err
 	}
-	made := Initialized{Identity: describeSelf(contents.Device.Chain(), contents.Device.Card(), settings), RecoveryFile: opts.RecoveryFile}
+	made := Initialized{Identity: self.Describe(contents.Device.Chain(), contents.Device.Card(), settings), RecoveryFile: opts.RecoveryFile}
 	if contents.Recovery != opts.Recovery && opts.RecoveryFile == "" && !opts.Community && !opts.Source {
 		made.Recovery = contents.Recovery.Secret()
 	}
@@ -71,71 +73,22 @@ func Init(dir string, opts InitOptions) (Initialized, error) {
 
 // Identify returns the identity in a home, whether or not its peer is running.
 // The name is missing if a passphrase seals it.
-func Identify(dir string) (client.Identity, error) {
+func Identify(dir string) (schema.Identity, error) {
 	h, err := home.Open(dir)
 	if err != nil {
-		return client.Identity{}, err
+		return schema.Identity{}, err
 	}
 	device, err := h.Chain()
 	if err != nil {
-		return client.Identity{}, err
+		return schema.Identity{}, err
 	}
-	stored, err := loadCard(h)
+	stored, err := self.LoadCard(h)
 	if err != nil {
-		return client.Identity{}, err
+		return schema.Identity{}, err
 	}
 	settings := h.Settings.Get()
-	return describeSelf(device, ownCard(device, stored, settings, reachableAt(settings)), settings), nil
+	return self.Describe(device, self.OwnCard(device, stored, settings, reachableAt(settings)), settings), nil
 }
 
 // StoreDir returns the directory of a home's store.
 func StoreDir(dir string) string { return filepath.Join(dir, home.StoreDir, "log") }
-
-// Identity returns this person's IDs and card.
-func (p *Peer) Identity() client.Identity {
-	return describeSelf(p.device.Chain(), p.Card(), p.home.Settings.Get())
-}
-
-// Card returns this person's current card.
-func (p *Peer) Card() identity.Card {
-	return ownCard(p.device.Chain(), p.card, p.home.Settings.Get(), p.ownAddresses())
-}
-
-func describeSelf(device identity.Chain, card identity.Card, settings home.Settings) client.Identity {
-	return client.Identity{
-		Person: device.Person().String(), Device: device.Device().String(), Card: card.String(),
-		Name: settings.Name, Community: settings.Community,
-	}
-}
-
-// loadCard reads what is known of the person's other devices. It is nil until there are any.
-func loadCard(h *home.Home) (*home.File[*identity.Card], error) {
-	return home.Load[*identity.Card](h, home.CardFile)
-}
-
-// ownCard puts an address only on a community peer's card: a person's would say where they are.
-func ownCard(device identity.Chain, stored *home.File[*identity.Card], settings home.Settings, addresses []string) identity.Card {
-	card := identity.Card{Person: device.Person(), Devices: []identity.Chain{device}}
-	if known := stored.Get(); known != nil {
-		card = card.Merge(*known)
-	}
-	card.Address = ""
-	if settings.Community && len(addresses) > 0 {
-		card.Address = addresses[0]
-	}
-	return card
-}
-
-// learnOwnCard keeps the devices and retirements that the person's other devices published.
-func (p *Peer) learnOwnCard(card identity.Card) {
-	var before identity.Card
-	err := p.card.Update(func(known *identity.Card) (*identity.Card, error) {
-		if known != nil {
-			before, card = *known, known.Merge(card)
-		}
-		return &card, nil
-	})
-	p.logFailure("keeping the card", err)
-	p.announceDevices(before, card)
-	p.upkeep.markAll()
-}

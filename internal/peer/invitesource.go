@@ -9,37 +9,41 @@ import (
 	"slices"
 	"strings"
 
-	"harborline/client"
 	"harborline/internal/app/alias"
+	"harborline/internal/app/arrival"
+	"harborline/internal/app/input"
+	"harborline/internal/app/invitations"
+	"harborline/internal/app/links"
 	"harborline/internal/authority"
 	"harborline/internal/base/atrest"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
+	"harborline/schema"
 )
 
 // InviteSource makes an alias, a space for it and one outside source, and the link that
 // admits the source. Given the name of such a space whose link has lapsed unused, it makes
 // only a new link. If ctx ends first, nothing is kept.
-func (p *Peer) InviteSource(ctx context.Context, req client.SourceRequest) (_ client.Invitation, err error) {
+func (p *Peer) InviteSource(ctx context.Context, req schema.SourceRequest) (_ schema.Invitation, err error) {
 	if req.Name == "" {
 		req.Name = "source-" + strings.ToLower(rand.Text()[:6])
 	}
-	if req.Name, err = cleanName(req.Name); err != nil {
-		return client.Invitation{}, err
+	if req.Name, err = input.CleanName(req.Name); err != nil {
+		return schema.Invitation{}, err
 	}
 	for _, q := range p.aliases.running() {
-		if len(q.spacesCalled(req.Name)) > 0 {
+		if len(q.catalog.SpacesCalled(req.Name)) > 0 {
 			return q.inviteSourceAgain(req)
 		}
 	}
-	_, badTicket := p.newTicket(req.Expires)
-	if err := cmp.Or(p.checkManagesDevices(), p.checkRoomForAlias(req.Name), badTicket); err != nil {
-		return client.Invitation{}, err
+	_, badTicket := p.Invitations.NewTicket(req.Expires)
+	if err := cmp.Or(p.Self.CheckManagesDevices(), p.checkRoomForAlias(req.Name), badTicket); err != nil {
+		return schema.Invitation{}, err
 	}
-	p.poll(ctx, listPatience, p.registered.Load) // for the directory, and this person's other devices
-	made, keys, err := alias.New(p.pickAliasSeed(), p.Card().Live())
+	p.life.Poll(ctx, arrival.ListPatience, p.Self.Registered.Load) // for the directory, and this person's other devices
+	made, keys, err := alias.New(p.pickAliasSeed(), p.Self.Card().Live())
 	if err != nil {
-		return client.Invitation{}, err
+		return schema.Invitation{}, err
 	}
 	kept := keptAlias{Alias: made, Keys: keys, HomeKey: string(atrest.NewKey().Marshal())}
 	kept.Space, err = p.foundAliasSpace(ctx, kept, req)
@@ -51,17 +55,17 @@ func (p *Peer) InviteSource(ctx context.Context, req client.SourceRequest) (_ cl
 	}
 	if err != nil {
 		dir, _, _ := p.aliasHome(kept) // its key was made above
-		return client.Invitation{}, errors.Join(err, os.RemoveAll(dir))
+		return schema.Invitation{}, errors.Join(err, os.RemoveAll(dir))
 	}
 	if err := p.runAlias(kept); err != nil {
-		return client.Invitation{}, err
+		return schema.Invitation{}, err
 	}
 	return p.aliases.peerOf(kept.Person).issueToSource(req)
 }
 
 func (p *Peer) checkRoomForAlias(name string) error {
 	if len(p.aliases.table.Get()) >= alias.MaxAliases {
-		return client.Errorf(client.CodeTooLarge, "you have %d sources' spaces, which is the most", alias.MaxAliases).
+		return schema.Errorf(schema.CodeTooLarge, "you have %d sources' spaces, which is the most", alias.MaxAliases).
 			WithHint("invite further sources from another home, made with `harborline --home NEW-FOLDER init`")
 	}
 	return p.checkSpaceNameIsFree(name)
@@ -86,7 +90,7 @@ func (p *Peer) pickAliasSeed() (best [32]byte) {
 }
 
 // foundAliasSpace runs a new alias for as long as it takes to make its space.
-func (p *Peer) foundAliasSpace(ctx context.Context, kept keptAlias, req client.SourceRequest) (_ authority.SpaceID, err error) {
+func (p *Peer) foundAliasSpace(ctx context.Context, kept keptAlias, req schema.SourceRequest) (_ authority.SpaceID, err error) {
 	device, err := kept.Keys.Live(p.device.ID(), identity.Card{})[0].Open(p.device)
 	if err != nil {
 		return authority.SpaceID{}, err
@@ -96,10 +100,10 @@ func (p *Peer) foundAliasSpace(ctx context.Context, kept keptAlias, req client.S
 		return authority.SpaceID{}, err
 	}
 	defer func() { err = errors.Join(err, q.Close()) }()
-	if err := q.extendCard(identity.Card{Devices: kept.Keys.Chains()}); err != nil {
+	if err := q.Devices.ExtendCard(identity.Card{Devices: kept.Keys.Chains()}); err != nil {
 		return authority.SpaceID{}, err
 	}
-	made, err := q.createSpace(ctx, client.SpaceRequest{Name: req.Name, Hosts: req.Hosts}, true)
+	made, err := q.Spaces.CreateWith(ctx, schema.SpaceRequest{Name: req.Name, Hosts: req.Hosts}, true)
 	if err != nil {
 		return authority.SpaceID{}, err
 	}
@@ -108,37 +112,37 @@ func (p *Peer) foundAliasSpace(ctx context.Context, kept keptAlias, req client.S
 
 // inviteSourceAgain replaces a lost link. Only the device that made the first can know
 // that it admitted nobody, and a second source would read what the first had sent.
-func (p *Peer) inviteSourceAgain(req client.SourceRequest) (client.Invitation, error) {
+func (p *Peer) inviteSourceAgain(req schema.SourceRequest) (schema.Invitation, error) {
 	p.everyday().aliases.mu.Lock()
 	defer p.everyday().aliases.mu.Unlock()
-	taken := client.Errorf(client.CodeExists, "you already have a space called %q", req.Name).WithHint("pick another name")
-	earlier := slices.DeleteFunc(p.Invitations(), func(i client.Invitation) bool { return !i.Source })
+	taken := schema.Errorf(schema.CodeExists, "you already have a space called %q", req.Name).WithHint("pick another name")
+	earlier := slices.DeleteFunc(p.Invitations.List(), func(i schema.Invitation) bool { return !i.Source })
 	if len(earlier) == 0 {
-		return client.Invitation{}, taken
+		return schema.Invitation{}, taken
 	}
 	for _, i := range earlier {
-		if i.State == client.InvitationOpen {
-			return client.Invitation{}, taken.WithHint("pick another name, or if its link is lost run `harborline invite withdraw %.8s` and then this again", i.ID)
+		if i.State == schema.InvitationOpen {
+			return schema.Invitation{}, taken.WithHint("pick another name, or if its link is lost run `harborline invite withdraw %.8s` and then this again", i.ID)
 		}
 	}
 	// One that has only just expired could still admit someone who accepted it in time.
-	if err := p.closeInvitations(client.InvitationExpired, func(i invitation) bool { return i.Source }); err != nil {
-		return client.Invitation{}, err
+	if err := p.Invitations.CloseInvitations(schema.InvitationExpired, func(i invitations.Invitation) bool { return i.Source }); err != nil {
+		return schema.Invitation{}, err
 	}
-	if slices.ContainsFunc(p.Invitations(), func(i client.Invitation) bool { return i.Source && i.Person != "" }) {
-		return client.Invitation{}, taken
+	if slices.ContainsFunc(p.Invitations.List(), func(i schema.Invitation) bool { return i.Source && i.Person != "" }) {
+		return schema.Invitation{}, taken
 	}
 	return p.issueToSource(req)
 }
 
-func (p *Peer) issueToSource(req client.SourceRequest) (client.Invitation, error) {
-	t, err := p.newTicket(req.Expires)
+func (p *Peer) issueToSource(req schema.SourceRequest) (schema.Invitation, error) {
+	t, err := p.Invitations.NewTicket(req.Expires)
 	if err != nil {
-		return client.Invitation{}, err
+		return schema.Invitation{}, err
 	}
 	space := p.cover.space
-	out, err := p.issue(t, invitation{Source: true, Space: space, Scope: space.Root(), Level: client.Write}, req.QR)
+	out, err := p.Invitations.Issue(t, invitations.Invitation{Source: true, Space: space, Scope: space.Root(), Level: schema.Write}, req.QR)
 	circle := p.circle()
-	out.SharedHosts = slices.ContainsFunc(p.hostsLink(space).Hosts, func(h LinkHost) bool { return circle[h.Key] == mesh.Insider })
+	out.SharedHosts = slices.ContainsFunc(p.reach.HostsLink(space).Hosts, func(h links.Host) bool { return circle[h.Key] == mesh.Insider })
 	return out, err
 }

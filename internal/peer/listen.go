@@ -6,14 +6,13 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"strconv"
 	"strings"
 
-	"harborline/client"
 	"harborline/internal/app/home"
+	"harborline/internal/app/links"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
-	"harborline/internal/net/wire"
+	"harborline/schema"
 )
 
 // apply returns the remembered settings, changed by those given for this start.
@@ -36,14 +35,14 @@ func (c Config) apply(s home.Settings) (home.Settings, error) {
 	if s.SourceProxy, other = numericProxy(orOff(c.SourceProxy, s.SourceProxy)); err != nil || other != nil {
 		return s, cmp.Or(err, other)
 	}
-	if s.Advertise != "" && !isDialable(s.Advertise) {
-		return s, client.Errorf(client.CodeInvalid, "%q is not an address that others can dial", s.Advertise).
+	if s.Advertise != "" && !links.IsDialable(s.Advertise) {
+		return s, schema.Errorf(schema.CodeInvalid, "%q is not an address that others can dial", s.Advertise).
 			WithHint("pass --advertise HOST:PORT")
 	}
 	for _, text := range c.Peers {
 		seed, err := mesh.ParseSeed(text)
 		if err != nil {
-			return s, client.Errorf(client.CodeInvalid, "cannot use a --peer: %v", err).
+			return s, schema.Errorf(schema.CodeInvalid, "cannot use a --peer: %v", err).
 				WithHint("pass the card that `harborline id` prints on a running community peer")
 		}
 		s.Peers = slices.DeleteFunc(slices.Clone(s.Peers), func(old home.Peer) bool {
@@ -85,7 +84,7 @@ func hostOf(address string) string {
 // listen opens the peer's port, if it is to have one, and notes in s the port that it got.
 func (p *Peer) listen(s *home.Settings) (net.Listener, error) {
 	if s.Community && (s.Listen == Off || s.Proxy != "") {
-		return nil, client.Errorf(client.CodeInvalid, "a community peer has to listen").WithHint("pass --listen HOST:PORT")
+		return nil, schema.Errorf(schema.CodeInvalid, "a community peer has to listen").WithHint("pass --listen HOST:PORT")
 	}
 	if s.Source || s.Proxy != "" || s.Listen == Off {
 		return nil, nil
@@ -105,7 +104,7 @@ func (p *Peer) listen(s *home.Settings) (net.Listener, error) {
 		}
 	}
 	if err != nil {
-		return nil, client.Errorf(client.CodeUnavailable, "cannot listen on %s: %v", address, err).
+		return nil, schema.Errorf(schema.CodeUnavailable, "cannot listen on %s: %v", address, err).
 			WithHint("stop whatever uses that address, or pass another with --listen HOST:PORT")
 	}
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
@@ -126,24 +125,7 @@ func (p *Peer) findAddresses(s home.Settings) {
 			addresses = append(addresses, hex.EncodeToString(knock[:])+"@"+at.String())
 		}
 	}
-	p.addresses.Store(&addresses)
-}
-
-// splitKnock reads a device's address, [KNOCK@]HOST:PORT. Without one of its own it has the knock of its key.
-func splitKnock(address string, device identity.DeviceID) (wire.Knock, string) {
-	text, rest, _ := strings.Cut(address, "@")
-	if raw, err := hex.DecodeString(text); err == nil && len(raw) == len(wire.Knock{}) {
-		return wire.Knock(raw), rest
-	}
-	return wire.KnockOf(device), address
-}
-
-// allDialable is isDialable for the addresses of a device.
-func allDialable(addresses []string) bool {
-	return !slices.ContainsFunc(addresses, func(address string) bool {
-		_, address = splitKnock(address, identity.DeviceID{})
-		return !isDialable(address)
-	})
+	p.Self.Addresses.Store(&addresses)
 }
 
 // reachableAt returns the addresses at which a peer with these settings can be dialled, the best first.
@@ -178,55 +160,17 @@ func interfaceIPs() []netip.Addr {
 		return []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1})}
 	}
 	slices.SortStableFunc(ips, func(a, b netip.Addr) int { return cmp.Compare(a.BitLen(), b.BitLen()) })
-	return ips[:min(len(ips), maxAddresses)]
-}
-
-// isDialable reports whether an address from a link, a card or a hint may be
-// dialled. Link-local addresses, where cloud metadata services live, may not.
-func isDialable(address string) bool {
-	host, portText, err := net.SplitHostPort(address)
-	if err != nil || host == "" || len(address) > identity.MaxAddressLength {
-		return false
-	}
-	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 {
-		return false
-	}
-	if ip, err := netip.ParseAddr(host); err == nil {
-		return ip.Zone() == "" && (ip.IsGlobalUnicast() || ip.IsLoopback())
-	}
-	for _, r := range host {
-		if (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && (r < '0' || r > '9') && r != '.' && r != '-' && r != '_' {
-			return false
-		}
-	}
-	return true
-}
-
-// Address returns where the peer can be reached, or "" if it does not listen.
-func (p *Peer) Address() string {
-	if addresses := p.ownAddresses(); len(addresses) > 0 {
-		_, address := splitKnock(addresses[0], p.device.ID())
-		return address
-	}
-	return ""
-}
-
-// ownAddresses returns what to give to those who may dial this peer.
-func (p *Peer) ownAddresses() []string {
-	if addresses := p.addresses.Load(); addresses != nil {
-		return *addresses
-	}
-	return nil
+	return ips[:min(len(ips), links.MaxAddresses)]
 }
 
 // hasMoved looks the device's addresses up again, since laptops change networks, and reports whether they differ.
 func (p *Peer) hasMoved() bool {
-	old := p.addresses.Load()
+	old := p.Self.Addresses.Load()
 	if old == nil {
 		return false
 	}
 	p.findAddresses(p.home.Settings.Get())
-	return !slices.Equal(*old, p.ownAddresses())
+	return !slices.Equal(*old, p.Self.OwnAddresses())
 }
 
 // MetricsAddress returns the TCP address for metrics and health, or "" if there is none.

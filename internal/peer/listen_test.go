@@ -27,21 +27,21 @@ func TestALaptopAnswersItsColleaguesAndNobodyElse(t *testing.T) {
 	check(Init(anaHome, InitOptions{Name: "ana", NoSync: true}))
 	check(Init(benHome, InitOptions{Name: "ben", NoSync: true}))
 	ana, ben := startRoaming(t, anaHome), startRoaming(t, benHome)
-	check(ana.CreateSpace(ctx, client.SpaceRequest{Name: "desk", NoHosts: true}))
-	granted, err := ana.Grant(ctx, client.GrantRequest{Who: ben.Card().String(), Scope: "desk", Level: client.Write})
+	check(ana.Spaces.Create(ctx, client.SpaceRequest{Name: "desk", NoHosts: true}))
+	granted, err := ana.Access.Grant(ctx, client.GrantRequest{Who: ben.Self.Card().String(), Scope: "desk", Level: client.Write})
 	check(nil, err)
-	check(ben.Join(ctx, client.JoinRequest{Link: granted.Link, Timeout: client.Duration(time.Minute)}))
+	check(ben.Invitations.Join(ctx, client.JoinRequest{Link: granted.Link, Timeout: client.Duration(time.Minute)}))
 
 	check(nil, ana.Close())
 	ana = startRoaming(t, anaHome)
-	check(ben.Put(ctx, client.Doc{Scope: "desk", Path: "a"}, strings.NewReader("no host has this"), client.WriteOptions{Timeout: time.Minute}))
+	check(ben.Documents.Put(ctx, client.Doc{Scope: "desk", Path: "a"}, strings.NewReader("no host has this"), client.WriteOptions{Timeout: time.Minute}))
 
 	stranger, err := wire.New(wire.Config{Device: identity.NewDevice(identity.NewRecovery())})
 	check(nil, err)
-	if conn, err := stranger.DialAnonymously(ctx, ana.Address(), identity.DeviceID{}); err == nil {
+	if conn, err := stranger.DialAnonymously(ctx, ana.Self.Address(), identity.DeviceID{}); err == nil {
 		t.Errorf("a stranger was shown %v", conn.Peer())
 	}
-	if _, err := stranger.DialDevice(ctx, ana.Address(), wire.KnockOf(ana.device.ID()), ana.device.ID()); err == nil {
+	if _, err := stranger.DialDevice(ctx, ana.Self.Address(), wire.KnockOf(ana.device.ID()), ana.device.ID()); err == nil {
 		t.Error("someone with her card recognised her laptop")
 	}
 }

@@ -1,11 +1,11 @@
 package peer
 
 import (
-	"harborline/client"
+	"harborline/internal/app/events"
 	"harborline/internal/app/note"
-	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/replicate"
+	"harborline/schema"
 )
 
 // observeNode hears of everything that replication does, in order. It must not wait.
@@ -15,23 +15,23 @@ func (p *Peer) observeNode(e replicate.Event) {
 	scope := vault.Scope{Space: e.Space, ID: e.Scope}
 	switch e.Kind {
 	case replicate.RecordsAdded:
-		p.catalog.forget(e.Space)
-		p.upkeep.mark(e.Space)
-		p.watchers.publish(happening{kind: client.EventAccess, scope: vault.Scope{Space: e.Space}, records: notable(e.Records)})
+		p.catalog.Forget(e.Space)
+		p.upkeep.Mark(e.Space)
+		p.watchers.Publish(events.Happening{Kind: schema.EventAccess, Scope: vault.Scope{Space: e.Space}, Records: events.Notable(e.Records)})
 	case replicate.ScopeLost:
-		p.catalog.forget(e.Space)
-		p.watchers.publish(happening{kind: client.EventScopeLost, scope: scope})
+		p.catalog.Forget(e.Space)
+		p.watchers.Publish(events.Happening{Kind: schema.EventScopeLost, Scope: scope})
 	case replicate.StateChanged:
-		p.watchers.publish(happening{kind: client.EventState, scope: scope, resource: e.Resource})
+		p.watchers.Publish(events.Happening{Kind: schema.EventState, Scope: scope, Resource: e.Resource})
 	case replicate.BecameCurrent:
-		if card := p.card.Get(); card != nil && len(card.Retirements) > 0 {
-			p.upkeep.mark(e.Space)
+		if card := p.Self.Stored.Get(); card != nil && len(card.Retirements) > 0 {
+			p.upkeep.Mark(e.Space)
 		}
-		news := happening{kind: client.EventInSync, scope: vault.Scope{Space: e.Space}}
-		if p.showsDevice(e.Space, e.Device) {
-			news.device = e.Device
+		news := events.Happening{Kind: schema.EventInSync, Scope: vault.Scope{Space: e.Space}}
+		if p.catalog.ShowsDevice(e.Space, e.Device) {
+			news.Device = e.Device
 		}
-		p.watchers.publish(news)
+		p.watchers.Publish(news)
 	default:
 	}
 }
@@ -42,28 +42,17 @@ func (p *Peer) observeVault(e vault.Event) {
 	p.folders.HandleVault(e)
 	switch e.Kind {
 	case vault.Readable:
-		p.watchers.publish(happening{kind: client.EventVersion, scope: e.Scope, resource: e.Resource, version: e.Version, device: e.Author})
+		p.watchers.Publish(events.Happening{Kind: schema.EventVersion, Scope: e.Scope, Resource: e.Resource, Version: e.Version, Device: e.Author})
 	case vault.Changed:
-		p.watchers.publish(happening{kind: client.EventDocument, scope: e.Scope, resource: e.Resource})
+		p.watchers.Publish(events.Happening{Kind: schema.EventDocument, Scope: e.Scope, Resource: e.Resource})
 	case vault.NoteChanged:
-		p.catalog.forget(e.Scope.Space)
+		p.catalog.Forget(e.Scope.Space)
 		if e.Topic != (note.Member{}).Topic() {
-			p.upkeep.mark(e.Scope.Space)
+			p.upkeep.Mark(e.Scope.Space)
 		}
-		p.watchers.publish(happening{kind: client.EventName, scope: e.Scope})
+		p.watchers.Publish(events.Happening{Kind: schema.EventName, Scope: e.Scope})
 	case vault.Exported:
-		p.logFailure("exporting unsaved work", e.Err)
-		p.watchers.publish(happening{kind: client.EventExported, scope: e.Scope, exported: e.Dir})
+		p.life.LogFailure("exporting unsaved work", e.Err)
+		p.watchers.Publish(events.Happening{Kind: schema.EventExported, Scope: e.Scope, Exported: e.Dir})
 	}
-}
-
-// notable returns the IDs of a batch of records; of a large one, the cuts and the last.
-func notable(records []*authority.Record) (ids []authority.RecordID) {
-	for i, record := range records {
-		last := i >= len(records)-maxEventRecords/2
-		if last || record.IsCut() && len(ids) < maxEventRecords/2 {
-			ids = append(ids, record.ID())
-		}
-	}
-	return ids
 }

@@ -1,24 +1,22 @@
-// Package peer is one running Harborline peer. It wires the store, replication,
-// the vault and the mesh together, and turns what a user asks for, in names and
-// links, into records and items.
+// Package peer starts and stops one Harborline peer. It opens the home, the store, replication, the vault and
+// the mesh, and connects to them the packages under internal/app, which do what a user asks for.
 //
-// Its operations take and return the types of package client. [Explain] turns
-// any of their errors into one with a code and a next step.
+// A person who talks to sources runs one more peer for each, under an alias. Those are started and stopped
+// here too, and [Combined] shows them all as one.
 package peer
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"net/netip"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	"harborline/internal/app/events"
 	"harborline/internal/app/folder"
 	"harborline/internal/app/home"
+	"harborline/internal/app/metrics"
 	"harborline/internal/app/settle"
-	"harborline/internal/authority"
+	"harborline/internal/app/upkeep"
 	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -79,31 +77,15 @@ type Config struct {
 
 // Peer is a running peer. Its methods are safe for concurrent use.
 type Peer struct {
-	config  Config
-	log     *slog.Logger
-	home    *home.Home
-	device  *identity.Device
-	role    mesh.Role
-	started time.Time
-	// addresses are where this peer can be reached, the best first.
-	addresses atomic.Pointer[[]string]
+	parts
+
+	config Config
+	log    *slog.Logger
+	home   *home.Home
+	device *identity.Device
+	role   mesh.Role
 	// roaming is the listener of a device that was given no address.
 	roaming *wire.Roaming
-	// registered is set once a home peer has had this person's card and list.
-	registered atomic.Bool
-	// unanswered holds the community peers whose last dial failed, as keys.
-	unanswered sync.Map
-	// mismatch is the latest dial that met another version of the protocol.
-	mismatch atomic.Pointer[mismatch]
-	// syncedBefore is from earlier runs, and never changes.
-	syncedBefore syncTimes
-
-	card        *home.File[*identity.Card]
-	contacts    home.Table[identity.PersonID, contact]
-	joined      home.Table[authority.SpaceID, Link]
-	cancelled   home.Table[authority.SpaceID, bool]
-	pending     home.Table[string, pendingNotice]
-	invitations home.Table[invitationID, invitation]
 
 	endpoint *wire.Endpoint
 	store    *store.Store
@@ -113,37 +95,17 @@ type Peer struct {
 	folders  *folder.Manager
 	settling *settle.Watcher
 
-	catalog  catalog
-	expected expected
-	watchers *watchers
-	upkeep   upkeep
-	writing  await.Locks[documentKey]
-	metrics  metrics
+	watchers *events.Watchers
+	upkeep   *upkeep.Queue
+	counters *metrics.Counters
 
-	following following
-	aliases   aliases
-	cover     cover
-	// changing makes each change of authority see the one before it.
-	changing sync.Mutex
+	aliases aliases
+	cover   cover
 
-	ctx     context.Context
-	stop    context.CancelFunc
 	restart await.Bell
-	tasksMu sync.Mutex
-	tasks   sync.WaitGroup
 	// closers are run in reverse once the tasks have ended.
 	closers []func() error
 	closed  func() error
-}
-
-// Go runs task in the background. Its context ends when the peer closes, and
-// Close waits for it. After Close it does nothing.
-func (p *Peer) Go(task func(context.Context)) {
-	p.tasksMu.Lock()
-	defer p.tasksMu.Unlock()
-	if p.ctx.Err() == nil {
-		p.tasks.Go(func() { task(p.ctx) })
-	}
 }
 
 // Close stops the peer and releases its home. Calling it again does nothing.
@@ -151,35 +113,14 @@ func (p *Peer) Close() error { return p.closed() }
 
 func (p *Peer) shutDown() (err error) {
 	if p.mesh != nil { // while the connections are still open
-		p.saveSyncTimes()
+		p.Arrival.SaveSyncTimes()
 	}
-	p.tasksMu.Lock()
-	p.stop()
-	p.tasksMu.Unlock()
-	p.tasks.Wait()
+	p.life.StopTasks()
 	for i := len(p.closers) - 1; i >= 0; i-- {
 		err = errors.Join(err, p.closers[i]())
 	}
 	return err
 }
 
-// bound returns a context that also ends after timeout, or when the peer closes.
-func (p *Peer) bound(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	forget := context.AfterFunc(p.ctx, cancel)
-	return ctx, func() {
-		forget()
-		cancel()
-	}
-}
-
 // Home returns the peer's home.
 func (p *Peer) Home() *home.Home { return p.home }
-
-// logFailure records a background failure by its code alone, since a message
-// may hold a name or a path.
-func (p *Peer) logFailure(doing string, err error) {
-	if err != nil && p.ctx.Err() == nil {
-		p.log.Warn("background work failed", "doing", doing, "code", Explain(err).Code)
-	}
-}

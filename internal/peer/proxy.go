@@ -6,8 +6,9 @@ import (
 	"net/url"
 	"strings"
 
-	"harborline/client"
+	"harborline/internal/app/input"
 	"harborline/internal/net/wire"
+	"harborline/schema"
 )
 
 // numericProxy refuses a proxy that could be found only by a DNS look-up.
@@ -20,14 +21,14 @@ func numericProxy(proxy string) (string, error) {
 	}
 	u, err := url.Parse(proxy)
 	if _, invalid := wire.SOCKS5(proxy, nil); err != nil || invalid != nil {
-		return "", client.Errorf(client.CodeInvalid, "the proxy's address is not valid").
+		return "", schema.Errorf(schema.CodeInvalid, "the proxy's address is not valid").
 			WithHint("write IP:PORT or socks5://USER:PASSWORD@IP:PORT; Tor's is 127.0.0.1:9050")
 	}
 	if strings.EqualFold(u.Hostname(), "localhost") {
 		u.Host = net.JoinHostPort("127.0.0.1", u.Port())
 	}
 	if _, err := netip.ParseAddr(u.Hostname()); err != nil {
-		return "", client.Errorf(client.CodeInvalid, "finding the proxy %q would take a DNS look-up", clip(u.Hostname())).
+		return "", schema.Errorf(schema.CodeInvalid, "finding the proxy %q would take a DNS look-up", input.Clip(u.Hostname())).
 			WithHint("give its IP address")
 	}
 	return u.String(), nil

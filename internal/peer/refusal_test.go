@@ -277,7 +277,7 @@ func TestARefusalNamesWhatHasNotArrived(t *testing.T) {
 			d.grant("desk", client.Write)
 			d.ana.Stop()
 			d.wantRefusal("diary", client.CodeUnavailable, "has not arrived")
-			d.ben.Running.AgeExpectations(11 * time.Minute)
+			d.ben.Running.Arrival.AgeExpectations(11 * time.Minute)
 			d.wantRefusal("diary", client.CodeNotFound, "no space")
 			d.wantRefusal(d.space, client.CodeUnavailable, "has not arrived")
 		},
@@ -285,7 +285,7 @@ func TestARefusalNamesWhatHasNotArrived(t *testing.T) {
 			d.ben = testnet.New(d.T, peer.InitOptions{Name: "cam"}, d.host).Start()
 			d.ben.AwaitStatus("to attach", func(s client.Status) bool { return s.Attached })
 			d.grant("desk", client.Write)
-			until(d.T, "the notice", func() bool { return len(d.ben.Running.Notices()) == 1 })
+			until(d.T, "the notice", func() bool { return len(d.ben.Running.Joining.Notices()) == 1 })
 			d.wantRefusal("diary", client.CodeNotFound, "no space")
 		},
 		"a grant": func(d *desk) {

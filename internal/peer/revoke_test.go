@@ -74,7 +74,7 @@ func BenchmarkRevocationInForce(b *testing.B) {
 				req := importEditor(b, ana.Start(), 30_000, people)
 				b.StartTimer()
 				start := time.Now()
-				if out, err := ana.Running.Revoke(b.Context(), req); err != nil || len(out.Lost) != people+1 {
+				if out, err := ana.Running.Access.Revoke(b.Context(), req); err != nil || len(out.Lost) != people+1 {
 					b.Fatalf("%d people lost access: %v", len(out.Lost), err)
 				}
 				b.StopTimer()

@@ -4,10 +4,13 @@ import (
 	"context"
 	"time"
 
-	"harborline/client"
 	"harborline/internal/app/home"
+	"harborline/internal/app/invitations"
+	"harborline/internal/app/links"
+	"harborline/internal/app/ownlist"
 	"harborline/internal/identity"
 	"harborline/internal/sync/store/scratchfs"
+	"harborline/schema"
 )
 
 // Visit describes one run of a source's peer.
@@ -30,15 +33,15 @@ func (v Visit) Check() error {
 	if _, err := (Config{Proxy: v.Proxy, Peers: v.Peers}).apply(home.Settings{}); err != nil || v.Link == "" {
 		return err
 	}
-	t, err := parseTicket(v.Link)
+	t, err := invitations.ParseTicket(v.Link)
 	switch {
 	case err != nil:
 		return err
 	case !t.Source:
-		return client.Errorf(client.CodeInvalid, "this invitation is for a colleague, not for a source").
+		return schema.Errorf(schema.CodeInvalid, "this invitation is for a colleague, not for a source").
 			WithHint("accept it with `harborline join`, or ask the reporter for a link from `harborline source invite`")
-	case v.First && time.Now().After(t.expiry()):
-		return refusal(client.InvitationExpired, t.expiry())
+	case v.First && time.Now().After(t.Expiry()):
+		return invitations.Refusal(schema.InvitationExpired, t.Expiry())
 	}
 	return nil
 }
@@ -66,7 +69,7 @@ func StartSource(ctx context.Context, dir string, v Visit) (p *Peer, err error) 
 func CheckSourceHome(dir string) (kept bool, err error) {
 	h, err := home.Open(dir)
 	switch {
-	case client.CodeOf(err) == client.CodeNotFound:
+	case schema.CodeOf(err) == schema.CodeNotFound:
 		return false, nil
 	case err == nil && !h.Protected() && !h.Settings.Get().Source:
 		return false, errNotASource(dir)
@@ -75,55 +78,49 @@ func CheckSourceHome(dir string) (kept bool, err error) {
 }
 
 func errNotASource(dir string) error {
-	return client.Errorf(client.CodeExists, "%s holds your usual identity, and a source needs a fresh one", dir).
+	return schema.Errorf(schema.CodeExists, "%s holds your usual identity, and a source needs a fresh one", dir).
 		WithHint("put --home NEW-FOLDER before the command")
 }
-
-// isForgetful reports whether this peer keeps nothing when it stops.
-func (p *Peer) isForgetful() bool { return p.config.visit.Device != nil }
-
-// isFleeting reports whether nobody may ever use this identity again.
-func (p *Peer) isFleeting() bool { return p.isForgetful() && p.config.visit.First }
 
 // beginVisit accepts the link before the mailbox is read, where the answer to an earlier visit may lie.
 func (p *Peer) beginVisit() error {
 	if p.config.visit.Link == "" {
 		return nil
 	}
-	t, err := parseTicket(p.config.visit.Link)
+	t, err := invitations.ParseTicket(p.config.visit.Link)
 	if err != nil {
 		return err
 	}
-	return p.sendAcceptance(t, p.isFleeting())
+	return p.Invitations.SendAcceptance(t, p.Self.Fleeting)
 }
 
 // JoinReporter waits for a source's space. One who has been there before finds it
 // on their own list, and does not need the reporter's device to be online.
-func (p *Peer) JoinReporter(ctx context.Context, timeout time.Duration) (client.Joined, error) {
-	req := client.JoinRequest{Link: p.config.visit.Link, Timeout: client.Duration(timeout)}
+func (p *Peer) JoinReporter(ctx context.Context, timeout time.Duration) (schema.Joined, error) {
+	req := schema.JoinRequest{Link: p.config.visit.Link, Timeout: schema.Duration(timeout)}
 	if !p.config.visit.First {
-		p.poll(ctx, timeout, p.registered.Load)
+		p.life.Poll(ctx, timeout, p.Self.Registered.Load)
 	}
 	for key, value := range p.mesh.List() {
-		if _, isSpace := listedSpace(key); isSpace {
-			if link, err := unmarshalLink(value); err == nil {
+		if _, isSpace := ownlist.ListedSpace(key); isSpace {
+			if link, err := links.Unmarshal(value); err == nil {
 				req.Link = link.String()
 			}
 		}
 	}
 	switch {
 	case req.Link != "":
-		return p.Join(ctx, req)
-	case !p.registered.Load():
-		return client.Joined{}, client.Errorf(client.CodeUnavailable, "no community peer has answered")
+		return p.Invitations.Join(ctx, req)
+	case !p.Self.Registered.Load():
+		return schema.Joined{}, schema.Errorf(schema.CodeUnavailable, "no community peer has answered")
 	default:
-		return client.Joined{}, client.Errorf(client.CodeNotFound, "this network has no trace of that code").
+		return schema.Joined{}, schema.Errorf(schema.CodeNotFound, "this network has no trace of that code").
 			WithHint("check the words and their order; if the reporter has yet to let you in, give their link as well")
 	}
 }
 
 // AwaitWayBack waits until a source's home peers know of their space, so that the code alone leads back to it.
 func (p *Peer) AwaitWayBack(ctx context.Context, timeout time.Duration) {
-	p.logFailure("remembering spaces", p.rememberSpaces(p.node.Spaces()))
-	p.poll(ctx, timeout, p.mesh.Published)
+	p.life.LogFailure("remembering spaces", p.Joining.RememberSpaces(p.node.Spaces()))
+	p.life.Poll(ctx, timeout, p.mesh.Published)
 }

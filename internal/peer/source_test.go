@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/app/catalog"
 	"harborline/internal/app/note"
 )
 
@@ -19,20 +20,20 @@ func TestASourcesSpaceHasNoAddressesEvenAfterARenaming(t *testing.T) {
 	p, err := Start(t.Context(), Config{Home: dir, Listen: "127.0.0.1:0"})
 	check(nil, err)
 	defer p.Close()
-	check(p.CreateSpace(t.Context(), client.SpaceRequest{Name: "tips", NoHosts: true}))
+	check(p.Spaces.Create(t.Context(), client.SpaceRequest{Name: "tips", NoHosts: true}))
 	space := p.node.Spaces()[0]
-	root := rootOf(space)
-	check(nil, p.writeNote(root, p.introduction(root)))
-	if len(p.membersOf(space)[p.device.ID()].Addresses) == 0 {
+	root := catalog.RootOf(space)
+	check(nil, p.catalog.WriteNote(root, p.Spaces.Introduction(root)))
+	if len(p.catalog.MembersOf(space)[p.device.ID()].Addresses) == 0 {
 		t.Fatal("an ordinary space has no addresses")
 	}
 
-	check(nil, p.writeNote(root, note.Name{Path: []string{"tips"}, Discreet: true}))
-	check(p.Rename(t.Context(), client.RenameRequest{Scope: "tips", Name: "harbour"}))
-	if said := p.introduction(root).Addresses; len(said) > 0 {
+	check(nil, p.catalog.WriteNote(root, note.Name{Path: []string{"tips"}, Discreet: true}))
+	check(p.Spaces.Rename(t.Context(), client.RenameRequest{Scope: "tips", Name: "harbour"}))
+	if said := p.Spaces.Introduction(root).Addresses; len(said) > 0 {
 		t.Errorf("this device would announce %v", said)
 	}
-	if heard := p.membersOf(space)[p.device.ID()].Addresses; len(heard) > 0 {
+	if heard := p.catalog.MembersOf(space)[p.device.ID()].Addresses; len(heard) > 0 {
 		t.Errorf("this device would dial %v", heard)
 	}
 }

@@ -6,11 +6,14 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"time"
 
-	vm "github.com/VictoriaMetrics/metrics"
-
+	"harborline/internal/app/events"
 	"harborline/internal/app/home"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/metrics"
+	"harborline/internal/app/operator"
+	"harborline/internal/app/self"
+	"harborline/internal/app/upkeep"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
@@ -30,37 +33,61 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	if config.interfaceIPs == nil {
 		config.interfaceIPs = interfaceIPs
 	}
-	p := &Peer{config: config, cover: config.cover, started: time.Now(), log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
-	p.metrics.writes = vm.NewSet()
-	p.watchers = cmp.Or(p.everyday().watchers, new(watchers))
-	p.upkeep.wake, p.aliases.wake, p.restart = await.NewBell(), await.NewBell(), await.NewBell()
-	p.ctx, p.stop = context.WithCancel(context.WithoutCancel(ctx))
+	p := &Peer{parts: newParts(), config: config, cover: config.cover, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
+	p.life, p.counters, p.upkeep = lifetime.Begin(ctx, p.log), metrics.New(), upkeep.NewQueue()
+	p.watchers = cmp.Or(p.everyday().watchers, new(events.Watchers))
+	p.aliases.wake, p.restart = await.NewBell(), await.NewBell()
 	p.closed = sync.OnceValue(p.shutDown)
-	for _, step := range []func() error{p.openHome, p.openStore, p.loadSyncTimes, p.openShared, p.openNetwork, p.startFollowing, p.startAliases, p.beginVisit, ctx.Err} {
+	for _, step := range []func() error{p.open, p.Arrival.LoadSyncTimes, p.openShared, p.Following.Start, p.startAliases, p.beginVisit, ctx.Err} {
 		if err := step(); err != nil {
 			_ = p.Close() // the first failure is the one to report
 			return nil, err
 		}
 	}
-	p.rejoin()
-	p.Go(func(ctx context.Context) { p.node.Run(ctx) })
-	p.Go(func(ctx context.Context) { p.logFailure("running the mesh", p.mesh.Run(ctx)) })
-	p.Go(p.vault.Run)
-	p.Go(p.settling.Run)
-	p.Go(p.register)
-	if !p.isAlias() {
-		p.folders.Start(p.ctx)
+	p.Joining.Rejoin()
+	p.life.Go(func(ctx context.Context) { p.node.Run(ctx) })
+	p.life.Go(func(ctx context.Context) { p.life.LogFailure("running the mesh", p.mesh.Run(ctx)) })
+	p.life.Go(p.vault.Run)
+	p.life.Go(p.settling.Run)
+	p.life.Go(p.register)
+	if !p.Self.IsAlias {
+		p.folders.Start(p.life.Ctx)
 	}
-	if p.isEveryday() {
-		p.Go(p.tendAliases)
+	if p.Self.IsEveryday() {
+		p.life.Go(p.tendAliases)
 	}
 	if p.role != mesh.RoleCommunity {
-		p.Go(p.runUpkeep)
+		p.life.Go(p.runUpkeep)
 	}
-	if !p.isAlias() { // a log should not count someone's sources
+	if !p.Self.IsAlias { // a log should not count someone's sources
 		p.log.Info("peer started", "community", p.role == mesh.RoleCommunity, "spaces", len(p.node.Spaces()))
 	}
 	return p, nil
+}
+
+// open opens the layers from the disk up to the network, and connects the parts to them.
+func (p *Peer) open() error {
+	if err := p.openHome(); err != nil {
+		return err
+	}
+	kept, err := loadTables(p.home)
+	if err != nil {
+		return err
+	}
+	p.aliases.table = kept.aliases
+	visit := p.config.visit
+	*p.Self = self.Self{
+		Device: p.device, Home: p.home, Role: p.role, Stored: kept.card,
+		IsAlias: p.cover.everyday != nil, Forgetful: visit.Device != nil, Fleeting: visit.Device != nil && visit.First,
+	}
+	if err := p.openStore(); err != nil {
+		return err
+	}
+	if err := p.openNetwork(); err != nil {
+		return err
+	}
+	p.connect(kept)
+	return nil
 }
 
 func (p *Peer) openHome() (err error) {
@@ -85,30 +112,7 @@ func (p *Peer) openHome() (err error) {
 	if p.config.visit.Link != "" && p.role != mesh.RoleSource {
 		return errNotASource(p.home.Dir())
 	}
-	return p.loadTables()
-}
-
-func (p *Peer) loadTables() (err error) {
-	if p.invitations, err = home.LoadTable[invitationID, invitation](p.home, "invitations.json"); err != nil {
-		return err
-	}
-	if p.card, err = loadCard(p.home); err != nil {
-		return err
-	}
-	if p.contacts, err = home.LoadTable[identity.PersonID, contact](p.home, "contacts.json"); err != nil {
-		return err
-	}
-	if p.joined, err = home.LoadTable[authority.SpaceID, Link](p.home, "spaces.json"); err != nil {
-		return err
-	}
-	if p.cancelled, err = home.LoadTable[authority.SpaceID, bool](p.home, "cancelled.json"); err != nil {
-		return err
-	}
-	if p.aliases.table, err = home.LoadTable[identity.PersonID, keptAlias](p.home, "aliases.json"); err != nil {
-		return err
-	}
-	p.pending, err = home.LoadTable[string, pendingNotice](p.home, "notices.json")
-	return err
+	return nil
 }
 
 func (p *Peer) openStore() (err error) {
@@ -127,19 +131,19 @@ func (p *Peer) openStore() (err error) {
 	p.node, err = replicate.Open(replicate.Config{
 		Device:    p.device,
 		Community: p.role == mesh.RoleCommunity,
-		HostsOnly: p.role == mesh.RoleSource || p.isAlias(),
+		HostsOnly: p.role == mesh.RoleSource || p.Self.IsAlias,
 		Store:     p.store,
 		Dial: func(ctx context.Context, space authority.SpaceID, device identity.DeviceID) (gate.Transport, error) {
-			conn, err := p.dial(ctx, space, device)
+			conn, err := p.reach.Dial(ctx, space, device)
 			if err != nil {
 				return nil, err
 			}
 			return conn, nil
 		},
-		Admit:      p.admits,
+		Admit:      p.hostsFor,
 		Quota:      policy.Quota,
 		SpaceQuota: policy.SpaceQuota,
-		Retired:    p.isRetired,
+		Retired:    p.Contacts.IsRetired,
 		Observe:    p.observeNode,
 		Audit:      p.config.Audit,
 		Log:        p.log,
@@ -148,7 +152,7 @@ func (p *Peer) openStore() (err error) {
 		return err
 	}
 	exportDir := p.everyday().home.Path(home.UnsavedDir)
-	if p.isForgetful() {
+	if p.Self.Forgetful {
 		exportDir = ""
 	}
 	p.vault = vault.New(vault.Config{
@@ -161,8 +165,8 @@ func (p *Peer) openStore() (err error) {
 
 // openShared opens what a person has once, however many aliases they have.
 func (p *Peer) openShared() error {
-	if p.isAlias() {
-		p.contacts, p.folders = p.everyday().contacts, p.everyday().folders
+	if p.Self.IsAlias {
+		p.folders = p.everyday().folders
 		return nil
 	}
 	p.closers = append(p.closers, p.aliases.close) // after the folders, which use them
@@ -183,7 +187,7 @@ func (p *Peer) openNetwork() error {
 			return err
 		}
 	}
-	if p.endpoint, err = wire.New(wire.Config{Device: p.device, Network: network, Tap: p.config.Tap, OnMismatch: p.noteMismatch}); err != nil {
+	if p.endpoint, err = wire.New(wire.Config{Device: p.device, Network: network, Tap: p.config.Tap, OnMismatch: p.reach.NoteMismatch}); err != nil {
 		return err
 	}
 	listener, err := p.listen(&settings)
@@ -208,25 +212,25 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 		Endpoint:  p.endpoint,
 		Role:      p.role,
 		Listener:  listener,
-		Advertise: p.Address(),
+		Advertise: p.Self.Address(),
 		Dir:       p.home.Path(home.StoreDir, "mesh"),
 		OutboxDir: p.home.Path(home.OutboxDir),
 		FileKey:   p.home.Key(),
-		Forgetful: p.isForgetful(),
+		Forgetful: p.Self.Forgetful,
 		Proxied:   settings.Proxy != "",
-		Card:      p.Card(),
-		Policy:    p.hostingOffer,
-		Admit:     p.admits,
+		Card:      p.Self.Card(),
+		Policy:    func() mesh.Policy { return operator.HostingOffer(p.home.Settings.Get().Policy, p.store.Size()) },
+		Admit:     p.hostsFor,
 		OnSync:    func(conn *wire.Conn) { p.node.Serve(conn) },
 		OnNotice:  p.receiveNotice,
 		OnCard: func(card identity.Card) {
-			p.learnOwnCard(card)
+			p.Devices.LearnOwnCard(card)
 			p.pokeAliases()
 		},
 		OnList: p.learnListEntry,
 		Log:    p.log,
 	}
-	if p.isAlias() { // it takes no calls, and keeps to peers that do not know the person
+	if p.Self.IsAlias { // it takes no calls, and keeps to peers that do not know the person
 		config.OnSync, config.Avoid = nil, p.circle
 	}
 	for _, seed := range settings.Peers {
@@ -234,4 +238,9 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 	}
 	p.mesh, err = mesh.Open(config)
 	return err
+}
+
+// hostsFor reports whether the operator hosts a space with these owners.
+func (p *Peer) hostsFor(owners []identity.PersonID) bool {
+	return operator.Admits(p.home.Settings.Get().Policy, owners)
 }

@@ -90,7 +90,7 @@ func (p *Peer) Start() *Peer {
 	if p.Server, err = api.Serve(p.Running); err != nil {
 		p.t.Fatal(err)
 	}
-	p.Self = p.Running.Identity()
+	p.Self = p.Running.Self.Identity()
 	return p
 }
 

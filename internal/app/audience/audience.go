@@ -17,10 +17,10 @@ import (
 	"slices"
 	"strings"
 
-	"harborline/client"
 	"harborline/internal/content/metadata"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
+	"harborline/schema"
 )
 
 // Guard decides for one peer. It keeps no state.
@@ -42,7 +42,7 @@ type Passage struct {
 	Name string
 	// Publishing means that the user has asked for the public as its audience in so many words.
 	Publishing bool
-	client.Consent
+	schema.Consent
 }
 
 // Gain is who can read something after a passage, and could not before.
@@ -85,11 +85,11 @@ type Passed struct {
 	Content io.Reader
 	Cleaned bool
 	Size    int64
-	client.Disclosure
+	schema.Disclosure
 }
 
 // Pass returns the content to write. If that needs consent which p lacks, it
-// also fails with [client.CodeHeld]. It reads nothing of a file that no rule concerns.
+// also fails with [schema.CodeHeld]. It reads nothing of a file that no rule concerns.
 func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, error) {
 	out, gain := Passed{Content: content}, g.gainOf(p)
 	if !g.Examines(p.To) && (p.Confirmed || !gain.Any()) {
@@ -125,7 +125,7 @@ func (p *Passed) examine(ctx context.Context, clean bool) error {
 	file := start.Bytes()
 	p.Content = io.MultiReader(&start, p.Content)
 	if len(file) > maxExamined {
-		p.Warnings = []client.Warning{{Kind: client.WarnUnchecked, Field: "the file", Value: fmt.Sprintf("it is larger than %d MiB", maxExamined>>20)}}
+		p.Warnings = []schema.Warning{{Kind: schema.WarnUnchecked, Field: "the file", Value: fmt.Sprintf("it is larger than %d MiB", maxExamined>>20)}}
 		return nil
 	}
 	if !clean {
@@ -137,20 +137,20 @@ func (p *Passed) examine(ctx context.Context, clean bool) error {
 	p.Warnings = warnings(cleaned.Left)
 	if cleaned.Copy != nil {
 		p.Content, p.Cleaned, p.Size = bytes.NewReader(cleaned.Copy), true, int64(len(cleaned.Copy))
-		p.Removed = client.Staying(warnings(cleaned.Found), p.Warnings)
+		p.Removed = schema.Staying(warnings(cleaned.Found), p.Warnings)
 	}
 	return err
 }
 
-func warnings(findings []metadata.Finding) (list []client.Warning) {
+func warnings(findings []metadata.Finding) (list []schema.Warning) {
 	for _, f := range findings {
-		list = append(list, client.Warning{Kind: client.WarningKind(f.Kind), Field: f.Field, Value: f.Value})
+		list = append(list, schema.Warning{Kind: schema.WarningKind(f.Kind), Field: f.Field, Value: f.Value})
 	}
 	return list
 }
 
 // Held returns the error for a write that waits for consent.
-func Held(name string, d client.Disclosure) *client.Error {
+func Held(name string, d schema.Disclosure) *schema.Error {
 	var reasons []string
 	switch more := len(d.Readers) - maxNamesInMessage; {
 	case d.Anyone:
@@ -164,7 +164,7 @@ func Held(name string, d client.Disclosure) *client.Error {
 		worst := d.Warnings[0]
 		reasons = append(reasons, fmt.Sprintf("it can tell its readers more than it shows (%s: %s)", worst.Kind, worst.Value))
 	}
-	err := client.Errorf(client.CodeHeld, "%q is held back: %s", name, strings.Join(reasons, ", and ")).
+	err := schema.Errorf(schema.CodeHeld, "%q is held back: %s", name, strings.Join(reasons, ", and ")).
 		WithHint("if that is what you mean, do it again and confirm; on the command line, pass --yes")
 	err.Disclosure = &d
 	return err

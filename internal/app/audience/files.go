@@ -6,26 +6,26 @@ import (
 	"io"
 	"iter"
 
-	"harborline/client"
 	"harborline/internal/content/vault"
+	"harborline/schema"
 )
 
 // PassAll is [Guard.Pass] for the files of an import. Those that need consent are
 // left out, and reported together at the end, so that the user confirms nothing unseen.
 // It appends to removed what the cleaned copies lack.
-func (g Guard) PassAll(ctx context.Context, to vault.Scope, consent client.Consent, files iter.Seq2[client.File, error], removed *[]client.Warning) iter.Seq2[client.File, error] {
+func (g Guard) PassAll(ctx context.Context, to vault.Scope, consent schema.Consent, files iter.Seq2[schema.File, error], removed *[]schema.Warning) iter.Seq2[schema.File, error] {
 	if !g.Examines(to) {
 		return files
 	}
-	return func(yield func(client.File, error) bool) {
+	return func(yield func(schema.File, error) bool) {
 		var held []string
-		all := client.Disclosure{Anyone: isPublic(to)}
+		all := schema.Disclosure{Anyone: isPublic(to)}
 		for file, err := range files {
 			var passed Passed
 			if err == nil {
 				passed, err = g.Pass(ctx, Passage{To: to, Name: file.Path, Consent: consent}, file.Content)
 			}
-			if client.CodeOf(err) == client.CodeHeld {
+			if schema.CodeOf(err) == schema.CodeHeld {
 				held = append(held, file.Path)
 				all.Warnings, all.Removed = appendFor(file.Path, all.Warnings, passed.Warnings), appendFor(file.Path, all.Removed, passed.Removed)
 				if _, err = io.Copy(io.Discard, file.Content); err == nil {
@@ -44,17 +44,17 @@ func (g Guard) PassAll(ctx context.Context, to vault.Scope, consent client.Conse
 			if len(held) > 1 {
 				err.Message += fmt.Sprintf("; so are %d more files", len(held)-1)
 			}
-			yield(client.File{}, err)
+			yield(schema.File{}, err)
 		}
 	}
 }
 
-func appendFor(path string, list, more []client.Warning) []client.Warning {
+func appendFor(path string, list, more []schema.Warning) []schema.Warning {
 	for _, w := range more {
 		if w.Path = path; len(list) < maxWarnings {
 			list = append(list, w)
 		} else {
-			list[len(list)-1] = client.Warning{Kind: client.WarnUnchecked, Field: "the folder", Value: "there is more than can be listed"}
+			list[len(list)-1] = schema.Warning{Kind: schema.WarnUnchecked, Field: "the folder", Value: "there is more than can be listed"}
 		}
 	}
 	return list

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"harborline/client"
 	"harborline/internal/base/atrest"
 	"harborline/internal/base/osfile"
+	"harborline/schema"
 )
 
 // File is a value kept as a JSON file at the top of a home. It is safe for
@@ -56,7 +56,7 @@ func readJSON[T any](key *atrest.Key, path string) (value T, err error) {
 }
 
 func damaged(path string, cause error) error {
-	return client.Errorf(client.CodeDamaged, "cannot read %s: %v", path, cause).WithHint("repair the file or restore it from a backup")
+	return schema.Errorf(schema.CodeDamaged, "cannot read %s: %v", path, cause).WithHint("repair the file or restore it from a backup")
 }
 
 // Get returns the value. The caller must not change what it refers to.

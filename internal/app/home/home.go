@@ -23,10 +23,10 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"harborline/client"
 	"harborline/internal/base/atrest"
 	"harborline/internal/base/osfile"
 	"harborline/internal/identity"
+	"harborline/schema"
 )
 
 // The names of the entries of a home.
@@ -106,7 +106,7 @@ func (h *Home) create(c Contents) error {
 func (h *Home) checkVacant() error {
 	for _, name := range []string{SettingsFile, DeviceFile} {
 		if _, err := os.Lstat(h.Path(name)); err == nil {
-			return client.Errorf(client.CodeExists, "%s already holds an identity", h.dir).
+			return schema.Errorf(schema.CodeExists, "%s already holds an identity", h.dir).
 				WithHint("show it with `harborline id`, or pick another directory with --home")
 		}
 	}
@@ -122,7 +122,7 @@ func (h *Home) open() (_ *Home, err error) {
 		return nil, err
 	}
 	if _, err := os.Stat(h.Path(SettingsFile)); errors.Is(err, fs.ErrNotExist) {
-		return nil, client.Errorf(client.CodeNotFound, "there is no identity in %s", h.dir).
+		return nil, schema.Errorf(schema.CodeNotFound, "there is no identity in %s", h.dir).
 			WithHint("make one with `harborline init --name NAME`, or pick another directory with --home")
 	}
 	if err := h.loadSettings(h.key); err != nil {
@@ -154,7 +154,7 @@ func (h *Home) Lock() error {
 		return fmt.Errorf("locking the home: %w", err)
 	}
 	if !held {
-		return client.Errorf(client.CodeExists, "a peer is already running in %s", h.dir).
+		return schema.Errorf(schema.CodeExists, "a peer is already running in %s", h.dir).
 			WithHint("stop it first, or pick another directory with --home")
 	}
 	h.lock = lock

@@ -9,10 +9,10 @@ import (
 
 	"filippo.io/age"
 
-	"harborline/client"
 	"harborline/internal/base/atrest"
 	"harborline/internal/base/osfile"
 	"harborline/internal/identity"
+	"harborline/schema"
 )
 
 // publicFile holds the chain of a device whose key is protected, so that the home can still say whose it is.
@@ -52,7 +52,7 @@ func (h *Home) Device(passphrase Passphrase) (*identity.Device, error) {
 }
 
 func errLocked() error {
-	return client.Errorf(client.CodeForbidden, "this device's key is protected by a passphrase").
+	return schema.Errorf(schema.CodeForbidden, "this device's key is protected by a passphrase").
 		WithHint("run this at a terminal to type it, or pass --passphrase-file FILE")
 }
 
@@ -70,7 +70,7 @@ func (h *Home) readSecrets(passphrase Passphrase) (s secrets, err error) {
 			return s, errLocked()
 		}
 		if file, err = unprotect(file, passphrase); errors.As(err, new(*age.NoIdentityMatchError)) {
-			return s, client.Errorf(client.CodeForbidden, "the passphrase is wrong").
+			return s, schema.Errorf(schema.CodeForbidden, "the passphrase is wrong").
 				WithHint("try again; if it is forgotten, make a new device with `harborline recover`")
 		}
 	}
@@ -107,7 +107,7 @@ func (h *Home) Chain() (chain identity.Chain, err error) {
 }
 
 func (h *Home) damagedKey(name string, cause error) error {
-	return client.Errorf(client.CodeDamaged, "cannot read the device key %s: %v", h.Path(name), cause).
+	return schema.Errorf(schema.CodeDamaged, "cannot read the device key %s: %v", h.Path(name), cause).
 		WithHint("restore it from a backup, or make a new device from the recovery file with `harborline recover`")
 }
 
@@ -126,7 +126,7 @@ func (h *Home) SetDevice(device *identity.Device) error {
 func (h *Home) writeSecrets(s secrets, passphrase Passphrase, d osfile.Durability) error {
 	switch {
 	case h.transient != nil:
-		return client.Errorf(client.CodeForbidden, "this peer keeps nothing on the disk, and its key cannot change")
+		return schema.Errorf(schema.CodeForbidden, "this peer keeps nothing on the disk, and its key cannot change")
 	case h.inner:
 		return h.writeInnerDevice(s.device, d)
 	}
@@ -195,7 +195,7 @@ func LinkSeed(dir string, create bool) (seed [32]byte, err error) {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return seed, err
 	case !create:
-		return seed, client.Errorf(client.CodeNotFound, "%s has not asked to be linked", dir).
+		return seed, schema.Errorf(schema.CodeNotFound, "%s has not asked to be linked", dir).
 			WithHint("use the answer in the home that printed the request, or start again with `harborline device link`")
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {

@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"harborline/client"
 	"harborline/internal/base/osfile"
 	"harborline/internal/identity"
+	"harborline/schema"
 )
 
 // writeRecovery saves the person's secret where the user said.
@@ -17,15 +17,15 @@ func (h *Home) writeRecovery(c *Contents) (err error) {
 		return err
 	}
 	if c.Passphrase != "" && h.contains(c.RecoveryPath) {
-		return client.Errorf(client.CodeInvalid, "a recovery file in the home would open all that the passphrase protects").
+		return schema.Errorf(schema.CodeInvalid, "a recovery file in the home would open all that the passphrase protects").
 			WithHint("name a file on another drive, or leave out --recovery-file and write the secret down")
 	}
 	if _, err := os.Lstat(c.RecoveryPath); err == nil {
-		return client.Errorf(client.CodeExists, "%s already exists", c.RecoveryPath).
+		return schema.Errorf(schema.CodeExists, "%s already exists", c.RecoveryPath).
 			WithHint("it may be another identity's recovery file; move it away first")
 	}
 	if err := writeFile(c.RecoveryPath, c.Recovery.Marshal(), osfile.Durability(!c.NoSync)); err != nil {
-		return client.Errorf(client.CodeInvalid, "cannot write the recovery file %s: %v", c.RecoveryPath, osfile.Cause(err)).
+		return schema.Errorf(schema.CodeInvalid, "cannot write the recovery file %s: %v", c.RecoveryPath, osfile.Cause(err)).
 			WithHint("no identity was made; name a file in a folder that exists and that you can write to")
 	}
 	return nil

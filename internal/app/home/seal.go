@@ -6,12 +6,12 @@ import (
 	"slices"
 	"strings"
 
-	"harborline/client"
 	"harborline/internal/base/atrest"
 	"harborline/internal/base/osfile"
 	"harborline/internal/identity"
 	"harborline/internal/sync/store"
 	"harborline/internal/sync/store/sealedlog"
+	"harborline/schema"
 )
 
 // Unlock returns the device's secret, and opens the home's sealed files. The home must be locked.
@@ -36,15 +36,15 @@ func (h *Home) Unlock(passphrase Passphrase) (*identity.Device, error) {
 	case h.sealed:
 		err = errKeyMissing()
 	}
-	if err != nil && client.CodeOf(err) == "" {
-		err = client.Errorf(client.CodeInternal, "cannot bring the home in line with its passphrase: %v", err).
+	if err != nil && schema.CodeOf(err) == "" {
+		err = schema.Errorf(schema.CodeInternal, "cannot bring the home in line with its passphrase: %v", err).
 			WithHint("nothing is lost; make room on the disk if it is full, and start again to carry on")
 	}
 	return s.device, err
 }
 
 func errKeyMissing() error {
-	return client.Errorf(client.CodeDamaged, "the home is sealed, and %s lacks the key to it", DeviceFile).
+	return schema.Errorf(schema.CodeDamaged, "the home is sealed, and %s lacks the key to it", DeviceFile).
 		WithHint("restore the whole home from one backup, or make a new device with `harborline recover`")
 }
 

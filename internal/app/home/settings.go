@@ -3,10 +3,10 @@ package home
 import (
 	"encoding/json"
 
-	"harborline/client"
 	"harborline/internal/base/atrest"
 	"harborline/internal/base/osfile"
 	"harborline/internal/identity"
+	"harborline/schema"
 )
 
 // The versions of a home's layout that this program reads and writes.
@@ -37,7 +37,7 @@ type Settings struct {
 	RecoveryFile string `json:"recovery_file,omitempty"`
 	// KnownDevices are the person's other devices that the user has confirmed on this one.
 	KnownDevices []identity.DeviceID `json:"known_devices,omitempty"`
-	client.Settings
+	schema.Settings
 }
 
 // Peer is a remembered community peer. A zero Key accepts whoever answers.
@@ -82,7 +82,7 @@ func (h *Home) loadSettings(key *atrest.Key) error {
 		return damaged(path, err)
 	}
 	if version.Format != plainFormat && version.Format != sealedFormat {
-		return client.Errorf(client.CodeInvalid, "the home %s has format %d, and this program knows only formats up to %d", h.dir, version.Format, sealedFormat).
+		return schema.Errorf(schema.CodeInvalid, "the home %s has format %d, and this program knows only formats up to %d", h.dir, version.Format, sealedFormat).
 			WithHint("upgrade harborline; nothing in the home was changed")
 	}
 	h.sealed = version.Format == sealedFormat

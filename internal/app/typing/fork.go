@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"harborline/client"
 	"harborline/internal/app/settle"
 	"harborline/internal/content/document"
 	"harborline/internal/content/merge"
 	"harborline/internal/sync/item"
+	"harborline/schema"
 )
 
 // verdict says what may be done with a document's concurrent versions.
@@ -81,7 +81,7 @@ type Conflict struct {
 }
 
 // Conflicts returns the conflicts that an editor has not met, and that nobody has decided.
-func (s *Story) Conflicts(ctx context.Context, req client.TypedRequest) (found []Conflict) {
+func (s *Story) Conflicts(ctx context.Context, req schema.TypedRequest) (found []Conflict) {
 	base, _, _ := s.held(req.Base, req.Origin) // with no valid base, it has met none
 	known, looked := s.pastOf(base...), 0
 	for _, v := range slices.Backward(s.versions) {

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"slices"
 
-	"harborline/client"
 	"harborline/internal/app/settle"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
+	"harborline/schema"
 )
 
 // Save is a version that is ready to be written.
@@ -22,7 +22,7 @@ type Save struct {
 }
 
 // Prepare checks an editor's save, and gives it the line ends of its base.
-func (s *Story) Prepare(save client.TypedSave) (Save, error) {
+func (s *Story) Prepare(save schema.TypedSave) (Save, error) {
 	if _, ok := ToEditor([]byte(save.Text)); !ok || bytes.ContainsRune([]byte(save.Text), '\r') {
 		return Save{}, errNotText()
 	}
@@ -30,7 +30,7 @@ func (s *Story) Prepare(save client.TypedSave) (Save, error) {
 	if err != nil {
 		return Save{}, err
 	} else if len(base) == 0 || len(save.Update) == 0 || len(save.Caret) > maxCaret {
-		return Save{}, client.Errorf(client.CodeInvalid, "a save needs a base and an update, and a caret of at most %d bytes", maxCaret)
+		return Save{}, schema.Errorf(schema.CodeInvalid, "a save needs a base and an update, and a caret of at most %d bytes", maxCaret)
 	}
 	r, out := record{Origin: origin, Revises: save.Revises, Caret: save.Caret, Update: save.Update}, Save{Action: document.Joined}
 	if !save.Since.IsZero() {
@@ -43,10 +43,10 @@ func (s *Story) Prepare(save client.TypedSave) (Save, error) {
 	} else if r.Depth, err = s.depthAfter(base, origin); err != nil {
 		return Save{}, err
 	} else if r.whole() {
-		return Save{}, client.Errorf(client.CodeInvalid, "a save on this base must have the whole state")
+		return Save{}, schema.Errorf(schema.CodeInvalid, "a save on this base must have the whole state")
 	}
 	if out.Edits = codec.Marshal(r); len(out.Edits) > document.MaxEdits || len(save.Update) > maxState {
-		return Save{}, client.Errorf(client.CodeTooLarge, "the record of the edits is over %d KiB", document.MaxEdits>>10).
+		return Save{}, schema.Errorf(schema.CodeTooLarge, "the record of the edits is over %d KiB", document.MaxEdits>>10).
 			WithHint("download your text, and upload it as a file")
 	}
 	for _, v := range s.versions[base[0].index:] {
@@ -56,7 +56,7 @@ func (s *Story) Prepare(save client.TypedSave) (Save, error) {
 		}
 	}
 	if s.Current.Deleted && !save.Revive && s.Current.Action != document.MovedAway { // the vault refuses that
-		return Save{}, client.Errorf(client.CodeConflict, "%q was deleted", s.Current.Path)
+		return Save{}, schema.Errorf(schema.CodeConflict, "%q was deleted", s.Current.Path)
 	}
 	model := base[0]
 	for s.open(model) == nil && model.entry.Deleted && len(model.parents) > 0 {
@@ -73,7 +73,7 @@ func (s *Story) held(versions []string, originText string) (base []*version, ori
 		return nil, origin, nil
 	}
 	if origin, err = item.ParseID(originText); err != nil || origin == (item.ID{}) || len(versions) > settle.MaxHeads {
-		return nil, origin, client.Errorf(client.CodeInvalid, "a base has at most %d versions, and needs its origin", settle.MaxHeads)
+		return nil, origin, schema.Errorf(schema.CodeInvalid, "a base has at most %d versions, and needs its origin", settle.MaxHeads)
 	}
 	for _, text := range versions {
 		id, err := item.ParseID(text)

@@ -6,33 +6,33 @@ import (
 	"errors"
 	"slices"
 
-	"harborline/client"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
+	"harborline/schema"
 )
 
 var errTooLong = errors.New("the recorded edits are too many to follow")
 
 // CatchUp returns what an editor lacks, but for the description of the document.
-func (s *Story) CatchUp(req client.TypedRequest, authorOf func(identity.DeviceID) string) (client.Typed, error) {
+func (s *Story) CatchUp(req schema.TypedRequest, authorOf func(identity.DeviceID) string) (schema.Typed, error) {
 	base, origin, err := s.held(req.Base, req.Origin)
 	if err != nil && !errors.Is(err, vault.ErrNotFound) { // a base that is gone means a reset
-		return client.Typed{}, err
+		return schema.Typed{}, err
 	}
 	current := s.byID[s.Current.Version]
 	text, err := s.textOf(current)
 	if err != nil {
-		return client.Typed{}, err
+		return schema.Typed{}, err
 	}
-	var out client.Typed
+	var out schema.Typed
 	if !req.Afresh {
 		out, err = s.follow(base, origin, authorOf)
 	}
 	// Edits that cannot be read must not keep anyone from the text. A missing key is worth waiting for, in an open editor.
 	if req.Afresh || err != nil && (len(base) == 0 || !errors.Is(err, vault.ErrNoKey)) {
 		id := current.id.String()
-		out, err = client.Typed{Base: []string{id}, Origin: id, Reset: true, Whole: true, Steps: []client.TypedStep{{Version: id}}}, nil
+		out, err = schema.Typed{Base: []string{id}, Origin: id, Reset: true, Whole: true, Steps: []schema.TypedStep{{Version: id}}}, nil
 	}
 	if sum := sha256.Sum256(text); !s.Current.Deleted {
 		out.Sum = hex.EncodeToString(sum[:])
@@ -41,9 +41,9 @@ func (s *Story) CatchUp(req client.TypedRequest, authorOf func(identity.DeviceID
 }
 
 // follow leads an editor from its base to the heads.
-func (s *Story) follow(base []*version, origin item.ID, authorOf func(identity.DeviceID) string) (out client.Typed, err error) {
+func (s *Story) follow(base []*version, origin item.ID, authorOf func(identity.DeviceID) string) (out schema.Typed, err error) {
 	target, verdict := s.company(base)
-	out = client.Typed{Overlap: verdict == joinAndTell, Steps: []client.TypedStep{}}
+	out = schema.Typed{Overlap: verdict == joinAndTell, Steps: []schema.TypedStep{}}
 	if known := s.pastOf(base...); !known.hasAll(target) || !s.pastOf(target...).hasAll(base) {
 		theirs, err := s.originOf(target[0])
 		if err != nil {
@@ -72,7 +72,7 @@ type plan struct {
 	origin   item.ID
 	authorOf func(identity.DeviceID) string
 
-	steps        []client.TypedStep
+	steps        []schema.TypedStep
 	placed       map[*version]int
 	plain, bytes int
 }
@@ -128,7 +128,7 @@ func (p *plan) needed(tips []*version, known past) (needed []*version, _ error) 
 	return needed, nil
 }
 
-func (p *plan) step(v *version) (step client.TypedStep, err error) {
+func (p *plan) step(v *version) (step schema.TypedStep, err error) {
 	step.Version = v.id.String()
 	if v.record == nil {
 		if p.plain++; p.plain > maxPlainSteps {

@@ -6,12 +6,12 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
-	"harborline/client"
 	"harborline/internal/content/merge"
+	"harborline/schema"
 )
 
 func errNotText() error {
-	return client.Errorf(client.CodeNotText, "the editor takes UTF-8 text of up to %d MiB, with one kind of line end", MaxText>>20).
+	return schema.Errorf(schema.CodeNotText, "the editor takes UTF-8 text of up to %d MiB, with one kind of line end", MaxText>>20).
 		WithHint("download it, and edit it in another program")
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 
@@ -12,12 +13,16 @@ const contentText = "text/plain"
 
 func accessRoutes() []route {
 	return []route{
-		change("/v1/grants", "Grant access", (*peer.Peer).Grant),
-		change("/v1/revoke", "Revoke access, or preview that", (*peer.Peer).Revoke),
+		change("/v1/grants", "Grant access", func(p *peer.Peer, ctx context.Context, req client.GrantRequest) (client.Granted, error) {
+			return p.Access.Grant(ctx, req)
+		}),
+		change("/v1/revoke", "Revoke access, or preview that", func(p *peer.Peer, ctx context.Context, req client.RevokeRequest) (client.Revocation, error) {
+			return p.Access.Revoke(ctx, req)
+		}),
 		get("/v1/can", "Say whether a person has a level, and why",
 			[]param{{"who", "A contact's name, a person ID, a card, or me.", true}, {"level", "hold, read, write or admin.", true}, targetParam},
 			func(c *call) (client.Answer, error) {
-				answer, err := c.peer.Can(c.ctx, c.query.Get("who"), client.Level(c.query.Get("level")), c.query.Get("target"))
+				answer, err := c.peer.Access.Can(c.ctx, c.query.Get("who"), client.Level(c.query.Get("level")), c.query.Get("target"))
 				return answer, c.dated(answer.Freshness, err)
 			}),
 		get("/v1/who", "List everyone with access", []param{targetParam, {"groups", "true: go on with those who are only in groups inside it.", false}},
@@ -26,30 +31,36 @@ func accessRoutes() []route {
 				if err != nil {
 					return nil, err
 				}
-				access, fresh, err := c.peer.Roster(c.ctx, c.query.Get("target"), groups)
+				access, fresh, err := c.peer.Access.Roster(c.ctx, c.query.Get("target"), groups)
 				return access, c.dated(fresh, err)
 			}),
 		get("/v1/graph", "The delegation graph", []param{targetParam},
 			func(c *call) (client.Graph, error) {
-				graph, err := c.peer.Graph(c.ctx, c.query.Get("target"))
+				graph, err := c.peer.Access.Graph(c.ctx, c.query.Get("target"))
 				return graph, c.dated(graph.Freshness, err)
 			}),
 		get("/v1/late-cuts", "List cuts signed by someone who has been cut", []param{spaceParam},
-			datedBy(peer.Combined.RecordsAsOf, "space", peer.Combined.LateCuts)),
-		change("/v1/late-cuts/review", "Agree with a late cut, or turn it down", (*peer.Peer).ReviewLateCut),
-		change("/v1/reissue", "Grant again what late cuts took", (*peer.Peer).Reissue),
+			datedBy(peer.Combined.RecordsAsOf, "space", func(p peer.Combined, space string) ([]client.LateCut, error) {
+				return p.Access.LateCuts(space)
+			})),
+		change("/v1/late-cuts/review", "Agree with a late cut, or turn it down", func(p *peer.Peer, ctx context.Context, req client.LateCutReview) (client.ReviewedCut, error) {
+			return p.Access.ReviewLateCut(ctx, req)
+		}),
+		change("/v1/reissue", "Grant again what late cuts took", func(p *peer.Peer, ctx context.Context, req client.ReissueRequest) (client.Reissued, error) {
+			return p.Access.Reissue(ctx, req)
+		}),
 		{
 			method: http.MethodGet, path: "/v1/records", summary: "Export a space's authority records, one on each line",
 			params: []param{spaceParam}, out: body{contentType: contentText},
 			handle: func(c *call) error {
 				c.w.Header().Set("Content-Type", contentText)
-				return c.peer.ExportRecords(c.ctx, c.query.Get("space"), c.w)
+				return c.peer.Access.ExportRecords(c.ctx, c.query.Get("space"), c.w)
 			},
 		},
 		{
 			method: http.MethodPost, path: "/v1/records", summary: "Import authority records, in any order",
 			in: body{contentType: contentText}, out: jsonBody[client.RecordsImported](),
-			handle: func(c *call) error { return c.reply(c.peer.ImportRecords(c.ctx, c.r.Body)) },
+			handle: func(c *call) error { return c.reply(c.peer.Access.ImportRecords(c.ctx, c.r.Body)) },
 		},
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"harborline/client"
+	"harborline/internal/app/describe"
 	"harborline/internal/peer"
 )
 
@@ -71,7 +72,7 @@ func (c *call) send(status int, out any) {
 }
 
 func (c *call) fail(err error) {
-	e := peer.Explain(err)
+	e := describe.Error(err)
 	c.send(statusOf(e.Code), client.Failure{Error: e})
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/url"
 
 	"harborline/client"
+	"harborline/internal/app/describe"
 	"harborline/internal/peer"
 )
 
@@ -16,7 +17,7 @@ func change[In, Out any](path, summary string, op func(*peer.Peer, context.Conte
 	r := post(path, summary, func(p *peer.Peer, ctx context.Context, in In) (Out, error) {
 		out, err := op(p, ctx, in)
 		if client.CodeOf(err) == client.CodeTimeout {
-			err = pendingError{peer.Explain(err), out}
+			err = pendingError{describe.Error(err), out}
 		}
 		return out, err
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/locate"
 	"harborline/internal/peer"
 )
 
@@ -23,13 +24,13 @@ func documentRoutes() []route {
 				if _, err := c.dateAnswer(); err != nil {
 					return nil, err
 				}
-				return c.peer.List(c.query.Get("scope"), opts)
+				return c.peer.Documents.List(c.query.Get("scope"), opts)
 			}),
 		get("/v1/document", "A document's current version and state", docParams,
 			func(c *call) (doc client.Document, _ error) {
 				stale, err := c.dateAnswer()
 				if err == nil {
-					doc, err = c.peer.Stat(c.doc())
+					doc, err = c.peer.Documents.Stat(c.doc())
 					doc.Freshness = stale
 				}
 				return doc, err
@@ -39,12 +40,14 @@ func documentRoutes() []route {
 				if _, err := c.dateAnswer(); err != nil {
 					return nil, err
 				}
-				return c.peer.Log(c.doc())
+				return c.peer.Documents.Log(c.doc())
 			}),
 		get("/v1/set-aside", "List the versions that wait for review", []param{scopeParam.optional("Default: everywhere.")},
 			datedBy(peer.Combined.DocumentsAsOf, "scope", peer.Combined.SetAside)),
 		get("/v1/chunks", "List the chunks of a version", with(docParams, versionParam),
-			func(c *call) ([]client.Chunk, error) { return c.peer.Chunks(c.doc(), c.query.Get("version")) }),
+			func(c *call) ([]client.Chunk, error) {
+				return c.peer.Documents.Chunks(c.doc(), c.query.Get("version"))
+			}),
 		{
 			method: http.MethodGet, path: "/v1/content", summary: "The bytes of a version; supports Range",
 			params: with(docParams, versionParam), out: body{contentType: client.ContentBinary},
@@ -56,7 +59,7 @@ func documentRoutes() []route {
 // dateAnswer comes before a question about a scope's documents. If this peer's copy is
 // not current, it returns as of when it is, and puts that in a header of whatever is answered.
 func (c *call) dateAnswer() (*client.Freshness, error) {
-	fresh, err := c.peer.Freshness(c.query.Get("scope"))
+	fresh, err := c.peer.Names.Freshness(c.query.Get("scope"))
 	if err != nil || fresh.Current {
 		return nil, err
 	}
@@ -69,7 +72,7 @@ func serveContent(c *call) error {
 			return err
 		}
 	}
-	content, err := c.peer.Get(c.doc(), c.query.Get("version"))
+	content, err := c.peer.Documents.Get(c.doc(), c.query.Get("version"))
 	if err != nil {
 		return err
 	}
@@ -77,7 +80,7 @@ func serveContent(c *call) error {
 	return nil
 }
 
-func (c *call) sendContent(content *peer.Content) {
+func (c *call) sendContent(content *locate.Content) {
 	header := c.w.Header()
 	// A browser behind the web app must never render a colleague's bytes as a page.
 	header.Set("Content-Type", client.ContentBinary)

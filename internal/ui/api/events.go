@@ -37,7 +37,7 @@ func streamEvents(c *call) (err error) {
 	for _, kind := range c.query["kind"] {
 		opts.Kinds = append(opts.Kinds, client.EventKind(kind))
 	}
-	watch, err := c.peer.Watch(opts)
+	watch, err := c.peer.Events.Watch(opts)
 	if err != nil {
 		return err
 	}

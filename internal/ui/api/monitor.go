@@ -12,7 +12,7 @@ import (
 func monitorRoutes() []route {
 	return []route{
 		get("/healthz", "Whether the peer is up and can write to its disk", nil,
-			func(c *call) (client.Health, error) { return c.peer.Health() }),
+			func(c *call) (client.Health, error) { return c.peer.Peer.Status.Health() }),
 		{
 			method: http.MethodGet, path: "/metrics", summary: "Prometheus metrics",
 			out: body{contentType: contentText}, handle: serveMetrics,
@@ -22,7 +22,7 @@ func monitorRoutes() []route {
 
 func serveMetrics(c *call) error {
 	c.w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-	c.peer.WriteMetrics(c.w)
+	c.peer.Peer.Status.WriteMetrics(c.w)
 	return nil
 }
 

@@ -21,7 +21,7 @@ type object = map[string]any
 // TestOpenAPIMatchesRoutes derives the description from the route table and
 // the client's types and comments, and compares it with the one that is served.
 func TestOpenAPIMatchesRoutes(t *testing.T) {
-	want := describe(t)
+	want := describeAPI(t)
 	if *update {
 		if err := os.WriteFile("openapi.json", want, 0o644); err != nil {
 			t.Fatal(err)
@@ -55,7 +55,7 @@ func newSchemas(t *testing.T) *schemas {
 		}
 		return nil
 	}}
-	if err := s.reflector.AddGoComments("harborline/internal/ui/api", "../../../client"); err != nil {
+	if err := s.reflector.AddGoComments("harborline/internal/ui/api", "../../../schema"); err != nil {
 		t.Fatal(err)
 	}
 	return s
@@ -99,7 +99,7 @@ func (s *schemas) operation(r route) object {
 	return op
 }
 
-func describe(t *testing.T) []byte {
+func describeAPI(t *testing.T) []byte {
 	t.Helper()
 	s, paths := newSchemas(t), map[string]object{}
 	for _, r := range allRoutes() {

@@ -25,8 +25,10 @@ func operatorRoutes() []route {
 				return peer.Combined{Peer: p}.Verify(ctx)
 			}),
 		get("/v1/settings", "The settings", nil,
-			func(c *call) (client.Settings, error) { return c.peer.Settings(), nil }),
-		post("/v1/settings", "Replace the settings", (*peer.Peer).SetSettings),
+			func(c *call) (client.Settings, error) { return c.peer.Operator.Settings(), nil }),
+		post("/v1/settings", "Replace the settings", func(p *peer.Peer, ctx context.Context, req client.Settings) (client.Settings, error) {
+			return p.Operator.SetSettings(ctx, req)
+		}),
 		{
 			method: http.MethodGet, path: "/v1/blobs", summary: "List the hashes of all blobs held",
 			out: jsonBody[[]string](), handle: listBlobs,

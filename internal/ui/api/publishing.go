@@ -12,16 +12,24 @@ import (
 
 func publishingRoutes() []route {
 	return []route{
-		post("/v1/publications", "Make or update the public copy of a document", (*peer.Peer).Publish),
+		post("/v1/publications", "Make or update the public copy of a document", func(p *peer.Peer, ctx context.Context, req client.PublishRequest) (client.Published, error) {
+			return p.Publishing.Publish(ctx, req)
+		}),
 		get("/v1/publications", "List public documents, with their links", []param{{"space", "Default: every space.", false}},
 			func(c *call) ([]client.Publication, error) { return c.peer.Publications(c.query.Get("space")) }),
 		get("/v1/publication", "The public copy of a document", docParams,
-			func(c *call) (client.Publication, error) { return c.peer.PublicCopy(c.doc()) }),
-		post("/v1/publications/withdraw", "Take a public document back", (*peer.Peer).Withdraw),
-		post("/v1/following", "Fetch a public document now, and keep the copy current", (*peer.Peer).FollowPublic),
+			func(c *call) (client.Publication, error) { return c.peer.Publishing.PublicCopy(c.doc()) }),
+		post("/v1/publications/withdraw", "Take a public document back", func(p *peer.Peer, ctx context.Context, req client.WithdrawRequest) (client.Written, error) {
+			return p.Publishing.Withdraw(ctx, req)
+		}),
+		post("/v1/following", "Fetch a public document now, and keep the copy current", func(p *peer.Peer, ctx context.Context, req client.FollowRequest) (client.Followed, error) {
+			return p.Following.Follow(ctx, req)
+		}),
 		get("/v1/following", "List the followed documents", nil,
-			func(c *call) ([]client.Followed, error) { return c.peer.Following(), nil }),
-		command("/v1/following/stop", "Forget a followed document", (*peer.Peer).Unfollow),
+			func(c *call) ([]client.Followed, error) { return c.peer.Following.List(), nil }),
+		command("/v1/following/stop", "Forget a followed document", func(p *peer.Peer, ctx context.Context, req client.FollowRequest) error {
+			return p.Following.Unfollow(ctx, req)
+		}),
 		{
 			method: http.MethodGet, path: "/v1/following/content", summary: "The bytes of a followed document; supports Range",
 			params: []param{{"resource", "Its resource ID.", true}}, out: body{contentType: client.ContentBinary},
@@ -31,7 +39,7 @@ func publishingRoutes() []route {
 }
 
 func serveFollowed(c *call) error {
-	content, err := c.peer.GetFollowed(c.query.Get("resource"))
+	content, err := c.peer.Following.Get(c.query.Get("resource"))
 	if err != nil {
 		return err
 	}
@@ -50,6 +58,6 @@ func (s *Server) startGateway(ctx context.Context, p *peer.Peer) error {
 		return client.Errorf(client.CodeUnavailable, "cannot serve the gateway: %v", err).
 			WithHint("pass another address with --gateway, or `--gateway off`")
 	}
-	s.start(ctx, gateway.Limit(tcp), gateway.New(p.OpenPublic))
+	s.start(ctx, gateway.Limit(tcp), gateway.New(p.Publishing.OpenPublic))
 	return nil
 }

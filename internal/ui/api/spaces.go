@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+
 	"harborline/client"
 	"harborline/internal/peer"
 )
@@ -9,24 +11,50 @@ func spaceRoutes() []route {
 	return []route{
 		get("/v1/spaces", "List the spaces", nil,
 			func(c *call) ([]client.Space, error) { return c.peer.Spaces(), nil }),
-		post("/v1/spaces", "Create a space", (*peer.Peer).CreateSpace),
-		change("/v1/groups", "Create a group", (*peer.Peer).CreateGroup),
+		post("/v1/spaces", "Create a space", func(p *peer.Peer, ctx context.Context, req client.SpaceRequest) (client.Space, error) {
+			return p.Spaces.Create(ctx, req)
+		}),
+		change("/v1/groups", "Create a group", func(p *peer.Peer, ctx context.Context, req client.ScopeRequest) (client.Scope, error) {
+			return p.Spaces.CreateGroup(ctx, req)
+		}),
 		get("/v1/scopes", "List the scopes of a space", []param{spaceParam.optional("Default: every space.")},
 			datedBy(peer.Combined.RecordsAsOf, "space", peer.Combined.Scopes)),
 		get("/v1/scope", "Look a scope up", []param{scopeParam},
-			func(c *call) (client.Scope, error) { return c.peer.Resolve(c.query.Get("scope")) }),
-		post("/v1/scope/rename", "Rename a space or group", (*peer.Peer).Rename),
-		post("/v1/join", "Follow a link", (*peer.Peer).Join),
-		command("/v1/join/cancel", "Stop asking for a space that has not arrived", (*peer.Peer).CancelJoin),
+			func(c *call) (client.Scope, error) { return c.peer.Names.Describe(c.query.Get("scope")) }),
+		post("/v1/scope/rename", "Rename a space or group", func(p *peer.Peer, ctx context.Context, req client.RenameRequest) (client.Scope, error) {
+			return p.Spaces.Rename(ctx, req)
+		}),
+		post("/v1/join", "Follow a link", func(p *peer.Peer, ctx context.Context, req client.JoinRequest) (client.Joined, error) {
+			return p.Invitations.Join(ctx, req)
+		}),
+		command("/v1/join/cancel", "Stop asking for a space that has not arrived", func(p *peer.Peer, ctx context.Context, req client.CancelJoinRequest) error {
+			return p.Joining.Cancel(ctx, req)
+		}),
 		get("/v1/hosts", "List a space's hosts", []param{spaceParam},
-			datedBy(peer.Combined.RecordsAsOf, "space", peer.Combined.Hosts)),
-		change("/v1/hosts", "Add a host", (*peer.Peer).AddHost),
-		change("/v1/hosts/remove", "Dismiss a host", (*peer.Peer).RemoveHost),
-		change("/v1/hosts/auto", "Have the owners' devices choose the hosts again", (*peer.Peer).AutoHosts),
-		change("/v1/hosts/abandon", "Give up hosts that are gone for good", (*peer.Peer).AbandonHosts),
+			datedBy(peer.Combined.RecordsAsOf, "space", func(p peer.Combined, space string) ([]client.Host, error) {
+				return p.Hosting.List(space)
+			})),
+		change("/v1/hosts", "Add a host", func(p *peer.Peer, ctx context.Context, req client.HostRequest) ([]client.Host, error) {
+			return p.Hosting.Add(ctx, req)
+		}),
+		change("/v1/hosts/remove", "Dismiss a host", func(p *peer.Peer, ctx context.Context, req client.HostRequest) ([]client.Host, error) {
+			return p.Hosting.Remove(ctx, req)
+		}),
+		change("/v1/hosts/auto", "Have the owners' devices choose the hosts again", func(p *peer.Peer, ctx context.Context, req client.ScopeRequest) ([]client.Host, error) {
+			return p.Hosting.Auto(ctx, req)
+		}),
+		change("/v1/hosts/abandon", "Give up hosts that are gone for good", func(p *peer.Peer, ctx context.Context, req client.AbandonRequest) ([]client.Host, error) {
+			return p.Hosting.Abandon(ctx, req)
+		}),
 		get("/v1/lease", "How long a peer that is cut off goes on serving", []param{spaceParam},
-			datedBy(peer.Combined.RecordsAsOf, "space", peer.Combined.Lease)),
-		change("/v1/lease", "Set a space's lease", (*peer.Peer).SetLease),
-		command("/v1/hosts/release", "Serve a space whose other hosts are gone for good", (*peer.Peer).Release),
+			datedBy(peer.Combined.RecordsAsOf, "space", func(p peer.Combined, space string) (client.Lease, error) {
+				return p.Access.Lease(space)
+			})),
+		change("/v1/lease", "Set a space's lease", func(p *peer.Peer, ctx context.Context, req client.LeaseRequest) (client.Lease, error) {
+			return p.Access.SetLease(ctx, req)
+		}),
+		command("/v1/hosts/release", "Serve a space whose other hosts are gone for good", func(p *peer.Peer, ctx context.Context, req client.ReleaseRequest) error {
+			return p.Hosting.Release(ctx, req)
+		}),
 	}
 }

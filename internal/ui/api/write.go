@@ -51,7 +51,7 @@ func writeRoutes() []route {
 				if c.r.ContentLength >= 0 {
 					content = sized{content, c.r.ContentLength}
 				}
-				return c.peer.Put(c.ctx, c.doc(), content, opts)
+				return c.peer.Documents.Put(c.ctx, c.doc(), content, opts)
 			}),
 		waiting(http.MethodPost, "/v1/commit", "Write a version from the application's own chunks", writeParams,
 			body{client.ContentFrames, new(client.CommitHeader)},
@@ -62,16 +62,16 @@ func writeRoutes() []route {
 				if err != nil {
 					return client.Written{}, err
 				}
-				return c.peer.Commit(c.ctx, c.doc(), pieces, opts)
+				return c.peer.Documents.Commit(c.ctx, c.doc(), pieces, opts)
 			}),
 		waiting(http.MethodPost, "/v1/import", "Write many files", with(with(waitParams, scopeParam), consent...),
 			body{client.ContentFrames, new(client.File)},
 			func(c *call, opts client.WriteOptions) (client.Imported, error) {
-				return c.peer.Import(c.ctx, c.query.Get("scope"), readFiles(c.r.Body), opts)
+				return c.peer.Documents.Import(c.ctx, c.query.Get("scope"), readFiles(c.r.Body), opts)
 			}),
 		waiting(http.MethodDelete, "/v1/document", "Delete a document", changeParams, body{},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
-				return c.peer.Remove(c.ctx, c.doc(), opts)
+				return c.peer.Documents.Remove(c.ctx, c.doc(), opts)
 			}),
 		waiting(http.MethodPost, "/v1/move", "Rename a document, or move it to another scope",
 			with(guardedParams, param{"to_scope", "Default: the same scope.", false}, param{"to_path", "The new path.", true}), body{},
@@ -80,24 +80,24 @@ func writeRoutes() []route {
 			}),
 		waiting(http.MethodPost, "/v1/restore", "Make an earlier version current again", with(guardedParams, version), body{},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
-				return c.peer.Restore(c.ctx, c.doc(), c.query.Get("version"), opts)
+				return c.peer.Documents.Restore(c.ctx, c.doc(), c.query.Get("version"), opts)
 			}),
 		waiting(http.MethodPost, "/v1/set-aside/accept", "Take the changes of a set-aside version into the current text", with(guardedParams, version), body{},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
-				return c.peer.Accept(c.ctx, c.doc(), c.query.Get("version"), opts)
+				return c.peer.Documents.Accept(c.ctx, c.doc(), c.query.Get("version"), opts)
 			}),
 		waiting(http.MethodPost, "/v1/set-aside/decline", "End the review of a set-aside version, and change nothing", with(changeParams, version), body{},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
-				return c.peer.Decline(c.ctx, c.doc(), c.query.Get("version"), opts)
+				return c.peer.Documents.Decline(c.ctx, c.doc(), c.query.Get("version"), opts)
 			}),
 		waiting(http.MethodPost, "/v1/settle", "Join concurrent versions, with a conflict copy of what does not merge", changeParams, body{},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
-				return c.peer.Settle(c.ctx, c.doc(), opts)
+				return c.peer.Documents.Settle(c.ctx, c.doc(), opts)
 			}),
 		waiting(http.MethodGet, "/v1/state", "Wait until a version reaches a state",
 			with(waitParams, scopeParam, param{"version", "A version's ID.", true}), body{},
 			func(c *call, opts client.WriteOptions) (client.Progress, error) {
-				state, err := c.peer.Await(c.ctx, c.query.Get("scope"), c.query.Get("version"), opts)
+				state, err := c.peer.Progress.Await(c.ctx, c.query.Get("scope"), c.query.Get("version"), opts)
 				return client.Progress{State: state}, err
 			}),
 	}

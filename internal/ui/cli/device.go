@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"harborline/client"
+	"harborline/internal/app/devices"
 	"harborline/internal/peer"
 )
 
@@ -43,7 +44,7 @@ func (l deviceLinkCmd) Run(ctx context.Context, e *env, c *client.Client) error 
 		return err
 	case len(l.Text) == 0:
 		return requestLink(e, dir)
-	case peer.IsLinkAnswer(text):
+	case devices.IsLinkAnswer(text):
 		return l.finish(ctx, e, dir, text)
 	default:
 		return l.answer(ctx, e, c, text)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/input"
 	"harborline/internal/peer"
 )
 
@@ -47,7 +48,7 @@ func (r recoverCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 
 // withNewPeer makes the home, unless an earlier try has, and runs its peer for the length of work.
 func (r recoverCmd) withNewPeer(ctx context.Context, e *env, file string, work func() error) error {
-	recovery, err := peer.ParseRecovery(file)
+	recovery, err := input.ParseRecovery(file)
 	if err != nil {
 		return err
 	}

@@ -57,10 +57,10 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 	for first := true; err == nil && ctx.Err() == nil; first = false {
 		err = runPeer(ctx, config, func(p *peer.Peer) error {
 			if first {
-				if p.RecoveryProblem() != "" {
+				if p.Devices.RecoveryProblem() != "" {
 					e.note("Your recovery file is still in this home. Move it off the device: `harborline status` says how.")
 				}
-				if err := announce(e, p.Address()); err != nil {
+				if err := announce(e, p.Self.Address()); err != nil {
 					return err
 				}
 			}

@@ -182,7 +182,7 @@ func (f visitFlags) visit(ctx context.Context, e *env, c *client.Client, dir str
 		}
 		select {
 		case <-ctx.Done():
-			if slices.ContainsFunc(p.Status(context.WithoutCancel(ctx)).Spaces, func(s client.SpaceStatus) bool { return s.Unsaved > 0 }) && v.Device != nil {
+			if slices.ContainsFunc(p.Status.Report(context.WithoutCancel(ctx)).Spaces, func(s client.SpaceStatus) bool { return s.Unsaved > 0 }) && v.Device != nil {
 				return client.Errorf(client.CodeUnavailable, "some of what you wrote had reached no host, and is not kept here").
 					WithHint("send it again with `harborline source return`")
 			}
@@ -223,7 +223,7 @@ func (f visitFlags) join(ctx context.Context, e *env, p *peer.Peer, v peer.Visit
 			return joined, cmp.Or(ctx.Err(), err)
 		}
 		cause := "the reporter's device is offline"
-		if !p.Status(ctx).Attached || !joined.Waiting {
+		if !p.Status.Report(ctx).Attached || !joined.Waiting {
 			cause = "the network does not answer" + when(f.Proxy != "", " through the proxy")
 		}
 		again := "run the same command again later"

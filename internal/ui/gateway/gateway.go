@@ -18,12 +18,12 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 
-	"harborline/internal/peer"
+	"harborline/internal/app/publishing"
 	"harborline/internal/sync/item"
 )
 
 // Open opens a public document, or reports that an outsider may not have it.
-type Open func(item.ResourceID) (*peer.PublicContent, bool)
+type Open func(item.ResourceID) (*publishing.PublicContent, bool)
 
 type gateway struct {
 	open     Open
@@ -90,7 +90,7 @@ func (g *gateway) visitor(remote string) *visitor {
 	return v
 }
 
-func serve(w http.ResponseWriter, r *http.Request, doc *peer.PublicContent) {
+func serve(w http.ResponseWriter, r *http.Request, doc *publishing.PublicContent) {
 	start, err := io.ReadAll(io.LimitReader(doc, 512))
 	if err != nil {
 		http.Error(w, "The document cannot be read just now. Try again.", http.StatusServiceUnavailable)

@@ -253,11 +253,11 @@ func TestAnOwnerManagesHostsAndTheLease(t *testing.T) {
 	a.set("host", spare.Self.Card)
 	a.submit("Add")
 	a.see("2 hosts keep")
-	a.click("Remove the host " + n.host.Running.Address())
+	a.click("Remove the host " + n.host.Running.Self.Address())
 	a.submit("Remove")
 	a.see("1 host keeps")
 
-	address := spare.Running.Address()
+	address := spare.Running.Self.Address()
 	spare.Stop()
 	testnet.Eventually(t, "the host to be missed", func() error {
 		if must(n.editor.Hosts(t.Context(), "Courier"))(t)[0].Connected {

@@ -1,0 +1,227 @@
+// Package access grants and revokes access, and says who has it and why.
+package access
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"harborline/internal/app/arrival"
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/contacts"
+	"harborline/internal/app/describe"
+	"harborline/internal/app/hosting"
+	"harborline/internal/app/input"
+	"harborline/internal/app/joining"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/metrics"
+	"harborline/internal/app/naming"
+	"harborline/internal/app/reach"
+	"harborline/internal/app/records"
+	"harborline/internal/app/visible"
+	"harborline/internal/authority"
+	"harborline/internal/base/await"
+	"harborline/internal/base/codec"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// Service answers and changes who may do what.
+type Service struct {
+	Device   *identity.Device
+	Counters *metrics.Counters
+	Node     *replicate.Node
+	Vault    *vault.Vault
+
+	Life     *lifetime.Lifetime
+	Catalog  *catalog.Catalog
+	Contacts *contacts.Book
+	Reach    *reach.Service
+	Arrival  *arrival.Waiter
+	Joining  *joining.Service
+	Names    *naming.Resolver
+	Ledger   *records.Ledger
+	Hosting  *hosting.Service
+
+	// Holder returns the one that acts in a space, which for a source's space is that of an alias.
+	Holder func(space authority.SpaceID) *Service
+
+	// horizons keeps two grants from drawing one scope's horizon at once.
+	horizons await.Locks[authority.ScopeID]
+}
+
+// answer asks a space's graph a question, and returns once every cut that the
+// answer could reveal is durable: a revocation counts as seen only then.
+func answer[T any](ctx context.Context, s *Service, scope vault.Scope, ask func(*authority.Graph) T) (T, error) {
+	out, err := catalog.InGraph(s.Node, scope.Space, func(g *authority.Graph) (T, error) { return ask(g), nil })
+	if err != nil {
+		return out, err
+	}
+	return out, s.Node.Seen(ctx)
+}
+
+// Can says whether a person has a level on target, which is SCOPE or SCOPE:PATH, and why.
+func (s *Service) Can(ctx context.Context, who string, level schema.Level, target string) (schema.Answer, error) {
+	wanted, err := input.ParseLevel(level)
+	if err != nil {
+		return schema.Answer{}, err
+	}
+	scope, fresh, err := s.Names.Target(target)
+	if err != nil {
+		return schema.Answer{}, err
+	}
+	person, err := s.Names.Member(scope.Space, who)
+	if err != nil {
+		return schema.Answer{}, err
+	}
+	self := person == s.Device.Person()
+	if !self {
+		if err := s.Names.CheckOpen(ctx, scope); err != nil {
+			return schema.Answer{}, err
+		}
+	}
+	names, certain := s.Names.In(scope.Space), false
+	out, err := answer(ctx, s, scope, func(g *authority.Graph) schema.Answer {
+		var why authority.Explanation
+		if view := s.Catalog.ViewOf(g); self {
+			why, certain = view.WhySelf(g, person, scope.ID, wanted), true
+		} else if !view.Closed(scope.ID) {
+			why, certain = view.Why(g, person, scope.ID, wanted)
+		}
+		return schema.Answer{
+			Allowed: why.Allowed, Why: why.Text(describe.Words(names)), Rules: authority.Rules, Heads: describe.IDs(g.Heads()), Level: describe.Level(why.Level), Freshness: fresh,
+		}
+	})
+	if err == nil && !certain {
+		return schema.Answer{}, schema.Errorf(schema.CodeForbidden, "that depends on whether %s is in a closed group that has access to %s", names.Of(person.String()), s.Catalog.ScopePath(scope)).
+			WithHint("an admin of the space can tell you")
+	}
+	return out, err
+}
+
+// Who lists everyone with access to target, which is SCOPE or SCOPE:PATH.
+func (s *Service) Who(ctx context.Context, target string) ([]schema.Access, error) {
+	return askRoster(ctx, s, target, roster.access)
+}
+
+// Roster is Who with its freshness. With groups, it goes on with the people who are only in groups inside target.
+func (s *Service) Roster(ctx context.Context, target string, groups bool) (_ []schema.Access, fresh schema.Freshness, _ error) {
+	access, err := askRoster(ctx, s, target, func(r roster) []schema.Access {
+		if fresh = r.fresh; groups {
+			return append(r.access(), r.inGroups()...)
+		}
+		return r.access()
+	})
+	return access, fresh, err
+}
+
+// Graph returns the delegation graph of target's space, with everyone who has access to target.
+func (s *Service) Graph(ctx context.Context, target string) (schema.Graph, error) {
+	var space authority.SpaceID
+	out, err := askRoster(ctx, s, target, func(r roster) schema.Graph {
+		space = r.g.Space()
+		return schema.Graph{
+			Space: space.String(), Scope: r.scope.String(), Owners: describe.IDs(r.g.Owners()), Heads: describe.IDs(r.g.Heads()), Names: r.names,
+			Grants: describe.Grants(r.view.Grants(r.g, r.g.Grants(), r.scope)), Access: r.access(), InGroups: r.inGroups(), Freshness: r.fresh,
+		}
+	})
+	out.Scopes = s.Catalog.DescribeScopes(space)
+	return out, err
+}
+
+// roster describes the people of one open scope. It is valid only under the node's lock.
+type roster struct {
+	g     *authority.Graph
+	view  visible.View
+	scope authority.ScopeID
+	names schema.Names
+	fresh schema.Freshness
+}
+
+func askRoster[T any](ctx context.Context, s *Service, target string, ask func(roster) T) (out T, _ error) {
+	scope, fresh, err := s.Names.Target(target)
+	if err != nil {
+		return out, err
+	}
+	if err := s.Names.CheckOpen(ctx, scope); err != nil {
+		return out, err
+	}
+	names := s.Names.In(scope.Space)
+	out, err = catalog.InGraph(s.Node, scope.Space, func(g *authority.Graph) (T, error) {
+		view := s.Catalog.ViewOf(g)
+		if view.Closed(scope.ID) { // lost just now
+			return out, catalog.ErrClosed()
+		}
+		return ask(roster{g, view, scope.ID, names, fresh}), nil
+	})
+	if err != nil {
+		return out, err
+	}
+	return out, s.Node.Seen(ctx)
+}
+
+func (r roster) access() []schema.Access {
+	out := describeAccess(r.view.Who(r.g, r.scope), r.names)
+	if level := r.view.Unlisted(r.g, r.scope); level > authority.None {
+		out = append(out, schema.Access{
+			Closed: true, Name: "members of a closed group", Level: describe.Level(level), Through: "only they and their admins see who they are",
+		})
+	}
+	return out
+}
+
+func (r roster) inGroups() []schema.Access {
+	out := []schema.Access{}
+	for _, guest := range r.view.Guests(r.g, r.scope) {
+		person := guest.Person.String()
+		access := schema.Access{Person: person, Name: r.names[person], Level: schema.None, Groups: describeHoldings(guest.Groups, r.names)}
+		var groups []string
+		for _, held := range access.Groups {
+			groups = append(groups, fmt.Sprintf("%s on %s", held.Level, held.Path))
+		}
+		access.Through = "only " + strings.Join(groups, ", ")
+		out = append(out, access)
+	}
+	return out
+}
+
+func describeHoldings(held []visible.Holding, names schema.Names) []schema.Holding {
+	out := make([]schema.Holding, len(held))
+	for i, h := range held {
+		scope := h.Scope.String()
+		out[i] = schema.Holding{Scope: scope, Path: names.Of(scope), Level: describe.Level(h.Level)}
+	}
+	return out
+}
+
+func describeAccess(who []authority.Access, names schema.Names) []schema.Access {
+	out, words := make([]schema.Access, len(who)), describe.Words(names)
+	for i, access := range who {
+		person := access.Person.String()
+		out[i] = schema.Access{Person: person, Name: names[person], Level: describe.Level(access.Level), Owner: access.Owner}
+		if access.Owner {
+			out[i].Through = "owner"
+		}
+		for _, grant := range access.Through {
+			if out[i].Through != "" {
+				out[i].Through += "; "
+			}
+			out[i].Through += grant.Text(words)
+			out[i].Grants = append(out[i].Grants, grant.ID.String())
+		}
+	}
+	return out
+}
+
+func describeRoute(route authority.Route, names schema.Names) schema.Route {
+	out := schema.Route{Scope: route.Scope.String(), Level: describe.Level(route.Level), Why: route.Text(describe.Words(names))}
+	var cutters []identity.PersonID
+	for _, step := range route.Steps {
+		out.Grants = append(out.Grants, describe.Grant(step.Grant))
+		cutters = append(cutters, step.Cutters...)
+	}
+	out.CutBy = describe.IDs(codec.SortIDs(cutters))
+	return out
+}

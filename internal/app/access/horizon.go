@@ -1,0 +1,63 @@
+package access
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"harborline/internal/app/arrival"
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/records"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/freshness"
+	"harborline/schema"
+)
+
+// closePast comes before a grant. In each scope that the grant would open, and where the newcomer could otherwise
+// read what is deleted or moved away, it draws a horizon and lists what may still be read from before it.
+func (s *Service) closePast(ctx context.Context, space authority.SpaceID, terms authority.Terms) error {
+	opened, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]authority.ScopeID, error) {
+		if _, err := g.Grant(s.Device, terms); err != nil {
+			return nil, nil //nolint:nilerr // the grant itself will say why it cannot be made
+		}
+		return g.Opened(terms), nil
+	})
+	if err != nil {
+		return err
+	}
+	asked := time.Now()
+	for _, id := range opened {
+		in := vault.Scope{Space: space, ID: id}
+		// What is still on its way may be a deletion.
+		if state := s.Arrival.AwaitReport(in, asked.Add(arrival.JoinWait), arrival.Settled).State; state == freshness.Fetching || state == freshness.FetchingRecords {
+			return s.Arrival.ErrBehind(space, state)
+		}
+		s.Life.WaitWhile(ctx, func() bool { return s.Vault.AwaitsKey(in) })
+		if err := s.drawHorizon(ctx, in, !terms.NoHistory); errors.Is(err, vault.ErrNewHorizon) {
+			return schema.Errorf(schema.CodeUnavailable, "nothing was granted: %v", err).WithHint("try again in a moment")
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// drawHorizon draws one if it is needed.
+func (s *Service) drawHorizon(ctx context.Context, in vault.Scope, history bool) error {
+	if err := s.horizons.Lock(ctx, in.ID); err != nil {
+		return err
+	}
+	defer s.horizons.Unlock(in.ID)
+	if !s.Vault.NeedsHorizon(in, history) {
+		return nil
+	}
+	var horizon *authority.Record
+	if err := s.Ledger.Change(in.Space, func(g *authority.Graph) (_ []*authority.Record, err error) {
+		horizon, err = g.Horizon(s.Device, in.ID)
+		return records.One(horizon, err)
+	}); err != nil {
+		return err
+	}
+	return s.Vault.TakeInventory(ctx, in, horizon.ID())
+}

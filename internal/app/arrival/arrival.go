@@ -1,0 +1,137 @@
+// Package arrival makes a request wait for what is on its way, and says how current an answer is.
+package arrival
+
+import (
+	"context"
+	"time"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/home"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/self"
+	"harborline/internal/authority"
+	"harborline/internal/base/await"
+	"harborline/internal/content/vault"
+	"harborline/internal/net/mesh"
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
+)
+
+// Waiter knows what this peer expects, and waits for it.
+type Waiter struct {
+	Cancelled home.Table[authority.SpaceID, bool]
+	Home      *home.Home
+	Mesh      *mesh.Mesh
+	Node      *replicate.Node
+	Role      mesh.Role
+	Store     *store.Store
+	Vault     *vault.Vault
+
+	Life    *lifetime.Lifetime
+	Self    *self.Self
+	Catalog *catalog.Catalog
+
+	// syncedBefore is from earlier runs, and never changes.
+	syncedBefore syncTimes
+	expected     expected
+}
+
+// AwaitArrival waits while a scope's documents or keys are on their way, as just
+// after a grant, unless here says that enough has come. Each has a few seconds.
+// Without it a write would fail for want of a key, or make a second document at a taken path.
+func (a *Waiter) AwaitArrival(ctx context.Context, in vault.Scope, here func() bool) {
+	a.AwaitLevel(ctx, in, authority.Write)
+	// In this order: documents come first, and are what makes a key awaited.
+	asked := time.Now()
+	opening := func() bool {
+		return a.Node.Freshness(in.Space, in.ID).Opening && time.Since(asked) < freshness.StartWait
+	}
+	a.Life.WaitWhile(ctx, func() bool { return (opening() || a.Vault.AwaitsKey(in)) && !here() })
+}
+
+// AwaitLevel waits while this device lacks a level on a scope, and records that could give it are on their way.
+func (a *Waiter) AwaitLevel(ctx context.Context, in vault.Scope, wanted authority.Level) {
+	a.KeepLooking(ctx, func() *Search {
+		if level, err := a.Catalog.LevelIn(in); err == nil && level < wanted {
+			return &Search{Space: in.Space, ByID: true}
+		}
+		return nil
+	})
+}
+
+// Search is something that a request needs, and that more records could supply.
+type Search struct {
+	// Space is where it would be, or anySpace.
+	Space authority.SpaceID
+	// ByID is set if it takes no names to find.
+	ByID bool
+}
+
+// least is the least lack that could hide what is searched for.
+func (s Search) least() lack {
+	if s.ByID {
+		return LacksGrant
+	}
+	return lacksNames
+}
+
+// KeepLooking repeats look until it misses nothing, or nothing is on its way, for joinWait at most.
+// It returns what was missed last, and how the mail stood then.
+func (a *Waiter) KeepLooking(ctx context.Context, look func() *Search) (missed *Search, mail mesh.Mail) {
+	missed = look()
+	for asked := time.Now(); missed != nil; {
+		// In the order in which things come, so that none slips between two questions.
+		before := *missed
+		mail = a.checkMail(asked)
+		coming := mail == mesh.MailAwaited || a.onItsWay(before.Space, before.least())
+		if missed = look(); missed == nil || !coming && *missed == before {
+			break
+		}
+		if time.Since(asked) > JoinWait || await.Sleep(ctx, lifetime.ArrivalPoll) != nil {
+			break
+		}
+	}
+	return missed, mail
+}
+
+// onItsWay reports whether records or names are due in a space, or in [anySpace]: since
+// a start, or since a link or a notice. It is so for a few seconds after each.
+func (a *Waiter) onItsWay(space authority.SpaceID, least lack) bool {
+	for e := range a.unmet(space, least) {
+		if !e.overdue() {
+			return true
+		}
+	}
+	if space == catalog.AnySpace {
+		return a.Node.Opening() || a.awaitsOffers()
+	}
+	return a.Node.RecordFreshness(space).Opening
+}
+
+// awaitsOffers reports whether this is a community peer that has just started with an empty or restored
+// store. It has no list of its spaces, and learns of each when another peer connects.
+func (a *Waiter) awaitsOffers() bool {
+	found := a.Store.Recovery()
+	return a.Role == mesh.RoleCommunity && (found.Created || found.Restored || found.Lost > 0) && time.Since(a.Life.Started) < JoinWait
+}
+
+// checkMail reports whether this device has had the notices and the list that its home peers held at a time.
+func (a *Waiter) checkMail(asOf time.Time) mesh.Mail {
+	if a.Role != mesh.RoleDevice || len(a.Home.Settings.Get().Peers) == 0 {
+		return mesh.MailRead
+	}
+	mail := a.Mesh.CheckMail(asOf)
+	if mail == mesh.MailOutOfReach && time.Since(a.Life.Started) < ListPatience { // they may be starting too
+		return mesh.MailAwaited
+	}
+	return mail
+}
+
+// AwaitSpaces waits, after a start, while spaces may yet appear: from the mail, or from other peers.
+func (a *Waiter) AwaitSpaces() {
+	a.Life.WaitWhile(a.Life.Ctx, func() bool {
+		starting := !a.Self.Registered.Load() && time.Since(a.Life.Started) < JoinWait
+		return starting && a.checkMail(a.Life.Started) == mesh.MailAwaited || a.Node.Opening()
+	})
+}

@@ -1,0 +1,62 @@
+package arrival
+
+import (
+	"fmt"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/describe"
+	"harborline/internal/authority"
+	"harborline/internal/net/mesh"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// A device refuses by its own records. Where it knows that they lack something, the refusal
+// says what, and has the code of a request that is worth repeating.
+
+// ExplainSearch returns refusal, with the reason to doubt it if there is one.
+func (a *Waiter) ExplainSearch(refusal error, s Search, mail mesh.Mail) error {
+	if err := a.DoubtUnmet(refusal, s.Space, s.least()); err != nil {
+		return err
+	}
+	if s.Space == catalog.AnySpace && mail != mesh.MailRead {
+		return doubt(refusal, "no home peer has answered, so it may not have heard of a grant")
+	}
+	if a.Role == mesh.RoleCommunity || s.Space == catalog.AnySpace && !s.ByID {
+		return refusal
+	}
+	for _, status := range a.Node.Status() {
+		if (s.Space == catalog.AnySpace || s.Space == status.Space) && mayBeOld(status) {
+			return doubt(refusal, "%s has not been compared with another peer since the start", a.Catalog.ScopePath(catalog.RootOf(status.Space)))
+		}
+	}
+	return refusal
+}
+
+func mayBeOld(status replicate.SpaceStatus) bool {
+	return status.Membership == authority.Member && status.Freshness.AsOf.IsZero() && len(status.Peers) > 0
+}
+
+// DoubtUnmet returns refusal with what has not arrived, or nil if nothing is expected.
+func (a *Waiter) DoubtUnmet(refusal error, space authority.SpaceID, least lack) error {
+	for e, lacks := range a.unmet(space, least) {
+		if space == catalog.AnySpace && least == lacksNames && e.stale() {
+			continue // Or one dead link would keep every mistyped name from being not found.
+		}
+		switch lacks {
+		case lacksSpace:
+			return doubt(refusal, "the space %.12s has not arrived: no peer in its link has been reached and admitted this device", e.space).
+				WithHint("this peer keeps trying until `harborline join --cancel %.12s`, and `harborline status` shows how far it is", e.space)
+		case LacksGrant:
+			return doubt(refusal, "a new grant in %s has not arrived", a.Catalog.ScopePath(catalog.RootOf(e.space)))
+		case lacksNames, lacksNothing:
+			return doubt(refusal, "the names in the space %.12s have not arrived", e.space)
+		}
+	}
+	return nil
+}
+
+func doubt(refusal error, format string, args ...any) *schema.Error {
+	return schema.Errorf(schema.CodeUnavailable, "%s; but %s", describe.Error(refusal).Message, fmt.Sprintf(format, args...)).
+		WithHint("this peer keeps trying, and `harborline status` shows how far it is; try again then")
+}

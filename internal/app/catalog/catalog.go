@@ -1,0 +1,260 @@
+// Package catalog answers, at once and from what is here, what a space's records and notes say: its scopes, their
+// names, and who is in them.
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"harborline/internal/app/input"
+	"harborline/internal/app/links"
+	"harborline/internal/app/note"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
+	"harborline/internal/sync/replicate"
+)
+
+// Catalog answers questions about the spaces that this peer holds. It never waits for the network.
+type Catalog struct {
+	Device *identity.Device
+	Node   *replicate.Node
+	Role   mesh.Role
+	Vault  *vault.Vault
+
+	cache cache
+}
+
+// cache caches what the notes and graphs of the spaces say about names and
+// addresses. Entries are built on first use, and dropped when a space changes.
+type cache struct {
+	mu sync.RWMutex
+	// spaceOf never goes stale: a scope's ID commits to its space.
+	spaceOf map[authority.ScopeID]authority.SpaceID
+	spaces  map[authority.SpaceID]*catalogEntry
+	// lastNames lets a device that has lost a space say which, until it stops.
+	lastNames map[authority.SpaceID]string
+}
+
+// catalogEntry holds maps that are never changed once built.
+type catalogEntry struct {
+	names   func() map[authority.ScopeID]string
+	members func() map[identity.DeviceID]note.Member
+}
+
+// Forget drops what is cached of a space that has changed.
+func (c *Catalog) Forget(space authority.SpaceID) {
+	c.cache.mu.Lock()
+	defer c.cache.mu.Unlock()
+	delete(c.cache.spaces, space)
+}
+
+func (c *Catalog) catalogEntry(space authority.SpaceID) *catalogEntry {
+	c.cache.mu.Lock()
+	defer c.cache.mu.Unlock()
+	if c.cache.spaces[space] == nil {
+		if c.cache.spaces == nil {
+			c.cache.spaces, c.cache.lastNames = map[authority.SpaceID]*catalogEntry{}, map[authority.SpaceID]string{}
+		}
+		c.cache.spaces[space] = &catalogEntry{
+			names:   sync.OnceValue(func() map[authority.ScopeID]string { return c.readNames(space) }),
+			members: sync.OnceValue(func() map[identity.DeviceID]note.Member { return c.readMembers(space) }),
+		}
+	}
+	return c.cache.spaces[space]
+}
+
+// ScopeNames returns the names that this device can read in a space.
+func (c *Catalog) ScopeNames(space authority.SpaceID) map[authority.ScopeID]string {
+	return c.catalogEntry(space).names()
+}
+
+// MembersOf returns what the devices of a space have said of themselves.
+func (c *Catalog) MembersOf(space authority.SpaceID) map[identity.DeviceID]note.Member {
+	return c.catalogEntry(space).members()
+}
+
+// SpaceOf finds the space of a scope.
+func (c *Catalog) SpaceOf(scope authority.ScopeID) (authority.SpaceID, bool) {
+	c.cache.mu.RLock()
+	space, ok := c.cache.spaceOf[scope]
+	c.cache.mu.RUnlock()
+	if ok {
+		return space, true
+	}
+	found := map[authority.ScopeID]authority.SpaceID{}
+	for _, space := range c.Node.Spaces() {
+		for _, scope := range c.ScopesOf(space) {
+			found[scope] = space
+		}
+	}
+	c.cache.mu.Lock()
+	c.cache.spaceOf = found
+	c.cache.mu.Unlock()
+	space, ok = found[scope]
+	return space, ok
+}
+
+// ScopesOf returns a space's scopes, parents first; none if its records have not arrived.
+func (c *Catalog) ScopesOf(space authority.SpaceID) (scopes []authority.ScopeID) {
+	_ = c.Node.Graph(space, func(g *authority.Graph) { scopes = slices.Clone(g.Scopes()) })
+	return scopes
+}
+
+// ReadableScopes returns the private scopes of a space that this device may read, parents first.
+func (c *Catalog) ReadableScopes(space authority.SpaceID) (scopes []authority.ScopeID) {
+	_ = c.Node.Graph(space, func(g *authority.Graph) {
+		for _, scope := range g.Scopes() {
+			if scope != space.Public() && g.DeviceLevel(c.Device.ID(), scope) >= authority.Read {
+				scopes = append(scopes, scope)
+			}
+		}
+	})
+	return scopes
+}
+
+// lineage returns the scopes from the space down to scope.
+func lineage(g *authority.Graph, scope authority.ScopeID) []authority.ScopeID {
+	root := g.Space().Root()
+	line := []authority.ScopeID{scope}
+	for scope != root {
+		parent, ok := g.Parent(scope)
+		if !ok {
+			parent = root
+		}
+		scope = parent
+		line = append(line, scope)
+	}
+	slices.Reverse(line)
+	return line
+}
+
+// Lineage returns the scopes from the space down to scope.
+func (c *Catalog) Lineage(scope vault.Scope) (line []authority.ScopeID) {
+	_ = c.Node.Graph(scope.Space, func(g *authority.Graph) { line = lineage(g, scope.ID) })
+	return line
+}
+
+// Authored is a note with the device that wrote it.
+type Authored[N note.Note] struct {
+	Author identity.DeviceID
+	Note   N
+}
+
+// ReadNotes returns the well-formed notes of one topic in a scope, the newest first.
+func ReadNotes[N note.Note](v *vault.Vault, scope vault.Scope) ([]Authored[N], error) {
+	var topic N
+	stored, err := v.Notes(scope, topic.Topic())
+	notes := make([]Authored[N], 0, len(stored))
+	for _, s := range stored {
+		if n, err := note.Unmarshal[N](s.Value); err == nil {
+			notes = append(notes, Authored[N]{s.Author, n})
+		}
+	}
+	return notes, err
+}
+
+// WriteNote sets this device's note of a topic in a scope.
+func (c *Catalog) WriteNote(scope vault.Scope, n note.Note) error {
+	_, err := c.Vault.SetNote(scope, n.Topic(), note.Marshal(n))
+	c.Forget(scope.Space)
+	return err
+}
+
+// adminsNames returns the name notes of a scope by present admins, on devices live and retired.
+func (c *Catalog) adminsNames(scope vault.Scope, notes []Authored[note.Name]) (live, retired []note.Name) {
+	_ = c.Node.Graph(scope.Space, func(g *authority.Graph) {
+		for _, n := range notes {
+			if person, known := g.PersonOf(n.Author); g.DeviceLevel(n.Author, scope.ID) == authority.Admin {
+				live = append(live, n.Note)
+			} else if known && g.Level(person, scope.ID) == authority.Admin {
+				retired = append(retired, n.Note)
+			}
+		}
+	})
+	return live, retired
+}
+
+// NameNote picks the note that names a scope: the latest revision by a present
+// admin, from a live device if there is one. If the admins who named it are
+// gone, the oldest note stands.
+func (c *Catalog) NameNote(scope vault.Scope) note.Name {
+	notes, _ := ReadNotes[note.Name](c.Vault, scope) // without a key there is no name
+	if len(notes) == 0 {
+		return note.Name{}
+	}
+	believed, retired := c.adminsNames(scope, notes)
+	if len(believed) == 0 {
+		believed = retired
+	}
+	if len(believed) == 0 {
+		return notes[len(notes)-1].Note
+	}
+	return slices.MaxFunc(believed, func(a, b note.Name) int { return cmp.Compare(a.Revision, b.Revision) })
+}
+
+// ForSource reports whether a space is shared with a source, and whether any
+// admin's note that would say so has been read. The source could write one that
+// denies it, so one admin's word is enough.
+func (c *Catalog) ForSource(space authority.SpaceID) (is, known bool) {
+	notes, _ := ReadNotes[note.Name](c.Vault, RootOf(space)) // a group's reader may have none
+	believed := slices.Concat(c.adminsNames(RootOf(space), notes))
+	return slices.ContainsFunc(believed, func(n note.Name) bool { return n.Discreet }), len(believed) > 0
+}
+
+// IsDiscreet reports whether no address is to be announced in a scope, or taken
+// from it. A source is let into the space itself, so there doubt is enough.
+func (c *Catalog) IsDiscreet(scope vault.Scope) bool {
+	is, known := c.ForSource(scope.Space)
+	return is || !known && scope == RootOf(scope.Space)
+}
+
+// readNames takes each scope's name from its own note, and the space's from a group's if it must.
+func (c *Catalog) readNames(space authority.SpaceID) map[authority.ScopeID]string {
+	names := map[authority.ScopeID]string{}
+	for _, id := range c.ReadableScopes(space) {
+		scope := vault.Scope{Space: space, ID: id}
+		path, line := c.NameNote(scope).Path, c.Lineage(scope)
+		if len(path) != len(line) {
+			continue
+		}
+		names[space.Root()] = cmp.Or(names[space.Root()], input.NameOrNothing(path[0]))
+		names[id] = cmp.Or(names[id], input.NameOrNothing(path[len(path)-1]))
+	}
+	if name := names[space.Root()]; name != "" {
+		c.cache.mu.Lock()
+		c.cache.lastNames[space] = name
+		c.cache.mu.Unlock()
+	}
+	return names
+}
+
+// LastName returns a space's name, or the one that it had when this device could last read it.
+func (c *Catalog) LastName(space authority.SpaceID) string {
+	c.ScopeNames(space)
+	c.cache.mu.RLock()
+	defer c.cache.mu.RUnlock()
+	return c.cache.lastNames[space]
+}
+
+func (c *Catalog) readMembers(space authority.SpaceID) map[identity.DeviceID]note.Member {
+	members := map[identity.DeviceID]note.Member{}
+	for _, scope := range c.ReadableScopes(space) {
+		in := vault.Scope{Space: space, ID: scope}
+		discreet := c.IsDiscreet(in)                    // dialling an address that a source gave would show it this device's
+		notes, _ := ReadNotes[note.Member](c.Vault, in) // those that can be read will do
+		for _, n := range notes {
+			member := members[n.Author]
+			if member.Name == "" {
+				member.Name = input.NameOrNothing(n.Note.Name)
+			}
+			if !discreet && len(member.Addresses) == 0 && len(n.Note.Addresses) <= links.MaxAddresses && links.AllDialable(n.Note.Addresses) {
+				member.Addresses = n.Note.Addresses
+			}
+			members[n.Author] = member
+		}
+	}
+	return members
+}

@@ -1,0 +1,175 @@
+package devices
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline/internal/app/home"
+	"harborline/internal/app/input"
+	"harborline/internal/app/invitations"
+	"harborline/internal/app/ownlist"
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/schema"
+)
+
+// OwnRecovery reads this person's recovery file: the text given, or else one that an earlier version left in the home.
+func (s *Service) OwnRecovery(text string) (*identity.Recovery, error) {
+	if text == "" {
+		file, err := os.ReadFile(s.Home.Path(home.RecoveryFile))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, schema.Errorf(schema.CodeForbidden, "this takes your recovery file or secret").
+				WithHint("pass --recovery-file FILE, or - to type the secret; without it, a device retires only those that it linked")
+		} else if err != nil {
+			return nil, err
+		}
+		text = string(file)
+	}
+	recovery, err := input.ParseRecovery(text)
+	if err == nil && recovery.Person() != s.Device.Person() {
+		return nil, schema.Errorf(schema.CodeInvalid, "the recovery file is another person's").WithHint("use your own, or pick another home with --home")
+	}
+	return recovery, err
+}
+
+// Recover finds the person's spaces, contacts and keys with the recovery key, and
+// seals them to this device. The key is in memory only until it returns.
+func (s *Service) Recover(ctx context.Context, req schema.RecoveryRequest) (schema.Recovered, error) {
+	if err := s.Self.CheckManagesDevices(); err != nil {
+		return schema.Recovered{}, err
+	}
+	recovery, err := s.OwnRecovery(req.Recovery)
+	if err != nil {
+		return schema.Recovered{}, err
+	}
+	patience := cmp.Or(time.Duration(req.Timeout), recoveryWait)
+	bounded, cancel := s.Life.Bound(ctx, patience)
+	defer cancel()
+	if err := s.Mesh.Recover(bounded, recovery); err != nil {
+		return schema.Recovered{}, schema.Errorf(schema.CodeUnavailable, "no community peer has given your list of spaces").
+			WithHint("check the network, pass the card of a running community peer with --peer, and run this again")
+	}
+	s.Vault.Recover(recovery)
+	var spaces []schema.RecoveredSpace
+	var keysDue time.Time
+	s.Life.Poll(bounded, patience, func() bool {
+		spaces = s.recoveredSpaces()
+		if slices.ContainsFunc(spaces, func(s schema.RecoveredSpace) bool { return !s.Arrived }) {
+			keysDue = time.Now().Add(keyWait)
+			return false
+		}
+		return time.Now().After(keysDue) || !slices.ContainsFunc(spaces, func(s schema.RecoveredSpace) bool { return s.Locked })
+	})
+	s.Vault.Recover(nil)
+	if err := cmp.Or(s.recoverName(), s.Joining.RememberSpaces(s.Node.Spaces()), s.Node.Sync(ctx)); err != nil {
+		return schema.Recovered{}, err
+	}
+	// The answer lists the other devices, so they need no announcing.
+	if err := ConfirmDevices(s.Home, slices.Collect(maps.Keys(s.ownDevices()))...); err != nil {
+		return schema.Recovered{}, err
+	}
+	return schema.Recovered{
+		Identity: s.Self.Identity(), Contacts: len(s.Contacts.Table.Get()), Spaces: spaces,
+		Others: slices.DeleteFunc(s.List(), func(d schema.Device) bool { return d.This || d.Retired }),
+	}, nil
+}
+
+// recoveredSpaces describes the spaces on the person's list, apart from those that they have lost.
+func (s *Service) recoveredSpaces() []schema.RecoveredSpace {
+	spaces := []schema.RecoveredSpace{}
+	for key := range s.Mesh.List() {
+		id, listed := strings.CutPrefix(key, ownlist.SpaceEntry+"/")
+		space, err := authority.ParseSpaceID(id)
+		status, _ := s.Node.SpaceStatus(space)
+		if !listed || err != nil || status.Membership == authority.Former {
+			continue
+		}
+		arrived := status.Membership == authority.Member && status.Freshness.State.Current()
+		spaces = append(spaces, schema.RecoveredSpace{
+			Space: id, Name: s.Catalog.ScopeNames(space)[space.Root()], Arrived: arrived, Locked: arrived && !s.Catalog.KnowsNames(space),
+		})
+	}
+	slices.SortFunc(spaces, func(a, b schema.RecoveredSpace) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Space, b.Space))
+	})
+	return spaces
+}
+
+// recoverName takes the name that the person's other devices gave in their spaces, if this one has none.
+func (s *Service) recoverName() error {
+	var name string
+	for _, space := range s.Node.Spaces() {
+		members := s.Catalog.MembersOf(space)
+		_ = s.Node.Graph(space, func(g *authority.Graph) {
+			for device, member := range members {
+				if person, _ := g.PersonOf(device); person == s.Device.Person() {
+					name = max(name, member.Name)
+				}
+			}
+		})
+	}
+	return s.Home.Settings.Update(func(s home.Settings) (home.Settings, error) {
+		s.Name = cmp.Or(s.Name, name)
+		return s, nil
+	})
+}
+
+// ReplaceKey certifies a new key for this device, hands it every space and key
+// that the old one has, and asks for a restart: see [Peer.Restart].
+func (s *Service) ReplaceKey(ctx context.Context, req schema.RecoveryRequest) (schema.Device, error) {
+	if err := s.Self.CheckManagesDevices(); err != nil {
+		return schema.Device{}, err
+	}
+	recovery, err := s.OwnRecovery(req.Recovery)
+	if err != nil {
+		return schema.Device{}, err
+	}
+	successor := identity.NewDevice(recovery)
+	if err := cmp.Or(ConfirmDevices(s.Home, append(s.Device.Chain().Devices(), successor.ID())...), s.ExtendCard(successor.Card())); err != nil {
+		return schema.Device{}, err
+	}
+	for _, space := range s.Node.Spaces() {
+		if s.Catalog.Membership(space) != authority.Member {
+			continue
+		}
+		if err := cmp.Or(s.Ledger.EnrolOwnDevices(space), s.Vault.Supply(space, []identity.DeviceID{successor.ID()})); err != nil {
+			return schema.Device{}, err
+		}
+	}
+	s.Vault.Drain()
+	oldName := ownlist.Key(deviceEntry, s.Device.ID())
+	name := s.Mesh.List()[oldName]
+	if name != nil {
+		s.Life.LogFailure("updating the list", s.Mesh.Set(ownlist.Key(deviceEntry, successor.ID()), name))
+		s.Mesh.Delete(oldName)
+	}
+	// Their acceptances would be sealed to the old key.
+	withdrawing := s.Invitations.CloseInvitations(schema.InvitationWithdrawn, func(invitations.Invitation) bool { return true })
+	if err := cmp.Or(withdrawing, s.Node.Sync(ctx)); err != nil {
+		return schema.Device{}, err
+	}
+	if err := s.Home.SetDevice(successor); err != nil {
+		return schema.Device{}, err
+	}
+	s.Restart.Ring()
+	return schema.Device{Device: successor.ID().String(), Name: string(name), This: true}, nil
+}
+
+// SetPassphrase sets, changes or removes the home's passphrase. If its files
+// have to be sealed or unsealed for that, it asks for a restart: see [Peer.Restart].
+func (s *Service) SetPassphrase(_ context.Context, req schema.PassphraseRequest) error {
+	if err := s.Home.SetPassphrase(home.Passphrase(req.Old), home.Passphrase(req.New)); err != nil {
+		return err
+	}
+	if s.Home.Sealed() != (req.New != "") {
+		s.Restart.Ring()
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+// Package disclosure takes writes and moves through the audience guard, and tells it who reads each scope.
+package disclosure
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"harborline/internal/app/audience"
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/locate"
+	"harborline/internal/app/naming"
+	"harborline/internal/app/publication"
+	"harborline/internal/app/settle"
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// Checker stands between content and any new readers.
+type Checker struct {
+	Device *identity.Device
+	Node   *replicate.Node
+	Role   mesh.Role
+	Vault  *vault.Vault
+
+	Catalog *catalog.Catalog
+	Names   *naming.Resolver
+
+	// Who lists everyone with access to a scope.
+	Who func(ctx context.Context, target string) ([]schema.Access, error)
+	// Holder returns the one that acts in a space, which for a source's space is that of an alias.
+	Holder func(space authority.SpaceID) *Checker
+}
+
+// Guard returns what every write that may reach new readers has to pass.
+func (c *Checker) Guard() audience.Guard {
+	return audience.Guard{Readers: c.OtherReaders, Describe: c.describeReaders, Source: c.Role == mesh.RoleSource}
+}
+
+// OtherReaders goes by what this device is shown, or who is missing from a list of new readers would tell who is
+// in a closed group. The scope's ID stands for the members of those that read it, who thus always count as new.
+func (c *Checker) OtherReaders(scope vault.Scope) (people []identity.PersonID) {
+	c = c.Holder(scope.Space)
+	_ = c.Node.Graph(scope.Space, func(g *authority.Graph) { // an unknown space has no known readers
+		view := c.Catalog.ViewOf(g)
+		if view.Closed(scope.ID) || view.Unlisted(g, scope.ID) >= authority.Read {
+			people = append(people, identity.PersonID(scope.ID))
+		}
+		if view.Closed(scope.ID) {
+			return
+		}
+		for _, access := range view.Who(g, scope.ID) {
+			if access.Level >= authority.Read && access.Person != c.Device.Person() {
+				people = append(people, access.Person)
+			}
+		}
+	})
+	return codec.SortIDs(people)
+}
+
+// describeReaders goes by what `who` shows, which leaves out the members of closed groups.
+func (c *Checker) describeReaders(ctx context.Context, scope vault.Scope, people []identity.PersonID) (names []string) {
+	unnamed := map[string]bool{}
+	for _, person := range people {
+		unnamed[person.String()] = true
+	}
+	who, _ := c.Holder(scope.Space).Who(ctx, scope.ID.String()) // without it nobody is named
+	for _, access := range who {
+		if unnamed[access.Person] {
+			delete(unnamed, access.Person)
+			names = append(names, schema.Names{access.Person: access.Name}.Of(access.Person))
+		}
+	}
+	if slices.Sort(names); len(unnamed) > 0 {
+		names = append(names, "members of a closed group")
+	}
+	return names
+}
+
+// Pass takes new content through the guard. The right to write comes first, so that nobody confirms in vain.
+func (c *Checker) Pass(ctx context.Context, in vault.Scope, doc schema.Doc, content io.Reader, consent schema.Consent) (audience.Passed, error) {
+	if !c.Guard().Examines(in) {
+		return audience.Passed{Content: content}, nil
+	}
+	if err := c.Names.Require(in, authority.Write); err != nil {
+		return audience.Passed{}, err
+	}
+	return c.Guard().Pass(ctx, audience.Passage{To: in, Name: doc.String(), Consent: consent}, content)
+}
+
+// PassChunks takes a commit through the guard. Chunks cannot be cleaned.
+func (c *Checker) PassChunks(ctx context.Context, in vault.Scope, doc schema.Doc, pieces []schema.Piece, consent schema.Consent) error {
+	if !c.Guard().Examines(in) {
+		return nil
+	}
+	added := make([]io.Reader, len(pieces))
+	for i, piece := range pieces {
+		added[i] = bytes.NewReader(piece.Data)
+	}
+	consent.KeepMetadata = true
+	_, err := c.Pass(ctx, in, doc, io.MultiReader(added...), consent)
+	return err
+}
+
+// PassAgain takes through the guard an earlier version that is to be current again.
+func (c *Checker) PassAgain(ctx context.Context, old vault.Entry, consent schema.Consent) error {
+	if old.Scope != publication.ScopeOf(old.Scope.Space) || old.Deleted {
+		return nil
+	}
+	content, err := c.Vault.Open(old.Scope, old.Resource, old.Version)
+	if err != nil {
+		return err
+	}
+	return c.Guard().Check(ctx, audience.Passage{To: old.Scope, Name: old.Path, Consent: consent}, content)
+}
+
+// PassDocument takes the current version of a document through the guard, on its way to another scope.
+func (c *Checker) PassDocument(ctx context.Context, at locate.Document, to vault.Scope, consent schema.Consent) (audience.Passed, item.ID, error) {
+	content, err := c.Vault.Open(at.Scope, at.Resource, item.ID{})
+	if err != nil {
+		return audience.Passed{}, item.ID{}, err
+	}
+	passed, err := c.Guard().Pass(ctx, audience.Passage{From: []vault.Scope{at.Scope}, To: to, Name: content.Entry.Path, Consent: consent}, content)
+	if held, ok := errors.AsType[*schema.Error](err); ok && held.Disclosure != nil {
+		held.Disclosure.Version = content.Entry.Version.String()
+	}
+	return passed, content.Entry.Version, err
+}
+
+// PassOnward takes an edit through the guard if its document has moved away, since to accept it is to write there.
+func (c *Checker) PassOnward(ctx context.Context, edit vault.Entry, consent schema.Consent) error {
+	moved, _ := c.Vault.Stat(edit.Scope, edit.Resource, item.ID{}) // with no current version it has not moved
+	if moved.Action != document.MovedAway || edit.Deleted {
+		return nil
+	}
+	there, found := c.Vault.Successor(moved)
+	if !found {
+		return settle.ErrOutOfReach
+	}
+	content, err := c.Vault.Open(edit.Scope, edit.Resource, edit.Version)
+	if err != nil {
+		return err
+	}
+	return c.Guard().Check(ctx, audience.Passage{From: []vault.Scope{edit.Scope}, To: there.Scope, Name: there.Path, Consent: consent}, content)
+}

@@ -1,0 +1,129 @@
+// Package documents reads, writes, moves and deletes documents, and shows their history.
+package documents
+
+import (
+	"cmp"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"harborline/internal/app/arrival"
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/disclosure"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/locate"
+	"harborline/internal/app/naming"
+	"harborline/internal/app/progress"
+	"harborline/internal/app/publishing"
+	"harborline/internal/app/settle"
+	"harborline/internal/base/await"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// Service has the operations on documents.
+type Service struct {
+	Device   *identity.Device
+	Node     *replicate.Node
+	Role     mesh.Role
+	Settling *settle.Watcher
+	Vault    *vault.Vault
+
+	Life       *lifetime.Lifetime
+	Catalog    *catalog.Catalog
+	Arrival    *arrival.Waiter
+	Names      *naming.Resolver
+	Finder     *locate.Finder
+	Progress   *progress.Tracker
+	Disclosure *disclosure.Checker
+	Publishing *publishing.Service
+
+	writing await.Locks[documentKey]
+}
+
+// The two modes that the API tells apart.
+const (
+	plainMode      fs.FileMode = 0o644
+	ExecutableMode fs.FileMode = 0o755
+)
+
+// List returns the documents of a scope, by path.
+func (s *Service) List(scope string, opts schema.ListOptions) ([]schema.Document, error) {
+	in, err := s.Names.ReadableScope(scope)
+	if err != nil {
+		return nil, err
+	}
+	if !opts.Partial {
+		if err := s.Finder.AwaitKeys(in); err != nil {
+			return nil, err
+		}
+	}
+	entries, err := s.Vault.ListUnder(in, opts.Prefix)
+	if err != nil {
+		return nil, err
+	}
+	if opts.Deleted {
+		deleted, err := s.Vault.ListDeleted(in)
+		if err != nil {
+			return nil, err
+		}
+		entries = slices.Concat(entries, deleted)
+		slices.SortStableFunc(entries, func(a, b vault.Entry) int { return cmp.Compare(a.Path, b.Path) })
+	}
+	docs, authorOf := make([]schema.Document, 0, len(entries)), s.Catalog.AuthorsIn(in.Space)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Path, opts.Prefix) {
+			docs = append(docs, s.Finder.DescribeDocument(entry, authorOf))
+		}
+	}
+	return docs, nil
+}
+
+// Stat returns a document's current version. A deleted document is found only by its resource ID.
+func (s *Service) Stat(doc schema.Doc) (schema.Document, error) {
+	at, err := s.Finder.Find(doc)
+	if err != nil {
+		return schema.Document{}, err
+	}
+	entry, err := s.Finder.Unlocked(at.Scope, func() (vault.Entry, error) {
+		if doc.Resource == "" {
+			return s.Vault.Lookup(at.Scope, doc.Path)
+		}
+		return s.Vault.Stat(at.Scope, at.Resource, item.ID{})
+	})
+	if err != nil {
+		return schema.Document{}, locate.About(doc, err)
+	}
+	return s.Finder.DescribeDocument(entry, s.Catalog.AuthorsIn(at.Scope.Space)), nil
+}
+
+// Get opens a version of a document, or the current one if version is empty.
+func (s *Service) Get(doc schema.Doc, version string) (*locate.Content, error) {
+	at, id, err := s.Finder.FindVersion(doc, version)
+	if err != nil {
+		return nil, err
+	}
+	r, err := s.Vault.Open(at.Scope, at.Resource, id)
+	if err != nil {
+		return nil, locate.About(doc, err)
+	}
+	return &locate.Content{ReadSeeker: r, Resource: at.Resource.String(), Version: r.Entry.Version.String(), Size: r.Entry.Size}, nil
+}
+
+// Chunks lists the chunks of a version, or of the current one if version is empty.
+func (s *Service) Chunks(doc schema.Doc, version string) ([]schema.Chunk, error) {
+	at, id, err := s.Finder.FindVersion(doc, version)
+	if err != nil {
+		return nil, err
+	}
+	layout, err := s.Vault.Layout(at.Scope, at.Resource, id)
+	chunks := make([]schema.Chunk, len(layout))
+	for i, chunk := range layout {
+		chunks[i] = schema.Chunk{Index: i, Blob: chunk.Blob.String(), Size: chunk.Size}
+	}
+	return chunks, locate.About(doc, err)
+}

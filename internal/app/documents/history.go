@@ -1,0 +1,116 @@
+package documents
+
+import (
+	"errors"
+	"slices"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/describe"
+	"harborline/internal/app/locate"
+	"harborline/internal/authority"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// Log returns a document's history, newest first.
+func (s *Service) Log(doc schema.Doc) ([]schema.Version, error) {
+	at, err := s.Finder.Find(doc)
+	if err != nil {
+		return nil, err
+	}
+	versions, err := s.history(at, s.Names.In(at.Scope.Space))
+	return versions, locate.About(doc, err)
+}
+
+var actionNames = map[document.Action]schema.Action{
+	document.MovedHere: schema.MovedHere, document.MovedAway: schema.MovedAway, document.Restored: schema.Restored,
+	document.Accepted: schema.Accepted, document.Declined: schema.Declined, document.Joined: schema.Merged, document.Conflicted: schema.Conflicted,
+}
+
+func (s *Service) history(at locate.Document, names schema.Names) ([]schema.Version, error) {
+	log, err := s.Vault.Log(at.Scope, at.Resource)
+	if err != nil {
+		return nil, err
+	}
+	current, _ := s.Vault.Stat(at.Scope, at.Resource, item.ID{}) // there is none if all are set aside or locked
+	versions, authorOf, spells := make([]schema.Version, 0, len(log)), s.Catalog.AuthorsIn(at.Scope.Space), vault.Spells(log)
+	resource, scope := at.Resource.String(), at.Scope.ID.String()
+	for i, r := range slices.Backward(log) {
+		author := authorOf(r.Author)
+		versions = append(versions, schema.Version{
+			Version: r.Version.String(), Resource: resource, Scope: scope, Parents: describe.IDs(r.Parents),
+			Path: r.Path, Size: r.Size, Time: r.Written, Modified: r.Time, Author: author, AuthorName: names[author], Device: r.Author.String(),
+			Action: actionNames[r.Action], Typed: r.Typed, Spell: spells[i].String(),
+			State: describe.State(s.Node.State(at.Scope.Space, r.Version)), Deleted: r.Deleted,
+			Current: r.Version == current.Version && !current.Locked, SetAside: r.SetAside, Locked: r.Locked,
+			LeftBehind: slices.Contains(current.LeftBehind, r.Version),
+		})
+	}
+	return versions, nil
+}
+
+// SetAside lists the versions that wait for review in a scope and its groups, or everywhere.
+func (s *Service) SetAside(scope string) ([]schema.Version, error) {
+	var tops []vault.Scope
+	if scope != "" {
+		top, err := s.Names.Scope(scope)
+		if err != nil {
+			return nil, err
+		}
+		tops = append(tops, top)
+	} else {
+		for _, status := range s.Node.Status() {
+			if status.SetAside > 0 || s.Settling.LeftBehindIn(status.Space) {
+				tops = append(tops, catalog.RootOf(status.Space))
+			}
+		}
+	}
+	versions := []schema.Version{}
+	for _, top := range tops {
+		names := s.Names.In(top.Space)
+		for _, id := range append(s.Catalog.ReadableScopes(top.Space), top.Space.Public()) {
+			in := vault.Scope{Space: top.Space, ID: id}
+			if !slices.Contains(s.Catalog.Lineage(in), top.ID) {
+				continue
+			}
+			for _, doc := range s.Node.Documents(in.Space, in.ID) {
+				waiting, err := s.toReview(in, doc, names)
+				if err != nil {
+					return nil, err
+				}
+				versions = append(versions, waiting...)
+			}
+		}
+	}
+	return versions, nil
+}
+
+// toReview returns a document's versions that wait for review. An edit that a move
+// left behind is for its author, and for those who may write where the document is now.
+func (s *Service) toReview(in vault.Scope, doc replicate.Document, names schema.Names) ([]schema.Version, error) {
+	var shown vault.Entry
+	if len(doc.Heads) > 1 {
+		shown, _ = s.Vault.Stat(in, doc.Resource, item.ID{}) // one that does not open has left nothing behind
+	}
+	if doc.SetAside == 0 && len(shown.LeftBehind) == 0 {
+		return nil, nil
+	}
+	mayCarry := false
+	if len(shown.LeftBehind) > 0 {
+		if there, found := s.Vault.Successor(shown); found {
+			level, _ := s.Catalog.LevelIn(there.Scope) // on failure it is none
+			mayCarry = level >= authority.Write
+		}
+	}
+	me := s.Device.Person().String()
+	history, err := s.history(locate.Document{Scope: in, Resource: doc.Resource}, names)
+	if errors.Is(err, vault.ErrNotFound) { // It was deleted before this device was let in.
+		return nil, nil
+	}
+	return slices.DeleteFunc(history, func(v schema.Version) bool {
+		return !v.SetAside && (!v.LeftBehind || !mayCarry && v.Author != me)
+	}), err
+}

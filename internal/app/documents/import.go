@@ -1,0 +1,113 @@
+package documents
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"sync"
+
+	"harborline/internal/app/describe"
+	"harborline/internal/app/progress"
+	"harborline/internal/authority"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/schema"
+)
+
+// Import writes many files as bulk traffic, then waits for them all. A file
+// that equals its document's current version adds nothing, and one whose name cannot be a path is left out.
+func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[schema.File, error], opts schema.WriteOptions) (schema.Imported, error) {
+	wait, err := progress.NewWait(opts)
+	if err != nil {
+		return schema.Imported{}, err
+	}
+	in, err := s.Names.Scope(scope)
+	if err != nil {
+		return schema.Imported{}, err
+	}
+	if err := s.Names.Require(in, authority.Write); err != nil {
+		return schema.Imported{}, err
+	}
+	s.Arrival.AwaitArrival(ctx, in, func() bool { return false })
+	var (
+		mu       sync.Mutex
+		versions []item.ID
+	)
+	out := schema.Imported{State: schema.Replicated, Documents: []schema.Written{}}
+	done := func(entry vault.Entry) {
+		mu.Lock()
+		defer mu.Unlock()
+		versions, out.Documents = append(versions, entry.Version), append(out.Documents, describe.Written(entry))
+	}
+	named := func(yield func(schema.File, error) bool) {
+		for file, err := range files {
+			if bad := document.CheckPath(file.Path); err == nil && bad != nil {
+				out.LeftOut = append(out.LeftOut, schema.LeftOut{Path: file.Path, Reason: bad.Error()})
+			} else if !yield(file, err) {
+				return
+			}
+		}
+	}
+	passed := s.Disclosure.Guard().PassAll(ctx, in, opts.Consent, s.allBesideEarlier(in, named), &out.Removed)
+	if err := s.Vault.Import(ctx, in, s.readAhead(ctx, in, passed, done), done); err != nil {
+		if len(versions) == 0 {
+			return schema.Imported{}, err
+		}
+		stopped := *describe.Error(err)
+		stopped.Message = fmt.Sprintf("the import stopped after %d of its files, which stay: %s", len(versions), stopped.Message)
+		return schema.Imported{}, &stopped
+	}
+	reached := func(i int, state schema.State) {
+		if out.Documents[i].State = state; !state.Reached(out.State) {
+			out.State = state
+		}
+	}
+	if err := s.Progress.AwaitAll(ctx, in.Space, wait, versions, reached); err != nil {
+		out.State, out.Trouble = schema.Replicated, describe.Error(err).Message
+		for i, version := range versions {
+			reached(i, describe.State(s.Node.State(in.Space, version)))
+		}
+	}
+	slices.SortStableFunc(out.Documents, func(a, b schema.Written) int { return cmp.Compare(a.Path, b.Path) })
+	return out, opts.Explain(out.State, out.Trouble)
+}
+
+// readAhead turns files that come one after another into files that can be
+// sealed in parallel, by holding each in memory. A large file is instead
+// written as it arrives, so that memory does not follow its size.
+func (s *Service) readAhead(ctx context.Context, in vault.Scope, files iter.Seq2[schema.File, error], done func(vault.Entry)) iter.Seq2[vault.File, error] {
+	return func(yield func(vault.File, error) bool) {
+		for file, err := range files {
+			next, content := vault.File{Path: file.Path, Time: file.Time, Mode: plainMode}, file.Content
+			if file.Executable {
+				next.Mode = ExecutableMode
+			}
+			next.Open = func() (io.ReadCloser, error) { return io.NopCloser(content), nil }
+			switch {
+			case err != nil:
+			case file.Size > maxBufferedFile:
+				alone := func(yield func(vault.File, error) bool) { yield(next, nil) }
+				if err = s.Vault.Import(ctx, in, alone, done); err == nil {
+					continue
+				}
+			default:
+				data := make([]byte, max(0, file.Size))
+				_, err = io.ReadFull(file.Content, data)
+				next.Open = func() (io.ReadCloser, error) { return buffered{bytes.NewReader(data)}, nil }
+			}
+			if !yield(next, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// buffered is a file in memory. Unlike [io.NopCloser], it lets the chunker see the length.
+type buffered struct{ *bytes.Reader }
+
+func (buffered) Close() error { return nil }

@@ -1,0 +1,8 @@
+package documents
+
+const (
+	// maxBufferedFile is the largest file of an import that is read ahead, to be sealed in parallel.
+	maxBufferedFile = 1 << 20
+	// maxCommitChunks caps the chunks, new and kept, of one commit.
+	maxCommitChunks = 1 << 20
+)

@@ -1,0 +1,86 @@
+package documents
+
+import (
+	"cmp"
+	"context"
+
+	"harborline/internal/app/locate"
+	"harborline/internal/app/settle"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/schema"
+)
+
+// Settler returns what merges concurrent versions as this device.
+func (s *Service) Settler() settle.Settler {
+	return settle.Settler{Vault: s.Vault, Node: s.Node, Device: s.Device.ID()}
+}
+
+// Settle joins a document's concurrent versions in one. A text that does not merge becomes a conflict copy.
+func (s *Service) Settle(ctx context.Context, doc schema.Doc, opts schema.WriteOptions) (schema.Written, error) {
+	return s.decide(ctx, doc, opts, func(at locate.Document) (out settle.Outcome, err error) {
+		if heads := s.Settler().Heads(at.Scope, at.Resource); len(heads) > 1 {
+			if err := s.Settler().Join(ctx, at.Scope, at.Resource, heads); err != nil {
+				return out, err
+			}
+		}
+		if out.Entry, err = s.Vault.Stat(at.Scope, at.Resource, item.ID{}); err == nil && out.Action == document.Conflicted {
+			for _, made := range s.Settler().Copies(ctx, out.Entry) {
+				out.Copy = &made.Document
+			}
+		}
+		return out, err
+	})
+}
+
+// Accept takes the changes of a set-aside version into the current text.
+func (s *Service) Accept(ctx context.Context, doc schema.Doc, version string, opts schema.WriteOptions) (schema.Written, error) {
+	return s.decide(ctx, doc, opts, func(at locate.Document) (settle.Outcome, error) {
+		old, err := s.Finder.VersionOf(at, version)
+		if err == nil {
+			err = cmp.Or(s.Disclosure.PassAgain(ctx, old, opts.Consent), s.Disclosure.PassOnward(ctx, old, opts.Consent))
+		}
+		if err != nil {
+			return settle.Outcome{}, err
+		}
+		return s.Settler().Accept(ctx, at.Scope, at.Resource, old.Version)
+	})
+}
+
+// Decline ends the review of a set-aside version, and leaves the document as it is.
+func (s *Service) Decline(ctx context.Context, doc schema.Doc, version string, opts schema.WriteOptions) (schema.Written, error) {
+	return s.alter(ctx, doc, opts, func(at locate.Document) (vault.Entry, error) {
+		id, err := s.Finder.Version(at, version)
+		if err != nil {
+			return vault.Entry{}, err
+		}
+		return s.Settler().Decline(ctx, at.Scope, at.Resource, id)
+	})
+}
+
+// decide is alter for an operation that may make a conflict copy.
+func (s *Service) decide(ctx context.Context, doc schema.Doc, opts schema.WriteOptions, op func(locate.Document) (settle.Outcome, error)) (schema.Written, error) {
+	var out settle.Outcome
+	written, err := s.alter(ctx, doc, opts, func(at locate.Document) (_ vault.Entry, err error) {
+		out, err = op(at)
+		return out.Entry, err
+	})
+	if out.Copy != nil {
+		written.ConflictCopy = out.Copy.Path
+	}
+	return written, err
+}
+
+// moveWhole moves a document with all the concurrent versions that are here.
+func (s *Service) moveWhole(ctx context.Context, at locate.Document, to vault.Scope, path string) (vault.Entry, error) {
+	moved, err := s.Vault.Move(ctx, at.Scope, at.Resource, to, path)
+	if err != nil && moved.Version != (item.ID{}) {
+		return moved, schema.Errorf(schema.CodeInDoubt, "the document is now in %s, but it could not be deleted where it was: %v", s.Catalog.ScopePath(to), err).
+			WithHint("delete it there with `harborline rm`")
+	} else if err == nil && to != at.Scope {
+		// What fails here stays for review.
+		s.Life.LogFailure("moving concurrent versions", s.Settler().Follow(ctx, at.Scope, at.Resource, func(vault.Entry) bool { return true }))
+	}
+	return moved, err
+}

@@ -1,0 +1,64 @@
+package documents
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"harborline/internal/app/locate"
+	"harborline/internal/app/typing"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/schema"
+)
+
+// SaveTyped writes a version with the edits that led to it.
+func (s *Service) SaveTyped(ctx context.Context, save schema.TypedSave) (schema.Written, error) {
+	if save.Resource == "" || len(save.Base) == 0 {
+		return schema.Written{}, schema.Errorf(schema.CodeInvalid, "a save needs the document's resource ID and a base")
+	}
+	opts := schema.WriteOptions{Wait: schema.Local, Base: save.Base[0], Merge: save.Base[1:], Fork: true}
+	return s.write(ctx, schema.Doc{Scope: save.Scope, Resource: save.Resource}, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
+		if in.ID == in.Space.Public() {
+			return vault.Entry{}, schema.Errorf(schema.CodeForbidden, "a public document is changed by publishing it again")
+		}
+		story, err := typing.Load(s.Settler(), in, w.Resource, time.Now())
+		if err != nil {
+			return vault.Entry{}, err
+		}
+		ready, err := story.Prepare(save)
+		if err != nil {
+			return vault.Entry{}, err
+		} else if ready.Repeats != (item.ID{}) {
+			return s.Vault.Stat(in, w.Resource, ready.Repeats)
+		}
+		w.Edits, w.Action = ready.Edits, ready.Action
+		return s.Vault.Put(ctx, in, w, bytes.NewReader(ready.Content))
+	})
+}
+
+// Typed returns the edits that an editor lacks.
+func (s *Service) Typed(ctx context.Context, req schema.TypedRequest) (schema.Typed, error) {
+	at, err := s.Finder.Find(req.Doc)
+	if err != nil {
+		return schema.Typed{}, err
+	}
+	story, err := typing.Load(s.Settler(), at.Scope, at.Resource, time.Now())
+	if err != nil {
+		return schema.Typed{}, locate.About(req.Doc, err)
+	}
+	// An editor that cannot settle, as a reader's, stays with one head until someone has.
+	if settled, err := story.Settle(ctx); err == nil {
+		story = settled
+	} else if !errors.Is(err, vault.ErrForbidden) && !errors.Is(err, vault.ErrNoKey) && ctx.Err() == nil {
+		s.Life.LogFailure("settling concurrent versions", err)
+	}
+	authorOf := s.Catalog.AuthorsIn(at.Scope.Space)
+	typed, err := story.CatchUp(req, authorOf)
+	typed.Document = s.Finder.DescribeDocument(story.Current, authorOf)
+	for _, c := range story.Conflicts(ctx, req) {
+		typed.Conflicts = append(typed.Conflicts, schema.TypedConflict{Kept: c.Kept.String(), Other: c.Of.String(), Copy: s.Finder.DescribeDocument(c.Document, authorOf)})
+	}
+	return typed, locate.About(req.Doc, err)
+}

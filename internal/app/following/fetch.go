@@ -1,0 +1,178 @@
+package following
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"time"
+
+	"harborline/internal/app/follow"
+	"harborline/internal/app/home"
+	"harborline/internal/app/links"
+	"harborline/internal/app/publishing"
+	"harborline/internal/base/atrest"
+	"harborline/internal/content/document"
+	"harborline/internal/net/wire"
+	"harborline/internal/sync/item"
+	"harborline/schema"
+)
+
+// copies holds the content of the followed documents.
+func (s *Service) copies() atrest.Tree {
+	return atrest.Tree{Dir: s.Home.Path(home.FollowingDir), Key: s.Home.Key()}
+}
+
+func (f followed) copyName() string { return f.Link.Resource.String() + "/" + f.Digest }
+
+// refresh brings the copy of a document up to date, or with add makes the first.
+// If no host answers, a copy that exists stays, and is marked stale.
+func (s *Service) refresh(ctx context.Context, link links.Public, add bool) (followed, error) {
+	unlock, err := s.lockFollowed(ctx, link.Resource)
+	if err != nil {
+		return followed{}, err
+	}
+	defer unlock()
+	old, known := s.kept.table.Lookup(link.Resource)
+	if !known && !add {
+		return old, errNotFollowed()
+	}
+	hosts := slices.Clone(link.Hosts)
+	for _, host := range old.Link.Hosts {
+		if len(hosts) < links.MaxLinkHosts && !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	}
+	link.Hosts = hosts
+	now, err := s.fetchPublic(ctx, link, old)
+	for tries := 1; errors.Is(err, follow.ErrChanged) && tries < maxFollowTries; tries++ {
+		now, err = s.fetchPublic(ctx, link, old)
+	}
+	if err != nil {
+		if !known || schema.CodeOf(err) == schema.CodeTooLarge || errors.As(err, new(*fs.PathError)) {
+			return old, explainFollow(err)
+		}
+		s.kept.stale.Store(link.Resource, true)
+		return old, nil
+	}
+	s.kept.stale.Delete(link.Resource)
+	if now.Digest == old.Digest && slices.Equal(link.Hosts, old.Link.Hosts) {
+		return old, nil
+	}
+	if err := s.kept.table.Put(link.Resource, now); err != nil {
+		return old, err
+	}
+	if known && old.Digest != now.Digest {
+		_ = s.copies().Remove(old.copyName()) // what stays is removed at the next start
+	}
+	return now, nil
+}
+
+func explainFollow(err error) error {
+	switch {
+	case schema.CodeOf(err) != "", errors.As(err, new(*fs.PathError)):
+		return err
+	case errors.Is(err, follow.ErrAbsent):
+		return schema.Errorf(schema.CodeNotFound, "no host serves that document").
+			WithHint("it may have been withdrawn, or its hosts replaced or just restarted; try again, or ask the publisher for a new link")
+	case errors.Is(err, document.ErrInvalid):
+		return schema.Errorf(schema.CodeDamaged, "what the hosts sent is not what was published: %v", err).WithHint("ask the publisher for a new link")
+	}
+	return schema.Errorf(schema.CodeUnavailable, "no host of that document could be read: %v", err).WithHint("check the network, and try again")
+}
+
+// offer is one host's answer.
+type offer struct {
+	conn    *wire.Conn
+	edition *follow.Edition
+	err     error
+}
+
+// fetchPublic asks all the hosts at once, so that no one of them can hide a
+// version, and reads the newest from the first that delivers it.
+func (s *Service) fetchPublic(ctx context.Context, link links.Public, old followed) (followed, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // closes every connection
+	answers := make(chan offer, len(link.Hosts))
+	for _, host := range link.Hosts {
+		go func() { answers <- s.askHost(ctx, host, link.Resource, old.Version) }()
+	}
+	var (
+		offers  []offer
+		failure error
+		enough  <-chan time.Time
+	)
+	for waiting := len(link.Hosts); waiting > 0; waiting-- {
+		select {
+		case <-enough:
+			waiting = 0
+		case o := <-answers:
+			if o.err == nil && o.edition.Serial < old.Serial {
+				o.err = follow.ErrAbsent
+			}
+			if o.err == nil {
+				offers = append(offers, o)
+				enough = cmp.Or(enough, time.After(slowHostGrace))
+			} else if !errors.Is(failure, follow.ErrAbsent) {
+				failure = o.err
+			}
+		}
+	}
+	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.edition.Serial, a.edition.Serial) })
+	for _, o := range offers {
+		e := o.edition
+		if e.Serial < offers[0].edition.Serial {
+			break
+		}
+		f := followed{
+			Link: link, Version: e.ID, Digest: hex.EncodeToString(e.Digest[:]), Serial: e.Serial,
+			Path: e.Path, Size: e.Size(), Time: e.Time, Withdrawn: e.Deleted,
+		}
+		if failure = s.saveCopy(f, o); failure == nil {
+			return f, nil
+		}
+	}
+	return followed{}, failure
+}
+
+// askHost connects under a key that is used for nothing else, so the host does not learn who reads.
+func (s *Service) askHost(ctx context.Context, host links.Host, resource item.ResourceID, have item.ID) (o offer) {
+	o.err = errors.New("its address is not known")
+	listed, _ := s.Mesh.Address(host.Key)
+	for _, address := range slices.Compact([]string{listed, host.Address}) {
+		if o.err != nil && address != "" {
+			o.conn, o.err = s.Endpoint.DialAsOutsider(ctx, address, host.Key)
+		}
+	}
+	if o.err != nil {
+		return o
+	}
+	conn := o.conn
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if o.err = conn.SetDeadline(time.Now().Add(publicProofWait)); o.err == nil {
+		o.edition, o.err = follow.Ask(conn, resource, have)
+	}
+	return o
+}
+
+// Read gives the host a new deadline for each piece.
+func (o offer) Read(b []byte) (int, error) {
+	if err := o.conn.SetDeadline(time.Now().Add(publicPieceWait)); err != nil {
+		return 0, err
+	}
+	return o.edition.Read(b)
+}
+
+// saveCopy stores a version's content, unless it is here. The file appears only once it is whole.
+func (s *Service) saveCopy(f followed, content io.Reader) error {
+	if f.Size > publishing.MaxPublicSize {
+		return publishing.ErrTooLargeToFollow()
+	}
+	if f.Withdrawn || s.copies().Has(f.copyName()) {
+		return nil
+	}
+	return s.copies().Put(f.copyName(), content)
+}

@@ -1,0 +1,213 @@
+// Package following keeps copies of other people's public documents.
+package following
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"harborline/internal/app/home"
+	"harborline/internal/app/input"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/links"
+	"harborline/internal/app/locate"
+	"harborline/internal/base/await"
+	"harborline/internal/base/codec"
+	"harborline/internal/net/mesh"
+	"harborline/internal/net/wire"
+	"harborline/internal/sync/item"
+	"harborline/schema"
+)
+
+// Service follows public documents.
+type Service struct {
+	Endpoint *wire.Endpoint
+	Home     *home.Home
+	Mesh     *mesh.Mesh
+
+	Life *lifetime.Lifetime
+
+	kept       kept
+	refreshing await.Locks[item.ResourceID]
+}
+
+// kept is the public documents that this peer keeps copies of.
+type kept struct {
+	table home.Table[item.ResourceID, followed]
+	// watchers has a value for each document that a goroutine keeps current.
+	watchers sync.Map
+	// stale holds, as keys, the documents that no host confirmed at the last attempt.
+	stale sync.Map
+}
+
+// followed is the latest version that was verified. Its Serial is what keeps a host from turning the clock back.
+type followed struct {
+	Link      links.Public `json:"link"`
+	Version   item.ID      `json:"version"`
+	Digest    string       `json:"digest"`
+	Serial    uint64       `json:"serial"`
+	Path      string       `json:"path"`
+	Size      int64        `json:"size"`
+	Time      time.Time    `json:"time"`
+	Withdrawn bool         `json:"withdrawn,omitempty"`
+}
+
+// Start loads what is followed, and keeps it current until the peer stops.
+func (s *Service) Start() (err error) {
+	if s.kept.table, err = home.LoadTable[item.ResourceID, followed](s.Home, "following.json"); err != nil {
+		return err
+	}
+	var current []string
+	for _, f := range s.kept.table.Get() {
+		current = append(current, f.copyName())
+	}
+	s.copies().Prune(current)
+	for resource := range s.kept.table.Get() {
+		s.keepCurrent(resource)
+	}
+	return nil
+}
+
+// Follow fetches a public document now, and keeps the copy current from then on.
+func (s *Service) Follow(ctx context.Context, req schema.FollowRequest) (schema.Followed, error) {
+	link, err := s.resolvePublic(req.Link)
+	if err != nil {
+		return schema.Followed{}, err
+	}
+	if _, known := s.kept.table.Lookup(link.Resource); !known && len(s.kept.table.Get()) >= maxFollowed {
+		return schema.Followed{}, schema.Errorf(schema.CodeTooLarge, "this peer follows %d documents already", maxFollowed).
+			WithHint("drop some with `harborline follow stop`")
+	}
+	f, err := s.refresh(ctx, link, true)
+	if err != nil {
+		return schema.Followed{}, err
+	}
+	s.keepCurrent(link.Resource)
+	return s.describeFollowed(f), nil
+}
+
+// resolvePublic reads a link, or the start of a followed document's ID.
+func (s *Service) resolvePublic(text string) (links.Public, error) {
+	all := s.kept.table.Get()
+	switch found := input.WithPrefix(codec.SortIDs(slices.Collect(maps.Keys(all))), text); len(found) {
+	case 0:
+		return links.ParsePublic(text)
+	case 1:
+		return all[found[0]].Link, nil
+	default:
+		return links.Public{}, input.Ambiguous("followed documents", text, found)
+	}
+}
+
+func (s *Service) describeFollowed(f followed) schema.Followed {
+	_, stale := s.kept.stale.Load(f.Link.Resource)
+	return schema.Followed{
+		Link: f.Link.String(), Resource: f.Link.Resource.String(), Version: f.Version.String(),
+		Path: f.Path, Size: f.Size, Time: f.Time, Withdrawn: f.Withdrawn, Stale: stale,
+	}
+}
+
+// List lists the followed documents, by name.
+func (s *Service) List() []schema.Followed {
+	list := []schema.Followed{}
+	for _, f := range s.kept.table.Get() {
+		list = append(list, s.describeFollowed(f))
+	}
+	slices.SortFunc(list, func(a, b schema.Followed) int {
+		return cmp.Or(strings.Compare(a.Path, b.Path), strings.Compare(a.Resource, b.Resource))
+	})
+	return list
+}
+
+func errNotFollowed() error {
+	return schema.Errorf(schema.CodeNotFound, "this peer does not follow that document").WithHint("`harborline follow list` shows what it follows")
+}
+
+// Unfollow forgets a followed document and deletes its copy.
+func (s *Service) Unfollow(ctx context.Context, req schema.FollowRequest) error {
+	link, err := s.resolvePublic(req.Link)
+	if err != nil {
+		return err
+	}
+	unlock, err := s.lockFollowed(ctx, link.Resource)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	f, ok := s.kept.table.Lookup(link.Resource)
+	if !ok {
+		return errNotFollowed()
+	}
+	s.kept.stale.Delete(link.Resource)
+	return errors.Join(s.kept.table.Delete(link.Resource), s.copies().Remove(f.copyName()))
+}
+
+func (s *Service) lockFollowed(ctx context.Context, resource item.ResourceID) (unlock func(), err error) {
+	if err := s.refreshing.Lock(ctx, resource); err != nil {
+		return nil, err
+	}
+	return func() { s.refreshing.Unlock(resource) }, nil
+}
+
+// Content is the copy of a followed document. The caller closes it.
+type Content struct {
+	locate.Content
+	Close func() error
+}
+
+// Get opens the copy of a followed document.
+func (s *Service) Get(text string) (*Content, error) {
+	link, err := s.resolvePublic(text)
+	if err != nil {
+		return nil, errNotFollowed()
+	}
+	for {
+		f, ok := s.kept.table.Lookup(link.Resource)
+		if !ok {
+			return nil, errNotFollowed()
+		}
+		if f.Withdrawn {
+			return nil, schema.Errorf(schema.CodeNotFound, "its publisher has withdrawn %q", f.Path).
+				WithHint("it comes back if they publish it again; `harborline follow stop` forgets it")
+		}
+		file, err := s.copies().Open(f.copyName())
+		if err == nil {
+			return &Content{locate.Content{ReadSeeker: file, Resource: link.Resource.String(), Version: f.Version.String(), Size: f.Size}, file.Close}, nil
+		}
+		if now, _ := s.kept.table.Lookup(link.Resource); now.Digest == f.Digest { // otherwise an update has just replaced it
+			return nil, schema.Errorf(schema.CodeUnavailable, "the copy of %q is missing", f.Path).WithHint("follow it again while a host is in reach")
+		}
+	}
+}
+
+// keepCurrent asks for news of a document until it is no longer followed:
+// soon after a change, and ever less often while there is none.
+func (s *Service) keepCurrent(resource item.ResourceID) {
+	if _, running := s.kept.watchers.LoadOrStore(resource, true); running {
+		return
+	}
+	s.Life.Go(func(ctx context.Context) {
+		for pause := minFollowPause; ; pause = min(2*pause, maxFollowPause) {
+			if await.Sleep(ctx, pause/2+rand.N(pause/2)) != nil {
+				return
+			}
+			old, ok := s.kept.table.Lookup(resource)
+			if !ok {
+				s.kept.watchers.Delete(resource)
+				if _, again := s.kept.table.Lookup(resource); again {
+					s.keepCurrent(resource)
+				}
+				return
+			}
+			if now, err := s.refresh(ctx, old.Link, false); err == nil && now.Digest != old.Digest {
+				pause = minFollowPause / 2
+			}
+		}
+	})
+}

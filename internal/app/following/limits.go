@@ -1,0 +1,18 @@
+package following
+
+import (
+	"time"
+)
+
+const (
+	maxFollowed = 1000
+	// maxFollowTries bounds the fresh starts when a document changes during its download.
+	maxFollowTries = 3
+	// A follower asks for news after minFollowPause, and then ever less often.
+	minFollowPause = 2 * time.Second
+	maxFollowPause = time.Minute
+	// slowHostGrace is how long the other hosts get once one has answered.
+	slowHostGrace   = 500 * time.Millisecond
+	publicProofWait = 10 * time.Second
+	publicPieceWait = 30 * time.Second
+)

@@ -1,0 +1,325 @@
+// Package hosting chooses, lists and dismisses a space's hosts.
+package hosting
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/contacts"
+	"harborline/internal/app/describe"
+	"harborline/internal/app/home"
+	"harborline/internal/app/input"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/links"
+	"harborline/internal/app/metrics"
+	"harborline/internal/app/naming"
+	"harborline/internal/app/note"
+	"harborline/internal/app/reach"
+	"harborline/internal/app/records"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// Service manages hosts, by hand and by automatic placement.
+type Service struct {
+	Device       *identity.Device
+	Home         *home.Home
+	Log          *slog.Logger
+	Mesh         *mesh.Mesh
+	Counters     *metrics.Counters
+	Node         *replicate.Node
+	ReplaceAfter time.Duration
+	ReviewEvery  time.Duration
+	Role         mesh.Role
+	Vault        *vault.Vault
+
+	Life     *lifetime.Lifetime
+	Catalog  *catalog.Catalog
+	Contacts *contacts.Book
+	Reach    *reach.Service
+	Names    *naming.Resolver
+	Ledger   *records.Ledger
+
+	// OwnersKey reads the person's recovery secret, and returns the key of this identity.
+	OwnersKey func(secret string) (*identity.Recovery, error)
+}
+
+// HostCard reads a community peer's card or contact name, or asks an address for its card.
+func (s *Service) HostCard(ctx context.Context, text string) (identity.Card, error) {
+	if address := strings.TrimSpace(text); links.IsDialable(address) {
+		ctx, cancel := s.Life.Bound(ctx, reach.AskTimeout)
+		defer cancel()
+		card, err := s.Mesh.HostCard(ctx, mesh.Seed{Address: address})
+		if err != nil {
+			return card, schema.Errorf(schema.CodeUnavailable, "no community peer answers at %s: %v", address, err).
+				WithHint("check the address, or give the peer's card")
+		}
+		text = card.String()
+	}
+	card, err := s.Contacts.Resolve(text)
+	if err != nil {
+		return card, err
+	}
+	if len(card.Live()) == 0 {
+		return card, schema.Errorf(schema.CodeInvalid, "no device is known for the host %q", input.Clip(text)).
+			WithHint("give the card that `harborline id` prints on the community peer")
+	}
+	s.Reach.LearnAddress(card)
+	if _, listed := s.Mesh.Address(card.Live()[0].Device()); !listed {
+		return card, schema.Errorf(schema.CodeInvalid, "the host's card has no usable address").
+			WithHint("start the community peer with `harborline serve`, then take its card from `harborline id` again")
+	}
+	return card, nil
+}
+
+// IntroduceHosts lets a space's hosts find each other, unless one directory lists them all already.
+func (s *Service) IntroduceHosts(ctx context.Context, space authority.SpaceID) {
+	hosts, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]identity.DeviceID, error) {
+		if !g.IsOwner(s.Device.ID()) {
+			return nil, nil
+		}
+		return g.Hosts(), nil
+	})
+	if len(hosts) < 2 {
+		return
+	}
+	directory := s.Mesh.Directory()
+	if slices.ContainsFunc(hosts, func(host identity.DeviceID) bool {
+		return !slices.ContainsFunc(directory, func(entry mesh.Entry) bool { return entry.Key == host })
+	}) {
+		ctx, cancel := s.Life.Bound(ctx, reach.AskTimeout)
+		defer cancel()
+		s.Life.LogFailure("introducing hosts to each other", s.Mesh.Introduce(ctx, hosts))
+	}
+}
+
+// HostRecords returns what makes the peer on a card a host: nothing if it is one.
+func (s *Service) HostRecords(g *authority.Graph, card identity.Card) ([]*authority.Record, error) {
+	if slices.ContainsFunc(card.Live(), func(chain identity.Chain) bool { return g.IsHost(chain.Device()) }) {
+		return nil, nil
+	}
+	_, records, err := g.GrantCard(s.Device, card, authority.Terms{Scope: g.Space().Root(), Level: authority.Hold})
+	return records, err
+}
+
+// List lists a space's hosts.
+func (s *Service) List(space string) ([]schema.Host, error) {
+	id, err := s.Names.Space(space)
+	if err != nil {
+		return nil, err
+	}
+	return s.describeHosts(id)
+}
+
+// describeHosts lists a space's hosts, and those that some cuts have dismissed.
+func (s *Service) describeHosts(space authority.SpaceID, dismissals ...*authority.Record) ([]schema.Host, error) {
+	chains, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) (chains []identity.Chain, _ error) {
+		for _, device := range slices.Concat(g.Hosts(), records.HostsCutBy(g, dismissals)) {
+			chain, _ := g.ChainOf(device)
+			chains = append(chains, chain)
+		}
+		return chains, nil
+	})
+	status, _ := s.Node.SpaceStatus(space)
+	hosts := make([]schema.Host, len(chains))
+	for i, chain := range chains {
+		hosts[i] = schema.Host{Person: chain.Person().String(), Device: chain.Device().String()}
+		hosts[i].Address, _ = s.Mesh.Address(chain.Device())
+		for _, other := range status.Peers {
+			if other.Device == chain.Device() {
+				hosts[i].Connected, hosts[i].LastSync = other.Connected, other.LastSync
+			}
+		}
+	}
+	return hosts, err
+}
+
+// Add makes a community peer a host of a space.
+func (s *Service) Add(ctx context.Context, req schema.HostRequest) ([]schema.Host, error) {
+	space, err := s.Names.Space(req.Space)
+	if err != nil {
+		return nil, err
+	}
+	card, err := s.HostCard(ctx, req.Host)
+	if err != nil {
+		return nil, err
+	}
+	return s.hostsAfter(space, s.Ledger.ChangeDurably(ctx, space, func(g *authority.Graph) ([]*authority.Record, error) { return s.HostRecords(g, card) }))
+}
+
+// hostsAfter returns a space's hosts with the outcome of a change to them, unless that failed.
+func (s *Service) hostsAfter(space authority.SpaceID, outcome error) ([]schema.Host, error) {
+	if describe.Failed(outcome) {
+		return nil, outcome
+	}
+	hosts, err := s.describeHosts(space)
+	return hosts, cmp.Or(outcome, describe.DoneHere(err))
+}
+
+// Remove dismisses a host, and waits until that is confirmed. The host keeps its copy until live holders confirm theirs.
+func (s *Service) Remove(ctx context.Context, req schema.HostRequest) ([]schema.Host, error) {
+	if err := input.CheckWaiting(req.Waiting); err != nil {
+		return nil, err
+	}
+	space, err := s.Names.Space(req.Space)
+	if err != nil {
+		return nil, err
+	}
+	host, err := s.resolveHost(space, req.Host)
+	if err != nil {
+		return nil, err
+	}
+	cuts, err := s.dismiss(space, host)
+	if err == nil {
+		_, err = s.Ledger.ConfirmRecords(ctx, catalog.RootOf(space), req.Waiting, cuts...)
+		if pending, ok := errors.AsType[*schema.Error](err); ok {
+			pending.Hint += "; if half of the hosts or more are gone for good, see `harborline host abandon`"
+		}
+	}
+	return s.hostsAfter(space, err)
+}
+
+// Abandon dismisses hosts that are gone for good, and settles that without their majority.
+func (s *Service) Abandon(ctx context.Context, req schema.AbandonRequest) ([]schema.Host, error) {
+	space, err := s.ownedSpace(req.Space)
+	if err != nil {
+		return nil, err
+	}
+	gone, err := input.ResolveAll(req.Hosts, func(text string) (schema.Host, error) { return s.resolveHost(space, text) })
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(gone, func(h schema.Host) bool { return h.Connected }); i >= 0 {
+		return nil, schema.Errorf(schema.CodeConflict, "the host %.12s is not gone: it is connected now", gone[i].Device).
+			WithHint("dismiss it with `harborline host remove`")
+	}
+	if !req.AcceptCost {
+		return nil, schema.Errorf(schema.CodeInvalid, "nothing was changed, because abandoning hosts has a cost that you have not accepted").WithHint("%s", schema.AbandonCost)
+	}
+	key, err := s.OwnersKey(req.Recovery)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.dismiss(space, gone...); describe.Failed(err) {
+		return nil, err
+	}
+	return s.hostsAfter(space, describe.DoneHere(cmp.Or(s.Node.Override(space, key), s.Node.Sync(ctx))))
+}
+
+// resolveHost reads the card, contact name, address, or start of the ID of one of a space's hosts,
+// which may be one whose dismissal is still pending.
+func (s *Service) resolveHost(space authority.SpaceID, text string) (schema.Host, error) {
+	hosts, err := s.describeHosts(space, s.Ledger.PendingIn(space)...)
+	if err != nil {
+		return schema.Host{}, err
+	}
+	wanted := strings.TrimSpace(text)
+	if card, err := s.Contacts.Resolve(wanted); err == nil {
+		wanted = card.Person.String()
+	}
+	hosts = slices.DeleteFunc(hosts, func(h schema.Host) bool {
+		byID := len(wanted) >= input.MinIDPrefix && (strings.HasPrefix(h.Person, wanted) || strings.HasPrefix(h.Device, wanted))
+		return !byID && (wanted == "" || wanted != h.Address)
+	})
+	if len(hosts) != 1 {
+		return schema.Host{}, schema.Errorf(schema.CodeNotFound, "%q is not one host of this space", input.Clip(text)).
+			WithHint("list the space's hosts, and give one's ID")
+	}
+	return hosts[0], nil
+}
+
+// dismiss cuts hosts at the user's word, and leaves it to the user to name others.
+// It returns the new cuts, and those of the same hosts that are still pending.
+func (s *Service) dismiss(space authority.SpaceID, hosts ...schema.Host) (cuts []*authority.Record, _ error) {
+	if len(hosts) == 0 {
+		return nil, nil
+	}
+	devices := make([]identity.DeviceID, len(hosts))
+	for i, host := range hosts {
+		devices[i], _ = identity.ParseDeviceID(host.Device) // describeHosts wrote it
+	}
+	// The note goes first, so that the last host still carries it to the owners' other devices.
+	if err := s.ChooseHostsByHand(space, true); err != nil {
+		return nil, err
+	}
+	pending := s.Ledger.PendingIn(space)
+	err := s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
+		fresh, err := s.dismissal(g, devices...)
+		cuts = append(records.Enders(pending, records.HoldGrants(g, devices)), fresh...)
+		return fresh, err
+	})
+	return cuts, err
+}
+
+// ChooseHostsByHand says who picks a space's hosts. Only an owner's word counts, so another's device says nothing.
+func (s *Service) ChooseHostsByHand(space authority.SpaceID, byHand bool) error {
+	if !s.Catalog.Owns(space) {
+		return nil
+	}
+	return s.Catalog.WriteNote(catalog.RootOf(space), note.Placement{ByHand: byHand})
+}
+
+// ownedSpace is resolveSpace for a choice of hosts.
+func (s *Service) ownedSpace(text string) (authority.SpaceID, error) {
+	space, err := s.Names.Space(text)
+	if err == nil && !s.Catalog.Owns(space) {
+		err = schema.Errorf(schema.CodeForbidden, "only an owner chooses a space's hosts").WithHint("`harborline who SPACE` lists the owners")
+	}
+	return space, err
+}
+
+// Auto has the owners' devices choose a space's hosts again, starting now. They never pick one that was dismissed.
+func (s *Service) Auto(ctx context.Context, req schema.ScopeRequest) ([]schema.Host, error) {
+	space, err := s.ownedSpace(req.Scope)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.place(ctx, space, mesh.Traffic{}, nil); err != nil {
+		return nil, err
+	}
+	hosts, err := s.describeHosts(space)
+	if err == nil && len(hosts) == 0 {
+		err = schema.Errorf(schema.CodeUnavailable, "no community peer that you have not dismissed has agreed to host the space").
+			WithHint("check that you are online, or name one with `harborline host add SPACE CARD`")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return hosts, describe.DoneHere(cmp.Or(s.ChooseHostsByHand(space, false), s.Node.Sync(ctx)))
+}
+
+// dismissal cuts the hold grants of hosts, and nothing else that their people have.
+func (s *Service) dismissal(g *authority.Graph, hosts ...identity.DeviceID) (cuts []*authority.Record, _ error) {
+	for _, grant := range records.HoldGrants(g, hosts) {
+		if grant.EndedBy == nil {
+			cut, err := g.Revoke(s.Device, grant.ID, false)
+			if err != nil {
+				return nil, err
+			}
+			cuts = append(cuts, cut)
+		}
+	}
+	return cuts, nil
+}
+
+// Release makes a restarted host serve a space without hearing from its other hosts first.
+func (s *Service) Release(_ context.Context, req schema.ReleaseRequest) error {
+	space, err := s.Names.Space(req.Space)
+	if err != nil {
+		return err
+	}
+	if s.Role != mesh.RoleCommunity { // or a stolen device could serve without a lease
+		return schema.Errorf(schema.CodeInvalid, "this is for a host's operator").WithHint("an owner can run `harborline host abandon`, which says what it gives up")
+	}
+	return s.Node.Release(space)
+}

@@ -1,0 +1,10 @@
+package hosting
+
+import (
+	"time"
+)
+
+const (
+	// placementTimeout bounds one search for hosts.
+	placementTimeout = 5 * time.Second
+)

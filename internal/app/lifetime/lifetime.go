@@ -1,0 +1,88 @@
+// Package lifetime ties background work and waits to one run of a peer.
+package lifetime
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"harborline/internal/app/describe"
+	"harborline/internal/base/await"
+)
+
+// Lifetime is one run of a peer, from its start to [Lifetime.StopTasks].
+type Lifetime struct {
+	Log *slog.Logger
+
+	Started time.Time
+	Ctx     context.Context
+	stop    context.CancelFunc
+	tasksMu sync.Mutex
+	tasks   sync.WaitGroup
+}
+
+// Poll waits until done reports true, or the timeout.
+func (l *Lifetime) Poll(ctx context.Context, timeout time.Duration, done func() bool) {
+	ctx, cancel := l.Bound(ctx, timeout)
+	defer cancel()
+	for pause := time.Millisecond; !done() && ctx.Err() == nil; pause = min(2*pause, 50*time.Millisecond) {
+		_ = await.Sleep(ctx, pause) // the loop ends with ctx
+	}
+}
+
+// WaitWhile returns once waiting reports false, or ctx ends.
+func (l *Lifetime) WaitWhile(ctx context.Context, waiting func() bool) {
+	for waiting() {
+		if await.Sleep(ctx, ArrivalPoll) != nil {
+			return
+		}
+	}
+}
+
+// IsCancel reports whether the caller has given up, as opposed to a deadline passing or the peer stopping.
+func IsCancel(ctx context.Context) bool { return errors.Is(context.Cause(ctx), context.Canceled) }
+
+// Go runs task in the background. Its context ends when the peer closes, and
+// Close waits for it. After Close it does nothing.
+func (l *Lifetime) Go(task func(context.Context)) {
+	l.tasksMu.Lock()
+	defer l.tasksMu.Unlock()
+	if l.Ctx.Err() == nil {
+		l.tasks.Go(func() { task(l.Ctx) })
+	}
+}
+
+// Bound returns a context that also ends after timeout, or when the peer closes.
+func (l *Lifetime) Bound(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	forget := context.AfterFunc(l.Ctx, cancel)
+	return ctx, func() {
+		forget()
+		cancel()
+	}
+}
+
+// LogFailure records a background failure by its code alone, since a message
+// may hold a name or a path.
+func (l *Lifetime) LogFailure(doing string, err error) {
+	if err != nil && l.Ctx.Err() == nil {
+		l.Log.Warn("background work failed", "doing", doing, "code", describe.Error(err).Code)
+	}
+}
+
+// StopTasks ends the context, and waits for the tasks.
+func (l *Lifetime) StopTasks() {
+	l.tasksMu.Lock()
+	l.stop()
+	l.tasksMu.Unlock()
+	l.tasks.Wait()
+}
+
+// Begin starts a lifetime, which has the values of ctx but does not end with it.
+func Begin(ctx context.Context, log *slog.Logger) *Lifetime {
+	l := &Lifetime{Log: log, Started: time.Now()}
+	l.Ctx, l.stop = context.WithCancel(context.WithoutCancel(ctx))
+	return l
+}

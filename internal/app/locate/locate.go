@@ -1,0 +1,237 @@
+// Package locate finds the document or version that a request names.
+package locate
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/describe"
+	"harborline/internal/app/input"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/naming"
+	"harborline/internal/app/publication"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// Finder finds documents and versions.
+type Finder struct {
+	Node  *replicate.Node
+	Vault *vault.Vault
+
+	Life    *lifetime.Lifetime
+	Catalog *catalog.Catalog
+	Names   *naming.Resolver
+}
+
+// Document is a document that has been found.
+type Document struct {
+	Scope    vault.Scope
+	Resource item.ResourceID
+}
+
+// Find finds a document, even a deleted or set-aside one.
+func (f *Finder) Find(doc schema.Doc) (at Document, err error) {
+	if at.Scope, err = f.Names.ReadableScope(doc.Scope); err != nil {
+		return at, err
+	}
+	if doc.Resource != "" {
+		at.Resource, err = input.ParseID[item.ResourceID]("resource ID", doc.Resource)
+		return at, err
+	}
+	if doc.Path == "" {
+		return at, ErrNoPath()
+	}
+	entry, err := f.Unlocked(at.Scope, func() (vault.Entry, error) {
+		entry, err := f.Vault.LookupAny(at.Scope, doc.Path)
+		entry.Locked = false // Its history can be read all the same.
+		return entry, err
+	})
+	at.Resource = entry.Resource
+	return at, About(doc, err)
+}
+
+// AwaitKeys waits briefly for the keys of a scope's latest versions, and refuses if some do not come.
+func (f *Finder) AwaitKeys(in vault.Scope) error {
+	locked := 0
+	f.Life.WaitWhile(f.Life.Ctx, func() bool {
+		locked = f.Vault.Locked(in)
+		return locked > 0 && f.Vault.AwaitsKey(in)
+	})
+	if locked == 0 {
+		return nil
+	}
+	return schema.Errorf(schema.CodeNoKey, "%s has changes whose key has not arrived, in %d of its documents", f.Catalog.ScopePath(in), locked).
+		WithHint("it comes as soon as another reader is online; `harborline ls --partial` lists what can be read meanwhile")
+}
+
+// Unlocked returns what find does, unless a version that waits for its key could make that wrong.
+func (f *Finder) Unlocked(in vault.Scope, find func() (vault.Entry, error)) (vault.Entry, error) {
+	entry, err := find()
+	if !entry.Locked && !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, vault.ErrNoKey) {
+		return entry, err
+	}
+	refusal := f.AwaitKeys(in)
+	if entry, err = find(); entry.Locked {
+		err = fmt.Errorf("its latest version cannot be read: %w", vault.ErrNoKey)
+	} else if errors.Is(err, vault.ErrNotFound) {
+		err = cmp.Or(refusal, err)
+	}
+	return entry, err
+}
+
+// ErrNoPath is the refusal of a request that names no document.
+func ErrNoPath() error {
+	return schema.Errorf(schema.CodeInvalid, "no document was named").WithHint("write SCOPE:PATH")
+}
+
+// IsBlank reports whether a listing would show nothing for a document's name.
+func IsBlank(name string) bool { return !strings.ContainsFunc(path.Base(name), input.HasInk) }
+
+// ErrBlankPath is the refusal of a name that nobody could see.
+func ErrBlankPath() error {
+	return schema.Errorf(schema.CodeInvalid, "the document's name has only blanks or invisible characters").WithHint("give it a name that people can see")
+}
+
+// About says which document an error concerns.
+func About(doc schema.Doc, err error) error {
+	if _, explained := errors.AsType[*schema.Error](err); err == nil || explained {
+		return err
+	}
+	e := describe.DocumentError(err)
+	e.Message = fmt.Sprintf("%q: %s", input.Clip(doc.String()), e.Message)
+	return e
+}
+
+// Version finds a version by its ID or the start of it. No text means the current one, as the zero ID.
+func (f *Finder) Version(at Document, text string) (item.ID, error) {
+	if text == "" {
+		return item.ID{}, nil
+	}
+	if id, err := item.ParseID(text); err == nil && id != (item.ID{}) {
+		return id, nil
+	}
+	var ids []item.ID
+	for _, revision := range f.Node.History(at.Scope.Space, at.Resource) {
+		ids = append(ids, revision.ID)
+	}
+	switch ids = input.WithPrefix(ids, text); len(ids) {
+	case 0:
+		return item.ID{}, schema.Errorf(schema.CodeNotFound, "the document has no version %q", input.Clip(text)).
+			WithHint("`harborline log` lists its versions; give at least %d digits of one", input.MinIDPrefix)
+	case 1:
+		return ids[0], nil
+	default:
+		return item.ID{}, input.Ambiguous("versions", text, ids)
+	}
+}
+
+// FindVersion finds a document and one of its versions. No version means the current one, as the zero ID.
+func (f *Finder) FindVersion(doc schema.Doc, version string) (Document, item.ID, error) {
+	if at, id, ok := f.held(doc, version); ok {
+		return at, id, nil
+	}
+	at, err := f.Find(doc)
+	if err != nil {
+		return at, item.ID{}, err
+	}
+	if version == "" {
+		_, err = f.Unlocked(at.Scope, func() (vault.Entry, error) {
+			entry, err := f.Vault.Stat(at.Scope, at.Resource, item.ID{})
+			if entry.Deleted && doc.Resource == "" {
+				err = fmt.Errorf("%w: it was deleted", vault.ErrNotFound)
+			}
+			return entry, err
+		})
+		return at, item.ID{}, About(doc, err)
+	}
+	at = f.OwnerOf(at, doc, version)
+	id, err := f.Version(at, version)
+	return at, id, err
+}
+
+// OwnerOf returns at, unless the version is of a deleted document that had the same path.
+func (f *Finder) OwnerOf(at Document, doc schema.Doc, version string) Document {
+	if id, err := item.ParseID(version); err == nil && doc.Resource == "" {
+		if it, err := f.Node.Item(at.Scope.Space, id); err == nil && slices.Contains(f.Vault.Namesakes(at.Scope, doc.Path), it.Resource) {
+			at.Resource = it.Resource
+		}
+	}
+	return at
+}
+
+// held finds a version that is named in full and is here. No catching up can change it.
+func (f *Finder) held(doc schema.Doc, version string) (at Document, id item.ID, ok bool) {
+	id, versionErr := item.ParseID(version)
+	resource, resourceErr := item.ParseResourceID(doc.Resource)
+	if versionErr != nil || resourceErr != nil || id == (item.ID{}) {
+		return at, id, false
+	}
+	scope, _, err := f.Names.LookUpScope(doc.Scope)
+	if err == nil {
+		_, err = f.Vault.Stat(scope, resource, id)
+	}
+	return Document{scope, resource}, id, err == nil
+}
+
+// Doc is the document as the register of publications knows it.
+func (at Document) Doc() publication.Doc {
+	return publication.Doc{Scope: at.Scope, Resource: at.Resource}
+}
+
+// CanBuildOn reports whether the document that a write is for has come, with its key.
+func (f *Finder) CanBuildOn(in vault.Scope, w vault.Write) bool {
+	_, err := f.Current(in, w)
+	return !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, vault.ErrNoKey)
+}
+
+// DescribeDocument describes a version. authorOf gives the person behind a device.
+func (f *Finder) DescribeDocument(entry vault.Entry, authorOf func(identity.DeviceID) string) schema.Document {
+	doc := schema.Document{
+		Path: entry.Path, Resource: entry.Resource.String(), Version: entry.Version.String(), Size: entry.Size,
+		Scope: entry.Scope.ID.String(), Time: entry.Time, Written: entry.Written, Author: authorOf(entry.Author),
+		State: describe.State(f.Node.State(entry.Scope.Space, entry.Version)), Deleted: entry.Deleted,
+		Executable: entry.Mode&0o100 != 0, SetAside: entry.SetAside, Damaged: entry.Damaged,
+		Moved: entry.Action == document.MovedAway,
+	}
+	for _, head := range entry.Heads {
+		if head != entry.Version {
+			doc.Concurrent = append(doc.Concurrent, head.String())
+		}
+	}
+	return doc
+}
+
+// Content is the bytes of one version.
+type Content struct {
+	io.ReadSeeker
+	Resource, Version string
+	Size              int64
+}
+
+// Current returns the current version of the document that a write is for.
+func (f *Finder) Current(in vault.Scope, w vault.Write) (vault.Entry, error) {
+	if w.Resource == (item.ResourceID{}) {
+		return f.Vault.Lookup(in, w.Path)
+	}
+	return f.Vault.Stat(in, w.Resource, item.ID{})
+}
+
+// VersionOf returns the version of a document that text names.
+func (f *Finder) VersionOf(at Document, text string) (vault.Entry, error) {
+	id, err := f.Version(at, text)
+	if err != nil {
+		return vault.Entry{}, err
+	}
+	return f.Vault.Stat(at.Scope, at.Resource, id)
+}

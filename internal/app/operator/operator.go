@@ -1,0 +1,66 @@
+// Package operator has what an operator does to a peer: its settings, its hosting policy and the care of its
+// store.
+package operator
+
+import (
+	"context"
+
+	"harborline/internal/app/contacts"
+	"harborline/internal/app/describe"
+	"harborline/internal/app/home"
+	"harborline/internal/app/input"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/reach"
+	"harborline/internal/app/upkeep"
+	"harborline/internal/base/codec"
+	"harborline/internal/identity"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// Service changes a peer's settings and checks its store.
+type Service struct {
+	Home   *home.Home
+	Node   *replicate.Node
+	Upkeep *upkeep.Queue
+
+	Life     *lifetime.Lifetime
+	Contacts *contacts.Book
+	Reach    *reach.Service
+}
+
+// Settings returns the choices that can change while the peer runs.
+func (s *Service) Settings() schema.Settings {
+	settings := s.Home.Settings.Get().Settings
+	settings.Policy.HostFor = append([]string{}, settings.Policy.HostFor...)
+	settings.Policy.Refuse = append([]string{}, settings.Policy.Refuse...)
+	return settings
+}
+
+// SetSettings replaces them. A policy governs new spaces and new writes, and drops nothing already held.
+func (s *Service) SetSettings(_ context.Context, settings schema.Settings) (schema.Settings, error) {
+	policy := &settings.Policy
+	if policy.Quota < 0 || policy.SpaceQuota < 0 {
+		return schema.Settings{}, schema.Errorf(schema.CodeInvalid, "a quota cannot be negative").WithHint("use 0 for no quota")
+	}
+	for _, people := range []*[]string{&policy.HostFor, &policy.Refuse} {
+		ids, err := input.ResolveAll(*people, func(who string) (identity.PersonID, error) {
+			card, err := s.Contacts.Resolve(who)
+			return card.Person, err
+		})
+		if err != nil {
+			return schema.Settings{}, err
+		}
+		*people = describe.IDs(codec.SortIDs(ids))
+	}
+	if err := s.Home.Settings.Update(func(s home.Settings) (home.Settings, error) {
+		s.Settings = settings
+		return s, nil
+	}); err != nil {
+		return schema.Settings{}, err
+	}
+	stored := s.Settings()
+	s.Node.SetQuota(stored.Policy.Quota, stored.Policy.SpaceQuota)
+	s.Upkeep.Ring() // waiting notices may need no consent now
+	return stored, nil
+}

@@ -1,0 +1,49 @@
+// Package ownlist writes the person's self-sealed list, which their home peers keep.
+package ownlist
+
+import (
+	"strings"
+
+	"harborline/internal/app/lifetime"
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/net/mesh"
+)
+
+// List is how a person's devices tell each other of spaces, contacts and aliases.
+type List struct {
+	Mesh *mesh.Mesh
+	Role mesh.Role
+
+	Life *lifetime.Lifetime
+}
+
+// The person's self-sealed list, which their home peers keep, has an entry for
+// each space and each contact. It is how a new or wiped device finds them.
+const (
+	SpaceEntry   = "space"
+	ContactEntry = "contact"
+)
+
+// Key returns the name of an entry.
+func Key(kind string, id [32]byte) string { return kind + "/" + codec.FormatID(id) }
+
+// ListedSpace returns the space that an entry is for, if it is for one.
+func ListedSpace(key string) (authority.SpaceID, bool) {
+	id, isSpace := strings.CutPrefix(key, SpaceEntry+"/")
+	space, err := authority.ParseSpaceID(id)
+	return space, isSpace && err == nil
+}
+
+// Publish sets an entry of the list, or deletes it if value is nil.
+func (l *List) Publish(kind string, id [32]byte, value any) {
+	if l.Role == mesh.RoleCommunity {
+		return
+	}
+	key := Key(kind, id)
+	if value == nil {
+		l.Mesh.Delete(key)
+		return
+	}
+	l.Life.LogFailure("updating the list", l.Mesh.Set(key, codec.Marshal(value)))
+}

@@ -1,0 +1,103 @@
+// Package progress waits until a write is on the disk, saved or replicated.
+package progress
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"harborline/internal/app/describe"
+	"harborline/internal/app/input"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/metrics"
+	"harborline/internal/app/naming"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// Tracker follows writes on their way to other peers.
+type Tracker struct {
+	Counters *metrics.Counters
+	Node     *replicate.Node
+
+	Life  *lifetime.Lifetime
+	Names *naming.Resolver
+}
+
+// wait is a checked choice of what to wait for after a write.
+type wait struct {
+	opts    schema.WriteOptions
+	state   replicate.State
+	started time.Time
+}
+
+// NewWait is called before the write, so that bad options write nothing.
+func NewWait(opts schema.WriteOptions) (wait, error) {
+	if opts.Timeout < 0 {
+		return wait{}, schema.Errorf(schema.CodeInvalid, "the timeout %v is negative", opts.Timeout)
+	}
+	for _, state := range [...]replicate.State{replicate.Pending, replicate.Local, replicate.Saved, replicate.Replicated} {
+		if describe.State(state) == cmp.Or(opts.Wait, schema.Saved) {
+			return wait{opts, state, time.Now()}, nil
+		}
+	}
+	return wait{}, schema.Errorf(schema.CodeInvalid, "cannot wait for %q", input.Clip(string(opts.Wait))).WithHint("use local, saved or replicated")
+}
+
+// AwaitAll waits for some versions with one deadline, and gives each one's state to reached.
+func (t *Tracker) AwaitAll(ctx context.Context, space authority.SpaceID, w wait, versions []item.ID, reached func(int, schema.State)) error {
+	bounded, cancel := t.Life.Bound(ctx, cmp.Or(w.opts.Timeout, schema.DefaultTimeout))
+	defer cancel()
+	for i, version := range versions {
+		state, err := t.Node.Await(bounded, space, version, w.state)
+		if err != nil && (bounded.Err() == nil || ctx.Err() != nil) {
+			return err
+		}
+		// However short the timeout, a write that is reported as timed out is on this disk.
+		if state == replicate.Pending && w.state > state {
+			if err := t.Node.Sync(ctx); err != nil {
+				return err
+			}
+			state = t.Node.State(space, version)
+		}
+		reached(i, describe.State(state))
+	}
+	return nil
+}
+
+// Finish waits for a write and describes it.
+func (t *Tracker) Finish(ctx context.Context, w wait, entry vault.Entry) (schema.Written, error) {
+	out := describe.Written(entry)
+	if err := t.AwaitAll(ctx, entry.Scope.Space, w, []item.ID{entry.Version}, func(_ int, s schema.State) { out.State = s }); err != nil {
+		// The version has been made and may yet spread, so to report a failure would be false.
+		out.State, out.Trouble = describe.State(t.Node.State(entry.Scope.Space, entry.Version)), describe.Error(err).Message
+	}
+	t.Counters.ObserveWrite(out.State, time.Since(w.started))
+	return out, w.opts.Explain(out.State, out.Trouble)
+}
+
+// Await waits until a version has reached opts.Wait, and returns its state.
+func (t *Tracker) Await(ctx context.Context, scope, version string, opts schema.WriteOptions) (state schema.State, err error) {
+	w, err := NewWait(opts)
+	if err != nil {
+		return "", err
+	}
+	in, err := t.Names.Scope(scope)
+	if err != nil {
+		return "", err
+	}
+	id, err := input.ParseID[item.ID]("version ID", version)
+	if err != nil {
+		return "", err
+	}
+	if _, err := t.Node.Item(in.Space, id); err != nil {
+		return "", err
+	}
+	if err := t.AwaitAll(ctx, in.Space, w, []item.ID{id}, func(_ int, s schema.State) { state = s }); err != nil {
+		return "", err
+	}
+	return state, opts.Check(state)
+}

@@ -1,0 +1,266 @@
+// Package publishing makes, lists and withdraws public copies of documents.
+package publishing
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"path"
+	"time"
+
+	"harborline/internal/app/audience"
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/describe"
+	"harborline/internal/app/disclosure"
+	"harborline/internal/app/input"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/links"
+	"harborline/internal/app/locate"
+	"harborline/internal/app/naming"
+	"harborline/internal/app/progress"
+	"harborline/internal/app/publication"
+	"harborline/internal/app/reach"
+	"harborline/internal/authority"
+	"harborline/internal/base/await"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// Service publishes and withdraws.
+type Service struct {
+	Node  *replicate.Node
+	Vault *vault.Vault
+
+	Life       *lifetime.Lifetime
+	Catalog    *catalog.Catalog
+	Reach      *reach.Service
+	Names      *naming.Resolver
+	Finder     *locate.Finder
+	Progress   *progress.Tracker
+	Disclosure *disclosure.Checker
+
+	// Remove deletes a document.
+	Remove func(ctx context.Context, doc schema.Doc, opts schema.WriteOptions) (schema.Written, error)
+	// Holder returns the one that acts in a space, which for a source's space is that of an alias.
+	Holder func(space authority.SpaceID) *Service
+
+	// publishing keeps two writes from taking one name in a public scope.
+	publishing await.Locks[authority.ScopeID]
+}
+
+// Publications returns the register of which document each public one is a copy of.
+func (s *Service) Publications() publication.Register {
+	return publication.Register{Node: s.Node, Vault: s.Vault}
+}
+
+// lockPublic keeps two writes from taking one public name.
+func (s *Service) lockPublic(ctx context.Context, public vault.Scope) (unlock func(), err error) {
+	if err := s.publishing.Lock(ctx, public.ID); err != nil {
+		return nil, err
+	}
+	return func() { s.publishing.Unlock(public.ID) }, nil
+}
+
+// Publish makes or updates the public copy of a document, unless the result says
+// that it was held back. A wait that runs out shows only in its State. If ctx ends
+// first, the public sees what it saw before.
+func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out schema.Published, err error) {
+	wait, err := progress.NewWait(schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)})
+	if err != nil {
+		return out, err
+	}
+	from, version, err := s.Finder.FindVersion(req.Doc, req.Version)
+	if err != nil {
+		return out, err
+	}
+	public := s.publicScopeFor(from)
+	if err := s.mayPublish(public); err != nil {
+		return out, err
+	}
+	r, err := s.Vault.Open(from.Scope, from.Resource, version)
+	if err != nil {
+		return out, locate.About(req.Doc, err)
+	}
+	if r.Entry.Size > MaxPublicSize {
+		return out, ErrTooLargeToFollow()
+	}
+	consent := schema.Consent{Confirmed: req.Despite, KeepMetadata: req.KeepMetadata}
+	passed, err := s.Disclosure.Guard().Pass(ctx, audience.Passage{To: public, Publishing: true, Consent: consent}, r)
+	if err != nil && schema.CodeOf(err) != schema.CodeHeld {
+		return out, locate.About(req.Doc, err)
+	}
+	out = schema.Published{
+		From: r.Entry.Version.String(), Held: req.DryRun || err != nil,
+		Warnings: append(append([]schema.Warning{}, passed.Warnings...), passed.Removed...), Removed: passed.Removed,
+	}
+	written, err := func() (vault.Entry, error) {
+		unlock, err := s.lockPublic(ctx, public)
+		if err != nil {
+			return vault.Entry{}, err
+		}
+		defer unlock()
+		w, err := s.placeCopy(from, public, path.Base(r.Entry.Path), req)
+		out.Update = len(w.Parents) > 0
+		out.Publication = schema.Publication{Scope: public.ID.String(), Path: w.Path, Size: cmp.Or(passed.Size, r.Entry.Size)}
+		if err != nil || out.Held {
+			return vault.Entry{}, err
+		}
+		written, err := s.Vault.Put(ctx, public, w, passed.Content)
+		if err == nil && from.Scope != public {
+			err = s.Publications().Record(from.Doc(), written.Resource)
+		}
+		return written, err
+	}()
+	if err == nil && !out.Held {
+		out.Publication = s.describePublication(written)
+		err = cmp.Or(s.Progress.AwaitAll(ctx, public.Space, wait, []item.ID{written.Version}, func(_ int, s schema.State) { out.State = s }), ctx.Err())
+	}
+	if err != nil && written.Version != (item.ID{}) {
+		s.Life.LogFailure("undoing a publication", s.unpublish(context.WithoutCancel(ctx), written))
+	}
+	return out, locate.About(req.Doc, err)
+}
+
+// unpublish undoes a publication that was cancelled or failed after it was written, unless another has followed.
+func (s *Service) unpublish(ctx context.Context, written vault.Entry) error {
+	unlock, err := s.lockPublic(ctx, written.Scope)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	switch current, err := s.Vault.Stat(written.Scope, written.Resource, item.ID{}); {
+	case err != nil || current.Version != written.Version:
+		return err
+	case len(written.Parents) == 0:
+		_, err = s.Vault.Remove(ctx, written.Scope, written.Resource)
+		return cmp.Or(err, s.Node.Sync(ctx))
+	default:
+		_, err = s.Vault.Restore(ctx, written.Scope, written.Resource, written.Parents[0])
+		return cmp.Or(err, s.Node.Sync(ctx))
+	}
+}
+
+// publicScopeFor is that of a document's own space, unless it was published in another and moved since.
+func (s *Service) publicScopeFor(from locate.Document) vault.Scope {
+	if old, known := s.Publications().CopyOf(from.Doc()); known {
+		if level, _ := s.Catalog.LevelIn(old.Scope); level == authority.Admin || !old.Deleted {
+			return old.Scope
+		}
+	}
+	return publication.ScopeOf(from.Scope.Space)
+}
+
+// ErrTooLargeToFollow is the refusal of a public document above [MaxPublicSize].
+func ErrTooLargeToFollow() error {
+	return schema.Errorf(schema.CodeTooLarge, "a public document can have at most %d GiB", MaxPublicSize>>30).WithHint("publish it in parts")
+}
+
+func (s *Service) mayPublish(public vault.Scope) error {
+	if err := s.Names.Require(catalog.RootOf(public.Space), authority.Admin); err != nil {
+		return err
+	}
+	if len(s.Reach.HostsLink(public.Space).Hosts) == 0 {
+		return schema.Errorf(schema.CodeUnavailable, "only hosts serve public documents, and this space has none").
+			WithHint("add one with `harborline host add SPACE CARD`")
+	}
+	return nil
+}
+
+// placeCopy decides which public document a publication is a version of.
+func (s *Service) placeCopy(from locate.Document, public vault.Scope, name string, req schema.PublishRequest) (vault.Write, error) {
+	old, known := s.Publications().CopyOf(from.Doc())
+	known = known && old.Scope == public
+	name = cmp.Or(req.As, old.Path, name)
+	taken, err := s.Vault.Lookup(public, name)
+	if errors.Is(err, vault.ErrNotFound) && req.Replace && !known { // a withdrawn document's link can be taken over too
+		taken, err = s.Vault.LookupAny(public, name)
+	}
+	switch {
+	case errors.Is(err, vault.ErrNotFound), err == nil && known && taken.Resource == old.Resource:
+	case err != nil:
+		return vault.Write{}, err
+	case !req.Replace:
+		return vault.Write{}, schema.Errorf(schema.CodeExists, "another public document is called %q", input.Clip(name)).
+			WithHint("choose a name with --as NAME, or pass --replace to take over its name and link")
+	case known && !old.Deleted:
+		return vault.Write{}, schema.Errorf(schema.CodeExists, "this document is public already, as %q", old.Path).
+			WithHint("withdraw that copy before it replaces another")
+	default:
+		old, known = taken, true
+	}
+	if !known {
+		return vault.Write{Path: name, New: true}, nil
+	}
+	// Following every head makes the serial greater than any that a follower has seen.
+	return vault.Write{Path: name, Resource: old.Resource, Parents: old.Heads[:min(len(old.Heads), item.MaxLinks)]}, nil
+}
+
+// PublicCopy describes the public copy of a document. A public document is its own.
+func (s *Service) PublicCopy(doc schema.Doc) (schema.Publication, error) {
+	at, err := s.Finder.Find(doc)
+	if err != nil {
+		return schema.Publication{}, err
+	}
+	public, ok := s.Publications().Claimed(at.Doc())
+	if !ok || public.Deleted {
+		return schema.Publication{}, errNoPublicCopy(doc)
+	}
+	return s.describePublication(public), nil
+}
+
+func (s *Service) describePublication(entry vault.Entry) schema.Publication {
+	space := entry.Scope.Space
+	return schema.Publication{
+		Link:     links.Public{Resource: entry.Resource, Hosts: s.Reach.HostsLink(space).Hosts}.String(),
+		Resource: entry.Resource.String(), Version: entry.Version.String(), Scope: entry.Scope.ID.String(),
+		Path: entry.Path, Size: entry.Size, State: describe.State(s.Node.State(space, entry.Version)),
+	}
+}
+
+// List lists the public documents of a space, or of all if space is empty.
+func (s *Service) List(space string) ([]schema.Publication, error) {
+	spaces := s.Node.Spaces()
+	if space != "" {
+		in, err := s.Names.Scope(space)
+		if err != nil {
+			return nil, err
+		}
+		spaces = []authority.SpaceID{in.Space}
+	}
+	list := []schema.Publication{}
+	for _, space := range spaces {
+		if len(s.Node.Documents(space, space.Public())) == 0 {
+			continue
+		}
+		listing, err := s.Vault.List(publication.ScopeOf(space))
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range listing.Entries {
+			list = append(list, s.describePublication(entry))
+		}
+	}
+	return list, nil
+}
+
+// MoveToPublic writes what the guard passed, which may be a cleaned copy. The original stays in its history.
+func (s *Service) MoveToPublic(ctx context.Context, at locate.Document, version item.ID, public vault.Scope, path string, content io.Reader) (vault.Entry, error) {
+	unlock, err := s.lockPublic(ctx, public)
+	if err != nil {
+		return vault.Entry{}, err
+	}
+	defer unlock()
+	if _, err := s.Vault.Lookup(public, path); err == nil {
+		return vault.Entry{}, schema.Errorf(schema.CodeExists, "another public document is called %q", input.Clip(path)).WithHint("withdraw or rename it first")
+	} else if !errors.Is(err, vault.ErrNotFound) {
+		return vault.Entry{}, err
+	}
+	moved, err := s.Vault.Put(ctx, public, vault.Write{Path: path, New: true}, content)
+	if err == nil {
+		_, err = s.Vault.Supersede(context.WithoutCancel(ctx), at.Scope, at.Resource, []item.ID{version}, moved.Resource)
+	}
+	return moved, err
+}

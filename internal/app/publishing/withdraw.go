@@ -1,0 +1,141 @@
+package publishing
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"harborline/internal/app/describe"
+	"harborline/internal/app/input"
+	"harborline/internal/app/locate"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/schema"
+)
+
+// Withdraw deletes a public document, which is named itself or by the document that it was
+// copied from. Asking again waits again. A wait that runs out shows only in the result.
+func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (schema.Written, error) {
+	at, err := s.Finder.Find(req.Doc)
+	if err != nil {
+		return schema.Written{}, err
+	}
+	public, ok := s.Publications().CopyOf(at.Doc())
+	status, _ := s.Node.SpaceStatus(public.Scope.Space)
+	if !ok || public.Deleted && !slices.Contains(status.PendingPublic, public.Resource) {
+		return schema.Written{}, errNoPublicCopy(req.Doc)
+	}
+	opts := schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)}
+	written := describe.Written(public)
+	if written.Takedown = takedownOf(public); !public.Deleted {
+		written, err = s.Remove(ctx, schema.Doc{Scope: public.Scope.ID.String(), Resource: public.Resource.String()}, opts)
+	}
+	if err = s.ConfirmTakedown(ctx, written.Takedown, opts, err); public.Deleted {
+		written.State = describe.State(s.Node.State(public.Scope.Space, public.Version))
+	}
+	if schema.CodeOf(err) == schema.CodeTimeout {
+		err = nil
+	}
+	return written, err
+}
+
+func takedownOf(public vault.Entry) *schema.Takedown {
+	return &schema.Takedown{Scope: public.Scope.ID.String(), Resource: public.Resource.String(), Path: public.Path, Withdrawn: true}
+}
+
+// ConfirmTakedown follows a write that ended with err. If that withdrew a public
+// document, it waits until most hosts have the withdrawal, and fills in how far it came.
+func (s *Service) ConfirmTakedown(ctx context.Context, takedown *schema.Takedown, opts schema.WriteOptions, err error) error {
+	if takedown == nil || err != nil && schema.CodeOf(err) != schema.CodeTimeout {
+		return err
+	}
+	if public, failure := s.currentOf(*takedown); failure == nil && public.Deleted {
+		patience := cmp.Or(opts.Timeout, schema.DefaultTimeout)
+		if err != nil || takedown.Check(opts.Wait) == nil { // the time is spent, or nobody is to be waited for
+			patience = 0
+		}
+		ctx, cancel := s.Life.Bound(ctx, patience)
+		defer cancel()
+		reached, _ := s.Node.AwaitItemConfirmed(ctx, public.Scope.Space, public.Version) // a failure leaves it unconfirmed
+		takedown.Withdrawn, takedown.Confirmed = true, reached.Confirmed
+	}
+	return cmp.Or(takedown.Check(opts.Wait), err)
+}
+
+func (s *Service) currentOf(takedown schema.Takedown) (vault.Entry, error) {
+	scope, _, err := s.Names.LookUpScope(takedown.Scope)
+	resource, invalid := item.ParseResourceID(takedown.Resource)
+	if err := cmp.Or(err, invalid); err != nil {
+		return vault.Entry{}, err
+	}
+	return s.Vault.Stat(scope, resource, item.ID{})
+}
+
+// LeavingPublic returns the withdrawal that it is to move a public document to another scope, and nil for any other move.
+func (s *Service) LeavingPublic(at locate.Document, to vault.Scope) *schema.Takedown {
+	if public, ok := s.Publications().CopyOf(at.Doc()); ok && public.Scope == at.Scope && to != at.Scope {
+		return takedownOf(public)
+	}
+	return nil
+}
+
+func errNoPublicCopy(doc schema.Doc) error {
+	return schema.Errorf(schema.CodeNotFound, "%q has no public copy", input.Clip(doc.String())).
+		WithHint("`harborline publish list` shows what is public; name one as SPACE/%s:NAME", schema.PublicScope)
+}
+
+// TakeDown withdraws the public copy of a document that is about to be deleted or erased.
+// It goes first, so that a crash cannot leave the copy up. It returns nil if there is no copy.
+// Pass the result to confirmTakedown afterwards.
+func (s *Service) TakeDown(ctx context.Context, at locate.Document) (*schema.Takedown, error) {
+	// A document that was moved away has passed its copy on.
+	if current, err := s.Vault.Stat(at.Scope, at.Resource, item.ID{}); err != nil || current.Deleted {
+		return nil, nil //nolint:nilerr // the deletion reports it
+	}
+	return s.takeDownCopy(ctx, at)
+}
+
+// TakeDownLater is takeDown for a document that a synced folder has deleted.
+func (s *Service) TakeDownLater(scope vault.Scope, resource item.ResourceID) {
+	holder := s.Holder(scope.Space)
+	_, err := holder.takeDownCopy(holder.Life.Ctx, locate.Document{Scope: scope, Resource: resource})
+	s.Life.LogFailure("withdrawing a public copy", err)
+}
+
+func (s *Service) takeDownCopy(ctx context.Context, at locate.Document) (*schema.Takedown, error) {
+	public, ok := s.Publications().Claimed(at.Doc())
+	if !ok || public.Deleted {
+		return nil, nil
+	} else if public.Scope == at.Scope { // the deletion is the withdrawal
+		return takedownOf(public), nil
+	}
+	if err := s.Names.Require(at.Scope, authority.Write); err != nil {
+		return nil, err
+	}
+	if err := s.Publications().AskToWithdraw(at.Doc(), public); err != nil {
+		return nil, err
+	}
+	s.Life.LogFailure("withdrawing a public copy", s.WithdrawDue(ctx, at.Scope.Space))
+	takedown := takedownOf(public)
+	now, err := s.currentOf(*takedown)
+	takedown.Withdrawn = now.Deleted
+	return takedown, err
+}
+
+// WithdrawDue withdraws the public copies of a space's deleted documents, where this device is an admin.
+func (s *Service) WithdrawDue(ctx context.Context, space authority.SpaceID) (failed error) {
+	var scopes []vault.Scope
+	for _, id := range s.Catalog.ReadableScopes(space) {
+		scopes = append(scopes, vault.Scope{Space: space, ID: id})
+	}
+	for _, public := range s.Publications().Due(scopes) {
+		if level, _ := s.Catalog.LevelIn(public.Scope); level == authority.Admin {
+			_, err := s.Vault.Remove(ctx, public.Scope, public.Resource)
+			failed = errors.Join(failed, err)
+		}
+	}
+	return failed
+}

@@ -1,0 +1,74 @@
+package reach
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/schema"
+)
+
+// CheckMayRead refuses a community peer, however it was named: a key cannot be taken back.
+// Only their cards have an address, and only their devices are in the directory or a link's hosts.
+func (s *Service) CheckMayRead(card identity.Card) error {
+	if card.Address != "" || slices.ContainsFunc(card.Devices, func(chain identity.Chain) bool {
+		_, listed := s.Mesh.Address(chain.Device())
+		return listed
+	}) {
+		return schema.Errorf(schema.CodeInvalid, "that is a community peer, and its operator would read every document").
+			WithHint("to make it a host, run `harborline host add SPACE CARD`; to let its operator in, ask for their personal card")
+	}
+	return nil
+}
+
+// WithEnrolled returns a card with the devices that a space knows for its
+// person, and without those that the space has retired.
+func WithEnrolled(g *authority.Graph, card identity.Card) identity.Card {
+	card = card.Merge(identity.Card{Person: card.Person, Devices: g.Devices(card.Person)})
+	card.Devices = slices.DeleteFunc(slices.Clone(card.Devices), g.Retired)
+	return card
+}
+
+// ErrNoDevices is the refusal of a card with no live device.
+func ErrNoDevices(card identity.Card) error {
+	return schema.Errorf(schema.CodeNotFound, "no live device is known for the person %.12s", card.Person).
+		WithHint("ask them for their current card, which `harborline id` prints")
+}
+
+// RefreshCard asks a person's home peers for their card, so that a retired
+// device gets no key and a new one does. If they are slow it returns the card
+// as it was, and a channel that delivers the outcome.
+func (s *Service) RefreshCard(ctx context.Context, card identity.Card) (identity.Card, <-chan identity.Card) {
+	if s.Mesh.Status().Peers == 0 || card.Person == s.Device.Person() {
+		return card, nil
+	}
+	outcome := make(chan identity.Card, 1)
+	go func() { // not a task of the peer's, which might never run and so never answer
+		ctx, cancel := s.Life.Bound(context.WithoutCancel(ctx), cardLookupTimeout)
+		defer cancel()
+		found, _ := s.Mesh.LookupCard(ctx, card.Person) // nothing found adds nothing
+		outcome <- card.Merge(found)
+	}()
+	select {
+	case fresh := <-outcome:
+		s.Contacts.RefreshContact(fresh)
+		return fresh, nil
+	case <-time.After(cardWait):
+	case <-ctx.Done():
+	}
+	return card, outcome
+}
+
+// FreshCard resolves someone who is to read: a person with a device, and no community peer.
+func (s *Service) FreshCard(ctx context.Context, who string) (identity.Card, error) {
+	card, err := s.Contacts.Resolve(who)
+	if err != nil {
+		return card, err
+	}
+	if card, _ = s.RefreshCard(ctx, card); len(card.Live()) == 0 {
+		return card, ErrNoDevices(card)
+	}
+	return card, s.CheckMayRead(card)
+}

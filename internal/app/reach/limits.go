@@ -1,0 +1,18 @@
+package reach
+
+import (
+	"time"
+)
+
+const (
+	// cardWait is how long a grant waits for a fresh card before it goes ahead
+	// with the one at hand. The look-up continues for cardLookupTimeout.
+	cardWait          = 750 * time.Millisecond
+	cardLookupTimeout = 30 * time.Second
+	// AskTimeout bounds a single question to another peer.
+	AskTimeout = 10 * time.Second
+	// spliceDelay is the head start that direct addresses get over a splice.
+	spliceDelay = 250 * time.Millisecond
+	// mismatchMemory is how long a peer of another protocol version is reported after the last dial to it.
+	mismatchMemory = 2 * time.Minute
+)

@@ -1,0 +1,46 @@
+// Package reach finds other peers: it dials them, fetches their cards, and writes the links by which they find a
+// space.
+package reach
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/contacts"
+	"harborline/internal/app/home"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/links"
+	"harborline/internal/app/self"
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
+	"harborline/internal/net/wire"
+	"harborline/internal/sync/replicate"
+)
+
+// Service knows where other peers are.
+type Service struct {
+	Device   *identity.Device
+	Endpoint *wire.Endpoint
+	Home     *home.Home
+	Joined   home.Table[authority.SpaceID, links.Link]
+	Log      *slog.Logger
+	Mesh     *mesh.Mesh
+	Node     *replicate.Node
+	Role     mesh.Role
+
+	Life     *lifetime.Lifetime
+	Self     *self.Self
+	Catalog  *catalog.Catalog
+	Contacts *contacts.Book
+
+	// Circle returns the community peers that an alias keeps away from.
+	Circle func() mesh.Circle
+
+	// unanswered holds the community peers whose last dial failed, as keys.
+	unanswered sync.Map
+	// mismatch is the latest dial that met another version of the protocol.
+	mismatch atomic.Pointer[mismatch]
+}

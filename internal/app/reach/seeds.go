@@ -1,0 +1,62 @@
+package reach
+
+import (
+	"math/rand/v2"
+
+	"harborline/internal/app/home"
+	"harborline/internal/app/links"
+	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
+)
+
+// LearnAddress lets the mesh reach the community peer on a card.
+func (s *Service) LearnAddress(card identity.Card) {
+	if live := card.Live(); len(live) == 1 && links.IsDialable(card.Address) {
+		s.Mesh.AddSeed(mesh.Seed{Key: live[0].Device(), Address: card.Address})
+	}
+}
+
+// SomeSeeds picks community peers at random, so that they say nothing of this person's spaces.
+func (s *Service) SomeSeeds() []links.Host {
+	if s.Self.IsAlias {
+		return s.SeedsOutside(s.Circle())
+	}
+	return s.SeedsOutside(nil)
+}
+
+// SeedsOutside picks community peers at random, as far from a circle as there are any.
+func (s *Service) SeedsOutside(circle mesh.Circle) (picked []links.Host) {
+	var live, others []mesh.Seed
+	for _, entry := range s.Mesh.Directory() {
+		if seed := (mesh.Seed{Key: entry.Key, Address: entry.Address}); entry.Down {
+			others = append(others, seed)
+		} else {
+			live = append(live, seed)
+		}
+	}
+	if len(live)+len(others) == 0 {
+		for _, seed := range s.Home.Settings.Get().Peers {
+			others = append(others, mesh.Seed(seed))
+		}
+	}
+	rand.Shuffle(len(live), func(i, j int) { live[i], live[j] = live[j], live[i] })
+	for _, seed := range append(circle.Farthest(live), circle.Farthest(others)...) {
+		if len(picked) < links.MaxTicketSeeds && links.IsDialable(seed.Address) {
+			picked = append(picked, links.Host(seed))
+		}
+	}
+	return picked
+}
+
+// AdoptSeeds lets a device that knows no community peer use these, now and at later starts.
+func (s *Service) AdoptSeeds(seeds []links.Host) error {
+	return s.Home.Settings.Update(func(settings home.Settings) (home.Settings, error) {
+		if len(settings.Peers) == 0 {
+			settings.Peers = links.HomePeers(seeds)
+		}
+		for _, seed := range seeds {
+			s.Mesh.AddSeed(mesh.Seed(seed))
+		}
+		return settings, nil
+	})
+}

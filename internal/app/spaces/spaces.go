@@ -1,0 +1,192 @@
+// Package spaces creates, lists and renames spaces and groups.
+package spaces
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"harborline/internal/app/arrival"
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/describe"
+	"harborline/internal/app/home"
+	"harborline/internal/app/hosting"
+	"harborline/internal/app/input"
+	"harborline/internal/app/joining"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/naming"
+	"harborline/internal/app/note"
+	"harborline/internal/app/reach"
+	"harborline/internal/app/records"
+	"harborline/internal/app/self"
+	"harborline/internal/app/upkeep"
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// Service manages spaces and groups.
+type Service struct {
+	Device *identity.Device
+	Home   *home.Home
+	Node   *replicate.Node
+	Role   mesh.Role
+	Upkeep *upkeep.Queue
+
+	Life    *lifetime.Lifetime
+	Self    *self.Self
+	Catalog *catalog.Catalog
+	Reach   *reach.Service
+	Arrival *arrival.Waiter
+	Joining *joining.Service
+	Names   *naming.Resolver
+	Ledger  *records.Ledger
+	Hosting *hosting.Service
+
+	// CheckSpaceNameIsFree refuses a name that any of the person's identities has for a space.
+	CheckSpaceNameIsFree func(name string) error
+
+	// introduced holds the scopes in which this device has said who and where it is. Only upkeep uses it.
+	introduced map[authority.ScopeID]bool
+}
+
+// Create makes a space. It works offline: hosts are then found later.
+func (s *Service) Create(ctx context.Context, req schema.SpaceRequest) (schema.Space, error) {
+	return s.CreateWith(ctx, req, false)
+}
+
+// CreateWith makes a space, which if discreet is for a source and must have hosts.
+func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, discreet bool) (schema.Space, error) {
+	if s.Role == mesh.RoleCommunity {
+		return schema.Space{}, schema.Errorf(schema.CodeForbidden, "a community peer only hosts spaces").
+			WithHint("create the space on a person's device, made with `harborline init` without --community")
+	}
+	name, err := input.CleanName(req.Name)
+	if err != nil {
+		return schema.Space{}, err
+	}
+	if req.NoHosts && len(req.Hosts) > 0 {
+		return schema.Space{}, schema.Errorf(schema.CodeInvalid, "a space cannot both have hosts and have none")
+	}
+	owners, err := input.ResolveAll(req.Owners, func(who string) (identity.Card, error) { return s.Reach.FreshCard(ctx, who) })
+	if err != nil {
+		return schema.Space{}, err
+	}
+	hosts, err := input.ResolveAll(req.Hosts, func(host string) (identity.Card, error) { return s.Hosting.HostCard(ctx, host) })
+	if err != nil {
+		return schema.Space{}, err
+	}
+	people := []identity.PersonID{s.Device.Person()}
+	for _, owner := range owners {
+		people = append(people, owner.Person)
+	}
+	genesis, err := authority.Genesis(s.Device, people, identity.NewSeed())
+	if err != nil {
+		return schema.Space{}, err
+	}
+	space, byHand := genesis.Space(), req.NoHosts || len(hosts) > 0
+	if !byHand {
+		hosts = s.Hosting.FindHosts(ctx, space, genesis.Owners(), mesh.HostCount(1, mesh.Traffic{}), nil)
+	}
+	if discreet && len(hosts) == 0 {
+		return schema.Space{}, schema.Errorf(schema.CodeUnavailable, "no community peer has agreed to host the space, and a source talks only to hosts").
+			WithHint("check that you are online, or name one with --host CARD")
+	}
+	if err := ctx.Err(); err != nil { // the search for hosts may have been cut short
+		return schema.Space{}, err
+	}
+	records, err := s.founding(genesis, append(owners, s.Self.Card()), hosts)
+	if err != nil {
+		return schema.Space{}, err
+	}
+	if err := s.found(records, name, byHand, discreet); err != nil {
+		return schema.Space{}, err
+	}
+	s.Life.Go(func(ctx context.Context) { s.Hosting.IntroduceHosts(ctx, space) })
+	if err := s.Node.Sync(ctx); err != nil {
+		return schema.Space{}, err
+	}
+	if err := s.Joining.RememberSpaces([]authority.SpaceID{space}); err != nil {
+		return schema.Space{}, err
+	}
+	for _, owner := range owners {
+		if err := s.Joining.NotifyGrant(owner, space); err != nil {
+			return schema.Space{}, err
+		}
+	}
+	return s.describeSpace(space), nil
+}
+
+// founding returns a new space's first records: its genesis, its owners' devices and its hosts.
+func (s *Service) founding(genesis *authority.Record, owners, hosts []identity.Card) ([]*authority.Record, error) {
+	g, err := authority.New(genesis)
+	if err != nil {
+		return nil, err
+	}
+	all := []*authority.Record{genesis}
+	add := func(records []*authority.Record, err error) error {
+		for _, record := range records {
+			err = cmp.Or(err, g.Add(record))
+		}
+		all = append(all, records...)
+		return err
+	}
+	for _, owner := range owners {
+		if err := add(g.Admit(owner)); err != nil {
+			return nil, err
+		}
+	}
+	for _, host := range hosts {
+		if err := add(s.Hosting.HostRecords(g, host)); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+// found adds a new space and its first notes, before anything else can change it.
+func (s *Service) found(records []*authority.Record, name string, hostsByHand, discreet bool) error {
+	defer s.Ledger.LockChanges()()
+	if err := s.CheckSpaceNameIsFree(name); err != nil {
+		return err
+	}
+	if err := s.Node.AddRecords(records); err != nil {
+		return err
+	}
+	root := catalog.RootOf(records[0].Space())
+	if hostsByHand {
+		if err := s.Catalog.WriteNote(root, note.Placement{ByHand: true}); err != nil {
+			return err
+		}
+	}
+	// The name goes first, because it decides whether the introduction has addresses.
+	if err := s.Catalog.WriteNote(root, note.Name{Path: []string{name}, Discreet: discreet}); err != nil || s.Role != mesh.RoleDevice {
+		return err
+	}
+	// Upkeep would do this a moment later. By then a member may have gone offline with no address to come back to.
+	return s.Catalog.WriteNote(root, s.Introduction(root))
+}
+
+// List lists the spaces whose records this peer holds, by name.
+func (s *Service) List() []schema.Space {
+	s.Arrival.AwaitSpaces()
+	spaces := []schema.Space{}
+	for _, space := range s.Node.Spaces() {
+		if s.Catalog.Membership(space) == authority.Member {
+			spaces = append(spaces, s.describeSpace(space))
+		}
+	}
+	slices.SortFunc(spaces, func(a, b schema.Space) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Space, b.Space)) })
+	return spaces
+}
+
+func (s *Service) describeSpace(space authority.SpaceID) schema.Space {
+	out := schema.Space{Space: space.String(), Name: s.Catalog.ScopeNames(space)[space.Root()], Link: s.Reach.LinkTo(space).String()}
+	_ = s.Node.Graph(space, func(g *authority.Graph) {
+		out.Owners, out.Hosts = describe.IDs(g.Owners()), describe.IDs(g.Hosts())
+		out.Level = describe.Level(g.DeviceLevel(s.Device.ID(), space.Root()))
+	})
+	return out
+}

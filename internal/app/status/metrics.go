@@ -1,0 +1,79 @@
+package status
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	vm "github.com/VictoriaMetrics/metrics"
+
+	"harborline/internal/app/describe"
+	"harborline/internal/app/metrics"
+	"harborline/schema"
+)
+
+// WriteMetrics writes the metrics of the peer and its process, in Prometheus's text format.
+func (r *Reporter) WriteMetrics(w io.Writer) {
+	vm.ExposeMetadata(true)
+	metrics.WriteProcessMetrics(w)
+	vm.WriteFDMetrics(w)
+	r.Counters.Writes.WritePrometheus(w)
+
+	// The library has no place for a metric's help.
+	explain := func(kind, name, help string) {
+		fmt.Fprintf(w, "# HELP harborline_%s %s\n# TYPE harborline_%[1]s %[3]s\n", name, help, kind)
+	}
+	emit := func(kind, name, help string, value uint64) {
+		explain(kind, name, help)
+		fmt.Fprintf(w, "harborline_%s %d\n", name, value)
+	}
+	counter := func(name, help string, value uint64) { emit("counter", name+"_total", help, value) }
+	gauge := func(name, help string, value int) { emit("gauge", name, help, uint64(value)) }
+
+	traffic := r.Endpoint.Stats()
+	counter("sent_bytes", "Bytes sent to other peers.", traffic.Sent)
+	counter("received_bytes", "Bytes received from other peers.", traffic.Received)
+	counter("handshakes", "TLS handshakes.", traffic.Handshakes)
+	counter("refused_connections", "Connections turned away by admission control.", traffic.Refused)
+	gauge("connections", "Open connections.", traffic.Open)
+
+	node := r.Node.Stats()
+	counter("sent_items", "Items sent.", node.ItemsSent)
+	counter("received_items", "Items received.", node.ItemsReceived)
+	counter("sent_blobs", "Blobs sent.", node.BlobsSent)
+	counter("received_blobs", "Blobs received.", node.BlobsReceived)
+	counter("refusals", "Things from other peers that were refused.", node.Refused)
+	counter("failovers", "Switches to a standby host.", node.Failovers)
+	gauge("items", "Items held.", node.Items)
+	emit("gauge", "store_bytes", "Size of the store.", uint64(r.Store.Size()))
+
+	network := r.Mesh.Status()
+	gauge("directory_peers", "Community peers known.", network.Peers)
+	gauge("directory_live_peers", "Community peers not known to be down.", network.Live)
+	gauge("outbox_notices", "Notices not yet acknowledged.", network.Outbox)
+	gauge("mailboxes", "People whose home peer this is.", network.Mailboxes)
+	gauge("splices", "Connections being relayed between devices.", network.Splices)
+
+	counter("grants", "Grants issued here.", r.Counters.Grants.Load())
+	counter("revocations", "Revocations issued here.", r.Counters.Revocations.Load())
+	counter("hosts_added", "Hosts added by automatic placement.", r.Counters.HostsAdded.Load())
+	counter("hosts_replaced", "Dead hosts dismissed by automatic placement.", r.Counters.HostsReplaced.Load())
+	counter("missed_events", "Events dropped because a watcher fell behind.", r.Counters.MissedEvents.Load())
+
+	states := map[schema.SyncState]int{schema.InSync: 0, schema.Comparing: 0, schema.Behind: 0, schema.Offline: 0}
+	unsaved, damaged := 0, 0
+	for _, status := range r.Node.Status() {
+		if r.Arrival.IsCancelled(status.Space) {
+			continue
+		}
+		states[describe.SyncState(status.State)]++
+		unsaved, damaged = unsaved+status.Unsaved, damaged+len(status.Incomplete)
+	}
+	gauge("unsaved_writes", "Writes that no other peer has confirmed.", unsaved)
+	gauge("damaged_documents", "Documents that await repair.", damaged)
+	explain("gauge", "spaces", "Spaces, by how they stand with other peers.")
+	for _, state := range slices.Sorted(maps.Keys(states)) {
+		fmt.Fprintf(w, "harborline_spaces{state=%q} %d\n", state, states[state])
+	}
+}

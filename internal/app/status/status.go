@@ -1,0 +1,230 @@
+// Package status reports on a peer: its status, its health and its metrics.
+package status
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"harborline/internal/app/access"
+	"harborline/internal/app/arrival"
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/describe"
+	"harborline/internal/app/devices"
+	"harborline/internal/app/joining"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/metrics"
+	"harborline/internal/app/naming"
+	"harborline/internal/app/reach"
+	"harborline/internal/app/self"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
+	"harborline/internal/net/wire"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
+	"harborline/schema"
+)
+
+// Reporter describes a peer and its spaces.
+type Reporter struct {
+	Device   *identity.Device
+	Endpoint *wire.Endpoint
+	Mesh     *mesh.Mesh
+	Counters *metrics.Counters
+	Node     *replicate.Node
+	Role     mesh.Role
+	Store    *store.Store
+	Vault    *vault.Vault
+
+	Life    *lifetime.Lifetime
+	Self    *self.Self
+	Catalog *catalog.Catalog
+	Reach   *reach.Service
+	Arrival *arrival.Waiter
+	Joining *joining.Service
+	Names   *naming.Resolver
+	Access  *access.Service
+	Devices *devices.Service
+
+	// FolderProblems has a line for each synced folder that needs the user.
+	FolderProblems func() (lines []string)
+}
+
+// Report reports on the peer and on every space.
+func (r *Reporter) Report(ctx context.Context) schema.Status {
+	traffic, network := r.Endpoint.Stats(), r.Mesh.Status()
+	out := schema.Status{
+		Ready: r.Life.Ctx.Err() == nil, BytesSent: traffic.Sent, BytesReceived: traffic.Received, Spaces: []schema.SpaceStatus{},
+		Community: r.Role == mesh.RoleCommunity, Address: r.Self.Address(), Directory: network.Peers, Attached: network.Attached && r.Self.Registered.Load(),
+		Outbox: network.Outbox, PID: os.Getpid(), StoreBytes: r.Store.Size(), Notices: r.Joining.CountNotices(),
+	}
+	for _, status := range r.Node.Status() {
+		if !r.Arrival.IsCancelled(status.Space) {
+			out.Spaces = append(out.Spaces, r.describeStatus(status))
+		}
+	}
+	slices.SortFunc(out.Spaces, func(a, b schema.SpaceStatus) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Space, b.Space))
+	})
+	out.Problems = r.Devices.RetirementProblems()
+	if problem := r.Reach.VersionProblem(); problem != nil {
+		out.Problems = append(out.Problems, problem.Message+": "+problem.Hint)
+	}
+	// The heads above count as seen, so their cuts must be durable. A failing disk must not hide the status.
+	ctx, cancel := r.Life.Bound(ctx, time.Second)
+	defer cancel()
+	if err := cmp.Or(r.DiskProblem(), r.Node.Seen(ctx)); err != nil {
+		out.Problems = append(out.Problems, "cannot write to the disk: "+err.Error())
+	}
+	out.Problems = append(out.Problems, r.FolderProblems()...)
+	return out
+}
+
+func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStatus {
+	space := status.Space
+	out := schema.SpaceStatus{
+		Space: space.String(), Name: r.Catalog.LastName(space), State: describe.SyncState(status.State), LastSync: r.Arrival.LastSync(space, status.Freshness),
+		Serving: status.Serving, ToReview: status.ToReview,
+		Unsaved: status.Unsaved, Removed: status.Membership == authority.Former, Peers: []schema.PeerStatus{}, Heads: []string{},
+	}
+	problem := func(format string, args ...any) { out.Problems = append(out.Problems, fmt.Sprintf(format, args...)) }
+	if status.Lease != authority.NoLease {
+		out.LeaseSeconds = int(status.Lease)
+	}
+	if out.State != schema.InSync {
+		out.Reason = arrival.Reasons[status.Freshness.State]
+	} else if locked := r.lockedDocuments(space); locked > 0 {
+		out.State, out.Reason = schema.Behind, fmt.Sprintf("%d documents wait for a key, which comes when a colleague's device is online", locked)
+	}
+	hosts, lateCuts := 0, 0
+	if r.Node.Graph(space, func(g *authority.Graph) {
+		out.Heads, hosts = describe.IDs(g.Heads()), len(g.Hosts())
+		out.Pending = describePending(g, status)
+		if g.DeviceLevel(r.Device.ID(), space.Root()) == authority.Admin {
+			lateCuts = len(r.Access.ShownLateCuts(g))
+		} else {
+			out.ToReview = 0
+		}
+	}) != nil {
+		problem("the space has not arrived yet: no peer in its link has been reached and admitted this device; `harborline join --cancel %.12s` gives up", space)
+	}
+	var names schema.Names
+	authorOf := r.Catalog.AuthorsIn(space)
+	for _, other := range status.Peers {
+		if !other.Host && !r.Catalog.ShowsDevice(space, other.Device) {
+			continue
+		}
+		described := schema.PeerStatus{Device: other.Device.String(), Host: other.Host, State: r.peerState(status.State, other), LastSync: other.LastSync}
+		if !other.Host && r.Role != mesh.RoleCommunity {
+			if names == nil {
+				names = r.Names.In(space)
+			}
+			described.Name = names[authorOf(other.Device)]
+		}
+		out.Peers = append(out.Peers, described)
+		switch {
+		case other.Host && other.NoRoom:
+			problem("the host %.12s has no room for more", other.Device)
+		case other.Host && other.Declined:
+			problem("the host %.12s does not accept this space", other.Device)
+		}
+	}
+	for _, resource := range status.Incomplete {
+		out.Damaged = append(out.Damaged, r.documentName(space, resource))
+	}
+	if status.Problem != nil {
+		problem("%v", status.Problem)
+	}
+	if hosts == 0 && status.Membership == authority.Member {
+		problem("the space has no host, so it syncs only between devices that are online together")
+	}
+	if status.Freshness.Unproven && !status.Freshness.State.InProgress() && r.Role == mesh.RoleCommunity {
+		problem("this copy is new or was put back from a backup, so it serves nobody until the other hosts or an admin's device have answered; "+
+			"if they are gone for good, see `harborline host release %.12s`", space)
+	}
+	if out.ToReview > 0 {
+		problem("%d records were handed over by someone who had been removed, and have no effect until an admin reviews them; see `harborline late list %.12s`", out.ToReview, space)
+	}
+	if status.SetAside > 0 && r.Role != mesh.RoleCommunity {
+		problem("%d versions arrived after their authors lost access, and are set aside for review", status.SetAside)
+	}
+	if lateCuts > 0 {
+		problem("%d cuts were signed by someone who has been removed; see `harborline late list %.12s`", lateCuts, space)
+	}
+	return out
+}
+
+// lockedDocuments counts the documents whose latest version this device cannot read yet.
+func (r *Reporter) lockedDocuments(space authority.SpaceID) (count int) {
+	if r.Role != mesh.RoleCommunity {
+		for _, id := range r.Catalog.ReadableScopes(space) {
+			count += r.Vault.Locked(vault.Scope{Space: space, ID: id})
+		}
+	}
+	return count
+}
+
+// describePending leaves out the adding of a host, which takes nothing from anyone.
+func describePending(g *authority.Graph, status replicate.SpaceStatus) (list []schema.PendingChange) {
+	for _, r := range status.Pending {
+		kind := schema.PendingRevocation
+		switch target, _ := g.Describe(r.Target()); {
+		case r.Kind() == authority.KindSetting:
+			kind = schema.PendingLease
+		case !r.IsCut():
+			continue
+		case r.Kind() == authority.KindRetire:
+			kind = schema.PendingRetirement
+		case target.Level == authority.Hold:
+			kind = schema.PendingHostRemoval
+		}
+		list = append(list, schema.PendingChange{Record: r.ID().String(), Kind: kind})
+	}
+	for _, resource := range status.PendingPublic {
+		list = append(list, schema.PendingChange{Record: resource.String(), Kind: schema.PendingPublication})
+	}
+	return list
+}
+
+// documentName returns SCOPE:PATH, or the resource ID if the path cannot be read.
+func (r *Reporter) documentName(space authority.SpaceID, resource item.ResourceID) string {
+	for _, id := range append(r.Catalog.ReadableScopes(space), space.Public()) {
+		scope := vault.Scope{Space: space, ID: id}
+		if entry, err := r.Vault.Stat(scope, resource, item.ID{}); err == nil {
+			return r.Catalog.ScopePath(scope) + ":" + entry.Path
+		}
+	}
+	return resource.String()
+}
+
+// peerState allows for a device comparing with one host and leaving the others alone.
+func (r *Reporter) peerState(space replicate.SyncState, other replicate.PeerStatus) schema.SyncState {
+	unanswered := r.Reach.LastDialFailed(other.Device)
+	switch {
+	case other.Connected && other.InSync:
+		return schema.InSync
+	case other.Standby, other.Host && space == replicate.Synced && r.Role != mesh.RoleCommunity && (other.Connected || !unanswered):
+		return schema.Standby
+	case !other.Connected:
+		return schema.Offline
+	default:
+		return schema.Comparing
+	}
+}
+
+// DiskProblem tries to write out what is buffered, which fails while the disk is full.
+func (r *Reporter) DiskProblem() error { return r.Store.Flush() }
+
+// Health fails if the peer cannot write to its disk.
+func (r *Reporter) Health() (schema.Health, error) {
+	if r.DiskProblem() != nil { // its text has a path, and strangers may ask
+		return schema.Health{}, schema.Errorf(schema.CodeFull, "the disk is full or failing").WithHint("free some space, or check the disk")
+	}
+	return schema.Health{Ready: r.Life.Ctx.Err() == nil}, nil
+}

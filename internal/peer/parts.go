@@ -1,0 +1,204 @@
+package peer
+
+import (
+	"harborline/internal/app/access"
+	"harborline/internal/app/arrival"
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/contacts"
+	"harborline/internal/app/devices"
+	"harborline/internal/app/disclosure"
+	"harborline/internal/app/documents"
+	"harborline/internal/app/events"
+	"harborline/internal/app/following"
+	"harborline/internal/app/hosting"
+	"harborline/internal/app/invitations"
+	"harborline/internal/app/joining"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/locate"
+	"harborline/internal/app/naming"
+	"harborline/internal/app/operator"
+	"harborline/internal/app/ownlist"
+	"harborline/internal/app/progress"
+	"harborline/internal/app/publishing"
+	"harborline/internal/app/reach"
+	"harborline/internal/app/records"
+	"harborline/internal/app/self"
+	"harborline/internal/app/spaces"
+	"harborline/internal/app/status"
+	"harborline/internal/authority"
+)
+
+// parts are the jobs of a running peer, each below those that use it. The ways in use the exported ones.
+type parts struct {
+	life        *lifetime.Lifetime
+	Self        *self.Self
+	ownList     *ownlist.List
+	catalog     *catalog.Catalog
+	Events      *events.Service
+	Contacts    *contacts.Book
+	reach       *reach.Service
+	Arrival     *arrival.Waiter
+	Joining     *joining.Service
+	Names       *naming.Resolver
+	ledger      *records.Ledger
+	Hosting     *hosting.Service
+	Operator    *operator.Service
+	Access      *access.Service
+	Spaces      *spaces.Service
+	finder      *locate.Finder
+	Progress    *progress.Tracker
+	disclosure  *disclosure.Checker
+	Publishing  *publishing.Service
+	Documents   *documents.Service
+	Following   *following.Service
+	Invitations *invitations.Service
+	Devices     *devices.Service
+	Status      *status.Reporter
+}
+
+// newParts makes the parts empty, so that callbacks can name them before connect has filled them in.
+func newParts() parts {
+	return parts{
+		Self:        new(self.Self),
+		ownList:     new(ownlist.List),
+		catalog:     new(catalog.Catalog),
+		Events:      new(events.Service),
+		Contacts:    new(contacts.Book),
+		reach:       new(reach.Service),
+		Arrival:     new(arrival.Waiter),
+		Joining:     new(joining.Service),
+		Names:       new(naming.Resolver),
+		ledger:      new(records.Ledger),
+		Hosting:     new(hosting.Service),
+		Operator:    new(operator.Service),
+		Access:      new(access.Service),
+		Spaces:      new(spaces.Service),
+		finder:      new(locate.Finder),
+		Progress:    new(progress.Tracker),
+		disclosure:  new(disclosure.Checker),
+		Publishing:  new(publishing.Service),
+		Documents:   new(documents.Service),
+		Following:   new(following.Service),
+		Invitations: new(invitations.Service),
+		Devices:     new(devices.Service),
+		Status:      new(status.Reporter),
+	}
+}
+
+// connect gives each part what it needs. Nothing has begun to run yet.
+func (p *Peer) connect(kept tables) {
+	everyday := p.everyday()
+	if p.Self.IsAlias { // a person has one set of contacts
+		kept.contacts = everyday.Contacts.Table
+	}
+	*p.ownList = ownlist.List{
+		Mesh: p.mesh, Role: p.role,
+		Life: p.life,
+	}
+	*p.catalog = catalog.Catalog{
+		Device: p.device, Node: p.node, Role: p.role, Vault: p.vault,
+	}
+	*p.Events = events.Service{
+		Device: p.device, Counters: p.counters, Node: p.node, Vault: p.vault, Watchers: p.watchers,
+		Life: p.life, Catalog: p.catalog,
+		Holder:       func(space authority.SpaceID) *events.Service { return p.holder(space).Events },
+		ResolveScope: p.Names.Scope,
+	}
+	*p.Contacts = contacts.Book{
+		Device: p.device, Home: p.home, Upkeep: p.upkeep,
+		Life: p.life, Self: p.Self, OwnList: everyday.ownList, MeansEverydaySelf: p.meansEverydaySelf,
+		Table: kept.contacts,
+	}
+	*p.reach = reach.Service{
+		Device: p.device, Endpoint: p.endpoint, Home: p.home, Joined: kept.joined, Log: p.log, Mesh: p.mesh,
+		Node: p.node, Role: p.role,
+		Life: p.life, Self: p.Self, Catalog: p.catalog, Contacts: p.Contacts, Circle: p.circle,
+	}
+	*p.Arrival = arrival.Waiter{
+		Cancelled: kept.cancelled, Home: p.home, Mesh: p.mesh, Node: p.node, Role: p.role, Store: p.store,
+		Vault: p.vault,
+		Life:  p.life, Self: p.Self, Catalog: p.catalog,
+	}
+	*p.Joining = joining.Service{
+		Cancelled: kept.cancelled, Device: p.device, Home: p.home, Joined: kept.joined, Log: p.log, Mesh: p.mesh,
+		Node: p.node, Role: p.role, Upkeep: p.upkeep, Watchers: p.watchers,
+		Life: p.life, OwnList: p.ownList, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Arrival: p.Arrival,
+		AwaitsVerdictFrom: p.Invitations.AwaitsVerdictFrom,
+		Holder:            func(space authority.SpaceID) *joining.Service { return p.holder(space).Joining },
+		IsAliasSpace:      p.isAliasSpace, Pending: kept.notices,
+	}
+	*p.Names = naming.Resolver{
+		Device: p.device, Home: p.home, Node: p.node,
+		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Arrival: p.Arrival, CountNotices: p.Joining.CountNotices,
+	}
+	*p.ledger = records.Ledger{
+		Device: p.device, Node: p.node, Vault: p.vault,
+		Life: p.life, Self: p.Self, Catalog: p.catalog, Names: p.Names, IntroduceHosts: p.Hosting.IntroduceHosts,
+	}
+	*p.Hosting = hosting.Service{
+		Device: p.device, Home: p.home, Log: p.log, Mesh: p.mesh, Counters: p.counters, Node: p.node,
+		ReplaceAfter: p.config.ReplaceAfter, ReviewEvery: p.config.ReviewEvery, Role: p.role, Vault: p.vault,
+		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Names: p.Names, Ledger: p.ledger,
+		OwnersKey: p.ownersKey,
+	}
+	*p.Operator = operator.Service{
+		Home: p.home, Node: p.node, Upkeep: p.upkeep,
+		Life: p.life, Contacts: p.Contacts, Reach: p.reach,
+	}
+	*p.Access = access.Service{
+		Device: p.device, Counters: p.counters, Node: p.node, Vault: p.vault,
+		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
+		Names: p.Names, Ledger: p.ledger, Hosting: p.Hosting,
+		Holder: func(space authority.SpaceID) *access.Service { return p.holder(space).Access },
+	}
+	*p.Spaces = spaces.Service{
+		Device: p.device, Home: p.home, Node: p.node, Role: p.role, Upkeep: p.upkeep,
+		Life: p.life, Self: p.Self, Catalog: p.catalog, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
+		Names: p.Names, Ledger: p.ledger, Hosting: p.Hosting, CheckSpaceNameIsFree: p.checkSpaceNameIsFree,
+	}
+	*p.finder = locate.Finder{
+		Node: p.node, Vault: p.vault,
+		Life: p.life, Catalog: p.catalog, Names: p.Names,
+	}
+	*p.Progress = progress.Tracker{
+		Counters: p.counters, Node: p.node,
+		Life: p.life, Names: p.Names,
+	}
+	*p.disclosure = disclosure.Checker{
+		Device: p.device, Node: p.node, Role: p.role, Vault: p.vault, Catalog: p.catalog, Names: p.Names,
+		Who:    p.Access.Who,
+		Holder: func(space authority.SpaceID) *disclosure.Checker { return p.holder(space).disclosure },
+	}
+	*p.Publishing = publishing.Service{
+		Node: p.node, Vault: p.vault,
+		Life: p.life, Catalog: p.catalog, Reach: p.reach, Names: p.Names, Finder: p.finder, Progress: p.Progress,
+		Disclosure: p.disclosure, Remove: p.Documents.Remove,
+		Holder: func(space authority.SpaceID) *publishing.Service { return p.holder(space).Publishing },
+	}
+	*p.Documents = documents.Service{
+		Device: p.device, Node: p.node, Role: p.role, Settling: p.settling, Vault: p.vault,
+		Life: p.life, Catalog: p.catalog, Arrival: p.Arrival, Names: p.Names, Finder: p.finder, Progress: p.Progress,
+		Disclosure: p.disclosure, Publishing: p.Publishing,
+	}
+	*p.Following = following.Service{
+		Endpoint: p.endpoint, Home: p.home, Mesh: p.mesh,
+		Life: p.life,
+	}
+	*p.Invitations = invitations.Service{
+		Device: p.device, Home: p.home, Joined: kept.joined, Mesh: p.mesh, Node: p.node, Role: p.role,
+		Life: p.life, Self: p.Self, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Joining: p.Joining,
+		Names: p.Names, Access: p.Access, IsOwnAlias: p.isOwnAlias, Table: kept.invitations,
+	}
+	*p.Devices = devices.Service{
+		Device: p.device, Home: p.home, Log: p.log, Mesh: p.mesh, Node: p.node, Restart: p.restart, Role: p.role,
+		Upkeep: p.upkeep, Vault: p.vault, Watchers: p.watchers,
+		Life: p.life, Self: p.Self, OwnList: p.ownList, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach,
+		Joining: p.Joining, Names: p.Names, Ledger: p.ledger, Invitations: p.Invitations,
+	}
+	*p.Status = status.Reporter{
+		Device: p.device, Endpoint: p.endpoint, Mesh: p.mesh, Counters: p.counters, Node: p.node, Role: p.role,
+		Store: p.store, Vault: p.vault,
+		Life: p.life, Self: p.Self, Catalog: p.catalog, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
+		Names: p.Names, Access: p.Access, Devices: p.Devices, FolderProblems: p.folderProblems,
+	}
+}

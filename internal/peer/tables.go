@@ -1,0 +1,46 @@
+package peer
+
+import (
+	"harborline/internal/app/contacts"
+	"harborline/internal/app/home"
+	"harborline/internal/app/invitations"
+	"harborline/internal/app/joining"
+	"harborline/internal/app/links"
+	"harborline/internal/app/self"
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+)
+
+// tables are the small files of a home, which the parts keep up to date.
+type tables struct {
+	card        *home.File[*identity.Card]
+	contacts    home.Table[identity.PersonID, contacts.Contact]
+	joined      home.Table[authority.SpaceID, links.Link]
+	cancelled   home.Table[authority.SpaceID, bool]
+	notices     home.Table[string, joining.PendingNotice]
+	invitations home.Table[invitations.ID, invitations.Invitation]
+	aliases     home.Table[identity.PersonID, keptAlias]
+}
+
+func loadTables(h *home.Home) (t tables, err error) {
+	if t.invitations, err = home.LoadTable[invitations.ID, invitations.Invitation](h, "invitations.json"); err != nil {
+		return t, err
+	}
+	if t.card, err = self.LoadCard(h); err != nil {
+		return t, err
+	}
+	if t.contacts, err = home.LoadTable[identity.PersonID, contacts.Contact](h, "contacts.json"); err != nil {
+		return t, err
+	}
+	if t.joined, err = home.LoadTable[authority.SpaceID, links.Link](h, "spaces.json"); err != nil {
+		return t, err
+	}
+	if t.cancelled, err = home.LoadTable[authority.SpaceID, bool](h, "cancelled.json"); err != nil {
+		return t, err
+	}
+	if t.aliases, err = home.LoadTable[identity.PersonID, keptAlias](h, "aliases.json"); err != nil {
+		return t, err
+	}
+	t.notices, err = home.LoadTable[string, joining.PendingNotice](h, "notices.json")
+	return t, err
+}

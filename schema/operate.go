@@ -1,0 +1,127 @@
+package schema
+
+import (
+	"time"
+)
+
+// SyncState says how a space stands with other peers.
+type SyncState string
+
+// The sync states.
+const (
+	InSync    SyncState = "in sync"
+	Comparing SyncState = "comparing"
+	Behind    SyncState = "behind"
+	Offline   SyncState = "offline"
+	// Standby is a host that is not needed now and not known to be down, or a device that uses another host.
+	Standby SyncState = "standby"
+)
+
+// Status describes a running peer.
+type Status struct {
+	Ready         bool          `json:"ready"`
+	BytesSent     uint64        `json:"bytes_sent"`
+	BytesReceived uint64        `json:"bytes_received"`
+	Spaces        []SpaceStatus `json:"spaces"`
+	Community     bool          `json:"community"`
+	// Address is where the peer can be reached; empty if it does not listen.
+	Address string `json:"address,omitempty"`
+	// Directory counts the community peers that it knows of.
+	Directory int `json:"directory"`
+	// Attached is set while a home peer holds this person's card and pushes notices.
+	Attached bool `json:"attached"`
+	// Outbox counts the notices that no home peer has acknowledged yet.
+	Outbox     int   `json:"outbox"`
+	PID        int   `json:"pid"`
+	StoreBytes int64 `json:"store_bytes"`
+	// Notices counts the grants that wait for consent.
+	Notices int `json:"notices"`
+	// Problems are conditions that need a person's attention, in words.
+	Problems []string `json:"problems,omitempty"`
+}
+
+// SpaceStatus describes one space.
+type SpaceStatus struct {
+	Space string    `json:"space"`
+	Name  string    `json:"name,omitempty"`
+	State SyncState `json:"state"`
+	// Peers are those that it syncs with.
+	Peers []PeerStatus `json:"peers"`
+	// Reason says why it is not in sync.
+	Reason string `json:"reason,omitempty"`
+	// LastSync is when it was last in sync.
+	LastSync time.Time `json:"last_sync,omitzero"`
+	// LeaseSeconds is how long a peer goes on serving without word from most of the hosts. Zero is for ever.
+	LeaseSeconds int `json:"lease_seconds"`
+	// Serving is set while this peer may send the space's content to devices.
+	Serving bool `json:"serving"`
+	// Pending are the changes made here that are not confirmed yet.
+	Pending []PendingChange `json:"pending,omitempty"`
+	// ToReview counts, for an admin, the records that someone handed over after their removal.
+	ToReview int `json:"to_review,omitempty"`
+	// Unsaved counts this device's writes that no other peer has confirmed.
+	Unsaved int `json:"unsaved"`
+	// Heads identify the set of authority records.
+	Heads []string `json:"heads"`
+	// Removed is set once this device has lost all access.
+	Removed bool `json:"removed,omitempty"`
+	// Damaged names the documents that await repair, by path or else by ID.
+	Damaged []string `json:"damaged,omitempty"`
+	// Problems are conditions that need a person's attention, in words.
+	Problems []string `json:"problems,omitempty"`
+}
+
+// PeerStatus is one peer's standing in one space.
+type PeerStatus struct {
+	Device   string    `json:"device"`
+	Name     string    `json:"name,omitempty"`
+	Host     bool      `json:"host"`
+	State    SyncState `json:"state"`
+	LastSync time.Time `json:"last_sync,omitzero"`
+}
+
+// Health is a cheap sign of life.
+type Health struct {
+	Ready bool `json:"ready"`
+}
+
+// FetchRequest asks one peer for one blob.
+type FetchRequest struct {
+	Blob string `json:"blob"`
+	// From is the peer's card, or the device ID of a peer whose address is known.
+	From string `json:"from"`
+	// Resource is the document that the blob is said to belong to.
+	Resource string `json:"resource,omitempty"`
+}
+
+// Verified is the result of checking the store.
+type Verified struct {
+	// Checked counts the stored entries that were rehashed, and Blobs the blobs in them.
+	Checked int `json:"checked"`
+	Blobs   int `json:"blobs"`
+	// Damaged counts those that failed, and Repaired how many of them came back from peers.
+	Damaged  int `json:"damaged"`
+	Repaired int `json:"repaired"`
+}
+
+// Settings are the choices that can change while the peer runs.
+type Settings struct {
+	// FollowStrangers joins a space as soon as anyone grants access to it.
+	// Otherwise only a contact's grant is followed without asking.
+	FollowStrangers bool `json:"follow_strangers"`
+	// Policy applies to a community peer.
+	Policy Policy `json:"policy"`
+}
+
+// Policy is an operator's choice of whom to host for, and how much.
+type Policy struct {
+	// Restricted hosts only the spaces with an owner in HostFor. Otherwise anyone's.
+	Restricted bool `json:"restricted"`
+	// HostFor and Refuse list people. They are returned as person IDs.
+	HostFor []string `json:"host_for"`
+	// Refuse turns away new spaces that have one of these owners.
+	Refuse []string `json:"refuse"`
+	// Quota and SpaceQuota cap the bytes stored in all and for each space; 0 means no cap.
+	Quota      int64 `json:"quota"`
+	SpaceQuota int64 `json:"space_quota"`
+}

@@ -1,0 +1,108 @@
+package schema
+
+import (
+	"time"
+)
+
+// PublicScope is the last part of the name of a space's public scope: SPACE/@public.
+const PublicScope = "@public"
+
+// Space is a space that this peer holds or is joining.
+type Space struct {
+	Space string `json:"space"`
+	// Name is empty while it is unknown, and always on a host.
+	Name   string   `json:"name,omitempty"`
+	Link   string   `json:"link"`
+	Owners []string `json:"owners"`
+	// Hosts are device IDs. A space with none syncs only between devices that are online together.
+	Hosts []string `json:"hosts"`
+	// Level is this device's level on the space itself.
+	Level Level `json:"level"`
+}
+
+// SpaceRequest describes a new space.
+type SpaceRequest struct {
+	Name string `json:"name"`
+	// Hosts are the cards of community peers. Without any, the owner's device
+	// picks hosts from the directory and replaces those that die.
+	Hosts []string `json:"hosts,omitempty"`
+	// NoHosts makes a space that lives only on its members' devices.
+	NoHosts bool `json:"no_hosts,omitempty"`
+	// Owners are further owners. Owners can never be added or removed later.
+	Owners []string `json:"owners,omitempty"`
+}
+
+// Scope is a space itself, one of its groups, or its public scope.
+type Scope struct {
+	Scope string `json:"scope"`
+	Space string `json:"space"`
+	// Parent is the nearest scope above that is not a closed group.
+	Parent string `json:"parent,omitempty"`
+	// Name is the scope's own name; empty if this device cannot read it.
+	Name string `json:"name,omitempty"`
+	// Path is SPACE/GROUP..., without closed groups, and with an ID in place of each unknown name.
+	Path   string `json:"path"`
+	Public bool   `json:"public,omitempty"`
+	// Level is this device's level on the scope.
+	Level Level `json:"level"`
+}
+
+// ScopeRequest picks a scope.
+type ScopeRequest struct {
+	Scope string `json:"scope"`
+}
+
+// RenameRequest gives a space or group a new name.
+type RenameRequest struct {
+	Scope string `json:"scope"`
+	Name  string `json:"name"`
+}
+
+// JoinRequest follows a link.
+type JoinRequest struct {
+	Link string `json:"link"`
+	// Timeout bounds the wait for the space to arrive (default 10 s). The peer
+	// keeps trying afterwards.
+	Timeout Duration `json:"timeout,omitempty"`
+	// NoWait returns as soon as the link is remembered.
+	NoWait bool `json:"no_wait,omitempty"`
+}
+
+// Joined is the answer to following a link.
+type Joined struct {
+	// Waiting marks an accepted invitation that completes when the inviter's
+	// device is next online. Until then the space is unknown.
+	Waiting bool   `json:"waiting,omitempty"`
+	Space   string `json:"space"`
+	Name    string `json:"name,omitempty"`
+}
+
+// CancelJoinRequest picks a space that has not arrived.
+type CancelJoinRequest struct {
+	// Space is its link, its ID, or the first 8 or more digits of that.
+	Space string `json:"space"`
+}
+
+// Host is a peer that stores and relays a space's ciphertext.
+type Host struct {
+	Person    string `json:"person"`
+	Device    string `json:"device"`
+	Address   string `json:"address,omitempty"`
+	Connected bool   `json:"connected"`
+	// LastSync is when this peer and the host last agreed about the space.
+	LastSync time.Time `json:"last_sync,omitzero"`
+}
+
+// HostRequest picks a host of a space: by card to add one; by card, person ID
+// or device ID to remove one.
+type HostRequest struct {
+	Space string `json:"space"`
+	Host  string `json:"host"`
+	// Waiting applies to a removal.
+	Waiting
+}
+
+// ReleaseRequest picks a space.
+type ReleaseRequest struct {
+	Space string `json:"space"`
+}
