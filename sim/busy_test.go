@@ -55,18 +55,14 @@ func TestWhatABusyPrimaryLacksIsFetchedFromTheStandby(t *testing.T) {
 	w.within(6*time.Second, "saved and delivered", n.write(n.ada, n.root, "story").savedAndReaches(n.ben))
 }
 
-func TestPrimaryThatStreamsAndDoesNotHearIsLeftInTheEnd(t *testing.T) {
-	w, n, primary := newBusyNewsroom(t, 50*time.Second)
+func TestPrimaryThatStreamsAndDoesNotHearIsLeft(t *testing.T) {
+	w, n, primary := newBusyNewsroom(t, 20*time.Second)
 	w.net.cut[[2]*peer{n.ben, primary}] = true
-	for i := range 15 { // Its answers could be queued behind all that it sends.
+	for i := range 15 {
 		w.within(time.Second, fmt.Sprint("write ", i), n.write(n.ben, n.root, "story").savedAndReaches(n.ada))
-		if w.run(time.Second); n.primaryOf(n.ben) != primary {
-			t.Fatalf("it left a busy host after write %d", i)
+		if w.run(time.Second); i >= 3 && n.primaryOf(n.ben) == primary { // With no echoes, its stream has stopped.
+			t.Fatalf("after write %d it still relies on a host that does not answer", i)
 		}
-	}
-	w.run(30 * time.Second)
-	if n.primaryOf(n.ben) == primary {
-		t.Error("it still relies on a host that has not answered for 45 s")
 	}
 }
 

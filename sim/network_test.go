@@ -2,11 +2,13 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/internal/net/wire"
 	"harborline/internal/sync/replicate"
 )
 
@@ -23,13 +25,21 @@ type network struct {
 	withhold func(from *end, frame []byte) bool
 }
 
+// packet is some bytes on a connection, and the frame that they complete, if any. One of no size closes it.
+type packet struct {
+	size  int
+	frame []byte
+}
+
 // end is one end of a connection, and a gate.Transport.
 type end struct {
 	owner *peer
 	other *end
 	link  *replicate.Link
-	// outbound is on its way to the other end. A nil frame closes the connection.
-	outbound [][]byte
+	// outbound is on its way to the other end.
+	outbound []packet
+	// withheld says for each slot whether the frame under way in it is.
+	withheld [wire.Slots]bool
 	arriveAt time.Time
 	retrying bool
 	received uint64
@@ -44,17 +54,33 @@ func (e *end) Peer() identity.DeviceID  { return e.other.owner.id }
 func (e *end) Received() uint64         { return e.received }
 func (*end) ReadFrame() ([]byte, error) { return nil, io.EOF }
 
-func (e *end) WriteFrames(frames [][][]byte) error {
+func (e *end) WriteFrames([][][]byte) error { return errors.ErrUnsupported }
+
+func (e *end) WriteParts(parts []wire.Part) error {
 	if e.closed {
 		return io.ErrClosedPipe
 	}
-	for _, pieces := range frames {
-		frame := bytes.Join(pieces, nil)
-		if withhold := e.owner.w.net.withhold; withhold != nil && withhold(e, frame) {
-			continue
+	for _, part := range parts {
+		frame := bytes.Join(part.Frame, nil)
+		withheld := e.withheld[part.Slot]
+		if part.From == 0 {
+			withhold := e.owner.w.net.withhold
+			if withheld = withhold != nil && withhold(e, frame); !part.Last() {
+				e.withheld[part.Slot] = withheld
+			}
 		}
-		e.owner.sent(e.other.owner, frame)
-		e.transmit(frame)
+		switch {
+		case withheld:
+			continue
+		case part.From == 0:
+			e.owner.sent(e.other.owner, frame)
+		default:
+			e.owner.sentMore(e.other.owner, frame)
+		}
+		if !part.Last() {
+			frame = nil
+		}
+		e.carry(packet{part.To - part.From, frame})
 	}
 	return nil
 }
@@ -68,16 +94,19 @@ func (e *end) Close() error {
 	return nil
 }
 
-func (e *end) transmit(frame []byte) {
+func (e *end) transmit(frame []byte) { e.carry(packet{len(frame), frame}) }
+
+func (e *end) carry(p packet) {
 	w := e.owner.w
-	delay := w.net.delay + w.between(0, w.net.delay/10) + time.Duration(len(frame))*10*time.Nanosecond
+	delay := w.net.delay + w.between(0, w.net.delay/10) + time.Duration(p.size)*10*time.Nanosecond
+	delay += e.cross(p.size)
 	if w.rand.Float64() < w.net.loss {
 		delay += w.between(200*time.Millisecond, 600*time.Millisecond)
 	}
 	if at := w.now.Add(delay); at.After(e.arriveAt) {
 		e.arriveAt = at
 	}
-	e.outbound = append(e.outbound, frame)
+	e.outbound = append(e.outbound, p)
 	w.after(e.arriveAt.Sub(w.now), func() { e.deliver(1) })
 }
 
@@ -95,17 +124,19 @@ func (e *end) deliver(frames int) {
 		return
 	}
 	for ; frames > 0 && len(e.outbound) > 0; frames-- {
-		frame := e.outbound[0]
+		p := e.outbound[0]
 		e.outbound = e.outbound[1:]
 		switch {
-		case to.link == nil && frame != nil: // Its machine has crashed, and answers with a reset.
+		case to.link == nil && p.size > 0: // Its machine has crashed, and answers with a reset.
 			to.transmit(nil)
 		case to.closed || to.link == nil:
-		case frame == nil:
+		case p.size == 0:
 			to.link.Close()
+		case p.frame == nil:
+			to.received += uint64(p.size)
 		default:
-			to.received += uint64(len(frame))
-			if err := to.link.Receive(frame); err != nil {
+			to.received += uint64(p.size)
+			if err := to.link.Receive(p.frame); err != nil {
 				to.owner.refused(e.owner, err)
 				to.link.Close()
 			}

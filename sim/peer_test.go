@@ -39,6 +39,8 @@ type peer struct {
 	// drift is the share by which its clock runs fast, and slept how long that has stood still.
 	drift float64
 	slept time.Duration
+	// uplink is what all its connections share.
+	uplink line
 	// disks counts the times that its disk has been replaced or put back.
 	disks int
 

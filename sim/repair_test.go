@@ -51,8 +51,11 @@ func TestNewsThatComesDuringALongCatchUpFollowsIt(t *testing.T) {
 		if w.run(250 * time.Millisecond); oldest.reaches(n.ada)() {
 			break
 		}
-		_, err := toAda.link.Pump()
-		w.must(err)
+		for more, before := true, host.uplink.carried; more && host.uplink.carried-before < 256<<10; {
+			var err error
+			more, err = toAda.link.Pump()
+			w.must(err)
+		}
 	}
 	if host.stored[news.entry.Version] == 0 || news.reaches(n.ada)() || !oldest.reaches(n.ada)() {
 		t.Fatal("the news did not come to the host in the course of the catch-up")

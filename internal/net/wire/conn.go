@@ -2,10 +2,8 @@ package wire
 
 import (
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"time"
@@ -19,7 +17,7 @@ var ErrFrameSize = errors.New("frame is too large")
 const headerSize = 4
 
 // Conn carries frames to and from a peer that has proved its key. On the wire a frame is a 32-bit
-// big-endian length and that many bytes. One goroutine may read while any number write.
+// big-endian length and that many bytes, or else goes as several of a [Part]. One goroutine may read while any number write.
 //
 // A Conn owns no goroutine and no timer, and borrows write buffers only for the length of a write.
 type Conn struct {
@@ -29,7 +27,7 @@ type Conn struct {
 	protocol Protocol
 	tap      func(to identity.DeviceID, frame [][]byte)
 
-	header  [headerSize]byte
+	reader  frameReader
 	writing sync.Mutex
 }
 
@@ -56,34 +54,7 @@ func (c *Conn) Close() error { return c.socket.Close() }
 // ReadFrame returns the next frame in a slice that the caller owns, or io.EOF if the peer closed
 // the connection between frames.
 func (c *Conn) ReadFrame() ([]byte, error) {
-	return readFrame(c.tls, &c.header, c.Received())
-}
-
-// readFrame allocates no more than the peer has paid for in bytes: credit at first, then double
-// what has arrived. A connection in steady use thus gets each frame in one exact allocation.
-func readFrame(r io.Reader, header *[headerSize]byte, credit uint64) ([]byte, error) {
-	if _, err := io.ReadFull(r, header[:]); err != nil {
-		return nil, err
-	}
-	declared := binary.BigEndian.Uint32(header[:])
-	if declared > MaxFrame {
-		return nil, fmt.Errorf("%w: the peer announced %d bytes", ErrFrameSize, declared)
-	}
-	size := int(declared)
-	frame := make([]byte, min(uint64(size), max(credit, firstAllocation)))
-	for filled := 0; ; {
-		if _, err := io.ReadFull(r, frame[filled:]); errors.Is(err, io.EOF) {
-			return nil, io.ErrUnexpectedEOF
-		} else if err != nil {
-			return nil, err
-		}
-		if filled = len(frame); filled == size {
-			return frame, nil
-		}
-		grown := make([]byte, min(size, 2*filled))
-		copy(grown, frame)
-		frame = grown
-	}
+	return c.reader.read(c.tls, c.Received(), c.protocol == Sync)
 }
 
 // WriteFrame sends one frame made of the given pieces.
@@ -91,11 +62,20 @@ func (c *Conn) WriteFrame(pieces ...[]byte) error {
 	return c.WriteFrames([][][]byte{pieces})
 }
 
-// WriteFrames sends frames in order, each the concatenation of its pieces, with one system call for
-// every 128 KiB. It keeps no reference to them. If a frame is too large, none is sent.
+// WriteFrames sends frames in order, each the concatenation of its pieces.
 func (c *Conn) WriteFrames(frames [][][]byte) error {
-	for _, frame := range frames {
-		if size := frameSize(frame); size > MaxFrame {
+	parts := make([]Part, len(frames))
+	for i, frame := range frames {
+		parts[i] = Whole(frame)
+	}
+	return c.WriteParts(parts)
+}
+
+// WriteParts sends parts in order, with one system call for every 128 KiB.
+// It keeps no reference to them. If a frame is too large, nothing is sent.
+func (c *Conn) WriteParts(parts []Part) error {
+	for _, p := range parts {
+		if size := frameSize(p.Frame); size > MaxFrame {
 			return fmt.Errorf("%w: %d bytes", ErrFrameSize, size)
 		}
 	}
@@ -103,19 +83,20 @@ func (c *Conn) WriteFrames(frames [][][]byte) error {
 	defer c.writing.Unlock()
 	b := borrowBatch()
 	defer b.release()
-	var header [headerSize]byte
-	for _, frame := range frames {
-		if c.tap != nil {
-			c.tap(c.peer, frame)
+	var header [2 * headerSize]byte
+	for _, p := range parts {
+		if c.tap != nil && p.From == 0 {
+			c.tap(c.peer, p.Frame)
 		}
-		binary.BigEndian.PutUint32(header[:], uint32(frameSize(frame)))
-		if err := c.gather(b, header[:]); err != nil {
+		if err := c.gather(b, p.header(header[:0])); err != nil {
 			return err
 		}
-		for _, piece := range frame {
-			if err := c.gather(b, piece); err != nil {
+		from, to := p.From, p.To
+		for _, piece := range p.Frame {
+			if err := c.gather(b, piece[min(max(from, 0), len(piece)):min(max(to, 0), len(piece))]); err != nil {
 				return err
 			}
+			from, to = from-len(piece), to-len(piece)
 		}
 	}
 	return c.flush(b)
@@ -157,7 +138,7 @@ func (c *Conn) flush(b *batch) error {
 	return errors.Join(err, c.socket.uncork())
 }
 
-// batch is the scratch space of one WriteFrames call.
+// batch is the scratch space of one WriteParts call.
 type batch struct {
 	used   int
 	plain  [batchSize]byte

@@ -20,7 +20,7 @@ type Config struct {
 	Device *identity.Device
 	// Network defaults to TCP.
 	Network Network
-	// Tap, if set, sees each Sync frame just before it is written. It must not keep the frame.
+	// Tap, if set, sees each Sync frame just before its first byte is written. It must not keep the frame.
 	Tap func(to identity.DeviceID, frame [][]byte)
 	// OnMismatch, if set, hears the address of each dial that fails with ErrVersion. It must not wait.
 	OnMismatch func(addr string)

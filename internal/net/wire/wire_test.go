@@ -142,7 +142,7 @@ func TestEachSideLearnsTheOthersKey(t *testing.T) {
 func TestAnotherVersionIsRefusedClearly(t *testing.T) {
 	a, b := endpoint(t, Config{}), endpoint(t, Config{})
 	addr := serve(t, b, func(*Conn) { t.Error("handled a connection of another version") })
-	if _, err := a.Dial(t.Context(), addr, "harborline-sync/2", b.id()); !errors.Is(err, ErrVersion) {
+	if _, err := a.Dial(t.Context(), addr, "harborline-sync/1", b.id()); !errors.Is(err, ErrVersion) {
 		t.Fatal(err)
 	}
 }
@@ -353,7 +353,7 @@ func TestAHeaderAloneAllocatesLittle(t *testing.T) {
 	var before, after runtime.MemStats
 	input := bytes.NewReader(binary.BigEndian.AppendUint32(nil, MaxFrame))
 	runtime.ReadMemStats(&before)
-	_, err := readFrame(input, new([headerSize]byte), 0)
+	_, err := new(frameReader).read(input, 0, true)
 	runtime.ReadMemStats(&after)
 	if spent := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, io.ErrUnexpectedEOF) || spent > MaxFrame/8 {
 		t.Fatalf("allocated %d bytes, %v", spent, err)
@@ -364,7 +364,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 2, 'h', 'i'}, uint64(0))
 	f.Add([]byte{255, 255, 255, 255}, uint64(1<<40))
 	f.Fuzz(func(t *testing.T, input []byte, credit uint64) {
-		frame, err := readFrame(bytes.NewReader(input), new([headerSize]byte), credit)
+		frame, err := new(frameReader).read(bytes.NewReader(input), credit, false)
 		if err == nil && !bytes.HasPrefix(input, append(binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame...)) {
 			t.Fatalf("read %x from %x", frame, input)
 		}

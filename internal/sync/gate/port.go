@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"harborline/internal/identity"
+	"harborline/internal/net/wire"
 	"harborline/internal/sync/protocol"
 )
 
@@ -20,6 +21,11 @@ type Transport interface {
 	Close() error
 }
 
+// divisible is a Transport that can send a frame in parts.
+type divisible interface {
+	WriteParts(parts []wire.Part) error
+}
+
 // Port owns a Transport, and has no way to write to it but through Decide.
 //
 // One goroutine writes: it calls Offer any number of times under the lock that
@@ -31,7 +37,7 @@ type Port struct {
 
 	// writing is held from the first message admitted until its write has returned.
 	writing sync.Mutex
-	frames  [][][]byte
+	parts   []wire.Part
 	size    int
 
 	mu       sync.Mutex // guards admitted, which Flush drops outside the graphs' lock
@@ -58,24 +64,45 @@ func (p *Port) Received() uint64 { return p.transport.Received() }
 // Close ends the connection.
 func (p *Port) Close() { _ = p.transport.Close() }
 
+// Divides reports whether the connection can carry a message in parts.
+func (p *Port) Divides() bool {
+	_, ok := p.transport.(divisible)
+	return ok
+}
+
 // Offer adds a message to the next write if the gate allows it.
 func (p *Port) Offer(ch protocol.Channel, v View, m protocol.Message) Verdict {
 	verdict := Decide(p.peer, v, m)
-	if verdict != Send {
-		return verdict
+	if verdict == Send {
+		p.admit(v, m, wire.Whole(protocol.Encode(ch, m)))
 	}
-	if len(p.frames) == 0 {
+	return verdict
+}
+
+// OfferPart is Offer for at most so many bytes of a message, from an offset on. The gate decides
+// about each part afresh. It returns the offset of the next part, or zero after the last.
+// A message that is begun in one of the connection's few slots replaces an unfinished one there.
+func (p *Port) OfferPart(ch protocol.Channel, v View, m protocol.Message, slot, from, most int) (next int, _ Verdict) {
+	if verdict := Decide(p.peer, v, m); verdict != Send {
+		return from, verdict
+	}
+	part := wire.Whole(protocol.Encode(ch, m))
+	if part.Slot, part.From = slot, from; part.To-from > most && p.Divides() {
+		part.To = from + most
+		next = part.To
+	}
+	p.admit(v, m, part)
+	return next, Send
+}
+
+func (p *Port) admit(v View, m protocol.Message, part wire.Part) {
+	if len(p.parts) == 0 {
 		p.writing.Lock()
 	}
-	frame := protocol.Encode(ch, m)
-	for _, piece := range frame {
-		p.size += len(piece)
-	}
-	p.frames = append(p.frames, frame)
+	p.parts, p.size = append(p.parts, part), p.size+part.To-part.From
 	p.mu.Lock()
 	p.admitted = append(p.admitted, admission{v, m})
 	p.mu.Unlock()
-	return Send
 }
 
 // Pending returns the bytes admitted since the last Flush.
@@ -83,16 +110,27 @@ func (p *Port) Pending() int { return p.size }
 
 // Flush writes what was admitted.
 func (p *Port) Flush() error {
-	if len(p.frames) == 0 {
+	if len(p.parts) == 0 {
 		return nil
 	}
 	defer p.writing.Unlock()
-	err := p.transport.WriteFrames(p.frames)
-	p.frames, p.size = emptied(p.frames), 0
+	err := p.write()
+	p.parts, p.size = emptied(p.parts), 0
 	p.mu.Lock()
 	p.admitted = emptied(p.admitted)
 	p.mu.Unlock()
 	return err
+}
+
+func (p *Port) write() error {
+	if t, ok := p.transport.(divisible); ok {
+		return t.WriteParts(p.parts)
+	}
+	frames := make([][][]byte, len(p.parts))
+	for i, part := range p.parts {
+		frames[i] = part.Frame
+	}
+	return p.transport.WriteFrames(frames)
 }
 
 // emptied keeps a small slice for reuse, without what it pointed to.

@@ -59,9 +59,8 @@ type channel struct {
 	answerBy time.Time
 	received uint64
 
-	lanes   [laneCount][]*outgoing
+	sending
 	lag     lag
-	queued  bool // among the link's ready channels
 	hints   []*entry
 	hintsAt time.Time
 	// hintsUrgent is set if one of the hinted items came from a device, whose primary may be dead.

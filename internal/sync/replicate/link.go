@@ -9,6 +9,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/uplink"
 )
 
 // Link is one connection to another peer. It carries a channel for each space
@@ -37,7 +38,15 @@ type Link struct {
 	// closing are channels whose Close must go out before the same space is opened again.
 	closing []protocol.Channel
 	// ready are the channels that may have something to send.
-	ready       []*channel
+	ready []*channel
+	// laden are those that wait for a turn, in the order of queue.
+	laden      []*channel
+	queue      uplink.Queue
+	path       uplink.Sender
+	unfinished [laneCount - liveLane]unfinished
+	// flying are the items that a Ping follows whose Pong has not come.
+	flying []flown
+
 	heldBytes   int
 	parkedBytes int
 	pumpNow     await.Bell
@@ -48,7 +57,10 @@ type Link struct {
 
 	sentAt, heardAt time.Time
 	received        uint64
-	// pongBy is set while a Ping is unanswered.
+	// pingWanted is set while a Ping waits to be written, and echoAt is when the last Pong came.
+	pingWanted bool
+	echoAt     time.Time
+	// pongBy is set while the link is being tested.
 	pingedAt, pongBy time.Time
 	// beforePong is the bytes that had arrived when the Pong was last missed.
 	beforePong uint64
@@ -68,6 +80,7 @@ func (n *Node) Attach(t gate.Transport, dialed bool) *Link {
 	defer n.unlock()
 	l := &Link{n: n, port: gate.NewPort(t), peer: t.Peer(), dialed: dialed, pumpNow: await.NewBell(),
 		since: n.now, usedAt: n.now, sentAt: n.now, heardAt: n.now, wellSince: n.now, patience: 1 - n.jitter.Float64()/2}
+	l.path.Wake = l.pumpNow.Ring
 	n.links = append(n.links, l)
 	if dialed {
 		l.send(&protocol.Hello{Chain: n.cfg.Device.Chain().Marshal()})
@@ -95,6 +108,7 @@ func (l *Link) detach() {
 	l.port.Close()
 	l.pumpNow.Ring()
 	n.links = remove(n.links, l)
+	n.uplink.Leave(&l.path)
 	for _, c := range l.sortedChannels() {
 		c.detach()
 	}

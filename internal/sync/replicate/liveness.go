@@ -71,7 +71,8 @@ func (c *channel) tickAnswer() {
 func (l *Link) ping(wait time.Duration) {
 	if l.pongBy.IsZero() {
 		l.pingedAt, l.beforePong = l.n.now, l.port.Received()
-		l.send(&protocol.Ping{})
+		l.pingWanted = true
+		l.pumpNow.Ring()
 	}
 	l.pongBy = earlier(l.pongBy, l.n.now.Add(min(l.answerTime(wait), deadAfter/2)))
 	l.lookAt(l.pongBy)
@@ -93,9 +94,22 @@ func (l *Link) streaming() bool {
 	return l.beforePong-before >= streamingBytes
 }
 
+// onPong takes the answer to any Ping as proof that both directions work, so a link
+// that is slowly working through its queue passes a test.
 func (l *Link) onPong() {
-	if !l.pongBy.IsZero() {
-		l.observeRoundTrip(l.n.now.Sub(l.pingedAt))
+	n := l.n
+	trip, asked := n.uplink.Echo(n.now, &l.path)
+	if !asked {
+		return
+	}
+	l.echoAt = n.now
+	l.observeRoundTrip(trip)
+	l.land()
+	if len(l.laden) > 0 {
+		l.pumpNow.Ring()
+	}
+	if l.pongBy.IsZero() {
+		return
 	}
 	l.pongBy, l.patience = time.Time{}, 1-l.n.jitter.Float64()/2
 	l.setStalled(false)
@@ -177,6 +191,9 @@ func (l *Link) inspect() {
 	unanswered := time.Duration(0)
 	if !l.pongBy.IsZero() {
 		unanswered = n.now.Sub(l.pingedAt)
+	}
+	if marked := l.path.OldestMark(); !marked.IsZero() && n.now.Sub(later(marked, later(l.echoAt, n.wokeAt))) >= abandonedAfter {
+		unanswered = abandonedAfter
 	}
 	switch {
 	case min(silence, unanswered) >= deadAfter, max(silence, unanswered) >= abandonedAfter, n.now.Sub(l.usedAt) >= unusedAfter:

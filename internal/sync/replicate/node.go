@@ -25,6 +25,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/store"
+	"harborline/internal/sync/uplink"
 )
 
 // Errors that callers tell apart.
@@ -85,6 +86,9 @@ type Node struct {
 	order  []*space // as first seen
 	seq    uint64   // counts the items indexed
 	bytes  int64    // of items and records
+
+	uplink      uplink.Scheduler
+	queuedItems uint64
 
 	links   []*Link
 	linksAt time.Time // when the links next need a look
@@ -208,13 +212,14 @@ func (n *Node) Tick() time.Time {
 	if !n.now.Before(n.linksAt) {
 		n.tickLinks()
 	}
+	n.uplink.Tick(n.now)
 	n.tickDisk()
 	for _, s := range n.order {
 		if n.reached(s.next) {
 			s.tick()
 		}
 	}
-	next := earlier(n.linksAt, n.disk.lazyAt)
+	next := earlier(earlier(n.linksAt, n.disk.lazyAt), n.uplink.Next())
 	for _, s := range n.order {
 		next = earlier(next, s.next)
 	}

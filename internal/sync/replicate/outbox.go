@@ -72,11 +72,7 @@ func (s *space) advance(e *entry, by *channel, replicated bool) {
 
 func (s *space) tickOutbox() {
 	o := &s.outbox
-	for len(o.hedges) > 0 && s.due(o.hedges[0].at) {
-		s.hedge(o.hedges[0].entry)
-		o.retry.start(s, retryEvery)
-		o.hedges = o.hedges[1:]
-	}
+	s.tickHedges()
 	if !s.due(o.retry.at) {
 		return
 	}
@@ -93,6 +89,45 @@ func (s *space) tickOutbox() {
 			o.retry.start(s, retryEvery)
 		}
 	}
+}
+
+// arrived follows the word that a write has reached a peer, which has yet to put it on its disk.
+func (o *outbox) arrived(e *entry) {
+	if i := slices.IndexFunc(o.hedges, func(h hedge) bool { return h.entry == e }); i >= 0 {
+		o.hedges[i].at = e.scope.s.wakeIn(minHedge)
+	}
+}
+
+func (s *space) tickHedges() {
+	o := &s.outbox
+	var late []*entry
+	waiting := o.hedges[:0]
+	for _, h := range o.hedges {
+		if s.due(h.at) {
+			h.at = s.movingUntil(h)
+		}
+		if s.due(h.at) {
+			late = append(late, h.entry)
+		} else {
+			waiting = append(waiting, h)
+		}
+	}
+	o.hedges = waiting
+	for _, e := range late {
+		s.hedge(e)
+		o.retry.start(s, retryEvery)
+	}
+}
+
+// movingUntil returns how long a write counts as only slow. A second copy would share the same uplink.
+func (s *space) movingUntil(h hedge) time.Time {
+	c := s.routes.primary
+	if c == nil || !c.link.well() || !c.carries(h.entry) {
+		return h.at
+	}
+	l := c.link
+	part := time.Duration(min(l.path.Flight(), l.path.Part())) * time.Second / slowUplinkBytesPerSecond
+	return later(h.sent, l.echoAt).Add(l.hedgeTime(minHedge) + part)
 }
 
 // hedge gives a write whose receipt is late to a second peer.

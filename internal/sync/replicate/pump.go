@@ -5,6 +5,7 @@ import (
 
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/uplink"
 )
 
 // PumpWanted reports, once, whether anything has asked for a Pump. It is for a caller that drives the node itself.
@@ -19,31 +20,32 @@ func (l *Link) Pump() (more bool, err error) {
 		n.unlock()
 		return false, ErrClosed
 	}
-	loads := l.collect()
-	if l.port.Pending() > 0 {
-		l.sentAt = n.now
-	}
-	more = len(l.ready) > 0
+	w := write{class: uplink.Small}
+	more = l.collect(&w)
 	n.unlock()
 
 	if err := l.port.Flush(); err != nil {
 		return false, err
 	}
-	if len(loads) > 0 {
-		err = l.load(loads)
+	if len(w.loads) > 0 {
+		err = l.load(w.loads)
 	}
 	return more && err == nil, err
 }
 
-// load is an item to read from disk for a queued message.
-type load struct {
-	slot *outgoing
-	at   location
+// write is what one Pump collects.
+type write struct {
+	// class is that of its least urgent content.
+	class uplink.Class
+	items []*entry
+	// mark is set if a Ping should follow it, to learn when it has arrived.
+	mark bool
+	// loads must be read from disk before the link can go on.
+	loads []load
 }
 
-// collect offers the link's waiting messages in order of priority. It returns
-// the items that must be read from disk before their lanes can go on.
-func (l *Link) collect() (loads []load) {
+// collect offers the link's waiting messages in order of priority, and reports whether more could follow at once.
+func (l *Link) collect(w *write) (more bool) {
 	for _, m := range l.control {
 		l.port.Offer(0, gate.View{}, m)
 	}
@@ -54,43 +56,32 @@ func (l *Link) collect() (loads []load) {
 
 	ready := l.ready
 	l.ready = nil
-	var served []*channel
-	bulkTaken := false
 	for i, c := range ready {
 		if l.port.Pending() >= batchBytes {
-			l.ready = append(l.ready, ready[i:]...)
+			l.ready = append(ready[i:], l.ready...)
 			break
 		}
-		if c.closed {
-			continue
-		}
-		busy := c.collectUrgent(&loads)
-		switch {
-		case len(c.lanes[bulkLane]) == 0 || c.closed:
-		case bulkTaken: // One channel's bulk to a batch, and this one keeps its place.
-			l.ready = append(l.ready, c)
-			continue
-		default:
-			before := l.port.Pending() + len(loads)
-			busy = c.drain(bulkLane, &loads) || busy
-			bulkTaken = l.port.Pending()+len(loads) > before
-		}
-		if c.queued = busy; busy {
-			served = append(served, c)
+		if c.queued = false; !c.closed {
+			c.collectUrgent()
 		}
 	}
-	l.ready = append(l.ready, served...)
 	l.collectRenewal()
 	l.collectAnswers()
 	l.collectPublic()
-	return loads
+
+	result := l.takeTurn(w)
+	for result == written && w.class <= uplink.Small && !w.mark && l.port.Pending() < uplink.SmallWrite {
+		result = l.takeTurn(w)
+	}
+	l.finishWrite(w)
+	return len(l.ready) > 0 || result != mustWait && len(l.laden) > 0
 }
 
-// collectUrgent offers everything but bulk, and reports whether some is left that could go.
-func (c *channel) collectUrgent(loads *[]load) (busy bool) {
+// collectUrgent offers all that needs no turn.
+func (c *channel) collectUrgent() {
 	if c.greeting {
 		if c.greet(); c.closed {
-			return false
+			return
 		}
 	}
 	if c.opener && c.mode != c.sentMode {
@@ -100,7 +91,9 @@ func (c *channel) collectUrgent(loads *[]load) (busy bool) {
 	if c.records.announce && c.mayAnnounce() {
 		c.sendHeads()
 	}
-	busy = c.sendRecords()
+	if !c.owesManyRecords() && c.sendRecords() {
+		c.markReady()
+	}
 	if c.space != nil && len(c.space.routes.guests) > 0 {
 		c.link.n.fetches.changed.fire() // A Fetch waits for the heads and records to have gone out.
 	}
@@ -109,64 +102,39 @@ func (c *channel) collectUrgent(loads *[]load) (busy bool) {
 		c.put(&protocol.Update{Standing: st})
 	}
 	c.collectChecks()
-	for lane := controlLane; lane < bulkLane; lane++ {
-		busy = c.drain(lane, loads) || busy
-	}
-	return busy
+	c.advance()
 }
 
-// drain offers a lane's messages in order, and reports whether some are left that could go.
-func (c *channel) drain(lane laneID, loads *[]load) bool {
-	l, queue := c.link, c.lanes[lane]
-	if len(queue) == 0 || (lane != controlLane && !c.takesContent()) {
-		return false
+// finishWrite tells the scheduler of the write, and ends it with a Ping if anything wants one.
+func (l *Link) finishWrite(w *write) {
+	n, bytes := l.n, l.port.Pending()
+	ping := l.pingWanted
+	if l.paced() {
+		// The first write measures the path, before there is any queue on it.
+		ping = ping || w.mark || bytes > 0 && l.path.Sent() == 0 || len(l.laden) > 0 && l.path.Stuck()
 	}
-	view, limit := c.view(), l.port.Pending()+batchBytes
-	for len(c.lanes[lane]) > 0 {
-		queue = c.lanes[lane]
-		o := queue[0]
-		switch {
-		case l.port.Pending() >= limit:
-			return true
-		case o.message == nil && !o.entry.damaged && !o.entry.erased:
-			if verdict := view.Content(l.peer, o.entry.scope.id); verdict == gate.Wait && o.flags&protocol.Live == 0 {
-				return false
-			} else if verdict != gate.Drop {
-				*loads = planLoads(*loads, queue)
-				return true
-			}
-		case o.message != nil:
-			verdict := l.port.Offer(c.number, view, o.message)
-			if verdict == gate.Wait {
-				return false
-			}
-			if m, ok := o.message.(*protocol.Item); ok && verdict == gate.Send {
-				l.n.stats.ItemsSent++
-				l.n.stats.BlobsSent += uint64(len(m.Item.Blobs))
-			}
+	if bytes > 0 || ping {
+		l.sentAt, l.pingWanted = n.now, false
+		if l.paced() {
+			ping = n.uplink.Wrote(n.now, &l.path, bytes, w.class, ping)
+		} else {
+			n.uplink.Spend(n.now, &l.path, bytes, ping)
 		}
-		l.heldBytes -= o.held
-		queue[0], c.lanes[lane] = nil, queue[1:]
 	}
-	c.lanes[lane] = nil
-	return false
+	if ping {
+		l.port.Offer(0, gate.View{}, &protocol.Ping{})
+		for _, e := range w.items {
+			l.flying = append(l.flying, flown{e, l.path.Sent()})
+		}
+	}
+	n.awaitUplink()
 }
 
-// planLoads picks about a batch of items from the front of a lane.
-func planLoads(loads []load, queue []*outgoing) []load {
-	size := 0
-	for _, o := range queue {
-		if o.entry == nil {
-			continue
-		}
-		if o.message == nil && !o.entry.damaged && !o.entry.erased {
-			loads = append(loads, load{o, o.entry.location()})
-		}
-		if size += int(o.entry.size); size >= batchBytes {
-			break
-		}
+// awaitUplink asks for a tick when the next turn is due.
+func (n *Node) awaitUplink() {
+	if at := n.uplink.Next(); !at.IsZero() {
+		n.wakeAt(at)
 	}
-	return loads
 }
 
 // load reads items from disk, outside the lock. One that cannot be read is marked damaged, and so skipped.

@@ -52,7 +52,7 @@ func (c *channel) push(e *entry, m *protocol.Item) {
 	} else if m.Flags&protocol.Live != 0 {
 		lane = liveLane
 	}
-	if len(c.lanes[lane]) >= limit {
+	if c.backlog(lane) >= limit {
 		c.dropPushes()
 		c.withhold()
 		for _, sh := range c.space.shelves[:len(c.views)] {
@@ -211,16 +211,12 @@ func (c *channel) onWant(m *protocol.Want) {
 	}
 }
 
-// queueStored queues items from disk, but for those that are already waiting in the lane.
+// queueStored queues items from disk, but for those that are already under way.
 func (c *channel) queueStored(lane laneID, list []*entry, flags protocol.ItemFlags) {
 	if len(list) == 0 {
 		return
 	}
-	queued := make(map[*entry]bool, len(c.lanes[lane])+len(list))
-	for _, o := range c.lanes[lane] {
-		o.pushed = false // It has been asked for now, perhaps.
-		queued[o.entry] = true
-	}
+	queued := c.underWay(lane)
 	for _, e := range list {
 		if queued[e] {
 			continue

@@ -8,6 +8,7 @@ import (
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/uplink"
 )
 
 // laneID is a priority. Records go before any lane.
@@ -16,8 +17,9 @@ type laneID uint8
 const (
 	// controlLane has what the gate never makes wait: receipts and wants.
 	controlLane laneID = iota
-	// liveLane has new writes.
+	// liveLane has new writes. The large ones move to largeLane, so that small ones can pass them.
 	liveLane
+	largeLane
 	// storedLane has comparisons, hints and items that were asked for.
 	storedLane
 	// bulkLane has catch-up and imports.
@@ -34,8 +36,46 @@ type outgoing struct {
 	pushed bool
 	// held is the bytes counted against the link for keeping the message in memory.
 	held int
-	// queuedAt is when an item was queued.
+	// queuedAt is when an item was queued, and serial its place among all that the node has queued.
 	queuedAt time.Time
+	serial   uint64
+}
+
+func (o *outgoing) isItem() bool { return o.serial != 0 }
+
+func (o *outgoing) size() int {
+	if m, ok := o.message.(*protocol.Item); ok {
+		return sizeOf(m)
+	} else if o.entry != nil {
+		return int(o.entry.size)
+	}
+	return o.held
+}
+
+func (o *outgoing) small() bool { return o.size() <= uplink.SmallWrite }
+
+// awaitsReceipt reports whether this is a live write whose author is waiting.
+func (o *outgoing) awaitsReceipt() bool {
+	return o.flags&protocol.Live != 0 && o.flags&protocol.WantReceipt != 0
+}
+
+// follows reports whether an item may need an earlier one.
+func (o *outgoing) follows(earlier *outgoing) bool {
+	if o.entry != nil && earlier.entry != nil {
+		return o.entry.doc == earlier.entry.doc || earlier.entry.doc == nil || o.entry.kind == item.Vouch
+	}
+	m, ok := o.message.(*protocol.Item)
+	before, known := earlier.message.(*protocol.Item)
+	return !ok || !known || m.Item.Resource == before.Item.Resource
+}
+
+// sending is a channel's queues.
+type sending struct {
+	lanes [laneCount][]*outgoing
+	// queued is set while the channel is among the link's ready ones, and laden while it has a front.
+	queued, laden bool
+	front         front
+	flow          uplink.Flow
 }
 
 // answer is the reply to a Fetch. It does not wait in a lane, since a delay would show that the blob exists.
@@ -81,15 +121,32 @@ func (c *channel) wakeWithin(wait time.Duration) {
 	c.link.sendSoon(wait)
 }
 
+// enqueue queues an item.
 func (c *channel) enqueue(lane laneID, o *outgoing) {
-	if c.theirs&protocol.NoRoom != 0 && o.entry.kind != item.Vouch {
+	n := c.link.n
+	if c.theirs&protocol.NoRoom != 0 && (o.entry == nil || o.entry.kind != item.Vouch) {
 		c.withhold()
-	} else if !c.closed {
-		o.queuedAt = c.link.n.now
-		c.link.heldBytes += o.held
-		c.lanes[lane] = append(c.lanes[lane], o)
-		c.wake()
+		return
 	}
+	if c.closed {
+		return
+	}
+	if lane == liveLane && (!o.small() || slices.ContainsFunc(c.lanes[largeLane], o.follows)) {
+		lane = largeLane
+	}
+	n.queuedItems++
+	o.queuedAt, o.serial = n.now, n.queuedItems
+	c.link.heldBytes += o.held
+	c.lanes[lane] = append(c.lanes[lane], o)
+	c.wake()
+}
+
+// backlog counts what is queued in a lane.
+func (c *channel) backlog(lane laneID) int {
+	if lane == liveLane {
+		return len(c.lanes[liveLane]) + len(c.lanes[largeLane])
+	}
+	return len(c.lanes[lane])
 }
 
 func (c *channel) clear(lane laneID) {
@@ -97,6 +154,10 @@ func (c *channel) clear(lane laneID) {
 		c.link.heldBytes -= o.held
 	}
 	c.lanes[lane] = nil
+	if lane != controlLane && c.link.unfinished[lane-liveLane].channel == c {
+		c.link.unfinished[lane-liveLane] = unfinished{}
+	}
+	c.setLaden(false)
 }
 
 // put offers a message to the gate.
@@ -117,6 +178,9 @@ func (c *channel) drop(unwanted func(*outgoing) bool) (some bool) {
 			some, c.link.heldBytes = true, c.link.heldBytes-o.held
 			return true
 		})
+	}
+	if some {
+		c.wake() // Its front may be gone.
 	}
 	return some
 }
@@ -146,7 +210,7 @@ func (c *channel) withhold() { c.setLag(lagWithheld, true) }
 func (c *channel) inspectLag() {
 	late := false
 	for _, queue := range c.lanes[liveLane:] {
-		i := slices.IndexFunc(queue, func(o *outgoing) bool { return o.entry != nil })
+		i := slices.IndexFunc(queue, (*outgoing).isItem)
 		late = late || i >= 0 && c.link.n.now.Sub(queue[i].queuedAt) >= freshness.LagAfter
 	}
 	c.setLag(lagQueued, late)

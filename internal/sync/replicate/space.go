@@ -10,6 +10,7 @@ import (
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/uplink"
 )
 
 // space is everything that a node knows about one space.
@@ -40,6 +41,9 @@ type space struct {
 
 	// recordTurn is the channel that brings a long run of records.
 	recordTurn turn
+
+	// flow is what the space has had of the uplink.
+	flow uplink.Flow
 
 	channels []*channel
 	routes   routes

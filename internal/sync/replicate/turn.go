@@ -75,7 +75,7 @@ func (c *channel) tickAnnounce() {
 // peer that has caught up, those that this node sought out take turns.
 func (c *channel) mayCompare(sh *shelf) bool {
 	s := c.space
-	if !c.opener && !s.filling() || slices.ContainsFunc(s.channels, func(o *channel) bool { return o.supplies(sh) && o.views[sh.slot].settled }) {
+	if !c.opener && !s.takesTurns(sh) || slices.ContainsFunc(s.channels, func(o *channel) bool { return o.supplies(sh) && o.views[sh.slot].settled }) {
 		return true
 	}
 	if sh.turn.taken(c) && sh.turn.holder.supplies(sh) {
@@ -92,14 +92,19 @@ func (c *channel) mayCompare(sh *shelf) bool {
 func (c *channel) passesOver(sh *shelf) bool {
 	s := c.space
 	if c.views[sh.slot].probed {
-		return c.supplies(sh) && (c.opener || s.filling()) // Never at both ends.
+		return c.supplies(sh) && (c.opener || s.takesTurns(sh)) // Never at both ends.
 	}
-	return s.filling() && (!s.witnessed || !c.mayCompare(sh))
+	return s.takesTurns(sh) && (!s.witnessed || !c.mayCompare(sh))
 }
 
 // supplies reports whether the other end is likely to have all of a shelf, and to send it.
 func (c *channel) supplies(sh *shelf) bool {
 	return c.shares(sh) && c.mode == protocol.Full && c.theirs&protocol.Ready != 0 && c.link.well()
+}
+
+// takesTurns reports whether this node is a host that lets only one peer at a time fill a shelf.
+func (s *space) takesTurns(sh *shelf) bool {
+	return s.filling() || s.host && s.fresh.Phase() == freshness.Starting && sh.turn.holder != nil
 }
 
 // filling reports whether this node is a host that started with an empty or restored store,

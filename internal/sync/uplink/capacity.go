@@ -1,0 +1,133 @@
+package uplink
+
+import (
+	"slices"
+	"time"
+)
+
+// burst is a run of writes with no pause. If the uplink cannot keep up with it, each echo
+// comes later than the one before, whatever its path, and their spacing gives the capacity.
+type burst struct {
+	start time.Time
+	// end is when its last write should have left the uplink.
+	end   time.Time
+	bytes int
+	// paced is set if the scheduler held something back during it.
+	paced           bool
+	watched, judged bool
+	points          []point
+}
+
+// point is a mark in a burst.
+type point struct {
+	path   *Path
+	at     time.Time
+	offset int
+	// queue is by how much its echo was late, once that has come.
+	queue  time.Duration
+	echoed bool
+}
+
+func (b *burst) over(now time.Time) bool {
+	return b == nil || now.Sub(b.end) > burstGap || now.Sub(b.start) >= burstLength && len(b.points) >= minMarks ||
+		now.Sub(b.start) >= 10*burstLength
+}
+
+// reading is what a burst says about the uplink.
+type reading struct {
+	// So many bytes left the uplink in took.
+	bytes int
+	took  time.Duration
+	// Meanwhile the queue grew by growth, to queue.
+	growth, queue time.Duration
+}
+
+// read compares the first third of the burst with the last. Of each it takes the echo that was
+// least late, since a busy receiver or a slow path only ever adds delay.
+func (b *burst) read() (r reading, ok bool) {
+	third := (len(b.points) + 1) / 3
+	if len(b.points) < minMarks || paths(b.points) < minPaths || paths(b.points[len(b.points)-third:]) < 2 {
+		return reading{}, false
+	}
+	first, last := leastLate(b.points[:third]), leastLate(b.points[len(b.points)-third:])
+	if first == nil || last == nil {
+		return reading{}, false
+	}
+	growth := last.queue - first.queue
+	return reading{bytes: last.offset - first.offset, took: last.at.Sub(first.at) + growth, growth: growth, queue: last.queue}, true
+}
+
+// paths counts the paths that have echoed.
+func paths(points []point) int {
+	seen := map[*Path]bool{}
+	for _, p := range points {
+		if p.echoed {
+			seen[p.path] = true
+		}
+	}
+	return len(seen)
+}
+
+func leastLate(points []point) (best *point) {
+	for i := range points {
+		if p := &points[i]; p.echoed && (best == nil || p.queue < best.queue) {
+			best = p
+		}
+	}
+	return best
+}
+
+// gauge turns readings into a capacity. The zero value has never found the uplink full.
+type gauge struct {
+	// recent are the last few rates, in bytes a second, oldest first.
+	recent   []float64
+	capacity float64
+	raise    float64
+}
+
+// pace is the bytes a second to send at.
+func (g *gauge) pace() float64 {
+	if g.capacity == 0 {
+		return unlimited
+	}
+	return g.capacity
+}
+
+// take learns from a reading, and reports whether it showed a full uplink.
+func (g *gauge) take(r reading, paced bool) (full bool) {
+	pace := g.pace()
+	switch {
+	case r.growth >= minGrowth:
+		g.raise = firstRaise
+		g.add(min(float64(r.bytes)/r.took.Seconds(), pace))
+		return true
+	case paced && r.queue < 2*routerQueue:
+		g.add(pace * (1 + g.raise))
+		g.raise = min(max(2*g.raise, firstRaise), 1)
+	case paced:
+		g.add(pace * (1 + firstRaise))
+	case len(g.recent) > 0 && seconds(r.bytes, slices.Min(g.recent)) >= r.took+2*minGrowth:
+		g.add(pace) // At the lowest of the recent rates, a queue would have grown.
+	}
+	return false
+}
+
+func (g *gauge) add(rate float64) {
+	pace := g.pace()
+	if g.recent == nil {
+		g.recent = slices.Repeat([]float64{pace}, readings)
+	}
+	g.recent = append(g.recent[1:], max(rate, minCapacity))
+	sorted := slices.Sorted(slices.Values(g.recent))
+	capacity := sorted[readings/2]
+	if capacity < pace/2 { // A process that is starved for a moment looks the same, so a steep fall takes more evidence.
+		capacity = min(sorted[readings-2], pace)
+	}
+	if g.capacity = capacity; capacity >= unlimited {
+		g.capacity = 0
+	}
+}
+
+func seconds(bytes int, rate float64) time.Duration {
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
+}

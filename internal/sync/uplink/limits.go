@@ -1,0 +1,66 @@
+package uplink
+
+import "time"
+
+// SmallWrite is the largest item that goes first: 64 KiB of content with its padding and manifest.
+const SmallWrite = 80 << 10
+
+// The order of sending.
+const (
+	// lateAfter is how long a small write keeps its right to go first. One that has waited
+	// longer is part of more than the uplink can carry, and must not hold up other spaces.
+	lateAfter = 300 * time.Millisecond
+	// What does not go first shares the rest of the uplink by these weights.
+	lateWeight    = 16
+	largeWeight   = 8
+	catchUpWeight = 1
+)
+
+// One path.
+const (
+	// firstWindow takes half a second at 1 Mbit/s.
+	firstWindow = 64 << 10
+	minWindow   = 8 << 10
+	maxWindow   = 32 << 20
+	// smallAllowance is how far small writes may go past the window.
+	smallAllowance = 2 * SmallWrite
+	// A window aims at a queue of pathQueue and a quarter of the round trip.
+	pathQueue = 25 * time.Millisecond
+	// A window is written in partsPerWindow parts of at most maxPart bytes.
+	partsPerWindow = 4
+	maxPart        = 512 << 10
+	// nearby is the round trip below which a peer is taken to be on this side of the router.
+	nearby = time.Millisecond
+)
+
+// The shared uplink.
+const (
+	// unlimited is the pace, in bytes a second, of an uplink that has never been found full.
+	unlimited = 5e9
+	// minCapacity is 64 kbit/s.
+	minCapacity = 8e3
+	// routerQueue is how much may wait in the router. It covers a timer that fires late.
+	routerQueue = 8 * time.Millisecond
+	// minTurn is the least that is worth a turn, in bytes.
+	minTurn = 4 << 10
+
+	// A burst ends at a pause of burstGap, or after burstLength.
+	burstGap    = 5 * time.Millisecond
+	burstLength = 100 * time.Millisecond
+	// It is measured by minMarks to maxMarks marks, at least markEvery bytes apart, on minPaths paths or more.
+	minMarks  = 5
+	maxMarks  = 48
+	markEvery = 4 << 10
+	minPaths  = 4
+	// Every burst is measured for watchFor after a sign that the uplink is full, and otherwise one in each glanceEvery.
+	watchFor    = 30 * time.Second
+	glanceEvery = time.Second
+	// A queue has grown if it is longer by minGrowth at the end of a burst.
+	minGrowth = 6 * time.Millisecond
+	// The capacity is the median of so many readings.
+	readings = 5
+	// firstRaise is the share by which the pace is raised while no queue grows. It doubles each time.
+	firstRaise = 0.03
+	// loadMemory is the time over which the load is averaged.
+	loadMemory = 2 * time.Second
+)

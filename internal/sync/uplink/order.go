@@ -1,0 +1,75 @@
+package uplink
+
+import (
+	"cmp"
+	"time"
+)
+
+// Class is how urgent some content is. What is more urgent still, such as a new
+// authority record, a receipt or a ping, is small and waits for nothing.
+type Class uint8
+
+// The classes, most urgent first.
+const (
+	// Onward is a small live write for a peer that will pass it on.
+	Onward Class = iota
+	// Small is a small live write for a reader.
+	Small
+	// Late is either of those once it has waited for too long.
+	Late
+	// Large is a large live write, or something that was asked for.
+	Large
+	// CatchUp is a backlog or an import.
+	CatchUp
+	classCount
+)
+
+// OfSmallWrite returns the class of a small live write.
+func OfSmallWrite(passedOn bool, waited time.Duration) Class {
+	switch {
+	case waited >= lateAfter:
+		return Late
+	case passedOn:
+		return Onward
+	}
+	return Small
+}
+
+// first reports whether the class goes before all that follow it. The others share what is left.
+func (c Class) first() bool { return c < Late }
+
+var weights = [classCount]float64{Late: lateWeight, Large: largeWeight, CatchUp: catchUpWeight}
+
+// Flow is what one space has had of a Queue. The zero value has had nothing.
+type Flow struct{ finish [classCount]float64 }
+
+// Request is a wish to send some bytes.
+type Request struct {
+	Class Class
+	Flow  *Flow
+	// Serial orders small writes. The lower was queued earlier.
+	Serial uint64
+	Bytes  int
+}
+
+// Queue orders requests. Small writes go first come, first served, since sharing would make
+// every write's last reader wait longer. The rest is start-time fair queueing among flows and classes.
+type Queue struct{ virtual float64 }
+
+// Before reports whether a should go before b. Of equals, the caller takes the one that has waited longer.
+func (q *Queue) Before(a, b Request) bool {
+	if a.Class.first() || b.Class.first() {
+		return cmp.Or(cmp.Compare(a.Class, b.Class), cmp.Compare(a.Serial, b.Serial)) < 0
+	}
+	return cmp.Or(cmp.Compare(q.start(a), q.start(b)), cmp.Compare(a.Class, b.Class)) < 0
+}
+
+func (q *Queue) start(r Request) float64 { return max(q.virtual, r.Flow.finish[r.Class]) }
+
+// Serve counts a request against its flow.
+func (q *Queue) Serve(r Request) {
+	if !r.Class.first() {
+		q.virtual = q.start(r)
+		r.Flow.finish[r.Class] = q.virtual + float64(r.Bytes)/weights[r.Class]
+	}
+}

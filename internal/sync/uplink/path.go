@@ -1,0 +1,169 @@
+package uplink
+
+import "time"
+
+// Path is one connection: what is on its way over it, and how much may be.
+// The zero value is a connection that has carried nothing.
+type Path struct {
+	// Of the bytes sent, those up to marked are followed by a mark, and those up to arrived are off the network.
+	sent, marked, arrived uint64
+	wroteAt               time.Time
+	// marks have had no echo yet, oldest first.
+	marks  []mark
+	echoes int
+	// base is the round trip with no queue.
+	base time.Duration
+	// window is zero until it first changes.
+	window int
+	round  round
+	rate   float64
+}
+
+type mark struct {
+	at time.Time
+	// offset is the bytes sent before it, and flight how many of those were on their way.
+	offset uint64
+	flight int
+	// If it helps to measure the shared uplink, it is this point of this burst.
+	burst *burst
+	point int
+}
+
+// round is about one round trip of echoes. The window shrinks only if all of them were late.
+type round struct {
+	end uint64
+	// best is the mark that had the shortest trip.
+	best mark
+	trip time.Duration
+}
+
+func (p *Path) limit() int {
+	if p.window == 0 {
+		return firstWindow
+	}
+	return p.window
+}
+
+func (p *Path) target() time.Duration { return pathQueue + p.base/4 }
+
+func (p *Path) near() bool { return p.echoes > 0 && p.base < nearby }
+
+// Flight counts the bytes that are on their way.
+func (p *Path) Flight() int { return int(p.sent - p.arrived) }
+
+// forget takes bytes that no mark follows to have arrived, once they have had time to.
+func (p *Path) forget(now time.Time) {
+	if len(p.marks) == 0 && now.Sub(p.wroteAt) > p.base+p.target() {
+		p.arrived, p.marked = p.sent, p.sent
+	}
+}
+
+// Part returns the size of the parts that an item is written in, if it is not a small write.
+func (p *Path) Part() int {
+	if p.near() && p.window == 0 {
+		return firstWindow
+	}
+	return min(p.limit()/partsPerWindow, maxPart)
+}
+
+// Room returns the most that the next part of a class may be, or zero if it must wait for an echo.
+func (p *Path) Room(now time.Time, class Class) int {
+	p.forget(now)
+	window, part := p.limit(), p.Part()
+	if class.first() {
+		if window >= firstWindow {
+			part = max(part, SmallWrite)
+		}
+		window += smallAllowance
+	}
+	if p.Flight() >= window {
+		return 0
+	}
+	return part
+}
+
+// Wrote counts bytes that are being written. It reports whether a mark must follow them.
+func (p *Path) Wrote(now time.Time, bytes int, class Class) (mark bool) {
+	p.forget(now)
+	p.sent, p.wroteAt = p.sent+uint64(bytes), now
+	unmarked, window := int(p.sent-p.marked), p.limit()
+	if class.first() {
+		return unmarked >= min(window+smallAllowance/2, 3*window) || p.Flight() >= window+smallAllowance
+	}
+	return unmarked >= p.Part() || p.Flight() >= window
+}
+
+// Stuck reports whether the window is full with no mark on its way to open it.
+func (p *Path) Stuck() bool { return len(p.marks) == 0 && p.Flight() >= p.limit() }
+
+// Mark notes that a mark follows what has been written.
+func (p *Path) Mark(now time.Time) {
+	p.forget(now)
+	p.marked = p.sent
+	p.marks = append(p.marks, mark{at: now, offset: p.sent, flight: p.Flight()})
+}
+
+// OldestMark returns when the oldest mark that has had no echo was written, or zero.
+func (p *Path) OldestMark() time.Time {
+	if len(p.marks) == 0 {
+		return time.Time{}
+	}
+	return p.marks[0].at
+}
+
+// Sent counts the bytes written.
+func (p *Path) Sent() uint64 { return p.sent }
+
+// Arrived counts the bytes written that are off the network.
+func (p *Path) Arrived() uint64 { return p.arrived }
+
+// Rate returns the bytes a second that the path has lately been seen to carry, or zero if that is unknown.
+func (p *Path) Rate() float64 { return p.rate }
+
+// echo takes the answer to the oldest mark.
+func (p *Path) echo(now time.Time) (m mark, trip time.Duration) {
+	m, trip = p.marks[0], now.Sub(p.marks[0].at)
+	if p.marks = p.marks[1:]; len(p.marks) == 0 {
+		p.marks = nil
+	}
+	if p.echoes++; p.echoes == 1 || trip < p.base {
+		p.base = trip
+	}
+	arrived := int(m.offset - p.arrived)
+	p.arrived = m.offset
+	if p.round.trip == 0 || trip < p.round.trip {
+		p.round.best, p.round.trip = m, trip
+	}
+	if 2*m.flight >= p.limit() {
+		p.grow(arrived, trip-p.base)
+		p.rate = float64(m.flight) / max(trip, nearby).Seconds()
+	}
+	if m.offset >= p.round.end {
+		p.shrink(p.round.best.flight, p.round.trip)
+		p.round = round{end: p.sent + 1}
+	}
+	return m, trip
+}
+
+// grow widens a window that is in use and has met little queue: fourfold in a round trip if it has met none.
+func (p *Path) grow(arrived int, queue time.Duration) {
+	switch target := p.target(); {
+	case queue < target/3:
+		p.window = min(p.limit()+3*arrived, maxWindow)
+	case queue < target:
+		p.window = min(p.limit()+arrived/4, maxWindow)
+	}
+}
+
+// shrink narrows the window to what would have met the target, by half at most.
+func (p *Path) shrink(flight int, trip time.Duration) {
+	window, aim := p.limit(), p.base+p.target()
+	switch {
+	case trip <= aim || 2*flight < window:
+	case window == minWindow:
+		// The queue is someone else's, or the route has changed. Yielding for ever would starve this path.
+		p.base += (trip - p.base) / 4
+	default:
+		p.window = max(int(float64(window)*aim.Seconds()/trip.Seconds()), window/2, minWindow)
+	}
+}

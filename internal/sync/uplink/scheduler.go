@@ -1,0 +1,215 @@
+package uplink
+
+import (
+	"slices"
+	"time"
+)
+
+// Scheduler shares one uplink among the senders on it. The zero value holds nothing back
+// until it has found the uplink full.
+type Scheduler struct {
+	queue   Queue
+	waiting []*Sender
+	// empty is when the router should have sent all that it has been given.
+	empty time.Time
+	gauge gauge
+	burst *burst
+	// watchUntil is when to stop measuring every burst, and glanceAt when to measure one all the same.
+	watchUntil, glanceAt time.Time
+	// drainedAt is when the pace last made up for a queue that was longer than planned.
+	drainedAt time.Time
+	usage     usage
+}
+
+// Sender is one connection's place at the uplink.
+type Sender struct {
+	Path
+	// Wake is called when it has got the turn that it was waiting for.
+	Wake func()
+
+	state   senderState
+	request Request
+	since   time.Time
+	// paid is the bytes of its turns that it has yet to write.
+	paid int
+}
+
+type senderState uint8
+
+const (
+	idle senderState = iota
+	waiting
+	// called has been woken for its turn.
+	called
+)
+
+// Turn returns the most that a sender should ask for at a time.
+func (s *Scheduler) Turn(from *Sender, class Class) int {
+	if from.near() {
+		return maxPart
+	}
+	turn := int(s.gauge.pace() * routerQueue.Seconds())
+	if !class.first() {
+		turn /= 2
+	}
+	return max(turn, minTurn)
+}
+
+// Ask reports whether a sender may write now. If not, it is woken when it may,
+// and until then it can ask for something else instead, or Leave.
+func (s *Scheduler) Ask(now time.Time, from *Sender, r Request) bool {
+	if from.near() {
+		s.Leave(from)
+		return true
+	}
+	if from.state == idle {
+		from.state, from.since = waiting, now
+		s.waiting = append(s.waiting, from)
+	}
+	if from.state == waiting {
+		from.request = r
+		s.call(now, from)
+	}
+	if from.state != called {
+		s.watchUntil = now.Add(watchFor)
+		if s.burst != nil {
+			s.burst.paced = true
+		}
+		return false
+	}
+	from.state = idle
+	return true
+}
+
+// Leave gives up a sender's place, when it has nothing that it can send.
+func (s *Scheduler) Leave(from *Sender) {
+	if from.state == waiting {
+		s.waiting = slices.DeleteFunc(s.waiting, func(other *Sender) bool { return other == from })
+	}
+	from.state, from.request = idle, Request{}
+}
+
+// Tick wakes the senders whose turn has come.
+func (s *Scheduler) Tick(now time.Time) { s.call(now, nil) }
+
+// Next returns when to call Tick, or zero if nobody is waiting.
+func (s *Scheduler) Next() time.Time {
+	if len(s.waiting) == 0 {
+		return time.Time{}
+	}
+	return s.empty.Add(-routerQueue * 3 / 4)
+}
+
+// call gives turns for as long as the router has room. One sender is awake already.
+func (s *Scheduler) call(now time.Time, awake *Sender) {
+	for len(s.waiting) > 0 && s.empty.Sub(now) < routerQueue {
+		best := 0
+		for i, other := range s.waiting {
+			if s.queue.Before(other.request, s.waiting[best].request) {
+				best = i
+			}
+		}
+		next := s.waiting[best]
+		s.waiting = slices.Delete(s.waiting, best, best+1)
+		s.queue.Serve(next.request)
+		s.usage.served(now, next.request, now.Sub(next.since))
+		s.charge(now, next.request.Bytes)
+		next.state, next.paid = called, next.paid+next.request.Bytes
+		if next != awake {
+			next.Wake()
+		}
+	}
+}
+
+func (s *Scheduler) charge(now time.Time, bytes int) {
+	if s.empty.Before(now) {
+		s.empty = now
+	}
+	s.empty = s.empty.Add(seconds(bytes, s.gauge.pace()))
+}
+
+// Wrote counts all of one write, whether or not it needed a turn, under the class of its
+// least urgent content. It reports whether a mark must end the write. The caller may want one too.
+func (s *Scheduler) Wrote(now time.Time, from *Sender, bytes int, class Class, wanted bool) (marked bool) {
+	marked = from.Path.Wrote(now, bytes, class) || wanted
+	s.usage.fade(now)
+	s.usage.sent += float64(bytes)
+	measures := false
+	if !from.near() {
+		s.charge(now, bytes-from.paid)
+		measures = s.extendBurst(now, bytes) && from.echoes > 0
+	}
+	from.paid = 0
+	if marked || measures {
+		from.Mark(now)
+	}
+	if measures {
+		b, m := s.burst, &from.marks[len(from.marks)-1]
+		m.burst, m.point = b, len(b.points)
+		b.points = append(b.points, point{path: &from.Path, at: now, offset: b.bytes})
+	}
+	return marked || measures
+}
+
+// Spend counts a write on a connection that takes no turns, and notes whether a mark ends it.
+func (s *Scheduler) Spend(now time.Time, from *Sender, bytes int, marked bool) {
+	s.usage.fade(now)
+	s.usage.sent += float64(bytes)
+	if marked {
+		from.Mark(now)
+	}
+}
+
+// extendBurst reports whether a mark after these bytes would help to measure the uplink.
+func (s *Scheduler) extendBurst(now time.Time, bytes int) bool {
+	if s.burst.over(now) {
+		s.burst = &burst{start: now, watched: now.Before(s.watchUntil) || !now.Before(s.glanceAt)}
+	}
+	b := s.burst
+	b.bytes, b.end = b.bytes+bytes, s.empty
+	gap := max(markEvery, int(s.gauge.capacity*burstLength.Seconds()/maxMarks))
+	switch {
+	case !b.watched || bytes < markEvery || len(b.points) == maxMarks:
+		return false
+	case len(b.points) == 0:
+		return b.bytes > bytes // A write on its own is no burst.
+	case len(b.points) == 2*minMarks:
+		s.glanceAt = now.Add(glanceEvery)
+	}
+	return b.bytes-b.points[len(b.points)-1].offset >= gap
+}
+
+// Echo takes the answer to a sender's oldest mark, and returns how long it took.
+// It reports false if there was no such mark.
+func (s *Scheduler) Echo(now time.Time, from *Sender) (trip time.Duration, ok bool) {
+	if len(from.marks) == 0 {
+		return 0, false
+	}
+	m, trip := from.echo(now)
+	if b := m.burst; b != nil && !b.judged {
+		b.points[m.point].queue, b.points[m.point].echoed = trip-from.base, true
+		if b != s.burst || b.over(now) {
+			s.judge(now, b)
+		}
+	}
+	return trip, true
+}
+
+func (s *Scheduler) judge(now time.Time, b *burst) {
+	r, ok := b.read()
+	if !ok {
+		return
+	}
+	b.judged, b.points = true, nil
+	if b == s.burst {
+		s.burst = nil
+	}
+	if s.gauge.take(r, b.paced) {
+		s.watchUntil = now.Add(watchFor)
+	}
+	// A pace that was too high has left a queue, which the right pace would only keep. But the
+	// queue may be someone else's, so the pause is short, and the next is judged by what came after it.
+	if excess := r.queue - 2*routerQueue; excess > 0 && b.paced && s.empty.After(now) && b.start.After(s.drainedAt) {
+		s.empty, s.drainedAt = s.empty.Add(min(excess, b.end.Sub(b.start)/3)), now
+	}
+}

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"time"
+
+	"harborline/internal/sync/protocol"
+)
+
+// line is a link with a first-in, first-out queue, as in a router that drops nothing.
+type line struct {
+	// rate is in bytes a second, and zero for no limit.
+	rate  float64
+	empty time.Time
+	// carried counts its bytes.
+	carried int
+}
+
+func mbit(n float64) float64 { return n * 1e6 / 8 }
+
+// cross returns how long some more bytes take to leave the sender's uplink.
+func (e *end) cross(bytes int) time.Duration {
+	l, now := &e.owner.uplink, e.owner.w.now
+	if l.carried += bytes; l.rate == 0 {
+		return 0
+	}
+	if l.empty.Before(now) {
+		l.empty = now
+	}
+	l.empty = l.empty.Add(time.Duration(float64(bytes) / l.rate * float64(time.Second)))
+	return l.empty.Sub(now)
+}
+
+// sentMore checks a later part of an item as sent checked the first.
+func (p *peer) sentMore(to *peer, frame []byte) {
+	_, m, err := protocol.Decode(frame)
+	p.w.must(err)
+	if m, ok := m.(*protocol.Item); ok {
+		p.checkItem(to, m.Item)
+	}
+	if p.w.onSend != nil {
+		p.w.onSend(p, to, m)
+	}
+}
