@@ -11,23 +11,26 @@ type line struct {
 	// rate is in bytes a second, and zero for no limit.
 	rate  float64
 	empty time.Time
+	// delay is added to all that the peer sends and receives.
+	delay time.Duration
 	// carried counts its bytes.
 	carried int
 }
 
 func mbit(n float64) float64 { return n * 1e6 / 8 }
 
-// cross returns how long some more bytes take to leave the sender's uplink.
+// cross returns how long some more bytes take to leave the sender's uplink, and any added delay.
 func (e *end) cross(bytes int) time.Duration {
 	l, now := &e.owner.uplink, e.owner.w.now
+	delay := l.delay + e.other.owner.uplink.delay
 	if l.carried += bytes; l.rate == 0 {
-		return 0
+		return delay
 	}
 	if l.empty.Before(now) {
 		l.empty = now
 	}
 	l.empty = l.empty.Add(time.Duration(float64(bytes) / l.rate * float64(time.Second)))
-	return l.empty.Sub(now)
+	return l.empty.Sub(now) + delay
 }
 
 // sentMore checks a later part of an item as sent checked the first.

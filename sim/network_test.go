@@ -152,7 +152,7 @@ func (n *network) dial(from, to *peer) {
 		from.later(5*time.Second, func() { from.node.DialFailed(to.id) })
 		return
 	}
-	from.later(4*n.delay, func() {
+	from.later(4*(n.delay+from.uplink.delay+to.uplink.delay), func() {
 		if to.node == nil || to.paused || (to.hidden && !to.community) {
 			from.node.DialFailed(to.id)
 			return

@@ -34,7 +34,7 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 				c.hint(e, flags, !onHosts)
 			}
 		case flags&protocol.Repair != 0 && (c.host || !addressed):
-			c.compareLater(e.shelf(), compareSoon)
+			c.leaveToComparison(e.shelf())
 		case onHosts && c.host:
 			c.hint(e, flags, false)
 		default:

@@ -76,6 +76,8 @@ type sending struct {
 	queued, laden bool
 	front         front
 	flow          uplink.Flow
+	// unsentSince is when the oldest item came that was left to a comparison, until that is over.
+	unsentSince time.Time
 }
 
 // answer is the reply to a Fetch. It does not wait in a lane, since a delay would show that the blob exists.
@@ -207,11 +209,22 @@ func (c *channel) setLag(why lag, on bool) {
 
 func (c *channel) withhold() { c.setLag(lagWithheld, true) }
 
+// leaveToComparison follows an item that the other end may well have.
+func (c *channel) leaveToComparison(sh *shelf) {
+	c.compareLater(sh, compareSoon)
+	c.unsentSince = earlier(c.unsentSince, c.link.n.now)
+}
+
 func (c *channel) inspectLag() {
-	late := false
+	now := c.link.n.now
+	pending := func(v shelfView) bool { return !v.until.IsZero() || !v.due.IsZero() && v.due.Sub(now) <= compareSoon }
+	if !c.unsentSince.IsZero() && !slices.ContainsFunc(c.views, pending) && len(c.lanes[bulkLane]) == 0 {
+		c.unsentSince = time.Time{}
+	}
+	late := !c.unsentSince.IsZero() && now.Sub(c.unsentSince) >= freshness.LagAfter
 	for _, queue := range c.lanes[liveLane:] {
 		i := slices.IndexFunc(queue, (*outgoing).isItem)
-		late = late || i >= 0 && c.link.n.now.Sub(queue[i].queuedAt) >= freshness.LagAfter
+		late = late || i >= 0 && now.Sub(queue[i].queuedAt) >= freshness.LagAfter
 	}
 	c.setLag(lagQueued, late)
 }
