@@ -56,7 +56,7 @@ type disk struct {
 	intercept func(Op, string) error
 	locks     *locks
 	// writers lists the files that were open for writing when it was first called.
-	writers func() set[inodeOn]
+	writers func() (set[inodeOn], error)
 }
 
 // dir is an open directory that was reached without following a link. All I/O
@@ -77,7 +77,7 @@ func openDisk(ctx context.Context, location string, home fs.FileInfo, intercept 
 		return nil, errors.Join(err, root.Close())
 	}
 	d := &disk{ctx: ctx, device: sysOf(info).device, home: home, intercept: intercept}
-	d.top, d.writers = dir{root, top, d}, sync.OnceValue(func() set[inodeOn] { return listWriters(ctx) })
+	d.top, d.writers = dir{root, top, d}, sync.OnceValues(func() (set[inodeOn], error) { return listWriters(ctx) })
 	return d, nil
 }
 

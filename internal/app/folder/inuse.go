@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"os/exec"
 	"path"
 	"slices"
 	"strconv"
@@ -23,7 +22,8 @@ func (in dir) inUse(base string) bool {
 	open, known := in.hasWriter(base)
 	if !known {
 		info, err := in.root.Lstat(base)
-		return err == nil && in.disk.writers().has(sysOf(info).place())
+		writers, slow := in.disk.writers()
+		return err == nil && (slow != nil || writers.has(sysOf(info).place()))
 	}
 	return open
 }
@@ -47,11 +47,12 @@ func (in dir) hasWriter(base string) (open, known bool) {
 
 // listWriters asks lsof for the files that are open for writing, where the
 // system cannot tell of one file: on macOS, on network drives, and for another user's file.
-func listWriters(ctx context.Context) set[inodeOn] {
+// It fails if lsof took too long, and then any file may be open.
+func listWriters(ctx context.Context) (set[inodeOn], error) {
 	ctx, cancel := context.WithTimeout(ctx, maxListing)
 	defer cancel()
 	// It fails if it could not see into some process, and still lists the rest.
-	out, _ := exec.CommandContext(ctx, lsof, "-w", "-n", "-P", "-F", "faDi").Output()
+	out, _ := lsof(ctx, "-w", "-n", "-P", "-F", "faDi").Output()
 	writers, writing, device := set[inodeOn]{}, false, uint64(0)
 	for field := range strings.FieldsSeq(string(out)) {
 		switch value := field[1:]; field[0] {
@@ -67,7 +68,7 @@ func listWriters(ctx context.Context) set[inodeOn] {
 			}
 		}
 	}
-	return writers
+	return writers, ctx.Err()
 }
 
 // lockNames are the files by which LibreOffice and Microsoft Office mark a file as open.

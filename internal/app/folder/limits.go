@@ -40,9 +40,6 @@ const (
 	maxDeparted = 50_000
 	// spareRoom is what a large download leaves free on its drive, for the store and the user's saves.
 	spareRoom = 64 << 20
-	// maxWatchedFiles bounds the descriptors of one folder's watcher, on systems
-	// where it opens every file. They are the store's and the network's too.
-	maxWatchedFiles = 2000
 	// diskBlock is the unit in which drives give out room, and maxTrailer how far from a file's end its format may close.
 	diskBlock, maxTrailer = 4096, 66 << 10
 	// freeAppends is how many times in quick succession a file may grow, and be sent each time.

@@ -19,7 +19,11 @@ func TestLsofListsTheFilesThatAreOpenForWriting(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := listWriters(t.Context()).has(sysOf(info).place()); got != want {
+		writers, err := listWriters(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := writers.has(sysOf(info).place()); got != want {
 			t.Errorf("opened with %#x, it is listed: %v", flag, got)
 		}
 	}

@@ -1,8 +1,10 @@
 package folder
 
 import (
+	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +19,9 @@ func rename(from int, oldBase string, to int, newBase string, mode renameMode) e
 
 func syncFilesystem(*os.Root) error { return errors.ErrUnsupported }
 
-const lsof = "/usr/sbin/lsof"
+func lsof(ctx context.Context, args ...string) *exec.Cmd {
+	return exec.CommandContext(ctx, "/usr/sbin/lsof", args...)
+}
 
 func identify(file *os.File) fileID {
 	var st unix.Stat_t

@@ -1,8 +1,10 @@
 package folder
 
 import (
+	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -31,7 +33,10 @@ func syncFilesystem(root *os.Root) error {
 	})
 }
 
-const lsof = "lsof"
+// lsof leaves out threads, each of which would repeat all the files of its process.
+func lsof(ctx context.Context, args ...string) *exec.Cmd {
+	return exec.CommandContext(ctx, "lsof", append([]string{"-K", "i"}, args...)...)
+}
 
 func identify(file *os.File) fileID {
 	var x unix.Statx_t

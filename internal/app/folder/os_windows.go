@@ -1,9 +1,11 @@
 package folder
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"unsafe"
 
@@ -82,7 +84,9 @@ func identify(file *os.File) fileID {
 }
 
 // lsof is never needed here.
-const lsof = "lsof"
+func lsof(ctx context.Context, args ...string) *exec.Cmd {
+	return exec.CommandContext(ctx, "lsof", args...)
+}
 
 // isOpenForWriting opens the file for an instant, on condition that nobody writes to it.
 func isOpenForWriting(file *os.File) (open, known bool) {

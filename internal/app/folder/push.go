@@ -58,6 +58,11 @@ func (f *folder) push() error {
 		return nil
 	}
 	each(f.disk, batch, false, f.take)
+	for _, u := range batch {
+		if u.err == nil && !f.caughtUp && u.stamp.Modified < f.opened.UnixNano() && (u.sum != u.was.Sum || u.renamed) {
+			u.change.differs, u.err = true, errLater
+		}
+	}
 	if f.formerPaths == nil && slices.ContainsFunc(batch, func(u *upload) bool { return u.change.restored }) {
 		f.loadFormerPaths()
 	}
@@ -143,7 +148,7 @@ func (f *folder) dueUploads() []*upload {
 			size = 0
 		}
 		switch {
-		case !f.caughtUp && (was == nil || c.stamp.Modified < f.opened.UnixNano()):
+		case !f.caughtUp && (was == nil || c.differs):
 		case c.due.After(now):
 			f.wakeAt(c.due)
 		case !isLarge(size):

@@ -26,6 +26,8 @@ type change struct {
 	// id and seen are what is known of it from the search for renames.
 	id   fileID
 	seen snapshot
+	// differs is set if it changed before the view was opened, and waits for the folder to catch up.
+	differs bool
 	// restored is set if it has no record, and may have come from a backup.
 	restored bool
 	// read is a large file as it was read in the background, and sending is
@@ -268,7 +270,7 @@ func (s survey) saw(name string, info fs.FileInfo) {
 	case r == nil:
 		settle = settleNew
 	}
-	c.name, c.stamp, c.read, c.id, c.overdue = name, now, nil, fileID{}, false
+	c.name, c.stamp, c.read, c.id, c.overdue, c.differs = name, now, nil, fileID{}, false, false
 	c.written = await.Earliest(time.Now(), info.ModTime())
 	c.due = await.Earliest(c.written.Add(max(settle, c.rest)), c.deadline)
 	if soon := c.since.Add(settleEdit); r != nil && r.Stamp != now && c.due.Before(soon) && now.Inode != r.Stamp.Inode {

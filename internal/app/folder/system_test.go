@@ -37,7 +37,7 @@ func TestTheSystemTellsWhichFilesAreOpenForWriting(t *testing.T) {
 		succeed(t, os.WriteFile(path("a"), []byte("text"), 0o600))
 		file, err := os.OpenFile(path("a"), flag, 0)
 		succeed(t, err)
-		d.writers = func() set[inodeOn] { return listWriters(t.Context()) }
+		d.writers = func() (set[inodeOn], error) { return listWriters(t.Context()) }
 		// A child process that another test is starting has all our files open for a moment.
 		for began := time.Now(); d.top.inUse("a") != want; time.Sleep(time.Millisecond) {
 			if time.Since(began) > maxWait {

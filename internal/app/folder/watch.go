@@ -10,6 +10,10 @@ import (
 	"github.com/fsnotify/fsnotify"
 )
 
+// maxWatchedFiles bounds the descriptors of one folder's watcher, on systems
+// where it opens every file. They are the store's and the network's too.
+const maxWatchedFiles = 2000
+
 // watcher turns the system's events into hints.
 type watcher struct {
 	location string
