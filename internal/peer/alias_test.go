@@ -225,7 +225,7 @@ func TestCancellingWhileInvitingASourceKeepsNothing(t *testing.T) {
 		return found
 	}
 	cancelWhen(t, func() bool { return len(homes()) > 0 }, func(ctx context.Context) error {
-		_, err := rita.Running.InviteSource(ctx, client.SourceRequest{Name: "tips"})
+		_, err := rita.Running.Aliases.InviteSource(ctx, client.SourceRequest{Name: "tips"})
 		return err
 	})
 	resume()

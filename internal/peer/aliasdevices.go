@@ -1,11 +1,13 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"harborline/internal/app/alias"
@@ -16,37 +18,37 @@ import (
 	"harborline/schema"
 )
 
-// RecoverWithAliases is [Peer.Recover], and then the same for each alias.
-func (p *Peer) RecoverWithAliases(ctx context.Context, req schema.RecoveryRequest) (schema.Recovered, error) {
-	out, err := p.Devices.Recover(ctx, req)
+// Recover is [devices.Service.Recover], and then the same for each alias.
+func (as *Aliases) Recover(ctx context.Context, req schema.RecoveryRequest) (schema.Recovered, error) {
+	out, err := as.everyday.Devices.Recover(ctx, req)
 	if err != nil {
 		return out, err
 	}
-	recovery, err := p.Devices.OwnRecovery(req.Recovery)
+	recovery, err := as.everyday.Devices.OwnRecovery(req.Recovery)
 	if err != nil {
 		return out, err
 	}
-	p.aliases.mu.Lock()
-	defer p.aliases.mu.Unlock()
-	if err := p.learnAliases(); err != nil {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	if err := as.learn(); err != nil {
 		return out, err
 	}
-	all := slices.Collect(maps.Values(p.aliases.table.Get()))
+	all := slices.Collect(maps.Values(as.table.Get()))
 	spaces := make([]schema.RecoveredSpace, len(all))
 	var recovering sync.WaitGroup
 	for i, kept := range all {
 		spaces[i].Space = kept.Space.String()
 		root, err := kept.Open(recovery)
-		if q := p.aliases.peerOf(kept.Person); err == nil && (q == nil || q.device.Chain().Len() > p.device.Chain().Len() || q.Contacts.IsRetired(q.device.Chain())) {
-			err = p.reseat(kept, root)
+		if q := as.peerOf(kept.Person); err == nil && (q == nil || q.device.Chain().Len() > as.everyday.device.Chain().Len() || q.Contacts.IsRetired(q.device.Chain())) {
+			err = as.reseat(kept, root)
 		}
 		if err != nil {
-			p.life.LogFailure("recovering an alias", err)
+			as.everyday.life.LogFailure("recovering an alias", err)
 			continue
 		}
 		recovering.Go(func() {
 			// A space that is not found is reported as not arrived.
-			found, _ := p.aliases.peerOf(kept.Person).Devices.Recover(ctx, schema.RecoveryRequest{Recovery: string(root.Marshal()), Timeout: req.Timeout})
+			found, _ := as.peerOf(kept.Person).Devices.Recover(ctx, schema.RecoveryRequest{Recovery: string(root.Marshal()), Timeout: req.Timeout})
 			if len(found.Spaces) > 0 {
 				spaces[i] = found.Spaces[0]
 			}
@@ -58,51 +60,51 @@ func (p *Peer) RecoverWithAliases(ctx context.Context, req schema.RecoveryReques
 }
 
 // reseat has this device run an alias with a new key, which stands directly below the alias's secret.
-func (p *Peer) reseat(kept keptAlias, root *identity.Recovery) error {
-	key, err := alias.Issue(alias.Under(root), p.device.Chain())
+func (as *Aliases) reseat(kept keptAlias, root *identity.Recovery) error {
+	key, err := alias.Issue(alias.Under(root), as.everyday.device.Chain())
 	if err != nil {
 		return err
 	}
 	kept.Keys = kept.Keys.With(key)
-	if err := errors.Join(p.keepAlias(kept), p.runAlias(kept)); err != nil || p.aliases.peerOf(kept.Person) != nil {
+	if err := errors.Join(as.keep(kept), as.run(kept)); err != nil || as.peerOf(kept.Person) != nil {
 		return err
 	}
 	return errors.New("the alias has too many keys")
 }
 
-// RetireWithAliases is [Peer.RetireDevice], and then the same for the keys of aliases that the device had.
+// retireEverywhere is [devices.Service.Retire], and then the same for the keys of aliases that the device had.
 // An alias that fails holds up nothing else.
-func (p *Peer) RetireWithAliases(ctx context.Context, req schema.RetireRequest) (schema.Retirement, error) {
-	p.aliases.mu.Lock()
-	defer p.aliases.mu.Unlock()
-	p.life.LogFailure("learning of aliases", p.learnAliases())
+func (as *Aliases) retireEverywhere(ctx context.Context, req schema.RetireRequest) (schema.Retirement, error) {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	as.everyday.life.LogFailure("learning of aliases", as.learn())
 	everyday := req
 	everyday.Reviewed = slices.DeleteFunc(slices.Clone(req.Reviewed), func(text string) bool {
 		space, err := authority.ParseSpaceID(text)
-		return err == nil && p.aliases.owns(space)
+		return err == nil && as.owns(space)
 	})
-	out, err := p.Devices.Retire(ctx, everyday)
+	out, err := as.everyday.Devices.Retire(ctx, everyday)
 	target, refused := identity.ParseDeviceID(out.Device)
 	if refused != nil {
 		return out, err
 	}
-	recovery, _ := p.Devices.OwnRecovery(req.Recovery) // an alias that needs it says so
-	for _, kept := range p.aliases.table.Get() {
-		space, failure := p.retireFromAlias(ctx, kept, target, recovery, req)
+	recovery, _ := as.everyday.Devices.OwnRecovery(req.Recovery) // an alias that needs it says so
+	for _, kept := range as.table.Get() {
+		space, failure := as.retireFrom(ctx, kept, target, recovery, req)
 		if space.Space != "" {
 			out.Spaces = append(out.Spaces, space)
 		}
 		if failure != nil && !req.DryRun {
-			err = errors.Join(err, schema.Errorf(describe.Error(failure).Code, "the device is retired, but not yet from the source's space %s: %v", p.aliasName(kept), failure).
+			err = errors.Join(err, schema.Errorf(describe.Error(failure).Code, "the device is retired, but not yet from the source's space %s: %v", as.nameOf(kept), failure).
 				WithHint("run this again, with --recovery-file FILE"))
 		}
 	}
 	return out, err
 }
 
-func (p *Peer) retireFromAlias(ctx context.Context, kept keptAlias, target identity.DeviceID, recovery *identity.Recovery, req schema.RetireRequest) (out schema.SpaceRetirement, err error) {
+func (as *Aliases) retireFrom(ctx context.Context, kept keptAlias, target identity.DeviceID, recovery *identity.Recovery, req schema.RetireRequest) (out schema.SpaceRetirement, err error) {
 	keys := kept.Keys.Under(target).Topmost()
-	q := p.aliases.peerOf(kept.Person)
+	q := as.peerOf(kept.Person)
 	req.Recovery, req.Reviewed = "", slices.DeleteFunc(slices.Clone(req.Reviewed), func(space string) bool { return space != kept.Space.String() })
 	if recovery != nil && len(keys) > 0 {
 		root, err := kept.Open(recovery)
@@ -112,10 +114,10 @@ func (p *Peer) retireFromAlias(ctx context.Context, kept keptAlias, target ident
 		req.Recovery = string(root.Marshal())
 		goesToo := q != nil && slices.ContainsFunc(keys, func(k alias.Key) bool { return q.device.Chain().Contains(k.Chain.Device()) })
 		if !req.DryRun && (q == nil || goesToo) {
-			if err := p.reseat(kept, root); err != nil {
+			if err := as.reseat(kept, root); err != nil {
 				return out, err
 			}
-			q = p.aliases.peerOf(kept.Person)
+			q = as.peerOf(kept.Person)
 		}
 	}
 	for _, key := range keys {
@@ -134,23 +136,23 @@ func (p *Peer) retireFromAlias(ctx context.Context, kept keptAlias, target ident
 	return out, err
 }
 
-func (p *Peer) aliasName(kept keptAlias) string {
-	if name := p.holder(kept.Space).catalog.LastName(kept.Space); name != "" {
+func (as *Aliases) nameOf(kept keptAlias) string {
+	if name := as.everyday.holder(kept.Space).catalog.LastName(kept.Space); name != "" {
 		return fmt.Sprintf("%q", name)
 	}
 	return kept.Space.String()[:input.MinIDPrefix]
 }
 
-// aliasProblems says what the status should about this person's aliases.
-func (p *Peer) aliasProblems() (problems []string) {
-	own := p.Self.Card()
-	if own.Retired(p.device.Chain()) {
+// problems says what the status should about this person's aliases.
+func (as *Aliases) problems() (problems []string) {
+	own := as.everyday.Self.Card()
+	if own.Retired(as.everyday.device.Chain()) {
 		return nil
 	}
-	for _, kept := range p.aliases.table.Get() {
-		q := p.aliases.peerOf(kept.Person)
+	for _, kept := range as.table.Get() {
+		q := as.peerOf(kept.Person)
 		if q == nil || q.Contacts.IsRetired(q.device.Chain()) {
-			problems = append(problems, "the source's space "+p.aliasName(kept)+
+			problems = append(problems, "the source's space "+as.nameOf(kept)+
 				" is not open on this device: bring the device that linked it online, or run `harborline recover`")
 			continue
 		}
@@ -160,10 +162,52 @@ func (p *Peer) aliasProblems() (problems []string) {
 				grants, _ := q.Devices.AtStake(kept.Space, k.Chain)
 				return len(grants) > 0 || !card.Retired(k.Chain)
 			}) {
-				problems = append(problems, fmt.Sprintf("a retirement is unfinished in the source's space %s: run `harborline device retire %.8s`", p.aliasName(kept), notice.Device()))
+				problems = append(problems, fmt.Sprintf("a retirement is unfinished in the source's space %s: run `harborline device retire %.8s`", as.nameOf(kept), notice.Device()))
 			}
 		}
 	}
 	slices.Sort(problems)
 	return problems
+}
+
+// Retire locks a device out of the spaces of all this person's identities, and only then
+// waits for their hosts, so that a space whose hosts are away delays no other. If any space has
+// not confirmed it, the result comes with an error of [schema.CodeTimeout]. Asking again waits again.
+func (as *Aliases) Retire(ctx context.Context, req schema.RetireRequest) (schema.Retirement, error) {
+	if err := input.CheckWaiting(req.Waiting); err != nil {
+		return schema.Retirement{}, err
+	}
+	out, err := as.retireEverywhere(ctx, req)
+	if req.DryRun || !as.everyday.Devices.HasRetired(out.Device) {
+		return out, err
+	}
+	var (
+		mu    sync.Mutex
+		waits sync.WaitGroup
+	)
+	for _, q := range as.everyday.Identities() {
+		for _, status := range q.node.Status() {
+			if status.Membership == authority.Former || q.Arrival.IsCancelled(status.Space) {
+				continue
+			}
+			waits.Go(func() {
+				confirmation, confirmed := q.Devices.ConfirmRetirements(ctx, status, req.Waiting)
+				name := cmp.Or(q.catalog.LastName(status.Space), status.Space.String()[:input.MinIDPrefix])
+				mu.Lock()
+				defer mu.Unlock()
+				if i := slices.IndexFunc(out.Spaces, func(s schema.SpaceRetirement) bool { return s.Space == status.Space.String() }); i >= 0 {
+					out.Spaces[i].Confirmation = &confirmation
+				}
+				if !confirmed {
+					out.Pending = append(out.Pending, name)
+				}
+			})
+		}
+	}
+	waits.Wait()
+	if slices.Sort(out.Pending); err == nil && len(out.Pending) > 0 && !req.NoWait {
+		err = schema.Errorf(schema.CodeTimeout, "retired on this device, but not yet confirmed in: %s", input.Clip(strings.Join(out.Pending, ", "))).
+			WithHint("the lost device can go on there until most hosts have heard; keep this one online, and `harborline status` shows it as pending until then")
+	}
+	return out, describe.DoneHere(err)
 }

@@ -52,10 +52,11 @@ type keptAlias struct {
 	HomeKey string `json:"home_key"`
 }
 
-// aliases are the peers nested in an everyday one.
-type aliases struct {
-	table home.Table[identity.PersonID, keptAlias]
-	peers atomic.Pointer[[]*Peer]
+// Aliases starts, tends and stops the peers nested in an everyday one, and has the operations that concern them all.
+type Aliases struct {
+	everyday *Peer
+	table    home.Table[identity.PersonID, keptAlias]
+	peers    atomic.Pointer[[]*Peer]
 	// mu is held while the table changes, and while peers start or stop.
 	mu sync.Mutex
 	// due counts the pokes that tending has yet to answer.
@@ -64,16 +65,16 @@ type aliases struct {
 }
 
 // running returns a slice that is never modified.
-func (a *aliases) running() []*Peer {
-	if peers := a.peers.Load(); peers != nil {
+func (as *Aliases) running() []*Peer {
+	if peers := as.peers.Load(); peers != nil {
 		return *peers
 	}
 	return nil
 }
 
 // peerOf returns nil for an alias that is not running.
-func (a *aliases) peerOf(person identity.PersonID) *Peer {
-	running := a.running()
+func (as *Aliases) peerOf(person identity.PersonID) *Peer {
+	running := as.running()
 	if i := slices.IndexFunc(running, func(q *Peer) bool { return q.device.Person() == person }); i >= 0 {
 		return running[i]
 	}
@@ -81,14 +82,14 @@ func (a *aliases) peerOf(person identity.PersonID) *Peer {
 }
 
 // install puts q in the place of any earlier peer of its alias.
-func (a *aliases) install(q *Peer) {
-	old := a.peerOf(q.device.Person())
-	a.peers.Store(new(append(slices.DeleteFunc(slices.Clone(a.running()), func(other *Peer) bool { return other == old }), q)))
+func (as *Aliases) install(q *Peer) {
+	old := as.peerOf(q.device.Person())
+	as.peers.Store(new(append(slices.DeleteFunc(slices.Clone(as.running()), func(other *Peer) bool { return other == old }), q)))
 }
 
 // owns reports whether a space is an alias's, even one that this device cannot run yet.
-func (a *aliases) owns(space authority.SpaceID) bool {
-	for _, kept := range a.table.Get() {
+func (as *Aliases) owns(space authority.SpaceID) bool {
+	for _, kept := range as.table.Get() {
 		if kept.Space == space {
 			return true
 		}
@@ -99,42 +100,42 @@ func (a *aliases) owns(space authority.SpaceID) bool {
 // pokeAliases asks for a round of tending.
 func (p *Peer) pokeAliases() {
 	if p = p.everyday(); p.Self.IsEveryday() {
-		p.aliases.due.Add(1)
-		p.aliases.wake.Ring()
+		p.Aliases.due.Add(1)
+		p.Aliases.wake.Ring()
 	}
 }
 
-func (a *aliases) changing() bool { return a.due.Load() > 0 }
+func (as *Aliases) changing() bool { return as.due.Load() > 0 }
 
-func (a *aliases) close() (err error) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, q := range a.running() {
+func (as *Aliases) close() (err error) {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	for _, q := range as.running() {
 		err = errors.Join(err, q.Close())
 	}
 	return err
 }
 
-// startAliases runs those that this device has a key of. One that fails does not hold up the others.
-func (p *Peer) startAliases() error {
-	p.aliases.mu.Lock()
-	defer p.aliases.mu.Unlock()
-	for _, kept := range p.aliases.table.Get() {
-		p.life.LogFailure("starting an alias", p.runAlias(kept))
+// startAll runs those that this device has a key of. One that fails does not hold up the others.
+func (as *Aliases) startAll() error {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	for _, kept := range as.table.Get() {
+		as.everyday.life.LogFailure("starting an alias", as.run(kept))
 	}
 	return nil
 }
 
-// runAlias starts an alias, or starts it again if this device has been given a better key of it.
-func (p *Peer) runAlias(kept keptAlias) error {
-	old := p.aliases.peerOf(kept.Person)
+// run starts an alias, or starts it again if this device has been given a better key of it.
+func (as *Aliases) run(kept keptAlias) error {
+	old := as.peerOf(kept.Person)
 	var card identity.Card
 	if old != nil {
 		card = old.Self.Card()
 	}
 	var device *identity.Device
-	for _, key := range kept.Keys.Live(p.device.ID(), card) {
-		if device, _ = key.Open(p.device); device != nil {
+	for _, key := range kept.Keys.Live(as.everyday.device.ID(), card) {
+		if device, _ = key.Open(as.everyday.device); device != nil {
 			break
 		}
 	}
@@ -147,10 +148,10 @@ func (p *Peer) runAlias(kept keptAlias) error {
 			return err
 		}
 	}
-	q, err := p.startAlias(kept, device)
+	q, err := as.start(kept, device)
 	if q != nil {
-		p.aliases.install(q)
-		p.watchers.Publish(events.Happening{Kind: schema.EventAccess, Scope: catalog.RootOf(kept.Space)})
+		as.install(q)
+		as.everyday.watchers.Publish(events.Happening{Kind: schema.EventAccess, Scope: catalog.RootOf(kept.Space)})
 	}
 	return err
 }
@@ -174,17 +175,17 @@ func (p *Peer) enrol(addition identity.Card) error {
 	return cmp.Or(p.Devices.ExtendCard(addition), p.ledger.EnrolOwnDevices(p.cover.space))
 }
 
-func (p *Peer) aliasHome(kept keptAlias) (dir string, key *atrest.Key, err error) {
+func (as *Aliases) homeOf(kept keptAlias) (dir string, key *atrest.Key, err error) {
 	if key, err = atrest.ParseKey([]byte(kept.HomeKey)); err != nil {
 		return "", nil, err
 	}
 	name := key.Derive("name of an alias's home")
-	return p.home.Path(aliasDir, hex.EncodeToString(name[:8])), key, nil
+	return as.everyday.home.Path(aliasDir, hex.EncodeToString(name[:8])), key, nil
 }
 
-// startAlias starts the peer in an alias's home. If there is none it makes one for device, or with no device returns nil.
-func (p *Peer) startAlias(kept keptAlias, device *identity.Device) (*Peer, error) {
-	dir, key, err := p.aliasHome(kept)
+// start starts the peer in an alias's home. If there is none it makes one for device, or with no device returns nil.
+func (as *Aliases) start(kept keptAlias, device *identity.Device) (*Peer, error) {
+	dir, key, err := as.homeOf(kept)
 	if err != nil {
 		return nil, err
 	}
@@ -193,7 +194,7 @@ func (p *Peer) startAlias(kept keptAlias, device *identity.Device) (*Peer, error
 		if device == nil {
 			return nil, nil
 		}
-		contents := home.Contents{Device: device, Settings: home.Settings{Peers: links.HomePeers(p.reach.SeedsOutside(p.circle()))}}
+		contents := home.Contents{Device: device, Settings: home.Settings{Peers: links.HomePeers(as.everyday.reach.SeedsOutside(as.everyday.circle()))}}
 		if err = os.RemoveAll(dir); err == nil { // a crash may have left it half made
 			err = home.CreateInner(dir, key, contents)
 		}
@@ -204,18 +205,18 @@ func (p *Peer) startAlias(kept keptAlias, device *identity.Device) (*Peer, error
 	if err != nil {
 		return nil, err
 	}
-	shared := p.config
-	return Start(p.life.Ctx, Config{
-		Listen: Off, Proxy: cmp.Or(p.sourceProxy(), Off),
+	shared := as.everyday.config
+	return Start(as.everyday.life.Ctx, Config{
+		Listen: Off, Proxy: cmp.Or(as.proxy(), Off),
 		ReviewEvery: shared.ReviewEvery, ReplaceAfter: shared.ReplaceAfter,
 		Network: shared.Network, FS: shared.FS, Tap: shared.Tap, Audit: shared.Audit, Log: shared.Log,
-		opened: h, cover: cover{p, kept.Space},
+		opened: h, cover: cover{as.everyday, kept.Space},
 	})
 }
 
-// sourceProxy returns the proxy for this person's aliases, if they have one.
-func (p *Peer) sourceProxy() string {
-	settings := p.home.Settings.Get()
+// proxy returns the proxy for this person's aliases, if they have one.
+func (as *Aliases) proxy() string {
+	settings := as.everyday.home.Settings.Get()
 	return cmp.Or(settings.SourceProxy, settings.Proxy)
 }
 
@@ -223,7 +224,7 @@ func (p *Peer) sourceProxy() string {
 func (p *Peer) circle() mesh.Circle {
 	p = p.everyday()
 	circle := p.mesh.Acquaintances()
-	if p.sourceProxy() != "" { // they see no address to match, and whom an alias avoids is itself a hint
+	if p.Aliases.proxy() != "" { // they see no address to match, and whom an alias avoids is itself a hint
 		maps.DeleteFunc(circle, func(_ identity.DeviceID, c mesh.Closeness) bool { return c == mesh.Acquainted })
 	}
 	for _, space := range p.node.Spaces() {
@@ -236,28 +237,27 @@ func (p *Peer) circle() mesh.Circle {
 	return circle
 }
 
-// tendAliases keeps the aliases in step with the person's devices and list.
-func (p *Peer) tendAliases(ctx context.Context) {
-	a := &p.aliases
-	for a.wake.Wait(ctx, p.config.ReviewEvery) {
-		due := a.due.Load()
-		a.mu.Lock()
-		p.life.LogFailure("learning of aliases", p.learnAliases())
-		for _, kept := range a.table.Get() {
-			p.life.LogFailure("tending an alias", p.tendAlias(kept))
+// tendAll keeps the aliases in step with the person's devices and list.
+func (as *Aliases) tendAll(ctx context.Context) {
+	for as.wake.Wait(ctx, as.everyday.config.ReviewEvery) {
+		due := as.due.Load()
+		as.mu.Lock()
+		as.everyday.life.LogFailure("learning of aliases", as.learn())
+		for _, kept := range as.table.Get() {
+			as.everyday.life.LogFailure("tending an alias", as.tend(kept))
 		}
-		a.mu.Unlock()
-		a.due.Add(-due)
+		as.mu.Unlock()
+		as.due.Add(-due)
 	}
 }
 
-// learnAliases adds to the table what the person's list has.
-func (p *Peer) learnAliases() error {
+// learn adds to the table what the person's list has.
+func (as *Aliases) learn() error {
 	var (
 		listed []alias.Alias
 		keys   alias.Keys
 	)
-	for name, value := range p.mesh.List() {
+	for name, value := range as.everyday.mesh.List() {
 		var a alias.Alias
 		var key alias.Key
 		switch kind, _, _ := strings.Cut(name, "/"); {
@@ -267,7 +267,7 @@ func (p *Peer) learnAliases() error {
 			keys = append(keys, key)
 		}
 	}
-	return p.aliases.table.Edit(func(table map[identity.PersonID]keptAlias) error {
+	return as.table.Edit(func(table map[identity.PersonID]keptAlias) error {
 		for _, a := range listed {
 			if _, known := table[a.Person]; !known && len(table) < alias.MaxAliases {
 				table[a.Person] = keptAlias{Alias: a, HomeKey: string(atrest.NewKey().Marshal())}
@@ -283,14 +283,14 @@ func (p *Peer) learnAliases() error {
 	})
 }
 
-// tendAlias runs an alias, gives keys of it to new devices, and takes them from retired ones.
-func (p *Peer) tendAlias(kept keptAlias) error {
-	if err := p.runAlias(kept); err != nil || p.Self.CheckManagesDevices() != nil {
+// tend runs an alias, gives keys of it to new devices, and takes them from retired ones.
+func (as *Aliases) tend(kept keptAlias) error {
+	if err := as.run(kept); err != nil || as.everyday.Self.CheckManagesDevices() != nil {
 		return err
 	}
-	q, own := p.aliases.peerOf(kept.Person), p.Self.Card()
+	q, own := as.peerOf(kept.Person), as.everyday.Self.Card()
 	if q == nil || q.Self.CheckManagesDevices() != nil {
-		return p.keepAlias(kept)
+		return as.keep(kept)
 	}
 	var retirements []identity.Retirement
 	for _, key := range kept.Keys.Lapsed(own, q.Self.Card()).Topmost() {
@@ -298,33 +298,33 @@ func (p *Peer) tendAlias(kept keptAlias) error {
 			retirements = append(retirements, notice)
 		}
 	}
-	if p.Self.Registered.Load() { // until then another device may have issued them unseen
-		for _, holder := range kept.Keys.Owed(p.device.ID(), own.Live(), q.Self.Card()) {
+	if as.everyday.Self.Registered.Load() { // until then another device may have issued them unseen
+		for _, holder := range kept.Keys.Owed(as.everyday.device.ID(), own.Live(), q.Self.Card()) {
 			key, err := alias.Issue(q.device.Certify, holder)
 			if err != nil {
-				p.life.LogFailure("issuing a key of an alias", err)
+				as.everyday.life.LogFailure("issuing a key of an alias", err)
 				continue
 			}
 			kept.Keys = kept.Keys.With(key)
 		}
 	}
 	// The table goes first: a key that it lacked could not be retired with its holder.
-	if err := p.keepAlias(kept); err != nil {
+	if err := as.keep(kept); err != nil {
 		return errors.Join(err, q.enrol(identity.Card{Retirements: retirements}))
 	}
 	return q.enrol(identity.Card{Devices: kept.Keys.Chains(), Retirements: retirements})
 }
 
-// keepAlias durably stores an alias, and puts it on the person's list.
-func (p *Peer) keepAlias(kept keptAlias) error {
-	if old, _ := p.aliases.table.Lookup(kept.Person); len(old.Keys) != len(kept.Keys) {
-		if err := p.aliases.table.Put(kept.Person, kept); err != nil {
+// keep durably stores an alias, and puts it on the person's list.
+func (as *Aliases) keep(kept keptAlias) error {
+	if old, _ := as.table.Lookup(kept.Person); len(old.Keys) != len(kept.Keys) {
+		if err := as.table.Put(kept.Person, kept); err != nil {
 			return err
 		}
 	}
-	p.ownList.Publish(aliasEntry, kept.Person, kept.Alias)
+	as.everyday.ownList.Publish(aliasEntry, kept.Person, kept.Alias)
 	for _, key := range kept.Keys {
-		p.ownList.Publish(aliasKeyEntry, key.Chain.Device(), key)
+		as.everyday.ownList.Publish(aliasKeyEntry, key.Chain.Device(), key)
 	}
 	return nil
 }

@@ -39,22 +39,22 @@ func gather[T any](c Combined, scope string, ask func(*Peer) ([]T, error)) ([]T,
 	return all, nil
 }
 
-// awaitAliases waits, as [Peer.Spaces] does, while spaces may yet appear.
+// awaitAliases waits, as a list of spaces does, while spaces may yet appear.
 func (c Combined) awaitAliases() {
 	c.Arrival.AwaitSpaces()
-	c.life.Poll(c.life.Ctx, arrival.JoinWait, func() bool { return !c.aliases.changing() })
+	c.life.Poll(c.life.Ctx, arrival.JoinWait, func() bool { return !c.Aliases.changing() })
 }
 
-// Identity is [Peer.Identity], with the aliases' IDs.
+// Identity returns the everyday identity, with the aliases' IDs.
 func (c Combined) Identity() schema.Identity {
 	out := c.Self.Identity()
-	for _, q := range c.aliases.running() {
+	for _, q := range c.Aliases.running() {
 		out.Aliases = append(out.Aliases, q.device.Person().String())
 	}
 	return out
 }
 
-// Spaces is [Peer.Spaces] for every identity.
+// Spaces covers every identity.
 func (c Combined) Spaces() []schema.Space {
 	c.awaitAliases()
 	spaces, _ := gather(c, "", func(q *Peer) ([]schema.Space, error) { return q.Spaces.List(), nil })
@@ -62,7 +62,7 @@ func (c Combined) Spaces() []schema.Space {
 	return spaces
 }
 
-// Scopes is [Peer.Scopes] for every identity.
+// Scopes covers every identity.
 func (c Combined) Scopes(space string) ([]schema.Scope, error) {
 	if space != "" {
 		return c.Peer.Spaces.Scopes(space)
@@ -79,24 +79,24 @@ func (c Combined) Scopes(space string) ([]schema.Scope, error) {
 	return scopes, nil
 }
 
-// SetAside is [Peer.SetAside] for every identity.
+// SetAside covers every identity.
 func (c Combined) SetAside(scope string) ([]schema.Version, error) {
 	return gather(c, scope, func(q *Peer) ([]schema.Version, error) { return q.Documents.SetAside(scope) })
 }
 
-// Publications is [Peer.Publications] for every identity.
+// Publications covers every identity.
 func (c Combined) Publications(space string) ([]schema.Publication, error) {
 	return gather(c, space, func(q *Peer) ([]schema.Publication, error) { return q.Publishing.List(space) })
 }
 
-// Invitations is [Peer.Invitations] for every identity.
+// Invitations covers every identity.
 func (c Combined) Invitations() []schema.Invitation {
 	list, _ := gather(c, "", func(q *Peer) ([]schema.Invitation, error) { return q.Invitations.List(), nil })
 	slices.SortStableFunc(list, func(a, b schema.Invitation) int { return a.Expires.Compare(b.Expires) })
 	return list
 }
 
-// Blobs is [Peer.Blobs] for every identity.
+// Blobs covers every identity.
 func (c Combined) Blobs() ([]item.BlobID, error) {
 	blobs, err := gather(c, "", func(p *Peer) ([]item.BlobID, error) {
 		return p.Operator.Blobs()
@@ -104,10 +104,10 @@ func (c Combined) Blobs() ([]item.BlobID, error) {
 	return codec.SortIDs(blobs), err
 }
 
-// Fetch is [Peer.Fetch] as the alias that holds the blob, if one does: no host may see the everyday key ask for it.
+// Fetch asks as the alias that holds the blob, if one does: no host may see the everyday key ask for it.
 func (c Combined) Fetch(ctx context.Context, req schema.FetchRequest) ([]byte, error) {
 	blob, _ := input.ParseID[item.BlobID]("blob hash", req.Blob) // Fetch explains a bad one
-	for _, q := range c.aliases.running() {
+	for _, q := range c.Aliases.running() {
 		if held, _ := q.Operator.Blobs(); slices.Contains(held, blob) {
 			return q.Operator.Fetch(ctx, req)
 		}
@@ -115,10 +115,10 @@ func (c Combined) Fetch(ctx context.Context, req schema.FetchRequest) ([]byte, e
 	return c.Operator.Fetch(ctx, req)
 }
 
-// Status is [Peer.Status], with the aliases' spaces and totals.
+// Status reports on the everyday peer, with the aliases' spaces and totals.
 func (c Combined) Status(ctx context.Context) schema.Status {
 	out := c.Peer.Status.Report(ctx)
-	for _, q := range c.aliases.running() {
+	for _, q := range c.Aliases.running() {
 		part := q.Status.Report(ctx)
 		out.Spaces = append(out.Spaces, part.Spaces...)
 		out.BytesSent += part.BytesSent
@@ -130,11 +130,11 @@ func (c Combined) Status(ctx context.Context) schema.Status {
 		}
 	}
 	slices.SortStableFunc(out.Spaces, func(a, b schema.SpaceStatus) int { return cmp.Compare(a.Name, b.Name) })
-	out.Problems = append(out.Problems, c.aliasProblems()...)
+	out.Problems = append(out.Problems, c.Aliases.problems()...)
 	return out
 }
 
-// Sync is [Peer.Sync] for every identity.
+// Sync covers every identity.
 func (c Combined) Sync(ctx context.Context) (err error) {
 	for _, q := range c.Identities() {
 		err = errors.Join(err, q.Operator.Sync(ctx))
@@ -142,7 +142,7 @@ func (c Combined) Sync(ctx context.Context) (err error) {
 	return err
 }
 
-// Verify is [Peer.Verify] for every identity.
+// Verify covers every identity.
 func (c Combined) Verify(ctx context.Context) (out schema.Verified, err error) {
 	for _, q := range c.Identities() {
 		part, failure := q.Operator.Verify(ctx)
@@ -155,9 +155,9 @@ func (c Combined) Verify(ctx context.Context) (out schema.Verified, err error) {
 	return out, err
 }
 
-// SafetyCode is [Peer.SafetyCode] for the identity by which the other person knows this one.
+// SafetyCode gives the code of the identity by which the other person knows this one.
 func (c Combined) SafetyCode(who string) (schema.SafetyCode, error) {
-	for _, q := range c.aliases.running() {
+	for _, q := range c.Aliases.running() {
 		person, err := q.Names.Member(q.cover.space, who)
 		_, isContact := c.Contacts.Table.Lookup(person)
 		invited := slices.ContainsFunc(q.Invitations.List(), func(i schema.Invitation) bool { return i.Person == person.String() })
@@ -168,7 +168,7 @@ func (c Combined) SafetyCode(who string) (schema.SafetyCode, error) {
 	return c.Contacts.SafetyCode(who)
 }
 
-// Move is [Peer.Move], also into a scope of another identity.
+// Move moves a document, also into a scope of another identity.
 func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.WriteOptions) (schema.Written, error) {
 	receiver, err := c.For(cmp.Or(to.Scope, from.Scope))
 	if err != nil {

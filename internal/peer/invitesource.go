@@ -24,59 +24,59 @@ import (
 // InviteSource makes an alias, a space for it and one outside source, and the link that
 // admits the source. Given the name of such a space whose link has lapsed unused, it makes
 // only a new link. If ctx ends first, nothing is kept.
-func (p *Peer) InviteSource(ctx context.Context, req schema.SourceRequest) (_ schema.Invitation, err error) {
+func (as *Aliases) InviteSource(ctx context.Context, req schema.SourceRequest) (_ schema.Invitation, err error) {
 	if req.Name == "" {
 		req.Name = "source-" + strings.ToLower(rand.Text()[:6])
 	}
 	if req.Name, err = input.CleanName(req.Name); err != nil {
 		return schema.Invitation{}, err
 	}
-	for _, q := range p.aliases.running() {
+	for _, q := range as.running() {
 		if len(q.catalog.SpacesCalled(req.Name)) > 0 {
 			return q.inviteSourceAgain(req)
 		}
 	}
-	_, badTicket := p.Invitations.NewTicket(req.Expires)
-	if err := cmp.Or(p.Self.CheckManagesDevices(), p.checkRoomForAlias(req.Name), badTicket); err != nil {
+	_, badTicket := as.everyday.Invitations.NewTicket(req.Expires)
+	if err := cmp.Or(as.everyday.Self.CheckManagesDevices(), as.checkRoom(req.Name), badTicket); err != nil {
 		return schema.Invitation{}, err
 	}
-	p.life.Poll(ctx, arrival.ListPatience, p.Self.Registered.Load) // for the directory, and this person's other devices
-	made, keys, err := alias.New(p.pickAliasSeed(), p.Self.Card().Live())
+	as.everyday.life.Poll(ctx, arrival.ListPatience, as.everyday.Self.Registered.Load) // for the directory, and this person's other devices
+	made, keys, err := alias.New(as.pickSeed(), as.everyday.Self.Card().Live())
 	if err != nil {
 		return schema.Invitation{}, err
 	}
 	kept := keptAlias{Alias: made, Keys: keys, HomeKey: string(atrest.NewKey().Marshal())}
-	kept.Space, err = p.foundAliasSpace(ctx, kept, req)
+	kept.Space, err = as.foundSpace(ctx, kept, req)
 
-	p.aliases.mu.Lock()
-	defer p.aliases.mu.Unlock()
-	if err = cmp.Or(ctx.Err(), err, p.checkRoomForAlias(req.Name)); err == nil {
-		err = p.keepAlias(kept)
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	if err = cmp.Or(ctx.Err(), err, as.checkRoom(req.Name)); err == nil {
+		err = as.keep(kept)
 	}
 	if err != nil {
-		dir, _, _ := p.aliasHome(kept) // its key was made above
+		dir, _, _ := as.homeOf(kept) // its key was made above
 		return schema.Invitation{}, errors.Join(err, os.RemoveAll(dir))
 	}
-	if err := p.runAlias(kept); err != nil {
+	if err := as.run(kept); err != nil {
 		return schema.Invitation{}, err
 	}
-	return p.aliases.peerOf(kept.Person).issueToSource(req)
+	return as.peerOf(kept.Person).issueToSource(req)
 }
 
-func (p *Peer) checkRoomForAlias(name string) error {
-	if len(p.aliases.table.Get()) >= alias.MaxAliases {
+func (as *Aliases) checkRoom(name string) error {
+	if len(as.table.Get()) >= alias.MaxAliases {
 		return schema.Errorf(schema.CodeTooLarge, "you have %d sources' spaces, which is the most", alias.MaxAliases).
 			WithHint("invite further sources from another home, made with `harborline --home NEW-FOLDER init`")
 	}
-	return p.checkSpaceNameIsFree(name)
+	return as.everyday.checkSpaceNameIsFree(name)
 }
 
-// pickAliasSeed draws secrets until one gives an alias whose home peers do not know the everyday identity.
-func (p *Peer) pickAliasSeed() (best [32]byte) {
-	circle, least := p.circle(), -1
+// pickSeed draws secrets until one gives an alias whose home peers do not know the everyday identity.
+func (as *Aliases) pickSeed() (best [32]byte) {
+	circle, least := as.everyday.circle(), -1
 	for range alias.Draws {
 		seed, risk := identity.NewSeed(), 0
-		for _, home := range p.mesh.Homes(identity.RecoveryFromSeed(seed).Person()) {
+		for _, home := range as.everyday.mesh.Homes(identity.RecoveryFromSeed(seed).Person()) {
 			risk += int(circle[home] * circle[home] * circle[home]) // one insider outweighs three acquaintances
 		}
 		if least < 0 || risk < least {
@@ -89,13 +89,13 @@ func (p *Peer) pickAliasSeed() (best [32]byte) {
 	return best
 }
 
-// foundAliasSpace runs a new alias for as long as it takes to make its space.
-func (p *Peer) foundAliasSpace(ctx context.Context, kept keptAlias, req schema.SourceRequest) (_ authority.SpaceID, err error) {
-	device, err := kept.Keys.Live(p.device.ID(), identity.Card{})[0].Open(p.device)
+// foundSpace runs a new alias for as long as it takes to make its space.
+func (as *Aliases) foundSpace(ctx context.Context, kept keptAlias, req schema.SourceRequest) (_ authority.SpaceID, err error) {
+	device, err := kept.Keys.Live(as.everyday.device.ID(), identity.Card{})[0].Open(as.everyday.device)
 	if err != nil {
 		return authority.SpaceID{}, err
 	}
-	q, err := p.startAlias(kept, device)
+	q, err := as.start(kept, device)
 	if err != nil {
 		return authority.SpaceID{}, err
 	}
@@ -113,8 +113,8 @@ func (p *Peer) foundAliasSpace(ctx context.Context, kept keptAlias, req schema.S
 // inviteSourceAgain replaces a lost link. Only the device that made the first can know
 // that it admitted nobody, and a second source would read what the first had sent.
 func (p *Peer) inviteSourceAgain(req schema.SourceRequest) (schema.Invitation, error) {
-	p.everyday().aliases.mu.Lock()
-	defer p.everyday().aliases.mu.Unlock()
+	p.everyday().Aliases.mu.Lock()
+	defer p.everyday().Aliases.mu.Unlock()
 	taken := schema.Errorf(schema.CodeExists, "you already have a space called %q", req.Name).WithHint("pick another name")
 	earlier := slices.DeleteFunc(p.Invitations.List(), func(i schema.Invitation) bool { return !i.Source })
 	if len(earlier) == 0 {

@@ -175,3 +175,6 @@ func (p *Peer) hasMoved() bool {
 
 // MetricsAddress returns the TCP address for metrics and health, or "" if there is none.
 func (p *Peer) MetricsAddress() string { return p.home.Settings.Get().Metrics }
+
+// GatewayAddress returns the TCP address of the HTTP gateway, or "" if it is off.
+func (p *Peer) GatewayAddress() string { return p.home.Settings.Get().Gateway }

@@ -1,9 +1,16 @@
 package peer
 
 import (
+	"context"
+	"strings"
+
 	"harborline/internal/app/events"
+	"harborline/internal/app/invitations"
+	"harborline/internal/app/joining"
 	"harborline/internal/app/note"
+	"harborline/internal/app/ownlist"
 	"harborline/internal/content/vault"
+	"harborline/internal/net/mesh"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
@@ -55,4 +62,51 @@ func (p *Peer) observeVault(e vault.Event) {
 		p.life.LogFailure("exporting unsaved work", e.Err)
 		p.watchers.Publish(events.Happening{Kind: schema.EventExported, Scope: e.Scope, Exported: e.Dir})
 	}
+}
+
+// receiveNotice passes a notice to the handler for its kind. A notice may come
+// more than once, and comes again if its handler fails.
+func (p *Peer) receiveNotice(notice mesh.Notice) error {
+	if p.role == mesh.RoleCommunity || p.Contacts.IsRetired(notice.From) || p.Self.IsAlias && notice.Kind != invitations.AcceptanceKind {
+		return nil
+	}
+	handlers := map[string]func(mesh.Notice) error{
+		joining.GrantNoticeKind:    p.Joining.ReceiveGrantNotice,
+		invitations.AcceptanceKind: p.Invitations.ReceiveAcceptance,
+		invitations.VerdictKind:    p.Invitations.ReceiveVerdict,
+	}
+	if handle, known := handlers[notice.Kind]; known {
+		return handle(notice)
+	}
+	return nil
+}
+
+// register waits for the first exchange with a home peer, and then lists the
+// contacts that the list lacks: those added just before the store was lost.
+func (p *Peer) register(ctx context.Context) {
+	if p.mesh.Ready(ctx) != nil {
+		return
+	}
+	listed := p.mesh.List()
+	for person, c := range p.Contacts.Table.Get() {
+		if listed[ownlist.Key(ownlist.ContactEntry, person)] == nil && !p.Self.IsAlias {
+			p.ownList.Publish(ownlist.ContactEntry, person, c)
+		}
+	}
+	p.Self.Registered.Store(true)
+	p.pokeAliases()
+}
+
+// learnListEntry applies a change that another of the person's devices made. A nil value is a deletion.
+func (p *Peer) learnListEntry(key string, value []byte) {
+	var err error
+	switch kind, id, _ := strings.Cut(key, "/"); kind {
+	case ownlist.SpaceEntry:
+		err = p.Joining.LearnSpace(value)
+	case ownlist.ContactEntry:
+		err = p.Contacts.LearnContact(id, value)
+	case aliasEntry, aliasKeyEntry:
+		p.pokeAliases()
+	}
+	p.life.LogFailure("applying the list", err)
 }

@@ -99,7 +99,7 @@ type Peer struct {
 	upkeep   *upkeep.Queue
 	counters *metrics.Counters
 
-	aliases aliases
+	Aliases *Aliases
 	cover   cover
 
 	restart await.Bell
@@ -124,3 +124,7 @@ func (p *Peer) shutDown() (err error) {
 
 // Home returns the peer's home.
 func (p *Peer) Home() *home.Home { return p.home }
+
+// Restart receives when the home has a new device key, or has gained or lost its passphrase.
+// Whoever runs the peer then closes it and starts it again, with [home.Home.Passphrase].
+func (p *Peer) Restart() <-chan struct{} { return p.restart }

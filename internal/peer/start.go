@@ -13,6 +13,7 @@ import (
 	"harborline/internal/app/metrics"
 	"harborline/internal/app/operator"
 	"harborline/internal/app/self"
+	"harborline/internal/app/settle"
 	"harborline/internal/app/upkeep"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
@@ -36,9 +37,9 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p := &Peer{parts: newParts(), config: config, cover: config.cover, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
 	p.life, p.counters, p.upkeep = lifetime.Begin(ctx, p.log), metrics.New(), upkeep.NewQueue()
 	p.watchers = cmp.Or(p.everyday().watchers, new(events.Watchers))
-	p.aliases.wake, p.restart = await.NewBell(), await.NewBell()
+	p.Aliases, p.restart = &Aliases{everyday: p, wake: await.NewBell()}, await.NewBell()
 	p.closed = sync.OnceValue(p.shutDown)
-	for _, step := range []func() error{p.open, p.Arrival.LoadSyncTimes, p.openShared, p.Following.Start, p.startAliases, p.beginVisit, ctx.Err} {
+	for _, step := range []func() error{p.open, p.Arrival.LoadSyncTimes, p.openShared, p.Following.Start, p.Aliases.startAll, p.beginVisit, ctx.Err} {
 		if err := step(); err != nil {
 			_ = p.Close() // the first failure is the one to report
 			return nil, err
@@ -54,7 +55,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 		p.folders.Start(p.life.Ctx)
 	}
 	if p.Self.IsEveryday() {
-		p.life.Go(p.tendAliases)
+		p.life.Go(p.Aliases.tendAll)
 	}
 	if p.role != mesh.RoleCommunity {
 		p.life.Go(p.runUpkeep)
@@ -74,7 +75,7 @@ func (p *Peer) open() error {
 	if err != nil {
 		return err
 	}
-	p.aliases.table = kept.aliases
+	p.Aliases.table = kept.aliases
 	visit := p.config.visit
 	*p.Self = self.Self{
 		Device: p.device, Home: p.home, Role: p.role, Stored: kept.card,
@@ -169,7 +170,7 @@ func (p *Peer) openShared() error {
 		p.folders = p.everyday().folders
 		return nil
 	}
-	p.closers = append(p.closers, p.aliases.close) // after the folders, which use them
+	p.closers = append(p.closers, p.Aliases.close) // after the folders, which use them
 	return p.openFolders()
 }
 
@@ -243,4 +244,10 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 // hostsFor reports whether the operator hosts a space with these owners.
 func (p *Peer) hostsFor(owners []identity.PersonID) bool {
 	return operator.Admits(p.home.Settings.Get().Policy, owners)
+}
+
+// newSettleWatcher returns what settles this device's work in the background.
+func (p *Peer) newSettleWatcher() *settle.Watcher {
+	current := func(in vault.Scope) bool { return p.node.Freshness(in.Space, in.ID).State.Current() }
+	return settle.NewWatcher(settle.Settler{Vault: p.vault, Node: p.node, Device: p.device.ID()}, current, func(err error) { p.life.LogFailure("settling concurrent versions", err) })
 }

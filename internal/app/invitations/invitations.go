@@ -23,11 +23,11 @@ import (
 	"harborline/internal/app/reach"
 	"harborline/internal/app/self"
 	"harborline/internal/authority"
+	"harborline/internal/base/qr"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/replicate"
-	"harborline/internal/ui/qr"
 	"harborline/schema"
 )
 

@@ -23,10 +23,14 @@ func deviceRoutes() []route {
 		command("/v1/devices/passphrase", "Set, change or remove the passphrase", func(p *peer.Peer, ctx context.Context, req client.PassphraseRequest) error {
 			return p.Devices.SetPassphrase(ctx, req)
 		}),
-		change("/v1/devices/retire", "Review what a device granted, or retire it", (*peer.Peer).Retire),
+		change("/v1/devices/retire", "Review what a device granted, or retire it", func(p *peer.Peer, ctx context.Context, req client.RetireRequest) (client.Retirement, error) {
+			return p.Aliases.Retire(ctx, req)
+		}),
 		post("/v1/devices/replace-key", "Give this device a key of its own, and restart", func(p *peer.Peer, ctx context.Context, req client.RecoveryRequest) (client.Device, error) {
 			return p.Devices.ReplaceKey(ctx, req)
 		}),
-		post("/v1/recover", "Find spaces, contacts and keys with the recovery file", (*peer.Peer).RecoverWithAliases),
+		post("/v1/recover", "Find spaces, contacts and keys with the recovery file", func(p *peer.Peer, ctx context.Context, req client.RecoveryRequest) (client.Recovered, error) {
+			return p.Aliases.Recover(ctx, req)
+		}),
 	}
 }

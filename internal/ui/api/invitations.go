@@ -17,7 +17,9 @@ func invitationRoutes() []route {
 		post("/v1/invitations/withdraw", "Take an invitation back", func(p *peer.Peer, ctx context.Context, req client.InvitationRequest) (client.Invitation, error) {
 			return peer.Combined{Peer: p}.WithdrawInvitation(ctx, req)
 		}),
-		post("/v1/sources", "Make a space and a link for an outside source", (*peer.Peer).InviteSource),
+		post("/v1/sources", "Make a space and a link for an outside source", func(p *peer.Peer, ctx context.Context, req client.SourceRequest) (client.Invitation, error) {
+			return p.Aliases.InviteSource(ctx, req)
+		}),
 		get("/v1/contacts/safety-code", "The code to compare with a person", []param{{"who", "A contact's name, a person ID or a card.", true}},
 			func(c *call) (client.SafetyCode, error) { return c.peer.SafetyCode(c.query.Get("who")) }),
 	}

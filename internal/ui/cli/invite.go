@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/ui/qr"
+	"harborline/internal/base/qr"
 )
 
 type inviteCmd struct {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"harborline/internal/ui/qr"
+	"harborline/internal/base/qr"
 )
 
 func TestAnInvitationFitsATerminalAndMatchesItsImage(t *testing.T) {
