@@ -58,6 +58,9 @@ func TestLimitsPageMatchesTheConstants(t *testing.T) {
 // limit evaluates a constant of a package's limits.go, exported or not.
 func limit(t *testing.T, imports types.Importer, pkg, name string) int64 {
 	t.Helper()
+	if pkg == "client" { // whose constants are those of package schema
+		pkg = "schema"
+	}
 	var dirs []string
 	for _, pattern := range []string{"../", "../internal/", "../internal/*/"} {
 		found, _ := filepath.Glob(pattern + pkg + "/limits.go")
