@@ -30,6 +30,8 @@ type peer struct {
 	quota         int64
 	disk          *crashfs.Mem
 	noDescriptors bool
+	// capacity is what it takes its uplink to be, from its next start, if that is set.
+	capacity float64
 	// invitations are what its home peers would keep for it.
 	invitations []invitation
 	// hostile peers may be refused without the test failing.
@@ -105,7 +107,7 @@ func (p *peer) start() {
 	p.graphs, p.stored, p.durable = map[authority.SpaceID]*authority.Graph{}, map[item.ID]store.Ref{}, 0
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
 	now := p.clock
-	p.node, err = replicate.Open(replicate.Config{Device: p.device, Store: log, Community: p.community, Quota: p.quota,
+	p.node, err = replicate.Open(replicate.Config{Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
 	w.must(err)
 	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, ExportDir: w.t.TempDir()})
@@ -317,6 +319,8 @@ func (p *peer) checkItem(to *peer, it *item.Item) {
 		p.w.t.Fatalf("%s sent %s an item that its own records forbid", p.name, to.name)
 	case slices.ContainsFunc(it.Heads, func(head authority.RecordID) bool { return !g.Has(head) }):
 		p.w.t.Fatalf("%s sent an item whose heads it lacks", p.name)
+	case g.IsRelay(to.id) && it.Kind != item.Version:
+		p.w.t.Fatalf("%s sent the relay %s something other than a version", p.name, to.name)
 	case it.Kind == item.Envelope && it.To != to.id && !g.IsHost(to.id):
 		p.w.t.Fatalf("%s sent %s another device's envelope", p.name, to.name)
 	}

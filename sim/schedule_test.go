@@ -24,6 +24,7 @@ func TestFaultSchedules(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSchedule(t, seed, 0, brief) })
 		t.Run(fmt.Sprint(seed, " with long faults"), func(t *testing.T) { playSchedule(t, seed, int(seed%2), long) })
+		t.Run(fmt.Sprint(seed, " with relays"), func(t *testing.T) { playRelayed(t, seed) })
 		if seed%2 == 0 {
 			t.Run(fmt.Sprint(seed, " with hosts that share the audience"), func(t *testing.T) { playSchedule(t, seed, 3, brief) })
 		}
@@ -63,6 +64,11 @@ type schedule struct {
 
 func playSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) []byte {
 	t.Helper()
+	return newSchedule(t, seed, moreHosts, pace).play()
+}
+
+func newSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) *schedule {
+	t.Helper()
 	w := newWorld(t, seed)
 	w.net.delay = pick(w, []time.Duration{time.Millisecond, 20 * time.Millisecond, 60 * time.Millisecond})
 	r := &schedule{pace: pace, backups: map[*peer]*crashfs.Mem{}}
@@ -77,9 +83,14 @@ func playSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) []byte {
 	r.space = w.space(r.people[0], r.hosts[:moreHosts+pick(w, []int{1, 2, 3, 3, 3})]...)
 	r.scopes = []authority.ScopeID{r.root, r.root, r.group(r.owner), r.id.Public()}
 	r.staff(r.people[1:3]...)
+	return r
+}
+
+func (r *schedule) play() []byte {
+	w := r.w
 	w.net.loss = pick(w, []float64{0, 0, 0.02})
 	gaps := []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second}
-	if pace == long {
+	if r.pace == long {
 		gaps = append(gaps, gaps[2], 15*time.Second, 50*time.Second)
 		for _, p := range w.peers {
 			p.drift = (w.rand.Float64() - 0.5) * 0.04

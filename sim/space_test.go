@@ -244,7 +244,7 @@ func (s *space) divergence() string {
 			continue
 		}
 		g := p.graphs[s.id]
-		if truth.Membership(p.id) == authority.Member && (g == nil || !slices.Equal(g.Heads(), truth.Heads())) {
+		if truth.Membership(p.id) == authority.Member && !truth.IsRelay(p.id) && (g == nil || !slices.Equal(g.Heads(), truth.Heads())) {
 			return p.name + " has other records than the owner"
 		}
 		for _, scope := range truth.Scopes() {
@@ -266,7 +266,7 @@ func (s *space) divergence() string {
 
 func (s *space) scopeDivergence(p *peer, scope authority.ScopeID, truth *authority.Graph) string {
 	level := truth.DeviceLevel(p.id, scope)
-	if truth.Membership(p.id) != authority.Member || level == authority.None {
+	if truth.Membership(p.id) != authority.Member || level == authority.None || truth.IsRelay(p.id) {
 		if len(p.node.Documents(s.id, scope)) > 0 {
 			return "holds what it may not"
 		}

@@ -118,7 +118,7 @@ func (p *peer) has(space authority.SpaceID, id item.ID) bool {
 func (wa *watch) checkAnswers() {
 	for _, p := range wa.w.peers {
 		g := p.graphs[wa.id]
-		if !p.running() || g == nil || g.Membership(p.id) != authority.Member {
+		if !p.running() || g == nil || g.Membership(p.id) != authority.Member || g.IsRelay(p.id) { // A relay answers no questions.
 			continue
 		}
 		if !slices.Equal(wa.hostsSince[p].hosts, g.Hosts()) {

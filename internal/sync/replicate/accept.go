@@ -121,6 +121,9 @@ func (c *channel) accepts(sc *scope) bool {
 // screen deals with an item that needs no checking, and reports whether this is not one.
 func (c *channel) screen(m *protocol.Item) bool {
 	s, it := c.space, m.Item
+	if s != nil && s.relaying {
+		return c.isNewsToRelay(m)
+	}
 	if s == nil || s.graph == nil || it.Space != s.id || !c.accepts(s.byScope[it.Scope]) ||
 		(it.Kind == item.Envelope && it.To != s.n.self && !s.host) {
 		c.link.n.stats.Refused++
@@ -152,6 +155,9 @@ func (c *channel) take(m *protocol.Item) error {
 		return nil
 	}
 	s, it := c.space, m.Item
+	if s.relaying {
+		return s.passOn(m)
+	}
 	sc := s.byScope[it.Scope]
 	if len(s.absent(slices.Clone(it.Heads))) > 0 {
 		c.compareLater(sc.main, retryEvery) // The sender no longer shows this node all of its records.
@@ -169,7 +175,7 @@ func (c *channel) take(m *protocol.Item) error {
 		return nil
 	}
 	// A former host may hold the only copy of everything, so only the quotas bound it.
-	if !c.shares(sc.main) && !slices.Contains(s.graph.FormerHosts(), c.link.peer) && !c.mayHandOver(sizeOf(m)) {
+	if !c.shares(sc.main) && !c.fromCarrier() && !slices.Contains(s.graph.FormerHosts(), c.link.peer) && !c.mayHandOver(sizeOf(m)) {
 		return errOverBudget
 	}
 	e, err := s.keep(m, c)

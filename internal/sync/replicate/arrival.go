@@ -15,7 +15,7 @@ const (
 // markArrival stores how the next item came, unless the last one came the same way.
 func (s *space) markArrival(from *channel) error {
 	var how arrival
-	if from != nil && !s.host && !from.host {
+	if from != nil && !s.host && !from.host && !from.fromCarrier() {
 		how = direct
 	}
 	if from != nil && (s.host || how == direct) && !s.fresh.Serves(s.n.now) {

@@ -67,6 +67,9 @@ type channel struct {
 	hintsUrgent bool
 	// stirring are the scopes that have had bulk traffic since the last hints.
 	stirring []*scope
+	feeding  feeding
+	steered  steered
+	load     reportedLoad
 	// wanted marks a channel that routing still has a use for.
 	wanted bool
 }

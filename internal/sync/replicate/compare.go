@@ -69,7 +69,7 @@ func (c *channel) retryComparisons() {
 }
 
 func (c *channel) compareLater(sh *shelf, in time.Duration) {
-	if c.shares(sh) && c.mode == protocol.Full && !c.closed {
+	if c = c.supplier(); c.shares(sh) && c.mode == protocol.Full && !c.closed {
 		v := &c.views[sh.slot]
 		v.due = earlier(v.due, c.space.wakeIn(in))
 	}

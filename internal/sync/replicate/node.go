@@ -23,6 +23,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/identity"
+	"harborline/internal/sync/fanout"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/store"
 	"harborline/internal/sync/uplink"
@@ -53,6 +54,8 @@ type Config struct {
 	Admit func(owners []identity.PersonID) bool
 	// Quota and SpaceQuota bound the bytes held in all and for one space. Zero is no bound.
 	Quota, SpaceQuota int64
+	// Capacity is the uplink in bytes a second, for a caller that knows it, as a simulation does.
+	Capacity float64
 	// Retired reports whether a chain passes through a key known to be retired.
 	// It is called under the node's lock.
 	Retired func(identity.Chain) bool
@@ -104,6 +107,8 @@ type Node struct {
 	events  eventQueue
 	fetches fetches
 	stats   Stats
+	// copies measures the live versions that it sends, as a host or a relay.
+	copies fanout.Meter
 	// outsiders are the links that have been sent public content.
 	outsiders []*Link
 

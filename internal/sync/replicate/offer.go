@@ -25,7 +25,7 @@ func allRecords(g *authority.Graph) []*authority.Record {
 }
 
 // consider collects an offered space in memory, and adopts it once its records
-// make this node a host, if the operator's policy allows.
+// make this node a host or a relay, if the operator's policy allows.
 func (c *channel) consider(records []*authority.Record) error {
 	n := c.link.n
 	if !n.cfg.Community {
@@ -55,7 +55,7 @@ func (c *channel) consider(records []*authority.Record) error {
 		c.wake()
 		return nil
 	}
-	if !gate.IsHost(g, n.self) && !slices.Contains(g.FormerHosts(), n.self) { // One that is leaving has a vote on that.
+	if !gate.IsHost(g, n.self) && !g.IsRelay(n.self) && !slices.Contains(g.FormerHosts(), n.self) { // One that is leaving has a vote on that.
 		return nil
 	}
 	c.dropOffer()

@@ -13,23 +13,34 @@ import (
 // everyone that it reconciles with. Those with another way to get it are only told of it.
 func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 	flags := m.Flags &^ (protocol.WantReceipt | protocol.Copy)
-	onHosts := from != nil && (from.host || m.Flags&protocol.Copy != 0) // They have it another way.
+	fed := from != nil && from.fromCarrier()
+	onHosts := from != nil && (from.host || fed || m.Flags&protocol.Copy != 0) // They have it another way.
 	copies := from == nil && s.worthCopies(m)
 	if from == nil && e.kind == item.Version {
 		flags |= protocol.WantReceipt
 	}
 	relayed := &protocol.Item{Flags: flags, Item: m.Item, Payload: m.Payload}
+	feeds := s.host && goesByFeed(m)
+	if feeds {
+		s.noteLive(m)
+	}
 	for _, c := range s.channels {
 		addressed := e.kind == item.Envelope && (c.host || c.link.peer == m.Item.To) && c.shares(e.scope.main)
-		if !addressed && !c.shares(e.shelf()) {
+		if !addressed && !c.shares(e.shelf()) && (!feeds || !c.opener || !c.takesFeed()) {
 			continue
 		}
 		c.changed(e.shelf())
 		switch {
 		case copies && c.mode != protocol.Full && c.host && c.usable():
 			c.push(e, &protocol.Item{Flags: protocol.Live | protocol.Copy, Item: m.Item, Payload: m.Payload})
-		case from != nil && c.link.peer == from.link.peer, c.mode == protocol.Quiet:
-		case c.mode == protocol.Standby:
+		case from != nil && c.link.peer == from.link.peer, c.mode == protocol.Quiet, fed && c.host:
+		case feeds && c.takesFeed():
+			if c.link.peer != m.Item.Author {
+				c.push(e, relayed)
+			}
+		case feeds && c.isReader() && c.feeding.using != nobody && len(c.hints) < protocol.MaxIDs:
+			c.hint(e, flags, false)
+		case c.mode != protocol.Full:
 			if !c.opener {
 				c.hint(e, flags, !onHosts)
 			}
@@ -59,6 +70,9 @@ func (c *channel) push(e *entry, m *protocol.Item) {
 			c.restartCompare(sh)
 		}
 		return
+	}
+	if goesByFeed(m) {
+		c.space.countCopy(m)
 	}
 	o := &outgoing{entry: e, flags: m.Flags, pushed: true}
 	if c.link.heldBytes+sizeOf(m) <= maxHeldBytes {
@@ -114,20 +128,24 @@ type expectation struct {
 	from *channel
 	// by is the end of this wait, and hinted the start of the first.
 	by, hinted time.Time
-	// received is how much had come from the primary when the wait began.
+	// received is how much had come from its usual source when the wait began.
 	received uint64
 }
 
 func (c *channel) expect(id item.ID, hinted time.Time) {
 	s := c.space
-	s.expected = append(s.expected, expectation{id, c, s.wakeIn(c.link.hedgeTime(hintPatience)), hinted, s.fromPrimary()})
+	patience := hintPatience
+	if s.liveSource() != s.routes.primary {
+		patience = feedPatience
+	}
+	s.expected = append(s.expected, expectation{id, c, s.wakeIn(c.link.hedgeTime(patience)), hinted, s.fromLiveSource()})
 }
 
-func (s *space) fromPrimary() uint64 {
-	if s.routes.primary == nil {
-		return 0
+func (s *space) fromLiveSource() uint64 {
+	if source := s.liveSource(); source != nil {
+		return source.link.port.Received()
 	}
-	return s.routes.primary.link.port.Received()
+	return 0
 }
 
 func (c *channel) onHint(m *protocol.Hint) {
@@ -172,7 +190,7 @@ func (s *space) tickExpected() {
 		s.expected = s.expected[1:]
 		switch {
 		case s.items[x.id] != nil || s.parked.byID[x.id] != nil:
-		case s.fromPrimary() >= x.received+streamingBytes && s.n.now.Sub(x.hinted) < queuedPatience:
+		case s.fromLiveSource() >= x.received+streamingBytes && s.n.now.Sub(x.hinted) < queuedPatience:
 			x.from.expect(x.id, x.hinted) // It is probably queued behind all that.
 		default:
 			asks.add(x.from, x.id)
@@ -187,6 +205,7 @@ func (s *space) tickExpected() {
 	})
 	if primary := s.routes.primary; len(asks.keys) > 0 && primary != nil {
 		primary.link.suspect()
+		s.leaveCarrier()
 	}
 }
 

@@ -239,6 +239,12 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.onChecked(m)
 	case *protocol.Dismiss:
 		c.onDismiss(m)
+	case *protocol.FeedFrom:
+		c.onFeedFrom(m)
+	case *protocol.AskLoad:
+		c.onAskLoad()
+	case *protocol.Load:
+		c.onLoad(m)
 	case *protocol.WantKeys:
 		c.onWantKeys(m)
 	default:

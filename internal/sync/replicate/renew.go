@@ -33,7 +33,7 @@ func (c *channel) renewsEvery() time.Duration {
 		return 0
 	case s.host && !s.witnessed:
 		return retryEvery
-	case s.host:
+	case s.host, c.feedsRelay():
 		return s.leaseLength() / hostRenewals
 	case c.host && c.mode == protocol.Full:
 		return s.leaseLength() / deviceRenewals
@@ -46,7 +46,7 @@ func (c *channel) renewsEvery() time.Duration {
 func (c *channel) renewSoon() {
 	switch {
 	case c.renewsEvery() == 0:
-	case c.space.host:
+	case c.space.host, c.space.relaying:
 		c.link.renew(0)
 	default:
 		c.link.renew(unhurried)

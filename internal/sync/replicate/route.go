@@ -37,7 +37,8 @@ type routes struct {
 	// at is when to choose again, or zero.
 	at time.Time
 	// primary is the host that a device takes pushes from.
-	primary *channel
+	primary    *channel
+	formerFeed formerFeed
 	// hopeful is set if the last choice is waiting on a first attempt that is still within its grace.
 	hopeful bool
 	// seeds were named by a link or a notice.
@@ -79,7 +80,7 @@ func (s *space) route() {
 	defer s.restep()
 	handingOver := slices.ContainsFunc(s.scopes, func(sc *scope) bool { return sc.handOver != nil })
 	switch {
-	case s.problem != nil:
+	case s.problem != nil, s.relaying && !handingOver:
 	case s.host:
 		r.primary = nil
 		for _, host := range s.graph.Hosts() {
@@ -90,6 +91,7 @@ func (s *space) route() {
 				s.join(host, protocol.Quiet, hostBackoff)
 			}
 		}
+		s.routeToRelays()
 	case s.membership != authority.Former || handingOver || len(s.pending.list) > 0 || s.n.now.Before(r.lingerUntil):
 		if s.membership == authority.Former && s.n.now.Before(r.lingerUntil) {
 			s.rerouteAt(r.lingerUntil)
@@ -97,6 +99,7 @@ func (s *space) route() {
 		if !s.routeToHosts() && s.graph != nil && !s.n.cfg.HostsOnly && !s.n.cfg.Community {
 			s.routeToMembers()
 		}
+		s.routeToCarrier()
 	}
 	if s.graph != nil && s.graph.IsOwner(s.n.self) {
 		// A former host cannot dial a device, and may hold the last copy of a write.
@@ -129,7 +132,7 @@ func (s *space) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time.D
 		case c.link.peer != peer:
 		case c.opener:
 			ours = c
-		case c.mode >= mode && mode == protocol.Full && c.link.well():
+		case c.mode == mode && mode == protocol.Full && c.link.well():
 			theirs = c
 		}
 	}
@@ -269,7 +272,7 @@ func (s *space) routeToHosts() bool {
 			c.setMode(protocol.Full)
 		case standby >= 0 && c == good[standby], standby < 0 && c.greeting:
 			c.setMode(protocol.Standby)
-		case standby >= 0 || c.mode == protocol.Full:
+		case standby >= 0 || c.mode > protocol.Standby:
 			c.setMode(protocol.Quiet)
 		}
 	}

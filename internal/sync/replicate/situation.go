@@ -81,9 +81,12 @@ func (s *space) others(sc *scope) (count int) {
 }
 
 // matters reports whether the other end's word could change the space's freshness.
-// A host that has all its own does not depend on any of its many devices.
+// A host that has all its own does not depend on any of its many devices, and nobody depends on a relay.
 func (c *channel) matters() bool {
 	s := c.space
+	if c.withRelay() {
+		return false
+	}
 	return c.host || c.opener || c.membership == authority.Member && (!s.host || s.fresh.Phase() <= freshness.Gathering) ||
 		c.membership == authority.Former && s.pending.concerns(c.link.peer)
 }

@@ -27,6 +27,7 @@ type space struct {
 	// This node's place in the space, as of the last record.
 	membership authority.Membership
 	host       bool
+	relaying   bool
 
 	scopes  []*scope
 	byScope map[authority.ScopeID]*scope
@@ -47,6 +48,9 @@ type space struct {
 
 	channels []*channel
 	routes   routes
+	steering steering
+	passed   passed
+	liveLoad
 	standing
 	pending pendingRecords
 	review  heldForReview
@@ -101,13 +105,13 @@ func (n *Node) known(id authority.SpaceID) (*space, error) {
 	return s, nil
 }
 
-// Spaces lists the spaces whose records this node has, in the order that it met them.
+// Spaces lists the spaces whose records this node has, in the order that it met them. It leaves out those that it only relays.
 func (n *Node) Spaces() []authority.SpaceID {
 	n.lock()
 	defer n.unlock()
 	var ids []authority.SpaceID
 	for _, s := range n.order {
-		if s.graph != nil {
+		if s.graph != nil && !s.relaying {
 			ids = append(ids, s.id)
 		}
 	}
@@ -180,6 +184,7 @@ func (s *space) tick() {
 		c.tickCompare()
 		c.tickHints()
 	}
+	s.tickSteering()
 	s.tickExpected()
 	s.tickParked()
 	s.tickOutbox()
@@ -192,9 +197,9 @@ func (s *space) tick() {
 	}
 }
 
-// holds reports whether a device may hold one of the space's scopes.
+// holds reports whether a device may hold one of the space's scopes, and is meant to.
 func (s *space) holds(device identity.DeviceID, sc *scope) bool {
-	return gate.Holds(s.graph, device, sc.id)
+	return gate.Holds(s.graph, device, sc.id) && !s.graph.IsRelay(device)
 }
 
 func ids(entries []*entry) []item.ID {

@@ -226,5 +226,5 @@ func (n *Node) AwaitFreshness(ctx context.Context, space authority.SpaceID, scop
 func (n *Node) Opening() bool {
 	n.lock()
 	defer n.unlock()
-	return slices.ContainsFunc(n.order, func(s *space) bool { return s.overall().Opening })
+	return slices.ContainsFunc(n.order, func(s *space) bool { return !s.relaying && s.overall().Opening })
 }

@@ -1,0 +1,28 @@
+package replicate
+
+import "time"
+
+// Carriers and their readers.
+const (
+	// maxPassed bounds the versions that a relay remembers having passed on.
+	maxPassed = 256
+
+	// steerEvery is how often a crowded host looks at its use of carriers, and gatherLoads how long it waits for more first answers.
+	steerEvery  = time.Second
+	gatherLoads = 50 * time.Millisecond
+	// loadEvery is how often it asks a carrier for its load, and loadLasts how long the answer is good for.
+	loadEvery = 2 * time.Second
+	loadLasts = 3 * loadEvery
+	// carrierPatience is how long a relay may take to get ready, and a reader to reach its carrier.
+	carrierPatience = 4 * time.Second
+	// readerRest is how long a host itself serves a reader whom a carrier has failed.
+	readerRest = 3 * time.Second
+	// shunFor is how long a carrier that has failed is left alone.
+	shunFor = 30 * time.Second
+	// relayLinger is how long a relay that is not needed still gets live versions.
+	relayLinger = 10 * time.Second
+	// feedOverlap is how long a reader listens on to a carrier that it has left.
+	feedOverlap = 500 * time.Millisecond
+	// feedPatience is hintPatience for a reader with a carrier.
+	feedPatience = 400 * time.Millisecond
+)

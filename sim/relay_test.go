@@ -1,0 +1,230 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/fanout"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+const megabit = 1e6 / 8
+
+func (p *peer) restartWith(capacity float64) {
+	p.node.Commit()
+	p.capacity = capacity
+	p.restart()
+}
+
+// addRelays starts some community peers, and has the owner make them relays.
+func (s *space) addRelays(count int, capacity float64) (relays []*peer) {
+	for i := range count {
+		relay := s.w.host(fmt.Sprint("relay", i))
+		relay.restartWith(capacity)
+		_, err := s.change(s.owner, func(g *authority.Graph) ([]*authority.Record, error) {
+			_, all, err := g.GrantCard(s.owner.device, relay.device.Card(), authority.Terms{Scope: s.root, Level: authority.Hold, Relay: true})
+			return all, err
+		})
+		s.w.must(err)
+		relays = append(relays, relay)
+	}
+	return relays
+}
+
+// playRelayed plays a schedule in which the hosts are so slow that they hand out even a few readers.
+// The relays suffer the same faults as everyone, and one is removed on the way.
+func playRelayed(t *testing.T, seed uint64) {
+	t.Helper()
+	r := newSchedule(t, seed, 2*int(seed/2%2), pace(seed%2))
+	for _, host := range r.hosts {
+		host.restartWith(megabit / 10)
+	}
+	relays := r.addRelays(3, 100*megabit)
+	r.staff(r.people[3:]...)
+	r.save(r.owner, r.root, "first")
+	r.w.run(3 * time.Second)
+	r.w.after(r.w.between(0, time.Minute), func() {
+		if r.owner.running() {
+			_ = r.remove(r.owner, relays[0], r.root)
+		}
+	})
+	r.play()
+}
+
+// story is a space with a large audience, hosts of 100 Mbit/s and a pool of relays. Its owner is offline.
+type story struct {
+	*space
+	hosts, relays, readers []*peer
+	// copies counts who has sent the latest write.
+	copies map[*peer]int
+}
+
+func newStory(t *testing.T, readers, relays int) (*world, *story) {
+	t.Helper()
+	w := newWorld(t, 1)
+	s := &story{}
+	for i := range 3 {
+		s.hosts = append(s.hosts, w.host(fmt.Sprint("host", i)))
+		s.hosts[i].restartWith(100 * megabit)
+	}
+	s.space = w.space(w.person("owner"), s.hosts...)
+	s.relays = s.addRelays(relays, 100*megabit)
+	for i := range readers {
+		s.readers = append(s.readers, w.person(fmt.Sprint("reader", i)))
+	}
+	s.staff(s.readers...)
+	w.run(2 * time.Second)
+	s.owner.crash()
+	w.onSend = func(from, _ *peer, m protocol.Message) {
+		if m, ok := m.(*protocol.Item); ok && m.Item.Kind == item.Version && s.copies != nil {
+			s.copies[from]++
+		}
+	}
+	return w, s
+}
+
+// edit makes a write, requires it to reach some readers in time, and lets a second pass in all.
+func (s *story) edit(within time.Duration, readers ...*peer) *write {
+	s.w.t.Helper()
+	start := s.w.now
+	s.copies = map[*peer]int{}
+	wr, err := s.tryWrite(s.readers[0], s.root, "live", 50_000)
+	s.w.must(err)
+	s.w.within(within, "the write reaches every reader", wr.reaches(readers...))
+	s.w.run(max(0, time.Second-s.w.now.Sub(start)))
+	return wr
+}
+
+// breaks makes writes for a few seconds.
+func (s *story) breaks() {
+	s.w.t.Helper()
+	for range 4 {
+		s.edit(time.Second, s.readers...)
+	}
+}
+
+func (s *story) busiest(among []*peer) *peer {
+	return slices.MaxFunc(among, func(a, b *peer) int { return s.copies[a] - s.copies[b] })
+}
+
+func (s *story) sentBy(peers []*peer) (copies int) {
+	for _, p := range peers {
+		copies += s.copies[p]
+	}
+	return copies
+}
+
+func TestReadersAreSpreadWithinSecondsAndGatheredAfterwards(t *testing.T) {
+	w, s := newStory(t, 60, 12)
+	if slices.ContainsFunc(s.relays, func(p *peer) bool { return p.graphs[s.id] != nil }) {
+		t.Fatal("a relay has the records before it is needed")
+	}
+	s.breaks()
+	wr := s.edit(70*time.Millisecond, s.readers...)
+	if most := s.copies[s.busiest(w.peers)]; most > 20 || s.sentBy(s.relays) < 20 {
+		t.Errorf("one peer sends %d copies, and the relays %d", most, s.sentBy(s.relays))
+	}
+	w.run(3 * time.Second)
+	for _, p := range s.readers[1:] {
+		if got := p.received[wr.entry.Version]; got != 1 {
+			t.Errorf("%s got the write %d times", p, got)
+		}
+	}
+	if slices.ContainsFunc(s.relays, func(p *peer) bool { return len(p.stored) > 0 }) {
+		t.Error("a relay stores items")
+	}
+	if !slices.ContainsFunc(s.relays, func(p *peer) bool { return p.graphs[s.id] == nil }) {
+		t.Error("the whole pool has the records, though only some of it was needed")
+	}
+
+	w.run(fanout.QuietAfter + fanout.ShrinkAfter + time.Minute)
+	if slices.ContainsFunc(s.relays, func(p *peer) bool { return len(p.ends) > 0 }) {
+		t.Error("a relay is still connected long after the last write")
+	}
+	if s.edit(50*time.Millisecond, s.readers...); s.sentBy(s.relays) > 0 {
+		t.Error("relays are still in use")
+	}
+}
+
+func TestTheOtherHostsShareReadersWhereThereIsNoPool(t *testing.T) {
+	_, s := newStory(t, 36, 0)
+	s.breaks()
+	s.edit(70*time.Millisecond, s.readers...)
+	for _, host := range s.hosts {
+		if sent := s.copies[host]; sent < 6 || sent > 20 {
+			t.Errorf("%s sends %d copies", host, sent)
+		}
+	}
+}
+
+func TestASlowRelayGetsFewerReadersThanAFastOne(t *testing.T) {
+	_, s := newStory(t, 60, 2)
+	slow, fast := s.relays[0], s.relays[1]
+	slow.restartWith(20 * megabit)
+	fast.restartWith(400 * megabit)
+	s.breaks()
+	if s.edit(70*time.Millisecond, s.readers...); s.copies[slow] > 3 || s.copies[fast] < 20 {
+		t.Errorf("the slow relay sends %d copies, and the fast one %d", s.copies[slow], s.copies[fast])
+	}
+}
+
+func TestARelayThatFailsCostsOneWriteUnderTwoSeconds(t *testing.T) {
+	for name, fail := range map[string]func(*peer){
+		"crashed": (*peer).crash,
+		"frozen":  func(p *peer) { p.pause(time.Hour) },
+		"dropping writes": func(p *peer) {
+			p.w.net.withhold = func(from *end, frame []byte) bool { return from.owner == p && len(frame) > 10_000 }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, s := newStory(t, 60, 12)
+			s.breaks()
+			fail(s.busiest(s.relays))
+			s.edit(1500*time.Millisecond, s.readers...)
+			s.w.run(100 * time.Millisecond)
+			for range 10 {
+				s.edit(150*time.Millisecond, s.readers...)
+			}
+		})
+	}
+}
+
+func TestARelaySendsNothingUnderACutOrWithoutALease(t *testing.T) {
+	w, s := newStory(t, 60, 12)
+	s.breaks()
+	relay := s.busiest(s.relays)
+	var fed []*peer
+	w.onSend = func(from, to *peer, m protocol.Message) {
+		if _, ok := m.(*protocol.Item); ok && from == relay {
+			fed = append(fed, to)
+		}
+	}
+	s.edit(time.Second, s.readers...)
+	gone := fed[0]
+	s.owner.start()
+	w.run(2 * time.Second)
+	w.must(s.remove(s.owner, gone, s.root))
+	w.run(time.Second)
+	s.readers = slices.DeleteFunc(s.readers, func(p *peer) bool { return p == gone })
+	if fed = nil; s.edit(time.Second, s.readers...).readBy(gone) == nil || len(fed) == 0 || slices.Contains(fed, gone) {
+		t.Fatalf("after the removal of %s, the relay sent to %v", gone, fed)
+	}
+
+	// Its host goes on sending it writes, but no longer answers for the lease.
+	w.net.withhold = func(from *end, frame []byte) bool {
+		_, m, _ := protocol.Decode(frame)
+		_, renewed := m.(*protocol.Renewed)
+		return renewed && from.other.owner == relay
+	}
+	for range 60 {
+		s.edit(2*time.Second, s.readers...)
+	}
+	fed = nil
+	if s.edit(2*time.Second, s.readers...); len(fed) > 0 {
+		t.Errorf("a minute without a lease, the relay sent to %v", fed)
+	}
+}
