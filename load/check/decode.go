@@ -32,7 +32,7 @@ func decodeRecord(raw []byte) (*model.Record, authority.SpaceID, error) {
 	m := &model.Record{
 		ID: r.ID(), Kind: kinds[r.Kind()], Past: plainIDs(r.Past()), Signer: r.DeviceRecord(), Key: r.Signer(),
 		Owners: plainIDs(r.Owners()), Person: r.Person(), Scope: r.Scope(), ToScope: r.Audience().Scope,
-		Level: levels[r.Level()], CanShare: r.CanShare(), Via: r.Via(), Target: r.Target(),
+		Level: levels[r.Level()], CanShare: r.CanShare(), Relay: r.Relay(), Via: r.Via(), Target: r.Target(),
 		Keep: plainIDs(r.Keep()), Overrides: plainIDs(r.Overrides()), Lease: time.Duration(r.Lease()) * time.Second,
 	}
 	if chain := r.Chain(); !chain.IsZero() {

@@ -162,7 +162,7 @@ func (e *ending) conclude(ctx context.Context, s *space, byDevice map[identity.D
 	var members, former []standing
 	digest := spaceDigest{Space: keyOf(s.id) >> digestShift}
 	for _, device := range truth.Devices() {
-		if !truth.Member(device) {
+		if !truth.Member(device) || truth.Relay(device) { // A relay is owed nothing, so any blob that it lists is one too many.
 			continue
 		}
 		if e.run.linked(device, device, e.run.Healed.Add(Patience).UnixNano(), 0) {

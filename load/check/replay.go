@@ -22,6 +22,7 @@ type trial struct {
 	holdings  map[*content][]holding
 	receipted map[*content]int64 // when the author first accepted a receipt from another machine
 	arrivals  map[*record][]arrival
+	passedOn  map[*content]int64 // when a relay first sent it
 	leaks     exposures
 	against   map[identity.DeviceID][]*model.Node
 
@@ -223,7 +224,7 @@ func (r *replay) stored(e history.Event, c *content) {
 	}
 	r.held[c], r.itemDurable[c] = true, at
 	// At a start the items are read before the records.
-	permitted := replayed || r.view.DeviceLevel(r.peer.device, c.Scope) >= model.Hold
+	permitted := replayed || r.view.DeviceLevel(r.peer.device, c.Scope) >= model.Hold && !r.view.Relay(r.peer.device)
 	r.holdings[c] = append(r.holdings[c], holding{r.peer, e.At, at, permitted})
 
 	if c.Author == r.peer.device && c.Kind.OfDocument() && !r.authored[c] {
@@ -236,7 +237,7 @@ func (r *replay) stored(e history.Event, c *content) {
 }
 
 func (r *replay) accepted(e history.Event, c *content) {
-	if r.machine.peers[e.A] == nil && r.view.DeviceLevel(r.machine.device(e.A), c.Scope) >= model.Hold && c.Author == r.peer.device {
+	if r.machine.peers[e.A] == nil && r.view.DeviceLevel(r.machine.device(e.A), c.Scope) >= model.Hold && !r.view.Relay(r.machine.device(e.A)) && c.Author == r.peer.device {
 		r.markReceipted(c, e.At)
 	}
 }

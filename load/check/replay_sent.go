@@ -16,6 +16,9 @@ func (r *replay) sent(e history.Event, to identity.DeviceID) {
 		r.sentItem(e, to, m.items[e.B])
 	case evSentScope:
 		r.sentContent(e.At, to, m.scopes[e.B].id, "a digest or hint")
+		if r.view.Relay(to) {
+			r.found.fail(PermittedSends, "peer %v sent the relay %v a digest or hint", r.name(), short(to))
+		}
 	case evSentRecords:
 		r.sentRecords(to, r.life.list(e), m.copies)
 	case evSentHeads:
@@ -67,7 +70,7 @@ func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
 
 	_, stored := r.itemDurable[c]
 	switch {
-	case !stored:
+	case !stored && !r.passesOn(c, e.At):
 		r.found.fail(NoSideDoor, "peer %v sent %v, which it never stored whole", r.name(), short(c.ID))
 	case e.C&flagWrongBytes != 0:
 		r.found.fail(NoSideDoor, "peer %v sent bytes that item %v does not account for", r.name(), short(c.ID))
@@ -77,11 +80,36 @@ func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
 	if e.C&flagPlaintext != 0 {
 		r.found.fail(NoMetadata, "peer %v sent plaintext in %v to %v", r.name(), short(c.ID), short(to))
 	}
+	if c.Kind != item.Version && r.view.Relay(to) {
+		r.found.fail(PermittedSends, "peer %v sent the relay %v an item that is no version", r.name(), short(to))
+	}
 	if c.Kind == item.Envelope {
 		r.found.expect(to == c.To || r.view.Host(to), KeysToReaders, "peer %v sent %v an envelope for someone else", r.name(), short(to))
 	}
 	if permitted && len(c.Blobs) > 0 {
 		r.noteExposure(e.At, to, c)
+	}
+}
+
+// passesOn reports whether this peer is a relay that may send an item without storing it, and notes that it did.
+func (r *replay) passesOn(c *content, at int64) bool {
+	if c.Kind != item.Version || !r.view.Relay(r.peer.device) {
+		return false
+	}
+	if first, ok := r.passedOn[c]; !ok || at < first {
+		r.passedOn[c] = at
+	}
+	return true
+}
+
+// judgeRelays checks that what relays passed on had been stored whole by a community peer first.
+func (t *trial) judgeRelays() {
+	for c, at := range t.passedOn {
+		t.judgeAuthor(c)
+		if t.run.alone() {
+			t.found.expect(slices.ContainsFunc(t.holdings[c], func(h holding) bool { return h.peer.community && h.permitted && h.storedAt <= at }),
+				NoSideDoor, "a relay sent %v before any host had stored it", short(c.ID))
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 	"sync"
 
 	"harborline/internal/identity"
@@ -71,25 +72,45 @@ func (p *Plan) Card(id PersonID) identity.Card {
 func (p *Plan) Hosts(id SpaceID) []PeerID {
 	w := p.Workload
 	return append([]PeerID(nil), p.Keys.hosts.get(id, func() []PeerID {
-		directory := p.Keys.directory.get(0, func() map[identity.DeviceID]PeerID {
-			peers := make(map[identity.DeviceID]PeerID, w.CommunityPeers)
-			for id := range PeerID(w.CommunityPeers) {
-				peers[p.Device(id).ID()] = id
-			}
-			return peers
-		})
-		entries := make([]mesh.Entry, w.CommunityPeers)
-		for i := range entries {
-			entries[i].Key = p.Device(PeerID(i)).ID()
-		}
 		space := p.Spaces[id]
-		ranked := mesh.RankHosts(entries, p.Keys.Person(space.Owner).Person(), derive(w.Seed, "space", int(id)))
+		ranked := p.peersOf(mesh.RankHosts(p.entries(), p.Keys.Person(space.Owner).Person(), derive(w.Seed, "space", int(id))))
 		meanBlob := min(w.BlobBytes.Median*math.Exp(w.BlobBytes.Sigma*w.BlobBytes.Sigma/2), float64(w.BlobBytes.Max))
 		traffic := mesh.Traffic{Writes: space.WritesPerSecond, Bytes: space.WritesPerSecond * float64(w.Writes.BlobsPerWrite) * meanBlob}
-		hosts := make([]PeerID, min(mesh.HostCount(space.Size*w.Devices/w.People, traffic), len(ranked)))
-		for i := range hosts {
-			hosts[i] = directory[ranked[i].Key]
-		}
-		return hosts
+		return ranked[:min(mesh.HostCount(space.Size*w.Devices/w.People, traffic), len(ranked))]
 	})...)
+}
+
+// Relays returns the pool that the product's own placement grants a space.
+func (p *Plan) Relays(id SpaceID) []PeerID {
+	count := mesh.RelayCount(len(p.Readers(p.Spaces[id].Root, SetUp)))
+	if count == 0 {
+		return nil
+	}
+	hosts, ranked := p.Hosts(id), p.peersOf(mesh.RankRelays(p.entries(), derive(p.Workload.Seed, "space", int(id))))
+	ranked = slices.DeleteFunc(ranked, func(peer PeerID) bool { return slices.Contains(hosts, peer) })
+	return ranked[:min(count, len(ranked))]
+}
+
+// entries returns the directory of a network in which every community peer hosts for anyone.
+func (p *Plan) entries() []mesh.Entry {
+	entries := make([]mesh.Entry, p.Workload.CommunityPeers)
+	for i := range entries {
+		entries[i].Key = p.Device(PeerID(i)).ID()
+	}
+	return entries
+}
+
+func (p *Plan) peersOf(entries []mesh.Entry) []PeerID {
+	directory := p.Keys.directory.get(0, func() map[identity.DeviceID]PeerID {
+		peers := map[identity.DeviceID]PeerID{}
+		for i, e := range p.entries() {
+			peers[e.Key] = PeerID(i)
+		}
+		return peers
+	})
+	peers := make([]PeerID, len(entries))
+	for i, e := range entries {
+		peers[i] = directory[e.Key]
+	}
+	return peers
 }

@@ -70,12 +70,16 @@ func RankHosts(entries []Entry, owner identity.PersonID, salt [32]byte) []Entry 
 // ProposeHosts asks the best-ranked peers whether they would host a space of these owners, and
 // returns the cards of up to n that said yes. So a peer that has just died is never proposed.
 func (m *Mesh) ProposeHosts(ctx context.Context, owners []identity.PersonID, salt [32]byte, n int, exclude []identity.DeviceID) ([]identity.Card, error) {
+	return m.propose(ctx, owners, n, exclude, func() []Seed { return m.candidates(owners[0], salt) })
+}
+
+func (m *Mesh) propose(ctx context.Context, owners []identity.PersonID, n int, exclude []identity.DeviceID, ranked func() []Seed) ([]identity.Card, error) {
 	if len(owners) == 0 || len(owners) > maxOwners || n < 1 {
 		return nil, fmt.Errorf("hosts are proposed for 1 to %d owners, and at least one at a time", maxOwners)
 	}
 	m.awaitDirectory(ctx)
 	m.refresh(ctx)
-	peers := slices.DeleteFunc(m.candidates(owners[0], salt), func(s Seed) bool { return slices.Contains(exclude, s.Key) })
+	peers := slices.DeleteFunc(ranked(), func(s Seed) bool { return slices.Contains(exclude, s.Key) })
 	cards, err := canvass[identity.Card]{
 		peers: peers[:min(len(peers), n+spareHosts)],
 		width: n,

@@ -94,10 +94,17 @@ func (v *View) Admitted(device ID) bool {
 	})
 }
 
-// Host reports whether a device has a live hold grant.
+// Host reports whether a device has a live hold grant that is not a relay's.
 func (v *View) Host(device ID) bool {
 	return slices.ContainsFunc(v.space.devices[device], func(d *Node) bool {
-		return v.Live(d) && slices.ContainsFunc(v.space.toPerson[d.Person], func(g *Node) bool { return g.Level == Hold && v.Live(g) })
+		return v.Live(d) && slices.ContainsFunc(v.space.toPerson[d.Person], func(g *Node) bool { return g.Level == Hold && !g.Relay && v.Live(g) })
+	})
+}
+
+// Relay reports whether a device is a member by relays' grants alone.
+func (v *View) Relay(device ID) bool {
+	return v.Member(device) && !slices.ContainsFunc(v.space.devices[device], func(d *Node) bool {
+		return v.Live(d) && (v.space.isOwner(d.Person) || slices.ContainsFunc(v.space.toPerson[d.Person], func(g *Node) bool { return !g.Relay && v.Live(g) }))
 	})
 }
 

@@ -61,6 +61,8 @@ func (s *Space) grantFlaw(n *Node, owner bool) string {
 	switch {
 	case n.Level < Hold || n.Level > Admin:
 		return "it has no level"
+	case n.Relay && n.Level != Hold:
+		return "only a hold grant makes a relay"
 	case !admin && !shared:
 		return "it does not narrow its parent"
 	case n.Level == Hold:

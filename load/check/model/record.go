@@ -68,6 +68,8 @@ type Record struct {
 	ToScope  ID
 	Level    Level
 	CanShare bool
+	// Relay marks a hold grant that makes no host.
+	Relay bool
 	// Via is the signer's own grant, or zero.
 	Via ID
 	// Target is the grant that a revoke cuts or that a device record names.
