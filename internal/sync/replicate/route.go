@@ -324,6 +324,7 @@ func later(a, b time.Time) time.Time {
 
 // routeToMembers keeps each scope in step with the first few of its holders that
 // answer. Everyone goes down the same list, so those who can reach each other meet.
+// The scope's writers come first, since a reader's receipt may not save a write.
 func (s *space) routeToMembers() {
 	r := &s.routes
 	if r.members == nil {
@@ -336,12 +337,14 @@ func (s *space) routeToMembers() {
 			continue
 		}
 		var count [up + 1]int
-		for _, member := range r.members {
-			if count[up] >= directPeers || count[hopeful] >= directDials || count[down] >= directReach {
-				break
-			}
-			if s.holds(member, sc) {
-				count[s.join(member, protocol.Full, otherBackoff)]++
+		for _, writers := range [...]bool{true, false} {
+			for _, member := range r.members {
+				if count[up] >= directPeers || count[hopeful] >= directDials || count[down] >= directReach {
+					break
+				}
+				if writers == (s.graph.DeviceLevel(member, sc.id) >= authority.Write) && s.holds(member, sc) {
+					count[s.join(member, protocol.Full, otherBackoff)]++
+				}
 			}
 		}
 	}
