@@ -10,11 +10,14 @@ const (
 	// hopCost is added to a hop, for checking the write and for the chance of a queue.
 	hopCost = 8 * time.Millisecond
 	// leastGain is the share of the wait that one more carrier must save.
-	leastGain = 0.04
+	leastGain = 0.06
 	// tolerance is how much slower than the best a plan may become before readers are moved.
 	tolerance = 0.2
-	// leastSpare is the share of its capacity that a full uplink is taken to have left.
-	leastSpare = 0.1
+	// tight is the spare share of an uplink below which it counts as filling up.
+	tight = 0.25
+	// narrowBelow and broadAbove are in bytes a second.
+	narrowBelow = 30e6 / 8
+	broadAbove  = 45e6 / 8
 	// forever bounds a wait, so that sums of them cannot overflow.
 	forever = time.Hour
 

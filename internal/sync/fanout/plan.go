@@ -7,6 +7,7 @@
 package fanout
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -27,8 +28,17 @@ type Uplink struct {
 // time returns how long the first few copies of a write take, on an uplink that sends so many of each.
 // The fuller the uplink, the more other writes they have to share it with.
 func (u Uplink) time(t Traffic, first, copies int) time.Duration {
-	spare := max(u.Free-float64(copies)*t.Rate, u.Capacity*leastSpare, 1)
-	return time.Duration(min(float64(first)*t.Size/spare, forever.Seconds()) * float64(time.Second))
+	spare := u.Free - float64(copies)*t.Rate
+	if knee := u.Capacity * tight; spare < knee && knee > 0 { // It never reaches zero, so that the less overloaded still wins.
+		spare = knee * math.Exp(spare/knee-1)
+	}
+	return time.Duration(min(float64(first)*t.Size/max(spare, 1), forever.Seconds()) * float64(time.Second))
+}
+
+// Narrow reports whether a host's uplink is too slow for it to be a primary, where there is a choice.
+// It would take too long even to hand a write on. Near the limit the answer stays as it was.
+func Narrow(was bool, capacity float64) bool {
+	return capacity > 0 && (capacity < narrowBelow || was && capacity < broadAbove)
 }
 
 // Carrier is a peer that could pass writes on.
