@@ -12,8 +12,6 @@ import (
 	"harborline/internal/sync/protocol"
 )
 
-const megabit = 1e6 / 8
-
 func (p *peer) restartWith(capacity float64) {
 	p.node.Commit()
 	p.capacity = capacity
@@ -41,9 +39,9 @@ func playRelayed(t *testing.T, seed uint64) {
 	t.Helper()
 	r := newSchedule(t, seed, 2*int(seed/2%2), pace(seed%2))
 	for _, host := range r.hosts {
-		host.restartWith(megabit / 10)
+		host.restartWith(mbit(0.1))
 	}
-	relays := r.addRelays(3, 100*megabit)
+	relays := r.addRelays(3, mbit(100))
 	r.staff(r.people[3:]...)
 	r.save(r.owner, r.root, "first")
 	r.w.run(3 * time.Second)
@@ -69,10 +67,10 @@ func newStory(t *testing.T, readers, relays int) (*world, *story) {
 	s := &story{}
 	for i := range 3 {
 		s.hosts = append(s.hosts, w.host(fmt.Sprint("host", i)))
-		s.hosts[i].restartWith(100 * megabit)
+		s.hosts[i].restartWith(mbit(100))
 	}
 	s.space = w.space(w.person("owner"), s.hosts...)
-	s.relays = s.addRelays(relays, 100*megabit)
+	s.relays = s.addRelays(relays, mbit(100))
 	for i := range readers {
 		s.readers = append(s.readers, w.person(fmt.Sprint("reader", i)))
 	}
@@ -164,8 +162,8 @@ func TestTheOtherHostsShareReadersWhereThereIsNoPool(t *testing.T) {
 func TestASlowRelayGetsFewerReadersThanAFastOne(t *testing.T) {
 	_, s := newStory(t, 60, 2)
 	slow, fast := s.relays[0], s.relays[1]
-	slow.restartWith(20 * megabit)
-	fast.restartWith(400 * megabit)
+	slow.restartWith(mbit(20))
+	fast.restartWith(mbit(400))
 	s.breaks()
 	if s.edit(70*time.Millisecond, s.readers...); s.copies[slow] > 3 || s.copies[fast] < 20 {
 		t.Errorf("the slow relay sends %d copies, and the fast one %d", s.copies[slow], s.copies[fast])

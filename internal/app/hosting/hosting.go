@@ -1,4 +1,4 @@
-// Package hosting chooses, lists and dismisses a space's hosts.
+// Package hosting chooses, lists and dismisses a space's hosts and relays.
 package hosting
 
 import (
@@ -123,8 +123,14 @@ func (s *Service) List(space string) ([]schema.Host, error) {
 
 // describeHosts lists a space's hosts, and those that some cuts have dismissed.
 func (s *Service) describeHosts(space authority.SpaceID, dismissals ...*authority.Record) ([]schema.Host, error) {
+	return s.describe(space, func(g *authority.Graph) []identity.DeviceID {
+		return slices.Concat(g.Hosts(), records.HostsCutBy(g, dismissals))
+	})
+}
+
+func (s *Service) describe(space authority.SpaceID, which func(*authority.Graph) []identity.DeviceID) ([]schema.Host, error) {
 	chains, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) (chains []identity.Chain, _ error) {
-		for _, device := range slices.Concat(g.Hosts(), records.HostsCutBy(g, dismissals)) {
+		for _, device := range which(g) {
 			chain, _ := g.ChainOf(device)
 			chains = append(chains, chain)
 		}
@@ -216,10 +222,13 @@ func (s *Service) Abandon(ctx context.Context, req schema.AbandonRequest) ([]sch
 	return s.hostsAfter(space, describe.DoneHere(cmp.Or(s.Node.Override(space, key), s.Node.Sync(ctx))))
 }
 
-// resolveHost reads the card, contact name, address, or start of the ID of one of a space's hosts,
+// resolveHost reads the card, contact name, address, or start of the ID of one of a space's hosts or relays,
 // which may be one whose dismissal is still pending.
 func (s *Service) resolveHost(space authority.SpaceID, text string) (schema.Host, error) {
-	hosts, err := s.describeHosts(space, s.Ledger.PendingIn(space)...)
+	pending := s.Ledger.PendingIn(space)
+	hosts, err := s.describe(space, func(g *authority.Graph) []identity.DeviceID {
+		return slices.Concat(g.Hosts(), records.HostsCutBy(g, pending), g.Relays())
+	})
 	if err != nil {
 		return schema.Host{}, err
 	}

@@ -95,6 +95,7 @@ func (pl *placement) Review(ctx context.Context) {
 		pl.spaces[space] = history
 		if status.State != replicate.Behind {
 			s.Life.LogFailure("placing a space", s.place(ctx, space, traffic, dead))
+			s.Life.LogFailure("granting relays", s.fillPool(ctx, space))
 		}
 	}
 }
@@ -180,9 +181,9 @@ func (s *Service) place(ctx context.Context, space authority.SpaceID, traffic me
 		dismissed    int
 	)
 	if err := s.Node.Graph(space, func(g *authority.Graph) {
-		owners, hosts, tried = g.Owners(), g.Hosts(), slices.Concat(g.Hosts(), g.FormerHosts())
+		owners, hosts, tried = g.Owners(), g.Hosts(), slices.Concat(g.Hosts(), g.FormerHosts(), g.FormerRelays())
 		dismissed = len(g.FormerHosts())
-		wanted = mesh.HostCount(len(g.Members())-len(hosts), traffic)
+		wanted = mesh.HostCount(audience(g), traffic)
 	}); err != nil {
 		return err
 	}

@@ -61,6 +61,8 @@ const (
 	Lagging
 	// Newcomer means that the receiver is a host that, for all it knows, has never had the space before.
 	Newcomer
+	// Narrow means that it is a host with a slow uplink, and should be a primary only for want of another.
+	Narrow
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.

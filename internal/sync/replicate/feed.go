@@ -40,8 +40,8 @@ func (c *channel) fromCarrier() bool { return c.mode == protocol.Feed && c.opene
 // withRelay reports whether the other end is a relay.
 func (c *channel) withRelay() bool { return c.space.graph != nil && c.space.graph.IsRelay(c.link.peer) }
 
-// carries reports whether the other end would pass live versions on, if it were given them.
-func (c *channel) carries() bool {
+// canCarry reports whether the other end would pass live versions on, if it were given them.
+func (c *channel) canCarry() bool {
 	return c != nil && !c.closed && c.link.well() && c.answered() && c.membership == authority.Member && c.theirs&protocol.Ready != 0
 }
 
@@ -86,7 +86,7 @@ func (s *space) routeToCarrier() {
 	r, using := &s.routes, nobody
 	if r.primary != nil && r.primary.feeding.asked != nobody {
 		for _, carrier := range [...]identity.DeviceID{r.primary.feeding.using, r.primary.feeding.asked} {
-			if s.mayCarry(carrier) && s.openFeed(carrier).carries() {
+			if s.mayCarry(carrier) && s.openFeed(carrier).canCarry() {
 				using = carrier
 			}
 		}

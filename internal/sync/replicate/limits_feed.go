@@ -7,9 +7,9 @@ const (
 	// maxPassed bounds the versions that a relay remembers having passed on.
 	maxPassed = 256
 
-	// steerEvery is how often a crowded host looks at its use of carriers, and gatherLoads how long it waits for more first answers.
-	steerEvery  = time.Second
-	gatherLoads = 50 * time.Millisecond
+	// steerEvery is how often a crowded host looks at its use of carriers, and gatherAnswers how soon after news.
+	steerEvery    = time.Second
+	gatherAnswers = 50 * time.Millisecond
 	// loadEvery is how often it asks a carrier for its load, and loadLasts how long the answer is good for.
 	loadEvery = 2 * time.Second
 	loadLasts = 3 * loadEvery

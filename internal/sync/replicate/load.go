@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"time"
 
 	"harborline/internal/sync/fanout"
@@ -28,7 +29,7 @@ func (s *space) countCopy(m *protocol.Item) {
 // load describes this node's uplink, as one space sees it.
 func (s *space) load() protocol.Load {
 	n := s.n
-	load := protocol.Load{Capacity: uint64(n.cfg.Capacity), Taken: uint64(max(0, n.copies.Rate(n.now)-s.copies.Rate(n.now)))}
+	load := protocol.Load{Capacity: uint64(cmp.Or(n.cfg.Capacity, n.uplink.Load(n.now).Capacity)), Taken: uint64(max(0, n.copies.Rate(n.now)-s.copies.Rate(n.now)))}
 	for _, c := range s.channels {
 		if c.takesFeed() || c.isReader() && c.feeding.using == nobody {
 			load.Copies++
@@ -59,7 +60,7 @@ func (c *channel) onLoad(m *protocol.Load) {
 	if now := c.link.n.now; c.load.askedAt.After(c.load.at) {
 		first := !c.knowsLoad()
 		if c.load.Load, c.load.at = *m, now; first {
-			c.space.steerIn(gatherLoads)
+			c.space.steerIn(gatherAnswers)
 		}
 	}
 }

@@ -54,7 +54,7 @@ type Config struct {
 	Admit func(owners []identity.PersonID) bool
 	// Quota and SpaceQuota bound the bytes held in all and for one space. Zero is no bound.
 	Quota, SpaceQuota int64
-	// Capacity is the uplink in bytes a second, for a caller that knows it, as a simulation does.
+	// Capacity, if set, replaces the measured uplink in sharing out readers. It is in bytes a second, and is for tests.
 	Capacity float64
 	// Retired reports whether a chain passes through a key known to be retired.
 	// It is called under the node's lock.

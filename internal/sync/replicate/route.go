@@ -19,6 +19,8 @@ const (
 	hostsPerDevice = 2
 	// fewHosts is the most hosts among which all devices prefer the same one.
 	fewHosts = 3
+	// maxNarrowHosts is how many slow hosts a device tries in search of a quicker primary.
+	maxNarrowHosts = 4
 	// maxShortcutHosts is the most hosts that a writer sends its writes to itself.
 	maxShortcutHosts = 6
 	// directPeers is how many members a device keeps in step with when no host is in reach.
@@ -243,7 +245,7 @@ func (s *space) routeToHosts() bool {
 	var best *channel
 	counted := 0
 	for _, host := range candidates {
-		if counted >= need && (r.primary == nil || r.primary.link.peer != host) {
+		if counted >= need && (!best.narrow() || counted >= maxNarrowHosts) && (r.primary == nil || r.primary.link.peer != host) {
 			continue
 		}
 		c, h := s.reach(host, protocol.Quiet, hostBackoff)
@@ -253,7 +255,7 @@ func (s *space) routeToHosts() bool {
 		if h == down {
 			continue
 		}
-		if counted++; counted == 1 {
+		if counted++; counted == 1 || best.narrow() && !c.narrow() {
 			best = c
 		}
 		if h == up {
@@ -278,6 +280,8 @@ func (s *space) routeToHosts() bool {
 	}
 	return counted > 0
 }
+
+func (c *channel) narrow() bool { return c != nil && c.theirs&protocol.Narrow != 0 }
 
 // choosePrimary keeps a primary that works, until a better host has been well for a while.
 // best is the preferred host that is up or hopeful, and nil while it is being dialled.

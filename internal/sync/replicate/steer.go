@@ -20,6 +20,10 @@ type steering struct {
 	// at is when to look at it again, or zero.
 	at    time.Time
 	pacer fanout.Pacer
+	// narrow is set while devices are told to prefer another host.
+	narrow bool
+	// carrying are the carriers that readers have moved to.
+	carrying []identity.DeviceID
 	// relays are those that get live versions from here, or are being called to.
 	relays []recruit
 	// shunned are carriers that have failed, and until when they are left alone.
@@ -48,7 +52,7 @@ type carrier struct {
 	readers []*channel
 }
 
-func (k *carrier) ready() bool { return k.channel.carries() && k.channel.knowsLoad() }
+func (k *carrier) ready() bool { return k.channel.canCarry() && k.channel.knowsLoad() }
 
 // isReader reports whether the other end is a device whose primary this is.
 func (c *channel) isReader() bool {
@@ -72,6 +76,10 @@ func (s *space) tickSteering() {
 	maps.DeleteFunc(st.shunned, func(_ identity.DeviceID, until time.Time) bool { return s.n.reached(until) })
 	readers := slices.DeleteFunc(slices.Clone(s.channels), func(c *channel) bool { return !c.isReader() })
 	problem := fanout.Problem{Readers: len(readers), Own: uplinkOf(s.load())}
+	if narrow := s.host && fanout.Narrow(st.narrow, problem.Own.Capacity); narrow != st.narrow {
+		st.narrow = narrow
+		s.stir()
+	}
 	if s.host && problem.Own.Capacity > 0 {
 		problem.Traffic = s.traffic.Traffic(now)
 	}
@@ -82,7 +90,7 @@ func (s *space) tickSteering() {
 		s.shareOut(problem, slices.DeleteFunc(carriers, func(k *carrier) bool { return !k.ready() }), readers)
 		s.steerIn(steerEvery)
 	}
-	s.putCarriersFirst(readers)
+	s.orderCopies(readers)
 }
 
 // onReadersFeed takes a reader's word for where it gets live versions from.
@@ -92,7 +100,7 @@ func (c *channel) onReadersFeed(using identity.DeviceID) {
 		c.giveUpCarrier()
 	}
 	f.using = using
-	c.space.steerIn(steerEvery)
+	c.space.steerIn(gatherAnswers)
 }
 
 func (c *channel) giveUpCarrier() {
@@ -149,7 +157,7 @@ func (s *space) carriers(readers []*channel) (list []*carrier) {
 		}
 	}
 	for _, c := range s.channels {
-		if k := byID[c.link.peer]; k != nil && !k.channel.carries() {
+		if k := byID[c.link.peer]; k != nil && !k.channel.canCarry() {
 			k.channel = c
 		}
 	}
@@ -207,10 +215,10 @@ func (s *space) usualTrip() (trip time.Duration) {
 // recruit calls the relays that the best plan would use, and lets go of those that have long been unneeded.
 func (s *space) recruit(problem fanout.Problem, carriers []*carrier) {
 	st, now := &s.steering, s.n.now
-	carriers = slices.DeleteFunc(slices.Clone(carriers), func(k *carrier) bool { return s.graph.IsHost(k.id) && !k.channel.carries() })
+	carriers = slices.DeleteFunc(slices.Clone(carriers), func(k *carrier) bool { return s.graph.IsHost(k.id) && !k.channel.canCarry() })
 	plan, starting := s.with(problem, carriers).Solve(), 0
 	for i, k := range carriers {
-		if k.channel.carries() {
+		if k.channel.canCarry() {
 			k.channel.askLoad()
 		}
 		r := st.find(k.id)
@@ -277,24 +285,27 @@ func (s *space) shareOut(problem fanout.Problem, carriers []*carrier, readers []
 	}
 }
 
-// putCarriersFirst orders the channels as the copies of a write should leave: first to those who pass
-// it on, so that they are sending while this node is, and last to hosts for whom no reader waits.
-func (s *space) putCarriersFirst(readers []*channel) {
-	carrying := map[identity.DeviceID]bool{}
+// passesOn reports whether readers wait for the other end to have a live write. Its copy goes
+// first, so that it is sending while this node is.
+func (c *channel) passesOn() bool {
+	s := c.space
+	return c.host && (!s.host || len(s.graph.Hosts()) > fewHosts || s.steering.narrow) || slices.Contains(s.steering.carrying, c.link.peer)
+}
+
+// orderCopies notes who carries, and has the copies of a write queued last for the hosts and relays that do not.
+func (s *space) orderCopies(readers []*channel) {
+	st := &s.steering
+	st.carrying = nil
 	for _, c := range readers {
-		carrying[c.feeding.using] = true
-	}
-	shareAudience := len(s.graph.Hosts()) > fewHosts
-	rank := func(c *channel) int {
-		switch {
-		case c.host && shareAudience:
-			return 0
-		case carrying[c.link.peer]:
-			return 1
-		case !c.host && !c.opener:
-			return 2
+		if using := c.feeding.using; using != nobody && using == c.feeding.asked && !slices.Contains(st.carrying, using) {
+			st.carrying = append(st.carrying, using)
 		}
-		return 3
 	}
-	slices.SortStableFunc(s.channels, func(a, b *channel) int { return rank(a) - rank(b) })
+	place := func(c *channel) int {
+		if c.host || c.opener {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(s.channels, func(a, b *channel) int { return place(a) - place(b) })
 }

@@ -1,0 +1,59 @@
+package hosting
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
+)
+
+// audience counts the devices that a space's hosts serve.
+func audience(g *authority.Graph) int { return len(g.Members()) - len(g.Hosts()) - len(g.Relays()) }
+
+// fillPool grants a space the relays that its audience could come to need, so that its hosts can call
+// on them while no owner is online. It replaces those that stay down. A source's space gets none.
+func (s *Service) fillPool(ctx context.Context, space authority.SpaceID) error {
+	var (
+		owners        []identity.PersonID
+		relays, tried []identity.DeviceID
+		wanted        int
+	)
+	if err := s.Node.Graph(space, func(g *authority.Graph) {
+		owners, relays, tried = g.Owners(), g.Relays(), slices.Concat(g.Members(), g.FormerHosts(), g.FormerRelays())
+		if len(g.Hosts()) > 0 {
+			wanted = mesh.RelayCount(audience(g))
+		}
+	}); err != nil || wanted == 0 || s.Catalog.IsDiscreet(catalog.RootOf(space)) {
+		return err
+	}
+	var dead []identity.DeviceID
+	for _, entry := range s.Mesh.Directory() {
+		if entry.Down && entry.DownFor >= s.ReplaceAfter && slices.Contains(relays, entry.Key) {
+			dead = append(dead, entry.Key)
+		}
+	}
+	lacking := wanted - len(relays) + len(dead)
+	if lacking <= 0 {
+		return nil
+	}
+	ctx, cancel := s.Life.Bound(ctx, placementTimeout)
+	defer cancel()
+	cards, err := s.Mesh.ProposeRelays(ctx, owners, space, lacking, tried)
+	if errors.Is(err, mesh.ErrNoHosts) {
+		return nil
+	}
+	for i := 0; err == nil && i < len(cards); i++ {
+		err = s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
+			_, grant, err := g.GrantCard(s.Device, cards[i], authority.Terms{Scope: space.Root(), Level: authority.Hold, Relay: true})
+			return grant, err
+		})
+	}
+	if replaced := dead[:min(len(dead), len(cards))]; err == nil && len(replaced) > 0 {
+		err = s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) { return s.dismissal(g, replaced...) })
+	}
+	return err
+}
