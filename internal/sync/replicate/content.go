@@ -54,6 +54,9 @@ func (n *Node) Uplink() uplink.Load {
 	return n.uplink.Load(n.now)
 }
 
+// passesOn reports whether the other end has readers of its own for a live write.
+func (c *channel) passesOn() bool { return c.host }
+
 // advance offers the small messages that no item is ahead of, and finds the channel's front. Lanes keep
 // their order, so a question about an item follows it, and so does the end of a comparison that missed it.
 func (c *channel) advance() {

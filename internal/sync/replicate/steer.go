@@ -285,9 +285,9 @@ func (s *space) shareOut(problem fanout.Problem, carriers []*carrier, readers []
 	}
 }
 
-// passesOn reports whether readers wait for the other end to have a live write. Its copy goes
+// forwards reports whether readers wait for the other end to have a live write. Its copy goes
 // first, so that it is sending while this node is.
-func (c *channel) passesOn() bool {
+func (c *channel) forwards() bool {
 	s := c.space
 	return c.host && (!s.host || len(s.graph.Hosts()) > fewHosts || s.steering.narrow) || slices.Contains(s.steering.carrying, c.link.peer)
 }
@@ -302,10 +302,13 @@ func (s *space) orderCopies(readers []*channel) {
 		}
 	}
 	place := func(c *channel) int {
-		if c.host || c.opener {
+		switch {
+		case c.forwards():
+			return 0
+		case !c.host && !c.opener:
 			return 1
 		}
-		return 0
+		return 2
 	}
 	slices.SortStableFunc(s.channels, func(a, b *channel) int { return place(a) - place(b) })
 }
