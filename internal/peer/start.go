@@ -135,6 +135,8 @@ func (p *Peer) openStore() (err error) {
 		HostsOnly: p.role == mesh.RoleSource || p.Self.IsAlias,
 		Store:     p.store,
 		Dial: func(ctx context.Context, space authority.SpaceID, device identity.DeviceID) (gate.Transport, error) {
+			ctx, cancel := context.WithTimeout(ctx, p.mesh.DialPatience())
+			defer cancel()
 			conn, err := p.reach.Dial(ctx, space, device)
 			if err != nil {
 				return nil, err

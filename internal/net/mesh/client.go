@@ -17,9 +17,17 @@ type caller func(context.Context, *request) (*reply, error)
 // slowLink is the rate, in bytes a second, that timeouts allow for on top of a round trip.
 const slowLink = 16 << 10
 
+// attempt returns how long a dial, or a request and its reply, may take.
+func (m *Mesh) attempt() time.Duration { return m.config.Endpoint.Patience(m.timing.attempt) }
+
+// DialPatience returns how long to allow for reaching a peer, which may take a request before the dial.
+func (m *Mesh) DialPatience() time.Duration {
+	return m.config.Endpoint.Patience(m.timing.attempt * 5 / 3)
+}
+
 // patience returns how long a request of this size may take.
 func (m *Mesh) patience(size int) time.Duration {
-	return m.timing.attempt + time.Duration(size)*time.Second/slowLink
+	return m.attempt() + time.Duration(size)*time.Second/slowLink
 }
 
 // watch closes c if ctx ends, or if nothing at all arrives for a whole period, which is how frozen
@@ -82,14 +90,14 @@ func (m *Mesh) route(to Seed) string {
 
 // dialNamed connects with this device's key.
 func (m *Mesh) dialNamed(ctx context.Context, to Seed) (*wire.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, m.timing.attempt)
+	ctx, cancel := context.WithTimeout(ctx, m.attempt())
 	defer cancel()
 	return m.config.Endpoint.Dial(ctx, m.route(to), wire.Mesh, to.Key)
 }
 
 // dialAnonymous connects with a throwaway key.
 func (m *Mesh) dialAnonymous(ctx context.Context, to Seed) (*wire.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, m.timing.attempt)
+	ctx, cancel := context.WithTimeout(ctx, m.attempt())
 	defer cancel()
 	return m.config.Endpoint.DialAnonymously(ctx, m.route(to), to.Key)
 }

@@ -140,7 +140,7 @@ func (m *Mesh) Recover(ctx context.Context, recovery *identity.Recovery) error {
 		try: func(ctx context.Context, home Seed) (struct{}, error) {
 			return struct{}{}, m.recoverFrom(ctx, home, recovery)
 		},
-	}.run(ctx, m.timing.attempt) // slow to hedge: a peer further down has nothing, and says so quickly
+	}.run(ctx, m.attempt()) // slow to hedge: a peer further down has nothing, and says so quickly
 	if err != nil {
 		return fmt.Errorf("read this person's list of spaces from their home peers: %w", err)
 	}
@@ -155,7 +155,7 @@ func (m *Mesh) recoverFrom(ctx context.Context, home Seed, recovery *identity.Re
 	}
 	defer l.close()
 	for {
-		stop := watch(ctx, l.conn, m.timing.attempt)
+		stop := watch(ctx, l.conn, m.attempt())
 		r, err := receive[reply](l.conn)
 		stop()
 		if err != nil {

@@ -142,6 +142,6 @@ func (m *Mesh) bootstrap(ctx context.Context) error {
 // awaitDirectory gives a device that has only just started the time to fetch its first directory.
 func (m *Mesh) awaitDirectory(ctx context.Context) {
 	if len(m.seeds.all()) > 0 {
-		await.Bell(m.listed).Wait(ctx, m.timing.attempt)
+		await.Bell(m.listed).Wait(ctx, m.attempt())
 	}
 }

@@ -150,7 +150,7 @@ func (r *relay) connect(ctx context.Context, caller *wire.Conn, target *spliceTa
 	select {
 	case other := <-c.answered:
 		r.pump(ctx, other, caller)
-	case <-time.After(2 * r.mesh.timing.attempt):
+	case <-time.After(2 * r.mesh.attempt()):
 	case <-ctx.Done():
 	}
 }

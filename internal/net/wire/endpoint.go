@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"harborline/internal/identity"
 )
@@ -35,6 +36,7 @@ type Endpoint struct {
 	config Config
 	cert   tls.Certificate
 	totals counters
+	dials  dialTimes
 }
 
 // Stats are an endpoint's totals, over all protocols.
@@ -120,14 +122,18 @@ func (e *Endpoint) clientConfig(protocol Protocol, expect identity.DeviceID) *tl
 	return config
 }
 
-func (e *Endpoint) dial(ctx context.Context, addr string, config *tls.Config) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+func (e *Endpoint) dial(ctx context.Context, addr string, config *tls.Config) (_ *Conn, err error) {
+	began := time.Now()
+	defer func() { e.dials.note(time.Since(began), err) }()
+	connecting, cancel := context.WithTimeout(ctx, maxPatience)
 	defer cancel()
-	stream, err := e.config.Network.Dial(ctx, addr)
+	stream, err := e.config.Network.Dial(connecting, addr)
 	if err != nil {
 		return nil, err
 	}
-	c, err := e.secure(ctx, stream, tls.Client, config)
+	shaking, cancel := context.WithTimeout(ctx, max(handshakeTimeout, slowDialFactor*time.Since(began)))
+	defer cancel()
+	c, err := e.secure(shaking, stream, tls.Client, config)
 	if errors.Is(err, ErrVersion) && e.config.OnMismatch != nil {
 		e.config.OnMismatch(addr)
 	}

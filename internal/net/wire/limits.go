@@ -15,8 +15,13 @@ const (
 	// maxUnsent bounds what the kernel queues but has not sent, so that an urgent frame waits for little.
 	maxUnsent = 128 << 10
 
-	// handshakeTimeout covers connecting, waiting for admission and the TLS handshake.
+	// handshakeTimeout covers waiting for admission and the TLS handshake, from when there is a connection.
 	handshakeTimeout = 10 * time.Second
+	// A dial may take slowDialFactor times as long as recent ones, and never more than maxPatience.
+	// While all run out of time, one in longTryEvery gets that factor more.
+	slowDialFactor = 3
+	longTryEvery   = 3
+	maxPatience    = time.Minute
 	// maxHandshakeBytes is what a peer may send before it has proved a key.
 	maxHandshakeBytes = 16 << 10
 	// maxPending is how many inbound connections may be short of a finished handshake.

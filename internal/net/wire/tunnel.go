@@ -11,14 +11,14 @@ import (
 // DialThrough opens a Sync connection inside the frames of carrier, whose other end passes them on
 // to a peer that calls AcceptThrough. The relay sees only TLS records. The new connection owns carrier.
 func (e *Endpoint) DialThrough(ctx context.Context, carrier *Conn, expect identity.DeviceID) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, e.Patience(handshakeTimeout))
 	defer cancel()
 	return e.secure(ctx, newTunnel(carrier), tls.Client, e.clientConfig(Sync, expect))
 }
 
 // AcceptThrough is the other end of DialThrough.
 func (e *Endpoint) AcceptThrough(ctx context.Context, carrier *Conn) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, e.Patience(handshakeTimeout))
 	defer cancel()
 	return e.secure(ctx, newTunnel(carrier), tls.Server, tlsConfig(e.cert, Sync))
 }

@@ -59,6 +59,8 @@ const (
 	batchBytes = 256 << 10
 	// streamingBytes is how much must arrive during a wait to suggest that more is queued behind it.
 	streamingBytes = batchBytes / 4
+	// movingBytes is the same for a Pong, which little can be queued ahead of: 100 kbit/s in the shortest wait.
+	movingBytes = 4 << 10
 	// recordsPerFrame keeps a long run of records from holding up live writes.
 	recordsPerFrame = 64
 	// manyRecords is the backlog that a device leaves to the hosts to give a new one.
@@ -103,7 +105,9 @@ const (
 	// already suspect and otherwise after routinePingWait, or four round trips if that is longer.
 	minPingWait     = 300 * time.Millisecond
 	routinePingWait = time.Second
-	// deadAfter closes a connection that is still silent so long after a ping.
+	// maxPingWait bounds that on a long path, so that a peer that is cut off still notices within 10 s.
+	maxPingWait = 4500 * time.Millisecond
+	// deadAfter closes a connection that is still silent so long after a ping, or four round trips if that is longer.
 	deadAfter = 4 * time.Second
 	// The side that dialled says something every beatAfter, and abandonedAfter closes a connection that does not.
 	beatAfter      = 15 * time.Second
@@ -114,7 +118,6 @@ const (
 	// unusedAfter closes a connection that carries no space.
 	unusedAfter = 20 * time.Second
 
-	dialTimeout = 5 * time.Second
 	// grace is how long a preferred peer may take to answer before the next is tried too.
 	grace = 700 * time.Millisecond
 	// Redials back off from minBackoff to hostBackoff for a host, and otherBackoff for others.

@@ -84,6 +84,9 @@ func (n *Node) Attach(t gate.Transport, dialed bool) *Link {
 	n.links = append(n.links, l)
 	if dialed {
 		l.send(&protocol.Hello{Chain: n.cfg.Device.Chain().Marshal()})
+		if r := n.remote(l.peer); r.dialing {
+			l.roundTrip = n.now.Sub(r.at) / 2 // Until it is measured: a dial takes two.
+		}
 		n.connected(l)
 	}
 	if n.closed || l.peer == n.self {

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,17 +19,26 @@ func (l *Link) well() bool { return !l.closed && !l.stalled }
 func (l *Link) silent() bool { return l.port.Received() == l.received }
 
 func (l *Link) observeRoundTrip(d time.Duration) {
-	if l.roundTrip == 0 {
+	if l.leastTrip == 0 {
 		l.roundTrip, l.leastTrip = d, d
 	}
 	l.leastTrip = min(l.leastTrip, d)
-	l.roundTrip += (min(d, deadAfter) - l.roundTrip) / 2
+	l.roundTrip += (min(d, l.deadTime()) - l.roundTrip) / 2
 }
+
+// distance is the round trip with no queue, as far as that is known.
+func (l *Link) distance() time.Duration { return cmp.Or(l.leastTrip, l.roundTrip) }
+
+// deadTime is how long a link may be silent after a ping before it is closed.
+func (l *Link) deadTime() time.Duration { return min(max(deadAfter, 4*l.distance()), abandonedAfter) }
+
+// allowance is how much longer than usual a far peer may take to become usable.
+func (l *Link) allowance() time.Duration { return max(0, 3*l.distance()-grace) }
 
 // hedgeTime is how long to wait for something before asking elsewhere: least, or two round trips.
 // Where everyone is slow, asking twice would only make them slower.
 func (l *Link) hedgeTime(least time.Duration) time.Duration {
-	return min(max(least, 2*l.roundTrip), deadAfter)
+	return min(max(least, 2*l.roundTrip), l.deadTime())
 }
 
 // justAnswered reports whether a recent ping has had its answer.
@@ -74,7 +84,7 @@ func (l *Link) ping(wait time.Duration) {
 		l.pingWanted = true
 		l.pumpNow.Ring()
 	}
-	l.pongBy = earlier(l.pongBy, l.n.now.Add(min(l.answerTime(wait), deadAfter/2)))
+	l.pongBy = earlier(l.pongBy, l.n.now.Add(min(l.answerTime(wait), l.deadTime()/2, maxPingWait)))
 	l.lookAt(l.pongBy)
 }
 
@@ -91,7 +101,7 @@ func (l *Link) lookAt(t time.Time) {
 func (l *Link) streaming() bool {
 	before := l.beforePong
 	l.beforePong = l.port.Received()
-	return l.beforePong-before >= streamingBytes
+	return l.beforePong-before >= movingBytes
 }
 
 // onPong takes the answer to any Ping as proof that both directions work, so a link
@@ -196,7 +206,7 @@ func (l *Link) inspect() {
 		unanswered = abandonedAfter
 	}
 	switch {
-	case min(silence, unanswered) >= deadAfter, max(silence, unanswered) >= abandonedAfter, n.now.Sub(l.usedAt) >= unusedAfter:
+	case min(silence, unanswered) >= l.deadTime(), max(silence, unanswered) >= abandonedAfter, n.now.Sub(l.usedAt) >= unusedAfter:
 		l.detach()
 	case quiet > 0 && silence >= time.Duration(l.patience*float64(quiet)),
 		l.sluggish() && n.now.Sub(l.pingedAt) >= pingAfter: // To see it recover.

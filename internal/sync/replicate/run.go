@@ -78,9 +78,7 @@ func (n *Node) runDial(ctx context.Context, d Dial) {
 		n.DialFailed(d.Peer)
 		return
 	}
-	attempt, cancel := context.WithTimeout(ctx, dialTimeout)
-	t, err := n.cfg.Dial(attempt, d.Space, d.Peer)
-	cancel()
+	t, err := n.cfg.Dial(ctx, d.Space, d.Peer)
 	if err != nil {
 		n.DialFailed(d.Peer)
 		return

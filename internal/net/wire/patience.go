@@ -1,0 +1,43 @@
+package wire
+
+import (
+	"errors"
+	"sync"
+	"time"
+)
+
+// dialTimes remembers how long this endpoint's dials take, which is mostly a matter of its own way to the network.
+type dialTimes struct {
+	mu sync.Mutex
+	// last are the two latest that succeeded. One slow dial proves little: its first packet may have been lost.
+	last [2]time.Duration
+	// timeouts counts those since that ran out of time.
+	timeouts int
+}
+
+func (d *dialTimes) note(took time.Duration, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var timeout interface{ Timeout() bool }
+	switch {
+	case err == nil && d.last[1] == 0:
+		d.last, d.timeouts = [2]time.Duration{took, took}, 0
+	case err == nil:
+		d.last, d.timeouts = [2]time.Duration{d.last[1], took}, 0
+	case errors.As(err, &timeout) && timeout.Timeout():
+		d.timeouts++
+	}
+}
+
+// Patience returns how long to allow for a dial, or for any other few round trips: least, or more if dials
+// have been slow. An endpoint that reaches nobody allows much longer now and then, in case it has been too hasty.
+func (e *Endpoint) Patience(least time.Duration) time.Duration {
+	d := &e.dials
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	patience := max(least, slowDialFactor*min(d.last[0], d.last[1]))
+	if e.totals.open.Load() == 0 && d.timeouts%longTryEvery == longTryEvery-1 {
+		patience *= slowDialFactor
+	}
+	return max(least, min(patience, maxPatience))
+}
