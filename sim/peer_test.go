@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/content/public"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -107,7 +108,7 @@ func (p *peer) start() {
 	p.graphs, p.stored, p.durable = map[authority.SpaceID]*authority.Graph{}, map[item.ID]store.Ref{}, 0
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
 	now := p.clock
-	p.node, err = replicate.Open(replicate.Config{Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,
+	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
 	w.must(err)
 	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, ExportDir: w.t.TempDir()})

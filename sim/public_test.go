@@ -10,6 +10,7 @@ import (
 	"harborline/internal/app/follow"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
+	"harborline/internal/content/public"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -147,8 +148,7 @@ func TestRestartedHostNeverShowsWhatWasReplacedMeanwhile(t *testing.T) {
 	w.run(2 * time.Second)
 	host.start()
 	w.within(10*time.Second, "the host answers", func() bool {
-		_, err := host.node.Public(story.entry.Resource)
-		return err == nil
+		return public.Open(host.node.Window(), story.entry.Resource) != nil
 	})
 	visit(host).gets(t, story)
 }

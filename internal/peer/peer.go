@@ -22,6 +22,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/net/wire"
+	"harborline/internal/sync/gate"
 	"harborline/internal/sync/replicate"
 	"harborline/internal/sync/store"
 )
@@ -128,3 +129,6 @@ func (p *Peer) Home() *home.Home { return p.home }
 // Restart receives when the home has a new device key, or has gained or lost its passphrase.
 // Whoever runs the peer then closes it and starts it again, with [home.Home.Passphrase].
 func (p *Peer) Restart() <-chan struct{} { return p.restart }
+
+// Window returns what an outsider may see of the peer.
+func (p *Peer) Window() gate.Window { return p.node.Window() }

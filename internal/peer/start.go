@@ -17,6 +17,7 @@ import (
 	"harborline/internal/app/upkeep"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/content/public"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -143,13 +144,14 @@ func (p *Peer) openStore() (err error) {
 			}
 			return conn, nil
 		},
-		Admit:      p.hostsFor,
-		Quota:      policy.Quota,
-		SpaceQuota: policy.SpaceQuota,
-		Retired:    p.Contacts.IsRetired,
-		Observe:    p.observeNode,
-		Audit:      p.config.Audit,
-		Log:        p.log,
+		Admit:        p.hostsFor,
+		Quota:        policy.Quota,
+		SpaceQuota:   policy.SpaceQuota,
+		Retired:      p.Contacts.IsRetired,
+		AnswerPublic: public.Answer,
+		Observe:      p.observeNode,
+		Audit:        p.config.Audit,
+		Log:          p.log,
 	})
 	if err != nil {
 		return err

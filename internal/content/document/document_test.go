@@ -293,7 +293,7 @@ func TestOutsiderVerifiesWithOnlyTheResourceID(t *testing.T) {
 	if _, name, err := OpenPublic(version); err != nil || DerivePublicKey(publishing, name.Salt).Nonce() != key.Nonce() {
 		t.Fatalf("another publisher cannot derive the key: %v", err)
 	}
-	proof, _ := Proof(version)
+	proof := version.Proof()
 	if commitment := publishing.Commitment(); bytes.Contains(proof, space[:]) || bytes.Contains(proof, commitment[:]) {
 		t.Error("the proof links the document to its space")
 	}

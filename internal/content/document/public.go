@@ -53,8 +53,6 @@ type Publication struct {
 	Digest [32]byte
 }
 
-const keyNameSize = 64
-
 func signedMessage(resource item.ResourceID, body []byte) []byte {
 	return append(append([]byte("harborline publication 1"), resource[:]...), body...)
 }
@@ -67,18 +65,7 @@ func (k *PublicKey) Sign(anchor item.Anchor, p Publication) []byte {
 	return append(append(sealed, signature...), body...)
 }
 
-// Proof returns all that an outsider needs to verify a public version, given
-// only its resource ID. It names no space, author, parent or other document.
-func Proof(version *item.Item) ([]byte, error) {
-	if version.Kind != item.Version || version.Scope != version.Space.Public() || len(version.Sealed) < keyNameSize {
-		return nil, fmt.Errorf("%w: not a version of a public document", ErrInvalid)
-	}
-	proof := flat.AppendKey(nil, item.AnchorOf(version.Space, version.Scope))
-	proof = flat.AppendKey(flat.AppendKey(proof, version.Nonce), version.ID)
-	return append(proof, version.Sealed[keyNameSize:]...), nil
-}
-
-// VerifyProof checks a Proof against a resource ID. Reading the result checks
+// VerifyProof checks an [item.Item.Proof] against a resource ID. Reading the result checks
 // every blob against a signed hash, so its Source need not be trusted. A Ref's
 // Item and Index only help that Source to find the blob.
 func VerifyProof(resource item.ResourceID, proof []byte) (Publication, error) {
@@ -95,9 +82,9 @@ func VerifyProof(resource item.ResourceID, proof []byte) (Publication, error) {
 
 // OpenPublic returns what a public version says, checked as an outsider would.
 func OpenPublic(version *item.Item) (Publication, KeyName, error) {
-	proof, err := Proof(version)
-	if err != nil {
-		return Publication{}, KeyName{}, err
+	proof := version.Proof()
+	if proof == nil {
+		return Publication{}, KeyName{}, fmt.Errorf("%w: not a version of a public document", ErrInvalid)
 	}
 	p, err := VerifyProof(version.Resource, proof)
 	return p, KeyName{seal.Commitment(version.Sealed), [32]byte(version.Sealed[32:])}, err

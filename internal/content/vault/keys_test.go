@@ -250,7 +250,7 @@ func TestPublicDocumentsAreSignedByAdminsOnly(t *testing.T) {
 		s := ok(r.host.scope(r.public))
 		var serial uint64
 		for e, want := range map[*Entry]string{&first: "the story", &second: "the story, corrected"} {
-			proof := ok(document.Proof(ok(s.item(item.Version, e.Version))))
+			proof := ok(s.item(item.Version, e.Version)).Proof()
 			p := ok(document.VerifyProof(first.Resource, proof))
 			if text := ok(io.ReadAll(p.NewReader(blobs{s, first.Resource}))); string(text) != want || p.Serial == serial {
 				t.Errorf("read %q with serial %d", text, p.Serial)

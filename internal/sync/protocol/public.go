@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"harborline/internal/base/flat"
-	"harborline/internal/content/document"
 	"harborline/internal/sync/item"
 )
 
@@ -52,8 +51,7 @@ func (m *ReadPublic) encode(b []byte) ([]byte, [][]byte) {
 }
 
 func (m *Public) encode(b []byte) ([]byte, [][]byte) {
-	raw := RawPublic{Request: m.Request}
-	raw.Proof, _ = document.Proof(m.Version) // any other item has none, and the gate refuses it
+	raw := RawPublic{Request: m.Request, Proof: m.Version.Proof()} // any other item has none, and the gate refuses it
 	for _, blob := range m.Blobs {
 		raw.Blobs = append(raw.Blobs, blob.Data)
 	}

@@ -177,8 +177,6 @@ const (
 
 // Bounds on serving public documents to outsiders.
 const (
-	// publicAnswerBytes ends an answer. The last blob may go past it.
-	publicAnswerBytes = 512 << 10
 	// maxPublicReaders bounds the connections that are sent content at a time.
 	maxPublicReaders = 128
 	// maxPublicHeads bounds the concurrent versions that are looked at.

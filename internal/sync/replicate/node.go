@@ -59,6 +59,8 @@ type Config struct {
 	// Retired reports whether a chain passes through a key known to be retired.
 	// It is called under the node's lock.
 	Retired func(identity.Chain) bool
+	// AnswerPublic serves public documents to outsiders. Without it they all look absent.
+	AnswerPublic PublicAnswerer
 	// Observe gets every event in order, outside the lock. It may call the node.
 	Observe func(Event)
 	// Audit, if set, is called under the lock for every change of state.

@@ -58,6 +58,6 @@ func (s *Server) startGateway(ctx context.Context, p *peer.Peer) error {
 		return client.Errorf(client.CodeUnavailable, "cannot serve the gateway: %v", err).
 			WithHint("pass another address with --gateway, or `--gateway off`")
 	}
-	s.start(ctx, gateway.Limit(tcp), gateway.New(p.Publishing.OpenPublic))
+	s.start(ctx, gateway.Limit(tcp), gateway.New(p.Window()))
 	return nil
 }

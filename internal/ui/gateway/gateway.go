@@ -1,5 +1,5 @@
 // Package gateway serves public documents over HTTP, and nothing else. Its only
-// way to the peer is the function that it is given.
+// way to the peer is a [gate.Window].
 package gateway
 
 import (
@@ -18,15 +18,20 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 
-	"harborline/internal/app/publishing"
+	"harborline/internal/content/public"
+	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 )
 
-// Open opens a public document, or reports that an outsider may not have it.
-type Open func(item.ResourceID) (*publishing.PublicContent, bool)
+// file is the content of a public document.
+type file struct {
+	io.ReadSeeker
+	path, version string
+}
 
 type gateway struct {
-	open     Open
+	// open returns nil for what an outsider may not have.
+	open     func(item.ResourceID) *file
 	visitors *lru.Cache[netip.Prefix, *visitor]
 }
 
@@ -36,7 +41,17 @@ type visitor struct {
 }
 
 // New returns a server of GET /RESOURCE. It has no index, and keeps no log.
-func New(open Open) *http.Server {
+func New(w gate.Window) *http.Server {
+	return newServer(func(resource item.ResourceID) *file {
+		doc := public.Open(w, resource)
+		if doc == nil || doc.Deleted {
+			return nil
+		}
+		return &file{doc.NewReader(doc), doc.Path, doc.ID.String()}
+	})
+}
+
+func newServer(open func(item.ResourceID) *file) *http.Server {
 	visitors, _ := lru.New[netip.Prefix, *visitor](maxVisitors) // fails only for a size below 1
 	return &http.Server{
 		Handler: &gateway{open, visitors}, ErrorLog: log.New(io.Discard, "", 0),
@@ -68,7 +83,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if resource, err := item.ParseResourceID(strings.TrimPrefix(r.URL.Path, "/")); err == nil {
-		if doc, ok := g.open(resource); ok {
+		if doc := g.open(resource); doc != nil {
 			serve(w, r, doc)
 			return
 		}
@@ -90,7 +105,7 @@ func (g *gateway) visitor(remote string) *visitor {
 	return v
 }
 
-func serve(w http.ResponseWriter, r *http.Request, doc *publishing.PublicContent) {
+func serve(w http.ResponseWriter, r *http.Request, doc *file) {
 	start, err := io.ReadAll(io.LimitReader(doc, 512))
 	if err != nil {
 		http.Error(w, "The document cannot be read just now. Try again.", http.StatusServiceUnavailable)
@@ -98,8 +113,8 @@ func serve(w http.ResponseWriter, r *http.Request, doc *publishing.PublicContent
 	}
 	contentType, disposition := presentation(start)
 	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Disposition", mime.FormatMediaType(disposition, map[string]string{"filename": path.Base(doc.Path)}))
-	w.Header().Set("ETag", `"`+doc.Version+`"`)
+	w.Header().Set("Content-Disposition", mime.FormatMediaType(disposition, map[string]string{"filename": path.Base(doc.path)}))
+	w.Header().Set("ETag", `"`+doc.version+`"`)
 	if strings.Contains(r.Header.Get("Range"), ",") {
 		r.Header.Del("Range") // many small ranges would each cost a seek
 	}

@@ -7,17 +7,13 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"harborline/internal/app/locate"
-	"harborline/internal/app/publishing"
 	"harborline/internal/sync/item"
 	"harborline/internal/ui/gateway"
 )
 
 // serving returns a way to ask a gateway that has one document.
 func serving(name, content string) func(method, from string, header ...string) *httptest.ResponseRecorder {
-	handler := gateway.New(func(item.ResourceID) (*publishing.PublicContent, bool) {
-		return &publishing.PublicContent{Content: locate.Content{ReadSeeker: strings.NewReader(content), Version: "v1"}, Path: name}, true
-	}).Handler
+	handler := gateway.Serving(name, "v1", content).Handler
 	return func(method, from string, header ...string) *httptest.ResponseRecorder {
 		r, w := httptest.NewRequest(method, "/"+item.ResourceID{1}.String(), nil), httptest.NewRecorder()
 		if r.RemoteAddr = from; len(header) > 0 {

@@ -1,0 +1,17 @@
+package item
+
+import "harborline/internal/base/flat"
+
+// KeyNameSize is the length of the start of a public version's sealed part, which only members may see.
+const KeyNameSize = 64
+
+// Proof returns all that an outsider needs to verify a version of a public document, given only its
+// resource ID. It names no space, author, parent or other document. Any other item has none, and gives nil.
+func (it *Item) Proof() []byte {
+	if it.Kind != Version || it.Scope != it.Space.Public() || len(it.Sealed) < KeyNameSize {
+		return nil
+	}
+	proof := flat.AppendKey(nil, AnchorOf(it.Space, it.Scope))
+	proof = flat.AppendKey(flat.AppendKey(proof, it.Nonce), it.ID)
+	return append(proof, it.Sealed[KeyNameSize:]...)
+}
