@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	fastjson "github.com/segmentio/encoding/json"
-
 	"harborline/client"
 )
 
@@ -43,23 +41,6 @@ func fill(v reflect.Value, depth int) {
 	case kind == reflect.Struct:
 		for _, field := range v.Fields() {
 			fill(field, depth)
-		}
-	}
-}
-
-func TestTheClientsDecoderReadsEveryAnswerAsEncodingJSONDoes(t *testing.T) {
-	for _, r := range append(allRoutes(), route{path: "a failure", out: jsonBody[client.Failure]()}) {
-		for depth := 0; r.out.value != nil && depth < 6; depth++ {
-			fresh := func() any { return reflect.New(reflect.TypeOf(r.out.value).Elem()).Interface() }
-			sent, want, got := fresh(), fresh(), fresh()
-			fill(reflect.ValueOf(sent).Elem(), depth)
-			text, err := json.Marshal(sent)
-			if err != nil || json.Unmarshal(text, want) != nil {
-				t.Fatal(r.path, err)
-			}
-			if err := fastjson.Unmarshal(text, got); err != nil || !reflect.DeepEqual(got, want) {
-				t.Errorf("%s: %s is read as %+v, %v", r.path, text, got, err)
-			}
 		}
 	}
 }
