@@ -5,15 +5,19 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/skip2/go-qrcode"
+	goqr "github.com/piglig/go-qr"
 )
 
-// pixelsPerModule makes an image that a phone can read from a screen.
-const pixelsPerModule = 8
+const (
+	// pixelsPerModule makes an image that a phone can read from a screen.
+	pixelsPerModule = 8
+	// margin is the blank border that readers need, in modules.
+	margin = 4
+)
 
 // encode uses capitals, which take a third less room. Links ignore case.
-func encode(link string) (*qrcode.QRCode, error) {
-	code, err := qrcode.New(strings.ToUpper(link), qrcode.Low)
+func encode(link string) (*goqr.QrCode, error) {
+	code, err := goqr.EncodeText(strings.ToUpper(link), goqr.Low)
 	if err != nil {
 		return nil, fmt.Errorf("drawing a QR code: %w", err)
 	}
@@ -26,14 +30,22 @@ func PNG(link string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return code.PNG(-pixelsPerModule)
+	return code.ToPNGBytes(goqr.NewQrCodeImgConfig(pixelsPerModule, margin))
 }
 
-// Lines returns a link's code as block characters, to be shown dark on light.
-func Lines(link string) ([]string, error) {
+// Lines returns a link's code as block characters, to be shown dark on light. Each line has two rows of modules.
+func Lines(link string) (lines []string, _ error) {
 	code, err := encode(link)
 	if err != nil {
 		return nil, err
 	}
-	return strings.Split(strings.TrimSuffix(code.ToSmallString(true), "\n"), "\n"), nil
+	blocks := map[[2]bool]rune{{false, false}: ' ', {true, false}: '▀', {false, true}: '▄', {true, true}: '█'}
+	for y := -margin; y < code.Size()+margin; y += 2 {
+		var line strings.Builder
+		for x := -margin; x < code.Size()+margin; x++ {
+			line.WriteRune(blocks[[2]bool{code.Module(x, y), code.Module(x, y+1)}])
+		}
+		lines = append(lines, line.String())
+	}
+	return lines, nil
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	goqr "github.com/piglig/go-qr"
+
 	"harborline/internal/base/qr"
 )
 
@@ -22,6 +24,9 @@ func TestAnInvitationFitsATerminalAndMatchesItsImage(t *testing.T) {
 	image, err := png.Decode(bytes.NewReader(file))
 	if err != nil {
 		t.Fatal(err)
+	}
+	if text, err := goqr.Decode(image); err != nil || !strings.EqualFold(text, link) {
+		t.Errorf("the image reads as %q, %v", text, err)
 	}
 	width := len([]rune(lines[0]))
 	if width > 80 {
