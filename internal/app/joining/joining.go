@@ -177,7 +177,8 @@ func (s *Service) awaitSpace(ctx context.Context, link links.Link, timeout time.
 			break // the link's grant has been cut
 		}
 		if granted && membership == authority.Member && s.Catalog.KnowsNames(space) {
-			if status, _ := s.Node.SpaceStatus(space); status.State == replicate.Synced || status.State == replicate.Offline {
+			if status, _ := s.Node.SpaceStatus(space); !status.Freshness.State.InProgress() {
+				s.awaitIntroduction(ctx, space)
 				return nil
 			}
 		}
@@ -202,3 +203,20 @@ func (s *Service) awaitSpace(ctx context.Context, link links.Link, timeout time.
 			WithHint("check that you are online and that your card (`harborline id`) was granted access; this peer keeps trying until `harborline join --cancel %.12s`", space)
 	}
 }
+
+// awaitIntroduction gives this device's address a moment to reach a colleague, where no host would pass it on.
+// Without it the two could not find each other once the colleague's address had changed.
+func (s *Service) awaitIntroduction(ctx context.Context, space authority.SpaceID) {
+	ctx, cancel := context.WithTimeout(ctx, introductionWait)
+	defer cancel()
+	for s.Role == mesh.RoleDevice && ctx.Err() == nil {
+		status, _ := s.Node.SpaceStatus(space)
+		if status.Introduced || status.State != replicate.Synced || slices.ContainsFunc(status.Peers, func(p replicate.PeerStatus) bool { return p.Host }) {
+			return
+		}
+		_ = await.Sleep(ctx, 5*time.Millisecond) // the loop ends with ctx
+	}
+}
+
+// introductionWait ends that wait, since a device may have nothing to introduce itself with.
+const introductionWait = time.Second

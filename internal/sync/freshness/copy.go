@@ -140,9 +140,6 @@ func (c *Copy) past(s Situation, t time.Time) bool {
 // Phase returns how far the copy has come.
 func (c *Copy) Phase() Phase { return c.phase }
 
-// Awake returns when the process last started or woke. What a peer said before then proves nothing.
-func (c *Copy) Awake() time.Time { return c.awake }
-
 // DoubtsDisk reports whether this peer should hear from every host before it trusts its records.
 func (c *Copy) DoubtsDisk() bool { return c.phase == Unproven && c.lostDisk }
 

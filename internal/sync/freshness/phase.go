@@ -103,7 +103,9 @@ func shownLease(s Situation) (began time.Time) {
 // rebuilt reports whether the content has come, as far as anyone in reach can give it.
 func (c *Copy) rebuilt(s Situation) bool {
 	if s.Hosting {
-		return !s.anyHost(Peer.supplies)
+		filled := s.anyHost(func(p Peer) bool { return p.Progress == Matched && p.says(protocol.Ready) })
+		unheard := s.anyHost(func(p Peer) bool { return p.Progress < Agreed })
+		return !s.anyHost(Peer.supplies) && (filled || !unheard || c.past(s, c.awake.Add(StartWait)))
 	}
 	return s.Voters.Len() > 0 || s.Others == 0 || s.any(func(p Peer) bool { return p.Progress == Matched })
 }

@@ -1,5 +1,15 @@
 package replicate
 
+import (
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+)
+
+// maxTimelyCuts bounds the cuts that a space remembers until its lease is back.
+const maxTimelyCuts = 1024
+
 // arrival is how an item came. It decides whether this node vouches for the item, should its
 // author be cut: an edit that was made after the hosts knew of the cut must never become current.
 type arrival uint8
@@ -43,4 +53,40 @@ func (s *space) clearDoubts() {
 		e.arrival &^= withoutLease
 	}
 	s.doubted = nil
+}
+
+// timelyCut is a cut that a host with no lease heard of from its signer, as it was made. What the
+// host held then was written before it. That counts only if the signer was not already cut too.
+type timelyCut struct {
+	scope  *scope
+	signer identity.DeviceID
+	// heads are the doubted versions that were current until the cut.
+	heads []*entry
+}
+
+func (sc *scope) noteTimelyCut(signer identity.DeviceID) {
+	s, cut := sc.s, timelyCut{scope: sc, signer: signer}
+	if len(s.doubted) == 0 || len(s.timelyCuts) >= maxTimelyCuts {
+		return
+	}
+	for _, d := range sc.documents {
+		for _, e := range d.heads {
+			if e.arrival&withoutLease != 0 && !sc.counts(e.signer) {
+				cut.heads = append(cut.heads, e)
+			}
+		}
+	}
+	if len(cut.heads) > 0 {
+		s.timelyCuts = append(s.timelyCuts, cut)
+	}
+}
+
+// vouchForTimelyCuts follows the lease's return, when the signers are known to be live or not.
+func (s *space) vouchForTimelyCuts() {
+	for _, cut := range s.timelyCuts {
+		if s.graph.DeviceLevel(cut.signer, cut.scope.id) >= authority.Write {
+			cut.scope.vouch(slices.DeleteFunc(cut.heads, func(e *entry) bool { return e.supported || e.erased }))
+		}
+	}
+	s.timelyCuts = nil
 }

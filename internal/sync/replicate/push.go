@@ -16,7 +16,7 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 	fed := from != nil && from.fromCarrier()
 	onHosts := from != nil && (from.host || fed || m.Flags&protocol.Copy != 0) // They have it another way.
 	copies := from == nil && s.worthCopies(m)
-	if from == nil && e.kind == item.Version {
+	if from == nil && (e.kind == item.Version || e.kind == item.Note && len(s.graph.Hosts()) == 0) {
 		flags |= protocol.WantReceipt
 	}
 	relayed := &protocol.Item{Flags: flags, Item: m.Item, Payload: m.Payload}

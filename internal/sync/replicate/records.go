@@ -232,7 +232,10 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 		revoker := from == nil && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() == n.self })
 		heardAtOnce := justMade && !slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() != from.link.peer })
 		for _, sc := range s.scopes {
-			sc.afterCut(revoker || heardAtOnce && s.graph.DeviceLevel(from.link.peer, sc.id) >= authority.Write)
+			if heardAtOnce {
+				sc.noteTimelyCut(from.link.peer)
+			}
+			sc.afterCut(revoker)
 		}
 	}
 	s.enrolStrangers()

@@ -113,7 +113,7 @@ func (c *channel) describe(sc *scope) freshness.Peer {
 func (c *channel) progress(sc *scope) freshness.Progress {
 	s := c.space
 	switch {
-	case !c.records.heard || !c.link.well() || later(c.opened, c.gave).Before(s.fresh.Awake()) && c.link.renewal.answeredAt.Before(s.fresh.Awake()):
+	case !c.records.heard || !c.link.well() || later(c.opened, c.link.renewal.answeredAt).Before(s.n.wokeAt):
 		return freshness.Calling
 	case len(c.records.missing) > 0 && (c.host || c.opener && c.membership != authority.Former):
 		return freshness.Announced

@@ -57,7 +57,8 @@ type space struct {
 	// arrival is how the last item in the store came.
 	arrival arrival
 	// doubted are the items that have come since the lease ran out.
-	doubted []*entry
+	doubted    []*entry
+	timelyCuts []timelyCut
 
 	outbox   outbox
 	parked   parking

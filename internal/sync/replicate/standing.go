@@ -63,6 +63,7 @@ func (s *space) tickStanding() {
 	}
 	if s.told.serves && len(s.doubted) > 0 { // Not in a step: that may come before the cut that it follows is dealt with.
 		s.clearDoubts()
+		s.vouchForTimelyCuts()
 		s.n.remember(meta(tagLeased, s.id, 0))
 	}
 	if s.due(s.recallAt) {

@@ -65,6 +65,8 @@ type SpaceStatus struct {
 	Peers []PeerStatus
 	// Unsaved and Unreplicated count this device's versions, and SetAside everyone's.
 	Unsaved, Unreplicated, SetAside int
+	// Introduced is set, in a space without hosts, once another device has a note that this one wrote.
+	Introduced bool
 	// Incomplete are documents with a piece that is damaged here or that no peer has supplied.
 	Incomplete []item.ResourceID
 	// HandingOver is set while a lost scope is still on disk.
@@ -105,6 +107,7 @@ func (s *space) status() SpaceStatus {
 		st.Lease = s.graph.Lease()
 	}
 	for _, e := range s.outbox.list {
+		st.Introduced = st.Introduced || e.kind == item.Note && e.saved
 		if e.kind == item.Version && e.own() && !e.erased && !e.replicated {
 			if st.Unreplicated++; !e.saved {
 				st.Unsaved++

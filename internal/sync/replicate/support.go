@@ -225,8 +225,8 @@ func (sc *scope) retireSigners() (retired []*signer) {
 	return retired
 }
 
-// afterCut deals with the versions that a cut leaves without support. The revoker vouches for all that it has,
-// as does a host that hears of the cut as it is made. Any other host vouches for what it got under a lease. A writer vouches for what it saved
+// afterCut deals with the versions that a cut leaves without support. The revoker vouches for
+// all that it has, and a host for what it got under a lease. A writer vouches for what it saved
 // for another device, and like a reader keeps its view until the other vouches can have arrived.
 func (sc *scope) afterCut(revoker bool) {
 	retired := sc.retireSigners()
