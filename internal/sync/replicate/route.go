@@ -153,7 +153,7 @@ func (s *space) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time.D
 	if c.serves() {
 		return c, up
 	}
-	return c, s.hope(c.link.well() && c.theirs&unwilling == 0, c.opened)
+	return c, s.hope(c.link.well() && c.theirs&unwilling == 0, c.opened.Add(c.link.allowance()))
 }
 
 func (s *space) hope(possible bool, since time.Time) health {

@@ -167,7 +167,8 @@ func (s *Scheduler) extendBurst(now time.Time, bytes int) bool {
 	}
 	b := s.burst
 	b.bytes, b.end = b.bytes+bytes, s.empty
-	gap := max(markEvery, int(s.gauge.capacity*burstLength.Seconds()/maxMarks))
+	// Marks start close together, since the capacity may be far less than it was.
+	gap := max(markEvery, min(b.bytes/16, int(s.gauge.pace()*burstLength.Seconds()/maxMarks)))
 	switch {
 	case !b.watched || bytes < markEvery || len(b.points) == maxMarks:
 		return false
