@@ -9,6 +9,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -192,7 +193,7 @@ func TestCutEndsAWriteUnderWayOnAClosedChannel(t *testing.T) {
 	n.ada.crash()
 	host := n.hosts[0]
 	s := &stalled{puppet: &puppet{as: n.ada, to: host}, writing: make(chan struct{}), closed: make(chan struct{})}
-	s.link = host.node.Attach(s, false)
+	s.link = host.node.Attach(gate.NewPort(s), false)
 	w.must(s.say(1, &protocol.Open{Space: n.id, Mode: protocol.Full}))
 	w.must(s.say(1, &protocol.Heads{Heads: n.ada.graphs[n.id].Heads()}))
 	n.save(n.owner, n.root, "story")

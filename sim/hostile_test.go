@@ -9,6 +9,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
@@ -43,7 +44,7 @@ func connect(as, to *peer, dialled bool) *puppet {
 		as.crash()
 	}
 	p := &puppet{as: as, to: to}
-	p.link = to.node.Attach(p, dialled)
+	p.link = to.node.Attach(gate.NewPort(p), dialled)
 	return p
 }
 

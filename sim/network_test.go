@@ -9,6 +9,7 @@ import (
 
 	"harborline/internal/identity"
 	"harborline/internal/net/wire"
+	"harborline/internal/sync/gate"
 	"harborline/internal/sync/replicate"
 )
 
@@ -159,7 +160,7 @@ func (n *network) dial(from, to *peer) {
 		}
 		near, far := &end{owner: from}, &end{owner: to}
 		near.other, far.other = far, near
-		near.link, far.link = from.node.Attach(near, true), to.node.Attach(far, false)
+		near.link, far.link = from.node.Attach(gate.NewPort(near), true), to.node.Attach(gate.NewPort(far), false)
 		from.ends, to.ends = append(from.ends, near), append(to.ends, far)
 		w.logf("%s connects to %s", from.name, to.name)
 		w.after(0, to.settle)

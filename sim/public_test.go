@@ -11,6 +11,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/public"
+	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -23,7 +24,7 @@ type outsider struct {
 
 func visit(to *peer) outsider {
 	p := &puppet{as: to.w.person("outsider"), to: to}
-	p.link = to.node.Attach(p, false)
+	p.link = to.node.Attach(gate.NewPort(p), false)
 	return outsider{p, func([]byte) {}}
 }
 
@@ -46,7 +47,7 @@ func (o outsider) ReadFrame() ([]byte, error) {
 }
 
 func (o outsider) read(resource item.ResourceID) ([]byte, error) {
-	edition, err := follow.Ask(o, resource, item.ID{})
+	edition, err := follow.Ask(gate.NewPort(o), resource, item.ID{})
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +97,7 @@ func TestOutsiderGetsTheCurrentPublicVersionAndNothingElse(t *testing.T) {
 	n.converge(5 * time.Second)
 	o = visit(n.hosts[0])
 	o.findsAbsent(t, "a withdrawn document", story.entry.Resource)
-	if edition, err := follow.Ask(o, story.entry.Resource, story.entry.Version); err != nil || !edition.Deleted {
+	if edition, err := follow.Ask(gate.NewPort(o), story.entry.Resource, story.entry.Version); err != nil || !edition.Deleted {
 		t.Errorf("a follower is not told of the withdrawal: %v", err)
 	}
 }

@@ -26,6 +26,7 @@ import (
 	"harborline/internal/app/spaces"
 	"harborline/internal/app/status"
 	"harborline/internal/authority"
+	"harborline/internal/sync/connect"
 )
 
 // parts are the jobs of a running peer, each below those that use it. The ways in use the exported ones.
@@ -56,7 +57,7 @@ type parts struct {
 	Status      *status.Reporter
 }
 
-// newParts makes the parts empty, so that callbacks can name them before connect has filled them in.
+// newParts makes the parts empty, so that callbacks can name them before wireParts has filled them in.
 func newParts() parts {
 	return parts{
 		Self:        new(self.Self),
@@ -85,9 +86,9 @@ func newParts() parts {
 	}
 }
 
-// connect gives each part what it needs. Nothing has begun to run yet.
-func (p *Peer) connect(kept tables) {
-	everyday := p.everyday()
+// wireParts gives each part what it needs. Nothing has begun to run yet.
+func (p *Peer) wireParts(kept tables) {
+	everyday, dialer := p.everyday(), connect.NewDialer(p.endpoint, p.mesh)
 	if p.Self.IsAlias { // a person has one set of contacts
 		kept.contacts = everyday.Contacts.Table
 	}
@@ -110,7 +111,7 @@ func (p *Peer) connect(kept tables) {
 		Table: kept.contacts,
 	}
 	*p.reach = reach.Service{
-		Device: p.device, Endpoint: p.endpoint, Home: p.home, Joined: kept.joined, Log: p.log, Mesh: p.mesh,
+		Device: p.device, Dialer: dialer, Home: p.home, Joined: kept.joined, Log: p.log, Mesh: p.mesh,
 		Node: p.node, Role: p.role,
 		Life: p.life, Self: p.Self, Catalog: p.catalog, Contacts: p.Contacts, Circle: p.circle,
 	}
@@ -181,7 +182,7 @@ func (p *Peer) connect(kept tables) {
 		Disclosure: p.disclosure, Publishing: p.Publishing,
 	}
 	*p.Following = following.Service{
-		Endpoint: p.endpoint, Home: p.home, Mesh: p.mesh,
+		Dialer: dialer, Home: p.home, Mesh: p.mesh,
 		Life: p.life,
 	}
 	*p.Invitations = invitations.Service{

@@ -15,14 +15,13 @@ import (
 	"harborline/internal/app/self"
 	"harborline/internal/app/settle"
 	"harborline/internal/app/upkeep"
-	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/public"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/net/wire"
-	"harborline/internal/sync/gate"
+	"harborline/internal/sync/connect"
 	"harborline/internal/sync/replicate"
 	"harborline/internal/sync/store"
 	"harborline/internal/sync/store/scratchfs"
@@ -88,7 +87,7 @@ func (p *Peer) open() error {
 	if err := p.openNetwork(); err != nil {
 		return err
 	}
-	p.connect(kept)
+	p.wireParts(kept)
 	return nil
 }
 
@@ -131,19 +130,11 @@ func (p *Peer) openStore() (err error) {
 	p.closers = append(p.closers, p.store.Close)
 	policy := p.home.Settings.Get().Policy
 	p.node, err = replicate.Open(replicate.Config{
-		Device:    p.device,
-		Community: p.role == mesh.RoleCommunity,
-		HostsOnly: p.role == mesh.RoleSource || p.Self.IsAlias,
-		Store:     p.store,
-		Dial: func(ctx context.Context, space authority.SpaceID, device identity.DeviceID) (gate.Transport, error) {
-			ctx, cancel := context.WithTimeout(ctx, p.mesh.DialPatience())
-			defer cancel()
-			conn, err := p.reach.Dial(ctx, space, device)
-			if err != nil {
-				return nil, err
-			}
-			return conn, nil
-		},
+		Device:       p.device,
+		Community:    p.role == mesh.RoleCommunity,
+		HostsOnly:    p.role == mesh.RoleSource || p.Self.IsAlias,
+		Store:        p.store,
+		Dial:         p.reach.Dial,
 		Admit:        p.hostsFor,
 		Quota:        policy.Quota,
 		SpaceQuota:   policy.SpaceQuota,
@@ -226,7 +217,7 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 		Card:      p.Self.Card(),
 		Policy:    func() mesh.Policy { return operator.HostingOffer(p.home.Settings.Get().Policy, p.store.Size()) },
 		Admit:     p.hostsFor,
-		OnSync:    func(conn *wire.Conn) { p.node.Serve(conn) },
+		OnSync:    connect.Accept(p.node.Serve),
 		OnNotice:  p.receiveNotice,
 		OnCard: func(card identity.Card) {
 			p.Devices.LearnOwnCard(card)

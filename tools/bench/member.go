@@ -72,7 +72,7 @@ func startMember(ctx context.Context, config memberConfig) (*member, error) {
 	}
 	m.node, err = replicate.Open(replicate.Config{
 		Device: m.device, Store: log, HostsOnly: true, Observe: func(e replicate.Event) { m.vault.Handle(e) },
-		Dial: func(ctx context.Context, _ authority.SpaceID, host identity.DeviceID) (gate.Transport, error) {
+		Dial: func(ctx context.Context, _ authority.SpaceID, host identity.DeviceID) (*gate.Port, error) {
 			card, ok := config.hosts[host]
 			if !ok {
 				return nil, io.ErrClosedPipe
@@ -82,9 +82,9 @@ func startMember(ctx context.Context, config memberConfig) (*member, error) {
 			case err != nil:
 				return nil, err
 			case config.wrap != nil:
-				return config.wrap(conn), nil
+				return gate.NewPort(config.wrap(conn)), nil
 			}
-			return conn, nil
+			return gate.NewPort(conn), nil
 		},
 	})
 	if err != nil {

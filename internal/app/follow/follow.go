@@ -33,9 +33,9 @@ type Edition struct {
 }
 
 // Ask returns the version that a host has. have is a version seen before, or
-// zero. The caller bounds the time that it takes, by closing the transport.
-func Ask(t gate.Transport, resource item.ResourceID, have item.ID) (*Edition, error) {
-	e := &Edition{port: gate.NewPort(t), question: protocol.ReadPublic{Resource: resource, Have: have}}
+// zero. The caller bounds the time that it takes, by closing the port.
+func Ask(port *gate.Port, resource item.ResourceID, have item.ID) (*Edition, error) {
+	e := &Edition{port: port, question: protocol.ReadPublic{Resource: resource, Have: have}}
 	var err error
 	if e.Publication, err = e.ask(); err != nil {
 		return nil, err
@@ -49,7 +49,7 @@ func (e *Edition) Read(p []byte) (int, error) { return e.reader.Read(p) }
 
 func (e *Edition) ask() (document.Publication, error) {
 	e.question.Request++
-	e.port.Offer(0, gate.View{}, &e.question)
+	e.port.Offer(0, &e.question)
 	if err := e.port.Flush(); err != nil {
 		return document.Publication{}, err
 	}

@@ -16,7 +16,7 @@ import (
 	"harborline/internal/app/publishing"
 	"harborline/internal/base/atrest"
 	"harborline/internal/content/document"
-	"harborline/internal/net/wire"
+	"harborline/internal/sync/connect"
 	"harborline/internal/sync/item"
 	"harborline/schema"
 )
@@ -86,7 +86,7 @@ func explainFollow(err error) error {
 
 // offer is one host's answer.
 type offer struct {
-	conn    *wire.Conn
+	conn    connect.Visit
 	edition *follow.Edition
 	err     error
 }
@@ -144,16 +144,16 @@ func (s *Service) askHost(ctx context.Context, host links.Host, resource item.Re
 	listed, _ := s.Mesh.Address(host.Key)
 	for _, address := range slices.Compact([]string{listed, host.Address}) {
 		if o.err != nil && address != "" {
-			o.conn, o.err = s.Endpoint.DialAsOutsider(ctx, address, host.Key)
+			o.conn, o.err = s.Dialer.AsOutsider(ctx, address, host.Key)
 		}
 	}
 	if o.err != nil {
 		return o
 	}
 	conn := o.conn
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	context.AfterFunc(ctx, conn.Port.Close)
 	if o.err = conn.SetDeadline(time.Now().Add(publicProofWait)); o.err == nil {
-		o.edition, o.err = follow.Ask(conn, resource, have)
+		o.edition, o.err = follow.Ask(conn.Port, resource, have)
 	}
 	return o
 }

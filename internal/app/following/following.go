@@ -20,16 +20,16 @@ import (
 	"harborline/internal/base/await"
 	"harborline/internal/base/codec"
 	"harborline/internal/net/mesh"
-	"harborline/internal/net/wire"
+	"harborline/internal/sync/connect"
 	"harborline/internal/sync/item"
 	"harborline/schema"
 )
 
 // Service follows public documents.
 type Service struct {
-	Endpoint *wire.Endpoint
-	Home     *home.Home
-	Mesh     *mesh.Mesh
+	Dialer connect.Dialer
+	Home   *home.Home
+	Mesh   *mesh.Mesh
 
 	Life *lifetime.Lifetime
 

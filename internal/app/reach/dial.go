@@ -10,16 +10,16 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
-	"harborline/internal/net/wire"
+	"harborline/internal/sync/gate"
 )
 
 // Dial connects to a device of a space: a community peer through the directory,
 // a member at the addresses that it announced or else through a splice.
-func (s *Service) Dial(ctx context.Context, space authority.SpaceID, device identity.DeviceID) (*wire.Conn, error) {
+func (s *Service) Dial(ctx context.Context, space authority.SpaceID, device identity.DeviceID) (*gate.Port, error) {
 	if _, listed := s.Mesh.Address(device); listed {
-		conn, err := s.Mesh.Dial(ctx, device)
+		port, err := s.Dialer.Listed(ctx, device)
 		s.NoteAnswer(device, err)
-		return conn, err
+		return port, err
 	}
 	if space == (authority.SpaceID{}) { // a lone question: any space that knows the device will do
 		space = s.Catalog.SpaceShared(device)
@@ -39,8 +39,8 @@ func (s *Service) Dial(ctx context.Context, space authority.SpaceID, device iden
 	}
 	if host || !known {
 		// The directory may just be out of date. Failing that, a person's device can be a host too.
-		if conn, err := s.Mesh.Dial(ctx, device); !errors.Is(err, mesh.ErrNoAddress) {
-			return conn, err
+		if port, err := s.Dialer.Listed(ctx, device); !errors.Is(err, mesh.ErrNoAddress) {
+			return port, err
 		}
 	}
 	if s.Role != mesh.RoleDevice || s.Self.IsAlias || !known {
@@ -59,36 +59,36 @@ func (s *Service) NoteAnswer(device identity.DeviceID, err error) {
 }
 
 // dialMember tries all of a device's addresses at once, and a splice soon after.
-func (s *Service) dialMember(ctx context.Context, person identity.PersonID, device identity.DeviceID, addresses []string) (*wire.Conn, error) {
+func (s *Service) dialMember(ctx context.Context, person identity.PersonID, device identity.DeviceID, addresses []string) (*gate.Port, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
-		conn *wire.Conn
+		port *gate.Port
 		err  error
 	}
 	outcomes, running := make(chan outcome), 0
-	try := func(dial func() (*wire.Conn, error)) {
+	try := func(dial func() (*gate.Port, error)) {
 		running++
 		go func() {
-			conn, err := dial()
+			port, err := dial()
 			select {
-			case outcomes <- outcome{conn, err}:
+			case outcomes <- outcome{port, err}:
 			case <-ctx.Done():
 				if err == nil {
-					_ = conn.Close()
+					port.Close()
 				}
 			}
 		}()
 	}
 	for _, address := range addresses {
 		knock, address := links.SplitKnock(address, device)
-		try(func() (*wire.Conn, error) { return s.Endpoint.DialDevice(ctx, address, knock, device) })
+		try(func() (*gate.Port, error) { return s.Dialer.Direct(ctx, address, knock, device) })
 	}
 	canSplice := s.Mesh.Status().Attached // or else home peers are out of reach, or overloaded
 	splice := func() {
 		if canSplice {
 			canSplice = false
-			try(func() (*wire.Conn, error) { return s.Mesh.Splice(ctx, person, device) })
+			try(func() (*gate.Port, error) { return s.Dialer.Spliced(ctx, person, device) })
 		}
 	}
 	headStart := time.After(spliceDelay)
@@ -101,7 +101,7 @@ func (s *Service) dialMember(ctx context.Context, person identity.PersonID, devi
 		select {
 		case o := <-outcomes:
 			if o.err == nil {
-				return o.conn, nil
+				return o.port, nil
 			}
 			running, err = running-1, o.err
 		case <-headStart:

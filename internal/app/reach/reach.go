@@ -16,20 +16,20 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
-	"harborline/internal/net/wire"
+	"harborline/internal/sync/connect"
 	"harborline/internal/sync/replicate"
 )
 
 // Service knows where other peers are.
 type Service struct {
-	Device   *identity.Device
-	Endpoint *wire.Endpoint
-	Home     *home.Home
-	Joined   home.Table[authority.SpaceID, links.Link]
-	Log      *slog.Logger
-	Mesh     *mesh.Mesh
-	Node     *replicate.Node
-	Role     mesh.Role
+	Device *identity.Device
+	Dialer connect.Dialer
+	Home   *home.Home
+	Joined home.Table[authority.SpaceID, links.Link]
+	Log    *slog.Logger
+	Mesh   *mesh.Mesh
+	Node   *replicate.Node
+	Role   mesh.Role
 
 	Life     *lifetime.Lifetime
 	Self     *self.Self

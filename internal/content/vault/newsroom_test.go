@@ -183,7 +183,7 @@ func (m *member) start() {
 
 func (m *member) restart() { m.stop(); m.start() }
 
-func (m *member) dial(_ context.Context, _ authority.SpaceID, to identity.DeviceID) (gate.Transport, error) {
+func (m *member) dial(_ context.Context, _ authority.SpaceID, to identity.DeviceID) (*gate.Port, error) {
 	m.room.mu.Lock()
 	defer m.room.mu.Unlock()
 	other := m.room.members[to]
@@ -193,8 +193,8 @@ func (m *member) dial(_ context.Context, _ authority.SpaceID, to identity.Device
 	near := &pipe{peer: to, in: make(chan []byte, 64), out: make(chan []byte, 64), closed: make(chan struct{}), once: new(sync.Once)}
 	far := &pipe{peer: m.device.ID(), in: near.out, out: near.in, closed: near.closed, once: near.once}
 	m.pipes, other.pipes = append(m.pipes, near), append(other.pipes, far)
-	go other.live.Serve(far)
-	return near, nil
+	go other.live.Serve(gate.NewPort(far))
+	return gate.NewPort(near), nil
 }
 
 func (m *member) setOffline(offline bool) {

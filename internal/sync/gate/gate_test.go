@@ -180,7 +180,8 @@ func TestCutOvertakesAWriteUnderWay(t *testing.T) {
 	s := newStory(t)
 	conn := &stuck{peer: s.reporter.ID(), writing: make(chan struct{}), closed: make(chan struct{})}
 	port := gate.NewPort(conn)
-	port.Offer(1, s.view(), s.item(nil))
+	port.Consult(oneChannel{s.view()})
+	port.Offer(1, s.item(nil))
 	go func() { _ = port.Flush() }()
 	<-conn.writing
 

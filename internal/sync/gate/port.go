@@ -34,6 +34,7 @@ type divisible interface {
 type Port struct {
 	transport Transport
 	peer      identity.DeviceID
+	facts     Facts
 
 	// writing is held from the first message admitted until its write has returned.
 	writing sync.Mutex
@@ -71,7 +72,8 @@ func (p *Port) Divides() bool {
 }
 
 // Offer adds a message to the next write if the gate allows it.
-func (p *Port) Offer(ch protocol.Channel, v View, m protocol.Message) Verdict {
+func (p *Port) Offer(ch protocol.Channel, m protocol.Message) Verdict {
+	v := p.viewFor(ch, m)
 	verdict := Decide(p.peer, v, m)
 	if verdict == Send {
 		p.admit(v, m, wire.Whole(protocol.Encode(ch, m)))
@@ -82,7 +84,8 @@ func (p *Port) Offer(ch protocol.Channel, v View, m protocol.Message) Verdict {
 // OfferPart is Offer for at most so many bytes of a message, from an offset on. The gate decides
 // about each part afresh. It returns the offset of the next part, or zero after the last.
 // A message that is begun in one of the connection's few slots replaces an unfinished one there.
-func (p *Port) OfferPart(ch protocol.Channel, v View, m protocol.Message, slot, from, most int) (next int, _ Verdict) {
+func (p *Port) OfferPart(ch protocol.Channel, m protocol.Message, slot, from, most int) (next int, _ Verdict) {
+	v := p.viewFor(ch, m)
 	if verdict := Decide(p.peer, v, m); verdict != Send {
 		return from, verdict
 	}

@@ -95,7 +95,7 @@ func (c *channel) head(lane laneID) *outgoing {
 		case l.port.Pending() >= 2*batchBytes:
 			c.markReady()
 			return o
-		case l.port.Offer(c.number, view, o.message) == gate.Wait:
+		case l.port.Offer(c.number, o.message) == gate.Wait:
 			return nil
 		}
 		if verdict == gate.Wait {
@@ -116,8 +116,7 @@ func (c *channel) foresee(view gate.View, o *outgoing) gate.Verdict {
 	case o.entry.damaged || o.entry.erased:
 		return gate.Drop
 	}
-	view.Paused = view.Paused && o.flags&protocol.Live == 0
-	return view.Content(c.link.peer, o.entry.scope.id)
+	return view.Foresee(c.link.peer, o.entry.scope.id, o.flags&protocol.Live != 0)
 }
 
 func (c *channel) pop(lane laneID) {
@@ -280,7 +279,7 @@ func loadsFor(items []*outgoing) (loads []load) {
 // offerItem offers the next part of the item at the head of a lane, and reports whether that finished it.
 func (c *channel) offerItem(w *write, lane laneID, most int) bool {
 	l, o, slot := c.link, c.lanes[lane][0], int(lane-liveLane)
-	next, verdict := l.port.OfferPart(c.number, c.view(), o.message, slot, l.offsetOf(lane, o), most+itemFraming)
+	next, verdict := l.port.OfferPart(c.number, o.message, slot, l.offsetOf(lane, o), most+itemFraming)
 	if verdict != gate.Send {
 		return false
 	}

@@ -149,10 +149,12 @@ func (l *Link) prepareFetch(m *protocol.Fetch) func() error {
 		if only == nil && m.Resource != (item.ResourceID{}) {
 			continue
 		}
+		if !c.answered() {
+			continue
+		}
 		view := c.view()
-		view.Agreed = c.answered() // Its records go out before the answer does.
 		for _, sc := range c.space.scopes {
-			if sc.held && view.Content(l.peer, sc.id) == gate.Send {
+			if sc.held && view.ForeseeAnswer(l.peer, sc.id) == gate.Send {
 				for _, at := range sc.withBlobs(nil, only) {
 					candidates.add(c, at)
 				}

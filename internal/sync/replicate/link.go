@@ -75,12 +75,13 @@ type Link struct {
 
 // Attach starts using a connection. The caller must feed its frames to Receive,
 // call Pump whenever there may be something to send, and in the end Close it.
-func (n *Node) Attach(t gate.Transport, dialed bool) *Link {
+func (n *Node) Attach(port *gate.Port, dialed bool) *Link {
 	n.lock()
 	defer n.unlock()
-	l := &Link{n: n, port: gate.NewPort(t), peer: t.Peer(), dialed: dialed, pumpNow: await.NewBell(),
+	l := &Link{n: n, port: port, peer: port.Peer(), dialed: dialed, pumpNow: await.NewBell(),
 		since: n.now, usedAt: n.now, sentAt: n.now, heardAt: n.now, wellSince: n.now, patience: 1 - n.jitter.Float64()/2}
 	l.path.Wake = l.pumpNow.Ring
+	port.Consult(facts{l})
 	n.links = append(n.links, l)
 	if dialed {
 		l.send(&protocol.Hello{Chain: n.cfg.Device.Chain().Marshal()})

@@ -48,7 +48,7 @@ type Config struct {
 	// HostsOnly keeps the node from ever dialling a device that is not a host.
 	HostsOnly bool
 	// Dial connects to a peer of a space. It fails at once if no address is known.
-	Dial func(ctx context.Context, space authority.SpaceID, peer identity.DeviceID) (gate.Transport, error)
+	Dial func(ctx context.Context, space authority.SpaceID, peer identity.DeviceID) (*gate.Port, error)
 	// Admit says whether a community peer hosts for these owners. Nil admits all.
 	// It is called under the node's lock.
 	Admit func(owners []identity.PersonID) bool

@@ -52,13 +52,6 @@ func (s *space) publicView(resource item.ResourceID) gate.View {
 	}
 }
 
-func (n *Node) viewOf(m *protocol.Public) gate.View {
-	if s := n.spaces[m.Version.Space]; s != nil {
-		return s.publicView(m.Version.Resource)
-	}
-	return gate.View{}
-}
-
 // admitReader bounds what outsiders can make this node hold: so many downloads, each with one answer waiting.
 func (l *Link) admitReader() bool {
 	n := l.n
@@ -89,8 +82,8 @@ func (l *Link) prepareReadPublic(m *protocol.ReadPublic) func() error {
 }
 
 func (l *Link) collectPublic() {
-	if m := l.public; m != nil && l.port.Offer(0, l.n.viewOf(m), m) != gate.Send {
-		l.port.Offer(0, gate.View{}, &protocol.Absent{Request: m.Request})
+	if m := l.public; m != nil && l.port.Offer(0, m) != gate.Send {
+		l.port.Offer(0, &protocol.Absent{Request: m.Request})
 	}
 	l.public = nil
 }

@@ -47,10 +47,10 @@ type write struct {
 // collect offers the link's waiting messages in order of priority, and reports whether more could follow at once.
 func (l *Link) collect(w *write) (more bool) {
 	for _, m := range l.control {
-		l.port.Offer(0, gate.View{}, m)
+		l.port.Offer(0, m)
 	}
 	for _, number := range l.closing {
-		l.port.Offer(number, gate.View{}, &protocol.Close{})
+		l.port.Offer(number, &protocol.Close{})
 	}
 	l.control, l.closing, l.flushAt = nil, nil, time.Time{}
 
@@ -122,7 +122,7 @@ func (l *Link) finishWrite(w *write) {
 		}
 	}
 	if ping {
-		l.port.Offer(0, gate.View{}, &protocol.Ping{})
+		l.port.Offer(0, &protocol.Ping{})
 		for _, e := range w.items {
 			l.flying = append(l.flying, flown{e, l.path.Sent()})
 		}
@@ -159,8 +159,8 @@ func (l *Link) load(loads []load) error {
 
 func (l *Link) collectAnswers() {
 	for _, a := range l.answers {
-		if a.channel.closed || l.port.Offer(0, a.channel.view(), a.blob) != gate.Send {
-			l.port.Offer(0, gate.View{}, &protocol.Absent{Request: a.blob.Request})
+		if a.channel.closed || l.port.Offer(0, a.blob) != gate.Send {
+			l.port.Offer(0, &protocol.Absent{Request: a.blob.Request})
 		}
 	}
 	l.answers = nil

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/sync/gate"
 	"harborline/internal/sync/protocol"
 )
 
@@ -74,11 +73,11 @@ func (l *Link) collectRenewal() {
 	if r.wanted && r.askedAt.IsZero() {
 		r.ask++
 		r.wanted, r.askedAt, r.dueAt = false, l.n.now, time.Time{}
-		l.port.Offer(0, gate.View{}, &protocol.Renew{Ask: r.ask})
+		l.port.Offer(0, &protocol.Renew{Ask: r.ask})
 	}
 	if r.owed {
 		r.owed = false
-		l.port.Offer(0, gate.View{}, l.renewed())
+		l.port.Offer(0, l.renewed())
 	}
 }
 

@@ -78,16 +78,16 @@ func (n *Node) runDial(ctx context.Context, d Dial) {
 		n.DialFailed(d.Peer)
 		return
 	}
-	t, err := n.cfg.Dial(ctx, d.Space, d.Peer)
+	port, err := n.cfg.Dial(ctx, d.Space, d.Peer)
 	if err != nil {
 		n.DialFailed(d.Peer)
 		return
 	}
-	n.Attach(t, true).run()
+	n.Attach(port, true).run()
 }
 
 // Serve handles a connection that another peer made, until it ends.
-func (n *Node) Serve(t gate.Transport) { n.Attach(t, false).run() }
+func (n *Node) Serve(port *gate.Port) { n.Attach(port, false).run() }
 
 func (l *Link) run() {
 	ctx, cancel := context.WithCancel(context.Background())

@@ -164,7 +164,7 @@ func (c *channel) clear(lane laneID) {
 
 // put offers a message to the gate.
 func (c *channel) put(m protocol.Message) gate.Verdict {
-	return c.link.port.Offer(c.number, c.view(), m)
+	return c.link.port.Offer(c.number, m)
 }
 
 // dropPushes forgets the queued items that nobody asked for.

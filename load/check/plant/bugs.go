@@ -31,7 +31,7 @@ var bugs = []bug{
 		{gate, " && g.DeviceLevel(device, scope) >= authority.Hold", ""},
 	}},
 	{"fetch-skips-the-gate", check.HashGrantsNothing, []edit{
-		{replicate + "fetch.go", "view.Content(l.peer, sc.id) == gate.Send", "view.Content(l.peer, c.space.id.Root()) == gate.Send"},
+		{replicate + "fetch.go", "view.ForeseeAnswer(l.peer, sc.id) == gate.Send", "view.ForeseeAnswer(l.peer, c.space.id.Root()) == gate.Send"},
 		{gate, "return v.item(to, m.Item, false)", "return Send"},
 	}},
 	{"queue-outlives-the-cut", check.NothingAfterRevocation, []edit{

@@ -1,0 +1,53 @@
+package gate
+
+import (
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// Facts is where a Port finds out what its peer knows. Whoever offers a message has no say in that.
+// The methods are called under the lock that guards the graphs, and return the zero View for what is unknown.
+type Facts interface {
+	// OfChannel is for a message on one of the connection's channels.
+	OfChannel(protocol.Channel) View
+	// OfSpace is for a blob that was asked for by its hash: the view of the channel that carries its space.
+	OfSpace(authority.SpaceID) View
+	// OfPublic is for a version of a public document.
+	OfPublic(version *item.Item) View
+}
+
+// Consult gives a port its one source of facts, for good. Until then it lets out nothing about any space.
+func (p *Port) Consult(facts Facts) {
+	if p.facts != nil {
+		panic("gate: a port was given facts twice")
+	}
+	p.facts = facts
+}
+
+func (p *Port) viewFor(ch protocol.Channel, m protocol.Message) View {
+	if p.facts == nil {
+		return View{}
+	}
+	switch m := m.(type) {
+	case *protocol.Public:
+		return p.facts.OfPublic(m.Version)
+	case *protocol.Blob:
+		return p.facts.OfSpace(m.Item.Space)
+	default:
+		return p.facts.OfChannel(ch)
+	}
+}
+
+// Foresee predicts the verdict on an item of a scope that has yet to be read from the disk. It lets nothing out.
+func (v View) Foresee(to identity.DeviceID, scope authority.ScopeID, live bool) Verdict {
+	v.Paused = v.Paused && !live
+	return v.Content(to, scope)
+}
+
+// ForeseeAnswer predicts the verdict on a blob that goes out after the sender's records. It lets nothing out.
+func (v View) ForeseeAnswer(to identity.DeviceID, scope authority.ScopeID) Verdict {
+	v.Agreed = true
+	return v.Content(to, scope)
+}

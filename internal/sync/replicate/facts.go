@@ -1,0 +1,36 @@
+package replicate
+
+import (
+	"harborline/internal/authority"
+	"harborline/internal/sync/gate"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// facts tells the gate what this node knows about one link.
+type facts struct{ link *Link }
+
+func (f facts) OfChannel(number protocol.Channel) gate.View {
+	if c := f.link.channels[number]; c != nil {
+		return c.view()
+	}
+	return gate.View{}
+}
+
+func (f facts) OfSpace(id authority.SpaceID) gate.View {
+	if s := f.link.n.spaces[id]; s != nil {
+		for _, c := range s.channels {
+			if c.link == f.link && !c.closed {
+				return c.view()
+			}
+		}
+	}
+	return gate.View{}
+}
+
+func (f facts) OfPublic(version *item.Item) gate.View {
+	if s := f.link.n.spaces[version.Space]; s != nil {
+		return s.publicView(version.Resource)
+	}
+	return gate.View{}
+}
