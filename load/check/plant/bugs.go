@@ -91,7 +91,7 @@ var bugs = []bug{
 		{freshness + "voters.go", "return v.Majority(some) || 2*in == size", "return in > 0 || v.Majority(some) || 2*in == size"},
 	}},
 	{"old-answers-unmarked", check.HonestAnswers, []edit{
-		{"internal/peer/freshness.go", "Current: report.State.Current(),", "Current: true,"},
+		{"internal/app/arrival/freshness.go", "Current: report.State.Current(),", "Current: true,"},
 	}},
 	{"heads-to-strangers", check.NoMetadata, []edit{
 		{replicate + "recordflow.go", "if c.membership != authority.Stranger {\n\t\tg :=", "if c.membership == authority.Stranger && c.space != nil && c.space.graph != nil {\nm.Heads = c.space.graph.Heads()\n}\nif c.membership != authority.Stranger {\ng :="},
@@ -116,6 +116,6 @@ var bugs = []bug{
 		{replicate + "support.go", "speaks() bool {\n", "speaks() bool {\nif e.kind == item.Version {\nreturn true\n}\n"},
 	}},
 	{"get-ignores-the-version", check.IntactContent, []edit{
-		{"internal/ui/api/documents.go", `c.peer.Get(c.doc(), c.query.Get("version"))`, `c.peer.Get(c.doc(), "")`},
+		{"internal/ui/api/documents.go", `c.peer.Documents.Get(c.doc(), c.query.Get("version"))`, `c.peer.Documents.Get(c.doc(), "")`},
 	}},
 }
