@@ -226,3 +226,83 @@ func TestARelaySendsNothingUnderACutOrWithoutALease(t *testing.T) {
 		t.Errorf("a minute without a lease, the relay sent to %v", fed)
 	}
 }
+
+// capLinks replaces the capacities that the community peers were told by links that they must measure.
+func (s *story) capLinks(rate float64) {
+	for _, p := range slices.Concat(s.hosts, s.relays) {
+		p.restartWith(0)
+		p.uplink.rate = rate
+	}
+	s.w.run(15 * time.Second)
+}
+
+func TestMeasuredLinksHalveTheLastReadersWait(t *testing.T) {
+	w, s := newStory(t, 80, 13)
+	s.capLinks(mbit(100))
+	start := w.now
+	first, err := s.tryWrite(s.readers[0], s.root, "live", 50_000)
+	w.must(err)
+	w.within(time.Second, "the first write reaches every reader", first.reaches(s.readers...))
+	alone := w.now.Sub(start)
+	for range 8 {
+		s.edit(time.Second, s.readers...)
+	}
+	for range 10 {
+		s.edit(alone/2, s.readers...)
+	}
+}
+
+func TestALargeWriteDrivesNoReaderFromItsCarrier(t *testing.T) {
+	w, s := newStory(t, 60, 12)
+	s.capLinks(mbit(40))
+	for range 15 {
+		s.edit(2*time.Second, s.readers...)
+	}
+	large, err := s.tryWrite(s.readers[0], s.root, "large", 240_000)
+	w.must(err)
+	w.within(3*time.Second, "it reaches every reader", large.reaches(s.readers...))
+	w.run(3 * time.Second)
+	for _, p := range s.readers[1:] {
+		if got := p.received[large.entry.Version]; got != 1 {
+			t.Errorf("%s got it %d times", p, got)
+		}
+	}
+}
+
+func TestDevicesLeaveASlowPrimaryAndStayAway(t *testing.T) {
+	w, s := newStory(t, 6, 0)
+	s.edit(time.Second, s.readers...)
+	slow := s.busiest(s.hosts)
+	slow.restartWith(mbit(10))
+	for range 20 {
+		s.edit(2*time.Second, s.readers...)
+	}
+	for range 3 {
+		if s.edit(100*time.Millisecond, s.readers...); s.copies[slow] > 0 {
+			t.Fatalf("the slow host sends %d copies", s.copies[slow])
+		}
+		w.run(time.Minute)
+	}
+}
+
+func TestNobodyTakesRecordsFromARelay(t *testing.T) {
+	w, s := newStory(t, 60, 12)
+	s.breaks()
+	relay, leaver := s.busiest(s.relays), s.readers[1]
+	cuts, err := leaver.graphs[s.id].Remove(leaver.device, authority.Audience{Person: leaver.device.Person()}, s.root, false)
+	w.must(err)
+	w.must(relay.node.AddRecords(cuts))
+	relay.settle()
+	for _, e := range relay.ends {
+		for number := range protocol.Channel(4) {
+			e.transmit(slices.Concat(protocol.Encode(number+1, &protocol.Records{List: cuts})...))
+			e.transmit(slices.Concat(protocol.Encode(number+1, &protocol.Heads{Standing: protocol.Ready | protocol.Witness, Heads: []authority.RecordID{cuts[0].ID()}})...))
+		}
+	}
+	w.run(time.Second)
+	for _, p := range slices.Concat(s.hosts, s.readers) {
+		if p.graphs[s.id].Has(cuts[0].ID()) || !p.node.Freshness(s.id, s.root).State.Current() {
+			t.Fatalf("%s took the relay's record, or waits for it", p)
+		}
+	}
+}

@@ -229,6 +229,9 @@ func (p *Peer) circle() mesh.Circle {
 	}
 	for _, space := range p.node.Spaces() {
 		_ = p.node.Graph(space, func(g *authority.Graph) {
+			for _, relay := range g.Relays() {
+				circle[relay] = max(circle[relay], mesh.Acquainted)
+			}
 			for _, host := range slices.Concat(g.Hosts(), g.FormerHosts()) {
 				circle[host] = mesh.Insider
 			}

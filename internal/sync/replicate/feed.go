@@ -37,8 +37,11 @@ func goesByFeed(m *protocol.Item) bool {
 // fromCarrier reports whether this is a reader's channel to a carrier.
 func (c *channel) fromCarrier() bool { return c.mode == protocol.Feed && c.opener && !c.space.host }
 
-// withRelay reports whether the other end is a relay.
-func (c *channel) withRelay() bool { return c.space.graph != nil && c.space.graph.IsRelay(c.link.peer) }
+// withRelay reports whether the other end is a relay. Nobody takes records from one: while it is not
+// in use it hears of no removal, so it would pass on whatever a removed member had given it.
+func (c *channel) withRelay() bool {
+	return c.space != nil && c.space.graph != nil && c.space.graph.IsRelay(c.link.peer)
+}
 
 // canCarry reports whether the other end would pass live versions on, if it were given them.
 func (c *channel) canCarry() bool {

@@ -6,6 +6,8 @@ import "time"
 const (
 	// maxPassed bounds the versions that a relay remembers having passed on.
 	maxPassed = 256
+	// maxHintsHeld bounds how often a reader's hints are put off by hintDelay. It must hear in time to answer honestly.
+	maxHintsHeld = 8
 
 	// steerEvery is how often a crowded host looks at its use of carriers, and gatherAnswers how soon after news.
 	steerEvery    = time.Second

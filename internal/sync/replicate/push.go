@@ -103,7 +103,7 @@ func (c *channel) tickHints() {
 	if !c.space.due(c.hintsAt) {
 		return
 	}
-	if len(c.lanes[storedLane]) >= maxQueuedLive {
+	if len(c.lanes[storedLane]) >= maxQueuedLive || c.holdsHints() {
 		c.hintsAt = c.space.wakeIn(hintDelay)
 		return
 	}

@@ -117,7 +117,9 @@ func (c *channel) onHeads(m *protocol.Heads) {
 	if c.strange && len(m.Heads)+len(m.Landmarks) > maxStrangeHeads {
 		f.heard, m.Heads, m.Landmarks = false, nil, nil // It is asked again if it turns out to be known.
 	}
-	f.known, f.missing = slices.Concat(m.Heads, m.Landmarks), m.Heads
+	if f.known, f.missing = slices.Concat(m.Heads, m.Landmarks), m.Heads; c.withRelay() {
+		f.missing = nil
+	}
 	c.onStanding(m.Standing)
 	c.wake()
 	if c.strange {
@@ -184,7 +186,7 @@ func (c *channel) sendRecords() bool {
 	if !f.heard || s == nil || s.graph == nil {
 		return false
 	}
-	if c.membership == authority.Stranger {
+	if c.membership == authority.Stranger || s.relaying {
 		f.backlog, f.next = nil, s.recordCount()
 		return false
 	}
@@ -221,7 +223,7 @@ func (c *channel) sendRecords() bool {
 
 // unknown filters, in place, the records that the channel's space does not have yet.
 func (c *channel) unknown(raws [][]byte, ids []authority.RecordID) [][]byte {
-	if c.declined || (c.introduced && c.space == nil && !c.link.n.cfg.Community) {
+	if c.declined || c.withRelay() || (c.introduced && c.space == nil && !c.link.n.cfg.Community) {
 		return nil
 	}
 	var g *authority.Graph

@@ -10,6 +10,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/fanout"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/uplink"
 )
 
 // A host that is too slow for its readers hands some of them to carriers: the other hosts, and
@@ -42,6 +43,8 @@ type steered struct {
 	// failed is the last carrier that did not work for it, at failedAt.
 	failed   identity.DeviceID
 	failedAt time.Time
+	// hintsHeld counts the times in a row that its hints have been put off.
+	hintsHeld int
 }
 
 // carrier is a peer that a host could hand readers to.
@@ -113,6 +116,21 @@ func (c *channel) askToUse(carrier identity.DeviceID) {
 		c.feeding.asked, c.steered.askedAt = carrier, c.link.n.now
 		c.send(controlLane, &protocol.FeedFrom{Carrier: carrier})
 	}
+}
+
+// holdsHints reports whether to put off a reader's hints, because its carrier has yet to get a large version
+// from here. The reader would blame the carrier, and add one more copy to what this host has to send.
+func (c *channel) holdsHints() bool {
+	slow := func(carrier *channel) bool {
+		return carrier.link.peer == c.feeding.using && carrier.link.well() &&
+			slices.ContainsFunc(c.hints, func(e *entry) bool { return e.size > uplink.SmallWrite && carrier.carries(e) })
+	}
+	if c.feeding.using != nobody && c.steered.hintsHeld < maxHintsHeld && slices.ContainsFunc(c.space.channels, slow) {
+		c.steered.hintsHeld++
+	} else {
+		c.steered.hintsHeld = 0
+	}
+	return c.steered.hintsHeld > 0
 }
 
 // judgeCarriers takes back the readers who have not reached their carrier, and shuns one that fails more than it serves.

@@ -1,0 +1,59 @@
+package peer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
+	"harborline/internal/peer"
+	"harborline/tools/testnet"
+)
+
+// admitCrowd lets in one person with enough devices for the space to want a pool of relays.
+func admitCrowd(t *testing.T, owner *testnet.Peer, space string) {
+	t.Helper()
+	person := identity.NewRecovery()
+	card := identity.Card{Person: person.Person()}
+	for mesh.RelayCount(len(card.Devices)) == 0 {
+		card = card.Merge(identity.NewDevice(person).Card())
+	}
+	must(owner.Grant(t.Context(), client.GrantRequest{Who: card.String(), Scope: space, Level: client.Read, Quiet: true}))(t)
+}
+
+func relaysOf(t *testing.T, p *testnet.Peer, name string) []string {
+	t.Helper()
+	spaces := must(p.Spaces(t.Context()))(t)
+	return spaces[slices.IndexFunc(spaces, func(s client.Space) bool { return s.Name == name })].Relays
+}
+
+func TestALargeSpaceGetsAPoolOfRelaysUnlessItIsASourcesOrPlacedByHand(t *testing.T) {
+	t.Parallel()
+	ctx, peers := t.Context(), testnet.Community(t, 9)
+	ana := testnet.New(t, peer.InitOptions{Name: "Ana"}, peers[0])
+	ana.Config.ReviewEvery = 50 * time.Millisecond
+	ana.Start().AwaitStatus("to attach", func(s client.Status) bool { return s.Attached && s.Directory == len(peers) })
+	admitSource(t, ana, "harbour")
+	must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "pinned", Hosts: []string{peers[0].Self.Card}}))(t)
+	newSpace(t, ana, "small")
+	newSpace(t, ana, "desk")
+	for _, space := range []string{"harbour", "pinned", "desk"} {
+		admitCrowd(t, ana, space)
+	}
+	until(t, "three relays", func() bool { return len(relaysOf(t, ana, "desk")) == 3 })
+	relays := relaysOf(t, ana, "desk")
+	if hosts := hostKeys(t, ana, "desk"); len(hosts) != 3 || slices.ContainsFunc(hosts, func(h string) bool { return slices.Contains(relays, h) }) {
+		t.Errorf("the hosts are %v, and the relays %v", hosts, relays)
+	}
+	ana.Write("desk:a", "on every host, and on no relay", client.Replicated)
+
+	must(ana.RemoveHost(ctx, "desk", relays[0]))(t)
+	time.Sleep(10 * ana.Config.ReviewEvery)
+	for space, want := range map[string]int{"harbour": 0, "pinned": 0, "small": 0, "desk": 2} {
+		if got := relaysOf(t, ana, space); len(got) != want {
+			t.Errorf("%s has %d relays, not %d", space, len(got), want)
+		}
+	}
+}
