@@ -63,7 +63,10 @@ type story struct {
 
 func newStory(t *testing.T, readers, relays int) (*world, *story) {
 	t.Helper()
-	w := newWorld(t, 1)
+	return tellStory(newWorld(t, 1), readers, relays)
+}
+
+func tellStory(w *world, readers, relays int) (*world, *story) {
 	s := &story{}
 	for i := range 3 {
 		s.hosts = append(s.hosts, w.host(fmt.Sprint("host", i)))
@@ -117,7 +120,13 @@ func (s *story) sentBy(peers []*peer) (copies int) {
 }
 
 func TestReadersAreSpreadWithinSecondsAndGatheredAfterwards(t *testing.T) {
-	w, s := newStory(t, 60, 12)
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { spreadAndGather(t, seed) })
+	}
+}
+
+func spreadAndGather(t *testing.T, seed uint64) {
+	w, s := tellStory(newWorld(t, seed), 60, 12)
 	if slices.ContainsFunc(s.relays, func(p *peer) bool { return p.graphs[s.id] != nil }) {
 		t.Fatal("a relay has the records before it is needed")
 	}

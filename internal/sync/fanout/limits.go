@@ -10,7 +10,7 @@ const (
 	// hopCost is added to a hop, for checking the write and for the chance of a queue.
 	hopCost = 8 * time.Millisecond
 	// leastGain is the share of the wait that one more carrier must save.
-	leastGain = 0.06
+	leastGain = 0.04
 	// tolerance is how much slower than the best a plan may become before readers are moved.
 	tolerance = 0.2
 	// tight is the spare share of an uplink below which it counts as filling up.
@@ -18,6 +18,8 @@ const (
 	// narrowBelow and broadAbove are in bytes a second.
 	narrowBelow = 30e6 / 8
 	broadAbove  = 45e6 / 8
+	// mostCredit is how many times faster than the host a carrier is believed to be at most.
+	mostCredit = 3
 	// forever bounds a wait, so that sums of them cannot overflow.
 	forever = time.Hour
 

@@ -7,6 +7,7 @@
 package fanout
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -39,6 +40,12 @@ func (u Uplink) time(t Traffic, first, copies int) time.Duration {
 // It would take too long even to hand a write on. Near the limit the answer stays as it was.
 func Narrow(was bool, capacity float64) bool {
 	return capacity > 0 && (capacity < narrowBelow || was && capacity < broadAbove)
+}
+
+// Credit returns the capacity to count on in a carrier that claims one. It may not have found
+// its limit yet, and it may be wrong or lying, so it is not believed to be far faster than the host.
+func Credit(claimed, own float64) float64 {
+	return min(cmp.Or(claimed, own), mostCredit*max(own, broadAbove))
 }
 
 // Carrier is a peer that could pass writes on.
@@ -146,7 +153,11 @@ func (pc *Pacer) Choose(now time.Time, p Problem, present Plan) Plan {
 	} else if pc.surplusSince.IsZero() {
 		pc.surplusSince = now
 	}
-	slow := p.Wait(present) > max(quickEnough, time.Duration(float64(p.Wait(best))*(1+tolerance)))
+	margin := tolerance
+	if best.Used() > present.Used() { // A carrier that has been called should not stand idle.
+		margin = leastGain
+	}
+	slow := p.Wait(present) > max(quickEnough, time.Duration(float64(p.Wait(best))*(1+margin)))
 	if slow || !pc.surplusSince.IsZero() && now.Sub(pc.surplusSince) >= ShrinkAfter {
 		pc.surplusSince = time.Time{}
 		return best

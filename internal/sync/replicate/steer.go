@@ -213,7 +213,7 @@ func (s *space) with(problem fanout.Problem, carriers []*carrier) fanout.Problem
 		known := fanout.Carrier{Uplink: problem.Own, Hop: hop}
 		if c := k.channel; c.knowsLoad() {
 			load := c.load.Load
-			load.Capacity = cmp.Or(load.Capacity, uint64(problem.Own.Capacity))
+			load.Capacity = uint64(fanout.Credit(float64(load.Capacity), problem.Own.Capacity))
 			known = fanout.Carrier{Uplink: uplinkOf(load), Busy: max(0, int(load.Copies)-len(k.readers)), Hop: cmp.Or(c.link.leastTrip/2, hop)}
 		}
 		problem.Carriers = append(problem.Carriers, known)
