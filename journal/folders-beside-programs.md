@@ -33,6 +33,14 @@ Likeness of text was considered and not built. Forms made from one template are 
 draft, and those are the files for which a wrong guess does most harm. For the same reason only names can tell `mv 1.md 2.md` and
 a new `1.md` from an editor's backup and save. Where a renumbering leaves a file unexplained, its document ends and a new one starts.
 
+| Renaming the top directory of 200,000 files | Until in sync | Sent | Histories lost |
+|---|---|---|---|
+| Before, two runs | 96 s; 93 s | 322 MB; 324 MB | 147,772; 149,346 |
+| After, two runs | 54 s; 52 s | 112 MB | 0 |
+
+That is one device and one host on a 32-core virtual machine shared with other work, at load averages of 3 and 33 before, and 82 and 134 after.
+Each file still takes a signed version of its own. `go test ./internal/app/folder -run MeasureARename -v -rename-files N` times a rename through to a second device.
+
 ## Is this a backup?
 
 | Option | Result |
@@ -51,3 +59,4 @@ judged by their dates and their company. With one sign only, both texts are kept
 - Sending a growing file as far as it has got would have sent the start of a large file that was being copied from a narrower folder, since the
   guard knew files by all their bytes. Records now have a hash of the first 64 KiB.
 - Any file that had waited 30 s in a backlog counted as growing, and was looked at twice.
+- `lsof` on Linux lists every thread's files, and took over 10 s beside a busy test run. Its silence was read as "not open". It now skips threads, and a timeout counts as open.

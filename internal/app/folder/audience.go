@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"harborline/client"
 	"harborline/internal/app/audience"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/schema"
 )
 
 // hold is why a file waits for consent, and how to know it again.
@@ -87,7 +87,7 @@ func (f *folder) ask(u *upload, in dir, base string) error {
 	} else {
 		err = in.stream(base, u.stamp, u.growing, check)
 	}
-	refusal, refused := errors.AsType[*client.Error](err)
+	refusal, refused := errors.AsType[*schema.Error](err)
 	switch {
 	case !refused || refusal.Disclosure == nil:
 		return err

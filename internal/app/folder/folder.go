@@ -22,13 +22,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/base/osfile"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
+	"harborline/schema"
 )
 
 // folder syncs one directory, from one goroutine. Others use only its inbox,
@@ -41,7 +41,7 @@ type folder struct {
 	index    *index
 	inbox    inbox
 	locks    locks
-	status   atomic.Pointer[client.Folder]
+	status   atomic.Pointer[schema.Folder]
 
 	ctx  context.Context
 	stop context.CancelFunc

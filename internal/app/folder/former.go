@@ -10,10 +10,10 @@ import (
 	"slices"
 	"strings"
 
-	"harborline/client"
 	"harborline/internal/app/audience"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/store"
+	"harborline/schema"
 )
 
 // The files of a folder that has been removed still come from its scope. One
@@ -105,7 +105,7 @@ func (m *Manager) formerScopes(location string, to vault.Scope) (scopes []vault.
 // askToAdd returns the guard's refusal to show a directory's files to new readers.
 func (m *Manager) askToAdd(ctx context.Context, location string, from []vault.Scope, to vault.Scope) error {
 	err := m.Guard.Check(ctx, audience.Passage{From: from, To: to, Name: location}, strings.NewReader(""))
-	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Disclosure != nil {
+	if refusal, refused := errors.AsType[*schema.Error](err); refused && refusal.Disclosure != nil {
 		refusal.Disclosure.Warnings = nil // each file is examined on its way
 		refusal.Message = audience.Held(location, *refusal.Disclosure).Message + ". It was last synced with " + m.ScopeName(from[0])
 	}

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline/client"
 	"harborline/internal/app/audience"
 	"harborline/internal/app/home"
 	"harborline/internal/authority"
@@ -23,6 +22,7 @@ import (
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 	"harborline/internal/sync/store"
+	"harborline/schema"
 )
 
 // The entries of a home that belong to folders.
@@ -125,7 +125,7 @@ func (m *Manager) load(location string, s setting) (*folder, error) {
 		index: index, unsynced: unsynced{}, handovers: map[item.ResourceID]handover{}, done: make(chan struct{}),
 	}
 	f.inbox.wake, f.locks.gone = await.NewBell(), map[key]time.Time{}
-	f.status.Store(f.describe(client.FolderSyncing))
+	f.status.Store(f.describe(schema.FolderSyncing))
 	return f, nil
 }
 
@@ -200,63 +200,63 @@ func (m *Manager) HandleVault(e vault.Event) {
 }
 
 // List describes the folders, by directory.
-func (m *Manager) List() []client.Folder {
-	list := []client.Folder{}
+func (m *Manager) List() []schema.Folder {
+	list := []schema.Folder{}
 	for _, f := range m.siblings() {
 		list = append(list, f.current())
 	}
 	for location, s := range m.settings.Get() {
 		if err, broken := m.broken.Load(location); broken {
-			list = append(list, client.Folder{
+			list = append(list, schema.Folder{
 				Dir: location, Scope: s.ScopeID.String(), ScopeName: m.ScopeName(vault.Scope{Space: s.Space, ID: s.ScopeID}),
-				State: client.FolderPaused, Problems: []client.FolderProblem{},
+				State: schema.FolderPaused, Problems: []schema.FolderProblem{},
 				Reason: "cannot open its index (" + err.(error).Error() + "); use `harborline folder remove` and add it again",
 			})
 		}
 	}
-	slices.SortFunc(list, func(a, b client.Folder) int { return cmp.Compare(a.Dir, b.Dir) })
+	slices.SortFunc(list, func(a, b schema.Folder) int { return cmp.Compare(a.Dir, b.Dir) })
 	return list
 }
 
-func (f *folder) current() client.Folder {
+func (f *folder) current() schema.Folder {
 	busy := f.inbox.busy()
 	status := *f.status.Load()
-	if status.ScopeName = f.ScopeName(f.scope); busy && status.State == client.FolderInSync {
-		status.State = client.FolderSyncing
+	if status.ScopeName = f.ScopeName(f.scope); busy && status.State == schema.FolderInSync {
+		status.State = schema.FolderSyncing
 	}
 	return status
 }
 
 // Add starts keeping a directory in step with a scope. One that was last
 // synced with fewer readers is added only if the user has confirmed that.
-func (m *Manager) Add(ctx context.Context, dir string, scope vault.Scope, confirmed bool) (client.Folder, error) {
+func (m *Manager) Add(ctx context.Context, dir string, scope vault.Scope, confirmed bool) (schema.Folder, error) {
 	if scope.ID == scope.Space.Public() {
-		return client.Folder{}, client.Errorf(client.CodeInvalid, "a folder cannot be synced with a public scope: anyone could read whatever lands in it").
+		return schema.Folder{}, schema.Errorf(schema.CodeInvalid, "a folder cannot be synced with a public scope: anyone could read whatever lands in it").
 			WithHint("publish documents one at a time with `harborline publish`")
 	}
 	location, err := locate(dir)
 	if err != nil {
-		return client.Folder{}, err
+		return schema.Folder{}, err
 	}
 	m.changing.Lock()
 	defer m.changing.Unlock()
 	if m.ctx == nil {
-		return client.Folder{}, replicate.ErrClosed
+		return schema.Folder{}, replicate.ErrClosed
 	}
 	if f := m.find(location); f != nil && f.scope == scope {
 		return f.current(), nil
 	}
 	if err := m.checkFree(location); err != nil {
-		return client.Folder{}, err
+		return schema.Folder{}, err
 	}
 	s := setting{ID: rand.Text(), Space: scope.Space, ScopeID: scope.ID, Former: m.formerScopes(location, scope)}
 	if len(s.Former) > 0 && !confirmed {
 		if err := m.askToAdd(ctx, location, s.Former, scope); err != nil {
-			return client.Folder{}, err
+			return schema.Folder{}, err
 		}
 	}
 	if err := m.claim(location, &s); err != nil {
-		return client.Folder{}, client.Errorf(client.CodeInvalid, "cannot sync %s: %v", location, osfile.Cause(err)).
+		return schema.Folder{}, schema.Errorf(schema.CodeInvalid, "cannot sync %s: %v", location, osfile.Cause(err)).
 			WithHint("name a directory that the peer's user can write to")
 	}
 	f, err := m.load(location, s)
@@ -267,7 +267,7 @@ func (m *Manager) Add(ctx context.Context, dir string, scope vault.Scope, confir
 	}
 	if err != nil {
 		m.unclaim(location, s)
-		return client.Folder{}, err
+		return schema.Folder{}, err
 	}
 	m.folders.Store(new(append(slices.Clone(m.siblings()), f)))
 	f.start(m.ctx)
@@ -324,7 +324,7 @@ func (m *Manager) Remove(dir string) error {
 	}
 	s, known := m.settings.Lookup(location)
 	if !known {
-		return client.Errorf(client.CodeNotFound, "%s is not a synced folder", location).WithHint("`harborline folder list` shows them")
+		return schema.Errorf(schema.CodeNotFound, "%s is not a synced folder", location).WithHint("`harborline folder list` shows them")
 	}
 	f := m.find(location)
 	var files *index
@@ -370,5 +370,5 @@ func (m *Manager) Allow(ctx context.Context, path string) (int, error) {
 			return 0, ctx.Err()
 		}
 	}
-	return 0, client.Errorf(client.CodeNotFound, "no file is held back at %s", location).WithHint("`harborline folder list` shows those that are")
+	return 0, schema.Errorf(schema.CodeNotFound, "no file is held back at %s", location).WithHint("`harborline folder list` shows those that are")
 }

@@ -7,55 +7,55 @@ import (
 	"slices"
 	"strings"
 
-	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/base/osfile"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/store"
+	"harborline/schema"
 )
 
 const diskFull = "the disk is full; syncing resumes when there is room"
 
 // urgency orders problems.
-var urgency = []client.ProblemKind{
-	client.ProblemHeld, client.ProblemUnsent, client.ProblemError, client.ProblemInUse,
-	client.ProblemConflict, client.ProblemClash, client.ProblemRestored, client.ProblemSkipped,
+var urgency = []schema.ProblemKind{
+	schema.ProblemHeld, schema.ProblemUnsent, schema.ProblemError, schema.ProblemInUse,
+	schema.ProblemConflict, schema.ProblemClash, schema.ProblemRestored, schema.ProblemSkipped,
 }
 
-func (f *folder) describe(state client.FolderState) *client.Folder {
-	return &client.Folder{Dir: f.location, Scope: f.scope.ID.String(), State: state, Problems: []client.FolderProblem{}}
+func (f *folder) describe(state schema.FolderState) *schema.Folder {
+	return &schema.Folder{Dir: f.location, Scope: f.scope.ID.String(), State: state, Problems: []schema.FolderProblem{}}
 }
 
 // working keeps the status honest between taking the mail and acting on it.
 func (f *folder) working() {
-	if status := *f.status.Load(); status.State == client.FolderInSync && f.inbox.busy() {
-		status.State = client.FolderSyncing
+	if status := *f.status.Load(); status.State == schema.FolderInSync && f.inbox.busy() {
+		status.State = schema.FolderSyncing
 		f.status.Store(&status)
 	}
 }
 
 // publish describes the folder as a pass has left it.
 func (f *folder) publish(failure error) {
-	status := f.describe(client.FolderInSync)
+	status := f.describe(schema.FolderInSync)
 	defer f.status.Store(status)
 	status.Files, status.Unsaved = len(f.index.records[tracked]), f.index.unsaved
 	switch {
 	case isFull(failure) || errors.Is(failure, store.ErrFull):
-		status.State, status.Reason = client.FolderPaused, diskFull
+		status.State, status.Reason = schema.FolderPaused, diskFull
 	case failure != nil:
-		status.State, status.Reason = client.FolderPaused, osfile.Cause(failure).Error()
+		status.State, status.Reason = schema.FolderPaused, osfile.Cause(failure).Error()
 	case f.left:
-		status.State, status.Files, status.Unsaved = client.FolderRemoved, 0, 0
+		status.State, status.Files, status.Unsaved = schema.FolderRemoved, 0, 0
 	default:
 		status.ReadOnly = f.level < authority.Write
 		r := report{f, status, map[vault.Scope]string{}}
 		r.files()
 		r.documents()
-		if status.State == client.FolderInSync && (status.Pending > 0 || f.more || !f.caughtUp || f.restore != nil) {
-			status.State = client.FolderSyncing
+		if status.State == schema.FolderInSync && (status.Pending > 0 || f.more || !f.caughtUp || f.restore != nil) {
+			status.State = schema.FolderSyncing
 		}
-		slices.SortFunc(status.Problems, func(a, b client.FolderProblem) int {
+		slices.SortFunc(status.Problems, func(a, b schema.FolderProblem) int {
 			return cmp.Or(cmp.Compare(slices.Index(urgency, a.Kind), slices.Index(urgency, b.Kind)), cmp.Compare(a.Path, b.Path))
 		})
 		if status.MoreProblems = max(0, len(status.Problems)-maxProblems); status.MoreProblems > 0 {
@@ -66,36 +66,36 @@ func (f *folder) publish(failure error) {
 
 type report struct {
 	*folder
-	out *client.Folder
+	out *schema.Folder
 	// origins has the sentence for the files held back from each scope.
 	origins map[vault.Scope]string
 }
 
-func (r report) add(kind client.ProblemKind, name, message string) {
-	r.out.Problems = append(r.out.Problems, client.FolderProblem{Kind: kind, Path: strings.ToValidUTF8(name, "\ufffd"), Message: message})
+func (r report) add(kind schema.ProblemKind, name, message string) {
+	r.out.Problems = append(r.out.Problems, schema.FolderProblem{Kind: kind, Path: strings.ToValidUTF8(name, "\ufffd"), Message: message})
 }
 
 func (r report) failure(name string, err error) {
-	kind, message := client.ProblemError, osfile.Cause(err).Error()
+	kind, message := schema.ProblemError, osfile.Cause(err).Error()
 	hold, isHeld := errors.AsType[heldError](err)
 	switch {
 	case isHeld:
 		if _, known := r.origins[hold.from]; !known && hold.from.ID != (authority.ScopeID{}) {
 			r.origins[hold.from] = " It seems to come from " + r.ScopeName(hold.from) + "."
 		}
-		kind, message = client.ProblemHeld, hold.reason+"."+r.origins[hold.from]+" Send it with `harborline folder allow`, or take it out"
+		kind, message = schema.ProblemHeld, hold.reason+"."+r.origins[hold.from]+" Send it with `harborline folder allow`, or take it out"
 	case errors.Is(err, errReadOnly):
-		kind = client.ProblemUnsent
+		kind = schema.ProblemUnsent
 	case errors.Is(err, errInUse):
-		kind = client.ProblemInUse
+		kind = schema.ProblemInUse
 	case errors.Is(err, errCutShort):
 	case parked(err):
-		kind = client.ProblemSkipped
+		kind = schema.ProblemSkipped
 	case errors.Is(err, errChanged), errors.Is(err, errAwaited), errors.Is(err, vault.ErrNoKey):
 		r.out.Pending++
 		return
 	case isFull(err) || errors.Is(err, store.ErrFull):
-		r.out.State, r.out.Reason = client.FolderPaused, diskFull
+		r.out.State, r.out.Reason = schema.FolderPaused, diskFull
 	}
 	r.add(kind, name, message)
 }
@@ -113,7 +113,7 @@ func (r report) files() {
 		r.failure(s.name, s.err)
 	}
 	for name := range r.gaveWay {
-		r.add(client.ProblemRestored, name, "an old copy of it was put back, and has given way to what happened since; `harborline restore` goes back on purpose")
+		r.add(schema.ProblemRestored, name, "an old copy of it was put back, and has given way to what happened since; `harborline restore` goes back on purpose")
 	}
 }
 
@@ -135,13 +135,13 @@ func (r report) documents() {
 		doc := r.catalog.docs[resource]
 		switch name := r.catalog.name(doc); {
 		case name == "":
-			r.add(client.ProblemSkipped, doc.path, unplaceable(doc.path))
+			r.add(schema.ProblemSkipped, doc.path, unplaceable(doc.path))
 		case name != doc.path:
-			r.add(client.ProblemClash, name, fmt.Sprintf("its name is %q, which another document or a directory has here; rename one of them", doc.path))
+			r.add(schema.ProblemClash, name, fmt.Sprintf("its name is %q, which another document or a directory has here; rename one of them", doc.path))
 		case isConflictCopy(name):
-			r.add(client.ProblemConflict, name, "this version could not be merged; take what you need from it, then delete it")
+			r.add(schema.ProblemConflict, name, "this version could not be merged; take what you need from it, then delete it")
 		case slices.ContainsFunc(r.catalog.alike[loosest.key(name)], func(other *listed) bool { return r.Naming.key(other.path) != r.Naming.key(name) }):
-			r.add(client.ProblemClash, name, "another name differs from this one only in case or Unicode form, and some systems show one of them under a conflict name; rename one")
+			r.add(schema.ProblemClash, name, "another name differs from this one only in case or Unicode form, and some systems show one of them under a conflict name; rename one")
 		}
 	}
 }
