@@ -28,7 +28,7 @@ type peer struct {
 	community bool
 	// hidden devices cannot be dialled.
 	hidden        bool
-	quota         int64
+	quota, budget int64
 	disk          *crashfs.Mem
 	noDescriptors bool
 	// capacity is what it takes its uplink to be, from its next start, if that is set.
@@ -59,8 +59,12 @@ type peer struct {
 	fsync      time.Duration
 
 	// What the test has seen it do, through Audit and on the wire.
-	graphs   map[authority.SpaceID]*authority.Graph
-	stored   map[item.ID]store.Ref
+	graphs map[authority.SpaceID]*authority.Graph
+	stored map[item.ID]store.Ref
+	// listed has the items that it holds, or has held, without their blobs.
+	// reliedOn has what it wrote or gave a receipt for, over all its lives on one disk.
+	reliedOn map[item.ID]bool
+	listed   map[item.ID]bool
 	durable  store.Ref
 	received map[item.ID]int
 	bytesIn  int
@@ -86,7 +90,7 @@ type invitation struct {
 
 func (w *world) addPeer(name string, person *identity.Recovery, community bool) *peer {
 	p := &peer{w: w, name: name, device: identity.NewDevice(person), community: community,
-		disk: crashfs.New(w.rand.Uint64()), fsync: 2 * time.Millisecond, received: map[item.ID]int{}}
+		disk: crashfs.New(w.rand.Uint64()), fsync: 2 * time.Millisecond, received: map[item.ID]int{}, reliedOn: map[item.ID]bool{}}
 	p.id = p.device.ID()
 	w.peers, w.byID[p.id] = append(w.peers, p), p
 	p.start()
@@ -106,9 +110,11 @@ func (p *peer) start() {
 	w.must(err)
 	p.life, p.filled = p.life+1, false
 	p.graphs, p.stored, p.durable = map[authority.SpaceID]*authority.Graph{}, map[item.ID]store.Ref{}, 0
+	p.listed = map[item.ID]bool{}
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
 	now := p.clock
 	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,
+		Budget: p.budget, NeverWait: true,
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
 	w.must(err)
 	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, ExportDir: w.t.TempDir()})
@@ -142,6 +148,7 @@ func (p *peer) replaceDisk(disk *crashfs.Mem) {
 	p.w.logf("%s gets another disk", p.name)
 	p.disk = disk
 	p.disks++
+	clear(p.reliedOn)
 	p.start()
 }
 
@@ -256,6 +263,14 @@ func (p *peer) audit(a replicate.Audit) {
 		p.graphs[a.Space] = g
 	case replicate.AuditItem:
 		p.stored[a.ID] = a.Ref
+		p.noteStored(a)
+	case replicate.AuditListed:
+		p.listed[a.ID] = true
+		delete(p.stored, a.ID)
+	case replicate.AuditEvicted:
+		p.checkEviction(a.ID)
+		p.listed[a.ID] = true
+		delete(p.stored, a.ID)
 	case replicate.AuditDurable:
 		p.durable = a.Ref
 	case replicate.AuditErased, replicate.AuditReceipt:
@@ -277,7 +292,9 @@ func (p *peer) sent(to *peer, frame []byte) {
 	switch m := m.(type) {
 	case *protocol.Item:
 		p.checkItem(to, m.Item)
-		to.received[m.Item.ID]++
+		if m.Flags&protocol.Bare == 0 {
+			to.received[m.Item.ID]++
+		}
 		detail = fmt.Sprintf("%.6s kind %d flags %04b", m.Item.ID, m.Item.Kind, m.Flags)
 	case *protocol.Blob:
 		p.checkItem(to, m.Item)
@@ -291,6 +308,7 @@ func (p *peer) sent(to *peer, frame []byte) {
 			if ref := p.stored[id]; ref == 0 || ref > p.durable {
 				w.t.Fatalf("%s gave a receipt for %.6s before it was durable", p.name, id)
 			}
+			p.checkReceipt(id)
 		}
 		detail = fmt.Sprintf("%.6s copies %02b", m.IDs, m.Copies)
 	case *protocol.Beat:

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,8 +26,12 @@ func TestNewsThatComesDuringALongCatchUpFollowsIt(t *testing.T) {
 	n.ada.node.Commit()
 	n.ada.crash()
 	for i := range 24 {
-		_, err := n.tryWrite(n.ben, n.root, fmt.Sprint("photo", i), 200_000)
+		// The bulk is in the items themselves, or the comparison would end ahead of it.
+		in, story := vault.Scope{Space: n.id, ID: n.root}, vault.Write{Path: fmt.Sprint("story", i), Edits: make([]byte, 200_000)}
+		entry, err := n.ben.vault.Put(t.Context(), in, story, strings.NewReader("text"))
 		w.must(err)
+		n.writes = append(n.writes, &write{author: n.ben, entry: entry, content: []byte("text")})
+		n.ben.settle()
 	}
 	n.converge(10 * time.Second)
 	oldest := n.writes[1]

@@ -25,6 +25,7 @@ func TestFaultSchedules(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSchedule(t, seed, 0, brief) })
 		t.Run(fmt.Sprint(seed, " with long faults"), func(t *testing.T) { playSchedule(t, seed, int(seed%2), long) })
 		t.Run(fmt.Sprint(seed, " with relays"), func(t *testing.T) { playRelayed(t, seed) })
+		t.Run(fmt.Sprint(seed, " with light devices"), func(t *testing.T) { playLight(t, seed) })
 		if seed%2 == 0 {
 			t.Run(fmt.Sprint(seed, " with hosts that share the audience"), func(t *testing.T) { playSchedule(t, seed, 3, brief) })
 		}
@@ -60,6 +61,8 @@ type schedule struct {
 	// lostDisk is set once a disk has been lost. The promise covers a single loss.
 	lostDisk bool
 	pace     pace
+	// beforeHealing, if set, is called when the faults end.
+	beforeHealing func()
 }
 
 func playSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) []byte {
@@ -106,6 +109,9 @@ func (r *schedule) play() []byte {
 		})
 	}
 
+	if r.beforeHealing != nil {
+		r.beforeHealing()
+	}
 	w.net.heal()
 	for _, p := range w.peers {
 		if p.node == nil {
@@ -131,6 +137,9 @@ func (r *schedule) play() []byte {
 func (r *schedule) noteSaved() {
 	for _, wr := range r.writes {
 		if wr.saved || !wr.isSaved() {
+			continue
+		}
+		if wr.author.listed[wr.entry.Version] { // It has come back from a host like anyone's, or passed checkEviction.
 			continue
 		}
 		if ref := wr.author.stored[wr.entry.Version]; ref == 0 || ref > wr.author.durable {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -275,9 +276,12 @@ func (s *space) scopeDivergence(p *peer, scope authority.ScopeID, truth *authori
 	if has, should := s.holdings(p, scope), s.holdings(s.owner, scope); has != should {
 		return fmt.Sprintf("holds\n%s\nand the owner\n%s", has, should)
 	}
+	if id, found := s.withoutBlobs(p, scope); found && p.budget == 0 {
+		return fmt.Sprintf("lacks the blobs of %.6s", id)
+	}
 	for _, wr := range s.writes {
 		if _, err := p.node.Item(s.id, wr.entry.Version); err == nil && wr.entry.Scope.ID == scope && level >= authority.Read {
-			if err := wr.readBy(p); err != nil {
+			if err := wr.readBy(p); err != nil && !(p.budget > 0 && errors.Is(err, replicate.ErrNotHere)) {
 				return fmt.Sprintf("cannot read %.6s: %v", wr.entry.Version, err)
 			}
 		}

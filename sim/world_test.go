@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
 
@@ -28,6 +29,9 @@ type world struct {
 	peers []*peer
 	byID  map[identity.DeviceID]*peer
 	net   network
+	// items are all that any peer has stored, and hosted says which community peers ever have.
+	items  map[item.ID]*item.Item
+	hosted map[item.ID][]*peer
 	// history digests every frame with its time, to show that a seed replays exactly.
 	history hash.Hash
 	// onSend, if set, sees every message as it is written.
@@ -46,7 +50,8 @@ func newWorld(t *testing.T, seed uint64) *world {
 func worldOf(t testing.TB, seed uint64) *world {
 	procs := runtime.GOMAXPROCS(1) // Parallel sealing would draw its random bytes in any order.
 	t.Cleanup(func() { runtime.GOMAXPROCS(procs) })
-	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 1)), now: epoch, byID: map[identity.DeviceID]*peer{}, history: sha256.New()}
+	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 1)), now: epoch, byID: map[identity.DeviceID]*peer{}, history: sha256.New(),
+		items: map[item.ID]*item.Item{}, hosted: map[item.ID][]*peer{}}
 	w.net = network{w: w, delay: 20 * time.Millisecond, cut: map[[2]*peer]bool{}}
 	return w
 }

@@ -12,10 +12,10 @@ import (
 	"harborline/tools/testnet"
 )
 
-// A backlog of fillers takes 30 s at slowLink, which outlasts every wait.
+// Even the listing of the fillers takes over 20 s at slowLink, which outlasts every wait.
 const (
 	slowLink = 100_000
-	fillers  = 100
+	fillers  = 2400
 )
 
 // bury writes a story, and newer documents that will arrive before it.
@@ -23,7 +23,7 @@ func (d *desk) bury(scope, story string) {
 	d.ana.Write(scope+":story", story, client.Saved)
 	for i := range fillers {
 		filler := client.Doc{Scope: scope, Path: fmt.Sprint("filler", i)}
-		must(d.ana.Put(d.Context(), filler, io.LimitReader(rand.Reader, 30_000), local))(d.T)
+		must(d.ana.Put(d.Context(), filler, io.LimitReader(rand.Reader, 500), local))(d.T)
 	}
 	d.ana.Write(scope+":last", "", client.Saved)
 }

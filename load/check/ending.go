@@ -54,6 +54,9 @@ type standing struct {
 	*witness
 	view *model.View
 	held map[*content]bool
+	// listed are the items that it has held without their blobs, which only a light device may go on doing.
+	listed map[*content]bool
+	light  bool
 	// latest is the last item with blobs that it stored in each scope, erased or not.
 	latest map[model.ID]*content
 }
@@ -116,8 +119,9 @@ func listBlobs(ctx context.Context, c *client.Client) ([]key, error) {
 
 // stand replays a peer's current life in a space, for its records and items only.
 func (m *machine) stand(s *space, p *peerHistory) (st standing, changed int64) {
-	st = standing{view: s.rules.NewView(), held: map[*content]bool{}, latest: map[model.ID]*content{}}
+	st = standing{view: s.rules.NewView(), held: map[*content]bool{}, listed: map[*content]bool{}, latest: map[model.ID]*content{}}
 	l := p.lives[len(p.lives)-1]
+	st.light = l.light
 	for _, i := range s.trails[l] {
 		switch event := l.events[i]; event.Kind {
 		case evApplied:
@@ -131,8 +135,13 @@ func (m *machine) stand(s *space, p *peerHistory) (st standing, changed int64) {
 			if len(c.Blobs) > 0 {
 				st.latest[c.Scope] = c
 			}
+		case evListed, evEvicted:
+			c := m.items[event.A]
+			delete(st.held, c)
+			st.listed[c], changed = true, event.At
 		case evErased:
 			erase(st.held, event.B)
+			erase(st.listed, event.B)
 			changed = event.At
 		}
 	}

@@ -32,6 +32,8 @@ const (
 	evApplied  // A: record, B: ref
 	evStored   // A: item, B: ref, C: replayed
 	evErased   // A: space, B: scope
+	evListed   // as evStored, for an item without its blobs
+	evEvicted  // A: item whose blobs were dropped
 	evAccepted // A: from, B: item of a receipt
 
 	// Frames seen by the transport. A is the receiver.
@@ -59,6 +61,7 @@ const (
 	flagWrongBytes // the blobs were not the ones that the item accounts for
 	flagPlaintext  // the frame held Marker
 	flagConfirmed
+	flagLight
 )
 
 func flagIf(on bool, flag uint32) uint32 {

@@ -24,6 +24,8 @@ type peerHistory struct {
 }
 
 type life struct {
+	// light is set if the peer had a budget.
+	light   bool
 	peer    *peerHistory
 	start   int64
 	wiped   bool

@@ -76,9 +76,13 @@ func (e *ending) judgeItems(s *space, truth *model.View, members, former []stand
 		digest.Scopes = append(digest.Scopes, sums)
 		blobs := blobsOf(due)
 		for _, st := range holders {
-			st.expect(blobs, true)
+			if st.light { // It must hold every item, and list the blobs of exactly those that it holds whole.
+				st.expect(blobsOf(slices.DeleteFunc(slices.Clone(due), func(c *content) bool { return !st.held[c] })), true)
+			} else {
+				st.expect(blobs, true)
+			}
 			// A version may add no blob, so the blob lists alone could miss it.
-			if i := slices.IndexFunc(due, func(c *content) bool { return !st.held[c] }); i >= 0 {
+			if i := slices.IndexFunc(due, func(c *content) bool { return !st.held[c] && (!st.light || !st.listed[c]) }); i >= 0 {
 				found.fail(ExactHoldings, "peer %v lacks item %v of scope %v in space %v", short(st.Device), short(due[i].ID), short(scope), short(s.id))
 			}
 		}

@@ -39,6 +39,7 @@ type hearing struct {
 	view    *model.View
 	applied []history.Event
 	held    map[*content]int64 // since when
+	bare    map[*content]bool  // held without its blobs
 }
 
 // judgeAnswers checks every answer that a peer gave as current.
@@ -57,7 +58,7 @@ func (t *trial) judgeAnswers() {
 		if !slices.ContainsFunc(trail, func(i int32) bool { return isAnswer(l.events[i].Kind) }) {
 			continue
 		}
-		h := &hearing{news: n, life: l, view: t.rules.NewView(), held: map[*content]int64{}}
+		h := &hearing{news: n, life: l, view: t.rules.NewView(), held: map[*content]int64{}, bare: map[*content]bool{}}
 		for _, i := range trail {
 			h.step(l.events[i])
 		}
@@ -69,8 +70,11 @@ func (h *hearing) step(e history.Event) {
 	case e.Kind == evApplied:
 		h.view.Add(h.machine.records[e.A].node)
 		h.applied = append(h.applied, e)
-	case e.Kind == evStored:
-		h.held[h.machine.items[e.A]] = e.At
+	case e.Kind == evStored, e.Kind == evListed:
+		c := h.machine.items[e.A]
+		if h.bare[c] = e.Kind == evListed; h.held[c] == 0 || !h.life.light {
+			h.held[c] = e.At
+		}
 	case e.Kind == evErased:
 		erase(h.held, e.B)
 	case isAnswer(e.Kind) && h.view.Member(h.life.peer.device):
@@ -116,7 +120,7 @@ func (a answer) lacks() string {
 		lacked := a.lacksCut(a.view, anyCut)
 		for _, scope := range a.view.Scopes() {
 			if lacked == "" && a.permitted(scope, model.Hold) {
-				lacked = a.lacksWrite(scope, func(w newsWrite) bool { return a.held[w.content] == 0 })
+				lacked = a.lacksWrite(scope, func(w newsWrite) bool { return a.held[w.content] == 0 || a.bare[w.content] && !a.life.light })
 			}
 		}
 		return lacked

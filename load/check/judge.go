@@ -62,6 +62,7 @@ func (m *machine) try(s *space, run *Run, found tally) *trial {
 		}
 	}
 	t.judgeRelays()
+	t.judgeEvictions()
 	t.findHosts()
 	t.judgeFaults()
 	t.judgeAnswers()

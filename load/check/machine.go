@@ -120,7 +120,7 @@ func (m *machine) begin(name history.Life, e history.Event, device identity.Devi
 		p = &peerHistory{device: device, community: e.C&flagCommunity != 0}
 		m.peers[keyOf(device)], m.devices[keyOf(device)] = p, device
 	}
-	l := &life{peer: p, start: e.At, wiped: e.C&flagWiped != 0}
+	l := &life{peer: p, start: e.At, wiped: e.C&flagWiped != 0, light: e.C&flagLight != 0}
 	m.lives[name] = l
 	p.lives = append(p.lives, l)
 	slices.SortFunc(p.lives, func(a, b *life) int { return cmp.Compare(a.start, b.start) })
@@ -136,7 +136,7 @@ func (m *machine) takeStep(l *life, e history.Event, data []byte) {
 			l.syncs = append(l.syncs, e)
 		}
 		return
-	case evApplied, evStored, evErased:
+	case evApplied, evStored, evListed, evEvicted, evErased:
 		m.changed = max(m.changed, e.At)
 	case evSentRecords, evSentHeads, evSaidInSync, evSaidList, evSaidText, evSaidAbsent, evSaidAccess:
 		if len(data) == 0 {
@@ -239,7 +239,7 @@ func (m *machine) spaceOf(l *life, e history.Event) *space {
 		r = m.copies[l.list(e)[0]]
 	case evSentHeads:
 		r = m.records[l.list(e)[0]]
-	case evStored:
+	case evStored, evListed, evEvicted:
 		c = m.items[e.A]
 	case evSentItem, evSentReceipt, evAccepted:
 		c = m.items[e.B]

@@ -22,6 +22,8 @@ type Life struct {
 	Community bool
 	// Wiped is set if its store was deleted since it last ran.
 	Wiped bool
+	// Light is set if it has been given a budget.
+	Light bool
 }
 
 // Recorder watches one peer from one start to its stop or crash.
@@ -34,7 +36,7 @@ type Recorder struct {
 // Start begins a life. Give the peer the recorder's Tap, Audit and FS.
 func (j *Journal) Start(device identity.DeviceID, life Life) *Recorder {
 	r := &Recorder{journal: j, life: j.lives.Add(1), device: device}
-	r.add(history.Event{Kind: evStart, C: flagIf(life.Community, flagCommunity) | flagIf(life.Wiped, flagWiped)}, device[:])
+	r.add(history.Event{Kind: evStart, C: flagIf(life.Community, flagCommunity) | flagIf(life.Wiped, flagWiped) | flagIf(life.Light, flagLight)}, device[:])
 	return r
 }
 
@@ -50,11 +52,17 @@ func (r *Recorder) Audit(a replicate.Audit) {
 	case replicate.AuditRecord:
 		r.defineRecord(a.Record.Bytes())
 		r.add(history.Event{Kind: evApplied, A: keyOf(a.Record.ID()), B: uint64(a.Ref)}, nil)
-	case replicate.AuditItem:
+	case replicate.AuditItem, replicate.AuditListed:
+		kind := evStored
+		if a.Kind == replicate.AuditListed {
+			kind = evListed
+		}
 		if a.Item != nil {
 			r.journal.define(evItemBytes, keyOf(a.ID), a.Item.Raw)
 		}
-		r.add(history.Event{Kind: evStored, A: keyOf(a.ID), B: uint64(a.Ref), C: flagIf(a.Item == nil, flagReplayed) | flagIf(a.Peer != r.device && a.Peer != identity.DeviceID{}, flagFetched)}, nil)
+		r.add(history.Event{Kind: kind, A: keyOf(a.ID), B: uint64(a.Ref), C: flagIf(a.Item == nil, flagReplayed) | flagIf(a.Peer != r.device && a.Peer != identity.DeviceID{}, flagFetched)}, nil)
+	case replicate.AuditEvicted:
+		r.add(history.Event{Kind: evEvicted, A: keyOf(a.ID)}, nil)
 	case replicate.AuditErased:
 		r.add(history.Event{Kind: evErased, A: keyOf(a.Space), B: keyOf(a.Scope)}, nil)
 	case replicate.AuditReceipt:
@@ -101,8 +109,8 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 	}
 	switch m := m.(type) {
 	case *protocol.Item:
-		flags := r.tapItem(keyOf(to), m.Item, whole, m.Item.CheckPayload(m.Payload) == nil)
-		if flags == 0 && len(frame) == 3 {
+		flags := r.tapItem(keyOf(to), m.Item, whole, m.Flags&protocol.Bare != 0 && len(m.Payload) == 0 || m.Item.CheckPayload(m.Payload) == nil)
+		if flags == 0 && len(frame) == 3 && m.Flags&protocol.Bare == 0 {
 			_, fingerprint := fingerprintItem(frame)
 			r.journal.log.MarkSeen(fingerprint)
 		}

@@ -29,6 +29,7 @@ type trial struct {
 	// published is when each record first reached a community peer. On several machines, any peer counts.
 	published   map[*record]int64
 	hostSets    []hostSet
+	evictions   []eviction
 	cutHoldings map[*record][]holding
 	// lastUnder is the last send under each cut.
 	lastUnder map[*model.Node]cutSend
@@ -68,12 +69,15 @@ type replay struct {
 
 	// What this life holds.
 	held      map[*content]bool
+	copies    bareCopies
 	cuts      []*record
 	unwritten map[key]bool // records that the disk refused
 	lastSent  map[audience]cutSend
 
 	// What the lives since the last wipe achieved.
 	itemDurable map[*content]int64
+	// reliedOn are the items that it wrote, or gave a receipt for.
+	reliedOn map[*content]bool
 	// owed are the cuts that a new life must hold before it sends anything.
 	owed     map[*record]bool
 	reminded bool
@@ -85,16 +89,18 @@ type replay struct {
 
 func (t *trial) replay(p *peerHistory) {
 	r := &replay{
-		trial: t, peer: p,
+		trial: t, peer: p, reliedOn: map[*content]bool{},
 		itemDurable: map[*content]int64{}, owed: map[*record]bool{}, applied: map[*record]bool{}, authored: map[*content]bool{},
 	}
 	for _, l := range p.lives {
 		if l.wiped {
 			clear(r.owed)
+			clear(r.reliedOn)
 			clear(r.itemDurable)
 		}
 		r.life, r.view, r.reminded = l, r.rules.NewView(), false
 		r.held, r.cuts, r.unwritten, r.lastSent = map[*content]bool{}, nil, map[key]bool{}, map[audience]cutSend{}
+		r.copies = bareCopies{map[*content]bool{}, map[item.ResourceID]int{}}
 		earlier := maps.Clone(r.owed)
 		for _, i := range t.trails[l] {
 			if e := l.events[i]; !isAnswer(e.Kind) {
@@ -133,10 +139,16 @@ func (r *replay) step(e history.Event, earlier map[*record]bool) {
 	switch e.Kind {
 	case evApplied:
 		r.apply(e, m.records[e.A])
-	case evStored:
+	case evStored, evListed:
 		r.stored(e, m.items[e.A])
+	case evEvicted:
+		r.evicted(e, m.items[e.A])
 	case evErased:
 		erase(r.held, e.B)
+		erase(r.reliedOn, e.B)
+		for c := range r.copies.bare {
+			r.copies.set(c, r.held[c])
+		}
 	case evAccepted:
 		r.accepted(e, m.items[e.B])
 	default:
@@ -222,9 +234,18 @@ func (r *replay) stored(e history.Event, c *content) {
 		at = never
 		r.found.fail(NoSideDoor, "peer %v stored item %v ahead of what accounts for it", r.name(), short(c.ID))
 	}
-	r.held[c], r.itemDurable[c] = true, at
+	r.held[c] = true
+	if r.copies.set(c, e.Kind == evListed); e.Kind == evListed {
+		return
+	}
+	r.itemDurable[c] = at
+	if own := c.Author == r.peer.device; own && e.C&(flagReplayed|flagFetched) == 0 {
+		r.reliedOn[c] = true
+	} else if !own && r.copies.inDocument[c.Resource] > 0 {
+		at = never // It counts as a copy only from its receipt on.
+	}
 	// At a start the items are read before the records.
-	permitted := replayed || r.view.DeviceLevel(r.peer.device, c.Scope) >= model.Hold && !r.view.Relay(r.peer.device)
+	permitted := replayed || r.mayHold(c)
 	r.holdings[c] = append(r.holdings[c], holding{r.peer, e.At, at, permitted})
 
 	if c.Author == r.peer.device && c.Kind.OfDocument() && !r.authored[c] {
@@ -234,6 +255,10 @@ func (r *replay) stored(e history.Event, c *content) {
 			r.found.expect(past.HasCutsOf(r.view), NoNewEnemy, "peer %v wrote %v without citing a cut that it had seen", r.name(), short(c.ID))
 		}
 	}
+}
+
+func (r *replay) mayHold(c *content) bool {
+	return r.view.DeviceLevel(r.peer.device, c.Scope) >= model.Hold && !r.view.Relay(r.peer.device)
 }
 
 func (r *replay) accepted(e history.Event, c *content) {

@@ -33,6 +33,7 @@ func (r *replay) sent(e history.Event, to identity.DeviceID) {
 		c := m.items[e.B]
 		at, ok := r.itemDurable[c]
 		r.found.expect(ok && at <= e.At, SavedMeansTwo, "peer %v sent a receipt for %v before an fsync covered it", r.name(), short(c.ID))
+		r.gaveReceipt(e.At, c)
 	}
 }
 

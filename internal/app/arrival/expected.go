@@ -9,7 +9,6 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/links"
 	"harborline/internal/authority"
-	"harborline/internal/sync/replicate"
 )
 
 // expected holds an [expectation] for each space that a link or a notice has named, until it is met.
@@ -83,7 +82,7 @@ func (a *Waiter) lackOf(e *expectation) lack {
 	}
 	// What no peer has by now is not on its way: a crash can leave a notice without its grant.
 	if e.overdue() {
-		if status, _ := a.Node.SpaceStatus(e.space); status.State == replicate.Synced {
+		if status, _ := a.Node.SpaceStatus(e.space); status.Listed {
 			return lacksNothing
 		}
 	}

@@ -39,6 +39,7 @@ func Error(err error) *schema.Error {
 		{document.ErrInvalid, schema.CodeInvalid, ""},
 		{replicate.ErrForbidden, schema.CodeForbidden, "`harborline can me LEVEL SCOPE` says why; an admin can grant it"},
 		{replicate.ErrNotFound, schema.CodeNotFound, ""},
+		{replicate.ErrNotHere, schema.CodeUnavailable, "try again when this device is online; `harborline ls` marks the documents that need a connection"},
 		{replicate.ErrDamaged, schema.CodeDamaged, repair},
 		{authority.ErrForbidden, schema.CodeForbidden, "`harborline who SCOPE` lists the admins, who can do this"},
 		{authority.ErrNotFound, schema.CodeNotFound, ""},

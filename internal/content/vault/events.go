@@ -47,7 +47,7 @@ func (v *Vault) Handle(e replicate.Event) {
 	id := Scope{e.Space, e.Scope}
 	switch e.Kind {
 	case replicate.ItemAdded:
-		v.itemAdded(e.Item, e.Blobs)
+		v.itemAdded(e.Item, e.Blobs, e.Early)
 	case replicate.DocumentChanged:
 		if s, err := v.scope(id); err == nil {
 			s.touch(e.Resource)
@@ -82,7 +82,8 @@ func (v *Vault) Handle(e replicate.Event) {
 	}
 }
 
-func (v *Vault) itemAdded(it *item.Item, payload []byte) {
+// itemAdded takes in an item. One that is early is listed, and announced only when it comes again with its blobs.
+func (v *Vault) itemAdded(it *item.Item, payload []byte, early bool) {
 	if it.Kind == item.Part || it.Kind == item.Vouch || (it.Kind == item.Envelope && it.To != v.me) {
 		return
 	}
@@ -104,7 +105,9 @@ func (v *Vault) itemAdded(it *item.Item, payload []byte) {
 		fallthrough
 	default:
 		if a := (arrival{it.ID, it.Resource, it.Author}); s.public || !s.waitForKey(it.Epoch, a) {
-			s.announce(a, it)
+			if !early {
+				s.announce(a, it)
+			}
 		} else if s.isClosed(it.Epoch) {
 			s.announceClosed(it)
 		}

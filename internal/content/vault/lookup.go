@@ -188,7 +188,7 @@ func (s *scope) list(docs []replicate.Document, indexed []*slot) Listing {
 				entries[i] = Entry{
 					Scope: s.Scope, Resource: sl.resource, Version: sl.version, Author: sl.author,
 					Path: sl.path, Size: sl.size, Mode: sl.mode, Time: sl.time, Written: sl.written, Action: sl.action, Since: sl.since,
-					Heads: doc.Heads, SetAside: doc.SetAside,
+					Heads: doc.Heads, SetAside: doc.SetAside, Partial: doc.Partial, Pinned: doc.Pinned,
 				}
 			}
 			return

@@ -78,6 +78,9 @@ func (v *Vault) Open(in Scope, resource item.ResourceID, version item.ID) (*Read
 	case ver.Deleted:
 		return nil, errDeleted
 	}
+	if err := s.beginFetch(ver); err != nil {
+		return nil, err
+	}
 	return &Reader{ver.NewReader(s.runs(ver)), entry, s, ver}, nil
 }
 

@@ -44,6 +44,8 @@ type Entry struct {
 	Locked   bool
 	SetAside int
 	Damaged  bool
+	// Partial is set if some blobs of the document, in any of its versions, are not on this device.
+	Partial, Pinned bool
 	// Blobs is set by writes, to the blobs added: the first 16,384 if there are more.
 	Blobs []item.BlobID
 }
@@ -173,6 +175,7 @@ func (w *view) live() bool { return !w.Deleted && !w.setAside }
 func (w *view) entry() Entry {
 	e := w.version.entry()
 	e.Heads, e.SetAside, e.Damaged, e.Locked = w.doc.Heads, w.doc.SetAside, w.doc.Damaged, w.locked
+	e.Partial, e.Pinned = w.doc.Partial, w.doc.Pinned
 	if w.movedAway() && !w.setAside {
 		e.Heads, e.LeftBehind = []item.ID{e.Version}, w.edited
 	} else if i := slices.Index(e.Heads, e.Version); i > 0 {

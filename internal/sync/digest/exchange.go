@@ -2,6 +2,7 @@ package digest
 
 import (
 	"errors"
+	"math"
 	"slices"
 )
 
@@ -36,11 +37,18 @@ func IsProbe(msg []byte) bool { return len(msg) > 0 && msg[0] == 0 }
 // once, unless the differences overflow a message and a span is visited again.
 // A hostile peer can keep asking, and is told only of members.
 func (s *Set) Step(msg []byte) (reply []byte, send [][32]byte, err error) {
+	reply, lacks, err := s.BoundedStep(msg, math.MaxInt)
+	return reply, lacks.IDs, err
+}
+
+// BoundedStep is Step at a cost that does not grow with the difference. It names
+// about so many members at most, and reports longer runs as gaps.
+func (s *Set) BoundedStep(msg []byte, most int) (reply []byte, lacks Lacks, err error) {
 	round, spans, err := parse(msg)
 	if err != nil {
-		return nil, nil, err
+		return nil, Lacks{}, err
 	}
-	st := step{Set: s, out: newWriter(round + 1), opening: round == 0}
+	st := step{Set: s, out: newWriter(round + 1), opening: round == 0, most: most}
 	from := 0
 	for _, sp := range spans {
 		if st.out.full() {
@@ -56,11 +64,11 @@ func (s *Set) Step(msg []byte) (reply []byte, send [][32]byte, err error) {
 	}
 	switch {
 	case st.out.spans == 0:
-		return nil, st.send, nil
+		return nil, Lacks{st.send, st.gaps}, nil
 	case round+1 == MaxRounds:
-		return nil, nil, ErrUnsettled
+		return nil, Lacks{}, ErrUnsettled
 	}
-	return st.out.msg, st.send, nil
+	return st.out.msg, Lacks{st.send, st.gaps}, nil
 }
 
 func (s *Set) summarise(from, to int, bound key) span {
@@ -76,6 +84,8 @@ type step struct {
 	*Set
 	out     *writer
 	send    [][32]byte
+	gaps    []Gap
+	most    int
 	opening bool
 }
 
@@ -104,6 +114,10 @@ func (st *step) answer(sp span, from, to int) {
 }
 
 func (st *step) sendUnlisted(listed []key, from, to int) {
+	if to-from > max(st.most-len(st.send), 2*maxListed) {
+		st.gaps = append(st.gaps, Gap{st.root.at(from), st.root.at(to - 1), slices.Clone(listed)})
+		return
+	}
 	st.send = slices.Grow(st.send, max(to-from-len(listed), 0))
 	st.root.leaves(from, to, func(run []key) {
 		for _, k := range run {

@@ -68,6 +68,8 @@ func (d *decoder) message(t tag) Message {
 		return &Hint{Scope: d.Key(), IDs: d.ids()}
 	case tagWant:
 		return &Want{IDs: d.ids()}
+	case tagWantBlobs:
+		return &WantBlobs{IDs: d.ids()}
 	case tagConfirm:
 		return &Confirm{Scope: d.Key(), Relay: d.Bool(), Unhurried: d.Bool(), IDs: d.ids()}
 	case tagReceipt:

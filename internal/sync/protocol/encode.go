@@ -43,6 +43,7 @@ const (
 	tagFeedFrom
 	tagAskLoad
 	tagLoad
+	tagWantBlobs
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

@@ -63,6 +63,8 @@ const (
 	Newcomer
 	// Narrow means that it is a host with a slow uplink, and should be a primary only for want of another.
 	Narrow
+	// Light means that it is a device that holds only some blobs, and asks for those that it wants.
+	Light
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.
@@ -134,6 +136,9 @@ const (
 	WantReceipt
 	// Copy marks a write that its author sends to every host, so that none need pass it to the others.
 	Copy
+	// Bare marks an item that comes without its blobs, and Follows says that it will come again with them, unasked.
+	Bare
+	Follows
 )
 
 // Item carries an item and its blobs. As decoded, neither is verified.

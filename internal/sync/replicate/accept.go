@@ -131,7 +131,10 @@ func (c *channel) screen(m *protocol.Item) bool {
 	}
 	c.progressed(m.Flags)
 	e := s.items[it.ID]
-	if e == nil || e.damaged {
+	if m.Flags&protocol.Bare != 0 {
+		return c.screenBare(m, e)
+	}
+	if e == nil || e.damaged || e.bare() {
 		return true
 	}
 	if m.Flags&protocol.WantReceipt != 0 {
@@ -159,6 +162,9 @@ func (c *channel) take(m *protocol.Item) error {
 		return s.passOn(m)
 	}
 	sc := s.byScope[it.Scope]
+	if c.awaitsBlobs(it.ID) {
+		return c.onBlobs(m)
+	}
 	if len(s.absent(slices.Clone(it.Heads))) > 0 {
 		c.compareLater(sc.main, retryEvery) // The sender no longer shows this node all of its records.
 		return nil
@@ -188,7 +194,11 @@ func (c *channel) take(m *protocol.Item) error {
 		s.fresh.Receive(s.n.now)
 	}
 	s.n.stats.ItemsReceived++
-	s.n.stats.BlobsReceived += uint64(len(it.Blobs))
+	if m.Flags&protocol.Bare != 0 {
+		c.expectBlobs(e, m.Flags)
+	} else {
+		s.n.stats.BlobsReceived += uint64(len(it.Blobs))
+	}
 	if m.Flags&protocol.WantReceipt != 0 {
 		c.acknowledge(e)
 	}
@@ -201,8 +211,12 @@ func sizeOf(m *protocol.Item) int { return len(m.Item.Raw) + len(m.Payload) }
 // channel, or with nil is this node's own.
 func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	n, it := s.n, m.Item
-	st := stored{item: it, rawSize: uint32(len(it.Raw)), size: uint32(sizeOf(m))}
-	e := s.items[it.ID]
+	st := stored{item: it, rawSize: uint32(len(it.Raw)), size: uint32(len(it.Raw) + it.PayloadSize())}
+	e, payload := s.items[it.ID], m.Payload
+	lent := e == nil && len(payload) > 0 && s.borrows(from)
+	if lent || m.Flags&protocol.Bare != 0 {
+		st.holding, payload = bare, nil
+	}
 	if e == nil && s.overAllowance(it) {
 		return nil, fmt.Errorf("%w: this device has used up its room for keys and notes in the space", ErrNoRoom)
 	}
@@ -210,7 +224,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	// A vouch is taken past the quota: without it a departed reporter's work would be set aside.
 	if len(n.disk.unwritten) == 0 && (e != nil || it.Kind == item.Vouch || s.fits(sizeOf(m))) {
 		if err = s.markArrival(from); err == nil {
-			st.ref, err = n.append(st.meta(), it.Raw, m.Payload)
+			st.ref, err = n.append(st.meta(), it.Raw, payload)
 		}
 	}
 	if err != nil {
@@ -224,9 +238,14 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	if from != nil {
 		sender = from.link.peer
 	}
-	n.audit(Audit{Kind: AuditItem, Space: s.id, Scope: it.Scope, ID: it.ID, Item: it, Peer: sender, Ref: st.ref})
+	kind := AuditItem
+	if st.holding == bare {
+		kind = AuditListed
+	}
+	n.audit(Audit{Kind: kind, Space: s.id, Scope: it.Scope, ID: it.ID, Item: it, Peer: sender, Ref: st.ref})
 
-	event := Event{Kind: ItemAdded, Space: s.id, Scope: it.Scope, Item: it, Resource: it.Resource}
+	event := Event{Kind: ItemAdded, Space: s.id, Scope: it.Scope, Item: it, Resource: it.Resource,
+		Early: m.Flags&protocol.Bare != 0 && it.Kind == item.Version && !n.budget.light}
 	if m.Flags&protocol.Bulk == 0 {
 		event.Blobs = m.Payload
 	}
@@ -236,7 +255,9 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	if e != nil {
 		n.discard(e.ref)
 		e.ref, n.disk.lastRepair = st.ref, st.ref
+		e.hold(st.holding, 0)
 		e.setDamaged(false)
+		s.blobsCame(e)
 		n.wantSync()
 	} else {
 		e = s.insert(st)
@@ -254,6 +275,8 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 		s.unstrand(it)
 		s.parked.arrived(e.id)
 	}
+	e.early = event.Early
+	s.kept(e, m, from, lent)
 	s.spread(e, m, from)
 	return e, nil
 }

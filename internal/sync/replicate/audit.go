@@ -27,6 +27,10 @@ const (
 	AuditErased
 	// AuditReceipt reports that Peer's receipt for the item ID was accepted.
 	AuditReceipt
+	// AuditListed is AuditItem for an item that is stored without its blobs. AuditItem follows if they come.
+	AuditListed
+	// AuditEvicted reports that the blobs of the item ID have been dropped.
+	AuditEvicted
 )
 
 // Audit is one change of a node's state, for a program that checks its history.
@@ -40,4 +44,13 @@ type Audit struct {
 	Item   *item.Item
 	Peer   identity.DeviceID
 	Ref    store.Ref
+}
+
+// audited describes how an item is stored.
+func (e *entry) audited() Audit {
+	a := Audit{Kind: AuditItem, Space: e.scope.s.id, Scope: e.scope.id, ID: e.id, Ref: e.ref}
+	if e.bare() {
+		a.Kind = AuditListed
+	}
+	return a
 }

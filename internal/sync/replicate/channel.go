@@ -246,7 +246,7 @@ func (c *channel) standing() protocol.Standing {
 	case c.membership == authority.Stranger:
 		return 0
 	}
-	st := c.space.claims(c.host && !c.space.pending.doubts(c.link.peer))
+	st := c.space.blobStanding(c.space.claims(c.host && !c.space.pending.doubts(c.link.peer)))
 	if slices.Contains(c.space.newcomers.hosts, c.link.peer) {
 		st |= protocol.Newcomer
 	}
@@ -266,6 +266,9 @@ func (c *channel) onStanding(st protocol.Standing) {
 		s.n.remember(emptiedMark(s.id, c.link.peer))
 	}
 	gained := func(claim protocol.Standing) bool { return st&claim != 0 && was&claim == 0 }
+	if gained(protocol.Light) || gained(protocol.NoRoom) {
+		c.unqueued.forgetBlobs()
+	}
 	switch {
 	case gained(protocol.NoRoom):
 		if c.drop(func(o *outgoing) bool { return o.entry != nil && o.entry.kind != item.Vouch }) {

@@ -31,7 +31,7 @@ type shelfView struct {
 	// due is when to compare it next, and until when to give up on the comparison under way.
 	due, until time.Time
 	// lacks collects what the other end turns out to lack, to be sent in order at the end.
-	lacks []*entry
+	lacks shortfall
 }
 
 // restartCompare follows anything that may have made the other end miss items.
@@ -160,7 +160,7 @@ func (c *channel) tickCompare() {
 	for i := range c.views {
 		v, sh := &c.views[i], s.shelves[i]
 		if s.due(v.until) {
-			v.until, v.lacks, v.probed = time.Time{}, nil, false
+			v.until, v.lacks, v.probed = time.Time{}, shortfall{}, false
 			c.compareLater(sh, 0)
 		}
 		switch {
@@ -172,7 +172,7 @@ func (c *channel) tickCompare() {
 			c.nameLatest(sh.scope)
 			s.wakeIn(retryEvery)
 		case c.view().Content(c.link.peer, sh.Scope) != gate.Send || !c.compares() || c.theirs&protocol.NoRoom != 0 && v.settled && c.lag&lagWithheld != 0,
-			v.settled && len(c.lanes[bulkLane]) > 0, !c.mayCompare(sh):
+			v.settled && c.owesBulk(), !c.mayCompare(sh):
 			s.wakeIn(c.pollDelay())
 		default:
 			v.due, v.until, v.probed = time.Time{}, s.wakeIn(compareTimeout), true
@@ -193,7 +193,7 @@ func (c *channel) nameLatest(sc *scope) {
 		if len(list) >= confirmsPerRound {
 			break
 		}
-		if e.kind != item.Envelope {
+		if e.kind != item.Envelope && !e.bare() {
 			list = append(list, e.id)
 		}
 		list = append(list, ids(c.space.envelopes[address{e, c.link.peer}])...)
@@ -235,7 +235,7 @@ func (c *channel) onCompare(m *protocol.Compare) error {
 		c.compareLater(sh, 0) // The one under way may have been answered before the other end had news.
 		return nil
 	}
-	reply, send, err := sh.set.Step(m.Data)
+	reply, lacks, err := sh.set.BoundedStep(m.Data, maxSorted)
 	if err != nil {
 		return err
 	}
@@ -244,16 +244,12 @@ func (c *channel) onCompare(m *protocol.Compare) error {
 		v.due = time.Time{}
 	}
 	v.until, v.probed = s.wakeIn(compareTimeout), false
-	for _, id := range send {
-		v.lacks = append(v.lacks, s.items[id])
+	if !v.lacks.add(s, lacks) {
+		return errOverBudget
 	}
 	if reply == nil {
 		c.concede(sh, true)
 		return nil
-	}
-	if len(v.lacks) > sh.set.Len() { // Only repeats can make it so long.
-		slices.SortFunc(v.lacks, bySeq)
-		v.lacks = slices.Compact(v.lacks)
 	}
 	c.send(storedLane, &protocol.Compare{Shelf: m.Shelf, Data: reply})
 	return nil
@@ -285,27 +281,6 @@ func (c *channel) onCompared(m *protocol.Compared) {
 		s.n.syncWithin(unhurried, s.n.disk.last)
 	}
 	c.noteSync()
-}
-
-// concede ends this side of a comparison: it queues what the other end lacks, and a Compared behind it.
-func (c *channel) concede(sh *shelf, ask bool) {
-	v := &c.views[sh.slot]
-	lacks := v.lacks
-	v.lacks = nil
-	slices.SortFunc(lacks, forCatchUp)
-	var list []*entry
-	for _, e := range lacks {
-		list = append(list, e)
-		if e.kind == item.Epoch && !c.host {
-			list = append(list, c.space.envelopes[address{e, c.link.peer}]...)
-		}
-	}
-	if len(c.lanes[bulkLane]) > maxQueuedBulk+2*len(c.space.items) { // It asks and never reads.
-		c.link.port.Close()
-		return
-	}
-	c.queueStored(bulkLane, list, protocol.Bulk|protocol.Repair)
-	c.send(bulkLane, &protocol.Compared{Shelf: sh.Shelf, Ask: ask})
 }
 
 func bySeq(a, b *entry) int { return cmp.Compare(a.seq, b.seq) }

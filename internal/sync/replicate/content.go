@@ -54,15 +54,16 @@ func (n *Node) Uplink() uplink.Load {
 	return n.uplink.Load(n.now)
 }
 
-// passesOn reports whether the other end has readers of its own for a live write.
-func (c *channel) passesOn() bool { return c.host }
-
 // advance offers the small messages that no item is ahead of, and finds the channel's front. Lanes keep
 // their order, so a question about an item follows it, and so does the end of a comparison that missed it.
 func (c *channel) advance() {
 	var first front
+	c.feedBulk()
 	for lane := controlLane; lane < laneCount && first.item == nil; lane++ {
 		first = front{c.head(lane), lane}
+	}
+	if first.item == nil {
+		c.feedBulk() // What it held may all have gone just now.
 	}
 	if c.owesManyRecords() {
 		first = front{}
@@ -113,7 +114,7 @@ func (c *channel) foresee(view gate.View, o *outgoing) gate.Verdict {
 	switch {
 	case o.message != nil:
 		return gate.Decide(c.link.peer, view, o.message)
-	case o.entry.damaged || o.entry.erased:
+	case o.gone():
 		return gate.Drop
 	}
 	return view.Foresee(c.link.peer, o.entry.scope.id, o.flags&protocol.Live != 0)
@@ -148,11 +149,11 @@ func (c *channel) request() uplink.Request {
 	case c.front.lane == bulkLane:
 		r.Class = uplink.CatchUp
 	case c.front.lane == liveLane:
-		r.Class, r.Serial = uplink.OfSmallWrite(c.passesOn(), c.link.n.now.Sub(o.queuedAt)), o.serial
+		r.Class, r.Serial = uplink.OfSmallWrite(c.forwards(), c.link.n.now.Sub(o.queuedAt)), o.serial
 	case c.front.lane == largeLane: // A small write may be waiting behind it.
 		if i := slices.IndexFunc(c.lanes[largeLane][:min(len(c.lanes[largeLane]), 4)], (*outgoing).small); i >= 0 {
 			o = c.lanes[largeLane][i]
-			r.Class, r.Serial = uplink.OfSmallWrite(c.passesOn(), c.link.n.now.Sub(o.queuedAt)), o.serial
+			r.Class, r.Serial = uplink.OfSmallWrite(c.forwards(), c.link.n.now.Sub(o.queuedAt)), o.serial
 		}
 	}
 	return r
@@ -269,8 +270,8 @@ func (l *Link) offsetOf(lane laneID, o *outgoing) int {
 
 func loadsFor(items []*outgoing) (loads []load) {
 	for _, o := range items {
-		if o.message == nil && !o.entry.damaged && !o.entry.erased {
-			loads = append(loads, load{o, o.entry.location()})
+		if o.message == nil && !o.gone() {
+			loads = append(loads, load{o, o.location()})
 		}
 	}
 	return loads
@@ -292,10 +293,11 @@ func (c *channel) offerItem(w *write, lane laneID, most int) bool {
 		l.unfinished[slot] = unfinished{}
 	}
 	if m, ok := o.message.(*protocol.Item); ok {
-		l.n.stats.ItemsSent++
-		l.n.stats.BlobsSent += uint64(len(m.Item.Blobs))
+		if l.n.stats.ItemsSent++; !o.withoutBlobs() {
+			l.n.stats.BlobsSent += uint64(len(m.Item.Blobs))
+		}
 	}
-	if o.entry != nil {
+	if o.entry != nil && !o.withoutBlobs() {
 		w.items = append(w.items, o.entry)
 	}
 	c.pop(lane)

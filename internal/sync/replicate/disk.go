@@ -51,6 +51,8 @@ type erasure struct {
 	done func()
 	// lost is set if they are a lost scope's, so that nothing need reach the disk first.
 	lost bool
+	// strip, if set, is an item that is first to be stored again without its blobs.
+	strip location
 }
 
 // append buffers an entry. It is synced soon, or at once after wantSync.
@@ -263,7 +265,11 @@ func (n *Node) Sweep() {
 		return
 	}
 	var refs []store.Ref
-	for _, e := range list {
+	for i := range list {
+		e := &list[i]
+		if e.strip.entry != nil {
+			e.refs, e.strip = n.strip(e.strip), location{}
+		}
 		refs = append(refs, e.refs...)
 	}
 	// The cut, or the copy that replaces these, goes to disk first.

@@ -15,6 +15,7 @@ const (
 	// RecordsAdded reports new Records. It also comes, with none, for each space found on disk.
 	RecordsAdded EventKind = iota + 1
 	// ItemAdded reports a new Item of a scope that this node may or could read, its own included. Blobs is nil for bulk traffic.
+	// If Early is set the blobs are on their way, and it is reported again with them, or else as a DocumentChanged.
 	ItemAdded
 	// DocumentChanged reports that a vouch or a cut changed the heads of Resource.
 	DocumentChanged
@@ -43,6 +44,7 @@ type Event struct {
 	Scope    authority.ScopeID
 	Item     *item.Item
 	Blobs    []byte
+	Early    bool
 	Resource item.ResourceID
 	Device   identity.DeviceID
 	Epochs   []item.ID

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -138,42 +139,20 @@ func (l *Link) onFetched(request uint32, data []byte) {
 // prepareFetch looks for a blob only among what the asker may be sent, so neither
 // the answer nor the time that it takes depends on anything else that is held.
 func (l *Link) prepareFetch(m *protocol.Fetch) func() error {
-	n := l.n
-	var candidates batches[*channel, location]
-	n.lock()
-	for _, c := range l.sortedChannels() {
-		if c.membership != authority.Member {
-			continue
+	var found *answer
+	for _, place := range l.fetchable(m.Resource) {
+		if place.hashes != nil {
+			place.carriers = place.hashes.find(place.scope, m.Blob)
 		}
-		only := c.space.documents[m.Resource]
-		if only == nil && m.Resource != (item.ResourceID{}) {
-			continue
-		}
-		if !c.answered() {
-			continue
-		}
-		view := c.view()
-		for _, sc := range c.space.scopes {
-			if sc.held && view.ForeseeAnswer(l.peer, sc.id) == gate.Send {
-				for _, at := range sc.withBlobs(nil, only) {
-					candidates.add(c, at)
-				}
+		for _, e := range place.carriers {
+			if found != nil {
+				break
+			}
+			if it, data := l.n.findBlob(e, m.Blob); data != nil {
+				found = &answer{place.channel, &protocol.Blob{Request: m.Request, Item: it, Data: data}}
 			}
 		}
 	}
-	n.unlock()
-
-	var found *answer
-	candidates.each(func(c *channel, list []location) {
-		for _, at := range list {
-			if found != nil {
-				return
-			}
-			if it, data := n.findBlob(at, m.Blob); data != nil {
-				found = &answer{c, &protocol.Blob{Request: m.Request, Item: it, Data: data}}
-			}
-		}
-	})
 	return func() error {
 		if found == nil || len(l.answers) >= 8 {
 			l.send(&protocol.Absent{Request: m.Request})
@@ -185,8 +164,45 @@ func (l *Link) prepareFetch(m *protocol.Fetch) func() error {
 	}
 }
 
+// place is where to look for a blob: among a document's items, or in a scope's index.
+type place struct {
+	channel  *channel
+	scope    *scope
+	carriers []*entry
+	hashes   *hashIndex
+}
+
+// fetchable returns the places from which the other end may be sent a blob of a resource, or with zero of any.
+func (l *Link) fetchable(resource item.ResourceID) (places []place) {
+	l.n.lock()
+	defer l.n.unlock()
+	for _, c := range l.sortedChannels() {
+		if c.membership != authority.Member || !c.answered() {
+			continue
+		}
+		view := c.view()
+		for _, sc := range c.space.scopes {
+			switch d := c.space.documents[resource]; {
+			case !sc.held || view.ForeseeAnswer(l.peer, sc.id) != gate.Send:
+			case resource == item.ResourceID{}:
+				sc.hashes = cmp.Or(sc.hashes, &hashIndex{})
+				places = append(places, place{channel: c, scope: sc, hashes: sc.hashes})
+			case d != nil && d.scope == sc:
+				places = append(places, place{channel: c, carriers: d.carriers((*entry).offersBlobs)})
+			}
+		}
+	}
+	return places
+}
+
 // findBlob returns a blob and its item, if the item has it intact.
-func (n *Node) findBlob(at location, id item.BlobID) (*item.Item, []byte) {
+func (n *Node) findBlob(e *entry, id item.BlobID) (*item.Item, []byte) {
+	n.lock()
+	at, offered := e.location(), e.offersBlobs()
+	n.unlock()
+	if !offered {
+		return nil, nil
+	}
 	it, err := n.readItem(at)
 	if err != nil {
 		return nil, nil

@@ -38,6 +38,7 @@ func (sc *scope) setHeld(held bool) {
 		for _, d := range sc.documents { // Let back in before the erasure.
 			d.announceChange()
 		}
+		s.replanBlobs()
 		return
 	}
 	sc.toExport = sc.unsaved()
@@ -74,7 +75,7 @@ func (sc *scope) tips() []*entry {
 
 // beyondHandOver reports whether no holder could take a version. One that is unsaved has been exported.
 func (e *entry) beyondHandOver() bool {
-	return e.damaged || e.scope.s.review.refused && e.own() && !e.saved
+	return e.damaged || e.bare() || e.scope.s.review.refused && e.own() && !e.saved
 }
 
 // confirmed counts a receipt that came after the scope was lost.
@@ -144,7 +145,7 @@ func (sc *scope) unconfirmed() (list []*entry) {
 		if len(lacked) == 0 || len(list) == confirmsPerRound {
 			break
 		}
-		if _, seen := h.first[e]; !seen && !e.damaged && (e.kind == item.Epoch || lacked[e.doc]) {
+		if _, seen := h.first[e]; !seen && !e.damaged && !e.bare() && (e.kind == item.Epoch || lacked[e.doc]) {
 			list = append(list, e)
 		}
 	}
@@ -156,7 +157,8 @@ func (sc *scope) erase() {
 	s, n := sc.s, sc.s.n
 	var refs []store.Ref
 	for _, e := range sc.entries {
-		refs = append(refs, e.ref)
+		refs = append(refs, e.refs()...)
+		delete(s.blobs.apart, e)
 		e.erased = true
 		delete(s.items, e.id)
 		s.account(e, -1)
@@ -179,6 +181,7 @@ func (sc *scope) erase() {
 	sc.main.set, sc.sealed.set = digest.Set{}, digest.Set{}
 	n.audit(Audit{Kind: AuditErased, Space: s.id, Scope: sc.id})
 	n.erase(erasure{refs: refs, lost: true, done: func() { n.emit(Event{Kind: ScopeErased, Space: s.id, Scope: sc.id}) }})
+	n.grew()
 	s.reroute()
 	s.stir()
 }

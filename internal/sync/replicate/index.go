@@ -38,6 +38,8 @@ type entry struct {
 	confirmed  bool // known to be durable on a majority of the hosts
 	replicated bool // known to be durable on every host
 	arrival    arrival
+	early      bool // the observer is to hear of it again when its blobs come
+	holding    holding
 }
 
 // index finds a space's items.
@@ -49,6 +51,7 @@ type index struct {
 	overhead map[allowance]int
 	// stranded are items on disk that lack something they need, by what they lack.
 	stranded map[item.ID][]stored
+	blobs    spaceBlobs
 }
 
 // allowance keeps the kinds apart, so that too many envelopes or notes never stop an author's next epoch.
@@ -86,10 +89,12 @@ type scope struct {
 
 // contents is what erasing a scope takes away.
 type contents struct {
-	entries   []*entry
-	documents []*document
-	signers   []*signer
-	bySigner  map[string]*signer
+	// entries are in order of seq, and keysAndNotes are those that belong to no document.
+	entries, keysAndNotes []*entry
+	hashes                *hashIndex
+	documents             []*document
+	signers               []*signer
+	bySigner              map[string]*signer
 	// ownEnvelopes are addressed to this node.
 	ownEnvelopes  []*entry
 	damagedEpochs int
@@ -139,7 +144,7 @@ func (e *entry) own() bool { return e.signer.device == e.scope.s.n.self }
 
 // whole reports whether everything needed to read the item is intact, as far as is known.
 func (e *entry) whole() bool {
-	return !e.damaged && !e.erased && e.scope.damagedEpochs == 0 && (e.doc == nil || e.doc.damaged == 0)
+	return !e.damaged && !e.erased && e.scope.damagedEpochs == 0 && (e.doc == nil || e.doc.damaged == 0 && e.doc.blobs.absent == 0)
 }
 
 var errBadLink = errors.New("an item names another of the wrong kind, scope or document")
@@ -175,17 +180,17 @@ func (s *space) insert(st stored) *entry {
 	it, sc := st.item, s.scope(st.item.Scope)
 	s.n.seq++
 	e := &entry{id: it.ID, ref: st.ref, seq: s.n.seq, rank: it.Rank, scope: sc, signer: sc.signer(it),
-		rawSize: st.rawSize, size: st.size, kind: it.Kind}
+		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding}
 	e.saved = !e.own()
 	s.noteArrival(e, s.arrival)
 	put(&s.items, e.id, e)
 	sc.entries = append(sc.entries, e)
 	e.shelf().set.Add(e.rank, e.id)
-	s.account(e, 1)
 
 	switch it.Kind {
 	case item.Part:
 		e.doc = sc.document(it.Resource)
+		e.doc.blobs.parts = append(e.doc.blobs.parts, e)
 	case item.Version:
 		e.doc, e.links = sc.document(it.Resource), s.entries(it.Parents)
 		e.doc.add(e)
@@ -199,12 +204,16 @@ func (s *space) insert(st stored) *entry {
 		}
 	case item.Epoch, item.Note:
 	}
+	if e.doc == nil {
+		sc.keysAndNotes = append(sc.keysAndNotes, e)
+	}
+	s.account(e, 1)
 	return e
 }
 
 // account adds an item's size to the totals, or with a sign of -1 takes it off.
 func (s *space) account(e *entry, sign int) {
-	size := sign * int(e.size)
+	size := sign*int(e.size) - s.accountBlobs(e, sign)
 	s.bytes += int64(size)
 	s.n.bytes += int64(size)
 	s.n.stats.Items += sign

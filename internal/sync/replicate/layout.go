@@ -44,6 +44,14 @@ const (
 	tagNewcomers
 	// tagOverride has an owner's word that a change of hosts needs no majority.
 	tagOverride
+	// tagBareItem is a tagItem whose body is the item alone. tagBlobs has its ID, and its blobs as the body.
+	tagBareItem
+	tagBlobs
+	// tagStrippedItem is a tagBareItem, and then the Ref of the tagItem that it replaces.
+	tagStrippedItem
+	// tagPledged has a document for which a receipt was given, and tagPinned one and whether it is pinned.
+	tagPledged
+	tagPinned
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,
@@ -52,6 +60,8 @@ type stored struct {
 	item          *item.Item
 	ref           store.Ref
 	rawSize, size uint32
+	// holding is inline or bare.
+	holding holding
 }
 
 func meta(tag metaTag, space authority.SpaceID, room int) []byte {
@@ -75,8 +85,11 @@ func emptiedMark(space authority.SpaceID, host identity.DeviceID) []byte {
 }
 
 func (st stored) meta() []byte {
-	it := st.item
-	b := append(meta(tagItem, it.Space, 192+32*(len(it.Grants)+len(it.Parents)+len(it.Needs))), byte(it.Kind))
+	it, tag := st.item, tagItem
+	if st.holding == bare {
+		tag = tagBareItem
+	}
+	b := append(meta(tag, it.Space, 192+32*(len(it.Grants)+len(it.Parents)+len(it.Needs))), byte(it.Kind))
 	b = flat.AppendKey(flat.AppendKey(flat.AppendKey(b, it.ID), it.Scope), it.Author)
 	b = binary.BigEndian.AppendUint64(b, it.Rank)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, st.rawSize), st.size)

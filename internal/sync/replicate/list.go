@@ -23,7 +23,11 @@ func (n *Node) Items(space authority.SpaceID, scope authority.ScopeID, kind item
 	defer n.unlock()
 	var list []item.ID
 	if sc := n.openScope(space, scope); sc != nil {
-		for _, e := range sc.entries {
+		entries := sc.keysAndNotes
+		if kind.OfDocument() {
+			entries = sc.entries
+		}
+		for _, e := range entries {
 			if e.kind == kind {
 				list = append(list, e.id)
 			}
@@ -42,10 +46,13 @@ type Document struct {
 	SetAside int
 	// Damaged is set while some of it is being fetched again.
 	Damaged bool
+	// Partial is set if some of its blobs are not here, and Pinned if they should all be.
+	Partial, Pinned bool
 }
 
 func (d *document) describe() Document {
-	return Document{Resource: d.id, Scope: d.scope.id, Heads: ids(d.heads), SetAside: d.setAside, Damaged: d.damaged > 0}
+	return Document{Resource: d.id, Scope: d.scope.id, Heads: ids(d.heads), SetAside: d.setAside, Damaged: d.damaged > 0,
+		Partial: d.blobs.absent > 0, Pinned: d.pinned()}
 }
 
 // Documents lists the resources of a scope that have a version.
@@ -105,40 +112,25 @@ func (n *Node) History(space authority.SpaceID, resource item.ResourceID) []Revi
 	return list
 }
 
-// withBlobs appends the intact items of a scope that may carry blobs, of one
-// resource or with nil of all. The parts of a write that never finished are left out.
-func (sc *scope) withBlobs(list []location, only *document) []location {
-	for _, e := range sc.entries {
-		if d := e.doc; d != nil && (only == nil || d == only) && !e.damaged && e.size > e.rawSize &&
-			len(d.versions) > 0 && e.seq <= d.versions[len(d.versions)-1].seq {
-			list = append(list, e.location())
-		}
-	}
-	return list
+// offersBlobs reports whether an item has blobs that are here, and that count.
+func (e *entry) offersBlobs() bool {
+	return e.blobSize() > 0 && e.scope.held && !e.damaged && !e.erased && !e.bare() && e.doc.finished(e)
 }
 
-// Blobs calls f with the ID of every blob of the scopes that this node may hold.
-func (n *Node) Blobs(f func(item.BlobID)) error {
-	n.lock()
-	var list []location
-	for _, s := range n.order {
-		for _, sc := range s.scopes {
-			if sc.held {
-				list = sc.withBlobs(list, nil)
+// Blobs calls f with the ID of every blob that is here, of the scopes that this node may hold.
+func (n *Node) Blobs(f func(item.BlobID)) (err error) {
+	for _, sc := range n.scopes() {
+		n.eachStored(sc, new(uint64), (*entry).offersBlobs, func(at location) bool {
+			it, readErr := n.readItem(at)
+			if errors.Is(readErr, ErrClosed) {
+				err = readErr
+			} else if readErr == nil {
+				for _, blob := range it.Blobs {
+					f(blob.ID)
+				}
 			}
-		}
+			return err == nil
+		})
 	}
-	n.unlock()
-	for _, at := range list {
-		it, err := n.readItem(at)
-		if errors.Is(err, ErrClosed) {
-			return err
-		}
-		if err == nil {
-			for _, blob := range it.Blobs {
-				f(blob.ID)
-			}
-		}
-	}
-	return nil
+	return err
 }

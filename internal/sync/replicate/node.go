@@ -56,6 +56,10 @@ type Config struct {
 	Quota, SpaceQuota int64
 	// Capacity, if set, replaces the measured uplink in sharing out readers. It is in bytes a second, and is for tests.
 	Capacity float64
+	// Budget is the first value of SetBudget.
+	Budget int64
+	// NeverWait makes a read of blobs that are not here ask for them and fail, for a caller that drives the node itself.
+	NeverWait bool
 	// Retired reports whether a chain passes through a key known to be retired.
 	// It is called under the node's lock.
 	Retired func(identity.Chain) bool
@@ -108,6 +112,7 @@ type Node struct {
 	disk    disk
 	events  eventQueue
 	fetches fetches
+	budget  budget
 	stats   Stats
 	// copies measures the live versions that it sends, as a host or a relay.
 	copies fanout.Meter
@@ -152,6 +157,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, fmt.Errorf("reading the store: %w", err)
 	}
 	n.now = cfg.Now()
+	n.setBudget(cfg.Budget)
 	for _, s := range n.order {
 		s.fresh.Resume(n.now, s.witnessed)
 		s.step()
@@ -221,12 +227,14 @@ func (n *Node) Tick() time.Time {
 	}
 	n.uplink.Tick(n.now)
 	n.tickDisk()
+	n.tickBudget()
 	for _, s := range n.order {
 		if n.reached(s.next) {
 			s.tick()
 		}
 	}
 	next := earlier(earlier(n.linksAt, n.disk.lazyAt), n.uplink.Next())
+	next = earlier(next, n.budget.planAt)
 	for _, s := range n.order {
 		next = earlier(next, s.next)
 	}

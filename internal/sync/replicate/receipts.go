@@ -25,6 +25,9 @@ type owedReceipt struct {
 // appended before it, or was repaired since, so one position in the log covers it all.
 func (c *channel) owe(e *entry, copies protocol.Copies, wait time.Duration) {
 	n := c.link.n
+	if e.doc != nil && !e.doc.pledge() {
+		return
+	}
 	owed := owedReceipt{c, e, copies, max(e.ref, n.disk.lastRepair), wait}
 	switch {
 	case owed.ref <= n.disk.durable:
@@ -117,7 +120,7 @@ func (c *channel) onConfirm(m *protocol.Confirm) {
 	var held []*entry
 	var lacking []item.ID
 	for _, id := range m.IDs {
-		if e := s.items[id]; e != nil && e.scope == sc && !e.damaged {
+		if e := s.items[id]; e != nil && e.scope == sc && !e.damaged && !e.bare() {
 			held = append(held, e)
 			c.owe(e, 0, waitFor(m.Unhurried))
 		} else if s.parked.byID[id] == nil {
@@ -249,6 +252,7 @@ func (c *channel) onReceipt(m *protocol.Receipt) {
 			s.tell(e, r, false)
 		}
 		e.scope.handOver.confirmed(e, c, m.Copies)
+		c.confirmedElsewhere(e, m.Copies)
 		if !c.saves(e) {
 			continue
 		}

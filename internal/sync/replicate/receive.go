@@ -157,21 +157,29 @@ func parseRecords(raws [][]byte) ([]*authority.Record, error) {
 
 // prepareItem checks the signature and the blobs of an item, unless it is of no use here.
 func (l *Link) prepareItem(number protocol.Channel, m *protocol.Item) (func() error, error) {
-	var isNew bool
-	if err := l.finish(l.on(number, func(c *channel) error { isNew = c.screen(m); return nil })); err != nil || !isNew {
+	var isNew, listed bool
+	screen := func(c *channel) error {
+		isNew = c.screen(m)
+		listed = isNew && c.awaitsBlobs(m.Item.ID)
+		return nil
+	}
+	if err := l.finish(l.on(number, screen)); err != nil || !isNew {
 		return nil, err
 	}
-	if err := errors.Join(m.Item.Verify(), m.Item.CheckPayload(m.Payload)); err != nil {
+	take, err := (*channel).onBlobs, checkBlobs(m)
+	if !listed {
+		take, err = (*channel).onItem, errors.Join(err, m.Item.Verify())
+	}
+	if err != nil {
 		return nil, err
 	}
 	if m.Flags&protocol.Bulk != 0 && len(m.Payload) > 0 {
 		// Whoever keeps the item must not keep the whole frame alive with it.
-		var err error
 		if m.Item, err = item.Parse(bytes.Clone(m.Item.Raw)); err != nil {
 			return nil, err
 		}
 	}
-	return l.on(number, func(c *channel) error { return c.onItem(m) }), nil
+	return l.on(number, func(c *channel) error { return take(c, m) }), nil
 }
 
 // handle deals with a message on channel 0.
@@ -228,7 +236,10 @@ func (c *channel) handleContent(m protocol.Message) error {
 	case *protocol.Hint:
 		c.onHint(m)
 	case *protocol.Want:
+		c.overtaken(m.IDs)
 		c.onWant(m)
+	case *protocol.WantBlobs:
+		c.onWantBlobs(m)
 	case *protocol.Confirm:
 		c.onConfirm(m)
 	case *protocol.Receipt:

@@ -25,7 +25,14 @@ type storedRecords struct {
 func (n *Node) replay() error {
 	found := map[*space]*storedRecords{}
 	incarnation := n.cfg.Store.Incarnation()
-	err := n.cfg.Store.Replay(func(ref store.Ref, b []byte) error {
+	moved, err := n.findStripped()
+	if err != nil {
+		return err
+	}
+	err = n.cfg.Store.Replay(func(ref store.Ref, b []byte) error {
+		for ; len(moved) > 0 && moved[0].place < ref; moved = moved[1:] {
+			n.space(moved[0].item.Space).restore(moved[0].stored)
+		}
 		r := flat.NewReader(b)
 		tag, s := metaTag(r.Uint8()), n.space(r.Key())
 		if found[s] == nil {
@@ -53,10 +60,22 @@ func (n *Node) replay() error {
 			s.pending.overrides = append(s.pending.overrides, protocol.ReadOverride(&r))
 		case tagLeased:
 			s.clearDoubts()
-		case tagItem:
+		case tagItem, tagBareItem:
 			if st := readStored(&r, s.id, ref); r.Done() {
+				if tag == tagBareItem {
+					st.holding = bare
+				}
 				s.restore(st)
 			}
+		case tagStrippedItem:
+			r.Rest()
+		case tagBlobs:
+			s.restoreBlobs(r.Key(), ref)
+		case tagPledged:
+			s.restorePledge(r.Key())
+		case tagPinned:
+			id := item.ResourceID(r.Key())
+			put(&s.blobs.pinned, id, r.Bool())
 		case tagJoin:
 			s.routes.seeds = flat.Keys[identity.DeviceID](&r)
 		case tagWitness:
@@ -96,7 +115,11 @@ func (s *space) restore(first stored) {
 		todo = todo[1:]
 		if e := s.items[st.item.ID]; e != nil { // The later copy repaired the earlier.
 			s.n.discard(min(e.ref, st.ref))
-			e.ref = max(e.ref, st.ref)
+			if st.ref > e.ref {
+				e.ref = st.ref
+				e.hold(st.holding, 0)
+				s.n.audit(e.audited())
+			}
 			continue
 		}
 		if missing, _ := s.lacking(st.item); len(missing) > 0 {
@@ -104,7 +127,7 @@ func (s *space) restore(first stored) {
 			continue
 		}
 		e := s.insert(st)
-		s.n.audit(Audit{Kind: AuditItem, Space: s.id, Scope: e.scope.id, ID: e.id, Ref: e.ref})
+		s.n.audit(e.audited())
 		todo = append(todo, s.stranded[e.id]...)
 		delete(s.stranded, e.id)
 	}
@@ -188,6 +211,7 @@ func (s *space) resume() {
 		sc.held = len(sc.entries) > 0 || stranded[sc.id] // So that a hand-over that was cut short starts again.
 		sc.retireSigners()
 		sc.recount()
+		sc.main.set.Sum() // The first one hashes the whole set, which is best done before others wait for the lock.
 		for _, e := range sc.entries {
 			if e.own() {
 				s.outbox.track(e)
@@ -195,4 +219,5 @@ func (s *space) resume() {
 		}
 	}
 	s.reassess(fromDisk)
+	s.wantBlobs()
 }

@@ -34,6 +34,8 @@ type outgoing struct {
 	flags   protocol.ItemFlags
 	// pushed marks an item that nobody asked for.
 	pushed bool
+	// backfill marks an item that the other end has already, but for its blobs.
+	backfill bool
 	// held is the bytes counted against the link for keeping the message in memory.
 	held int
 	// queuedAt is when an item was queued, and serial its place among all that the node has queued.
@@ -46,6 +48,8 @@ func (o *outgoing) isItem() bool { return o.serial != 0 }
 func (o *outgoing) size() int {
 	if m, ok := o.message.(*protocol.Item); ok {
 		return sizeOf(m)
+	} else if o.withoutBlobs() {
+		return int(o.entry.rawSize)
 	} else if o.entry != nil {
 		return int(o.entry.size)
 	}
@@ -71,7 +75,8 @@ func (o *outgoing) follows(earlier *outgoing) bool {
 
 // sending is a channel's queues.
 type sending struct {
-	lanes [laneCount][]*outgoing
+	lanes    [laneCount][]*outgoing
+	unqueued backlog
 	// queued is set while the channel is among the link's ready ones, and laden while it has a front.
 	queued, laden bool
 	front         front
@@ -131,6 +136,10 @@ func (c *channel) enqueue(lane laneID, o *outgoing) {
 		return
 	}
 	if c.closed {
+		return
+	}
+	if o.pushed && c.listsOnly(o.entry, o.flags) {
+		c.leaveToComparison(o.entry.shelf())
 		return
 	}
 	if lane == liveLane && (!o.small() || slices.ContainsFunc(c.lanes[largeLane], o.follows)) {
@@ -218,12 +227,12 @@ func (c *channel) leaveToComparison(sh *shelf) {
 func (c *channel) inspectLag() {
 	now := c.link.n.now
 	pending := func(v shelfView) bool { return !v.until.IsZero() || !v.due.IsZero() && v.due.Sub(now) <= compareSoon }
-	if !c.unsentSince.IsZero() && !slices.ContainsFunc(c.views, pending) && len(c.lanes[bulkLane]) == 0 {
+	if !c.unsentSince.IsZero() && !slices.ContainsFunc(c.views, pending) && !c.owesBulk() {
 		c.unsentSince = time.Time{}
 	}
 	late := !c.unsentSince.IsZero() && now.Sub(c.unsentSince) >= freshness.LagAfter
 	for _, queue := range c.lanes[liveLane:] {
-		i := slices.IndexFunc(queue, (*outgoing).isItem)
+		i := slices.IndexFunc(queue, func(o *outgoing) bool { return o.isItem() && !o.backfill })
 		late = late || i >= 0 && now.Sub(queue[i].queuedAt) >= freshness.LagAfter
 	}
 	c.setLag(lagQueued, late)

@@ -186,6 +186,8 @@ func (s *space) tick() {
 		c.tickHints()
 	}
 	s.tickSteering()
+	s.tickDemands()
+	s.tickBackfill()
 	s.tickExpected()
 	s.tickParked()
 	s.tickOutbox()

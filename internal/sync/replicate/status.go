@@ -25,7 +25,7 @@ const (
 	Behind
 	// Comparing means that content is being reconciled.
 	Comparing
-	// Synced means that every scope is current.
+	// Synced means that every scope is current, and that all the blobs that should be here are.
 	Synced
 )
 
@@ -50,6 +50,8 @@ type SpaceStatus struct {
 	Space      authority.SpaceID
 	Membership authority.Membership
 	State      SyncState
+	// Listed is set if it is Synced, or would be but for blobs that are to come.
+	Listed bool
 	// Freshness is that of the scope that stands worst.
 	Freshness freshness.Report
 	// Lease is the length of the space's lease, and Serving is set while content may go to devices.
@@ -71,7 +73,8 @@ type SpaceStatus struct {
 	Incomplete []item.ResourceID
 	// HandingOver is set while a lost scope is still on disk.
 	HandingOver bool
-	Bytes       int64
+	// Bytes are held. Absent are those of the blobs that are not here, and ToCome those of them that should be.
+	Bytes, Absent, ToCome int64
 	// Writes counts the versions added since the start.
 	Writes  uint64
 	Problem error
@@ -103,6 +106,12 @@ func (s *space) status() SpaceStatus {
 	st := SpaceStatus{Space: s.id, Membership: s.membership, State: s.syncState(report.State), Freshness: report,
 		Serving: s.fresh.Serves(s.n.now), Pending: s.ownPending(), ToReview: len(s.review.list),
 		Peers: s.peers(), Incomplete: s.incomplete(), Bytes: s.bytes, Writes: s.writes, Problem: s.trouble()}
+	st.Listed, st.Absent, st.ToCome = st.State == Synced, s.blobs.absent, s.blobsToCome()
+	if st.Listed && st.ToCome > 0 {
+		if st.State = Comparing; s.room.short() {
+			st.State = Behind
+		}
+	}
 	if s.graph != nil {
 		st.Lease = s.graph.Lease()
 	}

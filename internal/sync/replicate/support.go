@@ -26,6 +26,7 @@ type document struct {
 	heads    []*entry
 	setAside int
 	damaged  int
+	blobs    docBlobs
 }
 
 // signer is an author together with the grants that it named. Once it is not

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -18,35 +19,22 @@ type VerifyReport struct {
 // Verify rehashes every stored item and blob, and waits a few seconds for other
 // peers to replace the damaged ones. The rest are repaired when a copy is in reach.
 func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
-	n.lock()
-	var list []location
-	for _, s := range n.order {
-		for _, sc := range s.scopes {
-			for _, e := range sc.entries {
-				list = append(list, e.location())
-			}
-		}
-	}
-	n.unlock()
-
 	var report VerifyReport
 	var damaged []*entry
-	for _, at := range list {
-		if err := ctx.Err(); err != nil {
-			return report, err
-		}
-		report.Items++
-		it, payload, err := n.read(at)
-		if err == nil && it.CheckPayload(payload) != nil {
-			err = n.unreadable(at, store.ErrCorrupt)
-		}
-		switch {
-		case err == nil:
-			report.Blobs += len(it.Blobs)
-		case errors.Is(err, ErrDamaged):
-			damaged = append(damaged, at.entry)
-		case !errors.Is(err, ErrNotFound):
-			return report, err
+	var failure error
+	for _, sc := range n.scopes() {
+		n.eachStored(sc, new(uint64), func(*entry) bool { return true }, func(at location) bool {
+			report.Items++
+			blobs, err := n.verify(at)
+			if report.Blobs += blobs; errors.Is(err, ErrDamaged) {
+				damaged = append(damaged, at.entry)
+			} else if !errors.Is(err, ErrNotFound) && !errors.Is(err, errMoved) {
+				failure = cmp.Or(err, ctx.Err())
+			}
+			return failure == nil
+		})
+		if failure != nil {
+			return report, failure
 		}
 	}
 	report.Damaged = len(damaged)
@@ -61,4 +49,16 @@ func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
 		return &n.progress, nil
 	})
 	return report, ctx.Err()
+}
+
+// verify rehashes one item, and counts its blobs that are here.
+func (n *Node) verify(at location) (blobs int, _ error) {
+	it, payload, err := n.read(at)
+	switch {
+	case err != nil || at.bare:
+		return 0, err
+	case it.CheckPayload(payload) != nil:
+		return 0, n.unreadable(at, store.ErrCorrupt)
+	}
+	return len(it.Blobs), nil
 }

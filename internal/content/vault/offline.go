@@ -1,0 +1,62 @@
+package vault
+
+import (
+	"errors"
+
+	"harborline/internal/content/document"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// heldBlobs is a document.Source that fetches nothing, and remembers the item that it lacked.
+type heldBlobs struct {
+	blobs
+	absent item.ID
+}
+
+func (h *heldBlobs) Blob(ref *document.Ref) ([]byte, error) {
+	data, err := h.s.v.node.HeldBlob(h.s.Space, h.resource, ref.Item, int(ref.Index))
+	if errors.Is(err, replicate.ErrNotHere) {
+		h.absent = ref.Item
+	}
+	return data, err
+}
+
+// firstAbsent returns the first item that a version needs for its content and whose blobs are not here, or zero.
+func (s *scope) firstAbsent(ver *version) item.ID {
+	src := &heldBlobs{blobs: blobs{s, ver.item.Resource}}
+	var last item.ID
+	_ = ver.EachRef(src, func(ref *document.Ref) error { // Any other failure is for the reader to meet.
+		if ref.Item != last && s.v.node.Bare(s.Space, ref.Item) {
+			src.absent = ref.Item
+			return replicate.ErrNotHere
+		}
+		last = ref.Item
+		return nil
+	})
+	return src.absent
+}
+
+// beginFetch starts to fetch what a version lacks, so that a reader who cannot have it hears so before the first byte.
+func (s *scope) beginFetch(ver *version) error {
+	node := s.v.node
+	if doc, _ := node.Document(s.Space, ver.item.Resource); !doc.Partial {
+		return nil
+	}
+	node.Prefetch(s.Space, ver.Carriers())
+	absent := s.firstAbsent(ver)
+	if absent == (item.ID{}) {
+		return nil
+	}
+	node.Prefetch(s.Space, []item.ID{absent})
+	return node.AwaitBlobs(s.Space, absent)
+}
+
+// AvailableOffline reports whether all the content of a listed version is on this device.
+func (v *Vault) AvailableOffline(entry Entry) bool {
+	if !entry.Partial {
+		return true
+	}
+	s, ver, _, err := v.pick(entry.Scope, entry.Resource, entry.Version)
+	return err == nil && s.firstAbsent(ver) == item.ID{}
+}

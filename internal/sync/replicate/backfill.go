@@ -1,0 +1,303 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// The blobs of bare items come in two ways: in the background, and ahead of that when someone reads them.
+
+// supply is the peer that some blobs are expected from.
+type supply struct {
+	from *channel
+	// checkAt is when to look at it again, or zero. received is what had come over its link at the last look.
+	checkAt  time.Time
+	received uint64
+	// since is when it was asked, or last brought blobs.
+	since time.Time
+	// lapses counts the peers in a row that brought nothing.
+	lapses int
+}
+
+// suppliers returns the channels that would send blobs, the hosts first.
+func (s *space) suppliers() (list []*channel) {
+	for _, c := range s.channels {
+		if c.link.well() && c.answered() && c.membership == authority.Member && c.theirs&protocol.Ready != 0 {
+			list = append(list, c)
+		}
+	}
+	rank := func(c *channel) int {
+		return slices.Index([]bool{c == s.routes.primary, c.host, true}, true)
+	}
+	slices.SortStableFunc(list, func(a, b *channel) int { return rank(a) - rank(b) })
+	return list
+}
+
+func (p *supply) start(c *channel, patience time.Duration) {
+	p.from, p.since = c, c.link.n.now
+	p.lookLater(patience)
+}
+
+func (p *supply) lookLater(patience time.Duration) {
+	p.received, p.checkAt = p.from.link.port.Received(), p.from.space.wakeIn(p.from.link.hedgeTime(patience))
+}
+
+// lapsed reports whether to give up on the peer. What it owes may be queued behind much else.
+func (p *supply) lapsed(patience time.Duration) bool {
+	l := p.from.link
+	waited := l.n.now.Sub(p.since)
+	return p.from.closed || !l.well() || waited >= parkFor || waited >= patience && l.port.Received()-p.received < trickleBytes
+}
+
+// backfill fetches the blobs that this node should hold.
+type backfill struct {
+	supply
+	// asked are expected from the supply, and queue are yet to be asked for.
+	asked map[*entry]bool
+	queue []*entry
+}
+
+// wantBlobs follows anything that may have left the space without blobs that it should hold.
+func (s *space) wantBlobs() {
+	if b := &s.blobs.backfill; b.checkAt.IsZero() && s.blobs.absent > 0 {
+		b.checkAt = s.wakeIn(compareSoon)
+	}
+}
+
+// replanBlobs follows a change in which blobs the space should hold.
+func (s *space) replanBlobs() {
+	s.blobs.backfill = backfill{}
+	s.wantBlobs()
+}
+
+// expectBlobs follows the arrival of an item without its blobs.
+func (c *channel) expectBlobs(e *entry, flags protocol.ItemFlags) {
+	s, b := c.space, &c.space.blobs.backfill
+	if e.bare() && flags&protocol.Follows != 0 && !s.n.budget.light && (len(b.asked) == 0 || b.from == c) {
+		put(&b.asked, e, true)
+		b.start(c, turnPatience)
+	}
+	s.wantBlobs()
+}
+
+func (s *space) blobsCame(e *entry) {
+	if e.bare() {
+		return
+	}
+	if b := &s.blobs.backfill; b.asked[e] {
+		delete(b.asked, e)
+		b.since, b.lapses = s.n.now, 0
+		if b.askMore(); len(b.asked) == 0 {
+			b.checkAt = s.wakeIn(0)
+		}
+	}
+	if d := &s.blobs.demands; slices.Contains(d.list, e) {
+		d.list, d.since, d.lapses = remove(d.list, e), s.n.now, 0
+		s.n.fetches.changed.fire()
+	}
+}
+
+// askMore keeps about a page of blobs asked for.
+func (b *backfill) askMore() {
+	for len(b.queue) > 0 && len(b.asked) < backlogPage/2 {
+		var page []item.ID
+		for ; len(b.queue) > 0 && len(page) < protocol.MaxIDs; b.queue = b.queue[1:] {
+			if e := b.queue[0]; e.bare() && !e.erased && b.from.shares(e.shelf()) {
+				put(&b.asked, e, true)
+				page = append(page, e.id)
+			}
+		}
+		if len(page) > 0 {
+			b.from.send(controlLane, &protocol.WantBlobs{IDs: page})
+		}
+	}
+}
+
+func (s *space) tickBackfill() {
+	b := &s.blobs.backfill
+	if !s.due(b.checkAt) {
+		return
+	}
+	if len(b.asked) > 0 {
+		if !b.lapsed(turnPatience) || b.from.listing() {
+			b.lookLater(turnPatience)
+			return
+		}
+		b.asked, b.lapses = nil, b.lapses+1
+	}
+	suppliers := s.suppliers()
+	switch {
+	case s.blobs.absent == 0:
+		*b = backfill{}
+	case len(suppliers) == 0 || s.room.short():
+		b.checkAt = s.wakeIn(retryEvery)
+	case suppliers[0].listing():
+		b.checkAt = s.wakeIn(compareSoon)
+	default:
+		if len(b.queue) == 0 {
+			b.queue = s.missingBlobs()
+		}
+		if len(b.queue) == 0 {
+			*b = backfill{}
+			return
+		}
+		b.start(suppliers[b.lapses%len(suppliers)], turnPatience)
+		if b.askMore(); len(b.asked) == 0 { // It shares none of them.
+			b.lapses++
+		}
+	}
+}
+
+// listing reports whether the other end is still telling this node what exists.
+func (c *channel) listing() bool { return !c.closed && c.link.well() && c.comparing() && !c.settled() }
+
+// missingBlobs returns the bare items whose blobs should be here, in order of need.
+func (s *space) missingBlobs() (list []*entry) {
+	s.n.catchUpBudget()
+	for _, sc := range s.scopes {
+		for _, d := range sc.documents {
+			if d.lacksBlobs() {
+				list = append(list, d.carriers((*entry).bare)...)
+			}
+		}
+	}
+	slices.SortFunc(list, func(a, b *entry) int {
+		return cmp.Or(a.lateness()-b.lateness(), byNeed(a.doc, b.doc), bySeq(a, b))
+	})
+	return list
+}
+
+// lacksBlobs reports whether some of the document's blobs should be here and are not.
+func (d *document) lacksBlobs() bool { return d.blobs.absent > 0 && d.scope.held && !d.blobs.shunned }
+
+// lateness is 0 for blobs that were written with a current version, and 1 for history.
+// Which older blobs a version reuses is sealed, so a reader asks for those itself.
+func (e *entry) lateness() int {
+	if v := e.doc.versions; len(v) < 2 || e.seq > v[len(v)-2].seq || slices.Contains(e.doc.heads, e) {
+		return 0
+	}
+	return 1
+}
+
+// demands are the blobs that readers are waiting for.
+type demands struct {
+	supply
+	list []*entry
+}
+
+// demand asks for blobs ahead of everything else.
+func (s *space) demand(list []*entry) {
+	d := &s.blobs.demands
+	list = slices.DeleteFunc(list, func(e *entry) bool { return !e.bare() || !e.scope.held || slices.Contains(d.list, e) })
+	if len(list) == 0 {
+		return
+	}
+	s.n.budget.spare(list, s.n.now)
+	waiting := len(d.list) > 0 && d.from != nil
+	if d.list = append(d.list, list...); waiting {
+		d.from.wantNow(list)
+		return
+	}
+	d.lapses = 0
+	s.askDemands()
+}
+
+func (c *channel) wantNow(list []*entry) {
+	for batch := range slices.Chunk(ids(list), protocol.MaxIDs) {
+		c.want(batch)
+	}
+}
+
+// askDemands turns to the next supplier, or gives up once each has been asked a few times.
+func (s *space) askDemands() {
+	d := &s.blobs.demands
+	switch suppliers := s.suppliers(); {
+	case d.lapses < demandTries*len(suppliers):
+		d.start(suppliers[d.lapses%len(suppliers)], demandPatience)
+		d.from.wantNow(d.list)
+	case len(suppliers) == 0 && s.fresh.Overall(s.n.now).State.InProgress():
+		d.from, d.checkAt = nil, s.wakeIn(reportEvery)
+	default:
+		*d = demands{}
+		s.n.fetches.changed.fire()
+	}
+}
+
+func (s *space) tickDemands() {
+	switch d := &s.blobs.demands; {
+	case len(d.list) == 0:
+		*d = demands{}
+	case !s.due(d.checkAt):
+	case d.from == nil:
+		s.askDemands()
+	case d.lapsed(demandPatience):
+		d.from.link.suspect()
+		d.lapses++
+		s.askDemands()
+	default:
+		d.lookLater(demandPatience)
+	}
+}
+
+// readAhead returns an item, and the parts that were written after it for the same version.
+func (e *entry) readAhead() []*entry {
+	list, d := []*entry{e}, e.doc
+	if e.kind != item.Part {
+		return list
+	}
+	at, _ := slices.BinarySearchFunc(d.blobs.parts, e, bySeq)
+	version, _ := slices.BinarySearchFunc(d.versions, e, bySeq)
+	for _, part := range d.blobs.parts[at+1 : min(at+readAheadParts, len(d.blobs.parts))] {
+		if version == len(d.versions) || part.seq < d.versions[version].seq {
+			list = append(list, part)
+		}
+	}
+	return list
+}
+
+// Prefetch says that the blobs of some items are about to be read. Those that are not here are asked for at once.
+func (n *Node) Prefetch(space authority.SpaceID, list []item.ID) {
+	n.lock()
+	defer n.unlock()
+	if s := n.spaces[space]; s != nil {
+		s.demand(s.entries(list))
+	}
+}
+
+// AwaitBlobs returns once an item's blobs are here, or fails with ErrNotHere.
+func (n *Node) AwaitBlobs(space authority.SpaceID, id item.ID) error {
+	_, err := n.locateBlobs(space, id)
+	return err
+}
+
+// locateBlobs is locate for a reader of blobs. It waits for them if they are not here.
+func (n *Node) locateBlobs(space authority.SpaceID, id item.ID) (at location, _ error) {
+	var asked *entry
+	err := n.wait(context.Background(), func() (*broadcast, error) {
+		e, err := n.readable(space, id)
+		if err != nil {
+			return nil, err
+		}
+		if at = e.location(); e.doc != nil {
+			e.doc.use()
+		}
+		s := e.scope.s
+		if e.bare() && asked != e && !slices.Contains(s.blobs.demands.list, e) {
+			s.demand(e.readAhead())
+		}
+		switch asked = e; {
+		case !e.bare():
+			return nil, nil
+		case n.cfg.NeverWait || !slices.Contains(s.blobs.demands.list, e):
+			return nil, ErrNotHere
+		}
+		return &n.fetches.changed, nil
+	})
+	return at, err
+}

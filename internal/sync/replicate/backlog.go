@@ -1,0 +1,259 @@
+package replicate
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline/internal/sync/digest"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// backlog is what a channel has yet to put in its bulk lane. It goes in a page at a time, in
+// order of need: the items that the other end lacks, then current blobs, then those of history.
+type backlog struct {
+	shortfalls []*shortfall
+	// blobs are bare at the other end, by lateness. owed has those that are still to be sent.
+	blobs [2][]*entry
+	owed  map[*entry]bool
+}
+
+// shortfall is what comparing one shelf has found the other end to lack.
+type shortfall struct {
+	shelf *shelf
+	named map[*entry]bool
+	gaps  []gap
+	// sorted has the named items in order of need. It is nil if there is too much to sort,
+	// and the scope's items are then gone through in their own order, from the seq next on.
+	sorted []*entry
+	next   uint64
+	// large is set if blobs would hold up the listing for long.
+	large bool
+	// ask and since are for the Compared that follows it.
+	ask   bool
+	since time.Time
+}
+
+// gap stands for those of its members whose seq is in a range.
+type gap struct {
+	digest.Gap
+	from, to uint64
+}
+
+// add notes what one step of a comparison has found, and reports whether the total is within bounds.
+func (f *shortfall) add(s *space, found digest.Lacks) bool {
+	for _, id := range found.IDs {
+		put(&f.named, s.items[id], true)
+	}
+	for _, g := range found.Gaps {
+		f.gaps = append(f.gaps, gap{Gap: g, to: s.n.seq})
+	}
+	return len(f.gaps) <= maxGaps
+}
+
+// concede ends this side of a comparison: it sends what the other end lacks, and a Compared behind it.
+// A comparison that ends while the last one's findings are being sent is merged with it.
+func (c *channel) concede(sh *shelf, ask bool) {
+	v, b := &c.views[sh.slot], &c.unqueued
+	f := new(shortfall)
+	*f, v.lacks = v.lacks, shortfall{}
+	f.shelf, f.ask, f.since = sh, ask, c.link.n.now
+	if i := slices.IndexFunc(b.shortfalls, func(old *shortfall) bool { return old.shelf == sh }); i >= 0 {
+		f.absorb(b.shortfalls[i])
+		b.shortfalls = slices.Delete(b.shortfalls, i, i+1)
+	}
+	if len(f.gaps) > maxGaps || len(c.lanes[bulkLane]) > maxQueuedBulk+2*len(c.space.items) { // It asks and never reads.
+		c.link.port.Close()
+		return
+	}
+	if f.large = len(f.gaps) > 0 || len(f.named) > maxSorted; !f.large {
+		f.sorted = slices.AppendSeq([]*entry{}, maps.Keys(f.named))
+		slices.SortFunc(f.sorted, forCatchUp)
+		var size int64
+		for _, e := range f.sorted {
+			if e.worthListing() {
+				size += e.blobSize()
+			}
+		}
+		f.large = size > smallCatchUp
+	}
+	b.shortfalls = append(b.shortfalls, f)
+	if len(c.lanes[bulkLane]) < backlogPage || len(f.named)+len(f.gaps) == 0 {
+		c.feedItems(f)
+	}
+	c.wake()
+}
+
+func (f *shortfall) absorb(old *shortfall) {
+	if len(f.named) < len(old.named) {
+		f.named, old.named = old.named, f.named
+	}
+	for e := range old.named {
+		f.named[e] = true
+	}
+	for _, g := range old.gaps {
+		g.from = max(g.from, old.next)
+		f.gaps = append(f.gaps, g)
+	}
+	f.ask, f.since = f.ask || old.ask, old.since
+}
+
+// worthListing reports whether an item is much smaller without its blobs.
+func (e *entry) worthListing() bool { return e.blobSize() > 2*int64(e.rawSize) }
+
+// page returns the next items to send, and reports whether they are the last.
+func (f *shortfall) page() (list []*entry, last bool) {
+	if f.sorted != nil {
+		n := min(len(f.sorted), backlogPage)
+		list, f.sorted = f.sorted[:n], f.sorted[n:]
+		last = len(f.sorted) == 0
+	} else {
+		list, last = f.scan()
+	}
+	for _, e := range list {
+		delete(f.named, e)
+	}
+	return list, last
+}
+
+func (f *shortfall) scan() (list []*entry, last bool) {
+	entries := f.shelf.scope.entriesFrom(f.next)
+	for work := 0; len(entries) > 0 && len(list) < backlogPage && work < scanPage; entries = entries[1:] {
+		e := entries[0]
+		inGap := func(g gap) bool { return g.from <= e.seq && e.seq <= g.to && g.Has(e.rank, e.id) }
+		if e.shelf() == f.shelf && (f.named[e] || slices.ContainsFunc(f.gaps, inGap)) {
+			list = append(list, e)
+		}
+		f.next, work = e.seq+1, work+1+len(f.gaps)/8
+	}
+	return list, len(entries) == 0
+}
+
+// entriesFrom returns the scope's items from a seq on.
+func (sc *scope) entriesFrom(seq uint64) []*entry {
+	at, _ := slices.BinarySearchFunc(sc.entries, seq, func(e *entry, seq uint64) int { return cmp.Compare(e.seq, seq) })
+	return sc.entries[at:]
+}
+
+// feedBulk refills the bulk lane if it has run empty.
+func (c *channel) feedBulk() {
+	switch b := &c.unqueued; {
+	case len(c.lanes[bulkLane]) > 0 || c.closed:
+	case len(b.shortfalls) > 0:
+		c.feedItems(b.shortfalls[0])
+		c.markReady()
+	case len(b.owed) > 0:
+		c.feedBlobs()
+		c.markReady()
+	default:
+		*b = backlog{}
+	}
+}
+
+func (c *channel) feedItems(f *shortfall) {
+	s, b := c.space, &c.unqueued
+	if !c.shares(f.shelf) {
+		b.shortfalls = remove(b.shortfalls, f)
+		return
+	}
+	page, last := f.page()
+	var list []*entry
+	for _, e := range page {
+		list = append(list, e)
+		if e.kind == item.Epoch && !c.host {
+			list = append(list, s.envelopes[address{e, c.link.peer}]...)
+		}
+	}
+	before := len(c.lanes[bulkLane])
+	c.queueStored(bulkLane, list, protocol.Bulk|protocol.Repair)
+	light := c.theirs&protocol.Light != 0
+	for _, o := range c.lanes[bulkLane][before:] {
+		o.queuedAt = f.since
+		if e := o.entry; s.host && !c.host && (f.large || light) && e.worthListing() && o.flags&protocol.WantReceipt == 0 {
+			o.flags |= protocol.Bare
+			if f.sorted != nil && !light { // Otherwise it asks for what it wants, a page at a time.
+				o.flags |= protocol.Follows
+				b.owe(e, e.lateness())
+			}
+			if e.ref > s.n.disk.durable { // A crash here must not leave an item whose blobs are nowhere.
+				s.n.wantSyncTo(e.ref)
+			}
+		}
+	}
+	if last {
+		b.shortfalls = remove(b.shortfalls, f)
+		c.send(bulkLane, &protocol.Compared{Shelf: f.shelf.Shelf, Ask: f.ask})
+	}
+}
+
+func (b *backlog) owe(e *entry, lateness int) {
+	if !b.owed[e] {
+		put(&b.owed, e, true)
+		b.blobs[lateness] = append(b.blobs[lateness], e)
+	}
+}
+
+// feedBlobs queues one write's worth, so that whatever comes next does not wait long.
+func (c *channel) feedBlobs() {
+	b, size := &c.unqueued, 0
+	for i := range b.blobs {
+		for ; len(b.blobs[i]) > 0 && size < batchBytes; b.blobs[i] = b.blobs[i][1:] {
+			if e := b.blobs[i][0]; b.owed[e] {
+				delete(b.owed, e)
+				size += int(e.size)
+				c.enqueue(bulkLane, &outgoing{entry: e, flags: protocol.Bulk | protocol.Repair, backfill: true})
+			}
+		}
+	}
+}
+
+// forgetBlobs follows the other end's word that it has no room for them.
+func (b *backlog) forgetBlobs() { b.blobs, b.owed = [2][]*entry{}, nil }
+
+// overtaken follows a request for items that are sent at once.
+func (c *channel) overtaken(list []item.ID) {
+	if queue := c.lanes[bulkLane]; len(c.unqueued.owed) == 0 && (len(queue) == 0 || !queue[0].backfill) {
+		return
+	}
+	wanted := c.space.entries(list)
+	for _, e := range wanted {
+		delete(c.unqueued.owed, e)
+	}
+	c.drop(func(o *outgoing) bool { return o.backfill && slices.Contains(wanted, o.entry) })
+}
+
+// onWantBlobs is onWant for what may wait.
+func (c *channel) onWantBlobs(m *protocol.WantBlobs) {
+	b := &c.unqueued
+	for _, e := range c.space.entries(m.IDs) {
+		if c.shares(e.shelf()) && len(b.blobs[0]) < maxQueuedBulk {
+			b.owe(e, 0)
+		}
+	}
+	c.wake()
+}
+
+// withoutBlobs reports whether a queued item goes without its blobs.
+func (o *outgoing) withoutBlobs() bool { return o.flags&protocol.Bare != 0 }
+
+// gone reports whether a queued item can no longer be read from the store.
+func (o *outgoing) gone() bool { return o.entry.damaged || o.entry.erased || o.entry.bare() }
+
+func (o *outgoing) location() location {
+	at := o.entry.location()
+	at.bare = at.bare || o.withoutBlobs()
+	return at
+}
+
+// owesBulk reports whether bulk items that the other end lacks have yet to be sent. Blobs alone are queued only in an empty lane.
+func (c *channel) owesBulk() bool {
+	queue := c.lanes[bulkLane]
+	return len(c.unqueued.shortfalls) > 0 || len(queue) > 0 && !queue[len(queue)-1].backfill
+}
+
+// listsOnly reports whether the other end is a light device, which gets an import by comparing, and so without the blobs.
+func (c *channel) listsOnly(e *entry, flags protocol.ItemFlags) bool {
+	return flags&protocol.Bulk != 0 && e != nil && e.doc != nil && c.space.host && !c.host && c.theirs&protocol.Light != 0
+}

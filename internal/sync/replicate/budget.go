@@ -1,0 +1,355 @@
+package replicate
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/flat"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/store"
+)
+
+// A device whose spaces do not fit its budget is light. It holds every item, and the blobs of the documents that are
+// pinned or recent. It drops other blobs when it is over the budget:
+//
+//  1. never those of a document with a write of its own that is unsaved;
+//  2. borrowed ones of other devices' writes at once;
+//  3. any others, on which a receipt or a saved write may rest, once two hosts or more say that they have them.
+
+// budget is a device's bound on the bytes that it holds.
+type budget struct {
+	// limit is zero if there is none.
+	limit int64
+	// absent is the size of the blobs that are not here.
+	absent int64
+	light  bool
+	// planAt is when to choose again what to hold, or zero, and planned when that was last done.
+	planAt, planned time.Time
+	// uses counts the uses of documents.
+	uses uint64
+	// spared were demanded a moment ago, and stay until they can have been read.
+	spared      []*entry
+	sparedUntil time.Time
+	// leaving wait for the hosts' word.
+	leaving map[*entry]bool
+}
+
+// SetBudget changes the bytes that a device may hold before it keeps only some blobs. Zero is no bound.
+func (n *Node) SetBudget(limit int64) {
+	n.lock()
+	defer n.unlock()
+	n.setBudget(limit)
+}
+
+func (n *Node) setBudget(limit int64) {
+	if n.budget.limit != limit && !n.cfg.Community {
+		n.budget.limit = limit
+		n.grew()
+	}
+}
+
+// grew follows a change in the budget, or in what counts against it.
+func (n *Node) grew() {
+	b := &n.budget
+	if light := b.limit > 0 && n.bytes+b.absent > b.limit; light != b.light {
+		b.light, b.leaving = light, nil
+		for _, s := range n.order {
+			for _, sc := range s.scopes {
+				for _, d := range sc.documents {
+					d.blobs.shunned = false
+					d.announceEarly()
+				}
+			}
+			s.replanBlobs()
+			s.stir()
+		}
+	}
+	n.planSoon()
+}
+
+// announceEarly tells the observer of a document whose blobs it is no longer to wait for.
+func (d *document) announceEarly() {
+	early := d.carriers(func(e *entry) bool { return e.early })
+	for _, e := range early {
+		e.early = false
+	}
+	if len(early) > 0 {
+		d.announceChange()
+	}
+}
+
+func (n *Node) planSoon() {
+	if b := &n.budget; b.light {
+		b.planAt = earlier(b.planAt, later(n.now, b.planned.Add(planGap)))
+		n.wakeAt(b.planAt)
+	}
+}
+
+func (b *budget) spare(list []*entry, now time.Time) {
+	b.spared = append(b.spared[max(0, len(b.spared)-2*readAheadParts):], list...)
+	b.sparedUntil = now.Add(parkFor)
+}
+
+// use makes the document the most recent.
+func (d *document) use() {
+	n := d.scope.s.n
+	if d.blobs.used == 0 || d.blobs.used != n.budget.uses {
+		n.budget.uses++
+		if d.blobs.used = n.budget.uses; d.blobs.shunned {
+			n.planSoon()
+		}
+	}
+}
+
+func (d *document) pinned() bool { return d.scope.s.blobs.pinned[d.id] }
+
+// age counts the items that the scope has gained since the document last changed, by its author's word.
+func (d *document) age() uint64 {
+	total := uint64(d.scope.main.set.Len())
+	if len(d.versions) == 0 {
+		return total
+	}
+	return total - min(total, d.versions[len(d.versions)-1].rank)
+}
+
+// byNeed puts first the documents that were used last, and then those that changed last.
+func byNeed(a, b *document) int {
+	return cmp.Or(cmp.Compare(b.blobs.used, a.blobs.used), cmp.Compare(a.age(), b.age()))
+}
+
+func (n *Node) tickBudget() {
+	if n.reached(n.budget.planAt) {
+		n.plan()
+	}
+}
+
+// catchUpBudget does not wait for a plan that is due.
+func (n *Node) catchUpBudget() {
+	if !n.budget.planAt.IsZero() {
+		n.plan()
+	}
+}
+
+// plan chooses the documents to hold whole, and drops blobs of the others if it must.
+func (n *Node) plan() {
+	b := &n.budget
+	if b.planAt, b.planned = (time.Time{}), n.now; !b.light {
+		return
+	}
+	var docs []*document
+	// room is what the listing and the pinned documents leave, and free what is not in use.
+	room, free := b.limit-n.bytes, b.limit-n.bytes
+	for _, s := range n.order {
+		for _, sc := range s.scopes {
+			for _, d := range sc.documents {
+				switch blobs := &d.blobs; {
+				case !sc.held || blobs.size == 0:
+				case d.pinned() || s.host || len(s.graph.Hosts()) == 0:
+					room, free = room-blobs.absent, free-blobs.absent
+					d.want(true)
+				default:
+					docs, room = append(docs, d), room+blobs.size-blobs.absent
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(docs, byNeed)
+	var others []*document
+	room -= room / onDemandShare
+	for _, d := range docs {
+		fits := d.blobs.size <= room
+		if fits {
+			room -= d.blobs.size
+		} else {
+			others = append(others, d)
+		}
+		if d.want(fits && d.blobs.absent <= max(free, 0)); !d.blobs.shunned {
+			free -= d.blobs.absent
+		}
+	}
+	if n.bytes > b.limit {
+		n.evict(others, n.bytes-b.limit+b.limit/slackShare)
+	}
+}
+
+func (d *document) want(wanted bool) {
+	if d.blobs.shunned = !wanted; d.lacksBlobs() {
+		d.scope.s.wantBlobs()
+	}
+}
+
+// evict drops so many bytes of blobs, if it may, from the last of some documents.
+func (n *Node) evict(docs []*document, excess int64) {
+	b := &n.budget
+	if n.reached(b.sparedUntil) {
+		b.spared = nil
+	}
+	b.leaving = nil
+	var asks batches[*scope, item.ID]
+	for _, d := range slices.Backward(docs) {
+		if excess <= 0 {
+			break
+		}
+		if d.blobs.absent == d.blobs.size || slices.ContainsFunc(d.versions, func(e *entry) bool { return !e.saved }) { // Rule 1.
+			continue
+		}
+		s := d.scope.s
+		held := d.carriers(func(e *entry) bool { return !e.bare() && !e.damaged && !slices.Contains(b.spared, e) })
+		slices.SortFunc(held, func(x, y *entry) int { return cmp.Compare(slices.Max(x.refs()), slices.Max(y.refs())) })
+		for _, e := range held {
+			switch {
+			case excess <= 0:
+			case e.holding == borrowed && !e.own(): // Rule 2.
+				e.dropBlobs()
+				excess -= e.blobSize()
+			case len(b.leaving) < confirmsPerRound && len(s.graph.Hosts()) > 1 && s.routes.primary.serves() && d.finished(e): // Rule 3.
+				put(&b.leaving, e, true)
+				asks.add(e.scope, e.id)
+				excess -= e.blobSize()
+			}
+		}
+	}
+	asks.each(func(sc *scope, ids []item.ID) {
+		sc.s.routes.primary.confirm(protocol.Confirm{Scope: sc.id, Relay: true, IDs: ids})
+	})
+	if len(docs) > 0 && n.bytes > b.limit {
+		b.planAt = n.now.Add(retryEvery)
+		n.wakeAt(b.planAt)
+	}
+}
+
+func (e *entry) dropBlobs() {
+	s := e.scope.s
+	e.hold(bare, 0)
+	s.n.audit(Audit{Kind: AuditEvicted, Space: s.id, Scope: e.scope.id, ID: e.id})
+}
+
+// confirmedElsewhere follows a receipt for an item that may be leaving.
+func (c *channel) confirmedElsewhere(e *entry, copies protocol.Copies) {
+	s := c.space
+	if !s.n.budget.leaving[e] || !c.host || copies&protocol.OnMost == 0 || len(s.graph.Hosts()) < 2 {
+		return
+	}
+	delete(s.n.budget.leaving, e)
+	switch {
+	case !e.mayLeave():
+	case e.holding == inline:
+		s.n.erase(erasure{strip: e.location()})
+	default:
+		e.dropBlobs()
+	}
+}
+
+func (e *entry) mayLeave() bool {
+	return !e.bare() && !e.erased && e.scope.held && e.doc.blobs.shunned && !e.doc.pinned() &&
+		!slices.ContainsFunc(e.doc.versions, func(v *entry) bool { return !v.saved })
+}
+
+// strip replaces an item and its inline blobs with a bare copy. It returns the entry that is then to be erased.
+func (n *Node) strip(at location) []store.Ref {
+	it, _, err := n.read(at)
+	n.lock()
+	defer n.unlock()
+	e := at.entry
+	if err != nil || e.ref != at.ref || !e.mayLeave() {
+		return nil
+	}
+	mark := stored{item: it, rawSize: e.rawSize, size: e.size}.meta()
+	mark[0] = byte(tagStrippedItem)
+	ref, err := n.append(binary.BigEndian.AppendUint64(mark, uint64(at.ref)), it.Raw)
+	if err != nil {
+		return nil
+	}
+	e.ref, n.disk.lastRepair = ref, ref
+	n.wantSync()
+	e.dropBlobs()
+	n.audit(Audit{Kind: AuditListed, Space: it.Space, Scope: it.Scope, ID: it.ID, Item: it, Peer: n.self, Ref: ref})
+	return []store.Ref{at.ref}
+}
+
+// stripped is a bare copy of an item. It is read back where the item first stood, because what follows speaks of it.
+type stripped struct {
+	stored
+	place store.Ref
+}
+
+func (n *Node) findStripped() (list []stripped, err error) {
+	if n.cfg.Community {
+		return nil, nil
+	}
+	err = n.cfg.Store.Replay(func(ref store.Ref, b []byte) error {
+		if r := flat.NewReader(b); metaTag(r.Uint8()) == tagStrippedItem {
+			st := readStored(&r, r.Key(), ref)
+			st.holding = bare
+			list = append(list, stripped{st, store.Ref(r.Uint64())})
+		}
+		return nil
+	})
+	slices.SortFunc(list, func(a, b stripped) int { return cmp.Compare(a.place, b.place) })
+	return list, err
+}
+
+// Pin keeps a document on this device whatever the budget, with its history, or stops doing so.
+func (n *Node) Pin(space authority.SpaceID, resource item.ResourceID, pinned bool) error {
+	n.lock()
+	defer n.unlock()
+	d := n.openDocument(space, resource)
+	if d == nil {
+		return fmt.Errorf("document %w", ErrNotFound)
+	}
+	s := d.scope.s
+	if _, err := n.append(flat.AppendBool(flat.AppendKey(meta(tagPinned, space, 33), resource), pinned)); err != nil {
+		return err
+	}
+	put(&s.blobs.pinned, resource, pinned)
+	d.use()
+	n.planSoon()
+	s.replanBlobs()
+	return nil
+}
+
+// Budget is how a device stands against its budget.
+type Budget struct {
+	// Limit is zero if there is none. Whole is what holding everything would take.
+	Limit, Held, Whole int64
+	Light              bool
+}
+
+// Budget reports how this node stands against its budget.
+func (n *Node) Budget() Budget {
+	n.lock()
+	defer n.unlock()
+	return Budget{n.budget.limit, n.bytes, n.bytes + n.budget.absent, n.budget.light}
+}
+
+// blobsToCome returns the size of the blobs that the space should hold and does not yet.
+func (s *space) blobsToCome() (size int64) {
+	if s.blobs.absent == 0 {
+		return 0
+	}
+	s.n.catchUpBudget()
+	for _, sc := range s.scopes {
+		for _, d := range sc.documents {
+			if d.lacksBlobs() {
+				size += d.blobs.absent
+			}
+		}
+	}
+	return size
+}
+
+// blobStanding adds to what this node claims about a space. A host that was a light device has yet to fetch some of it.
+func (s *space) blobStanding(st protocol.Standing) protocol.Standing {
+	switch {
+	case s.host && s.blobs.absent > 0:
+		return st&^(protocol.Current|protocol.Lagging) | protocol.Refilling
+	case !s.host && s.n.budget.light:
+		return st | protocol.Light
+	}
+	return st
+}
