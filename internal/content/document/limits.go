@@ -18,7 +18,7 @@ const (
 
 	// maxRoot is the most references that a version carries itself.
 	maxRoot = 32
-	// A page has minPage to maxPage references, unless it is the last.
+	// A page has up to maxPage references, and in a long document at least minPage.
 	minPage = 8
 	maxPage = 128
 	// maxDepth bounds the levels of pages. With minPage it allows MaxChunks.
@@ -36,4 +36,10 @@ const (
 	// lookAhead is how many chunks of the base version, either side of the
 	// place being written, can be reused: about 170 MB each way.
 	lookAhead = 16 << 10
+)
+
+// A text is cut around its edits only while it has at most these bytes and chunks.
+const (
+	maxRecutSize   = 256 << 10
+	maxRecutChunks = 256
 )

@@ -19,14 +19,19 @@ type Ref struct {
 	// Hash is set in public documents only. Members get it from the item.
 	Hash item.BlobID
 	Key  seal.Key
-	// Length is the size of the blob's plaintext.
+	// Length is the size of the chunk or page, without padding or compression.
 	Length uint32
+	// Deflated is set for a chunk that was compressed before it was encrypted.
+	Deflated bool
 	// Size and Chunks count the content below: for a chunk, Length and 1.
 	Size   int64
 	Chunks uint32
 	// Hint is a chunk's CRC-32C. It only finds candidates for reuse.
 	Hint uint32
 }
+
+// deflatedBit is set in the encoded length of a compressed chunk.
+const deflatedBit = 1 << 31
 
 // layout is how one list of Refs is encoded.
 type layout struct {
@@ -51,7 +56,11 @@ func (l layout) appendRefs(b []byte, refs []Ref) []byte {
 		ref := &refs[i]
 		b = append(b, byte(slices.Index(items, ref.Item)+1))
 		b = binary.BigEndian.AppendUint16(b, ref.Index)
-		b = binary.BigEndian.AppendUint32(flat.AppendKey(b, ref.Key), ref.Length)
+		length := ref.Length
+		if ref.Deflated {
+			length |= deflatedBit
+		}
+		b = binary.BigEndian.AppendUint32(flat.AppendKey(b, ref.Key), length)
 		if l.depth == 0 {
 			b = binary.BigEndian.AppendUint32(b, ref.Hint)
 		} else {
@@ -94,6 +103,7 @@ func (l layout) parseRefs(raw []byte, self item.ID, limit int) ([]Ref, error) {
 		}
 		ref.Index, ref.Key, ref.Length = r.Uint16(), r.Key(), r.Uint32()
 		if l.depth == 0 {
+			ref.Deflated, ref.Length = ref.Length&deflatedBit != 0, ref.Length&^deflatedBit
 			ref.Hint, ref.Size, ref.Chunks = r.Uint32(), int64(ref.Length), 1
 		} else {
 			ref.Size, ref.Chunks = int64(r.Uint64()), r.Uint32()
@@ -101,7 +111,8 @@ func (l layout) parseRefs(raw []byte, self item.ID, limit int) ([]Ref, error) {
 		if l.public {
 			ref.Hash = r.Key()
 		}
-		if ref.Length == 0 || ref.Length > MaxChunk || ref.Chunks == 0 || ref.Size < int64(ref.Chunks) || ref.Size > MaxSize {
+		if ref.Length == 0 || ref.Length > MaxChunk || (ref.Deflated && ref.Length > maxCut) ||
+			ref.Chunks == 0 || ref.Size < int64(ref.Chunks) || ref.Size > MaxSize {
 			return nil, fmt.Errorf("%w: a chunk or page has an impossible size", ErrInvalid)
 		}
 	}
@@ -134,11 +145,27 @@ func (l layout) open(dst []byte, src Source, ref *Ref) ([]byte, error) {
 	if l.public && item.HashBlob(blob) != ref.Hash {
 		return nil, fmt.Errorf("%w: a blob does not match its hash", ErrInvalid)
 	}
-	plain, err := seal.OpenBlob(dst, ref.Key, blob, int(ref.Length))
+	plain, err := unpack(dst, ref, blob)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return plain, nil
+}
+
+// unpack appends exactly ref.Length bytes to dst. Its work is in proportion to that, whatever the blob holds.
+func unpack(dst []byte, ref *Ref, blob []byte) ([]byte, error) {
+	n, padded := int(ref.Length), len(blob)-seal.BlobOverhead
+	if padded > mostPadded(n) || (padded < n && !ref.Deflated) {
+		return nil, fmt.Errorf("a blob of %d bytes cannot hold %d", len(blob), n)
+	}
+	if ref.Deflated {
+		return openDeflated(dst, ref.Key, blob, n)
+	}
+	plain, err := seal.OpenBlob(dst, ref.Key, blob)
+	if err != nil {
+		return nil, err
+	}
+	return plain[:len(dst)+n], nil
 }
 
 // page returns the Refs in a page that is listed with this layout.

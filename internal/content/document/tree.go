@@ -43,15 +43,18 @@ type tree struct {
 	Draft
 	content Content
 	base    *base
+	paging  paging
 	levels  [][]Ref
 	batch   Batch
+	// padder is nil if an application cuts the chunks.
+	padder *padder
 	// expected is how many more bytes of blobs are known to be coming.
 	expected     int
 	size, chunks int64
 }
 
 func newTree(d Draft) *tree {
-	t := &tree{Draft: d, base: newBase(d.Base, d.Source), levels: make([][]Ref, 1, 4)}
+	t := &tree{Draft: d, base: newBase(d.Base, d.Source), paging: widePages, levels: make([][]Ref, 1, 4)}
 	t.content = Content{layout: layout{public: d.Public}, cutKey: d.Base.cutKey}
 	if t.content.cutKey == (cutKey{}) {
 		rand.Read(t.content.cutKey[:])
@@ -83,20 +86,27 @@ func (t *tree) makeRoom(size int) error {
 }
 
 // list accounts for the blob at the end of the payload, and points ref at it.
-func (t *tree) list(ref *Ref, id item.BlobID) {
+func (t *tree) list(ref *Ref, blob item.Blob) {
 	ref.Index = uint16(len(t.batch.Blobs))
 	if t.Public {
-		ref.Hash = id
+		ref.Hash = blob.ID
 	}
-	t.batch.Blobs = append(t.batch.Blobs, item.Blob{ID: id, Size: uint32(seal.BlobSize(int(ref.Length)))})
+	t.batch.Blobs = append(t.batch.Blobs, blob)
+	if t.padder != nil {
+		t.padder.note(int(blob.Size) - seal.BlobOverhead)
+	}
+}
+
+func account(blob []byte) item.Blob {
+	return item.Blob{ID: item.HashBlob(blob), Size: uint32(len(blob))}
 }
 
 // encrypt adds a blob to the item, which must have room.
 func (t *tree) encrypt(ref *Ref, plain []byte) {
 	start := len(t.batch.Payload)
 	ref.Length = uint32(len(plain))
-	t.batch.Payload, ref.Key = seal.AppendBlob(t.batch.Payload, plain)
-	t.list(ref, item.HashBlob(t.batch.Payload[start:]))
+	t.batch.Payload, ref.Key = seal.AppendBlob(t.batch.Payload, plain, seal.Padded(len(plain)))
+	t.list(ref, account(t.batch.Payload[start:]))
 }
 
 // add appends a chunk to the content.
@@ -110,12 +120,12 @@ func (t *tree) add(ref Ref) error {
 func (t *tree) push(depth int, ref Ref) error {
 	t.levels[depth] = append(t.levels[depth], ref)
 	if depth == len(t.levels)-1 {
-		if len(t.levels[depth]) <= maxRoot {
+		if len(t.levels[depth]) <= t.paging.root {
 			return nil
 		}
 		t.levels = append(t.levels, nil)
 	}
-	for n := pageEnd(t.levels[depth]); n > 0; n = pageEnd(t.levels[depth]) {
+	for n := t.paging.end(t.levels[depth]); n > 0; n = t.paging.end(t.levels[depth]) {
 		if err := t.closePage(depth, n); err != nil {
 			return err
 		}
@@ -123,12 +133,25 @@ func (t *tree) push(depth int, ref Ref) error {
 	return nil
 }
 
-// pageEnd returns the length of the first complete page, or 0. One key in 32
-// ends a page. Keys are random and stay with their blobs, so an insertion moves
-// no boundary but the ones beside it.
-func pageEnd(refs []Ref) int {
-	for n := minPage; n <= len(refs); n++ {
-		if refs[n-1].Key[0]%32 == 0 || n == maxPage {
+// paging is how many Refs a writer puts in the root and in each page.
+type paging struct {
+	root, least, most int
+	// oneIn keys ends a page.
+	oneIn byte
+}
+
+var (
+	// widePages are the fewest to read.
+	widePages = paging{root: maxRoot, least: minPage, most: maxPage, oneIn: 32}
+	// narrowPages are the least to send again with each edit of a text.
+	narrowPages = paging{root: 6, least: 3, most: 8, oneIn: 4}
+)
+
+// end returns the length of the first complete page, or 0. Keys are random and
+// stay with their blobs, so an insertion moves no boundary but the ones beside it.
+func (p paging) end(refs []Ref) int {
+	for n := p.least; n <= len(refs); n++ {
+		if refs[n-1].Key[0]%p.oneIn == 0 || n == p.most {
 			return n
 		}
 	}

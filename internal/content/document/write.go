@@ -1,17 +1,13 @@
 package document
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"runtime"
 	"slices"
-	"sync"
 
 	"harborline/internal/content/seal"
-	"harborline/internal/sync/item"
 )
 
 func chunkRef(data []byte) Ref {
@@ -21,7 +17,7 @@ func chunkRef(data []byte) Ref {
 
 // Chunk is one piece of content that an application cut itself.
 type Chunk struct {
-	// Data becomes exactly one new blob.
+	// Data becomes exactly one new blob. It is not compressed.
 	Data []byte
 	// Keep takes chunk number Index of the base in place of Data.
 	Keep  bool
@@ -70,9 +66,10 @@ func (d Draft) Commit(chunks []Chunk) (Written, error) {
 	return t.finish()
 }
 
-// Write cuts and encrypts a stream. Its memory does not grow with the stream.
+// Write cuts, compresses and encrypts a stream. Its memory does not grow with the stream.
 func (d Draft) Write(r io.Reader) (Written, error) {
 	t := newTree(d)
+	t.padder = new(padder)
 	s := stream{tree: t, buffers: writeBuffers.Get().(*buffers)}
 	defer writeBuffers.Put(s.buffers)
 	input := slices.Grow(s.input[:0], firstRead(r))
@@ -81,13 +78,18 @@ func (d Draft) Write(r io.Reader) (Written, error) {
 		if input, last, err = fill(input, r); err != nil {
 			return Written{}, err
 		}
-		used, err := s.write(input, last)
+		used, err := s.cut(input, last)
+		if err == nil && !s.unchanged {
+			err = s.write(last)
+		}
 		if err != nil {
 			return Written{}, err
 		}
 		input = input[:copy(input, input[used:])]
 	}
-	s.input = input
+	if s.input = input; s.unchanged {
+		return Written{Content: d.Base}, nil
+	}
 	return t.finish()
 }
 
@@ -115,116 +117,4 @@ func fill(input []byte, r io.Reader) (_ []byte, last bool, _ error) {
 		}
 	}
 	return input, false, nil
-}
-
-// piece is a chunk on its way to the tree.
-type piece struct {
-	data []byte
-	ref  Ref
-	// blob is nil if ref is a chunk of the base.
-	blob []byte
-	id   item.BlobID
-}
-
-// stream writes content a window at a time.
-type stream struct {
-	*tree
-	*buffers
-	cutter *cutter
-}
-
-// buffers is the working memory of a write, which the next one reuses.
-type buffers struct {
-	input, scratch []byte
-	pieces         []piece
-}
-
-var writeBuffers = sync.Pool{New: func() any { return new(buffers) }}
-
-// write adds the whole chunks at the start of input, and returns their length.
-func (s *stream) write(input []byte, last bool) (used int, err error) {
-	if s.cutter == nil && len(input) > minCut {
-		if s.cutter, err = newCutter(s.content.cutKey); err != nil {
-			return 0, err
-		}
-	}
-	s.pieces = s.pieces[:0]
-	room := 0
-	for rest := input; len(rest) >= maxCut || (last && len(rest) > 0); rest = input[used:] {
-		n := len(rest)
-		if n > minCut {
-			n = s.cutter.next(rest)
-		}
-		s.pieces = append(s.pieces, piece{data: rest[:n]})
-		used, room = used+n, room+seal.BlobSize(n)
-	}
-	s.scratch = slices.Grow(s.scratch[:0], room)
-	s.base.slide(int(s.chunks))
-	s.prepareAll()
-	s.expected = 0
-	if !last {
-		s.expected = item.TargetPayload
-	}
-	for i := range s.pieces {
-		s.expected += len(s.pieces[i].blob)
-	}
-	for i := range s.pieces {
-		if err := s.place(&s.pieces[i]); err != nil {
-			return 0, err
-		}
-	}
-	return used, nil
-}
-
-// piecesPerWorker is enough work to be worth a goroutine.
-const piecesPerWorker = 16
-
-func (s *stream) prepareAll() {
-	share := max(piecesPerWorker, len(s.pieces)/runtime.GOMAXPROCS(0)+1)
-	if len(s.pieces) <= share {
-		s.prepare(s.pieces, s.scratch)
-		return
-	}
-	var workers sync.WaitGroup
-	offset := 0
-	for pieces := range slices.Chunk(s.pieces, share) {
-		start := offset
-		for i := range pieces {
-			offset += seal.BlobSize(len(pieces[i].data))
-		}
-		room := s.scratch[start:start:offset]
-		workers.Go(func() { s.prepare(pieces, room) })
-	}
-	workers.Wait()
-}
-
-// prepare matches each piece with a chunk of the base, or else encrypts it
-// into room. A match is read and compared, so neither a lying manifest nor a
-// damaged blob can change what is written.
-func (s *stream) prepare(pieces []piece, room []byte) {
-	for i := range pieces {
-		p := &pieces[i]
-		p.ref = chunkRef(p.data)
-		if old, ok := s.base.chunks.get(chunkLook{p.ref.Length, p.ref.Hint}); ok {
-			if plain, err := s.Base.open(room, s.Source, old); err == nil && bytes.Equal(plain, p.data) {
-				p.ref = *old
-				continue
-			}
-		}
-		p.blob, p.ref.Key = seal.AppendBlob(room, p.data)
-		p.id = item.HashBlob(p.blob)
-		room = p.blob[len(p.blob):]
-	}
-}
-
-func (s *stream) place(p *piece) error {
-	if p.blob == nil {
-		return s.add(p.ref)
-	}
-	if err := s.makeRoom(len(p.blob)); err != nil {
-		return err
-	}
-	s.batch.Payload = append(s.batch.Payload, p.blob...)
-	s.list(&p.ref, p.id)
-	return s.add(p.ref)
 }

@@ -10,7 +10,6 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"math/bits"
 	"slices"
 )
@@ -29,6 +28,9 @@ func NewKey() (k Key) {
 
 const tagSize = 16
 
+// BlobOverhead is what encryption adds to a padded blob.
+const BlobOverhead = tagSize
+
 // Padded returns the length to which n bytes are padded. It is the Padmé rule,
 // which adds at most 12% and about 2% to a typical chunk, in steps of at least
 // 64 bytes.
@@ -41,31 +43,27 @@ func Padded(n int) int {
 	return (max(n, 1) + step - 1) / step * step
 }
 
-// BlobSize returns the size of the blob that holds n bytes.
+// BlobSize returns the size of the blob that holds n bytes, padded by [Padded].
 func BlobSize(n int) int { return Padded(n) + tagSize }
 
-// AppendBlob pads and encrypts plain under a fresh key, and appends the blob to
-// dst. The blob does not record the length of plain: keep it with the key.
-func AppendBlob(dst, plain []byte) ([]byte, Key) {
-	key := NewKey()
-	start, padded := len(dst), Padded(len(plain))
+// AppendBlob pads plain with zeros to the given length, encrypts it under a fresh key, and
+// appends the blob to dst. The blob does not record the length of plain: keep it with the key.
+func AppendBlob(dst, plain []byte, padded int) ([]byte, Key) {
+	key, start := NewKey(), len(dst)
 	dst = append(slices.Grow(dst, padded+tagSize), plain...)[:start+padded]
 	clear(dst[start+len(plain):])
 	var nonce [12]byte // each key encrypts one message
 	return blobCipher(key).Seal(dst[:start], nonce[:], dst[start:], nil), key
 }
 
-// OpenBlob decrypts a blob that holds n bytes, and appends them to dst.
-func OpenBlob(dst []byte, key Key, blob []byte, n int) ([]byte, error) {
-	if len(blob) != BlobSize(n) {
-		return nil, fmt.Errorf("%w: a blob of %d bytes cannot hold %d", ErrInvalid, len(blob), n)
-	}
+// OpenBlob decrypts a blob, and appends what it holds to dst, padding included.
+func OpenBlob(dst []byte, key Key, blob []byte) ([]byte, error) {
 	var nonce [12]byte
 	out, err := blobCipher(key).Open(dst, nonce[:], blob, nil)
 	if err != nil {
 		return nil, ErrInvalid
 	}
-	return out[:len(dst)+n], nil
+	return out, nil
 }
 
 func blobCipher(key Key) cipher.AEAD {

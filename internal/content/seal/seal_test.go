@@ -29,22 +29,22 @@ func TestPaddingIsModestAndCoarse(t *testing.T) {
 
 func TestBlobOpensOnlyIntactAndWithItsKey(t *testing.T) {
 	plain := []byte("the minister knew in March")
-	blob, key := AppendBlob(nil, plain)
-	again, _ := AppendBlob(nil, plain)
+	blob, key := AppendBlob(nil, plain, Padded(len(plain)))
+	again, _ := AppendBlob(nil, plain, Padded(len(plain)))
 	if bytes.Equal(blob, again) || bytes.Contains(blob, plain[:8]) || len(blob) != BlobSize(len(plain)) {
 		t.Fatalf("blob %x shows its content or has the wrong size", blob)
 	}
-	if got, err := OpenBlob([]byte(">"), key, blob, len(plain)); err != nil || string(got) != ">"+string(plain) {
+	if got, err := OpenBlob([]byte(">"), key, blob); err != nil || string(bytes.TrimRight(got, "\x00")) != ">"+string(plain) {
 		t.Fatalf("got %q, %v", got, err)
 	}
-	if _, err := OpenBlob(nil, NewKey(), blob, len(plain)); !errors.Is(err, ErrInvalid) {
+	if _, err := OpenBlob(nil, NewKey(), blob); !errors.Is(err, ErrInvalid) {
 		t.Errorf("another key: %v", err)
 	}
-	if _, err := OpenBlob(nil, key, blob, 5000); !errors.Is(err, ErrInvalid) {
-		t.Errorf("a lying length: %v", err)
+	if _, err := OpenBlob(nil, key, blob[:len(blob)-1]); !errors.Is(err, ErrInvalid) {
+		t.Errorf("a blob cut short: %v", err)
 	}
 	blob[3] ^= 1
-	if _, err := OpenBlob(nil, key, blob, len(plain)); !errors.Is(err, ErrInvalid) {
+	if _, err := OpenBlob(nil, key, blob); !errors.Is(err, ErrInvalid) {
 		t.Errorf("a flipped bit: %v", err)
 	}
 }

@@ -1,0 +1,70 @@
+package document
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"harborline/internal/content/seal"
+)
+
+const (
+	// padStep divides the padded length of every blob.
+	padStep = 64
+	// maxNoted bounds the sizes from which fillers take theirs.
+	maxNoted = 1 << 16
+)
+
+// mostPadded is the longest that n bytes are ever padded to. Readers refuse more.
+func mostPadded(n int) int { return 2 * wholeSteps(n+padStep) }
+
+func wholeSteps(n int) int { return (n + padStep - 1) / padStep * padStep }
+
+// padder hides the size of one write. Secret cuts make each blob's size meaningless, but
+// a host can add them up. So it is their sum that is padded, by the Padmé rule.
+type padder struct {
+	// sum adds up the padded lengths of the new chunks.
+	sum int
+	// noted are padded lengths of the write's latest blobs, pages included.
+	noted []int32
+}
+
+func (p *padder) note(padded int) {
+	if len(p.noted) == maxNoted {
+		p.noted = slices.Delete(p.noted, 0, maxNoted/2)
+	}
+	p.noted = append(p.noted, int32(padded))
+}
+
+// pad chooses the padded length of each new piece. If they end the write, it also
+// returns the lengths of the fillers that complete the sum, which only a long write needs.
+func (p *padder) pad(pieces []piece, last bool) (fillers []int) {
+	for i := range pieces {
+		if c := &pieces[i]; !c.kept {
+			n := len(c.packed)
+			if c.ref.Deflated { // Without this, planted text could hold a chunk at the edge of a step, where one byte shows.
+				n += rand.IntN(padStep)
+			}
+			c.padded = wholeSteps(n)
+			p.sum += c.padded
+		}
+	}
+	if !last || p.sum == 0 {
+		return nil
+	}
+	short := seal.Padded(p.sum) - p.sum
+	for short > maxCut && len(p.noted) > 0 {
+		n := int(p.noted[rand.IntN(len(p.noted))])
+		fillers, short = append(fillers, n), short-n
+	}
+	// The rest goes to as few chunks as can take it and still look like any other.
+	for i := range slices.Backward(pieces) {
+		if c := &pieces[i]; !c.kept {
+			more := max(0, min(short, min(mostPadded(len(c.data)), maxCut)-c.padded))
+			c.padded, short = c.padded+more, short-more
+		}
+	}
+	if short > 0 {
+		fillers = append(fillers, short)
+	}
+	return fillers
+}
