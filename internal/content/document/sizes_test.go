@@ -106,13 +106,29 @@ func TestEditsInOnePlaceSendLittleAndLeaveFewChunks(t *testing.T) {
 	}
 }
 
-func TestScatteredEditsNeverLeaveTooManyChunks(t *testing.T) {
-	s, text, r := newShelf(), prose(5, 100_000), rand.New(rand.NewPCG(5, 5))
+func TestAMuchEditedTextHasFewChunksAndIsFetchedInFewRounds(t *testing.T) {
+	s, text, r := newShelf(), prose(5, 60_000), rand.New(rand.NewPCG(5, 5))
 	c := s.write(t, Content{}, text)
-	for range 400 {
+	for range 300 {
 		text[r.IntN(len(text))] = '#'
 		if c = s.write(t, c, text); c.Chunks() > maxRecutChunks+8 {
 			t.Fatalf("%d chunks", c.Chunks())
+		}
+		rounds, asked := 0, map[item.ID]bool{}
+		err := c.EachLevel(s, func(items []item.ID) {
+			rounds++
+			for _, id := range items {
+				asked[id] = true
+			}
+		})
+		err = errors.Join(err, c.EachRef(s, func(ref *Ref) error {
+			if !asked[ref.Item] {
+				return errors.New("a chunk's item was not asked for")
+			}
+			return nil
+		}))
+		if err != nil || rounds > 5 {
+			t.Fatalf("fetching takes %d rounds: %v", rounds, err)
 		}
 	}
 }

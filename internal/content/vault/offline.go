@@ -43,7 +43,10 @@ func (s *scope) beginFetch(ver *version) error {
 	if doc, _ := node.Document(s.Space, ver.item.Resource); !doc.Partial {
 		return nil
 	}
-	node.Prefetch(s.Space, ver.Carriers())
+	err := ver.EachLevel(blobs{s, ver.item.Resource}, func(items []item.ID) { node.Prefetch(s.Space, items) })
+	if errors.Is(err, replicate.ErrNotHere) { // Any other failure is for the reader to meet.
+		return err
+	}
 	absent := s.firstAbsent(ver)
 	if absent == (item.ID{}) {
 		return nil
