@@ -261,20 +261,40 @@ func TestMeasuredLinksHalveTheLastReadersWait(t *testing.T) {
 	}
 }
 
-func TestALargeWriteDrivesNoReaderFromItsCarrier(t *testing.T) {
-	w, s := newStory(t, 60, 12)
-	s.capLinks(mbit(40))
-	for range 15 {
-		s.edit(2*time.Second, s.readers...)
+func TestAHostThatFallsBehindKeepsItsCarriersAndSaysSo(t *testing.T) {
+	w, s := newStory(t, 24, 4)
+	s.capLinks(mbit(4))
+	send := func(path string) *write {
+		wr, err := s.tryWrite(s.readers[0], s.root, path, 20_000)
+		w.must(err)
+		return wr
 	}
-	large, err := s.tryWrite(s.readers[0], s.root, "large", 240_000)
-	w.must(err)
-	w.within(3*time.Second, "it reaches every reader", large.reaches(s.readers...))
-	w.run(3 * time.Second)
+	for range 10 {
+		send("live")
+		w.run(2 * time.Second)
+	}
+	s.watch()
+	var burst []*write
+	for i := range 60 {
+		burst = append(burst, send(fmt.Sprint("photo", i)))
+	}
+	start := w.now
+	w.within(time.Minute, "the burst reaches every reader", burst[len(burst)-1].reaches(s.readers...))
+	if took := w.now.Sub(start); took < stalenessBound {
+		t.Fatalf("the burst took only %v, so nobody fell far behind", took)
+	}
+	w.run(8 * time.Second)
+	sent := 0
 	for _, p := range s.readers[1:] {
-		if got := p.received[large.entry.Version]; got != 1 {
-			t.Errorf("%s got it %d times", p, got)
+		for _, wr := range burst {
+			sent += p.received[wr.entry.Version]
 		}
+		if !p.node.Freshness(s.id, s.root).State.Current() {
+			t.Errorf("%s is not current afterwards", p)
+		}
+	}
+	if needed := len(burst) * len(s.readers[1:]); sent*9 > needed*10 {
+		t.Errorf("%d copies were sent where %d would do", sent, needed)
 	}
 }
 

@@ -138,9 +138,10 @@ func (c *channel) useCarrier(carrier identity.DeviceID) {
 	}
 }
 
-// leaveCarrier follows a version that has not come in time.
-func (s *space) leaveCarrier() {
-	if primary := s.routes.primary; primary.feeding.using != nobody {
+// doubtCarrier follows a version that has not come in time. A carrier that has brought others since the hint
+// is kept: the version fell into a change of carriers, or the carrier is as busy as the host would be.
+func (s *space) doubtCarrier(hinted time.Time) {
+	if primary := s.routes.primary; primary.feeding.using != nobody && s.routes.fedAt.Before(hinted) {
 		primary.feeding.asked = nobody
 		s.reroute()
 	}

@@ -6,8 +6,8 @@ import "time"
 const (
 	// maxPassed bounds the versions that a relay remembers having passed on.
 	maxPassed = 256
-	// maxHintsHeld bounds how often a reader's hints are put off by hintDelay. It must hear in time to answer honestly.
-	maxHintsHeld = 8
+	// fewQueued is the most versions that may be waiting for a carrier when readers are moved away from it.
+	fewQueued = 2
 
 	// steerEvery is how often a crowded host looks at its use of carriers, and gatherAnswers how soon after news.
 	steerEvery    = time.Second

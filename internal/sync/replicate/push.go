@@ -14,6 +14,9 @@ import (
 func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 	flags := m.Flags &^ (protocol.WantReceipt | protocol.Copy)
 	fed := from != nil && from.fromCarrier()
+	if fed {
+		s.routes.fedAt = s.n.now
+	}
 	onHosts := from != nil && (from.host || fed || m.Flags&protocol.Copy != 0) // They have it another way.
 	copies := from == nil && s.worthCopies(m)
 	if from == nil && (e.kind == item.Version || e.kind == item.Note && len(s.graph.Hosts()) == 0) {
@@ -34,7 +37,7 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 		case copies && c.mode != protocol.Full && c.host && c.usable():
 			c.push(e, &protocol.Item{Flags: protocol.Live | protocol.Copy, Item: m.Item, Payload: m.Payload})
 		case from != nil && c.link.peer == from.link.peer, c.mode == protocol.Quiet, fed && c.host:
-		case feeds && c.takesFeed():
+		case c.takesFeed() && e.kind == item.Version && flags&protocol.Bulk == 0: // It may have had to ask for it.
 			if c.link.peer != m.Item.Author {
 				c.push(e, relayed)
 			}
@@ -103,12 +106,13 @@ func (c *channel) tickHints() {
 	if !c.space.due(c.hintsAt) {
 		return
 	}
-	if len(c.lanes[storedLane]) >= maxQueuedLive || c.holdsHints() {
+	if len(c.lanes[storedLane]) >= maxQueuedLive {
 		c.hintsAt = c.space.wakeIn(hintDelay)
 		return
 	}
 	var hints batches[*scope, item.ID]
-	for _, e := range c.hints {
+	due := c.hintsDue()
+	for _, e := range c.hints[:due] {
 		hints.add(e.scope, e.id)
 	}
 	wait := relayedHintDelay
@@ -118,7 +122,10 @@ func (c *channel) tickHints() {
 	for _, sc := range c.stirring {
 		c.sendWithin(wait, storedLane, &protocol.Hint{Scope: sc.id})
 	}
-	c.hints, c.stirring, c.hintsAt, c.hintsUrgent = nil, nil, time.Time{}, false
+	c.hints, c.stirring, c.hintsAt, c.hintsUrgent = append([]*entry(nil), c.hints[due:]...), nil, time.Time{}, false
+	if len(c.hints) > 0 {
+		c.hintsAt = c.space.wakeIn(hintDelay)
+	}
 	hints.each(func(sc *scope, ids []item.ID) { c.sendWithin(wait, storedLane, &protocol.Hint{Scope: sc.id, IDs: ids}) })
 }
 
@@ -185,6 +192,7 @@ func (s *space) hearsAllHosts() bool {
 // tickExpected fetches hinted items that have not come, and doubts the host that should have sent them.
 func (s *space) tickExpected() {
 	var asks batches[*channel, item.ID]
+	var hinted time.Time
 	for len(s.expected) > 0 && s.due(s.expected[0].by) {
 		x := s.expected[0]
 		s.expected = s.expected[1:]
@@ -194,6 +202,7 @@ func (s *space) tickExpected() {
 			x.from.expect(x.id, x.hinted) // It is probably queued behind all that.
 		default:
 			asks.add(x.from, x.id)
+			hinted = later(hinted, x.hinted)
 		}
 	}
 	if len(s.expected) == 0 {
@@ -205,7 +214,7 @@ func (s *space) tickExpected() {
 	})
 	if primary := s.routes.primary; len(asks.keys) > 0 && primary != nil {
 		primary.link.suspect()
-		s.leaveCarrier()
+		s.doubtCarrier(hinted)
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/fanout"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
-	"harborline/internal/sync/uplink"
 )
 
 // A host that is too slow for its readers hands some of them to carriers: the other hosts, and
@@ -43,8 +43,8 @@ type steered struct {
 	// failed is the last carrier that did not work for it, at failedAt.
 	failed   identity.DeviceID
 	failedAt time.Time
-	// hintsHeld counts the times in a row that its hints have been put off.
-	hintsHeld int
+	// laggedAt is when its carrier was last far behind.
+	laggedAt time.Time
 }
 
 // carrier is a peer that a host could hand readers to.
@@ -77,6 +77,12 @@ func (s *space) tickSteering() {
 	}
 	st.at = time.Time{}
 	maps.DeleteFunc(st.shunned, func(_ identity.DeviceID, until time.Time) bool { return s.n.reached(until) })
+	for _, c := range s.channels {
+		if c.lag&lagCarried != 0 { // It lasts until the last hints have surely arrived.
+			c.setLag(lagCarried, now.Sub(c.steered.laggedAt) < freshness.LagAfter)
+			s.steerIn(steerEvery)
+		}
+	}
 	readers := slices.DeleteFunc(slices.Clone(s.channels), func(c *channel) bool { return !c.isReader() })
 	problem := fanout.Problem{Readers: len(readers), Own: uplinkOf(s.load())}
 	if narrow := s.host && fanout.Narrow(st.narrow, problem.Own.Capacity); narrow != st.narrow {
@@ -118,19 +124,28 @@ func (c *channel) askToUse(carrier identity.DeviceID) {
 	}
 }
 
-// holdsHints reports whether to put off a reader's hints, because its carrier has yet to get a large version
-// from here. The reader would blame the carrier, and add one more copy to what this host has to send.
-func (c *channel) holdsHints() bool {
-	slow := func(carrier *channel) bool {
-		return carrier.link.peer == c.feeding.using && carrier.link.well() &&
-			slices.ContainsFunc(c.hints, func(e *entry) bool { return e.size > uplink.SmallWrite && carrier.carries(e) })
+// lagCarried is items that have waited long on their way to a reader's carrier.
+const lagCarried = lagWithheld << 1
+
+// hintsDue counts a reader's first hints whose items have reached its carrier. Told of the rest,
+// it would blame the carrier, and ask for one more copy from a host that is already behind.
+func (c *channel) hintsDue() int {
+	if c.feeding.using == nobody {
+		return len(c.hints)
 	}
-	if c.feeding.using != nobody && c.steered.hintsHeld < maxHintsHeld && slices.ContainsFunc(c.space.channels, slow) {
-		c.steered.hintsHeld++
-	} else {
-		c.steered.hintsHeld = 0
+	for _, carrier := range c.space.channels {
+		if carrier.link.peer != c.feeding.using || !carrier.link.well() {
+			continue
+		}
+		if due := slices.IndexFunc(c.hints, carrier.carries); due >= 0 {
+			if carrier.lag&lagQueued != 0 {
+				c.steered.laggedAt = c.link.n.now
+				c.setLag(lagCarried, true)
+			}
+			return due
+		}
 	}
-	return c.steered.hintsHeld > 0
+	return len(c.hints)
 }
 
 // judgeCarriers takes back the readers who have not reached their carrier, and shuns one that fails more than it serves.
@@ -285,6 +300,9 @@ func (s *space) shareOut(problem fanout.Problem, carriers []*carrier, readers []
 	}
 	plan := s.steering.pacer.Choose(s.n.now, s.with(problem, carriers), present)
 	for i, k := range carriers {
+		if k.channel.backlog(liveLane) > fewQueued { // Its readers would miss all that.
+			plan[i] = max(plan[i], present[i])
+		}
 		for _, c := range k.readers[:min(plan[i], present[i])] {
 			placed[c] = k.id
 		}
