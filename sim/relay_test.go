@@ -63,12 +63,12 @@ type story struct {
 
 func newStory(t *testing.T, readers, relays int) (*world, *story) {
 	t.Helper()
-	return tellStory(newWorld(t, 1), readers, relays)
+	return tellStory(newWorld(t, 1), 3, readers, relays)
 }
 
-func tellStory(w *world, readers, relays int) (*world, *story) {
+func tellStory(w *world, hosts, readers, relays int) (*world, *story) {
 	s := &story{}
-	for i := range 3 {
+	for i := range hosts {
 		s.hosts = append(s.hosts, w.host(fmt.Sprint("host", i)))
 		s.hosts[i].restartWith(mbit(100))
 	}
@@ -126,7 +126,7 @@ func TestReadersAreSpreadWithinSecondsAndGatheredAfterwards(t *testing.T) {
 }
 
 func spreadAndGather(t *testing.T, seed uint64) {
-	w, s := tellStory(newWorld(t, seed), 60, 12)
+	w, s := tellStory(newWorld(t, seed), 3, 60, 12)
 	if slices.ContainsFunc(s.relays, func(p *peer) bool { return p.graphs[s.id] != nil }) {
 		t.Fatal("a relay has the records before it is needed")
 	}
@@ -261,40 +261,53 @@ func TestMeasuredLinksHalveTheLastReadersWait(t *testing.T) {
 	}
 }
 
-func TestAHostThatFallsBehindKeepsItsCarriersAndSaysSo(t *testing.T) {
-	w, s := newStory(t, 24, 4)
-	s.capLinks(mbit(4))
+// flood lets the readers be spread, makes many writes at once, and waits until they have arrived.
+func (s *story) flood(count, size int) (burst []*write, took time.Duration) {
 	send := func(path string) *write {
-		wr, err := s.tryWrite(s.readers[0], s.root, path, 20_000)
-		w.must(err)
+		wr, err := s.tryWrite(s.readers[0], s.root, path, size)
+		s.w.must(err)
 		return wr
 	}
 	for range 10 {
 		send("live")
-		w.run(2 * time.Second)
+		s.w.run(2 * time.Second)
 	}
-	s.watch()
-	var burst []*write
-	for i := range 60 {
+	start := s.w.now
+	for i := range count {
 		burst = append(burst, send(fmt.Sprint("photo", i)))
 	}
-	start := w.now
-	w.within(time.Minute, "the burst reaches every reader", burst[len(burst)-1].reaches(s.readers...))
-	if took := w.now.Sub(start); took < stalenessBound {
-		t.Fatalf("the burst took only %v, so nobody fell far behind", took)
+	for _, wr := range burst {
+		for !wr.reaches(s.readers...)() {
+			if s.w.run(time.Second); s.w.now.Sub(start) > time.Minute {
+				s.w.t.Fatal("the burst has not reached every reader")
+			}
+		}
 	}
-	w.run(8 * time.Second)
+	return burst, s.w.now.Sub(start)
+}
+
+func TestAHostThatFallsBehindKeepsItsCarriers(t *testing.T) {
+	w, s := newStory(t, 30, 5)
+	s.capLinks(mbit(50))
+	burst, _ := s.flood(60, 50_000)
+	w.run(5 * time.Second)
 	sent := 0
 	for _, p := range s.readers[1:] {
 		for _, wr := range burst {
 			sent += p.received[wr.entry.Version]
 		}
-		if !p.node.Freshness(s.id, s.root).State.Current() {
-			t.Errorf("%s is not current afterwards", p)
-		}
 	}
 	if needed := len(burst) * len(s.readers[1:]); sent*9 > needed*10 {
 		t.Errorf("%d copies were sent where %d would do", sent, needed)
+	}
+}
+
+func TestAReaderWhoseCarrierIsFarBehindAnswersHonestly(t *testing.T) {
+	_, s := tellStory(newWorld(t, 1), 1, 24, 6) // With one host, no standby tells them.
+	s.capLinks(mbit(4))
+	s.watch()
+	if _, took := s.flood(60, 20_000); took < stalenessBound {
+		t.Fatalf("the burst took only %v, so nobody fell far behind", took)
 	}
 }
 

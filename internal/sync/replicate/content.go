@@ -316,6 +316,9 @@ func (c *channel) underWay(upTo laneID) map[*entry]bool {
 	for _, f := range c.link.flying {
 		set[f.entry] = true
 	}
+	for _, e := range c.hints[c.hintsDue():] { // They have yet to reach its carrier.
+		set[e] = set[e] || upTo == bulkLane
+	}
 	return set
 }
 

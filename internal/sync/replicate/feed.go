@@ -138,6 +138,14 @@ func (c *channel) useCarrier(carrier identity.DeviceID) {
 	}
 }
 
+// carrierIsBusy reports whether a version is most likely queued behind those that the carrier keeps bringing.
+// While the primary says that it is behind, another host's hint may be any time ahead of it.
+func (s *space) carrierIsBusy(x expectation) bool {
+	primary := s.routes.primary
+	return primary != nil && primary.feeding.using != nobody && s.n.now.Sub(s.routes.fedAt) < feedSilence &&
+		(s.n.now.Sub(x.hinted) < queuedPatience || x.from != primary && primary.theirs&protocol.Lagging != 0)
+}
+
 // doubtCarrier follows a version that has not come in time. A carrier that has brought others since the hint
 // is kept: the version fell into a change of carriers, or the carrier is as busy as the host would be.
 func (s *space) doubtCarrier(hinted time.Time) {

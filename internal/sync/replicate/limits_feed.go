@@ -25,6 +25,8 @@ const (
 	relayLinger = 10 * time.Second
 	// feedOverlap is how long a reader listens on to a carrier that it has left.
 	feedOverlap = 500 * time.Millisecond
+	// feedSilence is how long a carrier may bring nothing and still count as busy.
+	feedSilence = 700 * time.Millisecond
 	// feedPatience is hintPatience for a reader with a carrier.
 	feedPatience = 400 * time.Millisecond
 )

@@ -198,7 +198,7 @@ func (s *space) tickExpected() {
 		s.expected = s.expected[1:]
 		switch {
 		case s.items[x.id] != nil || s.parked.byID[x.id] != nil:
-		case s.fromLiveSource() >= x.received+streamingBytes && s.n.now.Sub(x.hinted) < queuedPatience:
+		case s.fromLiveSource() >= x.received+streamingBytes && s.n.now.Sub(x.hinted) < queuedPatience, s.carrierIsBusy(x):
 			x.from.expect(x.id, x.hinted) // It is probably queued behind all that.
 		default:
 			asks.add(x.from, x.id)

@@ -10,6 +10,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/fanout"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
 
@@ -110,6 +111,28 @@ func (c *channel) onReadersFeed(using identity.DeviceID) {
 	}
 	f.using = using
 	c.space.steerIn(gatherAnswers)
+	if carrier := c.carrier(); carrier != nil {
+		c.drop(func(o *outgoing) bool { // What has yet to reach the carrier will come that way.
+			twice := o.pushed && o.entry != nil && o.entry.kind == item.Version && len(c.hints) < protocol.MaxIDs && carrier.carries(o.entry)
+			if twice {
+				c.hint(o.entry, o.flags, false)
+			}
+			return twice
+		})
+	}
+}
+
+// carrier returns a host's working channel to the carrier that a reader uses, or nil.
+func (c *channel) carrier() *channel {
+	if c.feeding.using == nobody || !c.space.host {
+		return nil
+	}
+	for _, other := range c.space.channels {
+		if other.link.peer == c.feeding.using && other.canCarry() {
+			return other
+		}
+	}
+	return nil
 }
 
 func (c *channel) giveUpCarrier() {
@@ -130,22 +153,19 @@ const lagCarried = lagWithheld << 1
 // hintsDue counts a reader's first hints whose items have reached its carrier. Told of the rest,
 // it would blame the carrier, and ask for one more copy from a host that is already behind.
 func (c *channel) hintsDue() int {
-	if c.feeding.using == nobody {
+	carrier := c.carrier()
+	if carrier == nil {
 		return len(c.hints)
 	}
-	for _, carrier := range c.space.channels {
-		if carrier.link.peer != c.feeding.using || !carrier.link.well() {
-			continue
-		}
-		if due := slices.IndexFunc(c.hints, carrier.carries); due >= 0 {
-			if carrier.lag&lagQueued != 0 {
-				c.steered.laggedAt = c.link.n.now
-				c.setLag(lagCarried, true)
-			}
-			return due
-		}
+	due := slices.IndexFunc(c.hints, carrier.carries)
+	if due < 0 {
+		return len(c.hints)
 	}
-	return len(c.hints)
+	if carrier.lag&lagQueued != 0 {
+		c.steered.laggedAt = c.link.n.now
+		c.setLag(lagCarried, true)
+	}
+	return due
 }
 
 // judgeCarriers takes back the readers who have not reached their carrier, and shuns one that fails more than it serves.
