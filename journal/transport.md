@@ -6,7 +6,7 @@ Three targets pull on one layer: a core should relay 40,000 deliveries of 11 KB 
 mostly idle connections, and an unchanged reconnect may cost 8 KB in all. A reconnect is several handshakes: a home peer, a host
 and a standby at least.
 
-Figures are from the benchmarks in `internal/net/wire`, on loopback on a shared 32-core AMD EPYC. QUIC was not built here.
+Figures are from the benchmarks in `internal/net/wire`, on loopback on a shared 32-core AMD EPYC. [QUIC](quic.md) was measured between machines.
 
 ## Key exchange
 
