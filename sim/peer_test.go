@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"syscall"
@@ -68,6 +69,8 @@ type peer struct {
 	durable  store.Ref
 	received map[item.ID]int
 	bytesIn  int
+	// destroyed has the scope of each item that this process has destroyed for an erasure.
+	destroyed map[item.ID]authority.ScopeID
 }
 
 // machine is a peer's disk, on a system that can run out of file descriptors.
@@ -111,6 +114,7 @@ func (p *peer) start() {
 	p.life, p.filled = p.life+1, false
 	p.graphs, p.stored, p.durable = map[authority.SpaceID]*authority.Graph{}, map[item.ID]store.Ref{}, 0
 	p.listed = map[item.ID]bool{}
+	p.destroyed = map[item.ID]authority.ScopeID{}
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
 	now := p.clock
 	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,
@@ -273,7 +277,9 @@ func (p *peer) audit(a replicate.Audit) {
 		delete(p.stored, a.ID)
 	case replicate.AuditDurable:
 		p.durable = a.Ref
-	case replicate.AuditErased, replicate.AuditReceipt:
+	case replicate.AuditErased:
+		maps.DeleteFunc(p.destroyed, func(_ item.ID, scope authority.ScopeID) bool { return scope == a.Scope })
+	case replicate.AuditReceipt:
 	}
 }
 
@@ -305,7 +311,7 @@ func (p *peer) sent(to *peer, frame []byte) {
 		detail = fmt.Sprint(len(m.List))
 	case *protocol.Receipt:
 		for _, id := range m.IDs {
-			if ref := p.stored[id]; ref == 0 || ref > p.durable {
+			if ref := p.stored[id]; m.Copies != protocol.Gone && (ref == 0 || ref > p.durable) {
 				w.t.Fatalf("%s gave a receipt for %.6s before it was durable", p.name, id)
 			}
 			p.checkReceipt(id)
@@ -334,6 +340,8 @@ func (p *peer) sent(to *peer, frame []byte) {
 func (p *peer) checkItem(to *peer, it *item.Item) {
 	g := p.graphs[it.Space]
 	switch {
+	case p.destroyed[it.ID] == it.Scope:
+		p.w.t.Fatalf("%s sent an item that it had destroyed", p.name)
 	case g == nil || g.Membership(to.id) != authority.Member || g.DeviceLevel(to.id, it.Scope) < authority.Hold:
 		p.w.t.Fatalf("%s sent %s an item that its own records forbid", p.name, to.name)
 	case slices.ContainsFunc(it.Heads, func(head authority.RecordID) bool { return !g.Has(head) }):

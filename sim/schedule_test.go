@@ -26,6 +26,7 @@ func TestFaultSchedules(t *testing.T) {
 		t.Run(fmt.Sprint(seed, " with long faults"), func(t *testing.T) { playSchedule(t, seed, int(seed%2), long) })
 		t.Run(fmt.Sprint(seed, " with relays"), func(t *testing.T) { playRelayed(t, seed) })
 		t.Run(fmt.Sprint(seed, " with light devices"), func(t *testing.T) { playLight(t, seed) })
+		t.Run(fmt.Sprint(seed, " with erasures"), func(t *testing.T) { playErasing(t, seed) })
 		if seed%2 == 0 {
 			t.Run(fmt.Sprint(seed, " with hosts that share the audience"), func(t *testing.T) { playSchedule(t, seed, 3, brief) })
 		}
@@ -63,6 +64,7 @@ type schedule struct {
 	pace     pace
 	// beforeHealing, if set, is called when the faults end.
 	beforeHealing func()
+	erasing  bool
 }
 
 func playSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) []byte {
@@ -103,6 +105,9 @@ func (r *schedule) play() []byte {
 
 	for range 60 {
 		r.act()
+		if r.erasing {
+			r.editOrErase()
+		}
 		w.until(w.between(0, pick(w, gaps)), func() bool {
 			r.noteSaved()
 			return false

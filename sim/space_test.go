@@ -26,6 +26,7 @@ type space struct {
 	watched *watch
 	// appointed are the peers that the owner has made hosts, now or before.
 	appointed []*peer
+	erasures  []*erasure
 }
 
 type write struct {
@@ -152,6 +153,10 @@ func (s *space) tryWrite(by *peer, scope authority.ScopeID, path string, size in
 	for i := range content {
 		content[i] = byte(s.w.rand.Uint32())
 	}
+	return s.tryPut(by, scope, path, content)
+}
+
+func (s *space) tryPut(by *peer, scope authority.ScopeID, path string, content []byte) (*write, error) {
 	defer by.settle()
 	entry, err := by.vault.Put(s.w.t.Context(), vault.Scope{Space: s.id, ID: scope}, vault.Write{Path: path}, bytes.NewReader(content))
 	if err != nil {
@@ -258,11 +263,11 @@ func (s *space) divergence() string {
 		}
 	}
 	for _, wr := range s.writes {
-		if _, err := s.owner.node.Item(s.id, wr.entry.Version); wr.isSaved() && err != nil {
+		if _, err := s.owner.node.Item(s.id, wr.entry.Version); wr.isSaved() && err != nil && !s.mayBeErased(wr) {
 			return fmt.Sprintf("the saved write %.6s of %s is lost", wr.entry.Version, wr.author)
 		}
 	}
-	return ""
+	return s.unfinishedErasure()
 }
 
 func (s *space) scopeDivergence(p *peer, scope authority.ScopeID, truth *authority.Graph) string {
@@ -292,7 +297,7 @@ func (s *space) scopeDivergence(p *peer, scope authority.ScopeID, truth *authori
 // holdings lists a scope's items, and each document's heads.
 func (s *space) holdings(p *peer, scope authority.ScopeID) string {
 	var lines []string
-	for _, kind := range []item.Kind{item.Version, item.Part, item.Epoch, item.Vouch} {
+	for _, kind := range []item.Kind{item.Version, item.Part, item.Epoch, item.Vouch, item.Erasure, item.Salvage, item.Erased} {
 		for _, id := range p.node.Items(s.id, scope, kind) {
 			lines = append(lines, fmt.Sprintf("%d:%.6s", kind, id))
 		}

@@ -27,6 +27,8 @@ const (
 	Contested
 	// Compared means that the scope has been reconciled with another peer.
 	Compared
+	// Erased means that versions of Resource have been destroyed, or all of it. It may repeat.
+	Erased
 )
 
 // Event is something that a user of the vault may want to show.
@@ -53,6 +55,8 @@ func (v *Vault) Handle(e replicate.Event) {
 			s.touch(e.Resource)
 			v.config.Observe(Event{Kind: Changed, Scope: id, Resource: e.Resource})
 		}
+	case replicate.ItemsErased:
+		v.itemsErased(id, e.Resource)
 	case replicate.RecordsAdded:
 		if len(e.Records) == 0 {
 			v.spaceFound(e.Space)
@@ -84,7 +88,7 @@ func (v *Vault) Handle(e replicate.Event) {
 
 // itemAdded takes in an item. One that is early is listed, and announced only when it comes again with its blobs.
 func (v *Vault) itemAdded(it *item.Item, payload []byte, early bool) {
-	if it.Kind == item.Part || it.Kind == item.Vouch || (it.Kind == item.Envelope && it.To != v.me) {
+	if it.Kind != item.Version && !it.Kind.OfKeys() || (it.Kind == item.Envelope && it.To != v.me) {
 		return
 	}
 	s, err := v.scope(Scope{it.Space, it.Scope})

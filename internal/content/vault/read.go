@@ -9,6 +9,7 @@ import (
 	"harborline/internal/content/document"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // pick opens one version of a document, or the current one if id is zero.
@@ -120,15 +121,18 @@ func (v *Vault) Layout(in Scope, resource item.ResourceID, version item.ID) ([]C
 	layout := make([]ChunkInfo, 0, ver.Chunks())
 	carrier := ver.item
 	err = ver.EachRef(blobs{s, ver.item.Resource}, func(ref *document.Ref) (err error) {
+		index := int(ref.Index)
 		if carrier.ID != ref.Item {
-			if carrier, err = s.anyItem(ref.Item); err != nil {
+			if carrier, index, err = v.node.Carrier(in.Space, ver.item.Resource, item.Origin{Item: ref.Item, Index: ref.Index}); errors.Is(err, replicate.ErrNotFound) {
+				return errForeignBlob
+			} else if err != nil {
 				return err
 			}
 		}
-		if carrier.Resource != ver.item.Resource || int(ref.Index) >= len(carrier.Blobs) {
+		if index >= len(carrier.Blobs) {
 			return errForeignBlob
 		}
-		layout = append(layout, ChunkInfo{carrier.Blobs[ref.Index].ID, int(ref.Length)})
+		layout = append(layout, ChunkInfo{carrier.Blobs[index].ID, int(ref.Length)})
 		return nil
 	})
 	return layout, err

@@ -17,6 +17,8 @@ type Holdings interface {
 	// WithView calls look with the view of one public document, under the lock that guards the graphs.
 	WithView(resource item.ResourceID, look func(View))
 	Item(space authority.SpaceID, id item.ID) (*item.Item, error)
+	// Carrier returns the item that has a blob of a resource now, and the blob's index in it.
+	Carrier(space authority.SpaceID, resource item.ResourceID, blob item.Origin) (*item.Item, int, error)
 	// Blob reads the blob at an index of an item.
 	Blob(of *item.Item, index int) ([]byte, error)
 }
@@ -73,11 +75,11 @@ func (s *Shown) Proof() []byte { return s.version.Proof() }
 // It fails from the moment that the version is replaced or withdrawn.
 func (s *Shown) Blob(carrier item.ID, index int, hash item.BlobID) (protocol.Carried, error) {
 	if s.carrier.ID != carrier {
-		it, err := s.window.holdings.Item(s.version.Space, carrier)
+		it, at, err := s.window.holdings.Carrier(s.version.Space, s.version.Resource, item.Origin{Item: carrier, Index: uint16(index)})
 		if err != nil {
 			return protocol.Carried{}, ErrNotPublic
 		}
-		s.carrier = it
+		s.carrier, index = it, at
 	}
 	if index >= len(s.carrier.Blobs) || s.carrier.Blobs[index].ID != hash || !s.allowed() {
 		return protocol.Carried{}, ErrNotPublic

@@ -30,14 +30,21 @@ const (
 	Note
 	// Vouch says that its author held some versions before it saw a cut.
 	Vouch
+	// Erasure asks every holder to destroy items. Its sealed part is an [Order], in the clear.
+	Erasure
+	// Salvage carries copies of erased items' blobs that other versions use. Its sealed part
+	// has their [Origin]s, in the clear.
+	Salvage
+	// Erased says that its author has carried out some erasures.
+	Erased
 )
 
 // Level returns the level that an author needs to write this kind of item.
 func (k Kind) Level() authority.Level {
 	switch k {
-	case Version, Part:
+	case Version, Part, Erasure, Salvage:
 		return authority.Write
-	case Vouch:
+	case Vouch, Erased:
 		return authority.Hold
 	default:
 		return authority.Read
@@ -45,7 +52,14 @@ func (k Kind) Level() authority.Level {
 }
 
 // OfDocument reports whether items of this kind belong to a resource.
-func (k Kind) OfDocument() bool { return k == Version || k == Part }
+func (k Kind) OfDocument() bool { return k == Version || k == Part || k == Salvage }
+
+// OfKeys reports whether items of this kind exist only in scopes that have keys.
+func (k Kind) OfKeys() bool { return k == Epoch || k == Envelope || k == Note }
+
+// Essential reports whether a peer takes items of this kind when its quota is used up: without a vouch
+// a departed reporter's work would be set aside, and an erasure is how room is made.
+func (k Kind) Essential() bool { return k == Vouch || k == Erasure || k == Erased }
 
 // ErrMalformed is wrapped by every refusal of an item's bytes.
 var ErrMalformed = errors.New("malformed item")
@@ -83,7 +97,8 @@ type Body struct {
 	// Parents are a Version's parent versions, or the epochs that an Epoch seals.
 	Parents []ID
 	// Needs are other items of the same resource whose blobs a Version or Part
-	// relies on, or the versions that a Vouch speaks for.
+	// relies on, or the versions that a Vouch speaks for. An Erasure names the salvage that
+	// must be in place first, a Salvage the versions that it makes whole, and an Erased its erasures.
 	Needs []ID
 	// Blobs are the blobs that a Version or Part adds, in the order of its payload.
 	Blobs []Blob
@@ -134,9 +149,9 @@ func (b *Body) check() error {
 	keyed := !public && (b.Kind == Version || b.Kind == Note || b.Kind == Envelope)
 	var problem string
 	switch {
-	case b.Kind < Version || b.Kind > Vouch:
+	case b.Kind < Version || b.Kind > Erased:
 		problem = "unknown kind"
-	case public && !b.Kind.OfDocument() && b.Kind != Vouch:
+	case public && b.Kind.OfKeys():
 		problem = "the public scope has no keys or notes"
 	case keyed != (b.Epoch != ID{}):
 		problem = "an epoch is missing or out of place"
@@ -146,10 +161,14 @@ func (b *Body) check() error {
 		problem = "only documents have a nonce and blobs"
 	case len(b.Parents) > 0 && b.Kind != Version && b.Kind != Epoch:
 		problem = "only versions and epochs have parents"
-	case len(b.Needs) > 0 && !b.Kind.OfDocument() && b.Kind != Vouch:
-		problem = "only documents and vouches need other items"
-	case len(b.Sealed) > 0 && b.Kind == Vouch:
-		problem = "a vouch seals nothing"
+	case len(b.Needs) > 0 && b.Kind.OfKeys():
+		problem = "keys and notes need no other items"
+	case len(b.Sealed) > 0 && (b.Kind == Vouch || b.Kind == Erased):
+		problem = "a vouch or a report seals nothing"
+	case b.Kind == Salvage && len(b.Sealed) != originSize*len(b.Blobs):
+		problem = "a salvage says where each of its blobs came from"
+	case b.Kind == Erasure && !isOrder(b.Sealed):
+		problem = "an erasure's order cannot be read"
 	case len(b.Sealed) > MaxSmallSealed && (b.Kind == Note || b.Kind == Envelope):
 		problem = fmt.Sprintf("a note or envelope holds at most %d bytes", MaxSmallSealed)
 	case len(b.Heads) == 0 || len(b.Heads) > MaxHeads:

@@ -15,6 +15,8 @@ const (
 	MaxBlobs = 4096
 	// MaxLinks bounds Parents, Needs and Grants, each.
 	MaxLinks = 256
+	// MaxTargets bounds the items that one Order lists.
+	MaxTargets = 8192
 	// MaxHeads bounds the authority heads that an item cites.
 	MaxHeads = 8192
 	// MaxSmallSealed bounds the sealed part of a Note or an Envelope.

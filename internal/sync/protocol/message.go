@@ -198,6 +198,8 @@ const (
 	OnHosts
 	// OnMost means on a majority of them.
 	OnMost
+	// Gone means nowhere: it has been erased, and a peer that is handing it over need not keep it. That is no receipt.
+	Gone
 )
 
 // Receipt says that items, and all that is needed to read them, are durable on the sender.

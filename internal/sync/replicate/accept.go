@@ -73,6 +73,9 @@ func (s *space) publish(it *item.Item, blobs []byte, bulk bool) error {
 	if s.lastCut != (authority.RecordID{}) && !s.graph.Covers(it.Heads, s.lastCut) {
 		return ErrStale
 	}
+	if sc := s.byScope[it.Scope]; sc.condemns(it) || sc.buildsOnErased(it) {
+		return ErrErased
+	}
 	if !s.entitled(it) {
 		return ErrForbidden
 	}
@@ -129,7 +132,9 @@ func (c *channel) screen(m *protocol.Item) bool {
 		c.link.n.stats.Refused++
 		return false
 	}
-	c.progressed(m.Flags)
+	if c.progressed(m.Flags); c.refusesErased(m) {
+		return false
+	}
 	e := s.items[it.ID]
 	if m.Flags&protocol.Bare != 0 {
 		return c.screenBare(m, e)
@@ -221,8 +226,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 		return nil, fmt.Errorf("%w: this device has used up its room for keys and notes in the space", ErrNoRoom)
 	}
 	err := ErrNoRoom
-	// A vouch is taken past the quota: without it a departed reporter's work would be set aside.
-	if len(n.disk.unwritten) == 0 && (e != nil || it.Kind == item.Vouch || s.fits(sizeOf(m))) {
+	if len(n.disk.unwritten) == 0 && (e != nil || it.Kind.Essential() || s.fits(sizeOf(m))) {
 		if err = s.markArrival(from); err == nil {
 			st.ref, err = n.append(st.meta(), it.Raw, payload)
 		}
@@ -278,5 +282,6 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	e.early = event.Early
 	s.kept(e, m, from, lent)
 	s.spread(e, m, from)
+	e.scope.noteForErasures(e)
 	return e, nil
 }

@@ -31,6 +31,8 @@ const (
 	AuditListed
 	// AuditEvicted reports that the blobs of the item ID have been dropped.
 	AuditEvicted
+	// AuditDestroyed reports that the node no longer holds the item ID, because of an erasure.
+	AuditDestroyed
 )
 
 // Audit is one change of a node's state, for a program that checks its history.

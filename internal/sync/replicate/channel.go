@@ -11,7 +11,6 @@ import (
 	"harborline/internal/base/flat"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/gate"
-	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
 
@@ -271,7 +270,7 @@ func (c *channel) onStanding(st protocol.Standing) {
 	}
 	switch {
 	case gained(protocol.NoRoom):
-		if c.drop(func(o *outgoing) bool { return o.entry != nil && o.entry.kind != item.Vouch }) {
+		if c.drop(func(o *outgoing) bool { return o.entry != nil && !o.entry.kind.Essential() }) {
 			c.withhold()
 		}
 	case !c.records.heard || c.strange:

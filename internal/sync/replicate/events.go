@@ -35,6 +35,9 @@ const (
 	FreshnessChanged
 	// BecameCurrent follows a FreshnessChanged that makes every scope current. Device is a peer that it is in step with, if any.
 	BecameCurrent
+	// ItemsErased reports that items of Resource have been erased, or that a version of it builds on one that
+	// was. Their blobs can be read until the observer returns, so that it can salvage those that are in use.
+	ItemsErased
 )
 
 // Event is something that the layers above may act on. What it points to is immutable.

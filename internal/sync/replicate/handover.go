@@ -75,7 +75,7 @@ func (sc *scope) tips() []*entry {
 
 // beyondHandOver reports whether no holder could take a version. One that is unsaved has been exported.
 func (e *entry) beyondHandOver() bool {
-	return e.damaged || e.bare() || e.scope.s.review.refused && e.own() && !e.saved
+	return e.damaged || e.erased || e.bare() || e.scope.s.review.refused && e.own() && !e.saved
 }
 
 // confirmed counts a receipt that came after the scope was lost.
@@ -162,6 +162,9 @@ func (sc *scope) erase() {
 		e.erased = true
 		delete(s.items, e.id)
 		s.account(e, -1)
+	}
+	for _, e := range sc.erasures.limbo {
+		refs = append(refs, e.refs()...)
 	}
 	for _, d := range sc.documents {
 		delete(s.documents, d.id)

@@ -100,6 +100,7 @@ type contents struct {
 	damagedEpochs int
 	// unreviewed is set while versions may still count as supported that no longer are.
 	unreviewed bool
+	erasures   erasures
 }
 
 // shelf is one set of items with one digest.
@@ -144,7 +145,7 @@ func (e *entry) own() bool { return e.signer.device == e.scope.s.n.self }
 
 // whole reports whether everything needed to read the item is intact, as far as is known.
 func (e *entry) whole() bool {
-	return !e.damaged && !e.erased && e.scope.damagedEpochs == 0 && (e.doc == nil || e.doc.damaged == 0 && e.doc.blobs.absent == 0)
+	return !e.damaged && !e.erased && e.scope.damagedEpochs == 0 && (e.doc == nil || e.doc.damaged == 0 && !e.mayLackBlobs())
 }
 
 var errBadLink = errors.New("an item names another of the wrong kind, scope or document")
@@ -166,11 +167,12 @@ func (s *space) lacking(it *item.Item) (missing []item.ID, err error) {
 	if it.Epoch != (item.ID{}) {
 		need([]item.ID{it.Epoch}, item.Epoch)
 	}
-	need(it.Parents, it.Kind)
+	parents, needs := s.withoutGhosts(it)
+	need(parents, it.Kind)
 	if it.Kind == item.Vouch {
-		need(it.Needs, item.Version)
+		need(needs, item.Version)
 	} else {
-		need(it.Needs, item.Version, item.Part)
+		need(needs, item.Version, item.Part)
 	}
 	return missing, err
 }
@@ -192,10 +194,16 @@ func (s *space) insert(st stored) *entry {
 		e.doc = sc.document(it.Resource)
 		e.doc.blobs.parts = append(e.doc.blobs.parts, e)
 	case item.Version:
-		e.doc, e.links = sc.document(it.Resource), s.entries(it.Parents)
+		e.doc = sc.document(it.Resource)
+		e.doc.link(e, it.Parents)
 		e.doc.add(e)
+		e.doc.expose(e, it.Parents, it.Needs)
+		e.claimVouches()
 	case item.Vouch:
 		e.links = s.entries(it.Needs)
+		e.awaitVouched(it.Needs)
+	case item.Erasure, item.Salvage, item.Erased:
+		sc.erasures.index(e, it)
 	case item.Envelope:
 		key := address{s.items[it.Epoch], it.To}
 		put(&s.envelopes, key, append(s.envelopes[key], e))

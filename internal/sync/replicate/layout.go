@@ -52,6 +52,10 @@ const (
 	// tagPledged has a document for which a receipt was given, and tagPinned one and whether it is pinned.
 	tagPledged
 	tagPinned
+	// tagEnacted has a scope, and an erasure of it that is in force.
+	tagEnacted
+	// tagAllReplicatedBut says that this node's items before it are replicated, but for those that it lists.
+	tagAllReplicatedBut
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

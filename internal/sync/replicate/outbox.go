@@ -14,6 +14,7 @@ type outbox struct {
 	retry backoff
 	// hedges are recent live writes, oldest first.
 	hedges []hedge
+	marks  stateMarks
 }
 
 type hedge struct {
@@ -23,7 +24,7 @@ type hedge struct {
 
 // track follows an item. A part is covered by its version, and a vouch needs no receipt.
 func (o *outbox) track(e *entry) {
-	if !e.replicated && e.kind != item.Part && e.kind != item.Vouch {
+	if !e.replicated && e.kind != item.Part && e.kind != item.Vouch && e.kind != item.Erased {
 		o.list = append(o.list, e)
 		o.retry.start(e.scope.s, confirmAfter)
 	}

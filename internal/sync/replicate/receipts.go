@@ -245,6 +245,9 @@ func (c *channel) onReceipt(m *protocol.Receipt) {
 	for _, e := range s.entries(m.IDs) {
 		if !s.holds(c.link.peer, e.scope) {
 			continue
+		} else if m.Copies&protocol.Gone != 0 {
+			e.scope.handOver.confirmed(e, c, protocol.Twice)
+			continue
 		}
 		s.n.audit(Audit{Kind: AuditReceipt, Space: s.id, Scope: e.scope.id, ID: e.id, Peer: c.link.peer})
 		if r := s.relays[e]; r != nil && !slices.Contains(r.by, c) {
@@ -272,10 +275,6 @@ func (c *channel) onReceipt(m *protocol.Receipt) {
 		}
 		s.advance(e, c, onHosts)
 	}
-	for batch := range slices.Chunk(saved, item.MaxLinks) {
-		s.n.remember(stateMark(tagSaved, s.id, batch))
-	}
-	for batch := range slices.Chunk(replicated, item.MaxLinks) {
-		s.n.remember(stateMark(tagReplicated, s.id, batch))
-	}
+	s.markState(tagSaved, saved)
+	s.markState(tagReplicated, replicated)
 }

@@ -80,10 +80,8 @@ func (n *Node) replay() error {
 			s.routes.seeds = flat.Keys[identity.DeviceID](&r)
 		case tagWitness:
 			s.witnessed = bytes.Equal(r.Rest(), incarnation[:])
-		case tagSaved, tagReplicated:
-			for _, e := range s.entries(flat.Keys[item.ID](&r)) {
-				e.saved, e.replicated = true, e.replicated || tag == tagReplicated
-			}
+		case tagSaved, tagReplicated, tagAllReplicatedBut:
+			s.restoreState(tag, ref, flat.Keys[item.ID](&r))
 		case tagEmptied:
 			s.routes.emptied = append(s.routes.emptied, r.Key())
 		}
@@ -214,10 +212,13 @@ func (s *space) resume() {
 		sc.main.set.Sum() // The first one hashes the whole set, which is best done before others wait for the lock.
 		for _, e := range sc.entries {
 			if e.own() {
+				s.applyMarks(e)
 				s.outbox.track(e)
 			}
 		}
 	}
+	s.outbox.marks.early, s.outbox.marks.excepted = nil, nil
 	s.reassess(fromDisk)
 	s.wantBlobs()
+	s.resumeErasures()
 }

@@ -131,7 +131,7 @@ func (c *channel) wakeWithin(wait time.Duration) {
 // enqueue queues an item.
 func (c *channel) enqueue(lane laneID, o *outgoing) {
 	n := c.link.n
-	if c.theirs&protocol.NoRoom != 0 && (o.entry == nil || o.entry.kind != item.Vouch) {
+	if c.theirs&protocol.NoRoom != 0 && (o.entry == nil || !o.entry.kind.Essential()) {
 		c.withhold()
 		return
 	}

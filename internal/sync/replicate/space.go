@@ -197,6 +197,7 @@ func (s *space) tick() {
 	for _, sc := range s.scopes {
 		sc.tickKeys()
 		sc.tickHandOver()
+		sc.tickErasures()
 	}
 }
 

@@ -27,6 +27,7 @@ type document struct {
 	setAside int
 	damaged  int
 	blobs    docBlobs
+	remains
 }
 
 // signer is an author together with the grants that it named. Once it is not

@@ -1,0 +1,234 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/content/document"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// EraseScope destroys every document of a scope, those still to come included. It takes an owner.
+func (v *Vault) EraseScope(in Scope) (item.ID, error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return item.ID{}, err
+	}
+	return s.publishOrder(item.Order{Extent: item.WholeScope}, nil)
+}
+
+// EraseDocument destroys a document with its history, and returns the erasures that do it.
+// An admin's also destroys versions that have yet to arrive.
+func (v *Vault) EraseDocument(ctx context.Context, in Scope, resource item.ResourceID) ([]item.ID, error) {
+	return v.erasing(ctx, in, resource, func(x *eraser) error {
+		if x.s.isAdmin(v.me) {
+			return x.order(item.Order{Extent: item.WholeDocument, Nonce: x.nonce})
+		}
+		return x.erase(item.Listed, revisionIDs(x.history), v.node.Carriers(in.Space, resource))
+	})
+}
+
+// EraseVersions destroys some versions of a document, and the blobs that only they have.
+func (v *Vault) EraseVersions(ctx context.Context, in Scope, resource item.ResourceID, versions []item.ID) ([]item.ID, error) {
+	return v.erasing(ctx, in, resource, func(x *eraser) error { return x.eraseVersions(item.Listed, versions) })
+}
+
+// MayErase reports why this device may not erase some versions of a document, or with none all of it.
+func (v *Vault) MayErase(ctx context.Context, in Scope, resource item.ResourceID, versions []item.ID) error {
+	_, err := v.erasing(ctx, in, resource, func(x *eraser) error {
+		if len(versions) == 0 {
+			versions = revisionIDs(x.history)
+		}
+		return x.check(versions)
+	})
+	return err
+}
+
+func revisionIDs(history []replicate.Revision) (list []item.ID) {
+	for _, r := range history {
+		list = append(list, r.ID)
+	}
+	return list
+}
+
+// eraser makes the items that erase part of one document.
+type eraser struct {
+	salvager
+	history []replicate.Revision
+	// used are the blobs of the versions that stay, and needers those of them that name a target other than as a parent.
+	used    map[item.Origin]bool
+	needers []item.ID
+	made    []item.ID
+}
+
+func (v *Vault) erasing(ctx context.Context, in Scope, resource item.ResourceID, do func(*eraser) error) ([]item.ID, error) {
+	e, err := v.begin(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	defer e.end()
+	if err := e.take(turn{scope: e.s, resource: resource}); err != nil {
+		return nil, err
+	}
+	x := &eraser{salvager: salvager{s: e.s, resource: resource}, history: v.node.History(in.Space, resource), used: map[item.Origin]bool{}}
+	if len(x.history) == 0 {
+		return nil, ErrNotFound
+	}
+	first, err := e.s.item(item.Version, x.history[0].ID)
+	if err != nil {
+		return nil, err
+	}
+	x.nonce = first.Nonce
+	err = do(x)
+	return x.made, err
+}
+
+func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
+	doomed := make(map[item.ID]bool, len(versions))
+	for _, id := range versions {
+		doomed[id] = true
+	}
+	if err := x.check(versions); err != nil {
+		return err
+	}
+	// touched are the blobs of the doomed versions. What cannot be read of those has no key left once they are gone.
+	touched, descends := map[item.Origin]bool{}, map[item.ID]bool{}
+	for _, r := range x.history {
+		descends[r.ID] = doomed[r.ID] || slices.ContainsFunc(r.Parents, func(id item.ID) bool { return descends[id] })
+		if doomed[r.ID] {
+			_, _ = x.s.collectBlobs(x.resource, r.ID, touched)
+			continue
+		}
+		ver, err := x.s.collectBlobs(x.resource, r.ID, x.used)
+		if err != nil && descends[r.ID] && !errors.Is(err, document.ErrInvalid) {
+			return fmt.Errorf("a later version may use the same bytes, and cannot be read here: %w", err)
+		}
+		if err == nil && slices.ContainsFunc(ver.item.Needs, func(id item.ID) bool { return doomed[id] }) {
+			x.needers = append(x.needers, r.ID)
+		}
+	}
+	var carriers []item.ID
+	for _, id := range x.s.v.node.Carriers(x.s.Space, x.resource) {
+		it, err := x.s.anyItem(id)
+		if err != nil {
+			return err
+		}
+		spent := slices.ContainsFunc(it.Origins(), func(o item.Origin) bool { return touched[o] && !x.used[o] })
+		if spent && x.check([]item.ID{id}) == nil {
+			carriers = append(carriers, id)
+		}
+	}
+	return x.erase(extent, versions, carriers)
+}
+
+// collectBlobs adds a version's blobs to a set.
+func (s *scope) collectBlobs(resource item.ResourceID, id item.ID, set map[item.Origin]bool) (*version, error) {
+	ver, err := s.version(resource, id)
+	if err != nil {
+		return nil, err
+	}
+	return ver, ver.EachBlob(blobs{s, resource}, func(ref *document.Ref) bool {
+		origin := item.Origin{Item: ref.Item, Index: ref.Index}
+		known := set[origin]
+		set[origin] = true
+		return !known
+	})
+}
+
+// check reports why this device may not erase some items.
+func (x *eraser) check(targets []item.ID) error {
+	order, err := x.outline(item.Listed, targets)
+	if err != nil {
+		return err
+	} else if len(order.Targets) != len(targets) {
+		return ErrNotFound
+	}
+	stamp, err := x.s.erasureStamp()
+	if err != nil {
+		return err
+	}
+	return x.s.v.node.MayErase(stamp, order)
+}
+
+func (x *eraser) outline(extent item.Extent, targets []item.ID) (item.Order, error) {
+	order, err := x.s.v.node.Outline(x.s.Space, x.resource, targets)
+	order.Extent, order.Nonce = extent, x.nonce
+	return order, err
+}
+
+// erase salvages what is in use of some items, and orders them destroyed, in as many erasures as that takes.
+func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
+	if err := x.check(versions); err != nil {
+		return err
+	}
+	examined := make(map[item.ID]bool, len(x.history))
+	for _, r := range x.history {
+		examined[r.ID] = true
+	}
+	for targets := slices.Concat(versions, carriers); len(targets) > 0; {
+		spared, n := x.needers, 0
+		for ; n < min(len(targets), item.MaxTargets) && len(x.published) < item.MaxLinks-2; n++ {
+			it, err := x.s.anyItem(targets[n])
+			if err == nil {
+				err = x.keep(slices.DeleteFunc(it.Origins(), func(o item.Origin) bool { return !x.used[o] }))
+			}
+			if err != nil {
+				return err
+			} else if it.Kind == item.Salvage {
+				spared = slices.Concat(spared, it.Needs)
+			}
+		}
+		order, err := x.outline(extent, targets[:n])
+		if err != nil {
+			return err
+		}
+		order.Spared = append(slices.DeleteFunc(order.Spared, func(id item.ID) bool { return !examined[id] }), spared...)
+		if err := x.order(order); err != nil {
+			return err
+		}
+		targets = targets[n:]
+	}
+	return nil
+}
+
+func (x *eraser) order(order item.Order) error {
+	if err := x.flush(nil); err != nil {
+		return err
+	}
+	id, err := x.s.publishOrder(order, x.published)
+	if x.published = nil; err == nil {
+		x.made = append(x.made, id)
+	}
+	x.s.touch(x.resource)
+	return err
+}
+
+// erasureStamp proves as much right to erase as this device has.
+func (s *scope) erasureStamp() (item.Stamp, error) {
+	if s.isAdmin(s.v.me) {
+		return s.v.node.Stamp(s.Space, s.ID, authority.Admin)
+	}
+	return s.v.node.Stamp(s.Space, s.ID, authority.Write)
+}
+
+func (s *scope) publishOrder(order item.Order, salvage []item.ID) (item.ID, error) {
+	it, err := s.publish(item.Erasure, nil, false, func(body *item.Body) (err error) {
+		if body.Stamp, err = s.erasureStamp(); err != nil {
+			return err
+		}
+		body.Sealed, body.Needs = order.Encode(), salvage
+		if len(order.Targets) > 0 { // It has been checked. What has come since is for the hosts to judge.
+			return nil
+		}
+		return s.v.node.MayErase(body.Stamp, order)
+	})
+	if err != nil {
+		return item.ID{}, err
+	}
+	s.v.recent.drop(s.Scope)
+	return it.ID, nil
+}

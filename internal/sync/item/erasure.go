@@ -1,0 +1,112 @@
+package item
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"harborline/internal/base/flat"
+)
+
+// Extent is how much an erasure destroys.
+type Extent uint8
+
+// The extents.
+const (
+	// Listed destroys the order's targets.
+	Listed Extent = iota + 1
+	// Thinned is Listed for upkeep, which nobody waits for.
+	Thinned
+	// WholeDocument destroys every item of a resource, those still to come included.
+	WholeDocument
+	// WholeScope does so for every resource of the scope.
+	WholeScope
+)
+
+// Order is what an Erasure asks for.
+type Order struct {
+	Extent Extent
+	// Nonce picks the resource. It is zero for WholeScope.
+	Nonce [32]byte
+	// Targets are empty unless the extent is Listed or Thinned.
+	Targets []Target
+	// Spared are the versions that build on a target, and whose blobs the author has seen to.
+	Spared []ID
+}
+
+// Target is all that stays of an erased item: enough to place the versions that build on it.
+type Target struct {
+	ID      ID
+	Parents []ID
+}
+
+// followsLast stands in a target's encoding for a list of parents that is just the target before it.
+const followsLast = 0xffff
+
+// Encode returns the sealed part of an Erasure. A run of saves costs 34 bytes for each.
+func (o *Order) Encode() []byte {
+	b := flat.AppendKeys(flat.AppendKey([]byte{byte(o.Extent)}, o.Nonce), o.Spared)
+	for i, t := range o.Targets {
+		b = flat.AppendKey(b, t.ID)
+		if i > 0 && len(t.Parents) == 1 && t.Parents[0] == o.Targets[i-1].ID {
+			b = binary.BigEndian.AppendUint16(b, followsLast)
+		} else {
+			b = flat.AppendKeys(b, t.Parents)
+		}
+	}
+	return b
+}
+
+var errBadOrder = fmt.Errorf("%w: an erasure's order cannot be read", ErrMalformed)
+
+// ParseOrder reads the sealed part of an Erasure.
+func ParseOrder(sealed []byte) (Order, error) {
+	r := flat.NewReader(sealed)
+	o := Order{Extent: Extent(r.Uint8()), Nonce: r.Key(), Spared: flat.Keys[ID](&r)}
+	for r.Len() >= len(ID{})+2 && len(o.Targets) < MaxTargets {
+		t := Target{ID: r.Key()}
+		switch n := int(r.Uint16()); {
+		case n == followsLast && len(o.Targets) > 0:
+			t.Parents = []ID{o.Targets[len(o.Targets)-1].ID}
+		case n > MaxLinks:
+			return Order{}, errBadOrder
+		default:
+			for range n {
+				t.Parents = append(t.Parents, r.Key())
+			}
+		}
+		o.Targets = append(o.Targets, t)
+	}
+	if !r.Done() || o.Extent < Listed || o.Extent > WholeScope || (o.Extent <= Thinned) != (len(o.Targets) > 0) {
+		return Order{}, errBadOrder
+	}
+	return o, nil
+}
+
+func isOrder(sealed []byte) bool {
+	_, err := ParseOrder(sealed)
+	return err == nil
+}
+
+// Origin is where a blob was first carried, which is how manifests name it.
+type Origin struct {
+	Item  ID
+	Index uint16
+}
+
+const originSize = len(ID{}) + 2
+
+// Append adds an origin to the sealed part of a Salvage.
+func (o Origin) Append(sealed []byte) []byte {
+	return binary.BigEndian.AppendUint16(flat.AppendKey(sealed, o.Item), o.Index)
+}
+
+// Origins returns where each blob of a document's item was first carried.
+func (it *Item) Origins() []Origin {
+	origins, r := make([]Origin, len(it.Blobs)), flat.NewReader(it.Sealed)
+	for i := range origins {
+		if origins[i] = (Origin{it.ID, uint16(i)}); it.Kind == Salvage {
+			origins[i] = Origin{r.Key(), r.Uint16()}
+		}
+	}
+	return origins
+}

@@ -1,0 +1,355 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/store"
+)
+
+// Errors about erasing.
+var (
+	ErrErased   = errors.New("it has been erased")
+	ErrNotAlone = errors.New("someone else has written to the document, so only an admin can erase this")
+)
+
+// Caps and timing of erasing.
+const (
+	// maxReportingDevices is the largest space in which devices report what they have erased. Hosts always do.
+	maxReportingDevices = 1024
+	// mergeGrace is how long a device keeps thinned saves that it has built on unseen, to merge its work exactly.
+	mergeGrace = 45 * time.Second
+)
+
+// Outline returns an order for some of a document's items. It spares the versions that build on
+// them now, so the caller looks at what those need afterwards.
+func (n *Node) Outline(space authority.SpaceID, resource item.ResourceID, targets []item.ID) (item.Order, error) {
+	n.lock()
+	defer n.unlock()
+	d := n.openDocument(space, resource)
+	if d == nil {
+		return item.Order{}, fmt.Errorf("document %w", ErrNotFound)
+	}
+	s, listed := d.scope.s, make(map[item.ID]bool, len(targets))
+	order := item.Order{Extent: item.Listed}
+	for _, e := range slices.SortedFunc(slices.Values(s.entries(targets)), bySeq) {
+		if e.doc == d {
+			listed[e.id], order.Targets = true, append(order.Targets, item.Target{ID: e.id, Parents: d.parentsOf(e)})
+		}
+	}
+	for _, e := range d.versions {
+		if !listed[e.id] && slices.ContainsFunc(d.parentsOf(e), func(id item.ID) bool { return listed[id] }) {
+			order.Spared = append(order.Spared, e.id)
+		}
+	}
+	return order, nil
+}
+
+// MayErase reports why this device's order would not come into force, if that is known.
+func (n *Node) MayErase(stamp item.Stamp, asked item.Order) error {
+	n.lock()
+	defer n.unlock()
+	sc := n.openScope(stamp.Space, stamp.Scope)
+	if sc == nil {
+		return ErrForbidden
+	}
+	o := order{Order: asked, heads: stamp.Heads, entry: &entry{scope: sc, signer: &signer{device: n.self, grants: stamp.Grants}},
+		doc: sc.s.documents[item.AnchorOf(stamp.Space, stamp.Scope).Resource(asked.Nonce)]}
+	switch {
+	case !o.signerLive() || o.doc == nil && len(asked.Targets) > 0:
+		return ErrForbidden
+	case !o.byAdmin() && !o.harmless():
+		return ErrNotAlone
+	}
+	return nil
+}
+
+// Carriers lists the parts and the salvage of a document, in the order that they came.
+func (n *Node) Carriers(space authority.SpaceID, resource item.ResourceID) []item.ID {
+	n.lock()
+	defer n.unlock()
+	var list []item.ID
+	if s := n.spaces[space]; s != nil && s.documents[resource] != nil && s.documents[resource].scope.open() {
+		d := s.documents[resource]
+		for i := 0; len(list) < d.items-len(d.versions); i++ {
+			if e := d.scope.entries[i]; e.doc == d && e.kind != item.Version {
+				list = append(list, e.id)
+			}
+		}
+	}
+	return list
+}
+
+// Peril is what an erasure that has yet to be carried out here means for the rest of a document.
+type Peril struct {
+	// Doomed are the items that will go, and Versions those that may use their blobs.
+	Doomed   map[item.ID]bool
+	Versions []item.ID
+	// Exposed are the versions that build on an erased one, and that no salvage or erasure has spared.
+	Exposed []item.ID
+}
+
+// Peril returns that for one document.
+func (n *Node) Peril(space authority.SpaceID, resource item.ResourceID) (p Peril) {
+	n.lock()
+	defer n.unlock()
+	d := n.openDocument(space, resource)
+	if d == nil {
+		return p
+	}
+	first := n.seq
+	for id := range d.ghosts {
+		if e := d.find(id); e != nil && slices.ContainsFunc(d.ordersOn(id), func(o *order) bool { return o.told && o.reaches(e.signer.device) }) {
+			put(&p.Doomed, id, true)
+			first = min(first, e.seq)
+		}
+	}
+	for _, e := range d.versions {
+		if !p.Doomed[e.id] && (e.seq > first || slices.Contains(d.exposed, e)) {
+			p.Versions = append(p.Versions, e.id)
+		}
+	}
+	p.Exposed = slices.DeleteFunc(ids(d.unspared()), func(id item.ID) bool { return p.Doomed[id] })
+	return p
+}
+
+// Salvagers returns the authors of the copies of a blob that are not being erased.
+func (n *Node) Salvagers(space authority.SpaceID, resource item.ResourceID, blob item.Origin) (authors []identity.DeviceID) {
+	n.lock()
+	defer n.unlock()
+	if d := n.openDocument(space, resource); d != nil {
+		for _, p := range d.salvaged[blob] {
+			if !d.condemns(p.carrier.id, p.carrier.signer.device) {
+				authors = append(authors, p.carrier.signer.device)
+			}
+		}
+	}
+	return authors
+}
+
+// Carrier returns the item that has a blob of a resource now, and the blob's position in it.
+func (n *Node) Carrier(space authority.SpaceID, resource item.ResourceID, blob item.Origin) (*item.Item, int, error) {
+	at, index, err := n.locateBlob(space, resource, blob.Item, int(blob.Index))
+	if err != nil {
+		return nil, 0, err
+	}
+	it, err := n.readItem(at)
+	return it, index, err
+}
+
+// locateBlob finds a blob where it was first carried or, once that item is erased, in a salvage.
+func (n *Node) locateBlob(space authority.SpaceID, resource item.ResourceID, id item.ID, index int) (location, int, error) {
+	n.lock()
+	defer n.unlock()
+	if s := n.spaces[space]; s != nil && s.documents[resource] != nil && s.documents[resource].scope.open() {
+		d := s.documents[resource]
+		places := d.salvaged[item.Origin{Item: id, Index: uint16(index)}]
+		if e := d.find(id); e != nil {
+			places = slices.Concat([]place{{e, index}}, places)
+		}
+		if i := slices.IndexFunc(places, func(p place) bool { return !p.carrier.erased }); len(places) > 0 {
+			return places[max(i, 0)].carrier.location(), places[max(i, 0)].index, nil
+		}
+	}
+	return location{}, 0, fmt.Errorf("item %w", ErrNotFound)
+}
+
+// WasErased reports whether nothing of a resource is left because of an erasure, or with the zero resource of a scope.
+func (n *Node) WasErased(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID) bool {
+	n.lock()
+	defer n.unlock()
+	sc := n.openScope(space, scope)
+	if sc == nil {
+		return false
+	}
+	d := sc.s.documents[resource]
+	return len(sc.erasures.whole) > 0 || d != nil && d.scope == sc && len(d.versions) == 0 && len(d.whole)+len(d.ghosts) > 0
+}
+
+// Fate is what erasures have done to a version.
+type Fate uint8
+
+// The fates.
+const (
+	// Untouched is also that of a version which is unknown.
+	Untouched Fate = iota
+	Thinned
+	Erased
+)
+
+// Fate returns a version's, and if it is gone its nearest ancestor that is here, or zero.
+func (n *Node) Fate(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID, version item.ID) (fate Fate, ancestor item.ID) {
+	n.lock()
+	defer n.unlock()
+	sc := n.openScope(space, scope)
+	if sc == nil || len(sc.erasures.orders) == 0 || sc.s.items[version] != nil {
+		return Untouched, ancestor
+	}
+	d := cmp.Or(sc.s.documents[resource], &document{scope: sc})
+	for _, o := range d.ordersOn(version) {
+		if fate = max(fate, Thinned); o.Extent != item.Thinned {
+			fate = Erased
+		}
+	}
+	nearest, _, _ := d.lineage([]item.ID{version})
+	if held := sc.s.entries(nearest); len(held) > 0 {
+		ancestor = held[0].id
+	}
+	return fate, ancestor
+}
+
+// refusesErased reports whether an item has been erased. A peer that is handing over hears that it need not keep it.
+func (c *channel) refusesErased(m *protocol.Item) bool {
+	sc := c.space.byScope[m.Item.Scope]
+	if !sc.condemns(m.Item) {
+		return false
+	}
+	final := func(o *order) bool { return o.stage >= enacted && o.reaches(m.Item.Author) }
+	d := c.space.documents[m.Item.Resource]
+	if !c.shares(sc.main) && (slices.ContainsFunc(sc.erasures.whole, final) || d != nil && slices.ContainsFunc(d.ordersOn(m.Item.ID), final)) {
+		c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{m.Item.ID}})
+	}
+	return true
+}
+
+// buildsOnErased reports whether a new version of this device's takes its content from an erased one.
+func (sc *scope) buildsOnErased(it *item.Item) bool {
+	d := sc.s.documents[it.Resource]
+	return it.Kind == item.Version && d != nil && slices.ContainsFunc(slices.Concat(it.Parents[:min(1, len(it.Parents))], it.Needs), d.isGhost)
+}
+
+// noteForErasures follows the arrival of a new item.
+func (sc *scope) noteForErasures(e *entry) {
+	if len(sc.erasures.orders) == 0 {
+		return
+	}
+	if d := e.doc; e.kind == item.Version {
+		if d.ghosts[e.id] != nil { // An erasure named it, and had no right to.
+			d.relink()
+			sc.recountSome([]*document{d})
+		}
+		if slices.Contains(d.exposed, e) {
+			d.announceErasure(nil)
+		}
+	}
+	if e.kind != item.Part && len(sc.erasures.open) > 0 && (e.kind != item.Version || !e.own() && !sc.s.host) {
+		sc.advanceErasures()
+	}
+}
+
+// withBody reads, at the start, those items of which the index needs more than their meta.
+func (n *Node) withBody(st stored) (_ stored, intact bool, _ error) {
+	if st.item.Kind != item.Erasure && st.item.Kind != item.Salvage {
+		return st, true, nil
+	}
+	raw, err := n.cfg.Store.ReadAt(st.ref, 0, int(st.rawSize))
+	if err != nil && !errors.Is(err, store.ErrCorrupt) {
+		return st, false, err
+	}
+	if it, err := item.Parse(raw); err == nil && it.ID == st.item.ID {
+		st.item = it
+		return st, true, nil
+	}
+	n.discard(st.ref)
+	return st, false, nil
+}
+
+// restoreEnacted reads the mark of an erasure that is in force.
+func (s *space) restoreEnacted(scope authority.ScopeID, id item.ID) {
+	if o := s.scope(scope).erasures.orders[id]; o != nil {
+		o.take(enacted)
+	}
+}
+
+// Progress is how far an erasure has got.
+type Progress struct {
+	Erasure item.ID
+	Scope   authority.ScopeID
+	// Confirmed is set once a majority of the hosts have carried it out, and this node. Where there
+	// are none, every other device in reach has, and one at least.
+	Confirmed bool
+	// Refused is set if it is not in force and will not be, as things stand.
+	Refused bool
+	// Done and Waiting are the other devices that hold the scope, by whether they have said that it is gone.
+	Done, Waiting []identity.DeviceID
+	// HostsOnly is set if the space is too large for devices to report.
+	HostsOnly bool
+	Hosts     int
+}
+
+func (o *order) progress() Progress {
+	sc := o.entry.scope
+	s := sc.s
+	p := Progress{Erasure: o.entry.id, Scope: sc.id, Refused: o.stage == proposed && o.entry.own(), HostsOnly: !s.reportsErasures(), Hosts: len(s.graph.Hosts())}
+	done := map[identity.DeviceID]bool{}
+	for _, report := range sc.erasures.reports[o.entry.id] {
+		done[report.signer.device] = true
+	}
+	for _, device := range s.graph.Members() {
+		switch {
+		case device == s.n.self || !s.holds(device, sc) || s.graph.IsRelay(device) || p.HostsOnly && !s.graph.IsHost(device):
+		case done[device]:
+			p.Done = append(p.Done, device)
+		default:
+			p.Waiting = append(p.Waiting, device)
+		}
+	}
+	lags := func(c *channel) bool { return c.link.well() && slices.Contains(p.Waiting, c.link.peer) }
+	if voters := s.voters(); voters.Len() > 0 {
+		p.Confirmed = voters.Majority(append(slices.Clip(p.Done), s.n.self))
+	} else {
+		p.Confirmed = len(p.Waiting) == 0 || len(p.Done) > 0 && !slices.ContainsFunc(s.channels, lags)
+	}
+	p.Confirmed = p.Confirmed && o.stage == destroyed
+	return p
+}
+
+// Erasures reports on those of a space's erasures that this device's person made, but for thinning.
+func (n *Node) Erasures(space authority.SpaceID) (list []Progress) {
+	n.lock()
+	defer n.unlock()
+	s, err := n.known(space)
+	if err != nil {
+		return nil
+	}
+	for _, sc := range s.scopes {
+		var own []*entry
+		for _, o := range sc.erasures.orders {
+			if sc.held && o.Extent != item.Thinned && s.graph.SamePerson(o.entry.signer.device, n.self) {
+				own = append(own, o.entry)
+			}
+		}
+		for _, e := range slices.SortedFunc(slices.Values(own), bySeq) {
+			list = append(list, sc.erasures.orders[e.id].progress())
+		}
+	}
+	return list
+}
+
+// AwaitErasure waits until an erasure has got far enough. It stops waiting, with no
+// error, when the context ends, no peer is in reach or the erasure is refused.
+func (n *Node) AwaitErasure(ctx context.Context, space authority.SpaceID, scope authority.ScopeID, id item.ID, enough func(Progress) bool) (p Progress, _ error) {
+	err := fmt.Errorf("erasure %w", ErrNotFound)
+	_ = n.wait(ctx, func() (*broadcast, error) {
+		sc := n.openScope(space, scope)
+		if sc == nil || sc.erasures.orders[id] == nil {
+			return nil, nil
+		}
+		sc.s.catchUpSteps()
+		o := sc.erasures.orders[id]
+		p, err = o.progress(), nil
+		if enough(p) || p.Refused || !sc.s.inReach() && (o.stage == hidden || o.stage == destroyed) {
+			return nil, nil
+		}
+		return &n.stepped, nil
+	})
+	return p, err
+}

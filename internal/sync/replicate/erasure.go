@@ -1,0 +1,438 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/flat"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+// An erasure cannot be undone, so holding a signed one is not enough. It comes into force when:
+//
+//  1. a live host reports that it has carried it out; or
+//  2. this node is a host, a majority of the hosts have given it their records since the erasure came,
+//     and it is still backed: by its signer, or by an admin who reports it carried out; or
+//  3. the space has no hosts, and it is backed.
+//
+// Two majorities overlap, so under rule 2 an erasure that comes after its signer's cut was confirmed
+// does nothing, whenever it was signed. Nor does a host go first with one that could harm what it has saved.
+
+// stage is how far an erasure has got on this node.
+type stage uint8
+
+const (
+	// proposed has no effect.
+	proposed stage = iota
+	// hidden is this device's own, before it is in force. Its targets are out of sight, and can come back.
+	hidden
+	// enacted is in force for good.
+	enacted
+	// sweeping has given its targets to the store to remove, and destroyed has heard that they are gone.
+	sweeping
+	destroyed
+)
+
+// order is a held Erasure.
+type order struct {
+	item.Order
+	entry *entry
+	// doc is nil for a whole scope.
+	doc     *document
+	heads   []authority.RecordID
+	salvage []item.ID
+	stage   stage
+	came    time.Time
+	// graceUntil is set while thinned saves stay, because this device has work to merge that builds on them.
+	graceUntil time.Time
+	// unheard counts the events about it that the observer has yet to finish with.
+	unheard int
+	// told is set once one of those has come after its salvage, so that the observer could see what is still missing.
+	told bool
+}
+
+// erasures is one scope's part in erasing.
+type erasures struct {
+	orders map[item.ID]*order
+	// open are those that may have more to do, in the order that they came.
+	open []*order
+	// reports are the Erased items, by the erasures that they name.
+	reports map[item.ID][]*entry
+	// whole are the orders for the whole scope that are hidden or in force.
+	whole []*order
+	// limbo has the items that have left the index, and are still on disk.
+	limbo []*entry
+	// vouchers are the vouches that name a version which is not here.
+	vouchers map[item.ID][]*entry
+	// reviewedAt is the latest cut when the open orders were chosen.
+	reviewedAt authority.RecordID
+	retry      backoff
+}
+
+// index takes in a new item of one of the kinds that erasing uses.
+func (x *erasures) index(e *entry, it *item.Item) {
+	sc := e.scope
+	switch it.Kind {
+	case item.Erasure:
+		o := &order{entry: e, heads: it.Heads, salvage: it.Needs, came: sc.s.n.now}
+		if o.Order, _ = item.ParseOrder(it.Sealed); o.Extent != item.WholeScope { // Parse has checked it.
+			o.doc = sc.document(item.AnchorOf(sc.s.id, sc.id).Resource(o.Nonce))
+		}
+		put(&x.orders, e.id, o)
+		x.open = append(x.open, o)
+		for _, c := range sc.s.channels {
+			if sc.s.host && c.host {
+				c.renewSoon()
+			}
+		}
+	case item.Erased:
+		for _, id := range it.Needs {
+			put(&x.reports, id, append(x.reports[id], e))
+		}
+		sc.s.n.stepped.fire()
+	case item.Salvage:
+		e.doc = sc.document(it.Resource)
+		e.doc.addSalvage(e, it)
+	}
+	x.retry.start(sc.s, 0)
+}
+
+// signerHas reports whether an item's signer had a level in the past of some heads.
+func (e *entry) signerHas(level authority.Level, heads []authority.RecordID) bool {
+	return e.scope.s.graph.Entitled(e.signer.device, e.scope.id, level, e.signer.grants, heads)
+}
+
+func (o *order) byAdmin() bool { return o.entry.signerHas(authority.Admin, o.heads) }
+
+// reaches reports whether the order may destroy what a device wrote. Only an admin's reaches other people's work.
+func (o *order) reaches(author identity.DeviceID) bool {
+	s := o.entry.scope.s
+	switch o.Extent {
+	case item.WholeScope:
+		return s.graph.Entitled(o.entry.signer.device, o.entry.scope.id, authority.Admin, nil, o.heads) // Only an owner needs no grant.
+	case item.WholeDocument:
+		return o.byAdmin()
+	}
+	return s.graph.SamePerson(author, o.entry.signer.device) || o.byAdmin()
+}
+
+// signerLive reports whether the order's signer still has the right that it used.
+func (o *order) signerLive() bool {
+	return o.entry.signerHas(authority.Write, o.entry.scope.s.graph.Heads()) && o.reaches(o.entry.signer.device)
+}
+
+func (o *order) reportedBy(who func(*entry) bool) bool {
+	return slices.ContainsFunc(o.entry.scope.erasures.reports[o.entry.id], who)
+}
+
+func byLiveHost(report *entry) bool {
+	s, host := report.scope.s, report.signer.device
+	return s.graph.IsHost(host) && !s.pending.doubts(host) && report.signerHas(authority.Hold, s.graph.Heads())
+}
+
+func byLiveAdmin(report *entry) bool {
+	return report.signerHas(authority.Admin, report.scope.s.graph.Heads())
+}
+
+// harmless reports whether the order would leave every other version here readable, as far as
+// ciphertext shows. A writer's word for that is not taken once someone else has written to the document.
+func (o *order) harmless() bool {
+	if len(o.Targets) == 0 {
+		return true
+	}
+	s, d, admin := o.entry.scope.s, o.doc, o.byAdmin()
+	targets, first := make(map[item.ID]bool, len(o.Targets)), s.n.seq
+	for _, t := range o.Targets {
+		if e := d.find(t.ID); e != nil {
+			if !o.reaches(e.signer.device) || !slices.Equal(t.Parents, d.parentsOf(e)) {
+				return false
+			}
+			targets[t.ID], first = true, min(first, e.seq)
+		}
+	}
+	return !slices.ContainsFunc(d.versions, func(e *entry) bool {
+		if e.seq <= first || targets[e.id] {
+			return false
+		}
+		return !admin && !s.graph.SamePerson(e.signer.device, o.entry.signer.device) ||
+			!d.spared[e.id] && !slices.Contains(o.Spared, e.id) && slices.ContainsFunc(d.parentsOf(e), func(id item.ID) bool { return targets[id] })
+	})
+}
+
+// salvaged reports whether the blobs that must outlive the order's targets are here.
+func (o *order) salvaged() bool {
+	return !slices.ContainsFunc(o.salvage, func(id item.ID) bool {
+		return o.entry.scope.s.items[id] == nil && !o.doc.erasedID(id)
+	})
+}
+
+// inForce applies the rules above.
+func (o *order) inForce() bool {
+	s := o.entry.scope.s
+	if o.reportedBy(byLiveHost) { // 1
+		return true
+	}
+	adopted := o.reportedBy(byLiveAdmin)
+	if !adopted && !o.signerLive() {
+		return false
+	}
+	voters := s.voters()
+	if voters.Len() == 0 { // 3
+		return true
+	}
+	if !s.host || !s.witnessed || s.fresh.Paused() {
+		return false
+	}
+	heard := []identity.DeviceID{s.n.self}
+	for _, c := range s.channels {
+		if !c.gave.Before(o.came) && c.answered() {
+			heard = append(heard, c.link.peer)
+		}
+	}
+	return voters.Majority(heard) && o.salvaged() && (adopted || o.harmless()) // 2
+}
+
+// advance takes an order as far as it can go without writing an item.
+func (o *order) advance() {
+	sc := o.entry.scope
+	s := sc.s
+	if o.stage < enacted {
+		switch wanted := o.entry.own() && o.signerLive() && (o.byAdmin() || o.harmless()); {
+		case o.inForce():
+			if _, err := s.n.append(flat.AppendKey(flat.AppendKey(meta(tagEnacted, s.id, 64), sc.id), o.entry.id)); err == nil {
+				o.take(enacted)
+				o.condemn()
+			}
+		case wanted && o.stage == proposed:
+			o.take(hidden)
+			o.condemn()
+		case !wanted && o.stage == hidden:
+			o.withdraw()
+		}
+	}
+	if s.due(o.graceUntil) {
+		o.graceUntil = time.Time{}
+		o.condemn()
+	} else if o.stage == enacted && !o.told && o.salvaged() {
+		o.condemn()
+	}
+	if o.stage == enacted && o.graceUntil.IsZero() && o.unheard == 0 && o.told {
+		o.destroy()
+	}
+}
+
+// take moves the order to a stage in which it has effect, and lets what waited for its targets go on without them.
+func (o *order) take(to stage) {
+	sc, was := o.entry.scope, o.stage
+	if o.stage = to; was != proposed {
+		return
+	}
+	switch o.Extent {
+	case item.WholeScope:
+		sc.erasures.whole = append(sc.erasures.whole, o)
+	case item.WholeDocument:
+		o.doc.whole = append(o.doc.whole, o)
+	default:
+		o.doc.addGhosts(o)
+	}
+	if o.Extent == item.Thinned && o.doc.hasOwnUnspared() {
+		o.graceUntil = sc.s.wakeIn(mergeGrace)
+	}
+	sc.s.retryWaiting()
+}
+
+// retryWaiting tries again the items that lack another, which may now be known to be erased.
+func (s *space) retryWaiting() {
+	for _, pi := range s.parked.list {
+		s.parked.arrived(pi.missing[0])
+	}
+	var waiting []stored
+	for _, list := range s.stranded {
+		waiting = append(waiting, list...)
+	}
+	s.stranded = nil
+	slices.SortFunc(waiting, byRef)
+	for _, st := range waiting {
+		s.restore(st)
+	}
+	if len(waiting) > 0 && s.graph != nil {
+		for _, sc := range s.scopes {
+			sc.review(nil)
+		}
+	}
+}
+
+// condemn takes the order's targets out of the index, and tells the observer, which may have blobs to salvage.
+func (o *order) condemn() {
+	sc := o.entry.scope
+	docs := []*document{o.doc}
+	if o.doc == nil {
+		docs = slices.Clone(sc.documents)
+	}
+	if o.told = o.salvaged(); o.graceUntil.IsZero() {
+		var heads []*entry
+		if o.entry.own() && o.Extent == item.Listed {
+			heads = o.doc.heads
+		}
+		uncovered := latestOf(slices.Clone(heads), func(*entry) bool { return false }, func(e *entry) bool { return !o.doc.erasedID(e.id) })
+		sc.remove(docs)
+		sc.vouch(slices.DeleteFunc(uncovered, func(e *entry) bool { return e.supported })) // A departed writer's text becomes current again.
+	}
+	for _, d := range docs {
+		o.unheard++
+		d.announceErasure(func() {
+			o.unheard--
+			sc.erasures.retry.start(sc.s, 0)
+		})
+	}
+}
+
+func (d *document) announceErasure(handled func()) {
+	s := d.scope.s
+	s.n.emit(Event{Kind: ItemsErased, Space: s.id, Scope: d.scope.id, Resource: d.id, handled: handled})
+}
+
+// withdraw undoes this device's own order, which will not come into force.
+func (o *order) withdraw() {
+	sc := o.entry.scope
+	o.stage, o.graceUntil, sc.erasures.whole = proposed, time.Time{}, remove(sc.erasures.whole, o)
+	if o.doc != nil {
+		o.doc.whole = remove(o.doc.whole, o)
+		for _, t := range o.Targets {
+			g := o.doc.ghosts[t.ID]
+			g.by = remove(slices.Clone(g.by), o) // Ghosts share their lists.
+		}
+	}
+	sc.bringBack()
+}
+
+// destroy has the store remove the targets, unless this device has yet to salvage what its own versions need.
+func (o *order) destroy() {
+	sc := o.entry.scope
+	if o.doc != nil && o.doc.hasOwnUnspared() && sc.vouchLevel() == authority.Write {
+		if sc.s.n.reached(sc.erasures.retry.at) {
+			o.doc.announceErasure(nil)
+		}
+		return
+	}
+	var job erasure
+	sc.erasures.limbo = slices.DeleteFunc(sc.erasures.limbo, func(e *entry) bool {
+		doomed := slices.Contains(e.doc.ordersOn(e.id), o) && o.reaches(e.signer.device)
+		if doomed {
+			job.refs = append(job.refs, e.refs()...)
+			e.doc.forget(e)
+			sc.s.n.audit(Audit{Kind: AuditDestroyed, Space: sc.s.id, Scope: sc.id, ID: e.id})
+		}
+		return doomed
+	})
+	o.stage = sweeping
+	job.done = func() {
+		o.stage = destroyed
+		sc.erasures.retry.start(sc.s, 0)
+		sc.s.n.stepped.fire()
+	}
+	sc.s.n.erase(job)
+}
+
+// owesReport reports whether this node should say that it has carried the order out. A host's word is what
+// other peers act on. An admin's stands in for a signer and hosts that are gone. The rest tell who is done.
+func (o *order) owesReport() bool {
+	sc := o.entry.scope
+	s := sc.s
+	if o.reportedBy(func(e *entry) bool { return e.own() && e.signerHas(authority.Hold, s.graph.Heads()) }) {
+		return false
+	}
+	if s.host || o.Extent != item.Thinned && s.reportsErasures() {
+		return true
+	}
+	return s.graph.DeviceLevel(s.n.self, sc.id) == authority.Admin && !o.reportedBy(byLiveHost) && !o.signerLive() && !o.reportedBy(byLiveAdmin)
+}
+
+// reportsErasures reports whether the space is small enough for every device to hold every other's report.
+func (s *space) reportsErasures() bool { return len(s.graph.Members()) <= maxReportingDevices }
+
+func (sc *scope) report(done []item.ID) error {
+	level := authority.Hold
+	if sc.s.graph.DeviceLevel(sc.s.n.self, sc.id) == authority.Admin {
+		level = authority.Admin
+	}
+	for batch := range slices.Chunk(done, item.MaxLinks) {
+		stamp, err := sc.stamp(level)
+		if err != nil {
+			return err
+		}
+		it, err := item.Sign(sc.s.n.cfg.Device, item.Body{Stamp: stamp, Kind: item.Erased, Needs: batch})
+		if err == nil {
+			err = sc.s.publish(it, nil, false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// advanceErasures follows anything that may have brought an erasure into force.
+func (sc *scope) advanceErasures() {
+	for i := 0; i < len(sc.erasures.open); i++ {
+		sc.erasures.open[i].advance()
+	}
+}
+
+func (sc *scope) tickErasures() {
+	s, x := sc.s, &sc.erasures
+	if len(x.orders) == 0 || !sc.held {
+		return
+	}
+	if x.reviewedAt != s.lastCut { // A cut can leave one without a backer.
+		x.reviewedAt, x.open = s.lastCut, nil
+		for _, e := range sc.entries {
+			if o := x.orders[e.id]; o != nil {
+				x.open = append(x.open, o)
+			}
+		}
+	} else if !s.due(x.retry.at) {
+		return
+	}
+	sc.advanceErasures()
+	var done []item.ID
+	for _, o := range x.open {
+		if o.stage == destroyed && o.owesReport() {
+			done = append(done, o.entry.id)
+		}
+	}
+	reported := sc.report(done) == nil
+	x.open = slices.DeleteFunc(x.open, func(o *order) bool { return o.stage == destroyed && reported })
+	waitsForHosts := func(o *order) bool { return s.host && o.stage == proposed && s.n.now.Sub(o.came) < retryEvery }
+	switch x.retry = (backoff{wait: x.retry.wait}); {
+	case slices.ContainsFunc(x.open, waitsForHosts):
+		x.retry.start(s, reportEvery)
+	case len(x.open) > 0:
+		x.retry.again(s)
+	}
+}
+
+// resumeErasures finishes, at the start, those that were in force and hides this device's own again.
+func (s *space) resumeErasures() {
+	for _, sc := range s.scopes {
+		for _, o := range sc.erasures.open {
+			o.told = o.stage == enacted && !sc.holdsTargetsOf(o) && (o.doc == nil || len(o.doc.unspared()) == 0)
+			if o.stage == enacted && !o.told {
+				o.condemn()
+			}
+		}
+		sc.advanceErasures()
+	}
+}
+
+func (sc *scope) holdsTargetsOf(o *order) bool {
+	switch o.Extent {
+	case item.WholeScope:
+		return slices.ContainsFunc(sc.entries, func(e *entry) bool { return e.doc != nil })
+	case item.WholeDocument:
+		return o.doc.items > 0
+	}
+	return slices.ContainsFunc(o.Targets, func(t item.Target) bool { return sc.s.items[t.ID] != nil })
+}

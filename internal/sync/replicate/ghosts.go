@@ -1,0 +1,374 @@
+package replicate
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+// An erased item leaves the index and the digest altogether. A ghost stays, so that
+// the versions which name it can be placed: they are linked to its nearest ancestors that are here.
+
+// ghost is what is known of an item that an erasure lists.
+type ghost struct {
+	parents []item.ID
+	by      []*order
+	// held is the item, while it is in limbo.
+	held *entry
+}
+
+// remains is what erasures have left of a document.
+type remains struct {
+	// items counts the document's entries in the index.
+	items  int
+	ghosts map[item.ID]*ghost
+	// whole are the orders for all of it that are hidden or in force.
+	whole []*order
+	// signedParents are those of the versions whose links pass over a ghost.
+	signedParents map[item.ID][]item.ID
+	// salvaged finds the copies of erased items' blobs, the first to have come first.
+	salvaged map[item.Origin][]place
+	// spared are the versions that build on a ghost and are known to have all their blobs. Until then they are exposed.
+	spared  map[item.ID]bool
+	exposed []*entry
+}
+
+// place is one blob of a held item.
+type place struct {
+	carrier *entry
+	index   int
+}
+
+func byRef(a, b stored) int { return cmp.Compare(a.ref, b.ref) }
+
+// find returns one of the document's items that is on disk, in the index or in limbo.
+func (d *document) find(id item.ID) *entry {
+	if e := d.scope.s.items[id]; e != nil && e.doc == d {
+		return e
+	} else if g := d.ghosts[id]; g != nil {
+		return g.held
+	}
+	return nil
+}
+
+// ordersOn returns the orders, hidden or in force, that name an item or all around it.
+func (d *document) ordersOn(id item.ID) []*order {
+	orders := slices.Concat(d.scope.erasures.whole, d.whole)
+	if g := d.ghosts[id]; g != nil {
+		orders = append(orders, g.by...)
+	}
+	return orders
+}
+
+func (d *document) erasedID(id item.ID) bool { return d == nil || len(d.ordersOn(id)) > 0 }
+
+// condemns reports whether an item by some author is to be destroyed.
+func (d *document) condemns(id item.ID, author identity.DeviceID) bool {
+	return slices.ContainsFunc(d.ordersOn(id), func(o *order) bool { return o.reaches(author) })
+}
+
+// condemns reports whether an item, which need not be held, has been erased.
+func (sc *scope) condemns(it *item.Item) bool {
+	if !it.Kind.OfDocument() || len(sc.erasures.orders) == 0 {
+		return false
+	}
+	return cmp.Or(sc.s.documents[it.Resource], &document{scope: sc}).condemns(it.ID, it.Author)
+}
+
+func (d *document) addGhosts(o *order) {
+	for _, id := range o.Spared {
+		put(&d.spared, id, true)
+	}
+	alone := []*order{o}
+	for _, t := range o.Targets {
+		if g := d.ghosts[t.ID]; g != nil {
+			g.by = append(slices.Clip(g.by), o)
+		} else {
+			put(&d.ghosts, t.ID, &ghost{parents: t.Parents, by: alone})
+		}
+	}
+	for _, e := range d.versions {
+		d.expose(e, d.parentsOf(e))
+	}
+}
+
+// isGhost reports whether an item is passed over, being erased and not in the index.
+func (d *document) isGhost(id item.ID) bool {
+	return d != nil && d.ghosts[id] != nil && len(d.ghosts[id].by) > 0 && d.scope.s.items[id] == nil
+}
+
+// parentsOf returns the parents that a version was signed with.
+func (d *document) parentsOf(e *entry) []item.ID {
+	if signed := d.signedParents[e.id]; signed != nil {
+		return signed
+	}
+	return ids(e.links)
+}
+
+// lineage follows parents through ghosts. It returns the nearest ancestors that are not ghosts, in
+// the order of the parents, and for each the length of the longest way to it.
+func (d *document) lineage(parents []item.ID) (nearest []item.ID, steps map[item.ID]uint32, toRoot uint32) {
+	type visit struct {
+		id   item.ID
+		next int
+	}
+	var finished []item.ID
+	seen := map[item.ID]bool{}
+	parentsOf := func(depth int, id item.ID) []item.ID {
+		if depth == 0 {
+			return parents
+		}
+		return d.ghosts[id].parents
+	}
+	for stack := []visit{{}}; len(stack) > 0; {
+		top := &stack[len(stack)-1]
+		list := parentsOf(len(stack)-1, top.id)
+		if top.next == len(list) {
+			finished, stack = append(finished, top.id), stack[:len(stack)-1]
+			continue
+		}
+		id := list[top.next]
+		if top.next++; seen[id] {
+			continue
+		}
+		if seen[id] = true; d.isGhost(id) {
+			stack = append(stack, visit{id: id})
+		} else {
+			nearest = append(nearest, id)
+		}
+	}
+	steps = make(map[item.ID]uint32, len(seen))
+	slices.Reverse(finished)
+	for i, id := range finished {
+		toRoot = max(toRoot, steps[id])
+		for _, parent := range parentsOf(i, id) {
+			steps[parent] = max(steps[parent], steps[id]+1)
+		}
+	}
+	return nearest, steps, toRoot
+}
+
+// withoutGhosts returns what an item needs of the parents and other items that it names.
+func (s *space) withoutGhosts(it *item.Item) (parents, needs []item.ID) {
+	sc, d := s.byScope[it.Scope], s.documents[it.Resource]
+	switch {
+	case it.Kind == item.Erasure || it.Kind == item.Salvage || it.Kind == item.Erased:
+		return nil, nil
+	case it.Kind == item.Vouch && sc != nil && len(sc.erasures.orders) > 0: // It may name a version that is gone with no trace.
+		return nil, ids(s.entries(it.Needs))
+	case d == nil || len(d.ghosts) == 0:
+		return it.Parents, it.Needs
+	}
+	parents, _, _ = d.lineage(it.Parents)
+	return parents, slices.DeleteFunc(slices.Clone(it.Needs), d.isGhost)
+}
+
+// link ties a version to its nearest ancestors in the index. Its depth counts the ghosts between.
+func (d *document) link(e *entry, parents []item.ID) {
+	s := d.scope.s
+	if !slices.ContainsFunc(parents, d.isGhost) {
+		e.links = s.entries(parents)
+		return
+	}
+	put(&d.signedParents, e.id, parents)
+	nearest, steps, toRoot := d.lineage(parents)
+	e.links, e.depth = nil, toRoot
+	for _, parent := range s.entries(nearest) {
+		if parent.doc == d && parent.kind == item.Version && parent != e {
+			e.links, e.depth = append(e.links, parent), max(e.depth, parent.depth+steps[parent.id])
+		}
+	}
+}
+
+// expose notes a version that names an erased item, and so may lack blobs.
+func (d *document) expose(e *entry, named ...[]item.ID) {
+	if len(d.ghosts) > 0 && !d.spared[e.id] && !d.erasedID(e.id) && slices.ContainsFunc(slices.Concat(named...), d.erasedID) && !slices.Contains(d.exposed, e) {
+		d.exposed = append(d.exposed, e)
+	}
+}
+
+// unspared returns the versions that are still exposed.
+func (d *document) unspared() []*entry {
+	d.exposed = slices.DeleteFunc(d.exposed, func(e *entry) bool { return e.erased || d.spared[e.id] })
+	return d.exposed
+}
+
+func (d *document) hasOwnUnspared() bool { return slices.ContainsFunc(d.unspared(), (*entry).own) }
+
+// mayLackBlobs reports whether an item is an exposed version, or follows one by the same device.
+func (e *entry) mayLackBlobs() bool {
+	return e.doc != nil && slices.ContainsFunc(e.doc.unspared(), func(x *entry) bool {
+		return x.signer.device == e.signer.device && x.seq <= e.seq
+	})
+}
+
+func (d *document) addSalvage(e *entry, it *item.Item) {
+	for i, origin := range it.Origins() {
+		put(&d.salvaged, origin, append(d.salvaged[origin], place{e, i}))
+	}
+	for _, id := range it.Needs {
+		put(&d.spared, id, true)
+	}
+}
+
+// forget drops the last of an item that is being destroyed.
+func (d *document) forget(e *entry) {
+	delete(d.signedParents, e.id)
+	if g := d.ghosts[e.id]; g != nil && len(g.by) == 0 {
+		delete(d.ghosts, e.id)
+	} else if g != nil {
+		g.held = nil
+	}
+	if e.links = nil; e.kind != item.Salvage {
+		return
+	}
+	for origin, places := range d.salvaged {
+		if d.salvaged[origin] = slices.DeleteFunc(places, func(p place) bool { return p.carrier == e }); len(d.salvaged[origin]) == 0 {
+			delete(d.salvaged, origin)
+		}
+	}
+}
+
+// remove moves the condemned items of some documents from the index to limbo.
+func (sc *scope) remove(docs []*document) {
+	s, wanted := sc.s, make(map[*document]bool, len(docs))
+	for _, d := range docs {
+		wanted[d] = true
+	}
+	inGrace := func(o *order) bool { return !o.graceUntil.IsZero() }
+	sc.entries = slices.DeleteFunc(sc.entries, func(e *entry) bool {
+		d := e.doc
+		if !wanted[d] || !slices.ContainsFunc(d.ordersOn(e.id), func(o *order) bool { return !inGrace(o) && o.reaches(e.signer.device) }) {
+			return false
+		}
+		if d.ghosts[e.id] == nil {
+			put(&d.ghosts, e.id, &ghost{})
+		}
+		d.ghosts[e.id].held, d.ghosts[e.id].parents = e, d.parentsOf(e)
+		e.leave()
+		sc.erasures.limbo = append(sc.erasures.limbo, e)
+		return true
+	})
+	for _, c := range s.channels {
+		c.drop(func(o *outgoing) bool { return o.entry != nil && o.entry.erased })
+	}
+	for _, d := range docs {
+		d.versions = slices.DeleteFunc(d.versions, func(e *entry) bool { return e.erased })
+		for _, e := range d.versions {
+			if slices.ContainsFunc(e.links, func(parent *entry) bool { return parent.erased }) {
+				d.link(e, d.parentsOf(e))
+			}
+		}
+	}
+	sc.recountSome(docs)
+	s.stir()
+}
+
+// leave takes an entry out of everything that finds or counts it, but for its scope's and its document's lists.
+func (e *entry) leave() {
+	s := e.scope.s
+	e.setDamaged(false)
+	e.shelf().set.Remove(e.rank, e.id)
+	delete(s.items, e.id)
+	s.account(e, -1)
+	e.erased, e.doc.items = true, e.doc.items-1
+	s.n.awaited[e].fire()
+}
+
+// bringBack returns to the index the items in limbo that are no longer condemned.
+func (sc *scope) bringBack() {
+	s := sc.s
+	var docs []*document
+	sc.erasures.limbo = slices.DeleteFunc(sc.erasures.limbo, func(e *entry) bool {
+		d := e.doc
+		if d.condemns(e.id, e.signer.device) {
+			return false
+		}
+		e.erased, d.ghosts[e.id].held, s.items[e.id] = false, nil, e
+		e.shelf().set.Add(e.rank, e.id)
+		s.account(e, 1)
+		d.items++
+		if sc.entries = append(sc.entries, e); e.kind == item.Version {
+			d.versions = append(d.versions, e)
+		}
+		if e.own() {
+			s.outbox.list = remove(s.outbox.list, e)
+			s.outbox.track(e)
+		}
+		docs = append(remove(docs, d), d)
+		return true
+	})
+	slices.SortFunc(sc.entries, bySeq)
+	for _, d := range docs {
+		slices.SortFunc(d.versions, bySeq)
+		d.exposed = slices.DeleteFunc(d.exposed, func(e *entry) bool { return !slices.ContainsFunc(d.parentsOf(e), d.erasedID) })
+		d.relink()
+	}
+	sc.recountSome(docs)
+	s.compareAll(sc.main, 0)
+}
+
+// relink follows the return of a version that others had passed over.
+func (d *document) relink() {
+	for _, e := range d.versions {
+		if signed := d.signedParents[e.id]; signed != nil {
+			d.link(e, signed)
+		}
+	}
+}
+
+// recountSome works out the support of some documents afresh, and tells of those whose heads changed.
+func (sc *scope) recountSome(docs []*document) {
+	former := make(map[*document][]*entry, len(docs))
+	for _, d := range docs {
+		former[d], d.heads, d.setAside = d.heads, nil, len(d.versions)
+		for _, e := range d.versions {
+			e.supported = false
+		}
+	}
+	for _, e := range sc.entries {
+		if e.kind == item.Vouch {
+			e.links = slices.DeleteFunc(e.links, func(version *entry) bool {
+				if version.erased && version.doc.find(version.id) != nil {
+					put(&sc.erasures.vouchers, version.id, append(sc.erasures.vouchers[version.id], e))
+				}
+				return version.erased
+			})
+		} else if _, wanted := former[e.doc]; !wanted {
+			continue
+		}
+		e.claimVouches()
+		e.lend()
+	}
+	for _, d := range docs {
+		if !slices.Equal(d.heads, former[d]) && len(d.versions) > 0 {
+			d.announceChange()
+		}
+	}
+}
+
+// awaitVouched remembers which of a vouch's versions are not here.
+func (e *entry) awaitVouched(named []item.ID) {
+	x := &e.scope.erasures
+	for _, id := range named {
+		if e.scope.s.items[id] == nil {
+			put(&x.vouchers, id, append(x.vouchers[id], e))
+		}
+	}
+}
+
+// claimVouches gives a version the support of the vouches that came before it.
+func (e *entry) claimVouches() {
+	x := &e.scope.erasures
+	if e.kind != item.Version || x.vouchers[e.id] == nil {
+		return
+	}
+	for _, vouch := range x.vouchers[e.id] {
+		if vouch.links = append(vouch.links, e); e.scope.s.graph != nil {
+			vouch.lend()
+		}
+	}
+	delete(x.vouchers, e.id)
+}

@@ -1,0 +1,93 @@
+package replicate
+
+import (
+	"slices"
+
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/store"
+)
+
+// maxStateMarks is how many marks of saved writes a space keeps before it replaces them with a summary.
+const maxStateMarks = 512
+
+// stateMarks are the entries in the store that say which of this node's writes are saved or replicated.
+type stateMarks struct {
+	refs []store.Ref
+	// early has, while the store is read, what they say of items that still wait for an erasure to place them.
+	early map[item.ID]metaTag
+	// summarised is where in the store the latest summary is. All own items before it that it does not except are replicated.
+	summarised store.Ref
+	excepted   map[item.ID]bool
+}
+
+// markState stores that some of this node's writes are saved, or replicated.
+func (s *space) markState(tag metaTag, list []item.ID) {
+	for batch := range slices.Chunk(list, item.MaxLinks) {
+		if ref, err := s.n.append(stateMark(tag, s.id, batch)); err == nil { // Its loss only costs a repeated question.
+			s.outbox.marks.refs = append(s.outbox.marks.refs, ref)
+		}
+	}
+	if len(s.outbox.marks.refs) >= maxStateMarks && len(list) > 0 {
+		s.summariseMarks()
+	}
+}
+
+// summariseMarks replaces the marks with one that lists the few writes which are not replicated.
+func (s *space) summariseMarks() {
+	var open, saved []item.ID
+	for _, sc := range s.scopes {
+		for _, e := range sc.erasures.limbo {
+			if e.own() && !e.replicated {
+				open = append(open, e.id)
+			}
+		}
+	}
+	for _, e := range s.outbox.list {
+		if len(open) > maxStateMarks {
+			return
+		} else if e.replicated || e.erased {
+			continue
+		}
+		if open = append(open, e.id); e.saved {
+			saved = append(saved, e.id)
+		}
+	}
+	if len(s.stranded) > 0 || len(open) > maxStateMarks {
+		return
+	}
+	ref, err := s.n.append(stateMark(tagAllReplicatedBut, s.id, open))
+	if err != nil {
+		return
+	}
+	old := s.outbox.marks.refs
+	s.outbox.marks.refs = []store.Ref{ref}
+	s.markState(tagSaved, saved)
+	s.n.erase(erasure{refs: old})
+}
+
+// restoreState reads a mark at the start.
+func (s *space) restoreState(tag metaTag, ref store.Ref, list []item.ID) {
+	m := &s.outbox.marks
+	m.refs = append(m.refs, ref)
+	if tag == tagAllReplicatedBut {
+		m.summarised, m.excepted = ref, nil
+		for _, id := range list {
+			put(&m.excepted, id, true)
+		}
+		return
+	}
+	for _, id := range list {
+		if e := s.items[id]; e != nil {
+			e.saved, e.replicated = true, e.replicated || tag == tagReplicated
+		} else if len(s.stranded) > 0 {
+			put(&m.early, id, max(tag, m.early[id]))
+		}
+	}
+}
+
+// applyMarks gives one of this node's items what the marks said of it and could not apply at the time.
+func (s *space) applyMarks(e *entry) {
+	m := &s.outbox.marks
+	e.replicated = e.replicated || m.early[e.id] == tagReplicated || e.ref < m.summarised && !m.excepted[e.id]
+	e.saved = e.saved || e.replicated || m.early[e.id] == tagSaved
+}

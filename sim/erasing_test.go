@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// erasure is one that a user asked for: of a version, or of its whole document.
+type erasure struct {
+	by    *peer
+	of    *write
+	whole bool
+	// covers are the versions that it must destroy.
+	covers []item.ID
+	items  []item.ID
+	// confirmed is set once its author's peer has said so.
+	confirmed bool
+}
+
+func (s *space) tryErase(by *peer, of *write, whole bool) (x *erasure, err error) {
+	defer by.settle()
+	x = &erasure{by: by, of: of, whole: whole, covers: []item.ID{of.entry.Version}}
+	if whole {
+		x.covers = nil
+		for _, r := range by.node.History(s.id, of.entry.Resource) {
+			x.covers = append(x.covers, r.ID)
+		}
+		x.items, err = by.vault.EraseDocument(s.w.t.Context(), of.entry.Scope, of.entry.Resource)
+	} else {
+		x.items, err = by.vault.EraseVersions(s.w.t.Context(), of.entry.Scope, of.entry.Resource, x.covers)
+	}
+	if len(x.items) > 0 {
+		s.w.logf("%s erases %.6s by %.6s, whole: %t", by, of.entry.Version, x.items, whole)
+		s.erasures = append(s.erasures, x)
+	}
+	return x, err
+}
+
+func (s *space) erase(by *peer, of *write, whole bool) *erasure {
+	s.w.t.Helper()
+	x, err := s.tryErase(by, of, whole)
+	s.w.must(err)
+	return x
+}
+
+func (x *erasure) progress() replicate.Progress {
+	if x.by.running() {
+		for _, p := range x.by.node.Erasures(x.of.entry.Scope.Space) {
+			if p.Erasure == x.items[0] {
+				return p
+			}
+		}
+	}
+	return replicate.Progress{}
+}
+
+func (x *erasure) isConfirmed() bool {
+	x.confirmed = x.confirmed || x.progress().Confirmed
+	return x.confirmed
+}
+
+func (s *space) mayBeErased(wr *write) bool {
+	return slices.ContainsFunc(s.erasures, func(x *erasure) bool {
+		return x.of == wr || x.whole && x.of.entry.Resource == wr.entry.Resource
+	})
+}
+
+// mayLackErasedBlobs reports whether a write was never saved, and its author can no longer salvage what an erasure took from it.
+func (s *space) mayLackErasedBlobs(wr *write) bool {
+	return !wr.isSaved() && slices.ContainsFunc(s.erasures, func(x *erasure) bool { return x.of.entry.Resource == wr.entry.Resource }) &&
+		(wr.author.disks > 0 || !wr.author.has(s.id, wr.entry.Version) || s.owner.graphs[s.id].DeviceLevel(wr.author.id, wr.entry.Scope.ID) < authority.Write)
+}
+
+// unfinishedErasure describes a confirmed erasure that some peer has not carried out, if there is one.
+func (s *space) unfinishedErasure() string {
+	for _, x := range s.erasures {
+		if !x.isConfirmed() {
+			continue
+		}
+		for _, p := range s.w.peers {
+			if p.node != nil && !p.hostile && slices.ContainsFunc(x.covers, func(id item.ID) bool { return p.has(s.id, id) }) {
+				return fmt.Sprintf("%s still has what %.6s erased", p, x.items)
+			}
+		}
+		if waiting := x.progress().Waiting; len(waiting) > 0 {
+			return fmt.Sprintf("%s has not reported %.6s", s.w.byID[waiting[0]], x.items)
+		}
+	}
+	return ""
+}
+
+// edit writes a version that shares most of its chunks with another.
+func (s *space) edit(by *peer, base *write) (*write, error) {
+	content := slices.Clone(base.content)
+	for i, at := 0, s.w.rand.IntN(len(content)); i < 8 && at+i < len(content); i++ {
+		content[at+i] = byte(s.w.rand.Uint32())
+	}
+	return s.tryPut(by, base.entry.Scope.ID, base.entry.Path, content)
+}
+
+func playErasing(t *testing.T, seed uint64) {
+	t.Helper()
+	r := newSchedule(t, seed, int(seed%3/2), pace(seed%2))
+	r.erasing = true
+	r.play()
+}
+
+// editOrErase adds to a schedule versions that share chunks, and erasures of those and of whole documents.
+func (r *schedule) editOrErase() {
+	w := r.w
+	for _, x := range r.erasures {
+		x.isConfirmed()
+	}
+	actor := pick(w, r.people)
+	if len(r.writes) == 0 || !actor.running() {
+		return
+	}
+	recent := pick(w, r.writes[max(0, len(r.writes)-6):])
+	switch n := w.rand.IntN(20); {
+	case n < 2:
+		_, _ = r.tryWrite(actor, r.root, fmt.Sprint("story", w.rand.IntN(3)), pick(w, []int{60_000, 60_000, 400_000}))
+	case n < 10:
+		_, _ = r.edit(actor, recent)
+	case n < 16:
+		if by := pick(w, []*peer{actor, recent.author, r.owner}); by.running() {
+			_, _ = r.tryErase(by, recent, n == 15)
+		}
+	}
+}
