@@ -14,6 +14,8 @@ const (
 	// EventDocument is a change of a document's current version without a new
 	// version, because one was set aside or vouched for.
 	EventDocument EventKind = "document"
+	// EventErased is the destruction of some versions of a document. With Deleted, nothing of it is left.
+	EventErased EventKind = "erased"
 	// EventState is one of this device's writes becoming saved or replicated.
 	EventState EventKind = "state"
 	// EventAccess is the arrival of authority records; the first marks a new space.

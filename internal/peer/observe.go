@@ -52,6 +52,8 @@ func (p *Peer) observeVault(e vault.Event) {
 		p.watchers.Publish(events.Happening{Kind: schema.EventVersion, Scope: e.Scope, Resource: e.Resource, Version: e.Version, Device: e.Author})
 	case vault.Changed:
 		p.watchers.Publish(events.Happening{Kind: schema.EventDocument, Scope: e.Scope, Resource: e.Resource})
+	case vault.Erased:
+		p.watchers.Publish(events.Happening{Kind: schema.EventErased, Scope: e.Scope, Resource: e.Resource})
 	case vault.NoteChanged:
 		p.catalog.Forget(e.Scope.Space)
 		if e.Topic != (note.Member{}).Topic() {

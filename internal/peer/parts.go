@@ -8,6 +8,7 @@ import (
 	"harborline/internal/app/devices"
 	"harborline/internal/app/disclosure"
 	"harborline/internal/app/documents"
+	"harborline/internal/app/erasing"
 	"harborline/internal/app/events"
 	"harborline/internal/app/following"
 	"harborline/internal/app/hosting"
@@ -51,6 +52,7 @@ type parts struct {
 	disclosure  *disclosure.Checker
 	Publishing  *publishing.Service
 	Documents   *documents.Service
+	Erasing     *erasing.Service
 	Following   *following.Service
 	Invitations *invitations.Service
 	Devices     *devices.Service
@@ -79,6 +81,7 @@ func newParts() parts {
 		disclosure:  new(disclosure.Checker),
 		Publishing:  new(publishing.Service),
 		Documents:   new(documents.Service),
+		Erasing:     new(erasing.Service),
 		Following:   new(following.Service),
 		Invitations: new(invitations.Service),
 		Devices:     new(devices.Service),
@@ -180,6 +183,10 @@ func (p *Peer) wireParts(kept tables) {
 		Device: p.device, Node: p.node, Role: p.role, Settling: p.settling, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Arrival: p.Arrival, Names: p.Names, Finder: p.finder, Progress: p.Progress,
 		Disclosure: p.disclosure, Publishing: p.Publishing,
+	}
+	*p.Erasing = erasing.Service{
+		Node: p.node, Vault: p.vault,
+		Life: p.life, Catalog: p.catalog, Names: p.Names, Finder: p.finder, Publishing: p.Publishing,
 	}
 	*p.Following = following.Service{
 		Dialer: dialer, Home: p.home, Mesh: p.mesh,

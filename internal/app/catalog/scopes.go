@@ -9,6 +9,7 @@ import (
 	"harborline/internal/app/visible"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 	"harborline/schema"
 )
 
@@ -22,7 +23,15 @@ func (c *Catalog) DescribeScopes(space authority.SpaceID) []schema.Scope {
 		}
 		return scopes, nil
 	})
-	return scopes
+	return slices.DeleteFunc(scopes, func(scope schema.Scope) bool {
+		id, _ := authority.ParseScopeID(scope.Scope)
+		return c.Deleted(vault.Scope{Space: space, ID: id}) || scope.Public && c.Deleted(RootOf(space))
+	})
+}
+
+// Deleted reports whether an owner has deleted a scope. It is then not listed, and its name is free.
+func (c *Catalog) Deleted(scope vault.Scope) bool {
+	return c.Node.WasErased(scope.Space, scope.ID, item.ResourceID{})
 }
 
 // DescribeScope describes one scope.
@@ -50,7 +59,7 @@ func (c *Catalog) KnowsNames(space authority.SpaceID) bool {
 // SpacesCalled returns the spaces that have a name.
 func (c *Catalog) SpacesCalled(name string) []authority.SpaceID {
 	return slices.DeleteFunc(c.Node.Spaces(), func(space authority.SpaceID) bool {
-		return c.ScopeNames(space)[space.Root()] != name
+		return c.ScopeNames(space)[space.Root()] != name || c.Deleted(RootOf(space))
 	})
 }
 
@@ -70,7 +79,9 @@ func (c *Catalog) GroupsIn(parent vault.Scope) (groups []authority.ScopeID) {
 // GroupsCalled returns the groups in a scope that have a name.
 func (c *Catalog) GroupsCalled(parent vault.Scope, name string) []authority.ScopeID {
 	names := c.ScopeNames(parent.Space)
-	return slices.DeleteFunc(c.GroupsIn(parent), func(group authority.ScopeID) bool { return names[group] != name })
+	return slices.DeleteFunc(c.GroupsIn(parent), func(group authority.ScopeID) bool {
+		return names[group] != name || c.Deleted(vault.Scope{Space: parent.Space, ID: group})
+	})
 }
 
 // ScopePath returns SPACE/GROUP..., without the closed groups on the way, and with an ID in place of each unknown name.

@@ -212,6 +212,8 @@ func (w *Watch) describe(h *Happening) schema.Event {
 		event.Version, event.Path, event.Size, event.Deleted = entry.Version.String(), entry.Path, entry.Size, entry.Deleted
 	}
 	switch {
+	case h.Kind == schema.EventErased:
+		event.Deleted = s.Node.WasErased(h.Scope.Space, h.Scope.ID, h.Resource)
 	case h.Kind == schema.EventState && err == nil:
 		event.State = describe.State(s.Node.State(h.Scope.Space, entry.Version))
 	case h.Kind == schema.EventVersion && w.opts.Chunks:

@@ -58,6 +58,8 @@ type folder struct {
 	// handovers are the documents that may be moving to another folder, and moved those that have.
 	handovers map[item.ResourceID]handover
 	moved     []item.ResourceID
+	// scrubbed is set while the index is known to have no trace of an erased document.
+	scrubbed bool
 	// left is set once the files of a lost scope have been removed.
 	left bool
 	// view is nil while the folder is paused or its scope is lost.
@@ -237,6 +239,9 @@ func (f *folder) sync(m mail) error {
 		return f.ctx.Err() // the next batch of downloads syncs anyway
 	}
 	if err := f.flush(nil); err != nil {
+		return err
+	}
+	if err := f.scrub(); err != nil {
 		return err
 	}
 	return f.settleFormer()

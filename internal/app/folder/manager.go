@@ -195,6 +195,11 @@ func (m *Manager) HandleVault(e vault.Event) {
 	for _, f := range m.siblings() {
 		if f.scope == e.Scope && (e.Kind == vault.Readable || e.Kind == vault.Changed) {
 			f.inbox.post(func(m *mail) { m.tell(e.Resource) })
+		} else if f.scope == e.Scope && e.Kind == vault.Erased {
+			f.inbox.post(func(m *mail) {
+				m.tell(e.Resource)
+				m.retry, m.calls = true, append(m.calls, func() { f.scrubbed = false })
+			})
 		}
 	}
 }

@@ -70,7 +70,11 @@ func (f *folder) pull() error {
 	if len(removals) > 0 {
 		// They free names, so what is left is planned again afterwards.
 		f.more = true
-		return f.takeAway(removals, false)
+		others, err := f.takeAwayErased(removals)
+		if err != nil {
+			return err
+		}
+		return f.takeAway(others, false)
 	}
 	for _, d := range downloads {
 		d.temp = tempName()
@@ -132,7 +136,7 @@ func (f *folder) plan(resource item.ResourceID) (*removal, *download, error) {
 		}
 		return nil, nil, nil
 	}
-	if stays {
+	if fate, _ := f.fate(r); stays && fate != replicate.Erased {
 		return nil, &download{task: task{name: r.Name}, doc: *doc, was: r}, nil
 	}
 	if name != "" && name != doc.path && f.isLeaving(f.catalog.holder(doc.path)) {
@@ -150,6 +154,9 @@ func (f *folder) isSaved(version item.ID) bool {
 // wiped, or this device's own version was set aside, that may not be so. Then
 // the file becomes an unsent edit of the last version that others had.
 func (f *folder) checkFooting(r *record) (bool, error) {
+	if fate, _ := f.fate(r); fate != replicate.Untouched {
+		return true, nil
+	}
 	entry, err := f.vault().Stat(f.scope, r.Resource, r.Version)
 	if err == nil && (entry.Author != f.device() || !f.isSetAside(r.Resource, r.Version)) {
 		return true, nil

@@ -270,6 +270,8 @@ func (f *folder) pushed(u *upload) {
 		}
 	case errors.Is(u.err, vault.ErrMoved) && u.was != nil:
 		f.holdMoved(u)
+	case errors.Is(u.err, errMadeFromErased):
+		f.holdErased(u)
 	case errors.Is(u.err, errCutShort) && u.was.Cut != u.sum:
 		cut := *u.was
 		cut.Cut = u.sum

@@ -13,6 +13,7 @@ import (
 func (f *folder) recognise(u *upload) {
 	was := u.was
 	switch {
+	case f.rebase(u):
 	case was == nil:
 		if rival := f.catalog.holder(u.name); !f.isLeaving(rival) {
 			u.rival = rival

@@ -147,7 +147,8 @@ func copySeed(origin item.ID) [32]byte {
 	return sha256.Sum256(append([]byte("harborline conflict copy"), origin[:]...))
 }
 
-func (s Settler) copyOf(origin item.ID, in vault.Scope) (vault.Entry, error) {
+// ConflictCopy returns the document that was made of a version which lost a conflict.
+func (s Settler) ConflictCopy(in vault.Scope, origin item.ID) (vault.Entry, error) {
 	return s.Vault.Stat(in, item.AnchorOf(in.Space, in.ID).Resource(copySeed(origin)), item.ID{})
 }
 
@@ -157,7 +158,7 @@ func (j *joiner) saveCopy(loser *draft, in vault.Scope, beside string) (vault.En
 	if err != nil {
 		return vault.Entry{}, err
 	}
-	if made, err := j.copyOf(origin, in); err == nil {
+	if made, err := j.ConflictCopy(in, origin); err == nil {
 		return made, nil
 	}
 	content, err := j.Vault.Open(loser.Scope, loser.Resource, loser.Version)
@@ -182,7 +183,7 @@ func (s Settler) Copies(ctx context.Context, version vault.Entry) (copies []Copy
 	for _, parent := range version.Parents[:min(len(version.Parents), MaxHeads)] {
 		if d, err := j.load(parent); err == nil {
 			origin, _ := j.origin(d) // on failure it is the parent, which has no copy
-			if made, err := s.copyOf(origin, version.Scope); err == nil && !made.Deleted {
+			if made, err := s.ConflictCopy(version.Scope, origin); err == nil && !made.Deleted {
 				copies = append(copies, Copy{parent, made})
 			}
 		}

@@ -174,7 +174,7 @@ func (s *Service) List() []schema.Space {
 	s.Arrival.AwaitSpaces()
 	spaces := []schema.Space{}
 	for _, space := range s.Node.Spaces() {
-		if s.Catalog.Membership(space) == authority.Member {
+		if s.Catalog.Membership(space) == authority.Member && !s.Catalog.Deleted(catalog.RootOf(space)) {
 			spaces = append(spaces, s.describeSpace(space))
 		}
 	}

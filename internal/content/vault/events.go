@@ -55,8 +55,10 @@ func (v *Vault) Handle(e replicate.Event) {
 			s.touch(e.Resource)
 			v.config.Observe(Event{Kind: Changed, Scope: id, Resource: e.Resource})
 		}
-	case replicate.ItemsErased:
-		v.itemsErased(id, e.Resource)
+	case replicate.ItemsErased, replicate.SalvageWanted:
+		if v.itemsErased(id, e.Resource) && e.Kind == replicate.ItemsErased {
+			v.config.Observe(Event{Kind: Erased, Scope: id, Resource: e.Resource})
+		}
 	case replicate.RecordsAdded:
 		if len(e.Records) == 0 {
 			v.spaceFound(e.Space)

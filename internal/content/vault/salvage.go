@@ -54,17 +54,18 @@ func (x *salvager) flush(spared []item.ID) error {
 }
 
 // itemsErased forgets what was read of erased items, and saves what others need of them.
-func (v *Vault) itemsErased(in Scope, resource item.ResourceID) {
+// It reports whether this device may read them.
+func (v *Vault) itemsErased(in Scope, resource item.ResourceID) bool {
 	v.recent.drop(in)
 	s, err := v.scope(in)
 	if err != nil {
-		return
+		return false
 	}
 	s.touch(resource)
 	if v.level(in, v.me) >= authority.Write {
 		v.report("keep what later versions need of erased ones", s.rescue(resource))
 	}
-	v.config.Observe(Event{Kind: Erased, Scope: in, Resource: resource})
+	return true
 }
 
 // rescue salvages what an eraser left out, because it had not seen a version or because it lied.

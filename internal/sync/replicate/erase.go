@@ -25,6 +25,8 @@ var (
 const (
 	// maxReportingDevices is the largest space in which devices report what they have erased. Hosts always do.
 	maxReportingDevices = 1024
+	// hostsDecideWithin is how long hosts that are in step may take over an erasure that they hold.
+	hostsDecideWithin = 20 * time.Second
 	// mergeGrace is how long a device keeps thinned saves that it has built on unseen, to merge its work exactly.
 	mergeGrace = 45 * time.Second
 )
@@ -237,7 +239,7 @@ func (sc *scope) noteForErasures(e *entry) {
 			sc.recountSome([]*document{d})
 		}
 		if slices.Contains(d.exposed, e) {
-			d.announceErasure(nil)
+			d.announce(SalvageWanted, nil)
 		}
 	}
 	if e.kind != item.Part && len(sc.erasures.open) > 0 && (e.kind != item.Version || !e.own() && !sc.s.host) {

@@ -7,6 +7,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 )
 
@@ -47,6 +48,8 @@ type order struct {
 	came    time.Time
 	// graceUntil is set while thinned saves stay, because this device has work to merge that builds on them.
 	graceUntil time.Time
+	// decidedBy is when the hosts will have acted on this device's order, if they are going to.
+	decidedBy time.Time
 	// unheard counts the events about it that the observer has yet to finish with.
 	unheard int
 	// told is set once one of those has come after its salvage, so that the observer could see what is still missing.
@@ -194,12 +197,37 @@ func (o *order) inForce() bool {
 	return voters.Majority(heard) && o.salvaged() && (adopted || o.harmless()) // 2
 }
 
+// passedOver reports whether the hosts have had this device's order for a while, and have not acted on it.
+func (o *order) passedOver() bool {
+	s := o.entry.scope.s
+	onItsWay := func(e *entry) bool { return !e.saved }
+	switch {
+	case len(o.Targets) == 0:
+	case s.n.reached(o.decidedBy):
+		return true
+	case s.told.state != freshness.Current || !o.entry.saved || slices.ContainsFunc(s.entries(o.salvage), onItsWay):
+		o.decidedBy = time.Time{}
+	case o.decidedBy.IsZero():
+		o.decidedBy = s.n.now.Add(hostsDecideWithin)
+	}
+	return false
+}
+
+// withdrawHidden follows the loss of the scope, and with it of the right to erase.
+func (sc *scope) withdrawHidden() {
+	for _, o := range sc.erasures.open {
+		if o.stage == hidden {
+			o.withdraw()
+		}
+	}
+}
+
 // advance takes an order as far as it can go without writing an item.
 func (o *order) advance() {
 	sc := o.entry.scope
 	s := sc.s
 	if o.stage < enacted {
-		switch wanted := o.entry.own() && o.signerLive() && (o.byAdmin() || o.harmless()); {
+		switch wanted := o.entry.own() && o.signerLive() && (o.byAdmin() || o.harmless()) && !o.passedOver(); {
 		case o.inForce():
 			if _, err := s.n.append(flat.AppendKey(flat.AppendKey(meta(tagEnacted, s.id, 64), sc.id), o.entry.id)); err == nil {
 				o.take(enacted)
@@ -280,18 +308,22 @@ func (o *order) condemn() {
 		sc.remove(docs)
 		sc.vouch(slices.DeleteFunc(uncovered, func(e *entry) bool { return e.supported })) // A departed writer's text becomes current again.
 	}
+	kind := ItemsErased
+	if o.Extent == item.Thinned {
+		kind = SalvageWanted
+	}
 	for _, d := range docs {
 		o.unheard++
-		d.announceErasure(func() {
+		d.announce(kind, func() {
 			o.unheard--
 			sc.erasures.retry.start(sc.s, 0)
 		})
 	}
 }
 
-func (d *document) announceErasure(handled func()) {
+func (d *document) announce(kind EventKind, handled func()) {
 	s := d.scope.s
-	s.n.emit(Event{Kind: ItemsErased, Space: s.id, Scope: d.scope.id, Resource: d.id, handled: handled})
+	s.n.emit(Event{Kind: kind, Space: s.id, Scope: d.scope.id, Resource: d.id, handled: handled})
 }
 
 // withdraw undoes this device's own order, which will not come into force.
@@ -306,6 +338,7 @@ func (o *order) withdraw() {
 		}
 	}
 	sc.bringBack()
+	sc.s.n.stepped.fire()
 }
 
 // destroy has the store remove the targets, unless this device has yet to salvage what its own versions need.
@@ -313,7 +346,7 @@ func (o *order) destroy() {
 	sc := o.entry.scope
 	if o.doc != nil && o.doc.hasOwnUnspared() && sc.vouchLevel() == authority.Write {
 		if sc.s.n.reached(sc.erasures.retry.at) {
-			o.doc.announceErasure(nil)
+			o.doc.announce(SalvageWanted, nil)
 		}
 		return
 	}

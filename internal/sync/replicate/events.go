@@ -35,9 +35,11 @@ const (
 	FreshnessChanged
 	// BecameCurrent follows a FreshnessChanged that makes every scope current. Device is a peer that it is in step with, if any.
 	BecameCurrent
-	// ItemsErased reports that items of Resource have been erased, or that a version of it builds on one that
-	// was. Their blobs can be read until the observer returns, so that it can salvage those that are in use.
+	// ItemsErased reports that items of Resource have been erased. Their blobs can be read
+	// until the observer returns, so that it can salvage those that are in use.
 	ItemsErased
+	// SalvageWanted is ItemsErased for thinning, or for a version that turns out to build on an erased one.
+	SalvageWanted
 )
 
 // Event is something that the layers above may act on. What it points to is immutable.

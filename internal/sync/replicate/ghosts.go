@@ -197,9 +197,10 @@ func (d *document) unspared() []*entry {
 
 func (d *document) hasOwnUnspared() bool { return slices.ContainsFunc(d.unspared(), (*entry).own) }
 
-// mayLackBlobs reports whether an item is an exposed version, or follows one by the same device.
-func (e *entry) mayLackBlobs() bool {
-	return e.doc != nil && slices.ContainsFunc(e.doc.unspared(), func(x *entry) bool {
+// awaitsSalvageOf reports whether the other end wrote an exposed version, this item or one before
+// it, and can still salvage what that needs. Until it has, the item is not saved.
+func (c *channel) awaitsSalvageOf(e *entry) bool {
+	return e.kind == item.Version && e.signer.device == c.link.peer && e.signer.live && slices.ContainsFunc(e.doc.unspared(), func(x *entry) bool {
 		return x.signer.device == e.signer.device && x.seq <= e.seq
 	})
 }
@@ -281,9 +282,15 @@ func (e *entry) leave() {
 func (sc *scope) bringBack() {
 	s := sc.s
 	var docs []*document
+	unshared := map[*document]bool{}
+	for _, e := range sc.erasures.limbo {
+		so, seen := unshared[e.doc]
+		unshared[e.doc] = (so || !seen) && len(e.doc.versions) == 0 && !e.saved
+	}
 	sc.erasures.limbo = slices.DeleteFunc(sc.erasures.limbo, func(e *entry) bool {
 		d := e.doc
-		if d.condemns(e.id, e.signer.device) {
+		// A lost scope is handed over, which must not spread a document that never left this device.
+		if d.condemns(e.id, e.signer.device) || !sc.held && unshared[d] {
 			return false
 		}
 		e.erased, d.ghosts[e.id].held, s.items[e.id] = false, nil, e

@@ -41,6 +41,7 @@ func (sc *scope) setHeld(held bool) {
 		s.replanBlobs()
 		return
 	}
+	sc.withdrawHidden()
 	sc.toExport = sc.unsaved()
 	sc.exporting++
 	sc.handOver = &handOver{tips: sc.tips()}

@@ -145,7 +145,7 @@ func (e *entry) own() bool { return e.signer.device == e.scope.s.n.self }
 
 // whole reports whether everything needed to read the item is intact, as far as is known.
 func (e *entry) whole() bool {
-	return !e.damaged && !e.erased && e.scope.damagedEpochs == 0 && (e.doc == nil || e.doc.damaged == 0 && !e.mayLackBlobs())
+	return !e.damaged && !e.erased && e.scope.damagedEpochs == 0 && (e.doc == nil || e.doc.damaged == 0)
 }
 
 var errBadLink = errors.New("an item names another of the wrong kind, scope or document")

@@ -42,7 +42,7 @@ func (c *channel) owe(e *entry, copies protocol.Copies, wait time.Duration) {
 
 func (o owedReceipt) pay() {
 	c := o.to
-	if !o.entry.scope.held || !o.entry.whole() {
+	if !o.entry.scope.held || !o.entry.whole() || c.awaitsSalvageOf(o.entry) {
 		return
 	}
 	if s := c.space; !s.host && o.entry.arrival&withoutLease != 0 {

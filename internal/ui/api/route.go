@@ -28,6 +28,7 @@ func allRoutes() []route {
 		accessRoutes(),
 		documentRoutes(),
 		writeRoutes(),
+		erasingRoutes(),
 		typingRoutes(),
 		publishingRoutes(),
 		folderRoutes(),

@@ -21,8 +21,8 @@ type commands struct {
 	Recover recoverCmd `cmd:"" group:"This device" help:"Get everything back with the recovery secret."`
 
 	Contact contactCmd `cmd:"" group:"Sharing" help:"Remember people by name."`
-	Space   spaceCmd   `cmd:"" group:"Sharing" help:"Create, list and rename spaces."`
-	Group   groupCmd   `cmd:"" group:"Sharing" help:"Create, list and rename groups."`
+	Space   spaceCmd   `cmd:"" group:"Sharing" help:"Create, list, rename and delete spaces."`
+	Group   groupCmd   `cmd:"" group:"Sharing" help:"Create, list, rename and delete groups."`
 	Grant   grantCmd   `cmd:"" group:"Sharing" help:"Give a person or a group access."`
 	Invite  inviteCmd  `cmd:"" group:"Sharing" help:"Make a single-use link that admits one person."`
 	Source  sourceCmd  `cmd:"" group:"Sharing" help:"Share a space with an outside source, or be one."`
@@ -40,6 +40,8 @@ type commands struct {
 	Ls       lsCmd       `cmd:"" group:"Documents" help:"List spaces, or the documents of a scope."`
 	Log      logCmd      `cmd:"" group:"Documents" help:"Show a document's history."`
 	Rm       rmCmd       `cmd:"" group:"Documents" help:"Delete a document. Its history stays."`
+	Erase    eraseCmd    `cmd:"" group:"Documents" help:"Destroy a document with its history, or one version, on every peer."`
+	Erasures erasuresCmd `cmd:"" group:"Documents" help:"Show which peers have yet to carry out your erasures."`
 	Mv       mvCmd       `cmd:"" group:"Documents" help:"Rename a document, or move it to another scope."`
 	Restore  restoreCmd  `cmd:"" group:"Documents" help:"Make an earlier version current again."`
 	SetAside setAsideCmd `cmd:"" group:"Documents" help:"Review versions that arrived after their author lost access."`

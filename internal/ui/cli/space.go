@@ -13,6 +13,7 @@ type spaceCmd struct {
 	Create spaceCreateCmd `cmd:"" help:"Make a space that you own."`
 	List   spaceListCmd   `cmd:"" default:"1" help:"List the spaces."`
 	Rename renameCmd      `cmd:"" help:"Rename a space for all its members."`
+	Delete spaceDeleteCmd `cmd:"" help:"Destroy all its documents on every peer. It takes an owner."`
 	Lease  leaseCmd       `cmd:"" help:"Show or set how long a peer that is cut off from the hosts goes on serving."`
 }
 
@@ -73,6 +74,7 @@ type groupCmd struct {
 	Create groupCreateCmd `cmd:"" help:"Make a group. Members of the space do not see into it."`
 	List   groupListCmd   `cmd:"" help:"List the scopes of a space, or of all."`
 	Rename renameCmd      `cmd:"" help:"Rename a group for all its readers."`
+	Delete groupDeleteCmd `cmd:"" help:"Destroy its documents, and those of the groups in it, on every peer. It takes an owner."`
 }
 
 type groupCreateCmd struct {

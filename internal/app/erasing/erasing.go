@@ -1,0 +1,208 @@
+// Package erasing destroys documents, versions and whole scopes on every peer, and tells how far that has come.
+package erasing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/describe"
+	"harborline/internal/app/input"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/locate"
+	"harborline/internal/app/naming"
+	"harborline/internal/app/publication"
+	"harborline/internal/app/publishing"
+	"harborline/internal/app/settle"
+	"harborline/internal/authority"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// Service erases.
+type Service struct {
+	Node  *replicate.Node
+	Vault *vault.Vault
+
+	Life       *lifetime.Lifetime
+	Catalog    *catalog.Catalog
+	Names      *naming.Resolver
+	Finder     *locate.Finder
+	Publishing *publishing.Service
+}
+
+// job is one request, with the erasures that it has made so far.
+type job struct {
+	*Service
+	ctx    context.Context
+	dryRun bool
+	out    schema.Erased
+	made   []made
+}
+
+type made struct {
+	in vault.Scope
+	id item.ID
+}
+
+func (s *Service) begin(ctx context.Context, in vault.Scope, dryRun bool) *job {
+	return &job{Service: s, ctx: ctx, dryRun: dryRun, out: schema.Erased{
+		Scope: in.ID.String(), ScopePath: s.Catalog.ScopePath(in), Withdrawn: []string{}, Stays: []string{},
+		Erasure: schema.Erasure{Done: []schema.Holder{}, Pending: []schema.Holder{}},
+	}}
+}
+
+func (j *job) note(in vault.Scope, erasures []item.ID, err error) error {
+	for _, id := range erasures {
+		j.made = append(j.made, made{in, id})
+	}
+	return err
+}
+
+func (j *job) stays(format string, args ...any) {
+	j.out.Stays = append(j.out.Stays, fmt.Sprintf(format, args...))
+}
+
+// finish waits for what was made. After the first erasure nothing is reported as a failure, since it cannot be taken back.
+func (j *job) finish(w schema.Waiting, err error) (schema.Erased, error) {
+	if len(j.made) == 0 {
+		return j.out, err
+	}
+	var unconfirmed error
+	j.out.Erasure, unconfirmed = j.confirm(j.ctx, j.made, w)
+	if err != nil {
+		return j.out, describe.DoneHere(err)
+	}
+	return j.out, unconfirmed
+}
+
+// Erase destroys a document or one of its versions, and waits until that is confirmed.
+func (s *Service) Erase(ctx context.Context, req schema.EraseRequest) (schema.Erased, error) {
+	at, err := s.Finder.Find(req.Doc)
+	if err == nil {
+		err = s.Names.Require(at.Scope, authority.Write)
+	}
+	if err != nil {
+		return schema.Erased{}, err
+	}
+	at = s.Finder.OwnerOf(at, req.Doc, req.Version)
+	j := s.begin(ctx, at.Scope, req.DryRun)
+	j.out.Resource, j.out.Path = at.Resource.String(), req.Doc.Path
+	version, err := s.Finder.Version(at, req.Version)
+	if err == nil {
+		err = j.erase(at, version)
+	}
+	if errors.Is(err, replicate.ErrNotAlone) {
+		err = schema.Errorf(schema.CodeForbidden, "%q has other people's work in it, so only an admin can erase this", input.Clip(req.Doc.String())).
+			WithHint("`harborline who SCOPE` lists the admins")
+	}
+	return j.finish(req.Waiting, locate.About(req.Doc, err))
+}
+
+// erase destroys one version, or with the zero ID all.
+func (j *job) erase(at locate.Document, version item.ID) error {
+	var only []item.ID
+	history := j.Node.History(at.Scope.Space, at.Resource)
+	if j.out.Documents, j.out.Versions = 1, len(history); version != (item.ID{}) {
+		only, j.out.Version = []item.ID{version}, version.String()
+		if len(history) > 1 {
+			j.out.Documents, j.out.Versions = 0, 1
+		}
+	}
+	if err := j.Vault.MayErase(j.ctx, at.Scope, at.Resource, only); err != nil {
+		return err
+	}
+	whole := j.out.Documents == 1
+	if !whole {
+		history = slices.DeleteFunc(history, func(r replicate.Revision) bool { return r.ID != version })
+	}
+	j.noteCopies(at, history)
+	// The public copy goes first, so that a crash cannot leave it up.
+	if err := j.erasePublic(at, version, whole); err != nil || j.dryRun || at.Scope == publication.ScopeOf(at.Scope.Space) {
+		return err
+	}
+	if whole {
+		erasures, err := j.Vault.EraseDocument(j.ctx, at.Scope, at.Resource)
+		return j.note(at.Scope, erasures, err)
+	}
+	erasures, err := j.Vault.EraseVersions(j.ctx, at.Scope, at.Resource, only)
+	return j.note(at.Scope, erasures, err)
+}
+
+// noteCopies tells of the other documents that were made from some versions, or that they were made from.
+func (j *job) noteCopies(at locate.Document, versions []replicate.Revision) {
+	for _, r := range versions {
+		if made, err := (settle.Settler{Vault: j.Vault}).ConflictCopy(at.Scope, r.ID); err == nil {
+			j.stays("the conflict copy %q", made.Path)
+		}
+		if len(r.Parents) == 0 {
+			if first, err := j.Vault.Stat(at.Scope, at.Resource, r.ID); err == nil && first.Action == document.MovedHere {
+				j.stays("the history in the space or group that it was moved from, where `harborline ls --deleted` lists it")
+			}
+		}
+	}
+	current, err := j.Vault.Stat(at.Scope, at.Resource, item.ID{})
+	if err != nil {
+		return
+	} else if current.Action == document.MovedAway {
+		j.stays("the document in the space or group that it was moved to")
+	}
+	if n := len(j.Vault.Namesakes(at.Scope, current.Path)) - 1; n > 0 {
+		j.stays("%d more with the same path, which `harborline ls --deleted` lists", n)
+	}
+}
+
+// DeleteScope destroys every document of a space or group and of the groups in it, and waits until that is confirmed.
+func (s *Service) DeleteScope(ctx context.Context, req schema.DeleteScopeRequest) (schema.Erased, error) {
+	top, err := s.Names.Scope(req.Scope)
+	switch {
+	case err != nil:
+		return schema.Erased{}, err
+	case top == publication.ScopeOf(top.Space):
+		return schema.Erased{}, schema.Errorf(schema.CodeInvalid, "the public scope goes only with its space").WithHint("`harborline erase` takes one public document down")
+	case !s.Catalog.Owns(top.Space):
+		return schema.Erased{}, schema.Errorf(schema.CodeForbidden, "only an owner can delete a space or a group").WithHint("`harborline who SCOPE` lists the owners")
+	}
+	j := s.begin(ctx, top, req.DryRun)
+	return j.finish(req.Waiting, j.deleteScope(top))
+}
+
+func (j *job) deleteScope(top vault.Scope) error {
+	public := publication.ScopeOf(top.Space)
+	var scopes []vault.Scope
+	for _, id := range j.Catalog.ScopesOf(top.Space) {
+		if in := (vault.Scope{Space: top.Space, ID: id}); in != public && slices.Contains(j.Catalog.Lineage(in), top.ID) {
+			scopes = append(scopes, in)
+		}
+	}
+	published := scopes
+	if top.ID == top.Space.Root() {
+		published = []vault.Scope{public}
+	}
+	for _, in := range published {
+		for _, doc := range j.Node.Documents(in.Space, in.ID) {
+			if err := j.erasePublic(locate.Document{Scope: in, Resource: doc.Resource}, item.ID{}, true); err != nil {
+				return err
+			}
+		}
+	}
+	for _, in := range slices.Backward(scopes) { // The top goes last, so that it can be named again after a crash.
+		for _, doc := range j.Node.Documents(in.Space, in.ID) {
+			j.out.Documents, j.out.Versions = j.out.Documents+1, j.out.Versions+len(j.Node.History(in.Space, doc.Resource))
+		}
+		if j.dryRun {
+			continue
+		}
+		id, err := j.Vault.EraseScope(in)
+		if err != nil {
+			return err
+		}
+		j.made = append(j.made, made{in, id})
+	}
+	return nil
+}

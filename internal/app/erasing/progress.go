@@ -1,0 +1,96 @@
+package erasing
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline/internal/app/describe"
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// confirm makes erasures durable, and waits for the hosts to carry them out.
+func (s *Service) confirm(ctx context.Context, erasures []made, w schema.Waiting) (schema.Erasure, error) {
+	failure := s.Node.Sync(s.Life.Ctx) // They must become durable even if the caller has gone.
+	patience := cmp.Or(time.Duration(w.Timeout), confirmWait)
+	if w.NoWait || failure != nil {
+		patience = 0
+	}
+	all := s.await(ctx, erasures, patience, func(p replicate.Progress) bool { return p.Confirmed })
+	if all.Confirmed && patience > 0 {
+		all = s.await(ctx, erasures, reportWait, func(p replicate.Progress) bool { return len(p.Waiting) == 0 })
+	}
+	out := s.describe(erasures[len(erasures)-1].in.Space, all)
+	switch {
+	case failure != nil:
+		return out, describe.DoneHere(failure)
+	case out.Refused:
+		return out, schema.Errorf(schema.CodeConflict, "nothing was erased: a colleague's work on it, or the end of your right to erase, had reached the hosts first").
+			WithHint("ask an admin to erase it")
+	case out.Confirmed || w.NoWait:
+		return out, nil
+	}
+	short := "no other device has erased it"
+	if out.Hosts > 0 {
+		done := len(slices.DeleteFunc(slices.Clone(out.Done), func(h schema.Holder) bool { return !h.Host }))
+		short = fmt.Sprintf("%d of the space's %d hosts have erased it, and it needs more than half", done, out.Hosts)
+	}
+	return out, schema.Errorf(schema.CodeTimeout, "done on this device, but not yet confirmed: %s", short).
+		WithHint("other peers keep it until they hear; keep this device online, and `harborline erasures SPACE` shows how far it has come")
+}
+
+// await waits for some erasures, and returns how far they have all come.
+func (s *Service) await(ctx context.Context, erasures []made, patience time.Duration, enough func(replicate.Progress) bool) replicate.Progress {
+	ctx, cancel := s.Life.Bound(ctx, patience)
+	defer cancel()
+	all := replicate.Progress{Confirmed: true}
+	for _, x := range erasures {
+		p, _ := s.Node.AwaitErasure(ctx, x.in.Space, x.in.ID, x.id, enough) // With its scope lost, it is unconfirmed.
+		p.Confirmed, p.Refused = p.Confirmed && all.Confirmed, p.Refused || all.Refused
+		p.Done, p.Waiting = union(all.Done, p.Done), union(all.Waiting, p.Waiting)
+		all = p
+	}
+	all.Done = slices.DeleteFunc(all.Done, func(device identity.DeviceID) bool { return slices.Contains(all.Waiting, device) })
+	return all
+}
+
+func union(a, b []identity.DeviceID) []identity.DeviceID { return codec.SortIDs(slices.Concat(a, b)) }
+
+func (s *Service) describe(space authority.SpaceID, p replicate.Progress) schema.Erasure {
+	var hosts []identity.DeviceID
+	_ = s.Node.Graph(space, func(g *authority.Graph) { hosts = g.Hosts() })
+	names, personOf := s.Names.In(space), s.Catalog.AuthorsIn(space)
+	holders := func(devices []identity.DeviceID) []schema.Holder {
+		list := []schema.Holder{}
+		for _, device := range devices {
+			if s.Catalog.ShowsDevice(space, device) {
+				list = append(list, schema.Holder{Device: device.String(), Name: names[personOf(device)], Host: slices.Contains(hosts, device)})
+			}
+		}
+		return list
+	}
+	return schema.Erasure{ID: describe.ID(p.Erasure), Confirmed: p.Confirmed, Refused: p.Refused, Hosts: p.Hosts,
+		Done: holders(p.Done), Pending: holders(p.Waiting), HostsOnly: p.HostsOnly}
+}
+
+// List returns this person's erasures in a space.
+func (s *Service) List(text string) ([]schema.ListedErasure, error) {
+	space, err := s.Names.Space(text)
+	if err != nil {
+		return nil, err
+	}
+	list := []schema.ListedErasure{}
+	for _, p := range s.Node.Erasures(space) {
+		list = append(list, schema.ListedErasure{
+			Scope: p.Scope.String(), ScopePath: s.Catalog.ScopePath(vault.Scope{Space: space, ID: p.Scope}), Erasure: s.describe(space, p),
+		})
+	}
+	return list, nil
+}

@@ -1,0 +1,21 @@
+package api
+
+import (
+	"context"
+
+	"harborline/client"
+	"harborline/internal/peer"
+)
+
+func erasingRoutes() []route {
+	return []route{
+		change("/v1/erase", "Destroy a document or one version on every peer", func(p *peer.Peer, ctx context.Context, req client.EraseRequest) (client.Erased, error) {
+			return p.Erasing.Erase(ctx, req)
+		}),
+		change("/v1/scopes/delete", "Destroy all that is in a space or group on every peer", func(p *peer.Peer, ctx context.Context, req client.DeleteScopeRequest) (client.Erased, error) {
+			return p.Erasing.DeleteScope(ctx, req)
+		}),
+		get("/v1/erasures", "List this person's erasures, and who has yet to carry each out", []param{{"space", "Its name or ID.", true}},
+			func(c *call) ([]client.ListedErasure, error) { return c.peer.Erasing.List(c.query.Get("space")) }),
+	}
+}

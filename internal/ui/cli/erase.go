@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"harborline/client"
+)
+
+type eraseCmd struct {
+	Doc     docArg `arg:"" complete:"doc"`
+	Version string `placeholder:"V" help:"Erase only this version, from \"harborline log\". Later ones stay readable."`
+	erasingFlags
+}
+
+func (x eraseCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	req := client.EraseRequest{Doc: x.Doc.Doc, Version: x.Version, Waiting: x.waiting()}
+	return x.run(ctx, e, func(dryRun bool) (client.Erased, error) {
+		req.DryRun = dryRun
+		erased, err := c.Erase(ctx, req)
+		req.Doc.Resource, req.Version = erased.Resource, erased.Version // What was shown is what goes, whatever takes its path meanwhile.
+		return erased, err
+	})
+}
+
+type deleteScopeCmd struct {
+	Scope string `arg:"" complete:"scope"`
+	erasingFlags
+}
+
+func (x deleteScopeCmd) run(ctx context.Context, e *env, c *client.Client, space bool) error {
+	scope, err := c.Resolve(ctx, x.Scope)
+	if err != nil {
+		return err
+	}
+	if isSpace := scope.Scope == scope.Space; isSpace != space {
+		return client.Errorf(client.CodeInvalid, "%q is %s", x.Scope, cmp.Or(when(isSpace, "a whole space"), "not a whole space")).
+			WithHint("`harborline space delete` deletes a space, and `harborline group delete` a group")
+	}
+	return x.erasingFlags.run(ctx, e, func(dryRun bool) (client.Erased, error) {
+		return c.DeleteScope(ctx, client.DeleteScopeRequest{Scope: scope.Scope, DryRun: dryRun, Waiting: x.waiting()})
+	})
+}
+
+type (
+	spaceDeleteCmd struct{ deleteScopeCmd }
+	groupDeleteCmd struct{ deleteScopeCmd }
+)
+
+func (x spaceDeleteCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	return x.run(ctx, e, c, true)
+}
+
+func (x groupDeleteCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	return x.run(ctx, e, c, false)
+}
+
+// erasingFlags belong to a command that destroys something.
+type erasingFlags struct {
+	confirmFlags
+	waitingFlags
+}
+
+// run shows what would go, asks, and erases it.
+func (f erasingFlags) run(ctx context.Context, e *env, erase func(dryRun bool) (client.Erased, error)) error {
+	if f.DryRun || !f.Yes {
+		preview, err := erase(true)
+		if err != nil {
+			return err
+		} else if f.DryRun {
+			return e.result(preview, func() { describeErased(e.say, preview, "Would erase", "Would withdraw") })
+		}
+		describeErased(e.note, preview, "Would erase", "Would withdraw")
+		if err := e.confirm(ctx, "Destroy it on every peer? This cannot be undone."); err != nil {
+			return err
+		}
+	}
+	done, err := during(e, "Erasing", func() (client.Erased, error) { return erase(false) })
+	return changed(err, func() error {
+		return e.result(done, func() {
+			describeErased(e.say, done, "Erased", "Withdrew")
+			e.say("%s", describeErasure(done.Erasure))
+		})
+	})
+}
+
+func describeErased(line func(string, ...any), x client.Erased, erase, withdraw string) {
+	name := x.ScopePath + ":" + cmp.Or(x.Path, short(x.Resource))
+	switch {
+	case x.Resource == "":
+		line("%s %s and the groups in it: %s, %s.", erase, x.ScopePath, count(x.Documents, "document"), count(x.Versions, "version"))
+	case x.Documents == 0:
+		line("%s version %s of %s.", erase, short(x.Version), name)
+	default:
+		line("%s %s, with its history of %s.", erase, name, count(x.Versions, "version"))
+	}
+	for _, path := range x.Withdrawn {
+		line("%s the public copy %s. Outsiders may have kept it.", withdraw, path)
+	}
+	for _, what := range x.Stays {
+		line("Not erased: %s.", what)
+	}
+}
+
+func describeErasure(x client.Erasure) string {
+	var pending []string
+	for _, h := range x.Pending[:min(len(x.Pending), maxListedPeople)] {
+		pending = append(pending, fmt.Sprintf("%s (%s)", cmp.Or(h.Name, when(h.Host, "a host"), "a device"), short(h.Device)))
+	}
+	if more := len(x.Pending) - len(pending); more > 0 {
+		pending = append(pending, fmt.Sprintf("%d more", more))
+	}
+	state := cmp.Or(when(x.Confirmed, "Confirmed."), "Not confirmed yet.")
+	switch {
+	case x.Refused:
+		return "Refused: nothing was destroyed."
+	case len(pending) > 0:
+		return state + " Yet to erase it, when next online: " + strings.Join(pending, ", ") + "."
+	case x.HostsOnly:
+		return state + " Every host has erased it. In a space this large, devices do not report."
+	}
+	return state + " Every peer has erased it."
+}
+
+type erasuresCmd struct {
+	Space string `arg:"" complete:"scope"`
+}
+
+func (x erasuresCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	erasures, err := c.Erasures(ctx, x.Space)
+	if err != nil {
+		return err
+	}
+	return list(e, erasures, "You have erased nothing there.", func(x client.ListedErasure) []string {
+		return []string{short(x.ID), x.ScopePath, describeErasure(x.Erasure)}
+	})
+}
