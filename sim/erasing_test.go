@@ -41,6 +41,19 @@ func (s *space) tryErase(by *peer, of *write, whole bool) (x *erasure, err error
 	return x, err
 }
 
+// checkNotDestroyed follows the storing of an item. It also notes what an erasure lists.
+func (p *peer) checkNotDestroyed(a replicate.Audit) {
+	if p.destroyed[a.ID] == a.Scope {
+		p.w.t.Fatalf("%s took %.6s again after it had destroyed it", p.name, a.ID)
+	}
+	if a.Item != nil && a.Item.Kind == item.Erasure {
+		order, _ := item.ParseOrder(a.Item.Sealed)
+		for _, target := range order.Targets {
+			p.w.erasable[target.ID] = true
+		}
+	}
+}
+
 func (s *space) erase(by *peer, of *write, whole bool) *erasure {
 	s.w.t.Helper()
 	x, err := s.tryErase(by, of, whole)
@@ -106,7 +119,9 @@ func (s *space) edit(by *peer, base *write) (*write, error) {
 func playErasing(t *testing.T, seed uint64) {
 	t.Helper()
 	r := newSchedule(t, seed, int(seed%3/2), pace(seed%2))
-	r.erasing = true
+	if r.erasing = true; seed%4 == 0 {
+		r.people[len(r.people)-1].setBudget(400_000)
+	}
 	r.play()
 }
 

@@ -34,7 +34,7 @@ func (p *peer) checkReceipt(first item.ID) {
 	seen := map[item.ID]bool{}
 	for todo := []item.ID{first}; len(todo) > 0 && !p.community; todo = todo[1:] {
 		id, it := todo[0], p.w.items[todo[0]]
-		if seen[id] || it == nil || !it.Kind.OfDocument() {
+		if seen[id] || it == nil || !it.Kind.OfDocument() || id != first && p.w.erasable[id] {
 			continue
 		}
 		if ref := p.stored[id]; ref == 0 || ref > p.durable {

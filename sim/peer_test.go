@@ -268,7 +268,11 @@ func (p *peer) audit(a replicate.Audit) {
 	case replicate.AuditItem:
 		p.stored[a.ID] = a.Ref
 		p.noteStored(a)
+		p.checkNotDestroyed(a)
+	case replicate.AuditDestroyed:
+		p.destroyed[a.ID] = a.Scope
 	case replicate.AuditListed:
+		p.checkNotDestroyed(a)
 		p.listed[a.ID] = true
 		delete(p.stored, a.ID)
 	case replicate.AuditEvicted:
@@ -311,7 +315,9 @@ func (p *peer) sent(to *peer, frame []byte) {
 		detail = fmt.Sprint(len(m.List))
 	case *protocol.Receipt:
 		for _, id := range m.IDs {
-			if ref := p.stored[id]; m.Copies != protocol.Gone && (ref == 0 || ref > p.durable) {
+			if m.Copies == protocol.Gone {
+				break
+			} else if ref := p.stored[id]; ref == 0 || ref > p.durable {
 				w.t.Fatalf("%s gave a receipt for %.6s before it was durable", p.name, id)
 			}
 			p.checkReceipt(id)

@@ -64,7 +64,7 @@ type schedule struct {
 	pace     pace
 	// beforeHealing, if set, is called when the faults end.
 	beforeHealing func()
-	erasing  bool
+	erasing       bool
 }
 
 func playSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) []byte {

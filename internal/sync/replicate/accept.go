@@ -218,7 +218,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	n, it := s.n, m.Item
 	st := stored{item: it, rawSize: uint32(len(it.Raw)), size: uint32(len(it.Raw) + it.PayloadSize())}
 	e, payload := s.items[it.ID], m.Payload
-	lent := e == nil && len(payload) > 0 && s.borrows(from)
+	lent := e == nil && len(payload) > 0 && it.Kind != item.Salvage && s.borrows(from)
 	if lent || m.Flags&protocol.Bare != 0 {
 		st.holding, payload = bare, nil
 	}

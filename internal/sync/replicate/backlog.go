@@ -101,7 +101,9 @@ func (f *shortfall) absorb(old *shortfall) {
 }
 
 // worthListing reports whether an item is much smaller without its blobs.
-func (e *entry) worthListing() bool { return e.blobSize() > 2*int64(e.rawSize) }
+func (e *entry) worthListing() bool {
+	return e.blobSize() > 2*int64(e.rawSize) && e.kind != item.Salvage
+}
 
 // page returns the next items to send, and reports whether they are the last.
 func (f *shortfall) page() (list []*entry, last bool) {

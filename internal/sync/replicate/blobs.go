@@ -259,5 +259,5 @@ func (s *space) kept(e *entry, m *protocol.Item, from *channel, lent bool) {
 
 // finished reports whether an item is not among the parts of a write that is under way, or was abandoned.
 func (d *document) finished(e *entry) bool {
-	return len(d.versions) > 0 && e.seq <= d.versions[len(d.versions)-1].seq
+	return len(d.versions) > 0 && (e.seq <= d.versions[len(d.versions)-1].seq || e.kind == item.Salvage)
 }

@@ -199,7 +199,9 @@ func (n *Node) evict(docs []*document, excess int64) {
 			continue
 		}
 		s := d.scope.s
-		held := d.carriers(func(e *entry) bool { return !e.bare() && !e.damaged && !slices.Contains(b.spared, e) })
+		held := d.carriers(func(e *entry) bool {
+			return !e.bare() && !e.damaged && e.kind != item.Salvage && !slices.Contains(b.spared, e)
+		})
 		slices.SortFunc(held, func(x, y *entry) int { return cmp.Compare(slices.Max(x.refs()), slices.Max(y.refs())) })
 		for _, e := range held {
 			switch {

@@ -78,16 +78,18 @@ func (n *Node) MayErase(stamp item.Stamp, asked item.Order) error {
 func (n *Node) Carriers(space authority.SpaceID, resource item.ResourceID) []item.ID {
 	n.lock()
 	defer n.unlock()
-	var list []item.ID
-	if s := n.spaces[space]; s != nil && s.documents[resource] != nil && s.documents[resource].scope.open() {
-		d := s.documents[resource]
-		for i := 0; len(list) < d.items-len(d.versions); i++ {
-			if e := d.scope.entries[i]; e.doc == d && e.kind != item.Version {
-				list = append(list, e.id)
-			}
-		}
+	if d := n.anyDocument(space, resource); d != nil {
+		return ids(d.blobs.parts)
 	}
-	return list
+	return nil
+}
+
+// anyDocument is openDocument for one that may have no version.
+func (n *Node) anyDocument(space authority.SpaceID, resource item.ResourceID) *document {
+	if s := n.spaces[space]; s != nil && s.documents[resource] != nil && s.documents[resource].scope.open() {
+		return s.documents[resource]
+	}
+	return nil
 }
 
 // Peril is what an erasure that has yet to be carried out here means for the rest of a document.
@@ -139,7 +141,7 @@ func (n *Node) Salvagers(space authority.SpaceID, resource item.ResourceID, blob
 
 // Carrier returns the item that has a blob of a resource now, and the blob's position in it.
 func (n *Node) Carrier(space authority.SpaceID, resource item.ResourceID, blob item.Origin) (*item.Item, int, error) {
-	at, index, err := n.locateBlob(space, resource, blob.Item, int(blob.Index))
+	at, index, _, err := n.locateBlob(space, resource, blob.Item, int(blob.Index))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -147,21 +149,25 @@ func (n *Node) Carrier(space authority.SpaceID, resource item.ResourceID, blob i
 	return it, index, err
 }
 
-// locateBlob finds a blob where it was first carried or, once that item is erased, in a salvage.
-func (n *Node) locateBlob(space authority.SpaceID, resource item.ResourceID, id item.ID, index int) (location, int, error) {
+// locateBlob finds a blob where it was first carried or, once that item is erased, in a salvage. Failing those, it may be in limbo.
+func (n *Node) locateBlob(space authority.SpaceID, resource item.ResourceID, id item.ID, index int) (_ location, _ int, inLimbo bool, _ error) {
 	n.lock()
 	defer n.unlock()
-	if s := n.spaces[space]; s != nil && s.documents[resource] != nil && s.documents[resource].scope.open() {
-		d := s.documents[resource]
-		places := d.salvaged[item.Origin{Item: id, Index: uint16(index)}]
-		if e := d.find(id); e != nil {
-			places = slices.Concat([]place{{e, index}}, places)
-		}
-		if i := slices.IndexFunc(places, func(p place) bool { return !p.carrier.erased }); len(places) > 0 {
-			return places[max(i, 0)].carrier.location(), places[max(i, 0)].index, nil
+	d := n.anyDocument(space, resource)
+	if d == nil {
+		return location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
+	}
+	e := d.find(id)
+	if e == nil || e.erased {
+		copies := d.salvaged[item.Origin{Item: id, Index: uint16(index)}]
+		if i := slices.IndexFunc(copies, func(p blobAt) bool { return !p.carrier.erased }); len(copies) > 0 {
+			e, index = copies[max(i, 0)].carrier, copies[max(i, 0)].index
 		}
 	}
-	return location{}, 0, fmt.Errorf("item %w", ErrNotFound)
+	if e == nil {
+		return location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
+	}
+	return e.location(), index, e.erased, nil
 }
 
 // WasErased reports whether nothing of a resource is left because of an erasure, or with the zero resource of a scope.

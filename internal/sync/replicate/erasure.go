@@ -74,7 +74,7 @@ type erasures struct {
 	retry      backoff
 }
 
-// index takes in a new item of one of the kinds that erasing uses.
+// index takes in a new item that is an Erasure or an Erased.
 func (x *erasures) index(e *entry, it *item.Item) {
 	sc := e.scope
 	switch it.Kind {
@@ -95,9 +95,6 @@ func (x *erasures) index(e *entry, it *item.Item) {
 			put(&x.reports, id, append(x.reports[id], e))
 		}
 		sc.s.n.stepped.fire()
-	case item.Salvage:
-		e.doc = sc.document(it.Resource)
-		e.doc.addSalvage(e, it)
 	}
 	x.retry.start(sc.s, 0)
 }
@@ -355,6 +352,7 @@ func (o *order) destroy() {
 		doomed := slices.Contains(e.doc.ordersOn(e.id), o) && o.reaches(e.signer.device)
 		if doomed {
 			job.refs = append(job.refs, e.refs()...)
+			delete(sc.s.blobs.apart, e)
 			e.doc.forget(e)
 			sc.s.n.audit(Audit{Kind: AuditDestroyed, Space: sc.s.id, Scope: sc.id, ID: e.id})
 		}
@@ -465,7 +463,7 @@ func (sc *scope) holdsTargetsOf(o *order) bool {
 	case item.WholeScope:
 		return slices.ContainsFunc(sc.entries, func(e *entry) bool { return e.doc != nil })
 	case item.WholeDocument:
-		return o.doc.items > 0
+		return len(o.doc.versions)+len(o.doc.blobs.parts) > 0
 	}
 	return slices.ContainsFunc(o.Targets, func(t item.Target) bool { return sc.s.items[t.ID] != nil })
 }

@@ -21,25 +21,25 @@ type ghost struct {
 
 // remains is what erasures have left of a document.
 type remains struct {
-	// items counts the document's entries in the index.
-	items  int
 	ghosts map[item.ID]*ghost
 	// whole are the orders for all of it that are hidden or in force.
 	whole []*order
 	// signedParents are those of the versions whose links pass over a ghost.
 	signedParents map[item.ID][]item.ID
 	// salvaged finds the copies of erased items' blobs, the first to have come first.
-	salvaged map[item.Origin][]place
+	salvaged map[item.Origin][]blobAt
 	// spared are the versions that build on a ghost and are known to have all their blobs. Until then they are exposed.
 	spared  map[item.ID]bool
 	exposed []*entry
 }
 
-// place is one blob of a held item.
-type place struct {
+// blobAt is one blob of a held item.
+type blobAt struct {
 	carrier *entry
 	index   int
 }
+
+func isErased(e *entry) bool { return e.erased }
 
 func byRef(a, b stored) int { return cmp.Compare(a.ref, b.ref) }
 
@@ -206,8 +206,11 @@ func (c *channel) awaitsSalvageOf(e *entry) bool {
 }
 
 func (d *document) addSalvage(e *entry, it *item.Item) {
+	if it.Kind != item.Salvage {
+		return
+	}
 	for i, origin := range it.Origins() {
-		put(&d.salvaged, origin, append(d.salvaged[origin], place{e, i}))
+		put(&d.salvaged, origin, append(d.salvaged[origin], blobAt{e, i}))
 	}
 	for _, id := range it.Needs {
 		put(&d.spared, id, true)
@@ -226,7 +229,7 @@ func (d *document) forget(e *entry) {
 		return
 	}
 	for origin, places := range d.salvaged {
-		if d.salvaged[origin] = slices.DeleteFunc(places, func(p place) bool { return p.carrier == e }); len(d.salvaged[origin]) == 0 {
+		if d.salvaged[origin] = slices.DeleteFunc(places, func(p blobAt) bool { return p.carrier == e }); len(d.salvaged[origin]) == 0 {
 			delete(d.salvaged, origin)
 		}
 	}
@@ -256,14 +259,16 @@ func (sc *scope) remove(docs []*document) {
 		c.drop(func(o *outgoing) bool { return o.entry != nil && o.entry.erased })
 	}
 	for _, d := range docs {
-		d.versions = slices.DeleteFunc(d.versions, func(e *entry) bool { return e.erased })
+		d.versions, d.blobs.parts = slices.DeleteFunc(d.versions, isErased), slices.DeleteFunc(d.blobs.parts, isErased)
 		for _, e := range d.versions {
-			if slices.ContainsFunc(e.links, func(parent *entry) bool { return parent.erased }) {
+			if slices.ContainsFunc(e.links, isErased) {
 				d.link(e, d.parentsOf(e))
 			}
 		}
 	}
 	sc.recountSome(docs)
+	s.n.fetches.changed.fire()
+	s.replanBlobs()
 	s.stir()
 }
 
@@ -274,7 +279,7 @@ func (e *entry) leave() {
 	e.shelf().set.Remove(e.rank, e.id)
 	delete(s.items, e.id)
 	s.account(e, -1)
-	e.erased, e.doc.items = true, e.doc.items-1
+	e.erased = true
 	s.n.awaited[e].fire()
 }
 
@@ -296,9 +301,10 @@ func (sc *scope) bringBack() {
 		e.erased, d.ghosts[e.id].held, s.items[e.id] = false, nil, e
 		e.shelf().set.Add(e.rank, e.id)
 		s.account(e, 1)
-		d.items++
 		if sc.entries = append(sc.entries, e); e.kind == item.Version {
 			d.versions = append(d.versions, e)
+		} else {
+			d.blobs.parts = append(d.blobs.parts, e)
 		}
 		if e.own() {
 			s.outbox.list = remove(s.outbox.list, e)
@@ -310,11 +316,13 @@ func (sc *scope) bringBack() {
 	slices.SortFunc(sc.entries, bySeq)
 	for _, d := range docs {
 		slices.SortFunc(d.versions, bySeq)
+		slices.SortFunc(d.blobs.parts, bySeq)
 		d.exposed = slices.DeleteFunc(d.exposed, func(e *entry) bool { return !slices.ContainsFunc(d.parentsOf(e), d.erasedID) })
 		d.relink()
 	}
 	sc.recountSome(docs)
 	s.compareAll(sc.main, 0)
+	s.replanBlobs()
 }
 
 // relink follows the return of a version that others had passed over.

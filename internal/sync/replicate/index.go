@@ -145,7 +145,7 @@ func (e *entry) own() bool { return e.signer.device == e.scope.s.n.self }
 
 // whole reports whether everything needed to read the item is intact, as far as is known.
 func (e *entry) whole() bool {
-	return !e.damaged && !e.erased && e.scope.damagedEpochs == 0 && (e.doc == nil || e.doc.damaged == 0)
+	return !e.damaged && !e.erased && e.scope.damagedEpochs == 0 && (e.doc == nil || e.doc.damaged == 0 && e.doc.blobs.absent == 0)
 }
 
 var errBadLink = errors.New("an item names another of the wrong kind, scope or document")
@@ -190,9 +190,10 @@ func (s *space) insert(st stored) *entry {
 	e.shelf().set.Add(e.rank, e.id)
 
 	switch it.Kind {
-	case item.Part:
+	case item.Part, item.Salvage:
 		e.doc = sc.document(it.Resource)
 		e.doc.blobs.parts = append(e.doc.blobs.parts, e)
+		e.doc.addSalvage(e, it)
 	case item.Version:
 		e.doc = sc.document(it.Resource)
 		e.doc.link(e, it.Parents)
@@ -202,7 +203,7 @@ func (s *space) insert(st stored) *entry {
 	case item.Vouch:
 		e.links = s.entries(it.Needs)
 		e.awaitVouched(it.Needs)
-	case item.Erasure, item.Salvage, item.Erased:
+	case item.Erasure, item.Erased:
 		sc.erasures.index(e, it)
 	case item.Envelope:
 		key := address{s.items[it.Epoch], it.To}

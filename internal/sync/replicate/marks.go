@@ -13,8 +13,6 @@ const maxStateMarks = 512
 // stateMarks are the entries in the store that say which of this node's writes are saved or replicated.
 type stateMarks struct {
 	refs []store.Ref
-	// early has, while the store is read, what they say of items that still wait for an erasure to place them.
-	early map[item.ID]metaTag
 	// summarised is where in the store the latest summary is. All own items before it that it does not except are replicated.
 	summarised store.Ref
 	excepted   map[item.ID]bool
@@ -76,18 +74,14 @@ func (s *space) restoreState(tag metaTag, ref store.Ref, list []item.ID) {
 		}
 		return
 	}
-	for _, id := range list {
-		if e := s.items[id]; e != nil {
-			e.saved, e.replicated = true, e.replicated || tag == tagReplicated
-		} else if len(s.stranded) > 0 {
-			put(&m.early, id, max(tag, m.early[id]))
-		}
+	for _, e := range s.entries(list) {
+		e.saved, e.replicated = true, e.replicated || tag == tagReplicated
 	}
 }
 
-// applyMarks gives one of this node's items what the marks said of it and could not apply at the time.
+// applyMarks gives one of this node's items what the summary says of it.
 func (s *space) applyMarks(e *entry) {
 	m := &s.outbox.marks
-	e.replicated = e.replicated || m.early[e.id] == tagReplicated || e.ref < m.summarised && !m.excepted[e.id]
-	e.saved = e.saved || e.replicated || m.early[e.id] == tagSaved
+	e.replicated = e.replicated || e.ref < m.summarised && !m.excepted[e.id]
+	e.saved = e.saved || e.replicated
 }

@@ -163,10 +163,15 @@ func (n *Node) HeldBlob(space authority.SpaceID, resource item.ResourceID, id it
 }
 
 func (n *Node) blob(find func(authority.SpaceID, item.ID) (location, error), space authority.SpaceID, resource item.ResourceID, id item.ID, index int) (data []byte, _ error) {
-	err := reading(find, space, id, func(at location) error {
-		if d := at.entry.doc; d == nil || d.id != resource {
-			return fmt.Errorf("item %w", ErrNotFound)
+	first := index
+	carrier := func(space authority.SpaceID, id item.ID) (at location, err error) {
+		var inLimbo bool
+		if at, index, inLimbo, err = n.locateBlob(space, resource, id, first); err != nil || inLimbo {
+			return at, err
 		}
+		return find(space, at.entry.id)
+	}
+	err := reading(carrier, space, id, func(at location) error {
 		it, err := n.readItem(at)
 		if err != nil {
 			return err

@@ -19,6 +19,17 @@ type storedRecords struct {
 	refs, held []store.Ref
 	pending    map[store.Ref]metaTag
 	confirmed  map[authority.RecordID]bool
+	// deferred applies the marks that may be about items which an erasure further on in the store will place.
+	deferred []func()
+}
+
+// oncePlaced applies a mark now, or in its turn after all the items have been read.
+func (found *storedRecords) oncePlaced(s *space, apply func()) {
+	if len(s.stranded)+len(found.deferred) == 0 {
+		apply()
+	} else {
+		found.deferred = append(found.deferred, apply)
+	}
 }
 
 // replay rebuilds the node from its store. It checks no signature again.
@@ -65,14 +76,23 @@ func (n *Node) replay() error {
 				if tag == tagBareItem {
 					st.holding = bare
 				}
-				s.restore(st)
+				st, intact, err := n.withBody(st)
+				if err != nil {
+					return err
+				} else if intact {
+					s.restore(st)
+				}
 			}
+		case tagEnacted:
+			s.restoreEnacted(r.Key(), r.Key())
 		case tagStrippedItem:
 			r.Rest()
 		case tagBlobs:
-			s.restoreBlobs(r.Key(), ref)
+			id := item.ID(r.Key())
+			records.oncePlaced(s, func() { s.restoreBlobs(id, ref) })
 		case tagPledged:
-			s.restorePledge(r.Key())
+			id := item.ResourceID(r.Key())
+			records.oncePlaced(s, func() { s.restorePledge(id) })
 		case tagPinned:
 			id := item.ResourceID(r.Key())
 			put(&s.blobs.pinned, id, r.Bool())
@@ -81,7 +101,8 @@ func (n *Node) replay() error {
 		case tagWitness:
 			s.witnessed = bytes.Equal(r.Rest(), incarnation[:])
 		case tagSaved, tagReplicated, tagAllReplicatedBut:
-			s.restoreState(tag, ref, flat.Keys[item.ID](&r))
+			list := flat.Keys[item.ID](&r)
+			records.oncePlaced(s, func() { s.restoreState(tag, ref, list) })
 		case tagEmptied:
 			s.routes.emptied = append(s.routes.emptied, r.Key())
 		}
@@ -94,6 +115,9 @@ func (n *Node) replay() error {
 		return err
 	}
 	for _, s := range n.order {
+		for _, apply := range found[s].deferred {
+			apply()
+		}
 		if err := s.restoreGraph(found[s]); err != nil {
 			return err
 		}
@@ -217,7 +241,7 @@ func (s *space) resume() {
 			}
 		}
 	}
-	s.outbox.marks.early, s.outbox.marks.excepted = nil, nil
+	s.outbox.marks.excepted = nil
 	s.reassess(fromDisk)
 	s.wantBlobs()
 	s.resumeErasures()
