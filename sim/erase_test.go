@@ -10,6 +10,7 @@ import (
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
+	"harborline/tools/crashfs"
 )
 
 // desk is a space with three hosts, an owner, an admin and two writers.
@@ -193,9 +194,30 @@ func TestWorkDoneApartOnAnErasedVersionIsSavedOnlyOnceItIsWhole(t *testing.T) {
 	d.w.run(time.Minute)
 	d.w.net.heal()
 	d.w.within(60*time.Second, "the work is saved", apart.isSaved)
-	d.bert.replaceDisk(d.w.person("spare").disk.Copy())
+	d.bert.replaceDisk(crashfs.New(1))
 	d.converge(60 * time.Second)
 	d.mustKeep(apart, second)
+}
+
+func TestAHostKeepsWhatAVersionThatItSavedNeeds(t *testing.T) {
+	d := newDesk(t, 3)
+	first := d.story(d.ann, 200_000)
+	d.converge(10 * time.Second)
+	d.w.net.split(d.bert, d.hosts[0])
+	saved := d.edited(d.bert, first)
+	traces := d.traces(first, saved)
+	d.w.within(20*time.Second, "the edit is saved", saved.isSaved)
+	d.bert.crash()
+	d.story(d.ann, 1000)
+	d.w.run(10 * time.Second)
+	d.w.within(10*time.Second, "the erasure is confirmed", d.erase(d.admin, first, false).isConfirmed)
+	d.w.run(10 * time.Second)
+	d.w.net.heal()
+	d.bert.replaceDisk(crashfs.New(1))
+	d.converge(60 * time.Second)
+	d.w.run(10 * time.Second)
+	d.w.must(saved.readBy(d.ann))
+	d.mustBeGone(traces)
 }
 
 func TestAnErasureThatComesAfterItsSignersCutErasesNothing(t *testing.T) {

@@ -41,7 +41,9 @@ func (p *peer) checkReceipt(first item.ID) {
 			p.w.t.Fatalf("%s gave a receipt for %.6s without the blobs of %.6s on its disk", p, first, id)
 		}
 		seen[id], p.reliedOn[id] = true, true
-		todo = append(append(todo, it.Parents...), it.Needs...)
+		if it.Kind != item.Salvage { // It does not build on the versions that it names.
+			todo = append(append(todo, it.Parents...), it.Needs...)
+		}
 	}
 }
 

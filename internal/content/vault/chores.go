@@ -27,6 +27,8 @@ type owed struct {
 	refresh bool
 	// topUp asks for the inventory to be brought up to date, and unlisted for a look at what it lacks for this device.
 	topUp, unlisted bool
+	// trim are the documents whose salvage may have blobs that nothing uses.
+	trim []item.ResourceID
 }
 
 // chores is the scopes that have work for Run. Its lock guards every scope's owed.
@@ -108,6 +110,9 @@ func (v *Vault) step() bool {
 	}
 	if work.unlisted {
 		s.askForListings()
+	}
+	for _, resource := range slices.Compact(work.trim) {
+		v.report("trim salvaged blobs", v.trim(s.Scope, resource))
 	}
 	if work.refresh {
 		s.refreshPaths()

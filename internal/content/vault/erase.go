@@ -28,6 +28,9 @@ func (v *Vault) EraseDocument(ctx context.Context, in Scope, resource item.Resou
 		if x.s.isAdmin(v.me) {
 			return x.order(item.Order{Extent: item.WholeDocument, Nonce: x.nonce})
 		}
+		if err := x.check(revisionIDs(x.history)); err != nil {
+			return err
+		}
 		return x.erase(item.Listed, revisionIDs(x.history), v.node.Carriers(in.Space, resource))
 	})
 }
@@ -59,10 +62,9 @@ func revisionIDs(history []replicate.Revision) (list []item.ID) {
 type eraser struct {
 	salvager
 	history []replicate.Revision
-	// used are the blobs of the versions that stay, and needers those of them that name a target other than as a parent.
-	used    map[item.Origin]bool
-	needers []item.ID
-	made    []item.ID
+	// used are the blobs of the versions that stay.
+	used map[item.Origin]bool
+	made []item.ID
 }
 
 func (v *Vault) erasing(ctx context.Context, in Scope, resource item.ResourceID, do func(*eraser) error) ([]item.ID, error) {
@@ -100,15 +102,12 @@ func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
 	for _, r := range x.history {
 		descends[r.ID] = doomed[r.ID] || slices.ContainsFunc(r.Parents, func(id item.ID) bool { return descends[id] })
 		if doomed[r.ID] {
-			_, _ = x.s.collectBlobs(x.resource, r.ID, touched)
+			_ = x.s.collectBlobs(x.resource, r.ID, touched)
 			continue
 		}
-		ver, err := x.s.collectBlobs(x.resource, r.ID, x.used)
+		err := x.s.collectBlobs(x.resource, r.ID, x.used)
 		if err != nil && descends[r.ID] && !errors.Is(err, document.ErrInvalid) {
 			return fmt.Errorf("a later version may use the same bytes, and cannot be read here: %w", err)
-		}
-		if err == nil && slices.ContainsFunc(ver.item.Needs, func(id item.ID) bool { return doomed[id] }) {
-			x.needers = append(x.needers, r.ID)
 		}
 	}
 	var carriers []item.ID
@@ -126,12 +125,12 @@ func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
 }
 
 // collectBlobs adds a version's blobs to a set.
-func (s *scope) collectBlobs(resource item.ResourceID, id item.ID, set map[item.Origin]bool) (*version, error) {
+func (s *scope) collectBlobs(resource item.ResourceID, id item.ID, set map[item.Origin]bool) error {
 	ver, err := s.version(resource, id)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return ver, ver.EachBlob(blobs{s, resource}, func(ref *document.Ref) bool {
+	return ver.EachBlob(blobs{s, resource}, func(ref *document.Ref) bool {
 		origin := item.Origin{Item: ref.Item, Index: ref.Index}
 		known := set[origin]
 		set[origin] = true
@@ -147,7 +146,7 @@ func (x *eraser) check(targets []item.ID) error {
 	} else if len(order.Targets) != len(targets) {
 		return ErrNotFound
 	}
-	stamp, err := x.s.erasureStamp()
+	stamp, err := x.s.fullStamp()
 	if err != nil {
 		return err
 	}
@@ -162,15 +161,13 @@ func (x *eraser) outline(extent item.Extent, targets []item.ID) (item.Order, err
 
 // erase salvages what is in use of some items, and orders them destroyed, in as many erasures as that takes.
 func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
-	if err := x.check(versions); err != nil {
-		return err
-	}
 	examined := make(map[item.ID]bool, len(x.history))
 	for _, r := range x.history {
 		examined[r.ID] = true
 	}
 	for targets := slices.Concat(versions, carriers); len(targets) > 0; {
-		spared, n := x.needers, 0
+		var spared []item.ID
+		n := 0
 		for ; n < min(len(targets), item.MaxTargets) && len(x.published) < item.MaxLinks-2; n++ {
 			it, err := x.s.anyItem(targets[n])
 			if err == nil {
@@ -207,17 +204,14 @@ func (x *eraser) order(order item.Order) error {
 	return err
 }
 
-// erasureStamp proves as much right to erase as this device has.
-func (s *scope) erasureStamp() (item.Stamp, error) {
-	if s.isAdmin(s.v.me) {
-		return s.v.node.Stamp(s.Space, s.ID, authority.Admin)
-	}
-	return s.v.node.Stamp(s.Space, s.ID, authority.Write)
+// fullStamp proves all the level that this device has.
+func (s *scope) fullStamp() (item.Stamp, error) {
+	return s.v.node.Stamp(s.Space, s.ID, max(authority.Hold, s.v.level(s.Scope, s.v.me)))
 }
 
 func (s *scope) publishOrder(order item.Order, salvage []item.ID) (item.ID, error) {
 	it, err := s.publish(item.Erasure, nil, false, func(body *item.Body) (err error) {
-		if body.Stamp, err = s.erasureStamp(); err != nil {
+		if body.Stamp, err = s.fullStamp(); err != nil {
 			return err
 		}
 		body.Sealed, body.Needs = order.Encode(), salvage

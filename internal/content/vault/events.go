@@ -90,7 +90,7 @@ func (v *Vault) Handle(e replicate.Event) {
 
 // itemAdded takes in an item. One that is early is listed, and announced only when it comes again with its blobs.
 func (v *Vault) itemAdded(it *item.Item, payload []byte, early bool) {
-	if it.Kind != item.Version && !it.Kind.OfKeys() || (it.Kind == item.Envelope && it.To != v.me) {
+	if it.Kind != item.Version && it.Kind != item.Salvage && !it.Kind.OfKeys() || (it.Kind == item.Envelope && it.To != v.me) {
 		return
 	}
 	s, err := v.scope(Scope{it.Space, it.Scope})
@@ -105,7 +105,10 @@ func (v *Vault) itemAdded(it *item.Item, payload []byte, early bool) {
 		// It may be the repair of one that could not be read when it was tried.
 		s.withKeys(func(*keyring) { s.tryEnvelope(s.epoch(it.Epoch), it) })
 		s.announceUnlocked()
+	case item.Salvage:
+		s.noteSalvage(it)
 	case item.Version:
+		s.noteSalvage(it)
 		v.recent.put(it, payload)
 		s.mark(it.Resource, change{version: it.ID})
 		fallthrough

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -43,9 +44,10 @@ func (x *salvager) flush(spared []item.ID) error {
 	if len(x.batch.Blobs)+len(spared) == 0 {
 		return nil
 	}
-	it, err := x.s.publish(item.Salvage, x.batch.Payload, len(x.batch.Payload) > item.TargetPayload, func(body *item.Body) error {
+	it, err := x.s.publish(item.Salvage, x.batch.Payload, len(x.batch.Payload) > item.TargetPayload, func(body *item.Body) (err error) {
 		body.Nonce, body.Blobs, body.Sealed, body.Needs = x.nonce, x.batch.Blobs, x.origins, spared
-		return nil
+		body.Stamp, err = x.s.fullStamp()
+		return err
 	})
 	if err == nil {
 		x.batch, x.origins, x.published = document.Batch{}, nil, append(x.published, it.ID)
@@ -57,6 +59,7 @@ func (x *salvager) flush(spared []item.ID) error {
 // It reports whether this device may read them.
 func (v *Vault) itemsErased(in Scope, resource item.ResourceID) bool {
 	v.recent.drop(in)
+	v.report("keep what saved versions may need of erased ones", v.newScope(in).salvageBlind(resource))
 	s, err := v.scope(in)
 	if err != nil {
 		return false
@@ -69,7 +72,7 @@ func (v *Vault) itemsErased(in Scope, resource item.ResourceID) bool {
 }
 
 // rescue salvages what an eraser left out, because it had not seen a version or because it lied.
-// Each person sees to their own versions, and an admin to everyone's.
+// Each person sees to their own versions and to those that the eraser had not seen, and an admin to all.
 func (s *scope) rescue(resource item.ResourceID) error {
 	node, admin := s.v.node, s.isAdmin(s.v.me)
 	peril := node.Peril(s.Space, resource)
@@ -84,7 +87,7 @@ func (s *scope) rescue(resource item.ResourceID) error {
 	var spared []item.ID
 	for _, id := range peril.Versions {
 		it, err := s.item(item.Version, id)
-		if err != nil || !admin && !s.samePerson(it.Author, s.v.me) {
+		if err != nil || !admin && !s.samePerson(it.Author, s.v.me) && !slices.Contains(peril.Exposed, id) {
 			continue
 		}
 		x.nonce = it.Nonce
@@ -120,12 +123,80 @@ func (s *scope) rescue(resource item.ResourceID) error {
 			spared = append(spared, id)
 		}
 	}
+	return x.finish(spared)
+}
+
+func (x *salvager) finish(spared []item.ID) error {
 	for batch := range slices.Chunk(spared, item.MaxLinks) {
 		if err := x.flush(batch); err != nil {
 			return err
 		}
 	}
 	return x.flush(nil)
+}
+
+// salvageBlind is a host's last resort for a saved version that no writer has seen to: it keeps every blob
+// that is being erased. The keys of those that only erased versions had are gone, and an admin's device trims them.
+func (s *scope) salvageBlind(resource item.ResourceID) error {
+	versions, doomed, err := s.v.node.Stranded(s.Space, resource)
+	if err != nil || len(versions) == 0 {
+		return err
+	}
+	first, err := s.anyItem(versions[0])
+	if err != nil {
+		return err
+	}
+	x := salvager{s: s, resource: resource, nonce: first.Nonce}
+	for _, it := range doomed {
+		if err := x.keep(it.Origins()); err != nil && !errors.Is(err, replicate.ErrNotFound) {
+			return err
+		}
+	}
+	return x.finish(versions)
+}
+
+// trim erases what hosts have salvaged of a document and no version uses. It waits until all the versions
+// that they did it for are here, and can be read.
+func (v *Vault) trim(in Scope, resource item.ResourceID) error {
+	var blind []*item.Item
+	finished := map[identity.DeviceID]bool{}
+	for _, id := range v.node.Carriers(in.Space, resource) {
+		if it, err := v.node.Item(in.Space, id); err == nil && it.Kind == item.Salvage && v.level(in, it.Author) < authority.Write {
+			blind, finished[it.Author] = append(blind, it), len(it.Needs) > 0
+		}
+	}
+	toCome := func(id item.ID) bool {
+		fate, _ := v.node.Fate(in.Space, in.ID, resource, id)
+		_, err := v.node.Item(in.Space, id)
+		return err != nil && fate == replicate.Untouched
+	}
+	if len(blind) == 0 || slices.ContainsFunc(blind, func(it *item.Item) bool { return !finished[it.Author] || slices.ContainsFunc(it.Needs, toCome) }) {
+		return nil
+	}
+	_, err := v.erasing(context.Background(), in, resource, func(x *eraser) error {
+		for _, r := range x.history {
+			if err := x.s.collectBlobs(resource, r.ID, x.used); err != nil && !errors.Is(err, document.ErrInvalid) {
+				return err
+			}
+		}
+		var spent []item.ID
+		for _, it := range blind {
+			if slices.ContainsFunc(it.Origins(), func(o item.Origin) bool { return !x.used[o] }) {
+				spent = append(spent, it.ID)
+			}
+		}
+		return x.erase(item.Thinned, nil, spent)
+	})
+	return err
+}
+
+// noteSalvage has an admin's device look at a host's salvage, and again at each later item of its document.
+func (s *scope) noteSalvage(it *item.Item) {
+	_, known := s.untrimmed.Load(it.Resource)
+	if known || it.Kind == item.Salvage && s.isAdmin(s.v.me) && s.v.level(s.Scope, it.Author) < authority.Write {
+		s.untrimmed.Store(it.Resource, nil)
+		s.later(func(o *owed) { o.trim = append(o.trim, it.Resource) })
+	}
 }
 
 func (s *scope) samePerson(a, b identity.DeviceID) (same bool) {

@@ -111,7 +111,9 @@ type scope struct {
 	// owesTopUp is set while this device has reason to add to the inventory, and may not yet.
 	owesTopUp  atomic.Bool
 	publishing publishing
-	lastUse    atomic.Int64
+	// untrimmed are the documents of which a host has salvaged blobs.
+	untrimmed sync.Map
+	lastUse   atomic.Int64
 }
 
 func (v *Vault) newScope(id Scope) *scope {

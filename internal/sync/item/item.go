@@ -42,9 +42,9 @@ const (
 // Level returns the level that an author needs to write this kind of item.
 func (k Kind) Level() authority.Level {
 	switch k {
-	case Version, Part, Erasure, Salvage:
+	case Version, Part, Erasure:
 		return authority.Write
-	case Vouch, Erased:
+	case Vouch, Erased, Salvage: // A salvage is by a host or a writer.
 		return authority.Hold
 	default:
 		return authority.Read

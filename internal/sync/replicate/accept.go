@@ -109,7 +109,7 @@ func (s *space) needsPart(it *item.Item) bool {
 
 func (s *space) entitled(it *item.Item) bool {
 	return len(s.absent(slices.Clone(it.Heads))) == 0 &&
-		s.graph.Entitled(it.Author, it.Scope, it.Kind.Level(), it.Grants, it.Heads)
+		s.graph.Entitled(it.Author, it.Scope, s.levelFor(it), it.Grants, it.Heads)
 }
 
 // accepts reports whether this node takes items and questions about a scope from the other end.

@@ -27,6 +27,8 @@ const (
 	maxReportingDevices = 1024
 	// hostsDecideWithin is how long hosts that are in step may take over an erasure that they hold.
 	hostsDecideWithin = 20 * time.Second
+	// writersSalvageWithin is how long a host waits for a writer to salvage what a version needs.
+	writersSalvageWithin = 5 * time.Second
 	// mergeGrace is how long a device keeps thinned saves that it has built on unseen, to merge its work exactly.
 	mergeGrace = 45 * time.Second
 )
@@ -48,7 +50,7 @@ func (n *Node) Outline(space authority.SpaceID, resource item.ResourceID, target
 		}
 	}
 	for _, e := range d.versions {
-		if !listed[e.id] && slices.ContainsFunc(d.parentsOf(e), func(id item.ID) bool { return listed[id] }) {
+		if !listed[e.id] && slices.ContainsFunc(d.sourcesOf(e), func(id item.ID) bool { return listed[id] }) {
 			order.Spared = append(order.Spared, e.id)
 		}
 	}
@@ -123,6 +125,42 @@ func (n *Node) Peril(space authority.SpaceID, resource item.ResourceID) (p Peril
 	}
 	p.Exposed = slices.DeleteFunc(ids(d.unspared()), func(id item.ID) bool { return p.Doomed[id] })
 	return p
+}
+
+// Stranded returns, on a host, the versions of a document that an erasure would leave short of blobs and
+// that no writer has seen to, with the items that are to be destroyed. A host cannot tell which blobs those need.
+func (n *Node) Stranded(space authority.SpaceID, resource item.ResourceID) (versions []item.ID, doomed []*item.Item, _ error) {
+	n.lock()
+	var list []location
+	if d := n.openDocument(space, resource); d != nil && d.scope.s.host {
+		for _, o := range d.scope.erasures.open {
+			if o.doc == d && o.stage == enacted && n.now.Sub(o.took) >= writersSalvageWithin {
+				versions = append(versions, slices.DeleteFunc(ids(o.endangered), func(id item.ID) bool { return d.spared[id] })...)
+			}
+		}
+		for _, e := range d.scope.erasures.limbo {
+			if e.doc == d && len(versions) > 0 {
+				list = append(list, e.location())
+			}
+		}
+	}
+	n.unlock()
+	for _, at := range list {
+		if it, err := n.readItem(at); err == nil {
+			doomed = append(doomed, it)
+		} else if !errors.Is(err, ErrNotFound) { // A damaged one has nothing left to salvage.
+			return nil, nil, err
+		}
+	}
+	return versions, doomed, nil
+}
+
+// levelFor returns the level that an item's author needs.
+func (s *space) levelFor(it *item.Item) authority.Level {
+	if it.Kind == item.Salvage && !s.graph.IsHost(it.Author) && !slices.Contains(s.graph.FormerHosts(), it.Author) {
+		return authority.Write
+	}
+	return it.Kind.Level()
 }
 
 // Salvagers returns the authors of the copies of a blob that are not being erased.

@@ -48,6 +48,9 @@ type order struct {
 	came    time.Time
 	// graceUntil is set while thinned saves stay, because this device has work to merge that builds on them.
 	graceUntil time.Time
+	// endangered are the versions that were whole here when it took effect, and that it does not spare.
+	endangered []*entry
+	took       time.Time
 	// decidedBy is when the hosts will have acted on this device's order, if they are going to.
 	decidedBy time.Time
 	// unheard counts the events about it that the observer has yet to finish with.
@@ -157,7 +160,7 @@ func (o *order) harmless() bool {
 			return false
 		}
 		return !admin && !s.graph.SamePerson(e.signer.device, o.entry.signer.device) ||
-			!d.spared[e.id] && !slices.Contains(o.Spared, e.id) && slices.ContainsFunc(d.parentsOf(e), func(id item.ID) bool { return targets[id] })
+			!d.spared[e.id] && !slices.Contains(o.Spared, e.id) && slices.ContainsFunc(d.sourcesOf(e), func(id item.ID) bool { return targets[id] })
 	})
 }
 
@@ -261,6 +264,10 @@ func (o *order) take(to stage) {
 		o.doc.whole = append(o.doc.whole, o)
 	default:
 		o.doc.addGhosts(o)
+		o.endangered = slices.DeleteFunc(slices.Clone(o.doc.unspared()), func(e *entry) bool {
+			return !slices.ContainsFunc(o.doc.sourcesOf(e), func(id item.ID) bool { return o.doc.find(id) != nil })
+		})
+		o.took = sc.s.n.now
 	}
 	if o.Extent == item.Thinned && o.doc.hasOwnUnspared() {
 		o.graceUntil = sc.s.wakeIn(mergeGrace)
@@ -338,10 +345,12 @@ func (o *order) withdraw() {
 	sc.s.n.stepped.fire()
 }
 
-// destroy has the store remove the targets, unless this device has yet to salvage what its own versions need.
+// destroy has the store remove the targets, unless it has yet to salvage what a version needs
+// that is its own or, on a host, that it may have called saved. A host leaves that to a writer for a while.
 func (o *order) destroy() {
 	sc := o.entry.scope
-	if o.doc != nil && o.doc.hasOwnUnspared() && sc.vouchLevel() == authority.Write {
+	o.endangered = slices.DeleteFunc(o.endangered, func(e *entry) bool { return e.erased || o.doc.spared[e.id] })
+	if sc.s.host && len(o.endangered) > 0 || o.doc != nil && o.doc.hasOwnUnspared() && sc.vouchLevel() == authority.Write {
 		if sc.s.n.reached(sc.erasures.retry.at) {
 			o.doc.announce(SalvageWanted, nil)
 		}

@@ -24,8 +24,8 @@ type remains struct {
 	ghosts map[item.ID]*ghost
 	// whole are the orders for all of it that are hidden or in force.
 	whole []*order
-	// signedParents are those of the versions whose links pass over a ghost.
-	signedParents map[item.ID][]item.ID
+	// signedParents are those of the versions whose links pass over a ghost, and restores the needs of those that need a version.
+	signedParents, restores map[item.ID][]item.ID
 	// salvaged finds the copies of erased items' blobs, the first to have come first.
 	salvaged map[item.Origin][]blobAt
 	// spared are the versions that build on a ghost and are known to have all their blobs. Until then they are exposed.
@@ -90,7 +90,7 @@ func (d *document) addGhosts(o *order) {
 		}
 	}
 	for _, e := range d.versions {
-		d.expose(e, d.parentsOf(e))
+		d.expose(e)
 	}
 }
 
@@ -182,9 +182,21 @@ func (d *document) link(e *entry, parents []item.ID) {
 	}
 }
 
+// noteNeeds remembers what a version needs other than parts, such as the version that it restores.
+func (d *document) noteNeeds(e *entry, needs []item.ID) {
+	if slices.ContainsFunc(needs, func(id item.ID) bool { return d.find(id) == nil || d.find(id).kind == item.Version }) {
+		put(&d.restores, e.id, needs)
+	}
+}
+
+// sourcesOf returns the versions whose blobs a version may have taken over.
+func (d *document) sourcesOf(e *entry) []item.ID {
+	return slices.Concat(d.parentsOf(e), d.restores[e.id])
+}
+
 // expose notes a version that names an erased item, and so may lack blobs.
-func (d *document) expose(e *entry, named ...[]item.ID) {
-	if len(d.ghosts) > 0 && !d.spared[e.id] && !d.erasedID(e.id) && slices.ContainsFunc(slices.Concat(named...), d.erasedID) && !slices.Contains(d.exposed, e) {
+func (d *document) expose(e *entry) {
+	if len(d.ghosts) > 0 && !d.spared[e.id] && !d.erasedID(e.id) && slices.ContainsFunc(d.sourcesOf(e), d.erasedID) && !slices.Contains(d.exposed, e) {
 		d.exposed = append(d.exposed, e)
 	}
 }
@@ -220,6 +232,7 @@ func (d *document) addSalvage(e *entry, it *item.Item) {
 // forget drops the last of an item that is being destroyed.
 func (d *document) forget(e *entry) {
 	delete(d.signedParents, e.id)
+	delete(d.restores, e.id)
 	if g := d.ghosts[e.id]; g != nil && len(g.by) == 0 {
 		delete(d.ghosts, e.id)
 	} else if g != nil {
@@ -317,7 +330,7 @@ func (sc *scope) bringBack() {
 	for _, d := range docs {
 		slices.SortFunc(d.versions, bySeq)
 		slices.SortFunc(d.blobs.parts, bySeq)
-		d.exposed = slices.DeleteFunc(d.exposed, func(e *entry) bool { return !slices.ContainsFunc(d.parentsOf(e), d.erasedID) })
+		d.exposed = slices.DeleteFunc(d.exposed, func(e *entry) bool { return !slices.ContainsFunc(d.sourcesOf(e), d.erasedID) })
 		d.relink()
 	}
 	sc.recountSome(docs)

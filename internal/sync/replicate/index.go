@@ -198,7 +198,8 @@ func (s *space) insert(st stored) *entry {
 		e.doc = sc.document(it.Resource)
 		e.doc.link(e, it.Parents)
 		e.doc.add(e)
-		e.doc.expose(e, it.Parents, it.Needs)
+		e.doc.noteNeeds(e, it.Needs)
+		e.doc.expose(e)
 		e.claimVouches()
 	case item.Vouch:
 		e.links = s.entries(it.Needs)
