@@ -81,6 +81,10 @@ type Document struct {
 	SetAside int `json:"set_aside,omitempty"`
 	// Damaged is set while some of its data awaits repair.
 	Damaged bool `json:"damaged,omitempty"`
+	// OnlineOnly is set if some of the version's content is not on this device, so that reading it takes a connection.
+	OnlineOnly bool `json:"online_only,omitempty"`
+	// Pinned is set if this device keeps the document whatever its budget.
+	Pinned bool `json:"pinned,omitempty"`
 	// Freshness is set by Stat if this peer's copy is not current. See [OnStale] for other answers.
 	Freshness *Freshness `json:"freshness,omitempty"`
 }

@@ -34,6 +34,8 @@ type Status struct {
 	Outbox     int   `json:"outbox"`
 	PID        int   `json:"pid"`
 	StoreBytes int64 `json:"store_bytes"`
+	// Light is set if this device holds only some of its documents.
+	Light *Light `json:"light,omitempty"`
 	// Notices counts the grants that wait for consent.
 	Notices int `json:"notices"`
 	// Problems are conditions that need a person's attention, in words.
@@ -61,6 +63,9 @@ type SpaceStatus struct {
 	ToReview int `json:"to_review,omitempty"`
 	// Unsaved counts this device's writes that no other peer has confirmed.
 	Unsaved int `json:"unsaved"`
+	// AbsentBytes is the content that is listed and not on this device, and BytesToCome the part of it that is being fetched.
+	AbsentBytes int64 `json:"absent_bytes,omitempty"`
+	BytesToCome int64 `json:"bytes_to_come,omitempty"`
 	// Heads identify the set of authority records.
 	Heads []string `json:"heads"`
 	// Removed is set once this device has lost all access.
@@ -109,6 +114,8 @@ type Settings struct {
 	// FollowStrangers joins a space as soon as anyone grants access to it.
 	// Otherwise only a contact's grant is followed without asking.
 	FollowStrangers bool `json:"follow_strangers"`
+	// Budget is the bytes that a device may store before it keeps only pinned and recent documents; 0 means as many as fit.
+	Budget int64 `json:"budget"`
 	// Policy applies to a community peer.
 	Policy Policy `json:"policy"`
 }

@@ -3,6 +3,7 @@ package peer
 import (
 	"harborline/internal/app/access"
 	"harborline/internal/app/arrival"
+	"harborline/internal/app/budget"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/contacts"
 	"harborline/internal/app/devices"
@@ -147,7 +148,8 @@ func (p *Peer) wireParts(kept tables) {
 	}
 	*p.Operator = operator.Service{
 		Home: p.home, Node: p.node, Upkeep: p.upkeep,
-		Life: p.life, Contacts: p.Contacts, Reach: p.reach,
+		Budget: &budget.Keeper{Node: p.node, Chosen: func() int64 { return p.home.Settings.Get().Budget }, Free: p.freeBytes},
+		Life:   p.life, Contacts: p.Contacts, Reach: p.reach,
 	}
 	*p.Access = access.Service{
 		Device: p.device, Counters: p.counters, Node: p.node, Vault: p.vault,

@@ -16,6 +16,7 @@ import (
 	"harborline/internal/app/settle"
 	"harborline/internal/app/upkeep"
 	"harborline/internal/base/await"
+	"harborline/internal/base/osfile"
 	"harborline/internal/content/public"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -58,6 +59,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 		p.life.Go(p.Aliases.tendAll)
 	}
 	if p.role != mesh.RoleCommunity {
+		p.life.Go(p.Operator.Budget.Run)
 		p.life.Go(p.runUpkeep)
 	}
 	if !p.Self.IsAlias { // a log should not count someone's sources
@@ -136,6 +138,7 @@ func (p *Peer) openStore() (err error) {
 		Store:        p.store,
 		Dial:         p.reach.Dial,
 		Admit:        p.hostsFor,
+		Budget:       p.home.Settings.Get().Budget,
 		Quota:        policy.Quota,
 		SpaceQuota:   policy.SpaceQuota,
 		Retired:      p.Contacts.IsRetired,
@@ -157,6 +160,12 @@ func (p *Peer) openStore() (err error) {
 	})
 	p.settling = p.newSettleWatcher()
 	return nil
+}
+
+// freeBytes returns the room for the store, if it is on the system's own disk.
+func (p *Peer) freeBytes() (bytes int64, known bool) {
+	bytes, known = osfile.Free(p.home.Dir())
+	return bytes, known && p.config.FS == nil
 }
 
 // openShared opens what a person has once, however many aliases they have.

@@ -148,14 +148,15 @@ func (m *member) run(ctx context.Context) (err error) {
 			err = fmt.Errorf("start peer %d: %w", m.id, err)
 		}
 	}()
-	fresh, err := MakeHome(m.Home(m.id), m.keys, m.id, m.person, m.Crashes)
+	budget := m.Workload.Budget(int(m.id))
+	fresh, err := MakeHome(m.Home(m.id), m.keys, m.id, m.person, budget, m.Crashes)
 	if err != nil {
 		return err
 	}
 	l := &life{port: m.fabric.Port(int(m.id))}
 	l.ctx, l.end = context.WithCancel(ctx)
 	defer l.port.Open()
-	l.recorder = m.journal.Start(m.device().ID(), check.Life{Community: m.plan == nil, Wiped: fresh && m.began != plan.SetUp})
+	l.recorder = m.journal.Start(m.device().ID(), check.Life{Community: m.plan == nil, Wiped: fresh && m.began != plan.SetUp, Light: budget > 0})
 	l.peer, err = peer.Start(ctx, peer.Config{
 		Home: m.Home(m.id), Listen: m.layout.Listen(m.id), Advertise: m.layout.Address(m.id), Peers: m.seeds(),
 		Network: l.port, FS: l.recorder.FS(store.OS), Tap: l.recorder.Tap, Log: m.log.With("peer", m.id),
@@ -190,7 +191,7 @@ func (m *member) run(ctx context.Context) (err error) {
 }
 
 // MakeHome makes a peer's home unless it has one. Its person is None for a community peer.
-func MakeHome(home string, keys *plan.Keys, id plan.PeerID, person plan.PersonID, durable bool) (made bool, err error) {
+func MakeHome(home string, keys *plan.Keys, id plan.PeerID, person plan.PersonID, budget int64, durable bool) (made bool, err error) {
 	if _, err := os.Stat(home); !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
@@ -200,7 +201,7 @@ func MakeHome(home string, keys *plan.Keys, id plan.PeerID, person plan.PersonID
 	}
 	_, err = peer.Init(home, peer.InitOptions{
 		Name: name, Community: person == plan.None, Device: keys.Device(id, person),
-		NoSync: !durable, Settings: client.Settings{FollowStrangers: true},
+		NoSync: !durable, Settings: client.Settings{FollowStrangers: true, Budget: budget},
 	})
 	if err != nil {
 		return false, errors.Join(err, os.RemoveAll(home))

@@ -46,6 +46,10 @@ func (w Workload) Validate() error {
 	within(p, "authority.changes_per_s", w.Authority.ChangesPerSecond, 0, maxOperations)
 	within(p, "authority.revoke_fraction", w.Authority.RevokeFraction, 0, 1)
 	within(p, "online_fraction", w.OnlineFraction, 0, 1)
+	if w.Light != nil {
+		within(p, "light.every", w.Light.Every, 1, 1_000_000)
+		within(p, "light.budget_bytes", float64(w.Light.BudgetBytes), 1, 1e12)
+	}
 	within(p, "churn_per_s", w.Churn, 0, maxOperations)
 	if w.Links != nil {
 		w.Links.validate(p)

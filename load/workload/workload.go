@@ -39,6 +39,7 @@ type Workload struct {
 	OnlineFraction float64   `json:"online_fraction"`
 	Churn          float64   `json:"churn_per_s"`
 	Links          *Links    `json:"links,omitempty"`
+	Light          *Light    `json:"light,omitempty"`
 	Events         []Event   `json:"events"`
 }
 

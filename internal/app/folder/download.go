@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline/internal/base/await"
+	"harborline/internal/base/osfile"
 )
 
 // download is one document on its way to becoming a file.
@@ -140,7 +141,7 @@ func (f *folder) room(d *disk) int64 {
 	if f.Room != nil {
 		return f.Room()
 	}
-	if free, known := freeBytes(d.top.root); known {
+	if free, known := osfile.Free(d.top.root.Name()); known {
 		return free
 	}
 	return math.MaxInt64

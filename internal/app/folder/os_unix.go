@@ -5,7 +5,6 @@ package folder
 import (
 	"errors"
 	"io/fs"
-	"math"
 	"os"
 	"syscall"
 
@@ -47,13 +46,6 @@ func renameAt(from *os.Root, oldBase string, to *os.Root, newBase string, mode r
 }
 
 func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
-
-// freeBytes returns the room on a drive. Some network drives claim to have no blocks at all.
-func freeBytes(root *os.Root) (free int64, known bool) {
-	var st unix.Statfs_t
-	err := withDescriptor(root, func(fd int) error { return unix.Fstatfs(fd, &st) })
-	return int64(min(st.Bavail*uint64(st.Bsize), math.MaxInt64)), err == nil && st.Blocks > 0
-}
 
 func lstat(root *os.Root, base string) (fs.FileInfo, error) { return root.Lstat(base) }
 

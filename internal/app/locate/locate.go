@@ -202,7 +202,7 @@ func (f *Finder) DescribeDocument(entry vault.Entry, authorOf func(identity.Devi
 		Scope: entry.Scope.ID.String(), Time: entry.Time, Written: entry.Written, Author: authorOf(entry.Author),
 		State: describe.State(f.Node.State(entry.Scope.Space, entry.Version)), Deleted: entry.Deleted,
 		Executable: entry.Mode&0o100 != 0, SetAside: entry.SetAside, Damaged: entry.Damaged,
-		Moved: entry.Action == document.MovedAway,
+		Moved: entry.Action == document.MovedAway, OnlineOnly: !f.Vault.AvailableOffline(entry), Pinned: entry.Pinned,
 	}
 	for _, head := range entry.Heads {
 		if head != entry.Version {

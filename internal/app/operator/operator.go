@@ -5,6 +5,7 @@ package operator
 import (
 	"context"
 
+	"harborline/internal/app/budget"
 	"harborline/internal/app/contacts"
 	"harborline/internal/app/describe"
 	"harborline/internal/app/home"
@@ -23,6 +24,7 @@ type Service struct {
 	Home   *home.Home
 	Node   *replicate.Node
 	Upkeep *upkeep.Queue
+	Budget *budget.Keeper
 
 	Life     *lifetime.Lifetime
 	Contacts *contacts.Book
@@ -43,6 +45,13 @@ func (s *Service) SetSettings(_ context.Context, settings schema.Settings) (sche
 	if policy.Quota < 0 || policy.SpaceQuota < 0 {
 		return schema.Settings{}, schema.Errorf(schema.CodeInvalid, "a quota cannot be negative").WithHint("use 0 for no quota")
 	}
+	if settings.Budget < 0 {
+		return schema.Settings{}, schema.Errorf(schema.CodeInvalid, "a budget cannot be negative").WithHint("use 0 for no budget")
+	}
+	if settings.Budget > 0 && s.Home.Settings.Get().Community {
+		return schema.Settings{}, schema.Errorf(schema.CodeInvalid, "a community peer holds its spaces whole, so it takes no budget").
+			WithHint("cap what it stores with `harborline settings --quota SIZE`")
+	}
 	for _, people := range []*[]string{&policy.HostFor, &policy.Refuse} {
 		ids, err := input.ResolveAll(*people, func(who string) (identity.PersonID, error) {
 			card, err := s.Contacts.Resolve(who)
@@ -61,6 +70,7 @@ func (s *Service) SetSettings(_ context.Context, settings schema.Settings) (sche
 	}
 	stored := s.Settings()
 	s.Node.SetQuota(stored.Policy.Quota, stored.Policy.SpaceQuota)
+	s.Budget.Update()
 	s.Upkeep.Ring() // waiting notices may need no consent now
 	return stored, nil
 }

@@ -73,6 +73,9 @@ func (r *Reporter) Report(ctx context.Context) schema.Status {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Space, b.Space))
 	})
 	out.Problems = r.Devices.RetirementProblems()
+	if b := r.Node.Budget(); b.Light {
+		out.Light = &schema.Light{Budget: b.Limit, Held: b.Held, Whole: b.Whole}
+	}
 	if problem := r.Reach.VersionProblem(); problem != nil {
 		out.Problems = append(out.Problems, problem.Message+": "+problem.Hint)
 	}
@@ -90,14 +93,16 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	space := status.Space
 	out := schema.SpaceStatus{
 		Space: space.String(), Name: r.Catalog.LastName(space), State: describe.SyncState(status.State), LastSync: r.Arrival.LastSync(space, status.Freshness),
-		Serving: status.Serving, ToReview: status.ToReview,
+		Serving: status.Serving, ToReview: status.ToReview, AbsentBytes: status.Absent, BytesToCome: status.ToCome,
 		Unsaved: status.Unsaved, Removed: status.Membership == authority.Former, Peers: []schema.PeerStatus{}, Heads: []string{},
 	}
 	problem := func(format string, args ...any) { out.Problems = append(out.Problems, fmt.Sprintf(format, args...)) }
 	if status.Lease != authority.NoLease {
 		out.LeaseSeconds = int(status.Lease)
 	}
-	if out.State != schema.InSync {
+	if status.Listed && out.State != schema.InSync {
+		out.Reason = "every document is listed and can be read, and their content is still arriving"
+	} else if out.State != schema.InSync {
 		out.Reason = arrival.Reasons[status.Freshness.State]
 	} else if locked := r.lockedDocuments(space); locked > 0 {
 		out.State, out.Reason = schema.Behind, fmt.Sprintf("%d documents wait for a key, which comes when a colleague's device is online", locked)
@@ -120,7 +125,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 		if !other.Host && !r.Catalog.ShowsDevice(space, other.Device) {
 			continue
 		}
-		described := schema.PeerStatus{Device: other.Device.String(), Host: other.Host, State: r.peerState(status.State, other), LastSync: other.LastSync}
+		described := schema.PeerStatus{Device: other.Device.String(), Host: other.Host, State: r.peerState(status, other), LastSync: other.LastSync}
 		if !other.Host && r.Role != mesh.RoleCommunity {
 			if names == nil {
 				names = r.Names.In(space)
@@ -204,12 +209,12 @@ func (r *Reporter) documentName(space authority.SpaceID, resource item.ResourceI
 }
 
 // peerState allows for a device comparing with one host and leaving the others alone.
-func (r *Reporter) peerState(space replicate.SyncState, other replicate.PeerStatus) schema.SyncState {
+func (r *Reporter) peerState(space replicate.SpaceStatus, other replicate.PeerStatus) schema.SyncState {
 	unanswered := r.Reach.LastDialFailed(other.Device)
 	switch {
 	case other.Connected && other.InSync:
 		return schema.InSync
-	case other.Standby, other.Host && space == replicate.Synced && r.Role != mesh.RoleCommunity && (other.Connected || !unanswered):
+	case other.Standby, other.Host && space.Listed && r.Role != mesh.RoleCommunity && (other.Connected || !unanswered):
 		return schema.Standby
 	case !other.Connected:
 		return schema.Offline

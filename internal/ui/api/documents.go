@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strconv"
@@ -41,6 +42,10 @@ func documentRoutes() []route {
 					return nil, err
 				}
 				return c.peer.Documents.Log(c.doc())
+			}),
+		post("/v1/pin", "Keep a document on this device whatever its budget, or stop doing so",
+			func(p *peer.Peer, ctx context.Context, req client.PinRequest) (client.Document, error) {
+				return p.Documents.Pin(ctx, req)
 			}),
 		get("/v1/set-aside", "List the versions that wait for review", []param{scopeParam.optional("Default: everywhere.")},
 			datedBy(peer.Combined.DocumentsAsOf, "scope", peer.Combined.SetAside)),

@@ -44,6 +44,7 @@ type commands struct {
 	Erasures erasuresCmd `cmd:"" group:"Documents" help:"Show which peers have yet to carry out your erasures."`
 	Mv       mvCmd       `cmd:"" group:"Documents" help:"Rename a document, or move it to another scope."`
 	Restore  restoreCmd  `cmd:"" group:"Documents" help:"Make an earlier version current again."`
+	Pin      pinCmd      `cmd:"" group:"Documents" help:"Keep a document available offline on a device with little room."`
 	SetAside setAsideCmd `cmd:"" group:"Documents" help:"Review versions that arrived after their author lost access."`
 	Unsaved  unsavedCmd  `cmd:"" group:"Documents" help:"List or copy out the work that was unsaved when you lost access."`
 	Folder   folderCmd   `cmd:"" group:"Documents" help:"Keep a directory in step with a space or group."`

@@ -28,6 +28,8 @@ func (l lsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 			when(!d.State.Reached(client.Saved), "on this device only"),
 			when(d.Deleted && !d.Moved, "deleted"),
 			when(d.Moved, "moved away"),
+			when(d.OnlineOnly, "online only"),
+			when(d.Pinned, "pinned"),
 			when(d.Damaged, "damaged"),
 			when(len(d.Concurrent) > 0, count(len(d.Concurrent), "concurrent version")),
 			when(d.SetAside > 0, strconv.Itoa(d.SetAside)+" set aside"),

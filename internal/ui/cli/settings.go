@@ -16,6 +16,7 @@ import (
 
 type settingsCmd struct {
 	FollowStrangers *bool    `negatable:"" help:"Join a space as soon as anyone grants access, without asking."`
+	Budget          *sizeArg `placeholder:"SIZE" help:"The most for this device to store, such as 500MB; past it, it keeps only pinned and recent documents. 0 for as much as fits."`
 	HostFor         []string `placeholder:"WHO" sep:"none" complete:"who" help:"Host only the spaces of these owners; or \"anyone\", or \"nobody\". Repeatable."`
 	Refuse          []string `placeholder:"WHO" sep:"none" complete:"who" help:"Turn away new spaces of these owners; or \"nobody\". Repeatable."`
 	Quota           *sizeArg `placeholder:"SIZE" help:"The most to store in all, such as 200GB; 0 for no cap."`
@@ -56,6 +57,7 @@ func (s settingsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		hostFor := cmp.Or(when(!policy.Restricted, "anyone"), strings.Join(policy.HostFor, " "), "nobody")
 		table(e, [][]string{
 			{"follow-strangers", strconv.FormatBool(settings.FollowStrangers)},
+			{"budget", cmp.Or(when(settings.Budget > 0, size(settings.Budget)), "none")},
 			{"host-for", hostFor},
 			{"refuse", cmp.Or(strings.Join(policy.Refuse, " "), "nobody")},
 			{"quota", cmp.Or(when(policy.Quota > 0, size(policy.Quota)), "none")},
@@ -79,6 +81,9 @@ func (s settingsCmd) apply(to *client.Settings) (changed bool) {
 	}
 	if len(s.Refuse) > 0 {
 		to.Policy.Refuse, changed = listed(s.Refuse), true
+	}
+	if s.Budget != nil {
+		to.Budget, changed = int64(*s.Budget), true
 	}
 	if s.Quota != nil {
 		to.Policy.Quota, changed = int64(*s.Quota), true

@@ -24,6 +24,13 @@ func (statusCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		}
 		e.say("%s%s. Knows %s. Holds %s; sent %s, received %s.", state, when(status.Address != "", " at "+status.Address),
 			count(status.Directory, "community peer"), size(status.StoreBytes), size(int64(status.BytesSent)), size(int64(status.BytesReceived)))
+		if light := status.Light; light != nil {
+			e.say("This is a light device: its spaces take %s, and it has room for %s. It keeps pinned and recent documents, and `harborline ls` marks the others as online only.",
+				size(light.Whole), size(light.Budget))
+			if light.Held > light.Budget {
+				e.say("! It is %s over that, with listings, pinned documents and work that fewer than two hosts have confirmed.", size(light.Held-light.Budget))
+			}
+		}
 		if status.Notices > 0 {
 			e.say("! Waiting for your consent: %s. See `harborline notice list`.", count(status.Notices, "grant"))
 		}
@@ -43,6 +50,8 @@ func describeSpace(e *env, s client.SpaceStatus) {
 		when(s.State != client.InSync && !s.LastSync.IsZero(), "last in sync "+ago(s.LastSync)),
 		when(s.LeaseSeconds == 0 && len(s.Heads) > 0, "no lease"),
 		when(s.LeaseSeconds != 0 && s.LeaseSeconds != int(authority.DefaultLease), fmt.Sprint("lease of ", time.Duration(s.LeaseSeconds)*time.Second)),
+		when(s.BytesToCome > 0, size(s.BytesToCome)+" to come"),
+		when(s.AbsentBytes > s.BytesToCome, size(s.AbsentBytes-s.BytesToCome)+" online only"),
 		when(s.Unsaved > 0, count(s.Unsaved, "unsaved write")),
 	))
 	if s.Reason != "" && s.State != client.Comparing {

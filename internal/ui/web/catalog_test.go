@@ -26,8 +26,8 @@ func TestSearchLeavesOutASpaceThatIsCatchingUpAndSaysSo(t *testing.T) {
 	archive := must(reader.Stat(ctx, testnet.Doc("archive:old.md")))(t).Scope
 
 	reader.Stop()
-	for i := range 100 {
-		must(owner.Put(ctx, client.Doc{Scope: "archive", Path: fmt.Sprint(i, ".jpg")}, io.LimitReader(rand.Reader, 30_000), local()))(t)
+	for i := range 2000 { // So small that they come with the listing.
+		must(owner.Put(ctx, client.Doc{Scope: "archive", Path: fmt.Sprint(i, ".jpg")}, io.LimitReader(rand.Reader, 500), local()))(t)
 	}
 	owner.Write("archive:last", "", client.Saved)
 	lift := link.Throttle(50_000)

@@ -70,6 +70,9 @@ func (s *Server) routes() http.Handler {
 		"move": call(func(ctx context.Context, r moveRequest) (client.Written, error) {
 			return c.Move(ctx, r.From, r.To, consenting(r.Consent))
 		}),
+		"pin": call(func(ctx context.Context, r client.PinRequest) (client.Document, error) {
+			return c.Pin(ctx, r.Doc, r.Pinned)
+		}),
 		"restore": call(func(ctx context.Context, r repeatRequest) (client.Written, error) {
 			return c.Restore(ctx, r.Doc, r.Version, consenting(r.Consent))
 		}),

@@ -87,7 +87,9 @@ func (s *Server) search(ctx context.Context, req searchRequest) (searchResult, e
 	kept, room := map[string]searchable{}, maxSearchCache
 	for _, doc := range all.Documents {
 		body, known := s.index.texts[doc.Version]
-		if !known && doc.Size <= maxReadable {
+		if !known && doc.OnlineOnly { // To read them all would fetch the whole space.
+			result.Skipped++
+		} else if !known && doc.Size <= maxReadable {
 			words, err := s.read(ctx, versionRequest{client.Doc{Scope: doc.Scope, Resource: doc.Resource, Path: doc.Path}, doc.Version})
 			if body, known = newSearchable(words.Text), err == nil; !known {
 				result.Skipped++

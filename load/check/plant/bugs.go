@@ -31,7 +31,7 @@ var bugs = []bug{
 		{gate, " && g.DeviceLevel(device, scope) >= authority.Hold", ""},
 	}},
 	{"fetch-skips-the-gate", check.HashGrantsNothing, []edit{
-		{replicate + "fetch.go", "view.ForeseeAnswer(l.peer, sc.id) == gate.Send", "view.ForeseeAnswer(l.peer, c.space.id.Root()) == gate.Send"},
+		{replicate + "fetch.go", "view.ForeseeAnswer(l.peer, sc.id) != gate.Send", "view.ForeseeAnswer(l.peer, c.space.id.Root()) != gate.Send"},
 		{gate, "return v.item(to, m.Item, false)", "return Send"},
 	}},
 	{"queue-outlives-the-cut", check.NothingAfterRevocation, []edit{
@@ -49,7 +49,7 @@ var bugs = []bug{
 		{"internal/authority/clean.go", "if c.at < past.prefix() {", "if true {"},
 	}},
 	{"blobs-not-checked", check.NoSideDoor, []edit{
-		{replicate + "receive.go", "m.Item.CheckPayload(m.Payload)", "nil"},
+		{replicate + "blobs.go", "return m.Item.CheckPayload(m.Payload)", "return nil"},
 	}},
 	{"orphans-kept", check.NoSideDoor, []edit{
 		{replicate + "accept.go", "\tmissing, err := s.lacking(it)\n", "it.Parents = slices.DeleteFunc(it.Parents, func(id item.ID) bool { return s.items[id] == nil })\nmissing, err := s.lacking(it)\n"},

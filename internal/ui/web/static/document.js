@@ -44,7 +44,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       if (!doc || !scopeOf(scope)) return;
       fill(byline, 'Changed by ', named(someone(names, doc.author)), doc.written && ', ' + when(doc.written));
       const line = lineage(scopeOf(scope));
-      const key = JSON.stringify([doc.path, doc.deleted, doc.moved, doc.set_aside, doc.damaged, line, mayPublish(scope)]);
+      const key = JSON.stringify([doc.path, doc.deleted, doc.moved, doc.set_aside, doc.damaged, doc.online_only, doc.pinned, line, mayPublish(scope)]);
       if (shownHeading === key) return;
       shownHeading = key;
       const trail = crumbs(line);
@@ -52,6 +52,10 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       fill(title, trail, h('h1', named(baseName(doc.path))));
       fill(actions, !doc.deleted && [
         button('Download', () => settled(doc).then(() => download({ ...doc, version: '' }))),
+        (doc.online_only || doc.pinned) && button(doc.pinned ? 'Stop keeping offline' : 'Keep offline', async () => {
+          doc = { ...doc, pinned: (await call('pin', { doc: ref(doc), pinned: !doc.pinned })).pinned };
+          showHeading();
+        }),
         may('write', scope) && [button(h('span', 'Rename', h('span.roomy', ' or move')), () => moveDocument(doc)), button('Delete', () => deleteDocument(doc))],
         may('write', scope) && mayPublish(scope) && button('Publish', () => publish(doc), { drawing: 'globe' }),
       ]);

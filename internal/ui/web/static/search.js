@@ -38,7 +38,7 @@ export function searchPage(page, signal) {
     failed: (error) => fill(body, banner('bad', explain(error))),
     draw: ({ query, hits, total, skipped, left_out }) => {
       summary.textContent = query && `${count(total, 'document')} for ${query}${total > hits.length ? `; showing ${hits.length}` : ''}`;
-      fill(body, leftOut(left_out), skipped > 0 && banner('warn', `${count(skipped, 'document')} could not be read just now.`), hits.length
+      fill(body, leftOut(left_out), skipped > 0 && banner('warn', `${count(skipped, 'document')} could not be searched, being online only or unreadable just now.`), hits.length
         ? h('ul.rows', hits.map((hit) => documentRow(hit, { detail: place(hit.scope), extra: h('span.snippet', { dir: 'auto' }, spans(hit.snippet)) })))
         : empty(query ? (left_out.length ? 'Nothing found elsewhere' : 'Nothing found') : 'Search everything you can read', 'Search looks at titles, and inside text, Word and OpenDocument files. Put a phrase in quotes. What you look for never leaves this device.'));
     },
