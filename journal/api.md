@@ -37,7 +37,7 @@ At peak, `encoding/json` took 2.9% of devices' CPU to decode events. One run eac
 | `segmentio/encoding` (chosen) | 0.34 / 0.58 | 4.2 / 7.3 | 0.26 MB |
 
 An idle device has nearly all of the executable resident, which ruled out the fastest. The chosen one ignores `omitzero`, so it
-encodes only events. It decodes only the peer's answers: requests still go through `encoding/json`, strictly.
+encodes only events. At first the client also decoded with it. It now needs [only the standard library](dependencies.md).
 
 ## The client's transport
 

@@ -26,7 +26,7 @@ Batches are the fastest, but exist only for the cofactored equation, so they wou
 The gain comes from AVX2. With `GODEBUG=cpu.avx2=off` the standard library took 36.5 to 39.7 µs and the two compatible
 rows 34.6 to 36.0 and 31.1 to 32.8. With `-tags purego` they took 39.1 to 46.0, 38.9 to 39.1 and 34.5 to 36.3. No Arm machine was measured.
 
-## What curve25519-voi costs
+## What curve25519-voi cost
 
 | | Without | With it, and both caches |
 |---|---|---|
@@ -37,8 +37,10 @@ rows 34.6 to 36.0 and 31.1 to 32.8. With `-tags purego` they took 39.1 to 46.0, 
 Full caches would add about 0.13 MB. The idle figure after a cold sync, which is the one with the budget, was not measured again.
 
 It was adopted for `identity.Verify` alone. Signing, TLS and the signatures of public documents stay with the standard library.
-Against it: its last commit is from September 2023, and it has no tagged release. So the tests of `identity` keep 608 edge cases
-with their verdicts, and a fuzz target compares the two libraries. Going back means rewriting that one function.
+Against it: its last commit is from September 2023, and it has no tagged release.
+
+**It has since been dropped, with the cache of keys**: see [dependencies](dependencies.md). The tests of `identity` still keep 608 edge
+cases with their verdicts, so a change in the standard library would show. The cache of chains stays.
 
 ## Caches
 

@@ -14,8 +14,6 @@ const (
 )
 
 const (
-	// cachedKeys is the most public keys kept ready for verifying, at 1.6 KB each.
-	cachedKeys = 64
 	// cachedChains is the most chains remembered as verified, at 32 bytes each.
 	cachedChains = 1024
 )
