@@ -25,10 +25,12 @@ type Report struct {
 	Checks   map[string]string         `json:"checks"`
 	Evidence map[check.ID]check.Result `json:"check_details"`
 
-	Saved     Figure    `json:"saved_ms"`
-	Delivered Figure    `json:"delivered_ms"`
-	Phases    []Phase   `json:"phases"`
-	CatchUps  []CatchUp `json:"catch_up"`
+	Saved     Figure  `json:"saved_ms"`
+	Delivered Figure  `json:"delivered_ms"`
+	Phases    []Phase `json:"phases"`
+	// BeforeEvents is a part of the steady phase.
+	BeforeEvents Phase     `json:"before_events,omitzero"`
+	CatchUps     []CatchUp `json:"catch_up"`
 
 	Grant  Figure `json:"grant_ms"`
 	Revoke Figure `json:"revoke_ms"`
@@ -145,7 +147,8 @@ func Merge(summaries []Summary) (*Report, error) {
 	m.addResources(r)
 	m.addAuthority(r)
 	m.addRemarks(r)
-	r.Phases, r.CatchUps, r.Timeline, r.Links = m.phases(), m.catchUps(), m.timeline(), m.linkUse()
+	r.Phases, r.BeforeEvents = m.phases()
+	r.CatchUps, r.Timeline, r.Links = m.catchUps(), m.timeline(), m.linkUse()
 	return r, nil
 }
 

@@ -139,7 +139,8 @@ type Phase struct {
 	Delivered Figure `json:"delivered_ms"`
 }
 
-func (m *merger) phases() []Phase {
+// phases also returns the steady writes before the first event, which have none of its backlog behind them.
+func (m *merger) phases() (phases []Phase, beforeEvents Phase) {
 	p := m.plan
 	rows := slices.Concat([]window{{name: "steady"}}, m.windows, []window{{name: "writes over 64 KiB", condition: divided}, {name: "no peer in reach", condition: divided}})
 	content := plan.NewContent(p, check.Marker)
@@ -155,7 +156,6 @@ func (m *merger) phases() []Phase {
 			row[id] = 1 + windowAt(m.windows, w.At)
 		}
 	}
-	var phases []Phase
 	for i, r := range rows {
 		wanted := func(key int32) bool { return row[key] == i }
 		saved, delivered := m.targets(r.condition)
@@ -164,7 +164,11 @@ func (m *merger) phases() []Phase {
 			phases = append(phases, phase)
 		}
 	}
-	return phases
+	if len(m.windows) > 0 {
+		early := func(key int32) bool { return row[key] == 0 && p.Writes[key].At < m.windows[0].From }
+		beforeEvents = Phase{"steady, before the first event", figureOf(m.series[measure.Saved], early), figureOf(m.series[measure.Delivered], early)}
+	}
+	return phases, beforeEvents
 }
 
 // CatchUp is how devices caught up for one reason.

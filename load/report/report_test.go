@@ -73,6 +73,15 @@ func TestEachWriteCountsOnceInItsPhase(t *testing.T) {
 	}
 }
 
+func TestABacklogAfterAnEventIsSteadyButNotBeforeEvents(t *testing.T) {
+	// The host is down for 20 s, and its phase lasts 5.
+	_, summaries := invent(t, "real-links-small")
+	r := merge(t, summaries)
+	if steady, early := r.Phases[0].Delivered, r.BeforeEvents.Delivered; steady.P99 < 700 || early.Count == 0 || early.Max > 6.1 {
+		t.Errorf("steady is %+v, and before the events %+v", steady, early)
+	}
+}
+
 func TestLinksHaveTargetsOfTheirOwn(t *testing.T) {
 	_, summaries := invent(t, "real-links-small")
 	for factor, steady := range map[float64][2]Number{1: {150, 250}, 2: {250, 500}} {

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"unicode"
@@ -64,7 +65,7 @@ func (r *Report) tables() []table {
 	saved, delivered := figureTable("Saved (ms)"), figureTable("Delivered (ms)")
 	saved.addFigure("all writes", r.Saved)
 	delivered.addFigure("all writes", r.Delivered)
-	for _, phase := range r.Phases {
+	for _, phase := range slices.Concat(r.Phases, []Phase{r.BeforeEvents}) {
 		saved.addFigure(phase.Name, phase.Saved)
 		delivered.addFigure(phase.Name, phase.Delivered)
 	}
