@@ -66,30 +66,29 @@ func TestPrimaryThatStreamsAndDoesNotHearIsLeft(t *testing.T) {
 	}
 }
 
-func TestParentIsAskedForOnlyLateInAComparison(t *testing.T) {
+func TestLiveWriteTakesItsParentsOutOfTheBacklog(t *testing.T) {
 	w, n := newNewsroom(t, 1)
 	n.cam.node.Commit()
 	n.cam.crash()
-	n.save(n.ada, n.root, "story")
-	asked := false
-	w.net.withhold = func(from *end, frame []byte) bool {
-		_, want := decoded[*protocol.Want](frame)
-		asked = asked || want && from.owner == n.cam
-		_, compared := decoded[*protocol.Compared](frame)
-		m, ok := decoded[*protocol.Item](frame)
-		return from.other.owner == n.cam && (compared || ok && m.Flags&protocol.Bulk != 0)
+	for range 3 {
+		n.save(n.ada, n.root, "story")
 	}
+	for i := range 1000 {
+		n.write(n.ada, n.root, fmt.Sprint("later", i))
+	}
+	w.run(10 * time.Second)
+	n.hosts[0].uplink.rate = mbit(2)
 	n.cam.start()
-	w.run(time.Second)
-	child := n.save(n.ada, n.root, "story")
-	for i := range 6 {
-		if asked && i < 5 {
-			t.Fatalf("after %d s it had asked for what the comparison is bringing", i)
-		}
-		n.write(n.ada, n.root, "other") // Any item keeps the comparison alive.
-		w.run(time.Second)
+	w.run(600 * time.Millisecond)
+	child := n.write(n.ben, n.root, "story")
+	w.within(time.Second, "the new version is read", child.reaches(n.cam))
+	if n.cam.stored[n.writes[4].entry.Version] != 0 {
+		t.Fatal("the backlog was too short to test anything")
 	}
-	if !child.reaches(n.cam)() {
-		t.Error("a new version still waits for the comparison")
+	n.converge(time.Minute)
+	for _, wr := range n.writes[1:4] {
+		if got := n.cam.received[wr.entry.Version]; got != 1 {
+			t.Errorf("an earlier version was sent %d times", got)
+		}
 	}
 }

@@ -136,6 +136,8 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 		switch {
 		case other.Host && other.NoRoom:
 			problem("the host %.12s has no room for more", other.Device)
+		case other.Overloaded:
+			problem("the host %.12s is overloaded, so writes wait on this device and are sent as it catches up", other.Device)
 		case other.Host && other.Declined:
 			problem("the host %.12s does not accept this space", other.Device)
 		}

@@ -65,6 +65,8 @@ const (
 	Narrow
 	// Light means that it is a device that holds only some blobs, and asks for those that it wants.
 	Light
+	// Overloaded means that it is a host with more of the space's writes than it can pass on, so the receiver should hold its own.
+	Overloaded
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.

@@ -110,7 +110,7 @@ func (f *shortfall) page() (list []*entry, last bool) {
 	if f.sorted != nil {
 		n := min(len(f.sorted), backlogPage)
 		list, f.sorted = f.sorted[:n], f.sorted[n:]
-		last = len(f.sorted) == 0
+		list, last = slices.DeleteFunc(list, func(e *entry) bool { return !f.named[e] }), len(f.sorted) == 0 // Some may have gone ahead.
 	} else {
 		list, last = f.scan()
 	}
@@ -124,13 +124,16 @@ func (f *shortfall) scan() (list []*entry, last bool) {
 	entries := f.shelf.scope.entriesFrom(f.next)
 	for work := 0; len(entries) > 0 && len(list) < backlogPage && work < scanPage; entries = entries[1:] {
 		e := entries[0]
-		inGap := func(g gap) bool { return g.from <= e.seq && e.seq <= g.to && g.Has(e.rank, e.id) }
-		if e.shelf() == f.shelf && (f.named[e] || slices.ContainsFunc(f.gaps, inGap)) {
+		if e.shelf() == f.shelf && (f.named[e] || f.inGap(e)) {
 			list = append(list, e)
 		}
 		f.next, work = e.seq+1, work+1+len(f.gaps)/8
 	}
 	return list, len(entries) == 0
+}
+
+func (f *shortfall) inGap(e *entry) bool {
+	return slices.ContainsFunc(f.gaps, func(g gap) bool { return g.from <= e.seq && e.seq <= g.to && g.Has(e.rank, e.id) })
 }
 
 // entriesFrom returns the scope's items from a seq on.

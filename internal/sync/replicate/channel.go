@@ -249,6 +249,9 @@ func (c *channel) standing() protocol.Standing {
 	if slices.Contains(c.space.newcomers.hosts, c.link.peer) {
 		st |= protocol.Newcomer
 	}
+	if c.space.overloaded && !c.host {
+		st |= protocol.Overloaded
+	}
 	if c.lag != 0 && c.mode == protocol.Full && (st&protocol.Current != 0 || c.space.host == c.host) {
 		st |= protocol.Lagging
 	}

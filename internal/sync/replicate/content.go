@@ -91,6 +91,8 @@ func (c *channel) head(lane laneID) *outgoing {
 	for len(c.lanes[lane]) > 0 {
 		o, verdict := c.lanes[lane][0], gate.Drop
 		switch {
+		case lane == largeLane && c.holds(o):
+			return nil
 		case o.isItem():
 			verdict = c.foresee(view, o)
 		case l.port.Pending() >= 2*batchBytes:
@@ -138,7 +140,7 @@ func (c *channel) owesManyRecords() bool {
 	if len(f.missing) == 0 {
 		owed += c.space.recordCount() - f.next
 	}
-	return owed > recordsPerFrame && !c.leftToHosts()
+	return owed > recordsPerFrame && !c.leftToHosts() && !c.space.awaitsRun()
 }
 
 // request describes the channel's front, but for its size.
@@ -255,7 +257,7 @@ func (c *channel) fit(lane laneID, most int) (items []*outgoing, bytes int) {
 	queue := c.lanes[lane]
 	bytes = queue[0].size() - c.link.offsetOf(lane, queue[0])
 	count := 1
-	for ; count < len(queue) && queue[count].isItem() && bytes+queue[count].size() <= most; count++ {
+	for ; count < len(queue) && queue[count].isItem() && !c.mayBeHeld(queue[count]) && bytes+queue[count].size() <= most; count++ {
 		bytes += queue[count].size()
 	}
 	return slices.Clone(queue[:count]), min(bytes, most)
@@ -284,7 +286,8 @@ func (c *channel) offerItem(w *write, lane laneID, most int) bool {
 	if verdict != gate.Send {
 		return false
 	}
-	w.mark = w.mark || o.awaitsReceipt() && o.size() >= markedWriteBytes
+	// A Ping behind the last part shows whether a request for the item has crossed it.
+	w.mark = w.mark || o.awaitsReceipt() && o.size() >= markedWriteBytes || next == 0 && lane != liveLane && (len(c.lanes[lane]) == 1 || !o.small())
 	if next > 0 {
 		l.unfinished[slot] = unfinished{c, o, next}
 		return false
@@ -300,33 +303,16 @@ func (c *channel) offerItem(w *write, lane laneID, most int) bool {
 	if o.entry != nil && !o.withoutBlobs() {
 		w.items = append(w.items, o.entry)
 	}
+	c.noteRelease(o)
 	c.pop(lane)
 	return true
-}
-
-// underWay returns the items that are queued for the other end ahead of a lane or in it, or have yet to arrive there.
-func (c *channel) underWay(upTo laneID) map[*entry]bool {
-	set := make(map[*entry]bool, len(c.lanes[upTo]))
-	for _, queue := range c.lanes[:upTo+1] {
-		for _, o := range queue {
-			o.pushed = false // It has been asked for now, perhaps.
-			set[o.entry] = true
-		}
-	}
-	for _, f := range c.link.flying {
-		set[f.entry] = true
-	}
-	for _, e := range c.hints[c.hintsDue():] { // They have yet to reach its carrier.
-		set[e] = set[e] || upTo == bulkLane
-	}
-	return set
 }
 
 // carries reports whether a live write is on its way to the other end, or only waits for its turn.
 func (c *channel) carries(e *entry) bool {
 	isIt := func(o *outgoing) bool { return o.entry == e }
 	return slices.ContainsFunc(c.link.flying, func(f flown) bool { return f.entry == e }) ||
-		c.laden && (slices.ContainsFunc(c.lanes[liveLane], isIt) || slices.ContainsFunc(c.lanes[largeLane], isIt))
+		(c.laden || c.pushedBack()) && (slices.ContainsFunc(c.lanes[liveLane], isIt) || slices.ContainsFunc(c.lanes[largeLane], isIt))
 }
 
 // land forgets the items that have arrived.

@@ -158,6 +158,7 @@ func (n *Node) tickLinks() {
 	if routine {
 		n.routineAt = n.now.Add(tickEvery)
 		n.forgetRemotes()
+		n.inspectOverload()
 	}
 	n.linksAt = n.routineAt
 	for _, l := range slices.Clone(n.links) {
@@ -196,6 +197,7 @@ func (l *Link) inspect() {
 	l.tickRenewal()
 	for _, c := range l.channels {
 		c.inspectLag()
+		c.inspectHold()
 	}
 	silence := n.now.Sub(l.heardAt)
 	unanswered := time.Duration(0)

@@ -6,6 +6,7 @@ import (
 
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/uplink"
 )
 
 // outbox follows this node's own items until they are replicated.
@@ -159,6 +160,7 @@ func (c *channel) confirmOutbox() {
 	for _, urgent := range []bool{true, false} {
 		for _, e := range s.outbox.list {
 			useful := c.host || (!e.saved && e.kind != item.Envelope)
+			useful = useful && (e.saved || e.size <= uplink.SmallWrite || c.settled()) // A comparison sends it, behind its parts.
 			if room > 0 && useful && c.shares(e.scope.main) && urgent == (!e.saved || s.n.awaited[e] != nil) {
 				asks.add(e.scope, e.id)
 				room--

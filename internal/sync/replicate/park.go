@@ -109,9 +109,6 @@ func (s *space) tickParked() {
 			pi.from.compareLater(s.byScope[it.Scope].main, wait)
 		case s.due(pi.askAt):
 			pi.askAt = s.wakeIn(retryEvery)
-			if pi.from.supplier().comparing() && s.n.now.Before(pi.until.Add(queuedPatience-parkFor)) {
-				continue // What it needs is most likely on its way.
-			}
 			for _, id := range pi.missing {
 				if s.items[id] == nil && p.byID[id] == nil && !asked[id] {
 					asked[id] = true

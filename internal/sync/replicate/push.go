@@ -234,6 +234,9 @@ func (c *channel) onWant(m *protocol.Want) {
 		lane, flags, limit = bulkLane, protocol.Bulk, maxQueuedBulk
 	}
 	if len(c.lanes[lane]) < limit {
+		if lane == storedLane {
+			list = c.expedite(list)
+		}
 		slices.SortFunc(list, bySeq)
 		c.queueStored(lane, list, flags)
 	}
@@ -244,7 +247,7 @@ func (c *channel) queueStored(lane laneID, list []*entry, flags protocol.ItemFla
 	if len(list) == 0 {
 		return
 	}
-	queued := c.underWay(lane)
+	queued := c.underWay(lane, list)
 	for _, e := range list {
 		if queued[e] {
 			continue

@@ -53,8 +53,9 @@ func (c *channel) reassessRecords(membership authority.Membership) {
 	}
 	if len(f.missing) > 0 {
 		if f.missing = c.space.absent(f.missing); len(f.missing) == 0 {
-			c.space.recordTurn.end(c)
+			c.broughtAll()
 			c.replan(f.next) // Much of what arrived meanwhile is in the past of its heads.
+			c.pruneBacklog()
 			c.afterAgreeing()
 		}
 	}
@@ -72,6 +73,19 @@ func (c *channel) replan(from int) {
 		i, _ := slices.BinarySearch(lacks, from)
 		f.backlog = append(f.backlog, lacks[i:]...)
 	}
+}
+
+// pruneBacklog drops the records that the other end is now known to hold.
+func (c *channel) pruneBacklog() {
+	f, g := &c.records, c.space.graph
+	if len(f.backlog) == 0 || g == nil {
+		return
+	}
+	lacks := g.Missing(f.known)
+	f.backlog = slices.DeleteFunc(f.backlog, func(i int) bool {
+		_, found := slices.BinarySearch(lacks, i)
+		return !found
+	})
 }
 
 // sendHeads announces what the other end may know this node to hold.
@@ -137,13 +151,8 @@ func (c *channel) onHeads(m *protocol.Heads) {
 		for _, sh := range s.shelves[:len(c.views)] {
 			c.restartCompare(sh)
 		}
-	} else if len(f.backlog) > 0 && s.graph != nil {
-		// It may have said little at first, taking this node for a stranger.
-		lacks := s.graph.Missing(f.known)
-		f.backlog = slices.DeleteFunc(f.backlog, func(i int) bool {
-			_, found := slices.BinarySearch(lacks, i)
-			return !found
-		})
+	} else {
+		c.pruneBacklog() // It may have said little at first, taking this node for a stranger.
 	}
 	c.afterHearing()
 }
@@ -172,11 +181,11 @@ func (c *channel) afterAgreeing() {
 	c.offerForReview()
 }
 
-// leftToHosts reports whether the other end is a new host that lacks many records, which
+// leftToHosts reports whether the other end is a new host or relay that lacks many records, which
 // another host can give it. If every member sent them too, it would be swamped.
 func (c *channel) leftToHosts() bool {
 	s := c.space
-	return len(c.records.backlog) > manyRecords && c.host && c.theirs&protocol.Witness == 0 && !s.host && !s.graph.IsOwner(s.n.self) &&
+	return len(c.records.backlog) > manyRecords && (c.host || c.withRelay()) && c.theirs&protocol.Witness == 0 && !s.host && !s.graph.IsOwner(s.n.self) &&
 		slices.ContainsFunc(s.channels, func(other *channel) bool { return other.host && other.usable() && other.theirs&protocol.Witness != 0 })
 }
 
@@ -190,7 +199,7 @@ func (c *channel) sendRecords() bool {
 		f.backlog, f.next = nil, s.recordCount()
 		return false
 	}
-	if c.leftToHosts() {
+	if c.leftToHosts() || s.awaitsRun() {
 		return false
 	}
 	var list []*authority.Record

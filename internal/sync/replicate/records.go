@@ -202,7 +202,7 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 	// A cut that its signer has only just made came after everything that is here.
 	justMade := from != nil && from.answered() && s.host
 	if from != nil {
-		s.recordTurn.extend(from, sizeOfRecords(added))
+		from.tookRecords(sizeOfRecords(added))
 		if len(from.records.missing) > 0 {
 			s.fresh.Receive(n.now)
 		}

@@ -41,6 +41,7 @@ type outgoing struct {
 	// queuedAt is when an item was queued, and serial its place among all that the node has queued.
 	queuedAt time.Time
 	serial   uint64
+	lane     laneID
 }
 
 func (o *outgoing) isItem() bool { return o.serial != 0 }
@@ -65,12 +66,12 @@ func (o *outgoing) awaitsReceipt() bool {
 
 // follows reports whether an item may need an earlier one.
 func (o *outgoing) follows(earlier *outgoing) bool {
-	if o.entry != nil && earlier.entry != nil {
-		return o.entry.doc == earlier.entry.doc || earlier.entry.doc == nil || o.entry.kind == item.Vouch
+	if o.entry != nil && earlier.entry != nil && o.entry.kind != item.Vouch {
+		return o.entry.doc == earlier.entry.doc || earlier.entry.doc == nil
 	}
 	m, ok := o.message.(*protocol.Item)
 	before, known := earlier.message.(*protocol.Item)
-	return !ok || !known || m.Item.Resource == before.Item.Resource
+	return !ok || !known || m.Item.Resource == before.Item.Resource || slices.Contains(m.Item.Needs, before.Item.ID)
 }
 
 // sending is a channel's queues.
@@ -81,6 +82,8 @@ type sending struct {
 	queued, laden bool
 	front         front
 	flow          uplink.Flow
+	// heldUntil is when the next version may go to a host that is overloaded.
+	heldUntil time.Time
 	// unsentSince is when the oldest item came that was left to a comparison, until that is over.
 	unsentSince time.Time
 }
@@ -142,11 +145,11 @@ func (c *channel) enqueue(lane laneID, o *outgoing) {
 		c.leaveToComparison(o.entry.shelf())
 		return
 	}
-	if lane == liveLane && (!o.small() || slices.ContainsFunc(c.lanes[largeLane], o.follows)) {
+	if lane == liveLane && (!o.small() || c.mayBeHeld(o) || slices.ContainsFunc(c.lanes[largeLane], o.follows)) {
 		lane = largeLane
 	}
 	n.queuedItems++
-	o.queuedAt, o.serial = n.now, n.queuedItems
+	o.queuedAt, o.serial, o.lane = n.now, n.queuedItems, lane
 	c.link.heldBytes += o.held
 	c.lanes[lane] = append(c.lanes[lane], o)
 	c.wake()

@@ -41,10 +41,12 @@ type space struct {
 	wrote bool
 
 	// recordTurn is the channel that brings a long run of records.
-	recordTurn turn
+	recordTurn recordTurn
 
 	// flow is what the space has had of the uplink.
 	flow uplink.Flow
+	// overloaded is set while this host asks the writers to hold back.
+	overloaded bool
 
 	channels []*channel
 	routes   routes
@@ -171,6 +173,7 @@ func (s *space) tick() {
 	if s.due(s.routes.at) {
 		s.route()
 	}
+	s.tickRun()
 	for _, c := range s.channels {
 		c.tickAnnounce()
 		c.tickAnswer()

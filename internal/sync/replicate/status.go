@@ -40,6 +40,8 @@ type PeerStatus struct {
 	// Connected is set if it answers, and Ready if it has caught up.
 	Connected, Ready, InSync bool
 	Declined, NoRoom         bool
+	// Overloaded is set if it is a host that has asked for writes to be held back.
+	Overloaded bool
 	// Standby is set if the two exchange records, and content goes another way.
 	Standby  bool
 	LastSync time.Time
@@ -177,7 +179,8 @@ func (s *space) peers() []PeerStatus {
 		if c.membership == authority.Member && c.records.heard && c.link.well() {
 			add(PeerStatus{Device: c.link.peer, Host: c.host, Connected: true, Ready: c.theirs&protocol.Ready != 0,
 				InSync: c.inSync(), Declined: c.theirs&protocol.Declined != 0, NoRoom: c.theirs&protocol.NoRoom != 0,
-				Standby: c.mode != protocol.Full, LastSync: c.lastSync})
+				Overloaded: c.pushedBack() && c.mode == protocol.Full,
+				Standby:    c.mode != protocol.Full, LastSync: c.lastSync})
 		}
 	}
 	return list
@@ -227,6 +230,8 @@ func (s *space) trouble() error {
 		return fmt.Errorf("%w on a host", ErrNoRoom)
 	case says(protocol.Declined):
 		return errDeclined
+	case s.routes.primary != nil && s.routes.primary.pushedBack():
+		return errOverloaded
 	}
 	return nil
 }

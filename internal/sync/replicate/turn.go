@@ -11,6 +11,9 @@ import (
 // A node that lacks much would be sent all of it by every peer that it talks to.
 // So it lets one of them go first, and asks the others for what is then left.
 
+// longRunBytes is the new records in one frame that suggest many more behind them.
+const longRunBytes = 8 << 10
+
 // turn is one channel's right to go first. It lasts while that channel brings news.
 type turn struct {
 	holder *channel
@@ -47,26 +50,79 @@ func (t *turn) end(c *channel) {
 	}
 }
 
+// recordTurn is the turn to bring a space's records.
+type recordTurn struct {
+	turn
+	// arrivingUntil is set while a node that has yet to get the space's records is getting a long run of them.
+	arrivingUntil time.Time
+}
+
+// tookRecords follows new records from the other end.
+func (c *channel) tookRecords(bytes int) {
+	s, t := c.space, &c.space.recordTurn
+	if !s.witnessed && bytes >= longRunBytes && len(c.records.missing) > 0 {
+		if t.arrivingUntil = s.wakeIn(turnPatience); t.holder == nil {
+			t.take(c)
+		}
+	}
+	t.extend(c, bytes)
+}
+
+// broughtAll follows the arrival of all the records that the other end announced.
+func (c *channel) broughtAll() {
+	t := &c.space.recordTurn
+	if t.holder == c && !t.arrivingUntil.IsZero() {
+		t.arrivingUntil = c.space.wakeIn(0)
+	}
+	t.end(c)
+}
+
+// awaitsRun reports whether the space's first records are still arriving. Until they all have, the node cannot
+// tell what anyone else lacks or has. A witness never waits, so nobody can delay a cut by feeding it records.
+func (s *space) awaitsRun() bool { return !s.witnessed && !s.recordTurn.arrivingUntil.IsZero() }
+
+// endRun lets every channel go on, knowing what its other end has.
+func (s *space) endRun() {
+	if s.recordTurn.arrivingUntil.IsZero() {
+		return
+	}
+	s.recordTurn.arrivingUntil = time.Time{}
+	for _, c := range s.channels {
+		if c.records.heard && !c.strange {
+			c.replan(c.records.next)
+			c.pruneBacklog()
+		}
+		c.wake()
+	}
+}
+
+func (s *space) tickRun() {
+	if s.due(s.recordTurn.arrivingUntil) {
+		s.endRun()
+	}
+}
+
+// waitsToAnnounce reports whether the other end would answer this node's heads with a long run of records.
+func (c *channel) waitsToAnnounce() bool {
+	return c.records.far && len(c.records.missing) > 0 || c.space != nil && !c.strange && c.space.awaitsRun()
+}
+
 // mayAnnounce reports whether to send this node's heads now. The other end answers
 // them with every record that is missing here.
 func (c *channel) mayAnnounce() bool {
-	f := &c.records
-	if !f.far {
-		return true
-	}
-	if len(f.missing) > 0 {
+	if c.waitsToAnnounce() {
 		if c.space.recordTurn.taken(c) {
 			return false
 		}
 		c.space.recordTurn.take(c)
 	}
-	f.far = false
+	c.records.far = false
 	return true
 }
 
 // tickAnnounce looks again at heads that were held back.
 func (c *channel) tickAnnounce() {
-	if c.records.far && c.records.announce && !c.space.recordTurn.taken(c) {
+	if c.records.announce && (c.records.far || c.space.awaitsRun()) && !c.space.recordTurn.taken(c) {
 		c.wake()
 	}
 }

@@ -23,6 +23,8 @@ type point struct {
 	path   *Path
 	at     time.Time
 	offset int
+	// pressed is set if its path was sending as much as it could.
+	pressed bool
 	// queue is by how much its echo was late, once that has come.
 	queue  time.Duration
 	echoed bool
@@ -40,21 +42,25 @@ type reading struct {
 	took  time.Duration
 	// Meanwhile the queue grew by growth, to queue.
 	growth, queue time.Duration
+	// pressed is set if the paths would have sent more.
+	pressed bool
 }
 
 // read compares the first third of the burst with the last. Of each it takes the echo that was
 // least late, since a busy receiver or a slow path only ever adds delay.
 func (b *burst) read() (r reading, ok bool) {
 	third := (len(b.points) + 1) / 3
-	if len(b.points) < minMarks || paths(b.points) < minPaths || paths(b.points[len(b.points)-third:]) < 2 {
+	early, late := b.points[:third], b.points[len(b.points)-third:]
+	if len(b.points) < minMarks || 3*echoes(late) < 2*third || paths(b.points) < minPaths || paths(late) < 2 {
 		return reading{}, false
 	}
-	first, last := leastLate(b.points[:third]), leastLate(b.points[len(b.points)-third:])
+	first, last := leastLate(early), leastLate(late)
 	if first == nil || last == nil {
 		return reading{}, false
 	}
 	growth := last.queue - first.queue
-	return reading{bytes: last.offset - first.offset, took: last.at.Sub(first.at) + growth, growth: growth, queue: last.queue}, true
+	return reading{bytes: last.offset - first.offset, took: last.at.Sub(first.at) + growth, growth: growth, queue: last.queue,
+		pressed: first.pressed && last.pressed}, true
 }
 
 // paths counts the paths that have echoed.
@@ -66,6 +72,15 @@ func paths(points []point) int {
 		}
 	}
 	return len(seen)
+}
+
+func echoes(points []point) (count int) {
+	for _, p := range points {
+		if p.echoed {
+			count++
+		}
+	}
+	return count
 }
 
 func leastLate(points []point) (best *point) {
@@ -96,16 +111,18 @@ func (g *gauge) pace() float64 {
 // take learns from a reading, and reports whether it showed a full uplink.
 func (g *gauge) take(r reading, paced bool) (full bool) {
 	pace := g.pace()
+	rate := float64(r.bytes) / max(r.took, time.Microsecond).Seconds()
+	standing := r.queue >= 2*routerQueue
 	switch {
-	case r.growth >= minGrowth:
+	case r.growth >= minGrowth, paced && r.growth > r.took/32, r.pressed && !paced && standing && r.took >= burstLength/4:
 		g.raise = firstRaise
-		g.add(min(float64(r.bytes)/r.took.Seconds(), pace))
+		g.add(min(rate, pace))
 		return true
-	case paced && r.queue < 2*routerQueue:
-		g.add(pace * (1 + g.raise))
-		g.raise = min(max(2*g.raise, firstRaise), 1)
 	case paced:
-		g.add(pace * (1 + firstRaise))
+		g.add(min(max(rate, pace*(1+g.raise)), 2*pace))
+		if g.raise = min(max(2*g.raise, firstRaise), 1); standing {
+			g.raise = firstRaise
+		}
 	case len(g.recent) > 0 && seconds(r.bytes, slices.Min(g.recent)) >= r.took+2*minGrowth:
 		g.add(pace) // At the lowest of the recent rates, a queue would have grown.
 	}

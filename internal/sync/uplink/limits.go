@@ -26,7 +26,10 @@ const (
 	smallAllowance = 2 * SmallWrite
 	// A window aims at a queue of pathQueue and a quarter of the round trip.
 	pathQueue = 25 * time.Millisecond
-	// A window is written in partsPerWindow parts of at most maxPart bytes.
+	// yieldFor is how long a path stays at minWindow before it takes the delay for normal.
+	yieldFor = 3 * time.Second
+	// A window is written in partsPerWindow parts or more, of at most partTime and maxPart bytes.
+	partTime       = 50 * time.Millisecond
 	partsPerWindow = 4
 	maxPart        = 512 << 10
 	// nearby is the round trip below which a peer is taken to be on this side of the router.

@@ -16,7 +16,11 @@ type Path struct {
 	// window is zero until it first changes.
 	window int
 	round  round
-	rate   float64
+	// shortest is the shortest trip in this round and the last.
+	shortest time.Duration
+	// yieldingSince is when the window last shrank, if that has not yet shortened the queue.
+	yieldingSince time.Time
+	rate          float64
 }
 
 type mark struct {
@@ -63,7 +67,8 @@ func (p *Path) Part() int {
 	if p.near() && p.window == 0 {
 		return firstWindow
 	}
-	return min(p.limit()/partsPerWindow, maxPart)
+	parts := max(partsPerWindow, int(p.base/partTime))
+	return min(max(p.limit()/parts, minTurn), maxPart)
 }
 
 // Room returns the most that the next part of a class may be, or zero if it must wait for an echo.
@@ -134,13 +139,13 @@ func (p *Path) echo(now time.Time) (m mark, trip time.Duration) {
 	if p.round.trip == 0 || trip < p.round.trip {
 		p.round.best, p.round.trip = m, trip
 	}
-	if 2*m.flight >= p.limit() {
+	if p.shortest = min(p.shortest, trip); 2*m.flight >= p.limit() {
 		p.grow(arrived, trip-p.base)
 		p.rate = float64(m.flight) / max(trip, nearby).Seconds()
 	}
 	if m.offset >= p.round.end {
-		p.shrink(p.round.best.flight, p.round.trip)
-		p.round = round{end: p.sent + 1}
+		p.shrink(now, p.round.best.flight, p.round.trip)
+		p.shortest, p.round = p.round.trip, round{end: p.sent + 1}
 	}
 	return m, trip
 }
@@ -150,20 +155,25 @@ func (p *Path) grow(arrived int, queue time.Duration) {
 	switch target := p.target(); {
 	case queue < target/3:
 		p.window = min(p.limit()+3*arrived, maxWindow)
+	case queue < target && p.shortest-p.base < target/3: // The queue is only that of a burst.
+		p.window = min(p.limit()+arrived, maxWindow)
 	case queue < target:
 		p.window = min(p.limit()+arrived/4, maxWindow)
 	}
 }
 
 // shrink narrows the window to what would have met the target, by half at most.
-func (p *Path) shrink(flight int, trip time.Duration) {
+func (p *Path) shrink(now time.Time, flight int, trip time.Duration) {
 	window, aim := p.limit(), p.base+p.target()
 	switch {
 	case trip <= aim || 2*flight < window:
-	case window == minWindow:
-		// The queue is someone else's, or the route has changed. Yielding for ever would starve this path.
-		p.base += (trip - p.base) / 4
-	default:
+		p.yieldingSince = time.Time{}
+	case window > minWindow:
 		p.window = max(int(float64(window)*aim.Seconds()/trip.Seconds()), window/2, minWindow)
+		p.yieldingSince = now
+	case p.yieldingSince.IsZero():
+		p.yieldingSince = now
+	case now.Sub(p.yieldingSince) >= yieldFor: // The queue is someone else's, or the route has changed.
+		p.base = trip
 	}
 }

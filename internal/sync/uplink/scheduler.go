@@ -43,6 +43,9 @@ const (
 	called
 )
 
+// Waiting reports whether it has something to send that only the uplink holds back.
+func (s *Sender) Waiting() bool { return s.state != idle }
+
 // Turn returns the most that a sender should ask for at a time.
 func (s *Scheduler) Turn(from *Sender, class Class) int {
 	if from.near() {
@@ -137,7 +140,7 @@ func (s *Scheduler) Wrote(now time.Time, from *Sender, bytes int, class Class, w
 	measures := false
 	if !from.near() {
 		s.charge(now, bytes-from.paid)
-		measures = s.extendBurst(now, bytes) && from.echoes > 0
+		measures = s.extendBurst(now, bytes, marked) && from.echoes > 0
 	}
 	from.paid = 0
 	if marked || measures {
@@ -146,7 +149,7 @@ func (s *Scheduler) Wrote(now time.Time, from *Sender, bytes int, class Class, w
 	if measures {
 		b, m := s.burst, &from.marks[len(from.marks)-1]
 		m.burst, m.point = b, len(b.points)
-		b.points = append(b.points, point{path: &from.Path, at: now, offset: b.bytes})
+		b.points = append(b.points, point{path: &from.Path, at: now, offset: b.bytes, pressed: 2*m.flight >= from.limit() && !class.first()})
 	}
 	return marked || measures
 }
@@ -161,7 +164,7 @@ func (s *Scheduler) Spend(now time.Time, from *Sender, bytes int, marked bool) {
 }
 
 // extendBurst reports whether a mark after these bytes would help to measure the uplink.
-func (s *Scheduler) extendBurst(now time.Time, bytes int) bool {
+func (s *Scheduler) extendBurst(now time.Time, bytes int, marked bool) bool {
 	if s.burst.over(now) {
 		s.burst = &burst{start: now, watched: now.Before(s.watchUntil) || !now.Before(s.glanceAt)}
 	}
@@ -170,7 +173,7 @@ func (s *Scheduler) extendBurst(now time.Time, bytes int) bool {
 	// Marks start close together, since the capacity may be far less than it was.
 	gap := max(markEvery, min(b.bytes/16, int(s.gauge.pace()*burstLength.Seconds()/maxMarks)))
 	switch {
-	case !b.watched || bytes < markEvery || len(b.points) == maxMarks:
+	case !b.watched || bytes < markEvery && !marked || len(b.points) == maxMarks:
 		return false
 	case len(b.points) == 0:
 		return b.bytes > bytes // A write on its own is no burst.

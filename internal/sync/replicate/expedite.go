@@ -1,0 +1,115 @@
+package replicate
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline/internal/sync/item"
+)
+
+// A live write often builds on items that are far back in a backlog. The reader asks for them,
+// and they move to the front: they are not sent a second time.
+
+// maxExpedited bounds the bytes of one document that may leave a backlog at once.
+const maxExpedited = 1 << 20
+
+// expedite takes items that were asked for out of the backlog, each with the earlier ones of its document.
+// It returns what to send now, which leaves out those that must keep their place.
+func (c *channel) expedite(wanted []*entry) (now []*entry) {
+	if !c.owesBulk() {
+		return wanted
+	}
+	for _, e := range wanted {
+		past, movable := c.owedUpTo(e)
+		switch {
+		case !movable:
+		case !slices.Contains(past, e):
+			now = append(now, e)
+		default:
+			now = append(now, past...)
+			c.drop(func(o *outgoing) bool { return o.inBacklog() && slices.Contains(past, o.entry) })
+			for _, moved := range past {
+				delete(c.unqueued.owed, moved)
+				for _, f := range c.unqueued.shortfalls {
+					delete(f.named, moved)
+				}
+			}
+		}
+	}
+	return now
+}
+
+// owedUpTo returns what the backlog has of an item's document, up to that item, and whether the item can go ahead of the rest.
+func (c *channel) owedUpTo(e *entry) (past []*entry, movable bool) {
+	related := func(other *entry) bool {
+		return other == e || other != nil && e.doc != nil && other.doc == e.doc && other.seq < e.seq
+	}
+	begun := false
+	for _, o := range c.lanes[bulkLane] {
+		if related(o.entry) && o.inBacklog() {
+			past, begun = append(past, o.entry), begun || c.link.offsetOf(bulkLane, o) > 0
+		}
+	}
+	candidates := []*entry{e}
+	if e.kind == item.Version {
+		candidates = e.doc.versions
+	}
+	for _, f := range c.unqueued.shortfalls {
+		if f.shelf == e.shelf() && e.seq >= f.next && f.inGap(e) {
+			return nil, false
+		}
+		for _, other := range candidates {
+			if f.named[other] && related(other) {
+				past = append(past, other)
+			}
+		}
+	}
+	bytes := 0
+	for _, other := range past {
+		bytes += int(other.size)
+	}
+	isPart := func(other *entry) bool { return other.kind == item.Part } // Each needs the one before it.
+	return past, !slices.Contains(past, e) || !begun && bytes <= maxExpedited && !slices.ContainsFunc(past, isPart)
+}
+
+func (o *outgoing) inBacklog() bool { return o.lane == bulkLane && !o.backfill }
+
+// underWay returns the items that need not be queued in a lane: they are in it or ahead of it, or have yet to arrive.
+// But one that has gone ahead of an earlier item of its document may wait for that in vain, so it must follow again.
+func (c *channel) underWay(lane laneID, list []*entry) map[*entry]bool {
+	set := make(map[*entry]bool, len(c.lanes[lane]))
+	for _, f := range c.link.flying {
+		set[f.entry] = true
+	}
+	for _, queue := range c.lanes[:lane] {
+		for _, o := range queue {
+			o.pushed, set[o.entry] = false, true // It has been asked for now, perhaps.
+		}
+	}
+	for _, e := range c.hints[c.hintsDue():] { // They have yet to reach its carrier.
+		set[e] = set[e] || lane == bulkLane
+	}
+	if len(set) > 0 && lane == bulkLane {
+		earliest := map[*document]uint64{}
+		queue := func(e *entry) {
+			if e != nil && e.doc != nil {
+				earliest[e.doc] = min(cmp.Or(earliest[e.doc], e.seq), e.seq)
+			}
+		}
+		for _, o := range c.lanes[lane] {
+			if o.inBacklog() {
+				queue(o.entry)
+			}
+		}
+		for _, e := range list {
+			if first, some := earliest[e.doc]; !set[e] || some && first < e.seq {
+				delete(set, e)
+				queue(e)
+			}
+		}
+	}
+	for _, o := range c.lanes[lane] {
+		o.pushed, set[o.entry] = false, true
+	}
+	return set
+}

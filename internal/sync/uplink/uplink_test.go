@@ -1,0 +1,271 @@
+package uplink
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// bench is an uplink with a router's queue, and senders that always have a write of one class waiting.
+type bench struct {
+	Scheduler
+	now    time.Time
+	events events
+	// rate is the router's, and empty is when its queue will be.
+	rate  float64
+	empty time.Time
+	// noise is the most that a busy machine adds to an echo.
+	noise time.Duration
+	rand  *rand.Rand
+	// queues has the router's queue at each write.
+	queues []time.Duration
+}
+
+type event struct {
+	at time.Time
+	do func()
+}
+
+type events []event
+
+func (q events) Len() int           { return len(q) }
+func (q events) Less(i, j int) bool { return q[i].at.Before(q[j].at) }
+func (q events) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *events) Push(x any)        { *q = append(*q, x.(event)) }
+func (q *events) Pop() (last any)   { last, *q = (*q)[len(*q)-1], (*q)[:len(*q)-1]; return last }
+
+func newBench(mbit float64) *bench {
+	return &bench{now: time.Unix(1e9, 0), rate: mbit * 1e6 / 8, rand: rand.New(rand.NewPCG(1, 2))}
+}
+
+func (b *bench) at(t time.Time, do func()) { heap.Push(&b.events, event{t, do}) }
+
+func (b *bench) run(d time.Duration) {
+	for end := b.now.Add(d); ; {
+		next := end
+		if len(b.events) > 0 && b.events[0].at.Before(next) {
+			next = b.events[0].at
+		}
+		if tick := b.Next(); !tick.IsZero() && tick.Before(next) {
+			b.now = later(b.now, tick)
+			b.Tick(b.now)
+			continue
+		}
+		if b.now = next; next.Equal(end) {
+			return
+		}
+		heap.Pop(&b.events).(event).do()
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+type reader struct {
+	Sender
+	b       *bench
+	request Request
+	trip    time.Duration
+	// downlink is its own bottleneck, if it has one.
+	downlink        float64
+	drained, echoAt time.Time
+	left, got       int
+}
+
+func (b *bench) reader(class Class, flow *Flow) *reader {
+	r := &reader{b: b, request: Request{Class: class, Flow: flow}, trip: 40 * time.Millisecond}
+	r.Wake = func() { b.at(b.now, r.pump) }
+	r.write(100, true)
+	return r
+}
+
+func (r *reader) send(bytes int) { r.left += bytes; r.pump() }
+
+func (r *reader) pump() {
+	for b := r.b; ; {
+		q := r.request
+		if q.Bytes = min(r.left, r.Room(b.now, q.Class), b.Turn(&r.Sender, q.Class)); q.Bytes == 0 {
+			if b.Leave(&r.Sender); r.left > 0 && r.Stuck() {
+				r.write(0, true)
+			}
+			return
+		}
+		if !b.Ask(b.now, &r.Sender, q) {
+			return
+		}
+		r.left, r.got = r.left-q.Bytes, r.got+q.Bytes
+		r.write(q.Bytes, false)
+	}
+}
+
+func (r *reader) write(bytes int, mark bool) {
+	b := r.b
+	b.empty = later(b.empty, b.now)
+	b.queues = append(b.queues, b.empty.Sub(b.now))
+	b.empty = b.empty.Add(seconds(bytes, b.rate))
+	if r.drained = later(r.drained, b.empty); r.downlink > 0 {
+		r.drained = r.drained.Add(seconds(bytes, r.downlink))
+	}
+	if b.Wrote(b.now, &r.Sender, bytes, r.request.Class, mark) {
+		r.echoAt = later(r.echoAt, r.drained.Add(r.trip+time.Duration(b.rand.Int64N(int64(b.noise)+1))))
+		b.at(r.echoAt, func() { b.Echo(b.now, &r.Sender); r.pump() })
+	}
+}
+
+func (b *bench) readers(count int, class Class) (list []*reader) {
+	flow := new(Flow)
+	for range count {
+		list = append(list, b.reader(class, flow))
+	}
+	b.run(time.Second)
+	return list
+}
+
+func (b *bench) fanOut(readers []*reader, writes int) {
+	for range writes {
+		for _, r := range readers {
+			r.send(44_000)
+		}
+		b.run(time.Second)
+	}
+}
+
+func total(readers []*reader) (bytes float64) {
+	for _, r := range readers {
+		bytes += float64(r.got)
+	}
+	return bytes
+}
+
+func percentile(list []time.Duration, p int) time.Duration {
+	return slices.Sorted(slices.Values(list))[len(list)*p/100]
+}
+
+func TestCapacityIsFollowedDownAndUp(t *testing.T) {
+	b := newBench(0)
+	b.rate = 1e9
+	readers := b.readers(40, Small)
+	for _, mbit := range []float64{2000, 100, 20, 100} {
+		b.rate = mbit * 1e6 / 8
+		b.fanOut(readers, 20)
+		if got := b.Load(b.now).Capacity / b.rate; mbit <= 100 && (got < 0.9 || got > 1.2) {
+			t.Errorf("at %v Mbit/s the estimate is %.2f times that", mbit, got)
+		}
+	}
+}
+
+func TestLateEchoesAloneDoNotSlowAFastUplink(t *testing.T) {
+	b := newBench(10_000)
+	b.noise = 30 * time.Millisecond
+	readers := b.readers(40, Small)
+	b.fanOut(readers, 300)
+	if capacity := b.Load(b.now).Capacity; capacity > 0 && capacity < 1e9/8 {
+		t.Errorf("it is paced at %.0f bytes a second", capacity)
+	}
+}
+
+func TestSlowReadersAreNotTakenForASlowUplink(t *testing.T) {
+	b := newBench(10_000)
+	readers := b.readers(40, Small)
+	for i, r := range readers {
+		if i%2 == 0 {
+			r.downlink = 125_000
+		}
+	}
+	if b.fanOut(readers, 50); b.Load(b.now).Capacity != 0 {
+		t.Errorf("it is paced at %.0f bytes a second", b.Load(b.now).Capacity)
+	}
+}
+
+func TestCatchUpFillsTheUplinkAndNotTheRouter(t *testing.T) {
+	for _, noise := range []time.Duration{0, 15 * time.Millisecond} {
+		b := newBench(100)
+		b.noise = noise
+		readers := b.readers(100, CatchUp)
+		for _, r := range readers {
+			r.send(1 << 30)
+		}
+		b.run(3 * time.Second)
+		before := total(readers)
+		b.queues = nil
+		b.run(20 * time.Second)
+		if used, queue := (total(readers)-before)/20/b.rate, percentile(b.queues, 95); used < 0.93 || queue > 35*time.Millisecond+noise {
+			t.Errorf("with noise of %v it uses %.2f of the uplink, behind a queue of %v", noise, used, queue)
+		}
+	}
+}
+
+func TestOnePathIsFilledBehindAShortQueue(t *testing.T) {
+	for _, c := range []struct {
+		mbit        float64
+		trip, queue time.Duration
+	}{{0.25, 100 * time.Millisecond, 450 * time.Millisecond}, {1, 100 * time.Millisecond, 120 * time.Millisecond},
+		{1, 3 * time.Second, 3 * time.Second}, {1000, 40 * time.Millisecond, 60 * time.Millisecond}} {
+		b := newBench(c.mbit)
+		r := &reader{b: b, request: Request{Class: CatchUp, Flow: new(Flow)}, trip: c.trip}
+		r.write(100, true)
+		b.run(c.trip + time.Second)
+		r.send(1 << 40)
+		b.run(5*c.trip + 5*time.Second)
+		before := r.got
+		b.queues = nil
+		b.run(60 * time.Second)
+		if used, queue := float64(r.got-before)/60/b.rate, percentile(b.queues, 95); used < 0.95 || queue > c.queue {
+			t.Errorf("at %v Mbit/s and %v it uses %.2f of the link, behind a queue of %v", c.mbit, c.trip, used, queue)
+		}
+	}
+}
+
+func TestPathRecoversWhenItsRouteGetsLonger(t *testing.T) {
+	b := newBench(20)
+	r := b.readers(1, CatchUp)[0]
+	r.send(1 << 40)
+	b.run(2 * time.Second)
+	r.trip = 300 * time.Millisecond
+	b.run(15 * time.Second)
+	before := r.got
+	if b.run(10 * time.Second); float64(r.got-before)/10/b.rate < 0.9 {
+		t.Errorf("it uses %.2f of the link", float64(r.got-before)/10/b.rate)
+	}
+}
+
+func TestSpacesShareAlikeWhateverTheirAudience(t *testing.T) {
+	b := newBench(100)
+	many, few, large := b.readers(60, CatchUp), b.readers(6, CatchUp), b.readers(20, Large)
+	for _, r := range slices.Concat(many, few) {
+		r.send(1 << 30)
+	}
+	b.run(5 * time.Second)
+	before := []float64{total(many), total(few)}
+	b.run(10 * time.Second)
+	if ratio := (total(many) - before[0]) / (total(few) - before[1]); ratio < 0.8 || ratio > 1.25 {
+		t.Errorf("the larger space gets %.2f times the other's share", ratio)
+	}
+	for _, r := range large {
+		r.send(1 << 30)
+	}
+	before = []float64{total(many) + total(few)}
+	b.run(10 * time.Second)
+	if share := (total(many) + total(few) - before[0]) / 10 / b.rate; share < 0.1 || share > 0.35 {
+		t.Errorf("beside large writes, catch-up gets %.2f of the uplink", share)
+	}
+}
+
+func TestOrderOfClasses(t *testing.T) {
+	var q Queue
+	flow := new(Flow)
+	order := []Request{{Onward, flow, 9, 1}, {Small, flow, 1, 1}, {Small, flow, 2, 1}, {Late, flow, 0, 1}, {Large, flow, 0, 1}, {CatchUp, flow, 0, 1}}
+	for i, a := range order {
+		for _, b := range order[i+1:] {
+			if !q.Before(a, b) || q.Before(b, a) {
+				t.Errorf("%+v does not go before %+v", a, b)
+			}
+		}
+	}
+}
