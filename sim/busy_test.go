@@ -78,6 +78,7 @@ func TestLiveWriteTakesItsParentsOutOfTheBacklog(t *testing.T) {
 	}
 	w.run(10 * time.Second)
 	n.hosts[0].uplink.rate = mbit(2)
+	clear(n.cam.received)
 	n.cam.start()
 	w.run(600 * time.Millisecond)
 	child := n.write(n.ben, n.root, "story")

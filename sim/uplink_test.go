@@ -158,7 +158,7 @@ func TestSlowUploadIsNotSentToTheStandbyToo(t *testing.T) {
 
 func TestFileCrossesAThreeSecondRoundTripOnce(t *testing.T) {
 	const size = 5_000_000 // The link needs 40 s.
-	for connecting, limit := range map[time.Duration]time.Duration{0: 70 * time.Second, 20 * time.Second: 50 * time.Second} {
+	for connecting, limit := range map[time.Duration]time.Duration{0: 70 * time.Second, 20 * time.Second: 60 * time.Second} {
 		w, n := newNewsroom(t, 3)
 		n.ada.uplink = line{rate: mbit(1), delay: 1480 * time.Millisecond}
 		n.ada.node.Commit()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -137,6 +138,8 @@ type expectation struct {
 	by, hinted time.Time
 	// received is how much had come from its usual source when the wait began.
 	received uint64
+	// asked is when it was asked for, if it has been.
+	asked time.Time
 }
 
 func (c *channel) expect(id item.ID, hinted time.Time) {
@@ -145,7 +148,7 @@ func (c *channel) expect(id item.ID, hinted time.Time) {
 	if s.liveSource() != s.routes.primary {
 		patience = feedPatience
 	}
-	s.expected = append(s.expected, expectation{id, c, s.wakeIn(c.link.hedgeTime(patience)), hinted, s.fromLiveSource()})
+	s.expected = append(s.expected, expectation{id, c, s.wakeIn(c.link.hedgeTime(patience)), hinted, s.fromLiveSource(), time.Time{}})
 }
 
 func (s *space) fromLiveSource() uint64 {
@@ -198,10 +201,14 @@ func (s *space) tickExpected() {
 		s.expected = s.expected[1:]
 		switch {
 		case s.items[x.id] != nil || s.parked.byID[x.id] != nil:
+		case !x.asked.IsZero():
+			s.keepExpecting(x)
 		case s.fromLiveSource() >= x.received+streamingBytes && s.n.now.Sub(x.hinted) < queuedPatience, s.carrierIsBusy(x):
 			x.from.expect(x.id, x.hinted) // It is probably queued behind all that.
 		default:
 			asks.add(x.from, x.id)
+			x.asked = s.n.now
+			s.keepExpecting(x)
 			hinted = later(hinted, x.hinted)
 		}
 	}
@@ -215,6 +222,14 @@ func (s *space) tickExpected() {
 	if primary := s.routes.primary; len(asks.keys) > 0 && primary != nil {
 		primary.link.suspect()
 		s.doubtCarrier(hinted)
+	}
+}
+
+// keepExpecting remembers an item that has been asked for, until its sender would have said that it lags.
+func (s *space) keepExpecting(x expectation) {
+	if s.n.now.Sub(x.asked) < freshness.LagAfter+2*tickEvery {
+		x.by = s.wakeIn(hintPatience)
+		s.expected = append(s.expected, x)
 	}
 }
 
