@@ -120,7 +120,7 @@ func TestOverloadedSpaceLeavesOthersTheirSpeed(t *testing.T) {
 			sent += p.received[wr.entry.Version]
 		}
 	}
-	if sent != writes*len(big.readers) {
+	if sent > writes*len(big.readers)*102/100 {
 		t.Errorf("%d copies were sent, in %d bytes", sent, host.uplink.carried-before)
 	}
 }

@@ -101,12 +101,14 @@ func (c *channel) head(lane laneID) *outgoing {
 		case l.port.Offer(c.number, o.message) == gate.Wait:
 			return nil
 		}
-		if verdict == gate.Wait {
+		switch verdict {
+		case gate.Wait:
 			return nil
-		} else if verdict == gate.Send {
+		case gate.Send:
 			return o
+		case gate.Drop:
+			c.pop(lane)
 		}
-		c.pop(lane)
 	}
 	return nil
 }

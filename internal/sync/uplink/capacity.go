@@ -118,11 +118,12 @@ func (g *gauge) take(r reading, paced bool) (full bool) {
 		g.raise = firstRaise
 		g.add(min(rate, pace))
 		return true
+	case paced && standing:
+		g.raise = firstRaise
+		g.add(min(max(rate, pace*(1+firstRaise/3)), 2*pace))
 	case paced:
 		g.add(min(max(rate, pace*(1+g.raise)), 2*pace))
-		if g.raise = min(max(2*g.raise, firstRaise), 1); standing {
-			g.raise = firstRaise
-		}
+		g.raise = min(max(2*g.raise, firstRaise), 1)
 	case len(g.recent) > 0 && seconds(r.bytes, slices.Min(g.recent)) >= r.took+2*minGrowth:
 		g.add(pace) // At the lowest of the recent rates, a queue would have grown.
 	}

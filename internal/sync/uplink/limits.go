@@ -64,6 +64,8 @@ const (
 	readings = 5
 	// firstRaise is the share by which the pace is raised while no queue grows. It doubles each time.
 	firstRaise = 0.03
+	// drainEvery is the least time between pauses that let a queue drain.
+	drainEvery = 200 * time.Millisecond
 	// loadMemory is the time over which the load is averaged.
 	loadMemory = 2 * time.Second
 )

@@ -87,8 +87,8 @@ func (p *Path) Room(now time.Time, class Class) int {
 	return part
 }
 
-// Wrote counts bytes that are being written. It reports whether a mark must follow them.
-func (p *Path) Wrote(now time.Time, bytes int, class Class) (mark bool) {
+// wrote counts bytes that are being written. It reports whether a mark must follow them.
+func (p *Path) wrote(now time.Time, bytes int, class Class) (mark bool) {
 	p.forget(now)
 	p.sent, p.wroteAt = p.sent+uint64(bytes), now
 	unmarked, window := int(p.sent-p.marked), p.limit()

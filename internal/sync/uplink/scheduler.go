@@ -134,7 +134,7 @@ func (s *Scheduler) charge(now time.Time, bytes int) {
 // Wrote counts all of one write, whether or not it needed a turn, under the class of its
 // least urgent content. It reports whether a mark must end the write. The caller may want one too.
 func (s *Scheduler) Wrote(now time.Time, from *Sender, bytes int, class Class, wanted bool) (marked bool) {
-	marked = from.Path.Wrote(now, bytes, class) || wanted
+	marked = from.wrote(now, bytes, class) || wanted
 	s.usage.fade(now)
 	s.usage.sent += float64(bytes)
 	measures := false
@@ -212,8 +212,8 @@ func (s *Scheduler) judge(now time.Time, b *burst) {
 		s.watchUntil = now.Add(watchFor)
 	}
 	// A pace that was too high has left a queue, which the right pace would only keep. But the
-	// queue may be someone else's, so the pause is short, and the next is judged by what came after it.
-	if excess := r.queue - 2*routerQueue; excess > 0 && b.paced && s.empty.After(now) && b.start.After(s.drainedAt) {
+	// queue may be someone else's, or in the way of the echoes, so the pauses are short and few.
+	if excess := r.queue - 2*routerQueue; excess > 0 && b.paced && s.empty.After(now) && b.start.Sub(s.drainedAt) >= drainEvery {
 		s.empty, s.drainedAt = s.empty.Add(min(excess, b.end.Sub(b.start)/3)), now
 	}
 }

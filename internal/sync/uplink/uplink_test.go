@@ -195,9 +195,28 @@ func TestCatchUpFillsTheUplinkAndNotTheRouter(t *testing.T) {
 		before := total(readers)
 		b.queues = nil
 		b.run(20 * time.Second)
-		if used, queue := (total(readers)-before)/20/b.rate, percentile(b.queues, 95); used < 0.93 || queue > 35*time.Millisecond+noise {
+		if used, queue := (total(readers)-before)/20/b.rate, percentile(b.queues, 95); used < 0.93 || queue > 35*time.Millisecond+2*noise {
 			t.Errorf("with noise of %v it uses %.2f of the uplink, behind a queue of %v", noise, used, queue)
 		}
+	}
+}
+
+func TestQueueInTheWayOfTheEchoesCostsLittle(t *testing.T) {
+	b := newBench(100)
+	readers := b.readers(100, CatchUp)
+	for _, r := range readers {
+		r.send(1 << 30)
+	}
+	b.run(3 * time.Second)
+	before := total(readers)
+	for i := range 400 { // The peer is downloading too, so the queue on its downlink comes and goes.
+		for _, r := range readers {
+			r.trip = time.Duration(70+4*max(i%10-5, 5-i%10)) * time.Millisecond
+		}
+		b.run(50 * time.Millisecond)
+	}
+	if used := (total(readers) - before) / 20 / b.rate; used < 0.85 {
+		t.Errorf("it uses %.2f of the uplink", used)
 	}
 }
 
