@@ -48,8 +48,9 @@ var deflaters = sync.Pool{New: func() any {
 }}
 
 // deflate compresses data into room, or returns data itself if little would be saved.
+// The small chunk around an edit is left as it is, so that the sizes of many saves say nothing of what was typed.
 func deflate(room, data []byte) (packed []byte, deflated bool) {
-	if len(data) < sampled || !looksCompressible(data) {
+	if len(data) <= smallChunk || !looksCompressible(data) {
 		return data, false
 	}
 	d := deflaters.Get().(*deflater)
@@ -58,7 +59,7 @@ func deflate(room, data []byte) (packed []byte, deflated bool) {
 	d.Reset(&d.out)
 	_, _ = d.Write(data) // a bytes.Buffer takes everything
 	_ = d.Close()
-	if d.out.Len()+padStep > len(data) {
+	if d.out.Len()+padNoise > len(data) {
 		return data, false
 	}
 	return append(room, d.out.Bytes()...), true

@@ -10,6 +10,8 @@ import (
 const (
 	// padStep divides the padded length of every blob.
 	padStep = 64
+	// padNoise bounds the random padding of a compressed chunk.
+	padNoise = 128
 	// maxNoted bounds the sizes from which fillers take theirs.
 	maxNoted = 1 << 16
 )
@@ -42,7 +44,7 @@ func (p *padder) pad(pieces []piece, last bool) (fillers []int) {
 		if c := &pieces[i]; !c.kept {
 			n := len(c.packed)
 			if c.ref.Deflated { // Without this, planted text could hold a chunk at the edge of a step, where one byte shows.
-				n += rand.IntN(padStep)
+				n += rand.IntN(padNoise)
 			}
 			c.padded = wholeSteps(n)
 			p.sum += c.padded

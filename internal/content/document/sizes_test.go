@@ -64,6 +64,15 @@ func TestChunksThatAnApplicationCutsAreNotCompressed(t *testing.T) {
 	}
 }
 
+func TestTheSizeOfASmallChunkSaysNothingOfItsWords(t *testing.T) {
+	s := newShelf()
+	s.write(t, Content{}, make([]byte, smallChunk))
+	same := s.sent
+	if s.write(t, Content{}, prose(1, smallChunk)); s.sent != same {
+		t.Errorf("%d bytes were sent for one, and %d for the other", same, s.sent)
+	}
+}
+
 func TestTheSumOfAWritesBlobsGivesOnlyItsSizeClass(t *testing.T) {
 	for _, n := range []int{1, 700, 11_000, 300_000, 1<<20 + 1, window + 1, 9 << 20} {
 		for _, data := range [][]byte{random(2, n), prose(2, n)} {
