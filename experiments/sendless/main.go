@@ -52,7 +52,7 @@ func main() {
 	}
 	run := func(args ...string) []byte { return must(exec.Command(os.Args[1], args...).Output()) }
 	dir := must(os.MkdirTemp("", "sendless"))
-	defer os.RemoveAll(dir)
+	defer func() { check(os.RemoveAll(dir)) }()
 	var cluster struct{ Peers []struct{ Home, Card string } }
 	check(json.Unmarshal(run("--json", "cluster", "up", "--dir", dir, "--community", "1", "--devices", "1"), &cluster))
 	defer run("cluster", "down", "--dir", dir)
@@ -127,7 +127,7 @@ func (d *device) saveTyped(name string, data []byte) {
 		update[i] = byte(rand.Int())
 	}
 	if held.Whole {
-		update = append(update, data...)
+		update = slices.Concat(update, data)
 	}
 	must(d.SaveTyped(ctx, client.TypedSave{
 		Doc: doc, Base: held.Base, Origin: held.Origin, Whole: held.Whole, Text: string(data), Update: update, Caret: update[:10], Since: time.Now(),

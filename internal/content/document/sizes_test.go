@@ -218,6 +218,13 @@ func TestACompressedChunkYieldsItsLengthOrAnError(t *testing.T) {
 	}
 }
 
+func TestTheTopBitOfALengthMarksACompressedChunk(t *testing.T) {
+	raw := layout{}.appendRefs(nil, []Ref{{Length: 0x0102, Deflated: true, Hint: 7}})
+	if !bytes.HasSuffix(raw, []byte{0x80, 0, 1, 2, 0, 0, 0, 7}) {
+		t.Errorf("encoded as %x", raw)
+	}
+}
+
 func BenchmarkText(b *testing.B) {
 	s, text := newShelf(), prose(8, 16<<20)
 	c := s.write(b, Content{}, text)
@@ -237,4 +244,20 @@ func BenchmarkText(b *testing.B) {
 			}
 		}
 	})
+}
+
+// BenchmarkReadEdited reads a text of 30 KB after 2,000 edits all over it.
+func BenchmarkReadEdited(b *testing.B) {
+	s, text := newShelf(), prose(9, 30_000)
+	c := s.write(b, Content{}, text)
+	for range 2000 {
+		text[rand.IntN(len(text))] = '#'
+		c = s.write(b, c, text)
+	}
+	for b.Loop() {
+		if _, err := c.NewReader(s).WriteTo(io.Discard); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(c.Chunks()), "chunks")
 }
