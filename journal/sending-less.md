@@ -97,3 +97,6 @@ From `go -C experiments run ./sendless BINARY FILE...`, on one busy machine. Onl
 
 The editor's saves go through its API, with random bytes in place of a Yjs update. Its first save holds its whole state, which is the text a second time.
 Where the secret cuts fall moves the first and last rows by a factor of two between runs.
+
+Importing 3,000 files of 11 KB, three times with each binary in turn: noise took 0.30 to 0.36 s before and 0.30 to 0.37 s after, and travelled at 108% both times.
+Text took 0.28 to 0.31 s before and 0.33 to 0.41 s after, with twice the CPU time, and travelled at 46%.
