@@ -21,6 +21,7 @@ linters:
     - durationcheck
     - errname
     - errorlint
+    - forbidigo
     - gocheckcompilerdirectives
     - gocritic
     - makezero
@@ -65,71 +66,130 @@ linters:
         - name: time-naming
         - name: var-naming
 
-    # Imports point down. Tests may assemble several layers, so most rules leave them out.
+    # Each folder is a layer, and imports point down: see docs/code.md. Tests may assemble several layers, so most rules leave them out.
     depguard:
       rules:
         product:
-          files: ["**/internal/**", "**/client/**", "**/cmd/harborline/**", "!$test"]
+          files: ["**/internal/**", "**/client/**", "**/schema/**", "**/cmd/harborline/**", "!$test"]
           deny:
             - {pkg: harborline/load, desc: the load tool and its checker stay apart from the product}
+            - {pkg: harborline/tools, desc: what only measures or tests stays apart from the product}
             - {pkg: harborline/experiments, desc: designs that lost are not linked into the product}
         client:
-          files: ["**/client/**", "!$test"]
-          deny:
-            - {pkg: harborline/internal, desc: the public package depends on nothing internal}
-        ways-in:
-          files: ["**/internal/**", "!**/internal/ui/cli/**", "!**/tools/bench/**", "!$test"]
-          deny:
-            - {pkg: harborline/internal/ui/cli, desc: nothing builds on the command line}
-        peer:
+          files: ["**/client/*.go", "**/schema/*.go", "!$test"]
+          allow: [$gostd, harborline/schema]
+        layer-peer:
           files: ["**/internal/peer/**", "!$test"]
           deny:
-            - {pkg: harborline/internal/ui/api, desc: ways in build on the peer}
-            - {pkg: harborline/internal/ui/web, desc: ways in build on the peer}
+            - {pkg: harborline/client, desc: imports point down}
+            - {pkg: harborline/internal/ui, desc: imports point down}
+        layer-app:
+          files: ["**/internal/app/**", "!$test"]
+          deny:
+            - {pkg: harborline/client, desc: imports point down}
+            - {pkg: harborline/internal/ui, desc: imports point down}
+            - {pkg: harborline/internal/peer, desc: imports point down}
+        layer-content:
+          files: ["**/internal/content/**", "!$test"]
+          deny:
+            - {pkg: harborline/client, desc: imports point down}
+            - {pkg: harborline/schema, desc: imports point down}
+            - {pkg: harborline/internal/ui, desc: imports point down}
+            - {pkg: harborline/internal/peer, desc: imports point down}
+            - {pkg: harborline/internal/app, desc: imports point down}
+        layer-sync:
+          files: ["**/internal/sync/**", "!$test"]
+          deny:
+            - {pkg: harborline/client, desc: imports point down}
+            - {pkg: harborline/schema, desc: imports point down}
+            - {pkg: harborline/internal/ui, desc: imports point down}
+            - {pkg: harborline/internal/peer, desc: imports point down}
+            - {pkg: harborline/internal/app, desc: imports point down}
+            - {pkg: harborline/internal/content, desc: imports point down}
+        layer-net:
+          files: ["**/internal/net/**", "!$test"]
+          deny:
+            - {pkg: harborline/client, desc: imports point down}
+            - {pkg: harborline/schema, desc: imports point down}
+            - {pkg: harborline/internal/ui, desc: imports point down}
+            - {pkg: harborline/internal/peer, desc: imports point down}
+            - {pkg: harborline/internal/app, desc: imports point down}
+            - {pkg: harborline/internal/content, desc: imports point down}
+            - {pkg: harborline/internal/sync, desc: imports point down}
+        layer-rules:
+          files: ["**/internal/authority/**", "**/internal/identity/**", "!$test"]
+          deny:
+            - {pkg: harborline/client, desc: imports point down}
+            - {pkg: harborline/schema, desc: imports point down}
+            - {pkg: harborline/internal/ui, desc: imports point down}
+            - {pkg: harborline/internal/peer, desc: imports point down}
+            - {pkg: harborline/internal/app, desc: imports point down}
+            - {pkg: harborline/internal/content, desc: imports point down}
+            - {pkg: harborline/internal/sync, desc: imports point down}
+            - {pkg: harborline/internal/net, desc: imports point down}
+        layer-base:
+          files: ["**/internal/base/**", "!$test"]
+          deny:
+            - {pkg: harborline/client, desc: imports point down}
+            - {pkg: harborline/schema, desc: imports point down}
+            - {pkg: harborline/internal/ui, desc: imports point down}
+            - {pkg: harborline/internal/peer, desc: imports point down}
+            - {pkg: harborline/internal/app, desc: imports point down}
+            - {pkg: harborline/internal/content, desc: imports point down}
+            - {pkg: harborline/internal/sync, desc: imports point down}
+            - {pkg: harborline/internal/net, desc: imports point down}
+            - {pkg: harborline/internal/authority, desc: imports point down}
+            - {pkg: harborline/internal/identity, desc: imports point down}
+        command-line:
+          files: ["**/internal/**", "!**/internal/ui/cli/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal/ui/cli, desc: nothing builds on the command line}
         no-network:
-          files:
-            - "**/internal/sync/replicate/**"
-            - "**/internal/content/vault/**"
-            - "**/internal/sync/store/**"
-            - "**/internal/sync/digest/**"
-            - "**/internal/content/document/**"
-            - "**/internal/content/seal/**"
-            - "**/internal/sync/item/**"
-            - "**/internal/authority/**"
-            - "!$test"
+          files: ["**/internal/content/**", "**/internal/sync/**", "!**/internal/sync/gate/**", "!**/internal/sync/connect/**", "!$test"]
           deny:
-            - {pkg: net, desc: bytes leave a peer only through the gate}
+            - {pkg: net$, desc: bytes leave a peer only through the gate}
+            - {pkg: net/http, desc: bytes leave a peer only through the gate}
             - {pkg: crypto/tls, desc: bytes leave a peer only through the gate}
-            - {pkg: harborline/internal/net/wire, desc: bytes leave a peer only through the gate}
-            - {pkg: harborline/internal/net/mesh, desc: imports point down}
-            - {pkg: harborline/internal/peer, desc: imports point down}
-        ciphertext-only:
-          files: ["**/internal/sync/replicate/**", "**/internal/sync/gate/**", "**/internal/sync/store/**", "!$test"]
+            - {pkg: harborline/internal/net, desc: bytes leave a peer only through the gate}
+        # What holds a raw connection, or answers strangers, has no way to content but through the gate.
+        connect:
+          files: ["**/internal/sync/connect/**", "!$test"]
+          allow: [$gostd, harborline/internal/identity, harborline/internal/net, harborline/internal/sync/gate]
+        outsiders:
+          files: ["**/internal/ui/gateway/**", "**/internal/content/public/**", "!$test"]
           deny:
-            - {pkg: harborline/internal/content/vault, desc: replication handles ciphertext only}
-            - {pkg: harborline/internal/content/seal, desc: replication handles ciphertext only}
-        no-content:
-          files: ["**/internal/net/mesh/**", "**/internal/net/wire/**", "!$test"]
-          deny:
-            - {pkg: harborline/internal/sync/store, desc: code that talks to the network outside the gate has no way to reach content}
-            - {pkg: harborline/internal/sync/replicate, desc: code that talks to the network outside the gate has no way to reach content}
-            - {pkg: harborline/internal/content/vault, desc: code that talks to the network outside the gate has no way to reach content}
-            - {pkg: harborline/internal/peer, desc: imports point down}
+            - {pkg: harborline/client, desc: outsiders see a peer only through a gate.Window}
+            - {pkg: harborline/internal/peer, desc: outsiders see a peer only through a gate.Window}
+            - {pkg: harborline/internal/app, desc: outsiders see a peer only through a gate.Window}
+            - {pkg: harborline/internal/content/vault, desc: outsiders see a peer only through a gate.Window}
+            - {pkg: harborline/internal/sync/replicate, desc: outsiders see a peer only through a gate.Window}
+            - {pkg: harborline/internal/sync/store, desc: outsiders see a peer only through a gate.Window}
         pure-rules:
           files: ["**/internal/authority/*.go", "!$test"]
           deny:
             - {pkg: os, desc: answers are a pure function of the records}
             - {pkg: time, desc: answers are a pure function of the records}
-            - {pkg: harborline/internal/sync/store, desc: imports point down}
-            - {pkg: harborline/internal/sync/item, desc: imports point down}
-            - {pkg: harborline/internal/sync/replicate, desc: imports point down}
         independent-checker:
           files: ["**/load/check/model/**", "!$test"]
           deny:
             - {pkg: harborline/, desc: the checker has its own model of the rules}
+
+    # Only the gate holds a connection that can carry content. The exceptions are at the end of this file.
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - {pattern: '^(wire\.Conn|wire\.Endpoint\.Dial.*|mesh\.Mesh\.(Dial|Splice)|gate\.NewPort)$', msg: package connect gives each connection to the gate}
+        - {pattern: '^wire\.Conn\..*$', msg: only the gate uses a connection}
+        - {pattern: '^(net|tls)\.(Dial.*|Listen|Listen[A-Z].*)$', msg: only the network layer and the ways in open sockets}
 
   exclusions:
     rules:
       # A deferred Close has nobody to report to. Code that must know, as after a write, calls Close directly.
       - linters: [errcheck]
         source: '^\s*defer .*\.Close\(\)$'
+      # Raw connections are for the network layer and package connect, and for what only tests or measures.
+      - linters: [forbidigo]
+        path: '^(internal/net/|internal/sync/connect/|client/|cmd/harborline-|load/|tools/)|_test\.go$'
+      - linters: [forbidigo]
+        path: '^internal/ui/'
+        text: open sockets
