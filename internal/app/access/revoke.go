@@ -185,7 +185,7 @@ func (s *Service) resolveRevocation(ctx context.Context, req schema.RevokeReques
 	return target, err
 }
 
-// resolveGrant finds a grant that this device is shown, in a space or in [anySpace].
+// resolveGrant finds a grant that this device is shown, in a space or in [catalog.AnySpace].
 func (s *Service) resolveGrant(text string, in authority.SpaceID) (target revocation, err error) {
 	if target.grant, err = input.ParseID[authority.RecordID]("grant ID", text); err != nil {
 		return target, err

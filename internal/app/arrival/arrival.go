@@ -95,7 +95,7 @@ func (a *Waiter) KeepLooking(ctx context.Context, look func() *Search) (missed *
 	return missed, mail
 }
 
-// onItsWay reports whether records or names are due in a space, or in [anySpace]: since
+// onItsWay reports whether records or names are due in a space, or in [catalog.AnySpace]: since
 // a start, or since a link or a notice. It is so for a few seconds after each.
 func (a *Waiter) onItsWay(space authority.SpaceID, least lack) bool {
 	for e := range a.unmet(space, least) {

@@ -48,7 +48,7 @@ func (a *Waiter) Expect(link links.Link) {
 	a.expected.spaces.Store(link.Space, e)
 }
 
-// unmet yields the expectations in a space, or in [anySpace], that lack at least so much.
+// unmet yields the expectations in a space, or in [catalog.AnySpace], that lack at least so much.
 func (a *Waiter) unmet(space authority.SpaceID, least lack) iter.Seq2[*expectation, lack] {
 	return func(yield func(*expectation, lack) bool) {
 		visit := func(_, value any) bool {

@@ -87,7 +87,7 @@ func DoneHere(err error) error {
 		WithHint("%s", cmp.Or(cause.Hint, "`harborline status` shows how far it has come"))
 }
 
-// DocumentError is [Explain] with the errors that only an operation on one document has.
+// DocumentError is [Error] with the errors that only an operation on one document has.
 func DocumentError(err error) *schema.Error {
 	switch {
 	case errors.Is(err, vault.ErrMoved):

@@ -122,7 +122,7 @@ func (s *Service) recoverName() error {
 }
 
 // ReplaceKey certifies a new key for this device, hands it every space and key
-// that the old one has, and asks for a restart: see [Peer.Restart].
+// that the old one has, and rings Restart.
 func (s *Service) ReplaceKey(ctx context.Context, req schema.RecoveryRequest) (schema.Device, error) {
 	if err := s.Self.CheckManagesDevices(); err != nil {
 		return schema.Device{}, err
@@ -163,7 +163,7 @@ func (s *Service) ReplaceKey(ctx context.Context, req schema.RecoveryRequest) (s
 }
 
 // SetPassphrase sets, changes or removes the home's passphrase. If its files
-// have to be sealed or unsealed for that, it asks for a restart: see [Peer.Restart].
+// have to be sealed or unsealed for that, it rings Restart.
 func (s *Service) SetPassphrase(_ context.Context, req schema.PassphraseRequest) error {
 	if err := s.Home.SetPassphrase(home.Passphrase(req.Old), home.Passphrase(req.New)); err != nil {
 		return err
