@@ -12,6 +12,9 @@ import (
 	"harborline/internal/sync/store"
 )
 
+// anchorEvery paces the marking of the store against restores.
+const anchorEvery = 10 * time.Second
+
 // disk tracks what the store has made durable, and who is waiting for it.
 type disk struct {
 	last, durable store.Ref
@@ -30,8 +33,10 @@ type disk struct {
 	erasures  []erasure
 	// unindexed is set when a segment has filled up, until Sweep has the store index it.
 	unindexed bool
-	// anchored is the latest cut that no copy of the store could lack unnoticed.
-	anchored store.Ref
+	// unanchored is set from a cut until the store has made sure that no copy from before it could
+	// be put back unnoticed. That costs three syncs, so it waits for anchorAt.
+	unanchored bool
+	anchorAt   time.Time
 	// sweepAt is when a sweep that failed may be tried again.
 	sweepAt time.Time
 
@@ -39,10 +44,12 @@ type disk struct {
 	lazyAt    time.Time
 }
 
-func (d *disk) wantsAnchor() bool { return d.lastCut > d.anchored && d.lastCut <= d.durable }
+func (d *disk) wantsAnchor(now time.Time) bool {
+	return d.unanchored && d.lastCut <= d.durable && !now.Before(d.anchorAt)
+}
 
 func (d *disk) wantsSweep(now time.Time) bool {
-	return (len(d.erasures) > 0 || d.unindexed || d.wantsAnchor()) && !now.Before(d.sweepAt)
+	return (len(d.erasures) > 0 || d.unindexed || d.wantsAnchor(now)) && !now.Before(d.sweepAt)
 }
 
 // erasure is entries to remove from the store, and what to do once they are gone.
@@ -98,7 +105,8 @@ func (s *space) storeRecord(r *authority.Record) store.Ref {
 	if len(d.unwritten) == 0 {
 		if ref, err := n.append(meta(tag, s.id, 0), r.Bytes()); err == nil {
 			if r.IsCut() {
-				d.lastCut = ref
+				// Where there are hosts, a device serves only on their word, whatever it has forgotten.
+				d.lastCut, d.unanchored = ref, d.unanchored || s.host || s.voters().Len() == 0
 				n.wantSync()
 			}
 			s.pending.lastRecord = ref
@@ -153,6 +161,9 @@ func (n *Node) Commit() {
 	n.lock()
 	defer n.unlock()
 	defer n.progress.fire()
+	if err == nil && n.closed && d.unanchored { // No sweep follows the last commit.
+		d.unanchored = n.cfg.Store.Reanchor() != nil
+	}
 	if err != nil {
 		if d.err == nil {
 			n.cfg.Log.Error("the store cannot write", "error", err)
@@ -169,7 +180,7 @@ func (n *Node) Commit() {
 	d.unsynced -= bytes
 	n.audit(Audit{Kind: AuditDurable, Ref: d.durable})
 	n.payReceipts()
-	if d.unindexed = n.cfg.Store.Unindexed(); d.unindexed || d.wantsAnchor() {
+	if d.unindexed = n.cfg.Store.Unindexed(); d.unindexed || d.wantsAnchor(n.now) {
 		n.wakeAt(n.now)
 	}
 	if d.wanted <= d.durable && d.unsynced < syncAtBytes { // The count can be too high, until the next commit.
@@ -248,9 +259,9 @@ func (n *Node) Sweep() {
 	n.lock()
 	list, unindexed := n.disk.erasures, n.disk.unindexed
 	n.disk.erasures, n.disk.unindexed = nil, false
-	reanchor := n.disk.wantsAnchor()
+	reanchor := n.disk.wantsAnchor(n.now)
 	if reanchor {
-		n.disk.anchored = n.disk.lastCut
+		n.disk.unanchored, n.disk.anchorAt = false, n.now.Add(anchorEvery)
 	}
 	n.unlock()
 	if reanchor {
