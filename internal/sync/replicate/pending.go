@@ -284,7 +284,7 @@ func (n *Node) AwaitConfirmed(ctx context.Context, id authority.SpaceID, records
 // AwaitItemConfirmed is AwaitConfirmed for one of this node's items.
 func (n *Node) AwaitItemConfirmed(ctx context.Context, id authority.SpaceID, version item.ID) (Confirmation, error) {
 	var e *entry
-	defer func() { n.stopAwaiting(e) }()
+	defer func() { _ = n.stopAwaiting(e) }() // Not being confirmed is no error.
 	return n.awaitConfirmation(ctx, id, func(s *space) (Confirmation, *broadcast, error) {
 		if e == nil {
 			var err error
