@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"fmt"
 	"io"
 	"os/exec"
@@ -93,7 +94,9 @@ func TestHostsHoldNoPlaintext(t *testing.T) {
 	editor.run("group", "create", "Spacename/Groupname")
 	editor.run("grant", "Nickname", "Spacename/Groupname", "--level", "write")
 	editor.run("grant", "Nickname", "Spacename", "--level", "read")
-	text := strings.Repeat("Confidential sentence. ", 20000)
+	noise := make([]byte, 460_000) // Compression alone would hide the word in a plain text.
+	rand.Read(noise)
+	text := strings.ReplaceAll(string(noise), "\x00", "Confidential")
 	first := editor.put("Spacename/Groupname:Foldername/Filename.md", text, client.Replicated)
 	reporter.reads("Spacename/Groupname:Foldername/Filename.md", text)
 	second := reporter.put("Spacename/Groupname:Othername.md", "Confidential too", client.Replicated)

@@ -45,7 +45,7 @@ func TestWriteJustAfterAGrantFindsItsDocument(t *testing.T) {
 	space := newSpace(t, ana, "desk", host)
 	story := ana.Write("desk:story", "first", client.Saved)
 	for i := range 100 { // These are newer, so they arrive before it.
-		ana.Write(fmt.Sprint("desk:filler", i), strings.Repeat("x", 50_000), client.Pending)
+		ana.Write(fmt.Sprint("desk:filler", i), string(noise(50_000)), client.Pending)
 	}
 	ana.Write("desk:last", "", client.Saved)
 	for i := range 3 {
@@ -85,7 +85,7 @@ func TestReadJustAfterAGrantFindsItsDocument(t *testing.T) {
 		group := must(ana.CreateGroup(t.Context(), fmt.Sprint("desk/inquiry", i)))(t).Scope
 		ana.Write(group+":story", "first", client.Saved)
 		for i := range 100 { // These are newer, so they arrive before it.
-			ana.Write(fmt.Sprint(group, ":filler", i), strings.Repeat("x", 50_000), client.Pending)
+			ana.Write(fmt.Sprint(group, ":filler", i), string(noise(50_000)), client.Pending)
 		}
 		ana.Write(group+":last", "", client.Saved)
 		listed := make(chan int, 1)
