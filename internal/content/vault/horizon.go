@@ -37,8 +37,20 @@ func (v *Vault) NeedsHorizon(in Scope, history bool) bool {
 	})
 	return slices.ContainsFunc(gone, func(resource item.ResourceID) bool {
 		doc, _ := v.node.Document(in.Space, resource)
-		return slices.ContainsFunc(doc.Heads, func(head item.ID) bool { return len(latest) == 0 || !t.listed(head, seal.MessageKey{}) })
+		if len(latest) > 0 && t.hides(doc) {
+			return false
+		}
+		shown, err := s.show(doc)
+		return err != nil || !s.isFolded(shown)
 	})
+}
+
+// hides reports whether the inventory withholds a document, and has the key to none of its versions.
+func (t *stocktake) hides(doc replicate.Document) bool {
+	return !slices.ContainsFunc(doc.Heads, func(head item.ID) bool {
+		it, err := t.anyItem(head)
+		return err != nil || !t.isBehind(it.Epoch) || !t.listed(head, seal.MessageKey{})
+	}) && !slices.ContainsFunc(t.v.node.History(t.Space, doc.Resource), func(r replicate.Revision) bool { return t.hasKey(r.ID) })
 }
 
 // TakeInventory follows a horizon that this device has just drawn. It lists the keys
@@ -139,6 +151,19 @@ func (t *stocktake) listed(id item.ID, key seal.MessageKey) bool {
 	return slices.ContainsFunc(t.listingsOf(id), func(l listing) bool { return l.key == key && !t.isBehind(l.epoch) })
 }
 
+func (t *stocktake) hasKey(id item.ID) bool {
+	return slices.ContainsFunc(t.listingsOf(id), func(l listing) bool { return !l.withholds() && !t.isBehind(l.epoch) })
+}
+
+// unlisted reports whether a version is behind a horizon, and the inventory has no key for it.
+func (t *stocktake) unlisted(r replicate.Revision) bool {
+	if t.hasKey(r.ID) {
+		return false
+	}
+	it, err := t.anyItem(r.ID)
+	return err == nil && t.isBehind(it.Epoch)
+}
+
 // disclose adds the key of an item to a list, if it needs one, lacks it, and this device has it.
 func (t *stocktake) disclose(list *[]seal.Listing, id item.ID) {
 	it, err := t.anyItem(id)
@@ -164,24 +189,28 @@ func (t *stocktake) disclose(list *[]seal.Listing, id item.ID) {
 	}
 }
 
-// document lists one document. With all, it does so even if its heads need no listing.
-func (t *stocktake) document(doc replicate.Document, all bool) {
+// document lists one document. One that was folded into another counts as that one's history.
+func (t *stocktake) document(doc replicate.Document) {
 	shown, err := t.show(doc)
 	if shown.locked {
 		return // It is left to a reader who knows whether it is deleted.
-	} else if err != nil || shown.Deleted && !shown.setAside {
+	}
+	current := &t.current
+	if err != nil || shown.ended() {
 		for _, head := range doc.Heads {
 			if !t.listed(head, seal.MessageKey{}) {
 				t.current = append(t.current, seal.Listing{Item: head})
 			}
 		}
-		return
+		if err != nil || !t.isFolded(shown) {
+			return
+		}
+		current = &t.history
 	}
-	before := len(t.current)
 	for _, head := range doc.Heads {
-		t.disclose(&t.current, head)
+		t.disclose(current, head)
 	}
-	if !all && len(t.current) == before && doc.SetAside == 0 {
+	if doc.SetAside == 0 && !slices.ContainsFunc(t.v.node.History(t.Space, doc.Resource), t.unlisted) {
 		return
 	}
 	log, _ := t.v.Log(t.Scope, doc.Resource) // with none there is nothing more to list
@@ -189,7 +218,7 @@ func (t *stocktake) document(doc replicate.Document, all bool) {
 		switch r := log[i]; {
 		case slices.Contains(doc.Heads, r.Version):
 		case r.SetAside:
-			t.disclose(&t.current, r.Version)
+			t.disclose(current, r.Version)
 		case !r.Typed || spell == r.Version || len(log)-i <= maxListedSaves:
 			t.disclose(&t.history, r.Version)
 		}
@@ -205,7 +234,7 @@ func (s *scope) takeStock(ctx context.Context, horizon authority.RecordID) error
 		return ErrNewHorizon
 	}
 	for _, doc := range s.v.node.Documents(s.Space, s.ID) {
-		if t.document(doc, drawn); ctx.Err() != nil {
+		if t.document(doc); ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}

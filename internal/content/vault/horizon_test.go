@@ -250,3 +250,87 @@ func TestAWrongKeyInAnInventoryHidesNothing(t *testing.T) {
 		newcomer.expect(r.root, "story", "one")
 	})
 }
+
+func TestAFoldedDocumentIsHistoryUntilItsSurvivorIsDeleted(t *testing.T) {
+	story(t, func(t *testing.T, r *newsroom) {
+		o, ctx := r.owner, t.Context()
+		first, early := o.put(r.root, "story", "one"), o.put(r.root, "stray", "two")
+		stray := o.put(r.root, "stray", "three")
+		end := ok(o.Supersede(ctx, r.root, stray.Resource, []item.ID{stray.Version}, first.Resource))
+		if o.letIn(r.person(), r.toWrite()) {
+			t.Error("a horizon was drawn with nothing to hide")
+		}
+		ok(o.Remove(ctx, r.root, o.put(r.root, "notes", "the clerk").Resource))
+		wide, narrow, late, terms := r.person(), r.person(), r.person(), r.toWrite()
+		o.letIn(wide, terms)
+		r.settle()
+		wide.canOpen(early, stray)
+		if deleted := ok(wide.ListDeleted(r.root)); len(deleted) != 1 || deleted[0].Version != end.Version {
+			t.Errorf("the newcomer lists as ended: %+v", deleted)
+		}
+
+		terms.NoHistory = true
+		o.letIn(narrow, terms)
+		r.settle()
+		narrow.cannotOpen(early, stray, end)
+		ok(o.Remove(ctx, r.root, first.Resource))
+		o.letIn(late, r.toWrite())
+		r.settle()
+		if late.cannotOpen(first, early, stray, end); narrow.Locked(r.root)+late.Locked(r.root) > 0 {
+			t.Error("a newcomer waits for a key")
+		}
+	})
+}
+
+func (m *member) canOpen(versions ...Entry) {
+	m.room.t.Helper()
+	for _, e := range versions {
+		if _, err := m.Open(e.Scope, e.Resource, e.Version); err != nil {
+			m.room.t.Errorf("a version of %s does not open: %v", e.Path, err)
+		}
+	}
+}
+
+func TestALateListingDoesNotStandInForAHorizon(t *testing.T) {
+	for _, offline := range []bool{false, true} {
+		t.Run(fmt.Sprint("deleted offline: ", offline), func(t *testing.T) {
+			story(t, func(t *testing.T, r *newsroom) {
+				o, ctx, writer, newcomer := r.owner, t.Context(), r.hire(authority.Write), r.person()
+				notes := o.put(r.root, "notes", "the clerk")
+				ok(o.Remove(ctx, r.root, o.put(r.root, "scrap", "").Resource))
+				r.settle()
+				writer.setOffline(true)
+				o.letIn(r.person(), r.toWrite())
+				ok(map[bool]*member{false: o, true: writer}[offline].Remove(ctx, r.root, notes.Resource))
+				writer.put(r.root, "story", "one")
+				writer.setOffline(false)
+				r.settle()
+				o.letIn(newcomer, r.toWrite())
+				r.settle()
+				newcomer.cannotOpen(notes)
+			})
+		})
+	}
+}
+
+func TestALateVersionIsListedThoughAnotherFollowsIt(t *testing.T) {
+	story(t, func(t *testing.T, r *newsroom) {
+		o, writer, newcomer := r.owner, r.hire(authority.Write), r.person()
+		ok(o.Remove(t.Context(), r.root, o.put(r.root, "notes", "the clerk").Resource))
+		r.settle()
+		writer.setOffline(true)
+		o.letIn(newcomer, r.toWrite())
+		r.settle()
+		late := writer.put(r.root, "story", "one")
+		o.setOffline(true)
+		writer.mute, newcomer.mute = true, true
+		writer.restart()
+		writer.setOffline(false)
+		r.settle()
+		writer.put(r.root, "story", "two")
+		r.settle()
+		o.setOffline(false)
+		r.settle()
+		newcomer.canOpen(late)
+	})
+}

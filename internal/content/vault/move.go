@@ -88,6 +88,25 @@ func (v *Vault) Supersede(ctx context.Context, in Scope, resource item.ResourceI
 	return v.rewriteParents(ctx, in, w, func(e *edit) (document.Written, error) { return e.leaveFor(successor), nil })
 }
 
+// ended reports whether the document is deleted or has moved away.
+func (w *view) ended() bool { return w.Deleted && !w.setAside }
+
+// isFolded reports whether a document ended only to go on as another of this scope, which nobody has deleted.
+func (s *scope) isFolded(shown view) bool {
+	for range maxMovesFollowed {
+		if !shown.ended() || !shown.movedAway() {
+			return false
+		}
+		var err error
+		if shown, err = s.view(shown.Successor); err != nil || shown.doc.Scope != s.ID || shown.locked {
+			return false
+		} else if !shown.ended() {
+			return true
+		}
+	}
+	return false
+}
+
 // Successor follows a document that moved away, through any later moves, and
 // describes it as it is now. It reports false if this device cannot read it there.
 func (v *Vault) Successor(moved Entry) (Entry, bool) {
