@@ -31,7 +31,7 @@ type formerFeed struct {
 
 // goesByFeed reports whether an item is of the sort that carriers pass on.
 func goesByFeed(m *protocol.Item) bool {
-	return m.Flags&protocol.Live != 0 && m.Item.Kind == item.Version
+	return m.Flags&(protocol.Live|protocol.Bare) == protocol.Live && m.Item.Kind == item.Version
 }
 
 // fromCarrier reports whether this is a reader's channel to a carrier.

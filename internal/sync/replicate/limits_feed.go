@@ -19,8 +19,9 @@ const (
 	carrierPatience = 4 * time.Second
 	// readerRest is how long a host itself serves a reader whom a carrier has failed.
 	readerRest = 3 * time.Second
-	// shunFor is how long a carrier that has failed is left alone.
-	shunFor = 30 * time.Second
+	// shunFor is how long a carrier that has failed is left alone, and shunDeclined one whose operator says no.
+	shunFor      = 30 * time.Second
+	shunDeclined = 10 * time.Minute
 	// relayLinger is how long a relay that is not needed still gets live versions.
 	relayLinger = 10 * time.Second
 	// feedOverlap is how long a reader listens on to a carrier that it has left.
