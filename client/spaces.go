@@ -58,6 +58,11 @@ func (c *Client) Hosts(ctx context.Context, space string) ([]Host, error) {
 	return get[[]Host](ctx, c, "/v1/hosts", params("space", space))
 }
 
+// Relays lists the community peers that a space's hosts may ask to pass live writes on. RemoveHost dismisses one.
+func (c *Client) Relays(ctx context.Context, space string) ([]Host, error) {
+	return get[[]Host](ctx, c, "/v1/relays", params("space", space))
+}
+
 // AddHost makes a community peer a host, and returns the hosts. It takes an owner.
 func (c *Client) AddHost(ctx context.Context, space, card string) ([]Host, error) {
 	return postChange[[]Host](ctx, c, "/v1/hosts", HostRequest{Space: space, Host: card})

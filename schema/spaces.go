@@ -16,8 +16,6 @@ type Space struct {
 	Owners []string `json:"owners"`
 	// Hosts are device IDs. A space with none syncs only between devices that are online together.
 	Hosts []string `json:"hosts"`
-	// Relays are device IDs too. A host may have them pass live writes on to readers. They keep no copy.
-	Relays []string `json:"relays,omitempty"`
 	// Level is this device's level on the space itself.
 	Level Level `json:"level"`
 }

@@ -93,7 +93,7 @@ func readersPassOn(n *network) {
 		free float64
 	}
 	for _, s := range n.spaces {
-		n.place(s, asBuilt(s), 0)
+		n.place(s, firstRule(s), 0)
 		hosts := n.primaries(s)
 		for _, host := range hosts {
 			senders, readers := []*sender{{step: host}}, host.readers

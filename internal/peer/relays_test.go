@@ -25,8 +25,11 @@ func admitCrowd(t *testing.T, owner *testnet.Peer, space string) {
 
 func relaysOf(t *testing.T, p *testnet.Peer, name string) []string {
 	t.Helper()
-	spaces := must(p.Spaces(t.Context()))(t)
-	return spaces[slices.IndexFunc(spaces, func(s client.Space) bool { return s.Name == name })].Relays
+	var keys []string
+	for _, relay := range must(p.Relays(t.Context(), name))(t) {
+		keys = append(keys, relay.Device)
+	}
+	return keys
 }
 
 func TestALargeSpaceGetsAPoolOfRelaysUnlessItIsASourcesOrPlacedByHand(t *testing.T) {

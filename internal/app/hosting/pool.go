@@ -9,7 +9,17 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
+	"harborline/schema"
 )
+
+// Relays lists a space's pool of relays.
+func (s *Service) Relays(space string) ([]schema.Host, error) {
+	id, err := s.Names.Space(space)
+	if err != nil {
+		return nil, err
+	}
+	return s.describe(id, (*authority.Graph).Relays)
+}
 
 // audience counts the devices that a space's hosts serve.
 func audience(g *authority.Graph) int { return len(g.Members()) - len(g.Hosts()) - len(g.Relays()) }

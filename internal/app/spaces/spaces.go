@@ -185,7 +185,7 @@ func (s *Service) List() []schema.Space {
 func (s *Service) describeSpace(space authority.SpaceID) schema.Space {
 	out := schema.Space{Space: space.String(), Name: s.Catalog.ScopeNames(space)[space.Root()], Link: s.Reach.LinkTo(space).String()}
 	_ = s.Node.Graph(space, func(g *authority.Graph) {
-		out.Owners, out.Hosts, out.Relays = describe.IDs(g.Owners()), describe.IDs(g.Hosts()), describe.IDs(g.Relays())
+		out.Owners, out.Hosts = describe.IDs(g.Owners()), describe.IDs(g.Hosts())
 		out.Level = describe.Level(g.DeviceLevel(s.Device.ID(), space.Root()))
 	})
 	return out

@@ -34,6 +34,10 @@ func spaceRoutes() []route {
 			datedBy(peer.Combined.RecordsAsOf, "space", func(p peer.Combined, space string) ([]client.Host, error) {
 				return p.Hosting.List(space)
 			})),
+		get("/v1/relays", "List a space's relays", []param{spaceParam},
+			datedBy(peer.Combined.RecordsAsOf, "space", func(p peer.Combined, space string) ([]client.Host, error) {
+				return p.Hosting.Relays(space)
+			})),
 		change("/v1/hosts", "Add a host", func(p *peer.Peer, ctx context.Context, req client.HostRequest) ([]client.Host, error) {
 			return p.Hosting.Add(ctx, req)
 		}),

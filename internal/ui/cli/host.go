@@ -8,8 +8,9 @@ import (
 
 type hostCmd struct {
 	List    hostListCmd    `cmd:"" help:"List a space's hosts."`
+	Relays  hostRelaysCmd  `cmd:"" help:"List the peers that may pass a large space's new writes on to its readers."`
 	Add     hostAddCmd     `cmd:"" help:"Make a community peer a host. For owners."`
-	Remove  hostRemoveCmd  `cmd:"" help:"Dismiss a host. For owners."`
+	Remove  hostRemoveCmd  `cmd:"" help:"Dismiss a host or a relay. For owners."`
 	Auto    hostAutoCmd    `cmd:"" help:"Let the owners' devices choose the hosts again."`
 	Abandon hostAbandonCmd `cmd:"" help:"Give up hosts that are gone for good, when too few are left to confirm it. For owners."`
 	Release hostReleaseCmd `cmd:"" help:"On a restarted host, serve a space whose other hosts are gone for good."`
@@ -25,6 +26,20 @@ func (l hostListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		return err
 	}
 	return listHosts(e, hosts)
+}
+
+type hostRelaysCmd struct {
+	Space string `arg:"" complete:"scope"`
+}
+
+func (l hostRelaysCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	relays, err := c.Relays(ctx, l.Space)
+	if err != nil {
+		return err
+	}
+	return list(e, relays, "The space has no relays.", func(r client.Host) []string {
+		return []string{r.Device, r.Address, marks(when(r.Connected, "in use"))}
+	})
 }
 
 type hostAddCmd struct {
