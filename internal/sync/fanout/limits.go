@@ -30,6 +30,11 @@ const (
 	// meterSpan is the time, and sizeSpan the number of writes, over which traffic is averaged.
 	meterSpan = 8 * time.Second
 	sizeSpan  = 8
+	// steadySpan is the time over which the capacity is averaged, but for a fall to less than one part in steepFall.
+	steadySpan = 10 * time.Second
+	steepFall  = 2.5
+	// fastest bounds a capacity, at 100 Gbit/s.
+	fastest = 100e9 / 8
 	// urgentWrite is the largest write that someone is taken to be waiting for. Larger ones are files.
 	urgentWrite = 64 << 10
 )

@@ -44,3 +44,26 @@ func (g *Gauge) Traffic(now time.Time) Traffic {
 	}
 	return Traffic{Size: g.size, Rate: g.meter.Rate(now)}
 }
+
+// Steady smooths the readings of an uplink's capacity, which waver by half and more.
+type Steady struct {
+	capacity float64
+	at       time.Time
+}
+
+// Read takes the latest reading, or zero for no known limit, and returns the capacity to plan with.
+// It follows a steep fall at once. Once there has been a limit, it is lifted only by degrees.
+func (s *Steady) Read(now time.Time, reading float64) float64 {
+	switch {
+	case s.capacity == 0, reading > 0 && reading < s.capacity/steepFall:
+		s.capacity = reading
+	default:
+		if reading == 0 || reading > 2*s.capacity {
+			reading = 2 * s.capacity
+		}
+		kept := math.Exp(-now.Sub(s.at).Seconds() / steadySpan.Seconds())
+		s.capacity = min(kept*s.capacity+(1-kept)*reading, fastest)
+	}
+	s.at = now
+	return s.capacity
+}

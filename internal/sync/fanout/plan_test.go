@@ -105,3 +105,26 @@ func TestAGaugeFollowsTrafficAndFallsQuiet(t *testing.T) {
 		t.Errorf("a quiet space has %+v", got)
 	}
 }
+
+func TestCapacityIsSteadiedButFollowsARealChange(t *testing.T) {
+	var s Steady
+	now := time.Unix(1, 0)
+	read := func(mbits float64) float64 {
+		now = now.Add(time.Second)
+		return s.Read(now, mbits*mbit) / mbit
+	}
+	if read(0) != 0 || read(3000) != 3000 || read(100) != 100 {
+		t.Fatal("the first limit, or a steep fall, was not taken at once")
+	}
+	for _, reading := range []float64{60, 170, 300, 0, 90, 70} {
+		if got := read(reading); got < 90 || got > 125 {
+			t.Errorf("a reading of %v made it %v", reading, got)
+		}
+	}
+	for range 60 {
+		read(1000)
+	}
+	if got := read(1000); got < 950 {
+		t.Errorf("a minute after a tenfold rise it is %v", got)
+	}
+}

@@ -22,8 +22,8 @@ const (
 	// shunFor is how long a carrier that has failed is left alone, and shunDeclined one whose operator says no.
 	shunFor      = 30 * time.Second
 	shunDeclined = 10 * time.Minute
-	// relayLinger is how long a relay that is not needed still gets live versions.
-	relayLinger = 10 * time.Second
+	// relayLinger is how long a relay that is not needed is kept at hand.
+	relayLinger = 30 * time.Second
 	// feedOverlap is how long a reader listens on to a carrier that it has left.
 	feedOverlap = 500 * time.Millisecond
 	// feedSilence is how long a carrier may bring nothing and still count as busy.

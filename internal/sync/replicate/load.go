@@ -11,8 +11,9 @@ import (
 // liveLoad is what a space's live versions cost a host or a relay.
 type liveLoad struct {
 	// traffic counts each version once, and copies every time that it is queued.
-	traffic fanout.Gauge
-	copies  fanout.Meter
+	traffic  fanout.Gauge
+	copies   fanout.Meter
+	capacity fanout.Steady
 }
 
 // reportedLoad is a carrier's last answer to AskLoad.
@@ -29,7 +30,8 @@ func (s *space) countCopy(m *protocol.Item) {
 // load describes this node's uplink, as one space sees it.
 func (s *space) load() protocol.Load {
 	n := s.n
-	load := protocol.Load{Capacity: uint64(cmp.Or(n.cfg.Capacity, n.uplink.Load(n.now).Capacity)), Taken: uint64(max(0, n.copies.Rate(n.now)-s.copies.Rate(n.now)))}
+	capacity := s.capacity.Read(n.now, cmp.Or(n.cfg.Capacity, n.uplink.Load(n.now).Capacity))
+	load := protocol.Load{Capacity: uint64(capacity), Taken: uint64(max(0, n.copies.Rate(n.now)-s.copies.Rate(n.now)))}
 	for _, c := range s.channels {
 		if c.takesFeed() || c.isReader() && c.feeding.using == nobody {
 			load.Copies++

@@ -55,5 +55,9 @@ func (s *space) passOn(m *protocol.Item) error {
 
 // takesFeed reports whether this node, as a host or a relay, sends live versions on a channel in Feed mode.
 func (c *channel) takesFeed() bool {
-	return c.mode == protocol.Feed && !c.host && (c.space.host || c.space.relaying)
+	s := c.space
+	if c.opener { // A relay that has been called gets none until it has readers.
+		return c.mode == protocol.Feed && s.host && slices.Contains(s.steering.carrying, c.link.peer)
+	}
+	return c.mode == protocol.Feed && !c.host && (s.host || s.relaying)
 }

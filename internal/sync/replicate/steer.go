@@ -20,9 +20,9 @@ type steering struct {
 	pacer fanout.Pacer
 	// narrow is set while devices are told to prefer another host.
 	narrow bool
-	// carrying are the carriers that readers have moved to.
+	// carrying are the carriers that readers use, or have been asked to.
 	carrying []identity.DeviceID
-	// relays are those that get live versions from here, or are being called to.
+	// relays are those that have been called.
 	relays []recruit
 	// shunned are carriers that have failed, and until when they are left alone.
 	shunned map[identity.DeviceID]time.Time
@@ -106,8 +106,10 @@ func (s *space) orderCopies(readers []*channel) {
 	st := &s.steering
 	st.carrying = nil
 	for _, c := range readers {
-		if using := c.feeding.using; using != nobody && using == c.feeding.asked && !slices.Contains(st.carrying, using) {
-			st.carrying = append(st.carrying, using)
+		for _, carrier := range [...]identity.DeviceID{c.feeding.asked, c.feeding.using} {
+			if carrier != nobody && !slices.Contains(st.carrying, carrier) {
+				st.carrying = append(st.carrying, carrier)
+			}
 		}
 	}
 	place := func(c *channel) int {
