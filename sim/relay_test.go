@@ -183,6 +183,7 @@ func TestARelayThatFailsCostsOneWriteUnderTwoSeconds(t *testing.T) {
 	for name, fail := range map[string]func(*peer){
 		"crashed": (*peer).crash,
 		"frozen":  func(p *peer) { p.pause(time.Hour) },
+		"cut off": func(p *peer) { p.w.net.split(p) },
 		"dropping writes": func(p *peer) {
 			p.w.net.withhold = func(from *end, frame []byte) bool { return from.owner == p && len(frame) > 10_000 }
 		},
@@ -197,6 +198,16 @@ func TestARelayThatFailsCostsOneWriteUnderTwoSeconds(t *testing.T) {
 				s.edit(150*time.Millisecond, s.readers...)
 			}
 		})
+	}
+}
+
+func TestAPartitionBetweenAHostAndItsCarriersDelaysNoReaderLong(t *testing.T) {
+	w, s := newStory(t, 30, 5)
+	s.breaks()
+	primary := s.busiest(s.hosts)
+	w.net.split(append([]*peer{primary}, s.readers...)...)
+	for range 5 {
+		s.edit(2*time.Second, s.readers...)
 	}
 }
 
@@ -316,7 +327,7 @@ func TestDevicesLeaveASlowPrimaryAndStayAway(t *testing.T) {
 	s.edit(time.Second, s.readers...)
 	slow := s.busiest(s.hosts)
 	slow.restartWith(mbit(10))
-	for range 20 {
+	for start := w.now; w.now.Sub(start) < fanout.NarrowAfter+30*time.Second; w.run(4 * time.Second) {
 		s.edit(2*time.Second, s.readers...)
 	}
 	for range 3 {

@@ -45,7 +45,7 @@ func (n *network) primaries(s *space) []*step {
 	for i, host := range s.hosts {
 		steps[i] = &step{peer: host}
 	}
-	broad := slices.DeleteFunc(slices.Clone(steps), func(at *step) bool { return n.avoidNarrow && fanout.Narrow(false, at.peer.up) })
+	broad := slices.DeleteFunc(slices.Clone(steps), func(at *step) bool { return n.avoidNarrow && fanout.Slow(at.peer.up) })
 	if len(broad) > 0 {
 		steps = broad
 	}

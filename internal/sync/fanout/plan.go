@@ -36,11 +36,30 @@ func (u Uplink) time(t Traffic, first, copies int) time.Duration {
 	return time.Duration(min(float64(first)*t.Size/max(spare, 1), forever.Seconds()) * float64(time.Second))
 }
 
-// Narrow reports whether a host's uplink is too slow for it to be a primary, where there is a choice.
-// It would take too long even to hand a write on. Near the limit the answer stays as it was.
-func Narrow(was bool, capacity float64) bool {
-	return capacity > 0 && (capacity < narrowBelow || was && capacity < broadAbove)
+// Slow reports whether an uplink would take too long even to hand a write on.
+func Slow(capacity float64) bool { return capacity > 0 && capacity < narrowBelow }
+
+// Width decides whether a host is narrow: too slow to be a primary, where there is a choice.
+// That moves all its devices, and a congested uplink reads as a slow one, so it takes long evidence.
+type Width struct {
+	narrow bool
+	// slowSince is set while every reading has been slow.
+	slowSince time.Time
 }
+
+// Read takes the latest capacity.
+func (w *Width) Read(now time.Time, capacity float64) {
+	if !Slow(capacity) {
+		w.slowSince = time.Time{}
+		w.narrow = w.narrow && capacity > 0 && capacity < broadAbove
+		return
+	}
+	w.slowSince = cmp.Or(w.slowSince, now)
+	w.narrow = w.narrow || now.Sub(w.slowSince) >= NarrowAfter
+}
+
+// Narrow returns the verdict.
+func (w *Width) Narrow() bool { return w.narrow }
 
 // Credit returns the capacity to count on in a carrier that claims one. It may not have found
 // its limit yet, and it may be wrong or lying, so it is not believed to be far faster than the host.

@@ -128,3 +128,18 @@ func TestCapacityIsSteadiedButFollowsARealChange(t *testing.T) {
 		t.Errorf("a minute after a tenfold rise it is %v", got)
 	}
 }
+
+func TestCongestionDoesNotMakeAHostNarrow(t *testing.T) {
+	var w Width
+	now := time.Unix(1, 0)
+	read := func(mbits float64, lasting time.Duration) bool {
+		for end := now.Add(lasting); now.Before(end); now = now.Add(time.Second) {
+			w.Read(now, mbits*mbit)
+		}
+		return w.Narrow()
+	}
+	got := []bool{read(10, time.Minute), read(100, time.Second), read(10, 90*time.Second), read(10, time.Minute), read(40, time.Hour), read(50, time.Second)}
+	if want := []bool{false, false, false, true, true, false}; !slices.Equal(got, want) {
+		t.Errorf("narrow is %v, not %v", got, want)
+	}
+}

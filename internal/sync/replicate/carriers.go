@@ -122,7 +122,7 @@ func (s *space) usualTrip() (trip time.Duration) {
 func (s *space) recruit(problem fanout.Problem, carriers []*carrier) {
 	st, now := &s.steering, s.n.now
 	carriers = slices.DeleteFunc(slices.Clone(carriers), func(k *carrier) bool { return s.graph.IsHost(k.id) && !k.channel.canCarry() })
-	plan, starting := s.with(problem, carriers).Solve(), 0
+	plan := s.with(problem, carriers).Solve()
 	for i, k := range carriers {
 		if k.channel.canCarry() {
 			k.channel.askLoad()
@@ -130,9 +130,8 @@ func (s *space) recruit(problem fanout.Problem, carriers []*carrier) {
 		r := st.find(k.id)
 		switch {
 		case s.graph.IsHost(k.id), r == nil && plan[i] == 0:
-		case r == nil && (starting == 0 || s.recordCount() <= manyRecords): // A large graph goes to one at a time.
-			st.relays = append(st.relays, recruit{k.id, now, now})
-			starting++
+		case r == nil && s.mayCallRelay():
+			st.relays, st.calledAt = append(st.relays, recruit{k.id, now, now}), now
 			s.reroute()
 		case r == nil:
 		case k.ready():
@@ -142,12 +141,9 @@ func (s *space) recruit(problem fanout.Problem, carriers []*carrier) {
 		case k.channel != nil && k.channel.theirs&protocol.Declined != 0:
 			s.shun(k.id, shunDeclined)
 		case k.channel != nil && k.channel.link.well() && len(k.channel.records.backlog) > 0:
-			r.called, r.needed = now, now
-			starting++
+			r.called, r.needed, st.calledAt = now, now, now
 		case now.Sub(r.called) >= carrierPatience:
 			s.shun(k.id, shunFor)
-		default:
-			starting++
 		}
 	}
 	st.relays = slices.DeleteFunc(st.relays, func(r recruit) bool {
@@ -158,6 +154,13 @@ func (s *space) recruit(problem fanout.Problem, carriers []*carrier) {
 		}
 		return done
 	})
+}
+
+// mayCallRelay reports whether the space's records can go to one more relay now. A large graph
+// goes to one at a time, and only while it takes the uplink from no device that is catching up.
+func (s *space) mayCallRelay() bool {
+	load := s.n.uplink.Load(s.n.now)
+	return s.recordCount() <= manyRecords || s.n.now.Sub(s.steering.calledAt) >= largeGraphEvery && load.Sending-load.Live <= load.Capacity/4
 }
 
 // routeToRelays keeps a host's channels to the relays that it has called.

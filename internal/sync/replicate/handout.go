@@ -86,6 +86,7 @@ func (c *channel) hintsDue() int {
 	if due < 0 {
 		return len(c.hints)
 	}
+	carrier.link.suspect() // It may be out of reach, and then the hints are all that the reader will get.
 	if carrier.lag&lagQueued != 0 {
 		c.steered.laggedAt = c.link.n.now
 		c.setLag(lagCarried, true)

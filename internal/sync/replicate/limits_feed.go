@@ -22,6 +22,8 @@ const (
 	// shunFor is how long a carrier that has failed is left alone, and shunDeclined one whose operator says no.
 	shunFor      = 30 * time.Second
 	shunDeclined = 10 * time.Minute
+	// largeGraphEvery is the least time between the calls of relays to a space with many records.
+	largeGraphEvery = 10 * time.Second
 	// relayLinger is how long a relay that is not needed is kept at hand.
 	relayLinger = 30 * time.Second
 	// feedOverlap is how long a reader listens on to a carrier that it has left.

@@ -157,7 +157,7 @@ func (s *space) claims(toHost bool) protocol.Standing {
 	st := s.told.toDevices
 	if toHost {
 		st = s.told.toHosts
-	} else if s.steering.narrow && st&protocol.Ready != 0 {
+	} else if s.host && s.steering.width.Narrow() && st&protocol.Ready != 0 {
 		st |= protocol.Narrow
 	}
 	if s.room.short() {

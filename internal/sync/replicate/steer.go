@@ -18,8 +18,10 @@ type steering struct {
 	// at is when to look at it again, or zero.
 	at    time.Time
 	pacer fanout.Pacer
-	// narrow is set while devices are told to prefer another host.
-	narrow bool
+	// width says whether devices are told to prefer another host.
+	width fanout.Width
+	// calledAt is when a relay was last called.
+	calledAt time.Time
 	// carrying are the carriers that readers use, or have been asked to.
 	carrying []identity.DeviceID
 	// relays are those that have been called.
@@ -48,8 +50,8 @@ func (s *space) tickSteering() {
 	}
 	readers := slices.DeleteFunc(slices.Clone(s.channels), func(c *channel) bool { return !c.isReader() })
 	problem := fanout.Problem{Readers: len(readers), Own: uplinkOf(s.load())}
-	if narrow := s.host && fanout.Narrow(st.narrow, problem.Own.Capacity); narrow != st.narrow {
-		st.narrow = narrow
+	was := st.width.Narrow()
+	if st.width.Read(now, problem.Own.Capacity); st.width.Narrow() != was {
 		s.stir()
 	}
 	if s.host && problem.Own.Capacity > 0 {
@@ -98,7 +100,7 @@ func (s *space) shareOut(problem fanout.Problem, carriers []*carrier, readers []
 // first, so that it is sending while this node is.
 func (c *channel) forwards() bool {
 	s := c.space
-	return c.host && (!s.host || len(s.graph.Hosts()) > fewHosts || s.steering.narrow) || slices.Contains(s.steering.carrying, c.link.peer)
+	return c.host && (!s.host || len(s.graph.Hosts()) > fewHosts || s.steering.width.Narrow()) || slices.Contains(s.steering.carrying, c.link.peer)
 }
 
 // orderCopies notes who carries, and has the copies of a write queued last for the hosts and relays that do not.
