@@ -327,7 +327,7 @@ func TestDevicesLeaveASlowPrimaryAndStayAway(t *testing.T) {
 	s.edit(time.Second, s.readers...)
 	slow := s.busiest(s.hosts)
 	slow.restartWith(mbit(10))
-	for start := w.now; w.now.Sub(start) < fanout.NarrowAfter+30*time.Second; w.run(4 * time.Second) {
+	for range 20 {
 		s.edit(2*time.Second, s.readers...)
 	}
 	for range 3 {

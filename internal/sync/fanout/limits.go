@@ -25,7 +25,7 @@ const (
 
 	// ShrinkAfter is how long a carrier must have been unneeded before its readers are taken back.
 	ShrinkAfter = 30 * time.Second
-	// NarrowAfter is how long an uplink must have been slow before its host is called narrow.
+	// NarrowAfter is how long an uplink that was fast must have been slow before its host is called narrow.
 	NarrowAfter = 2 * time.Minute
 	// QuietAfter is how long after its last write a space is no longer expected to have another.
 	QuietAfter = 5 * time.Minute

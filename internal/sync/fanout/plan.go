@@ -40,9 +40,10 @@ func (u Uplink) time(t Traffic, first, copies int) time.Duration {
 func Slow(capacity float64) bool { return capacity > 0 && capacity < narrowBelow }
 
 // Width decides whether a host is narrow: too slow to be a primary, where there is a choice.
-// That moves all its devices, and a congested uplink reads as a slow one, so it takes long evidence.
+// That moves all its devices, and a congested uplink reads as a slow one. So for an
+// uplink that has been measured as fast, it takes long evidence.
 type Width struct {
-	narrow bool
+	narrow, wasFast bool
 	// slowSince is set while every reading has been slow.
 	slowSince time.Time
 }
@@ -50,12 +51,12 @@ type Width struct {
 // Read takes the latest capacity.
 func (w *Width) Read(now time.Time, capacity float64) {
 	if !Slow(capacity) {
-		w.slowSince = time.Time{}
+		w.slowSince, w.wasFast = time.Time{}, w.wasFast || capacity > 0
 		w.narrow = w.narrow && capacity > 0 && capacity < broadAbove
 		return
 	}
 	w.slowSince = cmp.Or(w.slowSince, now)
-	w.narrow = w.narrow || now.Sub(w.slowSince) >= NarrowAfter
+	w.narrow = w.narrow || !w.wasFast || now.Sub(w.slowSince) >= NarrowAfter
 }
 
 // Narrow returns the verdict.

@@ -138,8 +138,8 @@ func TestCongestionDoesNotMakeAHostNarrow(t *testing.T) {
 		}
 		return w.Narrow()
 	}
-	got := []bool{read(10, time.Minute), read(100, time.Second), read(10, 90*time.Second), read(10, time.Minute), read(40, time.Hour), read(50, time.Second)}
-	if want := []bool{false, false, false, true, true, false}; !slices.Equal(got, want) {
+	got := []bool{read(0, time.Minute), read(10, time.Second), read(100, time.Second), read(10, 90*time.Second), read(10, time.Minute), read(40, time.Hour), read(50, time.Second)}
+	if want := []bool{false, true, false, false, true, true, false}; !slices.Equal(got, want) {
 		t.Errorf("narrow is %v, not %v", got, want)
 	}
 }
