@@ -78,7 +78,7 @@ func (c *call) fail(err error) {
 
 func statusOf(code client.Code) int {
 	switch code {
-	case client.CodeInvalid:
+	case client.CodeInvalid, client.CodeNotText:
 		return http.StatusBadRequest
 	case client.CodeTooLarge:
 		return http.StatusRequestEntityTooLarge
