@@ -7,7 +7,7 @@ lose neither. Users of other sync tools report the same faults again and again: 
 sent as edits after a power failure, a conflict copy from every peer, and names that merge on one system and not on another.
 The targets were a cold sync of 20,000 files at three times tuned Syncthing's speed, and a save visible elsewhere in 200 ms.
 
-Figures are from one 32-core AMD EPYC virtual machine with ext4, shared with other work. [The manual](../docs/folders.md#speed) has the end-to-end ones.
+Figures are from one 32-core AMD EPYC virtual machine with ext4, shared with other work. [The manual](../docs/benchmarks.md#synced-folders) has the end-to-end ones.
 
 ## A file is an edit of the version that it came from
 
@@ -71,3 +71,24 @@ is held if the readers differ. Matching by inode alone was rejected, because ext
   revocation arrived would have stayed as the user's own work. Another device's version now counts as saved without asking.
 - Large files went through the same loop as saves, and would have held them up for a whole transfer. They now move in the background.
 - The first comparison gave Syncthing 140 ms for a save. That came from saving every 100 ms; with 300 ms between saves it took 18 to 19.
+
+## Against Syncthing, in version 0.2.0
+
+`go run ./cmd/harborline-bench --parts folder --saves 40 --seed N` runs three hosts and two devices on loopback. The cold sync is 20,000
+files (log-normal, mean 11 KB, 30 to a directory), from the grant until all are in place and durable. Syncthing 1.30.0 ran straight after
+each run, tuned and with fsync on, timed from its connection. The machine was a 32-core AMD EPYC virtual machine with ext4, busy with other work.
+
+| Seed | Cores | Cold sync, files/s | Syncthing | Ratio | Saved file, p50 / worst ms | New file, p50 / worst ms |
+|---|---|---|---|---|---|---|
+| 1 | 32 | 7,055 | 999 | 7.1 | 27 / 29 | 76 / 79 |
+| 2 | 32 | 5,449 | 774 | 7.0 | 27 / 49 | 78 / 83 |
+| 3 | 32 | 5,665 | 880 | 6.4 | 28 / 36 | 78 / 83 |
+| 4 | 32 | 5,649 | 894 | 6.3 | 27 / 60 | 77 / 97 |
+| 5 | 8 | 1,580 | 706 | 2.2 | 33 / 85 | 79 / 94 |
+| 6 | 8 | 5,206 | 678 | 7.7 | 30 / 37 | 79 / 85 |
+
+The machine's load average rose from 41 to 95 during run 5. A large batch is synced together with everything else on its filesystem,
+so other programs' writes can slow it. Tuned Syncthing shows a saved file sooner: 18 to 19 ms at p50, in runs 5 and 6.
+
+With 20,000 files of 3 KB, in one run: a restart was in sync after 0.5 s, and the peer then held 104 MB.
+Six saves beside a 600 MB transfer took 35 to 245 ms.

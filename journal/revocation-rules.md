@@ -68,7 +68,7 @@ alternating runs (314 to 631 ns against 333 to 700), and was taken out.
 
 ## A second look at speed
 
-Each comparison is three alternating runs of old and new on three cores of the same busy machine. [The rules](../docs/rules.md#speed)
+Each comparison is three alternating runs of old and new on three cores of the same busy machine. [The benchmarks](../docs/benchmarks.md#access-checks)
 have today's figures, and [signatures](signatures.md) have a page of their own.
 
 **The check.** The old benchmark measured the neighbours: the code that had taken 281 to 691 ns now took 42 to 153, when the shared
