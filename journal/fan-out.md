@@ -39,3 +39,5 @@ moved nearly all of them. They now use rendezvous hashing.
 - That the 226 ms was TCP's 200 ms retransmission timer. A run had one timeout in 7 million segments.
 - That it would show again on 100 machines. Uncapped, the unchanged build had a p99 of 31.5 ms there, on faster processors than before. It took capped links to
   bring the burst out, so that the burst caused the 226 ms is an inference.
+
+On links of 100 Mbit/s this was not enough: see [carriers](carriers.md).

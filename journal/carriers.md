@@ -1,0 +1,72 @@
+# Carriers: spreading readers over uplinks
+
+## The problem
+
+On capped links the slowest writes waited behind their own copies. In real-links-small.json they had 47 readers on one
+host, which took 188 of their 318 ms, while the median host used 17% of its uplink ([links](links.md)). Placement could
+only add full hosts. That takes an owner's device, copies the whole space, adds a vote to the lease, and is never undone.
+
+## The options
+
+`go -C experiments run ./fanout` is a queueing model of real-links.json's steady phase, with the product's placement and
+planner. It has no TCP, CPU, disk or catch-up, so it is optimistic. Only the last row was built in the product.
+The figures are p99 delivered in milliseconds. "Full" means that some uplink was asked for more than it has, and the queue grew without end.
+
+| Design | A twentieth | Whole network | Twice the rate | Hosts of 20, 100 and 180 Mbit/s | Stored copies | Voters in the largest space | Peers with its graph |
+|---|---|---|---|---|---|---|---|
+| Hosts by the first rule | 248 | 431 | full | full | 3.7 | 32 | 32 |
+| A full host for 8 readers | 230 | 393 | full | full | 4.6 | 45 | 45 |
+| and a tree among them | 229 | 315 | full | full | 4.6 | 45 | 45 |
+| Readers pass writes on | 224 | 378 | full | full | 3.7 | 32 | 32 |
+| The other hosts carry, by load | 227 | 358 | 797 | 1,092 | 3.7 | 32 | 32 |
+| Relays too | 199 | 286 | 601 | 936 | 3.7 | 32 | 85 |
+| and ten hosts at most | 199 | 278 | 650 | full | 3.4 | 10 | 55 |
+| **and no narrow primary** | 199 | 278 | 650 | 269 | 3.4 | 10 | 55 |
+
+- **Full hosts** are chosen before the load is known, so some uplink always gets several busy spaces.
+- **Readers** have ten times the hosts' capacity together, but one copy takes 38 ms at 10 Mbit/s, in which a host sends ten.
+  The model takes them all to be reachable, and does not choose by load. They would also see each other's addresses.
+- **Relays** cost 3.4% more channels, and 23 more peers that know the largest space's graph and some of its readers' addresses.
+  The pool is 64, but a relay hears of a space only when it is called.
+
+Even the model misses 250 ms on the whole network, and 500 ms at twice the rate, where a few uplinks are still asked for too much.
+The largest space has 360 readers and 1% of the writes, and each of its writes crosses three hops of about ten copies.
+
+## Why a relay stores nothing
+
+A relay with a copy would have to fetch the space before it was of use, and to be trusted about what is current. Instead the reader
+keeps its host for everything but the bytes of live versions, and the host hints at each one, as in Plumtree. The rules for
+receipts, comparison and freshness did not change, and a relay that fails or lies can only delay a write. The price is that
+catch-up stays on the hosts, which is why they are still added for traffic, up to ten.
+
+Each host decides for its own readers, since it alone knows them and its queue. Nothing is agreed between hosts.
+The directory carries no load: it changes in seconds, and placement is for months.
+
+The grant is a `hold` grant with a mark, so no rule changed. Letting hosts grant relays would need no pool, but a host could then choose who sees the graph.
+
+## Measured
+
+Steady writes up to 64 KiB, p99 delivered in milliseconds, at a 40 ms round trip.
+
+| Where | Released | Uplink scheduler alone | Carriers alone, told the capacity | Both |
+|---|---|---|---|---|
+| real-links-small.json, first 70 to 90 s, one busy machine, one run each | 326 | | 276 | 235 |
+| real-links.json at a tenth, 70 machines, kernel TCP, before the first event | 1,016 | 910 | | 739, 808, 753 |
+
+So the target is met on modelled links and missed threefold on real ones. There, over half of a host's connections had a congestion
+window of 13 to 18 packets and were paced at about 8 Mbit/s, so a 44 KB write took 100 ms on each such hop. The planner knows nothing of
+that. It prices a hop at half a round trip and 8 ms, and every carrier adds connections that are seldom used.
+
+## Wrong guesses
+
+- That a full uplink could be priced by a floor on its spare capacity. All overloaded carriers then looked alike, and at twice the rate the model's p99 was seconds.
+- That a slow host need only hand its readers out. It is also slow to hand a write to ten carriers, so devices must leave it.
+- That a measured capacity could be used as it comes. Readings of a 100 Mbit/s link ranged from 60 to 300 and each swing moved readers; in a reconnect
+  wave one host read 1.5 for most of a minute. Capacity is now smoothed, and a host that was fast needs two minutes to count as narrow.
+- That a missing write is the carrier's fault. When the host was behind, readers left their carriers and asked the host, which sent 4,397 copies
+  where 2,730 would do. A host now hints only at what the carrier has. That in turn left readers waiting 6 s for a carrier beyond a partition, until the host tested it.
+- That a relay could pass records on like any member. One that is not in use hears of no removal, and would pass on what a removed member gave it.
+
+## Not built
+
+Relays that feed relays, which the largest spaces would need at twice the rate. Weighing a hop by its connection's window. Forgetting the records of a space that a relay no longer carries.
