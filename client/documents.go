@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -28,7 +29,38 @@ func (c *Client) Stat(ctx context.Context, doc Doc) (Document, error) {
 
 // Log returns a document's history, newest first. It works on deleted documents too.
 func (c *Client) Log(ctx context.Context, doc Doc) ([]Version, error) {
-	return get[[]Version](ctx, c, "/v1/history", docParams(doc))
+	var all []Version
+	for page, err := range c.LogPages(ctx, doc, schema.MaxPage) {
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, page...)
+	}
+	return all, nil
+}
+
+// LogPages is Log a page at a time. The first has up to size versions, and the later ones grow.
+func (c *Client) LogPages(ctx context.Context, doc Doc, size int) iter.Seq2[[]Version, error] {
+	return func(yield func([]Version, error) bool) {
+		var last Version
+		for size = min(max(size, 1), schema.MaxPage); ; size = min(4*size, schema.MaxPage) {
+			query := docParams(doc)
+			if query.Set("limit", strconv.Itoa(size)); last.Version != "" {
+				query.Set("after", last.Version)
+			}
+			page, err := get[[]Version](ctx, c, "/v1/history", query)
+			for i := range page {
+				if page[i].Spell == last.Version {
+					page[i].Spell = last.Spell
+				}
+			}
+			if !yield(page, err) || err != nil || len(page) < size {
+				return
+			}
+			last = page[len(page)-1]
+			doc = Doc{Scope: last.Scope, Resource: last.Resource}
+		}
+	}
 }
 
 // SetAside lists the versions that wait for review in a scope and its groups,

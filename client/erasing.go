@@ -22,7 +22,19 @@ func (c *Client) Erasures(ctx context.Context, space string) ([]ListedErasure, e
 	return get[[]ListedErasure](ctx, c, "/v1/erasures", params("space", space))
 }
 
+// Retention returns how long a space keeps earlier versions.
+func (c *Client) Retention(ctx context.Context, space string) (Retention, error) {
+	return get[Retention](ctx, c, "/v1/retention", params("space", space))
+}
+
+// SetRetention changes that. It takes an owner, whose devices then erase what is older.
+func (c *Client) SetRetention(ctx context.Context, req Retention) (Retention, error) {
+	return post[Retention](ctx, c, "/v1/retention", req)
+}
+
 type (
+	// Retention is [schema.Retention].
+	Retention = schema.Retention
 	// EraseRequest is [schema.EraseRequest].
 	EraseRequest = schema.EraseRequest
 	// DeleteScopeRequest is [schema.DeleteScopeRequest].

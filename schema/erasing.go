@@ -59,3 +59,10 @@ type ListedErasure struct {
 	ScopePath string `json:"scope_path"`
 	Erasure
 }
+
+// Retention is how long a space keeps a version once it has been superseded.
+type Retention struct {
+	Space string `json:"space"`
+	// Days is zero if it is kept for good.
+	Days int `json:"days"`
+}

@@ -42,6 +42,8 @@ type Error struct {
 	Revocation *Revocation `json:"revocation,omitempty"`
 	// Disclosure is what a write that was held back would show, and to whom.
 	Disclosure *Disclosure `json:"disclosure,omitempty"`
+	// Erased is set with CodeNotFound if the document that was named by its ID has been erased.
+	Erased bool `json:"erased,omitempty"`
 }
 
 // Failure is the body of every response with an error status.

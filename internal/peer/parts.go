@@ -24,6 +24,7 @@ import (
 	"harborline/internal/app/publishing"
 	"harborline/internal/app/reach"
 	"harborline/internal/app/records"
+	"harborline/internal/app/retention"
 	"harborline/internal/app/self"
 	"harborline/internal/app/spaces"
 	"harborline/internal/app/status"
@@ -54,6 +55,7 @@ type parts struct {
 	Publishing  *publishing.Service
 	Documents   *documents.Service
 	Erasing     *erasing.Service
+	Retention   *retention.Service
 	Following   *following.Service
 	Invitations *invitations.Service
 	Devices     *devices.Service
@@ -83,6 +85,7 @@ func newParts() parts {
 		Publishing:  new(publishing.Service),
 		Documents:   new(documents.Service),
 		Erasing:     new(erasing.Service),
+		Retention:   new(retention.Service),
 		Following:   new(following.Service),
 		Invitations: new(invitations.Service),
 		Devices:     new(devices.Service),
@@ -189,6 +192,10 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Erasing = erasing.Service{
 		Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Names: p.Names, Finder: p.finder, Publishing: p.Publishing,
+	}
+	*p.Retention = retention.Service{
+		Node: p.node, Vault: p.vault,
+		Life: p.life, Catalog: p.catalog, Names: p.Names,
 	}
 	*p.Following = following.Service{
 		Dialer: dialer, Home: p.home, Mesh: p.mesh,

@@ -51,6 +51,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p.life.Go(func(ctx context.Context) { p.life.LogFailure("running the mesh", p.mesh.Run(ctx)) })
 	p.life.Go(p.vault.Run)
 	p.life.Go(p.settling.Run)
+	p.life.Go(p.Retention.Run)
 	p.life.Go(p.register)
 	if !p.Self.IsAlias {
 		p.folders.Start(p.life.Ctx)

@@ -1,6 +1,3 @@
 package access
 
-const (
-	// maxImportedRecordBytes caps one import of authority records.
-	maxImportedRecordBytes = 512 << 20
-)
+const ()

@@ -3,11 +3,14 @@ package access
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"io"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -80,48 +83,48 @@ func (s *Service) ImportRecords(ctx context.Context, r io.Reader) (schema.Record
 	return out, nil
 }
 
-// readRecords parses and verifies the lines of an export in parallel, and drops repeats.
+// readRecords reads the lines of an export and drops repeats. Only once it is known to be within the limit are they verified, in parallel.
 func readRecords(r io.Reader) ([]*authority.Record, error) {
-	limited := &io.LimitedReader{R: r, N: maxImportedRecordBytes + 1}
+	limited := &io.LimitedReader{R: r, N: schema.MaxRecordsBytes + 1}
 	lines := bufio.NewScanner(limited)
-	lines.Buffer(nil, base64.StdEncoding.EncodedLen(authority.MaxRecordSize)+len("\r\n"))
+	lines.Buffer(make([]byte, 64<<10), base64.StdEncoding.EncodedLen(authority.MaxRecordSize)+len("\r\n"))
+	var raws [][]byte
+	var numbers []int
+	var raw []byte
+	seen, number := map[[sha256.Size]byte]bool{}, 0
+	for lines.Scan() && limited.N > 0 {
+		number++
+		var err error
+		if raw, err = base64.StdEncoding.Strict().AppendDecode(raw[:0], bytes.TrimSpace(lines.Bytes())); err == nil && len(raw) > 0 {
+			_, err = authority.IDOf(raw)
+		}
+		if err != nil {
+			return nil, badRecordLine(number, err)
+		} else if sum := sha256.Sum256(raw); len(raw) > 0 && !seen[sum] {
+			seen[sum], raws, numbers = true, append(raws, bytes.Clone(raw)), append(numbers, number)
+		}
+	}
+	if err := cmp.Or(schema.CheckRecordsSize(schema.MaxRecordsBytes+1-limited.N), badRecordLine(number+1, lines.Err())); err != nil {
+		return nil, err
+	}
+	records := make([]*authority.Record, len(raws))
 	group, failed := errgroup.WithContext(context.Background())
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	var parsed []**authority.Record
-	number := 0
-	for failed.Err() == nil && lines.Scan() {
-		number++
-		line, number, slot := bytes.Clone(bytes.TrimSpace(lines.Bytes())), number, new(*authority.Record)
-		if len(line) == 0 {
-			continue
-		}
-		parsed = append(parsed, slot)
-		group.Go(func() error {
-			raw, err := base64.StdEncoding.Strict().AppendDecode(nil, line)
-			if err == nil {
-				*slot, err = authority.Parse(raw)
-			}
-			return badRecordLine(number, err)
+	for i := 0; i < len(raws) && failed.Err() == nil; i++ {
+		group.Go(func() (err error) {
+			records[i], err = authority.Parse(raws[i])
+			return badRecordLine(numbers[i], err)
 		})
 	}
-	err := group.Wait()
-	switch {
-	case limited.N <= 0:
-		return nil, schema.Errorf(schema.CodeTooLarge, "the file is larger than %d bytes", maxImportedRecordBytes)
-	case err != nil:
+	if err := group.Wait(); err != nil {
 		return nil, err
-	case lines.Err() != nil:
-		return nil, badRecordLine(number+1, lines.Err())
 	}
-	seen := make(map[authority.RecordID]bool, len(parsed))
-	var records []*authority.Record
-	for _, slot := range parsed {
-		if id := (*slot).ID(); !seen[id] {
-			seen[id] = true
-			records = append(records, *slot)
-		}
-	}
-	return records, nil
+	known := make(map[authority.RecordID]bool, len(records)) // One record can have two signatures.
+	return slices.DeleteFunc(records, func(r *authority.Record) bool {
+		repeat := known[r.ID()]
+		known[r.ID()] = true
+		return repeat
+	}), nil
 }
 
 func badRecordLine(number int, err error) error {

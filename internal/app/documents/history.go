@@ -1,6 +1,7 @@
 package documents
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -15,14 +16,27 @@ import (
 	"harborline/schema"
 )
 
-// Log returns a document's history, newest first.
-func (s *Service) Log(doc schema.Doc) ([]schema.Version, error) {
+// LogPage returns a document's history, newest first: the versions after one, if that is named, and at most limit, unless that is zero.
+// A spell that began on the page before is named by the last version of that page.
+func (s *Service) LogPage(doc schema.Doc, after string, limit int) ([]schema.Version, error) {
 	at, err := s.Finder.Find(doc)
 	if err != nil {
 		return nil, err
 	}
-	versions, err := s.history(at, s.Names.In(at.Scope.Space))
-	return versions, locate.About(doc, err)
+	names := s.Names.In(at.Scope.Space)
+	if after == "" && limit == 0 {
+		versions, err := s.history(at, names)
+		return versions, locate.About(doc, err)
+	}
+	last, err := s.Finder.Version(at, after)
+	if err != nil {
+		return nil, err
+	}
+	log, err := s.Vault.LogBefore(at.Scope, at.Resource, last, cmp.Or(limit, schema.MaxPage))
+	if err != nil {
+		return nil, locate.About(doc, err)
+	}
+	return s.describeLog(at, log, vault.Spells(slices.Concat(log, s.Vault.Revisions(at.Scope, at.Resource, last))), names), nil
 }
 
 var actionNames = map[document.Action]schema.Action{
@@ -35,8 +49,12 @@ func (s *Service) history(at locate.Document, names schema.Names) ([]schema.Vers
 	if err != nil {
 		return nil, err
 	}
+	return s.describeLog(at, log, vault.Spells(log), names), nil
+}
+
+func (s *Service) describeLog(at locate.Document, log []vault.Revision, spells []item.ID, names schema.Names) []schema.Version {
 	current, _ := s.Vault.Stat(at.Scope, at.Resource, item.ID{}) // there is none if all are set aside or locked
-	versions, authorOf, spells := make([]schema.Version, 0, len(log)), s.Catalog.AuthorsIn(at.Scope.Space), vault.Spells(log)
+	versions, authorOf := make([]schema.Version, 0, len(log)), s.Catalog.AuthorsIn(at.Scope.Space)
 	resource, scope := at.Resource.String(), at.Scope.ID.String()
 	for i, r := range slices.Backward(log) {
 		author := authorOf(r.Author)
@@ -49,7 +67,7 @@ func (s *Service) history(at locate.Document, names schema.Names) ([]schema.Vers
 			LeftBehind: slices.Contains(current.LeftBehind, r.Version),
 		})
 	}
-	return versions, nil
+	return versions
 }
 
 // SetAside lists the versions that wait for review in a scope and its groups, or everywhere.

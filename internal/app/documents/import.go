@@ -46,6 +46,7 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 	}
 	named := func(yield func(schema.File, error) bool) {
 		for file, err := range files {
+			err = cmp.Or(err, schema.CheckDocumentSize(file.Size))
 			if bad := document.CheckPath(file.Path); err == nil && bad != nil {
 				out.LeftOut = append(out.LeftOut, schema.LeftOut{Path: file.Path, Reason: bad.Error()})
 			} else if !yield(file, err) {

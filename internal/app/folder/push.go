@@ -15,6 +15,7 @@ import (
 	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/schema"
 )
 
 var (
@@ -148,6 +149,8 @@ func (f *folder) dueUploads() []*upload {
 			size = 0
 		}
 		switch {
+		case size > schema.MaxDocumentBytes:
+			c.err = schema.CheckDocumentSize(size)
 		case !f.caughtUp && (was == nil || c.differs):
 		case c.due.After(now):
 			f.wakeAt(c.due)

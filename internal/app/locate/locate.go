@@ -47,6 +47,9 @@ func (f *Finder) Find(doc schema.Doc) (at Document, err error) {
 	}
 	if doc.Resource != "" {
 		at.Resource, err = input.ParseID[item.ResourceID]("resource ID", doc.Resource)
+		if err == nil && f.Node.WasErased(at.Scope.Space, at.Scope.ID, at.Resource) {
+			err = &schema.Error{Code: schema.CodeNotFound, Message: "the document has been erased", Erased: true}
+		}
 		return at, err
 	}
 	if doc.Path == "" {

@@ -36,6 +36,8 @@ type version struct {
 	id      item.ID
 	index   int
 	parents []*version
+	// unbroken is how many saves back the history can be followed before one that has been erased.
+	unbroken int
 
 	entry  *vault.Entry
 	record *record
@@ -54,6 +56,12 @@ func Load(settler settle.Settler, in vault.Scope, resource item.ResourceID, now 
 	for i, revision := range history {
 		v := &version{id: revision.ID, index: i}
 		v.parents, _ = s.find(revision.Parents)
+		if !revision.AfterGap {
+			v.unbroken = maxDepth
+			for _, parent := range v.parents {
+				v.unbroken = min(v.unbroken, parent.unbroken+1)
+			}
+		}
 		s.versions[i], s.byID[v.id] = v, v
 	}
 	if s.byID[s.Current.Version] == nil {
@@ -85,6 +93,9 @@ func (s *Story) open(v *version) error {
 	}
 	if v.entry = &entry; !entry.Deleted {
 		v.record = parseRecord(entry.Edits)
+	}
+	if v.record != nil && int(v.record.Depth) > v.unbroken { // Some of the edits that it builds on are gone, so its text starts afresh.
+		v.record, v.origin = nil, v.id
 	}
 	return nil
 }

@@ -46,6 +46,9 @@ func (v *Vault) MayErase(ctx context.Context, in Scope, resource item.ResourceID
 		if len(versions) == 0 {
 			versions = revisionIDs(x.history)
 		}
+		if len(versions) == 0 {
+			return ErrNotFound
+		}
 		return x.check(versions)
 	})
 	return err
@@ -77,10 +80,11 @@ func (v *Vault) erasing(ctx context.Context, in Scope, resource item.ResourceID,
 		return nil, err
 	}
 	x := &eraser{salvager: salvager{s: e.s, resource: resource}, history: v.node.History(in.Space, resource), used: map[item.Origin]bool{}}
-	if len(x.history) == 0 {
+	items := append(revisionIDs(x.history[:min(1, len(x.history))]), v.node.Carriers(in.Space, resource)...)
+	if len(items) == 0 {
 		return nil, ErrNotFound
 	}
-	first, err := e.s.item(item.Version, x.history[0].ID)
+	first, err := e.s.anyItem(items[0])
 	if err != nil {
 		return nil, err
 	}

@@ -181,7 +181,43 @@ func (v *Vault) Log(in Scope, resource item.ResourceID) ([]Revision, error) {
 	if err != nil {
 		return nil, err
 	}
-	history := v.node.History(in.Space, resource)
+	if log := s.revisions(resource, v.node.History(in.Space, resource)); len(log) > 0 {
+		return log, nil
+	}
+	return nil, ErrNotFound
+}
+
+// LogBefore returns the part of Log that ends before a version, or with the zero ID at the newest. It has limit versions, or all that are left.
+func (v *Vault) LogBefore(in Scope, resource item.ResourceID, before item.ID, limit int) (log []Revision, _ error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return nil, err
+	}
+	for end := before; len(log) < limit; {
+		history, err := v.node.HistoryBefore(in.Space, resource, end, limit)
+		if err != nil {
+			return nil, err
+		} else if len(history) == 0 {
+			break
+		}
+		log, end = append(s.revisions(resource, history), log...), history[0].ID
+	}
+	if len(log) == 0 && before == (item.ID{}) {
+		return nil, ErrNotFound
+	}
+	return log[max(0, len(log)-limit):], nil
+}
+
+// Revisions returns one version's line of the history, or none if it is not here.
+func (v *Vault) Revisions(in Scope, resource item.ResourceID, version item.ID) []Revision {
+	s, err := v.scope(in)
+	if err != nil {
+		return nil
+	}
+	return s.revisions(resource, v.node.Revisions(in.Space, resource, version))
+}
+
+func (s *scope) revisions(resource item.ResourceID, history []replicate.Revision) []Revision {
 	log := make([]Revision, len(history))
 	hidden := make([]bool, len(history))
 	inParallel(len(history), 64, func(i int) {
@@ -201,8 +237,5 @@ func (v *Vault) Log(in Scope, resource item.ResourceID) ([]Revision, error) {
 			shown = append(shown, r)
 		}
 	}
-	if len(shown) == 0 {
-		return nil, ErrNotFound
-	}
-	return shown, nil
+	return shown
 }

@@ -72,6 +72,8 @@ type Vault struct {
 	recent  recent
 	writing await.Locks[turn]
 	chores  chores
+	// unfinished has the resource of each edit under way that has stored parts.
+	unfinished sync.Map
 	// indexBytes is the size of all indexes, and clock orders their uses.
 	indexBytes, clock atomic.Int64
 }

@@ -124,6 +124,9 @@ func (e *edit) take(t turn) error {
 }
 
 func (e *edit) end() {
+	if e.parts > 0 {
+		e.s.v.unfinished.Delete(e)
+	}
 	for _, t := range e.turns {
 		e.s.v.writing.Unlock(t)
 	}
@@ -249,7 +252,9 @@ func (e *edit) draft() document.Draft {
 }
 
 func (e *edit) part(batch document.Batch) (item.ID, error) {
-	e.parts++
+	if e.parts++; e.parts == 1 {
+		e.s.v.unfinished.Store(e, item.AnchorOf(e.s.Space, e.s.ID).Resource(e.nonce))
+	}
 	e.bulk = e.bulk || e.parts > liveParts
 	it, err := e.publish(item.Part, batch, func(*item.Body) error { return nil })
 	if err != nil {

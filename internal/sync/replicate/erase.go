@@ -38,7 +38,7 @@ const (
 func (n *Node) Outline(space authority.SpaceID, resource item.ResourceID, targets []item.ID) (item.Order, error) {
 	n.lock()
 	defer n.unlock()
-	d := n.openDocument(space, resource)
+	d := n.anyDocument(space, resource)
 	if d == nil {
 		return item.Order{}, fmt.Errorf("document %w", ErrNotFound)
 	}
@@ -84,6 +84,24 @@ func (n *Node) Carriers(space authority.SpaceID, resource item.ResourceID) []ite
 		return ids(d.blobs.parts)
 	}
 	return nil
+}
+
+// UnfinishedParts returns, by document, this device's parts that no version has followed.
+func (n *Node) UnfinishedParts(space authority.SpaceID, scope authority.ScopeID) (parts map[item.ResourceID][]item.ID) {
+	n.lock()
+	defer n.unlock()
+	if sc := n.openScope(space, scope); sc != nil {
+		for _, d := range sc.documents {
+			for _, e := range slices.Backward(d.blobs.parts) {
+				if e.kind == item.Part && d.finished(e) {
+					break
+				} else if e.kind == item.Part && e.own() {
+					put(&parts, d.id, append(parts[d.id], e.id))
+				}
+			}
+		}
+	}
+	return parts
 }
 
 // anyDocument is openDocument for one that may have no version.

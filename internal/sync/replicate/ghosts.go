@@ -24,8 +24,8 @@ type remains struct {
 	ghosts map[item.ID]*ghost
 	// whole are the orders for all of it that are hidden or in force.
 	whole []*order
-	// signedParents are those of the versions whose links pass over a ghost, and restores the needs of those that need a version.
-	signedParents, restores map[item.ID][]item.ID
+	// signedParents are those of the versions whose links pass over a ghost, and needs has what versions need besides.
+	signedParents, needs map[item.ID][]item.ID
 	// salvaged finds the copies of erased items' blobs, the first to have come first.
 	salvaged map[item.Origin][]blobAt
 	// spared are the versions that build on a ghost and are known to have all their blobs. Until then they are exposed.
@@ -170,6 +170,7 @@ func (d *document) link(e *entry, parents []item.ID) {
 	s := d.scope.s
 	if !slices.ContainsFunc(parents, d.isGhost) {
 		e.links = s.entries(parents)
+		delete(d.signedParents, e.id)
 		return
 	}
 	put(&d.signedParents, e.id, parents)
@@ -182,16 +183,16 @@ func (d *document) link(e *entry, parents []item.ID) {
 	}
 }
 
-// noteNeeds remembers what a version needs other than parts, such as the version that it restores.
+// noteNeeds remembers what a version needs: its last part, or the version that it restores.
 func (d *document) noteNeeds(e *entry, needs []item.ID) {
-	if slices.ContainsFunc(needs, func(id item.ID) bool { return d.find(id) == nil || d.find(id).kind == item.Version }) {
-		put(&d.restores, e.id, needs)
+	if len(needs) > 0 {
+		put(&d.needs, e.id, needs)
 	}
 }
 
-// sourcesOf returns the versions whose blobs a version may have taken over.
+// sourcesOf returns the items whose blobs a version may use, as far as it names them.
 func (d *document) sourcesOf(e *entry) []item.ID {
-	return slices.Concat(d.parentsOf(e), d.restores[e.id])
+	return slices.Concat(d.parentsOf(e), d.needs[e.id])
 }
 
 // expose notes a version that names an erased item, and so may lack blobs.
@@ -232,7 +233,7 @@ func (d *document) addSalvage(e *entry, it *item.Item) {
 // forget drops the last of an item that is being destroyed.
 func (d *document) forget(e *entry) {
 	delete(d.signedParents, e.id)
-	delete(d.restores, e.id)
+	delete(d.needs, e.id)
 	if g := d.ghosts[e.id]; g != nil && len(g.by) == 0 {
 		delete(d.ghosts, e.id)
 	} else if g != nil {

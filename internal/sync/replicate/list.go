@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"harborline/internal/authority"
@@ -42,8 +43,9 @@ type Document struct {
 	Scope    authority.ScopeID
 	// Heads are the concurrent latest versions, the current one first. There are
 	// none if every version is set aside.
-	Heads    []item.ID
-	SetAside int
+	Heads []item.ID
+	// Versions counts them all, and SetAside those that are.
+	Versions, SetAside int
 	// Damaged is set while some of it is being fetched again.
 	Damaged bool
 	// Partial is set if some of its blobs are not here, and Pinned if they should all be.
@@ -51,7 +53,7 @@ type Document struct {
 }
 
 func (d *document) describe() Document {
-	return Document{Resource: d.id, Scope: d.scope.id, Heads: ids(d.heads), SetAside: d.setAside, Damaged: d.damaged > 0,
+	return Document{Resource: d.id, Scope: d.scope.id, Heads: ids(d.heads), Versions: len(d.versions), SetAside: d.setAside, Damaged: d.damaged > 0,
 		Partial: d.blobs.absent > 0, Pinned: d.pinned()}
 }
 
@@ -95,6 +97,8 @@ type Revision struct {
 	Parents  []item.ID
 	Author   identity.DeviceID
 	SetAside bool
+	// AfterGap is set if a parent has been erased, so that Parents are the nearest ancestors left.
+	AfterGap bool
 }
 
 // History lists a resource's versions, oldest first, in the same order on every peer.
@@ -107,9 +111,50 @@ func (n *Node) History(space authority.SpaceID, resource item.ResourceID) []Revi
 	}
 	list := make([]Revision, 0, len(d.versions))
 	for _, e := range slices.Backward(slices.SortedFunc(slices.Values(d.versions), byCurrency)) {
-		list = append(list, Revision{ID: e.id, Parents: ids(e.links), Author: e.signer.device, SetAside: !e.supported})
+		list = append(list, e.revision())
 	}
 	return list
+}
+
+func (e *entry) revision() Revision {
+	return Revision{ID: e.id, Parents: ids(e.links), Author: e.signer.device, SetAside: !e.supported, AfterGap: e.doc.signedParents[e.id] != nil}
+}
+
+// Revisions returns one version's line of a resource's history, or none if it is not here.
+func (n *Node) Revisions(space authority.SpaceID, resource item.ResourceID, version item.ID) []Revision {
+	n.lock()
+	defer n.unlock()
+	if e, err := n.readable(space, version); err == nil && e.kind == item.Version && e.doc.id == resource {
+		return []Revision{e.revision()}
+	}
+	return nil
+}
+
+// HistoryBefore is the part of History that ends before one version, or with the zero ID at
+// the newest, and has at most limit versions. It sorts only those.
+func (n *Node) HistoryBefore(space authority.SpaceID, resource item.ResourceID, before item.ID, limit int) ([]Revision, error) {
+	n.lock()
+	defer n.unlock()
+	d := n.openDocument(space, resource)
+	if d == nil {
+		return nil, nil
+	}
+	end := d.find(before)
+	if before != (item.ID{}) && (end == nil || end.kind != item.Version) {
+		return nil, fmt.Errorf("the version that the page follows was %w", ErrNotFound)
+	}
+	var newest []*entry
+	for _, e := range slices.Backward(d.versions) { // That is nearly their order.
+		if (end == nil || byCurrency(end, e) < 0) && (len(newest) < limit || byCurrency(e, newest[limit-1]) < 0) {
+			i, _ := slices.BinarySearchFunc(newest, e, byCurrency)
+			newest = slices.Insert(newest[:min(len(newest), limit-1)], i, e)
+		}
+	}
+	list := make([]Revision, 0, len(newest))
+	for _, e := range slices.Backward(newest) {
+		list = append(list, e.revision())
+	}
+	return list, nil
 }
 
 // offersBlobs reports whether an item has blobs that are here, and that count.

@@ -7,6 +7,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/peer"
+	"harborline/schema"
 )
 
 const contentText = "text/plain"
@@ -25,7 +26,8 @@ func accessRoutes() []route {
 				answer, err := c.peer.Access.Can(c.ctx, c.query.Get("who"), client.Level(c.query.Get("level")), c.query.Get("target"))
 				return answer, c.dated(answer.Freshness, err)
 			}),
-		get("/v1/who", "List everyone with access", []param{targetParam, {"groups", "true: go on with those who are only in groups inside it.", false}},
+		getList("/v1/who", "List everyone with access", []param{targetParam, {"groups", "true: go on with those who are only in groups inside it.", false}},
+			func(a client.Access) string { return a.Person }, "person",
 			func(c *call) (_ []client.Access, err error) {
 				groups := c.flag(&err, "groups")
 				if err != nil {
@@ -60,7 +62,12 @@ func accessRoutes() []route {
 		{
 			method: http.MethodPost, path: "/v1/records", summary: "Import authority records, in any order",
 			in: body{contentType: contentText}, out: jsonBody[client.RecordsImported](),
-			handle: func(c *call) error { return c.reply(c.peer.Access.ImportRecords(c.ctx, c.r.Body)) },
+			handle: func(c *call) error {
+				if err := schema.CheckRecordsSize(c.r.ContentLength); err != nil {
+					return err
+				}
+				return c.reply(c.peer.Access.ImportRecords(c.ctx, c.r.Body))
+			},
 		},
 	}
 }

@@ -14,9 +14,10 @@ import (
 
 func documentRoutes() []route {
 	return []route{
-		get("/v1/documents", "List the documents of a scope",
+		getList("/v1/documents", "List the documents of a scope",
 			[]param{scopeParam, {"prefix", "Keep the paths that start with this.", false}, {"deleted", "true: include deleted documents.", false},
 				{"partial", "true: list what can be read, even if some latest versions wait for their key.", false}},
+			func(d client.Document) string { return d.Path }, "path",
 			func(c *call) (_ []client.Document, err error) {
 				opts := client.ListOptions{Prefix: c.query.Get("prefix"), Deleted: c.flag(&err, "deleted"), Partial: c.flag(&err, "partial")}
 				if err != nil {
@@ -36,12 +37,16 @@ func documentRoutes() []route {
 				}
 				return doc, err
 			}),
-		get("/v1/history", "A document's versions, newest first", docParams,
+		get("/v1/history", "A document's versions, newest first", with(docParams, pageParams("version")...),
 			func(c *call) ([]client.Version, error) {
 				if _, err := c.dateAnswer(); err != nil {
 					return nil, err
 				}
-				return c.peer.Documents.Log(c.doc())
+				after, limit, err := c.page()
+				if err != nil {
+					return nil, err
+				}
+				return c.peer.Documents.LogPage(c.doc(), after, limit)
 			}),
 		post("/v1/pin", "Keep a document on this device whatever its budget, or stop doing so",
 			func(p *peer.Peer, ctx context.Context, req client.PinRequest) (client.Document, error) {

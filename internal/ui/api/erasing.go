@@ -15,7 +15,12 @@ func erasingRoutes() []route {
 		change("/v1/scopes/delete", "Destroy all that is in a space or group on every peer", func(p *peer.Peer, ctx context.Context, req client.DeleteScopeRequest) (client.Erased, error) {
 			return p.Erasing.DeleteScope(ctx, req)
 		}),
-		get("/v1/erasures", "List this person's erasures, and who has yet to carry each out", []param{{"space", "Its name or ID.", true}},
+		get("/v1/retention", "How long a space keeps earlier versions", []param{spaceParam},
+			func(c *call) (client.Retention, error) { return c.peer.Retention.Limit(c.query.Get("space")) }),
+		post("/v1/retention", "Limit how long a space keeps earlier versions", func(p *peer.Peer, ctx context.Context, req client.Retention) (client.Retention, error) {
+			return p.Retention.SetLimit(ctx, req)
+		}),
+		get("/v1/erasures", "List this person's erasures, and who has yet to carry each out", []param{spaceParam},
 			func(c *call) ([]client.ListedErasure, error) { return c.peer.Erasing.List(c.query.Get("space")) }),
 	}
 }

@@ -13,10 +13,12 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 
 	"harborline/client"
 	"harborline/internal/peer"
+	"harborline/schema"
 )
 
 func allRoutes() []route {
@@ -70,6 +72,36 @@ func get[Out any](path, summary string, params []param, answer func(*call) (Out,
 		method: http.MethodGet, path: path, summary: summary, params: params, out: jsonBody[Out](),
 		handle: func(c *call) error { return c.reply(answer(c)) },
 	}
+}
+
+// getList is get for a list, which it can answer a page at a time. key names an entry.
+func getList[Entry any](path, summary string, params []param, key func(Entry) string, after string, answer func(*call) ([]Entry, error)) route {
+	return get(path, summary, with(params, pageParams(after)...), func(c *call) ([]Entry, error) {
+		after, limit, err := c.page()
+		if err != nil {
+			return nil, err
+		}
+		list, err := answer(c)
+		if after != "" || limit > 0 {
+			slices.SortStableFunc(list, func(a, b Entry) int { return cmp.Compare(key(a), key(b)) })
+			list = slices.DeleteFunc(list, func(e Entry) bool { return key(e) <= after })
+		}
+		return list[:min(len(list), cmp.Or(limit, len(list)))], err
+	})
+}
+
+func pageParams(key string) []param {
+	return []param{
+		{"limit", "Answer with at most this many entries. A shorter page is the last. Default: all.", false},
+		{"after", "The " + key + " of the last entry of the page before.", false},
+	}
+}
+
+func (c *call) page() (after string, limit int, err error) {
+	if parse(c, &err, "limit", "500", &limit, strconv.Atoi); err == nil && (limit < 0 || limit > schema.MaxPage) {
+		err = client.Errorf(client.CodeInvalid, "a page has 1 to %d entries", schema.MaxPage)
+	}
+	return c.query.Get("after"), limit, err
 }
 
 // post is a route that takes JSON and answers JSON. op is a method of the peer.

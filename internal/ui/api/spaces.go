@@ -9,7 +9,7 @@ import (
 
 func spaceRoutes() []route {
 	return []route{
-		get("/v1/spaces", "List the spaces", nil,
+		getList("/v1/spaces", "List the spaces", nil, func(s client.Space) string { return s.Space }, "space",
 			func(c *call) ([]client.Space, error) { return c.peer.Spaces(), nil }),
 		post("/v1/spaces", "Create a space", func(p *peer.Peer, ctx context.Context, req client.SpaceRequest) (client.Space, error) {
 			return p.Spaces.Create(ctx, req)
@@ -17,7 +17,8 @@ func spaceRoutes() []route {
 		change("/v1/groups", "Create a group", func(p *peer.Peer, ctx context.Context, req client.ScopeRequest) (client.Scope, error) {
 			return p.Spaces.CreateGroup(ctx, req)
 		}),
-		get("/v1/scopes", "List the scopes of a space", []param{spaceParam.optional("Default: every space.")},
+		getList("/v1/scopes", "List the scopes of a space", []param{spaceParam.optional("Default: every space.")},
+			func(s client.Scope) string { return s.Scope }, "scope",
 			datedBy(peer.Combined.RecordsAsOf, "space", peer.Combined.Scopes)),
 		get("/v1/scope", "Look a scope up", []param{scopeParam},
 			func(c *call) (client.Scope, error) { return c.peer.Names.Describe(c.query.Get("scope")) }),

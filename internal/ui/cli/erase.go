@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"harborline/client"
@@ -136,4 +137,44 @@ func (x erasuresCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	return list(e, erasures, "You have erased nothing there.", func(x client.ListedErasure) []string {
 		return []string{short(x.ID), x.ScopePath, describeErasure(x.Erasure)}
 	})
+}
+
+type keepCmd struct {
+	Space string `arg:"" complete:"scope"`
+	Days  string `arg:"" optional:"" help:"A number of days, or all. Setting it takes an owner."`
+	Yes   bool   `short:"y" help:"Do not ask."`
+}
+
+func (k keepCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	kept, err := k.ask(ctx, e, c)
+	if err != nil {
+		return err
+	}
+	return e.result(kept, func() {
+		if kept.Days == 0 {
+			e.say("Earlier versions are kept for good, but for the saves within a spell of typing.")
+		} else {
+			e.say("An earlier version is erased %s after it was superseded.", count(kept.Days, "day"))
+		}
+	})
+}
+
+func (k keepCmd) ask(ctx context.Context, e *env, c *client.Client) (client.Retention, error) {
+	req := client.Retention{Space: k.Space}
+	var err error
+	switch k.Days {
+	case "":
+		return c.Retention(ctx, k.Space)
+	case "all":
+	default:
+		if req.Days, err = strconv.Atoi(strings.TrimSuffix(k.Days, "d")); err != nil || req.Days < 1 {
+			return req, usage("write a number of days, such as 90; or all", "%q is not a number of days", k.Days)
+		} else if !k.Yes {
+			err = e.confirm(ctx, "Destroy, from now on, the versions that were superseded more than "+count(req.Days, "day")+" ago? This cannot be undone.")
+		}
+	}
+	if err != nil {
+		return req, err
+	}
+	return c.SetRetention(ctx, req)
 }

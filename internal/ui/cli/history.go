@@ -3,37 +3,92 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"math"
 	"slices"
 	"strings"
 
 	"harborline/client"
+	"harborline/schema"
 )
 
 type logCmd struct {
-	Doc docArg `arg:"" complete:"doc"`
-	All bool   `help:"Give each save of a spell of typing its own line, as --json does."`
+	Doc   docArg `arg:"" complete:"doc"`
+	All   bool   `help:"Give each save of a spell of typing its own line, as --json does."`
+	Limit uint   `short:"n" placeholder:"N" help:"Stop after the N newest versions."`
 }
 
+// Run prints each page as it comes, so that neither the wait nor the memory follows the length of the history.
 func (l logCmd) Run(ctx context.Context, e *env, c *client.Client) error {
-	versions, err := c.Log(ctx, l.Doc.Doc)
-	if err != nil {
-		return err
+	out, left := logPrinter{env: e, all: l.All}, cmp.Or(l.Limit, math.MaxUint)
+	for page, err := range c.LogPages(ctx, l.Doc.Doc, int(min(left, firstLogPage))) {
+		if err != nil {
+			return err
+		}
+		page = page[:min(uint(len(page)), left)]
+		if err := out.page(page); err != nil {
+			return err
+		} else if left -= uint(len(page)); left == 0 {
+			break
+		}
 	}
-	saves, people := map[string]int{}, map[string][]string{}
-	if !l.All && !e.json {
-		versions = slices.DeleteFunc(versions, func(v client.Version) bool {
-			if !v.Typed && v.Action != client.Merged {
-				return false
-			}
-			if saves[v.Spell]++; v.Typed && !slices.Contains(people[v.Spell], authorOf(v)) {
-				people[v.Spell] = append(people[v.Spell], authorOf(v))
-			}
-			return v.Version != v.Spell
-		})
+	if out.flush(); e.json {
+		e.write("]\n")
 	}
-	return list(e, versions, "No versions.", func(v client.Version) []string {
-		if n := saves[v.Version]; n > 1 {
-			v.AuthorName, v.Action = cmp.Or(strings.Join(people[v.Version], ", "), v.AuthorName), client.Action(count(n, "save"))
+	return e.writeErr
+}
+
+// logPrinter prints a history that comes in pages.
+type logPrinter struct {
+	*env
+	all   bool
+	begun bool
+	// rows wait while the last of them may be a spell that goes on in the next page.
+	rows   []client.Version
+	saves  map[string]int
+	people map[string][]string
+}
+
+func (p *logPrinter) page(versions []client.Version) error {
+	if len(versions) == 0 {
+		return nil
+	} else if p.json {
+		encoded, err := json.Marshal(versions)
+		if err == nil {
+			p.write(cmp.Or(when(p.begun, ","), "[") + string(printableJSON(encoded[1:len(encoded)-1])))
+		}
+		p.begun = true
+		return cmp.Or(err, p.writeErr)
+	} else if p.saves == nil {
+		p.saves, p.people = map[string]int{}, map[string][]string{}
+	}
+	open := false
+	for _, v := range versions {
+		if open = !p.all && (v.Typed || v.Action == client.Merged); open {
+			if p.saves[v.Spell]++; v.Typed && !slices.Contains(p.people[v.Spell], authorOf(v)) {
+				p.people[v.Spell] = append(p.people[v.Spell], authorOf(v))
+			}
+		}
+		if !open || v.Version == v.Spell {
+			p.rows = append(p.rows, v)
+		}
+	}
+	var unfinished []client.Version
+	if n := len(p.rows); open && n > 0 {
+		p.rows, unfinished = p.rows[:n-1], slices.Clone(p.rows[n-1:])
+	}
+	p.flush()
+	p.rows = unfinished
+	return p.writeErr
+}
+
+func (p *logPrinter) flush() {
+	if len(p.rows) == 0 {
+		return
+	}
+	table(p.env, p.rows, "", func(v client.Version) []string {
+		if n := p.saves[v.Version]; n > 1 {
+			v.AuthorName, v.Action = cmp.Or(strings.Join(p.people[v.Version], ", "), v.AuthorName), client.Action(count(n, "save"))
 		}
 		return versionRow(v)
 	})
@@ -58,9 +113,12 @@ func fullVersion(ctx context.Context, c *client.Client, doc client.Doc, start st
 	if start == "" || len(start) >= 64 {
 		return start, nil
 	}
-	versions, err := c.Log(ctx, doc)
-	if err != nil {
-		return "", err
+	var versions []client.Version
+	for page, err := range c.LogPages(ctx, doc, schema.MaxPage) {
+		if err != nil {
+			return "", err
+		}
+		versions = append(versions, slices.DeleteFunc(page, func(v client.Version) bool { return !strings.HasPrefix(v.Version, strings.ToLower(start)) })...)
 	}
 	v, err := pickVersion(versions, start, "log "+doc.String())
 	return v.Version, err

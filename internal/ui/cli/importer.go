@@ -7,6 +7,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/content/document"
+	"harborline/schema"
 )
 
 // importer reads the files of a folder that is being imported. It goes on without one that cannot be read or named.
@@ -38,6 +39,9 @@ func (m *importer) scan(e *env) error {
 		}
 		if err == nil {
 			info, err = entry.Info()
+		}
+		if err == nil {
+			err = schema.CheckDocumentSize(info.Size())
 		}
 		switch {
 		case err != nil && name == ".":

@@ -3,6 +3,8 @@ package cli
 import "time"
 
 const (
+	// firstLogPage is how many versions log asks for before it prints.
+	firstLogPage = 200
 	// maxPastedBytes caps a card or link that is read from a file or from stdin.
 	maxPastedBytes = 1 << 20
 	// maxListedPeople caps the names that a preview prints. --json has them all.

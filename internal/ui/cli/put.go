@@ -10,6 +10,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/content/document"
+	"harborline/schema"
 )
 
 // waitFlags belong to every command that writes a version.
@@ -53,6 +54,9 @@ type putCmd struct {
 func (p putCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	opts := p.options()
 	opts.Base = p.Base
+	if err := schema.CheckDocumentSize(e.sizeOf(p.File)); err != nil {
+		return err
+	}
 	var total int64
 	if p.File != "-" {
 		info, err := os.Stat(p.File)
@@ -86,6 +90,18 @@ func (p putCmd) putFile(ctx context.Context, e *env, c *client.Client, total int
 	}
 	defer bar.stop()
 	return c.Put(ctx, p.Doc.into(filepath.Base(p.File)), bar.track(f), opts)
+}
+
+// sizeOf returns the size of an input that is a file, and otherwise zero.
+func (e *env) sizeOf(name string) int64 {
+	info, err := os.Stat(name)
+	if file, ok := e.Stdin.(fs.File); ok && name == "-" {
+		info, err = file.Stat()
+	}
+	if err != nil || !info.Mode().IsRegular() {
+		return 0
+	}
+	return info.Size()
 }
 
 func executable(info fs.FileInfo) bool { return info.Mode().IsRegular() && info.Mode()&0o100 != 0 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"harborline/client"
+	"harborline/schema"
 )
 
 type recordsCmd struct {
@@ -37,6 +38,9 @@ func (i recordsImportCmd) Run(ctx context.Context, e *env, c *client.Client) err
 		return err
 	}
 	defer f.Close()
+	if err := schema.CheckRecordsSize(e.sizeOf(i.File)); err != nil {
+		return err
+	}
 	imported, err := during(e, "Importing", func() (client.RecordsImported, error) { return c.ImportRecords(ctx, decodeText(f)) })
 	if err != nil {
 		return fileError("read", err)

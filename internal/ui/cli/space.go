@@ -13,6 +13,7 @@ type spaceCmd struct {
 	Create spaceCreateCmd `cmd:"" help:"Make a space that you own."`
 	List   spaceListCmd   `cmd:"" default:"1" help:"List the spaces."`
 	Rename renameCmd      `cmd:"" help:"Rename a space for all its members."`
+	Keep   keepCmd        `cmd:"" help:"Show or set how long earlier versions are kept."`
 	Delete spaceDeleteCmd `cmd:"" help:"Destroy all its documents on every peer. It takes an owner."`
 	Lease  leaseCmd       `cmd:"" help:"Show or set how long a peer that is cut off from the hosts goes on serving."`
 }

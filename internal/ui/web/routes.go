@@ -73,6 +73,8 @@ func (s *Server) routes() http.Handler {
 		"pin": call(func(ctx context.Context, r client.PinRequest) (client.Document, error) {
 			return c.Pin(ctx, r.Doc, r.Pinned)
 		}),
+		"erase":        call(c.Erase),
+		"scope/delete": call(c.DeleteScope),
 		"restore": call(func(ctx context.Context, r repeatRequest) (client.Written, error) {
 			return c.Restore(ctx, r.Doc, r.Version, consenting(r.Consent))
 		}),

@@ -37,6 +37,27 @@ type hit struct {
 type index struct {
 	mu    sync.Mutex
 	texts map[string]searchable
+	// watched is set while the peer is being asked to tell of erasures.
+	watched bool
+}
+
+// forgetOnErasure empties the index when anything is erased, or the peer can no longer say so. The lock is held.
+func (s *Server) forgetOnErasure() error {
+	if s.index.watched {
+		return nil
+	}
+	events, err := s.peer.Watch(s.ctx, client.WatchOptions{Kinds: []client.EventKind{client.EventErased}})
+	if s.index.watched = err == nil; err != nil {
+		return err
+	}
+	go func() {
+		defer events.Close()
+		_, _ = events.Next()
+		s.index.mu.Lock()
+		defer s.index.mu.Unlock()
+		s.index.texts, s.index.watched = nil, false
+	}()
+	return nil
 }
 
 // searchable is a text and its [fold], which has as many characters.
@@ -84,6 +105,9 @@ func (s *Server) search(ctx context.Context, req searchRequest) (searchResult, e
 	result.LeftOut = all.LeftOut
 	s.index.mu.Lock()
 	defer s.index.mu.Unlock()
+	if err := s.forgetOnErasure(); err != nil {
+		return result, err
+	}
 	kept, room := map[string]searchable{}, maxSearchCache
 	for _, doc := range all.Documents {
 		body, known := s.index.texts[doc.Version]

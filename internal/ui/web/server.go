@@ -6,6 +6,7 @@
 package web
 
 import (
+	"context"
 	"crypto/rand"
 	"embed"
 	"errors"
@@ -30,6 +31,9 @@ type Server struct {
 	host  string
 	token string
 	http  *http.Server
+	// ctx ends with the server.
+	ctx  context.Context
+	stop context.CancelFunc
 
 	logins    tickets[struct{}]
 	downloads tickets[offer]
@@ -44,6 +48,7 @@ func Listen(peer *client.Client, port uint16) (*Server, error) {
 			WithHint("pick another port with --port, or leave it out")
 	}
 	s := &Server{peer: peer, host: listener.Addr().String(), token: rand.Text()}
+	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.http = &http.Server{Handler: s.guard(s.routes()), ReadHeaderTimeout: headerTimeout, ErrorLog: log.New(io.Discard, "", 0)}
 	go func() { _ = s.http.Serve(listener) }() // ends with Close
 	return s, nil
@@ -59,6 +64,7 @@ func (s *Server) OneTimeURL() string {
 
 // Close stops the server and ends its connections.
 func (s *Server) Close() error {
+	s.stop()
 	if err := s.http.Close(); !errors.Is(err, net.ErrClosed) {
 		return err
 	}

@@ -9,10 +9,15 @@ import (
 	"strconv"
 
 	"harborline/client"
+	"harborline/schema"
 )
 
 // upload streams the request's body into a document. It replaces one only if asked to.
 func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
+	if err := schema.CheckDocumentSize(r.ContentLength); err != nil {
+		reply(w, client.Written{}, err)
+		return
+	}
 	query := r.URL.Query()
 	opts := consenting(client.Consent{Confirmed: query.Get("confirmed") == "true", KeepMetadata: query.Get("keep_metadata") == "true"})
 	opts.Create = query.Get("replace") != "true"

@@ -4,6 +4,7 @@ import { call, ref } from './api.js';
 import { banner, empty, fill, h, link, named } from './dom.js';
 import { draftOf } from './draft.js';
 import { editor } from './editor.js';
+import { erase } from './erase.js';
 import { deleteDocument, download, moveDocument, settled } from './files.js';
 import { staleTag } from './freshness.js';
 import { historyView } from './history.js';
@@ -58,7 +59,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
         }),
         may('write', scope) && [button(h('span', 'Rename', h('span.roomy', ' or move')), () => moveDocument(doc)), button('Delete', () => deleteDocument(doc))],
         may('write', scope) && mayPublish(scope) && button('Publish', () => publish(doc), { drawing: 'globe' }),
-      ]);
+      ], may('write', scope) && button('Erase', () => erase(doc)));
       const toHistory = tab !== 'history' && link(docHref(at, 'history'), 'Open history', '.button');
       fill(notes,
         doc.deleted && banner('warn', doc.moved ? 'This document was moved to another space or group. Its history stays here.' : 'This document was deleted. An earlier version can be restored.', toHistory),
@@ -66,11 +67,18 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
         doc.damaged && banner('bad', explain({ code: 'damaged' })));
     }
 
+    /** Takes the text out of the tab too, with any typing that was not saved. */
+    function showErased() {
+      draftOf(resource)?.discard();
+      fill(page, empty('This document has been erased'));
+    }
+
     live({
       signal,
       when: aboutDocument(resource),
       load: () => call('document', ref(at)),
       failed: (error) => {
+        if (error.erased) return showErased();
         if (editing || tab !== '') return; // those views report for themselves
         fill(body, error.code === 'not_found' ? empty('There is nothing to show yet', 'It has not reached this device, or all its versions wait for review in its history.') : banner('bad', explain(error)));
         showing = undefined;

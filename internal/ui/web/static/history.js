@@ -1,6 +1,7 @@
 // A document's versions, what each changed, and the ways to bring one back.
 import { call, ref } from './api.js';
 import { avatar, banner, fill, h, named, spans } from './dom.js';
+import { erase } from './erase.js';
 import { download } from './files.js';
 import { aboutDocument, changed, live, may } from './store.js';
 import { button, checkbox, paged, primary, toast } from './ui.js';
@@ -113,7 +114,7 @@ function showChange(el, v, current, rivals) {
     h('.toolbar',
       h('', h('h2', peopleOf(v), ' · ', when(v.time)),
         current && !v.current && checkbox('Compare with the current text', { onchange: (e) => compare(e.target.checked ? current : v.from) })),
-      !v.locked && h('.actions', !v.deleted && button('Download this version', () => download(v)), may('write', v.scope) && action())),
+      !v.locked && h('.actions', !v.deleted && button('Download this version', () => download(v)), may('write', v.scope) && [button('Erase this version', () => erase(v, v.version)), action()])),
     v.set_aside && banner('warn', 'This arrived after its author was removed, and its date cannot be trusted. Accepting it adds its changes to the current text.'),
     v.left_behind && banner('warn', 'This was written while the document was being moved elsewhere. Accepting it adds its changes to the document where it is now.'),
     body);

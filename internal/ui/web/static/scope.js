@@ -1,6 +1,7 @@
 // The page of a space or a group.
 import { accessView } from './access.js';
 import { empty, fill, h, link, named } from './dom.js';
+import { deleteScope } from './erase.js';
 import { asOf } from './freshness.js';
 import { listing } from './listing.js';
 import { share } from './share.js';
@@ -42,6 +43,7 @@ export function scopePage(page, pageSignal, id, tab = '') {
       fill(heading, h('', line.length > 1 && crumbs(line.slice(0, -1)), h('h1', named(scopeName(scope))), sync), h('.actions',
         admin && button('Rename', () => renameScope(scope)),
         admin && button('New group', () => newGroup(scope)),
+        admin && button('Delete', () => deleteScope(scope)),
         !scope.public && primary('Share', () => share(scope), { drawing: 'people' })));
     });
     fromStore(signal, () => syncLine(statusOf(space), store.folders.filter((f) => f.scope === id)), ([state, text]) => fill(sync, syncDot(state), text));

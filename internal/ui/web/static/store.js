@@ -15,7 +15,7 @@ const announce = (event) => bus.dispatchEvent(new CustomEvent('change', { detail
 export const listen = (signal, onEvent) => bus.addEventListener('change', (e) => onEvent(e.detail), { signal });
 
 const mayBeAnything = ({ kind }) => kind === 'ready' || kind === 'missed';
-const onContent = (event) => ['version', 'document', 'state'].includes(event.kind);
+const onContent = (event) => ['version', 'document', 'state', 'erased'].includes(event.kind);
 export const aboutAccess = (event) => mayBeAnything(event) || ['access', 'name', 'scope_lost', 'notice'].includes(event.kind);
 export const aboutScope = (scope) => (event) => aboutAccess(event) || event.kind === 'in_sync' || (onContent(event) && (!scope || event.scope === scope));
 export const aboutDocument = (resource) => (event) => aboutAccess(event) || event.kind === 'in_sync' || event.resource === resource;
@@ -126,7 +126,7 @@ export async function follow() {
     stream = new AbortController();
     await watch(stream.signal, (event) => {
       announce(event);
-      if (!onContent(event) || event.kind === 'document') refreshSoon();
+      if (!onContent(event) || event.kind === 'document' || event.kind === 'erased') refreshSoon();
     }).catch(() => {}); // the refresh below reports why
     if (stream.signal.aborted) continue;
     refreshSoon();

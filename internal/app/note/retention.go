@@ -1,0 +1,12 @@
+package note
+
+// Retention limits how long superseded versions are kept. An owner writes it on the space itself.
+type Retention struct {
+	// Days is zero for no limit.
+	Days uint32 `cbor:"1,keyasint,omitempty"`
+	// Revision grows with each change, so that no clock picks the limit.
+	Revision uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// Topic implements [Note].
+func (Retention) Topic() string { return "retention" }

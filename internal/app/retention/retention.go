@@ -1,0 +1,144 @@
+// Package retention frees the room that history need not keep: the superseded saves of a spell of
+// typing, the parts of abandoned writes, and old versions if an owner has set a limit.
+package retention
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/naming"
+	"harborline/internal/app/note"
+	"harborline/internal/authority"
+	"harborline/internal/base/await"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+const (
+	// The first sweep is firstSweepAfter the start, and the others sweepEvery apart.
+	firstSweepAfter = time.Minute
+	sweepEvery      = 5 * time.Minute
+	// maxKeepDays bounds an owner's limit.
+	maxKeepDays = 36500
+	day         = 24 * time.Hour
+)
+
+// Service applies retention on one device.
+type Service struct {
+	Node  *replicate.Node
+	Vault *vault.Vault
+
+	Life    *lifetime.Lifetime
+	Catalog *catalog.Catalog
+	Names   *naming.Resolver
+
+	// settled has the documents in which the last sweep left nothing to do. Only Sweep uses it.
+	settled map[item.ResourceID]standing
+}
+
+// standing is what a sweep's verdict on a document rests on.
+type standing struct {
+	head     item.ID
+	versions int
+	// limit is the owner's, and today is set only with one.
+	limit time.Duration
+	today time.Time
+}
+
+// Run sweeps until the context ends.
+func (s *Service) Run(ctx context.Context) {
+	for wait := firstSweepAfter; await.Sleep(ctx, wait) == nil; wait = sweepEvery {
+		s.Life.LogFailure("thinning history", s.Sweep(ctx, time.Now()))
+	}
+}
+
+// Sweep thins what is due in the scopes that this device may write to and has a current copy of.
+func (s *Service) Sweep(ctx context.Context, now time.Time) (failed error) {
+	settled := map[item.ResourceID]standing{}
+	for _, space := range s.Node.Spaces() {
+		policy := vault.Retention{Now: now}
+		if s.Catalog.Owns(space) {
+			policy.KeepFor = time.Duration(s.limit(space).Days) * day
+		}
+		for _, id := range s.Catalog.ReadableScopes(space) {
+			in := vault.Scope{Space: space, ID: id}
+			if level, _ := s.Catalog.LevelIn(in); level >= authority.Write && ctx.Err() == nil && s.Node.Freshness(space, id).State.Current() {
+				failed = errors.Join(failed, s.sweep(ctx, in, policy, settled))
+			}
+		}
+	}
+	s.settled = settled
+	return failed
+}
+
+func (s *Service) sweep(ctx context.Context, in vault.Scope, policy vault.Retention, settled map[item.ResourceID]standing) error {
+	_, failed := s.Vault.CollectParts(ctx, in)
+	for _, doc := range s.Node.Documents(in.Space, in.ID) {
+		if len(doc.Heads) == 0 || doc.Partial || doc.Versions == 1 || doc.Versions <= vault.LeastThinned && policy.KeepFor == 0 {
+			continue
+		}
+		now := standing{head: doc.Heads[0], versions: doc.Versions, limit: policy.KeepFor}
+		if policy.KeepFor > 0 {
+			now.today = policy.Now.Truncate(day)
+		}
+		more := false
+		if s.settled[doc.Resource] != now {
+			var err error
+			_, more, err = s.Vault.Thin(ctx, in, doc.Resource, policy)
+			// What cannot be read here, or is for an admin to thin, is no failure.
+			if !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, vault.ErrNoKey) && !errors.Is(err, replicate.ErrNotAlone) {
+				failed, more = errors.Join(failed, err), more || err != nil
+			}
+		}
+		if !more {
+			settled[doc.Resource] = now
+		}
+	}
+	return failed
+}
+
+// limit returns the latest word of a live owner's device. A retired one's counts for nothing.
+func (s *Service) limit(space authority.SpaceID) (latest note.Retention) {
+	notes, _ := catalog.ReadNotes[note.Retention](s.Vault, catalog.RootOf(space)) // with none, everything is kept
+	_ = s.Node.Graph(space, func(g *authority.Graph) {
+		for _, n := range notes {
+			keepsMore := n.Note.Days == 0 || latest.Days != 0 && n.Note.Days > latest.Days
+			if g.IsOwner(n.Author) && n.Note.Days <= maxKeepDays && (n.Note.Revision > latest.Revision || n.Note.Revision == latest.Revision && keepsMore) {
+				latest = n.Note
+			}
+		}
+	})
+	return latest
+}
+
+// Limit returns how long a space keeps superseded versions.
+func (s *Service) Limit(text string) (schema.Retention, error) {
+	space, err := s.Names.Space(text)
+	if err == nil {
+		_, err = s.Names.ReadableScope(text)
+	}
+	return schema.Retention{Space: space.String(), Days: int(s.limit(space).Days)}, err
+}
+
+// SetLimit changes that. It takes an owner.
+func (s *Service) SetLimit(ctx context.Context, req schema.Retention) (schema.Retention, error) {
+	if req.Days < 0 || req.Days > maxKeepDays {
+		return req, schema.Errorf(schema.CodeInvalid, "versions cannot be kept for %d days", req.Days).WithHint("give 1 to %d days, or all", maxKeepDays)
+	}
+	space, err := s.Names.Space(req.Space)
+	if err != nil {
+		return req, err
+	} else if !s.Catalog.Owns(space) {
+		return req, schema.Errorf(schema.CodeForbidden, "only an owner can limit how long versions are kept").WithHint("`harborline who SPACE` lists the owners")
+	}
+	req.Space = space.String()
+	if err := s.Catalog.WriteNote(catalog.RootOf(space), note.Retention{Days: uint32(req.Days), Revision: s.limit(space).Revision + 1}); err != nil {
+		return req, err
+	}
+	return req, s.Node.Sync(ctx)
+}

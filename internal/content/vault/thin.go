@@ -1,0 +1,192 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/content/document"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+// Times and counts of thinning.
+const (
+	// thinAfter is how old a save is before its author's device thins it, and thinOthersAfter before an admin's does.
+	thinAfter       = 10 * time.Minute
+	thinOthersAfter = time.Hour
+	// LeastThinned is the fewest saves that are worth an erasure, and leastOfOpenSpell that for a spell which goes on.
+	LeastThinned     = 8
+	leastOfOpenSpell = 500
+)
+
+// Retention says which versions a device thins.
+type Retention struct {
+	Now time.Time
+	// KeepFor, unless zero, is how long any version is kept once it has been superseded.
+	KeepFor time.Duration
+}
+
+// Thin erases the versions of a document that retention does not keep. It returns how many, and
+// whether time alone will make more of them due.
+//
+// Dates and the marks of typing are their authors' claims. So a version goes only on the word of its own
+// author's later work, or an admin's: nothing that another writer signs makes it superseded.
+func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, policy Retention) (thinned int, more bool, _ error) {
+	if doc, _ := v.node.Document(in.Space, resource); len(doc.Heads) != 1 || doc.SetAside > 0 || doc.Damaged {
+		return 0, true, nil // A merge or a review may need any of them.
+	}
+	log, err := v.Log(in, resource)
+	if err != nil {
+		return 0, false, err
+	}
+	h := v.authorship(in, log)
+	doomed, more := h.supersededSaves(policy.Now)
+	if policy.KeepFor > 0 {
+		doomed = append(doomed, h.expired(policy.Now.Add(-policy.KeepFor))...)
+	}
+	if doomed = codec.SortIDs(doomed); len(doomed) == 0 {
+		return 0, more, nil
+	}
+	_, err = v.erasing(ctx, in, resource, func(x *eraser) error { return x.eraseVersions(item.Thinned, doomed) })
+	return len(doomed), more, err
+}
+
+// authorship is a history, oldest first, with who is behind each version.
+type authorship struct {
+	log   []Revision
+	place map[item.ID]int
+	// person numbers each version's author, and admin says whether that device is one now.
+	person []int
+	admin  []bool
+	// me is this device, with its person's number and whether it is an admin.
+	me       identity.DeviceID
+	myPerson int
+	iAmAdmin bool
+}
+
+func (v *Vault) authorship(in Scope, log []Revision) *authorship {
+	h := &authorship{log: log, place: make(map[item.ID]int, len(log)), me: v.me}
+	type author struct {
+		person int
+		admin  bool
+	}
+	authors, people := map[identity.DeviceID]author{}, map[identity.PersonID]int{}
+	look := func(device identity.DeviceID) author {
+		a, known := authors[device]
+		if !known {
+			_ = v.node.Graph(in.Space, func(g *authority.Graph) {
+				person, _ := g.PersonOf(device)
+				if people[person] == 0 {
+					people[person] = len(people) + 1
+				}
+				a = author{people[person], g.DeviceLevel(device, in.ID) == authority.Admin}
+			})
+			authors[device] = a
+		}
+		return a
+	}
+	h.myPerson, h.iAmAdmin = look(v.me).person, look(v.me).admin
+	for i, r := range log {
+		a := look(r.Author)
+		h.place[r.Version], h.person, h.admin = i, append(h.person, a.person), append(h.admin, a.admin)
+	}
+	return h
+}
+
+// supersededSaves returns the saves of typing that are due: those within a spell on
+// which their own author typed on, with nobody else's changes coming in between.
+func (h *authorship) supersededSaves(now time.Time) (due []item.ID, more bool) {
+	typedOn, from := make([]bool, len(h.log)), 0
+	for i, r := range h.log {
+		if len(r.Parents) == 1 {
+			if at, held := h.place[r.Parents[0]]; held && h.person[at] == h.person[i] {
+				typedOn[at] = true
+			}
+		}
+		if !h.iAmAdmin && h.person[i] != h.myPerson {
+			from = i + 1 // Hosts refuse a writer's erasure of what a colleague's version may use.
+		}
+	}
+	open := 0
+	for i, spell := range Spells(h.log) {
+		r, wait := h.log[i], thinAfter
+		if r.Author != h.me {
+			wait = thinOthersAfter
+		}
+		switch {
+		case i < from || !r.Typed || !typedOn[i] || spell == r.Version:
+		case now.Sub(r.Written) < wait:
+			more = true
+		default:
+			if due = append(due, r.Version); now.Sub(h.log[h.place[spell]].Written) < wait {
+				open++
+			}
+		}
+	}
+	if len(due) < LeastThinned || open == len(due) && open < leastOfOpenSpell {
+		return nil, more || open > 0
+	}
+	return due, more
+}
+
+// expired returns the versions that their own author or an admin superseded before some time.
+func (h *authorship) expired(before time.Time) (due []item.ID) {
+	const byAdmin, people = 1, 64
+	// supersededBy has a bit for each person with a descendant that is old enough. Beyond the bits, only an admin's counts.
+	supersededBy := make([]uint64, len(h.log))
+	for i, r := range slices.Backward(h.log) {
+		var own uint64
+		if h.person[i] < people {
+			own = 1 << h.person[i]
+		}
+		if supersededBy[i]&(own|byAdmin) != 0 && !r.Locked && r.Written.Before(before) {
+			due = append(due, r.Version)
+		}
+		passed := supersededBy[i]
+		if !r.Locked && !r.Deleted && r.Written.Before(before) { // A deletion can still be undone.
+			if passed |= own; h.admin[i] {
+				passed |= byAdmin
+			}
+		}
+		for _, parent := range r.Parents {
+			if at, held := h.place[parent]; held {
+				supersededBy[at] |= passed
+			}
+		}
+	}
+	return due
+}
+
+// CollectParts erases what this device stored of writes to a scope that it never finished, and returns how many parts that was.
+func (v *Vault) CollectParts(ctx context.Context, in Scope) (collected int, failed error) {
+	for resource, parts := range v.node.UnfinishedParts(in.Space, in.ID) {
+		active := false
+		for _, writing := range v.unfinished.Range {
+			active = active || writing == resource
+		}
+		if active {
+			continue
+		}
+		_, err := v.erasing(ctx, in, resource, func(x *eraser) error {
+			for _, r := range x.history { // A write may have ended since they were listed.
+				if err := x.s.collectBlobs(resource, r.ID, x.used); err != nil && !errors.Is(err, document.ErrInvalid) {
+					return err
+				}
+			}
+			for origin := range x.used {
+				parts = slices.DeleteFunc(parts, func(id item.ID) bool { return id == origin.Item })
+			}
+			if len(parts) == 0 || x.check(parts) != nil {
+				return nil //nolint:nilerr // They stay, since a colleague has written since.
+			}
+			collected += len(parts)
+			return x.erase(item.Thinned, nil, parts)
+		})
+		failed = errors.Join(failed, err)
+	}
+	return collected, failed
+}
