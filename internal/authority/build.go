@@ -159,6 +159,10 @@ func (g *Graph) draftGrant(signer *identity.Device, t Terms) (Draft, error) {
 			}
 		}
 	}
+	if d.OverridesPast = len(d.Overrides) > maxListedOverrides; d.OverridesPast {
+		seen, _ := g.viewOf(d.Seen)
+		d.Overrides = slices.DeleteFunc(d.Overrides, func(id RecordID) bool { return seen.has(lookup[cut](g, id).at) })
+	}
 	return d, nil
 }
 

@@ -38,7 +38,8 @@ func (g *Graph) aimsAt(c *cut, x *grant) bool {
 	case c.record.kind == KindRevoke:
 		return true
 	case c.record.kind == KindRemove:
-		return c.reaches(x) && !x.record.list().contains(c.record.id)
+		return c.reaches(x) && !x.record.list().contains(c.record.id) &&
+			(!x.record.OverridesPast() || c.at > x.at || !g.pastOf(x.at).has(c.at))
 	case c.record.relayed():
 		// Rule 7: whoever relays a notice has no say over what the device
 		// granted, so it cuts only grants that admit to knowing of it.
@@ -62,6 +63,9 @@ func (g *Graph) applyEarlierCuts(x *grant) {
 	if x.to != nil && len(x.to.removes) > 0 {
 		past := g.pastOf(x.at)
 		for _, c := range x.to.removes {
+			if x.record.OverridesPast() && past.has(c.at) { // This spares aimsAt finding the past again.
+				continue
+			}
 			if g.aimsAt(c, x) && !past.hasAny(g.enders(c)) {
 				c.touched.add(x.index)
 				doomed = true

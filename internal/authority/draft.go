@@ -18,51 +18,53 @@ type Signer interface {
 // one that a graph should refuse. Zero fields are left out. They mean what the
 // [Record] accessors of the same names say.
 type Draft struct {
-	Kind         Kind
-	Space        SpaceID
-	Seen         []RecordID
-	DeviceRecord RecordID
-	Via          RecordID
-	Scope        ScopeID
-	Person       identity.PersonID
-	Target       RecordID
-	Nonce        [32]byte
-	Level        Level
-	CanShare     bool
-	NoHistory    bool
-	Relay        bool
-	Overrides    []RecordID
-	Keep         []RecordID
-	Owners       []identity.PersonID
-	Chain        identity.Chain
-	Notice       *identity.Retirement
-	Rules        uint64
-	Lease        LeaseSeconds
+	Kind          Kind
+	Space         SpaceID
+	Seen          []RecordID
+	DeviceRecord  RecordID
+	Via           RecordID
+	Scope         ScopeID
+	Person        identity.PersonID
+	Target        RecordID
+	Nonce         [32]byte
+	Level         Level
+	CanShare      bool
+	NoHistory     bool
+	Relay         bool
+	OverridesPast bool
+	Overrides     []RecordID
+	Keep          []RecordID
+	Owners        []identity.PersonID
+	Chain         identity.Chain
+	Notice        *identity.Retirement
+	Rules         uint64
+	Lease         LeaseSeconds
 }
 
 // body is the signed part of every kind of record. A record is its body
 // followed by a signature of its ID, or by zeros if it has no signer. It is
 // written by reflection, and read by [Record.scan].
 type body struct {
-	Kind      Kind         `cbor:"0,keyasint"`
-	Space     []byte       `cbor:"1,keyasint,omitempty"`
-	Signer    []byte       `cbor:"2,keyasint,omitempty"`
-	Device    []byte       `cbor:"3,keyasint,omitempty"`
-	Via       []byte       `cbor:"4,keyasint,omitempty"`
-	Scope     []byte       `cbor:"5,keyasint,omitempty"`
-	Person    []byte       `cbor:"6,keyasint,omitempty"`
-	Target    []byte       `cbor:"7,keyasint,omitempty"`
-	Nonce     []byte       `cbor:"8,keyasint,omitempty"`
-	Seen      []byte       `cbor:"9,keyasint,omitempty"`
-	List      []byte       `cbor:"10,keyasint,omitempty"`
-	Level     Level        `cbor:"11,keyasint,omitempty"`
-	CanShare  bool         `cbor:"12,keyasint,omitempty"`
-	Chain     []byte       `cbor:"13,keyasint,omitempty"`
-	Notice    []byte       `cbor:"14,keyasint,omitempty"`
-	Rules     uint64       `cbor:"15,keyasint,omitempty"`
-	Lease     LeaseSeconds `cbor:"16,keyasint,omitempty"`
-	NoHistory bool         `cbor:"17,keyasint,omitempty"`
-	Relay     bool         `cbor:"18,keyasint,omitempty"`
+	Kind          Kind         `cbor:"0,keyasint"`
+	Space         []byte       `cbor:"1,keyasint,omitempty"`
+	Signer        []byte       `cbor:"2,keyasint,omitempty"`
+	Device        []byte       `cbor:"3,keyasint,omitempty"`
+	Via           []byte       `cbor:"4,keyasint,omitempty"`
+	Scope         []byte       `cbor:"5,keyasint,omitempty"`
+	Person        []byte       `cbor:"6,keyasint,omitempty"`
+	Target        []byte       `cbor:"7,keyasint,omitempty"`
+	Nonce         []byte       `cbor:"8,keyasint,omitempty"`
+	Seen          []byte       `cbor:"9,keyasint,omitempty"`
+	List          []byte       `cbor:"10,keyasint,omitempty"`
+	Level         Level        `cbor:"11,keyasint,omitempty"`
+	CanShare      bool         `cbor:"12,keyasint,omitempty"`
+	Chain         []byte       `cbor:"13,keyasint,omitempty"`
+	Notice        []byte       `cbor:"14,keyasint,omitempty"`
+	Rules         uint64       `cbor:"15,keyasint,omitempty"`
+	Lease         LeaseSeconds `cbor:"16,keyasint,omitempty"`
+	NoHistory     bool         `cbor:"17,keyasint,omitempty"`
+	Relay         bool         `cbor:"18,keyasint,omitempty"`
+	OverridesPast bool         `cbor:"19,keyasint,omitempty"`
 }
 
 // Encode returns the signed record without checking it. signer is nil for a
@@ -73,6 +75,7 @@ func (d Draft) Encode(signer Signer) []byte {
 		Scope: optional(d.Scope), Person: optional(d.Person), Target: optional(d.Target), Nonce: optional(d.Nonce),
 		Seen: pack(d.Seen), List: slices.Concat(pack(d.Overrides), pack(d.Keep), pack(d.Owners)),
 		Level: d.Level, CanShare: d.CanShare, Chain: d.Chain.Marshal(), Rules: d.Rules, Lease: d.Lease, NoHistory: d.NoHistory, Relay: d.Relay,
+		OverridesPast: d.OverridesPast,
 	}
 	if d.Notice != nil {
 		b.Notice = d.Notice.Marshal()

@@ -139,6 +139,7 @@ func (a *author) terms(d *Draft, subject identity.PersonID) {
 		}
 		d.Person, d.CanShare = subject, d.Level != Hold && !a.oneIn(4)
 		d.Overrides = a.some(func(r *Record) bool { return r.Kind() == KindRemove && r.Person() == subject })
+		d.OverridesPast = a.oneIn(5)
 	case KindRevoke:
 		d.Scope, d.Target = ScopeID{}, a.find(isGrant)
 		d.Keep = a.some(func(r *Record) bool { return isGrant(r) && r.Via() == d.Target })

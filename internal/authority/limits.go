@@ -3,6 +3,8 @@ package authority
 // These limits are part of the rule set: a record beyond one is malformed on
 // every peer.
 const (
+	// maxListedOverrides is the most removes that a new grant lists. Past it, one flag stands for them.
+	maxListedOverrides = 8
 	// MaxRecordSize is the longest encoded record, which leaves room for a
 	// list of about 65,000 IDs.
 	MaxRecordSize = 2 << 20

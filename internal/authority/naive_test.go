@@ -196,7 +196,7 @@ func (n *naive) touches(cut, grant *Record) bool {
 		touches = cut.Target() == grant.ID() && !n.fenced(cut, grant)
 	case KindRemove:
 		touches = cut.Person() == grant.Person() && n.within(grant.Scope(), cut.Scope()) && n.mayCut(cut, grant) &&
-			!slices.Contains(grant.Overrides(), cut.ID()) && !n.fenced(cut, grant)
+			!slices.Contains(grant.Overrides(), cut.ID()) && (!grant.OverridesPast() || n.past(grant)[cut.ID()] == nil) && !n.fenced(cut, grant)
 	case KindRetire:
 		relayed := cut.Signer() == identity.DeviceID{}
 		touches = n.records[grant.DeviceRecord()].Chain().Contains(cut.Chain().Device()) &&

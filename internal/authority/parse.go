@@ -35,6 +35,7 @@ const (
 	hasLease
 	hasNoHistory
 	hasRelay
+	hasOverridesPast
 
 	byMember = hasSpace | hasSigner | hasDevice
 )
@@ -44,7 +45,7 @@ var shapes = [...]struct{ must, may fieldSet }{
 	KindGenesis: {hasSigner | hasList | hasChain | hasRules, hasNonce},
 	KindDevice:  {hasSpace | hasChain, hasSeen | hasTarget},
 	KindGroup:   {byMember | hasScope, hasSeen | hasVia | hasNonce},
-	KindGrant:   {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasList | hasCanShare | hasNoHistory | hasRelay},
+	KindGrant:   {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasList | hasCanShare | hasNoHistory | hasRelay | hasOverridesPast},
 	KindRevoke:  {byMember | hasTarget, hasSeen | hasVia | hasList},
 	KindRemove:  {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList},
 	KindRetire:  {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice},
@@ -141,7 +142,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 	for ; pairs > 1; pairs-- {
 		key := s.Uint()
 		field := fieldSet(1) << (key - 1)
-		if !s.Require(field > r.fields && field <= hasRelay) {
+		if !s.Require(field > r.fields && field <= hasOverridesPast) {
 			break
 		}
 		switch r.fields |= field; field {
@@ -152,7 +153,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		case hasLevel:
 			level = s.Uint()
 			s.Require(level > 0)
-		case hasCanShare, hasNoHistory, hasRelay:
+		case hasCanShare, hasNoHistory, hasRelay, hasOverridesPast:
 			s.True()
 		case hasChain:
 			rare.chain = filled()

@@ -155,7 +155,7 @@ func FuzzRecord(f *testing.F) {
 		d := Draft{
 			Kind: r.Kind(), Space: r.field(fieldSpace), Seen: r.Seen(), DeviceRecord: r.DeviceRecord(), Via: r.Via(), Scope: r.Scope(),
 			Person: r.Person(), Target: r.Target(), Nonce: r.field(fieldNonce), Level: r.Level(), CanShare: r.CanShare(),
-			Overrides: r.Overrides(), Keep: r.Keep(), Owners: r.Owners(), Notice: r.Notice(), Rules: r.Rules(),
+			Overrides: r.Overrides(), Keep: r.Keep(), Owners: r.Owners(), Notice: r.Notice(), Rules: r.Rules(), OverridesPast: r.OverridesPast(),
 		}
 		if d.Notice == nil {
 			d.Chain = r.Chain()
@@ -189,7 +189,7 @@ func scanAgrees(t *testing.T, encoded []byte) {
 	id := func(f idField) []byte { return optional(r.field(f)) }
 	got := body{
 		r.kind, id(fieldSpace), id(fieldSigner), id(fieldDevice), id(fieldVia), id(fieldScope), id(fieldPerson), id(fieldTarget),
-		id(fieldNonce), r.seen(), r.list(), r.level, r.CanShare(), rare.chain, rare.notice, rare.rules, LeaseSeconds(rare.lease), r.NoHistory(), r.Relay(),
+		id(fieldNonce), r.seen(), r.list(), r.level, r.CanShare(), rare.chain, rare.notice, rare.rules, LeaseSeconds(rare.lease), r.NoHistory(), r.Relay(), r.OverridesPast(),
 	}
 	if !bytes.Equal(codec.Marshal(got), encoded) {
 		t.Fatalf("%x was read as %+v", encoded, got)
@@ -198,7 +198,7 @@ func scanAgrees(t *testing.T, encoded []byte) {
 
 func fullBody() []byte {
 	id := func(b byte) []byte { return optional(filled(b)) }
-	return codec.Marshal(body{KindGrant, id(1), id(2), id(3), id(4), id(5), id(6), id(7), id(8), id(9), id(10), Write, true, []byte{1}, []byte{2}, 300, 90, true, true})
+	return codec.Marshal(body{KindGrant, id(1), id(2), id(3), id(4), id(5), id(6), id(7), id(8), id(9), id(10), Write, true, []byte{1}, []byte{2}, 300, 90, true, true, true})
 }
 
 func TestScanAgreesWithTheDecoderAfterAnyChangeOfOneByte(t *testing.T) {

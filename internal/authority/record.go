@@ -161,7 +161,10 @@ func (r *Record) NoHistory() bool { return r.fields&hasNoHistory != 0 }
 // Relay reports whether a hold grant makes a relay, and not a host.
 func (r *Record) Relay() bool { return r.fields&hasRelay != 0 }
 
-// Overrides returns the removes that a grant is exempt from.
+// OverridesPast reports whether a grant is exempt from every remove in its past, as if it listed them all.
+func (r *Record) OverridesPast() bool { return r.fields&hasOverridesPast != 0 }
+
+// Overrides returns the removes that a grant lists as ones that it is exempt from.
 func (r *Record) Overrides() []RecordID { return listIf[RecordID](r, r.kind == KindGrant) }
 
 // Keep returns the grants that a cut spares.

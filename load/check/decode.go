@@ -33,7 +33,7 @@ func decodeRecord(raw []byte) (*model.Record, authority.SpaceID, error) {
 		ID: r.ID(), Kind: kinds[r.Kind()], Past: plainIDs(r.Past()), Signer: r.DeviceRecord(), Key: r.Signer(),
 		Owners: plainIDs(r.Owners()), Person: r.Person(), Scope: r.Scope(), ToScope: r.Audience().Scope,
 		Level: levels[r.Level()], CanShare: r.CanShare(), Relay: r.Relay(), Via: r.Via(), Target: r.Target(),
-		Keep: plainIDs(r.Keep()), Overrides: plainIDs(r.Overrides()), Lease: time.Duration(r.Lease()) * time.Second,
+		Keep: plainIDs(r.Keep()), Overrides: plainIDs(r.Overrides()), OverridesPast: r.OverridesPast(), Lease: time.Duration(r.Lease()) * time.Second,
 	}
 	if chain := r.Chain(); !chain.IsZero() {
 		m.Person, m.Chain = chain.Person(), plainIDs(chain.Devices())

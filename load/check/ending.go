@@ -139,6 +139,10 @@ func (m *machine) stand(s *space, p *peerHistory) (st standing, changed int64) {
 			c := m.items[event.A]
 			delete(st.held, c)
 			st.listed[c], changed = true, event.At
+		case evDestroyed:
+			delete(st.held, m.items[event.A])
+			delete(st.listed, m.items[event.A])
+			changed = event.At
 		case evErased:
 			erase(st.held, event.B)
 			erase(st.listed, event.B)

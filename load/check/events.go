@@ -25,16 +25,17 @@ const (
 	evRevoked                             // A: device, B: record, C: confirmed
 
 	// About one life of one peer.
-	evStart    // C: life flags, data: device ID
-	evStop     //
-	evSynced   // A: the highest ref that an fsync covered
-	evUnread   // data: what the recorder could not decode
-	evApplied  // A: record, B: ref
-	evStored   // A: item, B: ref, C: replayed
-	evErased   // A: space, B: scope
-	evListed   // as evStored, for an item without its blobs
-	evEvicted  // A: item whose blobs were dropped
-	evAccepted // A: from, B: item of a receipt
+	evStart     // C: life flags, data: device ID
+	evStop      //
+	evSynced    // A: the highest ref that an fsync covered
+	evUnread    // data: what the recorder could not decode
+	evApplied   // A: record, B: ref
+	evStored    // A: item, B: ref, C: replayed
+	evErased    // A: space, B: scope
+	evListed    // as evStored, for an item without its blobs
+	evEvicted   // A: item whose blobs were dropped
+	evDestroyed // A: item that an erasure took
+	evAccepted  // A: from, B: item of a receipt
 
 	// Frames seen by the transport. A is the receiver.
 	evSentItem    // B: item, C: send flags

@@ -136,7 +136,7 @@ func (m *machine) takeStep(l *life, e history.Event, data []byte) {
 			l.syncs = append(l.syncs, e)
 		}
 		return
-	case evApplied, evStored, evListed, evEvicted, evErased:
+	case evApplied, evStored, evListed, evEvicted, evDestroyed, evErased:
 		m.changed = max(m.changed, e.At)
 	case evSentRecords, evSentHeads, evSaidInSync, evSaidList, evSaidText, evSaidAbsent, evSaidAccess:
 		if len(data) == 0 {
@@ -239,7 +239,7 @@ func (m *machine) spaceOf(l *life, e history.Event) *space {
 		r = m.copies[l.list(e)[0]]
 	case evSentHeads:
 		r = m.records[l.list(e)[0]]
-	case evStored, evListed, evEvicted:
+	case evStored, evListed, evEvicted, evDestroyed:
 		c = m.items[e.A]
 	case evSentItem, evSentReceipt, evAccepted:
 		c = m.items[e.B]

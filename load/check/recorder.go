@@ -63,6 +63,8 @@ func (r *Recorder) Audit(a replicate.Audit) {
 		r.add(history.Event{Kind: kind, A: keyOf(a.ID), B: uint64(a.Ref), C: flagIf(a.Item == nil, flagReplayed) | flagIf(a.Peer != r.device && a.Peer != identity.DeviceID{}, flagFetched)}, nil)
 	case replicate.AuditEvicted:
 		r.add(history.Event{Kind: evEvicted, A: keyOf(a.ID)}, nil)
+	case replicate.AuditDestroyed:
+		r.add(history.Event{Kind: evDestroyed, A: keyOf(a.ID)}, nil)
 	case replicate.AuditErased:
 		r.add(history.Event{Kind: evErased, A: keyOf(a.Space), B: keyOf(a.Scope)}, nil)
 	case replicate.AuditReceipt:

@@ -143,6 +143,8 @@ func (r *replay) step(e history.Event, earlier map[*record]bool) {
 		r.stored(e, m.items[e.A])
 	case evEvicted:
 		r.evicted(e, m.items[e.A])
+	case evDestroyed:
+		r.destroyed(m.items[e.A])
 	case evErased:
 		erase(r.held, e.B)
 		erase(r.reliedOn, e.B)

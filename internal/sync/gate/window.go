@@ -19,6 +19,8 @@ type Holdings interface {
 	Item(space authority.SpaceID, id item.ID) (*item.Item, error)
 	// Carrier returns the item that has a blob of a resource now, and the blob's index in it.
 	Carrier(space authority.SpaceID, resource item.ResourceID, blob item.Origin) (*item.Item, int, error)
+	// Erased reports whether an ID is that of an erased version of the same document as another.
+	Erased(of *item.Item, id item.ID) bool
 	// Blob reads the blob at an index of an item.
 	Blob(of *item.Item, index int) ([]byte, error)
 }
@@ -88,10 +90,11 @@ func (s *Shown) Blob(carrier item.ID, index int, hash item.BlobID) (protocol.Car
 	return protocol.Carried{By: s.carrier, Data: data}, err
 }
 
-// SameDocument reports whether an ID is that of an item of the version's document.
+// SameDocument reports whether an ID is that of an item of the version's document, even an erased one.
 func (s *Shown) SameDocument(id item.ID) bool {
-	it, err := s.window.holdings.Item(s.version.Space, id)
-	return err == nil && it.Resource == s.version.Resource
+	v := s.version
+	it, err := s.window.holdings.Item(v.Space, id)
+	return err == nil && it.Resource == v.Resource || s.window.holdings.Erased(v, id)
 }
 
 // Answer returns the message that carries the version and some of its blobs. A Port decides about it again.

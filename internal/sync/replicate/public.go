@@ -31,6 +31,11 @@ func (h holdings) WithView(resource item.ResourceID, look func(gate.View)) {
 	look(gate.View{})
 }
 
+func (h holdings) Erased(of *item.Item, id item.ID) bool {
+	fate, _ := h.Fate(of.Space, of.Scope, of.Resource, id)
+	return fate != Untouched
+}
+
 func (h holdings) Blob(of *item.Item, index int) ([]byte, error) {
 	at, err := h.locate(of.Space, of.ID)
 	if err != nil {

@@ -47,7 +47,8 @@ func (s *Space) touches(cut, grant *Node) bool {
 			return false
 		}
 	default:
-		if !isGrantTo(grant, cut.Person) || !s.within(grant.Scope, cut.Scope) || slices.Contains(grant.Overrides, cut.ID) {
+		if !isGrantTo(grant, cut.Person) || !s.within(grant.Scope, cut.Scope) || slices.Contains(grant.Overrides, cut.ID) ||
+			grant.OverridesPast && grant.cutsInPast.contains(cut.self) {
 			return false
 		}
 	}

@@ -76,6 +76,8 @@ type Record struct {
 	Target    ID
 	Keep      []ID
 	Overrides []ID
+	// OverridesPast exempts a grant from every remove in its past.
+	OverridesPast bool
 	// Lease is the length that a setting gives the lease. None is over a century.
 	Lease time.Duration
 }
