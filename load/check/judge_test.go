@@ -208,6 +208,11 @@ func TestEachBrokenHistoryFails(t *testing.T) {
 		{PermittedSends, "a digest to a stranger", func(s *stage) {
 			s.host.say(newDevice().ID(), &protocol.Compare{Shelf: protocol.Shelf{Scope: s.epoch.Scope}})
 		}},
+		{NothingLost, "a version destroyed unasked", func(s *stage) {
+			it := s.version(s.writer)
+			s.save(s.writer, it)
+			s.host.recorder.Audit(replicate.Audit{Kind: replicate.AuditDestroyed, ID: it.ID})
+		}},
 		{NothingAfterRevocation, "a send under a seen cut", func(s *stage) {
 			old := s.epoch
 			s.host.apply(s.cutWriter())

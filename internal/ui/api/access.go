@@ -7,7 +7,6 @@ import (
 
 	"harborline/client"
 	"harborline/internal/peer"
-	"harborline/schema"
 )
 
 const contentText = "text/plain"
@@ -63,7 +62,7 @@ func accessRoutes() []route {
 			method: http.MethodPost, path: "/v1/records", summary: "Import authority records, in any order",
 			in: body{contentType: contentText}, out: jsonBody[client.RecordsImported](),
 			handle: func(c *call) error {
-				if err := schema.CheckRecordsSize(c.r.ContentLength); err != nil {
+				if err := client.CheckRecordsSize(c.r.ContentLength); err != nil {
 					return err
 				}
 				return c.reply(c.peer.Access.ImportRecords(c.ctx, c.r.Body))

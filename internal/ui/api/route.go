@@ -18,7 +18,6 @@ import (
 
 	"harborline/client"
 	"harborline/internal/peer"
-	"harborline/schema"
 )
 
 func allRoutes() []route {
@@ -98,8 +97,8 @@ func pageParams(key string) []param {
 }
 
 func (c *call) page() (after string, limit int, err error) {
-	if parse(c, &err, "limit", "500", &limit, strconv.Atoi); err == nil && (limit < 0 || limit > schema.MaxPage) {
-		err = client.Errorf(client.CodeInvalid, "a page has 1 to %d entries", schema.MaxPage)
+	if parse(c, &err, "limit", "500", &limit, strconv.Atoi); err == nil && (limit < 0 || limit > client.MaxPage) {
+		err = client.Errorf(client.CodeInvalid, "a page has 1 to %d entries", client.MaxPage)
 	}
 	return c.query.Get("after"), limit, err
 }

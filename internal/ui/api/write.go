@@ -5,7 +5,6 @@ import (
 	"net/http"
 
 	"harborline/client"
-	"harborline/schema"
 )
 
 // waiting is a route that waits for a state. When the wait runs out, it
@@ -49,7 +48,7 @@ func writeRoutes() []route {
 		waiting(http.MethodPut, "/v1/content", "Write a version", writeParams, body{contentType: client.ContentBinary},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
 				var content io.Reader = c.r.Body
-				if err := schema.CheckDocumentSize(c.r.ContentLength); err != nil {
+				if err := client.CheckDocumentSize(c.r.ContentLength); err != nil {
 					return client.Written{}, err
 				} else if c.r.ContentLength >= 0 {
 					content = sized{content, c.r.ContentLength}

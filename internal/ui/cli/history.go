@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"harborline/client"
-	"harborline/schema"
 )
 
 type logCmd struct {
@@ -114,7 +113,7 @@ func fullVersion(ctx context.Context, c *client.Client, doc client.Doc, start st
 		return start, nil
 	}
 	var versions []client.Version
-	for page, err := range c.LogPages(ctx, doc, schema.MaxPage) {
+	for page, err := range c.LogPages(ctx, doc, client.MaxPage) {
 		if err != nil {
 			return "", err
 		}

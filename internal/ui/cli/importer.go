@@ -7,7 +7,6 @@ import (
 
 	"harborline/client"
 	"harborline/internal/content/document"
-	"harborline/schema"
 )
 
 // importer reads the files of a folder that is being imported. It goes on without one that cannot be read or named.
@@ -41,7 +40,7 @@ func (m *importer) scan(e *env) error {
 			info, err = entry.Info()
 		}
 		if err == nil {
-			err = schema.CheckDocumentSize(info.Size())
+			err = client.CheckDocumentSize(info.Size())
 		}
 		switch {
 		case err != nil && name == ".":

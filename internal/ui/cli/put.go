@@ -10,7 +10,6 @@ import (
 
 	"harborline/client"
 	"harborline/internal/content/document"
-	"harborline/schema"
 )
 
 // waitFlags belong to every command that writes a version.
@@ -54,7 +53,7 @@ type putCmd struct {
 func (p putCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	opts := p.options()
 	opts.Base = p.Base
-	if err := schema.CheckDocumentSize(e.sizeOf(p.File)); err != nil {
+	if err := client.CheckDocumentSize(e.sizeOf(p.File)); err != nil {
 		return err
 	}
 	var total int64

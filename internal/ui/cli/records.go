@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"harborline/client"
-	"harborline/schema"
 )
 
 type recordsCmd struct {
@@ -38,7 +37,7 @@ func (i recordsImportCmd) Run(ctx context.Context, e *env, c *client.Client) err
 		return err
 	}
 	defer f.Close()
-	if err := schema.CheckRecordsSize(e.sizeOf(i.File)); err != nil {
+	if err := client.CheckRecordsSize(e.sizeOf(i.File)); err != nil {
 		return err
 	}
 	imported, err := during(e, "Importing", func() (client.RecordsImported, error) { return c.ImportRecords(ctx, decodeText(f)) })

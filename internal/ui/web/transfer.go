@@ -9,12 +9,11 @@ import (
 	"strconv"
 
 	"harborline/client"
-	"harborline/schema"
 )
 
 // upload streams the request's body into a document. It replaces one only if asked to.
 func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
-	if err := schema.CheckDocumentSize(r.ContentLength); err != nil {
+	if err := client.CheckDocumentSize(r.ContentLength); err != nil {
 		reply(w, client.Written{}, err)
 		return
 	}
