@@ -286,7 +286,7 @@ func (s *space) scopeDivergence(p *peer, scope authority.ScopeID, truth *authori
 	}
 	for _, wr := range s.writes {
 		if _, err := p.node.Item(s.id, wr.entry.Version); err == nil && wr.entry.Scope.ID == scope && level >= authority.Read {
-			if err := wr.readBy(p); err != nil && !s.mayLackErasedBlobs(wr) && !(p.budget > 0 && errors.Is(err, replicate.ErrNotHere)) {
+			if err := wr.readBy(p); err != nil && !s.mayLackErasedBlobs(wr) && (p.budget == 0 || !errors.Is(err, replicate.ErrNotHere)) {
 				return fmt.Sprintf("cannot read %.6s: %v", wr.entry.Version, err)
 			}
 		}

@@ -97,7 +97,7 @@ func TestErasingTakesThePublicCopyDownAndOutOfHistory(t *testing.T) {
 		t.Fatalf("erased: %+v", erased)
 	}
 	n.serves(link, "")
-	if log := must(n.editor.Log(t.Context(), testnet.Doc("paper/" + client.PublicScope + ":story.md")))(t); len(log) != 1 || !log[0].Deleted {
+	if log := must(n.editor.Log(t.Context(), testnet.Doc("paper/"+client.PublicScope+":story.md")))(t); len(log) != 1 || !log[0].Deleted {
 		t.Fatalf("the public history: %+v", log)
 	}
 	n.serves(n.publish("paper:story.md").Link, "A source said so.")
@@ -116,7 +116,7 @@ func TestOutsidersReadAPublicVersionThatSharesChunksWithAnErasedOne(t *testing.T
 	if erased := must(n.editor.Erase(t.Context(), eraseOf("paper:data.txt", first.Version)))(t); len(erased.Withdrawn) != 0 {
 		t.Fatalf("erased: %+v", erased)
 	}
-	if n.serves(link, text+"source"); len(must(n.editor.Log(t.Context(), testnet.Doc("paper/" + client.PublicScope + ":data.txt")))(t)) != 1 {
+	if n.serves(link, text+"source"); len(must(n.editor.Log(t.Context(), testnet.Doc("paper/"+client.PublicScope+":data.txt")))(t)) != 1 {
 		t.Fatal("the public copy keeps the erased text in its history")
 	}
 }

@@ -51,14 +51,16 @@ type logPrinter struct {
 func (p *logPrinter) page(versions []client.Version) error {
 	if len(versions) == 0 {
 		return nil
-	} else if p.json {
+	}
+	if p.json {
 		encoded, err := json.Marshal(versions)
 		if err == nil {
 			p.write(cmp.Or(when(p.begun, ","), "[") + string(printableJSON(encoded[1:len(encoded)-1])))
 		}
 		p.begun = true
 		return cmp.Or(err, p.writeErr)
-	} else if p.saves == nil {
+	}
+	if p.saves == nil {
 		p.saves, p.people = map[string]int{}, map[string][]string{}
 	}
 	open := false
