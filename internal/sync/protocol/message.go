@@ -200,7 +200,7 @@ const (
 	OnHosts
 	// OnMost means on a majority of them.
 	OnMost
-	// Gone means nowhere: it has been erased, and a peer that is handing it over need not keep it. That is no receipt.
+	// Gone means that it, or what it needs, has been erased, and a peer that is handing it over need not keep it. That is no receipt.
 	Gone
 )
 

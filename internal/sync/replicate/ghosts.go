@@ -211,9 +211,9 @@ func (d *document) unspared() []*entry {
 func (d *document) hasOwnUnspared() bool { return slices.ContainsFunc(d.unspared(), (*entry).own) }
 
 // awaitsSalvageOf reports whether the other end wrote an exposed version, this item or one before
-// it, and can still salvage what that needs. Until it has, the item is not saved.
+// it. Until what that needs has been salvaged, the item is not saved.
 func (c *channel) awaitsSalvageOf(e *entry) bool {
-	return e.kind == item.Version && e.signer.device == c.link.peer && e.signer.live && slices.ContainsFunc(e.doc.unspared(), func(x *entry) bool {
+	return e.kind == item.Version && e.signer.device == c.link.peer && slices.ContainsFunc(e.doc.unspared(), func(x *entry) bool {
 		return x.signer.device == e.signer.device && x.seq <= e.seq
 	})
 }
@@ -342,8 +342,8 @@ func (sc *scope) bringBack() {
 // relink follows the return of a version that others had passed over.
 func (d *document) relink() {
 	for _, e := range d.versions {
-		if signed := d.signedParents[e.id]; signed != nil {
-			d.link(e, signed)
+		if d.signedParents[e.id] != nil || slices.ContainsFunc(e.links, isErased) {
+			d.link(e, d.parentsOf(e))
 		}
 	}
 }

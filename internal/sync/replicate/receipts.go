@@ -42,7 +42,12 @@ func (c *channel) owe(e *entry, copies protocol.Copies, wait time.Duration) {
 
 func (o owedReceipt) pay() {
 	c := o.to
-	if !o.entry.scope.held || !o.entry.whole() || c.awaitsSalvageOf(o.entry) {
+	if !o.entry.scope.held || !o.entry.whole() {
+		return
+	} else if c.awaitsSalvageOf(o.entry) {
+		if !c.shares(o.entry.scope.main) { // Its author has lost the scope, and can do nothing more for it.
+			c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{o.entry.id}})
+		}
 		return
 	}
 	if s := c.space; !s.host && o.entry.arrival&withoutLease != 0 {
