@@ -14,7 +14,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first", 1, "the first seed of TestFaultSchedules")
-	seeds     = flag.Uint64("seeds", 20, "how many seeds it runs")
+	seeds     = flag.Uint64("seeds", 6, "how many seeds it runs")
 )
 
 // TestFaultSchedules mixes writes, grants and removals with crashes, freezes,

@@ -135,14 +135,14 @@ func (c *Copy) hasRecords(s Situation) bool {
 
 // judgeContent finds the best that any source in reach gives.
 func (c *Copy) judgeContent(s Situation) State {
-	matched := func(p Peer) bool { return p.Progress == Matched && p.says(protocol.Witness) }
+	matched := func(p Peer) bool { return p.Progress == Matched && p.says(protocol.Witness) && p.says(protocol.Ready) }
 	prompt := func(p Peer) bool { return matched(p) && !p.says(protocol.Lagging) }
 	var enough func(func(Peer) bool) bool
 	switch {
 	case s.Hosting:
 		enough = func(test func(Peer) bool) bool {
 			// A host that is still being filled has nothing that a current one lacks.
-			empty := func(p Peer) bool { return c.state == Current && p.testifies() && !p.says(protocol.Ready) }
+			empty := func(p Peer) bool { return c.state == Current && p.testifies() && p.says(protocol.Refilling) && !p.says(protocol.Ready) }
 			hosts := s.those(func(p Peer) bool { return test(p) || empty(p) })
 			return c.phase == Running && s.Voters.Prevails(append(hosts, s.Self))
 		}

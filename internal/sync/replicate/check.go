@@ -123,7 +123,7 @@ func (c *channel) onCheck(m *protocol.Check) {
 
 func (c *channel) onChecked(m *protocol.Checked) {
 	s := c.space
-	if !c.answered() && c.membership == authority.Member {
+	if !c.answered() {
 		return // It is asked again once its records are here.
 	}
 	for _, id := range m.Kept {

@@ -269,7 +269,9 @@ func (c *channel) onRecords(records []*authority.Record) error {
 		records = slices.Concat(allRecords(c.offer.graph), records)
 		c.dropOffer()
 	}
-	if s.witnessed && s.graph != nil && c.membership != authority.Member && (c.membership == authority.Former || !c.opener) {
+	// A host that is leaving still votes, and may bring a cut that was confirmed before its signer was removed.
+	outsider := c.membership == authority.Former && !s.pending.concerns(c.link.peer) || c.membership == authority.Stranger && !c.opener
+	if s.witnessed && s.graph != nil && outsider {
 		return c.applyFromOutsider(records)
 	}
 	return s.apply(records, c)
