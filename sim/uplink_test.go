@@ -236,3 +236,22 @@ func TestNewcomerToALargeGraphGetsItOnceAndSendsNoneBack(t *testing.T) {
 		}
 	}
 }
+
+func TestDeviceKnowsItTrailsWhileARepairWaitsForASlowUplink(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	primary := n.primaryOf(n.ada)
+	n.watch()
+	w.net.split(primary, n.ada)
+	w.run(6 * time.Second) // The connections end, so the writes come to the primary as repairs.
+	var last *write
+	for i := range 150 {
+		last = n.write(n.ben, n.root, fmt.Sprint("story", i))
+	}
+	w.run(2 * time.Second)
+	primary.uplink.rate = mbit(0.1)
+	w.net.heal()
+	w.within(30*time.Second, "the primary has them", func() bool { return primary.stored[last.entry.Version] != 0 })
+	w.run(15 * time.Second) // The watch checks every answer meanwhile.
+	primary.uplink.rate = 0
+	n.converge(30 * time.Second)
+}

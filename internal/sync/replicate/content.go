@@ -248,7 +248,7 @@ func (l *Link) room(class uplink.Class, first *outgoing) int {
 		return batchBytes
 	}
 	most := min(l.path.Room(l.n.now, class), l.n.uplink.Turn(&l.path, class))
-	if first != nil && first.awaitsReceipt() { // The echoes tell a slow upload from a dead host.
+	if first != nil && first.awaitsReceipt() && !l.n.uplink.Swift() { // The echoes tell a slow upload from a dead host.
 		most = min(most, l.path.Part())
 	}
 	return most

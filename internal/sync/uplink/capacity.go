@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -45,6 +46,9 @@ type reading struct {
 	// pressed is set if the paths would have sent more.
 	pressed bool
 }
+
+// overrun reports whether the queue grew so fast that the pace must have been well above the capacity.
+func (r reading) overrun() bool { return r.growth >= max(minGrowth, r.took/4) }
 
 // read compares the first third of the burst with the last. Of each it takes the echo that was
 // least late, since a busy receiver or a slow path only ever adds delay.
@@ -98,6 +102,9 @@ type gauge struct {
 	recent   []float64
 	capacity float64
 	raise    float64
+	// trusted is a capacity that the pace returns to. Echoes also cross queues that are not this peer's,
+	// and yielding to those a little at a time would end at nothing.
+	trusted float64
 }
 
 // pace is the bytes a second to send at.
@@ -108,15 +115,33 @@ func (g *gauge) pace() float64 {
 	return g.capacity
 }
 
+// lowest is the lowest of the recent rates.
+func (g *gauge) lowest() float64 {
+	if g.recent == nil {
+		return unlimited
+	}
+	return slices.Min(g.recent)
+}
+
 // take learns from a reading, and reports whether it showed a full uplink.
 func (g *gauge) take(r reading, paced bool) (full bool) {
 	pace := g.pace()
 	rate := float64(r.bytes) / max(r.took, time.Microsecond).Seconds()
 	standing := r.queue >= 2*routerQueue
+	if paced && !standing && r.growth <= 0 && g.trusted > 0 {
+		g.trusted = max(g.trusted, trustedShare*pace)
+	}
 	switch {
-	case r.growth >= minGrowth, paced && r.growth > r.took/32, r.pressed && !paced && standing && r.took >= burstLength/4:
+	case r.overrun(), r.pressed && !paced && standing && r.took >= burstLength/4 && pace > fastRate:
 		g.raise = firstRaise
 		g.add(min(rate, pace))
+		g.retrust(r)
+		return true
+	case pace < trustedShare*g.trusted: // Unless it is overrun again, the fall was someone else's queue.
+		g.add(min(2*pace, g.trusted))
+	case r.growth >= minGrowth, paced && r.growth > r.took/32:
+		g.raise = firstRaise
+		g.add(min(max(rate, trustedShare*cmp.Or(g.trusted, pace)), pace))
 		return true
 	case paced && standing:
 		g.raise = firstRaise
@@ -124,10 +149,25 @@ func (g *gauge) take(r reading, paced bool) (full bool) {
 	case paced:
 		g.add(min(max(rate, pace*(1+g.raise)), 2*pace))
 		g.raise = min(max(2*g.raise, firstRaise), 1)
-	case len(g.recent) > 0 && seconds(r.bytes, slices.Min(g.recent)) >= r.took+2*minGrowth:
+	case seconds(r.bytes, g.lowest()) >= r.took+2*minGrowth:
 		g.add(pace) // At the lowest of the recent rates, a queue would have grown.
 	}
 	return false
+}
+
+// retrust follows an overrun. The trusted capacity moves to the pace once several in a row have
+// agreed on a rate, as they do for a real bottleneck whatever the pace.
+func (g *gauge) retrust(r reading) {
+	pace := g.pace()
+	agreeing := 0
+	for _, rate := range g.recent {
+		if rate >= trustedShare*pace && trustedShare*rate <= pace {
+			agreeing++
+		}
+	}
+	if g.trusted == 0 || g.trusted > fastRate || agreeing > readings/2 && r.growth >= r.took/2 {
+		g.trusted = g.capacity
+	}
 }
 
 func (g *gauge) add(rate float64) {

@@ -42,6 +42,9 @@ const (
 	unlimited = 5e9
 	// minCapacity is 64 kbit/s.
 	minCapacity = 8e3
+	// swiftRate is 40 Mbit/s, and fastRate 500.
+	swiftRate = 5e6
+	fastRate  = 62.5e6
 	// routerQueue is how much may wait in the router. It covers a timer that fires late.
 	routerQueue = 8 * time.Millisecond
 	// minTurn is the least that is worth a turn, in bytes.
@@ -56,12 +59,14 @@ const (
 	markEvery = 4 << 10
 	minPaths  = 4
 	// Every burst is measured for watchFor after a sign that the uplink is full, and otherwise one in each glanceEvery.
-	watchFor    = 30 * time.Second
+	watchFor    = 10 * time.Second
 	glanceEvery = time.Second
 	// A queue has grown if it is longer by minGrowth at the end of a burst.
 	minGrowth = 6 * time.Millisecond
 	// The capacity is the median of so many readings.
 	readings = 5
+	// trustedShare is how far below the trusted capacity a queue that grows slowly can bring the pace.
+	trustedShare = 0.8
 	// firstRaise is the share by which the pace is raised while no queue grows. It doubles each time.
 	firstRaise = 0.03
 	// drainEvery is the least time between pauses that let a queue drain.

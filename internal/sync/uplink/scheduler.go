@@ -18,7 +18,9 @@ type Scheduler struct {
 	watchUntil, glanceAt time.Time
 	// drainedAt is when the pace last made up for a queue that was longer than planned.
 	drainedAt time.Time
-	usage     usage
+	// swift is set if the last sizeable write crossed at swiftRate or more.
+	swift bool
+	usage usage
 }
 
 // Sender is one connection's place at the uplink.
@@ -58,6 +60,9 @@ func (s *Scheduler) Turn(from *Sender, class Class) int {
 	return max(turn, minTurn)
 }
 
+// Swift reports whether a small write leaves so quickly that nobody need follow its progress.
+func (s *Scheduler) Swift() bool { return s.swift }
+
 // Ask reports whether a sender may write now. If not, it is woken when it may,
 // and until then it can ask for something else instead, or Leave.
 func (s *Scheduler) Ask(now time.Time, from *Sender, r Request) bool {
@@ -74,7 +79,7 @@ func (s *Scheduler) Ask(now time.Time, from *Sender, r Request) bool {
 		s.call(now, from)
 	}
 	if from.state != called {
-		s.watchUntil = now.Add(watchFor)
+		s.watch(now)
 		if s.burst != nil {
 			s.burst.paced = true
 		}
@@ -163,6 +168,13 @@ func (s *Scheduler) Spend(now time.Time, from *Sender, bytes int, marked bool) {
 	}
 }
 
+// watch follows a sign that the uplink is full. Marks cost the more and matter the less, the faster it is.
+func (s *Scheduler) watch(now time.Time) {
+	if s.gauge.lowest() < fastRate {
+		s.watchUntil = now.Add(watchFor)
+	}
+}
+
 // extendBurst reports whether a mark after these bytes would help to measure the uplink.
 func (s *Scheduler) extendBurst(now time.Time, bytes int, marked bool) bool {
 	if s.burst.over(now) {
@@ -190,6 +202,9 @@ func (s *Scheduler) Echo(now time.Time, from *Sender) (trip time.Duration, ok bo
 		return 0, false
 	}
 	m, trip := from.echo(now)
+	if m.flight >= firstWindow/partsPerWindow {
+		s.swift = trip-from.base <= seconds(m.flight, swiftRate)
+	}
 	if b := m.burst; b != nil && !b.judged {
 		b.points[m.point].queue, b.points[m.point].echoed = trip-from.base, true
 		if b != s.burst || b.over(now) {
@@ -209,7 +224,7 @@ func (s *Scheduler) judge(now time.Time, b *burst) {
 		s.burst = nil
 	}
 	if s.gauge.take(r, b.paced) {
-		s.watchUntil = now.Add(watchFor)
+		s.watch(now)
 	}
 	// A pace that was too high has left a queue, which the right pace would only keep. But the
 	// queue may be someone else's, or in the way of the echoes, so the pauses are short and few.

@@ -220,6 +220,28 @@ func TestQueueInTheWayOfTheEchoesCostsLittle(t *testing.T) {
 	}
 }
 
+func TestOtherPeoplesQueuesDoNotRatchetThePaceDown(t *testing.T) {
+	for swing, least := range map[int]float64{20: 0.6, 60: 0.6, 150: 0.4} {
+		b := newBench(100)
+		readers := b.readers(100, CatchUp)
+		for _, r := range readers {
+			r.send(1 << 30)
+		}
+		b.run(3 * time.Second)
+		before, lowest := total(readers), b.rate
+		for i := range 6000 { // All the echoes cross a queue that fills slowly and empties at once.
+			for _, r := range readers {
+				r.trip = time.Duration(60+swing*(i%60)/60) * time.Millisecond
+			}
+			b.run(10 * time.Millisecond)
+			lowest = min(lowest, b.gauge.pace())
+		}
+		if used := (total(readers) - before) / 60 / b.rate; lowest < least*2/3*b.rate || used < least {
+			t.Errorf("with a swing of %d ms the pace falls to %.2f of the uplink, and it uses %.2f", swing, lowest/b.rate, used)
+		}
+	}
+}
+
 func TestOnePathIsFilledBehindAShortQueue(t *testing.T) {
 	for _, c := range []struct {
 		mbit        float64
