@@ -343,6 +343,19 @@ func TestARemovedLightDeviceFetchesNothingAndErasesAll(t *testing.T) {
 	}
 }
 
+func TestAHandOverFindsTheOneDeviceThatIsNotLight(t *testing.T) {
+	w, a := newArchive(t, 1, 2, 200_000)
+	for _, p := range []*peer{a.owner, a.ada, a.cam} {
+		p.setBudget(1)
+		p.replaceDisk(crashfs.New(1))
+	}
+	w.run(10 * time.Second)
+	a.admit(authority.Read)
+	a.converge(10 * time.Second)
+	w.must(a.remove(a.owner, a.ben, a.root))
+	a.converge(20 * time.Second)
+}
+
 func TestALightDeviceIsSentAnImportWithoutItsBlobs(t *testing.T) {
 	w, a := newArchive(t, 1, 4, 200_000)
 	a.phone.setBudget(500_000)

@@ -129,7 +129,7 @@ func (m *machine) stand(s *space, p *peerHistory) (st standing, changed int64) {
 			changed = event.At
 		case evStored:
 			c := m.items[event.A]
-			if st.held[c] = true; c.Kind.OfDocument() {
+			if st.held[c] = true; c.Kind.OfDocument() && !(st.light && st.listed[c]) { // What it fetches on demand is no catching up.
 				changed = event.At
 			}
 			if len(c.Blobs) > 0 {
@@ -138,7 +138,9 @@ func (m *machine) stand(s *space, p *peerHistory) (st standing, changed int64) {
 		case evListed, evEvicted:
 			c := m.items[event.A]
 			delete(st.held, c)
-			st.listed[c], changed = true, event.At
+			if st.listed[c] = true; event.Kind == evListed && event.C&flagFetched != 0 {
+				changed = event.At
+			}
 		case evDestroyed:
 			delete(st.held, m.items[event.A])
 			delete(st.listed, m.items[event.A])

@@ -128,6 +128,8 @@ func (c *channel) onConfirm(m *protocol.Confirm) {
 		if e := s.items[id]; e != nil && e.scope == sc && !e.damaged && !e.bare() {
 			held = append(held, e)
 			c.owe(e, 0, waitFor(m.Unhurried))
+		} else if e != nil && e.scope == sc && e.bare() && e.doc.blobs.shunned {
+			e.doc.use() // It is fetched only if there is room for the whole document.
 		} else if s.parked.byID[id] == nil {
 			lacking = append(lacking, id)
 		}
@@ -145,16 +147,21 @@ func (c *channel) onConfirm(m *protocol.Confirm) {
 // other host in reach, devices will do.
 func (c *channel) relayConfirm(sc *scope, held []*entry, isUnhurried bool) {
 	s := c.space
-	var hosts, devices []*channel
+	var hosts, devices, light []*channel
 	for _, o := range s.channels {
 		switch {
 		case o.link.peer == c.link.peer || !o.shares(sc.main) || !o.usable():
 		case o.host:
 			hosts = append(hosts, o)
-		case len(devices) < 3 && !c.shares(sc.main):
+		case c.shares(sc.main):
+		case o.theirs&protocol.Light != 0:
+			light = append(light, o)
+		default:
 			devices = append(devices, o)
 		}
 	}
+	devices = append(devices, light...) // A light device may have no room for what it is asked about.
+	devices = devices[:min(len(devices), 3)]
 	if len(hosts) > 0 {
 		devices = nil
 	}
