@@ -139,7 +139,9 @@ func (b *babbler) next() (protocol.Channel, protocol.Message) {
 		return ch, &protocol.Compared{Shelf: b.shelf(), Ask: b.coin()}
 	case 13, 14:
 		return ch, &protocol.Hint{Scope: b.scope(), IDs: someOf(b, b.id)}
-	case 15, 16:
+	case 15:
+		return ch, &protocol.WantBlobs{IDs: someOf(b, b.id)}
+	case 16:
 		return ch, &protocol.Want{IDs: someOf(b, b.id)}
 	case 17, 18:
 		return ch, &protocol.Confirm{Scope: b.scope(), Relay: b.coin(), Unhurried: b.coin(), IDs: someOf(b, b.id)}

@@ -97,7 +97,7 @@ func TestKnowingAnIDGrantsNothing(t *testing.T) {
 				t.Errorf("%s can tell a real hash from a made-up one", as)
 			}
 		}
-		for _, m := range []protocol.Message{&protocol.Want{IDs: []item.ID{doc.Version}},
+		for _, m := range []protocol.Message{&protocol.Want{IDs: []item.ID{doc.Version}}, &protocol.WantBlobs{IDs: []item.ID{doc.Version}},
 			&protocol.Compared{Shelf: protocol.Shelf{Scope: group}, Ask: true},
 			&protocol.Hint{Scope: group, IDs: []item.ID{doc.Version}}} {
 			if got := p.answers(1, m); len(got) > 0 {

@@ -106,13 +106,13 @@ func playLight(t *testing.T, seed uint64) {
 	playing := true
 	var use func()
 	use = func() {
-		switch p, wr := pick(w, devices), pick(w, r.writes); {
+		switch p, wr, n := pick(w, devices), pick(w, r.writes), w.rand.IntN(8); {
 		case !playing:
 			return
 		case !p.running():
-		case w.rand.IntN(8) == 0:
+		case n == 0:
 			p.setBudget(pick(w, append(budgets, 0)))
-		case w.rand.IntN(8) == 0:
+		case n == 1:
 			_ = p.node.Pin(r.id, wr.entry.Resource, w.rand.IntN(2) == 0) // It may not have the document.
 			p.settle()
 		default:

@@ -129,7 +129,7 @@ func (m *machine) stand(s *space, p *peerHistory) (st standing, changed int64) {
 			changed = event.At
 		case evStored:
 			c := m.items[event.A]
-			if st.held[c] = true; c.Kind.OfDocument() && !(st.light && st.listed[c]) { // What it fetches on demand is no catching up.
+			if st.held[c] = true; c.Kind.OfDocument() && (!st.light || !st.listed[c]) { // What it fetches on demand is no catching up.
 				changed = event.At
 			}
 			if len(c.Blobs) > 0 {

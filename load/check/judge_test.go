@@ -143,6 +143,26 @@ func (d *dummy) keep(it *item.Item) {
 	d.recorder.Audit(replicate.Audit{Kind: replicate.AuditItem, ID: it.ID, Item: it, Ref: must(d.store.Append(nil, it.Raw))})
 }
 
+func (d *dummy) list(it *item.Item) {
+	d.recorder.Audit(replicate.Audit{Kind: replicate.AuditListed, ID: it.ID, Item: it, Ref: must(d.store.Append(nil, it.Raw))})
+}
+
+func (d *dummy) evict(it *item.Item) {
+	d.recorder.Audit(replicate.Audit{Kind: replicate.AuditEvicted, ID: it.ID})
+}
+
+// lightOwner restarts the owner's device with a budget.
+func (s *stage) lightOwner() *dummy {
+	d := s.owner
+	_ = d.store.Close()
+	d.life.Light = true
+	d.start()
+	d.catchUp()
+	d.keep(s.epoch)
+	d.sync()
+	return d
+}
+
 func (d *dummy) sync() { must(d.store.Sync()) }
 
 func (d *dummy) say(to identity.DeviceID, m protocol.Message) {
@@ -260,6 +280,40 @@ func TestEachBrokenHistoryFails(t *testing.T) {
 			_ = s.host.store.Flush()
 			s.host.receipt(it)
 			s.host.sync()
+		}},
+		{SavedMeansTwo, "a receipt for what builds on a copy without blobs", func(s *stage) {
+			phone, first := s.lightOwner(), s.version(s.writer)
+			edit := s.version(s.writer, func(b *item.Body) { b.Nonce, b.Parents = first.Nonce, []item.ID{first.ID} })
+			s.save(s.writer, first)
+			phone.list(first)
+			phone.keep(edit)
+			phone.sync()
+			phone.receipt(edit)
+		}},
+		{NoSideDoor, "an item that was held without its blobs", func(s *stage) {
+			phone, it := s.lightOwner(), s.version(s.writer)
+			s.save(s.writer, it)
+			phone.list(it)
+			phone.send(s.writer, it)
+		}},
+		{NothingLost, "a light device dropping its own write, which one host has", func(s *stage) {
+			phone, it := s.lightOwner(), s.version(s.owner)
+			s.save(phone, it)
+			phone.evict(it)
+		}},
+		{NothingLost, "a light device dropping what it gave a receipt for", func(s *stage) {
+			phone, it := s.lightOwner(), s.version(s.writer)
+			s.writer.keep(it)
+			phone.recorder.Audit(replicate.Audit{Kind: replicate.AuditItem, ID: it.ID, Item: it, Peer: it.Author, Ref: must(phone.store.Append(nil, it.Raw))})
+			phone.sync()
+			phone.receipt(it)
+			phone.evict(it)
+		}},
+		{ExactHoldings, "a device with no budget dropping blobs", func(s *stage) {
+			it := s.version(s.writer)
+			s.save(s.writer, it)
+			s.owner.keep(it)
+			s.owner.evict(it)
 		}},
 		{SavedMeansTwo, "a confirmation with one copy", func(s *stage) {
 			it := s.version(s.owner)

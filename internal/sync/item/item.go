@@ -1,7 +1,7 @@
 // Package item defines the signed units that a scope is made of, as far as a
 // host can see them. What is sealed inside belongs to packages document and seal.
 //
-// An item travels and is stored together with the blobs that it adds, so a blob
+// The blobs that an item adds travel and are stored with it or after it, so a blob
 // never exists on a peer without the record that accounts for it.
 package item
 
