@@ -261,3 +261,10 @@ func (s *space) kept(e *entry, m *protocol.Item, from *channel, lent bool) {
 func (d *document) finished(e *entry) bool {
 	return len(d.versions) > 0 && (e.seq <= d.versions[len(d.versions)-1].seq || e.kind == item.Salvage)
 }
+
+// askWhole follows a bare item with a bad signature. A host's checksum covers the
+// blobs too, so it finds such damage on its disk only when it reads the whole.
+func (c *channel) askWhole(id item.ID) error {
+	c.want([]item.ID{id})
+	return nil
+}

@@ -13,8 +13,6 @@ const (
 	// backlogPage is how many items are queued, or asked for, at a time. scanPage is how many are looked at under the lock.
 	backlogPage = 4096
 	scanPage    = 32768
-	// checkedWhole is the size up to which an item's checksum is quicker to check than its signature.
-	checkedWhole = 128 << 10
 	// trickleBytes is the most that comes over a link with nothing queued on it, between two looks.
 	trickleBytes = 2 << 10
 	// readAheadParts is how many parts a reader asks for at a time.

@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"syscall"
@@ -25,13 +24,10 @@ func (e *entry) location() location {
 	return location{e, e.ref, e.scope.s.blobs.apart[e], int(e.rawSize), e.bare()}
 }
 
-// read returns an item and its blobs, checked against the store's checksum.
+// read returns an item and its blobs, checked against the store's checksum. A bare one is checked against its ID, which leaves out the signature.
 func (n *Node) read(at location) (*item.Item, []byte, error) {
-	if at.bare && at.entry.size > checkedWhole {
+	if at.bare {
 		it, err := n.readItem(at)
-		if err == nil && it.Verify() != nil {
-			return nil, nil, n.unreadable(at, store.ErrCorrupt)
-		}
 		return it, nil, err
 	}
 	body, err := n.cfg.Store.Read(at.ref)
@@ -42,9 +38,7 @@ func (n *Node) read(at location) (*item.Item, []byte, error) {
 		return nil, nil, n.unreadable(at, err)
 	}
 	raw, payload := body[:at.rawSize:at.rawSize], body[at.rawSize:]
-	if at.bare {
-		raw, payload = bytes.Clone(raw), nil
-	} else if at.apart != 0 {
+	if at.apart != 0 {
 		if payload, err = n.cfg.Store.Read(at.apart); err != nil {
 			return nil, nil, n.unreadable(at, err)
 		}

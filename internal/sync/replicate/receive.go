@@ -168,7 +168,11 @@ func (l *Link) prepareItem(number protocol.Channel, m *protocol.Item) (func() er
 	}
 	take, err := (*channel).onBlobs, checkBlobs(m)
 	if !listed {
-		take, err = (*channel).onItem, errors.Join(err, m.Item.Verify())
+		forged := m.Item.Verify()
+		if forged != nil && err == nil && m.Flags&protocol.Bare != 0 {
+			return l.on(number, func(c *channel) error { return c.askWhole(m.Item.ID) }), nil
+		}
+		take, err = (*channel).onItem, errors.Join(err, forged)
 	}
 	if err != nil {
 		return nil, err

@@ -55,9 +55,11 @@ func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
 func (n *Node) verify(at location) (blobs int, _ error) {
 	it, payload, err := n.read(at)
 	switch {
-	case err != nil || at.bare:
+	case err != nil:
 		return 0, err
-	case it.CheckPayload(payload) != nil:
+	case at.bare && it.Verify() == nil:
+		return 0, nil
+	case at.bare, it.CheckPayload(payload) != nil:
 		return 0, n.unreadable(at, store.ErrCorrupt)
 	}
 	return len(it.Blobs), nil
