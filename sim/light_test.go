@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,6 +59,20 @@ func (p *peer) checkEviction(id item.ID) {
 	delete(p.reliedOn, id)
 }
 
+// checkAnnounced requires a device that has never had a budget to hold what a version adds before it calls that readable.
+func (p *peer) checkAnnounced(e vault.Event) {
+	if e.Kind != vault.Readable {
+		return
+	}
+	p.announced[e.Version] = true
+	if it := p.w.items[e.Version]; it != nil && p.life == 1 && !p.hadBudget &&
+		slices.ContainsFunc(append([]item.ID{it.ID}, it.Needs...), func(id item.ID) bool {
+			return p.node.Bare(e.Scope.Space, id) && (id == it.ID || p.w.items[id].Kind == item.Part)
+		}) {
+		p.w.t.Fatalf("%s called %.6s readable before its blobs had come", p, it.ID)
+	}
+}
+
 // withoutBlobs finds an item that a peer holds bare.
 func (s *space) withoutBlobs(p *peer, scope authority.ScopeID) (item.ID, bool) {
 	for _, id := range slices.Concat(p.node.Items(s.id, scope, item.Version), p.node.Items(s.id, scope, item.Part)) {
@@ -70,6 +85,7 @@ func (s *space) withoutBlobs(p *peer, scope authority.ScopeID) (item.ID, bool) {
 
 func (p *peer) setBudget(limit int64) {
 	p.w.logf("%s gets a budget of %d", p, limit)
+	p.hadBudget = true
 	if p.budget = limit; p.node != nil {
 		p.node.SetBudget(limit)
 		p.settle()
@@ -199,6 +215,39 @@ func TestCatchUpBringsTheListingThenCurrentBytesThenHistory(t *testing.T) {
 	w.within(10*time.Second, "it is in sync", a.inSync)
 	if _, bare := a.withoutBlobs(a.phone, a.root); bare || a.phone.bytesIn > 8_000_000*11/10 {
 		t.Errorf("in sync, it has received %d bytes, and lacks blobs: %t", a.phone.bytesIn, bare)
+	}
+}
+
+func TestEachVersionIsAnnouncedWhenItsBlobsHaveCome(t *testing.T) {
+	for _, size := range []int{100_000, 270_000, 700_000} {
+		w, a := newArchive(t, 1, 4, size)
+		a.slowDown()
+		a.admit(authority.Read)
+		w.within(20*time.Second, "it is in sync", a.inSync)
+		for _, wr := range slices.Concat(a.old, a.current) {
+			if !a.phone.announced[wr.entry.Version] {
+				t.Errorf("a version of %s, of %d bytes, was never announced", wr.entry.Path, size)
+			}
+		}
+	}
+}
+
+func TestADamagedSignatureInAListingIsFoundAndRepaired(t *testing.T) {
+	w, a := newArchive(t, 3, 4, 200_000)
+	it, err := a.owner.node.Item(a.id, a.current[0].entry.Version)
+	w.must(err)
+	rotted := 0
+	for _, host := range a.hosts {
+		host.node.Commit()
+		for name, data := range host.disk.Files() {
+			if at := bytes.Index(data, it.Raw); at >= 0 && host.disk.Rot(name, at+len(it.Raw)-1) {
+				rotted++
+			}
+		}
+	}
+	w.must(a.grant(a.owner, a.phone, a.root, authority.Read))
+	if w.within(30*time.Second, "the version arrives", a.current[0].reaches(a.phone)); rotted != 3 {
+		t.Errorf("only %d copies were damaged", rotted)
 	}
 }
 

@@ -65,10 +65,13 @@ type peer struct {
 	// listed has the items that it holds, or has held, without their blobs.
 	// reliedOn has what it wrote or gave a receipt for, over all its lives on one disk.
 	reliedOn map[item.ID]bool
-	listed   map[item.ID]bool
-	durable  store.Ref
-	received map[item.ID]int
-	bytesIn  int
+	// announced are the versions that its vault has called readable.
+	announced map[item.ID]bool
+	hadBudget bool
+	listed    map[item.ID]bool
+	durable   store.Ref
+	received  map[item.ID]int
+	bytesIn   int
 	// destroyed has the scope of each item that this process has destroyed for an erasure.
 	destroyed map[item.ID]authority.ScopeID
 }
@@ -93,7 +96,7 @@ type invitation struct {
 
 func (w *world) addPeer(name string, person *identity.Recovery, community bool) *peer {
 	p := &peer{w: w, name: name, device: identity.NewDevice(person), community: community,
-		disk: crashfs.New(w.rand.Uint64()), fsync: 2 * time.Millisecond, received: map[item.ID]int{}, reliedOn: map[item.ID]bool{}}
+		disk: crashfs.New(w.rand.Uint64()), fsync: 2 * time.Millisecond, received: map[item.ID]int{}, reliedOn: map[item.ID]bool{}, announced: map[item.ID]bool{}}
 	p.id = p.device.ID()
 	w.peers, w.byID[p.id] = append(w.peers, p), p
 	p.start()
@@ -121,7 +124,7 @@ func (p *peer) start() {
 		Budget: p.budget, NeverWait: true,
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
 	w.must(err)
-	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, ExportDir: w.t.TempDir()})
+	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, ExportDir: w.t.TempDir(), Observe: p.checkAnnounced})
 	for _, in := range p.invitations {
 		w.must(p.node.Join(in.space, in.hosts))
 	}

@@ -12,7 +12,7 @@ type EventKind uint8
 
 // The kinds of event.
 const (
-	// Readable means that Version and its key are both here. It fires for the
+	// Readable means that Version and its key are both here, and but on a light device the blobs that it adds. It fires for the
 	// device's own writes too, and may repeat when a key arrives late. Nothing
 	// has been decrypted: Stat gives the path.
 	Readable EventKind = iota + 1
@@ -50,6 +50,8 @@ func (v *Vault) Handle(e replicate.Event) {
 	switch e.Kind {
 	case replicate.ItemAdded:
 		v.itemAdded(e.Item, e.Blobs, e.Early)
+	case replicate.BlobsAdded:
+		v.blobsAdded(id, e.Version)
 	case replicate.DocumentChanged:
 		if s, err := v.scope(id); err == nil {
 			s.touch(e.Resource)
@@ -88,7 +90,7 @@ func (v *Vault) Handle(e replicate.Event) {
 	}
 }
 
-// itemAdded takes in an item. One that is early is listed, and announced only when it comes again with its blobs.
+// itemAdded takes in an item. One that is early is listed, and announced only when its blobs come.
 func (v *Vault) itemAdded(it *item.Item, payload []byte, early bool) {
 	if it.Kind != item.Version && it.Kind != item.Salvage && !it.Kind.OfKeys() || (it.Kind == item.Envelope && it.To != v.me) {
 		return
@@ -126,6 +128,17 @@ func (v *Vault) itemAdded(it *item.Item, payload []byte, early bool) {
 	}
 }
 
+// blobsAdded announces a version that came early. If its key is not here yet, that does.
+func (v *Vault) blobsAdded(in Scope, id item.ID) {
+	s, err := v.scope(in)
+	if err != nil {
+		return
+	}
+	if ver, err := s.version(item.ResourceID{}, id); err == nil {
+		s.announce(arrival{id, ver.item.Resource, ver.item.Author}, ver.item)
+	}
+}
+
 // arrival is a version, or a note if resource is zero.
 type arrival struct {
 	id       item.ID
@@ -139,7 +152,9 @@ func (s *scope) announce(a arrival, it *item.Item) {
 		if s.paths.placed.Load() && a.author != s.v.me && (it == nil || len(it.Parents) == 0) {
 			s.later(func(o *owed) { o.refresh = true })
 		}
-		s.v.config.Observe(Event{Kind: Readable, Scope: s.Scope, Resource: a.resource, Version: a.id, Author: a.author})
+		if !s.v.node.Early(s.Space, a.id) {
+			s.v.config.Observe(Event{Kind: Readable, Scope: s.Scope, Resource: a.resource, Version: a.id, Author: a.author})
+		}
 		return
 	}
 	if it == nil {

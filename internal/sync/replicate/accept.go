@@ -249,7 +249,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	n.audit(Audit{Kind: kind, Space: s.id, Scope: it.Scope, ID: it.ID, Item: it, Peer: sender, Ref: st.ref})
 
 	event := Event{Kind: ItemAdded, Space: s.id, Scope: it.Scope, Item: it, Resource: it.Resource,
-		Early: m.Flags&protocol.Bare != 0 && it.Kind == item.Version && !n.budget.light}
+		Early: it.Kind == item.Version && !n.budget.light && from != nil && (m.Flags&protocol.Bare != 0 || s.needsBare(it))}
 	if m.Flags&protocol.Bulk == 0 {
 		event.Blobs = m.Payload
 	}

@@ -3,6 +3,7 @@ package replicate
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"harborline/internal/authority"
 	"harborline/internal/base/flat"
@@ -177,10 +178,7 @@ func (s *space) borrow(e *entry, m *protocol.Item, from *channel) error {
 	e.hold(borrowed, ref)
 	n.disk.lastRepair = ref
 	n.audit(Audit{Kind: AuditItem, Space: s.id, Scope: e.scope.id, ID: e.id, Item: m.Item, Peer: from.link.peer, Ref: ref})
-	if e.early && e.scope.everReadable {
-		n.emit(Event{Kind: ItemAdded, Space: s.id, Scope: e.scope.id, Item: m.Item, Resource: e.doc.id})
-	}
-	e.early = false
+	e.announceBlobs()
 	s.blobsCame(e)
 	n.grew()
 	if s.host && s.blobs.absent == 0 {
@@ -267,4 +265,46 @@ func (d *document) finished(e *entry) bool {
 func (c *channel) askWhole(id item.ID) error {
 	c.want([]item.ID{id})
 	return nil
+}
+
+// needsBare reports whether the parts that were written with a version are here without their blobs.
+func (s *space) needsBare(it *item.Item) bool {
+	return slices.ContainsFunc(s.entries(it.Needs), func(e *entry) bool { return e.kind == item.Part && e.bare() })
+}
+
+// announceBlobs follows the arrival of an item's blobs, which may be the last that an early version waits for.
+func (e *entry) announceBlobs() {
+	d := e.doc
+	versions := d.versions
+	if at, _ := slices.BinarySearchFunc(versions, e, bySeq); d.blobs.absent > 0 { // The last blobs settle all that are left.
+		versions = versions[at:min(at+1, len(versions))]
+	}
+	for _, version := range versions {
+		if version.early && !version.bare() && !d.lacksPartsBefore(version) {
+			version.early = false
+			d.scope.s.n.emit(Event{Kind: BlobsAdded, Space: d.scope.s.id, Scope: d.scope.id, Resource: d.id, Version: version.id})
+		}
+	}
+}
+
+// lacksPartsBefore reports whether any is bare of the parts that came between a version and the one before it.
+func (d *document) lacksPartsBefore(version *entry) bool {
+	at, _ := slices.BinarySearchFunc(d.versions, version, bySeq)
+	end, _ := slices.BinarySearchFunc(d.blobs.parts, version, bySeq)
+	for _, part := range slices.Backward(d.blobs.parts[:end]) {
+		if at > 0 && part.seq < d.versions[at-1].seq {
+			break
+		} else if part.bare() {
+			return true
+		}
+	}
+	return false
+}
+
+// Early reports whether a version's BlobsAdded is yet to come.
+func (n *Node) Early(space authority.SpaceID, id item.ID) bool {
+	n.lock()
+	defer n.unlock()
+	e, err := n.readable(space, id)
+	return err == nil && e.early
 }

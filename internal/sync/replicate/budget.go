@@ -74,11 +74,11 @@ func (n *Node) grew() {
 
 // announceEarly tells the observer of a document whose blobs it is no longer to wait for.
 func (d *document) announceEarly() {
-	early := d.carriers(func(e *entry) bool { return e.early })
-	for _, e := range early {
-		e.early = false
+	some := false
+	for _, e := range d.versions {
+		some, e.early = some || e.early, false
 	}
-	if len(early) > 0 {
+	if some {
 		d.announceChange()
 	}
 }

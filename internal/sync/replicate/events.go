@@ -15,7 +15,7 @@ const (
 	// RecordsAdded reports new Records. It also comes, with none, for each space found on disk.
 	RecordsAdded EventKind = iota + 1
 	// ItemAdded reports a new Item of a scope that this node may or could read, its own included. Blobs is nil for bulk traffic.
-	// If Early is set the blobs are on their way, and it is reported again with them, or else as a DocumentChanged.
+	// If Early is set it is a version whose blobs are on their way, and BlobsAdded or DocumentChanged follows.
 	ItemAdded
 	// DocumentChanged reports that a vouch or a cut changed the heads of Resource.
 	DocumentChanged
@@ -38,6 +38,8 @@ const (
 	// ItemsErased reports that items of Resource have been erased. Their blobs can be read
 	// until the observer returns, so that it can salvage those that are in use.
 	ItemsErased
+	// BlobsAdded reports that the blobs that were written with an early Version are all here.
+	BlobsAdded
 	// SalvageWanted is ItemsErased for thinning, or for a version that turns out to build on an erased one.
 	SalvageWanted
 )
@@ -51,6 +53,7 @@ type Event struct {
 	Blobs    []byte
 	Early    bool
 	Resource item.ResourceID
+	Version  item.ID
 	Device   identity.DeviceID
 	Epochs   []item.ID
 	Records  []*authority.Record
