@@ -284,7 +284,8 @@ func (p *peer) audit(a replicate.Audit) {
 		delete(p.stored, a.ID)
 	case replicate.AuditDurable:
 		p.durable = a.Ref
-	case replicate.AuditErased:
+	case replicate.AuditErased: // It has handed over all that rested on it.
+		maps.DeleteFunc(p.reliedOn, func(id item.ID, _ bool) bool { return p.w.items[id].Scope == a.Scope })
 		maps.DeleteFunc(p.destroyed, func(_ item.ID, scope authority.ScopeID) bool { return scope == a.Scope })
 	case replicate.AuditReceipt:
 	}
