@@ -111,6 +111,28 @@ func (c *Checker) PassChunks(ctx context.Context, in vault.Scope, doc schema.Doc
 	return err
 }
 
+// PassTyped takes an editor's text through the guard. It cannot be cleaned, since its edits repeat it,
+// and an editor cannot stop to ask. So it passes only if it gives away no more than its parents.
+func (c *Checker) PassTyped(ctx context.Context, doc vault.Entry, parents []item.ID, text []byte) error {
+	passage := audience.Passage{To: doc.Scope, Name: doc.Path, Consent: schema.Consent{KeepMetadata: true}}
+	typed, err := c.Guard().Pass(ctx, passage, bytes.NewReader(text))
+	if schema.CodeOf(err) != schema.CodeHeld {
+		return err
+	}
+	for _, parent := range parents {
+		content, err := c.Vault.Open(doc.Scope, doc.Resource, parent)
+		if err != nil {
+			continue // It excuses nothing.
+		}
+		before, _ := c.Guard().Pass(ctx, passage, content) // being held is no failure here
+		typed.Warnings = slices.DeleteFunc(typed.Warnings, func(w schema.Warning) bool { return slices.Contains(before.Warnings, w) })
+	}
+	if len(typed.Warnings) == 0 && !typed.Anyone {
+		return nil
+	}
+	return audience.Held(doc.Path, typed.Disclosure).WithHint("take out what you pasted, or download your text and upload it as a file")
+}
+
 // PassAgain takes through the guard an earlier version that is to be current again.
 func (c *Checker) PassAgain(ctx context.Context, old vault.Entry, consent schema.Consent) error {
 	if old.Scope != publication.ScopeOf(old.Scope.Space) || old.Deleted {

@@ -33,6 +33,9 @@ func (s *Service) SaveTyped(ctx context.Context, save schema.TypedSave) (schema.
 		} else if ready.Repeats != (item.ID{}) {
 			return s.Vault.Stat(in, w.Resource, ready.Repeats)
 		}
+		if err := s.Disclosure.PassTyped(ctx, story.Current, w.Parents, ready.Content); err != nil {
+			return vault.Entry{}, err
+		}
 		w.Edits, w.Action = ready.Edits, ready.Action
 		return s.Vault.Put(ctx, in, w, bytes.NewReader(ready.Content))
 	})

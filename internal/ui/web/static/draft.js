@@ -20,7 +20,7 @@ const retryAfter = 2000;
 const fetchPatience = 2000; // how long typing waits to be saved behind a slow fetch
 const prefix = 'typing:';
 /** Answers after which nothing was written. */
-const refusals = ['not_text', 'too_large', 'forbidden', 'invalid', 'conflict', 'moved'];
+const refusals = ['not_text', 'too_large', 'forbidden', 'held', 'invalid', 'conflict', 'moved'];
 /** @type {Map<string, Draft>} */
 const drafts = new Map();
 
