@@ -267,6 +267,9 @@ func (n *Node) Sweep() {
 	if reanchor {
 		if err := n.cfg.Store.Reanchor(); err != nil {
 			n.cfg.Log.Warn("could not mark the store against restores", "error", err)
+			n.lock()
+			n.disk.unanchored = true
+			n.unlock()
 		}
 	}
 	if unindexed {
