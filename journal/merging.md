@@ -41,3 +41,7 @@ applications' own data. So one package writes the merge as a version, and the pe
 A resource ID derived from the path would make both writes one document. It needs a key that never changes, or hosts could guess paths,
 and a removed reader would keep that key. Refusing such a put would end offline work. The stray document is instead folded into the first by
 its author's device, as the version that the put would have made.
+
+The folded document ends as a moved one does, and a horizon first withheld it like any deletion. A load run with a partition showed the result:
+a newcomer could not read saved versions that nobody had deleted. It now counts as history of the document that it went into, so it goes with
+a grant exactly when that one's earlier versions do. Leaving both documents listed would have shown a conflict name for every such put.
