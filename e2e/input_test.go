@@ -187,7 +187,7 @@ func TestImportGoesOnWithoutABadName(t *testing.T) {
 	if o := p.try("put", dir, "paper:", "--wait", "local"); o.code != 1 || !strings.Contains(o.stderr, `line\nbreak`) || !strings.Contains(o.stderr, "3 names") {
 		t.Errorf("want all bad names reported: %v", o)
 	}
-	if docs := ask[[]client.Document](p, "ls", "paper"); len(docs) != 2 {
+	if docs := ask[[]client.Document](p, "ls", "paper"); len(docs) != 2 || docs[0].Path != "a.txt" || docs[1].Path != "z.txt" {
 		t.Errorf("imported %+v", docs)
 	}
 }

@@ -250,21 +250,25 @@ func TestAReadersReceiptSavesNothingWhereThereAreHosts(t *testing.T) {
 }
 
 func TestAFullDeviceSaysSoDownloadsNothingTwiceAndCanErase(t *testing.T) {
+	t.Run("disk", func(t *testing.T) { playFull(t, func(p *peer) { p.disk.SetCapacity(p.disk.Used()) }) })
+	t.Run("quota", func(t *testing.T) { playFull(t, func(p *peer) { p.node.SetQuota(100_000, 0) }) })
+	t.Run("a space's quota", func(t *testing.T) { playFull(t, func(p *peer) { p.node.SetQuota(0, 100_000) }) })
+}
+
+func playFull(t *testing.T, fill func(*peer)) {
 	w, n := newBureau(t, 3)
-	n.ada.disk.SetCapacity(n.ada.disk.Used())
+	fill(n.ada)
 	n.ada.filled = true
-	n.write(n.ben, n.root, "buffered") // The disk is found to be full only when this is synced.
+	n.write(n.ben, n.root, "buffered") // A disk is found to be full only when this is synced.
 	w.run(10 * time.Second)
 	large, err := n.tryWrite(n.ben, n.root, "large", 200_000)
 	w.must(err)
-	w.run(10 * time.Second)
-	sent := n.ada.received[large.entry.Version]
-	w.run(time.Minute)
+	w.run(70 * time.Second)
 	if got := n.ada.node.Freshness(n.id, n.root).State; got != freshness.Full || n.status(n.ada).State == replicate.Synced {
 		t.Errorf("it calls itself %v", got)
 	}
-	if again := n.ada.received[large.entry.Version] - sent; again > 0 {
-		t.Errorf("it was sent what it cannot keep %d more times", again)
+	if sent := n.ada.received[large.entry.Version]; sent > 1 {
+		t.Errorf("it was sent what it cannot keep %d times", sent)
 	}
 	n.cut(n.ada)
 	w.within(time.Minute, "it erases the space", func() bool {

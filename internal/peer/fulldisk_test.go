@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"harborline/client"
@@ -26,7 +27,9 @@ func TestANoticeIsSentFromAFullDisk(t *testing.T) {
 	disk.SetCapacity(0)
 
 	_, err := d.ana.Grant(t.Context(), client.GrantRequest{Who: d.ben.Self.Card, Scope: "desk", Level: client.Read})
-	wantCode(t, err, client.CodeTimeout)
+	if wantCode(t, err, client.CodeTimeout); !strings.Contains(err.Error(), "done on this device") || !strings.Contains(err.Error(), "full") {
+		t.Errorf("it does not say that the grant was made, and what holds it up: %v", err)
+	}
 	d.ben.AwaitStatus("to hear of the space", func(s client.Status) bool { return len(s.Spaces) == 1 })
 	disk.SetCapacity(-1)
 	d.ben.AwaitText("desk:story", "first")

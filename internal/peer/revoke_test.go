@@ -26,7 +26,7 @@ func TestARevocationReportsWhatItsDryRunDid(t *testing.T) {
 	foretold := must(ana.Revoke(t.Context(), req))(t)
 	req.DryRun = false
 	done := must(ana.Revoke(t.Context(), req))(t)
-	if len(done.Lost) != 5 || done.Record == "" {
+	if len(done.Lost) != 5 || done.Record == "" || foretold.Digest == "" {
 		t.Fatalf("the editor and four invitees should have lost access: %+v", done)
 	}
 	foretold.Digest = ""

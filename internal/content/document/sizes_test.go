@@ -218,6 +218,15 @@ func TestACompressedChunkYieldsItsLengthOrAnError(t *testing.T) {
 	}
 }
 
+func TestAPlainChunkCannotLieAboutItsLength(t *testing.T) {
+	blob, key := seal.AppendBlob(nil, random(1, 5000), 5000)
+	for length, valid := range map[uint32]bool{5000: true, 5001: false, 26: false} {
+		if plain, err := unpack(nil, &Ref{Key: key, Length: length}, blob); (err == nil) != valid || valid && len(plain) != 5000 {
+			t.Errorf("taken for %d bytes, it gives %d: %v", length, len(plain), err)
+		}
+	}
+}
+
 func TestTheTopBitOfALengthMarksACompressedChunk(t *testing.T) {
 	raw := layout{}.appendRefs(nil, []Ref{{Length: 0x0102, Deflated: true, Hint: 7}})
 	if !bytes.HasSuffix(raw, []byte{0x80, 0, 1, 2, 0, 0, 0, 7}) {

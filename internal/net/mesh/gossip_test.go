@@ -2,7 +2,9 @@ package mesh
 
 import (
 	"errors"
+	"io"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -141,7 +143,8 @@ func TestADeviceIsNotTakenForACommunityPeer(t *testing.T) {
 	w := newWorld(t, 1, steady)
 	listening := w.peer(newDevice())
 	listening.listen = "127.0.0.1:0"
-	if _, err := w.hosts[0].HostCard(t.Context(), listening.start().seed()); err == nil {
-		t.Fatal("it gave a card")
+	// A device that was never reached would give no card either.
+	if _, err := w.hosts[0].HostCard(t.Context(), listening.start().seed()); !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.EPIPE) {
+		t.Fatalf("it did not hang up: %v", err)
 	}
 }
