@@ -19,9 +19,12 @@ func (s *Service) Dial(ctx context.Context, space authority.SpaceID, device iden
 	// TCP's retries grow far apart, so a long dial would sleep through the end of a partition.
 	ctx, cancel := context.WithTimeout(ctx, s.Mesh.DialPatience())
 	defer cancel()
-	if _, listed := s.Mesh.Address(device); listed {
+	if address, listed := s.Mesh.Address(device); listed {
 		port, err := s.Dialer.Listed(ctx, device)
 		s.NoteAnswer(device, err)
+		if err == nil {
+			s.mismatches.Delete(address) // it may have been upgraded
+		}
 		return port, err
 	}
 	if space == (authority.SpaceID{}) { // a lone question: any space that knows the device will do

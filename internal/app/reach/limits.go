@@ -15,4 +15,6 @@ const (
 	spliceDelay = 250 * time.Millisecond
 	// mismatchMemory is how long a peer of another protocol version is reported after the last dial to it.
 	mismatchMemory = 2 * time.Minute
+	// maxMismatchesNamed is how many of those peers a report names.
+	maxMismatchesNamed = 5
 )

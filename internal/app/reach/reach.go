@@ -5,7 +5,6 @@ package reach
 import (
 	"log/slog"
 	"sync"
-	"sync/atomic"
 
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/contacts"
@@ -41,6 +40,6 @@ type Service struct {
 
 	// unanswered holds the community peers whose last dial failed, as keys.
 	unanswered sync.Map
-	// mismatch is the latest dial that met another version of the protocol.
-	mismatch atomic.Pointer[mismatch]
+	// mismatches holds each address where a dial met another version of the protocol, with the time of the last.
+	mismatches sync.Map
 }
