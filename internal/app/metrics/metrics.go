@@ -4,6 +4,7 @@ package metrics
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -29,12 +30,35 @@ func (m *Counters) ObserveWrite(state schema.State, took time.Duration) {
 	m.Writes.GetOrCreatePrometheusHistogramExt(`harborline_write_seconds{state="`+string(state)+`"}`, writeBuckets).Update(took.Seconds())
 }
 
-// WriteProcessMetrics leaves out go_info_ext. It has the toolchain's path, which often has a user's name.
-func WriteProcessMetrics(w io.Writer) {
+// leftOut has the library's metrics that are not shown. The first has the toolchain's path, which often has
+// a user's name. The others break Prometheus's rules for names.
+var leftOut = []string{"go_info_ext", "go_cgo_calls_count", "go_cpu_count", "go_gc_forced_count"}
+
+// helps has the help of the library's metrics, by the first word of their names.
+var helps = map[string]string{
+	"go":         "As the Go runtime reports it.",
+	"process":    "As the operating system reports it.",
+	"harborline": "Time from the start of a write to its answer, by the state that it had reached.",
+}
+
+// WriteLibraryMetrics writes the metrics that the library keeps: of the process, and the times of writes.
+// It adds their help, for which the library has no place, and calls every total a counter, as the library does not.
+func (m *Counters) WriteLibraryMetrics(w io.Writer) {
 	var all strings.Builder
+	vm.ExposeMetadata(true)
 	vm.WriteProcessMetrics(&all)
+	vm.WriteFDMetrics(&all)
+	m.Writes.WritePrometheus(&all)
 	for line := range strings.Lines(all.String()) {
-		if !strings.Contains(line, "go_info_ext") {
+		words := strings.Fields(line)
+		switch {
+		case slices.ContainsFunc(leftOut, func(name string) bool { return strings.Contains(line, name) }):
+		case strings.HasPrefix(line, "# HELP "):
+			source, _, _ := strings.Cut(words[2], "_")
+			fmt.Fprintln(w, "# HELP", words[2], helps[source])
+		case strings.HasPrefix(line, "# TYPE ") && strings.HasSuffix(words[2], "_total"):
+			fmt.Fprintln(w, "# TYPE", words[2], "counter")
+		default:
 			fmt.Fprint(w, line)
 		}
 	}

@@ -6,19 +6,13 @@ import (
 	"maps"
 	"slices"
 
-	vm "github.com/VictoriaMetrics/metrics"
-
 	"harborline/internal/app/describe"
-	"harborline/internal/app/metrics"
 	"harborline/schema"
 )
 
 // WriteMetrics writes the metrics of the peer and its process, in Prometheus's text format.
 func (r *Reporter) WriteMetrics(w io.Writer) {
-	vm.ExposeMetadata(true)
-	metrics.WriteProcessMetrics(w)
-	vm.WriteFDMetrics(w)
-	r.Counters.Writes.WritePrometheus(w)
+	r.Counters.WriteLibraryMetrics(w)
 
 	// The library has no place for a metric's help.
 	explain := func(kind, name, help string) {

@@ -164,7 +164,8 @@ func TestTheTCPAddressServesOnlyMetricsAndHealth(t *testing.T) {
 	}
 	_, metrics := fetch(address, "/metrics")
 	for _, want := range []string{"harborline_unsaved_writes 1", "# TYPE harborline_unsaved_writes gauge",
-		`harborline_write_seconds_count{state="local"} 1`, "# TYPE harborline_write_seconds histogram", "go_goroutines "} {
+		`harborline_write_seconds_count{state="local"} 1`, "# TYPE harborline_write_seconds histogram", "go_goroutines ",
+		"# HELP harborline_write_seconds Time "} {
 		if !bytes.Contains(metrics, []byte("\n"+want)) {
 			t.Errorf("the metrics lack %q:\n%s", want, metrics)
 		}
