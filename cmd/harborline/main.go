@@ -10,8 +10,8 @@ import (
 	"harborline/internal/ui/cli"
 )
 
-// version is replaced by the release build.
-var version = "0.1.0-dev"
+// version is set by the release build. Any other build goes by what Go recorded.
+var version string
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
