@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -254,4 +255,36 @@ func TestDeviceKnowsItTrailsWhileARepairWaitsForASlowUplink(t *testing.T) {
 	w.run(15 * time.Second) // The watch checks every answer meanwhile.
 	primary.uplink.rate = 0
 	n.converge(30 * time.Second)
+}
+
+func TestLinkThatOutlivesALongStallIsComparedAgain(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	n.ada.hidden = true
+	w.run(45 * time.Second) // The routine comparisons are over.
+	for _, p := range []*peer{n.owner, n.ben, n.cam} {
+		w.net.cut[[2]*peer{n.ada, p}] = true
+	}
+	var toAda *end
+	w.net.withhold = func(from *end, frame []byte) bool {
+		if from.other.owner != n.ada {
+			return false
+		}
+		toAda = from
+		return true
+	}
+	wr := n.save(n.ben, n.root, "story")
+	say := func(m protocol.Message) { toAda.transmit(bytes.Join(protocol.Encode(0, m), nil)) }
+	w.run(3500 * time.Millisecond) // It is pinged, and does not answer.
+	for range 15 { // Just enough gets through to keep the connection open.
+		say(&protocol.Beat{})
+		w.run(time.Second)
+	}
+	w.net.withhold = nil
+	say(&protocol.Pong{})
+	w.within(time.Second, "the write is fetched", func() bool {
+		if n.ada.stored[wr.entry.Version] == 0 && n.ada.node.Freshness(n.id, n.root).State.Current() {
+			t.Fatalf("at %v it calls itself current on the strength of a comparison from before the stall", w.now.Sub(epoch))
+		}
+		return wr.reaches(n.ada)()
+	})
 }

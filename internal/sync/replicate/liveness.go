@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
 )
 
@@ -130,9 +131,14 @@ func (l *Link) setStalled(stalled bool) {
 		return
 	}
 	n := l.n
+	// What was compared before a long stall says nothing of what was written during it.
+	outdated := !stalled && n.now.Sub(l.wellSince) >= freshness.LagAfter
 	l.stalled, l.wellSince = stalled, n.now
 	for _, c := range l.sortedChannels() {
 		if c.space != nil {
+			if outdated && c.matters() {
+				c.compareAfresh()
+			}
 			c.space.reroute()
 			c.restep()
 		}
