@@ -190,7 +190,7 @@ func (g *Graph) describe(x *grant) Grant {
 		ID: x.record.id, By: x.signer.person.id, Device: x.record.Signer(), To: x.record.Audience(),
 		Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Relay: x.record.Relay(), Via: x.via.id(),
 	}
-	if c := g.earliest(g.killers(x)); c != nil {
+	if c := g.endOf(x).first; c != nil {
 		described.EndedBy = new(c.describe())
 	} else if !x.live() {
 		described.EndedBy = new(g.trial.cuts[0].describe()) // only a cut on trial kills unfiled

@@ -33,8 +33,9 @@ type Graph struct {
 	badges                 badges
 	hosts, relays, members []identity.DeviceID // caches; nil when stale
 	disputed               map[*cut]bool       // likewise
-	walk                   uint64              // counts walks over scopes
-	trial                  *trial              // set while a preview is in force
+	endings                map[*grant]ending
+	walk                   uint64 // counts walks over scopes
+	trial                  *trial // set while a preview is in force
 }
 
 // New starts a graph from a space's genesis.

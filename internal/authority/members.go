@@ -106,14 +106,40 @@ func (g *Graph) removalOf(e *enrolment) []*cut {
 	var cuts []*cut
 	for _, x := range e.person.grants {
 		// Whoever holds a grant that was dead from the start holds its cut.
-		if !g.deadIn(x, g.pastOf(x.at)) {
-			cuts = append(cuts, g.earliest(g.killers(x)))
+		if end := g.endOf(x); !end.stillborn {
+			cuts = append(cuts, end.first)
 		}
 	}
 	if retire != nil && len(cuts) > 0 && g.compareCuts(retire, slices.MaxFunc(cuts, g.compareCuts)) <= 0 {
 		return []*cut{retire}
 	}
 	return cuts
+}
+
+// ending is how a dead grant ended, as found when the graph had so many cuts.
+type ending struct {
+	// first is the earliest cut that kills it, and stillborn is set if one in its own past does.
+	first     *cut
+	stillborn bool
+	cuts      int
+}
+
+// endOf returns a grant's ending. Only an earlier cut that comes later can change it, so it is remembered.
+func (g *Graph) endOf(x *grant) ending {
+	if x.live() {
+		return ending{}
+	}
+	end, known := g.endings[x]
+	if !known || slices.ContainsFunc(g.cuts[end.cuts:], func(c *cut) bool { return g.compareCuts(c, end.first) < 0 }) {
+		end.first, end.stillborn = g.earliest(g.killers(x)), g.deadIn(x, g.pastOf(x.at))
+	}
+	if g.trial == nil && end.first != nil {
+		if end.cuts = len(g.cuts); g.endings == nil {
+			g.endings = map[*grant]ending{}
+		}
+		g.endings[x] = end
+	}
+	return end
 }
 
 func (g *Graph) compareCuts(a, b *cut) int { return g.compareAge(a.at, b.at) }

@@ -42,6 +42,34 @@ type cache struct {
 type catalogEntry struct {
 	names   func() map[authority.ScopeID]string
 	members func() map[identity.DeviceID]note.Member
+	// paths has, by scope, the names that have been read. It outlives the entry if only another scope's notes changed.
+	paths *sync.Map
+}
+
+// ForgetNotes is Forget for a change in one scope's notes, which leaves the other scopes' names as they were.
+func (c *Catalog) ForgetNotes(scope vault.Scope) {
+	c.cache.mu.Lock()
+	defer c.cache.mu.Unlock()
+	if old := c.cache.spaces[scope.Space]; old != nil {
+		old.paths.Delete(scope.ID)
+		c.cache.spaces[scope.Space] = c.newEntry(scope.Space, old.paths)
+	}
+}
+
+func (c *Catalog) newEntry(space authority.SpaceID, paths *sync.Map) *catalogEntry {
+	return &catalogEntry{
+		names:   sync.OnceValue(func() map[authority.ScopeID]string { return c.readNames(space, paths) }),
+		members: sync.OnceValue(func() map[identity.DeviceID]note.Member { return c.readMembers(space) }),
+		paths:   paths,
+	}
+}
+
+// pathOf returns a scope's name and its space's, or neither if its note is missing or misshapen.
+func (c *Catalog) pathOf(scope vault.Scope) (names [2]string) {
+	if path := c.NameNote(scope).Path; len(path) > 0 && len(path) == len(c.Lineage(scope)) {
+		names = [2]string{input.NameOrNothing(path[len(path)-1]), input.NameOrNothing(path[0])}
+	}
+	return names
 }
 
 // Forget drops what is cached of a space that has changed.
@@ -58,10 +86,7 @@ func (c *Catalog) catalogEntry(space authority.SpaceID) *catalogEntry {
 		if c.cache.spaces == nil {
 			c.cache.spaces, c.cache.lastNames = map[authority.SpaceID]*catalogEntry{}, map[authority.SpaceID]string{}
 		}
-		c.cache.spaces[space] = &catalogEntry{
-			names:   sync.OnceValue(func() map[authority.ScopeID]string { return c.readNames(space) }),
-			members: sync.OnceValue(func() map[identity.DeviceID]note.Member { return c.readMembers(space) }),
-		}
+		c.cache.spaces[space] = c.newEntry(space, new(sync.Map))
 	}
 	return c.cache.spaces[space]
 }
@@ -159,7 +184,7 @@ func ReadNotes[N note.Note](v *vault.Vault, scope vault.Scope) ([]Authored[N], e
 // WriteNote sets this device's note of a topic in a scope.
 func (c *Catalog) WriteNote(scope vault.Scope, n note.Note) error {
 	_, err := c.Vault.SetNote(scope, n.Topic(), note.Marshal(n))
-	c.Forget(scope.Space)
+	c.ForgetNotes(scope)
 	return err
 }
 
@@ -212,16 +237,17 @@ func (c *Catalog) IsDiscreet(scope vault.Scope) bool {
 }
 
 // readNames takes each scope's name from its own note, and the space's from a group's if it must.
-func (c *Catalog) readNames(space authority.SpaceID) map[authority.ScopeID]string {
+func (c *Catalog) readNames(space authority.SpaceID, paths *sync.Map) map[authority.ScopeID]string {
 	names := map[authority.ScopeID]string{}
 	for _, id := range c.ReadableScopes(space) {
-		scope := vault.Scope{Space: space, ID: id}
-		path, line := c.NameNote(scope).Path, c.Lineage(scope)
-		if len(path) != len(line) {
-			continue
+		read, known := paths.Load(id)
+		if !known { // It is stored before it is read, so that a change meanwhile drops it.
+			read, _ = paths.LoadOrStore(id, sync.OnceValue(func() [2]string { return c.pathOf(vault.Scope{Space: space, ID: id}) }))
 		}
-		names[space.Root()] = cmp.Or(names[space.Root()], input.NameOrNothing(path[0]))
-		names[id] = cmp.Or(names[id], input.NameOrNothing(path[len(path)-1]))
+		if path := read.(func() [2]string)(); path != [2]string{} {
+			names[space.Root()] = cmp.Or(names[space.Root()], path[1])
+			names[id] = cmp.Or(names[id], path[0])
+		}
 	}
 	if name := names[space.Root()]; name != "" {
 		c.cache.mu.Lock()

@@ -21,6 +21,7 @@ func (s *Service) Introduce(space authority.SpaceID) error {
 	if s.Role != mesh.RoleDevice {
 		return nil
 	}
+	spoke := false
 	for _, id := range s.Catalog.ReadableScopes(space) {
 		scope := vault.Scope{Space: space, ID: id}
 		if s.introduced[id] || len(s.Catalog.NameNote(scope).Path) == 0 {
@@ -37,7 +38,9 @@ func (s *Service) Introduce(space authority.SpaceID) error {
 				return err
 			}
 		}
-		s.introduced[id] = true
+		s.introduced[id], spoke = true, true
+	}
+	if spoke {
 		s.Catalog.LastName(space) // read while it still can be
 	}
 	return nil

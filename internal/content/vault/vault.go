@@ -21,6 +21,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/atrest"
 	"harborline/internal/base/await"
+	"harborline/internal/base/codec"
 	"harborline/internal/content/seal"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -126,7 +127,7 @@ func (s *scope) domain(purpose seal.Purpose) seal.Domain {
 	return seal.Domain{Purpose: purpose, Space: s.Space, Scope: s.ID}
 }
 
-// loaded returns the scopes of a space that are in memory. The slice is never modified.
+// loaded returns the scopes of a space that are in memory, by ID. The slice is never modified.
 func (v *Vault) loaded(space authority.SpaceID) []*scope {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
@@ -134,12 +135,14 @@ func (v *Vault) loaded(space authority.SpaceID) []*scope {
 }
 
 func find(scopes []*scope, id authority.ScopeID) *scope {
-	for _, s := range scopes {
-		if s.ID == id {
-			return s
-		}
+	if i, found := placeOf(scopes, id); found {
+		return scopes[i]
 	}
 	return nil
+}
+
+func placeOf(scopes []*scope, id authority.ScopeID) (int, bool) {
+	return slices.BinarySearchFunc(scopes, id, func(s *scope, id authority.ScopeID) int { return codec.CompareIDs(s.ID, id) })
 }
 
 // scope returns the state of a scope, if the device may read it.
@@ -158,7 +161,8 @@ func (v *Vault) scope(id Scope) (*scope, error) {
 		return nil, fmt.Errorf("%w: this device may not read the scope", ErrForbidden)
 	}
 	s := v.newScope(id)
-	v.spaces[id.Space] = append(slices.Clip(v.spaces[id.Space]), s)
+	i, _ := placeOf(v.spaces[id.Space], id.ID)
+	v.spaces[id.Space] = slices.Insert(slices.Clip(v.spaces[id.Space]), i, s)
 	return s, nil
 }
 

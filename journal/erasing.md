@@ -1,0 +1,66 @@
+# Erasing and thinning
+
+## The problem
+
+A file that named a source could not be taken back: `rm` writes a deletion, and every peer keeps every version. The editor adds a version every
+300 ms, so the same lack made a day of typing cost hundreds of megabytes on each peer. Three things make removal hard here.
+
+1. It cannot be undone, and a signature does not say when it was made. A removed admin can sign one "before" their removal at any time.
+2. A later version names its parents by hash, and reuses their chunks by item and position. Hosts cannot see which.
+3. Peers that were away hold the old items, and offer them in every comparison.
+
+## Where the order lives
+
+| Option | For | Against |
+|---|---|---|
+| An authority record | Confirmation and review exist. Records go first | Every member sees it, also of a closed group. It can never be dropped, and thinning would add a hundred a day to the graph. Once in the graph it must count, so a colluding member could pass in a late one |
+| An item of the scope (chosen) | Only holders see it. It can be held and have no effect | Needs its own rule for when it counts |
+
+Only the second was built.
+
+## When it counts
+
+"The signer is live when it arrives" differs from peer to peer: one that has not heard of the cut would destroy what the others keep. A lease is
+not enough either, since it may be 60 s old. So a host waits until a majority of the hosts have given it their records *after* the erasure came.
+That is the lease's own renewal, asked for at once, and costs one round trip. Any cut that was confirmed before is then known. The host destroys its
+copy and signs a report, and every other peer acts on a live host's report. The same reports tell the eraser who is done.
+
+An admin's report stands in for the signer, so that a new host can still carry out an erasure whose signer and first hosts are all gone.
+
+The eraser hides the targets at once and keeps their bytes until a host has acted. Destroying them at once was simpler, but a refused erasure would have
+cost a copy, and the eraser could not have salvaged for a version that it had not seen.
+
+## Shared chunks
+
+| Option | Why not, or why |
+|---|---|
+| Write the later versions again | Changes their IDs and authors |
+| Have each version list the blobs that it uses, and let hosts collect | Shows hosts where each edit falls, is long for large files, and old versions have no list |
+| Strip blobs from an item in place | Items would come in partial forms, in the store and on the wire |
+| Copy the blobs still in use into a new item (chosen) | An item is whole or absent. Parts that are wholly in use stay, so the copy is small |
+
+The order lists each target's ID and parents, 34 bytes for a save in a run. Later versions are linked past them, with their depth unchanged, so every peer still picks the same current version.
+
+A writer's word that they salvaged everything cannot be checked by a host. So hosts refuse a writer's erasure once anyone else has written to the document after its first target, and every
+device checks its own person's versions before it destroys anything.
+
+## What the simulation found
+
+Each of these was a wrong guess, and each showed up within a few thousand fault schedules.
+
+- "The author of a concurrent version will salvage for it." A write was saved on a host that was cut off, the others erased its base, and the author was then removed. Such a host now
+  waits 5 s for a writer, and then keeps every blob blindly. Those blobs have no keys, and an admin's device trims them.
+- "The eraser can tell whether the hosts will agree." The rule uses the order of arrival, which differs. An erasure that current hosts have held for 20 s without acting is withdrawn.
+- A removed device waited for ever for a receipt for an erased version. It is now told that the item is gone.
+- A version that came back from a withdrawn erasure kept a link to a parent that another erasure had taken.
+
+## Thinning
+
+Grouping by spell alone lets a hostile writer blank a story with a save dated inside the spell, and have an admin's device thin the honest text. Comparing texts would bound the harm,
+but not end it. The rule chosen is that only its own author's next save, with no other parent, supersedes a save. The cost is that two people who type at the very same time keep many of their saves.
+
+The marks that say which writes are saved were about 200 bytes a save, more than all the rest. They are now replaced by one summary every 512 marks.
+
+## Measured
+
+@@MEASURED@@
