@@ -63,4 +63,16 @@ The marks that say which writes are saved were about 200 bytes a save, more than
 
 ## Measured
 
-@@MEASURED@@
+All on one machine of 32 cores that other work kept at a load of 70 to 230, one run each, so times are rough. "Released" is commit 6bdd7a6.
+
+| | Released | Now |
+|---|---|---|
+| A `put` of 2 TiB | Stored 367 MB in the 2 s before it was stopped | Refused in 30 ms |
+| A `records import` of 560 MB | Refused after 20 s and 1,026 MB | Refused in 25 ms; from a pipe in 2.1 s, with 33 MB |
+| The owner's store after 400 and 2,000 grants and removals of one person | 3.5 MB and 68 MB | 0.94 MB and 4.7 MB |
+| `log` of 200,000 versions: first output | 3.7 to 5.2 s | 41 to 64 ms |
+| The same: all of it | 3.8 to 5.4 s, with the peer at 598 MB | 6.5 to 10 s, with the peer staying at 219 MB |
+| A host's store after 96,000 saves of a 27 KB story (simulated, `-typing-hours 12`) | Not run | 3.5 MB; the author's 4.1 MB |
+@@MORE@@
+The grants were quadratic because each listed every earlier remove of its person. Cutting with `revoke` records instead would have needed no new field, but a revoke does not beat a grant
+that its signer has not seen. So past eight, a grant has one flag that means the same as the list. The time for a round still grows with their number, since the person fetches the scope's history each time.

@@ -146,6 +146,13 @@ func (j *job) noteCopies(at locate.Document, versions []replicate.Revision) {
 			}
 		}
 	}
+	// Any writer can say that a document went on as this one, so it is named and not erased.
+	deleted, _ := j.Vault.ListDeleted(at.Scope) // the scope has just been read
+	for _, earlier := range deleted {
+		if earlier.Successor == at.Resource {
+			j.stays("the deleted document %q, whose text was taken into this one", earlier.Path)
+		}
+	}
 	current, err := j.Vault.Stat(at.Scope, at.Resource, item.ID{})
 	if err != nil {
 		return
