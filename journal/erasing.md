@@ -51,6 +51,7 @@ Each of these was a wrong guess, and each showed up within a few thousand fault 
 - "The author of a concurrent version will salvage for it." A write was saved on a host that was cut off, the others erased its base, and the author was then removed. Such a host now
   waits 5 s for a writer, and then keeps every blob blindly. Those blobs have no keys, and an admin's device trims them.
 - "The eraser can tell whether the hosts will agree." The rule uses the order of arrival, which differs. An erasure that current hosts have held for 20 s without acting is withdrawn.
+- "Once someone has seen to a version, it is safe." Two erasers, each unaware of the other, took different ancestors of it. Each erasure must now spare it, and a late salvage copies all that it borrows.
 - A removed device waited for ever for a receipt for an erased version. It is now told that the item is gone.
 - A version that came back from a withdrawn erasure kept a link to a parent that another erasure had taken.
 

@@ -20,6 +20,8 @@ type erasure struct {
 	items  []item.ID
 	// confirmed is set once its author's peer has said so.
 	confirmed bool
+	// onOneHost is set if that took a single host, whose disk can then take it along.
+	onOneHost bool
 }
 
 func (s *space) tryErase(by *peer, of *write, whole bool) (x *erasure, err error) {
@@ -73,7 +75,10 @@ func (x *erasure) progress() replicate.Progress {
 }
 
 func (x *erasure) isConfirmed() bool {
-	x.confirmed = x.confirmed || x.progress().Confirmed
+	if !x.confirmed {
+		p := x.progress()
+		x.confirmed, x.onOneHost = p.Confirmed, p.Hosts == 1
+	}
 	return x.confirmed
 }
 
@@ -92,7 +97,7 @@ func (s *space) mayLackErasedBlobs(wr *write) bool {
 // unfinishedErasure describes a confirmed erasure that some peer has not carried out, if there is one.
 func (s *space) unfinishedErasure() string {
 	for _, x := range s.erasures {
-		if !x.isConfirmed() {
+		if !x.isConfirmed() || x.onOneHost && slices.ContainsFunc(s.appointed, func(host *peer) bool { return host.disks > 0 }) {
 			continue
 		}
 		for _, p := range s.w.peers {

@@ -26,7 +26,7 @@ func (v *Vault) EraseScope(in Scope) (item.ID, error) {
 func (v *Vault) EraseDocument(ctx context.Context, in Scope, resource item.ResourceID) ([]item.ID, error) {
 	return v.erasing(ctx, in, resource, func(x *eraser) error {
 		if x.s.isAdmin(v.me) {
-			return x.order(item.Order{Extent: item.WholeDocument, Nonce: x.nonce})
+			return x.order(item.Order{Extent: item.WholeDocument, Nonce: x.nonce}, nil)
 		}
 		if err := x.check(revisionIDs(x.history)); err != nil {
 			return err
@@ -121,7 +121,7 @@ func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
 			return err
 		}
 		spent := slices.ContainsFunc(it.Origins(), func(o item.Origin) bool { return touched[o] && !x.used[o] })
-		if spent && x.check([]item.ID{id}) == nil {
+		if spent && (it.Kind != item.Salvage || !x.s.v.awaitsAny(x.s.Scope, x.resource, it.Needs)) && x.check([]item.ID{id}) == nil {
 			carriers = append(carriers, id)
 		}
 	}
@@ -172,7 +172,7 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 	for targets := slices.Concat(versions, carriers); len(targets) > 0; {
 		var spared []item.ID
 		n := 0
-		for ; n < min(len(targets), item.MaxTargets) && len(x.published) < item.MaxLinks-2; n++ {
+		for ; n < min(len(targets), item.MaxTargets) && len(x.published) < item.MaxLinks/2; n++ {
 			it, err := x.s.anyItem(targets[n])
 			if err == nil {
 				err = x.keep(slices.DeleteFunc(it.Origins(), func(o item.Origin) bool { return !x.used[o] }))
@@ -187,8 +187,8 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 		if err != nil {
 			return err
 		}
-		order.Spared = append(slices.DeleteFunc(order.Spared, func(id item.ID) bool { return !examined[id] }), spared...)
-		if err := x.order(order); err != nil {
+		order.Spared = slices.DeleteFunc(order.Spared, func(id item.ID) bool { return !examined[id] })
+		if err := x.order(order, slices.DeleteFunc(spared, func(id item.ID) bool { return !examined[id] })); err != nil {
 			return err
 		}
 		targets = targets[n:]
@@ -196,8 +196,9 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 	return nil
 }
 
-func (x *eraser) order(order item.Order) error {
-	if err := x.flush(nil); err != nil {
+// order publishes an erasure after its salvage, which takes over the word of erased salvage for some versions.
+func (x *eraser) order(order item.Order, spared []item.ID) error {
+	if err := x.finish(spared); err != nil {
 		return err
 	}
 	id, err := x.s.publishOrder(order, x.published)

@@ -83,7 +83,7 @@ func (s *scope) rescue(resource item.ResourceID) error {
 	for _, id := range slices.Concat(revisionIDs(node.History(s.Space, resource)), node.Carriers(s.Space, resource)) {
 		safe[id] = !peril.Doomed[id]
 	}
-	x, kept := salvager{s: s, resource: resource}, map[item.Origin]bool{}
+	x, seen, copied := salvager{s: s, resource: resource}, map[item.Origin]bool{}, map[item.Origin]bool{}
 	var spared []item.ID
 	for _, id := range peril.Versions {
 		it, err := s.item(item.Version, id)
@@ -97,29 +97,32 @@ func (s *scope) rescue(resource item.ResourceID) error {
 				return !peril.Doomed[origin.Item] || s.samePerson(by, it.Author) || s.isAdmin(by)
 			})
 		}
+		// An eraser who has not seen it may be followed by others, so an exposed version gets a copy of all that it borrows.
+		exposed := slices.Contains(peril.Exposed, id)
 		ver, err := s.version(resource, id)
 		if err == nil {
 			var failed error
 			err = ver.EachBlob(blobs{s, resource}, func(ref *document.Ref) bool {
 				origin := item.Origin{Item: ref.Item, Index: ref.Index}
-				if kept[origin] {
-					return false
+				if copied[origin] || seen[origin] && !exposed {
+					return exposed
 				}
 				var err error
-				if !safe[ref.Item] && !lasts(origin) {
+				if exposed && ref.Item != id || !safe[ref.Item] && !lasts(origin) {
 					err = x.keep([]item.Origin{origin})
+					copied[origin] = err == nil
 				}
-				kept[origin], failed = err == nil, errors.Join(failed, err)
+				seen[origin], failed = err == nil, errors.Join(failed, err)
 				return true
 			})
 			if err = errors.Join(err, failed); err != nil {
-				clear(kept) // A page that was passed may be the one that is short.
+				clear(seen) // A page that was passed may be the one that is short.
 			}
 		}
 		if errors.Is(err, replicate.ErrNoRoom) {
 			return err
 		}
-		if slices.Contains(peril.Exposed, id) && (err == nil || it.Author == s.v.me || errors.Is(err, document.ErrInvalid)) {
+		if exposed && (err == nil || it.Author == s.v.me || errors.Is(err, document.ErrInvalid)) {
 			spared = append(spared, id)
 		}
 	}
@@ -165,12 +168,7 @@ func (v *Vault) trim(in Scope, resource item.ResourceID) error {
 			blind, finished[it.Author] = append(blind, it), len(it.Needs) > 0
 		}
 	}
-	toCome := func(id item.ID) bool {
-		fate, _ := v.node.Fate(in.Space, in.ID, resource, id)
-		_, err := v.node.Item(in.Space, id)
-		return err != nil && fate == replicate.Untouched
-	}
-	if len(blind) == 0 || slices.ContainsFunc(blind, func(it *item.Item) bool { return !finished[it.Author] || slices.ContainsFunc(it.Needs, toCome) }) {
+	if len(blind) == 0 || slices.ContainsFunc(blind, func(it *item.Item) bool { return !finished[it.Author] || v.awaitsAny(in, resource, it.Needs) }) {
 		return nil
 	}
 	_, err := v.erasing(context.Background(), in, resource, func(x *eraser) error {
@@ -188,6 +186,15 @@ func (v *Vault) trim(in Scope, resource item.ResourceID) error {
 		return x.erase(item.Thinned, nil, spent)
 	})
 	return err
+}
+
+// awaitsAny reports whether any of some versions is neither here nor erased.
+func (v *Vault) awaitsAny(in Scope, resource item.ResourceID, versions []item.ID) bool {
+	return slices.ContainsFunc(versions, func(id item.ID) bool {
+		fate, _ := v.node.Fate(in.Space, in.ID, resource, id)
+		_, err := v.node.Item(in.Space, id)
+		return err != nil && fate == replicate.Untouched
+	})
 }
 
 // noteSalvage has an admin's device look at a host's salvage, and again at each later item of its document.

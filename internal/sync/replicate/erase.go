@@ -153,7 +153,7 @@ func (n *Node) Stranded(space authority.SpaceID, resource item.ResourceID) (vers
 	if d := n.openDocument(space, resource); d != nil && d.scope.s.host {
 		for _, o := range d.scope.erasures.open {
 			if o.doc == d && o.stage == enacted && n.now.Sub(o.took) >= writersSalvageWithin {
-				versions = append(versions, slices.DeleteFunc(ids(o.endangered), func(id item.ID) bool { return d.spared[id] })...)
+				versions = append(versions, ids(o.endangered())...)
 			}
 		}
 		for _, e := range d.scope.erasures.limbo {

@@ -48,9 +48,9 @@ type order struct {
 	came    time.Time
 	// graceUntil is set while thinned saves stay, because this device has work to merge that builds on them.
 	graceUntil time.Time
-	// endangered are the versions that were whole here when it took effect, and that it does not spare.
-	endangered []*entry
-	took       time.Time
+	// took is when it took effect, and tookAfter the last item to have come by then, if any of its targets had.
+	took      time.Time
+	tookAfter uint64
 	// decidedBy is when the hosts will have acted on this device's order, if they are going to.
 	decidedBy time.Time
 	// unheard counts the events about it that the observer has yet to finish with.
@@ -264,10 +264,9 @@ func (o *order) take(to stage) {
 		o.doc.whole = append(o.doc.whole, o)
 	default:
 		o.doc.addGhosts(o)
-		o.endangered = slices.DeleteFunc(slices.Clone(o.doc.unspared()), func(e *entry) bool {
-			return !slices.ContainsFunc(o.doc.sourcesOf(e), func(id item.ID) bool { return o.doc.find(id) != nil })
-		})
-		o.took = sc.s.n.now
+		if o.took = sc.s.n.now; sc.holdsTargetsOf(o) {
+			o.tookAfter = sc.s.n.seq
+		}
 	}
 	if o.Extent == item.Thinned && o.doc.hasOwnUnspared() {
 		o.graceUntil = sc.s.wakeIn(mergeGrace)
@@ -342,15 +341,28 @@ func (o *order) withdraw() {
 		}
 	}
 	sc.bringBack()
+	for _, other := range sc.erasures.open {
+		other.told = other.told && other.doc != o.doc
+	}
 	sc.s.n.stepped.fire()
+}
+
+// endangered returns the versions that may have been whole here until the order took effect, and that nobody has seen to.
+func (o *order) endangered() []*entry {
+	if len(o.Targets) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(o.doc.unspared(), func(e *entry) bool { return e.seq > o.tookAfter })
 }
 
 // destroy has the store remove the targets, unless it has yet to salvage what a version needs
 // that is its own or, on a host, that it may have called saved. A host leaves that to a writer for a while.
 func (o *order) destroy() {
 	sc := o.entry.scope
-	o.endangered = slices.DeleteFunc(o.endangered, func(e *entry) bool { return e.erased || o.doc.spared[e.id] })
-	if sc.s.host && len(o.endangered) > 0 || o.doc != nil && o.doc.hasOwnUnspared() && sc.vouchLevel() == authority.Write {
+	if slices.ContainsFunc(sc.erasures.open, func(own *order) bool { return own.stage == hidden && own.doc == o.doc }) {
+		return // What that hides may come back, and need these blobs.
+	}
+	if sc.s.host && len(o.endangered()) > 0 || o.doc != nil && o.doc.hasOwnUnspared() && sc.vouchLevel() == authority.Write {
 		if sc.s.n.reached(sc.erasures.retry.at) {
 			o.doc.announce(SalvageWanted, nil)
 		}

@@ -28,7 +28,7 @@ type remains struct {
 	signedParents, needs map[item.ID][]item.ID
 	// salvaged finds the copies of erased items' blobs, the first to have come first.
 	salvaged map[item.Origin][]blobAt
-	// spared are the versions that build on a ghost and are known to have all their blobs. Until then they are exposed.
+	// exposed are the versions that may lack blobs, until a salvage has spared them.
 	spared  map[item.ID]bool
 	exposed []*entry
 }
@@ -78,9 +78,6 @@ func (sc *scope) condemns(it *item.Item) bool {
 }
 
 func (d *document) addGhosts(o *order) {
-	for _, id := range o.Spared {
-		put(&d.spared, id, true)
-	}
 	alone := []*order{o}
 	for _, t := range o.Targets {
 		if g := d.ghosts[t.ID]; g != nil {
@@ -192,20 +189,23 @@ func (d *document) noteNeeds(e *entry, needs []item.ID) {
 
 // sourcesOf returns the items whose blobs a version may use, as far as it names them.
 func (d *document) sourcesOf(e *entry) []item.ID {
-	return slices.Concat(d.parentsOf(e), d.needs[e.id])
+	return slices.Concat(d.signedParents[e.id], ids(e.links), d.needs[e.id])
 }
 
-// expose notes a version that names an erased item, and so may lack blobs.
+// expose notes a version that builds on an item whose eraser had not seen to it, and so may lack blobs.
 func (d *document) expose(e *entry) {
-	if len(d.ghosts) > 0 && !d.spared[e.id] && !d.erasedID(e.id) && slices.ContainsFunc(d.sourcesOf(e), d.erasedID) && !slices.Contains(d.exposed, e) {
+	overlooked := func(source item.ID) bool {
+		return slices.ContainsFunc(d.ordersOn(source), func(o *order) bool { return !slices.Contains(o.Spared, e.id) })
+	}
+	if len(d.ghosts) > 0 && !d.spared[e.id] && !d.erasedID(e.id) && slices.ContainsFunc(d.sourcesOf(e), overlooked) && !slices.Contains(d.exposed, e) {
 		d.exposed = append(d.exposed, e)
 	}
 }
 
 // unspared returns the versions that are still exposed.
 func (d *document) unspared() []*entry {
-	d.exposed = slices.DeleteFunc(d.exposed, func(e *entry) bool { return e.erased || d.spared[e.id] })
-	return d.exposed
+	d.exposed = slices.DeleteFunc(d.exposed, func(e *entry) bool { return e.erased && d.find(e.id) == nil || d.spared[e.id] })
+	return slices.DeleteFunc(slices.Clone(d.exposed), isErased)
 }
 
 func (d *document) hasOwnUnspared() bool { return slices.ContainsFunc(d.unspared(), (*entry).own) }
@@ -275,9 +275,16 @@ func (sc *scope) remove(docs []*document) {
 	for _, d := range docs {
 		d.versions, d.blobs.parts = slices.DeleteFunc(d.versions, isErased), slices.DeleteFunc(d.blobs.parts, isErased)
 		for _, e := range d.versions {
-			if slices.ContainsFunc(e.links, isErased) {
-				d.link(e, d.parentsOf(e))
+			if !slices.ContainsFunc(e.links, isErased) {
+				continue
 			}
+			if slices.ContainsFunc(e.links, func(parent *entry) bool {
+				return parent.erased && !d.spared[parent.id] && slices.Contains(d.exposed, parent)
+			}) {
+				d.exposed = append(remove(d.exposed, e), e) // What its parent lacked, it may lack.
+			}
+			d.link(e, d.parentsOf(e))
+			d.expose(e)
 		}
 	}
 	sc.recountSome(docs)
@@ -331,7 +338,9 @@ func (sc *scope) bringBack() {
 	for _, d := range docs {
 		slices.SortFunc(d.versions, bySeq)
 		slices.SortFunc(d.blobs.parts, bySeq)
-		d.exposed = slices.DeleteFunc(d.exposed, func(e *entry) bool { return !slices.ContainsFunc(d.sourcesOf(e), d.erasedID) })
+		for _, e := range d.versions {
+			d.expose(e)
+		}
 		d.relink()
 	}
 	sc.recountSome(docs)
