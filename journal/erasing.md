@@ -74,6 +74,8 @@ All on one machine of 32 cores that other work kept at a load of 70 to 230, one 
 | `log` of 200,000 versions: first output | 3.7 to 5.2 s | 41 to 64 ms |
 | The same: all of it | 3.8 to 5.4 s, with the peer at 598 MB | 6.5 to 10 s, with the peer staying at 219 MB |
 | A host's store after 96,000 saves of a 27 KB story (simulated, `-typing-hours 12`) | Not run | 3.5 MB; the author's 4.1 MB |
-@@MORE@@
+| The time for 2,000 such rounds | 64 s | 22 s; 4,000 take 60 s, and leave 9.3 MB |
+| An admin joining 2,000 groups, from the grant to reading the last | 3.5 s | 3.0 s, which misses the aim of 1 s |
+
 The grants were quadratic because each listed every earlier remove of its person. Cutting with `revoke` records instead would have needed no new field, but a revoke does not beat a grant
 that its signer has not seen. So past eight, a grant has one flag that means the same as the list. The time for a round still grows with their number, since the person fetches the scope's history each time.
