@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/app/home"
 )
 
 const passphrase = "tide ledger owl"
@@ -205,6 +206,21 @@ func TestAPassphraseSealsAllOfAUsedHome(t *testing.T) {
 	reporter.showsNothing(used.Secrets)
 }
 
+// moveFolder tells a stopped peer where its synced folder is now. A home that is not sealed yet stays so.
+func moveFolder(p *peer, from, to string) {
+	h, err := home.Open(p.Home)
+	must(p.t, err)
+	if h.Sealed() {
+		_, err = h.Unlock(passphrase)
+		must(p.t, err)
+	}
+	list := h.Path("folders.json")
+	text, err := h.Key().ReadFile(list)
+	must(p.t, err)
+	must(p.t, os.WriteFile(list, h.Key().Seal(bytes.ReplaceAll(text, []byte(from), []byte(filepath.ToSlash(to)))), 0o600))
+	must(p.t, h.Close())
+}
+
 func TestProtectedHomesOfEveryVersionOpenWholeAndAreSealed(t *testing.T) {
 	t.Parallel()
 	found, _ := filepath.Glob(filepath.Join(homesDir, "*", "locked.json"))
@@ -218,8 +234,7 @@ func TestProtectedHomesOfEveryVersionOpenWholeAndAreSealed(t *testing.T) {
 			p := copyOfHome(t, dir, "locked", startProxy(t, nil))
 			folder := filepath.Join(t.TempDir(), "Syncedfolder")
 			must(t, os.CopyFS(folder, os.DirFS(filepath.Join(dir, "locked-folder"))))
-			list := filepath.Join(p.Home, "folders.json")
-			must(t, os.WriteFile(list, []byte(strings.ReplaceAll(contents(t, p.Home)[list], used.Folder, filepath.ToSlash(folder))), 0o600))
+			moveFolder(p, used.Folder, folder)
 
 			p.serve("--passphrase-file", words).stillHas(used, "--passphrase-file", words)
 			p.put("Spacename:Keptfile.md", "edited since", client.Local)
@@ -230,12 +245,13 @@ func TestProtectedHomesOfEveryVersionOpenWholeAndAreSealed(t *testing.T) {
 				return nil
 			})
 
-			// The recovery file of an earlier version is asked about until it has left the home.
-			recovery := filepath.Join(p.Home, "recovery.key")
-			p.answers(0, "move "+recovery, "status")
-			must(t, os.Rename(recovery, recovery+".bak"))
-			p.answers(0, "move "+recovery+".bak", "status")
-			must(t, os.Remove(recovery+".bak"))
+			// The recovery file that format-1 kept in the home is asked about until it has left.
+			if recovery := filepath.Join(p.Home, "recovery.key"); filepath.Base(dir) == "format-1" {
+				p.answers(0, "move "+recovery, "status")
+				must(t, os.Rename(recovery, recovery+".bak"))
+				p.answers(0, "move "+recovery+".bak", "status")
+				must(t, os.Remove(recovery+".bak"))
+			}
 			if status := p.run("status"); strings.Contains(status, "recovery") {
 				t.Errorf("it still asks: %s", status)
 			}
