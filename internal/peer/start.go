@@ -23,6 +23,7 @@ import (
 	"harborline/internal/net/mesh"
 	"harborline/internal/net/wire"
 	"harborline/internal/sync/connect"
+	"harborline/internal/sync/gate"
 	"harborline/internal/sync/replicate"
 	"harborline/internal/sync/store"
 	"harborline/internal/sync/store/scratchfs"
@@ -227,7 +228,7 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 		Card:      p.Self.Card(),
 		Policy:    func() mesh.Policy { return operator.HostingOffer(p.home.Settings.Get().Policy, p.store.Size()) },
 		Admit:     p.hostsFor,
-		OnSync:    connect.Accept(p.node.Serve),
+		OnSync:    connect.Accept(p.serveCaller),
 		OnNotice:  p.receiveNotice,
 		OnCard: func(card identity.Card) {
 			p.Devices.LearnOwnCard(card)
@@ -255,4 +256,10 @@ func (p *Peer) hostsFor(owners []identity.PersonID) bool {
 func (p *Peer) newSettleWatcher() *settle.Watcher {
 	current := func(in vault.Scope) bool { return p.node.Freshness(in.Space, in.ID).State.Current() }
 	return settle.NewWatcher(settle.Settler{Vault: p.vault, Node: p.node, Device: p.device.ID()}, current, func(err error) { p.life.LogFailure("settling concurrent versions", err) })
+}
+
+// serveCaller syncs with a peer that dialled this one, until the connection ends.
+func (p *Peer) serveCaller(port *gate.Port) {
+	p.reach.NoteMatch(port.Peer())
+	p.node.Serve(port)
 }

@@ -19,11 +19,11 @@ func (s *Service) Dial(ctx context.Context, space authority.SpaceID, device iden
 	// TCP's retries grow far apart, so a long dial would sleep through the end of a partition.
 	ctx, cancel := context.WithTimeout(ctx, s.Mesh.DialPatience())
 	defer cancel()
-	if address, listed := s.Mesh.Address(device); listed {
+	if _, listed := s.Mesh.Address(device); listed {
 		port, err := s.Dialer.Listed(ctx, device)
 		s.NoteAnswer(device, err)
 		if err == nil {
-			s.mismatches.Delete(address) // it may have been upgraded
+			s.NoteMatch(device)
 		}
 		return port, err
 	}

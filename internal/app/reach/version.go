@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"harborline/internal/identity"
 	"harborline/schema"
 )
 
@@ -15,6 +16,13 @@ func (s *Service) NoteMismatch(address string) {
 		s.Log.Warn("a peer speaks another version of the protocol: upgrade harborline on the older side")
 	}
 	s.mismatches.Store(address, time.Now())
+}
+
+// NoteMatch forgets the mismatch of a community peer that now speaks this version, whichever side dialled.
+func (s *Service) NoteMatch(device identity.DeviceID) {
+	if address, listed := s.Mesh.Address(device); listed {
+		s.mismatches.Delete(address)
+	}
 }
 
 // mismatched lists the addresses of the recent mismatches, and forgets the others.
