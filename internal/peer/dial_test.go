@@ -33,7 +33,7 @@ func TestNoDialCanSleepThroughTheEndOfAPartition(t *testing.T) {
 	ana := testnet.New(t, peer.InitOptions{Name: "ana"}, hosts...)
 	ana.Config.Network = network
 	ana.Start()
-	if _, err := ana.Client.CreateSpace(t.Context(), client.SpaceRequest{Name: "desk"}); err != nil {
+	if _, err := ana.CreateSpace(t.Context(), client.SpaceRequest{Name: "desk"}); err != nil {
 		t.Fatal(err)
 	}
 	ana.Write("desk:note", "text", client.Saved)
