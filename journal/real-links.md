@@ -1,0 +1,58 @@
+# Runs on real links
+
+Every run here is real-links.json at `--scale 0.1`, seed 5, on 70 two-core machines with the kernel's TCP, a 40 ms round trip, 1,500-byte packets
+and hosts capped at 100 Mbit/s. Three sets of machines ran at once. Each row is one run, and gives p99 saved / delivered in ms.
+The manual has the method and the current figures.
+
+| Version | Before any event | Steady | Wave | Healing | Checks |
+|---|---|---|---|---|---|
+| Released | 268 / 1,016 | 816 / 9,066 | 792 / 3,853 | 3,319 / 32,079 | Pass |
+| The same | 252 / 1,046 | 824 / 9,434 | 858 / 3,853 | 3,739 / 30,220 | Pass |
+| The same, on cubic | 257 / 919 | 929 / 11,860 | 875 / 3,004 | 3,523 / 41,551 | Pass |
+| `cd234ce`: one scheduler for the uplink | 262 / 910 | 262 / 13,364 | 340 / 1,290 | 565 / 11,284 | Pass |
+| The same, on cubic | 215 / 947 | 250 / 19,701 | 407 / 1,558 | 892 / 27,632 | Pass |
+| `c5f23ad`: relays, and asking for BBR | 242 / 739 | 6,999 / 31,136 | 423 / 1,016 | 21,979 / 37,616 | Pass |
+| The same, where the system's default is cubic | 231 / 808 | 12,219 / 35,085 | 399 / 1,264 | 25,265 / 37,616 | `no-centre` fails |
+| `354f363` | 235 / 753 | 13,769 / 35,085 | 337 / 1,738 | 24,767 / 40,732 | `no-centre` fails |
+| `1447ea4`: parents jump the backlog | 276 / 866 | 12,590 / 31,762 | 445 / 1,089 | 23,800 / 36,509 | Pass |
+| About `75df33c`: dials are bounded again | 262 / 784 | 281 / 21,546 | 486 / 1,558 | 2,830 / 24,767 | `no-centre` fails |
+| The same, with no readers handed to carriers | 257 / 884 | 299 / 8,799 | 761 / 1,670 | 3,253 / 26,553 | Pass |
+| The same with carriers, and a first window of 64 packets | 250 / 717 | 311 / 8,887 | 548 / 1,621 | 3,488 / 14,472 | Pass |
+
+Cubic moves the median and not the tail: released, it was 124 / 205 ms before any event, against BBR's 99 / 163.
+
+## What the runs found
+
+Some builds also logged every delivery over 300 ms, and each host's estimate of its uplink.
+
+**"Steady" was measuring the heal.** The phase of a heal lasts 10 s, its backlog about a minute, and the rest counts as steady. The target stays
+as it is, and the report now also gives the writes before the first event.
+
+**A dial slept through the heal.** From `c5f23ad` on, every save that stalled between 196 and 214 s ended at 226 to 229 s. A common end means a timer: 60 s
+after the partition's first failed dials. The 5 s bound on a dial had been lost when the code moved, and TCP's retries were by then 32 s apart. Hosts sent
+13 to 25 Mbit/s just after the heal, where the released version sent 71 to 87. At about 215 s, when the leases were due to end, devices fell back on each other, and a machine's
+connections went from 800 to 4,400. The simulation makes its own dials, so it could not see this. `TestNoDialCanSleepThroughTheEndOfAPartition` does.
+
+**A host talked itself down to 1.5 Mbit/s.** It took other people's queues in the wave for its own, and stayed there for 45 s. Where it was the only host in reach,
+`no-centre` failed. [The scheduler's entry](uplink.md) has the fix. Otherwise the hosts' estimates had a median of 93 to 103 Mbit/s, and eight in ten lay between 75 and 160.
+Most had none for the first 12 s.
+
+**The tail before any event is spread thin.** From 30 to 90 s at `354f363`, a tenth of the small writes took over 300 ms. They were in 112 spaces, a fifth of them in the largest. They were
+large, 44 KB at the median, and 95% had been saved within 200 ms. Typically three of a write's readers were late, and some readers were late 30 times. A small write's mean wait for its
+turn on a host was 10 ms. Which hop takes the rest was not found.
+
+**Twice the rate is past the limit, for both versions.** `--rate-factor 2` also doubles the grants, and the median host sent 2.6 times as much.
+
+| | Before any event | Of 15,327 writes then, never delivered | Hosts' uplinks then: median, busiest | Checks |
+|---|---|---|---|---|
+| Released | 1,078 / 14,472 | 19 | 62%, 93% | `exact-holdings` fails |
+| `354f363` | 330 / never | 311 | 68%, 83% | `exact-holdings` fails |
+| `1447ea4` | 415 / never | 227 | 66%, 84% | `exact-holdings` fails |
+
+## Wrong guesses
+
+- That relays had caused the stalls after the heal. They arrived between the same two runs as the lost bound.
+- That cold connections were the tail. Over half of a host's connections had a window under 20 packets, and [a first write is 40 ms slower](quic.md). But a
+  large first window on every machine took 31 ms off the median and only 67 ms off p99.
+- That runs on one machine would predict these. There the undisturbed p99 delivered was 326 ms released and 235 ms with relays, a third of what separate machines gave.
+  That workload is half the size, and has no TCP windows.
