@@ -225,6 +225,7 @@ func (s *space) askDemands() {
 		d.from, d.checkAt = nil, s.wakeIn(reportEvery)
 	default:
 		*d = demands{}
+		s.blobs.failures++
 		s.n.fetches.changed.fire()
 	}
 }
@@ -278,7 +279,8 @@ func (n *Node) AwaitBlobs(space authority.SpaceID, id item.ID) error {
 
 // locateBlobs is locate for a reader of blobs. It waits for them if they are not here.
 func (n *Node) locateBlobs(space authority.SpaceID, id item.ID) (at location, _ error) {
-	var asked *entry
+	var asked bool
+	var failures uint64
 	err := n.wait(context.Background(), func() (*broadcast, error) {
 		e, err := n.readable(space, id)
 		if err != nil {
@@ -288,10 +290,14 @@ func (n *Node) locateBlobs(space authority.SpaceID, id item.ID) (at location, _ 
 			e.doc.use()
 		}
 		s := e.scope.s
-		if e.bare() && asked != e && !slices.Contains(s.blobs.demands.list, e) {
+		if !asked {
+			asked, failures = true, s.blobs.failures
+		}
+		// Blobs that came may have been dropped again before this reader woke.
+		if e.bare() && failures == s.blobs.failures && !slices.Contains(s.blobs.demands.list, e) {
 			s.demand(e.readAhead())
 		}
-		switch asked = e; {
+		switch {
 		case !e.bare():
 			return nil, nil
 		case n.cfg.NeverWait || !slices.Contains(s.blobs.demands.list, e):

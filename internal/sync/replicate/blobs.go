@@ -38,6 +38,8 @@ type spaceBlobs struct {
 	pinned   map[item.ResourceID]bool
 	backfill backfill
 	demands  demands
+	// failures counts the times that demands were given up.
+	failures uint64
 }
 
 // docBlobs is what a document knows of its blobs.
