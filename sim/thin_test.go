@@ -150,3 +150,33 @@ func TestWorkOnAThinnedSaveIsMergedMonthsLater(t *testing.T) {
 		t.Fatal("the two sides were not merged")
 	}
 }
+
+func TestAVersionIsThinnedOnlyOnceWhatReplacesItIsSaved(t *testing.T) {
+	d := newDesk(t, 3)
+	y := d.newStory(d.owner, 3)
+	first := y.last
+	d.owner.uplink.rate = mbit(2)
+	long := make([]byte, 1_000_000)
+	for i := range long {
+		long[i] = byte(d.w.rand.IntN(256))
+	}
+	y.save(long)
+	expire := func() (thinned int, more bool) {
+		policy := vault.Retention{Now: d.w.now.Add(48 * time.Hour), KeepFor: 24 * time.Hour}
+		thinned, more, err := d.owner.vault.Thin(t.Context(), first.entry.Scope, first.entry.Resource, policy)
+		d.w.must(err)
+		d.owner.settle()
+		d.w.run(time.Second)
+		return thinned, more
+	}
+	if _, more := expire(); y.last.isSaved() {
+		t.Fatal("the upload should still be under way")
+	} else if !d.hosts[0].has(d.id, first.entry.Version) || !more {
+		t.Fatal("the only saved version should stay, and be looked at again")
+	}
+	d.w.within(30*time.Second, "the new version is saved", y.last.isSaved)
+	if thinned, _ := expire(); thinned != 1 {
+		t.Fatalf("%d versions were thinned once the new one was saved", thinned)
+	}
+	d.mustKeep(y.last)
+}

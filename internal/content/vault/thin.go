@@ -11,6 +11,7 @@ import (
 	"harborline/internal/content/document"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // Times and counts of thinning.
@@ -36,8 +37,12 @@ type Retention struct {
 // Dates and the marks of typing are their authors' claims. So a version goes only on the word of its own
 // author's later work, or an admin's: nothing that another writer signs makes it superseded.
 func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, policy Retention) (thinned int, more bool, _ error) {
-	if doc, _ := v.node.Document(in.Space, resource); len(doc.Heads) != 1 || doc.SetAside > 0 || doc.Damaged {
+	doc, _ := v.node.Document(in.Space, resource)
+	if len(doc.Heads) != 1 || doc.SetAside > 0 || doc.Damaged {
 		return 0, true, nil // A merge or a review may need any of them.
+	}
+	if v.node.State(in.Space, doc.Heads[0]) < replicate.Saved {
+		return 0, true, nil // The erasure could overtake it, and leave the document on this disk alone.
 	}
 	log, err := v.Log(in, resource)
 	if err != nil {
