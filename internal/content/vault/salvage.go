@@ -122,7 +122,8 @@ func (s *scope) rescue(resource item.ResourceID) error {
 		if errors.Is(err, replicate.ErrNoRoom) {
 			return err
 		}
-		if exposed && (err == nil || it.Author == s.v.me || errors.Is(err, document.ErrInvalid)) {
+		// In the end its author gives up what nobody has, or its later versions would never be saved.
+		if exposed && (err == nil || it.Author == s.v.me && peril.Overdue || errors.Is(err, document.ErrInvalid)) {
 			spared = append(spared, id)
 		}
 	}

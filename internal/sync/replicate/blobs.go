@@ -291,6 +291,9 @@ func (e *entry) announceBlobs() {
 
 // lacksPartsBefore reports whether any is bare of the parts that came between a version and the one before it.
 func (d *document) lacksPartsBefore(version *entry) bool {
+	if slices.ContainsFunc(d.scope.s.entries(d.needs[version.id]), func(e *entry) bool { return e.kind == item.Part && e.bare() }) {
+		return true // Another writer's version may have come between.
+	}
 	at, _ := slices.BinarySearchFunc(d.versions, version, bySeq)
 	end, _ := slices.BinarySearchFunc(d.blobs.parts, version, bySeq)
 	for _, part := range slices.Backward(d.blobs.parts[:end]) {

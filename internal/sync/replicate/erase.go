@@ -119,6 +119,8 @@ type Peril struct {
 	Versions []item.ID
 	// Exposed are the versions that build on an erased one, and that no salvage or erasure has spared.
 	Exposed []item.ID
+	// Overdue is set once the hosts have had time to salvage for those that are this device's.
+	Overdue bool
 }
 
 // Peril returns that for one document.
@@ -141,6 +143,7 @@ func (n *Node) Peril(space authority.SpaceID, resource item.ResourceID) (p Peril
 			p.Versions = append(p.Versions, e.id)
 		}
 	}
+	p.Overdue = n.now.Sub(d.exposedAt) >= hostsDecideWithin
 	p.Exposed = slices.DeleteFunc(ids(d.unspared()), func(id item.ID) bool { return p.Doomed[id] })
 	return p
 }

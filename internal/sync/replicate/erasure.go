@@ -72,6 +72,8 @@ type erasures struct {
 	limbo []*entry
 	// vouchers are the vouches that name a version which is not here.
 	vouchers map[item.ID][]*entry
+	// exposing are the documents in which a version of this device's is exposed.
+	exposing []*document
 	// reviewedAt is the latest cut when the open orders were chosen.
 	reviewedAt authority.RecordID
 	retry      backoff
@@ -457,11 +459,15 @@ func (sc *scope) tickErasures() {
 	}
 	reported := sc.report(done) == nil
 	x.open = slices.DeleteFunc(x.open, func(o *order) bool { return o.stage == destroyed && reported })
+	x.exposing = slices.DeleteFunc(x.exposing, func(d *document) bool { return !d.hasOwnUnspared() || sc.vouchLevel() != authority.Write })
+	for _, d := range x.exposing {
+		d.announce(SalvageWanted, nil)
+	}
 	waitsForHosts := func(o *order) bool { return s.host && o.stage == proposed && s.n.now.Sub(o.came) < retryEvery }
 	switch x.retry = (backoff{wait: x.retry.wait}); {
 	case slices.ContainsFunc(x.open, waitsForHosts):
 		x.retry.start(s, reportEvery)
-	case len(x.open) > 0:
+	case len(x.open)+len(x.exposing) > 0:
 		x.retry.again(s)
 	}
 }

@@ -3,6 +3,7 @@ package replicate
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -31,6 +32,8 @@ type remains struct {
 	// exposed are the versions that may lack blobs, until a salvage has spared them.
 	spared  map[item.ID]bool
 	exposed []*entry
+	// exposedAt is when the last of this device's own was.
+	exposedAt time.Time
 }
 
 // blobAt is one blob of a held item.
@@ -199,6 +202,10 @@ func (d *document) expose(e *entry) {
 	}
 	if len(d.ghosts) > 0 && !d.spared[e.id] && !d.erasedID(e.id) && slices.ContainsFunc(d.sourcesOf(e), overlooked) && !slices.Contains(d.exposed, e) {
 		d.exposed = append(d.exposed, e)
+		if x := &d.scope.erasures; e.own() {
+			d.exposedAt, x.exposing = d.scope.s.n.now, append(remove(x.exposing, d), d)
+			x.retry.start(d.scope.s, retryEvery)
+		}
 	}
 }
 
