@@ -1,4 +1,4 @@
-// Package docs holds the manual, and the test that keeps its limits in step with the code.
+// Package docs holds the manual, and the tests that keep it in step with the code.
 package docs
 
 import (
@@ -26,7 +26,7 @@ var (
 )
 
 func TestLimitsPageMatchesTheConstants(t *testing.T) {
-	page, err := os.ReadFile("limits.md")
+	page, err := os.ReadFile("reference/limits.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -45,7 +45,7 @@ func TestLimitsPageMatchesTheConstants(t *testing.T) {
 			number, unit, _ := strings.Cut(strings.ReplaceAll(values[i], ",", ""), " ")
 			stated, err := strconv.ParseInt(number, 10, 64)
 			if actual := limit(t, imports, name[1], name[2]); err != nil || stated*units[unit] != actual {
-				t.Errorf("docs/limits.md says %s for %s, which is %d", values[i], name[0], actual)
+				t.Errorf("docs/reference/limits.md says %s for %s, which is %d", values[i], name[0], actual)
 			}
 			checked++
 		}

@@ -35,7 +35,7 @@ one grant depends only on those two records and their pasts. So the model comput
 the whole machine, and a peer's state is a bitset. One more peer taking in 30,000 grants and their cut costs 0.6 ms.
 
 The model was written from a first draft of the rules before the product's evaluator existed, then brought in line with
-docs/rules.md in three places: relayed retires, a retire's `keep` not stopping a cascade, and stricter
+docs/reference/rules.md in three places: relayed retires, a retire's `keep` not stopping a cascade, and stricter
 well-formedness. The two then agreed on 3,000 random sets of up to 150 records (`go test ./load/check -tangles 3000`).
 
 ## Durability is observed

@@ -1,6 +1,6 @@
 # Revocation rules
 
-The rules as they stand are in [docs/rules.md](../docs/rules.md). This is why they are so.
+The rules as they stand are in [docs/reference/rules.md](../docs/reference/rules.md). This is why they are so.
 
 ## The problem
 

@@ -5,7 +5,7 @@
 // [Parse] checks a record by itself, [Graph.Add] checks it against its past and
 // applies it, and the Graph's other methods ask questions or build new records.
 //
-// The rules are stated in full in docs/rules.md. The code cites them by number:
+// The rules are stated in full in docs/reference/rules.md. The code cites them by number:
 //
 //  1. Owners are admins of every scope and cannot be cut.
 //  2. A grant narrows its parent.

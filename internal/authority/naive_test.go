@@ -8,7 +8,7 @@ import (
 	"harborline/internal/identity"
 )
 
-// naive is the test oracle: docs/rules.md written out over a set of records, with
+// naive is the test oracle: docs/reference/rules.md written out over a set of records, with
 // no index and no state that depends on their order. It shares only the parser
 // with Graph.
 type naive struct {

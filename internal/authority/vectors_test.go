@@ -17,7 +17,7 @@ var update = flag.Bool("update", false, "write testdata/vectors.json from the st
 
 const vectorsPath = "testdata/vectors.json"
 
-// vector is one published case. docs/rules.md describes the fields.
+// vector is one published case. docs/reference/rules.md describes the fields.
 type vector struct {
 	Name     string                                  `json:"name"`
 	Records  []string                                `json:"records"`

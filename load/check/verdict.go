@@ -1,5 +1,5 @@
 // Package check decides whether a run kept Harborline's promises, which
-// docs/promises.md lists.
+// docs/checks.md lists.
 //
 // While peers run, a Recorder on each writes down what it applied, stored,
 // synced and sent. Afterwards Finish waits for the peers to settle, questions

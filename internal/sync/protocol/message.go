@@ -1,5 +1,5 @@
 // Package protocol defines the messages that peers exchange and their encoding.
-// It has no state and does no I/O. docs/protocol.md describes the conversation.
+// It has no state and does no I/O. docs/reference/protocol.md describes the conversation.
 package protocol
 
 import (

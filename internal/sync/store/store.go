@@ -3,7 +3,7 @@
 // Append only copies into memory. Flush hands that to the operating system, and
 // Sync makes it durable. After a crash a prefix of the appends survives, which
 // includes all that Sync reported. The store starts no goroutine and no timer.
-// Every method is safe for concurrent use. docs/store.md describes the files.
+// Every method is safe for concurrent use. docs/reference/store.md describes the files.
 package store
 
 import (

@@ -9,13 +9,13 @@ import (
 )
 
 func TestReferenceListsEveryCommand(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/cli.md")
+	page, err := os.ReadFile("../../../docs/reference/cli.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, command := range kong.Must(new(commands)).Model.Leaves(true) {
 		if !strings.Contains(string(page), "`"+command.Path()) {
-			t.Errorf("docs/cli.md lacks `%s`", command.Path())
+			t.Errorf("docs/reference/cli.md lacks `%s`", command.Path())
 		}
 	}
 }
