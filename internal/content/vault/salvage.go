@@ -123,7 +123,9 @@ func (s *scope) rescue(resource item.ResourceID) error {
 			return err
 		}
 		// In the end its author gives up what nobody has, or its later versions would never be saved.
-		if exposed && (err == nil || it.Author == s.v.me && peril.Overdue || errors.Is(err, document.ErrInvalid)) {
+		// It never gives up a saved one: the peer that saved it has the blobs, however long it is away.
+		lost := it.Author == s.v.me && peril.Overdue && node.State(s.Space, id) < replicate.Saved
+		if exposed && (err == nil || lost || errors.Is(err, document.ErrInvalid)) {
 			spared = append(spared, id)
 		}
 	}
