@@ -143,7 +143,7 @@ func (c *channel) useCarrier(carrier identity.DeviceID) {
 func (s *space) carrierIsBusy(x expectation) bool {
 	primary := s.routes.primary
 	return primary != nil && primary.feeding.using != nobody && s.n.now.Sub(s.routes.fedAt) < feedSilence &&
-		(s.n.now.Sub(x.hinted) < queuedPatience || x.from != primary && primary.theirs&protocol.Lagging != 0)
+		(s.n.now.Sub(x.hinted) < feedQueued || x.from != primary && primary.theirs&protocol.Lagging != 0)
 }
 
 // doubtCarrier follows a version that has not come in time. A carrier that has brought others since the hint

@@ -30,6 +30,8 @@ const (
 	feedOverlap = 500 * time.Millisecond
 	// feedSilence is how long a carrier may bring nothing and still count as busy.
 	feedSilence = 700 * time.Millisecond
+	// feedQueued is how long a hinted version may be taken to be queued at a busy carrier.
+	feedQueued = time.Second
 	// feedPatience is hintPatience for a reader with a carrier.
 	feedPatience = 400 * time.Millisecond
 )

@@ -203,7 +203,7 @@ func (s *space) tickExpected() {
 		case s.items[x.id] != nil || s.parked.byID[x.id] != nil:
 		case !x.asked.IsZero():
 			s.keepExpecting(x)
-		case s.fromLiveSource() >= x.received+streamingBytes && s.n.now.Sub(x.hinted) < queuedPatience, s.carrierIsBusy(x):
+		case s.liveSource() == s.routes.primary && s.fromLiveSource() >= x.received+streamingBytes && s.n.now.Sub(x.hinted) < queuedPatience, s.carrierIsBusy(x):
 			x.from.expect(x.id, x.hinted) // It is probably queued behind all that.
 		default:
 			asks.add(x.from, x.id)
