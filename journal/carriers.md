@@ -53,9 +53,12 @@ Steady writes up to 64 KiB, p99 delivered in milliseconds, at a 40 ms round trip
 | real-links-small.json, first 70 to 90 s, one busy machine, one run each | 326 | | 276 | 235 |
 | real-links.json at a tenth, 70 machines, kernel TCP, before the first event | 1,016 | 910 | | 739, 808, 753 |
 
-So the target is met on modelled links and missed threefold on real ones. There, over half of a host's connections had a congestion
-window of 13 to 18 packets and were paced at about 8 Mbit/s, so a 44 KB write took 100 ms on each such hop. The planner knows nothing of
-that. It prices a hop at half a round trip and 8 ms, and every carrier adds connections that are seldom used.
+So the target is met on modelled links and missed threefold on real ones, for a reason that has not been traced. Cold connections were
+suspected, but an initial window of 64 packets took only 67 ms off the p99.
+
+With and without carriers on one commit, one run each on the 70 machines, the p99 before the first event was 784 and 884 ms. After the reconnect wave
+carriers did harm: 59 writes took over 5 s, against 9. A reader then waited 5 s for a hinted version whenever its carrier's connection was busy, with any space.
+It now waits 1 s. That this was the cause is an inference.
 
 ## Wrong guesses
 
