@@ -189,7 +189,7 @@ linters:
         source: '^\s*defer .*\.Close\(\)$'
       # Raw connections are for the network layer and package connect, and for what only tests or measures.
       - linters: [forbidigo]
-        path: '^(internal/net/|internal/sync/connect/|client/|cmd/harborline-|load/|tools/)|_test\.go$'
+        path: '^(internal/net/|internal/sync/connect/|client/|cmd/harborline-|load/|tools/|experiments/)|_test\.go$'
       - linters: [forbidigo]
         path: '^internal/ui/'
         text: open sockets

@@ -247,16 +247,16 @@ func TestARelaySendsNothingUnderACutOrWithoutALease(t *testing.T) {
 	}
 }
 
-// capLinks replaces the capacities that the community peers were told by links that they must measure.
+// capLinks caps the community peers' links, and tells them so.
 func (s *story) capLinks(rate float64) {
 	for _, p := range slices.Concat(s.hosts, s.relays) {
-		p.restartWith(0)
+		p.restartWith(rate)
 		p.uplink.rate = rate
 	}
 	s.w.run(15 * time.Second)
 }
 
-func TestMeasuredLinksHalveTheLastReadersWait(t *testing.T) {
+func TestCarriersHalveTheLastReadersWait(t *testing.T) {
 	w, s := newStory(t, 80, 13)
 	s.capLinks(mbit(100))
 	start := w.now

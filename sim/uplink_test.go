@@ -275,7 +275,7 @@ func TestLinkThatOutlivesALongStallIsComparedAgain(t *testing.T) {
 	wr := n.save(n.ben, n.root, "story")
 	say := func(m protocol.Message) { toAda.transmit(bytes.Join(protocol.Encode(0, m), nil)) }
 	w.run(3500 * time.Millisecond) // It is pinged, and does not answer.
-	for range 15 { // Just enough gets through to keep the connection open.
+	for range 15 {                 // Just enough gets through to keep the connection open.
 		say(&protocol.Beat{})
 		w.run(time.Second)
 	}

@@ -39,6 +39,7 @@ type Service struct {
 	Counters     *metrics.Counters
 	Node         *replicate.Node
 	ReplaceAfter time.Duration
+	GrantRelays  bool
 	ReviewEvery  time.Duration
 	Role         mesh.Role
 	Vault        *vault.Vault

@@ -95,7 +95,9 @@ func (pl *placement) Review(ctx context.Context) {
 		pl.spaces[space] = history
 		if status.State != replicate.Behind {
 			s.Life.LogFailure("placing a space", s.place(ctx, space, traffic, dead))
-			s.Life.LogFailure("granting relays", s.fillPool(ctx, space))
+			if s.GrantRelays {
+				s.Life.LogFailure("granting relays", s.fillPool(ctx, space))
+			}
 		}
 	}
 }

@@ -142,7 +142,9 @@ func (c *Copy) judgeContent(s Situation) State {
 	case s.Hosting:
 		enough = func(test func(Peer) bool) bool {
 			// A host that is still being filled has nothing that a current one lacks.
-			empty := func(p Peer) bool { return c.state == Current && p.testifies() && p.says(protocol.Refilling) && !p.says(protocol.Ready) }
+			empty := func(p Peer) bool {
+				return c.state == Current && p.testifies() && p.says(protocol.Refilling) && !p.says(protocol.Ready)
+			}
 			hosts := s.those(func(p Peer) bool { return test(p) || empty(p) })
 			return c.phase == Running && s.Voters.Prevails(append(hosts, s.Self))
 		}

@@ -54,7 +54,7 @@ func (s *space) tickSteering() {
 	if st.width.Read(now, problem.Own.Capacity); st.width.Narrow() != was {
 		s.stir()
 	}
-	if s.host && problem.Own.Capacity > 0 {
+	if s.host && s.n.cfg.Capacity > 0 { // A measured capacity does not start it yet: see journal/carriers.md.
 		problem.Traffic = s.traffic.Traffic(now)
 	}
 	if len(st.relays) > 0 || problem.Crowded() || slices.ContainsFunc(readers, func(c *channel) bool { return c.feeding != feeding{} }) {
