@@ -73,3 +73,31 @@ It now waits 1 s. That this was the cause is an inference.
 ## Not built
 
 Relays that feed relays, which the largest spaces would need at twice the rate. Weighing a hop by its connection's window. Forgetting the records of a space that a relay no longer carries.
+
+## How it works when it is turned on
+
+A host sends the copies of a write one after another. If the last would leave more than 40 ms late, the host hands some of its readers to
+*carriers*: the space's other hosts, and then relays from the pool that an owner has granted. No owner need be online.
+
+| | A host | A relay |
+|---|---|---|
+| Has the space's records | Always | From when a host first needs it |
+| Stores items, compares, gives receipts | Yes | No |
+| Counts in the lease's majority | Yes | No. It takes its lease from the host that feeds it |
+| Its records are taken by others | Yes | No |
+
+1. Every second, a crowded host works out each carrier's share from the usual size and rate of the space's writes, its own measured
+   uplink, and what each carrier answers to `AskLoad`. It believes no carrier to be over three times as fast as itself.
+2. It opens a feed to each relay that would shorten the wait, 16 carriers at most. Their copies leave first.
+3. It names a carrier to a reader with `FeedFrom`. The reader opens a feed there, and once that works says so with `FeedFrom` too.
+4. From then on the host only hints at live versions, once the carrier has them. Keys, records, receipts, comparisons and the lease still come from the host.
+
+Readers are moved at once if that would be a fifth quicker, and taken back when a carrier has been unneeded for 30 s. After 5 minutes
+without a write no carrier is needed. A device that talks only to hosts, as a source's does, connects to no relay.
+
+A carrier that is dead, frozen or dropping writes costs one write about a second: the reader fetches what was hinted from its host, and
+leaves a carrier that has brought nothing since. The host leaves alone for 30 s a carrier that fails more readers than it serves.
+
+A space of 18 devices or more also gets a pool of relays: one for every six devices, and 64 at most. They are ranked
+on the space, among the peers that host for anyone, so that one newsroom's busy spaces use different uplinks. An owner's device grants them
+as the audience grows, and replaces one that stays down. A source's space gets none, and nor does a space whose hosts are chosen by hand.
