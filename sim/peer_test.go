@@ -319,7 +319,7 @@ func (p *peer) sent(to *peer, frame []byte) {
 		detail = fmt.Sprint(len(m.List))
 	case *protocol.Receipt:
 		for _, id := range m.IDs {
-			if m.Copies == protocol.Gone {
+			if m.Copies == protocol.Gone || m.Copies == protocol.Short {
 				break
 			} else if ref := p.stored[id]; ref == 0 || ref > p.durable {
 				w.t.Fatalf("%s gave a receipt for %.6s before it was durable", p.name, id)

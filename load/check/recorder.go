@@ -142,7 +142,7 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 	case *protocol.WantKeys:
 		sent(evSentScope, keyOf(m.Scope), nil)
 	case *protocol.Receipt:
-		if m.Copies == protocol.Gone { // It claims no copy.
+		if m.Copies == protocol.Gone || m.Copies == protocol.Short { // It claims no copy.
 			break
 		}
 		for _, id := range m.IDs {

@@ -60,6 +60,7 @@ func (x *salvager) flush(spared []item.ID) error {
 func (v *Vault) itemsErased(in Scope, resource item.ResourceID) bool {
 	v.recent.drop(in)
 	v.report("keep what saved versions may need of erased ones", v.newScope(in).salvageBlind(resource))
+	v.report("finish the salvage of a hand-over", v.newScope(in).finishBlind(resource))
 	s, err := v.scope(in)
 	if err != nil {
 		return false
@@ -159,6 +160,28 @@ func (s *scope) salvageBlind(resource item.ResourceID) error {
 		}
 	}
 	return x.finish(versions)
+}
+
+// finishBlind lets admins trim what a host salvaged from a hand-over, once writers have found the versions whole.
+func (s *scope) finishBlind(resource item.ResourceID) error {
+	node := s.v.node
+	if s.v.level(s.Scope, s.v.me) >= authority.Write || len(node.Peril(s.Space, resource).Exposed) > 0 {
+		return nil
+	}
+	var last *item.Item
+	var spared []item.ID
+	for _, id := range node.Carriers(s.Space, resource) {
+		if it, err := node.Item(s.Space, id); err == nil && it.Kind == item.Salvage {
+			if spared = append(spared, it.Needs...); it.Author == s.v.me {
+				last = it
+			}
+		}
+	}
+	if last == nil || len(last.Needs) > 0 {
+		return nil
+	}
+	x := salvager{s: s, resource: resource, nonce: last.Nonce}
+	return x.finish(spared)
 }
 
 // trim erases what hosts have salvaged of a document and no version uses. It waits until all the versions

@@ -202,6 +202,8 @@ const (
 	OnMost
 	// Gone means that it, or what it needs, has been erased, and a peer that is handing it over need not keep it. That is no receipt.
 	Gone
+	// Short means that it may need erased blobs, and a peer that is handing it over should offer all of its document. Nor is that a receipt.
+	Short
 )
 
 // Receipt says that items, and all that is needed to read them, are durable on the sender.

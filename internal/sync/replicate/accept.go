@@ -132,7 +132,9 @@ func (c *channel) screen(m *protocol.Item) bool {
 		c.link.n.stats.Refused++
 		return false
 	}
-	if c.progressed(m.Flags); c.refusesErased(m) {
+	if c.progressed(m.Flags); c.wantsRemnant(m) {
+		return true
+	} else if c.refusesErased(m) {
 		return false
 	}
 	e := s.items[it.ID]
@@ -176,6 +178,9 @@ func (c *channel) take(m *protocol.Item) error {
 	}
 	if !s.entitled(it) {
 		return errNotEntitled
+	}
+	if c.wantsRemnant(m) {
+		return c.salvageRemnant(m)
 	}
 	missing, err := s.lacking(it)
 	if err != nil {

@@ -281,7 +281,7 @@ func (c *channel) refusesErased(m *protocol.Item) bool {
 	}
 	final := func(o *order) bool { return o.stage >= enacted && o.reaches(m.Item.Author) }
 	d := c.space.documents[m.Item.Resource]
-	if !c.shares(sc.main) && (slices.ContainsFunc(sc.erasures.whole, final) || d != nil && slices.ContainsFunc(d.ordersOn(m.Item.ID), final)) {
+	if !c.shares(sc.main) && !c.awaitsRemnant(m.Item) && (slices.ContainsFunc(sc.erasures.whole, final) || d != nil && slices.ContainsFunc(d.ordersOn(m.Item.ID), final)) {
 		c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{m.Item.ID}})
 	}
 	return true
@@ -306,6 +306,9 @@ func (sc *scope) noteForErasures(e *entry) {
 		if slices.Contains(d.exposed, e) {
 			d.announce(SalvageWanted, nil)
 		}
+	}
+	if e.kind == item.Salvage && (sc.s.host || len(e.doc.unspared()) > 0) && !e.own() { // It may make a version whole.
+		e.doc.announce(SalvageWanted, nil)
 	}
 	if e.kind != item.Part && len(sc.erasures.open) > 0 && (e.kind != item.Version || !e.own() && !sc.s.host) {
 		sc.advanceErasures()

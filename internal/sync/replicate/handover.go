@@ -20,6 +20,8 @@ type handOver struct {
 	// first is the one holder that has confirmed an item, and safe marks those with two.
 	first map[*entry]identity.DeviceID
 	safe  map[*entry]bool
+	// short has, by document, the hosts that need its erased items.
+	short map[*document][]identity.DeviceID
 	// asked is set once the tips have been offered.
 	asked bool
 	retry backoff
@@ -100,7 +102,7 @@ func (sc *scope) tickHandOver() {
 		return
 	}
 	if slices.ContainsFunc(h.tips, (*entry).beyondHandOver) {
-		h.tips = sc.tips()
+		h.tips = h.owed(sc)
 	}
 	h.tips = slices.DeleteFunc(h.tips, func(e *entry) bool { return h.safe[e] })
 	if len(h.tips) == 0 {
@@ -116,7 +118,7 @@ func (sc *scope) tickHandOver() {
 	tips, rest := ids(h.tips[:min(len(h.tips), confirmsPerRound)]), ids(sc.unconfirmed())
 	holders := 0
 	for _, c := range s.channels {
-		if holders < 2 && c.usable() && s.holds(c.link.peer, sc) {
+		if (holders < 2 || h.isShort(c.link.peer)) && c.usable() && s.holds(c.link.peer, sc) {
 			holders++
 			h.asked = true
 			for batch := range slices.Chunk(rest, protocol.MaxIDs) {

@@ -44,7 +44,8 @@ func (o owedReceipt) pay() {
 	c := o.to
 	if !o.entry.scope.held || !o.entry.whole() {
 		return
-	} else if c.awaitsSalvageOf(o.entry) {
+	}
+	if c.askForRemnants(o.entry); c.awaitsSalvageOf(o.entry) {
 		if !c.shares(o.entry.scope.main) { // Its author has lost the scope, and can do nothing more for it.
 			c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{o.entry.id}})
 		}
@@ -255,10 +256,14 @@ func (c *channel) onReceipt(m *protocol.Receipt) {
 	s := c.space
 	var saved, replicated []item.ID
 	for _, e := range s.entries(m.IDs) {
-		if !s.holds(c.link.peer, e.scope) {
+		switch {
+		case !s.holds(c.link.peer, e.scope):
 			continue
-		} else if m.Copies&protocol.Gone != 0 {
-			e.scope.handOver.confirmed(e, c, protocol.Twice)
+		case m.Copies&protocol.Short != 0:
+			e.scope.handOver.offerWhole(e.doc, c.link.peer)
+			continue
+		case m.Copies&protocol.Gone != 0:
+			e.scope.handOver.gone(e, c)
 			continue
 		}
 		s.n.audit(Audit{Kind: AuditReceipt, Space: s.id, Scope: e.scope.id, ID: e.id, Peer: c.link.peer})

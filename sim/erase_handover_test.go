@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+)
+
+// eraseBehindTheBackOf erases a version and removes some devices, which hear of neither until they return.
+func (d *desk) eraseBehindTheBackOf(base *write, away ...*peer) {
+	d.story(d.admin, 1000) // It shares nothing, so the eraser salvages nothing.
+	d.w.run(5 * time.Second)
+	d.w.within(10*time.Second, "the erasure is confirmed", d.erase(d.admin, base, false).isConfirmed)
+	for _, p := range away {
+		d.w.must(d.remove(d.owner, p, d.root))
+	}
+	d.w.run(time.Minute)
+	d.w.net.heal()
+	d.w.run(2 * time.Minute)
+}
+
+func TestAWriteSavedOnAColleagueOutlivesItsErasedBaseAndBothRemovals(t *testing.T) {
+	for _, hosts := range []int{1, 3} {
+		d := newDesk(t, hosts)
+		first := d.story(d.ann, 900_000)
+		d.converge(10 * time.Second)
+		d.w.net.split(d.ann, d.bert)
+		saved := d.edited(d.bert, first)
+		traces := d.traces(first, saved)
+		d.w.within(30*time.Second, "the edit is saved", saved.isSaved)
+		d.eraseBehindTheBackOf(first, d.ann, d.bert)
+		d.converge(60 * time.Second)
+		d.w.must(saved.readBy(d.owner))
+		d.mustBeGone(traces)
+		d.restartAll()
+		d.newcomerReads(saved)
+	}
+}
+
+func TestAWriteOnAnErasedBaseIsWholeWhenItsAuthorIsLetBackIn(t *testing.T) {
+	d := newDesk(t, 3)
+	first := d.story(d.ann, 200_000)
+	d.converge(10 * time.Second)
+	d.w.net.split(d.bert)
+	apart := d.edited(d.bert, first)
+	traces := d.traces(first, apart)
+	d.eraseBehindTheBackOf(first, d.bert)
+	d.w.must(d.grant(d.owner, d.bert, d.root, authority.Write))
+	d.invite(d.owner, d.bert)
+	d.w.run(time.Minute)
+	d.converge(60 * time.Second)
+	d.mustKeep(apart)
+	d.mustBeGone(traces)
+}
