@@ -18,6 +18,9 @@ The manual has the method and the current figures.
 | About `75df33c`: dials are bounded again | 262 / 784 | 281 / 21,546 | 486 / 1,558 | 2,830 / 24,767 | `no-centre` fails |
 | The same, with no readers handed to carriers | 257 / 884 | 299 / 8,799 | 761 / 1,670 | 3,253 / 26,553 | Pass |
 | The same with carriers, and a first window of 64 packets | 250 / 717 | 311 / 8,887 | 548 / 1,621 | 3,488 / 14,472 | Pass |
+| `a46c962`: other people's queues no longer lower the pace | 302 / 858 | 350 / 6,528 | 703 / 1,637 | 6,029 / 30,522 | `no-side-door` fails |
+| The same, with no readers handed to carriers | 314 / 858 | 323 / 4,844 | 611 / 1,264 | 2,038 / 32,400 | Pass |
+| Released, beside those two | 270 / 996 | 2,487 / 22,421 | 1,016 / 3,666 | 21,122 / 38,755 | Pass |
 
 Cubic moves the median and not the tail: released, it was 124 / 205 ms before any event, against BBR's 99 / 163.
 
@@ -41,13 +44,19 @@ Most had none for the first 12 s.
 large, 44 KB at the median, and 95% had been saved within 200 ms. Typically three of a write's readers were late, and some readers were late 30 times. A small write's mean wait for its
 turn on a host was 10 ms. Which hop takes the rest was not found.
 
-**Twice the rate is past the limit, for both versions.** `--rate-factor 2` also doubles the grants, and the median host sent 2.6 times as much.
+**Carriers did not pay.** In two pairs of runs they took 100 ms and nothing off the undisturbed p99, and hosts sent a quarter more. After the wave, 59 writes took over 5 s with them
+and 9 without. Both runs with them failed a check. The second failure was one send in 1.2 million, of a version that the sender had "never stored whole". The same peer did that 46 times
+at twice the rate. No history was kept, so whether the product or the checker is wrong is not known. Carriers are now off by default.
 
-| | Before any event | Of 15,327 writes then, never delivered | Hosts' uplinks then: median, busiest | Checks |
+**Twice the rate is past the limit, for both versions.** `--rate-factor 2` also doubles the grants, and the median host sent about 2.5 times as much.
+The new version leaves ten times as many writes undelivered, although its busiest host sends less. That was not traced.
+
+| | Before any event | Of 15,327 writes then, those that a reader waited for in vain | Hosts' uplinks then: median, busiest | Failed besides `exact-holdings`, `no-centre` and `nothing-lost` |
 |---|---|---|---|---|
-| Released | 1,078 / 14,472 | 19 | 62%, 93% | `exact-holdings` fails |
-| `354f363` | 330 / never | 311 | 68%, 83% | `exact-holdings` fails |
-| `1447ea4` | 415 / never | 227 | 66%, 84% | `exact-holdings` fails |
+| Released | 1,078 / 14,472 | 19 | 62%, 93% | `same-answers` |
+| `354f363` | 330 / never | 311 | 68%, 83% | `hash-grants-nothing`, once: a closed connection for the real hash |
+| `1447ea4` | 415 / never | 227 | 66%, 84% | `same-answers`, `no-side-door` |
+| `a46c962` without carriers, 60 of 70 summaries | 383 / never | 219 of 10,628 | 56%, 80% | The rest could not be judged |
 
 ## Wrong guesses
 
