@@ -34,6 +34,8 @@ type peer struct {
 	noDescriptors bool
 	// capacity is what it takes its uplink to be, from its next start, if that is set.
 	capacity float64
+	// carriers lets it hand readers to others, from its next start.
+	carriers bool
 	// invitations are what its home peers would keep for it.
 	invitations []invitation
 	// hostile peers may be refused without the test failing.
@@ -120,7 +122,7 @@ func (p *peer) start() {
 	p.destroyed = map[item.ID]authority.ScopeID{}
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
 	now := p.clock
-	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,
+	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity, Carriers: p.carriers,
 		Budget: p.budget, NeverWait: true,
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
 	w.must(err)

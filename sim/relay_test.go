@@ -14,7 +14,7 @@ import (
 
 func (p *peer) restartWith(capacity float64) {
 	p.node.Commit()
-	p.capacity = capacity
+	p.capacity, p.carriers = capacity, true
 	p.restart()
 }
 
@@ -247,16 +247,16 @@ func TestARelaySendsNothingUnderACutOrWithoutALease(t *testing.T) {
 	}
 }
 
-// capLinks caps the community peers' links, and tells them so.
+// capLinks replaces the capacities that the community peers were told by links that they must measure.
 func (s *story) capLinks(rate float64) {
 	for _, p := range slices.Concat(s.hosts, s.relays) {
-		p.restartWith(rate)
+		p.restartWith(0)
 		p.uplink.rate = rate
 	}
 	s.w.run(15 * time.Second)
 }
 
-func TestCarriersHalveTheLastReadersWait(t *testing.T) {
+func TestMeasuredLinksHalveTheLastReadersWait(t *testing.T) {
 	w, s := newStory(t, 80, 13)
 	s.capLinks(mbit(100))
 	start := w.now

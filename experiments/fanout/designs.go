@@ -19,8 +19,8 @@ var designs = []struct {
 	{"readers pass writes on", readersPassOn},
 	{"the other hosts carry", func(n *network) { carried(n, firstRule, func(int) int { return 0 }) }},
 	{"relays, hosts by the first rule", func(n *network) { carried(n, firstRule, mesh.RelayCount) }},
-	{"relays, ten hosts at most", func(n *network) { carried(n, asBuilt, mesh.RelayCount) }},
-	{"and no narrow primary: as built", func(n *network) { n.avoidNarrow = true; carried(n, asBuilt, mesh.RelayCount) }},
+	{"relays, ten hosts at most", func(n *network) { carried(n, tenAtMost, mesh.RelayCount) }},
+	{"and no narrow primary", func(n *network) { n.avoidNarrow = true; carried(n, tenAtMost, mesh.RelayCount) }},
 }
 
 // firstRule is how hosts were counted before there were relays.
@@ -35,9 +35,7 @@ func firstRule(s *space) int {
 
 func oneForEight(s *space) int { return max(3, s.readers/8) }
 
-func asBuilt(s *space) int {
-	return mesh.HostCount(s.devices, mesh.Traffic{Writes: s.writes, Bytes: s.writes * meanWrite})
-}
+func tenAtMost(s *space) int { return min(firstRule(s), 10) }
 
 // primaries returns a step for each host, with the readers whose primary it is.
 func (n *network) primaries(s *space) []*step {

@@ -145,7 +145,7 @@ func (p *Peer) wireParts(kept tables) {
 	}
 	*p.Hosting = hosting.Service{
 		Device: p.device, Home: p.home, Log: p.log, Mesh: p.mesh, Counters: p.counters, Node: p.node,
-		GrantRelays: p.config.GrantRelays, ReplaceAfter: p.config.ReplaceAfter, ReviewEvery: p.config.ReviewEvery, Role: p.role, Vault: p.vault,
+		GrantsRelays: p.config.Carriers, ReplaceAfter: p.config.ReplaceAfter, ReviewEvery: p.config.ReviewEvery, Role: p.role, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Names: p.Names, Ledger: p.ledger,
 		OwnersKey: p.ownersKey,
 	}

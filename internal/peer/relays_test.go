@@ -36,7 +36,7 @@ func TestALargeSpaceGetsAPoolOfRelaysUnlessItIsASourcesOrPlacedByHand(t *testing
 	t.Parallel()
 	ctx, peers := t.Context(), testnet.Community(t, 9)
 	ana := testnet.New(t, peer.InitOptions{Name: "Ana"}, peers[0])
-	ana.Config.ReviewEvery, ana.Config.GrantRelays = 50*time.Millisecond, true
+	ana.Config.ReviewEvery, ana.Config.Carriers = 50*time.Millisecond, true
 	ana.Start().AwaitStatus("to attach", func(s client.Status) bool { return s.Attached && s.Directory == len(peers) })
 	admitSource(t, ana, "harbour")
 	must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "pinned", Hosts: []string{peers[0].Self.Card}}))(t)

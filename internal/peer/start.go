@@ -136,6 +136,7 @@ func (p *Peer) openStore() (err error) {
 	p.node, err = replicate.Open(replicate.Config{
 		Device:       p.device,
 		Community:    p.role == mesh.RoleCommunity,
+		Carriers:     p.config.Carriers,
 		HostsOnly:    p.role == mesh.RoleSource || p.Self.IsAlias,
 		Store:        p.store,
 		Dial:         p.reach.Dial,

@@ -38,8 +38,8 @@ type Service struct {
 	Mesh         *mesh.Mesh
 	Counters     *metrics.Counters
 	Node         *replicate.Node
+	GrantsRelays bool
 	ReplaceAfter time.Duration
-	GrantRelays  bool
 	ReviewEvery  time.Duration
 	Role         mesh.Role
 	Vault        *vault.Vault

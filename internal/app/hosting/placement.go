@@ -95,9 +95,7 @@ func (pl *placement) Review(ctx context.Context) {
 		pl.spaces[space] = history
 		if status.State != replicate.Behind {
 			s.Life.LogFailure("placing a space", s.place(ctx, space, traffic, dead))
-			if s.GrantRelays {
-				s.Life.LogFailure("granting relays", s.fillPool(ctx, space))
-			}
+			s.Life.LogFailure("granting relays", s.fillPool(ctx, space))
 		}
 	}
 }

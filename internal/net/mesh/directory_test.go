@@ -176,7 +176,7 @@ func TestHostCount(t *testing.T) {
 		want          int
 	}{
 		{0, 0, 0, 3}, {450, 10, 1e4, 3}, {501, 0, 0, 4}, {450, 100, 0, 7}, {450, 10, 1e5, 10}, {45000, 0, 0, maxHosts},
-		{90, 1, 6e3, 3}, {90, 1, 4e4, 4}, {450, 1, 1e5, 10}, {90, 0.1, 4e3, 3},
+		{90, 1, 6e3, 3}, {90, 1, 4e4, 4}, {450, 1, 1e5, 17}, {90, 0.1, 4e3, 3},
 		{10, math.NaN(), 0, 3}, {10, math.Inf(1), 0, maxHosts}, {-1, 1, 1, 3},
 	} {
 		if got := HostCount(c.devices, Traffic{c.writes, c.bytes}); got != c.want {

@@ -23,9 +23,6 @@ const (
 	// sent: 16 ms at 1 Gbit/s. Writes larger than urgentWrite are files, which may take longer.
 	burstPerHost = 2e6
 	urgentWrite  = 64 << 10
-	// maxHostsForBytes bounds the hosts that are added for their uplinks. A write goes from its
-	// first host to all the others, one after another, so past that relays are quicker.
-	maxHostsForBytes = 8
 	// steadyWrites is the least rate that says how large a space's writes usually are.
 	steadyWrites = 0.5
 	// ownerPool is how many hosts share the spaces of one owner.
@@ -45,8 +42,7 @@ func HostCount(devices int, traffic Traffic) int {
 	if traffic.Writes >= steadyWrites {
 		burst = audience * min(traffic.Bytes/traffic.Writes, urgentWrite)
 	}
-	forBytes := min(max(audience*traffic.Bytes/bytesPerHost, burst/burstPerHost), maxHostsForBytes)
-	needed := math.Ceil(max(audience/devicesPerHost, audience*traffic.Writes/deliveriesPerHost, forBytes))
+	needed := math.Ceil(max(audience/devicesPerHost, audience*traffic.Writes/deliveriesPerHost, audience*traffic.Bytes/bytesPerHost, burst/burstPerHost))
 	if !(needed > 1) { // also catches NaN
 		return minHosts
 	}

@@ -153,14 +153,28 @@ func (c *channel) request() uplink.Request {
 	case c.front.lane == bulkLane:
 		r.Class = uplink.CatchUp
 	case c.front.lane == liveLane:
-		r.Class, r.Serial = uplink.OfSmallWrite(c.forwards(), c.link.n.now.Sub(o.queuedAt)), o.serial
+		r.Class, r.Serial = c.classOfSmall(o), o.serial
 	case c.front.lane == largeLane: // A small write may be waiting behind it.
 		if i := slices.IndexFunc(c.lanes[largeLane][:min(len(c.lanes[largeLane]), 4)], (*outgoing).small); i >= 0 {
 			o = c.lanes[largeLane][i]
-			r.Class, r.Serial = uplink.OfSmallWrite(c.forwards(), c.link.n.now.Sub(o.queuedAt)), o.serial
+			r.Class, r.Serial = c.classOfSmall(o), o.serial
 		}
 	}
 	return r
+}
+
+// classOfSmall returns the class of a small live write. While some of a space's have waited too long for
+// the uplink, all count as late, or a reader of it who had kept up would go on holding up other spaces.
+func (c *channel) classOfSmall(o *outgoing) uplink.Class {
+	s, now := c.space, c.link.n.now
+	class := uplink.OfSmallWrite(c.forwards(), now.Sub(o.queuedAt))
+	if class == uplink.Late && c.link.path.Waiting() {
+		s.lateAt = now
+	}
+	if now.Sub(s.lateAt) < lateLasts {
+		return uplink.Late
+	}
+	return class
 }
 
 // blocked reports whether another channel has yet to finish an item in the lane of this one's front.

@@ -129,6 +129,8 @@ const (
 	// lingerAfterRemoval is how long a removed device listens for a new grant.
 	lingerAfterRemoval = 10 * time.Minute
 
+	// lateLasts is how long one late write makes all its space's count as late.
+	lateLasts = 100 * time.Millisecond
 	// minHedge is the least wait for a receipt before a second peer is asked.
 	minHedge = 100 * time.Millisecond
 	// hintDelay gathers hints, and hintPatience is how long a hinted item may

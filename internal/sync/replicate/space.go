@@ -45,6 +45,8 @@ type space struct {
 
 	// flow is what the space has had of the uplink.
 	flow uplink.Flow
+	// lateAt is when one of its small writes was last found late while it waited for the uplink.
+	lateAt time.Time
 	// overloaded is set while this host asks the writers to hold back.
 	overloaded bool
 

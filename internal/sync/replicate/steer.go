@@ -50,11 +50,14 @@ func (s *space) tickSteering() {
 	}
 	readers := slices.DeleteFunc(slices.Clone(s.channels), func(c *channel) bool { return !c.isReader() })
 	problem := fanout.Problem{Readers: len(readers), Own: uplinkOf(s.load())}
+	if !s.n.cfg.Carriers {
+		problem.Own.Capacity = 0 // With no known limit it is never crowded, nor narrow.
+	}
 	was := st.width.Narrow()
 	if st.width.Read(now, problem.Own.Capacity); st.width.Narrow() != was {
 		s.stir()
 	}
-	if s.host && s.n.cfg.Capacity > 0 { // A measured capacity does not start it yet: see journal/carriers.md.
+	if s.host && problem.Own.Capacity > 0 {
 		problem.Traffic = s.traffic.Traffic(now)
 	}
 	if len(st.relays) > 0 || problem.Crowded() || slices.ContainsFunc(readers, func(c *channel) bool { return c.feeding != feeding{} }) {
