@@ -79,3 +79,11 @@ All on one machine of 32 cores that other work kept at a load of 70 to 230, one 
 
 The grants were quadratic because each listed every earlier remove of its person. Cutting with `revoke` records instead would have needed no new field, but a revoke does not beat a grant
 that its signer has not seen. So past eight, a grant has one flag that means the same as the list. The time for a round still grows with their number, since the person fetches the scope's history each time.
+
+## Races with a removal
+
+Two schedules left a version unreadable because its base was erased while the only devices that had it were cut off and then removed.
+They offered the base when handing over, and hosts refused it as erased. A host now keeps its blobs blind, as for a version that it saved itself.
+Having the author erase the unreadable version would not have brought back a saved write.
+
+A third schedule, in which one device keeps an erasure that the others never adopt, stays open: undoing it there could bring erased content back, and adopting it elsewhere would trust a removed host.
