@@ -9,7 +9,7 @@ only add full hosts. That takes an owner's device, copies the whole space, adds 
 ## The options
 
 `go -C experiments run ./fanout` is a queueing model of real-links.json's steady phase, with the product's placement and
-planner. It has no TCP, CPU, disk or catch-up, so it is optimistic. Only the last row was built in the product.
+planner. It has no TCP, CPU, disk or catch-up, so it is optimistic. Only the last row was built in the product, and it is [switched off](#the-verdict-off).
 The figures are p99 delivered in milliseconds. "Full" means that some uplink was asked for more than it has, and the queue grew without end.
 
 | Design | A twentieth | Whole network | Twice the rate | Hosts of 20, 100 and 180 Mbit/s | Stored copies | Voters in the largest space | Peers with its graph |
@@ -37,7 +37,7 @@ The largest space has 360 readers and 1% of the writes, and each of its writes c
 A relay with a copy would have to fetch the space before it was of use, and to be trusted about what is current. Instead the reader
 keeps its host for everything but the bytes of live versions, and the host hints at each one, as in Plumtree. The rules for
 receipts, comparison and freshness did not change, and a relay that fails or lies can only delay a write. The price is that
-catch-up stays on the hosts, which is why they are still added for traffic, up to ten.
+catch-up stays on the hosts, which is why they are still added for traffic.
 
 Each host decides for its own readers, since it alone knows them and its queue. Nothing is agreed between hosts.
 The directory carries no load: it changes in seconds, and placement is for months.
@@ -59,6 +59,13 @@ suspected, but an initial window of 64 packets took only 67 ms off the p99.
 With and without carriers on one commit, one run each on the 70 machines, the p99 before the first event was 784 and 884 ms. After the reconnect wave
 carriers did harm: 59 writes took over 5 s, against 9. A reader then waited 5 s for a hinted version whenever its carrier's connection was busy, with any space.
 It now waits 1 s. That this was the cause is an inference.
+
+## The verdict: off
+
+A second comparison on one commit gave 858 ms both with and without carriers, and 26% more traffic from hosts with them. With carriers a check failed in
+both comparisons: `no-centre` in the first, and in the second `no-side-door`, once in 1.2 million sends, where a peer sent an item that it had never stored.
+That has not been traced. A relay that is made a host while it has a version queued would look so. Until it is traced and carriers are seen to help, `peer.Config.Carriers` is off:
+no pool is granted, no reader is moved, no host calls itself narrow, and hosts are counted by the first rule. The load tool founds no pools.
 
 ## Wrong guesses
 
