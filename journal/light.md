@@ -35,6 +35,8 @@ A comparison now names at most 16,384 items, and reports longer runs by their en
 | 100,000 | 0.06 s | 0.01 s | 5 s | 5 s |
 | 1,000,000 | 1.50 s (load 101) | 0.01 s (load 13) | 60 s | 40 s |
 
+A later run at a million, on a machine at load 10, took 66 s to the first document, and one at load 35 to 80 missed the 100 s limit. So no gain is shown there.
+
 The first document still waits for every version's item. After a writer is cut, support is still recounted over the whole scope under the lock.
 
 Fetching by hash alone uses an index that is made at the first such request. Keeping it always would cost memory for every blob, for a rare command.

@@ -60,3 +60,18 @@ func TestALargeSpaceGetsAPoolOfRelaysUnlessItIsASourcesOrPlacedByHand(t *testing
 		}
 	}
 }
+
+func TestNoSpaceGetsRelaysByDefault(t *testing.T) {
+	t.Parallel()
+	peers := testnet.Community(t, 9)
+	ana := testnet.New(t, peer.InitOptions{Name: "Ana"}, peers[0])
+	ana.Config.ReviewEvery = 50 * time.Millisecond
+	ana.Start().AwaitStatus("to attach", func(s client.Status) bool { return s.Attached && s.Directory == len(peers) })
+	newSpace(t, ana, "desk")
+	admitCrowd(t, ana, "desk")
+	ana.Write("desk:a", "on every host", client.Replicated)
+	time.Sleep(20 * ana.Config.ReviewEvery)
+	if relays := relaysOf(t, ana, "desk"); len(relays) > 0 {
+		t.Errorf("desk has the relays %v", relays)
+	}
+}
