@@ -58,6 +58,13 @@ The new version leaves ten times as many writes undelivered, although its busies
 | `1447ea4` | 415 / never | 227 | 66%, 84% | `same-answers`, `no-side-door` |
 | `a46c962` without carriers, 60 of 70 summaries | 383 / never | 219 of 10,628 | 56%, 80% | The rest could not be judged |
 
+## A run that cannot be trusted
+
+With 1% loss, `a46c962` without carriers had medians of 113 ms saved and 262 delivered before any event, and failed `nothing-lost`, `exact-holdings`, `full-cascade`, `same-answers` and `no-centre`.
+From its first second, writers were told that their access had been revoked, and such failures fell steadily towards the end. That is what the previous run's final records would cause.
+Both runs had the same seed, keys and addresses, and each machine had started the second as soon as it had finished the first, while others may still have been running.
+This is an inference, and the run was not repeated. No other run refused a small write before its first event. Let every machine finish before starting again.
+
 ## Wrong guesses
 
 - That relays had caused the stalls after the heal. They arrived between the same two runs as the lost bound.
