@@ -100,7 +100,7 @@ func (s *Story) Conflicts(ctx context.Context, req schema.TypedRequest) (found [
 }
 
 func (s *Story) heads() []*version {
-	heads, _ := s.find(s.Current.Heads)
+	heads := s.find(s.Current.Heads)
 	if current := s.byID[s.Current.Version]; !slices.Contains(heads, current) {
 		return []*version{current}
 	}

@@ -55,7 +55,7 @@ func Load(settler settle.Settler, in vault.Scope, resource item.ResourceID, now 
 	s.versions, s.byID = make([]*version, len(history)), make(map[item.ID]*version, len(history))
 	for i, revision := range history {
 		v := &version{id: revision.ID, index: i}
-		v.parents, _ = s.find(revision.Parents)
+		v.parents = s.find(revision.Parents)
 		if !revision.AfterGap {
 			v.unbroken = maxDepth
 			for _, parent := range v.parents {
@@ -70,14 +70,14 @@ func Load(settler settle.Settler, in vault.Scope, resource item.ResourceID, now 
 	return s, nil
 }
 
-// find returns the versions that are here, and reports whether all are.
-func (s *Story) find(ids []item.ID) (found []*version, all bool) {
+// find returns the versions that are here.
+func (s *Story) find(ids []item.ID) (found []*version) {
 	for _, id := range ids {
 		if v := s.byID[id]; v != nil {
 			found = append(found, v)
 		}
 	}
-	return found, len(found) == len(ids)
+	return found
 }
 
 // open reads a manifest. A malformed one counts as a deletion, which changes no text.
