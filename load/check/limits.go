@@ -9,7 +9,7 @@ import (
 const (
 	// Patience is how long after healing the peers have to converge.
 	Patience = 60 * time.Second
-	// Linger is how long after healing a machine must keep its peers up in a run
+	// Linger is the least time after healing that a machine keeps its peers up in a run
 	// on several machines, so that the others can finish their drills.
 	Linger = Patience + time.Minute
 	// MaxSummary bounds a Summary as JSON.

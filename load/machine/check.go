@@ -27,8 +27,14 @@ func (m *machine) check(ctx context.Context) error {
 		run.Peers = append(run.Peers, check.Peer{Device: m.plan.Device(id).ID(), Community: m.plan.Community(id), Home: m.dirs.Home(id), Client: c})
 	}
 	community := m.Workload.CommunityPeers
+	var needed []string // The clocks of the machines that the drill's hosts are on.
 	for i := range min(community, drillHosts) {
-		run.Hosts = append(run.Hosts, m.plan.Keys.HostCard(plan.PeerID((m.Index+i)%community), m.layout).String())
+		host := plan.PeerID((m.Index + i) % community)
+		run.Hosts = append(run.Hosts, m.plan.Keys.HostCard(host, m.layout).String())
+		if other := m.layout.Machine(host); other != m.Index {
+			address, _ := m.layout.Clock(other)
+			needed = append(needed, address)
+		}
 	}
 	addFault := func(kind check.FaultKind, span plan.Span) {
 		run.Faults = append(run.Faults, check.Fault{Kind: kind, From: m.start.Add(span.From), To: m.start.Add(span.To)})
@@ -55,7 +61,9 @@ func (m *machine) check(ctx context.Context) error {
 		}
 	}
 	m.checkClock(ctx)
+	release := keepUp(ctx, needed, keepUpEvery)
 	summary, err := check.Finish(ctx, run)
+	release()
 	if ctx.Err() != nil {
 		return fmt.Errorf("run the checks: %w", ctx.Err())
 	}
@@ -69,7 +77,10 @@ func (m *machine) check(ctx context.Context) error {
 		return nil
 	}
 	m.say("serving the other machines until they have checked too")
-	return m.sleepUntil(ctx, m.plan.End+check.Linger)
+	if err := m.sleepUntil(ctx, m.plan.End+check.Linger); err != nil {
+		return err
+	}
+	return m.clock.awaitUnasked(ctx, unneededAfter)
 }
 
 // acquaintances returns the peers that a local history can mention: the local

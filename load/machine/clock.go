@@ -30,6 +30,8 @@ type clock struct {
 	// origin anchors the time to the monotonic clock, so that it ignores steps of the wall clock.
 	origin time.Time
 	offset atomic.Int64
+	// askedAt is when another machine last asked for the time, counted from origin.
+	askedAt atomic.Int64
 }
 
 func newClock(listen string) (*clock, error) {
@@ -57,6 +59,7 @@ func (c *clock) serve() {
 			return
 		}
 		if n == clockPacket {
+			c.askedAt.Store(int64(time.Since(c.origin)))
 			binary.BigEndian.PutUint64(packet[8:], uint64(c.now().UnixNano()))
 			_, _ = c.socket.WriteTo(packet, from) // the asker repeats a request that gets no answer
 		}

@@ -1,0 +1,35 @@
+package machine
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestAMachineStaysUpWhileAnothersDrillNeedsIt(t *testing.T) {
+	c, err := newClock("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.socket.Close()
+	c.askedAt.Store(int64(-2 * time.Hour))
+	if err := c.awaitUnasked(t.Context(), time.Hour); err != nil {
+		t.Fatalf("a machine that nobody needs did not stop: %v", err)
+	}
+
+	release := keepUp(t.Context(), []string{c.socket.LocalAddr().String()}, time.Millisecond)
+	defer release()
+	if err := poll(t.Context(), func() bool { return c.askedAt.Load() > 0 }); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*pollEvery)
+	defer cancel()
+	if err := c.awaitUnasked(ctx, time.Hour); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("a machine that is needed stopped: %v", err)
+	}
+	release()
+	if err := c.awaitUnasked(t.Context(), pollEvery); err != nil {
+		t.Fatal(err)
+	}
+}
