@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -218,6 +219,9 @@ func readTree(t *testing.T, dir string) map[string]string {
 			return err
 		}
 		data, err := fs.ReadFile(tree, name)
+		if errors.Is(err, fs.ErrNotExist) { // A running peer has renamed it since it was listed.
+			return nil
+		}
 		files[name] = string(data)
 		return err
 	}))

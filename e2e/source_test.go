@@ -187,6 +187,9 @@ func (p *peer) neverSaw(texts ...string) {
 			return err
 		}
 		data, err := os.ReadFile(path)
+		if errors.Is(err, os.ErrNotExist) { // A running peer has renamed it since it was listed.
+			return nil
+		}
 		for _, text := range texts {
 			raw, notID := hex.DecodeString(text)
 			if bytes.Contains(data, []byte(text)) || notID == nil && bytes.Contains(data, raw) {

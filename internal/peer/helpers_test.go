@@ -74,6 +74,9 @@ func wantNotOnDisk(t *testing.T, dir string, secrets ...string) {
 			return err
 		}
 		data, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) { // A running peer has renamed it since it was listed.
+			return nil
+		}
 		for _, secret := range secrets {
 			if bytes.Contains(data, []byte(secret)) {
 				t.Errorf("%s holds %q", path, secret)
