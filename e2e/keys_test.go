@@ -69,8 +69,8 @@ func secret[T any](p *peer, file string, parse func([]byte) (T, error)) T {
 
 func (s seized) items(kind item.Kind) []*item.Item {
 	var all []*item.Item
-	for _, id := range s.node.Items(s.domain.Space, s.domain.Scope, kind) {
-		it, err := s.node.Item(s.domain.Space, id)
+	for _, id := range s.node.Reader.Items(s.domain.Space, s.domain.Scope, kind) {
+		it, err := s.node.Reader.Item(s.domain.Space, id)
 		must(s.t, err)
 		all = append(all, it)
 	}

@@ -37,8 +37,8 @@ func newBabbler(n newsroom, as *peer, space authority.SpaceID, seed uint64) *bab
 	}
 	for _, scope := range g.Scopes() {
 		for kind := item.Version; kind <= item.Vouch; kind++ {
-			for _, id := range n.owner.node.Items(n.id, scope, kind) {
-				it, payload, err := n.owner.node.Load(n.id, id)
+			for _, id := range n.owner.node.Reader.Items(n.id, scope, kind) {
+				it, payload, err := n.owner.node.Reader.Load(n.id, id)
 				n.w.must(err)
 				b.items = append(b.items, &protocol.Item{Item: it, Payload: payload})
 			}

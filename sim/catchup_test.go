@@ -72,7 +72,7 @@ func TestGrantDuringCatchUpBringsOlderDocuments(t *testing.T) {
 
 // rot damages the stored copy of a write's first blob.
 func rot(p *peer, wr *write) {
-	_, payload, err := p.node.Load(wr.entry.Scope.Space, wr.entry.Version)
+	_, payload, err := p.node.Reader.Load(wr.entry.Scope.Space, wr.entry.Version)
 	p.w.must(err)
 	p.node.Commit()
 	for name, content := range p.disk.Files() {
@@ -95,7 +95,7 @@ func TestCorruptCopyIsNeverServedAndIsFetchedAgain(t *testing.T) {
 	w.within(5*time.Second, "the write arrives", wr.reaches(n.ada))
 	host.restart()
 	n.converge(10 * time.Second)
-	_, _, err := host.node.Load(n.id, wr.entry.Version)
+	_, _, err := host.node.Reader.Load(n.id, wr.entry.Version)
 	w.must(err)
 }
 

@@ -60,8 +60,8 @@ func (d *desk) traces(wr *write, others ...*write) (traces [][]byte) {
 	for _, chunk := range layout {
 		own[chunk.Blob] = !used[chunk.Blob]
 	}
-	for _, id := range append(p.node.Carriers(d.id, wr.entry.Resource), p.node.Items(d.id, d.root, item.Version)...) {
-		it, payload, err := p.node.Load(d.id, id)
+	for _, id := range append(p.node.Eraser.Carriers(d.id, wr.entry.Resource), p.node.Reader.Items(d.id, d.root, item.Version)...) {
+		it, payload, err := p.node.Reader.Load(d.id, id)
 		d.w.must(err)
 		if id == wr.entry.Version {
 			traces = append(traces, it.Sealed)
@@ -293,7 +293,7 @@ func TestAWriterErasesOnlyWhatOnlyTheyWrote(t *testing.T) {
 	d.w.within(2*time.Second, "the erasure is confirmed", d.erase(d.ann, own, true).isConfirmed)
 
 	// A changed program signs what the vault refuses.
-	version, err := d.ann.node.Item(d.id, first.entry.Version)
+	version, err := d.ann.node.Reader.Item(d.id, first.entry.Version)
 	d.w.must(err)
 	for _, order := range []item.Order{
 		{Extent: item.WholeScope},

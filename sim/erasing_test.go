@@ -29,7 +29,7 @@ func (s *space) tryErase(by *peer, of *write, whole bool) (x *erasure, err error
 	x = &erasure{by: by, of: of, whole: whole, covers: []item.ID{of.entry.Version}}
 	if whole {
 		x.covers = nil
-		for _, r := range by.node.History(s.id, of.entry.Resource) {
+		for _, r := range by.node.Reader.History(s.id, of.entry.Resource) {
 			x.covers = append(x.covers, r.ID)
 		}
 		x.items, err = by.vault.EraseDocument(s.w.t.Context(), of.entry.Scope, of.entry.Resource)
@@ -65,7 +65,7 @@ func (s *space) erase(by *peer, of *write, whole bool) *erasure {
 
 func (x *erasure) progress() replicate.Progress {
 	if x.by.running() {
-		for _, p := range x.by.node.Erasures(x.of.entry.Scope.Space) {
+		for _, p := range x.by.node.Eraser.Erasures(x.of.entry.Scope.Space) {
 			if p.Erasure == x.items[0] {
 				return p
 			}

@@ -80,7 +80,7 @@ func TestFloodOfHeadsStopsNoWrite(t *testing.T) {
 	n.ben.restart()
 	w.run(5 * time.Second)
 	wr := n.save(n.ben, n.root, "story")
-	if it, err := n.ben.node.Item(n.id, wr.entry.Version); err != nil || len(it.Raw) > 16<<10 {
+	if it, err := n.ben.node.Reader.Item(n.id, wr.entry.Version); err != nil || len(it.Raw) > 16<<10 {
 		t.Errorf("the write carries the flood with it, or is lost: %v", err)
 	}
 	w.must(n.remove(n.owner, n.ada, n.root))

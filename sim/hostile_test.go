@@ -126,7 +126,7 @@ func TestBadItemsAreNeverStored(t *testing.T) {
 	w.must(n.grant(n.owner, reader, n.root, authority.Read))
 	n.converge(5 * time.Second)
 	host := n.hosts[0]
-	model, payload, err := host.node.Load(n.id, n.writes[0].entry.Version)
+	model, payload, err := host.node.Reader.Load(n.id, n.writes[0].entry.Version)
 	w.must(err)
 	writerStamp, err := n.ada.node.Stamp(n.id, n.root, authority.Write)
 	w.must(err)

@@ -138,7 +138,7 @@ func TestARetiredOwnersLaptopCannotGetRoundTheLease(t *testing.T) {
 		"by giving up hosts": func(n bureau) {
 			n.w.must(n.remove(n.laptop, n.hosts[1], n.root))
 			n.w.must(n.remove(n.laptop, n.hosts[2], n.root))
-			n.w.must(n.laptop.node.Release(n.id))
+			n.w.must(n.laptop.node.Cuts.Release(n.id))
 			n.laptop.settle()
 		},
 	} {
@@ -182,13 +182,13 @@ func TestAnOwnerOverridesAMajorityThatIsGone(t *testing.T) {
 		w.must(n.remove(n.owner, gone, n.root))
 	}
 	w.run(pastLease)
-	if n.owner.node.Override(n.id, identity.NewRecovery()) == nil {
+	if n.owner.node.Cuts.Override(n.id, identity.NewRecovery()) == nil {
 		t.Error("a stranger's key overrode the hosts")
 	}
 	if n.nothingPending() || n.status(n.hosts[0]).Serving {
 		t.Fatal("one host of three counted as a majority")
 	}
-	w.must(n.owner.node.Override(n.id, n.recovery))
+	w.must(n.owner.node.Cuts.Override(n.id, n.recovery))
 	n.owner.settle()
 	w.run(30 * time.Second)
 	n.delivers(n.ada, n.ben)

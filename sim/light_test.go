@@ -67,7 +67,7 @@ func (p *peer) checkAnnounced(e vault.Event) {
 	p.announced[e.Version] = true
 	if it := p.w.items[e.Version]; it != nil && p.life == 1 && !p.hadBudget &&
 		slices.ContainsFunc(append([]item.ID{it.ID}, it.Needs...), func(id item.ID) bool {
-			return p.node.Bare(e.Scope.Space, id) && (id == it.ID || p.w.items[id].Kind == item.Part)
+			return p.node.Reader.Bare(e.Scope.Space, id) && (id == it.ID || p.w.items[id].Kind == item.Part)
 		}) {
 		p.w.t.Fatalf("%s called %.6s readable before its blobs had come", p, it.ID)
 	}
@@ -75,8 +75,8 @@ func (p *peer) checkAnnounced(e vault.Event) {
 
 // withoutBlobs finds an item that a peer holds bare.
 func (s *space) withoutBlobs(p *peer, scope authority.ScopeID) (item.ID, bool) {
-	for _, id := range slices.Concat(p.node.Items(s.id, scope, item.Version), p.node.Items(s.id, scope, item.Part)) {
-		if p.node.Bare(s.id, id) {
+	for _, id := range slices.Concat(p.node.Reader.Items(s.id, scope, item.Version), p.node.Reader.Items(s.id, scope, item.Part)) {
+		if p.node.Reader.Bare(s.id, id) {
 			return id, true
 		}
 	}
@@ -87,7 +87,7 @@ func (p *peer) setBudget(limit int64) {
 	p.w.logf("%s gets a budget of %d", p, limit)
 	p.hadBudget = true
 	if p.budget = limit; p.node != nil {
-		p.node.SetBudget(limit)
+		p.node.Budget.SetLimit(limit)
 		p.settle()
 	}
 }
@@ -129,7 +129,7 @@ func playLight(t *testing.T, seed uint64) {
 		case n == 0:
 			p.setBudget(pick(w, append(budgets, 0)))
 		case n == 1:
-			_ = p.node.Pin(r.id, wr.entry.Resource, w.rand.IntN(2) == 0) // It may not have the document.
+			_ = p.node.Budget.Pin(r.id, wr.entry.Resource, w.rand.IntN(2) == 0) // It may not have the document.
 			p.settle()
 		default:
 			wr.fetches(p)()
@@ -142,7 +142,7 @@ func playLight(t *testing.T, seed uint64) {
 
 	for _, p := range devices {
 		for _, wr := range r.writes {
-			if _, err := p.node.Item(r.id, wr.entry.Version); err == nil && p.budget > 0 {
+			if _, err := p.node.Reader.Item(r.id, wr.entry.Version); err == nil && p.budget > 0 {
 				w.within(20*time.Second, p.name+" fetches a write on demand", wr.fetches(p))
 			}
 		}
@@ -234,7 +234,7 @@ func TestEachVersionIsAnnouncedWhenItsBlobsHaveCome(t *testing.T) {
 
 func TestADamagedSignatureInAListingIsFoundAndRepaired(t *testing.T) {
 	w, a := newArchive(t, 3, 4, 200_000)
-	it, err := a.owner.node.Item(a.id, a.current[0].entry.Version)
+	it, err := a.owner.node.Reader.Item(a.id, a.current[0].entry.Version)
 	w.must(err)
 	rotted := 0
 	for _, host := range a.hosts {
@@ -318,7 +318,7 @@ func TestALightDeviceKeepsRecentAndPinnedDocumentsAndFetchesTheRest(t *testing.T
 	a.phone.setBudget(budget)
 	a.admit(authority.Write)
 	pinned := a.current[0]
-	w.must(a.phone.node.Pin(a.id, pinned.entry.Resource, true))
+	w.must(a.phone.node.Budget.Pin(a.id, pinned.entry.Resource, true))
 	a.phone.settle()
 	w.within(3*time.Second, "it is in sync", a.inSync)
 	if !pinned.offlineOn(a.phone) || !a.current[19].offlineOn(a.phone) || a.current[1].offlineOn(a.phone) || a.phone.bytesIn > budget {
@@ -331,7 +331,7 @@ func TestALightDeviceKeepsRecentAndPinnedDocumentsAndFetchesTheRest(t *testing.T
 	a.phone.node.Commit()
 	a.phone.restart()
 	w.run(5 * time.Second)
-	if b := a.phone.node.Budget(); !b.Light || b.Held > budget || a.phone.disk.Used() > 2*budget || !a.inSync() {
+	if b := a.phone.node.Budget.Status(); !b.Light || b.Held > budget || a.phone.disk.Used() > 2*budget || !a.inSync() {
 		t.Errorf("it stands at %+v, with %d bytes on its disk", b, a.phone.disk.Used())
 	}
 
@@ -441,7 +441,7 @@ func TestAVeryLongBacklogComesOnceAndWhole(t *testing.T) {
 	w.run(time.Second)
 	n.ada.pause(5 * time.Second) // It compares afresh as it wakes.
 	w.within(30*time.Second, "it catches up", func() bool { return n.ada.running() && n.status(n.ada).State == replicate.Synced })
-	if got, want := n.ada.node.Stats().Items, len(host.node.Items(n.id, n.root, item.Version)); got < want || int64(n.ada.bytesIn-before) > n.status(host).Bytes*11/10 {
+	if got, want := n.ada.node.Stats().Items, len(host.node.Reader.Items(n.id, n.root, item.Version)); got < want || int64(n.ada.bytesIn-before) > n.status(host).Bytes*11/10 {
 		t.Errorf("it has %d of %d items, and received %d bytes for %d", got, want, n.ada.bytesIn-before, n.status(host).Bytes)
 	}
 }

@@ -110,7 +110,7 @@ func TestBackdatedEditIsSetAsideUntilAccepted(t *testing.T) {
 
 	w.must(n.grant(n.owner, n.ada, n.root, authority.Write)) // Letting her back in revives nothing.
 	n.converge(10 * time.Second)
-	history := n.owner.node.History(n.id, late.entry.Resource)
+	history := n.owner.node.Reader.History(n.id, late.entry.Resource)
 	if i := slices.IndexFunc(history, func(r replicate.Revision) bool { return r.SetAside }); i < 0 || history[i].ID != late.entry.Version {
 		t.Fatalf("the backdated edit is not the one set aside: %+v", history)
 	}
@@ -155,7 +155,7 @@ func TestRemovedDeviceKeepsTheLastCopy(t *testing.T) {
 	g := n.owner.graphs[n.id]
 	w.must(n.ada.node.AddRecords([]*authority.Record{g.At(g.Len() - 1)}))
 	w.run(time.Minute)
-	if st := n.status(n.ada); !st.HandingOver || st.Bytes == 0 || len(n.ada.node.Documents(n.id, n.root)) > 0 {
+	if st := n.status(n.ada); !st.HandingOver || st.Bytes == 0 || len(n.ada.node.Reader.Documents(n.id, n.root)) > 0 {
 		t.Fatalf("alone, it should list nothing and keep everything: %+v", st)
 	}
 	w.net.heal()
@@ -193,8 +193,8 @@ func TestGroupWriteGoesOnlyToTheGroupAndHostsGetNoKey(t *testing.T) {
 	}
 	for _, host := range n.hosts {
 		for _, scope := range []authority.ScopeID{n.root, group} {
-			for _, epoch := range host.node.Items(n.id, scope, item.Epoch) {
-				if len(host.node.Envelopes(n.id, epoch, host.id)) > 0 || wr.readBy(host) == nil {
+			for _, epoch := range host.node.Reader.Items(n.id, scope, item.Epoch) {
+				if len(host.node.Reader.Envelopes(n.id, epoch, host.id)) > 0 || wr.readBy(host) == nil {
 					t.Errorf("%s has a key", host)
 				}
 			}

@@ -18,7 +18,7 @@ func TestARetiredLaptopsCutWaitsForAnAdmin(t *testing.T) {
 			w.must(n.remove(n.laptop, n.ben, n.root))
 			w.net.heal()
 			w.run(pastLease)
-			held := n.owner.node.HeldForReview(n.id)
+			held := n.owner.node.Cuts.HeldForReview(n.id)
 			if len(held) == 0 {
 				t.Fatal("nothing waits for review")
 			}
@@ -27,7 +27,7 @@ func TestARetiredLaptopsCutWaitsForAnAdmin(t *testing.T) {
 			}
 			n.delivers(n.ada, n.ben)
 
-			w.must(n.owner.node.Review(n.id, held[0].ID(), accept))
+			w.must(n.owner.node.Cuts.Review(n.id, held[0].ID(), accept))
 			n.owner.settle()
 			w.run(time.Minute)
 			for _, p := range append(n.hosts, n.owner) {
@@ -40,7 +40,7 @@ func TestARetiredLaptopsCutWaitsForAnAdmin(t *testing.T) {
 					t.Errorf("on %s the colleague is cut: %v", p, cut)
 				}
 			}
-			if left := n.owner.node.HeldForReview(n.id); len(left) > 0 {
+			if left := n.owner.node.Cuts.HeldForReview(n.id); len(left) > 0 {
 				t.Errorf("%d records wait for review again", len(left))
 			}
 		})

@@ -120,9 +120,9 @@ func (s *space) remove(by, whom *peer, scope authority.ScopeID) error {
 
 // review has the owner accept every cut that is held back, and agree with every late one.
 func (s *space) review() {
-	for _, r := range slices.Backward(s.owner.node.HeldForReview(s.id)) {
+	for _, r := range slices.Backward(s.owner.node.Cuts.HeldForReview(s.id)) {
 		if !s.owner.graphs[s.id].Has(r.ID()) {
-			s.w.must(s.owner.node.Review(s.id, r.ID(), true))
+			s.w.must(s.owner.node.Cuts.Review(s.id, r.ID(), true))
 		}
 	}
 	_, _ = s.change(s.owner, func(g *authority.Graph) ([]*authority.Record, error) {
@@ -187,7 +187,7 @@ func (wr *write) state() replicate.State {
 	if !wr.author.running() { // To ask a frozen process would let it see time pass.
 		return replicate.Pending
 	}
-	return wr.author.node.State(wr.entry.Scope.Space, wr.entry.Version)
+	return wr.author.node.Writes.State(wr.entry.Scope.Space, wr.entry.Version)
 }
 
 func (wr *write) isSaved() bool {
@@ -221,7 +221,7 @@ func (wr *write) savedAndReaches(peers ...*peer) func() bool {
 }
 
 func (wr *write) currentOn(p *peer) bool {
-	d, ok := p.node.Document(wr.entry.Scope.Space, wr.entry.Resource)
+	d, ok := p.node.Reader.Document(wr.entry.Scope.Space, wr.entry.Resource)
 	return ok && len(d.Heads) > 0 && d.Heads[0] == wr.entry.Version
 }
 
@@ -263,7 +263,7 @@ func (s *space) divergence() string {
 		}
 	}
 	for _, wr := range s.writes {
-		if _, err := s.owner.node.Item(s.id, wr.entry.Version); wr.isSaved() && err != nil && !s.mayBeErased(wr) {
+		if _, err := s.owner.node.Reader.Item(s.id, wr.entry.Version); wr.isSaved() && err != nil && !s.mayBeErased(wr) {
 			return fmt.Sprintf("the saved write %.6s of %s is lost", wr.entry.Version, wr.author)
 		}
 	}
@@ -273,7 +273,7 @@ func (s *space) divergence() string {
 func (s *space) scopeDivergence(p *peer, scope authority.ScopeID, truth *authority.Graph) string {
 	level := truth.DeviceLevel(p.id, scope)
 	if truth.Membership(p.id) != authority.Member || level == authority.None || truth.IsRelay(p.id) {
-		if len(p.node.Documents(s.id, scope)) > 0 {
+		if len(p.node.Reader.Documents(s.id, scope)) > 0 {
 			return "holds what it may not"
 		}
 		return ""
@@ -285,7 +285,7 @@ func (s *space) scopeDivergence(p *peer, scope authority.ScopeID, truth *authori
 		return fmt.Sprintf("lacks the blobs of %.6s", id)
 	}
 	for _, wr := range s.writes {
-		if _, err := p.node.Item(s.id, wr.entry.Version); err == nil && wr.entry.Scope.ID == scope && level >= authority.Read {
+		if _, err := p.node.Reader.Item(s.id, wr.entry.Version); err == nil && wr.entry.Scope.ID == scope && level >= authority.Read {
 			if err := wr.readBy(p); err != nil && !s.mayLackErasedBlobs(wr) && (p.budget == 0 || !errors.Is(err, replicate.ErrNotHere)) {
 				return fmt.Sprintf("cannot read %.6s: %v", wr.entry.Version, err)
 			}
@@ -298,11 +298,11 @@ func (s *space) scopeDivergence(p *peer, scope authority.ScopeID, truth *authori
 func (s *space) holdings(p *peer, scope authority.ScopeID) string {
 	var lines []string
 	for _, kind := range []item.Kind{item.Version, item.Part, item.Epoch, item.Vouch, item.Erasure, item.Salvage, item.Erased} {
-		for _, id := range p.node.Items(s.id, scope, kind) {
+		for _, id := range p.node.Reader.Items(s.id, scope, kind) {
 			lines = append(lines, fmt.Sprintf("%d:%.6s", kind, id))
 		}
 	}
-	for _, d := range p.node.Documents(s.id, scope) {
+	for _, d := range p.node.Reader.Documents(s.id, scope) {
 		lines = append(lines, fmt.Sprintf("heads%.6s/%t", d.Heads, d.Damaged))
 	}
 	slices.Sort(lines)

@@ -79,7 +79,7 @@ func TestTypingIsThinned(t *testing.T) {
 	}
 	d.converge(10 * time.Second)
 	d.restartAll()
-	if left := len(d.bert.node.History(d.id, y.last.entry.Resource)); left != len(ends)+1 {
+	if left := len(d.bert.node.Reader.History(d.id, y.last.entry.Resource)); left != len(ends)+1 {
 		t.Errorf("%d versions are left of %d spells", left, len(ends))
 	}
 	d.mustKeep(ends...)

@@ -110,7 +110,7 @@ func (p *peer) has(space authority.SpaceID, id item.ID) bool {
 	if p.paused {
 		return true
 	}
-	_, err := p.node.Item(space, id)
+	_, err := p.node.Reader.Item(space, id)
 	return err == nil
 }
 

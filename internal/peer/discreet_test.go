@@ -42,15 +42,15 @@ func TestNoNoteInASourcesSpaceEverHeldAnAddress(t *testing.T) {
 	check(p.Spaces.CreateWith(t.Context(), client.SpaceRequest{Name: "tips", Hosts: []string{host.Self.Card().String()}}, true))
 	root := catalog.RootOf(p.node.Spaces()[0])
 
-	epoch, err := p.node.Item(root.Space, p.node.Items(root.Space, root.ID, item.Epoch)[0])
+	epoch, err := p.node.Reader.Item(root.Space, p.node.Reader.Items(root.Space, root.ID, item.Epoch)[0])
 	check(nil, err)
 	sealed, err := seal.ParseEpoch(epoch.Sealed, 0)
 	check(nil, err)
 	secret, err := sealed.Open(seal.Domain{Purpose: seal.ForEpoch, Space: root.Space, Scope: root.ID}, p.device)
 	check(nil, err)
 	introductions := 0
-	for _, id := range p.node.Items(root.Space, root.ID, item.Note) {
-		it, err := p.node.Item(root.Space, id)
+	for _, id := range p.node.Reader.Items(root.Space, root.ID, item.Note) {
+		it, err := p.node.Reader.Item(root.Space, id)
 		check(nil, err)
 		opened, err := secret.OpenNote(it.Author, it.Sealed)
 		check(nil, err)

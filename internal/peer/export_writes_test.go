@@ -34,7 +34,7 @@ func (p *Peer) WriteLocked(doc client.Document) error {
 	version := item.Body{Kind: item.Version, Epoch: epoch.ID, Sealed: secret.Seal(nil, nil)}
 	rand.Read(version.Nonce[:])
 	if id, err := item.ParseID(doc.Version); err == nil {
-		parent, err := p.node.Item(in.Space, id)
+		parent, err := p.node.Reader.Item(in.Space, id)
 		if err != nil {
 			return err
 		}

@@ -107,7 +107,7 @@ func (s *space) load(ctx context.Context) (err error) {
 	}
 	id, planned := s.founding.Space(), s.plan.Spaces[s.id]
 	for _, t := range s.targets {
-		if err := errors.Join(t.node.AddRecords(records), t.node.Release(id)); err != nil {
+		if err := errors.Join(t.node.AddRecords(records), t.node.Cuts.Release(id)); err != nil {
 			return err
 		}
 	}

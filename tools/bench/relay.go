@@ -145,7 +145,7 @@ func (x *relayRun) write(ctx context.Context, writer *member, in vault.Scope, fi
 	if first < end {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		_, err = writer.node.Await(ctx, in.Space, last.Version, replicate.Saved)
+		_, err = writer.node.Writes.Await(ctx, in.Space, last.Version, replicate.Saved)
 	}
 	return err
 }

@@ -13,7 +13,7 @@ import (
 // heldCuts describes the records that are kept out of a space's graph until an admin accepts them.
 // It tries them on a copy of the graph, since each may build on the one before.
 func (s *Service) heldCuts(space authority.SpaceID) ([]schema.LateCut, error) {
-	cuts, held := []schema.LateCut{}, s.Node.HeldForReview(space)
+	cuts, held := []schema.LateCut{}, s.Node.Cuts.HeldForReview(space)
 	if level, _ := s.Catalog.LevelIn(catalog.RootOf(space)); len(held) == 0 || level != authority.Admin {
 		return cuts, nil
 	}
@@ -86,7 +86,7 @@ func (s *Service) admitHeld(space authority.SpaceID, id authority.RecordID) ([]*
 	if err != nil {
 		return nil, err
 	}
-	refusal := s.Node.Review(space, id, true)
+	refusal := s.Node.Cuts.Review(space, id, true)
 	added, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]*authority.Record, error) { return recordsSince(g, had), nil })
 	if refusal != nil && len(added) == 0 {
 		return nil, refusal

@@ -61,7 +61,7 @@ func (s *Service) ReviewLateCut(ctx context.Context, req schema.LateCutReview) (
 	case req.Accept:
 		return s.acceptLateCut(ctx, space, id, out, req.Waiting)
 	case cut.Held:
-		if err := s.Node.Review(space, id, false); err != nil {
+		if err := s.Node.Cuts.Review(space, id, false); err != nil {
 			return schema.ReviewedCut{}, err
 		}
 		return out, describe.DoneHere(s.Node.Sync(ctx))

@@ -31,13 +31,13 @@ type Keeper struct {
 func (k *Keeper) Update() (light bool) {
 	limit := k.Chosen()
 	if free, known := k.Free(); known {
-		room := k.Node.Budget().Held + free
+		room := k.Node.Budget.Status().Held + free
 		if room = max(1, room-min(reserve, room/reserveShare)); limit == 0 || room < limit {
 			limit = room
 		}
 	}
-	k.Node.SetBudget(limit)
-	return k.Node.Budget().Light
+	k.Node.Budget.SetLimit(limit)
+	return k.Node.Budget.Status().Light
 }
 
 // Run follows the room on the disk until the context ends.

@@ -25,8 +25,8 @@ func TestTheBudgetIsTheLesserOfTheSettingAndTheDisk(t *testing.T) {
 		{0, 9000 * mb, 8936 * mb}, {500 * mb, 100 * mb, 90 * mb}, {0, 0, 1},
 	} {
 		keeper := budget.Keeper{Node: node, Chosen: func() int64 { return c.chosen }, Free: func() (int64, bool) { return c.free, c.free != unknown }}
-		if keeper.Update(); node.Budget().Limit != c.want {
-			t.Errorf("%+v gives %d", c, node.Budget().Limit)
+		if keeper.Update(); node.Budget.Status().Limit != c.want {
+			t.Errorf("%+v gives %d", c, node.Budget.Status().Limit)
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (c *Catalog) DescribeScopes(space authority.SpaceID) []schema.Scope {
 
 // Deleted reports whether an owner has deleted a scope. It is then not listed, and its name is free.
 func (c *Catalog) Deleted(scope vault.Scope) bool {
-	return c.Node.WasErased(scope.Space, scope.ID, item.ResourceID{})
+	return c.Node.Eraser.WasErased(scope.Space, scope.ID, item.ResourceID{})
 }
 
 // DescribeScope describes one scope.

@@ -62,7 +62,7 @@ func (s *Service) describeLog(at locate.Document, log []vault.Revision, spells [
 			Version: r.Version.String(), Resource: resource, Scope: scope, Parents: describe.IDs(r.Parents),
 			Path: r.Path, Size: r.Size, Time: r.Written, Modified: r.Time, Author: author, AuthorName: names[author], Device: r.Author.String(),
 			Action: actionNames[r.Action], Typed: r.Typed, Spell: spells[i].String(),
-			State: describe.State(s.Node.State(at.Scope.Space, r.Version)), Deleted: r.Deleted,
+			State: describe.State(s.Node.Writes.State(at.Scope.Space, r.Version)), Deleted: r.Deleted,
 			Current: r.Version == current.Version && !current.Locked, SetAside: r.SetAside, Locked: r.Locked,
 			LeftBehind: slices.Contains(current.LeftBehind, r.Version),
 		})
@@ -94,7 +94,7 @@ func (s *Service) SetAside(scope string) ([]schema.Version, error) {
 			if !slices.Contains(s.Catalog.Lineage(in), top.ID) {
 				continue
 			}
-			for _, doc := range s.Node.Documents(in.Space, in.ID) {
+			for _, doc := range s.Node.Reader.Documents(in.Space, in.ID) {
 				waiting, err := s.toReview(in, doc, names)
 				if err != nil {
 					return nil, err

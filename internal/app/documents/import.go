@@ -71,7 +71,7 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 	if err := s.Progress.AwaitAll(ctx, in.Space, wait, versions, reached); err != nil {
 		out.State, out.Trouble = schema.Replicated, describe.Error(err).Message
 		for i, version := range versions {
-			reached(i, describe.State(s.Node.State(in.Space, version)))
+			reached(i, describe.State(s.Node.Writes.State(in.Space, version)))
 		}
 	}
 	slices.SortStableFunc(out.Documents, func(a, b schema.Written) int { return cmp.Compare(a.Path, b.Path) })

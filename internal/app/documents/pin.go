@@ -13,7 +13,7 @@ func (s *Service) Pin(ctx context.Context, req schema.PinRequest) (schema.Docume
 	if err != nil {
 		return schema.Document{}, err
 	}
-	if err := s.Node.Pin(at.Scope.Space, at.Resource, req.Pinned); err != nil {
+	if err := s.Node.Budget.Pin(at.Scope.Space, at.Resource, req.Pinned); err != nil {
 		return schema.Document{}, locate.About(req.Doc, err)
 	}
 	if err := s.Node.Sync(ctx); err != nil {

@@ -107,7 +107,7 @@ func (s *Service) Erase(ctx context.Context, req schema.EraseRequest) (schema.Er
 // erase destroys one version, or with the zero ID all.
 func (j *job) erase(at locate.Document, version item.ID) error {
 	var only []item.ID
-	history := j.Node.History(at.Scope.Space, at.Resource)
+	history := j.Node.Reader.History(at.Scope.Space, at.Resource)
 	if j.out.Documents, j.out.Versions = 1, len(history); version != (item.ID{}) {
 		only, j.out.Version = []item.ID{version}, version.String()
 		if len(history) > 1 {
@@ -192,15 +192,15 @@ func (j *job) deleteScope(top vault.Scope) error {
 		published = []vault.Scope{public}
 	}
 	for _, in := range published {
-		for _, doc := range j.Node.Documents(in.Space, in.ID) {
+		for _, doc := range j.Node.Reader.Documents(in.Space, in.ID) {
 			if err := j.erasePublic(locate.Document{Scope: in, Resource: doc.Resource}, item.ID{}, true); err != nil {
 				return err
 			}
 		}
 	}
 	for _, in := range slices.Backward(scopes) { // The top goes last, so that it can be named again after a crash.
-		for _, doc := range j.Node.Documents(in.Space, in.ID) {
-			j.out.Documents, j.out.Versions = j.out.Documents+1, j.out.Versions+len(j.Node.History(in.Space, doc.Resource))
+		for _, doc := range j.Node.Reader.Documents(in.Space, in.ID) {
+			j.out.Documents, j.out.Versions = j.out.Documents+1, j.out.Versions+len(j.Node.Reader.History(in.Space, doc.Resource))
 		}
 		if j.dryRun {
 			continue

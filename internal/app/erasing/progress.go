@@ -52,7 +52,7 @@ func (s *Service) await(ctx context.Context, erasures []made, patience time.Dura
 	defer cancel()
 	all := replicate.Progress{Confirmed: true}
 	for _, x := range erasures {
-		p, _ := s.Node.AwaitErasure(ctx, x.in.Space, x.in.ID, x.id, enough) // With its scope lost, it is unconfirmed.
+		p, _ := s.Node.Eraser.AwaitErasure(ctx, x.in.Space, x.in.ID, x.id, enough) // With its scope lost, it is unconfirmed.
 		p.Confirmed, p.Refused = p.Confirmed && all.Confirmed, p.Refused || all.Refused
 		p.Done, p.Waiting = union(all.Done, p.Done), union(all.Waiting, p.Waiting)
 		all = p
@@ -87,7 +87,7 @@ func (s *Service) List(text string) ([]schema.ListedErasure, error) {
 		return nil, err
 	}
 	list := []schema.ListedErasure{}
-	for _, p := range s.Node.Erasures(space) {
+	for _, p := range s.Node.Eraser.Erasures(space) {
 		list = append(list, schema.ListedErasure{
 			Scope: p.Scope.String(), ScopePath: s.Catalog.ScopePath(vault.Scope{Space: space, ID: p.Scope}), Erasure: s.describe(space, p),
 		})

@@ -213,9 +213,9 @@ func (w *Watch) describe(h *Happening) schema.Event {
 	}
 	switch {
 	case h.Kind == schema.EventErased:
-		event.Deleted = s.Node.WasErased(h.Scope.Space, h.Scope.ID, h.Resource)
+		event.Deleted = s.Node.Eraser.WasErased(h.Scope.Space, h.Scope.ID, h.Resource)
 	case h.Kind == schema.EventState && err == nil:
-		event.State = describe.State(s.Node.State(h.Scope.Space, entry.Version))
+		event.State = describe.State(s.Node.Writes.State(h.Scope.Space, entry.Version))
 	case h.Kind == schema.EventVersion && w.opts.Chunks:
 		if event.Chunks, err = w.addedChunks(h); err != nil {
 			event.Chunks, event.ChunksOmitted = nil, true

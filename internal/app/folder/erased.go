@@ -16,7 +16,7 @@ var errMadeFromErased = errors.New(madeFromErased)
 
 // fate returns what erasures have done to a file's version, and its nearest ancestor that is left.
 func (f *folder) fate(r *record) (replicate.Fate, item.ID) {
-	return f.node().Fate(f.scope.Space, f.scope.ID, r.Resource, r.Version)
+	return f.node().Eraser.Fate(f.scope.Space, f.scope.ID, r.Resource, r.Version)
 }
 
 // rebase deals with an upload whose record's version is gone, and reports whether there is nothing more to find out about it.
@@ -67,7 +67,7 @@ func (f *folder) scrub() error {
 		return nil
 	}
 	for _, r := range f.index.all(departed) {
-		if r.Resource != (item.ResourceID{}) && f.node().WasErased(f.scope.Space, f.scope.ID, r.Resource) {
+		if r.Resource != (item.ResourceID{}) && f.node().Eraser.WasErased(f.scope.Space, f.scope.ID, r.Resource) {
 			f.index.forget(r)
 		}
 	}

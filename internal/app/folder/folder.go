@@ -285,7 +285,7 @@ func (f *folder) emptyView() *view {
 func (f *folder) openView(m *mail) {
 	f.view = f.emptyView()
 	f.watcher = newWatcher(f.location, &f.inbox, &f.locks)
-	for _, doc := range f.node().Documents(f.scope.Space, f.scope.ID) {
+	for _, doc := range f.node().Reader.Documents(f.scope.Space, f.scope.ID) {
 		m.tell(doc.Resource)
 	}
 	f.inherited = set[item.ResourceID]{}
@@ -315,7 +315,7 @@ func (f *folder) checkCaughtUp() {
 	}
 	f.caughtUp = true
 	// The Node is ahead of its events.
-	for _, doc := range f.node().Documents(f.scope.Space, f.scope.ID) {
+	for _, doc := range f.node().Reader.Documents(f.scope.Space, f.scope.ID) {
 		if known := f.catalog.docs[doc.Resource]; known == nil || len(doc.Heads) != 1 || doc.Heads[0] != known.version {
 			f.written = append(f.written, doc.Resource)
 		}

@@ -146,7 +146,7 @@ func (f *folder) plan(resource item.ResourceID) (*removal, *download, error) {
 }
 
 func (f *folder) isSaved(version item.ID) bool {
-	return f.node().State(f.scope.Space, version) >= replicate.Saved
+	return f.node().Writes.State(f.scope.Space, version) >= replicate.Saved
 }
 
 // checkFooting reports whether a file may give way to another version, which
@@ -196,8 +196,8 @@ func (f *folder) sureAncestor(r *record) (ancestor item.ID) {
 }
 
 func (f *folder) isSetAside(resource item.ResourceID, version item.ID) bool {
-	doc, _ := f.node().Document(f.scope.Space, resource)
-	return doc.SetAside > 0 && slices.ContainsFunc(f.node().History(f.scope.Space, resource), func(r replicate.Revision) bool {
+	doc, _ := f.node().Reader.Document(f.scope.Space, resource)
+	return doc.SetAside > 0 && slices.ContainsFunc(f.node().Reader.History(f.scope.Space, resource), func(r replicate.Revision) bool {
 		return r.ID == version && r.SetAside
 	})
 }

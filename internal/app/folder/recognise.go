@@ -54,7 +54,7 @@ func (f *folder) recognise(u *upload) {
 // of known does not count, since going back to an earlier text is an edit.
 func (f *folder) findVersion(resource item.ResourceID, known item.ID, file snapshot, limit int) item.ID {
 	past, tried := set[item.ID]{known: {}}, 0
-	for _, revision := range slices.Backward(f.node().History(f.scope.Space, resource)) {
+	for _, revision := range slices.Backward(f.node().Reader.History(f.scope.Space, resource)) {
 		if past.has(revision.ID) {
 			for _, parent := range revision.Parents {
 				past.add(parent)
@@ -94,7 +94,7 @@ func (f *folder) findBase(u *upload) item.ID {
 	}
 	var later []item.ID
 	descends := set[item.ID]{u.was.Version: {}}
-	for _, revision := range f.node().History(f.scope.Space, u.was.Resource) {
+	for _, revision := range f.node().Reader.History(f.scope.Space, u.was.Resource) {
 		if !revision.SetAside && slices.ContainsFunc(revision.Parents, descends.has) {
 			descends.add(revision.ID)
 			later = append(later, revision.ID)

@@ -146,7 +146,7 @@ func (f *folder) findUndoing(u *upload) *undoing {
 	}
 	var undone undoing
 	past := set[item.ID]{u.was.Version: {}}
-	for _, revision := range slices.Backward(f.node().History(f.scope.Space, u.was.Resource)) {
+	for _, revision := range slices.Backward(f.node().Reader.History(f.scope.Space, u.was.Resource)) {
 		if !past.has(revision.ID) {
 			continue
 		}
@@ -170,7 +170,7 @@ func (f *folder) findUndoing(u *upload) *undoing {
 
 // loadFormerPaths finds the documents that have ever had each path.
 func (f *folder) loadFormerPaths() {
-	docs := f.node().Documents(f.scope.Space, f.scope.ID)
+	docs := f.node().Reader.Documents(f.scope.Space, f.scope.ID)
 	paths := make([]set[key], len(docs))
 	await.Range(len(docs), workers, func(i int) {
 		paths[i] = set[key]{}

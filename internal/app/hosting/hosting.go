@@ -220,7 +220,7 @@ func (s *Service) Abandon(ctx context.Context, req schema.AbandonRequest) ([]sch
 	if _, err := s.dismiss(space, gone...); describe.Failed(err) {
 		return nil, err
 	}
-	return s.hostsAfter(space, describe.DoneHere(cmp.Or(s.Node.Override(space, key), s.Node.Sync(ctx))))
+	return s.hostsAfter(space, describe.DoneHere(cmp.Or(s.Node.Cuts.Override(space, key), s.Node.Sync(ctx))))
 }
 
 // resolveHost reads the card, contact name, address, or start of the ID of one of a space's hosts or relays,
@@ -331,5 +331,5 @@ func (s *Service) Release(_ context.Context, req schema.ReleaseRequest) error {
 	if s.Role != mesh.RoleCommunity { // or a stolen device could serve without a lease
 		return schema.Errorf(schema.CodeInvalid, "this is for a host's operator").WithHint("an owner can run `harborline host abandon`, which says what it gives up")
 	}
-	return s.Node.Release(space)
+	return s.Node.Cuts.Release(space)
 }

@@ -47,7 +47,7 @@ func (f *Finder) Find(doc schema.Doc) (at Document, err error) {
 	}
 	if doc.Resource != "" {
 		at.Resource, err = input.ParseID[item.ResourceID]("resource ID", doc.Resource)
-		if err == nil && f.Node.WasErased(at.Scope.Space, at.Scope.ID, at.Resource) {
+		if err == nil && f.Node.Eraser.WasErased(at.Scope.Space, at.Scope.ID, at.Resource) {
 			err = &schema.Error{Code: schema.CodeNotFound, Message: "the document has been erased", Erased: true}
 		}
 		return at, err
@@ -125,7 +125,7 @@ func (f *Finder) Version(at Document, text string) (item.ID, error) {
 		return id, nil
 	}
 	var ids []item.ID
-	for _, revision := range f.Node.History(at.Scope.Space, at.Resource) {
+	for _, revision := range f.Node.Reader.History(at.Scope.Space, at.Resource) {
 		ids = append(ids, revision.ID)
 	}
 	switch ids = input.WithPrefix(ids, text); len(ids) {
@@ -166,7 +166,7 @@ func (f *Finder) FindVersion(doc schema.Doc, version string) (Document, item.ID,
 // OwnerOf returns at, unless the version is of a deleted document that had the same path.
 func (f *Finder) OwnerOf(at Document, doc schema.Doc, version string) Document {
 	if id, err := item.ParseID(version); err == nil && doc.Resource == "" {
-		if it, err := f.Node.Item(at.Scope.Space, id); err == nil && slices.Contains(f.Vault.Namesakes(at.Scope, doc.Path), it.Resource) {
+		if it, err := f.Node.Reader.Item(at.Scope.Space, id); err == nil && slices.Contains(f.Vault.Namesakes(at.Scope, doc.Path), it.Resource) {
 			at.Resource = it.Resource
 		}
 	}
@@ -203,7 +203,7 @@ func (f *Finder) DescribeDocument(entry vault.Entry, authorOf func(identity.Devi
 	doc := schema.Document{
 		Path: entry.Path, Resource: entry.Resource.String(), Version: entry.Version.String(), Size: entry.Size,
 		Scope: entry.Scope.ID.String(), Time: entry.Time, Written: entry.Written, Author: authorOf(entry.Author),
-		State: describe.State(f.Node.State(entry.Scope.Space, entry.Version)), Deleted: entry.Deleted,
+		State: describe.State(f.Node.Writes.State(entry.Scope.Space, entry.Version)), Deleted: entry.Deleted,
 		Executable: entry.Mode&0o100 != 0, SetAside: entry.SetAside, Damaged: entry.Damaged,
 		Moved: entry.Action == document.MovedAway, OnlineOnly: !f.Vault.AvailableOffline(entry), Pinned: entry.Pinned,
 	}

@@ -18,7 +18,7 @@ func (s *Service) Sync(ctx context.Context) error { return s.Node.Sync(ctx) }
 
 // Blobs lists the blobs that the peer holds, in order.
 func (s *Service) Blobs() (blobs []item.BlobID, err error) {
-	err = s.Node.Blobs(func(blob item.BlobID) { blobs = append(blobs, blob) })
+	err = s.Node.Reader.Blobs(func(blob item.BlobID) { blobs = append(blobs, blob) })
 	return codec.SortIDs(blobs), err
 }
 

@@ -52,7 +52,7 @@ func (t *Tracker) AwaitAll(ctx context.Context, space authority.SpaceID, w wait,
 	bounded, cancel := t.Life.Bound(ctx, cmp.Or(w.opts.Timeout, schema.DefaultTimeout))
 	defer cancel()
 	for i, version := range versions {
-		state, err := t.Node.Await(bounded, space, version, w.state)
+		state, err := t.Node.Writes.Await(bounded, space, version, w.state)
 		if err != nil && (bounded.Err() == nil || ctx.Err() != nil) {
 			return err
 		}
@@ -61,7 +61,7 @@ func (t *Tracker) AwaitAll(ctx context.Context, space authority.SpaceID, w wait,
 			if err := t.Node.Sync(ctx); err != nil {
 				return err
 			}
-			state = t.Node.State(space, version)
+			state = t.Node.Writes.State(space, version)
 		}
 		reached(i, describe.State(state))
 	}
@@ -73,7 +73,7 @@ func (t *Tracker) Finish(ctx context.Context, w wait, entry vault.Entry) (schema
 	out := describe.Written(entry)
 	if err := t.AwaitAll(ctx, entry.Scope.Space, w, []item.ID{entry.Version}, func(_ int, s schema.State) { out.State = s }); err != nil {
 		// The version has been made and may yet spread, so to report a failure would be false.
-		out.State, out.Trouble = describe.State(t.Node.State(entry.Scope.Space, entry.Version)), describe.Error(err).Message
+		out.State, out.Trouble = describe.State(t.Node.Writes.State(entry.Scope.Space, entry.Version)), describe.Error(err).Message
 	}
 	t.Counters.ObserveWrite(out.State, time.Since(w.started))
 	return out, w.opts.Explain(out.State, out.Trouble)
@@ -93,7 +93,7 @@ func (t *Tracker) Await(ctx context.Context, scope, version string, opts schema.
 	if err != nil {
 		return "", err
 	}
-	if _, err := t.Node.Item(in.Space, id); err != nil {
+	if _, err := t.Node.Reader.Item(in.Space, id); err != nil {
 		return "", err
 	}
 	if err := t.AwaitAll(ctx, in.Space, w, []item.ID{id}, func(_ int, s schema.State) { state = s }); err != nil {

@@ -101,7 +101,7 @@ func (r Register) copyOf(doc Doc, moves int, trusting bool) (vault.Entry, bool) 
 // find looks for a document in all spaces, the likely one first. A note names no space, since its readers may not know of it.
 func (r Register) find(resource item.ResourceID, likely authority.SpaceID) (Doc, bool) {
 	for _, space := range append([]authority.SpaceID{likely}, r.Node.Spaces()...) {
-		if doc, ok := r.Node.Document(space, resource); ok {
+		if doc, ok := r.Node.Reader.Document(space, resource); ok {
 			return Doc{vault.Scope{Space: space, ID: doc.Scope}, resource}, true
 		}
 	}
@@ -109,7 +109,7 @@ func (r Register) find(resource item.ResourceID, likely authority.SpaceID) (Doc,
 }
 
 func (r Register) wrote(device identity.DeviceID, doc Doc) bool {
-	return slices.ContainsFunc(r.Node.History(doc.Scope.Space, doc.Resource), func(v replicate.Revision) bool {
+	return slices.ContainsFunc(r.Node.Reader.History(doc.Scope.Space, doc.Resource), func(v replicate.Revision) bool {
 		return v.Author == device && !v.SetAside
 	})
 }

@@ -216,7 +216,7 @@ func (s *Service) describePublication(entry vault.Entry) schema.Publication {
 	return schema.Publication{
 		Link:     links.Public{Resource: entry.Resource, Hosts: s.Reach.HostsLink(space).Hosts}.String(),
 		Resource: entry.Resource.String(), Version: entry.Version.String(), Scope: entry.Scope.ID.String(),
-		Path: entry.Path, Size: entry.Size, State: describe.State(s.Node.State(space, entry.Version)),
+		Path: entry.Path, Size: entry.Size, State: describe.State(s.Node.Writes.State(space, entry.Version)),
 	}
 }
 
@@ -232,7 +232,7 @@ func (s *Service) List(space string) ([]schema.Publication, error) {
 	}
 	list := []schema.Publication{}
 	for _, space := range spaces {
-		if len(s.Node.Documents(space, space.Public())) == 0 {
+		if len(s.Node.Reader.Documents(space, space.Public())) == 0 {
 			continue
 		}
 		listing, err := s.Vault.List(publication.ScopeOf(space))

@@ -34,7 +34,7 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 		written, err = s.Remove(ctx, schema.Doc{Scope: public.Scope.ID.String(), Resource: public.Resource.String()}, opts)
 	}
 	if err = s.ConfirmTakedown(ctx, written.Takedown, opts, err); public.Deleted {
-		written.State = describe.State(s.Node.State(public.Scope.Space, public.Version))
+		written.State = describe.State(s.Node.Writes.State(public.Scope.Space, public.Version))
 	}
 	if schema.CodeOf(err) == schema.CodeTimeout {
 		err = nil
@@ -59,7 +59,7 @@ func (s *Service) ConfirmTakedown(ctx context.Context, takedown *schema.Takedown
 		}
 		ctx, cancel := s.Life.Bound(ctx, patience)
 		defer cancel()
-		reached, _ := s.Node.AwaitItemConfirmed(ctx, public.Scope.Space, public.Version) // a failure leaves it unconfirmed
+		reached, _ := s.Node.Cuts.AwaitItemConfirmed(ctx, public.Scope.Space, public.Version) // a failure leaves it unconfirmed
 		takedown.Withdrawn, takedown.Confirmed = true, reached.Confirmed
 	}
 	return cmp.Or(takedown.Check(opts.Wait), err)

@@ -25,7 +25,7 @@ func (l *Ledger) ConfirmRecords(ctx context.Context, in vault.Scope, w schema.Wa
 		ids[i] = record.ID()
 	}
 	return l.confirm(ctx, in, w, func(ctx context.Context) (replicate.Confirmation, error) {
-		reached, err := l.Node.AwaitConfirmed(ctx, in.Space, ids...)
+		reached, err := l.Node.Cuts.AwaitConfirmed(ctx, in.Space, ids...)
 		// A host has a say until its own dismissal is confirmed.
 		reached.Hosts += l.DismissedBy(in.Space, slices.Concat(records, l.PendingIn(in.Space)))
 		return reached, err

@@ -78,7 +78,7 @@ func (s *Service) Sweep(ctx context.Context, now time.Time) (failed error) {
 
 func (s *Service) sweep(ctx context.Context, in vault.Scope, policy vault.Retention, settled map[item.ResourceID]standing) error {
 	_, failed := s.Vault.CollectParts(ctx, in)
-	for _, doc := range s.Node.Documents(in.Space, in.ID) {
+	for _, doc := range s.Node.Reader.Documents(in.Space, in.ID) {
 		if len(doc.Heads) == 0 || doc.Partial || doc.Versions == 1 || doc.Versions <= vault.LeastThinned && policy.KeepFor == 0 {
 			continue
 		}

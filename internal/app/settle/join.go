@@ -40,7 +40,7 @@ type sum [sha256.Size]byte
 
 func (s Settler) joiner(ctx context.Context, in vault.Scope, resource item.ResourceID) *joiner {
 	j := &joiner{Settler: s, ctx: ctx, scope: in, resource: resource, history: merge.History{Parents: map[string][]string{}}, sums: map[item.ID]sum{}}
-	for i, revision := range s.Node.History(in.Space, resource) {
+	for i, revision := range s.Node.Reader.History(in.Space, resource) {
 		if j.history.Parents[string(revision.ID[:])] = labels(revision.Parents); i == 0 {
 			j.oldest = revision.ID
 		}

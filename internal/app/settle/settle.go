@@ -31,7 +31,7 @@ type Settler struct {
 
 // Heads returns the concurrent versions of a document that one [Settler.Join] takes.
 func (s Settler) Heads(in vault.Scope, resource item.ResourceID) []item.ID {
-	found, _ := s.Node.Document(in.Space, resource)
+	found, _ := s.Node.Reader.Document(in.Space, resource)
 	return found.Heads[:min(len(found.Heads), MaxHeads)]
 }
 

@@ -117,7 +117,7 @@ func (w *Watcher) takeDue() (due map[subject]*watched, more bool) {
 
 func (w *Watcher) visit(ctx context.Context, about subject, state watched) {
 	if about.resource == (item.ResourceID{}) {
-		for _, doc := range w.Node.Documents(about.scope.Space, about.scope.ID) {
+		for _, doc := range w.Node.Reader.Documents(about.scope.Space, about.scope.ID) {
 			if len(doc.Heads) > 1 {
 				w.visit(ctx, subject{about.scope, doc.Resource}, state)
 			}

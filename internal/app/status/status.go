@@ -73,7 +73,7 @@ func (r *Reporter) Report(ctx context.Context) schema.Status {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Space, b.Space))
 	})
 	out.Problems = r.Devices.RetirementProblems()
-	if b := r.Node.Budget(); b.Light {
+	if b := r.Node.Budget.Status(); b.Light {
 		out.Light = &schema.Light{Budget: b.Limit, Held: b.Held, Whole: b.Whole}
 	}
 	if problem := r.Reach.VersionProblem(); problem != nil {

@@ -51,7 +51,7 @@ func Load(settler settle.Settler, in vault.Scope, resource item.ResourceID, now 
 	if s.Current, err = settler.Vault.Stat(in, resource, item.ID{}); err != nil {
 		return nil, err
 	}
-	history := settler.Node.History(in.Space, resource)
+	history := settler.Node.Reader.History(in.Space, resource)
 	s.versions, s.byID = make([]*version, len(history)), make(map[item.ID]*version, len(history))
 	for i, revision := range history {
 		v := &version{id: revision.ID, index: i}
@@ -181,7 +181,7 @@ func (s *Story) beginsAfresh(v *version) (bool, error) {
 // underNewKey reports whether none of a version's parents is sealed under its key.
 func (s *Story) underNewKey(v *version) bool {
 	epochOf := func(v *version) item.ID {
-		it, err := s.settler.Node.Item(s.Current.Scope.Space, v.id)
+		it, err := s.settler.Node.Reader.Item(s.Current.Scope.Space, v.id)
 		if err != nil {
 			return item.ID{}
 		}

@@ -47,7 +47,7 @@ func BenchmarkCommit(b *testing.B) {
 	for round := 1; b.Loop(); round++ {
 		e = ok(r.owner.Commit(b.Context(), r.root, Write{Resource: e.Resource}, tenChunks(round, data)))
 	}
-	it := ok(r.owner.node.Item(r.root.Space, e.Version))
+	it := ok(r.owner.node.Reader.Item(r.root.Space, e.Version))
 	b.ReportMetric(float64(len(it.Raw)+it.PayloadSize()-4*len(data)), "overhead-bytes")
 }
 
@@ -58,7 +58,7 @@ func BenchmarkDeliver(b *testing.B) {
 	var events []replicate.Event
 	for round := range 2 * maxRecentItems {
 		e = ok(r.owner.Commit(b.Context(), r.root, Write{Resource: e.Resource}, tenChunks(round+1, noise(1, 1500))))
-		it, payload, err := r.owner.node.Load(r.root.Space, e.Version)
+		it, payload, err := r.owner.node.Reader.Load(r.root.Space, e.Version)
 		r.check(err)
 		events = append(events, replicate.Event{Kind: replicate.ItemAdded, Item: it, Blobs: payload})
 	}
@@ -139,7 +139,7 @@ func BenchmarkWriteAfterRevocation(b *testing.B) {
 		o.grantCard(card, r.root, authority.Read)
 	}
 	save := func() {
-		ok(o.node.Await(b.Context(), r.root.Space, o.put(r.root, "a", "text").Version, replicate.Saved))
+		ok(o.node.Writes.Await(b.Context(), r.root.Space, o.put(r.root, "a", "text").Version, replicate.Saved))
 	}
 	envelopes := readers
 	fanOut := func() {

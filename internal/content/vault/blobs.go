@@ -15,7 +15,7 @@ func (b blobs) Blob(ref *document.Ref) ([]byte, error) {
 	if it, payload := b.s.v.recent.get(ref.Item); it != nil {
 		return b.slice(it, payload, ref)
 	}
-	return b.s.v.node.Blob(b.s.Space, b.resource, ref.Item, int(ref.Index))
+	return b.s.v.node.Reader.Blob(b.s.Space, b.resource, ref.Item, int(ref.Index))
 }
 
 // slice never yields another resource's blob, whatever a manifest says.
@@ -45,7 +45,7 @@ func (r *runs) Blob(ref *document.Ref) ([]byte, error) {
 		it, payload := r.s.v.recent.get(ref.Item)
 		if it == nil && inRun {
 			// On failure the one blob may still be sound.
-			if loaded, all, err := r.s.v.node.Load(r.s.Space, ref.Item); err == nil {
+			if loaded, all, err := r.s.v.node.Reader.Load(r.s.Space, ref.Item); err == nil {
 				it, payload = loaded, all
 			}
 		}

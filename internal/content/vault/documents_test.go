@@ -26,7 +26,7 @@ func TestWriteIsSavedDeliveredAndHiddenFromTheHost(t *testing.T) {
 		reader := r.hire(authority.Read)
 		when := time.Unix(1700000000, 5)
 		e := ok(r.owner.Put(t.Context(), r.root, Write{Path: "leaks/ledger.md", Mode: 0o750, Time: when}, strings.NewReader("the minister knew")))
-		if state := ok(r.owner.node.Await(t.Context(), r.root.Space, e.Version, replicate.Saved)); state < replicate.Saved {
+		if state := ok(r.owner.node.Writes.Await(t.Context(), r.root.Space, e.Version, replicate.Saved)); state < replicate.Saved {
 			t.Fatal(state)
 		}
 		ok(r.owner.SetNote(r.root, "name", []byte("Investigations")))
@@ -301,7 +301,7 @@ func TestUnreadableVersionHidesNothing(t *testing.T) {
 		vandal := r.hire(authority.Write)
 		good := r.owner.put(r.root, "a", "text")
 		r.settle()
-		parent := ok(vandal.node.Item(r.root.Space, good.Version))
+		parent := ok(vandal.node.Reader.Item(r.root.Space, good.Version))
 		vandal.forge(r.root, item.Version, func(b *item.Body) {
 			b.Nonce, b.Epoch, b.Parents, b.Sealed = parent.Nonce, parent.Epoch, []item.ID{parent.ID}, noise(3, 200)
 		})

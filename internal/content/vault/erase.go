@@ -31,7 +31,7 @@ func (v *Vault) EraseDocument(ctx context.Context, in Scope, resource item.Resou
 		if err := x.check(revisionIDs(x.history)); err != nil {
 			return err
 		}
-		return x.erase(item.Listed, revisionIDs(x.history), v.node.Carriers(in.Space, resource))
+		return x.erase(item.Listed, revisionIDs(x.history), v.node.Eraser.Carriers(in.Space, resource))
 	})
 }
 
@@ -79,8 +79,8 @@ func (v *Vault) erasing(ctx context.Context, in Scope, resource item.ResourceID,
 	if err := e.take(turn{scope: e.s, resource: resource}); err != nil {
 		return nil, err
 	}
-	x := &eraser{salvager: salvager{s: e.s, resource: resource}, history: v.node.History(in.Space, resource), used: map[item.Origin]bool{}}
-	items := append(revisionIDs(x.history[:min(1, len(x.history))]), v.node.Carriers(in.Space, resource)...)
+	x := &eraser{salvager: salvager{s: e.s, resource: resource}, history: v.node.Reader.History(in.Space, resource), used: map[item.Origin]bool{}}
+	items := append(revisionIDs(x.history[:min(1, len(x.history))]), v.node.Eraser.Carriers(in.Space, resource)...)
 	if len(items) == 0 {
 		return nil, ErrNotFound
 	}
@@ -115,7 +115,7 @@ func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
 		}
 	}
 	var carriers []item.ID
-	for _, id := range x.s.v.node.Carriers(x.s.Space, x.resource) {
+	for _, id := range x.s.v.node.Eraser.Carriers(x.s.Space, x.resource) {
 		it, err := x.s.anyItem(id)
 		if err != nil {
 			return err
@@ -154,11 +154,11 @@ func (x *eraser) check(targets []item.ID) error {
 	if err != nil {
 		return err
 	}
-	return x.s.v.node.MayErase(stamp, order)
+	return x.s.v.node.Eraser.MayErase(stamp, order)
 }
 
 func (x *eraser) outline(extent item.Extent, targets []item.ID) (item.Order, error) {
-	order, err := x.s.v.node.Outline(x.s.Space, x.resource, targets)
+	order, err := x.s.v.node.Eraser.Outline(x.s.Space, x.resource, targets)
 	order.Extent, order.Nonce = extent, x.nonce
 	return order, err
 }
@@ -223,7 +223,7 @@ func (s *scope) publishOrder(order item.Order, salvage []item.ID) (item.ID, erro
 		if len(order.Targets) > 0 { // It has been checked. What has come since is for the hosts to judge.
 			return nil
 		}
-		return s.v.node.MayErase(body.Stamp, order)
+		return s.v.node.Eraser.MayErase(body.Stamp, order)
 	})
 	if err != nil {
 		return item.ID{}, err

@@ -12,7 +12,7 @@ import (
 // export writes the latest unsaved version of each document in a lost scope as
 // a file, because nobody else may ever accept it.
 func (v *Vault) export(id Scope) {
-	unsaved := v.node.Unsaved(id.Space, id.ID)
+	unsaved := v.node.Writes.Unsaved(id.Space, id.ID)
 	s := find(v.loaded(id.Space), id.ID)
 	if s == nil {
 		s = v.newScope(id)

@@ -20,7 +20,7 @@ func (v *Vault) NeedsHorizon(in Scope, history bool) bool {
 	if err != nil || s.public {
 		return false
 	} else if !history {
-		return len(v.node.Documents(in.Space, in.ID)) > 0
+		return len(v.node.Reader.Documents(in.Space, in.ID)) > 0
 	}
 	t := newStocktake(s)
 	latest := t.latest
@@ -36,7 +36,7 @@ func (v *Vault) NeedsHorizon(in Scope, history bool) bool {
 		}
 	})
 	return slices.ContainsFunc(gone, func(resource item.ResourceID) bool {
-		doc, _ := v.node.Document(in.Space, resource)
+		doc, _ := v.node.Reader.Document(in.Space, resource)
 		if len(latest) > 0 && t.hides(doc) {
 			return false
 		}
@@ -50,7 +50,7 @@ func (t *stocktake) hides(doc replicate.Document) bool {
 	return !slices.ContainsFunc(doc.Heads, func(head item.ID) bool {
 		it, err := t.anyItem(head)
 		return err != nil || !t.isBehind(it.Epoch) || !t.listed(head, seal.MessageKey{})
-	}) && !slices.ContainsFunc(t.v.node.History(t.Space, doc.Resource), func(r replicate.Revision) bool { return t.hasKey(r.ID) })
+	}) && !slices.ContainsFunc(t.v.node.Reader.History(t.Space, doc.Resource), func(r replicate.Revision) bool { return t.hasKey(r.ID) })
 }
 
 // TakeInventory follows a horizon that this device has just drawn. It lists the keys
@@ -118,7 +118,7 @@ func (s *scope) lateArrival(it *item.Item) {
 // horizonsAdded notes whether this device has writes that a new horizon's inventory cannot know of.
 func (s *scope) horizonsAdded(records []*authority.Record) {
 	if slices.ContainsFunc(records, func(r *authority.Record) bool { return r.Kind() == authority.KindHorizon && r.Scope() == s.ID }) &&
-		len(s.v.node.Unsaved(s.Space, s.ID)) > 0 {
+		len(s.v.node.Writes.Unsaved(s.Space, s.ID)) > 0 {
 		s.owesTopUp.Store(true)
 	}
 }
@@ -210,7 +210,7 @@ func (t *stocktake) document(doc replicate.Document) {
 	for _, head := range doc.Heads {
 		t.disclose(current, head)
 	}
-	if doc.SetAside == 0 && !slices.ContainsFunc(t.v.node.History(t.Space, doc.Resource), t.unlisted) {
+	if doc.SetAside == 0 && !slices.ContainsFunc(t.v.node.Reader.History(t.Space, doc.Resource), t.unlisted) {
 		return
 	}
 	log, _ := t.v.Log(t.Scope, doc.Resource) // with none there is nothing more to list
@@ -233,7 +233,7 @@ func (s *scope) takeStock(ctx context.Context, horizon authority.RecordID) error
 	if len(t.latest) == 0 || slices.ContainsFunc(t.latest, func(h *authority.Record) bool { return h.ID() != horizon && !s.hasWholeInventory(h) }) {
 		return ErrNewHorizon
 	}
-	for _, doc := range s.v.node.Documents(s.Space, s.ID) {
+	for _, doc := range s.v.node.Reader.Documents(s.Space, s.ID) {
 		if t.document(doc); ctx.Err() != nil {
 			return ctx.Err()
 		}

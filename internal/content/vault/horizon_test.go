@@ -41,16 +41,16 @@ func (r *newsroom) toWrite() authority.Terms {
 func (m *member) cannotOpen(versions ...Entry) {
 	r := m.room
 	r.t.Helper()
-	m.node.NeedKeys(r.root.Space, r.root.ID, m.node.Items(r.root.Space, r.root.ID, item.Epoch))
+	m.node.NeedKeys(r.root.Space, r.root.ID, m.node.Reader.Items(r.root.Space, r.root.ID, item.Epoch))
 	r.settle()
 	m.restart()
 	r.settle()
 	s := ok(m.scope(r.root))
 	var keys []seal.Opener
-	for _, id := range m.node.Items(r.root.Space, r.root.ID, item.Epoch) {
+	for _, id := range m.node.Reader.Items(r.root.Space, r.root.ID, item.Epoch) {
 		if secret, err := s.secret(id); err == nil {
 			keys = append(keys, secret)
-		} else if n := len(r.host.node.Envelopes(r.root.Space, id, m.me)); n > 0 {
+		} else if n := len(r.host.node.Reader.Envelopes(r.root.Space, id, m.me)); n > 0 {
 			r.t.Errorf("the host has %d envelopes of a closed epoch for the device", n)
 		}
 	}
@@ -62,7 +62,7 @@ func (m *member) cannotOpen(versions ...Entry) {
 		}
 	})
 	for _, e := range versions {
-		it := ok(m.node.Item(r.root.Space, e.Version))
+		it := ok(m.node.Reader.Item(r.root.Space, e.Version))
 		for _, key := range keys {
 			if _, err := document.Open(it, key); err == nil {
 				r.t.Errorf("a version of %s opens", e.Path)

@@ -61,7 +61,7 @@ func (s *scope) withInventory(fn func(*inventory)) {
 	defer x.mu.Unlock()
 	if x.read == nil {
 		x.read, x.listings, x.drawn = map[item.ID]bool{}, map[item.ID][]listing{}, map[drawing]*drawnPages{}
-		for _, id := range s.v.node.Items(s.Space, s.ID, item.Note) {
+		for _, id := range s.v.node.Reader.Items(s.Space, s.ID, item.Note) {
 			if it, err := s.item(item.Note, id); err == nil {
 				if page, err := s.openPage(it); err == nil {
 					x.add(it, page)
@@ -144,7 +144,7 @@ func (s *scope) pageAdded(it *item.Item, page seal.Inventory) {
 			s.noteAdded(listed)
 		case item.Version:
 			s.touch(listed.Resource)
-			if doc, _ := s.v.node.Document(s.Space, listed.Resource); slices.Contains(doc.Heads, listed.ID) {
+			if doc, _ := s.v.node.Reader.Document(s.Space, listed.Resource); slices.Contains(doc.Heads, listed.ID) {
 				s.announceClosed(listed)
 			}
 		}
@@ -165,7 +165,7 @@ func (s *scope) announceClosed(it *item.Item) {
 func (s *scope) askForListings() {
 	var epochs []item.ID
 	for _, resource := range s.lockedDocuments() {
-		doc, _ := s.v.node.Document(s.Space, resource)
+		doc, _ := s.v.node.Reader.Document(s.Space, resource)
 		for _, head := range doc.Heads {
 			if it, err := s.item(item.Version, head); err == nil && s.isClosed(it.Epoch) && !slices.Contains(epochs, it.Epoch) {
 				epochs = append(epochs, it.Epoch)

@@ -102,7 +102,7 @@ func (s *scope) loadKeys() {
 	k := &s.keys
 	k.epochs = map[item.ID]*epoch{}
 	var all []*epoch
-	for _, id := range s.v.node.Items(s.Space, s.ID, item.Epoch) {
+	for _, id := range s.v.node.Reader.Items(s.Space, s.ID, item.Epoch) {
 		if it, err := s.item(item.Epoch, id); err == nil {
 			if e := k.register(it); e != nil {
 				all = append(all, e)
@@ -233,7 +233,7 @@ func (s *scope) tryEnvelopes(e *epoch) {
 	if e.secret != nil {
 		return
 	}
-	ids := s.v.node.Envelopes(s.Space, e.id, s.v.me)
+	ids := s.v.node.Reader.Envelopes(s.Space, e.id, s.v.me)
 	for _, id := range ids[min(e.tried, len(ids)):] {
 		e.tried++
 		if envelope, err := s.item(item.Envelope, id); err == nil {

@@ -23,11 +23,11 @@ func TestOldKeysDoNotOpenWhatFollowsARevocation(t *testing.T) {
 		r.settle()
 		r.owner.revoke(leaver, r.root)
 		r.settle()
-		after := ok(writer.node.Item(r.root.Space, writer.put(r.root, "after", "new").Version))
+		after := ok(writer.node.Reader.Item(r.root.Space, writer.put(r.root, "after", "new").Version))
 		if _, err := document.Open(after, oldKey); err == nil {
 			t.Error("the old key opens a later version")
 		}
-		epoch := ok(writer.node.Item(r.root.Space, after.Epoch))
+		epoch := ok(writer.node.Reader.Item(r.root.Space, after.Epoch))
 		if epoch.Author != r.owner.me || writer.count(r.root, item.Epoch) != 2 {
 			t.Error("the writer did not use the revoker's epoch")
 		}
@@ -164,7 +164,7 @@ func TestBadEpochsAndEnvelopesLockNobodyOut(t *testing.T) {
 
 		r.owner.grantCard(newcomer.device.Card(), r.root, authority.Read)
 		r.settle()
-		for _, id := range vandal.node.Items(r.root.Space, r.root.ID, item.Epoch) {
+		for _, id := range vandal.node.Reader.Items(r.root.Space, r.root.ID, item.Epoch) {
 			vandal.forge(r.root, item.Envelope, func(b *item.Body) { b.Epoch, b.To, b.Sealed = id, newcomer.me, noise(1, seal.EnvelopeSize) })
 		}
 		newcomer.join()
@@ -204,7 +204,7 @@ func TestLargeScopeGetsEnvelopesAfterTheWrite(t *testing.T) {
 		reader.setOffline(false)
 		r.settle()
 		reader.expect(r.root, "a", "text")
-		epoch := ok(reader.node.Item(r.root.Space, reader.epochOf(e)))
+		epoch := ok(reader.node.Reader.Item(r.root.Space, reader.epochOf(e)))
 		if all, own := r.host.count(r.root, item.Envelope), reader.count(r.root, item.Envelope); all != crowd+1 || own != 1 || len(epoch.Raw) > 1024 {
 			t.Errorf("%d envelopes in all; a reader fetched %d and an epoch of %d bytes", all, own, len(epoch.Raw))
 		}

@@ -122,16 +122,16 @@ func (v *Vault) Successor(moved Entry) (Entry, bool) {
 
 func (v *Vault) successor(moved Entry) (Entry, bool) {
 	for _, space := range v.node.Spaces() {
-		doc, held := v.node.Document(space, moved.Successor)
+		doc, held := v.node.Reader.Document(space, moved.Successor)
 		if !held {
 			continue
 		}
 		in := Scope{space, doc.Scope}
 		next, err := v.Stat(in, doc.Resource, item.ID{})
 		// Any writer can name any resource. In another scope it counts only if one of the document's own writers began it.
-		there := v.node.History(space, doc.Resource)
+		there := v.node.Reader.History(space, doc.Resource)
 		return next, err == nil && len(there) > 0 && (in == moved.Scope ||
-			slices.ContainsFunc(v.node.History(moved.Scope.Space, moved.Resource), func(r replicate.Revision) bool { return r.Author == there[0].Author }))
+			slices.ContainsFunc(v.node.Reader.History(moved.Scope.Space, moved.Resource), func(r replicate.Revision) bool { return r.Author == there[0].Author }))
 	}
 	return Entry{}, false
 }

@@ -121,7 +121,7 @@ func (s *scope) withNotes(fn func(*noteIndex)) {
 		s.forgetNotes()
 		x.active.Store(true)
 		x.topics, x.byAuthor = map[string]map[identity.DeviceID]heldNote{}, map[identity.DeviceID]int{}
-		for _, id := range s.v.node.Items(s.Space, s.ID, item.Note) {
+		for _, id := range s.v.node.Reader.Items(s.Space, s.ID, item.Note) {
 			if it, err := s.item(item.Note, id); err == nil {
 				if note, err := s.openNote(it); err == nil {
 					s.indexNote(it, note)

@@ -15,7 +15,7 @@ type heldBlobs struct {
 }
 
 func (h *heldBlobs) Blob(ref *document.Ref) ([]byte, error) {
-	data, err := h.s.v.node.HeldBlob(h.s.Space, h.resource, ref.Item, int(ref.Index))
+	data, err := h.s.v.node.Reader.HeldBlob(h.s.Space, h.resource, ref.Item, int(ref.Index))
 	if errors.Is(err, replicate.ErrNotHere) {
 		h.absent = ref.Item
 	}
@@ -27,7 +27,7 @@ func (s *scope) firstAbsent(ver *version) item.ID {
 	src := &heldBlobs{blobs: blobs{s, ver.item.Resource}}
 	var last item.ID
 	_ = ver.EachRef(src, func(ref *document.Ref) error { // Any other failure is for the reader to meet.
-		if ref.Item != last && s.v.node.Bare(s.Space, ref.Item) {
+		if ref.Item != last && s.v.node.Reader.Bare(s.Space, ref.Item) {
 			src.absent = ref.Item
 			return replicate.ErrNotHere
 		}
@@ -40,10 +40,10 @@ func (s *scope) firstAbsent(ver *version) item.ID {
 // beginFetch starts to fetch what a version lacks, so that a reader who cannot have it hears so before the first byte.
 func (s *scope) beginFetch(ver *version) error {
 	node := s.v.node
-	if doc, _ := node.Document(s.Space, ver.item.Resource); !doc.Partial {
+	if doc, _ := node.Reader.Document(s.Space, ver.item.Resource); !doc.Partial {
 		return nil
 	}
-	err := ver.EachLevel(blobs{s, ver.item.Resource}, func(items []item.ID) { node.Prefetch(s.Space, items) })
+	err := ver.EachLevel(blobs{s, ver.item.Resource}, func(items []item.ID) { node.Reader.Prefetch(s.Space, items) })
 	if errors.Is(err, replicate.ErrNotHere) { // Any other failure is for the reader to meet.
 		return err
 	}
@@ -51,8 +51,8 @@ func (s *scope) beginFetch(ver *version) error {
 	if absent == (item.ID{}) {
 		return nil
 	}
-	node.Prefetch(s.Space, []item.ID{absent})
-	return node.AwaitBlobs(s.Space, absent)
+	node.Reader.Prefetch(s.Space, []item.ID{absent})
+	return node.Reader.AwaitBlobs(s.Space, absent)
 }
 
 // AvailableOffline reports whether all the content of a listed version is on this device.

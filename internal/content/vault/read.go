@@ -123,7 +123,7 @@ func (v *Vault) Layout(in Scope, resource item.ResourceID, version item.ID) ([]C
 	err = ver.EachRef(blobs{s, ver.item.Resource}, func(ref *document.Ref) (err error) {
 		index := int(ref.Index)
 		if carrier.ID != ref.Item {
-			if carrier, index, err = v.node.Carrier(in.Space, ver.item.Resource, item.Origin{Item: ref.Item, Index: ref.Index}); errors.Is(err, replicate.ErrNotFound) {
+			if carrier, index, err = v.node.Reader.Carrier(in.Space, ver.item.Resource, item.Origin{Item: ref.Item, Index: ref.Index}); errors.Is(err, replicate.ErrNotFound) {
 				return errForeignBlob
 			} else if err != nil {
 				return err
@@ -181,7 +181,7 @@ func (v *Vault) Log(in Scope, resource item.ResourceID) ([]Revision, error) {
 	if err != nil {
 		return nil, err
 	}
-	if log := s.revisions(resource, v.node.History(in.Space, resource)); len(log) > 0 {
+	if log := s.revisions(resource, v.node.Reader.History(in.Space, resource)); len(log) > 0 {
 		return log, nil
 	}
 	return nil, ErrNotFound
@@ -194,7 +194,7 @@ func (v *Vault) LogBefore(in Scope, resource item.ResourceID, before item.ID, li
 		return nil, err
 	}
 	for end := before; len(log) < limit; {
-		history, err := v.node.HistoryBefore(in.Space, resource, end, limit)
+		history, err := v.node.Reader.HistoryBefore(in.Space, resource, end, limit)
 		if err != nil {
 			return nil, err
 		} else if len(history) == 0 {
@@ -214,7 +214,7 @@ func (v *Vault) Revisions(in Scope, resource item.ResourceID, version item.ID) [
 	if err != nil {
 		return nil
 	}
-	return s.revisions(resource, v.node.Revisions(in.Space, resource, version))
+	return s.revisions(resource, v.node.Reader.Revisions(in.Space, resource, version))
 }
 
 func (s *scope) revisions(resource item.ResourceID, history []replicate.Revision) []Revision {

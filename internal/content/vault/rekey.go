@@ -36,7 +36,7 @@ func (s *scope) cleanKey(heads []authority.RecordID, history bool) (*tip, error)
 	s.making.Lock()
 	defer s.making.Unlock()
 	// Somebody's new epoch may be in the Node, with its event still on the way.
-	held := s.v.node.Items(s.Space, s.ID, item.Epoch)
+	held := s.v.node.Reader.Items(s.Space, s.ID, item.Epoch)
 	s.withKeys(func(*keyring) {
 		for _, id := range held {
 			s.epoch(id)

@@ -26,7 +26,7 @@ type salvager struct {
 // keep adds blobs to the salvage.
 func (x *salvager) keep(blobs []item.Origin) error {
 	for _, origin := range blobs {
-		data, err := x.s.v.node.Blob(x.s.Space, x.resource, origin.Item, int(origin.Index))
+		data, err := x.s.v.node.Reader.Blob(x.s.Space, x.resource, origin.Item, int(origin.Index))
 		if err == nil && (len(x.batch.Payload)+len(data) > item.MaxPayload || len(x.batch.Blobs) == item.MaxBlobs) {
 			err = x.flush(nil)
 		}
@@ -76,12 +76,12 @@ func (v *Vault) itemsErased(in Scope, resource item.ResourceID) bool {
 // Each person sees to their own versions and to those that the eraser had not seen, and an admin to all.
 func (s *scope) rescue(resource item.ResourceID) error {
 	node, admin := s.v.node, s.isAdmin(s.v.me)
-	peril := node.Peril(s.Space, resource)
+	peril := node.Eraser.Peril(s.Space, resource)
 	if len(peril.Versions) == 0 {
 		return nil
 	}
 	safe := map[item.ID]bool{}
-	for _, id := range slices.Concat(revisionIDs(node.History(s.Space, resource)), node.Carriers(s.Space, resource)) {
+	for _, id := range slices.Concat(revisionIDs(node.Reader.History(s.Space, resource)), node.Eraser.Carriers(s.Space, resource)) {
 		safe[id] = !peril.Doomed[id]
 	}
 	x, seen, copied := salvager{s: s, resource: resource}, map[item.Origin]bool{}, map[item.Origin]bool{}
@@ -94,7 +94,7 @@ func (s *scope) rescue(resource item.ResourceID) error {
 		x.nonce = it.Nonce
 		// While the original is here, a copy that another writer made and could erase again will not do.
 		lasts := func(origin item.Origin) bool {
-			return slices.ContainsFunc(node.Salvagers(s.Space, resource, origin), func(by identity.DeviceID) bool {
+			return slices.ContainsFunc(node.Eraser.Salvagers(s.Space, resource, origin), func(by identity.DeviceID) bool {
 				return !peril.Doomed[origin.Item] || s.samePerson(by, it.Author) || s.isAdmin(by)
 			})
 		}
@@ -125,7 +125,7 @@ func (s *scope) rescue(resource item.ResourceID) error {
 		}
 		// In the end its author gives up what nobody has, or its later versions would never be saved.
 		// It never gives up a saved one: the peer that saved it has the blobs, however long it is away.
-		lost := it.Author == s.v.me && peril.Overdue && node.State(s.Space, id) < replicate.Saved
+		lost := it.Author == s.v.me && peril.Overdue && node.Writes.State(s.Space, id) < replicate.Saved
 		if exposed && (err == nil || lost || errors.Is(err, document.ErrInvalid)) {
 			spared = append(spared, id)
 		}
@@ -145,7 +145,7 @@ func (x *salvager) finish(spared []item.ID) error {
 // salvageBlind is a host's last resort for a saved version that no writer has seen to: it keeps every blob
 // that is being erased. The keys of those that only erased versions had are gone, and an admin's device trims them.
 func (s *scope) salvageBlind(resource item.ResourceID) error {
-	versions, doomed, err := s.v.node.Stranded(s.Space, resource)
+	versions, doomed, err := s.v.node.Eraser.Stranded(s.Space, resource)
 	if err != nil || len(versions) == 0 {
 		return err
 	}
@@ -165,13 +165,13 @@ func (s *scope) salvageBlind(resource item.ResourceID) error {
 // finishBlind lets admins trim what a host salvaged from a hand-over, once writers have found the versions whole.
 func (s *scope) finishBlind(resource item.ResourceID) error {
 	node := s.v.node
-	if s.v.level(s.Scope, s.v.me) >= authority.Write || len(node.Peril(s.Space, resource).Exposed) > 0 {
+	if s.v.level(s.Scope, s.v.me) >= authority.Write || len(node.Eraser.Peril(s.Space, resource).Exposed) > 0 {
 		return nil
 	}
 	var last *item.Item
 	var spared []item.ID
-	for _, id := range node.Carriers(s.Space, resource) {
-		if it, err := node.Item(s.Space, id); err == nil && it.Kind == item.Salvage {
+	for _, id := range node.Eraser.Carriers(s.Space, resource) {
+		if it, err := node.Reader.Item(s.Space, id); err == nil && it.Kind == item.Salvage {
 			if spared = append(spared, it.Needs...); it.Author == s.v.me {
 				last = it
 			}
@@ -189,8 +189,8 @@ func (s *scope) finishBlind(resource item.ResourceID) error {
 func (v *Vault) trim(in Scope, resource item.ResourceID) error {
 	var blind []*item.Item
 	finished := map[identity.DeviceID]bool{}
-	for _, id := range v.node.Carriers(in.Space, resource) {
-		if it, err := v.node.Item(in.Space, id); err == nil && it.Kind == item.Salvage && v.level(in, it.Author) < authority.Write {
+	for _, id := range v.node.Eraser.Carriers(in.Space, resource) {
+		if it, err := v.node.Reader.Item(in.Space, id); err == nil && it.Kind == item.Salvage && v.level(in, it.Author) < authority.Write {
 			blind, finished[it.Author] = append(blind, it), len(it.Needs) > 0
 		}
 	}
@@ -217,8 +217,8 @@ func (v *Vault) trim(in Scope, resource item.ResourceID) error {
 // awaitsAny reports whether any of some versions is neither here nor erased.
 func (v *Vault) awaitsAny(in Scope, resource item.ResourceID, versions []item.ID) bool {
 	return slices.ContainsFunc(versions, func(id item.ID) bool {
-		fate, _ := v.node.Fate(in.Space, in.ID, resource, id)
-		_, err := v.node.Item(in.Space, id)
+		fate, _ := v.node.Eraser.Fate(in.Space, in.ID, resource, id)
+		_, err := v.node.Reader.Item(in.Space, id)
 		return err != nil && fate == replicate.Untouched
 	})
 }

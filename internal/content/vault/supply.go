@@ -140,7 +140,7 @@ func (s *scope) cover(devices []identity.DeviceID, bulk bool) error {
 		failures := make([]error, len(devices))
 		inParallel(len(devices), 4, func(i int) {
 			key, reads := s.readerKey(devices[i], t)
-			if reads && !slices.Contains(inline, seal.AddressOf(key)) && len(s.v.node.Envelopes(s.Space, t.id, devices[i])) == 0 {
+			if reads && !slices.Contains(inline, seal.AddressOf(key)) && len(s.v.node.Reader.Envelopes(s.Space, t.id, devices[i])) == 0 {
 				failures[i] = s.sendEnvelope(t, devices[i], bulk)
 			}
 		})
@@ -188,7 +188,7 @@ func (s *scope) answer(r request) error {
 }
 
 func (s *scope) sentBefore(epoch item.ID, to identity.DeviceID) bool {
-	return slices.ContainsFunc(s.v.node.Envelopes(s.Space, epoch, to), func(id item.ID) bool {
+	return slices.ContainsFunc(s.v.node.Reader.Envelopes(s.Space, epoch, to), func(id item.ID) bool {
 		it, err := s.item(item.Envelope, id)
 		return err == nil && it.Author == s.v.me
 	})

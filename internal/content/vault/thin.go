@@ -37,11 +37,11 @@ type Retention struct {
 // Dates and the marks of typing are their authors' claims. So a version goes only on the word of its own
 // author's later work, or an admin's: nothing that another writer signs makes it superseded.
 func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, policy Retention) (thinned int, more bool, _ error) {
-	doc, _ := v.node.Document(in.Space, resource)
+	doc, _ := v.node.Reader.Document(in.Space, resource)
 	if len(doc.Heads) != 1 || doc.SetAside > 0 || doc.Damaged {
 		return 0, true, nil // A merge or a review may need any of them.
 	}
-	if v.node.State(in.Space, doc.Heads[0]) < replicate.Saved {
+	if v.node.Writes.State(in.Space, doc.Heads[0]) < replicate.Saved {
 		return 0, true, nil // The erasure could overtake it, and leave the document on this disk alone.
 	}
 	log, err := v.Log(in, resource)
@@ -168,7 +168,7 @@ func (h *authorship) expired(before time.Time) (due []item.ID) {
 
 // CollectParts erases what this device stored of writes to a scope that it never finished, and returns how many parts that was.
 func (v *Vault) CollectParts(ctx context.Context, in Scope) (collected int, failed error) {
-	for resource, parts := range v.node.UnfinishedParts(in.Space, in.ID) {
+	for resource, parts := range v.node.Eraser.UnfinishedParts(in.Space, in.ID) {
 		active := false
 		for _, writing := range v.unfinished.Range {
 			active = active || writing == resource

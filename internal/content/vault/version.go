@@ -152,7 +152,7 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 	case shown.version != nil:
 		return shown, nil
 	}
-	history := slices.DeleteFunc(s.v.node.History(s.Space, doc.Resource), func(r replicate.Revision) bool { return r.SetAside && !shown.setAside })
+	history := slices.DeleteFunc(s.v.node.Reader.History(s.Space, doc.Resource), func(r replicate.Revision) bool { return r.SetAside && !shown.setAside })
 	for _, r := range slices.Backward(history[max(0, len(history)-maxVersionsTried):]) {
 		if shown.version = try(r.ID); shown.version != nil {
 			return shown, nil
@@ -162,7 +162,7 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 }
 
 func (s *scope) view(resource item.ResourceID) (view, error) {
-	doc, ok := s.v.node.Document(s.Space, resource)
+	doc, ok := s.v.node.Reader.Document(s.Space, resource)
 	if !ok {
 		return view{}, ErrNotFound
 	}

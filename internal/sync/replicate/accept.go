@@ -36,7 +36,7 @@ func (sc *scope) stamp(level authority.Level) (item.Stamp, error) {
 		return item.Stamp{}, err
 	}
 	return item.Stamp{Space: s.id, Scope: sc.id, Heads: slices.Clone(s.graph.Heads()), Grants: slices.Clone(grants),
-		Rank: uint64(sc.main.set.Len())}, nil
+		Rank: uint64(sc.main.digest.Len())}, nil
 }
 
 // Publish stores one of this device's own items and starts sending it. It keeps
@@ -96,9 +96,9 @@ func (s *space) publish(it *item.Item, blobs []byte, bulk bool) error {
 		return err
 	}
 	if it.Kind == item.Version && m.Flags == protocol.Live {
-		s.n.wantSync()
-		s.hedgeLater(e)
-		s.noteOwnWrite()
+		s.n.disk.wantSync()
+		s.outbox.hedgeLater(e)
+		s.routes.noteOwnWrite()
 	}
 	return nil
 }
@@ -112,109 +112,6 @@ func (s *space) entitled(it *item.Item) bool {
 		s.graph.Entitled(it.Author, it.Scope, s.levelFor(it), it.Grants, it.Heads)
 }
 
-// accepts reports whether this node takes items and questions about a scope from the other end.
-func (c *channel) accepts(sc *scope) bool {
-	s := c.space
-	if sc == nil || !sc.held || c.membership == authority.Stranger {
-		return false
-	}
-	return c.shares(sc.main) || s.graph.EverHeld(c.link.peer, sc.id)
-}
-
-// screen deals with an item that needs no checking, and reports whether this is not one.
-func (c *channel) screen(m *protocol.Item) bool {
-	s, it := c.space, m.Item
-	if s != nil && s.relaying {
-		return c.isNewsToRelay(m)
-	}
-	if s == nil || s.graph == nil || it.Space != s.id || !c.accepts(s.byScope[it.Scope]) ||
-		(it.Kind == item.Envelope && it.To != s.n.self && !s.host) {
-		c.link.n.stats.Refused++
-		return false
-	}
-	if c.progressed(m.Flags); c.wantsRemnant(m) {
-		return true
-	} else if c.refusesErased(m) {
-		return false
-	}
-	e := s.items[it.ID]
-	if m.Flags&protocol.Bare != 0 {
-		return c.screenBare(m, e)
-	}
-	if e == nil || e.damaged || e.bare() {
-		return true
-	}
-	if m.Flags&protocol.WantReceipt != 0 {
-		c.acknowledge(e)
-	}
-	return false
-}
-
-// onItem takes a verified item, and then any that were waiting for it.
-func (c *channel) onItem(m *protocol.Item) error {
-	s := c.space
-	if err := c.take(m); err != nil || s == nil {
-		return err
-	}
-	s.unpark()
-	return nil
-}
-
-func (c *channel) take(m *protocol.Item) error {
-	if !c.screen(m) { // Things may have changed while it was being verified.
-		return nil
-	}
-	s, it := c.space, m.Item
-	if s.relaying {
-		return s.passOn(m)
-	}
-	sc := s.byScope[it.Scope]
-	if c.awaitsBlobs(it.ID) {
-		return c.onBlobs(m)
-	}
-	if len(s.absent(slices.Clone(it.Heads))) > 0 {
-		c.compareLater(sc.main, retryEvery) // The sender no longer shows this node all of its records.
-		return nil
-	}
-	if !s.entitled(it) {
-		return errNotEntitled
-	}
-	if c.wantsRemnant(m) {
-		return c.salvageRemnant(m)
-	}
-	missing, err := s.lacking(it)
-	if err != nil {
-		return err
-	}
-	if len(missing) > 0 {
-		c.park(m, missing)
-		return nil
-	}
-	// A former host may hold the only copy of everything, so only the quotas bound it.
-	if !c.shares(sc.main) && !c.fromCarrier() && !slices.Contains(s.graph.FormerHosts(), c.link.peer) && !c.mayHandOver(sizeOf(m)) {
-		return errOverBudget
-	}
-	e, err := s.keep(m, c)
-	if err != nil {
-		s.n.stats.Refused++
-		return nil //nolint:nilerr // The standing says NoRoom, and the connection is still good.
-	}
-	e.shelf().turn.extend(c, sizeOf(m))
-	if m.Flags&protocol.Live == 0 {
-		s.fresh.Receive(s.n.now)
-	}
-	s.n.stats.ItemsReceived++
-	if m.Flags&protocol.Bare != 0 {
-		c.expectBlobs(e, m.Flags)
-	} else {
-		s.n.stats.BlobsReceived += uint64(len(it.Blobs))
-	}
-	if m.Flags&protocol.WantReceipt != 0 {
-		c.acknowledge(e)
-	}
-	return nil
-}
-
 func sizeOf(m *protocol.Item) int { return len(m.Item.Raw) + len(m.Payload) }
 
 // keep stores an item that lacks nothing, and passes it on. It came on a
@@ -223,7 +120,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	n, it := s.n, m.Item
 	st := stored{item: it, rawSize: uint32(len(it.Raw)), size: uint32(len(it.Raw) + it.PayloadSize())}
 	e, payload := s.items[it.ID], m.Payload
-	lent := e == nil && len(payload) > 0 && it.Kind != item.Salvage && s.borrows(from)
+	lent := e == nil && len(payload) > 0 && it.Kind != item.Salvage && s.blobs.borrows(from)
 	if lent || m.Flags&protocol.Bare != 0 {
 		st.holding, payload = bare, nil
 	}
@@ -231,15 +128,15 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 		return nil, fmt.Errorf("%w: this device has used up its room for keys and notes in the space", ErrNoRoom)
 	}
 	err := ErrNoRoom
-	if len(n.disk.unwritten) == 0 && (e != nil || it.Kind.Essential() || s.fits(sizeOf(m))) {
-		if err = s.markArrival(from); err == nil {
-			st.ref, err = n.append(st.meta(), it.Raw, payload)
+	if len(n.disk.unwritten) == 0 && (e != nil || it.Kind.Essential() || s.room.fits(sizeOf(m))) {
+		if err = s.arrivals.mark(from); err == nil {
+			st.ref, err = n.disk.append(st.meta(), it.Raw, payload)
 		}
 	}
 	if err != nil {
 		if from != nil {
 			s.byScope[it.Scope].fresh.Refused = true
-			s.refuse(sizeOf(m))
+			s.room.refuse(sizeOf(m))
 		}
 		return nil, err
 	}
@@ -254,7 +151,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	n.audit(Audit{Kind: kind, Space: s.id, Scope: it.Scope, ID: it.ID, Item: it, Peer: sender, Ref: st.ref})
 
 	event := Event{Kind: ItemAdded, Space: s.id, Scope: it.Scope, Item: it, Resource: it.Resource,
-		Early: it.Kind == item.Version && !n.budget.light && from != nil && (m.Flags&protocol.Bare != 0 || s.needsBare(it))}
+		Early: it.Kind == item.Version && !n.Budget.light && from != nil && (m.Flags&protocol.Bare != 0 || s.blobs.needsBare(it))}
 	if m.Flags&protocol.Bulk == 0 {
 		event.Blobs = m.Payload
 	}
@@ -262,15 +159,15 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 		n.emit(event)
 	}
 	if e != nil {
-		n.discard(e.ref)
+		n.disk.discard(e.ref)
 		e.ref, n.disk.lastRepair = st.ref, st.ref
 		e.hold(st.holding, 0)
 		e.setDamaged(false)
-		s.blobsCame(e)
-		n.wantSync()
+		s.blobs.came(e)
+		n.disk.wantSync()
 	} else {
 		e = s.insert(st)
-		for _, d := range e.lend() {
+		for _, d := range e.giveSupport() {
 			d.announceChange()
 		}
 		if e.own() {
@@ -281,11 +178,11 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 				s.reroute()
 			}
 		}
-		s.unstrand(it)
+		s.loader.unstrand(it)
 		s.parked.arrived(e.id)
 	}
 	e.early = event.Early
-	s.kept(e, m, from, lent)
+	s.blobs.kept(e, m, from, lent)
 	s.spread(e, m, from)
 	e.scope.noteForErasures(e)
 	return e, nil

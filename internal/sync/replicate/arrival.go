@@ -22,37 +22,48 @@ const (
 	direct
 )
 
-// markArrival stores how the next item came, unless the last one came the same way.
-func (s *space) markArrival(from *channel) error {
+// arrivals remembers how a space's items came.
+type arrivals struct {
+	space *space
+	// last is how the last item in the store came.
+	last arrival
+	// doubted are the items that have come since the lease ran out.
+	doubted    []*entry
+	timelyCuts []timelyCut
+}
+
+// mark stores how the next item came, unless the last one came the same way.
+func (as *arrivals) mark(from *channel) error {
+	s := as.space
 	var how arrival
-	if from != nil && !s.host && !from.host && !from.fromCarrier() {
+	if from != nil && !s.host && !from.host && !from.feed.fromCarrier() {
 		how = direct
 	}
 	if from != nil && (s.host || how == direct) && !s.fresh.Serves(s.n.now) {
 		how |= withoutLease
 	}
-	if how == s.arrival {
+	if how == as.last {
 		return nil
 	}
-	_, err := s.n.append(append(meta(tagArrival, s.id, 1), byte(how)))
+	_, err := s.n.disk.append(append(meta(tagArrival, s.id, 1), byte(how)))
 	if err == nil {
-		s.arrival = how
+		as.last = how
 	}
 	return err
 }
 
-func (s *space) noteArrival(e *entry, how arrival) {
+func (as *arrivals) note(e *entry, how arrival) {
 	if how&^e.arrival&withoutLease != 0 {
-		s.doubted = append(s.doubted, e)
+		as.doubted = append(as.doubted, e)
 	}
 	e.arrival |= how
 }
 
-func (s *space) clearDoubts() {
-	for _, e := range s.doubted {
+func (as *arrivals) clearDoubts() {
+	for _, e := range as.doubted {
 		e.arrival &^= withoutLease
 	}
-	s.doubted = nil
+	as.doubted = nil
 }
 
 // timelyCut is a cut that a host with no lease heard of from its signer, as it was made. What the
@@ -66,7 +77,7 @@ type timelyCut struct {
 
 func (sc *scope) noteTimelyCut(signer identity.DeviceID) {
 	s, cut := sc.s, timelyCut{scope: sc, signer: signer}
-	if len(s.doubted) == 0 || len(s.timelyCuts) >= maxTimelyCuts {
+	if len(s.arrivals.doubted) == 0 || len(s.arrivals.timelyCuts) >= maxTimelyCuts {
 		return
 	}
 	for _, d := range sc.documents {
@@ -77,16 +88,16 @@ func (sc *scope) noteTimelyCut(signer identity.DeviceID) {
 		}
 	}
 	if len(cut.heads) > 0 {
-		s.timelyCuts = append(s.timelyCuts, cut)
+		s.arrivals.timelyCuts = append(s.arrivals.timelyCuts, cut)
 	}
 }
 
 // vouchForTimelyCuts follows the lease's return, when the signers are known to be live or not.
-func (s *space) vouchForTimelyCuts() {
-	for _, cut := range s.timelyCuts {
-		if s.graph.DeviceLevel(cut.signer, cut.scope.id) >= authority.Write {
+func (as *arrivals) vouchForTimelyCuts() {
+	for _, cut := range as.timelyCuts {
+		if as.space.graph.DeviceLevel(cut.signer, cut.scope.id) >= authority.Write {
 			cut.scope.vouch(slices.DeleteFunc(cut.heads, func(e *entry) bool { return e.supported || e.erased }))
 		}
 	}
-	s.timelyCuts = nil
+	as.timelyCuts = nil
 }

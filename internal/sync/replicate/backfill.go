@@ -2,7 +2,6 @@ package replicate
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -26,14 +25,14 @@ type supply struct {
 }
 
 // suppliers returns the channels that would send blobs, the hosts first.
-func (s *space) suppliers() (list []*channel) {
-	for _, c := range s.channels {
+func (sb *spaceBlobs) suppliers() (list []*channel) {
+	for _, c := range sb.space.channels {
 		if c.link.well() && c.answered() && c.membership == authority.Member && c.theirs&protocol.Ready != 0 {
 			list = append(list, c)
 		}
 	}
 	rank := func(c *channel) int {
-		return slices.Index([]bool{c == s.routes.primary, c.host, true}, true)
+		return slices.Index([]bool{c == sb.space.routes.primary, c.host, true}, true)
 	}
 	slices.SortStableFunc(list, func(a, b *channel) int { return rank(a) - rank(b) })
 	return list
@@ -45,7 +44,7 @@ func (p *supply) start(c *channel, patience time.Duration) {
 }
 
 func (p *supply) lookLater(patience time.Duration) {
-	p.received, p.checkAt = p.from.link.port.Received(), p.from.space.wakeIn(p.from.link.hedgeTime(patience))
+	p.received, p.checkAt = p.from.link.port.Received(), p.from.space.wakeIn(p.from.link.liveness.hedgeTime(patience))
 }
 
 // lapsed reports whether to give up on the peer. What it owes may be queued behind much else.
@@ -63,41 +62,42 @@ type backfill struct {
 	queue []*entry
 }
 
-// wantBlobs follows anything that may have left the space without blobs that it should hold.
-func (s *space) wantBlobs() {
-	if b := &s.blobs.backfill; b.checkAt.IsZero() && s.blobs.absent > 0 {
-		b.checkAt = s.wakeIn(compareSoon)
+// want follows anything that may have left the space without blobs that it should hold.
+func (sb *spaceBlobs) want() {
+	if b := &sb.backfill; b.checkAt.IsZero() && sb.absent > 0 {
+		b.checkAt = sb.space.wakeIn(compareSoon)
 	}
 }
 
-// replanBlobs follows a change in which blobs the space should hold.
-func (s *space) replanBlobs() {
-	s.blobs.backfill = backfill{}
-	s.wantBlobs()
+// replan follows a change in which blobs the space should hold.
+func (sb *spaceBlobs) replan() {
+	sb.backfill = backfill{}
+	sb.want()
 }
 
-// expectBlobs follows the arrival of an item without its blobs.
-func (c *channel) expectBlobs(e *entry, flags protocol.ItemFlags) {
-	s, b := c.space, &c.space.blobs.backfill
-	if e.bare() && flags&protocol.Follows != 0 && !s.n.budget.light && (len(b.asked) == 0 || b.from == c) {
+// expect follows the arrival of an item without its blobs.
+func (sb *spaceBlobs) expect(c *channel, e *entry, flags protocol.ItemFlags) {
+	s, b := c.space, &sb.backfill
+	if e.bare() && flags&protocol.Follows != 0 && !s.n.Budget.light && (len(b.asked) == 0 || b.from == c) {
 		put(&b.asked, e, true)
 		b.start(c, turnPatience)
 	}
-	s.wantBlobs()
+	sb.want()
 }
 
-func (s *space) blobsCame(e *entry) {
+func (sb *spaceBlobs) came(e *entry) {
+	s := sb.space
 	if e.bare() {
 		return
 	}
-	if b := &s.blobs.backfill; b.asked[e] {
+	if b := &sb.backfill; b.asked[e] {
 		delete(b.asked, e)
 		b.since, b.lapses = s.n.now, 0
 		if b.askMore(); len(b.asked) == 0 {
 			b.checkAt = s.wakeIn(0)
 		}
 	}
-	if d := &s.blobs.demands; slices.Contains(d.list, e) {
+	if d := &sb.demands; slices.Contains(d.list, e) {
 		d.list, d.since, d.lapses = remove(d.list, e), s.n.now, 0
 		s.n.fetches.changed.fire()
 	}
@@ -108,7 +108,7 @@ func (b *backfill) askMore() {
 	for len(b.queue) > 0 && len(b.asked) < backlogPage/2 {
 		var page []item.ID
 		for ; len(b.queue) > 0 && len(page) < protocol.MaxIDs; b.queue = b.queue[1:] {
-			if e := b.queue[0]; e.bare() && !e.erased && b.from.shares(e.shelf()) {
+			if e := b.queue[0]; e.bare() && !e.erased && b.from.shares(e.set()) {
 				put(&b.asked, e, true)
 				page = append(page, e.id)
 			}
@@ -119,29 +119,30 @@ func (b *backfill) askMore() {
 	}
 }
 
-func (s *space) tickBackfill() {
-	b := &s.blobs.backfill
+func (sb *spaceBlobs) tickBackfill() {
+	s := sb.space
+	b := &sb.backfill
 	if !s.due(b.checkAt) {
 		return
 	}
 	if len(b.asked) > 0 {
-		if !b.lapsed(turnPatience) || b.from.listing() {
+		if !b.lapsed(turnPatience) || b.from.compare.listing() {
 			b.lookLater(turnPatience)
 			return
 		}
 		b.asked, b.lapses = nil, b.lapses+1
 	}
-	suppliers := s.suppliers()
+	suppliers := sb.suppliers()
 	switch {
-	case s.blobs.absent == 0:
+	case sb.absent == 0:
 		*b = backfill{}
 	case len(suppliers) == 0 || s.room.short():
 		b.checkAt = s.wakeIn(retryEvery)
-	case suppliers[0].listing():
+	case suppliers[0].compare.listing():
 		b.checkAt = s.wakeIn(compareSoon)
 	default:
 		if len(b.queue) == 0 {
-			b.queue = s.missingBlobs()
+			b.queue = sb.missing()
 		}
 		if len(b.queue) == 0 {
 			*b = backfill{}
@@ -154,16 +155,13 @@ func (s *space) tickBackfill() {
 	}
 }
 
-// listing reports whether the other end is still telling this node what exists.
-func (c *channel) listing() bool { return !c.closed && c.link.well() && c.comparing() && !c.settled() }
-
-// missingBlobs returns the bare items whose blobs should be here, in order of need.
-func (s *space) missingBlobs() (list []*entry) {
-	s.n.catchUpBudget()
-	for _, sc := range s.scopes {
+// missing returns the bare items whose blobs should be here, in order of need.
+func (sb *spaceBlobs) missing() (list []*entry) {
+	sb.space.n.Budget.planIfDue()
+	for _, sc := range sb.space.scopes {
 		for _, d := range sc.documents {
 			if d.lacksBlobs() {
-				list = append(list, d.carriers((*entry).bare)...)
+				list = append(list, d.itemsWithBlobs((*entry).bare)...)
 			}
 		}
 	}
@@ -192,20 +190,20 @@ type demands struct {
 }
 
 // demand asks for blobs ahead of everything else.
-func (s *space) demand(list []*entry) {
-	d := &s.blobs.demands
+func (sb *spaceBlobs) demand(list []*entry) {
+	d := &sb.demands
 	list = slices.DeleteFunc(list, func(e *entry) bool { return !e.bare() || !e.scope.held || slices.Contains(d.list, e) })
 	if len(list) == 0 {
 		return
 	}
-	s.n.budget.spare(list, s.n.now)
+	sb.space.n.Budget.spare(list, sb.space.n.now)
 	waiting := len(d.list) > 0 && d.from != nil
 	if d.list = append(d.list, list...); waiting {
 		d.from.wantNow(list)
 		return
 	}
 	d.lapses = 0
-	s.askDemands()
+	sb.askDemands()
 }
 
 func (c *channel) wantNow(list []*entry) {
@@ -215,9 +213,10 @@ func (c *channel) wantNow(list []*entry) {
 }
 
 // askDemands turns to the next supplier, or gives up once each has been asked a few times.
-func (s *space) askDemands() {
-	d := &s.blobs.demands
-	switch suppliers := s.suppliers(); {
+func (sb *spaceBlobs) askDemands() {
+	s := sb.space
+	d := &sb.demands
+	switch suppliers := sb.suppliers(); {
 	case d.lapses < demandTries*len(suppliers):
 		d.start(suppliers[d.lapses%len(suppliers)], demandPatience)
 		d.from.wantNow(d.list)
@@ -225,22 +224,22 @@ func (s *space) askDemands() {
 		d.from, d.checkAt = nil, s.wakeIn(reportEvery)
 	default:
 		*d = demands{}
-		s.blobs.failures++
+		sb.failures++
 		s.n.fetches.changed.fire()
 	}
 }
 
-func (s *space) tickDemands() {
-	switch d := &s.blobs.demands; {
+func (sb *spaceBlobs) tickDemands() {
+	switch d := &sb.demands; {
 	case len(d.list) == 0:
 		*d = demands{}
-	case !s.due(d.checkAt):
+	case !sb.space.due(d.checkAt):
 	case d.from == nil:
-		s.askDemands()
+		sb.askDemands()
 	case d.lapsed(demandPatience):
-		d.from.link.suspect()
+		d.from.link.liveness.suspect()
 		d.lapses++
-		s.askDemands()
+		sb.askDemands()
 	default:
 		d.lookLater(demandPatience)
 	}
@@ -260,50 +259,4 @@ func (e *entry) readAhead() []*entry {
 		}
 	}
 	return list
-}
-
-// Prefetch says that the blobs of some items are about to be read. Those that are not here are asked for at once.
-func (n *Node) Prefetch(space authority.SpaceID, list []item.ID) {
-	n.lock()
-	defer n.unlock()
-	if s := n.spaces[space]; s != nil {
-		s.demand(s.entries(list))
-	}
-}
-
-// AwaitBlobs returns once an item's blobs are here, or fails with ErrNotHere.
-func (n *Node) AwaitBlobs(space authority.SpaceID, id item.ID) error {
-	_, err := n.locateBlobs(space, id)
-	return err
-}
-
-// locateBlobs is locate for a reader of blobs. It waits for them if they are not here.
-func (n *Node) locateBlobs(space authority.SpaceID, id item.ID) (at location, _ error) {
-	var asked bool
-	var failures uint64
-	err := n.wait(context.Background(), func() (*broadcast, error) {
-		e, err := n.readable(space, id)
-		if err != nil {
-			return nil, err
-		}
-		if at = e.location(); e.doc != nil {
-			e.doc.use()
-		}
-		s := e.scope.s
-		if !asked {
-			asked, failures = true, s.blobs.failures
-		}
-		// Blobs that came may have been dropped again before this reader woke.
-		if e.bare() && failures == s.blobs.failures && !slices.Contains(s.blobs.demands.list, e) {
-			s.demand(e.readAhead())
-		}
-		switch {
-		case !e.bare():
-			return nil, nil
-		case n.cfg.NeverWait || !slices.Contains(s.blobs.demands.list, e):
-			return nil, ErrNotHere
-		}
-		return &n.fetches.changed, nil
-	})
-	return at, err
 }

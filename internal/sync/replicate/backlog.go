@@ -14,6 +14,7 @@ import (
 // backlog is what a channel has yet to put in its bulk lane. It goes in a page at a time, in
 // order of need: the items that the other end lacks, then current blobs, then those of history.
 type backlog struct {
+	channel    *channel
 	shortfalls []*shortfall
 	// blobs are bare at the other end, by lateness. owed has those that are still to be sent.
 	blobs [2][]*entry
@@ -22,7 +23,7 @@ type backlog struct {
 
 // shortfall is what comparing one shelf has found the other end to lack.
 type shortfall struct {
-	shelf *shelf
+	set   *itemSet
 	named map[*entry]bool
 	gaps  []gap
 	// sorted has the named items in order of need. It is nil if there is too much to sort,
@@ -53,18 +54,19 @@ func (f *shortfall) add(s *space, found digest.Lacks) bool {
 	return len(f.gaps) <= maxGaps
 }
 
-// concede ends this side of a comparison: it sends what the other end lacks, and a Compared behind it.
+// conclude ends this side of a comparison: it sends what the other end lacks, and a Compared behind it.
 // A comparison that ends while the last one's findings are being sent is merged with it.
-func (c *channel) concede(sh *shelf, ask bool) {
-	v, b := &c.views[sh.slot], &c.unqueued
+func (b *backlog) conclude(sh *itemSet, ask bool) {
+	c := b.channel
+	v := &c.compare.sets[sh.slot]
 	f := new(shortfall)
 	*f, v.lacks = v.lacks, shortfall{}
-	f.shelf, f.ask, f.since = sh, ask, c.link.n.now
-	if i := slices.IndexFunc(b.shortfalls, func(old *shortfall) bool { return old.shelf == sh }); i >= 0 {
+	f.set, f.ask, f.since = sh, ask, c.link.n.now
+	if i := slices.IndexFunc(b.shortfalls, func(old *shortfall) bool { return old.set == sh }); i >= 0 {
 		f.absorb(b.shortfalls[i])
 		b.shortfalls = slices.Delete(b.shortfalls, i, i+1)
 	}
-	if len(f.gaps) > maxGaps || len(c.lanes[bulkLane]) > maxQueuedBulk+2*len(c.space.items) { // It asks and never reads.
+	if len(f.gaps) > maxGaps || len(c.queue.lanes[bulkLane]) > maxQueuedBulk+2*len(c.space.items) { // It asks and never reads.
 		c.link.port.Close()
 		return
 	}
@@ -80,8 +82,8 @@ func (c *channel) concede(sh *shelf, ask bool) {
 		f.large = size > smallCatchUp
 	}
 	b.shortfalls = append(b.shortfalls, f)
-	if len(c.lanes[bulkLane]) < backlogPage || len(f.named)+len(f.gaps) == 0 {
-		c.feedItems(f)
+	if len(c.queue.lanes[bulkLane]) < backlogPage || len(f.named)+len(f.gaps) == 0 {
+		b.queueItems(f)
 	}
 	c.wake()
 }
@@ -121,10 +123,10 @@ func (f *shortfall) page() (list []*entry, last bool) {
 }
 
 func (f *shortfall) scan() (list []*entry, last bool) {
-	entries := f.shelf.scope.entriesFrom(f.next)
+	entries := f.set.scope.entriesFrom(f.next)
 	for work := 0; len(entries) > 0 && len(list) < backlogPage && work < scanPage; entries = entries[1:] {
 		e := entries[0]
-		if e.shelf() == f.shelf && (f.named[e] || f.inGap(e)) {
+		if e.set() == f.set && (f.named[e] || f.inGap(e)) {
 			list = append(list, e)
 		}
 		f.next, work = e.seq+1, work+1+len(f.gaps)/8
@@ -142,24 +144,26 @@ func (sc *scope) entriesFrom(seq uint64) []*entry {
 	return sc.entries[at:]
 }
 
-// feedBulk refills the bulk lane if it has run empty.
-func (c *channel) feedBulk() {
-	switch b := &c.unqueued; {
-	case len(c.lanes[bulkLane]) > 0 || c.closed:
+// refill refills the bulk lane if it has run empty.
+func (b *backlog) refill() {
+	c := b.channel
+	switch {
+	case len(c.queue.lanes[bulkLane]) > 0 || c.closed:
 	case len(b.shortfalls) > 0:
-		c.feedItems(b.shortfalls[0])
+		b.queueItems(b.shortfalls[0])
 		c.markReady()
 	case len(b.owed) > 0:
-		c.feedBlobs()
+		b.queueBlobs()
 		c.markReady()
 	default:
-		*b = backlog{}
+		*b = backlog{channel: b.channel}
 	}
 }
 
-func (c *channel) feedItems(f *shortfall) {
-	s, b := c.space, &c.unqueued
-	if !c.shares(f.shelf) {
+func (b *backlog) queueItems(f *shortfall) {
+	c := b.channel
+	s := c.space
+	if !c.shares(f.set) {
 		b.shortfalls = remove(b.shortfalls, f)
 		return
 	}
@@ -171,10 +175,10 @@ func (c *channel) feedItems(f *shortfall) {
 			list = append(list, s.envelopes[address{e, c.link.peer}]...)
 		}
 	}
-	before := len(c.lanes[bulkLane])
-	c.queueStored(bulkLane, list, protocol.Bulk|protocol.Repair)
+	before := len(c.queue.lanes[bulkLane])
+	c.queue.addStored(bulkLane, list, protocol.Bulk|protocol.Repair)
 	light := c.theirs&protocol.Light != 0
-	for _, o := range c.lanes[bulkLane][before:] {
+	for _, o := range c.queue.lanes[bulkLane][before:] {
 		o.queuedAt = f.since
 		if e := o.entry; s.host && !c.host && (f.large || light) && e.worthListing() && o.flags&protocol.WantReceipt == 0 {
 			o.flags |= protocol.Bare
@@ -183,13 +187,13 @@ func (c *channel) feedItems(f *shortfall) {
 				b.owe(e, e.lateness())
 			}
 			if e.ref > s.n.disk.durable { // A crash here must not leave an item whose blobs are nowhere.
-				s.n.wantSyncTo(e.ref)
+				s.n.disk.wantSyncTo(e.ref)
 			}
 		}
 	}
 	if last {
 		b.shortfalls = remove(b.shortfalls, f)
-		c.send(bulkLane, &protocol.Compared{Shelf: f.shelf.Shelf, Ask: f.ask})
+		c.send(bulkLane, &protocol.Compared{Shelf: f.set.Shelf, Ask: f.ask})
 	}
 }
 
@@ -200,15 +204,15 @@ func (b *backlog) owe(e *entry, lateness int) {
 	}
 }
 
-// feedBlobs queues one write's worth, so that whatever comes next does not wait long.
-func (c *channel) feedBlobs() {
-	b, size := &c.unqueued, 0
+// queueBlobs queues one write's worth, so that whatever comes next does not wait long.
+func (b *backlog) queueBlobs() {
+	size := 0
 	for i := range b.blobs {
 		for ; len(b.blobs[i]) > 0 && size < batchBytes; b.blobs[i] = b.blobs[i][1:] {
 			if e := b.blobs[i][0]; b.owed[e] {
 				delete(b.owed, e)
 				size += int(e.size)
-				c.enqueue(bulkLane, &outgoing{entry: e, flags: protocol.Bulk | protocol.Repair, backfill: true})
+				b.channel.queue.add(bulkLane, &outgoing{entry: e, flags: protocol.Bulk | protocol.Repair, backfill: true})
 			}
 		}
 	}
@@ -218,22 +222,23 @@ func (c *channel) feedBlobs() {
 func (b *backlog) forgetBlobs() { b.blobs, b.owed = [2][]*entry{}, nil }
 
 // overtaken follows a request for items that are sent at once.
-func (c *channel) overtaken(list []item.ID) {
-	if queue := c.lanes[bulkLane]; len(c.unqueued.owed) == 0 && (len(queue) == 0 || !queue[0].backfill) {
+func (b *backlog) overtaken(list []item.ID) {
+	c := b.channel
+	if queue := c.queue.lanes[bulkLane]; len(b.owed) == 0 && (len(queue) == 0 || !queue[0].backfill) {
 		return
 	}
 	wanted := c.space.entries(list)
 	for _, e := range wanted {
-		delete(c.unqueued.owed, e)
+		delete(b.owed, e)
 	}
-	c.drop(func(o *outgoing) bool { return o.backfill && slices.Contains(wanted, o.entry) })
+	c.queue.drop(func(o *outgoing) bool { return o.backfill && slices.Contains(wanted, o.entry) })
 }
 
 // onWantBlobs is onWant for what may wait.
-func (c *channel) onWantBlobs(m *protocol.WantBlobs) {
-	b := &c.unqueued
+func (b *backlog) onWantBlobs(m *protocol.WantBlobs) {
+	c := b.channel
 	for _, e := range c.space.entries(m.IDs) {
-		if c.shares(e.shelf()) && len(b.blobs[0]) < maxQueuedBulk {
+		if c.shares(e.set()) && len(b.blobs[0]) < maxQueuedBulk {
 			b.owe(e, 0)
 		}
 	}
@@ -252,13 +257,14 @@ func (o *outgoing) location() location {
 	return at
 }
 
-// owesBulk reports whether bulk items that the other end lacks have yet to be sent. Blobs alone are queued only in an empty lane.
-func (c *channel) owesBulk() bool {
-	queue := c.lanes[bulkLane]
-	return len(c.unqueued.shortfalls) > 0 || len(queue) > 0 && !queue[len(queue)-1].backfill
+// owes reports whether bulk items that the other end lacks have yet to be sent. Blobs alone are queued only in an empty lane.
+func (b *backlog) owes() bool {
+	queue := b.channel.queue.lanes[bulkLane]
+	return len(b.shortfalls) > 0 || len(queue) > 0 && !queue[len(queue)-1].backfill
 }
 
 // listsOnly reports whether the other end is a light device, which gets an import by comparing, and so without the blobs.
-func (c *channel) listsOnly(e *entry, flags protocol.ItemFlags) bool {
+func (b *backlog) listsOnly(e *entry, flags protocol.ItemFlags) bool {
+	c := b.channel
 	return flags&protocol.Bulk != 0 && e != nil && e.doc != nil && c.space.host && !c.host && c.theirs&protocol.Light != 0
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"harborline/internal/authority"
 	"harborline/internal/base/flat"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
@@ -31,6 +30,7 @@ const (
 
 // spaceBlobs is what a space knows of the blobs that are not inline.
 type spaceBlobs struct {
+	space *space
 	// apart has the store's entries for those that are borrowed or pledged.
 	apart map[*entry]store.Ref
 	// absent is the size of those that are not here.
@@ -66,8 +66,8 @@ func (e *entry) refs() []store.Ref {
 	return []store.Ref{e.ref}
 }
 
-// carriers returns the document's items that pass a test, among those that have blobs.
-func (d *document) carriers(test func(*entry) bool) (list []*entry) {
+// itemsWithBlobs returns the document's items that pass a test, among those that have blobs.
+func (d *document) itemsWithBlobs(test func(*entry) bool) (list []*entry) {
 	for _, entries := range [][]*entry{d.blobs.parts, d.versions} {
 		for _, e := range entries {
 			if e.blobSize() > 0 && test(e) {
@@ -78,8 +78,8 @@ func (d *document) carriers(test func(*entry) bool) (list []*entry) {
 	return list
 }
 
-// accountBlobs is the part of account that concerns blobs. It returns the size of those that are not here.
-func (s *space) accountBlobs(e *entry, sign int) (absent int) {
+// account is the part of account that concerns blobs. It returns the size of those that are not here.
+func (sb *spaceBlobs) account(e *entry, sign int) (absent int) {
 	if e.doc == nil {
 		return 0
 	}
@@ -87,7 +87,7 @@ func (s *space) accountBlobs(e *entry, sign int) (absent int) {
 	b.size += size
 	switch e.holding {
 	case bare:
-		b.absent, s.blobs.absent, s.n.budget.absent = b.absent+size, s.blobs.absent+size, s.n.budget.absent+size
+		b.absent, sb.absent, sb.space.n.Budget.absent = b.absent+size, sb.absent+size, sb.space.n.Budget.absent+size
 		return int(size)
 	case borrowed:
 		b.borrowed += sign
@@ -100,7 +100,7 @@ func (s *space) accountBlobs(e *entry, sign int) (absent int) {
 func (e *entry) hold(how holding, apart store.Ref) {
 	s := e.scope.s
 	if old := s.blobs.apart[e]; old != 0 && old != apart {
-		s.n.discard(old)
+		s.n.disk.discard(old)
 		delete(s.blobs.apart, e)
 	}
 	if apart != 0 {
@@ -124,56 +124,14 @@ func checkBlobs(m *protocol.Item) error {
 	return nil
 }
 
-// screenBare is screen for an item that comes without its blobs. Its entry may be nil.
-func (c *channel) screenBare(m *protocol.Item, e *entry) bool {
-	m.Flags = m.Flags&protocol.Follows | protocol.Bare | protocol.Bulk | protocol.Repair
-	switch {
-	case !c.host || c.space.host, e != nil && e.damaged && !e.bare():
-		c.want([]item.ID{m.Item.ID})
-		return false
-	case e != nil && !e.damaged:
-		c.expectBlobs(e, m.Flags)
-		return false
-	}
-	return true
-}
-
-// awaitsBlobs reports whether an item is here, and lacks only its blobs.
-func (c *channel) awaitsBlobs(id item.ID) bool {
-	e := c.space.items[id]
-	return e != nil && e.bare() && !e.damaged
-}
-
-// onBlobs takes the blobs of an item that is here. The ID covers their hashes, so the signature plays no part.
-func (c *channel) onBlobs(m *protocol.Item) error {
-	if !c.screen(m) || !c.awaitsBlobs(m.Item.ID) {
-		return nil
-	}
-	s := c.space
-	e := s.items[m.Item.ID]
-	if s.borrow(e, m, c) != nil {
-		s.refuse(len(m.Payload))
-		return nil //nolint:nilerr // The standing says NoRoom, and the connection is still good.
-	}
-	s.n.stats.BlobsReceived += uint64(len(m.Item.Blobs))
-	if m.Flags&protocol.WantReceipt != 0 {
-		c.acknowledge(e)
-	}
-	for _, other := range s.channels {
-		if other != c { // It may have compared while this node had nothing to send.
-			other.compareLater(e.shelf(), retryEvery)
-		}
-	}
-	return nil
-}
-
 // borrow stores the blobs of a bare item.
-func (s *space) borrow(e *entry, m *protocol.Item, from *channel) error {
+func (sb *spaceBlobs) borrow(e *entry, m *protocol.Item, from *channel) error {
+	s := sb.space
 	n := s.n
-	if len(n.disk.unwritten) > 0 || !s.fits(len(m.Payload)) {
+	if len(n.disk.unwritten) > 0 || !s.room.fits(len(m.Payload)) {
 		return ErrNoRoom
 	}
-	ref, err := n.append(flat.AppendKey(meta(tagBlobs, s.id, 32), e.id), m.Payload)
+	ref, err := n.disk.append(flat.AppendKey(meta(tagBlobs, s.id, 32), e.id), m.Payload)
 	if err != nil {
 		return err
 	}
@@ -181,19 +139,20 @@ func (s *space) borrow(e *entry, m *protocol.Item, from *channel) error {
 	n.disk.lastRepair = ref
 	n.audit(Audit{Kind: AuditItem, Space: s.id, Scope: e.scope.id, ID: e.id, Item: m.Item, Peer: from.link.peer, Ref: ref})
 	e.announceBlobs()
-	s.blobsCame(e)
-	n.grew()
-	if s.host && s.blobs.absent == 0 {
-		s.stir()
+	sb.came(e)
+	n.Budget.grew()
+	if s.host && sb.absent == 0 {
+		s.wakeChannels()
 	}
 	return nil
 }
 
-// restoreBlobs follows the finding of an item's blobs on disk.
-func (s *space) restoreBlobs(id item.ID, ref store.Ref) {
+// restore follows the finding of an item's blobs on disk.
+func (sb *spaceBlobs) restore(id item.ID, ref store.Ref) {
+	s := sb.space
 	e := s.items[id]
 	if e == nil || e.holding == inline {
-		s.n.discard(ref)
+		s.n.disk.discard(ref)
 		return
 	}
 	e.hold(borrowed, ref)
@@ -209,30 +168,22 @@ func (d *document) pledge() bool {
 		return false
 	}
 	if d.blobs.borrowed > 0 {
-		ref, err := s.n.append(flat.AppendKey(meta(tagPledged, s.id, 32), d.id))
+		ref, err := s.n.disk.append(flat.AppendKey(meta(tagPledged, s.id, 32), d.id))
 		if err != nil {
 			return false
 		}
 		s.n.disk.lastRepair = ref
-		s.restorePledge(d.id)
+		s.blobs.restorePledge(d.id)
 	}
 	return true
 }
 
-func (s *space) restorePledge(id item.ResourceID) {
-	if d := s.documents[id]; d != nil {
-		for _, e := range d.carriers(func(e *entry) bool { return e.holding == borrowed }) {
-			e.hold(pledged, s.blobs.apart[e])
+func (sb *spaceBlobs) restorePledge(id item.ResourceID) {
+	if d := sb.space.documents[id]; d != nil {
+		for _, e := range d.itemsWithBlobs(func(e *entry) bool { return e.holding == borrowed }) {
+			e.hold(pledged, sb.apart[e])
 		}
 	}
-}
-
-// Bare reports whether an item is here without its blobs.
-func (n *Node) Bare(space authority.SpaceID, id item.ID) bool {
-	n.lock()
-	defer n.unlock()
-	e, err := n.readable(space, id)
-	return err == nil && e.bare()
 }
 
 // ErrNotHere reports blobs that this device does not hold, and cannot fetch just now.
@@ -242,19 +193,19 @@ var ErrNotHere = errors.New("its content is not on this device, and no peer that
 var errMoved = errors.New("the blobs have moved")
 
 // borrows reports whether the blobs of a new item are stored apart from it, so that they can be dropped.
-func (s *space) borrows(from *channel) bool {
-	return s.n.budget.light && !s.host && from != nil && from.host
+func (sb *spaceBlobs) borrows(from *channel) bool {
+	return sb.space.n.Budget.light && !sb.space.host && from != nil && from.host
 }
 
 // kept follows the storing of an item. With lent set its blobs have come too, and are yet to be stored.
-func (s *space) kept(e *entry, m *protocol.Item, from *channel, lent bool) {
-	if lent && s.borrow(e, m, from) != nil {
-		s.wantBlobs()
+func (sb *spaceBlobs) kept(e *entry, m *protocol.Item, from *channel, lent bool) {
+	if lent && sb.borrow(e, m, from) != nil {
+		sb.want()
 	}
 	if e.kind == item.Version && (from == nil || m.Flags&protocol.Live != 0) {
 		e.doc.use()
 	}
-	s.n.grew()
+	sb.space.n.Budget.grew()
 }
 
 // finished reports whether an item is not among the parts of a write that is under way, or was abandoned.
@@ -262,16 +213,9 @@ func (d *document) finished(e *entry) bool {
 	return len(d.versions) > 0 && (e.seq <= d.versions[len(d.versions)-1].seq || e.kind == item.Salvage)
 }
 
-// askWhole follows a bare item with a bad signature. A host's checksum covers the
-// blobs too, so it finds such damage on its disk only when it reads the whole.
-func (c *channel) askWhole(id item.ID) error {
-	c.want([]item.ID{id})
-	return nil
-}
-
 // needsBare reports whether the parts that were written with a version are here without their blobs.
-func (s *space) needsBare(it *item.Item) bool {
-	return slices.ContainsFunc(s.entries(it.Needs), func(e *entry) bool { return e.kind == item.Part && e.bare() })
+func (sb *spaceBlobs) needsBare(it *item.Item) bool {
+	return slices.ContainsFunc(sb.space.entries(it.Needs), func(e *entry) bool { return e.kind == item.Part && e.bare() })
 }
 
 // announceBlobs follows the arrival of an item's blobs, which may be the last that an early version waits for.
@@ -306,10 +250,18 @@ func (d *document) lacksPartsBefore(version *entry) bool {
 	return false
 }
 
-// Early reports whether a version's BlobsAdded is yet to come.
-func (n *Node) Early(space authority.SpaceID, id item.ID) bool {
-	n.lock()
-	defer n.unlock()
-	e, err := n.readable(space, id)
-	return err == nil && e.early
+// toCome returns the size of the blobs that the space should hold and does not yet.
+func (sb *spaceBlobs) toCome() (size int64) {
+	if sb.absent == 0 {
+		return 0
+	}
+	sb.space.n.Budget.planIfDue()
+	for _, sc := range sb.space.scopes {
+		for _, d := range sc.documents {
+			if d.lacksBlobs() {
+				size += d.blobs.absent
+			}
+		}
+	}
+	return size
 }

@@ -22,7 +22,8 @@ import (
 //  3. any others, on which a receipt or a saved write may rest, once two hosts or more say that they have them.
 
 // budget is a device's bound on the bytes that it holds.
-type budget struct {
+type Budget struct {
+	node *Node
 	// limit is zero if there is none.
 	limit int64
 	// absent is the size of the blobs that are not here.
@@ -39,37 +40,36 @@ type budget struct {
 	leaving map[*entry]bool
 }
 
-// SetBudget changes the bytes that a device may hold before it keeps only some blobs. Zero is no bound.
-func (n *Node) SetBudget(limit int64) {
-	n.lock()
-	defer n.unlock()
-	n.setBudget(limit)
+// SetLimit changes the bytes that a device may hold before it keeps only some blobs. Zero is no bound.
+func (b *Budget) SetLimit(limit int64) {
+	b.node.lock()
+	defer b.node.unlock()
+	b.setLimit(limit)
 }
 
-func (n *Node) setBudget(limit int64) {
-	if n.budget.limit != limit && !n.cfg.Community {
-		n.budget.limit = limit
-		n.grew()
+func (b *Budget) setLimit(limit int64) {
+	if b.limit != limit && !b.node.cfg.Community {
+		b.limit = limit
+		b.grew()
 	}
 }
 
 // grew follows a change in the budget, or in what counts against it.
-func (n *Node) grew() {
-	b := &n.budget
-	if light := b.limit > 0 && n.bytes+b.absent > b.limit; light != b.light {
+func (b *Budget) grew() {
+	if light := b.limit > 0 && b.node.bytes+b.absent > b.limit; light != b.light {
 		b.light, b.leaving = light, nil
-		for _, s := range n.order {
+		for _, s := range b.node.order {
 			for _, sc := range s.scopes {
 				for _, d := range sc.documents {
 					d.blobs.shunned = false
 					d.announceEarly()
 				}
 			}
-			s.replanBlobs()
-			s.stir()
+			s.blobs.replan()
+			s.wakeChannels()
 		}
 	}
-	n.planSoon()
+	b.planSoon()
 }
 
 // announceEarly tells the observer of a document whose blobs it is no longer to wait for.
@@ -83,14 +83,14 @@ func (d *document) announceEarly() {
 	}
 }
 
-func (n *Node) planSoon() {
-	if b := &n.budget; b.light {
-		b.planAt = earlier(b.planAt, later(n.now, b.planned.Add(planGap)))
-		n.wakeAt(b.planAt)
+func (b *Budget) planSoon() {
+	if b.light {
+		b.planAt = earlier(b.planAt, later(b.node.now, b.planned.Add(planGap)))
+		b.node.wakeAt(b.planAt)
 	}
 }
 
-func (b *budget) spare(list []*entry, now time.Time) {
+func (b *Budget) spare(list []*entry, now time.Time) {
 	b.spared = append(b.spared[max(0, len(b.spared)-2*readAheadParts):], list...)
 	b.sparedUntil = now.Add(parkFor)
 }
@@ -98,10 +98,10 @@ func (b *budget) spare(list []*entry, now time.Time) {
 // use makes the document the most recent.
 func (d *document) use() {
 	n := d.scope.s.n
-	if d.blobs.used == 0 || d.blobs.used != n.budget.uses {
-		n.budget.uses++
-		if d.blobs.used = n.budget.uses; d.blobs.shunned {
-			n.planSoon()
+	if d.blobs.used == 0 || d.blobs.used != n.Budget.uses {
+		n.Budget.uses++
+		if d.blobs.used = n.Budget.uses; d.blobs.shunned {
+			n.Budget.planSoon()
 		}
 	}
 }
@@ -110,7 +110,7 @@ func (d *document) pinned() bool { return d.scope.s.blobs.pinned[d.id] }
 
 // age counts the items that the scope has gained since the document last changed, by its author's word.
 func (d *document) age() uint64 {
-	total := uint64(d.scope.main.set.Len())
+	total := uint64(d.scope.main.digest.Len())
 	if len(d.versions) == 0 {
 		return total
 	}
@@ -122,22 +122,22 @@ func byNeed(a, b *document) int {
 	return cmp.Or(cmp.Compare(b.blobs.used, a.blobs.used), cmp.Compare(a.age(), b.age()))
 }
 
-func (n *Node) tickBudget() {
-	if n.reached(n.budget.planAt) {
-		n.plan()
+func (b *Budget) tick() {
+	if b.node.reached(b.planAt) {
+		b.plan()
 	}
 }
 
-// catchUpBudget does not wait for a plan that is due.
-func (n *Node) catchUpBudget() {
-	if !n.budget.planAt.IsZero() {
-		n.plan()
+// planIfDue does not wait for a plan that is due.
+func (b *Budget) planIfDue() {
+	if !b.planAt.IsZero() {
+		b.plan()
 	}
 }
 
 // plan chooses the documents to hold whole, and drops blobs of the others if it must.
-func (n *Node) plan() {
-	b := &n.budget
+func (b *Budget) plan() {
+	n := b.node
 	if b.planAt, b.planned = (time.Time{}), n.now; !b.light {
 		return
 	}
@@ -173,19 +173,19 @@ func (n *Node) plan() {
 		}
 	}
 	if n.bytes > b.limit {
-		n.evict(others, n.bytes-b.limit+b.limit/slackShare)
+		b.evict(others, n.bytes-b.limit+b.limit/slackShare)
 	}
 }
 
 func (d *document) want(wanted bool) {
 	if d.blobs.shunned = !wanted; d.lacksBlobs() {
-		d.scope.s.wantBlobs()
+		d.scope.s.blobs.want()
 	}
 }
 
 // evict drops so many bytes of blobs, if it may, from the last of some documents.
-func (n *Node) evict(docs []*document, excess int64) {
-	b := &n.budget
+func (b *Budget) evict(docs []*document, excess int64) {
+	n := b.node
 	if n.reached(b.sparedUntil) {
 		b.spared = nil
 	}
@@ -199,7 +199,7 @@ func (n *Node) evict(docs []*document, excess int64) {
 			continue
 		}
 		s := d.scope.s
-		held := d.carriers(func(e *entry) bool {
+		held := d.itemsWithBlobs(func(e *entry) bool {
 			return !e.bare() && !e.damaged && e.kind != item.Salvage && !slices.Contains(b.spared, e)
 		})
 		slices.SortFunc(held, func(x, y *entry) int { return cmp.Compare(slices.Max(x.refs()), slices.Max(y.refs())) })
@@ -217,7 +217,7 @@ func (n *Node) evict(docs []*document, excess int64) {
 		}
 	}
 	asks.each(func(sc *scope, ids []item.ID) {
-		sc.s.routes.primary.confirm(protocol.Confirm{Scope: sc.id, Relay: true, IDs: ids})
+		sc.s.routes.primary.receipts.ask(protocol.Confirm{Scope: sc.id, Relay: true, IDs: ids})
 	})
 	if len(docs) > 0 && n.bytes > b.limit {
 		b.planAt = n.now.Add(retryEvery)
@@ -234,14 +234,14 @@ func (e *entry) dropBlobs() {
 // confirmedElsewhere follows a receipt for an item that may be leaving.
 func (c *channel) confirmedElsewhere(e *entry, copies protocol.Copies) {
 	s := c.space
-	if !s.n.budget.leaving[e] || !c.host || copies&protocol.OnMost == 0 || len(s.graph.Hosts()) < 2 {
+	if !s.n.Budget.leaving[e] || !c.host || copies&protocol.OnMost == 0 || len(s.graph.Hosts()) < 2 {
 		return
 	}
-	delete(s.n.budget.leaving, e)
+	delete(s.n.Budget.leaving, e)
 	switch {
 	case !e.mayLeave():
 	case e.holding == inline:
-		s.n.erase(erasure{strip: e.location()})
+		s.n.disk.remove(removal{strip: e.location()})
 	default:
 		e.dropBlobs()
 	}
@@ -253,8 +253,9 @@ func (e *entry) mayLeave() bool {
 }
 
 // strip replaces an item and its inline blobs with a bare copy. It returns the entry that is then to be erased.
-func (n *Node) strip(at location) []store.Ref {
-	it, _, err := n.read(at)
+func (b *Budget) strip(at location) []store.Ref {
+	n := b.node
+	it, _, err := n.Reader.read(at)
 	n.lock()
 	defer n.unlock()
 	e := at.entry
@@ -263,12 +264,12 @@ func (n *Node) strip(at location) []store.Ref {
 	}
 	mark := stored{item: it, rawSize: e.rawSize, size: e.size}.meta()
 	mark[0] = byte(tagStrippedItem)
-	ref, err := n.append(binary.BigEndian.AppendUint64(mark, uint64(at.ref)), it.Raw)
+	ref, err := n.disk.append(binary.BigEndian.AppendUint64(mark, uint64(at.ref)), it.Raw)
 	if err != nil {
 		return nil
 	}
 	e.ref, n.disk.lastRepair = ref, ref
-	n.wantSync()
+	n.disk.wantSync()
 	e.dropBlobs()
 	n.audit(Audit{Kind: AuditListed, Space: it.Space, Scope: it.Scope, ID: it.ID, Item: it, Peer: n.self, Ref: ref})
 	return []store.Ref{at.ref}
@@ -280,12 +281,12 @@ type stripped struct {
 	place store.Ref
 }
 
-func (n *Node) findStripped() (list []stripped, err error) {
-	if n.cfg.Community {
+func (b *Budget) findStripped() (list []stripped, err error) {
+	if b.node.cfg.Community {
 		return nil, nil
 	}
-	err = n.cfg.Store.Replay(func(ref store.Ref, b []byte) error {
-		if r := flat.NewReader(b); metaTag(r.Uint8()) == tagStrippedItem {
+	err = b.node.cfg.Store.Replay(func(ref store.Ref, meta []byte) error {
+		if r := flat.NewReader(meta); metaTag(r.Uint8()) == tagStrippedItem {
 			st := readStored(&r, r.Key(), ref)
 			st.holding = bare
 			list = append(list, stripped{st, store.Ref(r.Uint64())})
@@ -297,7 +298,8 @@ func (n *Node) findStripped() (list []stripped, err error) {
 }
 
 // Pin keeps a document on this device whatever the budget, with its history, or stops doing so.
-func (n *Node) Pin(space authority.SpaceID, resource item.ResourceID, pinned bool) error {
+func (b *Budget) Pin(space authority.SpaceID, resource item.ResourceID, pinned bool) error {
+	n := b.node
 	n.lock()
 	defer n.unlock()
 	d := n.openDocument(space, resource)
@@ -305,53 +307,27 @@ func (n *Node) Pin(space authority.SpaceID, resource item.ResourceID, pinned boo
 		return fmt.Errorf("document %w", ErrNotFound)
 	}
 	s := d.scope.s
-	if _, err := n.append(flat.AppendBool(flat.AppendKey(meta(tagPinned, space, 33), resource), pinned)); err != nil {
+	if _, err := n.disk.append(flat.AppendBool(flat.AppendKey(meta(tagPinned, space, 33), resource), pinned)); err != nil {
 		return err
 	}
 	put(&s.blobs.pinned, resource, pinned)
 	d.use()
-	n.planSoon()
-	s.replanBlobs()
+	b.planSoon()
+	s.blobs.replan()
 	return nil
 }
 
 // Budget is how a device stands against its budget.
-type Budget struct {
+type BudgetStatus struct {
 	// Limit is zero if there is none. Whole is what holding everything would take.
 	Limit, Held, Whole int64
 	Light              bool
 }
 
-// Budget reports how this node stands against its budget.
-func (n *Node) Budget() Budget {
+// Status reports how this node stands against its budget.
+func (b *Budget) Status() BudgetStatus {
+	n := b.node
 	n.lock()
 	defer n.unlock()
-	return Budget{n.budget.limit, n.bytes, n.bytes + n.budget.absent, n.budget.light}
-}
-
-// blobsToCome returns the size of the blobs that the space should hold and does not yet.
-func (s *space) blobsToCome() (size int64) {
-	if s.blobs.absent == 0 {
-		return 0
-	}
-	s.n.catchUpBudget()
-	for _, sc := range s.scopes {
-		for _, d := range sc.documents {
-			if d.lacksBlobs() {
-				size += d.blobs.absent
-			}
-		}
-	}
-	return size
-}
-
-// blobStanding adds to what this node claims about a space. A host that was a light device has yet to fetch some of it.
-func (s *space) blobStanding(st protocol.Standing) protocol.Standing {
-	switch {
-	case s.host && s.blobs.absent > 0:
-		return st&^(protocol.Current|protocol.Lagging) | protocol.Refilling
-	case !s.host && s.n.budget.light:
-		return st | protocol.Light
-	}
-	return st
+	return BudgetStatus{b.limit, n.bytes, n.bytes + b.absent, b.light}
 }

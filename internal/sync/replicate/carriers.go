@@ -29,35 +29,36 @@ type carrier struct {
 func (k *carrier) ready() bool { return k.channel.canCarry() && k.channel.knowsLoad() }
 
 // judgeCarriers takes back the readers who have not reached their carrier, and shuns one that fails more than it serves.
-func (s *space) judgeCarriers(readers []*channel) {
+func (st *steering) judgeCarriers(readers []*channel) {
 	failures, served := map[identity.DeviceID]int{}, map[identity.DeviceID]int{}
 	for _, c := range readers {
-		if f := c.feeding; f.asked != nobody && f.asked != f.using && s.n.now.Sub(c.steered.askedAt) >= carrierPatience {
-			c.giveUpCarrier()
+		if f := c.feed.feeding; f.asked != nobody && f.asked != f.using && st.space.n.now.Sub(c.feed.steered.askedAt) >= carrierPatience {
+			c.feed.giveUpCarrier()
 		}
-		if served[c.feeding.using]++; c.resting() {
-			failures[c.steered.failed]++
+		if served[c.feed.feeding.using]++; c.feed.resting() {
+			failures[c.feed.steered.failed]++
 		}
 	}
 	for carrier, count := range failures {
 		if count > max(1, served[carrier]) {
-			s.shun(carrier, shunFor)
+			st.shun(carrier, shunFor)
 		}
 	}
 }
 
-func (s *space) shun(carrier identity.DeviceID, d time.Duration) {
-	put(&s.steering.shunned, carrier, s.n.now.Add(d))
+func (st *steering) shun(carrier identity.DeviceID, d time.Duration) {
+	put(&st.shunned, carrier, st.space.n.now.Add(d))
 }
 
 // carriers lists the peers that could carry, in order of preference: those that do, the hosts,
 // which get every version anyway, the relays that have been called, and the rest of the pool.
-func (s *space) carriers(readers []*channel) (list []*carrier) {
+func (st *steering) carriers(readers []*channel) (list []*carrier) {
+	s := st.space
 	hosts, pool := s.graph.Hosts(), s.graph.Relays()
 	first := max(0, slices.Index(hosts, s.n.self)) * len(pool) / max(1, len(hosts)) // Each host starts at its own part of the pool.
 	byID := map[identity.DeviceID]*carrier{}
 	for _, id := range slices.Concat(hosts, pool[first:], pool[:first]) {
-		if _, shunned := s.steering.shunned[id]; !shunned && id != s.n.self {
+		if _, shunned := st.shunned[id]; !shunned && id != s.n.self {
 			byID[id] = &carrier{id: id}
 			list = append(list, byID[id])
 		}
@@ -68,7 +69,7 @@ func (s *space) carriers(readers []*channel) (list []*carrier) {
 		}
 	}
 	for _, c := range readers {
-		if k := byID[c.feeding.asked]; k != nil {
+		if k := byID[c.feed.feeding.asked]; k != nil {
 			k.readers = append(k.readers, c)
 		}
 	}
@@ -78,7 +79,7 @@ func (s *space) carriers(readers []*channel) (list []*carrier) {
 			return 0
 		case s.graph.IsHost(k.id):
 			return 1
-		case s.steering.find(k.id) != nil:
+		case st.find(k.id) != nil:
 			return 2
 		}
 		return 3
@@ -95,42 +96,43 @@ func (st *steering) find(relay identity.DeviceID) *recruit {
 }
 
 // with adds carriers to a problem. What is not known about one is taken to be as it is here.
-func (s *space) with(problem fanout.Problem, carriers []*carrier) fanout.Problem {
-	hop := s.usualTrip() / 2
+func (st *steering) with(problem fanout.Problem, carriers []*carrier) fanout.Problem {
+	hop := st.usualTrip() / 2
 	for _, k := range carriers {
 		known := fanout.Carrier{Uplink: problem.Own, Hop: hop}
 		if c := k.channel; c.knowsLoad() {
-			load := c.load.Load
+			load := c.feed.load.Load
 			load.Capacity = uint64(fanout.Credit(float64(load.Capacity), problem.Own.Capacity))
-			known = fanout.Carrier{Uplink: uplinkOf(load), Busy: max(0, int(load.Copies)-len(k.readers)), Hop: cmp.Or(c.link.leastTrip/2, hop)}
+			known = fanout.Carrier{Uplink: uplinkOf(load), Busy: max(0, int(load.Copies)-len(k.readers)), Hop: cmp.Or(c.link.liveness.leastTrip/2, hop)}
 		}
 		problem.Carriers = append(problem.Carriers, known)
 	}
 	return problem
 }
 
-func (s *space) usualTrip() (trip time.Duration) {
-	for _, c := range s.channels {
+func (st *steering) usualTrip() (trip time.Duration) {
+	for _, c := range st.space.channels {
 		if c.host {
-			trip = max(trip, c.link.leastTrip)
+			trip = max(trip, c.link.liveness.leastTrip)
 		}
 	}
 	return trip
 }
 
 // recruit calls the relays that the best plan would use, and lets go of those that have long been unneeded.
-func (s *space) recruit(problem fanout.Problem, carriers []*carrier) {
-	st, now := &s.steering, s.n.now
+func (st *steering) recruit(problem fanout.Problem, carriers []*carrier) {
+	s := st.space
+	now := s.n.now
 	carriers = slices.DeleteFunc(slices.Clone(carriers), func(k *carrier) bool { return s.graph.IsHost(k.id) && !k.channel.canCarry() })
-	plan := s.with(problem, carriers).Solve()
+	plan := st.with(problem, carriers).Solve()
 	for i, k := range carriers {
 		if k.channel.canCarry() {
-			k.channel.askLoad()
+			k.channel.feed.askLoad()
 		}
 		r := st.find(k.id)
 		switch {
 		case s.graph.IsHost(k.id), r == nil && plan[i] == 0:
-		case r == nil && s.mayCallRelay():
+		case r == nil && st.mayCallRelay():
 			st.relays, st.calledAt = append(st.relays, recruit{k.id, now, now}), now
 			s.reroute()
 		case r == nil:
@@ -139,11 +141,11 @@ func (s *space) recruit(problem fanout.Problem, carriers []*carrier) {
 				r.needed = now
 			}
 		case k.channel != nil && k.channel.theirs&protocol.Declined != 0:
-			s.shun(k.id, shunDeclined)
+			st.shun(k.id, shunDeclined)
 		case k.channel != nil && k.channel.link.well() && len(k.channel.records.backlog) > 0:
 			r.called, r.needed, st.calledAt = now, now, now
 		case now.Sub(r.called) >= carrierPatience:
-			s.shun(k.id, shunFor)
+			st.shun(k.id, shunFor)
 		}
 	}
 	st.relays = slices.DeleteFunc(st.relays, func(r recruit) bool {
@@ -158,14 +160,8 @@ func (s *space) recruit(problem fanout.Problem, carriers []*carrier) {
 
 // mayCallRelay reports whether the space's records can go to one more relay now. A large graph
 // goes to one at a time, and only while it takes the uplink from no device that is catching up.
-func (s *space) mayCallRelay() bool {
+func (st *steering) mayCallRelay() bool {
+	s := st.space
 	load := s.n.uplink.Load(s.n.now)
-	return s.recordCount() <= manyRecords || s.n.now.Sub(s.steering.calledAt) >= largeGraphEvery && load.Sending-load.Live <= load.Capacity/4
-}
-
-// routeToRelays keeps a host's channels to the relays that it has called.
-func (s *space) routeToRelays() {
-	for _, r := range s.steering.relays {
-		s.openFeed(r.id)
-	}
+	return s.recordCount() <= manyRecords || s.n.now.Sub(st.calledAt) >= largeGraphEvery && load.Sending-load.Live <= load.Capacity/4
 }

@@ -14,69 +14,63 @@ import (
 	"harborline/internal/sync/protocol"
 )
 
-// channel is one space on one link.
+// channel is one space on one link. It knows who is at the other end, and has one part for each job.
 type channel struct {
 	link    *Link
 	number  protocol.Channel
 	spaceID authority.SpaceID
 	// space is nil while this node does not have it. The channel then behaves
 	// exactly as it does towards a stranger, and collects what is offered.
-	space *space
-	offer *offer
-	// declined is set once the operator's policy has refused the offer.
-	declined bool
-	opener   bool
-	opened   time.Time
-	closed   bool
+	space  *space
+	opener bool
+	opened time.Time
+	closed bool
+	// greeting is set while the Open, or its answer, is still to be sent.
+	greeting bool
+	// queued is set while the channel is among the link's ready ones.
+	queued bool
+	// wanted marks a channel that routing still has a use for.
+	wanted bool
 
 	// The other end's place in the space, by this node's records.
 	membership authority.Membership
 	host       bool
-	// strange is set on a channel that the other end opened, for as long as it is a stranger.
-	strange bool
-	// held are its records, until it has been introduced.
-	held       []*authority.Record
-	introduced bool
 
 	mode, sentMode protocol.Mode
 	// theirs is the other end's standing, and ours what it was last told.
 	theirs, ours protocol.Standing
-	// greeting is the Open or its answer, if that is still to be sent.
-	greeting bool
-	summary  protocol.Summary
-	records  recordFlow
-	// views has one element for each of the space's shelves.
-	views    []shelfView
-	lastSync time.Time
-	// undigested counts the ends of comparisons that the observer has yet to hear of.
-	undigested int
-	// gave is when this node last asked for all the other end's records and got them,
-	// and leased when the lease that came with them began.
-	gave, leased time.Time
-	checks       checks
-	// answerBy is when to test the link, if an answer is owed and no more than received has come over it.
-	answerBy time.Time
-	received uint64
+	summary      protocol.Summary
 
-	sending
-	lag     lag
-	hints   []*entry
-	hintsAt time.Time
-	// hintsUrgent is set if one of the hinted items came from a device, whose primary may be dead.
-	hintsUrgent bool
-	// stirring are the scopes that have had bulk traffic since the last hints.
-	stirring []*scope
-	feeding  feeding
-	steered  steered
-	load     reportedLoad
-	// wanted marks a channel that routing still has a use for.
-	wanted bool
+	// Authority.
+	admission admission
+	records   recordFlow
+	checks    checks
+	lease     channelLease
+
+	// Content that comes in.
+	intake   intake
+	receipts receipts
+	remnants remnants
+	keys     keyRequests
+
+	// Content that goes out.
+	compare  comparisons
+	backlog  backlog
+	queue    sendQueue
+	hints    hinter
+	lag      lagging
+	pushBack pushBack
+	feed     feed
 }
 
 var errChannel = errors.New("a channel was opened twice, by the wrong side, or past the limit")
 
 func (l *Link) newChannel(number protocol.Channel, id authority.SpaceID) *channel {
 	c := &channel{link: l, number: number, spaceID: id, opener: l.dialed, opened: l.n.now, greeting: true}
+	c.admission.channel, c.records.channel, c.checks.channel, c.lease.channel = c, c, c, c
+	c.intake.channel, c.receipts.channel, c.remnants.channel, c.keys.channel = c, c, c, c
+	c.compare.channel, c.backlog.channel, c.queue.channel, c.hints.channel = c, c, c, c
+	c.lag.channel, c.pushBack.channel, c.feed.channel = c, c, c
 	put(&l.channels, number, c)
 	c.wake()
 	return c
@@ -96,7 +90,7 @@ func (l *Link) onOpen(number protocol.Channel, m *protocol.Open) error {
 	}
 	c := l.newChannel(number, m.Space)
 	c.mode, c.theirs, c.summary = m.Mode, m.Standing, m.Summary
-	c.setStrange(true)
+	c.admission.setStrange(true)
 	s := l.n.spaces[m.Space]
 	if s == nil {
 		put(&l.unattached, m.Space, c)
@@ -104,7 +98,7 @@ func (l *Link) onOpen(number protocol.Channel, m *protocol.Open) error {
 	}
 	// The same member on an older connection has restarted, or given up on it.
 	if i := slices.IndexFunc(s.channels, func(o *channel) bool {
-		return !o.opener && o.link.peer == l.peer && (o.link == l || !o.strange)
+		return !o.opener && o.link.peer == l.peer && (o.link == l || !o.admission.strange)
 	}); i >= 0 {
 		old := s.channels[i].link
 		if old == l {
@@ -148,25 +142,25 @@ func (c *channel) detach() {
 	if c.queued && !l.closed {
 		l.ready = remove(l.ready, c)
 	}
-	c.setStrange(false)
-	c.dropOffer()
-	c.takeHeld()
-	for lane := range c.lanes {
-		c.clear(laneID(lane))
+	c.admission.setStrange(false)
+	c.admission.dropOffer()
+	c.admission.takeHeld()
+	for lane := range c.queue.lanes {
+		c.queue.clear(laneID(lane))
 	}
 	if s == nil {
 		return
 	}
 	s.channels = remove(s.channels, c)
 	s.recordTurn.end(c)
-	for _, sh := range s.shelves {
+	for _, sh := range s.sets {
 		sh.turn.end(c)
 	}
 	if c.host && len(c.records.missing) > 0 {
-		s.lostHeads, s.lostUntil = c.records.missing, s.wakeIn(2*deadAfter)
+		s.standing.lostHeads, s.standing.lostUntil = c.records.missing, s.wakeIn(2*deadAfter)
 	}
 	if len(c.records.missing) > 0 {
-		s.updatePause()
+		s.standing.updatePause()
 	}
 	if c.host && s.host {
 		s.compareHosts() // It may have died halfway through passing something on.
@@ -181,14 +175,14 @@ func (c *channel) detach() {
 func (c *channel) reassess() {
 	s := c.space
 	c.host = gate.IsHost(s.graph, c.link.peer)
-	c.reassessRecords(s.graph.Membership(c.link.peer))
-	c.views = append(c.views, make([]shelfView, len(s.shelves)-len(c.views))...)
-	for _, sh := range s.shelves {
+	c.records.reassess(s.graph.Membership(c.link.peer))
+	c.compare.sets = append(c.compare.sets, make([]comparison, len(s.sets)-len(c.compare.sets))...)
+	for _, sh := range s.sets {
 		shared := sh.scope.held && (!sh.Envelopes || (s.host && c.host)) && s.holds(c.link.peer, sh.scope)
-		if v := &c.views[sh.slot]; v.shared != shared {
-			*v = shelfView{shared: shared}
+		if v := &c.compare.sets[sh.slot]; v.shared != shared {
+			*v = comparison{shared: shared}
 			if c.records.heard {
-				c.restartCompare(sh)
+				c.compare.restart(sh)
 			}
 		}
 	}
@@ -196,7 +190,9 @@ func (c *channel) reassess() {
 }
 
 // shares reports whether both ends hold a shelf.
-func (c *channel) shares(sh *shelf) bool { return sh.slot < len(c.views) && c.views[sh.slot].shared }
+func (c *channel) shares(sh *itemSet) bool {
+	return sh.slot < len(c.compare.sets) && c.compare.sets[sh.slot].shared
+}
 
 // view is what the gate needs to know.
 func (c *channel) view() gate.View {
@@ -207,7 +203,7 @@ func (c *channel) view() gate.View {
 	return gate.View{
 		Graph:   s.graph,
 		Invited: c.opener && slices.Contains(s.routes.seeds, c.link.peer),
-		Agreed:  c.answered() && c.recordsSent(),
+		Agreed:  c.answered() && c.records.allSent(),
 		Paused:  s.fresh.Paused(),
 		Lease:   lease{s},
 		Doubted: c.host && s.pending.doubts(c.link.peer),
@@ -240,19 +236,19 @@ func (c *channel) serves() bool {
 // standing is what the other end may be told about this node's copy.
 func (c *channel) standing() protocol.Standing {
 	switch {
-	case c.declined:
+	case c.admission.declined:
 		return protocol.Declined
 	case c.membership == authority.Stranger:
 		return 0
 	}
-	st := c.space.blobStanding(c.space.claims(c.host && !c.space.pending.doubts(c.link.peer)))
+	st := c.space.standing.withBlobs(c.space.standing.claims(c.host && !c.space.pending.doubts(c.link.peer)))
 	if slices.Contains(c.space.newcomers.hosts, c.link.peer) {
 		st |= protocol.Newcomer
 	}
 	if c.space.overloaded && !c.host {
 		st |= protocol.Overloaded
 	}
-	if c.lag != 0 && c.mode == protocol.Full && (st&protocol.Current != 0 || c.space.host == c.host) {
+	if c.lag.reasons != 0 && c.mode == protocol.Full && (st&protocol.Current != 0 || c.space.host == c.host) {
 		st |= protocol.Lagging
 	}
 	return st
@@ -265,28 +261,28 @@ func (c *channel) onStanding(st protocol.Standing) {
 	}
 	if st&protocol.Emptied != 0 && c.opener && c.membership == authority.Former && !slices.Contains(s.routes.emptied, c.link.peer) {
 		s.routes.emptied = append(s.routes.emptied, c.link.peer)
-		s.n.remember(emptiedMark(s.id, c.link.peer))
+		s.n.disk.remember(emptiedMark(s.id, c.link.peer))
 	}
 	gained := func(claim protocol.Standing) bool { return st&claim != 0 && was&claim == 0 }
 	if gained(protocol.Light) || gained(protocol.NoRoom) {
-		c.unqueued.forgetBlobs()
+		c.backlog.forgetBlobs()
 	}
 	switch {
 	case gained(protocol.NoRoom):
-		if c.drop(func(o *outgoing) bool { return o.entry != nil && !o.entry.kind.Essential() }) {
-			c.withhold()
+		if c.queue.drop(func(o *outgoing) bool { return o.entry != nil && !o.entry.kind.Essential() }) {
+			c.lag.withhold()
 		}
-	case !c.records.heard || c.strange:
+	case !c.records.heard || c.admission.strange:
 	// What was compared with a host before it was current proves nothing to a node that is waiting for that.
 	case c.host && gained(protocol.Current|protocol.Lagging) && (!s.host || s.fresh.Phase() < freshness.Running),
-		was&^st&protocol.NoRoom != 0 && c.lag&lagWithheld != 0:
-		c.compareAfresh()
+		was&^st&protocol.NoRoom != 0 && c.lag.reasons&lagWithheld != 0:
+		c.compare.restartAll()
 	case gained(protocol.Ready):
-		c.retryComparisons()
+		c.compare.retry()
 	}
 	if c.records.heard && (gained(protocol.Witness) || gained(protocol.Ready)) {
-		c.renewSoon()
-		s.recheck()
+		c.lease.renewSoon()
+		s.pending.recheck()
 	}
 	c.restep()
 	if c.opener || c.host {
@@ -299,22 +295,22 @@ func (c *channel) onStanding(st protocol.Standing) {
 // setMode changes how much flows. Whatever was missed meanwhile is found by comparing.
 func (c *channel) setMode(mode protocol.Mode) {
 	was := c.mode
-	if c.mode = mode; was == mode || c.strange {
+	if c.mode = mode; was == mode || c.admission.strange {
 		return
 	}
 	c.wake()
 	c.restep()
 	if was == protocol.Full {
-		c.dropPushes()
+		c.queue.dropPushes()
 	}
 	if mode == protocol.Full && !c.greeting {
-		for _, sh := range c.space.shelves[:len(c.views)] {
-			c.restartCompare(sh)
+		for _, sh := range c.space.sets[:len(c.compare.sets)] {
+			c.compare.restart(sh)
 		}
-		c.renewSoon()
+		c.lease.renewSoon()
 		c.space.askAgain()
 		for _, h := range c.space.outbox.hedges {
-			c.resend(h.entry)
+			c.queue.resend(h.entry)
 		}
 	}
 }
@@ -325,9 +321,9 @@ func (c *channel) summarise() protocol.Summary {
 		return protocol.Summary{}
 	}
 	var sums [][32]byte
-	for _, sh := range c.space.shelves {
+	for _, sh := range c.space.sets {
 		if c.shares(sh) {
-			sum := sh.set.Sum()
+			sum := sh.digest.Sum()
 			sums = append(sums, sha256.Sum256(flat.AppendBool(slices.Concat(sh.Scope[:], sum[:]), sh.Envelopes)))
 		}
 	}
@@ -364,7 +360,7 @@ func (c *channel) onSame(m *protocol.Same) {
 	if !c.opener || c.records.heard || c.summary == (protocol.Summary{}) {
 		return
 	}
-	c.link.observeRoundTrip(c.link.n.now.Sub(c.opened))
+	c.link.liveness.observeRoundTrip(c.link.n.now.Sub(c.opened))
 	c.onStanding(m.Standing)
 	c.agree()
 }
@@ -374,14 +370,14 @@ func (c *channel) agree() {
 	s := c.space
 	c.records.heard = true
 	c.records.known = []authority.RecordID{s.graph.At(c.records.next - 1).ID()}
-	for _, sh := range s.shelves {
-		switch v := &c.views[sh.slot]; {
+	for _, sh := range s.sets {
+		switch v := &c.compare.sets[sh.slot]; {
 		case c.records.next < s.recordCount(): // What is shared may have changed since.
-			c.restartCompare(sh)
+			c.compare.restart(sh)
 		case !v.doubted:
 			v.settled = true
 		}
 	}
-	c.afterHearing()
-	c.noteSync()
+	c.records.afterHearing()
+	c.compare.noteSync()
 }

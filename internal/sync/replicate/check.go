@@ -11,6 +11,7 @@ import (
 // checks is one channel's part in confirming records. A Check and its answers are
 // written only after the records, so whoever hears an answer has all the sender's.
 type checks struct {
+	channel *channel
 	// due is set while this node's Check waits to be written.
 	due bool
 	// theirs are the records that the other end last asked about, and has yet to hear are confirmed.
@@ -35,33 +36,21 @@ func (cs *checks) confirm(c *channel, id authority.RecordID) {
 	}
 }
 
-// sendChecks asks the voters, or every member where there are none. A host also
-// asks owners, who know of a change of hosts that it does not know to be confirmed.
-func (s *space) sendChecks() {
-	voters := s.voters()
-	changing := len(voters.Changing) > 0
-	for _, c := range s.channels {
-		if voters.Has(c.link.peer) || voters.Len() == 0 && c.membership == authority.Member || changing && s.graph.IsOwner(c.link.peer) {
-			c.checks.due = true
-			c.wake()
-		}
-	}
-}
-
-func (c *channel) collectChecks() {
-	if (!c.checks.due && len(c.checks.theirs) == 0) || !c.records.heard || !c.recordsSent() {
+func (cs *checks) collect() {
+	if (!cs.due && len(cs.theirs) == 0) || !cs.channel.records.heard || !cs.channel.records.allSent() {
 		return
 	}
-	if c.checks.due {
-		c.checks.due = false
-		c.putCheck()
+	if cs.due {
+		cs.due = false
+		cs.putCheck()
 	}
-	if len(c.checks.theirs) > 0 {
-		c.putChecked()
+	if len(cs.theirs) > 0 {
+		cs.putChecked()
 	}
 }
 
-func (c *channel) putCheck() {
+func (cs *checks) putCheck() {
+	c := cs.channel
 	s, m := c.space, &protocol.Check{}
 	for _, p := range s.pending.list[:min(len(s.pending.list), protocol.MaxRecords)] {
 		switch {
@@ -77,15 +66,15 @@ func (c *channel) putCheck() {
 	}
 }
 
-func (c *channel) putChecked() {
-	s, m := c.space, &protocol.Checked{}
+func (cs *checks) putChecked() {
+	s, m := cs.channel.space, &protocol.Checked{}
 	// A host that is leaving is not believed when it says that a record is confirmed. It has only its vote.
 	leaving := s.membership == authority.Former
 	finished := func(k check) bool { return k.confirmed && (!leaving || k.toldKept) }
-	owesVote := slices.ContainsFunc(c.checks.theirs, func(k check) bool { return !k.toldKept && !finished(k) })
-	kept := owesVote && s.mayVote() && s.recordsDurable()
-	for i := range c.checks.theirs {
-		k := &c.checks.theirs[i]
+	owesVote := slices.ContainsFunc(cs.theirs, func(k check) bool { return !k.toldKept && !finished(k) })
+	kept := owesVote && s.pending.mayVote() && s.pending.recordsDurable()
+	for i := range cs.theirs {
+		k := &cs.theirs[i]
 		if kept && !k.toldKept {
 			k.toldKept, m.Kept = true, append(m.Kept, k.id)
 		}
@@ -93,15 +82,16 @@ func (c *channel) putChecked() {
 			m.Confirmed = append(m.Confirmed, k.id)
 		}
 	}
-	c.checks.theirs = slices.DeleteFunc(c.checks.theirs, finished)
-	if m.Overrides = s.overridesOf(m.Confirmed); len(m.Kept)+len(m.Confirmed) > 0 {
-		c.put(m)
+	cs.theirs = slices.DeleteFunc(cs.theirs, finished)
+	if m.Overrides = s.pending.overridesOf(m.Confirmed); len(m.Kept)+len(m.Confirmed) > 0 {
+		cs.channel.put(m)
 	}
 }
 
-func (c *channel) onCheck(m *protocol.Check) {
+func (cs *checks) onCheck(m *protocol.Check) {
+	c := cs.channel
 	s := c.space
-	c.checks.theirs = nil
+	cs.theirs = nil
 	for i, id := range slices.Concat(m.Cuts, m.Changes) {
 		if !s.graph.Has(id) || s.graph.Disputed(id) {
 			continue
@@ -114,14 +104,15 @@ func (c *channel) onCheck(m *protocol.Check) {
 				return p.followedByAll() && !s.graph.Covers([]authority.RecordID{p.id}, id)
 			})
 		case s.host && !c.host && len(s.pending.list) < protocol.MaxRecords: // A device cannot ask every host itself.
-			s.track(id, freshness.Change{}).relayed = true
+			s.pending.track(id, freshness.Change{}).relayed = true
 		}
-		c.checks.theirs = append(c.checks.theirs, k)
+		cs.theirs = append(cs.theirs, k)
 	}
 	c.wake()
 }
 
-func (c *channel) onChecked(m *protocol.Checked) {
+func (cs *checks) onChecked(m *protocol.Checked) {
+	c := cs.channel
 	s := c.space
 	if !c.answered() {
 		return // It is asked again once its records are here.
@@ -132,19 +123,20 @@ func (c *channel) onChecked(m *protocol.Checked) {
 		}
 	}
 	for _, id := range m.Confirmed {
-		if p := s.pending.find(id); p != nil && c.believed(p) {
-			s.confirm(p)
+		if p := s.pending.find(id); p != nil && cs.believed(p) {
+			s.pending.confirm(p)
 		}
 	}
 	for _, o := range m.Overrides {
-		s.takeOverride(o)
+		s.pending.takeOverride(o)
 	}
-	s.countVotes()
+	s.pending.countVotes()
 }
 
 // believed reports whether the other end's word that a record is confirmed will do. An owner, or a host
 // that was appointed unseen, is believed only by a device that can reach none of the hosts that it knew.
-func (c *channel) believed(p *pending) bool {
+func (cs *checks) believed(p *pending) bool {
+	c := cs.channel
 	s := c.space
 	known := func(o *channel) bool { return o.host && o.link.well() && !s.pending.doubts(o.link.peer) }
 	return known(c) || (c.host || s.graph.IsOwner(c.link.peer)) && (p.trusted || !s.host && !slices.ContainsFunc(s.channels, known))

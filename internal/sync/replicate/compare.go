@@ -12,8 +12,21 @@ import (
 	"harborline/internal/sync/protocol"
 )
 
+// comparisons finds what each end of a channel lacks.
+type comparisons struct {
+	channel *channel
+	// sets has one element for each of the space's sets of items.
+	sets     []comparison
+	lastSync time.Time
+	// undigested counts the ends of comparisons that the observer has yet to hear of.
+	undigested int
+	// answerBy is when to test the link, if an answer is owed and no more than received has come over it.
+	answerBy time.Time
+	received uint64
+}
+
 // shelfView is where one shelf stands on one channel.
-type shelfView struct {
+type comparison struct {
 	// shared is set if both ends may hold the shelf.
 	shared bool
 	// settled is set once it has been compared, and nothing is known to have been missed since.
@@ -34,60 +47,62 @@ type shelfView struct {
 	lacks shortfall
 }
 
-// restartCompare follows anything that may have made the other end miss items.
+// restart follows anything that may have made the other end miss items.
 // Both ends usually notice, and the one that opened the channel goes first.
-func (c *channel) restartCompare(sh *shelf) {
-	v := &c.views[sh.slot]
+func (cs *comparisons) restart(sh *itemSet) {
+	c := cs.channel
+	v := &cs.sets[sh.slot]
 	v.settled, v.digested, v.doubted = false, false, true
 	if v.shared && c.mode == protocol.Full && c.matters() {
 		c.space.fresh.Expect(c.link.n.now)
 		c.space.restep()
 	}
 	if c.opener {
-		c.compareLater(sh, 0)
+		cs.book(sh, 0)
 	} else {
-		c.compareLater(sh, compareYield)
+		cs.book(sh, compareYield)
 	}
 }
 
-// compareAfresh sets aside what has been compared so far, and what is being compared.
-func (c *channel) compareAfresh() {
-	for _, sh := range c.space.shelves[:len(c.views)] {
-		c.restartCompare(sh)
-		v := &c.views[sh.slot]
+// restartAll sets aside what has been compared so far, and what is being compared.
+func (cs *comparisons) restartAll() {
+	for _, sh := range cs.channel.space.sets[:len(cs.sets)] {
+		cs.restart(sh)
+		v := &cs.sets[sh.slot]
 		v.outdated = !v.until.IsZero()
 	}
 }
 
-// retryComparisons starts again those that the other end was not ready for.
-func (c *channel) retryComparisons() {
-	for i := range c.views {
-		if v := &c.views[i]; v.probed {
-			v.until = c.space.wakeIn(0)
+// retry starts again those that the other end was not ready for.
+func (cs *comparisons) retry() {
+	for i := range cs.sets {
+		if v := &cs.sets[i]; v.probed {
+			v.until = cs.channel.space.wakeIn(0)
 		}
 	}
 }
 
-func (c *channel) compareLater(sh *shelf, in time.Duration) {
-	if c = c.supplier(); c.shares(sh) && c.mode == protocol.Full && !c.closed {
-		v := &c.views[sh.slot]
-		v.due = earlier(v.due, c.space.wakeIn(in))
+func (cs *comparisons) book(sh *itemSet, in time.Duration) {
+	if with := cs.channel.feed.supplier(); with.shares(sh) && with.mode == protocol.Full && !with.closed {
+		v := &with.compare.sets[sh.slot]
+		v.due = earlier(v.due, with.space.wakeIn(in))
 	}
 }
 
-// changed books a routine comparison. Pushes should have kept the two ends equal; this proves it.
-func (c *channel) changed(sh *shelf) {
-	if c.opener && c.shares(sh) && c.views[sh.slot].due.IsZero() {
-		c.compareLater(sh, compareEvery+time.Duration(c.link.n.jitter.Int64N(int64(compareEvery))))
+// bookRoutine books a routine comparison. Pushes should have kept the two ends equal; this proves it.
+func (cs *comparisons) bookRoutine(sh *itemSet) {
+	c := cs.channel
+	if c.opener && c.shares(sh) && cs.sets[sh.slot].due.IsZero() {
+		cs.book(sh, compareEvery+time.Duration(c.link.n.jitter.Int64N(int64(compareEvery))))
 	}
 }
 
 // compareAll books a comparison with everyone, of one shelf or with nil of all.
-func (s *space) compareAll(only *shelf, in time.Duration) {
+func (s *space) compareAll(only *itemSet, in time.Duration) {
 	for _, c := range s.channels {
-		for _, sh := range s.shelves {
+		for _, sh := range s.sets {
 			if only == nil || sh == only {
-				c.compareLater(sh, in)
+				c.compare.book(sh, in)
 			}
 		}
 	}
@@ -95,91 +110,95 @@ func (s *space) compareAll(only *shelf, in time.Duration) {
 
 func (s *space) compareHosts() {
 	for _, c := range s.channels {
-		for _, sh := range s.shelves {
+		for _, sh := range s.sets {
 			if c.host {
-				c.compareLater(sh, compareSoon)
+				c.compare.book(sh, compareSoon)
 			}
 		}
 	}
 }
 
-func (c *channel) comparing() bool {
-	return slices.ContainsFunc(c.views, func(v shelfView) bool { return !v.until.IsZero() })
+func (cs *comparisons) underWay() bool {
+	return slices.ContainsFunc(cs.sets, func(v comparison) bool { return !v.until.IsZero() })
 }
 
 // progressed keeps comparisons alive while items are arriving. One that has had no answer may
 // never get one, so only bulk counts for it: live writes need never stop.
-func (c *channel) progressed(flags protocol.ItemFlags) {
-	for i := range c.views {
-		if v := &c.views[i]; !v.until.IsZero() && (!v.probed || flags&protocol.Bulk != 0) {
-			v.until = c.link.n.now.Add(compareTimeout)
+func (cs *comparisons) progressed(flags protocol.ItemFlags) {
+	for i := range cs.sets {
+		if v := &cs.sets[i]; !v.until.IsZero() && (!v.probed || flags&protocol.Bulk != 0) {
+			v.until = cs.channel.link.n.now.Add(compareTimeout)
 		}
 	}
 }
 
 // inSync reports whether the two ends hold the same, but for what is on its way.
 func (c *channel) inSync() bool {
-	return c.mode == protocol.Full && c.answered() && c.link.well() && c.settled()
+	return c.mode == protocol.Full && c.answered() && c.link.well() && c.compare.settled()
 }
 
 // settled reports whether the two ends share something, and have compared all of it.
-func (c *channel) settled() bool {
-	return slices.ContainsFunc(c.views, func(v shelfView) bool { return v.shared }) &&
-		!slices.ContainsFunc(c.views, func(v shelfView) bool { return v.shared && !v.settled })
+func (cs *comparisons) settled() bool {
+	return slices.ContainsFunc(cs.sets, func(v comparison) bool { return v.shared }) &&
+		!slices.ContainsFunc(cs.sets, func(v comparison) bool { return v.shared && !v.settled })
 }
 
 // noteSync follows the end of a comparison. What it brought counts once the observer has heard of it.
-func (c *channel) noteSync() {
-	if c.mode != protocol.Full || !c.settled() {
+func (cs *comparisons) noteSync() {
+	c := cs.channel
+	if c.mode != protocol.Full || !cs.settled() {
 		return
 	}
 	s := c.space
-	c.lastSync = s.n.now
+	cs.lastSync = s.n.now
 	if c.theirs&protocol.NoRoom == 0 {
-		c.setLag(lagWithheld, false)
+		c.lag.set(lagWithheld, false)
 	}
-	c.undigested++
+	cs.undigested++
 	s.n.emit(Event{Kind: InSync, Space: s.id, Device: c.link.peer, handled: func() {
-		if c.undigested--; c.undigested > 0 || !c.settled() {
+		if cs.undigested--; cs.undigested > 0 || !cs.settled() {
 			return
 		}
-		for i := range c.views {
-			c.views[i].digested = c.views[i].settled
+		for i := range cs.sets {
+			cs.sets[i].digested = cs.sets[i].settled
 		}
 		if c.matters() {
-			s.step()
+			s.standing.step()
 		}
 	}})
 }
 
-// compares reports whether the other end would answer a comparison.
-func (c *channel) compares() bool { return c.theirs&protocol.Ready != 0 || c.host && c.space.host }
+// answerable reports whether the other end would answer a comparison.
+func (cs *comparisons) answerable() bool {
+	return cs.channel.theirs&protocol.Ready != 0 || cs.channel.host && cs.channel.space.host
+}
 
-func (c *channel) tickCompare() {
+func (cs *comparisons) tick() {
+	c := cs.channel
 	s := c.space
-	for i := range c.views {
-		v, sh := &c.views[i], s.shelves[i]
+	for i := range cs.sets {
+		v, sh := &cs.sets[i], s.sets[i]
 		if s.due(v.until) {
 			v.until, v.lacks, v.probed = time.Time{}, shortfall{}, false
-			c.compareLater(sh, 0)
+			cs.book(sh, 0)
 		}
 		switch {
 		case !v.until.IsZero() || !s.due(v.due):
 		case !v.shared || c.mode != protocol.Full:
 			v.due = time.Time{}
-		case !v.named && !v.settled && !c.host && !c.compares() && c.view().Content(c.link.peer, sh.Scope) == gate.Send:
+		case !v.named && !v.settled && !c.host && !cs.answerable() && c.view().Content(c.link.peer, sh.Scope) == gate.Send:
 			v.named = true
-			c.nameLatest(sh.scope)
+			cs.nameLatest(sh.scope)
 			s.wakeIn(retryEvery)
-		case c.view().Content(c.link.peer, sh.Scope) != gate.Send || !c.compares() || c.theirs&protocol.NoRoom != 0 && v.settled && c.lag&lagWithheld != 0,
-			v.settled && c.owesBulk(), !c.mayCompare(sh):
-			s.wakeIn(c.pollDelay())
+		case c.view().Content(c.link.peer, sh.Scope) != gate.Send || !cs.answerable() || c.theirs&protocol.NoRoom != 0 && v.settled && c.lag.reasons&lagWithheld != 0,
+			v.settled && c.backlog.owes(), !cs.mayStart(sh):
+			s.wakeIn(cs.pollDelay())
 		default:
 			v.due, v.until, v.probed = time.Time{}, s.wakeIn(compareTimeout), true
-			c.send(storedLane, &protocol.Compare{Shelf: sh.Shelf, Data: sh.set.Probe()})
+			c.send(storedLane, &protocol.Compare{Shelf: sh.Shelf, Data: sh.digest.Probe()})
 			if !v.settled && !sh.Envelopes {
-				c.awaitAnswer()
-				c.offerOwnEnvelopes(sh.scope)
+				cs.awaitAnswer()
+				c.keys.offerOwnEnvelopes(sh.scope)
 			}
 		}
 	}
@@ -187,7 +206,8 @@ func (c *channel) tickCompare() {
 
 // nameLatest hints at a scope's latest items. A device with no lease may receive, but may not
 // send the digests of a comparison. It asks for the ones that it lacks, and for what those need.
-func (c *channel) nameLatest(sc *scope) {
+func (cs *comparisons) nameLatest(sc *scope) {
+	c := cs.channel
 	var list []item.ID
 	for _, e := range slices.Backward(sc.entries) {
 		if len(list) >= confirmsPerRound {
@@ -204,16 +224,18 @@ func (c *channel) nameLatest(sc *scope) {
 }
 
 // pollDelay is how long a comparison that cannot start waits before it looks again.
-func (c *channel) pollDelay() time.Duration {
-	if c.answered() && !c.recordsSent() && !c.leftToHosts() && c.link.well() {
+func (cs *comparisons) pollDelay() time.Duration {
+	c := cs.channel
+	if c.answered() && !c.records.allSent() && !c.records.leftToHosts() && c.link.well() {
 		return 5 * time.Millisecond // Records are on their way out, and nothing announces the last.
 	}
 	return retryEvery
 }
 
-func (c *channel) shelf(name protocol.Shelf) *shelf {
+func (cs *comparisons) sharedSet(name protocol.Shelf) *itemSet {
+	c := cs.channel
 	sc := c.space.byScope[name.Scope]
-	if !c.accepts(sc) {
+	if !c.intake.accepts(sc) {
 		return nil
 	}
 	sh := sc.main
@@ -226,20 +248,21 @@ func (c *channel) shelf(name protocol.Shelf) *shelf {
 	return sh
 }
 
-func (c *channel) onCompare(m *protocol.Compare) error {
-	sh := c.shelf(m.Shelf)
+func (cs *comparisons) onCompare(m *protocol.Compare) error {
+	c := cs.channel
+	sh := cs.sharedSet(m.Shelf)
 	if sh == nil || !c.view().Summarises(c.link.peer) { // It starts again when it hears that this node is ready.
 		return nil
 	}
-	if digest.IsProbe(m.Data) && c.passesOver(sh) {
-		c.compareLater(sh, 0) // The one under way may have been answered before the other end had news.
+	if digest.IsProbe(m.Data) && cs.passesOver(sh) {
+		cs.book(sh, 0) // The one under way may have been answered before the other end had news.
 		return nil
 	}
-	reply, lacks, err := sh.set.BoundedStep(m.Data, maxSorted)
+	reply, lacks, err := sh.digest.BoundedStep(m.Data, maxSorted)
 	if err != nil {
 		return err
 	}
-	s, v := c.space, &c.views[sh.slot]
+	s, v := c.space, &cs.sets[sh.slot]
 	if digest.IsProbe(m.Data) {
 		v.due = time.Time{}
 	}
@@ -248,39 +271,40 @@ func (c *channel) onCompare(m *protocol.Compare) error {
 		return errOverBudget
 	}
 	if reply == nil {
-		c.concede(sh, true)
+		c.backlog.conclude(sh, true)
 		return nil
 	}
 	c.send(storedLane, &protocol.Compare{Shelf: m.Shelf, Data: reply})
 	return nil
 }
 
-func (c *channel) onCompared(m *protocol.Compared) {
-	sh := c.shelf(m.Shelf)
+func (cs *comparisons) onCompared(m *protocol.Compared) {
+	c := cs.channel
+	sh := cs.sharedSet(m.Shelf)
 	if sh == nil {
 		return
 	}
 	if m.Ask {
-		c.concede(sh, false)
+		c.backlog.conclude(sh, false)
 	}
-	s, v := c.space, &c.views[sh.slot]
+	s, v := c.space, &cs.sets[sh.slot]
 	v.until, v.probed = time.Time{}, false
 	s.wakeAt(v.due)
 	sh.turn.end(c)
 	if v.outdated {
 		v.outdated = false
-		c.restartCompare(sh)
+		cs.restart(sh)
 		return
 	}
 	if v.settled {
-		c.lastSync = s.n.now
+		cs.lastSync = s.n.now
 		return
 	}
 	v.settled = true
 	if s.n.disk.unsynced > 0 {
-		s.n.syncWithin(unhurried, s.n.disk.last)
+		s.n.disk.syncWithin(unhurried, s.n.disk.last)
 	}
-	c.noteSync()
+	cs.noteSync()
 }
 
 func bySeq(a, b *entry) int { return cmp.Compare(a.seq, b.seq) }
@@ -301,4 +325,33 @@ func (e *entry) urgency() uint64 {
 		return 1
 	}
 	return 1 + e.doc.versions[len(e.doc.versions)-1].seq
+}
+
+// listing reports whether the other end is still telling this node what exists.
+func (cs *comparisons) listing() bool {
+	return !cs.channel.closed && cs.channel.link.well() && cs.underWay() && !cs.settled()
+}
+
+// awaitAnswer follows a question that a catch-up waits on.
+func (cs *comparisons) awaitAnswer() {
+	c := cs.channel
+	if c.opener {
+		cs.answerBy, cs.received = c.space.wakeIn(c.link.liveness.hedgeTime(minPingWait)), c.link.port.Received()
+	}
+}
+
+// tickAnswer tests a peer that is silent while it owes records, or its first word in a comparison.
+// It gets the longer wait, because hosts are at their busiest when many devices catch up.
+func (cs *comparisons) tickAnswer() {
+	c := cs.channel
+	if !c.space.due(cs.answerBy) {
+		return
+	}
+	cs.answerBy = time.Time{}
+	if len(c.records.missing) > 0 || slices.ContainsFunc(cs.sets, func(v comparison) bool { return v.probed }) {
+		if c.link.port.Received() == cs.received {
+			c.link.liveness.ping(routinePingWait)
+		}
+		cs.awaitAnswer()
+	}
 }

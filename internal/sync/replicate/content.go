@@ -56,45 +56,48 @@ func (n *Node) Uplink() uplink.Load {
 
 // advance offers the small messages that no item is ahead of, and finds the channel's front. Lanes keep
 // their order, so a question about an item follows it, and so does the end of a comparison that missed it.
-func (c *channel) advance() {
+func (q *sendQueue) advance() {
+	c := q.channel
 	var first front
-	c.feedBulk()
+	c.backlog.refill()
 	for lane := controlLane; lane < laneCount && first.item == nil; lane++ {
-		first = front{c.head(lane), lane}
+		first = front{q.head(lane), lane}
 	}
 	if first.item == nil {
-		c.feedBulk() // What it held may all have gone just now.
+		c.backlog.refill() // What it held may all have gone just now.
 	}
-	if c.owesManyRecords() {
+	if c.records.owesMany() {
 		first = front{}
 	}
-	c.front = first
-	c.setLaden(!c.closed && (first.item != nil || c.owesManyRecords()))
+	q.front = first
+	q.setLaden(!c.closed && (first.item != nil || c.records.owesMany()))
 }
 
-func (c *channel) setLaden(laden bool) {
-	if l := c.link; laden && !c.laden {
-		l.laden = append(l.laden, c)
-	} else if !laden && c.laden {
-		l.laden = remove(l.laden, c)
+func (q *sendQueue) setLaden(laden bool) {
+	c := q.channel
+	if l := c.link; laden && !q.laden {
+		l.writer.laden = append(l.writer.laden, c)
+	} else if !laden && q.laden {
+		l.writer.laden = remove(l.writer.laden, c)
 	}
-	c.laden = laden
+	q.laden = laden
 }
 
 // head offers a lane's small messages in order, and returns the item that follows them if the gate would let it go.
-func (c *channel) head(lane laneID) *outgoing {
+func (q *sendQueue) head(lane laneID) *outgoing {
+	c := q.channel
 	l := c.link
-	if len(c.lanes[lane]) == 0 || lane != controlLane && !c.takesContent() {
+	if len(q.lanes[lane]) == 0 || lane != controlLane && !c.takesContent() {
 		return nil
 	}
 	view := c.view()
-	for len(c.lanes[lane]) > 0 {
-		o, verdict := c.lanes[lane][0], gate.Drop
+	for len(q.lanes[lane]) > 0 {
+		o, verdict := q.lanes[lane][0], gate.Drop
 		switch {
-		case lane == largeLane && c.holds(o):
+		case lane == largeLane && c.pushBack.holds(o):
 			return nil
 		case o.isItem():
-			verdict = c.foresee(view, o)
+			verdict = q.foresee(view, o)
 		case l.port.Pending() >= 2*batchBytes:
 			c.markReady()
 			return o
@@ -107,57 +110,44 @@ func (c *channel) head(lane laneID) *outgoing {
 		case gate.Send:
 			return o
 		case gate.Drop:
-			c.pop(lane)
+			q.pop(lane)
 		}
 	}
 	return nil
 }
 
 // foresee returns what the gate would say about a queued item.
-func (c *channel) foresee(view gate.View, o *outgoing) gate.Verdict {
+func (q *sendQueue) foresee(view gate.View, o *outgoing) gate.Verdict {
 	switch {
 	case o.message != nil:
-		return gate.Decide(c.link.peer, view, o.message)
+		return gate.Decide(q.channel.link.peer, view, o.message)
 	case o.gone():
 		return gate.Drop
 	}
-	return view.Foresee(c.link.peer, o.entry.scope.id, o.flags&protocol.Live != 0)
+	return view.Foresee(q.channel.link.peer, o.entry.scope.id, o.flags&protocol.Live != 0)
 }
 
-func (c *channel) pop(lane laneID) {
-	queue := c.lanes[lane]
-	c.link.heldBytes -= queue[0].held
-	if queue[0], c.lanes[lane] = nil, queue[1:]; len(queue) == 1 {
-		c.lanes[lane] = nil
+func (q *sendQueue) pop(lane laneID) {
+	queue := q.lanes[lane]
+	q.channel.link.writer.heldBytes -= queue[0].held
+	if queue[0], q.lanes[lane] = nil, queue[1:]; len(queue) == 1 {
+		q.lanes[lane] = nil
 	}
-}
-
-// owesManyRecords reports whether the records that could go now are more than one frame holds.
-func (c *channel) owesManyRecords() bool {
-	f := &c.records
-	if !f.heard || c.strange || c.space == nil || c.space.graph == nil {
-		return false
-	}
-	owed := len(f.backlog)
-	if len(f.missing) == 0 {
-		owed += c.space.recordCount() - f.next
-	}
-	return owed > recordsPerFrame && !c.leftToHosts() && !c.space.awaitsRun()
 }
 
 // request describes the channel's front, but for its size.
-func (c *channel) request() uplink.Request {
-	r, o := uplink.Request{Class: uplink.Large, Flow: &c.flow}, c.front.item
+func (q *sendQueue) request() uplink.Request {
+	r, o := uplink.Request{Class: uplink.Large, Flow: &q.flow}, q.front.item
 	switch {
 	case o == nil:
-	case c.front.lane == bulkLane:
+	case q.front.lane == bulkLane:
 		r.Class = uplink.CatchUp
-	case c.front.lane == liveLane:
-		r.Class, r.Serial = c.classOfSmall(o), o.serial
-	case c.front.lane == largeLane: // A small write may be waiting behind it.
-		if i := slices.IndexFunc(c.lanes[largeLane][:min(len(c.lanes[largeLane]), 4)], (*outgoing).small); i >= 0 {
-			o = c.lanes[largeLane][i]
-			r.Class, r.Serial = c.classOfSmall(o), o.serial
+	case q.front.lane == liveLane:
+		r.Class, r.Serial = q.classOfSmall(o), o.serial
+	case q.front.lane == largeLane: // A small write may be waiting behind it.
+		if i := slices.IndexFunc(q.lanes[largeLane][:min(len(q.lanes[largeLane]), 4)], (*outgoing).small); i >= 0 {
+			o = q.lanes[largeLane][i]
+			r.Class, r.Serial = q.classOfSmall(o), o.serial
 		}
 	}
 	return r
@@ -165,10 +155,11 @@ func (c *channel) request() uplink.Request {
 
 // classOfSmall returns the class of a small live write. While some of a space's have waited too long for
 // the uplink, all count as late, or a reader of it who had kept up would go on holding up other spaces.
-func (c *channel) classOfSmall(o *outgoing) uplink.Class {
+func (q *sendQueue) classOfSmall(o *outgoing) uplink.Class {
+	c := q.channel
 	s, now := c.space, c.link.n.now
-	class := uplink.OfSmallWrite(c.forwards(), now.Sub(o.queuedAt))
-	if class == uplink.Late && c.link.path.Waiting() {
+	class := uplink.OfSmallWrite(c.feed.forwards(), now.Sub(o.queuedAt))
+	if class == uplink.Late && c.link.writer.path.Waiting() {
 		s.lateAt = now
 	}
 	if now.Sub(s.lateAt) < lateLasts {
@@ -178,19 +169,19 @@ func (c *channel) classOfSmall(o *outgoing) uplink.Class {
 }
 
 // blocked reports whether another channel has yet to finish an item in the lane of this one's front.
-func (c *channel) blocked() bool {
-	if c.front.item == nil || c.front.lane == controlLane {
+func (q *sendQueue) blocked() bool {
+	if q.front.item == nil || q.front.lane == controlLane {
 		return false
 	}
-	u := c.link.unfinished[c.front.lane-liveLane]
+	u := q.channel.link.writer.unfinished[q.front.lane-liveLane]
 	other := u.channel
-	return other != nil && other != c && other.laden && len(other.lanes[c.front.lane]) > 0 && other.lanes[c.front.lane][0] == u.item
+	return other != nil && other != q.channel && other.queue.laden && len(other.queue.lanes[q.front.lane]) > 0 && other.queue.lanes[q.front.lane][0] == u.item
 }
 
 // mostUrgent returns the channel that should have the link's next turn.
-func (l *Link) mostUrgent() (best *channel, request uplink.Request) {
-	for _, c := range l.laden {
-		if r := c.request(); (best == nil || l.queue.Before(r, request)) && !c.blocked() {
+func (wr *writer) mostUrgent() (best *channel, request uplink.Request) {
+	for _, c := range wr.laden {
+		if r := c.queue.request(); (best == nil || wr.queue.Before(r, request)) && !c.queue.blocked() {
 			best, request = c, r
 		}
 	}
@@ -209,78 +200,81 @@ const (
 )
 
 // takeTurn offers the most urgent content, as far as the path and the uplink have room.
-func (l *Link) takeTurn(w *write) turnResult {
-	n := l.n
-	c, r := l.mostUrgent()
+func (wr *writer) takeTurn(w *write) turnResult {
+	n := wr.link.n
+	c, r := wr.mostUrgent()
 	if c == nil {
-		n.uplink.Leave(&l.path)
+		n.uplink.Leave(&wr.path)
 		return mustWait
 	}
-	was := c.front
-	if c.advance(); c.front != was || !c.laden || was.item != nil && !was.item.isItem() {
+	was := c.queue.front
+	if c.queue.advance(); c.queue.front != was || !c.queue.laden || was.item != nil && !was.item.isItem() {
 		return lookAgain
 	}
-	most := l.room(r.Class, was.item)
+	most := wr.room(r.Class, was.item)
 	if most == 0 {
-		n.uplink.Leave(&l.path)
+		n.uplink.Leave(&wr.path)
 		return mustWait
 	}
 	var items []*outgoing
 	if r.Bytes = recordsPerFrame * usualRecordBytes; was.item != nil {
-		if items, r.Bytes = c.fit(was.lane, most); was.item.message == nil {
+		if items, r.Bytes = c.queue.fit(was.lane, most); was.item.message == nil {
 			w.loads = append(w.loads, loadsFor(items)...)
-			n.uplink.Leave(&l.path)
+			n.uplink.Leave(&wr.path)
 			return lookAgain
 		}
 	}
 	shared := r
-	if shared.Flow = &c.space.flow; l.paced() && !n.uplink.Ask(n.now, &l.path, shared) {
+	if shared.Flow = &c.space.flow; wr.paced() && !n.uplink.Ask(n.now, &wr.path, shared) {
 		return mustWait
 	}
-	l.queue.Serve(r)
+	wr.queue.Serve(r)
 	w.class = max(w.class, r.Class)
 	if was.item == nil {
 		c.markReady() // What follows the last of them is urgent.
-		c.sendRecords()
+		c.records.sendFrame()
 	}
 	for _, o := range items {
-		if o.message == nil || !c.offerItem(w, was.lane, most) {
+		if o.message == nil || !c.queue.offerItem(w, was.lane, most) {
 			break
 		}
 	}
-	c.setLaden(false) // It goes to the back.
-	c.advance()
+	c.queue.setLaden(false) // It goes to the back.
+	c.queue.advance()
 	return written
 }
 
 // paced reports whether the other end is a peer that echoes marks, and takes items in parts.
-func (l *Link) paced() bool { return l.port.Divides() && (l.dialed || len(l.channels) > 0) }
+func (wr *writer) paced() bool {
+	return wr.link.port.Divides() && (wr.link.dialed || len(wr.link.channels) > 0)
+}
 
 // room returns how many bytes a turn may take now.
-func (l *Link) room(class uplink.Class, first *outgoing) int {
-	if !l.paced() {
+func (wr *writer) room(class uplink.Class, first *outgoing) int {
+	l := wr.link
+	if !wr.paced() {
 		return batchBytes
 	}
-	most := min(l.path.Room(l.n.now, class), l.n.uplink.Turn(&l.path, class))
+	most := min(wr.path.Room(l.n.now, class), l.n.uplink.Turn(&wr.path, class))
 	if first != nil && first.awaitsReceipt() && !l.n.uplink.Swift() { // The echoes tell a slow upload from a dead host.
-		most = min(most, l.path.Part())
+		most = min(most, wr.path.Part())
 	}
 	return most
 }
 
 // fit returns the items at the head of a lane that make up a turn, and their bytes. Only the first may be divided.
-func (c *channel) fit(lane laneID, most int) (items []*outgoing, bytes int) {
-	queue := c.lanes[lane]
-	bytes = queue[0].size() - c.link.offsetOf(lane, queue[0])
+func (q *sendQueue) fit(lane laneID, most int) (items []*outgoing, bytes int) {
+	queue := q.lanes[lane]
+	bytes = queue[0].size() - q.channel.link.writer.offsetOf(lane, queue[0])
 	count := 1
-	for ; count < len(queue) && queue[count].isItem() && !c.mayBeHeld(queue[count]) && bytes+queue[count].size() <= most; count++ {
+	for ; count < len(queue) && queue[count].isItem() && !q.channel.pushBack.mayBeHeld(queue[count]) && bytes+queue[count].size() <= most; count++ {
 		bytes += queue[count].size()
 	}
 	return slices.Clone(queue[:count]), min(bytes, most)
 }
 
-func (l *Link) offsetOf(lane laneID, o *outgoing) int {
-	if u := l.unfinished[lane-liveLane]; u.item == o {
+func (wr *writer) offsetOf(lane laneID, o *outgoing) int {
+	if u := wr.unfinished[lane-liveLane]; u.item == o {
 		return u.offset
 	}
 	return 0
@@ -296,20 +290,21 @@ func loadsFor(items []*outgoing) (loads []load) {
 }
 
 // offerItem offers the next part of the item at the head of a lane, and reports whether that finished it.
-func (c *channel) offerItem(w *write, lane laneID, most int) bool {
-	l, o, slot := c.link, c.lanes[lane][0], int(lane-liveLane)
-	next, verdict := l.port.OfferPart(c.number, o.message, slot, l.offsetOf(lane, o), most+itemFraming)
+func (q *sendQueue) offerItem(w *write, lane laneID, most int) bool {
+	c := q.channel
+	l, o, slot := c.link, q.lanes[lane][0], int(lane-liveLane)
+	next, verdict := l.port.OfferPart(c.number, o.message, slot, l.writer.offsetOf(lane, o), most+itemFraming)
 	if verdict != gate.Send {
 		return false
 	}
 	// A Ping behind the last part shows whether a request for the item has crossed it.
-	w.mark = w.mark || o.awaitsReceipt() && o.size() >= markedWriteBytes || next == 0 && lane != liveLane && (len(c.lanes[lane]) == 1 || !o.small())
+	w.mark = w.mark || o.awaitsReceipt() && o.size() >= markedWriteBytes || next == 0 && lane != liveLane && (len(q.lanes[lane]) == 1 || !o.small())
 	if next > 0 {
-		l.unfinished[slot] = unfinished{c, o, next}
+		l.writer.unfinished[slot] = unfinished{c, o, next}
 		return false
 	}
-	if l.unfinished[slot].item == o {
-		l.unfinished[slot] = unfinished{}
+	if l.writer.unfinished[slot].item == o {
+		l.writer.unfinished[slot] = unfinished{}
 	}
 	if m, ok := o.message.(*protocol.Item); ok {
 		if l.n.stats.ItemsSent++; !o.withoutBlobs() {
@@ -319,26 +314,26 @@ func (c *channel) offerItem(w *write, lane laneID, most int) bool {
 	if o.entry != nil && !o.withoutBlobs() {
 		w.items = append(w.items, o.entry)
 	}
-	c.noteRelease(o)
-	c.pop(lane)
+	c.pushBack.noteRelease(o)
+	q.pop(lane)
 	return true
 }
 
 // carries reports whether a live write is on its way to the other end, or only waits for its turn.
-func (c *channel) carries(e *entry) bool {
+func (q *sendQueue) carries(e *entry) bool {
 	isIt := func(o *outgoing) bool { return o.entry == e }
-	return slices.ContainsFunc(c.link.flying, func(f flown) bool { return f.entry == e }) ||
-		(c.laden || c.pushedBack()) && (slices.ContainsFunc(c.lanes[liveLane], isIt) || slices.ContainsFunc(c.lanes[largeLane], isIt))
+	return slices.ContainsFunc(q.channel.link.writer.flying, func(f flown) bool { return f.entry == e }) ||
+		(q.laden || q.channel.pushBack.asked()) && (slices.ContainsFunc(q.lanes[liveLane], isIt) || slices.ContainsFunc(q.lanes[largeLane], isIt))
 }
 
 // land forgets the items that have arrived.
-func (l *Link) land() {
-	for len(l.flying) > 0 && l.flying[0].offset <= l.path.Arrived() {
-		e := l.flying[0].entry
+func (wr *writer) land() {
+	for len(wr.flying) > 0 && wr.flying[0].offset <= wr.path.Arrived() {
+		e := wr.flying[0].entry
 		e.scope.s.outbox.arrived(e)
-		l.flying[0], l.flying = flown{}, l.flying[1:]
+		wr.flying[0], wr.flying = flown{}, wr.flying[1:]
 	}
-	if len(l.flying) == 0 {
-		l.flying = nil
+	if len(wr.flying) == 0 {
+		wr.flying = nil
 	}
 }

@@ -14,6 +14,14 @@ type Dial struct {
 	Peer  identity.DeviceID
 }
 
+// dialer keeps the connections that a node's spaces want.
+type dialer struct {
+	node    *Node
+	remotes map[identity.DeviceID]*remote
+	// wanted are the dials that nobody has been handed yet.
+	wanted []Dial
+}
+
 // remote is this node's attempts to keep a connection to one peer.
 type remote struct {
 	link    *Link
@@ -28,39 +36,17 @@ type remote struct {
 	waiting []*space
 }
 
-// connect returns the attempts to reach a peer, and starts one if it is time to.
-// Attempts are at most ceiling apart, or longer for a peer that stays away.
-func (s *space) connect(peer identity.DeviceID, ceiling time.Duration) *remote {
-	n := s.n
-	r := n.remote(peer)
-	if r.link != nil {
-		return r
+func (dl *dialer) remote(peer identity.DeviceID) *remote {
+	if dl.remotes[peer] == nil {
+		dl.remotes[peer] = &remote{}
 	}
-	if r.waiting = append(remove(r.waiting, s), s); r.dialing {
-		return r
-	}
-	if r.failures > 64 {
-		ceiling *= 3
-	}
-	retryAt := r.at.Add(time.Duration(r.spread * float64(min(minBackoff<<min(r.failures, 16), ceiling))))
-	if r.failures > 0 && n.now.Before(retryAt) {
-		s.rerouteAt(retryAt)
-		return r
-	}
-	n.dial(r, Dial{s.id, peer})
-	return r
+	return dl.remotes[peer]
 }
 
-func (n *Node) remote(peer identity.DeviceID) *remote {
-	if n.remotes[peer] == nil {
-		n.remotes[peer] = &remote{}
-	}
-	return n.remotes[peer]
-}
-
-func (n *Node) dial(r *remote, d Dial) {
+func (dl *dialer) dial(r *remote, d Dial) {
+	n := dl.node
 	r.dialing, r.at = true, n.now
-	n.dials = append(n.dials, d)
+	dl.wanted = append(dl.wanted, d)
 	n.wakeAt(n.now)
 }
 
@@ -68,8 +54,8 @@ func (n *Node) dial(r *remote, d Dial) {
 func (n *Node) Dials() []Dial {
 	n.lock()
 	defer n.unlock()
-	dials := n.dials
-	n.dials = nil
+	dials := n.dialer.wanted
+	n.dialer.wanted = nil
 	return dials
 }
 
@@ -77,19 +63,20 @@ func (n *Node) Dials() []Dial {
 func (n *Node) DialFailed(peer identity.DeviceID) {
 	n.lock()
 	defer n.unlock()
-	n.failed(n.remote(peer))
+	n.dialer.failed(n.dialer.remote(peer))
 }
 
-func (n *Node) failed(r *remote) {
+func (dl *dialer) failed(r *remote) {
 	r.failures++
-	r.at, r.spread = n.now, 0.25+0.75*n.jitter.Float64()
-	n.settle(r, nil)
+	r.at, r.spread = dl.node.now, 0.25+0.75*dl.node.jitter.Float64()
+	dl.settle(r, nil)
 }
 
-func (n *Node) connected(l *Link) { n.settle(n.remote(l.peer), l) }
+func (dl *dialer) connected(l *Link) { dl.settle(dl.remote(l.peer), l) }
 
-func (n *Node) disconnected(l *Link) {
-	r := n.remote(l.peer)
+func (dl *dialer) disconnected(l *Link) {
+	n := dl.node
+	r := dl.remote(l.peer)
 	if r.link != l {
 		return
 	}
@@ -97,23 +84,23 @@ func (n *Node) disconnected(l *Link) {
 		r.failures = 0
 	}
 	if n.now.Sub(l.usedAt) >= unusedAfter || n.now.Sub(n.wokeAt) < deadAfter && l.since.Before(n.wokeAt) {
-		n.settle(r, nil) // Nothing went wrong.
+		dl.settle(r, nil) // Nothing went wrong.
 	} else {
-		n.failed(r)
+		dl.failed(r)
 	}
 }
 
-func (n *Node) settle(r *remote, l *Link) {
+func (dl *dialer) settle(r *remote, l *Link) {
 	r.link, r.dialing = l, false
 	for _, s := range r.waiting {
 		s.reroute()
 	}
 	r.waiting = nil
-	n.fetches.changed.fire()
+	dl.node.fetches.changed.fire()
 }
 
-func (n *Node) forgetRemotes() {
-	maps.DeleteFunc(n.remotes, func(_ identity.DeviceID, r *remote) bool {
-		return r.link == nil && !r.dialing && n.now.Sub(r.at) > 10*otherBackoff
+func (dl *dialer) forgetRemotes() {
+	maps.DeleteFunc(dl.remotes, func(_ identity.DeviceID, r *remote) bool {
+		return r.link == nil && !r.dialing && dl.node.now.Sub(r.at) > 10*otherBackoff
 	})
 }

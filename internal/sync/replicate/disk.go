@@ -9,6 +9,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/store"
 )
 
@@ -17,6 +18,7 @@ const anchorEvery = 10 * time.Second
 
 // disk tracks what the store has made durable, and who is waiting for it.
 type disk struct {
+	node          *Node
 	last, durable store.Ref
 	// wanted is how far a prompt commit has been asked for.
 	wanted store.Ref
@@ -30,7 +32,7 @@ type disk struct {
 	// unwritten are records in force that the store has not taken yet.
 	unwritten []*authority.Record
 	owed      []owedReceipt
-	erasures  []erasure
+	removals  []removal
 	// unindexed is set when a segment has filled up, until Sweep has the store index it.
 	unindexed bool
 	// unanchored is set from a cut until the store has made sure that no copy from before it could
@@ -49,11 +51,11 @@ func (d *disk) wantsAnchor(now time.Time) bool {
 }
 
 func (d *disk) wantsSweep(now time.Time) bool {
-	return (len(d.erasures) > 0 || d.unindexed || d.wantsAnchor(now)) && !now.Before(d.sweepAt)
+	return (len(d.removals) > 0 || d.unindexed || d.wantsAnchor(now)) && !now.Before(d.sweepAt)
 }
 
 // erasure is entries to remove from the store, and what to do once they are gone.
-type erasure struct {
+type removal struct {
 	refs []store.Ref
 	done func()
 	// lost is set if they are a lost scope's, so that nothing need reach the disk first.
@@ -63,14 +65,14 @@ type erasure struct {
 }
 
 // append buffers an entry. It is synced soon, or at once after wantSync.
-func (n *Node) append(meta []byte, body ...[]byte) (store.Ref, error) {
-	d := &n.disk
+func (d *disk) append(meta []byte, body ...[]byte) (store.Ref, error) {
+	n := d.node
 	if d.lazyAt.IsZero() {
 		d.lazyAt = n.now.Add(lazySync + time.Duration(n.jitter.Int64N(int64(lazySync))))
 	}
 	ref, err := n.cfg.Store.Append(meta, body...)
 	if errors.Is(err, store.ErrFull) && d.err == nil {
-		n.wantSync() // It finds out when there is room again.
+		d.wantSync() // It finds out when there is room again.
 		d.err = fmt.Errorf("%w: %w", ErrNoRoom, err)
 	}
 	if err != nil {
@@ -82,15 +84,15 @@ func (n *Node) append(meta []byte, body ...[]byte) (store.Ref, error) {
 		d.unsynced += len(piece)
 	}
 	if d.unsynced >= syncAtBytes {
-		n.wantSync()
+		d.wantSync()
 	}
 	return ref, nil
 }
 
 // remember appends a mark whose loss would only cost a repeated question.
-func (n *Node) remember(mark []byte) {
-	if _, err := n.append(mark); err != nil {
-		n.cfg.Log.Debug("a mark was not stored", "error", err)
+func (d *disk) remember(mark []byte) {
+	if _, err := d.append(mark); err != nil {
+		d.node.cfg.Log.Debug("a mark was not stored", "error", err)
 	}
 }
 
@@ -103,11 +105,11 @@ func (s *space) storeRecord(r *authority.Record) store.Ref {
 		tag = tagPendingRecord
 	}
 	if len(d.unwritten) == 0 {
-		if ref, err := n.append(meta(tag, s.id, 0), r.Bytes()); err == nil {
+		if ref, err := n.disk.append(meta(tag, s.id, 0), r.Bytes()); err == nil {
 			if r.IsCut() {
 				// Where there are hosts, a device serves only on their word, whatever it has forgotten.
-				d.lastCut, d.unanchored = ref, d.unanchored || s.host || s.voters().Len() == 0
-				n.wantSync()
+				d.lastCut, d.unanchored = ref, d.unanchored || s.host || s.pending.voters().Len() == 0
+				n.disk.wantSync()
 			}
 			s.pending.lastRecord = ref
 			return ref
@@ -118,28 +120,28 @@ func (s *space) storeRecord(r *authority.Record) store.Ref {
 }
 
 // wantSync asks for a prompt commit of all that has been appended.
-func (n *Node) wantSync() { n.wantSyncTo(n.disk.last) }
+func (d *disk) wantSync() { d.wantSyncTo(d.last) }
 
 // wantSyncTo asks for a prompt commit, unless the one under way turns out to cover ref.
-func (n *Node) wantSyncTo(ref store.Ref) {
-	n.disk.wanted = max(n.disk.wanted, ref)
-	n.disk.commitNow.Ring()
+func (d *disk) wantSyncTo(ref store.Ref) {
+	d.wanted = max(d.wanted, ref)
+	d.commitNow.Ring()
 }
 
 // syncWithin asks for a commit that covers ref, unless one comes in time for another reason.
-func (n *Node) syncWithin(wait time.Duration, ref store.Ref) {
+func (d *disk) syncWithin(wait time.Duration, ref store.Ref) {
 	if wait == 0 {
-		n.wantSyncTo(ref)
+		d.wantSyncTo(ref)
 		return
 	}
-	n.disk.lazyAt = earlier(n.disk.lazyAt, n.now.Add(wait))
-	n.wakeAt(n.disk.lazyAt)
+	d.lazyAt = earlier(d.lazyAt, d.node.now.Add(wait))
+	d.node.wakeAt(d.lazyAt)
 }
 
-func (n *Node) tickDisk() {
-	if n.reached(n.disk.lazyAt) {
-		n.disk.lazyAt = time.Time{}
-		n.wantSync()
+func (d *disk) tick() {
+	if d.node.reached(d.lazyAt) {
+		d.lazyAt = time.Time{}
+		d.wantSync()
 	}
 }
 
@@ -172,14 +174,14 @@ func (n *Node) Commit() {
 		d.lazyAt = n.now.Add(diskRetry)
 		n.wakeAt(d.lazyAt)
 		for _, owed := range d.owed {
-			owed.to.space.refuse(0)
+			owed.to.space.room.refuse(0)
 		}
 		return
 	}
 	d.err, d.durable = nil, max(d.durable, ref)
 	d.unsynced -= bytes
 	n.audit(Audit{Kind: AuditDurable, Ref: d.durable})
-	n.payReceipts()
+	n.disk.payReceipts()
 	if d.unindexed = n.cfg.Store.Unindexed(); d.unindexed || d.wantsAnchor(n.now) {
 		n.wakeAt(n.now)
 	}
@@ -195,12 +197,12 @@ func (n *Node) Commit() {
 		}
 	}
 	if len(d.unwritten) < len(unwritten) {
-		n.wantSync()
+		n.disk.wantSync()
 	}
 	checking := d.checking
 	d.checking = nil
 	for _, s := range checking {
-		s.countVotes()
+		s.pending.countVotes()
 		for _, c := range s.channels {
 			if len(c.checks.theirs) > 0 {
 				c.wake()
@@ -211,26 +213,26 @@ func (n *Node) Commit() {
 
 // Sync returns once everything that the node holds now is durable.
 func (n *Node) Sync(ctx context.Context) error {
-	return n.syncTo(ctx, func() store.Ref { return n.disk.last })
+	return n.disk.syncTo(ctx, func() store.Ref { return n.disk.last })
 }
 
 // Seen returns once every cut that is in force is durable. Call it before
 // reporting anything that depends on one.
 func (n *Node) Seen(ctx context.Context) error {
-	return n.syncTo(ctx, func() store.Ref { return n.disk.lastCut })
+	return n.disk.syncTo(ctx, func() store.Ref { return n.disk.lastCut })
 }
 
-func (n *Node) syncTo(ctx context.Context, target func() store.Ref) error {
+func (d *disk) syncTo(ctx context.Context, target func() store.Ref) error {
 	var ref store.Ref
-	return n.wait(ctx, func() (*broadcast, error) {
-		if ref == 0 && len(n.disk.unwritten) == 0 {
+	return d.node.wait(ctx, func() (*broadcast, error) {
+		if ref == 0 && len(d.unwritten) == 0 {
 			ref = target()
 		}
-		if len(n.disk.unwritten) == 0 && n.disk.durable >= ref {
+		if len(d.unwritten) == 0 && d.durable >= ref {
 			return nil, nil
 		}
-		n.wantSyncTo(ref)
-		return &n.progress, n.disk.err
+		d.wantSyncTo(ref)
+		return &d.node.progress, d.err
 	})
 }
 
@@ -246,19 +248,19 @@ func (n *Node) Throttle(ctx context.Context) error {
 }
 
 // discard removes an entry that a later one replaces.
-func (n *Node) discard(ref store.Ref) { n.erase(erasure{refs: []store.Ref{ref}}) }
+func (d *disk) discard(ref store.Ref) { d.remove(removal{refs: []store.Ref{ref}}) }
 
-func (n *Node) erase(e erasure) {
-	n.disk.erasures = append(n.disk.erasures, e)
-	n.wakeAt(n.now)
+func (d *disk) remove(e removal) {
+	d.removals = append(d.removals, e)
+	d.node.wakeAt(d.node.now)
 }
 
 // Sweep does the store's slow work: it removes what the node has dropped, and writes indexes.
 // Only one goroutine may call it.
 func (n *Node) Sweep() {
 	n.lock()
-	list, unindexed := n.disk.erasures, n.disk.unindexed
-	n.disk.erasures, n.disk.unindexed = nil, false
+	list, unindexed := n.disk.removals, n.disk.unindexed
+	n.disk.removals, n.disk.unindexed = nil, false
 	reanchor := n.disk.wantsAnchor(n.now)
 	if reanchor {
 		n.disk.unanchored, n.disk.anchorAt = false, n.now.Add(anchorEvery)
@@ -282,14 +284,14 @@ func (n *Node) Sweep() {
 	for i := range list {
 		e := &list[i]
 		if e.strip.entry != nil {
-			e.refs, e.strip = n.strip(e.strip), location{}
+			e.refs, e.strip = n.Budget.strip(e.strip), location{}
 		}
 		refs = append(refs, e.refs...)
 	}
 	// The cut, or the copy that replaces these, goes to disk first.
 	_, syncErr := n.cfg.Store.Sync()
 	if syncErr != nil {
-		n.eraseDurable(list)
+		n.disk.removeDurable(list)
 	}
 	err := errors.Join(syncErr, n.cfg.Store.Erase(refs))
 
@@ -297,7 +299,7 @@ func (n *Node) Sweep() {
 	defer n.unlock()
 	if err != nil {
 		n.cfg.Log.Error("the store cannot erase", "error", err)
-		n.disk.erasures = append(n.disk.erasures, list...)
+		n.disk.removals = append(n.disk.removals, list...)
 		n.disk.sweepAt = n.now.Add(diskRetry)
 		return
 	}
@@ -308,11 +310,12 @@ func (n *Node) Sweep() {
 	}
 }
 
-// eraseDurable makes room on a full disk, where an erasure could not otherwise begin: it has to write what is
+// removeDurable makes room on a full disk, where an erasure could not otherwise begin: it has to write what is
 // buffered first. It takes what lost scopes have on the disk already, in pieces whose intents need no room.
-func (n *Node) eraseDurable(list []erasure) {
+func (d *disk) removeDurable(list []removal) {
+	n := d.node
 	n.lock()
-	durable := n.disk.durable
+	durable := d.durable
 	n.unlock()
 	for _, e := range list {
 		end, _ := slices.BinarySearch(e.refs, durable+1)
@@ -322,4 +325,27 @@ func (n *Node) eraseDurable(list []erasure) {
 			}
 		}
 	}
+}
+
+func (d *disk) payReceipts() {
+	d.owed = slices.DeleteFunc(d.owed, func(o owedReceipt) bool {
+		if o.ref <= d.durable {
+			o.pay()
+		}
+		return o.ref <= d.durable
+	})
+}
+
+func (d *disk) sweepWanted() bool {
+	n := d.node
+	n.lock()
+	defer n.unlock()
+	return d.wantsSweep(n.now)
+}
+
+// wasLost reports whether the node has just started on an empty or restored store.
+func (d *disk) wasLost() bool {
+	n := d.node
+	found := n.cfg.Store.Recovery()
+	return (found.Created || found.Restored || found.Lost > 0) && n.now.Sub(n.born) < freshness.Patience
 }

@@ -49,7 +49,7 @@ func TestBulkWorkResumesAfterACommitThatWaitedForASweep(t *testing.T) {
 	write := func(size int) {
 		n.lock()
 		defer n.unlock()
-		must(n.append([]byte{0}, make([]byte, size)))
+		must(n.disk.append([]byte{0}, make([]byte, size)))
 	}
 
 	var group sync.WaitGroup

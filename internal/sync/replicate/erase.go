@@ -11,7 +11,6 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
-	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
 )
 
@@ -33,9 +32,13 @@ const (
 	mergeGrace = 45 * time.Second
 )
 
+// Eraser answers the questions that erasing raises. An erasure itself is an item, and is published like any other.
+type Eraser struct{ node *Node }
+
 // Outline returns an order for some of a document's items. It spares the versions that build on
 // them now, so the caller looks at what those need afterwards.
-func (n *Node) Outline(space authority.SpaceID, resource item.ResourceID, targets []item.ID) (item.Order, error) {
+func (er *Eraser) Outline(space authority.SpaceID, resource item.ResourceID, targets []item.ID) (item.Order, error) {
+	n := er.node
 	n.lock()
 	defer n.unlock()
 	d := n.anyDocument(space, resource)
@@ -58,7 +61,8 @@ func (n *Node) Outline(space authority.SpaceID, resource item.ResourceID, target
 }
 
 // MayErase reports why this device's order would not come into force, if that is known.
-func (n *Node) MayErase(stamp item.Stamp, asked item.Order) error {
+func (er *Eraser) MayErase(stamp item.Stamp, asked item.Order) error {
+	n := er.node
 	n.lock()
 	defer n.unlock()
 	sc := n.openScope(stamp.Space, stamp.Scope)
@@ -77,7 +81,8 @@ func (n *Node) MayErase(stamp item.Stamp, asked item.Order) error {
 }
 
 // Carriers lists the parts and the salvage of a document, in the order that they came.
-func (n *Node) Carriers(space authority.SpaceID, resource item.ResourceID) []item.ID {
+func (er *Eraser) Carriers(space authority.SpaceID, resource item.ResourceID) []item.ID {
+	n := er.node
 	n.lock()
 	defer n.unlock()
 	if d := n.anyDocument(space, resource); d != nil {
@@ -87,7 +92,8 @@ func (n *Node) Carriers(space authority.SpaceID, resource item.ResourceID) []ite
 }
 
 // UnfinishedParts returns, by document, this device's parts that no version has followed.
-func (n *Node) UnfinishedParts(space authority.SpaceID, scope authority.ScopeID) (parts map[item.ResourceID][]item.ID) {
+func (er *Eraser) UnfinishedParts(space authority.SpaceID, scope authority.ScopeID) (parts map[item.ResourceID][]item.ID) {
+	n := er.node
 	n.lock()
 	defer n.unlock()
 	if sc := n.openScope(space, scope); sc != nil {
@@ -124,7 +130,8 @@ type Peril struct {
 }
 
 // Peril returns that for one document.
-func (n *Node) Peril(space authority.SpaceID, resource item.ResourceID) (p Peril) {
+func (er *Eraser) Peril(space authority.SpaceID, resource item.ResourceID) (p Peril) {
+	n := er.node
 	n.lock()
 	defer n.unlock()
 	d := n.openDocument(space, resource)
@@ -150,7 +157,8 @@ func (n *Node) Peril(space authority.SpaceID, resource item.ResourceID) (p Peril
 
 // Stranded returns, on a host, the versions of a document that an erasure would leave short of blobs and
 // that no writer has seen to, with the items that are to be destroyed. A host cannot tell which blobs those need.
-func (n *Node) Stranded(space authority.SpaceID, resource item.ResourceID) (versions []item.ID, doomed []*item.Item, _ error) {
+func (er *Eraser) Stranded(space authority.SpaceID, resource item.ResourceID) (versions []item.ID, doomed []*item.Item, _ error) {
+	n := er.node
 	n.lock()
 	var list []location
 	if d := n.openDocument(space, resource); d != nil && d.scope.s.host {
@@ -167,7 +175,7 @@ func (n *Node) Stranded(space authority.SpaceID, resource item.ResourceID) (vers
 	}
 	n.unlock()
 	for _, at := range list {
-		if it, err := n.readItem(at); err == nil {
+		if it, err := n.Reader.readItem(at); err == nil {
 			doomed = append(doomed, it)
 		} else if !errors.Is(err, ErrNotFound) { // A damaged one has nothing left to salvage.
 			return nil, nil, err
@@ -185,7 +193,8 @@ func (s *space) levelFor(it *item.Item) authority.Level {
 }
 
 // Salvagers returns the authors of the copies of a blob that are not being erased.
-func (n *Node) Salvagers(space authority.SpaceID, resource item.ResourceID, blob item.Origin) (authors []identity.DeviceID) {
+func (er *Eraser) Salvagers(space authority.SpaceID, resource item.ResourceID, blob item.Origin) (authors []identity.DeviceID) {
+	n := er.node
 	n.lock()
 	defer n.unlock()
 	if d := n.openDocument(space, resource); d != nil {
@@ -198,39 +207,9 @@ func (n *Node) Salvagers(space authority.SpaceID, resource item.ResourceID, blob
 	return authors
 }
 
-// Carrier returns the item that has a blob of a resource now, and the blob's position in it.
-func (n *Node) Carrier(space authority.SpaceID, resource item.ResourceID, blob item.Origin) (*item.Item, int, error) {
-	at, index, _, err := n.locateBlob(space, resource, blob.Item, int(blob.Index))
-	if err != nil {
-		return nil, 0, err
-	}
-	it, err := n.readItem(at)
-	return it, index, err
-}
-
-// locateBlob finds a blob where it was first carried or, once that item is erased, in a salvage. Failing those, it may be in limbo.
-func (n *Node) locateBlob(space authority.SpaceID, resource item.ResourceID, id item.ID, index int) (_ location, _ int, inLimbo bool, _ error) {
-	n.lock()
-	defer n.unlock()
-	d := n.anyDocument(space, resource)
-	if d == nil {
-		return location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
-	}
-	e := d.find(id)
-	if e == nil || e.erased {
-		copies := d.salvaged[item.Origin{Item: id, Index: uint16(index)}]
-		if i := slices.IndexFunc(copies, func(p blobAt) bool { return !p.carrier.erased }); len(copies) > 0 {
-			e, index = copies[max(i, 0)].carrier, copies[max(i, 0)].index
-		}
-	}
-	if e == nil {
-		return location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
-	}
-	return e.location(), index, e.erased, nil
-}
-
 // WasErased reports whether nothing of a resource is left because of an erasure, or with the zero resource of a scope.
-func (n *Node) WasErased(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID) bool {
+func (er *Eraser) WasErased(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID) bool {
+	n := er.node
 	n.lock()
 	defer n.unlock()
 	sc := n.openScope(space, scope)
@@ -253,7 +232,8 @@ const (
 )
 
 // Fate returns a version's, and if it is gone its nearest ancestor that is here, or zero.
-func (n *Node) Fate(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID, version item.ID) (fate Fate, ancestor item.ID) {
+func (er *Eraser) Fate(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID, version item.ID) (fate Fate, ancestor item.ID) {
+	n := er.node
 	n.lock()
 	defer n.unlock()
 	sc := n.openScope(space, scope)
@@ -271,20 +251,6 @@ func (n *Node) Fate(space authority.SpaceID, scope authority.ScopeID, resource i
 		ancestor = held[0].id
 	}
 	return fate, ancestor
-}
-
-// refusesErased reports whether an item has been erased. A peer that is handing over hears that it need not keep it.
-func (c *channel) refusesErased(m *protocol.Item) bool {
-	sc := c.space.byScope[m.Item.Scope]
-	if !sc.condemns(m.Item) {
-		return false
-	}
-	final := func(o *order) bool { return o.stage >= enacted && o.reaches(m.Item.Author) }
-	d := c.space.documents[m.Item.Resource]
-	if !c.shares(sc.main) && !c.awaitsRemnant(m.Item) && (slices.ContainsFunc(sc.erasures.whole, final) || d != nil && slices.ContainsFunc(d.ordersOn(m.Item.ID), final)) {
-		c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{m.Item.ID}})
-	}
-	return true
 }
 
 // buildsOnErased reports whether a new version of this device's takes its content from an erased one.
@@ -328,7 +294,7 @@ func (n *Node) withBody(st stored) (_ stored, intact bool, _ error) {
 		st.item = it
 		return st, true, nil
 	}
-	n.discard(st.ref)
+	n.disk.discard(st.ref)
 	return st, false, nil
 }
 
@@ -373,7 +339,7 @@ func (o *order) progress() Progress {
 		}
 	}
 	lags := func(c *channel) bool { return c.link.well() && slices.Contains(p.Waiting, c.link.peer) }
-	if voters := s.voters(); voters.Len() > 0 {
+	if voters := s.pending.voters(); voters.Len() > 0 {
 		p.Confirmed = voters.Majority(append(slices.Clip(p.Done), s.n.self))
 	} else {
 		p.Confirmed = len(p.Waiting) == 0 || len(p.Done) > 0 && !slices.ContainsFunc(s.channels, lags)
@@ -383,7 +349,8 @@ func (o *order) progress() Progress {
 }
 
 // Erasures reports on those of a space's erasures that this device's person made, but for thinning.
-func (n *Node) Erasures(space authority.SpaceID) (list []Progress) {
+func (er *Eraser) Erasures(space authority.SpaceID) (list []Progress) {
+	n := er.node
 	n.lock()
 	defer n.unlock()
 	s, err := n.known(space)
@@ -406,14 +373,15 @@ func (n *Node) Erasures(space authority.SpaceID) (list []Progress) {
 
 // AwaitErasure waits until an erasure has got far enough. It stops waiting, with no
 // error, when the context ends, no peer is in reach or the erasure is refused.
-func (n *Node) AwaitErasure(ctx context.Context, space authority.SpaceID, scope authority.ScopeID, id item.ID, enough func(Progress) bool) (p Progress, _ error) {
+func (er *Eraser) AwaitErasure(ctx context.Context, space authority.SpaceID, scope authority.ScopeID, id item.ID, enough func(Progress) bool) (p Progress, _ error) {
+	n := er.node
 	err := fmt.Errorf("erasure %w", ErrNotFound)
 	_ = n.wait(ctx, func() (*broadcast, error) {
 		sc := n.openScope(space, scope)
 		if sc == nil || sc.erasures.orders[id] == nil {
 			return nil, nil
 		}
-		sc.s.catchUpSteps()
+		sc.s.standing.stepIfDue()
 		o := sc.erasures.orders[id]
 		p, err = o.progress(), nil
 		if enough(p) || p.Refused || !sc.s.inReach() && (o.stage == hidden || o.stage == destroyed) {

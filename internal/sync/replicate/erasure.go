@@ -92,7 +92,7 @@ func (x *erasures) index(e *entry, it *item.Item) {
 		x.open = append(x.open, o)
 		for _, c := range sc.s.channels {
 			if sc.s.host && c.host {
-				c.renewSoon()
+				c.lease.renewSoon()
 			}
 		}
 	case item.Erased:
@@ -183,7 +183,7 @@ func (o *order) inForce() bool {
 	if !adopted && !o.signerLive() {
 		return false
 	}
-	voters := s.voters()
+	voters := s.pending.voters()
 	if voters.Len() == 0 { // 3
 		return true
 	}
@@ -192,7 +192,7 @@ func (o *order) inForce() bool {
 	}
 	heard := []identity.DeviceID{s.n.self}
 	for _, c := range s.channels {
-		if !c.gave.Before(o.came) && c.answered() {
+		if !c.lease.gave.Before(o.came) && c.answered() {
 			heard = append(heard, c.link.peer)
 		}
 	}
@@ -207,7 +207,7 @@ func (o *order) passedOver() bool {
 	case len(o.Targets) == 0:
 	case s.n.reached(o.decidedBy):
 		return true
-	case s.told.state != freshness.Current || !o.entry.saved || slices.ContainsFunc(s.entries(o.salvage), onItsWay):
+	case s.standing.told.state != freshness.Current || !o.entry.saved || slices.ContainsFunc(s.entries(o.salvage), onItsWay):
 		o.decidedBy = time.Time{}
 	case o.decidedBy.IsZero():
 		o.decidedBy = s.n.now.Add(hostsDecideWithin)
@@ -231,7 +231,7 @@ func (o *order) advance() {
 	if o.stage < enacted {
 		switch wanted := o.entry.own() && o.signerLive() && (o.byAdmin() || o.harmless()) && !o.passedOver(); {
 		case o.inForce():
-			if _, err := s.n.append(flat.AppendKey(flat.AppendKey(meta(tagEnacted, s.id, 64), sc.id), o.entry.id)); err == nil {
+			if _, err := s.n.disk.append(flat.AppendKey(flat.AppendKey(meta(tagEnacted, s.id, 64), sc.id), o.entry.id)); err == nil {
 				o.take(enacted)
 				o.condemn()
 			}
@@ -273,28 +273,7 @@ func (o *order) take(to stage) {
 	if o.Extent == item.Thinned && o.doc.hasOwnUnspared() {
 		o.graceUntil = sc.s.wakeIn(mergeGrace)
 	}
-	sc.s.retryWaiting()
-}
-
-// retryWaiting tries again the items that lack another, which may now be known to be erased.
-func (s *space) retryWaiting() {
-	for _, pi := range s.parked.list {
-		s.parked.arrived(pi.missing[0])
-	}
-	var waiting []stored
-	for _, list := range s.stranded {
-		waiting = append(waiting, list...)
-	}
-	s.stranded = nil
-	slices.SortFunc(waiting, byRef)
-	for _, st := range waiting {
-		s.restore(st)
-	}
-	if len(waiting) > 0 && s.graph != nil {
-		for _, sc := range s.scopes {
-			sc.review(nil)
-		}
-	}
+	sc.s.loader.retryWaiting()
 }
 
 // condemn takes the order's targets out of the index, and tells the observer, which may have blobs to salvage.
@@ -370,7 +349,7 @@ func (o *order) destroy() {
 		}
 		return
 	}
-	var job erasure
+	var job removal
 	sc.erasures.limbo = slices.DeleteFunc(sc.erasures.limbo, func(e *entry) bool {
 		doomed := slices.Contains(e.doc.ordersOn(e.id), o) && o.reaches(e.signer.device)
 		if doomed {
@@ -387,7 +366,7 @@ func (o *order) destroy() {
 		sc.erasures.retry.start(sc.s, 0)
 		sc.s.n.stepped.fire()
 	}
-	sc.s.n.erase(job)
+	sc.s.n.disk.remove(job)
 }
 
 // owesReport reports whether this node should say that it has carried the order out. A host's word is what

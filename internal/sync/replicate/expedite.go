@@ -15,22 +15,22 @@ const maxExpedited = 1 << 20
 
 // expedite takes items that were asked for out of the backlog, each with the earlier ones of its document.
 // It returns what to send now, which leaves out those that must keep their place.
-func (c *channel) expedite(wanted []*entry) (now []*entry) {
-	if !c.owesBulk() {
+func (b *backlog) expedite(wanted []*entry) (now []*entry) {
+	if !b.owes() {
 		return wanted
 	}
 	for _, e := range wanted {
-		past, movable := c.owedUpTo(e)
+		past, movable := b.owedUpTo(e)
 		switch {
 		case !movable:
 		case !slices.Contains(past, e):
 			now = append(now, e)
 		default:
 			now = append(now, past...)
-			c.drop(func(o *outgoing) bool { return o.inBacklog() && slices.Contains(past, o.entry) })
+			b.channel.queue.drop(func(o *outgoing) bool { return o.inBacklog() && slices.Contains(past, o.entry) })
 			for _, moved := range past {
-				delete(c.unqueued.owed, moved)
-				for _, f := range c.unqueued.shortfalls {
+				delete(b.owed, moved)
+				for _, f := range b.shortfalls {
 					delete(f.named, moved)
 				}
 			}
@@ -40,22 +40,22 @@ func (c *channel) expedite(wanted []*entry) (now []*entry) {
 }
 
 // owedUpTo returns what the backlog has of an item's document, up to that item, and whether the item can go ahead of the rest.
-func (c *channel) owedUpTo(e *entry) (past []*entry, movable bool) {
+func (b *backlog) owedUpTo(e *entry) (past []*entry, movable bool) {
 	related := func(other *entry) bool {
 		return other == e || other != nil && e.doc != nil && other.doc == e.doc && other.seq < e.seq
 	}
 	begun := false
-	for _, o := range c.lanes[bulkLane] {
+	for _, o := range b.channel.queue.lanes[bulkLane] {
 		if related(o.entry) && o.inBacklog() {
-			past, begun = append(past, o.entry), begun || c.link.offsetOf(bulkLane, o) > 0
+			past, begun = append(past, o.entry), begun || b.channel.link.writer.offsetOf(bulkLane, o) > 0
 		}
 	}
 	candidates := []*entry{e}
 	if e.kind == item.Version {
 		candidates = e.doc.versions
 	}
-	for _, f := range c.unqueued.shortfalls {
-		if f.shelf == e.shelf() && e.seq >= f.next && f.inGap(e) {
+	for _, f := range b.shortfalls {
+		if f.set == e.set() && e.seq >= f.next && f.inGap(e) {
 			return nil, false
 		}
 		for _, other := range candidates {
@@ -76,17 +76,18 @@ func (o *outgoing) inBacklog() bool { return o.lane == bulkLane && !o.backfill }
 
 // underWay returns the items that need not be queued in a lane: they are in it or ahead of it, or have yet to arrive.
 // But one that has gone ahead of an earlier item of its document may wait for that in vain, so it must follow again.
-func (c *channel) underWay(lane laneID, list []*entry) map[*entry]bool {
-	set := make(map[*entry]bool, len(c.lanes[lane]))
-	for _, f := range c.link.flying {
+func (b *backlog) underWay(lane laneID, list []*entry) map[*entry]bool {
+	c := b.channel
+	set := make(map[*entry]bool, len(c.queue.lanes[lane]))
+	for _, f := range c.link.writer.flying {
 		set[f.entry] = true
 	}
-	for _, queue := range c.lanes[:lane] {
+	for _, queue := range c.queue.lanes[:lane] {
 		for _, o := range queue {
 			o.pushed, set[o.entry] = false, true // It has been asked for now, perhaps.
 		}
 	}
-	for _, e := range c.hints[c.hintsDue():] { // They have yet to reach its carrier.
+	for _, e := range c.hints.list[c.hints.due():] { // They have yet to reach its carrier.
 		set[e] = set[e] || lane == bulkLane
 	}
 	if len(set) > 0 && lane == bulkLane {
@@ -96,7 +97,7 @@ func (c *channel) underWay(lane laneID, list []*entry) map[*entry]bool {
 				earliest[e.doc] = min(cmp.Or(earliest[e.doc], e.seq), e.seq)
 			}
 		}
-		for _, o := range c.lanes[lane] {
+		for _, o := range c.queue.lanes[lane] {
 			if o.inBacklog() {
 				queue(o.entry)
 			}
@@ -108,7 +109,7 @@ func (c *channel) underWay(lane laneID, list []*entry) map[*entry]bool {
 			}
 		}
 	}
-	for _, o := range c.lanes[lane] {
+	for _, o := range c.queue.lanes[lane] {
 		o.pushed, set[o.entry] = false, true
 	}
 	return set

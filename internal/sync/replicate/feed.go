@@ -17,6 +17,14 @@ import (
 // nobody is the carrier of a reader whose primary pushes to it itself.
 var nobody identity.DeviceID
 
+// feed is one channel's part in passing live versions on through carriers.
+type feed struct {
+	channel *channel
+	feeding feeding
+	steered steered
+	load    reportedLoad
+}
+
 // feeding is what the two ends of a reader's channel to its primary have told each other.
 type feeding struct {
 	// asked is the carrier that the host has named, and using the one that the reader has.
@@ -35,7 +43,9 @@ func goesByFeed(m *protocol.Item) bool {
 }
 
 // fromCarrier reports whether this is a reader's channel to a carrier.
-func (c *channel) fromCarrier() bool { return c.mode == protocol.Feed && c.opener && !c.space.host }
+func (fd *feed) fromCarrier() bool {
+	return fd.channel.mode == protocol.Feed && fd.channel.opener && !fd.channel.space.host
+}
 
 // withRelay reports whether the other end is a relay. Nobody takes records from one: while it is not
 // in use it hears of no removal, so it would pass on whatever a removed member had given it.
@@ -49,108 +59,118 @@ func (c *channel) canCarry() bool {
 }
 
 // supplier returns the channel on which to ask for what an item from this one needs.
-func (c *channel) supplier() *channel {
-	if primary := c.space.routes.primary; primary != nil && c.fromCarrier() {
+func (fd *feed) supplier() *channel {
+	if primary := fd.channel.space.routes.primary; primary != nil && fd.fromCarrier() {
 		return primary
 	}
-	return c
+	return fd.channel
 }
 
 // liveSource returns the channel on which a device expects live versions, or nil.
-func (s *space) liveSource() *channel {
-	primary := s.routes.primary
-	if primary != nil && primary.feeding.using != nobody {
-		if c := s.openedTo(primary.feeding.using); c != nil {
+func (rt *routes) liveSource() *channel {
+	primary := rt.primary
+	if primary != nil && primary.feed.feeding.using != nobody {
+		if c := rt.openedTo(primary.feed.feeding.using); c != nil {
 			return c
 		}
 	}
 	return primary
 }
 
-func (s *space) openedTo(peer identity.DeviceID) *channel {
-	if i := slices.IndexFunc(s.channels, func(c *channel) bool { return c.opener && c.link.peer == peer }); i >= 0 {
-		return s.channels[i]
+func (rt *routes) openedTo(peer identity.DeviceID) *channel {
+	if i := slices.IndexFunc(rt.space.channels, func(c *channel) bool { return c.opener && c.link.peer == peer }); i >= 0 {
+		return rt.space.channels[i]
 	}
 	return nil
 }
 
-func (c *channel) onFeedFrom(m *protocol.FeedFrom) {
+func (fd *feed) onFeedFrom(m *protocol.FeedFrom) {
+	c := fd.channel
 	switch s := c.space; {
 	case s.host && !c.opener:
-		c.onReadersFeed(m.Carrier)
+		fd.onReadersFeed(m.Carrier)
 	case c.host && c.opener:
-		c.feeding.asked = m.Carrier
+		fd.feeding.asked = m.Carrier
 		s.reroute()
 	}
 }
 
-// routeToCarrier moves a device to the carrier that its primary has asked for, once that is ready.
-func (s *space) routeToCarrier() {
-	r, using := &s.routes, nobody
-	if r.primary != nil && r.primary.feeding.asked != nobody {
-		for _, carrier := range [...]identity.DeviceID{r.primary.feeding.using, r.primary.feeding.asked} {
-			if s.mayCarry(carrier) && s.openFeed(carrier).canCarry() {
+// toCarrier moves a device to the carrier that its primary has asked for, once that is ready.
+func (rt *routes) toCarrier() {
+	using := nobody
+	if rt.primary != nil && rt.primary.feed.feeding.asked != nobody {
+		for _, carrier := range [...]identity.DeviceID{rt.primary.feed.feeding.using, rt.primary.feed.feeding.asked} {
+			if rt.mayCarry(carrier) && rt.openFeed(carrier).canCarry() {
 				using = carrier
 			}
 		}
 	}
-	for _, c := range s.channels {
-		if c == r.primary {
-			c.useCarrier(using)
+	for _, c := range rt.space.channels {
+		if c == rt.primary {
+			c.feed.useCarrier(using)
 		} else if c.opener {
-			c.feeding.asked = nobody
-			c.useCarrier(nobody)
+			c.feed.feeding.asked = nobody
+			c.feed.useCarrier(nobody)
 		}
 	}
-	if former := r.formerFeed.channel; former != nil && !former.closed && former != r.primary && !s.n.reached(r.formerFeed.until) {
-		s.openFeed(former.link.peer)
-		s.rerouteAt(r.formerFeed.until)
+	if former := rt.formerFeed.channel; former != nil && !former.closed && former != rt.primary && !rt.space.n.reached(rt.formerFeed.until) {
+		rt.openFeed(former.link.peer)
+		rt.chooseAt(rt.formerFeed.until)
 	} else {
-		r.formerFeed = formerFeed{}
+		rt.formerFeed = formerFeed{}
 	}
 }
 
 // mayCarry reports whether this device would take versions from a peer. One that talks only to hosts shows itself to no relay.
-func (s *space) mayCarry(peer identity.DeviceID) bool {
-	return peer != nobody && peer != s.routes.primary.link.peer && (s.graph.IsHost(peer) || s.graph.IsRelay(peer) && !s.n.cfg.HostsOnly)
+func (rt *routes) mayCarry(peer identity.DeviceID) bool {
+	s := rt.space
+	return peer != nobody && peer != rt.primary.link.peer && (s.graph.IsHost(peer) || s.graph.IsRelay(peer) && !s.n.cfg.HostsOnly)
 }
 
 // openFeed keeps a channel in Feed mode to a peer, or works towards one. No answer waits for it.
-func (s *space) openFeed(peer identity.DeviceID) *channel {
-	hopeful := s.routes.hopeful
-	c, _ := s.reach(peer, protocol.Feed, hostBackoff)
-	if s.routes.hopeful = hopeful; c != nil {
+func (rt *routes) openFeed(peer identity.DeviceID) *channel {
+	hopeful := rt.hopeful
+	c, _ := rt.reach(peer, protocol.Feed, hostBackoff)
+	if rt.hopeful = hopeful; c != nil {
 		c.setMode(protocol.Feed)
 	}
 	return c
 }
 
 // useCarrier tells a host of a change in where this device takes its live versions from.
-func (c *channel) useCarrier(carrier identity.DeviceID) {
-	s, was := c.space, c.feeding.using
+func (fd *feed) useCarrier(carrier identity.DeviceID) {
+	s, was := fd.channel.space, fd.feeding.using
 	if carrier == was {
 		return
 	}
-	c.feeding.using = carrier
-	c.send(controlLane, &protocol.FeedFrom{Carrier: carrier})
+	fd.feeding.using = carrier
+	fd.channel.send(controlLane, &protocol.FeedFrom{Carrier: carrier})
 	if was != nobody {
-		s.routes.formerFeed = formerFeed{s.openedTo(was), s.n.now.Add(feedOverlap)}
+		s.routes.formerFeed = formerFeed{s.routes.openedTo(was), s.n.now.Add(feedOverlap)}
 	}
 }
 
 // carrierIsBusy reports whether a version is most likely queued behind those that the carrier keeps bringing.
 // While the primary says that it is behind, another host's hint may be any time ahead of it.
-func (s *space) carrierIsBusy(x expectation) bool {
-	primary := s.routes.primary
-	return primary != nil && primary.feeding.using != nobody && s.n.now.Sub(s.routes.fedAt) < feedSilence &&
-		(s.n.now.Sub(x.hinted) < feedQueued || x.from != primary && primary.theirs&protocol.Lagging != 0)
+func (rt *routes) carrierIsBusy(x expectation) bool {
+	primary := rt.primary
+	return primary != nil && primary.feed.feeding.using != nobody && rt.space.n.now.Sub(rt.fedAt) < feedSilence &&
+		(rt.space.n.now.Sub(x.hinted) < feedQueued || x.from != primary && primary.theirs&protocol.Lagging != 0)
 }
 
 // doubtCarrier follows a version that has not come in time. A carrier that has brought others since the hint
 // is kept: the version fell into a change of carriers, or the carrier is as busy as the host would be.
-func (s *space) doubtCarrier(hinted time.Time) {
-	if primary := s.routes.primary; primary.feeding.using != nobody && s.routes.fedAt.Before(hinted) {
-		primary.feeding.asked = nobody
-		s.reroute()
+func (rt *routes) doubtCarrier(hinted time.Time) {
+	if primary := rt.primary; primary.feed.feeding.using != nobody && rt.fedAt.Before(hinted) {
+		primary.feed.feeding.asked = nobody
+		rt.space.reroute()
 	}
+}
+
+// forwards reports whether readers wait for the other end to have a live write. Its copy goes
+// first, so that it is sending while this node is.
+func (fd *feed) forwards() bool {
+	c := fd.channel
+	s := c.space
+	return c.host && (!s.host || len(s.graph.Hosts()) > fewHosts || s.steering.width.Narrow()) || slices.Contains(s.steering.carrying, c.link.peer)
 }

@@ -20,6 +20,7 @@ var ErrUnreachable = errors.New("the peer could not be reached")
 
 // fetches are the single blobs that this node's user is waiting for.
 type fetches struct {
+	node    *Node
 	last    uint32
 	pending map[uint32]*fetch
 	// changed fires when a connection, a channel or an answer has come.
@@ -35,24 +36,25 @@ type fetch struct {
 // Fetch asks one peer for one blob, of a resource or with zero of any. A blob
 // that is absent and one that is forbidden both give ErrNotFound.
 func (n *Node) Fetch(ctx context.Context, peer identity.DeviceID, resource item.ResourceID, blob item.BlobID) ([]byte, error) {
-	data, err := n.fetchOnce(ctx, peer, resource, blob)
+	data, err := n.fetches.once(ctx, peer, resource, blob)
 	if errors.Is(err, ErrUnreachable) { // The connection may have been dead already, or closed by a cut.
-		return n.fetchOnce(ctx, peer, resource, blob)
+		return n.fetches.once(ctx, peer, resource, blob)
 	}
 	return data, err
 }
 
-func (n *Node) fetchOnce(ctx context.Context, peer identity.DeviceID, resource item.ResourceID, blob item.BlobID) ([]byte, error) {
-	l, leave, err := n.visit(ctx, peer)
+func (fs *fetches) once(ctx context.Context, peer identity.DeviceID, resource item.ResourceID, blob item.BlobID) ([]byte, error) {
+	n := fs.node
+	l, leave, err := fs.visit(ctx, peer)
 	defer leave()
 	if err != nil {
 		return nil, err
 	}
 	f := &fetch{link: l}
 	n.lock()
-	n.fetches.last++
-	request := n.fetches.last
-	put(&n.fetches.pending, request, f)
+	fs.last++
+	request := fs.last
+	put(&fs.pending, request, f)
 	l.send(&protocol.Fetch{Request: request, Resource: resource, Blob: blob})
 	n.unlock()
 
@@ -63,11 +65,11 @@ func (n *Node) fetchOnce(ctx context.Context, peer identity.DeviceID, resource i
 		case l.closed:
 			return nil, ErrUnreachable
 		}
-		return &n.fetches.changed, nil
+		return &fs.changed, nil
 	})
 	n.lock()
 	defer n.unlock()
-	delete(n.fetches.pending, request)
+	delete(fs.pending, request)
 	if err == nil && (len(f.data) == 0 || item.HashBlob(f.data) != blob) {
 		err = fmt.Errorf("blob %w", ErrNotFound)
 	}
@@ -78,7 +80,8 @@ func (n *Node) fetchOnce(ctx context.Context, peer identity.DeviceID, resource i
 }
 
 // visit connects to a peer, and opens the spaces that the two share until leave is called.
-func (n *Node) visit(ctx context.Context, peer identity.DeviceID) (l *Link, leave func(), err error) {
+func (fs *fetches) visit(ctx context.Context, peer identity.DeviceID) (l *Link, leave func(), err error) {
+	n := fs.node
 	n.lock()
 	var shared []*space
 	dial := Dial{Peer: peer}
@@ -89,9 +92,9 @@ func (n *Node) visit(ctx context.Context, peer identity.DeviceID) (l *Link, leav
 			s.reroute()
 		}
 	}
-	r := n.remote(peer)
+	r := n.dialer.remote(peer)
 	if r.link == nil && !r.dialing {
-		n.dial(r, dial)
+		n.dialer.dial(r, dial)
 	}
 	n.unlock()
 	leave = func() {
@@ -110,7 +113,7 @@ func (n *Node) visit(ctx context.Context, peer identity.DeviceID) (l *Link, leav
 		if !r.dialing {
 			return nil, ErrUnreachable
 		}
-		return &n.fetches.changed, nil
+		return &fs.changed, nil
 	})
 	if err != nil {
 		return nil, leave, err
@@ -120,8 +123,8 @@ func (n *Node) visit(ctx context.Context, peer identity.DeviceID) (l *Link, leav
 	defer cancel()
 	_ = n.wait(patience, func() (*broadcast, error) {
 		for _, s := range shared {
-			if !slices.ContainsFunc(s.channels, func(c *channel) bool { return c.link == l && c.answered() && c.recordsSent() }) {
-				return &n.fetches.changed, nil
+			if !slices.ContainsFunc(s.channels, func(c *channel) bool { return c.link == l && c.answered() && c.records.allSent() }) {
+				return &fs.changed, nil
 			}
 		}
 		return nil, nil
@@ -142,13 +145,13 @@ func (l *Link) prepareFetch(m *protocol.Fetch) func() error {
 	var found *answer
 	for _, place := range l.fetchable(m.Resource) {
 		if place.hashes != nil {
-			place.carriers = place.hashes.find(place.scope, m.Blob)
+			place.items = place.hashes.find(place.scope, m.Blob)
 		}
-		for _, e := range place.carriers {
+		for _, e := range place.items {
 			if found != nil {
 				break
 			}
-			if it, data := l.n.findBlob(e, m.Blob); data != nil {
+			if it, data := l.n.fetches.findBlob(e, m.Blob); data != nil {
 				found = &answer{place.channel, &protocol.Blob{Request: m.Request, Item: it, Data: data}}
 			}
 		}
@@ -166,10 +169,10 @@ func (l *Link) prepareFetch(m *protocol.Fetch) func() error {
 
 // place is where to look for a blob: among a document's items, or in a scope's index.
 type place struct {
-	channel  *channel
-	scope    *scope
-	carriers []*entry
-	hashes   *hashIndex
+	channel *channel
+	scope   *scope
+	items   []*entry
+	hashes  *hashIndex
 }
 
 // fetchable returns the places from which the other end may be sent a blob of a resource, or with zero of any.
@@ -188,7 +191,7 @@ func (l *Link) fetchable(resource item.ResourceID) (places []place) {
 				sc.hashes = cmp.Or(sc.hashes, &hashIndex{})
 				places = append(places, place{channel: c, scope: sc, hashes: sc.hashes})
 			case d != nil && d.scope == sc:
-				places = append(places, place{channel: c, carriers: d.carriers((*entry).offersBlobs)})
+				places = append(places, place{channel: c, items: d.itemsWithBlobs((*entry).offersBlobs)})
 			}
 		}
 	}
@@ -196,14 +199,15 @@ func (l *Link) fetchable(resource item.ResourceID) (places []place) {
 }
 
 // findBlob returns a blob and its item, if the item has it intact.
-func (n *Node) findBlob(e *entry, id item.BlobID) (*item.Item, []byte) {
+func (fs *fetches) findBlob(e *entry, id item.BlobID) (*item.Item, []byte) {
+	n := fs.node
 	n.lock()
 	at, offered := e.location(), e.offersBlobs()
 	n.unlock()
 	if !offered {
 		return nil, nil
 	}
-	it, err := n.readItem(at)
+	it, err := n.Reader.readItem(at)
 	if err != nil {
 		return nil, nil
 	}
@@ -211,6 +215,6 @@ func (n *Node) findBlob(e *entry, id item.BlobID) (*item.Item, []byte) {
 	if i < 0 {
 		return nil, nil
 	}
-	data, _ := n.readBlob(at, it, i)
+	data, _ := n.Reader.readBlob(at, it, i)
 	return it, data
 }

@@ -217,14 +217,6 @@ func (d *document) unspared() []*entry {
 
 func (d *document) hasOwnUnspared() bool { return slices.ContainsFunc(d.unspared(), (*entry).own) }
 
-// awaitsSalvageOf reports whether the other end wrote an exposed version, this item or one before
-// it. Until what that needs has been salvaged, the item is not saved.
-func (c *channel) awaitsSalvageOf(e *entry) bool {
-	return e.kind == item.Version && e.signer.device == c.link.peer && slices.ContainsFunc(e.doc.unspared(), func(x *entry) bool {
-		return x.signer.device == e.signer.device && x.seq <= e.seq
-	})
-}
-
 func (d *document) addSalvage(e *entry, it *item.Item) {
 	if it.Kind != item.Salvage {
 		return
@@ -277,7 +269,7 @@ func (sc *scope) remove(docs []*document) {
 		return true
 	})
 	for _, c := range s.channels {
-		c.drop(func(o *outgoing) bool { return o.entry != nil && o.entry.erased })
+		c.queue.drop(func(o *outgoing) bool { return o.entry != nil && o.entry.erased })
 	}
 	for _, d := range docs {
 		d.versions, d.blobs.parts = slices.DeleteFunc(d.versions, isErased), slices.DeleteFunc(d.blobs.parts, isErased)
@@ -296,19 +288,19 @@ func (sc *scope) remove(docs []*document) {
 	}
 	sc.recountSome(docs)
 	s.n.fetches.changed.fire()
-	s.replanBlobs()
-	s.stir()
+	s.blobs.replan()
+	s.wakeChannels()
 }
 
 // leave takes an entry out of everything that finds or counts it, but for its scope's and its document's lists.
 func (e *entry) leave() {
 	s := e.scope.s
 	e.setDamaged(false)
-	e.shelf().set.Remove(e.rank, e.id)
+	e.set().digest.Remove(e.rank, e.id)
 	delete(s.items, e.id)
 	s.account(e, -1)
 	e.erased = true
-	s.n.awaited[e].fire()
+	s.n.Writes.awaited[e].fire()
 }
 
 // bringBack returns to the index the items in limbo that are no longer condemned.
@@ -327,7 +319,7 @@ func (sc *scope) bringBack() {
 			return false
 		}
 		e.erased, d.ghosts[e.id].held, s.items[e.id] = false, nil, e
-		e.shelf().set.Add(e.rank, e.id)
+		e.set().digest.Add(e.rank, e.id)
 		s.account(e, 1)
 		if sc.entries = append(sc.entries, e); e.kind == item.Version {
 			d.versions = append(d.versions, e)
@@ -352,7 +344,7 @@ func (sc *scope) bringBack() {
 	}
 	sc.recountSome(docs)
 	s.compareAll(sc.main, 0)
-	s.replanBlobs()
+	s.blobs.replan()
 }
 
 // relink follows the return of a version that others had passed over.
@@ -385,7 +377,7 @@ func (sc *scope) recountSome(docs []*document) {
 			continue
 		}
 		e.claimVouches()
-		e.lend()
+		e.giveSupport()
 	}
 	for _, d := range docs {
 		if !slices.Equal(d.heads, former[d]) && len(d.versions) > 0 {
@@ -412,7 +404,7 @@ func (e *entry) claimVouches() {
 	}
 	for _, vouch := range x.vouchers[e.id] {
 		if vouch.links = append(vouch.links, e); e.scope.s.graph != nil {
-			vouch.lend()
+			vouch.giveSupport()
 		}
 	}
 	delete(x.vouchers, e.id)

@@ -34,13 +34,13 @@ func (sc *scope) setHeld(held bool) {
 	s := sc.s
 	sc.held, sc.handOver, sc.keys = held, nil, wantedKeys{}
 	if held {
-		if sc.unreviewed {
-			s.reviewAt = s.wakeIn(reviewAfter)
+		if sc.staleSupport {
+			s.recounts.at = s.wakeIn(recountAfter)
 		}
 		for _, d := range sc.documents { // Let back in before the erasure.
 			d.announceChange()
 		}
-		s.replanBlobs()
+		s.blobs.replan()
 		return
 	}
 	sc.withdrawHidden()
@@ -106,7 +106,7 @@ func (sc *scope) tickHandOver() {
 	}
 	h.tips = slices.DeleteFunc(h.tips, func(e *entry) bool { return h.safe[e] })
 	if len(h.tips) == 0 {
-		if sc.exporting == 0 && !s.awaitsOthersCut() {
+		if sc.exporting == 0 && !s.pending.awaitsOthersCut() {
 			sc.erase()
 		}
 		return
@@ -122,10 +122,10 @@ func (sc *scope) tickHandOver() {
 			holders++
 			h.asked = true
 			for batch := range slices.Chunk(rest, protocol.MaxIDs) {
-				c.confirm(protocol.Confirm{Scope: sc.id, IDs: batch})
+				c.receipts.ask(protocol.Confirm{Scope: sc.id, IDs: batch})
 			}
 			for batch := range slices.Chunk(tips, protocol.MaxIDs) {
-				c.confirm(protocol.Confirm{Scope: sc.id, Relay: true, IDs: batch})
+				c.receipts.ask(protocol.Confirm{Scope: sc.id, Relay: true, IDs: batch})
 			}
 		}
 	}
@@ -184,10 +184,10 @@ func (sc *scope) erase() {
 	})
 	slices.Sort(refs)
 	sc.contents, sc.handOver = contents{}, nil
-	sc.main.set, sc.sealed.set = digest.Set{}, digest.Set{}
+	sc.main.digest, sc.sealed.digest = digest.Set{}, digest.Set{}
 	n.audit(Audit{Kind: AuditErased, Space: s.id, Scope: sc.id})
-	n.erase(erasure{refs: refs, lost: true, done: func() { n.emit(Event{Kind: ScopeErased, Space: s.id, Scope: sc.id}) }})
-	n.grew()
+	n.disk.remove(removal{refs: refs, lost: true, done: func() { n.emit(Event{Kind: ScopeErased, Space: s.id, Scope: sc.id}) }})
+	n.Budget.grew()
 	s.reroute()
-	s.stir()
+	s.wakeChannels()
 }

@@ -26,7 +26,7 @@ func (x *hashIndex) find(sc *scope, id item.BlobID) []*entry {
 	defer x.mu.Unlock()
 	n := sc.s.n
 	n.eachStored(sc, &x.next, func(e *entry) bool { return e.blobSize() > 0 }, func(at location) bool {
-		it, err := n.readItem(at)
+		it, err := n.Reader.readItem(at)
 		if err == nil {
 			for _, blob := range it.Blobs {
 				put(&x.byPrefix, prefixOf(blob.ID), append(x.byPrefix[prefixOf(blob.ID)], at.entry))

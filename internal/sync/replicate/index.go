@@ -76,7 +76,7 @@ type scope struct {
 	everReadable bool
 	fresh        freshness.Scope
 	// main is reconciled by every holder, and sealed, with the envelopes, by hosts.
-	main, sealed *shelf
+	main, sealed *itemSet
 	contents
 
 	// exporting counts the ScopeLost events that the observer has not finished with.
@@ -99,17 +99,17 @@ type contents struct {
 	ownEnvelopes  []*entry
 	damagedEpochs int
 	// unreviewed is set while versions may still count as supported that no longer are.
-	unreviewed bool
-	erasures   erasures
+	staleSupport bool
+	erasures     erasures
 }
 
 // shelf is one set of items with one digest.
-type shelf struct {
+type itemSet struct {
 	protocol.Shelf
 	scope *scope
 	// slot is its place in the space's shelves, and in each channel's views.
-	slot int
-	set  digest.Set
+	slot   int
+	digest digest.Set
 	// turn is the channel that fills it.
 	turn turn
 }
@@ -119,9 +119,9 @@ func (s *space) scope(id authority.ScopeID) *scope {
 		return sc
 	}
 	sc := &scope{s: s, id: id}
-	sc.main = &shelf{Shelf: protocol.Shelf{Scope: id}, scope: sc, slot: len(s.shelves)}
-	sc.sealed = &shelf{Shelf: protocol.Shelf{Scope: id, Envelopes: true}, scope: sc, slot: len(s.shelves) + 1}
-	s.scopes, s.shelves = append(s.scopes, sc), append(s.shelves, sc.main, sc.sealed)
+	sc.main = &itemSet{Shelf: protocol.Shelf{Scope: id}, scope: sc, slot: len(s.sets)}
+	sc.sealed = &itemSet{Shelf: protocol.Shelf{Scope: id, Envelopes: true}, scope: sc, slot: len(s.sets) + 1}
+	s.scopes, s.sets = append(s.scopes, sc), append(s.sets, sc.main, sc.sealed)
 	put(&s.byScope, id, sc)
 	return sc
 }
@@ -134,7 +134,7 @@ func put[K comparable, V any](m *map[K]V, key K, value V) {
 	(*m)[key] = value
 }
 
-func (e *entry) shelf() *shelf {
+func (e *entry) set() *itemSet {
 	if e.kind == item.Envelope {
 		return e.scope.sealed
 	}
@@ -184,10 +184,10 @@ func (s *space) insert(st stored) *entry {
 	e := &entry{id: it.ID, ref: st.ref, seq: s.n.seq, rank: it.Rank, scope: sc, signer: sc.signer(it),
 		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding}
 	e.saved = !e.own()
-	s.noteArrival(e, s.arrival)
+	s.arrivals.note(e, s.arrivals.last)
 	put(&s.items, e.id, e)
 	sc.entries = append(sc.entries, e)
-	e.shelf().set.Add(e.rank, e.id)
+	e.set().digest.Add(e.rank, e.id)
 
 	switch it.Kind {
 	case item.Part, item.Salvage:
@@ -223,7 +223,7 @@ func (s *space) insert(st stored) *entry {
 
 // account adds an item's size to the totals, or with a sign of -1 takes it off.
 func (s *space) account(e *entry, sign int) {
-	size := sign*int(e.size) - s.accountBlobs(e, sign)
+	size := sign*int(e.size) - s.blobs.account(e, sign)
 	s.bytes += int64(size)
 	s.n.bytes += int64(size)
 	s.n.stats.Items += sign
@@ -261,11 +261,11 @@ func (e *entry) setDamaged(damaged bool) {
 	change := -1
 	if damaged {
 		change = 1
-		e.shelf().set.Remove(e.rank, e.id)
-		e.scope.s.compareAll(e.shelf(), 0)
+		e.set().digest.Remove(e.rank, e.id)
+		e.scope.s.compareAll(e.set(), 0)
 		e.scope.s.n.cfg.Log.Warn("a stored item is damaged and will be fetched again")
 	} else {
-		e.shelf().set.Add(e.rank, e.id)
+		e.set().digest.Add(e.rank, e.id)
 	}
 	if e.doc != nil {
 		e.doc.damaged += change

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
-	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -54,7 +53,11 @@ func (sc *scope) tickKeys() {
 	}
 }
 
-func (c *channel) onWantKeys(m *protocol.WantKeys) {
+// keyRequests answers the questions about envelopes that come on a channel.
+type keyRequests struct{ channel *channel }
+
+func (k *keyRequests) onWantKeys(m *protocol.WantKeys) {
+	c := k.channel
 	s := c.space
 	sc := s.byScope[m.Scope]
 	if sc == nil || !c.shares(sc.main) || s.graph.DeviceLevel(m.Device, sc.id) < authority.Read || (m.Device != c.link.peer && !c.host) {
@@ -72,8 +75,8 @@ func (c *channel) onWantKeys(m *protocol.WantKeys) {
 			unanswered = append(unanswered, epoch.id)
 		}
 	}
-	if len(c.lanes[storedLane]) < maxQueuedLive {
-		c.queueStored(storedLane, stored, 0)
+	if len(c.queue.lanes[storedLane]) < maxQueuedLive {
+		c.queue.addStored(storedLane, stored, 0)
 	}
 	if len(unanswered) == 0 {
 		return
@@ -82,18 +85,19 @@ func (c *channel) onWantKeys(m *protocol.WantKeys) {
 		s.n.emit(Event{Kind: KeysWanted, Space: s.id, Scope: sc.id, Device: m.Device, Epochs: unanswered})
 	}
 	if s.host {
-		c.askReaders(sc, &protocol.WantKeys{Scope: sc.id, Device: m.Device, Again: m.Again, Epochs: unanswered})
+		k.askReaders(sc, &protocol.WantKeys{Scope: sc.id, Device: m.Device, Again: m.Again, Epochs: unanswered})
 	}
 }
 
 // askReaders passes a question to two connected readers, chosen at random. If it
 // came from the device itself and has failed before, the other hosts ask theirs too.
-func (c *channel) askReaders(sc *scope, m *protocol.WantKeys) {
+func (k *keyRequests) askReaders(sc *scope, m *protocol.WantKeys) {
+	c := k.channel
 	s := c.space
 	readers, start := 0, s.n.jitter.IntN(len(s.channels))
 	for i := range s.channels {
 		o := s.channels[(start+i)%len(s.channels)]
-		if o == c || o.link.peer == m.Device || !o.usable() || !o.shares(sc.main) || len(o.lanes[storedLane]) >= maxQueuedLive {
+		if o == c || o.link.peer == m.Device || !o.usable() || !o.shares(sc.main) || len(o.queue.lanes[storedLane]) >= maxQueuedLive {
 			continue
 		}
 		if o.host && !c.host && m.Again {
@@ -107,19 +111,9 @@ func (c *channel) askReaders(sc *scope, m *protocol.WantKeys) {
 
 // offerOwnEnvelopes makes sure that a host has the keys that this device writes
 // with, so that what the host saves can be read again if this device is wiped.
-func (c *channel) offerOwnEnvelopes(sc *scope) {
+func (k *keyRequests) offerOwnEnvelopes(sc *scope) {
+	c := k.channel
 	if own := sc.ownEnvelopes; c.host && !c.space.host && len(own) > 0 {
-		c.confirm(protocol.Confirm{Scope: sc.id, IDs: ids(own[max(0, len(own)-4):])})
+		c.receipts.ask(protocol.Confirm{Scope: sc.id, IDs: ids(own[max(0, len(own)-4):])})
 	}
-}
-
-// Envelopes lists the held envelopes of an epoch for one device.
-func (n *Node) Envelopes(space authority.SpaceID, epoch item.ID, to identity.DeviceID) []item.ID {
-	n.lock()
-	defer n.unlock()
-	e, err := n.readable(space, epoch)
-	if err != nil {
-		return nil
-	}
-	return ids(e.scope.s.envelopes[address{e, to}])
 }

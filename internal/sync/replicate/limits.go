@@ -169,7 +169,7 @@ const (
 	// keyPatience is how long an envelope may trail its epoch.
 	keyPatience = 100 * time.Millisecond
 	// reviewAfter lets the vouches that go with a cut arrive before a device acts on it.
-	reviewAfter = time.Second
+	recountAfter = time.Second
 	// lazySync is how long what nobody waits for may stay unsynced.
 	lazySync = 10 * time.Second
 	// After commitBurst fsyncs in a row they start commitGap apart, so that a busy peer groups its commits.

@@ -9,7 +9,6 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/protocol"
-	"harborline/internal/sync/uplink"
 )
 
 // Link is one connection to another peer. It carries a channel for each space
@@ -38,39 +37,15 @@ type Link struct {
 	// closing are channels whose Close must go out before the same space is opened again.
 	closing []protocol.Channel
 	// ready are the channels that may have something to send.
-	ready []*channel
-	// laden are those that wait for a turn, in the order of queue.
-	laden      []*channel
-	queue      uplink.Queue
-	path       uplink.Sender
-	unfinished [laneCount - liveLane]unfinished
-	// flying are the items that a Ping follows whose Pong has not come.
-	flying []flown
-
-	heldBytes   int
+	ready       []*channel
 	parkedBytes int
 	pumpNow     await.Bell
 	// flushAt is set while unhurried messages wait.
 	flushAt time.Time
 
-	renewal renewal
-
-	sentAt, heardAt time.Time
-	received        uint64
-	// pingWanted is set while a Ping waits to be written, and echoAt is when the last Pong came.
-	pingWanted bool
-	echoAt     time.Time
-	// pongBy is set while the link is being tested.
-	pingedAt, pongBy time.Time
-	// beforePong is the bytes that had arrived when the Pong was last missed.
-	beforePong uint64
-	// patience is the share of the usual silence after which this link is pinged.
-	patience float64
-	stalled  bool
-	// wellSince is when the link last recovered, or began.
-	wellSince time.Time
-	// roundTrip is a running average of the time to an answer, and leastTrip the shortest.
-	roundTrip, leastTrip time.Duration
+	writer   writer
+	renewal  renewal
+	liveness liveness
 }
 
 // Attach starts using a connection. The caller must feed its frames to Receive,
@@ -78,17 +53,18 @@ type Link struct {
 func (n *Node) Attach(port *gate.Port, dialed bool) *Link {
 	n.lock()
 	defer n.unlock()
-	l := &Link{n: n, port: port, peer: port.Peer(), dialed: dialed, pumpNow: await.NewBell(),
-		since: n.now, usedAt: n.now, sentAt: n.now, heardAt: n.now, wellSince: n.now, patience: 1 - n.jitter.Float64()/2}
-	l.path.Wake = l.pumpNow.Ring
+	l := &Link{n: n, port: port, peer: port.Peer(), dialed: dialed, pumpNow: await.NewBell(), since: n.now, usedAt: n.now}
+	l.writer.link, l.renewal.link = l, l
+	l.liveness = liveness{link: l, sentAt: n.now, heardAt: n.now, wellSince: n.now, patience: 1 - n.jitter.Float64()/2}
+	l.writer.path.Wake = l.pumpNow.Ring
 	port.Consult(facts{l})
 	n.links = append(n.links, l)
 	if dialed {
 		l.send(&protocol.Hello{Chain: n.cfg.Device.Chain().Marshal()})
-		if r := n.remote(l.peer); r.dialing {
-			l.roundTrip = n.now.Sub(r.at) / 2 // Until it is measured: a dial takes two.
+		if r := n.dialer.remote(l.peer); r.dialing {
+			l.liveness.roundTrip = n.now.Sub(r.at) / 2 // Until it is measured: a dial takes two.
 		}
-		n.connected(l)
+		n.dialer.connected(l)
 	}
 	if n.closed || l.peer == n.self {
 		l.detach()
@@ -112,12 +88,12 @@ func (l *Link) detach() {
 	l.port.Close()
 	l.pumpNow.Ring()
 	n.links = remove(n.links, l)
-	n.uplink.Leave(&l.path)
+	n.uplink.Leave(&l.writer.path)
 	for _, c := range l.sortedChannels() {
 		c.detach()
 	}
 	if l.dialed {
-		n.disconnected(l)
+		n.dialer.disconnected(l)
 	}
 	n.fetches.changed.fire()
 }
@@ -146,18 +122,6 @@ func (l *Link) send(m protocol.Message) {
 	}
 	l.control = append(l.control, m)
 	l.pumpNow.Ring()
-}
-
-// resume asks again, after this process was stopped for a while, what the other end has now.
-func (l *Link) resume() {
-	l.heardAt, l.pongBy, l.renewal.askedAt = l.n.now, time.Time{}, time.Time{}
-	l.ping(routinePingWait)
-	for _, c := range l.sortedChannels() {
-		if c.space != nil && c.matters() {
-			c.compareAfresh()
-			l.renew(0)
-		}
-	}
 }
 
 // sendSoon lets what is queued wait for other traffic to go with, but not for long.

@@ -19,7 +19,8 @@ func (n *Node) openScope(space authority.SpaceID, scope authority.ScopeID) *scop
 }
 
 // Items lists a scope's items of one kind, in the order that they arrived.
-func (n *Node) Items(space authority.SpaceID, scope authority.ScopeID, kind item.Kind) []item.ID {
+func (rd *Reader) Items(space authority.SpaceID, scope authority.ScopeID, kind item.Kind) []item.ID {
+	n := rd.node
 	n.lock()
 	defer n.unlock()
 	var list []item.ID
@@ -58,7 +59,8 @@ func (d *document) describe() Document {
 }
 
 // Documents lists the resources of a scope that have a version.
-func (n *Node) Documents(space authority.SpaceID, scope authority.ScopeID) []Document {
+func (rd *Reader) Documents(space authority.SpaceID, scope authority.ScopeID) []Document {
+	n := rd.node
 	n.lock()
 	defer n.unlock()
 	var list []Document
@@ -82,7 +84,8 @@ func (n *Node) openDocument(space authority.SpaceID, resource item.ResourceID) *
 }
 
 // Document returns one resource, if it has a version here.
-func (n *Node) Document(space authority.SpaceID, resource item.ResourceID) (Document, bool) {
+func (rd *Reader) Document(space authority.SpaceID, resource item.ResourceID) (Document, bool) {
+	n := rd.node
 	n.lock()
 	defer n.unlock()
 	if d := n.openDocument(space, resource); d != nil {
@@ -102,7 +105,8 @@ type Revision struct {
 }
 
 // History lists a resource's versions, oldest first, in the same order on every peer.
-func (n *Node) History(space authority.SpaceID, resource item.ResourceID) []Revision {
+func (rd *Reader) History(space authority.SpaceID, resource item.ResourceID) []Revision {
+	n := rd.node
 	n.lock()
 	defer n.unlock()
 	d := n.openDocument(space, resource)
@@ -121,7 +125,8 @@ func (e *entry) revision() Revision {
 }
 
 // Revisions returns one version's line of a resource's history, or none if it is not here.
-func (n *Node) Revisions(space authority.SpaceID, resource item.ResourceID, version item.ID) []Revision {
+func (rd *Reader) Revisions(space authority.SpaceID, resource item.ResourceID, version item.ID) []Revision {
+	n := rd.node
 	n.lock()
 	defer n.unlock()
 	if e, err := n.readable(space, version); err == nil && e.kind == item.Version && e.doc.id == resource {
@@ -132,7 +137,8 @@ func (n *Node) Revisions(space authority.SpaceID, resource item.ResourceID, vers
 
 // HistoryBefore is the part of History that ends before one version, or with the zero ID at
 // the newest, and has at most limit versions. It sorts only those.
-func (n *Node) HistoryBefore(space authority.SpaceID, resource item.ResourceID, before item.ID, limit int) ([]Revision, error) {
+func (rd *Reader) HistoryBefore(space authority.SpaceID, resource item.ResourceID, before item.ID, limit int) ([]Revision, error) {
+	n := rd.node
 	n.lock()
 	defer n.unlock()
 	d := n.openDocument(space, resource)
@@ -163,10 +169,10 @@ func (e *entry) offersBlobs() bool {
 }
 
 // Blobs calls f with the ID of every blob that is here, of the scopes that this node may hold.
-func (n *Node) Blobs(f func(item.BlobID)) (err error) {
-	for _, sc := range n.scopes() {
-		n.eachStored(sc, new(uint64), (*entry).offersBlobs, func(at location) bool {
-			it, readErr := n.readItem(at)
+func (rd *Reader) Blobs(f func(item.BlobID)) (err error) {
+	for _, sc := range rd.node.scopes() {
+		rd.node.eachStored(sc, new(uint64), (*entry).offersBlobs, func(at location) bool {
+			it, readErr := rd.readItem(at)
 			if errors.Is(readErr, ErrClosed) {
 				err = readErr
 			} else if readErr == nil {

@@ -2,7 +2,6 @@ package replicate
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"harborline/internal/authority"
@@ -14,219 +13,182 @@ import (
 // by the end that expects pushes from it. When one of a device's links fails it
 // tests the rest: what cuts one link often cuts several.
 
-func (l *Link) well() bool { return !l.closed && !l.stalled }
+// liveness tells a link that is slow from one that is dead.
+type liveness struct {
+	link            *Link
+	sentAt, heardAt time.Time
+	received        uint64
+	// pingWanted is set while a Ping waits to be written, and echoAt is when the last Pong came.
+	pingWanted bool
+	echoAt     time.Time
+	// pongBy is set while the link is being tested.
+	pingedAt, pongBy time.Time
+	// beforePong is the bytes that had arrived when the Pong was last missed.
+	beforePong uint64
+	// patience is the share of the usual silence after which this link is pinged.
+	patience float64
+	stalled  bool
+	// wellSince is when the link last recovered, or began.
+	wellSince time.Time
+	// roundTrip is a running average of the time to an answer, and leastTrip the shortest.
+	roundTrip, leastTrip time.Duration
+}
+
+func (l *Link) well() bool { return !l.closed && !l.liveness.stalled }
 
 // silent reports whether nothing has arrived since the links were last looked at.
-func (l *Link) silent() bool { return l.port.Received() == l.received }
+func (lv *liveness) silent() bool { return lv.link.port.Received() == lv.received }
 
-func (l *Link) observeRoundTrip(d time.Duration) {
-	if l.leastTrip == 0 {
-		l.roundTrip, l.leastTrip = d, d
+func (lv *liveness) observeRoundTrip(d time.Duration) {
+	if lv.leastTrip == 0 {
+		lv.roundTrip, lv.leastTrip = d, d
 	}
-	l.leastTrip = min(l.leastTrip, d)
-	l.roundTrip += (min(d, l.deadTime()) - l.roundTrip) / 2
+	lv.leastTrip = min(lv.leastTrip, d)
+	lv.roundTrip += (min(d, lv.deadTime()) - lv.roundTrip) / 2
 }
 
 // distance is the round trip with no queue, as far as that is known.
-func (l *Link) distance() time.Duration { return cmp.Or(l.leastTrip, l.roundTrip) }
+func (lv *liveness) distance() time.Duration { return cmp.Or(lv.leastTrip, lv.roundTrip) }
 
 // deadTime is how long a link may be silent after a ping before it is closed.
-func (l *Link) deadTime() time.Duration { return min(max(deadAfter, 4*l.distance()), abandonedAfter) }
+func (lv *liveness) deadTime() time.Duration {
+	return min(max(deadAfter, 4*lv.distance()), abandonedAfter)
+}
 
 // allowance is how much longer than usual a far peer may take to become usable.
-func (l *Link) allowance() time.Duration { return max(0, 3*l.distance()-grace) }
+func (lv *liveness) allowance() time.Duration { return max(0, 3*lv.distance()-grace) }
 
 // hedgeTime is how long to wait for something before asking elsewhere: least, or two round trips.
 // Where everyone is slow, asking twice would only make them slower.
-func (l *Link) hedgeTime(least time.Duration) time.Duration {
-	return min(max(least, 2*l.roundTrip), l.deadTime())
+func (lv *liveness) hedgeTime(least time.Duration) time.Duration {
+	return min(max(least, 2*lv.roundTrip), lv.deadTime())
 }
 
 // justAnswered reports whether a recent ping has had its answer.
-func (l *Link) justAnswered() bool {
-	return l.pongBy.IsZero() && l.n.now.Sub(l.pingedAt) <= 2*l.answerTime(minPingWait)
+func (lv *liveness) justAnswered() bool {
+	return lv.pongBy.IsZero() && lv.link.n.now.Sub(lv.pingedAt) <= 2*lv.answerTime(minPingWait)
 }
 
 // sluggish reports whether answers have lately taken much longer than they can.
-func (l *Link) sluggish() bool { return l.roundTrip > 2*l.leastTrip+minHedge }
+func (lv *liveness) sluggish() bool { return lv.roundTrip > 2*lv.leastTrip+minHedge }
 
 // answerTime is how long an answer over the link may take: least, or four round trips.
-func (l *Link) answerTime(least time.Duration) time.Duration { return max(least, 4*l.roundTrip) }
+func (lv *liveness) answerTime(least time.Duration) time.Duration { return max(least, 4*lv.roundTrip) }
 
 // suspect tests a link that has been slower than it should be. Only an answer
 // clears it, so a link that has failed in one direction is caught too.
-func (l *Link) suspect() { l.ping(minPingWait) }
+func (lv *liveness) suspect() { lv.ping(minPingWait) }
 
-// awaitAnswer follows a question that a catch-up waits on.
-func (c *channel) awaitAnswer() {
-	if c.opener {
-		c.answerBy, c.received = c.space.wakeIn(c.link.hedgeTime(minPingWait)), c.link.port.Received()
-	}
-}
-
-// tickAnswer tests a peer that is silent while it owes records, or its first word in a comparison.
-// It gets the longer wait, because hosts are at their busiest when many devices catch up.
-func (c *channel) tickAnswer() {
-	if !c.space.due(c.answerBy) {
-		return
-	}
-	c.answerBy = time.Time{}
-	if len(c.records.missing) > 0 || slices.ContainsFunc(c.views, func(v shelfView) bool { return v.probed }) {
-		if c.link.port.Received() == c.received {
-			c.link.ping(routinePingWait)
-		}
-		c.awaitAnswer()
-	}
-}
-
-func (l *Link) ping(wait time.Duration) {
-	if l.pongBy.IsZero() {
-		l.pingedAt, l.beforePong = l.n.now, l.port.Received()
-		l.pingWanted = true
+func (lv *liveness) ping(wait time.Duration) {
+	l := lv.link
+	if lv.pongBy.IsZero() {
+		lv.pingedAt, lv.beforePong = l.n.now, l.port.Received()
+		lv.pingWanted = true
 		l.pumpNow.Ring()
 	}
-	l.pongBy = earlier(l.pongBy, l.n.now.Add(min(l.answerTime(wait), l.deadTime()/2, maxPingWait)))
-	l.lookAt(l.pongBy)
+	lv.pongBy = earlier(lv.pongBy, l.n.now.Add(min(lv.answerTime(wait), lv.deadTime()/2, maxPingWait)))
+	l.lookAt(lv.pongBy)
 }
 
 func (l *Link) lookAt(t time.Time) {
-	if !l.n.reached(t) || !l.stalled {
-		l.n.linksAt = earlier(l.n.linksAt, t)
-		l.n.wakeAt(l.n.linksAt)
+	if !l.n.reached(t) || !l.liveness.stalled {
+		l.n.watch.at = earlier(l.n.watch.at, t)
+		l.n.wakeAt(l.n.watch.at)
 	}
 }
 
 // streaming reports whether so much has arrived since it was last asked that a Pong may be queued behind it.
 // Leaving such a host would only fetch the same again from another. If it does not hear this
 // node, writes go to the standby meanwhile, and abandonedAfter ends the wait.
-func (l *Link) streaming() bool {
-	before := l.beforePong
-	l.beforePong = l.port.Received()
-	return l.beforePong-before >= movingBytes
+func (lv *liveness) streaming() bool {
+	before := lv.beforePong
+	lv.beforePong = lv.link.port.Received()
+	return lv.beforePong-before >= movingBytes
 }
 
 // onPong takes the answer to any Ping as proof that both directions work, so a link
 // that is slowly working through its queue passes a test.
-func (l *Link) onPong() {
+func (lv *liveness) onPong() {
+	l := lv.link
 	n := l.n
-	trip, asked := n.uplink.Echo(n.now, &l.path)
+	trip, asked := n.uplink.Echo(n.now, &l.writer.path)
 	if !asked {
 		return
 	}
-	l.echoAt = n.now
-	l.observeRoundTrip(trip)
-	l.land()
-	if len(l.laden) > 0 {
+	lv.echoAt = n.now
+	lv.observeRoundTrip(trip)
+	l.writer.land()
+	if len(l.writer.laden) > 0 {
 		l.pumpNow.Ring()
 	}
-	if l.pongBy.IsZero() {
+	if lv.pongBy.IsZero() {
 		return
 	}
-	l.pongBy, l.patience = time.Time{}, 1-l.n.jitter.Float64()/2
-	l.setStalled(false)
+	lv.pongBy, lv.patience = time.Time{}, 1-l.n.jitter.Float64()/2
+	lv.setStalled(false)
 }
 
-func (l *Link) setStalled(stalled bool) {
-	if l.stalled == stalled {
+func (lv *liveness) setStalled(stalled bool) {
+	if lv.stalled == stalled {
 		return
 	}
-	n := l.n
+	n := lv.link.n
 	// What was compared before a long stall says nothing of what was written during it.
-	outdated := !stalled && n.now.Sub(l.wellSince) >= freshness.LagAfter
-	l.stalled, l.wellSince = stalled, n.now
-	for _, c := range l.sortedChannels() {
+	outdated := !stalled && n.now.Sub(lv.wellSince) >= freshness.LagAfter
+	lv.stalled, lv.wellSince = stalled, n.now
+	for _, c := range lv.link.sortedChannels() {
 		if c.space != nil {
 			if outdated && c.matters() {
-				c.compareAfresh()
+				c.compare.restartAll()
 			}
 			c.space.reroute()
 			c.restep()
 		}
 	}
 	if stalled {
-		n.doubtLinks()
-	}
-}
-
-// doubtLinks has a device test all its links, at most once in a while.
-func (n *Node) doubtLinks() {
-	if n.cfg.Community || n.now.Sub(n.doubted) < deadAfter {
-		return
-	}
-	n.doubted = n.now
-	for _, l := range n.links {
-		l.ping(routinePingWait / 2)
-	}
-}
-
-func (n *Node) tickLinks() {
-	routine := !n.now.Before(n.routineAt)
-	if routine {
-		n.routineAt = n.now.Add(tickEvery)
-		n.forgetRemotes()
-		n.inspectOverload()
-	}
-	n.linksAt = n.routineAt
-	for _, l := range slices.Clone(n.links) {
-		if routine {
-			l.inspect()
-		}
-		if l.closed {
-			continue
-		}
-		if n.reached(l.flushAt) {
-			l.flushAt = time.Time{}
-			l.pumpNow.Ring()
-		}
-		if n.reached(l.pongBy) && !l.stalled && l.streaming() {
-			l.pongBy = n.now.Add(routinePingWait)
-		}
-		if n.reached(l.pongBy) {
-			l.setStalled(true)
-		} else {
-			n.linksAt = earlier(n.linksAt, l.pongBy)
-		}
-		n.linksAt = earlier(n.linksAt, l.flushAt)
+		n.watch.testAll()
 	}
 }
 
 // inspect closes a link that is dead or unused, and tests one that has long been silent.
-func (l *Link) inspect() {
+func (lv *liveness) inspect() {
+	l := lv.link
 	n := l.n
-	if received := l.port.Received(); received != l.received {
-		l.received, l.heardAt = received, n.now
+	if received := l.port.Received(); received != lv.received {
+		lv.received, lv.heardAt = received, n.now
 	}
-	used, quiet := l.uses()
+	used, quiet := lv.uses()
 	if used {
 		l.usedAt = n.now
 	}
-	l.tickRenewal()
+	l.renewal.tick()
 	for _, c := range l.channels {
-		c.inspectLag()
-		c.inspectHold()
+		c.lag.inspect()
+		c.pushBack.inspect()
 	}
-	silence := n.now.Sub(l.heardAt)
+	silence := n.now.Sub(lv.heardAt)
 	unanswered := time.Duration(0)
-	if !l.pongBy.IsZero() {
-		unanswered = n.now.Sub(l.pingedAt)
+	if !lv.pongBy.IsZero() {
+		unanswered = n.now.Sub(lv.pingedAt)
 	}
-	if marked := l.path.OldestMark(); !marked.IsZero() && n.now.Sub(later(marked, later(l.echoAt, n.wokeAt))) >= abandonedAfter {
+	if marked := l.writer.path.OldestMark(); !marked.IsZero() && n.now.Sub(later(marked, later(lv.echoAt, n.wokeAt))) >= abandonedAfter {
 		unanswered = abandonedAfter
 	}
 	switch {
-	case min(silence, unanswered) >= l.deadTime(), max(silence, unanswered) >= abandonedAfter, n.now.Sub(l.usedAt) >= unusedAfter:
+	case min(silence, unanswered) >= lv.deadTime(), max(silence, unanswered) >= abandonedAfter, n.now.Sub(l.usedAt) >= unusedAfter:
 		l.detach()
-	case quiet > 0 && silence >= time.Duration(l.patience*float64(quiet)),
-		l.sluggish() && n.now.Sub(l.pingedAt) >= pingAfter: // To see it recover.
-		l.ping(routinePingWait)
-	case l.dialed && n.now.Sub(l.sentAt) >= beatAfter && len(l.control) == 0:
+	case quiet > 0 && silence >= time.Duration(lv.patience*float64(quiet)),
+		lv.sluggish() && n.now.Sub(lv.pingedAt) >= pingAfter: // To see it recover.
+		lv.ping(routinePingWait)
+	case l.dialed && n.now.Sub(lv.sentAt) >= beatAfter && len(l.control) == 0:
 		l.send(&protocol.Beat{})
 	}
 }
 
 // uses reports whether the link is of use, since strangers do not get to keep one, and
 // how long it may be silent untested. That is zero for a host, which relies on no device.
-func (l *Link) uses() (used bool, quiet time.Duration) {
+func (lv *liveness) uses() (used bool, quiet time.Duration) {
+	l := lv.link
 	for _, c := range l.channels {
 		if !c.opener && c.membership == authority.Stranger {
 			continue
@@ -239,4 +201,17 @@ func (l *Link) uses() (used bool, quiet time.Duration) {
 		quiet = beatAfter
 	}
 	return used, quiet
+}
+
+// resume asks again, after this process was stopped for a while, what the other end has now.
+func (lv *liveness) resume() {
+	l := lv.link
+	lv.heardAt, lv.pongBy, l.renewal.askedAt = l.n.now, time.Time{}, time.Time{}
+	lv.ping(routinePingWait)
+	for _, c := range l.sortedChannels() {
+		if c.space != nil && c.matters() {
+			c.compare.restartAll()
+			l.renewal.askWithin(0)
+		}
+	}
 }

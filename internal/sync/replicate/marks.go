@@ -19,19 +19,20 @@ type stateMarks struct {
 }
 
 // markState stores that some of this node's writes are saved, or replicated.
-func (s *space) markState(tag metaTag, list []item.ID) {
+func (o *outbox) markState(tag metaTag, list []item.ID) {
 	for batch := range slices.Chunk(list, item.MaxLinks) {
-		if ref, err := s.n.append(stateMark(tag, s.id, batch)); err == nil { // Its loss only costs a repeated question.
-			s.outbox.marks.refs = append(s.outbox.marks.refs, ref)
+		if ref, err := o.space.n.disk.append(stateMark(tag, o.space.id, batch)); err == nil { // Its loss only costs a repeated question.
+			o.marks.refs = append(o.marks.refs, ref)
 		}
 	}
-	if len(s.outbox.marks.refs) >= maxStateMarks && len(list) > 0 {
-		s.summariseMarks()
+	if len(o.marks.refs) >= maxStateMarks && len(list) > 0 {
+		o.summariseMarks()
 	}
 }
 
 // summariseMarks replaces the marks with one that lists the few writes which are not replicated.
-func (s *space) summariseMarks() {
+func (o *outbox) summariseMarks() {
+	s := o.space
 	var open, saved []item.ID
 	for _, sc := range s.scopes {
 		for _, e := range sc.erasures.limbo {
@@ -40,7 +41,7 @@ func (s *space) summariseMarks() {
 			}
 		}
 	}
-	for _, e := range s.outbox.list {
+	for _, e := range o.list {
 		if len(open) > maxStateMarks {
 			return
 		} else if e.replicated || e.erased {
@@ -53,19 +54,19 @@ func (s *space) summariseMarks() {
 	if len(s.stranded) > 0 || len(open) > maxStateMarks {
 		return
 	}
-	ref, err := s.n.append(stateMark(tagAllReplicatedBut, s.id, open))
+	ref, err := s.n.disk.append(stateMark(tagAllReplicatedBut, s.id, open))
 	if err != nil {
 		return
 	}
-	old := s.outbox.marks.refs
-	s.outbox.marks.refs = []store.Ref{ref}
-	s.markState(tagSaved, saved)
-	s.n.erase(erasure{refs: old})
+	old := o.marks.refs
+	o.marks.refs = []store.Ref{ref}
+	o.markState(tagSaved, saved)
+	s.n.disk.remove(removal{refs: old})
 }
 
 // restoreState reads a mark at the start.
-func (s *space) restoreState(tag metaTag, ref store.Ref, list []item.ID) {
-	m := &s.outbox.marks
+func (o *outbox) restoreState(tag metaTag, ref store.Ref, list []item.ID) {
+	m := &o.marks
 	m.refs = append(m.refs, ref)
 	if tag == tagAllReplicatedBut {
 		m.summarised, m.excepted = ref, nil
@@ -74,14 +75,14 @@ func (s *space) restoreState(tag metaTag, ref store.Ref, list []item.ID) {
 		}
 		return
 	}
-	for _, e := range s.entries(list) {
+	for _, e := range o.space.entries(list) {
 		e.saved, e.replicated = true, e.replicated || tag == tagReplicated
 	}
 }
 
 // applyMarks gives one of this node's items what the summary says of it.
-func (s *space) applyMarks(e *entry) {
-	m := &s.outbox.marks
+func (o *outbox) applyMarks(e *entry) {
+	m := &o.marks
 	e.replicated = e.replicated || e.ref < m.summarised && !m.excepted[e.id]
 	e.saved = e.saved || e.replicated
 }

@@ -79,6 +79,12 @@ type Config struct {
 
 // Node is one peer's replication state. Its methods are safe for concurrent use.
 type Node struct {
+	Reader Reader
+	Writes Writes
+	Cuts   Cuts
+	Eraser Eraser
+	Budget Budget
+
 	cfg  Config
 	self identity.DeviceID
 
@@ -102,19 +108,15 @@ type Node struct {
 	queuedItems uint64
 
 	links   []*Link
-	linksAt time.Time // when the links next need a look
-	// routineAt is when they are next all inspected, and doubted when they were last all tested.
-	routineAt, doubted time.Time
-	remotes            map[identity.DeviceID]*remote
-	dials              []Dial
-	offers             map[authority.SpaceID]*offer
-	offered            int // bytes of records of spaces not yet adopted
-	strange            strangeLoad
+	watch   linkWatch
+	dialer  dialer
+	offers  map[authority.SpaceID]*offer
+	offered int // bytes of records of spaces not yet adopted
+	strange strangeLoad
 
 	disk    disk
 	events  eventQueue
 	fetches fetches
-	budget  budget
 	stats   Stats
 	// copies measures the live versions that it sends, as a host or a relay.
 	copies fanout.Meter
@@ -128,8 +130,6 @@ type Node struct {
 	progress broadcast
 	// stepped fires when a space's freshness may have changed, or a record been confirmed.
 	stepped broadcast
-	// awaited fires for an item when its state changes.
-	awaited map[*entry]*broadcast
 }
 
 // Open reads the store and returns a node that has not caught up yet.
@@ -143,14 +143,16 @@ func Open(cfg Config) (*Node, error) {
 	var seed [8]byte
 	crand.Read(seed[:])
 	n := &Node{
-		cfg:     cfg,
-		self:    cfg.Device.ID(),
-		now:     cfg.Now(),
-		jitter:  rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), 0)),
-		spaces:  map[authority.SpaceID]*space{},
-		remotes: map[identity.DeviceID]*remote{},
-		awaited: map[*entry]*broadcast{},
+		cfg:    cfg,
+		self:   cfg.Device.ID(),
+		now:    cfg.Now(),
+		jitter: rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), 0)),
+		spaces: map[authority.SpaceID]*space{},
 	}
+	n.Reader.node, n.Cuts.node, n.Eraser.node, n.Budget.node = n, n, n, n
+	n.watch.node, n.disk.node, n.fetches.node = n, n, n
+	n.Writes = Writes{node: n, awaited: map[*entry]*broadcast{}}
+	n.dialer = dialer{node: n, remotes: map[identity.DeviceID]*remote{}}
 	if n.born = n.now; cfg.Slept != nil {
 		n.slept = cfg.Slept()
 	}
@@ -159,10 +161,10 @@ func Open(cfg Config) (*Node, error) {
 		return nil, fmt.Errorf("reading the store: %w", err)
 	}
 	n.now = cfg.Now()
-	n.setBudget(cfg.Budget)
+	n.Budget.setLimit(cfg.Budget)
 	for _, s := range n.order {
 		s.fresh.Resume(n.now, s.witnessed)
-		s.step()
+		s.standing.step()
 	}
 	return n, nil
 }
@@ -198,10 +200,10 @@ func (n *Node) woke(since time.Time, clockStopped bool) {
 		if clockStopped || n.now.Sub(since) >= abandonedAfter/2 {
 			l.detach()
 		} else {
-			l.resume()
+			l.liveness.resume()
 		}
 	}
-	for _, r := range n.remotes {
+	for _, r := range n.dialer.remotes {
 		r.failures = 0 // Or its peers would count as out of reach before they had been tried.
 	}
 }
@@ -224,19 +226,19 @@ func (n *Node) Tick() time.Time {
 	n.lock()
 	defer n.unlock()
 	n.nextTick = time.Time{} // The timer is set at the end.
-	if !n.now.Before(n.linksAt) {
-		n.tickLinks()
+	if !n.now.Before(n.watch.at) {
+		n.watch.tick()
 	}
 	n.uplink.Tick(n.now)
-	n.tickDisk()
-	n.tickBudget()
+	n.disk.tick()
+	n.Budget.tick()
 	for _, s := range n.order {
 		if n.reached(s.next) {
 			s.tick()
 		}
 	}
-	next := earlier(earlier(n.linksAt, n.disk.lazyAt), n.uplink.Next())
-	next = earlier(next, n.budget.planAt)
+	next := earlier(earlier(n.watch.at, n.disk.lazyAt), n.uplink.Next())
+	next = earlier(next, n.Budget.planAt)
 	for _, s := range n.order {
 		next = earlier(next, s.next)
 	}

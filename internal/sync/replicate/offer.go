@@ -26,17 +26,18 @@ func allRecords(g *authority.Graph) []*authority.Record {
 
 // consider collects an offered space in memory, and adopts it once its records
 // make this node a host or a relay, if the operator's policy allows.
-func (c *channel) consider(records []*authority.Record) error {
+func (a *admission) consider(records []*authority.Record) error {
+	c := a.channel
 	n := c.link.n
 	if !n.cfg.Community {
 		return nil
 	}
-	if c.offer == nil {
-		if err := c.joinOffer(records); err != nil {
+	if a.offer == nil {
+		if err := a.joinOffer(records); err != nil {
 			return err
 		}
 	}
-	o, g := c.offer, c.offer.graph
+	o, g := a.offer, a.offer.graph
 	for _, r := range records {
 		if !g.Has(r.ID()) {
 			o.bytes, n.offered = o.bytes+len(r.Bytes()), n.offered+len(r.Bytes())
@@ -50,19 +51,20 @@ func (c *channel) consider(records []*authority.Record) error {
 	}
 	full := n.cfg.Quota > 0 && n.bytes >= n.cfg.Quota
 	if full || (n.cfg.Admit != nil && !n.cfg.Admit(g.Owners())) {
-		c.dropOffer()
-		c.declined = true
+		a.dropOffer()
+		a.declined = true
 		c.wake()
 		return nil
 	}
 	if !gate.IsHost(g, n.self) && !g.IsRelay(n.self) && !slices.Contains(g.FormerHosts(), n.self) { // One that is leaving has a vote on that.
 		return nil
 	}
-	c.dropOffer()
+	a.dropOffer()
 	return n.space(c.spaceID).apply(allRecords(g), c)
 }
 
-func (c *channel) joinOffer(records []*authority.Record) error {
+func (a *admission) joinOffer(records []*authority.Record) error {
+	c := a.channel
 	n, o := c.link.n, &offer{}
 	if _, err := grow(&o.graph, c.spaceID, records[:1]); err != nil || o.graph == nil {
 		return cmp.Or(err, authority.ErrMissingPast)
@@ -72,19 +74,19 @@ func (c *channel) joinOffer(records []*authority.Record) error {
 		n.offered += o.bytes
 		put(&n.offers, c.spaceID, o)
 	}
-	c.offer = n.offers[c.spaceID]
-	c.offer.channels++
+	a.offer = n.offers[c.spaceID]
+	a.offer.channels++
 	return nil
 }
 
-func (c *channel) dropOffer() {
-	n, o := c.link.n, c.offer
-	if c.offer = nil; o == nil {
+func (a *admission) dropOffer() {
+	n, o := a.channel.link.n, a.offer
+	if a.offer = nil; o == nil {
 		return
 	}
 	if o.channels--; o.channels == 0 {
 		n.offered -= o.bytes
-		delete(n.offers, c.spaceID)
+		delete(n.offers, a.channel.spaceID)
 	}
 }
 
@@ -93,8 +95,8 @@ func (c *channel) dropOffer() {
 func (l *Link) shedOffers() error {
 	return l.shed(func() bool { return l.n.offered > maxOfferedBytes }, func(other *Link) (bytes int) {
 		for _, c := range other.channels {
-			if c.offer != nil {
-				bytes += c.offer.bytes
+			if c.admission.offer != nil {
+				bytes += c.admission.offer.bytes
 			}
 		}
 		return bytes

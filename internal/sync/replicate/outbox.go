@@ -11,6 +11,7 @@ import (
 
 // outbox follows this node's own items until they are replicated.
 type outbox struct {
+	space *space
 	list  []*entry
 	retry backoff
 	// hedges are recent live writes, oldest first.
@@ -46,35 +47,37 @@ func (s *space) askAgain() {
 	}
 }
 
-func (s *space) hedgeLater(e *entry) {
+func (o *outbox) hedgeLater(e *entry) {
+	s := o.space
 	wait := minHedge
 	if primary := s.routes.primary; primary != nil {
-		wait = primary.link.hedgeTime(wait)
+		wait = primary.link.liveness.hedgeTime(wait)
 	}
-	s.outbox.hedges = append(s.outbox.hedges, hedge{e, s.n.now, s.wakeIn(wait)})
+	o.hedges = append(o.hedges, hedge{e, s.n.now, s.wakeIn(wait)})
 }
 
-// advance records a receipt for one of this node's items.
-func (s *space) advance(e *entry, by *channel, replicated bool) {
-	if i := slices.IndexFunc(s.outbox.hedges, func(h hedge) bool { return h.entry == e }); i >= 0 {
-		by.link.observeRoundTrip(s.n.now.Sub(s.outbox.hedges[i].sent))
-		s.outbox.hedges = slices.Delete(s.outbox.hedges, i, i+1)
+// noteReceipt records a receipt for one of this node's items.
+func (o *outbox) noteReceipt(e *entry, by *channel, replicated bool) {
+	s := o.space
+	if i := slices.IndexFunc(o.hedges, func(h hedge) bool { return h.entry == e }); i >= 0 {
+		by.link.liveness.observeRoundTrip(s.n.now.Sub(o.hedges[i].sent))
+		o.hedges = slices.Delete(o.hedges, i, i+1)
 	}
 	e.saved, e.replicated = true, replicated
-	if o := &s.outbox; replicated && len(o.list) > 0 && o.list[0] == e {
-		if o.list = o.list[1:]; !o.retry.at.IsZero() && o.retry.wait == 0 && len(s.n.awaited) == 0 {
+	if replicated && len(o.list) > 0 && o.list[0] == e {
+		if o.list = o.list[1:]; !o.retry.at.IsZero() && o.retry.wait == 0 && len(s.n.Writes.awaited) == 0 {
 			o.retry.at = s.n.now.Add(confirmAfter) // Answers are coming unasked.
 		}
 	}
-	s.n.awaited[e].fire()
+	s.n.Writes.awaited[e].fire()
 	if e.kind == item.Version {
 		s.n.emit(Event{Kind: StateChanged, Space: s.id, Scope: e.scope.id, Resource: e.doc.id})
 	}
 }
 
-func (s *space) tickOutbox() {
-	o := &s.outbox
-	s.tickHedges()
+func (o *outbox) tick() {
+	s := o.space
+	o.tickHedges()
 	if !s.due(o.retry.at) {
 		return
 	}
@@ -85,9 +88,9 @@ func (s *space) tickOutbox() {
 	}
 	o.retry.again(s)
 	for _, c := range s.channels {
-		if c.mode == protocol.Full && c.usable() && len(c.lanes[bulkLane]) == 0 {
-			c.confirmOutbox()
-		} else if len(c.lanes[bulkLane]) > 0 {
+		if c.mode == protocol.Full && c.usable() && len(c.queue.lanes[bulkLane]) == 0 {
+			o.askForReceipts(c)
+		} else if len(c.queue.lanes[bulkLane]) > 0 {
 			o.retry.start(s, retryEvery)
 		}
 	}
@@ -100,13 +103,13 @@ func (o *outbox) arrived(e *entry) {
 	}
 }
 
-func (s *space) tickHedges() {
-	o := &s.outbox
+func (o *outbox) tickHedges() {
+	s := o.space
 	var late []*entry
 	waiting := o.hedges[:0]
 	for _, h := range o.hedges {
 		if s.due(h.at) {
-			h.at = s.movingUntil(h)
+			h.at = o.movingUntil(h)
 		}
 		if s.due(h.at) {
 			late = append(late, h.entry)
@@ -116,59 +119,56 @@ func (s *space) tickHedges() {
 	}
 	o.hedges = waiting
 	for _, e := range late {
-		s.hedge(e)
+		o.hedge(e)
 		o.retry.start(s, retryEvery)
 	}
 }
 
 // movingUntil returns how long a write counts as only slow. A second copy would share the same uplink.
-func (s *space) movingUntil(h hedge) time.Time {
-	c := s.routes.primary
-	if c == nil || !c.link.well() || !c.carries(h.entry) {
+func (o *outbox) movingUntil(h hedge) time.Time {
+	c := o.space.routes.primary
+	if c == nil || !c.link.well() || !c.queue.carries(h.entry) {
 		return h.at
 	}
 	l := c.link
-	part := time.Duration(min(l.path.Flight(), l.path.Part())) * time.Second / slowUplinkBytesPerSecond
-	return later(h.sent, l.echoAt).Add(l.hedgeTime(minHedge) + part)
+	part := time.Duration(min(l.writer.path.Flight(), l.writer.path.Part())) * time.Second / slowUplinkBytesPerSecond
+	return later(h.sent, l.liveness.echoAt).Add(l.liveness.hedgeTime(minHedge) + part)
 }
 
 // hedge gives a write whose receipt is late to a second peer.
-func (s *space) hedge(e *entry) {
+func (o *outbox) hedge(e *entry) {
 	spare := true
-	for _, c := range s.channels {
+	for _, c := range o.space.channels {
 		switch {
 		case !c.shares(e.scope.main):
 		case c.mode == protocol.Full:
-			c.link.suspect()
+			c.link.liveness.suspect()
 		case spare && c.opener && c.usable():
 			spare = false
-			c.resend(e)
+			c.queue.resend(e)
 		}
 	}
 }
 
-// resend pushes a recent write of this node's to one more peer.
-func (c *channel) resend(e *entry) {
-	c.enqueue(liveLane, &outgoing{entry: e, flags: protocol.Live | protocol.WantReceipt})
-}
-
-// confirmOutbox asks for receipts: first for what is unsaved or awaited, then for the rest.
-func (c *channel) confirmOutbox() {
+// askForReceipts asks for receipts: first for what is unsaved or awaited, then for the rest.
+func (o *outbox) askForReceipts(c *channel) {
 	s := c.space
 	var asks batches[*scope, item.ID]
 	room := confirmsPerRound
 	for _, urgent := range []bool{true, false} {
-		for _, e := range s.outbox.list {
+		for _, e := range o.list {
 			useful := c.host || (!e.saved && e.kind != item.Envelope)
-			useful = useful && (e.saved || e.size <= uplink.SmallWrite || c.settled()) // A comparison sends it, behind its parts.
-			if room > 0 && useful && c.shares(e.scope.main) && urgent == (!e.saved || s.n.awaited[e] != nil) {
+			useful = useful && (e.saved || e.size <= uplink.SmallWrite || c.compare.settled()) // A comparison sends it, behind its parts.
+			if room > 0 && useful && c.shares(e.scope.main) && urgent == (!e.saved || s.n.Writes.awaited[e] != nil) {
 				asks.add(e.scope, e.id)
 				room--
 			}
 		}
 	}
 	if room == 0 {
-		s.outbox.retry.start(s, retryEvery)
+		o.retry.start(s, retryEvery)
 	}
-	asks.each(func(sc *scope, ids []item.ID) { c.confirm(protocol.Confirm{Scope: sc.id, Relay: c.host, IDs: ids}) })
+	asks.each(func(sc *scope, ids []item.ID) {
+		c.receipts.ask(protocol.Confirm{Scope: sc.id, Relay: c.host, IDs: ids})
+	})
 }

@@ -22,64 +22,40 @@ const (
 
 var errOverloaded = errors.New("the space's host is overloaded, so writes wait on this device and are sent as it catches up")
 
-// inspectOverload judges by the readers that wait for the uplink. One with a slow link of its own costs the others nothing.
-func (n *Node) inspectOverload() {
-	capacity := n.uplink.Load(n.now).Capacity
-	for _, s := range n.order {
-		if !s.host {
-			continue
-		}
-		bytes := 0
-		for _, c := range s.channels {
-			if c.link.path.Waiting() {
-				bytes += c.liveBytes()
-			}
-		}
-		limit := overloadedAt
-		if s.overloaded {
-			limit = relievedAt
-		}
-		if overloaded := capacity > 0 && float64(bytes) >= capacity*limit.Seconds(); overloaded != s.overloaded {
-			s.overloaded = overloaded
-			s.stir()
-		}
-	}
+// pushBack holds a writer's versions back from a host that is overloaded.
+type pushBack struct {
+	channel *channel
+	// until is when the next version may go.
+	until time.Time
 }
 
-func (c *channel) liveBytes() (bytes int) {
-	for _, queue := range c.lanes[liveLane:storedLane] {
-		for _, o := range queue {
-			bytes += o.size()
-		}
-	}
-	return bytes
-}
-
-// pushedBack reports whether the other end has asked this device to hold its writes.
-func (c *channel) pushedBack() bool {
+// asked reports whether the other end has asked this device to hold its writes.
+func (p *pushBack) asked() bool {
+	c := p.channel
 	return c.host && !c.space.host && c.theirs&protocol.Overloaded != 0
 }
 
 // mayBeHeld reports whether an item belongs in largeLane, where it can wait without holding up keys and notes.
-func (c *channel) mayBeHeld(o *outgoing) bool {
-	return o.entry != nil && o.entry.kind == item.Version && c.pushedBack()
+func (p *pushBack) mayBeHeld(o *outgoing) bool {
+	return o.entry != nil && o.entry.kind == item.Version && p.asked()
 }
 
 // holds reports whether the version at the head of largeLane must wait for its host.
-func (c *channel) holds(o *outgoing) bool {
-	return c.mayBeHeld(o) && c.link.offsetOf(largeLane, o) == 0 && c.link.n.now.Before(c.heldUntil)
+func (p *pushBack) holds(o *outgoing) bool {
+	return p.mayBeHeld(o) && p.channel.link.writer.offsetOf(largeLane, o) == 0 && p.channel.link.n.now.Before(p.until)
 }
 
 // noteRelease follows the sending of a version. A large one stands for several small ones.
-func (c *channel) noteRelease(o *outgoing) {
-	if c.mayBeHeld(o) {
-		c.heldUntil = c.link.n.now.Add(heldWriteEvery * time.Duration(1+o.size()/markedWriteBytes/2))
+func (p *pushBack) noteRelease(o *outgoing) {
+	if p.mayBeHeld(o) {
+		p.until = p.channel.link.n.now.Add(heldWriteEvery * time.Duration(1+o.size()/markedWriteBytes/2))
 	}
 }
 
-// inspectHold looks again at a channel whose writes are held.
-func (c *channel) inspectHold() {
-	if !c.laden && slices.ContainsFunc(c.lanes[largeLane], c.mayBeHeld) {
+// inspect looks again at a channel whose writes are held.
+func (p *pushBack) inspect() {
+	c := p.channel
+	if !c.queue.laden && slices.ContainsFunc(c.queue.lanes[largeLane], p.mayBeHeld) {
 		c.wake()
 	}
 }

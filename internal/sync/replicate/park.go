@@ -11,8 +11,9 @@ import (
 // parking holds verified items that came before one that they need, which happens
 // when the two take different ways. They are in memory only, and nobody can see them.
 type parking struct {
-	list []*parkedItem
-	byID map[item.ID]*parkedItem
+	space *space
+	list  []*parkedItem
+	byID  map[item.ID]*parkedItem
 	// waitingFor finds them by the first thing that they lack.
 	waitingFor map[item.ID][]*parkedItem
 	// freed lack that no longer.
@@ -29,16 +30,16 @@ type parkedItem struct {
 	gone         bool
 }
 
-func (c *channel) park(m *protocol.Item, missing []item.ID) {
-	s, p := c.space, &c.space.parked
+func (p *parking) add(c *channel, m *protocol.Item, missing []item.ID) {
+	s := c.space
 	if c.link.parkedBytes+sizeOf(m) > maxParkedBytes || p.byID[m.Item.ID] != nil {
 		sc := s.byScope[m.Item.Scope]
 		if old := p.byID[m.Item.ID]; old == nil {
-			c.compareLater(sc.main, retryEvery)
-			c.compareLater(sc.sealed, retryEvery)
+			c.compare.book(sc.main, retryEvery)
+			c.compare.book(sc.sealed, retryEvery)
 		} else if old.from.closed {
-			s.release(old)
-			c.park(m, missing)
+			p.release(old)
+			p.add(c, m, missing)
 		}
 		return
 	}
@@ -57,8 +58,8 @@ func (p *parking) arrived(id item.ID) {
 }
 
 // release takes an item out of the parking.
-func (s *space) release(pi *parkedItem) {
-	p, lacked := &s.parked, pi.missing[0]
+func (p *parking) release(pi *parkedItem) {
+	lacked := pi.missing[0]
 	pi.gone = true
 	pi.from.link.parkedBytes -= sizeOf(pi.message)
 	delete(p.byID, pi.message.Item.ID)
@@ -69,29 +70,28 @@ func (s *space) release(pi *parkedItem) {
 	}
 }
 
-// unpark tries again the items whose wait is over.
-func (s *space) unpark() {
-	p := &s.parked
+// retry tries again the items whose wait is over.
+func (p *parking) retry() {
 	for len(p.freed) > 0 {
 		pi := p.freed[0]
 		p.freed = p.freed[1:]
 		if pi.gone {
 			continue
 		}
-		s.release(pi)
-		if err := pi.from.take(pi.message); err != nil {
+		p.release(pi)
+		if err := pi.from.intake.take(pi.message); err != nil {
 			pi.from.link.port.Close()
 		}
 	}
 	p.freed = nil
 }
 
-func (s *space) tickParked() {
-	p := &s.parked
+func (p *parking) tick() {
+	s := p.space
 	if len(p.list) == 0 {
 		return
 	}
-	s.unpark()
+	p.retry()
 	var asks batches[*channel, item.ID]
 	asked := map[item.ID]bool{}
 	for _, pi := range p.list {
@@ -99,20 +99,20 @@ func (s *space) tickParked() {
 		switch {
 		case pi.gone:
 		case s.due(pi.until):
-			s.release(pi)
+			p.release(pi)
 			wait := compareEvery
 			if last, before := p.stuck[it.Resource]; it.Kind.OfDocument() && len(p.stuck) < maxExpected {
 				if put(&p.stuck, it.Resource, it.ID); !before || s.items[last] != nil {
 					wait = retryEvery // What it needs may only be slow, and not missing everywhere.
 				}
 			}
-			pi.from.compareLater(s.byScope[it.Scope].main, wait)
+			pi.from.compare.book(s.byScope[it.Scope].main, wait)
 		case s.due(pi.askAt):
 			pi.askAt = s.wakeIn(retryEvery)
 			for _, id := range pi.missing {
 				if s.items[id] == nil && p.byID[id] == nil && !asked[id] {
 					asked[id] = true
-					asks.add(pi.from.supplier(), id)
+					asks.add(pi.from.feed.supplier(), id)
 				}
 			}
 		}

@@ -1,13 +1,11 @@
 package replicate
 
 import (
-	"context"
 	"slices"
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
-	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
 )
@@ -16,6 +14,7 @@ import (
 // majority of the hosts. It waits for the cuts that it made or that cost it a scope, for
 // every change of hosts or of the lease, and on a host for the cuts that a device has asked about.
 type pendingRecords struct {
+	space *space
 	list  []*pending
 	retry backoff
 	// lastOwn is the latest record of this device's to have been confirmed, for a caller that asks a moment late.
@@ -88,37 +87,38 @@ func (ps *pendingRecords) doubts(host identity.DeviceID) bool {
 }
 
 // awaitsOthersCut reports whether someone else's cut is pending.
-func (s *space) awaitsOthersCut() bool {
-	return slices.ContainsFunc(s.pending.list, func(p *pending) bool {
-		r := s.graph.Record(p.id)
-		return r.IsCut() && r.Signer() != s.n.self
+func (ps *pendingRecords) awaitsOthersCut() bool {
+	return slices.ContainsFunc(ps.list, func(p *pending) bool {
+		r := ps.space.graph.Record(p.id)
+		return r.IsCut() && r.Signer() != ps.space.n.self
 	})
 }
 
-func (s *space) track(id authority.RecordID, change freshness.Change) *pending {
-	p := s.pending.find(id)
+func (ps *pendingRecords) track(id authority.RecordID, change freshness.Change) *pending {
+	p := ps.find(id)
 	if p == nil {
 		p = &pending{id: id, change: change}
-		s.pending.list = append(s.pending.list, p)
-		s.recheck()
+		ps.list = append(ps.list, p)
+		ps.recheck()
 	}
 	return p
 }
 
 // trackLosses makes new cuts pending if they cost this node a scope.
-func (s *space) trackLosses(added []*authority.Record) {
+func (ps *pendingRecords) trackLosses(added []*authority.Record) {
+	s := ps.space
 	if slices.ContainsFunc(s.scopes, func(sc *scope) bool { return sc.held && !s.holds(s.n.self, sc) }) {
 		for _, r := range added {
 			if r.IsCut() {
-				s.track(r.ID(), freshness.Change{})
+				ps.track(r.ID(), freshness.Change{})
 			}
 		}
 	}
 }
 
-func (s *space) ownPending() (records []*authority.Record) {
-	for _, p := range s.pending.list {
-		if r := s.graph.Record(p.id); r.Signer() == s.n.self || r.IsCut() && r.Signer() == (identity.DeviceID{}) && !p.relayed {
+func (ps *pendingRecords) own() (records []*authority.Record) {
+	for _, p := range ps.list {
+		if r := ps.space.graph.Record(p.id); r.Signer() == ps.space.n.self || r.IsCut() && r.Signer() == (identity.DeviceID{}) && !p.relayed {
 			records = append(records, r)
 		}
 	}
@@ -126,14 +126,15 @@ func (s *space) ownPending() (records []*authority.Record) {
 }
 
 // voters returns the hosts among which a lease needs a majority.
-func (s *space) voters() freshness.Voters { return s.votersOn(nil) }
+func (ps *pendingRecords) voters() freshness.Voters { return ps.votersOn(nil) }
 
 // votersOn returns those among which a record needs one. They are the hosts as they were
 // before it, since whoever has a later change of hosts has the record too.
-func (s *space) votersOn(subject *pending) freshness.Voters {
+func (ps *pendingRecords) votersOn(subject *pending) freshness.Voters {
+	s := ps.space
 	hosts := s.graph.Hosts()
 	var unconfirmed []freshness.Change
-	for _, p := range slices.Backward(s.pending.list) {
+	for _, p := range slices.Backward(ps.list) {
 		switch {
 		case p.change.IsZero():
 		case subject != nil && s.graph.Covers([]authority.RecordID{p.id}, subject.id):
@@ -150,14 +151,14 @@ func (s *space) votersOn(subject *pending) freshness.Voters {
 }
 
 // recheck follows a change that may let a pending record be confirmed.
-func (s *space) recheck() {
-	if len(s.pending.list) > 0 {
-		s.pending.retry.start(s, 0)
+func (ps *pendingRecords) recheck() {
+	if len(ps.list) > 0 {
+		ps.retry.start(ps.space, 0)
 	}
 }
 
-func (s *space) tickPending() {
-	ps := &s.pending
+func (ps *pendingRecords) tick() {
+	s := ps.space
 	if len(ps.list) == 0 {
 		ps.retry = backoff{}
 		return
@@ -167,19 +168,20 @@ func (s *space) tickPending() {
 		ps.list = slices.DeleteFunc(ps.list, func(p *pending) bool {
 			return p.relayed && !slices.ContainsFunc(s.channels, func(c *channel) bool { return c.checks.awaits(p.id) })
 		})
-		s.sendChecks()
-		s.countVotes()
+		ps.sendChecks()
+		ps.countVotes()
 	}
 }
 
 // recordsDurable reports whether all the space's records are on disk, and otherwise asks for that.
-func (s *space) recordsDurable() bool {
+func (ps *pendingRecords) recordsDurable() bool {
+	s := ps.space
 	d := &s.n.disk
-	if len(d.unwritten) == 0 && s.pending.lastRecord <= d.durable {
+	if len(d.unwritten) == 0 && ps.lastRecord <= d.durable {
 		return true
 	}
 	if d.err == nil {
-		s.n.wantSyncTo(s.pending.lastRecord)
+		s.n.disk.wantSyncTo(ps.lastRecord)
 	}
 	if !slices.Contains(d.checking, s) {
 		d.checking = append(d.checking, s)
@@ -188,10 +190,10 @@ func (s *space) recordsDurable() bool {
 }
 
 // countVotes confirms the records that enough hosts have, earliest first.
-func (s *space) countVotes() {
-	for i := 0; i < len(s.pending.list); i++ {
-		if p := s.pending.list[i]; s.hasVotes(p) && !s.graph.Disputed(p.id) {
-			s.confirm(p)
+func (ps *pendingRecords) countVotes() {
+	for i := 0; i < len(ps.list); i++ {
+		if p := ps.list[i]; ps.hasVotes(p) && !ps.space.graph.Disputed(p.id) {
+			ps.confirm(p)
 			i--
 		}
 	}
@@ -199,17 +201,17 @@ func (s *space) countVotes() {
 
 // mayVote reports whether this node's word that it has a record counts. A host that was
 // removed before it ever caught up is no witness, and must still be able to let go.
-func (s *space) mayVote() bool {
-	return s.witnessed || s.membership == authority.Former || s.voters().Len() == 0
+func (ps *pendingRecords) mayVote() bool {
+	return ps.space.witnessed || ps.space.membership == authority.Former || ps.voters().Len() == 0
 }
 
-func (s *space) hasVotes(p *pending) bool {
-	voters, kept := s.votersOn(p), p.keptBy()
+func (ps *pendingRecords) hasVotes(p *pending) bool {
+	voters, kept := ps.votersOn(p), p.keptBy()
 	if voters.Len() == 0 {
-		return !p.change.IsZero() || s.reachedDevices(p)
+		return !p.change.IsZero() || ps.reachedDevices(p)
 	}
-	if voters.Has(s.n.self) && s.mayVote() && s.recordsDurable() {
-		kept = append(slices.Clip(kept), s.n.self)
+	if voters.Has(ps.space.n.self) && ps.mayVote() && ps.recordsDurable() {
+		kept = append(slices.Clip(kept), ps.space.n.self)
 	}
 	if !p.change.IsZero() {
 		return voters.Prevails(kept)
@@ -218,23 +220,25 @@ func (s *space) hasVotes(p *pending) bool {
 }
 
 // reachedDevices reports, for a space without hosts, whether every other member in reach has a record, and one does at least.
-func (s *space) reachedDevices(p *pending) bool {
+func (ps *pendingRecords) reachedDevices(p *pending) bool {
+	s := ps.space
 	isMember := func(id identity.DeviceID) bool { return s.graph.Membership(id) == authority.Member }
 	lacks := func(c *channel) bool {
 		return c.membership == authority.Member && c.link.well() && !slices.Contains(p.keptOn, c)
 	}
-	return s.others(nil) == 0 || slices.ContainsFunc(p.keptBy(), isMember) && !slices.ContainsFunc(s.channels, lacks)
+	return s.standing.others(nil) == 0 || slices.ContainsFunc(p.keptBy(), isMember) && !slices.ContainsFunc(s.channels, lacks)
 }
 
-func (s *space) confirm(p *pending) {
+func (ps *pendingRecords) confirm(p *pending) {
+	s := ps.space
 	p.heldBy = p.keptBy()
 	p.confirmed, p.keptOn = true, nil
-	s.pending.list = remove(s.pending.list, p)
+	ps.list = remove(ps.list, p)
 	if s.graph.Record(p.id).Signer() == s.n.self {
-		s.pending.lastOwn = p
+		ps.lastOwn = p
 	}
 	if !p.relayed {
-		s.n.remember(stateMark(tagConfirmed, s.id, []authority.RecordID{p.id}))
+		s.n.disk.remember(stateMark(tagConfirmed, s.id, []authority.RecordID{p.id}))
 		s.n.emit(Event{Kind: FreshnessChanged, Space: s.id})
 	}
 	for _, c := range s.channels {
@@ -244,7 +248,7 @@ func (s *space) confirm(p *pending) {
 	if p.followedByAll() {
 		s.restep()
 		s.reroute()
-		s.stir()
+		s.wakeChannels()
 	}
 	s.wakeIn(0) // A lost scope may be waiting to be erased.
 }
@@ -260,68 +264,25 @@ type Confirmation struct {
 	Hosts int
 }
 
-// AwaitConfirmed waits until records that this node added are confirmed. It stops
-// waiting, with no error, when the context ends or no peer is in reach.
-func (n *Node) AwaitConfirmed(ctx context.Context, id authority.SpaceID, records ...authority.RecordID) (Confirmation, error) {
-	watched := map[authority.RecordID]*pending{}
-	return n.awaitConfirmation(ctx, id, func(s *space) (out Confirmation, _ *broadcast, _ error) {
-		out.Confirmed = true
-		for _, record := range records {
-			if watched[record] == nil {
-				watched[record] = s.pending.find(record)
-			}
-			if last := s.pending.lastOwn; last != nil && last.id == record {
-				watched[record] = last
-			}
-			if p := watched[record]; p != nil {
-				out.Confirmed, out.HeldBy = out.Confirmed && p.confirmed, p.keptBy()
-			}
-		}
-		return out, &n.stepped, nil
-	})
-}
-
-// AwaitItemConfirmed is AwaitConfirmed for one of this node's items.
-func (n *Node) AwaitItemConfirmed(ctx context.Context, id authority.SpaceID, version item.ID) (Confirmation, error) {
-	var e *entry
-	defer func() { _ = n.stopAwaiting(e) }() // Not being confirmed is no error.
-	return n.awaitConfirmation(ctx, id, func(s *space) (Confirmation, *broadcast, error) {
-		if e == nil {
-			var err error
-			if e, err = n.readable(id, version); err != nil {
-				return Confirmation{}, nil, err
-			}
-			n.wantSyncTo(e.ref)
-			s.outbox.retry.start(s, 0)
-		}
-		return Confirmation{Confirmed: s.itemConfirmed(e)}, n.awaiting(e), nil
-	})
-}
-
 func (s *space) itemConfirmed(e *entry) bool {
 	return e.confirmed || e.replicated || len(s.graph.Hosts()) == 0
-}
-
-func (n *Node) awaitConfirmation(ctx context.Context, id authority.SpaceID, look func(*space) (Confirmation, *broadcast, error)) (out Confirmation, err error) {
-	_ = n.wait(ctx, func() (*broadcast, error) {
-		var s *space
-		var changed *broadcast
-		if s, err = n.known(id); err == nil {
-			s.catchUpSteps()
-			s.countVotes()
-			out, changed, err = look(s)
-			out.Hosts = len(s.graph.Hosts())
-		}
-		if err != nil || out.Confirmed || !s.inReach() {
-			return nil, nil
-		}
-		return changed, nil
-	})
-	return out, err
 }
 
 // inReach reports whether any peer of the space answers, or is being called for the first time.
 func (s *space) inReach() bool {
 	return slices.ContainsFunc(s.channels, func(c *channel) bool { return c.membership != authority.Stranger && c.link.well() }) ||
 		s.routes.hopeful || s.fresh.Overall(s.n.now).State.InProgress()
+}
+
+// sendChecks asks the voters, or every member where there are none. A host also
+// asks owners, who know of a change of hosts that it does not know to be confirmed.
+func (ps *pendingRecords) sendChecks() {
+	voters := ps.voters()
+	changing := len(voters.Changing) > 0
+	for _, c := range ps.space.channels {
+		if voters.Has(c.link.peer) || voters.Len() == 0 && c.membership == authority.Member || changing && ps.space.graph.IsOwner(c.link.peer) {
+			c.checks.due = true
+			c.wake()
+		}
+	}
 }

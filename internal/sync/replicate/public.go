@@ -14,15 +14,15 @@ import (
 type PublicAnswerer func(w gate.Window, m *protocol.ReadPublic, admit func() bool) *protocol.Public
 
 // Window returns what an outsider may see of this node.
-func (n *Node) Window() gate.Window { return gate.NewWindow(holdings{n}) }
+func (n *Node) Window() gate.Window { return gate.NewWindow(holdings{&n.Reader}) }
 
 // holdings is a node as its window reads it.
-type holdings struct{ *Node }
+type holdings struct{ *Reader }
 
 func (h holdings) WithView(resource item.ResourceID, look func(gate.View)) {
-	h.lock()
-	defer h.unlock()
-	for _, s := range h.order {
+	h.node.lock()
+	defer h.node.unlock()
+	for _, s := range h.node.order {
 		if d := s.documents[resource]; d != nil && d.scope.id == s.id.Public() {
 			look(s.publicView(resource))
 			return
@@ -32,7 +32,7 @@ func (h holdings) WithView(resource item.ResourceID, look func(gate.View)) {
 }
 
 func (h holdings) Erased(of *item.Item, id item.ID) bool {
-	fate, _ := h.Fate(of.Space, of.Scope, of.Resource, id)
+	fate, _ := h.node.Eraser.Fate(of.Space, of.Scope, of.Resource, id)
 	return fate != Untouched
 }
 
@@ -46,11 +46,11 @@ func (h holdings) Blob(of *item.Item, index int) ([]byte, error) {
 
 func (s *space) publicView(resource item.ResourceID) gate.View {
 	d := s.documents[resource]
-	if d == nil || d.scope.unreviewed {
+	if d == nil || d.scope.staleSupport {
 		return gate.View{}
 	}
 	// Having the records is not enough: a withdrawal is an item.
-	state := s.told.state
+	state := s.standing.told.state
 	return gate.View{
 		Graph: s.graph, Hosting: s.host, Latest: ids(d.heads[:min(len(d.heads), maxPublicHeads)]),
 		Lease: lease{s}, Paused: s.fresh.Paused() || state.InProgress() || state == freshness.Full,
@@ -84,11 +84,4 @@ func (l *Link) prepareReadPublic(m *protocol.ReadPublic) func() error {
 		}
 		return nil
 	}
-}
-
-func (l *Link) collectPublic() {
-	if m := l.public; m != nil && l.port.Offer(0, m) != gate.Send {
-		l.port.Offer(0, &protocol.Absent{Request: m.Request})
-	}
-	l.public = nil
 }

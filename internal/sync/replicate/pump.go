@@ -21,16 +21,30 @@ func (l *Link) Pump() (more bool, err error) {
 		return false, ErrClosed
 	}
 	w := write{class: uplink.Small}
-	more = l.collect(&w)
+	more = l.writer.collect(&w)
 	n.unlock()
 
 	if err := l.port.Flush(); err != nil {
 		return false, err
 	}
 	if len(w.loads) > 0 {
-		err = l.load(w.loads)
+		err = l.writer.load(w.loads)
 	}
 	return more && err == nil, err
+}
+
+// writer chooses what goes into each of a link's writes.
+type writer struct {
+	link *Link
+	// laden are the channels that wait for a turn, in the order of queue.
+	laden      []*channel
+	queue      uplink.Queue
+	path       uplink.Sender
+	unfinished [laneCount - liveLane]unfinished
+	// flying are the items that a Ping follows whose Pong has not come.
+	flying []flown
+	// heldBytes counts the bodies that the link's queues keep in memory.
+	heldBytes int
 }
 
 // write is what one Pump collects.
@@ -45,7 +59,8 @@ type write struct {
 }
 
 // collect offers the link's waiting messages in order of priority, and reports whether more could follow at once.
-func (l *Link) collect(w *write) (more bool) {
+func (wr *writer) collect(w *write) (more bool) {
+	l := wr.link
 	for _, m := range l.control {
 		l.port.Offer(0, m)
 	}
@@ -65,16 +80,16 @@ func (l *Link) collect(w *write) (more bool) {
 			c.collectUrgent()
 		}
 	}
-	l.collectRenewal()
-	l.collectAnswers()
-	l.collectPublic()
+	l.renewal.collect()
+	wr.collectAnswers()
+	wr.collectPublic()
 
-	result := l.takeTurn(w)
+	result := wr.takeTurn(w)
 	for result == written && w.class <= uplink.Small && !w.mark && l.port.Pending() < uplink.SmallWrite {
-		result = l.takeTurn(w)
+		result = wr.takeTurn(w)
 	}
-	l.finishWrite(w)
-	return len(l.ready) > 0 || result != mustWait && len(l.laden) > 0
+	wr.finishWrite(w)
+	return len(l.ready) > 0 || result != mustWait && len(wr.laden) > 0
 }
 
 // collectUrgent offers all that needs no turn.
@@ -88,10 +103,10 @@ func (c *channel) collectUrgent() {
 		c.sentMode = c.mode
 		c.put(&protocol.SetMode{Mode: c.mode})
 	}
-	if c.records.announce && c.mayAnnounce() {
-		c.sendHeads()
+	if c.records.announce && c.records.mayAnnounce() {
+		c.records.sendHeads()
 	}
-	if !c.owesManyRecords() && c.sendRecords() {
+	if !c.records.owesMany() && c.records.sendFrame() {
 		c.markReady()
 	}
 	if c.space != nil && len(c.space.routes.guests) > 0 {
@@ -101,30 +116,31 @@ func (c *channel) collectUrgent() {
 		c.ours = st
 		c.put(&protocol.Update{Standing: st})
 	}
-	c.collectChecks()
-	c.advance()
+	c.checks.collect()
+	c.queue.advance()
 }
 
 // finishWrite tells the scheduler of the write, and ends it with a Ping if anything wants one.
-func (l *Link) finishWrite(w *write) {
+func (wr *writer) finishWrite(w *write) {
+	l := wr.link
 	n, bytes := l.n, l.port.Pending()
-	ping := l.pingWanted
-	if l.paced() {
+	ping := l.liveness.pingWanted
+	if wr.paced() {
 		// The first write measures the path, before there is any queue on it.
-		ping = ping || w.mark || bytes > 0 && l.path.Sent() == 0 || len(l.laden) > 0 && l.path.Stuck()
+		ping = ping || w.mark || bytes > 0 && wr.path.Sent() == 0 || len(wr.laden) > 0 && wr.path.Stuck()
 	}
 	if bytes > 0 || ping {
-		l.sentAt, l.pingWanted = n.now, false
-		if l.paced() {
-			ping = n.uplink.Wrote(n.now, &l.path, bytes, w.class, ping)
+		l.liveness.sentAt, l.liveness.pingWanted = n.now, false
+		if wr.paced() {
+			ping = n.uplink.Wrote(n.now, &wr.path, bytes, w.class, ping)
 		} else {
-			n.uplink.Spend(n.now, &l.path, bytes, ping)
+			n.uplink.Spend(n.now, &wr.path, bytes, ping)
 		}
 	}
 	if ping {
 		l.port.Offer(0, &protocol.Ping{})
 		for _, e := range w.items {
-			l.flying = append(l.flying, flown{e, l.path.Sent()})
+			wr.flying = append(wr.flying, flown{e, wr.path.Sent()})
 		}
 	}
 	n.awaitUplink()
@@ -138,10 +154,11 @@ func (n *Node) awaitUplink() {
 }
 
 // load reads items from disk, outside the lock. One that cannot be read is marked damaged, and so skipped.
-func (l *Link) load(loads []load) error {
+func (wr *writer) load(loads []load) error {
+	l := wr.link
 	messages := make([]*protocol.Item, len(loads))
 	for i, ld := range loads {
-		if it, payload, err := l.n.read(ld.at); err == nil {
+		if it, payload, err := l.n.Reader.read(ld.at); err == nil {
 			messages[i] = &protocol.Item{Flags: ld.slot.flags, Item: it, Payload: payload}
 		} else if exhausted(err) {
 			return err // Ending the connection frees a descriptor.
@@ -157,11 +174,20 @@ func (l *Link) load(loads []load) error {
 	return nil
 }
 
-func (l *Link) collectAnswers() {
+func (wr *writer) collectAnswers() {
+	l := wr.link
 	for _, a := range l.answers {
 		if a.channel.closed || l.port.Offer(0, a.blob) != gate.Send {
 			l.port.Offer(0, &protocol.Absent{Request: a.blob.Request})
 		}
 	}
 	l.answers = nil
+}
+
+func (wr *writer) collectPublic() {
+	l := wr.link
+	if m := l.public; m != nil && l.port.Offer(0, m) != gate.Send {
+		l.port.Offer(0, &protocol.Absent{Request: m.Request})
+	}
+	l.public = nil
 }

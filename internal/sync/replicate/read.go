@@ -1,14 +1,20 @@
 package replicate
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/store"
 )
+
+// Reader reads a node's items and blobs for its own user. It shows only scopes that the node may hold.
+type Reader struct{ node *Node }
 
 // location is what it takes to read an item without the lock.
 type location struct {
@@ -25,59 +31,59 @@ func (e *entry) location() location {
 }
 
 // read returns an item and its blobs, checked against the store's checksum. A bare one is checked against its ID, which leaves out the signature.
-func (n *Node) read(at location) (*item.Item, []byte, error) {
+func (rd *Reader) read(at location) (*item.Item, []byte, error) {
 	if at.bare {
-		it, err := n.readItem(at)
+		it, err := rd.readItem(at)
 		return it, nil, err
 	}
-	body, err := n.cfg.Store.Read(at.ref)
+	body, err := rd.node.cfg.Store.Read(at.ref)
 	if err == nil && len(body) < at.rawSize {
 		err = store.ErrCorrupt
 	}
 	if err != nil {
-		return nil, nil, n.unreadable(at, err)
+		return nil, nil, rd.unreadable(at, err)
 	}
 	raw, payload := body[:at.rawSize:at.rawSize], body[at.rawSize:]
 	if at.apart != 0 {
-		if payload, err = n.cfg.Store.Read(at.apart); err != nil {
-			return nil, nil, n.unreadable(at, err)
+		if payload, err = rd.node.cfg.Store.Read(at.apart); err != nil {
+			return nil, nil, rd.unreadable(at, err)
 		}
 	}
-	it, err := n.parse(at, raw)
+	it, err := rd.parse(at, raw)
 	return it, payload, err
 }
 
 // readItem returns an item without its blobs, checked against its ID.
-func (n *Node) readItem(at location) (*item.Item, error) {
-	raw, err := n.cfg.Store.ReadAt(at.ref, 0, at.rawSize)
+func (rd *Reader) readItem(at location) (*item.Item, error) {
+	raw, err := rd.node.cfg.Store.ReadAt(at.ref, 0, at.rawSize)
 	if err != nil {
-		return nil, n.unreadable(at, err)
+		return nil, rd.unreadable(at, err)
 	}
-	return n.parse(at, raw)
+	return rd.parse(at, raw)
 }
 
-func (n *Node) parse(at location, raw []byte) (*item.Item, error) {
+func (rd *Reader) parse(at location, raw []byte) (*item.Item, error) {
 	it, err := item.Parse(raw)
 	if err != nil || it.ID != at.entry.id {
-		return nil, n.unreadable(at, store.ErrCorrupt)
+		return nil, rd.unreadable(at, store.ErrCorrupt)
 	}
 	return it, nil
 }
 
 // readBlob returns one of an item's blobs, checked against its hash.
-func (n *Node) readBlob(at location, it *item.Item, i int) ([]byte, error) {
+func (rd *Reader) readBlob(at location, it *item.Item, i int) ([]byte, error) {
 	ref, start := at.ref, at.rawSize
 	if at.bare {
 		return nil, ErrNotHere
 	} else if at.apart != 0 {
 		ref, start = at.apart, 0
 	}
-	data, err := n.cfg.Store.ReadAt(ref, start+it.BlobOffset(i), int(it.Blobs[i].Size))
+	data, err := rd.node.cfg.Store.ReadAt(ref, start+it.BlobOffset(i), int(it.Blobs[i].Size))
 	if err == nil && item.HashBlob(data) != it.Blobs[i].ID {
 		err = store.ErrCorrupt
 	}
 	if err != nil {
-		return nil, n.unreadable(at, err)
+		return nil, rd.unreadable(at, err)
 	}
 	return data, nil
 }
@@ -88,7 +94,8 @@ func exhausted(err error) bool {
 }
 
 // unreadable marks an item as damaged: a disk that cannot return it has lost it.
-func (n *Node) unreadable(at location, err error) error {
+func (rd *Reader) unreadable(at location, err error) error {
+	n := rd.node
 	n.lock()
 	defer n.unlock()
 	switch {
@@ -105,7 +112,8 @@ func (n *Node) unreadable(at location, err error) error {
 	return errors.Join(ErrDamaged, err)
 }
 
-func (n *Node) locate(space authority.SpaceID, id item.ID) (location, error) {
+func (rd *Reader) locate(space authority.SpaceID, id item.ID) (location, error) {
+	n := rd.node
 	n.lock()
 	defer n.unlock()
 	e, err := n.readable(space, id)
@@ -129,52 +137,162 @@ func reading(find func(authority.SpaceID, item.ID) (location, error), space auth
 }
 
 // Item returns a held item.
-func (n *Node) Item(space authority.SpaceID, id item.ID) (it *item.Item, _ error) {
-	err := reading(n.locate, space, id, func(at location) (err error) {
-		it, err = n.readItem(at)
+func (rd *Reader) Item(space authority.SpaceID, id item.ID) (it *item.Item, _ error) {
+	err := reading(rd.locate, space, id, func(at location) (err error) {
+		it, err = rd.readItem(at)
 		return err
 	})
 	return it, err
 }
 
 // Load returns a held item and its blobs, which it fetches if they are not here.
-func (n *Node) Load(space authority.SpaceID, id item.ID) (it *item.Item, blobs []byte, _ error) {
-	err := reading(n.locateBlobs, space, id, func(at location) (err error) {
-		it, blobs, err = n.read(at)
+func (rd *Reader) Load(space authority.SpaceID, id item.ID) (it *item.Item, blobs []byte, _ error) {
+	err := reading(rd.locateBlobs, space, id, func(at location) (err error) {
+		it, blobs, err = rd.read(at)
 		return err
 	})
 	return it, blobs, err
 }
 
 // Blob returns one blob of an item of a resource, and fetches it if it is not here. An item of another resource is not found.
-func (n *Node) Blob(space authority.SpaceID, resource item.ResourceID, id item.ID, index int) ([]byte, error) {
-	return n.blob(n.locateBlobs, space, resource, id, index)
+func (rd *Reader) Blob(space authority.SpaceID, resource item.ResourceID, id item.ID, index int) ([]byte, error) {
+	return rd.blob(rd.locateBlobs, space, resource, id, index)
 }
 
 // HeldBlob is Blob, but fetches nothing and does not count as a use of the document.
-func (n *Node) HeldBlob(space authority.SpaceID, resource item.ResourceID, id item.ID, index int) ([]byte, error) {
-	return n.blob(n.locate, space, resource, id, index)
+func (rd *Reader) HeldBlob(space authority.SpaceID, resource item.ResourceID, id item.ID, index int) ([]byte, error) {
+	return rd.blob(rd.locate, space, resource, id, index)
 }
 
-func (n *Node) blob(find func(authority.SpaceID, item.ID) (location, error), space authority.SpaceID, resource item.ResourceID, id item.ID, index int) (data []byte, _ error) {
+func (rd *Reader) blob(find func(authority.SpaceID, item.ID) (location, error), space authority.SpaceID, resource item.ResourceID, id item.ID, index int) (data []byte, _ error) {
 	first := index
 	carrier := func(space authority.SpaceID, id item.ID) (at location, err error) {
 		var inLimbo bool
-		if at, index, inLimbo, err = n.locateBlob(space, resource, id, first); err != nil || inLimbo {
+		if at, index, inLimbo, err = rd.locateBlob(space, resource, id, first); err != nil || inLimbo {
 			return at, err
 		}
 		return find(space, at.entry.id)
 	}
 	err := reading(carrier, space, id, func(at location) error {
-		it, err := n.readItem(at)
+		it, err := rd.readItem(at)
 		if err != nil {
 			return err
 		}
 		if index < 0 || index >= len(it.Blobs) {
 			return fmt.Errorf("blob %w", ErrNotFound)
 		}
-		data, err = n.readBlob(at, it, index)
+		data, err = rd.readBlob(at, it, index)
 		return err
 	})
 	return data, err
+}
+
+// Prefetch says that the blobs of some items are about to be read. Those that are not here are asked for at once.
+func (rd *Reader) Prefetch(space authority.SpaceID, list []item.ID) {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	if s := n.spaces[space]; s != nil {
+		s.blobs.demand(s.entries(list))
+	}
+}
+
+// AwaitBlobs returns once an item's blobs are here, or fails with ErrNotHere.
+func (rd *Reader) AwaitBlobs(space authority.SpaceID, id item.ID) error {
+	_, err := rd.locateBlobs(space, id)
+	return err
+}
+
+// locateBlobs is locate for a reader of blobs. It waits for them if they are not here.
+func (rd *Reader) locateBlobs(space authority.SpaceID, id item.ID) (at location, _ error) {
+	n := rd.node
+	var asked bool
+	var failures uint64
+	err := n.wait(context.Background(), func() (*broadcast, error) {
+		e, err := n.readable(space, id)
+		if err != nil {
+			return nil, err
+		}
+		if at = e.location(); e.doc != nil {
+			e.doc.use()
+		}
+		s := e.scope.s
+		if !asked {
+			asked, failures = true, s.blobs.failures
+		}
+		// Blobs that came may have been dropped again before this reader woke.
+		if e.bare() && failures == s.blobs.failures && !slices.Contains(s.blobs.demands.list, e) {
+			s.blobs.demand(e.readAhead())
+		}
+		switch {
+		case !e.bare():
+			return nil, nil
+		case n.cfg.NeverWait || !slices.Contains(s.blobs.demands.list, e):
+			return nil, ErrNotHere
+		}
+		return &n.fetches.changed, nil
+	})
+	return at, err
+}
+
+// Bare reports whether an item is here without its blobs.
+func (rd *Reader) Bare(space authority.SpaceID, id item.ID) bool {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	e, err := n.readable(space, id)
+	return err == nil && e.bare()
+}
+
+// Early reports whether a version's BlobsAdded is yet to come.
+func (rd *Reader) Early(space authority.SpaceID, id item.ID) bool {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	e, err := n.readable(space, id)
+	return err == nil && e.early
+}
+
+// Carrier returns the item that has a blob of a resource now, and the blob's position in it.
+func (rd *Reader) Carrier(space authority.SpaceID, resource item.ResourceID, blob item.Origin) (*item.Item, int, error) {
+	at, index, _, err := rd.locateBlob(space, resource, blob.Item, int(blob.Index))
+	if err != nil {
+		return nil, 0, err
+	}
+	it, err := rd.readItem(at)
+	return it, index, err
+}
+
+// locateBlob finds a blob where it was first carried or, once that item is erased, in a salvage. Failing those, it may be in limbo.
+func (rd *Reader) locateBlob(space authority.SpaceID, resource item.ResourceID, id item.ID, index int) (_ location, _ int, inLimbo bool, _ error) {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	d := n.anyDocument(space, resource)
+	if d == nil {
+		return location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
+	}
+	e := d.find(id)
+	if e == nil || e.erased {
+		copies := d.salvaged[item.Origin{Item: id, Index: uint16(index)}]
+		if i := slices.IndexFunc(copies, func(p blobAt) bool { return !p.carrier.erased }); len(copies) > 0 {
+			e, index = copies[max(i, 0)].carrier, copies[max(i, 0)].index
+		}
+	}
+	if e == nil {
+		return location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
+	}
+	return e.location(), index, e.erased, nil
+}
+
+// Envelopes lists the held envelopes of an epoch for one device.
+func (rd *Reader) Envelopes(space authority.SpaceID, epoch item.ID, to identity.DeviceID) []item.ID {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	e, err := n.readable(space, epoch)
+	if err != nil {
+		return nil
+	}
+	return ids(e.scope.s.envelopes[address{e, to}])
 }

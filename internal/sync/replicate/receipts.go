@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +9,9 @@ import (
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
 )
+
+// receipts gives, asks for and takes the receipts of one channel.
+type receipts struct{ channel *channel }
 
 // owedReceipt is a receipt that waits for an fsync.
 type owedReceipt struct {
@@ -23,7 +25,8 @@ type owedReceipt struct {
 
 // owe sends a receipt once an item is durable. Everything that it needs was
 // appended before it, or was repaired since, so one position in the log covers it all.
-func (c *channel) owe(e *entry, copies protocol.Copies, wait time.Duration) {
+func (rs *receipts) owe(e *entry, copies protocol.Copies, wait time.Duration) {
+	c := rs.channel
 	n := c.link.n
 	if e.doc != nil && !e.doc.pledge() {
 		return
@@ -33,10 +36,10 @@ func (c *channel) owe(e *entry, copies protocol.Copies, wait time.Duration) {
 	case owed.ref <= n.disk.durable:
 		owed.pay()
 	case n.disk.err != nil:
-		c.space.refuse(0)
+		c.space.room.refuse(0)
 	case len(n.disk.owed) < maxQueuedBulk:
 		n.disk.owed = append(n.disk.owed, owed)
-		n.syncWithin(wait, owed.ref)
+		n.disk.syncWithin(wait, owed.ref)
 	}
 }
 
@@ -45,7 +48,7 @@ func (o owedReceipt) pay() {
 	if !o.entry.scope.held || !o.entry.whole() {
 		return
 	}
-	if c.askForRemnants(o.entry); c.awaitsSalvageOf(o.entry) {
+	if c.remnants.askFor(o.entry); c.remnants.awaitsSalvageOf(o.entry) {
 		if !c.shares(o.entry.scope.main) { // Its author has lost the scope, and can do nothing more for it.
 			c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{o.entry.id}})
 		}
@@ -54,7 +57,7 @@ func (o owedReceipt) pay() {
 	if s := c.space; !s.host && o.entry.arrival&withoutLease != 0 {
 		return // Should the author turn out to be cut, this device would not vouch for it.
 	}
-	if queue := c.lanes[controlLane]; len(queue) > 0 {
+	if queue := c.queue.lanes[controlLane]; len(queue) > 0 {
 		last, ok := queue[len(queue)-1].message.(*protocol.Receipt)
 		if ok && last.Copies == o.copies && len(last.IDs) < protocol.MaxIDs {
 			last.IDs = append(last.IDs, o.entry.id)
@@ -65,28 +68,9 @@ func (o owedReceipt) pay() {
 	c.sendWithin(o.wait, controlLane, &protocol.Receipt{Copies: o.copies, IDs: []item.ID{o.entry.id}})
 }
 
-func (n *Node) payReceipts() {
-	n.disk.owed = slices.DeleteFunc(n.disk.owed, func(o owedReceipt) bool {
-		if o.ref <= n.disk.durable {
-			o.pay()
-		}
-		return o.ref <= n.disk.durable
-	})
-}
-
-// relay finds out who else has an item, for peers that cannot ask everyone themselves.
-type relay struct {
-	askers []*channel
-	// by are the holders that have confirmed since the question was asked.
-	by    []*channel
-	told  protocol.Copies
-	wait  time.Duration
-	until time.Time
-}
-
-// confirm asks for receipts, in the last message queued if that is of the same sort.
-func (c *channel) confirm(m protocol.Confirm) {
-	queue := c.lanes[storedLane]
+// ask asks for receipts, in the last message queued if that is of the same sort.
+func (rs *receipts) ask(m protocol.Confirm) {
+	queue := rs.channel.queue.lanes[storedLane]
 	if len(queue) >= maxQueuedLive {
 		return
 	}
@@ -98,7 +82,7 @@ func (c *channel) confirm(m protocol.Confirm) {
 		}
 	}
 	m.IDs = slices.Clip(m.IDs)
-	c.sendWithin(waitFor(m.Unhurried), storedLane, &m)
+	rs.channel.sendWithin(waitFor(m.Unhurried), storedLane, &m)
 }
 
 func waitFor(isUnhurried bool) time.Duration {
@@ -110,17 +94,19 @@ func waitFor(isUnhurried bool) time.Duration {
 
 // acknowledge answers an item that asked for a receipt. A host also finds out,
 // in its own time, when the item is on the other hosts.
-func (c *channel) acknowledge(e *entry) {
-	c.owe(e, 0, 0)
+func (rs *receipts) acknowledge(e *entry) {
+	c := rs.channel
+	rs.owe(e, 0, 0)
 	if s := c.space; s.host && !c.host && c.shares(e.scope.main) && len(s.graph.Hosts()) > 1 {
-		c.relayConfirm(e.scope, []*entry{e}, true)
+		c.space.inquiries.start(c, e.scope, []*entry{e}, true)
 	}
 }
 
-func (c *channel) onConfirm(m *protocol.Confirm) {
+func (rs *receipts) onConfirm(m *protocol.Confirm) {
+	c := rs.channel
 	s := c.space
 	sc := s.byScope[m.Scope]
-	if !c.accepts(sc) {
+	if !c.intake.accepts(sc) {
 		return
 	}
 	var held []*entry
@@ -128,7 +114,7 @@ func (c *channel) onConfirm(m *protocol.Confirm) {
 	for _, id := range m.IDs {
 		if e := s.items[id]; e != nil && e.scope == sc && !e.damaged && !e.bare() {
 			held = append(held, e)
-			c.owe(e, 0, waitFor(m.Unhurried))
+			rs.owe(e, 0, waitFor(m.Unhurried))
 		} else if e != nil && e.scope == sc && e.bare() && e.doc.blobs.shunned {
 			e.doc.use() // It is fetched only if there is room for the whole document.
 		} else if s.parked.byID[id] == nil {
@@ -140,48 +126,7 @@ func (c *channel) onConfirm(m *protocol.Confirm) {
 		c.want(lacking)
 	}
 	if m.Relay && len(held) > 0 {
-		c.relayConfirm(sc, held, m.Unhurried)
-	}
-}
-
-// relayConfirm passes a question on to the other hosts. For a hand-over with no
-// other host in reach, devices will do.
-func (c *channel) relayConfirm(sc *scope, held []*entry, isUnhurried bool) {
-	s := c.space
-	var hosts, devices, light []*channel
-	for _, o := range s.channels {
-		switch {
-		case o.link.peer == c.link.peer || !o.shares(sc.main) || !o.usable():
-		case o.host:
-			hosts = append(hosts, o)
-		case c.shares(sc.main):
-		case o.theirs&protocol.Light != 0:
-			light = append(light, o)
-		default:
-			devices = append(devices, o)
-		}
-	}
-	devices = append(devices, light...) // A light device may have no room for what it is asked about.
-	devices = devices[:min(len(devices), 3)]
-	if len(hosts) > 0 {
-		devices = nil
-	}
-	for _, o := range append(hosts, devices...) {
-		o.confirm(protocol.Confirm{Scope: sc.id, Unhurried: isUnhurried, IDs: ids(held)})
-	}
-	alone, until := sc.alone(), s.n.now.Add(maxRetry)
-	if s.relaysAt.IsZero() {
-		s.relaysAt = s.wakeIn(maxRetry)
-	}
-	for _, e := range held {
-		r := s.relays[e]
-		if r == nil {
-			r = &relay{wait: unhurried}
-			put(&s.relays, e, r)
-		}
-		r.wait = min(r.wait, waitFor(isUnhurried))
-		r.askers, r.by, r.told, r.until = append(remove(r.askers, c), c), nil, 0, until
-		s.tell(e, r, alone)
+		c.space.inquiries.start(c, sc, held, m.Unhurried)
 	}
 }
 
@@ -199,60 +144,18 @@ func (sc *scope) alone() bool {
 	return true
 }
 
-// tell passes on what is now known about an item's copies, if that is news.
-func (s *space) tell(e *entry, r *relay, alone bool) {
-	var copies protocol.Copies
-	if alone || len(r.by) > 0 {
-		copies |= protocol.Twice
-	}
-	hosts, holding := s.graph.Hosts(), 0
-	for _, host := range hosts {
-		if host == s.n.self || slices.ContainsFunc(r.by, func(c *channel) bool { return c.link.peer == host }) {
-			holding++
-		}
-	}
-	if 2*holding > len(hosts) {
-		if copies |= protocol.OnMost; holding == len(hosts) {
-			copies |= protocol.OnHosts
-		}
-	}
-	for _, c := range r.askers {
-		// A holder wants to hear of the hosts, and a peer that hands over of a second copy.
-		wanted := protocol.OnHosts
-		if !c.shares(e.scope.main) {
-			wanted = protocol.Twice
-		} else if r.wait == 0 {
-			wanted |= protocol.OnMost
-		}
-		if copies&^r.told&wanted != 0 {
-			c.owe(e, copies, r.wait)
-		}
-	}
-	if r.told = copies; copies == protocol.Twice|protocol.OnMost|protocol.OnHosts {
-		delete(s.relays, e)
-	}
-}
-
-func (s *space) tickRelays() {
-	if !s.due(s.relaysAt) {
-		return
-	}
-	maps.DeleteFunc(s.relays, func(_ *entry, r *relay) bool { return s.n.reached(r.until) })
-	if s.relaysAt = (time.Time{}); len(s.relays) > 0 {
-		s.relaysAt = s.wakeIn(maxRetry)
-	}
-}
-
 // saves reports whether the other end's receipt makes an item saved. A device's does only under
 // a lease, since it may have been cut. Where there are hosts it must also be a writer's:
 // were the author cut before a host had the item, only a writer could vouch for it.
-func (c *channel) saves(e *entry) bool {
+func (rs *receipts) saves(e *entry) bool {
+	c := rs.channel
 	s := c.space
 	return c.host || s.fresh.Serves(s.n.now) &&
 		(len(s.graph.Hosts()) == 0 || s.graph.DeviceLevel(c.link.peer, e.scope.id) >= authority.Write)
 }
 
-func (c *channel) onReceipt(m *protocol.Receipt) {
+func (rs *receipts) onReceipt(m *protocol.Receipt) {
+	c := rs.channel
 	s := c.space
 	var saved, replicated []item.ID
 	for _, e := range s.entries(m.IDs) {
@@ -267,19 +170,19 @@ func (c *channel) onReceipt(m *protocol.Receipt) {
 			continue
 		}
 		s.n.audit(Audit{Kind: AuditReceipt, Space: s.id, Scope: e.scope.id, ID: e.id, Peer: c.link.peer})
-		if r := s.relays[e]; r != nil && !slices.Contains(r.by, c) {
+		if r := s.inquiries.open[e]; r != nil && !slices.Contains(r.by, c) {
 			r.by = append(r.by, c)
-			s.tell(e, r, false)
+			s.inquiries.tell(e, r, false)
 		}
 		e.scope.handOver.confirmed(e, c, m.Copies)
 		c.confirmedElsewhere(e, m.Copies)
-		if !c.saves(e) {
+		if !rs.saves(e) {
 			continue
 		}
 		// Only a host speaks for the hosts.
 		if c.host && m.Copies&protocol.OnMost != 0 && !e.confirmed {
 			e.confirmed = true
-			s.n.awaited[e].fire()
+			s.n.Writes.awaited[e].fire()
 		}
 		onHosts := c.host && (m.Copies&protocol.OnHosts != 0 || len(s.graph.Hosts()) == 1)
 		switch {
@@ -290,8 +193,8 @@ func (c *channel) onReceipt(m *protocol.Receipt) {
 		default:
 			continue
 		}
-		s.advance(e, c, onHosts)
+		s.outbox.noteReceipt(e, c, onHosts)
 	}
-	s.markState(tagSaved, saved)
-	s.markState(tagReplicated, replicated)
+	s.outbox.markState(tagSaved, saved)
+	s.outbox.markState(tagReplicated, replicated)
 }

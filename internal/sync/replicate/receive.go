@@ -108,7 +108,7 @@ func (l *Link) prepareRecords(number protocol.Channel, m *protocol.RawRecords) (
 	var raws [][]byte
 	var offered bool
 	sift := l.on(number, func(c *channel) error {
-		raws, offered = c.unknown(slices.Clone(m.List), ids), c.space == nil
+		raws, offered = c.records.unknown(slices.Clone(m.List), ids), c.space == nil
 		return nil
 	})
 	if err := l.finish(sift); err != nil || len(raws) == 0 {
@@ -135,7 +135,7 @@ func (l *Link) verifyRecords(number protocol.Channel, raws [][]byte) (func() err
 	if err != nil {
 		return nil, err
 	}
-	return l.on(number, func(c *channel) error { return c.onRecords(records) }), nil
+	return l.on(number, func(c *channel) error { return c.records.onRecords(records) }), nil
 }
 
 func parseRecords(raws [][]byte) ([]*authority.Record, error) {
@@ -159,20 +159,20 @@ func parseRecords(raws [][]byte) ([]*authority.Record, error) {
 func (l *Link) prepareItem(number protocol.Channel, m *protocol.Item) (func() error, error) {
 	var isNew, listed bool
 	screen := func(c *channel) error {
-		isNew = c.screen(m)
-		listed = isNew && c.awaitsBlobs(m.Item.ID)
+		isNew = c.intake.screen(m)
+		listed = isNew && c.intake.awaitsBlobs(m.Item.ID)
 		return nil
 	}
 	if err := l.finish(l.on(number, screen)); err != nil || !isNew {
 		return nil, err
 	}
-	take, err := (*channel).onBlobs, checkBlobs(m)
+	take, err := (*intake).onBlobs, checkBlobs(m)
 	if !listed {
 		forged := m.Item.Verify()
 		if forged != nil && err == nil && m.Flags&protocol.Bare != 0 {
-			return l.on(number, func(c *channel) error { return c.askWhole(m.Item.ID) }), nil
+			return l.on(number, func(c *channel) error { return c.intake.askWhole(m.Item.ID) }), nil
 		}
-		take, err = (*channel).onItem, errors.Join(err, forged)
+		take, err = (*intake).onItem, errors.Join(err, forged)
 	}
 	if err != nil {
 		return nil, err
@@ -183,7 +183,7 @@ func (l *Link) prepareItem(number protocol.Channel, m *protocol.Item) (func() er
 			return nil, err
 		}
 	}
-	return l.on(number, func(c *channel) error { return take(c, m) }), nil
+	return l.on(number, func(c *channel) error { return take(&c.intake, m) }), nil
 }
 
 // handle deals with a message on channel 0.
@@ -192,11 +192,11 @@ func (l *Link) handle(m protocol.Message) error {
 	case *protocol.Ping:
 		l.send(&protocol.Pong{})
 	case *protocol.Pong:
-		l.onPong()
+		l.liveness.onPong()
 	case *protocol.Renew:
-		l.onRenew(m)
+		l.renewal.onRenew(m)
 	case *protocol.Renewed:
-		l.onRenewed(m)
+		l.renewal.onRenewed(m)
 	case *protocol.Blob:
 		l.onFetched(m.Request, m.Data)
 	case *protocol.Absent:
@@ -212,7 +212,7 @@ func (c *channel) handle(m protocol.Message) error {
 	case *protocol.Same:
 		c.onSame(m)
 	case *protocol.Heads:
-		c.onHeads(m)
+		c.records.onHeads(m)
 	case *protocol.Update:
 		c.onStanding(m.Standing)
 	case *protocol.SetMode:
@@ -234,34 +234,34 @@ func (c *channel) handle(m protocol.Message) error {
 func (c *channel) handleContent(m protocol.Message) error {
 	switch m := m.(type) {
 	case *protocol.Compare:
-		return c.onCompare(m)
+		return c.compare.onCompare(m)
 	case *protocol.Compared:
-		c.onCompared(m)
+		c.compare.onCompared(m)
 	case *protocol.Hint:
-		c.onHint(m)
+		c.space.expected.onHint(c, m)
 	case *protocol.Want:
-		c.overtaken(m.IDs)
-		c.onWant(m)
+		c.backlog.overtaken(m.IDs)
+		c.queue.onWant(m)
 	case *protocol.WantBlobs:
-		c.onWantBlobs(m)
+		c.backlog.onWantBlobs(m)
 	case *protocol.Confirm:
-		c.onConfirm(m)
+		c.receipts.onConfirm(m)
 	case *protocol.Receipt:
-		c.onReceipt(m)
+		c.receipts.onReceipt(m)
 	case *protocol.Check:
-		c.onCheck(m)
+		c.checks.onCheck(m)
 	case *protocol.Checked:
-		c.onChecked(m)
+		c.checks.onChecked(m)
 	case *protocol.Dismiss:
-		c.onDismiss(m)
+		c.space.review.onDismiss(c, m)
 	case *protocol.FeedFrom:
-		c.onFeedFrom(m)
+		c.feed.onFeedFrom(m)
 	case *protocol.AskLoad:
-		c.onAskLoad()
+		c.feed.onAskLoad()
 	case *protocol.Load:
-		c.onLoad(m)
+		c.feed.onLoad(m)
 	case *protocol.WantKeys:
-		c.onWantKeys(m)
+		c.keys.onWantKeys(m)
 	default:
 		return errUnexpected
 	}

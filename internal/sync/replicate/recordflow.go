@@ -11,6 +11,7 @@ import (
 // recordFlow is how far the two ends of a channel have got with the space's records.
 // After one exchange of heads, each pushes every record that it adds.
 type recordFlow struct {
+	channel *channel
 	// heard is set once the other end has announced its heads.
 	heard bool
 	// announce is set while this end owes its own.
@@ -30,13 +31,14 @@ type recordFlow struct {
 	removal []authority.RecordID
 }
 
-func (c *channel) recordsSent() bool {
-	return len(c.records.backlog) == 0 && c.records.next == c.space.recordCount() && !c.records.announce
+func (f *recordFlow) allSent() bool {
+	return len(f.backlog) == 0 && f.next == f.channel.space.recordCount() && !f.announce
 }
 
-func (c *channel) reassessRecords(membership authority.Membership) {
-	f, g := &c.records, c.space.graph
-	c.setStrange(c.strange && membership == authority.Stranger)
+func (f *recordFlow) reassess(membership authority.Membership) {
+	c := f.channel
+	g := c.space.graph
+	c.admission.setStrange(c.admission.strange && membership == authority.Stranger)
 	if f.heldBack && membership == authority.Member {
 		c.link.port.Close() // A member's graph must become this one's, so it sends them again.
 	}
@@ -47,23 +49,23 @@ func (c *channel) reassessRecords(membership authority.Membership) {
 	if membership != c.membership || !slices.Equal(removal, f.removal) {
 		// Records were withheld from it that it may have now.
 		if f.heard && c.membership != authority.Member {
-			c.replan(0)
+			f.replan(0)
 		}
 		c.membership, f.removal, f.announce = membership, slices.Clone(removal), true
 	}
 	if len(f.missing) > 0 {
 		if f.missing = c.space.absent(f.missing); len(f.missing) == 0 {
-			c.broughtAll()
-			c.replan(f.next) // Much of what arrived meanwhile is in the past of its heads.
-			c.pruneBacklog()
-			c.afterAgreeing()
+			f.broughtAll()
+			f.replan(f.next) // Much of what arrived meanwhile is in the past of its heads.
+			f.pruneBacklog()
+			f.afterAgreeing()
 		}
 	}
 }
 
 // replan works out afresh which records the other end lacks, from a position on.
-func (c *channel) replan(from int) {
-	f, s := &c.records, c.space
+func (f *recordFlow) replan(from int) {
+	s := f.channel.space
 	f.next = s.recordCount()
 	if from == 0 {
 		f.backlog = nil
@@ -76,8 +78,8 @@ func (c *channel) replan(from int) {
 }
 
 // pruneBacklog drops the records that the other end is now known to hold.
-func (c *channel) pruneBacklog() {
-	f, g := &c.records, c.space.graph
+func (f *recordFlow) pruneBacklog() {
+	g := f.channel.space.graph
 	if len(f.backlog) == 0 || g == nil {
 		return
 	}
@@ -89,13 +91,14 @@ func (c *channel) pruneBacklog() {
 }
 
 // sendHeads announces what the other end may know this node to hold.
-func (c *channel) sendHeads() {
-	c.records.announce, c.ours = false, c.standing()
-	m := &protocol.Heads{Standing: c.ours &^ protocol.Declined, Ask: !c.records.heard}
+func (f *recordFlow) sendHeads() {
+	c := f.channel
+	f.announce, c.ours = false, c.standing()
+	m := &protocol.Heads{Standing: c.ours &^ protocol.Declined, Ask: !f.heard}
 	c.ours = m.Standing
 	if c.membership != authority.Stranger {
 		g := c.space.graph
-		if m.Heads = c.records.removal; c.membership == authority.Member {
+		if m.Heads = f.removal; c.membership == authority.Member {
 			m.Heads = g.Heads()
 		}
 		// Too many can only be a member's doing. The rest are still pushed, as records that the other end seems to lack.
@@ -103,8 +106,8 @@ func (c *channel) sendHeads() {
 		m.Landmarks = landmarks(g, m.Heads)
 	}
 	c.put(m)
-	if len(c.records.missing) > 0 {
-		c.awaitAnswer()
+	if len(f.missing) > 0 {
+		c.compare.awaitAnswer()
 	}
 }
 
@@ -124,11 +127,12 @@ func landmarks(g *authority.Graph, heads []authority.RecordID) (list []authority
 	return list
 }
 
-func (c *channel) onHeads(m *protocol.Heads) {
-	f, s := &c.records, c.space
+func (f *recordFlow) onHeads(m *protocol.Heads) {
+	c := f.channel
+	s := c.space
 	first := !f.heard
 	f.heard, f.announce = true, f.announce || m.Ask
-	if c.strange && len(m.Heads)+len(m.Landmarks) > maxStrangeHeads {
+	if c.admission.strange && len(m.Heads)+len(m.Landmarks) > maxStrangeHeads {
 		f.heard, m.Heads, m.Landmarks = false, nil, nil // It is asked again if it turns out to be known.
 	}
 	if f.known, f.missing = slices.Concat(m.Heads, m.Landmarks), m.Heads; c.withRelay() {
@@ -136,7 +140,7 @@ func (c *channel) onHeads(m *protocol.Heads) {
 	}
 	c.onStanding(m.Standing)
 	c.wake()
-	if c.strange {
+	if c.admission.strange {
 		return
 	}
 	if f.missing = s.absent(f.missing); len(f.missing) > 0 && (c.opener || c.host) {
@@ -144,54 +148,58 @@ func (c *channel) onHeads(m *protocol.Heads) {
 	}
 	if first {
 		if c.opener {
-			c.link.observeRoundTrip(s.n.now.Sub(c.opened))
+			c.link.liveness.observeRoundTrip(s.n.now.Sub(c.opened))
 			f.far = len(s.absent(m.Landmarks)) >= farBehind
 		}
-		c.replan(0)
-		for _, sh := range s.shelves[:len(c.views)] {
-			c.restartCompare(sh)
+		f.replan(0)
+		for _, sh := range s.sets[:len(c.compare.sets)] {
+			c.compare.restart(sh)
 		}
 	} else {
-		c.pruneBacklog() // It may have said little at first, taking this node for a stranger.
+		f.pruneBacklog() // It may have said little at first, taking this node for a stranger.
 	}
-	c.afterHearing()
+	f.afterHearing()
 }
 
-func (c *channel) afterHearing() {
+func (f *recordFlow) afterHearing() {
+	c := f.channel
 	s := c.space
 	if c.opener || c.host {
 		s.reroute()
 		s.askAgain()
 	}
-	s.updatePause()
+	s.standing.updatePause()
 	if c.matters() {
-		s.step()
+		s.standing.step()
 	}
 	if c.answered() {
-		c.afterAgreeing()
+		f.afterAgreeing()
 	}
 	c.wake()
 	s.n.fetches.changed.fire()
 }
 
 // afterAgreeing follows the arrival of all the records that the other end announced.
-func (c *channel) afterAgreeing() {
-	c.renewSoon()
-	c.space.recheck()
-	c.offerForReview()
+func (f *recordFlow) afterAgreeing() {
+	c := f.channel
+	c.lease.renewSoon()
+	c.space.pending.recheck()
+	c.space.review.offer(c)
 }
 
 // leftToHosts reports whether the other end is a new host or relay that lacks many records, which
 // another host can give it. If every member sent them too, it would be swamped.
-func (c *channel) leftToHosts() bool {
+func (f *recordFlow) leftToHosts() bool {
+	c := f.channel
 	s := c.space
-	return len(c.records.backlog) > manyRecords && (c.host || c.withRelay()) && c.theirs&protocol.Witness == 0 && !s.host && !s.graph.IsOwner(s.n.self) &&
+	return len(f.backlog) > manyRecords && (c.host || c.withRelay()) && c.theirs&protocol.Witness == 0 && !s.host && !s.graph.IsOwner(s.n.self) &&
 		slices.ContainsFunc(s.channels, func(other *channel) bool { return other.host && other.usable() && other.theirs&protocol.Witness != 0 })
 }
 
-// sendRecords sends one frame of records, and reports whether more could follow.
-func (c *channel) sendRecords() bool {
-	f, s := &c.records, c.space
+// sendFrame sends one frame of records, and reports whether more could follow.
+func (f *recordFlow) sendFrame() bool {
+	c := f.channel
+	s := c.space
 	if !f.heard || s == nil || s.graph == nil {
 		return false
 	}
@@ -199,7 +207,7 @@ func (c *channel) sendRecords() bool {
 		f.backlog, f.next = nil, s.recordCount()
 		return false
 	}
-	if c.leftToHosts() || s.awaitsRun() {
+	if f.leftToHosts() || s.recordTurn.awaitsRun() {
 		return false
 	}
 	var list []*authority.Record
@@ -231,15 +239,16 @@ func (c *channel) sendRecords() bool {
 }
 
 // unknown filters, in place, the records that the channel's space does not have yet.
-func (c *channel) unknown(raws [][]byte, ids []authority.RecordID) [][]byte {
-	if c.declined || c.withRelay() || (c.introduced && c.space == nil && !c.link.n.cfg.Community) {
+func (f *recordFlow) unknown(raws [][]byte, ids []authority.RecordID) [][]byte {
+	c := f.channel
+	if c.admission.declined || c.withRelay() || (c.admission.introduced && c.space == nil && !c.link.n.cfg.Community) {
 		return nil
 	}
 	var g *authority.Graph
 	if c.space != nil {
 		g = c.space.graph
-	} else if c.offer != nil {
-		g = c.offer.graph
+	} else if c.admission.offer != nil {
+		g = c.admission.offer.graph
 	}
 	if g == nil {
 		return raws
@@ -253,26 +262,90 @@ func (c *channel) unknown(raws [][]byte, ids []authority.RecordID) [][]byte {
 	return kept
 }
 
-func (c *channel) onRecords(records []*authority.Record) error {
-	records, err := c.introduce(records)
+func (f *recordFlow) onRecords(records []*authority.Record) error {
+	c := f.channel
+	records, err := c.admission.introduce(records)
 	if len(records) == 0 {
 		return err
 	}
 	s := c.space
 	if s == nil {
-		return c.consider(records)
+		return c.admission.consider(records)
 	}
-	if !c.mayBring(records) {
+	if !c.space.rations.mayBring(c, records) {
 		return errOverBudget
 	}
-	if c.offer != nil { // Another peer's offer was adopted while this one was under way.
-		records = slices.Concat(allRecords(c.offer.graph), records)
-		c.dropOffer()
+	if c.admission.offer != nil { // Another peer's offer was adopted while this one was under way.
+		records = slices.Concat(allRecords(c.admission.offer.graph), records)
+		c.admission.dropOffer()
 	}
 	// A host that is leaving still votes, and may bring a cut that was confirmed before its signer was removed.
 	outsider := c.membership == authority.Former && !s.pending.concerns(c.link.peer) || c.membership == authority.Stranger && !c.opener
 	if s.witnessed && s.graph != nil && outsider {
-		return c.applyFromOutsider(records)
+		return c.space.review.applyFromOutsider(c, records)
 	}
 	return s.apply(records, c)
+}
+
+// owesMany reports whether the records that could go now are more than one frame holds.
+func (f *recordFlow) owesMany() bool {
+	c := f.channel
+	if !f.heard || c.admission.strange || c.space == nil || c.space.graph == nil {
+		return false
+	}
+	owed := len(f.backlog)
+	if len(f.missing) == 0 {
+		owed += c.space.recordCount() - f.next
+	}
+	return owed > recordsPerFrame && !f.leftToHosts() && !c.space.recordTurn.awaitsRun()
+}
+
+// took follows new records from the other end.
+func (f *recordFlow) took(bytes int) {
+	c := f.channel
+	s, t := c.space, &c.space.recordTurn
+	if !s.witnessed && bytes >= longRunBytes && len(f.missing) > 0 {
+		if t.arrivingUntil = s.wakeIn(turnPatience); t.holder == nil {
+			t.take(c)
+		}
+	}
+	t.extend(c, bytes)
+}
+
+// broughtAll follows the arrival of all the records that the other end announced.
+func (f *recordFlow) broughtAll() {
+	c := f.channel
+	t := &c.space.recordTurn
+	if t.holder == c && !t.arrivingUntil.IsZero() {
+		t.arrivingUntil = c.space.wakeIn(0)
+	}
+	t.end(c)
+}
+
+// waitsToAnnounce reports whether the other end would answer this node's heads with a long run of records.
+func (f *recordFlow) waitsToAnnounce() bool {
+	c := f.channel
+	return f.far && len(f.missing) > 0 || c.space != nil && !c.admission.strange && c.space.recordTurn.awaitsRun()
+}
+
+// mayAnnounce reports whether to send this node's heads now. The other end answers
+// them with every record that is missing here.
+func (f *recordFlow) mayAnnounce() bool {
+	c := f.channel
+	if f.waitsToAnnounce() {
+		if c.space.recordTurn.taken(c) {
+			return false
+		}
+		c.space.recordTurn.take(c)
+	}
+	f.far = false
+	return true
+}
+
+// tickAnnounce looks again at heads that were held back.
+func (f *recordFlow) tickAnnounce() {
+	c := f.channel
+	if f.announce && (f.far || c.space.recordTurn.awaitsRun()) && !c.space.recordTurn.taken(c) {
+		c.wake()
+	}
 }

@@ -58,21 +58,21 @@ func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record, justM
 	}
 	s := n.space(id)
 	created := justMade && s.graph == nil && genesis && records[0].Signer() == n.self && len(s.routes.seeds) == 0
-	hostless := justMade && s.graph != nil && s.witnessed && s.voters().Len() == 0
+	hostless := justMade && s.graph != nil && s.witnessed && s.pending.voters().Len() == 0
 	if created {
 		s.fresh.Make(n.now)
 	}
 	before := s.hostsIf(true)
 	err := s.apply(records, nil)
 	if justMade {
-		s.noteNewcomers(freshness.Changed(before, s.hostsIf(true)).Added)
+		s.newcomers.note(freshness.Changed(before, s.hostsIf(true)).Added)
 	}
 	if s.graph != nil && (created || hostless && len(s.graph.Hosts()) > 0) {
-		s.trust() // With no host before these, no cut can have been confirmed.
+		s.pending.trust() // With no host before these, no cut can have been confirmed.
 	}
 	// A grant's keys go to the primary alone and bring no receipt, so only a test shows that they are stuck there.
 	if primary := s.routes.primary; primary != nil && slices.ContainsFunc(records, isGrant) {
-		primary.link.suspect()
+		primary.link.liveness.suspect()
 	}
 	return err
 }
@@ -154,7 +154,7 @@ func (s *space) extend(records []*authority.Record, track func(*authority.Record
 		}
 		added = append(added, r)
 		if change := freshness.Changed(before, s.hostsIf(how != trackNever)); how == trackAlways || !change.IsZero() {
-			s.track(r.ID(), change).leaseBefore = lease
+			s.pending.track(r.ID(), change).leaseBefore = lease
 		}
 	}
 	if errors.Is(err, authority.ErrUnknownRules) {
@@ -194,15 +194,15 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 		p.trusted = from == nil || !s.witnessed
 	}
 	if hosts != nil {
-		s.noteNewcomers(freshness.Changed(hosts, s.graph.Hosts()).Added)
+		s.newcomers.note(freshness.Changed(hosts, s.graph.Hosts()).Added)
 	}
 	if s.lastCut != lastCut {
-		s.trackLosses(added)
+		s.pending.trackLosses(added)
 	}
 	// A cut that its signer has only just made came after everything that is here.
 	justMade := from != nil && from.answered() && s.host
 	if from != nil {
-		from.tookRecords(sizeOfRecords(added))
+		from.records.took(sizeOfRecords(added))
 		if len(from.records.missing) > 0 {
 			s.fresh.Receive(n.now)
 		}
@@ -299,10 +299,10 @@ func (s *space) reassess(origin origin) {
 	}
 	s.routes.members = nil
 	s.reroute()
-	s.forgetAdmitted()
-	s.updatePause()
+	s.review.forgetAdmitted()
+	s.standing.updatePause()
 	if origin != fromDisk {
-		s.step()
+		s.standing.step()
 	}
 }
 
@@ -325,7 +325,7 @@ func (s *space) enrolStrangers() {
 		if n.cfg.Retired != nil && n.cfg.Retired(c.link.chain) {
 			continue
 		}
-		if r, ok := s.graph.Enrol(c.link.chain); ok && s.spend(c.link.chain.Person(), len(r.Bytes())) {
+		if r, ok := s.graph.Enrol(c.link.chain); ok && s.rations.spend(c.link.chain.Person(), len(r.Bytes())) {
 			if err := s.apply([]*authority.Record{r}, nil); err != nil {
 				n.cfg.Log.Warn("could not enrol a device", "error", err)
 			}

@@ -11,12 +11,13 @@ import (
 // It stores no item, gives no receipt and dials nobody. It first hears of a space when a host needs it.
 
 // passed are the versions that a relay has lately passed on. Two hosts may both send it one.
-type passed struct {
-	ids  []item.ID
-	next int
+type relayer struct {
+	space *space
+	ids   []item.ID
+	next  int
 }
 
-func (p *passed) add(id item.ID) {
+func (p *relayer) add(id item.ID) {
 	if len(p.ids) < maxPassed {
 		p.ids = append(p.ids, id)
 		return
@@ -25,36 +26,40 @@ func (p *passed) add(id item.ID) {
 }
 
 // feedsRelay reports whether this is a relay's channel to a host that sends it versions.
-func (c *channel) feedsRelay() bool { return c.space.relaying && c.host && c.mode == protocol.Feed }
+func (fd *feed) feedsRelay() bool {
+	return fd.channel.space.relaying && fd.channel.host && fd.channel.mode == protocol.Feed
+}
 
 // isNewsToRelay reports whether a relay would pass an item on, should it be genuine.
-func (c *channel) isNewsToRelay(m *protocol.Item) bool {
-	return c.feedsRelay() && goesByFeed(m) && m.Item.Space == c.space.id && !slices.Contains(c.space.passed.ids, m.Item.ID)
+func (fd *feed) isNewsToRelay(m *protocol.Item) bool {
+	return fd.feedsRelay() && goesByFeed(m) && m.Item.Space == fd.channel.space.id && !slices.Contains(fd.channel.space.relay.ids, m.Item.ID)
 }
 
 // passOn sends a verified version to a relay's readers. One that is far behind is skipped, and fetches it from its host.
-func (s *space) passOn(m *protocol.Item) error {
+func (p *relayer) passOn(m *protocol.Item) error {
+	s := p.space
 	if len(s.absent(slices.Clone(m.Item.Heads))) > 0 {
 		return nil
 	}
 	if !s.entitled(m.Item) {
 		return errNotEntitled
 	}
-	s.passed.add(m.Item.ID)
-	s.traffic.Add(s.n.now, sizeOf(m))
+	p.add(m.Item.ID)
+	s.steering.traffic.Add(s.n.now, sizeOf(m))
 	live := &protocol.Item{Flags: protocol.Live, Item: m.Item, Payload: m.Payload}
 	for _, c := range s.channels {
-		if c.takesFeed() && c.link.peer != m.Item.Author && s.holds(c.link.peer, s.byScope[m.Item.Scope]) &&
-			c.theirs&protocol.NoRoom == 0 && c.link.heldBytes+sizeOf(m) <= maxHeldBytes {
-			s.countCopy(m)
-			c.enqueue(liveLane, &outgoing{message: live, flags: live.Flags, pushed: true, held: sizeOf(m)})
+		if c.feed.takesFeed() && c.link.peer != m.Item.Author && s.holds(c.link.peer, s.byScope[m.Item.Scope]) &&
+			c.theirs&protocol.NoRoom == 0 && c.link.writer.heldBytes+sizeOf(m) <= maxHeldBytes {
+			s.steering.countCopy(m)
+			c.queue.add(liveLane, &outgoing{message: live, flags: live.Flags, pushed: true, held: sizeOf(m)})
 		}
 	}
 	return nil
 }
 
 // takesFeed reports whether this node, as a host or a relay, sends live versions on a channel in Feed mode.
-func (c *channel) takesFeed() bool {
+func (fd *feed) takesFeed() bool {
+	c := fd.channel
 	s := c.space
 	if c.opener { // A relay that has been called gets none until it has readers.
 		return c.mode == protocol.Feed && s.host && slices.Contains(s.steering.carrying, c.link.peer)

@@ -13,39 +13,43 @@ import (
 // says Short, the peer offers all of the document, and the host salvages the blobs of the erased items.
 // The items themselves, with their names and keys, are not kept.
 
-// askForRemnants comes before any answer about a version, so that the other end does not let go of the scope on that.
-func (c *channel) askForRemnants(e *entry) {
-	if e.kind == item.Version && c.needsRemnantsOf(e.doc) {
-		c.send(controlLane, &protocol.Receipt{Copies: protocol.Short, IDs: []item.ID{e.id}})
+// remnants deals with the erased items that the other end of a channel still has.
+type remnants struct{ channel *channel }
+
+// askFor comes before any answer about a version, so that the other end does not let go of the scope on that.
+func (rs *remnants) askFor(e *entry) {
+	if e.kind == item.Version && rs.neededOf(e.doc) {
+		rs.channel.send(controlLane, &protocol.Receipt{Copies: protocol.Short, IDs: []item.ID{e.id}})
 	}
 }
 
-func (c *channel) needsRemnantsOf(d *document) bool {
-	return c.space.host && d != nil && !c.shares(d.scope.main) && len(d.unspared()) > 0
+func (rs *remnants) neededOf(d *document) bool {
+	return rs.channel.space.host && d != nil && !rs.channel.shares(d.scope.main) && len(d.unspared()) > 0
 }
 
-// remnant reports whether an item is erased and has blobs that an exposed version may need,
+// is reports whether an item is erased and has blobs that an exposed version may need,
 // for which there is no copy here that passes a test.
-func (c *channel) remnant(it *item.Item, suffices func(carrier *entry) bool) bool {
-	d := c.space.documents[it.Resource]
-	return c.needsRemnantsOf(d) && d.scope.id == it.Scope && d.scope.condemns(it) && slices.ContainsFunc(it.Origins(), func(o item.Origin) bool {
+func (rs *remnants) is(it *item.Item, suffices func(carrier *entry) bool) bool {
+	d := rs.channel.space.documents[it.Resource]
+	return rs.neededOf(d) && d.scope.id == it.Scope && d.scope.condemns(it) && slices.ContainsFunc(it.Origins(), func(o item.Origin) bool {
 		return !slices.ContainsFunc(d.salvaged[o], func(p blobAt) bool { return !p.carrier.erased && suffices(p.carrier) })
 	})
 }
 
-func (c *channel) wantsRemnant(m *protocol.Item) bool {
-	return m.Flags&protocol.Bare == 0 && c.remnant(m.Item, func(*entry) bool { return true })
+func (rs *remnants) wants(m *protocol.Item) bool {
+	return m.Flags&protocol.Bare == 0 && rs.is(m.Item, func(*entry) bool { return true })
 }
 
-// awaitsRemnant reports whether the other end must keep an erased item for now.
-func (c *channel) awaitsRemnant(it *item.Item) bool {
-	return c.remnant(it, func(carrier *entry) bool { return carrier.ref <= c.link.n.disk.durable })
+// awaits reports whether the other end must keep an erased item for now.
+func (rs *remnants) awaits(it *item.Item) bool {
+	return rs.is(it, func(carrier *entry) bool { return carrier.ref <= rs.channel.link.n.disk.durable })
 }
 
-// salvageRemnant copies the blobs of a verified item. The sender offers it again, and hears then that it may let go.
-func (c *channel) salvageRemnant(m *protocol.Item) error {
+// salvage copies the blobs of a verified item. The sender offers it again, and hears then that it may let go.
+func (rs *remnants) salvage(m *protocol.Item) error {
+	c := rs.channel
 	s, sc := c.space, c.space.byScope[m.Item.Scope]
-	if !c.fromCarrier() && !slices.Contains(s.graph.FormerHosts(), c.link.peer) && !c.mayHandOver(sizeOf(m)) {
+	if !c.feed.fromCarrier() && !slices.Contains(s.graph.FormerHosts(), c.link.peer) && !c.space.rations.mayHandOver(c, sizeOf(m)) {
 		return errOverBudget
 	}
 	body := item.Body{Kind: item.Salvage, Nonce: m.Item.Nonce, Blobs: m.Item.Blobs}
@@ -60,7 +64,7 @@ func (c *channel) salvageRemnant(m *protocol.Item) error {
 	if err != nil || s.publish(it, m.Payload, len(m.Payload) > item.TargetPayload) != nil {
 		s.n.stats.Refused++
 	}
-	s.n.wantSync()
+	s.n.disk.wantSync()
 	return nil
 }
 
@@ -110,4 +114,27 @@ func (h *handOver) gone(e *entry, by *channel) {
 	if asked(by) || !slices.ContainsFunc(s.channels, asked) {
 		h.confirmed(e, by, protocol.Twice)
 	}
+}
+
+// refusesErased reports whether an item has been erased. A peer that is handing over hears that it need not keep it.
+func (rs *remnants) refusesErased(m *protocol.Item) bool {
+	c := rs.channel
+	sc := c.space.byScope[m.Item.Scope]
+	if !sc.condemns(m.Item) {
+		return false
+	}
+	final := func(o *order) bool { return o.stage >= enacted && o.reaches(m.Item.Author) }
+	d := c.space.documents[m.Item.Resource]
+	if !c.shares(sc.main) && !rs.awaits(m.Item) && (slices.ContainsFunc(sc.erasures.whole, final) || d != nil && slices.ContainsFunc(d.ordersOn(m.Item.ID), final)) {
+		c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{m.Item.ID}})
+	}
+	return true
+}
+
+// awaitsSalvageOf reports whether the other end wrote an exposed version, this item or one before
+// it. Until what that needs has been salvaged, the item is not saved.
+func (rs *remnants) awaitsSalvageOf(e *entry) bool {
+	return e.kind == item.Version && e.signer.device == rs.channel.link.peer && slices.ContainsFunc(e.doc.unspared(), func(x *entry) bool {
+		return x.signer.device == e.signer.device && x.seq <= e.seq
+	})
 }

@@ -10,6 +10,7 @@ import (
 // renewal renews the leases of all the spaces on one link, with one question and its answer.
 // Records go before anything else, so by the time of the answer they have all come.
 type renewal struct {
+	link *Link
 	// ask numbers this node's questions. askedAt is set while the last is unanswered.
 	ask     uint8
 	askedAt time.Time
@@ -24,52 +25,62 @@ type renewal struct {
 	owed     bool
 }
 
+// channelLease is what one channel has given towards its space's lease.
+type channelLease struct {
+	channel *channel
+	// gave is when this node last asked for all the other end's records and got them,
+	// and leased when the lease that came with them began.
+	gave, leased time.Time
+}
+
 // renewsEvery returns how often the channel's lease is renewed through it, or zero for never.
-func (c *channel) renewsEvery() time.Duration {
+func (cl *channelLease) renewsEvery() time.Duration {
+	c := cl.channel
 	s := c.space
 	switch {
-	case s == nil || s.membership != authority.Member || c.strange || !c.matters():
+	case s == nil || s.membership != authority.Member || c.admission.strange || !c.matters():
 		return 0
 	case s.host && !s.witnessed:
 		return retryEvery
-	case s.host, c.feedsRelay():
-		return s.leaseLength() / hostRenewals
+	case s.host, c.feed.feedsRelay():
+		return s.standing.leaseLength() / hostRenewals
 	case c.host && c.mode == protocol.Full:
-		return s.leaseLength() / deviceRenewals
+		return s.standing.leaseLength() / deviceRenewals
 	}
 	return 0
 }
 
 // renewSoon follows a change that may let the channel give a lease. A device
 // needs one only to serve other devices, so it is in no hurry.
-func (c *channel) renewSoon() {
+func (cl *channelLease) renewSoon() {
+	c := cl.channel
 	switch {
-	case c.renewsEvery() == 0:
+	case cl.renewsEvery() == 0:
 	case c.space.host, c.space.relaying:
-		c.link.renew(0)
+		c.link.renewal.askWithin(0)
 	default:
-		c.link.renew(unhurried)
+		c.link.renewal.askWithin(unhurried)
 	}
 }
 
-// renew asks with the next write, and within some time.
-func (l *Link) renew(within time.Duration) {
-	if l.renewal.wanted = true; within == 0 {
-		l.pumpNow.Ring()
+// askWithin asks with the next write, and within some time.
+func (r *renewal) askWithin(within time.Duration) {
+	if r.wanted = true; within == 0 {
+		r.link.pumpNow.Ring()
 	} else {
-		l.sendSoon(within)
+		r.link.sendSoon(within)
 	}
 }
 
-// tickRenewal lets a routine renewal go with a ping, if one comes in time.
-func (l *Link) tickRenewal() {
-	if r := &l.renewal; l.n.reached(r.dueAt) && !r.wanted {
-		l.renew(min(pingAfter+tickEvery, r.dueAt.Sub(r.answeredAt)/2))
+// tick lets a routine renewal go with a ping, if one comes in time.
+func (r *renewal) tick() {
+	if r.link.n.reached(r.dueAt) && !r.wanted {
+		r.askWithin(min(pingAfter+tickEvery, r.dueAt.Sub(r.answeredAt)/2))
 	}
 }
 
-func (l *Link) collectRenewal() {
-	r := &l.renewal
+func (r *renewal) collect() {
+	l := r.link
 	if r.wanted && r.askedAt.IsZero() {
 		r.ask++
 		r.wanted, r.askedAt, r.dueAt = false, l.n.now, time.Time{}
@@ -77,24 +88,24 @@ func (l *Link) collectRenewal() {
 	}
 	if r.owed {
 		r.owed = false
-		l.port.Offer(0, l.renewed())
+		l.port.Offer(0, r.renewed())
 	}
 }
 
-func (l *Link) onRenew(m *protocol.Renew) {
-	l.renewal.theirAsk, l.renewal.owed = m.Ask, true
-	l.pumpNow.Ring()
+func (r *renewal) onRenew(m *protocol.Renew) {
+	r.theirAsk, r.owed = m.Ask, true
+	r.link.pumpNow.Ring()
 }
 
 // renewed answers for every channel. The leases that were renewed in time share the age of the oldest.
-func (l *Link) renewed() *protocol.Renewed {
-	m := &protocol.Renewed{Ask: l.renewal.theirAsk, Usual: protocol.NotRenewed}
-	channels := l.sortedChannels()
+func (r *renewal) renewed() *protocol.Renewed {
+	m := &protocol.Renewed{Ask: r.theirAsk, Usual: protocol.NotRenewed}
+	channels := r.link.sortedChannels()
 	answers, recent := make([]protocol.Renewal, len(channels)), make([]bool, len(channels))
 	for i, c := range channels {
-		answers[i] = c.renewal()
+		answers[i] = c.lease.answer()
 		age, leased := answers[i].Age()
-		recent[i] = leased && c.space.witnessed && c.theirs&protocol.Witness != 0 && age <= 2*c.space.leaseLength()/hostRenewals
+		recent[i] = leased && c.space.witnessed && c.theirs&protocol.Witness != 0 && age <= 2*c.space.standing.leaseLength()/hostRenewals
 		if recent[i] && (m.Usual == protocol.NotRenewed || answers[i] > m.Usual) {
 			m.Usual = answers[i]
 		}
@@ -107,7 +118,8 @@ func (l *Link) renewed() *protocol.Renewed {
 	return m
 }
 
-func (c *channel) renewal() protocol.Renewal {
+func (cl *channelLease) answer() protocol.Renewal {
+	c := cl.channel
 	s := c.space
 	if c.membership != authority.Member || c.greeting || !s.witnessed || !c.view().Agreed {
 		return protocol.NotRenewed
@@ -118,8 +130,7 @@ func (c *channel) renewal() protocol.Renewal {
 	return protocol.NoLease
 }
 
-func (l *Link) onRenewed(m *protocol.Renewed) {
-	r := &l.renewal
+func (r *renewal) onRenewed(m *protocol.Renewed) {
 	if m.Ask != r.ask || r.askedAt.IsZero() {
 		return
 	}
@@ -128,7 +139,7 @@ func (l *Link) onRenewed(m *protocol.Renewed) {
 	for _, x := range m.Except {
 		except[x.Channel] = x.Renewal
 	}
-	for _, c := range l.sortedChannels() {
+	for _, c := range r.link.sortedChannels() {
 		if c.space == nil || c.space.graph == nil || !c.matters() {
 			continue
 		}
@@ -136,26 +147,27 @@ func (l *Link) onRenewed(m *protocol.Renewed) {
 		if !listed {
 			answer = m.Usual
 		}
-		c.takeRenewal(answer, r.answeredAt)
-		if every := c.renewsEvery(); every > 0 {
-			if !c.space.told.serves {
+		c.lease.take(answer, r.answeredAt)
+		if every := c.lease.renewsEvery(); every > 0 {
+			if !c.space.standing.told.serves {
 				every = min(every, pingAfter)
 			}
 			r.dueAt = earlier(r.dueAt, r.answeredAt.Add(every))
 		}
 	}
 	if r.wanted {
-		l.pumpNow.Ring()
+		r.link.pumpNow.Ring()
 	}
 }
 
-// takeRenewal counts from when the question was asked, however long the answer took.
-func (c *channel) takeRenewal(answer protocol.Renewal, askedAt time.Time) {
+// take counts from when the question was asked, however long the answer took.
+func (cl *channelLease) take(answer protocol.Renewal, askedAt time.Time) {
+	c := cl.channel
 	if answer != protocol.NotRenewed && c.answered() && c.membership != authority.Stranger {
-		c.gave = askedAt
+		cl.gave = askedAt
 		if age, leased := answer.Age(); leased {
-			c.leased = askedAt.Add(-age)
+			cl.leased = askedAt.Add(-age)
 		}
 	}
-	c.space.step()
+	c.space.standing.step()
 }

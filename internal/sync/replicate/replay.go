@@ -36,13 +36,13 @@ func (found *storedRecords) oncePlaced(s *space, apply func()) {
 func (n *Node) replay() error {
 	found := map[*space]*storedRecords{}
 	incarnation := n.cfg.Store.Incarnation()
-	moved, err := n.findStripped()
+	moved, err := n.Budget.findStripped()
 	if err != nil {
 		return err
 	}
 	err = n.cfg.Store.Replay(func(ref store.Ref, b []byte) error {
 		for ; len(moved) > 0 && moved[0].place < ref; moved = moved[1:] {
-			n.space(moved[0].item.Space).restore(moved[0].stored)
+			n.space(moved[0].item.Space).loader.restore(moved[0].stored)
 		}
 		r := flat.NewReader(b)
 		tag, s := metaTag(r.Uint8()), n.space(r.Key())
@@ -64,13 +64,13 @@ func (n *Node) replay() error {
 		case tagDismissed:
 			s.review.dismissed = append(s.review.dismissed, flat.Keys[authority.RecordID](&r)...)
 		case tagArrival:
-			s.arrival = arrival(r.Uint8())
+			s.arrivals.last = arrival(r.Uint8())
 		case tagNewcomers:
 			s.newcomers.hosts = flat.Keys[identity.DeviceID](&r)
 		case tagOverride:
 			s.pending.overrides = append(s.pending.overrides, protocol.ReadOverride(&r))
 		case tagLeased:
-			s.clearDoubts()
+			s.arrivals.clearDoubts()
 		case tagItem, tagBareItem:
 			if st := readStored(&r, s.id, ref); r.Done() {
 				if tag == tagBareItem {
@@ -80,7 +80,7 @@ func (n *Node) replay() error {
 				if err != nil {
 					return err
 				} else if intact {
-					s.restore(st)
+					s.loader.restore(st)
 				}
 			}
 		case tagEnacted:
@@ -89,10 +89,10 @@ func (n *Node) replay() error {
 			r.Rest()
 		case tagBlobs:
 			id := item.ID(r.Key())
-			records.oncePlaced(s, func() { s.restoreBlobs(id, ref) })
+			records.oncePlaced(s, func() { s.blobs.restore(id, ref) })
 		case tagPledged:
 			id := item.ResourceID(r.Key())
-			records.oncePlaced(s, func() { s.restorePledge(id) })
+			records.oncePlaced(s, func() { s.blobs.restorePledge(id) })
 		case tagPinned:
 			id := item.ResourceID(r.Key())
 			put(&s.blobs.pinned, id, r.Bool())
@@ -102,7 +102,7 @@ func (n *Node) replay() error {
 			s.witnessed = bytes.Equal(r.Rest(), incarnation[:])
 		case tagSaved, tagReplicated, tagAllReplicatedBut:
 			list := flat.Keys[item.ID](&r)
-			records.oncePlaced(s, func() { s.restoreState(tag, ref, list) })
+			records.oncePlaced(s, func() { s.outbox.restoreState(tag, ref, list) })
 		case tagEmptied:
 			s.routes.emptied = append(s.routes.emptied, r.Key())
 		}
@@ -118,10 +118,10 @@ func (n *Node) replay() error {
 		for _, apply := range found[s].deferred {
 			apply()
 		}
-		if err := s.restoreGraph(found[s]); err != nil {
+		if err := s.loader.restoreGraph(found[s]); err != nil {
 			return err
 		}
-		s.restoreHeld(found[s].held)
+		s.review.restore(found[s].held)
 	}
 	// What a killed process left in the page cache is not durable yet.
 	n.disk.last = n.cfg.Store.Last()
@@ -129,14 +129,18 @@ func (n *Node) replay() error {
 	return nil
 }
 
+// loader rebuilds one space from what is in the store.
+type loader struct{ space *space }
+
 // restore indexes an item found on disk. If corruption took one that it needs,
 // it is left out until that one is back.
-func (s *space) restore(first stored) {
+func (ld *loader) restore(first stored) {
+	s := ld.space
 	for todo := []stored{first}; len(todo) > 0; {
 		st := todo[0]
 		todo = todo[1:]
 		if e := s.items[st.item.ID]; e != nil { // The later copy repaired the earlier.
-			s.n.discard(min(e.ref, st.ref))
+			s.n.disk.discard(min(e.ref, st.ref))
 			if st.ref > e.ref {
 				e.ref = st.ref
 				e.hold(st.holding, 0)
@@ -157,10 +161,11 @@ func (s *space) restore(first stored) {
 
 // unstrand drops the unindexed copy of an item that has been fetched again.
 // Being out of the digest, all of them are, in order.
-func (s *space) unstrand(it *item.Item) {
+func (ld *loader) unstrand(it *item.Item) {
+	s := ld.space
 	for lacked, list := range s.stranded {
 		if i := slices.IndexFunc(list, func(st stored) bool { return st.item.ID == it.ID }); i >= 0 {
-			s.n.discard(list[i].ref)
+			s.n.disk.discard(list[i].ref)
 			if s.stranded[lacked] = slices.Delete(list, i, i+1); len(list) == 1 {
 				delete(s.stranded, lacked)
 			}
@@ -169,7 +174,8 @@ func (s *space) unstrand(it *item.Item) {
 }
 
 // restoreGraph adds the stored records, in any order that their pasts allow.
-func (s *space) restoreGraph(found *storedRecords) error {
+func (ld *loader) restoreGraph(found *storedRecords) error {
+	s := ld.space
 	refs := found.refs
 	var list []*authority.Record
 	refOf := make(map[*authority.Record]store.Ref, len(refs))
@@ -182,7 +188,7 @@ func (s *space) restoreGraph(found *storedRecords) error {
 		}
 		if errors.Is(err, store.ErrCorrupt) {
 			intact = false
-			s.n.discard(ref)
+			s.n.disk.discard(ref)
 			continue
 		}
 		if err != nil {
@@ -210,19 +216,20 @@ func (s *space) restoreGraph(found *storedRecords) error {
 		// A lost record may have been a cut, so this copy vouches for nothing until it has caught up.
 		s.n.cfg.Log.Warn("stored authority records are damaged and will be fetched again")
 		s.witnessed = false
-		s.n.remember(witnessMark(s.id, [16]byte{}))
+		s.n.disk.remember(witnessMark(s.id, [16]byte{}))
 	}
 	for _, r := range added {
 		s.n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Ref: refOf[r]})
 	}
 	if s.graph != nil {
-		s.resume()
+		ld.resume()
 	}
 	return nil
 }
 
 // resume works out what follows from the graph and the items that were on disk.
-func (s *space) resume() {
+func (ld *loader) resume() {
+	s := ld.space
 	s.n.emit(Event{Kind: RecordsAdded, Space: s.id})
 	s.routes.lingerUntil = s.n.now.Add(lingerAfterRemoval)
 	stranded := map[authority.ScopeID]bool{}
@@ -233,16 +240,38 @@ func (s *space) resume() {
 		sc.held = len(sc.entries) > 0 || stranded[sc.id] // So that a hand-over that was cut short starts again.
 		sc.retireSigners()
 		sc.recount()
-		sc.main.set.Sum() // The first one hashes the whole set, which is best done before others wait for the lock.
+		sc.main.digest.Sum() // The first one hashes the whole set, which is best done before others wait for the lock.
 		for _, e := range sc.entries {
 			if e.own() {
-				s.applyMarks(e)
+				s.outbox.applyMarks(e)
 				s.outbox.track(e)
 			}
 		}
 	}
 	s.outbox.marks.excepted = nil
 	s.reassess(fromDisk)
-	s.wantBlobs()
+	s.blobs.want()
 	s.resumeErasures()
+}
+
+// retryWaiting tries again the items that lack another, which may now be known to be erased.
+func (ld *loader) retryWaiting() {
+	s := ld.space
+	for _, pi := range s.parked.list {
+		s.parked.arrived(pi.missing[0])
+	}
+	var waiting []stored
+	for _, list := range s.stranded {
+		waiting = append(waiting, list...)
+	}
+	s.stranded = nil
+	slices.SortFunc(waiting, byRef)
+	for _, st := range waiting {
+		ld.restore(st)
+	}
+	if len(waiting) > 0 && s.graph != nil {
+		for _, sc := range s.scopes {
+			sc.recountAndTell(nil)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import "time"
 // room is set while a space takes no items, because the disk or a quota is full.
 // Its peers are told, and send nothing until there is room again.
 type room struct {
+	space *space
 	// checkAt is when to look again.
 	checkAt time.Time
 	// wanted is the size of the largest item that was refused.
@@ -14,38 +15,41 @@ type room struct {
 func (r *room) short() bool { return !r.checkAt.IsZero() }
 
 // fits reports whether the quotas leave room for an item.
-func (s *space) fits(size int) bool {
+func (r *room) fits(size int) bool {
+	s := r.space
 	cfg, more := &s.n.cfg, int64(size)
 	return (cfg.Quota == 0 || s.n.bytes+more <= cfg.Quota) && (cfg.SpaceQuota == 0 || s.bytes+more <= cfg.SpaceQuota)
 }
 
 // refuse tells the space's peers that there is no room here for an item of some size.
-func (s *space) refuse(size int) {
-	if !s.room.short() {
-		s.room.checkAt = s.wakeIn(diskRetry)
-		s.stir()
+func (r *room) refuse(size int) {
+	s := r.space
+	if !r.short() {
+		r.checkAt = s.wakeIn(diskRetry)
+		s.wakeChannels()
 	}
-	s.room.wanted = max(s.room.wanted, size)
+	r.wanted = max(r.wanted, size)
 	s.restep()
 }
 
-func (s *space) tickRoom() {
-	if !s.due(s.room.checkAt) {
+func (r *room) tick() {
+	s := r.space
+	if !s.due(r.checkAt) {
 		return
 	}
-	if d := &s.n.disk; d.err != nil || len(d.unwritten) > 0 || !s.fits(s.room.wanted) {
-		s.room.checkAt = s.wakeIn(diskRetry)
+	if d := &s.n.disk; d.err != nil || len(d.unwritten) > 0 || !r.fits(r.wanted) {
+		r.checkAt = s.wakeIn(diskRetry)
 		return
 	}
-	s.room = room{}
+	*r = room{space: s}
 	for _, sc := range s.scopes {
 		sc.fresh.Refused = false
 	}
 	for _, c := range s.channels {
-		c.compareAfresh()
+		c.compare.restartAll()
 	}
 	s.restep()
-	s.stir()
+	s.wakeChannels()
 }
 
 // SetQuota changes the bounds on the bytes held in all and for one space. Zero is no bound.

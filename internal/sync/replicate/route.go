@@ -36,6 +36,7 @@ const (
 
 // routes is whom a space talks to.
 type routes struct {
+	space *space
 	// at is when to choose again, or zero.
 	at time.Time
 	// primary is the host that a device takes pushes from.
@@ -54,6 +55,8 @@ type routes struct {
 	// members caches the live devices that are not hosts, in the order that everyone ranks them.
 	members     []identity.DeviceID
 	lingerUntil time.Time
+	// wrote is set once this node has written a version since it started.
+	wrote bool
 }
 
 // health is how far a peer can be counted on.
@@ -66,55 +69,55 @@ const (
 	up
 )
 
-func (s *space) reroute() { s.rerouteAt(s.n.now) }
+func (s *space) reroute() { s.routes.chooseAt(s.n.now) }
 
-func (s *space) rerouteAt(t time.Time) {
-	s.routes.at = earlier(s.routes.at, t)
-	s.wakeAt(t)
+func (rt *routes) chooseAt(t time.Time) {
+	rt.at = earlier(rt.at, t)
+	rt.space.wakeAt(t)
 }
 
-// route chooses the space's peers: it dials, opens channels, sets their modes and closes the rest.
-func (s *space) route() {
-	r := &s.routes
-	r.at = time.Time{}
+// choose chooses the space's peers: it dials, opens channels, sets their modes and closes the rest.
+func (rt *routes) choose() {
+	s := rt.space
+	rt.at = time.Time{}
 	for _, c := range s.channels {
 		c.wanted = false
 	}
-	r.hopeful = false
+	rt.hopeful = false
 	defer s.restep()
 	handingOver := slices.ContainsFunc(s.scopes, func(sc *scope) bool { return sc.handOver != nil })
 	switch {
 	case s.problem != nil, s.relaying && !handingOver:
 	case s.host:
-		r.primary = nil
+		rt.primary = nil
 		for _, host := range s.graph.Hosts() {
-			s.join(host, protocol.Full, hostBackoff)
+			rt.join(host, protocol.Full, hostBackoff)
 		}
-		for _, host := range s.voters().Changing { // One that is leaving still has a vote on that.
+		for _, host := range s.pending.voters().Changing { // One that is leaving still has a vote on that.
 			if !s.graph.IsHost(host) {
-				s.join(host, protocol.Quiet, hostBackoff)
+				rt.join(host, protocol.Quiet, hostBackoff)
 			}
 		}
-		s.routeToRelays()
-	case s.membership != authority.Former || handingOver || len(s.pending.list) > 0 || s.n.now.Before(r.lingerUntil):
-		if s.membership == authority.Former && s.n.now.Before(r.lingerUntil) {
-			s.rerouteAt(r.lingerUntil)
+		rt.toRelays()
+	case s.membership != authority.Former || handingOver || len(s.pending.list) > 0 || s.n.now.Before(rt.lingerUntil):
+		if s.membership == authority.Former && s.n.now.Before(rt.lingerUntil) {
+			rt.chooseAt(rt.lingerUntil)
 		}
-		if !s.routeToHosts() && s.graph != nil && !s.n.cfg.HostsOnly && !s.n.cfg.Community {
-			s.routeToMembers()
+		if !rt.toHosts() && s.graph != nil && !s.n.cfg.HostsOnly && !s.n.cfg.Community {
+			rt.toMembers()
 		}
-		s.routeToCarrier()
+		rt.toCarrier()
 	}
 	if s.graph != nil && s.graph.IsOwner(s.n.self) {
 		// A former host cannot dial a device, and may hold the last copy of a write.
 		for _, host := range s.graph.FormerHosts() {
-			if s.graph.Membership(host) == authority.Former && (!slices.Contains(r.emptied, host) || s.voters().Has(host)) {
-				s.join(host, protocol.Quiet, otherBackoff)
+			if s.graph.Membership(host) == authority.Former && (!slices.Contains(rt.emptied, host) || s.pending.voters().Has(host)) {
+				rt.join(host, protocol.Quiet, otherBackoff)
 			}
 		}
 	}
-	for _, guest := range r.guests {
-		s.reach(guest, protocol.Quiet, hostBackoff)
+	for _, guest := range rt.guests {
+		rt.reach(guest, protocol.Quiet, hostBackoff)
 	}
 	for _, c := range slices.Clone(s.channels) {
 		if c.opener && !c.wanted {
@@ -125,7 +128,8 @@ func (s *space) route() {
 
 // reach keeps a channel to a peer, or works towards one. One that the peer opened
 // will do if its mode is enough; if each has opened one, the lower key's stays.
-func (s *space) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time.Duration) (*channel, health) {
+func (rt *routes) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time.Duration) (*channel, health) {
+	s := rt.space
 	n := s.n
 	if peer == n.self {
 		return nil, down
@@ -145,9 +149,9 @@ func (s *space) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time.D
 		c = theirs
 	}
 	if c == nil {
-		r := s.connect(peer, ceiling)
+		r := rt.connect(peer, ceiling)
 		if r.link == nil {
-			return nil, s.hope(r.dialing && r.failures == 0, r.at)
+			return nil, rt.hope(r.dialing && r.failures == 0, r.at)
 		}
 		c = r.link.open(s)
 	}
@@ -155,29 +159,29 @@ func (s *space) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time.D
 	if c.serves() {
 		return c, up
 	}
-	return c, s.hope(c.link.well() && c.theirs&unwilling == 0, c.opened.Add(c.link.allowance()))
+	return c, rt.hope(c.link.well() && c.theirs&unwilling == 0, c.opened.Add(c.link.liveness.allowance()))
 }
 
-func (s *space) hope(possible bool, since time.Time) health {
-	if until := since.Add(s.patience()); possible && s.n.now.Before(until) {
-		s.rerouteAt(until)
-		s.routes.hopeful = true
+func (rt *routes) hope(possible bool, since time.Time) health {
+	if until := since.Add(rt.patience()); possible && rt.space.n.now.Before(until) {
+		rt.chooseAt(until)
+		rt.hopeful = true
 		return hopeful
 	}
 	return down
 }
 
 // patience is how long a host may take to answer. One that has answered shows what to expect.
-func (s *space) patience() time.Duration {
-	if i := slices.IndexFunc(s.channels, func(c *channel) bool { return c.host && c.serves() }); i >= 0 {
-		return min(grace, s.channels[i].link.answerTime(minPingWait))
+func (rt *routes) patience() time.Duration {
+	if i := slices.IndexFunc(rt.space.channels, func(c *channel) bool { return c.host && c.serves() }); i >= 0 {
+		return min(grace, rt.space.channels[i].link.liveness.answerTime(minPingWait))
 	}
 	return grace
 }
 
 // join is reach, with the mode set too.
-func (s *space) join(peer identity.DeviceID, mode protocol.Mode, ceiling time.Duration) health {
-	c, h := s.reach(peer, mode, ceiling)
+func (rt *routes) join(peer identity.DeviceID, mode protocol.Mode, ceiling time.Duration) health {
+	c, h := rt.reach(peer, mode, ceiling)
 	if c != nil && c.opener {
 		c.setMode(mode)
 	}
@@ -185,8 +189,8 @@ func (s *space) join(peer identity.DeviceID, mode protocol.Mode, ceiling time.Du
 }
 
 // ranked sorts devices by rendezvous hash, so that every peer of a space gets the same order.
-func (s *space) ranked(devices []identity.DeviceID) []identity.DeviceID {
-	return rankedFor(s.id[:], devices)
+func (rt *routes) ranked(devices []identity.DeviceID) []identity.DeviceID {
+	return rankedFor(rt.space.id[:], devices)
 }
 
 func rankedFor(subject []byte, devices []identity.DeviceID) []identity.DeviceID {
@@ -201,17 +205,18 @@ func rankedFor(subject []byte, devices []identity.DeviceID) []identity.DeviceID 
 // candidates lists the hosts that a device would use, best first. In a space with
 // three, everyone prefers the same, so that a write crosses one host. More hosts
 // are there to share the audience, and one more takes only its share from the others.
-func (s *space) candidates() []identity.DeviceID {
+func (rt *routes) candidates() []identity.DeviceID {
+	s := rt.space
 	n := s.n
 	var list []identity.DeviceID
 	if s.graph != nil && len(s.graph.Hosts()) > fewHosts {
 		list = rankedFor(n.self[:], s.graph.Hosts())
 	} else if s.graph != nil {
-		list = s.ranked(s.graph.Hosts())
+		list = rt.ranked(s.graph.Hosts())
 	}
 	if len(n.links) > manyLinks {
 		unlinked := func(d identity.DeviceID) int {
-			if r := n.remotes[d]; r != nil && r.link != nil {
+			if r := n.dialer.remotes[d]; r != nil && r.link != nil {
 				return 0
 			}
 			return 1
@@ -219,7 +224,7 @@ func (s *space) candidates() []identity.DeviceID {
 		slices.SortStableFunc(list, func(a, b identity.DeviceID) int { return unlinked(a) - unlinked(b) })
 	}
 	// The hosts that are known may all have been replaced.
-	for _, seed := range s.ranked(s.routes.seeds) {
+	for _, seed := range rt.ranked(rt.seeds) {
 		if !slices.Contains(list, seed) && (s.membership != authority.Member || s.graph.Membership(seed) == authority.Stranger) {
 			list = append(list, seed)
 		}
@@ -227,10 +232,10 @@ func (s *space) candidates() []identity.DeviceID {
 	return list
 }
 
-// routeToHosts picks a primary and a standby, and reports whether any host is up or hopeful.
-func (s *space) routeToHosts() bool {
-	r := &s.routes
-	need, candidates := hostsPerDevice, s.candidates()
+// toHosts picks a primary and a standby, and reports whether any host is up or hopeful.
+func (rt *routes) toHosts() bool {
+	s := rt.space
+	need, candidates := hostsPerDevice, rt.candidates()
 	switch {
 	case s.membership == authority.Former && s.bytes == 0:
 		need = 1 // It only listens for a new grant.
@@ -238,7 +243,7 @@ func (s *space) routeToHosts() bool {
 		need = len(candidates) // An owner seeds every host, and is its witness.
 	case s.fresh.DoubtsDisk():
 		need = len(candidates)
-	case s.graph != nil && s.takesShortcuts():
+	case s.graph != nil && rt.takesShortcuts():
 		need = len(candidates)
 	case len(s.n.order) > manySpaces && s.writes == 0:
 		need = 1 // The standby follows the first write.
@@ -247,10 +252,10 @@ func (s *space) routeToHosts() bool {
 	var best *channel
 	counted := 0
 	for _, host := range candidates {
-		if counted >= need && (!best.narrow() || counted >= maxNarrowHosts) && (r.primary == nil || r.primary.link.peer != host) {
+		if counted >= need && (!best.narrow() || counted >= maxNarrowHosts) && (rt.primary == nil || rt.primary.link.peer != host) {
 			continue
 		}
-		c, h := s.reach(host, protocol.Quiet, hostBackoff)
+		c, h := rt.reach(host, protocol.Quiet, hostBackoff)
 		if c != nil {
 			all = append(all, c)
 		}
@@ -264,15 +269,15 @@ func (s *space) routeToHosts() bool {
 			good = append(good, c)
 		}
 	}
-	s.choosePrimary(best, good, all, counted > 0)
+	rt.choosePrimary(best, good, all, counted > 0)
 
-	standby := slices.IndexFunc(good, func(c *channel) bool { return c != r.primary })
+	standby := slices.IndexFunc(good, func(c *channel) bool { return c != rt.primary })
 	for _, c := range all {
 		if len(c.records.backlog) > manyRecords {
 			c.wake() // The hosts that they were left to may be gone.
 		}
 		switch {
-		case c == r.primary:
+		case c == rt.primary:
 			c.setMode(protocol.Full)
 		case standby >= 0 && c == good[standby], standby < 0 && c.greeting:
 			c.setMode(protocol.Standby)
@@ -287,36 +292,36 @@ func (c *channel) narrow() bool { return c != nil && c.theirs&protocol.Narrow !=
 
 // choosePrimary keeps a primary that works, until a better host has been well for a while.
 // best is the preferred host that is up or hopeful, and nil while it is being dialled.
-func (s *space) choosePrimary(best *channel, good, all []*channel, hope bool) {
-	r := &s.routes
-	old := r.primary
+func (rt *routes) choosePrimary(best *channel, good, all []*channel, hope bool) {
+	s := rt.space
+	old := rt.primary
 	if !slices.Contains(all, old) {
-		r.primary = nil
+		rt.primary = nil
 	}
 	switch {
 	case slices.Contains(good, old):
 		if best != old && best.serves() {
-			if at := later(best.link.wellSince, best.opened).Add(returnAfter); !s.n.reached(at) {
-				s.rerouteAt(at)
-			} else if best.link.justAnswered() {
-				r.primary = best
+			if at := later(best.link.liveness.wellSince, best.opened).Add(returnAfter); !s.n.reached(at) {
+				rt.chooseAt(at)
+			} else if best.link.liveness.justAnswered() {
+				rt.primary = best
 			} else { // A standby is tested too seldom to be left for on trust.
-				best.link.ping(routinePingWait)
-				s.rerouteAt(s.n.now.Add(best.link.answerTime(minPingWait)))
+				best.link.liveness.ping(routinePingWait)
+				rt.chooseAt(s.n.now.Add(best.link.liveness.answerTime(minPingWait)))
 			}
 		}
 	case old != nil && old != best && len(good) > 0:
-		r.primary = good[0]
+		rt.primary = good[0]
 		s.n.stats.Failovers++
 	case best != nil:
-		r.primary = best
-	case !hope && !r.primary.usable(): // A host with no lease still saves, and one with no room still serves what it has.
+		rt.primary = best
+	case !hope && !rt.primary.usable(): // A host with no lease still saves, and one with no room still serves what it has.
 		i := slices.IndexFunc(all, (*channel).usable)
-		if i < 0 && r.primary == nil {
+		if i < 0 && rt.primary == nil {
 			i = slices.IndexFunc(all, func(c *channel) bool { return c.theirs&protocol.Ready != 0 })
 		}
 		if i >= 0 {
-			r.primary = all[i]
+			rt.primary = all[i]
 		}
 	}
 }
@@ -328,13 +333,13 @@ func later(a, b time.Time) time.Time {
 	return a
 }
 
-// routeToMembers keeps each scope in step with the first few of its holders that
+// toMembers keeps each scope in step with the first few of its holders that
 // answer. Everyone goes down the same list, so those who can reach each other meet.
 // The scope's writers come first, since a reader's receipt may not save a write.
-func (s *space) routeToMembers() {
-	r := &s.routes
-	if r.members == nil {
-		r.members = s.ranked(slices.DeleteFunc(slices.Clone(s.graph.Members()), func(d identity.DeviceID) bool {
+func (rt *routes) toMembers() {
+	s := rt.space
+	if rt.members == nil {
+		rt.members = rt.ranked(slices.DeleteFunc(slices.Clone(s.graph.Members()), func(d identity.DeviceID) bool {
 			return d == s.n.self || gate.IsHost(s.graph, d)
 		}))
 	}
@@ -344,14 +349,45 @@ func (s *space) routeToMembers() {
 		}
 		var count [up + 1]int
 		for _, writers := range [...]bool{true, false} {
-			for _, member := range r.members {
+			for _, member := range rt.members {
 				if count[up] >= directPeers || count[hopeful] >= directDials || count[down] >= directReach {
 					break
 				}
 				if writers == (s.graph.DeviceLevel(member, sc.id) >= authority.Write) && s.holds(member, sc) {
-					count[s.join(member, protocol.Full, otherBackoff)]++
+					count[rt.join(member, protocol.Full, otherBackoff)]++
 				}
 			}
 		}
 	}
+}
+
+// toRelays keeps a host's channels to the relays that it has called.
+func (rt *routes) toRelays() {
+	for _, r := range rt.space.steering.relays {
+		rt.openFeed(r.id)
+	}
+}
+
+// connect returns the attempts to reach a peer, and starts one if it is time to.
+// Attempts are at most ceiling apart, or longer for a peer that stays away.
+func (rt *routes) connect(peer identity.DeviceID, ceiling time.Duration) *remote {
+	s := rt.space
+	n := s.n
+	r := n.dialer.remote(peer)
+	if r.link != nil {
+		return r
+	}
+	if r.waiting = append(remove(r.waiting, s), s); r.dialing {
+		return r
+	}
+	if r.failures > 64 {
+		ceiling *= 3
+	}
+	retryAt := r.at.Add(time.Duration(r.spread * float64(min(minBackoff<<min(r.failures, 16), ceiling))))
+	if r.failures > 0 && n.now.Before(retryAt) {
+		rt.chooseAt(retryAt)
+		return r
+	}
+	n.dialer.dial(r, Dial{s.id, peer})
+	return r
 }

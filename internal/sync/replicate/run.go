@@ -47,7 +47,7 @@ func (n *Node) Run(ctx context.Context) {
 		for _, d := range n.Dials() {
 			group.Go(func() { n.runDial(ctx, d) })
 		}
-		if n.sweepWanted() && sweeping.TryLock() {
+		if n.disk.sweepWanted() && sweeping.TryLock() {
 			group.Go(func() { defer sweeping.Unlock(); n.Sweep() })
 		}
 		select {
@@ -65,12 +65,6 @@ func (n *Node) Run(ctx context.Context) {
 	n.unlock()
 	group.Wait()
 	n.Commit()
-}
-
-func (n *Node) sweepWanted() bool {
-	n.lock()
-	defer n.unlock()
-	return n.disk.wantsSweep(n.now)
 }
 
 func (n *Node) runDial(ctx context.Context, d Dial) {

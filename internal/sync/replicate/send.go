@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
@@ -74,20 +73,6 @@ func (o *outgoing) follows(earlier *outgoing) bool {
 	return !ok || !known || m.Item.Resource == before.Item.Resource || slices.Contains(m.Item.Needs, before.Item.ID)
 }
 
-// sending is a channel's queues.
-type sending struct {
-	lanes    [laneCount][]*outgoing
-	unqueued backlog
-	// queued is set while the channel is among the link's ready ones, and laden while it has a front.
-	queued, laden bool
-	front         front
-	flow          uplink.Flow
-	// heldUntil is when the next version may go to a host that is overloaded.
-	heldUntil time.Time
-	// unsentSince is when the oldest item came that was left to a comparison, until that is over.
-	unsentSince time.Time
-}
-
 // answer is the reply to a Fetch. It does not wait in a lane, since a delay would show that the blob exists.
 type answer struct {
 	channel *channel
@@ -112,12 +97,12 @@ func (c *channel) send(lane laneID, m protocol.Message) { c.sendWithin(0, lane, 
 
 // sendWithin queues a small message that may wait for other traffic to go with.
 func (c *channel) sendWithin(wait time.Duration, lane laneID, m protocol.Message) {
-	if lane != bulkLane && len(c.lanes[lane]) >= maxControl {
+	if lane != bulkLane && len(c.queue.lanes[lane]) >= maxControl {
 		c.link.port.Close()
 		return
 	}
 	if !c.closed {
-		c.lanes[lane] = append(c.lanes[lane], &outgoing{message: m})
+		c.queue.lanes[lane] = append(c.queue.lanes[lane], &outgoing{message: m})
 		c.wakeWithin(wait)
 	}
 }
@@ -131,112 +116,7 @@ func (c *channel) wakeWithin(wait time.Duration) {
 	c.link.sendSoon(wait)
 }
 
-// enqueue queues an item.
-func (c *channel) enqueue(lane laneID, o *outgoing) {
-	n := c.link.n
-	if c.theirs&protocol.NoRoom != 0 && (o.entry == nil || !o.entry.kind.Essential()) {
-		c.withhold()
-		return
-	}
-	if c.closed {
-		return
-	}
-	if o.pushed && c.listsOnly(o.entry, o.flags) {
-		c.leaveToComparison(o.entry.shelf())
-		return
-	}
-	if lane == liveLane && (!o.small() || c.mayBeHeld(o) || slices.ContainsFunc(c.lanes[largeLane], o.follows)) {
-		lane = largeLane
-	}
-	n.queuedItems++
-	o.queuedAt, o.serial, o.lane = n.now, n.queuedItems, lane
-	c.link.heldBytes += o.held
-	c.lanes[lane] = append(c.lanes[lane], o)
-	c.wake()
-}
-
-// backlog counts what is queued in a lane.
-func (c *channel) backlog(lane laneID) int {
-	if lane == liveLane {
-		return len(c.lanes[liveLane]) + len(c.lanes[largeLane])
-	}
-	return len(c.lanes[lane])
-}
-
-func (c *channel) clear(lane laneID) {
-	for _, o := range c.lanes[lane] {
-		c.link.heldBytes -= o.held
-	}
-	c.lanes[lane] = nil
-	if lane != controlLane && c.link.unfinished[lane-liveLane].channel == c {
-		c.link.unfinished[lane-liveLane] = unfinished{}
-	}
-	c.setLaden(false)
-}
-
 // put offers a message to the gate.
 func (c *channel) put(m protocol.Message) gate.Verdict {
 	return c.link.port.Offer(c.number, m)
-}
-
-// dropPushes forgets the queued items that nobody asked for.
-func (c *channel) dropPushes() { c.drop(func(o *outgoing) bool { return o.pushed }) }
-
-// drop forgets some queued messages, and reports whether there were any.
-func (c *channel) drop(unwanted func(*outgoing) bool) (some bool) {
-	for lane := range c.lanes {
-		c.lanes[lane] = slices.DeleteFunc(c.lanes[lane], func(o *outgoing) bool {
-			if !unwanted(o) {
-				return false
-			}
-			some, c.link.heldBytes = true, c.link.heldBytes-o.held
-			return true
-		})
-	}
-	if some {
-		c.wake() // Its front may be gone.
-	}
-	return some
-}
-
-// lag is why the other end may lack items that have been here for a while.
-type lag uint8
-
-const (
-	// lagQueued is items that have waited long for their turn.
-	lagQueued lag = 1 << iota
-	// lagWithheld is items that were not queued, and that the next comparison will find.
-	lagWithheld
-)
-
-func (c *channel) setLag(why lag, on bool) {
-	was := c.lag
-	if c.lag &^= why; on {
-		c.lag |= why
-	}
-	if c.lag != was {
-		c.wake()
-	}
-}
-
-func (c *channel) withhold() { c.setLag(lagWithheld, true) }
-
-// leaveToComparison follows an item that the other end may well have.
-func (c *channel) leaveToComparison(sh *shelf) {
-	c.compareLater(sh, compareSoon)
-	c.unsentSince = earlier(c.unsentSince, c.link.n.now)
-}
-
-func (c *channel) inspectLag() {
-	now := c.link.n.now
-	pending := func(v shelfView) bool { return !v.until.IsZero() || !v.due.IsZero() && v.due.Sub(now) <= compareSoon }
-	if !c.unsentSince.IsZero() && !slices.ContainsFunc(c.views, pending) && !c.owesBulk() {
-		c.unsentSince = time.Time{}
-	}
-	late := !c.unsentSince.IsZero() && now.Sub(c.unsentSince) >= freshness.LagAfter
-	for _, queue := range c.lanes[liveLane:] {
-		i := slices.IndexFunc(queue, func(o *outgoing) bool { return o.isItem() && !o.backfill })
-		late = late || i >= 0 && now.Sub(queue[i].queuedAt) >= freshness.LagAfter
-	}
-	c.setLag(lagQueued, late)
 }

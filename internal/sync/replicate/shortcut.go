@@ -11,26 +11,26 @@ import (
 // saves it that hop by sending each host a copy, if that is quicker than the hop.
 
 // takesShortcuts reports whether this device keeps a channel to every host, for copies of its writes.
-func (s *space) takesShortcuts() bool {
-	hosts := len(s.graph.Hosts())
-	return s.wrote && !s.host && hosts > fewHosts && hosts <= maxShortcutHosts
+func (rt *routes) takesShortcuts() bool {
+	hosts := len(rt.space.graph.Hosts())
+	return rt.wrote && !rt.space.host && hosts > fewHosts && hosts <= maxShortcutHosts
 }
 
 // worthCopies reports whether one of this device's items should go to every host.
-func (s *space) worthCopies(m *protocol.Item) bool {
-	primary := s.routes.primary
-	if m.Flags&protocol.Live == 0 || m.Item.Kind == item.Envelope || primary == nil || !s.takesShortcuts() {
+func (rt *routes) worthCopies(m *protocol.Item) bool {
+	primary := rt.primary
+	if m.Flags&protocol.Live == 0 || m.Item.Kind == item.Envelope || primary == nil || !rt.takesShortcuts() {
 		return false
 	}
-	extra := sizeOf(m) * (len(s.graph.Hosts()) - 1)
-	return time.Duration(extra)*time.Second/uplinkBytesPerSecond <= primary.link.leastTrip/2
+	extra := sizeOf(m) * (len(rt.space.graph.Hosts()) - 1)
+	return time.Duration(extra)*time.Second/uplinkBytesPerSecond <= primary.link.liveness.leastTrip/2
 }
 
 // noteOwnWrite opens the channels for the writes that follow.
-func (s *space) noteOwnWrite() {
-	if !s.wrote {
-		if s.wrote = true; s.takesShortcuts() {
-			s.reroute()
+func (rt *routes) noteOwnWrite() {
+	if !rt.wrote {
+		if rt.wrote = true; rt.takesShortcuts() {
+			rt.space.reroute()
 		}
 	}
 }

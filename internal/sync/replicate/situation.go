@@ -13,27 +13,28 @@ import (
 // This file describes a space to package freshness. It decides nothing.
 
 // situation describes the space, with the peers' progress in one scope or with nil in all that they share.
-func (s *space) situation(sc *scope) freshness.Situation {
+func (sg *standing) situation(sc *scope) freshness.Situation {
+	s := sg.space
 	n := s.n
 	st := freshness.Situation{Now: n.now, Self: n.self, Hosting: s.host, NoRoom: s.room.short(), Seeking: s.routes.hopeful, Others: 2,
 		Lease: time.Duration(authority.DefaultLease) * time.Second}
 	for _, c := range s.channels {
 		if c.matters() {
-			st.Peers = append(st.Peers, c.describe(sc))
+			st.Peers = append(st.Peers, sg.describe(c, sc))
 		}
 	}
 	called := s.routes.seeds
 	if s.membership != authority.Stranger {
-		called, st.Voters, st.Lease = s.graph.Hosts(), s.voters(), s.leaseLength()
+		called, st.Voters, st.Lease = s.graph.Hosts(), s.pending.voters(), sg.leaseLength()
 		if st.Voters.Len() <= 1 || st.Lease == 0 {
-			st.Others = s.others(sc)
+			st.Others = sg.others(sc)
 		}
 		if s.host && !s.witnessed {
 			st.Admins = s.graph.Admins()
 		}
 	}
 	for _, id := range called {
-		if s.calling(id) {
+		if sg.calling(id) {
 			st.Peers = append(st.Peers, freshness.Peer{ID: id, Role: freshness.Host})
 		}
 	}
@@ -41,11 +42,11 @@ func (s *space) situation(sc *scope) freshness.Situation {
 }
 
 // parts describes the held scopes. A host has them all, so where there are hosts they stand alike.
-func (s *space) parts(whole freshness.Situation) (parts []freshness.Part) {
+func (sg *standing) parts(whole freshness.Situation) (parts []freshness.Part) {
 	var alike freshness.Scope
-	for _, sc := range s.scopes {
+	for _, sc := range sg.space.scopes {
 		if sc.held && whole.Voters.Len() == 0 {
-			parts = append(parts, freshness.Part{Situation: s.situation(sc), Scope: sc.fresh})
+			parts = append(parts, freshness.Part{Situation: sg.situation(sc), Scope: sc.fresh})
 		}
 		alike.Refused = alike.Refused || sc.held && sc.fresh.Refused
 	}
@@ -55,9 +56,9 @@ func (s *space) parts(whole freshness.Situation) (parts []freshness.Part) {
 	return parts
 }
 
-func (s *space) leaseLength() time.Duration {
-	lease := s.graph.Lease()
-	for _, p := range s.pending.list {
+func (sg *standing) leaseLength() time.Duration {
+	lease := sg.space.graph.Lease()
+	for _, p := range sg.space.pending.list {
 		if p.leaseBefore != 0 {
 			lease = min(lease, p.leaseBefore)
 		}
@@ -69,7 +70,8 @@ func (s *space) leaseLength() time.Duration {
 }
 
 // others counts, up to two, the other live devices that hold a scope, or with nil any.
-func (s *space) others(sc *scope) (count int) {
+func (sg *standing) others(sc *scope) (count int) {
+	s := sg.space
 	for _, device := range s.graph.Members() {
 		if device != s.n.self && (sc == nil || s.holds(device, sc)) {
 			if count++; count == 2 {
@@ -91,9 +93,9 @@ func (c *channel) matters() bool {
 		c.membership == authority.Former && s.pending.concerns(c.link.peer)
 }
 
-func (c *channel) describe(sc *scope) freshness.Peer {
+func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	s := c.space
-	p := freshness.Peer{ID: c.link.peer, Progress: c.progress(sc), Says: c.theirs, Gave: c.gave, Leased: c.leased}
+	p := freshness.Peer{ID: c.link.peer, Progress: sg.progress(c, sc), Says: c.theirs, Gave: c.lease.gave, Leased: c.lease.leased}
 	switch {
 	case c.membership != authority.Member:
 		p.Says = 0
@@ -110,7 +112,7 @@ func (c *channel) describe(sc *scope) freshness.Peer {
 	return p
 }
 
-func (c *channel) progress(sc *scope) freshness.Progress {
+func (sg *standing) progress(c *channel, sc *scope) freshness.Progress {
 	s := c.space
 	switch {
 	case !c.records.heard || !c.link.well() || later(c.opened, c.link.renewal.answeredAt).Before(s.n.wokeAt):
@@ -121,8 +123,8 @@ func (c *channel) progress(sc *scope) freshness.Progress {
 		return freshness.Calling
 	}
 	progress := freshness.Agreed
-	for _, sh := range s.shelves[:len(c.views)] {
-		switch v := &c.views[sh.slot]; {
+	for _, sh := range s.sets[:len(c.compare.sets)] {
+		switch v := &c.compare.sets[sh.slot]; {
 		case !v.shared || c.mode != protocol.Full || sc != nil && sh.scope != sc:
 		case v.digested:
 			progress = freshness.Matched
@@ -136,18 +138,20 @@ func (c *channel) progress(sc *scope) freshness.Progress {
 }
 
 // calling reports whether a first attempt to reach a peer is under way.
-func (s *space) calling(peer identity.DeviceID) bool {
+func (sg *standing) calling(peer identity.DeviceID) bool {
+	s := sg.space
 	if peer == s.n.self || slices.ContainsFunc(s.channels, func(c *channel) bool { return c.link.peer == peer }) {
 		return false
 	}
-	r := s.n.remotes[peer]
+	r := s.n.dialer.remotes[peer]
 	return r != nil && r.failures == 0 && slices.Contains(r.waiting, s)
 }
 
 // awaitsItems reports whether this node has heard of an item of the scope that has not come.
 // A document whose missing piece has been waited for in vain is reported as incomplete instead.
-func (s *space) awaitsItems(sc *scope) bool {
-	return slices.ContainsFunc(s.expected, func(x expectation) bool { return s.items[x.id] == nil }) ||
+func (sg *standing) awaitsItems(sc *scope) bool {
+	s := sg.space
+	return slices.ContainsFunc(s.expected.list, func(x expectation) bool { return s.items[x.id] == nil }) ||
 		slices.ContainsFunc(s.parked.list, func(pi *parkedItem) bool {
 			_, stuck := s.parked.stuck[pi.message.Item.Resource]
 			return !pi.gone && !stuck && pi.message.Item.Scope == sc.id

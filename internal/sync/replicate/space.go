@@ -13,7 +13,7 @@ import (
 	"harborline/internal/sync/uplink"
 )
 
-// space is everything that a node knows about one space.
+// space is everything that a node knows about one space. It holds the graph and the items, and has one part for each job.
 type space struct {
 	n  *Node
 	id authority.SpaceID
@@ -28,52 +28,62 @@ type space struct {
 	membership authority.Membership
 	host       bool
 	relaying   bool
+	// fresh is how far this copy can be trusted.
+	fresh freshness.Copy
+	// witnessed is set if it has been a witness in this incarnation of the store.
+	witnessed bool
 
 	scopes  []*scope
 	byScope map[authority.ScopeID]*scope
-	shelves []*shelf
+	sets    []*itemSet
 	index
 	bytes  int64
 	writes uint64
-	room   room
 
-	// wrote is set once this node has written a version since it started.
-	wrote bool
-
-	// recordTurn is the channel that brings a long run of records.
-	recordTurn recordTurn
-
+	channels []*channel
 	// flow is what the space has had of the uplink.
 	flow uplink.Flow
 	// lateAt is when one of its small writes was last found late while it waited for the uplink.
 	lateAt time.Time
 	// overloaded is set while this host asks the writers to hold back.
 	overloaded bool
-
-	channels []*channel
-	routes   routes
-	steering steering
-	passed   passed
-	liveLoad
-	standing
-	pending pendingRecords
-	review  heldForReview
-	// arrival is how the last item in the store came.
-	arrival arrival
-	// doubted are the items that have come since the lease ran out.
-	doubted    []*entry
-	timelyCuts []timelyCut
-
-	outbox   outbox
-	parked   parking
-	expected []expectation
-	relays   map[*entry]*relay
-	relaysAt time.Time
-	rations  rations
-	reviewAt time.Time
-
 	// next is when tick must run, or zero.
 	next time.Time
+
+	// Authority and freshness.
+	standing   standing
+	newcomers  newcomers
+	pending    pendingRecords
+	review     heldForReview
+	recordTurn recordTurn
+
+	// Whom it talks to.
+	routes   routes
+	steering steering
+	relay    relayer
+
+	// Items on their way in.
+	loader   loader
+	room     room
+	rations  rations
+	parked   parking
+	expected expectations
+	arrivals arrivals
+	recounts recounts
+
+	// Items on their way to being safe.
+	outbox    outbox
+	inquiries inquiries
+	reporter  reporter
+}
+
+func newSpace(n *Node, id authority.SpaceID) *space {
+	s := &space{n: n, id: id, fresh: freshness.NewCopy(n.born, n.now, n.disk.wasLost())}
+	s.standing.space, s.newcomers.space, s.pending.space, s.review.space, s.recordTurn.space = s, s, s, s, s
+	s.routes.space, s.steering.space, s.relay.space = s, s, s
+	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.expected.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s
+	s.outbox.space, s.inquiries.space, s.reporter.space, s.blobs.space = s, s, s, s
+	return s
 }
 
 // space returns a space, which it makes if need be.
@@ -82,13 +92,12 @@ func (n *Node) space(id authority.SpaceID) *space {
 	if s != nil {
 		return s
 	}
-	s = &space{n: n, id: id}
-	s.fresh = freshness.NewCopy(n.born, n.now, n.lostDisk())
+	s = newSpace(n, id)
 	n.spaces[id], n.order = s, append(n.order, s)
 	for _, l := range slices.Clone(n.links) {
 		switch c := l.unattached[id]; {
 		case c == nil:
-		case c.introduced && !n.cfg.Community:
+		case c.admission.introduced && !n.cfg.Community:
 			l.detach() // Its records were ignored, and it sends them again only on a new connection.
 		default:
 			c.attach(s)
@@ -135,8 +144,8 @@ func (n *Node) Join(id authority.SpaceID, peers []identity.DeviceID) error {
 	s.routes.seeds = slices.Clone(peers[:min(len(peers), maxSeeds)])
 	s.routes.lingerUntil = n.now.Add(lingerAfterRemoval)
 	s.reroute()
-	_, err := n.append(joinMark(id, s.routes.seeds))
-	n.wantSync()
+	_, err := n.disk.append(joinMark(id, s.routes.seeds))
+	n.disk.wantSync()
 	return err
 }
 
@@ -162,8 +171,8 @@ func (s *space) due(t time.Time) bool {
 	return false
 }
 
-// stir follows a change that may let waiting messages out, or start a comparison.
-func (s *space) stir() {
+// wakeChannels follows a change that may let waiting messages out, or start a comparison.
+func (s *space) wakeChannels() {
 	for _, c := range s.channels {
 		c.wake()
 	}
@@ -173,32 +182,32 @@ func (s *space) stir() {
 func (s *space) tick() {
 	s.next = time.Time{}
 	if s.due(s.routes.at) {
-		s.route()
+		s.routes.choose()
 	}
-	s.tickRun()
+	s.recordTurn.tickRun()
 	for _, c := range s.channels {
-		c.tickAnnounce()
-		c.tickAnswer()
+		c.records.tickAnnounce()
+		c.compare.tickAnswer()
 	}
-	s.tickRoom()
-	s.tickStanding()
+	s.room.tick()
+	s.standing.tick()
 	if s.graph == nil {
 		return
 	}
 	for _, c := range s.channels {
-		c.tickHeld()
-		c.tickCompare()
-		c.tickHints()
+		c.admission.tick()
+		c.compare.tick()
+		c.hints.tick()
 	}
-	s.tickSteering()
-	s.tickDemands()
-	s.tickBackfill()
-	s.tickExpected()
-	s.tickParked()
-	s.tickOutbox()
-	s.tickPending()
-	s.tickRelays()
-	s.tickReview()
+	s.steering.tick()
+	s.blobs.tickDemands()
+	s.blobs.tickBackfill()
+	s.expected.tick()
+	s.parked.tick()
+	s.outbox.tick()
+	s.pending.tick()
+	s.inquiries.tick()
+	s.recounts.tick()
 	for _, sc := range s.scopes {
 		sc.tickKeys()
 		sc.tickHandOver()

@@ -12,14 +12,11 @@ import (
 
 // standing ties a space to package freshness, which decides how far its copy can be trusted.
 type standing struct {
-	fresh freshness.Copy
+	space *space
 	// stepAt is when to step it again, or zero.
 	stepAt time.Time
 	// recallAt is set when the lease has ended, until the writes that were under way have been stopped.
 	recallAt time.Time
-	// witnessed is set if it has been a witness in this incarnation of the store.
-	witnessed bool
-	newcomers newcomers
 	// told is what followed from the last step.
 	told outlook
 	// lostHeads were announced by a host whose connection then ended.
@@ -39,14 +36,8 @@ type lease struct{ s *space }
 
 func (l lease) Held() bool { return l.s.fresh.Serves(l.s.n.now) }
 
-// lostDisk reports whether the node has just started on an empty or restored store.
-func (n *Node) lostDisk() bool {
-	found := n.cfg.Store.Recovery()
-	return (found.Created || found.Restored || found.Lost > 0) && n.now.Sub(n.born) < freshness.Patience
-}
-
 // restep follows anything that may have changed the space's freshness.
-func (s *space) restep() { s.stepAt = s.wakeIn(0) }
+func (s *space) restep() { s.standing.stepAt = s.wakeIn(0) }
 
 func (c *channel) restep() {
 	if c.space != nil && c.matters() {
@@ -54,20 +45,21 @@ func (c *channel) restep() {
 	}
 }
 
-func (s *space) tickStanding() {
-	if s.due(s.lostUntil) {
-		s.updatePause()
+func (sg *standing) tick() {
+	s := sg.space
+	if s.due(sg.lostUntil) {
+		sg.updatePause()
 	}
-	if s.due(s.stepAt) {
-		s.step()
+	if s.due(sg.stepAt) {
+		sg.step()
 	}
-	if s.told.serves && len(s.doubted) > 0 { // Not in a step: that may come before the cut that it follows is dealt with.
-		s.clearDoubts()
-		s.vouchForTimelyCuts()
-		s.n.remember(meta(tagLeased, s.id, 0))
+	if sg.told.serves && len(s.arrivals.doubted) > 0 { // Not in a step: that may come before the cut that it follows is dealt with.
+		s.arrivals.clearDoubts()
+		s.arrivals.vouchForTimelyCuts()
+		s.n.disk.remember(meta(tagLeased, s.id, 0))
 	}
-	if s.due(s.recallAt) {
-		s.recallAt = time.Time{}
+	if s.due(sg.recallAt) {
+		sg.recallAt = time.Time{}
 		for _, l := range s.n.links { // A write outlives its channel.
 			l.port.Recall()
 		}
@@ -75,36 +67,38 @@ func (s *space) tickStanding() {
 }
 
 // step works out the space's freshness, and acts on what has changed.
-func (s *space) step() {
+func (sg *standing) step() {
+	s := sg.space
 	n, phase := s.n, s.fresh.Phase()
 	if s.fresh.Paused() {
-		s.updatePause()
+		sg.updatePause()
 	}
-	whole := s.situation(nil)
-	s.stepAt = s.fresh.Step(whole, s.parts(whole))
-	s.wakeAt(s.stepAt)
+	whole := sg.situation(nil)
+	sg.stepAt = s.fresh.Step(whole, sg.parts(whole))
+	s.wakeAt(sg.stepAt)
 	if !s.witnessed && s.fresh.Phase() != freshness.Unproven {
-		s.becomeWitness()
+		sg.becomeWitness()
 	}
-	s.forgetNewcomers()
-	was := s.told
-	s.told = outlook{s.fresh.Claims(n.now, true), s.fresh.Claims(n.now, false),
+	s.newcomers.forget()
+	was := sg.told
+	sg.told = outlook{s.fresh.Claims(n.now, true), s.fresh.Claims(n.now, false),
 		s.fresh.Overall(n.now).State, s.fresh.Serves(n.now), s.fresh.Paused()}
 	n.stepped.fire()
-	if was.serves && !s.told.serves {
-		s.recallAt = s.wakeIn(0) // Not from here, which may be in the middle of a write.
+	if was.serves && !sg.told.serves {
+		sg.recallAt = s.wakeIn(0) // Not from here, which may be in the middle of a write.
 	}
-	if was.state != s.told.state {
-		s.announceFreshness(whole)
+	if was.state != sg.told.state {
+		sg.announceFreshness(whole)
 	}
-	if was.state = s.told.state; was != s.told || phase != s.fresh.Phase() {
-		s.stir()
+	if was.state = sg.told.state; was != sg.told || phase != s.fresh.Phase() {
+		s.wakeChannels()
 	}
 }
 
-func (s *space) announceFreshness(whole freshness.Situation) {
+func (sg *standing) announceFreshness(whole freshness.Situation) {
+	s := sg.space
 	s.n.emit(Event{Kind: FreshnessChanged, Space: s.id})
-	if s.told.state == freshness.Current {
+	if sg.told.state == freshness.Current {
 		e := Event{Kind: BecameCurrent, Space: s.id}
 		if i := slices.IndexFunc(whole.Peers, func(p freshness.Peer) bool { return p.Progress == freshness.Matched }); i >= 0 {
 			e.Device = whole.Peers[i].ID
@@ -113,26 +107,28 @@ func (s *space) announceFreshness(whole freshness.Situation) {
 	}
 }
 
-func (s *space) becomeWitness() {
+func (sg *standing) becomeWitness() {
+	s := sg.space
 	n := s.n
 	s.witnessed = true
 	if len(n.disk.unwritten) == 0 { // The mark must not outlive the records that it speaks of.
-		n.remember(witnessMark(s.id, n.cfg.Store.Incarnation()))
-		n.wantSync()
+		n.disk.remember(witnessMark(s.id, n.cfg.Store.Incarnation()))
+		n.disk.wantSync()
 	}
 	if s.host {
 		s.compareAll(nil, 0)
 	}
-	s.recheck()
+	s.pending.recheck()
 	s.reroute()
 }
 
 // updatePause follows a change in what members have announced, or in what is held.
-func (s *space) updatePause() {
-	if s.lostHeads = s.absent(s.lostHeads); len(s.lostHeads) == 0 || s.n.reached(s.lostUntil) {
-		s.lostHeads, s.lostUntil = nil, time.Time{}
+func (sg *standing) updatePause() {
+	s := sg.space
+	if sg.lostHeads = s.absent(sg.lostHeads); len(sg.lostHeads) == 0 || s.n.reached(sg.lostUntil) {
+		sg.lostHeads, sg.lostUntil = nil, time.Time{}
 	}
-	byHost, byDevice := len(s.lostHeads) > 0, false
+	byHost, byDevice := len(sg.lostHeads) > 0, false
 	for _, c := range s.channels {
 		if len(c.records.missing) > 0 && c.membership == authority.Member {
 			byHost, byDevice = byHost || c.host, byDevice || !c.host
@@ -153,10 +149,11 @@ func (s *space) absent(ids []authority.RecordID) []authority.RecordID {
 }
 
 // claims is what this node tells a host, or a device, about its copy.
-func (s *space) claims(toHost bool) protocol.Standing {
-	st := s.told.toDevices
+func (sg *standing) claims(toHost bool) protocol.Standing {
+	s := sg.space
+	st := sg.told.toDevices
 	if toHost {
-		st = s.told.toHosts
+		st = sg.told.toHosts
 	} else if s.host && s.steering.width.Narrow() && st&protocol.Ready != 0 {
 		st |= protocol.Narrow
 	}
@@ -171,19 +168,20 @@ func (s *space) claims(toHost bool) protocol.Standing {
 	return st
 }
 
-// catchUpSteps does what is due before a question is answered, since the next tick may be a moment away.
-func (s *space) catchUpSteps() {
+// stepIfDue does what is due before a question is answered, since the next tick may be a moment away.
+func (sg *standing) stepIfDue() {
+	s := sg.space
 	if s.n.reached(s.routes.at) {
-		s.route()
+		s.routes.choose()
 	}
-	if s.n.reached(s.stepAt) {
-		s.step()
+	if s.n.reached(sg.stepAt) {
+		sg.step()
 	}
 }
 
-func (s *space) overall() freshness.Report {
-	s.catchUpSteps()
-	return s.fresh.Overall(s.n.now)
+func (sg *standing) overall() freshness.Report {
+	sg.stepIfDue()
+	return sg.space.fresh.Overall(sg.space.n.now)
 }
 
 // Freshness reports how far an answer about a scope's documents can be trusted.
@@ -203,11 +201,11 @@ func (n *Node) freshness(space authority.SpaceID, scope authority.ScopeID) fresh
 	if s == nil {
 		return freshness.Report{State: freshness.Offline, Unproven: true}
 	}
-	s.catchUpSteps()
+	s.standing.stepIfDue()
 	if sc := s.byScope[scope]; sc != nil && sc.held {
-		return s.fresh.Report(s.situation(sc), sc.fresh, s.awaitsItems(sc))
+		return s.fresh.Report(s.standing.situation(sc), sc.fresh, s.standing.awaitsItems(sc))
 	}
-	return s.fresh.RecordReport(s.situation(nil))
+	return s.fresh.RecordReport(s.standing.situation(nil))
 }
 
 // AwaitFreshness waits until a scope's report, or with the zero scope the records', is good enough,
@@ -218,7 +216,7 @@ func (n *Node) AwaitFreshness(ctx context.Context, space authority.SpaceID, scop
 			return nil, nil
 		}
 		if s := n.spaces[space]; s != nil { // A report depends on more than a step does.
-			s.stepAt = earlier(s.stepAt, s.wakeIn(reportEvery))
+			s.standing.stepAt = earlier(s.standing.stepAt, s.wakeIn(reportEvery))
 		}
 		return &n.stepped, nil
 	})
@@ -229,5 +227,17 @@ func (n *Node) AwaitFreshness(ctx context.Context, space authority.SpaceID, scop
 func (n *Node) Opening() bool {
 	n.lock()
 	defer n.unlock()
-	return slices.ContainsFunc(n.order, func(s *space) bool { return !s.relaying && s.overall().Opening })
+	return slices.ContainsFunc(n.order, func(s *space) bool { return !s.relaying && s.standing.overall().Opening })
+}
+
+// withBlobs adds to what this node claims about a space. A host that was a light device has yet to fetch some of it.
+func (sg *standing) withBlobs(st protocol.Standing) protocol.Standing {
+	s := sg.space
+	switch {
+	case s.host && s.blobs.absent > 0:
+		return st&^(protocol.Current|protocol.Lagging) | protocol.Refilling
+	case !s.host && s.n.Budget.light:
+		return st | protocol.Light
+	}
+	return st
 }

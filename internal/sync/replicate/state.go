@@ -39,8 +39,16 @@ func (e *entry) state() State {
 	return Local
 }
 
+// Writes says how safe a node's writes are.
+type Writes struct {
+	node *Node
+	// awaited fires for an item when its state changes.
+	awaited map[*entry]*broadcast
+}
+
 // State returns how safe an item is known to be. Another device's counts as saved.
-func (n *Node) State(space authority.SpaceID, id item.ID) State {
+func (ws *Writes) State(space authority.SpaceID, id item.ID) State {
+	n := ws.node
 	n.lock()
 	defer n.unlock()
 	e, err := n.readable(space, id)
@@ -55,7 +63,8 @@ func (n *Node) State(space authority.SpaceID, id item.ID) State {
 
 // Await waits until an item has reached a state, and returns the state that it is
 // in. If the context ends first, the error wraps the context's.
-func (n *Node) Await(ctx context.Context, space authority.SpaceID, id item.ID, want State) (State, error) {
+func (ws *Writes) Await(ctx context.Context, space authority.SpaceID, id item.ID, want State) (State, error) {
+	n := ws.node
 	var e *entry
 	var state State
 	asked := false
@@ -73,8 +82,8 @@ func (n *Node) Await(ctx context.Context, space authority.SpaceID, id item.ID, w
 			return nil, nil
 		}
 		if state == Pending {
-			n.wantSyncTo(e.ref)
-			return n.awaiting(e), n.disk.err
+			n.disk.wantSyncTo(e.ref)
+			return ws.awaiting(e), n.disk.err
 		}
 		if state == Saved && !asked {
 			if asked = true; !e.own() {
@@ -82,37 +91,38 @@ func (n *Node) Await(ctx context.Context, space authority.SpaceID, id item.ID, w
 			}
 			s.outbox.retry.start(s, 0)
 		}
-		return n.awaiting(e), nil
+		return ws.awaiting(e), nil
 	})
-	if trouble := n.stopAwaiting(e); err != nil {
+	if trouble := ws.stopAwaiting(e); err != nil {
 		err = errors.Join(err, trouble)
 	}
 	return state, err
 }
 
 // awaiting returns what fires when an item's state changes.
-func (n *Node) awaiting(e *entry) *broadcast {
-	if n.awaited[e] == nil {
-		n.awaited[e] = &broadcast{}
+func (ws *Writes) awaiting(e *entry) *broadcast {
+	if ws.awaited[e] == nil {
+		ws.awaited[e] = &broadcast{}
 	}
-	return n.awaited[e]
+	return ws.awaited[e]
 }
 
 // stopAwaiting ends a wait for an item, which may be nil, and returns what may have held it up.
-func (n *Node) stopAwaiting(e *entry) error {
+func (ws *Writes) stopAwaiting(e *entry) error {
 	if e == nil {
 		return nil
 	}
-	n.lock()
-	defer n.unlock()
-	n.awaited[e].fire() // Anyone else who waits for it makes a new one.
-	delete(n.awaited, e)
-	return e.scope.s.trouble()
+	ws.node.lock()
+	defer ws.node.unlock()
+	ws.awaited[e].fire() // Anyone else who waits for it makes a new one.
+	delete(ws.awaited, e)
+	return e.scope.s.reporter.trouble()
 }
 
 // Unsaved lists this device's versions in a scope that no other peer is known to have.
 // During a ScopeLost event it also lists those that were handed over since the loss.
-func (n *Node) Unsaved(space authority.SpaceID, scope authority.ScopeID) []item.ID {
+func (ws *Writes) Unsaved(space authority.SpaceID, scope authority.ScopeID) []item.ID {
+	n := ws.node
 	n.lock()
 	defer n.unlock()
 	if s := n.spaces[space]; s != nil {

@@ -88,7 +88,7 @@ func (n *Node) Status() []SpaceStatus {
 	defer n.unlock()
 	list := make([]SpaceStatus, len(n.order))
 	for i, s := range n.order {
-		list[i] = s.status()
+		list[i] = s.reporter.status()
 	}
 	return list
 }
@@ -98,17 +98,21 @@ func (n *Node) SpaceStatus(id authority.SpaceID) (SpaceStatus, bool) {
 	n.lock()
 	defer n.unlock()
 	if s := n.spaces[id]; s != nil {
-		return s.status(), true
+		return s.reporter.status(), true
 	}
 	return SpaceStatus{}, false
 }
 
-func (s *space) status() SpaceStatus {
-	report := s.overall()
-	st := SpaceStatus{Space: s.id, Membership: s.membership, State: s.syncState(report.State), Freshness: report,
-		Serving: s.fresh.Serves(s.n.now), Pending: s.ownPending(), ToReview: len(s.review.list),
-		Peers: s.peers(), Incomplete: s.incomplete(), Bytes: s.bytes, Writes: s.writes, Problem: s.trouble()}
-	st.Listed, st.Absent, st.ToCome = st.State == Synced, s.blobs.absent, s.blobsToCome()
+// reporter describes a space for its status.
+type reporter struct{ space *space }
+
+func (rp *reporter) status() SpaceStatus {
+	s := rp.space
+	report := s.standing.overall()
+	st := SpaceStatus{Space: s.id, Membership: s.membership, State: rp.syncState(report.State), Freshness: report,
+		Serving: s.fresh.Serves(s.n.now), Pending: s.pending.own(), ToReview: len(s.review.list),
+		Peers: rp.peers(), Incomplete: rp.incomplete(), Bytes: s.bytes, Writes: s.writes, Problem: rp.trouble()}
+	st.Listed, st.Absent, st.ToCome = st.State == Synced, s.blobs.absent, s.blobs.toCome()
 	if st.Listed && st.ToCome > 0 {
 		if st.State = Comparing; s.room.short() {
 			st.State = Behind
@@ -139,7 +143,8 @@ func (s *space) status() SpaceStatus {
 	return st
 }
 
-func (s *space) syncState(state freshness.State) SyncState {
+func (rp *reporter) syncState(state freshness.State) SyncState {
+	s := rp.space
 	connected := slices.ContainsFunc(s.channels, func(c *channel) bool {
 		return c.records.heard && c.link.well() && (c.opener || c.membership == authority.Member)
 	})
@@ -158,7 +163,8 @@ func (s *space) syncState(state freshness.State) SyncState {
 	return Behind
 }
 
-func (s *space) peers() []PeerStatus {
+func (rp *reporter) peers() []PeerStatus {
+	s := rp.space
 	var list []PeerStatus
 	at := map[identity.DeviceID]int{}
 	add := func(p PeerStatus) {
@@ -179,14 +185,15 @@ func (s *space) peers() []PeerStatus {
 		if c.membership == authority.Member && c.records.heard && c.link.well() {
 			add(PeerStatus{Device: c.link.peer, Host: c.host, Connected: true, Ready: c.theirs&protocol.Ready != 0,
 				InSync: c.inSync(), Declined: c.theirs&protocol.Declined != 0, NoRoom: c.theirs&protocol.NoRoom != 0,
-				Overloaded: c.pushedBack() && c.mode == protocol.Full,
-				Standby:    c.mode != protocol.Full, LastSync: c.lastSync})
+				Overloaded: c.pushBack.asked() && c.mode == protocol.Full,
+				Standby:    c.mode != protocol.Full, LastSync: c.compare.lastSync})
 		}
 	}
 	return list
 }
 
-func (s *space) incomplete() []item.ResourceID {
+func (rp *reporter) incomplete() []item.ResourceID {
+	s := rp.space
 	var list []item.ResourceID
 	for _, sc := range s.scopes {
 		for _, d := range sc.documents {
@@ -215,7 +222,8 @@ func (s *space) incomplete() []item.ResourceID {
 var errDeclined = errors.New("a host's operator does not host this space: choose another host")
 
 // trouble returns what is keeping the space's writes from being stored, if anything is known to.
-func (s *space) trouble() error {
+func (rp *reporter) trouble() error {
+	s := rp.space
 	says := func(bit protocol.Standing) bool {
 		return slices.ContainsFunc(s.channels, func(c *channel) bool { return c.host && c.theirs&bit != 0 })
 	}
@@ -230,7 +238,7 @@ func (s *space) trouble() error {
 		return fmt.Errorf("%w on a host", ErrNoRoom)
 	case says(protocol.Declined):
 		return errDeclined
-	case s.routes.primary != nil && s.routes.primary.pushedBack():
+	case s.routes.primary != nil && s.routes.primary.pushBack.asked():
 		return errOverloaded
 	}
 	return nil

@@ -9,6 +9,19 @@ import (
 // space, or keep much in memory. So its channel does the same for a space that
 // is here as for one that is not, until its records show that it is no stranger.
 
+// admission is how far a channel that the other end opened has been let in.
+type admission struct {
+	channel *channel
+	// strange is set for as long as the other end is a stranger.
+	strange bool
+	// held are its records, until it has been introduced.
+	held       []*authority.Record
+	introduced bool
+	// offer is the space that it wants this node to host, and declined is set once the operator's policy has refused that.
+	offer    *offer
+	declined bool
+}
+
 // strangeLoad is the channels that strangers have opened, and the bytes of records held back on them.
 type strangeLoad struct{ channels, bytes int }
 
@@ -20,14 +33,14 @@ func (l *Link) countStrange(change strangeLoad) {
 }
 
 // setStrange counts the channel among the strangers', or stops doing so.
-func (c *channel) setStrange(strange bool) {
+func (a *admission) setStrange(strange bool) {
 	change := 1
 	if !strange {
 		change = -1
 	}
-	if c.strange != strange {
-		c.strange = strange
-		c.link.countStrange(strangeLoad{channels: change})
+	if a.strange != strange {
+		a.strange = strange
+		a.channel.link.countStrange(strangeLoad{channels: change})
 	}
 }
 
@@ -40,30 +53,31 @@ func (l *Link) mayOpen() bool {
 // introduce holds a stranger's records back until one of them is the genesis, or
 // is signed for a person whom the space knows. Anyone who has the space's ID can
 // make the other sorts without end. It returns the records that may now be applied.
-func (c *channel) introduce(records []*authority.Record) ([]*authority.Record, error) {
-	if !c.strange || c.introduced {
-		return append(c.takeHeld(), records...), nil
+func (a *admission) introduce(records []*authority.Record) ([]*authority.Record, error) {
+	if !a.strange || a.introduced {
+		return append(a.takeHeld(), records...), nil
 	}
-	l, size := c.link, sizeOfRecords(records)
-	c.held = append(c.held, records...)
+	l, size := a.channel.link, sizeOfRecords(records)
+	a.held = append(a.held, records...)
 	l.countStrange(strangeLoad{bytes: size})
-	if c.introduced = c.showsTies(c.held); c.introduced {
-		return c.takeHeld(), nil
+	if a.introduced = a.showsTies(a.held); a.introduced {
+		return a.takeHeld(), nil
 	}
-	if sizeOfRecords(c.held) > maxHeldBack {
+	if sizeOfRecords(a.held) > maxHeldBack {
 		return nil, errOverBudget
 	}
 	return nil, l.shed(func() bool { return l.n.strange.bytes > maxAllHeldBack }, func(other *Link) int { return other.strange.bytes })
 }
 
-func (c *channel) takeHeld() []*authority.Record {
-	held := c.held
-	c.held = nil
-	c.link.countStrange(strangeLoad{bytes: -sizeOfRecords(held)})
+func (a *admission) takeHeld() []*authority.Record {
+	held := a.held
+	a.held = nil
+	a.channel.link.countStrange(strangeLoad{bytes: -sizeOfRecords(held)})
 	return held
 }
 
-func (c *channel) showsTies(records []*authority.Record) bool {
+func (a *admission) showsTies(records []*authority.Record) bool {
+	c := a.channel
 	var g *authority.Graph
 	if c.space != nil {
 		g = c.space.graph
@@ -86,10 +100,10 @@ func (c *channel) showsTies(records []*authority.Record) bool {
 	return false
 }
 
-// tickHeld applies what was held back from a device that has turned out to be known.
-func (c *channel) tickHeld() {
-	if len(c.held) > 0 && !c.strange && c.onRecords(nil) != nil {
-		c.link.port.Close()
+// tick applies what was held back from a device that has turned out to be known.
+func (a *admission) tick() {
+	if len(a.held) > 0 && !a.strange && a.channel.records.onRecords(nil) != nil {
+		a.channel.link.port.Close()
 	}
 }
 

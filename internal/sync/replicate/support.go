@@ -101,7 +101,7 @@ func (d *document) support(version, by *entry) bool {
 		todo = todo[:len(todo)-1]
 		d.setAside--
 		if !e.signer.live {
-			e.scope.s.noteArrival(e, by.arrival&withoutLease)
+			e.scope.s.arrivals.note(e, by.arrival&withoutLease)
 		}
 		for _, parent := range e.links {
 			if !parent.supported {
@@ -123,8 +123,8 @@ func byCurrency(a, b *entry) int {
 	return cmp.Or(cmp.Compare(b.depth, a.depth), codec.CompareIDs(a.id, b.id))
 }
 
-// lend applies an item's support, and returns the documents that a vouch changed.
-func (e *entry) lend() (changed []*document) {
+// giveSupport applies an item's support, and returns the documents that a vouch changed.
+func (e *entry) giveSupport() (changed []*document) {
 	if !e.speaks() {
 		return nil
 	}
@@ -155,15 +155,15 @@ func (sc *scope) recount() [][]*entry {
 		}
 	}
 	for _, e := range sc.entries {
-		e.lend()
+		e.giveSupport()
 	}
-	sc.unreviewed = false
+	sc.staleSupport = false
 	return former
 }
 
-// review recounts, and tells the observer of the documents that changed. It first vouches
+// recountAndTell recounts, and tells the observer of the documents that changed. It first vouches
 // for the heads that have lost their support, or for as much of their history as is trusted.
-func (sc *scope) review(trusted func(*entry) bool) {
+func (sc *scope) recountAndTell(trusted func(*entry) bool) {
 	former := sc.recount()
 	if trusted != nil {
 		sc.vouch(latestOf(slices.Concat(former...), func(e *entry) bool { return e.supported }, trusted))
@@ -238,10 +238,10 @@ func (sc *scope) afterCut(revoker bool) {
 	switch {
 	case !sc.held || sc.vouchLevel() == authority.None:
 	case revoker:
-		sc.review(func(*entry) bool { return true })
+		sc.recountAndTell(func(*entry) bool { return true })
 		return
 	case sc.s.host:
-		sc.review(func(e *entry) bool { return e.arrival&withoutLease == 0 })
+		sc.recountAndTell(func(e *entry) bool { return e.arrival&withoutLease == 0 })
 		return
 	default:
 		var heads []*entry
@@ -251,22 +251,30 @@ func (sc *scope) afterCut(revoker bool) {
 		others := func(e *entry) bool { return e.arrival&direct == 0 || !slices.Contains(retired, e.signer) }
 		sc.vouch(latestOf(heads, others, func(e *entry) bool { return e.arrival&withoutLease == 0 }))
 	}
-	sc.unreviewed = true
-	sc.s.reviewAt = sc.s.wakeIn(reviewAfter)
+	sc.staleSupport = true
+	sc.s.recounts.at = sc.s.wakeIn(recountAfter)
 }
 
-func (s *space) tickReview() {
-	if !s.due(s.reviewAt) {
+// recounts works out a space's support again after a cut, once the vouches that go with it can have arrived.
+type recounts struct {
+	space *space
+	// at is when, or zero.
+	at time.Time
+}
+
+func (rc *recounts) tick() {
+	s := rc.space
+	if !s.due(rc.at) {
 		return
 	}
 	if !slices.ContainsFunc(s.channels, (*channel).inSync) {
-		s.reviewAt = s.wakeIn(reviewAfter)
+		rc.at = s.wakeIn(recountAfter)
 		return
 	}
-	s.reviewAt = time.Time{}
+	rc.at = time.Time{}
 	for _, sc := range s.scopes {
-		if sc.unreviewed && sc.held {
-			sc.review(nil)
+		if sc.staleSupport && sc.held {
+			sc.recountAndTell(nil)
 		}
 	}
 }

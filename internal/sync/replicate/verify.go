@@ -53,14 +53,14 @@ func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
 
 // verify rehashes one item, and counts its blobs that are here.
 func (n *Node) verify(at location) (blobs int, _ error) {
-	it, payload, err := n.read(at)
+	it, payload, err := n.Reader.read(at)
 	switch {
 	case err != nil:
 		return 0, err
 	case at.bare && it.Verify() == nil:
 		return 0, nil
 	case at.bare, it.CheckPayload(payload) != nil:
-		return 0, n.unreadable(at, store.ErrCorrupt)
+		return 0, n.Reader.unreadable(at, store.ErrCorrupt)
 	}
 	return len(it.Blobs), nil
 }

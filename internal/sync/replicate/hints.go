@@ -1,0 +1,87 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// hinter tells the other end of a channel about new items that should reach it another way.
+type hinter struct {
+	channel *channel
+	list    []*entry
+	// at is when to send them.
+	at time.Time
+	// urgent is set if one of them came from a device, whose primary may be dead.
+	urgent bool
+	// busyScopes have had bulk traffic since the last hints.
+	busyScopes []*scope
+}
+
+// due counts a reader's first hints whose items have reached its carrier. Told of the rest,
+// it would blame the carrier, and ask for one more copy from a host that is already behind.
+func (h *hinter) due() int {
+	c := h.channel
+	carrier := c.feed.carrier()
+	if carrier == nil {
+		return len(h.list)
+	}
+	due := slices.IndexFunc(h.list, carrier.queue.carries)
+	if due < 0 {
+		return len(h.list)
+	}
+	carrier.link.liveness.suspect() // It may be out of reach, and then the hints are all that the reader will get.
+	if carrier.lag.reasons&lagQueued != 0 {
+		c.feed.steered.laggedAt = c.link.n.now
+		c.lag.set(lagCarried, true)
+	}
+	return due
+}
+
+// add tells of an item shortly. Bulk may rightly be a long time coming, so of
+// that it tells only that something is happening.
+func (h *hinter) add(e *entry, flags protocol.ItemFlags, urgent bool) {
+	switch {
+	case e.kind == item.Envelope:
+		return
+	case flags&protocol.Bulk != 0:
+		h.busyScopes = append(remove(h.busyScopes, e.scope), e.scope)
+	default:
+		h.list = append(h.list[max(0, len(h.list)+1-protocol.MaxIDs):], e) // The newest lead to the rest.
+	}
+	h.urgent = h.urgent || urgent
+	if h.at.IsZero() {
+		h.at = h.channel.link.n.now.Add(hintDelay).Truncate(flushGrid / 2)
+		h.channel.space.wakeAt(h.at)
+	}
+}
+
+func (h *hinter) tick() {
+	c := h.channel
+	if !c.space.due(h.at) {
+		return
+	}
+	if len(c.queue.lanes[storedLane]) >= maxQueuedLive {
+		h.at = c.space.wakeIn(hintDelay)
+		return
+	}
+	var hints batches[*scope, item.ID]
+	due := h.due()
+	for _, e := range h.list[:due] {
+		hints.add(e.scope, e.id)
+	}
+	wait := relayedHintDelay
+	if h.urgent {
+		wait = 0
+	}
+	for _, sc := range h.busyScopes {
+		c.sendWithin(wait, storedLane, &protocol.Hint{Scope: sc.id})
+	}
+	h.list, h.busyScopes, h.at, h.urgent = append([]*entry(nil), h.list[due:]...), nil, time.Time{}, false
+	if len(h.list) > 0 {
+		h.at = c.space.wakeIn(hintDelay)
+	}
+	hints.each(func(sc *scope, ids []item.ID) { c.sendWithin(wait, storedLane, &protocol.Hint{Scope: sc.id, IDs: ids}) })
+}

@@ -1,0 +1,170 @@
+package replicate
+
+import (
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// intake takes the items that come on a channel. It screens each before the signature is checked, and again afterwards.
+type intake struct{ channel *channel }
+
+// accepts reports whether this node takes items and questions about a scope from the other end.
+func (in *intake) accepts(sc *scope) bool {
+	c := in.channel
+	s := c.space
+	if sc == nil || !sc.held || c.membership == authority.Stranger {
+		return false
+	}
+	return c.shares(sc.main) || s.graph.EverHeld(c.link.peer, sc.id)
+}
+
+// screen deals with an item that needs no checking, and reports whether this is not one.
+func (in *intake) screen(m *protocol.Item) bool {
+	c := in.channel
+	s, it := c.space, m.Item
+	if s != nil && s.relaying {
+		return c.feed.isNewsToRelay(m)
+	}
+	if s == nil || s.graph == nil || it.Space != s.id || !in.accepts(s.byScope[it.Scope]) ||
+		(it.Kind == item.Envelope && it.To != s.n.self && !s.host) {
+		c.link.n.stats.Refused++
+		return false
+	}
+	if c.compare.progressed(m.Flags); c.remnants.wants(m) {
+		return true
+	} else if c.remnants.refusesErased(m) {
+		return false
+	}
+	e := s.items[it.ID]
+	if m.Flags&protocol.Bare != 0 {
+		return in.screenBare(m, e)
+	}
+	if e == nil || e.damaged || e.bare() {
+		return true
+	}
+	if m.Flags&protocol.WantReceipt != 0 {
+		c.receipts.acknowledge(e)
+	}
+	return false
+}
+
+// onItem takes a verified item, and then any that were waiting for it.
+func (in *intake) onItem(m *protocol.Item) error {
+	s := in.channel.space
+	if err := in.take(m); err != nil || s == nil {
+		return err
+	}
+	s.parked.retry()
+	return nil
+}
+
+func (in *intake) take(m *protocol.Item) error {
+	c := in.channel
+	if !in.screen(m) { // Things may have changed while it was being verified.
+		return nil
+	}
+	s, it := c.space, m.Item
+	if s.relaying {
+		return s.relay.passOn(m)
+	}
+	sc := s.byScope[it.Scope]
+	if in.awaitsBlobs(it.ID) {
+		return in.onBlobs(m)
+	}
+	if len(s.absent(slices.Clone(it.Heads))) > 0 {
+		c.compare.book(sc.main, retryEvery) // The sender no longer shows this node all of its records.
+		return nil
+	}
+	if !s.entitled(it) {
+		return errNotEntitled
+	}
+	if c.remnants.wants(m) {
+		return c.remnants.salvage(m)
+	}
+	missing, err := s.lacking(it)
+	if err != nil {
+		return err
+	}
+	if len(missing) > 0 {
+		c.space.parked.add(c, m, missing)
+		return nil
+	}
+	// A former host may hold the only copy of everything, so only the quotas bound it.
+	if !c.shares(sc.main) && !c.feed.fromCarrier() && !slices.Contains(s.graph.FormerHosts(), c.link.peer) && !c.space.rations.mayHandOver(c, sizeOf(m)) {
+		return errOverBudget
+	}
+	e, err := s.keep(m, c)
+	if err != nil {
+		s.n.stats.Refused++
+		return nil //nolint:nilerr // The standing says NoRoom, and the connection is still good.
+	}
+	e.set().turn.extend(c, sizeOf(m))
+	if m.Flags&protocol.Live == 0 {
+		s.fresh.Receive(s.n.now)
+	}
+	s.n.stats.ItemsReceived++
+	if m.Flags&protocol.Bare != 0 {
+		c.space.blobs.expect(c, e, m.Flags)
+	} else {
+		s.n.stats.BlobsReceived += uint64(len(it.Blobs))
+	}
+	if m.Flags&protocol.WantReceipt != 0 {
+		c.receipts.acknowledge(e)
+	}
+	return nil
+}
+
+// screenBare is screen for an item that comes without its blobs. Its entry may be nil.
+func (in *intake) screenBare(m *protocol.Item, e *entry) bool {
+	c := in.channel
+	m.Flags = m.Flags&protocol.Follows | protocol.Bare | protocol.Bulk | protocol.Repair
+	switch {
+	case !c.host || c.space.host, e != nil && e.damaged && !e.bare():
+		c.want([]item.ID{m.Item.ID})
+		return false
+	case e != nil && !e.damaged:
+		c.space.blobs.expect(c, e, m.Flags)
+		return false
+	}
+	return true
+}
+
+// awaitsBlobs reports whether an item is here, and lacks only its blobs.
+func (in *intake) awaitsBlobs(id item.ID) bool {
+	e := in.channel.space.items[id]
+	return e != nil && e.bare() && !e.damaged
+}
+
+// onBlobs takes the blobs of an item that is here. The ID covers their hashes, so the signature plays no part.
+func (in *intake) onBlobs(m *protocol.Item) error {
+	c := in.channel
+	if !in.screen(m) || !in.awaitsBlobs(m.Item.ID) {
+		return nil
+	}
+	s := c.space
+	e := s.items[m.Item.ID]
+	if s.blobs.borrow(e, m, c) != nil {
+		s.room.refuse(len(m.Payload))
+		return nil //nolint:nilerr // The standing says NoRoom, and the connection is still good.
+	}
+	s.n.stats.BlobsReceived += uint64(len(m.Item.Blobs))
+	if m.Flags&protocol.WantReceipt != 0 {
+		c.receipts.acknowledge(e)
+	}
+	for _, other := range s.channels {
+		if other != c { // It may have compared while this node had nothing to send.
+			other.compare.book(e.set(), retryEvery)
+		}
+	}
+	return nil
+}
+
+// askWhole follows a bare item with a bad signature. A host's checksum covers the
+// blobs too, so it finds such damage on its disk only when it reads the whole.
+func (in *intake) askWhole(id item.ID) error {
+	in.channel.want([]item.ID{id})
+	return nil
+}

@@ -1,0 +1,59 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/sync/freshness"
+)
+
+// lagging notices when the other end of a channel is getting items late, so that it can be told.
+type lagging struct {
+	channel *channel
+	reasons lag
+	// unsentSince is when the oldest item came that was left to a comparison, until that is over.
+	unsentSince time.Time
+}
+
+// lag is why the other end may lack items that have been here for a while.
+type lag uint8
+
+const (
+	// lagQueued is items that have waited long for their turn.
+	lagQueued lag = 1 << iota
+	// lagWithheld is items that were not queued, and that the next comparison will find.
+	lagWithheld
+)
+
+func (g *lagging) set(why lag, on bool) {
+	was := g.reasons
+	if g.reasons &^= why; on {
+		g.reasons |= why
+	}
+	if g.reasons != was {
+		g.channel.wake()
+	}
+}
+
+func (g *lagging) withhold() { g.set(lagWithheld, true) }
+
+// leaveToComparison follows an item that the other end may well have.
+func (g *lagging) leaveToComparison(sh *itemSet) {
+	g.channel.compare.book(sh, compareSoon)
+	g.unsentSince = earlier(g.unsentSince, g.channel.link.n.now)
+}
+
+func (g *lagging) inspect() {
+	c := g.channel
+	now := c.link.n.now
+	pending := func(v comparison) bool { return !v.until.IsZero() || !v.due.IsZero() && v.due.Sub(now) <= compareSoon }
+	if !g.unsentSince.IsZero() && !slices.ContainsFunc(c.compare.sets, pending) && !c.backlog.owes() {
+		g.unsentSince = time.Time{}
+	}
+	late := !g.unsentSince.IsZero() && now.Sub(g.unsentSince) >= freshness.LagAfter
+	for _, queue := range c.queue.lanes[liveLane:] {
+		i := slices.IndexFunc(queue, func(o *outgoing) bool { return o.isItem() && !o.backfill })
+		late = late || i >= 0 && now.Sub(queue[i].queuedAt) >= freshness.LagAfter
+	}
+	g.set(lagQueued, late)
+}

@@ -1,0 +1,170 @@
+package replicate
+
+import (
+	"slices"
+
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/uplink"
+)
+
+// sendQueue is what a channel has ready to send, in one lane for each priority.
+type sendQueue struct {
+	channel *channel
+	lanes   [laneCount][]*outgoing
+	// laden is set while it has a front, and so waits for a turn.
+	laden bool
+	front front
+	flow  uplink.Flow
+}
+
+// resend pushes a recent write of this node's to one more peer.
+func (q *sendQueue) resend(e *entry) {
+	q.add(liveLane, &outgoing{entry: e, flags: protocol.Live | protocol.WantReceipt})
+}
+
+func (q *sendQueue) liveBytes() (bytes int) {
+	for _, queue := range q.lanes[liveLane:storedLane] {
+		for _, o := range queue {
+			bytes += o.size()
+		}
+	}
+	return bytes
+}
+
+// push queues an item that nobody asked for. A reader that falls too far behind
+// loses its queue, and finds what it missed by comparing.
+func (q *sendQueue) push(e *entry, m *protocol.Item) {
+	c := q.channel
+	lane, limit := storedLane, maxQueuedLive
+	if m.Flags&protocol.Bulk != 0 {
+		lane, limit = bulkLane, maxQueuedBulk
+	} else if m.Flags&protocol.Live != 0 {
+		lane = liveLane
+	}
+	if q.length(lane) >= limit {
+		q.dropPushes()
+		c.lag.withhold()
+		for _, sh := range c.space.sets[:len(c.compare.sets)] {
+			c.compare.restart(sh)
+		}
+		return
+	}
+	if goesByFeed(m) {
+		c.space.steering.countCopy(m)
+	}
+	o := &outgoing{entry: e, flags: m.Flags, pushed: true}
+	if c.link.writer.heldBytes+sizeOf(m) <= maxHeldBytes {
+		o.message, o.held = m, sizeOf(m)
+	}
+	q.add(lane, o)
+}
+
+// onWant queues items that were asked for by ID. The gate decides about each, so
+// one that is forbidden gets the same silence as one that does not exist.
+func (q *sendQueue) onWant(m *protocol.Want) {
+	c := q.channel
+	s := c.space
+	list := slices.DeleteFunc(s.entries(m.IDs), func(e *entry) bool { return !s.holds(c.link.peer, e.scope) })
+	size := 0
+	for _, e := range list {
+		size += int(e.size)
+	}
+	lane, flags, limit := storedLane, protocol.ItemFlags(0), maxQueuedLive
+	if size > item.MaxPayload {
+		lane, flags, limit = bulkLane, protocol.Bulk, maxQueuedBulk
+	}
+	if len(q.lanes[lane]) < limit {
+		if lane == storedLane {
+			list = c.backlog.expedite(list)
+		}
+		slices.SortFunc(list, bySeq)
+		q.addStored(lane, list, flags)
+	}
+}
+
+// addStored queues items from disk, but for those that are already under way.
+func (q *sendQueue) addStored(lane laneID, list []*entry, flags protocol.ItemFlags) {
+	if len(list) == 0 {
+		return
+	}
+	queued := q.channel.backlog.underWay(lane, list)
+	for _, e := range list {
+		if queued[e] {
+			continue
+		}
+		queued[e] = true
+		o := &outgoing{entry: e, flags: flags}
+		if e.kind == item.Version && (!e.saved || e.scope.handOver != nil) {
+			// It is news to everyone, and someone is waiting to hear that it is safe.
+			o.flags = flags&^protocol.Repair | protocol.WantReceipt
+		}
+		q.add(lane, o)
+	}
+}
+
+// add queues an item.
+func (q *sendQueue) add(lane laneID, o *outgoing) {
+	c := q.channel
+	n := c.link.n
+	if c.theirs&protocol.NoRoom != 0 && (o.entry == nil || !o.entry.kind.Essential()) {
+		c.lag.withhold()
+		return
+	}
+	if c.closed {
+		return
+	}
+	if o.pushed && c.backlog.listsOnly(o.entry, o.flags) {
+		c.lag.leaveToComparison(o.entry.set())
+		return
+	}
+	if lane == liveLane && (!o.small() || c.pushBack.mayBeHeld(o) || slices.ContainsFunc(q.lanes[largeLane], o.follows)) {
+		lane = largeLane
+	}
+	n.queuedItems++
+	o.queuedAt, o.serial, o.lane = n.now, n.queuedItems, lane
+	c.link.writer.heldBytes += o.held
+	q.lanes[lane] = append(q.lanes[lane], o)
+	c.wake()
+}
+
+// length counts what is queued in a lane.
+func (q *sendQueue) length(lane laneID) int {
+	if lane == liveLane {
+		return len(q.lanes[liveLane]) + len(q.lanes[largeLane])
+	}
+	return len(q.lanes[lane])
+}
+
+func (q *sendQueue) clear(lane laneID) {
+	c := q.channel
+	for _, o := range q.lanes[lane] {
+		c.link.writer.heldBytes -= o.held
+	}
+	q.lanes[lane] = nil
+	if lane != controlLane && c.link.writer.unfinished[lane-liveLane].channel == c {
+		c.link.writer.unfinished[lane-liveLane] = unfinished{}
+	}
+	q.setLaden(false)
+}
+
+// dropPushes forgets the queued items that nobody asked for.
+func (q *sendQueue) dropPushes() { q.drop(func(o *outgoing) bool { return o.pushed }) }
+
+// drop forgets some queued messages, and reports whether there were any.
+func (q *sendQueue) drop(unwanted func(*outgoing) bool) (some bool) {
+	c := q.channel
+	for lane := range q.lanes {
+		q.lanes[lane] = slices.DeleteFunc(q.lanes[lane], func(o *outgoing) bool {
+			if !unwanted(o) {
+				return false
+			}
+			some, c.link.writer.heldBytes = true, c.link.writer.heldBytes-o.held
+			return true
+		})
+	}
+	if some {
+		c.wake() // Its front may be gone.
+	}
+	return some
+}
