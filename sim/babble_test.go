@@ -62,8 +62,8 @@ func (b *babbler) held() *item.Item            { return oneOf(b, b.items...).Ite
 func (b *babbler) id() item.ID                 { return oneOf(b, b.held().ID, b.held().ID, item.ID{1}) }
 func (b *babbler) standing() protocol.Standing { return protocol.Standing(oneOf(b, 3, b.IntN(256))) }
 func (b *babbler) mode() protocol.Mode         { return protocol.Mode(oneOf(b, 0, 1, 2, 2)) }
-func (b *babbler) shelf() protocol.Shelf {
-	return protocol.Shelf{Scope: b.scope(), Envelopes: b.coin()}
+func (b *babbler) set() protocol.Set {
+	return protocol.Set{Scope: b.scope(), Envelopes: b.coin()}
 }
 
 func (b *babbler) head() authority.RecordID {
@@ -134,9 +134,9 @@ func (b *babbler) next() (protocol.Channel, protocol.Message) {
 	case 7:
 		return ch, &protocol.RawRecords{List: someOf(b, b.record)}
 	case 8, 9, 10:
-		return ch, &protocol.Compare{Shelf: b.shelf(), Data: b.probe()}
+		return ch, &protocol.Compare{Set: b.set(), Data: b.probe()}
 	case 11, 12:
-		return ch, &protocol.Compared{Shelf: b.shelf(), Ask: b.coin()}
+		return ch, &protocol.Compared{Set: b.set(), Ask: b.coin()}
 	case 13, 14:
 		return ch, &protocol.Hint{Scope: b.scope(), IDs: someOf(b, b.id)}
 	case 15:

@@ -98,7 +98,7 @@ func TestKnowingAnIDGrantsNothing(t *testing.T) {
 			}
 		}
 		for _, m := range []protocol.Message{&protocol.Want{IDs: []item.ID{doc.Version}}, &protocol.WantBlobs{IDs: []item.ID{doc.Version}},
-			&protocol.Compared{Shelf: protocol.Shelf{Scope: group}, Ask: true},
+			&protocol.Compared{Set: protocol.Set{Scope: group}, Ask: true},
 			&protocol.Hint{Scope: group, IDs: []item.ID{doc.Version}}} {
 			if got := p.answers(1, m); len(got) > 0 {
 				t.Errorf("%s got an answer to %T", as, m)

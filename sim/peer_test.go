@@ -367,18 +367,18 @@ func (p *peer) checkItem(to *peer, it *item.Item) {
 
 // checkScope covers what tells of a scope or a space without carrying its items or records.
 func (p *peer) checkScope(to *peer, m protocol.Message) {
-	var shelf protocol.Shelf
+	var set protocol.Set
 	switch m := m.(type) {
 	case *protocol.Compare:
-		shelf = m.Shelf
+		set = m.Set
 	case *protocol.Compared:
-		shelf = m.Shelf
+		set = m.Set
 	case *protocol.Hint:
-		shelf.Scope = m.Scope
+		set.Scope = m.Scope
 	case *protocol.Confirm:
-		shelf.Scope = m.Scope
+		set.Scope = m.Scope
 	case *protocol.WantKeys:
-		shelf.Scope = m.Scope
+		set.Scope = m.Scope
 	case *protocol.Heads:
 		for _, id := range slices.Concat(m.Heads, m.Landmarks) {
 			for _, g := range p.graphs {
@@ -392,8 +392,8 @@ func (p *peer) checkScope(to *peer, m protocol.Message) {
 		return
 	}
 	for _, g := range p.graphs {
-		if g.HasScope(shelf.Scope) && g.Membership(to.id) == authority.Member && g.DeviceLevel(to.id, shelf.Scope) >= authority.Hold &&
-			(!shelf.Envelopes || g.IsHost(to.id)) {
+		if g.HasScope(set.Scope) && g.Membership(to.id) == authority.Member && g.DeviceLevel(to.id, set.Scope) >= authority.Hold &&
+			(!set.Envelopes || g.IsHost(to.id)) {
 			return
 		}
 	}

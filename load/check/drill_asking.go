@@ -176,7 +176,7 @@ func (d *drill) overhear(ctx context.Context, to target, space authority.SpaceID
 	}
 	heard = append(heard, describe(first))
 	p.say(spaceChannel, &protocol.Heads{Standing: protocol.Ready, Ask: true})
-	p.say(spaceChannel, &protocol.Compared{Shelf: protocol.Shelf{Scope: space.Root()}, Ask: true})
+	p.say(spaceChannel, &protocol.Compared{Set: protocol.Set{Scope: space.Root()}, Ask: true})
 	p.say(spaceChannel, &protocol.Want{IDs: []item.ID{d.story.ID}})
 	p.say(0, &protocol.Fetch{Blob: identity.NewSeed()})
 	note := func(m protocol.Message) bool {

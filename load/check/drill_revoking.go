@@ -26,7 +26,7 @@ func (d *drill) revokeUnderBacklog(ctx context.Context) error {
 		return err
 	}
 	err = d.withPuppet(ctx, d.insider, d.hosts[0], protocol.Full, heads, func(p *puppet) error {
-		p.say(spaceChannel, &protocol.Compared{Shelf: protocol.Shelf{Scope: d.space.Root()}, Ask: true})
+		p.say(spaceChannel, &protocol.Compared{Set: protocol.Set{Scope: d.space.Root()}, Ask: true})
 		if _, err := d.put(ctx, d.owner, client.Doc{Scope: d.space.String(), Path: Marker + "-large"}, backlog, client.Replicated); err != nil {
 			return err
 		}

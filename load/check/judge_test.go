@@ -226,7 +226,7 @@ func TestEachBrokenHistoryFails(t *testing.T) {
 	}{
 		{PermittedSends, "an item to a stranger", func(s *stage) { s.host.send(s.newDummy(Life{}), s.epoch) }},
 		{PermittedSends, "a digest to a stranger", func(s *stage) {
-			s.host.say(newDevice().ID(), &protocol.Compare{Shelf: protocol.Shelf{Scope: s.epoch.Scope}})
+			s.host.say(newDevice().ID(), &protocol.Compare{Set: protocol.Set{Scope: s.epoch.Scope}})
 		}},
 		{NothingLost, "a version destroyed unasked", func(s *stage) {
 			it := s.version(s.writer)

@@ -132,9 +132,9 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 	case *protocol.Open:
 		sent(evSentSpace, keyOf(m.Space), nil)
 	case *protocol.Compare:
-		sent(evSentScope, keyOf(m.Shelf.Scope), nil)
+		sent(evSentScope, keyOf(m.Set.Scope), nil)
 	case *protocol.Compared:
-		sent(evSentScope, keyOf(m.Shelf.Scope), nil)
+		sent(evSentScope, keyOf(m.Set.Scope), nil)
 	case *protocol.Hint:
 		sent(evSentScope, keyOf(m.Scope), nil)
 	case *protocol.Confirm:

@@ -44,7 +44,7 @@ func TestARelayMayDoNothingElse(t *testing.T) {
 		{NoSideDoor, "it sends an epoch", func(s *stage, relay *dummy, _ *item.Item) { relay.send(s.writer, s.epoch) }},
 		{PermittedSends, "it is sent an epoch", func(s *stage, relay *dummy, _ *item.Item) { s.host.send(relay, s.epoch) }},
 		{PermittedSends, "it is sent a digest", func(s *stage, relay *dummy, it *item.Item) {
-			s.host.say(relay.ID(), &protocol.Compare{Shelf: protocol.Shelf{Scope: it.Scope}})
+			s.host.say(relay.ID(), &protocol.Compare{Set: protocol.Set{Scope: it.Scope}})
 		}},
 		{PermittedSends, "it sends to a stranger", func(s *stage, relay *dummy, it *item.Item) {
 			s.host.keep(it)

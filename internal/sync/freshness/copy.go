@@ -175,9 +175,9 @@ func (c *Copy) Claims(now time.Time, toHost bool) (st protocol.Standing) {
 		add(protocol.Saving, ready || c.settled)
 		add(protocol.Current, ready && c.state >= Current)
 		add(protocol.Lagging, ready && c.state == Trailing && !toHost)
-		add(protocol.Refilling, c.state.InProgress() || !ready && c.state == Current && now.Before(c.currentSince.Add(StartWait)))
+		add(protocol.CatchingUp, c.state.InProgress() || !ready && c.state == Current && now.Before(c.currentSince.Add(StartWait)))
 	} else {
-		add(protocol.Refilling, !toHost && c.phase <= Rebuilding)
+		add(protocol.CatchingUp, !toHost && c.phase <= Rebuilding)
 	}
 	add(protocol.Ready, ready)
 	add(protocol.Witness, c.phase != Unproven)

@@ -129,7 +129,7 @@ func (c *Copy) hasRecords(s Situation) bool {
 		return s.Others == 0 || s.any(Peer.testifies)
 	}
 	return s.anyHost(func(p Peer) bool {
-		return p.testifies() && (p.says(protocol.Current|protocol.Lagging) || p.says(protocol.Ready) && p.says(protocol.Refilling))
+		return p.testifies() && (p.says(protocol.Current|protocol.Lagging) || p.says(protocol.Ready) && p.says(protocol.CatchingUp))
 	})
 }
 
@@ -143,14 +143,14 @@ func (c *Copy) judgeContent(s Situation) State {
 		enough = func(test func(Peer) bool) bool {
 			// A host that is still being filled has nothing that a current one lacks.
 			empty := func(p Peer) bool {
-				return c.state == Current && p.testifies() && p.says(protocol.Refilling) && !p.says(protocol.Ready)
+				return c.state == Current && p.testifies() && p.says(protocol.CatchingUp) && !p.says(protocol.Ready)
 			}
 			hosts := s.those(func(p Peer) bool { return test(p) || empty(p) })
 			return c.phase == Running && s.Voters.Prevails(append(hosts, s.Self))
 		}
 	case s.Voters.Len() == 0:
 		enough = func(test func(Peer) bool) bool {
-			return s.Others == 0 || s.any(func(p Peer) bool { return test(p) && !p.says(protocol.Refilling) })
+			return s.Others == 0 || s.any(func(p Peer) bool { return test(p) && !p.says(protocol.CatchingUp) })
 		}
 	default:
 		enough = func(test func(Peer) bool) bool {
@@ -172,7 +172,7 @@ func (c *Copy) judgeContent(s Situation) State {
 func (c *Copy) unanswered(s Situation) State {
 	starting := c.phase != Running
 	soon := func(p Peer) bool {
-		return p.says(protocol.Refilling) && p.Progress > Calling || starting && p.Progress == Calling
+		return p.says(protocol.CatchingUp) && p.Progress > Calling || starting && p.Progress == Calling
 	}
 	switch {
 	case s.Seeking, (s.any(soon) || starting && s.Hosting) && !c.past(s, later(c.awake, c.news).Add(Patience)):

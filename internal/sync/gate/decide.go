@@ -117,9 +117,9 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 	case *protocol.Public:
 		return v.public(m)
 	case *protocol.Compare:
-		return v.shelf(to, m.Shelf)
+		return v.shelf(to, m.Set)
 	case *protocol.Compared:
-		return v.shelf(to, m.Shelf)
+		return v.shelf(to, m.Set)
 	case *protocol.Hint:
 		return v.Content(to, m.Scope)
 	case *protocol.Confirm:
@@ -216,7 +216,7 @@ func (v View) item(to identity.DeviceID, it *item.Item, live bool) Verdict {
 	return v.Content(to, it.Scope)
 }
 
-func (v View) shelf(to identity.DeviceID, s protocol.Shelf) Verdict {
+func (v View) shelf(to identity.DeviceID, s protocol.Set) Verdict {
 	if s.Envelopes && !IsHost(v.Graph, to) {
 		return Drop
 	}

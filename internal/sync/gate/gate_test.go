@@ -95,9 +95,9 @@ func (s *story) expect(m protocol.Message, allowed ...*identity.Device) {
 
 func TestContentOfAGroupGoesToItsMembersAndHosts(t *testing.T) {
 	s := newStory(t)
-	shelf := protocol.Shelf{Scope: s.desk}
-	for _, m := range []protocol.Message{s.item(nil), &protocol.Blob{Item: s.item(nil).Item}, &protocol.Compare{Shelf: shelf},
-		&protocol.Compared{Shelf: shelf}, &protocol.Hint{Scope: s.desk}, &protocol.Confirm{Scope: s.desk}, &protocol.WantKeys{Scope: s.desk}} {
+	shelf := protocol.Set{Scope: s.desk}
+	for _, m := range []protocol.Message{s.item(nil), &protocol.Blob{Item: s.item(nil).Item}, &protocol.Compare{Set: shelf},
+		&protocol.Compared{Set: shelf}, &protocol.Hint{Scope: s.desk}, &protocol.Confirm{Scope: s.desk}, &protocol.WantKeys{Scope: s.desk}} {
 		s.expect(m, s.host, s.reporter)
 	}
 	s.expect(s.item(func(b *item.Body) { b.Kind, b.Scope = item.Version, b.Space.Public() }), s.host, s.reporter, s.colleague)
@@ -111,7 +111,7 @@ func TestEnvelopesGoToTheirAddresseeAndHosts(t *testing.T) {
 	s.expect(to(s.reporter), s.host, s.reporter)
 	s.expect(to(s.owner), s.host)
 	s.expect(to(s.former), s.host)
-	s.expect(&protocol.Compare{Shelf: protocol.Shelf{Scope: s.desk, Envelopes: true}}, s.host)
+	s.expect(&protocol.Compare{Set: protocol.Set{Scope: s.desk, Envelopes: true}}, s.host)
 }
 
 func TestItemCitingUnknownHeadsOrAnotherSpaceGoesNowhere(t *testing.T) {

@@ -61,9 +61,9 @@ func (d *decoder) message(t tag) Message {
 	case tagItem:
 		return &Item{Flags: ItemFlags(d.Uint8()), Item: d.item(), Payload: d.Rest()}
 	case tagCompare:
-		return &Compare{Shelf: d.shelf(), Data: d.Rest()}
+		return &Compare{Set: d.set(), Data: d.Rest()}
 	case tagCompared:
-		return &Compared{Shelf: d.shelf(), Ask: d.Bool()}
+		return &Compared{Set: d.set(), Ask: d.Bool()}
 	case tagHint:
 		return &Hint{Scope: d.Key(), IDs: d.ids()}
 	case tagWant:
@@ -121,7 +121,7 @@ func (d *decoder) mode() Mode {
 	return m
 }
 
-func (d *decoder) shelf() Shelf { return Shelf{Scope: d.Key(), Envelopes: d.Bool()} }
+func (d *decoder) set() Set { return Set{Scope: d.Key(), Envelopes: d.Bool()} }
 
 func (d *decoder) ids() []item.ID {
 	ids := flat.Keys[item.ID](&d.Reader)

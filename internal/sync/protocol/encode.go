@@ -120,16 +120,16 @@ func (m *Item) encode(b []byte) ([]byte, [][]byte) {
 	return b, [][]byte{m.Item.Raw, m.Payload}
 }
 
-func appendShelf(b []byte, s Shelf) []byte {
+func appendSet(b []byte, s Set) []byte {
 	return flat.AppendBool(flat.AppendKey(b, s.Scope), s.Envelopes)
 }
 
 func (m *Compare) encode(b []byte) ([]byte, [][]byte) {
-	return appendShelf(b, m.Shelf), [][]byte{m.Data}
+	return appendSet(b, m.Set), [][]byte{m.Data}
 }
 
 func (m *Compared) encode(b []byte) ([]byte, [][]byte) {
-	return flat.AppendBool(appendShelf(b, m.Shelf), m.Ask), nil
+	return flat.AppendBool(appendSet(b, m.Set), m.Ask), nil
 }
 
 func (m *Hint) encode(b []byte) ([]byte, [][]byte) {

@@ -51,8 +51,8 @@ const (
 	Emptied
 	// Removed means that it is no longer a member, and hears no news of the space.
 	Removed
-	// Refilling means that it has been away, and is still fetching what it missed.
-	Refilling
+	// CatchingUp means that it has been away, and is still fetching what it missed.
+	CatchingUp
 	// Saving means that it is a host that takes writes, as it does without a lease too.
 	Saving
 	// Current means that it is a host in step with enough of the others to have what a majority has.
@@ -150,21 +150,21 @@ type Item struct {
 	Payload []byte
 }
 
-// Shelf names one reconciled set: a scope's envelopes, or all its other items.
-type Shelf struct {
+// Set names one reconciled set: a scope's envelopes, or all its other items.
+type Set struct {
 	Scope     authority.ScopeID
 	Envelopes bool
 }
 
 // Compare is one step of package digest's exchange.
 type Compare struct {
-	Shelf Shelf
-	Data  []byte
+	Set  Set
+	Data []byte
 }
 
 // Compared ends an exchange. It follows every item that the sender found missing.
 type Compared struct {
-	Shelf Shelf
+	Set Set
 	// Ask requests the receiver's items and its own Compared.
 	Ask bool
 }

@@ -19,7 +19,7 @@ func samples(tb testing.TB) []protocol.Message {
 	if err != nil {
 		tb.Fatal(err)
 	}
-	ids, shelf := []item.ID{{4}, {5}}, protocol.Shelf{Scope: stamp.Scope, Envelopes: true}
+	ids, shelf := []item.ID{{4}, {5}}, protocol.Set{Scope: stamp.Scope, Envelopes: true}
 	return []protocol.Message{
 		&protocol.Hello{Chain: []byte("chain")}, &protocol.Beat{}, &protocol.Ping{}, &protocol.Pong{},
 		&protocol.Open{Space: stamp.Space, Mode: protocol.Full, Standing: protocol.Witness, Summary: protocol.Summary{6}},
@@ -27,7 +27,7 @@ func samples(tb testing.TB) []protocol.Message {
 		&protocol.Heads{Standing: protocol.Ready, Ask: true, Heads: stamp.Heads, Landmarks: []authority.RecordID{{7}}},
 		&protocol.SetMode{Mode: protocol.Standby}, &protocol.Close{}, &protocol.RawRecords{List: [][]byte{{8}, {9, 10}}},
 		&protocol.Item{Flags: protocol.Live, Item: it, Payload: []byte("blobs")},
-		&protocol.Compare{Shelf: shelf, Data: []byte("probe")}, &protocol.Compared{Shelf: shelf, Ask: true},
+		&protocol.Compare{Set: shelf, Data: []byte("probe")}, &protocol.Compared{Set: shelf, Ask: true},
 		&protocol.Hint{Scope: stamp.Scope, IDs: ids}, &protocol.Want{IDs: ids},
 		&protocol.Confirm{Scope: stamp.Scope, Relay: true, IDs: ids}, &protocol.Receipt{Copies: protocol.Twice, IDs: ids},
 		&protocol.WantKeys{Scope: stamp.Scope, Device: it.Author, Again: true, Epochs: ids},

@@ -7,9 +7,6 @@ import (
 	"harborline/internal/identity"
 )
 
-// maxTimelyCuts bounds the cuts that a space remembers until its lease is back.
-const maxTimelyCuts = 1024
-
 // arrival is how an item came. It decides whether this node vouches for the item, should its
 // author be cut: an edit that was made after the hosts knew of the cut must never become current.
 type arrival uint8

@@ -21,7 +21,7 @@ type backlog struct {
 	owed  map[*entry]bool
 }
 
-// shortfall is what comparing one shelf has found the other end to lack.
+// shortfall is what comparing one set has found the other end to lack.
 type shortfall struct {
 	set   *itemSet
 	named map[*entry]bool
@@ -56,13 +56,13 @@ func (f *shortfall) add(s *space, found digest.Lacks) bool {
 
 // conclude ends this side of a comparison: it sends what the other end lacks, and a Compared behind it.
 // A comparison that ends while the last one's findings are being sent is merged with it.
-func (b *backlog) conclude(sh *itemSet, ask bool) {
+func (b *backlog) conclude(set *itemSet, ask bool) {
 	c := b.channel
-	v := &c.compare.sets[sh.slot]
+	v := &c.compare.sets[set.slot]
 	f := new(shortfall)
 	*f, v.lacks = v.lacks, shortfall{}
-	f.set, f.ask, f.since = sh, ask, c.link.n.now
-	if i := slices.IndexFunc(b.shortfalls, func(old *shortfall) bool { return old.set == sh }); i >= 0 {
+	f.set, f.ask, f.since = set, ask, c.link.n.now
+	if i := slices.IndexFunc(b.shortfalls, func(old *shortfall) bool { return old.set == set }); i >= 0 {
 		f.absorb(b.shortfalls[i])
 		b.shortfalls = slices.Delete(b.shortfalls, i, i+1)
 	}
@@ -193,7 +193,7 @@ func (b *backlog) queueItems(f *shortfall) {
 	}
 	if last {
 		b.shortfalls = remove(b.shortfalls, f)
-		c.send(bulkLane, &protocol.Compared{Shelf: f.set.Shelf, Ask: f.ask})
+		c.send(bulkLane, &protocol.Compared{Set: f.set.Set, Ask: f.ask})
 	}
 }
 

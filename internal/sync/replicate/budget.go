@@ -21,7 +21,7 @@ import (
 //  2. borrowed ones of other devices' writes at once;
 //  3. any others, on which a receipt or a saved write may rest, once two hosts or more say that they have them.
 
-// budget is a device's bound on the bytes that it holds.
+// Budget is a device's bound on the bytes that it holds.
 type Budget struct {
 	node *Node
 	// limit is zero if there is none.
@@ -195,7 +195,7 @@ func (b *Budget) evict(docs []*document, excess int64) {
 		if excess <= 0 {
 			break
 		}
-		if d.blobs.absent == d.blobs.size || slices.ContainsFunc(d.versions, func(e *entry) bool { return !e.saved }) { // Rule 1.
+		if d.blobs.absent == d.blobs.size || slices.ContainsFunc(d.versions, func(e *entry) bool { return !e.saved() }) { // Rule 1.
 			continue
 		}
 		s := d.scope.s
@@ -249,7 +249,7 @@ func (c *channel) confirmedElsewhere(e *entry, copies protocol.Copies) {
 
 func (e *entry) mayLeave() bool {
 	return !e.bare() && !e.erased && e.scope.held && e.doc.blobs.shunned && !e.doc.pinned() &&
-		!slices.ContainsFunc(e.doc.versions, func(v *entry) bool { return !v.saved })
+		!slices.ContainsFunc(e.doc.versions, func(v *entry) bool { return !v.saved() })
 }
 
 // strip replaces an item and its inline blobs with a bare copy. It returns the entry that is then to be erased.
@@ -317,7 +317,7 @@ func (b *Budget) Pin(space authority.SpaceID, resource item.ResourceID, pinned b
 	return nil
 }
 
-// Budget is how a device stands against its budget.
+// BudgetStatus is how a device stands against its budget.
 type BudgetStatus struct {
 	// Limit is zero if there is none. Whole is what holding everything would take.
 	Limit, Held, Whole int64

@@ -98,7 +98,7 @@ func (l *Link) onOpen(number protocol.Channel, m *protocol.Open) error {
 	}
 	// The same member on an older connection has restarted, or given up on it.
 	if i := slices.IndexFunc(s.channels, func(o *channel) bool {
-		return !o.opener && o.link.peer == l.peer && (o.link == l || !o.admission.strange)
+		return !o.opener && o.link.peer == l.peer && (o.link == l || !o.admission.strange())
 	}); i >= 0 {
 		old := s.channels[i].link
 		if old == l {
@@ -153,8 +153,8 @@ func (c *channel) detach() {
 	}
 	s.channels = remove(s.channels, c)
 	s.recordTurn.end(c)
-	for _, sh := range s.sets {
-		sh.turn.end(c)
+	for _, set := range s.sets {
+		set.turn.end(c)
 	}
 	if c.host && len(c.records.missing) > 0 {
 		s.standing.lostHeads, s.standing.lostUntil = c.records.missing, s.wakeIn(2*deadAfter)
@@ -177,21 +177,21 @@ func (c *channel) reassess() {
 	c.host = gate.IsHost(s.graph, c.link.peer)
 	c.records.reassess(s.graph.Membership(c.link.peer))
 	c.compare.sets = append(c.compare.sets, make([]comparison, len(s.sets)-len(c.compare.sets))...)
-	for _, sh := range s.sets {
-		shared := sh.scope.held && (!sh.Envelopes || (s.host && c.host)) && s.holds(c.link.peer, sh.scope)
-		if v := &c.compare.sets[sh.slot]; v.shared != shared {
+	for _, set := range s.sets {
+		shared := set.scope.held && (!set.Envelopes || (s.host && c.host)) && s.holds(c.link.peer, set.scope)
+		if v := &c.compare.sets[set.slot]; v.shared != shared {
 			*v = comparison{shared: shared}
 			if c.records.heard {
-				c.compare.restart(sh)
+				c.compare.restart(set)
 			}
 		}
 	}
 	c.wake()
 }
 
-// shares reports whether both ends hold a shelf.
-func (c *channel) shares(sh *itemSet) bool {
-	return sh.slot < len(c.compare.sets) && c.compare.sets[sh.slot].shared
+// shares reports whether both ends hold a set.
+func (c *channel) shares(set *itemSet) bool {
+	return set.slot < len(c.compare.sets) && c.compare.sets[set.slot].shared
 }
 
 // view is what the gate needs to know.
@@ -272,7 +272,7 @@ func (c *channel) onStanding(st protocol.Standing) {
 		if c.queue.drop(func(o *outgoing) bool { return o.entry != nil && !o.entry.kind.Essential() }) {
 			c.lag.withhold()
 		}
-	case !c.records.heard || c.admission.strange:
+	case !c.records.heard || c.admission.strange():
 	// What was compared with a host before it was current proves nothing to a node that is waiting for that.
 	case c.host && gained(protocol.Current|protocol.Lagging) && (!s.host || s.fresh.Phase() < freshness.Running),
 		was&^st&protocol.NoRoom != 0 && c.lag.reasons&lagWithheld != 0:
@@ -295,7 +295,7 @@ func (c *channel) onStanding(st protocol.Standing) {
 // setMode changes how much flows. Whatever was missed meanwhile is found by comparing.
 func (c *channel) setMode(mode protocol.Mode) {
 	was := c.mode
-	if c.mode = mode; was == mode || c.admission.strange {
+	if c.mode = mode; was == mode || c.admission.strange() {
 		return
 	}
 	c.wake()
@@ -304,8 +304,8 @@ func (c *channel) setMode(mode protocol.Mode) {
 		c.queue.dropPushes()
 	}
 	if mode == protocol.Full && !c.greeting {
-		for _, sh := range c.space.sets[:len(c.compare.sets)] {
-			c.compare.restart(sh)
+		for _, set := range c.space.sets[:len(c.compare.sets)] {
+			c.compare.restart(set)
 		}
 		c.lease.renewSoon()
 		c.space.askAgain()
@@ -315,16 +315,16 @@ func (c *channel) setMode(mode protocol.Mode) {
 	}
 }
 
-// summarise digests the heads and every shelf that both ends hold.
+// summarise digests the heads and every set that both ends hold.
 func (c *channel) summarise() protocol.Summary {
 	if c.membership != authority.Member || c.space.membership != authority.Member || !c.view().Summarises(c.link.peer) {
 		return protocol.Summary{}
 	}
 	var sums [][32]byte
-	for _, sh := range c.space.sets {
-		if c.shares(sh) {
-			sum := sh.digest.Sum()
-			sums = append(sums, sha256.Sum256(flat.AppendBool(slices.Concat(sh.Scope[:], sum[:]), sh.Envelopes)))
+	for _, set := range c.space.sets {
+		if c.shares(set) {
+			sum := set.digest.Sum()
+			sums = append(sums, sha256.Sum256(flat.AppendBool(slices.Concat(set.Scope[:], sum[:]), set.Envelopes)))
 		}
 	}
 	// Two peers with the same groups may have met them in different orders.
@@ -370,12 +370,12 @@ func (c *channel) agree() {
 	s := c.space
 	c.records.heard = true
 	c.records.known = []authority.RecordID{s.graph.At(c.records.next - 1).ID()}
-	for _, sh := range s.sets {
-		switch v := &c.compare.sets[sh.slot]; {
+	for _, set := range s.sets {
+		switch v := &c.compare.sets[set.slot]; {
 		case c.records.next < s.recordCount(): // What is shared may have changed since.
-			c.compare.restart(sh)
-		case !v.doubted:
-			v.settled = true
+			c.compare.restart(set)
+		case v.agreement == uncompared:
+			v.agreement = settled
 		}
 	}
 	c.records.afterHearing()

@@ -18,23 +18,32 @@ type comparisons struct {
 	// sets has one element for each of the space's sets of items.
 	sets     []comparison
 	lastSync time.Time
-	// undigested counts the ends of comparisons that the observer has yet to hear of.
-	undigested int
+	// unannounced counts the ends of comparisons that the observer has yet to hear of.
+	unannounced int
 	// answerBy is when to test the link, if an answer is owed and no more than received has come over it.
 	answerBy time.Time
 	received uint64
 }
 
-// shelfView is where one shelf stands on one channel.
+// agreement is how far two peers are known to hold the same of one set.
+type agreement uint8
+
+const (
+	// uncompared is how a set starts. Matching summaries settle it.
+	uncompared agreement = iota
+	// doubted may have missed something, which matching summaries do not rule out.
+	doubted
+	// settled has been compared, and nothing is known to have been missed since.
+	settled
+	// announced is settled, and the observer has heard of all that the comparison brought.
+	announced
+)
+
+// comparison is where one set stands on one channel.
 type comparison struct {
-	// shared is set if both ends may hold the shelf.
-	shared bool
-	// settled is set once it has been compared, and nothing is known to have been missed since.
-	settled bool
-	// digested is set once the observer has heard of all that the comparison brought.
-	digested bool
-	// doubted is set once something may have been missed, which a matching summary does not rule out.
-	doubted bool
+	// shared is set if both ends may hold the set.
+	shared    bool
+	agreement agreement
 	// named is set once the latest items have been named to a device that cannot compare.
 	named bool
 	// probed is set from this node's start of a comparison until the first answer.
@@ -47,28 +56,30 @@ type comparison struct {
 	lacks shortfall
 }
 
+func (v *comparison) settled() bool { return v.agreement >= settled }
+
 // restart follows anything that may have made the other end miss items.
 // Both ends usually notice, and the one that opened the channel goes first.
-func (cs *comparisons) restart(sh *itemSet) {
+func (cs *comparisons) restart(set *itemSet) {
 	c := cs.channel
-	v := &cs.sets[sh.slot]
-	v.settled, v.digested, v.doubted = false, false, true
+	v := &cs.sets[set.slot]
+	v.agreement = doubted
 	if v.shared && c.mode == protocol.Full && c.matters() {
 		c.space.fresh.Expect(c.link.n.now)
 		c.space.restep()
 	}
 	if c.opener {
-		cs.book(sh, 0)
+		cs.book(set, 0)
 	} else {
-		cs.book(sh, compareYield)
+		cs.book(set, compareYield)
 	}
 }
 
 // restartAll sets aside what has been compared so far, and what is being compared.
 func (cs *comparisons) restartAll() {
-	for _, sh := range cs.channel.space.sets[:len(cs.sets)] {
-		cs.restart(sh)
-		v := &cs.sets[sh.slot]
+	for _, set := range cs.channel.space.sets[:len(cs.sets)] {
+		cs.restart(set)
+		v := &cs.sets[set.slot]
 		v.outdated = !v.until.IsZero()
 	}
 }
@@ -82,27 +93,27 @@ func (cs *comparisons) retry() {
 	}
 }
 
-func (cs *comparisons) book(sh *itemSet, in time.Duration) {
-	if with := cs.channel.feed.supplier(); with.shares(sh) && with.mode == protocol.Full && !with.closed {
-		v := &with.compare.sets[sh.slot]
+func (cs *comparisons) book(set *itemSet, in time.Duration) {
+	if with := cs.channel.feed.supplier(); with.shares(set) && with.mode == protocol.Full && !with.closed {
+		v := &with.compare.sets[set.slot]
 		v.due = earlier(v.due, with.space.wakeIn(in))
 	}
 }
 
 // bookRoutine books a routine comparison. Pushes should have kept the two ends equal; this proves it.
-func (cs *comparisons) bookRoutine(sh *itemSet) {
+func (cs *comparisons) bookRoutine(set *itemSet) {
 	c := cs.channel
-	if c.opener && c.shares(sh) && cs.sets[sh.slot].due.IsZero() {
-		cs.book(sh, compareEvery+time.Duration(c.link.n.jitter.Int64N(int64(compareEvery))))
+	if c.opener && c.shares(set) && cs.sets[set.slot].due.IsZero() {
+		cs.book(set, compareEvery+time.Duration(c.link.n.jitter.Int64N(int64(compareEvery))))
 	}
 }
 
-// compareAll books a comparison with everyone, of one shelf or with nil of all.
+// compareAll books a comparison with everyone, of one set or with nil of all.
 func (s *space) compareAll(only *itemSet, in time.Duration) {
 	for _, c := range s.channels {
-		for _, sh := range s.sets {
-			if only == nil || sh == only {
-				c.compare.book(sh, in)
+		for _, set := range s.sets {
+			if only == nil || set == only {
+				c.compare.book(set, in)
 			}
 		}
 	}
@@ -110,9 +121,9 @@ func (s *space) compareAll(only *itemSet, in time.Duration) {
 
 func (s *space) compareHosts() {
 	for _, c := range s.channels {
-		for _, sh := range s.sets {
+		for _, set := range s.sets {
 			if c.host {
-				c.compare.book(sh, compareSoon)
+				c.compare.book(set, compareSoon)
 			}
 		}
 	}
@@ -140,7 +151,7 @@ func (c *channel) inSync() bool {
 // settled reports whether the two ends share something, and have compared all of it.
 func (cs *comparisons) settled() bool {
 	return slices.ContainsFunc(cs.sets, func(v comparison) bool { return v.shared }) &&
-		!slices.ContainsFunc(cs.sets, func(v comparison) bool { return v.shared && !v.settled })
+		!slices.ContainsFunc(cs.sets, func(v comparison) bool { return v.shared && !v.settled() })
 }
 
 // noteSync follows the end of a comparison. What it brought counts once the observer has heard of it.
@@ -154,13 +165,15 @@ func (cs *comparisons) noteSync() {
 	if c.theirs&protocol.NoRoom == 0 {
 		c.lag.set(lagWithheld, false)
 	}
-	cs.undigested++
+	cs.unannounced++
 	s.n.emit(Event{Kind: InSync, Space: s.id, Device: c.link.peer, handled: func() {
-		if cs.undigested--; cs.undigested > 0 || !cs.settled() {
+		if cs.unannounced--; cs.unannounced > 0 || !cs.settled() {
 			return
 		}
 		for i := range cs.sets {
-			cs.sets[i].digested = cs.sets[i].settled
+			if v := &cs.sets[i]; v.agreement == settled {
+				v.agreement = announced
+			}
 		}
 		if c.matters() {
 			s.standing.step()
@@ -177,28 +190,28 @@ func (cs *comparisons) tick() {
 	c := cs.channel
 	s := c.space
 	for i := range cs.sets {
-		v, sh := &cs.sets[i], s.sets[i]
+		v, set := &cs.sets[i], s.sets[i]
 		if s.due(v.until) {
 			v.until, v.lacks, v.probed = time.Time{}, shortfall{}, false
-			cs.book(sh, 0)
+			cs.book(set, 0)
 		}
 		switch {
 		case !v.until.IsZero() || !s.due(v.due):
 		case !v.shared || c.mode != protocol.Full:
 			v.due = time.Time{}
-		case !v.named && !v.settled && !c.host && !cs.answerable() && c.view().Content(c.link.peer, sh.Scope) == gate.Send:
+		case !v.named && !v.settled() && !c.host && !cs.answerable() && c.view().Content(c.link.peer, set.Scope) == gate.Send:
 			v.named = true
-			cs.nameLatest(sh.scope)
+			cs.nameLatest(set.scope)
 			s.wakeIn(retryEvery)
-		case c.view().Content(c.link.peer, sh.Scope) != gate.Send || !cs.answerable() || c.theirs&protocol.NoRoom != 0 && v.settled && c.lag.reasons&lagWithheld != 0,
-			v.settled && c.backlog.owes(), !cs.mayStart(sh):
+		case c.view().Content(c.link.peer, set.Scope) != gate.Send || !cs.answerable() || c.theirs&protocol.NoRoom != 0 && v.settled() && c.lag.reasons&lagWithheld != 0,
+			v.settled() && c.backlog.owes(), !cs.mayStart(set):
 			s.wakeIn(cs.pollDelay())
 		default:
 			v.due, v.until, v.probed = time.Time{}, s.wakeIn(compareTimeout), true
-			c.send(storedLane, &protocol.Compare{Shelf: sh.Shelf, Data: sh.digest.Probe()})
-			if !v.settled && !sh.Envelopes {
+			c.send(storedLane, &protocol.Compare{Set: set.Set, Data: set.digest.Probe()})
+			if !v.settled() && !set.Envelopes {
 				cs.awaitAnswer()
-				c.keys.offerOwnEnvelopes(sh.scope)
+				c.keys.offerOwnEnvelopes(set.scope)
 			}
 		}
 	}
@@ -232,37 +245,37 @@ func (cs *comparisons) pollDelay() time.Duration {
 	return retryEvery
 }
 
-func (cs *comparisons) sharedSet(name protocol.Shelf) *itemSet {
+func (cs *comparisons) sharedSet(name protocol.Set) *itemSet {
 	c := cs.channel
 	sc := c.space.byScope[name.Scope]
 	if !c.intake.accepts(sc) {
 		return nil
 	}
-	sh := sc.main
+	set := sc.main
 	if name.Envelopes {
-		sh = sc.sealed
+		set = sc.sealed
 	}
-	if !c.shares(sh) {
+	if !c.shares(set) {
 		return nil
 	}
-	return sh
+	return set
 }
 
 func (cs *comparisons) onCompare(m *protocol.Compare) error {
 	c := cs.channel
-	sh := cs.sharedSet(m.Shelf)
-	if sh == nil || !c.view().Summarises(c.link.peer) { // It starts again when it hears that this node is ready.
+	set := cs.sharedSet(m.Set)
+	if set == nil || !c.view().Summarises(c.link.peer) { // It starts again when it hears that this node is ready.
 		return nil
 	}
-	if digest.IsProbe(m.Data) && cs.passesOver(sh) {
-		cs.book(sh, 0) // The one under way may have been answered before the other end had news.
+	if digest.IsProbe(m.Data) && cs.passesOver(set) {
+		cs.book(set, 0) // The one under way may have been answered before the other end had news.
 		return nil
 	}
-	reply, lacks, err := sh.digest.BoundedStep(m.Data, maxSorted)
+	reply, lacks, err := set.digest.BoundedStep(m.Data, maxSorted)
 	if err != nil {
 		return err
 	}
-	s, v := c.space, &cs.sets[sh.slot]
+	s, v := c.space, &cs.sets[set.slot]
 	if digest.IsProbe(m.Data) {
 		v.due = time.Time{}
 	}
@@ -271,36 +284,36 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 		return errOverBudget
 	}
 	if reply == nil {
-		c.backlog.conclude(sh, true)
+		c.backlog.conclude(set, true)
 		return nil
 	}
-	c.send(storedLane, &protocol.Compare{Shelf: m.Shelf, Data: reply})
+	c.send(storedLane, &protocol.Compare{Set: m.Set, Data: reply})
 	return nil
 }
 
 func (cs *comparisons) onCompared(m *protocol.Compared) {
 	c := cs.channel
-	sh := cs.sharedSet(m.Shelf)
-	if sh == nil {
+	set := cs.sharedSet(m.Set)
+	if set == nil {
 		return
 	}
 	if m.Ask {
-		c.backlog.conclude(sh, false)
+		c.backlog.conclude(set, false)
 	}
-	s, v := c.space, &cs.sets[sh.slot]
+	s, v := c.space, &cs.sets[set.slot]
 	v.until, v.probed = time.Time{}, false
 	s.wakeAt(v.due)
-	sh.turn.end(c)
+	set.turn.end(c)
 	if v.outdated {
 		v.outdated = false
-		cs.restart(sh)
+		cs.restart(set)
 		return
 	}
-	if v.settled {
+	if v.settled() {
 		cs.lastSync = s.n.now
 		return
 	}
-	v.settled = true
+	v.agreement = settled
 	if s.n.disk.unsynced > 0 {
 		s.n.disk.syncWithin(unhurried, s.n.disk.last)
 	}

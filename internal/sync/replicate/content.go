@@ -11,17 +11,6 @@ import (
 // Items, and long runs of records, take turns: package uplink says which is next, and how
 // much of it may go. This file finds what each channel would send, and sends it.
 
-const (
-	// itemFraming is more than a frame adds to an item, so that an item that fits a turn is not divided.
-	itemFraming = 64
-	// usualRecordBytes is a guess at a record's size, which the write then corrects.
-	usualRecordBytes = 320
-	// markedWriteBytes is the size from which an author follows its write with a Ping.
-	markedWriteBytes = 8 << 10
-	// slowUplinkBytesPerSecond is the least that an uplink is assumed to carry until it has echoed: 1 Mbit/s.
-	slowUplinkBytesPerSecond = 1e6 / 8
-)
-
 // front is what a channel would send in its next turn: the item at the head of a lane, or with none records.
 type front struct {
 	item *outgoing

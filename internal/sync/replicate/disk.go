@@ -13,9 +13,6 @@ import (
 	"harborline/internal/sync/store"
 )
 
-// anchorEvery paces the marking of the store against restores.
-const anchorEvery = 10 * time.Second
-
 // disk tracks what the store has made durable, and who is waiting for it.
 type disk struct {
 	node          *Node
@@ -54,7 +51,7 @@ func (d *disk) wantsSweep(now time.Time) bool {
 	return (len(d.removals) > 0 || d.unindexed || d.wantsAnchor(now)) && !now.Before(d.sweepAt)
 }
 
-// erasure is entries to remove from the store, and what to do once they are gone.
+// removal is entries to remove from the store, and what to do once they are gone.
 type removal struct {
 	refs []store.Ref
 	done func()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -18,18 +17,6 @@ import (
 var (
 	ErrErased   = errors.New("it has been erased")
 	ErrNotAlone = errors.New("someone else has written to the document, so only an admin can erase this")
-)
-
-// Caps and timing of erasing.
-const (
-	// maxReportingDevices is the largest space in which devices report what they have erased. Hosts always do.
-	maxReportingDevices = 1024
-	// hostsDecideWithin is how long hosts that are in step may take over an erasure that they hold.
-	hostsDecideWithin = 20 * time.Second
-	// writersSalvageWithin is how long a host waits for a writer to salvage what a version needs.
-	writersSalvageWithin = 5 * time.Second
-	// mergeGrace is how long a device keeps thinned saves that it has built on unseen, to merge its work exactly.
-	mergeGrace = 45 * time.Second
 )
 
 // Eraser answers the questions that erasing raises. An erasure itself is an item, and is published like any other.

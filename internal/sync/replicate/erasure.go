@@ -202,12 +202,12 @@ func (o *order) inForce() bool {
 // passedOver reports whether the hosts have had this device's order for a while, and have not acted on it.
 func (o *order) passedOver() bool {
 	s := o.entry.scope.s
-	onItsWay := func(e *entry) bool { return !e.saved }
+	onItsWay := func(e *entry) bool { return !e.saved() }
 	switch {
 	case len(o.Targets) == 0:
 	case s.n.reached(o.decidedBy):
 		return true
-	case s.standing.told.state != freshness.Current || !o.entry.saved || slices.ContainsFunc(s.entries(o.salvage), onItsWay):
+	case s.standing.told.state != freshness.Current || !o.entry.saved() || slices.ContainsFunc(s.entries(o.salvage), onItsWay):
 		o.decidedBy = time.Time{}
 	case o.decidedBy.IsZero():
 		o.decidedBy = s.n.now.Add(hostsDecideWithin)

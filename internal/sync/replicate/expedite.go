@@ -10,9 +10,6 @@ import (
 // A live write often builds on items that are far back in a backlog. The reader asks for them,
 // and they move to the front: they are not sent a second time.
 
-// maxExpedited bounds the bytes of one document that may leave a backlog at once.
-const maxExpedited = 1 << 20
-
 // expedite takes items that were asked for out of the backlog, each with the earlier ones of its document.
 // It returns what to send now, which leaves out those that must keep their place.
 func (b *backlog) expedite(wanted []*entry) (now []*entry) {

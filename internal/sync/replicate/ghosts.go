@@ -310,7 +310,7 @@ func (sc *scope) bringBack() {
 	unshared := map[*document]bool{}
 	for _, e := range sc.erasures.limbo {
 		so, seen := unshared[e.doc]
-		unshared[e.doc] = (so || !seen) && len(e.doc.versions) == 0 && !e.saved
+		unshared[e.doc] = (so || !seen) && len(e.doc.versions) == 0 && !e.saved()
 	}
 	sc.erasures.limbo = slices.DeleteFunc(sc.erasures.limbo, func(e *entry) bool {
 		d := e.doc

@@ -31,16 +31,27 @@ type entry struct {
 	depth         uint32
 	kind          item.Kind
 
-	supported  bool // a version that may be current
-	damaged    bool // the stored bytes are bad, so it is not in the digest
-	erased     bool
-	saved      bool // known to be durable on another peer
-	confirmed  bool // known to be durable on a majority of the hosts
-	replicated bool // known to be durable on every host
-	arrival    arrival
-	early      bool // the observer is to hear of it again when its blobs come
-	holding    holding
+	supported bool // a version that may be current
+	damaged   bool // the stored bytes are bad, so it is not in the digest
+	erased    bool
+	copies    copies
+	arrival   arrival
+	early     bool // the observer is to hear of it again when its blobs come
+	holding   holding
 }
+
+// copies is where else an item is known to be durable.
+type copies uint8
+
+const (
+	onlyHere copies = iota
+	onAnother
+	onMostHosts
+	onEveryHost
+)
+
+func (e *entry) saved() bool      { return e.copies >= onAnother }
+func (e *entry) replicated() bool { return e.copies == onEveryHost }
 
 // index finds a space's items.
 type index struct {
@@ -98,16 +109,16 @@ type contents struct {
 	// ownEnvelopes are addressed to this node.
 	ownEnvelopes  []*entry
 	damagedEpochs int
-	// unreviewed is set while versions may still count as supported that no longer are.
+	// staleSupport is set while versions may still count as supported that no longer are.
 	staleSupport bool
 	erasures     erasures
 }
 
-// shelf is one set of items with one digest.
+// itemSet is the items that one digest covers.
 type itemSet struct {
-	protocol.Shelf
+	protocol.Set
 	scope *scope
-	// slot is its place in the space's shelves, and in each channel's views.
+	// slot is its place in the space's sets, and in each channel's views.
 	slot   int
 	digest digest.Set
 	// turn is the channel that fills it.
@@ -119,8 +130,8 @@ func (s *space) scope(id authority.ScopeID) *scope {
 		return sc
 	}
 	sc := &scope{s: s, id: id}
-	sc.main = &itemSet{Shelf: protocol.Shelf{Scope: id}, scope: sc, slot: len(s.sets)}
-	sc.sealed = &itemSet{Shelf: protocol.Shelf{Scope: id, Envelopes: true}, scope: sc, slot: len(s.sets) + 1}
+	sc.main = &itemSet{Set: protocol.Set{Scope: id}, scope: sc, slot: len(s.sets)}
+	sc.sealed = &itemSet{Set: protocol.Set{Scope: id, Envelopes: true}, scope: sc, slot: len(s.sets) + 1}
 	s.scopes, s.sets = append(s.scopes, sc), append(s.sets, sc.main, sc.sealed)
 	put(&s.byScope, id, sc)
 	return sc
@@ -183,7 +194,9 @@ func (s *space) insert(st stored) *entry {
 	s.n.seq++
 	e := &entry{id: it.ID, ref: st.ref, seq: s.n.seq, rank: it.Rank, scope: sc, signer: sc.signer(it),
 		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding}
-	e.saved = !e.own()
+	if !e.own() {
+		e.copies = onAnother
+	}
 	s.arrivals.note(e, s.arrivals.last)
 	put(&s.items, e.id, e)
 	sc.entries = append(sc.entries, e)

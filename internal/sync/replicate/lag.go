@@ -38,8 +38,8 @@ func (g *lagging) set(why lag, on bool) {
 func (g *lagging) withhold() { g.set(lagWithheld, true) }
 
 // leaveToComparison follows an item that the other end may well have.
-func (g *lagging) leaveToComparison(sh *itemSet) {
-	g.channel.compare.book(sh, compareSoon)
+func (g *lagging) leaveToComparison(set *itemSet) {
+	g.channel.compare.book(set, compareSoon)
 	g.unsentSince = earlier(g.unsentSince, g.channel.link.n.now)
 }
 

@@ -86,101 +86,89 @@ const (
 	bulkInFlight = 12
 )
 
-// Timing.
-const (
-	// tickEvery is the longest gap between ticks, and sleepGap the gap that means
-	// that this process was suspended.
-	tickEvery = time.Second
-	sleepGap  = 4 * time.Second
-	// clockGap is how far the wall clock must get ahead of the monotonic one to mean a sleep.
-	clockGap = 500 * time.Millisecond
-	// A host renews its leases hostRenewals times in a lease's length, and a device deviceRenewals times.
-	// So a host that is cut off has about 53 s of the usual 60 left, and a device about 40.
-	hostRenewals   = 12
-	deviceRenewals = 6
-
-	// A peer that should push is pinged after at most pingAfter of silence, and a standby after beatAfter.
-	pingAfter = 2500 * time.Millisecond
-	// A peer that does not answer a ping is not relied on: after minPingWait if it was
-	// already suspect and otherwise after routinePingWait, or four round trips if that is longer.
-	minPingWait     = 300 * time.Millisecond
-	routinePingWait = time.Second
-	// maxPingWait bounds that on a long path, so that a peer that is cut off still notices within 10 s.
-	maxPingWait = 4500 * time.Millisecond
-	// deadAfter closes a connection that is still silent so long after a ping, or four round trips if that is longer.
-	deadAfter = 4 * time.Second
-	// The side that dialled says something every beatAfter, and abandonedAfter closes a connection that does not.
-	beatAfter      = 15 * time.Second
-	abandonedAfter = 45 * time.Second
-	// unhurried is how long a message that nobody waits for may wait for others to go with.
-	unhurried = 500 * time.Millisecond
-	flushGrid = 100 * time.Millisecond
-	// unusedAfter closes a connection that carries no space.
-	unusedAfter = 20 * time.Second
-
-	// grace is how long a preferred peer may take to answer before the next is tried too.
-	grace = 700 * time.Millisecond
-	// Redials back off from minBackoff to hostBackoff for a host, and otherBackoff for others.
-	minBackoff   = 100 * time.Millisecond
-	hostBackoff  = 2 * time.Second
-	otherBackoff = 10 * time.Second
-	// returnAfter is how long a preferred host must be well before it is used again.
-	returnAfter = 10 * time.Second
-	// lingerAfterRemoval is how long a removed device listens for a new grant.
-	lingerAfterRemoval = 10 * time.Minute
-
-	// lateLasts is how long one late write makes all its space's count as late.
-	lateLasts = 100 * time.Millisecond
-	// minHedge is the least wait for a receipt before a second peer is asked.
-	minHedge = 100 * time.Millisecond
-	// hintDelay gathers hints, and hintPatience is how long a hinted item may
-	// still take to come by its usual way.
-	hintDelay    = 250 * time.Millisecond
-	hintPatience = 150 * time.Millisecond
-	// queuedPatience is how long a missing item is taken to be queued behind what keeps arriving.
-	// The sender may be busy and not have it at all.
-	queuedPatience = parkFor / 2
-	// relayedHintDelay is added for an item that came from another host, which is then
-	// known to have been alive, so that the hint only guards against a cut link.
-	relayedHintDelay = 450 * time.Millisecond
-	// confirmAfter is how long a write waits to hear that it is replicated before it asks.
-	confirmAfter = 3 * time.Second
-
-	// compareSoon gathers changes before a comparison that one of them calls for.
-	compareSoon = 100 * time.Millisecond
-	// compareYield is how long the side that did not open a channel leaves it to the other to compare.
-	compareYield = time.Second
-	// compareTimeout restarts a comparison that has made no progress.
-	compareTimeout = 5 * time.Second
-	// turnPatience is how long other peers wait for one that goes first and brings nothing.
-	turnPatience = 2 * time.Second
-	// compareEvery, and up to as long again, repeats the comparison of a scope that has changed.
-	// That must leave time to converge within 60 s.
-	compareEvery = 20 * time.Second
-	// diskRetry paces commits while they fail. With the fsync itself, writing resumes within a second of there being room.
-	diskRetry = 500 * time.Millisecond
-	// reportEvery is how often a question that is waiting looks again.
-	reportEvery = 20 * time.Millisecond
-	// retryEvery paces whatever is asked again until it is answered.
-	retryEvery = time.Second
-	maxRetry   = 8 * time.Second
-	// parkFor is how long an item waits for one that it needs.
-	parkFor = 10 * time.Second
-	// keyPatience is how long an envelope may trail its epoch.
-	keyPatience = 100 * time.Millisecond
-	// reviewAfter lets the vouches that go with a cut arrive before a device acts on it.
-	recountAfter = time.Second
-	// lazySync is how long what nobody waits for may stay unsynced.
-	lazySync = 10 * time.Second
-	// After commitBurst fsyncs in a row they start commitGap apart, so that a busy peer groups its commits.
-	commitGap   = 3 * time.Millisecond
-	commitBurst = 4
-)
-
 // Bounds on serving public documents to outsiders.
 const (
 	// maxPublicReaders bounds the connections that are sent content at a time.
 	maxPublicReaders = 128
 	// maxPublicHeads bounds the concurrent versions that are looked at.
 	maxPublicHeads = 16
+)
+
+// Catching up.
+const (
+	// smallCatchUp is the most bytes of blobs that go with their items. Past it the items go first.
+	smallCatchUp = 512 << 10
+	// maxSorted is the most items that a comparison names and puts in order of need. The rest are found by scanning.
+	maxSorted = 16384
+	// maxGaps bounds the runs of items that comparisons may leave to be scanned for. Past it the connection is closed.
+	maxGaps = 65536
+	// trickleBytes is the most that comes over a link with nothing queued on it, between two looks.
+	trickleBytes = 2 << 10
+	// maxExpedited bounds the bytes of one document that may leave a backlog at once.
+	maxExpedited = 1 << 20
+	// longRunBytes is the new records in one frame that suggest many more behind them.
+	longRunBytes = 8 << 10
+)
+
+// Keeping to a budget.
+const (
+	// One part in onDemandShare of the room is left for what is read on demand.
+	onDemandShare = 4
+	// One part in slackShare of the budget is freed beyond what must be.
+	slackShare = 10
+)
+
+// Choosing peers.
+const (
+	// hostsPerDevice is a primary and a standby.
+	hostsPerDevice = 2
+	// fewHosts is the most hosts among which all devices prefer the same one.
+	fewHosts = 3
+	// maxNarrowHosts is how many slow hosts a device tries in search of a quicker primary.
+	maxNarrowHosts = 4
+	// maxShortcutHosts is the most hosts that a writer sends its writes to itself.
+	maxShortcutHosts = 6
+	// directPeers is how many members a device keeps in step with when no host is in reach.
+	directPeers = 2
+	// directDials is how many members it tries at once, and directReach how far down the list it goes.
+	directDials = 8
+	directReach = 128
+	// manyLinks is where a device starts to prefer hosts that it is already connected to.
+	manyLinks = 32
+	// manySpaces is where a device keeps a standby only for the spaces that have had a write since it started.
+	manySpaces = 256
+)
+
+// Taking turns on the uplink.
+const (
+	// itemFraming is more than a frame adds to an item, so that an item that fits a turn is not divided.
+	itemFraming = 64
+	// usualRecordBytes is a guess at a record's size, which the write then corrects.
+	usualRecordBytes = 320
+	// markedWriteBytes is the size from which an author follows its write with a Ping.
+	markedWriteBytes = 8 << 10
+	// slowUplinkBytesPerSecond is the least that an uplink is assumed to carry until it has echoed: 1 Mbit/s.
+	slowUplinkBytesPerSecond = 1e6 / 8
+)
+
+// Carriers and their readers.
+const (
+	// maxPassed bounds the versions that a relay remembers having passed on.
+	maxPassed = 256
+	// fewQueued is the most versions that may be waiting for a carrier when readers are moved away from it.
+	fewQueued = 2
+)
+
+// Erasing.
+const (
+	// maxReportingDevices is the largest space in which devices report what they have erased. Hosts always do.
+	maxReportingDevices = 1024
+)
+
+// What the store keeps.
+const (
+	// maxStateMarks is how many marks of saved writes a space keeps before it replaces them with a summary.
+	maxStateMarks = 512
+	// maxTimelyCuts bounds the cuts that a space remembers until its lease is back.
+	maxTimelyCuts = 1024
 )

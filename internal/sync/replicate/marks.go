@@ -7,9 +7,6 @@ import (
 	"harborline/internal/sync/store"
 )
 
-// maxStateMarks is how many marks of saved writes a space keeps before it replaces them with a summary.
-const maxStateMarks = 512
-
 // stateMarks are the entries in the store that say which of this node's writes are saved or replicated.
 type stateMarks struct {
 	refs []store.Ref
@@ -36,7 +33,7 @@ func (o *outbox) summariseMarks() {
 	var open, saved []item.ID
 	for _, sc := range s.scopes {
 		for _, e := range sc.erasures.limbo {
-			if e.own() && !e.replicated {
+			if e.own() && !e.replicated() {
 				open = append(open, e.id)
 			}
 		}
@@ -44,10 +41,10 @@ func (o *outbox) summariseMarks() {
 	for _, e := range o.list {
 		if len(open) > maxStateMarks {
 			return
-		} else if e.replicated || e.erased {
+		} else if e.replicated() || e.erased {
 			continue
 		}
-		if open = append(open, e.id); e.saved {
+		if open = append(open, e.id); e.saved() {
 			saved = append(saved, e.id)
 		}
 	}
@@ -76,13 +73,16 @@ func (o *outbox) restoreState(tag metaTag, ref store.Ref, list []item.ID) {
 		return
 	}
 	for _, e := range o.space.entries(list) {
-		e.saved, e.replicated = true, e.replicated || tag == tagReplicated
+		if e.copies = max(e.copies, onAnother); tag == tagReplicated {
+			e.copies = onEveryHost
+		}
 	}
 }
 
 // applyMarks gives one of this node's items what the summary says of it.
 func (o *outbox) applyMarks(e *entry) {
 	m := &o.marks
-	e.replicated = e.replicated || e.ref < m.summarised && !m.excepted[e.id]
-	e.saved = e.saved || e.replicated
+	if e.ref < m.summarised && !m.excepted[e.id] {
+		e.copies = onEveryHost
+	}
 }

@@ -2,8 +2,13 @@
 // authority graphs and the items, pushes new writes, issues receipts, repairs
 // differences and chooses whom to talk to. It sees only ciphertext.
 //
-// A Node is a state machine under one lock. Signatures, hashes, disk reads and
-// socket writes happen outside it. Run drives the machine with goroutines and
+// A Node has spaces and links, and a channel is one space on one link. Each of the four
+// has one part for each job, with that job's state: see their structs. Caps are in
+// limits.go, and every wait is in timing.go.
+//
+// A Node is a state machine under one lock. Checking what other peers send, reading
+// content, fsyncs and socket writes happen outside it. Under it, a node hashes its digests
+// and signs the few items that it makes itself, such as a vouch after a cut. Run drives the machine with goroutines and
 // real time; a simulation can call the same steps itself (Tick, Dials, Attach,
 // Link.Receive, Link.Pump, Commit, Sweep and Dispatch).
 package replicate

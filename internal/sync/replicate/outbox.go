@@ -26,7 +26,7 @@ type hedge struct {
 
 // track follows an item. A part is covered by its version, and a vouch needs no receipt.
 func (o *outbox) track(e *entry) {
-	if !e.replicated && e.kind != item.Part && e.kind != item.Vouch && e.kind != item.Erased {
+	if !e.replicated() && e.kind != item.Part && e.kind != item.Vouch && e.kind != item.Erased {
 		o.list = append(o.list, e)
 		o.retry.start(e.scope.s, confirmAfter)
 	}
@@ -56,15 +56,14 @@ func (o *outbox) hedgeLater(e *entry) {
 	o.hedges = append(o.hedges, hedge{e, s.n.now, s.wakeIn(wait)})
 }
 
-// noteReceipt records a receipt for one of this node's items.
-func (o *outbox) noteReceipt(e *entry, by *channel, replicated bool) {
+// noteReceipt follows a receipt that has made safer one of this node's items.
+func (o *outbox) noteReceipt(e *entry, by *channel) {
 	s := o.space
 	if i := slices.IndexFunc(o.hedges, func(h hedge) bool { return h.entry == e }); i >= 0 {
 		by.link.liveness.observeRoundTrip(s.n.now.Sub(o.hedges[i].sent))
 		o.hedges = slices.Delete(o.hedges, i, i+1)
 	}
-	e.saved, e.replicated = true, replicated
-	if replicated && len(o.list) > 0 && o.list[0] == e {
+	if e.replicated() && len(o.list) > 0 && o.list[0] == e {
 		if o.list = o.list[1:]; !o.retry.at.IsZero() && o.retry.wait == 0 && len(s.n.Writes.awaited) == 0 {
 			o.retry.at = s.n.now.Add(confirmAfter) // Answers are coming unasked.
 		}
@@ -81,7 +80,7 @@ func (o *outbox) tick() {
 	if !s.due(o.retry.at) {
 		return
 	}
-	o.list = slices.DeleteFunc(o.list, func(e *entry) bool { return e.replicated || e.erased })
+	o.list = slices.DeleteFunc(o.list, func(e *entry) bool { return e.replicated() || e.erased })
 	if len(o.list) == 0 {
 		o.list, o.retry = nil, backoff{}
 		return
@@ -157,9 +156,9 @@ func (o *outbox) askForReceipts(c *channel) {
 	room := confirmsPerRound
 	for _, urgent := range []bool{true, false} {
 		for _, e := range o.list {
-			useful := c.host || (!e.saved && e.kind != item.Envelope)
-			useful = useful && (e.saved || e.size <= uplink.SmallWrite || c.compare.settled()) // A comparison sends it, behind its parts.
-			if room > 0 && useful && c.shares(e.scope.main) && urgent == (!e.saved || s.n.Writes.awaited[e] != nil) {
+			useful := c.host || (!e.saved() && e.kind != item.Envelope)
+			useful = useful && (e.saved() || e.size <= uplink.SmallWrite || c.compare.settled()) // A comparison sends it, behind its parts.
+			if room > 0 && useful && c.shares(e.scope.main) && urgent == (!e.saved() || s.n.Writes.awaited[e] != nil) {
 				asks.add(e.scope, e.id)
 				room--
 			}

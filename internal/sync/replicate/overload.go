@@ -12,14 +12,6 @@ import (
 // A host that is given a space's writes faster than it can pass them on says so. Each writer then keeps
 // its new versions on its own disk, and sends only one now and then, until the host has caught up.
 
-const (
-	// A host is overloaded from when a space's live writes would take overloadedAt to leave its uplink, until they would take relievedAt.
-	overloadedAt = 4 * time.Second
-	relievedAt   = 2 * time.Second
-	// heldWriteEvery is how often a writer sends a small version all the same, so that someone who is typing is still saved.
-	heldWriteEvery = 2 * time.Second
-)
-
 var errOverloaded = errors.New("the space's host is overloaded, so writes wait on this device and are sent as it catches up")
 
 // pushBack holds a writer's versions back from a host that is overloaded.

@@ -265,7 +265,7 @@ type Confirmation struct {
 }
 
 func (s *space) itemConfirmed(e *entry) bool {
-	return e.confirmed || e.replicated || len(s.graph.Hosts()) == 0
+	return e.copies >= onMostHosts || len(s.graph.Hosts()) == 0
 }
 
 // inReach reports whether any peer of the space answers, or is being called for the first time.

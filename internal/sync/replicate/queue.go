@@ -45,8 +45,8 @@ func (q *sendQueue) push(e *entry, m *protocol.Item) {
 	if q.length(lane) >= limit {
 		q.dropPushes()
 		c.lag.withhold()
-		for _, sh := range c.space.sets[:len(c.compare.sets)] {
-			c.compare.restart(sh)
+		for _, set := range c.space.sets[:len(c.compare.sets)] {
+			c.compare.restart(set)
 		}
 		return
 	}
@@ -95,7 +95,7 @@ func (q *sendQueue) addStored(lane laneID, list []*entry, flags protocol.ItemFla
 		}
 		queued[e] = true
 		o := &outgoing{entry: e, flags: flags}
-		if e.kind == item.Version && (!e.saved || e.scope.handOver != nil) {
+		if e.kind == item.Version && (!e.saved() || e.scope.handOver != nil) {
 			// It is news to everyone, and someone is waiting to hear that it is safe.
 			o.flags = flags&^protocol.Repair | protocol.WantReceipt
 		}

@@ -154,6 +154,18 @@ func (rs *receipts) saves(e *entry) bool {
 		(len(s.graph.Hosts()) == 0 || s.graph.DeviceLevel(c.link.peer, e.scope.id) >= authority.Write)
 }
 
+// shown returns what a receipt from the other end shows. Only a host speaks for the hosts.
+func (rs *receipts) shown(claimed protocol.Copies) copies {
+	switch c := rs.channel; {
+	case !c.host:
+	case claimed&protocol.OnHosts != 0 || len(c.space.graph.Hosts()) == 1:
+		return onEveryHost
+	case claimed&protocol.OnMost != 0:
+		return onMostHosts
+	}
+	return onAnother
+}
+
 func (rs *receipts) onReceipt(m *protocol.Receipt) {
 	c := rs.channel
 	s := c.space
@@ -179,21 +191,18 @@ func (rs *receipts) onReceipt(m *protocol.Receipt) {
 		if !rs.saves(e) {
 			continue
 		}
-		// Only a host speaks for the hosts.
-		if c.host && m.Copies&protocol.OnMost != 0 && !e.confirmed {
-			e.confirmed = true
+		was := e.copies
+		switch e.copies = max(was, rs.shown(m.Copies)); {
+		case e.copies == was:
+		case e.replicated():
+			replicated = append(replicated, e.id)
+			s.outbox.noteReceipt(e, c)
+		case was == onlyHere:
+			saved = append(saved, e.id)
+			s.outbox.noteReceipt(e, c)
+		default:
 			s.n.Writes.awaited[e].fire()
 		}
-		onHosts := c.host && (m.Copies&protocol.OnHosts != 0 || len(s.graph.Hosts()) == 1)
-		switch {
-		case onHosts && !e.replicated:
-			replicated = append(replicated, e.id)
-		case !e.saved:
-			saved = append(saved, e.id)
-		default:
-			continue
-		}
-		s.outbox.noteReceipt(e, c, onHosts)
 	}
 	s.outbox.markState(tagSaved, saved)
 	s.outbox.markState(tagReplicated, replicated)

@@ -38,7 +38,7 @@ func (f *recordFlow) allSent() bool {
 func (f *recordFlow) reassess(membership authority.Membership) {
 	c := f.channel
 	g := c.space.graph
-	c.admission.setStrange(c.admission.strange && membership == authority.Stranger)
+	c.admission.setStrange(c.admission.strange() && membership == authority.Stranger)
 	if f.heldBack && membership == authority.Member {
 		c.link.port.Close() // A member's graph must become this one's, so it sends them again.
 	}
@@ -132,7 +132,7 @@ func (f *recordFlow) onHeads(m *protocol.Heads) {
 	s := c.space
 	first := !f.heard
 	f.heard, f.announce = true, f.announce || m.Ask
-	if c.admission.strange && len(m.Heads)+len(m.Landmarks) > maxStrangeHeads {
+	if c.admission.strange() && len(m.Heads)+len(m.Landmarks) > maxStrangeHeads {
 		f.heard, m.Heads, m.Landmarks = false, nil, nil // It is asked again if it turns out to be known.
 	}
 	if f.known, f.missing = slices.Concat(m.Heads, m.Landmarks), m.Heads; c.withRelay() {
@@ -140,7 +140,7 @@ func (f *recordFlow) onHeads(m *protocol.Heads) {
 	}
 	c.onStanding(m.Standing)
 	c.wake()
-	if c.admission.strange {
+	if c.admission.strange() {
 		return
 	}
 	if f.missing = s.absent(f.missing); len(f.missing) > 0 && (c.opener || c.host) {
@@ -152,8 +152,8 @@ func (f *recordFlow) onHeads(m *protocol.Heads) {
 			f.far = len(s.absent(m.Landmarks)) >= farBehind
 		}
 		f.replan(0)
-		for _, sh := range s.sets[:len(c.compare.sets)] {
-			c.compare.restart(sh)
+		for _, set := range s.sets[:len(c.compare.sets)] {
+			c.compare.restart(set)
 		}
 	} else {
 		f.pruneBacklog() // It may have said little at first, taking this node for a stranger.
@@ -241,7 +241,7 @@ func (f *recordFlow) sendFrame() bool {
 // unknown filters, in place, the records that the channel's space does not have yet.
 func (f *recordFlow) unknown(raws [][]byte, ids []authority.RecordID) [][]byte {
 	c := f.channel
-	if c.admission.declined || c.withRelay() || (c.admission.introduced && c.space == nil && !c.link.n.cfg.Community) {
+	if c.admission.declined || c.withRelay() || (c.admission.stage == introduced && c.space == nil && !c.link.n.cfg.Community) {
 		return nil
 	}
 	var g *authority.Graph
@@ -290,7 +290,7 @@ func (f *recordFlow) onRecords(records []*authority.Record) error {
 // owesMany reports whether the records that could go now are more than one frame holds.
 func (f *recordFlow) owesMany() bool {
 	c := f.channel
-	if !f.heard || c.admission.strange || c.space == nil || c.space.graph == nil {
+	if !f.heard || c.admission.strange() || c.space == nil || c.space.graph == nil {
 		return false
 	}
 	owed := len(f.backlog)
@@ -325,7 +325,7 @@ func (f *recordFlow) broughtAll() {
 // waitsToAnnounce reports whether the other end would answer this node's heads with a long run of records.
 func (f *recordFlow) waitsToAnnounce() bool {
 	c := f.channel
-	return f.far && len(f.missing) > 0 || c.space != nil && !c.admission.strange && c.space.recordTurn.awaitsRun()
+	return f.far && len(f.missing) > 0 || c.space != nil && !c.admission.strange() && c.space.recordTurn.awaitsRun()
 }
 
 // mayAnnounce reports whether to send this node's heads now. The other end answers

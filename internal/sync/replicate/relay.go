@@ -10,7 +10,7 @@ import (
 // A relay has a space's records and a host's lease, and passes that host's live versions on through the gate.
 // It stores no item, gives no receipt and dials nobody. It first hears of a space when a host needs it.
 
-// passed are the versions that a relay has lately passed on. Two hosts may both send it one.
+// relayer remembers the versions that a relay has lately passed on. Two hosts may both send it one.
 type relayer struct {
 	space *space
 	ids   []item.ID

@@ -38,7 +38,7 @@ func (cl *channelLease) renewsEvery() time.Duration {
 	c := cl.channel
 	s := c.space
 	switch {
-	case s == nil || s.membership != authority.Member || c.admission.strange || !c.matters():
+	case s == nil || s.membership != authority.Member || c.admission.strange() || !c.matters():
 		return 0
 	case s.host && !s.witnessed:
 		return retryEvery

@@ -14,26 +14,6 @@ import (
 	"harborline/internal/sync/protocol"
 )
 
-const (
-	// hostsPerDevice is a primary and a standby.
-	hostsPerDevice = 2
-	// fewHosts is the most hosts among which all devices prefer the same one.
-	fewHosts = 3
-	// maxNarrowHosts is how many slow hosts a device tries in search of a quicker primary.
-	maxNarrowHosts = 4
-	// maxShortcutHosts is the most hosts that a writer sends its writes to itself.
-	maxShortcutHosts = 6
-	// directPeers is how many members a device keeps in step with when no host is in reach.
-	directPeers = 2
-	// directDials is how many members it tries at once, and directReach how far down the list it goes.
-	directDials = 8
-	directReach = 128
-	// manyLinks is where a device starts to prefer hosts that it is already connected to.
-	manyLinks = 32
-	// manySpaces is where a device keeps a standby only for the spaces that have had a write since it started.
-	manySpaces = 256
-)
-
 // routes is whom a space talks to.
 type routes struct {
 	space *space

@@ -123,10 +123,10 @@ func (sg *standing) progress(c *channel, sc *scope) freshness.Progress {
 		return freshness.Calling
 	}
 	progress := freshness.Agreed
-	for _, sh := range s.sets[:len(c.compare.sets)] {
-		switch v := &c.compare.sets[sh.slot]; {
-		case !v.shared || c.mode != protocol.Full || sc != nil && sh.scope != sc:
-		case v.digested:
+	for _, set := range s.sets[:len(c.compare.sets)] {
+		switch v := &c.compare.sets[set.slot]; {
+		case !v.shared || c.mode != protocol.Full || sc != nil && set.scope != sc:
+		case v.agreement == announced:
 			progress = freshness.Matched
 		case !c.view().Summarises(c.link.peer):
 			return freshness.Agreed

@@ -97,7 +97,7 @@ func (n *Node) space(id authority.SpaceID) *space {
 	for _, l := range slices.Clone(n.links) {
 		switch c := l.unattached[id]; {
 		case c == nil:
-		case c.admission.introduced && !n.cfg.Community:
+		case c.admission.stage == introduced && !n.cfg.Community:
 			l.detach() // Its records were ignored, and it sends them again only on a new connection.
 		default:
 			c.attach(s)

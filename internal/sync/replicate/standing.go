@@ -235,7 +235,7 @@ func (sg *standing) withBlobs(st protocol.Standing) protocol.Standing {
 	s := sg.space
 	switch {
 	case s.host && s.blobs.absent > 0:
-		return st&^(protocol.Current|protocol.Lagging) | protocol.Refilling
+		return st&^(protocol.Current|protocol.Lagging) | protocol.CatchingUp
 	case !s.host && s.n.Budget.light:
 		return st | protocol.Light
 	}

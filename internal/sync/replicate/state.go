@@ -31,9 +31,9 @@ func (e *entry) state() State {
 	switch {
 	case e.own() && e.ref > e.scope.s.n.disk.durable:
 		return Pending
-	case e.replicated:
+	case e.replicated():
 		return Replicated
-	case e.saved:
+	case e.saved():
 		return Saved
 	}
 	return Local
@@ -141,7 +141,7 @@ func (sc *scope) unsaved() []item.ID {
 		listed[id] = true
 	}
 	for _, e := range sc.s.outbox.list {
-		if e.kind == item.Version && !e.saved && !e.erased && e.scope == sc && !listed[e.id] {
+		if e.kind == item.Version && !e.saved() && !e.erased && e.scope == sc && !listed[e.id] {
 			list = append(list, e.id)
 		}
 	}

@@ -122,9 +122,9 @@ func (rp *reporter) status() SpaceStatus {
 		st.Lease = s.graph.Lease()
 	}
 	for _, e := range s.outbox.list {
-		st.Introduced = st.Introduced || e.kind == item.Note && e.saved
-		if e.kind == item.Version && e.own() && !e.erased && !e.replicated {
-			if st.Unreplicated++; !e.saved {
+		st.Introduced = st.Introduced || e.kind == item.Note && e.saved()
+		if e.kind == item.Version && e.own() && !e.erased && !e.replicated() {
+			if st.Unreplicated++; !e.saved() {
 				st.Unsaved++
 			}
 			if e.scope.id == s.id.Public() && !s.itemConfirmed(e) && slices.Contains(e.doc.heads, e) {

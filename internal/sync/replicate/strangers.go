@@ -9,14 +9,24 @@ import (
 // space, or keep much in memory. So its channel does the same for a space that
 // is here as for one that is not, until its records show that it is no stranger.
 
-// admission is how far a channel that the other end opened has been let in.
+// admitted is how far the other end of a channel has been let in.
+type admitted uint8
+
+const (
+	// known is a present or former member, or a peer that this node called.
+	known admitted = iota
+	// unintroduced is a stranger whose records are held back.
+	unintroduced
+	// introduced is a stranger who has shown a record that ties it to the space.
+	introduced
+)
+
+// admission lets in a channel that the other end opened.
 type admission struct {
 	channel *channel
-	// strange is set for as long as the other end is a stranger.
-	strange bool
+	stage   admitted
 	// held are its records, until it has been introduced.
-	held       []*authority.Record
-	introduced bool
+	held []*authority.Record
 	// offer is the space that it wants this node to host, and declined is set once the operator's policy has refused that.
 	offer    *offer
 	declined bool
@@ -32,14 +42,16 @@ func (l *Link) countStrange(change strangeLoad) {
 	}
 }
 
+func (a *admission) strange() bool { return a.stage != known }
+
 // setStrange counts the channel among the strangers', or stops doing so.
 func (a *admission) setStrange(strange bool) {
-	change := 1
+	change, stage := 1, unintroduced
 	if !strange {
-		change = -1
+		change, stage = -1, known
 	}
-	if a.strange != strange {
-		a.strange = strange
+	if a.strange() != strange {
+		a.stage = stage
 		a.channel.link.countStrange(strangeLoad{channels: change})
 	}
 }
@@ -54,13 +66,14 @@ func (l *Link) mayOpen() bool {
 // is signed for a person whom the space knows. Anyone who has the space's ID can
 // make the other sorts without end. It returns the records that may now be applied.
 func (a *admission) introduce(records []*authority.Record) ([]*authority.Record, error) {
-	if !a.strange || a.introduced {
+	if a.stage != unintroduced {
 		return append(a.takeHeld(), records...), nil
 	}
 	l, size := a.channel.link, sizeOfRecords(records)
 	a.held = append(a.held, records...)
 	l.countStrange(strangeLoad{bytes: size})
-	if a.introduced = a.showsTies(a.held); a.introduced {
+	if a.showsTies(a.held) {
+		a.stage = introduced
 		return a.takeHeld(), nil
 	}
 	if sizeOfRecords(a.held) > maxHeldBack {
@@ -102,7 +115,7 @@ func (a *admission) showsTies(records []*authority.Record) bool {
 
 // tick applies what was held back from a device that has turned out to be known.
 func (a *admission) tick() {
-	if len(a.held) > 0 && !a.strange && a.channel.records.onRecords(nil) != nil {
+	if len(a.held) > 0 && !a.strange() && a.channel.records.onRecords(nil) != nil {
 		a.channel.link.port.Close()
 	}
 }

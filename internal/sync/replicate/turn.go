@@ -11,9 +11,6 @@ import (
 // A node that lacks much would be sent all of it by every peer that it talks to.
 // So it lets one of them go first, and asks the others for what is then left.
 
-// longRunBytes is the new records in one frame that suggest many more behind them.
-const longRunBytes = 8 << 10
-
 // turn is one channel's right to go first. It lasts while that channel brings news.
 type turn struct {
 	holder *channel
@@ -69,7 +66,7 @@ func (t *recordTurn) endRun() {
 	}
 	t.arrivingUntil = time.Time{}
 	for _, c := range t.space.channels {
-		if c.records.heard && !c.admission.strange {
+		if c.records.heard && !c.admission.strange() {
 			c.records.replan(c.records.next)
 			c.records.pruneBacklog()
 		}
@@ -83,42 +80,42 @@ func (t *recordTurn) tickRun() {
 	}
 }
 
-// mayStart reports whether a comparison can go ahead. Until a shelf is in step with a
+// mayStart reports whether a comparison can go ahead. Until a set is in step with a
 // peer that has caught up, those that this node sought out take turns.
-func (cs *comparisons) mayStart(sh *itemSet) bool {
+func (cs *comparisons) mayStart(set *itemSet) bool {
 	c := cs.channel
 	s := c.space
-	if !c.opener && !s.takesTurns(sh) || slices.ContainsFunc(s.channels, func(o *channel) bool { return o.compare.supplies(sh) && o.compare.sets[sh.slot].settled }) {
+	if !c.opener && !s.takesTurns(set) || slices.ContainsFunc(s.channels, func(o *channel) bool { return o.compare.supplies(set) && o.compare.sets[set.slot].settled() }) {
 		return true
 	}
-	if sh.turn.taken(c) && sh.turn.holder.compare.supplies(sh) {
+	if set.turn.taken(c) && set.turn.holder.compare.supplies(set) {
 		return false
 	}
-	if cs.supplies(sh) {
-		sh.turn.take(c)
+	if cs.supplies(set) {
+		set.turn.take(c)
 	}
 	return true
 }
 
 // passesOver reports whether to leave the start of a comparison unanswered, and to start one
 // when this node is free to. Two at once would send everything twice.
-func (cs *comparisons) passesOver(sh *itemSet) bool {
+func (cs *comparisons) passesOver(set *itemSet) bool {
 	s := cs.channel.space
-	if cs.sets[sh.slot].probed {
-		return cs.supplies(sh) && (cs.channel.opener || s.takesTurns(sh)) // Never at both ends.
+	if cs.sets[set.slot].probed {
+		return cs.supplies(set) && (cs.channel.opener || s.takesTurns(set)) // Never at both ends.
 	}
-	return s.takesTurns(sh) && (!s.witnessed || !cs.mayStart(sh))
+	return s.takesTurns(set) && (!s.witnessed || !cs.mayStart(set))
 }
 
-// supplies reports whether the other end is likely to have all of a shelf, and to send it.
-func (cs *comparisons) supplies(sh *itemSet) bool {
+// supplies reports whether the other end is likely to have all of a set, and to send it.
+func (cs *comparisons) supplies(set *itemSet) bool {
 	c := cs.channel
-	return c.shares(sh) && c.mode == protocol.Full && c.theirs&protocol.Ready != 0 && c.link.well()
+	return c.shares(set) && c.mode == protocol.Full && c.theirs&protocol.Ready != 0 && c.link.well()
 }
 
-// takesTurns reports whether this node is a host that lets only one peer at a time fill a shelf.
-func (s *space) takesTurns(sh *itemSet) bool {
-	return s.awaitsContent() || s.host && s.fresh.Phase() == freshness.Starting && sh.turn.holder != nil
+// takesTurns reports whether this node is a host that lets only one peer at a time fill a set.
+func (s *space) takesTurns(set *itemSet) bool {
+	return s.awaitsContent() || s.host && s.fresh.Phase() == freshness.Starting && set.turn.holder != nil
 }
 
 // awaitsContent reports whether this node is a host that started with an empty or restored store,

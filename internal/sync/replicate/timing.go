@@ -1,0 +1,178 @@
+package replicate
+
+import "time"
+
+// The clock and the lease.
+const (
+	// tickEvery is the longest gap between ticks, and sleepGap the gap that means
+	// that this process was suspended.
+	tickEvery = time.Second
+	sleepGap  = 4 * time.Second
+	// clockGap is how far the wall clock must get ahead of the monotonic one to mean a sleep.
+	clockGap = 500 * time.Millisecond
+	// A host renews its leases hostRenewals times in a lease's length, and a device deviceRenewals times.
+	// So a host that is cut off has about 53 s of the usual 60 left, and a device about 40.
+	hostRenewals   = 12
+	deviceRenewals = 6
+)
+
+// Telling a slow link from a dead one.
+const (
+	// A peer that should push is pinged after at most pingAfter of silence, and a standby after beatAfter.
+	pingAfter = 2500 * time.Millisecond
+	// A peer that does not answer a ping is not relied on: after minPingWait if it was
+	// already suspect and otherwise after routinePingWait, or four round trips if that is longer.
+	minPingWait     = 300 * time.Millisecond
+	routinePingWait = time.Second
+	// maxPingWait bounds that on a long path, so that a peer that is cut off still notices within 10 s.
+	maxPingWait = 4500 * time.Millisecond
+	// deadAfter closes a connection that is still silent so long after a ping, or four round trips if that is longer.
+	deadAfter = 4 * time.Second
+	// The side that dialled says something every beatAfter, and abandonedAfter closes a connection that does not.
+	beatAfter      = 15 * time.Second
+	abandonedAfter = 45 * time.Second
+	// unhurried is how long a message that nobody waits for may wait for others to go with.
+	unhurried = 500 * time.Millisecond
+	flushGrid = 100 * time.Millisecond
+	// unusedAfter closes a connection that carries no space.
+	unusedAfter = 20 * time.Second
+)
+
+// Dialling.
+const (
+	// grace is how long a preferred peer may take to answer before the next is tried too.
+	grace = 700 * time.Millisecond
+	// Redials back off from minBackoff to hostBackoff for a host, and otherBackoff for others.
+	minBackoff   = 100 * time.Millisecond
+	hostBackoff  = 2 * time.Second
+	otherBackoff = 10 * time.Second
+	// returnAfter is how long a preferred host must be well before it is used again.
+	returnAfter = 10 * time.Second
+	// lingerAfterRemoval is how long a removed device listens for a new grant.
+	lingerAfterRemoval = 10 * time.Minute
+)
+
+// Live writes.
+const (
+	// lateLasts is how long one late write makes all its space's count as late.
+	lateLasts = 100 * time.Millisecond
+	// minHedge is the least wait for a receipt before a second peer is asked.
+	minHedge = 100 * time.Millisecond
+	// hintDelay gathers hints, and hintPatience is how long a hinted item may
+	// still take to come by its usual way.
+	hintDelay    = 250 * time.Millisecond
+	hintPatience = 150 * time.Millisecond
+	// queuedPatience is how long a missing item is taken to be queued behind what keeps arriving.
+	// The sender may be busy and not have it at all.
+	queuedPatience = parkFor / 2
+	// relayedHintDelay is added for an item that came from another host, which is then
+	// known to have been alive, so that the hint only guards against a cut link.
+	relayedHintDelay = 450 * time.Millisecond
+	// confirmAfter is how long a write waits to hear that it is replicated before it asks.
+	confirmAfter = 3 * time.Second
+)
+
+// Comparing, retrying and committing.
+const (
+	// compareSoon gathers changes before a comparison that one of them calls for.
+	compareSoon = 100 * time.Millisecond
+	// compareYield is how long the side that did not open a channel leaves it to the other to compare.
+	compareYield = time.Second
+	// compareTimeout restarts a comparison that has made no progress.
+	compareTimeout = 5 * time.Second
+	// turnPatience is how long other peers wait for one that goes first and brings nothing.
+	turnPatience = 2 * time.Second
+	// compareEvery, and up to as long again, repeats the comparison of a scope that has changed.
+	// That must leave time to converge within 60 s.
+	compareEvery = 20 * time.Second
+	// diskRetry paces commits while they fail. With the fsync itself, writing resumes within a second of there being room.
+	diskRetry = 500 * time.Millisecond
+	// reportEvery is how often a question that is waiting looks again.
+	reportEvery = 20 * time.Millisecond
+	// retryEvery paces whatever is asked again until it is answered.
+	retryEvery = time.Second
+	maxRetry   = 8 * time.Second
+	// parkFor is how long an item waits for one that it needs.
+	parkFor = 10 * time.Second
+	// keyPatience is how long an envelope may trail its epoch.
+	keyPatience = 100 * time.Millisecond
+	// recountAfter lets the vouches that go with a cut arrive before a device acts on it.
+	recountAfter = time.Second
+	// lazySync is how long what nobody waits for may stay unsynced.
+	lazySync = 10 * time.Second
+	// After commitBurst fsyncs in a row they start commitGap apart, so that a busy peer groups its commits.
+	commitGap   = 3 * time.Millisecond
+	commitBurst = 4
+)
+
+// Catching up.
+const (
+	// backlogPage is how many items are queued, or asked for, at a time. scanPage is how many are looked at under the lock.
+	backlogPage = 4096
+	scanPage    = 32768
+	// readAheadParts is how many parts a reader asks for at a time.
+	readAheadParts = 16
+	// A reader asks each peer in reach demandTries times, and waits demandPatience for one that sends nothing.
+	demandTries    = 3
+	demandPatience = 500 * time.Millisecond
+)
+
+// Keeping to a budget.
+const (
+	// planGap is the least time between two choices of what to hold.
+	planGap = 250 * time.Millisecond
+)
+
+// Overload.
+const (
+	// A host is overloaded from when a space's live writes would take overloadedAt to leave its uplink, until they would take relievedAt.
+	overloadedAt = 4 * time.Second
+	relievedAt   = 2 * time.Second
+	// heldWriteEvery is how often a writer sends a small version all the same, so that someone who is typing is still saved.
+	heldWriteEvery = 2 * time.Second
+)
+
+// Carriers and their readers.
+const (
+	// steerEvery is how often a crowded host looks at its use of carriers, and gatherAnswers how soon after news.
+	steerEvery    = time.Second
+	gatherAnswers = 50 * time.Millisecond
+	// loadEvery is how often it asks a carrier for its load, and loadLasts how long the answer is good for.
+	loadEvery = 2 * time.Second
+	loadLasts = 3 * loadEvery
+	// carrierPatience is how long a relay may take to get ready, and a reader to reach its carrier.
+	carrierPatience = 4 * time.Second
+	// readerRest is how long a host itself serves a reader whom a carrier has failed.
+	readerRest = 3 * time.Second
+	// shunFor is how long a carrier that has failed is left alone, and shunDeclined one whose operator says no.
+	shunFor      = 30 * time.Second
+	shunDeclined = 10 * time.Minute
+	// largeGraphEvery is the least time between the calls of relays to a space with many records.
+	largeGraphEvery = 10 * time.Second
+	// relayLinger is how long a relay that is not needed is kept at hand.
+	relayLinger = 30 * time.Second
+	// feedOverlap is how long a reader listens on to a carrier that it has left.
+	feedOverlap = 500 * time.Millisecond
+	// feedSilence is how long a carrier may bring nothing and still count as busy.
+	feedSilence = 700 * time.Millisecond
+	// feedQueued is how long a hinted version may be taken to be queued at a busy carrier.
+	feedQueued = time.Second
+	// feedPatience is hintPatience for a reader with a carrier.
+	feedPatience = 400 * time.Millisecond
+)
+
+// Erasing.
+const (
+	// hostsDecideWithin is how long hosts that are in step may take over an erasure that they hold.
+	hostsDecideWithin = 20 * time.Second
+	// writersSalvageWithin is how long a host waits for a writer to salvage what a version needs.
+	writersSalvageWithin = 5 * time.Second
+	// mergeGrace is how long a device keeps thinned saves that it has built on unseen, to merge its work exactly.
+	mergeGrace = 45 * time.Second
+)
+
+// What the store keeps.
+const (
+	// anchorEvery paces the marking of the store against restores.
+	anchorEvery = 10 * time.Second
+)
