@@ -30,6 +30,8 @@ type Copy struct {
 	currentSince, asOf time.Time
 	// comparingSince is set while a host that counts as current is comparing with the others.
 	comparingSince time.Time
+	// outgrown are the sets of hosts that have been added to since this host last had all that a majority had.
+	outgrown []Voters
 	// next is when to step again.
 	next time.Time
 }
@@ -58,6 +60,14 @@ func (c *Copy) Make(now time.Time) {
 // That is so for a new space. Otherwise only a person can decide it.
 func (c *Copy) Trust(now time.Time) {
 	c.phase, c.lease.began = max(c.phase, Starting), now
+}
+
+// Outgrow follows the confirmation of a new host, with the voters as they were before it. That takes only records,
+// so a majority of the new hosts may still lack a write that a majority of the old ones has.
+func (c *Copy) Outgrow(before Voters) {
+	if c.hosting {
+		c.outgrown = append(c.outgrown, before)
+	}
 }
 
 // Expect follows the start of a catch-up.
@@ -90,6 +100,9 @@ func (c *Copy) Step(s Situation, parts []Part) time.Time {
 	state := Current
 	for _, part := range parts {
 		state = min(state, c.judge(part.Situation, part.Scope))
+	}
+	if state == Current || state == Trailing {
+		c.outgrown = nil
 	}
 	// Without this, each new group and each redial would make all a host's devices compare again.
 	if !s.Hosting || c.state != Current || state != Fetching {

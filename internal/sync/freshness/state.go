@@ -1,6 +1,7 @@
 package freshness
 
 import (
+	"slices"
 	"time"
 
 	"harborline/internal/sync/protocol"
@@ -145,8 +146,10 @@ func (c *Copy) judgeContent(s Situation) State {
 			empty := func(p Peer) bool {
 				return c.state == Current && p.testifies() && p.says(protocol.CatchingUp) && !p.says(protocol.Ready)
 			}
-			hosts := s.those(func(p Peer) bool { return test(p) || empty(p) })
-			return c.phase == Running && s.Voters.Prevails(append(hosts, s.Self))
+			hosts := append(s.those(func(p Peer) bool { return test(p) || empty(p) }), s.Self)
+			missed := func(old Voters) bool { return !old.among(s.Voters).Prevails(hosts) }
+			vouches := func(p Peer) bool { return test(p) && p.says(protocol.Current) }
+			return c.phase == Running && s.Voters.Prevails(hosts) && (!slices.ContainsFunc(c.outgrown, missed) || s.anyHost(vouches))
 		}
 	case s.Voters.Len() == 0:
 		enough = func(test func(Peer) bool) bool {

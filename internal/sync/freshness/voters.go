@@ -57,6 +57,12 @@ func (v Voters) Has(id identity.DeviceID) bool {
 	return slices.Contains(v.Steady, id) || slices.Contains(v.Changing, id)
 }
 
+// among leaves out the voters that are not among some others.
+func (v Voters) among(others Voters) Voters {
+	gone := without(v.All(), others.All())
+	return Voters{Steady: without(v.Steady, gone), Changing: without(v.Changing, gone), Senior: v.Senior}
+}
+
 // Majority reports whether some devices are more than half of every possible set of hosts.
 func (v Voters) Majority(some []identity.DeviceID) bool {
 	in, size := v.worstSet(some)

@@ -233,6 +233,9 @@ func (ps *pendingRecords) confirm(p *pending) {
 	s := ps.space
 	p.heldBy = p.keptBy()
 	p.confirmed, p.keptOn = true, nil
+	if len(p.change.Added) > 0 {
+		s.fresh.Outgrow(ps.votersOn(p))
+	}
 	ps.list = remove(ps.list, p)
 	if s.graph.Record(p.id).Signer() == s.n.self {
 		ps.lastOwn = p
