@@ -49,9 +49,9 @@ func (s *Set) BoundedStep(msg []byte, most int) (reply []byte, lacks Lacks, err 
 		return nil, Lacks{}, err
 	}
 	st := step{Set: s, out: newWriter(round + 1), opening: round == 0, most: most}
-	from := 0
+	from, reads := 0, s.pager.reads()
 	for _, sp := range spans {
-		if st.out.full() {
+		if st.out.full() || s.pager.reads()-reads > maxBlockReads {
 			// One sum stands for all the rest, which is split again later.
 			sp = spans[len(spans)-1]
 			to, _ := s.root.find(sp.bound)

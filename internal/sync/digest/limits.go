@@ -21,6 +21,18 @@ const (
 	// of the definition of a sum, so changing it changes the protocol.
 	leafSize = 32
 
+	// blockBits makes a block 1,024 ranks.
+	blockBits = 10
+
+	// maxBlockMembers is the most that a block on disk should have.
+	maxBlockMembers = 32 << blockBits
+
+	// openBlocks is how many blocks a Cache keeps in memory.
+	openBlocks = 48
+
+	// maxBlockReads is how many blocks one step reads before it leaves the rest of a message for later.
+	maxBlockReads = 64
+
 	// answerBytes and answerSpans bound the answer to one span together with
 	// the span that closes a full message.
 	answerBytes = 8 << 10

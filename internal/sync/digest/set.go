@@ -11,6 +11,8 @@ package digest
 // No method is safe for concurrent use, because even Sum and Step fill caches.
 type Set struct {
 	root node
+	// pager has the members that are not in memory, if there are any.
+	pager *Pager
 }
 
 // Add inserts a member. Adding it again does nothing.
@@ -19,6 +21,9 @@ func (s *Set) Add(rank uint64, id [32]byte) {
 		s.root.add(k)
 	}
 }
+
+// AddNew is Add for one that is known not to be a member. It reads no block.
+func (s *Set) AddNew(rank uint64, id [32]byte) { s.root.add(key{rank, id}) }
 
 // Remove deletes a member, if it is one.
 func (s *Set) Remove(rank uint64, id [32]byte) {

@@ -10,8 +10,9 @@ import (
 // up to leafSize of them form a leaf, and more are split at the first bit in
 // which they differ. No choice of ranks makes it deeper than a key has bits.
 type node struct {
-	keys   []key // of a leaf, sorted
-	fork   *fork // nil for a leaf
+	keys   []key  // of a leaf, sorted
+	fork   *fork  // nil for a leaf
+	block  *block // set for a leaf that stands for a block, whose keys are then only those in memory
 	sum    [32]byte
 	summed bool
 }
@@ -21,6 +22,8 @@ type fork struct {
 	count int
 	bit   int // members agree with model on every bit before this one
 	model key
+	// overBlock is set if a block is below it, so that it must stay.
+	overBlock bool
 }
 
 // Leaves and forks are hashed under different tags.
@@ -32,6 +35,8 @@ const (
 func (n *node) len() int {
 	if n.fork != nil {
 		return n.fork.count
+	} else if n.block != nil {
+		return n.block.count
 	}
 	return len(n.keys)
 }
@@ -41,22 +46,32 @@ func (n *node) add(k key) {
 	for n.fork != nil {
 		f := n.fork
 		if shared := sharedBits(k, f.model); shared < f.bit {
-			above := &fork{count: f.count + 1, bit: shared, model: k}
-			below := *n
-			above.child[k.bit(shared)] = &node{keys: []key{k}}
-			above.child[1-k.bit(shared)] = &below
-			*n = node{fork: above}
+			n.branch(shared, k, &node{keys: []key{k}})
 			return
 		}
 		f.count++
 		n.summed = false
 		n = f.child[k.bit(f.bit)]
 	}
+	if b := n.block; b != nil && BlockOf(k.rank) != b.number {
+		n.branch(sharedBits(k, b.model()), k, &node{keys: []key{k}})
+		return
+	}
 	at, _ := slices.BinarySearchFunc(n.keys, k, key.compare)
 	n.keys, n.summed = slices.Insert(n.keys, at, k), false
-	if len(n.keys) > leafSize {
+	if n.block != nil {
+		n.block.added(k)
+	} else if len(n.keys) > leafSize {
 		n.split()
 	}
+}
+
+// branch puts a fork above the node, with a new child on the side of k.
+func (n *node) branch(bit int, k key, child *node) {
+	above, below := &fork{count: n.len() + child.len(), bit: bit, model: k}, *n
+	above.overBlock = n.block != nil || child.block != nil || n.fork != nil && n.fork.overBlock
+	above.child[k.bit(bit)], above.child[1-k.bit(bit)] = child, &below
+	*n = node{fork: above}
 }
 
 func (n *node) split() {
@@ -73,12 +88,16 @@ func (n *node) remove(k key) {
 	f := n.fork
 	if f == nil {
 		n.keys = slices.DeleteFunc(n.keys, func(member key) bool { return member == k })
+		if n.block != nil {
+			n.block.removed(k)
+		}
 		return
 	}
 	side := k.bit(f.bit)
 	f.child[side].remove(k)
 	f.count--
 	switch {
+	case f.overBlock: // A fork that has few members, or an empty side, changes no sum.
 	case f.child[side].len() == 0:
 		*n = *f.child[1-side]
 	case f.count <= leafSize:
@@ -97,6 +116,15 @@ func (n *node) find(k key) (upTo int, member bool) {
 		upTo += side * f.child[0].len()
 		n = f.child[side]
 	}
+	if b := n.block; b != nil {
+		if number := BlockOf(k.rank); number < b.number {
+			return upTo, false
+		} else if number > b.number {
+			return upTo + b.count, false
+		}
+		at, member := n.open().find(k)
+		return upTo + at, member
+	}
 	at, member := slices.BinarySearchFunc(n.keys, k, key.compare)
 	if member {
 		at++
@@ -108,6 +136,8 @@ func (n *node) find(k key) (upTo int, member bool) {
 func (n *node) leaves(i, j int, visit func([]key)) {
 	switch {
 	case i >= j:
+	case n.block != nil:
+		n.open().leaves(i, j, visit)
 	case n.fork == nil:
 		visit(n.keys[i:j])
 	default:
@@ -140,7 +170,9 @@ func (n *node) hash(i, j int) [32]byte {
 }
 
 func (n *node) rehash(i, j int) [32]byte {
-	if j-i <= leafSize {
+	if n.block != nil {
+		return n.blockHash(i, j)
+	} else if j-i <= leafSize {
 		return n.hashFlat(i, j)
 	}
 	low, high := n.fork.child[0], n.fork.child[1]

@@ -35,17 +35,26 @@ func (s *Store) Erase(refs []Ref) error {
 			return err
 		}
 	}
-	s.doomed = s.drop(runsOf(refs)) // 2
+	var err error
+	if s.doomed, err = s.drop(runsOf(refs)); err != nil { // 2
+		return err
+	}
 	return s.finishErasure()
 }
 
 // drop forgets the entries within runs, notes their bytes as stale, and returns
 // their Refs.
-func (s *Store) drop(runs []run) []Ref {
+func (s *Store) drop(runs []run) ([]Ref, error) {
+	touched := s.touchedBy(runs)
+	for _, seg := range touched {
+		if err := s.load(seg); err != nil {
+			return nil, err
+		}
+	}
 	s.readMu.Lock()
 	defer s.readMu.Unlock()
 	var dropped []Ref
-	for _, seg := range s.touchedBy(runs) {
+	for _, seg := range touched {
 		s.mu.Lock()
 		kept := make([]slot, 0, len(seg.slots))
 		for _, e := range seg.slots {
@@ -64,7 +73,7 @@ func (s *Store) drop(runs []run) []Ref {
 		seg.slots = kept
 		s.mu.Unlock()
 	}
-	return dropped
+	return dropped, nil
 }
 
 func (seg *segment) markStale(e slot) {
@@ -110,6 +119,7 @@ func (s *Store) finishErasure() error {
 	s.mu.Unlock()
 	for _, seg := range segments {
 		if len(seg.stale) == 0 {
+			s.unload(seg)
 			continue
 		}
 		// A compaction that is tried again reuses the names in the litter.
@@ -156,7 +166,9 @@ func (s *Store) redo(in intent) error {
 	if len(in.runs) == 0 {
 		return nil
 	}
-	s.drop(in.runs)
+	if _, err := s.drop(in.runs); err != nil {
+		return err
+	}
 	for _, seg := range s.touchedBy(in.runs) {
 		seg.stale = seg.gaps()
 	}
@@ -174,9 +186,10 @@ func (s *Store) purge(seg *segment) error {
 	s.mu.Lock()
 	retired := seg.sealed && !slices.Contains(s.unsynced, seg)
 	s.mu.Unlock()
-	var content []byte
+	var content *indexFile
 	if retired {
 		content = s.buildIndex(seg)
+		s.setDirectory(seg, nil)
 		if err := s.remove(seg.name(indexExt)); err != nil {
 			return err
 		}

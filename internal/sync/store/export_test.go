@@ -9,3 +9,16 @@ func (s *Store) Buffered() int {
 	defer s.mu.Unlock()
 	return s.buffer.size
 }
+
+// Slots returns how many entries' places are held in memory.
+func (s *Store) Slots() (n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seg := range s.segments {
+		n += len(seg.slots)
+	}
+	return n
+}
+
+// SetPageSize lets tests cross many pages of an index with little data.
+func (s *Store) SetPageSize(n int) { s.pageSize = n }

@@ -1,16 +1,15 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
-	"slices"
 )
 
-// index is the content of a sealed segment's index file: every entry's place
-// and meta, so that opening a large store reads no segment. It is only a cache.
-// It is never synced, and one that is missing or damaged is made again.
+// index is a page of a sealed segment's index file: some entries' places and metas. The file spares a start the
+// reading of the segment, and memory its slots. It is only a cache: it is never synced, and is made again if it is
+// missing or damaged.
 //
-//	file  = salt entry... checksum
+//	file  = directory page...
+//	page  = entry... checksum
 //	entry = ref(8) offset(4) meta-size(4) body-size(4) meta
 type index []byte
 
@@ -47,19 +46,6 @@ func (x index) each(visit visitor) error {
 	return nil
 }
 
-// readIndex returns seg's index, in the scanner's memory, if it has a sound one.
-func (s *Store) readIndex(sc *scanner, seg *segment) (index, bool) {
-	err := s.with(s.fs.Open, seg.name(indexExt), func(f File) (err error) {
-		sc.index, err = readAll(f, sc.index)
-		return err
-	})
-	if err != nil {
-		return nil, false
-	}
-	content, _ := trimSum(sc.index)
-	return bytes.CutPrefix(content, seg.salt[:])
-}
-
 func readAll(f File, into []byte) ([]byte, error) {
 	size, err := f.Size()
 	if err != nil || size == 0 {
@@ -70,29 +56,33 @@ func readAll(f File, into []byte) ([]byte, error) {
 	return into, err
 }
 
-// buildIndex returns the index file for the entries that seg holds, or nil if
-// they cannot be read now.
-func (s *Store) buildIndex(seg *segment) []byte {
-	x := index(slices.Clone(seg.salt[:]))
-	err := s.walk(new(scanner), seg, func(e slot, meta []byte) error {
-		x = x.add(e, meta)
+// buildIndex returns the index file for the entries that seg holds, or nil if they cannot be read now.
+func (s *Store) buildIndex(seg *segment) *indexFile {
+	file := &indexFile{pageSize: s.pageSize}
+	err := s.walk(new(scanner), seg, nil, func(e slot, meta []byte) error {
+		file.add(e, meta)
 		return nil
 	})
-	if err != nil {
+	if err != nil || len(file.pages) == 0 {
 		return nil
 	}
-	return appendSum(x)
+	return file
 }
 
-// saveIndex ignores failure, which only makes the next Open scan the segment.
-func (s *Store) saveIndex(seg *segment, content []byte) {
-	if content == nil {
+// saveIndex ignores failure, which only keeps the slots in memory and makes the next Open scan the segment.
+func (s *Store) saveIndex(seg *segment, file *indexFile) {
+	if file == nil {
 		return
 	}
-	_ = s.with(s.fs.Create, seg.name(indexExt), func(f File) error {
+	dir, content := file.encode(seg.salt)
+	err := s.with(s.fs.Create, seg.name(indexExt), func(f File) error {
 		_, err := f.WriteAt(content, 0)
 		return err
 	})
+	if err == nil {
+		s.setDirectory(seg, dir)
+		s.unload(seg)
+	}
 }
 
 // Unindexed reports whether Index has work to do.

@@ -11,6 +11,12 @@ const (
 	// what one compaction copies.
 	segmentSize = 32 << 20
 
+	// pageSize is where a page of an index ends, and maxPages more than an index can have.
+	pageSize = 32 << 10
+	maxPages = maxFileSize / pageSize
+	// keptPages is how many pages' slots stay in memory after they were read.
+	keptPages = 32
+
 	// maxFileSize is more than any file of a store can hold.
 	maxFileSize = 256 << 20
 

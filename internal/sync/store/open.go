@@ -20,7 +20,7 @@ type Recovery struct {
 // crash. All the entries that it finds are durable when it returns. It fails
 // with ErrLocked if the store is open, and with ErrFormat if it is too new.
 func Open(fsys FS, dir string) (*Store, error) {
-	s := &Store{fs: fsys, dir: dir, segmentSize: segmentSize}
+	s := &Store{fs: fsys, dir: dir, segmentSize: segmentSize, pageSize: pageSize}
 	err := fsys.MkdirAll(dir)
 	if err == nil {
 		s.control, err = fsys.Create(s.path(controlName))
@@ -159,7 +159,7 @@ func (ld *loader) load() error {
 		if err != nil {
 			return err
 		}
-		if len(seg.slots) > 0 {
+		if indexed || len(seg.slots) > 0 {
 			ld.segments = append(ld.segments, seg)
 			keep[seg.logName], keep[seg.name(indexExt)] = true, indexed
 		}
@@ -232,20 +232,18 @@ func (seg *segment) follows(e slot, limit Ref) bool {
 	return seg.first <= e.ref && e.ref < limit
 }
 
-// loadIndex takes entries on trust, because only durable ones are indexed.
+// loadIndex takes entries on trust, because only durable ones are indexed. It reads only the directory.
 func (ld *loader) loadIndex(seg *segment, limit Ref, size int64) bool {
-	x, ok := ld.readIndex(&ld.scanner, seg)
-	if ok && x.each(func(e slot, _ []byte) error {
-		if !seg.follows(e, limit) || e.end() > size {
-			return ErrCorrupt
-		}
-		seg.slots = append(seg.slots, e)
-		return nil
-	}) == nil {
-		return true
+	dir := ld.readDirectory(seg)
+	if dir == nil || dir.pages[0].first < seg.first || dir.last >= limit || dir.end > size {
+		return false
 	}
-	seg.slots = nil
-	return false
+	seg.dir, seg.paged = dir, true
+	ld.found, ld.size = dir.last, ld.size+dir.size
+	for _, p := range dir.pages {
+		ld.entries += uint64(p.count)
+	}
+	return true
 }
 
 // loadLog scans a segment and cuts off what follows its last entry. Unless the store

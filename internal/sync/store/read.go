@@ -106,22 +106,33 @@ func (s *Store) fetch(ref Ref, choose func([]slot) extent) ([]byte, error) {
 
 func (s *Store) locate(ref Ref) (*segment, []slot, error) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.closed {
+	seg, closed := s.segmentOf(ref), s.closed
+	s.mu.Unlock()
+	if closed {
 		return nil, nil, ErrClosed
+	} else if seg == nil {
+		return nil, nil, ErrNotFound
 	}
-	if seg := s.segmentOf(ref); seg != nil {
-		if i, found := findSlot(seg.slots, ref); found {
-			return seg, seg.slots[i:], nil
-		}
+	slots, err := s.slotsAround(seg, ref)
+	if err != nil {
+		return nil, nil, err
+	}
+	if i, found := findSlot(slots, ref); found {
+		return seg, slots[i:], nil
 	}
 	return nil, nil, ErrNotFound
 }
 
+// Skip reports whether all the Refs from one to another are to be passed over.
+type Skip func(first, last Ref) bool
+
 // Replay calls visit for each entry that Open found, in order, and stops at its
 // first error. meta is valid only during the call. visit may read and append,
 // but must not call Erase or Close.
-func (s *Store) Replay(visit func(ref Ref, meta []byte) error) error {
+func (s *Store) Replay(visit func(ref Ref, meta []byte) error) error { return s.ReplayBut(nil, visit) }
+
+// ReplayBut is Replay without some entries, of which long runs are not even read.
+func (s *Store) ReplayBut(skip Skip, visit func(ref Ref, meta []byte) error) error {
 	s.tidyMu.Lock()
 	defer s.tidyMu.Unlock()
 	if err := s.checkOpen(); err != nil {
@@ -136,7 +147,7 @@ func (s *Store) Replay(visit func(ref Ref, meta []byte) error) error {
 		if seg.first > s.recovery.Last {
 			break
 		}
-		err := s.walk(&sc, seg, func(e slot, meta []byte) error {
+		err := s.walk(&sc, seg, skip, func(e slot, meta []byte) error {
 			if e.ref > s.recovery.Last {
 				return nil
 			}
@@ -146,23 +157,34 @@ func (s *Store) Replay(visit func(ref Ref, meta []byte) error) error {
 			return err
 		}
 	}
+	s.writeIndexes() // any that turned out to be damaged
 	return nil
 }
 
-// walk visits the entries that seg holds, by its index if it has one.
-func (s *Store) walk(sc *scanner, seg *segment, visit visitor) error {
-	held := s.slotsOf(seg)
+// walk visits the entries that seg holds, by its index as far as that is sound. It needs tidyMu.
+func (s *Store) walk(sc *scanner, seg *segment, skip Skip, visit visitor) error {
+	s.mu.Lock()
+	held, dir, paged := seg.slots, seg.dir, seg.paged
+	s.mu.Unlock()
+	var next Ref
 	filter := func(e slot, meta []byte) error {
 		for len(held) > 0 && held[0].ref < e.ref {
 			held = held[1:]
 		}
-		if len(held) == 0 || held[0] != e {
+		if e.ref < next || !paged && (len(held) == 0 || held[0] != e) || skip != nil && skip(e.ref, e.ref) {
 			return nil
 		}
+		next = e.ref + 1
 		return visit(e, meta)
 	}
-	if index, ok := s.readIndex(sc, seg); ok {
-		return index.each(filter)
+	if dir != nil {
+		if err := s.eachIndexed(seg, dir, skip, filter); !errors.Is(err, errBadIndex) {
+			return err
+		}
+		if err := s.loadWithout(seg, dir); err != nil {
+			return err
+		}
+		held, paged = s.slotsOf(seg), false
 	}
 	return s.with(s.fs.Open, seg.logName, func(f File) error { return sc.scan(f, seg.salt, filter) })
 }

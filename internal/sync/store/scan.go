@@ -11,7 +11,6 @@ type scanner struct {
 	size   int64
 	window []byte // the file's bytes from at
 	at     int64
-	index  []byte
 }
 
 // How much a scan reads at once: little after a long body, so that bodies are

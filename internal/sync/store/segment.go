@@ -51,10 +51,12 @@ type segment struct {
 	logName string
 
 	// Under Store.mu.
-	slots   []slot // the entries held, in order
-	end     int64  // where the next append goes
-	written int64  // what is before this has left the buffer
-	sealed  bool   // takes no more appends
+	slots   []slot     // the entries held, in order, unless it is paged
+	dir     *directory // of its index file, if it has one
+	paged   bool       // its slots are read from the index file when they are needed
+	end     int64      // where the next append goes
+	written int64      // what is before this has left the buffer
+	sealed  bool       // takes no more appends
 
 	// Under Store.flushMu.
 	file        File // open for appending, or nil
@@ -115,7 +117,7 @@ func (s *Store) segmentOf(ref Ref) *segment {
 	return s.segments[after-1]
 }
 
-// slotsOf returns the entries of a segment. The result stays valid without the
+// slotsOf returns the entries of a segment that is not paged. The result stays valid without the
 // lock, because slots are only ever appended to or replaced as a whole.
 func (s *Store) slotsOf(seg *segment) []slot {
 	s.mu.Lock()

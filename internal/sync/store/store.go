@@ -33,6 +33,7 @@ type Store struct {
 	fs          FS
 	dir         string
 	segmentSize int64
+	pageSize    int
 	control     File
 	recovery    Recovery
 	incarnation [16]byte
@@ -57,6 +58,7 @@ type Store struct {
 	unsynced  []*segment // those with appends that are not yet durable
 	unindexed []*segment // sealed and durable, with no index file
 	buffer    buffer
+	recent    recentPages
 	last      Ref
 	durable   Ref
 	entries   uint64
