@@ -45,6 +45,7 @@ const (
 	PendingRevocation  PendingKind = "revocation"
 	PendingRetirement  PendingKind = "retirement"
 	PendingHostRemoval PendingKind = "removal of a host"
+	PendingOwners      PendingKind = "change of owners"
 	PendingLease       PendingKind = "change of the lease"
 	PendingPublication PendingKind = "change to a public copy"
 )

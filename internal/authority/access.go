@@ -80,7 +80,7 @@ func (g *Graph) level(p *standing, s *scope, l lens) Level {
 
 // directLevel is the part of rule 8 that involves no grant to a scope.
 func (p *standing) directLevel(s *scope, l lens) Level {
-	if p.owner { // Rule 1.
+	if p.owns&(1<<l) != 0 { // Rule 1.
 		return Admin
 	}
 	for above := s.parent; p.everAdmin && above != nil; above = above.parent {

@@ -132,4 +132,4 @@ func (s *badge) standing(room *[badgeScopes]holding) standing {
 	return standing{room[:s.count], s.rank}
 }
 
-func (s *badge) member() bool { return s.owner || s.count > 0 }
+func (s *badge) member() bool { return s.owner() || s.count > 0 }

@@ -35,8 +35,16 @@ type Terms struct {
 // Genesis starts a space. The signer's person is always an owner. The nonce
 // should be random: the same arguments give the same space.
 func Genesis(signer *identity.Device, owners []identity.PersonID, nonce [32]byte) (*Record, error) {
-	owners = append(slices.Clone(owners), signer.Person())
-	return Draft{Kind: KindGenesis, Rules: Rules, Owners: owners, Nonce: nonce, Chain: signer.Chain()}.Sign(signer)
+	return Found(signer, Charter{Owners: owners}, nonce)
+}
+
+// Found is Genesis for a space that may have trustees from the start. No owner of such a space can ever make a rival succession.
+func Found(signer *identity.Device, charter Charter, nonce [32]byte) (*Record, error) {
+	d := Draft{Kind: KindGenesis, Rules: Rules, Owners: append(slices.Clone(charter.Owners), signer.Person()), Trustees: charter.Trustees, Nonce: nonce, Chain: signer.Chain()}
+	if len(charter.Trustees.People) > 0 {
+		d.Rules = RulesWithSuccession
+	}
+	return d.Sign(signer)
 }
 
 // Draft starts a record of a member's, citing the current heads and the signer's
@@ -81,7 +89,7 @@ func (g *Graph) grantableScope(id ScopeID) (*scope, error) {
 // chooseVia returns p's live grant nearest an owner among those that serve. An
 // owner needs none.
 func chooseVia(p *person, serves func(*grant) bool) (via *grant, ok bool) {
-	if p.owner {
+	if p.owner() {
 		return nil, true
 	}
 	for _, x := range p.grants {
@@ -172,7 +180,7 @@ func (g *Graph) viaForGrant(issuer *person, on *scope, t Terms) (*grant, error) 
 	switch {
 	case t.Level < Hold || t.Level > Admin:
 		return nil, forbidden("the level must be hold, read, write or admin")
-	case t.Level == Hold && (!issuer.owner || on != g.root() || t.CanShare || t.toScope()):
+	case t.Level == Hold && (!issuer.owner() || on != g.root() || t.CanShare || t.toScope()):
 		return nil, forbidden("hold is granted only by an owner, to a host, on the whole space, and cannot be shared")
 	case t.toScope() && (t.Level > Write || t.CanShare):
 		return nil, forbidden("a grant to a group is read or write, and cannot be shared")

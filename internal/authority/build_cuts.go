@@ -25,7 +25,7 @@ func (g *Graph) draftRevoke(signer *identity.Device, id RecordID, keepInvitees b
 	if x == nil {
 		return Draft{}, fmt.Errorf("grant %s: %w", id, ErrNotFound)
 	}
-	via, ok := viaForCut(e.person, x)
+	via, ok := viaForCut(e, x)
 	if !ok {
 		return Draft{}, forbidden("only an owner, someone up the grant's chain, or for read and write an admin, can revoke it")
 	}
@@ -36,12 +36,12 @@ func (g *Graph) draftRevoke(signer *identity.Device, id RecordID, keepInvitees b
 	return d, nil
 }
 
-// viaForCut picks the authority for p to cut x with (rule 3).
-func viaForCut(p *person, x *grant) (*grant, bool) {
-	if mayCut(p, nil, x) {
+// viaForCut picks the authority for e to cut x with (rule 3).
+func viaForCut(e *enrolment, x *grant) (*grant, bool) {
+	if e.acting(nil).mayCut(x) {
 		return nil, true
 	}
-	return chooseVia(p, func(via *grant) bool { return mayCut(p, via, x) })
+	return chooseVia(e.person, func(via *grant) bool { return e.acting(via).mayCut(x) })
 }
 
 // survivors returns the children of x that are live, or have live grants below.
@@ -73,7 +73,7 @@ func (g *Graph) Remove(signer *identity.Device, who Audience, from ScopeID, keep
 		return nil, err
 	}
 	if slices.Contains(g.owners, who.Person) { // Rule 1.
-		return nil, forbidden("an owner cannot be removed; move the work to a new space")
+		return nil, forbidden("an owner cannot be revoked; it takes a change of owners")
 	}
 	var grants []*grant
 	for _, x := range g.grantsTo(who) {
@@ -95,7 +95,7 @@ func (g *Graph) Remove(signer *identity.Device, who Audience, from ScopeID, keep
 	b := batch{g: g}
 	if who.Scope == (ScopeID{}) {
 		d.Person, d.Scope = who.Person, from
-		b.removePerson(d, signer, e.person, grants)
+		b.removePerson(d, signer, e, grants)
 	} else {
 		for _, x := range grants {
 			if revoke, err := g.draftRevoke(signer, x.record.id, false); err == nil {
@@ -109,10 +109,10 @@ func (g *Graph) Remove(signer *identity.Device, who Audience, from ScopeID, keep
 	return b.result()
 }
 
-func (b *batch) removePerson(d Draft, signer *identity.Device, cutter *person, grants []*grant) {
+func (b *batch) removePerson(d Draft, signer *identity.Device, cutter *enrolment, grants []*grant) {
 	var vias []*grant
 	for _, x := range grants {
-		if slices.ContainsFunc(vias, func(via *grant) bool { return mayCut(cutter, via, x) }) {
+		if slices.ContainsFunc(vias, func(via *grant) bool { return cutter.acting(via).mayCut(x) }) {
 			continue
 		}
 		if via, ok := viaForCut(cutter, x); ok {

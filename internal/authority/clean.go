@@ -44,6 +44,8 @@ func (g *Graph) threatens(c *cut, sources []*approach) bool {
 		return p != nil && slices.ContainsFunc(sources, func(a *approach) bool { return p.directLevel(a.scope, ignoringCuts) >= Read })
 	}
 	switch c.record.kind {
+	case KindSuccession: // Even one that drops nobody ends the seats of its rivals.
+		return true
 	case KindRevoke:
 		return opens(c.target) && c.touched.has(0)
 	case KindRemove:

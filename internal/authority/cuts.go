@@ -1,23 +1,36 @@
 package authority
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
-// mayCut reports whether a cut by signer through via, which may be nil, has the
-// authority to cut x (rule 3). It does not matter whether either is still live.
-func mayCut(signer *person, via, x *grant) bool {
-	if signer.owner || signer == x.to {
+// mayCut reports whether a has the authority to cut x (rule 3). It does not matter
+// whether that authority is still live.
+func (a actor) mayCut(x *grant) bool {
+	if a.owner || a.signer.person == x.to {
 		return true
 	}
-	return via != nil && (x.descendsFrom(via) || (x.level == Read || x.level == Write) && via.administers(x.scope))
+	return a.via != nil && (x.descendsFrom(a.via) || (x.level == Read || x.level == Write) && a.via.administers(x.scope))
 }
 
-// enders returns the cuts that kill the device or the via of a revoke or remove.
+// acting returns the authority of a record that e makes now, through via, which may be nil.
+func (e *enrolment) acting(via *grant) actor { return actor{e, via, e.person.owner()} }
+
+// enders returns the cuts that kill the device, the via or the seat of a revoke or remove.
 // It is fenced from the grants that have one of them in their past (rule 4).
 func (g *Graph) enders(c *cut) iter.Seq[*cut] {
 	return func(yield func(*cut) bool) {
 		for ender := range c.signer.retires {
 			if !yield(ender) {
 				return
+			}
+		}
+		if c.owner && len(g.terms) > 1 {
+			for ender := range g.unseaters(c.signer.person, c.record) {
+				if !yield(ender) {
+					return
+				}
 			}
 		}
 		g.killers(c.via)(yield)
@@ -27,7 +40,7 @@ func (g *Graph) enders(c *cut) iter.Seq[*cut] {
 // reaches reports whether remove c applies to a grant to its person, unless
 // that overrides it or is fenced (rule 5).
 func (c *cut) reaches(x *grant) bool {
-	return x.scope.within(c.scope) && mayCut(c.signer.person, c.via, x)
+	return x.scope.within(c.scope) && c.mayCut(x)
 }
 
 // aimsAt reports whether c touches x, the fence aside. x is c's target, a grant
@@ -51,8 +64,11 @@ func (g *Graph) aimsAt(c *cut, x *grant) bool {
 
 // spares reports whether c stops short of child, a child of a grant that it
 // touches (rule 6). A retire's list names grants that it does not touch, and
-// never stops a cascade.
-func (c *cut) spares(child *grant) bool {
+// never stops a cascade. A succession keeps all that it has seen.
+func (g *Graph) spares(c *cut, child *grant) bool {
+	if c.term != nil {
+		return g.pastOf(c.at).has(child.at)
+	}
 	return c.record.kind != KindRetire && c.record.list().contains(child.record.id)
 }
 
@@ -77,7 +93,7 @@ func (g *Graph) applyEarlierCuts(x *grant) {
 			break
 		}
 	}
-	if doomed {
+	if doomed || !g.unseating(x, func(*cut) bool { return false }) {
 		x.state = deadWithRest
 		g.count(x, -1)
 	}
@@ -156,7 +172,7 @@ func (g *Graph) strike(c *cut, victims []*grant) {
 		}
 		state := deadWithRest
 		for child := x.child; child != nil; child = child.sibling {
-			if c.spares(child) {
+			if g.spares(c, child) {
 				state = dead
 			} else {
 				g.killSubtree(c, child)
@@ -210,6 +226,9 @@ func (e *enrolment) retires(yield func(*cut) bool) {
 // deadIn reports whether the cuts in v are enough to kill e.
 func (e *enrolment) deadIn(v view) bool { return e.dead && v.hasAny(e.retires) }
 
+// liveIn reports whether e is enrolled and not retired by the records in v alone.
+func (e *enrolment) liveIn(v view) bool { return slices.ContainsFunc(e.records, v.has) && !e.deadIn(v) }
+
 // deadIn reports whether the cuts in v are enough to kill x, which need not be
 // in v itself.
 func (g *Graph) deadIn(x *grant, v view) bool { return !x.live() && v.hasAny(g.killers(x)) }
@@ -231,7 +250,7 @@ func (g *Graph) killers(x *grant) iter.Seq[*cut] {
 		var child *grant
 		for x := x; x != nil && !x.live(); child, x = x, x.via {
 			for c := range g.touching(x) {
-				if (child == nil || !c.spares(child)) && !yield(c) {
+				if (child == nil || !g.spares(c, child)) && !yield(c) {
 					return
 				}
 			}
@@ -252,7 +271,7 @@ func (g *Graph) touching(x *grant) iter.Seq[*cut] {
 				return
 			}
 		}
-		if x.to == nil {
+		if !g.unseating(x, yield) || x.to == nil {
 			return
 		}
 		for _, c := range x.to.removes {

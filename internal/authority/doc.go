@@ -7,7 +7,7 @@
 //
 // The rules are stated in full in docs/reference/rules.md. The code cites them by number:
 //
-//  1. Owners are admins of every scope and cannot be cut.
+//  1. Owners are admins of every scope. Only a succession changes who they are.
 //  2. A grant narrows its parent.
 //  3. A grant is cut only by an owner, its audience, someone up its chain, or,
 //     if it is read or write, an admin of its scope.
@@ -19,7 +19,12 @@
 //  8. A person's level is the best that live grants give, directly or through
 //     grants to scopes. Only admin and hold flow down.
 //  9. Anyone reads the public scope, and the space's admins write it.
-//  10. The genesis fixes the rule set for good.
+//  10. The genesis names a rule set. A succession moves the space to the second.
+//  11. A succession needs the approval of the deciders of each term that it follows.
+//  12. An owner's seat ends with any succession that leaves them out, unless the
+//     seat's own term follows that one.
+//  13. A succession cuts the grants that such a person made without its knowledge,
+//     and the grants to those whom it drops.
 //
 // No record ever undoes a cut. That is what makes the evaluation incremental:
 // whether a cut touches a grant is settled once, when the later of the two

@@ -34,7 +34,10 @@ type Draft struct {
 	OverridesPast bool
 	Overrides     []RecordID
 	Keep          []RecordID
+	Follows       []RecordID
 	Owners        []identity.PersonID
+	Trustees      Quorum
+	Approvals     []Approval
 	Chain         identity.Chain
 	Notice        *identity.Retirement
 	Rules         uint64
@@ -65,6 +68,10 @@ type body struct {
 	NoHistory     bool         `cbor:"17,keyasint,omitempty"`
 	Relay         bool         `cbor:"18,keyasint,omitempty"`
 	OverridesPast bool         `cbor:"19,keyasint,omitempty"`
+	Owners        []byte       `cbor:"20,keyasint,omitempty"`
+	Trustees      []byte       `cbor:"21,keyasint,omitempty"`
+	Need          uint64       `cbor:"22,keyasint,omitempty"`
+	Approvals     []byte       `cbor:"23,keyasint,omitempty"`
 }
 
 // Encode returns the signed record without checking it. signer is nil for a
@@ -73,9 +80,14 @@ func (d Draft) Encode(signer Signer) []byte {
 	b := body{
 		Kind: d.Kind, Space: optional(d.Space), Device: optional(d.DeviceRecord), Via: optional(d.Via),
 		Scope: optional(d.Scope), Person: optional(d.Person), Target: optional(d.Target), Nonce: optional(d.Nonce),
-		Seen: pack(d.Seen), List: slices.Concat(pack(d.Overrides), pack(d.Keep), pack(d.Owners)),
+		Seen: pack(d.Seen), List: slices.Concat(pack(d.Overrides), pack(d.Keep), pack(d.Follows)),
 		Level: d.Level, CanShare: d.CanShare, Chain: d.Chain.Marshal(), Rules: d.Rules, Lease: d.Lease, NoHistory: d.NoHistory, Relay: d.Relay,
-		OverridesPast: d.OverridesPast,
+		OverridesPast: d.OverridesPast, Trustees: pack(d.Trustees.People), Need: uint64(d.Trustees.Need), Approvals: packApprovals(d.Approvals),
+	}
+	if d.Kind == KindSuccession {
+		b.Owners = pack(d.Owners)
+	} else {
+		b.List = append(b.List, pack(d.Owners)...)
 	}
 	if d.Notice != nil {
 		b.Notice = d.Notice.Marshal()

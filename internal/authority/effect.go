@@ -140,7 +140,7 @@ func sortPeople(people []*person) []*person {
 // level somewhere. It errs towards true, and does not walk the cascade.
 func (g *Graph) ReliesOn(id identity.PersonID, who Audience) bool {
 	p := g.people[id]
-	if p == nil || p.owner {
+	if p == nil || p.owner() {
 		return false
 	}
 	atStake := func(x *grant) bool {

@@ -13,11 +13,12 @@ func TestOutcomeIsWhatThePreviewSaid(t *testing.T) {
 		g := must(New(h.records[0]))
 		for _, r := range h.records[1:] {
 			var foretold Effect
-			if r.IsCut() {
+			previewed := r.IsCut() && r.Kind() != KindSuccession
+			if previewed {
 				foretold = must(g.Preview([]*Record{r}))
 			}
 			equal(t, "Add", g.Add(r), nil)
-			if got := g.Outcome([]*Record{r, r}); !reflect.DeepEqual(got, foretold) && r.IsCut() {
+			if got := g.Outcome([]*Record{r, r}); !reflect.DeepEqual(got, foretold) && previewed {
 				t.Fatalf("foretold %+v, and then reported %+v", foretold, got)
 			}
 		}
@@ -29,7 +30,10 @@ func TestOutcomeIsWhatThePreviewSaid(t *testing.T) {
 
 func TestNobodyLosesByACutThatTheyDoNotRelyOn(t *testing.T) {
 	property(t, func(t *rapid.T, h history, g *Graph) {
-		owner := dev("olga.9")
+		owner := newDeviceOfAnOwner(g)
+		if owner == nil {
+			return
+		}
 		enrolment, _ := g.Enrol(owner.Chain())
 		equal(t, "enrol", g.Add(enrolment), nil)
 		for _, x := range g.Grants() {

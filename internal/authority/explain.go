@@ -24,11 +24,11 @@ type Grant struct {
 	EndedBy  *Cut              `json:"ended_by,omitempty"` // the earliest cut that kills it; nil if it is live
 }
 
-// Cut describes a revoke, remove or retire.
+// Cut describes a revoke, remove, retire or succession.
 type Cut struct {
 	ID     RecordID          `json:"id"`
 	Kind   Kind              `json:"kind"`
-	By     identity.PersonID `json:"by"`
+	By     identity.PersonID `json:"by"`              // zero for a succession
 	Device identity.DeviceID `json:"device,omitzero"` // that signed it; zero for a relayed notice
 }
 
@@ -54,8 +54,10 @@ type Explanation struct {
 	Wanted  Level             `json:"wanted"`
 	Level   Level             `json:"level"` // what the person has
 	Allowed bool              `json:"allowed"`
-	Owner   bool              `json:"owner"`  // allowed by rule 1
-	Public  bool              `json:"public"` // the scope is the public one (rule 9)
+	Owner   bool              `json:"owner"` // allowed by rule 1
+	// Unseated is set if the answer is no, and the person was an owner.
+	Unseated bool `json:"unseated,omitempty"`
+	Public   bool `json:"public"` // the scope is the public one (rule 9)
 	// Routes give the wanted level or, if that is refused, the level that the
 	// person has. There are at most MaxRoutes.
 	Routes []Route `json:"routes"`
@@ -79,11 +81,11 @@ func (g *Graph) Why(id identity.PersonID, on ScopeID, want Level) Explanation {
 	if p == nil {
 		return e
 	}
-	if e.Owner = p.owner && e.Allowed; !e.Owner && e.Level != None {
+	if e.Owner = p.owner() && e.Allowed; !e.Owner && e.Level != None {
 		e.Routes = g.routes(p, on, min(want, e.Level))
 	}
 	if !e.Allowed {
-		e.Ended = g.ended(p, on, want)
+		e.Ended, e.Unseated = g.ended(p, on, want), len(p.seats) > 0 && !p.owner()
 	}
 	return e
 }
@@ -134,7 +136,7 @@ func (g *Graph) Who(on ScopeID) []Access {
 	for _, p := range g.sortedPeople() {
 		level := g.personLevel(p, on, liveOnly)
 		if path, ok := g.route(p, on, level); ok {
-			access := Access{Person: p.id, Level: level, Owner: p.owner}
+			access := Access{Person: p.id, Level: level, Owner: p.owner()}
 			for _, x := range path {
 				access.Through = append(access.Through, g.describe(x))
 			}

@@ -19,6 +19,10 @@ type Graph struct {
 	public ScopeID
 	owners []identity.PersonID
 
+	terms      []*term // the genesis first
+	termByID   map[termID]*term
+	everOwners []*person
+
 	scopes     []*scope // the root first
 	scopeByID  map[ScopeID]*scope
 	people     map[identity.PersonID]*person
@@ -43,22 +47,20 @@ func New(genesis *Record) (*Graph, error) {
 	if genesis.kind != KindGenesis {
 		return nil, malformed("a space starts with a genesis, not a %s record", genesis.kind)
 	}
-	if genesis.Rules() != Rules { // Rule 10.
+	if genesis.Rules() > RulesWithSuccession { // Rule 10.
 		return nil, fmt.Errorf("rule set %d: %w", genesis.Rules(), ErrUnknownRules)
 	}
 	g := &Graph{
 		dag:       dag{positions: map[RecordID]position{}},
 		space:     genesis.Space(),
 		public:    genesis.Space().Public(),
-		owners:    genesis.Owners(),
+		termByID:  map[termID]*term{},
 		scopeByID: map[ScopeID]*scope{},
 		people:    map[identity.PersonID]*person{},
 		devices:   map[identity.DeviceID]deviceEntry{},
 		badges:    newBadges(2),
 	}
-	for _, id := range g.owners {
-		g.ensurePerson(id).owner = true
-	}
+	g.addTerm(genesis, 0, nil)
 	g.addScope(&scope{id: g.space.Root()})
 	g.append(genesis, nil, g.enrol(genesis.Chain(), g.people[genesis.Chain().Person()]))
 	return g, nil
@@ -77,6 +79,13 @@ func (g *Graph) Add(r *Record) error {
 		return err
 	}
 	switch r.kind {
+	case KindSuccession:
+		var follows []*term
+		if follows, err = g.resolveSuccession(r); err == nil {
+			c := &cut{record: r}
+			c.at = g.append(r, parents, c)
+			g.addSuccession(c, follows)
+		}
 	case KindDevice:
 		var p *person
 		if p, err = g.resolveDevice(r, l); err == nil {

@@ -22,6 +22,9 @@ type history struct {
 // one key that acts for two people.
 var randomCast = []string{"olga", "olga>phone", "omar", "ann", "ann>phone", "ann.2", "bob", "cat", "dan", "dan.2=cat"}
 
+// randomOwners are those whom successions list.
+var randomOwners = []string{"olga", "omar", "ann", "bob"}
+
 var randomGenesis = sync.OnceValue(func() *Record {
 	return must(Genesis(dev("olga"), []identity.PersonID{who("omar")}, seed("random")))
 })
@@ -39,12 +42,13 @@ var notices = sync.OnceValue(func() map[string]*identity.Retirement {
 type author struct {
 	t *rapid.T
 	history
-	g *Graph
+	g           *Graph
+	successions bool
 }
 
 func drawHistory(t *rapid.T) history {
 	genesis := randomGenesis()
-	a := author{t, history{[]*Record{genesis}, newNaive(genesis), randomCast}, must(New(genesis))}
+	a := author{t, history{[]*Record{genesis}, newNaive(genesis), randomCast}, must(New(genesis)), rapid.Bool().Draw(t, "successions")}
 	for range 10 * rapid.IntRange(1, 8).Draw(t, "length") {
 		a.offer(a.draft())
 	}
@@ -107,16 +111,22 @@ func (a *author) draft() (Draft, Signer) {
 		KindGrant, KindGrant, KindGrant, KindGrant, KindGrant, KindGrant, KindGrant, KindGrant, KindGrant, KindGrant,
 		KindDevice, KindDevice, KindDevice, KindDevice, KindDevice, KindGroup, KindRevoke, KindRevoke, KindRemove, KindRemove, KindRetire,
 	})
+	if a.successions && a.oneIn(8) {
+		return a.succeed(d)
+	}
 	switch d.Kind {
 	case KindDevice:
 		d.Chain, d.Target = dev(subject).Chain(), a.find(grantsToPerson(who(subject)))
+		if a.successions && a.oneIn(4) {
+			d.Target = none
+		}
 		return d, nil
 	case KindRetire:
 		return a.retire(d, subject)
 	}
 	d.DeviceRecord = pick(a, a.where(func(r *Record) bool { return r.Kind() <= KindDevice }))
 	chain := a.n.records[d.DeviceRecord].Chain()
-	if a.n.owner(chain.Person()) == a.oneIn(8) {
+	if a.g.EverOwned(chain.Person()) == a.oneIn(8) {
 		d.Via = a.find(grantsToPerson(chain.Person()))
 	}
 	a.terms(&d, who(subject))
@@ -146,6 +156,31 @@ func (a *author) terms(d *Draft, subject identity.PersonID) {
 	default:
 		d.Person, d.Keep = subject, a.some(isGrant)
 	}
+}
+
+// succeed mostly follows the latest terms. Now and then it makes a rival, or an earlier succession again.
+func (a *author) succeed(d Draft) (Draft, Signer) {
+	isTerm := func(r *Record) bool { return r.Kind() == KindGenesis || r.Kind() == KindSuccession }
+	some := func(oneIn int) (picked []identity.PersonID) {
+		return slices.DeleteFunc(people(randomOwners...), func(identity.PersonID) bool { return a.oneIn(oneIn) })
+	}
+	d.Kind, d.Owners = KindSuccession, some(3)
+	for _, t := range a.g.latestTerms() {
+		d.Follows = append(d.Follows, a.g.At(int(t.records[0])).ID())
+	}
+	if a.oneIn(4) {
+		d.Follows = []RecordID{a.find(isTerm)}
+	}
+	if a.oneIn(3) {
+		d.Trustees = Quorum{some(2), 1 + a.roll(2)}
+	}
+	if again := a.n.records[pick(a, a.where(isTerm))]; again.Kind() == KindSuccession && a.oneIn(5) {
+		d.Seen, d.Follows, d.Owners, d.Trustees = again.Seen(), again.Follows(), again.Owners(), again.Charter().Trustees
+	}
+	for _, p := range some(6) {
+		d.Approvals = append(d.Approvals, Approval{By: p})
+	}
+	return d, unsigned(dev("ann").ID())
 }
 
 func (a *author) retire(d Draft, subject string) (Draft, Signer) {
@@ -216,6 +251,7 @@ func (h history) compare(t failer, g *Graph) {
 	t.Helper()
 	now, uncut := h.n.now(), h.n.under(nil)
 	sameIDs(t, "Heads", g.Heads(), h.n.heads())
+	sameIDs(t, "Owners", g.Owners(), now.owners)
 	for _, r := range h.n.records.ofKind(KindGrant) {
 		equal(t, "Live", g.Live(r.ID()), slices.Contains(now.grants, r))
 	}

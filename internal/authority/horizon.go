@@ -17,7 +17,7 @@ type horizon struct {
 }
 
 func (g *Graph) resolveHorizon(r *Record, l links) (*scope, error) {
-	if _, _, err := g.authorityOf(r, l); err != nil {
+	if _, err := g.authorityOf(r, l); err != nil {
 		return nil, err
 	}
 	s := g.scope(r.Scope())
@@ -99,7 +99,7 @@ func (g *Graph) MayOpen(id identity.DeviceID, on ScopeID, heads []RecordID, hist
 	}
 	approaches := g.approaches(s, Read, liveOnly)
 	return slices.ContainsFunc(g.enrolmentsOf(id), func(e *enrolment) bool {
-		return !e.dead && (e.person.owner || slices.ContainsFunc(e.person.grants, func(x *grant) bool {
+		return !e.dead && (e.person.owner() || slices.ContainsFunc(e.person.grants, func(x *grant) bool {
 			return x.live() && slices.ContainsFunc(approaches, func(a *approach) bool {
 				return x.gives(a.scope, Read) && !slices.ContainsFunc(a.path(x), bars)
 			})

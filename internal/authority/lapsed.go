@@ -9,16 +9,20 @@ import (
 
 // Lapsed reports whether a record, which need not be held, is a cut or a setting whose signer has
 // lost the authority that it names. It would count all the same (rule 3), were it added.
+// A succession has lapsed if another has taken its place.
 func (g *Graph) Lapsed(r *Record) bool {
 	if !r.IsCut() && r.kind != KindSetting {
 		return false
+	}
+	if r.kind == KindSuccession {
+		return g.IsRival(r) || g.Enacted(r) != nil
 	}
 	if r.kind == KindRetire {
 		signers := g.enrolmentsOf(r.Signer())
 		return len(signers) > 0 && !slices.ContainsFunc(signers, func(e *enrolment) bool { return !e.dead })
 	}
-	signer, via, err := g.authorityOf(r, g.linksOf(r))
-	return err == nil && (!signer.member() || via != nil && !via.live())
+	by, err := g.authorityOf(r, g.linksOf(r))
+	return err == nil && (!by.signer.member() || by.via != nil && !by.via.live() || by.owner && !by.signer.person.owner())
 }
 
 // Harmless reports whether a cut that is not held would take nothing from anyone but its signer:
@@ -33,11 +37,15 @@ func (g *Graph) Harmless(r *Record) bool {
 }
 
 // Disputed reports whether a held record is a late cut that still costs someone access.
-// It is so until a live admin reissues what it cut, or agrees with it.
+// It is so until a live admin reissues what it cut, or agrees with it. A succession
+// is disputed until another follows both it and its rivals.
 func (g *Graph) Disputed(id RecordID) bool {
 	c := lookup[cut](g, id)
 	if c == nil || !g.isLate(c) {
 		return false
+	}
+	if c.term != nil {
+		return true
 	}
 	if g.disputed == nil {
 		g.disputed = map[*cut]bool{}

@@ -50,8 +50,12 @@ func (g *Graph) LateCuts() []LateCut {
 	return found
 }
 
-// isLate reports whether some cut ends c's device or via without having seen c.
+// isLate reports whether some cut ends c's device, via or seat without having seen c.
+// A succession is late while it has a rival.
 func (g *Graph) isLate(c *cut) bool {
+	if c.term != nil {
+		return g.contested(c.term)
+	}
 	var enders []*cut
 	if c.signer != nil {
 		enders = slices.Collect(g.enders(c))

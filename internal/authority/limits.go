@@ -10,6 +10,10 @@ const (
 	MaxRecordSize = 2 << 20
 	// MaxOwners is the most owners of a space.
 	MaxOwners = 64
+	// MaxTrustees is the most trustees of a space.
+	MaxTrustees = 16
+	// maxApprovals is the most approvals in a succession.
+	maxApprovals = 256
 	// MaxGroupDepth is how far below the space a group may be.
 	MaxGroupDepth = 32
 	// MaxAncestors is the longest via chain above a grant.

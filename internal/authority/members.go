@@ -28,7 +28,7 @@ var membershipNames = [...]string{"stranger", "former", "member"}
 // String returns the membership's name.
 func (m Membership) String() string { return nameOf(membershipNames[:], m) }
 
-func (p *person) member() bool { return p.owner || p.liveGrants > 0 }
+func (p *person) member() bool { return p.owner() || p.liveGrants > 0 }
 
 func (e *enrolment) member() bool { return !e.dead && e.person.member() }
 
@@ -48,12 +48,12 @@ func (g *Graph) Membership(id identity.DeviceID) Membership {
 }
 
 // wasMember reports whether some device record of e, with some grant to its
-// person, makes it a member when nothing but their pasts is held. So it is the
+// person or some seat of theirs, makes it a member when nothing but their pasts is held. So it is the
 // same whether a grant arrived before its cut or after.
 func (g *Graph) wasMember(e *enrolment) bool {
 	// The verdict on a pair never changes, so each is tried once.
 	grants := e.person.grants
-	e.wasMember = e.wasMember || g.admitted(e, e.records[e.judged.records:], grants) ||
+	e.wasMember = e.wasMember || g.wasOwner(e) || g.admitted(e, e.records[e.judged.records:], grants) ||
 		len(grants) > e.judged.grants && g.admitted(e, e.records[:e.judged.records], grants[e.judged.grants:])
 	e.judged.records, e.judged.grants = len(e.records), len(grants)
 	return e.wasMember
@@ -62,13 +62,13 @@ func (g *Graph) wasMember(e *enrolment) bool {
 func (g *Graph) admitted(e *enrolment, records []position, grants []*grant) bool {
 	return slices.ContainsFunc(records, func(at position) bool {
 		enrolled := g.pastOf(at)
-		return !e.deadIn(enrolled) && (e.person.owner || slices.ContainsFunc(grants, func(x *grant) bool {
+		return !e.deadIn(enrolled) && slices.ContainsFunc(grants, func(x *grant) bool {
 			if g.deadIn(x, enrolled) {
 				return false
 			}
 			granted := g.pastOf(x.at)
 			return !e.deadIn(granted) && !g.deadIn(x, granted)
-		}))
+		})
 	})
 }
 
@@ -96,7 +96,7 @@ func (g *Graph) Removal(id identity.DeviceID) []RecordID {
 	return codec.SortIDs(g.idsAt(tops))
 }
 
-// removalOf returns a retire of e, or a cut for each of its person's grants,
+// removalOf returns a retire of e, or a cut for each of its person's grants and seats,
 // whichever ends sooner.
 func (g *Graph) removalOf(e *enrolment) []*cut {
 	retire := g.earliest(e.retires)
@@ -109,6 +109,9 @@ func (g *Graph) removalOf(e *enrolment) []*cut {
 		if end := g.endOf(x); !end.stillborn {
 			cuts = append(cuts, end.first)
 		}
+	}
+	for _, s := range e.person.seats {
+		cuts = append(cuts, g.earliest(s.cuts))
 	}
 	if retire != nil && len(cuts) > 0 && g.compareCuts(retire, slices.MaxFunc(cuts, g.compareCuts)) <= 0 {
 		return []*cut{retire}
@@ -153,12 +156,12 @@ func (g *Graph) earliest(cuts iter.Seq[*cut]) (first *cut) {
 	return first
 }
 
-// Knows reports whether a person is an owner, or is named by a grant or a remove.
+// Knows reports whether a person is or was an owner, or is named by a grant or a remove.
 func (g *Graph) Knows(id identity.PersonID) bool { return g.people[id] != nil }
 
 // IsOwner reports whether a device is live and acts for an owner.
 func (g *Graph) IsOwner(id identity.DeviceID) bool {
-	return slices.ContainsFunc(g.enrolmentsOf(id), func(e *enrolment) bool { return !e.dead && e.person.owner })
+	return slices.ContainsFunc(g.enrolmentsOf(id), func(e *enrolment) bool { return !e.dead && e.person.owner() })
 }
 
 // IsHost reports whether a device is one of Hosts.

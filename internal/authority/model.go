@@ -39,6 +39,7 @@ type person struct {
 	grants  []*grant
 	removes []*cut
 	devices []*enrolment
+	seats   []*seat
 	visit   uint64 // the last walk that reached it
 }
 
@@ -49,9 +50,11 @@ type standing struct {
 }
 
 type rank struct {
-	owner     bool
-	everAdmin bool // without it, a check need not look at the scopes above
+	owns      uint8 // has the bit 1<<lens for each lens under which the person is an owner
+	everAdmin bool  // without it, a check need not look at the scopes above
 }
+
+func (r rank) owner() bool { return r.owns&(1<<liveOnly) != 0 }
 
 // holding is a copy of a tally's levels, kept beside the person.
 type holding struct {
@@ -153,12 +156,19 @@ func (x *grant) descendsFrom(ancestor *grant) bool {
 	return x == ancestor
 }
 
-// cut is a revoke, remove or retire record.
+// actor is the authority that a record's signer has by the record's past.
+type actor struct {
+	signer *enrolment
+	via    *grant
+	owner  bool
+}
+
+// cut is a revoke, remove, retire or succession record.
 type cut struct {
 	record  *Record
 	at      position
-	signer  *enrolment // nil for a retire
-	via     *grant
+	actor          // zero for a retire or a succession
+	term    *term  // succession
 	target  *grant // revoke
 	earlier *cut   // revoke: the one before it that touches target
 	scope   *scope // remove
@@ -241,6 +251,15 @@ func (p *standing) levelsOn(s *scope, l lens) levelSet {
 type bitset []uint64
 
 func (b bitset) has(i int32) bool { return int(i/64) < len(b) && b[i/64]&(1<<(i%64)) != 0 }
+
+func (b *bitset) addAll(other bitset) {
+	for i, word := range other {
+		if i == len(*b) {
+			*b = append(*b, 0)
+		}
+		(*b)[i] |= word
+	}
+}
 
 func (b *bitset) add(i int32) {
 	for int(i/64) >= len(*b) {

@@ -13,7 +13,6 @@ import (
 // with Graph.
 type naive struct {
 	genesis *Record
-	owners  []identity.PersonID
 	records recordSet
 
 	// Memos of functions that depend only on their arguments' pasts.
@@ -45,20 +44,13 @@ func (s recordSet) ofKind(kinds ...Kind) (found []*Record) {
 var none RecordID
 
 func newNaive(genesis *Record) *naive {
-	return &naive{genesis, genesis.Owners(), recordSet{genesis.ID(): genesis}, map[RecordID]recordSet{}, map[[2]RecordID]bool{}}
+	return &naive{genesis, recordSet{genesis.ID(): genesis}, map[RecordID]recordSet{}, map[[2]RecordID]bool{}}
 }
 
 // only returns the evaluator of a peer that holds just ids and their past.
 func (n *naive) only(ids ...RecordID) *naive {
 	part := *n
 	part.records = n.closure(ids...)
-	return &part
-}
-
-// ownerless returns an evaluator for asking what grants alone give.
-func (n *naive) ownerless() *naive {
-	part := *n
-	part.owners = nil
 	return &part
 }
 
@@ -93,7 +85,62 @@ func (n *naive) is(id RecordID, kinds ...Kind) bool {
 	return n.records[id] != nil && slices.Contains(kinds, n.records[id].Kind())
 }
 
-func (n *naive) owner(p identity.PersonID) bool { return slices.Contains(n.owners, p) }
+// follows reports whether a term is another, or follows it however distantly.
+func (n *naive) follows(later, earlier *Record) bool {
+	return later.Term() == earlier.Term() || slices.ContainsFunc(later.Follows(), func(id RecordID) bool { return n.follows(n.records[id], earlier) })
+}
+
+// Rule 12.
+func (n *naive) seated(p identity.PersonID, term *Record, cuts recordSet) bool {
+	return slices.Contains(term.Owners(), p) && !cuts.any(func(r *Record) bool {
+		return r.Kind() == KindSuccession && !slices.Contains(r.Owners(), p) && !n.follows(term, r)
+	})
+}
+
+func (n *naive) ownerAmong(p identity.PersonID, held, cuts recordSet) bool {
+	return held.any(func(term *Record) bool { return n.seated(p, term, cuts) })
+}
+
+func (n *naive) owner(p identity.PersonID) bool { return n.ownerAmong(p, n.records, n.records) }
+
+// byOwner reports whether a record's past makes a person an owner.
+func (n *naive) byOwner(r *Record, p identity.PersonID) bool {
+	return n.ownerAmong(p, n.past(r), n.past(r))
+}
+
+func (n *naive) knows(r, succession *Record) bool {
+	return n.past(r).any(func(earlier *Record) bool { return earlier.Term() == succession.Term() })
+}
+
+// Rule 11.
+func (n *naive) approved(succession *Record) bool {
+	return !slices.ContainsFunc(succession.Follows(), func(id RecordID) bool {
+		before := n.records[id].Charter()
+		count := func(people []identity.PersonID) int {
+			return len(slices.DeleteFunc(succession.Approvers(), func(p identity.PersonID) bool { return !slices.Contains(people, p) }))
+		}
+		if len(before.Trustees.People) > 0 {
+			return count(before.Trustees.People) < before.Trustees.Need
+		}
+		return 2*count(before.Owners) <= len(before.Owners)
+	})
+}
+
+// Rule 13.
+func (n *naive) unseats(succession, grant *Record) bool {
+	leavesOut := func(p identity.PersonID) bool { return !slices.Contains(succession.Owners(), p) }
+	dropped := leavesOut(grant.Person()) &&
+		slices.ContainsFunc(succession.Follows(), func(id RecordID) bool { return slices.Contains(n.records[id].Owners(), grant.Person()) })
+	unseen := grant.Via() == none && leavesOut(n.author(grant)) && n.past(succession)[grant.ID()] == nil
+	return (dropped || unseen) && !n.knows(grant, succession)
+}
+
+func (n *naive) keeps(cut, child *Record) bool {
+	if cut.Kind() == KindSuccession {
+		return n.past(cut)[child.ID()] != nil
+	}
+	return cut.Kind() != KindRetire && slices.Contains(cut.Keep(), child.ID())
+}
 
 func (n *naive) author(r *Record) identity.PersonID {
 	return n.records[r.DeviceRecord()].Chain().Person()
@@ -129,9 +176,11 @@ func (n *naive) wellFormed(r *Record) bool {
 	switch r.Kind() {
 	case KindRetire:
 		return true
+	case KindSuccession:
+		return n.approved(r)
 	case KindDevice:
 		if r.Target() == none {
-			return n.owner(r.Chain().Person())
+			return n.byOwner(r, r.Chain().Person())
 		}
 		return n.is(r.Target(), KindGrant) && n.records[r.Target()].Person() == r.Chain().Person()
 	}
@@ -145,7 +194,7 @@ func (n *naive) wellFormed(r *Record) bool {
 	if r.Kind() != KindRevoke && !slices.Contains(n.scopes(), r.Scope()) {
 		return false
 	}
-	asOwner := via == nil && n.owner(n.author(r))
+	asOwner := via == nil && n.byOwner(r, n.author(r))
 	switch r.Kind() {
 	case KindGroup:
 		return asOwner || n.adminOver(via, r.Scope())
@@ -174,17 +223,24 @@ func (n *naive) narrows(grant, via *Record) bool {
 // Rule 3.
 func (n *naive) mayCut(cut, grant *Record) bool {
 	via := n.records[cut.Via()]
-	return n.owner(n.author(cut)) || n.author(cut) == grant.Person() || slices.Contains(n.ancestors(grant), via) ||
+	return n.byOwner(cut, n.author(cut)) || n.author(cut) == grant.Person() || slices.Contains(n.ancestors(grant), via) ||
 		n.adminOver(via, grant.Scope()) && (grant.Level() == Read || grant.Level() == Write)
 }
 
 // Rule 4.
 func (n *naive) fenced(cut, grant *Record) bool {
 	known := n.past(grant)
-	return retired(n.records[cut.DeviceRecord()].Chain(), known) || cut.Via() != none && n.dead(n.records[cut.Via()], known)
+	unseated := n.byOwner(cut, n.author(cut)) && !n.ownerAmong(n.author(cut), n.past(cut), union(known, n.past(cut)))
+	return unseated || retired(n.records[cut.DeviceRecord()].Chain(), known) || cut.Via() != none && n.dead(n.records[cut.Via()], known)
 }
 
-// Rules 4, 5 and 7.
+func union(a, b recordSet) recordSet {
+	both := maps.Clone(a)
+	maps.Copy(both, b)
+	return both
+}
+
+// Rules 4, 5, 7 and 13.
 func (n *naive) touches(cut, grant *Record) bool {
 	key := [2]RecordID{cut.ID(), grant.ID()}
 	touches, known := n.touched[key]
@@ -197,6 +253,8 @@ func (n *naive) touches(cut, grant *Record) bool {
 	case KindRemove:
 		touches = cut.Person() == grant.Person() && n.within(grant.Scope(), cut.Scope()) && n.mayCut(cut, grant) &&
 			!slices.Contains(grant.Overrides(), cut.ID()) && (!grant.OverridesPast() || n.past(grant)[cut.ID()] == nil) && !n.fenced(cut, grant)
+	case KindSuccession:
+		touches = n.unseats(cut, grant)
 	case KindRetire:
 		relayed := cut.Signer() == identity.DeviceID{}
 		touches = n.records[grant.DeviceRecord()].Chain().Contains(cut.Chain().Device()) &&
@@ -210,7 +268,7 @@ func (n *naive) touches(cut, grant *Record) bool {
 func (n *naive) kills(cut, grant *Record) bool {
 	child := grant
 	for _, ancestor := range n.ancestors(grant) {
-		if n.touches(cut, ancestor) && (cut.Kind() == KindRetire || !slices.Contains(cut.Keep(), child.ID())) {
+		if n.touches(cut, ancestor) && !n.keeps(cut, child) {
 			return true
 		}
 		child = ancestor
@@ -232,12 +290,16 @@ type snapshot struct {
 	n      *naive
 	grants []*Record
 	chains []identity.Chain
+	owners []identity.PersonID
 }
 
 func (n *naive) now() snapshot { return n.under(n.records) }
 
 func (n *naive) under(cuts recordSet) snapshot {
 	s := snapshot{n: n}
+	for _, term := range n.records.ofKind(KindGenesis, KindSuccession) {
+		s.owners = append(s.owners, slices.DeleteFunc(term.Owners(), func(p identity.PersonID) bool { return !n.seated(p, term, cuts) })...)
+	}
 	s.grants = slices.DeleteFunc(n.records.ofKind(KindGrant), func(r *Record) bool { return n.dead(r, cuts) })
 	for _, r := range n.records.ofKind(KindGenesis, KindDevice) {
 		if !retired(r.Chain(), cuts) {
@@ -258,7 +320,7 @@ func (s snapshot) levels(p identity.PersonID) map[ScopeID]Level {
 			}
 		}
 		for _, scope := range scopes {
-			if s.n.owner(p) {
+			if slices.Contains(s.owners, p) {
 				raise(scope, Admin)
 			}
 			for _, grant := range s.grants {
@@ -299,7 +361,7 @@ func (s snapshot) has(device identity.DeviceID, suits func(*Record) bool) bool {
 }
 
 func (s snapshot) isOwner(device identity.DeviceID) bool {
-	return slices.ContainsFunc(s.chains, func(c identity.Chain) bool { return c.Device() == device && s.n.owner(c.Person()) })
+	return slices.ContainsFunc(s.chains, func(c identity.Chain) bool { return c.Device() == device && slices.Contains(s.owners, c.Person()) })
 }
 
 func (s snapshot) member(device identity.DeviceID) bool {
@@ -314,7 +376,7 @@ func (n *naive) membership(device identity.DeviceID) Membership {
 		if enrolment.Chain().Device() != device {
 			continue
 		}
-		for _, grant := range n.records.ofKind(KindGenesis, KindGrant) {
+		for _, grant := range n.records.ofKind(KindGenesis, KindGrant, KindSuccession) {
 			if n.only(enrolment.ID(), grant.ID()).now().member(device) {
 				return Former
 			}
@@ -324,7 +386,11 @@ func (n *naive) membership(device identity.DeviceID) Membership {
 }
 
 func (n *naive) entitled(device identity.DeviceID, scope ScopeID, level Level, grants, heads []RecordID) bool {
-	then := n.only(heads...).now()
+	then, seating := n.only(heads...).now(), n.genesis
+	if len(grants) == 1 && then.n.is(grants[0], KindSuccession) {
+		seating, grants = n.records[grants[0]], nil
+	}
+	then.owners = slices.DeleteFunc(then.owners, func(p identity.PersonID) bool { return !n.seated(p, seating, then.n.records) })
 	then.grants = slices.DeleteFunc(then.grants, func(r *Record) bool { return !slices.Contains(grants, r.ID()) })
 	for _, id := range grants {
 		if !slices.Contains(then.grants, n.records[id]) {
@@ -341,7 +407,7 @@ func (n *naive) clean(scope ScopeID, heads []RecordID) bool {
 	toScopes := slices.DeleteFunc(slices.Clone(uncut.grants), func(r *Record) bool { return r.Target() == none })
 	opens := func(grant *Record) bool {
 		if grant.Target() == none {
-			return snapshot{n: n.ownerless(), grants: append(slices.Clone(toScopes), grant)}.levels(grant.Person())[scope] >= Read
+			return snapshot{n: n, grants: append(slices.Clone(toScopes), grant)}.levels(grant.Person())[scope] >= Read
 		}
 		reached := map[ScopeID]bool{grant.Scope(): true}
 		for range toScopes {
@@ -354,6 +420,9 @@ func (n *naive) clean(scope ScopeID, heads []RecordID) bool {
 	return scope == n.genesis.Space().Public() || !n.records.any(func(cut *Record) bool {
 		if !cut.IsCut() || covered[cut.ID()] != nil {
 			return false
+		}
+		if cut.Kind() == KindSuccession {
+			return true
 		}
 		if cut.Kind() != KindRetire {
 			return slices.ContainsFunc(uncut.grants, func(grant *Record) bool { return n.touches(cut, grant) && opens(grant) })

@@ -123,7 +123,7 @@ func TestBuildersExplainTheirRefusals(t *testing.T) {
 	_, err = s.g.Revoke(dev("bob"), s.id("e"), false)
 	wantError(t, err, ErrForbidden, "up the grant's chain")
 	_, err = s.g.Remove(dev("ann"), Audience{Person: who("olga")}, desk, false)
-	wantError(t, err, ErrForbidden, "owner cannot be removed")
+	wantError(t, err, ErrForbidden, "owner cannot be revoked")
 	_, err = s.g.Remove(dev("bob"), Audience{Person: who("ed")}, desk, false)
 	wantError(t, err, ErrForbidden, "does not come through you")
 	_, err = s.g.Remove(dev("olga"), eve, root, false)

@@ -11,6 +11,8 @@ import (
 const (
 	signatureSize = 64
 	recordDomain  = "record"
+	// maxFields is the most that the first byte of a body can count, which is more than any kind has.
+	maxFields = 23
 )
 
 // fieldSet has a bit for each optional field of a body, in the order of keys.
@@ -36,21 +38,26 @@ const (
 	hasNoHistory
 	hasRelay
 	hasOverridesPast
+	hasOwners
+	hasTrustees
+	hasNeed
+	hasApprovals
 
 	byMember = hasSpace | hasSigner | hasDevice
 )
 
 // shapes lists the fields that each kind must have and may have.
 var shapes = [...]struct{ must, may fieldSet }{
-	KindGenesis: {hasSigner | hasList | hasChain | hasRules, hasNonce},
-	KindDevice:  {hasSpace | hasChain, hasSeen | hasTarget},
-	KindGroup:   {byMember | hasScope, hasSeen | hasVia | hasNonce},
-	KindGrant:   {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasList | hasCanShare | hasNoHistory | hasRelay | hasOverridesPast},
-	KindRevoke:  {byMember | hasTarget, hasSeen | hasVia | hasList},
-	KindRemove:  {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList},
-	KindRetire:  {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice},
-	KindSetting: {byMember | hasLease, hasSeen},
-	KindHorizon: {byMember | hasScope, hasSeen},
+	KindGenesis:    {hasSigner | hasList | hasChain | hasRules, hasNonce | hasTrustees | hasNeed},
+	KindDevice:     {hasSpace | hasChain, hasSeen | hasTarget},
+	KindGroup:      {byMember | hasScope, hasSeen | hasVia | hasNonce},
+	KindGrant:      {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasList | hasCanShare | hasNoHistory | hasRelay | hasOverridesPast},
+	KindRevoke:     {byMember | hasTarget, hasSeen | hasVia | hasList},
+	KindRemove:     {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList},
+	KindRetire:     {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice},
+	KindSetting:    {byMember | hasLease, hasSeen},
+	KindHorizon:    {byMember | hasScope, hasSeen},
+	KindSuccession: {hasSpace | hasSigner | hasList | hasOwners, hasSeen | hasTrustees | hasNeed | hasApprovals},
 }
 
 // IDOf returns the ID of an encoded record without decoding or verifying it.
@@ -75,7 +82,8 @@ func Parse(raw []byte) (*Record, error) {
 	}
 	sig := [signatureSize]byte(raw[len(raw)-signatureSize:])
 	if r.has(fieldSigner) && !identity.Verify(r.Signer(), recordDomain, r.id[:], sig) ||
-		!r.has(fieldSigner) && sig != [signatureSize]byte{} {
+		!r.has(fieldSigner) && sig != [signatureSize]byte{} ||
+		slices.ContainsFunc(r.charter().approvals, func(a Approval) bool { return !a.Approves(r) }) {
 		return nil, malformed("%w", identity.ErrSignature)
 	}
 	return r, nil
@@ -122,8 +130,13 @@ func decode(raw []byte, parse proofParsers) (*Record, error) {
 
 // rawRareFields are the rareFields as they lie in a body.
 type rawRareFields struct {
-	chain, notice []byte
-	rules, lease  uint64
+	chain, notice    []byte
+	rules, lease     uint64
+	owners, trustees idList
+	need             uint64
+	approvals        []byte
+	// termEnd is where the fields before the approvals end.
+	termEnd int
 }
 
 // scan finds the fields in the record's own bytes, so that a graph holds each ID
@@ -132,7 +145,7 @@ type rawRareFields struct {
 func (r *Record) scan() (rare rawRareFields, err error) {
 	s := codec.Scan(r.raw[:len(r.raw)-signatureSize])
 	pairs := s.Map()
-	s.Require(pairs > 0 && s.Uint() == 0)
+	s.Require(pairs > 0 && pairs <= maxFields && s.Uint() == 0)
 	kind, level := s.Uint(), uint64(None)
 	filled := func() []byte {
 		value := s.Bytes()
@@ -142,7 +155,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 	for ; pairs > 1; pairs-- {
 		key := s.Uint()
 		field := fieldSet(1) << (key - 1)
-		if !s.Require(field > r.fields && field <= hasOverridesPast) {
+		if !s.Require(field > r.fields && field <= hasApprovals) {
 			break
 		}
 		switch r.fields |= field; field {
@@ -165,16 +178,27 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		case hasLease:
 			rare.lease = s.Uint()
 			s.Require(rare.lease <= uint64(NoLease) && LeaseSeconds(rare.lease).valid())
+		case hasOwners:
+			rare.owners = filled()
+		case hasTrustees:
+			rare.trustees = filled()
+		case hasNeed:
+			rare.need = s.Uint()
+			s.Require(rare.need > 0 && rare.need <= MaxTrustees)
+		case hasApprovals:
+			rare.approvals = filled()
+			continue
 		default:
 			if id := filled(); len(id) > 0 && (len(id) != idSize || [idSize]byte(id) == [idSize]byte{}) {
 				return rare, malformed("field %d is not an ID", key)
 			}
 		}
+		rare.termEnd = s.Offset()
 	}
 	switch err := s.Close(); {
 	case err != nil:
 		return rare, malformed("%w", err)
-	case kind < uint64(KindGenesis) || kind > uint64(KindHorizon):
+	case kind < uint64(KindGenesis) || kind > uint64(KindSuccession):
 		return rare, malformed("kind %d is unknown", kind)
 	case level > uint64(Admin):
 		return rare, malformed("level %d is unknown", level)
@@ -188,8 +212,16 @@ func extentOf(value []byte, s *codec.Scanner) extent {
 	return extent{uint32(s.Offset() - len(value)), uint32(s.Offset())}
 }
 
-func (r *Record) decodeRare(rare rawRareFields, parse proofParsers) error {
+func (r *Record) decodeRare(rare rawRareFields, parse proofParsers) (err error) {
+	var charter *charterFields
+	if r.kind == KindGenesis || r.kind == KindSuccession {
+		if charter, err = r.decodeCharter(rare); err != nil {
+			return err
+		}
+	}
 	switch {
+	case r.kind == KindSuccession:
+		r.rare = &rareFields{charter: charter}
 	case rare.chain != nil && rare.notice != nil:
 		return malformed("a retire has a chain or a notice, not both")
 	case rare.lease != 0:
@@ -199,7 +231,7 @@ func (r *Record) decodeRare(rare rawRareFields, parse proofParsers) error {
 		if err != nil {
 			return malformed("%w", err)
 		}
-		r.rare = &rareFields{rules: rare.rules, chain: chain}
+		r.rare = &rareFields{rules: rare.rules, chain: chain, charter: charter}
 	case rare.notice != nil:
 		notice, err := parse.notice(rare.notice)
 		if err != nil {

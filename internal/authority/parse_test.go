@@ -46,13 +46,14 @@ func oneOfEach(t testing.TB) *story {
 		r2: ann remove cat desk via a
 		back: ann grant cat read desk via a overrides r2
 		t1: ed retire ed keep b
-		t2: anyone retire bob agent bob.2`)
+		t2: anyone retire bob agent bob.2
+		s: olga succeed olga,ann follows / by olga trustees 1:bob`)
 }
 
 func TestNoDamagedRecordIsAccepted(t *testing.T) {
 	t.Parallel()
 	s := oneOfEach(t)
-	for _, label := range []string{"/", "desk", "back", "r1", "r2", "t1"} {
+	for _, label := range []string{"/", "desk", "back", "r1", "r2", "t1", "s"} {
 		raw := s.g.Record(s.id(label)).Bytes()
 		for i := range raw {
 			flipped := slices.Clone(raw)
@@ -76,7 +77,7 @@ func TestParseNamesTheFault(t *testing.T) {
 	}
 	for mentions, raw := range map[string][]byte{
 		"is not between":    make([]byte, MaxRecordSize+1),
-		"is unknown":        encode(body{Kind: KindHorizon + 1}),
+		"is unknown":        encode(body{Kind: KindSuccession + 1}),
 		"wrong fields":      encode(body{Kind: KindDevice, Space: one, Chain: chain.Marshal(), Level: Read}),
 		"is not an ID":      encode(body{Kind: KindDevice, Space: one[1:], Chain: chain.Marshal()}),
 		"ascending order":   encode(body{Kind: KindDevice, Space: one, Chain: chain.Marshal(), Seen: slices.Concat(one, one)}),
@@ -117,7 +118,7 @@ func TestAddSaysWhyNot(t *testing.T) {
 
 	_, err := New(s.g.At(1))
 	wantError(t, err, ErrMalformed, "starts with a genesis")
-	future := Draft{Kind: KindGenesis, Rules: Rules + 1, Owners: people("olga"), Chain: dev("olga").Chain()}
+	future := Draft{Kind: KindGenesis, Rules: RulesWithSuccession + 1, Owners: people("olga"), Chain: dev("olga").Chain()}
 	_, err = New(must(Parse(future.Encode(dev("olga")))))
 	wantError(t, err, ErrUnknownRules, "upgrade")
 }
@@ -156,6 +157,7 @@ func FuzzRecord(f *testing.F) {
 			Kind: r.Kind(), Space: r.field(fieldSpace), Seen: r.Seen(), DeviceRecord: r.DeviceRecord(), Via: r.Via(), Scope: r.Scope(),
 			Person: r.Person(), Target: r.Target(), Nonce: r.field(fieldNonce), Level: r.Level(), CanShare: r.CanShare(),
 			Overrides: r.Overrides(), Keep: r.Keep(), Owners: r.Owners(), Notice: r.Notice(), Rules: r.Rules(), OverridesPast: r.OverridesPast(),
+			Follows: r.Follows(), Trustees: r.Charter().Trustees, Approvals: r.charter().approvals,
 		}
 		if d.Notice == nil {
 			d.Chain = r.Chain()
@@ -173,8 +175,8 @@ func FuzzRecord(f *testing.F) {
 // scanAgrees holds the scanner to the general decoder, which defines the encoding.
 func scanAgrees(t *testing.T, encoded []byte) {
 	var want body
-	valid := codec.Unmarshal(encoded, &want) == nil && want.Kind >= KindGenesis && want.Kind <= KindHorizon && want.Level <= Admin &&
-		(want.Lease == 0 || want.Lease.valid())
+	valid := codec.Unmarshal(encoded, &want) == nil && want.Kind >= KindGenesis && want.Kind <= KindSuccession && want.Level <= Admin && want.Need <= MaxTrustees &&
+		(want.Lease == 0 || want.Lease.valid()) && encoded[0] < 0xa0+24
 	for _, id := range [][]byte{want.Space, want.Signer, want.Device, want.Via, want.Scope, want.Person, want.Target, want.Nonce} {
 		valid = valid && (len(id) == 0 || len(id) == idSize && [idSize]byte(id) != [idSize]byte{})
 	}
@@ -190,15 +192,17 @@ func scanAgrees(t *testing.T, encoded []byte) {
 	got := body{
 		r.kind, id(fieldSpace), id(fieldSigner), id(fieldDevice), id(fieldVia), id(fieldScope), id(fieldPerson), id(fieldTarget),
 		id(fieldNonce), r.seen(), r.list(), r.level, r.CanShare(), rare.chain, rare.notice, rare.rules, LeaseSeconds(rare.lease), r.NoHistory(), r.Relay(), r.OverridesPast(),
+		rare.owners, rare.trustees, rare.need, rare.approvals,
 	}
 	if !bytes.Equal(codec.Marshal(got), encoded) {
 		t.Fatalf("%x was read as %+v", encoded, got)
 	}
 }
 
+// fullBody lacks only the nonce, since the size of a map of 24 takes a second byte. No kind has so many fields.
 func fullBody() []byte {
 	id := func(b byte) []byte { return optional(filled(b)) }
-	return codec.Marshal(body{KindGrant, id(1), id(2), id(3), id(4), id(5), id(6), id(7), id(8), id(9), id(10), Write, true, []byte{1}, []byte{2}, 300, 90, true, true, true})
+	return codec.Marshal(body{KindGrant, id(1), id(2), id(3), id(4), id(5), id(6), id(7), nil, id(9), id(10), Write, true, []byte{1}, []byte{2}, 300, 90, true, true, true, id(11), id(12), 2, []byte{3}})
 }
 
 func TestScanAgreesWithTheDecoderAfterAnyChangeOfOneByte(t *testing.T) {

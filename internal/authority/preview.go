@@ -22,8 +22,8 @@ func (g *Graph) suppose(records []*Record, ask func(*trial)) error {
 		if g.Has(r.id) {
 			continue
 		}
-		if !r.IsCut() || r.Space() != g.space {
-			return malformed("only this space's cuts can be previewed")
+		if !r.IsCut() || r.kind == KindSuccession || r.Space() != g.space {
+			return malformed("only this space's revokes, removes and retires can be previewed")
 		}
 		c, err := g.resolveCut(r, g.linksOf(r))
 		if err != nil {

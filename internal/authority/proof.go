@@ -1,13 +1,12 @@
 package authority
 
 import (
-	"slices"
-
 	"harborline/internal/identity"
 )
 
 // Proof returns live grants that give a device a level on a scope: its person's
-// own grant, then any grants to scopes that lead on from it. An owner needs none.
+// own grant, then any grants to scopes that lead on from it. An owner needs none, but names
+// the succession that made them one.
 // Any grant proves Read or Hold on the public scope, but a device that is not a
 // Member has no proof.
 func (g *Graph) Proof(id identity.DeviceID, on ScopeID, want Level) ([]RecordID, bool) {
@@ -15,7 +14,9 @@ func (g *Graph) Proof(id identity.DeviceID, on ScopeID, want Level) ([]RecordID,
 		if e.dead {
 			continue
 		}
-		if path, ok := g.route(e.person, on, want); ok {
+		if path, ok := g.route(e.person, on, want); ok && e.person.owner() {
+			return g.seatProof(e.person), true
+		} else if ok {
 			return grantIDs(path), true
 		}
 	}
@@ -46,7 +47,7 @@ func (g *Graph) goal(on ScopeID, want Level) (s *scope, level Level, ok bool) {
 // route returns a shortest path of live grants that gives p want on a scope.
 func (g *Graph) route(p *person, on ScopeID, want Level) ([]*grant, bool) {
 	s, want, ok := g.goal(on, want)
-	if !ok || p.owner {
+	if !ok || p.owner() {
 		return nil, ok
 	}
 	if x := g.directGrant(p, s, want); x != nil {
@@ -95,16 +96,22 @@ func (g *Graph) Entitled(id identity.DeviceID, on ScopeID, want Level, grants, h
 	}
 	enrolments := g.enrolmentsOf(id) // early, so that its cache misses overlap the grants'
 	named := make([]*grant, 0, 4)
+	seating := g.terms[0]
 	for _, id := range grants {
 		x := lookup[grant](g, id)
+		if x == nil && len(grants) == 1 {
+			if c := lookup[cut](g, id); c != nil && c.term != nil && past.has(c.at) {
+				seating = c.term
+				break
+			}
+		}
 		if x == nil || !past.has(x.at) || g.deadIn(x, past) {
 			return false
 		}
 		named = append(named, x)
 	}
 	for _, e := range enrolments {
-		if slices.ContainsFunc(e.records, past.has) && !e.deadIn(past) &&
-			(g.suffices(named, e.person, s, want) || e.person.owner) {
+		if e.liveIn(past) && (g.suffices(named, e.person, s, want) || e.person.seatedIn(seating, past)) {
 			return true
 		}
 	}

@@ -85,6 +85,16 @@ func TestNothingIsRevived(t *testing.T) {
 				}
 				gone[r.ID()] = !isLive
 			}
+			for _, term := range recordsOf(g) {
+				for _, p := range term.Owners() {
+					seat := RecordID(seed(term.ID().String() + p.String()))
+					isLive := g.people[p].seatedIn(g.termByID[term.Term()], view{{0, g.next()}})
+					if isLive && gone[seat] {
+						t.Fatalf("a seat came back")
+					}
+					gone[seat] = !isLive
+				}
+			}
 		})
 	})
 }
@@ -94,7 +104,9 @@ func TestTheRemovedGrantOnlyWhatWasSpared(t *testing.T) {
 		for _, r := range h.n.now().grants {
 			line := append(h.n.ancestors(r), r)
 			kept := h.n.records.any(func(c *Record) bool {
-				return slices.ContainsFunc(line, func(x *Record) bool { return slices.Contains(c.Keep(), x.ID()) })
+				return slices.ContainsFunc(line, func(x *Record) bool {
+					return slices.Contains(c.Keep(), x.ID()) || c.Kind() == KindSuccession && h.n.keeps(c, x)
+				})
 			})
 			if !kept && (r.Via() != none && !g.Live(r.Via()) || g.Reviewed(h.n.records[r.DeviceRecord()].Chain())) {
 				t.Fatalf("a grant outlived its parent or its device, and no cut kept it")
@@ -109,36 +121,49 @@ func TestAdminsAndHostsAreCutOnlyFromAbove(t *testing.T) {
 			if x.EndedBy == nil || x.Level != Admin && x.Level != Hold {
 				continue
 			}
-			above := append(slices.Clone(g.Owners()), x.To.Person)
+			above := []identity.PersonID{x.To.Person}
 			for _, ancestor := range h.n.ancestors(g.Record(x.ID)) {
 				above = append(above, ancestor.Person())
 			}
 			// A key that acts for two people can be retired by either.
-			if !slices.Contains(above, x.EndedBy.By) && x.EndedBy.Kind != KindRetire {
+			if by := x.EndedBy; !slices.Contains(above, by.By) && by.Kind != KindRetire && by.Kind != KindSuccession && !h.n.byOwner(g.Record(by.ID), by.By) {
 				t.Fatalf("%s grant was cut by an outsider", x.Level)
 			}
 		}
 	})
 }
 
+// newDeviceOfAnOwner returns nil if rival successions have left no owner.
+func newDeviceOfAnOwner(g *Graph) *identity.Device {
+	for _, name := range randomOwners {
+		if slices.Contains(g.Owners(), who(name)) {
+			return dev(name + ".9")
+		}
+	}
+	return nil
+}
+
 // After an owner's reissue, nobody who had been cut by then can undo it, whatever
 // records they still hold back.
 func TestRepairsAreFinal(t *testing.T) {
 	property(t, func(t *rapid.T, h history, g *Graph) {
-		owner := dev("olga.9")
+		owner := newDeviceOfAnOwner(g)
+		if owner == nil {
+			return
+		}
 		enrolment, _ := g.Enrol(owner.Chain())
 		equal(t, "enrol", g.Add(enrolment), nil)
-		repair := must(g.Grant(owner, Terms{To: Audience{Person: who("bob")}, Scope: g.Space().Root(), Level: Write}))
+		repair := must(g.Grant(owner, Terms{To: Audience{Person: who("cat")}, Scope: g.Space().Root(), Level: Write}))
 		equal(t, "repair", g.Add(repair), nil)
 		var attacks []*Record
 		for _, r := range h.n.records.ofKind(KindGenesis, KindDevice) {
 			for _, via := range append(g.GrantsTo(Audience{Person: r.Chain().Person()}), Grant{}) {
-				if !g.Retired(r.Chain()) && via.EndedBy == nil {
+				if unseated := via.ID == none && r.Chain().Person() != who("cat") && !h.n.owner(r.Chain().Person()); !g.Retired(r.Chain()) && via.EndedBy == nil && !unseated {
 					continue
 				}
 				d := Draft{Kind: KindRevoke, Space: g.Space(), DeviceRecord: r.ID(), Via: via.ID, Target: repair.ID()}
 				attacks = append(attacks, must(d.Sign(unsigned(r.Chain().Device()))))
-				d.Kind, d.Target, d.Person, d.Scope = KindRemove, none, who("bob"), g.Space().Root()
+				d.Kind, d.Target, d.Person, d.Scope = KindRemove, none, who("cat"), g.Space().Root()
 				attacks = append(attacks, must(d.Sign(unsigned(r.Chain().Device()))))
 			}
 		}
@@ -171,7 +196,7 @@ func TestEveryAnswerSaysWhy(t *testing.T) {
 			why := g.Why(who(name), scope, level)
 			equal(t, "Allowed", why.Allowed, g.Level(who(name), scope) >= level)
 			if !why.Allowed {
-				equal(t, "it names what ended", len(why.Ended) > 0, uncut.levels(who(name))[scope] >= level)
+				equal(t, "it names what ended", len(why.Ended) > 0 || why.Unseated, uncut.levels(who(name))[scope] >= level)
 				return
 			}
 			equal(t, "it has a reason", why.Owner || len(why.Routes) > 0 || why.Public && level <= Read, true)
@@ -264,7 +289,7 @@ func TestPreviewForetellsAndChangesNothing(t *testing.T) {
 	property(t, func(t *rapid.T, h history, _ *Graph) {
 		g := must(New(h.records[0]))
 		for _, r := range h.records[1:] {
-			if !r.IsCut() {
+			if !r.IsCut() || r.Kind() == KindSuccession {
 				equal(t, "Add", g.Add(r), nil)
 				continue
 			}
@@ -275,29 +300,29 @@ func TestPreviewForetellsAndChangesNothing(t *testing.T) {
 			equal(t, "Add", g.Add(r), nil)
 
 			for _, loss := range effect.Losses {
-				equal(t, "Before", loss.Before, before[seat{loss.Person, loss.Scope}])
-				before[seat{loss.Person, loss.Scope}] = loss.After
+				equal(t, "Before", loss.Before, before[place{loss.Person, loss.Scope}])
+				before[place{loss.Person, loss.Scope}] = loss.After
 			}
-			maps.DeleteFunc(before, func(_ seat, level Level) bool { return level == None })
+			maps.DeleteFunc(before, func(_ place, level Level) bool { return level == None })
 			equal(t, "the losses are as foretold", maps.Equal(before, levelsOf(g)), true)
 			sameIDs(t, "Devices", effect.Devices, slices.DeleteFunc(slices.Clone(members), func(id identity.DeviceID) bool { return g.Membership(id) == Member }))
 			equal(t, "Grants", effect.Grants, len(slices.DeleteFunc(grants, func(x Grant) bool { return x.EndedBy != nil || g.Live(x.ID) })))
-			equal(t, "a route remains", len(remaining) > 0, g.people[who("bob")] != nil && g.people[who("bob")].member())
+			equal(t, "a route remains", len(remaining) > 0, g.people[who("bob")] != nil && g.people[who("bob")].liveGrants > 0)
 		}
 	})
 }
 
-type seat struct {
+type place struct {
 	person identity.PersonID
 	scope  ScopeID
 }
 
-func levelsOf(g *Graph) map[seat]Level {
-	levels := map[seat]Level{}
+func levelsOf(g *Graph) map[place]Level {
+	levels := map[place]Level{}
 	for _, name := range randomCast {
 		for _, s := range g.scopes {
 			if level := g.Level(who(name), s.id); level != None {
-				levels[seat{who(name), s.id}] = level
+				levels[place{who(name), s.id}] = level
 			}
 		}
 	}
@@ -336,7 +361,10 @@ func TestBuildersDoWhatTheySayOrRefuse(t *testing.T) {
 
 func TestReissueMakesGoodEveryLateCut(t *testing.T) {
 	property(t, func(t *rapid.T, _ history, g *Graph) {
-		owner := dev("olga.9")
+		owner := newDeviceOfAnOwner(g)
+		if owner == nil {
+			return
+		}
 		enrolment, _ := g.Enrol(owner.Chain())
 		equal(t, "enrol", g.Add(enrolment), nil)
 		var lost []RecordID
@@ -357,7 +385,7 @@ func TestReachability(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		genesis := randomGenesis()
-		a := author{t, history{[]*Record{genesis}, newNaive(genesis), nil}, must(New(genesis))}
+		a := author{t, history{[]*Record{genesis}, newNaive(genesis), nil}, must(New(genesis)), false}
 		tips := slices.Repeat([]RecordID{genesis.ID()}, rapid.IntRange(1, 4).Draw(t, "branches"))
 		for i := range 130 {
 			seen := []RecordID{tips[i%len(tips)]}

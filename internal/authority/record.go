@@ -8,26 +8,31 @@ import (
 	"harborline/internal/identity"
 )
 
-// Rules is the rule set that this package implements.
-const Rules = 1
+// The rule sets that this package implements. The second gives the same answers as the first
+// for any records that the first allows.
+const (
+	Rules               = 1
+	RulesWithSuccession = 2
+)
 
 // Kind says what a record does.
 type Kind uint8
 
-// The kinds of record. Revoke, remove and retire are the cuts.
+// The kinds of record. Revoke, remove, retire and succession are the cuts.
 const (
-	KindGenesis Kind = iota + 1 // starts a space
-	KindDevice                  // enrols a device for a person
-	KindGroup                   // makes a scope under another
-	KindGrant                   // gives an audience a level on a scope
-	KindRevoke                  // cuts one grant
-	KindRemove                  // cuts a person's grants on a scope and below
-	KindRetire                  // cuts a device
-	KindSetting                 // sets the lease, which no rule depends on
-	KindHorizon                 // parts a scope's keys, which no rule depends on
+	KindGenesis    Kind = iota + 1 // starts a space
+	KindDevice                     // enrols a device for a person
+	KindGroup                      // makes a scope under another
+	KindGrant                      // gives an audience a level on a scope
+	KindRevoke                     // cuts one grant
+	KindRemove                     // cuts a person's grants on a scope and below
+	KindRetire                     // cuts a device
+	KindSetting                    // sets the lease, which no rule depends on
+	KindHorizon                    // parts a scope's keys, which no rule depends on
+	KindSuccession                 // replaces the owners and the trustees
 )
 
-var kindNames = [...]string{"none", "genesis", "device", "group", "grant", "revoke", "remove", "retire", "setting", "horizon"}
+var kindNames = [...]string{"none", "genesis", "device", "group", "grant", "revoke", "remove", "retire", "setting", "horizon", "succession"}
 
 // String returns the kind's name.
 func (k Kind) String() string { return nameOf(kindNames[:], k) }
@@ -80,10 +85,11 @@ const (
 
 // rareFields are those that grants and most cuts lack.
 type rareFields struct {
-	rules  uint64
-	lease  LeaseSeconds
-	chain  identity.Chain
-	notice *identity.Retirement
+	rules   uint64
+	lease   LeaseSeconds
+	chain   identity.Chain
+	notice  *identity.Retirement
+	charter *charterFields
 }
 
 func (r *Record) has(f idField) bool { return r.fields&(1<<f) != 0 }
@@ -107,8 +113,10 @@ func (r *Record) Bytes() []byte { return r.raw }
 // Kind returns what the record does.
 func (r *Record) Kind() Kind { return r.kind }
 
-// IsCut reports whether the record is a revoke, a remove or a retire.
-func (r *Record) IsCut() bool { return r.kind >= KindRevoke && r.kind <= KindRetire }
+// IsCut reports whether the record is a revoke, a remove, a retire or a succession.
+func (r *Record) IsCut() bool {
+	return r.kind >= KindRevoke && r.kind <= KindRetire || r.kind == KindSuccession
+}
 
 // Space returns the space that the record belongs to.
 func (r *Record) Space() SpaceID {
@@ -168,12 +176,10 @@ func (r *Record) OverridesPast() bool { return r.fields&hasOverridesPast != 0 }
 func (r *Record) Overrides() []RecordID { return listIf[RecordID](r, r.kind == KindGrant) }
 
 // Keep returns the grants that a cut spares.
-func (r *Record) Keep() []RecordID { return listIf[RecordID](r, r.IsCut()) }
+func (r *Record) Keep() []RecordID { return listIf[RecordID](r, r.IsCut() && r.kind != KindSuccession) }
 
-// Owners returns the owners that a genesis names.
-func (r *Record) Owners() []identity.PersonID {
-	return listIf[identity.PersonID](r, r.kind == KindGenesis)
-}
+// Owners returns the owners that a genesis or a succession names.
+func (r *Record) Owners() []identity.PersonID { return slices.Clone(r.Charter().Owners) }
 
 func listIf[T ~[32]byte](r *Record, applies bool) []T {
 	if !applies {
@@ -182,7 +188,7 @@ func listIf[T ~[32]byte](r *Record, applies bool) []T {
 	return unpack[T](r.list())
 }
 
-// Rules returns the rule set that a genesis fixes.
+// Rules returns the rule set that a genesis starts with.
 func (r *Record) Rules() uint64 { return r.extras().rules }
 
 // Lease returns the length that a setting gives the lease.

@@ -14,7 +14,7 @@ func (x *grant) makesHost() bool { return x.level == Hold && !x.record.Relay() }
 
 // onlyRelays reports whether p has no part in the space but a relay's.
 func (p *person) onlyRelays() bool {
-	return !p.owner && p.hosting(liveOnly) && !slices.ContainsFunc(p.grants, func(x *grant) bool { return x.live() && !x.record.Relay() })
+	return !p.owner() && p.hosting(liveOnly) && !slices.ContainsFunc(p.grants, func(x *grant) bool { return x.live() && !x.record.Relay() })
 }
 
 // Relays returns the members' devices that have a relay's grant and no other, in order.

@@ -31,6 +31,9 @@ func (e Explanation) Text(n Names) string {
 	default:
 		text = fmt.Sprintf("%s has only %s on %s: %s.", person, e.Level, scope, e.Routes[0].Text(n))
 	}
+	if e.Unseated {
+		text += " " + person + " is no longer an owner."
+	}
 	if len(e.Ended) > 0 {
 		last := e.Ended[len(e.Ended)-1]
 		text += fmt.Sprintf(" %s, but %s.", last.Text(n), last.EndedBy.Text(n))
@@ -68,6 +71,9 @@ func (x Grant) Text(n Names) string {
 func (c Cut) Text(n Names) string {
 	if c.Kind == KindRetire {
 		return "that ended when a device of " + n.Person(c.By) + " was retired"
+	}
+	if c.Kind == KindSuccession {
+		return "that ended with a change of owners"
 	}
 	return "that ended with a revocation by " + n.Person(c.By)
 }

@@ -29,11 +29,11 @@ type setting struct {
 }
 
 func (g *Graph) resolveSetting(r *Record, l links) (*setting, error) {
-	signer, _, err := g.authorityOf(r, l)
-	if err == nil && !signer.person.owner {
+	by, err := g.authorityOf(r, l)
+	if err == nil && !by.owner {
 		err = malformed("a setting is made by an owner")
 	}
-	return &setting{r, signer}, err
+	return &setting{r, by.signer}, err
 }
 
 // addSetting keeps only the settings that no other has in its past.
@@ -43,14 +43,14 @@ func (g *Graph) addSetting(s *setting) {
 }
 
 // Lease returns the length of the space's lease: that of the latest setting, or the shortest
-// of several made at once. One whose device is retired can only shorten the default.
+// of several made at once. One whose device is retired, or whose seat has ended, can only shorten the default.
 func (g *Graph) Lease() LeaseSeconds {
 	if len(g.settings) == 0 {
 		return DefaultLease
 	}
 	lease := NoLease
 	for _, s := range g.settings {
-		if lease = min(lease, s.record.Lease()); s.signer.dead {
+		if lease = min(lease, s.record.Lease()); s.signer.dead || g.earliest(g.unseaters(s.signer.person, s.record)) != nil {
 			lease = min(lease, DefaultLease)
 		}
 	}
@@ -63,7 +63,7 @@ func (g *Graph) SetLease(signer *identity.Device, lease LeaseSeconds) (*Record, 
 	switch {
 	case err != nil:
 		return nil, err
-	case !e.person.owner:
+	case !e.person.owner():
 		return nil, forbidden("only an owner can change a space's lease")
 	case !lease.valid():
 		return nil, fmt.Errorf("%w: a lease lasts from %d seconds to %d days, or for ever", ErrMalformed, MinLease, MaxLease/(24*60*60))

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -63,6 +64,13 @@ func (s *story) person(name string) identity.PersonID {
 	return who(name)
 }
 
+func (s *story) crowd(names string) (ids []identity.PersonID) {
+	for name := range strings.SplitSeq(names, ",") {
+		ids = append(ids, s.person(name))
+	}
+	return ids
+}
+
 func (s *story) device(name string) *identity.Device {
 	s.devices[name] = true
 	return dev(name)
@@ -105,6 +113,8 @@ func (s *story) enrol(name string) RecordID {
 	d := Draft{Kind: KindDevice, Space: s.g.Space(), Chain: chain}
 	if grants := s.g.GrantsTo(Audience{Person: chain.Person()}); len(grants) > 0 {
 		d.Target = grants[0].ID
+	} else if p := s.g.people[chain.Person()]; p != nil && len(p.seats) > 0 && p.seats[0].term.index > 0 {
+		d.Seen = s.g.idsAt(p.seats[0].term.records[:1])
 	}
 	if r := must(d.Sign(nil)); s.g.Add(r) == nil {
 		return r.ID()
@@ -116,13 +126,20 @@ func (s *story) write(line, label, signerName, verb string, args []string) {
 	s.t.Helper()
 	d := Draft{Space: s.g.Space()}
 	signer := s.signer(signerName)
-	if verb != "retire" && verb != "enrol" {
+	if verb != "retire" && verb != "enrol" && verb != "succeed" {
 		d.DeviceRecord = s.enrol(signerName)
 	}
 	d.Seen = s.g.Heads()
 	options := s.fill(&d, label, verb, args)
 	for pair := range slices.Chunk(options, 2) {
 		s.option(&d, pair[0], pair[1], args[0])
+	}
+	for i, approval := range d.Approvals {
+		unapproved := d
+		unapproved.Approvals = nil
+		if proposal, err := unapproved.Sign(signer); err == nil {
+			d.Approvals[i] = proposal.Approve(recovery(s.names().Person(approval.By)))
+		}
 	}
 	raw := d.Encode(signer)
 	r, err := Parse(raw)
@@ -175,6 +192,8 @@ func (s *story) fill(d *Draft, label, verb string, args []string) []string {
 		d.Kind, d.Chain = KindRetire, s.device(args[0]).Chain()
 	case "enrol":
 		d.Kind, d.Chain = KindDevice, s.device(args[0]).Chain()
+	case "succeed":
+		d.Kind, d.Owners = KindSuccession, s.crowd(args[0])
 	default:
 		s.t.Fatalf("unknown verb %q", verb)
 	}
@@ -193,6 +212,15 @@ func (s *story) option(d *Draft, name, value, subject string) {
 		d.Keep = s.list(value)
 	case "overrides":
 		d.Overrides = s.list(value)
+	case "follows":
+		d.Follows = s.list(value)
+	case "by":
+		for _, person := range s.crowd(value) {
+			d.Approvals = append(d.Approvals, Approval{By: person})
+		}
+	case "trustees":
+		need, names, _ := strings.Cut(value, ":")
+		d.Trustees = Quorum{s.crowd(names), must(strconv.Atoi(need))}
 	case "agent":
 		d.Notice, d.Chain = new(must(recovery(subject).Retire(d.Chain, dev(value).ID()))), identity.Chain{}
 	default:

@@ -19,8 +19,8 @@ func (r *Record) checkAlone() error {
 }
 
 func (r *Record) checkGenesis() error {
-	if r.list().len() > MaxOwners {
-		return malformed("a space has at most %d owners", MaxOwners)
+	if r.Rules() == Rules && r.fields&hasTrustees != 0 {
+		return malformed("a genesis with trustees needs rule set %d", RulesWithSuccession)
 	}
 	if r.Signer() != r.Chain().Device() || !r.list().contains(r.Chain().Person()) {
 		return malformed("a genesis must be signed by an owner's device")
@@ -63,20 +63,17 @@ func (r *Record) checkRetire() error {
 // relayed reports whether r is a retire that merely passes a notice on.
 func (r *Record) relayed() bool { return r.kind == KindRetire && !r.has(fieldSigner) }
 
-// authorityOf resolves the signer's device record and via.
-func (g *Graph) authorityOf(r *Record, l links) (*enrolment, *grant, error) {
+// authorityOf resolves the signer's device record and via, and whether the record's past makes them an owner.
+func (g *Graph) authorityOf(r *Record, l links) (actor, error) {
 	signer := formAt[enrolment](g, l.device)
 	if signer == nil || signer.chain.Device() != r.Signer() {
-		return nil, nil, malformed("the signer is not the device that the record names")
-	}
-	if !r.has(fieldVia) {
-		return signer, nil, nil
+		return actor{}, malformed("the signer is not the device that the record names")
 	}
 	via := formAt[grant](g, l.via)
-	if via == nil || via.to != signer.person {
-		return nil, nil, malformed("via is not a grant to the signer")
+	if r.has(fieldVia) && (via == nil || via.to != signer.person) {
+		return actor{}, malformed("via is not a grant to the signer")
 	}
-	return signer, via, nil
+	return actor{signer, via, g.ownerBefore(signer.person, r)}, nil
 }
 
 // namedScope resolves a scope that a record names. The public scope is not
@@ -98,14 +95,14 @@ func (g *Graph) resolveDevice(r *Record, l links) (*person, error) {
 		if basis := formAt[grant](g, l.target); basis != nil && basis.to != nil && basis.to.id == id {
 			return basis.to, nil
 		}
-	} else if holder := g.people[id]; holder != nil && holder.owner {
+	} else if holder := g.people[id]; holder != nil && g.ownerBefore(holder, r) {
 		return holder, nil
 	}
 	return nil, malformed("a device's person must be an owner, or the audience of the grant that it names")
 }
 
 func (g *Graph) resolveGroup(r *Record, l links) (*scope, error) {
-	signer, via, err := g.authorityOf(r, l)
+	by, err := g.authorityOf(r, l)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +110,7 @@ func (g *Graph) resolveGroup(r *Record, l links) (*scope, error) {
 	if err != nil {
 		return nil, err
 	}
-	if via == nil && !signer.person.owner || via != nil && !via.administers(parent) {
+	if by.via == nil && !by.owner || by.via != nil && !by.via.administers(parent) {
 		return nil, malformed("a group is made by an owner or an admin of its parent")
 	}
 	if parent.depth >= MaxGroupDepth {
@@ -124,7 +121,7 @@ func (g *Graph) resolveGroup(r *Record, l links) (*scope, error) {
 
 // resolveGrant returns the grant with all but its audience filled in.
 func (g *Graph) resolveGrant(r *Record, l links) (*grant, error) {
-	signer, via, err := g.authorityOf(r, l)
+	by, err := g.authorityOf(r, l)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +135,7 @@ func (g *Graph) resolveGrant(r *Record, l links) (*grant, error) {
 		}
 	}
 	// Rule 2.
-	if via == nil && !signer.person.owner || via != nil && !via.canIssue(on, r.level, r.has(fieldTarget)) {
+	if by.via == nil && !by.owner || by.via != nil && !by.via.canIssue(on, r.level, r.has(fieldTarget)) {
 		return nil, malformed("a grant must come from an owner, or narrow a grant that may be passed on")
 	}
 	for i := range r.list().len() {
@@ -146,7 +143,7 @@ func (g *Graph) resolveGrant(r *Record, l links) (*grant, error) {
 			return nil, malformed("a grant overrides only removes of its audience")
 		}
 	}
-	return newGrant(r, signer, via, on), nil
+	return newGrant(r, by.signer, by.via, on), nil
 }
 
 // administers reports whether x is admin on s or above.
@@ -169,11 +166,11 @@ func (g *Graph) resolveCut(r *Record, l links) (c *cut, err error) {
 	if r.kind == KindRetire {
 		return c, nil
 	}
-	if c.signer, c.via, err = g.authorityOf(r, l); err != nil {
+	if c.actor, err = g.authorityOf(r, l); err != nil {
 		return nil, err
 	}
 	if r.kind == KindRevoke {
-		if c.target = formAt[grant](g, l.target); c.target == nil || !mayCut(c.signer.person, c.via, c.target) {
+		if c.target = formAt[grant](g, l.target); c.target == nil || !c.mayCut(c.target) {
 			return nil, malformed("the signer may not revoke that grant")
 		}
 		return c, nil
@@ -181,7 +178,7 @@ func (g *Graph) resolveCut(r *Record, l links) (c *cut, err error) {
 	if c.scope, err = g.namedScope(l.scope); err != nil {
 		return nil, err
 	}
-	if c.via == nil && !c.signer.person.owner && c.signer.person.id != r.Person() {
+	if c.via == nil && !c.owner && c.signer.person.id != r.Person() {
 		return nil, malformed("a remove needs a via unless an owner or that person signs it")
 	}
 	return c, nil

@@ -17,9 +17,10 @@ import (
 // some beyond their signer's rights.
 type tangle struct {
 	*rand.Rand
-	devices []*identity.Device
-	graph   *authority.Graph
-	held    []*authority.Record
+	devices     []*identity.Device
+	graph       *authority.Graph
+	held        []*authority.Record
+	successions bool
 }
 
 func pick[T any](r *rand.Rand, from []T) (choice T) {
@@ -60,6 +61,8 @@ func (g *tangle) next() []byte {
 	}
 	roll := g.IntN(100)
 	switch {
+	case g.successions && g.IntN(12) == 0:
+		return g.succeed(d)
 	case roll < 20:
 		d.Kind, d.Chain, d.Target = authority.KindDevice, other.Chain(), g.grantTo(other)
 		return d.Encode(nil)
@@ -74,7 +77,7 @@ func (g *tangle) next() []byte {
 	d.DeviceRecord = g.some(func(r *authority.Record) bool {
 		return r.Kind() <= authority.KindDevice && r.Chain().Device() == signer.ID()
 	})
-	if g.IntN(6) > 0 {
+	if g.IntN(6) > 0 && (!g.graph.EverOwned(signer.Person()) || g.IntN(3) == 0) {
 		d.Via = g.grantTo(signer)
 	}
 	scopes := slices.Delete(slices.Clone(g.graph.Scopes()), 1, 2)
@@ -102,6 +105,27 @@ func (g *tangle) next() []byte {
 	return d.Encode(signer)
 }
 
+// succeed follows any term, or repeats one with other approvals.
+func (g *tangle) succeed(d authority.Draft) []byte {
+	term := g.graph.Record(g.some(func(r *authority.Record) bool { return len(r.Owners()) > 0 }))
+	d.Kind, d.Follows = authority.KindSuccession, []authority.RecordID{term.ID()}
+	for _, device := range g.devices {
+		if g.IntN(3) == 0 {
+			d.Owners = append(d.Owners, device.Person())
+		}
+		if g.IntN(2) == 0 {
+			d.Approvals = append(d.Approvals, authority.Approval{By: device.Person()})
+		}
+	}
+	if g.IntN(3) == 0 {
+		d.Trustees = authority.Quorum{People: []identity.PersonID{g.devices[2].Person(), g.devices[4].Person()}, Need: 1 + g.IntN(2)}
+	}
+	if term.Kind() == authority.KindSuccession && g.IntN(4) == 0 {
+		d.Seen, d.Follows, d.Owners, d.Trustees = term.Seen(), term.Follows(), term.Owners(), term.Charter().Trustees
+	}
+	return d.Encode(g.devices[0])
+}
+
 // The model and the product were written apart, from the same text.
 func TestModelAgreesWithTheProduct(t *testing.T) {
 	var devices []*identity.Device
@@ -111,7 +135,7 @@ func TestModelAgreesWithTheProduct(t *testing.T) {
 	}
 	genesis := must(authority.Genesis(devices[0], nil, [32]byte{1}))
 	for seed := range uint64(*tangles) {
-		g := &tangle{rand.New(rand.NewPCG(seed, 0)), devices, must(authority.New(genesis)), []*authority.Record{genesis}}
+		g := &tangle{rand.New(rand.NewPCG(seed, 0)), devices, must(authority.New(genesis)), []*authority.Record{genesis}, seed%2 == 0}
 		offered := []*authority.Record{genesis}
 		for range 150 {
 			if r, err := authority.ParseTrusted(g.next()); err == nil && !g.graph.Has(r.ID()) {

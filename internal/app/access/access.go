@@ -91,7 +91,7 @@ func (s *Service) Can(ctx context.Context, who string, level schema.Level, targe
 			why, certain = view.Why(g, person, scope.ID, wanted)
 		}
 		return schema.Answer{
-			Allowed: why.Allowed, Why: why.Text(describe.Words(names)), Rules: authority.Rules, Heads: describe.IDs(g.Heads()), Level: describe.Level(why.Level), Freshness: fresh,
+			Allowed: why.Allowed, Why: why.Text(describe.Words(names)), Rules: g.Rules(), Heads: describe.IDs(g.Heads()), Level: describe.Level(why.Level), Freshness: fresh,
 		}
 	})
 	if err == nil && !certain {

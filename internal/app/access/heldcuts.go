@@ -72,6 +72,8 @@ func tryHeld(g *authority.Graph, record *authority.Record) schema.LateCut {
 	switch record.Kind() {
 	case authority.KindRetire:
 		cut.Also = []string{fmt.Sprintf("retire the device %.12s", record.Chain().Device())}
+	case authority.KindSuccession:
+		cut.Also = []string{"contest the change of owners, so that only those whom both changes name stay owners"}
 	case authority.KindSetting:
 		cut.Also = []string{"change the space's lease"}
 	default:

@@ -277,7 +277,7 @@ func (r revocation) remaining(g *authority.Graph, cuts []*authority.Record, name
 	if slices.Contains(g.Owners(), person) {
 		return []schema.Route{{
 			Scope: r.scope.ID.String(), Level: schema.Admin, Owner: true,
-			Why: names.Of(person.String()) + " owns the space, and owners cannot be removed",
+			Why: names.Of(person.String()) + " owns the space",
 		}}, nil
 	}
 	routes, err := r.view.Remaining(g, cuts, person, r.scope.ID)
@@ -318,7 +318,7 @@ func stillHasAccess(name string, out schema.Revocation) error {
 	err := schema.Errorf(schema.CodeStillHasAccess, "%s still has %s access to %s: %s", name, route.Level, out.Names.Of(route.Scope), route.Why)
 	err.Revocation = &out
 	if route.Owner {
-		return err.WithHint("to leave an owner out, move the work to a new space")
+		return err.WithHint("an owner is removed with `harborline owner remove`")
 	}
 	cutters := make([]string, min(len(route.CutBy), 5))
 	for i := range cutters {

@@ -194,7 +194,7 @@ func (c *Catalog) adminsNames(scope vault.Scope, notes []Authored[note.Name]) (l
 		for _, n := range notes {
 			if person, known := g.PersonOf(n.Author); g.DeviceLevel(n.Author, scope.ID) == authority.Admin {
 				live = append(live, n.Note)
-			} else if known && g.Level(person, scope.ID) == authority.Admin {
+			} else if known && (g.Level(person, scope.ID) == authority.Admin || g.EverOwned(person)) {
 				retired = append(retired, n.Note)
 			}
 		}
@@ -203,8 +203,8 @@ func (c *Catalog) adminsNames(scope vault.Scope, notes []Authored[note.Name]) (l
 }
 
 // NameNote picks the note that names a scope: the latest revision by a present
-// admin, from a live device if there is one. If the admins who named it are
-// gone, the oldest note stands.
+// admin, from a live device if there is one, or else by a former owner. If the
+// admins who named it are gone, the oldest note stands.
 func (c *Catalog) NameNote(scope vault.Scope) note.Name {
 	notes, _ := ReadNotes[note.Name](c.Vault, scope) // without a key there is no name
 	if len(notes) == 0 {

@@ -109,12 +109,15 @@ func (s *Service) placesHosts(space authority.SpaceID) bool {
 	}
 	notes, err := catalog.ReadNotes[note.Placement](s.Vault, catalog.RootOf(space))
 	byHand, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (bool, error) {
+		inherited := false // a new owner's device does not undo a choice of the old one's
 		for _, n := range notes {
-			if person, _ := g.PersonOf(n.Author); slices.Contains(g.Owners(), person) {
+			person, _ := g.PersonOf(n.Author)
+			if slices.Contains(g.Owners(), person) {
 				return n.Note.ByHand, nil
 			}
+			inherited = inherited || n.Note.ByHand && g.EverOwned(person)
 		}
-		return false, nil
+		return inherited, nil
 	})
 	return err == nil && !byHand
 }

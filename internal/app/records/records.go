@@ -80,6 +80,10 @@ func (l *Ledger) newReaders(space authority.SpaceID, records []*authority.Record
 			switch audience := record.Audience(); {
 			case record.Kind() == authority.KindDevice && !g.IsHost(record.Chain().Device()):
 				chains = []identity.Chain{record.Chain()}
+			case record.Kind() == authority.KindSuccession:
+				for _, owner := range record.Owners() {
+					chains = append(chains, g.Devices(owner)...)
+				}
 			case record.Kind() != authority.KindGrant || record.Level() < authority.Read:
 			case audience.Scope != authority.ScopeID{}:
 				chains = g.Readers(audience.Scope)

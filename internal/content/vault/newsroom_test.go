@@ -312,9 +312,13 @@ func (m *member) sawReadable(version item.ID) int {
 	return len(m.saw(func(e Event) bool { return e.Kind == Readable && e.Version == version }))
 }
 
-func (m *member) count(in Scope, kind item.Kind) int { return len(m.node.Reader.Items(in.Space, in.ID, kind)) }
+func (m *member) count(in Scope, kind item.Kind) int {
+	return len(m.node.Reader.Items(in.Space, in.ID, kind))
+}
 
-func (m *member) epochOf(e Entry) item.ID { return ok(m.node.Reader.Item(e.Scope.Space, e.Version)).Epoch }
+func (m *member) epochOf(e Entry) item.ID {
+	return ok(m.node.Reader.Item(e.Scope.Space, e.Version)).Epoch
+}
 
 // forge publishes an item that the vault would not.
 func (m *member) forge(in Scope, kind item.Kind, fill func(*item.Body)) *item.Item {

@@ -100,6 +100,8 @@ func (s *scope) admitted(records []*authority.Record) {
 					devices = append(devices, chain.Device())
 				}
 				share = share || (root && g.DeviceLevel(chain.Device(), s.ID) == authority.Admin)
+			case authority.KindSuccession:
+				everyone, share = everyone || len(mine) > 0, share || root
 			case authority.KindGrant:
 				share = share || (root && r.Level() == authority.Admin)
 				if !slices.ContainsFunc(mine, func(t *tip) bool { return !knew(g, r, t) }) {

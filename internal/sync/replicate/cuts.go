@@ -148,6 +148,9 @@ func (cs *Cuts) Review(id authority.SpaceID, record authority.RecordID, accept b
 			needed, records = append(needed, r.Past()...), append(records, r.Record)
 		}
 	}
+	if slices.ContainsFunc(records, s.graph.IsRival) && !s.graph.IsOwner(n.self) { // The hosts take one from nobody else.
+		return fmt.Errorf("%w: only an owner can accept a rival change of owners", ErrForbidden)
+	}
 	slices.Reverse(records)
 	return s.review.admit(records)
 }

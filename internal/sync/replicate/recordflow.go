@@ -284,6 +284,9 @@ func (f *recordFlow) onRecords(records []*authority.Record) error {
 	if s.witnessed && s.graph != nil && outsider {
 		return c.space.review.applyFromOutsider(c, records)
 	}
+	if s.witnessed && s.graph != nil && c.membership == authority.Member {
+		return s.review.applyFromMember(c, records)
+	}
 	return s.apply(records, c)
 }
 

@@ -38,16 +38,20 @@ func (h *heldForReview) blocks(r *authority.Record) bool {
 
 // applyFromOutsider applies the records of a peer that is not a member, but for the cuts that it had no right to make.
 func (h *heldForReview) applyFromOutsider(c *channel, records []*authority.Record) error {
+	suspect := func(r *authority.Record) bool { return r.IsCut() || r.Kind() == authority.KindSetting || h.blocks(r) }
+	return h.applySifting(c, records, suspect, h.needs, func(r *authority.Record) { h.holdBack(c, r) })
+}
+
+// applySifting holds the unwanted records, and applies the rest. Whether a record is unwanted can
+// depend on those before it, so that is asked of each suspect once they have been applied.
+func (h *heldForReview) applySifting(c *channel, records []*authority.Record, suspect, unwanted func(*authority.Record) bool, hold func(*authority.Record)) error {
 	s := c.space
 	for len(records) > 0 {
-		// Whether a cut has lapsed can depend on the records before it.
-		run := slices.IndexFunc(records, func(r *authority.Record) bool {
-			return r.IsCut() || r.Kind() == authority.KindSetting || h.blocks(r)
-		})
+		run := slices.IndexFunc(records, suspect)
 		if run < 0 {
 			run = len(records)
-		} else if run == 0 && h.needs(records[0]) {
-			h.holdBack(c, records[0])
+		} else if run == 0 && unwanted(records[0]) {
+			hold(records[0])
 			records = records[1:]
 			continue
 		}

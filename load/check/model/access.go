@@ -9,7 +9,7 @@ import (
 func (v *View) Level(person, scope ID) Level {
 	levels, ok := v.access[person]
 	if !ok {
-		levels = v.levels(person, v.Live)
+		levels = v.levels(person, v.Live, v.Owner(person))
 		v.access[person] = levels
 	}
 	if scope != v.space.public {
@@ -22,7 +22,7 @@ func (v *View) Level(person, scope ID) Level {
 }
 
 // levels finds the least fixed point of rule 8 over the grants that count.
-func (v *View) levels(person ID, counts func(*Node) bool) map[ID]Level {
+func (v *View) levels(person ID, counts func(*Node) bool, owner bool) map[ID]Level {
 	s, levels := v.space, map[ID]Level{}
 	give := func(scope ID, level Level) {
 		if level == Admin || level == Hold {
@@ -34,7 +34,7 @@ func (v *View) levels(person ID, counts func(*Node) bool) map[ID]Level {
 		}
 		levels[scope] = max(levels[scope], level)
 	}
-	if s.isOwner(person) && v.Has(s.byID[s.id]) {
+	if owner {
 		give(s.id, Admin)
 	}
 	for _, g := range s.toPerson[person] {
@@ -83,14 +83,14 @@ func (v *View) Member(device ID) bool {
 func (v *View) Known(device ID) bool { return slices.ContainsFunc(v.space.devices[device], v.Has) }
 
 // Admitted reports whether a device is a member or once was: whether it would be
-// one by a record of it and at most one grant, with their pasts.
+// one by a record of it and at most one grant or succession, with their pasts.
 func (v *View) Admitted(device ID) bool {
 	if v.Member(device) {
 		return true
 	}
 	return slices.ContainsFunc(v.space.devices[device], func(d *Node) bool {
 		suffices := func(n *Node) bool { return v.Has(n) && v.space.Past([]ID{d.ID, n.ID}).Member(device) }
-		return v.Has(d) && (suffices(d) || slices.ContainsFunc(v.space.toPerson[d.Person], suffices))
+		return v.Has(d) && (suffices(d) || slices.ContainsFunc(v.space.toPerson[d.Person], suffices) || slices.ContainsFunc(v.space.terms, suffices))
 	})
 }
 
@@ -104,7 +104,7 @@ func (v *View) Host(device ID) bool {
 // Relay reports whether a device is a member by relays' grants alone.
 func (v *View) Relay(device ID) bool {
 	return v.Member(device) && !slices.ContainsFunc(v.space.devices[device], func(d *Node) bool {
-		return v.Live(d) && (v.space.isOwner(d.Person) || slices.ContainsFunc(v.space.toPerson[d.Person], func(g *Node) bool { return !g.Relay && v.Live(g) }))
+		return v.Live(d) && (v.Owner(d.Person) || slices.ContainsFunc(v.space.toPerson[d.Person], func(g *Node) bool { return !g.Relay && v.Live(g) }))
 	})
 }
 
@@ -118,17 +118,24 @@ func (v *View) LevelWithoutCuts(device, scope ID) Level {
 	best := None
 	for _, d := range v.space.devices[device] {
 		if v.Has(d) {
-			best = max(best, v.levels(d.Person, v.Has)[scope])
+			best = max(best, v.levels(d.Person, v.Has, v.listed(d.Person))[scope])
 		}
 	}
 	return best
 }
 
-// CutsAgainst lists the cuts in the view that kill a record of the device or a
-// grant to its person.
+// CutsAgainst lists the cuts in the view that kill a record of the device, or a
+// grant to its person or a seat of theirs.
 func (v *View) CutsAgainst(device ID) []*Node {
 	var cuts []*Node
 	for _, d := range v.space.devices[device] {
+		for _, term := range v.space.terms {
+			for _, cut := range v.space.terms {
+				if v.Has(d) && v.Has(term) && v.Has(cut) && slices.Contains(term.Owners, d.Person) && v.space.unseats(cut, term, d.Person) && !slices.Contains(cuts, cut) {
+					cuts = append(cuts, cut)
+				}
+			}
+		}
 		for _, n := range append([]*Node{d}, v.space.toPerson[d.Person]...) {
 			if !v.Has(n) {
 				continue
@@ -172,5 +179,9 @@ func (v *View) Readers(scope ID) []ID {
 
 // People lists the owners and everyone whom any record of the space grants to, in no order.
 func (s *Space) People() []ID {
-	return slices.AppendSeq(slices.Clone(s.owners), maps.Keys(s.toPerson))
+	var people []ID
+	for _, term := range s.terms {
+		people = append(people, term.Owners...)
+	}
+	return slices.AppendSeq(people, maps.Keys(s.toPerson))
 }

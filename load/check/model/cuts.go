@@ -4,7 +4,7 @@ import "slices"
 
 // mayCut applies rule 3.
 func (s *Space) mayCut(cut, grant *Node) bool {
-	if s.isOwner(cut.signer.Person) || isGrantTo(grant, cut.signer.Person) {
+	if s.byOwner(cut, cut.signer.Person) || isGrantTo(grant, cut.signer.Person) {
 		return true
 	}
 	if cut.via == nil {
@@ -22,7 +22,7 @@ func (s *Space) mayCut(cut, grant *Node) bool {
 func (s *Space) fenced(cut, grant *Node) bool {
 	for i := range grant.cutsInPast.all() {
 		earlier := s.cuts[i]
-		if retires(earlier, cut.signer) || cut.via != nil && s.kills(earlier, cut.via) {
+		if retires(earlier, cut.signer) || cut.via != nil && s.kills(earlier, cut.via) || s.endsSeatOf(earlier, cut) {
 			return true
 		}
 	}
@@ -34,7 +34,7 @@ func retires(cut, device *Node) bool {
 	return cut.Kind == Retire && slices.Contains(device.Chain, cut.key())
 }
 
-// touches reports whether cut hits the grant itself (rules 3, 4, 5 and 7).
+// touches reports whether cut hits the grant itself (rules 3, 4, 5, 7 and 13).
 func (s *Space) touches(cut, grant *Node) bool {
 	switch cut.Kind {
 	case Retire:
@@ -42,6 +42,8 @@ func (s *Space) touches(cut, grant *Node) bool {
 			return retires(cut, grant.signer) && grant.cutsInPast.contains(cut.self)
 		}
 		return retires(cut, grant.signer) && !slices.Contains(cut.Keep, grant.ID)
+	case Succession:
+		return s.successionTouches(cut, grant)
 	case Revoke:
 		if cut.Target != grant.ID {
 			return false
@@ -67,11 +69,18 @@ func (s *Space) kills(cut, grant *Node) bool {
 		return true
 	}
 	for child := grant; child.via != nil; child = child.via {
-		if s.touches(cut, child.via) && (cut.Kind == Retire || !slices.Contains(cut.Keep, child.ID)) {
+		if s.touches(cut, child.via) && !s.keeps(cut, child) {
 			return true
 		}
 	}
 	return false
+}
+
+func (s *Space) keeps(cut, child *Node) bool {
+	if cut.Kind == Succession {
+		return s.Past(cut.Past).Has(child)
+	}
+	return cut.Kind != Retire && slices.Contains(cut.Keep, child.ID)
 }
 
 // killersOf lists the cuts that kill a grant or a device record.
@@ -96,6 +105,7 @@ func (s *Space) killersOf(n *Node) []*Node {
 		consider(n.Chain...)
 		return n.killers
 	}
+	consider(s.id)
 	for a := n; a != nil; a = a.via {
 		consider(a.ID, a.Person)
 		consider(a.signer.Chain...)

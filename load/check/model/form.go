@@ -19,7 +19,9 @@ func (s *Space) flaw(n *Node) string {
 		return unless(n.ID == s.id && len(n.Chain) > 0 && n.key() == n.Key && slices.Contains(n.Owners, n.Person), "no owner's device signed it")
 	case Device:
 		g := s.byID[n.Target]
-		return unless(len(n.Chain) > 0 && (n.Target == ID{} && s.isOwner(n.Person) || isGrantTo(g, n.Person)), "its person is no owner and has no grant")
+		return unless(len(n.Chain) > 0 && (n.Target == ID{} && s.byOwner(n, n.Person) || isGrantTo(g, n.Person)), "its person is no owner and has no grant")
+	case Succession:
+		return unless(s.approved(n), "too few of those who decide have approved it")
 	case Retire:
 		// Who may retire a key is a matter of signatures alone.
 		return unless(len(n.Chain) > 0, "it names no device")
@@ -30,7 +32,7 @@ func (s *Space) flaw(n *Node) string {
 	if n.Via != (ID{}) && !isGrantTo(n.via, n.signer.Person) {
 		return "its via is not a grant to its signer"
 	}
-	owner := s.isOwner(n.signer.Person)
+	owner := s.byOwner(n, n.signer.Person)
 	asOwner := owner && n.via == nil
 	if n.Kind == Setting {
 		return unless(owner, "only owners set the lease")

@@ -9,7 +9,7 @@ import (
 const DefaultLease = 60 * time.Second
 
 // Lease returns for how long a peer with these records may serve without word from the hosts.
-// The latest setting counts, or the shortest of several made at once. A retired device's can only shorten the default.
+// The latest setting counts, or the shortest of several made at once. A retired device's or a former owner's can only shorten the default.
 func (v *View) Lease() time.Duration {
 	var leases []time.Duration
 	for _, n := range v.space.settings {
@@ -17,7 +17,7 @@ func (v *View) Lease() time.Duration {
 		if !v.Has(n) || slices.ContainsFunc(v.space.settings, replaces) {
 			continue
 		}
-		if leases = append(leases, n.Lease); !v.Live(n.signer) {
+		if leases = append(leases, n.Lease); !v.Live(n.signer) || slices.ContainsFunc(v.space.terms, func(t *Node) bool { return v.Has(t) && v.space.endsSeatOf(t, n) }) {
 			leases = append(leases, DefaultLease)
 		}
 	}

@@ -1,4 +1,4 @@
-// Package model is the checker's own reading of rule set 1. It was written from
+// Package model is the checker's own reading of the rules. It was written from
 // the text of the rules and imports nothing from the product.
 //
 // It is built differently from the product on purpose. Whether one cut kills
@@ -31,7 +31,7 @@ func (l Level) String() string { return [...]string{"none", "hold", "read", "wri
 // Kind is the type of a record.
 type Kind uint8
 
-// The kinds of record. Revoke, Remove and Retire are the cuts.
+// The kinds of record. Revoke, Remove, Retire and Succession are the cuts.
 const (
 	Genesis Kind = iota + 1
 	Device
@@ -42,6 +42,7 @@ const (
 	Retire
 	Setting
 	Horizon
+	Succession
 )
 
 // Record is what a record says. Signatures are the caller's business.
@@ -54,8 +55,12 @@ type Record struct {
 	Signer ID
 	// Key is the key that signed it, or zero for a device record or a relayed retire.
 	Key ID
-	// Owners is set on a genesis.
-	Owners []ID
+	// Owners is set on a genesis or a succession, with any Trustees and how many of them it takes.
+	Owners, Trustees []ID
+	Need             int
+	// Term is the same for successions that differ only in their Approvers. A genesis has one too.
+	Term               ID
+	Follows, Approvers []ID
 	// Person is whose device a genesis, device or retire record is about, the
 	// audience of a grant to a person, or whom a remove cuts.
 	Person ID
@@ -83,4 +88,4 @@ type Record struct {
 }
 
 // IsCut reports whether the record takes access away.
-func (r *Record) IsCut() bool { return r.Kind >= Revoke && r.Kind <= Retire }
+func (r *Record) IsCut() bool { return r.Kind >= Revoke && r.Kind <= Retire || r.Kind == Succession }

@@ -1,7 +1,5 @@
 package model
 
-import "slices"
-
 // Node is a record in its place in a Space.
 type Node struct {
 	*Record
@@ -22,7 +20,7 @@ type Node struct {
 // caches as it is used, so it and its views belong to one goroutine.
 type Space struct {
 	id, public ID
-	owners     []ID
+	terms      []*Node // the genesis and the successions
 	nodes      []*Node // a record comes after its past
 	byID       map[ID]*Node
 	cuts       []*Node
@@ -32,7 +30,7 @@ type Space struct {
 	toPerson    map[ID][]*Node // grants by audience
 	toScopes    []*Node
 	devices     map[ID][]*Node // genesis and device records by device key
-	cutsAimedAt map[ID][]*Node // by target grant, removed person or retired key
+	cutsAimedAt map[ID][]*Node // by target grant, removed person or retired key; successions by the space
 	touched     map[[2]*Node]bool
 	pasts       map[string]*View
 }
@@ -89,8 +87,13 @@ func (s *Space) place(n *Node) {
 // file indexes a well-formed record.
 func (s *Space) file(n *Node) {
 	switch n.Kind {
+	case Succession:
+		s.terms = append(s.terms, n)
+		s.fileCut(n, s.id)
 	case Genesis, Device:
-		s.owners = append(s.owners, n.Owners...)
+		if n.Kind == Genesis {
+			s.terms = append(s.terms, n)
+		}
 		s.devices[n.key()] = append(s.devices[n.key()], n)
 	case Group:
 		s.groups = append(s.groups, n)
@@ -121,8 +124,6 @@ func (s *Space) fileCut(n *Node, aim ID) {
 func (n *Node) key() ID { return n.Chain[len(n.Chain)-1] }
 
 func (n *Node) isToScope() bool { return n.ToScope != ID{} }
-
-func (s *Space) isOwner(person ID) bool { return slices.Contains(s.owners, person) }
 
 func (s *Space) isScope(id ID) bool {
 	n := s.byID[id]

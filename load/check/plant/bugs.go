@@ -70,7 +70,7 @@ var bugs = []bug{
 		{replicate + "disk.go", "n.cfg.Store.Erase(refs)", "n.cfg.Store.Erase(refs[:0])"},
 	}},
 	{"cascade-stops-short", check.FullCascade, []edit{
-		{cuts, "if c.spares(child) {\n\t\t\t\tstate = dead", "if true {\nstate = dead"},
+		{cuts, "if g.spares(c, child) {\n\t\t\t\tstate = dead", "if true {\nstate = dead"},
 	}},
 	{"record-signatures-unchecked", check.FullCascade, []edit{
 		{"internal/authority/parse.go", "r.has(fieldSigner) && !identity.Verify(", "false && !identity.Verify("},

@@ -1,0 +1,80 @@
+package authority
+
+import (
+	"errors"
+	"slices"
+
+	"harborline/internal/identity"
+)
+
+// ErrOvertaken reports a proposal that does not follow the space's latest succession.
+var ErrOvertaken = errors.New("the owners or trustees have changed since it was proposed")
+
+// Propose returns a succession without approvals, which no graph takes yet. Others approve it with
+// [Record.Approve], and the same signer then calls [Graph.Enact]. Of the grants of an owner whom it
+// drops, it spares those that are held now.
+func (g *Graph) Propose(signer Signer, charter Charter) (*Record, error) {
+	if err := charter.check(); err != nil {
+		return nil, err
+	}
+	d := Draft{Kind: KindSuccession, Space: g.space, Seen: g.seen(), Owners: charter.Owners, Trustees: charter.Trustees}
+	for _, t := range g.latestTerms() {
+		d.Follows = append(d.Follows, g.node(t.records[0]).record.id)
+	}
+	return d.Sign(signer)
+}
+
+// Enact returns the succession that puts a proposal into force, and then device records for those cards that are its owners'.
+func (g *Graph) Enact(signer Signer, proposal *Record, approvals []Approval, cards []identity.Card) ([]*Record, error) {
+	switch {
+	case proposal.kind != KindSuccession || proposal.Space() != g.space:
+		return nil, malformed("it is no proposal for this space")
+	case proposal.Signer() != signer.SigningKey():
+		return nil, forbidden("only the device that proposed a change of owners can apply it")
+	case slices.ContainsFunc(approvals, func(a Approval) bool { return !a.Approves(proposal) }):
+		return nil, malformed("an approval is not of this proposal")
+	case slices.ContainsFunc(proposal.Past(), func(id RecordID) bool { return !g.Has(id) }):
+		return nil, ErrMissingPast
+	case g.IsRival(proposal):
+		return nil, ErrOvertaken
+	}
+	charter := proposal.Charter()
+	r, err := Draft{
+		Kind: KindSuccession, Space: g.space, Seen: proposal.Seen(), Follows: proposal.Follows(),
+		Owners: charter.Owners, Trustees: charter.Trustees, Approvals: approvals,
+	}.Sign(signer)
+	if err == nil {
+		_, err = g.resolveSuccession(r)
+	}
+	b := batch{g, []*Record{r}, err}
+	for _, card := range cards {
+		if slices.Contains(charter.Owners, card.Person) {
+			b.enrol(card, RecordID{})
+		}
+	}
+	return b.result()
+}
+
+// Enacted returns the held record that put a proposal into force, or nil.
+func (g *Graph) Enacted(proposal *Record) *Record {
+	if t := g.termByID[proposal.Term()]; t != nil {
+		return g.node(t.records[0]).record
+	}
+	return nil
+}
+
+// RelayNotices returns records for a card's retirement notices that are new here. They must be in the past
+// of a succession that seats its person, so that a retired device can do nothing with the seat.
+func (g *Graph) RelayNotices(card identity.Card) ([]*Record, error) {
+	b := batch{g: g}
+	b.relay(card)
+	return b.result()
+}
+
+// EndedBy returns the grants that were live until a held cut was added.
+func (g *Graph) EndedBy(id RecordID) []Grant {
+	if c := lookup[cut](g, id); c != nil {
+		return g.describeAll(slices.Collect(c.killed))
+	}
+	return nil
+}
