@@ -94,7 +94,7 @@ func (h *Home) create(c Contents) error {
 	if c.Passphrase != "" && !h.inner {
 		h.key = atrest.NewKey()
 	}
-	if err := h.writeSecrets(secrets{c.Device, h.key}, c.Passphrase, osfile.Durability(!c.NoSync)); err != nil {
+	if err := h.writeSecrets(secrets{device: c.Device, key: h.key, allSealed: h.key != nil}, c.Passphrase, osfile.Durability(!c.NoSync)); err != nil {
 		return err
 	}
 	if err := writeFile(h.Path(SettingsFile), encodeSettings(c.Settings, h.key), osfile.Durability(!c.NoSync)); err != nil {

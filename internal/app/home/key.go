@@ -43,7 +43,12 @@ type secrets struct {
 	device *identity.Device
 	// key is there for as long as any file may be sealed.
 	key *atrest.Key
+	// allSealed is set once no file is plain. One that is plain after that is not the peer's.
+	allSealed bool
 }
+
+// allSealedLine ends device.key. Only the passphrase's holder can take it away.
+const allSealedLine = "all sealed\n"
 
 // Device reads the device's secret. A key that is not protected needs no passphrase.
 func (h *Home) Device(passphrase Passphrase) (*identity.Device, error) {
@@ -59,10 +64,10 @@ func errLocked() error {
 func (h *Home) readSecrets(passphrase Passphrase) (s secrets, err error) {
 	switch {
 	case h.transient != nil:
-		return secrets{h.transient, h.key}, nil
+		return secrets{device: h.transient, key: h.key}, nil
 	case h.inner:
 		device, err := h.readInnerDevice()
-		return secrets{device, h.key}, err
+		return secrets{device: device, key: h.key}, err
 	}
 	file, err := os.ReadFile(h.Path(DeviceFile))
 	if err == nil && isProtected(file) {
@@ -74,6 +79,7 @@ func (h *Home) readSecrets(passphrase Passphrase) (s secrets, err error) {
 				WithHint("try again; if it is forgotten, make a new device with `harborline recover`")
 		}
 	}
+	file, s.allSealed = bytes.CutSuffix(file, []byte(allSealedLine))
 	if at := bytes.Index(file, []byte("\n"+atrest.KeyPrefix)); err == nil && at >= 0 {
 		s.key, err = atrest.ParseKey(file[at:])
 		file = file[:at]
@@ -133,6 +139,9 @@ func (h *Home) writeSecrets(s secrets, passphrase Passphrase, d osfile.Durabilit
 	text := s.device.Marshal()
 	if s.key != nil {
 		text = append(text, s.key.Marshal()...)
+	}
+	if s.allSealed && passphrase != "" {
+		text = append(text, allSealedLine...)
 	}
 	file, err := protect(text, passphrase)
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 // It first brings the files in line with device.key: sealed if that has a
 // passphrase, and plain if not. The key is durable before the first file is sealed, and
 // is dropped only after the last is plain, so the next call finishes what a crash interrupts.
+// Once all are sealed no plain file is taken in, since whoever can write to the disk could have made it.
 func (h *Home) Unlock(passphrase Passphrase) (*identity.Device, error) {
 	s, err := h.readSecrets(passphrase)
 	if err != nil || h.inner || h.transient != nil {
@@ -57,10 +58,17 @@ func (h *Home) seal(s secrets, passphrase Passphrase) error {
 			return err
 		}
 	}
-	if err := h.rewriteSettings(s.key, s.key); err != nil {
+	if s.allSealed && !h.sealed {
+		return damaged(h.Path(SettingsFile), atrest.ErrNotSealed)
+	}
+	if err := h.rewriteSettings(s.key, s.key); err != nil || s.allSealed {
 		return err
 	}
-	return h.convert(s.key, atrest.Sealed)
+	if err := h.convert(s.key, atrest.Sealed); err != nil {
+		return err
+	}
+	s.allSealed = true
+	return h.writeSecrets(s, passphrase, osfile.Durable)
 }
 
 func (h *Home) unseal(s secrets) error {
@@ -85,8 +93,7 @@ func (h *Home) rewriteSettings(old, key *atrest.Key) error {
 	return h.writeSettings(h.Settings.Get())
 }
 
-// convert puts every file that the peer keeps in a state. It looks at them all
-// each time, so that plain ones put back from an old backup are sealed too.
+// convert puts every file that the peer keeps in a state.
 func (h *Home) convert(key *atrest.Key, to atrest.State) error {
 	entries, err := os.ReadDir(h.dir)
 	if err != nil {

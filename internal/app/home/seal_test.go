@@ -200,13 +200,38 @@ func TestASealedHomeWithAnOlderDeviceKeyIsLeftAlone(t *testing.T) {
 	}
 }
 
-func TestASettingAddedByHandToASealedHomeCounts(t *testing.T) {
-	dir := usedHome(t)
-	must(t, open(t, dir).SetPassphrase("", words))
-	unlock(t, dir, words)
-	edited := strings.Replace(snapshot(t, dir)[SettingsFile], "{", `{"proxy": "127.0.0.1:9050",`, 1)
-	must(t, os.WriteFile(filepath.Join(dir, SettingsFile), []byte(edited), 0o600))
-	if s := unlock(t, dir, words).Settings.Get(); s.Proxy != "127.0.0.1:9050" || s.Name != secret {
-		t.Fatalf("the settings are %+v", s)
+func TestASealedHomeTakesInNothingThatWasPutOnItsDisk(t *testing.T) {
+	plain := snapshot(t, usedHome(t))
+	for name, planted := range map[string]func(sealed map[string]string) map[string]string{
+		"a proxy": func(sealed map[string]string) map[string]string {
+			return map[string]string{SettingsFile: strings.Replace(sealed[SettingsFile], "{", `{"proxy": "127.0.0.1:9050",`, 1)}
+		},
+		"plain settings": func(map[string]string) map[string]string { return only(plain, SettingsFile) },
+		"plain contacts": func(map[string]string) map[string]string { return only(plain, "contacts.json") },
+		"a plain log":    func(map[string]string) map[string]string { return only(plain, ".log") },
+	} {
+		dir := usedHome(t)
+		must(t, open(t, dir).SetPassphrase("", "first"))
+		must(t, unlock(t, dir, "first").SetPassphrase("first", words))
+		for file, content := range planted(snapshot(t, dir)) {
+			must(t, os.WriteFile(filepath.Join(dir, file), []byte(content), 0o600))
+		}
+		h := open(t, dir)
+		_, err := h.Unlock(words)
+		if err == nil {
+			_, err = LoadTable[string, int](h, "contacts.json")
+		}
+		if err == nil {
+			_, err = store.Open(h.LogFS(store.OS), h.Path(StoreDir, "log"))
+		}
+		if client.CodeOf(err) != client.CodeDamaged && !errors.Is(err, atrest.ErrNotSealed) {
+			t.Errorf("with %s the home opens with %v", name, err)
+		}
 	}
+}
+
+func only(files map[string]string, suffix string) map[string]string {
+	files = maps.Clone(files)
+	maps.DeleteFunc(files, func(name, _ string) bool { return !strings.HasSuffix(name, suffix) })
+	return files
 }

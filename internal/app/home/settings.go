@@ -1,6 +1,7 @@
 package home
 
 import (
+	"bytes"
 	"encoding/json"
 
 	"harborline/internal/base/atrest"
@@ -53,7 +54,7 @@ type plainSettings struct {
 }
 
 // sealedSettings is settings.json in a home with one. It shows only what a card
-// is made from. Any other field that the user adds by hand counts too.
+// is made from. Those copies must agree with the sealed ones.
 type sealedSettings struct {
 	Format    int    `json:"format"`
 	Community bool   `json:"community,omitempty"`
@@ -92,8 +93,13 @@ func (h *Home) loadSettings(key *atrest.Key) error {
 			return damaged(path, err)
 		}
 	}
+	authentic := encode(s)
 	if err := json.Unmarshal(text, &s); err != nil {
 		return damaged(path, err)
+	}
+	if h.sealed && key != nil && !bytes.Equal(encode(s), authentic) {
+		return schema.Errorf(schema.CodeDamaged, "%s was edited, and in a home with a passphrase only the peer may change it", path).
+			WithHint("undo the edit, and use the flags of `harborline serve`; if you did not make it, someone else has written to this disk")
 	}
 	h.Settings = newFile(s, h.writeSettings)
 	return nil
@@ -108,7 +114,6 @@ func unsealSettings(text []byte, key *atrest.Key) (s Settings, err error) {
 	if err == nil {
 		err = json.Unmarshal(inner, &s)
 	}
-	s.Listen, s.Advertise = "", "" // the user may have deleted them outside
 	return s, err
 }
 

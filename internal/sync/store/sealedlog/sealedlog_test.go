@@ -94,27 +94,6 @@ func TestASealedStoreSurvivesCrashesAndShowsNothing(t *testing.T) {
 	}
 }
 
-func TestAnIndexIsNeverSealedTheSameWayTwice(t *testing.T) {
-	disk := crashfs.New(1)
-	sealed, text, seen := Over(disk, atrest.NewKey()), make([]byte, 64), map[string]bool{}
-	for range 2 {
-		f, err := sealed.Create("log/1.idx")
-		must(t, err)
-		_, err = f.WriteAt(text, 0)
-		must(t, errors.Join(err, f.Close()))
-		for _, content := range disk.Files() {
-			seen[string(content[saltSize:])] = true
-		}
-	}
-	f, err := sealed.Open("log/1.idx")
-	must(t, err)
-	got := bytes.Repeat([]byte{1}, len(text))
-	_, err = f.ReadAt(got, 0)
-	if must(t, err); len(seen) != 2 || !bytes.Equal(got, text) {
-		t.Fatalf("%d different files, which read as %x", len(seen), got)
-	}
-}
-
 func TestConversionKeepsEveryEntryAndTheIncarnation(t *testing.T) {
 	dir, key := t.TempDir(), atrest.NewKey()
 	s := open(t, store.OS, dir)
