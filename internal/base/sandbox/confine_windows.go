@@ -6,9 +6,11 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-// confine puts the process in a job object, which caps its memory and lets it
-// start no other. It keeps the user's access to files and the network.
+// confine puts the process in a job object, which caps its memory and lets it start no other.
 func confine(limits Limits) error {
+	if err := checkEnclosed(); err != nil {
+		return err
+	}
 	job, err := windows.CreateJobObject(nil, nil)
 	if err != nil {
 		return err

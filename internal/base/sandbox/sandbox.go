@@ -61,6 +61,11 @@ func (j Job) Run(ctx context.Context, input io.Reader) ([]byte, error) {
 	cmd := exec.CommandContext(ctx, program, marker, j.name)
 	cmd.Env, cmd.Dir, cmd.Stdout = []string{}, string(os.PathSeparator), out
 	cmd.WaitDelay = j.limits.Time // for a process that forked, and left its output open
+	release, err := enclose(cmd)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCrashed, err)
+	}
+	defer release()
 	stdin, err := cmd.StdinPipe()
 	if err == nil {
 		err = cmd.Start()

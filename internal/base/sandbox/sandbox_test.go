@@ -106,9 +106,6 @@ func TestTheCallersFailuresAreNotBlamedOnTheFile(t *testing.T) {
 }
 
 func TestAJobReachesNoFileAndNoNetwork(t *testing.T) {
-	if runtime.GOOS == "windows" {
-		t.Skip("a job object does not restrict these")
-	}
 	key := filepath.Join(t.TempDir(), "key")
 	if err := os.WriteFile(key, []byte("secret"), 0o600); err != nil {
 		t.Fatal(err)
@@ -118,11 +115,7 @@ func TestAJobReachesNoFileAndNoNetwork(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	attempts := []string{"read " + key, "dial " + listener.Addr().String()}
-	if runtime.GOOS == "linux" {
-		attempts = append(attempts, "remove "+key)
-	}
-	for _, attempt := range attempts {
+	for _, attempt := range []string{"read " + key, "remove " + key, "dial " + listener.Addr().String()} {
 		if got := ask(t, attempt); got != "refused" {
 			t.Errorf("%s: %s", attempt, got)
 		}
