@@ -181,6 +181,7 @@ linters:
         - {pattern: '^(wire\.Conn|wire\.Endpoint\.Dial.*|mesh\.Mesh\.(Dial|Splice)|gate\.NewPort)$', msg: package connect gives each connection to the gate}
         - {pattern: '^wire\.Conn\..*$', msg: only the gate uses a connection}
         - {pattern: '^(net|tls)\.(Dial.*|Listen|Listen[A-Z].*)$', msg: only the network layer and the ways in open sockets}
+        - {pattern: '^merge\.(Files|Favouring|Diff|Between)$', msg: outsiders' text goes through package confined}
 
   exclusions:
     rules:
@@ -193,3 +194,6 @@ linters:
       - linters: [forbidigo]
         path: '^internal/ui/'
         text: open sockets
+      - linters: [forbidigo]
+        path: '^internal/content/merge/'
+        text: package confined

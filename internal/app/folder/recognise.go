@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline/internal/content/merge"
+	"harborline/internal/content/merge/confined"
 	"harborline/internal/sync/item"
 )
 
@@ -106,7 +107,7 @@ func (f *folder) findBase(u *upload) item.ID {
 		if work += len(text) + len(u.data); work > maxBaseSearch {
 			break
 		}
-		if ok && !bytes.Equal(text, recorded) && merge.Between(recorded, text, u.data) {
+		if ok && !bytes.Equal(text, recorded) && confined.Between(f.ctx, recorded, text, u.data) {
 			return version
 		}
 	}

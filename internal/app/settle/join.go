@@ -12,6 +12,7 @@ import (
 
 	"harborline/internal/content/document"
 	"harborline/internal/content/merge"
+	"harborline/internal/content/merge/confined"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
@@ -190,11 +191,9 @@ func (j *joiner) takeContent(joined, base, next *draft, partly bool) (bool, erro
 			return false, unlessUnmergeable(err)
 		}
 	}
-	text, clean := merge.Files(joined.Path, texts[0], texts[1], texts[2])
-	if !clean && !partly {
-		return false, nil
-	} else if !clean {
-		text = merge.Favouring(joined.Path, texts[0], texts[1], texts[2])
+	text, clean, err := confined.Files(j.ctx, joined.Path, texts[0], texts[1], texts[2], partly)
+	if err != nil || !clean && !partly {
+		return false, err
 	}
 	joined.merged, joined.text, joined.Size = true, text, int64(len(text))
 	return clean, nil

@@ -8,7 +8,7 @@ import (
 
 	"harborline/internal/app/settle"
 	"harborline/internal/content/document"
-	"harborline/internal/content/merge"
+	"harborline/internal/content/merge/confined"
 	"harborline/internal/sync/item"
 	"harborline/schema"
 )
@@ -202,8 +202,7 @@ func (s *Story) clash(a, b *version) bool {
 			return true
 		}
 	}
-	_, clean := merge.Files(s.Current.Path, texts[0], texts[1], texts[2])
-	return !clean
+	return confined.Clash(context.Background(), s.Current.Path, texts[0], texts[1], texts[2])
 }
 
 func (s *Story) anyClash(heads []*version) bool {

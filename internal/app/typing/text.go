@@ -40,9 +40,9 @@ type Change struct {
 	Text  string `json:"text"`
 }
 
-// Changes returns the edits from before to after. Each is trimmed to the
+// Changes returns the edits of a diff from before. Each is trimmed to the
 // characters that differ, so that a caret inside a changed word stays put.
-func Changes(before, after string) []Change {
+func Changes(before string, diff []merge.Edit) []Change {
 	edits := []Change{}
 	done, units := 0, 0
 	unitsTo := func(offset int) int {
@@ -52,7 +52,7 @@ func Changes(before, after string) []Change {
 		done = offset
 		return units
 	}
-	for _, e := range merge.Diff(before, after) {
+	for _, e := range diff {
 		for e.Start < e.End {
 			first, n := utf8.DecodeRuneInString(before[e.Start:e.End])
 			last, m := utf8.DecodeLastRuneInString(before[e.Start:e.End])

@@ -11,6 +11,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/typing"
+	"harborline/internal/content/merge"
 	"harborline/tools/testnet"
 )
 
@@ -315,7 +316,7 @@ func FuzzChanges(f *testing.F) {
 		if !utf8.ValidString(before) || !utf8.ValidString(after) {
 			return
 		}
-		units, changes := utf16.Encode([]rune(before)), typing.Changes(before, after)
+		units, changes := utf16.Encode([]rune(before)), typing.Changes(before, merge.Diff(before, after))
 		for _, c := range slices.Backward(changes) {
 			units = slices.Replace(units, c.Start, c.End, utf16.Encode([]rune(c.Text))...)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/typing"
+	"harborline/internal/content/merge/confined"
 )
 
 type changesRequest struct {
@@ -21,5 +22,5 @@ func (s *Server) changes(ctx context.Context, req changesRequest) ([]typing.Chan
 	} else if err != nil {
 		return nil, err
 	}
-	return typing.Changes(req.Text, string(text)), nil
+	return typing.Changes(req.Text, confined.Diff(ctx, req.Text, string(text))), nil
 }

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"harborline/client"
-	"harborline/internal/content/merge"
+	"harborline/internal/content/merge/confined"
 )
 
 // compareRequest names two versions of a document. An empty one stands for no text at all.
@@ -38,18 +38,18 @@ func (s *Server) compare(ctx context.Context, req compareRequest) (comparison, e
 		}
 		texts[i] = words.Text
 	}
-	return comparison{true, differences(texts[0], texts[1])}, nil
+	return comparison{true, differences(ctx, texts[0], texts[1])}, nil
 }
 
 // differences marks up a change. Edits with only a space between them read better as one.
-func differences(before, after string) []span {
+func differences(ctx context.Context, before, after string) []span {
 	spans := []span{}
 	add := func(kind, text string) {
 		if text != "" {
 			spans = append(spans, span{kind, text})
 		}
 	}
-	edits, done := merge.Diff(before, after), 0
+	edits, done := confined.Diff(ctx, before, after), 0
 	for len(edits) > 0 {
 		start, end := edits[0].Start, edits[0].Start
 		var inserted strings.Builder

@@ -77,7 +77,7 @@ func TestSearch(t *testing.T) {
 }
 
 func TestDifferences(t *testing.T) {
-	got := marked(differences("Two other firms say no.\nEnd.\n", "Three rival contractors say no.\nEnd.\nMore.\n"))
+	got := marked(differences(t.Context(), "Two other firms say no.\nEnd.\n", "Three rival contractors say no.\nEnd.\nMore.\n"))
 	if want := "[del:Two other firms][ins:Three rival contractors] say no.\nEnd.\n[ins:More.\n]"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}

@@ -1,0 +1,141 @@
+// Package confined does the work of package merge in a [sandbox.Job], since the texts may be an
+// outsider's. Each call has a new process, so one that is taken over sees no other document.
+//
+// If the process fails, the answer is the one that loses nothing: the texts do not merge.
+package confined
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"io"
+
+	"github.com/fxamacker/cbor/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"harborline/internal/base/sandbox"
+	"harborline/internal/content/merge"
+)
+
+// texts is the input of a job.
+type texts struct {
+	Name       string
+	Base, A, B []byte
+	// Partly asks for [merge.Favouring] if the texts do not merge.
+	Partly bool
+}
+
+type merged struct {
+	Text  []byte
+	Clean bool
+}
+
+// Go's strings need not be UTF-8, and here they must come back exactly.
+var (
+	encoder, _ = cbor.EncOptions{String: cbor.StringToByteString}.EncMode()
+	decoder, _ = cbor.DecOptions{
+		ByteStringToString: cbor.ByteStringToStringAllowed, FieldNameByteString: cbor.FieldNameByteStringAllowed, MaxArrayElements: merge.MaxText,
+	}.DecMode()
+)
+
+// job is a function of texts that runs in the sandbox.
+type job[Answer any] struct{ sandbox.Job }
+
+func newJob[Answer any](name string, work func(texts) Answer) job[Answer] {
+	limits := sandbox.Limits{Time: maxTime, Memory: maxMemory, Output: maxAnswer}
+	return job[Answer]{sandbox.NewJob(name, limits, func(input []byte, output io.Writer) error {
+		var in texts
+		if err := decoder.Unmarshal(input, &in); err != nil {
+			return err
+		}
+		return encoder.NewEncoder(output).Encode(work(in))
+	})}
+}
+
+func (j job[Answer]) ask(ctx context.Context, in texts) (answer Answer, _ error) {
+	output, err := j.Run(ctx, bytes.NewReader(in.encode()))
+	if err == nil {
+		err = decoder.Unmarshal(output, &answer)
+	}
+	return answer, err
+}
+
+func (in texts) encode() []byte {
+	encoded, _ := encoder.Marshal(in) // its fields all have an encoding
+	return encoded
+}
+
+var (
+	mergeJob   job[merged]
+	diffJob    job[[]merge.Edit]
+	betweenJob job[bool]
+)
+
+func init() {
+	mergeJob = newJob("merge", func(in texts) (out merged) {
+		if out.Text, out.Clean = merge.Files(in.Name, in.Base, in.A, in.B); !out.Clean && in.Partly {
+			out.Text = merge.Favouring(in.Name, in.Base, in.A, in.B)
+		}
+		return out
+	})
+	diffJob = newJob("diff", func(in texts) []merge.Edit { return merge.Diff(string(in.A), string(in.B)) })
+	betweenJob = newJob("between", func(in texts) bool { return merge.Between(in.Base, in.A, in.B) })
+}
+
+// Files is [merge.Files], and if that fails and partly is set, [merge.Favouring] of a. The only error is that of ctx.
+func Files(ctx context.Context, name string, base, a, b []byte, partly bool) (text []byte, clean bool, _ error) {
+	out, err := mergeJob.ask(ctx, texts{name, base, a, b, partly})
+	if err != nil {
+		return a, false, ctx.Err()
+	}
+	return out.Text, out.Clean, nil
+}
+
+// verdicts spares a process for each save while people type on after a fork. It holds no text.
+var verdicts, _ = lru.New[[sha256.Size]byte, bool](maxVerdicts)
+
+// Clash reports whether [merge.Files] fails.
+func Clash(ctx context.Context, name string, base, a, b []byte) bool {
+	in := texts{Name: name, Base: base, A: a, B: b}
+	key := sha256.Sum256(in.encode())
+	if clash, known := verdicts.Get(key); known {
+		return clash
+	}
+	out, err := mergeJob.ask(ctx, in)
+	if err != nil {
+		return true
+	}
+	verdicts.Add(key, !out.Clean)
+	return !out.Clean
+}
+
+// Between is [merge.Between].
+func Between(ctx context.Context, base, middle, text []byte) bool {
+	between, err := betweenJob.ask(ctx, texts{Base: base, A: middle, B: text})
+	return err == nil && between
+}
+
+// Diff is [merge.Diff]. The edits always turn before into after: failing all else, one replaces the whole.
+func Diff(ctx context.Context, before, after string) []merge.Edit {
+	if before == after {
+		return nil
+	}
+	edits, err := diffJob.ask(ctx, texts{A: []byte(before), B: []byte(after)})
+	if err != nil || !turns(edits, before, after) {
+		return []merge.Edit{{End: len(before), Text: after}}
+	}
+	return edits
+}
+
+// turns reports whether edits are in order, within before, and make after of it.
+func turns(edits []merge.Edit, before, after string) bool {
+	var made []byte
+	done := 0
+	for _, e := range edits {
+		if e.Start < done || e.End < e.Start || e.End > len(before) {
+			return false
+		}
+		made, done = append(append(made, before[done:e.Start]...), e.Text...), e.End
+	}
+	return string(made)+before[done:] == after
+}
