@@ -252,6 +252,9 @@ func TestACancelledPublicationIsUndone(t *testing.T) {
 	n.intern.Start()
 	n.editor.Write("paper:later.md", "Later.", client.Replicated)
 	n.serves(old.Link, "First.")
+	for _, name := range []string{"old.md", "new.md"} {
+		n.awaitPublicHistory(name, map[string][]string{"old.md": {"First.", "First."}}[name]...)
+	}
 }
 
 func TestACorrectionFollowsItsStoryThroughMoves(t *testing.T) {

@@ -22,7 +22,10 @@ const (
 	// withdrawTopic, with a public document's ID, asks an admin to withdraw it. It holds
 	// the ID of the document that was deleted, and of the public version meant.
 	withdrawTopic = "withdraw/"
-	idSize        = len(item.ResourceID{})
+	// copiedTopic, with a public version's ID, says that it has an original. It is kept in the
+	// space's own scope, where every admin finds it, and names no private document.
+	copiedTopic = "copied/"
+	idSize      = len(item.ResourceID{})
 	// maxMoves bounds the moves that are followed back to an admin's word.
 	maxMoves = 32
 )
@@ -48,6 +51,19 @@ type Register struct {
 func (r Register) Record(of Doc, public item.ResourceID) error {
 	_, err := r.Vault.SetNote(of.Scope, copyTopic+of.Resource.String(), public[:])
 	return err
+}
+
+// MarkCopy notes that a public version has an original, so that erasing it loses nothing.
+func (r Register) MarkCopy(space authority.SpaceID, version item.ID) error {
+	_, err := r.Vault.SetNote(vault.Scope{Space: space, ID: space.Root()}, copiedTopic+version.String(), []byte{1})
+	return err
+}
+
+// IsCopy reports whether an admin has called [Register.MarkCopy].
+func (r Register) IsCopy(space authority.SpaceID, version item.ID) bool {
+	root := vault.Scope{Space: space, ID: space.Root()}
+	notes, _ := r.Vault.Notes(root, copiedTopic+version.String()) // with none, it is not
+	return slices.ContainsFunc(notes, func(note vault.Note) bool { return r.level(note.Author, root) == authority.Admin })
 }
 
 // Carry passes a document's public copy, if it has one, to the document that a move made of it.

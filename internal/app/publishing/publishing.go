@@ -110,7 +110,7 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 		}
 		written, err := s.Vault.Put(ctx, public, w, passed.Content)
 		if err == nil && from.Scope != public {
-			err = s.Publications().Record(from.Doc(), written.Resource)
+			err = cmp.Or(s.Publications().MarkCopy(public.Space, written.Version), s.Publications().Record(from.Doc(), written.Resource))
 		}
 		return written, err
 	}()
@@ -124,23 +124,28 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 	return out, locate.About(req.Doc, err)
 }
 
-// unpublish undoes a publication that was cancelled or failed after it was written, unless another has followed.
+// unpublish undoes a publication that was cancelled or failed after it was written, unless another has followed, and erases it.
 func (s *Service) unpublish(ctx context.Context, written vault.Entry) error {
 	unlock, err := s.lockPublic(ctx, written.Scope)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	switch current, err := s.Vault.Stat(written.Scope, written.Resource, item.ID{}); {
+	current, err := s.Vault.Stat(written.Scope, written.Resource, item.ID{})
+	switch {
 	case err != nil || current.Version != written.Version:
-		return err
 	case len(written.Parents) == 0:
 		_, err = s.Vault.Remove(ctx, written.Scope, written.Resource)
-		return cmp.Or(err, s.Node.Sync(ctx))
 	default:
-		_, err = s.Vault.Restore(ctx, written.Scope, written.Resource, written.Parents[0])
-		return cmp.Or(err, s.Node.Sync(ctx))
+		current, err = s.Vault.Restore(ctx, written.Scope, written.Resource, written.Parents[0])
+		if err == nil && s.Publications().IsCopy(written.Scope.Space, written.Parents[0]) {
+			err = s.Publications().MarkCopy(written.Scope.Space, current.Version)
+		}
 	}
+	if err == nil {
+		_, err = s.Vault.EraseVersions(ctx, written.Scope, written.Resource, []item.ID{written.Version})
+	}
+	return cmp.Or(err, s.Node.Sync(ctx))
 }
 
 // publicScopeFor is that of a document's own space, unless it was published in another and moved since.

@@ -10,6 +10,7 @@ import (
 	"harborline/internal/app/describe"
 	"harborline/internal/app/input"
 	"harborline/internal/app/locate"
+	"harborline/internal/app/publication"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -47,12 +48,13 @@ func takedownOf(public vault.Entry) *schema.Takedown {
 }
 
 // ConfirmTakedown follows a write that ended with err. If that withdrew a public
-// document, it waits until most hosts have the withdrawal, and fills in how far it came.
+// document, it erases the copies, waits until most hosts have the withdrawal, and fills in how far it came.
 func (s *Service) ConfirmTakedown(ctx context.Context, takedown *schema.Takedown, opts schema.WriteOptions, err error) error {
 	if takedown == nil || err != nil && schema.CodeOf(err) != schema.CodeTimeout {
 		return err
 	}
 	if public, failure := s.currentOf(*takedown); failure == nil && public.Deleted {
+		s.Life.LogFailure("erasing a withdrawn copy", s.eraseWithdrawn(s.Life.Ctx, publication.Doc{Scope: public.Scope, Resource: public.Resource}))
 		patience := cmp.Or(opts.Timeout, schema.DefaultTimeout)
 		if err != nil || takedown.Check(opts.Wait) == nil { // the time is spent, or nobody is to be waited for
 			patience = 0
@@ -125,7 +127,7 @@ func (s *Service) takeDownCopy(ctx context.Context, at locate.Document) (*schema
 	return takedown, err
 }
 
-// WithdrawDue withdraws the public copies of a space's deleted documents, where this device is an admin.
+// WithdrawDue withdraws the public copies of a space's deleted documents, and erases all that are withdrawn, where this device is an admin.
 func (s *Service) WithdrawDue(ctx context.Context, space authority.SpaceID) (failed error) {
 	var scopes []vault.Scope
 	for _, id := range s.Catalog.ReadableScopes(space) {
@@ -137,5 +139,5 @@ func (s *Service) WithdrawDue(ctx context.Context, space authority.SpaceID) (fai
 			failed = errors.Join(failed, err)
 		}
 	}
-	return failed
+	return errors.Join(failed, s.eraseAllWithdrawn(ctx, space))
 }
