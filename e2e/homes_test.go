@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/app/home"
 )
 
 // homesDir has a directory for each release that changed a format: an owner's home, the home of the
@@ -119,6 +121,15 @@ func keepJSON(t *testing.T, value any, file string) {
 func copyOfHome(t *testing.T, dir, name string, proxy *socksProxy) *peer {
 	p := emptyHome(t, name)
 	must(t, os.CopyFS(p.Home, os.DirFS(filepath.Join(dir, name))))
+	h, err := home.Open(p.Home)
+	if must(t, err); h.Sealed() { // its settings cannot be edited from outside
+		_, err = h.Unlock(passphrase)
+		must(t, errors.Join(err, h.Settings.Update(func(s home.Settings) (home.Settings, error) {
+			s.Listen, s.Peers, s.Proxy = "", nil, proxy.Addr().String()
+			return s, nil
+		})))
+		return p
+	}
 	file := filepath.Join(p.Home, "settings.json")
 	settings := decode[map[string]any](t, contents(t, p.Home)[file])
 	delete(settings, "listen")

@@ -94,6 +94,7 @@ func (h *Home) loadSettings(key *atrest.Key) error {
 		}
 	}
 	authentic := encode(s)
+	s.Listen, s.Advertise = "", "" // so that deleting them outside shows too
 	if err := json.Unmarshal(text, &s); err != nil {
 		return damaged(path, err)
 	}
