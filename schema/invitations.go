@@ -68,6 +68,9 @@ type InvitationRequest struct {
 type SourceRequest struct {
 	// Name is the space's name, which the source sees too. Default: a random one.
 	Name string `json:"name,omitempty"`
+	// From is a source's space that an earlier release made under your everyday key. Its
+	// documents are copied to the new one, and the link is left in it for the source.
+	From string `json:"from,omitempty"`
 	// Hosts, Expires and QR are as in [SpaceRequest] and [InviteRequest].
 	Hosts   []string `json:"hosts,omitempty"`
 	Expires Duration `json:"expires,omitempty"`

@@ -166,6 +166,7 @@ func (as *Aliases) problems() (problems []string) {
 			}
 		}
 	}
+	problems = append(problems, as.everyday.openSourceProblems()...)
 	slices.Sort(problems)
 	return problems
 }

@@ -62,6 +62,8 @@ type Aliases struct {
 	// due counts the pokes that tending has yet to answer.
 	due  atomic.Int32
 	wake await.Bell
+	// deleting counts the deletions that are waiting to be confirmed. No alias closes under one.
+	deleting atomic.Int32
 }
 
 // running returns a slice that is never modified.
@@ -286,12 +288,18 @@ func (as *Aliases) learn() error {
 	})
 }
 
-// tend runs an alias, gives keys of it to new devices, and takes them from retired ones.
+// tend runs an alias, gives keys of it to new devices, and takes them from retired ones. It closes one that has ended.
 func (as *Aliases) tend(kept keptAlias) error {
-	if err := as.run(kept); err != nil || as.everyday.Self.CheckManagesDevices() != nil {
+	if err := as.run(kept); err != nil {
 		return err
 	}
 	q, own := as.peerOf(kept.Person), as.everyday.Self.Card()
+	switch ending := q != nil && q.isEnding(); {
+	case ending && q.hasEnded() && as.deleting.Load() == 0:
+		return as.forget(kept, q)
+	case ending, as.everyday.Self.CheckManagesDevices() != nil:
+		return nil
+	}
 	if q == nil || q.Self.CheckManagesDevices() != nil {
 		return as.keep(kept)
 	}

@@ -21,10 +21,8 @@ import (
 	"harborline/schema"
 )
 
-// InviteSource makes an alias, a space for it and one outside source, and the link that
-// admits the source. Given the name of such a space whose link has lapsed unused, it makes
-// only a new link. If ctx ends first, nothing is kept.
-func (as *Aliases) InviteSource(ctx context.Context, req schema.SourceRequest) (_ schema.Invitation, err error) {
+// invite is [Aliases.InviteSource] without a move.
+func (as *Aliases) invite(ctx context.Context, req schema.SourceRequest) (_ schema.Invitation, err error) {
 	if req.Name == "" {
 		req.Name = "source-" + strings.ToLower(rand.Text()[:6])
 	}
@@ -66,7 +64,7 @@ func (as *Aliases) InviteSource(ctx context.Context, req schema.SourceRequest) (
 func (as *Aliases) checkRoom(name string) error {
 	if len(as.table.Get()) >= alias.MaxAliases {
 		return schema.Errorf(schema.CodeTooLarge, "you have %d sources' spaces, which is the most", alias.MaxAliases).
-			WithHint("invite further sources from another home, made with `harborline --home NEW-FOLDER init`")
+			WithHint("close one that is finished, with `harborline space delete`")
 	}
 	return as.everyday.checkSpaceNameIsFree(name)
 }

@@ -17,6 +17,7 @@ type sourceCmd struct {
 type sourceInviteCmd struct {
 	Name string   `arg:"" optional:"" help:"The space's name, which the source sees too. Default: a random one."`
 	Host []string `placeholder:"CARD" sep:"none" help:"A community peer to host it. Repeatable. Default: pick from the directory."`
+	From string   `placeholder:"SPACE" help:"Move a source from a space that an earlier release made under your everyday key."`
 	linkFlags
 }
 
@@ -27,12 +28,15 @@ func (s sourceInviteCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 	}
 	return s.show(e, func() (client.Invitation, error) {
 		return during(e, "Finding hosts", func() (client.Invitation, error) {
-			return c.InviteSource(ctx, client.SourceRequest{Name: s.Name, Hosts: hosts, Expires: client.Duration(s.Expires), QR: s.QRFile != ""})
+			return c.InviteSource(ctx, client.SourceRequest{Name: s.Name, From: s.From, Hosts: hosts, Expires: client.Duration(s.Expires), QR: s.QRFile != ""})
 		})
 	}, func(made client.Invitation) {
 		e.note("Before %s, the source runs this, with Tor or another SOCKS5 proxy:", timestamp(made.Expires))
 		e.note("  harborline --home NEW-FOLDER source join LINK --proxy 127.0.0.1:9050 --send FILE")
 		e.note("This device lets them in when it is online. What they send appears in the space %s.", made.Scope)
+		if s.From != "" {
+			e.note("The documents are copied, and the link is in the old space for the source to find. Once they have moved, run `harborline space delete %s`.", s.From)
+		}
 		if made.SharedHosts {
 			e.note("A host of it also holds your other spaces. It sees a fresh key, but could match the two by your address: `serve --source-proxy` hides that.")
 		}
