@@ -26,6 +26,8 @@ type outbox struct {
 	mesh    *Mesh
 	sending chan struct{} // a slot for each
 
+	lingering lingering
+
 	mu      sync.Mutex
 	waiting int
 	online  chan struct{} // closed and replaced whenever the device attaches
@@ -107,6 +109,9 @@ func (o *outbox) post(path string, p parcel) {
 // deliver reports true once the notice is safe, or false if the Mesh stops first.
 func (o *outbox) deliver(ctx context.Context, p parcel) bool {
 	m := o.mesh
+	if len(m.directory.view().listings) == 0 && !await.Bell(m.listed).Wait(ctx, noticeLifetime) {
+		return false
+	}
 	var acknowledged []identity.DeviceID
 	pause, lonely := backoff{ceiling: m.timing.retry}, 0
 	for {
@@ -160,12 +165,20 @@ func (o *outbox) pass(ctx context.Context, p parcel, peers []Seed, width int) []
 }
 
 // handIn gives a notice to one peer. It takes a turn, and gives it back only if it fails.
-func (o *outbox) handIn(ctx context.Context, home Seed, p parcel, turns chan struct{}) error {
-	c, err := o.mesh.dialAnonymous(ctx, home)
-	if err != nil {
-		return err
+func (o *outbox) handIn(ctx context.Context, home Seed, p parcel, turns chan struct{}) (err error) {
+	c := o.lingering.take(func(e *errand) bool { return e.person == p.Person && e.conn.Peer() == home.Key })
+	if c == nil {
+		if c, err = o.mesh.dialAnonymous(ctx, home); err != nil {
+			return err
+		}
 	}
-	defer c.Close()
+	defer func() {
+		if err == nil && o.mesh.config.Role == RoleSource {
+			o.lingering.keep(&o.mesh.tasks, &errand{c, p.Person})
+		} else {
+			c.Close()
+		}
+	}()
 	select {
 	case turns <- struct{}{}:
 	case <-ctx.Done():
