@@ -145,7 +145,7 @@ func (h *Home) Lock() error {
 		return nil
 	}
 	// The directory's mode is all that keeps other users from the API's socket.
-	if err := os.Chmod(h.dir, 0o700); err != nil {
+	if err := osfile.MakePrivate(h.dir); err != nil {
 		return fmt.Errorf("making the home private: %w", err)
 	}
 	lock := flock.New(h.Path(lockFile))
