@@ -39,3 +39,11 @@ in a network of three peers, so they are then used, and the reporter is told.
 The first version always preferred peers other than the reporter's home peers and likely hosts. Anyone can compute those from her
 key. With 12 peers, one of the few that were left hosted five of five spaces, so the avoidance itself pointed at her. Without a
 proxy it is still the smaller leak, since such a peer would see both keys come from one address. With a proxy it is now off.
+
+## Closing one, and moving an old space
+
+An entry in the person's list would have been the simple way to close an alias. But a stolen device can write the list, and could
+then make the others forget a space that it went on using. So an alias closes when its own space has been deleted, which each device learns from the hosts.
+
+A space from before aliases could have been handed to an alias as its new owner. Its hosts would then have seen both keys in one graph.
+So the source is invited to a new space, and the link travels through the old one. Neither loser was built.

@@ -54,3 +54,10 @@ A signed retirement ends every grant that it does not keep, and nothing revives 
 list would remove a space's staff and hosts. Keeping everything would bless a thief's grants. So such a space gets the
 relayed notice, which locks the device out, and the status asks for a review. It is signed automatically only when it is in
 sync and there is nothing at stake. Only the retiring device is named as an agent, since of two signed records the stricter wins.
+
+## Joining through a slow proxy
+
+At a 3 s round trip a source took 17 round trips to join. Each new connection costs three: the proxy's, TLS and the request.
+The enquiry waited until the source had a home peer, which it does not need, and the acceptance dialled again. Without those five,
+sending 5 MB at 1 Mbit/s took 91 s in all against 107 s (one run each, through a delaying proxy on loopback). The link alone needs 40 s.
+What is left is the directory, the home peer, the acceptance and the first exchange with a host, and each needs the answer to the one before.

@@ -34,8 +34,18 @@ is the independent judge.
 ## The process
 
 The program starts itself again, and a job takes over in its package's `init`. A hidden command would have needed a `TestMain` in every
-package whose tests start a peer. Landlock and `sandbox-exec` were passed over: the first is missing from many kernels, and the second
-could not be tried. A limit of zero descriptors closes files and sockets on any Unix, and seccomp closes the rest on Linux.
+package whose tests start a peer. Landlock is missing from many kernels. A limit of zero descriptors closes files and sockets on any Unix, and seccomp closes the rest on Linux.
+That left macOS able to delete files and Windows able to read the keys.
+
+| To close those | For | Against |
+|---|---|---|
+| The parsers as WebAssembly, under wazero | One confinement, which can be tested anywhere | The module was 14.1 MB, took 7.7 s to compile in each peer and 68 ms to start (one run, busy machine). `go build` cannot make it, so it would be a binary in the repository |
+| `sandbox-exec` and an AppContainer | About 70 lines, and no cost on Linux | Only compiled |
+
+The second was built, and does no work if it cannot confine. The AppContainer is made from a token and has no profile, which would leave a trace on a source's machine.
+
+Merging and comparing texts went into such a process too. A merge of 22 KB takes 29 ms there against 10 ms in the peer.
+A process that stayed would be quicker, but one hostile text could then read every later one.
 
 One process for each file means that a hostile file never sees another. On a busy 32-core Linux machine:
 

@@ -32,3 +32,8 @@ A first run over imagemeta's sample photographs warned of a location in six that
 in five of them, no other position. That value is now ignored.
 
 A warning holds the document back until the publisher agrees, since a warning after publication would come too late.
+
+## Erasing what is withdrawn
+
+Erasing every version of a withdrawn document would have destroyed text that was written straight into the public scope, and is nowhere else.
+So `publish` notes each version that it makes, and only those are erased. The note is in the space's own scope, where any admin can find it.

@@ -25,23 +25,27 @@ erased in place.
 | An AEAD for each entry | Converting needs room for a second store, and gives it a new incarnation. Sizes and counts of entries stay visible |
 | XTS under the store | Entries end anywhere, so each append rewrites a block that was already durable, and lengths need a header |
 | A counter mode under the store | Bytes that are written twice at one offset share a keystream. Nothing is authenticated |
+| An AEAD for each disk sector, under the store | 6% more room, and an append reads and rewrites the last sector |
 
-Counter mode keeps every offset and length, so the store's reasoning about crashes is untouched, and one segment converts at a
-time. The first sketch gave each file a header with a nonce. Losing that sector would have lost 32 MiB of entries, which the store's
-format takes care to avoid, so a segment's key comes from its random name. Indexes are rewritten under one name, and do have a salt.
+Counter mode was built first, since it keeps every offset and length. We guessed that authentication would add little to the
+store's checksums. But a CRC is linear, so bits could be flipped past it, and the tail that a crash cuts off was overwritten under the same keystream.
 
-What remains: the unsynced tail that a crash cuts off, and a compaction that is tried again, are overwritten under the same
-keystream. Someone with images of the disk from before and after learns the XOR of those bytes. Someone who can write to the
-disk can also replace the program, so authentication would add little to the store's checksums.
+The objection to XTS turned out to be weak. The store already assumes that a 512-byte sector is written whole or not at all, so a
+sector that carries its own nonce, length and tag is authentic after any crash. The store's own crash histories were run once over it, at ten times the usual
+number of seeds, and passed. A file has no header, whose loss would cost 32 MiB of entries: its key comes from its name.
 
-| With the files in the page cache | Plain | Sealed |
-|---|---|---|
-| Append 6 KiB | 9.9 µs | 12.5 µs |
-| Read 6 KiB | 8.3 µs | 15.6 µs |
-| Append 256 KiB | 2,600 MB/s | 1,230 MB/s |
-| Read 256 KiB | 2,860 MB/s | 1,530 MB/s |
+| With the files in the page cache | Plain | Counter mode | Sectors |
+|---|---|---|---|
+| Append 6 KiB | 9.2 µs | 16.5 µs | 20.0 µs |
+| Read 6 KiB | 12.4 µs | 19.7 µs | 18.6 µs |
+| Append 256 KiB | 2,110 MB/s | 490 MB/s | 590 MB/s |
+| Read 256 KiB | 2,250 MB/s | 820 MB/s | 710 MB/s |
 
-That is one run of `go test ./internal/sync/store/sealedlog -bench Log -benchtime 2000x` on a busy 32-core machine. An fsync takes about 300 µs.
+That is one run each of `go test ./internal/sync/store/sealedlog -bench Log -benchtime 2000x` on a busy 32-core machine. On a quieter day counter mode
+appended at 1,230 MB/s. An fsync takes about 300 µs.
+
+Authenticating the logs was not enough. Every start sealed any plain file that it found, and a proxy could be added to the settings by hand, so a
+forger needed no key. `device.key` now records that sealing has finished, and after that nothing plain is taken in.
 
 ## The recovery file of an existing home
 
