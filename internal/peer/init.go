@@ -15,6 +15,8 @@ type InitOptions struct {
 	// Name is what the person is called in their spaces. A community peer does not keep it.
 	Name      string
 	Community bool
+	// OpenNetwork lets a community peer take in others that no member has admitted.
+	OpenNetwork bool
 	// Source makes an identity that never listens, shares no address and dials only hosts.
 	Source bool
 	// Peers are community peers to start from.
@@ -44,7 +46,7 @@ type Initialized struct {
 
 // Init makes a home in dir. It never replaces an identity.
 func Init(dir string, opts InitOptions) (Initialized, error) {
-	settings := home.Settings{Community: opts.Community, Source: opts.Source, Peers: opts.Peers, Settings: opts.Settings}
+	settings := home.Settings{Community: opts.Community, MembersOnly: opts.Community && !opts.OpenNetwork, Source: opts.Source, Peers: opts.Peers, Settings: opts.Settings}
 	if opts.Community && opts.Source {
 		return Initialized{}, schema.Errorf(schema.CodeInvalid, "a community peer cannot be a source")
 	}

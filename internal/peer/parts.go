@@ -47,6 +47,7 @@ type parts struct {
 	ledger      *records.Ledger
 	Hosting     *hosting.Service
 	Operator    *operator.Service
+	Network     *operator.Network
 	Access      *access.Service
 	Spaces      *spaces.Service
 	finder      *locate.Finder
@@ -77,6 +78,7 @@ func newParts() parts {
 		ledger:      new(records.Ledger),
 		Hosting:     new(hosting.Service),
 		Operator:    new(operator.Service),
+		Network:     new(operator.Network),
 		Access:      new(access.Service),
 		Spaces:      new(spaces.Service),
 		finder:      new(locate.Finder),
@@ -149,6 +151,7 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Names: p.Names, Ledger: p.ledger,
 		OwnersKey: p.ownersKey,
 	}
+	*p.Network = operator.Network{Settings: p.home.Settings, Mesh: p.mesh, Contacts: p.Contacts}
 	*p.Operator = operator.Service{
 		Home: p.home, Node: p.node, Upkeep: p.upkeep,
 		Budget: &budget.Keeper{Node: p.node, Chosen: func() int64 { return p.home.Settings.Get().Budget }, Free: p.freeBytes},

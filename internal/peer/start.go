@@ -238,6 +238,8 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 		OnList: p.learnListEntry,
 		Log:    p.log,
 	}
+	config.MembersOnly = func() bool { return p.home.Settings.Get().MembersOnly }
+	config.RosterFile = p.home.Path(home.NetworkDir, "members")
 	if p.Self.IsAlias { // it takes no calls, and keeps to peers that do not know the person
 		config.OnSync, config.Avoid = nil, p.circle
 	}

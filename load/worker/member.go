@@ -200,7 +200,7 @@ func MakeHome(home string, keys *plan.Keys, id plan.PeerID, person plan.PersonID
 		name = fmt.Sprintf("community-%d", id)
 	}
 	_, err = peer.Init(home, peer.InitOptions{
-		Name: name, Community: person == plan.None, Device: keys.Device(id, person),
+		Name: name, Community: person == plan.None, OpenNetwork: true, Device: keys.Device(id, person),
 		NoSync: !durable, Settings: client.Settings{FollowStrangers: true, Budget: budget},
 	})
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/home"
+	"harborline/internal/identity"
 	"harborline/internal/peer"
 	"harborline/internal/ui/api"
 	"harborline/internal/ui/cluster"
@@ -35,7 +36,7 @@ type Peer struct {
 	t testing.TB
 }
 
-// New makes a peer that knows of some community peers, and does not start it.
+// New makes a peer that knows of some community peers, and does not start it. The first of them admits a new community peer.
 func New(t testing.TB, opts peer.InitOptions, bootstrap ...*Peer) *Peer {
 	t.Helper()
 	dir := filepath.Join(t.TempDir(), "home")
@@ -52,6 +53,15 @@ func New(t testing.TB, opts peer.InitOptions, bootstrap ...*Peer) *Peer {
 	}
 	for _, other := range bootstrap {
 		p.Config.Peers = append(p.Config.Peers, other.Self.Card)
+	}
+	if opts.Community && len(bootstrap) > 0 {
+		card, err := identity.ParseCard(p.Self.Card)
+		if card.Address = p.Config.Listen; err == nil {
+			_, err = bootstrap[0].AdmitPeer(t.Context(), card.String())
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
 	t.Cleanup(p.Stop)
 	return p

@@ -36,6 +36,8 @@ const (
 	// RecoveryFile is where earlier versions left the person's secret.
 	RecoveryFile = "recovery.key"
 	CardFile     = "card.json"
+	// NetworkDir has the members of a community peer's network.
+	NetworkDir   = "network"
 	FoldersDir   = "folders"
 	OutboxDir    = "outbox"
 	UnsavedDir   = "unsaved"

@@ -101,7 +101,7 @@ func (h *Home) convert(key *atrest.Key, to atrest.State) error {
 	}
 	for _, entry := range entries {
 		switch name := entry.Name(); {
-		case slices.Contains([]string{StoreDir, FoldersDir, OutboxDir, UnsavedDir}, name):
+		case slices.Contains([]string{StoreDir, FoldersDir, NetworkDir, OutboxDir, UnsavedDir}, name):
 			err = h.convertDir(name, key, to)
 		case !entry.Type().IsRegular(), name == SettingsFile, name == CardFile:
 		case isLeftOver(name):

@@ -22,6 +22,8 @@ type Settings struct {
 	// Name is what the person is called in their spaces. A community peer has none.
 	Name      string `json:"name,omitempty"`
 	Community bool   `json:"community,omitempty"`
+	// MembersOnly is set on a community peer that takes in only those that a member has admitted.
+	MembersOnly bool `json:"members_only,omitempty"`
 	// Source marks an identity that never listens, shares no address and dials only hosts.
 	Source bool `json:"source,omitempty"`
 	// Proxy is a SOCKS5 proxy for every connection.

@@ -73,6 +73,10 @@ func (r *Reporter) Report(ctx context.Context) schema.Status {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Space, b.Space))
 	})
 	out.Problems = r.Devices.RetirementProblems()
+	if network.Unadmitted {
+		out.Problems = append(out.Problems, "the network is for members only, and has not admitted this peer: "+
+			"send the card from `harborline id` to a member's operator, who runs `harborline network admit CARD`")
+	}
 	if b := r.Node.Budget.Status(); b.Light {
 		out.Light = &schema.Light{Budget: b.Limit, Held: b.Held, Whole: b.Whole}
 	}

@@ -44,7 +44,7 @@ func FuzzRequest(f *testing.F) {
 		if codec.Unmarshal(frame, &q) != nil {
 			return
 		}
-		if r, err := m.respond(nil, &q); err == nil && len(codec.Marshal(r)) > wire.MaxFrame {
+		if r, err := m.respond(identity.DeviceID{}, &q); err == nil && len(codec.Marshal(r)) > wire.MaxFrame {
 			t.Fatal("the reply does not fit a frame")
 		}
 		if m.office.used > m.office.quota || !all(m.directory.view().listings, func(l listing) bool { return l.signed() }) {

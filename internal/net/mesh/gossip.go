@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -113,13 +114,13 @@ func (g *gossiper) spread(ctx context.Context) {
 	}
 }
 
-// search tries the peers that are down and the seeds that are not listed. It is how a peer joins,
+// search tries the peers that are down, and those that the operator named and that are not listed. It is how a peer joins,
 // and how the sides of a partition find each other again.
 func (g *gossiper) search(ctx context.Context) {
 	m := g.mesh
 	pause := backoff{ceiling: m.timing.retry}
 	for {
-		if seed, ok := pick(m.seeds.unlisted(m.directory.view())); ok {
+		if seed, ok := pick(append(m.unlistedBootstrap(), m.roster.awaited()...)); ok {
 			m.tasks.start(func(ctx context.Context) { g.join(ctx, seed) })
 		}
 		down := m.directory.view().filter((*listing).down)
@@ -202,13 +203,19 @@ func (g *gossiper) exchange(ctx context.Context, peer Seed) error {
 	call, directory := g.mesh.pool.to(peer), g.mesh.directory
 	if g.heat.Load() <= 0 {
 		r, err := call(ctx, &request{Ping: new(complete)})
-		if err != nil || r.Digest == directory.view().digests[complete] {
+		if err != nil {
 			return err
+		} else if r.Digest == directory.view().digests[complete] {
+			g.mesh.roster.turnedAway.Store(false)
+			return nil
 		}
 	}
 	r, err := call(ctx, &request{Compare: &comparison{Detail: complete, Buckets: directory.view().buckets[complete]}})
-	if err != nil || r.Buckets == 0 {
+	if err != nil {
 		return err
+	} else if r.Buckets == 0 {
+		g.mesh.roster.turnedAway.Store(false)
+		return nil
 	}
 	if err := g.hear(flipAges(r.Listings)); err != nil {
 		return err
@@ -221,7 +228,10 @@ func (g *gossiper) exchange(ctx context.Context, peer Seed) error {
 	if len(lacking) == 0 {
 		return nil
 	}
-	if r, err = call(ctx, &request{Tell: flipAges(lacking)}); err != nil {
+	r, err = call(ctx, &request{Tell: flipAges(lacking)})
+	if g.mesh.roster.turnedAway.Store(errors.Is(err, errPolicy)); refused(err) {
+		return nil // It is alive.
+	} else if err != nil {
 		return err
 	}
 	return g.hear(flipAges(r.Listings))

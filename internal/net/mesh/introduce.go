@@ -8,9 +8,9 @@ import (
 	"harborline/internal/identity"
 )
 
-// Introduce makes community peers known to each other by passing their signed listings along, after
-// which gossip joins their directories. It is for hosts that were named by hand and share no
-// bootstrap peer. Those that cannot be reached are left out, and reported.
+// Introduce makes community peers known to each other by passing their signed listings along, which joins
+// the directories of open networks. One for members only just keeps the addresses. It is for hosts that were
+// named by hand and share no bootstrap peer. Those that cannot be reached are left out, and reported.
 func (m *Mesh) Introduce(ctx context.Context, keys []identity.DeviceID) (failures error) {
 	var reached []Seed
 	var listings []listing
@@ -34,8 +34,9 @@ func (m *Mesh) Introduce(ctx context.Context, keys []identity.DeviceID) (failure
 		return failures
 	}
 	for _, peer := range reached {
-		_, _, err := m.ask(ctx, peer, &request{Tell: listings})
-		failures = errors.Join(failures, err)
+		if _, _, err := m.ask(ctx, peer, &request{Tell: listings}); !errors.Is(err, errPolicy) {
+			failures = errors.Join(failures, err)
+		}
 	}
 	return failures
 }

@@ -16,6 +16,8 @@ const (
 	newcomerBurst   = 1024 // unknown keys that a community peer takes at once
 	newcomersPerSec = 2    // and after that
 	maxSeeds        = 256
+	maxMembers      = 4 * maxListings    // that a community peer remembers, those that have left included
+	maxGuests       = 1024               // hosts of other networks whose addresses it keeps
 	forgetAfter     = 7 * 24 * time.Hour // a peer that stays down leaves the directory
 	minRoom         = 256 << 10          // with less free, a host says that it is full
 )

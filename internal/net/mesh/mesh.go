@@ -61,6 +61,10 @@ type Config struct {
 
 	// Policy is polled for a community peer's offer. The default is to host anyone, without limit.
 	Policy func() Policy
+	// MembersOnly says whether a community peer takes in only those that a member has admitted. The default is no.
+	// It needs a RosterFile, which is where the members are remembered.
+	MembersOnly func() bool
+	RosterFile  string
 	// Admit says whether a community peer would host a space of these owners. The default is yes.
 	Admit func(owners []identity.PersonID) bool
 	// Avoid, if set, says which community peers to propose as hosts last, or not at all.
@@ -132,6 +136,8 @@ type Mesh struct {
 	ringing  *rate.Limiter // paces the splices made
 
 	// Only a community peer has these.
+	roster   *roster
+	guests   *guests
 	gossiper *gossiper
 	office   *postOffice
 	relay    *relay
@@ -158,7 +164,7 @@ func Open(config Config) (_ *Mesh, err error) {
 	m.directory = newDirectory(readCache[[]listing](m, m.directoryPath()), m.directoryChanged)
 	m.savedView = m.directory.view()
 	m.noteListed(m.savedView)
-	m.saveDirectory = job{tasks: &m.tasks, work: func(context.Context) { m.writeDirectory() }, rest: 4 * m.timing.settle}
+	m.saveDirectory = m.saving(m.writeDirectory)
 	m.profile = openProfile(m)
 	m.resident = &resident{mesh: m, wake: await.NewBell(), ready: make(chan struct{})}
 	m.inbox = &inbox{mesh: m}
@@ -184,6 +190,7 @@ func Open(config Config) (_ *Mesh, err error) {
 
 func (m *Mesh) openCommunity() (err error) {
 	m.seeds.added = await.NewBell()
+	m.roster, m.guests = openRoster(m), openGuests(m)
 	m.pool, m.relay = &pool{mesh: m}, newRelay(m)
 	if m.office, err = openPostOffice(m); err != nil {
 		return err
@@ -213,6 +220,7 @@ func (m *Mesh) Run(ctx context.Context) (err error) {
 	m.tasks.run(ctx)
 	if m.pool != nil {
 		m.pool.trim(0)
+		m.guests.write()
 	}
 	m.writeDirectory()
 	m.profile.write()
@@ -234,9 +242,11 @@ func (m *Mesh) Ready(ctx context.Context) error {
 type Status struct {
 	Peers, Live int  // community peers in the directory, and those not known to be down
 	Attached    bool // to a home peer
-	Outbox      int  // notices not yet acknowledged
-	Mailboxes   int  // kept for others
-	Splices     int  // relayed for others, or taken by this device
+	// Unadmitted is set on a community peer that its network turns away.
+	Unadmitted bool
+	Outbox     int // notices not yet acknowledged
+	Mailboxes  int // kept for others
+	Splices    int // relayed for others, or taken by this device
 }
 
 // Status returns the present state.
@@ -249,6 +259,7 @@ func (m *Mesh) Status() Status {
 		}
 	}
 	if m.office != nil {
+		s.Unadmitted = m.roster.turnedAway.Load()
 		m.office.mu.Lock()
 		s.Mailboxes = len(m.office.boxes)
 		m.office.mu.Unlock()
@@ -290,12 +301,20 @@ func (m *Mesh) directoryChanged(before, after *view) {
 	}
 }
 
+// saving returns a job that writes a file, at a pace that gathers changes.
+func (m *Mesh) saving(write func()) job {
+	return job{tasks: &m.tasks, work: func(context.Context) { write() }, rest: 4 * m.timing.settle}
+}
+
 func (m *Mesh) directoryPath() string { return filepath.Join(m.config.Dir, "directory") }
 
 func (m *Mesh) writeDirectory() {
 	if v := m.directory.view(); v != m.savedView {
 		m.savedView = v
 		m.saveCache(m.directoryPath(), v.listings)
+	}
+	if m.roster != nil {
+		m.roster.enrolListed()
 	}
 }
 

@@ -94,7 +94,7 @@ func (m *Mesh) propose(ctx context.Context, owners []identity.PersonID, n int, e
 }
 
 // candidates returns whom to ask, in order. A seed that hosts for a list comes first, being most
-// likely the user's own newsroom's machine. Seeds that the directory lacks come last.
+// likely the user's own newsroom's machine. Bootstrap peers that the directory lacks come last.
 func (m *Mesh) candidates(owner identity.PersonID, salt [32]byte) []Seed {
 	var own, others []Seed
 	for _, e := range RankHosts(m.Directory(), owner, salt) {
@@ -105,7 +105,7 @@ func (m *Mesh) candidates(owner identity.PersonID, salt [32]byte) []Seed {
 		}
 	}
 	peers := slices.Concat(own, others)
-	for _, seed := range m.seeds.unlisted(m.directory.view()) {
+	for _, seed := range m.unlistedBootstrap() {
 		if seed.Key != (identity.DeviceID{}) && !slices.ContainsFunc(peers, func(p Seed) bool { return p.Key == seed.Key }) {
 			peers = append(peers, seed)
 		}

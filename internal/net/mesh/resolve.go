@@ -43,6 +43,11 @@ func (m *Mesh) Address(key identity.DeviceID) (string, bool) {
 	if l := m.directory.view().find(key); l != nil {
 		return l.Advert.Address, true
 	}
+	if m.guests != nil {
+		if address, known := m.guests.address(key); known {
+			return address, true
+		}
+	}
 	return m.seeds.address(key)
 }
 

@@ -51,10 +51,14 @@ func (s *seeds) address(key identity.DeviceID) (string, bool) {
 	return "", false
 }
 
-// unlisted returns the seeds that the directory does not show as live.
-func (s *seeds) unlisted(v *view) []Seed {
-	return slices.DeleteFunc(s.all(), func(seed Seed) bool {
+// unlistedBootstrap returns the peers that the user joined through and that the directory does not show as
+// live. Other seeds come from links and cards, which anyone can send, so they are only addresses.
+func (m *Mesh) unlistedBootstrap() []Seed {
+	v := m.directory.view()
+	return slices.DeleteFunc(m.seeds.all(), func(seed Seed) bool {
 		l := v.find(seed.Key)
-		return l != nil && !l.down()
+		return l != nil && !l.down() || !slices.ContainsFunc(m.config.Bootstrap, func(named Seed) bool {
+			return named.Key == seed.Key || named.Address == seed.Address
+		})
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"harborline/internal/identity"
 	"harborline/internal/net/wire"
 )
 
@@ -45,7 +46,7 @@ func (m *Mesh) serve(ctx context.Context, c *wire.Conn) {
 			attached, err = m.office.attach(c, q.Attach)
 		default:
 			var r *reply
-			if r, err = m.respond(m.directory.view().find(c.Peer()), q); err == nil {
+			if r, err = m.respond(c.Peer(), q); err == nil {
 				err = send(c, r)
 			}
 		}
@@ -55,9 +56,9 @@ func (m *Mesh) serve(ctx context.Context, c *wire.Conn) {
 	}
 }
 
-// respond answers the requests that need no state of the connection. from is nil unless a listed
-// community peer is asking. An error means that the asker is not worth a reply.
-func (m *Mesh) respond(from *listing, q *request) (*reply, error) {
+// respond answers the requests that need no state of the connection.
+// An error means that the asker is not worth a reply.
+func (m *Mesh) respond(asker identity.DeviceID, q *request) (*reply, error) {
 	v := m.directory.view()
 	switch {
 	case q.Ping != nil && *q.Ping <= complete:
@@ -65,6 +66,9 @@ func (m *Mesh) respond(from *listing, q *request) (*reply, error) {
 	case q.Compare != nil && q.Compare.Detail <= complete:
 		differing := v.differences(&q.Compare.Buckets, q.Compare.Detail)
 		return &reply{Digest: v.digests[q.Compare.Detail], Buckets: differing, Listings: flipAges(v.filter(differing.covers))}, nil
+	case len(q.Tell) > 0 && !m.roster.believes(asker):
+		m.guests.add(q.Tell)
+		return &reply{Refusal: errPolicy}, nil
 	case len(q.Tell) > 0:
 		err := m.gossiper.hear(flipAges(q.Tell))
 		return &reply{Listings: []listing{*m.directory.view().find(m.config.Device.ID())}}, err
@@ -73,7 +77,7 @@ func (m *Mesh) respond(from *listing, q *request) (*reply, error) {
 	case q.Card != nil:
 		return m.office.card(*q.Card), nil
 	case len(q.Put) > 0:
-		err := m.office.put(q.Put, from)
+		err := m.office.put(q.Put, v.find(asker))
 		if reason, ok := errors.AsType[refusal](err); ok {
 			return &reply{Refusal: reason}, nil
 		}

@@ -29,6 +29,16 @@ func operatorRoutes() []route {
 		post("/v1/settings", "Replace the settings", func(p *peer.Peer, ctx context.Context, req client.Settings) (client.Settings, error) {
 			return p.Operator.SetSettings(ctx, req)
 		}),
+		get("/v1/network", "The community peers that this peer knows of", nil,
+			func(c *call) (client.Network, error) { return c.peer.Network.Describe(), nil }),
+		post("/v1/network/admit", "Make another community peer a member of the network",
+			func(p *peer.Peer, ctx context.Context, req client.AdmitRequest) (client.NetworkPeer, error) {
+				return p.Network.Admit(ctx, req)
+			}),
+		post("/v1/network/policy", "Choose whether community peers need admitting",
+			func(p *peer.Peer, ctx context.Context, req client.NetworkPolicy) (client.Network, error) {
+				return p.Network.SetPolicy(ctx, req)
+			}),
 		{
 			method: http.MethodGet, path: "/v1/blobs", summary: "List the hashes of all blobs held",
 			out: jsonBody[[]string](), handle: listBlobs,

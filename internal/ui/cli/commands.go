@@ -56,6 +56,7 @@ type commands struct {
 	Status   statusCmd   `cmd:"" group:"Upkeep" help:"Show how each space stands, and what is unsaved."`
 	Settings settingsCmd `cmd:"" group:"Upkeep" help:"Show or change settings, such as whom to host for."`
 	Host     hostCmd     `cmd:"" group:"Upkeep" help:"List, add and remove a space's hosts."`
+	Network  networkCmd  `cmd:"" group:"Upkeep" help:"List the community peers, and admit new ones."`
 	Verify   verifyCmd   `cmd:"" group:"Upkeep" help:"Rehash the store and repair it from peers."`
 	Blobs    blobsCmd    `cmd:"" group:"Upkeep" help:"List the hashes of all blobs held."`
 	Fetch    fetchCmd    `cmd:"" group:"Upkeep" help:"Ask one peer for one blob's ciphertext."`

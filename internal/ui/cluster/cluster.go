@@ -76,6 +76,7 @@ func Up(ctx context.Context, opts Options) (_ *Cluster, err error) {
 	}{
 		{c.Peers(), func(ctx context.Context, p *Peer) error { return p.prepare(ctx) }},
 		{c.Community[:first], join},
+		{c.Community[first:], c.admit},
 		{c.Community[first:], join},
 		{c.Community, c.awaitNetwork},
 		{c.Devices, join},
@@ -97,6 +98,12 @@ func (c *Cluster) bootstrap(p *Peer) []string {
 		}
 	}
 	return cards
+}
+
+// admit has the first community peer admit another.
+func (c *Cluster) admit(ctx context.Context, p *Peer) error {
+	_, err := c.Community[0].Client.AdmitPeer(ctx, p.seed)
+	return err
 }
 
 // awaitNetwork waits until p has found its place among the community peers.

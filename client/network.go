@@ -1,0 +1,42 @@
+package client
+
+import (
+	"context"
+
+	"harborline/schema"
+)
+
+type (
+	// Network is the community peers that a peer knows of.
+	Network = schema.Network
+	// NetworkPeer is one community peer.
+	NetworkPeer = schema.NetworkPeer
+	// NetworkPeerState says whether a community peer answers.
+	NetworkPeerState = schema.NetworkPeerState
+	// AdmitRequest makes a community peer a member of the network.
+	AdmitRequest = schema.AdmitRequest
+	// NetworkPolicy says whom a community peer takes into its directory.
+	NetworkPolicy = schema.NetworkPolicy
+)
+
+// The states of a community peer.
+const (
+	PeerUp       = schema.PeerUp
+	PeerDown     = schema.PeerDown
+	PeerAdmitted = schema.PeerAdmitted
+)
+
+// Network lists the community peers that this peer knows of.
+func (c *Client) Network(ctx context.Context) (Network, error) {
+	return get[Network](ctx, c, "/v1/network", nil)
+}
+
+// AdmitPeer makes the community peer on a card a member of this community peer's network.
+func (c *Client) AdmitPeer(ctx context.Context, card string) (NetworkPeer, error) {
+	return post[NetworkPeer](ctx, c, "/v1/network/admit", AdmitRequest{Card: card})
+}
+
+// SetNetworkPolicy chooses whether this community peer takes in only those that a member has admitted.
+func (c *Client) SetNetworkPolicy(ctx context.Context, policy NetworkPolicy) (Network, error) {
+	return post[Network](ctx, c, "/v1/network/policy", policy)
+}

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"context"
+
+	"harborline/client"
+)
+
+type networkCmd struct {
+	List  networkListCmd  `cmd:"" help:"List the community peers that this peer knows of."`
+	Admit networkAdmitCmd `cmd:"" help:"On a community peer: admit another community peer to the network."`
+	Close networkCloseCmd `cmd:"" help:"On a community peer: take in only those that a member has admitted."`
+	Open  networkOpenCmd  `cmd:"" help:"On a community peer: take in any community peer, which opens the whole network."`
+}
+
+type networkListCmd struct{}
+
+func (networkListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	network, err := c.Network(ctx)
+	if err != nil {
+		return err
+	}
+	return e.result(network, func() {
+		table(e, network.Peers, "No community peer is known.", func(p client.NetworkPeer) []string {
+			return []string{p.Device, p.Address, string(p.State)}
+		})
+	})
+}
+
+type networkAdmitCmd struct {
+	Card string `arg:"" help:"The card that \"harborline id\" prints on the new community peer."`
+}
+
+func (a networkAdmitCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	card, err := e.pasted(a.Card)
+	if err != nil {
+		return err
+	}
+	peer, err := c.AdmitPeer(ctx, card)
+	if err != nil {
+		return err
+	}
+	return e.result(peer, func() {
+		e.say("Admitted the peer at %s. It can now be chosen as a host, and admit others.", peer.Address)
+	})
+}
+
+type networkCloseCmd struct{}
+
+func (networkCloseCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	return e.setNetworkPolicy(ctx, c, client.NetworkPolicy{},
+		"This peer now takes in only admitted peers. The network is for members only once every community peer does.")
+}
+
+type networkOpenCmd struct{}
+
+func (networkOpenCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	return e.setNetworkPolicy(ctx, c, client.NetworkPolicy{Open: true},
+		"Anyone can now add a community peer to the network through this one, and be chosen as a host.")
+}
+
+func (e *env) setNetworkPolicy(ctx context.Context, c *client.Client, policy client.NetworkPolicy, done string) error {
+	network, err := c.SetNetworkPolicy(ctx, policy)
+	if err != nil {
+		return err
+	}
+	return e.result(network, func() { e.say("%s", done) })
+}
