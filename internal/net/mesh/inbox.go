@@ -75,6 +75,9 @@ func (in *inbox) drain(ctx context.Context) {
 				d.from.noteHeld(p.tag())
 			}
 			in.handle(p, nil)
+			if d.from != nil && p.Kind == noticeParcel && in.mesh.profile.sawNotice(p.tag()) {
+				d.from.noteHandled(p.tag())
+			}
 		}
 		in.mu.Lock()
 		in.bytes -= d.push.size()

@@ -32,6 +32,7 @@ type link struct {
 
 	mu    sync.Mutex
 	holds []tag // cards and lists that the home peer is known to have, or to have refused
+	had   []tag // notices that were handled, and that it has yet to be told of
 }
 
 // attach connects to a home peer. The caller then reads the link or closes it.
@@ -110,7 +111,11 @@ func (l *link) call(ctx context.Context, q *request) (*reply, error) {
 
 func (l *link) ping(ctx context.Context) error {
 	sent := time.Now()
-	r, err := l.call(ctx, &request{Ping: new(outline)})
+	l.mu.Lock()
+	had := l.had
+	l.had = nil
+	l.mu.Unlock()
+	r, err := l.call(ctx, &request{Ping: new(outline), Had: had})
 	if err == nil {
 		l.pinged.Store(&sent)
 		l.outline.Store(uint64(r.Digest))
@@ -139,6 +144,12 @@ func (l *link) noteHeld(tags ...tag) {
 	if extra := len(l.holds) - 2*maxLists; extra > 0 {
 		l.holds = slices.Delete(l.holds, 0, extra)
 	}
+}
+
+func (l *link) noteHandled(notice tag) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.had = append(l.had[max(0, len(l.had)+1-maxNotices):], notice)
 }
 
 func (l *link) holding(t tag) bool {

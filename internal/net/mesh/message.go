@@ -13,6 +13,8 @@ import (
 type request struct {
 	// Ping asks for the digest of the directory.
 	Ping *detail `cbor:"1,keyasint,omitempty"`
+	// Had may go with the Ping of an attached device. It names the notices that it has handled since the last.
+	Had []tag `cbor:"10,keyasint,omitempty"`
 	// Compare asks for the listings in the buckets that differ.
 	Compare *comparison `cbor:"2,keyasint,omitempty"`
 	// Tell passes gossip on. The reply has the peer's own listing.

@@ -62,7 +62,7 @@ type stored struct {
 
 	// The post office's lock guards the rest.
 	holders   []holder // other home peers that have it
-	delivered bool     // some device has been sent it
+	delivered bool     // some device has said that it has handled it
 	written   bool     // it is on disk
 }
 

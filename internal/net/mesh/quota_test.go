@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,6 +42,23 @@ func TestAFloodedMailboxErasesNoNotice(t *testing.T) {
 	notify(t, sender, receiver.Card(), late)
 	receiver.start().await("before")
 	eventually(t, "the notice that had to wait arrives", func() bool { return receiver.got(late) == 1 })
+}
+
+func TestANoticeThatWasSentToADeadConnectionOutlivesAFlood(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, steady)
+	sender, receiver := w.device(newDevice()), w.device(newDevice())
+	receiver.stop()
+	unread := must(receiver.attach(t.Context(), w.hosts[0].seed(), nil, false))(t)
+	defer unread.close()
+	notify(t, sender, receiver.Card(), "before")
+	for sent := false; !sent; {
+		push := must(receive[reply](unread.conn))(t).Push
+		sent = slices.ContainsFunc(push.Parcels, func(p parcel) bool { return p.Kind == noticeParcel })
+	}
+	sender.awaitSent()
+	fill(t, w.hosts[0].office, func() parcel { return junk(receiver.person(), MaxNotice) })
+	receiver.start().await("before")
 }
 
 func TestStrangersCannotFillAHomePeerAgainstItsResidents(t *testing.T) {
@@ -145,6 +163,7 @@ func TestDamagedStateIsFetchedAgain(t *testing.T) {
 func TestAStalledDiskTurnsParcelsAwayAndRecovers(t *testing.T) {
 	t.Parallel()
 	h := newWorld(t, 1, quick).hosts[0].ready()
+	h.stop() // Or its own card could take one of the places in the queue.
 	for range maxWriters {
 		h.disk.enter()
 	}

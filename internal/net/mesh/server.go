@@ -45,6 +45,9 @@ func (m *Mesh) serve(ctx context.Context, c *wire.Conn) {
 		case q.Attach != nil && attached == nil:
 			attached, err = m.office.attach(c, q.Attach)
 		default:
+			if attached != nil {
+				attached.acknowledge(q.Had[:min(len(q.Had), maxNotices)])
+			}
 			var r *reply
 			if r, err = m.respond(c.Peer(), q); err == nil {
 				err = send(c, r)

@@ -49,8 +49,21 @@ func (o *postOffice) attach(c *wire.Conn, a *attachment) (*session, error) {
 		return nil, err
 	}
 	o.enter(s)
+	s.acknowledge(a.Have)
 	s.flush.kick()
 	return s, nil
+}
+
+// acknowledge takes the device's word that it has handled some notices. Having sent one proves nothing: the connection may be dead.
+func (s *session) acknowledge(tags []tag) {
+	o := s.office
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if b := o.boxes[s.chain.Person()]; b != nil && len(tags) > 0 && !b.retired(s.chain) {
+		for _, held := range b.parcels() {
+			held.delivered = held.delivered || slices.Contains(tags, held.tag)
+		}
+	}
 }
 
 // enter makes room by closing the oldest connection, a retired device's first.
@@ -107,14 +120,14 @@ func (s *session) nextPush() *push {
 		switch {
 		case retired && held.kind != cardParcel:
 		case s.has[held.tag]:
-			has[held.tag], held.delivered = true, true
+			has[held.tag] = true
 		default:
 			pending = append(pending, held)
 		}
 	}
 	batch := batchOf(pending)
 	for _, held := range batch {
-		has[held.tag], held.delivered = true, true
+		has[held.tag] = true
 	}
 	s.has = has
 
