@@ -4,6 +4,7 @@ package link
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,7 +12,7 @@ import (
 // unsentLimit returns how many unsent bytes the product lets a socket hold.
 func unsentLimit(c net.Conn) int {
 	limit := 0
-	if socket, err := c.(*net.TCPConn).SyscallConn(); err == nil {
+	if socket, err := c.(syscall.Conn).SyscallConn(); err == nil {
 		// Both calls fail only on a closed socket, for which any limit will do.
 		_ = socket.Control(func(fd uintptr) { limit, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT) })
 	}

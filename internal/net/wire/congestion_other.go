@@ -2,4 +2,8 @@
 
 package wire
 
+import "net"
+
 func preferBBR(uintptr) {}
+
+func forBursts(c net.Conn) net.Conn { return c }

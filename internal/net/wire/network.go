@@ -30,13 +30,25 @@ const keepAlive = 2 * time.Minute
 func (TCP) Listen(addr string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAlive: keepAlive, Control: tuneSocket}
 	config.SetMultipathTCP(false)
-	return config.Listen(context.Background(), "tcp", addr)
+	ln, err := config.Listen(context.Background(), "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return tcpListener{ln}, nil
+}
+
+type tcpListener struct{ net.Listener }
+
+func (l tcpListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return forBursts(c), err
 }
 
 // Dial connects to a host:port.
 func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: keepAlive, Control: tuneSocket}
-	return dialer.DialContext(ctx, "tcp", addr)
+	c, err := dialer.DialContext(ctx, "tcp", addr)
+	return forBursts(c), err
 }
 
 // tuneSocket runs on dialling and listening sockets. Accepted sockets inherit from the listener.
