@@ -106,9 +106,10 @@ func (c *Checker) PassChunks(ctx context.Context, in vault.Scope, doc schema.Doc
 	for i, piece := range pieces {
 		added[i] = bytes.NewReader(piece.Data)
 	}
-	consent.KeepMetadata = true
-	_, err := c.Pass(ctx, in, doc, io.MultiReader(added...), consent)
-	return err
+	if err := c.Names.Require(in, authority.Write); err != nil {
+		return err
+	}
+	return c.Guard().Check(ctx, audience.Passage{To: in, Name: doc.String(), Consent: consent}, io.MultiReader(added...))
 }
 
 // PassTyped takes an editor's text through the guard. It cannot be cleaned, since its edits repeat it,
