@@ -140,7 +140,10 @@ func (b *babbler) next() (protocol.Channel, protocol.Message) {
 	case 13, 14:
 		return ch, &protocol.Hint{Scope: b.scope(), IDs: someOf(b, b.id)}
 	case 15:
-		return ch, &protocol.WantBlobs{IDs: someOf(b, b.id)}
+		if b.coin() {
+			return ch, &protocol.NoBlobs{IDs: someOf(b, b.id)}
+		}
+		return ch, &protocol.WantBlobs{Live: uint64(len(someOf(b, b.id))) << 40, IDs: someOf(b, b.id)}
 	case 16:
 		return ch, &protocol.Want{IDs: someOf(b, b.id)}
 	case 17, 18:

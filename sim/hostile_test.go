@@ -97,7 +97,14 @@ func TestKnowingAnIDGrantsNothing(t *testing.T) {
 				t.Errorf("%s can tell a real hash from a made-up one", as)
 			}
 		}
-		for _, m := range []protocol.Message{&protocol.Want{IDs: []item.ID{doc.Version}}, &protocol.WantBlobs{IDs: []item.ID{doc.Version}},
+		for _, live := range []uint64{0, 1} {
+			madeUp := item.ID{1}
+			refusal := bytes.ReplaceAll(p.answers(1, &protocol.WantBlobs{Live: live, IDs: []item.ID{madeUp}}), madeUp[:], doc.Version[:])
+			if got := p.answers(1, &protocol.WantBlobs{Live: live, IDs: []item.ID{doc.Version}}); !bytes.Equal(got, refusal) || as != n.ada && len(got) > 0 {
+				t.Errorf("%s can tell a real item from a made-up one, or is answered though it is no member", as)
+			}
+		}
+		for _, m := range []protocol.Message{&protocol.Want{IDs: []item.ID{doc.Version}},
 			&protocol.Compared{Set: protocol.Set{Scope: group}, Ask: true},
 			&protocol.Hint{Scope: group, IDs: []item.ID{doc.Version}}} {
 			if got := p.answers(1, m); len(got) > 0 {

@@ -251,7 +251,7 @@ func TestADamagedSignatureInAListingIsFoundAndRepaired(t *testing.T) {
 	}
 }
 
-func TestBlobsFollowUnaskedAndASmallCatchUpComesWhole(t *testing.T) {
+func TestASmallCatchUpComesWholeAndALargeOneIsListedFirst(t *testing.T) {
 	for documents, wantBare := range map[int]bool{2: false, 20: true} {
 		w, a := newArchive(t, 1, documents, 100_000)
 		var bare, asked bool
@@ -264,7 +264,7 @@ func TestBlobsFollowUnaskedAndASmallCatchUpComesWhole(t *testing.T) {
 			}
 		}
 		a.admit(authority.Read)
-		if w.within(2*time.Second, "it is in sync", a.inSync); bare != wantBare || asked {
+		if w.within(2*time.Second, "it is in sync", a.inSync); bare != wantBare || asked != wantBare {
 			t.Errorf("with %d documents, items came bare: %t, and were asked for: %t", documents, bare, asked)
 		}
 	}

@@ -103,7 +103,7 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return allow(!slices.ContainsFunc(m.List, func(r *authority.Record) bool { return !v.mayKnow(to, r.ID()) }))
 	case *protocol.Want, *protocol.WantBlobs, *protocol.Receipt, *protocol.Checked, *protocol.Dismiss:
 		return allow(v.known(to)) // These repeat IDs that the receiver has named.
-	case *protocol.FeedFrom, *protocol.AskLoad, *protocol.Load:
+	case *protocol.NoBlobs, *protocol.FeedFrom, *protocol.AskLoad, *protocol.Load:
 		return allow(v.membership(to) == authority.Member)
 	case *protocol.Check:
 		return allow(v.mayKnow(to, m.Cuts...) && v.mayKnow(to, m.Changes...))

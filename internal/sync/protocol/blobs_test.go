@@ -11,11 +11,13 @@ import (
 
 func TestWantBlobsSurvivesEncodingAndIsBounded(t *testing.T) {
 	for count, valid := range map[int]bool{1: true, protocol.MaxIDs: true, protocol.MaxIDs + 1: false} {
-		sent := &protocol.WantBlobs{IDs: make([]item.ID, count)}
-		sent.IDs[0][0] = 1
-		_, got, err := protocol.Decode(bytes.Join(protocol.Encode(1, sent), nil))
-		if (err == nil) != valid || valid && !reflect.DeepEqual(got, sent) {
-			t.Errorf("with %d IDs: %v", count, err)
+		ids := make([]item.ID, count)
+		ids[0][0] = 1
+		for _, sent := range []protocol.Message{&protocol.WantBlobs{Live: 7, IDs: ids}, &protocol.NoBlobs{IDs: ids}} {
+			_, got, err := protocol.Decode(bytes.Join(protocol.Encode(1, sent), nil))
+			if (err == nil) != valid || valid && !reflect.DeepEqual(got, sent) {
+				t.Errorf("%T with %d IDs: %v", sent, count, err)
+			}
 		}
 	}
 }

@@ -69,7 +69,9 @@ func (d *decoder) message(t tag) Message {
 	case tagWant:
 		return &Want{IDs: d.ids()}
 	case tagWantBlobs:
-		return &WantBlobs{IDs: d.ids()}
+		return &WantBlobs{Live: d.Uint64(), IDs: d.ids()}
+	case tagNoBlobs:
+		return &NoBlobs{IDs: d.ids()}
 	case tagConfirm:
 		return &Confirm{Scope: d.Key(), Relay: d.Bool(), Unhurried: d.Bool(), IDs: d.ids()}
 	case tagReceipt:

@@ -44,6 +44,7 @@ const (
 	tagAskLoad
 	tagLoad
 	tagWantBlobs
+	tagNoBlobs
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

@@ -138,9 +138,8 @@ const (
 	WantReceipt
 	// Copy marks a write that its author sends to every host, so that none need pass it to the others.
 	Copy
-	// Bare marks an item that comes without its blobs, and Follows says that it will come again with them, unasked.
+	// Bare marks an item that comes without its blobs. The receiver asks for those with WantBlobs.
 	Bare
-	Follows
 )
 
 // Item carries an item and its blobs. As decoded, neither is verified.

@@ -54,34 +54,12 @@ func (p *supply) lapsed(patience time.Duration) bool {
 	return p.from.closed || !l.well() || waited >= parkFor || waited >= patience && l.port.Received()-p.received < trickleBytes
 }
 
-// backfill fetches the blobs that this node should hold.
-type backfill struct {
-	supply
-	// asked are expected from the supply, and queue are yet to be asked for.
-	asked map[*entry]bool
-	queue []*entry
-}
-
 // want follows anything that may have left the space without blobs that it should hold.
-func (sb *spaceBlobs) want() {
-	if b := &sb.backfill; b.checkAt.IsZero() && sb.absent > 0 {
-		b.checkAt = sb.space.wakeIn(compareSoon)
-	}
-}
+func (sb *spaceBlobs) want() { sb.backfill.lookSoon() }
 
 // replan follows a change in which blobs the space should hold.
 func (sb *spaceBlobs) replan() {
-	sb.backfill = backfill{}
-	sb.want()
-}
-
-// expect follows the arrival of an item without its blobs.
-func (sb *spaceBlobs) expect(c *channel, e *entry, flags protocol.ItemFlags) {
-	s, b := c.space, &sb.backfill
-	if e.bare() && flags&protocol.Follows != 0 && !s.n.Budget.light && (len(b.asked) == 0 || b.from == c) {
-		put(&b.asked, e, true)
-		b.start(c, turnPatience)
-	}
+	sb.backfill.forget()
 	sb.want()
 }
 
@@ -90,68 +68,10 @@ func (sb *spaceBlobs) came(e *entry) {
 	if e.bare() {
 		return
 	}
-	if b := &sb.backfill; b.asked[e] {
-		delete(b.asked, e)
-		b.since, b.lapses = s.n.now, 0
-		if b.askMore(); len(b.asked) == 0 {
-			b.checkAt = s.wakeIn(0)
-		}
-	}
+	sb.backfill.came(e)
 	if d := &sb.demands; slices.Contains(d.list, e) {
 		d.list, d.since, d.lapses = remove(d.list, e), s.n.now, 0
 		s.n.fetches.changed.fire()
-	}
-}
-
-// askMore keeps about a page of blobs asked for.
-func (b *backfill) askMore() {
-	for len(b.queue) > 0 && len(b.asked) < backlogPage/2 {
-		var page []item.ID
-		for ; len(b.queue) > 0 && len(page) < protocol.MaxIDs; b.queue = b.queue[1:] {
-			if e := b.queue[0]; e.bare() && !e.erased && b.from.shares(e.set()) {
-				put(&b.asked, e, true)
-				page = append(page, e.id)
-			}
-		}
-		if len(page) > 0 {
-			b.from.send(controlLane, &protocol.WantBlobs{IDs: page})
-		}
-	}
-}
-
-func (sb *spaceBlobs) tickBackfill() {
-	s := sb.space
-	b := &sb.backfill
-	if !s.due(b.checkAt) {
-		return
-	}
-	if len(b.asked) > 0 {
-		if !b.lapsed(turnPatience) || b.from.compare.listing() {
-			b.lookLater(turnPatience)
-			return
-		}
-		b.asked, b.lapses = nil, b.lapses+1
-	}
-	suppliers := sb.suppliers()
-	switch {
-	case sb.absent == 0:
-		*b = backfill{}
-	case len(suppliers) == 0 || s.room.short():
-		b.checkAt = s.wakeIn(retryEvery)
-	case suppliers[0].compare.listing():
-		b.checkAt = s.wakeIn(compareSoon)
-	default:
-		if len(b.queue) == 0 {
-			b.queue = sb.missing()
-		}
-		if len(b.queue) == 0 {
-			*b = backfill{}
-			return
-		}
-		b.start(suppliers[b.lapses%len(suppliers)], turnPatience)
-		if b.askMore(); len(b.asked) == 0 { // It shares none of them.
-			b.lapses++
-		}
 	}
 }
 
@@ -218,7 +138,8 @@ func (sb *spaceBlobs) askDemands() {
 	d := &sb.demands
 	switch suppliers := sb.suppliers(); {
 	case d.lapses < demandTries*len(suppliers):
-		d.start(suppliers[d.lapses%len(suppliers)], demandPatience)
+		first := max(0, slices.Index(suppliers, sb.backfill.askedOf(d.list[0]))) // It sends them sooner, and not twice.
+		d.start(suppliers[(first+d.lapses)%len(suppliers)], demandPatience)
 		d.from.wantNow(d.list)
 	case len(suppliers) == 0 && s.fresh.Overall(s.n.now).State.InProgress():
 		d.from, d.checkAt = nil, s.wakeIn(reportEvery)

@@ -12,12 +12,12 @@ import (
 )
 
 // backlog is what a channel has yet to put in its bulk lane. It goes in a page at a time, in
-// order of need: the items that the other end lacks, then current blobs, then those of history.
+// order of need: the items that the other end lacks, then the blobs that it has asked for.
 type backlog struct {
 	channel    *channel
 	shortfalls []*shortfall
-	// blobs are bare at the other end, by lateness. owed has those that are still to be sent.
-	blobs [2][]*entry
+	// blobs have been asked for, in this order. owed has those that are still to be sent.
+	blobs []*entry
 	owed  map[*entry]bool
 }
 
@@ -179,16 +179,9 @@ func (b *backlog) queueItems(f *shortfall) {
 	c.queue.addStored(bulkLane, list, protocol.Bulk|protocol.Repair)
 	light := c.theirs&protocol.Light != 0
 	for _, o := range c.queue.lanes[bulkLane][before:] {
-		o.queuedAt = f.since
-		if e := o.entry; s.host && !c.host && (f.large || light) && e.worthListing() && o.flags&protocol.WantReceipt == 0 {
-			o.flags |= protocol.Bare
-			if f.sorted != nil && !light { // Otherwise it asks for what it wants, a page at a time.
-				o.flags |= protocol.Follows
-				b.owe(e, e.lateness())
-			}
-			if e.ref > s.n.disk.durable { // A crash here must not leave an item whose blobs are nowhere.
-				s.n.disk.wantSyncTo(e.ref)
-			}
+		o.queuedAt, o.listable = f.since, true
+		if (f.large || light) && c.shed.mayList(o) {
+			c.shed.list(o)
 		}
 	}
 	if last {
@@ -197,29 +190,23 @@ func (b *backlog) queueItems(f *shortfall) {
 	}
 }
 
-func (b *backlog) owe(e *entry, lateness int) {
-	if !b.owed[e] {
-		put(&b.owed, e, true)
-		b.blobs[lateness] = append(b.blobs[lateness], e)
-	}
-}
-
 // queueBlobs queues one write's worth, so that whatever comes next does not wait long.
 func (b *backlog) queueBlobs() {
-	size := 0
-	for i := range b.blobs {
-		for ; len(b.blobs[i]) > 0 && size < batchBytes; b.blobs[i] = b.blobs[i][1:] {
-			if e := b.blobs[i][0]; b.owed[e] {
-				delete(b.owed, e)
-				size += int(e.size)
-				b.channel.queue.add(bulkLane, &outgoing{entry: e, flags: protocol.Bulk | protocol.Repair, backfill: true})
-			}
+	for size := 0; len(b.blobs) > 0 && size < batchBytes; b.blobs = b.blobs[1:] {
+		if e := b.blobs[0]; b.owed[e] {
+			delete(b.owed, e)
+			size += int(e.size)
+			b.channel.queue.add(bulkLane, blobsOf(e))
 		}
 	}
 }
 
+func blobsOf(e *entry) *outgoing {
+	return &outgoing{entry: e, flags: protocol.Bulk | protocol.Repair, backfill: true}
+}
+
 // forgetBlobs follows the other end's word that it has no room for them.
-func (b *backlog) forgetBlobs() { b.blobs, b.owed = [2][]*entry{}, nil }
+func (b *backlog) forgetBlobs() { b.blobs, b.owed = nil, nil }
 
 // overtaken follows a request for items that are sent at once.
 func (b *backlog) overtaken(list []item.ID) {
@@ -234,13 +221,26 @@ func (b *backlog) overtaken(list []item.ID) {
 	c.queue.drop(func(o *outgoing) bool { return o.backfill && slices.Contains(wanted, o.entry) })
 }
 
-// onWantBlobs is onWant for what may wait.
+// onWantBlobs queues blobs, those of live writes ahead of all catch-up, and names those that will not come.
 func (b *backlog) onWantBlobs(m *protocol.WantBlobs) {
 	c := b.channel
-	for _, e := range c.space.entries(m.IDs) {
-		if c.shares(e.set()) && len(b.blobs[0]) < maxQueuedBulk {
-			b.owe(e, 0)
+	var refused []item.ID
+	for _, id := range m.IDs {
+		switch e := c.space.items[id]; {
+		case e == nil || !c.shares(e.set()) || blobsOf(e).gone() || len(b.blobs) >= maxQueuedBulk:
+			refused = append(refused, id)
+		case m.Live > 0 && c.queue.length(storedLane) < maxQueuedLive:
+			c.queue.add(storedLane, blobsOf(e))
+		case !b.owed[e]:
+			put(&b.owed, e, true)
+			b.blobs = append(b.blobs, e)
 		}
+	}
+	if m.Live > 0 {
+		c.shed.noteAwaited(m.Live)
+	}
+	if len(refused) > 0 {
+		c.send(controlLane, &protocol.NoBlobs{IDs: refused})
 	}
 	c.wake()
 }

@@ -60,6 +60,7 @@ type channel struct {
 	hints    hinter
 	lag      lagging
 	pushBack pushBack
+	shed     shedder
 	feed     feed
 }
 
@@ -70,7 +71,7 @@ func (l *Link) newChannel(number protocol.Channel, id authority.SpaceID) *channe
 	c.admission.channel, c.records.channel, c.checks.channel, c.lease.channel = c, c, c, c
 	c.intake.channel, c.receipts.channel, c.remnants.channel, c.keys.channel = c, c, c, c
 	c.compare.channel, c.backlog.channel, c.queue.channel, c.hints.channel = c, c, c, c
-	c.lag.channel, c.pushBack.channel, c.feed.channel = c, c, c
+	c.lag.channel, c.pushBack.channel, c.shed.channel, c.feed.channel = c, c, c, c
 	put(&l.channels, number, c)
 	c.wake()
 	return c

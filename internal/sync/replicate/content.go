@@ -129,8 +129,13 @@ func (q *sendQueue) request() uplink.Request {
 	r, o := uplink.Request{Class: uplink.Large, Flow: &q.flow}, q.front.item
 	switch {
 	case o == nil:
+		if c := q.channel; !c.host && c.theirs&protocol.Witness == 0 { // It is joining, and holds nothing that a cut could bear on.
+			r.Class = uplink.CatchUp
+		}
 	case q.front.lane == bulkLane:
-		r.Class = uplink.CatchUp
+		if !q.awaited(o) {
+			r.Class = uplink.CatchUp
+		}
 	case q.front.lane == liveLane:
 		r.Class, r.Serial = q.classOfSmall(o), o.serial
 	case q.front.lane == largeLane: // A small write may be waiting behind it.
@@ -140,6 +145,13 @@ func (q *sendQueue) request() uplink.Request {
 		}
 	}
 	return r
+}
+
+// awaited reports whether live writes may be waiting for a message of the backlog. A device needs only to know
+// of their parents. Another host needs those whole, and all its readers wait with it.
+func (q *sendQueue) awaited(o *outgoing) bool {
+	c := q.channel
+	return c.space.host && !o.backfill && (o.size() <= listingBytes || c.host && o.flags&protocol.Repair != 0)
 }
 
 // classOfSmall returns the class of a small live write. While some of a space's have waited too long for
@@ -215,6 +227,9 @@ func (wr *writer) takeTurn(w *write) turnResult {
 	}
 	shared := r
 	if shared.Flow = &c.space.flow; wr.paced() && !n.uplink.Ask(n.now, &wr.path, shared) {
+		for _, waiting := range wr.laden {
+			waiting.shed.book()
+		}
 		return mustWait
 	}
 	wr.queue.Serve(r)

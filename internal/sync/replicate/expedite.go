@@ -11,10 +11,10 @@ import (
 // and they move to the front: they are not sent a second time.
 
 // expedite takes items that were asked for out of the backlog, each with the earlier ones of its document.
-// It returns what to send now, which leaves out those that must keep their place.
-func (b *backlog) expedite(wanted []*entry) (now []*entry) {
+// It returns what to send now, which leaves out those that must keep their place, and which of it has moved.
+func (b *backlog) expedite(wanted []*entry) (now, moved []*entry) {
 	if !b.owes() {
-		return wanted
+		return wanted, nil
 	}
 	for _, e := range wanted {
 		past, movable := b.owedUpTo(e)
@@ -23,17 +23,16 @@ func (b *backlog) expedite(wanted []*entry) (now []*entry) {
 		case !slices.Contains(past, e):
 			now = append(now, e)
 		default:
-			now = append(now, past...)
+			now, moved = append(now, past...), append(moved, past...)
 			b.channel.queue.drop(func(o *outgoing) bool { return o.inBacklog() && slices.Contains(past, o.entry) })
-			for _, moved := range past {
-				delete(b.owed, moved)
-				for _, f := range b.shortfalls {
-					delete(f.named, moved)
+			for _, f := range b.shortfalls {
+				for _, other := range past {
+					delete(f.named, other)
 				}
 			}
 		}
 	}
-	return now
+	return now, moved
 }
 
 // owedUpTo returns what the backlog has of an item's document, up to that item, and whether the item can go ahead of the rest.

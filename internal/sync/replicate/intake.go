@@ -107,7 +107,7 @@ func (in *intake) take(m *protocol.Item) error {
 	}
 	s.n.stats.ItemsReceived++
 	if m.Flags&protocol.Bare != 0 {
-		c.space.blobs.expect(c, e, m.Flags)
+		c.space.blobs.backfill.expect(e, m.Flags)
 	} else {
 		s.n.stats.BlobsReceived += uint64(len(it.Blobs))
 	}
@@ -120,13 +120,13 @@ func (in *intake) take(m *protocol.Item) error {
 // screenBare is screen for an item that comes without its blobs. Its entry may be nil.
 func (in *intake) screenBare(m *protocol.Item, e *entry) bool {
 	c := in.channel
-	m.Flags = m.Flags&protocol.Follows | protocol.Bare | protocol.Bulk | protocol.Repair
+	m.Flags = m.Flags&protocol.Live | protocol.Bare | protocol.Bulk | protocol.Repair
 	switch {
 	case !c.host || c.space.host, e != nil && e.damaged && !e.bare():
 		c.want([]item.ID{m.Item.ID})
 		return false
 	case e != nil && !e.damaged:
-		c.space.blobs.expect(c, e, m.Flags)
+		c.space.blobs.backfill.expect(e, m.Flags)
 		return false
 	}
 	return true

@@ -104,6 +104,14 @@ const (
 	maxGaps = 65536
 	// trickleBytes is the most that comes over a link with nothing queued on it, between two looks.
 	trickleBytes = 2 << 10
+	// listingBytes is the most that an item is without its blobs, unless it lists hundreds of them.
+	listingBytes = 8 << 10
+	// shedSight is how far into a lane a host looks for blobs that it could leave out.
+	shedSight = 64
+	// A peer is asked for firstPull bytes of blobs at a time, and later for between minPull and maxPull.
+	firstPull = 256 << 10
+	minPull   = 32 << 10
+	maxPull   = 64 << 20
 	// maxExpedited bounds the bytes of one document that may leave a backlog at once.
 	maxExpedited = 1 << 20
 	// longRunBytes is the new records in one frame that suggest many more behind them.

@@ -53,7 +53,7 @@ func (q *sendQueue) push(e *entry, m *protocol.Item) {
 	if goesByFeed(m) {
 		c.space.steering.countCopy(m)
 	}
-	o := &outgoing{entry: e, flags: m.Flags, pushed: true}
+	o := &outgoing{entry: e, flags: m.Flags, pushed: true, listable: true}
 	if c.link.writer.heldBytes+sizeOf(m) <= maxHeldBytes {
 		o.message, o.held = m, sizeOf(m)
 	}
@@ -75,11 +75,18 @@ func (q *sendQueue) onWant(m *protocol.Want) {
 		lane, flags, limit = bulkLane, protocol.Bulk, maxQueuedBulk
 	}
 	if len(q.lanes[lane]) < limit {
+		var moved []*entry
 		if lane == storedLane {
-			list = c.backlog.expedite(list)
+			list, moved = c.backlog.expedite(list)
 		}
 		slices.SortFunc(list, bySeq)
+		before := len(q.lanes[lane])
 		q.addStored(lane, list, flags)
+		for _, o := range q.lanes[lane][before:] { // What waits for them does not need their blobs.
+			if o.listable = slices.Contains(moved, o.entry); c.shed.mayList(o) {
+				c.shed.list(o)
+			}
+		}
 	}
 }
 

@@ -244,6 +244,8 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.queue.onWant(m)
 	case *protocol.WantBlobs:
 		c.backlog.onWantBlobs(m)
+	case *protocol.NoBlobs:
+		c.space.blobs.backfill.onNoBlobs(c, m)
 	case *protocol.Confirm:
 		c.receipts.onConfirm(m)
 	case *protocol.Receipt:

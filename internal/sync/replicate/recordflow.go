@@ -310,6 +310,8 @@ func (f *recordFlow) took(bytes int) {
 	if !s.witnessed && bytes >= longRunBytes && len(f.missing) > 0 {
 		if t.arrivingUntil = s.wakeIn(turnPatience); t.holder == nil {
 			t.take(c)
+		} else if t.holder == c {
+			t.lapses = 0 // Busy hosts may be left many times in one long run.
 		}
 	}
 	t.extend(c, bytes)
@@ -339,7 +341,7 @@ func (f *recordFlow) mayAnnounce() bool {
 		if c.space.recordTurn.taken(c) {
 			return false
 		}
-		c.space.recordTurn.take(c)
+		c.space.recordTurn.takeOver(c)
 	}
 	f.far = false
 	return true

@@ -33,6 +33,8 @@ type outgoing struct {
 	flags   protocol.ItemFlags
 	// pushed marks an item that nobody asked for.
 	pushed bool
+	// listable marks one that may go without its blobs, since the other end does not have it yet.
+	listable bool
 	// backfill marks an item that the other end has already, but for its blobs.
 	backfill bool
 	// held is the bytes counted against the link for keeping the message in memory.

@@ -82,7 +82,7 @@ func newSpace(n *Node, id authority.SpaceID) *space {
 	s.standing.space, s.newcomers.space, s.pending.space, s.review.space, s.recordTurn.space = s, s, s, s, s
 	s.routes.space, s.steering.space, s.relay.space = s, s, s
 	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.expected.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s
-	s.outbox.space, s.inquiries.space, s.reporter.space, s.blobs.space = s, s, s, s
+	s.outbox.space, s.inquiries.space, s.reporter.space, s.blobs.space, s.blobs.backfill.space = s, s, s, s, s
 	return s
 }
 
@@ -198,10 +198,11 @@ func (s *space) tick() {
 		c.admission.tick()
 		c.compare.tick()
 		c.hints.tick()
+		c.shed.tick()
 	}
 	s.steering.tick()
 	s.blobs.tickDemands()
-	s.blobs.tickBackfill()
+	s.blobs.backfill.tick()
 	s.expected.tick()
 	s.parked.tick()
 	s.outbox.tick()

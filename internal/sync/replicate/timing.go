@@ -110,6 +110,12 @@ const (
 	// backlogPage is how many items are queued, or asked for, at a time. scanPage is how many are looked at under the lock.
 	backlogPage = 4096
 	scanPage    = 32768
+	// shedAfter is how long an item waits for a host's uplink before it goes without its blobs.
+	shedAfter = 300 * time.Millisecond
+	// A peer is asked for as many blobs at a time as it sends in pullTime and two round trips.
+	pullTime = 400 * time.Millisecond
+	// pullLook is how often a device looks over the blobs that it has asked for.
+	pullLook = 250 * time.Millisecond
 	// readAheadParts is how many parts a reader asks for at a time.
 	readAheadParts = 16
 	// A reader asks each peer in reach demandTries times, and waits demandPatience for one that sends nothing.

@@ -55,6 +55,15 @@ type recordTurn struct {
 	arrivingUntil time.Time
 }
 
+// takeOver is take for a peer that is about to be asked. The last holder would go on sending the same
+// records for as long as it had any, and nothing but the end of its channel stops that. Routing opens another.
+func (t *recordTurn) takeOver(c *channel) {
+	last := t.holder
+	if t.take(c); last != nil && last != c && last.opener && !t.space.witnessed && t.lapses < maxLapses {
+		last.close()
+	}
+}
+
 // awaitsRun reports whether the space's first records are still arriving. Until they all have, the node cannot
 // tell what anyone else lacks or has. A witness never waits, so nobody can delay a cut by feeding it records.
 func (t *recordTurn) awaitsRun() bool { return !t.space.witnessed && !t.arrivingUntil.IsZero() }

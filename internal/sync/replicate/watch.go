@@ -71,6 +71,7 @@ func (lw *linkWatch) inspectOverload() {
 			if c.link.writer.path.Waiting() {
 				bytes += c.queue.liveBytes()
 			}
+			bytes += c.shed.awaitedBytes()
 		}
 		limit := overloadedAt
 		if s.overloaded {
