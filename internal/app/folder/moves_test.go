@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 )
 
 func form(who string) string { return "Interview with " + who + "\n\nConsent:\n\nNotes:\n" }
@@ -22,6 +23,32 @@ func (d *desk) replace(name, text string) {
 }
 
 // Bob notes the consent of Ida, in 1.md, while Ann rearranges the files.
+func TestAFileThatIsMovedIntoADirectoryWhileThatIsListedKeepsItsDocument(t *testing.T) {
+	const moved = 100
+	before, after := files{}, files{}
+	for i := range moved {
+		text := fmt.Sprint(i)
+		before[fmt.Sprintf("old/%d/stays", i)], before["moves"+text] = "", text
+		after[fmt.Sprintf("new/%d/stays", i)], after[fmt.Sprintf("new/%d/moved", i)] = "", text
+	}
+	_, ann, bob := pair(t, before)
+	var documents []string
+	for i := range moved {
+		documents = append(documents, ann.stat(fmt.Sprint("moves", i)).Resource)
+	}
+	bob.rename("old", "new")
+	for i := range moved {
+		bob.rename(fmt.Sprint("moves", i), fmt.Sprintf("new/%d/moved", i))
+		time.Sleep(100 * time.Microsecond) // This spreads the moves over the listing.
+	}
+	settle(after, ann, bob)
+	for i, document := range documents {
+		if ann.stat(fmt.Sprintf("new/%d/moved", i)).Resource != document {
+			t.Errorf("file %d became a new document", i)
+		}
+	}
+}
+
 func TestAnEditFollowsItsFileThroughAnyShuffle(t *testing.T) {
 	for what, c := range map[string]struct {
 		shuffle func(*desk)

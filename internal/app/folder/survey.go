@@ -44,6 +44,9 @@ type survey struct {
 	// found are the regular files seen. Under the opaque names nothing could be
 	// seen, so nothing there is missing.
 	found, opaque set[key]
+	// listed has the inodes of the new files that were found by listing a directory, which is under way if walking is set.
+	listed  set[uint64]
+	walking bool
 }
 
 // survey finds out what the hinted names now are, and notes changes and absences.
@@ -51,7 +54,7 @@ func (f *folder) survey(hints set[string]) {
 	if len(hints) == 0 {
 		return
 	}
-	s := survey{f, set[key]{}, set[key]{}}
+	s := survey{folder: f, found: set[key]{}, opaque: set[key]{}, listed: set[uint64]{}}
 	f.shuffled, f.backlog = true, nil
 	roots, trees := set[key]{}, set[key]{}
 	for name := range hints {
@@ -105,6 +108,22 @@ func (f *folder) survey(hints set[string]) {
 			}
 		}
 	}
+	f.survey(s.formerNames())
+}
+
+// formerNames returns the names that the new files may have had. A listing can see a
+// file arrive before the watcher has told of its leaving, and it would then start a new document.
+func (s survey) formerNames() set[string] {
+	names := set[string]{}
+	if len(s.listed) == 0 {
+		return names
+	}
+	for k, r := range s.index.records[tracked] {
+		if _, gone := s.missing[k]; !gone && r.Stamp.Inode != 0 && s.listed.has(r.Stamp.Inode) {
+			names.add(r.Name)
+		}
+	}
+	return names
 }
 
 // foundAll reports whether every synced file in some directories was seen, without going through the whole index.
@@ -160,6 +179,7 @@ func (s survey) spell(in dir, bases []string) ([]string, error) {
 func (s survey) walk(in dir) {
 	// The watch comes first, so that no change falls between it and the listing.
 	s.watcher.add(s.Naming.key(in.name), in.name)
+	s.walking = true
 	bases, err := in.list()
 	if err != nil {
 		s.failed(in.name, err)
@@ -254,7 +274,9 @@ func (s survey) saw(name string, info fs.FileInfo) {
 		return // it is read as far as it has got
 	case c == nil || c.err != nil:
 		c = &change{since: time.Now(), deadline: time.Now().Add(maxWait)}
-		s.changes[k] = c
+		if s.changes[k] = c; s.walking && r == nil {
+			s.listed.add(now.Inode)
+		}
 	}
 	if s.restore != nil {
 		s.stirred = time.Now()
