@@ -12,6 +12,7 @@ import (
 	"harborline/internal/app/input"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/publication"
+	"harborline/internal/app/unsaved"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/sync/item"
@@ -130,7 +131,7 @@ func (c Combined) Status(ctx context.Context) schema.Status {
 		}
 	}
 	slices.SortStableFunc(out.Spaces, func(a, b schema.SpaceStatus) int { return cmp.Compare(a.Name, b.Name) })
-	out.Problems = append(out.Problems, c.Aliases.problems()...)
+	out.Problems = slices.Concat(out.Problems, c.Aliases.problems(), unsaved.In(c.home).Problems())
 	return out
 }
 

@@ -33,6 +33,7 @@ func allRoutes() []route {
 		typingRoutes(),
 		publishingRoutes(),
 		folderRoutes(),
+		unsavedRoutes(),
 		eventRoutes(),
 		operatorRoutes(),
 		monitorRoutes(),
