@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -116,6 +117,21 @@ func (p *Peer) JoinReporter(ctx context.Context, timeout time.Duration) (schema.
 	default:
 		return schema.Joined{}, schema.Errorf(schema.CodeNotFound, "this network has no trace of that code").
 			WithHint("check the words and their order; if the reporter has yet to let you in, give their link as well")
+	}
+}
+
+// TryReporter is [Peer.JoinReporter] for a caller who will go on waiting. While there is hope, delay says what for.
+func (p *Peer) TryReporter(ctx context.Context, timeout time.Duration) (_ schema.Joined, delay string, _ error) {
+	joined, err := p.JoinReporter(ctx, timeout)
+	switch {
+	case !joined.Waiting && schema.CodeOf(err) != schema.CodeUnavailable || ctx.Err() != nil:
+		return joined, "", cmp.Or(ctx.Err(), err)
+	case joined.Waiting && p.Status.Report(ctx).Attached:
+		return joined, "the reporter's device is offline", nil
+	case p.config.visit.Proxy != "":
+		return joined, "the network does not answer through the proxy", nil
+	default:
+		return joined, "the network does not answer", nil
 	}
 }
 

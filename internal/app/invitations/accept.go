@@ -166,7 +166,7 @@ func (s *Service) AwaitsVerdictFrom(person identity.PersonID) bool {
 
 // Join accepts an invitation or follows a link, and waits until the space has arrived.
 func (s *Service) Join(ctx context.Context, req schema.JoinRequest) (schema.Joined, error) {
-	if isTicket(req.Link) {
+	if IsTicket(req.Link) {
 		return s.accept(ctx, req)
 	}
 	return s.Joining.JoinByLink(ctx, req)

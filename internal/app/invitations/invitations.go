@@ -230,7 +230,7 @@ func (s *Service) Withdraw(_ context.Context, req schema.InvitationRequest) (sch
 // resolveInvitation reads the link, the ID or the start of the ID of an invitation made here.
 func (s *Service) resolveInvitation(text string) (ID, error) {
 	prefix := strings.ToLower(strings.TrimSpace(text))
-	if isTicket(text) {
+	if IsTicket(text) {
 		t, err := ParseTicket(text)
 		if err != nil {
 			return "", err

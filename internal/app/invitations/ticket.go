@@ -43,7 +43,8 @@ func (t ticket) String() string { return codec.Armor(ticketPrefix, codec.Marshal
 
 func (t ticket) Expiry() time.Time { return time.Unix(t.Expires, 0).UTC() }
 
-func isTicket(text string) bool { return codec.Mentions(ticketPrefix, text) }
+// IsTicket reports whether a text holds something meant as an invitation.
+func IsTicket(text string) bool { return codec.Mentions(ticketPrefix, text) }
 
 // ParseTicket reads an invitation, alone or in the message that it came in.
 func ParseTicket(text string) (t ticket, err error) {

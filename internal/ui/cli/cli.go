@@ -123,12 +123,12 @@ func (e *env) fail(err error) int {
 	}
 }
 
-// shorthand spells out a bare call, "help COMMAND" and a leading --version.
+// shorthand spells out a call with no command, "help COMMAND" and a leading --version.
 // The last cannot be a global flag, because get has a --version of its own.
 func shorthand(args []string) []string {
 	switch {
-	case len(args) == 0:
-		return []string{"--help"}
+	case len(afterGlobals(args)) == 0:
+		return slices.Concat(args, []string{"start"})
 	case args[0] == "help":
 		return slices.Concat(args[1:], []string{"--help"})
 	case args[len(args)-1] == "--version" && strings.HasPrefix(args[0], "-") && !slices.Contains(args, "get"):

@@ -1,6 +1,6 @@
 package cli
 
-// globals are the flags that go before any command. commandWord knows them too.
+// globals are the flags that go before any command. afterGlobals knows them too.
 type globals struct {
 	Home string `type:"path" placeholder:"DIR" help:"The peer's home (default: HARBORLINE_HOME, or the platform's data folder)."`
 	JSON bool   `help:"Print one JSON value on stdout."`
@@ -13,12 +13,14 @@ type commands struct {
 	Demo    demoCmd    `cmd:"" group:"Try it" help:"Play the main job on a throwaway network of real processes."`
 	Cluster clusterCmd `cmd:"" group:"Try it" help:"Start and stop a network on this machine."`
 
-	Init    initCmd    `cmd:"" group:"This device" help:"Make an identity and its recovery secret."`
-	Serve   serveCmd   `cmd:"" group:"This device" help:"Run the peer in the foreground."`
-	ID      idCmd      `cmd:"" group:"This device" help:"Print this person's card."`
-	Open    openCmd    `cmd:"" group:"This device" help:"Open the web app in a browser."`
-	Device  deviceCmd  `cmd:"" group:"This device" help:"Link, list and retire your devices, and set a passphrase."`
-	Recover recoverCmd `cmd:"" group:"This device" help:"Get everything back with the recovery secret."`
+	Start     startCmd     `cmd:"" group:"This device" help:"Start the peer and open the web app. This is the default."`
+	Autostart autostartCmd `cmd:"" group:"This device" help:"Start at login, or no longer."`
+	Init      initCmd      `cmd:"" group:"This device" help:"Make an identity and its recovery secret."`
+	Serve     serveCmd     `cmd:"" group:"This device" help:"Run the peer in the foreground."`
+	ID        idCmd        `cmd:"" group:"This device" help:"Print this person's card."`
+	Open      openCmd      `cmd:"" group:"This device" help:"Open the web app of a peer that serve runs."`
+	Device    deviceCmd    `cmd:"" group:"This device" help:"Link, list and retire your devices, and set a passphrase."`
+	Recover   recoverCmd   `cmd:"" group:"This device" help:"Get everything back with the recovery secret."`
 
 	Contact contactCmd `cmd:"" group:"Sharing" help:"Remember people by name."`
 	Space   spaceCmd   `cmd:"" group:"Sharing" help:"Create, list, rename and delete spaces."`

@@ -18,18 +18,25 @@ func grammarFor(args []string) reflect.Value {
 	return reflect.New(reflect.StructOf([]reflect.StructField{all.Field(0), command}))
 }
 
+// afterGlobals returns the arguments that follow the global flags.
+func afterGlobals(args []string) []string {
+	for len(args) > 0 {
+		switch arg := args[0]; {
+		case arg == "--home" && len(args) > 1:
+			args = args[2:]
+		case arg == "--json", strings.HasPrefix(arg, "--home="):
+			args = args[1:]
+		default:
+			return args
+		}
+	}
+	return nil
+}
+
 // commandWord returns the first argument after the global flags, unless that is another flag.
 func commandWord(args []string) string {
-	for i := 0; i < len(args); i++ {
-		switch arg := args[i]; {
-		case arg == "--home":
-			i++
-		case arg == "--json", strings.HasPrefix(arg, "--home="):
-		case strings.HasPrefix(arg, "-"):
-			return ""
-		default:
-			return arg
-		}
+	if rest := afterGlobals(args); len(rest) > 0 && !strings.HasPrefix(rest[0], "-") {
+		return rest[0]
 	}
 	return ""
 }

@@ -17,6 +17,8 @@ const (
 	restartTimeout = 2 * time.Minute
 	// sourceJoinRound is how long a source waits before it is told why, and asks again.
 	sourceJoinRound = 15 * time.Second
+	// browserPatience is how long a command that has nothing else to do waits to hear that no browser started.
+	browserPatience = 3 * time.Second
 	// progressDelay is how long a command runs before it shows progress.
 	progressDelay = 400 * time.Millisecond
 )

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/term"
-	"golang.org/x/text/unicode/norm"
 
 	"harborline/client"
 	"harborline/internal/app/home"
@@ -75,16 +74,7 @@ func (e *env) readPassphrase(file string) (home.Passphrase, error) {
 	if err != nil {
 		return "", err
 	}
-	return cleanPassphrase(text)
-}
-
-// cleanPassphrase takes the first line, in a form that does not depend on the keyboard or editor.
-func cleanPassphrase(text string) (home.Passphrase, error) {
-	line, _, _ := strings.Cut(text, "\n")
-	if line = strings.TrimSuffix(line, "\r"); line == "" {
-		return "", client.Errorf(client.CodeInvalid, "the passphrase is empty").WithHint("use several words, on the first line")
-	}
-	return home.Passphrase(norm.NFC.String(line)), nil
+	return home.ParsePassphrase(text)
 }
 
 func (e *env) askPassphrase(ctx context.Context, prompt string) (home.Passphrase, error) {
@@ -102,7 +92,7 @@ func (e *env) askPassphrase(ctx context.Context, prompt string) (home.Passphrase
 	}()
 	select {
 	case line := <-typed:
-		return cleanPassphrase(string(line))
+		return home.ParsePassphrase(string(line))
 	case <-ctx.Done():
 		_ = term.Restore(fd, echoing)
 		return "", ctx.Err()

@@ -9,6 +9,7 @@ import (
 	"harborline/client"
 	"harborline/internal/app/input"
 	"harborline/internal/peer"
+	"harborline/internal/ui/launcher"
 )
 
 type recoverCmd struct {
@@ -73,7 +74,7 @@ func (r recoverCmd) withNewPeer(ctx context.Context, e *env, file string, work f
 			return err
 		}
 	}
-	return runPeer(ctx, config, func(*peer.Peer) error { return work() })
+	return launcher.RunPeer(ctx, config, func(*peer.Peer) error { return work() })
 }
 
 // recoveryText returns a recovery file's text. At a terminal, "-" asks for the secret.

@@ -2,12 +2,10 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 
 	"harborline/internal/peer"
-	"harborline/internal/ui/api"
-	"harborline/internal/ui/cluster"
+	"harborline/internal/ui/launcher"
 )
 
 type serveCmd struct {
@@ -54,25 +52,12 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go releaseWhenIdle(ctx)
-	for first := true; err == nil && ctx.Err() == nil; first = false {
-		err = runPeer(ctx, config, func(p *peer.Peer) error {
-			if first {
-				if p.Devices.RecoveryProblem() != "" {
-					e.note("Your recovery file is still in this home. Move it off the device: `harborline status` says how.")
-				}
-				if err := announce(e, p.Self.Address()); err != nil {
-					return err
-				}
-			}
-			select {
-			case <-ctx.Done():
-			case <-p.Restart():
-				config.Passphrase = p.Home().Passphrase()
-			}
-			return nil
-		})
-	}
-	return err
+	return launcher.Serve(ctx, config, func(p *peer.Peer) error {
+		if p.Devices.RecoveryProblem() != "" {
+			e.note("Your recovery file is still in this home. Move it off the device: `harborline status` says how.")
+		}
+		return announce(e, p.Self.Address())
+	})
 }
 
 // announce names no person, because stdout often ends up in a system log.
@@ -83,23 +68,4 @@ func announce(e *env, address string) error {
 	return e.result(started, func() {
 		e.say("The peer is running%s. Press Ctrl-C to stop it.", when(address != "", " at "+address))
 	})
-}
-
-// runPeer runs a peer and its API until work returns.
-func runPeer(ctx context.Context, config peer.Config, work func(*peer.Peer) error) (err error) {
-	p, err := peer.Start(ctx, config)
-	if err != nil {
-		return err
-	}
-	removePID, err := cluster.WritePID(config.Home)
-	defer func() { err = errors.Join(err, p.Close(), removePID()) }()
-	if err != nil {
-		return err
-	}
-	server, err := api.Serve(p)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, server.Close()) }()
-	return work(p)
 }

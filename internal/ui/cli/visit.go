@@ -218,13 +218,9 @@ func borrowHome(ctx context.Context, c *client.Client, dir string) (remove func(
 func (f visitFlags) join(ctx context.Context, e *env, p *peer.Peer, v peer.Visit) (client.Joined, error) {
 	said := ""
 	for deadline := time.Now().Add(f.Timeout); ; {
-		joined, err := p.JoinReporter(ctx, min(f.Timeout, sourceJoinRound))
-		if !joined.Waiting && client.CodeOf(err) != client.CodeUnavailable || ctx.Err() != nil {
-			return joined, cmp.Or(ctx.Err(), err)
-		}
-		cause := "the reporter's device is offline"
-		if !p.Status.Report(ctx).Attached || !joined.Waiting {
-			cause = "the network does not answer" + when(f.Proxy != "", " through the proxy")
+		joined, cause, err := p.TryReporter(ctx, min(f.Timeout, sourceJoinRound))
+		if cause == "" {
+			return joined, err
 		}
 		again := "run the same command again later"
 		if v.First && v.Device != nil && !joined.Waiting {

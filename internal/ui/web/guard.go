@@ -40,7 +40,7 @@ func (s *Server) guard(next http.Handler) http.Handler {
 		foreign := site != "" && site != "same-origin" && site != "none" && r.URL.Path != "/"
 		if r.Host != s.host || origin != "" && origin != "http://"+s.host || foreign {
 			fail(w, client.Errorf(client.CodeForbidden, "the web app answers only its own pages").
-				WithHint("use the address that `harborline open` printed"))
+				WithHint("start Harborline again, and it opens a new tab"))
 			return
 		}
 		next.ServeHTTP(w, r)
@@ -61,7 +61,7 @@ func (s *Server) authorized(next http.Handler) http.Handler {
 
 func errUnauthorized() error {
 	return client.Errorf(codeUnauthorized, "this address does not open the web app, or no longer does").
-		WithHint("use the address that `harborline open` printed")
+		WithHint("start Harborline again, and it opens a new tab")
 }
 
 type ticket struct {

@@ -87,28 +87,21 @@ func TestADownloadIsNeverAPage(t *testing.T) {
 	}
 }
 
-// The pages have no build step to notice a missing file or operation.
-func TestWhatThePagesNameExistsAndIsGuarded(t *testing.T) {
+// The pages have no build step to notice a missing file. Package launcher checks the operations that they name.
+func TestTheFilesThatThePagesNameExist(t *testing.T) {
 	t.Parallel()
 	a := alone(t)
-	files, operations := regexp.MustCompile(`(?:from '\.|href="|src=")(/[\w.]+)`), regexp.MustCompile(`(?:call\(|open\(|saveFrom\(|keep\(\w+, |act\('[^']*', )'([a-z/]+)'`)
-	checked := map[string]bool{"login": true}
+	files := regexp.MustCompile(`(?:(?:from|import) '\.|href="|src=")(/[\w.]+)`)
+	checked := map[string]bool{}
 	for _, name := range must(fs.Glob(static, "static/*"))(t) {
-		source := string(must(static.ReadFile(name))(t))
-		for _, m := range files.FindAllStringSubmatch(source, -1) {
+		for _, m := range files.FindAllStringSubmatch(string(must(static.ReadFile(name))(t)), -1) {
 			if !checked[m[1]] && a.request(http.MethodGet, m[1], nil).status != http.StatusOK {
 				t.Errorf("%s needs %s", name, m[1])
 			}
 			checked[m[1]] = true
 		}
-		for _, m := range operations.FindAllStringSubmatch(source, -1) {
-			if !checked[m[1]] && a.request(http.MethodPost, "/api/"+m[1], client.Done{}, "Authorization", "").status != http.StatusUnauthorized {
-				t.Errorf("%s calls %s, which is absent or needs no token", name, m[1])
-			}
-			checked[m[1]] = true
-		}
 	}
-	if !checked["typing/save"] || !checked["restore"] || !checked["/app.js"] {
-		t.Errorf("the patterns found only %v", checked)
+	if !checked["/app.js"] || !checked["/features.js"] {
+		t.Errorf("the pattern found only %v", checked)
 	}
 }

@@ -22,6 +22,10 @@ const (
 	maxTerms = 16
 	// catchUpPatience is how long a search waits for the spaces that are catching up, before it leaves them out.
 	catchUpPatience = time.Second
+	// maxMessage is the largest text that a conversation shows in place.
+	maxMessage = 64 << 10
+	// restartTimeout bounds the wait for a peer to come back with a new key.
+	restartTimeout = 2 * time.Minute
 	// maxRecent caps the list on the first page.
 	maxRecent = 30
 	// snippetBefore and snippetAfter are the characters shown around a match.
@@ -29,6 +33,8 @@ const (
 	snippetAfter  = 160
 	// ticketLife is how long a single-use address stays good. A browser may be slow to start.
 	ticketLife = 2 * time.Minute
+	// closeGrace is how long a request may still take once the server is closing.
+	closeGrace = 200 * time.Millisecond
 	// headerTimeout drops a connection that never finishes its request.
 	headerTimeout = 10 * time.Second
 )

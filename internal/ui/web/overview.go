@@ -20,6 +20,12 @@ type overview struct {
 	SetAside []client.Version     `json:"set_aside"`
 	Folders  []client.Folder      `json:"folders"`
 	LateCuts []lateCut            `json:"late_cuts"`
+	Devices  []client.Device      `json:"devices"`
+	Unsaved  []client.UnsavedFile `json:"unsaved"`
+	// SourceSpaces are those where the user is under an alias.
+	SourceSpaces []string `json:"source_spaces"`
+	// Light is set if the device has a budget, or is short of room.
+	Light bool `json:"light"`
 }
 
 type lateCut struct {
@@ -51,6 +57,20 @@ func (s *Server) overview(ctx context.Context, _ client.Done) (o overview, err e
 	if o.Folders, err = s.peer.Folders(ctx); err != nil {
 		return o, err
 	}
+	if o.Devices, err = s.peer.Devices(ctx); err != nil {
+		return o, err
+	}
+	if o.Unsaved, err = s.peer.Unsaved(ctx); err != nil {
+		return o, err
+	}
+	settings, err := s.peer.Settings(ctx)
+	if err != nil {
+		return o, err
+	}
+	o.Light = settings.Budget > 0 || status.Light != nil
+	if o.SourceSpaces, err = s.spacesOwnedBy(ctx, o.Me.Aliases); err != nil {
+		return o, err
+	}
 	for _, space := range status.Spaces {
 		// The status names a problem for each space with late cuts, so the others need no question.
 		if len(space.Problems) == 0 || !slices.ContainsFunc(o.Scopes, func(scope client.Scope) bool {
@@ -67,6 +87,19 @@ func (s *Server) overview(ctx context.Context, _ client.Done) (o overview, err e
 		}
 	}
 	return o, nil
+}
+
+func (s *Server) spacesOwnedBy(ctx context.Context, people []string) (owned []string, err error) {
+	if len(people) == 0 {
+		return nil, nil
+	}
+	spaces, err := s.peer.Spaces(ctx)
+	for _, space := range spaces {
+		if slices.ContainsFunc(space.Owners, func(owner string) bool { return slices.Contains(people, owner) }) {
+			owned = append(owned, space.Space)
+		}
+	}
+	return owned, err
 }
 
 // events relays the peer's events, one JSON value on each line, starting with [client.EventReady].

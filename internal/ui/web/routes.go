@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"maps"
 	"net/http"
 
 	"harborline/client"
@@ -37,14 +38,36 @@ func consenting(consent client.Consent) client.WriteOptions {
 	return client.WriteOptions{Wait: client.Local, Consent: consent}
 }
 
-// routes lists all that the token allows. The rest of the peer's API is out of a page's reach.
-func (s *Server) routes() http.Handler {
-	c := s.peer
+// routes puts every operation behind the token. A later one replaces an earlier one of the same name.
+func (s *Server) routes(tables []Operations) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{name...}", serveStatic)
 	mux.HandleFunc("GET /download/{ticket}", s.download)
 	mux.Handle("POST /api/login", call(s.login))
-	for name, handler := range map[string]http.HandlerFunc{
+	all := Operations{}
+	for _, table := range tables {
+		maps.Copy(all, table)
+	}
+	for name, handler := range all {
+		mux.Handle("POST /api/"+name, s.authorized(handler))
+	}
+	return mux
+}
+
+// operations lists all that the token allows. The rest of the peer's API is out of a page's reach.
+func (s *Server) operations() []Operations {
+	return []Operations{
+		stageOperations(),
+		s.documentOperations(),
+		sharingOperations(s.peer),
+		s.deviceOperations(),
+		s.conversationOperations(),
+	}
+}
+
+func (s *Server) documentOperations() Operations {
+	c := s.peer
+	return Operations{
 		"overview": call(s.overview),
 		"events":   s.events,
 		"recent":   call(s.recent),
@@ -52,8 +75,6 @@ func (s *Server) routes() http.Handler {
 		"preview":  call(preview),
 		"read":     call(s.read),
 		"compare":  call(s.compare),
-		"upload":   s.upload,
-		"download": call(s.offerVersion),
 
 		"typing/save":    call(c.SaveTyped),
 		"typing/updates": call(c.Typed),
@@ -104,50 +125,5 @@ func (s *Server) routes() http.Handler {
 			return c.Following(ctx)
 		}),
 		"following/download": call(s.offerFollowed),
-
-		"space": call(c.CreateSpace),
-		"join":  call(c.JoinWith),
-		"group": call(func(ctx context.Context, r client.ScopeRequest) (client.Scope, error) {
-			return c.CreateGroup(ctx, r.Scope)
-		}),
-		"rename": call(func(ctx context.Context, r client.RenameRequest) (client.Scope, error) {
-			return c.Rename(ctx, r.Scope, r.Name)
-		}),
-		"graph": call(func(ctx context.Context, r client.ScopeRequest) (client.Graph, error) {
-			return c.Graph(ctx, r.Scope)
-		}),
-		"grant":   call(c.Grant),
-		"revoke":  call(c.Revoke),
-		"reissue": call(c.Reissue),
-
-		"contact": call(func(ctx context.Context, r client.ContactRequest) (client.Contact, error) {
-			return c.AddContact(ctx, r.Name, r.Card)
-		}),
-		"contact/remove": command(func(ctx context.Context, r client.ContactRequest) error {
-			return c.RemoveContact(ctx, r.Name)
-		}),
-		"contact/code": call(func(ctx context.Context, r client.ContactRequest) (client.SafetyCode, error) {
-			return c.SafetyCode(ctx, r.Name)
-		}),
-		"invite": call(c.Invite),
-		"source": call(c.InviteSource),
-		"invitations": call(func(ctx context.Context, _ client.Done) ([]client.Invitation, error) {
-			return c.Invitations(ctx)
-		}),
-		"invitation/withdraw": call(func(ctx context.Context, r client.InvitationRequest) (client.Invitation, error) {
-			return c.WithdrawInvitation(ctx, r.ID)
-		}),
-		"notice/accept": call(func(ctx context.Context, r client.NoticeRequest) (client.Joined, error) {
-			return c.AcceptNotice(ctx, r.ID)
-		}),
-		"notice/decline": command(func(ctx context.Context, r client.NoticeRequest) error {
-			return c.DeclineNotice(ctx, r.ID)
-		}),
-	} {
-		mux.Handle("POST /api/"+name, s.authorized(handler))
 	}
-	for name, handler := range sharingRoutes(c) {
-		mux.Handle("POST /api/"+name, s.authorized(handler))
-	}
-	return mux
 }

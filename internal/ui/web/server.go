@@ -1,4 +1,4 @@
-// Package web is the app that `harborline open` serves to the user's own browser.
+// Package web is the app that `harborline` serves to the user's own browser.
 //
 // It reaches the peer through the client package only. The pages are the plain
 // modules in static/, and call the operations listed in routes.go. guard.go
@@ -40,8 +40,17 @@ type Server struct {
 	index     index
 }
 
-// Listen starts the app for a peer on a loopback port, or on a free one if port is 0.
-func Listen(peer *client.Client, port uint16) (*Server, error) {
+// Listen starts the app for a peer on a loopback port, or on a free one if port is 0. The peer need not be running yet.
+func Listen(peer *client.Client, port uint16, more ...Operations) (*Server, error) {
+	return listen(peer, port, func(s *Server) []Operations { return append(s.operations(), more...) })
+}
+
+// ListenForSource starts an app that offers a source their conversation, and nothing that would write to their machine.
+func ListenForSource(peer *client.Client, more Operations) (*Server, error) {
+	return listen(peer, 0, func(s *Server) []Operations { return []Operations{s.conversationOperations(), more} })
+}
+
+func listen(peer *client.Client, port uint16, operations func(*Server) []Operations) (*Server, error) {
 	listener, err := net.Listen("tcp", netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port).String())
 	if err != nil {
 		return nil, client.Errorf(client.CodeUnavailable, "cannot serve the web app: %v", err).
@@ -49,7 +58,7 @@ func Listen(peer *client.Client, port uint16) (*Server, error) {
 	}
 	s := &Server{peer: peer, host: listener.Addr().String(), token: rand.Text()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.http = &http.Server{Handler: s.guard(s.routes()), ReadHeaderTimeout: headerTimeout, ErrorLog: log.New(io.Discard, "", 0)}
+	s.http = &http.Server{Handler: s.guard(s.routes(operations(s))), ReadHeaderTimeout: headerTimeout, ErrorLog: log.New(io.Discard, "", 0)}
 	go func() { _ = s.http.Serve(listener) }() // ends with Close
 	return s, nil
 }
@@ -62,9 +71,12 @@ func (s *Server) OneTimeURL() string {
 	return fmt.Sprintf("http://%s/#ticket=%s", s.host, s.logins.issue(struct{}{}))
 }
 
-// Close stops the server and ends its connections.
+// Close stops the server and ends its connections. An answer that is on its way, as to the request that stopped the app, gets a moment to leave.
 func (s *Server) Close() error {
 	s.stop()
+	ctx, cancel := context.WithTimeout(context.Background(), closeGrace)
+	defer cancel()
+	_ = s.http.Shutdown(ctx) // an event stream outlasts it
 	if err := s.http.Close(); !errors.Is(err, net.ErrClosed) {
 		return err
 	}

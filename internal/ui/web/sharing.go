@@ -2,7 +2,6 @@ package web
 
 import (
 	"context"
-	"net/http"
 
 	"harborline/client"
 )
@@ -14,9 +13,48 @@ type hosting struct {
 	AbandonCost string        `json:"abandon_cost"`
 }
 
-// sharingRoutes are the operations of the pages about contacts and access.
-func sharingRoutes(c *client.Client) map[string]http.HandlerFunc {
-	return map[string]http.HandlerFunc{
+// sharingOperations are the operations of the pages about spaces, contacts and access.
+func sharingOperations(c *client.Client) Operations {
+	return Operations{
+		"space": call(c.CreateSpace),
+		"join":  call(c.JoinWith),
+		"group": call(func(ctx context.Context, r client.ScopeRequest) (client.Scope, error) {
+			return c.CreateGroup(ctx, r.Scope)
+		}),
+		"rename": call(func(ctx context.Context, r client.RenameRequest) (client.Scope, error) {
+			return c.Rename(ctx, r.Scope, r.Name)
+		}),
+		"graph": call(func(ctx context.Context, r client.ScopeRequest) (client.Graph, error) {
+			return c.Graph(ctx, r.Scope)
+		}),
+		"grant":   call(c.Grant),
+		"revoke":  call(c.Revoke),
+		"reissue": call(c.Reissue),
+
+		"contact": call(func(ctx context.Context, r client.ContactRequest) (client.Contact, error) {
+			return c.AddContact(ctx, r.Name, r.Card)
+		}),
+		"contact/remove": command(func(ctx context.Context, r client.ContactRequest) error {
+			return c.RemoveContact(ctx, r.Name)
+		}),
+		"contact/code": call(func(ctx context.Context, r client.ContactRequest) (client.SafetyCode, error) {
+			return c.SafetyCode(ctx, r.Name)
+		}),
+		"invite": call(c.Invite),
+		"source": call(c.InviteSource),
+		"invitations": call(func(ctx context.Context, _ client.Done) ([]client.Invitation, error) {
+			return c.Invitations(ctx)
+		}),
+		"invitation/withdraw": call(func(ctx context.Context, r client.InvitationRequest) (client.Invitation, error) {
+			return c.WithdrawInvitation(ctx, r.ID)
+		}),
+		"notice/accept": call(func(ctx context.Context, r client.NoticeRequest) (client.Joined, error) {
+			return c.AcceptNotice(ctx, r.ID)
+		}),
+		"notice/decline": command(func(ctx context.Context, r client.NoticeRequest) error {
+			return c.DeclineNotice(ctx, r.ID)
+		}),
+
 		"contact/rename": call(c.RenameContact),
 		"late/review":    call(c.ReviewLateCut),
 		"lease":          call(c.SetLease),

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -32,7 +33,7 @@ import (
 var shots = flag.String("shots", "", "save screenshots in this `folder`")
 
 // jargon is what a reporter should never have to read.
-var jargon = regexp.MustCompile(`(?i)\b(blobs?|grants?|scopes?|epochs?|undefined|null|NaN|object Object)\b`)
+var jargon = regexp.MustCompile(`(?i)\b(blobs?|grants?|scopes?|epochs?|undefined|null|NaN|object Object|[0-9a-f]{32,})\b|[“` + "`" + `]harborline `)
 
 // tab is one person's browser, showing the web app of their peer. The test
 // fails if the page throws, breaks its policy or asks for anything elsewhere.
@@ -40,21 +41,37 @@ type tab struct {
 	t         *testing.T
 	ctx       context.Context
 	server    *web.Server
-	origin    string
 	downloads string
 
 	mu     sync.Mutex
 	faults []string
+	// origins are those that were entered with a ticket.
+	origins []string
 }
 
+// open shows the app of a peer that is running.
 func open(t *testing.T, peer *testnet.Peer) *tab {
+	t.Helper()
+	server := must(web.Listen(peer.Client, 0))(t)
+	t.Cleanup(func() {
+		if err := server.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	b := openAt(t, peer.Self.Name, server.OneTimeURL())
+	b.server = server
+	b.see("Recent")
+	return b
+}
+
+// openAt starts someone's browser at an address.
+func openAt(t *testing.T, who, address string) *tab {
 	t.Helper()
 	program, err := exec.LookPath(cmp.Or(os.Getenv("HARBORLINE_BROWSER"), "chromium"))
 	if err != nil {
 		t.Fatalf("%v: install Chromium, or set HARBORLINE_BROWSER", err)
 	}
-	b := &tab{t: t, server: must(web.Listen(peer.Client, 0))(t), downloads: t.TempDir()}
-	b.origin, _, _ = strings.Cut(b.server.URL(), "#")
+	b := &tab{t: t, downloads: t.TempDir()}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
@@ -65,7 +82,7 @@ func open(t *testing.T, peer *testnet.Peer) *tab {
 	b.ctx, _ = chromedp.NewContext(allocator)
 	t.Cleanup(func() {
 		if t.Failed() {
-			b.save("failed-" + t.Name() + "-" + peer.Self.Name)
+			b.save("failed-" + t.Name() + "-" + who)
 		}
 		stop()
 		b.mu.Lock()
@@ -73,13 +90,11 @@ func open(t *testing.T, peer *testnet.Peer) *tab {
 		for _, fault := range b.faults {
 			t.Error(fault)
 		}
-		b.check(b.server.Close())
 	})
 	b.check(chromedp.Listen(b.ctx, b.observe))
 	must(chromedp.CallBrowser(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloads}))(t)
 	b.resize(1360, 850)
-	b.do(chromedp.Navigate(b.server.OneTimeURL()))
-	b.see("Recent")
+	b.do(chromedp.Navigate(address))
 	return b
 }
 
@@ -94,7 +109,10 @@ func (b *tab) observe(event any) {
 			b.faults = append(b.faults, "the browser complained: "+e.Entry.Text)
 		}
 	case *network.EventRequestWillBeSent:
-		if !strings.HasPrefix(strings.TrimPrefix(e.Request.URL, "blob:"), b.origin) {
+		if strings.HasPrefix(e.Request.URL, "http://127.0.0.1:") && strings.HasPrefix(e.Request.URLFragment, "#ticket=") {
+			b.origins = append(b.origins, e.Request.URL)
+		}
+		if !slices.ContainsFunc(b.origins, func(origin string) bool { return strings.HasPrefix(strings.TrimPrefix(e.Request.URL, "blob:"), origin) }) {
 			b.faults = append(b.faults, "the page asked for "+e.Request.URL)
 		}
 	case *page.EventJavascriptDialogOpening:
@@ -207,11 +225,11 @@ func (b *tab) press(keys string, modifiers ...chromedp.Modifier) {
 	b.do(chromedp.KeyEvent(keys, chromedp.KeyModifiers(modifiers...)))
 }
 
-// set gives a field of the open dialog a value. For a list, that is an option's label.
+// set gives a field of the open dialog, or else of the page, a value. For a list, that is an option's label.
 func (b *tab) set(name, value string) {
 	b.t.Helper()
 	b.until(`(name, value) => {
-		const el = document.querySelector('dialog [name=' + name + ']');
+		const el = [...document.querySelectorAll(':is(dialog, .alone, .compose, .change) [name="' + name + '"]')].at(-1);
 		if (!el) return false;
 		el.value = el.options ? [...el.options].find(o => o.text === value).value : value;
 		return el.dispatchEvent(new Event('change'));
@@ -318,4 +336,13 @@ func (b *tab) save(name string) {
 	if *shots != "" {
 		b.check(os.WriteFile(filepath.Join(*shots, name+".png"), must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot()))(b.t), 0o600))
 	}
+}
+
+// inspectWidths is inspect on a phone and on a desktop.
+func (b *tab) inspectWidths(name string) {
+	b.t.Helper()
+	b.resize(390, 844)
+	b.inspect(name + "-phone")
+	b.resize(1360, 850)
+	b.inspect(name)
 }

@@ -1,4 +1,4 @@
-// Talks to the server that `harborline open` runs.
+// Talks to the server that `harborline` runs.
 
 /** An error with the code and the next step that the server gave. */
 export class Failure extends Error {
@@ -8,15 +8,21 @@ export class Failure extends Error {
   }
 }
 
-const unreachable = () => new Failure({ code: 'closed', message: 'the web app has stopped', hint: 'run `harborline open` again' });
-const authorization = () => 'Bearer ' + localStorage.getItem('token');
+const unreachable = () => new Failure({ code: 'closed', message: 'the web app has stopped', hint: 'start Harborline again' });
+const authorization = () => 'Bearer ' + (sessionStorage.getItem('token') ?? localStorage.getItem('token'));
 
-/** Takes the secret out of the address that opened the page. */
+/** Takes the secret out of the address that opened the page. It stays with this tab, since the user may be a source. */
 export async function signIn() {
   const given = new URLSearchParams(location.hash.slice(1));
   if (!given.has('token') && !given.has('ticket')) return;
   history.replaceState(null, '', '#/');
-  localStorage.setItem('token', given.get('token') ?? (await call('login', { ticket: given.get('ticket') })).token);
+  sessionStorage.setItem('token', given.get('token') ?? (await call('login', { ticket: given.get('ticket') })).token);
+}
+
+/** Lets the app's other tabs use the secret too. */
+export function shareSession() {
+  if (sessionStorage.getItem('token')) localStorage.setItem('token', sessionStorage.getItem('token'));
+  sessionStorage.removeItem('token');
 }
 
 async function open(operation, input, signal) {

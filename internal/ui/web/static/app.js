@@ -1,12 +1,15 @@
 // The shell around every page, and the routing between them.
+import './features.js';
 import { signIn } from './api.js';
 import { banner, empty, fill, h, icon, link } from './dom.js';
 import { documentPage } from './document.js';
 import { resumeDrafts } from './draft.js';
+import { enter } from './entry.js';
 import { pendingBanners } from './freshness.js';
 import { homePage } from './home.js';
 import { peoplePage } from './people.js';
 import { publishedPage } from './publish.js';
+import { pages } from './registry.js';
 import { reviewPage } from './review.js';
 import { scopePage } from './scope.js';
 import { searchPage } from './search.js';
@@ -16,8 +19,7 @@ import { toast, toasts } from './ui.js';
 import { guardUploads } from './uploads.js';
 import { explain } from './words.js';
 
-// A page fills its element, and keeps it current until the signal ends.
-const pages = { '': homePage, in: scopePage, doc: documentPage, people: peoplePage, published: publishedPage, review: reviewPage, search: searchPage };
+for (const [name, page] of Object.entries({ in: scopePage, doc: documentPage, people: peoplePage, published: publishedPage, review: reviewPage, search: searchPage })) pages.set(name, page);
 
 const main = h('main', { tabindex: -1 });
 const menu = h('button.plain', { 'aria-label': 'Menu', 'aria-expanded': 'false', onclick: () => showMenu(menu.ariaExpanded !== 'true') }, icon('menu'));
@@ -37,7 +39,7 @@ function route() {
   main.scrollTo(0, 0);
   showMenu(false);
   if (!document.activeElement.matches('[type=search]')) main.focus();
-  (Object.hasOwn(pages, name) ? pages[name] : homePage)(page, visit.signal, ...args);
+  (pages.get(name) ?? homePage)(page, visit.signal, ...args);
 }
 
 function shortcuts(event) {
@@ -50,8 +52,11 @@ function shortcuts(event) {
 }
 
 async function start() {
-  await signIn().catch(() => {}); // the refresh says what is wrong
+  await signIn().catch(() => {}); // entering says what is wrong
   addEventListener('hashchange', () => /^#(token|ticket)=/.test(location.hash) && location.reload());
+  // A file dropped outside a list would otherwise replace the app.
+  for (const type of ['dragover', 'drop']) addEventListener(type, (event) => event.dataTransfer.types.includes('Files') && event.preventDefault());
+  const entered = await enter();
   resumeDrafts();
   for (await refresh(); store.failure; await refresh()) {
     fill(document.body, h('main', empty('Harborline cannot open', explain(store.failure))));
@@ -67,15 +72,14 @@ async function start() {
     toasts,
   );
   fromStore(undefined, () => store.failure && explain(store.failure), (text) => fill(outage, text && banner('bad', text)));
-  listen(undefined, ({ kind, exported }) => kind === 'exported' && toast(`You lost access to a space. Your unsent work is in ${exported}`, { stay: true }));
+  listen(undefined, ({ kind }) => kind === 'exported' && toast('You lost access to a space. Your unsent work is under To review.', { bad: true }));
   addEventListener('hashchange', route);
   addEventListener('keydown', shortcuts);
-  // A file dropped outside a list would otherwise replace the app.
-  for (const type of ['dragover', 'drop']) addEventListener(type, (event) => event.dataTransfer.types.includes('Files') && event.preventDefault());
   document.querySelector('.sidebar').addEventListener('click', (event) => event.target.closest('a') && showMenu(false));
   guardUploads();
   route();
   follow();
+  entered?.();
 }
 
 start();

@@ -10,10 +10,10 @@ import { staleTag } from './freshness.js';
 import { historyView } from './history.js';
 import { mayPublish, publicBanner, publish } from './publish.js';
 import { crumbs, whileLevel } from './scope.js';
-import { aboutDocument, lineage, live, liveNames, may, scopeOf } from './store.js';
+import { aboutDocument, lineage, live, liveNames, may, scopeOf, store } from './store.js';
 import { button, tabs } from './ui.js';
 import { isOpaque, viewer } from './viewer.js';
-import { baseName, count, docHref, explain, folderOf, personName, someone, stateChip, when } from './words.js';
+import { baseName, count, docHref, explain, folderHref, folderOf, personName, someone, stateChip, when } from './words.js';
 
 export function documentPage(page, pageSignal, scope, resource, tab = '', version = '') {
   const at = { scope, resource };
@@ -49,11 +49,11 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       if (shownHeading === key) return;
       shownHeading = key;
       const trail = crumbs(line);
-      if (folderOf(doc.path)) trail.append(h('span', named(folderOf(doc.path).slice(0, -1))));
+      if (folderOf(doc.path)) trail.append(link(folderHref(doc), named(folderOf(doc.path).slice(0, -1))));
       fill(title, trail, h('h1', named(baseName(doc.path))));
       fill(actions, !doc.deleted && [
         button('Download', () => settled(doc).then(() => download({ ...doc, version: '' }))),
-        (doc.online_only || doc.pinned) && button(doc.pinned ? 'Stop keeping offline' : 'Keep offline', async () => {
+        (doc.online_only || doc.pinned || store.light) && button(doc.pinned ? 'Stop keeping offline' : 'Keep offline', async () => {
           doc = { ...doc, pinned: (await call('pin', { doc: ref(doc), pinned: !doc.pinned })).pinned };
           showHeading();
         }),
@@ -63,7 +63,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       const toHistory = tab !== 'history' && link(docHref(at, 'history'), 'Open history', '.button');
       fill(notes,
         doc.deleted && banner('warn', doc.moved ? 'This document was moved to another space or group. Its history stays here.' : 'This document was deleted. An earlier version can be restored.', toHistory),
-        doc.set_aside > 0 && banner('warn', `${count(doc.set_aside, 'version')} arrived after ${doc.moved ? 'the move' : 'the author was removed'}. Nothing of that is in the document unless someone accepts it.`, toHistory),
+        doc.set_aside > 0 && may('write', scope) && banner('warn', `${count(doc.set_aside, 'version')} arrived after ${doc.moved ? 'the move' : 'the author was removed'}. Nothing of that is in the document unless someone accepts it.`, toHistory),
         doc.damaged && banner('bad', explain({ code: 'damaged' })));
     }
 

@@ -1,4 +1,5 @@
 // Builds elements. Strings always become text nodes, so nobody's words can become markup.
+import { noteFocus } from './focus.js';
 
 /** Makes an element from "tag.class.class", optional attributes and handlers, and children. */
 export function h(spec, ...children) {
@@ -16,14 +17,11 @@ export function h(spec, ...children) {
 
 const present = (children) => children.flat(Infinity).filter(Boolean);
 
-const focusable = 'a[href], button, input, select, summary';
-const identity = (el) => el.dataset.key ?? el.getAttribute('href') ?? el.getAttribute('aria-label') ?? el.textContent;
-
 /** Replaces an element's children, and keeps the keyboard's place among them. */
 export function fill(el, ...children) {
-  const focused = el.contains(document.activeElement) && el !== document.activeElement && identity(document.activeElement);
+  const refocus = el.contains(document.activeElement) && el !== document.activeElement && noteFocus();
   el.replaceChildren(...present(children));
-  if (focused) [...el.querySelectorAll(focusable)].find((other) => identity(other) === focused)?.focus({ preventScroll: true });
+  if (refocus) refocus(el);
 }
 
 /** Someone else's words, kept from reordering the text around them. */
@@ -57,6 +55,7 @@ const drawings = {
   people: 'M9 5a3 3 0 100 6 3 3 0 000-6M3 19c0-6 12-6 12 0M16 5c3 1 3 5 0 6M18 15c2 1 3 2 3 4',
   plus: 'M12 5v14M5 12h14',
   search: 'M11 5a6 6 0 100 12 6 6 0 000-12M16 16l4 4',
+  settings: 'M4 7h9M17 7h3M15 5v4M4 17h3M11 17h9M9 15v4',
   text: 'M6 3h8l4 4v14H6zM9 12h6M9 16h6',
   up: 'M12 16V5M7 9l5-5 5 5M5 20h14',
   warn: 'M12 4l9 16H3zM12 10v4M12 17v.1',

@@ -5,7 +5,7 @@ import { h, named } from './dom.js';
 import { draftOf } from './draft.js';
 import { may, readable } from './store.js';
 import { dialog, field, input, select } from './ui.js';
-import { baseName, docHref, place, scopeHref } from './words.js';
+import { baseName, docHref, folderHref, place } from './words.js';
 
 export const isMarkdown = (path) => /\.(md|markdown)$/i.test(path);
 export const isProse = (path) => isMarkdown(path) || /\.(txt|docx|odt)$/i.test(path);
@@ -16,6 +16,7 @@ export async function newDocument(scope, folder) {
     action: 'Create',
     body: field('Title', input('title'), 'To put it in a folder, write the folder’s name and a / first.'),
     submit: ({ title }) => {
+      if (!/[^\s\p{Cf}]/u.test(baseName(title))) throw new Error('the title is empty');
       const path = folder + title.trim().replace(/(?<!\.(md|markdown|txt))$/i, '.md');
       const text = isMarkdown(path) ? `# ${baseName(path).replace(/\.\w+$/, '')}\n\n` : '';
       return upload({ scope, path }, text).catch((error) => Promise.reject(error.code === 'conflict' ? new Error('a document with this title is already here') : error));
@@ -24,7 +25,7 @@ export async function newDocument(scope, folder) {
   if (made) location.hash = docHref({ scope, resource: made.resource });
 }
 
-const save = (href, name) => h('a', { href, download: name }).click();
+export const save = (href, name) => h('a', { href, download: name }).click();
 
 export const saveFrom = async (operation, file) => save(await downloadAddress(operation, file), baseName(file.path));
 export const download = (version) => saveFrom('download', versionRef(version));
@@ -70,5 +71,5 @@ export async function deleteDocument(doc) {
     danger: true,
     submit: () => withConsent(() => call('delete', ref(doc))),
   });
-  if (done) location.hash = scopeHref(doc.scope);
+  if (done) location.hash = folderHref(doc);
 }

@@ -4,7 +4,7 @@ import { avatar, banner, fill, h, named, spans } from './dom.js';
 import { erase } from './erase.js';
 import { download } from './files.js';
 import { aboutDocument, changed, live, may } from './store.js';
-import { button, checkbox, paged, primary, toast } from './ui.js';
+import { button, checkbox, paged, primary, select, toast } from './ui.js';
 import { capital, count, docHref, explain, personName, size, someone, when } from './words.js';
 
 const context = 240; // characters kept on each side of a change
@@ -65,8 +65,8 @@ export function historyView(el, signal, at, wanted) {
       h('span.what', h('strong', peopleOf(v), tagOf(v)), h('small', [summary(v), when(v.time), v.saves > 1 && count(v.saves, 'save')].filter(Boolean).join(' · '))),
     ], () => draw((chosen = v.version)), { style: '.row', 'data-key': v.version, 'aria-current': v === selected && 'true' })), paging);
     const rivals = entries.filter((v) => v.head && !toReview(v)).length > 1;
-    const key = [chosen, selected.from?.version, toReview(selected), current?.version, rivals].join();
-    if (key !== shown) showChange(detail, selected, current, rivals);
+    const key = [chosen, selected.from?.version, toReview(selected), current?.version, rivals, everySave].join();
+    if (key !== shown) showChange(detail, selected, current, rivals, entries);
     shown = key;
   }
 
@@ -81,7 +81,21 @@ function tagOf(v) {
   return v.head && h('span.tag.warn', 'Made at the same time');
 }
 
-function showChange(el, v, current, rivals) {
+/** A choice of what to compare a version with. */
+function rivalChoice(v, entries, compare) {
+  const others = entries.filter((other) => other !== v && !other.locked && !other.deleted);
+  const label = (other) => (other.current ? 'The current text' : `${other.people.join(', ')} · ${when(other.time)} · ${summary(other)}`);
+  const choice = select('rival', [['', 'The version before it'], ...others.map((other) => [other.version, label(other)])]);
+  choice.onchange = () => {
+    const other = others.find(({ version }) => version === choice.value);
+    // Changes read from the older to the newer. Against the current text they show what bringing this one back would do.
+    if (other && !other.current && entries.indexOf(other) < entries.indexOf(v)) compare(v, other);
+    else compare(other ?? v.from);
+  };
+  return others.length > 0 && h('.field.rival', h('span', 'Compare with'), Object.assign(choice, { ariaLabel: 'Compare with' }));
+}
+
+function showChange(el, v, current, rivals, entries) {
   const body = h('.prose.plain-text', { dir: 'auto' });
   const act = (label, operation, done, make = primary) => make(label, async () => {
     const written = await call(operation, { ...ref(v), version: v.version });
@@ -101,10 +115,10 @@ function showChange(el, v, current, rivals) {
     return !v.current && act('Restore this version', 'restore', 'Restored. The text that it replaced is in the history.');
   };
   let turn = 0;
-  const compare = async (from) => {
+  const compare = async (from, to = v) => {
     const mine = ++turn;
     const id = (version) => (version && !version.deleted ? version.version : '');
-    const content = await call('compare', { ...ref(v), path: v.path, from: id(from), to: id(v) }).then(
+    const content = await call('compare', { ...ref(v), path: v.path, from: id(from), to: id(to) }).then(
       (result) => (result.readable ? (from ? marked(result.spans) : result.spans.map((span) => span.text)) : h('p.muted', `This kind of file cannot be compared here. This version is ${size(v.size)}.`)),
       (error) => banner('bad', explain(error)),
     );
@@ -112,9 +126,9 @@ function showChange(el, v, current, rivals) {
   };
   fill(el,
     h('.toolbar',
-      h('', h('h2', peopleOf(v), ' · ', when(v.time)),
-        current && !v.current && checkbox('Compare with the current text', { onchange: (e) => compare(e.target.checked ? current : v.from) })),
+      h('h2', peopleOf(v), ' · ', when(v.time)),
       !v.locked && h('.actions', !v.deleted && button('Download this version', () => download(v)), may('write', v.scope) && [button('Erase this version', () => erase(v, v.version)), action()])),
+    rivalChoice(v, entries, compare),
     v.set_aside && banner('warn', 'This arrived after its author was removed, and its date cannot be trusted. Accepting it adds its changes to the current text.'),
     v.left_behind && banner('warn', 'This was written while the document was being moved elsewhere. Accepting it adds its changes to the document where it is now.'),
     body);

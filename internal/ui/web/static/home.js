@@ -2,6 +2,7 @@
 import { call } from './api.js';
 import { banner, empty, fill, h, link } from './dom.js';
 import { staleBanner } from './freshness.js';
+import { invitationList } from './invite.js';
 import { documentRow } from './listing.js';
 import { waiting } from './review.js';
 import { leftOut } from './search.js';
@@ -11,8 +12,10 @@ import { button, copyBox, primary } from './ui.js';
 import { count, explain, place } from './words.js';
 
 export function homePage(page, signal) {
-  const [notice, body] = [h(''), h('')];
-  fill(page, h('header.heading', h('h1', 'Recent')), notice, staleBanner(signal), body);
+  const [notice, invitations, body] = [h(''), h(''), h('')];
+  fill(page, h('header.heading', h('h1', 'Recent')), notice, staleBanner(signal), invitations, body);
+  // The answer to an invitation can come days later, and "used" means that it may have been intercepted.
+  invitationList(invitations, signal, (i) => i.received && (i.state === 'waiting' || (i.state !== 'admitted' && !readable().length)));
   fromStore(signal, waiting, (n) => fill(notice, n > 0 && banner('warn', `${count(n, 'thing waits', 'things wait')} for your review.`, link('#/review', 'Review', '.button'))));
   const reload = live({
     signal,

@@ -9,7 +9,7 @@ const states = {
   open: 'Not used yet',
   waiting: 'Accepted; completes when the inviter’s device is online',
   admitted: 'Joined',
-  used: 'Someone else used it first',
+  used: 'Someone else used it first. Tell the person who sent it',
   expired: 'Expired',
   withdrawn: 'Withdrawn',
   failed: 'The inviter can no longer share this',
@@ -41,9 +41,12 @@ export async function inviteSource() {
     ],
     submit: ({ name, expires }, closed) => call('source', { name, expires, qr: true }, closed),
   });
-  if (!invitation) return;
+  if (invitation) await showSourceLink(invitation);
+}
+
+export async function showSourceLink(invitation) {
   const shared = invitation.shared_hosts ? ' This network has only hosts that hold your other spaces too. They could match the two by your address.' : '';
-  await showInvitation(invitation, 'The source passes it to “harborline source join”.' + shared);
+  await showInvitation(invitation, 'The source starts Harborline and chooses “I am a source”.' + shared);
 }
 
 /** Keeps el showing the wanted invitations, or nothing if there are none. */

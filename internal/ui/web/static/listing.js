@@ -1,50 +1,45 @@
 // The documents of a scope, folder by folder.
 import { call } from './api.js';
-import { banner, empty, fill, h, icon, named } from './dom.js';
+import { banner, empty, fill, h, icon, link, named } from './dom.js';
 import { isProse, newDocument } from './files.js';
 import { aboutScope, live, liveNames, may } from './store.js';
 import { button, paged } from './ui.js';
 import { uploadFiles } from './uploads.js';
-import { baseName, capital, count, docHref, explain, size, someone, stateChip, when } from './words.js';
-
-/** The folder last opened in each scope. It stays out of the address, which holds no names. */
-const openFolders = new Map();
+import { baseName, capital, count, docHref, explain, folderHref, folderOf, foldersByHref, size, someone, stateChip, when } from './words.js';
 
 export function documentRow(doc, { label = doc.path, detail, extra } = {}) {
   const flag = (tone, text) => h('span.tag.' + tone, text);
   return h('li', h('a.row', { href: docHref(doc, ...(doc.deleted ? ['history'] : [])) },
     icon(isProse(doc.path) ? 'text' : 'file'),
     h('span.what',
-      h('strong', named(label), doc.set_aside > 0 && flag('warn', 'To review'), doc.concurrent && flag('warn', 'Edited in two places'), doc.damaged && flag('bad', 'Being repaired'), doc.online_only && flag('warn', 'Online only')),
+      h('strong', named(label), doc.set_aside > 0 && may('write', doc.scope) && flag('warn', 'To review'), doc.concurrent && flag('warn', 'Edited in two places'), doc.damaged && flag('bad', 'Being repaired'), doc.online_only && flag('warn', 'Online only')),
       h('small', [detail, when(doc.written), !doc.deleted && size(doc.size)].filter(Boolean).join(' · ')),
       extra),
     stateChip(doc.state)));
 }
 
-export function listing(el, signal, scope, deleted) {
+/** The folder is the one at a depth above the document called within: see folderHref. */
+export function listing(el, signal, scope, deleted, within = '', depth = 0) {
   const writable = may('write', scope) && !deleted;
   const [trail, rows] = [h('nav.crumbs', { 'aria-label': 'Folder' }), h('')];
-  const folder = () => (deleted ? '' : (openFolders.get(scope) ?? ''));
+  let opened = foldersByHref.get(location.hash);
+  const folder = () => opened ?? '';
   const picker = h('input', { type: 'file', multiple: true, hidden: true, onchange: () => uploadFiles(scope, folder(), [...picker.files]).then(() => (picker.value = '')) });
-  let [docs, names, paging] = [null, {}, {}];
-
-  const enter = (path) => {
-    openFolders.set(scope, path);
-    paging = {};
-    draw();
-    el.querySelector('.rows .row')?.focus();
-  };
+  const paging = {};
+  let [docs, names] = [null, {}];
 
   function draw() {
     if (!docs) return;
-    if (!docs.some((doc) => doc.path.startsWith(folder())) && !deleted) openFolders.delete(scope);
+    opened ??= folderOf(docs.find((doc) => doc.resource === within)?.path ?? '').match(/[^/]*\//g)?.slice(0, depth).join('');
+    const member = docs.find((doc) => doc.path.startsWith(folder()));
+    if (!member) opened = undefined;
     const parts = folder().split('/').slice(0, -1);
-    const up = (label, n) => button(named(label), () => enter(parts.slice(0, n).map((part) => part + '/').join('')), { style: '.link' });
+    const up = (label, n) => link(folderHref(member, parts.slice(0, n).map((part) => part + '/').join('')), named(label));
     fill(trail, parts.length > 0 && [up('All documents', 0), parts.map((part, i) => up(part, i + 1))]);
     const inside = Map.groupBy(docs.filter((doc) => doc.path.startsWith(folder())), (doc) => (deleted ? '' : (doc.path.slice(folder().length).match(/^[^/]*\//)?.[0] ?? '')));
     const entries = [...[...inside].filter(([name]) => name), ...(inside.get('') ?? [])];
     const row = (entry) => (Array.isArray(entry)
-      ? folderRow(...entry, () => enter(folder() + entry[0]))
+      ? folderRow(...entry, folderHref(entry[1][0], folder() + entry[0]))
       : documentRow(entry, { label: deleted ? entry.path : baseName(entry.path), detail: capital(someone(names, entry.author)) }));
     if (entries.length) fill(rows, paged(h('ul.rows'), entries, row, paging));
     else if (deleted) fill(rows, empty('Nothing has been deleted', 'A deleted document waits here with its history, and can be restored.'));
@@ -61,9 +56,9 @@ export function listing(el, signal, scope, deleted) {
   liveNames(signal, scope, (known) => draw((names = known)));
 }
 
-function folderRow(name, docs, open) {
+function folderRow(name, docs, href) {
   const unsafe = docs.some((doc) => doc.state === 'local' || doc.state === 'pending');
-  return h('li', button([h('span.what', h('strong', named(name.slice(0, -1))), h('small', count(docs.length, 'document'))), unsafe && stateChip('local')], open, { style: '.row', drawing: 'folder', 'data-key': name }));
+  return h('li', h('a.row', { href, 'data-key': name }, icon('folder'), h('span.what', h('strong', named(name.slice(0, -1))), h('small', count(docs.length, 'document'))), unsafe && stateChip('local')));
 }
 
 function acceptDrops(el, take) {

@@ -5,22 +5,25 @@ import { stuckDrafts } from './draft.js';
 import { downloadText } from './files.js';
 import { authorOf } from './history.js';
 import { lateCutCard } from './late.js';
+import { reviewKinds } from './registry.js';
 import { showJoined } from './spaces.js';
-import { changed, fromStore, store } from './store.js';
-import { button, dialog, primary } from './ui.js';
+import { changed, fromStore, may, store } from './store.js';
+import { button, dialog, primary, reviewCard as card } from './ui.js';
 import { docHref, explain, place, scopeHref } from './words.js';
 
-/** The newest set-aside version of each document. */
-const setAside = () => [...Map.groupBy(store.set_aside, (v) => v.resource).values()].map(([newest]) => newest);
+/** The newest set-aside version of each document that the user can decide on. */
+const setAside = () => [...Map.groupBy(store.set_aside.filter((v) => may('write', v.scope)), (v) => v.resource).values()].map(([newest]) => newest);
 
 /** Files that a synced folder holds back, because they came from somewhere with fewer readers. */
 const held = () => store.folders.flatMap((folder) => (folder.problems ?? []).filter((p) => p.kind === 'held').map((p) => ({ folder, ...p })));
 
-export const waiting = () => held().length + store.notices.length + store.late_cuts.length + setAside().length + stuckDrafts().length;
+const registered = () => reviewKinds.flatMap((kind) => kind.pick());
+
+export const waiting = () => registered().length + held().length + store.notices.length + store.late_cuts.length + setAside().length + stuckDrafts().length;
 
 /** The peer's complaints, without those that have a card of their own. */
 const problems = () => [
-  ...store.problems,
+  ...store.problems.filter((text) => !/harborline (device|unsaved)/.test(text)),
   ...store.folders.flatMap((f) => [
     ...(f.reason ? [`The folder ${f.dir}: ${f.reason}`] : []),
     ...(f.problems ?? []).filter((p) => p.kind !== 'held').map((p) => `In ${f.dir}, ${p.path}: ${p.message}`),
@@ -31,16 +34,14 @@ const problems = () => [
   ]),
 ];
 
-const card = (title, text, ...actions) => h('section.card.review', h('', h('h2', title), text), h('.actions', actions));
-
 export function reviewPage(page, signal) {
   const draw = () => {
-    const cards = [...stuckDrafts().map(draftCard), ...store.late_cuts.map(lateCutCard), ...store.notices.map(noticeCard), ...setAside().map(setAsideCard), ...held().map(heldCard)];
+    const cards = [...reviewKinds.flatMap((kind) => kind.pick().map(kind.card)), ...stuckDrafts().map(draftCard), ...store.late_cuts.map(lateCutCard), ...store.notices.map(noticeCard), ...setAside().map(setAsideCard), ...held().map(heldCard)];
     fill(page, h('header.heading', h('h1', 'To review')),
       cards.length ? cards : empty('Nothing waits for you', 'Invitations from people you do not know, and changes by people who were removed, appear here.'),
       problems().length > 0 && [h('h2.section', 'Good to know'), problems().map((message) => banner('note', explain({ message })))]);
   };
-  fromStore(signal, () => [store.notices, store.late_cuts, store.set_aside, held(), stuckDrafts().length, problems()], draw);
+  fromStore(signal, () => [registered(), store.notices, store.late_cuts, setAside(), held(), stuckDrafts().length, problems()], draw);
 }
 
 function noticeCard({ id, from, from_name, space_name }) {

@@ -4,6 +4,7 @@ import { empty, fill, h, link, named } from './dom.js';
 import { deleteScope } from './erase.js';
 import { asOf } from './freshness.js';
 import { listing } from './listing.js';
+import { scopeTabs } from './registry.js';
 import { share } from './share.js';
 import { syncDot } from './sidebar.js';
 import { newGroup, renameScope } from './spaces.js';
@@ -27,11 +28,13 @@ export function whileLevel(page, signal, id, view) {
   });
 }
 
-export function scopePage(page, pageSignal, id, tab = '') {
+export function scopePage(page, pageSignal, id, tab = '', ...folder) {
   whileLevel(page, pageSignal, id, (signal) => {
     const [heading, sync, body] = [h('header.heading'), h('p.sync'), h('')];
+    const added = scopeTabs.filter(({ shown }) => shown(id));
     fill(page, heading, tabs('Views', [
-      [scopeHref(id), 'Documents', tab === ''],
+      [scopeHref(id), 'Documents', tab === '' || tab === 'folder'],
+      ...added.map(({ key, label }) => [scopeHref(id, key), label, tab === key]),
       [scopeHref(id, 'access'), 'Who can see this', tab === 'access'],
       [scopeHref(id, 'deleted'), 'Deleted', tab === 'deleted'],
     ]), body);
@@ -47,8 +50,9 @@ export function scopePage(page, pageSignal, id, tab = '') {
         !scope.public && primary('Share', () => share(scope), { drawing: 'people' })));
     });
     fromStore(signal, () => syncLine(statusOf(space), store.folders.filter((f) => f.scope === id)), ([state, text]) => fill(sync, syncDot(state), text));
-    if (tab === 'access') accessView(body, signal, id);
-    else listing(body, signal, id, tab === 'deleted');
+    const view = tab === 'access' ? accessView : added.find(({ key }) => key === tab)?.view;
+    if (view) view(body, signal, id);
+    else listing(body, signal, id, tab === 'deleted', ...folder);
   });
 }
 

@@ -12,7 +12,7 @@ export const syncDot = (state) => h('span.dot.' + state.replace(' ', '-'), { rol
 export function sidebar() {
   const links = h('nav', { 'aria-label': 'Main' });
   const mark = () => {
-    const here = location.hash.replace(/^#\/(in|doc)\/(\w+).*/, '#/in/$2') || '#/';
+    const here = location.hash.replace(/^#\/(in|doc)\/(\w+).*/, '#/in/$2').replace(/^(#\/settings).*/, '$1') || '#/';
     for (const a of links.querySelectorAll('a')) a.ariaCurrent = a.getAttribute('href') === here ? 'page' : null;
   };
   addEventListener('hashchange', mark);
@@ -23,15 +23,17 @@ export function sidebar() {
       link('#/review', [icon('inbox'), 'To review', waiting() > 0 && h('span.badge', String(waiting()))]),
       link('#/people', [icon('people'), 'Contacts']),
       link('#/published', [icon('globe'), 'Published']),
+      link('#/settings', [icon('settings'), 'Settings']),
       h('h2', 'Spaces'),
       tree(),
       button('New space', newSpace, { style: '.plain', drawing: 'plus' }),
-      button('Join with a link', joinSpace, { style: '.plain', drawing: 'down' }),
+      button('Join with a link', () => joinSpace(), { style: '.plain', drawing: 'down' }),
     );
     mark();
   });
-  const me = store.me.name || 'You';
-  return h('aside.sidebar', link('#/', [h('img', { src: '/icon.svg', alt: '' }), 'Harborline'], '.brand'), searchBox(), links, link('#/people', [avatar(me, store.me.person), named(me)], '.me'));
+  const me = link('#/people', [], '.me');
+  fromStore(undefined, () => store.me.name || 'You', (name) => fill(me, avatar(name, store.me.person), named(name)));
+  return h('aside.sidebar', link('#/', [h('img', { src: '/icon.svg', alt: '' }), 'Harborline'], '.brand'), searchBox(), links, me);
 }
 
 /** The scopes that the user can open, under the ancestors that lead to them. */

@@ -37,15 +37,14 @@ export const renameScope = (scope) => dialog({
   submit: ({ name }) => call('rename', { scope: scope.scope, name }),
 });
 
-export async function joinSpace() {
+/** Given a link, it starts at once. */
+export async function joinSpace(given = '') {
   const joined = await dialog({
-    title: 'Join with a link',
+    title: given ? 'Accepting your invitation' : 'Join with a link',
     action: 'Join',
-    body: field('Link', pasteBox('link'), 'Paste the invitation or link that a colleague sent you.'),
-    submit: ({ link }, closed) => call('join', { link }, closed).catch((error) => {
-      // A refused link has a cause of its own, and one that was used may have been intercepted.
-      throw error.code === 'forbidden' ? Object.assign(error, { code: 'invalid' }) : error;
-    }),
+    body: field('Link', Object.assign(pasteBox('link'), { value: given }), 'Paste the invitation or link that a colleague sent you.'),
+    opened: ({ form }) => given && form.requestSubmit(),
+    submit: ({ link }, closed) => call('join', { link }, closed),
   });
   if (joined) showJoined(joined);
 }

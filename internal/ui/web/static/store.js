@@ -4,8 +4,11 @@ import { call, watch } from './api.js';
 const pollEvery = 3000; // connections come and go with no event
 const shortestGap = 60;
 
-/** The server's overview, and `failure` while it cannot be had. */
-export const store = { me: null, scopes: [], spaces: [], problems: [], contacts: [], notices: [], set_aside: [], late_cuts: [], folders: [], failure: null };
+/**
+ * The server's overview, and `failure` while it cannot be had.
+ * @type {Record<string, any>}
+ */
+export const store = { me: null, scopes: [], spaces: [], problems: [], contacts: [], notices: [], set_aside: [], late_cuts: [], folders: [], devices: [], unsaved: [], source_spaces: [], light: false, failure: null };
 
 const bus = new EventTarget();
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));

@@ -1,5 +1,6 @@
 // Buttons, dialogs, fields and passing messages.
 import { banner, fill, h, icon } from './dom.js';
+import { noteFocus } from './focus.js';
 import { changed } from './store.js';
 import { explain } from './words.js';
 
@@ -36,6 +37,23 @@ export function button(label, action, { style = '', drawing, ...attributes } = {
 
 export const primary = (label, action, more) => button(label, action, { style: '.primary', ...more });
 
+/** Runs submit with a form's values, once at a time, and shows its failure in problem. */
+export function onSubmit(form, problem, submit) {
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    if (form.ariaBusy === 'true') return;
+    form.ariaBusy = 'true';
+    fill(problem);
+    try {
+      await submit(Object.fromEntries(new FormData(form)));
+    } catch (error) {
+      if (form.checkVisibility()) fill(problem, banner('bad', explain(error)));
+      else if (error.name !== 'AbortError') report(error);
+    }
+    form.ariaBusy = 'false';
+  };
+}
+
 /**
  * Opens a modal form. `submit` gets its values: if it throws the form shows why, and
  * if it returns false the form stays open. Resolves to its result, or to nothing if cancelled.
@@ -54,20 +72,12 @@ export function dialog({ title, body, action, danger, submit = () => true, opene
   const el = h('dialog', { 'aria-labelledby': id }, form);
   const closed = new AbortController();
   let result;
-  form.onsubmit = async (event) => {
-    event.preventDefault();
-    if (form.ariaBusy === 'true') return;
-    form.ariaBusy = 'true';
-    fill(problem);
-    try {
-      result = (await submit(Object.fromEntries(new FormData(form)), closed.signal)) ?? true;
-      if (result) await changed().then(() => el.close());
-    } catch (error) {
-      if (el.open) fill(problem, banner('bad', explain(error)));
-      else if (error.name !== 'AbortError') report(error);
-    }
-    form.ariaBusy = 'false';
-  };
+  onSubmit(form, problem, async (values) => {
+    result = (await submit(values, closed.signal)) ?? true;
+    if (result) await changed().then(() => el.close());
+  });
+  const [refocus, openedAt] = [noteFocus(), location.hash];
+  addEventListener('hashchange', () => location.hash !== openedAt && el.close(), { signal: closed.signal });
   document.body.append(el);
   el.showModal();
   opened?.({ form, confirm });
@@ -75,6 +85,7 @@ export function dialog({ title, body, action, danger, submit = () => true, opene
     el.onclose = () => {
       closed.abort();
       el.remove();
+      refocus(document.body);
       resolve(result);
     };
   });
@@ -98,6 +109,8 @@ export function copyBox(label, text) {
   });
   return h('.copy', h('input.code', { readonly: true, value: text, 'aria-label': label, onfocus: (e) => e.target.select() }), copy);
 }
+
+export const reviewCard = (title, text, ...actions) => h('section.card.review', h('', h('h2', title), text), h('.actions', actions));
 
 export const tabs = (label, items) => h('nav.tabs', { 'aria-label': label }, items.map(([href, text, current]) => h('a', { href, 'aria-current': current && 'page' }, text)));
 

@@ -1,4 +1,5 @@
 // The newsroom's words for the peer's terms, and the app's addresses.
+import { withoutCommands } from './advice.js';
 import { h, icon } from './dom.js';
 import { isMe, lineage, scopeOf, store } from './store.js';
 
@@ -56,18 +57,35 @@ export function stateChip(state) {
 export const syncWords = { 'in sync': 'Up to date', comparing: 'Checking for changes', behind: 'Catching up', offline: 'Offline' };
 
 const plainErrors = {
-  forbidden: 'You do not have permission to do this here. An admin of the space can give it to you.',
   no_key: 'This is here but still locked. It opens as soon as a colleague who can read it is online.',
   damaged: 'Part of this is damaged on this device. A good copy is being fetched.',
-  not_running: 'Harborline is not running on this device. Start it with “harborline serve”.',
+  not_running: 'Harborline is not running on this device. Start it again.',
 };
+
+/** The peer's refusals for want of a level, which all end by pointing to an admin. Any other refusal has a cause of its own. */
+const lacksLevel = ({ code, hint = '' }) => code === 'forbidden' && /an admin can grant it|lists the admins, who can/.test(hint);
+
+/** Pages name things by ID, and the peer repeats what it was given. */
+const withoutIDs = (text) => text.replace(/\b[0-9a-f]{32,}\b/g, (id) => (scopeOf(id) ? place(id) : id.slice(0, 8)));
 
 /** An error's cause and next step, as sentences. */
 export function explain(error) {
-  const sentence = (text) => (text ? capital(text).replace(/`([^`]*)`/g, '“$1”').replace(/\.?$/, '.') : '');
-  return plainErrors[error.code] ?? `${sentence(error.message)} ${sentence(error.hint)}`.trim();
+  if (lacksLevel(error)) return 'You do not have permission to do this here. An admin of the space can give it to you.';
+  const sentence = (text) => text && capital(withoutIDs(text)).replace(/`([^`]*)`/g, '“$1”').replace(/\.?$/, '.');
+  const parts = [error.message, error.hint].map((text) => withoutCommands(text ?? ''));
+  return plainErrors[error.code] ?? [...parts.map(({ rest }) => sentence(rest)), ...new Set(parts.flatMap(({ advice }) => advice))].filter(Boolean).join(' ');
 }
 
 // Addresses hold IDs and never names, because browsers keep them in their history.
 export const scopeHref = (scope, tab = '') => `#/in/${scope}${tab && '/' + tab}`;
 export const docHref = ({ scope, resource }, ...more) => ['#/doc', scope, resource, ...more].join('/');
+
+/** A folder's address names a document in it and a depth. This remembers the folder, should that document go. */
+export const foldersByHref = new Map();
+
+export function folderHref(doc, folder = folderOf(doc.path)) {
+  if (!folder) return scopeHref(doc.scope);
+  const href = scopeHref(doc.scope, `folder/${doc.resource}/${folder.split('/').length - 1}`);
+  foldersByHref.set(href, folder);
+  return href;
+}

@@ -1,0 +1,118 @@
+package web
+
+import (
+	"context"
+	"path"
+	"slices"
+
+	"harborline/client"
+	"harborline/internal/app/home"
+)
+
+// deviceOperations are those of the pages about this device and the person's others.
+func (s *Server) deviceOperations() Operations {
+	c := s.peer
+	return Operations{
+		"device/link":   call(c.LinkDevice),
+		"device/retire": call(s.retire),
+		"device/rename": command(func(ctx context.Context, r client.RenameDeviceRequest) error {
+			return c.RenameDevice(ctx, r.Device, r.Name)
+		}),
+		"device/confirm": command(func(ctx context.Context, r client.ConfirmDeviceRequest) error {
+			return c.ConfirmDevice(ctx, r.Device)
+		}),
+		"recover":    call(c.Recover),
+		"passphrase": command(s.setPassphrase),
+
+		"directory":  call(listDirectory),
+		"folder/add": call(c.AddFolderWith),
+		"folder/remove": command(func(ctx context.Context, r client.FolderRequest) error {
+			return c.RemoveFolder(ctx, r.Dir)
+		}),
+
+		"storage": Query(s.storage),
+		"budget":  command(s.setBudget),
+
+		"unsaved/download": call(func(ctx context.Context, r client.UnsavedRequest) (ticket, error) {
+			return s.offer(ctx, offer{path.Base(r.Name), func(ctx context.Context) (*client.Content, error) { return c.GetUnsaved(ctx, r.Name) }})
+		}),
+		"unsaved/discard": command(func(ctx context.Context, r client.UnsavedRequest) error {
+			return c.DiscardUnsaved(ctx, r.Name)
+		}),
+	}
+}
+
+type retireRequest struct {
+	client.RetireRequest
+	// NewKey repeats the review's: this device goes with the retired one, unless it first takes a key of its own.
+	NewKey bool `json:"new_key"`
+}
+
+// retire answers with a retirement that is still pending too, since that names the spaces.
+func (s *Server) retire(ctx context.Context, req retireRequest) (client.Retirement, error) {
+	if req.NewKey && !req.DryRun {
+		ctx, cancel := context.WithTimeout(ctx, restartTimeout)
+		defer cancel()
+		if _, err := s.peer.ReplaceKey(ctx, req.Recovery); err != nil {
+			return client.Retirement{}, err
+		}
+	}
+	done, err := s.peer.RetireDevice(ctx, req.RetireRequest)
+	if client.CodeOf(err) == client.CodeTimeout && len(done.Pending) > 0 {
+		err = nil
+	}
+	return done, err
+}
+
+func (s *Server) setPassphrase(ctx context.Context, req client.PassphraseRequest) error {
+	for _, typed := range []*string{&req.Old, &req.New} {
+		passphrase, err := home.OptionalPassphrase(*typed)
+		if err != nil {
+			return err
+		}
+		*typed = string(passphrase)
+	}
+	return s.peer.SetPassphrase(ctx, req)
+}
+
+// storage is how much room the peer takes, and what it keeps whatever the budget.
+type storage struct {
+	Used       int64             `json:"used"`
+	Budget     int64             `json:"budget"`
+	Light      *client.Light     `json:"light"`
+	OnlineOnly int               `json:"online_only"`
+	Pinned     []client.Document `json:"pinned"`
+}
+
+func (s *Server) storage(ctx context.Context) (storage, error) {
+	status, err := s.peer.Status(ctx)
+	if err != nil {
+		return storage{}, err
+	}
+	settings, err := s.peer.Settings(ctx)
+	if err != nil {
+		return storage{}, err
+	}
+	all, err := s.everyDocument(ctx)
+	out := storage{Used: status.StoreBytes, Budget: settings.Budget, Light: status.Light}
+	for _, doc := range all.Documents {
+		if doc.OnlineOnly {
+			out.OnlineOnly++
+		}
+	}
+	out.Pinned = slices.DeleteFunc(all.Documents, func(doc client.Document) bool { return !doc.Pinned })
+	return out, err
+}
+
+type budgetRequest struct {
+	Bytes int64 `json:"bytes"`
+}
+
+func (s *Server) setBudget(ctx context.Context, req budgetRequest) error {
+	settings, err := s.peer.Settings(ctx)
+	if err == nil {
+		settings.Budget = req.Bytes
+		_, err = s.peer.SetSettings(ctx, settings)
+	}
+	return err
+}

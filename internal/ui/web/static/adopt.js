@@ -1,0 +1,58 @@
+// @ts-check
+// The first run of someone who has an identity already: links this device, or recovers with the code.
+import { call } from './api.js';
+import { deviceID, findSpaces, recoveryField } from './devices.js';
+import { h } from './dom.js';
+import { applyAutostart, autostartChoice } from './startup.js';
+import { passphraseFields, passphraseOf, step } from './steps.js';
+import { copyBox, field, pasteBox, toast } from './ui.js';
+
+/** @typedef {import('./firstrun.js').Enter} Enter */
+
+/**
+ * @param {Enter} done
+ * @param {() => unknown} back
+ */
+export async function linkThisDevice(done, back) {
+  const { device, request } = await call('setup/request');
+  step({
+    title: 'Link this computer',
+    body: [
+      h('p', 'On your other computer, open Settings and choose “Link a device”. Give it this request, and check that it shows the ID ', deviceID(device), '.'),
+      copyBox('Request', request),
+      field('The answer from your other computer', pasteBox('answer')),
+      passphraseFields(),
+      autostartChoice(),
+    ],
+    action: 'Link',
+    back,
+    submit: async (values) => {
+      await call('setup/link', { answer: values.answer, passphrase: passphraseOf(values) });
+      await applyAutostart(values);
+      done(() => toast('Linked. Keep your other computer online until your spaces are here.'));
+    },
+  });
+}
+
+/**
+ * @param {Enter} done
+ * @param {() => unknown} back
+ */
+export function recoverHere(done, back) {
+  step({
+    title: 'Get your spaces back',
+    body: [
+      recoveryField(),
+      field('Where the network is', pasteBox('way_in'), 'Paste any invitation from a colleague, even a used one, or a community peer’s card or address.'),
+      passphraseFields(),
+      autostartChoice(),
+    ],
+    action: 'Recover',
+    back,
+    submit: async (values) => {
+      await call('setup/recover', { recovery: values.recovery, way_in: values.way_in, passphrase: passphraseOf(values) });
+      await applyAutostart(values);
+      done(() => findSpaces(values.recovery));
+    },
+  });
+}

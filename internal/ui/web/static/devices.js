@@ -1,0 +1,102 @@
+// @ts-check
+// The person's devices: listing, linking, confirming and recovering.
+import { call } from './api.js';
+import { banner, fill, h, icon, named } from './dom.js';
+import { reviewKinds, settingsTabs } from './registry.js';
+import { retire } from './retire.js';
+import { changed, fromStore, store } from './store.js';
+import { button, copyBox, dialog, field, input, pasteBox, primary, reviewCard } from './ui.js';
+import { count } from './words.js';
+
+/** @typedef {{device: string, name?: string, this?: boolean, linked_by?: string, retired?: boolean, new?: boolean, unreviewed?: number}} Device */
+
+/** @returns {Device[]} */
+const devices = () => store.devices;
+export const deviceID = (/** @type {string} */ id) => h('span.code.id', id.slice(0, 12));
+export const deviceName = (/** @type {Device} */ d) => d.name || `Device ${d.device.slice(0, 12)}`;
+
+export const recoveryField = (help = 'Type its groups in order, without their numbers.', more = {}) => field('Recovery code', pasteBox('recovery', { autocapitalize: 'off', ...more }), help);
+
+/** @param {Device} d */
+function origin({ linked_by }) {
+  if (!linked_by) return 'made with your recovery code';
+  return `linked by ${deviceName(devices().find((d) => d.device === linked_by) ?? { device: linked_by })}`;
+}
+
+settingsTabs.push({
+  key: 'devices',
+  label: 'Devices',
+  view: (el, signal) => fromStore(signal, devices, () => fill(el,
+    h('.toolbar', h('p.muted', 'Each of these can read all that you can, and act as you.'), primary('Link a device', linkDevice, { drawing: 'plus' })),
+    h('ul.rows.people', devices().map(deviceRow)),
+    h('section.card', h('h2', 'Spaces missing?'), h('p', 'Your recovery code finds your spaces, contacts and keys again, with none of your other devices online.'), button('Recover', () => findSpaces())))),
+});
+
+const confirm = (/** @type {Device} */ d) => button('It is mine', () => call('device/confirm', { device: d.device }).then(changed));
+const retireButton = (/** @type {Device} */ d) => button(d.retired ? 'Finish retiring' : 'Retire', () => retire(d), { 'aria-label': `${d.retired ? 'Finish retiring' : 'Retire'} ${deviceName(d)}` });
+
+/** @param {Device} d */
+function deviceRow(d) {
+  const rename = () => dialog({
+    title: 'Name this device',
+    action: 'Save',
+    body: field('Name', input('name', { value: d.name }), 'Only your own devices see it.'),
+    submit: ({ name }) => call('device/rename', { device: d.device, name }),
+  });
+  return h('li.row', icon('device'),
+    h('span.what', h('strong', named(d.name || 'Unnamed device'), d.this && h('span.tag.note', 'This one'), d.new && h('span.tag.warn', 'New'), d.retired && h('span.tag', 'Retired')), h('small', deviceID(d.device), ' · ', named(origin(d)))),
+    h('.actions', d.new && confirm(d), !d.retired && button('Rename', rename, { 'aria-label': `Rename ${deviceName(d)}` }), !d.this && (!d.retired || d.unreviewed) && retireButton(d)));
+}
+
+reviewKinds.push({
+  pick: () => devices().filter((d) => d.new || d.unreviewed),
+  card: (/** @type {Device} */ d) => (d.retired
+    ? reviewCard([named(deviceName(d)), ' let people in before it was retired'], h('p', 'They keep their access until you have checked them.'), retireButton(d))
+    : reviewCard(['A new device acts as you: ', named(deviceName(d))], h('p', 'It was ', named(origin(d)), '. If you do not know it, retire it now.'), retireButton(d), confirm(d))),
+});
+
+async function linkDevice() {
+  const asked = await dialog({
+    title: 'Link a device',
+    action: 'Continue',
+    body: [
+      h('p', 'Start Harborline on the new computer, and choose “I use it on another computer”.'),
+      field('Its request', pasteBox('request')),
+      field('What to call it', input('name')),
+      h('details', h('summary', 'Make it independent of this one'), recoveryField('Without the code, retiring this device also retires the new one.', { required: false })),
+    ],
+    submit: async (request) => ({ request, device: (await call('device/link', { ...request, dry_run: true })).device }),
+  });
+  const linked = asked && await dialog({
+    title: ['Is ', deviceID(asked.device), ' yours?'],
+    action: 'Link it',
+    danger: true,
+    body: h('p', 'It will read all that you can, and act as you. Link it only if it is in front of you and shows this ID. Never link a request that someone sent you.'),
+    submit: () => call('device/link', asked.request),
+  });
+  if (linked) await dialog({ title: 'Give it this answer', body: [h('p', 'Paste it on the new computer. It is of no use to any other. Keep this one online until your spaces are there.'), copyBox('Answer', linked.answer)] });
+}
+
+/** @param {string} [code] With it, the search starts at once. */
+export async function findSpaces(code) {
+  const found = await dialog({
+    title: 'Recover your spaces',
+    action: 'Recover',
+    body: code ? h('p', 'Looking for them. This can take a minute.') : recoveryField(),
+    opened: ({ form }) => code && form.requestSubmit(),
+    submit: ({ recovery = code }, closed) => call('recover', { recovery }, closed),
+  });
+  if (!found) return;
+  /** @type {{spaces: {name?: string, arrived: boolean, locked?: boolean}[], others: Device[], contacts: number}} */
+  const { spaces, others, contacts } = found;
+  await dialog({
+    title: `Found ${count(spaces.length, 'space')} and ${count(contacts, 'contact')}`,
+    body: [
+      spaces.length > 0 && h('ul.rows', spaces.map((s) => h('li.row', h('span.what', h('strong', named(s.name || 'A space')),
+        h('small', !s.arrived ? 'Not here yet' : s.locked ? 'Opens when a colleague is next online' : 'Recovered'))))),
+      spaces.some((s) => !s.arrived) && banner('warn', 'Some have not arrived. Choose Recover under Settings again before you put the code away.'),
+      spaces.length + others.length === 0 && banner('warn', 'This network has no trace of you. Check that you are online and that it is your network, and choose Recover under Settings again.'),
+      others.length > 0 && banner('note', `You have ${count(others.length, 'other device')}. If one is lost, retire it under Settings.`),
+    ],
+  });
+}

@@ -1,0 +1,9 @@
+// @ts-check
+// The modules that add themselves to the lists of registry.js. Tabs and cards appear in this order.
+import './settings.js';
+import './devices.js';
+import './folders.js';
+import './storage.js';
+import './startup.js';
+import './sources.js';
+import './unsent.js';

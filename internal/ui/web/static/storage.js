@@ -1,0 +1,50 @@
+// @ts-check
+// How much room Harborline takes, its limit, and the documents that are kept whatever the limit.
+import { call, ref } from './api.js';
+import { banner, fill, h, link, named } from './dom.js';
+import { settingsTabs } from './registry.js';
+import { aboutScope, changed, live } from './store.js';
+import { button, dialog, field, input, paged, select } from './ui.js';
+import { count, docHref, explain, place, size } from './words.js';
+
+/**
+ * @typedef {{scope: string, resource: string, path: string, size: number, online_only?: boolean}} Doc
+ * @typedef {{used: number, budget: number, light?: {whole: number}, online_only: number, pinned: Doc[]}} Storage
+ */
+
+settingsTabs.push({
+  key: 'storage',
+  label: 'Storage',
+  view(el, signal) {
+    const paging = {};
+    const draw = (/** @type {Storage} */ { used, budget, light, online_only, pinned }) => fill(el,
+      h('section.card', h('h2', `${size(used)} used${budget ? `, with a limit of ${size(budget)}` : ''}`),
+        budget > 0 && h('progress', { max: budget, value: used, 'aria-label': 'Share of the limit in use' }),
+        h('p', light
+          ? `Everything would take ${size(light.whole)}, so this computer keeps recent documents and those that you keep offline. ${count(online_only, 'document needs', 'documents need')} a connection to open.`
+          : 'This computer keeps all your documents. Past a limit, or on a full disk, it keeps the recent ones and fetches the others when you open them.'),
+        button(budget ? 'Change the limit' : 'Set a limit', () => setBudget(budget))),
+      h('h2.section', 'Kept offline'),
+      pinned.length ? paged(h('ul.rows'), pinned, pinnedRow, paging) : h('p.muted', 'With a limit, “Keep offline” on a document’s page keeps it here whatever its age.'));
+    live({ signal, when: aboutScope(), gap: 1000, load: () => call('storage'), draw, failed: (/** @type {Error} */ error) => fill(el, banner('bad', explain(error))) });
+  },
+});
+
+/** @param {Doc} doc */
+const pinnedRow = (doc) => h('li.row',
+  h('span.what', h('strong', link(docHref(doc), named(doc.path))), h('small', named(place(doc.scope)), ` · ${size(doc.size)}`, doc.online_only && ' · still being fetched')),
+  button('Stop keeping', () => call('pin', { doc: ref(doc), pinned: false }).then(changed), { 'aria-label': `Stop keeping ${doc.path}` }));
+
+/** @param {number} budget */
+function setBudget(budget) {
+  const unit = budget && budget < 1e9 ? 1e6 : 1e9;
+  return dialog({
+    title: 'Limit on storage',
+    action: 'Save',
+    body: [
+      field('At most', input('amount', { type: 'number', min: 0, max: 1e6, step: 'any', required: false, value: budget ? budget / unit : null }), 'Leave it empty for no limit.'),
+      field('Unit', select('unit', [['1000000', 'MB'], ['1000000000', 'GB']], String(unit))),
+    ],
+    submit: ({ amount, unit }) => call('budget', { bytes: Math.round(amount * unit) }),
+  });
+}
