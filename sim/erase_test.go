@@ -8,6 +8,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 	"harborline/tools/crashfs"
@@ -18,6 +19,8 @@ type desk struct {
 	*space
 	hosts            []*peer
 	admin, ann, bert *peer
+	// recovery is the owner's.
+	recovery *identity.Recovery
 }
 
 func newDesk(t *testing.T, hosts int) *desk {
@@ -26,7 +29,8 @@ func newDesk(t *testing.T, hosts int) *desk {
 	for i := range hosts {
 		d.hosts = append(d.hosts, w.host("host"+string(rune('0'+i))))
 	}
-	d.space = w.space(w.person("owner"), d.hosts...)
+	d.recovery = identity.NewRecovery()
+	d.space = w.space(w.addPeer("owner", d.recovery, false), d.hosts...)
 	w.must(d.grant(d.owner, d.admin, d.root, authority.Admin))
 	d.staff(d.ann, d.bert)
 	return d
@@ -105,8 +109,10 @@ func (d *desk) mustKeep(writes ...*write) {
 
 func (d *desk) restartAll() {
 	for _, p := range d.w.peers {
-		p.node.Commit()
-		p.restart()
+		if p.node != nil {
+			p.node.Commit()
+			p.restart()
+		}
 	}
 	d.converge(20 * time.Second)
 }

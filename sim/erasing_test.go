@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
@@ -48,12 +51,40 @@ func (p *peer) checkNotDestroyed(a replicate.Audit) {
 	if p.destroyed[a.ID] == a.Scope {
 		p.w.t.Fatalf("%s took %.6s again after it had destroyed it", p.name, a.ID)
 	}
+	if a.Item != nil {
+		p.w.items[a.ID] = a.Item
+	}
 	if a.Item != nil && a.Item.Kind == item.Erasure {
 		order, _ := item.ParseOrder(a.Item.Sealed)
 		for _, target := range order.Targets {
 			p.w.erasable[target.ID] = true
 		}
 	}
+}
+
+// checkLapse lets a device take back what an erasure destroyed, unless it has had the report of a host or an admin who still is one.
+func (p *peer) checkLapse(a replicate.Audit) {
+	g, x := p.graphs[a.Space], p.w.items[a.ID]
+	for id, report := range p.w.items {
+		if report.Kind == item.Erased && slices.Contains(report.Needs, x.ID) && p.stored[id] != 0 &&
+			(g.IsHost(report.Author) && g.Entitled(report.Author, x.Scope, authority.Hold, report.Grants, g.Heads()) ||
+				g.Entitled(report.Author, x.Scope, authority.Admin, report.Grants, g.Heads())) {
+			p.w.t.Fatalf("%s let the erasure %.6s lapse", p, a.ID)
+		}
+	}
+	maps.DeleteFunc(p.destroyed, func(id item.ID, _ authority.ScopeID) bool { return names(x, p.w.items[id]) })
+}
+
+// names reports whether an erasure asks for an item to be destroyed.
+func names(erasure, it *item.Item) bool {
+	order, _ := item.ParseOrder(erasure.Sealed)
+	switch {
+	case it == nil || it.Scope != erasure.Scope || order.Extent == item.Missing:
+		return false
+	case order.Extent == item.WholeScope:
+		return true
+	}
+	return order.Nonce == it.Nonce && (order.Extent == item.WholeDocument || slices.ContainsFunc(order.Targets, func(t item.Target) bool { return t.ID == it.ID }))
 }
 
 func (s *space) erase(by *peer, of *write, whole bool) *erasure {
@@ -82,16 +113,20 @@ func (x *erasure) isConfirmed() bool {
 	return x.confirmed
 }
 
-func (s *space) mayBeErased(wr *write) bool {
-	return slices.ContainsFunc(s.erasures, func(x *erasure) bool {
-		return x.of == wr || x.whole && x.of.entry.Resource == wr.entry.Resource
+// erasedOn reports whether a user asked to erase a write, and a peer holds that erasure and has acted on it.
+func (s *space) erasedOn(p *peer, wr *write) bool {
+	version := s.w.items[wr.entry.Version]
+	fate, _ := p.node.Eraser.Fate(s.id, wr.entry.Scope.ID, wr.entry.Resource, wr.entry.Version)
+	return fate == replicate.Erased && slices.ContainsFunc(s.erasures, func(x *erasure) bool {
+		asked := slices.Contains(x.covers, version.ID) || x.whole && x.of.entry.Resource == version.Resource
+		return asked && slices.ContainsFunc(x.items, func(id item.ID) bool { return p.has(s.id, id) && names(s.w.items[id], version) })
 	})
 }
 
-// mayLackErasedBlobs reports whether a write was never saved, and its author can no longer salvage what an erasure took from it.
-func (s *space) mayLackErasedBlobs(wr *write) bool {
-	return !wr.isSaved() && slices.ContainsFunc(s.erasures, func(x *erasure) bool { return x.of.entry.Resource == wr.entry.Resource }) &&
-		(wr.author.disks > 0 || !wr.author.has(s.id, wr.entry.Version) || s.owner.graphs[s.id].DeviceLevel(wr.author.id, wr.entry.Scope.ID) < authority.Write)
+// knownToLackContent reports whether a write that a peer cannot read was never called saved, and the peer says why.
+func (wr *write) knownToLackContent(on *peer, failure error) bool {
+	space := wr.entry.Scope.Space
+	return errors.Is(failure, replicate.ErrContentGone) && !wr.isSaved() && on.node.Eraser.InDoubt(space, wr.entry.Version) && on.node.Writes.State(space, wr.entry.Version) < replicate.Saved
 }
 
 // unfinishedErasure describes a confirmed erasure that some peer has not carried out, if there is one.
@@ -119,6 +154,20 @@ func (s *space) edit(by *peer, base *write) (*write, error) {
 		content[at+i] = byte(s.w.rand.Uint32())
 	}
 	return s.tryPut(by, base.entry.Scope.ID, base.entry.Path, content)
+}
+
+// rename writes a version that has no bytes of its own.
+func (s *space) rename(by *peer, of *write, path string) (*write, error) {
+	defer by.settle()
+	in := of.entry.Scope
+	entry, err := by.vault.Amend(s.w.t.Context(), in, vault.Write{Resource: of.entry.Resource, Parents: []item.ID{of.entry.Version}, Path: path})
+	if err != nil {
+		return nil, err
+	}
+	s.w.logf("%s renames %.6s as %.6s", by, of.entry.Version, entry.Version)
+	wr := &write{author: by, entry: entry, content: of.content}
+	s.writes = append(s.writes, wr)
+	return wr, nil
 }
 
 func playErasing(t *testing.T, seed uint64) {
@@ -150,5 +199,7 @@ func (r *schedule) editOrErase() {
 		if by := pick(w, []*peer{actor, recent.author, r.owner}); by.running() {
 			_, _ = r.tryErase(by, recent, n == 15)
 		}
+	case n < 18:
+		_, _ = r.rename(actor, recent, fmt.Sprint("renamed", w.rand.IntN(1000)))
 	}
 }

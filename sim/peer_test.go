@@ -276,6 +276,12 @@ func (p *peer) audit(a replicate.Audit) {
 		p.checkNotDestroyed(a)
 	case replicate.AuditDestroyed:
 		p.destroyed[a.ID] = a.Scope
+	case replicate.AuditLapsed:
+		p.checkLapse(a)
+	case replicate.AuditForgotten:
+		if p.stored[a.ID] != 0 {
+			p.w.t.Fatalf("%s forgot %.6s, and had its blobs", p, a.ID)
+		}
 	case replicate.AuditListed:
 		p.checkNotDestroyed(a)
 		p.listed[a.ID] = true

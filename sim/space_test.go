@@ -263,7 +263,7 @@ func (s *space) divergence() string {
 		}
 	}
 	for _, wr := range s.writes {
-		if _, err := s.owner.node.Reader.Item(s.id, wr.entry.Version); wr.isSaved() && err != nil && !s.mayBeErased(wr) {
+		if _, err := s.owner.node.Reader.Item(s.id, wr.entry.Version); wr.isSaved() && err != nil && !s.erasedOn(s.owner, wr) {
 			return fmt.Sprintf("the saved write %.6s of %s is lost", wr.entry.Version, wr.author)
 		}
 	}
@@ -286,7 +286,7 @@ func (s *space) scopeDivergence(p *peer, scope authority.ScopeID, truth *authori
 	}
 	for _, wr := range s.writes {
 		if _, err := p.node.Reader.Item(s.id, wr.entry.Version); err == nil && wr.entry.Scope.ID == scope && level >= authority.Read {
-			if err := wr.readBy(p); err != nil && !s.mayLackErasedBlobs(wr) && (p.budget == 0 || !errors.Is(err, replicate.ErrNotHere)) {
+			if err := wr.readBy(p); err != nil && !wr.knownToLackContent(p, err) && (p.budget == 0 || !errors.Is(err, replicate.ErrNotHere)) {
 				return fmt.Sprintf("cannot read %.6s: %v", wr.entry.Version, err)
 			}
 		}

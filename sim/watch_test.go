@@ -129,7 +129,7 @@ func (wa *watch) checkAnswers() {
 		}
 		for _, wr := range wa.writes {
 			scope, id := wr.entry.Scope.ID, wr.entry.Version
-			if p.stored[id] != 0 || p.listed[id] || wa.mayBeErased(wr) || !g.HasScope(scope) || g.DeviceLevel(p.id, scope) < authority.Hold {
+			if p.stored[id] != 0 || p.listed[id] || wa.erasedOn(p, wr) || !g.HasScope(scope) || g.DeviceLevel(p.id, scope) < authority.Hold {
 				continue
 			}
 			holders := 0

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/codec"
 	"harborline/internal/content/document"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -179,7 +180,7 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 			}
 			if err != nil {
 				return err
-			} else if it.Kind == item.Salvage {
+			} else if it.Kind == item.Salvage && !it.Blind() {
 				spared = slices.Concat(spared, it.Needs)
 			}
 		}
@@ -188,7 +189,7 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 			return err
 		}
 		order.Spared = slices.DeleteFunc(order.Spared, func(id item.ID) bool { return !examined[id] })
-		if err := x.order(order, slices.DeleteFunc(spared, func(id item.ID) bool { return !examined[id] })); err != nil {
+		if err := x.order(order, codec.SortIDs(spared)); err != nil {
 			return err
 		}
 		targets = targets[n:]

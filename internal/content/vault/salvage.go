@@ -1,11 +1,14 @@
 package vault
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/codec"
 	"harborline/internal/content/document"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -46,6 +49,7 @@ func (x *salvager) flush(spared []item.ID) error {
 	}
 	it, err := x.s.publish(item.Salvage, x.batch.Payload, len(x.batch.Payload) > item.TargetPayload, func(body *item.Body) (err error) {
 		body.Nonce, body.Blobs, body.Sealed, body.Needs = x.nonce, x.batch.Blobs, x.origins, spared
+		body.Parents = x.published[max(0, len(x.published)-1):] // So that nobody has its word without the blobs.
 		body.Stamp, err = x.s.fullStamp()
 		return err
 	})
@@ -59,13 +63,15 @@ func (x *salvager) flush(spared []item.ID) error {
 // It reports whether this device may read them.
 func (v *Vault) itemsErased(in Scope, resource item.ResourceID) bool {
 	v.recent.drop(in)
-	v.report("keep what saved versions may need of erased ones", v.newScope(in).salvageBlind(resource))
-	v.report("finish the salvage of a hand-over", v.newScope(in).finishBlind(resource))
+	defer func() {
+		v.report("keep what versions may need of erased ones", v.node.Eraser.CopyRemnants(in.Space, resource))
+	}()
 	s, err := v.scope(in)
 	if err != nil {
 		return false
 	}
 	s.touch(resource)
+	s.trimAgain(resource)
 	if v.level(in, v.me) >= authority.Write {
 		v.report("keep what later versions need of erased ones", s.rescue(resource))
 	}
@@ -73,64 +79,112 @@ func (v *Vault) itemsErased(in Scope, resource item.ResourceID) bool {
 }
 
 // rescue salvages what an eraser left out, because it had not seen a version or because it lied.
-// Each person sees to their own versions and to those that the eraser had not seen, and an admin to all.
 func (s *scope) rescue(resource item.ResourceID) error {
-	node, admin := s.v.node, s.isAdmin(s.v.me)
-	peril := node.Eraser.Peril(s.Space, resource)
+	peril := s.v.node.Eraser.Peril(s.Space, resource)
+	x := &rescuer{salvager: salvager{s: s, resource: resource}, copied: map[item.Origin]bool{}}
+	for _, id := range peril.Doubted {
+		if !s.v.node.Eraser.InDoubt(s.Space, id) { // It was only for what it builds on.
+			continue
+		}
+		err := x.makeWhole(id)
+		if s.v.node.Eraser.Examined(s.Space, id, err); errors.Is(err, replicate.ErrNoRoom) {
+			return err
+		}
+	}
 	if len(peril.Versions) == 0 {
 		return nil
 	}
-	safe := map[item.ID]bool{}
-	for _, id := range slices.Concat(revisionIDs(node.Reader.History(s.Space, resource)), node.Eraser.Carriers(s.Space, resource)) {
-		safe[id] = !peril.Doomed[id]
+	return x.checkEraser(peril)
+}
+
+// rescuer salvages for versions that stay.
+type rescuer struct {
+	salvager
+	copied map[item.Origin]bool
+}
+
+func (x *rescuer) keepOnce(origin item.Origin) (err error) {
+	if !x.copied[origin] {
+		err = x.keep([]item.Origin{origin})
+		x.copied[origin] = err == nil
 	}
-	x, seen, copied := salvager{s: s, resource: resource}, map[item.Origin]bool{}, map[item.Origin]bool{}
-	var spared []item.ID
-	for _, id := range peril.Versions {
-		it, err := s.item(item.Version, id)
-		if err != nil || !admin && !s.samePerson(it.Author, s.v.me) && !slices.Contains(peril.Exposed, id) {
-			continue
-		}
-		x.nonce = it.Nonce
-		// While the original is here, a copy that another writer made and could erase again will not do.
-		lasts := func(origin item.Origin) bool {
-			return slices.ContainsFunc(node.Eraser.Salvagers(s.Space, resource, origin), func(by identity.DeviceID) bool {
-				return !peril.Doomed[origin.Item] || s.samePerson(by, it.Author) || s.isAdmin(by)
-			})
-		}
-		// An eraser who has not seen it may be followed by others, so an exposed version gets a copy of all that it borrows.
-		exposed := slices.Contains(peril.Exposed, id)
-		ver, err := s.version(resource, id)
-		if err == nil {
-			var failed error
-			err = ver.EachBlob(blobs{s, resource}, func(ref *document.Ref) bool {
-				origin := item.Origin{Item: ref.Item, Index: ref.Index}
-				if copied[origin] || seen[origin] && !exposed {
-					return exposed
-				}
-				var err error
-				if exposed && ref.Item != id || !safe[ref.Item] && !lasts(origin) {
-					err = x.keep([]item.Origin{origin})
-					copied[origin] = err == nil
-				}
-				seen[origin], failed = err == nil, errors.Join(failed, err)
-				return true
-			})
-			if err = errors.Join(err, failed); err != nil {
-				clear(seen) // A page that was passed may be the one that is short.
-			}
-		}
-		if errors.Is(err, replicate.ErrNoRoom) {
+	return err
+}
+
+// makeWhole copies all that a version in doubt borrows, since more erasers may follow who have not seen it, and
+// then says that it is whole. If a blob is not to be had, it copies none.
+func (x *rescuer) makeWhole(id item.ID) error {
+	s := x.s
+	it, err := s.item(item.Version, id)
+	if err != nil {
+		return err
+	}
+	x.nonce = it.Nonce
+	used := map[item.Origin]bool{}
+	if err := s.collectBlobs(x.resource, id, used); errors.Is(err, document.ErrInvalid) && it.Author != s.v.me {
+		return x.flush([]item.ID{id}) // No blob would make it readable.
+	} else if err != nil {
+		return err
+	}
+	maps.DeleteFunc(used, func(origin item.Origin, _ bool) bool { return origin.Item == id })
+	borrowed := slices.SortedFunc(maps.Keys(used), func(a, b item.Origin) int {
+		return cmp.Or(codec.CompareIDs(a.Item, b.Item), cmp.Compare(a.Index, b.Index))
+	})
+	for _, origin := range borrowed {
+		if err := s.v.node.Eraser.FindBlob(s.Space, x.resource, origin); err != nil {
 			return err
 		}
-		// In the end its author gives up what nobody has, or its later versions would never be saved.
-		// It never gives up a saved one: the peer that saved it has the blobs, however long it is away.
-		lost := it.Author == s.v.me && peril.Overdue && node.Writes.State(s.Space, id) < replicate.Saved
-		if exposed && (err == nil || lost || errors.Is(err, document.ErrInvalid)) {
-			spared = append(spared, id)
+	}
+	for _, origin := range borrowed { // A light device fetches them all before it stores any.
+		if _, err := s.v.node.Reader.Blob(s.Space, x.resource, origin.Item, int(origin.Index)); err != nil {
+			return err
 		}
 	}
-	return x.finish(spared)
+	for _, origin := range borrowed {
+		if err := x.keepOnce(origin); err != nil {
+			return err
+		}
+	}
+	return x.flush([]item.ID{id})
+}
+
+// checkEraser copies what an eraser said that it had seen to, and had not. Each person does so for their own versions, and an admin for all.
+func (x *rescuer) checkEraser(peril replicate.Peril) error {
+	s, node := x.s, x.s.v.node
+	admin, safe, seen := s.isAdmin(s.v.me), map[item.ID]bool{}, map[item.Origin]bool{}
+	for _, id := range slices.Concat(revisionIDs(node.Reader.History(s.Space, x.resource)), node.Eraser.Carriers(s.Space, x.resource)) {
+		safe[id] = !peril.Doomed[id]
+	}
+	for _, id := range peril.Versions {
+		ver, err := s.version(x.resource, id)
+		if err != nil || !admin && !s.samePerson(ver.item.Author, s.v.me) {
+			continue
+		}
+		x.nonce = ver.item.Nonce
+		// While the original is here, a copy that another writer made and could erase again will not do.
+		lasts := func(origin item.Origin) bool {
+			return slices.ContainsFunc(node.Eraser.Salvagers(s.Space, x.resource, origin), func(by identity.DeviceID) bool {
+				return !peril.Doomed[origin.Item] || s.samePerson(by, ver.item.Author) || s.isAdmin(by)
+			})
+		}
+		var failed error
+		err = ver.EachBlob(blobs{s, x.resource}, func(ref *document.Ref) bool {
+			origin := item.Origin{Item: ref.Item, Index: ref.Index}
+			if seen[origin] {
+				return false
+			}
+			if seen[origin] = true; !safe[ref.Item] && !lasts(origin) {
+				failed = errors.Join(failed, x.keepOnce(origin))
+			}
+			return true
+		})
+		if err = errors.Join(err, failed); errors.Is(err, replicate.ErrNoRoom) {
+			return err
+		} else if err != nil {
+			clear(seen) // A page that was passed may be the one that is short.
+		}
+	}
+	return x.flush(nil)
 }
 
 func (x *salvager) finish(spared []item.ID) error {
@@ -142,59 +196,17 @@ func (x *salvager) finish(spared []item.ID) error {
 	return x.flush(nil)
 }
 
-// salvageBlind is a host's last resort for a saved version that no writer has seen to: it keeps every blob
-// that is being erased. The keys of those that only erased versions had are gone, and an admin's device trims them.
-func (s *scope) salvageBlind(resource item.ResourceID) error {
-	versions, doomed, err := s.v.node.Eraser.Stranded(s.Space, resource)
-	if err != nil || len(versions) == 0 {
-		return err
-	}
-	first, err := s.anyItem(versions[0])
-	if err != nil {
-		return err
-	}
-	x := salvager{s: s, resource: resource, nonce: first.Nonce}
-	for _, it := range doomed {
-		if err := x.keep(it.Origins()); err != nil && !errors.Is(err, replicate.ErrNotFound) {
-			return err
-		}
-	}
-	return x.finish(versions)
-}
-
-// finishBlind lets admins trim what a host salvaged from a hand-over, once writers have found the versions whole.
-func (s *scope) finishBlind(resource item.ResourceID) error {
-	node := s.v.node
-	if s.v.level(s.Scope, s.v.me) >= authority.Write || len(node.Eraser.Peril(s.Space, resource).Exposed) > 0 {
-		return nil
-	}
-	var last *item.Item
-	var spared []item.ID
-	for _, id := range node.Eraser.Carriers(s.Space, resource) {
-		if it, err := node.Reader.Item(s.Space, id); err == nil && it.Kind == item.Salvage {
-			if spared = append(spared, it.Needs...); it.Author == s.v.me {
-				last = it
-			}
-		}
-	}
-	if last == nil || len(last.Needs) > 0 {
-		return nil
-	}
-	x := salvager{s: s, resource: resource, nonce: last.Nonce}
-	return x.finish(spared)
-}
-
-// trim erases what hosts have salvaged of a document and no version uses. It waits until all the versions
-// that they did it for are here, and can be read.
+// trim erases what was salvaged blind of a document and no version uses. It waits until all the versions
+// that it was kept for are here, and none is in doubt.
 func (v *Vault) trim(in Scope, resource item.ResourceID) error {
 	var blind []*item.Item
-	finished := map[identity.DeviceID]bool{}
 	for _, id := range v.node.Eraser.Carriers(in.Space, resource) {
-		if it, err := v.node.Reader.Item(in.Space, id); err == nil && it.Kind == item.Salvage && v.level(in, it.Author) < authority.Write {
-			blind, finished[it.Author] = append(blind, it), len(it.Needs) > 0
+		if it, err := v.node.Reader.Item(in.Space, id); err == nil && it.Blind() {
+			blind = append(blind, it)
 		}
 	}
-	if len(blind) == 0 || slices.ContainsFunc(blind, func(it *item.Item) bool { return !finished[it.Author] || v.awaitsAny(in, resource, it.Needs) }) {
+	if len(blind) == 0 || len(v.node.Eraser.Peril(in.Space, resource).Doubted) > 0 ||
+		slices.ContainsFunc(blind, func(it *item.Item) bool { return v.awaitsAny(in, resource, it.Needs) }) {
 		return nil
 	}
 	_, err := v.erasing(context.Background(), in, resource, func(x *eraser) error {
@@ -223,12 +235,17 @@ func (v *Vault) awaitsAny(in Scope, resource item.ResourceID, versions []item.ID
 	})
 }
 
-// noteSalvage has an admin's device look at a host's salvage, and again at each later item of its document.
+// noteSalvage has an admin's device look at a blind salvage, and again at each later item of its document.
 func (s *scope) noteSalvage(it *item.Item) {
-	_, known := s.untrimmed.Load(it.Resource)
-	if known || it.Kind == item.Salvage && s.isAdmin(s.v.me) && s.v.level(s.Scope, it.Author) < authority.Write {
+	if it.Blind() && s.isAdmin(s.v.me) {
 		s.untrimmed.Store(it.Resource, nil)
-		s.later(func(o *owed) { o.trim = append(o.trim, it.Resource) })
+	}
+	s.trimAgain(it.Resource)
+}
+
+func (s *scope) trimAgain(resource item.ResourceID) {
+	if _, known := s.untrimmed.Load(resource); known {
+		s.later(func(o *owed) { o.trim = append(o.trim, resource) })
 	}
 }
 

@@ -20,14 +20,19 @@ const (
 	WholeDocument
 	// WholeScope does so for every resource of the scope.
 	WholeScope
+	// Missing destroys nothing. Its targets were listed once and no host has them, so later versions go on without them.
+	Missing
 )
+
+// Lists reports whether an order of this extent has targets.
+func (e Extent) Lists() bool { return e == Listed || e == Thinned || e == Missing }
 
 // Order is what an Erasure asks for.
 type Order struct {
 	Extent Extent
 	// Nonce picks the resource. It is zero for WholeScope.
 	Nonce [32]byte
-	// Targets are empty unless the extent is Listed or Thinned.
+	// Targets are empty unless the extent lists them.
 	Targets []Target
 	// Spared are the versions that build on a target, and whose blobs the author has seen to.
 	Spared []ID
@@ -76,7 +81,7 @@ func ParseOrder(sealed []byte) (Order, error) {
 		}
 		o.Targets = append(o.Targets, t)
 	}
-	if !r.Done() || o.Extent < Listed || o.Extent > WholeScope || (o.Extent <= Thinned) != (len(o.Targets) > 0) {
+	if !r.Done() || o.Extent < Listed || o.Extent > Missing || o.Extent.Lists() != (len(o.Targets) > 0) || o.Extent == Missing && len(o.Spared) > 0 {
 		return Order{}, errBadOrder
 	}
 	return o, nil
@@ -110,3 +115,22 @@ func (it *Item) Origins() []Origin {
 	}
 	return origins
 }
+
+// BlindCopy returns the body, with no stamp, of a Salvage that has all the blobs of an item. It is for
+// a peer that cannot tell which of them some versions need, and so does not say that those are whole.
+func BlindCopy(of *Item, keptFor []ID) Body {
+	body := Body{Kind: Salvage, Nonce: of.Nonce, Blobs: of.Blobs, Needs: keptFor[:min(len(keptFor), MaxLinks)]}
+	for _, origin := range of.Origins() {
+		body.Sealed = origin.Append(body.Sealed)
+	}
+	body.Sealed = flat.AppendKey(body.Sealed, of.ID)
+	return body
+}
+
+// Blind reports whether this is a Salvage that BlindCopy made.
+func (b *Body) Blind() bool {
+	return b.Kind == Salvage && len(b.Sealed) == originSize*len(b.Blobs)+len(ID{})
+}
+
+// Copied returns the item that a blind Salvage is a copy of.
+func (b *Body) Copied() ID { return ID(b.Sealed[originSize*len(b.Blobs):]) }

@@ -33,7 +33,7 @@ const (
 	// Erasure asks every holder to destroy items. Its sealed part is an [Order], in the clear.
 	Erasure
 	// Salvage carries copies of erased items' blobs that other versions use. Its sealed part
-	// has their [Origin]s, in the clear.
+	// has their [Origin]s, in the clear, and for a blind copy then the ID of the item copied.
 	Salvage
 	// Erased says that its author has carried out some erasures.
 	Erased
@@ -94,11 +94,12 @@ type Body struct {
 	Nonce [32]byte
 	// To is the addressee of an Envelope.
 	To identity.DeviceID
-	// Parents are a Version's parent versions, or the epochs that an Epoch seals.
+	// Parents are a Version's parent versions, the epochs that an Epoch seals, or the Salvage that another continues.
 	Parents []ID
 	// Needs are other items of the same resource whose blobs a Version or Part
 	// relies on, or the versions that a Vouch speaks for. An Erasure names the salvage that
-	// must be in place first, a Salvage the versions that it makes whole, and an Erased its erasures.
+	// must be in place first, a Salvage the versions that it makes whole or, if blind, that it is kept for,
+	// and an Erased its erasures.
 	Needs []ID
 	// Blobs are the blobs that a Version or Part adds, in the order of its payload.
 	Blobs []Blob
@@ -159,13 +160,13 @@ func (b *Body) check() error {
 		problem = "an addressee is missing or out of place"
 	case !b.Kind.OfDocument() && (b.Nonce != [32]byte{} || len(b.Blobs) > 0):
 		problem = "only documents have a nonce and blobs"
-	case len(b.Parents) > 0 && b.Kind != Version && b.Kind != Epoch:
-		problem = "only versions and epochs have parents"
+	case len(b.Parents) > 0 && b.Kind != Version && b.Kind != Epoch && b.Kind != Salvage:
+		problem = "only versions, epochs and salvage have parents"
 	case len(b.Needs) > 0 && b.Kind.OfKeys():
 		problem = "keys and notes need no other items"
 	case len(b.Sealed) > 0 && (b.Kind == Vouch || b.Kind == Erased):
 		problem = "a vouch or a report seals nothing"
-	case b.Kind == Salvage && len(b.Sealed) != originSize*len(b.Blobs):
+	case b.Kind == Salvage && len(b.Sealed) != originSize*len(b.Blobs) && !b.Blind():
 		problem = "a salvage says where each of its blobs came from"
 	case b.Kind == Erasure && !isOrder(b.Sealed):
 		problem = "an erasure's order cannot be read"

@@ -33,6 +33,10 @@ const (
 	AuditEvicted
 	// AuditDestroyed reports that the node no longer holds the item ID, because of an erasure.
 	AuditDestroyed
+	// AuditLapsed reports that the erasure ID is no longer in force here, so that its targets may come back.
+	AuditLapsed
+	// AuditForgotten reports that the node no longer lists the item ID, whose content no host has.
+	AuditForgotten
 )
 
 // Audit is one change of a node's state, for a program that checks its history.

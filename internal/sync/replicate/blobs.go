@@ -38,6 +38,7 @@ type spaceBlobs struct {
 	pinned   map[item.ResourceID]bool
 	backfill backfill
 	demands  demands
+	orphans  orphans
 	// failures counts the times that demands were given up.
 	failures uint64
 }

@@ -23,7 +23,7 @@ var (
 type Eraser struct{ node *Node }
 
 // Outline returns an order for some of a document's items. It spares the versions that build on
-// them now, so the caller looks at what those need afterwards.
+// them now and those in doubt, so the caller looks at what those need afterwards.
 func (er *Eraser) Outline(space authority.SpaceID, resource item.ResourceID, targets []item.ID) (item.Order, error) {
 	n := er.node
 	n.lock()
@@ -40,7 +40,7 @@ func (er *Eraser) Outline(space authority.SpaceID, resource item.ResourceID, tar
 		}
 	}
 	for _, e := range d.versions {
-		if !listed[e.id] && slices.ContainsFunc(d.sourcesOf(e), func(id item.ID) bool { return listed[id] }) {
+		if !listed[e.id] && (e.inDoubt() || slices.ContainsFunc(d.sourcesOf(e), func(id item.ID) bool { return listed[id] })) {
 			order.Spared = append(order.Spared, e.id)
 		}
 	}
@@ -107,13 +107,11 @@ func (n *Node) anyDocument(space authority.SpaceID, resource item.ResourceID) *d
 
 // Peril is what an erasure that has yet to be carried out here means for the rest of a document.
 type Peril struct {
-	// Doomed are the items that will go, and Versions those that may use their blobs.
+	// Doomed are the items that will go, and Versions those that may use their blobs and are not in doubt.
 	Doomed   map[item.ID]bool
 	Versions []item.ID
-	// Exposed are the versions that build on an erased one, and that no salvage or erasure has spared.
-	Exposed []item.ID
-	// Overdue is set once the hosts have had time to salvage for those that are this device's.
-	Overdue bool
+	// Doubted are the versions that may lack blobs, until a salvage says that they are whole.
+	Doubted []item.ID
 }
 
 // Peril returns that for one document.
@@ -133,42 +131,12 @@ func (er *Eraser) Peril(space authority.SpaceID, resource item.ResourceID) (p Pe
 		}
 	}
 	for _, e := range d.versions {
-		if !p.Doomed[e.id] && (e.seq > first || slices.Contains(d.exposed, e)) {
+		if !p.Doomed[e.id] && e.seq > first && !e.inDoubt() {
 			p.Versions = append(p.Versions, e.id)
 		}
 	}
-	p.Overdue = n.now.Sub(d.exposedAt) >= hostsDecideWithin
-	p.Exposed = slices.DeleteFunc(ids(d.unspared()), func(id item.ID) bool { return p.Doomed[id] })
+	p.Doubted = ids(d.doubted())
 	return p
-}
-
-// Stranded returns, on a host, the versions of a document that an erasure would leave short of blobs and
-// that no writer has seen to, with the items that are to be destroyed. A host cannot tell which blobs those need.
-func (er *Eraser) Stranded(space authority.SpaceID, resource item.ResourceID) (versions []item.ID, doomed []*item.Item, _ error) {
-	n := er.node
-	n.lock()
-	var list []location
-	if d := n.openDocument(space, resource); d != nil && d.scope.s.host {
-		for _, o := range d.scope.erasures.open {
-			if o.doc == d && o.stage == enacted && n.now.Sub(o.took) >= writersSalvageWithin {
-				versions = append(versions, ids(o.endangered())...)
-			}
-		}
-		for _, e := range d.scope.erasures.limbo {
-			if e.doc == d && len(versions) > 0 {
-				list = append(list, e.location())
-			}
-		}
-	}
-	n.unlock()
-	for _, at := range list {
-		if it, err := n.Reader.readItem(at); err == nil {
-			doomed = append(doomed, it)
-		} else if !errors.Is(err, ErrNotFound) { // A damaged one has nothing left to salvage.
-			return nil, nil, err
-		}
-	}
-	return versions, doomed, nil
 }
 
 // levelFor returns the level that an item's author needs.
@@ -192,6 +160,16 @@ func (er *Eraser) Salvagers(space authority.SpaceID, resource item.ResourceID, b
 		}
 	}
 	return authors
+}
+
+// FindBlob fails unless a held item accounts for a blob. It reads and fetches nothing.
+func (er *Eraser) FindBlob(space authority.SpaceID, resource item.ResourceID, blob item.Origin) error {
+	n := er.node
+	at, _, inLimbo, err := n.Reader.locateBlob(space, resource, blob.Item, int(blob.Index))
+	if inLimbo && at.bare {
+		return ErrContentGone
+	}
+	return err
 }
 
 // WasErased reports whether nothing of a resource is left because of an erasure, or with the zero resource of a scope.
@@ -252,15 +230,14 @@ func (sc *scope) noteForErasures(e *entry) {
 		return
 	}
 	if d := e.doc; e.kind == item.Version {
-		if d.ghosts[e.id] != nil { // An erasure named it, and had no right to.
-			d.relink()
+		if d.ghosts[e.id] != nil {
 			sc.recountSome([]*document{d})
 		}
-		if slices.Contains(d.exposed, e) {
+		if e.inDoubt() {
 			d.announce(SalvageWanted, nil)
 		}
 	}
-	if e.kind == item.Salvage && (sc.s.host || len(e.doc.unspared()) > 0) && !e.own() { // It may make a version whole.
+	if e.kind == item.Salvage && len(e.doc.doubted()) > 0 && !e.own() { // It may make a version whole.
 		e.doc.announce(SalvageWanted, nil)
 	}
 	if e.kind != item.Part && len(sc.erasures.open) > 0 && (e.kind != item.Version || !e.own() && !sc.s.host) {
@@ -285,10 +262,16 @@ func (n *Node) withBody(st stored) (_ stored, intact bool, _ error) {
 	return st, false, nil
 }
 
-// restoreEnacted reads the mark of an erasure that is in force.
-func (s *space) restoreEnacted(scope authority.ScopeID, id item.ID) {
-	if o := s.scope(scope).erasures.orders[id]; o != nil {
+// restoreStage reads the mark of an erasure that is in force, or only links.
+func (s *space) restoreStage(tag metaTag, scope authority.ScopeID, id item.ID) {
+	switch o := s.scope(scope).erasures.orders[id]; {
+	case o == nil:
+	case tag == tagEnacted:
 		o.take(enacted)
+	case o.stage == proposed && len(o.Targets) > 0:
+		o.take(linking)
+	default:
+		o.disarm()
 	}
 }
 
@@ -311,7 +294,7 @@ type Progress struct {
 func (o *order) progress() Progress {
 	sc := o.entry.scope
 	s := sc.s
-	p := Progress{Erasure: o.entry.id, Scope: sc.id, Refused: o.stage == proposed && o.entry.own(), HostsOnly: !s.reportsErasures(), Hosts: len(s.graph.Hosts())}
+	p := Progress{Erasure: o.entry.id, Scope: sc.id, Refused: o.stage < hidden && o.entry.own(), HostsOnly: !s.reportsErasures(), Hosts: len(s.graph.Hosts())}
 	done := map[identity.DeviceID]bool{}
 	for _, report := range sc.erasures.reports[o.entry.id] {
 		done[report.signer.device] = true
@@ -347,7 +330,7 @@ func (er *Eraser) Erasures(space authority.SpaceID) (list []Progress) {
 	for _, sc := range s.scopes {
 		var own []*entry
 		for _, o := range sc.erasures.orders {
-			if sc.held && o.Extent != item.Thinned && s.graph.SamePerson(o.entry.signer.device, n.self) {
+			if sc.held && o.Extent != item.Thinned && o.Extent != item.Missing && s.graph.SamePerson(o.entry.signer.device, n.self) {
 				own = append(own, o.entry)
 			}
 		}

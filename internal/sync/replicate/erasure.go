@@ -20,6 +20,10 @@ import (
 //
 // Two majorities overlap, so under rule 2 an erasure that comes after its signer's cut was confirmed
 // does nothing, whenever it was signed. Nor does a host go first with one that could harm what it has saved.
+//
+// The signer and every host that carried an erasure out can be removed before the rest hear of it. Nobody
+// may then adopt it, so a device that has carried it out lets it lapse when a host offers it a target:
+// it takes back what the others have kept. Should a backer turn up after all, the rules apply again.
 
 // stage is how far an erasure has got on this node.
 type stage uint8
@@ -27,6 +31,9 @@ type stage uint8
 const (
 	// proposed has no effect.
 	proposed stage = iota
+	// linking destroys nothing, but lets versions be placed without those of its targets that are absent.
+	// It is for an order that some peer may have carried out, and for one about items that are missing.
+	linking
 	// hidden is this device's own, before it is in force. Its targets are out of sight, and can come back.
 	hidden
 	// enacted is in force for good.
@@ -48,9 +55,8 @@ type order struct {
 	came    time.Time
 	// graceUntil is set while thinned saves stay, because this device has work to merge that builds on them.
 	graceUntil time.Time
-	// took is when it took effect, and tookAfter the last item to have come by then, if any of its targets had.
-	took      time.Time
-	tookAfter uint64
+	// took is when it took effect.
+	took time.Time
 	// decidedBy is when the hosts will have acted on this device's order, if they are going to.
 	decidedBy time.Time
 	// unheard counts the events about it that the observer has yet to finish with.
@@ -72,8 +78,8 @@ type erasures struct {
 	limbo []*entry
 	// vouchers are the vouches that name a version which is not here.
 	vouchers map[item.ID][]*entry
-	// exposing are the documents in which a version of this device's is exposed.
-	exposing []*document
+	// doubted are the documents that may have a version in doubt.
+	doubted []*document
 	// reviewedAt is the latest cut when the open orders were chosen.
 	reviewedAt authority.RecordID
 	retry      backoff
@@ -91,7 +97,7 @@ func (x *erasures) index(e *entry, it *item.Item) {
 		put(&x.orders, e.id, o)
 		x.open = append(x.open, o)
 		for _, c := range sc.s.channels {
-			if sc.s.host && c.host {
+			if sc.s.host && c.host && o.Extent != item.Missing {
 				c.lease.renewSoon()
 			}
 		}
@@ -137,6 +143,11 @@ func byLiveHost(report *entry) bool {
 	return s.graph.IsHost(host) && !s.pending.doubts(host) && report.signerHas(authority.Hold, s.graph.Heads())
 }
 
+func byHostEver(report *entry) bool {
+	g := report.scope.s.graph
+	return g.IsHost(report.signer.device) || slices.Contains(g.FormerHosts(), report.signer.device)
+}
+
 func byLiveAdmin(report *entry) bool {
 	return report.signerHas(authority.Admin, report.scope.s.graph.Heads())
 }
@@ -162,7 +173,7 @@ func (o *order) harmless() bool {
 			return false
 		}
 		return !admin && !s.graph.SamePerson(e.signer.device, o.entry.signer.device) ||
-			!d.spared[e.id] && !slices.Contains(o.Spared, e.id) && slices.ContainsFunc(d.sourcesOf(e), func(id item.ID) bool { return targets[id] })
+			d.doubts.whole[e.id] == 0 && !slices.Contains(o.Spared, e.id) && slices.ContainsFunc(d.sourcesOf(e), func(id item.ID) bool { return targets[id] })
 	})
 }
 
@@ -196,7 +207,7 @@ func (o *order) inForce() bool {
 			heard = append(heard, c.link.peer)
 		}
 	}
-	return voters.Majority(heard) && o.salvaged() && (adopted || o.harmless()) // 2
+	return voters.Majority(heard) && o.salvaged() && (adopted || o.reportedBy(byHostEver) || o.harmless()) // 2
 }
 
 // passedOver reports whether the hosts have had this device's order for a while, and have not acted on it.
@@ -226,16 +237,19 @@ func (sc *scope) withdrawHidden() {
 
 // advance takes an order as far as it can go without writing an item.
 func (o *order) advance() {
-	sc := o.entry.scope
-	s := sc.s
-	if o.stage < enacted {
+	s := o.entry.scope.s
+	if o.stage == proposed && (o.Extent == item.Missing || len(o.Targets) > 0 && o.reportedBy(byHostEver) && !o.inForce()) && o.mark(tagLinking) {
+		o.take(linking)
+		o.doc.announce(SalvageWanted, nil)
+	}
+	if o.stage < enacted && o.Extent != item.Missing {
 		switch wanted := o.entry.own() && o.signerLive() && (o.byAdmin() || o.harmless()) && !o.passedOver(); {
 		case o.inForce():
-			if _, err := s.n.disk.append(flat.AppendKey(flat.AppendKey(meta(tagEnacted, s.id, 64), sc.id), o.entry.id)); err == nil {
+			if o.mark(tagEnacted) {
 				o.take(enacted)
 				o.condemn()
 			}
-		case wanted && o.stage == proposed:
+		case wanted && o.stage < hidden:
 			o.take(hidden)
 			o.condemn()
 		case !wanted && o.stage == hidden:
@@ -253,27 +267,61 @@ func (o *order) advance() {
 	}
 }
 
+// mark stores the stage that the order is about to take, and reports whether it could.
+func (o *order) mark(tag metaTag) bool {
+	sc := o.entry.scope
+	_, err := sc.s.n.disk.append(flat.AppendKey(flat.AppendKey(meta(tag, sc.s.id, 64), sc.id), o.entry.id))
+	return err == nil
+}
+
 // take moves the order to a stage in which it has effect, and lets what waited for its targets go on without them.
 func (o *order) take(to stage) {
 	sc, was := o.entry.scope, o.stage
-	if o.stage = to; was != proposed {
+	if o.stage = to; was >= hidden {
 		return
 	}
-	switch o.Extent {
+	switch o.took = sc.s.n.now; o.Extent {
 	case item.WholeScope:
 		sc.erasures.whole = append(sc.erasures.whole, o)
 	case item.WholeDocument:
 		o.doc.whole = append(o.doc.whole, o)
 	default:
-		o.doc.addGhosts(o)
-		if o.took = sc.s.n.now; sc.holdsTargetsOf(o) {
-			o.tookAfter = sc.s.n.seq
+		if o.doc.doubts.reconsider(); was == proposed {
+			o.doc.addGhosts(o)
 		}
 	}
-	if o.Extent == item.Thinned && o.doc.hasOwnUnspared() {
+	if o.Extent == item.Thinned && to != linking && sc.s.graph != nil && slices.ContainsFunc(o.doc.doubted(), (*entry).own) {
 		o.graceUntil = sc.s.wakeIn(mergeGrace)
 	}
 	sc.s.loader.retryWaiting()
+}
+
+// backed reports whether anyone stands behind the order who could bring it into force on the other peers.
+func (o *order) backed() bool {
+	return o.signerLive() || o.reportedBy(byLiveHost) || o.reportedBy(byLiveAdmin)
+}
+
+// lapse takes an order that nobody backs out of force on a device. A host or an admin would back it by its own report.
+func (o *order) lapse() {
+	sc := o.entry.scope
+	s := sc.s
+	if o.stage < enacted || o.stage == sweeping || s.host || s.graph.DeviceLevel(s.n.self, sc.id) == authority.Admin || o.backed() || !o.mark(tagLinking) {
+		return
+	}
+	s.n.audit(Audit{Kind: AuditLapsed, Space: s.id, Scope: sc.id, ID: o.entry.id})
+	o.disarm()
+	sc.erasures.open = append(remove(sc.erasures.open, o), o)
+	sc.bringBack()
+}
+
+// disarm leaves an order no more than its ghosts.
+func (o *order) disarm() {
+	x := &o.entry.scope.erasures
+	o.stage, o.graceUntil, o.told, x.whole = linking, time.Time{}, false, remove(x.whole, o)
+	if o.doc != nil {
+		o.doc.whole = remove(o.doc.whole, o)
+		o.doc.doubts.reconsider()
+	}
 }
 
 // condemn takes the order's targets out of the index, and tells the observer, which may have blobs to salvage.
@@ -313,9 +361,8 @@ func (d *document) announce(kind EventKind, handled func()) {
 // withdraw undoes this device's own order, which will not come into force.
 func (o *order) withdraw() {
 	sc := o.entry.scope
-	o.stage, o.graceUntil, sc.erasures.whole = proposed, time.Time{}, remove(sc.erasures.whole, o)
-	if o.doc != nil {
-		o.doc.whole = remove(o.doc.whole, o)
+	if o.disarm(); !o.reportedBy(byHostEver) {
+		o.stage = proposed
 		for _, t := range o.Targets {
 			g := o.doc.ghosts[t.ID]
 			g.by = remove(slices.Clone(g.by), o) // Ghosts share their lists.
@@ -328,37 +375,20 @@ func (o *order) withdraw() {
 	sc.s.n.stepped.fire()
 }
 
-// endangered returns the versions that may have been whole here until the order took effect, and that nobody has seen to.
-func (o *order) endangered() []*entry {
-	if len(o.Targets) == 0 {
-		return nil
-	}
-	return slices.DeleteFunc(o.doc.unspared(), func(e *entry) bool { return e.seq > o.tookAfter })
-}
-
-// destroy has the store remove the targets, unless it has yet to salvage what a version needs
-// that is its own or, on a host, that it may have called saved. A host leaves that to a writer for a while.
+// destroy has the store remove the targets, once none of them is a remnant.
 func (o *order) destroy() {
 	sc := o.entry.scope
 	if slices.ContainsFunc(sc.erasures.open, func(own *order) bool { return own.stage == hidden && own.doc == o.doc }) {
 		return // What that hides may come back, and need these blobs.
 	}
-	if sc.s.host && len(o.endangered()) > 0 || o.doc != nil && o.doc.hasOwnUnspared() && sc.vouchLevel() == authority.Write {
+	if len(o.Targets) > 0 && len(o.doc.remnants()) > 0 {
 		if sc.s.n.reached(sc.erasures.retry.at) {
-			o.doc.announce(SalvageWanted, nil)
+			o.doc.seeToRemnants()
 		}
 		return
 	}
-	var job removal
-	sc.erasures.limbo = slices.DeleteFunc(sc.erasures.limbo, func(e *entry) bool {
-		doomed := slices.Contains(e.doc.ordersOn(e.id), o) && o.reaches(e.signer.device)
-		if doomed {
-			job.refs = append(job.refs, e.refs()...)
-			delete(sc.s.blobs.apart, e)
-			e.doc.forget(e)
-			sc.s.n.audit(Audit{Kind: AuditDestroyed, Space: sc.s.id, Scope: sc.id, ID: e.id})
-		}
-		return doomed
+	job := sc.release(AuditDestroyed, func(e *entry) bool {
+		return slices.Contains(e.doc.ordersOn(e.id), o) && o.reaches(e.signer.device)
 	})
 	o.stage = sweeping
 	job.done = func() {
@@ -367,6 +397,22 @@ func (o *order) destroy() {
 		sc.s.n.stepped.fire()
 	}
 	sc.s.n.disk.remove(job)
+}
+
+// release takes some items out of limbo, and returns the job that removes them from the store.
+func (sc *scope) release(as AuditKind, doomed func(*entry) bool) (job removal) {
+	s := sc.s
+	sc.erasures.limbo = slices.DeleteFunc(sc.erasures.limbo, func(e *entry) bool {
+		if !doomed(e) {
+			return false
+		}
+		job.refs = append(job.refs, e.refs()...)
+		delete(s.blobs.apart, e)
+		e.doc.forget(e)
+		s.n.audit(Audit{Kind: as, Space: s.id, Scope: sc.id, ID: e.id})
+		return true
+	})
+	return job
 }
 
 // owesReport reports whether this node should say that it has carried the order out. A host's word is what
@@ -437,16 +483,18 @@ func (sc *scope) tickErasures() {
 		}
 	}
 	reported := sc.report(done) == nil
-	x.open = slices.DeleteFunc(x.open, func(o *order) bool { return o.stage == destroyed && reported })
-	x.exposing = slices.DeleteFunc(x.exposing, func(d *document) bool { return !d.hasOwnUnspared() || sc.vouchLevel() != authority.Write })
-	for _, d := range x.exposing {
+	x.open = slices.DeleteFunc(x.open, func(o *order) bool {
+		return o.stage == destroyed && reported || o.Extent == item.Missing && o.stage == linking
+	})
+	x.doubted = slices.DeleteFunc(x.doubted, func(d *document) bool { return len(d.doubted()) == 0 || sc.vouchLevel() != authority.Write })
+	for _, d := range x.doubted {
 		d.announce(SalvageWanted, nil)
 	}
-	waitsForHosts := func(o *order) bool { return s.host && o.stage == proposed && s.n.now.Sub(o.came) < retryEvery }
+	waitsForHosts := func(o *order) bool { return s.host && o.stage < hidden && s.n.now.Sub(o.came) < retryEvery }
 	switch x.retry = (backoff{wait: x.retry.wait}); {
 	case slices.ContainsFunc(x.open, waitsForHosts):
 		x.retry.start(s, reportEvery)
-	case len(x.open)+len(x.exposing) > 0:
+	case len(x.open)+len(x.doubted) > 0:
 		x.retry.again(s)
 	}
 }
@@ -455,7 +503,7 @@ func (sc *scope) tickErasures() {
 func (s *space) resumeErasures() {
 	for _, sc := range s.scopes {
 		for _, o := range sc.erasures.open {
-			o.told = o.stage == enacted && !sc.holdsTargetsOf(o) && (o.doc == nil || len(o.doc.unspared()) == 0)
+			o.told = o.stage == enacted && !sc.holdsTargetsOf(o) && (o.doc == nil || len(o.doc.doubted()) == 0)
 			if o.stage == enacted && !o.told {
 				o.condemn()
 			}

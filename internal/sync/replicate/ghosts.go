@@ -3,7 +3,6 @@ package replicate
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -29,11 +28,9 @@ type remains struct {
 	signedParents, needs map[item.ID][]item.ID
 	// salvaged finds the copies of erased items' blobs, the first to have come first.
 	salvaged map[item.Origin][]blobAt
-	// exposed are the versions that may lack blobs, until a salvage has spared them.
-	spared  map[item.ID]bool
-	exposed []*entry
-	// exposedAt is when the last of this device's own was.
-	exposedAt time.Time
+	// copies has, for an erased item, the salvage that has all its blobs.
+	copies map[item.ID][]*entry
+	doubts doubts
 }
 
 // blobAt is one blob of a held item.
@@ -62,7 +59,7 @@ func (d *document) ordersOn(id item.ID) []*order {
 	if g := d.ghosts[id]; g != nil {
 		orders = append(orders, g.by...)
 	}
-	return orders
+	return slices.DeleteFunc(orders, func(o *order) bool { return o.stage == linking })
 }
 
 func (d *document) erasedID(id item.ID) bool { return d == nil || len(d.ordersOn(id)) > 0 }
@@ -88,9 +85,6 @@ func (d *document) addGhosts(o *order) {
 		} else {
 			put(&d.ghosts, t.ID, &ghost{parents: t.Parents, by: alone})
 		}
-	}
-	for _, e := range d.versions {
-		d.expose(e)
 	}
 }
 
@@ -154,8 +148,10 @@ func (d *document) lineage(parents []item.ID) (nearest []item.ID, steps map[item
 func (s *space) withoutGhosts(it *item.Item) (parents, needs []item.ID) {
 	sc, d := s.byScope[it.Scope], s.documents[it.Resource]
 	switch {
-	case it.Kind == item.Erasure || it.Kind == item.Salvage || it.Kind == item.Erased:
+	case it.Kind == item.Erasure || it.Kind == item.Erased:
 		return nil, nil
+	case it.Kind == item.Salvage:
+		return slices.DeleteFunc(slices.Clone(it.Parents), d.isGhost), nil
 	case it.Kind == item.Vouch && sc != nil && len(sc.erasures.orders) > 0: // It may name a version that is gone with no trace.
 		return nil, ids(s.entries(it.Needs))
 	case d == nil || len(d.ghosts) == 0:
@@ -195,27 +191,8 @@ func (d *document) sourcesOf(e *entry) []item.ID {
 	return slices.Concat(d.signedParents[e.id], ids(e.links), d.needs[e.id])
 }
 
-// expose notes a version that builds on an item whose eraser had not seen to it, and so may lack blobs.
-func (d *document) expose(e *entry) {
-	overlooked := func(source item.ID) bool {
-		return slices.ContainsFunc(d.ordersOn(source), func(o *order) bool { return !slices.Contains(o.Spared, e.id) })
-	}
-	if len(d.ghosts) > 0 && !d.spared[e.id] && !d.erasedID(e.id) && slices.ContainsFunc(d.sourcesOf(e), overlooked) && !slices.Contains(d.exposed, e) {
-		d.exposed = append(d.exposed, e)
-		if x := &d.scope.erasures; e.own() {
-			d.exposedAt, x.exposing = d.scope.s.n.now, append(remove(x.exposing, d), d)
-			x.retry.start(d.scope.s, retryEvery)
-		}
-	}
-}
-
-// unspared returns the versions that are still exposed.
-func (d *document) unspared() []*entry {
-	d.exposed = slices.DeleteFunc(d.exposed, func(e *entry) bool { return e.erased && d.find(e.id) == nil || d.spared[e.id] })
-	return slices.DeleteFunc(slices.Clone(d.exposed), isErased)
-}
-
-func (d *document) hasOwnUnspared() bool { return slices.ContainsFunc(d.unspared(), (*entry).own) }
+// namedBy returns the items that a version was signed with.
+func (d *document) namedBy(e *entry) []item.ID { return slices.Concat(d.parentsOf(e), d.needs[e.id]) }
 
 func (d *document) addSalvage(e *entry, it *item.Item) {
 	if it.Kind != item.Salvage {
@@ -224,8 +201,15 @@ func (d *document) addSalvage(e *entry, it *item.Item) {
 	for i, origin := range it.Origins() {
 		put(&d.salvaged, origin, append(d.salvaged[origin], blobAt{e, i}))
 	}
+	d.doubts.reconsider()
+	if it.Blind() {
+		put(&d.copies, it.Copied(), append(d.copies[it.Copied()], e))
+		return
+	}
 	for _, id := range it.Needs {
-		put(&d.spared, id, true)
+		if d.doubts.whole[id] == 0 {
+			put(&d.doubts.whole, id, e.ref)
+		}
 	}
 }
 
@@ -250,14 +234,19 @@ func (d *document) forget(e *entry) {
 
 // remove moves the condemned items of some documents from the index to limbo.
 func (sc *scope) remove(docs []*document) {
+	sc.removeIf(docs, func(e *entry) bool {
+		return slices.ContainsFunc(e.doc.ordersOn(e.id), func(o *order) bool { return o.graceUntil.IsZero() && o.reaches(e.signer.device) })
+	})
+}
+
+func (sc *scope) removeIf(docs []*document, unwanted func(*entry) bool) {
 	s, wanted := sc.s, make(map[*document]bool, len(docs))
 	for _, d := range docs {
 		wanted[d] = true
 	}
-	inGrace := func(o *order) bool { return !o.graceUntil.IsZero() }
 	sc.entries = slices.DeleteFunc(sc.entries, func(e *entry) bool {
 		d := e.doc
-		if !wanted[d] || !slices.ContainsFunc(d.ordersOn(e.id), func(o *order) bool { return !inGrace(o) && o.reaches(e.signer.device) }) {
+		if !wanted[d] || !unwanted(e) {
 			return false
 		}
 		if d.ghosts[e.id] == nil {
@@ -269,22 +258,16 @@ func (sc *scope) remove(docs []*document) {
 		return true
 	})
 	for _, c := range s.channels {
-		c.queue.drop(func(o *outgoing) bool { return o.entry != nil && o.entry.erased })
+		c.queue.drop(func(o *outgoing) bool { return o.entry != nil && o.entry.erased && !o.remnant })
 	}
 	for _, d := range docs {
 		d.versions, d.blobs.parts = slices.DeleteFunc(d.versions, isErased), slices.DeleteFunc(d.blobs.parts, isErased)
 		for _, e := range d.versions {
-			if !slices.ContainsFunc(e.links, isErased) {
-				continue
+			if slices.ContainsFunc(e.links, isErased) {
+				d.link(e, d.parentsOf(e))
 			}
-			if slices.ContainsFunc(e.links, func(parent *entry) bool {
-				return parent.erased && !d.spared[parent.id] && slices.Contains(d.exposed, parent)
-			}) {
-				d.exposed = append(remove(d.exposed, e), e) // What its parent lacked, it may lack.
-			}
-			d.link(e, d.parentsOf(e))
-			d.expose(e)
 		}
+		d.doubts.reconsider()
 	}
 	sc.recountSome(docs)
 	s.n.fetches.changed.fire()
@@ -337,9 +320,7 @@ func (sc *scope) bringBack() {
 	for _, d := range docs {
 		slices.SortFunc(d.versions, bySeq)
 		slices.SortFunc(d.blobs.parts, bySeq)
-		for _, e := range d.versions {
-			d.expose(e)
-		}
+		d.doubts.reconsider()
 		d.relink()
 	}
 	sc.recountSome(docs)

@@ -212,7 +212,7 @@ func (s *space) insert(st stored) *entry {
 		e.doc.link(e, it.Parents)
 		e.doc.add(e)
 		e.doc.noteNeeds(e, it.Needs)
-		e.doc.expose(e)
+		e.doc.judge(e)
 		e.claimVouches()
 	case item.Vouch:
 		e.links = s.entries(it.Needs)

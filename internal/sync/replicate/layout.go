@@ -56,6 +56,8 @@ const (
 	tagEnacted
 	// tagAllReplicatedBut says that this node's items before it are replicated, but for those that it lists.
 	tagAllReplicatedBut
+	// tagLinking has a scope, and an erasure of it that only links versions past its targets.
+	tagLinking
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

@@ -65,7 +65,7 @@ func (q *sendQueue) push(e *entry, m *protocol.Item) {
 func (q *sendQueue) onWant(m *protocol.Want) {
 	c := q.channel
 	s := c.space
-	list := slices.DeleteFunc(s.entries(m.IDs), func(e *entry) bool { return !s.holds(c.link.peer, e.scope) })
+	list := slices.DeleteFunc(c.remnants.orHeld(m.IDs), func(e *entry) bool { return !s.holds(c.link.peer, e.scope) })
 	size := 0
 	for _, e := range list {
 		size += int(e.size)
@@ -101,7 +101,8 @@ func (q *sendQueue) addStored(lane laneID, list []*entry, flags protocol.ItemFla
 			continue
 		}
 		queued[e] = true
-		o := &outgoing{entry: e, flags: flags}
+		q.channel.space.blobs.orphans.lackedBy(q.channel, e)
+		o := &outgoing{entry: e, flags: flags, remnant: e.erased}
 		if e.kind == item.Version && (!e.saved() || e.scope.handOver != nil) {
 			// It is news to everyone, and someone is waiting to hear that it is safe.
 			o.flags = flags&^protocol.Repair | protocol.WantReceipt

@@ -279,7 +279,9 @@ func (rd *Reader) locateBlob(space authority.SpaceID, resource item.ResourceID, 
 			e, index = copies[max(i, 0)].carrier, copies[max(i, 0)].index
 		}
 	}
-	if e == nil {
+	if e == nil && len(d.ghosts) > 0 {
+		return location{}, 0, false, ErrContentGone
+	} else if e == nil {
 		return location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
 	}
 	return e.location(), index, e.erased, nil

@@ -48,7 +48,7 @@ func (o owedReceipt) pay() {
 	if !o.entry.scope.held || !o.entry.whole() {
 		return
 	}
-	if c.remnants.askFor(o.entry); c.remnants.awaitsSalvageOf(o.entry) {
+	if c.remnants.askFor(o.entry); o.entry.signer.device == c.link.peer && !o.entry.surelyWhole() {
 		if !c.shares(o.entry.scope.main) { // Its author has lost the scope, and can do nothing more for it.
 			c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{o.entry.id}})
 		}
@@ -170,7 +170,7 @@ func (rs *receipts) onReceipt(m *protocol.Receipt) {
 	c := rs.channel
 	s := c.space
 	var saved, replicated []item.ID
-	for _, e := range s.entries(m.IDs) {
+	for _, e := range c.remnants.orHeld(m.IDs) {
 		switch {
 		case !s.holds(c.link.peer, e.scope):
 			continue

@@ -1,70 +1,180 @@
 package replicate
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
+	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
 
-// A peer that has lost a scope hears of no erasures and can sign no salvage. Yet it may have the last
-// copy of erased blobs that a version in its hand-over uses. So a host that finds such a version exposed
-// says Short, the peer offers all of the document, and the host salvages the blobs of the erased items.
-// The items themselves, with their names and keys, are not kept.
+// A remnant is an erased item whose blobs a version in doubt may need. No peer destroys one. It stays in limbo until
+// the doubt ends, or a blind salvage has all its blobs. The copy has no names or keys, and an admin's device trims it later.
+//
+// A host or a writer makes that copy itself. Any other peer offers its remnants to a keeper: a host, or where there are
+// none a writer. One that has lost the scope hears of no erasures, so a keeper that finds a version of its hand-over
+// in doubt says Short, is offered all of the document, and says Gone of each erased item once the copy is on its disk.
 
 // remnants deals with the erased items that the other end of a channel still has.
 type remnants struct{ channel *channel }
 
-// askFor comes before any answer about a version, so that the other end does not let go of the scope on that.
-func (rs *remnants) askFor(e *entry) {
-	if e.kind == item.Version && rs.neededOf(e.doc) {
-		rs.channel.send(controlLane, &protocol.Receipt{Copies: protocol.Short, IDs: []item.ID{e.id}})
+// mayNeed reports whether a version in doubt may use the blobs of an erased item, for all that its erasers knew.
+func (d *document) mayNeed(id item.ID) bool {
+	if d.judgeAll(); len(d.doubts.unseenBy) == 0 {
+		return false
+	}
+	for _, o := range d.ordersOn(id) {
+		for version := range d.doubts.unseenBy {
+			if o.stage >= enacted && !o.spares(version.id) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (d *document) hasCopyOf(id item.ID) bool {
+	return slices.ContainsFunc(d.copies[id], func(e *entry) bool { return !e.erased })
+}
+
+func (e *entry) isRemnant() bool {
+	return e.erased && e.doc != nil && e.doc.find(e.id) == e && e.blobSize() > 0 && !e.bare() && !e.damaged && e.doc.mayNeed(e.id) && !e.doc.hasCopyOf(e.id)
+}
+
+func (d *document) remnants() (list []*entry) {
+	for _, e := range d.scope.erasures.limbo {
+		if e.doc == d && e.isRemnant() {
+			list = append(list, e)
+		}
+	}
+	return list
+}
+
+// orHeld returns the held items among some, and for a keeper's questions and answers the remnants too.
+func (rs *remnants) orHeld(named []item.ID) []*entry {
+	c := rs.channel
+	list := c.space.entries(named)
+	if len(list) == len(named) {
+		return list
+	}
+	for _, sc := range c.space.scopes {
+		for _, e := range sc.erasures.limbo {
+			if e.isRemnant() && sc.isKeeper(c.link.peer) && slices.Contains(named, e.id) {
+				list = append(list, e)
+			}
+		}
+	}
+	return list
+}
+
+func (sc *scope) isKeeper(device identity.DeviceID) bool {
+	g := sc.s.graph
+	return g.IsHost(device) || len(g.Hosts()) == 0 && g.DeviceLevel(device, sc.id) >= authority.Write
+}
+
+// seeToRemnants has this node copy them, or else asks keepers to.
+func (d *document) seeToRemnants() {
+	sc := d.scope
+	if sc.vouchLevel() != authority.None {
+		d.announce(SalvageWanted, nil)
+		return
+	}
+	offer := ids(slices.Concat(d.doubted(), d.remnants()))
+	for _, c := range sc.s.channels {
+		if c.mode == protocol.Full && c.usable() && c.shares(sc.main) && sc.isKeeper(c.link.peer) {
+			for batch := range slices.Chunk(offer, protocol.MaxIDs) {
+				c.receipts.ask(protocol.Confirm{Scope: sc.id, IDs: batch})
+			}
+		}
 	}
 }
 
-func (rs *remnants) neededOf(d *document) bool {
-	return rs.channel.space.host && d != nil && !rs.channel.shares(d.scope.main) && len(d.unspared()) > 0
+// CopyRemnants makes a blind salvage of those of a document that writers have had time to see to.
+func (er *Eraser) CopyRemnants(space authority.SpaceID, resource item.ResourceID) error {
+	n := er.node
+	var due []location
+	n.lock()
+	if d := n.openDocument(space, resource); d != nil && d.scope.vouchLevel() != authority.None {
+		for _, e := range d.remnants() {
+			if slices.ContainsFunc(d.ordersOn(e.id), func(o *order) bool { return n.now.Sub(o.took) >= writersSalvageWithin }) {
+				due = append(due, e.location())
+			}
+		}
+	}
+	n.unlock()
+	for _, at := range due {
+		it, blobs, err := n.Reader.read(at)
+		n.lock()
+		switch e := at.entry; {
+		case !e.isRemnant():
+			err = nil
+		case errors.Is(err, ErrNotFound): // The disk has lost it, so there is nothing to keep.
+			e.damaged, err = true, nil
+		case err == nil:
+			err = e.doc.copyBlind(it, blobs)
+		}
+		n.unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// is reports whether an item is erased and has blobs that an exposed version may need,
-// for which there is no copy here that passes a test.
-func (rs *remnants) is(it *item.Item, suffices func(carrier *entry) bool) bool {
-	d := rs.channel.space.documents[it.Resource]
-	return rs.neededOf(d) && d.scope.id == it.Scope && d.scope.condemns(it) && slices.ContainsFunc(it.Origins(), func(o item.Origin) bool {
-		return !slices.ContainsFunc(d.salvaged[o], func(p blobAt) bool { return !p.carrier.erased && suffices(p.carrier) })
-	})
+func (d *document) copyBlind(of *item.Item, blobs []byte) (err error) {
+	sc := d.scope
+	body := item.BlindCopy(of, ids(d.doubted()))
+	if body.Stamp, err = sc.stamp(sc.vouchLevel()); err != nil {
+		return err
+	}
+	it, err := item.Sign(sc.s.n.cfg.Device, body)
+	if err != nil {
+		return err
+	}
+	defer sc.s.n.disk.wantSync()
+	return sc.s.publish(it, blobs, len(blobs) > item.TargetPayload)
+}
+
+// askFor comes before any answer about a version, so that the other end does not let go of the scope on that.
+func (rs *remnants) askFor(e *entry) {
+	c := rs.channel
+	if sc := e.scope; e.kind == item.Version && !c.shares(sc.main) && sc.isKeeper(c.link.n.self) && len(e.doc.doubted()) > 0 {
+		c.send(controlLane, &protocol.Receipt{Copies: protocol.Short, IDs: []item.ID{e.id}})
+	}
+}
+
+// keepsBlobsOf reports whether this node is a keeper, and an item that it is offered a remnant or the original of a copy.
+func (rs *remnants) keepsBlobsOf(it *item.Item) bool {
+	c := rs.channel
+	d := c.space.documents[it.Resource]
+	return d != nil && len(it.Blobs) > 0 && d.scope.id == it.Scope && d.mayNeed(it.ID) && d.scope.condemns(it) && d.scope.isKeeper(c.link.n.self)
 }
 
 func (rs *remnants) wants(m *protocol.Item) bool {
-	return m.Flags&protocol.Bare == 0 && rs.is(m.Item, func(*entry) bool { return true })
+	return m.Flags&protocol.Bare == 0 && rs.keepsBlobsOf(m.Item) && !rs.channel.space.documents[m.Item.Resource].hasCopyOf(m.Item.ID)
 }
 
 // awaits reports whether the other end must keep an erased item for now.
 func (rs *remnants) awaits(it *item.Item) bool {
-	return rs.is(it, func(carrier *entry) bool { return carrier.ref <= rs.channel.link.n.disk.durable })
+	c := rs.channel
+	durable := func(e *entry) bool { return !e.erased && e.ref <= c.link.n.disk.durable }
+	return rs.keepsBlobsOf(it) && !slices.ContainsFunc(c.space.documents[it.Resource].copies[it.ID], durable)
 }
 
-// salvage copies the blobs of a verified item. The sender offers it again, and hears then that it may let go.
+// salvage copies the blobs of a verified item. A sender that hands over offers it again, and hears then that it may let go.
 func (rs *remnants) salvage(m *protocol.Item) error {
 	c := rs.channel
-	s, sc := c.space, c.space.byScope[m.Item.Scope]
-	if !c.feed.fromCarrier() && !slices.Contains(s.graph.FormerHosts(), c.link.peer) && !c.space.rations.mayHandOver(c, sizeOf(m)) {
+	s := c.space
+	d := s.documents[m.Item.Resource]
+	if !c.shares(d.scope.main) && !c.feed.fromCarrier() && !slices.Contains(s.graph.FormerHosts(), c.link.peer) && !c.space.rations.mayHandOver(c, sizeOf(m)) {
 		return errOverBudget
 	}
-	body := item.Body{Kind: item.Salvage, Nonce: m.Item.Nonce, Blobs: m.Item.Blobs}
-	for _, origin := range m.Item.Origins() {
-		body.Sealed = origin.Append(body.Sealed)
-	}
-	var it *item.Item
-	var err error
-	if body.Stamp, err = sc.stamp(sc.vouchLevel()); err == nil {
-		it, err = item.Sign(s.n.cfg.Device, body)
-	}
-	if err != nil || s.publish(it, m.Payload, len(m.Payload) > item.TargetPayload) != nil {
+	if d.copyBlind(m.Item, m.Payload) != nil {
 		s.n.stats.Refused++
 	}
-	s.n.disk.wantSync()
 	return nil
 }
 
@@ -74,7 +184,7 @@ func (h *handOver) offerWhole(d *document, host identity.DeviceID) {
 		return
 	}
 	put(&h.short, d, append(h.short[d], host))
-	for _, e := range slices.Concat(d.versions, d.blobs.parts) {
+	for _, e := range slices.Concat(d.versions, d.blobs.parts, d.remnants()) {
 		delete(h.safe, e)
 	}
 	h.tips = h.owed(d.scope)
@@ -84,7 +194,7 @@ func (h *handOver) offerWhole(d *document, host identity.DeviceID) {
 // owed returns the tips, and all of the documents that a host is short of.
 func (h *handOver) owed(sc *scope) []*entry {
 	list := slices.DeleteFunc(sc.tips(), func(e *entry) bool { return h.short[e.doc] != nil })
-	for _, e := range sc.entries {
+	for _, e := range slices.Concat(sc.entries, sc.erasures.limbo) {
 		if h.short[e.doc] != nil && !e.beyondHandOver() {
 			list = append(list, e)
 		}
@@ -123,18 +233,17 @@ func (rs *remnants) refusesErased(m *protocol.Item) bool {
 	if !sc.condemns(m.Item) {
 		return false
 	}
+	g := c.space.graph
+	orders := cmp.Or(c.space.documents[m.Item.Resource], &document{scope: sc}).ordersOn(m.Item.ID)
+	if c.host || len(g.Hosts()) == 0 && g.DeviceLevel(c.link.peer, sc.id) == authority.Admin {
+		for _, o := range orders {
+			o.lapse()
+		}
+		return sc.condemns(m.Item)
+	}
 	final := func(o *order) bool { return o.stage >= enacted && o.reaches(m.Item.Author) }
-	d := c.space.documents[m.Item.Resource]
-	if !c.shares(sc.main) && !rs.awaits(m.Item) && (slices.ContainsFunc(sc.erasures.whole, final) || d != nil && slices.ContainsFunc(d.ordersOn(m.Item.ID), final)) {
+	if !c.shares(sc.main) && !rs.awaits(m.Item) && slices.ContainsFunc(orders, final) {
 		c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{m.Item.ID}})
 	}
 	return true
-}
-
-// awaitsSalvageOf reports whether the other end wrote an exposed version, this item or one before
-// it. Until what that needs has been salvaged, the item is not saved.
-func (rs *remnants) awaitsSalvageOf(e *entry) bool {
-	return e.kind == item.Version && e.signer.device == rs.channel.link.peer && slices.ContainsFunc(e.doc.unspared(), func(x *entry) bool {
-		return x.signer.device == e.signer.device && x.seq <= e.seq
-	})
 }

@@ -83,8 +83,8 @@ func (n *Node) replay() error {
 					s.loader.restore(st)
 				}
 			}
-		case tagEnacted:
-			s.restoreEnacted(r.Key(), r.Key())
+		case tagEnacted, tagLinking:
+			s.restoreStage(tag, r.Key(), r.Key())
 		case tagStrippedItem:
 			r.Rest()
 		case tagBlobs:

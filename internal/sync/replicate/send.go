@@ -37,6 +37,8 @@ type outgoing struct {
 	listable bool
 	// backfill marks an item that the other end has already, but for its blobs.
 	backfill bool
+	// remnant marks an erased item whose blobs a keeper has asked for.
+	remnant bool
 	// held is the bytes counted against the link for keeping the message in memory.
 	held int
 	// queuedAt is when an item was queued, and serial its place among all that the node has queued.

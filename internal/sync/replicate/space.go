@@ -203,6 +203,7 @@ func (s *space) tick() {
 	s.steering.tick()
 	s.blobs.tickDemands()
 	s.blobs.backfill.tick()
+	s.blobs.orphans.tick()
 	s.expected.tick()
 	s.parked.tick()
 	s.outbox.tick()

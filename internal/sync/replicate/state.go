@@ -31,6 +31,8 @@ func (e *entry) state() State {
 	switch {
 	case e.own() && e.ref > e.scope.s.n.disk.durable:
 		return Pending
+	case !e.own() && e.inDoubt():
+		return Local
 	case e.replicated():
 		return Replicated
 	case e.saved():
@@ -46,7 +48,7 @@ type Writes struct {
 	awaited map[*entry]*broadcast
 }
 
-// State returns how safe an item is known to be. Another device's counts as saved.
+// State returns how safe an item is known to be. Another device's counts as saved, unless it is in doubt.
 func (ws *Writes) State(space authority.SpaceID, id item.ID) State {
 	n := ws.node
 	n.lock()
@@ -84,6 +86,9 @@ func (ws *Writes) Await(ctx context.Context, space authority.SpaceID, id item.ID
 		if state == Pending {
 			n.disk.wantSyncTo(e.ref)
 			return ws.awaiting(e), n.disk.err
+		}
+		if e.lacksContent() {
+			return nil, ErrContentGone
 		}
 		if state == Saved && !asked {
 			if asked = true; !e.own() {

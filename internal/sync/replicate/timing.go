@@ -171,7 +171,9 @@ const (
 const (
 	// hostsDecideWithin is how long hosts that are in step may take over an erasure that they hold.
 	hostsDecideWithin = 20 * time.Second
-	// writersSalvageWithin is how long a host waits for a writer to salvage what a version needs.
+	// missingAfter is how long a current host must have lacked a bare item before a device forgets it.
+	missingAfter = 20 * time.Second
+	// writersSalvageWithin is how long a peer waits for a salvage of just what a version needs, before it copies all.
 	writersSalvageWithin = 5 * time.Second
 	// mergeGrace is how long a device keeps thinned saves that it has built on unseen, to merge its work exactly.
 	mergeGrace = 45 * time.Second

@@ -1,0 +1,172 @@
+package replicate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/store"
+)
+
+// A version is in doubt if it builds, at any remove, on an item that an order took away without having seen
+// it. It may use blobs that are gone. Only a writer who has read its manifest, and has copied all that it
+// borrows into a salvage, ends the doubt. Nothing else does, and so no passing of time.
+//
+// Doubt follows from the items held and not from the order in which they came, so peers agree about it.
+// While it lasts:
+//
+//  1. the version's author gets no receipt for it, so it is not called saved;
+//  2. no peer destroys an erased item's blobs before they have a copy (remnant.go).
+
+// ErrContentGone is a version that builds on one which was erased or lost, and needs bytes that no peer in reach has.
+var ErrContentGone = fmt.Errorf("part of its content was %w: it builds on a version that was erased or lost", ErrNotFound)
+
+// doubts is what a document knows of its versions that are in doubt.
+type doubts struct {
+	// unseenBy has, for each of them, the orders that had not seen it. It holds only while known is set.
+	unseenBy map[*entry][]*order
+	known    bool
+	// whole has the versions that a salvage has made whole, and where that is in the store.
+	whole map[item.ID]store.Ref
+	// short has those for which this device has looked for a blob in vain.
+	short map[*entry]bool
+}
+
+// reconsider follows a change in the document's orders, or in which items are held or whole.
+func (x *doubts) reconsider() { x.known = false }
+
+// overlookedBy works out which orders had not seen a version, held or not. found has the answers so far.
+func (d *document) overlookedBy(id item.ID, found map[item.ID][]*order) (orders []*order) {
+	if orders, done := found[id]; done {
+		return orders
+	}
+	found[id] = nil // An order can give its targets any parents, and so make a loop.
+	var sources []item.ID
+	switch e, g := d.scope.s.items[id], d.ghosts[id]; {
+	case d.doubts.whole[id] != 0:
+	case e != nil && d.doubts.known:
+		return d.doubts.unseenBy[e]
+	case e != nil && e.doc == d:
+		sources = d.namedBy(e)
+	case g != nil:
+		sources = g.parents
+	}
+	orders = d.overlooking(id, sources, found)
+	found[id] = orders
+	return orders
+}
+
+// overlooking returns the orders that took away what a version builds on, and did not see to it or to a version between.
+func (d *document) overlooking(id item.ID, sources []item.ID, found map[item.ID][]*order) (orders []*order) {
+	for _, source := range sources {
+		for _, o := range slices.Concat(d.takersOf(source), d.overlookedBy(source, found)) {
+			if !slices.Contains(orders, o) && !o.spares(id) {
+				orders = append(orders, o)
+			}
+		}
+	}
+	return orders
+}
+
+// takersOf returns the orders by which an item is absent, or soon will be.
+func (d *document) takersOf(id item.ID) []*order {
+	if d.isGhost(id) {
+		return d.ghosts[id].by
+	}
+	return d.ordersOn(id)
+}
+
+// spares reports whether the order's author has seen to a version. A host checks that its salvage is there before it acts.
+func (o *order) spares(version item.ID) bool {
+	return slices.Contains(o.Spared, version) && (o.stage != linking || o.salvaged())
+}
+
+func (d *document) noteDoubt(e *entry, orders []*order) {
+	if len(orders) == 0 || d.condemns(e.id, e.signer.device) {
+		return
+	}
+	put(&d.doubts.unseenBy, e, orders)
+	if x := &d.scope.erasures; !slices.Contains(x.doubted, d) {
+		x.doubted = append(x.doubted, d)
+		x.retry.start(d.scope.s, retryEvery)
+	}
+}
+
+// judge follows the arrival of a version. One that has a ghost was named by an order that has no power over it.
+func (d *document) judge(e *entry) {
+	switch {
+	case d.ghosts[e.id] != nil:
+		d.relink()
+		d.doubts.reconsider()
+	case len(d.ghosts) > 0 && d.doubts.known && d.doubts.whole[e.id] == 0:
+		d.noteDoubt(e, d.overlooking(e.id, d.namedBy(e), map[item.ID][]*order{}))
+	}
+}
+
+func (d *document) judgeAll() {
+	if d.doubts.known || len(d.ghosts)+len(d.doubts.unseenBy) == 0 {
+		return
+	}
+	former, found := d.doubts.unseenBy, map[item.ID][]*order{}
+	d.doubts.unseenBy = nil
+	for _, e := range d.versions {
+		d.noteDoubt(e, d.overlookedBy(e.id, found))
+	}
+	d.doubts.known = true
+	for e := range former {
+		if d.doubts.unseenBy[e] == nil {
+			delete(d.doubts.short, e)
+			d.scope.s.n.Writes.awaited[e].fire()
+		}
+	}
+}
+
+func (e *entry) inDoubt() bool {
+	if e.kind != item.Version {
+		return false
+	}
+	e.doc.judgeAll()
+	return e.doc.doubts.unseenBy[e] != nil
+}
+
+// doubted returns the versions that are in doubt, in the order that they came.
+func (d *document) doubted() []*entry {
+	if d.judgeAll(); len(d.doubts.unseenBy) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(d.versions), func(e *entry) bool { return d.doubts.unseenBy[e] == nil })
+}
+
+// surelyWhole reports whether, as far as erasures go, this node has on its disk all that an item needs.
+func (e *entry) surelyWhole() bool {
+	if e.kind != item.Version || len(e.doc.ghosts) == 0 {
+		return true
+	}
+	awaitsSalvage := func(o *order) bool { return o.doc == e.doc && o.stage >= enacted && !o.salvaged() }
+	return !e.inDoubt() && e.doc.doubts.whole[e.id] <= e.scope.s.n.disk.durable && !slices.ContainsFunc(e.scope.erasures.open, awaitsSalvage)
+}
+
+// lacksContent reports whether this device has found a version to be short of blobs.
+func (e *entry) lacksContent() bool { return e.inDoubt() && e.doc.doubts.short[e] }
+
+// InDoubt reports whether a version may lack blobs because of an erasure.
+func (er *Eraser) InDoubt(space authority.SpaceID, version item.ID) bool {
+	n := er.node
+	n.lock()
+	defer n.unlock()
+	e, err := n.readable(space, version)
+	return err == nil && e.inDoubt()
+}
+
+// Examined takes the outcome of a look for all the blobs of a version in doubt. Those who wait for one that is short are told.
+func (er *Eraser) Examined(space authority.SpaceID, version item.ID, outcome error) {
+	n := er.node
+	n.lock()
+	defer n.unlock()
+	if e, err := n.readable(space, version); err == nil && e.inDoubt() {
+		put(&e.doc.doubts.short, e, errors.Is(outcome, ErrContentGone))
+		n.Writes.awaited[e].fire()
+	}
+}
