@@ -59,7 +59,7 @@ func (t *trial) judgeProgress(c *content, w *write, holders map[*peerHistory]boo
 		if p.device != c.Author {
 			possible := (leased || slices.Contains(hosts, p.device)) && t.run.linked(c.Author, p.device, start, stall)
 			canSave = canSave || whole && possible
-			expect(t.storedAt(c, p.device), possible, "delivered to", p.device)
+			expect(t.storedAt(c, p.device), possible && !t.goneBy(c, deadline), "delivered to", p.device)
 		}
 	}
 	expect(w.savedAt, canSave, "saved on", c.Author)

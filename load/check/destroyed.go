@@ -1,17 +1,148 @@
 package check
 
 import (
+	"encoding/json"
+	"fmt"
 	"slices"
 
 	"harborline/internal/sync/item"
+	"harborline/load/check/history"
 )
 
-// destroyed judges an item that a peer has given up for an erasure. A workload erases nothing, types
-// nothing and sets no limit, so that is right only for a part of a write which was never finished.
-func (r *replay) destroyed(c *content) {
-	r.found.expect(c.Kind == item.Part && !r.machine.builtOn(c), NothingLost, "peer %v destroyed %v, which nobody had asked to erase", r.name(), short(c.ID))
+// A version may be destroyed only if the workload gave it up: it asked for it to be erased, or typed on from it
+// and was told that later typing was saved. That is known from the journal, never from what a peer signed.
+
+// Erasure is a request to erase some versions.
+type Erasure struct {
+	Versions []item.ID
+	// Confirmed is set if the peer has just said so.
+	Confirmed bool
+}
+
+// Erasing records a request before it is made, and again once it is confirmed.
+func (j *Journal) Erasing(x Erasure) { j.appendJSON(evErasing, x) }
+
+// givenUp is what the machine's workload has allowed to be destroyed.
+type givenUp struct {
+	// asked is when an erasure was first asked for, and confirmed has those that were confirmed.
+	asked     map[key]int64
+	confirmed map[key]bool
+	// typedOn has the saves of typing that a saved one has superseded.
+	typedOn map[key]bool
+	// parents are those that orders give for their targets, which no peer of this machine may have seen.
+	parents map[key][]item.ID
+}
+
+func newGivenUp() givenUp {
+	return givenUp{map[key]int64{}, map[key]bool{}, map[key]bool{}, map[key][]item.ID{}}
+}
+
+func (g givenUp) takeErasure(at int64, data []byte) error {
+	var x Erasure
+	if err := json.Unmarshal(data, &x); err != nil {
+		return fmt.Errorf("an erasure in a history: %w", err)
+	}
+	for _, version := range x.Versions {
+		k := keyOf(version)
+		if first, ok := g.asked[k]; !ok || at < first {
+			g.asked[k] = at
+		}
+		g.confirmed[k] = g.confirmed[k] || x.Confirmed
+	}
+	return nil
+}
+
+// supersede follows the report that a write is saved.
+func (m *machine) supersede(w *write) {
+	for w.TypedOn != (item.ID{}) {
+		k := keyOf(w.TypedOn)
+		if w = m.writes[k]; w == nil || w.TypedOn == (item.ID{}) || m.givenUp.typedOn[k] {
+			return
+		}
+		m.givenUp.typedOn[k] = true
+	}
+}
+
+// mayGo reports whether the workload had given a version up by some time.
+func (m *machine) mayGo(c *content, by int64) bool {
+	asked, ok := m.givenUp.asked[keyOf(c.ID)]
+	return ok && asked <= by || m.givenUp.typedOn[keyOf(c.ID)]
+}
+
+// orders is what the erasures that one peer has held name.
+type orders struct {
+	items     map[item.ID]bool
+	documents map[item.ResourceID]bool
+}
+
+func newOrders() orders { return orders{map[item.ID]bool{}, map[item.ResourceID]bool{}} }
+
+func (o orders) add(c *content) {
+	if c.Kind != item.Erasure {
+		return
+	}
+	order, _ := item.ParseOrder(c.Sealed) // Parse has checked it.
+	for _, target := range order.Targets {
+		o.items[target.ID] = true
+	}
+	if order.Extent == item.WholeDocument {
+		o.documents[item.AnchorOf(c.Space, c.Scope).Resource(order.Nonce)] = true
+	}
+}
+
+func (o orders) name(c *content) bool {
+	return o.items[c.ID] || c.Kind.OfDocument() && o.documents[c.Resource]
+}
+
+// excused reports whether a peer that holds some orders may be without a version at some time. What
+// the workload has given up is known only on the author's machine, which judges its own peers by it.
+func (m *machine) excused(c *content, held orders, at int64) bool {
+	return held.name(c) && (m.mayGo(c, at) || m.peers[keyOf(c.Author)] == nil)
+}
+
+// destroyed judges an item that a peer has given up for an erasure. Whether the versions
+// that stay still have their blobs shows when they are read back.
+func (r *replay) destroyed(e history.Event, c *content) {
+	m := r.machine
+	allowed := m.excused(c, r.orders, e.At)
+	if c.Kind != item.Version && r.orders.name(c) {
+		allowed = allowed || c.Kind == item.Part && !m.builtOn(c) ||
+			slices.ContainsFunc(r.items, func(v *content) bool { return v.Resource == c.Resource && m.excused(v, r.orders, e.At) })
+	}
+	r.found.expect(allowed, NothingLost, "peer %v destroyed %v, which nobody had asked to erase", r.name(), short(c.ID))
+	if _, before := r.destroyedAt[c]; !before && c.Author == r.peer.device {
+		r.destroyedAt[c] = e.At
+	}
 	delete(r.held, c)
 	r.copies.set(c, false)
+}
+
+// forgotten judges an item that a peer no longer lists.
+func (r *replay) forgotten(c *content) {
+	r.found.expect(r.copies.bare[c], NothingLost, "peer %v forgot %v, and had its blobs", r.name(), short(c.ID))
+	delete(r.held, c)
+	r.copies.set(c, false)
+}
+
+// judgeErased checks that a version whose erasure was confirmed has left every holder, and its disk.
+func judgeErased(c *content, holders []standing, found tally) {
+	for _, st := range holders {
+		found.expect(!st.held[c] && !st.listed[c], ExactHoldings, "peer %v still holds the erased version %v", short(st.Device), short(c.ID))
+		st.mu.Lock()
+		st.erased = append(st.erased, c)
+		st.mu.Unlock()
+	}
+}
+
+// judgeErasedBytes looks on a peer's disk for a sample of those.
+func judgeErasedBytes(w *witness, found tally) {
+	for _, c := range w.erased[max(0, len(w.erased)-maxErasedSought):] {
+		if file, err := searchHome(w.Home, c.signature()); err != nil {
+			found.gap(err, ExactHoldings)
+		} else {
+			found.expect(file == "", ExactHoldings, "peer %v still has the erased version %v on its disk", short(w.Device), short(c.ID))
+		}
+	}
 }
 
 // builtOn reports whether a saved version needs a part, through any others.
@@ -27,4 +158,10 @@ func (m *machine) builtOn(part *content) bool {
 		}
 		return c == part
 	})
+}
+
+// goneBy reports whether a version had been given up, and its author had destroyed it, by some time.
+func (t *trial) goneBy(c *content, deadline int64) bool {
+	at, destroyed := t.destroyedAt[c]
+	return destroyed && at <= deadline && t.machine.mayGo(c, at)
 }

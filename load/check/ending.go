@@ -38,6 +38,7 @@ type witness struct {
 	expected [][]key    // what it must hold, by scope
 	optional [][]key    // public blobs of spaces that it has left
 	lost     []*content // one item of each scope that it stored and may no longer hold
+	erased   []*content // versions whose erasure was confirmed
 }
 
 func (w *witness) lists(c *content) bool {
@@ -57,6 +58,7 @@ type standing struct {
 	// listed are the items that it has held without their blobs, which only a light device may go on doing.
 	listed map[*content]bool
 	light  bool
+	orders orders
 	// latest is the last item with blobs that it stored in each scope, erased or not.
 	latest map[model.ID]*content
 }
@@ -96,6 +98,7 @@ func collect(ctx context.Context, run *Run, m *machine, deadline time.Time) (*en
 	}))
 	e.found.add(inParallel(e.peers, workers, e.judgeBlobs))
 	e.found.add(inParallel(e.peers, workers, judgeErasure))
+	e.found.add(inParallel(e.peers, workers, judgeErasedBytes))
 	e.found.add(e.readBack(ctx))
 	return e, ctx.Err()
 }
@@ -121,7 +124,7 @@ func listBlobs(ctx context.Context, c *client.Client) ([]key, error) {
 func (m *machine) stand(s *space, p *peerHistory) (st standing, changed int64) {
 	st = standing{view: s.rules.NewView(), held: map[*content]bool{}, listed: map[*content]bool{}, latest: map[model.ID]*content{}}
 	l := p.lives[len(p.lives)-1]
-	st.light = l.light
+	st.light, st.orders = l.light, newOrders()
 	for _, i := range s.trails[l] {
 		switch event := l.events[i]; event.Kind {
 		case evApplied:
@@ -129,6 +132,7 @@ func (m *machine) stand(s *space, p *peerHistory) (st standing, changed int64) {
 			changed = event.At
 		case evStored:
 			c := m.items[event.A]
+			st.orders.add(c)
 			if st.held[c] = true; c.Kind.OfDocument() && (!st.light || !st.listed[c]) { // What it fetches on demand is no catching up.
 				changed = event.At
 			}
@@ -141,7 +145,7 @@ func (m *machine) stand(s *space, p *peerHistory) (st standing, changed int64) {
 			if st.listed[c] = true; event.Kind == evListed && event.C&flagFetched != 0 {
 				changed = event.At
 			}
-		case evDestroyed:
+		case evDestroyed, evForgotten:
 			delete(st.held, m.items[event.A])
 			delete(st.listed, m.items[event.A])
 			changed = event.At

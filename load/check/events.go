@@ -21,6 +21,7 @@ const (
 	evRecordBytes history.Kind = iota + 1 // data: a record, once a machine
 	evItemBytes                           // data: an item, once a machine
 	evWrote                               // data: a Write
+	evErasing                             // data: an Erasure
 	evMismatch                            // A: device, B: version
 	evRevoked                             // A: device, B: record, C: confirmed
 
@@ -35,6 +36,7 @@ const (
 	evListed    // as evStored, for an item without its blobs
 	evEvicted   // A: item whose blobs were dropped
 	evDestroyed // A: item that an erasure took
+	evForgotten // A: item without blobs that is no longer listed
 	evAccepted  // A: from, B: item of a receipt
 
 	// Frames seen by the transport. A is the receiver.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"math/rand/v2"
@@ -17,6 +18,8 @@ import (
 type readBack struct {
 	*write
 	reader *witness
+	// first is set if another version of its document has been destroyed.
+	first bool
 }
 
 func blobsOf(items []*content) []key {
@@ -42,7 +45,7 @@ func (w *witness) expect(blobs []key, required bool) {
 // judgeItems works out what each scope must hold: every saved write, and
 // whatever a permitted peer has. It returns the saved writes to read back.
 func (e *ending) judgeItems(s *space, truth *model.View, members, former []standing, digest *spaceDigest, found tally) (reads []readBack) {
-	byScope := map[model.ID][]*content{}
+	byScope, shaken := map[model.ID][]*content{}, map[item.ResourceID]bool{}
 	for _, scope := range truth.Scopes() {
 		byScope[scope] = nil // holding nothing of a scope is something to compare too
 	}
@@ -61,8 +64,16 @@ func (e *ending) judgeItems(s *space, truth *model.View, members, former []stand
 		for _, c := range items {
 			held := slices.ContainsFunc(holders, func(st standing) bool { return st.held[c] && st.lists(c) })
 			w := e.machine.writes[keyOf(c.ID)]
-			saved := w != nil && w.savedAt != never
-			sums.count(c, held, saved, e.machine.peers[keyOf(c.Author)] != nil)
+			// What the workload gave up may be gone, but then from every holder.
+			gone := !held && slices.ContainsFunc(holders, func(st standing) bool { return e.machine.excused(c, st.orders, never) })
+			saved := w != nil && w.savedAt != never && !gone
+			sums.count(c, held, saved, e.machine.peers[keyOf(c.Author)] != nil && !gone)
+			if e.machine.givenUp.confirmed[keyOf(c.ID)] {
+				judgeErased(c, holders, found)
+			} else if gone {
+				found.expect(!slices.ContainsFunc(holders, func(st standing) bool { return st.listed[c] }), ExactHoldings, "a peer still lists %v, which is gone", short(c.ID))
+			}
+			shaken[c.Resource] = shaken[c.Resource] || gone
 			if held || saved {
 				due = append(due, c)
 			}
@@ -70,7 +81,7 @@ func (e *ending) judgeItems(s *space, truth *model.View, members, former []stand
 				found.expect(held, NothingLost, "saved version %v by %v is on no connected permitted peer", short(c.ID), short(c.Author))
 			}
 			if saved && len(readers) > 0 {
-				reads = append(reads, readBack{w, otherThanAuthor(readers, c)})
+				reads = append(reads, readBack{w, otherThanAuthor(readers, c), false})
 			}
 		}
 		digest.Scopes = append(digest.Scopes, sums)
@@ -91,6 +102,9 @@ func (e *ending) judgeItems(s *space, truth *model.View, members, former []stand
 				st.expect(blobsOf(items), false) // anyone may hold these
 			}
 		}
+	}
+	for i, r := range reads {
+		reads[i].first = shaken[e.machine.items[keyOf(r.Version)].Resource]
 	}
 	return reads
 }
@@ -175,6 +189,7 @@ func (m *machine) accounting(blob key) *content {
 // done or the budget is spent.
 func (e *ending) readBack(ctx context.Context) tally {
 	rand.Shuffle(len(e.reads), func(i, j int) { e.reads[i], e.reads[j] = e.reads[j], e.reads[i] })
+	slices.SortStableFunc(e.reads, func(a, b readBack) int { return cmp.Compare(flagIf(b.first, 1), flagIf(a.first, 1)) })
 	stop := time.Now().Add(readBudget)
 	return inParallel(e.reads, 2*runtime.GOMAXPROCS(0), func(r readBack, found tally) {
 		if time.Now().After(stop) {

@@ -40,6 +40,7 @@ type hearing struct {
 	applied []history.Event
 	held    map[*content]int64 // since when
 	bare    map[*content]bool  // held without its blobs
+	orders  orders
 }
 
 // judgeAnswers checks every answer that a peer gave as current.
@@ -58,7 +59,7 @@ func (t *trial) judgeAnswers() {
 		if !slices.ContainsFunc(trail, func(i int32) bool { return isAnswer(l.events[i].Kind) }) {
 			continue
 		}
-		h := &hearing{news: n, life: l, view: t.rules.NewView(), held: map[*content]int64{}, bare: map[*content]bool{}}
+		h := &hearing{news: n, life: l, view: t.rules.NewView(), held: map[*content]int64{}, bare: map[*content]bool{}, orders: newOrders()}
 		for _, i := range trail {
 			h.step(l.events[i])
 		}
@@ -72,9 +73,12 @@ func (h *hearing) step(e history.Event) {
 		h.applied = append(h.applied, e)
 	case e.Kind == evStored, e.Kind == evListed:
 		c := h.machine.items[e.A]
+		h.orders.add(c)
 		if h.bare[c] = e.Kind == evListed; h.held[c] == 0 || !h.life.light {
 			h.held[c] = e.At
 		}
+	case e.Kind == evForgotten:
+		delete(h.held, h.machine.items[e.A])
 	case e.Kind == evErased:
 		erase(h.held, e.B)
 	case isAnswer(e.Kind) && h.view.Member(h.life.peer.device):
@@ -175,6 +179,7 @@ func (a answer) lacksWrite(scope model.ID, missing func(newsWrite) bool) string 
 	for _, w := range a.writes[scope] {
 		stored, known := a.held[w.content]
 		switch due := a.due(w.onMajority); {
+		case a.machine.excused(w.content, a.orders, a.replied):
 		case known && stored < a.asked && missing(w):
 			return fmt.Sprintf("left out version %v, which it had stored %v before", short(w.ID), a.ago(stored))
 		case due && missing(w):
@@ -215,14 +220,19 @@ func (t *trial) pastOf(heads []key) *model.View {
 
 // ancestry returns some versions and all that they were built on.
 func (m *machine) ancestry(versions ...key) map[*content]bool {
-	all := map[*content]bool{}
+	all, seen := map[*content]bool{}, map[key]bool{}
 	for todo := slices.Clone(versions); len(todo) > 0; {
-		c := m.items[todo[len(todo)-1]]
-		if todo = todo[:len(todo)-1]; c != nil && !all[c] {
-			all[c] = true
-			for _, parent := range c.Parents {
-				todo = append(todo, keyOf(parent))
-			}
+		k := todo[len(todo)-1]
+		if todo = todo[:len(todo)-1]; seen[k] {
+			continue
+		}
+		seen[k] = true
+		parents := m.givenUp.parents[k]
+		if c := m.items[k]; c != nil {
+			all[c], parents = true, c.Parents
+		}
+		for _, parent := range parents {
+			todo = append(todo, keyOf(parent))
 		}
 	}
 	return all

@@ -47,16 +47,20 @@ type Write struct {
 	Started time.Time
 	// Saved is set if the peer has just confirmed the write as saved.
 	Saved bool
+	// TypedOn is set for a save of typing, to the version that its author typed on from.
+	TypedOn item.ID
 }
 
 // Wrote records a write at the moment of its answer. Call it again if the
 // write is confirmed as saved later.
-func (j *Journal) Wrote(w Write) {
-	data, err := json.Marshal(w)
+func (j *Journal) Wrote(w Write) { j.appendJSON(evWrote, w) }
+
+func (j *Journal) appendJSON(kind history.Kind, fact any) {
+	data, err := json.Marshal(fact)
 	if err != nil {
 		data = nil // which the reader refuses
 	}
-	j.log.Append(0, history.Event{Kind: evWrote}, data)
+	j.log.Append(0, history.Event{Kind: kind}, data)
 }
 
 // Revoked records that a peer has just reported a cut as made, and whether as confirmed.

@@ -39,7 +39,7 @@ func (m *machine) try(s *space, run *Run, found tally) *trial {
 	s.build()
 	t := &trial{
 		space: s, machine: m, run: run, found: found, all: s.rules.NewView(),
-		holdings: map[*content][]holding{}, receipted: map[*content]int64{}, arrivals: map[*record][]arrival{}, passedOn: map[*content]int64{},
+		holdings: map[*content][]holding{}, receipted: map[*content]int64{}, arrivals: map[*record][]arrival{}, passedOn: map[*content]int64{}, destroyedAt: map[*content]int64{},
 		cutHoldings: map[*record][]holding{}, published: map[*record]int64{}, against: map[identity.DeviceID][]*model.Node{}, lastUnder: map[*model.Node]cutSend{},
 	}
 	for _, r := range s.records {
@@ -106,10 +106,11 @@ func (t *trial) judgeAuthor(c *content) {
 		return // already counted against whoever stored it
 	}
 	need := model.Read
-	if c.Kind.OfDocument() {
-		need = model.Write
-	} else if c.Kind == item.Vouch {
+	switch {
+	case c.Kind == item.Vouch, c.Kind == item.Erased, c.Kind == item.Salvage && past.Host(c.Author):
 		need = model.Hold
+	case c.Kind.OfDocument(), c.Kind == item.Erasure:
+		need = model.Write
 	}
 	entitled := past.Member(c.Author) && past.DeviceLevel(c.Author, c.Scope) >= need
 	for _, id := range c.Grants {

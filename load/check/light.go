@@ -61,7 +61,9 @@ func (r *replay) gaveReceipt(at int64, first *content) {
 			whole = false
 		}
 		for _, id := range needs(c) {
-			todo = append(todo, r.machine.items[keyOf(id)])
+			if !r.orders.items[id] {
+				todo = append(todo, r.machine.items[keyOf(id)])
+			}
 		}
 	}
 	if !everBare {

@@ -45,3 +45,6 @@ const (
 	// maxExposures bounds the exposures that one machine lists.
 	maxExposures = 512
 )
+
+// maxErasedSought is how many erased versions are looked for on each peer's disk.
+const maxErasedSought = 8

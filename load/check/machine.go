@@ -37,6 +37,7 @@ type machine struct {
 	items    map[key]*content
 	writes   map[key]*write
 	revoked  map[key][]history.Event // by record
+	givenUp  givenUp
 	mismatch []history.Event
 	unread   []error
 
@@ -62,7 +63,7 @@ func newMachine(dir string) *machine {
 		lives:  map[history.Life]*life{}, peers: map[key]*peerHistory{},
 		spaces: map[key]*space{}, scopes: map[key]scopeRef{}, devices: map[key]identity.DeviceID{},
 		records: map[key]*record{}, copies: map[uint64]*record{}, items: map[key]*content{},
-		writes: map[key]*write{}, revoked: map[key][]history.Event{},
+		writes: map[key]*write{}, revoked: map[key][]history.Event{}, givenUp: newGivenUp(),
 	}
 }
 
@@ -96,6 +97,8 @@ func (m *machine) take(name history.Life, e history.Event, data []byte) error {
 		return m.takeItem(e.At, bytes.Clone(data))
 	case evWrote:
 		return m.takeWrite(e.At, data)
+	case evErasing:
+		return m.givenUp.takeErasure(e.At, data)
 	case evRevoked:
 		m.revoked[e.B] = append(m.revoked[e.B], e)
 	case evMismatch:
@@ -136,7 +139,7 @@ func (m *machine) takeStep(l *life, e history.Event, data []byte) {
 			l.syncs = append(l.syncs, e)
 		}
 		return
-	case evApplied, evStored, evListed, evEvicted, evDestroyed, evErased:
+	case evApplied, evStored, evListed, evEvicted, evDestroyed, evForgotten, evErased:
 		m.changed = max(m.changed, e.At)
 	case evSentRecords, evSentHeads, evSaidInSync, evSaidList, evSaidText, evSaidAbsent, evSaidAccess:
 		if len(data) == 0 {
@@ -197,6 +200,11 @@ func (m *machine) takeItem(at int64, raw []byte) error {
 		c := &content{Item: it, space: m.space(it.Space, at), heads: plainIDs(it.Heads)}
 		m.items[keyOf(it.ID)] = c
 		c.space.items = append(c.space.items, c)
+		if order, err := item.ParseOrder(it.Sealed); err == nil && it.Kind == item.Erasure {
+			for _, target := range order.Targets {
+				m.givenUp.parents[keyOf(target.ID)] = target.Parents
+			}
+		}
 	}
 	return nil
 }
@@ -213,6 +221,7 @@ func (m *machine) takeWrite(at int64, data []byte) error {
 	}
 	if reported.Saved {
 		w.savedAt = min(w.savedAt, at)
+		m.supersede(w)
 	}
 	return nil
 }
@@ -239,7 +248,7 @@ func (m *machine) spaceOf(l *life, e history.Event) *space {
 		r = m.copies[l.list(e)[0]]
 	case evSentHeads:
 		r = m.records[l.list(e)[0]]
-	case evStored, evListed, evEvicted, evDestroyed:
+	case evStored, evListed, evEvicted, evDestroyed, evForgotten:
 		c = m.items[e.A]
 	case evSentItem, evSentReceipt, evAccepted:
 		c = m.items[e.B]

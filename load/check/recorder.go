@@ -65,6 +65,8 @@ func (r *Recorder) Audit(a replicate.Audit) {
 		r.add(history.Event{Kind: evEvicted, A: keyOf(a.ID)}, nil)
 	case replicate.AuditDestroyed:
 		r.add(history.Event{Kind: evDestroyed, A: keyOf(a.ID)}, nil)
+	case replicate.AuditForgotten:
+		r.add(history.Event{Kind: evForgotten, A: keyOf(a.ID)}, nil)
 	case replicate.AuditErased:
 		r.add(history.Event{Kind: evErased, A: keyOf(a.Space), B: keyOf(a.Scope)}, nil)
 	case replicate.AuditReceipt:

@@ -18,13 +18,14 @@ type trial struct {
 	found   tally
 
 	// all is every record that any peer of the machine held.
-	all       *model.View
-	holdings  map[*content][]holding
-	receipted map[*content]int64 // when the author first accepted a receipt from another machine
-	arrivals  map[*record][]arrival
-	passedOn  map[*content]int64 // when a relay first sent it
-	leaks     exposures
-	against   map[identity.DeviceID][]*model.Node
+	all         *model.View
+	holdings    map[*content][]holding
+	receipted   map[*content]int64 // when the author first accepted a receipt from another machine
+	arrivals    map[*record][]arrival
+	passedOn    map[*content]int64 // when a relay first sent it
+	destroyedAt map[*content]int64 // when its author first did
+	leaks       exposures
+	against     map[identity.DeviceID][]*model.Node
 
 	// published is when each record first reached a community peer. On several machines, any peer counts.
 	published   map[*record]int64
@@ -70,6 +71,7 @@ type replay struct {
 	// What this life holds.
 	held      map[*content]bool
 	copies    bareCopies
+	orders    orders
 	cuts      []*record
 	unwritten map[key]bool // records that the disk refused
 	lastSent  map[audience]cutSend
@@ -101,6 +103,7 @@ func (t *trial) replay(p *peerHistory) {
 		r.life, r.view, r.reminded = l, r.rules.NewView(), false
 		r.held, r.cuts, r.unwritten, r.lastSent = map[*content]bool{}, nil, map[key]bool{}, map[audience]cutSend{}
 		r.copies = bareCopies{map[*content]bool{}, map[item.ResourceID]int{}}
+		r.orders = newOrders()
 		earlier := maps.Clone(r.owed)
 		for _, i := range t.trails[l] {
 			if e := l.events[i]; !isAnswer(e.Kind) {
@@ -144,7 +147,9 @@ func (r *replay) step(e history.Event, earlier map[*record]bool) {
 	case evEvicted:
 		r.evicted(e, m.items[e.A])
 	case evDestroyed:
-		r.destroyed(m.items[e.A])
+		r.destroyed(e, m.items[e.A])
+	case evForgotten:
+		r.forgotten(m.items[e.A])
 	case evErased:
 		erase(r.held, e.B)
 		erase(r.reliedOn, e.B)
@@ -206,7 +211,9 @@ func (r *replay) applyCut(e history.Event, cut *record) {
 // needs lists the items without which c cannot be read.
 func needs(c *content) []item.ID {
 	var ids []item.ID
-	if c.Kind.OfDocument() {
+	if c.Kind == item.Salvage { // It does not build on the versions that it names.
+		ids = slices.Clone(c.Parents)
+	} else if c.Kind.OfDocument() {
 		ids = slices.Concat(c.Parents, c.Needs)
 	}
 	if c.Epoch != (item.ID{}) {
@@ -230,13 +237,14 @@ func (r *replay) stored(e history.Event, c *content) {
 		at = never
 	}
 	for _, id := range needs(c) {
-		complete = complete && r.held[r.machine.items[keyOf(id)]]
+		complete = complete && (r.held[r.machine.items[keyOf(id)]] || r.orders.items[id])
 	}
 	if !complete && !replayed {
 		at = never
 		r.found.fail(NoSideDoor, "peer %v stored item %v ahead of what accounts for it", r.name(), short(c.ID))
 	}
 	r.held[c] = true
+	r.orders.add(c)
 	if r.copies.set(c, e.Kind == evListed); e.Kind == evListed {
 		return
 	}

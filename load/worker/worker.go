@@ -210,6 +210,9 @@ func (w *worker) play(ctx context.Context, group *errgroup.Group) {
 	group.Go(func() error { w.ask(ctx); return nil })
 	if w.plan != nil {
 		group.Go(func() error { w.drive(ctx); return nil })
+		for _, t := range w.typists() {
+			group.Go(func() error { t.play(ctx); return nil })
+		}
 	}
 }
 

@@ -27,3 +27,10 @@ const (
 	minMbit, maxMbit = 0.01, 100_000
 	maxLossPercent   = 50
 )
+
+// Bounds on typing.
+const (
+	maxSavesPerSecond = 1000
+	minStoryBytes     = 100
+	maxStoryBytes     = 500_000
+)

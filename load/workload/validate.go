@@ -50,6 +50,9 @@ func (w Workload) Validate() error {
 		within(p, "light.every", w.Light.Every, 1, 1_000_000)
 		within(p, "light.budget_bytes", float64(w.Light.BudgetBytes), 1, 1e12)
 	}
+	if w.Typing != nil {
+		w.Typing.validate(p)
+	}
 	within(p, "churn_per_s", w.Churn, 0, maxOperations)
 	if w.Links != nil {
 		w.Links.validate(p)

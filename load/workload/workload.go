@@ -40,6 +40,7 @@ type Workload struct {
 	Churn          float64   `json:"churn_per_s"`
 	Links          *Links    `json:"links,omitempty"`
 	Light          *Light    `json:"light,omitempty"`
+	Typing         *Typing   `json:"typing,omitempty"`
 	Events         []Event   `json:"events"`
 }
 

@@ -5,6 +5,7 @@ package retention
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"harborline/internal/app/catalog"
@@ -37,8 +38,9 @@ type Service struct {
 	Catalog *catalog.Catalog
 	Names   *naming.Resolver
 
-	// settled has the documents in which the last sweep left nothing to do. Only Sweep uses it.
-	settled map[item.ResourceID]standing
+	// settled has the documents in which the last sweep left nothing to do. A sweep holds sweeping.
+	sweeping sync.Mutex
+	settled  map[item.ResourceID]standing
 }
 
 // standing is what a sweep's verdict on a document rests on.
@@ -59,6 +61,8 @@ func (s *Service) Run(ctx context.Context) {
 
 // Sweep thins what is due in the scopes that this device may write to and has a current copy of.
 func (s *Service) Sweep(ctx context.Context, now time.Time) (failed error) {
+	s.sweeping.Lock()
+	defer s.sweeping.Unlock()
 	settled := map[item.ResourceID]standing{}
 	for _, space := range s.Node.Spaces() {
 		policy := vault.Retention{Now: now}
