@@ -41,6 +41,7 @@ type Service struct {
 	// settled has the documents in which the last sweep left nothing to do. A sweep holds sweeping.
 	sweeping sync.Mutex
 	settled  map[item.ResourceID]standing
+	parts    vault.PartCollector
 }
 
 // standing is what a sweep's verdict on a document rests on.
@@ -81,7 +82,7 @@ func (s *Service) Sweep(ctx context.Context, now time.Time) (failed error) {
 }
 
 func (s *Service) sweep(ctx context.Context, in vault.Scope, policy vault.Retention, settled map[item.ResourceID]standing) error {
-	_, failed := s.Vault.CollectParts(ctx, in)
+	failed := s.parts.Collect(ctx, s.Vault, in, policy.Now)
 	for _, doc := range s.Node.Reader.Documents(in.Space, in.ID) {
 		if len(doc.Heads) == 0 || doc.Partial || doc.Versions == 1 || doc.Versions <= vault.LeastThinned && policy.KeepFor == 0 {
 			continue

@@ -210,10 +210,8 @@ func (v *Vault) trim(in Scope, resource item.ResourceID) error {
 		return nil
 	}
 	_, err := v.erasing(context.Background(), in, resource, func(x *eraser) error {
-		for _, r := range x.history {
-			if err := x.s.collectBlobs(resource, r.ID, x.used); err != nil && !errors.Is(err, document.ErrInvalid) {
-				return err
-			}
+		if err := x.collectUsed(); err != nil {
+			return err
 		}
 		var spent []item.ID
 		for _, it := range blind {

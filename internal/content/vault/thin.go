@@ -2,13 +2,11 @@ package vault
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
-	"harborline/internal/content/document"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -164,34 +162,4 @@ func (h *authorship) expired(before time.Time) (due []item.ID) {
 		}
 	}
 	return due
-}
-
-// CollectParts erases what this device stored of writes to a scope that it never finished, and returns how many parts that was.
-func (v *Vault) CollectParts(ctx context.Context, in Scope) (collected int, failed error) {
-	for resource, parts := range v.node.Eraser.UnfinishedParts(in.Space, in.ID) {
-		active := false
-		for _, writing := range v.unfinished.Range {
-			active = active || writing == resource
-		}
-		if active {
-			continue
-		}
-		_, err := v.erasing(ctx, in, resource, func(x *eraser) error {
-			for _, r := range x.history { // A write may have ended since they were listed.
-				if err := x.s.collectBlobs(resource, r.ID, x.used); err != nil && !errors.Is(err, document.ErrInvalid) {
-					return err
-				}
-			}
-			for origin := range x.used {
-				parts = slices.DeleteFunc(parts, func(id item.ID) bool { return id == origin.Item })
-			}
-			if len(parts) == 0 || x.check(parts) != nil {
-				return nil //nolint:nilerr // They stay, since a colleague has written since.
-			}
-			collected += len(parts)
-			return x.erase(item.Thinned, nil, parts)
-		})
-		failed = errors.Join(failed, err)
-	}
-	return collected, failed
 }

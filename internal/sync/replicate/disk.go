@@ -29,6 +29,7 @@ type disk struct {
 	// unwritten are records in force that the store has not taken yet.
 	unwritten []*authority.Record
 	owed      []owedReceipt
+	marks     latestMarks
 	removals  []removal
 	// unindexed is set when a segment has filled up, until Sweep has the store index it.
 	unindexed bool
@@ -76,6 +77,7 @@ func (d *disk) append(meta []byte, body ...[]byte) (store.Ref, error) {
 		return 0, fmt.Errorf("%w: %w", ErrNoRoom, err)
 	}
 	d.last = ref
+	d.marks.note(d, meta, ref)
 	d.unsynced += len(meta)
 	for _, piece := range body {
 		d.unsynced += len(piece)

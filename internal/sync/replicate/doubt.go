@@ -46,6 +46,7 @@ func (d *document) overlookedBy(id item.ID, found map[item.ID][]*order) (orders 
 	var sources []item.ID
 	switch e, g := d.scope.s.items[id], d.ghosts[id]; {
 	case d.doubts.whole[id] != 0:
+	case e != nil && e.kind != item.Version:
 	case e != nil && d.doubts.known:
 		return d.doubts.unseenBy[e]
 	case e != nil && e.doc == d:

@@ -40,7 +40,7 @@ func (er *Eraser) Outline(space authority.SpaceID, resource item.ResourceID, tar
 		}
 	}
 	for _, e := range d.versions {
-		if !listed[e.id] && (e.inDoubt() || slices.ContainsFunc(d.sourcesOf(e), func(id item.ID) bool { return listed[id] })) {
+		if !listed[e.id] && (e.inDoubt() || slices.ContainsFunc(slices.AppendSeq(d.sourcesOf(e), d.partsOf(e)), func(id item.ID) bool { return listed[id] })) {
 			order.Spared = append(order.Spared, e.id)
 		}
 	}
@@ -78,23 +78,45 @@ func (er *Eraser) Carriers(space authority.SpaceID, resource item.ResourceID) []
 	return nil
 }
 
-// UnfinishedParts returns, by document, this device's parts that no version has followed.
-func (er *Eraser) UnfinishedParts(space authority.SpaceID, scope authority.ScopeID) (parts map[item.ResourceID][]item.ID) {
+// LooseParts are the parts of one document by one device that no version here was written with.
+type LooseParts struct {
+	Resource item.ResourceID
+	Author   identity.DeviceID
+	// IDs are in the order that they came.
+	IDs []item.ID
+}
+
+// LooseParts returns those of a scope. They are of a write that is under way, was abandoned, or has been erased.
+func (er *Eraser) LooseParts(space authority.SpaceID, scope authority.ScopeID) (list []LooseParts) {
 	n := er.node
 	n.lock()
 	defer n.unlock()
-	if sc := n.openScope(space, scope); sc != nil {
-		for _, d := range sc.documents {
-			for _, e := range slices.Backward(d.blobs.parts) {
-				if e.kind == item.Part && d.finished(e) {
-					break
-				} else if e.kind == item.Part && e.own() {
-					put(&parts, d.id, append(parts[d.id], e.id))
-				}
+	sc := n.openScope(space, scope)
+	if sc == nil {
+		return nil
+	}
+	for _, d := range sc.documents {
+		if len(d.blobs.parts) == 0 {
+			continue
+		}
+		finished, first := map[item.ID]bool{}, len(list)
+		for _, e := range d.versions {
+			for part := range d.partsOf(e) {
+				finished[part] = true
 			}
 		}
+		for _, e := range d.blobs.parts {
+			if e.kind != item.Part || finished[e.id] {
+				continue
+			}
+			i := slices.IndexFunc(list[first:], func(l LooseParts) bool { return l.Author == e.signer.device })
+			if i < 0 {
+				i, list = len(list)-first, append(list, LooseParts{Resource: d.id, Author: e.signer.device})
+			}
+			list[first+i].IDs = append(list[first+i].IDs, e.id)
+		}
 	}
-	return parts
+	return list
 }
 
 // anyDocument is openDocument for one that may have no version.

@@ -122,7 +122,7 @@ func (o *order) reaches(author identity.DeviceID) bool {
 	s := o.entry.scope.s
 	switch o.Extent {
 	case item.WholeScope:
-		return s.graph.Entitled(o.entry.signer.device, o.entry.scope.id, authority.Admin, nil, o.heads) // Only an owner needs no grant.
+		return s.graph.OwnerAt(o.entry.signer.device, o.heads)
 	case item.WholeDocument:
 		return o.byAdmin()
 	}

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"harborline/internal/identity"
@@ -24,7 +25,7 @@ type remains struct {
 	ghosts map[item.ID]*ghost
 	// whole are the orders for all of it that are hidden or in force.
 	whole []*order
-	// signedParents are those of the versions whose links pass over a ghost, and needs has what versions need besides.
+	// signedParents are those of the versions whose links pass over a ghost, and needs has what items need besides.
 	signedParents, needs map[item.ID][]item.ID
 	// salvaged finds the copies of erased items' blobs, the first to have come first.
 	salvaged map[item.Origin][]blobAt
@@ -179,7 +180,7 @@ func (d *document) link(e *entry, parents []item.ID) {
 	}
 }
 
-// noteNeeds remembers what a version needs: its last part, or the version that it restores.
+// noteNeeds remembers what an item needs: the part before it, or the version that it restores.
 func (d *document) noteNeeds(e *entry, needs []item.ID) {
 	if len(needs) > 0 {
 		put(&d.needs, e.id, needs)
@@ -191,11 +192,32 @@ func (d *document) sourcesOf(e *entry) []item.ID {
 	return slices.Concat(d.signedParents[e.id], ids(e.links), d.needs[e.id])
 }
 
-// namedBy returns the items that a version was signed with.
-func (d *document) namedBy(e *entry) []item.ID { return slices.Concat(d.parentsOf(e), d.needs[e.id]) }
+// namedBy returns the items that a version was signed with, and any erased one among the parts that were written for it.
+func (d *document) namedBy(e *entry) []item.ID {
+	named := slices.Concat(d.parentsOf(e), d.needs[e.id])
+	for part := range d.partsOf(e) {
+		if len(d.takersOf(part)) > 0 {
+			named = append(named, part)
+		}
+	}
+	return named
+}
 
-func (d *document) addSalvage(e *entry, it *item.Item) {
-	if it.Kind != item.Salvage {
+// partsOf yields the parts that were written for an item, the last first. It ends with any that is not here.
+func (d *document) partsOf(e *entry) iter.Seq[item.ID] {
+	return func(yield func(item.ID) bool) {
+		for needs := d.needs[e.id]; len(needs) > 0; needs = d.needs[needs[0]] {
+			if part := d.find(needs[0]); part != nil && part.kind != item.Part || !yield(needs[0]) {
+				return
+			}
+		}
+	}
+}
+
+// addCarrier takes in a part or a salvage.
+func (d *document) addCarrier(e *entry, it *item.Item) {
+	if it.Kind == item.Part {
+		d.noteNeeds(e, it.Needs)
 		return
 	}
 	for i, origin := range it.Origins() {

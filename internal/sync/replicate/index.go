@@ -112,6 +112,7 @@ type contents struct {
 	// staleSupport is set while versions may still count as supported that no longer are.
 	staleSupport bool
 	erasures     erasures
+	spent        spentEnvelopes
 }
 
 // itemSet is the items that one digest covers.
@@ -206,7 +207,7 @@ func (s *space) insert(st stored) *entry {
 	case item.Part, item.Salvage:
 		e.doc = sc.document(it.Resource)
 		e.doc.blobs.parts = append(e.doc.blobs.parts, e)
-		e.doc.addSalvage(e, it)
+		e.doc.addCarrier(e, it)
 	case item.Version:
 		e.doc = sc.document(it.Resource)
 		e.doc.link(e, it.Parents)
@@ -225,7 +226,9 @@ func (s *space) insert(st stored) *entry {
 		if it.To == s.n.self {
 			sc.ownEnvelopes = append(sc.ownEnvelopes, e)
 		}
-	case item.Epoch, item.Note:
+	case item.Epoch:
+		sc.spent.addEpoch(e, it.Parents)
+	case item.Note:
 	}
 	if e.doc == nil {
 		sc.keysAndNotes = append(sc.keysAndNotes, e)

@@ -81,6 +81,9 @@ func (in *intake) take(m *protocol.Item) error {
 	if !s.entitled(it) {
 		return errNotEntitled
 	}
+	if it.Kind == item.Envelope && sc.isSpent(it.Epoch, it.To, it.Rank) {
+		return nil
+	}
 	if c.remnants.wants(m) {
 		return c.remnants.salvage(m)
 	}

@@ -62,17 +62,17 @@ func (d *document) forgetMissing(list []*entry) {
 		lost[e.id] = true
 	}
 	var named []item.ID
-	for _, e := range d.versions {
+	held := slices.Concat(d.blobs.parts, d.versions)
+	for _, e := range held {
 		if !lost[e.id] {
 			named = append(named, d.sourcesOf(e)...)
 		}
 	}
 	order, unlinked := item.Order{Extent: item.Missing}, false
-	for _, e := range slices.Concat(d.blobs.parts, d.versions) {
+	for _, e := range held {
 		if g := d.ghosts[e.id]; lost[e.id] && (g == nil || len(g.by) == 0) {
 			order.Targets = append(order.Targets, item.Target{ID: e.id, Parents: d.parentsOf(e)})
-			followed := e.kind == item.Part && slices.ContainsFunc(d.blobs.parts, func(next *entry) bool { return next.seq > e.seq && !lost[next.id] })
-			unlinked = unlinked || followed || slices.Contains(named, e.id)
+			unlinked = unlinked || slices.Contains(named, e.id)
 		}
 	}
 	if unlinked && d.declareMissing(order) != nil {

@@ -44,6 +44,7 @@ func (n *Node) replay() error {
 		for ; len(moved) > 0 && moved[0].place < ref; moved = moved[1:] {
 			n.space(moved[0].item.Space).loader.restore(moved[0].stored)
 		}
+		n.disk.marks.note(&n.disk, b, ref)
 		r := flat.NewReader(b)
 		tag, s := metaTag(r.Uint8()), n.space(r.Key())
 		if found[s] == nil {

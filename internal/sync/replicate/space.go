@@ -214,6 +214,7 @@ func (s *space) tick() {
 		sc.tickKeys()
 		sc.tickHandOver()
 		sc.tickErasures()
+		sc.tickEnvelopes()
 	}
 }
 

@@ -171,6 +171,8 @@ const (
 const (
 	// hostsDecideWithin is how long hosts that are in step may take over an erasure that they hold.
 	hostsDecideWithin = 20 * time.Second
+	// spentEnvelopesStay is how long after a cut or a new epoch a peer drops the envelopes that are spent.
+	spentEnvelopesStay = 30 * time.Second
 	// missingAfter is how long a current host must have lacked a bare item before a device forgets it.
 	missingAfter = 20 * time.Second
 	// writersSalvageWithin is how long a peer waits for a salvage of just what a version needs, before it copies all.
