@@ -62,7 +62,7 @@ func limit(t *testing.T, imports types.Importer, pkg, name string) int64 {
 		pkg = "schema"
 	}
 	var dirs []string
-	for _, pattern := range []string{"../", "../internal/", "../internal/*/"} {
+	for _, pattern := range []string{"../", "../internal/", "../internal/*/", "../internal/*/*/"} {
 		found, _ := filepath.Glob(pattern + pkg + "/limits.go")
 		dirs = append(dirs, found...)
 	}

@@ -36,10 +36,10 @@ number of seeds, and passed. A file has no header, whose loss would cost 32 MiB 
 
 | With the files in the page cache | Plain | Counter mode | Sectors |
 |---|---|---|---|
-| Append 6 KiB | 9.2 µs | 16.5 µs | 20.0 µs |
-| Read 6 KiB | 12.4 µs | 19.7 µs | 18.6 µs |
-| Append 256 KiB | 2,110 MB/s | 490 MB/s | 590 MB/s |
-| Read 256 KiB | 2,250 MB/s | 820 MB/s | 710 MB/s |
+| Append 6 KiB | 9.2 µs | 16.5 µs | 15.3 µs |
+| Read 6 KiB | 12.4 µs | 19.7 µs | 19.2 µs |
+| Append 256 KiB | 2,110 MB/s | 490 MB/s | 760 MB/s |
+| Read 256 KiB | 2,250 MB/s | 820 MB/s | 820 MB/s |
 
 That is one run each of `go test ./internal/sync/store/sealedlog -bench Log -benchtime 2000x` on a busy 32-core machine. On a quieter day counter mode
 appended at 1,230 MB/s. An fsync takes about 300 µs.

@@ -50,7 +50,7 @@ func newCodec(aead cipher.AEAD) *codec {
 // seal adds the page to the sectors, under a nonce that is never used again.
 func (c *codec) seal(number int64) {
 	binary.LittleEndian.PutUint64(c.number[:], uint64(number))
-	c.sectors = c.aead.Seal(c.sectors, nil, c.page[:], c.number[:])
+	c.sectors = c.aead.Seal(slices.Grow(c.sectors, sectorSize), nil, c.page[:], c.number[:]) // Seal would copy them all each time
 }
 
 // open fills the page from a sector, and reports whether that is authentic. Any other gives a page
