@@ -105,6 +105,7 @@ func TestKnowingAnIDGrantsNothing(t *testing.T) {
 			}
 		}
 		for _, m := range []protocol.Message{&protocol.Want{IDs: []item.ID{doc.Version}},
+			&protocol.WantAhead{Resource: doc.Resource, IDs: []item.ID{doc.Version}}, &protocol.WantHistory{Resource: doc.Resource}, &protocol.WantPreview{Scope: group},
 			&protocol.Compared{Set: protocol.Set{Scope: group}, Ask: true},
 			&protocol.Hint{Scope: group, IDs: []item.ID{doc.Version}}} {
 			if got := p.answers(1, m); len(got) > 0 {

@@ -19,18 +19,22 @@ type line struct {
 
 func mbit(n float64) float64 { return n * 1e6 / 8 }
 
-// cross returns how long some more bytes take to leave the sender's uplink, and any added delay.
+// cross returns how long some more bytes take to leave the sender's uplink and the receiver's downlink, and any added delay.
 func (e *end) cross(bytes int) time.Duration {
-	l, now := &e.owner.uplink, e.owner.w.now
-	delay := l.delay + e.other.owner.uplink.delay
+	from, to := e.owner, e.other.owner
+	return max(from.uplink.take(from.w.now, bytes), to.downlink.take(from.w.now, bytes)) + from.uplink.delay + to.uplink.delay
+}
+
+// take queues some bytes, and returns how long they wait.
+func (l *line) take(now time.Time, bytes int) time.Duration {
 	if l.carried += bytes; l.rate == 0 {
-		return delay
+		return 0
 	}
 	if l.empty.Before(now) {
 		l.empty = now
 	}
 	l.empty = l.empty.Add(time.Duration(float64(bytes) / l.rate * float64(time.Second)))
-	return l.empty.Sub(now) + delay
+	return l.empty.Sub(now)
 }
 
 // sentMore checks a later part of an item as sent checked the first.

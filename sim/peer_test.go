@@ -36,6 +36,8 @@ type peer struct {
 	capacity float64
 	// carriers lets it hand readers to others, from its next start.
 	carriers bool
+	// previews makes it preview every catch-up, from its next start.
+	previews bool
 	// invitations are what its home peers would keep for it.
 	invitations []invitation
 	// hostile peers may be refused without the test failing.
@@ -45,8 +47,8 @@ type peer struct {
 	// drift is the share by which its clock runs fast, and slept how long that has stood still.
 	drift float64
 	slept time.Duration
-	// uplink is what all its connections share.
-	uplink line
+	// uplink and downlink are what all its connections share.
+	uplink, downlink line
 	// disks counts the times that its disk has been replaced or put back.
 	disks int
 
@@ -123,7 +125,7 @@ func (p *peer) start() {
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
 	now := p.clock
 	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity, Carriers: p.carriers,
-		Budget: p.budget, NeverWait: true,
+		Budget: p.budget, NeverWait: true, AlwaysPreview: p.previews,
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
 	w.must(err)
 	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, ExportDir: w.t.TempDir(), Observe: p.checkAnnounced})
@@ -314,7 +316,7 @@ func (p *peer) sent(to *peer, frame []byte) {
 	switch m := m.(type) {
 	case *protocol.Item:
 		p.checkItem(to, m.Item)
-		if m.Flags&protocol.Bare == 0 {
+		if m.Flags&(protocol.Bare|protocol.Ahead) == 0 {
 			to.received[m.Item.ID]++
 		}
 		detail = fmt.Sprintf("%.6s kind %d flags %04b", m.Item.ID, m.Item.Kind, m.Flags)
@@ -380,6 +382,10 @@ func (p *peer) checkScope(to *peer, m protocol.Message) {
 	case *protocol.Compared:
 		set = m.Set
 	case *protocol.Hint:
+		set.Scope = m.Scope
+	case *protocol.Preview:
+		set.Scope = m.Scope
+	case *protocol.WantPreview:
 		set.Scope = m.Scope
 	case *protocol.Confirm:
 		set.Scope = m.Scope

@@ -72,7 +72,7 @@ func (wa *watch) noteConfirmed() {
 // checkExposure requires a peer that sends content to a device to hold every cut that was confirmed a minute ago.
 func (wa *watch) checkExposure(from, to *peer, m protocol.Message) {
 	switch m.(type) {
-	case *protocol.Item, *protocol.Blob, *protocol.Compare, *protocol.Hint, *protocol.Confirm, *protocol.WantKeys, *protocol.Same:
+	case *protocol.Item, *protocol.Blob, *protocol.Compare, *protocol.Hint, *protocol.Preview, *protocol.Confirm, *protocol.WantKeys, *protocol.Same:
 	default:
 		return
 	}
@@ -132,13 +132,7 @@ func (wa *watch) checkAnswers() {
 			if p.stored[id] != 0 || p.listed[id] || wa.erasedOn(p, wr) || !g.HasScope(scope) || g.DeviceLevel(p.id, scope) < authority.Hold {
 				continue
 			}
-			holders := 0
-			for _, host := range g.Hosts() {
-				if since, held := wa.durableSince[wa.w.byID[host]][id]; held && wa.w.now.Sub(since) >= stalenessBound {
-					holders++
-				}
-			}
-			if 2*holders > len(g.Hosts()) && p.node.Freshness(wa.id, scope).State.Current() {
+			if wa.onMajority(g, id) && p.node.Freshness(wa.id, scope).State.Current() {
 				wa.w.t.Fatalf("at %v: %s calls %.6s current without %.6s", wa.w.now.Sub(epoch), p, scope, id)
 			}
 		}

@@ -139,6 +139,10 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 		sent(evSentScope, keyOf(m.Set.Scope), nil)
 	case *protocol.Hint:
 		sent(evSentScope, keyOf(m.Scope), nil)
+	case *protocol.Preview:
+		sent(evSentScope, keyOf(m.Scope), nil)
+	case *protocol.WantPreview:
+		sent(evSentScope, keyOf(m.Scope), nil)
 	case *protocol.Confirm:
 		sent(evSentScope, keyOf(m.Scope), nil)
 	case *protocol.WantKeys:

@@ -30,8 +30,9 @@ func (s *Service) closePast(ctx context.Context, space authority.SpaceID, terms 
 	for _, id := range opened {
 		in := vault.Scope{Space: space, ID: id}
 		// What is still on its way may be a deletion.
-		if state := s.Arrival.AwaitReport(in, asked.Add(arrival.JoinWait), arrival.Settled).State; state == freshness.Fetching || state == freshness.FetchingRecords {
-			return s.Arrival.ErrBehind(space, state)
+		whole := func(r freshness.Report) bool { return arrival.Settled(r) && !r.HistoryToCome }
+		if r := s.Arrival.AwaitReport(in, asked.Add(arrival.JoinWait), whole); r.HistoryToCome || r.State == freshness.Fetching || r.State == freshness.FetchingRecords {
+			return s.Arrival.ErrBehind(space, r.State)
 		}
 		s.Life.WaitWhile(ctx, func() bool { return s.Vault.AwaitsKey(in) })
 		if err := s.drawHorizon(ctx, in, !terms.NoHistory); errors.Is(err, vault.ErrNewHorizon) {

@@ -32,7 +32,7 @@ var RecordsOnly authority.ScopeID
 
 // DescribeFreshness puts a report in the API's words.
 func (a *Waiter) DescribeFreshness(space authority.SpaceID, report freshness.Report) schema.Freshness {
-	return schema.Freshness{Current: report.State.Current(), AsOf: a.LastSync(space, report), Reason: Reasons[report.State]}
+	return schema.Freshness{Current: report.State.UpToDate(), AsOf: a.LastSync(space, report), Reason: Reasons[report.State]}
 }
 
 // AwaitReport waits until a scope's report, or the records', is good enough, or until a time.

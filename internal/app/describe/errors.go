@@ -41,6 +41,7 @@ func Error(err error) *schema.Error {
 		{replicate.ErrForbidden, schema.CodeForbidden, "`harborline can me LEVEL SCOPE` says why; an admin can grant it"},
 		{replicate.ErrNotFound, schema.CodeNotFound, ""},
 		{replicate.ErrNotHere, schema.CodeUnavailable, "try again when this device is online; `harborline ls` marks the documents that need a connection"},
+		{replicate.ErrHistoryToCome, schema.CodeUnavailable, "try again in a moment; `harborline status` shows the space in sync once all history has come"},
 		{replicate.ErrErased, schema.CodeNotFound, "nothing was written; write it as a new document, in a space or group that still exists"},
 		{replicate.ErrDamaged, schema.CodeDamaged, repair},
 		{authority.ErrForbidden, schema.CodeForbidden, "`harborline who SCOPE` lists the admins, who can do this"},

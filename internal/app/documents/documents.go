@@ -85,7 +85,7 @@ func (s *Service) List(scope string, opts schema.ListOptions) ([]schema.Document
 
 // Stat returns a document's current version. A deleted document is found only by its resource ID.
 func (s *Service) Stat(doc schema.Doc) (schema.Document, error) {
-	at, err := s.Finder.Find(doc)
+	at, err := s.Finder.FindCurrent(doc)
 	if err != nil {
 		return schema.Document{}, err
 	}

@@ -94,7 +94,7 @@ func (s *Service) SetAside(scope string) ([]schema.Version, error) {
 			if !slices.Contains(s.Catalog.Lineage(in), top.ID) {
 				continue
 			}
-			for _, doc := range s.Node.Reader.Documents(in.Space, in.ID) {
+			for _, doc := range s.Node.Latest.Documents(in.Space, in.ID) {
 				waiting, err := s.toReview(in, doc, names)
 				if err != nil {
 					return nil, err
@@ -115,6 +115,9 @@ func (s *Service) toReview(in vault.Scope, doc replicate.Document, names schema.
 	}
 	if doc.SetAside == 0 && len(shown.LeftBehind) == 0 {
 		return nil, nil
+	}
+	if err := s.Finder.AwaitHistory(locate.Document{Scope: in, Resource: doc.Resource}); err != nil {
+		return nil, err
 	}
 	mayCarry := false
 	if len(shown.LeftBehind) > 0 {

@@ -185,7 +185,7 @@ func (s *Service) chooseParents(in vault.Scope, w *vault.Write, opts schema.Writ
 func (s *Service) baseOf(in vault.Scope, w vault.Write, current vault.Entry, text string) (vault.Entry, error) {
 	at := locate.Document{Scope: in, Resource: cmp.Or(w.Resource, current.Resource)}
 	if id, err := item.ParseID(text); err == nil && w.Resource == (item.ResourceID{}) {
-		if it, err := s.Node.Reader.Item(in.Space, id); err == nil {
+		if it, err := s.Node.Latest.Item(in.Space, id); err == nil {
 			at.Resource = it.Resource
 		}
 	}

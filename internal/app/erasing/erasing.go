@@ -192,15 +192,15 @@ func (j *job) deleteScope(top vault.Scope) error {
 		published = []vault.Scope{public}
 	}
 	for _, in := range published {
-		for _, doc := range j.Node.Reader.Documents(in.Space, in.ID) {
+		for _, doc := range j.Node.Latest.Documents(in.Space, in.ID) {
 			if err := j.erasePublic(locate.Document{Scope: in, Resource: doc.Resource}, item.ID{}, true); err != nil {
 				return err
 			}
 		}
 	}
 	for _, in := range slices.Backward(scopes) { // The top goes last, so that it can be named again after a crash.
-		for _, doc := range j.Node.Reader.Documents(in.Space, in.ID) {
-			j.out.Documents, j.out.Versions = j.out.Documents+1, j.out.Versions+len(j.Node.Reader.History(in.Space, doc.Resource))
+		for _, doc := range j.Node.Latest.Documents(in.Space, in.ID) {
+			j.out.Documents, j.out.Versions = j.out.Documents+1, j.out.Versions+doc.Versions
 		}
 		if j.dryRun {
 			continue

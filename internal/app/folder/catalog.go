@@ -12,6 +12,7 @@ import (
 	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // listed is the current version of a document that is not deleted.
@@ -140,6 +141,8 @@ func (f *folder) refresh(news []item.ResourceID) {
 		switch {
 		case err == nil && entry.Locked:
 			errs[i] = vault.ErrNoKey // what can be read is out of date
+		case err == nil && entry.Previewed:
+			errs[i] = replicate.ErrHistoryToCome // a file follows only versions that would outlast a restart
 		case err == nil:
 			docs[i] = listedOf(entry)
 		case !errors.Is(err, vault.ErrNotFound):

@@ -269,7 +269,7 @@ func (f *folder) access() (level authority.Level, lost bool) {
 // had. A store that was lost or put back may lack any of them until a peer has said otherwise.
 func (f *folder) isInformed() bool {
 	state := f.standing.State
-	return state.Current() || !state.InProgress() && state != freshness.Full && !f.standing.Unproven
+	return state.Current() || !state.InProgress() && state != freshness.Full && state != freshness.Listed && !f.standing.Unproven && !f.standing.HistoryToCome
 }
 
 func (f *folder) emptyView() *view {

@@ -3,6 +3,7 @@ package locate
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline/internal/app/arrival"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/describe"
 	"harborline/internal/app/input"
@@ -40,8 +42,24 @@ type Document struct {
 	Resource item.ResourceID
 }
 
-// Find finds a document, even a deleted or set-aside one.
-func (f *Finder) Find(doc schema.Doc) (at Document, err error) {
+// Find finds a document, even a deleted or set-aside one, and waits for its history if that is still on its way.
+func (f *Finder) Find(doc schema.Doc) (Document, error) {
+	at, err := f.FindCurrent(doc)
+	if err != nil {
+		return at, err
+	}
+	return at, About(doc, f.AwaitHistory(at))
+}
+
+// AwaitHistory has a document's history sent ahead of the others, and refuses if it does not come in good time.
+func (f *Finder) AwaitHistory(at Document) error {
+	ctx, cancel := context.WithTimeout(f.Life.Ctx, arrival.JoinWait)
+	defer cancel()
+	return f.Node.Latest.AwaitHistory(ctx, at.Scope.Space, at.Resource)
+}
+
+// FindCurrent is Find for one who needs only the current version.
+func (f *Finder) FindCurrent(doc schema.Doc) (at Document, err error) {
 	if at.Scope, err = f.Names.ReadableScope(doc.Scope); err != nil {
 		return at, err
 	}
@@ -66,13 +84,19 @@ func (f *Finder) Find(doc schema.Doc) (at Document, err error) {
 
 // AwaitKeys waits briefly for the keys of a scope's latest versions, and refuses if some do not come.
 func (f *Finder) AwaitKeys(in vault.Scope) error {
-	locked := 0
+	locked, fetching := 0, false
 	f.Life.WaitWhile(f.Life.Ctx, func() bool {
-		locked = f.Vault.Locked(in)
-		return locked > 0 && f.Vault.AwaitsKey(in)
+		if locked = f.Vault.Locked(in); locked == 0 {
+			return false
+		}
+		report := f.Node.Freshness(in.Space, in.ID)
+		fetching = report.HistoryToCome && !report.State.UpToDate()
+		return fetching || f.Vault.AwaitsKey(in)
 	})
 	if locked == 0 {
 		return nil
+	} else if fetching {
+		return describe.DocumentError(fmt.Errorf("a document of %s cannot be shown yet: %w", f.Catalog.ScopePath(in), replicate.ErrHistoryToCome))
 	}
 	return schema.Errorf(schema.CodeNoKey, "%s has changes whose key has not arrived, in %d of its documents", f.Catalog.ScopePath(in), locked).
 		WithHint("it comes as soon as another reader is online; `harborline ls --partial` lists what can be read meanwhile")
@@ -124,6 +148,9 @@ func (f *Finder) Version(at Document, text string) (item.ID, error) {
 	if id, err := item.ParseID(text); err == nil && id != (item.ID{}) {
 		return id, nil
 	}
+	if err := f.AwaitHistory(at); err != nil {
+		return item.ID{}, err
+	}
 	var ids []item.ID
 	for _, revision := range f.Node.Reader.History(at.Scope.Space, at.Resource) {
 		ids = append(ids, revision.ID)
@@ -144,7 +171,11 @@ func (f *Finder) FindVersion(doc schema.Doc, version string) (Document, item.ID,
 	if at, id, ok := f.held(doc, version); ok {
 		return at, id, nil
 	}
-	at, err := f.Find(doc)
+	find := f.Find
+	if version == "" {
+		find = f.FindCurrent
+	}
+	at, err := find(doc)
 	if err != nil {
 		return at, item.ID{}, err
 	}
@@ -166,7 +197,7 @@ func (f *Finder) FindVersion(doc schema.Doc, version string) (Document, item.ID,
 // OwnerOf returns at, unless the version is of a deleted document that had the same path.
 func (f *Finder) OwnerOf(at Document, doc schema.Doc, version string) Document {
 	if id, err := item.ParseID(version); err == nil && doc.Resource == "" {
-		if it, err := f.Node.Reader.Item(at.Scope.Space, id); err == nil && slices.Contains(f.Vault.Namesakes(at.Scope, doc.Path), it.Resource) {
+		if it, err := f.Node.Latest.Item(at.Scope.Space, id); err == nil && slices.Contains(f.Vault.Namesakes(at.Scope, doc.Path), it.Resource) {
 			at.Resource = it.Resource
 		}
 	}
@@ -206,6 +237,9 @@ func (f *Finder) DescribeDocument(entry vault.Entry, authorOf func(identity.Devi
 		State: describe.State(f.Node.Writes.State(entry.Scope.Space, entry.Version)), Deleted: entry.Deleted,
 		Executable: entry.Mode&0o100 != 0, SetAside: entry.SetAside, Damaged: entry.Damaged,
 		Moved: entry.Action == document.MovedAway, OnlineOnly: !f.Vault.AvailableOffline(entry), Pinned: entry.Pinned,
+	}
+	if entry.Previewed {
+		doc.State = describe.State(replicate.Saved) // A host has it.
 	}
 	for _, head := range entry.Heads {
 		if head != entry.Version {

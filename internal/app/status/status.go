@@ -105,7 +105,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 		out.LeaseSeconds = int(status.Lease)
 	}
 	if status.Listed && out.State != schema.InSync {
-		out.Reason = "every document is listed and can be read, and their content is still arriving"
+		out.Reason = "every document is listed and can be read, and their history or content is still arriving"
 	} else if out.State != schema.InSync {
 		out.Reason = arrival.Reasons[status.Freshness.State]
 	} else if locked := r.lockedDocuments(space); locked > 0 {

@@ -15,7 +15,7 @@ func (b blobs) Blob(ref *document.Ref) ([]byte, error) {
 	if it, payload := b.s.v.recent.get(ref.Item); it != nil {
 		return b.slice(it, payload, ref)
 	}
-	return b.s.v.node.Reader.Blob(b.s.Space, b.resource, ref.Item, int(ref.Index))
+	return b.s.v.node.Latest.Blob(b.s.Space, b.resource, item.Origin{Item: ref.Item, Index: ref.Index})
 }
 
 // slice never yields another resource's blob, whatever a manifest says.

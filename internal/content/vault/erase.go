@@ -80,6 +80,9 @@ func (v *Vault) erasing(ctx context.Context, in Scope, resource item.ResourceID,
 	if err := e.take(turn{scope: e.s, resource: resource}); err != nil {
 		return nil, err
 	}
+	if err := e.awaitHistory(resource); err != nil {
+		return nil, err
+	}
 	x := &eraser{salvager: salvager{s: e.s, resource: resource}, history: v.node.Reader.History(in.Space, resource), used: map[item.Origin]bool{}}
 	items := append(revisionIDs(x.history[:min(1, len(x.history))]), v.node.Eraser.Carriers(in.Space, resource)...)
 	if len(items) == 0 {

@@ -152,7 +152,7 @@ func (s *scope) announce(a arrival, it *item.Item) {
 		if s.paths.placed.Load() && a.author != s.v.me && (it == nil || len(it.Parents) == 0) {
 			s.later(func(o *owed) { o.refresh = true })
 		}
-		if !s.v.node.Reader.Early(s.Space, a.id) {
+		if !s.v.node.Reader.Early(s.Space, a.id) && !s.v.node.Latest.Previewed(s.Space, a.id) {
 			s.v.config.Observe(Event{Kind: Readable, Scope: s.Scope, Resource: a.resource, Version: a.id, Author: a.author})
 		}
 		return
@@ -188,7 +188,7 @@ func (s *scope) announceUnlocked() {
 	if limited {
 		s.later(func(o *owed) { o.unlisted = true })
 	}
-	for _, doc := range s.v.node.Reader.Documents(s.Space, s.ID) {
+	for _, doc := range s.v.node.Latest.Documents(s.Space, s.ID) {
 		s.touch(doc.Resource)
 		for _, head := range doc.Heads {
 			if it, err := s.item(item.Version, head); err == nil && forgotten[it.Epoch] && !told[head] {

@@ -144,7 +144,7 @@ func (s *scope) pageAdded(it *item.Item, page seal.Inventory) {
 			s.noteAdded(listed)
 		case item.Version:
 			s.touch(listed.Resource)
-			if doc, _ := s.v.node.Reader.Document(s.Space, listed.Resource); slices.Contains(doc.Heads, listed.ID) {
+			if doc, _ := s.v.node.Latest.Document(s.Space, listed.Resource); slices.Contains(doc.Heads, listed.ID) {
 				s.announceClosed(listed)
 			}
 		}
@@ -165,7 +165,7 @@ func (s *scope) announceClosed(it *item.Item) {
 func (s *scope) askForListings() {
 	var epochs []item.ID
 	for _, resource := range s.lockedDocuments() {
-		doc, _ := s.v.node.Reader.Document(s.Space, resource)
+		doc, _ := s.v.node.Latest.Document(s.Space, resource)
 		for _, head := range doc.Heads {
 			if it, err := s.item(item.Version, head); err == nil && s.isClosed(it.Epoch) && !slices.Contains(epochs, it.Epoch) {
 				epochs = append(epochs, it.Epoch)

@@ -24,7 +24,7 @@ func (v *Vault) Locked(in Scope) int {
 func (s *scope) lockedDocuments() (locked []item.ResourceID) {
 	lacksKeys := false
 	s.withKeys(func(k *keyring) { lacksKeys = len(k.locked) > 0 || !k.closedAt.IsZero() })
-	if lacksKeys {
+	if lacksKeys || s.v.node.Freshness(s.Space, s.ID).HistoryToCome {
 		s.withPaths(func(x *pathIndex) { locked = slices.Collect(maps.Keys(x.locked)) })
 	}
 	return slices.DeleteFunc(locked, func(resource item.ResourceID) bool {

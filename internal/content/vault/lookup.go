@@ -133,7 +133,7 @@ func (v *Vault) List(in Scope) (Listing, error) {
 	if err != nil {
 		return Listing{}, err
 	}
-	return s.list(v.node.Reader.Documents(in.Space, in.ID), nil), nil
+	return s.list(v.node.Latest.Documents(in.Space, in.ID), nil), nil
 }
 
 // ListUnder returns the entries of List whose paths start with prefix. As a rule
@@ -158,10 +158,10 @@ func (v *Vault) ListUnder(in Scope, prefix string) ([]Entry, error) {
 	}
 	var docs []replicate.Document
 	if all {
-		docs, found = v.node.Reader.Documents(in.Space, in.ID), nil
+		docs, found = v.node.Latest.Documents(in.Space, in.ID), nil
 	}
 	for _, resource := range found {
-		if doc, ok := v.node.Reader.Document(in.Space, resource); ok {
+		if doc, ok := v.node.Latest.Document(in.Space, resource); ok {
 			docs = append(docs, doc)
 		}
 	}
@@ -188,7 +188,7 @@ func (s *scope) list(docs []replicate.Document, indexed []*slot) Listing {
 				entries[i] = Entry{
 					Scope: s.Scope, Resource: sl.resource, Version: sl.version, Author: sl.author,
 					Path: sl.path, Size: sl.size, Mode: sl.mode, Time: sl.time, Written: sl.written, Action: sl.action, Since: sl.since,
-					Heads: doc.Heads, SetAside: doc.SetAside, Partial: doc.Partial, Pinned: doc.Pinned,
+					Heads: doc.Heads, SetAside: doc.SetAside, Partial: doc.Partial, Pinned: doc.Pinned, Previewed: doc.Previewed,
 				}
 			}
 			return

@@ -40,10 +40,10 @@ func (s *scope) firstAbsent(ver *version) item.ID {
 // beginFetch starts to fetch what a version lacks, so that a reader who cannot have it hears so before the first byte.
 func (s *scope) beginFetch(ver *version) error {
 	node := s.v.node
-	if doc, _ := node.Reader.Document(s.Space, ver.item.Resource); !doc.Partial {
+	if doc, _ := node.Latest.Document(s.Space, ver.item.Resource); !doc.Partial {
 		return nil
 	}
-	err := ver.EachLevel(blobs{s, ver.item.Resource}, func(items []item.ID) { node.Reader.Prefetch(s.Space, items) })
+	err := ver.EachLevel(blobs{s, ver.item.Resource}, func(items []item.ID) { node.Latest.Prefetch(s.Space, ver.item.Resource, items) })
 	if errors.Is(err, replicate.ErrNotHere) { // Any other failure is for the reader to meet.
 		return err
 	}
@@ -57,8 +57,8 @@ func (s *scope) beginFetch(ver *version) error {
 
 // AvailableOffline reports whether all the content of a listed version is on this device.
 func (v *Vault) AvailableOffline(entry Entry) bool {
-	if !entry.Partial {
-		return true
+	if !entry.Partial || entry.Previewed {
+		return !entry.Partial
 	}
 	s, ver, _, err := v.pick(entry.Scope, entry.Resource, entry.Version)
 	return err == nil && s.firstAbsent(ver) == item.ID{}

@@ -128,7 +128,7 @@ func (s *scope) updatePaths() {
 
 	var docs []replicate.Document
 	if x.slots == nil {
-		docs = s.v.node.Reader.Documents(s.Space, s.ID)
+		docs = s.v.node.Latest.Documents(s.Space, s.ID)
 		x.slots, x.byPath, x.clashes = make(map[item.ResourceID]*slot, len(docs)), make(map[string][]*slot, len(docs)), map[string]struct{}{}
 		x.locked = map[item.ResourceID]struct{}{}
 	}
@@ -136,7 +136,7 @@ func (s *scope) updatePaths() {
 		if old := x.slots[resource]; old == nil && c.created != nil {
 			s.setSlot(resource, c.created)
 		} else if old == nil || old.version != c.version {
-			doc, _ := s.v.node.Reader.Document(s.Space, resource)
+			doc, _ := s.v.node.Latest.Document(s.Space, resource)
 			doc.Resource = resource
 			docs = append(docs, doc)
 		}

@@ -123,7 +123,7 @@ func (v *Vault) Layout(in Scope, resource item.ResourceID, version item.ID) ([]C
 	err = ver.EachRef(blobs{s, ver.item.Resource}, func(ref *document.Ref) (err error) {
 		index := int(ref.Index)
 		if carrier.ID != ref.Item {
-			if carrier, index, err = v.node.Reader.Carrier(in.Space, ver.item.Resource, item.Origin{Item: ref.Item, Index: ref.Index}); errors.Is(err, replicate.ErrNotFound) {
+			if carrier, index, err = v.node.Latest.Carrier(in.Space, ver.item.Resource, item.Origin{Item: ref.Item, Index: ref.Index}); errors.Is(err, replicate.ErrNotFound) {
 				return errForeignBlob
 			} else if err != nil {
 				return err

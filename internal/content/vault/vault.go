@@ -222,7 +222,7 @@ func (s *scope) anyItem(id item.ID) (*item.Item, error) {
 	it, _ := s.v.recent.get(id)
 	if it == nil {
 		var err error
-		if it, err = s.v.node.Reader.Item(s.Space, id); errors.Is(err, replicate.ErrNotFound) {
+		if it, err = s.v.node.Latest.Item(s.Space, id); errors.Is(err, replicate.ErrNotFound) {
 			return nil, ErrNotFound
 		} else if err != nil {
 			return nil, err

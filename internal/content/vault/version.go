@@ -46,6 +46,8 @@ type Entry struct {
 	Damaged  bool
 	// Partial is set if some blobs of the document, in any of its versions, are not on this device.
 	Partial, Pinned bool
+	// Previewed is set while its history is on its way. Until then it is not on this device's disk.
+	Previewed bool
 	// Blobs is set by writes, to the blobs added: the first 16,384 if there are more.
 	Blobs []item.BlobID
 }
@@ -151,6 +153,11 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 		return view{doc: doc, locked: true}, ErrNoKey
 	case shown.version != nil:
 		return shown, nil
+	case doc.Previewed: // What is here of its history is older than what is on its way.
+		if !shown.locked {
+			s.v.node.Latest.Doubt(s.Space, doc.Resource)
+		}
+		return view{doc: doc, locked: true}, ErrNoKey
 	}
 	history := slices.DeleteFunc(s.v.node.Reader.History(s.Space, doc.Resource), func(r replicate.Revision) bool { return r.SetAside && !shown.setAside })
 	for _, r := range slices.Backward(history[max(0, len(history)-maxVersionsTried):]) {
@@ -162,7 +169,7 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 }
 
 func (s *scope) view(resource item.ResourceID) (view, error) {
-	doc, ok := s.v.node.Reader.Document(s.Space, resource)
+	doc, ok := s.v.node.Latest.Document(s.Space, resource)
 	if !ok {
 		return view{}, ErrNotFound
 	}
@@ -175,7 +182,7 @@ func (w *view) live() bool { return !w.Deleted && !w.setAside }
 func (w *view) entry() Entry {
 	e := w.version.entry()
 	e.Heads, e.SetAside, e.Damaged, e.Locked = w.doc.Heads, w.doc.SetAside, w.doc.Damaged, w.locked
-	e.Partial, e.Pinned = w.doc.Partial, w.doc.Pinned
+	e.Partial, e.Pinned, e.Previewed = w.doc.Partial, w.doc.Pinned, w.doc.Previewed
 	if w.movedAway() && !w.setAside {
 		e.Heads, e.LeftBehind = []item.ID{e.Version}, w.edited
 	} else if i := slices.Index(e.Heads, e.Version); i > 0 {

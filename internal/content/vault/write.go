@@ -137,6 +137,11 @@ func (e *edit) write(w Write, fill func(*edit) (document.Written, error)) (Entry
 	if err := e.locate(&w); err != nil {
 		return Entry{}, err
 	}
+	if e.base != nil {
+		if err := e.awaitHistory(e.base.item.Resource); err != nil {
+			return Entry{}, err
+		}
+	}
 	if err := e.stillHere(w); err != nil {
 		return Entry{}, err
 	}
@@ -182,6 +187,9 @@ func (e *edit) locate(w *Write) (err error) {
 	if err := e.take(turn{scope: e.s, resource: w.Resource}); err != nil {
 		return err
 	}
+	if err := e.awaitHistory(w.Resource); err != nil {
+		return err
+	}
 	shown, err := e.s.view(w.Resource)
 	if err != nil {
 		return err
@@ -199,6 +207,11 @@ func (e *edit) locate(w *Write) (err error) {
 		}
 	}
 	return nil
+}
+
+// awaitHistory waits for all that a new version would build on, so that a receipt for it covers that too.
+func (e *edit) awaitHistory(resource item.ResourceID) error {
+	return e.s.v.node.Latest.AwaitHistory(e.ctx, e.s.Space, resource)
 }
 
 // holdsNoText reports whether a write can follow a version unseen and lose nothing.

@@ -57,6 +57,8 @@ const (
 	Agreed
 	// Comparing means that content is being compared and fetched.
 	Comparing
+	// Previewed means that it has said where every document stands and keeps that up to date, while history is fetched.
+	Previewed
 	// Matched means that all its content is here, and it pushes what is new.
 	Matched
 )
@@ -80,7 +82,9 @@ func (p Peer) says(claim protocol.Standing) bool { return p.Says&claim != 0 }
 func (p Peer) testifies() bool { return p.Progress >= Agreed && p.says(protocol.Witness) }
 
 // supplies reports whether content is on its way from it.
-func (p Peer) supplies() bool { return p.Progress == Comparing && p.says(protocol.Ready) }
+func (p Peer) supplies() bool {
+	return (p.Progress == Comparing || p.Progress == Previewed) && p.says(protocol.Ready)
+}
 
 func (s Situation) any(test func(Peer) bool) bool { return slices.ContainsFunc(s.Peers, test) }
 

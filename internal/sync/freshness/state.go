@@ -26,6 +26,8 @@ const (
 	CutOff
 	// Trailing answers likewise. New writes are arriving late, as during a large import.
 	Trailing
+	// Listed has the current version of every document, as Current does, but not yet all their history.
+	Listed
 	// New was made here a moment ago, so nobody can have anything newer.
 	New
 	// Current has every write that a majority of the hosts had a few seconds ago, and every write that it knows of.
@@ -33,11 +35,14 @@ const (
 )
 
 func (st State) String() string {
-	return [...]string{"full", "fetching records", "fetching", "connecting", "offline", "cut off", "trailing", "new", "current"}[st]
+	return [...]string{"full", "fetching records", "fetching", "connecting", "offline", "cut off", "trailing", "listed", "new", "current"}[st]
 }
 
-// Current reports whether an answer needs no warning that it may be old.
+// Current reports whether the copy lacks nothing, history included.
 func (st State) Current() bool { return st >= New }
+
+// UpToDate reports whether an answer about what exists now needs no warning that it may be old.
+func (st State) UpToDate() bool { return st >= Listed }
 
 // InProgress reports whether the state will soon give way to another, so that a question should wait.
 func (st State) InProgress() bool { return st >= FetchingRecords && st <= Connecting }
@@ -51,6 +56,8 @@ type Report struct {
 	Opening bool
 	// Unproven is set while the records may lack one that this peer has had before.
 	Unproven bool
+	// HistoryToCome is set while documents are known from a preview. What needs all their history must wait.
+	HistoryToCome bool
 }
 
 // Scope is what a copy remembers about one of its scopes.
@@ -59,17 +66,19 @@ type Scope struct {
 	Made, Granted time.Time
 	// Refused is set from turning an item away for want of room until there is room again.
 	Refused bool
+	// Previewed is set while its documents are known from a host's preview.
+	Previewed bool
 }
 
 // Report judges one scope. The situation has the peers' progress with that scope.
 // With awaited set, this peer has heard of an item that has not come.
 func (c *Copy) Report(s Situation, scope Scope, awaited bool) Report {
 	state := c.judge(s, scope)
-	if state == Current && awaited {
+	if (state == Current || state == Listed) && awaited {
 		state = Trailing
 	}
 	r := c.report(s, state)
-	if r.AsOf.Before(scope.Granted) && !state.Current() {
+	if r.HistoryToCome = scope.Previewed; r.AsOf.Before(scope.Granted) && !state.UpToDate() {
 		r.AsOf, r.Opening = time.Time{}, state.InProgress() && s.Now.Before(later(c.awake, scope.Granted).Add(Patience))
 	}
 	return r
@@ -93,7 +102,7 @@ func (c *Copy) RecordReport(s Situation) Report {
 
 func (c *Copy) report(s Situation, state State) Report {
 	r := Report{State: state, AsOf: c.asOf, Unproven: c.phase == Unproven}
-	if state.Current() || c.state == Current {
+	if state.UpToDate() || c.state == Current || c.state == Listed {
 		r.AsOf = s.Now
 	}
 	r.Opening = state.InProgress() && !r.AsOf.After(c.awake) && s.Now.Before(c.awake.Add(Patience))
@@ -136,8 +145,9 @@ func (c *Copy) hasRecords(s Situation) bool {
 
 // judgeContent finds the best that any source in reach gives.
 func (c *Copy) judgeContent(s Situation) State {
-	matched := func(p Peer) bool { return p.Progress == Matched && p.says(protocol.Witness) && p.says(protocol.Ready) }
-	prompt := func(p Peer) bool { return matched(p) && !p.says(protocol.Lagging) }
+	listed := func(p Peer) bool { return p.Progress >= Previewed && p.says(protocol.Witness) && p.says(protocol.Ready) }
+	promptlyListed := func(p Peer) bool { return listed(p) && !p.says(protocol.Lagging) }
+	prompt := func(p Peer) bool { return promptlyListed(p) && p.Progress == Matched }
 	var enough func(func(Peer) bool) bool
 	switch {
 	case s.Hosting:
@@ -163,7 +173,9 @@ func (c *Copy) judgeContent(s Situation) State {
 	switch {
 	case c.phase != Unproven && enough(prompt):
 		return Current
-	case c.phase != Unproven && enough(matched):
+	case c.phase != Unproven && enough(promptlyListed):
+		return Listed
+	case c.phase != Unproven && enough(listed):
 		return Trailing
 	case (s.any(Peer.supplies) || c.phase == Gathering) && !c.past(s, c.news.Add(Patience)):
 		return Fetching

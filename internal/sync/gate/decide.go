@@ -101,7 +101,7 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return allow((m.Standing == 0 || v.known(to)) && v.mayKnow(to, m.Heads...) && v.mayKnow(to, m.Landmarks...))
 	case *protocol.Records:
 		return allow(!slices.ContainsFunc(m.List, func(r *authority.Record) bool { return !v.mayKnow(to, r.ID()) }))
-	case *protocol.Want, *protocol.WantBlobs, *protocol.Receipt, *protocol.Checked, *protocol.Dismiss:
+	case *protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.Receipt, *protocol.Checked, *protocol.Dismiss:
 		return allow(v.known(to)) // These repeat IDs that the receiver has named.
 	case *protocol.NoBlobs, *protocol.FeedFrom, *protocol.AskLoad, *protocol.Load:
 		return allow(v.membership(to) == authority.Member)
@@ -121,6 +121,10 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 	case *protocol.Compared:
 		return v.shelf(to, m.Set)
 	case *protocol.Hint:
+		return v.Content(to, m.Scope)
+	case *protocol.Preview:
+		return v.Content(to, m.Scope)
+	case *protocol.WantPreview:
 		return v.Content(to, m.Scope)
 	case *protocol.Confirm:
 		return v.Content(to, m.Scope)

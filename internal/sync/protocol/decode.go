@@ -72,6 +72,14 @@ func (d *decoder) message(t tag) Message {
 		return &WantBlobs{Live: d.Uint64(), IDs: d.ids()}
 	case tagNoBlobs:
 		return &NoBlobs{IDs: d.ids()}
+	case tagPreview:
+		return d.preview()
+	case tagWantPreview:
+		return &WantPreview{Scope: d.Key(), Round: d.Uint8()}
+	case tagWantHistory:
+		return &WantHistory{Resource: d.Key()}
+	case tagWantAhead:
+		return &WantAhead{Resource: d.Key(), IDs: d.ids()}
 	case tagConfirm:
 		return &Confirm{Scope: d.Key(), Relay: d.Bool(), Unhurried: d.Bool(), IDs: d.ids()}
 	case tagReceipt:

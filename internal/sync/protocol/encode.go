@@ -45,6 +45,10 @@ const (
 	tagLoad
 	tagWantBlobs
 	tagNoBlobs
+	tagPreview
+	tagWantPreview
+	tagWantHistory
+	tagWantAhead
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

@@ -4,6 +4,8 @@ package protocol
 const (
 	// MaxIDs bounds the item IDs in one message.
 	MaxIDs = 1024
+	// MaxPreviewedHeads bounds the heads that a Preview names for one document.
+	MaxPreviewedHeads = 64
 	// MaxRecords bounds the authority records in one message.
 	MaxRecords = 256
 	// MaxLandmarks bounds the landmarks that go with announced heads.

@@ -140,6 +140,8 @@ const (
 	Copy
 	// Bare marks an item that comes without its blobs. The receiver asks for those with WantBlobs.
 	Bare
+	// Ahead marks an item of a [Preview], which comes before those that it needs and is not stored.
+	Ahead
 )
 
 // Item carries an item and its blobs. As decoded, neither is verified.

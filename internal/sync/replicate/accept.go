@@ -95,6 +95,7 @@ func (s *space) publish(it *item.Item, blobs []byte, bulk bool) error {
 	if err != nil {
 		return err
 	}
+	s.previews.noteOwn(e)
 	if it.Kind == item.Version && m.Flags == protocol.Live {
 		s.n.disk.wantSync()
 		s.outbox.hedgeLater(e)

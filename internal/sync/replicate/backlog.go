@@ -35,12 +35,19 @@ type shortfall struct {
 	// ask and since are for the Compared that follows it.
 	ask   bool
 	since time.Time
+	// preview is set if a preview goes first. It sends some items ahead of their turn.
+	preview *previewer
+	// merged counts the comparisons whose findings this is. sent has that count as of when an item, or all of a document, went ahead.
+	merged int
+	sent   map[[32]byte]int
 }
 
 // gap stands for those of its members whose seq is in a range.
 type gap struct {
 	digest.Gap
 	from, to uint64
+	// found is the shortfall's count of comparisons when it was found.
+	found int
 }
 
 // add notes what one step of a comparison has found, and reports whether the total is within bounds.
@@ -62,6 +69,10 @@ func (b *backlog) conclude(set *itemSet, ask bool) {
 	f := new(shortfall)
 	*f, v.lacks = v.lacks, shortfall{}
 	f.set, f.ask, f.since = set, ask, c.link.n.now
+	for i := range f.gaps {
+		f.gaps[i].found = 1
+	}
+	f.merged = 1
 	if i := slices.IndexFunc(b.shortfalls, func(old *shortfall) bool { return old.set == set }); i >= 0 {
 		f.absorb(b.shortfalls[i])
 		b.shortfalls = slices.Delete(b.shortfalls, i, i+1)
@@ -81,14 +92,23 @@ func (b *backlog) conclude(set *itemSet, ask bool) {
 		}
 		f.large = size > smallCatchUp
 	}
+	if f.preview != nil {
+		f.preview.inherit(f)
+	} else if b.worthPreviewing(f) {
+		b.preview(f)
+	}
 	b.shortfalls = append(b.shortfalls, f)
-	if len(c.queue.lanes[bulkLane]) < backlogPage || len(f.named)+len(f.gaps) == 0 {
+	if f.preview == nil && (len(c.queue.lanes[bulkLane]) < backlogPage || len(f.named)+len(f.gaps) == 0) {
 		b.queueItems(f)
 	}
 	c.wake()
 }
 
 func (f *shortfall) absorb(old *shortfall) {
+	f.preview, f.merged, f.sent = old.preview, old.merged+1, old.sent
+	for i := range f.gaps {
+		f.gaps[i].found = f.merged
+	}
 	if len(f.named) < len(old.named) {
 		f.named, old.named = old.named, f.named
 	}
@@ -110,7 +130,10 @@ func (e *entry) worthListing() bool {
 // page returns the next items to send, and reports whether they are the last.
 func (f *shortfall) page() (list []*entry, last bool) {
 	if f.sorted != nil {
-		n := min(len(f.sorted), backlogPage)
+		n := 0
+		for bytes := 0; n < len(f.sorted) && !f.pageIsFull(n, bytes); n++ {
+			bytes += f.sorted[n].listedSize()
+		}
 		list, f.sorted = f.sorted[:n], f.sorted[n:]
 		list, last = slices.DeleteFunc(list, func(e *entry) bool { return !f.named[e] }), len(f.sorted) == 0 // Some may have gone ahead.
 	} else {
@@ -124,19 +147,49 @@ func (f *shortfall) page() (list []*entry, last bool) {
 
 func (f *shortfall) scan() (list []*entry, last bool) {
 	entries := f.set.scope.entriesFrom(f.next)
-	for work := 0; len(entries) > 0 && len(list) < backlogPage && work < scanPage; entries = entries[1:] {
-		e := entries[0]
-		if e.set() == f.set && (f.named[e] || f.inGap(e)) {
-			list = append(list, e)
-		}
-		f.next, work = e.seq+1, work+1+len(f.gaps)/8
+	list, seen := f.takeAhead(entries, func(*entry) bool { return true })
+	if seen > 0 {
+		f.next = entries[seen-1].seq + 1
 	}
-	return list, len(entries) == 0
+	return list, seen == len(entries)
+}
+
+// takeAhead takes a page of the wanted items that are owed from the start of a list, and returns how many it looked at.
+func (f *shortfall) takeAhead(list []*entry, wanted func(*entry) bool) (page []*entry, seen int) {
+	for bytes := 0; seen < len(list) && !f.pageIsFull(len(page), bytes) && seen*f.cost() < scanPage; seen++ {
+		if e := list[seen]; f.owes(e) && wanted(e) {
+			page, bytes = append(page, e), bytes+e.listedSize()
+			delete(f.named, e)
+		}
+	}
+	return page, seen
+}
+
+// pageIsFull keeps pages short beside a preview, whose changes wait for the lane to empty.
+func (f *shortfall) pageIsFull(items, bytes int) bool {
+	return items >= backlogPage || f.preview != nil && (bytes >= previewPage || items > 0 && f.set.scope.s.n.cfg.AlwaysPreview)
+}
+
+// cost is that of one call of owes, in the units of scanPage.
+func (f *shortfall) cost() int { return 1 + len(f.gaps)/8 }
+
+// owes reports whether an item has yet to be sent.
+func (f *shortfall) owes(e *entry) bool {
+	return e.set() == f.set && e.seq >= f.next && (f.named[e] || f.inGap(e))
 }
 
 func (f *shortfall) inGap(e *entry) bool {
-	return slices.ContainsFunc(f.gaps, func(g gap) bool { return g.from <= e.seq && e.seq <= g.to && g.Has(e.rank, e.id) })
+	sent := f.sent[e.id]
+	if e.doc != nil {
+		sent = f.sent[e.doc.id]
+	}
+	return slices.ContainsFunc(f.gaps, func(g gap) bool {
+		return sent < g.found && g.from <= e.seq && e.seq <= g.to && g.Has(e.rank, e.id)
+	})
 }
+
+// markSent takes an item that belongs to no document, or all of a document, out of the gaps that are known so far.
+func (f *shortfall) markSent(id [32]byte) { put(&f.sent, id, f.merged) }
 
 // entriesFrom returns the scope's items from a seq on.
 func (sc *scope) entriesFrom(seq uint64) []*entry {
@@ -150,7 +203,7 @@ func (b *backlog) refill() {
 	switch {
 	case len(c.queue.lanes[bulkLane]) > 0 || c.closed:
 	case len(b.shortfalls) > 0:
-		b.queueItems(b.shortfalls[0])
+		b.queueItems(b.mostUrgent())
 		c.markReady()
 	case len(b.owed) > 0:
 		b.queueBlobs()
@@ -160,14 +213,42 @@ func (b *backlog) refill() {
 	}
 }
 
+// mostUrgent returns the shortfall to go on with when the lane is empty. History that has been previewed goes last.
+func (b *backlog) mostUrgent() *shortfall {
+	var plain, previewed *shortfall
+	for _, f := range slices.Backward(b.shortfalls) {
+		if f.preview == nil {
+			plain = f
+		} else if f.preview.queuedSince = (time.Time{}); f.preview.urgent() {
+			previewed = f
+		}
+	}
+	return cmp.Or(previewed, plain, b.shortfalls[0])
+}
+
 func (b *backlog) queueItems(f *shortfall) {
 	c := b.channel
-	s := c.space
 	if !c.shares(f.set) {
 		b.shortfalls = remove(b.shortfalls, f)
 		return
 	}
+	if f.preview != nil && !f.preview.queue() {
+		return
+	}
 	page, last := f.page()
+	if last && f.preview != nil { // No more changes are described, so these are what the device waits for.
+		f.preview, f.since = nil, c.link.n.now
+	}
+	if b.queuePage(f, page, true); last {
+		b.shortfalls = remove(b.shortfalls, f)
+		c.send(bulkLane, &protocol.Compared{Set: f.set.Set, Ask: f.ask})
+	}
+}
+
+// queuePage queues items of a shortfall. Beside a preview, nobody waits for those that are history.
+func (b *backlog) queuePage(f *shortfall, page []*entry, history bool) {
+	c := b.channel
+	s := c.space
 	var list []*entry
 	for _, e := range page {
 		list = append(list, e)
@@ -180,13 +261,12 @@ func (b *backlog) queueItems(f *shortfall) {
 	light := c.theirs&protocol.Light != 0
 	for _, o := range c.queue.lanes[bulkLane][before:] {
 		o.queuedAt, o.listable = f.since, true
+		if f.preview != nil {
+			o.queuedAt, o.history = c.link.n.now, history
+		}
 		if (f.large || light) && c.shed.mayList(o) {
 			c.shed.list(o)
 		}
-	}
-	if last {
-		b.shortfalls = remove(b.shortfalls, f)
-		c.send(bulkLane, &protocol.Compared{Set: f.set.Set, Ask: f.ask})
 	}
 }
 

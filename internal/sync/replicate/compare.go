@@ -33,6 +33,8 @@ const (
 	uncompared agreement = iota
 	// doubted may have missed something, which matching summaries do not rule out.
 	doubted
+	// listed is still being compared, but its preview is complete, and the observer has heard of that.
+	listed
 	// settled has been compared, and nothing is known to have been missed since.
 	settled
 	// announced is settled, and the observer has heard of all that the comparison brought.
@@ -50,6 +52,8 @@ type comparison struct {
 	probed bool
 	// outdated is set if the comparison under way began too early to settle it.
 	outdated bool
+	// round counts the times that the device has asked for a preview to begin again.
+	round uint8
 	// due is when to compare it next, and until when to give up on the comparison under way.
 	due, until time.Time
 	// lacks collects what the other end turns out to lack, to be sent in order at the end.
@@ -64,6 +68,7 @@ func (cs *comparisons) restart(set *itemSet) {
 	c := cs.channel
 	v := &cs.sets[set.slot]
 	v.agreement = doubted
+	c.space.previews.restart(c, set)
 	if v.shared && c.mode == protocol.Full && c.matters() {
 		c.space.fresh.Expect(c.link.n.now)
 		c.space.restep()
@@ -316,6 +321,9 @@ func (cs *comparisons) onCompared(m *protocol.Compared) {
 	v.agreement = settled
 	if s.n.disk.unsynced > 0 {
 		s.n.disk.syncWithin(unhurried, s.n.disk.last)
+	}
+	if s.previews.tick(); !cs.settled() && len(s.previews.byScope) > 0 {
+		cs.noteListed()
 	}
 	cs.noteSync()
 }

@@ -151,7 +151,7 @@ func (q *sendQueue) request() uplink.Request {
 // of their parents. Another host needs those whole, and all its readers wait with it.
 func (q *sendQueue) awaited(o *outgoing) bool {
 	c := q.channel
-	return c.space.host && !o.backfill && (o.size() <= listingBytes || c.host && o.flags&protocol.Repair != 0)
+	return c.space.host && !o.backfill && !o.history && (o.size() <= listingBytes || c.host && o.flags&protocol.Repair != 0)
 }
 
 // classOfSmall returns the class of a small live write. While some of a space's have waited too long for
@@ -315,7 +315,7 @@ func (q *sendQueue) offerItem(w *write, lane laneID, most int) bool {
 			l.n.stats.BlobsSent += uint64(len(m.Item.Blobs))
 		}
 	}
-	if o.entry != nil && !o.withoutBlobs() {
+	if o.entry != nil && !o.withoutBlobs() && !o.ahead() {
 		w.items = append(w.items, o.entry)
 	}
 	c.pushBack.noteRelease(o)

@@ -355,6 +355,7 @@ func (o *order) condemn() {
 
 func (d *document) announce(kind EventKind, handled func()) {
 	s := d.scope.s
+	s.previews.noteChange(d)
 	s.n.emit(Event{Kind: kind, Space: s.id, Scope: d.scope.id, Resource: d.id, handled: handled})
 }
 

@@ -45,7 +45,7 @@ func (xs *expectations) fromLiveSource() uint64 {
 func (xs *expectations) onHint(c *channel, m *protocol.Hint) {
 	s := c.space
 	sc := s.byScope[m.Scope]
-	if sc == nil || !c.shares(sc.main) {
+	if sc == nil || !c.shares(sc.main) || s.previews.covers(sc) {
 		return
 	}
 	if s.room.short() {

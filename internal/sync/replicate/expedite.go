@@ -68,7 +68,7 @@ func (b *backlog) owedUpTo(e *entry) (past []*entry, movable bool) {
 	return past, !slices.Contains(past, e) || !begun && bytes <= maxExpedited && !slices.ContainsFunc(past, isPart)
 }
 
-func (o *outgoing) inBacklog() bool { return o.lane == bulkLane && !o.backfill }
+func (o *outgoing) inBacklog() bool { return o.lane == bulkLane && !o.backfill && !o.ahead() }
 
 // underWay returns the items that need not be queued in a lane: they are in it or ahead of it, or have yet to arrive.
 // But one that has gone ahead of an earlier item of its document may wait for that in vain, so it must follow again.
@@ -80,7 +80,7 @@ func (b *backlog) underWay(lane laneID, list []*entry) map[*entry]bool {
 	}
 	for _, queue := range c.queue.lanes[:lane] {
 		for _, o := range queue {
-			o.pushed, set[o.entry] = false, true // It has been asked for now, perhaps.
+			o.pushed, set[o.entry] = false, set[o.entry] || !o.ahead() // It has been asked for now, perhaps.
 		}
 	}
 	for _, e := range c.hints.list[c.hints.due():] { // They have yet to reach its carrier.
@@ -106,7 +106,7 @@ func (b *backlog) underWay(lane laneID, list []*entry) map[*entry]bool {
 		}
 	}
 	for _, o := range c.queue.lanes[lane] {
-		o.pushed, set[o.entry] = false, true
+		o.pushed, set[o.entry] = false, set[o.entry] || !o.ahead()
 	}
 	return set
 }

@@ -153,7 +153,7 @@ func (s *space) withoutGhosts(it *item.Item) (parents, needs []item.ID) {
 		return nil, nil
 	case it.Kind == item.Salvage:
 		return slices.DeleteFunc(slices.Clone(it.Parents), d.isGhost), nil
-	case it.Kind == item.Vouch && sc != nil && len(sc.erasures.orders) > 0: // It may name a version that is gone with no trace.
+	case it.Kind == item.Vouch && sc != nil && (len(sc.erasures.orders) > 0 || sc.fresh.Previewed): // It may name a version that is gone with no trace, or yet to come.
 		return nil, ids(s.entries(it.Needs))
 	case d == nil || len(d.ghosts) == 0:
 		return it.Parents, it.Needs

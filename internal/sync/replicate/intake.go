@@ -33,7 +33,9 @@ func (in *intake) screen(m *protocol.Item) bool {
 		c.link.n.stats.Refused++
 		return false
 	}
-	if c.compare.progressed(m.Flags); c.remnants.wants(m) {
+	if c.compare.progressed(m.Flags); m.Flags&protocol.Ahead != 0 {
+		return c.mayPreview()
+	} else if c.remnants.wants(m) {
 		return true
 	} else if c.remnants.refusesErased(m) {
 		return false
@@ -69,6 +71,9 @@ func (in *intake) take(m *protocol.Item) error {
 	s, it := c.space, m.Item
 	if s.relaying {
 		return s.relay.passOn(m)
+	}
+	if m.Flags&protocol.Ahead != 0 {
+		return s.previews.take(c, m)
 	}
 	sc := s.byScope[it.Scope]
 	if in.awaitsBlobs(it.ID) {

@@ -52,8 +52,11 @@ func (g *lagging) inspect() {
 	}
 	late := !g.unsentSince.IsZero() && now.Sub(g.unsentSince) >= freshness.LagAfter
 	for _, queue := range c.queue.lanes[liveLane:] {
-		i := slices.IndexFunc(queue, func(o *outgoing) bool { return o.isItem() && !o.backfill })
+		i := slices.IndexFunc(queue, func(o *outgoing) bool { return o.isItem() && !o.backfill && !o.history })
 		late = late || i >= 0 && now.Sub(queue[i].queuedAt) >= freshness.LagAfter
+	}
+	for _, f := range c.backlog.shortfalls {
+		late = late || f.preview != nil && f.preview.late(now.Add(-freshness.LagAfter))
 	}
 	g.set(lagQueued, late)
 }

@@ -51,6 +51,8 @@ type Document struct {
 	Damaged bool
 	// Partial is set if some of its blobs are not here, and Pinned if they should all be.
 	Partial, Pinned bool
+	// Previewed is set if this is a host's word, ahead of the history. With no heads it cannot be shown until that has come.
+	Previewed bool
 }
 
 func (d *document) describe() Document {

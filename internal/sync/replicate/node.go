@@ -67,6 +67,8 @@ type Config struct {
 	Budget int64
 	// NeverWait makes a read of blobs that are not here ask for them and fail, for a caller that drives the node itself.
 	NeverWait bool
+	// AlwaysPreview makes a host preview even the shortest backlog, and send it an item at a time. It is for tests.
+	AlwaysPreview bool
 	// Retired reports whether a chain passes through a key known to be retired.
 	// It is called under the node's lock.
 	Retired func(identity.Chain) bool
@@ -85,6 +87,7 @@ type Config struct {
 // Node is one peer's replication state. Its methods are safe for concurrent use.
 type Node struct {
 	Reader Reader
+	Latest Latest
 	Writes Writes
 	Cuts   Cuts
 	Eraser Eraser
@@ -154,7 +157,7 @@ func Open(cfg Config) (*Node, error) {
 		jitter: rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), 0)),
 		spaces: map[authority.SpaceID]*space{},
 	}
-	n.Reader.node, n.Cuts.node, n.Eraser.node, n.Budget.node = n, n, n, n
+	n.Reader.node, n.Latest.node, n.Cuts.node, n.Eraser.node, n.Budget.node = n, n, n, n, n
 	n.watch.node, n.disk.node, n.fetches.node = n, n, n
 	n.Writes = Writes{node: n, awaited: map[*entry]*broadcast{}}
 	n.dialer = dialer{node: n, remotes: map[identity.DeviceID]*remote{}}

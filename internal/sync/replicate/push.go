@@ -44,6 +44,8 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 			if !c.opener {
 				c.hints.add(e, flags, !onHosts)
 			}
+		case c.backlog.previewOf(e.scope) != nil:
+			c.backlog.previewOf(e.scope).offer(e, relayed)
 		case flags&protocol.Repair != 0 && (c.host || !addressed):
 			c.lag.leaveToComparison(e.set())
 		case onHosts && c.host:

@@ -160,7 +160,7 @@ func (l *Link) prepareItem(number protocol.Channel, m *protocol.Item) (func() er
 	var isNew, listed bool
 	screen := func(c *channel) error {
 		isNew = c.intake.screen(m)
-		listed = isNew && c.intake.awaitsBlobs(m.Item.ID)
+		listed = isNew && m.Flags&protocol.Ahead == 0 && c.intake.awaitsBlobs(m.Item.ID)
 		return nil
 	}
 	if err := l.finish(l.on(number, screen)); err != nil || !isNew {
@@ -246,6 +246,14 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.backlog.onWantBlobs(m)
 	case *protocol.NoBlobs:
 		c.space.blobs.backfill.onNoBlobs(c, m)
+	case *protocol.Preview:
+		c.space.previews.onPreview(c, m)
+	case *protocol.WantPreview:
+		c.backlog.onWantPreview(m)
+	case *protocol.WantHistory:
+		c.backlog.onWantHistory(m)
+	case *protocol.WantAhead:
+		c.backlog.onWantAhead(m)
 	case *protocol.Confirm:
 		c.receipts.onConfirm(m)
 	case *protocol.Receipt:

@@ -126,8 +126,9 @@ func (l *Link) readAll(ctx context.Context) error {
 		}
 		it, isItem := m.(*protocol.Item)
 		_, isEnd := m.(*protocol.Compared)
+		_, isPreview := m.(*protocol.Preview)
 		start := time.Now()
-		if isEnd || (isItem && it.Flags&protocol.Bulk != 0) {
+		if isEnd || isPreview || (isItem && it.Flags&protocol.Bulk != 0) {
 			bulk.add(number, m)
 		} else if err := l.receive(number, m); err != nil {
 			return err

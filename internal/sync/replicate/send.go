@@ -39,6 +39,8 @@ type outgoing struct {
 	backfill bool
 	// remnant marks an erased item whose blobs a keeper has asked for.
 	remnant bool
+	// history marks an item that a preview has gone ahead of, so that answers do not wait for it.
+	history bool
 	// held is the bytes counted against the link for keeping the message in memory.
 	held int
 	// queuedAt is when an item was queued, and serial its place among all that the node has queued.

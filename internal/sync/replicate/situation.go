@@ -122,17 +122,22 @@ func (sg *standing) progress(c *channel, sc *scope) freshness.Progress {
 	case len(c.records.missing) > 0 || c.theirs == 0 || s.membership == authority.Stranger:
 		return freshness.Calling
 	}
-	progress := freshness.Agreed
+	progress, previewed := freshness.Agreed, false
 	for _, set := range s.sets[:len(c.compare.sets)] {
 		switch v := &c.compare.sets[set.slot]; {
 		case !v.shared || c.mode != protocol.Full || sc != nil && set.scope != sc:
 		case v.agreement == announced:
 			progress = freshness.Matched
+		case v.agreement == listed && s.previews.sentBy(c, set.scope) != nil && s.previews.of(set.scope).showsAll():
+			previewed = true
 		case !c.view().Summarises(c.link.peer):
 			return freshness.Agreed
 		default:
 			return freshness.Comparing
 		}
+	}
+	if previewed {
+		return freshness.Previewed
 	}
 	return progress
 }

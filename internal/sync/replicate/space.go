@@ -68,6 +68,7 @@ type space struct {
 	rations  rations
 	parked   parking
 	expected expectations
+	previews previews
 	arrivals arrivals
 	recounts recounts
 
@@ -83,6 +84,7 @@ func newSpace(n *Node, id authority.SpaceID) *space {
 	s.routes.space, s.steering.space, s.relay.space = s, s, s
 	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.expected.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s
 	s.outbox.space, s.inquiries.space, s.reporter.space, s.blobs.space, s.blobs.backfill.space = s, s, s, s, s
+	s.previews.space = s
 	return s
 }
 
@@ -205,6 +207,7 @@ func (s *space) tick() {
 	s.blobs.backfill.tick()
 	s.blobs.orphans.tick()
 	s.expected.tick()
+	s.previews.tick()
 	s.parked.tick()
 	s.outbox.tick()
 	s.pending.tick()

@@ -52,7 +52,7 @@ type SpaceStatus struct {
 	Space      authority.SpaceID
 	Membership authority.Membership
 	State      SyncState
-	// Listed is set if it is Synced, or would be but for blobs that are to come.
+	// Listed is set if it is Synced, or would be but for history or blobs that are to come.
 	Listed bool
 	// Freshness is that of the scope that stands worst.
 	Freshness freshness.Report
@@ -112,7 +112,7 @@ func (rp *reporter) status() SpaceStatus {
 	st := SpaceStatus{Space: s.id, Membership: s.membership, State: rp.syncState(report.State), Freshness: report,
 		Serving: s.fresh.Serves(s.n.now), Pending: s.pending.own(), ToReview: len(s.review.list),
 		Peers: rp.peers(), Incomplete: rp.incomplete(), Bytes: s.bytes, Writes: s.writes, Problem: rp.trouble()}
-	st.Listed, st.Absent, st.ToCome = st.State == Synced, s.blobs.absent, s.blobs.toCome()
+	st.Listed, st.Absent, st.ToCome = st.State == Synced || report.State == freshness.Listed, s.blobs.absent, s.blobs.toCome()
 	if st.Listed && st.ToCome > 0 {
 		if st.State = Comparing; s.room.short() {
 			st.State = Behind
@@ -157,7 +157,7 @@ func (rp *reporter) syncState(state freshness.State) SyncState {
 		return Offline
 	case s.membership == authority.Former:
 		return Synced
-	case s.membership == authority.Member && (state == freshness.Fetching || state == freshness.Connecting || state == freshness.New):
+	case s.membership == authority.Member && (state == freshness.Fetching || state == freshness.Connecting || state == freshness.Listed || state == freshness.New):
 		return Comparing
 	}
 	return Behind

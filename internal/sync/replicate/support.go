@@ -142,6 +142,7 @@ func (e *entry) giveSupport() (changed []*document) {
 
 func (d *document) announceChange() {
 	s := d.scope.s
+	s.previews.noteChange(d)
 	s.n.emit(Event{Kind: DocumentChanged, Space: s.id, Scope: d.scope.id, Resource: d.id})
 }
 

@@ -1,0 +1,258 @@
+package replicate
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/preview"
+	"harborline/internal/sync/protocol"
+)
+
+// Latest reads what exists now. It is [Reader] for one who shows documents: where a host has
+// previewed one whose history is still on its way, it answers from the preview.
+type Latest struct{ node *Node }
+
+// ErrHistoryToCome reports a document that can be read, but whose earlier versions are not all here.
+var ErrHistoryToCome = errors.New("its history is still on its way")
+
+// naming returns the preview that names a document, or nil.
+func (n *Node) naming(space authority.SpaceID, resource item.ResourceID) *previewed {
+	if s := n.spaces[space]; s != nil {
+		for sc, p := range s.previews.byScope {
+			if _, named := p.Document(resource); named && sc.held {
+				return p
+			}
+		}
+	}
+	return nil
+}
+
+// describe returns a document as it was previewed, unless the index speaks for it.
+func (p *previewed) describe(resource item.ResourceID) (Document, bool) {
+	d, named := p.Document(resource)
+	if !named || p.indexed(d) {
+		return Document{}, false
+	}
+	doc := Document{Resource: resource, Scope: p.scope.id, Versions: int(d.Versions), SetAside: int(d.SetAside),
+		Partial: true, Pinned: p.scope.s.blobs.pinned[resource], Previewed: true}
+	if !p.doubted[resource] {
+		doc.Heads = slices.Clone(d.Heads)
+	}
+	return doc, true
+}
+
+// Document returns one resource, if it has a version.
+func (lt *Latest) Document(space authority.SpaceID, resource item.ResourceID) (Document, bool) {
+	n := lt.node
+	n.lock()
+	defer n.unlock()
+	if p := n.naming(space, resource); p != nil {
+		if doc, ok := p.describe(resource); ok {
+			return doc, true
+		}
+	}
+	if d := n.openDocument(space, resource); d != nil {
+		return d.describe(), true
+	}
+	return Document{}, false
+}
+
+// Documents lists the resources of a scope that have a version. It lets go of the lock after each page.
+func (lt *Latest) Documents(space authority.SpaceID, in authority.ScopeID) (list []Document) {
+	n := lt.node
+	// eachPage calls page under the lock until that returns false.
+	eachPage := func(page func(sc *scope, from int) bool) {
+		for from, more := 0, true; more; from += backlogPage {
+			n.lock()
+			sc := n.openScope(space, in)
+			more = sc != nil && page(sc, from)
+			n.unlock()
+		}
+	}
+	// The preview comes first, since documents pass from there to the index.
+	var named []item.ResourceID
+	previewed := map[item.ResourceID]bool{}
+	eachPage(func(sc *scope, from int) bool {
+		p := sc.s.previews.of(sc)
+		if p == nil {
+			return false
+		} else if from == 0 {
+			named = slices.Clone(p.Resources())
+		}
+		for _, resource := range pageOf(named, from) {
+			if doc, ok := p.describe(resource); ok {
+				list, previewed[resource] = append(list, doc), true
+			}
+		}
+		return from+backlogPage < len(named)
+	})
+	eachPage(func(sc *scope, from int) bool {
+		for _, d := range pageOf(sc.documents, from) {
+			if doc := d.describe(); doc.Versions > 0 && !previewed[d.id] {
+				list = append(list, doc)
+			}
+		}
+		return from+backlogPage < len(sc.documents)
+	})
+	return list
+}
+
+func pageOf[T any](list []T, from int) []T {
+	return list[min(len(list), from):min(len(list), from+backlogPage)]
+}
+
+// previewedItem returns an item that is in a preview, or nil.
+func (lt *Latest) previewedItem(space authority.SpaceID, id item.ID) *item.Item {
+	n := lt.node
+	n.lock()
+	defer n.unlock()
+	if s := n.spaces[space]; s != nil && s.items[id] == nil {
+		for sc, p := range s.previews.byScope {
+			if it := p.Item(id); it != nil && sc.held && !sc.condemns(it) {
+				return it
+			}
+		}
+	}
+	return nil
+}
+
+// Item returns an item that is held or previewed.
+func (lt *Latest) Item(space authority.SpaceID, id item.ID) (*item.Item, error) {
+	it, err := lt.node.Reader.Item(space, id)
+	if !errors.Is(err, ErrNotFound) {
+		return it, err
+	} else if it := lt.previewedItem(space, id); it != nil {
+		return it, nil
+	}
+	return lt.node.Reader.Item(space, id) // It may have been stored meanwhile.
+}
+
+// Previewed reports whether an item is known only from a preview.
+func (lt *Latest) Previewed(space authority.SpaceID, id item.ID) bool {
+	return lt.previewedItem(space, id) != nil
+}
+
+// Blob is [Reader.Blob].
+func (lt *Latest) Blob(space authority.SpaceID, resource item.ResourceID, blob item.Origin) ([]byte, error) {
+	held := func() ([]byte, error) { return lt.node.Reader.Blob(space, resource, blob.Item, int(blob.Index)) }
+	data, err := held()
+	if !errors.Is(err, ErrNotFound) {
+		return data, err
+	}
+	found, err := lt.fetch(space, resource, blob)
+	switch {
+	case err != nil:
+		return nil, err
+	case found.Carrier == nil:
+		return held()
+	case found.Data() == nil:
+		return nil, fmt.Errorf("blob %w", ErrNotFound)
+	}
+	return bytes.Clone(found.Data()), nil
+}
+
+// Carrier is [Reader.Carrier].
+func (lt *Latest) Carrier(space authority.SpaceID, resource item.ResourceID, blob item.Origin) (*item.Item, int, error) {
+	if found, err := lt.fetch(space, resource, blob); err != nil || found.Carrier != nil {
+		return found.Carrier, found.Index, err
+	}
+	return lt.node.Reader.Carrier(space, resource, blob)
+}
+
+// fetch waits for a blob of a previewed document. It returns none once the index is the place to look.
+func (lt *Latest) fetch(space authority.SpaceID, resource item.ResourceID, blob item.Origin) (found preview.Blob, _ error) {
+	n := lt.node
+	ctx, cancel := context.WithTimeout(context.Background(), aheadPatience)
+	defer cancel()
+	err := n.wait(ctx, func() (*broadcast, error) {
+		p := n.naming(space, resource)
+		if p == nil || !p.lacksHistory(resource) || p.scope.s.items[blob.Item] != nil {
+			return nil, nil
+		}
+		if b, ok := p.Blob(resource, blob); ok && !p.scope.condemns(b.Carrier) {
+			found = b
+			return nil, nil
+		}
+		if p.askAhead(resource, []item.ID{blob.Item}); n.cfg.NeverWait {
+			return nil, ErrNotHere
+		}
+		return &p.scope.s.previews.changed, nil
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = ErrNotHere
+	}
+	return found, err
+}
+
+// askAhead asks for the first of some items that a reader needs, and for the history, since an edit often follows.
+func (p *previewed) askAhead(resource item.ResourceID, list []item.ID) {
+	if !p.fed() {
+		return
+	}
+	m := &protocol.WantAhead{Resource: resource}
+	for _, id := range list {
+		if _, here := p.Blob(resource, item.Origin{Item: id}); !here && !p.askedAhead[id] && p.scope.s.items[id] == nil && len(m.IDs) < readAheadItems {
+			put(&p.askedAhead, id, true)
+			m.IDs = append(m.IDs, id)
+		}
+	}
+	if len(m.IDs) > 0 {
+		p.from.send(controlLane, m)
+		p.askHistory(resource)
+	}
+}
+
+// Prefetch is [Reader.Prefetch] for items of one document.
+func (lt *Latest) Prefetch(space authority.SpaceID, resource item.ResourceID, list []item.ID) {
+	lt.node.Reader.Prefetch(space, list)
+	n := lt.node
+	n.lock()
+	defer n.unlock()
+	if p := n.naming(space, resource); p != nil && p.lacksHistory(resource) {
+		p.askAhead(resource, list)
+	}
+}
+
+// Doubt says that a previewed document cannot be shown from its heads. Its history is fetched, and questions wait for that.
+func (lt *Latest) Doubt(space authority.SpaceID, resource item.ResourceID) {
+	n := lt.node
+	n.lock()
+	defer n.unlock()
+	if p := n.naming(space, resource); p != nil {
+		p.doubt(resource)
+	}
+}
+
+// AwaitHistory has a previewed document's history sent ahead of the others, and waits for it. It returns at once for any other document.
+func (lt *Latest) AwaitHistory(ctx context.Context, space authority.SpaceID, resource item.ResourceID) error {
+	n := lt.node
+	var waiting error
+	err := n.wait(ctx, func() (*broadcast, error) {
+		p := n.naming(space, resource)
+		if p == nil || !p.lacksHistory(resource) {
+			return nil, nil
+		}
+		d, _ := p.Document(resource)
+		if !p.fed() && p.indexed(d) { // All that the heads build on is here, and no more can be had.
+			return nil, nil
+		}
+		p.askHistory(resource)
+		here := 0
+		if held := n.openDocument(space, resource); held != nil {
+			here = held.describe().Versions
+		}
+		if waiting = fmt.Errorf("%w: %d of its %d versions have come", ErrHistoryToCome, here, d.Versions); n.cfg.NeverWait {
+			return nil, waiting
+		}
+		return &p.scope.s.previews.changed, nil
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		return waiting
+	}
+	return err
+}

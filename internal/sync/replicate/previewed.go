@@ -1,0 +1,362 @@
+package replicate
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/preview"
+	"harborline/internal/sync/protocol"
+)
+
+// A device shows a document as a host has previewed it until the heads are in its own index. It takes the host's
+// word only for which versions are the heads, as it does for having been sent everything. Each head must be signed,
+// entitled and supported by this device's own records. Nothing is written on a document until its history is here.
+
+// previews are those that a space is being given.
+type previews struct {
+	space   *space
+	byScope map[*scope]*previewed
+	// changed fires when something comes that a reader or a writer may be waiting for.
+	changed broadcast
+}
+
+// previewed is one scope's.
+type previewed struct {
+	preview.Scope
+	scope *scope
+	from  *channel
+	stage listStage
+	// doubted are the documents that cannot be shown until their history has come.
+	doubted map[item.ResourceID]bool
+	// What has been asked for, and has yet to come.
+	askedHistory map[item.ResourceID]bool
+	askedAhead   map[item.ID]bool
+	// keptUntil is set while no host keeps it up to date.
+	keptUntil time.Time
+}
+
+// listStage is how much of a preview's list has come.
+type listStage uint8
+
+const (
+	listComing listStage = iota
+	listComplete
+	// listGivenUp did not fit in memory.
+	listGivenUp
+)
+
+// of returns a scope's preview, or nil.
+func (ps *previews) of(sc *scope) *previewed {
+	if p := ps.byScope[sc]; p != nil && sc.held {
+		return p
+	}
+	return nil
+}
+
+// sentBy returns the preview of a scope that a channel is sending, or nil.
+func (ps *previews) sentBy(c *channel, sc *scope) *previewed {
+	if p := ps.of(sc); p != nil && p.from == c && p.stage != listGivenUp && p.fed() {
+		return p
+	}
+	return nil
+}
+
+// fed reports whether its host keeps it up to date.
+func (p *previewed) fed() bool {
+	return !p.from.closed && p.from.mayPreview() && p.from.shares(p.scope.main)
+}
+
+func (c *channel) mayPreview() bool { return c.host && !c.space.host && c.mode == protocol.Full }
+
+// covers reports whether new versions in a scope come as changes to a preview, and so not as items.
+func (ps *previews) covers(sc *scope) bool { return ps.of(sc) != nil && ps.of(sc).fed() }
+
+func (ps *previews) onPreview(c *channel, m *protocol.Preview) {
+	set := c.compare.sharedSet(protocol.Set{Scope: m.Scope})
+	if set == nil || !c.mayPreview() || m.Scope == ps.space.id.Public() {
+		return
+	}
+	s, v := ps.space, &c.compare.sets[set.slot]
+	if m.First {
+		ps.begin(c, set.scope)
+	}
+	p := ps.sentBy(c, set.scope)
+	if p == nil {
+		return
+	}
+	c.compare.progressed(protocol.Bulk)
+	s.fresh.Receive(s.n.now)
+	if p.AddPage(m.Documents) != nil {
+		p.giveUp()
+		return
+	}
+	for _, d := range m.Documents {
+		p.judge(d)
+	}
+	switch {
+	case m.First && m.Round != v.round:
+		c.send(storedLane, &protocol.WantPreview{Scope: m.Scope, Round: v.round})
+	case m.Complete && m.Round == v.round:
+		p.stage = listComplete
+		p.announce(p.Complete())
+		c.compare.noteListed()
+	}
+	ps.changed.fire()
+}
+
+func (ps *previews) begin(c *channel, sc *scope) {
+	p := ps.byScope[sc]
+	if p == nil {
+		p = &previewed{scope: sc}
+		put(&ps.byScope, sc, p)
+	}
+	p.Begin()
+	p.from, p.stage, p.askedHistory, p.askedAhead = c, listComing, nil, nil
+	sc.fresh.Previewed = true
+	if v := &c.compare.sets[sc.main.slot]; v.agreement != uncompared {
+		v.agreement = doubted
+	}
+	ps.space.restep()
+}
+
+// restart follows a doubt about what a channel has sent. The list counts again only once the host has heard of that.
+func (ps *previews) restart(c *channel, set *itemSet) {
+	v, p := &c.compare.sets[set.slot], ps.of(set.scope)
+	begun := p != nil && p.from == c
+	if set.Envelopes || !c.host || ps.space.host || !begun && v.until.IsZero() {
+		return
+	}
+	if v.round++; begun && p.stage != listGivenUp {
+		p.stage = listComing
+		c.send(storedLane, &protocol.WantPreview{Scope: set.Scope, Round: v.round})
+	}
+}
+
+// take keeps a verified item that has come ahead of its history.
+func (ps *previews) take(c *channel, m *protocol.Item) error {
+	s, it := ps.space, m.Item
+	p := ps.sentBy(c, s.byScope[it.Scope])
+	switch {
+	case p == nil || !it.Kind.OfDocument() || len(s.absent(slices.Clone(it.Heads))) > 0 || p.scope.condemns(it):
+		return nil
+	case !s.entitled(it):
+		return errNotEntitled
+	}
+	p.scope.main.turn.extend(c, sizeOf(m))
+	s.fresh.Receive(s.n.now)
+	if m.Flags&protocol.Bulk == 0 {
+		delete(p.askedAhead, it.ID)
+		p.AddFetched(it, m.Payload)
+		ps.changed.fire()
+	} else if it.Kind == item.Version && p.AddHead(it, m.Payload) != nil {
+		p.giveUp()
+	}
+	return nil
+}
+
+// judge decides whether a document can be shown as it was just described, and tells the observer.
+func (p *previewed) judge(d protocol.Previewed) {
+	s := p.scope.s
+	delete(p.doubted, d.Resource)
+	if d.Whole {
+		full := len(p.askedHistory) == maxAskedHistories
+		if delete(p.askedHistory, d.Resource); full {
+			p.askNextDoubted()
+		}
+	}
+	if !p.indexed(d) {
+		for _, id := range d.Heads {
+			if it := p.Item(id); it == nil || it.Resource != d.Resource || !p.supports(it) {
+				p.doubt(d.Resource)
+			} else if p.scope.everReadable {
+				s.n.emit(Event{Kind: ItemAdded, Space: s.id, Scope: it.Scope, Item: it, Resource: it.Resource, Early: true})
+			}
+		}
+		p.doubtIfOwn(d.Resource)
+	}
+	p.announce([]item.ResourceID{d.Resource})
+	s.restep()
+}
+
+// supports reports whether a head is supported by its author or by a vouch. Nothing builds on a head.
+func (p *previewed) supports(it *item.Item) bool {
+	sc := p.scope
+	if e := sc.s.items[it.ID]; e != nil {
+		return e.supported
+	}
+	head := entry{scope: sc, signer: sc.signer(it), kind: it.Kind}
+	return it.Kind == item.Version && (head.speaks() || slices.ContainsFunc(sc.erasures.vouchers[it.ID], (*entry).speaks))
+}
+
+// doubtIfOwn deals with a document that this device wrote last, as far as it knows. The host may not have heard of that.
+func (p *previewed) doubtIfOwn(resource item.ResourceID) {
+	held := p.scope.s.documents[resource]
+	if d, named := p.Document(resource); named && held != nil && !p.indexed(d) && slices.ContainsFunc(held.heads, (*entry).own) {
+		p.doubt(resource)
+	}
+}
+
+func (p *previewed) doubt(resource item.ResourceID) {
+	put(&p.doubted, resource, true)
+	p.askHistory(resource)
+	p.scope.s.restep()
+}
+
+func (p *previewed) askNextDoubted() {
+	for resource := range p.doubted {
+		if !p.askedHistory[resource] {
+			p.askHistory(resource)
+			return
+		}
+	}
+}
+
+func (p *previewed) askHistory(resource item.ResourceID) {
+	if !p.askedHistory[resource] && len(p.askedHistory) < maxAskedHistories && p.fed() {
+		put(&p.askedHistory, resource, true)
+		p.from.send(controlLane, &protocol.WantHistory{Resource: resource})
+	}
+}
+
+// indexed reports whether the index has come as far as the heads, and so can speak for the document.
+func (p *previewed) indexed(d protocol.Previewed) bool {
+	s := p.scope.s
+	return !slices.ContainsFunc(d.Heads, func(id item.ID) bool { return s.items[id] == nil })
+}
+
+// lacksHistory reports whether some of a document has yet to come.
+func (p *previewed) lacksHistory(resource item.ResourceID) bool {
+	d, named := p.Document(resource)
+	return named && (!d.Whole || !p.indexed(d))
+}
+
+// showsAll reports whether every document can be shown as the host has it.
+func (p *previewed) showsAll() bool {
+	maps.DeleteFunc(p.doubted, func(resource item.ResourceID, _ bool) bool {
+		d, _ := p.Document(resource)
+		return p.indexed(d)
+	})
+	return p.stage == listComplete && len(p.doubted) == 0
+}
+
+func (p *previewed) announce(resources []item.ResourceID) {
+	s := p.scope.s
+	for _, resource := range resources {
+		s.n.emit(Event{Kind: DocumentChanged, Space: s.id, Scope: p.scope.id, Resource: resource})
+	}
+}
+
+// giveUp forgets all that was previewed.
+func (p *previewed) giveUp() {
+	s := p.scope.s
+	if p.scope.held {
+		p.announce(p.Resources())
+	}
+	*p = previewed{scope: p.scope, from: p.from, stage: listGivenUp}
+	s.previews.changed.fire()
+	s.restep()
+}
+
+// noteChange follows a change in a document's heads, or an erasure, that no new version brought.
+func (ps *previews) noteChange(d *document) {
+	if p := ps.byScope[d.scope]; p != nil {
+		p.erase(d)
+	}
+	for _, c := range ps.space.channels {
+		if p := c.backlog.previewOf(d.scope); p != nil {
+			p.noteChange(d)
+		}
+	}
+}
+
+func (p *previewed) erase(held *document) {
+	d, named := p.Document(held.id)
+	if !named || len(p.scope.erasures.orders) == 0 {
+		return
+	}
+	p.Erase(held.id, p.scope.condemns)
+	if d.Whole { // The index was ahead, and has just lost heads that no host will name again.
+		d.Heads = slices.DeleteFunc(slices.Clone(d.Heads), held.erasedID)
+		_ = p.AddPage([]protocol.Previewed{d}) // It only shrinks.
+	}
+	if slices.ContainsFunc(d.Heads, func(id item.ID) bool { return p.Item(id) == nil && p.scope.s.items[id] == nil }) {
+		p.doubt(held.id)
+	}
+}
+
+// noteOwn follows a write of this device's.
+func (ps *previews) noteOwn(e *entry) {
+	if p := ps.of(e.scope); p != nil && e.kind == item.Version {
+		p.doubtIfOwn(e.doc.id)
+	}
+}
+
+func (ps *previews) tick() {
+	if len(ps.byScope) == 0 {
+		return
+	}
+	for _, sc := range ps.space.scopes {
+		if p := ps.byScope[sc]; p != nil && p.over() {
+			p.giveUp()
+			delete(ps.byScope, sc)
+			sc.fresh.Previewed = false
+		}
+	}
+}
+
+// over reports whether the history has come, or will not for now.
+func (p *previewed) over() bool {
+	s, slot := p.scope.s, p.scope.main.slot
+	anyHost := func(test func(*channel) bool) bool {
+		return slices.ContainsFunc(s.channels, func(c *channel) bool { return c.mayPreview() && c.shares(p.scope.main) && test(c) })
+	}
+	switch {
+	case !p.scope.held || s.host || s.graph.DeviceLevel(p.from.link.peer, p.scope.id) < authority.Hold:
+		return true
+	case anyHost(func(c *channel) bool {
+		return c.compare.sets[slot].settled() && (c == p.from || c.theirs&protocol.Current != 0)
+	}):
+		return true
+	case p.fed() && p.from.link.well() || anyHost(func(c *channel) bool { return c.compare.listing() }):
+		p.keptUntil = time.Time{}
+		s.wakeIn(tickEvery)
+	case p.keptUntil.IsZero():
+		p.keptUntil = s.wakeIn(previewKept)
+	}
+	return s.due(p.keptUntil)
+}
+
+// noteListed follows the end of a list, or of a comparison beside it. Once the other end has said where every
+// document stands, and the observer has heard, questions can be answered.
+func (cs *comparisons) noteListed() {
+	c := cs.channel
+	s := c.space
+	reached := func(slot int) agreement {
+		if cs.sets[slot].settled() {
+			return announced
+		} else if p := s.previews.sentBy(c, s.sets[slot].scope); p != nil && p.stage == listComplete {
+			return listed
+		}
+		return doubted
+	}
+	for slot := range cs.sets {
+		if cs.sets[slot].shared && reached(slot) == doubted {
+			return
+		}
+	}
+	cs.unannounced++
+	s.n.emit(Event{Kind: InSync, Space: s.id, Device: c.link.peer, handled: func() {
+		if cs.unannounced--; cs.unannounced > 0 {
+			return
+		}
+		for slot := range cs.sets {
+			if v := &cs.sets[slot]; v.shared && reached(slot) != doubted {
+				v.agreement = reached(slot)
+			}
+		}
+		s.standing.step()
+	}})
+}

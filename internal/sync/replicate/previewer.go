@@ -1,0 +1,364 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// A host that has a long backlog for a device first says what exists now, and keeps that up to date until the
+// backlog has gone. This file is the host's side of that preview, and previewed.go is the device's.
+
+// previewStage is what a preview sends when nothing is more urgent.
+type previewStage uint8
+
+const (
+	// sendingKeys sends the items that belong to no document, but for thinnings, which can be long and change no head.
+	sendingKeys previewStage = iota
+	listingDocuments
+	sendingThinnings
+	sendingHistory
+)
+
+// previewer sends one scope's preview on one channel, as part of a shortfall.
+type previewer struct {
+	channel *channel
+	lacks   *shortfall
+	stage   previewStage
+	// begun is set once the device has been told that a list follows, and complete once it has been told that it has it all.
+	begun, complete bool
+	// nextKey is a seq, and nextDocument a place among the scope's documents.
+	nextKey      uint64
+	nextDocument int
+	// changed are the documents to describe again.
+	changed   []*document
+	isChanged map[*document]bool
+	// owedSince is when the oldest change came that has yet to be queued, and queuedSince the oldest that is in the lane.
+	owedSince, queuedSince time.Time
+	// asked are the histories that go first, in turn. whole has those that have gone.
+	asked []askedHistory
+	whole map[*document]bool
+}
+
+// askedHistory is a document whose items are being sent, from a seq on.
+type askedHistory struct {
+	doc  *document
+	next uint64
+}
+
+// worthPreviewing reports whether a device would know what exists much sooner from a preview than from the backlog.
+// Published copies are left out, since publishing and withdrawing must see them all.
+func (b *backlog) worthPreviewing(f *shortfall) bool {
+	c, sc := b.channel, f.set.scope
+	s := c.space
+	switch {
+	case !s.host || c.host || c.mode != protocol.Full || sc.id == s.id.Public() || len(sc.documents) > maxPreviewed:
+		return false
+	case f.sorted == nil:
+		return f.set.digest.Len() > 2*len(sc.documents)
+	}
+	var all, heads int
+	for _, e := range f.sorted {
+		if e.doc == nil {
+			continue
+		}
+		if all += e.listedSize(); slices.Contains(e.doc.heads, e) {
+			heads += e.listedSize()
+		}
+	}
+	return all > max(2*heads, previewAbove) || s.n.cfg.AlwaysPreview && all > 0
+}
+
+// listedSize is what an item takes in a long backlog for a device.
+func (e *entry) listedSize() int {
+	if e.worthListing() {
+		return int(e.rawSize)
+	}
+	return int(e.size)
+}
+
+// preview begins a shortfall's preview, or begins it again.
+func (b *backlog) preview(f *shortfall) {
+	f.preview, f.large = &previewer{channel: b.channel, lacks: f, owedSince: b.channel.link.n.now}, true
+}
+
+// inherit follows a comparison that ended while the preview was under way, and may have found more keys missing.
+func (p *previewer) inherit(f *shortfall) {
+	p.lacks, f.preview, f.large = f, p, true
+	p.stage, p.nextKey = sendingKeys, 0
+}
+
+func (b *backlog) previewOf(sc *scope) *previewer {
+	for _, f := range b.shortfalls {
+		if f.set == sc.main {
+			return f.preview
+		}
+	}
+	return nil
+}
+
+// urgent reports whether it has something to send that a person may be waiting for.
+func (p *previewer) urgent() bool { return !p.complete || len(p.changed)+len(p.asked) > 0 }
+
+// late reports whether the device has been waiting since some time for word of a change.
+func (p *previewer) late(since time.Time) bool {
+	oldest := earlier(p.owedSince, p.queuedSince)
+	return !oldest.IsZero() && !oldest.After(since)
+}
+
+func (p *previewer) noteChange(d *document) {
+	if !p.isChanged[d] {
+		put(&p.isChanged, d, true)
+		p.changed, p.owedSince = append(p.changed, d), earlier(p.owedSince, p.channel.link.n.now)
+		p.channel.wake()
+	}
+}
+
+// offer deals with a new item that the device lacks. One that builds on history which has yet to go follows that history.
+func (p *previewer) offer(e *entry, m *protocol.Item) {
+	f := p.lacks
+	if e.doc == nil || p.whole[e.doc] && m.Flags&protocol.Bulk == 0 || e.seq < f.next {
+		p.channel.queue.push(e, m)
+		return
+	}
+	delete(p.whole, e.doc)
+	if put(&f.named, e, true); f.sorted != nil {
+		f.sorted = append(f.sorted, e)
+	}
+	p.noteChange(e.doc)
+}
+
+// queue puts the next page in the lane, and reports whether it is the turn of history instead.
+func (p *previewer) queue() (history bool) {
+	if !p.begun {
+		p.begun = true
+		p.send(protocol.Preview{First: true})
+	}
+	switch {
+	case p.stage == sendingKeys:
+		p.queueKeys(func(e *entry) bool { return !e.thins() })
+	case len(p.changed) > 0 && p.complete:
+		p.queueChanges()
+		p.queueAsked() // Or a steady stream of writes would hold it up.
+	case len(p.asked) > 0:
+		p.queueAsked()
+	case p.stage == listingDocuments:
+		p.queueList()
+	case !p.complete:
+		p.queueChanges()
+	case p.stage == sendingThinnings:
+		p.queueKeys((*entry).thins)
+	default:
+		return true
+	}
+	return false
+}
+
+func (e *entry) thins() bool {
+	return e.kind == item.Erasure && e.scope.erasures.orders[e.id].Extent == item.Thinned
+}
+
+func (p *previewer) send(m protocol.Preview) {
+	set := p.lacks.set
+	m.Scope, m.Round = set.Scope, p.channel.compare.sets[set.slot].round
+	p.channel.send(bulkLane, &m)
+}
+
+// queueKeys queues a page of the wanted items that belong to no document, and after the last goes on to the next stage.
+func (p *previewer) queueKeys(wanted func(*entry) bool) {
+	rest := from(p.lacks.set.scope.keysAndNotes, p.nextKey)
+	page, seen := p.lacks.takeAhead(rest, wanted)
+	for _, e := range page {
+		p.lacks.markSent(e.id)
+	}
+	if p.channel.backlog.queuePage(p.lacks, page, false); seen < len(rest) {
+		p.nextKey = rest[seen].seq
+	} else {
+		p.stage, p.nextKey = p.stage+1, 0
+	}
+}
+
+// queueList describes a page of the documents of which the device lacks a head.
+func (p *previewer) queueList() {
+	f, docs := p.lacks, p.lacks.set.scope.documents
+	var page describing
+	for work := 0; p.nextDocument < len(docs) && !page.full() && work < scanPage; p.nextDocument++ {
+		d := docs[p.nextDocument]
+		if work += len(d.heads) * f.cost(); !p.isChanged[d] && slices.ContainsFunc(d.heads, f.owes) {
+			p.describe(&page, d)
+		}
+	}
+	if p.nextDocument >= len(docs) {
+		p.stage++
+	}
+	if len(page.documents) > 0 {
+		p.send(protocol.Preview{Documents: page.documents})
+	}
+}
+
+func (p *previewer) queueChanges() {
+	var page describing
+	for ; len(p.changed) > 0 && !page.full(); p.changed = p.changed[1:] {
+		delete(p.isChanged, p.changed[0])
+		p.describe(&page, p.changed[0])
+	}
+	m := protocol.Preview{Documents: page.documents}
+	if p.queuedSince = p.owedSince; len(p.changed) == 0 {
+		m.Complete, p.complete, p.owedSince = !p.complete, true, time.Time{}
+	}
+	p.send(m)
+}
+
+// describing is a Preview that is being filled.
+type describing struct {
+	documents []protocol.Previewed
+	bytes     int
+}
+
+func (page *describing) full() bool {
+	return page.bytes >= previewPage || len(page.documents) == protocol.MaxIDs
+}
+
+// describe adds a document to a page, and queues its heads unless they have gone with its history.
+func (p *previewer) describe(page *describing, d *document) {
+	heads, about := d.heads[:min(len(d.heads), protocol.MaxPreviewedHeads)], d.describe()
+	page.documents = append(page.documents, protocol.Previewed{Resource: d.id, Heads: ids(heads),
+		Versions: uint32(about.Versions), SetAside: uint32(about.SetAside), Whole: p.whole[d]})
+	if p.whole[d] {
+		return
+	}
+	for _, e := range heads {
+		o := &outgoing{entry: e, flags: protocol.Ahead | protocol.Bulk}
+		if e.worthListing() {
+			o.flags |= protocol.Bare
+		}
+		page.bytes += o.size()
+		p.channel.queue.add(bulkLane, o)
+	}
+}
+
+// queueAsked queues a page of the first history that was asked for, which then goes to the back.
+func (p *previewer) queueAsked() {
+	if len(p.asked) == 0 {
+		return
+	}
+	f, ask := p.lacks, p.asked[0]
+	p.asked = p.asked[1:]
+	if ask.next == 0 {
+		p.queueOrders(ask.doc)
+	}
+	next := ask.doc.entriesFrom(max(ask.next, f.next), backlogPage+1)
+	page, seen := f.takeAhead(next[:min(len(next), backlogPage)], func(*entry) bool { return true })
+	if p.channel.backlog.queuePage(f, page, false); seen < len(next) {
+		p.asked = append(p.asked, askedHistory{ask.doc, next[seen].seq})
+		return
+	}
+	f.markSent(ask.doc.id)
+	put(&p.whole, ask.doc, true)
+	var last describing
+	p.describe(&last, ask.doc)
+	p.send(protocol.Preview{Documents: last.documents})
+}
+
+// queueOrders queues the erasures without which a document's versions could not be placed.
+func (p *previewer) queueOrders(d *document) {
+	var orders []*entry
+	for _, o := range d.scope.erasures.orders {
+		if o.doc == d && p.lacks.owes(o.entry) {
+			orders = append(orders, o.entry)
+			delete(p.lacks.named, o.entry)
+			p.lacks.markSent(o.entry.id)
+		}
+	}
+	slices.SortFunc(orders, bySeq)
+	p.channel.backlog.queuePage(p.lacks, orders, false)
+}
+
+// entriesFrom returns the document's first items from a seq on, in order.
+func (d *document) entriesFrom(seq uint64, limit int) []*entry {
+	versions, parts := from(d.versions, seq), from(d.blobs.parts, seq)
+	list := slices.Concat(versions[:min(len(versions), limit)], parts[:min(len(parts), limit)])
+	slices.SortFunc(list, bySeq)
+	return list[:min(len(list), limit)]
+}
+
+// from returns those of some entries, which are in order, from a seq on.
+func from(list []*entry, seq uint64) []*entry {
+	at, _ := slices.BinarySearchFunc(list, &entry{seq: seq}, bySeq)
+	return list[at:]
+}
+
+func (b *backlog) onWantPreview(m *protocol.WantPreview) {
+	c := b.channel
+	set := c.compare.sharedSet(protocol.Set{Scope: m.Scope})
+	if set == nil {
+		return
+	}
+	c.compare.sets[set.slot].round = m.Round
+	if p := b.previewOf(set.scope); p != nil {
+		b.preview(p.lacks)
+		c.wake()
+	}
+}
+
+// previewed returns a document that the other end may hold, and the preview of its scope if there is one.
+func (b *backlog) previewed(resource item.ResourceID) (*document, *previewer) {
+	if d := b.channel.space.documents[resource]; d != nil && b.channel.shares(d.scope.main) {
+		return d, b.previewOf(d.scope)
+	}
+	return nil, nil
+}
+
+func (b *backlog) onWantHistory(m *protocol.WantHistory) {
+	d, p := b.previewed(m.Resource)
+	if p != nil && len(p.asked) < maxAskedHistories && !slices.ContainsFunc(p.asked, func(ask askedHistory) bool { return ask.doc == d }) {
+		p.asked = append(p.asked, askedHistory{doc: d})
+		b.channel.wake()
+	}
+}
+
+func (b *backlog) onWantAhead(m *protocol.WantAhead) {
+	c := b.channel
+	d, p := b.previewed(m.Resource)
+	if p == nil || c.queue.length(storedLane) >= maxQueuedLive {
+		return
+	}
+	var list []*entry
+	erased := map[item.ID]bool{}
+	for _, id := range m.IDs {
+		if e := d.find(id); e != nil && !e.erased {
+			list = append(list, e)
+		} else {
+			erased[id] = true
+		}
+	}
+	if len(erased) > 0 {
+		for origin, copies := range d.salvaged {
+			if i := slices.IndexFunc(copies, func(at blobAt) bool { return !at.carrier.erased }); erased[origin.Item] && i >= 0 {
+				list = append(list, copies[i].carrier)
+			}
+		}
+	}
+	slices.SortFunc(list, bySeq)
+	for _, e := range slices.Compact(list) {
+		c.queue.add(storedLane, &outgoing{entry: e, flags: protocol.Ahead})
+	}
+}
+
+// ahead reports whether a queued item belongs to a preview, so that the other end will still lack it.
+func (o *outgoing) ahead() bool { return o.flags&protocol.Ahead != 0 }
+
+// Previews.
+const (
+	// previewAbove is the most bytes of a backlog's items that go without a preview, and previewPage how many are queued at a time beside one.
+	previewAbove = 256 << 10
+	previewPage  = 128 << 10
+	// maxPreviewed is the most documents in a scope that is previewed.
+	maxPreviewed = 250_000
+	// maxAskedHistories bounds the documents whose history is being sent ahead of the others'.
+	maxAskedHistories = 1024
+	// readAheadItems is how many items of a previewed document a reader asks for at a time.
+	readAheadItems = 64
+)

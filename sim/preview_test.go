@@ -1,0 +1,342 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/replicate"
+)
+
+// playPreviewed is a fault schedule in which every catch-up is previewed, and takes seconds. Devices read
+// and edit what they know only from a preview, and each answer that is called up to date is checked.
+func playPreviewed(t *testing.T, seed uint64) {
+	t.Helper()
+	r := newSchedule(t, seed, 0, pace(seed%3/2))
+	w := r.w
+	r.erasing = seed%2 == 0
+	for _, host := range r.hosts {
+		host.previews = true
+		host.node.Commit()
+		host.restart()
+	}
+	for _, p := range r.people {
+		p.downlink.rate = mbit(pick(w, []float64{1, 4}))
+	}
+	for i := range 90 {
+		if _, err := r.tryWrite(r.people[i%3], r.root, fmt.Sprint("doc", w.rand.IntN(5)), 700); !errors.Is(err, replicate.ErrHistoryToCome) {
+			w.must(err)
+		}
+		w.run(50 * time.Millisecond)
+	}
+	playing := true
+	var use func()
+	use = func() {
+		for _, p := range r.people {
+			if playing && p.running() && p.node.Freshness(r.id, r.root).HistoryToCome {
+				r.usePreview(p)
+			}
+		}
+		if playing {
+			w.after(w.between(0, 100*time.Millisecond), use)
+		}
+	}
+	w.after(0, use)
+	r.beforeHealing = func() { playing = false }
+	r.play()
+	w.within(30*time.Second, "every preview ends", func() bool {
+		return !slices.ContainsFunc(r.people, func(p *peer) bool { return p.node.Freshness(r.id, r.root).HistoryToCome })
+	})
+}
+
+func (r *schedule) usePreview(p *peer) {
+	defer p.settle()
+	w, wr := r.w, pick(r.w, r.writes)
+	if p.node.Freshness(r.id, r.root).State == freshness.Listed {
+		r.watched.checkListing(p, r.root)
+	}
+	doc, _ := p.node.Latest.Document(r.id, wr.entry.Resource)
+	if i := slices.IndexFunc(r.writes, func(wr *write) bool { return slices.Contains(doc.Heads, wr.entry.Version) }); i >= 0 && w.rand.IntN(4) == 0 {
+		_ = r.writes[i].readBy(p) // It may have to ask first. Wrong bytes fail the test.
+	} else if w.rand.IntN(20) == 0 {
+		_, _ = r.tryWrite(p, r.root, wr.entry.Path, 700)
+	}
+}
+
+// checkListing is checkAnswers for a device that has yet to get the history. Each live writer's
+// version that a majority of the hosts had ten seconds ago must be a head, or lie behind one.
+func (wa *watch) checkListing(p *peer, scope authority.ScopeID) {
+	w, g := wa.w, p.graphs[wa.id]
+	if known := wa.hostsSince[p]; !slices.Equal(known.hosts, g.Hosts()) || w.now.Sub(known.since) < stalenessBound {
+		return
+	}
+	shown := map[item.ID]bool{}
+	for _, doc := range p.node.Latest.Documents(wa.id, scope) {
+		for todo := doc.Heads; len(todo) > 0; todo = todo[1:] {
+			if !shown[todo[0]] {
+				shown[todo[0]], todo = true, append(todo, w.items[todo[0]].Parents...)
+			}
+		}
+	}
+	for _, wr := range wa.writes {
+		it := w.items[wr.entry.Version]
+		if it.Scope != scope || shown[it.ID] || wa.mayBeErased(wr) || !wa.onMajority(g, it.ID) {
+			continue
+		}
+		if g.Entitled(it.Author, scope, authority.Write, it.Grants, g.Heads()) {
+			w.t.Fatalf("at %v: %s calls its listing up to date without %.6s", w.now.Sub(epoch), p, it.ID)
+		}
+	}
+}
+
+func (wa *watch) onMajority(g *authority.Graph, id item.ID) bool {
+	holders := 0
+	for _, host := range g.Hosts() {
+		if since, held := wa.durableSince[wa.w.byID[host]][id]; held && wa.w.now.Sub(since) >= stalenessBound {
+			holders++
+		}
+	}
+	return 2*holders > len(g.Hosts())
+}
+
+// oldRoom is a newsroom whose documents have histories that take a newcomer many seconds to get.
+type oldRoom struct {
+	newsroom
+	newcomer *peer
+	// latest has each document's last write.
+	latest map[string]*write
+}
+
+const oldDocuments = 8
+
+func newOldRoom(t *testing.T, hosts int) (*world, *oldRoom) {
+	t.Helper()
+	w, n := newNewsroom(t, hosts)
+	a := &oldRoom{newsroom: n, newcomer: w.person("newcomer"), latest: map[string]*write{}}
+	for i := range 1200 {
+		a.rewrite(n.ben, fmt.Sprint("doc", i%oldDocuments))
+	}
+	w.run(5 * time.Second)
+	return w, a
+}
+
+func (a *oldRoom) rewrite(by *peer, path string) *write {
+	wr, err := a.tryWrite(by, a.root, path, 600)
+	a.w.must(err)
+	a.latest[path] = wr
+	return wr
+}
+
+// admit slows the hosts, lets the newcomer in, and waits until it would answer.
+func (a *oldRoom) admit() {
+	a.w.t.Helper()
+	for _, host := range a.hosts {
+		host.uplink.rate = mbit(1)
+	}
+	a.w.must(a.grant(a.owner, a.newcomer, a.root, authority.Write))
+	a.w.within(2*time.Second, "the newcomer has a listing", a.listed)
+}
+
+func (a *oldRoom) listed() bool {
+	return a.newcomer.node.Freshness(a.id, a.root).State == freshness.Listed
+}
+
+func (a *oldRoom) current(path string) (vault.Entry, error) {
+	defer a.newcomer.settle()
+	return a.newcomer.vault.Lookup(vault.Scope{Space: a.id, ID: a.root}, path)
+}
+
+// shows returns a test of whether a write is the current version on the newcomer, and can be read.
+func (a *oldRoom) shows(wr *write) func() bool {
+	return func() bool {
+		entry, err := a.current(wr.entry.Path)
+		return err == nil && entry.Version == wr.entry.Version && wr.fetches(a.newcomer)()
+	}
+}
+
+func (a *oldRoom) finish() {
+	a.w.t.Helper()
+	a.w.within(40*time.Second, "the history comes", func() bool { return a.status(a.newcomer).State == replicate.Synced })
+	a.converge(10 * time.Second)
+}
+
+func TestANewcomerListsReadsAndWritesBeforeTheHistoryWhichComesOnce(t *testing.T) {
+	w, a := newOldRoom(t, 3)
+	sent := map[item.ID]int{}
+	w.onSend = func(_, to *peer, m protocol.Message) {
+		if m, ok := m.(*protocol.Item); ok && to == a.newcomer && m.Flags&protocol.Ahead == 0 && m.Item.Kind == item.Version {
+			sent[m.Item.ID]++
+		}
+	}
+	a.admit()
+	for path, wr := range a.latest {
+		if !a.shows(wr)() {
+			t.Errorf("it does not show the current %s", path)
+		}
+	}
+
+	if _, err := a.tryWrite(a.newcomer, a.root, "doc5", 600); !errors.Is(err, replicate.ErrHistoryToCome) {
+		t.Fatalf("a write that does not wait for the history it builds on: %v", err)
+	}
+	var own *write
+	w.within(3*time.Second, "it writes", func() bool {
+		own, _ = a.tryWrite(a.newcomer, a.root, "doc5", 600)
+		return own != nil
+	})
+	w.within(time.Second, "the write is saved", own.isSaved)
+	if !slices.Equal(own.entry.Parents, []item.ID{a.latest["doc5"].entry.Version}) {
+		t.Error("the write does not build on the current version")
+	}
+	for _, path := range []string{"doc5", "doc6", "new"} { // With its history, without, and with none.
+		w.run(300 * time.Millisecond)
+		w.within(2*time.Second, "a colleague's edit of "+path+" shows", a.shows(a.rewrite(a.ben, path)))
+	}
+	if !a.listed() || a.status(a.newcomer).State != replicate.Comparing {
+		t.Fatal("the history has come already, so the test shows nothing")
+	}
+
+	a.finish()
+	twice := 0
+	for _, times := range sent {
+		twice += times - 1
+	}
+	if twice > len(sent)/10 {
+		t.Errorf("%d of %d versions came again", twice, len(sent))
+	}
+}
+
+func TestAPreviewedDocumentIsReadFromOlderAndErasedVersions(t *testing.T) {
+	w, a := newOldRoom(t, 1)
+	first, err := a.tryWrite(a.ben, a.root, "long", 100_000)
+	w.must(err)
+	second, err := a.edit(a.ben, first)
+	w.must(err)
+	third, err := a.edit(a.ben, second)
+	w.must(err)
+	for path := range oldDocuments { // Their histories now go first.
+		a.rewrite(a.ben, fmt.Sprint("doc", path))
+	}
+	a.converge(5 * time.Second)
+	a.erase(a.owner, first, false)
+	a.converge(30 * time.Second)
+	w.net.withhold = func(_ *end, frame []byte) bool {
+		_, asks := decoded[*protocol.WantHistory](frame)
+		return asks
+	}
+	a.admit()
+	w.within(3*time.Second, "it reads", a.shows(third))
+	if entry, _ := a.current("long"); !entry.Previewed {
+		t.Error("the history has come already, so the test shows nothing")
+	}
+}
+
+func TestAPreviewShowsADepartedWritersWorkAndNoBackdatedEdit(t *testing.T) {
+	for _, hostile := range []bool{false, true} {
+		w, a := newOldRoom(t, 1)
+		kept := a.rewrite(a.ada, "doc1")
+		w.run(time.Second)
+		w.net.split(a.ada)
+		w.must(a.remove(a.owner, a.ada, a.root))
+		w.run(time.Second)
+		backdated := a.rewrite(a.ada, "doc1")
+		w.net.heal()
+		a.converge(10 * time.Second)
+
+		lied := false
+		w.net.withhold = func(from *end, frame []byte) bool {
+			number, m, _ := protocol.Decode(frame)
+			page, ok := m.(*protocol.Preview)
+			if !hostile || !ok || lied {
+				return false
+			}
+			for i, d := range page.Documents {
+				if d.Resource == kept.entry.Resource {
+					lied, page.Documents[i].Heads = true, []item.ID{backdated.entry.Version}
+					head := &protocol.Item{Flags: protocol.Ahead | protocol.Bulk | protocol.Bare, Item: w.items[backdated.entry.Version]}
+					from.transmit(bytes.Join(protocol.Encode(number, head), nil))
+					from.transmit(bytes.Join(protocol.Encode(number, page), nil))
+				}
+			}
+			return lied
+		}
+		a.hosts[0].uplink.rate = mbit(1)
+		w.must(a.grant(a.owner, a.newcomer, a.root, authority.Read))
+		w.within(5*time.Second, "the newcomer has a listing", func() bool {
+			if entry, _ := a.current("doc1"); entry.Version == backdated.entry.Version {
+				t.Fatal("the backdated edit is current")
+			}
+			return a.listed()
+		})
+		if !a.shows(kept)() || lied != hostile {
+			t.Errorf("with a host that lies %t, the departed writer's last version is not shown", lied)
+		}
+	}
+}
+
+func TestAHeadThatDoesNotOpenHidesNothingInAPreview(t *testing.T) {
+	w, a := newOldRoom(t, 1)
+	good := a.latest["doc7"]
+	stamp, err := a.ada.node.Stamp(a.id, a.root, authority.Write)
+	w.must(err)
+	parent := w.items[good.entry.Version]
+	bad, err := item.Sign(a.ada.device, item.Body{Stamp: stamp, Kind: item.Version, Epoch: parent.Epoch, Nonce: parent.Nonce,
+		Parents: []item.ID{parent.ID}, Sealed: bytes.Repeat([]byte{1}, 200)})
+	w.must(err)
+	w.must(a.ada.node.Publish(bad, nil, false))
+	a.ada.settle()
+	w.run(time.Second)
+	a.admit()
+	w.within(3*time.Second, "the last good version shows", func() bool {
+		entry, err := a.current("doc7")
+		if a.listed() && entry.Version != good.entry.Version {
+			t.Fatalf("it calls its listing up to date, and shows %.6s: %v", entry.Version, err)
+		}
+		return a.listed()
+	})
+}
+
+func TestAnErasureReachesAPreview(t *testing.T) {
+	w, a := newOldRoom(t, 1)
+	a.admit()
+	doomed := a.latest["doc3"]
+	w.within(time.Second, "it reads", a.shows(doomed))
+	a.erase(a.owner, doomed, true)
+	w.within(4*time.Second, "the document is gone", func() bool {
+		_, err := a.current("doc3")
+		return a.listed() && errors.Is(err, vault.ErrNotFound) && doomed.readBy(a.newcomer) != nil
+	})
+	a.finish()
+}
+
+func TestAPreviewIsNotCalledUpToDateWithoutItsHost(t *testing.T) {
+	w, a := newOldRoom(t, 3)
+	var source *peer
+	w.onSend = func(from, _ *peer, m protocol.Message) {
+		if _, ok := m.(*protocol.Preview); ok {
+			source = from
+		}
+	}
+	a.admit()
+	first := source
+	first.crash()
+	missed := a.rewrite(a.ben, "doc2")
+	w.within(8*time.Second, "another host previews", func() bool { return source != first && a.listed() && a.shows(missed)() })
+
+	w.net.split(a.newcomer)
+	w.within(stalenessBound, "it doubts its listing", func() bool { return !a.newcomer.node.Freshness(a.id, a.root).State.UpToDate() })
+	w.within(time.Minute, "it writes offline", func() bool {
+		w.run(time.Second)
+		_, err := a.tryWrite(a.newcomer, a.root, "doc4", 600)
+		return err == nil
+	})
+	w.net.heal()
+	a.finish()
+}
