@@ -4,6 +4,7 @@ package documents
 import (
 	"cmp"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 
@@ -53,6 +54,11 @@ const (
 
 // List returns the documents of a scope, by path.
 func (s *Service) List(scope string, opts schema.ListOptions) ([]schema.Document, error) {
+	return s.ListPage(scope, opts, "", 0)
+}
+
+// ListPage returns the part of List after a path, if that is named, and at most limit documents, unless that is zero.
+func (s *Service) ListPage(scope string, opts schema.ListOptions, after string, limit int) ([]schema.Document, error) {
 	in, err := s.Names.ReadableScope(scope)
 	if err != nil {
 		return nil, err
@@ -62,17 +68,14 @@ func (s *Service) List(scope string, opts schema.ListOptions) ([]schema.Document
 			return nil, err
 		}
 	}
-	entries, err := s.Vault.ListUnder(in, opts.Prefix)
+	var entries []vault.Entry
+	if after == "" && limit == 0 {
+		entries, err = s.listWhole(in, opts)
+	} else {
+		entries, err = s.Vault.ListPage(in, vault.Page{Prefix: opts.Prefix, After: after, Limit: cmp.Or(limit, math.MaxInt32), Deleted: opts.Deleted})
+	}
 	if err != nil {
 		return nil, err
-	}
-	if opts.Deleted {
-		deleted, err := s.Vault.ListDeleted(in)
-		if err != nil {
-			return nil, err
-		}
-		entries = slices.Concat(entries, deleted)
-		slices.SortStableFunc(entries, func(a, b vault.Entry) int { return cmp.Compare(a.Path, b.Path) })
 	}
 	docs, authorOf := make([]schema.Document, 0, len(entries)), s.Catalog.AuthorsIn(in.Space)
 	for _, entry := range entries {
@@ -81,6 +84,17 @@ func (s *Service) List(scope string, opts schema.ListOptions) ([]schema.Document
 		}
 	}
 	return docs, nil
+}
+
+func (s *Service) listWhole(in vault.Scope, opts schema.ListOptions) ([]vault.Entry, error) {
+	entries, err := s.Vault.ListUnder(in, opts.Prefix)
+	if err != nil || !opts.Deleted {
+		return entries, err
+	}
+	deleted, err := s.Vault.ListDeleted(in)
+	entries = slices.Concat(entries, deleted)
+	slices.SortStableFunc(entries, func(a, b vault.Entry) int { return cmp.Compare(a.Path, b.Path) })
+	return entries, err
 }
 
 // Stat returns a document's current version. A deleted document is found only by its resource ID.

@@ -41,17 +41,24 @@ func (s *scope) lookup(name string) (view, error) {
 			return view{}, ErrNotFound
 		}
 		shown, err := s.view(found.resource)
-		if err != nil || (shown.Path == found.path && shown.live() == found.live) {
+		if err != nil || !s.overtaken(found, shown) {
 			return shown, err
 		}
-		// The Node is ahead of its events.
-		s.paths.mu.Lock()
-		if s.paths.slots != nil {
-			s.setSlot(found.resource, nil)
-		}
-		s.paths.mu.Unlock()
-		s.touch(found.resource)
 	}
+}
+
+// overtaken reports whether a document has left its slot, since the Node is ahead of its events. The index then reads it again.
+func (s *scope) overtaken(found *slot, shown view) bool {
+	if shown.Path == found.path && shown.live() == found.live {
+		return false
+	}
+	s.paths.mu.Lock()
+	if s.paths.slots != nil {
+		s.setSlot(found.resource, nil)
+	}
+	s.paths.mu.Unlock()
+	s.touch(found.resource)
+	return true
 }
 
 // LookupAny is Lookup, but also finds a document that is deleted or wholly set aside.

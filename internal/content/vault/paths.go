@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/google/btree"
+
 	"harborline/internal/content/document"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -35,6 +37,7 @@ type pathIndex struct {
 	// names that all but the first of those go by, and is nil when out of date.
 	clashes map[string]struct{}
 	renamed map[string]*slot
+	order   *ordering
 	// locked are the documents whose latest version waits for its key.
 	locked map[item.ResourceID]struct{}
 	// contested are documents of this device that have met a clash, and have yet to be announced.
@@ -62,7 +65,7 @@ func newSlot(ver *version, live bool) *slot {
 }
 
 // slotOverhead estimates a slot and its places in the maps, in bytes.
-const slotOverhead = 324
+const slotOverhead = 360
 
 // change is what is known of why a document is stale.
 type change struct {
@@ -174,13 +177,13 @@ func (s *scope) setSlot(resource item.ResourceID, fresh *slot) {
 	var grown int64
 	if old := x.slots[resource]; old != nil {
 		delete(x.slots, resource)
-		x.setPath(old.path, slices.DeleteFunc(x.byPath[old.path], func(other *slot) bool { return other == old }))
+		x.setPath(old.path, slices.DeleteFunc(slices.Clone(x.byPath[old.path]), func(other *slot) bool { return other == old }))
 		grown -= slotOverhead + int64(len(old.path))
 	}
 	if fresh != nil {
 		x.slots[resource] = fresh
 		i, _ := slices.BinarySearchFunc(x.byPath[fresh.path], fresh, compareSlots)
-		x.setPath(fresh.path, slices.Insert(x.byPath[fresh.path], i, fresh))
+		x.setPath(fresh.path, slices.Insert(slices.Clip(x.byPath[fresh.path]), i, fresh))
 		grown += slotOverhead + int64(len(fresh.path))
 		for _, later := range x.byPath[fresh.path][1:] {
 			if later.live && later.author == s.v.me && (later == fresh || i == 0) {
@@ -205,7 +208,9 @@ func compareSlots(a, b *slot) int {
 }
 
 func (x *pathIndex) setPath(name string, slots []*slot) {
+	x.eachName(name, (*btree.BTreeG[named]).Delete)
 	x.byPath[name], x.renamed = slots, nil
+	x.eachName(name, (*btree.BTreeG[named]).ReplaceOrInsert)
 	delete(x.clashes, name)
 	if len(slots) == 0 {
 		delete(x.byPath, name)

@@ -145,7 +145,9 @@ func (c *Copy) hasRecords(s Situation) bool {
 
 // judgeContent finds the best that any source in reach gives.
 func (c *Copy) judgeContent(s Situation) State {
-	listed := func(p Peer) bool { return p.Progress >= Previewed && p.says(protocol.Witness) && p.says(protocol.Ready) }
+	listed := func(p Peer) bool {
+		return p.Progress >= Previewed && p.says(protocol.Witness) && p.says(protocol.Ready)
+	}
 	promptlyListed := func(p Peer) bool { return listed(p) && !p.says(protocol.Lagging) }
 	prompt := func(p Peer) bool { return promptlyListed(p) && p.Progress == Matched }
 	var enough func(func(Peer) bool) bool

@@ -14,19 +14,22 @@ import (
 
 func documentRoutes() []route {
 	return []route{
-		getList("/v1/documents", "List the documents of a scope",
-			[]param{scopeParam, {"prefix", "Keep the paths that start with this.", false}, {"deleted", "true: include deleted documents.", false},
-				{"partial", "true: list what can be read, even if some latest versions wait for their key.", false}},
-			func(d client.Document) string { return d.Path }, "path",
+		get("/v1/documents", "List the documents of a scope",
+			with([]param{scopeParam, {"prefix", "Keep the paths that start with this.", false}, {"deleted", "true: include deleted documents.", false},
+				{"partial", "true: list what can be read, even if some latest versions wait for their key.", false}}, pageParams("path")...),
 			func(c *call) (_ []client.Document, err error) {
 				opts := client.ListOptions{Prefix: c.query.Get("prefix"), Deleted: c.flag(&err, "deleted"), Partial: c.flag(&err, "partial")}
+				if err != nil {
+					return nil, err
+				}
+				after, limit, err := c.page()
 				if err != nil {
 					return nil, err
 				}
 				if _, err := c.dateAnswer(); err != nil {
 					return nil, err
 				}
-				return c.peer.Documents.List(c.query.Get("scope"), opts)
+				return c.peer.Documents.ListPage(c.query.Get("scope"), opts, after, limit)
 			}),
 		get("/v1/document", "A document's current version and state", docParams,
 			func(c *call) (doc client.Document, _ error) {
