@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path"
 	"slices"
 	"strings"
 
@@ -122,12 +121,14 @@ func ErrNoPath() error {
 	return schema.Errorf(schema.CodeInvalid, "no document was named").WithHint("write SCOPE:PATH")
 }
 
-// IsBlank reports whether a listing would show nothing for a document's name.
-func IsBlank(name string) bool { return !strings.ContainsFunc(path.Base(name), input.HasInk) }
+// IsBlank reports whether a listing would show nothing for a document's name, or for one of its folders.
+func IsBlank(name string) bool {
+	return slices.ContainsFunc(strings.Split(name, "/"), func(part string) bool { return part != "" && !strings.ContainsFunc(part, input.HasInk) })
+}
 
 // ErrBlankPath is the refusal of a name that nobody could see.
 func ErrBlankPath() error {
-	return schema.Errorf(schema.CodeInvalid, "the document's name has only blanks or invisible characters").WithHint("give it a name that people can see")
+	return schema.Errorf(schema.CodeInvalid, "the document's name, or a folder's, has only blanks or invisible characters").WithHint("give it a name that people can see")
 }
 
 // About says which document an error concerns.
