@@ -41,7 +41,7 @@ var bugs = []bug{
 		{replicate + "replay.go", "list, refOf[r] = append(list, r), ref", "if r.IsCut() {\nbreak\n}\nlist, refOf[r] = append(list, r), ref"},
 	}},
 	{"cited-heads-ignored", check.NoNewEnemy, []edit{
-		{replicate + "accept.go", "if len(s.absent(slices.Clone(it.Heads))) > 0 {", "if false {"},
+		{replicate + "intake.go", "if len(s.absent(slices.Clone(it.Heads))) > 0 {", "if false {"},
 		{replicate + "accept.go", "return len(s.absent(slices.Clone(it.Heads))) == 0 &&", "return len(s.absent(slices.Clone(it.Heads))) > 0 ||"},
 		{gate, " || !v.holdsAll(it.Heads)", ""},
 	}},
@@ -52,7 +52,7 @@ var bugs = []bug{
 		{replicate + "blobs.go", "return m.Item.CheckPayload(m.Payload)", "return nil"},
 	}},
 	{"orphans-kept", check.NoSideDoor, []edit{
-		{replicate + "accept.go", "\tmissing, err := s.lacking(it)\n", "it.Parents = slices.DeleteFunc(it.Parents, func(id item.ID) bool { return s.items[id] == nil })\nmissing, err := s.lacking(it)\n"},
+		{replicate + "intake.go", "\tmissing, err := s.lacking(it)\n", "it.Parents = slices.DeleteFunc(it.Parents, func(id item.ID) bool { return s.items[id] == nil })\nmissing, err := s.lacking(it)\n"},
 	}},
 	{"receipt-before-fsync", check.SavedMeansTwo, []edit{
 		{replicate + "receipts.go", "case owed.ref <= n.disk.durable:", "case true:"},
@@ -102,7 +102,7 @@ var bugs = []bug{
 		{blobs, "out, err := blobCipher(key).Open(dst, nonce[:], blob, nil)", "_ = nonce\nout, err := append(dst, blob...), error(nil)"},
 	}},
 	{"any-member-writes", check.EntitledAuthors, []edit{
-		{replicate + "accept.go", "if !s.entitled(it) {\n\t\treturn errNotEntitled", "if false {\nreturn errNotEntitled"},
+		{replicate + "intake.go", "if !s.entitled(it) {\n\t\treturn errNotEntitled", "if false {\nreturn errNotEntitled"},
 	}},
 	{"envelopes-to-everyone", check.KeysToReaders, []edit{
 		{replicate + "push.go", " && (c.host || c.link.peer == m.Item.To)", ""},
