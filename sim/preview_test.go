@@ -88,7 +88,7 @@ func (wa *watch) checkListing(p *peer, scope authority.ScopeID) {
 	}
 	for _, wr := range wa.writes {
 		it := w.items[wr.entry.Version]
-		if it.Scope != scope || shown[it.ID] || wa.mayBeErased(wr) || !wa.onMajority(g, it.ID) {
+		if it.Scope != scope || shown[it.ID] || wa.erasedOn(p, wr) || !wa.onMajority(g, it.ID) {
 			continue
 		}
 		if g.Entitled(it.Author, scope, authority.Write, it.Grants, g.Heads()) {
