@@ -28,8 +28,10 @@ type SpaceRequest struct {
 	Hosts []string `json:"hosts,omitempty"`
 	// NoHosts makes a space that lives only on its members' devices.
 	NoHosts bool `json:"no_hosts,omitempty"`
-	// Owners are further owners. Owners can never be added or removed later.
+	// Owners are further owners.
 	Owners []string `json:"owners,omitempty"`
+	// Trustees are as in [OwnersRequest].
+	Trustees Quorum `json:"trustees,omitzero"`
 }
 
 // Scope is a space itself, one of its groups, or its public scope.

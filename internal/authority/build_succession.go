@@ -1,14 +1,10 @@
 package authority
 
 import (
-	"errors"
 	"slices"
 
 	"harborline/internal/identity"
 )
-
-// ErrOvertaken reports a proposal that does not follow the space's latest succession.
-var ErrOvertaken = errors.New("the owners or trustees have changed since it was proposed")
 
 // Propose returns a succession without approvals, which no graph takes yet. Others approve it with
 // [Record.Approve], and the same signer then calls [Graph.Enact]. Of the grants of an owner whom it
@@ -36,7 +32,7 @@ func (g *Graph) Enact(signer Signer, proposal *Record, approvals []Approval, car
 	case slices.ContainsFunc(proposal.Past(), func(id RecordID) bool { return !g.Has(id) }):
 		return nil, ErrMissingPast
 	case g.IsRival(proposal):
-		return nil, ErrOvertaken
+		return nil, forbidden("the owners or trustees have changed since it was proposed")
 	}
 	charter := proposal.Charter()
 	r, err := Draft{

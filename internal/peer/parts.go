@@ -19,6 +19,7 @@ import (
 	"harborline/internal/app/locate"
 	"harborline/internal/app/naming"
 	"harborline/internal/app/operator"
+	"harborline/internal/app/owners"
 	"harborline/internal/app/ownlist"
 	"harborline/internal/app/progress"
 	"harborline/internal/app/publishing"
@@ -49,6 +50,7 @@ type parts struct {
 	Operator    *operator.Service
 	Network     *operator.Network
 	Access      *access.Service
+	Owners      *owners.Service
 	Spaces      *spaces.Service
 	finder      *locate.Finder
 	Progress    *progress.Tracker
@@ -80,6 +82,7 @@ func newParts() parts {
 		Operator:    new(operator.Service),
 		Network:     new(operator.Network),
 		Access:      new(access.Service),
+		Owners:      new(owners.Service),
 		Spaces:      new(spaces.Service),
 		finder:      new(locate.Finder),
 		Progress:    new(progress.Tracker),
@@ -162,6 +165,11 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
 		Names: p.Names, Ledger: p.ledger, Hosting: p.Hosting,
 		Holder: func(space authority.SpaceID) *access.Service { return p.holder(space).Access },
+	}
+	*p.Owners = owners.Service{
+		Device: p.device, Node: p.node,
+		Life: p.life, Self: p.Self, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
+		Names: p.Names, Ledger: p.ledger, OwnKey: p.ownersKey, IsAliasSpace: p.isAliasSpace, Inherit: p.Aliases.inherit,
 	}
 	*p.Spaces = spaces.Service{
 		Device: p.device, Home: p.home, Node: p.node, Role: p.role, Upkeep: p.upkeep,

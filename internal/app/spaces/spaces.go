@@ -70,7 +70,7 @@ func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, discr
 	if req.NoHosts && len(req.Hosts) > 0 {
 		return schema.Space{}, schema.Errorf(schema.CodeInvalid, "a space cannot both have hosts and have none")
 	}
-	owners, err := input.ResolveAll(req.Owners, func(who string) (identity.Card, error) { return s.Reach.FreshCard(ctx, who) })
+	charter, owners, err := s.charterOf(ctx, req)
 	if err != nil {
 		return schema.Space{}, err
 	}
@@ -78,11 +78,7 @@ func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, discr
 	if err != nil {
 		return schema.Space{}, err
 	}
-	people := []identity.PersonID{s.Device.Person()}
-	for _, owner := range owners {
-		people = append(people, owner.Person)
-	}
-	genesis, err := authority.Genesis(s.Device, people, identity.NewSeed())
+	genesis, err := authority.Found(s.Device, charter, identity.NewSeed())
 	if err != nil {
 		return schema.Space{}, err
 	}
@@ -117,6 +113,22 @@ func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, discr
 		}
 	}
 	return s.describeSpace(space), nil
+}
+
+// charterOf returns a new space's further owners and its trustees, and those owners' cards.
+func (s *Service) charterOf(ctx context.Context, req schema.SpaceRequest) (charter authority.Charter, owners []identity.Card, err error) {
+	fresh := func(who string) (identity.Card, error) { return s.Reach.FreshCard(ctx, who) }
+	if owners, err = input.ResolveAll(req.Owners, fresh); err != nil {
+		return charter, nil, err
+	}
+	for _, owner := range owners {
+		charter.Owners = append(charter.Owners, owner.Person)
+	}
+	trustees, err := input.ResolveAll(req.Trustees.People, fresh)
+	if err == nil {
+		charter.Trustees, err = input.Quorum(trustees, req.Trustees.Need)
+	}
+	return charter, owners, err
 }
 
 // founding returns a new space's first records: its genesis, its owners' devices and its hosts.

@@ -23,6 +23,22 @@ func Find(prefix, text string) ([]byte, error) {
 	return data, err
 }
 
+// FindAll is [Find] for text that may hold several values. It fails if there is none, or if any is damaged.
+func FindAll(prefix, text string) (values [][]byte, err error) {
+	if !Mentions(prefix, text) || len(text) > MaxArmorSize {
+		_, err = Dearmor(prefix, text)
+		return nil, err
+	}
+	for _, rest := range strings.Split(letters(text), prefix)[1:] {
+		data, err := Dearmor(prefix, prefix+armoredStart(prefix, rest))
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, data)
+	}
+	return values, nil
+}
+
 // armoredStart returns the shortest start of text that ends in its own checksum, or nothing.
 func armoredStart(prefix, text string) string {
 	text = text[:len(text)-len(strings.TrimLeft(text, armorAlphabet))]

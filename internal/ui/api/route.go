@@ -27,6 +27,7 @@ func allRoutes() []route {
 		deviceRoutes(),
 		spaceRoutes(),
 		accessRoutes(),
+		ownerRoutes(),
 		documentRoutes(),
 		writeRoutes(),
 		erasingRoutes(),

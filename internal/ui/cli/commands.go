@@ -31,6 +31,7 @@ type commands struct {
 	Join    joinCmd    `cmd:"" group:"Sharing" help:"Accept an invitation, or follow a grant that was passed by hand."`
 	Notice  noticeCmd  `cmd:"" group:"Sharing" help:"Accept or decline strangers' grants."`
 	Revoke  revokeCmd  `cmd:"" group:"Sharing" help:"Take access away, after showing who loses it."`
+	Owner   ownerCmd   `cmd:"" group:"Sharing" help:"Add, remove and replace the owners of a space."`
 	Reissue reissueCmd `cmd:"" group:"Sharing" help:"Grant again what a removed person cut."`
 	Late    lateCmd    `cmd:"" group:"Sharing" help:"Review cuts that were signed by someone already removed."`
 	Can     canCmd     `cmd:"" group:"Sharing" help:"Say whether a person may do something, and why."`

@@ -22,7 +22,9 @@ type spaceCreateCmd struct {
 	Name    string   `arg:""`
 	Host    []string `placeholder:"CARD" sep:"none" xor:"hosts" help:"A community peer to host it. Repeatable. Default: pick from the directory."`
 	NoHosts bool     `xor:"hosts" help:"Keep it on its members' devices only."`
-	Owner   []string `placeholder:"WHO" sep:"none" complete:"who" help:"A further owner. Owners can never be added or removed later."`
+	Owner   []string `placeholder:"WHO" sep:"none" complete:"who" help:"A further owner. Repeatable."`
+	Trustee []string `placeholder:"WHO" sep:"none" complete:"who" help:"One of those who decide about owners, and can replace you if you are gone. Repeatable."`
+	Need    int      `placeholder:"N" help:"How many trustees must agree. Default: more than half."`
 }
 
 func (s spaceCreateCmd) Run(ctx context.Context, e *env, c *client.Client) error {
@@ -34,8 +36,12 @@ func (s spaceCreateCmd) Run(ctx context.Context, e *env, c *client.Client) error
 	if err != nil {
 		return err
 	}
+	trustees, err := e.allPasted(s.Trustee)
+	if err != nil {
+		return err
+	}
 	space, err := during(e, "Finding hosts", func() (client.Space, error) {
-		return c.CreateSpace(ctx, client.SpaceRequest{Name: s.Name, Hosts: hosts, NoHosts: s.NoHosts, Owners: owners})
+		return c.CreateSpace(ctx, client.SpaceRequest{Name: s.Name, Hosts: hosts, NoHosts: s.NoHosts, Owners: owners, Trustees: client.Quorum{People: trustees, Need: s.Need}})
 	})
 	if err != nil {
 		return err

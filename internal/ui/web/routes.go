@@ -60,6 +60,7 @@ func (s *Server) operations() []Operations {
 		stageOperations(),
 		s.documentOperations(),
 		sharingOperations(s.peer),
+		ownerOperations(s.peer),
 		s.deviceOperations(),
 		s.conversationOperations(),
 	}

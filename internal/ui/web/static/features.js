@@ -6,4 +6,5 @@ import './folders.js';
 import './storage.js';
 import './startup.js';
 import './sources.js';
+import './owners.js';
 import './unsent.js';

@@ -81,7 +81,7 @@ function summary({ lost, changes, unlisted_lose }) {
 
 function routeBanner(route, names, name) {
   const keeps = `${name === 'yourself' ? 'You keep' : `${name} keeps`} access to ${place(route.scope)}.`;
-  if (route.owner) return banner('warn', `${keeps} An owner cannot be removed; move the work to a new space instead.`);
+  if (route.owner) return banner('warn', `${keeps} An owner is removed under Owners.`);
   const cutters = list((route.cut_by ?? []).slice(0, 6).map((person) => someone(names, person)), 'disjunction');
   return banner('warn', [h('strong', keeps), ` ${route.grants.map((grant) => grantSentence(grant, names)).join(' ')} That can be ended by ${cutters}.`]);
 }

@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"harborline/client"
+)
+
+func TestTrusteesReplaceTheOnlyOwner(t *testing.T) {
+	hosts, people := network(t, 4, 5)
+	founder, deputy, freelancer, lawyer, chair := people[0], people[1], people[2], people[3], people[4]
+	founder.run("space", "create", "desk", "--host", hosts[0].Card, "--host", hosts[1].Card, "--host", hosts[2].Card)
+	founder.run("group", "create", "desk/legal")
+	founder.grant(deputy, "desk", client.Admin)
+	founder.grant(freelancer, "desk", client.Write)
+	first := founder.put("desk/legal:memo.md", "first draft", client.Replicated)
+	founder.put("desk/legal:memo.md", "second draft", client.Replicated)
+	deputy.reads("desk/legal:memo.md", "second draft")
+
+	naming := []string{"owner", "trustees", "desk", lawyer.Card, chair.Card, deputy.Card, "--need", "2", "--yes"}
+	if o := founder.try(naming...); o.code != 1 || !strings.Contains(o.stderr, "--recovery-file") {
+		t.Errorf("naming trustees with a device alone: %v", o)
+	}
+	if out := founder.run(append(naming, "--recovery-file", founder.RecoveryFile())...); !strings.Contains(out, "Confirmed") {
+		t.Errorf("naming trustees: %s", out)
+	}
+	kill(founder)
+
+	proposal := deputy.run("owner", "remove", "desk", founder.Person[:12], "--add", "me", "--yes")
+	if out := lawyer.run("owner", "approve", proposal, "--dry-run"); !strings.Contains(out, deputy.Person[:8]) || !strings.Contains(out, "Not among your contacts") {
+		t.Errorf("what a trustee outside the space is shown: %s", out)
+	}
+	approve := func(p *peer) outcome {
+		return p.try("owner", "approve", proposal, "--recovery-file", p.RecoveryFile(), "--yes")
+	}
+	freelancer.run("who", "desk")
+	if o := approve(freelancer); o.code != 1 {
+		t.Errorf("approval by someone who is no trustee: %v", o)
+	}
+	if o := deputy.try("owner", "apply", approve(lawyer).stdout); o.code != 1 || !strings.Contains(o.stderr, "1 more of") {
+		t.Errorf("applying with one approval of two: %v", o)
+	}
+	if done := ask[client.OwnerChange](deputy, "owner", "apply", approve(lawyer).stdout, approve(chair).stdout); !done.Confirmation.Confirmed ||
+		!slices.Equal(done.Owners, []string{deputy.Person}) || !slices.Equal(done.Removed, []string{founder.Person}) {
+		t.Fatalf("applying: %+v", done)
+	}
+
+	// The documents, their history and the members stay, and the new owner manages the hosts.
+	if out := deputy.run("get", "desk/legal:memo.md", "--version", first.Version); out != "first draft" {
+		t.Errorf("the first version reads %q", out)
+	}
+	deputy.run("host", "add", "desk", hosts[3].Card)
+	deputy.run("host", "remove", "desk", hosts[0].Card)
+	after := freelancer.put("desk:story.md", "written afterwards", client.Replicated)
+	deputy.reads("desk:story.md", "written afterwards")
+
+	start(founder)
+	eventually(t, func() error {
+		if o := founder.try("get", "desk/legal:memo.md"); o.code == 0 {
+			return client.Errorf(client.CodeTimeout, "the founder still reads: %v", o)
+		}
+		return nil
+	})
+	founder.isRefused(hosts[1], after)
+	if o := founder.try("grant", chair.Card, "desk", "--level", "read"); o.code != 1 {
+		t.Errorf("a grant by the founder: %v", o)
+	}
+}

@@ -1,0 +1,160 @@
+// @ts-check
+// Who owns a space, and the three steps of changing that: propose, approve, apply.
+import { call } from './api.js';
+import { heldBy } from './confirmation.js';
+import { recoveryField } from './devices.js';
+import { avatar, banner, fill, h, named } from './dom.js';
+import { scopeTabs, settingsTabs } from './registry.js';
+import { aboutAccess, isMe, live, scopeOf, store } from './store.js';
+import { button, checkbox, copyBox, dialog, field, input, pasteBox, primary, select } from './ui.js';
+import { explain, list, personName } from './words.js';
+
+/**
+ * @typedef {{people: string[], need: number}} Quorum
+ * @typedef {{space: string, owners: string[], trustees?: Quorum, for_source?: boolean, standby?: string, contested?: boolean, names: Record<string, string>}} Ownership
+ * @typedef {Ownership & {
+ *   name?: string, removed?: string[], unknown?: string[], awaits?: Quorum[], text?: string, shares?: {person: string, text: string}[],
+ *   record?: string, ended?: unknown[], confirmation?: import('./confirmation.js').Confirmation,
+ * }} Change
+ */
+
+/** The start of each key is shown too, since a member chooses their own name. */
+const people = (/** @type {Ownership} */ o, /** @type {string[]} */ ids) => named(list(ids.map((id) => `${personName(o.names, id)} (${id.slice(0, 8)})`)));
+const owners = (/** @type {Ownership} */ o) => o.owners.filter((id) => id !== o.standby);
+
+/** @returns {string[][]} The ID and name of each contact. */
+const contacts = () => store.contacts.map((/** @type {{person: string, name: string}} */ c) => [c.person, c.name]);
+
+/** @param {Ownership} o */
+function whoDecides(o) {
+  if (o.contested) return banner('warn', 'Two changes of owners contest each other, so only those whom both name are owners. The next change needs the approval of both sides.');
+  if (o.trustees) return h('p', `Any ${o.trustees.need} of these trustees together can ${o.for_source ? 'read the space and pass it on' : 'change the owners or the trustees, and nobody else can'}: `, people(o, o.trustees.people));
+  if (o.standby) return h('p', 'Trustees hold shares with which they can pass this space to a colleague.');
+  return banner('note', `There are no trustees. ${o.for_source ? 'If you are gone, nobody can take this space over.' : 'More than half of the owners can change them, and if too many are gone nobody can.'}`);
+}
+
+scopeTabs.push({
+  key: 'owners',
+  label: 'Owners',
+  shown: (scope) => scopeOf(scope)?.space === scope,
+  view(el, signal, space) {
+    /** @param {Ownership} o */
+    function draw(o) {
+      const row = (/** @type {string} */ id) => h('li.row', avatar(personName(o.names, id), id),
+        h('span.what', h('strong', named(personName(o.names, id)), isMe(id) && h('span.tag', 'You')), h('small', `Key ${id.slice(0, 8)}`)),
+        h('span.end', !o.for_source && button('Remove', () => removeOwner(o, id), { 'aria-label': `Remove the owner ${personName(o.names, id)}` })));
+      fill(el,
+        h('.toolbar', h('p.muted', 'Owners read everything in the space, and choose its hosts.'), !o.for_source && button('Add an owner', () => addOwner(o), { drawing: 'plus' })),
+        h('ul.rows.people', owners(o).map(row)),
+        h('section.card', h('h2', 'If an owner is gone'), whoDecides(o),
+          h('.actions', button('Name trustees', () => nameTrustees(o)), !o.for_source && button('Apply approvals', apply))));
+    }
+    live({ signal, when: aboutAccess, gap: 300, load: () => call('owners', { scope: space }), draw, failed: (/** @type {unknown} */ error) => fill(el, banner('bad', explain(error))) });
+  },
+});
+
+settingsTabs.push({
+  key: 'approvals',
+  label: 'Approvals',
+  view: (el) => fill(el,
+    h('section.card', h('h2', 'Asked to approve a change of owners?'), h('p', 'Paste the proposal that you were sent. As a trustee of a source’s space, paste your share.'), primary('Approve', approve)),
+    h('section.card', h('h2', 'Have the answers come back?'), h('p', 'Paste them all to put your proposal into force, or to take over a source’s space.'), button('Apply approvals', apply))),
+});
+
+/** @returns {string[][]} The ID and name of everyone who could be picked. */
+function candidates(/** @type {Ownership} */ o) {
+  const known = Object.entries(o.names).filter(([id]) => !scopeOf(id) && !isMe(id));
+  return o.for_source ? contacts() : [[store.me.person, 'You'], ...known];
+}
+
+const newcomers = (/** @type {Ownership} */ o) => candidates(o).filter(([id]) => !o.owners.includes(id));
+
+/** @param {Ownership} o */
+const addOwner = (o) => propose(o, 'Add an owner', field('Who', select('who', newcomers(o)), 'Anyone else must be added under Contacts first.'), ({ who }) => ({ add: [who] }));
+
+/**
+ * @param {Ownership} o
+ * @param {string} id
+ */
+const removeOwner = (o, id) => propose(o, 'Remove an owner',
+  field('Who takes their place', select('who', [...(o.owners.length > 1 ? [['', 'Nobody']] : []), ...newcomers(o)])), ({ who }) => ({ remove: [id], add: who ? [who] : [] }));
+
+/** @param {Ownership} o */
+const nameTrustees = (o) => propose(o, 'Name trustees', [
+  h('p', 'They replace the present ones, and need not be in the space. Being a trustee shows them no document.'),
+  candidates(o).map(([id, name]) => checkbox(named(name), { name: id, checked: o.trustees?.people.includes(id) })),
+  field('How many must agree', input('need', { type: 'number', min: 1, required: false }), 'Leave it empty for more than half.'),
+], ({ need, ...picked }) => ({ trustees: { people: Object.keys(picked), need: Number(need) } }));
+
+/** @param {Change} change */
+const summary = (change) => [
+  h('p', 'The owners of ', named(change.name || `a space that you are not in (${change.space.slice(0, 8)})`), change.record ? ' are now ' : ' will be ', people(change, owners(change)), '.'),
+  change.removed && banner('warn', [people(change, change.removed), ` ${change.record ? 'lost' : 'will lose'} all access. Those whom they let in keep theirs.`]),
+  !change.record && change.unknown && banner('warn', ['Not among your contacts, so check who this is: ', people(change, change.unknown)]),
+  (change.trustees || !change.for_source) && whoDecides(change),
+  change.awaits?.map((q) => h('p', `It needs the approval of ${q.need} of: `, people(change, q.people))),
+];
+
+/**
+ * Asks what to change, shows what that would do, and then does it.
+ * @param {Ownership} o
+ * @param {string} title
+ * @param {unknown} body
+ * @param {(form: Record<string, string>) => object} wanted
+ */
+async function propose(o, title, body, wanted) {
+  const asked = await dialog({
+    title, body, action: 'Continue',
+    async submit(form) {
+      const request = { space: o.space, ...wanted(form) };
+      return { request, change: await call('owners/propose', { ...request, dry_run: true }) };
+    },
+  });
+  const done = asked && await dialog({
+    title, action: 'Go ahead', danger: true,
+    body: [summary(asked.change), recoveryField('It is your approval, if you are one of those who decide. It is not kept.', { required: false })],
+    submit: ({ recovery }) => call('owners/propose', { ...asked.request, recovery }),
+  });
+  if (done?.record) await showApplied(done);
+  else if (done) {
+    await dialog({ title: 'Nothing has changed yet', body: [summary(done), copyBox('The proposal', done.text), h('p', 'Send this to them, for Settings, Approvals. Then apply their answers on this device.')] });
+  }
+}
+
+/** @param {Change} change */
+const showApplied = (change) => dialog({
+  title: 'The change is made',
+  body: [
+    summary(change),
+    change.confirmation && banner(change.confirmation.confirmed ? 'note' : 'warn', heldBy(change.confirmation)),
+    change.shares && h('p', 'Give each trustee their share to keep. Only their recovery code opens it, and it is not shown again.'),
+    change.shares?.map(({ person, text }) => field(people(change, [person]), copyBox(`The share of ${personName(change.names, person)}`, text))),
+  ],
+});
+
+async function approve() {
+  const asked = await dialog({
+    title: 'Approve a change of owners', action: 'Continue',
+    body: [
+      field('The proposal, or your share', pasteBox('text')),
+      field('With a share: who is to take the space over', select('heir', [['', 'It is a proposal'], ...contacts()])),
+      recoveryField('It signs your approval, and is not kept.'),
+    ],
+    submit: async (request) => ({ request, change: await call('owners/approve', { ...request, dry_run: true }) }),
+  });
+  const done = asked && await dialog({
+    title: 'Do you approve?', action: 'I approve', danger: true,
+    body: [summary(asked.change), h('p', 'Make sure first, in person or on a call, that they really asked for it.')],
+    submit: () => call('owners/approve', asked.request),
+  });
+  if (done) await dialog({ title: `Send this to ${done.for_source ? 'the heir' : 'whoever proposed it'}`, body: copyBox('Your approval', done.text) });
+}
+
+async function apply() {
+  const done = await dialog({
+    title: 'Apply approvals', action: 'Apply', danger: true,
+    body: [field('All the answers', pasteBox('text', { rows: 6 })), recoveryField('It is needed only to take over a source’s space.', { required: false })],
+    submit: ({ text, recovery }) => call('owners/apply', { texts: [text], recovery }),
+  });
+  if (done) await showApplied(done);
+}
