@@ -21,3 +21,11 @@ func TestOnlyTheNamedCommandIsModelled(t *testing.T) {
 		}
 	}
 }
+
+func TestNoCommandMeansStart(t *testing.T) {
+	for args, starts := range map[string]bool{"": true, "--home dir": true, "--json --home=dir": true, "--home": false, "--help": false, "--version": false, "ls": false} {
+		if got := shorthand(strings.Fields(args)); (commandWord(got) == "start") != starts {
+			t.Errorf("%q becomes %q", args, got)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"harborline/client"
+	"harborline/tools/testnet"
 )
 
 func TestBackAndTheKeyboardKeepTheirPlace(t *testing.T) {
@@ -120,11 +121,25 @@ func TestErrorsNameTheAppsPagesAndNoIDs(t *testing.T) {
 		{"document", map[string]any{"scope": space, "resource": space[1:] + "0"}, ""},
 		{"grant", map[string]any{"scope": space, "who": "Nobody", "level": "read"}, ""},
 		{"contact", map[string]any{"name": "Auditor", "card": "hello"}, ""},
-		{"device/retire", map[string]any{"device": "phone"}, `You have no device "phone". Devices and recovery are under Settings.`},
+		{"device/retire", map[string]any{"device": "phone --old"}, `You have no device "phone --old". Devices and recovery are under Settings.`},
 	} {
 		got := must(evaluate[string](b, `async (operation, input) => (await import('/api.js')).call(operation, input).catch((await import('/words.js')).explain)`, c.operation, c.input))(t)
 		if t.Log(got); got == "" || jargon.MatchString(got) || c.want != "" && got != c.want {
 			t.Errorf("%s: %s", c.operation, got)
 		}
 	}
+}
+
+func TestALateAnswerToAnInvitationIsOnTheFirstPage(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNewsroom(t), t.Context()
+	link := must(n.editor.Invite(ctx, client.InviteRequest{Scope: "Courier"}))(t).Link
+	must(testnet.Device(t, "Interceptor", n.host).JoinWith(ctx, client.JoinRequest{Link: link, Timeout: client.Duration(testnet.Patience)}))(t)
+	n.editor.Stop()
+	newcomer := testnet.Device(t, "Photographer", n.host)
+	must(newcomer.JoinWith(ctx, client.JoinRequest{Link: link, NoWait: true}))(t)
+	b := open(t, newcomer)
+	b.see("completes when the inviter’s device is online")
+	n.editor.Start()
+	b.see("Someone else used it first")
 }

@@ -16,16 +16,18 @@ const places = [
   [/^(log|restore)\b/, 'Earlier versions are under History.'],
 ];
 
-const command = /`harborline ([^`]*)`|(?:^|\s)--[a-z]/;
+const command = /`harborline ([^`]*)`/;
+const flag = /(^|\s)--[a-z]/;
 
 /**
- * Takes out each clause that names a command or a flag.
+ * Takes out each clause that names a command.
  * @param {string} text
+ * @param {boolean} isHint A hint also loses its flags. Any other text may quote a name that looks like one.
  * @returns {{ rest: string, advice: string[] }} What is left, and where to go in the app.
  */
-export function withoutCommands(text) {
+export function withoutCommands(text, isHint) {
   const clauses = text.split(/(?=[;:.] |, (?:and|or|which|where|but) )/);
   const advice = clauses.flatMap((clause) => places.find(([pattern]) => pattern.test(command.exec(clause)?.[1] ?? ''))?.[1] ?? []);
-  const rest = clauses.filter((clause) => !command.test(clause)).join('').replace(/^[;:.,] (and |or |but |otherwise )?/, '');
+  const rest = clauses.filter((clause) => !command.test(clause) && !(isHint && flag.test(clause))).join('').replace(/^[;:.,] (and |or |but |otherwise )?/, '');
   return { rest, advice };
 }

@@ -72,7 +72,7 @@ const withoutIDs = (text) => text.replace(/\b[0-9a-f]{32,}\b/g, (id) => (scopeOf
 export function explain(error) {
   if (lacksLevel(error)) return 'You do not have permission to do this here. An admin of the space can give it to you.';
   const sentence = (text) => text && capital(withoutIDs(text)).replace(/`([^`]*)`/g, '“$1”').replace(/\.?$/, '.');
-  const parts = [error.message, error.hint].map((text) => withoutCommands(text ?? ''));
+  const parts = [withoutCommands(error.message ?? '', false), withoutCommands(error.hint ?? '', true)];
   return plainErrors[error.code] ?? [...parts.map(({ rest }) => sentence(rest)), ...new Set(parts.flatMap(({ advice }) => advice))].filter(Boolean).join(' ');
 }
 
