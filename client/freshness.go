@@ -20,5 +20,6 @@ const (
 	PendingRetirement  = schema.PendingRetirement
 	PendingHostRemoval = schema.PendingHostRemoval
 	PendingLease       = schema.PendingLease
+	PendingOwners      = schema.PendingOwners
 	PendingPublication = schema.PendingPublication
 )
