@@ -1,5 +1,7 @@
 package schema
 
+import "time"
+
 // Level is a degree of access. Each level includes those before it.
 type Level string
 
@@ -23,6 +25,8 @@ type GrantRequest struct {
 	CanShare bool   `json:"can_share,omitempty"`
 	// NoHistory keeps the documents' earlier versions from the audience. What was deleted or moved away never goes with a grant.
 	NoHistory bool `json:"no_history,omitempty"`
+	// Until is when the grant ends, with all that was granted under it. The hosts see to that.
+	Until time.Time `json:"until,omitzero"`
 	// Via is the granter's own grant to delegate from. By default the peer picks one.
 	Via string `json:"via,omitempty"`
 	// Quiet sends no notice and looks nothing up: the link is passed by hand.
@@ -63,6 +67,8 @@ type Grant struct {
 	Scope    string `json:"scope"`
 	Level    Level  `json:"level"`
 	CanShare bool   `json:"can_share,omitempty"`
+	// Until is its end date, if it has one.
+	Until time.Time `json:"until,omitzero"`
 	// Via is the grant that it narrows; empty if an owner issued it.
 	Via  string `json:"via,omitempty"`
 	Live bool   `json:"live"`

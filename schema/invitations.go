@@ -24,8 +24,9 @@ type InviteRequest struct {
 	// Level defaults to write.
 	Level    Level `json:"level,omitempty"`
 	CanShare bool  `json:"can_share,omitempty"`
-	// NoHistory is as in [GrantRequest].
-	NoHistory bool `json:"no_history,omitempty"`
+	// NoHistory and Until are as in [GrantRequest].
+	NoHistory bool      `json:"no_history,omitempty"`
+	Until     time.Time `json:"until,omitzero"`
 	// For is the contact name that whoever accepts will get. Default: the name that they give.
 	For string `json:"for,omitempty"`
 	// Expires is how long it can be accepted: 7 days by default, and 30 at most.

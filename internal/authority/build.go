@@ -25,6 +25,8 @@ type Terms struct {
 	CanShare bool
 	// NoHistory keeps from the audience the versions from before the scope's latest horizon.
 	NoHistory bool
+	// Until is when the hosts are to revoke the grant.
+	Until EndDate
 	// Relay makes the audience of a hold grant a relay, and not a host.
 	Relay bool
 	// Via is the signer's grant to issue this one under. If it is zero, an owner
@@ -156,7 +158,7 @@ func (g *Graph) draftGrant(signer *identity.Device, t Terms) (Draft, error) {
 	if err != nil {
 		return Draft{}, err
 	}
-	d.Via, d.Scope, d.Level, d.CanShare = via.id(), t.Scope, t.Level, t.CanShare
+	d.Via, d.Scope, d.Level, d.CanShare, d.Until = via.id(), t.Scope, t.Level, t.CanShare, t.Until
 	d.Person, d.Target, d.NoHistory, d.Relay = t.To.Person, RecordID(t.To.Scope), t.NoHistory, t.Relay
 	if p := g.people[t.To.Person]; p != nil && len(p.removes) > 0 {
 		planned := newGrant(&Record{level: t.Level}, e, via, on)

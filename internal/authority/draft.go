@@ -31,6 +31,7 @@ type Draft struct {
 	CanShare      bool
 	NoHistory     bool
 	Relay         bool
+	Until         EndDate
 	OverridesPast bool
 	Overrides     []RecordID
 	Keep          []RecordID
@@ -72,6 +73,7 @@ type body struct {
 	Trustees      []byte       `cbor:"21,keyasint,omitempty"`
 	Need          uint64       `cbor:"22,keyasint,omitempty"`
 	Approvals     []byte       `cbor:"23,keyasint,omitempty"`
+	Until         EndDate      `cbor:"24,keyasint,omitempty"`
 }
 
 // Encode returns the signed record without checking it. signer is nil for a
@@ -82,7 +84,7 @@ func (d Draft) Encode(signer Signer) []byte {
 		Scope: optional(d.Scope), Person: optional(d.Person), Target: optional(d.Target), Nonce: optional(d.Nonce),
 		Seen: pack(d.Seen), List: slices.Concat(pack(d.Overrides), pack(d.Keep), pack(d.Follows)),
 		Level: d.Level, CanShare: d.CanShare, Chain: d.Chain.Marshal(), Rules: d.Rules, Lease: d.Lease, NoHistory: d.NoHistory, Relay: d.Relay,
-		OverridesPast: d.OverridesPast, Trustees: pack(d.Trustees.People), Need: uint64(d.Trustees.Need), Approvals: packApprovals(d.Approvals),
+		Until: d.Until, OverridesPast: d.OverridesPast, Trustees: pack(d.Trustees.People), Need: uint64(d.Trustees.Need), Approvals: packApprovals(d.Approvals),
 	}
 	if d.Kind == KindSuccession {
 		b.Owners = pack(d.Owners)

@@ -20,6 +20,7 @@ type Grant struct {
 	Level    Level             `json:"level"`
 	CanShare bool              `json:"can_share"`
 	Relay    bool              `json:"relay,omitempty"`
+	Until    EndDate           `json:"until,omitempty"`
 	Via      RecordID          `json:"via,omitzero"`
 	EndedBy  *Cut              `json:"ended_by,omitempty"` // the earliest cut that kills it; nil if it is live
 }
@@ -190,7 +191,7 @@ func (g *Graph) describeAll(grants []*grant) (described []Grant) {
 func (g *Graph) describe(x *grant) Grant {
 	described := Grant{
 		ID: x.record.id, By: x.signer.person.id, Device: x.record.Signer(), To: x.record.Audience(),
-		Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Relay: x.record.Relay(), Via: x.via.id(),
+		Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Relay: x.record.Relay(), Until: x.record.Until(), Via: x.via.id(),
 	}
 	if c := g.endOf(x).first; c != nil {
 		described.EndedBy = new(c.describe())

@@ -150,6 +150,9 @@ func (a *author) terms(d *Draft, subject identity.PersonID) {
 		d.Person, d.CanShare = subject, d.Level != Hold && !a.oneIn(4)
 		d.Overrides = a.some(func(r *Record) bool { return r.Kind() == KindRemove && r.Person() == subject })
 		d.OverridesPast = a.oneIn(5)
+		if d.Level != Hold && len(a.records)%3 == 0 {
+			d.Until = 1
+		}
 	case KindRevoke:
 		d.Scope, d.Target = ScopeID{}, a.find(isGrant)
 		d.Keep = a.some(func(r *Record) bool { return isGrant(r) && r.Via() == d.Target })

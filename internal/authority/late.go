@@ -75,8 +75,13 @@ func (g *Graph) madeGood(x *grant, blame map[*grant]*cut) bool {
 	})
 }
 
+// terms returns what x gives, within the bounds that its ancestors set.
 func (x *grant) terms() Terms {
-	return Terms{To: x.record.Audience(), Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Relay: x.record.Relay()}
+	t := Terms{To: x.record.Audience(), Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Relay: x.record.Relay(), Until: x.endDate()}
+	for up := x; up != nil; up = up.via {
+		t.NoHistory = t.NoHistory || up.record.NoHistory()
+	}
+	return t
 }
 
 // includes compares terms with the same audience and scope. Only a hold grant

@@ -201,7 +201,8 @@ func (n *naive) wellFormed(r *Record) bool {
 	case KindGrant:
 		return n.namesSoundly(r) && (asOwner || n.narrows(r, via))
 	case KindRevoke:
-		return n.is(r.Target(), KindGrant) && n.mayCut(r, n.records[r.Target()])
+		grant, via := n.records[r.Target()], n.records[r.Via()]
+		return n.is(r.Target(), KindGrant) && (n.mayCut(r, grant) || grant.Until() != 0 && via != nil && via.Level() == Hold)
 	default:
 		return asOwner || via != nil || n.author(r) == r.Person()
 	}

@@ -12,7 +12,7 @@ const (
 	signatureSize = 64
 	recordDomain  = "record"
 	// maxFields is the most that the first byte of a body can count, which is more than any kind has.
-	maxFields = 23
+	maxFields = 24
 )
 
 // fieldSet has a bit for each optional field of a body, in the order of keys.
@@ -42,6 +42,7 @@ const (
 	hasTrustees
 	hasNeed
 	hasApprovals
+	hasUntil
 
 	byMember = hasSpace | hasSigner | hasDevice
 )
@@ -51,7 +52,7 @@ var shapes = [...]struct{ must, may fieldSet }{
 	KindGenesis:    {hasSigner | hasList | hasChain | hasRules, hasNonce | hasTrustees | hasNeed},
 	KindDevice:     {hasSpace | hasChain, hasSeen | hasTarget},
 	KindGroup:      {byMember | hasScope, hasSeen | hasVia | hasNonce},
-	KindGrant:      {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasList | hasCanShare | hasNoHistory | hasRelay | hasOverridesPast},
+	KindGrant:      {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasList | hasCanShare | hasNoHistory | hasRelay | hasOverridesPast | hasUntil},
 	KindRevoke:     {byMember | hasTarget, hasSeen | hasVia | hasList},
 	KindRemove:     {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList},
 	KindRetire:     {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice},
@@ -133,7 +134,7 @@ type rawRareFields struct {
 	chain, notice    []byte
 	rules, lease     uint64
 	owners, trustees idList
-	need             uint64
+	need, until      uint64
 	approvals        []byte
 	// termEnd is where the fields before the approvals end.
 	termEnd int
@@ -155,7 +156,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 	for ; pairs > 1; pairs-- {
 		key := s.Uint()
 		field := fieldSet(1) << (key - 1)
-		if !s.Require(field > r.fields && field <= hasApprovals) {
+		if !s.Require(field > r.fields && field <= hasUntil) {
 			break
 		}
 		switch r.fields |= field; field {
@@ -185,6 +186,9 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		case hasNeed:
 			rare.need = s.Uint()
 			s.Require(rare.need > 0 && rare.need <= MaxTrustees)
+		case hasUntil:
+			rare.until = s.Uint()
+			s.Require(rare.until > 0 && rare.until <= uint64(maxEndDate))
 		case hasApprovals:
 			rare.approvals = filled()
 			continue
@@ -224,6 +228,8 @@ func (r *Record) decodeRare(rare rawRareFields, parse proofParsers) (err error) 
 		r.rare = &rareFields{charter: charter}
 	case rare.chain != nil && rare.notice != nil:
 		return malformed("a retire has a chain or a notice, not both")
+	case rare.until != 0:
+		r.rare = &rareFields{until: EndDate(rare.until)}
 	case rare.lease != 0:
 		r.rare = &rareFields{lease: LeaseSeconds(rare.lease)}
 	case rare.chain != nil:

@@ -83,10 +83,11 @@ const (
 	fieldNonce
 )
 
-// rareFields are those that grants and most cuts lack.
+// rareFields are those that most grants and cuts lack.
 type rareFields struct {
 	rules   uint64
 	lease   LeaseSeconds
+	until   EndDate
 	chain   identity.Chain
 	notice  *identity.Retirement
 	charter *charterFields

@@ -7,10 +7,11 @@ import (
 	"harborline/internal/identity"
 )
 
-// Names gives the words for people and scopes. Records hold none.
+// Names gives the words for people, scopes and dates. Records hold no names.
 type Names struct {
 	Person func(identity.PersonID) string
 	Scope  func(ScopeID) string
+	Date   func(EndDate) string
 }
 
 // Text puts the explanation in a sentence or two.
@@ -63,6 +64,9 @@ func (x Grant) Text(n Names) string {
 	}
 	if x.CanShare {
 		sharing = " with the right to share it"
+	}
+	if x.Until != 0 {
+		sharing += " until " + n.Date(x.Until)
 	}
 	return fmt.Sprintf("%s gave %s %s on %s%s", n.Person(x.By), audience, x.Level, n.Scope(x.Scope), sharing)
 }

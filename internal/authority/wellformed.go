@@ -36,6 +36,8 @@ func (r *Record) checkTerms() error {
 		return malformed("a grant is to one person or one scope")
 	case r.level == Hold && (toScope || r.CanShare() || r.has(fieldVia) || r.Scope() != r.Space().Root()):
 		return malformed("hold is granted only by an owner, to a person, on the whole space, and cannot be shared")
+	case r.level == Hold && r.Until() != 0:
+		return malformed("a hold grant has no end date")
 	case r.Relay() && r.level != Hold:
 		return malformed("only a hold grant makes a relay")
 	case toScope && (r.level > Write || r.CanShare()):
@@ -170,7 +172,7 @@ func (g *Graph) resolveCut(r *Record, l links) (c *cut, err error) {
 		return nil, err
 	}
 	if r.kind == KindRevoke {
-		if c.target = formAt[grant](g, l.target); c.target == nil || !c.mayCut(c.target) {
+		if c.target = formAt[grant](g, l.target); c.target == nil || !c.mayRevoke(c.target) {
 			return nil, malformed("the signer may not revoke that grant")
 		}
 		return c, nil

@@ -29,6 +29,9 @@ func (s *Service) Grant(ctx context.Context, req schema.GrantRequest) (schema.Gr
 	if terms.Level, err = input.ParseLevel(req.Level); err != nil {
 		return schema.Granted{}, err
 	}
+	if terms.Until, err = input.EndDate(req.Until); err != nil {
+		return schema.Granted{}, err
+	}
 	if req.Via != "" {
 		if terms.Via, err = input.ParseID[authority.RecordID]("grant ID", req.Via); err != nil {
 			return schema.Granted{}, err
@@ -48,8 +51,11 @@ func (s *Service) Grant(ctx context.Context, req schema.GrantRequest) (schema.Gr
 	if err != nil {
 		return schema.Granted{}, err
 	}
-	if req.Lower { // which must not give more of the past than they had
-		terms.NoHistory = terms.NoHistory || s.lacksHistory(scope, terms.To)
+	if req.Lower { // which must not give more of the past, or of the future, than they had
+		_ = s.Node.Graph(scope.Space, func(g *authority.Graph) {
+			noHistory, until := g.Bounds(terms.To, scope.ID)
+			terms.NoHistory, terms.Until = terms.NoHistory || noHistory, cmp.Or(terms.Until, until)
+		})
 	}
 	o := &granting{scope: scope, terms: terms, lower: req.Lower}
 	if req.Group == "" {
@@ -111,25 +117,6 @@ func (o *granting) records(g *authority.Graph, signer *identity.Device, card *id
 		}
 	}
 	return append(records, o.cuts...), nil
-}
-
-// lacksHistory reports whether an audience has live grants on a scope, and each comes without earlier versions.
-func (s *Service) lacksHistory(scope vault.Scope, to authority.Audience) (lacks bool) {
-	_ = s.Node.Graph(scope.Space, func(g *authority.Graph) {
-		for _, grant := range g.GrantsTo(to) {
-			if grant.EndedBy != nil || grant.Scope != scope.ID {
-				continue
-			}
-			record := g.Record(grant.ID)
-			for record != nil && !record.NoHistory() {
-				record = g.Record(record.Via())
-			}
-			if lacks = record != nil; !lacks {
-				return
-			}
-		}
-	})
-	return lacks
 }
 
 // standingAfter returns the level that a grant's audience has, and why if that is more than the grant gives.

@@ -2,6 +2,8 @@
 package describe
 
 import (
+	"time"
+
 	"harborline/internal/app/visible"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
@@ -16,6 +18,7 @@ func Words(names schema.Names) authority.Names {
 	return authority.Names{
 		Person: func(id identity.PersonID) string { return names.Of(id.String()) },
 		Scope:  func(id authority.ScopeID) string { return names.Of(Audience(id)) },
+		Date:   func(d authority.EndDate) string { return Date(d).Format("2006-01-02 15:04 MST") },
 	}
 }
 
@@ -24,8 +27,16 @@ func Grant(grant authority.Grant) schema.Grant {
 	return schema.Grant{
 		Grant: grant.ID.String(), Issuer: grant.By.String(), Person: ID(grant.To.Person), Group: Audience(grant.To.Scope),
 		Scope: grant.Scope.String(), Level: Level(grant.Level), CanShare: grant.CanShare, Via: ID(grant.Via),
-		Live: grant.EndedBy == nil,
+		Until: Date(grant.Until), Live: grant.EndedBy == nil,
 	}
+}
+
+// Date returns the zero time for no end date.
+func Date(until authority.EndDate) time.Time {
+	if until == 0 {
+		return time.Time{}
+	}
+	return time.Unix(int64(until), 0)
 }
 
 // Grants describes grants. The result is never nil.

@@ -69,6 +69,8 @@ type Invitation struct {
 	Level     schema.Level           `json:"level,omitempty"`
 	CanShare  bool                   `json:"can_share,omitempty"`
 	NoHistory bool                   `json:"no_history,omitempty"`
+	// Until is when the access that it gives ends.
+	Until time.Time `json:"until,omitzero"`
 	// Person and Name are the other side. Device is the inviter's, which alone may answer.
 	Person identity.PersonID `json:"person,omitzero"`
 	Name   string            `json:"name,omitempty"`
@@ -86,9 +88,12 @@ func (i Invitation) scope() vault.Scope { return vault.Scope{Space: i.Space, ID:
 
 // Invite makes a link that admits one person.
 func (s *Service) Invite(_ context.Context, req schema.InviteRequest) (schema.Invitation, error) {
-	offer := Invitation{Level: cmp.Or(req.Level, schema.Write), CanShare: req.CanShare, NoHistory: req.NoHistory}
+	offer := Invitation{Level: cmp.Or(req.Level, schema.Write), CanShare: req.CanShare, NoHistory: req.NoHistory, Until: req.Until}
 	level, err := input.ParseLevel(offer.Level)
 	if err != nil {
+		return schema.Invitation{}, err
+	}
+	if _, err := input.EndDate(req.Until); err != nil {
 		return schema.Invitation{}, err
 	}
 	if level == authority.Hold {

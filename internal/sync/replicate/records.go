@@ -162,7 +162,7 @@ func (s *space) extend(records []*authority.Record, track func(*authority.Record
 	}
 	s.n.bytes += int64(sizeOfRecords(added))
 	for _, r := range added {
-		if r.IsCut() {
+		if s.expiries.note(r); r.IsCut() {
 			s.lastCut = r.ID()
 		}
 	}
@@ -229,7 +229,7 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 		s.reassess(fromUser)
 	}
 	if s.lastCut != lastCut {
-		revoker := from == nil && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() == n.self })
+		revoker := from == nil && !s.host && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() == n.self })
 		heardAtOnce := justMade && !slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() != from.link.peer })
 		for _, sc := range s.scopes {
 			if heardAtOnce {

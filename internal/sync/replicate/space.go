@@ -55,6 +55,7 @@ type space struct {
 	newcomers  newcomers
 	pending    pendingRecords
 	review     heldForReview
+	expiries   expiries
 	recordTurn recordTurn
 
 	// Whom it talks to.
@@ -81,6 +82,7 @@ type space struct {
 func newSpace(n *Node, id authority.SpaceID) *space {
 	s := &space{n: n, id: id, fresh: freshness.NewCopy(n.born, n.now, n.disk.wasLost())}
 	s.standing.space, s.newcomers.space, s.pending.space, s.review.space, s.recordTurn.space = s, s, s, s, s
+	s.expiries.space = s
 	s.routes.space, s.steering.space, s.relay.space = s, s, s
 	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.expected.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s
 	s.outbox.space, s.inquiries.space, s.reporter.space, s.blobs.space, s.blobs.backfill.space = s, s, s, s, s
@@ -193,6 +195,7 @@ func (s *space) tick() {
 	}
 	s.room.tick()
 	s.standing.tick()
+	s.expiries.tick()
 	if s.graph == nil {
 		return
 	}

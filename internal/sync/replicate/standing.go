@@ -34,7 +34,7 @@ type outlook struct {
 // lease is a space's lease, as the gate asks about it.
 type lease struct{ s *space }
 
-func (l lease) Held() bool { return l.s.fresh.Serves(l.s.n.now) }
+func (l lease) Held() bool { return l.s.fresh.Serves(l.s.n.now) && !l.s.expiries.overdue() }
 
 // restep follows anything that may have changed the space's freshness.
 func (s *space) restep() { s.standing.stepAt = s.wakeIn(0) }

@@ -14,6 +14,7 @@ type grantCmd struct {
 	Level     client.Level `required:"" enum:"hold,read,write,admin" placeholder:"L" help:"hold, read, write or admin."`
 	CanShare  bool         `help:"Let them invite others, up to the same level."`
 	NoHistory bool         `help:"Give them each document as it is now, without its earlier versions."`
+	Until     dateArg      `placeholder:"DATE" help:"End the access after this day, such as 2030-03-31, or at a time, such as \"2030-03-31 18:00\"."`
 	Group     bool         `help:"Give the access to everyone who reads the scope WHO."`
 	Via       string       `placeholder:"GRANT" help:"Which of your own grants to delegate from."`
 	Quiet     bool         `help:"Send no notice: you pass the link by hand."`
@@ -26,7 +27,7 @@ func (g grantCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	req := client.GrantRequest{Who: who, Scope: g.Scope, Level: g.Level, CanShare: g.CanShare, NoHistory: g.NoHistory, Via: g.Via, Quiet: g.Quiet, Lower: g.Lower, Waiting: g.waiting()}
+	req := client.GrantRequest{Who: who, Scope: g.Scope, Level: g.Level, CanShare: g.CanShare, NoHistory: g.NoHistory, Until: g.Until.end, Via: g.Via, Quiet: g.Quiet, Lower: g.Lower, Waiting: g.waiting()}
 	if g.Group {
 		req.Who, req.Group = "", g.Who
 	}
@@ -45,6 +46,9 @@ func (g grantCmd) show(e *env, granted client.Granted) error {
 	}
 	return e.result(granted, func() {
 		e.say("Granted %s on %s%s.", g.Level, g.Scope, when(granted.Level != g.Level, "; their level is still "+string(granted.Level)))
+		if until := g.Until.end; !until.IsZero() {
+			e.say("This grant ends at %s. It does not shorten any other that they have.", timestamp(until))
+		}
 		e.confirmation(granted.Confirmation)
 		if g.Level != client.Hold {
 			e.say("%s", describeHistory(g.NoHistory))

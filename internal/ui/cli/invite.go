@@ -94,6 +94,7 @@ type inviteCreateCmd struct {
 	Level     client.Level `enum:"read,write,admin" default:"write" help:"read, write (the default) or admin."`
 	CanShare  bool         `help:"Let them pass this access on."`
 	NoHistory bool         `help:"Give them each document as it is now, without its earlier versions."`
+	Until     dateArg      `placeholder:"DATE" help:"End the access after this day, such as 2030-03-31, or at a time, such as \"2030-03-31 18:00\"."`
 	For       string       `placeholder:"NAME" help:"What to call them as a contact. Default: the name that they give."`
 	linkFlags
 }
@@ -101,7 +102,7 @@ type inviteCreateCmd struct {
 func (i inviteCreateCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	return i.show(e, func() (client.Invitation, error) {
 		return c.Invite(ctx, client.InviteRequest{
-			Scope: i.Scope, Level: i.Level, CanShare: i.CanShare, NoHistory: i.NoHistory, For: i.For, Expires: client.Duration(i.Expires), QR: i.QRFile != "",
+			Scope: i.Scope, Level: i.Level, CanShare: i.CanShare, NoHistory: i.NoHistory, Until: i.Until.end, For: i.For, Expires: client.Duration(i.Expires), QR: i.QRFile != "",
 		})
 	}, func(made client.Invitation) {
 		e.note("Whoever first runs `harborline join LINK` before %s gets %s on %s. Send it privately.", timestamp(made.Expires), made.Level, made.Scope)

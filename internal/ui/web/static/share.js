@@ -13,6 +13,12 @@ const levelHelp = {
   admin: 'Also adds and removes people, and reads every group inside.',
 };
 
+/**
+ * The midnight that ends a day, in this browser's time zone.
+ * @param {string} day as a date field gives it, or empty
+ */
+const endOf = (day) => (day ? new Date(`${day}T24:00`).toISOString() : undefined);
+
 export async function share(scope) {
   const admin = may('admin', scope.scope);
   const { grants } = await call('graph', { scope: scope.scope });
@@ -32,6 +38,7 @@ export async function share(scope) {
   const [more, help] = [h('.stack'), h('small')];
   const invites = checkbox('May invite others', { name: 'can_share' }, 'If you remove this person later, you choose whether their invitees stay.');
   const history = checkbox('Include earlier versions', { name: 'history', checked: true }, 'They show what was cut from a text. Deleted documents are never included.');
+  const lastDay = field('Last day (optional)', input('last_day', { type: 'date', required: false }), 'Their access ends by itself after this day, even while you are offline.');
   const adjust = () => {
     const toGroup = who.value.startsWith('group:');
     for (const option of level.options) option.disabled = toGroup && option.value === 'admin';
@@ -52,9 +59,9 @@ export async function share(scope) {
   const done = await changeDialog({
     title,
     action: 'Share',
-    body: [field('With', who), more, h('label.field', h('span', 'Access'), level, help), invites, history],
+    body: [field('With', who), more, h('label.field', h('span', 'Access'), level, help), invites, history, lastDay],
     submit: async (form) => {
-      const terms = { scope: scope.scope, level: form.level, can_share: Boolean(form.can_share), no_history: !form.history };
+      const terms = { scope: scope.scope, level: form.level, can_share: Boolean(form.can_share), no_history: !form.history, until: endOf(form.last_day) };
       const [kind, id] = form.who.split(':');
       if (kind === 'invite') return { invitation: await call('invite', { ...terms, for: form.name, expires: form.expires, qr: true }) };
       request = kind === 'group' ? { ...terms, group: id } : { ...terms, who: id ?? form.card, name: form.name };

@@ -37,7 +37,7 @@ export const levels = { read: 'Can read', write: 'Can edit', admin: 'Admin' };
 const verbs = { hold: 'store', read: 'read', write: 'edit', admin: 'run' };
 
 export const audience = (grant, names) => (grant.group ? `everyone in ${grant.group === 'closed' ? 'a closed group' : place(grant.group)}` : someone(names, grant.person));
-export const allowance = (grant) => `${verbs[grant.level]} ${place(grant.scope)}${grant.can_share ? ' and invite others' : ''}`;
+export const allowance = (grant) => `${verbs[grant.level]} ${place(grant.scope)}${grant.can_share ? ' and invite others' : ''}${grant.until ? ` until ${new Date(grant.until).toLocaleString()}` : ''}`;
 export const grantSentence = (grant, names) => `${capital(someone(names, grant.issuer))} let ${audience(grant, names)} ${allowance(grant)}.`;
 
 const states = {

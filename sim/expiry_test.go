@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+)
+
+// grantFor lets a person write for some time.
+func (s *space) grantFor(to *peer, d time.Duration) {
+	_, err := s.change(s.owner, func(g *authority.Graph) ([]*authority.Record, error) {
+		terms := authority.Terms{Scope: s.root, Level: authority.Write, Until: authority.EndDate(s.w.now.Add(d).Unix())}
+		_, records, err := g.GrantCard(s.owner.device, to.device.Card(), terms)
+		return records, err
+	})
+	s.w.must(err)
+	s.invite(s.owner, to)
+}
+
+func TestAccessEndsOnItsDateWhileTheGranterIsOffline(t *testing.T) {
+	for name, hostsAreOff := range map[string]bool{"with the hosts running": false, "while the hosts are off": true} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newNewsroom(t, 1)
+			temp, host := w.person("temp"), n.primaryOf(n.ada)
+			n.grantFor(temp, time.Minute)
+			w.run(5 * time.Second)
+			n.owner.crash()
+			work := n.save(temp, n.root, "work")
+			w.run(30 * time.Second)
+			temp.crash()
+			unseen := n.save(n.ben, n.root, "unseen")
+			if hostsAreOff {
+				host.crash()
+			}
+			w.run(time.Minute)
+			if hostsAreOff {
+				host.start()
+			}
+			temp.start()
+			after := n.save(n.ben, n.root, "after")
+			n.owner.start()
+			n.converge(30 * time.Second)
+			if temp.received[unseen.entry.Version]+temp.received[after.entry.Version] > 0 || n.status(temp).Bytes > 0 {
+				t.Error("the device got or kept content after its date")
+			}
+			if doc, _ := n.ben.node.Reader.Document(n.id, work.entry.Resource); len(doc.Heads) != 1 || doc.SetAside > 0 {
+				t.Errorf("the work that was saved before the date is %+v", doc)
+			}
+		})
+	}
+}
