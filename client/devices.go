@@ -39,6 +39,12 @@ func (c *Client) RetireDevice(ctx context.Context, req RetireRequest) (Retiremen
 	return postChange[Retirement](ctx, c, "/v1/devices/retire", req)
 }
 
+// KeepOff takes one space from one of this person's devices, which can then fetch nothing of it.
+// If the hosts have not confirmed that in time, it stands, and the result comes with an error of [CodeTimeout].
+func (c *Client) KeepOff(ctx context.Context, req KeepOffRequest) (KeptOff, error) {
+	return postChange[KeptOff](ctx, c, "/v1/devices/keep-off", req)
+}
+
 // ReplaceKey gives this device a new key, certified by the recovery key, and
 // returns once the peer has restarted with it. The old key is not retired.
 func (c *Client) ReplaceKey(ctx context.Context, recovery string) (Device, error) {
@@ -62,6 +68,10 @@ func (c *Client) Recover(ctx context.Context, req RecoveryRequest) (Recovered, e
 }
 
 type (
+	// KeepOffRequest is [schema.KeepOffRequest].
+	KeepOffRequest = schema.KeepOffRequest
+	// KeptOff is [schema.KeptOff].
+	KeptOff = schema.KeptOff
 	// Device is [schema.Device].
 	Device = schema.Device
 	// ConfirmDeviceRequest is [schema.ConfirmDeviceRequest].

@@ -74,6 +74,26 @@ type RetireRequest struct {
 	Waiting
 }
 
+// KeepOffRequest takes one space from one of this person's devices.
+type KeepOffRequest struct {
+	Device string `json:"device"`
+	Space  string `json:"space"`
+	// Recovery is the text of the recovery file. It is needed unless the device is this one, or this one linked it.
+	Recovery string `json:"recovery,omitempty"`
+	DryRun   bool   `json:"dry_run,omitempty"`
+	Waiting
+}
+
+// KeptOff says which devices lose a space.
+type KeptOff struct {
+	Space  string `json:"space"`
+	Device string `json:"device"`
+	// Devices are that one, and those whose keys depend on its key.
+	Devices []Device `json:"devices"`
+	// Confirmation is set unless it was a dry run.
+	Confirmation *Confirmation `json:"confirmation,omitempty"`
+}
+
 // Retirement says what retiring a device did, or would do.
 type Retirement struct {
 	Device string `json:"device"`

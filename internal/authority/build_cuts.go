@@ -156,6 +156,19 @@ func (g *Graph) Retire(signer Signer, notice identity.Retirement, keep []RecordI
 	return Draft{Kind: KindRetire, Space: g.space, Seen: g.seen(), Notice: &notice, Keep: keep}.Sign(signer)
 }
 
+// Exclude ends a device, and those below it, in this space only, and keeps all that they
+// granted. The signer is that device, one above it, or its person's recovery key.
+func (g *Graph) Exclude(signer Signer, device identity.Chain) (*Record, error) {
+	if !device.Answers(signer.SigningKey()) {
+		return nil, forbidden("%w", identity.ErrCannotRetire)
+	}
+	d := Draft{Kind: KindRetire, Space: g.space, Seen: g.seen(), Chain: device}
+	for _, x := range g.SignedBy(device.Device()) {
+		d.Keep = append(d.Keep, x.ID)
+	}
+	return d.Sign(signer)
+}
+
 // SignedBy returns the grants that retiring a device would put at stake: those
 // that it or a device below it signed, and that are live or have live grants
 // kept below them.

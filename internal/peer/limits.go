@@ -16,3 +16,6 @@ const (
 	// defaultReplaceAfter is how long a host stays dead before it is replaced: longer than a reboot.
 	defaultReplaceAfter = 10 * time.Minute
 )
+
+// emptyWait is how long a device that has given up a space is waited for to delete its copy.
+const emptyWait = 30 * time.Second

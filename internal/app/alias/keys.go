@@ -64,3 +64,13 @@ func (ks Keys) Topmost() Keys {
 		return !slices.ContainsFunc(ks, func(above Key) bool { return above.Chain != k.Chain && k.Chain.Contains(above.Chain.Device()) })
 	})
 }
+
+// Holder returns the reporter's device that a key was made for, or zero if the key is unknown.
+func (ks Keys) Holder(key identity.Chain) (holder identity.DeviceID) {
+	for _, k := range ks {
+		if k.Chain == key && len(k.Line) > 0 {
+			holder = k.Line[len(k.Line)-1]
+		}
+	}
+	return holder
+}

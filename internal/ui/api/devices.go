@@ -26,6 +26,9 @@ func deviceRoutes() []route {
 		change("/v1/devices/retire", "Review what a device granted, or retire it", func(p *peer.Peer, ctx context.Context, req client.RetireRequest) (client.Retirement, error) {
 			return p.Aliases.Retire(ctx, req)
 		}),
+		change("/v1/devices/keep-off", "Take one space from one device", func(p *peer.Peer, ctx context.Context, req client.KeepOffRequest) (client.KeptOff, error) {
+			return p.Aliases.KeepOff(ctx, req)
+		}),
 		post("/v1/devices/replace-key", "Give this device a key of its own, and restart", func(p *peer.Peer, ctx context.Context, req client.RecoveryRequest) (client.Device, error) {
 			return p.Devices.ReplaceKey(ctx, req)
 		}),

@@ -23,8 +23,11 @@ func (c *call) actIn(scope string) error {
 
 // actFor is actIn for a JSON request.
 func (c *call) actFor(request any) error {
-	if revoke, ok := request.(client.RevokeRequest); ok {
-		c.peer.Peer = c.peer.ForGrant(revoke.Grant)
+	switch request := request.(type) {
+	case client.RevokeRequest:
+		c.peer.Peer = c.peer.ForGrant(request.Grant)
+	case client.KeepOffRequest: // It names a device, which only the everyday identity knows.
+		return nil
 	}
 	return c.actIn(scopeOf(request))
 }

@@ -16,6 +16,8 @@ type deviceCmd struct {
 	Rename     deviceRenameCmd  `cmd:"" help:"Name a device."`
 	Confirm    deviceConfirmCmd `cmd:"" help:"Say that a new device is yours, so that this one stops announcing it."`
 	Retire     deviceRetireCmd  `cmd:"" help:"Lock a lost device out of every space, after reviewing what it granted."`
+	KeepOff    deviceKeepOffCmd `cmd:"" help:"Take one space from one device, as for a border crossing."`
+	Renew      deviceRenewCmd   `cmd:"" help:"Give this device a new key, and get back the spaces that were kept off it."`
 	Passphrase passphraseCmd    `cmd:"" help:"Set, change or remove the passphrase that seals this device's home."`
 }
 

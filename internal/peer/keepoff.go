@@ -1,0 +1,78 @@
+package peer
+
+import (
+	"context"
+	"slices"
+
+	"harborline/internal/app/describe"
+	"harborline/internal/app/devices"
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/schema"
+)
+
+// KeepOff takes one space from one of this person's devices, or with DryRun says which devices would lose it.
+// In a source's space it cuts the alias's keys that the device holds.
+func (as *Aliases) KeepOff(ctx context.Context, req schema.KeepOffRequest) (out schema.KeptOff, err error) {
+	everyday := as.everyday.Devices
+	target, err := everyday.Resolve(req.Device)
+	if err != nil {
+		return out, err
+	}
+	q, err := as.everyday.For(req.Space)
+	if err != nil {
+		return out, err
+	}
+	space, err := q.Names.Space(req.Space)
+	if err != nil {
+		return out, err
+	}
+	x := devices.Exclusion{Space: space, Keys: []identity.Chain{target}, Recovery: func() (*identity.Recovery, error) { return everyday.OwnRecovery(req.Recovery) }}
+	holder := identity.Chain.Device
+	if q != as.everyday {
+		x, holder = as.inAlias(q, x)
+	}
+	chains, err := q.Devices.Excluded(x)
+	if err != nil {
+		return out, err
+	}
+	out = schema.KeptOff{Space: space.String(), Device: target.Device().String(), Devices: slices.DeleteFunc(everyday.List(), func(d schema.Device) bool {
+		return d.Device != target.Device().String() && !slices.ContainsFunc(chains, func(c identity.Chain) bool { return holder(c).String() == d.Device })
+	})}
+	if req.DryRun {
+		return out, nil
+	}
+	confirmation, err := q.Devices.Exclude(ctx, x, req.Waiting)
+	if out.Confirmation = &confirmation; err == nil && !req.NoWait && slices.ContainsFunc(out.Devices, func(d schema.Device) bool { return d.This }) {
+		err = q.awaitEmptied(ctx, space)
+	}
+	return out, describe.DoneHere(err)
+}
+
+// inAlias turns an exclusion of a device into one of the alias's keys that it holds. holder says whose a key of the alias is.
+func (as *Aliases) inAlias(q *Peer, x devices.Exclusion) (_ devices.Exclusion, holder func(identity.Chain) identity.DeviceID) {
+	kept, _ := as.table.Lookup(q.device.Person())
+	ownRecovery := x.Recovery
+	x.Keys = kept.Keys.Under(x.Keys[0].Device()).Topmost().Chains()
+	x.Recovery = func() (*identity.Recovery, error) {
+		recovery, err := ownRecovery()
+		if err != nil {
+			return nil, err
+		}
+		return kept.Open(recovery)
+	}
+	return x, kept.Keys.Holder
+}
+
+// awaitEmptied waits until this device holds no content of a space that it has lost.
+func (p *Peer) awaitEmptied(ctx context.Context, space authority.SpaceID) error {
+	emptied := func() bool {
+		status, _ := p.node.SpaceStatus(space)
+		return status.Bytes == 0 && !status.HandingOver
+	}
+	if p.life.Poll(ctx, emptyWait, emptied); emptied() {
+		return p.Operator.Sync(ctx)
+	}
+	return schema.Errorf(schema.CodeTimeout, "this device can fetch nothing more of the space, but still holds its copy").
+		WithHint("it deletes that once two other peers have all of it; stay online, and check `harborline status`")
+}
