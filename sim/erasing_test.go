@@ -66,9 +66,7 @@ func (p *peer) checkNotDestroyed(a replicate.Audit) {
 func (p *peer) checkLapse(a replicate.Audit) {
 	g, x := p.graphs[a.Space], p.w.items[a.ID]
 	for id, report := range p.w.items {
-		if report.Kind == item.Erased && slices.Contains(report.Needs, x.ID) && p.stored[id] != 0 &&
-			(g.IsHost(report.Author) && g.Entitled(report.Author, x.Scope, authority.Hold, report.Grants, g.Heads()) ||
-				g.Entitled(report.Author, x.Scope, authority.Admin, report.Grants, g.Heads())) {
+		if p.stored[id] != 0 && backs(g, report, x) {
 			p.w.t.Fatalf("%s let the erasure %.6s lapse", p, a.ID)
 		}
 	}
@@ -132,7 +130,7 @@ func (wr *write) knownToLackContent(on *peer, failure error) bool {
 // unfinishedErasure describes a confirmed erasure that some peer has not carried out, if there is one.
 func (s *space) unfinishedErasure() string {
 	for _, x := range s.erasures {
-		if !x.isConfirmed() || x.onOneHost && slices.ContainsFunc(s.appointed, func(host *peer) bool { return host.disks > 0 }) {
+		if !x.isConfirmed() || x.onOneHost && slices.ContainsFunc(s.appointed, func(host *peer) bool { return host.disks > 0 }) || s.outlivedItsBackers(x) {
 			continue
 		}
 		for _, p := range s.w.peers {
@@ -145,6 +143,27 @@ func (s *space) unfinishedErasure() string {
 		}
 	}
 	return ""
+}
+
+// outlivedItsBackers reports whether an erasure's signer has lost the right, and no present host or admin ever said
+// that it had carried it out. Nobody may then adopt it, and the peers must only agree.
+func (s *space) outlivedItsBackers(x *erasure) bool {
+	g, order := s.owner.graphs[s.id], s.w.items[x.items[0]]
+	if g.Entitled(order.Author, order.Scope, authority.Write, order.Grants, g.Heads()) {
+		return false
+	}
+	for _, report := range s.w.items {
+		if backs(g, report, order) {
+			return false
+		}
+	}
+	return true
+}
+
+// backs reports whether an item is the report of an erasure, by a host or an admin who still is one.
+func backs(g *authority.Graph, report, erasure *item.Item) bool {
+	has := func(level authority.Level) bool { return g.Entitled(report.Author, erasure.Scope, level, report.Grants, g.Heads()) }
+	return report.Kind == item.Erased && slices.Contains(report.Needs, erasure.ID) && (g.IsHost(report.Author) && has(authority.Hold) || has(authority.Admin))
 }
 
 // edit writes a version that shares most of its chunks with another.

@@ -346,7 +346,9 @@ func (sc *scope) bringBack() {
 		d.relink()
 	}
 	sc.recountSome(docs)
-	s.compareAll(sc.main, 0)
+	for _, c := range s.channels { // It is not current until it has what it turned away meanwhile.
+		c.compare.restart(sc.main)
+	}
 	s.blobs.replan()
 }
 
