@@ -84,29 +84,36 @@ func init() {
 
 // Files is [merge.Files], and if that fails and partly is set, [merge.Favouring] of a. The only error is that of ctx.
 func Files(ctx context.Context, name string, base, a, b []byte, partly bool) (text []byte, clean bool, _ error) {
+	key := keyOf(name, base, a, b)
+	if clash, _ := verdicts.Get(key); clash && !partly {
+		return nil, false, nil
+	}
 	out, err := mergeJob.ask(ctx, texts{name, base, a, b, partly})
 	if err != nil {
 		return a, false, ctx.Err()
 	}
+	verdicts.Add(key, !out.Clean)
 	return out.Text, out.Clean, nil
 }
 
-// verdicts spares a process for each save while people type on after a fork. It holds no text.
+// verdicts has whether texts clash, and none of the texts. While people type on after a fork, each save asks that several times.
 var verdicts, _ = lru.New[[sha256.Size]byte, bool](maxVerdicts)
+
+// keyOf is the same whichever side comes first, as the verdict is.
+func keyOf(name string, base, a, b []byte) [sha256.Size]byte {
+	if bytes.Compare(a, b) > 0 {
+		a, b = b, a
+	}
+	return sha256.Sum256(texts{Name: name, Base: base, A: a, B: b}.encode())
+}
 
 // Clash reports whether [merge.Files] fails.
 func Clash(ctx context.Context, name string, base, a, b []byte) bool {
-	in := texts{Name: name, Base: base, A: a, B: b}
-	key := sha256.Sum256(in.encode())
-	if clash, known := verdicts.Get(key); known {
+	if clash, known := verdicts.Get(keyOf(name, base, a, b)); known {
 		return clash
 	}
-	out, err := mergeJob.ask(ctx, in)
-	if err != nil {
-		return true
-	}
-	verdicts.Add(key, !out.Clean)
-	return !out.Clean
+	_, clean, _ := Files(ctx, name, base, a, b, false) // if ctx has ended, they do not merge
+	return !clean
 }
 
 // Between is [merge.Between].
