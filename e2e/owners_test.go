@@ -8,7 +8,7 @@ import (
 	"harborline/client"
 )
 
-func TestTrusteesReplaceTheOnlyOwner(t *testing.T) {
+func TestTrusteesReplaceTheOnlyOwnerWhoseSuccessorOffboardsAFreelancer(t *testing.T) {
 	hosts, people := network(t, 4, 5)
 	founder, deputy, freelancer, lawyer, chair := people[0], people[1], people[2], people[3], people[4]
 	founder.run("space", "create", "desk", "--host", hosts[0].Card, "--host", hosts[1].Card, "--host", hosts[2].Card)
@@ -67,4 +67,29 @@ func TestTrusteesReplaceTheOnlyOwner(t *testing.T) {
 	if o := founder.try("grant", chair.Card, "desk", "--level", "read"); o.code != 1 {
 		t.Errorf("a grant by the founder: %v", o)
 	}
+
+	// The freelancer is also in a group of the deputy's own space, and in the chair's, where the deputy only writes.
+	deputy.run("space", "create", "harbour")
+	deputy.run("group", "create", "harbour/photos")
+	deputy.grant(freelancer, "harbour/photos", client.Write)
+	chair.run("space", "create", "board")
+	chair.grant(freelancer, "board", client.Read)
+	deputy.run("join", chair.grant(deputy, "board", client.Write).Link)
+	if out := deputy.run("offboard", freelancer.Person[:12], "--dry-run"); strings.Count(out, "Would lose access: "+freelancer.Name) != 2 {
+		t.Errorf("the preview: %s", out)
+	}
+	o := deputy.try("--json", "offboard", freelancer.Card, "--yes")
+	if report := decode[client.Offboarded](t, o.stdout); o.code != 1 || !report.Left || len(report.Spaces) != 3 ||
+		!slices.Equal(report.Spaces[0].Remaining[0].CutBy, []string{chair.Person}) || !report.Spaces[1].Confirmation.Confirmed || !report.Spaces[2].Confirmation.Confirmed {
+		t.Errorf("offboarding: %v", o)
+	}
+	freelancer.isRefused(hosts[1], deputy.put("desk:next.md", "not for the freelancer", client.Replicated))
+	deputy.reads("desk:story.md", "written afterwards")
+	chair.run("offboard", freelancer.Card, "--yes")
+	eventually(t, func() error {
+		if o := deputy.try("offboard", freelancer.Card, "--yes"); o.code != 0 || !strings.Contains(o.stdout, "in none of your spaces") {
+			return client.Errorf(client.CodeStillHasAccess, "%v", o)
+		}
+		return nil
+	})
 }

@@ -255,3 +255,35 @@ func TestTrusteesPassASourcesSpaceOnAndNobodysKeyIsSeen(t *testing.T) {
 		wantNotOnDisk(t, source.Config.Home, d.Self.Name+`"`, d.Self.Person, rawID(t, d.Self.Person), rawID(t, d.Self.Device))
 	}
 }
+
+func TestOffboardingReportsWhatItCannotEndOrConfirm(t *testing.T) {
+	t.Parallel()
+	ctx, hosts := t.Context(), testnet.Community(t, 2)
+	ana, ben := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...)
+	cat := testnet.New(t, peer.InitOptions{Name: "Cat"})
+	for _, req := range []client.SpaceRequest{{Name: "owned", Owners: []string{ben.Self.Card}}, {Name: "trusted", Trustees: client.Quorum{People: []string{ben.Self.Card}}}} {
+		req.Hosts = []string{hosts[0].Self.Card}
+		must(ana.CreateSpace(ctx, req))(t)
+	}
+	for i, name := range []string{"near", "away"} {
+		newSpace(t, ana.Peer, name, hosts[i])
+		ana.Share(ben.Peer, name, client.Write)
+		must(ben.Grant(ctx, client.GrantRequest{Who: cat.Self.Card, Scope: name, Level: client.Read, Quiet: true}))(t)
+		awaitAnswer(t, ana.Peer, cat.Self.Person, name, true)
+	}
+	for _, who := range []string{"me", hosts[0].Self.Card} {
+		_, err := ana.Offboard(ctx, client.OffboardRequest{Who: who})
+		wantCode(t, err, client.CodeInvalid)
+	}
+	hosts[1].Stop()
+
+	done, err := ana.Offboard(ctx, client.OffboardRequest{Who: ben.Self.Card, KeepInvitees: true, Waiting: client.Waiting{Timeout: client.Duration(100 * time.Millisecond)}})
+	wantCode(t, err, client.CodeTimeout)
+	if len(done.Spaces) != 4 || !done.Left || done.Spaces[0].Confirmation.Confirmed || !done.Spaces[2].Remaining[0].Owner || !done.Spaces[3].Trustee {
+		t.Fatalf("the report is %+v", done)
+	}
+	for _, name := range []string{"near", "away"} {
+		awaitAnswer(t, ana.Peer, ben.Self.Person, name, false)
+		awaitAnswer(t, ana.Peer, cat.Self.Person, name, true)
+	}
+}

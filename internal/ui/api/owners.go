@@ -13,6 +13,9 @@ func ownerRoutes() []route {
 			datedBy(peer.Combined.RecordsAsOf, "space", func(p peer.Combined, space string) (client.Ownership, error) {
 				return p.Owners.Show(space)
 			})),
+		change("/v1/offboard", "Remove a person from every space", func(p *peer.Peer, ctx context.Context, req client.OffboardRequest) (client.Offboarded, error) {
+			return peer.Combined{Peer: p}.Offboard(ctx, req)
+		}),
 		change("/v1/owners/propose", "Propose a change of owners or trustees", func(p *peer.Peer, ctx context.Context, req client.OwnersRequest) (client.OwnerChange, error) {
 			return p.Owners.Propose(ctx, req)
 		}),

@@ -14,16 +14,17 @@ func ownerOperations(c *client.Client) Operations {
 		"owners/propose": call(keepingResult(c.ProposeOwners)),
 		"owners/approve": call(c.ApproveOwners),
 		"owners/apply":   call(keepingResult(c.ApplyOwners)),
+		"offboard":       call(keepingResult(c.Offboard)),
 	}
 }
 
-// keepingResult answers with a change that is made but not confirmed, since its shares are shown only once.
-func keepingResult[In any](op func(context.Context, In) (client.OwnerChange, error)) func(context.Context, In) (client.OwnerChange, error) {
-	return func(ctx context.Context, in In) (client.OwnerChange, error) {
-		change, err := op(ctx, in)
-		if client.CodeOf(err) == client.CodeTimeout && change.Record != "" {
+// keepingResult answers with the report of a change that is made but not confirmed, since it cannot be had again.
+func keepingResult[In, Out any](op func(context.Context, In) (Out, error)) func(context.Context, In) (Out, error) {
+	return func(ctx context.Context, in In) (Out, error) {
+		out, err := op(ctx, in)
+		if client.CodeOf(err) == client.CodeTimeout {
 			err = nil
 		}
-		return change, err
+		return out, err
 	}
 }

@@ -39,7 +39,7 @@ func TestATrusteeReplacesTheOwner(t *testing.T) {
 
 	b.click("Courier")
 	b.click("Owners")
-	b.see("Any 1 of these trustees")
+	b.see("Any one of these trustees")
 	b.inspect("owners")
 	b.click("Remove the owner Founder")
 	b.submit("Continue")
@@ -67,5 +67,28 @@ func TestATrusteeReplacesTheOwner(t *testing.T) {
 	b.seeNo("main .rows", "Founder")
 	if answer := must(deputy.Can(t.Context(), founder.Self.Person, client.Read, "Courier"))(t); answer.Allowed {
 		t.Errorf("the founder still reads: %+v", answer)
+	}
+}
+
+func TestRemovingSomeoneFromEverything(t *testing.T) {
+	t.Parallel()
+	host := testnet.Community(t, 1)[0]
+	editor, freelancer := testnet.Device(t, "Editor", host), testnet.Device(t, "Freelancer", host)
+	must(editor.AddContact(t.Context(), "Freelancer", freelancer.Self.Card))(t)
+	for _, name := range []string{"Courier", "Harbour"} {
+		must(editor.CreateSpace(t.Context(), client.SpaceRequest{Name: name, Hosts: []string{host.Self.Card}}))(t)
+		editor.Share(freelancer, name, client.Write)
+	}
+	a := open(t, editor)
+	a.click("Contacts")
+	a.click("Remove Freelancer from everything")
+	a.seeIn("dialog", "Harbour")
+	a.inspect("offboard")
+	a.submit("Remove")
+	a.seeIn("dialog", "They are removed")
+	for _, name := range []string{"Courier", "Harbour"} {
+		if must(editor.Can(t.Context(), "Freelancer", client.Read, name))(t).Allowed {
+			t.Errorf("the freelancer still reads %s", name)
+		}
 	}
 }

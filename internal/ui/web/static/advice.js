@@ -6,6 +6,7 @@ const places = [
   [/^source return/, 'If it was you, choose “I have been here before” and give your code.'],
   [/source join/, 'A source opens it from the first page of Harborline, on a computer with no identity.'],
   [/^(who|can|grants|revoke)\b/, '“Who can see this” lists the people and what they may do.'],
+  [/^owner\b/, 'Owners are on the space’s page, and Approvals under Settings.'],
   [/^host\b/, 'An owner manages hosts under “Who can see this”.'],
   [/^(contact|id|invite|source)\b/, 'Cards and invitations are under Contacts.'],
   [/^grant\b/, 'Use Share on the space’s page.'],

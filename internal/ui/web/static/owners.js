@@ -19,7 +19,7 @@ import { explain, list, personName } from './words.js';
  */
 
 /** The start of each key is shown too, since a member chooses their own name. */
-const people = (/** @type {Ownership} */ o, /** @type {string[]} */ ids) => named(list(ids.map((id) => `${personName(o.names, id)} (${id.slice(0, 8)})`)));
+const people = (/** @type {Ownership} */ o, /** @type {string[]} */ ids) => named(list(ids.map((id) => (o.names[id] ? `${o.names[id]} (${id.slice(0, 8)})` : personName(o.names, id)))));
 const owners = (/** @type {Ownership} */ o) => o.owners.filter((id) => id !== o.standby);
 
 /** @returns {string[][]} The ID and name of each contact. */
@@ -28,7 +28,7 @@ const contacts = () => store.contacts.map((/** @type {{person: string, name: str
 /** @param {Ownership} o */
 function whoDecides(o) {
   if (o.contested) return banner('warn', 'Two changes of owners contest each other, so only those whom both name are owners. The next change needs the approval of both sides.');
-  if (o.trustees) return h('p', `Any ${o.trustees.need} of these trustees together can ${o.for_source ? 'read the space and pass it on' : 'change the owners or the trustees, and nobody else can'}: `, people(o, o.trustees.people));
+  if (o.trustees) return h('p', `${o.trustees.need > 1 ? `Any ${o.trustees.need} of these trustees together` : 'Any one of these trustees'} can ${o.for_source ? 'read the space and pass it on' : 'change the owners or the trustees, and nobody else can'}: `, people(o, o.trustees.people));
   if (o.standby) return h('p', 'Trustees hold shares with which they can pass this space to a colleague.');
   return banner('note', `There are no trustees. ${o.for_source ? 'If you are gone, nobody can take this space over.' : 'More than half of the owners can change them, and if too many are gone nobody can.'}`);
 }

@@ -2,6 +2,7 @@
 import { call } from './api.js';
 import { avatar, empty, fill, h, named } from './dom.js';
 import { invitationList, inviteSource } from './invite.js';
+import { offboard } from './offboard.js';
 import { fromStore, store } from './store.js';
 import { button, copyBox, dialog, field, input, pasteBox, primary } from './ui.js';
 
@@ -44,5 +45,5 @@ function contactRow({ name, person }) {
     submit: () => call('contact/remove', { name }),
   });
   return h('li.row', avatar(name, person), h('span.what', h('strong', named(name))),
-    h('.actions', button('Safety code', verify, { 'aria-label': `Safety code with ${name}` }), button('Rename', rename, { 'aria-label': `Rename ${name}` }), button('Forget', forget, { 'aria-label': `Forget ${name}` })));
+    h('.actions', button('Safety code', verify, { 'aria-label': `Safety code with ${name}` }), button('Rename', rename, { 'aria-label': `Rename ${name}` }), button('Remove from everything', () => offboard(person, name), { 'aria-label': `Remove ${name} from everything` }), button('Forget', forget, { 'aria-label': `Forget ${name}` })));
 }

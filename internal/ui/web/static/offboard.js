@@ -1,0 +1,56 @@
+// @ts-check
+// Removes a person from every space at once, and says what is left.
+import { call } from './api.js';
+import { heldBy } from './confirmation.js';
+import { banner, h, named } from './dom.js';
+import { checkbox, dialog } from './ui.js';
+import { list, personName } from './words.js';
+
+/**
+ * @typedef {{
+ *   space: string, name: string, digest?: string, lost?: string[], invitees?: string[], remaining?: {why: string, cut_by?: string[]}[],
+ *   names: Record<string, string>, trustee?: boolean, failure?: string, confirmation?: import('./confirmation.js').Confirmation,
+ * }} Part
+ * @typedef {{person: string, spaces: Part[], unseen: string[]}} Offboarded
+ */
+
+/**
+ * @param {Offboarded} report
+ * @param {string} verb
+ */
+function describe({ spaces, unseen }, verb) {
+  const row = (/** @type {Part} */ part) => {
+    const names = (/** @type {string[]} */ ids) => named(list(ids.map((id) => personName(part.names, id))));
+    return h('section', h('h3', named(part.name)),
+      part.lost?.length ? h('p', `${verb} access: `, names(part.lost), '. ', part.confirmation && heldBy(part.confirmation)) : null,
+      part.remaining?.map((route) => banner('warn', ['They keep access: ', named(route.why), '. ', route.cut_by && ['That can be ended by ', names(route.cut_by), '.']])),
+      part.trustee && banner('warn', 'They are still a trustee. Change that under Owners.'),
+      part.failure && banner('bad', `Not finished: ${part.failure}.`));
+  };
+  return [
+    spaces.length ? spaces.map(row) : h('p', 'They are in none of your spaces.'),
+    unseen.length > 0 && banner('note', ['Only an admin can tell whether they are in a closed group of ', named(list(unseen)), '.']),
+    h('p.muted', 'Spaces that you are not in were not looked at.'),
+  ];
+}
+
+/**
+ * @param {string} who
+ * @param {string} name
+ */
+export async function offboard(who, name) {
+  /** @type {Offboarded} */
+  const preview = await call('offboard', { who, dry_run: true });
+  const expect = Object.fromEntries(preview.spaces.map((part) => [part.space, part.digest ?? '']));
+  const done = await dialog({
+    title: ['Remove ', named(name), ' from everything?'],
+    action: preview.spaces.length > 0 && 'Remove',
+    danger: true,
+    body: [describe(preview, 'Would lose'), preview.spaces.some((part) => part.invitees?.length) && checkbox('Let the people whom they invited stay', { name: 'keep' })],
+    submit: ({ keep }) => call('offboard', keep ? { who, keep_invitees: true } : { who, expect }),
+  });
+  if (!done) return;
+  const pending = done.spaces.some((/** @type {Part} */ { confirmation }) => confirmation?.hosts && !confirmation.confirmed);
+  const title = done.left ? 'Some access is left' : 'They are removed';
+  await dialog({ title: pending ? 'Not confirmed yet' : title, body: describe(done, pending ? 'Will lose' : 'Lost') });
+}
