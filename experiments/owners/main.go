@@ -19,7 +19,7 @@ func main() {
 	}
 	running.Wait()
 	for _, s := range searches {
-		fmt.Printf("%s: %d histories\n", s.rules.name, s.histories)
+		fmt.Printf("%s: %d histories of up to %d successions\n", s.rules.name, s.histories, s.reached)
 		for _, p := range promises {
 			if example, broken := s.broken[p]; broken {
 				fmt.Printf("  BROKEN  %s\n          %s\n", p, example)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -30,17 +31,19 @@ var promises = []promise{nothingRevived, noStranger, noLateGrant, noDuel, noRiva
 // search tries every history. Honest people sign only a succession that follows the last one that any of
 // them signed, and no other: that is the honest line. The hostile sign anything, with any past.
 type search struct {
-	rules     rules
-	depth     int
-	hostile   people
-	histories int
-	broken    map[promise]string
+	rules          rules
+	depth, reached int
+	hostile        people
+	histories      int
+	broken         map[promise]string
 }
 
 // run deepens by steps, so that the first example of a broken promise is a shortest one.
+// It goes no deeper for rules that have lost.
 func (s *search) run() {
-	for depth := 1; depth <= s.depth; depth++ {
-		s.histories = 0
+	lost := func(p promise) bool { return p != noRival && s.broken[p] != "" }
+	for depth := 1; depth <= s.depth && !slices.ContainsFunc(promises, lost); depth++ {
+		s.histories, s.reached = 0, depth
 		for _, hostile := range []people{0b001, 0b011, 0b111, 0} { // the others differ only in names
 			s.hostile = hostile | hostileTrustee
 			for owners := people(1); owners <= everyOwner; owners++ {
