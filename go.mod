@@ -30,6 +30,7 @@ require (
 	github.com/segmentio/encoding v0.5.4
 	github.com/sethvargo/go-diceware v0.6.0
 	github.com/yuin/goldmark v1.8.8
+	go.etcd.io/bbolt v1.5.1
 	go.yaml.in/yaml/v3 v3.0.5
 	golang.org/x/crypto v0.62.0
 	golang.org/x/image v0.47.0

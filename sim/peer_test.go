@@ -13,6 +13,7 @@ import (
 	"harborline/internal/content/public"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
+	index "harborline/internal/sync/archive"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
@@ -32,6 +33,14 @@ type peer struct {
 	quota, budget int64
 	disk          *crashfs.Mem
 	noDescriptors bool
+	// onOpen, if set, is called whenever its store opens a file.
+	onOpen func()
+	// archive, if it has one, takes its old versions so many at a time. It is a real file, which outlives a change of disk.
+	archive      *index.Archive
+	archiveBatch int
+	archiveDir   string
+	// mustRestart is set once its node has asked for that. It fails the test unless mayRestart is set.
+	mustRestart, mayRestart bool
 	// capacity is what it takes its uplink to be, from its next start, if that is set.
 	capacity float64
 	// carriers lets it hand readers to others, from its next start.
@@ -90,6 +99,9 @@ func (m machine) Open(name string) (store.File, error) {
 	if m.p.noDescriptors {
 		return nil, syscall.EMFILE
 	}
+	if m.p.onOpen != nil {
+		m.p.onOpen()
+	}
 	return m.Mem.Open(name)
 }
 
@@ -102,6 +114,9 @@ func (w *world) addPeer(name string, person *identity.Recovery, community bool) 
 	p := &peer{w: w, name: name, device: identity.NewDevice(person), community: community,
 		disk: crashfs.New(w.rand.Uint64()), fsync: 2 * time.Millisecond, received: map[item.ID]int{}, reliedOn: map[item.ID]bool{}, announced: map[item.ID]bool{}}
 	p.id = p.device.ID()
+	if p.archiveBatch = int(w.seed+uint64(len(w.peers))) % 4; p.archiveBatch > 0 {
+		p.giveArchive()
+	}
 	w.peers, w.byID[p.id] = append(w.peers, p), p
 	p.start()
 	return p
@@ -126,6 +141,7 @@ func (p *peer) start() {
 	now := p.clock
 	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity, Carriers: p.carriers,
 		Budget: p.budget, NeverWait: true, AlwaysPreview: p.previews,
+		Archive: p.archive, ArchiveBatch: p.archiveBatch, MustRestart: p.noteMustRestart,
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
 	w.must(err)
 	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, ExportDir: w.t.TempDir(), Observe: p.checkAnnounced})

@@ -22,6 +22,7 @@ var trace = flag.Bool("frames", false, "print every frame and fault")
 // world is virtual time, and the peers that live in it.
 type world struct {
 	t     testing.TB
+	seed  uint64
 	rand  *rand.Rand
 	now   time.Time
 	queue eventQueue
@@ -52,7 +53,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 func worldOf(t testing.TB, seed uint64) *world {
 	procs := runtime.GOMAXPROCS(1) // Parallel sealing would draw its random bytes in any order.
 	t.Cleanup(func() { runtime.GOMAXPROCS(procs) })
-	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 1)), now: epoch, byID: map[identity.DeviceID]*peer{}, history: sha256.New(),
+	w := &world{t: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 1)), now: epoch, byID: map[identity.DeviceID]*peer{}, history: sha256.New(),
 		items: map[item.ID]*item.Item{}, hosted: map[item.ID][]*peer{}}
 	w.erasable = map[item.ID]bool{}
 	w.net = network{w: w, delay: 20 * time.Millisecond, cut: map[[2]*peer]bool{}}

@@ -22,6 +22,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/net/wire"
+	"harborline/internal/sync/archive"
 	"harborline/internal/sync/connect"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/replicate"
@@ -132,6 +133,11 @@ func (p *Peer) openStore() (err error) {
 		return err
 	}
 	p.closers = append(p.closers, p.store.Close)
+	var old *archive.Archive
+	if _, leavesNoTrace := fs.(*scratchfs.FS); !leavesNoTrace {
+		old = archive.New(StoreDir(p.home.Dir()), p.home.Key())
+		p.closers = append(p.closers, old.Close)
+	}
 	policy := p.home.Settings.Get().Policy
 	p.node, err = replicate.Open(replicate.Config{
 		Device:       p.device,
@@ -139,6 +145,8 @@ func (p *Peer) openStore() (err error) {
 		Carriers:     p.config.Carriers,
 		HostsOnly:    p.role == mesh.RoleSource || p.Self.IsAlias,
 		Store:        p.store,
+		Archive:      old,
+		MustRestart:  p.everyday().restart.Ring,
 		Dial:         p.reach.Dial,
 		Admit:        p.hostsFor,
 		Budget:       p.home.Settings.Get().Budget,

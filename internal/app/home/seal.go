@@ -1,6 +1,7 @@
 package home
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"harborline/internal/base/atrest"
 	"harborline/internal/base/osfile"
 	"harborline/internal/identity"
+	"harborline/internal/sync/archive"
 	"harborline/internal/sync/store"
 	"harborline/internal/sync/store/sealedlog"
 	"harborline/schema"
@@ -127,7 +129,7 @@ func (h *Home) convertDir(dir string, key *atrest.Key, to atrest.State) error {
 	case dir == UnsavedDir, filepath.ToSlash(dir) == FollowingDir:
 		return atrest.Tree{Dir: path, Key: key}.Convert(to)
 	case sealedlog.IsLog(path):
-		return sealedlog.Convert(path, key, to)
+		return errors.Join(archive.Convert(path, to), sealedlog.Convert(path, key, to))
 	}
 	entries, err := os.ReadDir(path)
 	if err != nil {

@@ -19,3 +19,6 @@ type Lacks struct {
 	IDs  [][32]byte
 	Gaps []Gap
 }
+
+// Ranks returns those of its first and last members.
+func (g *Gap) Ranks() (first, last uint64) { return g.first.rank, g.last.rank }

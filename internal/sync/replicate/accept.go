@@ -84,7 +84,7 @@ func (s *space) publish(it *item.Item, blobs []byte, bulk bool) error {
 	} else if len(missing) > 0 {
 		return fmt.Errorf("an item that this one builds on was %w", ErrNotFound)
 	}
-	if s.items[it.ID] != nil {
+	if s.entryOf(it) != nil {
 		return nil
 	}
 	m := &protocol.Item{Flags: protocol.Live, Item: it, Payload: blobs}
@@ -105,7 +105,7 @@ func (s *space) publish(it *item.Item, blobs []byte, bulk bool) error {
 }
 
 func (s *space) needsPart(it *item.Item) bool {
-	return slices.ContainsFunc(it.Needs, func(id item.ID) bool { return s.items[id].kind == item.Part })
+	return slices.ContainsFunc(it.Needs, func(id item.ID) bool { return s.item(id).kind == item.Part })
 }
 
 func (s *space) entitled(it *item.Item) bool {
@@ -120,7 +120,7 @@ func sizeOf(m *protocol.Item) int { return len(m.Item.Raw) + len(m.Payload) }
 func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	n, it := s.n, m.Item
 	st := stored{item: it, rawSize: uint32(len(it.Raw)), size: uint32(len(it.Raw) + it.PayloadSize())}
-	e, payload := s.items[it.ID], m.Payload
+	e, payload := s.entryOf(it), m.Payload
 	lent := e == nil && len(payload) > 0 && it.Kind != item.Salvage && s.blobs.borrows(from)
 	if lent || m.Flags&protocol.Bare != 0 {
 		st.holding, payload = bare, nil

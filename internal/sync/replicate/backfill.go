@@ -75,8 +75,10 @@ func (sb *spaceBlobs) came(e *entry) {
 	}
 }
 
-// missing returns the bare items whose blobs should be here, in order of need.
-func (sb *spaceBlobs) missing() (list []*entry) {
+// missing returns the bare items whose blobs should be here, in order of need. Of archived ones it has those
+// that are queued and the next few pages, and more is set if there are any.
+func (sb *spaceBlobs) missing(queued []*entry) (list []*entry, more bool) {
+	list = slices.DeleteFunc(slices.Clone(queued), func(e *entry) bool { return !e.archived })
 	sb.space.n.Budget.planIfDue()
 	for _, sc := range sb.space.scopes {
 		for _, d := range sc.documents {
@@ -85,10 +87,16 @@ func (sb *spaceBlobs) missing() (list []*entry) {
 			}
 		}
 	}
+	for _, sc := range sb.space.scopes {
+		if sc.past != nil && len(list) < 2*backlogPage {
+			old, some := sc.bareArchived()
+			list, more = append(list, old...), more || some
+		}
+	}
 	slices.SortFunc(list, func(a, b *entry) int {
 		return cmp.Or(a.lateness()-b.lateness(), byNeed(a.doc, b.doc), bySeq(a, b))
 	})
-	return list
+	return slices.Compact(list), more
 }
 
 // lacksBlobs reports whether some of the document's blobs should be here and are not.
@@ -97,7 +105,7 @@ func (d *document) lacksBlobs() bool { return d.blobs.absent > 0 && d.scope.held
 // lateness is 0 for blobs that were written with a current version, and 1 for history.
 // Which older blobs a version reuses is sealed, so a reader asks for those itself.
 func (e *entry) lateness() int {
-	if v := e.doc.versions; len(v) < 2 || e.seq > v[len(v)-2].seq || slices.Contains(e.doc.heads, e) {
+	if v := e.doc.versions; !e.archived && (len(v) < 2 || e.seq > v[len(v)-2].seq || slices.Contains(e.doc.heads, e)) {
 		return 0
 	}
 	return 1
@@ -170,6 +178,16 @@ func (sb *spaceBlobs) tickDemands() {
 func (e *entry) readAhead() []*entry {
 	list, d := []*entry{e}, e.doc
 	if e.kind != item.Part {
+		return list
+	} else if e.archived {
+		page, _ := e.scope.entriesFrom(e.seq+1, span{e.seq + 1, e.seq + readAheadParts - 1})
+		for _, next := range page {
+			if next.seq >= e.seq+readAheadParts || next.doc == d && next.kind != item.Part {
+				break
+			} else if next.doc == d {
+				list = append(list, next)
+			}
+		}
 		return list
 	}
 	at, _ := slices.BinarySearchFunc(d.blobs.parts, e, bySeq)

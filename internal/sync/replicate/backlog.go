@@ -28,8 +28,9 @@ type shortfall struct {
 	gaps  []gap
 	// sorted has the named items in order of need. It is nil if there is too much to sort,
 	// and the scope's items are then gone through in their own order, from the seq next on.
-	sorted []*entry
-	next   uint64
+	sorted  []*entry
+	next    uint64
+	archive archiveScan
 	// large is set if blobs would hold up the listing for long.
 	large bool
 	// ask and since are for the Compared that follows it.
@@ -51,12 +52,14 @@ type gap struct {
 }
 
 // add notes what one step of a comparison has found, and reports whether the total is within bounds.
-func (f *shortfall) add(s *space, found digest.Lacks) bool {
+func (f *shortfall) add(sc *scope, found digest.Lacks) bool {
 	for _, id := range found.IDs {
-		put(&f.named, s.items[id], true)
+		if e := sc.s.item(id); e != nil {
+			put(&f.named, e, true)
+		}
 	}
 	for _, g := range found.Gaps {
-		f.gaps = append(f.gaps, gap{Gap: g, to: s.n.seq})
+		f.gaps = append(f.gaps, gap{Gap: g, to: sc.seq})
 	}
 	return len(f.gaps) <= maxGaps
 }
@@ -77,7 +80,7 @@ func (b *backlog) conclude(set *itemSet, ask bool) {
 		f.absorb(b.shortfalls[i])
 		b.shortfalls = slices.Delete(b.shortfalls, i, i+1)
 	}
-	if len(f.gaps) > maxGaps || len(c.queue.lanes[bulkLane]) > maxQueuedBulk+2*len(c.space.items) { // It asks and never reads.
+	if len(f.gaps) > maxGaps || len(c.queue.lanes[bulkLane]) > maxQueuedBulk+2*(len(c.space.items)+c.space.archived) { // It asks and never reads.
 		c.link.port.Close()
 		return
 	}
@@ -146,12 +149,15 @@ func (f *shortfall) page() (list []*entry, last bool) {
 }
 
 func (f *shortfall) scan() (list []*entry, last bool) {
-	entries := f.set.scope.entriesFrom(f.next)
+	entries, rest := f.unscanned()
 	list, seen := f.takeAhead(entries, func(*entry) bool { return true })
 	if seen > 0 {
 		f.next = entries[seen-1].seq + 1
 	}
-	return list, seen == len(entries)
+	if seen == len(entries) {
+		f.next = max(f.next, rest)
+	}
+	return list, seen == len(entries) && rest == 0
 }
 
 // takeAhead takes a page of the wanted items that are owed from the start of a list, and returns how many it looked at.
@@ -190,12 +196,6 @@ func (f *shortfall) inGap(e *entry) bool {
 
 // markSent takes an item that belongs to no document, or all of a document, out of the gaps that are known so far.
 func (f *shortfall) markSent(id [32]byte) { put(&f.sent, id, f.merged) }
-
-// entriesFrom returns the scope's items from a seq on.
-func (sc *scope) entriesFrom(seq uint64) []*entry {
-	at, _ := slices.BinarySearchFunc(sc.entries, seq, func(e *entry, seq uint64) int { return cmp.Compare(e.seq, seq) })
-	return sc.entries[at:]
-}
 
 // refill refills the bulk lane if it has run empty.
 func (b *backlog) refill() {
@@ -306,7 +306,7 @@ func (b *backlog) onWantBlobs(m *protocol.WantBlobs) {
 	c := b.channel
 	var refused []item.ID
 	for _, id := range m.IDs {
-		switch e := c.space.items[id]; {
+		switch e := c.space.item(id); {
 		case e == nil || !c.shares(e.set()) || blobsOf(e).gone() || len(b.blobs) >= maxQueuedBulk:
 			refused = append(refused, id)
 		case m.Live > 0 && c.queue.length(storedLane) < maxQueuedLive:

@@ -22,17 +22,13 @@ const (
 	inline holding = iota
 	// bare is an item whose blobs are not here.
 	bare
-	// borrowed blobs are in an entry of their own. No receipt rests on them, so they can be dropped.
+	// borrowed blobs are in an entry of their own. They can be dropped, until this node gives a receipt for their document.
 	borrowed
-	// pledged blobs were borrowed until this node gave a receipt for their document.
-	pledged
 )
 
 // spaceBlobs is what a space knows of the blobs that are not inline.
 type spaceBlobs struct {
 	space *space
-	// apart has the store's entries for those that are borrowed or pledged.
-	apart map[*entry]store.Ref
 	// absent is the size of those that are not here.
 	absent   int64
 	pinned   map[item.ResourceID]bool
@@ -48,7 +44,8 @@ type docBlobs struct {
 	parts []*entry
 	// size is that of them all, and absent that of those that are not here.
 	size, absent int64
-	borrowed     int
+	// lastBorrowed is the latest entry of borrowed blobs. Those before pledgedAt may have a receipt resting on them.
+	lastBorrowed, pledgedAt store.Ref
 	// used orders the documents that have been read or changed since the start.
 	used uint64
 	// shunned is set if the budget has no room for the whole document.
@@ -61,13 +58,13 @@ func (e *entry) blobSize() int64 { return int64(e.size - e.rawSize) }
 
 // refs returns the item's entries in the store.
 func (e *entry) refs() []store.Ref {
-	if apart := e.scope.s.blobs.apart[e]; apart != 0 {
-		return []store.Ref{e.ref, apart}
+	if e.apart != 0 {
+		return []store.Ref{e.ref, e.apart}
 	}
 	return []store.Ref{e.ref}
 }
 
-// itemsWithBlobs returns the document's items that pass a test, among those that have blobs.
+// itemsWithBlobs returns the document's items in memory that pass a test, among those that have blobs.
 func (d *document) itemsWithBlobs(test func(*entry) bool) (list []*entry) {
 	for _, entries := range [][]*entry{d.blobs.parts, d.versions} {
 		for _, e := range entries {
@@ -84,29 +81,33 @@ func (sb *spaceBlobs) account(e *entry, sign int) (absent int) {
 	if e.doc == nil {
 		return 0
 	}
-	size, b := int64(sign)*e.blobSize(), &e.doc.blobs
-	b.size += size
-	switch e.holding {
-	case bare:
-		b.absent, sb.absent, sb.space.n.Budget.absent = b.absent+size, sb.absent+size, sb.space.n.Budget.absent+size
-		return int(size)
-	case borrowed:
-		b.borrowed += sign
-	case inline, pledged:
+	size := int64(sign) * e.blobSize()
+	if e.doc.blobs.size += size; !e.bare() {
+		return 0
 	}
-	return 0
+	sb.countAbsent(e.doc, size)
+	return int(size)
 }
+
+func (sb *spaceBlobs) countAbsent(d *document, size int64) {
+	d.blobs.absent += size
+	sb.absent += size
+	sb.space.n.Budget.absent += size
+}
+
+// droppable reports whether the item's blobs are borrowed, and no receipt rests on them.
+func (e *entry) droppable() bool { return e.apart > e.doc.blobs.pledgedAt }
 
 // hold says where an item's blobs now are, and discards the separate ones that it had.
 func (e *entry) hold(how holding, apart store.Ref) {
 	s := e.scope.s
-	if old := s.blobs.apart[e]; old != 0 && old != apart {
-		s.n.disk.discard(old)
-		delete(s.blobs.apart, e)
+	if e.apart != 0 && e.apart != apart {
+		s.n.disk.discard(e.apart)
 	}
-	if apart != 0 {
-		put(&s.blobs.apart, e, apart)
+	if e.apart = apart; apart != 0 {
+		e.doc.blobs.lastBorrowed = max(e.doc.blobs.lastBorrowed, apart)
 	}
+	e.changed()
 	s.account(e, -1)
 	e.holding = how
 	s.account(e, 1)
@@ -151,8 +152,8 @@ func (sb *spaceBlobs) borrow(e *entry, m *protocol.Item, from *channel) error {
 // restore follows the finding of an item's blobs on disk.
 func (sb *spaceBlobs) restore(id item.ID, ref store.Ref) {
 	s := sb.space
-	e := s.items[id]
-	if e == nil || e.holding == inline {
+	e := s.item(id)
+	if e == nil || e.holding == inline || e.apart > ref {
 		s.n.disk.discard(ref)
 		return
 	}
@@ -168,22 +169,19 @@ func (d *document) pledge() bool {
 		d.use() // If there is room for it, it gets a receipt when it is asked again.
 		return false
 	}
-	if d.blobs.borrowed > 0 {
+	if d.blobs.lastBorrowed > d.blobs.pledgedAt {
 		ref, err := s.n.disk.append(flat.AppendKey(meta(tagPledged, s.id, 32), d.id))
 		if err != nil {
 			return false
 		}
-		s.n.disk.lastRepair = ref
-		s.blobs.restorePledge(d.id)
+		s.n.disk.lastRepair, d.blobs.pledgedAt = ref, ref
 	}
 	return true
 }
 
-func (sb *spaceBlobs) restorePledge(id item.ResourceID) {
+func (sb *spaceBlobs) restorePledge(id item.ResourceID, ref store.Ref) {
 	if d := sb.space.documents[id]; d != nil {
-		for _, e := range d.itemsWithBlobs(func(e *entry) bool { return e.holding == borrowed }) {
-			e.hold(pledged, sb.apart[e])
-		}
+		d.blobs.pledgedAt = ref
 	}
 }
 
@@ -225,6 +223,9 @@ func (e *entry) announceBlobs() {
 	versions := d.versions
 	if at, _ := slices.BinarySearchFunc(versions, e, bySeq); d.blobs.absent > 0 { // The last blobs settle all that are left.
 		versions = versions[at:min(at+1, len(versions))]
+	}
+	if e.archived {
+		versions = append([]*entry{e}, versions...)
 	}
 	for _, version := range versions {
 		if version.early && !version.bare() && !d.lacksPartsBefore(version) {

@@ -191,6 +191,7 @@ func (b *Budget) evict(docs []*document, excess int64) {
 	}
 	b.leaving = nil
 	var asks batches[*scope, item.ID]
+	read := 0 // from the archive
 	for _, d := range slices.Backward(docs) {
 		if excess <= 0 {
 			break
@@ -199,17 +200,24 @@ func (b *Budget) evict(docs []*document, excess int64) {
 			continue
 		}
 		s := d.scope.s
-		held := d.itemsWithBlobs(func(e *entry) bool {
-			return !e.bare() && !e.damaged && e.kind != item.Salvage && !slices.Contains(b.spared, e)
-		})
+		mayAsk := func() bool {
+			return len(b.leaving) < confirmsPerRound && len(s.graph.Hosts()) > 1 && s.routes.primary.serves()
+		}
+		goes := func(e *entry) bool {
+			return e.blobSize() > 0 && !e.bare() && !e.damaged && e.kind != item.Salvage && !slices.Contains(b.spared, e)
+		}
+		held := d.itemsWithBlobs(goes)
+		if here, _ := d.archivedBlobs(); here > 0 && read < scanPage && (mayAsk() || d.blobs.lastBorrowed > d.blobs.pledgedAt) {
+			held, read = append(held, slices.DeleteFunc(d.archived(), func(e *entry) bool { return !goes(e) })...), read+d.past.Items
+		}
 		slices.SortFunc(held, func(x, y *entry) int { return cmp.Compare(slices.Max(x.refs()), slices.Max(y.refs())) })
 		for _, e := range held {
 			switch {
 			case excess <= 0:
-			case e.holding == borrowed && !e.own(): // Rule 2.
+			case e.droppable() && !e.own(): // Rule 2.
 				e.dropBlobs()
 				excess -= e.blobSize()
-			case len(b.leaving) < confirmsPerRound && len(s.graph.Hosts()) > 1 && s.routes.primary.serves() && d.finished(e): // Rule 3.
+			case mayAsk() && d.finished(e): // Rule 3.
 				put(&b.leaving, e, true)
 				asks.add(e.scope, e.id)
 				excess -= e.blobSize()
@@ -281,11 +289,11 @@ type stripped struct {
 	place store.Ref
 }
 
-func (b *Budget) findStripped() (list []stripped, err error) {
+func (b *Budget) findStripped(skip store.Skip) (list []stripped, err error) {
 	if b.node.cfg.Community {
 		return nil, nil
 	}
-	err = b.node.cfg.Store.Replay(func(ref store.Ref, meta []byte) error {
+	err = b.node.cfg.Store.ReplayBut(skip, func(ref store.Ref, meta []byte) error {
 		if r := flat.NewReader(meta); metaTag(r.Uint8()) == tagStrippedItem {
 			st := readStored(&r, r.Key(), ref)
 			st.holding = bare

@@ -276,7 +276,7 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 		cs.book(set, 0) // The one under way may have been answered before the other end had news.
 		return nil
 	}
-	reply, lacks, err := set.digest.BoundedStep(m.Data, maxSorted)
+	reply, lacks, err := set.digest.BoundedStep(m.Data, set.mostNamed())
 	if err != nil {
 		return err
 	}
@@ -285,7 +285,7 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 		v.due = time.Time{}
 	}
 	v.until, v.probed = s.wakeIn(compareTimeout), false
-	if !v.lacks.add(s, lacks) {
+	if !v.lacks.add(set.scope, lacks) {
 		return errOverBudget
 	}
 	if reply == nil {

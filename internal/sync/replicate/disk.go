@@ -49,7 +49,7 @@ func (d *disk) wantsAnchor(now time.Time) bool {
 }
 
 func (d *disk) wantsSweep(now time.Time) bool {
-	return (len(d.removals) > 0 || d.unindexed || d.wantsAnchor(now)) && !now.Before(d.sweepAt)
+	return (len(d.removals) > 0 || d.unindexed || d.wantsAnchor(now) || d.node.archiver.wanted()) && !now.Before(d.sweepAt)
 }
 
 // removal is entries to remove from the store, and what to do once they are gone.
@@ -181,7 +181,7 @@ func (n *Node) Commit() {
 	d.unsynced -= bytes
 	n.audit(Audit{Kind: AuditDurable, Ref: d.durable})
 	n.disk.payReceipts()
-	if d.unindexed = n.cfg.Store.Unindexed(); d.unindexed || d.wantsAnchor(n.now) {
+	if d.unindexed = n.cfg.Store.Unindexed(); d.unindexed || d.wantsAnchor(n.now) || n.archiver.wanted() {
 		n.wakeAt(n.now)
 	}
 	if d.wanted <= d.durable && d.unsynced < syncAtBytes { // The count can be too high, until the next commit.
@@ -260,7 +260,7 @@ func (n *Node) Sweep() {
 	n.lock()
 	list, unindexed := n.disk.removals, n.disk.unindexed
 	n.disk.removals, n.disk.unindexed = nil, false
-	reanchor := n.disk.wantsAnchor(n.now)
+	reanchor, release := n.disk.wantsAnchor(n.now), n.archiver.wanted() && n.archiver.mustRelease()
 	if reanchor {
 		n.disk.unanchored, n.disk.anchorAt = false, n.now.Add(anchorEvery)
 	}
@@ -276,23 +276,21 @@ func (n *Node) Sweep() {
 	if unindexed {
 		n.cfg.Store.Index()
 	}
-	if len(list) == 0 {
+	if n.archiver.grow(); len(list) == 0 && !release {
 		return
 	}
-	var refs []store.Ref
 	for i := range list {
 		e := &list[i]
 		if e.strip.entry != nil {
 			e.refs, e.strip = n.Budget.strip(e.strip), location{}
 		}
-		refs = append(refs, e.refs...)
 	}
 	// The cut, or the copy that replaces these, goes to disk first.
-	_, syncErr := n.cfg.Store.Sync()
-	if syncErr != nil {
-		n.disk.removeDurable(list)
+	durable, syncErr := n.cfg.Store.Sync()
+	list, err := n.archiver.release(list, durable)
+	if err == nil {
+		err = n.disk.erase(list, syncErr)
 	}
-	err := errors.Join(syncErr, n.cfg.Store.Erase(refs))
 
 	n.lock()
 	defer n.unlock()
@@ -307,6 +305,24 @@ func (n *Node) Sweep() {
 			e.done()
 		}
 	}
+}
+
+// erase has the store remove entries. syncErr is why it could not first be synced, if it could not.
+func (d *disk) erase(list []removal, syncErr error) error {
+	var refs []store.Ref
+	for _, e := range list {
+		refs = append(refs, e.refs...)
+	}
+	if syncErr != nil {
+		d.removeDurable(list)
+	}
+	err := errors.Join(syncErr, d.node.cfg.Store.Erase(refs))
+	if file := d.node.archiver.file; err == nil && file != nil {
+		for _, ref := range refs {
+			file.NoteAbsent(ref, ref)
+		}
+	}
+	return err
 }
 
 // removeDurable makes room on a full disk, where an erasure could not otherwise begin: it has to write what is

@@ -32,6 +32,7 @@ func (er *Eraser) Outline(space authority.SpaceID, resource item.ResourceID, tar
 	if d == nil {
 		return item.Order{}, fmt.Errorf("document %w", ErrNotFound)
 	}
+	d.recall()
 	s, listed := d.scope.s, make(map[item.ID]bool, len(targets))
 	order := item.Order{Extent: item.Listed}
 	for _, e := range slices.SortedFunc(slices.Values(s.entries(targets)), bySeq) {
@@ -58,7 +59,7 @@ func (er *Eraser) MayErase(stamp item.Stamp, asked item.Order) error {
 	}
 	o := order{Order: asked, heads: stamp.Heads, entry: &entry{scope: sc, signer: &signer{device: n.self, grants: stamp.Grants}},
 		doc: sc.s.documents[item.AnchorOf(stamp.Space, stamp.Scope).Resource(asked.Nonce)]}
-	switch {
+	switch o.doc.recall(); {
 	case !o.signerLive() || o.doc == nil && len(asked.Targets) > 0:
 		return ErrForbidden
 	case !o.byAdmin() && !o.harmless():
@@ -73,6 +74,7 @@ func (er *Eraser) Carriers(space authority.SpaceID, resource item.ResourceID) []
 	n.lock()
 	defer n.unlock()
 	if d := n.anyDocument(space, resource); d != nil {
+		d.recall()
 		return ids(d.blobs.parts)
 	}
 	return nil
@@ -145,7 +147,7 @@ func (er *Eraser) Peril(space authority.SpaceID, resource item.ResourceID) (p Pe
 	if d == nil {
 		return p
 	}
-	first := n.seq
+	first := d.scope.seq
 	for id := range d.ghosts {
 		if e := d.find(id); e != nil && slices.ContainsFunc(d.ordersOn(id), func(o *order) bool { return o.told && o.reaches(e.signer.device) }) {
 			put(&p.Doomed, id, true)
@@ -224,7 +226,7 @@ func (er *Eraser) Fate(space authority.SpaceID, scope authority.ScopeID, resourc
 	n.lock()
 	defer n.unlock()
 	sc := n.openScope(space, scope)
-	if sc == nil || len(sc.erasures.orders) == 0 || sc.s.items[version] != nil {
+	if sc == nil || len(sc.erasures.orders) == 0 || sc.s.item(version) != nil {
 		return Untouched, ancestor
 	}
 	d := cmp.Or(sc.s.documents[resource], &document{scope: sc})

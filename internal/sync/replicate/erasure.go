@@ -159,7 +159,7 @@ func (o *order) harmless() bool {
 		return true
 	}
 	s, d, admin := o.entry.scope.s, o.doc, o.byAdmin()
-	targets, first := make(map[item.ID]bool, len(o.Targets)), s.n.seq
+	targets, first := make(map[item.ID]bool, len(o.Targets)), o.entry.scope.seq
 	for _, t := range o.Targets {
 		if e := d.find(t.ID); e != nil {
 			if !o.reaches(e.signer.device) || !slices.Equal(t.Parents, d.parentsOf(e)) {
@@ -282,6 +282,7 @@ func (o *order) take(to stage) {
 	}
 	switch o.took = sc.s.n.now; o.Extent {
 	case item.WholeScope:
+		sc.recall(sc.documents)
 		sc.erasures.whole = append(sc.erasures.whole, o)
 	case item.WholeDocument:
 		o.doc.whole = append(o.doc.whole, o)
@@ -408,7 +409,6 @@ func (sc *scope) release(as AuditKind, doomed func(*entry) bool) (job removal) {
 			return false
 		}
 		job.refs = append(job.refs, e.refs()...)
-		delete(s.blobs.apart, e)
 		e.doc.forget(e)
 		s.n.audit(Audit{Kind: as, Space: s.id, Scope: sc.id, ID: e.id})
 		return true

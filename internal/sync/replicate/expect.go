@@ -60,7 +60,7 @@ func (xs *expectations) onHint(c *channel, m *protocol.Hint) {
 		primary.link.liveness.suspect()
 	}
 	for _, id := range m.IDs {
-		if s.items[id] == nil && len(xs.list) < maxExpected {
+		if s.item(id) == nil && len(xs.list) < maxExpected {
 			xs.add(c, id, s.n.now)
 		}
 	}
@@ -85,7 +85,7 @@ func (xs *expectations) tick() {
 		x := xs.list[0]
 		xs.list = xs.list[1:]
 		switch {
-		case s.items[x.id] != nil || s.parked.byID[x.id] != nil:
+		case s.item(x.id) != nil || s.parked.byID[x.id] != nil:
 		case !x.asked.IsZero():
 			xs.keep(x)
 		case s.routes.liveSource() == s.routes.primary && xs.fromLiveSource() >= x.received+streamingBytes && s.n.now.Sub(x.hinted) < queuedPatience, s.routes.carrierIsBusy(x):

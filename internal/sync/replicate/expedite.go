@@ -55,7 +55,9 @@ func (b *backlog) owedUpTo(e *entry) (past []*entry, movable bool) {
 			return nil, false
 		}
 		for _, other := range candidates {
-			if f.named[other] && related(other) {
+			if slices.ContainsFunc(other.links, func(parent *entry) bool { return parent.archived && f.named[parent] }) {
+				return nil, false
+			} else if f.named[other] && related(other) {
 				past = append(past, other)
 			}
 		}

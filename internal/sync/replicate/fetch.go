@@ -147,6 +147,11 @@ func (l *Link) prepareFetch(m *protocol.Fetch) func() error {
 		if place.hashes != nil {
 			place.items = place.hashes.find(place.scope, m.Blob)
 		}
+		for _, e := range l.n.archivedWith(m.Blob, func(sc *scope) bool { return sc == place.scope }) {
+			if place.hashes != nil || e.doc.id == m.Resource {
+				place.items = append(place.items, e)
+			}
+		}
 		for _, e := range place.items {
 			if found != nil {
 				break
@@ -191,7 +196,7 @@ func (l *Link) fetchable(resource item.ResourceID) (places []place) {
 				sc.hashes = cmp.Or(sc.hashes, &hashIndex{})
 				places = append(places, place{channel: c, scope: sc, hashes: sc.hashes})
 			case d != nil && d.scope == sc:
-				places = append(places, place{channel: c, items: d.itemsWithBlobs((*entry).offersBlobs)})
+				places = append(places, place{channel: c, scope: sc, items: d.itemsWithBlobs((*entry).offersBlobs)})
 			}
 		}
 	}

@@ -46,7 +46,7 @@ func byRef(a, b stored) int { return cmp.Compare(a.ref, b.ref) }
 
 // find returns one of the document's items that is on disk, in the index or in limbo.
 func (d *document) find(id item.ID) *entry {
-	if e := d.scope.s.items[id]; e != nil && e.doc == d {
+	if e := d.scope.s.item(id); e != nil && e.doc == d {
 		return e
 	} else if g := d.ghosts[id]; g != nil {
 		return g.held
@@ -395,7 +395,7 @@ func (sc *scope) recountSome(docs []*document) {
 func (e *entry) awaitVouched(named []item.ID) {
 	x := &e.scope.erasures
 	for _, id := range named {
-		if e.scope.s.items[id] == nil {
+		if e.scope.s.item(id) == nil {
 			put(&x.vouchers, id, append(x.vouchers[id], e))
 		}
 	}

@@ -58,6 +58,9 @@ func (sc *scope) setHeld(held bool) {
 
 // tips returns the intact versions that no intact version builds on.
 func (sc *scope) tips() []*entry {
+	sc.recall(slices.DeleteFunc(slices.Clone(sc.documents), func(d *document) bool {
+		return d.blobs.absent == 0 && d.damaged == 0 && !slices.ContainsFunc(d.versions, (*entry).beyondHandOver)
+	}))
 	var tips []*entry
 	for _, d := range sc.documents {
 		built := map[*entry]bool{}
@@ -144,6 +147,7 @@ func (sc *scope) unconfirmed() (list []*entry) {
 			lacked[e.doc] = true
 		}
 	}
+	sc.recall(slices.DeleteFunc(slices.Clone(sc.documents), func(d *document) bool { return !lacked[d] }))
 	for _, e := range sc.entries {
 		if len(lacked) == 0 || len(list) == confirmsPerRound {
 			break
@@ -159,9 +163,11 @@ func (sc *scope) unconfirmed() (list []*entry) {
 func (sc *scope) erase() {
 	s, n := sc.s, sc.s.n
 	var refs []store.Ref
+	for _, e := range sc.forgetPast() {
+		refs = append(refs, e.refs()...)
+	}
 	for _, e := range sc.entries {
 		refs = append(refs, e.refs()...)
-		delete(s.blobs.apart, e)
 		e.erased = true
 		delete(s.items, e.id)
 		s.account(e, -1)

@@ -1,13 +1,17 @@
 package replicate
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"sync"
 
+	"harborline/internal/sync/archive"
 	"harborline/internal/sync/item"
 )
 
-// hashIndex finds a scope's items by their blobs' hashes. Sync never needs it, so it is
+// hashIndex finds a scope's items in memory by their blobs' hashes, as the archive does the others.
+// Sync never needs it, so it is
 // made when a peer that may hold the scope first fetches by hash alone, and extended at each fetch.
 type hashIndex struct {
 	mu sync.Mutex
@@ -25,7 +29,7 @@ func (x *hashIndex) find(sc *scope, id item.BlobID) []*entry {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	n := sc.s.n
-	n.eachStored(sc, &x.next, func(e *entry) bool { return e.blobSize() > 0 }, func(at location) bool {
+	n.eachStored(sc, &x.next, span{}, func(e *entry) bool { return e.blobSize() > 0 }, func(at location) bool {
 		it, err := n.Reader.readItem(at)
 		if err == nil {
 			for _, blob := range it.Blobs {
@@ -36,23 +40,52 @@ func (x *hashIndex) find(sc *scope, id item.BlobID) []*entry {
 		}
 		return true
 	})
-	return append(x.unread[:len(x.unread):len(x.unread)], x.byPrefix[prefixOf(id)]...)
+	return slices.Concat(x.unread, x.byPrefix[prefixOf(id)])
 }
 
-// eachStored visits the scope's items that pass a test, from the seq next on, until visit
-// returns false. It holds the lock for a page at a time, and not during a visit.
-func (n *Node) eachStored(sc *scope, next *uint64, test func(*entry) bool, visit func(location) bool) {
+// forget follows the archiving of some items. The index may be nil. It needs the node's lock free.
+func (x *hashIndex) forget(records []archive.Record) {
+	if x == nil {
+		return
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, r := range records {
+		for _, blob := range r.Blobs {
+			key := prefixOf(blob)
+			if left := slices.DeleteFunc(x.byPrefix[key], func(e *entry) bool { return e.id == r.ID }); len(left) > 0 {
+				x.byPrefix[key] = left
+			} else {
+				delete(x.byPrefix, key)
+			}
+		}
+	}
+}
+
+// archivedWith returns the archived items that may have a blob, in the scopes that pass a test. It needs the node's lock free.
+func (n *Node) archivedWith(blob item.BlobID, test func(*scope) bool) []*entry {
+	n.lock()
+	defer n.unlock()
+	if len(n.archiver.scopes) == 0 {
+		return nil
+	}
+	return n.archiver.find(blob, test)
+}
+
+// eachStored visits the scope's items that pass a test, from the seq next on and if archived within
+// a span, until visit returns false. It holds the lock for a page at a time, and not during a visit.
+func (n *Node) eachStored(sc *scope, next *uint64, within span, test func(*entry) bool, visit func(location) bool) {
 	for more := true; more; {
 		var page []location
 		n.lock()
-		entries := sc.entriesFrom(*next)
-		for _, e := range entries[:min(len(entries), backlogPage)] {
-			if *next = e.seq + 1; test(e) {
+		entries, rest := sc.entriesFrom(*next, within)
+		for _, e := range entries {
+			if test(e) {
 				page = append(page, e.location())
 			}
 		}
+		*next, more = cmp.Or(rest, sc.seq+1), rest != 0
 		n.unlock()
-		more = len(entries) > backlogPage
 		for _, at := range page {
 			if !visit(at) {
 				return

@@ -14,17 +14,18 @@ import (
 )
 
 // entry is a held item as the index knows it. Its bytes are in the store.
-// Whatever an entry needs has an entry too, with a lower seq.
+// Whatever an entry needs has an entry too, with a lower seq. Each scope counts its own seqs.
 type entry struct {
-	id     item.ID
-	ref    store.Ref
-	seq    uint64
-	rank   uint64
-	scope  *scope
-	signer *signer
+	id item.ID
+	// ref is its entry in the store, and apart that of its blobs if they are borrowed.
+	ref, apart store.Ref
+	seq        uint64
+	rank       uint64
+	scope      *scope
+	signer     *signer
 	// doc is set for a version or a part.
 	doc *document
-	// links are a version's parents, or the versions that a vouch speaks for.
+	// links are a version's parents, or the versions that a vouch speaks for. An archived entry has none.
 	links []*entry
 	// rawSize is the item's size, and size includes its blobs.
 	rawSize, size uint32
@@ -38,6 +39,8 @@ type entry struct {
 	arrival   arrival
 	early     bool // the observer is to hear of it again when its blobs come
 	holding   holding
+	archived  bool // see past.go
+	amended   bool // its record in the archive is yet to be brought up to date
 }
 
 // copies is where else an item is known to be durable.
@@ -55,9 +58,12 @@ func (e *entry) replicated() bool { return e.copies == onEveryHost }
 
 // index finds a space's items.
 type index struct {
-	items     map[item.ID]*entry
-	documents map[item.ResourceID]*document
-	envelopes map[address][]*entry
+	// items are those in memory, and mostItems how many there have been. The method item finds the archived ones too.
+	items               map[item.ID]*entry
+	mostItems, archived int
+	loaded              loaded
+	documents           map[item.ResourceID]*document
+	envelopes           map[address][]*entry
 	// overhead counts each author's bytes outside documents.
 	overhead map[allowance]int
 	// stranded are items on disk that lack something they need, by what they lack.
@@ -89,6 +95,8 @@ type scope struct {
 	// main is reconciled by every holder, and sealed, with the envelopes, by hosts.
 	main, sealed *itemSet
 	contents
+	// seq is the last that was given out.
+	seq uint64
 
 	// exporting counts the ScopeLost events that the observer has not finished with.
 	exporting int
@@ -100,12 +108,14 @@ type scope struct {
 
 // contents is what erasing a scope takes away.
 type contents struct {
-	// entries are in order of seq, and keysAndNotes are those that belong to no document.
+	// entries are those in memory, in order of seq, with a few that have just been archived. keysAndNotes belong to no document.
 	entries, keysAndNotes []*entry
-	hashes                *hashIndex
-	documents             []*document
-	signers               []*signer
-	bySigner              map[string]*signer
+	// past is nil if nothing has been archived.
+	past      *scopePast
+	hashes    *hashIndex
+	documents []*document
+	signers   []*signer
+	bySigner  map[string]*signer
 	// ownEnvelopes are addressed to this node.
 	ownEnvelopes  []*entry
 	damagedEpochs int
@@ -130,7 +140,7 @@ func (s *space) scope(id authority.ScopeID) *scope {
 	if sc := s.byScope[id]; sc != nil {
 		return sc
 	}
-	sc := &scope{s: s, id: id}
+	sc := &scope{s: s, id: id, seq: firstSeq}
 	sc.main = &itemSet{Set: protocol.Set{Scope: id}, scope: sc, slot: len(s.sets)}
 	sc.sealed = &itemSet{Set: protocol.Set{Scope: id, Envelopes: true}, scope: sc, slot: len(s.sets) + 1}
 	s.scopes, s.sets = append(s.scopes, sc), append(s.sets, sc.main, sc.sealed)
@@ -167,7 +177,7 @@ var errBadLink = errors.New("an item names another of the wrong kind, scope or d
 func (s *space) lacking(it *item.Item) (missing []item.ID, err error) {
 	need := func(list []item.ID, kinds ...item.Kind) {
 		for _, id := range list {
-			switch e := s.items[id]; {
+			switch e := s.item(id); {
 			case e == nil:
 				missing = append(missing, id)
 			case e.scope.id != it.Scope, e.kind != kinds[0] && e.kind != kinds[len(kinds)-1],
@@ -192,8 +202,7 @@ func (s *space) lacking(it *item.Item) (missing []item.ID, err error) {
 // insert indexes a stored item that lacks nothing.
 func (s *space) insert(st stored) *entry {
 	it, sc := st.item, s.scope(st.item.Scope)
-	s.n.seq++
-	e := &entry{id: it.ID, ref: st.ref, seq: s.n.seq, rank: it.Rank, scope: sc, signer: sc.signer(it),
+	e := &entry{id: it.ID, ref: st.ref, seq: sc.nextSeq(it.Kind), rank: it.Rank, scope: sc, signer: sc.signer(it),
 		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding}
 	if !e.own() {
 		e.copies = onAnother
@@ -201,11 +210,13 @@ func (s *space) insert(st stored) *entry {
 	s.arrivals.note(e, s.arrivals.last)
 	put(&s.items, e.id, e)
 	sc.entries = append(sc.entries, e)
-	e.set().digest.Add(e.rank, e.id)
+	e.set().digest.AddNew(e.rank, e.id)
 
 	switch it.Kind {
 	case item.Part, item.Salvage:
-		e.doc = sc.document(it.Resource)
+		if e.doc = sc.document(it.Resource); it.Kind == item.Salvage {
+			e.doc.keepInMemory()
+		}
 		e.doc.blobs.parts = append(e.doc.blobs.parts, e)
 		e.doc.addCarrier(e, it)
 	case item.Version:
@@ -215,11 +226,14 @@ func (s *space) insert(st stored) *entry {
 		e.doc.noteNeeds(e, it.Needs)
 		e.doc.judge(e)
 		e.claimVouches()
+		s.n.archiver.news += min(len(it.Parents), 1)
 	case item.Vouch:
 		e.links = s.entries(it.Needs)
 		e.awaitVouched(it.Needs)
 	case item.Erasure, item.Erased:
-		sc.erasures.index(e, it)
+		if sc.erasures.index(e, it); it.Kind == item.Erasure {
+			sc.erasures.orders[e.id].doc.keepInMemory()
+		}
 	case item.Envelope:
 		key := address{s.items[it.Epoch], it.To}
 		put(&s.envelopes, key, append(s.envelopes[key], e))
@@ -235,6 +249,17 @@ func (s *space) insert(st stored) *entry {
 	}
 	s.account(e, 1)
 	return e
+}
+
+// firstSeq leaves room below it for the keys and notes that a start finds. They must come before all that is archived.
+const firstSeq = 1 << 32
+
+func (sc *scope) nextSeq(kind item.Kind) uint64 {
+	if sc.s.n.opening && sc.past != nil && kind.OfKeys() {
+		return uint64(len(sc.keysAndNotes)) + 1
+	}
+	sc.seq++
+	return sc.seq
 }
 
 // account adds an item's size to the totals, or with a sign of -1 takes it off.
@@ -260,7 +285,7 @@ func (s *space) overAllowance(it *item.Item) bool {
 func (s *space) entries(ids []item.ID) []*entry {
 	list := make([]*entry, 0, len(ids))
 	for _, id := range ids {
-		if e := s.items[id]; e != nil {
+		if e := s.item(id); e != nil {
 			list = append(list, e)
 		}
 	}
@@ -274,6 +299,7 @@ func (e *entry) setDamaged(damaged bool) {
 		return
 	}
 	e.damaged = damaged
+	e.changed()
 	change := -1
 	if damaged {
 		change = 1
@@ -293,7 +319,7 @@ func (e *entry) setDamaged(damaged bool) {
 // readable returns an item that the local user may be shown.
 func (n *Node) readable(space authority.SpaceID, id item.ID) (*entry, error) {
 	if s := n.spaces[space]; s != nil {
-		if e := s.items[id]; e != nil && e.scope.open() {
+		if e := s.item(id); e != nil && e.scope.open() {
 			return e, nil
 		}
 	}

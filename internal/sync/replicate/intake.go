@@ -40,7 +40,7 @@ func (in *intake) screen(m *protocol.Item) bool {
 	} else if c.remnants.refusesErased(m) {
 		return false
 	}
-	e := s.items[it.ID]
+	e := s.entryOf(it)
 	if m.Flags&protocol.Bare != 0 {
 		return in.screenBare(m, e)
 	}
@@ -76,7 +76,7 @@ func (in *intake) take(m *protocol.Item) error {
 		return s.previews.take(c, m)
 	}
 	sc := s.byScope[it.Scope]
-	if in.awaitsBlobs(it.ID) {
+	if in.awaitsBlobs(it) {
 		return in.onBlobs(m)
 	}
 	if len(s.absent(slices.Clone(it.Heads))) > 0 {
@@ -141,19 +141,19 @@ func (in *intake) screenBare(m *protocol.Item, e *entry) bool {
 }
 
 // awaitsBlobs reports whether an item is here, and lacks only its blobs.
-func (in *intake) awaitsBlobs(id item.ID) bool {
-	e := in.channel.space.items[id]
+func (in *intake) awaitsBlobs(it *item.Item) bool {
+	e := in.channel.space.entryOf(it)
 	return e != nil && e.bare() && !e.damaged
 }
 
 // onBlobs takes the blobs of an item that is here. The ID covers their hashes, so the signature plays no part.
 func (in *intake) onBlobs(m *protocol.Item) error {
 	c := in.channel
-	if !in.screen(m) || !in.awaitsBlobs(m.Item.ID) {
+	if !in.screen(m) || !in.awaitsBlobs(m.Item) {
 		return nil
 	}
 	s := c.space
-	e := s.items[m.Item.ID]
+	e := s.entryOf(m.Item)
 	if s.blobs.borrow(e, m, c) != nil {
 		s.room.refuse(len(m.Payload))
 		return nil //nolint:nilerr // The standing says NoRoom, and the connection is still good.

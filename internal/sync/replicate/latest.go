@@ -111,7 +111,7 @@ func (lt *Latest) previewedItem(space authority.SpaceID, id item.ID) *item.Item 
 	n := lt.node
 	n.lock()
 	defer n.unlock()
-	if s := n.spaces[space]; s != nil && s.items[id] == nil {
+	if s := n.spaces[space]; s != nil && s.item(id) == nil {
 		for sc, p := range s.previews.byScope {
 			if it := p.Item(id); it != nil && sc.held && !sc.condemns(it) {
 				return it
@@ -171,7 +171,7 @@ func (lt *Latest) fetch(space authority.SpaceID, resource item.ResourceID, blob 
 	defer cancel()
 	err := n.wait(ctx, func() (*broadcast, error) {
 		p := n.naming(space, resource)
-		if p == nil || !p.lacksHistory(resource) || p.scope.s.items[blob.Item] != nil {
+		if p == nil || !p.lacksHistory(resource) || p.scope.s.item(blob.Item) != nil {
 			return nil, nil
 		}
 		if b, ok := p.Blob(resource, blob); ok && !p.scope.condemns(b.Carrier) {
@@ -196,7 +196,7 @@ func (p *previewed) askAhead(resource item.ResourceID, list []item.ID) {
 	}
 	m := &protocol.WantAhead{Resource: resource}
 	for _, id := range list {
-		if _, here := p.Blob(resource, item.Origin{Item: id}); !here && !p.askedAhead[id] && p.scope.s.items[id] == nil && len(m.IDs) < readAheadItems {
+		if _, here := p.Blob(resource, item.Origin{Item: id}); !here && !p.askedAhead[id] && p.scope.s.item(id) == nil && len(m.IDs) < readAheadItems {
 			put(&p.askedAhead, id, true)
 			m.IDs = append(m.IDs, id)
 		}

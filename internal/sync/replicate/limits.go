@@ -180,3 +180,15 @@ const (
 	// maxTimelyCuts bounds the cuts that a space remembers until its lease is back.
 	maxTimelyCuts = 1024
 )
+
+// Archiving.
+const (
+	// archiveBatch is how many items go to the archive at a time. A node with fewer old versions has none.
+	archiveBatch = 8192
+	// recentShare sets how many of a scope's latest items stay in memory, as a fraction of a batch: 32.
+	recentShare = 256
+	// archivePage is how many records are read under the lock at a time.
+	archivePage = 2048
+	// historyPage is that for the records of one document, which lie far apart.
+	historyPage = 256
+)

@@ -72,7 +72,11 @@ func (o *outbox) restoreState(tag metaTag, ref store.Ref, list []item.ID) {
 		}
 		return
 	}
-	for _, e := range o.space.entries(list) {
+	for _, id := range list {
+		e := o.space.items[id] // An archived one's record says as much.
+		if e == nil {
+			continue
+		}
 		if e.copies = max(e.copies, onAnother); tag == tagReplicated {
 			e.copies = onEveryHost
 		}

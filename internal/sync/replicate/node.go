@@ -28,6 +28,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/identity"
+	"harborline/internal/sync/archive"
 	"harborline/internal/sync/fanout"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/store"
@@ -48,6 +49,11 @@ var (
 type Config struct {
 	Device *identity.Device
 	Store  *store.Store
+	// Archive, if set, takes old versions out of memory. ArchiveBatch, if set, is how many at a time while the node is small, and is for tests.
+	Archive      *archive.Archive
+	ArchiveBatch int
+	// MustRestart is called, under the node's lock, if the node has stopped because the archive is damaged. Another Open makes it again.
+	MustRestart func()
 	// Community makes the node accept spaces that name it as a host.
 	Community bool
 	// HostsOnly keeps the node from ever dialling a device that is not a host.
@@ -102,14 +108,14 @@ type Node struct {
 	mu     sync.Mutex
 	now    time.Time // as of taking the lock
 	jitter *rand.Rand
-	closed bool
+	// opening is set while the store is read.
+	opening, closed bool
 	// born is when the node was opened, and wokeAt when it last found that it had been stopped.
 	born, wokeAt time.Time
 	slept        time.Duration
 
 	spaces map[authority.SpaceID]*space
 	order  []*space // as first seen
-	seq    uint64   // counts the items indexed
 	bytes  int64    // of items and records
 
 	uplink      uplink.Scheduler
@@ -122,10 +128,11 @@ type Node struct {
 	offered int // bytes of records of spaces not yet adopted
 	strange strangeLoad
 
-	disk    disk
-	events  eventQueue
-	fetches fetches
-	stats   Stats
+	disk     disk
+	archiver archiver
+	events   eventQueue
+	fetches  fetches
+	stats    Stats
 	// copies measures the live versions that it sends, as a host or a relay.
 	copies fanout.Meter
 	// outsiders are the links that have been sent public content.
@@ -158,14 +165,16 @@ func Open(cfg Config) (*Node, error) {
 		spaces: map[authority.SpaceID]*space{},
 	}
 	n.Reader.node, n.Latest.node, n.Cuts.node, n.Eraser.node, n.Budget.node = n, n, n, n, n
-	n.watch.node, n.disk.node, n.fetches.node = n, n, n
+	n.watch.node, n.disk.node, n.archiver.node, n.fetches.node = n, n, n, n
 	n.Writes = Writes{node: n, awaited: map[*entry]*broadcast{}}
 	n.dialer = dialer{node: n, remotes: map[identity.DeviceID]*remote{}}
 	if n.born = n.now; cfg.Slept != nil {
 		n.slept = cfg.Slept()
 	}
 	n.disk.commitNow, n.events.ready = await.NewBell(), await.NewBell()
-	if err := n.replay(); err != nil {
+	if err := n.replay(); n.archiver.err != nil && n.archiver.file.Discard() == nil {
+		return Open(cfg)
+	} else if err = errors.Join(err, n.archiver.err); err != nil {
 		return nil, fmt.Errorf("reading the store: %w", err)
 	}
 	n.now = cfg.Now()

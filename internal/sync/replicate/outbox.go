@@ -70,6 +70,9 @@ func (o *outbox) noteReceipt(e *entry, by *channel) {
 	}
 	s.n.Writes.awaited[e].fire()
 	if e.kind == item.Version {
+		if e.replicated() && len(e.links) > 0 {
+			s.n.archiver.news++
+		}
 		s.n.emit(Event{Kind: StateChanged, Space: s.id, Scope: e.scope.id, Resource: e.doc.id})
 	}
 }

@@ -102,7 +102,7 @@ func (p *parking) tick() {
 			p.release(pi)
 			wait := compareEvery
 			if last, before := p.stuck[it.Resource]; it.Kind.OfDocument() && len(p.stuck) < maxExpected {
-				if put(&p.stuck, it.Resource, it.ID); !before || s.items[last] != nil {
+				if put(&p.stuck, it.Resource, it.ID); !before || s.item(last) != nil {
 					wait = retryEvery // What it needs may only be slow, and not missing everywhere.
 				}
 			}
@@ -110,7 +110,7 @@ func (p *parking) tick() {
 		case s.due(pi.askAt):
 			pi.askAt = s.wakeIn(retryEvery)
 			for _, id := range pi.missing {
-				if s.items[id] == nil && p.byID[id] == nil && !asked[id] {
+				if s.item(id) == nil && p.byID[id] == nil && !asked[id] {
 					asked[id] = true
 					asks.add(pi.from.feed.supplier(), id)
 				}

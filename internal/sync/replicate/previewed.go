@@ -184,7 +184,7 @@ func (p *previewed) judge(d protocol.Previewed) {
 // supports reports whether a head is supported by its author or by a vouch. Nothing builds on a head.
 func (p *previewed) supports(it *item.Item) bool {
 	sc := p.scope
-	if e := sc.s.items[it.ID]; e != nil {
+	if e := sc.s.entryOf(it); e != nil {
 		return e.supported
 	}
 	head := entry{scope: sc, signer: sc.signer(it), kind: it.Kind}
@@ -224,7 +224,7 @@ func (p *previewed) askHistory(resource item.ResourceID) {
 // indexed reports whether the index has come as far as the heads, and so can speak for the document.
 func (p *previewed) indexed(d protocol.Previewed) bool {
 	s := p.scope.s
-	return !slices.ContainsFunc(d.Heads, func(id item.ID) bool { return s.items[id] == nil })
+	return !slices.ContainsFunc(d.Heads, func(id item.ID) bool { return s.item(id) == nil })
 }
 
 // lacksHistory reports whether some of a document has yet to come.
@@ -282,7 +282,7 @@ func (p *previewed) erase(held *document) {
 		d.Heads = slices.DeleteFunc(slices.Clone(d.Heads), held.erasedID)
 		_ = p.AddPage([]protocol.Previewed{d}) // It only shrinks.
 	}
-	if slices.ContainsFunc(d.Heads, func(id item.ID) bool { return p.Item(id) == nil && p.scope.s.items[id] == nil }) {
+	if slices.ContainsFunc(d.Heads, func(id item.ID) bool { return p.Item(id) == nil && p.scope.s.item(id) == nil }) {
 		p.doubt(held.id)
 	}
 }

@@ -46,6 +46,7 @@ type previewer struct {
 type askedHistory struct {
 	doc  *document
 	next uint64
+	scan historyScan
 }
 
 // worthPreviewing reports whether a device would know what exists much sooner from a preview than from the backlog.
@@ -249,10 +250,13 @@ func (p *previewer) queueAsked() {
 	if ask.next == 0 {
 		p.queueOrders(ask.doc)
 	}
-	next := ask.doc.entriesFrom(max(ask.next, f.next), backlogPage+1)
-	page, seen := f.takeAhead(next[:min(len(next), backlogPage)], func(*entry) bool { return true })
+	next, rest := ask.scan.entriesFrom(ask.doc, max(ask.next, f.next))
+	page, seen := f.takeAhead(next, func(*entry) bool { return true })
 	if p.channel.backlog.queuePage(f, page, false); seen < len(next) {
-		p.asked = append(p.asked, askedHistory{ask.doc, next[seen].seq})
+		rest = next[seen].seq
+	}
+	if ask.next = rest; rest != 0 {
+		p.asked = append(p.asked, ask)
 		return
 	}
 	f.markSent(ask.doc.id)
@@ -274,14 +278,6 @@ func (p *previewer) queueOrders(d *document) {
 	}
 	slices.SortFunc(orders, bySeq)
 	p.channel.backlog.queuePage(p.lacks, orders, false)
-}
-
-// entriesFrom returns the document's first items from a seq on, in order.
-func (d *document) entriesFrom(seq uint64, limit int) []*entry {
-	versions, parts := from(d.versions, seq), from(d.blobs.parts, seq)
-	list := slices.Concat(versions[:min(len(versions), limit)], parts[:min(len(parts), limit)])
-	slices.SortFunc(list, bySeq)
-	return list[:min(len(list), limit)]
 }
 
 // from returns those of some entries, which are in order, from a seq on.

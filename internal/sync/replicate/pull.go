@@ -162,7 +162,7 @@ func (b *backfill) tick() {
 		b.lookAt = s.wakeIn(compareSoon)
 		return
 	case b.stale && len(b.queues[routine]) < backlogPage:
-		b.stale, b.queues[routine] = false, s.blobs.missing()
+		b.queues[routine], b.stale = s.blobs.missing(b.queues[routine])
 	}
 	b.ask(live)
 	b.ask(routine)

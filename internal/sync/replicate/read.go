@@ -27,7 +27,7 @@ type location struct {
 }
 
 func (e *entry) location() location {
-	return location{e, e.ref, e.scope.s.blobs.apart[e], int(e.rawSize), e.bare()}
+	return location{e, e.ref, e.apart, int(e.rawSize), e.bare()}
 }
 
 // read returns an item and its blobs, checked against the store's checksum. A bare one is checked against its ID, which leaves out the signature.

@@ -112,7 +112,7 @@ func (rs *receipts) onConfirm(m *protocol.Confirm) {
 	var held []*entry
 	var lacking []item.ID
 	for _, id := range m.IDs {
-		if e := s.items[id]; e != nil && e.scope == sc && !e.damaged && !e.bare() {
+		if e := s.item(id); e != nil && e.scope == sc && !e.damaged && !e.bare() {
 			held = append(held, e)
 			rs.owe(e, 0, waitFor(m.Unhurried))
 		} else if e != nil && e.scope == sc && e.bare() && e.doc.blobs.shunned {
@@ -192,7 +192,10 @@ func (rs *receipts) onReceipt(m *protocol.Receipt) {
 			continue
 		}
 		was := e.copies
-		switch e.copies = max(was, rs.shown(m.Copies)); {
+		if e.copies = max(was, rs.shown(m.Copies)); e.copies != was {
+			e.changed()
+		}
+		switch {
 		case e.copies == was:
 		case e.replicated():
 			replicated = append(replicated, e.id)

@@ -160,7 +160,7 @@ func (l *Link) prepareItem(number protocol.Channel, m *protocol.Item) (func() er
 	var isNew, listed bool
 	screen := func(c *channel) error {
 		isNew = c.intake.screen(m)
-		listed = isNew && m.Flags&protocol.Ahead == 0 && c.intake.awaitsBlobs(m.Item.ID)
+		listed = isNew && m.Flags&protocol.Ahead == 0 && c.intake.awaitsBlobs(m.Item)
 		return nil
 	}
 	if err := l.finish(l.on(number, screen)); err != nil || !isNew {

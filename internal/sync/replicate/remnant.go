@@ -183,6 +183,7 @@ func (h *handOver) offerWhole(d *document, host identity.DeviceID) {
 	if h == nil || d == nil || slices.Contains(h.short[d], host) {
 		return
 	}
+	d.recall()
 	put(&h.short, d, append(h.short[d], host))
 	for _, e := range slices.Concat(d.versions, d.blobs.parts, d.remnants()) {
 		delete(h.safe, e)

@@ -9,6 +9,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
+	"harborline/internal/sync/archive"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
@@ -36,11 +37,22 @@ func (found *storedRecords) oncePlaced(s *space, apply func()) {
 func (n *Node) replay() error {
 	found := map[*space]*storedRecords{}
 	incarnation := n.cfg.Store.Incarnation()
-	moved, err := n.Budget.findStripped()
+	n.opening = true
+	defer func() { n.opening = false }()
+	skip, pasts, err := n.archiver.open()
 	if err != nil {
 		return err
 	}
-	err = n.cfg.Store.Replay(func(ref store.Ref, b []byte) error {
+	moved, err := n.Budget.findStripped(skip)
+	if err != nil {
+		return err
+	}
+	var previous store.Ref
+	err = n.cfg.Store.ReplayBut(skip, func(ref store.Ref, b []byte) error {
+		if skip == nil && n.archiver.file != nil {
+			n.archiver.file.NoteAbsent(previous+1, ref-1)
+		}
+		previous = ref
 		for ; len(moved) > 0 && moved[0].place < ref; moved = moved[1:] {
 			n.space(moved[0].item.Space).loader.restore(moved[0].stored)
 		}
@@ -49,6 +61,9 @@ func (n *Node) replay() error {
 		tag, s := metaTag(r.Uint8()), n.space(r.Key())
 		if found[s] == nil {
 			found[s] = &storedRecords{}
+			for _, past := range pasts[s.id] {
+				past.restore(s)
+			}
 		}
 		switch records := found[s]; tag {
 		case tagPendingRecord, tagTrustedRecord:
@@ -93,7 +108,7 @@ func (n *Node) replay() error {
 			records.oncePlaced(s, func() { s.blobs.restore(id, ref) })
 		case tagPledged:
 			id := item.ResourceID(r.Key())
-			records.oncePlaced(s, func() { s.blobs.restorePledge(id) })
+			records.oncePlaced(s, func() { s.blobs.restorePledge(id, ref) })
 		case tagPinned:
 			id := item.ResourceID(r.Key())
 			put(&s.blobs.pinned, id, r.Bool())
@@ -116,6 +131,12 @@ func (n *Node) replay() error {
 		return err
 	}
 	for _, s := range n.order {
+		for _, sc := range s.scopes {
+			if sc.past != nil {
+				slices.SortFunc(sc.entries, bySeq)
+				slices.SortFunc(sc.keysAndNotes, bySeq)
+			}
+		}
 		for _, apply := range found[s].deferred {
 			apply()
 		}
@@ -140,7 +161,10 @@ func (ld *loader) restore(first stored) {
 	for todo := []stored{first}; len(todo) > 0; {
 		st := todo[0]
 		todo = todo[1:]
-		if e := s.items[st.item.ID]; e != nil { // The later copy repaired the earlier.
+		if e := s.entryOf(st.item); e != nil && e.ref == st.ref {
+			s.n.archiver.check(archive.ErrDamaged) // It should have been passed over.
+			continue
+		} else if e != nil { // The later copy repaired the earlier.
 			s.n.disk.discard(min(e.ref, st.ref))
 			if st.ref > e.ref {
 				e.ref = st.ref
@@ -238,9 +262,11 @@ func (ld *loader) resume() {
 		stranded[list[0].item.Scope] = true
 	}
 	for _, sc := range s.scopes {
-		sc.held = len(sc.entries) > 0 || stranded[sc.id] // So that a hand-over that was cut short starts again.
+		sc.held = len(sc.entries) > 0 || sc.past != nil || stranded[sc.id] // So that a hand-over that was cut short starts again.
 		sc.retireSigners()
-		sc.recount()
+		if sc.recount(); sc.recallUnsupported() {
+			sc.recount()
+		}
 		sc.main.digest.Sum() // The first one hashes the whole set, which is best done before others wait for the lock.
 		for _, e := range sc.entries {
 			if e.own() {

@@ -48,7 +48,12 @@ func (n *Node) Run(ctx context.Context) {
 			group.Go(func() { n.runDial(ctx, d) })
 		}
 		if n.disk.sweepWanted() && sweeping.TryLock() {
-			group.Go(func() { defer sweeping.Unlock(); n.Sweep() })
+			group.Go(func() {
+				defer sweeping.Unlock()
+				for n.Sweep(); ctx.Err() == nil && n.disk.sweepWanted(); {
+					n.Sweep()
+				}
+			})
 		}
 		select {
 		case <-timer.C:

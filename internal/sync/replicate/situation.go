@@ -156,7 +156,7 @@ func (sg *standing) calling(peer identity.DeviceID) bool {
 // A document whose missing piece has been waited for in vain is reported as incomplete instead.
 func (sg *standing) awaitsItems(sc *scope) bool {
 	s := sg.space
-	return slices.ContainsFunc(s.expected.list, func(x expectation) bool { return s.items[x.id] == nil }) ||
+	return slices.ContainsFunc(s.expected.list, func(x expectation) bool { return s.item(x.id) == nil }) ||
 		slices.ContainsFunc(s.parked.list, func(pi *parkedItem) bool {
 			_, stuck := s.parked.stuck[pi.message.Item.Resource]
 			return !pi.gone && !stuck && pi.message.Item.Scope == sc.id

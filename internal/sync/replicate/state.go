@@ -73,7 +73,7 @@ func (ws *Writes) Await(ctx context.Context, space authority.SpaceID, id item.ID
 	err := n.wait(ctx, func() (*broadcast, error) {
 		if e == nil {
 			if s := n.spaces[space]; s != nil {
-				e = s.items[id]
+				e = s.item(id)
 			}
 			if e == nil {
 				return nil, fmt.Errorf("item %w", ErrNotFound)

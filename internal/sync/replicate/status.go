@@ -203,7 +203,7 @@ func (rp *reporter) incomplete() []item.ResourceID {
 		}
 	}
 	for resource, id := range s.parked.stuck {
-		if s.items[id] == nil {
+		if s.item(id) == nil {
 			list = append(list, resource)
 		} else {
 			delete(s.parked.stuck, resource)
@@ -247,6 +247,8 @@ func (rp *reporter) trouble() error {
 // Stats are a node's totals.
 type Stats struct {
 	Links, Spaces, Items int
+	// Archived is how many of the items are indexed on disk, and not in memory.
+	Archived int
 	// The rest count from the start. Refused items were not stored, and a failover
 	// is a device leaving a host that failed it.
 	ItemsSent, ItemsReceived, BlobsSent, BlobsReceived, Refused, Failovers uint64
@@ -258,5 +260,8 @@ func (n *Node) Stats() Stats {
 	defer n.unlock()
 	st := n.stats
 	st.Links, st.Spaces = len(n.links), len(n.order)
+	for _, s := range n.order {
+		st.Archived += s.archived
+	}
 	return st
 }

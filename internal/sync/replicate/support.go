@@ -9,6 +9,7 @@ import (
 	"harborline/internal/base/codec"
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
+	"harborline/internal/sync/archive"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 )
@@ -19,9 +20,13 @@ import (
 
 // document is the versions of one resource.
 type document struct {
-	id       item.ResourceID
-	scope    *scope
+	id    item.ResourceID
+	scope *scope
+	// versions are those in memory, and past sums up the archived items, if there are any.
 	versions []*entry
+	past     *archive.Document
+	// staysInMemory is set once an erasure concerns it.
+	staysInMemory bool
 	// heads are the supported versions with no supported child, the current one first.
 	heads    []*entry
 	setAside int
@@ -37,6 +42,8 @@ type signer struct {
 	grants []authority.RecordID
 	// live is set if its versions and vouches count.
 	live bool
+	// number is its position in the archive, if it has one.
+	number uint32
 }
 
 func (sc *scope) signer(it *item.Item) *signer {
@@ -166,8 +173,14 @@ func (sc *scope) recount() [][]*entry {
 // for the heads that have lost their support, or for as much of their history as is trusted.
 func (sc *scope) recountAndTell(trusted func(*entry) bool) {
 	former := sc.recount()
-	if trusted != nil {
-		sc.vouch(latestOf(slices.Concat(former...), func(e *entry) bool { return e.supported }, trusted))
+	vouch := func() {
+		if trusted != nil {
+			sc.vouch(latestOf(slices.Concat(former...), func(e *entry) bool { return e.supported }, trusted))
+		}
+	}
+	if vouch(); sc.recallUnsupported() {
+		sc.recount()
+		vouch()
 	}
 	for i, d := range sc.documents {
 		if !slices.Equal(d.heads, former[i]) {

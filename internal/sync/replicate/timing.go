@@ -189,3 +189,6 @@ const (
 	// anchorEvery paces the marking of the store against restores.
 	anchorEvery = 10 * time.Second
 )
+
+// archiveRetry is the pause after old versions could not be archived.
+const archiveRetry = 10 * time.Second

@@ -23,7 +23,7 @@ func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
 	var damaged []*entry
 	var failure error
 	for _, sc := range n.scopes() {
-		n.eachStored(sc, new(uint64), func(*entry) bool { return true }, func(at location) bool {
+		n.eachStored(sc, new(uint64), everySeq, func(*entry) bool { return true }, func(at location) bool {
 			report.Items++
 			blobs, err := n.verify(at)
 			if report.Blobs += blobs; errors.Is(err, ErrDamaged) {

@@ -1,0 +1,258 @@
+package archive
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+)
+
+// table is one of the file's buckets.
+type table byte
+
+const (
+	headTable     table = iota // the salt, and the header
+	scopeTable                 // summaries of scopes, by number
+	docTable                   // summaries of documents, by number
+	recordTable                // records, by scope and seq
+	historyTable               // seqs, by document and depth
+	blockTable                 // the members of digests, by scope and block
+	sumTable                   // the descriptions of blocks, by scope and block
+	refTable                   // the Refs that a start passes over
+	recentTable                // the latest fingerprints, by their first byte
+	printTable                 // the other fingerprints, by their first two
+	presenceTable              // which of the other pages exist
+	tables
+)
+
+// page names one value in the file.
+type page struct {
+	table table
+	owner uint64
+	index uint64
+}
+
+// file is a bbolt database of encrypted pages. Their names are encrypted too, so nothing relies on their order.
+type file struct {
+	db      *bolt.DB
+	content cipher.AEAD
+	names   cipher.Block
+	prints  cipher.Block
+	reads   atomic.Uint32
+	// readers lets scrub wait for those that began before it.
+	readers sync.RWMutex
+}
+
+// openFile opens a file, or makes one. Without a passphrase the key is zero, and encryption is only a checksum.
+func openFile(path string, key [32]byte, noSync bool) (_ *file, err error) {
+	f := new(file)
+	defer func() {
+		if err != nil && f.db != nil {
+			err = errors.Join(err, f.db.Close())
+		}
+	}()
+	defer catch(&err, debug.SetPanicOnFault(true))
+	f.db, err = bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, NoSync: noSync, NoGrowSync: noSync, FreelistType: bolt.FreelistMapType, NoStatistics: true})
+	if err != nil {
+		return nil, err
+	}
+	f.db.AllocSize = 1 << 20
+	var salt []byte
+	err = f.db.View(func(tx *bolt.Tx) error {
+		if b := tx.Bucket([]byte{byte(headTable)}); b != nil {
+			salt = slices.Clone(b.Get([]byte("salt")))
+		}
+		return nil
+	})
+	isNew := salt == nil
+	if err != nil {
+		return nil, err
+	} else if isNew {
+		salt = []byte(rand.Text())
+	}
+	block := func(purpose string) cipher.Block {
+		derived, _ := hkdf.Key(sha256.New, key[:], salt, "harborline archive "+purpose, 32) // The sizes are right.
+		b, _ := aes.NewCipher(derived)
+		return b
+	}
+	f.names, f.prints = block("names"), block("fingerprints")
+	f.content, err = cipher.NewGCMWithRandomNonce(block("content"))
+	if err == nil && isNew {
+		err = f.db.Update(func(tx *bolt.Tx) error { return f.start(tx, salt) })
+	}
+	return f, err
+}
+
+// start gives a new file its tables.
+func (f *file) start(tx *bolt.Tx, salt []byte) error {
+	for t := range tables {
+		if _, err := tx.CreateBucket([]byte{byte(t)}); err != nil {
+			return err
+		}
+	}
+	for i := range uint64(presencePages) {
+		if err := f.put(tx, page{presenceTable, 0, i}, []byte{0}); err != nil {
+			return err
+		}
+	}
+	return tx.Bucket([]byte{byte(headTable)}).Put([]byte("salt"), salt)
+}
+
+// put removes a page that is empty.
+func (f *file) put(tx *bolt.Tx, p page, content []byte) error {
+	name, bucket := f.name(p), tx.Bucket([]byte{byte(p.table)})
+	if len(content) == 0 {
+		return bucket.Delete(name)
+	}
+	return bucket.Put(name, f.content.Seal(nil, nil, content, name))
+}
+
+// catch turns a panic into an error. bbolt trusts its file, which it reads through memory, so that is how damage shows.
+func catch(err *error, panicOnFault bool) {
+	debug.SetPanicOnFault(panicOnFault)
+	if r := recover(); r != nil {
+		*err = fmt.Errorf("%w: %v", ErrDamaged, r)
+	}
+}
+
+func (f *file) name(p page) []byte {
+	name := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), p.owner<<8|uint64(p.table)), p.index)
+	if p.table == recentTable || p.table == printTable { // Their places are random already, and neighbours are written together.
+		return name
+	}
+	f.names.Encrypt(name, name)
+	return name
+}
+
+func (f *file) get(tx *bolt.Tx, p page) ([]byte, error) {
+	name := f.name(p)
+	sealed := tx.Bucket([]byte{byte(p.table)}).Get(name)
+	if sealed == nil {
+		return nil, confirmAbsent(p, func(in page) ([]byte, error) { return f.get(tx, in) })
+	}
+	content, err := f.content.Open(nil, nil, sealed, name)
+	if f.reads.Add(1)%readsPerRelease == 0 {
+		release(tx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return content, nil
+}
+
+// read returns some pages as of one moment. One that is absent is empty.
+func (f *file) read(pages ...page) (contents [][]byte, err error) {
+	f.readers.RLock()
+	defer f.readers.RUnlock()
+	defer catch(&err, debug.SetPanicOnFault(true))
+	contents = make([][]byte, len(pages))
+	err = f.db.View(func(tx *bolt.Tx) (err error) {
+		for i := 0; i < len(pages) && err == nil; i++ {
+			contents[i], err = f.get(tx, pages[i])
+		}
+		return err
+	})
+	return contents, err
+}
+
+// edit is a transaction. It encrypts each page once, at the end, and remembers the first error.
+type edit struct {
+	*file
+	tx    *bolt.Tx
+	pages map[page][]byte
+	err   error
+}
+
+func (e *edit) get(p page) []byte {
+	if content, changed := e.pages[p]; changed || e.err != nil {
+		return content
+	}
+	var content []byte
+	content, e.err = e.file.get(e.tx, p)
+	return content
+}
+
+func (e *edit) put(p page, content []byte) { e.pages[p] = content }
+
+// update makes all of a change durable, or none of it.
+func (f *file) update(change func(*edit)) (err error) {
+	defer catch(&err, debug.SetPanicOnFault(true))
+	err = f.db.Update(func(tx *bolt.Tx) error {
+		e := &edit{file: f, tx: tx, pages: map[page][]byte{}}
+		change(e)
+		e.notePresence()
+		for p := range e.pages {
+			if e.err == nil {
+				e.err = f.put(tx, p, e.pages[p])
+			}
+			if delete(e.pages, p); f.reads.Add(1)%readsPerRelease == 0 {
+				release(tx)
+			}
+		}
+		return e.err
+	})
+	f.release()
+	return err
+}
+
+func (f *file) release() {
+	_ = f.db.View(func(tx *bolt.Tx) error { // It fails only once the file is closed.
+		release(tx)
+		return nil
+	})
+}
+
+// scrub overwrites the free pages, in which bbolt leaves what was deleted. A commit must have followed
+// the deletion, since the state before the latest one is what bbolt falls back on.
+func (f *file) scrub() (err error) {
+	defer catch(&err, debug.SetPanicOnFault(true))
+	f.readers.Lock()
+	f.readers.Unlock() //nolint:staticcheck // Later readers cannot reach a page that is free now.
+	raw, err := os.OpenFile(f.db.Path(), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, raw.Close()) }()
+	tx, err := f.db.Begin(true)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, tx.Rollback()) }()
+	size := f.db.Info().PageSize
+	found, zeros := make([]byte, size), make([]byte, size)
+	for id := 2; ; id++ {
+		info, err := tx.Page(id)
+		if info == nil || err != nil {
+			if release(tx); err == nil && !f.db.NoSync {
+				err = raw.Sync()
+			}
+			return err
+		}
+		if f.reads.Add(1)%readsPerRelease == 0 {
+			release(tx)
+		}
+		if info.Type != "free" {
+			id += info.OverflowCount
+			continue
+		}
+		if _, err = raw.ReadAt(found, int64(id*size)); err == nil && !bytes.Equal(found, zeros) {
+			_, err = raw.WriteAt(zeros, int64(id*size))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

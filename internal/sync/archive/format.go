@@ -1,0 +1,194 @@
+package archive
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"harborline/internal/base/flat"
+	"harborline/internal/sync/digest"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/store"
+)
+
+// format changes with any encoding here. A file with another is made again.
+const format = 1
+
+// Every page has been authenticated by the time that it is decoded, so the decoders check nothing.
+type decoder []byte
+
+func (d *decoder) number() uint64 {
+	n, size := binary.Uvarint(*d)
+	*d = (*d)[size:]
+	return n
+}
+
+func (d *decoder) take(n int) []byte {
+	b := (*d)[:n:n]
+	*d = (*d)[n:]
+	return b
+}
+
+func (d *decoder) key() [32]byte { return [32]byte(d.take(32)) }
+
+func (d *decoder) bytes() []byte { return d.take(int(d.number())) }
+
+func (d *decoder) ids() (list []item.ID) {
+	for range d.number() {
+		list = append(list, d.key())
+	}
+	return list
+}
+
+func (d *decoder) numbers() (list []uint64) {
+	for range d.number() {
+		list = append(list, d.number())
+	}
+	return list
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func appendList(b []byte, numbers []uint64) []byte {
+	return appendNumbers(appendNumbers(b, uint64(len(numbers))), numbers...)
+}
+
+func appendBytes(b, data []byte) []byte { return append(appendNumbers(b, uint64(len(data))), data...) }
+
+func appendIDs(b []byte, list []item.ID) []byte {
+	b = appendNumbers(b, uint64(len(list)))
+	for _, id := range list {
+		b = flat.AppendKey(b, id)
+	}
+	return b
+}
+
+// rows is a page of values with consecutive numbers, any of which may be absent.
+type rows [rowsPerPage][]byte
+
+func rowPage(t table, owner, number uint64) page { return page{t, owner, number / rowsPerPage} }
+
+func decodeRows(d decoder) (r rows) {
+	for len(d) > 0 {
+		at := d.number()
+		r[at] = d.bytes()
+	}
+	return r
+}
+
+func (r *rows) encode() []byte {
+	size := 0
+	for _, row := range r {
+		size += len(row)
+	}
+	b := make([]byte, 0, size+4*rowsPerPage)
+	for at, row := range r {
+		if row != nil {
+			b = appendBytes(append(b, byte(at)), row)
+		}
+	}
+	return b
+}
+
+// header describes the whole file.
+type header struct {
+	incarnation [16]byte
+	// last is the latest Ref that the file knows of.
+	last store.Ref
+	// scopes and docs are the highest numbers given out.
+	scopes, docs uint64
+	// unmoved counts the fingerprints that have yet to pay for a move, and nextMove is the recent page to move.
+	unmoved, nextMove uint64
+	// unscrubbed is 1 while free pages may hold what was removed.
+	unscrubbed uint64
+}
+
+func (h header) encode() []byte {
+	return appendNumbers(append([]byte{format}, h.incarnation[:]...), uint64(h.last), h.scopes, h.docs, h.unmoved, h.nextMove, h.unscrubbed)
+}
+
+func decodeHeader(d decoder) (h header, ok bool) {
+	if len(d) == 0 || d.take(1)[0] != format {
+		return h, false
+	}
+	return header{[16]byte(d.take(16)), store.Ref(d.number()), d.number(), d.number(), d.number(), d.number(), d.number()}, true
+}
+
+func (r *Record) encode() []byte {
+	b := flat.AppendKey(make([]byte, 0, 72+32*len(r.Parents)+8*len(r.prints)), r.ID)
+	b = appendNumbers(b, r.Document, r.Rank, uint64(r.Ref), uint64(r.Apart), uint64(r.Signer), uint64(r.RawSize), uint64(r.Size), uint64(r.Depth))
+	b = flat.AppendBool(append(b, byte(r.Kind), r.State), r.Bare)
+	b = appendIDs(appendIDs(b, r.Parents), r.Needs)
+	for _, p := range r.prints {
+		b = binary.BigEndian.AppendUint64(b, uint64(p))
+	}
+	return b
+}
+
+func decodeRecord(seq uint64, d decoder) Record {
+	r := Record{Seq: seq, ID: d.key(), Document: d.number(), Rank: d.number(), Ref: store.Ref(d.number()), Apart: store.Ref(d.number()),
+		Signer: uint32(d.number()), RawSize: uint32(d.number()), Size: uint32(d.number()), Depth: uint32(d.number())}
+	flags := d.take(3)
+	r.Kind, r.State, r.Bare = item.Kind(flags[0]), flags[1], flags[2] != 0
+	r.Parents, r.Needs = d.ids(), d.ids()
+	for len(d) > 0 {
+		r.prints = append(r.prints, fingerprint(binary.BigEndian.Uint64(d.take(8))))
+	}
+	return r
+}
+
+func (s *Scope) encode() []byte {
+	b := flat.AppendBool(flat.AppendKey(flat.AppendKey(nil, s.Space), s.ID), s.lost)
+	b = appendList(appendNumbers(b, s.FirstSeq, s.LastSeq, s.LastRank), s.sumPages)
+	for _, signer := range s.Signers {
+		b = appendBytes(b, signer)
+	}
+	return b
+}
+
+func decodeScope(number uint64, d decoder) Scope {
+	s := Scope{Number: number, Space: d.key(), ID: d.key(), lost: d.take(1)[0] != 0, FirstSeq: d.number(), LastSeq: d.number(), LastRank: d.number(), sumPages: d.numbers()}
+	for len(d) > 0 {
+		s.Signers = append(s.Signers, d.bytes())
+	}
+	return s
+}
+
+func (doc *Document) encode() []byte {
+	b := appendNumbers(flat.AppendKey(nil, doc.ID), doc.Scope, uint64(doc.Items), uint64(doc.Versions), uint64(doc.Bytes), uint64(doc.BlobBytes),
+		uint64(doc.AbsentBytes), uint64(doc.LastApart), uint64(doc.Depth))
+	return appendIDs(b, doc.Frontier)
+}
+
+func decodeDocument(number uint64, d decoder) Document {
+	return Document{Number: number, ID: d.key(), Scope: d.number(), Items: int(d.number()), Versions: int(d.number()), Bytes: int64(d.number()),
+		BlobBytes: int64(d.number()), AbsentBytes: int64(d.number()), LastApart: store.Ref(d.number()), Depth: uint32(d.number()), Frontier: d.ids()}
+}
+
+func (b *Block) encode() []byte {
+	return slices.Concat(appendNumbers(nil, b.FirstSeq, b.LastSeq, uint64(b.Count)), b.Sum[:], b.Others[:])
+}
+
+func decodeBlock(number uint64, d decoder) Block {
+	return Block{FirstSeq: d.number(), LastSeq: d.number(), Block: digest.Block{Number: number, Count: int(d.number()), Sum: d.key(), Others: [16]byte(d.take(16))}}
+}
+
+func encodeMembers(list []digest.Member) []byte {
+	b := make([]byte, 0, 36*len(list))
+	for _, m := range list {
+		b = append(appendNumbers(b, m.Rank), m.ID[:]...)
+	}
+	return b
+}
+
+func decodeMembers(d decoder) []digest.Member {
+	list := make([]digest.Member, 0, len(d)/33)
+	for len(d) > 0 {
+		list = append(list, digest.Member{Rank: d.number(), ID: d.key()})
+	}
+	return list
+}

@@ -1,0 +1,24 @@
+package archive
+
+const (
+	// rowsPerPage is how many consecutive records, or summaries, one page holds.
+	rowsPerPage = 64
+
+	// depthsPerPage is how many depths of a document's history one page lists.
+	depthsPerPage = 64
+
+	// refsPerPage is how many of the store's Refs one page has a bit for.
+	refsPerPage = 4096
+
+	// printsPerMove is how many new fingerprints pay for moving one of the recent pages into the main table.
+	printsPerMove = 1024
+
+	// presencePages is how many pages say which others exist.
+	presencePages = 128
+
+	// minFreeBytes is how much of the disk must be free for the archive to grow.
+	minFreeBytes = 256 << 20
+
+	// readsPerRelease is how many pages are read before the system is told to take back the memory that they were mapped into.
+	readsPerRelease = 128
+)

@@ -1,0 +1,87 @@
+package archive
+
+import (
+	"bytes"
+	"crypto/aes"
+	"encoding/binary"
+	"slices"
+)
+
+// Hashes are random, so filing each under its own would rewrite a page for every one. New ones gather in 256 recent
+// pages, which take turns to be moved into the 65,536 of the main table. A search reads one page of each.
+
+// fingerprint stands for the ID of an item or a blob. It is keyed, so that nobody can choose IDs that crowd one page.
+type fingerprint uint64
+
+// A posting is a fingerprint (8), a scope's number (3) and a seq (5).
+const (
+	postingSize = 16
+	seqBits     = 40
+)
+
+func (f *file) fingerprint(id [32]byte) fingerprint {
+	var out [aes.BlockSize]byte
+	f.prints.Encrypt(out[:], id[:])
+	return fingerprint(binary.BigEndian.Uint64(out[:]))
+}
+
+func (p fingerprint) recentPage() page { return page{recentTable, 0, uint64(p >> 56)} }
+func (p fingerprint) mainPage() page   { return page{printTable, 0, uint64(p >> 48)} }
+
+func (p fingerprint) posting(b []byte, scope, seq uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(p)), scope<<seqBits|seq)
+}
+
+// Place is where a record is.
+type Place struct{ Scope, Seq uint64 }
+
+// Find returns the places of the records that may be of an item, or have a blob, with this ID.
+func (a *Archive) Find(id [32]byte) (places []Place, _ error) {
+	f := a.file.Load()
+	if f == nil {
+		return nil, nil
+	}
+	p := f.fingerprint(id)
+	pages, err := f.read(p.recentPage(), p.mainPage())
+	for _, postings := range pages {
+		for ; len(postings) > 0; postings = postings[postingSize:] {
+			if fingerprint(binary.BigEndian.Uint64(postings)) == p {
+				at := binary.BigEndian.Uint64(postings[8:])
+				places = append(places, Place{at >> seqBits, at & (1<<seqBits - 1)})
+			}
+		}
+	}
+	return places, err
+}
+
+func (w *writer) post(p fingerprint, scope, seq uint64) {
+	w.put(p.recentPage(), p.posting(w.get(p.recentPage()), scope, seq))
+	w.head.unmoved++
+}
+
+func (w *writer) unpost(p fingerprint, scope, seq uint64) {
+	posting := p.posting(nil, scope, seq)
+	for _, in := range []page{p.recentPage(), p.mainPage()} {
+		postings := w.get(in)
+		for at := 0; at < len(postings); at += postingSize {
+			if bytes.Equal(postings[at:at+postingSize], posting) {
+				w.put(in, slices.Delete(postings, at, at+postingSize))
+				return
+			}
+		}
+	}
+}
+
+// movePrints moves as many recent pages as the new fingerprints have paid for.
+func (w *writer) movePrints() {
+	for range min(w.head.unmoved/printsPerMove, 256) {
+		from := page{recentTable, 0, w.head.nextMove}
+		for posting := range slices.Chunk(w.get(from), postingSize) {
+			to := fingerprint(binary.BigEndian.Uint64(posting)).mainPage()
+			w.put(to, append(w.get(to), posting...))
+		}
+		w.put(from, nil)
+		w.head.nextMove = (w.head.nextMove + 1) % 256
+	}
+	w.head.unmoved %= printsPerMove
+}

@@ -1,0 +1,102 @@
+package archive
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline/internal/sync/digest"
+)
+
+func (a *Archive) read(p page) ([]byte, error) {
+	f := a.file.Load()
+	if f == nil {
+		return nil, nil
+	}
+	pages, err := f.read(p)
+	if err != nil {
+		return nil, err
+	}
+	return pages[0], nil
+}
+
+// Records returns those of a scope's records that have some seqs, which are best given in order.
+func (a *Archive) Records(scope uint64, seqs []uint64) ([]Record, error) {
+	list := make([]Record, 0, len(seqs))
+	var open page
+	var found rows
+	for _, seq := range seqs {
+		if p := rowPage(recordTable, scope, seq); p != open {
+			content, err := a.read(p)
+			if err != nil {
+				return nil, err
+			}
+			open, found = p, decodeRows(content)
+		}
+		if row := found[seq%rowsPerPage]; row != nil {
+			list = append(list, decodeRecord(seq, row))
+		}
+	}
+	return list, nil
+}
+
+// Range returns a scope's records among so many seqs, from one on.
+func (a *Archive) Range(scope, from uint64, count int) ([]Record, error) {
+	seqs := make([]uint64, count)
+	for i := range seqs {
+		seqs[i] = from + uint64(i)
+	}
+	return a.Records(scope, seqs)
+}
+
+// Line is one record in a document's history.
+type Line struct {
+	Depth uint32
+	Seq   uint64
+}
+
+func historyPage(doc uint64, depth uint32) page {
+	return page{historyTable, doc, uint64(depth / depthsPerPage)}
+}
+
+func decodeLines(d decoder) (list []Line) {
+	for len(d) > 0 {
+		list = append(list, Line{uint32(d.number()), d.number()})
+	}
+	return list
+}
+
+// History returns a document's records from a depth down, the deepest first. It stops
+// once it has so many, and all the others of the same depth.
+func (a *Archive) History(doc uint64, from uint32, count int) (list []Line, _ error) {
+	for depth := int64(from); depth >= 0 && len(list) < count; depth -= depth%depthsPerPage + 1 {
+		content, err := a.read(historyPage(doc, uint32(depth)))
+		if err != nil {
+			return nil, err
+		}
+		lines := slices.DeleteFunc(decodeLines(content), func(l Line) bool { return l.Depth > from })
+		slices.SortFunc(lines, func(a, b Line) int { return cmp.Compare(b.Depth, a.Depth) })
+		for _, l := range lines {
+			if len(list) >= count && l.Depth != list[len(list)-1].Depth {
+				break
+			}
+			list = append(list, l)
+		}
+	}
+	return list, nil
+}
+
+// Seqs returns those of some lines, in order.
+func Seqs(lines []Line) []uint64 {
+	seqs := make([]uint64, len(lines))
+	for i, l := range lines {
+		seqs[i] = l.Seq
+	}
+	slices.Sort(seqs)
+	return seqs
+}
+
+// Members returns those of one block of a scope's digest that have records.
+func (a *Archive) Members(scope, block uint64) ([]digest.Member, error) {
+	content, err := a.read(page{blockTable, scope, block})
+	return decodeMembers(content), err
+}

@@ -1,0 +1,318 @@
+package archive
+
+import (
+	"math"
+	"slices"
+
+	"harborline/internal/sync/digest"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/store"
+)
+
+// Change is what is to happen to one scope's records, in the order of its fields.
+type Change struct {
+	// Of the scope, the number, the IDs and the signers count. Apply fills in the rest.
+	Scope Scope
+	// Lost gives up all its records, and leaves them to Purge. Nothing else then happens.
+	Lost bool
+	// Drop are documents whose records go.
+	Drop []uint64
+	// Amend are records whose Ref, Apart, State and Bare change.
+	Amend []Record
+	// Add are new records, after those that they build on. Documents has at least their documents' IDs, by number. Apply
+	// replaces it with the summaries of the documents that it amended or added to.
+	Add       []Record
+	Documents map[uint64]Document
+	// InMemory has the other members of each block of the digest that gains or loses one. Apply fills in Blocks.
+	InMemory map[uint64][]digest.Member
+	Blocks   map[uint64]*BlockChange
+}
+
+// BlockChange is what has happened to a block of a digest.
+type BlockChange struct {
+	Block
+	Gained, Lost []digest.Member
+}
+
+// writer is a transaction, with the header as it will be.
+type writer struct {
+	*edit
+	head header
+	rows map[page]*rows
+}
+
+func (w *writer) row(t table, owner, number uint64) *[]byte {
+	p := rowPage(t, owner, number)
+	if w.rows[p] == nil {
+		found := decodeRows(w.get(p))
+		w.rows[p] = &found
+	}
+	return &w.rows[p][number%rowsPerPage]
+}
+
+// write runs a transaction. It makes the file if there is none.
+func (a *Archive) write(change func(*writer)) (err error) {
+	f := a.file.Load()
+	if f == nil {
+		if f, err = openFile(path(a.dir, a.state), a.key, a.NoSync); err != nil {
+			_ = remove(path(a.dir, a.state)) // It may be half made.
+			return err
+		}
+		a.file.Store(f)
+	}
+	w := &writer{head: a.head, rows: map[page]*rows{}}
+	err = f.update(func(e *edit) {
+		w.edit = e
+		w.markAbsent(a.absent)
+		change(w)
+		for p, found := range w.rows {
+			w.put(p, found.encode())
+		}
+		w.movePrints()
+		w.put(page{}, w.head.encode())
+	})
+	if err == nil {
+		a.head, a.absent = w.head, refSet{}
+	}
+	return err
+}
+
+// Apply makes some changes durable, all or none. Every Ref in them must be durable in the store.
+func (a *Archive) Apply(changes []*Change) error {
+	var err error
+	if !a.abandoned {
+		err = a.write(func(w *writer) {
+			for _, c := range changes {
+				w.apply(c)
+			}
+		})
+	}
+	for _, c := range changes {
+		if c.Lost && err == nil {
+			a.lost = append(a.lost, c.Scope)
+		}
+	}
+	return err
+}
+
+func (w *writer) apply(c *Change) {
+	s := &c.Scope
+	at := page{scopeTable, 0, s.Number}
+	if row := w.get(at); row != nil {
+		old := decodeScope(s.Number, row)
+		s.FirstSeq, s.LastSeq, s.LastRank, s.sumPages = old.FirstSeq, old.LastSeq, old.LastRank, old.sumPages
+	}
+	w.head.scopes = max(w.head.scopes, s.Number)
+	if s.lost = c.Lost; !c.Lost {
+		ch := changer{w, c, map[uint64]*Document{}}
+		c.Blocks = map[uint64]*BlockChange{}
+		for _, doc := range c.Drop {
+			ch.drop(doc)
+		}
+		for i := range c.Amend {
+			ch.amend(&c.Amend[i])
+		}
+		for i := range c.Add {
+			ch.add(&c.Add[i])
+		}
+		ch.finish()
+	}
+	w.put(at, s.encode())
+}
+
+// changer applies one Change.
+type changer struct {
+	*writer
+	*Change
+	docs map[uint64]*Document
+}
+
+func (c changer) document(number uint64) *Document {
+	if c.docs[number] == nil {
+		doc := Document{Number: number, Scope: c.Scope.Number, ID: c.Documents[number].ID}
+		if row := *c.row(docTable, 0, number); row != nil {
+			doc = decodeDocument(number, row)
+		}
+		c.docs[number], c.head.docs = &doc, max(c.head.docs, number)
+	}
+	return c.docs[number]
+}
+
+func (c changer) block(rank uint64) *BlockChange {
+	number := digest.BlockOf(rank)
+	if c.Blocks[number] == nil {
+		c.Blocks[number] = &BlockChange{Block: Block{FirstSeq: math.MaxUint64}}
+		if row := *c.row(sumTable, c.Scope.Number, number); row != nil {
+			c.Blocks[number].Block = decodeBlock(number, row)
+		}
+	}
+	return c.Blocks[number]
+}
+
+// place stores a record, and counts what it says of the store.
+func (c changer) place(r *Record) {
+	doc := c.document(r.Document)
+	if doc.LastApart = max(doc.LastApart, r.Apart); r.Bare {
+		doc.AbsentBytes += int64(r.Size - r.RawSize)
+	}
+	c.markRef(r.Ref, true)
+	c.markRef(r.Apart, true)
+	*c.row(recordTable, c.Scope.Number, r.Seq) = r.encode()
+}
+
+func (c changer) add(r *Record) {
+	s, doc := &c.Scope, c.document(r.Document)
+	doc.Items, doc.Bytes, doc.BlobBytes = doc.Items+1, doc.Bytes+int64(r.Size), doc.BlobBytes+int64(r.Size-r.RawSize)
+	if r.Kind == item.Version {
+		doc.Versions, doc.Depth = doc.Versions+1, max(doc.Depth, r.Depth)
+		doc.Frontier = append(slices.DeleteFunc(doc.Frontier, func(id item.ID) bool { return slices.Contains(r.Parents, id) }), r.ID)
+	} else {
+		r.Depth = doc.Depth
+	}
+	if s.FirstSeq == 0 || r.Seq < s.FirstSeq {
+		s.FirstSeq = r.Seq
+	}
+	s.LastSeq, s.LastRank = max(s.LastSeq, r.Seq), max(s.LastRank, r.Rank)
+	c.post(c.fingerprint(r.ID), s.Number, r.Seq)
+	r.prints = nil
+	for _, blob := range r.Blobs {
+		r.prints = append(r.prints, c.fingerprint(blob))
+		c.post(c.fingerprint(blob), s.Number, r.Seq)
+	}
+	c.place(r)
+	lines := historyPage(r.Document, r.Depth)
+	c.put(lines, appendNumbers(c.get(lines), uint64(r.Depth), r.Seq))
+	b := c.block(r.Rank)
+	b.Gained, b.FirstSeq, b.LastSeq = append(b.Gained, r.Member()), min(b.FirstSeq, r.Seq), max(b.LastSeq, r.Seq)
+}
+
+func (c changer) amend(to *Record) {
+	row := *c.row(recordTable, c.Scope.Number, to.Seq)
+	if row == nil {
+		return
+	}
+	r := decodeRecord(to.Seq, row)
+	if r.Bare {
+		c.document(r.Document).AbsentBytes -= int64(r.Size - r.RawSize)
+	}
+	c.markRef(r.Ref, false)
+	c.markRef(r.Apart, false)
+	r.Ref, r.Apart, r.State, r.Bare = to.Ref, to.Apart, to.State, to.Bare
+	c.place(&r)
+}
+
+func (c changer) drop(number uint64) {
+	summary := *c.row(docTable, 0, number)
+	if summary == nil {
+		return
+	}
+	for index := range uint64(decodeDocument(number, summary).Depth/depthsPerPage) + 1 {
+		for _, l := range decodeLines(c.get(page{historyTable, number, index})) {
+			if r, found := c.take(c.Scope.Number, l.Seq); found {
+				b := c.block(r.Rank)
+				b.Lost = append(b.Lost, r.Member())
+			}
+		}
+	}
+}
+
+// take removes a record, and with it its document's summary and a page of its history. The caller sees to the digest.
+func (w *writer) take(scope, seq uint64) (r Record, found bool) {
+	row := w.row(recordTable, scope, seq)
+	if *row == nil {
+		return r, false
+	}
+	r, *row = decodeRecord(seq, *row), nil
+	for _, p := range append(r.prints, w.fingerprint(r.ID)) {
+		w.unpost(p, scope, seq)
+	}
+	w.markRef(r.Ref, false)
+	w.markRef(r.Apart, false)
+	w.put(historyPage(r.Document, r.Depth), nil)
+	*w.row(docTable, 0, r.Document), w.head.unscrubbed = nil, 1
+	return r, true
+}
+
+func (c changer) finish() {
+	s := &c.Scope
+	c.Documents = make(map[uint64]Document, len(c.docs))
+	for number, doc := range c.docs {
+		c.Documents[number], *c.row(docTable, 0, number) = *doc, doc.encode()
+	}
+	for number, b := range c.Blocks {
+		at, lost := page{blockTable, s.Number, number}, make(map[digest.Member]bool, len(b.Lost))
+		for _, m := range b.Lost {
+			lost[m] = true
+		}
+		members := append(slices.DeleteFunc(decodeMembers(c.get(at)), func(m digest.Member) bool { return lost[m] }), b.Gained...)
+		c.put(at, encodeMembers(members))
+		b.Block.Block = digest.Describe(number, members, c.InMemory[number])
+		if *c.row(sumTable, s.Number, number) = nil; len(members) > 0 {
+			*c.row(sumTable, s.Number, number) = b.encode()
+		}
+		if i, listed := slices.BinarySearch(s.sumPages, number/rowsPerPage); !listed {
+			s.sumPages = slices.Insert(s.sumPages, i, number/rowsPerPage)
+		}
+	}
+}
+
+// Purging reports whether Purge has work to do.
+func (a *Archive) Purging() bool { return len(a.lost) > 0 }
+
+// Purge removes the records of a lost scope among its next so many seqs, and returns their entries in the store,
+// which the caller is to erase. If it does not get to that, the next start finds them there as any others.
+func (a *Archive) Purge(count int) (refs []store.Ref, err error) {
+	s := a.lost[0]
+	from := s.FirstSeq
+	s.FirstSeq += uint64(count)
+	var list []Record
+	if a.abandoned {
+		list, err = a.Range(s.Number, from, count)
+	} else {
+		err = a.write(func(w *writer) { list = w.purge(&s, from) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	if a.lost[0] = s; s.FirstSeq > s.LastSeq {
+		a.lost = a.lost[1:]
+	}
+	for _, r := range list {
+		if refs = append(refs, r.Ref); r.Apart != 0 {
+			refs = append(refs, r.Apart)
+		}
+	}
+	slices.Sort(refs)
+	return refs, nil
+}
+
+func (w *writer) purge(s *Scope, from uint64) (list []Record) {
+	for seq := from; seq < min(s.FirstSeq, s.LastSeq+1); seq++ {
+		if r, found := w.take(s.Number, seq); found {
+			w.put(page{blockTable, s.Number, digest.BlockOf(r.Rank)}, nil)
+			list = append(list, r)
+		}
+	}
+	for _, index := range s.sumPages {
+		w.put(page{sumTable, s.Number, index}, nil)
+	}
+	s.sumPages, w.head.unscrubbed = nil, 1
+	if w.put(page{scopeTable, 0, s.Number}, nil); s.FirstSeq <= s.LastSeq {
+		w.put(page{scopeTable, 0, s.Number}, s.encode())
+	}
+	return list
+}
+
+// Unscrubbed reports whether the file may still have the bytes of records that were removed.
+func (a *Archive) Unscrubbed() bool { return a.head.unscrubbed != 0 && !a.abandoned }
+
+// Scrub overwrites those bytes. It looks at every page of the file, and reads go on meanwhile.
+func (a *Archive) Scrub() error {
+	if err := a.write(func(*writer) {}); err != nil {
+		return err
+	}
+	if err := a.file.Load().scrub(); err != nil {
+		return err
+	}
+	return a.write(func(w *writer) { w.head.unscrubbed = 0 })
+}

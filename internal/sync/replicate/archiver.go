@@ -1,0 +1,504 @@
+package replicate
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/archive"
+	"harborline/internal/sync/digest"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/store"
+)
+
+// archiver keeps the archive in step with memory. It writes only in Sweep, outside the lock, and in this order:
+//
+//  1. The store makes durable what a record is to speak of.
+//  2. The archive takes the change.
+//  3. Entries leave memory, or the store erases what no record speaks of any more.
+type archiver struct {
+	node *Node
+	// file is nil if everything stays in memory.
+	file   *archive.Archive
+	batch  int
+	blocks digest.Cache
+	// scopes and documents are by their numbers in the archive. Records with any other number are on their way out.
+	scopes                  map[uint64]*scope
+	documents               map[uint64]*document
+	lastScope, lastDocument uint64
+	// err is set once the archive has failed to give back what it was given.
+	err error
+
+	// news counts the versions that may have become fit to archive since the last round began, and inMemory the items that it left.
+	news, inMemory int
+	round          round
+	// retryAt is when to go on after a round that could not.
+	retryAt time.Time
+
+	// amended differ from their records. kept has those, and the damaged ones.
+	amended []*entry
+	kept    map[*entry]bool
+	dropped []droppedDocument
+	lost    []archive.Scope
+	// untidy is set while the archive has records to purge or bytes to overwrite, and purged waits for the former.
+	untidy bool
+	purged []func()
+}
+
+// round is a pass over every scope's items.
+type round struct {
+	scopes []*scope
+	next   uint64
+}
+
+// droppedDocument has been recalled, and still has its records.
+type droppedDocument struct {
+	scope  *scope
+	past   *scopePast
+	number uint64
+	items  int
+	// blocks are those of the digest that it has members in.
+	blocks map[uint64]bool
+}
+
+// open reads what the archive has for a start, by space.
+func (a *archiver) open() (store.Skip, map[authority.SpaceID][]*storedPast, error) {
+	cfg := &a.node.cfg
+	if a.file, a.batch = cfg.Archive, cmp.Or(cfg.ArchiveBatch, archiveBatch); a.file == nil {
+		return nil, nil, nil
+	}
+	found, err := a.file.Load(cfg.Store)
+	if found.Discarded != nil {
+		cfg.Log.Warn("the index of old versions is being made again", "reason", found.Discarded)
+	}
+	a.lastScope, a.lastDocument, a.untidy = found.LastScope, found.LastDocument, a.file.Purging() || a.file.Unscrubbed()
+	bySpace, byNumber := map[authority.SpaceID][]*storedPast{}, map[uint64]*storedPast{}
+	for _, summary := range found.Scopes {
+		p := &storedPast{Scope: summary, blocks: found.Blocks[summary.Number]}
+		bySpace[summary.Space], byNumber[summary.Number] = append(bySpace[summary.Space], p), p
+	}
+	for _, doc := range found.Documents {
+		byNumber[doc.Scope].documents = append(byNumber[doc.Scope].documents, doc)
+	}
+	return found.Skip, bySpace, err
+}
+
+// check stops the node if the archive could not be read, since it no longer knows what it holds. The next start reads the whole store.
+func (a *archiver) check(err error) {
+	n := a.node
+	if err == nil || a.err != nil || n.closed {
+		return
+	}
+	a.err, n.closed = err, true
+	n.cfg.Log.Error("the index of old versions cannot be read, and will be made again", "error", errors.Join(err, a.file.Discard()))
+	n.progress.fire()
+	if n.cfg.MustRestart != nil && !n.opening {
+		n.cfg.MustRestart()
+	}
+}
+
+func (a *archiver) mayGoOn() bool {
+	return (len(a.round.scopes) > 0 || a.news >= max(a.batch, a.inMemory/4)) && !a.node.now.Before(a.retryAt)
+}
+
+// postpone begins the round again later.
+func (a *archiver) postpone() {
+	a.round, a.news, a.inMemory, a.retryAt = round{}, a.batch, 0, a.node.now.Add(archiveRetry)
+}
+
+// wanted reports whether Sweep has work to do here.
+func (a *archiver) wanted() bool {
+	return a.file != nil && a.err == nil && (a.mayGoOn() || a.mustRelease())
+}
+
+func (a *archiver) mustRelease() bool {
+	return a.untidy || len(a.dropped)+len(a.lost) > 0 || len(a.amended) >= a.batch
+}
+
+func (a *archiver) amend(e *entry) {
+	if !e.amended {
+		e.amended, a.amended = true, append(a.amended, e)
+	}
+	put(&a.kept, e, true)
+}
+
+// drop follows the recall of a document.
+func (a *archiver) drop(d *document) {
+	gone := droppedDocument{scope: d.scope, past: d.scope.past, number: d.past.Number, items: d.past.Items}
+	for _, e := range slices.Concat(d.versions, d.blobs.parts) {
+		put(&gone.blocks, digest.BlockOf(e.rank), true)
+	}
+	delete(a.documents, d.past.Number)
+	d.past, a.dropped = nil, append(a.dropped, gone)
+	a.node.wakeAt(a.node.now)
+}
+
+func (a *archiver) lose(sc *scope) {
+	delete(a.scopes, sc.past.Number)
+	a.lost = append(a.lost, sc.past.Scope)
+}
+
+// update is one transaction of the archive's, and what it takes to follow it up.
+type update struct {
+	changes []*archive.Change
+	byScope map[*scope]*archive.Change
+	// added has the entry of each record that is added, and where to read it.
+	added map[*archive.Change][]location
+}
+
+func (u *update) change(sc *scope) *archive.Change {
+	c := u.byScope[sc]
+	if c == nil {
+		c = &archive.Change{Scope: sc.past.Scope, Documents: map[uint64]archive.Document{}, InMemory: map[uint64][]digest.Member{}}
+		u.changes = append(u.changes, c)
+		put(&u.byScope, sc, c)
+	}
+	return c
+}
+
+func (u *update) touchBlock(sc *scope, number uint64) {
+	if c := u.change(sc); c.InMemory[number] == nil {
+		c.InMemory[number] = sc.main.digest.InMemory(number)
+	}
+}
+
+// grow archives a batch of items, if a round is due or under way.
+func (a *archiver) grow() {
+	n := a.node
+	n.lock()
+	due := a.wanted() && len(a.dropped)+len(a.lost) == 0 && a.mayGoOn()
+	n.unlock()
+	if !due {
+		return
+	}
+	mayGrow := a.file.MayGrow()
+	var u update
+	n.lock()
+	if !mayGrow {
+		a.postpone()
+	} else if len(a.dropped)+len(a.lost) == 0 { // A document's old records go before it gets new ones.
+		a.choose(&u)
+	}
+	n.unlock()
+	if len(u.changes) == 0 {
+		return
+	}
+	err := a.readBlobIDs(&u)
+	if err == nil {
+		_, err = n.cfg.Store.Commit() // 1
+	}
+	if err == nil {
+		err = a.file.Apply(u.changes) // 2
+	}
+	n.lock()
+	var hashes map[*archive.Change]*hashIndex
+	if err != nil {
+		a.failed(err)
+		a.postpone()
+	} else {
+		a.applied(&u) // 3
+		for sc, c := range u.byScope {
+			put(&hashes, c, sc.hashes)
+		}
+	}
+	n.unlock()
+	for c, x := range hashes {
+		x.forget(c.Add)
+	}
+}
+
+func (a *archiver) failed(err error) {
+	if errors.Is(err, archive.ErrDamaged) {
+		a.check(err)
+	} else {
+		a.node.cfg.Log.Warn("could not write the index of old versions", "error", err)
+	}
+}
+
+// choose goes on with the round, for a batch of items or a page of looking.
+func (a *archiver) choose(u *update) {
+	r := &a.round
+	if len(r.scopes) == 0 {
+		a.news, a.inMemory, a.batch = 0, 0, min(max(a.batch, a.node.stats.Items/32), archiveBatch)
+		for _, s := range a.node.order {
+			r.scopes = append(r.scopes, s.scopes...)
+		}
+	}
+	chosen := map[*entry]bool{}
+	for work := 0; len(r.scopes) > 0 && work < scanPage; work++ {
+		sc := r.scopes[0]
+		at, _ := slices.BinarySearchFunc(sc.entries, &entry{seq: r.next}, bySeq)
+		for _, e := range sc.entries[at:] {
+			if len(chosen) >= a.batch || work >= scanPage {
+				r.next = e.seq
+				return
+			}
+			work++
+			if list := e.withParts(chosen); list != nil && e.seq+uint64(a.batch/recentShare) <= sc.seq {
+				a.add(u, list, chosen)
+			} else if !e.archived {
+				a.inMemory++
+			}
+		}
+		r.scopes, r.next = r.scopes[1:], 0
+	}
+}
+
+// withParts returns a version, after its parts that are in memory, if they can all be archived once some others are.
+func (e *entry) withParts(chosen map[*entry]bool) []*entry {
+	sc, d := e.scope, e.doc
+	if e.kind != item.Version || e.archived || !e.settled() || e.own() && !e.replicated() ||
+		!sc.held || sc.staleSupport || d.staysInMemory || len(sc.erasures.whole) > 0 || sc.main.digest.Crowded(e.rank) ||
+		e.early && len(d.needs[e.id]) > 0 || slices.ContainsFunc(e.links, func(parent *entry) bool { return !parent.archived && !chosen[parent] }) {
+		return nil
+	}
+	list, listed := []*entry{e}, map[*entry]bool{}
+	for i := 0; i < len(list); i++ {
+		if list[i].damaged {
+			return nil
+		}
+		for _, id := range d.needs[list[i].id] {
+			switch needed := sc.s.items[id]; {
+			case needed == nil || chosen[needed] || listed[needed]:
+			case needed.kind != item.Part:
+				return nil
+			default:
+				list, listed[needed] = append(list, needed), true
+			}
+		}
+	}
+	slices.SortFunc(list, bySeq)
+	return list
+}
+
+// settled reports whether a version is behind a head, and would be vouched for.
+func (e *entry) settled() bool {
+	_, isHead := slices.BinarySearchFunc(e.doc.heads, e, byCurrency)
+	return e.supported && !isHead && e.arrival&withoutLease == 0
+}
+
+// add puts some items of one document in an update.
+func (a *archiver) add(u *update, list []*entry, chosen map[*entry]bool) {
+	sc, d := list[0].scope, list[0].doc
+	if sc.past == nil {
+		a.lastScope++
+		sc.attach(archive.Scope{Number: a.lastScope, Space: sc.s.id, ID: sc.id})
+	}
+	if d.past == nil {
+		a.lastDocument++
+		d.past = &archive.Document{Number: a.lastDocument, Scope: sc.past.Number, ID: d.id}
+		put(&a.documents, a.lastDocument, d)
+	}
+	c := u.change(sc)
+	c.Documents[d.past.Number] = *d.past
+	for _, e := range list {
+		r := e.amendment()
+		r.ID, r.Rank, r.Document, r.Signer, r.Kind = e.id, e.rank, d.past.Number, sc.past.number(e.signer), e.kind
+		r.RawSize, r.Size, r.Depth, r.Parents, r.Needs = e.rawSize, e.size, e.depth, ids(e.links), d.needs[e.id]
+		chosen[e], c.Add = true, append(c.Add, r)
+		put(&u.added, c, append(u.added[c], e.location()))
+		u.touchBlock(sc, digest.BlockOf(e.rank))
+	}
+	c.Scope.Signers = sc.past.Signers
+}
+
+// readBlobIDs gets from the store what fetching by hash needs. An item that is damaged keeps the update from happening.
+func (a *archiver) readBlobIDs(u *update) error {
+	for _, c := range u.changes {
+		for i, at := range u.added[c] {
+			r := &c.Add[i]
+			if r.Size == r.RawSize {
+				continue
+			}
+			it, err := a.node.Reader.readItem(at)
+			if err != nil {
+				return err
+			}
+			for _, blob := range it.Blobs {
+				r.Blobs = append(r.Blobs, blob.ID)
+			}
+		}
+	}
+	return nil
+}
+
+// applied brings memory in line with an update that is durable. Anything may have happened while it was written.
+func (a *archiver) applied(u *update) {
+	for _, c := range u.changes {
+		sc := a.scopes[c.Scope.Number]
+		if sc == nil {
+			continue
+		}
+		past := sc.past
+		past.FirstSeq, past.LastSeq, past.LastRank = c.Scope.FirstSeq, c.Scope.LastSeq, c.Scope.LastRank
+		var unsettled []*document
+		for i, at := range u.added[c] {
+			if e := at.entry; a.documents[c.Add[i].Document] != nil && e.kind == item.Version && !e.settled() && !slices.Contains(unsettled, e.doc) {
+				unsettled = append(unsettled, e.doc)
+			}
+		}
+		sc.recall(unsettled)
+		var staying map[item.ID]bool
+		for i, at := range u.added[c] {
+			if a.documents[c.Add[i].Document] != nil {
+				at.entry.archive(&c.Add[i])
+			} else {
+				put(&staying, at.entry.id, true)
+			}
+		}
+		for number, summary := range c.Documents {
+			if d := a.documents[number]; d != nil {
+				d.past = &summary
+				d.versions, d.blobs.parts = without(d.versions, isArchived), without(d.blobs.parts, isArchived)
+			}
+		}
+		for _, number := range slices.Sorted(maps.Keys(c.Blocks)) {
+			b := c.Blocks[number]
+			past.spans[number] = span{b.FirstSeq, b.LastSeq}
+			sc.main.digest.Written(b.Block.Block, slices.DeleteFunc(b.Gained, func(m digest.Member) bool { return staying[m.ID] }), b.Lost)
+		}
+		if past.left > len(sc.entries)/4 {
+			sc.tidy()
+		}
+		sc.s.shrinkItems()
+	}
+}
+
+// without is slices.DeleteFunc, and gives back room that the list no longer needs.
+func without(list []*entry, gone func(*entry) bool) []*entry {
+	if list = slices.DeleteFunc(list, gone); len(list) <= cap(list)/4 {
+		return append([]*entry(nil), list...)
+	}
+	return list
+}
+
+// archive lets go of an entry that now has a record.
+func (e *entry) archive(r *archive.Record) {
+	s := e.scope.s
+	s.mostItems = max(s.mostItems, len(s.items))
+	delete(s.items, e.id)
+	delete(e.doc.needs, e.id)
+	e.archived, e.links = true, nil
+	e.scope.past.left++
+	s.archived++
+	s.loaded.add(e)
+	if now := e.amendment(); e.damaged || now.Ref != r.Ref || now.Apart != r.Apart || now.State != r.State || now.Bare != r.Bare {
+		e.changed()
+	}
+}
+
+// shrinkItems replaces the map once it is mostly empty, since a map never gives back its room.
+func (s *space) shrinkItems() {
+	if len(s.items) < s.mostItems/16 {
+		items := make(map[item.ID]*entry, len(s.items))
+		maps.Copy(items, s.items)
+		s.items, s.mostItems = items, 0
+	}
+}
+
+// release makes the archive ready for some removals, which may be none: afterwards no record speaks of their entries.
+// It returns them with more of a lost scope's. The store is durable up to a Ref.
+func (a *archiver) release(list []removal, durable store.Ref) ([]removal, error) {
+	if a.file == nil {
+		return list, nil
+	}
+	err := a.writeChanges(durable)
+	if err == nil && !a.file.Purging() && a.file.Unscrubbed() {
+		err = a.file.Scrub()
+	}
+	if err == nil {
+		list, err = a.purge(list)
+	}
+	n := a.node
+	n.lock()
+	defer n.unlock()
+	if err != nil {
+		a.failed(err)
+	}
+	if err != nil && a.err == nil && (len(list) > 0 || a.file.Purging()) && !a.file.Abandoned() {
+		// Erasing is how a full disk is cured, so it cannot wait for room.
+		n.cfg.Log.Warn("giving up the index of old versions until the next start", "error", errors.Join(err, a.file.Abandon()))
+	}
+	a.untidy = a.file.Purging() || a.file.Unscrubbed() || len(a.purged) > 0
+	return list, cmp.Or(err, a.err)
+}
+
+// purge adds a batch of a lost scope's entries to some removals. Whoever waits for such a scope hears after the last.
+func (a *archiver) purge(list []removal) ([]removal, error) {
+	if !a.file.Purging() {
+		for _, done := range a.purged {
+			list = append(list, removal{done: done})
+		}
+		a.purged = nil
+		return list, nil
+	}
+	refs, err := a.file.Purge(a.batch)
+	for i := range list {
+		if e := &list[i]; e.lost && e.done != nil {
+			a.purged, e.done = append(a.purged, e.done), nil
+		}
+	}
+	return append(list, removal{refs: refs, lost: true}), err
+}
+
+var errNotDurable = errors.New("the store has yet to take an entry that replaces another")
+
+// writeChanges stores all that has been lost, dropped or amended so far, a batch at a time.
+func (a *archiver) writeChanges(durable store.Ref) error {
+	n := a.node
+	n.lock()
+	defer n.unlock()
+	for amends := len(a.amended); a.err == nil && len(a.lost)+len(a.dropped)+amends > 0; {
+		var u update
+		lost, dropped, amended := len(a.lost), 0, slices.Clone(a.amended[:min(amends, a.batch)])
+		for _, summary := range a.lost {
+			u.changes = append(u.changes, &archive.Change{Scope: summary, Lost: true})
+		}
+		for items := 0; dropped < len(a.dropped) && items < a.batch; dropped++ {
+			if gone := a.dropped[dropped]; gone.scope.past == gone.past {
+				c := u.change(gone.scope)
+				c.Drop, items = append(c.Drop, gone.number), items+gone.items
+				for _, number := range slices.Sorted(maps.Keys(gone.blocks)) {
+					u.touchBlock(gone.scope, number)
+				}
+			}
+		}
+		var last store.Ref
+		for _, e := range amended {
+			if e.amended = false; e.archived && !e.erased {
+				c := u.change(e.scope)
+				c.Amend, last = append(c.Amend, e.amendment()), max(last, e.ref, e.apart)
+			}
+		}
+		n.unlock()
+		if last > durable {
+			durable, _ = n.cfg.Store.Commit() // 1
+		}
+		err := errNotDurable
+		if last <= durable || a.file.Abandoned() {
+			err = a.file.Apply(u.changes) // 2
+		}
+		n.lock()
+		if err != nil {
+			for _, e := range amended {
+				e.amended = true
+			}
+			return err
+		}
+		a.lost, a.dropped = slices.Delete(a.lost, 0, lost), slices.Delete(a.dropped, 0, dropped)
+		a.amended, amends = slices.Delete(a.amended, 0, len(amended)), amends-len(amended)
+		if a.file.Abandoned() {
+			continue
+		}
+		for _, e := range amended {
+			if !e.amended && !e.damaged {
+				delete(a.kept, e)
+			}
+		}
+		a.applied(&u)
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package replicate
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/identity"
+	"harborline/internal/sync/archive"
+	"harborline/internal/sync/item"
+)
+
+// Revision is one version in a document's history.
+type Revision struct {
+	ID       item.ID
+	Parents  []item.ID
+	Author   identity.DeviceID
+	SetAside bool
+	// AfterGap is set if a parent has been erased, so that Parents are the nearest ancestors left.
+	AfterGap bool
+}
+
+// line is a revision and its depth.
+type line struct {
+	Revision
+	depth uint32
+}
+
+// newestFirst is byCurrency.
+func newestFirst(a, b line) int {
+	return cmp.Or(cmp.Compare(b.depth, a.depth), codec.CompareIDs(a.ID, b.ID))
+}
+
+func (e *entry) revision() Revision {
+	return Revision{ID: e.id, Parents: ids(e.links), Author: e.signer.device, SetAside: !e.supported, AfterGap: e.doc.signedParents[e.id] != nil}
+}
+
+// History lists a resource's versions, oldest first, in the same order on every peer.
+func (rd *Reader) History(space authority.SpaceID, resource item.ResourceID) []Revision {
+	list, _ := rd.HistoryBefore(space, resource, item.ID{}, math.MaxInt) // It fails only as the node stops.
+	return list
+}
+
+// Revisions returns one version's line of a resource's history, or none if it is not here.
+func (rd *Reader) Revisions(space authority.SpaceID, resource item.ResourceID, version item.ID) []Revision {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	e, err := n.readable(space, version)
+	if err != nil || e.kind != item.Version || e.doc.id != resource {
+		return nil
+	}
+	found := e.revision()
+	if e.archived {
+		records, err := n.archiver.file.Records(e.scope.past.Number, []uint64{e.seq})
+		if n.archiver.check(err); len(records) == 0 {
+			return nil
+		}
+		found.Parents = records[0].Parents
+	}
+	return []Revision{found}
+}
+
+// HistoryBefore is the part of History that ends before one version, or with the zero ID at the newest,
+// and has at most limit versions. It reads only those from the archive, and without the lock.
+func (rd *Reader) HistoryBefore(space authority.SpaceID, resource item.ResourceID, before item.ID, limit int) ([]Revision, error) {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	for {
+		d := n.openDocument(space, resource)
+		if d == nil {
+			return nil, nil
+		}
+		var end *entry
+		if before != (item.ID{}) {
+			if end = d.find(before); end == nil || end.kind != item.Version {
+				return nil, fmt.Errorf("the version that the page follows was %w", ErrNotFound)
+			}
+		}
+		lines := d.newest(end, limit)
+		if d.past == nil || d.past.Versions == 0 {
+			return revisions(lines), nil
+		}
+		old := oldHistory{file: n.archiver.file, doc: *d.past, signers: d.scope.past.signers, end: line{depth: math.MaxUint32}}
+		if end != nil {
+			old.end = line{Revision{ID: end.id}, end.depth}
+		}
+		n.unlock()
+		lines, err := old.extend(lines, limit)
+		list := revisions(lines)
+		n.lock()
+		if n.archiver.check(err); err != nil {
+			return nil, ErrClosed
+		} else if d.past != nil && d.past.Number == old.doc.Number { // Otherwise its records may have gone meanwhile.
+			return list, nil
+		}
+	}
+}
+
+// newest returns so many of the versions in memory that are before one, which may be nil, the newest first.
+func (d *document) newest(end *entry, limit int) []line {
+	var newest []*entry
+	if limit >= len(d.versions) {
+		newest = slices.DeleteFunc(slices.Clone(d.versions), func(e *entry) bool { return end != nil && byCurrency(end, e) >= 0 })
+		slices.SortFunc(newest, byCurrency)
+	} else {
+		for _, e := range slices.Backward(d.versions) { // That is nearly their order.
+			if (end == nil || byCurrency(end, e) < 0) && (len(newest) < limit || byCurrency(e, newest[limit-1]) < 0) {
+				i, _ := slices.BinarySearchFunc(newest, e, byCurrency)
+				newest = slices.Insert(newest[:min(len(newest), limit-1)], i, e)
+			}
+		}
+	}
+	lines := make([]line, len(newest))
+	for i, e := range newest {
+		lines[i] = line{e.revision(), e.depth}
+	}
+	return lines
+}
+
+func revisions(lines []line) []Revision {
+	list := make([]Revision, 0, len(lines))
+	for _, l := range slices.Backward(lines) {
+		list = append(list, l.Revision)
+	}
+	return list
+}
+
+// oldHistory is what it takes to read a document's archived versions, before one of them, without the lock.
+type oldHistory struct {
+	file    *archive.Archive
+	doc     archive.Document
+	signers []*signer
+	end     line
+}
+
+// extend returns the newest so many of its versions and some others.
+func (h oldHistory) extend(lines []line, limit int) ([]line, error) {
+	for from, found := int64(min(h.end.depth, h.doc.Depth)), 0; from >= 0 && found < limit; {
+		if len(lines) >= limit && found == 0 && int64(lines[limit-1].depth) > from {
+			break
+		}
+		places, err := h.file.History(h.doc.Number, uint32(from), limit-found)
+		if err != nil {
+			return nil, err
+		} else if len(places) == 0 {
+			break
+		}
+		records, err := h.file.Records(h.doc.Scope, archive.Seqs(places))
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range records {
+			if r.Kind != item.Version || r.Document != h.doc.Number || int(r.Signer) >= len(h.signers) {
+				continue
+			}
+			if l := (line{Revision{ID: r.ID, Parents: r.Parents, Author: h.signers[r.Signer].device}, r.Depth}); newestFirst(h.end, l) < 0 {
+				lines, found = append(lines, l), found+1
+			}
+		}
+		from = int64(places[len(places)-1].Depth) - 1
+	}
+	slices.SortFunc(lines, newestFirst)
+	lines = slices.CompactFunc(lines, func(a, b line) bool { return a.ID == b.ID }) // One may have been archived meanwhile.
+	return lines[:min(len(lines), limit)], nil
+}

@@ -1,0 +1,464 @@
+package replicate
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"weak"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/flat"
+	"harborline/internal/sync/archive"
+	"harborline/internal/sync/digest"
+	"harborline/internal/sync/item"
+)
+
+// Old versions, and their parts, leave memory for the archive. They are then in none of space.items, scope.entries
+// and a document's lists, and are found with space.item, scope.entriesFrom and document.archived. What is archived:
+//
+//  1. is supported and is no head, so that heads are worked out in memory alone;
+//  2. has all its ancestors archived too;
+//  3. is in no document that an erasure concerns.
+//
+// Whatever would break one of these recalls the document first, which brings all of it back to memory.
+
+// scopePast is what a scope knows of its part of the archive.
+type scopePast struct {
+	archive.Scope
+	signers []*signer
+	// spans has the seqs that each block of the digest is among.
+	spans map[uint64]span
+	// left counts the archived entries that are still in the scope's list.
+	left int
+	// resumedAt is the last seq from before this process.
+	resumedAt uint64
+	// nextBare is where the search for missing blobs goes on.
+	nextBare uint64
+}
+
+// span is the seqs from first to last. The zero value has none that is in use.
+type span struct{ first, last uint64 }
+
+var everySeq = span{0, math.MaxUint64}
+
+func (a span) union(b span) span {
+	if a.last == 0 || b.last == 0 {
+		return cmp.Or(a, b)
+	}
+	return span{min(a.first, b.first), max(a.last, b.last)}
+}
+
+// loaded are the archived entries that are in use, so that each item has one entry at most.
+type loaded struct {
+	byID map[item.ID]weak.Pointer[entry]
+	// pruneAt is the size at which to drop those that have been collected.
+	pruneAt int
+}
+
+func (l *loaded) get(id item.ID) *entry { return l.byID[id].Value() }
+
+func (l *loaded) add(e *entry) {
+	if put(&l.byID, e.id, weak.Make(e)); len(l.byID) >= l.pruneAt {
+		l.prune()
+	}
+}
+
+func (l *loaded) prune() {
+	old := l.byID
+	l.byID = nil
+	for id, p := range old {
+		if p.Value() != nil {
+			put(&l.byID, id, p)
+		}
+	}
+	l.pruneAt = 2*len(l.byID) + backlogPage
+}
+
+// item returns a held item's entry, or nil. It may read the archive.
+func (s *space) item(id item.ID) *entry {
+	if e := s.items[id]; e != nil || s.archived == 0 {
+		return e
+	}
+	if e := s.loaded.get(id); e != nil {
+		return e
+	}
+	for _, e := range s.n.archiver.find(id, func(sc *scope) bool { return sc.s == s }) {
+		if e.id == id {
+			return e
+		}
+	}
+	return nil
+}
+
+// entryOf is item for one that is at hand. A new one's rank spares it the archive.
+func (s *space) entryOf(it *item.Item) *entry {
+	if sc := s.byScope[it.Scope]; sc == nil || sc.past == nil || it.Rank > sc.past.LastRank || !it.Kind.OfDocument() {
+		return s.items[it.ID]
+	}
+	if d := s.documents[it.Resource]; d == nil || d.past == nil {
+		return s.items[it.ID]
+	}
+	return s.item(it.ID)
+}
+
+// find returns the archived items that may have an ID, or a blob with it, in the scopes that pass a test.
+func (a *archiver) find(id [32]byte, test func(*scope) bool) (list []*entry) {
+	places, err := a.file.Find(id)
+	a.check(err)
+	for _, at := range places {
+		if sc := a.scopes[at.Scope]; sc != nil && test(sc) {
+			list = append(list, sc.load(a.file.Records(at.Scope, []uint64{at.Seq}))...)
+		}
+	}
+	return list
+}
+
+// load returns the entries of some records. It leaves out those that are being archived or have been recalled.
+func (sc *scope) load(records []archive.Record, err error) []*entry {
+	s := sc.s
+	s.n.archiver.check(err)
+	list := make([]*entry, 0, len(records))
+	for i := range records {
+		r := &records[i]
+		d := s.n.archiver.documents[r.Document]
+		if d == nil || s.items[r.ID] != nil {
+			continue
+		}
+		e := s.loaded.get(r.ID)
+		if e == nil {
+			e = d.entryFrom(r)
+			s.loaded.add(e)
+		}
+		list = append(list, e)
+	}
+	return list
+}
+
+// The parts of a record's State.
+const (
+	stateCopies = 3
+	stateDirect = 4
+	stateEarly  = 8
+)
+
+func (d *document) entryFrom(r *archive.Record) *entry {
+	past := d.scope.past
+	e := &entry{id: r.ID, ref: r.Ref, apart: r.Apart, seq: r.Seq, rank: r.Rank, scope: d.scope, signer: past.signers[r.Signer], doc: d,
+		rawSize: r.RawSize, size: r.Size, kind: r.Kind, copies: copies(r.State & stateCopies), archived: true,
+		early: r.State&stateEarly != 0 && r.Seq > past.resumedAt}
+	if r.Kind == item.Version {
+		e.depth, e.supported = r.Depth, true
+	}
+	if r.State&stateDirect != 0 {
+		e.arrival = direct
+	}
+	if r.Bare {
+		e.holding = bare
+	} else if r.Apart != 0 {
+		e.holding = borrowed
+	}
+	return e
+}
+
+// amendment returns what can change about an archived item.
+func (e *entry) amendment() archive.Record {
+	r := archive.Record{Seq: e.seq, Ref: e.ref, Apart: e.apart, Bare: e.bare(), State: uint8(e.copies)}
+	if e.arrival&direct != 0 {
+		r.State |= stateDirect
+	}
+	if e.early {
+		r.State |= stateEarly
+	}
+	return r
+}
+
+// changed follows a change to what amendment returns, or to damaged. An archived entry stays in memory until its record agrees.
+func (e *entry) changed() {
+	if e.archived {
+		e.scope.s.n.archiver.amend(e)
+	}
+}
+
+// entriesFrom returns a page of the scope's items from a seq on, in order, and the seq to go on from, which is zero
+// after the last. Of archived items it has only those within a span.
+func (sc *scope) entriesFrom(from uint64, within span) (list []*entry, next uint64) {
+	at, _ := slices.BinarySearchFunc(sc.entries, from, func(e *entry, seq uint64) int { return cmp.Compare(e.seq, seq) })
+	list = sc.entries[at:]
+	if len(list) > scanPage {
+		list, next = list[:scanPage], list[scanPage].seq
+	}
+	past := sc.past
+	if past == nil {
+		return list, next
+	}
+	var old []*entry
+	first, last := max(from, within.first, past.FirstSeq), min(within.last, past.LastSeq)
+	if next != 0 {
+		last = min(last, next-1)
+	}
+	if first <= last {
+		if last-first >= archivePage {
+			last, next = first+archivePage-1, first+archivePage
+			end, _ := slices.BinarySearchFunc(list, &entry{seq: next}, bySeq)
+			list = list[:end]
+		}
+		old = sc.load(sc.s.n.archiver.file.Range(past.Number, first, int(last-first+1)))
+	}
+	list = append(slices.DeleteFunc(slices.Clone(list), isArchived), old...)
+	slices.SortFunc(list, bySeq)
+	return list, next
+}
+
+func isArchived(e *entry) bool { return e.archived }
+
+// archived returns the document's items that are, in order.
+func (d *document) archived() []*entry {
+	if d.past == nil {
+		return nil
+	}
+	a := &d.scope.s.n.archiver
+	lines, err := a.file.History(d.past.Number, d.past.Depth, math.MaxInt)
+	a.check(err)
+	return d.scope.load(a.file.Records(d.past.Scope, archive.Seqs(lines)))
+}
+
+// archivedVersions counts those.
+func (d *document) archivedVersions() int {
+	if d.past == nil {
+		return 0
+	}
+	return d.past.Versions
+}
+
+// recall brings back to memory all that is archived of a document, which may be nil.
+func (d *document) recall() {
+	if d != nil {
+		d.scope.recall([]*document{d})
+	}
+}
+
+// keepInMemory recalls a document, which may be nil, for good.
+func (d *document) keepInMemory() {
+	if d.recall(); d != nil {
+		d.staysInMemory = true
+	}
+}
+
+// recall does so for some of the scope's documents, and reports whether any had a past.
+func (sc *scope) recall(docs []*document) bool {
+	docs = slices.DeleteFunc(slices.Clone(docs), func(d *document) bool { return d.past == nil })
+	if len(docs) == 0 {
+		return false
+	}
+	s, a := sc.s, &sc.s.n.archiver
+	var lines []archive.Line
+	for _, d := range docs {
+		more, err := a.file.History(d.past.Number, d.past.Depth, math.MaxInt)
+		a.check(err)
+		lines = append(lines, more...)
+	}
+	sc.tidy()
+	for seqs := range slices.Chunk(archive.Seqs(lines), archivePage) {
+		records, err := a.file.Records(sc.past.Number, seqs)
+		a.check(err)
+		for i := range records {
+			for _, e := range sc.load(records[i:i+1], nil) {
+				e.unarchive(&records[i])
+			}
+		}
+	}
+	slices.SortFunc(sc.entries, bySeq)
+	for _, d := range docs {
+		slices.SortFunc(d.versions, bySeq)
+		slices.SortFunc(d.blobs.parts, bySeq)
+		s.archived -= d.past.Items
+		a.drop(d)
+	}
+	sc.hashes = nil
+	return true
+}
+
+func (e *entry) unarchive(r *archive.Record) {
+	sc, s, d := e.scope, e.scope.s, e.doc
+	delete(s.loaded.byID, e.id)
+	delete(s.n.archiver.kept, e)
+	put(&s.items, e.id, e)
+	e.archived, sc.entries = false, append(sc.entries, e)
+	sc.main.digest.Recall(r.Member())
+	if d.noteNeeds(e, r.Needs); e.kind != item.Version {
+		d.blobs.parts = append(d.blobs.parts, e)
+		return
+	}
+	e.links, d.versions = s.entries(r.Parents), append(d.versions, e)
+}
+
+// tidy takes archived entries out of the scope's list.
+func (sc *scope) tidy() {
+	if sc.past != nil && sc.past.left > 0 {
+		sc.entries, sc.past.left = slices.Clone(slices.DeleteFunc(sc.entries, isArchived)), 0
+	}
+}
+
+// recallUnsupported follows a recount. It recalls the documents with an archived version
+// on which no supported one builds any more, and reports whether there were any.
+func (sc *scope) recallUnsupported() bool {
+	var docs []*document
+	for _, d := range sc.documents {
+		if d.past == nil {
+			continue
+		}
+		built := map[item.ID]bool{}
+		for _, e := range d.versions {
+			for _, parent := range e.links {
+				if e.supported && parent.archived {
+					built[parent.id] = true
+				}
+			}
+		}
+		if slices.ContainsFunc(d.past.Frontier, func(id item.ID) bool { return !built[id] }) {
+			docs = append(docs, d)
+		}
+	}
+	return sc.recall(docs)
+}
+
+// countPast adds a document's archived items to the totals, or with a sign of -1 takes them off.
+func (d *document) countPast(sign int, absent int64) {
+	s, past := d.scope.s, d.past
+	held := int64(sign) * (past.Bytes - absent)
+	s.bytes, s.n.bytes = s.bytes+held, s.n.bytes+held
+	s.archived, s.n.stats.Items = s.archived+sign*past.Items, s.n.stats.Items+sign*past.Items
+	d.blobs.size += int64(sign) * past.BlobBytes
+	s.blobs.countAbsent(d, int64(sign)*absent)
+}
+
+// archivedBlobs returns the size of the archived items' blobs that are here, and of those that are not.
+func (d *document) archivedBlobs() (here, absent int64) {
+	if d.past == nil {
+		return 0, 0
+	}
+	absent = d.blobs.absent
+	for _, e := range d.itemsWithBlobs((*entry).bare) {
+		absent -= e.blobSize()
+	}
+	return d.past.BlobBytes - absent, absent
+}
+
+// bareArchived returns some archived items whose blobs should be here, and reports whether there are any, found or not.
+func (sc *scope) bareArchived() (list []*entry, some bool) {
+	var docs []*document
+	items := 0
+	for _, d := range sc.documents {
+		if !d.lacksBlobs() {
+			continue
+		} else if _, absent := d.archivedBlobs(); absent > 0 {
+			docs, items = append(docs, d), items+d.past.Items
+		}
+	}
+	if items <= archivePage {
+		for _, d := range docs {
+			list = append(list, d.archived()...)
+		}
+	}
+	for read := 0; items > archivePage && read < 2*backlogPage; read += archivePage {
+		var page []*entry
+		page, sc.past.nextBare = sc.entriesFrom(sc.past.nextBare, everySeq)
+		if list = append(list, page...); sc.past.nextBare == 0 {
+			break
+		}
+	}
+	return slices.DeleteFunc(list, func(e *entry) bool { return !e.archived || !e.bare() || !e.doc.lacksBlobs() }), items > 0
+}
+
+// forgetPast gives up the archived items of a scope that is being erased, and returns those that are in use.
+func (sc *scope) forgetPast() (inUse []*entry) {
+	if sc.past == nil {
+		return nil
+	}
+	s, a := sc.s, &sc.s.n.archiver
+	sc.tidy()
+	for _, d := range sc.documents {
+		if d.past != nil {
+			_, absent := d.archivedBlobs()
+			d.countPast(-1, absent)
+			delete(a.documents, d.past.Number)
+			d.past = nil
+		}
+	}
+	maps.DeleteFunc(s.loaded.byID, func(_ item.ID, p weak.Pointer[entry]) bool {
+		e := p.Value()
+		if e != nil && e.scope == sc {
+			if e.erased = true; a.kept[e] { // Its record may not know all its entries in the store.
+				inUse = append(inUse, e)
+			}
+			delete(a.kept, e)
+		}
+		return e == nil || e.scope == sc
+	})
+	a.lose(sc)
+	return inUse
+}
+
+// attach gives the scope its part of the archive.
+func (sc *scope) attach(summary archive.Scope) {
+	a := &sc.s.n.archiver
+	sc.past = &scopePast{Scope: summary, spans: map[uint64]span{}, resumedAt: summary.LastSeq}
+	put(&a.scopes, summary.Number, sc)
+	sc.main.digest.SetPager(&digest.Pager{Cache: &a.blocks, Read: func(block uint64) []digest.Member {
+		members, err := a.file.Members(summary.Number, block)
+		a.check(err)
+		return members
+	}})
+}
+
+// number returns a signer's position in the archive.
+func (p *scopePast) number(sg *signer) uint32 {
+	if int(sg.number) >= len(p.signers) || p.signers[sg.number] != sg {
+		sg.number, p.signers = uint32(len(p.signers)), append(p.signers, sg)
+		p.Signers = append(p.Signers, flat.AppendKeys(flat.AppendKey(nil, sg.device), sg.grants))
+	}
+	return sg.number
+}
+
+// storedPast is what the archive has of one scope, at the start.
+type storedPast struct {
+	archive.Scope
+	blocks    []archive.Block
+	documents []archive.Document
+}
+
+// restore comes before any of the space's items is read from the store.
+func (p *storedPast) restore(s *space) {
+	sc, a := s.scope(p.ID), &s.n.archiver
+	sc.attach(p.Scope)
+	sc.seq = max(sc.seq, p.LastSeq)
+	for i, key := range p.Signers {
+		r, it := flat.NewReader(key), new(item.Item)
+		it.Author, it.Grants = r.Key(), flat.Keys[authority.RecordID](&r)
+		sg := sc.signer(it)
+		sg.number, sc.past.signers = uint32(i), append(sc.past.signers, sg)
+	}
+	for _, b := range p.blocks {
+		sc.main.digest.Restore(b.Block)
+		sc.past.spans[b.Number] = span{b.FirstSeq, b.LastSeq}
+	}
+	for _, summary := range p.documents {
+		d := sc.document(summary.ID)
+		d.past, d.blobs.lastBorrowed = &summary, summary.LastApart
+		put(&a.documents, summary.Number, d)
+		d.countPast(1, summary.AbsentBytes)
+	}
+	for next := p.FirstSeq; s.n.cfg.Audit != nil && next != 0; {
+		var page []*entry
+		page, next = sc.entriesFrom(next, everySeq)
+		for _, e := range page {
+			told := e.audited()
+			if e.apart != 0 { // As the store would tell it.
+				s.n.audit(Audit{Kind: AuditListed, Space: s.id, Scope: sc.id, ID: e.id, Ref: e.ref})
+				told.Ref = e.apart
+			}
+			s.n.audit(told)
+		}
+	}
+}
