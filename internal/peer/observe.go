@@ -55,6 +55,9 @@ func (p *Peer) observeVault(e vault.Event) {
 	case vault.Erased:
 		p.watchers.Publish(events.Happening{Kind: schema.EventErased, Scope: e.Scope, Resource: e.Resource})
 	case vault.NoteChanged:
+		if note.IsTimes(e.Topic) {
+			return
+		}
 		p.catalog.ForgetNotes(e.Scope)
 		if e.Topic != (note.Member{}).Topic() {
 			p.upkeep.Mark(e.Scope.Space)

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"harborline/internal/app/access"
+	"harborline/internal/app/accesslog"
 	"harborline/internal/app/arrival"
 	"harborline/internal/app/budget"
 	"harborline/internal/app/catalog"
@@ -31,6 +32,7 @@ import (
 	"harborline/internal/app/status"
 	"harborline/internal/authority"
 	"harborline/internal/sync/connect"
+	"harborline/schema"
 )
 
 // parts are the jobs of a running peer, each below those that use it. The ways in use the exported ones.
@@ -50,6 +52,7 @@ type parts struct {
 	Operator    *operator.Service
 	Network     *operator.Network
 	Access      *access.Service
+	AccessLog   *accesslog.Service
 	Owners      *owners.Service
 	Spaces      *spaces.Service
 	finder      *locate.Finder
@@ -82,6 +85,7 @@ func newParts() parts {
 		Operator:    new(operator.Service),
 		Network:     new(operator.Network),
 		Access:      new(access.Service),
+		AccessLog:   new(accesslog.Service),
 		Owners:      new(owners.Service),
 		Spaces:      new(spaces.Service),
 		finder:      new(locate.Finder),
@@ -144,9 +148,14 @@ func (p *Peer) wireParts(kept tables) {
 		Device: p.device, Home: p.home, Node: p.node,
 		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Arrival: p.Arrival, CountNotices: p.Joining.CountNotices,
 	}
+	clerk := &accesslog.Clerk{Device: p.device.ID(), Node: p.node, Vault: p.vault, Life: p.life, Catalog: p.catalog}
+	*p.AccessLog = accesslog.Service{
+		Node: p.node, Vault: p.vault, Catalog: p.catalog, Names: p.Names, Clerk: clerk,
+		History: func(doc schema.Doc) ([]schema.Version, error) { return p.Documents.LogPage(doc, "", 0) },
+	}
 	*p.ledger = records.Ledger{
 		Device: p.device, Node: p.node, Vault: p.vault,
-		Life: p.life, Self: p.Self, Catalog: p.catalog, Names: p.Names, IntroduceHosts: p.Hosting.IntroduceHosts,
+		Life: p.life, Self: p.Self, Catalog: p.catalog, Names: p.Names, IntroduceHosts: p.Hosting.IntroduceHosts, NoteTimes: clerk.Note,
 	}
 	*p.Hosting = hosting.Service{
 		Device: p.device, Home: p.home, Log: p.log, Mesh: p.mesh, Counters: p.counters, Node: p.node,

@@ -163,7 +163,7 @@ func askRoster[T any](ctx context.Context, s *Service, target string, ask func(r
 }
 
 func (r roster) access() []schema.Access {
-	out := describeAccess(r.view.Who(r.g, r.scope), r.names)
+	out := describe.Access(r.view.Who(r.g, r.scope), r.names)
 	if level := r.view.Unlisted(r.g, r.scope); level > authority.None {
 		out = append(out, schema.Access{
 			Closed: true, Name: "members of a closed group", Level: describe.Level(level), Through: "only they and their admins see who they are",
@@ -192,25 +192,6 @@ func describeHoldings(held []visible.Holding, names schema.Names) []schema.Holdi
 	for i, h := range held {
 		scope := h.Scope.String()
 		out[i] = schema.Holding{Scope: scope, Path: names.Of(scope), Level: describe.Level(h.Level)}
-	}
-	return out
-}
-
-func describeAccess(who []authority.Access, names schema.Names) []schema.Access {
-	out, words := make([]schema.Access, len(who)), describe.Words(names)
-	for i, access := range who {
-		person := access.Person.String()
-		out[i] = schema.Access{Person: person, Name: names[person], Level: describe.Level(access.Level), Owner: access.Owner}
-		if access.Owner {
-			out[i].Through = "owner"
-		}
-		for _, grant := range access.Through {
-			if out[i].Through != "" {
-				out[i].Through += "; "
-			}
-			out[i].Through += grant.Text(words)
-			out[i].Grants = append(out[i].Grants, grant.ID.String())
-		}
 	}
 	return out
 }

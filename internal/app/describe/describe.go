@@ -39,6 +39,26 @@ func Date(until authority.EndDate) time.Time {
 	return time.Unix(int64(until), 0)
 }
 
+// Access describes who has access, and through what.
+func Access(who []authority.Access, names schema.Names) []schema.Access {
+	out, words := make([]schema.Access, len(who)), Words(names)
+	for i, access := range who {
+		person := access.Person.String()
+		out[i] = schema.Access{Person: person, Name: names[person], Level: Level(access.Level), Owner: access.Owner}
+		if access.Owner {
+			out[i].Through = "owner"
+		}
+		for _, grant := range access.Through {
+			if out[i].Through != "" {
+				out[i].Through += "; "
+			}
+			out[i].Through += grant.Text(words)
+			out[i].Grants = append(out[i].Grants, grant.ID.String())
+		}
+	}
+	return out
+}
+
 // Grants describes grants. The result is never nil.
 func Grants(grants []authority.Grant) []schema.Grant {
 	out := make([]schema.Grant, len(grants))

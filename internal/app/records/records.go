@@ -32,6 +32,9 @@ type Ledger struct {
 	// IntroduceHosts lets a space's hosts find each other.
 	IntroduceHosts func(ctx context.Context, space authority.SpaceID)
 
+	// NoteTimes follows the making of some records.
+	NoteTimes func(authority.SpaceID, []*authority.Record)
+
 	// changing makes each change of authority see the one before it.
 	changing sync.Mutex
 }
@@ -60,6 +63,9 @@ func (l *Ledger) Change(space authority.SpaceID, build func(*authority.Graph) ([
 	}
 	if readers := l.newReaders(space, records); len(readers) > 0 {
 		l.Life.LogFailure("sharing keys", l.Vault.Supply(space, readers))
+	}
+	if refusal == nil {
+		l.NoteTimes(space, records)
 	}
 	return describe.DoneHere(refusal)
 }

@@ -35,6 +35,15 @@ func accessRoutes() []route {
 				access, fresh, err := c.peer.Access.Roster(c.ctx, c.query.Get("target"), groups)
 				return access, c.dated(fresh, err)
 			}),
+		getList("/v1/access-log", "List who granted and removed whom, and when", []param{targetParam},
+			func(change client.AccessChange) string { return change.Record }, "record",
+			func(c *call) ([]client.AccessChange, error) {
+				changes, fresh, err := c.peer.AccessLog.Log(c.ctx, c.query.Get("target"))
+				return changes, c.dated(fresh, err)
+			}),
+		post("/v1/past-readers", "List who could read in a period", func(p *peer.Peer, ctx context.Context, req client.PastReadersRequest) (client.PastReaders, error) {
+			return p.AccessLog.Readers(ctx, req)
+		}),
 		get("/v1/graph", "The delegation graph", []param{targetParam},
 			func(c *call) (client.Graph, error) {
 				graph, err := c.peer.Access.Graph(c.ctx, c.query.Get("target"))

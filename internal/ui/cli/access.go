@@ -96,14 +96,18 @@ func (q canCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 }
 
 type whoCmd struct {
-	Target string `arg:"" name:"scope|doc" complete:"scope"`
-	Groups bool   `help:"With --json, also list those who are only in groups inside the scope. The table always does."`
+	Target string  `arg:"" name:"scope|doc" complete:"scope"`
+	Groups bool    `help:"With --json, also list those who are only in groups inside the scope. The table always does."`
+	On     dateArg `placeholder:"DATE" help:"List who could read on a day, such as 2030-03-31, or at a time. It takes an admin of the space."`
 }
 
 func (w whoCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	ask := c.Who
 	if w.Groups || !e.json && !strings.Contains(w.Target, ":") {
 		ask = c.WhoWithGroups
+	}
+	if !w.On.start.IsZero() {
+		ask = func(ctx context.Context, _ string) ([]client.Access, error) { return w.pastReaders(ctx, e, c) }
 	}
 	access, err := ask(ctx, w.Target)
 	if err != nil {

@@ -22,25 +22,27 @@ type commands struct {
 	Device    deviceCmd    `cmd:"" group:"This device" help:"Link, list and retire your devices, and set a passphrase."`
 	Recover   recoverCmd   `cmd:"" group:"This device" help:"Get everything back with the recovery secret."`
 
-	Contact  contactCmd  `cmd:"" group:"Sharing" help:"Remember people by name."`
-	Space    spaceCmd    `cmd:"" group:"Sharing" help:"Create, list, rename and delete spaces."`
-	Group    groupCmd    `cmd:"" group:"Sharing" help:"Create, list, rename and delete groups."`
-	Grant    grantCmd    `cmd:"" group:"Sharing" help:"Give a person or a group access."`
-	Invite   inviteCmd   `cmd:"" group:"Sharing" help:"Make a single-use link that admits one person."`
-	Source   sourceCmd   `cmd:"" group:"Sharing" help:"Share a space with an outside source, or be one."`
-	Join     joinCmd     `cmd:"" group:"Sharing" help:"Accept an invitation, or follow a grant that was passed by hand."`
-	Notice   noticeCmd   `cmd:"" group:"Sharing" help:"Accept or decline strangers' grants."`
-	Revoke   revokeCmd   `cmd:"" group:"Sharing" help:"Take access away, after showing who loses it."`
-	Offboard offboardCmd `cmd:"" group:"Sharing" help:"Remove a person from all your spaces, and show what is left."`
-	Owner    ownerCmd    `cmd:"" group:"Sharing" help:"Add, remove and replace the owners of a space."`
-	Reissue  reissueCmd  `cmd:"" group:"Sharing" help:"Grant again what a removed person cut."`
-	Late     lateCmd     `cmd:"" group:"Sharing" help:"Review cuts that were signed by someone already removed."`
-	Can      canCmd      `cmd:"" group:"Sharing" help:"Say whether a person may do something, and why."`
-	Who      whoCmd      `cmd:"" group:"Sharing" help:"List everyone with access, and through what."`
-	Grants   grantsCmd   `cmd:"" group:"Sharing" help:"Show who let whom into a space."`
+	Contact   contactCmd   `cmd:"" group:"Sharing" help:"Remember people by name."`
+	Space     spaceCmd     `cmd:"" group:"Sharing" help:"Create, list, rename and delete spaces."`
+	Group     groupCmd     `cmd:"" group:"Sharing" help:"Create, list, rename and delete groups."`
+	Grant     grantCmd     `cmd:"" group:"Sharing" help:"Give a person or a group access."`
+	Invite    inviteCmd    `cmd:"" group:"Sharing" help:"Make a single-use link that admits one person."`
+	Source    sourceCmd    `cmd:"" group:"Sharing" help:"Share a space with an outside source, or be one."`
+	Join      joinCmd      `cmd:"" group:"Sharing" help:"Accept an invitation, or follow a grant that was passed by hand."`
+	Notice    noticeCmd    `cmd:"" group:"Sharing" help:"Accept or decline strangers' grants."`
+	Revoke    revokeCmd    `cmd:"" group:"Sharing" help:"Take access away, after showing who loses it."`
+	Offboard  offboardCmd  `cmd:"" group:"Sharing" help:"Remove a person from all your spaces, and show what is left."`
+	Owner     ownerCmd     `cmd:"" group:"Sharing" help:"Add, remove and replace the owners of a space."`
+	Reissue   reissueCmd   `cmd:"" group:"Sharing" help:"Grant again what a removed person cut."`
+	Late      lateCmd      `cmd:"" group:"Sharing" help:"Review cuts that were signed by someone already removed."`
+	Can       canCmd       `cmd:"" group:"Sharing" help:"Say whether a person may do something, and why."`
+	Who       whoCmd       `cmd:"" group:"Sharing" help:"List everyone with access, and through what."`
+	Grants    grantsCmd    `cmd:"" group:"Sharing" help:"Show who let whom into a space."`
+	AccessLog accessLogCmd `cmd:"" group:"Sharing" help:"Show who granted and removed whom, and when."`
 
 	Put      putCmd      `cmd:"" group:"Documents" help:"Write a file, or import a folder."`
 	Get      getCmd      `cmd:"" group:"Documents" help:"Read a document, or export a folder."`
+	Export   exportCmd   `cmd:"" group:"Documents" help:"Write a scope to a directory, with its groups, history and access log if you ask."`
 	Ls       lsCmd       `cmd:"" group:"Documents" help:"List spaces, or the documents of a scope."`
 	Log      logCmd      `cmd:"" group:"Documents" help:"Show a document's history."`
 	Rm       rmCmd       `cmd:"" group:"Documents" help:"Delete a document. Its history stays."`

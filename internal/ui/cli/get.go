@@ -141,14 +141,27 @@ func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) erro
 	}
 	defer root.Close()
 
+	for i := range docs {
+		docs[i].Path = strings.TrimPrefix(docs[i].Path, g.Doc.prefix())
+	}
+	result, err := writeDocuments(ctx, e, c, docs, root, func(name string) string { return name })
+	if err != nil {
+		return err
+	}
+	result.GroupsLeftOut, result.Freshness = groups, e.stale.Load()
+	return e.result(result, func() { e.say("Wrote %s, %s, to %s.", count(result.Documents, "file"), size(result.Size), g.Output) })
+}
+
+// writeDocuments writes the current versions of some documents under root, each at the place for its path.
+func writeDocuments(ctx context.Context, e *env, c *client.Client, docs []client.Document, root *os.Root, place func(string) string) (exported, error) {
 	docs = slices.DeleteFunc(docs, func(doc client.Document) bool {
-		planted := folder.InRepository(strings.TrimPrefix(doc.Path, g.Doc.prefix()))
+		planted := folder.InRepository(doc.Path)
 		if planted {
 			e.note("Skipped %s: a repository's own files can make it run a program. Name it to get it.", doc.Path)
 		}
 		return planted
 	})
-	result := exported{Documents: len(docs), GroupsLeftOut: groups, Freshness: e.stale.Load()}
+	result := exported{Documents: len(docs)}
 	dirs := map[string]bool{}
 	for _, doc := range docs {
 		result.Size += doc.Size
@@ -166,14 +179,10 @@ func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) erro
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(8)
 	for _, doc := range docs {
-		group.Go(func() error { return export(ctx, c, doc, root, strings.TrimPrefix(doc.Path, g.Doc.prefix()), bar) })
+		group.Go(func() error { return export(ctx, c, doc, root, place(doc.Path), bar) })
 	}
-	err = group.Wait()
-	bar.stop()
-	if err != nil {
-		return err
-	}
-	return e.result(result, func() { e.say("Wrote %s, %s, to %s.", count(len(docs), "file"), size(result.Size), g.Output) })
+	defer bar.stop()
+	return result, group.Wait()
 }
 
 // noteGroups names the groups that an export of a whole scope leaves out. They have
@@ -186,18 +195,27 @@ func (g getCmd) noteGroups(ctx context.Context, e *env, c *client.Client) (paths
 	if err != nil {
 		return nil, err
 	}
+	groups, err := readableGroups(ctx, c, top)
+	for _, scope := range groups {
+		paths = append(paths, scope.Path)
+		e.note("Left out the group %s, which has its own readers. To export it too: harborline get %q -o DIR", scope.Path, scope.Path)
+	}
+	return paths, err
+}
+
+// readableGroups returns the groups below a scope that this device may read, parents first.
+func readableGroups(ctx context.Context, c *client.Client, top client.Scope) (groups []client.Scope, _ error) {
 	scopes, err := c.Scopes(ctx, top.Space)
 	below := map[string]bool{top.Scope: true}
-	for _, scope := range scopes { // parents first
+	for _, scope := range scopes {
 		if !below[scope.Parent] || scope.Public {
 			continue
 		}
 		if below[scope.Scope] = true; slices.Contains([]client.Level{client.Read, client.Write, client.Admin}, scope.Level) {
-			paths = append(paths, scope.Path)
-			e.note("Left out the group %s, which has its own readers. To export it too: harborline get %q -o DIR", scope.Path, scope.Path)
+			groups = append(groups, scope)
 		}
 	}
-	return paths, err
+	return groups, err
 }
 
 func export(ctx context.Context, c *client.Client, doc client.Document, root *os.Root, name string, bar *progress) error {

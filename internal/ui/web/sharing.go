@@ -27,9 +27,13 @@ func sharingOperations(c *client.Client) Operations {
 		"graph": call(func(ctx context.Context, r client.ScopeRequest) (client.Graph, error) {
 			return c.Graph(ctx, r.Scope)
 		}),
-		"grant":   call(c.Grant),
-		"revoke":  call(c.Revoke),
-		"reissue": call(c.Reissue),
+		"access-log": call(func(ctx context.Context, r client.ScopeRequest) ([]client.AccessChange, error) {
+			return c.AccessLog(ctx, r.Scope)
+		}),
+		"past-readers": call(c.PastReaders),
+		"grant":        call(c.Grant),
+		"revoke":       call(c.Revoke),
+		"reissue":      call(c.Reissue),
 
 		"contact": call(func(ctx context.Context, r client.ContactRequest) (client.Contact, error) {
 			return c.AddContact(ctx, r.Name, r.Card)

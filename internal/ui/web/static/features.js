@@ -7,4 +7,5 @@ import './storage.js';
 import './startup.js';
 import './sources.js';
 import './owners.js';
+import './accesslog.js';
 import './unsent.js';

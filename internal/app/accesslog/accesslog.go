@@ -1,0 +1,195 @@
+// Package accesslog tells a space's admins who granted and removed whom and when, and who could read on a given day.
+package accesslog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/describe"
+	"harborline/internal/app/naming"
+	"harborline/internal/app/note"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// Service reads the history of access.
+type Service struct {
+	Node    *replicate.Node
+	Vault   *vault.Vault
+	Catalog *catalog.Catalog
+	Names   *naming.Resolver
+	Clerk   *Clerk
+
+	// History lists a document's versions, the newest first.
+	History func(schema.Doc) ([]schema.Version, error)
+}
+
+// question is a space's history, as of a question about one of its scopes.
+type question struct {
+	scope vault.Scope
+	line  timeline
+	names schema.Names
+	fresh schema.Freshness
+}
+
+func (s *Service) ask(ctx context.Context, target string) (q question, err error) {
+	if q.scope, q.fresh, err = s.Names.Target(target); err != nil {
+		return q, err
+	}
+	space := q.scope.Space
+	if level, _ := s.Catalog.LevelIn(catalog.RootOf(space)); level < authority.Admin {
+		return q, schema.Errorf(schema.CodeForbidden, "only an admin of the space sees its history of access").WithHint("`harborline who` shows who has access now")
+	}
+	s.Clerk.Flush()
+	records, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]*authority.Record, error) {
+		records := make([]*authority.Record, g.Len())
+		for i := range records {
+			records[i] = g.At(i)
+		}
+		return records, nil
+	})
+	if err != nil {
+		return q, err
+	}
+	q.line, q.names = newTimeline(records, s.claims(space, records)), s.Names.In(space)
+	return q, s.Node.Seen(ctx)
+}
+
+// claims returns what is said of each record's time. Only its signer's word counts, if that is a device
+// that could write a note. A host cannot, and signs a revocation only on a grant's end date.
+func (s *Service) claims(space authority.SpaceID, records []*authority.Record) func(*authority.Record) (int64, bool) {
+	type claim struct {
+		record note.ShortID
+		author identity.DeviceID
+	}
+	said, saidByAnyone, now := map[claim]int64{}, map[note.ShortID]int64{}, time.Now().Unix()
+	for _, scope := range s.Catalog.ReadableScopes(space) {
+		for _, page := range pagesOf(s.Vault, vault.Scope{Space: space, ID: scope}) {
+			for _, t := range page.Note.Records {
+				if t.Unix > 0 && t.Unix <= now+int64(clockSlack.Seconds()) {
+					said[claim{t.Record, page.Author}], saidByAnyone[t.Record] = t.Unix, t.Unix
+				}
+			}
+		}
+	}
+	byID := make(map[authority.RecordID]*authority.Record, len(records))
+	for _, r := range records {
+		byID[r.ID()] = r
+	}
+	return func(r *authority.Record) (at int64, known bool) {
+		if via := byID[r.Via()]; r.Kind() == authority.KindRevoke && via != nil && via.Level() == authority.Hold {
+			at = int64(byID[r.Target()].Until())
+			return at, at != 0 && at <= now
+		}
+		if at, known = said[claim{shorten(r.ID()), r.Signer()}]; !known && r.DeviceRecord() == (authority.RecordID{}) {
+			at, known = saidByAnyone[shorten(r.ID())]
+		}
+		return at, known
+	}
+}
+
+// Log lists the changes of access to a scope and the groups inside it, the oldest first.
+func (s *Service) Log(ctx context.Context, target string) ([]schema.AccessChange, schema.Freshness, error) {
+	q, err := s.ask(ctx, target)
+	if err != nil {
+		return nil, q.fresh, err
+	}
+	g, err := authority.New(q.line[0].Record)
+	changes := []schema.AccessChange{}
+	for _, m := range q.line[1:] {
+		if err == nil {
+			err = g.Add(m.Record)
+		}
+		if err == nil && isLogged(m.Record) && concerns(g, scopeOf(g, m.Record), q.scope.ID) {
+			changes = append(changes, q.describe(g, m))
+		}
+	}
+	return changes, q.fresh, err
+}
+
+// concerns reports whether one scope is at or below another, or above it, from where admins come.
+func concerns(g *authority.Graph, changed, asked authority.ScopeID) bool {
+	below := func(scope, top authority.ScopeID) bool {
+		for more := true; more && scope != top; {
+			scope, more = g.Parent(scope)
+		}
+		return scope == top
+	}
+	return below(changed, asked) || below(asked, changed)
+}
+
+func (q question) describe(g *authority.Graph, m *moment) schema.AccessChange {
+	words, signer := describe.Words(q.names), m.Chain().Person()
+	if person, known := g.PersonOf(m.Signer()); known {
+		signer = person
+	}
+	change := schema.AccessChange{Record: m.ID().String(), Kind: m.Kind().String(), By: describe.ID(signer), Scope: scopeOf(g, m.Record).String()}
+	if m.earliest == m.latest {
+		change.Time = unix(m.earliest)
+	} else {
+		change.After, change.Before = unix(m.earliest), unix(m.latest)
+	}
+	switch m.Kind() {
+	case authority.KindGrant:
+		grant, _ := g.Describe(m.ID())
+		change.Person, change.Text = describe.ID(grant.To.Person), grant.Text(words)
+	case authority.KindRevoke:
+		grant, _ := g.Describe(m.Target())
+		change.Person, change.Text = describe.ID(grant.To.Person), fmt.Sprintf("%s revoked this: %s", words.Person(signer), grant.Text(words))
+		if via := g.Record(m.Via()); via != nil && via.Level() == authority.Hold {
+			change.Text = "A host ended this grant: " + grant.Text(words)
+		}
+	case authority.KindRemove:
+		change.Person, change.Text = m.Person().String(), fmt.Sprintf("%s removed %s from %s", words.Person(signer), words.Person(m.Person()), words.Scope(m.Scope()))
+	case authority.KindRetire:
+		change.Person, change.Text = m.Chain().Person().String(), fmt.Sprintf("The device %.8s of %s was locked out", m.Chain().Device(), words.Person(m.Chain().Person()))
+	default:
+		var owners []string
+		for _, owner := range m.Owners() {
+			owners = append(owners, words.Person(owner))
+		}
+		change.Text = "The owners became " + strings.Join(owners, ", ")
+	}
+	return change
+}
+
+func unix(seconds int64) time.Time {
+	if seconds == 0 || seconds == never {
+		return time.Time{}
+	}
+	return time.Unix(seconds, 0)
+}
+
+// Readers lists everyone who could read a scope or a document at some time in a period.
+func (s *Service) Readers(ctx context.Context, req schema.PastReadersRequest) (schema.PastReaders, error) {
+	if req.From.IsZero() || req.Until.Before(req.From) {
+		return schema.PastReaders{}, schema.Errorf(schema.CodeInvalid, "the period needs a start, and an end that is not before it")
+	}
+	q, err := s.ask(ctx, req.Scope)
+	if err == nil && strings.Contains(req.Scope, ":") {
+		err = s.checkExisted(req)
+	}
+	if err != nil {
+		return schema.PastReaders{}, err
+	}
+	who, certain, err := q.line.readers(q.scope.ID, req.From.Unix(), max(req.Until.Unix(), req.From.Unix()+1))
+	return schema.PastReaders{Access: describe.Access(who, q.names), Certain: certain, Freshness: q.fresh}, err
+}
+
+// checkExisted refuses to answer for a document that came into its scope later. Other people may have read it before.
+func (s *Service) checkExisted(req schema.PastReadersRequest) error {
+	scope, path, _ := strings.Cut(req.Scope, ":")
+	versions, err := s.History(schema.Doc{Scope: scope, Path: path})
+	if err != nil || slices.ContainsFunc(versions, func(v schema.Version) bool { return v.Scope == versions[0].Scope && !v.Time.After(req.Until) }) {
+		return err
+	}
+	return schema.Errorf(schema.CodeNotFound, "the document was not in %s then", scope).
+		WithHint("`harborline log` shows when it came; if it was moved here, ask about the scope that it came from")
+}

@@ -1,0 +1,118 @@
+package accesslog
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/note"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/sync/replicate"
+)
+
+// Clerk writes down when this device changed who has access, in notes that only a scope's readers can open.
+type Clerk struct {
+	Device  identity.DeviceID
+	Node    *replicate.Node
+	Vault   *vault.Vault
+	Life    *lifetime.Lifetime
+	Catalog *catalog.Catalog
+
+	// writing is taken before mu. Changes that are made during a write go into the next one together.
+	writing sync.Mutex
+	mu      sync.Mutex
+	waiting map[vault.Scope][]note.Time
+}
+
+// Note follows the making of some records. It does not wait.
+func (c *Clerk) Note(space authority.SpaceID, records []*authority.Record) {
+	now := time.Now().Unix()
+	_ = c.Node.Graph(space, func(g *authority.Graph) {
+		for _, r := range records {
+			if scope := (vault.Scope{Space: space, ID: scopeOf(g, r)}); isLogged(r) && g.DeviceLevel(c.Device, scope.ID) >= authority.Read {
+				c.add(scope, note.Time{Record: shorten(r.ID()), Unix: now})
+			}
+		}
+	})
+}
+
+func (c *Clerk) add(scope vault.Scope, t note.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waiting == nil {
+		c.waiting = map[vault.Scope][]note.Time{}
+		c.Life.Go(func(context.Context) { c.Flush() })
+	}
+	c.waiting[scope] = append(c.waiting[scope], t)
+}
+
+// Flush returns once every time that was noted has been written.
+func (c *Clerk) Flush() {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.mu.Lock()
+	waiting := c.waiting
+	c.waiting = nil
+	c.mu.Unlock()
+	for scope, times := range waiting {
+		c.Life.LogFailure("noting when access changed", c.write(scope, times))
+	}
+}
+
+func (c *Clerk) write(scope vault.Scope, times []note.Time) error {
+	var last note.Times
+	for _, page := range pagesOf(c.Vault, scope) {
+		if page.Author == c.Device {
+			last = page.Note
+		}
+	}
+	if len(last.Records) >= note.TimesPerPage {
+		last = note.Times{Page: last.Page + 1}
+	}
+	for records := range slices.Chunk(append(last.Records, times...), note.TimesPerPage) {
+		if level, _ := c.Catalog.LevelIn(scope); last.Page >= maxPages && level < authority.Admin {
+			return nil // Its other notes need the rest of its room.
+		}
+		if _, err := c.Vault.SetNote(scope, last.Topic(), note.Marshal(note.Times{Page: last.Page, Records: records})); err != nil {
+			return err
+		}
+		last.Page++
+	}
+	return nil
+}
+
+// pagesOf returns every device's pages in a scope, in order.
+func pagesOf(v *vault.Vault, scope vault.Scope) (pages []catalog.Authored[note.Times]) {
+	for number := 0; ; number++ {
+		notes, _ := v.Notes(scope, note.Times{Page: number}.Topic()) // A scope that cannot be read has none.
+		if len(notes) == 0 {
+			return pages
+		}
+		for _, n := range notes {
+			if page, err := note.Unmarshal[note.Times](n.Value); err == nil && page.Page == number {
+				pages = append(pages, catalog.Authored[note.Times]{Author: n.Author, Note: page})
+			}
+		}
+	}
+}
+
+func shorten(id authority.RecordID) note.ShortID { return note.ShortID(id[:]) }
+
+func isLogged(r *authority.Record) bool { return r.IsCut() || r.Kind() == authority.KindGrant }
+
+// scopeOf returns the scope whose access a record changes. For a retirement or a change of owners it is the space.
+func scopeOf(g *authority.Graph, r *authority.Record) authority.ScopeID {
+	switch r.Kind() {
+	case authority.KindGrant, authority.KindRemove:
+		return r.Scope()
+	case authority.KindRevoke:
+		return g.Record(r.Target()).Scope()
+	default:
+		return g.Space().Root()
+	}
+}

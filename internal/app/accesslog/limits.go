@@ -1,0 +1,9 @@
+package accesslog
+
+import "time"
+
+// maxPages bounds the times that a device which is no admin's notes in one scope.
+const maxPages = 48
+
+// clockSlack is how far ahead of this device's clock a claimed time may be. A later one is ignored, or it would hide all that followed.
+const clockSlack = 24 * time.Hour

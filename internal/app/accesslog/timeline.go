@@ -1,0 +1,88 @@
+package accesslog
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+)
+
+// never is later than any time.
+const never = math.MaxInt64
+
+// moment is a record, and the Unix times between which it was made. They are equal if its time is known.
+type moment struct {
+	*authority.Record
+	earliest, latest int64
+}
+
+// timeline is a space's records in order of time, each after its past.
+type timeline []*moment
+
+// newTimeline takes records that each follow their past, and what is claimed of their times. A record
+// was made after its past, whatever its signer's clock said. One with no time lies between its neighbours.
+func newTimeline(records []*authority.Record, claimed func(*authority.Record) (int64, bool)) timeline {
+	line, byID := make(timeline, len(records)), make(map[authority.RecordID]*moment, len(records))
+	for i, r := range records {
+		m := &moment{Record: r, latest: never}
+		for _, id := range r.Past() {
+			if before := byID[id]; before != nil {
+				m.earliest = max(m.earliest, before.earliest)
+			}
+		}
+		if at, known := claimed(r); known {
+			m.earliest = max(m.earliest, at)
+			m.latest = m.earliest
+		}
+		line[i], byID[r.ID()] = m, m
+	}
+	for _, m := range slices.Backward(line) {
+		for _, id := range m.Past() {
+			if before := byID[id]; before != nil {
+				before.latest = min(before.latest, m.latest)
+			}
+		}
+	}
+	slices.SortStableFunc(line, func(a, b *moment) int { return cmp.Compare(a.earliest, b.earliest) })
+	return line
+}
+
+// readers returns everyone who may have been able to read a scope at some time from one moment until
+// another, each with their best access. It is certain unless a change in that period has no known time.
+func (line timeline) readers(scope authority.ScopeID, from, until int64) (who []authority.Access, certain bool, _ error) {
+	g, err := authority.New(line[0].Record)
+	if err != nil {
+		return nil, false, err
+	}
+	best := map[identity.PersonID]authority.Access{}
+	look := func() {
+		for _, access := range g.Who(scope) {
+			if access.Level >= authority.Read && access.Level > best[access.Person].Level {
+				best[access.Person] = access
+			}
+		}
+	}
+	certain = true
+	for _, m := range line[1:] {
+		if m.earliest >= until {
+			break
+		}
+		within := m.latest >= from
+		if certain = certain && !(within && isLogged(m.Record) && m.earliest != m.latest); within && m.IsCut() {
+			look() // Only a cut takes access away.
+		}
+		if err := g.Add(m.Record); err != nil {
+			return nil, false, err
+		}
+	}
+	look()
+	for _, access := range best {
+		who = append(who, access)
+	}
+	slices.SortFunc(who, func(a, b authority.Access) int {
+		return cmp.Or(cmp.Compare(b.Level, a.Level), slices.Compare(a.Person[:], b.Person[:]))
+	})
+	return who, certain, nil
+}
