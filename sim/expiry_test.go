@@ -37,6 +37,7 @@ func TestAccessEndsOnItsDateWhileTheGranterIsOffline(t *testing.T) {
 			if hostsAreOff {
 				host.start()
 			}
+			clear(temp.received) // What was sent to it while it was off never came.
 			temp.start()
 			after := n.save(n.ben, n.root, "after")
 			n.owner.start()
