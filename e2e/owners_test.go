@@ -75,6 +75,7 @@ func TestTrusteesReplaceTheOnlyOwnerWhoseSuccessorOffboardsAFreelancer(t *testin
 	chair.run("space", "create", "board")
 	chair.grant(freelancer, "board", client.Read)
 	deputy.run("join", chair.grant(deputy, "board", client.Write).Link)
+	deputy.answers(0, freelancer.Name, "who", "harbour/photos") // Once they have joined, and said their name there.
 	if out := deputy.run("offboard", freelancer.Person[:12], "--dry-run"); strings.Count(out, "Would lose access: "+freelancer.Name) != 2 {
 		t.Errorf("the preview: %s", out)
 	}
