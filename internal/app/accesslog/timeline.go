@@ -70,7 +70,10 @@ func (line timeline) readers(scope authority.ScopeID, from, until int64) (who []
 			break
 		}
 		within := m.latest >= from
-		if certain = certain && !(within && isLogged(m.Record) && m.earliest != m.latest); within && m.IsCut() {
+		if within && isLogged(m.Record) && m.earliest != m.latest {
+			certain = false
+		}
+		if within && m.IsCut() {
 			look() // Only a cut takes access away.
 		}
 		if err := g.Add(m.Record); err != nil {
