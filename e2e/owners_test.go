@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -93,4 +96,45 @@ func TestTrusteesReplaceTheOnlyOwnerWhoseSuccessorOffboardsAFreelancer(t *testin
 		}
 		return nil
 	})
+}
+
+func (o outcome) failure() error {
+	if o.code != 0 {
+		return fmt.Errorf("%v", o)
+	}
+	return nil
+}
+
+func TestAReleasedSpaceIsHandedOverWithItsDocumentsAndHistory(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(homesDir, "format-1")
+	text, err := os.ReadFile(filepath.Join(dir, "expected.json"))
+	must(t, err)
+	want := decode[expected](t, string(text))
+	host := copyOfHome(t, dir, "host", nil).serve()
+	host.run("host", "release", want.Space)
+	address := host.status().Address
+	founder := copyOfHome(t, dir, "owner", startProxy(t, map[string]string{want.HostAddress: address, address: address}))
+	start(founder)
+	heir := emptyHome(t, "heir")
+	heir.run("init", "--name", "heir", "--follow-strangers", "--recovery-file", heir.RecoveryFile())
+	heir.serve("--peer", host.Card)
+	documents := func(lines []string) []string {
+		return slices.DeleteFunc(lines, func(line string) bool { return strings.HasPrefix(line, "contact") || strings.HasPrefix(line, "access") })
+	}
+
+	eventually(t, func() error { // The founder's home still has its recovery file.
+		return founder.try("owner", "add", "paper", heir.Card, "--yes").failure()
+	})
+	heir.reads("paper:stories/port.md", "Third draft, under a new key.\n")
+	eventually(t, func() error { return heir.try("get", "paper/probe:ledger.txt").failure() })
+	proposal := heir.run("owner", "remove", "paper", ask[client.Identity](founder, "id").Person, "--recovery-file", heir.RecoveryFile(), "--yes")
+	heir.run("owner", "apply", founder.run("owner", "approve", proposal, "--yes"))
+	stop(founder)
+	if got, want := documents(heir.readable()), documents(want.Readable); !slices.Equal(got, want) {
+		t.Errorf("got:\n%s\nwant:\n%s", strings.Join(got, "\n"), strings.Join(want, "\n"))
+	}
+	if o := heir.try("can", want.Revoked, "read", want.Space); o.code != 1 {
+		t.Errorf("the revocation is lost: %v", o)
+	}
 }

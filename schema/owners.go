@@ -66,6 +66,8 @@ type OwnerChange struct {
 	Name string `json:"name,omitempty"`
 	// Removed are the owners who lose all access. Only a device in the space can list them.
 	Removed []string `json:"removed,omitempty"`
+	// Stranded are the scopes that only those owners can read. Nobody else has their keys to give.
+	Stranded []string `json:"stranded,omitempty"`
 	// Unknown are those of the owners and trustees who are not among this person's contacts.
 	Unknown  []string `json:"unknown,omitempty"`
 	Approved []string `json:"approved,omitempty"`
@@ -77,7 +79,7 @@ type OwnerChange struct {
 	Shares []TrusteeShare `json:"shares,omitempty"`
 	// Record is set once the change is in force.
 	Record string `json:"record,omitempty"`
-	// Ended are the grants that went with it: those to a removed owner, and those that one made after it was proposed.
+	// Ended are the grants that go with it: those that a removed owner made after it was proposed, and once it is in force those to them.
 	Ended        []Grant       `json:"ended,omitempty"`
 	Confirmation *Confirmation `json:"confirmation,omitempty"`
 }

@@ -67,6 +67,14 @@ func (g *Graph) RelayNotices(card identity.Card) ([]*Record, error) {
 	return b.result()
 }
 
+// Unseen returns the live grants that a proposal would end because it has not seen them.
+func (g *Graph) Unseen(proposal *Record) []Grant {
+	seen, charter := g.knownTo(proposal), &term{Charter: proposal.Charter()}
+	return g.describeAll(slices.DeleteFunc(g.atStake(charter), func(x *grant) bool {
+		return !x.live() || x.via != nil || charter.lists(x.signer.person) || seen.has(x.at)
+	}))
+}
+
 // EndedBy returns the grants that were live until a held cut was added.
 func (g *Graph) EndedBy(id RecordID) []Grant {
 	if c := lookup[cut](g, id); c != nil {

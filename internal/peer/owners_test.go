@@ -162,7 +162,7 @@ func TestAReplacedFounderCannotUnseatTheSuccessorThroughAMember(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 1)
 	ana, ben, cat := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...), newDecider(t, "Cat", hosts...)
 	space := newSpace(t, ana.Peer, "desk", hosts...).Space
-	ana.Share(ben.Peer, "desk", client.Write)
+	ana.Share(ben.Peer, "desk", client.Admin)
 	ana.Share(cat.Peer, "desk", client.Write)
 	ana.propose(t, client.OwnersRequest{Space: space, Remove: []string{"me"}, Add: []string{ben.Self.Card}})
 	awaitOwners(t, ben.Peer, space, ben)
@@ -192,7 +192,9 @@ func TestASpaceWithoutHostsIsHandedOverWithItsDocuments(t *testing.T) {
 	ana, ben := newDecider(t, "Ana"), newDecider(t, "Ben")
 	space := must(ana.CreateSpace(t.Context(), client.SpaceRequest{Name: "desk", NoHosts: true}))(t).Space
 	ana.Write("desk:before", "from before Ben", client.Local)
-	ana.Share(ben.Peer, "desk", client.Write)
+	_, err := ana.ProposeOwners(t.Context(), client.OwnersRequest{Space: space, Remove: []string{"me"}, Add: []string{ben.Self.Card}, Recovery: ana.secret})
+	wantCode(t, err, client.CodeInvalid) // Ben would have no key
+	ana.Share(ben.Peer, "desk", client.Admin)
 	ben.AwaitText("desk:before", "from before Ben")
 	ana.Write("desk:story", "by the founder", client.Saved)
 	must(ana.ProposeOwners(t.Context(), client.OwnersRequest{
@@ -286,4 +288,26 @@ func TestOffboardingReportsWhatItCannotEndOrConfirm(t *testing.T) {
 		awaitAnswer(t, ana.Peer, ben.Self.Person, name, false)
 		awaitAnswer(t, ana.Peer, cat.Self.Person, name, true)
 	}
+}
+
+func TestAnApproverIsShownWhatAReplacementCosts(t *testing.T) {
+	t.Parallel()
+	ctx, hosts := t.Context(), testnet.Community(t, 1)
+	ana, ben := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...)
+	newSpace(t, ana.Peer, "desk", hosts...)
+	legal := must(ana.CreateGroup(ctx, "desk/legal"))(t)
+	ana.Share(ben.Peer, "desk", client.Write)
+	asked := ben.propose(t, client.OwnersRequest{Space: "desk", Remove: []string{ana.Self.Person}, Add: []string{"me"}})
+	if len(asked.Stranded) > 0 {
+		t.Errorf("a writer is told who is in a closed group: %+v", asked)
+	}
+	cat := testnet.New(t, peer.InitOptions{Name: "Cat"})
+	since := must(ana.Grant(ctx, client.GrantRequest{Who: cat.Self.Card, Scope: "desk", Level: client.Read, Quiet: true}))(t)
+	shown := must(ana.ApproveOwners(ctx, client.ApprovalRequest{Text: asked.Text, DryRun: true}))(t)
+	if !slices.Equal(shown.Stranded, []string{legal.Scope}) || len(shown.Ended) != 1 || shown.Ended[0].Grant != since.Grant || shown.Text != "" {
+		t.Errorf("the owner is shown %+v", shown)
+	}
+	awaitAnswer(t, ben.Peer, cat.Self.Person, "desk", true)
+	must(ben.apply(t, ana.approve(t, asked.Text, "")))(t)
+	awaitAnswer(t, ben.Peer, cat.Self.Person, "desk", false)
 }

@@ -44,6 +44,9 @@ func (s *Service) amend(ctx context.Context, space authority.SpaceID, req schema
 	if next.Owners = codec.SortIDs(next.Owners); len(next.Owners) == 0 {
 		return next, nil, schema.Errorf(schema.CodeInvalid, "that would leave the space with no owner").WithHint("name a new one in the same change, with --add WHO")
 	}
+	if err := s.checkKeysStay(space, next.Owners); err != nil {
+		return next, nil, err
+	}
 	if next.Trustees, err = s.amendTrustees(ctx, space, charters, req.Trustees); err != nil {
 		return next, nil, err
 	}
@@ -51,6 +54,19 @@ func (s *Service) amend(ctx context.Context, space authority.SpaceID, req schema
 		return next, nil, schema.Errorf(schema.CodeInvalid, "that would change neither the owners nor the trustees")
 	}
 	return next, added, nil
+}
+
+// checkKeysStay keeps an owner from leaving before one of those who stay has been given every key.
+func (s *Service) checkKeysStay(space authority.SpaceID, owners []identity.PersonID) error {
+	_, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) (_ struct{}, err error) {
+		hasKeys := func(person identity.PersonID) bool { return g.Level(person, space.Root()) == authority.Admin }
+		if g.IsOwner(s.Device.ID()) && !slices.ContainsFunc(owners, hasKeys) {
+			err = schema.Errorf(schema.CodeInvalid, "once you are out you can give your successor no keys, and some documents might never open again").
+				WithHint("first make them an admin or an owner, and then remove yourself")
+		}
+		return struct{}{}, err
+	})
+	return err
 }
 
 func (s *Service) amendTrustees(ctx context.Context, space authority.SpaceID, charters []authority.Charter, wanted *schema.Quorum) (authority.Quorum, error) {

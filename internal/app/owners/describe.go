@@ -39,7 +39,14 @@ func (s *Service) describe(p proposal) schema.OwnerChange {
 		if g.Enacted(p.record) != nil {
 			return
 		}
-		out.Removed = describe.IDs(without(g.Owners(), charter.Owners...))
+		removed, view := without(g.Owners(), charter.Owners...), s.Catalog.ViewOf(g)
+		out.Removed, out.Ended = describe.IDs(removed), describe.Grants(view.Grants(g, g.Unseen(p.record), space.Root()))
+		for _, scope := range view.Scopes(g) {
+			stays := func(reader identity.Chain) bool { return !slices.Contains(removed, reader.Person()) }
+			if len(removed) > 0 && scope != space.Public() && !slices.ContainsFunc(g.Readers(scope), stays) {
+				out.Stranded = append(out.Stranded, scope.String())
+			}
+		}
 		for _, before := range g.Charters() {
 			if q := before.Deciders(); q.Lacks(approvers) > 0 {
 				out.Awaits = append(out.Awaits, schema.Quorum{People: describe.IDs(without(q.People, approvers...)), Need: q.Lacks(approvers)})

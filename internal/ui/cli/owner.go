@@ -203,6 +203,12 @@ func describeOwnerChange(say func(string, ...any), change client.OwnerChange) {
 	if len(change.Removed) > 0 {
 		say("Loses all access: %s", namesAndKeys(change.Names, change.Removed))
 	}
+	for _, grant := range change.Ended {
+		say("Ends, since it was made after the proposal: %s", describeGrant(change.Names, grant))
+	}
+	if len(change.Stranded) > 0 {
+		say("Nobody else has the keys of these, so they will stay locked: %s", people(change.Names, change.Stranded))
+	}
 	if len(change.Unknown) > 0 {
 		say("Not among your contacts, so check who this is: %s", namesAndKeys(change.Names, change.Unknown))
 	}

@@ -7,13 +7,13 @@ import { avatar, banner, fill, h, named } from './dom.js';
 import { scopeTabs, settingsTabs } from './registry.js';
 import { aboutAccess, isMe, live, scopeOf, store } from './store.js';
 import { button, checkbox, copyBox, dialog, field, input, pasteBox, primary, select } from './ui.js';
-import { explain, list, personName } from './words.js';
+import { count, explain, list, personName, place } from './words.js';
 
 /**
  * @typedef {{people: string[], need: number}} Quorum
  * @typedef {{space: string, owners: string[], trustees?: Quorum, for_source?: boolean, standby?: string, contested?: boolean, names: Record<string, string>}} Ownership
  * @typedef {Ownership & {
- *   name?: string, removed?: string[], unknown?: string[], awaits?: Quorum[], text?: string, shares?: {person: string, text: string}[],
+ *   name?: string, removed?: string[], stranded?: string[], unknown?: string[], awaits?: Quorum[], text?: string, shares?: {person: string, text: string}[],
  *   record?: string, ended?: unknown[], confirmation?: import('./confirmation.js').Confirmation,
  * }} Change
  */
@@ -90,6 +90,8 @@ const nameTrustees = (o) => propose(o, 'Name trustees', [
 const summary = (change) => [
   h('p', 'The owners of ', named(change.name || `a space that you are not in (${change.space.slice(0, 8)})`), change.record ? ' are now ' : ' will be ', people(change, owners(change)), '.'),
   change.removed && banner('warn', [people(change, change.removed), ` ${change.record ? 'lost' : 'will lose'} all access. Those whom they let in keep theirs.`]),
+  change.stranded && banner('warn', ['Nobody else has the keys of these, so they stay locked: ', named(list(change.stranded.map(place)))]),
+  change.ended?.length ? h('p', `${count(change.ended.length, 'grant ends', 'grants end')} with it. Check “Who can see this” afterwards.`) : null,
   !change.record && change.unknown && banner('warn', ['Not among your contacts, so check who this is: ', people(change, change.unknown)]),
   (change.trustees || !change.for_source) && whoDecides(change),
   change.awaits?.map((q) => h('p', `It needs the approval of ${q.need} of: `, people(change, q.people))),
