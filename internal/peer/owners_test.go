@@ -311,3 +311,25 @@ func TestAnApproverIsShownWhatAReplacementCosts(t *testing.T) {
 	must(ben.apply(t, ana.approve(t, asked.Text, "")))(t)
 	awaitAnswer(t, ben.Peer, cat.Self.Person, "desk", false)
 }
+
+func TestAChangeOfOwnersNeedsTheHostsOrSaysSo(t *testing.T) {
+	t.Parallel()
+	ctx, hosts := t.Context(), testnet.Community(t, 1)
+	ana, ben := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...)
+	newSpace(t, ana.Peer, "desk", hosts...)
+	ana.Write("desk:a", "text", client.Replicated)
+	ana.Stop()
+	hosts[0].Stop()
+	ana.Start()
+	req := client.OwnersRequest{Space: "desk", Add: []string{ben.Self.Card}, Recovery: ana.secret, Waiting: client.Waiting{Timeout: client.Duration(time.Millisecond)}}
+	_, err := ana.ProposeOwners(ctx, req)
+	wantCode(t, err, client.CodeUnavailable)
+	req.Offline = true
+	_, err = ana.ProposeOwners(ctx, req)
+	wantCode(t, err, client.CodeTimeout)
+	if pending := must(ana.Status(ctx))(t).Spaces[0].Pending; len(pending) != 1 || pending[0].Kind != client.PendingOwners {
+		t.Errorf("pending: %+v", pending)
+	}
+	hosts[0].Start()
+	awaitPending(ana.Peer, false)
+}

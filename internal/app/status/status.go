@@ -188,6 +188,8 @@ func describePending(g *authority.Graph, status replicate.SpaceStatus) (list []s
 		switch target, _ := g.Describe(r.Target()); {
 		case r.Kind() == authority.KindSetting:
 			kind = schema.PendingLease
+		case r.Kind() == authority.KindSuccession:
+			kind = schema.PendingOwners
 		case !r.IsCut():
 			continue
 		case r.Kind() == authority.KindRetire:
