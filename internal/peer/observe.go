@@ -54,6 +54,8 @@ func (p *Peer) observeVault(e vault.Event) {
 		p.watchers.Publish(events.Happening{Kind: schema.EventDocument, Scope: e.Scope, Resource: e.Resource})
 	case vault.Erased:
 		p.watchers.Publish(events.Happening{Kind: schema.EventErased, Scope: e.Scope, Resource: e.Resource})
+	case vault.Remarked:
+		p.watchers.Publish(events.Happening{Kind: schema.EventComment, Scope: e.Scope, Resource: e.Resource, Device: e.Author})
 	case vault.NoteChanged:
 		if note.IsTimes(e.Topic) {
 			return

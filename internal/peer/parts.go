@@ -6,6 +6,7 @@ import (
 	"harborline/internal/app/arrival"
 	"harborline/internal/app/budget"
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/comments"
 	"harborline/internal/app/contacts"
 	"harborline/internal/app/devices"
 	"harborline/internal/app/disclosure"
@@ -60,6 +61,7 @@ type parts struct {
 	disclosure  *disclosure.Checker
 	Publishing  *publishing.Service
 	Documents   *documents.Service
+	Comments    *comments.Service
 	Erasing     *erasing.Service
 	Retention   *retention.Service
 	Following   *following.Service
@@ -93,6 +95,7 @@ func newParts() parts {
 		disclosure:  new(disclosure.Checker),
 		Publishing:  new(publishing.Service),
 		Documents:   new(documents.Service),
+		Comments:    new(comments.Service),
 		Erasing:     new(erasing.Service),
 		Retention:   new(retention.Service),
 		Following:   new(following.Service),
@@ -209,13 +212,17 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Catalog: p.catalog, Arrival: p.Arrival, Names: p.Names, Finder: p.finder, Progress: p.Progress,
 		Disclosure: p.disclosure, Publishing: p.Publishing,
 	}
+	*p.Comments = comments.Service{
+		Node: p.node, Vault: p.vault,
+		Life: p.life, Catalog: p.catalog, Names: p.Names, Finder: p.finder, Progress: p.Progress, Disclosure: p.disclosure,
+	}
 	*p.Erasing = erasing.Service{
 		Node: p.node, Vault: p.vault,
-		Life: p.life, Catalog: p.catalog, Names: p.Names, Finder: p.finder, Publishing: p.Publishing,
+		Life: p.life, Catalog: p.catalog, Names: p.Names, Finder: p.finder, Publishing: p.Publishing, Comments: p.Comments,
 	}
 	*p.Retention = retention.Service{
 		Node: p.node, Vault: p.vault,
-		Life: p.life, Catalog: p.catalog, Names: p.Names,
+		Life: p.life, Catalog: p.catalog, Names: p.Names, Comments: p.Comments,
 	}
 	*p.Following = following.Service{
 		Dialer: dialer, Home: p.home, Mesh: p.mesh,

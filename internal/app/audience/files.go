@@ -27,7 +27,7 @@ func (g Guard) PassAll(ctx context.Context, to vault.Scope, consent schema.Conse
 			}
 			if schema.CodeOf(err) == schema.CodeHeld {
 				held = append(held, file.Path)
-				all.Warnings, all.Removed = appendFor(file.Path, all.Warnings, passed.Warnings), appendFor(file.Path, all.Removed, passed.Removed)
+				Gather(&all, file.Path, passed.Disclosure)
 				if _, err = io.Copy(io.Discard, file.Content); err == nil {
 					continue
 				}
@@ -47,6 +47,12 @@ func (g Guard) PassAll(ctx context.Context, to vault.Scope, consent schema.Conse
 			yield(schema.File{}, err)
 		}
 	}
+}
+
+// Gather adds what one file would disclose to what its folder would.
+func Gather(all *schema.Disclosure, path string, d schema.Disclosure) {
+	all.Anyone, all.Readers = all.Anyone || d.Anyone, d.Readers
+	all.Warnings, all.Removed = appendFor(path, all.Warnings, d.Warnings), appendFor(path, all.Removed, d.Removed)
 }
 
 func appendFor(path string, list, more []schema.Warning) []schema.Warning {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/comments"
 	"harborline/internal/app/describe"
 	"harborline/internal/app/input"
 	"harborline/internal/app/lifetime"
@@ -34,6 +35,7 @@ type Service struct {
 	Names      *naming.Resolver
 	Finder     *locate.Finder
 	Publishing *publishing.Service
+	Comments   *comments.Service
 }
 
 // job is one request, with the erasures that it has made so far.
@@ -118,17 +120,30 @@ func (j *job) erase(at locate.Document, version item.ID) error {
 		return err
 	}
 	whole := j.out.Documents == 1
-	if !whole {
+	if whole {
+		if err := j.mayEraseMargin(at); err != nil {
+			return err
+		}
+	} else {
 		history = slices.DeleteFunc(history, func(r replicate.Revision) bool { return r.ID != version })
 	}
 	j.noteCopies(at, history)
+	if _, commented := j.Node.Latest.Document(at.Scope.Space, vault.MarginOf(at.Scope, at.Resource)); commented && !whole {
+		j.stays("what people wrote in their comments")
+	}
 	// The public copy goes first, so that a crash cannot leave it up.
 	if err := j.erasePublic(at, version, whole); err != nil || j.dryRun || at.Scope == publication.ScopeOf(at.Scope.Space) {
 		return err
 	}
 	if whole {
+		if err := j.eraseMargin(at); err != nil { // It goes first too: afterwards nothing could name it.
+			return err
+		}
 		erasures, err := j.Vault.EraseDocument(j.ctx, at.Scope, at.Resource)
 		return j.note(at.Scope, erasures, err)
+	}
+	if err := j.Comments.Outlast(j.ctx, at.Scope, at.Resource, only); err != nil {
+		return err
 	}
 	erasures, err := j.Vault.EraseVersions(j.ctx, at.Scope, at.Resource, only)
 	return j.note(at.Scope, erasures, err)
@@ -200,7 +215,9 @@ func (j *job) deleteScope(top vault.Scope) error {
 	}
 	for _, in := range slices.Backward(scopes) { // The top goes last, so that it can be named again after a crash.
 		for _, doc := range j.Node.Latest.Documents(in.Space, in.ID) {
-			j.out.Documents, j.out.Versions = j.out.Documents+1, j.out.Versions+doc.Versions
+			if !j.Vault.IsMargin(in, doc) {
+				j.out.Documents, j.out.Versions = j.out.Documents+1, j.out.Versions+doc.Versions
+			}
 		}
 		if j.dryRun {
 			continue

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/comments"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/naming"
 	"harborline/internal/app/note"
@@ -34,9 +35,10 @@ type Service struct {
 	Node  *replicate.Node
 	Vault *vault.Vault
 
-	Life    *lifetime.Lifetime
-	Catalog *catalog.Catalog
-	Names   *naming.Resolver
+	Life     *lifetime.Lifetime
+	Catalog  *catalog.Catalog
+	Names    *naming.Resolver
+	Comments *comments.Service
 
 	// settled has the documents in which the last sweep left nothing to do. A sweep holds sweeping.
 	sweeping sync.Mutex
@@ -66,7 +68,7 @@ func (s *Service) Sweep(ctx context.Context, now time.Time) (failed error) {
 	defer s.sweeping.Unlock()
 	settled := map[item.ResourceID]standing{}
 	for _, space := range s.Node.Spaces() {
-		policy := vault.Retention{Now: now}
+		policy := vault.Retention{Now: now, Before: s.Comments.Outlast}
 		if s.Catalog.Owns(space) {
 			policy.KeepFor = time.Duration(s.limit(space).Days) * day
 		}
@@ -84,6 +86,12 @@ func (s *Service) Sweep(ctx context.Context, now time.Time) (failed error) {
 func (s *Service) sweep(ctx context.Context, in vault.Scope, policy vault.Retention, settled map[item.ResourceID]standing) error {
 	failed := s.parts.Collect(ctx, s.Vault, in, policy.Now)
 	for _, doc := range s.Node.Reader.Documents(in.Space, in.ID) {
+		if len(doc.Heads) == doc.Versions-doc.SetAside && s.Vault.IsMargin(in, doc) {
+			if err := s.Vault.EraseOrphanedMargin(ctx, in, doc.Resource); !errors.Is(err, replicate.ErrNotAlone) {
+				failed = errors.Join(failed, err)
+			}
+			continue
+		}
 		if len(doc.Heads) == 0 || doc.Partial || doc.Versions == 1 || doc.Versions <= vault.LeastThinned && policy.KeepFor == 0 {
 			continue
 		}

@@ -29,6 +29,8 @@ const (
 	Compared
 	// Erased means that versions of Resource have been destroyed, or all of it. It may repeat.
 	Erased
+	// Remarked means that a remark in the margin of Resource can be read. It may repeat.
+	Remarked
 )
 
 // Event is something that a user of the vault may want to show.
@@ -149,6 +151,9 @@ type arrival struct {
 // announce reports an item whose key is here. The item itself may be nil.
 func (s *scope) announce(a arrival, it *item.Item) {
 	if a.resource != (item.ResourceID{}) {
+		if s.announceRemark(a, it) {
+			return
+		}
 		if s.paths.placed.Load() && a.author != s.v.me && (it == nil || len(it.Parents) == 0) {
 			s.later(func(o *owed) { o.refresh = true })
 		}

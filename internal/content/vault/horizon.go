@@ -192,7 +192,10 @@ func (t *stocktake) disclose(list *[]seal.Listing, id item.ID) {
 // document lists one document. One that was folded into another counts as that one's history.
 func (t *stocktake) document(doc replicate.Document) {
 	shown, err := t.show(doc)
-	if shown.locked {
+	if errors.Is(err, errMargin) {
+		t.margin(doc)
+		return
+	} else if shown.locked {
 		return // It is left to a reader who knows whether it is deleted.
 	}
 	current := &t.current

@@ -27,6 +27,8 @@ type Retention struct {
 	Now time.Time
 	// KeepFor, unless zero, is how long any version is kept once it has been superseded.
 	KeepFor time.Duration
+	// Before, if set, is called before versions of a document are erased. If it fails they stay.
+	Before func(ctx context.Context, in Scope, resource item.ResourceID, doomed []item.ID) error
 }
 
 // Thin erases the versions of a document that retention does not keep. It returns how many, and
@@ -53,6 +55,11 @@ func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, po
 	}
 	if doomed = codec.SortIDs(doomed); len(doomed) == 0 {
 		return 0, more, nil
+	}
+	if policy.Before != nil {
+		if err := policy.Before(ctx, in, resource, doomed); err != nil {
+			return 0, true, err
+		}
 	}
 	_, err = v.erasing(ctx, in, resource, func(x *eraser) error { return x.eraseVersions(item.Thinned, doomed) })
 	return len(doomed), more, err

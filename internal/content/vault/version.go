@@ -78,6 +78,8 @@ func (s *scope) version(resource item.ResourceID, id item.ID) (*version, error) 
 	}
 	if resource != it.Resource && resource != (item.ResourceID{}) {
 		return nil, ErrNotFound
+	} else if s.inMargin(it) {
+		return nil, errMargin
 	}
 	return s.v.recent.opened(id, func() (*version, error) { return s.openVersion(it) })
 }
@@ -136,7 +138,9 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 	}
 	for _, head := range doc.Heads[:min(len(doc.Heads), maxVersionsTried)] {
 		ver := try(head)
-		if ver == nil {
+		if errors.Is(failure, errMargin) {
+			return view{doc: doc}, errMargin
+		} else if ver == nil {
 			continue
 		}
 		if !ver.Deleted {

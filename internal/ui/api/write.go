@@ -35,15 +35,16 @@ type sized struct {
 
 func (s sized) Len() int { return int(min(s.size, 1<<30)) }
 
+var consentParams = []param{
+	{"confirmed", "true: go ahead, after an answer of held.", false},
+	{"keep_metadata", "true: write the file as it is, where the default is a cleaned copy.", false},
+}
+
 func writeRoutes() []route {
 	version := param{"version", "A version's ID, or a unique start of it.", true}
 	base := param{"base", "If another version than this is current, the answer is a conflict.", false}
 	changeParams := with(with(docParams, waitParams...), base)
-	consent := []param{
-		{"confirmed", "true: go ahead, after an answer of held.", false},
-		{"keep_metadata", "true: write the file as it is, where the default is a cleaned copy.", false},
-	}
-	writeParams, guardedParams := with(writeParams, consent...), with(changeParams, consent...)
+	writeParams, guardedParams := with(writeParams, consentParams...), with(changeParams, consentParams...)
 	return []route{
 		waiting(http.MethodPut, "/v1/content", "Write a version", writeParams, body{contentType: client.ContentBinary},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
@@ -66,7 +67,7 @@ func writeRoutes() []route {
 				}
 				return c.peer.Documents.Commit(c.ctx, c.doc(), pieces, opts)
 			}),
-		waiting(http.MethodPost, "/v1/import", "Write many files", with(with(waitParams, scopeParam), consent...),
+		waiting(http.MethodPost, "/v1/import", "Write many files", with(with(waitParams, scopeParam), consentParams...),
 			body{client.ContentFrames, new(client.File)},
 			func(c *call, opts client.WriteOptions) (client.Imported, error) {
 				return c.peer.Documents.Import(c.ctx, c.query.Get("scope"), readFiles(c.r.Body), opts)

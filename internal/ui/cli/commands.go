@@ -45,10 +45,11 @@ type commands struct {
 	Export   exportCmd   `cmd:"" group:"Documents" help:"Write a scope to a directory, with its groups, history and access log if you ask."`
 	Ls       lsCmd       `cmd:"" group:"Documents" help:"List spaces, or the documents of a scope."`
 	Log      logCmd      `cmd:"" group:"Documents" help:"Show a document's history."`
-	Rm       rmCmd       `cmd:"" group:"Documents" help:"Delete a document. Its history stays."`
+	Comment  commentCmd  `cmd:"" group:"Documents" help:"Comment on a passage, reply, and resolve."`
+	Rm       rmCmd       `cmd:"" group:"Documents" help:"Delete a document or a folder. Its history stays."`
 	Erase    eraseCmd    `cmd:"" group:"Documents" help:"Destroy a document with its history, or one version, on every peer."`
 	Erasures erasuresCmd `cmd:"" group:"Documents" help:"Show which peers have yet to carry out your erasures."`
-	Mv       mvCmd       `cmd:"" group:"Documents" help:"Rename a document, or move it to another scope."`
+	Mv       mvCmd       `cmd:"" group:"Documents" help:"Rename a document or a folder, or move it to another scope."`
 	Restore  restoreCmd  `cmd:"" group:"Documents" help:"Make an earlier version current again."`
 	Pin      pinCmd      `cmd:"" group:"Documents" help:"Keep a document available offline on a device with little room."`
 	SetAside setAsideCmd `cmd:"" group:"Documents" help:"Review versions that arrived after their author lost access."`

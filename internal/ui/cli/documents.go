@@ -38,11 +38,17 @@ func (l lsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 }
 
 type rmCmd struct {
-	Doc docArg `arg:"" complete:"doc"`
+	Doc       docArg `arg:"" complete:"doc"`
+	Recursive bool   `short:"r" help:"Delete a folder, with every document in it."`
 	waitFlags
 }
 
 func (r rmCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	if r.Recursive {
+		return e.treeWritten("Deleted")(during(e, "Deleting", func() (client.TreeWritten, error) { return c.RemoveTree(ctx, r.Doc.Doc, r.options()) }))
+	} else if isTree(ctx, c, r.Doc.Doc) {
+		return usage("pass -r to delete all that is in it", "%s is a folder", r.Doc)
+	}
 	w, err := during(e, "Deleting", func() (client.Written, error) { return c.Remove(ctx, r.Doc.Doc, r.options()) })
 	if !stands(err) {
 		return err
@@ -59,10 +65,14 @@ type mvCmd struct {
 }
 
 func (mvCmd) Help() string {
-	return "A move to another scope makes a new document there, without the history, and asks first if anyone can newly read it."
+	return "A move to another scope makes a new document there, without the history and the comments, and asks first if anyone can newly read it. " +
+		"A folder takes the name TO, or goes inside it if TO ends in / or is a scope."
 }
 
 func (m mvCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	if isTree(ctx, c, m.From.Doc) {
+		return m.moveTree(ctx, e, c)
+	}
 	return e.written(withConsent(ctx, e, m.consentFlags, func(consent client.Consent, examined string) (client.Written, error) {
 		opts := m.options()
 		opts.Consent, opts.Base = consent, examined

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+
+	"harborline/schema"
+)
+
+// Comments returns a document's threads, each at the place that its passage has now.
+func (c *Client) Comments(ctx context.Context, doc Doc) (Comments, error) {
+	return get[Comments](ctx, c, "/v1/comments", params("scope", doc.Scope, "path", doc.Path, "resource", doc.Resource))
+}
+
+// Comment begins a thread, or replies in one. An error of [CodeTimeout] comes with the result, and means that it stands.
+func (c *Client) Comment(ctx context.Context, req CommentRequest) (Commented, error) {
+	return postChange[Commented](ctx, c, "/v1/comments", req)
+}
+
+// ResolveThread closes a thread, or opens it again.
+func (c *Client) ResolveThread(ctx context.Context, req ResolveRequest) (Commented, error) {
+	return postChange[Commented](ctx, c, "/v1/comments/resolve", req)
+}
+
+// EraseComment is [Client.Erase] for a reply, or a comment with its replies.
+func (c *Client) EraseComment(ctx context.Context, req EraseCommentRequest) (Erased, error) {
+	return postChange[Erased](ctx, c, "/v1/comments/erase", req)
+}
+
+type (
+	// Passage is [schema.Passage].
+	Passage = schema.Passage
+	// Comment is [schema.Comment].
+	Comment = schema.Comment
+	// Thread is [schema.Thread].
+	Thread = schema.Thread
+	// Comments is [schema.Comments].
+	Comments = schema.Comments
+	// CommentRequest is [schema.CommentRequest].
+	CommentRequest = schema.CommentRequest
+	// ResolveRequest is [schema.ResolveRequest].
+	ResolveRequest = schema.ResolveRequest
+	// Commented is [schema.Commented].
+	Commented = schema.Commented
+	// EraseCommentRequest is [schema.EraseCommentRequest].
+	EraseCommentRequest = schema.EraseCommentRequest
+)
+
+// EventComment is [schema.EventComment].
+const EventComment = schema.EventComment

@@ -1,0 +1,12 @@
+package comments
+
+const (
+	// maxText bounds one comment, in bytes.
+	maxText = 16 << 10
+	// maxRemarks bounds the comments, replies and resolvings that a device adds to one document's.
+	maxRemarks = 5000
+	// A passage that stands once in each of two texts is the same one, if it is distinct bytes long with its surroundings.
+	distinct = 48
+	// maxTexts is how many versions one request keeps in memory.
+	maxTexts = 8
+)

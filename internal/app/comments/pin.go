@@ -1,0 +1,113 @@
+package comments
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"harborline/internal/app/locate"
+	"harborline/internal/app/typing"
+	"harborline/internal/base/codec"
+	"harborline/internal/content/merge"
+	"harborline/internal/content/merge/confined"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// pin is a passage of one version. It has none of the words, and no hash of
+// them, so a quotation is shown only to someone who can read that version.
+type pin struct {
+	Version item.ID `cbor:"1,keyasint"`
+	Span    span    `cbor:"2,keyasint"`
+}
+
+// texts reads the versions of one document as an editor has them.
+type texts struct {
+	ctx   context.Context
+	vault *vault.Vault
+	at    locate.Document
+	// read has the latest few. An empty text cannot be read here.
+	read *lru.Cache[item.ID, string]
+	diffs *lru.Cache[[2]string, []merge.Edit]
+}
+
+func (s *Service) textsOf(ctx context.Context, at locate.Document) *texts {
+	read, _ := lru.New[item.ID, string](maxTexts) // only a size below 1 fails
+	diffs, _ := lru.New[[2]string, []merge.Edit](maxTexts)
+	return &texts{ctx, s.Vault, at, read, diffs}
+}
+
+func (x *texts) diff(before, after string) []merge.Edit {
+	edits, known := x.diffs.Get([2]string{before, after})
+	if !known {
+		edits = confined.Diff(x.ctx, before, after)
+		x.diffs.Add([2]string{before, after}, edits)
+	}
+	return edits
+}
+
+func (x *texts) of(version item.ID) string {
+	text, known := x.read.Get(version)
+	if known || version == (item.ID{}) { // To the vault, zero would be the current one.
+		return text
+	}
+	if r, err := x.vault.Open(x.at.Scope, x.at.Resource, version); err == nil && r.Entry.Size <= typing.MaxStored {
+		content, err := io.ReadAll(r)
+		if edited, ok := typing.ToEditor(content); ok && err == nil {
+			text = string(edited)
+		}
+	}
+	x.read.Add(version, text)
+	return text
+}
+
+// quote returns the words at a pin, or none if they cannot be read here.
+func (x *texts) quote(p pin) string {
+	if text := x.of(p.Version); p.Span.fits(text) {
+		return p.Span.of(text)
+	}
+	return ""
+}
+
+// place returns where a thread's passage is in a text, going by its latest pin that can be read here.
+func (x *texts) place(t thread, text string) (span, bool) {
+	for _, p := range t.pins() {
+		if before := x.of(p.Version); text != "" && p.Span.fits(before) {
+			return p.Span.follow(before, text, x.diff)
+		}
+	}
+	return span{}, false
+}
+
+// Outlast is called before some versions of a document are erased. It pins the threads that rest on those to the latest one that stays.
+func (s *Service) Outlast(ctx context.Context, in vault.Scope, resource item.ResourceID, doomed []item.ID) error {
+	at := locate.Document{Scope: in, Resource: resource}
+	threads, _, err := s.threads(at)
+	threads = slices.DeleteFunc(threads, func(t thread) bool {
+		pins := t.pins()
+		return len(pins) == 0 || !slices.Contains(doomed, pins[0].Version)
+	})
+	if err != nil || len(threads) == 0 {
+		return err
+	}
+	log, err := s.Vault.Log(in, resource)
+	log = slices.DeleteFunc(log, func(r vault.Revision) bool {
+		return r.SetAside || r.Locked || r.Deleted || slices.Contains(doomed, r.Version)
+	})
+	if err != nil || len(log) == 0 {
+		return err
+	}
+	x, latest := s.textsOf(ctx, at), log[len(log)-1].Version
+	for _, t := range threads {
+		if now, found := x.place(t, x.of(latest)); found {
+			e := t.next(pins)
+			e.Pin = &pin{latest, now}
+			if _, err := s.Vault.Remark(in, resource, codec.Marshal(e)); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}

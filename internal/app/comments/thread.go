@@ -1,0 +1,99 @@
+package comments
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"unicode/utf8"
+
+	"harborline/internal/base/codec"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// act is what a remark does. One that a reader does not know is ignored.
+type act uint8
+
+const (
+	says act = iota + 1
+	resolves
+	reopens
+	// pins only gives a thread another pin.
+	pins
+)
+
+// entry is the data of a remark.
+type entry struct {
+	Act act `cbor:"1,keyasint"`
+	// Thread is the remark that began it, and zero in that one.
+	Thread item.ID `cbor:"2,keyasint,omitzero"`
+	Text   string  `cbor:"3,keyasint,omitempty"`
+	Pin    *pin    `cbor:"4,keyasint,omitempty"`
+	// Turn is one more than that of any remark in the thread that its author had, so that no clock puts an answer before its question.
+	Turn uint32 `cbor:"5,keyasint,omitempty"`
+	// Settled are the comments and reopenings that a resolver had seen.
+	Settled []item.ID `cbor:"6,keyasint,omitempty"`
+}
+
+type remark struct {
+	vault.Remark
+	entry
+}
+
+// thread is a first comment and all that followed from it, in order.
+type thread []remark
+
+// threadsOf depends only on the set of remarks. It leaves out a thread whose first comment is not among them.
+func threadsOf(remarks []vault.Remark) (threads []thread) {
+	var all []remark
+	for _, r := range remarks {
+		var e entry
+		if codec.Unmarshal(r.Data, &e) == nil && len(e.Text) <= maxText && utf8.ValidString(e.Text) {
+			all = append(all, remark{r, e})
+		}
+	}
+	slices.SortFunc(all, func(a, b remark) int {
+		return cmp.Or(cmp.Compare(a.Turn, b.Turn), a.Written.Compare(b.Written), bytes.Compare(a.ID[:], b.ID[:]))
+	})
+	place := map[item.ID]int{}
+	for _, r := range all {
+		if i, begun := place[r.Thread]; begun {
+			threads[i] = append(threads[i], r)
+		} else if r.Act == says && r.Thread == (item.ID{}) {
+			place[r.ID], threads = len(threads), append(threads, thread{r})
+		}
+	}
+	return threads
+}
+
+// next returns an entry that follows all of the thread.
+func (t thread) next(a act) entry {
+	turn := t[len(t)-1].Turn
+	return entry{Act: a, Thread: t[0].ID, Turn: max(turn, turn+1)}
+}
+
+// unsettled returns the comments and reopenings that no resolver has seen. With none, the thread is resolved.
+func (t thread) unsettled() (open []item.ID) {
+	settled := map[item.ID]bool{}
+	for _, r := range t {
+		for _, id := range r.Settled {
+			settled[id] = settled[id] || r.Act == resolves
+		}
+	}
+	for _, r := range t {
+		if (r.Act == says || r.Act == reopens) && !settled[r.ID] {
+			open = append(open, r.ID)
+		}
+	}
+	return open
+}
+
+// pins returns the places that the thread has been given, the latest first.
+func (t thread) pins() (list []pin) {
+	for _, r := range slices.Backward(t) {
+		if r.Pin != nil && t[0].Pin != nil {
+			list = append(list, *r.Pin)
+		}
+	}
+	return list
+}

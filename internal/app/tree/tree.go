@@ -1,0 +1,205 @@
+// Package tree moves and deletes the folders of a scope. A folder is only the documents whose paths begin with
+// its name, so each of those is moved or deleted as it would be alone, after what can be has been checked for all.
+package tree
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"time"
+
+	"harborline/internal/app/audience"
+	"harborline/internal/app/describe"
+	"harborline/internal/app/disclosure"
+	"harborline/internal/app/documents"
+	"harborline/internal/app/input"
+	"harborline/internal/app/locate"
+	"harborline/internal/app/naming"
+	"harborline/internal/app/progress"
+	"harborline/internal/app/publishing"
+	"harborline/internal/authority"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/schema"
+)
+
+// Service has the operations on folders.
+type Service struct {
+	// In returns the jobs of the identity that acts in a scope.
+	In      func(scope string) (Side, error)
+	MoveOne func(ctx context.Context, from, to schema.Doc, opts schema.WriteOptions) (schema.Written, error)
+}
+
+// Side is what is needed of one identity.
+type Side struct {
+	Documents  *documents.Service
+	Names      *naming.Resolver
+	Finder     *locate.Finder
+	Progress   *progress.Tracker
+	Disclosure *disclosure.Checker
+	Publishing *publishing.Service
+}
+
+// folder is one in a scope that this device may write to.
+type folder struct {
+	Side
+	scope vault.Scope
+	// prefix ends in a slash.
+	prefix string
+	docs   []schema.Document
+}
+
+func (s Service) open(at schema.Doc) (f folder, err error) {
+	name := strings.TrimSuffix(at.Path, "/")
+	if err := document.CheckPath(name); err != nil {
+		return f, schema.Errorf(schema.CodeInvalid, "that cannot be a folder: %v", err)
+	}
+	if f.Side, err = s.In(at.Scope); err != nil {
+		return f, err
+	}
+	if f.scope, err = f.Names.Scope(at.Scope); err != nil {
+		return f, err
+	}
+	if err := f.Names.Require(f.scope, authority.Write); err != nil {
+		return f, err
+	}
+	f.prefix = name + "/"
+	f.docs, err = f.Documents.List(at.Scope, schema.ListOptions{Prefix: f.prefix})
+	return f, err
+}
+
+// openExisting is open for a folder that must have documents. It checks opts too, before anything is written.
+func (s Service) openExisting(at schema.Doc, opts schema.WriteOptions) (folder, error) {
+	f, err := s.open(at)
+	if err == nil && len(f.docs) == 0 {
+		err = schema.Errorf(schema.CodeNotFound, "there is no folder %q", input.Clip(at.String()))
+	}
+	_, invalid := progress.NewWait(opts)
+	return f, cmp.Or(err, invalid)
+}
+
+func ref(doc schema.Document) schema.Doc { return schema.Doc{Scope: doc.Scope, Resource: doc.Resource} }
+
+// Remove deletes every document in a folder.
+func (s Service) Remove(ctx context.Context, at schema.Doc, opts schema.WriteOptions) (schema.TreeWritten, error) {
+	f, err := s.openExisting(at, opts)
+	if err != nil {
+		return schema.TreeWritten{}, err
+	}
+	return f.each(ctx, f, opts, func(doc schema.Document) (schema.Written, error) {
+		return f.Documents.Remove(ctx, ref(doc), schema.WriteOptions{Wait: schema.Pending})
+	})
+}
+
+// Move gives a folder another path or scope. It joins a folder that is there already, and never overwrites a document.
+func (s Service) Move(ctx context.Context, from, to schema.Doc, opts schema.WriteOptions) (schema.TreeWritten, error) {
+	source, err := s.openExisting(from, opts)
+	if err != nil {
+		return schema.TreeWritten{}, err
+	}
+	to.Scope = cmp.Or(to.Scope, from.Scope)
+	target, err := s.open(to)
+	if err == nil {
+		err = source.checkRoomIn(target)
+	}
+	leaves := source.scope != target.scope
+	if err == nil && leaves {
+		err = source.pass(ctx, target, opts)
+	}
+	if err != nil {
+		return schema.TreeWritten{}, err
+	}
+	return source.each(ctx, target, opts, func(doc schema.Document) (schema.Written, error) {
+		one := schema.WriteOptions{Wait: schema.Pending, Consent: opts.Consent}
+		if leaves && opts.Base != "" {
+			one.Base = doc.Version
+		}
+		return s.MoveOne(ctx, ref(doc), schema.Doc{Scope: to.Scope, Path: source.pathIn(target, doc)}, one)
+	})
+}
+
+func (f folder) pathIn(target folder, doc schema.Document) string {
+	return target.prefix + strings.TrimPrefix(doc.Path, f.prefix)
+}
+
+func (f folder) checkRoomIn(target folder) error {
+	if f.scope == target.scope && strings.HasPrefix(target.prefix, f.prefix) {
+		return schema.Errorf(schema.CodeInvalid, "a folder cannot be moved into itself").WithHint("give it another name or place")
+	}
+	taken := make(map[string]bool, len(target.docs))
+	for _, doc := range target.docs {
+		taken[doc.Path] = true
+	}
+	for _, doc := range f.docs {
+		path := f.pathIn(target, doc)
+		if err := document.CheckPath(path); err != nil {
+			return schema.Errorf(schema.CodeInvalid, "nothing was moved: %v", err)
+		} else if locate.IsBlank(path) {
+			return locate.ErrBlankPath()
+		} else if taken[path] {
+			return schema.Errorf(schema.CodeExists, "nothing was moved: there is already a document at %q", input.Clip(path)).WithHint("remove or rename it first")
+		}
+	}
+	return nil
+}
+
+// pass takes all the documents through the audience guard, so that the user is asked once, and confirms nothing unseen.
+func (f folder) pass(ctx context.Context, target folder, opts schema.WriteOptions) error {
+	sum := sha256.New()
+	for _, doc := range f.docs {
+		sum.Write([]byte(doc.Version))
+	}
+	all, held := schema.Disclosure{Version: fmt.Sprintf("%x", sum.Sum(nil))}, false
+	if opts.Base != "" && opts.Base != all.Version {
+		return schema.Errorf(schema.CodeConflict, "nothing was moved: the folder has changed since you were asked").WithHint("move it again, to see what it holds now")
+	} else if opts.Confirmed {
+		return nil
+	}
+	for _, doc := range f.docs {
+		at, err := f.Finder.FindCurrent(ref(doc))
+		if err != nil {
+			return err
+		}
+		passed, _, err := f.Disclosure.PassDocument(ctx, at, target.scope, opts.Consent)
+		if err != nil && schema.CodeOf(err) != schema.CodeHeld {
+			return locate.About(schema.Doc{Scope: doc.Scope, Path: doc.Path}, err)
+		}
+		held = held || err != nil
+		audience.Gather(&all, doc.Path, passed.Disclosure)
+	}
+	if held {
+		return audience.Held(f.prefix, all)
+	}
+	return nil
+}
+
+// each writes a version for every document, which goes to target's scope, and then waits for them all.
+func (f folder) each(ctx context.Context, target folder, opts schema.WriteOptions, write func(schema.Document) (schema.Written, error)) (schema.TreeWritten, error) {
+	out := schema.TreeWritten{State: schema.Replicated}
+	for i, doc := range f.docs {
+		written, err := write(doc)
+		if err != nil {
+			stopped := *describe.Error(err)
+			stopped.Message = fmt.Sprintf("it stopped at %q, after %d of %d documents: %s", input.Clip(doc.Path), i, len(f.docs), stopped.Message)
+			stopped.Disclosure = nil // It is of one document, and must not be confirmed for all.
+			return schema.TreeWritten{}, &stopped
+		}
+		written.Blobs = nil
+		out.Documents = append(out.Documents, written)
+	}
+	deadline := time.Now().Add(cmp.Or(opts.Timeout, schema.DefaultTimeout))
+	for i := range out.Documents {
+		w := &out.Documents[i]
+		opts.Timeout = max(time.Until(deadline), time.Nanosecond)
+		state, err := target.Progress.Await(ctx, target.scope.ID.String(), w.Version, opts)
+		if err = f.Publishing.ConfirmTakedown(ctx, w.Takedown, opts, err); err != nil && schema.CodeOf(err) != schema.CodeTimeout {
+			return out, describe.DoneHere(err)
+		}
+		if w.State = state; !state.Reached(out.State) {
+			out.State = state
+		}
+	}
+	return out, out.Check(opts)
+}

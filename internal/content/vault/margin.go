@@ -1,0 +1,187 @@
+package vault
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline/internal/content/document"
+	"harborline/internal/content/seal"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// A document's margin is a second resource in its scope, for what people say about it. Each version
+// there is one remark and has no parents, so remarks that were made apart never conflict. To the
+// Node a margin is a document like any other. Here it never opens as one: nothing that lists,
+// copies, publishes or moves documents can come across a remark.
+
+// marginMark begins the nonce of every margin. The start of its document's ID follows.
+const marginMark = "\x00margin\x01"
+
+var (
+	errMargin       = fmt.Errorf("%w: it holds another document's comments", ErrNotFound)
+	errPublicMargin = fmt.Errorf("%w: a public document has no comments", document.ErrInvalid)
+)
+
+func marginNonce(subject item.ResourceID) (nonce [32]byte) {
+	copy(nonce[copy(nonce[:], marginMark):], subject[:])
+	return nonce
+}
+
+func (s *scope) inMargin(it *item.Item) bool {
+	return !s.public && it.Kind == item.Version && bytes.HasPrefix(it.Nonce[:], []byte(marginMark))
+}
+
+// MarginOf returns the resource that has a document's remarks, or would have.
+func MarginOf(in Scope, subject item.ResourceID) item.ResourceID {
+	return item.AnchorOf(in.Space, in.ID).Resource(marginNonce(subject))
+}
+
+// Remark is one entry in a document's margin.
+type Remark struct {
+	ID      item.ID
+	Subject item.ResourceID
+	Author  identity.DeviceID
+	// Written is what the author claims.
+	Written time.Time
+	// Data means nothing here.
+	Data []byte
+}
+
+// Remark adds to a document's margin. The data goes in the manifest, so even a device that keeps no blobs has it.
+func (v *Vault) Remark(in Scope, subject item.ResourceID, data []byte) (item.ID, error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return item.ID{}, err
+	} else if s.public {
+		return item.ID{}, errPublicMargin
+	}
+	now := v.config.Now()
+	manifest := document.Manifest{Meta: document.Meta{Path: subject.String(), Time: now, Provenance: document.Provenance{Written: now, Edits: data}}}
+	if err := manifest.Check(); err != nil {
+		return item.ID{}, err
+	}
+	it, err := s.publish(item.Version, nil, false, func(body *item.Body) error {
+		key, err := s.writeKey(body.Heads)
+		if err == nil {
+			body.Nonce = marginNonce(subject)
+			body.Epoch, body.Sealed = key.id, manifest.Seal(key.secret, body.Nonce)
+		}
+		return err
+	})
+	if err != nil {
+		return item.ID{}, err
+	}
+	return it.ID, nil
+}
+
+func (s *scope) openRemark(id item.ID) (Remark, error) {
+	it, err := s.item(item.Version, id)
+	if err != nil {
+		return Remark{}, err
+	} else if !s.inMargin(it) {
+		return Remark{}, ErrNotFound
+	}
+	var manifest *document.Manifest
+	if err := s.unseal(it, func(key seal.Opener) (err error) {
+		manifest, err = document.Open(it, key)
+		return err
+	}); err != nil {
+		return Remark{}, err
+	}
+	subject, err := item.ParseResourceID(manifest.Path)
+	if err != nil || marginNonce(subject) != it.Nonce {
+		return Remark{}, fmt.Errorf("%w: the remark is in another document's margin", document.ErrInvalid)
+	}
+	return Remark{id, subject, it.Author, manifest.Written, manifest.Edits}, nil
+}
+
+// Margin returns the remarks on a document, and counts those that wait for their key.
+// It leaves out those that are set aside, malformed, or from before this device was let in.
+func (v *Vault) Margin(ctx context.Context, in Scope, subject item.ResourceID) (remarks []Remark, locked int, _ error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return nil, 0, err
+	}
+	margin := MarginOf(in, subject)
+	if err := v.node.Latest.AwaitHistory(ctx, in.Space, margin); err != nil {
+		return nil, 0, err
+	}
+	for _, r := range v.node.Reader.History(in.Space, margin) {
+		if r.SetAside {
+			continue
+		}
+		if remark, err := s.openRemark(r.ID); err == nil {
+			remarks = append(remarks, remark)
+		} else if errors.Is(err, ErrNoKey) {
+			locked++
+		}
+	}
+	return remarks, locked, nil
+}
+
+// IsMargin reports whether a resource is a margin.
+func (v *Vault) IsMargin(in Scope, doc replicate.Document) bool {
+	s, err := v.scope(in)
+	if err != nil || len(doc.Heads) == 0 {
+		return false
+	}
+	it, err := s.anyItem(doc.Heads[0])
+	return err == nil && s.inMargin(it)
+}
+
+// subjectOf returns the document that a margin belongs to, if any of its remarks opens.
+func (s *scope) subjectOf(margin item.ResourceID) (item.ResourceID, bool) {
+	for _, r := range s.v.node.Reader.History(s.Space, margin) {
+		if remark, err := s.openRemark(r.ID); err == nil {
+			return remark.Subject, true
+		}
+	}
+	return item.ResourceID{}, false
+}
+
+// EraseOrphanedMargin destroys a margin if its document has been erased, as when someone commented while they were offline.
+func (v *Vault) EraseOrphanedMargin(ctx context.Context, in Scope, margin item.ResourceID) error {
+	s, err := v.scope(in)
+	if err != nil {
+		return err
+	}
+	if subject, known := s.subjectOf(margin); known && v.node.Eraser.WasErased(in.Space, in.ID, subject) {
+		_, err = v.EraseDocument(ctx, in, margin)
+	}
+	return err
+}
+
+// margin lists remarks with the earlier versions, since they may speak of what was cut, and only while their document is there.
+func (t *stocktake) margin(doc replicate.Document) {
+	history := t.v.node.Reader.History(t.Space, doc.Resource)
+	if !slices.ContainsFunc(history, t.unlisted) {
+		return
+	}
+	subject, _ := t.subjectOf(doc.Resource) // the zero resource is not found
+	if shown, err := t.view(subject); err != nil || shown.locked || shown.ended() {
+		return
+	}
+	for _, r := range history {
+		t.disclose(&t.history, r.ID)
+	}
+}
+
+// announceRemark reports whether a version is a remark, and announces it if it opens.
+func (s *scope) announceRemark(a arrival, it *item.Item) bool {
+	if it == nil {
+		it, _ = s.anyItem(a.id) // one that is gone is no remark
+	}
+	if it == nil || !s.inMargin(it) {
+		return false
+	}
+	if remark, err := s.openRemark(a.id); err == nil {
+		s.v.config.Observe(Event{Kind: Remarked, Scope: s.Scope, Resource: remark.Subject, Author: a.author})
+	}
+	return true
+}

@@ -1,0 +1,14 @@
+package peer
+
+import "harborline/internal/app/tree"
+
+// Trees returns what moves and deletes whole folders, also into a scope of another identity.
+func (c Combined) Trees() tree.Service {
+	return tree.Service{MoveOne: c.Move, In: func(scope string) (tree.Side, error) {
+		q, err := c.For(scope)
+		if err != nil {
+			return tree.Side{}, err
+		}
+		return tree.Side{Documents: q.Documents, Names: q.Names, Finder: q.finder, Progress: q.Progress, Disclosure: q.disclosure, Publishing: q.Publishing}, nil
+	}}
+}

@@ -1,0 +1,83 @@
+package schema
+
+import "time"
+
+// EventComment is a comment, a reply or a resolving on the document in Resource.
+const EventComment EventKind = "comment"
+
+// Passage names a stretch of a document's current text, whose line ends count as line feeds.
+type Passage struct {
+	Quote string `json:"quote"`
+	// Occurrence says which, from 1, where the text has the quote several times. Overlapping ones count.
+	Occurrence int `json:"occurrence,omitempty"`
+	// Line is where it begins, from 1. A request does not need it.
+	Line int `json:"line,omitempty"`
+}
+
+// Comment is what one person said.
+type Comment struct {
+	ID         string `json:"comment"`
+	Author     string `json:"author"`
+	AuthorName string `json:"author_name,omitempty"`
+	// Written is by the author's clock.
+	Written time.Time `json:"written"`
+	Text    string    `json:"text"`
+	State   State     `json:"state"`
+}
+
+// Thread is a comment with its replies.
+type Thread struct {
+	Comment
+	Replies []Comment `json:"replies"`
+	// Passage is where it is now. It has none if it is about the whole document, or Detached.
+	Passage *Passage `json:"passage,omitempty"`
+	// Detached is set if its passage has been cut, or cannot be found on this device.
+	Detached bool `json:"detached,omitempty"`
+	// Was is how the passage read when the comment was made, if that differs and this device may read that version.
+	Was      string `json:"was,omitempty"`
+	Resolved bool   `json:"resolved,omitempty"`
+}
+
+// Comments are the threads of a document, in the order of their passages, after those that have none.
+type Comments struct {
+	Threads []Thread `json:"threads"`
+	// Locked counts what waits for its key, and is left out.
+	Locked int `json:"locked,omitempty"`
+}
+
+// CommentRequest begins a thread, or adds to one.
+type CommentRequest struct {
+	Doc Doc `json:"doc"`
+	// Thread is the ID of any comment in a thread, or the start of one. Empty begins a new thread.
+	Thread string `json:"thread,omitempty"`
+	// Passage is what a new thread is about. None means the whole document.
+	Passage *Passage `json:"passage,omitempty"`
+	Text    string   `json:"text"`
+	Consent
+	Wait    State    `json:"wait,omitempty"`
+	Timeout Duration `json:"timeout,omitempty"`
+}
+
+// ResolveRequest closes a thread, or with Reopen opens it again. So does a reply that its resolver had not seen.
+type ResolveRequest struct {
+	Doc     Doc      `json:"doc"`
+	Thread  string   `json:"thread"`
+	Reopen  bool     `json:"reopen,omitempty"`
+	Wait    State    `json:"wait,omitempty"`
+	Timeout Duration `json:"timeout,omitempty"`
+}
+
+// Commented is the result of a [CommentRequest] or a [ResolveRequest].
+type Commented struct {
+	// ID is that of what was written.
+	ID     string `json:"comment"`
+	Thread string `json:"thread"`
+	State  State  `json:"state"`
+}
+
+// EraseCommentRequest asks for a reply, or a comment with its replies, to be destroyed on every peer.
+type EraseCommentRequest struct {
+	Doc     Doc    `json:"doc"`
+	Comment string `json:"comment"`
+	Waiting
+}

@@ -1,0 +1,18 @@
+package schema
+
+import "cmp"
+
+// TreeWritten is the result of moving or deleting a folder of a scope, which is all the documents whose paths begin with its name and a slash.
+type TreeWritten struct {
+	Documents []Written `json:"documents"`
+	// State is the least that they have all reached.
+	State State `json:"state"`
+}
+
+// Check returns an error of [CodeTimeout] if a write, or the withdrawal of a public copy, fell short of what was to be waited for.
+func (t TreeWritten) Check(opts WriteOptions) (err error) {
+	for _, w := range t.Documents {
+		err = cmp.Or(err, w.Takedown.Check(opts.Wait))
+	}
+	return cmp.Or(err, opts.Check(t.State))
+}
