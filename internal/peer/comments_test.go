@@ -144,9 +144,10 @@ func TestCommentsStayOutOfCopiesFoldersAndMoves(t *testing.T) {
 		t.Errorf("the folder has %v", files)
 	}
 
-	must(c.ana.Publish(ctx, client.PublishRequest{Doc: testnet.Doc(tip)}))(t)
-	c.awaitThreads(c.ana, "news/public:tip.md")
-	_, err := c.ana.Comment(ctx, client.CommentRequest{Doc: testnet.Doc("news/public:tip.md"), Text: "x"})
+	public := must(c.ana.Publish(ctx, client.PublishRequest{Doc: testnet.Doc(tip)}))(t).Scope + ":tip.md"
+	c.ana.AwaitText(public, tipText)
+	c.awaitThreads(c.ana, public)
+	_, err := c.ana.Comment(ctx, client.CommentRequest{Doc: testnet.Doc(public), Text: "x"})
 	wantCode(t, err, client.CodeInvalid)
 
 	must(c.ana.Move(ctx, testnet.Doc(tip), testnet.Doc("news:renamed.md"), local))(t)

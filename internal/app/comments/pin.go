@@ -29,7 +29,7 @@ type texts struct {
 	vault *vault.Vault
 	at    locate.Document
 	// read has the latest few. An empty text cannot be read here.
-	read *lru.Cache[item.ID, string]
+	read  *lru.Cache[item.ID, string]
 	diffs *lru.Cache[[2]string, []merge.Edit]
 }
 
