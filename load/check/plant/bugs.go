@@ -16,6 +16,7 @@ const (
 	gate      = "internal/sync/gate/decide.go"
 	cuts      = "internal/authority/cuts.go"
 	blobs     = "internal/content/seal/blob.go"
+	vault     = "internal/content/vault/"
 	replicate = "internal/sync/replicate/"
 	freshness = "internal/sync/freshness/"
 )
@@ -68,6 +69,16 @@ var bugs = []bug{
 	}},
 	{"erased-bytes-stay-on-disk", check.ExactHoldings, []edit{
 		{replicate + "disk.go", "n.cfg.Store.Erase(refs)", "n.cfg.Store.Erase(refs[:0])"},
+	}},
+	{"thinning-takes-the-last-save", check.NothingLost, []edit{
+		{vault + "thin.go", "!r.Typed || !typedOn[i] || spell == r.Version:", "!r.Typed:"},
+	}},
+	{"erasing-takes-shared-blobs", check.NothingLost, []edit{
+		{vault + "erase.go", "func(o item.Origin) bool { return !x.used[o] }))", "func(item.Origin) bool { return true }))"},
+		{vault + "salvage.go", "if len(peril.Versions) == 0 {", "if true {"},
+	}},
+	{"erased-versions-stay-on-disk", check.ExactHoldings, []edit{
+		{replicate + "erasure.go", "job.refs = append(job.refs, e.refs()...)", "_ = e"},
 	}},
 	{"cascade-stops-short", check.FullCascade, []edit{
 		{cuts, "if g.spares(c, child) {\n\t\t\t\tstate = dead", "if true {\nstate = dead"},
