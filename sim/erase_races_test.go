@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 	"harborline/tools/crashfs"
 )
@@ -251,4 +252,25 @@ func TestADeviceForgetsAListedWriteThatWasLostUntilItTurnsUp(t *testing.T) {
 	d.ann.replaceDisk(backup)
 	d.w.within(3*time.Minute, "it has come back", lost.reaches(d.bert, d.owner))
 	d.converge(time.Minute)
+}
+
+func TestAWritersFalseWordOnAMissingVersionMisleadsNoNewcomer(t *testing.T) {
+	d := newDesk(t, 1)
+	first := d.story(d.ann, 2000)
+	second := d.edited(d.ann, first)
+	third := d.edited(d.ann, second)
+	d.converge(5 * time.Second)
+	stamp, err := d.bert.node.Stamp(d.id, d.root, authority.Write)
+	d.w.must(err)
+	order := item.Order{Extent: item.Missing, Nonce: d.w.items[first.entry.Version].Nonce, Targets: []item.Target{{ID: second.entry.Version, Parents: []item.ID{{1}}}}}
+	forged, err := item.Sign(d.bert.device, item.Body{Stamp: stamp, Kind: item.Erasure, Sealed: order.Encode()})
+	d.w.must(err)
+	d.w.must(d.bert.node.Publish(forged, nil, false))
+	d.bert.settle()
+	d.converge(5 * time.Second)
+	d.mustKeep(second)
+	d.w.within(5*time.Second, "the erasure is confirmed", d.erase(d.admin, second, false).isConfirmed)
+	d.converge(5 * time.Second)
+	d.restartAll()
+	d.newcomerReads(first, third)
 }

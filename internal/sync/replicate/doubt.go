@@ -73,10 +73,10 @@ func (d *document) overlooking(id item.ID, sources []item.ID, found map[item.ID]
 
 // takersOf returns the orders by which an item is absent, or soon will be.
 func (d *document) takersOf(id item.ID) []*order {
-	if d.isGhost(id) {
-		return d.ghosts[id].by
+	if orders := d.ordersOn(id); len(orders) > 0 || !d.isGhost(id) {
+		return orders
 	}
-	return d.ordersOn(id)
+	return d.ghosts[id].by
 }
 
 // spares reports whether the order's author has seen to a version. A host checks that its salvage is there before it acts.

@@ -32,7 +32,7 @@ const (
 	// proposed has no effect.
 	proposed stage = iota
 	// linking destroys nothing, but lets versions be placed without those of its targets that are absent.
-	// It is for an order that some peer may have carried out, and for one about items that are missing.
+	// It is for an order that some peer may have acted on, and for one about items that are missing.
 	linking
 	// hidden is this device's own, before it is in force. Its targets are out of sight, and can come back.
 	hidden
@@ -287,9 +287,8 @@ func (o *order) take(to stage) {
 	case item.WholeDocument:
 		o.doc.whole = append(o.doc.whole, o)
 	default:
-		if o.doc.doubts.reconsider(); was == proposed {
-			o.doc.addGhosts(o)
-		}
+		o.doc.doubts.reconsider()
+		o.doc.addGhosts(o)
 	}
 	if o.Extent == item.Thinned && to != linking && sc.s.graph != nil && slices.ContainsFunc(o.doc.doubted(), (*entry).own) {
 		o.graceUntil = sc.s.wakeIn(mergeGrace)
@@ -363,13 +362,8 @@ func (d *document) announce(kind EventKind, handled func()) {
 // withdraw undoes this device's own order, which will not come into force.
 func (o *order) withdraw() {
 	sc := o.entry.scope
-	if o.disarm(); !o.reportedBy(byHostEver) {
-		o.stage = proposed
-		for _, t := range o.Targets {
-			g := o.doc.ghosts[t.ID]
-			g.by = remove(slices.Clone(g.by), o) // Ghosts share their lists.
-		}
-	}
+	o.mark(tagLinking) // Versions may have been placed without targets that have yet to come. Without the mark it is only withdrawn again.
+	o.disarm()
 	sc.bringBack()
 	for _, other := range sc.erasures.open {
 		other.told = other.told && other.doc != o.doc

@@ -78,13 +78,25 @@ func (sc *scope) condemns(it *item.Item) bool {
 	return cmp.Or(sc.s.documents[it.Resource], &document{scope: sc}).condemns(it.ID, it.Author)
 }
 
+// addGhosts notes an order's targets. Any writer can have an order link, so one that destroys has the last word on their parents.
 func (d *document) addGhosts(o *order) {
-	alone := []*order{o}
+	alone, corrected := []*order{o}, false
 	for _, t := range o.Targets {
-		if g := d.ghosts[t.ID]; g != nil {
-			g.by = append(slices.Clip(g.by), o)
-		} else {
+		g := d.ghosts[t.ID]
+		if g == nil {
 			put(&d.ghosts, t.ID, &ghost{parents: t.Parents, by: alone})
+			continue
+		}
+		if o.stage != linking && g.held == nil && !slices.Equal(g.parents, t.Parents) && len(remove(d.ordersOn(t.ID), o)) == 0 {
+			g.parents, corrected = t.Parents, true
+		}
+		if !slices.Contains(g.by, o) {
+			g.by = append(slices.Clip(g.by), o)
+		}
+	}
+	if corrected {
+		if d.relink(); d.scope.s.graph != nil {
+			d.scope.recountSome([]*document{d})
 		}
 	}
 }
