@@ -80,10 +80,50 @@ All on one machine of 32 cores that other work kept at a load of 70 to 230, one 
 The grants were quadratic because each listed every earlier remove of its person. Cutting with `revoke` records instead would have needed no new field, but a revoke does not beat a grant
 that its signer has not seen. So past eight, a grant has one flag that means the same as the list. The time for a round still grows with their number, since the person fetches the scope's history each time.
 
-## Races with a removal
+Later, on real processes with three hosts, each run beside the other version's on one busy machine. The figures are the bytes in the owner's log. A store may also reserve up to 32 MB that it has not written.
 
-Two schedules left a version unreadable because its base was erased while the only devices that had it were cut off and then removed.
-They offered the base when handing over, and hosts refused it as erased. A host now keeps its blobs blind, as for a version that it saved itself.
-Having the author erase the unreadable version would not have brought back a saved write.
+| | Released | Now |
+|---|---|---|
+| 400 grants and removals | 3.5 MB | 0.99 MB |
+| 4,000 | 268 MB, in 264 s | 9.6 MB, in 92 s |
+| 9,600 saves of a 28 KB story | 54 MB | 13.5 MB, and 0.53 MB once thinned |
+| 96,000 | 1,133 MB, and 336 MB in another run | Not reached: 43,515 saves took 15 minutes |
 
-A third schedule, in which one device keeps an erasure that the others never adopt, stays open: undoing it there could bring erased content back, and adopting it elsewhere would trust a removed host.
+The released figure varies with the size of the chunk that is typed in. These saves came as fast as the API took them, so they were one spell and none was thinned while
+they came. Each save reads the history that is not yet thinned, which is why they slowed. At a typist's pace that history is under 3,000 saves.
+
+## Versions that the eraser had not seen
+
+At first such a version was "exposed" until anybody said that it was spared, and two could say so without knowing: a host that had copied blobs blind, and an author
+20 s after failing to find a blob. A colleague's version on top of it was not exposed at all. The timer was there because an exposed version held up all its author's later writes.
+So a rename with no bytes anywhere was called saved. A device that had heard of the erasure also destroyed blobs that a colleague's saved version needed, if it had no room to copy them.
+
+| Option | Why not, or why |
+|---|---|
+| The author erases what it gives up | Still a timer, and it destroys a write whose blobs are on a host that is away |
+| Keep erased items for as long as any unseen version is held | One hostile or broken version keeps the erased names and keys for good |
+| Have versions list their blobs | Rejected above |
+| Doubt, worked out from the items held, that only a writer who has found every blob ends (chosen) | It needs no timer for safety. Later writes are judged on their own, so nothing has to be given up |
+
+Only the last was built. With it goes one rule for every peer: an erased item's blobs are not destroyed while a version in doubt may need them, unless they have a blind copy.
+That replaced separate rules for hosts, authors and hand-overs. It also made it safe for an admin to collect another device's abandoned parts.
+
+## Erasures that nobody adopts
+
+A device acts on one host's report. If that host and the signer are then removed, the others never adopt the erasure. Waiting for a majority's reports does not end this:
+with one host that is the same report, and a majority can be removed too. Adopting it would let removed peers destroy documents. So the device lets it lapse when a host offers it a target.
+The earlier fear was that erased content would return. It returns only from a host, which has it anyway.
+
+Three wrong guesses, each found by a fault schedule:
+
+- "If the signer is live, the hosts will adopt it." Not a writer's, once a colleague had written. A former host's report now does for that.
+- "An order that is not in force has no effect." Its target may exist nowhere, and the versions after it then could never be placed. It still links them.
+- "A withdrawn order can be forgotten." A device on a new disk had placed versions past a target that it had yet to fetch.
+
+The same linking mends a listed write that its only host lost: a device forgets it after a current host has lacked it for 20 s, and a writer signs an order that only links.
+
+## Envelopes
+
+Dropping an envelope once its device has a later one would be exact, but an author's device does not hold other devices' envelopes, and would offer a refused one for ever.
+The rule chosen needs only epochs and records, which every holder has. After 20 removals among 104 readers a host holds under 630 envelopes, of about 2,100 made (simulated).
+Epochs and records stay, so a grant and a removal still cost 2.4 KB for good.
