@@ -141,10 +141,7 @@ func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) erro
 	}
 	defer root.Close()
 
-	for i := range docs {
-		docs[i].Path = strings.TrimPrefix(docs[i].Path, g.Doc.prefix())
-	}
-	result, err := writeDocuments(ctx, e, c, docs, root, func(name string) string { return name })
+	result, err := writeDocuments(ctx, e, c, docs, root, func(name string) string { return strings.TrimPrefix(name, g.Doc.prefix()) })
 	if err != nil {
 		return err
 	}
@@ -155,7 +152,7 @@ func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) erro
 // writeDocuments writes the current versions of some documents under root, each at the place for its path.
 func writeDocuments(ctx context.Context, e *env, c *client.Client, docs []client.Document, root *os.Root, place func(string) string) (exported, error) {
 	docs = slices.DeleteFunc(docs, func(doc client.Document) bool {
-		planted := folder.InRepository(doc.Path)
+		planted := folder.InRepository(place(doc.Path))
 		if planted {
 			e.note("Skipped %s: a repository's own files can make it run a program. Name it to get it.", doc.Path)
 		}

@@ -68,7 +68,7 @@ var bugs = []bug{
 		{replicate + "handover.go", "if sc.exporting == 0 && ", "if false && "},
 	}},
 	{"erased-bytes-stay-on-disk", check.ExactHoldings, []edit{
-		{replicate + "disk.go", "n.cfg.Store.Erase(refs)", "n.cfg.Store.Erase(refs[:0])"},
+		{replicate + "disk.go", "cfg.Store.Erase(refs)", "cfg.Store.Erase(refs[:0])"},
 	}},
 	{"thinning-takes-the-last-save", check.NothingLost, []edit{
 		{vault + "thin.go", "!r.Typed || !typedOn[i] || spell == r.Version:", "!r.Typed:"},
