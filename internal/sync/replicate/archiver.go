@@ -198,6 +198,7 @@ func (a *archiver) grow() {
 	if err != nil {
 		a.failed(err)
 		a.postpone()
+		n.disk.wantSync() // The store may now refuse writes until a commit succeeds.
 	} else {
 		a.applied(&u) // 3
 		for sc, c := range u.byScope {

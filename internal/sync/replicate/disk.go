@@ -270,6 +270,7 @@ func (n *Node) Sweep() {
 			n.cfg.Log.Warn("could not mark the store against restores", "error", err)
 			n.lock()
 			n.disk.unanchored = true
+			n.disk.wantSync() // The store may now refuse writes until a commit succeeds.
 			n.unlock()
 		}
 	}
