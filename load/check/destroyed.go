@@ -24,17 +24,15 @@ func (j *Journal) Erasing(x Erasure) { j.appendJSON(evErasing, x) }
 
 // givenUp is what the machine's workload has allowed to be destroyed.
 type givenUp struct {
-	// asked is when an erasure was first asked for, and confirmed has those that were confirmed.
-	asked     map[key]int64
+	// since is when each version was first given up, and confirmed has those whose erasure was confirmed.
+	since     map[key]int64
 	confirmed map[key]bool
-	// typedOn has the saves of typing that a saved one has superseded.
-	typedOn map[key]bool
 	// parents are those that orders give for their targets, which no peer of this machine may have seen.
 	parents map[key][]item.ID
 }
 
 func newGivenUp() givenUp {
-	return givenUp{map[key]int64{}, map[key]bool{}, map[key]bool{}, map[key][]item.ID{}}
+	return givenUp{map[key]int64{}, map[key]bool{}, map[key][]item.ID{}}
 }
 
 func (g givenUp) takeErasure(at int64, data []byte) error {
@@ -44,29 +42,36 @@ func (g givenUp) takeErasure(at int64, data []byte) error {
 	}
 	for _, version := range x.Versions {
 		k := keyOf(version)
-		if first, ok := g.asked[k]; !ok || at < first {
-			g.asked[k] = at
-		}
+		g.note(k, at)
 		g.confirmed[k] = g.confirmed[k] || x.Confirmed
 	}
 	return nil
 }
 
-// supersede follows the report that a write is saved.
-func (m *machine) supersede(w *write) {
+// note reports whether that is earlier than was known.
+func (g givenUp) note(version key, at int64) bool {
+	first, known := g.since[version]
+	if known && first <= at {
+		return false
+	}
+	g.since[version] = at
+	return true
+}
+
+// supersede follows the report that a write is saved. It gives up the saves of typing that led to it.
+func (m *machine) supersede(w *write, at int64) {
 	for w.TypedOn != (item.ID{}) {
 		k := keyOf(w.TypedOn)
-		if w = m.writes[k]; w == nil || w.TypedOn == (item.ID{}) || m.givenUp.typedOn[k] {
+		if w = m.writes[k]; w == nil || w.TypedOn == (item.ID{}) || !m.givenUp.note(k, at) {
 			return
 		}
-		m.givenUp.typedOn[k] = true
 	}
 }
 
 // mayGo reports whether the workload had given a version up by some time.
 func (m *machine) mayGo(c *content, by int64) bool {
-	asked, ok := m.givenUp.asked[keyOf(c.ID)]
-	return ok && asked <= by || m.givenUp.typedOn[keyOf(c.ID)]
+	since, ok := m.givenUp.since[keyOf(c.ID)]
+	return ok && since <= by
 }
 
 // orders is what the erasures that one peer has held name.

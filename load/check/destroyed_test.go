@@ -54,6 +54,12 @@ func TestOnlyWhatTheWorkloadGaveUpMayBeDestroyed(t *testing.T) {
 			s.typed(middle, false)
 			return ordered(s, middle)
 		}},
+		"typed on only after it was destroyed": {false, func(s *stage, first *item.Item) *item.Item {
+			last := ordered(s, s.typed(first, true))
+			s.host.recorder.Audit(replicate.Audit{Kind: replicate.AuditDestroyed, ID: last.ID})
+			s.typed(last, true)
+			return last
+		}},
 		"the last save": {false, func(s *stage, first *item.Item) *item.Item { return ordered(s, s.typed(first, true)) }},
 		"the text that the typing began on": {false, func(s *stage, first *item.Item) *item.Item {
 			s.typed(first, true)

@@ -221,7 +221,7 @@ func (m *machine) takeWrite(at int64, data []byte) error {
 	}
 	if reported.Saved {
 		w.savedAt = min(w.savedAt, at)
-		m.supersede(w)
+		m.supersede(w, at)
 	}
 	return nil
 }
