@@ -13,7 +13,9 @@ import (
 	"harborline/internal/sync/item"
 )
 
-func (d *desk) count(p *peer, kind item.Kind) int { return len(p.node.Reader.Items(d.id, d.root, kind)) }
+func (d *desk) count(p *peer, kind item.Kind) int {
+	return len(p.node.Reader.Items(d.id, d.root, kind))
+}
 
 func (d *desk) sleepForMonths(sleeper *peer) {
 	for _, p := range d.w.peers {

@@ -162,7 +162,9 @@ func (s *space) outlivedItsBackers(x *erasure) bool {
 
 // backs reports whether an item is the report of an erasure, by a host or an admin who still is one.
 func backs(g *authority.Graph, report, erasure *item.Item) bool {
-	has := func(level authority.Level) bool { return g.Entitled(report.Author, erasure.Scope, level, report.Grants, g.Heads()) }
+	has := func(level authority.Level) bool {
+		return g.Entitled(report.Author, erasure.Scope, level, report.Grants, g.Heads())
+	}
 	return report.Kind == item.Erased && slices.Contains(report.Needs, erasure.ID) && (g.IsHost(report.Author) && has(authority.Hold) || has(authority.Admin))
 }
 
