@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -10,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -44,6 +46,13 @@ type page struct {
 	owner uint64
 	index uint64
 }
+
+func (p page) compare(q page) int {
+	return cmp.Or(cmp.Compare(p.table, q.table), cmp.Compare(p.owner, q.owner), cmp.Compare(p.index, q.index))
+}
+
+// keepsOrder reports whether a table's names stay plain. A fingerprint's page is random already, and neighbours are written together.
+func (t table) keepsOrder() bool { return t == recentTable || t == printTable }
 
 // file is a bbolt database of encrypted pages. Their names are encrypted too, so nothing relies on their order.
 type file struct {
@@ -130,10 +139,9 @@ func catch(err *error, panicOnFault bool) {
 
 func (f *file) name(p page) []byte {
 	name := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), p.owner<<8|uint64(p.table)), p.index)
-	if p.table == recentTable || p.table == printTable { // Their places are random already, and neighbours are written together.
-		return name
+	if !p.table.keepsOrder() {
+		f.names.Encrypt(name, name)
 	}
-	f.names.Encrypt(name, name)
 	return name
 }
 
@@ -144,8 +152,8 @@ func (f *file) get(tx *bolt.Tx, p page) ([]byte, error) {
 		return nil, confirmAbsent(p, func(in page) ([]byte, error) { return f.get(tx, in) })
 	}
 	content, err := f.content.Open(nil, nil, sealed, name)
-	if f.reads.Add(1)%readsPerRelease == 0 {
-		release(tx)
+	if !tx.Writable() || !p.table.keepsOrder() || p.index%4 == 0 { // A writer goes through those in order.
+		f.touch(tx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -194,18 +202,25 @@ func (f *file) update(change func(*edit)) (err error) {
 		e := &edit{file: f, tx: tx, pages: map[page][]byte{}}
 		change(e)
 		e.notePresence()
-		for p := range e.pages {
+		for _, p := range slices.SortedFunc(maps.Keys(e.pages), page.compare) {
 			if e.err == nil {
 				e.err = f.put(tx, p, e.pages[p])
 			}
-			if delete(e.pages, p); f.reads.Add(1)%readsPerRelease == 0 {
-				release(tx)
+			if delete(e.pages, p); !p.table.keepsOrder() || p.index%4 == 0 {
+				f.touch(tx)
 			}
 		}
 		return e.err
 	})
 	f.release()
 	return err
+}
+
+// touch counts a visit to some part of the file.
+func (f *file) touch(tx *bolt.Tx) {
+	if f.reads.Add(1)%readsPerRelease == 0 {
+		release(tx)
+	}
 }
 
 func (f *file) release() {
@@ -241,10 +256,7 @@ func (f *file) scrub() (err error) {
 			}
 			return err
 		}
-		if f.reads.Add(1)%readsPerRelease == 0 {
-			release(tx)
-		}
-		if info.Type != "free" {
+		if f.touch(tx); info.Type != "free" {
 			id += info.OverflowCount
 			continue
 		}

@@ -76,7 +76,7 @@ func (w *writer) unpost(p fingerprint, scope, seq uint64) {
 func (w *writer) movePrints() {
 	for range min(w.head.unmoved/printsPerMove, 256) {
 		from := page{recentTable, 0, w.head.nextMove}
-		for posting := range slices.Chunk(w.get(from), postingSize) {
+		for _, posting := range slices.SortedFunc(slices.Chunk(w.get(from), postingSize), bytes.Compare) {
 			to := fingerprint(binary.BigEndian.Uint64(posting)).mainPage()
 			w.put(to, append(w.get(to), posting...))
 		}

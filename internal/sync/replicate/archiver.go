@@ -25,6 +25,7 @@ type archiver struct {
 	file   *archive.Archive
 	batch  int
 	blocks digest.Cache
+	loaded loaded
 	// scopes and documents are by their numbers in the archive. Records with any other number are on their way out.
 	scopes                  map[uint64]*scope
 	documents               map[uint64]*document
@@ -309,13 +310,24 @@ func (a *archiver) add(u *update, list []*entry, chosen map[*entry]bool) {
 // readBlobIDs gets from the store what fetching by hash needs. An item that is damaged keeps the update from happening.
 func (a *archiver) readBlobIDs(u *update) error {
 	for _, c := range u.changes {
+		refs := make([]store.Ref, len(c.Add))
+		for i := range c.Add {
+			refs[i] = c.Add[i].Ref
+		}
+		var run [][]byte
 		for i, at := range u.added[c] {
 			r := &c.Add[i]
-			if r.Size == r.RawSize {
-				continue
+			if len(run) == 0 && r.Size <= maxRunItem {
+				run, _ = a.node.cfg.Store.ReadRun(refs[i:]) // Reading it alone then says what is wrong.
 			}
-			it, err := a.node.Reader.readItem(at)
-			if err != nil {
+			var it *item.Item
+			var err error
+			if len(run) > 0 && len(run[0]) >= at.rawSize {
+				it, err = a.node.Reader.parse(at, run[0][:at.rawSize])
+			} else {
+				it, err = a.node.Reader.readItem(at)
+			}
+			if run = run[min(1, len(run)):]; err != nil {
 				return err
 			}
 			for _, blob := range it.Blobs {
@@ -353,7 +365,7 @@ func (a *archiver) applied(u *update) {
 		for number, summary := range c.Documents {
 			if d := a.documents[number]; d != nil {
 				d.past = &summary
-				d.versions, d.blobs.parts = without(d.versions, isArchived), without(d.blobs.parts, isArchived)
+				d.versions, d.blobs.parts = withoutArchived(d.versions, past.lastLeft), withoutArchived(d.blobs.parts, past.lastLeft)
 			}
 		}
 		for _, number := range slices.Sorted(maps.Keys(c.Blocks)) {
@@ -361,19 +373,11 @@ func (a *archiver) applied(u *update) {
 			past.spans[number] = span{b.FirstSeq, b.LastSeq}
 			sc.main.digest.Written(b.Block.Block, slices.DeleteFunc(b.Gained, func(m digest.Member) bool { return staying[m.ID] }), b.Lost)
 		}
-		if past.left > len(sc.entries)/4 {
+		if 4*past.left > len(sc.entries)-len(from(sc.entries, past.lastLeft)) {
 			sc.tidy()
 		}
 		sc.s.shrinkItems()
 	}
-}
-
-// without is slices.DeleteFunc, and gives back room that the list no longer needs.
-func without(list []*entry, gone func(*entry) bool) []*entry {
-	if list = slices.DeleteFunc(list, gone); len(list) <= cap(list)/4 {
-		return append([]*entry(nil), list...)
-	}
-	return list
 }
 
 // archive lets go of an entry that now has a record.
@@ -383,9 +387,9 @@ func (e *entry) archive(r *archive.Record) {
 	delete(s.items, e.id)
 	delete(e.doc.needs, e.id)
 	e.archived, e.links = true, nil
-	e.scope.past.left++
+	e.scope.past.left, e.scope.past.lastLeft = e.scope.past.left+1, max(e.scope.past.lastLeft, e.seq)
 	s.archived++
-	s.loaded.add(e)
+	s.n.archiver.loaded.add(e)
 	if now := e.amendment(); e.damaged || now.Ref != r.Ref || now.Apart != r.Apart || now.State != r.State || now.Bare != r.Bare {
 		e.changed()
 	}
@@ -393,7 +397,7 @@ func (e *entry) archive(r *archive.Record) {
 
 // shrinkItems replaces the map once it is mostly empty, since a map never gives back its room.
 func (s *space) shrinkItems() {
-	if len(s.items) < s.mostItems/16 {
+	if len(s.items) < s.mostItems/64 {
 		items := make(map[item.ID]*entry, len(s.items))
 		maps.Copy(items, s.items)
 		s.items, s.mostItems = items, 0

@@ -138,6 +138,7 @@ func (d *disk) syncWithin(wait time.Duration, ref store.Ref) {
 }
 
 func (d *disk) tick() {
+	d.node.archiver.loaded.tick(d.node.now)
 	if d.node.reached(d.lazyAt) {
 		d.lazyAt = time.Time{}
 		d.wantSync()
@@ -310,6 +311,7 @@ func (n *Node) Sweep() {
 
 // erase has the store remove entries. syncErr is why it could not first be synced, if it could not.
 func (d *disk) erase(list []removal, syncErr error) error {
+	n := d.node
 	var refs []store.Ref
 	for _, e := range list {
 		refs = append(refs, e.refs...)
@@ -317,8 +319,8 @@ func (d *disk) erase(list []removal, syncErr error) error {
 	if syncErr != nil {
 		d.removeDurable(list)
 	}
-	err := errors.Join(syncErr, d.node.cfg.Store.Erase(refs))
-	if file := d.node.archiver.file; err == nil && file != nil {
+	err := errors.Join(syncErr, n.cfg.Store.Erase(refs))
+	if file := n.archiver.file; err == nil && file != nil {
 		for _, ref := range refs {
 			file.NoteAbsent(ref, ref)
 		}

@@ -61,7 +61,6 @@ type index struct {
 	// items are those in memory, and mostItems how many there have been. The method item finds the archived ones too.
 	items               map[item.ID]*entry
 	mostItems, archived int
-	loaded              loaded
 	documents           map[item.ResourceID]*document
 	envelopes           map[address][]*entry
 	// overhead counts each author's bytes outside documents.

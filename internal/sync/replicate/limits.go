@@ -189,6 +189,10 @@ const (
 	recentShare = 256
 	// archivePage is how many records are read under the lock at a time.
 	archivePage = 2048
-	// historyPage is that for the records of one document, which lie far apart.
+	// loadedShards is how many maps share the archived entries that are in use.
+	loadedShards = 64
+	// maxRunItem is the largest item, with its blobs, that the archiver reads together with its neighbours.
+	maxRunItem = 8 << 10
+	// historyPage is archivePage for the records of one document, which lie far apart.
 	historyPage = 256
 )

@@ -2,10 +2,8 @@ package replicate
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
-	"weak"
 
 	"harborline/internal/authority"
 	"harborline/internal/base/flat"
@@ -29,8 +27,9 @@ type scopePast struct {
 	signers []*signer
 	// spans has the seqs that each block of the digest is among.
 	spans map[uint64]span
-	// left counts the archived entries that are still in the scope's list.
-	left int
+	// left counts the archived entries that are still in the scope's list, and lastLeft is the highest seq among them.
+	left     int
+	lastLeft uint64
 	// resumedAt is the last seq from before this process.
 	resumedAt uint64
 	// nextBare is where the search for missing blobs goes on.
@@ -49,38 +48,12 @@ func (a span) union(b span) span {
 	return span{min(a.first, b.first), max(a.last, b.last)}
 }
 
-// loaded are the archived entries that are in use, so that each item has one entry at most.
-type loaded struct {
-	byID map[item.ID]weak.Pointer[entry]
-	// pruneAt is the size at which to drop those that have been collected.
-	pruneAt int
-}
-
-func (l *loaded) get(id item.ID) *entry { return l.byID[id].Value() }
-
-func (l *loaded) add(e *entry) {
-	if put(&l.byID, e.id, weak.Make(e)); len(l.byID) >= l.pruneAt {
-		l.prune()
-	}
-}
-
-func (l *loaded) prune() {
-	old := l.byID
-	l.byID = nil
-	for id, p := range old {
-		if p.Value() != nil {
-			put(&l.byID, id, p)
-		}
-	}
-	l.pruneAt = 2*len(l.byID) + backlogPage
-}
-
 // item returns a held item's entry, or nil. It may read the archive.
 func (s *space) item(id item.ID) *entry {
 	if e := s.items[id]; e != nil || s.archived == 0 {
 		return e
 	}
-	if e := s.loaded.get(id); e != nil {
+	if e := s.n.archiver.loaded.get(id); e != nil && e.scope.s == s {
 		return e
 	}
 	for _, e := range s.n.archiver.find(id, func(sc *scope) bool { return sc.s == s }) {
@@ -125,10 +98,10 @@ func (sc *scope) load(records []archive.Record, err error) []*entry {
 		if d == nil || s.items[r.ID] != nil {
 			continue
 		}
-		e := s.loaded.get(r.ID)
+		e := s.n.archiver.loaded.get(r.ID)
 		if e == nil {
 			e = d.entryFrom(r)
-			s.loaded.add(e)
+			s.n.archiver.loaded.add(e)
 		}
 		list = append(list, e)
 	}
@@ -281,7 +254,7 @@ func (sc *scope) recall(docs []*document) bool {
 
 func (e *entry) unarchive(r *archive.Record) {
 	sc, s, d := e.scope, e.scope.s, e.doc
-	delete(s.loaded.byID, e.id)
+	s.n.archiver.loaded.remove(e.id)
 	delete(s.n.archiver.kept, e)
 	put(&s.items, e.id, e)
 	e.archived, sc.entries = false, append(sc.entries, e)
@@ -296,8 +269,24 @@ func (e *entry) unarchive(r *archive.Record) {
 // tidy takes archived entries out of the scope's list.
 func (sc *scope) tidy() {
 	if sc.past != nil && sc.past.left > 0 {
-		sc.entries, sc.past.left = slices.Clone(slices.DeleteFunc(sc.entries, isArchived)), 0
+		sc.entries, sc.past.left, sc.past.lastLeft = withoutArchived(sc.entries, sc.past.lastLeft), 0, 0
 	}
+}
+
+// withoutArchived takes the archived entries out of a list, in which none is after a seq. It looks no further than that.
+func withoutArchived(list []*entry, last uint64) []*entry {
+	end := len(list) - len(from(list, last+1))
+	start := end
+	for _, e := range slices.Backward(list[:end]) {
+		if !e.archived {
+			start--
+			list[start] = e
+		}
+	}
+	if clear(list[:start]); len(list)-start <= 4*start {
+		return append([]*entry(nil), list[start:]...)
+	}
+	return list[start:]
 }
 
 // recallUnsupported follows a recount. It recalls the documents with an archived version
@@ -376,7 +365,7 @@ func (sc *scope) forgetPast() (inUse []*entry) {
 	if sc.past == nil {
 		return nil
 	}
-	s, a := sc.s, &sc.s.n.archiver
+	a := &sc.s.n.archiver
 	sc.tidy()
 	for _, d := range sc.documents {
 		if d.past != nil {
@@ -386,15 +375,14 @@ func (sc *scope) forgetPast() (inUse []*entry) {
 			d.past = nil
 		}
 	}
-	maps.DeleteFunc(s.loaded.byID, func(_ item.ID, p weak.Pointer[entry]) bool {
-		e := p.Value()
-		if e != nil && e.scope == sc {
+	a.loaded.removeIf(func(e *entry) bool {
+		if e.scope == sc {
 			if e.erased = true; a.kept[e] { // Its record may not know all its entries in the store.
 				inUse = append(inUse, e)
 			}
 			delete(a.kept, e)
 		}
-		return e == nil || e.scope == sc
+		return e.scope == sc
 	})
 	a.lose(sc)
 	return inUse

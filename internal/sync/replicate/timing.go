@@ -190,5 +190,8 @@ const (
 	anchorEvery = 10 * time.Second
 )
 
+// pruneEvery paces the forgetting of archived entries that are no longer in use.
+const pruneEvery = 500 * time.Millisecond
+
 // archiveRetry is the pause after old versions could not be archived.
 const archiveRetry = 10 * time.Second

@@ -22,3 +22,9 @@ func (s *Store) Slots() (n int) {
 
 // SetPageSize lets tests cross many pages of an index with little data.
 func (s *Store) SetPageSize(n int) { s.pageSize = n }
+
+// FlatIndex returns an index of one page as earlier releases wrote it.
+func FlatIndex(file []byte) []byte {
+	entries, _ := trimSum(file[directorySize(1):])
+	return appendSum(append(file[:8:8], entries...))
+}

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -55,5 +56,35 @@ func TestReplayPassesOverWhatItIsToldTo(t *testing.T) {
 	}))
 	if !slices.Equal(got, wanted) {
 		t.Errorf("got %v", got)
+	}
+}
+
+// Releases up to 6bdd7a6 wrote an index with no directory.
+func TestAnIndexOfAnEarlierReleaseIsReplacedEvenOnAFullDisk(t *testing.T) {
+	r := newRig(t, 0)
+	r.add(100, 100)
+	r.erase(3, 40)
+	r.reopen()
+	before, sound := r.Incarnation(), r.disk.Files()
+	r.must(r.Close())
+	for _, name := range r.files(".idx") {
+		r.edit(name, func(f store.File) error {
+			old := store.FlatIndex(sound[name])
+			_, err := f.WriteAt(old, 0)
+			return errors.Join(err, f.Truncate(int64(len(old))), f.Sync())
+		})
+	}
+	r.disk.SetCapacity(0)
+	r.open()
+	r.checkOpened()
+	r.disk.SetCapacity(-1)
+	r.crash()
+	if r.checkOpened(); r.Incarnation() != before {
+		t.Error("the store passes for another")
+	}
+	for _, name := range r.files(".idx") {
+		if !slices.Equal(r.disk.Files()[name], sound[name]) {
+			t.Errorf("%s was not made again", name)
+		}
 	}
 }

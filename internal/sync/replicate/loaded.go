@@ -1,0 +1,72 @@
+package replicate
+
+import (
+	"time"
+	"weak"
+
+	"harborline/internal/sync/item"
+)
+
+// loaded finds the archived entries that are still in use, so that an item never has two. It keeps none of them in
+// memory. It is in shards, so that dropping those that have been collected takes little time at once.
+type loaded struct {
+	shards []loadedShard
+	// next is the shard to prune at nextAt.
+	next   int
+	nextAt time.Time
+}
+
+type loadedShard struct {
+	byID    map[item.ID]weak.Pointer[entry]
+	pruneAt int
+}
+
+func (l *loaded) shard(id item.ID) *loadedShard {
+	if l.shards == nil {
+		l.shards = make([]loadedShard, loadedShards)
+	}
+	return &l.shards[id[0]%loadedShards]
+}
+
+func (l *loaded) get(id item.ID) *entry { return l.shard(id).byID[id].Value() }
+
+func (l *loaded) remove(id item.ID) { delete(l.shard(id).byID, id) }
+
+func (l *loaded) add(e *entry) {
+	shard := l.shard(e.id)
+	if put(&shard.byID, e.id, weak.Make(e)); len(shard.byID) >= shard.pruneAt {
+		shard.prune(nil)
+	}
+}
+
+// removeIf takes out those that pass a test.
+func (l *loaded) removeIf(test func(*entry) bool) {
+	for i := range l.shards {
+		l.shards[i].prune(test)
+	}
+}
+
+// tick gives back memory after a burst of use.
+func (l *loaded) tick(now time.Time) {
+	if l.shards == nil || now.Before(l.nextAt) {
+		return
+	}
+	for budget, left := backlogPage, loadedShards; budget > 0 && left > 0; left-- {
+		budget -= len(l.shards[l.next].byID)
+		l.shards[l.next].prune(nil)
+		l.next = (l.next + 1) % loadedShards
+	}
+	l.nextAt = now.Add(pruneEvery)
+}
+
+// prune makes a new map, since a map never gives back its room. The test may be nil.
+func (shard *loadedShard) prune(unwanted func(*entry) bool) {
+	old := shard.byID
+	shard.byID = nil
+	for id, p := range old {
+		if e := p.Value(); e != nil && (unwanted == nil || !unwanted(e)) {
+			put(&shard.byID, id, p)
+		}
+	}
+	shard.pruneAt = 2*len(shard.byID) + backlogPage/loadedShards
+}
