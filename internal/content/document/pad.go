@@ -1,6 +1,7 @@
 package document
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -14,12 +15,22 @@ const (
 	padNoise = 128
 	// maxNoted bounds the sizes from which fillers take theirs.
 	maxNoted = 1 << 16
+	// minCoarse is the least sum that gets a coarse class. Smaller files are too many to be told apart.
+	minCoarse = 256 << 10
 )
 
 // mostPadded is the longest that n bytes are ever padded to. Readers refuse more.
 func mostPadded(n int) int { return 2 * wholeSteps(n+padStep) }
 
 func wholeSteps(n int) int { return (n + padStep - 1) / padStep * padStep }
+
+// coarseClass rounds up to one of four sizes in each doubling. Each lies a 64th
+// above a round number, so that a round file fits with its pages.
+func coarseClass(n int) int {
+	step := 1 << (bits.Len(uint(n)) - 3)
+	step += step / 64
+	return wholeSteps((n + step - 1) / step * step)
+}
 
 // padder hides the size of one write. Secret cuts make each blob's size meaningless, but
 // a host can add them up. So it is their sum that is padded, by the Padmé rule.
@@ -28,6 +39,9 @@ type padder struct {
 	sum int
 	// noted are padded lengths of the write's latest blobs, pages included.
 	noted []int32
+	// coarse pads a large write by [coarseClass]. It then counts pages too, whose size would tell how much is filler.
+	coarse bool
+	pages  int
 }
 
 func (p *padder) note(padded int) {
@@ -39,7 +53,8 @@ func (p *padder) note(padded int) {
 
 // pad chooses the padded length of each new piece. If they end the write, it also
 // returns the lengths of the fillers that complete the sum, which only a long write needs.
-func (p *padder) pad(pieces []piece, last bool) (fillers []int) {
+// unpaged is about what the pages that are still to be written will take.
+func (p *padder) pad(pieces []piece, last bool, unpaged int) (fillers []int) {
 	for i := range pieces {
 		if c := &pieces[i]; !c.kept {
 			n := len(c.packed)
@@ -54,6 +69,14 @@ func (p *padder) pad(pieces []piece, last bool) (fillers []int) {
 		return nil
 	}
 	short := seal.Padded(p.sum) - p.sum
+	if all := wholeSteps(p.sum + p.pages + unpaged); p.coarse && all >= minCoarse {
+		short = coarseClass(all) - all
+		for i := range pieces { // A write of one window has noted none yet.
+			if !pieces[i].kept {
+				p.note(pieces[i].padded)
+			}
+		}
+	}
 	for short > maxCut && len(p.noted) > 0 {
 		n := int(p.noted[rand.IntN(len(p.noted))])
 		fillers, short = append(fillers, n), short-n

@@ -70,7 +70,7 @@ func (s *stream) write(last bool) error {
 	s.base.slide(int(s.chunks))
 	s.packed = lend(s.packed, s.pieces, func(p *piece) (*[]byte, int) { return &p.packed, seal.Padded(len(p.data)) })
 	s.each(s.pack)
-	fillers := s.padder.pad(s.pieces, last)
+	fillers := s.padder.pad(s.pieces, last, (len(s.levels[0])+len(s.pieces))*layout{public: s.Public}.refSize())
 	s.sealed = lend(s.sealed, s.pieces, func(p *piece) (*[]byte, int) { return &p.blob, p.padded + seal.BlobOverhead })
 	s.each(encryptPiece)
 

@@ -23,6 +23,8 @@ type Sink func(Batch) (item.ID, error)
 type Draft struct {
 	// Public is set for a document of the public scope.
 	Public bool
+	// CoarseSize pads a large stream by up to a quarter, so that a host cannot recognise a known file by its size.
+	CoarseSize bool
 	// Base is the content of an earlier version of the same resource, if any,
 	// and Source has its blobs. Source must be goroutine-safe.
 	Base   Content
@@ -173,6 +175,9 @@ func (t *tree) closePage(depth, n int) error {
 		size, chunks := total(refs)
 		page.Size, page.Chunks = size, uint32(chunks)
 		t.encrypt(&page, l.appendRefs(nil, refs))
+		if t.padder != nil {
+			t.padder.pages += seal.Padded(int(page.Length))
+		}
 	}
 	t.levels[depth] = slices.Delete(t.levels[depth], 0, n)
 	return t.push(depth+1, page)

@@ -56,8 +56,10 @@ type Config struct {
 	// HideFileTimes dates every version by when it is written. A file's own time
 	// says when a source copied it.
 	HideFileTimes bool
-	Now           func() time.Time
-	Log           *slog.Logger
+	// CoarseSizes is [document.Draft.CoarseSize] for every write.
+	CoarseSizes bool
+	Now         func() time.Time
+	Log         *slog.Logger
 }
 
 // Vault is one device's documents and keys.
