@@ -2,7 +2,9 @@ package web
 
 import (
 	"context"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/subtle"
 	"maps"
 	"net/http"
@@ -23,6 +25,7 @@ const codeUnauthorized client.Code = "unauthorized"
 // guard turns away requests that were made for another host name, as after DNS
 // rebinding, or by another site's page. A site on another loopback port is another site.
 func (s *Server) guard(next http.Handler) http.Handler {
+	next = s.prove(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for name, value := range map[string]string{
 			"Content-Security-Policy":      pagePolicy,
@@ -57,6 +60,19 @@ func (s *Server) authorized(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// prove shows a page that this is the server whose token it has, before the page sends that or anything else.
+func (s *Server) prove(next http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", next)
+	mux.HandleFunc("GET /proof/{challenge}", func(w http.ResponseWriter, r *http.Request) {
+		mac := hmac.New(sha256.New, []byte(s.token))
+		mac.Write([]byte(r.PathValue("challenge")))
+		w.Header().Set("Content-Type", "application/octet-stream")
+		_, _ = w.Write(mac.Sum(nil)) // fails only if the browser has gone
+	})
+	return mux
 }
 
 func errUnauthorized() error {

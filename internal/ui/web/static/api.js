@@ -9,7 +9,42 @@ export class Failure extends Error {
 }
 
 const unreachable = () => new Failure({ code: 'closed', message: 'the web app has stopped', hint: 'start Harborline again' });
-const authorization = () => 'Bearer ' + (sessionStorage.getItem('token') ?? localStorage.getItem('token'));
+const refused = () => new Failure({ code: 'unauthorized', message: 'this address does not open the web app, or no longer does', hint: 'start Harborline again, and it opens a new tab' });
+
+/**
+ * The token that the server has shown that it knows. It is never read from storage again, where another program's page could put its own.
+ * @type {string | undefined}
+ */
+let proven;
+let lost = false;
+
+/**
+ * Has the server prove itself, and returns the header for one request. Once Harborline has ended, any program can take its port.
+ * @param {AbortSignal} [signal]
+ */
+async function authorization(signal) {
+  const token = proven ?? sessionStorage.getItem('token') ?? localStorage.getItem('token');
+  if (!token) throw refused();
+  const [challenge, text] = [crypto.randomUUID(), new TextEncoder()];
+  const key = await crypto.subtle.importKey('raw', text.encode(token), { name: 'HMAC', hash: 'SHA-256' }, false, ['verify']);
+  const proof = await fetch('/proof/' + challenge, { signal }).then((response) => response.arrayBuffer(), () => null);
+  signal?.throwIfAborted();
+  lost = !proof || !(await crypto.subtle.verify('HMAC', key, proof, text.encode(challenge)));
+  if (lost) {
+    for (const name of Object.keys(sessionStorage)) if (name !== 'token') sessionStorage.removeItem(name);
+    throw proof ? refused() : unreachable();
+  }
+  proven = token;
+  return 'Bearer ' + token;
+}
+
+/**
+ * Puts something where a reload finds it, but only while a reload would load Harborline, and not another program's page.
+ * @type {(name: string, value: unknown) => void}
+ */
+export function keepForReload(name, value) {
+  if (!lost) sessionStorage.setItem(name, JSON.stringify(value));
+}
 
 /** Takes the secret out of the address that opened the page. It stays with this tab, since the user may be a source. */
 export async function signIn() {
@@ -26,7 +61,7 @@ export function shareSession() {
 }
 
 async function open(operation, input, signal) {
-  const request = { method: 'POST', headers: { Authorization: authorization() }, body: JSON.stringify(input), signal };
+  const request = { method: 'POST', headers: operation === 'login' ? {} : { Authorization: await authorization(signal) }, body: JSON.stringify(input), signal };
   const response = await fetch('/api/' + operation, request).catch((error) => Promise.reject(signal?.aborted ? error : unreachable()));
   if (!response.ok) throw new Failure((await response.json()).error);
   return response;
@@ -51,11 +86,12 @@ export async function watch(signal, onEvent) {
  * Stores a file as a document. Fetch cannot report an upload's progress.
  * @type {(target: object, body: Blob | string, onProgress?: (part: number) => void) => Promise<any>}
  */
-export function upload(target, body, onProgress = () => {}) {
+export async function upload(target, body, onProgress = () => {}) {
+  const header = await authorization();
   return new Promise((resolve, reject) => {
     const request = new XMLHttpRequest();
     request.open('POST', '/api/upload?' + new URLSearchParams(target));
-    request.setRequestHeader('Authorization', authorization());
+    request.setRequestHeader('Authorization', header);
     request.responseType = 'json';
     request.upload.onprogress = (e) => onProgress(e.loaded / e.total);
     request.onload = () => (request.status === 200 ? resolve(request.response) : reject(new Failure(request.response.error)));

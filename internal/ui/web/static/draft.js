@@ -2,7 +2,7 @@
 // A document's text in this tab, and the rounds that save it and bring in colleagues' edits.
 //
 // A draft goes on saving after its page is left, and waits in sessionStorage until the peer has it.
-import { call, ref } from './api.js';
+import { call, keepForReload, ref } from './api.js';
 import { Broken, Replica } from './replica.js';
 import { may } from './store.js';
 
@@ -239,7 +239,7 @@ export class Draft extends EventTarget {
   keep() {
     try {
       sessionStorage.removeItem(prefix + this.doc.resource);
-      if (this.unsent) sessionStorage.setItem(prefix + this.doc.resource, JSON.stringify({ doc: this.doc, replica: this.replica, memory: this.#memory }));
+      if (this.unsent) keepForReload(prefix + this.doc.resource, { doc: this.doc, replica: this.replica, memory: this.#memory });
     } catch {
       // Storage is full or off. The text is still in the page, which warns before it closes.
     }

@@ -1,6 +1,6 @@
 // @ts-check
 // Uploads files, and tells of those that a reload cut short.
-import { call, upload } from './api.js';
+import { call, keepForReload, upload } from './api.js';
 import { withConsent } from './consent.js';
 import { h, link, named } from './dom.js';
 import { changed } from './store.js';
@@ -59,7 +59,7 @@ async function uploadFile(target, file) {
 export function guardUploads() {
   /** @type {Target[]} */
   let dropped = JSON.parse(sessionStorage.getItem(key) ?? '[]');
-  const keep = () => sessionStorage.setItem(key, JSON.stringify([...dropped, ...waiting]));
+  const keep = () => keepForReload(key, [...dropped, ...waiting]);
   addEventListener('pagehide', keep);
   addEventListener('beforeunload', (event) => waiting.size > 0 && event.preventDefault());
   for (const [scope, targets] of Map.groupBy(dropped, (target) => target.scope)) {
