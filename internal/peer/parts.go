@@ -4,6 +4,7 @@ import (
 	"harborline/internal/app/access"
 	"harborline/internal/app/accesslog"
 	"harborline/internal/app/arrival"
+	"harborline/internal/app/audience"
 	"harborline/internal/app/budget"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/comments"
@@ -14,6 +15,7 @@ import (
 	"harborline/internal/app/erasing"
 	"harborline/internal/app/events"
 	"harborline/internal/app/following"
+	"harborline/internal/app/home"
 	"harborline/internal/app/hosting"
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/joining"
@@ -68,6 +70,9 @@ type parts struct {
 	Invitations *invitations.Service
 	Devices     *devices.Service
 	Status      *status.Reporter
+
+	// keptHandouts is nil in an alias.
+	keptHandouts *home.File[[]audience.Handout]
 }
 
 // newParts makes the parts empty, so that callbacks can name them before wireParts has filled them in.
@@ -196,7 +201,13 @@ func (p *Peer) wireParts(kept tables) {
 		Counters: p.counters, Node: p.node,
 		Life: p.life, Names: p.Names,
 	}
+	handed := everyday.disclosure.Handed
+	if !p.Self.IsAlias {
+		handed = audience.NewHandouts(kept.handouts.Get())
+		p.keptHandouts = kept.handouts
+	}
 	*p.disclosure = disclosure.Checker{
+		Handed: handed,
 		Device: p.device, Node: p.node, Role: p.role, Vault: p.vault, Catalog: p.catalog, Names: p.Names,
 		Who:    p.Access.Who,
 		Holder: func(space authority.SpaceID) *disclosure.Checker { return p.holder(space).disclosure },

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"harborline/internal/app/audience"
 	"harborline/internal/app/contacts"
 	"harborline/internal/app/home"
 	"harborline/internal/app/invitations"
@@ -20,6 +21,7 @@ type tables struct {
 	notices     home.Table[string, joining.PendingNotice]
 	invitations home.Table[invitations.ID, invitations.Invitation]
 	aliases     home.Table[identity.PersonID, keptAlias]
+	handouts    *home.File[[]audience.Handout]
 }
 
 func loadTables(h *home.Home) (t tables, err error) {
@@ -39,6 +41,9 @@ func loadTables(h *home.Home) (t tables, err error) {
 		return t, err
 	}
 	if t.aliases, err = home.LoadTable[identity.PersonID, keptAlias](h, "aliases.json"); err != nil {
+		return t, err
+	}
+	if t.handouts, err = home.Load[[]audience.Handout](h, "read.json"); err != nil {
 		return t, err
 	}
 	t.notices, err = home.LoadTable[string, joining.PendingNotice](h, "notices.json")

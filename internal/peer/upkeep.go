@@ -17,6 +17,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 	jittered := func() time.Duration { return p.config.ReviewEvery/2 + rand.N(p.config.ReviewEvery) }
 	review := time.NewTimer(jittered())
 	defer review.Stop()
+	defer p.saveHandouts()
 	timesSaved := time.Now()
 	for {
 		select {
@@ -37,6 +38,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 				p.Arrival.SaveSyncTimes()
 				timesSaved = time.Now()
 			}
+			p.saveHandouts()
 			review.Reset(jittered())
 			continue
 		case <-p.upkeep.Due():

@@ -7,6 +7,7 @@
 //  3. What becomes public or comes from a source is replaced by a cleaned copy, unless the user says to keep it.
 //     Between colleagues a file stays as it is.
 //  4. Metadata that stays needs the user's consent.
+//  5. A file that was read out of the peer comes from the scope that it was read from.
 package audience
 
 import (
@@ -31,6 +32,8 @@ type Guard struct {
 	Describe func(context.Context, vault.Scope, []identity.PersonID) []string
 	// Source is set on a source's machine.
 	Source bool
+	// Handed knows what has been read out of the peer. It may be nil.
+	Handed *Handouts
 }
 
 // Passage is content on its way into a scope.
@@ -89,8 +92,19 @@ type Passed struct {
 }
 
 // Pass returns the content to write. If that needs consent which p lacks, it
-// also fails with [schema.CodeHeld]. It reads nothing of a file that no rule concerns.
+// also fails with [schema.CodeHeld]. It reads only the start of a file that no rule concerns.
 func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, error) {
+	if len(p.From) == 0 && !p.Confirmed && g.MayRecognise() { // 5
+		head, err := readHead(content)
+		if err != nil {
+			return Passed{}, err
+		}
+		if p.From = g.Origins(head, p.To); len(head) < headSize {
+			content = bytes.NewReader(head)
+		} else {
+			content = io.MultiReader(bytes.NewReader(head), content)
+		}
+	}
 	out, gain := Passed{Content: content}, g.gainOf(p)
 	if !g.Examines(p.To) && (p.Confirmed || !gain.Any()) {
 		return out, nil

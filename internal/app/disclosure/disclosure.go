@@ -34,6 +34,8 @@ type Checker struct {
 
 	Catalog *catalog.Catalog
 	Names   *naming.Resolver
+	// Handed is shared by a person's aliases.
+	Handed *audience.Handouts
 
 	// Who lists everyone with access to a scope.
 	Who func(ctx context.Context, target string) ([]schema.Access, error)
@@ -43,7 +45,7 @@ type Checker struct {
 
 // Guard returns what every write that may reach new readers has to pass.
 func (c *Checker) Guard() audience.Guard {
-	return audience.Guard{Readers: c.OtherReaders, Describe: c.describeReaders, Source: c.Role == mesh.RoleSource}
+	return audience.Guard{Readers: c.OtherReaders, Describe: c.describeReaders, Source: c.Role == mesh.RoleSource, Handed: c.Handed}
 }
 
 // OtherReaders goes by what this device is shown, or who is missing from a list of new readers would tell who is
@@ -88,11 +90,10 @@ func (c *Checker) describeReaders(ctx context.Context, scope vault.Scope, people
 
 // Pass takes new content through the guard. The right to write comes first, so that nobody confirms in vain.
 func (c *Checker) Pass(ctx context.Context, in vault.Scope, doc schema.Doc, content io.Reader, consent schema.Consent) (audience.Passed, error) {
-	if !c.Guard().Examines(in) {
-		return audience.Passed{Content: content}, nil
-	}
-	if err := c.Names.Require(in, authority.Write); err != nil {
-		return audience.Passed{}, err
+	if c.Guard().Examines(in) {
+		if err := c.Names.Require(in, authority.Write); err != nil {
+			return audience.Passed{}, err
+		}
 	}
 	return c.Guard().Pass(ctx, audience.Passage{To: in, Name: doc.String(), Consent: consent}, content)
 }
@@ -116,7 +117,9 @@ func (c *Checker) PassChunks(ctx context.Context, in vault.Scope, doc schema.Doc
 // and an editor cannot stop to ask. So it passes only if it gives away no more than its parents.
 func (c *Checker) PassTyped(ctx context.Context, doc vault.Entry, parents []item.ID, text []byte) error {
 	passage := audience.Passage{To: doc.Scope, Name: doc.Path, Consent: schema.Consent{KeepMetadata: true}}
-	typed, err := c.Guard().Pass(ctx, passage, bytes.NewReader(text))
+	guard := c.Guard()
+	guard.Handed = nil
+	typed, err := guard.Pass(ctx, passage, bytes.NewReader(text))
 	if schema.CodeOf(err) != schema.CodeHeld {
 		return err
 	}
@@ -125,7 +128,7 @@ func (c *Checker) PassTyped(ctx context.Context, doc vault.Entry, parents []item
 		if err != nil {
 			continue // It excuses nothing.
 		}
-		before, _ := c.Guard().Pass(ctx, passage, content) // being held is no failure here
+		before, _ := guard.Pass(ctx, passage, content) // being held is no failure here
 		typed.Warnings = slices.DeleteFunc(typed.Warnings, func(w schema.Warning) bool { return slices.Contains(before.Warnings, w) })
 	}
 	if len(typed.Warnings) == 0 && !typed.Anyone {

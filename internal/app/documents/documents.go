@@ -125,6 +125,7 @@ func (s *Service) Get(doc schema.Doc, version string) (*locate.Content, error) {
 	if err != nil {
 		return nil, locate.About(doc, err)
 	}
+	s.Disclosure.Handed.Note(r)
 	return &locate.Content{ReadSeeker: r, Resource: at.Resource.String(), Version: r.Entry.Version.String(), Size: r.Entry.Size}, nil
 }
 

@@ -56,8 +56,9 @@ func (f *folder) holdBack(batch []*upload) {
 			f.hold(u, heldError{r.From, r.Hold.Reason})
 			continue
 		}
+		u.from = append(u.from, f.Guard.Origins(u.data, f.scope)...)
 		u.from = slices.DeleteFunc(u.from, func(from vault.Scope) bool { return !isNarrower(from) })
-		if len(u.from) > 0 || f.Guard.Examines(f.scope) || u.was == nil && len(f.Former) > 0 {
+		if len(u.from) > 0 || f.Guard.Examines(f.scope) || u.was == nil && len(f.Former) > 0 || u.data == nil && f.Guard.MayRecognise() {
 			asked = append(asked, u)
 		}
 	}
