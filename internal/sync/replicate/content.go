@@ -126,10 +126,14 @@ func (q *sendQueue) pop(lane laneID) {
 
 // request describes the channel's front, but for its size.
 func (q *sendQueue) request() uplink.Request {
+	c := q.channel
 	r, o := uplink.Request{Class: uplink.Large, Flow: &q.flow}, q.front.item
+	if c.space.host && c.host && c.theirs&protocol.Ready != 0 { // One that is still being filled has no readers yet.
+		r.Class = uplink.Upstream
+	}
 	switch {
 	case o == nil:
-		if c := q.channel; !c.host && c.theirs&protocol.Witness == 0 { // It is joining, and holds nothing that a cut could bear on.
+		if !c.host && c.theirs&protocol.Witness == 0 { // It is joining, and holds nothing that a cut could bear on.
 			r.Class = uplink.CatchUp
 		}
 	case q.front.lane == bulkLane:
@@ -151,7 +155,7 @@ func (q *sendQueue) request() uplink.Request {
 // of their parents. Another host needs those whole, and all its readers wait with it.
 func (q *sendQueue) awaited(o *outgoing) bool {
 	c := q.channel
-	return c.space.host && !o.backfill && !o.history && (o.size() <= listingBytes || c.host && o.flags&protocol.Repair != 0)
+	return c.space.host && !o.backfill && !o.history && (o.size() <= listingBytes || c.host && c.theirs&protocol.Ready != 0 && o.flags&protocol.Repair != 0)
 }
 
 // classOfSmall returns the class of a small live write. While some of a space's have waited too long for

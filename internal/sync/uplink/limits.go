@@ -11,9 +11,11 @@ const (
 	// longer is part of more than the uplink can carry, and must not hold up other spaces.
 	lateAfter = 300 * time.Millisecond
 	// What does not go first shares the rest of the uplink by these weights.
-	lateWeight    = 16
-	largeWeight   = 8
-	catchUpWeight = 1
+	// One connection to a host carries many spaces, and competes with the readers of them all.
+	upstreamWeight = 64
+	lateWeight     = 16
+	largeWeight    = 8
+	catchUpWeight  = 1
 )
 
 // One path.

@@ -17,6 +17,8 @@ const (
 	Small
 	// Late is either of those once it has waited for too long.
 	Late
+	// Upstream is a large write, or what a host has missed, for a host whose own readers are waiting for it.
+	Upstream
 	// Large is a large live write, or something that was asked for.
 	Large
 	// CatchUp is a backlog or an import.
@@ -38,7 +40,7 @@ func OfSmallWrite(passedOn bool, waited time.Duration) Class {
 // first reports whether the class goes before all that follow it. The others share what is left.
 func (c Class) first() bool { return c < Late }
 
-var weights = [classCount]float64{Late: lateWeight, Large: largeWeight, CatchUp: catchUpWeight}
+var weights = [classCount]float64{Late: lateWeight, Upstream: upstreamWeight, Large: largeWeight, CatchUp: catchUpWeight}
 
 // Flow is what one space has had of a Queue. The zero value has had nothing.
 type Flow struct{ finish [classCount]float64 }
