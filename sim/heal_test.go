@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/protocol"
 )
 
 func TestAHostAddedInAPartitionDoesNotMakeTheMinorityCurrent(t *testing.T) {
@@ -40,4 +43,32 @@ func TestAHostAddedInAPartitionDoesNotMakeTheMinorityCurrent(t *testing.T) {
 		}
 		return current == 2
 	})
+}
+
+func TestAHostIsNotCurrentOnTheWordOfOneThatOnlyHintedAtAnImport(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	w.run(45 * time.Second) // The routine comparisons are over.
+	n.watch()
+	primary := n.primaryOf(n.ada)
+	late := n.hosts[(slices.Index(n.hosts, primary)+1)%3]
+	said := false
+	w.net.withhold = func(from *end, frame []byte) bool { // To the late host, the primary's queue looks endless.
+		number, m, err := protocol.Decode(frame)
+		if _, isItem := m.(*protocol.Item); err == nil && !isItem || from.owner != primary || from.other.owner != late {
+			return false
+		}
+		if !said {
+			said = true
+			lagging := protocol.Ready | protocol.Witness | protocol.Saving | protocol.Current | protocol.Lagging
+			from.transmit(bytes.Join(protocol.Encode(number, &protocol.Update{Standing: lagging}), nil))
+		}
+		return true
+	}
+	photo := n.writeSized(n.ada, "photo", 600_000)
+	w.run(15 * time.Second) // The watch checks every answer meanwhile.
+	if !photo.isSaved() || late.stored[photo.entry.Version] != 0 {
+		t.Fatal("the late host was not left behind, so the test shows nothing")
+	}
+	w.net.withhold = nil
+	n.converge(time.Minute)
 }

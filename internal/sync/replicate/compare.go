@@ -54,6 +54,8 @@ type comparison struct {
 	outdated bool
 	// round counts the times that the device has asked for a preview to begin again.
 	round uint8
+	// hinted is set from the other end's word that it has had bulk, which it does not pass on, until a comparison starts.
+	hinted bool
 	// due is when to compare it next, and until when to give up on the comparison under way.
 	due, until time.Time
 	// lacks collects what the other end turns out to lack, to be sent in order at the end.
@@ -213,6 +215,7 @@ func (cs *comparisons) tick() {
 			s.wakeIn(cs.pollDelay())
 		default:
 			v.due, v.until, v.probed = time.Time{}, s.wakeIn(compareTimeout), true
+			cs.noteHinted(set, false)
 			c.send(storedLane, &protocol.Compare{Set: set.Set, Data: set.digest.Probe()})
 			if !v.settled() && !set.Envelopes {
 				cs.awaitAnswer()
@@ -283,6 +286,7 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 	s, v := c.space, &cs.sets[set.slot]
 	if digest.IsProbe(m.Data) {
 		v.due = time.Time{}
+		cs.noteHinted(set, false)
 	}
 	v.until, v.probed = s.wakeIn(compareTimeout), false
 	if !v.lacks.add(set.scope, lacks) {

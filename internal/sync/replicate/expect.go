@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"slices"
 	"time"
 
 	"harborline/internal/sync/freshness"
@@ -53,6 +54,9 @@ func (xs *expectations) onHint(c *channel, m *protocol.Hint) {
 		s.restep()
 		return
 	}
+	if len(m.IDs) == 0 && s.host && c.host {
+		c.compare.noteHinted(sc.main, true)
+	}
 	if len(m.IDs) == 0 && s.host && !xs.hearsAllHosts() { // The host that it should come from may be the one out of reach.
 		c.compare.book(sc.main, compareSoon)
 	}
@@ -64,6 +68,21 @@ func (xs *expectations) onHint(c *channel, m *protocol.Hint) {
 			xs.add(c, id, s.n.now)
 		}
 	}
+}
+
+func (cs *comparisons) noteHinted(set *itemSet, hinted bool) {
+	if v := &cs.sets[set.slot]; v.hinted != hinted {
+		v.hinted = hinted
+		cs.channel.restep()
+	}
+}
+
+// awaitsBulk reports whether a host may have bulk that is late in coming from a third.
+// It is in step with this one then, and says so, but the two are no majority.
+func (xs *expectations) awaitsBulk(c *channel) bool {
+	lags := func(other *channel) bool { return other.host && other.theirs&protocol.Lagging != 0 }
+	return slices.ContainsFunc(c.compare.sets, func(v comparison) bool { return v.hinted }) &&
+		(!xs.hearsAllHosts() || slices.ContainsFunc(xs.space.channels, lags))
 }
 
 func (xs *expectations) hearsAllHosts() bool {

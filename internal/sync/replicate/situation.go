@@ -96,6 +96,9 @@ func (c *channel) matters() bool {
 func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	s := c.space
 	p := freshness.Peer{ID: c.link.peer, Progress: sg.progress(c, sc), Says: c.theirs, Gave: c.lease.gave, Leased: c.lease.leased}
+	if s.expected.awaitsBulk(c) {
+		p.Says |= protocol.Lagging
+	}
 	switch {
 	case c.membership != authority.Member:
 		p.Says = 0
