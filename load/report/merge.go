@@ -29,8 +29,10 @@ type Report struct {
 	Delivered Figure  `json:"delivered_ms"`
 	Phases    []Phase `json:"phases"`
 	// BeforeEvents is a part of the steady phase.
-	BeforeEvents Phase     `json:"before_events,omitzero"`
-	CatchUps     []CatchUp `json:"catch_up"`
+	BeforeEvents Phase `json:"before_events,omitzero"`
+	// OtherSpaces is the small writes that a burst in one space should leave alone, from its start on.
+	OtherSpaces Phase     `json:"other_spaces,omitzero"`
+	CatchUps    []CatchUp `json:"catch_up"`
 
 	Grant  Figure `json:"grant_ms"`
 	Revoke Figure `json:"revoke_ms"`
@@ -148,6 +150,7 @@ func Merge(summaries []Summary) (*Report, error) {
 	m.addAuthority(r)
 	m.addRemarks(r)
 	r.Phases, r.BeforeEvents = m.phases()
+	r.OtherSpaces = m.otherSpaces()
 	r.CatchUps, r.Timeline, r.Links = m.catchUps(), m.timeline(), m.linkUse()
 	return r, nil
 }

@@ -171,6 +171,22 @@ func (m *merger) phases() (phases []Phase, beforeEvents Phase) {
 	return phases, beforeEvents
 }
 
+// otherSpaces judges by the steady targets, for a workload whose only event is a burst in one space.
+func (m *merger) otherSpaces() Phase {
+	p, events := m.plan, m.plan.Workload.Events
+	if len(events) != 1 || events[0].Kind != workload.Burst || events[0].SpaceRank == 0 {
+		return Phase{}
+	}
+	burst, content := events[0], plan.NewContent(p, check.Marker)
+	wanted := func(key int32) bool {
+		id := plan.WriteID(key)
+		return p.Writes[id].Timed() && p.Writes[id].At >= burst.At.Duration() && content.AddedSize(id) <= smallWrite &&
+			p.Scopes[p.ScopeOf(id)].Space != plan.SpaceID(burst.SpaceRank-1)
+	}
+	saved, delivered := m.targets(steady)
+	return Phase{"other spaces, from the burst on", figureOf(m.series[measure.Saved], wanted).against(saved), figureOf(m.series[measure.Delivered], wanted).against(delivered)}
+}
+
 // CatchUp is how devices caught up for one reason.
 type CatchUp struct {
 	Name          string `json:"name"`

@@ -82,6 +82,15 @@ func TestABacklogAfterAnEventIsSteadyButNotBeforeEvents(t *testing.T) {
 	}
 }
 
+func TestABurstInOneSpaceLeavesTheOthersTheirSteadyTargets(t *testing.T) {
+	_, summaries := invent(t, "overload")
+	r := merge(t, summaries)
+	others, burst := r.OtherSpaces.Delivered, r.Phases[1].Delivered
+	if others.Target != 250 || others.Count == 0 || others.Count+burst.Count/2 > r.Delivered.Count-r.BeforeEvents.Delivered.Count {
+		t.Errorf("the other spaces have %+v, and the burst %+v", others, burst)
+	}
+}
+
 func TestLinksHaveTargetsOfTheirOwn(t *testing.T) {
 	_, summaries := invent(t, "real-links-small")
 	for factor, steady := range map[float64][2]Number{1: {150, 250}, 2: {250, 500}} {

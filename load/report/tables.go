@@ -65,7 +65,7 @@ func (r *Report) tables() []table {
 	saved, delivered := figureTable("Saved (ms)"), figureTable("Delivered (ms)")
 	saved.addFigure("all writes", r.Saved)
 	delivered.addFigure("all writes", r.Delivered)
-	for _, phase := range slices.Concat(r.Phases, []Phase{r.BeforeEvents}) {
+	for _, phase := range slices.Concat(r.Phases, []Phase{r.BeforeEvents, r.OtherSpaces}) {
 		saved.addFigure(phase.Name, phase.Saved)
 		delivered.addFigure(phase.Name, phase.Delivered)
 	}
