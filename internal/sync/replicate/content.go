@@ -128,9 +128,6 @@ func (q *sendQueue) pop(lane laneID) {
 func (q *sendQueue) request() uplink.Request {
 	c := q.channel
 	r, o := uplink.Request{Class: uplink.Large, Flow: &q.flow}, q.front.item
-	if c.space.host && c.host && c.theirs&protocol.Ready != 0 { // One that is still being filled has no readers yet.
-		r.Class = uplink.Upstream
-	}
 	switch {
 	case o == nil:
 		if !c.host && c.theirs&protocol.Witness == 0 { // It is joining, and holds nothing that a cut could bear on.
@@ -148,14 +145,23 @@ func (q *sendQueue) request() uplink.Request {
 			r.Class, r.Serial = q.classOfSmall(o), o.serial
 		}
 	}
+	if q.upstream() && (r.Class == uplink.Late || r.Class == uplink.Large) {
+		r.Class = uplink.Upstream
+	}
 	return r
+}
+
+// upstream reports whether the other end is a host with readers of its own. One that is still being filled has none.
+func (q *sendQueue) upstream() bool {
+	c := q.channel
+	return c.space.host && c.host && c.theirs&protocol.Ready != 0
 }
 
 // awaited reports whether live writes may be waiting for a message of the backlog. A device needs only to know
 // of their parents. Another host needs those whole, and all its readers wait with it.
 func (q *sendQueue) awaited(o *outgoing) bool {
 	c := q.channel
-	return c.space.host && !o.backfill && !o.history && (o.size() <= listingBytes || c.host && c.theirs&protocol.Ready != 0 && o.flags&protocol.Repair != 0)
+	return c.space.host && !o.backfill && !o.history && (o.size() <= listingBytes || q.upstream() && o.flags&protocol.Repair != 0)
 }
 
 // classOfSmall returns the class of a small live write. While some of a space's have waited too long for

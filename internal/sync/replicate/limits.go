@@ -112,6 +112,8 @@ const (
 	firstPull = 256 << 10
 	minPull   = 32 << 10
 	maxPull   = 64 << 20
+	// maxPullHosts is how many hosts a device asks for blobs once they come slowly.
+	maxPullHosts = 4
 	// maxExpedited bounds the bytes of one document that may leave a backlog at once.
 	maxExpedited = 1 << 20
 	// longRunBytes is the new records in one frame that suggest many more behind them.

@@ -25,7 +25,9 @@ type backfill struct {
 	// queues are yet to be asked for, in order of need.
 	queues [hasteCount][]*entry
 	// stale is set if there may be bare items that are neither queued nor asked for.
-	stale   bool
+	stale bool
+	// starved is set from when every host is slow and more is waiting, until all has come.
+	starved bool
 	asked   map[*entry]request
 	sources []*source
 	// lookAt is when to look over them, or zero.
@@ -50,6 +52,8 @@ type source struct {
 }
 
 func (src *source) idle() bool { return src.owes == [hasteCount]int{} }
+
+func (src *source) prompt() bool { return !src.idle() && src.window >= firstPull }
 
 // offers reports whether it is worth asking for an item's blobs.
 func (src *source) offers(e *entry) bool {
@@ -146,6 +150,7 @@ func (b *backfill) tick() {
 		return
 	}
 	if s.blobs.absent == 0 {
+		b.setStarved(false)
 		*b = backfill{space: s}
 		return
 	}
@@ -166,10 +171,23 @@ func (b *backfill) tick() {
 	}
 	b.ask(live)
 	b.ask(routine)
+	if len(b.asked) == 0 {
+		b.setStarved(false)
+	} else if len(b.queues[live])+len(b.queues[routine]) > 0 && !slices.ContainsFunc(b.sources, (*source).prompt) {
+		b.setStarved(true)
+	}
 	if b.lookAt = (time.Time{}); len(b.asked) > 0 {
 		b.lookAt = s.wakeIn(pullLook)
 	} else if b.stale {
 		b.lookAt = s.wakeIn(retryEvery)
+	}
+}
+
+// setStarved has routing reach more hosts, or let them go.
+func (b *backfill) setStarved(starved bool) {
+	if b.starved != starved {
+		b.starved = starved
+		b.space.reroute()
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	Small
 	// Late is either of those once it has waited for too long.
 	Late
-	// Upstream is a large write, or what a host has missed, for a host whose own readers are waiting for it.
+	// Upstream is what would be Late or Large, or has been missed, for a host whose own readers are waiting for it.
 	Upstream
 	// Large is a large live write, or something that was asked for.
 	Large
