@@ -151,10 +151,10 @@ func (q *sendQueue) request() uplink.Request {
 	return r
 }
 
-// upstream reports whether the other end is a host with readers of its own. One that is still being filled has none.
+// upstream reports whether the other end is a host or a relay with readers of its own. A host that is still being filled has none.
 func (q *sendQueue) upstream() bool {
 	c := q.channel
-	return c.space.host && c.host && c.theirs&protocol.Ready != 0
+	return c.space.host && (c.host && c.theirs&protocol.Ready != 0 || !c.host && c.feed.forwards())
 }
 
 // awaited reports whether live writes may be waiting for a message of the backlog. A device needs only to know
