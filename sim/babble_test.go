@@ -137,7 +137,12 @@ func (b *babbler) next() (protocol.Channel, protocol.Message) {
 		return ch, &protocol.Compare{Set: b.set(), Data: b.probe()}
 	case 11, 12:
 		return ch, &protocol.Compared{Set: b.set(), Ask: b.coin()}
-	case 13, 14:
+	case 13:
+		if b.coin() {
+			return ch, &protocol.Skip{Scope: b.scope(), IDs: someOf(b, b.id)}
+		}
+		return ch, &protocol.Coming{Scope: b.scope(), IDs: someOf(b, b.id)}
+	case 14:
 		return ch, &protocol.Hint{Scope: b.scope(), IDs: someOf(b, b.id)}
 	case 15:
 		if b.coin() {

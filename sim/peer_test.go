@@ -397,6 +397,10 @@ func (p *peer) checkScope(to *peer, m protocol.Message) {
 		set = m.Set
 	case *protocol.Compared:
 		set = m.Set
+	case *protocol.Coming:
+		set.Scope = m.Scope
+	case *protocol.Skip:
+		set.Scope = m.Scope
 	case *protocol.Hint:
 		set.Scope = m.Scope
 	case *protocol.Preview:

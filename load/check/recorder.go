@@ -137,6 +137,10 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 		sent(evSentScope, keyOf(m.Set.Scope), nil)
 	case *protocol.Compared:
 		sent(evSentScope, keyOf(m.Set.Scope), nil)
+	case *protocol.Coming:
+		sent(evSentScope, keyOf(m.Scope), nil)
+	case *protocol.Skip:
+		sent(evSentScope, keyOf(m.Scope), nil)
 	case *protocol.Hint:
 		sent(evSentScope, keyOf(m.Scope), nil)
 	case *protocol.Preview:

@@ -120,6 +120,10 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return v.shelf(to, m.Set)
 	case *protocol.Compared:
 		return v.shelf(to, m.Set)
+	case *protocol.Coming:
+		return v.Content(to, m.Scope)
+	case *protocol.Skip:
+		return allow(v.Content(to, m.Scope) == Send) // It is of no use later.
 	case *protocol.Hint:
 		return v.Content(to, m.Scope)
 	case *protocol.Preview:

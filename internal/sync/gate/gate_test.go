@@ -97,7 +97,7 @@ func TestContentOfAGroupGoesToItsMembersAndHosts(t *testing.T) {
 	s := newStory(t)
 	shelf := protocol.Set{Scope: s.desk}
 	for _, m := range []protocol.Message{s.item(nil), &protocol.Blob{Item: s.item(nil).Item}, &protocol.Compare{Set: shelf},
-		&protocol.Compared{Set: shelf}, &protocol.Hint{Scope: s.desk}, &protocol.Confirm{Scope: s.desk}, &protocol.WantKeys{Scope: s.desk},
+		&protocol.Compared{Set: shelf}, &protocol.Hint{Scope: s.desk}, &protocol.Coming{Scope: s.desk}, &protocol.Confirm{Scope: s.desk}, &protocol.WantKeys{Scope: s.desk},
 		&protocol.Preview{Scope: s.desk}, &protocol.WantPreview{Scope: s.desk}} {
 		s.expect(m, s.host, s.reporter)
 	}

@@ -27,7 +27,7 @@ func TestARelayGetsOnlyLiveVersionsAndOnlyUnderALease(t *testing.T) {
 	}
 	live, shelf := of(item.Version, protocol.Live), protocol.Set{Scope: s.desk}
 	for _, m := range []protocol.Message{of(item.Version, 0), of(item.Epoch, protocol.Live), of(item.Envelope, protocol.Live), &protocol.Blob{Item: live.Item},
-		&protocol.Compare{Set: shelf}, &protocol.Hint{Scope: s.desk}, &protocol.Confirm{Scope: s.desk}, &protocol.WantKeys{Scope: s.desk},
+		&protocol.Compare{Set: shelf}, &protocol.Hint{Scope: s.desk}, &protocol.Coming{Scope: s.desk}, &protocol.Skip{Scope: s.desk}, &protocol.Confirm{Scope: s.desk}, &protocol.WantKeys{Scope: s.desk},
 		&protocol.Preview{Scope: s.desk}, &protocol.WantPreview{Scope: s.desk}} {
 		if got := gate.Decide(relay.ID(), s.view(), m); got != gate.Drop {
 			t.Errorf("%T %+v: verdict %d", m, m, got)

@@ -66,6 +66,10 @@ func (d *decoder) message(t tag) Message {
 		return &Compared{Set: d.set(), Ask: d.Bool()}
 	case tagHint:
 		return &Hint{Scope: d.Key(), IDs: d.ids()}
+	case tagComing:
+		return &Coming{Scope: d.Key(), IDs: d.ids()}
+	case tagSkip:
+		return &Skip{Scope: d.Key(), IDs: d.ids()}
 	case tagWant:
 		return &Want{IDs: d.ids()}
 	case tagWantBlobs:

@@ -48,6 +48,8 @@ const (
 	tagPreview
 	tagWantPreview
 	tagWantHistory
+	tagComing
+	tagSkip
 	tagWantAhead
 )
 

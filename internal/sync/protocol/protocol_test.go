@@ -29,6 +29,7 @@ func samples(tb testing.TB) []protocol.Message {
 		&protocol.Item{Flags: protocol.Live, Item: it, Payload: []byte("blobs")},
 		&protocol.Compare{Set: shelf, Data: []byte("probe")}, &protocol.Compared{Set: shelf, Ask: true},
 		&protocol.Hint{Scope: stamp.Scope, IDs: ids}, &protocol.Want{IDs: ids},
+		&protocol.Coming{Scope: stamp.Scope, IDs: ids}, &protocol.Skip{Scope: stamp.Scope, IDs: ids},
 		&protocol.Confirm{Scope: stamp.Scope, Relay: true, IDs: ids}, &protocol.Receipt{Copies: protocol.Twice, IDs: ids},
 		&protocol.WantKeys{Scope: stamp.Scope, Device: it.Author, Again: true, Epochs: ids},
 		&protocol.Fetch{Request: 11, Resource: item.ResourceID{12}, Blob: item.BlobID{13}},

@@ -258,6 +258,7 @@ func (b *backlog) queuePage(f *shortfall, page []*entry, history bool) {
 	}
 	before := len(c.queue.lanes[bulkLane])
 	c.queue.addStored(bulkLane, list, protocol.Bulk|protocol.Repair)
+	c.queue.announce(c.queue.lanes[bulkLane][before:])
 	light := c.theirs&protocol.Light != 0
 	for _, o := range c.queue.lanes[bulkLane][before:] {
 		o.queuedAt, o.listable = f.since, true

@@ -49,6 +49,7 @@ type channel struct {
 
 	// Content that comes in.
 	intake   intake
+	promises promises
 	receipts receipts
 	remnants remnants
 	keys     keyRequests
@@ -72,6 +73,7 @@ func (l *Link) newChannel(number protocol.Channel, id authority.SpaceID) *channe
 	c.intake.channel, c.receipts.channel, c.remnants.channel, c.keys.channel = c, c, c, c
 	c.compare.channel, c.backlog.channel, c.queue.channel, c.hints.channel = c, c, c, c
 	c.lag.channel, c.pushBack.channel, c.shed.channel, c.feed.channel = c, c, c, c
+	c.promises.channel = c
 	put(&l.channels, number, c)
 	c.wake()
 	return c

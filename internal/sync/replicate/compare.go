@@ -54,7 +54,7 @@ type comparison struct {
 	outdated bool
 	// round counts the times that the device has asked for a preview to begin again.
 	round uint8
-	// hinted is set from the other end's word that it has had bulk, which it does not pass on, until a comparison starts.
+	// hinted is set from the other end's word that it has items which it does not send, until a comparison starts.
 	hinted bool
 	// due is when to compare it next, and until when to give up on the comparison under way.
 	due, until time.Time
@@ -200,6 +200,7 @@ func (cs *comparisons) tick() {
 		v, set := &cs.sets[i], s.sets[i]
 		if s.due(v.until) {
 			v.until, v.lacks, v.probed = time.Time{}, shortfall{}, false
+			c.promises.end(set)
 			cs.book(set, 0)
 		}
 		switch {
@@ -313,6 +314,7 @@ func (cs *comparisons) onCompared(m *protocol.Compared) {
 	v.until, v.probed = time.Time{}, false
 	s.wakeAt(v.due)
 	set.turn.end(c)
+	c.promises.end(set)
 	if v.outdated {
 		v.outdated = false
 		cs.restart(set)

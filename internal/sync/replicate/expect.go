@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,8 +18,9 @@ type expectations struct {
 
 // expectation is a hinted item that should arrive by its usual way.
 type expectation struct {
-	id   item.ID
-	from *channel
+	id    item.ID
+	scope *scope
+	from  *channel
 	// by is the end of this wait, and hinted the start of the first.
 	by, hinted time.Time
 	// received is how much had come from its usual source when the wait began.
@@ -27,13 +29,13 @@ type expectation struct {
 	asked time.Time
 }
 
-func (xs *expectations) add(c *channel, id item.ID, hinted time.Time) {
+func (xs *expectations) add(c *channel, sc *scope, id item.ID, hinted time.Time) {
 	s := c.space
 	patience := hintPatience
 	if s.routes.liveSource() != s.routes.primary {
 		patience = feedPatience
 	}
-	xs.list = append(xs.list, expectation{id, c, s.wakeIn(c.link.liveness.hedgeTime(patience)), hinted, xs.fromLiveSource(), time.Time{}})
+	xs.list = append(xs.list, expectation{id, sc, c, s.wakeIn(c.link.liveness.hedgeTime(patience)), hinted, xs.fromLiveSource(), time.Time{}})
 }
 
 func (xs *expectations) fromLiveSource() uint64 {
@@ -65,7 +67,7 @@ func (xs *expectations) onHint(c *channel, m *protocol.Hint) {
 	}
 	for _, id := range m.IDs {
 		if s.item(id) == nil && len(xs.list) < maxExpected {
-			xs.add(c, id, s.n.now)
+			xs.add(c, sc, id, s.n.now)
 		}
 	}
 }
@@ -105,12 +107,18 @@ func (xs *expectations) tick() {
 		xs.list = xs.list[1:]
 		switch {
 		case s.item(x.id) != nil || s.parked.byID[x.id] != nil:
+			if !x.asked.IsZero() { // Two peers were to send it, and one has.
+				x.from.skip(x.scope, []item.ID{x.id})
+				if source := s.routes.liveSource(); source != nil && source != x.from {
+					source.skip(x.scope, []item.ID{x.id})
+				}
+			}
 		case !x.asked.IsZero():
 			xs.keep(x)
 		case s.routes.liveSource() == s.routes.primary && xs.fromLiveSource() >= x.received+streamingBytes && s.n.now.Sub(x.hinted) < queuedPatience, s.routes.carrierIsBusy(x):
-			xs.add(x.from, x.id, x.hinted) // It is probably queued behind all that.
+			xs.add(x.from, x.scope, x.id, x.hinted) // It is probably queued behind all that.
 		default:
-			asks.add(x.from, x.id)
+			asks.add(cmp.Or(s.promiser(x.id), x.from), x.id)
 			x.asked = s.n.now
 			xs.keep(x)
 			hinted = later(hinted, x.hinted)

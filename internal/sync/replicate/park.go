@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -112,7 +113,7 @@ func (p *parking) tick() {
 			for _, id := range pi.missing {
 				if s.item(id) == nil && p.byID[id] == nil && !asked[id] {
 					asked[id] = true
-					asks.add(pi.from.feed.supplier(), id)
+					asks.add(cmp.Or(s.promiser(id), pi.from.feed.supplier()), id)
 				}
 			}
 		}

@@ -237,6 +237,10 @@ func (c *channel) handleContent(m protocol.Message) error {
 		return c.compare.onCompare(m)
 	case *protocol.Compared:
 		c.compare.onCompared(m)
+	case *protocol.Coming:
+		c.promises.onComing(m)
+	case *protocol.Skip:
+		c.queue.onSkip(m)
 	case *protocol.Hint:
 		c.space.expected.onHint(c, m)
 	case *protocol.Want:

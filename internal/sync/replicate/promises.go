@@ -1,0 +1,94 @@
+package replicate
+
+import (
+	"maps"
+	"slices"
+
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// After a partition a host compares with every host of the other side, and each finds the same backlog.
+// So each names what it is about to send, and is told to skip what another has named first.
+
+// promises are the items that another host has said are coming on a channel.
+type promises struct {
+	channel *channel
+	items   map[item.ID]*itemSet
+}
+
+// announce names items of a backlog that have just been queued for a host.
+func (q *sendQueue) announce(queued []*outgoing) {
+	var names batches[*scope, item.ID]
+	for _, o := range queued {
+		if q.channel.host && o.entry.worthListing() && o.flags&protocol.WantReceipt == 0 {
+			names.add(o.entry.scope, o.entry.id)
+		}
+	}
+	names.each(func(sc *scope, ids []item.ID) { q.channel.send(storedLane, &protocol.Coming{Scope: sc.id, IDs: ids}) })
+}
+
+// stands reports whether an item is promised. A promise ends with its comparison, which is given up if nothing arrives.
+func (p *promises) stands(id item.ID) bool {
+	set := p.items[id]
+	return set != nil && p.channel.link.well() && !p.channel.compare.sets[set.slot].until.IsZero()
+}
+
+// promiser returns the host that an item is coming from, or nil.
+func (s *space) promiser(id item.ID) *channel {
+	if s.host {
+		if i := slices.IndexFunc(s.channels, func(c *channel) bool { return c.promises.stands(id) }); i >= 0 {
+			return s.channels[i]
+		}
+	}
+	return nil
+}
+
+func (p *promises) onComing(m *protocol.Coming) {
+	c := p.channel
+	s := c.space
+	sc := s.byScope[m.Scope]
+	// A host that is starting must hear all of it from whoever it counts on, and takes turns instead.
+	if sc == nil || !c.shares(sc.main) || !s.host || s.fresh.Phase() != freshness.Running {
+		return
+	}
+	var skipped []item.ID
+	for _, id := range m.IDs {
+		switch e, other := s.item(id), s.promiser(id); {
+		case e != nil && e.whole():
+			skipped = append(skipped, id)
+		case other != nil && other != c, s.parked.byID[id] != nil && c.host:
+			skipped = append(skipped, id)
+			c.compare.noteHinted(sc.main, c.host) // The end of this comparison will not prove that it has come.
+			c.compare.book(sc.main, retryEvery)
+		case c.host && len(p.items) < maxExpected:
+			put(&p.items, id, sc.main)
+		}
+	}
+	c.skip(sc, skipped)
+}
+
+// end follows the end of a set's comparison.
+func (p *promises) end(set *itemSet) {
+	if maps.DeleteFunc(p.items, func(_ item.ID, of *itemSet) bool { return of == set }); len(p.items) == 0 {
+		p.items = nil
+	}
+}
+
+// skip tells the other end not to send some items that it may have queued.
+func (c *channel) skip(sc *scope, ids []item.ID) {
+	if len(ids) > 0 {
+		c.send(controlLane, &protocol.Skip{Scope: sc.id, IDs: ids})
+	}
+}
+
+func (q *sendQueue) onSkip(m *protocol.Skip) {
+	skipped := make(map[item.ID]bool, len(m.IDs))
+	for _, id := range m.IDs {
+		skipped[id] = true
+	}
+	q.drop(func(o *outgoing) bool {
+		return o.entry != nil && skipped[o.entry.id] && !o.backfill && o.flags&protocol.WantReceipt == 0
+	})
+}
