@@ -9,6 +9,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/replicate"
 )
 
 func TestAHostAddedInAPartitionDoesNotMakeTheMinorityCurrent(t *testing.T) {
@@ -71,4 +72,124 @@ func TestAHostIsNotCurrentOnTheWordOfOneThatOnlyHintedAtAnImport(t *testing.T) {
 	}
 	w.net.withhold = nil
 	n.converge(time.Minute)
+}
+
+// newCappedBureau has sixteen readers, and three hosts on 20 Mbit/s. The primary has found that out.
+func newCappedBureau(t *testing.T) (*world, newsroom, []*peer) {
+	t.Helper()
+	w, n := newNewsroom(t, 3)
+	var readers []*peer
+	for i := range 16 {
+		readers = append(readers, w.person(fmt.Sprint("reader", i)))
+	}
+	n.staff(readers...)
+	for _, host := range n.hosts {
+		host.uplink.rate = mbit(20)
+	}
+	for range 8 {
+		n.writeSized(n.ada, "story", 20_000)
+		w.run(500 * time.Millisecond)
+	}
+	return w, n, readers
+}
+
+// copiesOf counts the times that some writes were sent whole to some peers.
+func copiesOf(writes []*write, to ...*peer) (count int) {
+	for _, wr := range writes {
+		for _, p := range to {
+			count += p.received[wr.entry.Version]
+		}
+	}
+	return count
+}
+
+func storedBy(writes []*write, peers ...*peer) func() bool {
+	return func() bool {
+		return !slices.ContainsFunc(writes, func(wr *write) bool {
+			return slices.ContainsFunc(peers, func(p *peer) bool { return p.stored[wr.entry.Version] == 0 })
+		})
+	}
+}
+
+func TestABacklogComesOnceFromAllTheHostsAndAnEditOnTopOfItDoesNotWait(t *testing.T) {
+	w, n, readers := newCappedBureau(t)
+	for _, p := range readers {
+		p.node.Commit()
+		p.crash()
+	}
+	const size = 50_000
+	var backlog []*write
+	for range 60 {
+		backlog = append(backlog, n.writeSized(n.ada, "story", size))
+	}
+	w.run(10 * time.Second)
+	for _, p := range readers {
+		p.start()
+	}
+	began := w.now
+	w.run(time.Second)
+	w.within(500*time.Millisecond, "the edit arrives", storedBy([]*write{n.writeSized(n.ada, "story", 10_000)}, readers...))
+
+	need := time.Duration(float64(len(backlog)*len(readers)*size) / (3 * mbit(20)) * float64(time.Second))
+	w.within(need*14/10-w.now.Sub(began), "the backlog arrives", storedBy(backlog, readers...))
+	if sent, needed := copiesOf(backlog, readers...), len(backlog)*len(readers); sent > needed*102/100 {
+		t.Errorf("%d copies were sent where %d would do", sent, needed)
+	}
+}
+
+func TestAHealedBacklogComesToAHostFromOneOfTheOthers(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	apart := n.hosts[(slices.Index(n.hosts, n.primaryOf(n.ada))+1)%3]
+	w.net.split(apart)
+	w.run(6 * time.Second)
+	var backlog []*write
+	for i := range 200 {
+		backlog = append(backlog, n.writeSized(n.ada, fmt.Sprint("story", i%20), 50_000))
+	}
+	w.run(5 * time.Second)
+	for _, host := range n.hosts {
+		host.uplink.rate = mbit(10)
+	}
+	n.watch()
+	w.net.heal()
+	w.within(20*time.Second, "the host has it all", storedBy(backlog, apart))
+	if w.run(5 * time.Second); copiesOf(backlog, apart) > len(backlog)*11/10 {
+		t.Errorf("it was sent %d copies of %d writes", copiesOf(backlog, apart), len(backlog))
+	}
+}
+
+func TestHostsThatShareAnOverloadStillHoldTheWritersBack(t *testing.T) {
+	w, n, readers := newCappedBureau(t)
+	const writes, size = 400, 30_000 // Ten times what the three can carry.
+	for i := range writes {
+		w.after(time.Duration(i)*8*time.Millisecond, func() { n.writeSized(readers[i%4], fmt.Sprint("story", i%10), size) })
+	}
+	w.within(5*time.Second, "a writer is held back", func() bool {
+		return slices.ContainsFunc(n.status(readers[0]).Peers, func(p replicate.PeerStatus) bool { return p.Overloaded })
+	})
+	w.run(5 * time.Second)
+	burst := n.writes[len(n.writes)-writes:]
+	w.within(time.Minute, "every write arrives", storedBy(burst, readers...))
+	if sent, needed := copiesOf(burst, readers...), writes*(len(readers)-1); sent > needed*11/10 {
+		t.Errorf("%d copies were sent where %d would do", sent, needed)
+	}
+}
+
+func TestANewcomerThatLeavesASlowHostIsNotSentTheRecordsTwice(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	size := n.missGrants(n.ada, 1500)
+	w.run(5 * time.Second)
+	dee := w.person("dee")
+	var first *peer
+	w.onSend = func(from, to *peer, m protocol.Message) {
+		if _, ok := m.(*protocol.RawRecords); ok && to == dee && first == nil {
+			first, from.uplink.rate = from, mbit(0.1)
+		}
+	}
+	w.must(n.grant(n.owner, dee, n.root, authority.Read))
+	w.within(20*time.Second, "it leaves the first host", func() bool { return dee.graphs[n.id] != nil && dee.graphs[n.id].Len() > 1500 })
+	first.uplink.rate = 0
+	if w.run(20 * time.Second); dee.bytesIn > size*3/2 {
+		t.Errorf("it received %d bytes, for %d of records", dee.bytesIn, size)
+	}
 }

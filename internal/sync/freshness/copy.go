@@ -101,7 +101,7 @@ func (c *Copy) Step(s Situation, parts []Part) time.Time {
 	for _, part := range parts {
 		state = min(state, c.judge(part.Situation, part.Scope))
 	}
-	if state == Current || state == Trailing {
+	if state == Current {
 		c.outgrown = nil
 	}
 	// Without this, each new group and each redial would make all a host's devices compare again.

@@ -71,7 +71,7 @@ func (d *decoder) message(t tag) Message {
 	case tagSkip:
 		return &Skip{Scope: d.Key(), IDs: d.ids()}
 	case tagWant:
-		return &Want{IDs: d.ids()}
+		return &Want{MayBeBare: d.Bool(), IDs: d.ids()}
 	case tagWantBlobs:
 		return &WantBlobs{Live: d.Uint64(), IDs: d.ids()}
 	case tagNoBlobs:

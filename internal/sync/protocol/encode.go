@@ -92,7 +92,10 @@ func (*Close) encode(b []byte) ([]byte, [][]byte)     { return b, nil }
 func (m *Same) encode(b []byte) ([]byte, [][]byte)    { return m.Standing.appendTo(b), nil }
 func (m *Update) encode(b []byte) ([]byte, [][]byte)  { return m.Standing.appendTo(b), nil }
 func (m *SetMode) encode(b []byte) ([]byte, [][]byte) { return append(b, byte(m.Mode)), nil }
-func (m *Want) encode(b []byte) ([]byte, [][]byte)    { return flat.AppendKeys(b, m.IDs), nil }
+
+func (m *Want) encode(b []byte) ([]byte, [][]byte) {
+	return flat.AppendKeys(flat.AppendBool(b, m.MayBeBare), m.IDs), nil
+}
 
 func (st Standing) appendTo(b []byte) []byte { return binary.BigEndian.AppendUint16(b, uint16(st)) }
 

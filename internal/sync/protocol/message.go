@@ -178,7 +178,11 @@ type Hint struct {
 }
 
 // Want asks for items that the receiver itself has named.
-type Want struct{ IDs []item.ID }
+type Want struct {
+	// MayBeBare is set if a busy host may send them without their blobs.
+	MayBeBare bool
+	IDs       []item.ID
+}
 
 // Confirm asks for a Receipt for items. The receiver wants those that it lacks.
 type Confirm struct {

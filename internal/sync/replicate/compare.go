@@ -54,7 +54,7 @@ type comparison struct {
 	outdated bool
 	// round counts the times that the device has asked for a preview to begin again.
 	round uint8
-	// hinted is set from the other end's word that it has items which it does not send, until a comparison starts.
+	// hinted is set from the other end's word that it has had bulk, which it does not pass on, until a comparison starts.
 	hinted bool
 	// due is when to compare it next, and until when to give up on the comparison under way.
 	due, until time.Time

@@ -118,7 +118,7 @@ func (xs *expectations) tick() {
 		case s.routes.liveSource() == s.routes.primary && xs.fromLiveSource() >= x.received+streamingBytes && s.n.now.Sub(x.hinted) < queuedPatience, s.routes.carrierIsBusy(x):
 			xs.add(x.from, x.scope, x.id, x.hinted) // It is probably queued behind all that.
 		default:
-			asks.add(cmp.Or(s.promiser(x.id), x.from), x.id)
+			asks.add(cmp.Or(s.promiser(x.scope, x.id), x.from), x.id)
 			x.asked = s.n.now
 			xs.keep(x)
 			hinted = later(hinted, x.hinted)
@@ -128,7 +128,7 @@ func (xs *expectations) tick() {
 		xs.list = nil
 	}
 	asks.each(func(c *channel, ids []item.ID) {
-		c.want(ids)
+		c.wantNew(ids)
 		c.link.liveness.ping(routinePingWait) // It may be no quicker.
 	})
 	if primary := s.routes.primary; len(asks.keys) > 0 && primary != nil {

@@ -113,11 +113,11 @@ func (p *parking) tick() {
 			for _, id := range pi.missing {
 				if s.item(id) == nil && p.byID[id] == nil && !asked[id] {
 					asked[id] = true
-					asks.add(cmp.Or(s.promiser(id), pi.from.feed.supplier()), id)
+					asks.add(cmp.Or(s.promiser(s.byScope[it.Scope], id), pi.from.feed.supplier()), id)
 				}
 			}
 		}
 	}
 	p.list = slices.DeleteFunc(p.list, func(pi *parkedItem) bool { return pi.gone })
-	asks.each((*channel).want)
+	asks.each((*channel).wantNew)
 }

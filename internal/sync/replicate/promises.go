@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"maps"
 	"slices"
 
 	"harborline/internal/sync/freshness"
@@ -15,7 +14,7 @@ import (
 // promises are the items that another host has said are coming on a channel.
 type promises struct {
 	channel *channel
-	items   map[item.ID]*itemSet
+	items   map[*itemSet]map[item.ID]bool
 }
 
 // announce names items of a backlog that have just been queued for a host.
@@ -29,16 +28,23 @@ func (q *sendQueue) announce(queued []*outgoing) {
 	names.each(func(sc *scope, ids []item.ID) { q.channel.send(storedLane, &protocol.Coming{Scope: sc.id, IDs: ids}) })
 }
 
-// stands reports whether an item is promised. A promise ends with its comparison, which is given up if nothing arrives.
-func (p *promises) stands(id item.ID) bool {
-	set := p.items[id]
-	return set != nil && p.channel.link.well() && !p.channel.compare.sets[set.slot].until.IsZero()
+// of returns what is promised of a set. A promise ends with its comparison, which is given up if nothing arrives.
+func (p *promises) of(set *itemSet) map[item.ID]bool {
+	if p.items[set] == nil || !p.channel.link.well() || p.channel.compare.sets[set.slot].until.IsZero() {
+		return nil
+	}
+	return p.items[set]
+}
+
+// isPromised reports whether some of a set is coming. Comparing it with another peer would find the same again.
+func (s *space) isPromised(set *itemSet) bool {
+	return s.host && slices.ContainsFunc(s.channels, func(c *channel) bool { return c.promises.of(set) != nil })
 }
 
 // promiser returns the host that an item is coming from, or nil.
-func (s *space) promiser(id item.ID) *channel {
+func (s *space) promiser(sc *scope, id item.ID) *channel {
 	if s.host {
-		if i := slices.IndexFunc(s.channels, func(c *channel) bool { return c.promises.stands(id) }); i >= 0 {
+		if i := slices.IndexFunc(s.channels, func(c *channel) bool { return c.promises.of(sc.main)[id] }); i >= 0 {
 			return s.channels[i]
 		}
 	}
@@ -55,15 +61,16 @@ func (p *promises) onComing(m *protocol.Coming) {
 	}
 	var skipped []item.ID
 	for _, id := range m.IDs {
-		switch e, other := s.item(id), s.promiser(id); {
+		switch e, other := s.item(id), s.promiser(sc, id); {
 		case e != nil && e.whole():
 			skipped = append(skipped, id)
-		case other != nil && other != c, s.parked.byID[id] != nil && c.host:
+		case other != nil && other != c:
 			skipped = append(skipped, id)
-			c.compare.noteHinted(sc.main, c.host) // The end of this comparison will not prove that it has come.
-			c.compare.book(sc.main, retryEvery)
-		case c.host && len(p.items) < maxExpected:
-			put(&p.items, id, sc.main)
+			c.compare.sets[sc.main.slot].outdated = true // Its end will not prove that this has come.
+		case c.host && len(p.items[sc.main]) < maxExpected:
+			promised := p.items[sc.main]
+			put(&promised, id, true)
+			put(&p.items, sc.main, promised)
 		}
 	}
 	c.skip(sc, skipped)
@@ -71,8 +78,9 @@ func (p *promises) onComing(m *protocol.Coming) {
 
 // end follows the end of a set's comparison.
 func (p *promises) end(set *itemSet) {
-	if maps.DeleteFunc(p.items, func(_ item.ID, of *itemSet) bool { return of == set }); len(p.items) == 0 {
-		p.items = nil
+	if p.items[set] != nil {
+		delete(p.items, set)
+		p.channel.space.wakeIn(0)
 	}
 }
 

@@ -57,3 +57,8 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 }
 
 func (c *channel) want(ids []item.ID) { c.send(controlLane, &protocol.Want{IDs: ids}) }
+
+// wantNew is want for items of which even the listing is news.
+func (c *channel) wantNew(ids []item.ID) {
+	c.send(controlLane, &protocol.Want{MayBeBare: true, IDs: ids})
+}

@@ -82,9 +82,9 @@ func (q *sendQueue) onWant(m *protocol.Want) {
 		slices.SortFunc(list, bySeq)
 		before := len(q.lanes[lane])
 		q.addStored(lane, list, flags)
-		for _, o := range q.lanes[lane][before:] { // What waits for them does not need their blobs.
-			if o.listable = slices.Contains(moved, o.entry); c.shed.mayList(o) {
-				c.shed.list(o)
+		for _, o := range q.lanes[lane][before:] {
+			if o.listable = m.MayBeBare; slices.Contains(moved, o.entry) && c.shed.mayList(o) {
+				c.shed.list(o) // What waits for it does not need its blobs.
 			}
 		}
 	}

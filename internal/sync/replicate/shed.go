@@ -27,7 +27,8 @@ func (sh *shedder) applies() bool { return sh.channel.space.host && !sh.channel.
 
 // mayList reports whether a queued item can go without its blobs.
 func (sh *shedder) mayList(o *outgoing) bool {
-	return sh.applies() && o.listable && o.entry != nil && o.entry.worthListing() && o.flags&(protocol.WantReceipt|protocol.Bare) == 0
+	return sh.applies() && o.listable && o.entry != nil && o.entry.worthListing() && !o.entry.erased &&
+		o.flags&(protocol.WantReceipt|protocol.Bare) == 0
 }
 
 // list makes an item that has only just been queued go without its blobs.
@@ -54,13 +55,13 @@ func (sh *shedder) book() {
 }
 
 // maySpare reports whether it would help to send a queued item bare. A live write would only come later,
-// unless another host can send it. Carriers are another way to have that done.
+// unless another host can send it.
 func (sh *shedder) maySpare(o *outgoing) bool {
 	c := sh.channel
 	if !sh.mayList(o) || c.link.writer.offsetOf(o.lane, o) > 0 {
 		return false
 	}
-	return o.flags&protocol.Live == 0 || c.mode == protocol.Full && len(c.space.graph.Hosts()) > 1 && !c.link.n.cfg.Carriers
+	return o.flags&protocol.Live == 0 || len(c.space.graph.Hosts()) > 1 && !c.withRelay()
 }
 
 func (sh *shedder) tick() {

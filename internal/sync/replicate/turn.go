@@ -94,6 +94,9 @@ func (t *recordTurn) tickRun() {
 func (cs *comparisons) mayStart(set *itemSet) bool {
 	c := cs.channel
 	s := c.space
+	if s.isPromised(set) {
+		return false
+	}
 	if !c.opener && !s.takesTurns(set) || slices.ContainsFunc(s.channels, func(o *channel) bool { return o.compare.supplies(set) && o.compare.sets[set.slot].settled() }) {
 		return true
 	}
