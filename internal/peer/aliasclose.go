@@ -46,6 +46,7 @@ func (as *Aliases) forget(kept keptAlias, q *Peer) error {
 		as.everyday.ownList.Publish(aliasKeyEntry, key.Chain.Device(), nil)
 	}
 	as.peers.Store(new(slices.DeleteFunc(slices.Clone(as.running()), func(other *Peer) bool { return other == q })))
+	as.everyday.searching.Forget()
 	if err := errors.Join(q.Close(), os.RemoveAll(q.home.Dir())); err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 func (p *Peer) observeNode(e replicate.Event) {
 	p.vault.Handle(e)
 	p.folders.HandleNode(e)
+	p.everyday().searching.HandleNode(e)
 	scope := vault.Scope{Space: e.Space, ID: e.Scope}
 	switch e.Kind {
 	case replicate.RecordsAdded:
@@ -47,6 +48,7 @@ func (p *Peer) observeNode(e replicate.Event) {
 func (p *Peer) observeVault(e vault.Event) {
 	p.settling.Handle(e)
 	p.folders.HandleVault(e)
+	p.everyday().searching.HandleVault(e)
 	switch e.Kind {
 	case vault.Readable:
 		p.watchers.Publish(events.Happening{Kind: schema.EventVersion, Scope: e.Scope, Resource: e.Resource, Version: e.Version, Device: e.Author})

@@ -30,6 +30,7 @@ import (
 	"harborline/internal/app/reach"
 	"harborline/internal/app/records"
 	"harborline/internal/app/retention"
+	"harborline/internal/app/search"
 	"harborline/internal/app/self"
 	"harborline/internal/app/spaces"
 	"harborline/internal/app/status"
@@ -67,6 +68,7 @@ type parts struct {
 	Erasing     *erasing.Service
 	Retention   *retention.Service
 	Following   *following.Service
+	searching   *search.Service
 	Invitations *invitations.Service
 	Devices     *devices.Service
 	Status      *status.Reporter
@@ -104,6 +106,7 @@ func newParts() parts {
 		Erasing:     new(erasing.Service),
 		Retention:   new(retention.Service),
 		Following:   new(following.Service),
+		searching:   new(search.Service),
 		Invitations: new(invitations.Service),
 		Devices:     new(devices.Service),
 		Status:      new(status.Reporter),
@@ -239,6 +242,7 @@ func (p *Peer) wireParts(kept tables) {
 		Dialer: dialer, Home: p.home, Mesh: p.mesh,
 		Life: p.life,
 	}
+	*p.searching = search.Service{Life: p.life, Libraries: p.libraries}
 	*p.Invitations = invitations.Service{
 		Device: p.device, Home: p.home, Joined: kept.joined, Mesh: p.mesh, Node: p.node, Role: p.role,
 		Life: p.life, Self: p.Self, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Joining: p.Joining,

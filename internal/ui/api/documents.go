@@ -51,6 +51,7 @@ func documentRoutes() []route {
 				}
 				return c.peer.Documents.LogPage(c.doc(), after, limit)
 			}),
+		post("/v1/search", "Find documents by their words and names", (*peer.Peer).Search),
 		post("/v1/pin", "Keep a document on this device whatever its budget, or stop doing so",
 			func(p *peer.Peer, ctx context.Context, req client.PinRequest) (client.Document, error) {
 				return p.Documents.Pin(ctx, req)

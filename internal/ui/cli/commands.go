@@ -44,6 +44,7 @@ type commands struct {
 	Get      getCmd      `cmd:"" group:"Documents" help:"Read a document, or export a folder."`
 	Export   exportCmd   `cmd:"" group:"Documents" help:"Write a scope to a directory, with its groups, history and access log if you ask."`
 	Ls       lsCmd       `cmd:"" group:"Documents" help:"List spaces, or the documents of a scope."`
+	Search   searchCmd   `cmd:"" group:"Documents" help:"Find documents by the words in them, or in their names."`
 	Log      logCmd      `cmd:"" group:"Documents" help:"Show a document's history."`
 	Comment  commentCmd  `cmd:"" group:"Documents" help:"Comment on a passage, reply, and resolve."`
 	Rm       rmCmd       `cmd:"" group:"Documents" help:"Delete a document or a folder. Its history stays."`

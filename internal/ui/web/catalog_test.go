@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"testing"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/peer"
@@ -34,7 +35,7 @@ func TestSearchLeavesOutASpaceThatIsCatchingUpAndSaysSo(t *testing.T) {
 	a := serve(t, reader.Start())
 	finds := func(hits int, leftOut ...string) func() error {
 		return func() error {
-			found := must(a.search(ctx, searchRequest{"harbor"}))(t)
+			found := must(a.peer.Search(ctx, client.SearchRequest{Query: "harbor", Wait: client.Duration(time.Second)}))(t)
 			if len(found.Hits) != hits || len(found.LeftOut) != len(leftOut) || len(leftOut) > 0 && found.LeftOut[0].Scope != leftOut[0] {
 				return fmt.Errorf("it found %+v", found)
 			}

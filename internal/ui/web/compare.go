@@ -15,7 +15,7 @@ type compareRequest struct {
 	To   string `json:"to"`
 }
 
-// span is a stretch of text, and how to show it: "", "del", "ins" or "mark".
+// span is a stretch of text, and how to show it: "", "del" or "ins".
 type span struct {
 	Kind string `json:"kind,omitempty"`
 	Text string `json:"text"`
@@ -32,7 +32,7 @@ func (s *Server) compare(ctx context.Context, req compareRequest) (comparison, e
 		if version == "" {
 			continue
 		}
-		words, err := s.read(ctx, versionRequest{req.Doc, version})
+		words, err := s.read(ctx, readRequest{versionRequest: versionRequest{req.Doc, version}})
 		if err != nil || !words.Readable {
 			return comparison{}, err
 		}

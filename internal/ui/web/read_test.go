@@ -3,27 +3,12 @@ package web
 import (
 	"archive/zip"
 	"bytes"
-	"fmt"
-	"math/rand/v2"
 	"regexp"
 	"strings"
 	"testing"
 
 	"harborline/client"
 )
-
-// prose makes up a text of n words.
-func prose(seed uint64, n int) string {
-	var out strings.Builder
-	random := rand.New(rand.NewPCG(seed, 0))
-	for i := range n {
-		fmt.Fprintf(&out, "w%d ", random.IntN(9000))
-		if i%50 == 49 {
-			out.WriteString("\n\n")
-		}
-	}
-	return out.String()
-}
 
 func zipped(t testing.TB, name, content string) string {
 	t.Helper()
@@ -47,33 +32,19 @@ func marked(spans []span) (text string) {
 
 const wordBody = `<w:document xmlns:w="w"><w:p><w:r><w:t>Dred</w:t></w:r><w:del><w:delText>secret</w:delText></w:del><w:r><w:t>ging</w:t><w:tab/><w:t>bids</w:t></w:r></w:p></w:document>`
 
-func TestSearch(t *testing.T) {
+func TestTheWordsOfAVersionAreRead(t *testing.T) {
 	t.Parallel()
 	a := alone(t)
-	a.write("a.md", "The CAFÉ by the\nharbor didn’t open.")
-	a.write("Harbor.jpg", "\x00")
-	a.write("b.docx", zipped(t, "word/document.xml", wordBody))
-	a.write("c.odt", zipped(t, "content.xml", `<o xmlns:text="t"><text:h>Tide</text:h><text:p>tables<text:s/>here</text:p></o>`))
-	must(a.peer.Remove(t.Context(), a.write("gone.md", "harbor"), local()))(t)
-	search := func(query, want string) {
-		t.Helper()
-		var got []string
-		for _, hit := range must(a.search(t.Context(), searchRequest{query}))(t).Hits {
-			got = append(got, hit.Path+"="+marked(hit.Snippet))
-		}
-		if strings.Join(got, "|") != want {
-			t.Errorf("%q found %q, want %q", query, got, want)
+	for content, want := range map[string]wording{
+		zipped(t, "word/document.xml", wordBody): {Text: "Dredging bids\n\n", Readable: true},
+		"<html><p>as it is written":              {Text: "<html><p>as it is written", Readable: true},
+		"\xff\xfeh\x00i\x00":                     {Text: "hi", Readable: true},
+		"\xff\xd8\xff\x00":                       {},
+	} {
+		if got := must(a.read(t.Context(), readRequest{versionRequest: versionRequest{Doc: a.write("file", content)}}))(t); got != want {
+			t.Errorf("got %+v, want %+v", got, want)
 		}
 	}
-	search("harbor", "Harbor.jpg=|a.md=The CAFÉ by the [mark:harbor] didn’t open.")
-	search(`cafe “the harbor didn't”`, "a.md=The [mark:CAFÉ] by [mark:the harbor didn’t] open.")
-	search(`"harbor the"`, "")
-	search("dredging", "b.docx=[mark:Dredging] bids")
-	search("secret", "")
-	search("tables here", "c.odt=Tide [mark:tables] [mark:here]")
-	search(` "" `, "")
-	a.write("a.md", "Rewritten.")
-	search("cafe", "")
 }
 
 func TestDifferences(t *testing.T) {
@@ -117,40 +88,4 @@ func FuzzPreview(f *testing.F) {
 			t.Errorf("got %q", html)
 		}
 	})
-}
-
-func FuzzSnippet(f *testing.F) {
-	f.Add("Dredging bids", "ging")
-	f.Add("The CAFÉ by the harbor", `"É b"`)
-	f.Fuzz(func(t *testing.T, text, query string) {
-		body, shown := newSearchable(strings.ToValidUTF8(text, "\uFFFD")), ""
-		for _, s := range body.snippet(terms(query)) {
-			shown += s.Text
-		}
-		if !strings.Contains(body.text, strings.Trim(shown, "…")) {
-			t.Errorf("%q is not part of %q", shown, body.text)
-		}
-	})
-}
-
-// BenchmarkSearch looks through 2,000 stories of 1,000 words.
-func BenchmarkSearch(b *testing.B) {
-	a := alone(b)
-	must(a.peer.Import(b.Context(), "desk", func(yield func(client.File, error) bool) {
-		for i := range uint64(2000) {
-			if text := prose(i, 1000); !yield(client.File{Path: fmt.Sprint(i), Size: int64(len(text)), Content: strings.NewReader(text)}, nil) {
-				return
-			}
-		}
-	}, local()))(b)
-	for _, name := range []string{"first", "later"} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				if name == "first" {
-					a.index.texts = nil
-				}
-				must(a.search(b.Context(), searchRequest{"w1234 w4321"}))(b)
-			}
-		})
-	}
 }

@@ -72,10 +72,11 @@ func (s *Server) documentOperations() Operations {
 		"overview": call(s.overview),
 		"events":   s.events,
 		"recent":   call(s.recent),
-		"search":   call(s.search),
+		"search":   call(c.Search),
 		"preview":  call(preview),
 		"read":     call(s.read),
 		"compare":  call(s.compare),
+		"pdf":      call(s.drawPDF),
 
 		"typing/save":    call(c.SaveTyped),
 		"typing/updates": call(c.Typed),

@@ -37,7 +37,6 @@ type Server struct {
 
 	logins    tickets[struct{}]
 	downloads tickets[offer]
-	index     index
 }
 
 // Listen starts the app for a peer on a loopback port, or on a free one if port is 0. The peer need not be running yet.

@@ -1,60 +1,99 @@
 package web
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"io"
-	"path"
-	"slices"
 	"strings"
 
 	"harborline/client"
+	"harborline/internal/base/sandbox"
+	"harborline/internal/content/filetext"
 	"harborline/internal/content/merge"
-	"harborline/internal/content/officetext"
+	"harborline/internal/content/pdf"
 )
+
+// readRequest picks a version of a document, or with Followed the copy of the public document that has the resource ID.
+type readRequest struct {
+	versionRequest
+	Followed bool `json:"followed"`
+}
+
+// openUpTo opens a version, or fails with [client.CodeTooLarge].
+func (s *Server) openUpTo(ctx context.Context, req readRequest, limit int64) (content *client.Content, err error) {
+	if req.Followed {
+		content, err = s.peer.GetFollowed(ctx, req.Resource)
+	} else {
+		content, err = s.peer.Get(ctx, req.Doc, req.Version)
+	}
+	if err == nil && content.Size > limit {
+		_ = content.Close()
+		return nil, client.Errorf(client.CodeTooLarge, "the document is larger than %d MiB", limit>>20)
+	}
+	return content, err
+}
 
 // readUpTo returns a version's bytes, or an error of [client.CodeTooLarge].
 func (s *Server) readUpTo(ctx context.Context, doc client.Doc, version string, limit int64) ([]byte, error) {
-	content, err := s.peer.Get(ctx, doc, version)
+	content, err := s.openUpTo(ctx, readRequest{versionRequest: versionRequest{doc, version}}, limit)
 	if err != nil {
 		return nil, err
 	}
 	defer content.Close()
-	if content.Size > limit {
-		return nil, client.Errorf(client.CodeTooLarge, "the document is larger than %d MiB", limit>>20)
-	}
 	return io.ReadAll(content)
 }
 
-// wording is the words of a version, to read, search and compare.
+// wording is the words of a version, to read and compare.
 type wording struct {
 	Text string `json:"text"`
 	// Readable is false for a picture, a recording, a very large file and the like.
 	Readable bool `json:"readable"`
+	// Partial is set if some of the file could not be read.
+	Partial bool `json:"partial"`
 }
 
-func (s *Server) read(ctx context.Context, req versionRequest) (wording, error) {
-	if isOpaque(req.Path) {
-		return wording{}, nil
-	}
-	content, err := s.readUpTo(ctx, client.Doc{Scope: req.Scope, Resource: req.Resource}, req.Version, maxReadable)
+func (s *Server) read(ctx context.Context, req readRequest) (wording, error) {
+	req.Path = "" // An old version may have had another.
+	content, err := s.openUpTo(ctx, req, filetext.MaxFile)
 	if client.CodeOf(err) == client.CodeTooLarge {
 		return wording{}, nil
+	} else if err != nil {
+		return wording{}, err
 	}
-	return wordsOf(ctx, content), cmp.Or(err, ctx.Err())
+	defer content.Close()
+	file, _, err := filetext.Load(content, content.Size)
+	if file == nil || err != nil {
+		return wording{}, err
+	}
+	if merge.IsText(file) && len(file) <= maxReadable && filetext.IsSource(file) {
+		return wording{Text: strings.ToValidUTF8(string(file), "\uFFFD"), Readable: true}, nil
+	}
+	texts, err := filetext.Extract(ctx, file)
+	if err != nil || texts[0].Words == "" {
+		return wording{}, err
+	}
+	return wording{texts[0].Words, true, texts[0].Gap != ""}, nil
 }
 
-// isOpaque spares the reading of common files that have no words for [wordsOf] to find.
-func isOpaque(name string) bool {
-	return slices.Contains([]string{".pdf", ".jpg", ".jpeg", ".png", ".gif", ".webp", ".heic", ".mp3", ".m4a", ".wav", ".mp4", ".mov"},
-		strings.ToLower(path.Ext(name)))
+type drawRequest struct {
+	readRequest
+	// First counts from zero.
+	First uint32 `json:"first"`
 }
 
-// wordsOf reads plain text, Word and OpenDocument files.
-func wordsOf(ctx context.Context, content []byte) wording {
-	if merge.IsText(content) {
-		return wording{strings.ToValidUTF8(string(content), "\uFFFD"), true}
+// drawPDF gives pictures of some pages, so that no part of the file itself reaches the browser.
+func (s *Server) drawPDF(ctx context.Context, req drawRequest) (pdf.Drawing, error) {
+	req.Path = ""
+	content, err := s.openUpTo(ctx, req.readRequest, filetext.MaxFile)
+	if err != nil {
+		return pdf.Drawing{}, err
 	}
-	text, ok := officetext.Extract(ctx, content)
-	return wording{text, ok}
+	defer content.Close()
+	drawing, err := pdf.Draw(ctx, content, req.First)
+	for _, cause := range []error{pdf.ErrPassword, pdf.ErrDamaged, sandbox.ErrTime, sandbox.ErrMemory, sandbox.ErrCrashed} {
+		if errors.Is(err, cause) {
+			return drawing, client.Errorf(client.CodeInvalid, "this cannot be shown here: %v", cause)
+		}
+	}
+	return drawing, err
 }

@@ -9,3 +9,4 @@ import './sources.js';
 import './owners.js';
 import './accesslog.js';
 import './unsent.js';
+import './followed.js';

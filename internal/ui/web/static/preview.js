@@ -9,7 +9,7 @@ import { docHref, explain, folderOf } from './words.js';
 // The page's policy allows this one way from a string to markup.
 const trusted = globalThis.trustedTypes?.createPolicy('preview', { createHTML: (html) => html });
 
-/** Returns the function that shows a text in el. */
+/** Returns the function that shows a text in el. A document with no scope is an outsider's, and reaches no other. */
 export function previewer(el, signal, doc) {
   const pictures = new Map();
   let text = '';
@@ -50,7 +50,7 @@ async function showPicture(span, doc, pictures, signal) {
   const path = neighbour(span.dataset.image, doc);
   span.title = span.dataset.image;
   span.dataset.why = path ? 'Picture not shown' : 'Picture from the internet, not loaded';
-  if (!path || !pictureType(path)) return;
+  if (!path || !pictureType(path) || !doc.scope) return;
   if (!pictures.has(path)) pictures.set(path, call('document', { scope: doc.scope, path }).then((found) => picture(found, signal)));
   const src = await pictures.get(path).catch(() => void pictures.delete(path));
   if (src) span.replaceWith(h('img', { src, alt: span.textContent }));
@@ -59,7 +59,7 @@ async function showPicture(span, doc, pictures, signal) {
 async function follow(target, doc) {
   const path = neighbour(target, doc);
   if (path !== undefined) {
-    const found = await call('document', { scope: doc.scope, path }).catch(() => null);
+    const found = doc.scope && (await call('document', { scope: doc.scope, path }).catch(() => null));
     return found ? (location.hash = docHref(found)) : toast('There is no such document here.');
   }
   const url = URL.parse(target);

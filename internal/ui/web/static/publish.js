@@ -2,10 +2,12 @@
 import { call, ref } from './api.js';
 import { metadataFields } from './consent.js';
 import { banner, fill, h, icon, link, named } from './dom.js';
-import { saveFrom, settled } from './files.js';
+import { settled } from './files.js';
+import { standing } from './followed.js';
 import { aboutScope, changed, live, may, rootOf, scopeOf } from './store.js';
 import { button, checkbox, copyBox, dialog, field, input, pasteBox } from './ui.js';
-import { docHref, explain, place, size, stateChip, when } from './words.js';
+import { saveCopy } from './viewer.js';
+import { docHref, explain, place, size, stateChip } from './words.js';
 
 export const mayPublish = (scope) => may('admin', rootOf(scopeOf(scope)?.space)?.scope);
 
@@ -95,8 +97,7 @@ const followLink = () => dialog({
 });
 
 function followedRow(f) {
-  const standing = f.withdrawn ? 'Withdrawn by its publisher' : [when(f.time), size(f.size), f.stale && 'may be out of date'].filter(Boolean).join(' · ');
-  return h('li.row', icon('globe'), h('span.what', h('strong', named(f.path || 'A public document')), h('small', standing)), h('.actions',
-    !f.withdrawn && button('Download', () => saveFrom('following/download', { resource: f.resource, path: f.path }), { 'aria-label': `Download ${f.path}` }),
+  return h('li.row', icon('globe'), h('span.what', h('strong', f.withdrawn ? named(f.path || 'A public document') : link('#/followed/' + f.resource, named(f.path))), h('small', standing(f))), h('.actions',
+    !f.withdrawn && button('Download', () => saveCopy({ ...f, followed: true }), { 'aria-label': `Download ${f.path}` }),
     button('Stop following', () => call('unfollow', { link: f.resource }).then(changed), { 'data-key': f.resource })));
 }

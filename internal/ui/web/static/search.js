@@ -1,9 +1,10 @@
 // Search through the documents on this device. The query stays out of the address, and so out of the browser's history.
 import { call } from './api.js';
-import { banner, empty, fill, h, icon, spans } from './dom.js';
+import { banner, empty, fill, h, icon } from './dom.js';
 import { staleBanner } from './freshness.js';
 import { documentRow } from './listing.js';
 import { aboutScope, live } from './store.js';
+import { button } from './ui.js';
 import { count, explain, list, place } from './words.js';
 
 const box = h('input', { type: 'search', placeholder: 'Search', 'aria-label': 'Search all documents', 'aria-keyshortcuts': '/', spellcheck: 'false' });
@@ -22,26 +23,71 @@ export function searchBox() {
 
 /** Says which spaces and groups a list of everything lacks. */
 export const leftOut = (scopes) => [...Map.groupBy(scopes, (s) => s.reason)].map(([reason, alike]) => banner('warn',
-  `This leaves out ${list(alike.map((s) => place(s.scope)))}. ${explain({ message: reason ?? 'this device is still catching up there' })}`));
+  `This leaves out some or all of ${list(alike.map((s) => place(s.scope)))}. ${explain({ message: reason ?? 'this device is still catching up there' })}`));
+
+const reasons = {
+  no_text: 'pictures, scans or recordings',
+  password: 'locked with a password',
+  unknown_type: 'of a type that is not read',
+  damaged: 'damaged',
+  too_large: 'too large',
+  too_hard: 'too hard to read',
+  online_only: 'online only',
+  unavailable: 'waiting for a key or a repair',
+  index_full: 'no room in the index',
+};
+
+function hitRow(hit, withSnippet) {
+  const why = hit.skipped && h('small', 'Not searched: ', hit.skipped_part && [h('bdi', hit.skipped_part), ', '], hit.skipped === 'no_text' ? 'a picture, scan or recording' : reasons[hit.skipped]);
+  const snippet = withSnippet && h('span.snippet', { dir: 'auto' }, hit.snippet.map(({ text, match }) => (match ? h('mark', text) : text)));
+  return documentRow(hit, { detail: place(hit.scope), extra: [snippet, why] });
+}
+
+function skippedBanner(skipped, show) {
+  const total = Object.values(skipped).reduce((a, b) => a + b, 0);
+  const kinds = Object.entries(skipped).map(([reason, n]) => `${reasons[reason]} (${n.toLocaleString('en')})`);
+  return total > 0 && banner('note', `${count(total, 'document')} could not be searched inside, or only in part: ${kinds.join('; ')}.`, button('Show which', show));
+}
 
 export function searchPage(page, signal) {
   const [summary, body] = [h('p.muted', { role: 'status' }, 'Searching…'), h('')];
   fill(page, h('header.heading', h('', h('h1', 'Search'), summary)), staleBanner(signal), body);
+  // The view is the matches or the skipped documents, and where each page before this one ended.
+  let view = { skipped: false, ends: [] };
+  let again;
+  const show = (next) => {
+    view = next;
+    page.scrollIntoView();
+    reload();
+  };
   const reload = live({
     signal,
     when: aboutScope(),
     gap: 150,
     load: async () => {
-      const query = box.value.trim();
-      return { query, ...(await call('search', { query }, signal)) };
+      const [query, { skipped: listing, ends }] = [box.value.trim(), view];
+      const found = await call('search', { query, skipped: listing, after: ends.at(-1), wait: '100ms' }, signal);
+      clearTimeout(again);
+      if (found.unread > 0 || found.left_out.length > 0) again = setTimeout(reload, 700);
+      return { query, listing, ends, ...found, freshness: undefined };
     },
     failed: (error) => fill(body, banner('bad', explain(error))),
-    draw: ({ query, hits, total, skipped, left_out }) => {
-      summary.textContent = query && `${count(total, 'document')} for ${query}${total > hits.length ? `; showing ${hits.length}` : ''}`;
-      fill(body, leftOut(left_out), skipped > 0 && banner('warn', `${count(skipped, 'document')} could not be searched, being online only or unreadable just now.`), hits.length
-        ? h('ul.rows', hits.map((hit) => documentRow(hit, { detail: place(hit.scope), extra: h('span.snippet', { dir: 'auto' }, spans(hit.snippet)) })))
-        : empty(query ? (left_out.length ? 'Nothing found elsewhere' : 'Nothing found') : 'Search everything you can read', 'Search looks at titles, and inside text, Word and OpenDocument files. Put a phrase in quotes. What you look for never leaves this device.'));
+    draw: ({ query, listing, ends, hits, total, next, documents, unread, skipped, left_out }) => {
+      const which = listing ? 'not searched inside, or only in part' : `for ${query}`;
+      summary.textContent = query || listing ? `${count(total, 'document')} ${which}${ends.length || next ? `, page ${ends.length + 1}` : ''}` : '';
+      const nothing = unread > 0 ? 'Nothing found yet' : left_out.length ? 'Nothing found elsewhere' : 'Nothing found';
+      fill(body,
+        unread > 0 && banner('warn', `Still reading ${unread.toLocaleString('en')} of ${count(documents, 'document')}. More may be found.`),
+        leftOut(left_out),
+        !listing && skippedBanner(skipped, () => show({ skipped: true, ends: [] })),
+        hits.length
+          ? h('ul.rows', hits.map((hit) => hitRow(hit, !listing)))
+          : empty(query ? nothing : 'Search everything you can read', 'Search looks at titles, and inside texts, PDFs, office files, email and archives. Put a phrase in quotes. What you look for never leaves this device.'),
+        h('.actions.pager',
+          listing && button('Back to results', () => show({ skipped: false, ends: [] })),
+          ends.length > 0 && button('Previous', () => show({ skipped: listing, ends: ends.slice(0, -1) })),
+          next && button('Next', () => show({ skipped: listing, ends: [...ends, next] }))));
     },
   });
-  box.addEventListener('input', reload, { signal });
+  box.addEventListener('input', () => show({ skipped: false, ends: [] }), { signal });
 }

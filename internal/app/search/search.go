@@ -1,0 +1,177 @@
+// Package search finds documents by their words and names.
+//
+// Its index is in memory only, and does not exist until the first search. Between searches it only notes
+// which documents have changed, and forgets those that are erased or may no longer be read.
+package search
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline/internal/app/arrival"
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/describe"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/locate"
+	"harborline/internal/content/vault"
+	"harborline/internal/content/wordindex"
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// Library is the documents of one identity.
+type Library struct {
+	Node    *replicate.Node
+	Vault   *vault.Vault
+	Arrival *arrival.Waiter
+	Catalog *catalog.Catalog
+	Finder  *locate.Finder
+}
+
+// Service searches the documents of a person's identities as one.
+type Service struct {
+	Life      *lifetime.Lifetime
+	Libraries func() []Library
+
+	changes changes
+	// mu guards the rest. Nothing that delivers a write waits for it.
+	mu         sync.Mutex
+	collection collection
+	// loaders and parsers count the goroutines that work on each queue.
+	loaders, parsers int
+}
+
+// Search answers with a page of the documents in a scope and the groups inside it, or with the zero scope everywhere.
+func (s *Service) Search(ctx context.Context, req schema.SearchRequest, within vault.Scope) (schema.SearchResult, error) {
+	q, err := parseQuestion(req)
+	if err != nil {
+		return schema.SearchResult{}, err
+	}
+	out := schema.SearchResult{Hits: []schema.Hit{}, Skipped: map[schema.SkipReason]int{}, LeftOut: []schema.Unsearched{}}
+	if len(q.terms) == 0 && !q.skipped {
+		return out, nil
+	}
+	waiting, stop := s.Life.Bound(ctx, cmp.Or(time.Duration(req.Wait), defaultWait))
+	defer stop()
+	s.changes.begin()
+	q.scopes, out.LeftOut = s.searchable(waiting, within)
+	for _, library := range s.Libraries() {
+		told, stop := s.Life.Bound(ctx, defaultWait)
+		library.Node.AwaitObserver(told)
+		stop()
+	}
+	if err := s.update(q.scopes); err != nil {
+		return out, err
+	}
+	s.Life.WaitWhile(waiting, func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return slices.ContainsFunc(q.scopes, func(in vault.Scope) bool { return s.collection.unreadIn(in) > 0 })
+	})
+	for ctx.Err() == nil && !s.answer(q, &out) {
+		if err := s.update(q.scopes); err != nil {
+			return out, err
+		}
+	}
+	return out, ctx.Err()
+}
+
+// readable returns the private scopes that this device may read now.
+func (s *Service) readable() map[vault.Scope]Library {
+	scopes := map[vault.Scope]Library{}
+	for _, library := range s.Libraries() {
+		for _, space := range library.Node.Spaces() {
+			for _, id := range library.Catalog.ReadableScopes(space) {
+				if in := (vault.Scope{Space: space, ID: id}); !library.Catalog.Deleted(in) {
+					scopes[in] = library
+				}
+			}
+		}
+	}
+	return scopes
+}
+
+// searchable returns the scopes to search. One that is catching up is waited for, and then left out, so that it holds up no other.
+func (s *Service) searchable(waiting context.Context, within vault.Scope) (scopes []vault.Scope, leftOut []schema.Unsearched) {
+	leftOut = []schema.Unsearched{}
+	until, _ := waiting.Deadline()
+	for in, library := range s.readable() {
+		if within != (vault.Scope{}) && (in.Space != within.Space || !slices.Contains(library.Catalog.Lineage(in), within.ID)) {
+			continue
+		}
+		var reason string
+		if report := library.Arrival.AwaitReport(in, until, arrival.Settled); report.State <= freshness.Fetching {
+			reason = arrival.Reasons[report.State]
+		} else {
+			s.Life.WaitWhile(waiting, func() bool { return library.Vault.AwaitsKey(in) })
+			if scopes = append(scopes, in); library.Vault.Locked(in) > 0 {
+				reason = "the latest versions of some documents wait for their key"
+			}
+		}
+		if reason != "" {
+			leftOut = append(leftOut, schema.Unsearched{Scope: describe.ID(in.ID), ScopePath: library.Catalog.ScopePath(in), Reason: reason})
+		}
+	}
+	slices.SortFunc(leftOut, func(a, b schema.Unsearched) int { return cmp.Compare(a.ScopePath, b.ScopePath) })
+	return scopes, leftOut
+}
+
+// update brings the collection in step with the vaults, takes in the scopes that it lacks, and has what is unread read.
+func (s *Service) update(scopes []vault.Scope) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.startReaders()
+	readable := s.readable()
+	s.collection.refresh(readable, s.changes.take())
+	for _, in := range scopes {
+		if library, ok := readable[in]; ok {
+			if err := s.collection.open(in, library); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// answer fills in a page. It reports false if a hit turned out to have gone, and has been noted as changed.
+func (s *Service) answer(q question, out *schema.SearchResult) (sound bool) {
+	s.mu.Lock()
+	page := s.collection.match(q, out)
+	s.mu.Unlock()
+	out.Hits, sound = out.Hits[:0], true
+	for _, doc := range page {
+		if hit, ok := describeHit(doc, q.terms); ok {
+			out.Hits = append(out.Hits, hit)
+		} else {
+			s.changes.note(doc.shelf.scope, doc.resource)
+			sound = false
+		}
+	}
+	return sound
+}
+
+// describeHit asks the vault, which has the last word on whether a document is still there to be read.
+func describeHit(doc document, terms []wordindex.Term) (hit schema.Hit, ok bool) {
+	library, in := doc.shelf.library, doc.shelf.scope
+	entry, ok := doc.shelf.current(doc.resource)
+	if !ok {
+		return hit, false
+	}
+	if entry.Version == doc.version {
+		entry.Path = doc.path
+	} else if _, err := library.Vault.Stat(in, doc.resource, doc.version); err != nil {
+		return hit, false
+	}
+	hit = schema.Hit{
+		Document: library.Finder.DescribeDocument(entry, library.Catalog.AuthorsIn(in.Space)), ScopePath: library.Catalog.ScopePath(in),
+		Snippet: []schema.Span{}, Skipped: doc.skipped, SkippedPart: doc.skippedPart,
+	}
+	for _, span := range wordindex.Snippet(doc.wording(), terms) {
+		hit.Snippet = append(hit.Snippet, schema.Span(span))
+	}
+	return hit, true
+}

@@ -1,0 +1,196 @@
+// Package filetext reads the words of PDFs, office files, mail, archives and text in any encoding, in a [sandbox.Job].
+package filetext
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"harborline/internal/base/sandbox"
+)
+
+// Gap says why words may be missing from a [Text].
+type Gap string
+
+// The gaps. Each is an error, by which a reader reports it.
+const (
+	NoText      Gap = "no_text"      // a picture, a recording or a scanned page
+	Password    Gap = "password"     // it is encrypted
+	UnknownType Gap = "unknown_type" // no reader knows the format
+	Damaged     Gap = "damaged"
+	TooLarge    Gap = "too_large"
+	TooHard     Gap = "too_hard" // reading it ran out of time or memory, or failed
+)
+
+func (g Gap) Error() string { return string(g) }
+
+// Text is what could be read of a file.
+type Text struct {
+	Words string
+	// Gap is set if some or all of the file was not read. Part then names the first such page or member, unless it is the whole.
+	Gap  Gap
+	Part string
+}
+
+// Load reads a file into memory. If its start shows that no reader would find words in it, it says why and spares the rest.
+func Load(content io.Reader, size int64) ([]byte, Gap, error) {
+	head := make([]byte, min(size, headSize))
+	if _, err := io.ReadFull(content, head); err != nil {
+		return nil, "", err
+	}
+	if _, gap := readerFor(head); gap != "" {
+		return nil, gap, nil
+	} else if size > MaxFile {
+		return nil, TooLarge, nil
+	}
+	file := make([]byte, size)
+	_, err := io.ReadFull(content, file[copy(file, head):])
+	return file, "", err
+}
+
+// IsSource reports whether a file is one that people write by hand, markup and all.
+func IsSource(file []byte) bool { return kindOf(file) == plainText || kindOf(file) == webPage }
+
+// Plain returns a file that takes no parser, being UTF-8 text with no markup around its words.
+func Plain(file []byte) (Text, bool) {
+	if kindOf(file) != plainText || !utf8.Valid(file) {
+		return Text{}, false
+	}
+	var e extraction
+	e.note("", e.write(string(bytes.TrimPrefix(file, []byte("\ufeff")))))
+	return e.result(), true
+}
+
+var job sandbox.Job
+
+func init() {
+	job = sandbox.NewJob("words", sandbox.Limits{Time: batchTime + maxFileTime + time.Second, Memory: maxMemory, Output: 2 * (batchText + maxText)}, extractBatch)
+}
+
+// Extract reads the first of some files and as many more as one process can in good time, since a process that meets
+// a PDF takes seconds to start. It returns their texts in order. It fails only when ctx ends.
+func Extract(ctx context.Context, files ...[]byte) ([]Text, error) {
+	for ; ; files = files[:len(files)/2] { // until the file that stops the process is alone, or left for later
+		input, err := cbor.Marshal(files)
+		if err != nil {
+			return nil, err
+		}
+		var texts []Text
+		out, err := job.Run(ctx, bytes.NewReader(input))
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case err == nil && cbor.Unmarshal(out, &texts) == nil && len(texts) > 0 && len(texts) <= len(files) && !slices.ContainsFunc(texts, isMisshapen):
+			return texts, nil
+		case len(files) <= 1:
+			return []Text{{Gap: TooHard}}, nil
+		}
+	}
+}
+
+func isMisshapen(t Text) bool {
+	return len(t.Words) > maxText || len(t.Part) > maxPartName || !slices.Contains([]Gap{"", NoText, Password, UnknownType, Damaged, TooLarge, TooHard}, t.Gap)
+}
+
+func extractBatch(input []byte, out io.Writer) error {
+	var files [][]byte
+	if err := cbor.Unmarshal(input, &files); err != nil {
+		return err
+	}
+	var texts []Text
+	for began, size := time.Now(), 0; len(texts) < len(files) && size < batchText && time.Since(began) < batchTime; {
+		file, done := files[len(texts)], make(chan Text, 1)
+		go func() { done <- extract(file) }()
+		select {
+		case text := <-done:
+			texts, size = append(texts, text), size+len(text.Words)
+		case <-time.After(maxFileTime):
+			texts = append(texts, Text{Gap: TooHard})
+		}
+	}
+	return cbor.NewEncoder(out).Encode(texts)
+}
+
+func extract(file []byte) Text {
+	var e extraction
+	e.note("", e.read(file))
+	return e.result()
+}
+
+// extraction gathers the words of one file and of those inside it.
+type extraction struct {
+	words strings.Builder
+	gap   Gap
+	part  string
+	// within names the members that are being read, the outermost first.
+	within   []string
+	unpacked int64
+}
+
+func (e *extraction) result() Text {
+	return Text{e.words.String(), e.gap, clip(e.part, maxPartName)}
+}
+
+func clip(text string, size int) string {
+	return strings.ToValidUTF8(text[:min(len(text), size)], "")
+}
+
+func (e *extraction) write(words string) error {
+	room := maxText - e.words.Len()
+	if e.words.WriteString(clip(words, room)); len(words) > room {
+		return TooLarge
+	}
+	return nil
+}
+
+// note records why a part was not read, unless there is a gap already.
+func (e *extraction) note(part string, err error) {
+	if err == nil || e.gap != "" {
+		return
+	}
+	e.part = strings.Join(slices.DeleteFunc(append(slices.Clone(e.within), part), func(name string) bool { return name == "" }), ": ")
+	if !errors.As(err, &e.gap) {
+		e.gap = Damaged
+	}
+}
+
+func (e *extraction) read(file []byte) error {
+	read, gap := readerFor(file)
+	if gap != "" {
+		return gap
+	}
+	return read(e, file)
+}
+
+// member reads a file inside another, and its name. One that fails stops no other.
+func (e *extraction) member(name string, content io.Reader, read reader) {
+	if name != "" {
+		e.note(name, e.write("\n\n"+name+"\n\n"))
+	}
+	if len(e.within) >= maxNesting {
+		e.note(name, TooLarge)
+		return
+	}
+	file, err := e.unpack(content)
+	if err == nil {
+		e.within = append(e.within, name)
+		err = read(e, file)
+		e.within = e.within[:len(e.within)-1]
+	}
+	e.note(name, err)
+}
+
+func (e *extraction) unpack(content io.Reader) ([]byte, error) {
+	file, err := io.ReadAll(io.LimitReader(content, maxUnpacked+1-e.unpacked))
+	if e.unpacked += int64(len(file)); e.unpacked > maxUnpacked {
+		return nil, TooLarge
+	}
+	return file, err
+}

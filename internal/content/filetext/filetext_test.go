@@ -1,0 +1,121 @@
+package filetext
+
+import (
+	"archive/tar"
+	"archive/zip"
+	"bytes"
+	"compress/gzip"
+	"encoding/base64"
+	"io"
+	"strings"
+	"testing"
+)
+
+// zipped takes names and contents in turn.
+func zipped(members ...string) string {
+	var b bytes.Buffer
+	z := zip.NewWriter(&b)
+	for ; len(members) > 0; members = members[2:] {
+		w, _ := z.Create(members[0])
+		_, _ = io.WriteString(w, members[1])
+	}
+	_ = z.Close()
+	return b.String()
+}
+
+func tarball(name, content string) string {
+	var b bytes.Buffer
+	z := gzip.NewWriter(&b)
+	w := tar.NewWriter(z)
+	_ = w.WriteHeader(&tar.Header{Name: name, Size: int64(len(content))})
+	_, _ = io.WriteString(w, content)
+	_, _ = w.Close(), z.Close()
+	return b.String()
+}
+
+func nested(depth int) string {
+	if depth == 0 {
+		return "core"
+	}
+	return zipped("z", nested(depth-1))
+}
+
+var (
+	word = zipped("word/comments.xml", "<c><p><t>Check this</t></p></c>", "word/footnotes.xml", "<f><p><t>A note</t></p></f>",
+		"word/document.xml", `<w:document xmlns:w="w"><w:p><w:t>Dredging</w:t><w:tab/><w:delText>secret</w:delText><w:t>bids</w:t></w:p></w:document>`)
+	letter = "From: =?iso-8859-2?Q?=A3=F3d=BC?= <a@example.org>\r\nMIME-Version: 1.0\r\nContent-Type: multipart/mixed; boundary=b\r\n\r\n" +
+		"--b\r\nContent-Type: text/html; charset=windows-1251\r\nContent-Transfer-Encoding: quoted-printable\r\n\r\n<style>p{}</style><p>=EC=E8<b>=F0</b></p>\r\n" +
+		"--b\r\nContent-Disposition: attachment; filename=bids.docx\r\nContent-Type: application/octet-stream\r\nContent-Transfer-Encoding: base64\r\n\r\n" +
+		base64.StdEncoding.EncodeToString([]byte(word)) + "\r\n--b--\r\n"
+	posted = "From a@example.org Mon Jan  4 10:00:00 2027\nMessage-ID: <1@example.org>\nSubject: Tides\n\nLow\n\n"
+)
+
+var examples = map[string]struct {
+	file string
+	want Text
+}{
+	"Word":         {word, Text{Words: "Dredging bids Check this A note"}},
+	"OpenDocument": {zipped("mimetype", "", "content.xml", "<o><h>Tide</h><p>tables<note><note-citation>1</note-citation><p>here</p></note></p></o>"), Text{Words: "Tide tables here"}},
+	"UTF-16":       {"\xff\xfeA\x01\xf3\x00d\x00z\x01", Text{Words: "Łódź"}},
+	"UTF-16, big":  {"\xfe\xff\x01A\x00\xf3\x00d\x01z", Text{Words: "Łódź"}},
+	"Windows text": {"Troms\xf8;12", Text{Words: "Tromsø;12"}},
+	"a web page":   {"<!DOCTYPE html><script>hidden</script><p>Tide<br>t<i>able</i>s &amp; more", Text{Words: "Tide tables & more"}},
+	"mail":         {letter, Text{Words: "From: Łódź <a@example.org> мир bids.docx Dredging bids Check this A note"}},
+	"a mailbox":    {posted + posted, Text{Words: "Subject: Tides Low Subject: Tides Low"}},
+	"archives":     {tarball("a.zip", zipped("b.txt", "Tides")), Text{Words: "a.zip b.txt Tides"}},
+	"a scan in an archive": {
+		zipped("a.zip", zipped("scan.jpg", "\xff\xd8\xff\xe0"), "b.txt", "Tides"), Text{"a.zip scan.jpg b.txt Tides", NoText, "a.zip: scan.jpg"},
+	},
+	"a cut archive":    {word[:len(word)/2], Text{Gap: Damaged}},
+	"an unknown type":  {"\x00\x01", Text{Gap: UnknownType}},
+	"too many nested":  {nested(maxNesting + 1), Text{strings.Repeat("z ", maxNesting) + "z", TooLarge, strings.Repeat("z: ", maxNesting) + "z"}},
+	"an empty archive": {zipped(), Text{}},
+}
+
+func TestExtract(t *testing.T) {
+	var names []string
+	var files [][]byte
+	for name, c := range examples {
+		names, files = append(names, name), append(files, []byte(c.file))
+	}
+	for len(files) > 0 {
+		texts, err := Extract(t.Context(), files...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, got := range texts {
+			if got.Words = strings.Join(strings.Fields(got.Words), " "); got != examples[names[i]].want {
+				t.Errorf("%s: got %q, want %q", names[i], got, examples[names[i]].want)
+			}
+		}
+		names, files = names[len(texts):], files[len(texts):]
+	}
+}
+
+func TestTheStartOfALongTextIsKeptAndTheRestReported(t *testing.T) {
+	if text, ok := Plain([]byte("a" + strings.Repeat("é", maxText/2))); !ok || text.Gap != TooLarge || len(text.Words) != maxText-1 {
+		t.Errorf("got %d bytes, %q, %v", len(text.Words), text.Gap, ok)
+	}
+}
+
+func TestOnlyPlainTextIsReadOutsideTheSandbox(t *testing.T) {
+	for name, c := range examples {
+		if _, ok := Plain([]byte(c.file)); ok {
+			t.Errorf("%s is taken for plain text", name)
+		}
+	}
+	if _, ok := Plain([]byte("From: the editor\nTo: the desk\n\nA typed memo.")); !ok {
+		t.Error("a memo is not taken for plain text")
+	}
+}
+
+func FuzzExtract(f *testing.F) {
+	for _, c := range examples {
+		f.Add([]byte(c.file))
+	}
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if text := extract(file); isMisshapen(text) {
+			t.Errorf("got %q", text)
+		}
+	})
+}

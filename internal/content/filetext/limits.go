@@ -1,0 +1,25 @@
+package filetext
+
+import "time"
+
+// Files may come from anyone, so every part of the work is bounded.
+const (
+	// MaxFile bounds the files that are read, which are held in memory.
+	MaxFile = 128 << 20
+	// headSize is how much of a file shows its type.
+	headSize = 1024
+	// maxText bounds the words that come of one file.
+	maxText = 8 << 20
+	// maxUnpacked bounds what is decompressed from one file in all, and maxNesting files within files.
+	maxUnpacked = 256 << 20
+	maxNesting  = 8
+	// maxPartName is where the name of a part that was not read is cut off, in bytes.
+	maxPartName = 200
+
+	// A process begins no further file after batchTime, or once it has batchText to answer with.
+	batchTime = 10 * time.Second
+	batchText = 16 << 20
+	// maxFileTime bounds the reading of one file, and maxMemory the process.
+	maxFileTime = 45 * time.Second
+	maxMemory   = 2 << 30
+)

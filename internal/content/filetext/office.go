@@ -1,0 +1,132 @@
+package filetext
+
+import (
+	"archive/zip"
+	"bytes"
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/xuri/excelize/v2"
+)
+
+// wordyParts matches the parts of Word, PowerPoint and OpenDocument files that hold what a reader sees: the body, and then the rest.
+var wordyParts = []*regexp.Regexp{
+	regexp.MustCompile(`^(word/document|ppt/slides/slide\d+|content)\.xml$`),
+	regexp.MustCompile(`^(word/(footnotes|endnotes|comments|header\d*|footer\d*)|ppt/(notesSlides|comments)/[^/]+|(word|ppt)/diagrams/data\d+|styles)\.xml$`),
+}
+
+func (e *extraction) readOffice(archive *zip.Reader) error {
+	parts := slices.SortedFunc(slices.Values(archive.File), func(a, b *zip.File) int { // slide9 before slide10
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+	if slices.ContainsFunc(parts, e.listsEncryption) {
+		return Password
+	}
+	for _, wanted := range wordyParts {
+		for _, part := range parts {
+			if wanted.MatchString(part.Name) {
+				e.zipped("", part, (*extraction).readParagraphs)
+			}
+		}
+	}
+	return nil
+}
+
+// listsEncryption reports whether a part is the manifest of an OpenDocument file that has a password.
+func (e *extraction) listsEncryption(part *zip.File) (lists bool) {
+	if part.Name == "META-INF/manifest.xml" {
+		e.zipped("", part, func(_ *extraction, manifest []byte) error {
+			lists = bytes.Contains(manifest, []byte(":encryption-data"))
+			return nil
+		})
+	}
+	return lists
+}
+
+// readParagraphs reads one XML part. The formats use the same names for little, but none of them for different things.
+func (e *extraction) readParagraphs(part []byte) error {
+	decoder := xml.NewDecoder(bytes.NewReader(part))
+	for depth := 0; ; {
+		token, err := decoder.Token()
+		switch t := token.(type) {
+		case xml.StartElement:
+			switch t.Name.Local {
+			case "p", "h", "text": // The last is a comment on a slide.
+				depth++
+			case "s", "tab", "br", "line-break", "note", "annotation", "txbxContent":
+				err = e.write(" ")
+			// Field codes, deleted words, layout, second copies, and what OpenDocument puts before a note's words.
+			case "instrText", "delText", "moveFrom", "tracked-changes", "pPr", "positionH", "positionV", "Fallback", "note-citation", "creator", "creator-initials", "binary-data":
+				err = decoder.Skip()
+			}
+		case xml.EndElement:
+			if name := t.Name.Local; name == "p" || name == "h" || name == "text" {
+				if depth--; !strings.HasSuffix(e.words.String(), "\n\n") {
+					err = e.write("\n\n")
+				}
+			}
+		case xml.CharData:
+			if depth > 0 {
+				err = e.write(string(t))
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// readWorkbook reads every sheet's cells as they are shown, and its comments.
+func (e *extraction) readWorkbook(file []byte) error {
+	room := maxUnpacked - e.unpacked
+	if room <= 0 {
+		return TooLarge
+	}
+	// With the two limits equal, nothing goes to a temporary file.
+	book, err := excelize.OpenReader(bytes.NewReader(file), excelize.Options{UnzipSizeLimit: room, UnzipXMLSizeLimit: room})
+	if err != nil {
+		return err
+	}
+	defer book.Close()
+	for _, sheet := range book.GetSheetList() {
+		e.note(sheet, e.readSheet(book, sheet))
+	}
+	return nil
+}
+
+func (e *extraction) readSheet(book *excelize.File, sheet string) error {
+	rows, err := book.Rows(sheet)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	for err = e.write(sheet + "\n\n"); err == nil && rows.Next(); {
+		var cells []string
+		if cells, err = rows.Columns(); err == nil && len(cells) > 0 {
+			err = e.write(strings.Join(cells, "\t") + "\n")
+		}
+	}
+	comments, failure := book.GetComments(sheet)
+	for _, comment := range comments {
+		for _, run := range comment.Paragraph {
+			comment.Text += run.Text
+		}
+		err = cmp.Or(err, e.write("\n"+comment.Text+"\n"))
+	}
+	return cmp.Or(err, failure, rows.Error(), e.write("\n"))
+}
+
+// readCompound tells a newer office file with a password from the older formats, which share its container.
+func (e *extraction) readCompound(file []byte) error {
+	if bytes.Contains(file, []byte("E\x00n\x00c\x00r\x00y\x00p\x00t\x00e\x00d\x00P\x00a\x00c\x00k")) {
+		return Password
+	}
+	return UnknownType
+}

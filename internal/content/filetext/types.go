@@ -1,0 +1,99 @@
+package filetext
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+)
+
+// reader writes the words of a file of one format.
+type reader func(*extraction, []byte) error
+
+// kind is a family of formats, as a file's first bytes show it.
+type kind int
+
+const (
+	unknown kind = iota
+	plainText
+	wideText
+	webPage
+	mailbox
+	pdfFile
+	zipFile
+	tarFile
+	gzipFile
+	bzip2File
+	compoundFile
+	media
+)
+
+var (
+	// mailStart matches headers that include one that only a mail program writes. A typed memo with From and To is plain text.
+	mailStart = regexp.MustCompile(`(?i)^(From .*\n)?(([!-9;-~]+:|[ \t]).*\n)*?(MIME-Version|Received|Delivered-To|Return-Path|Message-ID|Content-Type):`)
+	pageStart = regexp.MustCompile(`(?is)^\s*(<\?xml.*?>\s*)?(<!--.*?-->\s*)*<(!doctype html|html|head|body|meta)[\s>]`)
+)
+
+func kindOf(file []byte) kind {
+	head := file[:min(len(file), headSize)]
+	at := func(offset int, signs ...string) bool {
+		return len(head) > offset && slices.ContainsFunc(signs, func(sign string) bool { return bytes.HasPrefix(head[offset:], []byte(sign)) })
+	}
+	text := bytes.TrimPrefix(file[:min(len(file), 4*headSize)], []byte("\ufeff"))
+	switch {
+	case at(0, "PK\x03\x04", "PK\x05\x06"):
+		return zipFile
+	case at(0, "\x1f\x8b"):
+		return gzipFile
+	case at(0, "BZh") && at(4, "1AY&SY"):
+		return bzip2File
+	case at(257, "ustar\x00", "ustar  \x00"):
+		return tarFile
+	case bytes.HasPrefix(bytes.TrimSpace(text), []byte("%PDF-")):
+		return pdfFile
+	case at(0, "\xff\xfe", "\xfe\xff"):
+		return wideText
+	case at(0, "\xd0\xcf\x11\xe0"):
+		return compoundFile
+	case at(0, `{\rtf`):
+		return unknown
+	case at(0, "\xff\xd8\xff", "\x89PNG", "\x1a\x45\xdf\xa3", "\xff\xfb"):
+		return media
+	case bytes.IndexByte(head, 0) >= 0 && (at(0, "GIF8", "II*\x00", "MM\x00*", "RIFF", "ID3", "OggS", "fLaC") || at(4, "ftyp")):
+		return media
+	case bytes.IndexByte(head, 0) >= 0:
+		return unknown
+	case mailStart.Match(text):
+		return mailbox
+	case pageStart.Match(text):
+		return webPage
+	}
+	return plainText
+}
+
+// readerFor picks a reader by a file's content, or says why there is none.
+func readerFor(file []byte) (reader, Gap) {
+	switch kindOf(file) {
+	case plainText, wideText:
+		return (*extraction).readText, ""
+	case webPage:
+		return (*extraction).readPage, ""
+	case mailbox:
+		return (*extraction).readMailbox, ""
+	case pdfFile:
+		return (*extraction).readPDF, ""
+	case zipFile:
+		return (*extraction).readZIP, ""
+	case tarFile:
+		return (*extraction).readTar, ""
+	case gzipFile:
+		return (*extraction).readGzip, ""
+	case bzip2File:
+		return (*extraction).readBzip2, ""
+	case compoundFile:
+		return (*extraction).readCompound, ""
+	case media:
+		return nil, NoText
+	default:
+		return nil, UnknownType
+	}
+}

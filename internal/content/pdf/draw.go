@@ -1,0 +1,88 @@
+package pdf
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"image/jpeg"
+	"io"
+	"time"
+
+	"github.com/klippa-app/go-pdfium/enums"
+	"github.com/klippa-app/go-pdfium/requests"
+
+	"harborline/internal/base/sandbox"
+)
+
+// Drawing is some consecutive pages of a PDF.
+type Drawing struct {
+	// Total is the number of pages in the file.
+	Total int    `json:"total"`
+	Pages []Page `json:"pages"`
+}
+
+// Page is a page as a picture, and its words. A page that could not be drawn has no picture.
+type Page struct {
+	JPEG []byte `json:"jpeg"`
+	Text string `json:"text"`
+}
+
+type drawAnswer struct {
+	Drawing
+	NeedsPassword bool
+}
+
+var drawJob sandbox.Job
+
+func init() {
+	drawJob = sandbox.NewJob("pdf", sandbox.Limits{Time: maxTime, Memory: maxMemory, Output: maxDrawn}, draw)
+}
+
+// Draw draws a few pages in a [sandbox.Job], from the one given, counted from zero.
+func Draw(ctx context.Context, content io.Reader, first uint32) (Drawing, error) {
+	out, err := drawJob.Run(ctx, io.MultiReader(bytes.NewReader(binary.BigEndian.AppendUint32(nil, first)), content))
+	if err != nil {
+		return Drawing{}, err
+	}
+	var answer drawAnswer
+	switch err := json.Unmarshal(out, &answer); {
+	case answer.NeedsPassword:
+		return Drawing{}, ErrPassword
+	case err != nil || answer.Total <= 0:
+		return Drawing{}, ErrDamaged
+	}
+	return answer.Drawing, nil
+}
+
+func draw(input []byte, out io.Writer) error {
+	file, err := Open(input[4:])
+	if errors.Is(err, ErrPassword) || errors.Is(err, ErrDamaged) {
+		return json.NewEncoder(out).Encode(drawAnswer{NeedsPassword: errors.Is(err, ErrPassword)})
+	} else if err != nil {
+		return err
+	}
+	drawing, began := Drawing{file.Pages, []Page{}}, time.Now()
+	for i := int(binary.BigEndian.Uint32(input)); i < file.Pages && len(drawing.Pages) < pagesAtOnce; i++ {
+		text, _ := file.Text(i) // the picture may do without
+		if drawing.Pages = append(drawing.Pages, Page{file.picture(i), text}); time.Since(began) > drawTime {
+			break
+		}
+	}
+	return json.NewEncoder(out).Encode(drawAnswer{Drawing: drawing})
+}
+
+func (f *File) picture(index int) []byte {
+	drawn, err := f.engine.RenderPageInPixels(&requests.RenderPageInPixels{
+		Page: f.page(index), Width: pageWidth, Height: pageHeight,
+		RenderFlags: enums.FPDF_RENDER_FLAG_ANNOT, RenderForm: true, Document: &f.document,
+	})
+	if err != nil {
+		return nil
+	}
+	defer drawn.Cleanup()
+	var picture bytes.Buffer
+	_ = jpeg.Encode(&picture, drawn.Result.Image, &jpeg.Options{Quality: pageQuality}) // to memory, and of a size that JPEG allows
+	return picture.Bytes()
+}

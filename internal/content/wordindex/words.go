@@ -1,0 +1,82 @@
+package wordindex
+
+import (
+	"iter"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// place is where a word stands in a text, in bytes.
+type place struct{ start, end int }
+
+// unspaced are the scripts that put no spaces between words. Each of their characters counts as one.
+var unspaced = []*unicode.RangeTable{unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar}
+
+// plainLetters has the letters that Unicode does not take apart into a plain one and an accent.
+var plainLetters = map[rune]string{
+	'ł': "l", 'ø': "o", 'đ': "d", 'ð': "d", 'ħ': "h", 'ŧ': "t", 'ı': "i", 'ŋ': "n", 'ə': "e",
+	'ß': "ss", 'æ': "ae", 'œ': "oe", 'þ': "th", 'ς': "σ",
+}
+
+// isIgnored reports whether a character is an accent, an optional vowel sign, or invisible, as a soft hyphen is.
+func isIgnored(r rune) bool {
+	const afterArabic, zeroWidthSpace = 0x700, 0x200b
+	return r < afterArabic && unicode.Is(unicode.Mn, r) || r != zeroWidthSpace && unicode.Is(unicode.Cf, r)
+}
+
+func appendFolded(word []byte, letter string) []byte {
+	for _, r := range norm.NFKD.String(letter) {
+		r = unicode.ToLower(r)
+		if plain, ok := plainLetters[r]; ok {
+			word = append(word, plain...)
+		} else if !isIgnored(r) && r != ' ' {
+			word = utf8.AppendRune(word, r)
+		}
+	}
+	return word
+}
+
+// words yields a text's runs of letters and digits, without case or accents. Each is valid until the next.
+func words(text string) iter.Seq2[[]byte, place] {
+	return func(yield func([]byte, place) bool) {
+		var (
+			word  = make([]byte, 0, 2*maxWord)
+			at    place
+			alone bool // whether word is one character of an unspaced script
+		)
+		for i, r := range text {
+			letter, mark, single := 'a' <= r|0x20 && r|0x20 <= 'z' || '0' <= r && r <= '9', false, false
+			if r >= utf8.RuneSelf {
+				if isIgnored(r) {
+					at.end = i + utf8.RuneLen(r)
+					continue
+				}
+				mark = unicode.IsMark(r) && len(word) > 0
+				letter = mark || unicode.IsLetter(r) && r != 'ʼ' || unicode.IsNumber(r)
+				single = letter && r >= 0xe00 && unicode.In(r, unspaced...)
+			}
+			if len(word) > 0 && (!letter || !mark && (single || alone) || len(word) >= maxWord) {
+				if !yield(word, at) {
+					return
+				}
+				word = word[:0]
+			}
+			if !letter {
+				continue
+			}
+			if len(word) == 0 {
+				at.start, alone = i, single
+			}
+			if at.end = i + utf8.RuneLen(r); r < utf8.RuneSelf {
+				word = append(word, byte(r)|0x20)
+			} else {
+				word = appendFolded(word, text[i:at.end])
+			}
+		}
+		if len(word) > 0 {
+			yield(word, at)
+		}
+	}
+}

@@ -1,0 +1,16 @@
+package replicate
+
+import "context"
+
+// AwaitObserver returns once the observer has been told of all that has happened so far, or when ctx ends.
+// To find out, it sends the observer an event of no kind.
+func (n *Node) AwaitObserver(ctx context.Context) {
+	told := make(chan struct{})
+	n.lock()
+	n.emit(Event{handled: func() { close(told) }})
+	n.unlock()
+	select {
+	case <-told:
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"harborline/client"
+)
+
+type searchCmd struct {
+	Words   []string `arg:"" optional:"" help:"Words that must all be there. An argument with spaces is a phrase."`
+	In      string   `placeholder:"SCOPE" complete:"scope" help:"Keep to a space or group, and the groups inside it."`
+	Limit   int      `short:"n" placeholder:"N" help:"Show N results, and not 20."`
+	After   string   `placeholder:"PLACE" help:"Go on where the last page ended."`
+	Skipped bool     `help:"List the documents whose text cannot be searched, and why."`
+}
+
+func (searchCmd) Help() string {
+	return "Case, accents and punctuation do not matter. The first search after the peer has started waits while it reads every document."
+}
+
+var skipReasons = map[client.SkipReason]string{
+	client.SkippedNoText:      "a picture, scan or recording",
+	client.SkippedPassword:    "locked with a password",
+	client.SkippedUnknownType: "a type that is not read",
+	client.SkippedDamaged:     "damaged",
+	client.SkippedTooLarge:    "too large",
+	client.SkippedTooHard:     "too hard to read",
+	client.SkippedOnlineOnly:  "online only",
+	client.SkippedUnavailable: "waiting for a key or a repair",
+	client.SkippedIndexFull:   "no room in the index",
+}
+
+func (s searchCmd) query() string {
+	terms := slices.Clone(s.Words)
+	for i, term := range terms {
+		if strings.Contains(term, " ") && !strings.ContainsAny(term, `"“”„«»`) {
+			terms[i] = `"` + term + `"`
+		}
+	}
+	return strings.Join(terms, " ")
+}
+
+func (s searchCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	if (strings.TrimSpace(strings.Join(s.Words, "")) == "") != s.Skipped {
+		return client.Errorf(client.CodeInvalid, "give either words to search for, or --skipped").WithHint("such as `harborline search harbor \"dredging bids\"`")
+	}
+	req := client.SearchRequest{Query: s.query(), Scope: s.In, Skipped: s.Skipped, After: s.After, Limit: s.Limit}
+	found, err := c.Search(ctx, req)
+	for err == nil && found.Unread > 0 {
+		e.note("Still reading %d of %s.", found.Unread, count(found.Documents, "document"))
+		found, err = c.Search(ctx, req)
+	}
+	if err != nil {
+		return err
+	}
+	if found.Freshness != nil {
+		e.noteStale(*found.Freshness)
+	}
+	return e.result(found, func() {
+		for _, hit := range found.Hits {
+			printHit(e, hit, !s.Skipped)
+		}
+		e.note("%s%s", count(found.Total, "document"), cmp.Or(when(found.Next != "", ". For more, add --after "+found.Next), "."))
+		for _, scope := range found.LeftOut {
+			e.note("This leaves out some or all of %s: %s.", scope.ScopePath, scope.Reason)
+		}
+		if s.Skipped || len(found.Skipped) == 0 {
+			return
+		}
+		e.note("Not searched inside, or only in part (--skipped lists them):")
+		for _, reason := range slices.Sorted(maps.Keys(found.Skipped)) {
+			e.note("  %s: %s", count(found.Skipped[reason], "document"), skipReasons[reason])
+		}
+	})
+}
+
+func printHit(e *env, hit client.Hit, withSnippet bool) {
+	e.say("%s:%s%s", hit.ScopePath, hit.Path, when(hit.Skipped != "", "  ("+when(hit.SkippedPart != "", hit.SkippedPart+": ")+skipReasons[hit.Skipped]+")"))
+	var snippet strings.Builder
+	for _, span := range hit.Snippet {
+		snippet.WriteString(span.Text)
+	}
+	if withSnippet && snippet.Len() > 0 {
+		e.say("    %s", strings.TrimSpace(snippet.String()))
+	}
+}

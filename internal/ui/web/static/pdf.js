@@ -1,0 +1,52 @@
+// @ts-check
+// Shows a PDF as pictures that the isolated parser drew. The file itself never reaches the browser.
+import { call } from './api.js';
+import { banner, fill, h } from './dom.js';
+import { button } from './ui.js';
+import { explain } from './words.js';
+
+/** @typedef {{ jpeg: string | null, text: string }} Page */
+
+export const isPDF = (/** @type {string} */ path) => /\.pdf$/i.test(path);
+
+/**
+ * @param {Page} page
+ * @param {string} label
+ * @param {AbortSignal} signal
+ */
+function figure({ jpeg, text }, label, signal) {
+  const src = jpeg && URL.createObjectURL(new Blob([Uint8Array.from(atob(jpeg), (c) => c.charCodeAt(0))], { type: 'image/jpeg' }));
+  if (src) signal.addEventListener('abort', () => URL.revokeObjectURL(src));
+  return h('figure', src ? h('img', { src, alt: label }) : banner('warn', 'This page could not be drawn.'), h('figcaption', text.trim()
+    ? h('details', h('summary.muted', `${label}: its words`), h('.prose.plain-text', { dir: 'auto' }, text))
+    : h('span.muted', label)));
+}
+
+/**
+ * Draws the first pages, and more as the reader nears their end.
+ * @param {HTMLElement} el
+ * @param {AbortSignal} signal
+ * @param {object} source Names the file.
+ */
+export function pdfPages(el, signal, source) {
+  const [pages, end] = [h('.pdf'), h('', { role: 'status' })];
+  const nearEnd = new IntersectionObserver((seen) => seen.some((entry) => entry.isIntersecting) && more(), { root: document.querySelector('main'), rootMargin: '400%' });
+  signal.addEventListener('abort', () => nearEnd.disconnect());
+  async function more() {
+    const first = pages.childElementCount;
+    nearEnd.disconnect();
+    fill(end, h('p.muted', 'Drawing the pages…'));
+    try {
+      /** @type {{ total: number, pages: Page[] }} */
+      const drawn = await call('pdf', { ...source, first }, signal);
+      pages.append(...drawn.pages.map((page, i) => figure(page, `Page ${first + i + 1} of ${drawn.total}`, signal)));
+      await Promise.allSettled([...pages.querySelectorAll('img')].slice(first).map((img) => img.decode())); // They have no height until then.
+      fill(end);
+      if (drawn.pages.length > 0 && pages.childElementCount < drawn.total && !signal.aborted) nearEnd.observe(end);
+    } catch (error) {
+      fill(end, banner('bad', explain(error), button('Try again', more)));
+    }
+  }
+  fill(el, pages, end);
+  more();
+}
