@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"harborline/internal/content/filetext"
 	"harborline/internal/content/wordindex"
@@ -95,7 +95,7 @@ func (s *Service) parseAll(ctx context.Context) {
 		for i, text := range texts {
 			words := docs[i].asItReads(text.Words)
 			r := newReading(words, text)
-			r.extract = slices.Clone(s2.EncodeBetter(nil, []byte(words)))
+			r.extract = slices.Clone(snappy.Encode(nil, []byte(words)))
 			s.finish(docs[i], r)
 			size -= len(files[i])
 		}
@@ -143,7 +143,7 @@ func (doc *document) wording() string {
 	if doc.text == 0 {
 		return ""
 	} else if doc.extract != nil {
-		words, _ := s2.Decode(nil, doc.extract) // It has never left memory.
+		words, _ := snappy.Decode(nil, doc.extract) // It has never left memory.
 		return string(words)
 	}
 	file, _ := doc.load()

@@ -38,7 +38,7 @@ func (e *extraction) readZIP(file []byte) error {
 func (e *extraction) zipped(name string, member *zip.File, read reader) {
 	const encrypted = 1
 	if member.Flags&encrypted != 0 {
-		e.note(name, errors.Join(Password, e.write("\n\n"+name)))
+		e.note(name, errors.Join(gapError(Password), e.write("\n\n"+name)))
 		return
 	}
 	content, err := member.Open()

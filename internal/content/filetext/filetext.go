@@ -3,6 +3,7 @@ package filetext
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -19,7 +20,7 @@ import (
 // Gap says why words may be missing from a [Text].
 type Gap string
 
-// The gaps. Each is an error, by which a reader reports it.
+// The gaps.
 const (
 	NoText      Gap = "no_text"      // a picture, a recording or a scanned page
 	Password    Gap = "password"     // it is encrypted
@@ -29,7 +30,10 @@ const (
 	TooHard     Gap = "too_hard" // reading it ran out of time or memory, or failed
 )
 
-func (g Gap) Error() string { return string(g) }
+// gapError is how a reader reports a gap. Any other error means [Damaged].
+type gapError Gap
+
+func (g gapError) Error() string { return string(g) }
 
 // Text is what could be read of a file.
 type Text struct {
@@ -145,7 +149,7 @@ func clip(text string, size int) string {
 func (e *extraction) write(words string) error {
 	room := maxText - e.words.Len()
 	if e.words.WriteString(clip(words, room)); len(words) > room {
-		return TooLarge
+		return gapError(TooLarge)
 	}
 	return nil
 }
@@ -156,15 +160,14 @@ func (e *extraction) note(part string, err error) {
 		return
 	}
 	e.part = strings.Join(slices.DeleteFunc(append(slices.Clone(e.within), part), func(name string) bool { return name == "" }), ": ")
-	if !errors.As(err, &e.gap) {
-		e.gap = Damaged
-	}
+	gap, _ := errors.AsType[gapError](err)
+	e.gap = cmp.Or(Gap(gap), Damaged)
 }
 
 func (e *extraction) read(file []byte) error {
 	read, gap := readerFor(file)
 	if gap != "" {
-		return gap
+		return gapError(gap)
 	}
 	return read(e, file)
 }
@@ -175,7 +178,7 @@ func (e *extraction) member(name string, content io.Reader, read reader) {
 		e.note(name, e.write("\n\n"+name+"\n\n"))
 	}
 	if len(e.within) >= maxNesting {
-		e.note(name, TooLarge)
+		e.note(name, gapError(TooLarge))
 		return
 	}
 	file, err := e.unpack(content)
@@ -190,7 +193,7 @@ func (e *extraction) member(name string, content io.Reader, read reader) {
 func (e *extraction) unpack(content io.Reader) ([]byte, error) {
 	file, err := io.ReadAll(io.LimitReader(content, maxUnpacked+1-e.unpacked))
 	if e.unpacked += int64(len(file)); e.unpacked > maxUnpacked {
-		return nil, TooLarge
+		return nil, gapError(TooLarge)
 	}
 	return file, err
 }

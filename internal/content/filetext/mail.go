@@ -54,7 +54,7 @@ func (e *extraction) readMessage(file []byte) error {
 		case "application/pgp-signature", "application/pkcs7-signature", "application/x-pkcs7-signature":
 			continue
 		case "application/pgp-encrypted", "application/pkcs7-mime", "application/x-pkcs7-mime":
-			return Password
+			return gapError(Password)
 		}
 		e.note("", e.write("\n"))
 		e.member(name, part.Body, read)

@@ -25,7 +25,7 @@ func (e *extraction) readOffice(archive *zip.Reader) error {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	if slices.ContainsFunc(parts, e.listsEncryption) {
-		return Password
+		return gapError(Password)
 	}
 	for _, wanted := range wordyParts {
 		for _, part := range parts {
@@ -87,7 +87,7 @@ func (e *extraction) readParagraphs(part []byte) error {
 func (e *extraction) readWorkbook(file []byte) error {
 	room := maxUnpacked - e.unpacked
 	if room <= 0 {
-		return TooLarge
+		return gapError(TooLarge)
 	}
 	// With the two limits equal, nothing goes to a temporary file.
 	book, err := excelize.OpenReader(bytes.NewReader(file), excelize.Options{UnzipSizeLimit: room, UnzipXMLSizeLimit: room})
@@ -126,7 +126,7 @@ func (e *extraction) readSheet(book *excelize.File, sheet string) error {
 // readCompound tells a newer office file with a password from the older formats, which share its container.
 func (e *extraction) readCompound(file []byte) error {
 	if bytes.Contains(file, []byte("E\x00n\x00c\x00r\x00y\x00p\x00t\x00e\x00d\x00P\x00a\x00c\x00k")) {
-		return Password
+		return gapError(Password)
 	}
-	return UnknownType
+	return gapError(UnknownType)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -28,6 +29,9 @@ func (e *extraction) readText(file []byte) error {
 	return errors.Join(err, e.write(string(text)))
 }
 
+// inlineTags can stand inside a word.
+var inlineTags = strings.Fields("a abbr b code em font i ins mark s small span strong sub sup u wbr")
+
 func (e *extraction) readPage(file []byte) error {
 	text, err := decode(file)
 	if err != nil {
@@ -40,7 +44,7 @@ func (e *extraction) readPage(file []byte) error {
 			err = e.write(token.Data)
 		case token.Type == html.StartTagToken || token.Type == html.EndTagToken || token.Type == html.SelfClosingTagToken:
 			hidden = token.Type == html.StartTagToken && (token.Data == "script" || token.Data == "style")
-			if !strings.Contains(" a abbr b code em font i ins mark s small span strong sub sup u wbr ", " "+token.Data+" ") {
+			if !slices.Contains(inlineTags, token.Data) {
 				err = e.write("\n")
 			}
 		}
@@ -51,7 +55,7 @@ func (e *extraction) readPage(file []byte) error {
 func (e *extraction) readPDF(content []byte) error {
 	file, err := pdf.Open(content)
 	if errors.Is(err, pdf.ErrPassword) {
-		return Password
+		return gapError(Password)
 	} else if err != nil {
 		return err
 	}
@@ -63,7 +67,7 @@ func (e *extraction) readPDF(content []byte) error {
 				return err
 			}
 		} else if err == nil && !file.IsBlank(i) {
-			err = NoText
+			err = gapError(NoText)
 		}
 		e.note(fmt.Sprint("page ", i+1), err)
 	}

@@ -83,6 +83,6 @@ func (f *File) picture(index int) []byte {
 	}
 	defer drawn.Cleanup()
 	var picture bytes.Buffer
-	_ = jpeg.Encode(&picture, drawn.Result.Image, &jpeg.Options{Quality: pageQuality}) // to memory, and of a size that JPEG allows
+	_ = jpeg.Encode(&picture, drawn.Result.RenderedImage, &jpeg.Options{Quality: pageQuality}) // to memory, and of a size that JPEG allows
 	return picture.Bytes()
 }
