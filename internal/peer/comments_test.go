@@ -235,3 +235,18 @@ func TestAWriterCannotEraseADocumentFromUnderAColleaguesComment(t *testing.T) {
 	wantCode(t, err, client.CodeForbidden)
 	c.ben.AwaitText(tip, tipText)
 }
+
+func TestARemovedWritersSavedCommentsStayAndLateOnesDoNotCount(t *testing.T) {
+	c, ctx := newTip(t), t.Context()
+	doc := c.stat(c.ana, tip)
+	first := c.comment(c.ben, "clerk", "One.")
+	must(c.ben.Comment(ctx, client.CommentRequest{Doc: testnet.Doc(tip), Thread: first, Text: "Two."}))(t)
+	c.awaitThreads(c.cat, tip, "[clerk] One. / Two.")
+	c.apart(func() {
+		must(c.ana.Revoke(ctx, client.RevokeRequest{Who: c.ben.Self.Card, Scope: "news"}))(t)
+	}, func() { c.reply(c.ben, first, "Backdated.") })
+	until(t, "the late reply to arrive", func() bool { return remarksOn(c.cat, doc) == 3 })
+	c.reply(c.ana, first, "Three.")
+	c.awaitThreads(c.cat, tip, "[clerk] One. / Two. / Three.")
+	c.awaitReview(c.ana, 0)
+}

@@ -17,7 +17,6 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/folder"
-	"harborline/internal/content/vault"
 )
 
 type getCmd struct {
@@ -151,32 +150,21 @@ func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) erro
 
 // writeDocuments writes the current versions of some documents under root, each at the place for its path.
 func writeDocuments(ctx context.Context, e *env, c *client.Client, docs []client.Document, root *os.Root, place func(string) string) (exported, error) {
-	docs = slices.DeleteFunc(docs, func(doc client.Document) bool {
-		planted := folder.InRepository(place(doc.Path))
-		if planted {
-			e.note("Skipped %s: a repository's own files can make it run a program. Name it to get it.", doc.Path)
-		}
-		return planted
-	})
-	result := exported{Documents: len(docs)}
-	dirs := map[string]bool{}
-	for _, doc := range docs {
-		result.Size += doc.Size
-		for dir := path.Dir(doc.Path); dir != "." && !dirs[dir]; dir = path.Dir(dir) {
-			dirs[dir] = true
+	files, leftOut := folder.ExportNames(docs, place)
+	for _, doc := range leftOut {
+		e.note("Skipped %s: a repository's own files can make it run a program. Name it to get it.", doc.Path)
+	}
+	result := exported{Documents: len(files)}
+	for _, file := range files {
+		if result.Size += file.Size; file.Name != place(file.Path) {
+			e.note("%s is also a folder, so the document is written as %s.", file.Path, path.Join(path.Dir(file.Path), path.Base(file.Name)))
 		}
 	}
-	for i, doc := range docs {
-		if dirs[doc.Path] { // a scope may have both "a" and "a/b", and a disk may not
-			docs[i].Path = vault.ConflictName(doc.Path, doc.Resource[:8])
-			e.note("%s is also a folder, so the document is written as %s.", doc.Path, docs[i].Path)
-		}
-	}
-	bar := e.progress("Exporting "+count(len(docs), "document"), result.Size)
+	bar := e.progress("Exporting "+count(len(files), "document"), result.Size)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(8)
-	for _, doc := range docs {
-		group.Go(func() error { return export(ctx, c, doc, root, place(doc.Path), bar) })
+	for _, file := range files {
+		group.Go(func() error { return export(ctx, c, file.Document, root, file.Name, bar) })
 	}
 	defer bar.stop()
 	return result, group.Wait()

@@ -21,8 +21,10 @@ func (s *Server) deviceOperations() Operations {
 		"device/confirm": command(func(ctx context.Context, r client.ConfirmDeviceRequest) error {
 			return c.ConfirmDevice(ctx, r.Device)
 		}),
-		"recover":    call(c.Recover),
-		"passphrase": command(s.setPassphrase),
+		"device/keep-off": call(c.KeepOff),
+		"device/renew":    command(func(ctx context.Context, r client.RecoveryRequest) error { return s.replaceKey(ctx, r.Recovery) }),
+		"recover":         call(c.Recover),
+		"passphrase":      command(s.setPassphrase),
 
 		"directory":  call(listDirectory),
 		"folder/add": call(c.AddFolderWith),
@@ -51,9 +53,7 @@ type retireRequest struct {
 // retire answers with a retirement that is still pending too, since that names the spaces.
 func (s *Server) retire(ctx context.Context, req retireRequest) (client.Retirement, error) {
 	if req.NewKey && !req.DryRun {
-		ctx, cancel := context.WithTimeout(ctx, restartTimeout)
-		defer cancel()
-		if _, err := s.peer.ReplaceKey(ctx, req.Recovery); err != nil {
+		if err := s.replaceKey(ctx, req.Recovery); err != nil {
 			return client.Retirement{}, err
 		}
 	}
@@ -62,6 +62,13 @@ func (s *Server) retire(ctx context.Context, req retireRequest) (client.Retireme
 		err = nil
 	}
 	return done, err
+}
+
+func (s *Server) replaceKey(ctx context.Context, recovery string) error {
+	ctx, cancel := context.WithTimeout(ctx, restartTimeout)
+	defer cancel()
+	_, err := s.peer.ReplaceKey(ctx, recovery)
+	return err
 }
 
 func (s *Server) setPassphrase(ctx context.Context, req client.PassphraseRequest) error {

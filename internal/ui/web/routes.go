@@ -59,6 +59,8 @@ func (s *Server) operations() []Operations {
 	return []Operations{
 		stageOperations(),
 		s.documentOperations(),
+		s.treeOperations(),
+		commentOperations(s.peer),
 		sharingOperations(s.peer),
 		ownerOperations(s.peer),
 		s.deviceOperations(),

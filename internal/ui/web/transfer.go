@@ -28,6 +28,9 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
 	reply(w, written, err)
 }
 
+// unknownSize is that of content which is made as it is read.
+const unknownSize = -1
+
 // offer is a file that a ticket lets the browser itself stream to disk.
 type offer struct {
 	name string
@@ -76,6 +79,10 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request) {
 	header.Set("Content-Type", client.ContentBinary)
 	header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
 	header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": file.name}))
-	header.Set("Content-Length", strconv.FormatInt(content.Size, 10))
-	_, _ = io.Copy(w, content) // the browser reports a body that stops short of its length
+	if content.Size != unknownSize {
+		header.Set("Content-Length", strconv.FormatInt(content.Size, 10))
+	}
+	if _, err := io.Copy(w, content); err != nil {
+		panic(http.ErrAbortHandler) // so that the browser reports the download as failed
+	}
 }

@@ -150,7 +150,7 @@ func (b *tab) keepRecoveryCode() string {
 	return strings.Join(groups, " ")
 }
 
-func TestANewcomerGoesFromAnInvitationToAnEditedStory(t *testing.T) {
+func TestANewcomerGoesFromAnInvitationToACommentedStory(t *testing.T) {
 	t.Parallel()
 	n, m := newNewsroom(t), newMachine(t)
 	n.editor.Write("Courier:dredging.md", story, client.Saved)
@@ -189,6 +189,16 @@ func TestANewcomerGoesFromAnInvitationToAnEditedStory(t *testing.T) {
 	n.editor.AwaitText("Courier:dredging.md", edited)
 	b.inspectWidths("newcomers-story")
 
+	b.selectText("only bidder", 0)
+	b.click("Comment on this")
+	b.press("Do we have the tender notice?")
+	b.inspectWidths("new-comment")
+	b.submit("Comment")
+	thread := awaitThread(t, n.editor, func(t client.Thread) bool { return t.AuthorName == "Newcomer" && t.Passage.Quote == "only bidder" })
+	must(n.editor.Comment(t.Context(), client.CommentRequest{Doc: testnet.Doc(commented), Thread: thread.ID, Text: "Yes, from the auditor."}))(t)
+	b.seeIn(".thread", "Yes, from the auditor.")
+	b.inspectWidths("commented-story")
+
 	// The same command only opens the app while that runs.
 	m.run().endsWell(t)
 	b.do(chromedp.Navigate("about:blank"), chromedp.Navigate(m.opened()))
@@ -213,6 +223,8 @@ func TestANewcomerGoesFromAnInvitationToAnEditedStory(t *testing.T) {
 	b.click("Unlock")
 	b.click("dredging.md")
 	b.editorReads(edited)
+	b.seeIn(".commented", "only bidder")
+	b.seeIn(".thread", "Do we have the tender notice?")
 
 	b.click("Settings")
 	b.click("Start-up")

@@ -265,6 +265,8 @@ func TestUndoTakesBackOnesOwnPhrase(t *testing.T) {
 	a.press(" This stays.")
 	a.caretAfter("One.")
 	a.press(" This goes again.")
+	// With only " This goes" there, the colleague would type at the very point of " again.", and either may come first.
+	b.editorReads("One. This goes again.\n\nTwo. This stays.\n")
 	b.caretAfter("goes")
 	b.press(" MINE")
 	a.editorReads("One. This goes MINE again.\n\nTwo. This stays.\n")

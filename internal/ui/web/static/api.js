@@ -95,7 +95,7 @@ export async function upload(target, body, onProgress = () => {}) {
     request.responseType = 'json';
     request.upload.onprogress = (e) => onProgress(e.loaded / e.total);
     request.onload = () => (request.status === 200 ? resolve(request.response) : reject(new Failure(request.response.error)));
-    request.onerror = () => reject(new Failure({ code: 'upload', message: 'the file could not be read or sent', hint: 'to add a folder, open it and choose its files' }));
+    request.onerror = () => reject(new Failure({ code: 'upload', message: 'the file could not be read or sent', hint: 'check that it is still there, and try again' }));
     request.send(body);
   });
 }

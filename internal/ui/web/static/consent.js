@@ -7,7 +7,7 @@ import { checkbox, dialog, toast } from './ui.js';
  * @typedef {{kind: string, field: string, value: string, path?: string}} Warning
  * @typedef {{anyone?: boolean, readers?: string[], warnings?: Warning[], removed?: Warning[], version?: string}} Disclosure
  * @typedef {{confirmed?: boolean, keep_metadata?: boolean}} Consent
- * @typedef {{removed?: Warning[], takedown?: {path: string, withdrawn: boolean, confirmed: boolean}}} Effects
+ * @typedef {{removed?: Warning[], takedown?: {path: string, withdrawn: boolean, confirmed: boolean}, documents?: Effects[]}} Effects
  */
 
 /** @type {Record<string, string>} */
@@ -22,7 +22,7 @@ const warningWords = {
 };
 
 /** @param {Warning[]} warnings */
-const warningList = (warnings) => h('ul.warnings', warnings.map((w) => h('li', h('strong', warningWords[w.kind] ?? w.kind, ': '), named(w.value), h('small', named(w.field)))));
+const warningList = (warnings) => h('ul.warnings', warnings.map((w) => h('li', h('strong', warningWords[w.kind] ?? w.kind, ': '), named(w.value), h('small', w.path && [named(w.path), ': '], named(w.field)))));
 
 /**
  * The part of a form that says what a cleaned copy leaves out and what stays. Its field keep_metadata asks for the original.
@@ -39,7 +39,8 @@ export const metadataFields = (staying, removed) => [
 ];
 
 /** @param {Effects} effects */
-function tell({ removed = [], takedown }) {
+function tell({ removed = [], takedown, documents = [] }) {
+  documents.forEach(tell);
   if (removed.length > 0) toast(`A cleaned copy was written, without ${removed.length === 1 ? 'one hidden detail' : `${removed.length} hidden details`} of the original.`);
   if (takedown?.withdrawn) toast(['Its public copy ', named(takedown.path), takedown.confirmed ? ' is withdrawn.' : ' is withdrawn as soon as the hosts hear of it.']);
   else if (takedown) toast(['Its public copy ', named(takedown.path), ' is still up. It comes down when an admin of the space is next online.']);
@@ -48,13 +49,13 @@ function tell({ removed = [], takedown }) {
 /**
  * Runs a write. If the peer holds it back, asks the user and runs it again. Resolves to nothing if they decline.
  * @template {Effects} T
- * @param {(consent: Consent) => Promise<T>} write
+ * @param {(consent: Consent, examined?: string) => Promise<T>} write The second time it is told the version that the user was asked about.
  * @returns {Promise<T | undefined>}
  */
 export async function withConsent(write) {
   const done = await write({}).catch((/** @type {{disclosure?: Disclosure}} */ error) => {
     if (!error.disclosure) throw error;
-    const { anyone, readers = [], warnings = [], removed = [] } = error.disclosure;
+    const { anyone, readers = [], warnings = [], removed = [], version } = error.disclosure;
     return dialog({
       title: anyone ? 'Make it public?' : readers.length > 0 ? 'Show it to more people?' : 'Send it all the same?',
       action: anyone ? 'Make it public' : 'Go ahead',
@@ -64,7 +65,7 @@ export async function withConsent(write) {
         readers.length > 0 && [h('p', 'These people cannot read it now, and will be able to:'), h('ul.warnings', readers.map((name) => h('li', named(name))))],
         metadataFields(warnings, removed),
       ],
-      submit: (form) => write({ confirmed: true, keep_metadata: 'keep_metadata' in form }),
+      submit: (form) => write({ confirmed: true, keep_metadata: 'keep_metadata' in form }, version),
     });
   });
   if (done) tell(done);

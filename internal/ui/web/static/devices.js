@@ -2,6 +2,7 @@
 // The person's devices: listing, linking, confirming and recovering.
 import { call } from './api.js';
 import { banner, fill, h, icon, named } from './dom.js';
+import { keepOff, renew } from './keepoff.js';
 import { reviewKinds, settingsTabs } from './registry.js';
 import { retire } from './retire.js';
 import { changed, fromStore, store } from './store.js';
@@ -29,7 +30,8 @@ settingsTabs.push({
   view: (el, signal) => fromStore(signal, devices, () => fill(el,
     h('.toolbar', h('p.muted', 'Each of these can read all that you can, and act as you.'), primary('Link a device', linkDevice, { drawing: 'plus' })),
     h('ul.rows.people', devices().map(deviceRow)),
-    h('section.card', h('h2', 'Spaces missing?'), h('p', 'Your recovery code finds your spaces, contacts and keys again, with none of your other devices online.'), button('Recover', () => findSpaces())))),
+    h('section.card', h('h2', 'Spaces missing?'), h('p', 'Your recovery code finds your spaces, contacts and keys again, with none of your other devices online.'), button('Recover', () => findSpaces())),
+    h('section.card', h('h2', 'Back from a trip?'), h('p', 'With your recovery code, this device gets back the spaces that were kept off it.'), button('Get spaces back', renew)))),
 });
 
 const confirm = (/** @type {Device} */ d) => button('It is mine', () => call('device/confirm', { device: d.device }).then(changed));
@@ -45,7 +47,9 @@ function deviceRow(d) {
   });
   return h('li.row', icon('device'),
     h('span.what', h('strong', named(d.name || 'Unnamed device'), d.this && h('span.tag.note', 'This one'), d.new && h('span.tag.warn', 'New'), d.retired && h('span.tag', 'Retired')), h('small', deviceID(d.device), ' · ', named(origin(d)))),
-    h('.actions', d.new && confirm(d), !d.retired && button('Rename', rename, { 'aria-label': `Rename ${deviceName(d)}` }), !d.this && (!d.retired || d.unreviewed) && retireButton(d)));
+    h('.actions', d.new && confirm(d), !d.retired && button('Rename', rename, { 'aria-label': `Rename ${deviceName(d)}` }),
+      !d.retired && button('Keep a space off', () => keepOff(d), { 'aria-label': `Keep a space off ${d.this ? 'this device' : deviceName(d)}` }),
+      !d.this && (!d.retired || d.unreviewed) && retireButton(d)));
 }
 
 reviewKinds.push({

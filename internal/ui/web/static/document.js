@@ -1,6 +1,7 @@
 // The page of one document: its heading, and its text, history or readers.
 import { accessView } from './access.js';
 import { call, ref } from './api.js';
+import { CommentPanel } from './comments.js';
 import { banner, empty, fill, h, link, named } from './dom.js';
 import { draftOf } from './draft.js';
 import { editor } from './editor.js';
@@ -20,11 +21,12 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
   page.classList.add('wide');
   whileLevel(page, pageSignal, scope, (signal) => {
     const [title, state, byline, actions, notes, body] = [h(''), h('span'), h('span'), h('.actions'), h(''), h('.content')];
+    const comments = tab === '' && !scopeOf(scope).public ? new CommentPanel(signal, at) : undefined;
     fill(page, h('header.heading', h('', title, h('p.sync', state, byline, staleTag(signal, scopeOf(scope).space))), actions), tabs('Views', [
       [docHref(at), 'Document', tab === ''],
       [docHref(at, 'history'), 'History', tab === 'history'],
       [docHref(at, 'access'), 'Who can see this', tab === 'access'],
-    ]), publicBanner(signal, at), notes, body);
+    ]), publicBanner(signal, at), notes, h('.beside', body, comments?.el), comments?.offer);
 
     let doc;
     let names = {};
@@ -51,7 +53,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       const trail = crumbs(line);
       if (folderOf(doc.path)) trail.append(link(folderHref(doc), named(folderOf(doc.path).slice(0, -1))));
       fill(title, trail, h('h1', named(baseName(doc.path))));
-      fill(actions, !doc.deleted && [
+      fill(actions, comments?.toggle, !doc.deleted && [
         button('Download', () => settled(doc).then(() => download({ ...doc, version: '' }))),
         (doc.online_only || doc.pinned || store.light) && button(doc.pinned ? 'Stop keeping offline' : 'Keep offline', async () => {
           doc = { ...doc, pinned: (await call('pin', { doc: ref(doc), pinned: !doc.pinned })).pinned };
@@ -62,7 +64,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       ], may('write', scope) && button('Erase', () => erase(doc)));
       const toHistory = tab !== 'history' && link(docHref(at, 'history'), 'Open history', '.button');
       fill(notes,
-        doc.deleted && banner('warn', doc.moved ? 'This document was moved to another space or group. Its history stays here.' : 'This document was deleted. An earlier version can be restored.', toHistory),
+        doc.deleted && banner('warn', doc.moved ? 'This document was moved to another space or group. Its history and comments stay here.' : 'This document was deleted. An earlier version can be restored.', toHistory),
         doc.set_aside > 0 && may('write', scope) && banner('warn', `${count(doc.set_aside, 'version')} arrived after ${doc.moved ? 'the move' : 'the author was removed'}. Nothing of that is in the document unless someone accepts it.`, toHistory),
         doc.damaged && banner('bad', explain({ code: 'damaged' })));
     }
@@ -85,12 +87,13 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       },
       draw: (latest) => {
         doc = latest;
+        if (comments) comments.ended = Boolean(doc.deleted);
         showHeading();
         if (tab !== '') return showState(doc.state);
         if (editing) return;
         if (!draftOf(resource)?.unsent && (doc.version === refused || doc.deleted || isOpaque(doc))) return showFile();
         [editing, showing] = [true, undefined];
-        editor(body, signal, doc, { showState, nameOf: (person) => personName(names, person), notText: () => showFile((refused = doc.version)) });
+        editor(body, signal, doc, { showState, passages: comments?.passages, nameOf: (person) => personName(names, person), notText: () => showFile((refused = doc.version)) });
       },
     });
     liveNames(signal, scope, (known) => showHeading((names = known)));

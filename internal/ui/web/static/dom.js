@@ -43,6 +43,7 @@ export function avatar(name, id) {
 const drawings = {
   check: 'M5 13l4 4L19 7',
   checks: 'M2 13l4 4L16 7M12 16l1 1L23 7',
+  comment: 'M4 5h16v11H11l-5 4v-4H4z',
   device: 'M5 6h14v10H5zM2 19h20',
   down: 'M12 4v11M7 11l5 5 5-5M5 20h14',
   file: 'M6 3h8l4 4v14H6zM14 3v4h4',

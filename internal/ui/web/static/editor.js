@@ -19,9 +19,9 @@ const notices = {
  * @param {HTMLElement} el
  * @param {AbortSignal} pageSignal
  * @param {import('./draft.js').Doc} doc
- * @param {{ showState: (state: string) => void, notText: () => void, nameOf: (person: string) => string }} page
+ * @param {{ showState: (state: string) => void, notText: () => void, passages?: import('./passages.js').Passages, nameOf: (person: string) => string }} page
  */
-export function editor(el, pageSignal, doc, { showState, notText, nameOf }) {
+export function editor(el, pageSignal, doc, { showState, notText, nameOf, passages }) {
   const closing = new AbortController();
   const signal = AbortSignal.any([pageSignal, closing.signal]);
   const draft = openDraft(doc, signal);
@@ -36,7 +36,9 @@ export function editor(el, pageSignal, doc, { showState, notText, nameOf }) {
   /** @type {keyof typeof notices | null} */
   let notice = null;
   let shownNotes = '';
-  const sheet = new Sheet(source, signal, draft, { writable, undercut: () => (notice = 'undercut') });
+  const sheet = new Sheet(source, signal, draft, { writable, extension: passages?.extension ?? [], undercut: () => (notice = 'undercut') });
+  const layouts = markdown ? modes(panes, writable) : undefined;
+  passages?.attach(sheet.view, signal, () => panes.dataset.mode === 'read' && layouts?.querySelector('button')?.click());
   const showConflicts = conflictBanners(clashes, signal, draft, writable ? (before, after) => sheet.replace(before, after) : undefined);
 
   function drawNotes() {
@@ -64,6 +66,7 @@ export function editor(el, pageSignal, doc, { showState, notText, nameOf }) {
       return notText();
     }
     sheet.bind();
+    passages?.place();
     sheet.showCarets(steps, nameOf);
     if (conflicted) notice = null; // the conflict's own banner says more
     else if (overlap && writable) notice ??= 'overlap';
@@ -89,7 +92,7 @@ export function editor(el, pageSignal, doc, { showState, notText, nameOf }) {
       format(h('b', 'B'), 'Bold', () => sheet.wrap('**')), format(h('i', 'I'), 'Italic', () => sheet.wrap('*')),
       format('H', 'Heading', () => sheet.startLine('## ')), format('“', 'Quotation', () => sheet.startLine('> ')), format('•', 'List', () => sheet.startLine('- '))),
     words, !writable && h('span.tag', 'Read only')),
-    h('.actions', writable && checkbox('Spelling', spelling), markdown && modes(panes, writable))),
+    h('.actions', writable && checkbox('Spelling', spelling), layouts)),
   chip, panes, h('.notes', { role: 'alert' }, clashes, notes)));
 
   draft.addEventListener('change', (event) => update(/** @type {CustomEvent} */ (event).detail), { signal });

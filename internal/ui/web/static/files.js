@@ -44,15 +44,18 @@ export function downloadText(path, text) {
   setTimeout(() => URL.revokeObjectURL(href), 60000);
 }
 
+/** The part of a form that asks where something is to go. */
+export const placeField = (scope) => field('Space or group', select('scope', readable().filter((s) => may('write', s.scope)).map((s) => [s.scope, place(s.scope)]), scope),
+  'If it goes to another, its history and comments stay behind, under Deleted.');
+
 export async function moveDocument(doc) {
   await settled(doc);
-  const where = select('scope', readable().filter((s) => may('write', s.scope)).map((s) => [s.scope, place(s.scope)]), doc.scope);
   const moved = await dialog({
     title: 'Rename or move',
     action: 'Save',
     body: [
       field('Name', input('path', { value: doc.path }), 'Write folder/name to put it in a folder.'),
-      field('Space or group', where, 'If it goes to another, its history stays behind, under Deleted.'),
+      placeField(doc.scope),
     ],
     submit: async (to) => {
       const written = await withConsent((consent) => call('move', { from: ref(doc), to, ...consent }));

@@ -3,8 +3,9 @@ import { call } from './api.js';
 import { banner, empty, fill, h, icon, link, named } from './dom.js';
 import { isProse, newDocument } from './files.js';
 import { aboutScope, live, liveNames, may } from './store.js';
-import { button, paged } from './ui.js';
-import { uploadFiles } from './uploads.js';
+import { droppedFiles, folderActions } from './tree.js';
+import { button, paged, report } from './ui.js';
+import { pickedFiles, uploadFiles } from './uploads.js';
 import { baseName, capital, count, docHref, explain, folderHref, folderOf, foldersByHref, size, someone, stateChip, when } from './words.js';
 
 export function documentRow(doc, { label = doc.path, detail, extra } = {}) {
@@ -21,10 +22,11 @@ export function documentRow(doc, { label = doc.path, detail, extra } = {}) {
 /** The folder is the one at a depth above the document called within: see folderHref. */
 export function listing(el, signal, scope, deleted, within = '', depth = 0) {
   const writable = may('write', scope) && !deleted;
-  const [trail, rows] = [h('nav.crumbs', { 'aria-label': 'Folder' }), h('')];
+  const [trail, rows, whole] = [h('nav.crumbs', { 'aria-label': 'Folder' }), h(''), h('.actions.whole-folder')];
   let opened = foldersByHref.get(location.hash);
   const folder = () => opened ?? '';
-  const picker = h('input', { type: 'file', multiple: true, hidden: true, onchange: () => uploadFiles(scope, folder(), [...picker.files]).then(() => (picker.value = '')) });
+  const pick = ({ target }) => uploadFiles(scope, folder(), pickedFiles(target)).then(() => (target.value = ''));
+  const [picker, folderPicker] = [false, true].map((webkitdirectory) => h('input', { type: 'file', multiple: true, webkitdirectory, hidden: true, onchange: pick }));
   const paging = {};
   let [docs, names] = [null, {}];
 
@@ -37,18 +39,20 @@ export function listing(el, signal, scope, deleted, within = '', depth = 0) {
     const up = (label, n) => link(folderHref(member, parts.slice(0, n).map((part) => part + '/').join('')), named(label));
     fill(trail, parts.length > 0 && [up('All documents', 0), parts.map((part, i) => up(part, i + 1))]);
     const inside = Map.groupBy(docs.filter((doc) => doc.path.startsWith(folder())), (doc) => (deleted ? '' : (doc.path.slice(folder().length).match(/^[^/]*\//)?.[0] ?? '')));
+    fill(whole, folder() && !deleted && folderActions({ scope, path: folder().slice(0, -1) }, [...inside.values()].flat().length));
     const entries = [...[...inside].filter(([name]) => name), ...(inside.get('') ?? [])];
     const row = (entry) => (Array.isArray(entry)
       ? folderRow(...entry, folderHref(entry[1][0], folder() + entry[0]))
       : documentRow(entry, { label: deleted ? entry.path : baseName(entry.path), detail: capital(someone(names, entry.author)) }));
     if (entries.length) fill(rows, paged(h('ul.rows'), entries, row, paging));
     else if (deleted) fill(rows, empty('Nothing has been deleted', 'A deleted document waits here with its history, and can be restored.'));
-    else fill(rows, empty('No documents yet', writable && 'Write one, or drop files here.'));
+    else fill(rows, empty('No documents yet', writable && 'Write one, or drop files and folders here.'));
   }
 
-  fill(el, h('.toolbar', trail, writable && h('.actions', picker,
+  fill(el, h('.toolbar', trail, writable && h('.actions', picker, folderPicker,
     button('Upload', () => picker.click(), { drawing: 'up' }),
-    button('New document', () => newDocument(scope, folder()), { drawing: 'plus' }))), rows);
+    button('Upload a folder', () => folderPicker.click()),
+    button('New document', () => newDocument(scope, folder()), { drawing: 'plus' }))), whole, rows);
   if (writable) acceptDrops(el, (files) => uploadFiles(scope, folder(), files));
 
   const failed = (error) => fill(rows, banner('bad', explain(error)));
@@ -67,6 +71,6 @@ function acceptDrops(el, take) {
   el.ondragleave = () => el.classList.remove('over');
   el.ondrop = (event) => {
     el.classList.remove('over');
-    take([...event.dataTransfer.files]);
+    droppedFiles(event.dataTransfer).then(take, report);
   };
 }

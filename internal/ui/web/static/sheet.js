@@ -22,7 +22,7 @@ export class Sheet {
    * @param {Element} parent
    * @param {AbortSignal} signal
    * @param {import('./draft.js').Draft} draft
-   * @param {{ writable: boolean, undercut: () => void }} options `undercut` is called when a colleague deletes the passage being typed in
+   * @param {{ writable: boolean, extension: import('./passages.js').Passages['extension'], undercut: () => void }} options `undercut` is called when a colleague deletes the passage being typed in
    */
   constructor(parent, signal, draft, options) {
     this.#draft = draft;
@@ -70,6 +70,7 @@ export class Sheet {
         yCollab(replica.text, null, { undoManager: replica.undoer }),
         glow,
         carets,
+        this.#options.extension,
       ],
     })));
     if (untouched) this.view.focus();

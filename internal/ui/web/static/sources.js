@@ -18,7 +18,7 @@ scopeTabs.push({
   view(el, signal, scope) {
     const [head, body] = [h(''), h('')];
     fill(el, head, body);
-    conversation(body, signal, { scope, other: 'The source', sendFiles: (files) => uploadFiles(scope, '', files), download });
+    conversation(body, signal, { scope, other: 'The source', sendFiles: (files) => uploadFiles(scope, '', files.map((file) => ({ file, path: file.name }))), download });
     live({
       signal,
       when: aboutAccess,

@@ -14,20 +14,23 @@ const namesShown = 10;
 /** @type {Set<Target>} The files that were chosen, and that the peer does not have yet. */
 const waiting = new Set();
 
+/** The files of a picker, each with its path if a folder was picked. */
+export const pickedFiles = (/** @type {HTMLInputElement} */ picker) => [...(picker.files ?? [])].map((file) => ({ file, path: file.webkitRelativePath || file.name }));
+
 /**
  * @param {string} scope
  * @param {string} folder
- * @param {Iterable<File>} files
+ * @param {import('./tree.js').Chosen[]} files
  */
 export async function uploadFiles(scope, folder, files) {
-  const queue = [...files].map((file) => ({ file, target: { scope, path: folder + file.name } }));
+  const queue = files.map(({ file, path }) => ({ file, target: { scope, path: folder + path } }));
   queue.forEach(({ target }) => waiting.add(target));
   let stored = 0;
   for (const { file, target } of queue) {
     try {
       if (await uploadFile(target, file)) stored++;
     } catch (error) {
-      report(new Error(`${file.name}: ${explain(error)}`));
+      report(new Error(`${target.path}: ${explain(error)}`));
     }
     waiting.delete(target);
   }
@@ -43,7 +46,7 @@ export async function uploadFiles(scope, folder, files) {
 async function uploadFile(target, file) {
   const taken = await call('document', target).then(() => true, () => false);
   const replace = taken && Boolean(await dialog({
-    title: ['Replace ', named(file.name), '?'],
+    title: ['Replace ', named(target.path), '?'],
     body: h('p', 'A document with this name is already here. What it holds now stays in its history.'),
     action: 'Replace',
   }));

@@ -1,0 +1,22 @@
+package web
+
+import (
+	"context"
+
+	"harborline/client"
+)
+
+func commentOperations(c *client.Client) Operations {
+	return Operations{
+		"comments": call(c.Comments),
+		"comments/add": call(func(ctx context.Context, r client.CommentRequest) (client.Commented, error) {
+			r.Wait = client.Local
+			return c.Comment(ctx, r)
+		}),
+		"comments/resolve": call(func(ctx context.Context, r client.ResolveRequest) (client.Commented, error) {
+			r.Wait = client.Local
+			return c.ResolveThread(ctx, r)
+		}),
+		"comments/erase": call(c.EraseComment),
+	}
+}

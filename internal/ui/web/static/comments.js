@@ -1,0 +1,196 @@
+// @ts-check
+// A document's comments, in a panel beside its text.
+import { call, ref } from './api.js';
+import { changeDialog } from './confirmation.js';
+import { withConsent } from './consent.js';
+import { avatar, banner, fill, h, icon, named } from './dom.js';
+import { settled } from './files.js';
+import { noteFocus } from './focus.js';
+import { Passages } from './passages.js';
+import { aboutAccess, isMe, listen, live, may } from './store.js';
+import { button, dialog, field, onSubmit } from './ui.js';
+import { capital, count, explain, someone, stateChip, when } from './words.js';
+
+/**
+ * @typedef {{ comment: string, author: string, author_name?: string, written: string, text: string, state: string }} Comment
+ * @typedef {Comment & { replies: Comment[], passage?: import('./passages.js').Passage, detached?: boolean, was?: string, resolved?: boolean }} Thread
+ * @typedef {{ kind: string, scope?: string, resource?: string }} PeerEvent
+ */
+
+const quietFor = 1500; // after a change to the text, before the peer is asked where the passages are now
+
+const textBox = (/** @type {object} */ more) => h('textarea', {
+  name: 'text', required: true, dir: 'auto', spellcheck: 'false', ...more,
+  onkeydown: (/** @type {KeyboardEvent & { target: HTMLTextAreaElement }} */ e) => void (e.key === 'Enter' && (e.ctrlKey || e.metaKey) && e.target.form?.requestSubmit()),
+});
+
+export class CommentPanel {
+  el = h('aside.comments', { 'aria-label': 'Comments', hidden: true });
+  /** Opens and closes it. */
+  toggle = button('Comments', () => this.#show(this.el.hidden), { style: '.comments-toggle', 'aria-expanded': 'false' });
+  /** Floats over the page while some text is selected. */
+  offer = button([icon('comment'), 'Comment on this'], () => this.#begin(), { style: '.primary.offer', hidden: true });
+  passages = new Passages({
+    opened: (thread) => this.#focus(thread),
+    selected: () => (this.offer.hidden = !this.#writable || !this.passages.hasSelection),
+    comment: () => this.offer.hidden || this.offer.click(),
+  });
+  #at;
+  #reload;
+  /** @type {{ threads: Thread[], locked?: number } | null} */
+  #loaded = null;
+  #ended = false;
+  #showResolved = false;
+  #current = '';
+  /** @type {Map<string, HTMLElement>} The forms for replies outlive redraws, with what has been typed in them. */
+  #replies = new Map();
+
+  /**
+   * @param {AbortSignal} signal
+   * @param {{ scope: string, resource: string }} at
+   */
+  constructor(signal, at) {
+    this.#at = ref(at);
+    this.#reload = live({
+      signal,
+      gap: 200,
+      when: (/** @type {PeerEvent} */ e) => aboutAccess(e) || (e.kind === 'comment' && e.resource === at.resource) || (e.kind === 'erased' && e.scope === at.scope)
+        || (e.kind === 'state' && e.scope === at.scope && this.#all.some((c) => c.state === 'local' || c.state === 'pending')),
+      load: () => call('comments', this.#at),
+      failed: (/** @type {Error} */ error) => fill(this.el, this.#heading(), banner('bad', explain(error))),
+      draw: (/** @type {{ threads: Thread[] }} */ loaded) => {
+        if (!this.#loaded && loaded.threads.some((t) => !t.resolved) && matchMedia('(min-width: 1000px)').matches) this.#show(true);
+        this.#loaded = loaded;
+        this.#draw();
+        this.passages.show(new Map(loaded.threads.flatMap((t) => (t.passage && !t.resolved ? [[t.comment, t.passage]] : []))));
+      },
+    });
+    let timer = 0;
+    listen(signal, (/** @type {PeerEvent} */ e) => {
+      if (e.kind !== 'in_sync' && (e.resource !== at.resource || this.#all.length === 0)) return;
+      clearTimeout(timer);
+      timer = setTimeout(this.#reload, quietFor);
+    });
+  }
+
+  get #all() {
+    return this.#loaded?.threads.flatMap((t) => [t, ...t.replies]) ?? [];
+  }
+
+  get #writable() {
+    return may('write', this.#at.scope) && !this.#ended;
+  }
+
+  /** A deleted document's comments can only be read. */
+  set ended(/** @type {boolean} */ ended) {
+    if (ended === this.#ended) return;
+    this.#ended = ended;
+    this.#draw();
+  }
+
+  /** @param {boolean} open */
+  #show(open) {
+    this.el.hidden = !open;
+    this.toggle.ariaExpanded = String(open);
+  }
+
+  /** @param {string} thread */
+  #focus(thread) {
+    this.#current = thread;
+    this.#show(true);
+    this.#draw();
+    this.el.querySelector('.current')?.scrollIntoView({ block: 'nearest' });
+  }
+
+  #heading() {
+    return h('.toolbar', h('h2', 'Comments'), h('.actions',
+      this.#writable && button('Add', () => this.#begin(), { drawing: 'plus', 'aria-label': 'Add a comment' }),
+      button('Close', () => (this.#show(false), this.toggle.focus()), { style: '.plain' })));
+  }
+
+  #draw() {
+    if (!this.#loaded) return;
+    const { threads, locked } = this.#loaded;
+    const [open, resolved] = [threads.filter((t) => !t.resolved), threads.filter((t) => t.resolved)];
+    this.toggle.ariaLabel = open.length ? `Comments, ${open.length} open` : 'Comments';
+    fill(this.toggle, icon('comment'), h('span.roomy', 'Comments'), open.length > 0 && h('strong', String(open.length)));
+    const refocus = this.el.contains(document.activeElement) && noteFocus(); // a form loses it as soon as its new thread is made
+    const flip = () => ((this.#showResolved = !this.#showResolved), this.#draw());
+    fill(this.el, this.#heading(),
+      locked && banner('note', 'Some comments are still locked. They open as soon as a colleague is online.'),
+      open.map((t) => this.#thread(t)),
+      open.length === 0 && h('p.muted', 'No open comments.', this.#writable && ' Select some words to comment on them.'),
+      !may('write', this.#at.scope) && h('p.muted', 'Only people who can edit may comment.'),
+      resolved.length > 0 && button(`${this.#showResolved ? 'Hide' : 'Show'} ${count(resolved.length, 'resolved thread')}`, flip, { style: '.link', 'data-key': 'resolved' }),
+      this.#showResolved && resolved.map((t) => this.#thread(t)));
+    if (refocus) refocus(this.el);
+  }
+
+  /** @param {Thread} t */
+  #thread(t) {
+    const goTo = () => (this.#focus(t.comment), this.passages.goTo(t.comment));
+    const resolve = () => call('comments/resolve', { doc: this.#at, thread: t.comment, reopen: Boolean(t.resolved) }).then(this.#reload);
+    return h('section.thread' + (t.comment === this.#current ? '.current' : ''),
+      t.passage && button(h('span', named(t.passage.quote)), goTo, { style: '.quotation', title: 'Show it in the text', 'data-key': 'passage' + t.comment }),
+      t.detached && h('small', 'Its passage is no longer in the text.'),
+      t.was && h('small.was', 'It read: ', named(t.was)),
+      [t, ...t.replies].map((c) => this.#comment(c, c === t && t.replies.length > 0)),
+      this.#writable && [!t.resolved && this.#replyForm(t.comment), button([icon('check'), t.resolved ? 'Reopen' : 'Resolve'], resolve, { style: '.link', 'data-key': 'resolve' + t.comment })]);
+  }
+
+  /**
+   * @param {Comment} c
+   * @param {boolean} hasReplies
+   */
+  #comment(c, hasReplies) {
+    const name = capital(someone({ [c.author]: c.author_name }, c.author));
+    const erase = () => changeDialog({
+      title: hasReplies ? 'Erase this comment and its replies?' : 'Erase this comment?',
+      body: h('p', 'It is destroyed on every colleague’s device and on the hosts. This cannot be undone.'),
+      action: 'Erase',
+      danger: true,
+      submit: () => call('comments/erase', { doc: this.#at, comment: c.comment }).then((erased) => ({ erased })), // it has a `pending` of its own
+    });
+    return h('.comment',
+      h('header', avatar(c.author_name || name, c.author), h('span.what', h('strong', named(name)), h('small', when(c.written))),
+        may(isMe(c.author) ? 'write' : 'admin', this.#at.scope) && button('Erase', erase, { style: '.link', 'aria-label': 'Erase comment', 'data-key': 'erase' + c.comment })),
+      h('p', { dir: 'auto' }, c.text),
+      c.state === 'local' && stateChip('local'));
+  }
+
+  /** @param {object} request */
+  #send(request) {
+    return withConsent((consent) => call('comments/add', { doc: this.#at, ...request, ...consent }));
+  }
+
+  /** @param {string} thread */
+  #replyForm(thread) {
+    if (!this.#replies.has(thread)) {
+      const problem = h('', { role: 'alert' });
+      const form = h('form.reply', textBox({ rows: 1, placeholder: 'Reply…', 'aria-label': 'Reply' }), h('button', 'Send'), problem);
+      onSubmit(form, problem, async (/** @type {{ text: string }} */ { text }) => {
+        if (await this.#send({ thread, text })) form.reset();
+        this.#reload();
+      });
+      this.#replies.set(thread, form);
+    }
+    return this.#replies.get(thread);
+  }
+
+  async #begin() {
+    const passage = this.passages.selection;
+    const made = await dialog({
+      title: passage ? 'Comment on this passage' : 'Comment on the whole document',
+      action: 'Comment',
+      body: [passage && h('.quotation', h('span', named(passage.quote))), field('Your comment', textBox({ rows: 4 }), 'Everyone who can read the document sees it. It is never published.')],
+      submit: async ({ text }) => {
+        await settled(this.#at);
+        // Colleagues may have typed meanwhile, and the selection has followed that.
+        return (await this.#send({ text, passage: passage && (this.passages.selection ?? passage) })) ?? false;
+      },
+    });
+    if (!made) return;
+    this.passages.unselect();
+    this.#focus(made.thread);
+  }
+}

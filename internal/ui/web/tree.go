@@ -1,0 +1,76 @@
+package web
+
+import (
+	"archive/zip"
+	"context"
+	"io"
+	"path"
+	"strings"
+
+	"harborline/client"
+	"harborline/internal/app/folder"
+)
+
+type moveTreeRequest struct {
+	moveRequest
+	// Base is the version of the disclosure that the user confirmed.
+	Base string `json:"base"`
+}
+
+// treeOperations are those on a whole folder of a scope.
+func (s *Server) treeOperations() Operations {
+	return Operations{
+		"tree/move": call(func(ctx context.Context, r moveTreeRequest) (client.TreeWritten, error) {
+			opts := consenting(r.Consent)
+			opts.Base = r.Base
+			return s.peer.MoveTree(ctx, r.From, r.To, opts)
+		}),
+		"tree/delete": call(func(ctx context.Context, at client.Doc) (client.TreeWritten, error) {
+			return s.peer.RemoveTree(ctx, at, local())
+		}),
+		"tree/download": call(s.offerTree),
+	}
+}
+
+type treeTicket struct {
+	ticket
+	// LeftOut counts a repository's own files, which can make it run a program.
+	LeftOut int `json:"left_out"`
+}
+
+// offerTree issues the ticket for a zip archive of a folder, as it is now.
+func (s *Server) offerTree(ctx context.Context, at client.Doc) (treeTicket, error) {
+	prefix := strings.TrimSuffix(at.Path, "/") + "/"
+	docs, err := s.peer.List(ctx, at.Scope, client.ListOptions{Prefix: prefix})
+	if err != nil {
+		return treeTicket{}, err
+	}
+	files, leftOut := folder.ExportNames(docs, func(path string) string { return strings.TrimPrefix(path, prefix) })
+	if len(files) == 0 {
+		return treeTicket{}, client.Errorf(client.CodeNotFound, "the folder has nothing to download")
+	}
+	name := path.Base(prefix)
+	return treeTicket{ticket{s.downloads.issue(offer{name + ".zip", func(ctx context.Context) (*client.Content, error) {
+		r, w := io.Pipe()
+		go func() { w.CloseWithError(s.writeArchive(ctx, w, name, files)) }()
+		return &client.Content{ReadCloser: r, Size: unknownSize}, nil
+	}})}, len(leftOut)}, nil
+}
+
+func (s *Server) writeArchive(ctx context.Context, w io.Writer, top string, files []folder.Export) error {
+	archive := zip.NewWriter(w)
+	for _, file := range files {
+		content, err := s.peer.Get(ctx, client.Doc{Scope: file.Scope, Resource: file.Resource}, file.Version)
+		if err != nil {
+			return err
+		}
+		entry, err := archive.CreateHeader(&zip.FileHeader{Name: top + "/" + file.Name, Modified: file.Time.UTC()})
+		if err == nil {
+			_, err = io.Copy(entry, content)
+		}
+		if _ = content.Close(); err != nil { // it was only read
+			return err
+		}
+	}
+	return archive.Close()
+}
