@@ -92,10 +92,9 @@ func (s *Service) List(ctx context.Context, doc schema.Doc) (schema.Comments, er
 		}
 		shown := schema.Thread{Comment: said[0], Replies: said[1:], Resolved: len(t.unsettled()) == 0}
 		if first := t[0].Pin; first != nil {
-			text := x.of(d.current.Version)
-			now, found := x.place(t, text)
+			now, found := x.place(t, d.current.Version)
 			if shown.Detached = !found; found {
-				shown.Passage, starts[shown.ID] = now.passage(text), 1+now.Start
+				shown.Passage, starts[shown.ID] = now.passage(x.of(d.current.Version)), 1+now.Start
 			}
 			if was := x.quote(*first); !found || was != shown.Passage.Quote {
 				shown.Was = was

@@ -9,4 +9,6 @@ const (
 	distinct = 48
 	// maxTexts is how many versions one request keeps in memory.
 	maxTexts = 8
+	// maxArrivals is how many passages' places are remembered between requests.
+	maxArrivals = 4096
 )

@@ -73,7 +73,7 @@ func (s span) passage(text string) *schema.Passage {
 	return p
 }
 
-// follow returns where a stretch of one text is in another. diff is called only if the words around it have changed.
+// follow returns where a stretch of one text is in another, or the zero span. diff is called only if the words around it have changed.
 func (s span) follow(before, after string, diff func(before, after string) []merge.Edit) (span, bool) {
 	if before == after {
 		return s, true
@@ -107,7 +107,10 @@ func (s span) trimmed(text string) (span, bool) {
 	rest := strings.TrimLeftFunc(s.of(text), unicode.IsSpace)
 	s.Start = s.End - len(rest)
 	s.End = s.Start + len(strings.TrimRightFunc(rest, unicode.IsSpace))
-	return s, s.fits(text)
+	if s.Start == s.End {
+		return span{}, false
+	}
+	return s, true
 }
 
 // paragraph widens a span to whole lines.

@@ -71,12 +71,30 @@ func (x *texts) quote(p pin) string {
 	return ""
 }
 
-// place returns where a thread's passage is in a text, going by its latest pin that can be read here.
-func (x *texts) place(t thread, text string) (span, bool) {
+// journey is a pin's way to another version.
+type journey struct {
+	from pin
+	to   item.ID
+}
+
+// arrivals spares a diff for each reworded passage while a text stays as it is. It holds no text. The zero span is a passage that was cut.
+var arrivals, _ = lru.New[journey, span](maxArrivals)
+
+// place returns where a thread's passage is in a version, going by its latest pin that can be read here.
+func (x *texts) place(t thread, version item.ID) (span, bool) {
+	text := x.of(version)
 	for _, p := range t.pins() {
-		if before := x.of(p.Version); text != "" && p.Span.fits(before) {
-			return p.Span.follow(before, text, x.diff)
+		before := x.of(p.Version)
+		if text == "" || !p.Span.fits(before) {
+			continue
 		}
+		now, known := arrivals.Get(journey{p, version})
+		if !known {
+			if now, _ = p.Span.follow(before, text, x.diff); x.ctx.Err() == nil {
+				arrivals.Add(journey{p, version}, now)
+			}
+		}
+		return now, now.fits(text)
 	}
 	return span{}, false
 }
@@ -101,7 +119,7 @@ func (s *Service) Outlast(ctx context.Context, in vault.Scope, resource item.Res
 	}
 	x, latest := s.textsOf(ctx, at), log[len(log)-1].Version
 	for _, t := range threads {
-		if now, found := x.place(t, x.of(latest)); found {
+		if now, found := x.place(t, latest); found {
 			e := t.next(pins)
 			e.Pin = &pin{latest, now}
 			if _, err := s.Vault.Remark(in, resource, codec.Marshal(e)); err != nil {
