@@ -1,0 +1,45 @@
+# Where comments live, and how they keep their place
+
+An editor wants to query a sentence without changing it. What is said about a story is often more dangerous than the story: "cut her name, she is the source".
+So a comment must be sealed, erasable, and absent from every copy. The options were reasoned about, and only the chosen ones were built.
+
+## Storage
+
+| Option | For | Against |
+|---|---|---|
+| In the text, as markup | Moves with the passage | Goes into every published copy, download and synced file unless each one strips it |
+| Notes | A reader may write one | No erasure reaches a note, and a device's notes stop at 64 KiB in a scope |
+| Versions of the document itself | Erased with it for free | Every comment is a concurrent head, for each merger to step around |
+| A new kind of item | Readers could comment, and it could be erased | A new case in the gate, the index, catch-up, vouching and erasure |
+| A resource for each comment | Each can be erased alone | Finding a document's takes an index, and an erasure misses those still on their way |
+| **One second resource, the margin** | Sealing, receipts, setting aside and erasing apply as they are | Only writers comment. A host sees which document has comments |
+
+Each remark is a version with no parents, so there is nothing to merge and thinning finds nothing superseded. The margin's nonce has a fixed mark,
+and the vault refuses to open such a version as a document in one place. A mark inside the manifest would have told hosts no less, since timing
+links the two. It would also have let a writer make an ordinary document vanish from the list of deleted ones.
+
+## The anchor
+
+| Option | Against |
+|---|---|
+| The quotation with its surroundings, as in Web Annotations | A copy of the text outlives `erase --version`, an owner's limit and a grant without history |
+| A hash of it | A name can be guessed from its hash |
+| A Yjs relative position | Only a browser can resolve it, and it is lost when the editing state starts afresh |
+| **A version and a byte range** | Needs that version, and a diff |
+
+A quotation is thus read from its version, by those who can read that. Before a device erases versions, it pins their threads to the latest one that stays.
+
+The first plan gave newcomers without history the open threads. But the comment's own words can name what was cut, so remarks count as history.
+
+A diff alone lost a paragraph that was both moved and reworded. Such a passage is now looked for in the new line that has most of its paragraph's words.
+
+## Cost
+
+One document of 21 KB, with 60 threads on 60 different versions and 1,200 remarks, on one very busy machine, once:
+
+| | |
+|---|---|
+| Listing, with the passages unchanged | 54 ms |
+| Listing after every passage was reworded, which is a confined diff for each version | 2.8 s |
+| The same again, from remembered places | 56 ms |
+| A newcomer's grant, until they have all the threads | 0.5 s |
