@@ -250,3 +250,18 @@ func TestARemovedWritersSavedCommentsStayAndLateOnesDoNotCount(t *testing.T) {
 	c.awaitThreads(c.cat, tip, "[clerk] One. / Two. / Three.")
 	c.awaitReview(c.ana, 0)
 }
+
+func TestACommentKeepsItsPlaceWhenTheSaveThatItWasMadeOnIsThinned(t *testing.T) {
+	c := newTip(t)
+	doc := c.stat(c.ana, tip)
+	version := doc.Version
+	for i := range 12 {
+		if version = must(c.ana.Running.Type(doc, strings.Repeat("So. ", i)+tipText, version))(t); i == 3 {
+			c.comment(c.ana, "three times", "Source?")
+		}
+	}
+	must(c.ana.Await(t.Context(), "news", version, client.WriteOptions{}))(t)
+	sweep(t, c.ana, time.Hour)
+	until(t, "the saves to go", func() bool { return len(must(c.ben.Log(t.Context(), testnet.Doc(tip)))(t)) == 2 })
+	c.awaitThreads(c.ben, tip, "[three times] Source?")
+}

@@ -47,3 +47,27 @@ func TestAFolderIsRenamedMovedThroughTheGuardAndDeleted(t *testing.T) {
 	}
 	c.awaitPaths(c.cat, "news", "story.md")
 }
+
+func TestDeletingAFolderTakesItsPublicCopiesDown(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.ana.Write("news:out/a.md", "published", client.Saved)
+	must(c.ana.Publish(ctx, client.PublishRequest{Doc: testnet.Doc("news:out/a.md")}))(t)
+	if takedown := must(c.ana.RemoveTree(ctx, testnet.Doc("news:out"), client.WriteOptions{}))(t).Documents[0].Takedown; takedown == nil || !takedown.Confirmed {
+		t.Fatalf("the public copy: %+v", takedown)
+	}
+}
+
+func TestAFolderLeavesASourcesSpaceOnlyThroughTheGuard(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	source, _ := admitSource(t, c.ana, "harbour")
+	source.Write("harbour:scans/a.txt", "page one", client.Saved)
+	c.ana.AwaitText("harbour:scans/a.txt", "page one")
+	must(source.Comment(ctx, client.CommentRequest{Doc: testnet.Doc("harbour:scans/a.txt"), Text: "From my desk."}))(t)
+	c.awaitThreads(c.ana, "harbour:scans/a.txt", "[] From my desk.")
+
+	from, to := testnet.Doc("harbour:scans"), testnet.Doc("news:scans")
+	_, err := c.ana.MoveTree(ctx, from, to, client.WriteOptions{})
+	must(c.ana.MoveTree(ctx, from, to, client.WriteOptions{Base: heldFor(t, err).Version, Consent: client.Consent{Confirmed: true}}))(t)
+	c.ben.AwaitText("news:scans/a.txt", "page one")
+	c.awaitThreads(c.ben, "news:scans/a.txt")
+}

@@ -11,7 +11,6 @@ import (
 	"harborline/tools/testnet"
 )
 
-
 const commented = "Courier:dredging.md"
 
 // awaitThread waits until the story has a thread of some kind.
