@@ -87,7 +87,7 @@ Later, on real processes with three hosts, each run beside the other version's o
 | 400 grants and removals | 3.5 MB | 0.99 MB |
 | 4,000 | 268 MB, in 264 s | 9.6 MB, in 92 s |
 | 9,600 saves of a 28 KB story | 54 MB | 13.5 MB, and 0.53 MB once thinned |
-| 96,000 | 1,133 MB, and 336 MB in another run | Not reached: 43,515 saves took 15 minutes |
+| 96,000 | 1,133 MB, and 336 MB in another run | Not reached: 43,515 saves took 15 minutes, and left 2.3 MB once thinned. Simulated, 96,000 leave 4.1 MB |
 
 The released figure varies with the size of the chunk that is typed in. These saves came as fast as the API took them, so they were one spell and none was thinned while
 they came. Each save reads the history that is not yet thinned, which is why they slowed. At a typist's pace that history is under 3,000 saves.

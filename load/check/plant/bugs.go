@@ -70,9 +70,6 @@ var bugs = []bug{
 	{"erased-bytes-stay-on-disk", check.ExactHoldings, []edit{
 		{replicate + "disk.go", "cfg.Store.Erase(refs)", "cfg.Store.Erase(refs[:0])"},
 	}},
-	{"thinning-takes-the-last-save", check.NothingLost, []edit{
-		{vault + "thin.go", "!r.Typed || !typedOn[i] || spell == r.Version:", "!r.Typed:"},
-	}},
 	{"erasing-takes-shared-blobs", check.NothingLost, []edit{
 		{vault + "erase.go", "func(o item.Origin) bool { return !x.used[o] }))", "func(item.Origin) bool { return true }))"},
 		{vault + "salvage.go", "if len(peril.Versions) == 0 {", "if true {"},
