@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	index "harborline/internal/sync/archive"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
@@ -232,4 +233,33 @@ func TestAnArchiveThatCannotBeWrittenHoldsUpNoErasure(t *testing.T) {
 	c.w.run(20 * time.Second)
 	c.mustBeGone(traces)
 	c.mustAgree(c.bert)
+}
+
+func TestThinningReadsOnlyTheEndOfALongHistory(t *testing.T) {
+	d := newDesk(t, 1)
+	y := d.newStory(d.ann, 10)
+	untyped := func(count int) {
+		for range count {
+			var err error
+			y.last, err = d.tryPut(d.ann, d.root, "story.md", y.last.content)
+			d.w.must(err)
+		}
+		d.w.run(time.Hour)
+	}
+	thin := func(settled int) (thinned, reads int) {
+		d.ann.onOpen = func() { reads++ }
+		defer func() { d.ann.onOpen = nil }()
+		thinned, _, err := d.ann.vault.Thin(t.Context(), y.last.entry.Scope, y.last.entry.Resource, vault.Retention{Now: d.w.now, Settled: settled})
+		d.w.must(err)
+		return thinned, reads
+	}
+	untyped(300)
+	if _, reads := thin(0); reads > 100 {
+		t.Errorf("it read the store %d times", reads)
+	}
+	y.types(150)
+	untyped(100)
+	if thinned, _ := thin(301); thinned != 149 {
+		t.Errorf("it thinned %d saves of 150", thinned)
+	}
 }

@@ -3,6 +3,7 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -25,6 +26,8 @@ const (
 	// The first sweep is firstSweepAfter the start, and the others sweepEvery apart.
 	firstSweepAfter = time.Minute
 	sweepEvery      = 5 * time.Minute
+	// lookBack is how many versions from before the start are looked at again, while a document has more to thin.
+	lookBack = 1024
 	// maxKeepDays bounds an owner's limit.
 	maxKeepDays = 36500
 	day         = 24 * time.Hour
@@ -40,7 +43,7 @@ type Service struct {
 	Names    *naming.Resolver
 	Comments *comments.Service
 
-	// settled has the documents in which the last sweep left nothing to do. A sweep holds sweeping.
+	// settled has how each document stood when a sweep last left nothing to do in it. A sweep holds sweeping.
 	sweeping sync.Mutex
 	settled  map[item.ResourceID]standing
 	parts    vault.PartCollector
@@ -102,6 +105,7 @@ func (s *Service) sweep(ctx context.Context, in vault.Scope, policy vault.Retent
 		more := false
 		if s.settled[doc.Resource] != now {
 			var err error
+			policy.Settled = s.settled[doc.Resource].versions
 			_, more, err = s.Vault.Thin(ctx, in, doc.Resource, policy)
 			// What cannot be read here, or is for an admin to thin, is no failure.
 			if !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, vault.ErrNoKey) && !errors.Is(err, replicate.ErrNotAlone) {
@@ -110,6 +114,8 @@ func (s *Service) sweep(ctx context.Context, in vault.Scope, policy vault.Retent
 		}
 		if !more {
 			settled[doc.Resource] = now
+		} else {
+			settled[doc.Resource] = standing{versions: cmp.Or(policy.Settled, max(1, doc.Versions-lookBack))} // With no head, it is looked at again.
 		}
 	}
 	return failed

@@ -20,6 +20,8 @@ const (
 	// LeastThinned is the fewest saves that are worth an erasure, and leastOfOpenSpell that for a spell which goes on.
 	LeastThinned     = 8
 	leastOfOpenSpell = 500
+	// thinPage is how many versions are looked at for typing, at the least.
+	thinPage = 64
 )
 
 // Retention says which versions a device thins.
@@ -27,6 +29,8 @@ type Retention struct {
 	Now time.Time
 	// KeepFor, unless zero, is how long any version is kept once it has been superseded.
 	KeepFor time.Duration
+	// Settled, if known, is how many versions the document had when it last had nothing to thin.
+	Settled int
 	// Before, if set, is called before versions of a document are erased. If it fails they stay.
 	Before func(ctx context.Context, in Scope, resource item.ResourceID, doomed []item.ID) error
 }
@@ -44,7 +48,7 @@ func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, po
 	if v.node.Writes.State(in.Space, doc.Heads[0]) < replicate.Saved {
 		return 0, true, nil // The erasure could overtake it, and leave the document on this disk alone.
 	}
-	log, err := v.Log(in, resource)
+	log, err := v.logToThin(in, resource, doc.Versions, policy)
 	if err != nil {
 		return 0, false, err
 	}
@@ -64,6 +68,39 @@ func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, po
 	_, err = v.erasing(ctx, in, resource, func(x *eraser) error { return x.eraseVersions(item.Thinned, doomed) })
 	return len(doomed), more, err
 }
+
+// logToThin returns as much of the end of a history as can have something to thin. Without a limit that is what is new,
+// and all of the typing that leads up to it, so the cost does not grow with the rest.
+func (v *Vault) logToThin(in Scope, resource item.ResourceID, versions int, policy Retention) (log []Revision, _ error) {
+	if policy.KeepFor > 0 {
+		return v.Log(in, resource)
+	}
+	fresh := 0
+	if policy.Settled > 0 {
+		fresh = versions - policy.Settled
+	}
+	read, wanted := map[item.ID]bool{}, map[item.ID]bool{}
+	for before, size := (item.ID{}), thinPage; ; before, size = log[0].Version, max(thinPage, len(log)) {
+		page, err := v.LogBefore(in, resource, before, size)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range slices.Backward(page) {
+			read[r.Version] = true
+			delete(wanted, r.Version)
+			for _, parent := range r.Parents {
+				if r.Typed && !read[parent] {
+					wanted[parent] = true
+				}
+			}
+		}
+		if log = append(page, log...); len(page) < size || len(wanted) == 0 && len(log) >= fresh && !slices.ContainsFunc(log[:thinPage/2], isTyped) {
+			return log, nil
+		}
+	}
+}
+
+func isTyped(r Revision) bool { return r.Typed }
 
 // authorship is a history, oldest first, with who is behind each version.
 type authorship struct {

@@ -99,6 +99,8 @@ type Archive struct {
 	key   [32]byte
 	file  atomic.Pointer[file]
 
+	readsAtTick, readsAtRest uint32
+
 	head      header
 	absent    refSet
 	abandoned bool
@@ -174,7 +176,7 @@ func (a *Archive) Load(log *store.Store) (found Contents, err error) {
 }
 
 func (a *Archive) load(f *file, last store.Ref) (found Contents, err error) {
-	defer f.release()
+	defer f.rest()
 	read := func(p page) []byte {
 		var pages [][]byte
 		if err == nil {
@@ -248,6 +250,20 @@ func (a *Archive) Abandon() error {
 
 // Abandoned reports whether Abandon has succeeded.
 func (a *Archive) Abandoned() bool { return a.abandoned }
+
+// Tick gives back the memory that reads have used, if there has been none since the last call. It is for one goroutine.
+func (a *Archive) Tick() {
+	f := a.file.Load()
+	if f == nil {
+		return
+	}
+	reads := f.reads.Load()
+	if reads == a.readsAtTick && reads != a.readsAtRest {
+		a.readsAtRest = reads
+		f.rest()
+	}
+	a.readsAtTick = reads
+}
 
 // Close releases the file.
 func (a *Archive) Close() error {

@@ -61,6 +61,8 @@ type file struct {
 	names   cipher.Block
 	prints  cipher.Block
 	reads   atomic.Uint32
+	// released is how much the process had mapped just after the last release.
+	released atomic.Int64
 	// readers lets scrub wait for those that began before it.
 	readers sync.RWMutex
 }
@@ -152,10 +154,7 @@ func (f *file) get(tx *bolt.Tx, p page) ([]byte, error) {
 		return nil, confirmAbsent(p, func(in page) ([]byte, error) { return f.get(tx, in) })
 	}
 	content, err := f.content.Open(nil, nil, sealed, name)
-	if !tx.Writable() || !p.table.keepsOrder() || p.index%4 == 0 { // A writer goes through those in order.
-		f.touch(tx)
-	}
-	if err != nil {
+	if f.touch(tx); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return content, nil
@@ -206,26 +205,31 @@ func (f *file) update(change func(*edit)) (err error) {
 			if e.err == nil {
 				e.err = f.put(tx, p, e.pages[p])
 			}
-			if delete(e.pages, p); !p.table.keepsOrder() || p.index%4 == 0 {
-				f.touch(tx)
-			}
+			delete(e.pages, p)
+			f.touch(tx)
 		}
 		return e.err
 	})
-	f.release()
+	f.rest()
 	return err
 }
 
-// touch counts a visit to some part of the file.
+// touch counts a visit to some part of the file, and keeps what is mapped of it small.
 func (f *file) touch(tx *bolt.Tx) {
-	if f.reads.Add(1)%readsPerRelease == 0 {
-		release(tx)
+	if f.reads.Add(1)%readsPerLook == 0 && mappedBytes()-f.released.Load() >= maxMappedBytes {
+		f.release(tx)
 	}
 }
 
-func (f *file) release() {
+func (f *file) release(tx *bolt.Tx) {
+	unmap(tx)
+	f.released.Store(mappedBytes())
+}
+
+// rest gives back all that is mapped.
+func (f *file) rest() {
 	_ = f.db.View(func(tx *bolt.Tx) error { // It fails only once the file is closed.
-		release(tx)
+		f.release(tx)
 		return nil
 	})
 }
@@ -251,7 +255,7 @@ func (f *file) scrub() (err error) {
 	for id := 2; ; id++ {
 		info, err := tx.Page(id)
 		if info == nil || err != nil {
-			if release(tx); err == nil && !f.db.NoSync {
+			if f.release(tx); err == nil && !f.db.NoSync {
 				err = raw.Sync()
 			}
 			return err

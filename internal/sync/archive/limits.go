@@ -19,6 +19,7 @@ const (
 	// minFreeBytes is how much of the disk must be free for the archive to grow.
 	minFreeBytes = 256 << 20
 
-	// readsPerRelease is how many pages are read before the system is told to take back the memory that they were mapped into.
-	readsPerRelease = 128
+	// maxMappedBytes is how much of the file may stay mapped into memory. That is looked at once in readsPerLook.
+	maxMappedBytes = 12 << 20
+	readsPerLook   = 64
 )

@@ -4,5 +4,8 @@ package archive
 
 import bolt "go.etcd.io/bbolt"
 
-// release does nothing where a file's mapped pages do not count as a process's own memory.
-func release(*bolt.Tx) {}
+// Elsewhere, a file's mapped pages do not count as a process's own memory.
+
+func unmap(*bolt.Tx) {}
+
+func mappedBytes() int64 { return 0 }

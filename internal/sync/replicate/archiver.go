@@ -26,6 +26,8 @@ type archiver struct {
 	batch  int
 	blocks digest.Cache
 	loaded loaded
+	// pruneAt is when to give back memory again.
+	pruneAt time.Time
 	// scopes and documents are by their numbers in the archive. Records with any other number are on their way out.
 	scopes                  map[uint64]*scope
 	documents               map[uint64]*document
@@ -98,6 +100,15 @@ func (a *archiver) check(err error) {
 	n.progress.fire()
 	if n.cfg.MustRestart != nil && !n.opening {
 		n.cfg.MustRestart()
+	}
+}
+
+// tick gives back memory after a burst of use.
+func (a *archiver) tick() {
+	if now := a.node.now; a.file != nil && !now.Before(a.pruneAt) {
+		a.pruneAt = now.Add(pruneEvery)
+		a.loaded.pruneSome()
+		a.file.Tick()
 	}
 }
 

@@ -138,7 +138,7 @@ func (d *disk) syncWithin(wait time.Duration, ref store.Ref) {
 }
 
 func (d *disk) tick() {
-	d.node.archiver.loaded.tick(d.node.now)
+	d.node.archiver.tick()
 	if d.node.reached(d.lazyAt) {
 		d.lazyAt = time.Time{}
 		d.wantSync()

@@ -111,7 +111,7 @@ func (lt *Latest) previewedItem(space authority.SpaceID, id item.ID) *item.Item 
 	n := lt.node
 	n.lock()
 	defer n.unlock()
-	if s := n.spaces[space]; s != nil && s.item(id) == nil {
+	if s := n.spaces[space]; s != nil && s.items[id] == nil {
 		for sc, p := range s.previews.byScope {
 			if it := p.Item(id); it != nil && sc.held && !sc.condemns(it) {
 				return it

@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"time"
 	"weak"
 
 	"harborline/internal/sync/item"
@@ -11,9 +10,8 @@ import (
 // memory. It is in shards, so that dropping those that have been collected takes little time at once.
 type loaded struct {
 	shards []loadedShard
-	// next is the shard to prune at nextAt.
-	next   int
-	nextAt time.Time
+	// next is the shard to prune next.
+	next int
 }
 
 type loadedShard struct {
@@ -46,17 +44,13 @@ func (l *loaded) removeIf(test func(*entry) bool) {
 	}
 }
 
-// tick gives back memory after a burst of use.
-func (l *loaded) tick(now time.Time) {
-	if l.shards == nil || now.Before(l.nextAt) {
-		return
-	}
-	for budget, left := backlogPage, loadedShards; budget > 0 && left > 0; left-- {
+// pruneSome prunes a few shards, in turn.
+func (l *loaded) pruneSome() {
+	for budget, left := backlogPage, len(l.shards); budget > 0 && left > 0; left-- {
 		budget -= len(l.shards[l.next].byID)
 		l.shards[l.next].prune(nil)
 		l.next = (l.next + 1) % loadedShards
 	}
-	l.nextAt = now.Add(pruneEvery)
 }
 
 // prune makes a new map, since a map never gives back its room. The test may be nil.

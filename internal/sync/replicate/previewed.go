@@ -224,7 +224,12 @@ func (p *previewed) askHistory(resource item.ResourceID) {
 // indexed reports whether the index has come as far as the heads, and so can speak for the document.
 func (p *previewed) indexed(d protocol.Previewed) bool {
 	s := p.scope.s
-	return !slices.ContainsFunc(d.Heads, func(id item.ID) bool { return s.item(id) == nil })
+	return !slices.ContainsFunc(d.Heads, func(id item.ID) bool {
+		if it := p.Item(id); it != nil {
+			return s.entryOf(it) == nil
+		}
+		return s.item(id) == nil
+	})
 }
 
 // lacksHistory reports whether some of a document has yet to come.
