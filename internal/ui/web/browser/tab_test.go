@@ -109,6 +109,9 @@ func (b *tab) observe(event any) {
 			b.faults = append(b.faults, "the browser complained: "+e.Entry.Text)
 		}
 	case *network.EventRequestWillBeSent:
+		if strings.HasPrefix(e.Request.URL, "data:image/svg+xml;") {
+			return // Chromium's own icon in a date field. The policy refuses the page such an image, and that is a complaint.
+		}
 		if strings.HasPrefix(e.Request.URL, "http://127.0.0.1:") && strings.HasPrefix(e.Request.URLFragment, "#ticket=") {
 			b.origins = append(b.origins, e.Request.URL)
 		}
