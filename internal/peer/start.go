@@ -142,7 +142,6 @@ func (p *Peer) openStore() (err error) {
 	p.node, err = replicate.Open(replicate.Config{
 		Device:       p.device,
 		Community:    p.role == mesh.RoleCommunity,
-		Carriers:     p.config.Carriers,
 		HostsOnly:    p.role == mesh.RoleSource || p.Self.IsAlias,
 		Store:        p.store,
 		Archive:      old,
@@ -168,6 +167,7 @@ func (p *Peer) openStore() (err error) {
 	p.vault = vault.New(vault.Config{
 		Device: p.device, Node: p.node, Observe: p.observeVault, ExportDir: exportDir, Log: p.log,
 		ExportKey: p.everyday().home.Key(), HideFileTimes: p.role == mesh.RoleSource,
+		CoarseSizes: p.role == mesh.RoleSource || p.Self.IsAlias,
 	})
 	p.settling = p.newSettleWatcher()
 	return nil
