@@ -164,6 +164,7 @@ const (
 	Declined       = schema.Declined
 	Merged         = schema.Merged
 	Conflicted     = schema.Conflicted
+	Mirrored       = schema.Mirrored
 	HeaderResource = schema.HeaderResource
 	HeaderVersion  = schema.HeaderVersion
 )

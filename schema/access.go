@@ -198,6 +198,8 @@ type Access struct {
 	Through string `json:"through"`
 	// Closed marks the one entry, with no Person, that stands for the members of closed groups.
 	Closed bool `json:"closed,omitempty"`
+	// Guest marks someone who has been given this one document. They have a copy, and not its history.
+	Guest bool `json:"guest,omitempty"`
 	// Groups is set for someone whose Level is [None], and who is only in groups inside the scope.
 	Groups []Holding `json:"groups,omitempty"`
 }

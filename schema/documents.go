@@ -132,6 +132,7 @@ const (
 	Declined   Action = "declined"   // it ends the review of one, and changes nothing
 	Merged     Action = "merged"     // it joins concurrent versions
 	Conflicted Action = "conflicted" // it joins versions that did not merge, or begins the conflict copy
+	Mirrored   Action = "mirrored"   // it was written on the other side of a share, and its author only passed it on
 )
 
 // ListOptions narrows or widens a listing.

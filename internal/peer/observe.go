@@ -47,6 +47,7 @@ func (p *Peer) observeNode(e replicate.Event) {
 // observeVault hears of what has become readable. It must not wait.
 func (p *Peer) observeVault(e vault.Event) {
 	p.settling.Handle(e)
+	p.guestKeeper.Handle(e)
 	p.folders.HandleVault(e)
 	p.everyday().searching.HandleVault(e)
 	switch e.Kind {

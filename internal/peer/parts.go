@@ -15,6 +15,7 @@ import (
 	"harborline/internal/app/erasing"
 	"harborline/internal/app/events"
 	"harborline/internal/app/following"
+	"harborline/internal/app/guests"
 	"harborline/internal/app/home"
 	"harborline/internal/app/hosting"
 	"harborline/internal/app/invitations"
@@ -65,6 +66,8 @@ type parts struct {
 	Publishing  *publishing.Service
 	Documents   *documents.Service
 	Comments    *comments.Service
+	Guests      *guests.Service
+	guestKeeper *guests.Keeper
 	Erasing     *erasing.Service
 	Retention   *retention.Service
 	Following   *following.Service
@@ -79,7 +82,10 @@ type parts struct {
 
 // newParts makes the parts empty, so that callbacks can name them before wireParts has filled them in.
 func newParts() parts {
+	shares := new(guests.Service)
 	return parts{
+		Guests:      shares,
+		guestKeeper: guests.NewKeeper(shares),
 		Self:        new(self.Self),
 		ownList:     new(ownlist.List),
 		catalog:     new(catalog.Catalog),
@@ -170,7 +176,7 @@ func (p *Peer) wireParts(kept tables) {
 	}
 	*p.Hosting = hosting.Service{
 		Device: p.device, Home: p.home, Log: p.log, Mesh: p.mesh, Counters: p.counters, Node: p.node,
-		GrantsRelays: p.config.Carriers, ReplaceAfter: p.config.ReplaceAfter, ReviewEvery: p.config.ReviewEvery, Role: p.role, Vault: p.vault,
+		ReplaceAfter: p.config.ReplaceAfter, ReviewEvery: p.config.ReviewEvery, Role: p.role, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Names: p.Names, Ledger: p.ledger,
 		OwnersKey: p.ownersKey,
 	}
@@ -185,6 +191,7 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
 		Names: p.Names, Ledger: p.ledger, Hosting: p.Hosting,
 		Holder: func(space authority.SpaceID) *access.Service { return p.holder(space).Access },
+		Guests: p.Guests.Readers,
 	}
 	*p.Owners = owners.Service{
 		Device: p.device, Node: p.node,
@@ -229,6 +236,10 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Comments = comments.Service{
 		Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Names: p.Names, Finder: p.finder, Progress: p.Progress, Disclosure: p.disclosure,
+	}
+	*p.Guests = guests.Service{
+		Device: p.device, Node: p.node, Vault: p.vault,
+		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Names: p.Names, Ledger: p.ledger, Access: p.Access, Finder: p.finder, Disclosure: p.disclosure,
 	}
 	*p.Erasing = erasing.Service{
 		Node: p.node, Vault: p.vault,

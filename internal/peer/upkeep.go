@@ -11,6 +11,7 @@ import (
 
 // runUpkeep does a device's background work: after each change, and at intervals.
 func (p *Peer) runUpkeep(ctx context.Context) {
+	p.life.Go(p.guestKeeper.Run)
 	p.Spaces.ForgetIntroductions()
 	p.Devices.ReportRecoveryFile()
 	placement := hosting.NewPlacement(p.Hosting)
@@ -48,6 +49,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 			p.life.LogFailure("finishing retirements", p.Devices.FinishRetirements(space))
 			p.life.LogFailure("enrolling this person's devices", p.ledger.EnrolOwnDevices(space))
 			p.life.LogFailure("withdrawing public copies", p.Publishing.WithdrawDue(ctx, space))
+			p.guestKeeper.Review(space)
 			p.life.LogFailure("introducing this device", p.Spaces.Introduce(space))
 		}
 		p.life.LogFailure("remembering spaces", p.Joining.RememberSpaces(spaces))

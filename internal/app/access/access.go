@@ -48,6 +48,9 @@ type Service struct {
 	// Holder returns the one that acts in a space, which for a source's space is that of an alias.
 	Holder func(space authority.SpaceID) *Service
 
+	// Guests lists those who have been given the one document that a target names.
+	Guests func(target string) []schema.Access
+
 	// horizons keeps two grants from drawing one scope's horizon at once.
 	horizons await.Locks[authority.ScopeID]
 }
@@ -114,7 +117,10 @@ func (s *Service) Roster(ctx context.Context, target string, groups bool) (_ []s
 		}
 		return r.access()
 	})
-	return access, fresh, err
+	if err != nil {
+		return nil, fresh, err
+	}
+	return append(access, s.Guests(target)...), fresh, nil
 }
 
 // Graph returns the delegation graph of target's space, with everyone who has access to target.

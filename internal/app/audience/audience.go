@@ -131,6 +131,13 @@ func (g Guard) Check(ctx context.Context, p Passage, content io.Reader) error {
 	return err
 }
 
+// Findings returns what a file, as it is, would tell a new reader besides what it shows.
+func (Guard) Findings(ctx context.Context, content io.Reader) ([]schema.Warning, error) {
+	p := Passed{Content: content}
+	err := p.examine(ctx, false)
+	return p.Warnings, err
+}
+
 func (p *Passed) examine(ctx context.Context, clean bool) error {
 	var start bytes.Buffer
 	if _, err := start.ReadFrom(io.LimitReader(p.Content, maxExamined+1)); err != nil {

@@ -42,6 +42,7 @@ func (s *Service) LogPage(doc schema.Doc, after string, limit int) ([]schema.Ver
 var actionNames = map[document.Action]schema.Action{
 	document.MovedHere: schema.MovedHere, document.MovedAway: schema.MovedAway, document.Restored: schema.Restored,
 	document.Accepted: schema.Accepted, document.Declined: schema.Declined, document.Joined: schema.Merged, document.Conflicted: schema.Conflicted,
+	document.Mirrored: schema.Mirrored,
 }
 
 func (s *Service) history(at locate.Document, names schema.Names) ([]schema.Version, error) {

@@ -30,6 +30,8 @@ const (
 	Joined
 	// Conflicted is Joined where they did not merge: what it lacks of them is in a conflict copy.
 	Conflicted
+	// Mirrored repeats a version that was written on the other side of a share with a guest.
+	Mirrored
 )
 
 // Provenance is how a private version came about. Its times are by its author's clock.

@@ -33,6 +33,7 @@ func allRoutes() []route {
 		treeRoutes(),
 		erasingRoutes(),
 		commentRoutes(),
+		shareRoutes(),
 		typingRoutes(),
 		publishingRoutes(),
 		folderRoutes(),

@@ -26,6 +26,9 @@ type commands struct {
 	Space     spaceCmd     `cmd:"" group:"Sharing" help:"Create, list, rename and delete spaces."`
 	Group     groupCmd     `cmd:"" group:"Sharing" help:"Create, list, rename and delete groups."`
 	Grant     grantCmd     `cmd:"" group:"Sharing" help:"Give a person or a group access."`
+	Share     shareCmd     `cmd:"" group:"Sharing" help:"Give one person one document, which stays where it is."`
+	Shares    sharesCmd    `cmd:"" group:"Sharing" help:"List the documents that are shared that way."`
+	Unshare   unshareCmd   `cmd:"" group:"Sharing" help:"End a person's share of a document."`
 	Invite    inviteCmd    `cmd:"" group:"Sharing" help:"Make a single-use link that admits one person."`
 	Source    sourceCmd    `cmd:"" group:"Sharing" help:"Share a space with an outside source, or be one."`
 	Join      joinCmd      `cmd:"" group:"Sharing" help:"Accept an invitation, or follow a grant that was passed by hand."`

@@ -35,6 +35,10 @@ func sharingOperations(c *client.Client) Operations {
 		"revoke":       call(c.Revoke),
 		"reissue":      call(c.Reissue),
 
+		"share":     call(c.ShareDocument),
+		"share/end": call(c.Unshare),
+		"shares":    call(c.Shares),
+
 		"contact": call(func(ctx context.Context, r client.ContactRequest) (client.Contact, error) {
 			return c.AddContact(ctx, r.Name, r.Card)
 		}),

@@ -8,6 +8,7 @@ import { editor } from './editor.js';
 import { erase } from './erase.js';
 import { deleteDocument, download, moveDocument, settled } from './files.js';
 import { staleTag } from './freshness.js';
+import { guestBanners, shareDocument } from './guests.js';
 import { historyView } from './history.js';
 import { mayPublish, publicBanner, publish } from './publish.js';
 import { crumbs, whileLevel } from './scope.js';
@@ -26,7 +27,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       [docHref(at), 'Document', tab === ''],
       [docHref(at, 'history'), 'History', tab === 'history'],
       [docHref(at, 'access'), 'Who can see this', tab === 'access'],
-    ]), publicBanner(signal, at), notes, h('.beside', body, comments?.el), comments?.offer);
+    ]), publicBanner(signal, at), guestBanners(signal, at), notes, h('.beside', body, comments?.el), comments?.offer);
 
     let doc;
     let names = {};
@@ -60,6 +61,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
           showHeading();
         }),
         may('write', scope) && [button(h('span', 'Rename', h('span.roomy', ' or move')), () => moveDocument(doc)), button('Delete', () => deleteDocument(doc))],
+        may('admin', scope) && button('Share', () => shareDocument(doc)),
         may('write', scope) && mayPublish(scope) && button('Publish', () => publish(doc), { drawing: 'globe' }),
       ], may('write', scope) && button('Erase', () => erase(doc)));
       const toHistory = tab !== 'history' && link(docHref(at, 'history'), 'Open history', '.button');

@@ -17,7 +17,7 @@ const levelHelp = {
  * The midnight that ends a day, in this browser's time zone.
  * @param {string} day as a date field gives it, or empty
  */
-const endOf = (day) => (day ? new Date(`${day}T24:00`).toISOString() : undefined);
+export const endOf = (day) => (day ? new Date(`${day}T24:00`).toISOString() : undefined);
 
 export async function share(scope) {
   const admin = may('admin', scope.scope);

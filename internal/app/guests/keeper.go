@@ -1,0 +1,161 @@
+package guests
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/await"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// Keeper tends, in the background, the shares of the scopes that this device administers.
+type Keeper struct {
+	service *Service
+	wake    await.Bell
+	sums    sums
+
+	mu sync.Mutex
+	// watched has each share under its original and under its copy.
+	watched map[item.ResourceID][]link
+	due     map[link]time.Time
+}
+
+// NewKeeper returns a keeper. Pass it every event of the vault through Handle, and call Run.
+func NewKeeper(s *Service) *Keeper {
+	return &Keeper{service: s, wake: await.NewBell(), watched: map[item.ResourceID][]link{}, due: map[link]time.Time{}}
+}
+
+// Review looks for shares in a space whose records or notes have changed.
+func (k *Keeper) Review(space authority.SpaceID) {
+	for _, id := range k.service.Catalog.ReadableScopes(space) {
+		team := vault.Scope{Space: space, ID: id}
+		if id == space.Public() || !k.mayTend(team) {
+			continue
+		}
+		links := k.service.linksIn(team)
+		k.mu.Lock()
+		for _, l := range links {
+			for _, resource := range []item.ResourceID{l.Resource, l.copyID()} {
+				if !slices.Contains(k.watched[resource], l) {
+					k.watched[resource] = append(k.watched[resource], l)
+				}
+			}
+			k.schedule(l, 0)
+		}
+		k.mu.Unlock()
+	}
+}
+
+func (k *Keeper) mayTend(team vault.Scope) bool {
+	level, _ := k.service.Catalog.LevelIn(team) // an unknown space gives no rights
+	return level == authority.Admin
+}
+
+// Handle takes one event of the vault. It never waits.
+func (k *Keeper) Handle(e vault.Event) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, l := range k.watched[e.Resource] {
+		k.schedule(l, 0)
+	}
+}
+
+// schedule needs the lock. The share's maker goes first, and any other device only once all is quiet. That spares most duplicate work.
+func (k *Keeper) schedule(l link, wait time.Duration) {
+	if me := k.service.Device.ID(); me != l.maker {
+		wait += giveWay + giveWay*time.Duration(me[0])/256
+	}
+	k.due[l] = time.Now().Add(wait)
+	k.wake.Ring()
+}
+
+// Run works until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	for _, space := range k.service.Node.Spaces() {
+		k.Review(space)
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-k.wake:
+		}
+		if await.Sleep(ctx, lookEvery) != nil {
+			return
+		}
+		for _, l := range k.takeDue() {
+			err := k.tend(ctx, l)
+			if err == nil || ctx.Err() != nil {
+				continue
+			}
+			if !errors.Is(err, errNotCurrent) && !errors.Is(err, vault.ErrNoKey) {
+				k.service.Life.LogFailure("tending a share", err)
+			}
+			k.mu.Lock()
+			k.schedule(l, retryAfter)
+			k.mu.Unlock()
+		}
+	}
+}
+
+func (k *Keeper) takeDue() (due []link) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for l, at := range k.due {
+		if time.Now().Before(at) {
+			k.wake.Ring()
+		} else {
+			due = append(due, l)
+			delete(k.due, l)
+		}
+	}
+	return due
+}
+
+var errNotCurrent = errors.New("this device is not up to date")
+
+// tend ends a share whose document has been deleted, moved away or erased, and brings any other into step.
+func (k *Keeper) tend(ctx context.Context, l link) error {
+	s := k.service
+	if !k.mayTend(l.team) {
+		return nil
+	}
+	if err := s.turns.Lock(ctx, l.Resource); err != nil {
+		return err
+	}
+	defer s.turns.Unlock(l.Resource)
+	erased, copyErased := s.Node.Eraser.WasErased(l.team.Space, l.team.ID, l.Resource), s.Node.Eraser.WasErased(l.team.Space, l.group.ID, l.copyID())
+	original, _ := s.Vault.Stat(l.team, l.Resource, item.ID{}) // one that has yet to arrive is not deleted
+	if (erased || copyErased || original.Deleted) && len(s.grantsOf(l)) > 0 {
+		if _, err := s.revoke(l, authority.RecordID{}); err != nil {
+			return err
+		}
+	}
+	switch {
+	case erased:
+		return s.eraseAll(ctx, l.group)
+	case copyErased:
+		return nil
+	case !s.Node.Freshness(l.team.Space, l.team.ID).State.Current() || !s.Node.Freshness(l.team.Space, l.group.ID).State.Current():
+		return errNotCurrent
+	}
+	if err := s.newRound(ctx, l, &k.sums).run(item.ID{}); !errors.Is(err, vault.ErrNotFound) {
+		return err
+	}
+	return nil // Its arrival is an event.
+}
+
+// eraseAll erases a share's copy, with its comments and conflict copies.
+func (s *Service) eraseAll(ctx context.Context, group vault.Scope) error {
+	for _, doc := range s.Node.Latest.Documents(group.Space, group.ID) {
+		if _, err := s.Vault.EraseDocument(ctx, group, doc.Resource); err != nil && !errors.Is(err, vault.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}

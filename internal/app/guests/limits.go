@@ -1,0 +1,16 @@
+package guests
+
+import "time"
+
+const (
+	// lookEvery is how often the shares that are due are tended.
+	lookEvery = 100 * time.Millisecond
+	// giveWay is the least that a share must have been quiet before a device other than its maker tends it.
+	giveWay = 2 * time.Second
+	// retryAfter is the wait after a failure, or while the device is not up to date.
+	retryAfter = time.Second
+	// historyWait bounds the wait for a document's history.
+	historyWait = 5 * time.Second
+	// maxSums caps the versions whose sums are kept in memory.
+	maxSums = 1 << 16
+)

@@ -1,0 +1,357 @@
+package guests
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"slices"
+
+	"harborline/internal/app/settle"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/schema"
+)
+
+// round brings a document and its copy into step once. Versions of the two are
+// twins if they have the same bytes, so a round that is repeated, here or on another device, writes nothing.
+//
+//  1. Each version that was written in the copy goes into the original, on the twins of its parents.
+//     If the team has gone on meanwhile, the two are joined like any concurrent versions.
+//  2. The original's current text goes into the copy, unless it has metadata that nobody has agreed to.
+//     The copy of an ended share is deleted instead.
+//  3. A version of the copy whose twin is gone has been erased by the team, and is erased too.
+type round struct {
+	*Service
+	link
+	ctx  context.Context
+	sums *sums
+	// ours is the original's history, and theirs the copy's, oldest first.
+	ours, theirs []vault.Revision
+	// withheld is set if the original has more versions than ours.
+	withheld bool
+}
+
+// heldVersion is a version of the original that waits for consent.
+type heldVersion struct {
+	version  item.ID
+	warnings []schema.Warning
+}
+
+// sums remembers what versions hash to.
+type sums struct{ of map[item.ID][sha256.Size]byte }
+
+func (s *Service) newRound(ctx context.Context, l link, known *sums) *round {
+	return &round{Service: s, link: l, ctx: ctx, sums: known}
+}
+
+// run applies the rules. agreed is a version of the original whose metadata the user has seen, if any.
+func (r *round) run(agreed item.ID) error {
+	if err := r.load(); err != nil {
+		return err
+	}
+	original, err := r.Vault.Stat(r.team, r.Resource, item.ID{})
+	if err != nil {
+		return err
+	}
+	settled := r.settled()
+	if !original.Deleted { // An edit would bring it back.
+		if err := r.takeIn(settled); err != nil { // 1
+			return err
+		}
+	}
+	if len(r.grantsOf(r.link)) > 0 { // 2
+		err = r.passOn(agreed)
+	} else {
+		err = r.removeCopy()
+	}
+	return errors.Join(err, r.eraseOrphans(settled)) // 3
+}
+
+func (r *round) load() (err error) {
+	ctx, cancel := context.WithTimeout(r.ctx, historyWait)
+	defer cancel()
+	if err := errors.Join(r.Node.Latest.AwaitHistory(ctx, r.team.Space, r.Resource), r.Node.Latest.AwaitHistory(ctx, r.team.Space, r.copyID())); err != nil {
+		return err
+	}
+	if r.ours, err = r.Vault.Log(r.team, r.Resource); err != nil {
+		return err
+	}
+	r.withheld = len(r.ours) < len(r.Node.Reader.History(r.team.Space, r.Resource))
+	r.theirs, err = r.Vault.Log(r.group, r.copyID())
+	return err
+}
+
+// settled returns the versions of the copy that came from the original, or have been taken into it.
+func (r *round) settled() map[item.ID]bool {
+	settled := r.taken(r.link)
+	for _, v := range slices.Backward(r.theirs) {
+		if v.Action == document.Mirrored && r.administers(v.Author, r.team) {
+			settled[v.Version] = true
+		}
+		if settled[v.Version] {
+			for _, parent := range v.Parents {
+				settled[parent] = true
+			}
+		}
+	}
+	return settled
+}
+
+// heads returns the copy's concurrent versions as they were when the round began.
+func (r *round) heads() (heads []vault.Revision) {
+	followed := map[item.ID]bool{}
+	for _, v := range slices.Backward(r.theirs) {
+		if v.SetAside {
+			continue
+		}
+		if !followed[v.Version] {
+			heads = append(heads, v)
+		}
+		for _, parent := range v.Parents {
+			followed[parent] = true
+		}
+	}
+	return heads
+}
+
+func idsOf(versions []vault.Revision) (ids []item.ID) {
+	for _, v := range versions {
+		ids = append(ids, v.Version)
+	}
+	return ids
+}
+
+func (r *round) takeIn(settled map[item.ID]bool) error {
+	took := false
+	for _, v := range r.theirs {
+		if settled[v.Version] || v.SetAside {
+			continue
+		} else if v.Locked {
+			return vault.ErrNoKey
+		}
+		if took = true; !v.Deleted { // A guest cannot delete the team's document.
+			if err := r.take(v); err != nil {
+				return err
+			}
+		}
+	}
+	if !took {
+		return nil
+	}
+	if err := r.join(r.team, r.Resource, r.settler().Heads(r.team, r.Resource)); err != nil {
+		return err
+	}
+	return r.markTaken(r.link, idsOf(r.heads()))
+}
+
+// take writes one version of the copy into the original, unless it is there.
+func (r *round) take(v vault.Revision) error {
+	parents, err := r.twinsOf(v.Parents)
+	if err != nil {
+		return err
+	}
+	if len(parents) == 0 { // What it was built on has been erased.
+		oldest := slices.IndexFunc(r.ours, func(ours vault.Revision) bool { return !ours.SetAside && !ours.Locked })
+		if oldest < 0 {
+			return vault.ErrNoKey
+		}
+		parents = idsOf(r.ours[oldest : oldest+1])
+	}
+	_, found, err := r.twin(v, func(ours vault.Revision) bool {
+		return !ours.SetAside && (slices.Contains(parents, ours.Version) || slices.Equal(ours.Parents, parents))
+	})
+	if found || err != nil {
+		return err
+	}
+	content, err := r.Vault.Open(r.group, r.copyID(), v.Version)
+	if err != nil {
+		return err
+	}
+	made, err := r.Vault.Put(r.ctx, r.team, vault.Write{Resource: r.Resource, Parents: parents, Action: document.Mirrored}, content)
+	if err == nil {
+		r.ours = append(r.ours, vault.Revision{Version: made.Version, Parents: parents, Size: made.Size})
+	}
+	return err
+}
+
+// twinsOf returns the twins of some versions of the copy. For one that has none, its parents stand in.
+func (r *round) twinsOf(versions []item.ID) (twins []item.ID, _ error) {
+	wanted := map[item.ID]bool{}
+	for _, id := range versions {
+		wanted[id] = true
+	}
+	for _, v := range slices.Backward(r.theirs) {
+		if !wanted[v.Version] {
+			continue
+		}
+		twin, found, err := r.twin(v, func(ours vault.Revision) bool { return !ours.SetAside })
+		switch {
+		case err != nil:
+			return nil, err
+		case !found:
+			for _, parent := range v.Parents {
+				wanted[parent] = true
+			}
+		case !slices.Contains(twins, twin) && len(twins) < settle.MaxHeads:
+			twins = append(twins, twin)
+		}
+	}
+	return twins, nil
+}
+
+// twin finds the latest of some versions of the original that has the bytes of a version of the copy.
+func (r *round) twin(theirs vault.Revision, among func(vault.Revision) bool) (_ item.ID, found bool, _ error) {
+	if theirs.Deleted || theirs.Locked {
+		return item.ID{}, false, nil
+	}
+	for _, ours := range slices.Backward(r.ours) {
+		if ours.Size != theirs.Size || ours.Deleted || ours.Locked || !among(ours) {
+			continue
+		}
+		if same, err := r.same(ours.Version, theirs.Version); same || err != nil {
+			return ours.Version, same, err
+		}
+	}
+	return item.ID{}, false, nil
+}
+
+func (r *round) same(ours, theirs item.ID) (bool, error) {
+	a, err := r.sum(r.team, r.Resource, ours)
+	if err != nil {
+		return false, err
+	}
+	b, err := r.sum(r.group, r.copyID(), theirs)
+	return err == nil && a == b, err
+}
+
+func (r *round) sum(in vault.Scope, resource item.ResourceID, version item.ID) (sum [sha256.Size]byte, _ error) {
+	if sum, known := r.sums.of[version]; known {
+		return sum, nil
+	}
+	content, err := r.Vault.Open(in, resource, version)
+	if err != nil {
+		return sum, err
+	}
+	hash := sha256.New()
+	if _, err := io.Copy(hash, content); err != nil {
+		return sum, err
+	}
+	if r.sums.of == nil || len(r.sums.of) >= maxSums {
+		r.sums.of = map[item.ID][sha256.Size]byte{}
+	}
+	r.sums.of[version] = [sha256.Size]byte(hash.Sum(nil))
+	return r.sums.of[version], nil
+}
+
+func (r *round) settler() settle.Settler {
+	return settle.Settler{Vault: r.Vault, Node: r.Node, Device: r.Device.ID()}
+}
+
+func (r *round) join(in vault.Scope, resource item.ResourceID, heads []item.ID) error {
+	if len(heads) < 2 {
+		return nil
+	}
+	return r.settler().Join(r.ctx, in, resource, heads)
+}
+
+func (r *round) passOn(agreed item.ID) error {
+	original, err := r.Vault.Open(r.team, r.Resource, item.ID{})
+	heads := r.heads()
+	if err != nil || len(heads) == 0 {
+		return err
+	}
+	inStep := true
+	for _, head := range heads {
+		if inStep = inStep && !head.Deleted && head.Size == original.Entry.Size; inStep {
+			if inStep, err = r.same(original.Entry.Version, head.Version); err != nil {
+				return err
+			}
+		}
+	}
+	if inStep {
+		r.held.Delete(r.group)
+		return r.join(r.group, r.copyID(), idsOf(heads)) // Two devices may have passed the same text on.
+	}
+	if original.Entry.Version != agreed {
+		if held, err := r.holdBack(original.Entry); held || err != nil {
+			return err
+		}
+	}
+	r.held.Delete(r.group)
+	_, err = r.Vault.Put(r.ctx, r.group, vault.Write{Resource: r.copyID(), Parents: idsOf(heads), Action: document.Mirrored}, original)
+	return err
+}
+
+// holdBack reports whether a version has metadata that the copy's latest text lacks.
+func (r *round) holdBack(version vault.Entry) (bool, error) {
+	if held, is := r.held.Load(r.group); is && held.(heldVersion).version == version.Version {
+		return true, nil
+	}
+	found, err := r.examine(r.ctx, version)
+	if err != nil || len(found) == 0 {
+		return false, err
+	}
+	for _, v := range slices.Backward(r.theirs) {
+		if v.Deleted || v.SetAside || v.Locked {
+			continue
+		}
+		known, err := r.examine(r.ctx, vault.Entry{Scope: r.group, Resource: r.copyID(), Version: v.Version})
+		if err != nil {
+			return false, err
+		}
+		found = slices.DeleteFunc(found, func(w schema.Warning) bool { return slices.Contains(known, w) })
+		break
+	}
+	if len(found) > 0 {
+		r.held.Store(r.group, heldVersion{version.Version, found})
+	}
+	return len(found) > 0, nil
+}
+
+// examine returns what a version would tell a new reader besides its words.
+func (s *Service) examine(ctx context.Context, version vault.Entry) ([]schema.Warning, error) {
+	content, err := s.Vault.Open(version.Scope, version.Resource, version.Version)
+	if err != nil {
+		return nil, err
+	}
+	return s.Disclosure.Guard().Findings(ctx, content)
+}
+
+// removeCopy leaves its history to the admins, so that an edit which comes late is still taken in.
+func (r *round) removeCopy() error {
+	heads := r.heads()
+	if !slices.ContainsFunc(heads, func(head vault.Revision) bool { return !head.Deleted }) {
+		return nil
+	}
+	if original, err := r.Vault.Stat(r.team, r.Resource, item.ID{}); err != nil {
+		return err
+	} else if settled := r.settled(); original.Deleted && slices.ContainsFunc(heads, func(head vault.Revision) bool { return !settled[head.Version] }) {
+		return nil // It has the guest's last edit, which is nowhere else.
+	}
+	_, err := r.Vault.RemoveSeen(r.ctx, r.group, r.copyID(), idsOf(heads))
+	return err
+}
+
+func (r *round) eraseOrphans(settled map[item.ID]bool) error {
+	if r.withheld || slices.ContainsFunc(r.ours, func(v vault.Revision) bool { return v.Locked }) {
+		return nil // A twin may be among those that this device cannot read.
+	}
+	var orphans []item.ID
+	for _, v := range r.theirs {
+		if !settled[v.Version] || v.Deleted || v.Locked {
+			continue
+		}
+		if _, found, err := r.twin(v, func(vault.Revision) bool { return true }); err != nil {
+			return err
+		} else if !found {
+			orphans = append(orphans, v.Version)
+		}
+	}
+	if len(orphans) == 0 {
+		return nil
+	}
+	_, err := r.Vault.EraseVersions(r.ctx, r.group, r.copyID(), orphans)
+	return err
+}

@@ -1,0 +1,183 @@
+package peer_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline/client"
+	"harborline/tools/testnet"
+)
+
+const storyDoc = "paper:port/story.md"
+
+// sharedStory is a team with a story that has a past, and an outsider who has been given it.
+type sharedStory struct {
+	hosts                 []*testnet.Peer
+	editor, reporter, gus *testnet.Peer
+	// copy is the story as the guest names it.
+	copy, group string
+}
+
+func shareStory(t *testing.T, level client.Level) sharedStory {
+	t.Helper()
+	hosts := testnet.Community(t, 1)
+	s := sharedStory{hosts: hosts, editor: testnet.Device(t, "editor", hosts...), reporter: testnet.Device(t, "reporter", hosts...), gus: testnet.Device(t, "gus", hosts...)}
+	newSpace(t, s.editor, "paper")
+	s.editor.Share(s.reporter, "paper", client.Write)
+	s.reporter.Write("paper:secret-plan.md", "Nobody outside may know.", client.Saved)
+	s.reporter.Write(storyDoc, "Ines told us.\n", client.Saved)
+	s.reporter.Write(storyDoc, "One.\n\nTwo.\n\nThree.\n", client.Saved)
+	s.editor.AwaitText(storyDoc, "One.\n\nTwo.\n\nThree.\n")
+	befriend(t, s.editor, s.gus)
+	shared := must(s.editor.ShareDocument(t.Context(), client.ShareRequest{Doc: testnet.Doc(storyDoc), Who: "gus", Level: level}))(t)
+	must(s.gus.Join(t.Context(), shared.Link))(t)
+	s.group, s.copy = shared.Group, shared.Group+":story.md"
+	s.gus.AwaitText(s.copy, "One.\n\nTwo.\n\nThree.\n")
+	return s
+}
+
+func (s sharedStory) awaitEnd(t *testing.T) {
+	t.Helper()
+	until(t, "the guest to lose the copy", func() bool { return len(must(s.gus.Blobs(t.Context()))(t)) == 0 })
+	until(t, "the team to see no share", func() bool { return len(must(s.reporter.Shares(t.Context(), client.Doc{Scope: "paper"}))(t)) == 0 })
+}
+
+func TestAGuestGetsOneDocumentAndNothingElse(t *testing.T) {
+	t.Parallel()
+	ctx, s := t.Context(), shareStory(t, client.Read)
+	must(s.reporter.Comment(ctx, client.CommentRequest{Doc: testnet.Doc(storyDoc), Text: "Ask Ines."}))(t)
+	s.reporter.Write(storyDoc, "Corrected.\n", client.Saved)
+	s.gus.AwaitText(s.copy, "Corrected.\n")
+
+	listed, log := must(s.gus.List(ctx, s.group, client.ListOptions{Deleted: true}))(t), must(s.gus.Log(ctx, testnet.Doc(s.copy)))(t)
+	if threads := must(s.gus.Comments(ctx, testnet.Doc(s.copy)))(t).Threads; len(listed) != 1 || len(log) != 2 || len(threads) > 0 {
+		t.Errorf("the guest has %+v, with the history %+v and the comments %+v", listed, log, threads)
+	}
+	_, err := s.gus.List(ctx, "paper", client.ListOptions{})
+	wantCode(t, err, client.CodeForbidden)
+	_, err = s.gus.Put(ctx, testnet.Doc(s.copy), strings.NewReader("mine"), local)
+	wantCode(t, err, client.CodeForbidden)
+	if log := must(s.reporter.Log(ctx, testnet.Doc(storyDoc)))(t); len(log) != 3 {
+		t.Errorf("the team's history is %+v", log)
+	}
+	isGus := func(a client.Access) bool {
+		return a.Guest && a.Name == "gus" && a.Person == s.gus.Self.Person && a.Level == client.Read
+	}
+	until(t, "the team to be told", func() bool { return slices.ContainsFunc(must(s.reporter.Who(ctx, storyDoc))(t), isGus) })
+	if slices.ContainsFunc(must(s.reporter.Who(ctx, "paper:secret-plan.md"))(t), isGus) {
+		t.Error("the guest is listed for another document")
+	}
+
+	request := client.ShareRequest{Doc: testnet.Doc(storyDoc), Who: s.gus.Self.Card, Level: client.Write}
+	_, err = s.reporter.ShareDocument(ctx, request)
+	wantCode(t, err, client.CodeForbidden)
+	request.Who = s.reporter.Self.Card
+	_, err = s.editor.ShareDocument(ctx, request)
+	wantCode(t, err, client.CodeExists)
+	request.Who, request.Level = "gus", client.Admin
+	_, err = s.editor.ShareDocument(ctx, request)
+	wantCode(t, err, client.CodeInvalid)
+}
+
+func TestAGuestsEditsMergeWithTheTeamsWhicheverAdminsAreOnline(t *testing.T) {
+	t.Parallel()
+	ctx, s := t.Context(), shareStory(t, client.Write)
+	deputy, dir := testnet.Device(t, "deputy", s.hosts...), t.TempDir()
+	must(s.reporter.AddFolder(ctx, dir, "paper"))(t)
+	s.editor.Stop()
+	s.gus.Write(s.copy, "One, says Gus.\n\nTwo.\n\nThree.\n", client.Saved)
+	s.reporter.Write(storyDoc, "One.\n\nTwo.\n\nThree, says the desk.\n", client.Saved)
+	s.editor.Start()
+	const merged = "One, says Gus.\n\nTwo.\n\nThree, says the desk.\n"
+	s.gus.AwaitText(s.copy, merged)
+	until(t, "the team's folder to have both", func() bool {
+		text, _ := os.ReadFile(filepath.Join(dir, "port", "story.md"))
+		return string(text) == merged
+	})
+
+	s.editor.Share(deputy, "paper", client.Admin)
+	deputy.AwaitText(s.copy, merged)
+	must(s.gus.Remove(ctx, testnet.Doc(s.copy), client.WriteOptions{}))(t)
+	s.gus.AwaitText(s.copy, merged)
+	s.gus.Write(s.copy, "One.\n\nTwo.\n\nThree.\n", client.Saved) // an old text, and yet an edit
+	s.reporter.AwaitText(storyDoc, "One.\n\nTwo.\n\nThree.\n")
+	before := len(must(s.reporter.Log(ctx, testnet.Doc(storyDoc)))(t))
+	s.editor.Stop()
+	s.gus.Write(s.copy, "Last.\n", client.Saved)
+	s.reporter.AwaitText(storyDoc, "Last.\n")
+	if after, listed := len(must(s.reporter.Log(ctx, testnet.Doc(storyDoc)))(t)), must(s.reporter.List(ctx, "paper", client.ListOptions{}))(t); after != before+1 || len(listed) != 2 {
+		t.Errorf("the second admin made %d versions of one edit, and the team has %+v", after-before, listed)
+	}
+}
+
+func TestAShareEndsAndTakesTheCopy(t *testing.T) {
+	t.Parallel()
+	story := testnet.Doc(storyDoc)
+	for name, end := range map[string]func(*testing.T, sharedStory){
+		"by hand": func(t *testing.T, s sharedStory) {
+			s.editor.Stop()
+			s.gus.Write(s.copy, "His last word.\n", client.Saved)
+			s.editor.Start().AwaitText(s.copy, "His last word.\n")
+			must(s.editor.Unshare(t.Context(), client.UnshareRequest{Doc: story, Who: "gus"}))(t)
+			s.reporter.AwaitText(storyDoc, "His last word.\n")
+			until(t, "the copy to go", func() bool { return len(must(s.editor.List(t.Context(), s.group, client.ListOptions{}))(t)) == 0 })
+		},
+		"on its date": func(t *testing.T, s sharedStory) {
+			must(s.editor.ShareDocument(t.Context(), client.ShareRequest{Doc: story, Who: "gus", Level: client.Read, Until: time.Now().Add(3 * time.Second)}))(t)
+		},
+		"by a move": func(t *testing.T, s sharedStory) {
+			must(s.editor.CreateGroup(t.Context(), "paper/desk"))(t)
+			must(s.editor.Move(t.Context(), story, testnet.Doc("paper/desk:story.md"), client.WriteOptions{}))(t)
+		},
+		"by a writer's erasure": func(t *testing.T, s sharedStory) {
+			must(s.reporter.Erase(t.Context(), client.EraseRequest{Doc: story}))(t)
+			until(t, "the copy to be erased", func() bool {
+				return len(must(s.editor.List(t.Context(), s.group, client.ListOptions{Deleted: true}))(t)) == 0
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := shareStory(t, client.Write)
+			end(t, s)
+			s.awaitEnd(t)
+		})
+	}
+}
+
+func TestAVersionThatTheTeamErasesLeavesTheGuestsCopy(t *testing.T) {
+	t.Parallel()
+	ctx, s := t.Context(), shareStory(t, client.Write)
+	s.gus.Write(s.copy, "Ines Duarte is the clerk.\n", client.Saved)
+	s.editor.AwaitText(storyDoc, "Ines Duarte is the clerk.\n")
+	slip := must(s.editor.Stat(ctx, testnet.Doc(storyDoc)))(t).Version
+	must(s.editor.Erase(ctx, client.EraseRequest{Doc: testnet.Doc(storyDoc), Version: slip}))(t)
+	until(t, "the guest's history to lose it", func() bool {
+		return !slices.ContainsFunc(must(s.gus.Log(ctx, testnet.Doc(s.copy)))(t), func(v client.Version) bool { return v.Size == int64(len("Ines Duarte is the clerk.\n")) })
+	})
+	s.gus.AwaitText(s.copy, "One.\n\nTwo.\n\nThree.\n")
+	s.editor.AwaitText(storyDoc, "One.\n\nTwo.\n\nThree.\n")
+}
+
+func TestNewMetadataReachesAGuestOnlyWithConsent(t *testing.T) {
+	t.Parallel()
+	ctx, s := t.Context(), shareStory(t, client.Read)
+	unreadable := fmt.Sprintf("%c%c%c\xff a format that nobody can check", 0, 1, 2)
+	s.reporter.Write(storyDoc, unreadable, client.Saved)
+	until(t, "the hold", func() bool { return len(must(s.editor.Shares(ctx, testnet.Doc(storyDoc)))(t)[0].Held) > 0 })
+	s.editor.AwaitText(s.copy, "One.\n\nTwo.\n\nThree.\n")
+	request := client.ShareRequest{Doc: testnet.Doc(storyDoc), Who: "gus", Level: client.Read}
+	_, err := s.editor.ShareDocument(ctx, request)
+	wantCode(t, err, client.CodeHeld)
+	request.Confirmed = true
+	must(s.editor.ShareDocument(ctx, request))(t)
+	s.gus.AwaitText(s.copy, unreadable)
+	if shares := must(s.editor.Shares(ctx, testnet.Doc(storyDoc)))(t); len(shares) != 1 || len(shares[0].Held) > 0 {
+		t.Errorf("the shares are %+v", shares)
+	}
+}
