@@ -17,8 +17,7 @@ func (p *Peer) RecordsAsOf(scope string) schema.Freshness {
 // DocumentsAsOf is RecordsAsOf for all that this device holds of the space.
 func (p *Peer) DocumentsAsOf(scope string) schema.Freshness {
 	return p.oldest(scope, func(q *Peer, space authority.SpaceID) freshness.Report {
-		status, _ := q.node.SpaceStatus(space)
-		return status.Freshness
+		return q.node.SpaceFreshness(space)
 	})
 }
 

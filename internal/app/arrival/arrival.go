@@ -10,7 +10,6 @@ import (
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/self"
 	"harborline/internal/authority"
-	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/freshness"
@@ -82,13 +81,13 @@ func (a *Waiter) KeepLooking(ctx context.Context, look func() *Search) (missed *
 	missed = look()
 	for asked := time.Now(); missed != nil; {
 		// In the order in which things come, so that none slips between two questions.
-		before := *missed
+		before, looked := *missed, time.Now()
 		mail = a.checkMail(asked)
 		coming := mail == mesh.MailAwaited || a.onItsWay(before.Space, before.least())
 		if missed = look(); missed == nil || !coming && *missed == before {
 			break
 		}
-		if time.Since(asked) > JoinWait || await.Sleep(ctx, lifetime.ArrivalPoll) != nil {
+		if time.Since(asked) > JoinWait || lifetime.Pause(ctx, looked) != nil {
 			break
 		}
 	}

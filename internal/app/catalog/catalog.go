@@ -131,8 +131,9 @@ func (c *Catalog) ScopesOf(space authority.SpaceID) (scopes []authority.ScopeID)
 // ReadableScopes returns the private scopes of a space that this device may read, parents first.
 func (c *Catalog) ReadableScopes(space authority.SpaceID) (scopes []authority.ScopeID) {
 	_ = c.Node.Graph(space, func(g *authority.Graph) {
+		public := space.Public()
 		for _, scope := range g.Scopes() {
-			if scope != space.Public() && g.DeviceLevel(c.Device.ID(), scope) >= authority.Read {
+			if scope != public && g.DeviceLevel(c.Device.ID(), scope) >= authority.Read {
 				scopes = append(scopes, scope)
 			}
 		}

@@ -34,11 +34,16 @@ func (l *Lifetime) Poll(ctx context.Context, timeout time.Duration, done func() 
 
 // WaitWhile returns once waiting reports false, or ctx ends.
 func (l *Lifetime) WaitWhile(ctx context.Context, waiting func() bool) {
-	for waiting() {
-		if await.Sleep(ctx, ArrivalPoll) != nil {
+	for looked := time.Now(); waiting(); looked = time.Now() {
+		if Pause(ctx, looked) != nil {
 			return
 		}
 	}
+}
+
+// Pause sleeps after a look that began at some time. A costly look must not hold up what it waits for, so it is followed by a longer pause.
+func Pause(ctx context.Context, looked time.Time) error {
+	return await.Sleep(ctx, min(max(ArrivalPoll, 4*time.Since(looked)), maxArrivalPoll))
 }
 
 // IsCancel reports whether the caller has given up, as opposed to a deadline passing or the peer stopping.

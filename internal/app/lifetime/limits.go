@@ -6,5 +6,6 @@ import (
 
 const (
 	// ArrivalPoll is how often a write looks whether its document and key have come.
-	ArrivalPoll = 5 * time.Millisecond
+	ArrivalPoll    = 5 * time.Millisecond
+	maxArrivalPoll = 50 * time.Millisecond
 )

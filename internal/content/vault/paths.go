@@ -140,8 +140,9 @@ func (s *scope) updatePaths() {
 			s.setSlot(resource, c.created)
 		} else if old == nil || old.version != c.version {
 			doc, _ := s.v.node.Latest.Document(s.Space, resource)
-			doc.Resource = resource
-			docs = append(docs, doc)
+			if doc.Resource = resource; !doc.Previewed || !old.describes(&doc) { // Otherwise only history has come.
+				docs = append(docs, doc)
+			}
 		}
 	}
 	found, locked := make([]*slot, len(docs)), make([]bool, len(docs))

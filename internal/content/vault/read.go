@@ -195,7 +195,10 @@ func (v *Vault) LogBefore(in Scope, resource item.ResourceID, before item.ID, li
 	}
 	for end := before; len(log) < limit; {
 		history, err := v.node.Reader.HistoryBefore(in.Space, resource, end, limit)
-		if err != nil {
+		if errors.Is(err, replicate.ErrNotFound) && end != before { // It was erased or thinned just after it was read.
+			log, end = nil, before
+			continue
+		} else if err != nil {
 			return nil, err
 		} else if len(history) == 0 {
 			break

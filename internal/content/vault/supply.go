@@ -16,8 +16,9 @@ import (
 // devices it checks every reader. A long list is finished by Run.
 func (v *Vault) Supply(space authority.SpaceID, devices []identity.DeviceID) error {
 	scopes, err := v.privateScopes(space)
-	for _, s := range scopes {
-		due := devices
+	failures := make([]error, len(scopes))
+	inParallel(len(scopes), 16, func(i int) {
+		s, due := scopes[i], devices
 		if len(due) == 0 {
 			due = s.readers()
 		}
@@ -28,10 +29,10 @@ func (v *Vault) Supply(space authority.SpaceID, devices []identity.DeviceID) err
 		if len(due) > envelopeRun {
 			s.later(func(o *owed) { o.backlog, o.share = append(o.backlog, due...), true })
 		} else if failed := s.supply(due); !errors.Is(failed, ErrForbidden) {
-			err = errors.Join(err, failed)
+			failures[i] = failed
 		}
-	}
-	return err
+	})
+	return errors.Join(err, errors.Join(failures...))
 }
 
 func (s *scope) supply(devices []identity.DeviceID) error {

@@ -67,6 +67,8 @@ const (
 	Light
 	// Overloaded means that it is a host with more of the space's writes than it can pass on, so the receiver should hold its own.
 	Overloaded
+	// Roomy means that it is a device with room for gigabytes more than it knows of, so blobs that it has not asked for do it no harm.
+	Roomy
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.

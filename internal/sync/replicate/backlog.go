@@ -33,9 +33,16 @@ type shortfall struct {
 	archive archiveScan
 	// large is set if blobs would hold up the listing for long.
 	large bool
+	// whole is set while a page is queued whose blobs go with it all the same.
+	whole bool
+	// quickBytes counts the bytes of such pages, and slowed is set once they have stopped.
+	quickBytes int
+	slowed     bool
 	// ask and since are for the Compared that follows it.
 	ask   bool
 	since time.Time
+	// newFrom is the first seq that is newer than the comparison, or zero.
+	newFrom uint64
 	// preview is set if a preview goes first. It sends some items ahead of their turn.
 	preview *previewer
 	// merged counts the comparisons whose findings this is. sent has that count as of when an item, or all of a document, went ahead.
@@ -108,7 +115,8 @@ func (b *backlog) conclude(set *itemSet, ask bool) {
 }
 
 func (f *shortfall) absorb(old *shortfall) {
-	f.preview, f.merged, f.sent = old.preview, old.merged+1, old.sent
+	f.preview, f.merged, f.sent, f.quickBytes = old.preview, old.merged+1, old.sent, old.quickBytes
+	f.newFrom = cmp.Or(old.newFrom, f.newFrom)
 	for i := range f.gaps {
 		f.gaps[i].found = f.merged
 	}
@@ -135,7 +143,7 @@ func (f *shortfall) page() (list []*entry, last bool) {
 	if f.sorted != nil {
 		n := 0
 		for bytes := 0; n < len(f.sorted) && !f.pageIsFull(n, bytes); n++ {
-			bytes += f.sorted[n].listedSize()
+			bytes += f.sizeOf(f.sorted[n])
 		}
 		list, f.sorted = f.sorted[:n], f.sorted[n:]
 		list, last = slices.DeleteFunc(list, func(e *entry) bool { return !f.named[e] }), len(f.sorted) == 0 // Some may have gone ahead.
@@ -164,16 +172,24 @@ func (f *shortfall) scan() (list []*entry, last bool) {
 func (f *shortfall) takeAhead(list []*entry, wanted func(*entry) bool) (page []*entry, seen int) {
 	for bytes := 0; seen < len(list) && !f.pageIsFull(len(page), bytes) && seen*f.cost() < scanPage; seen++ {
 		if e := list[seen]; f.owes(e) && wanted(e) {
-			page, bytes = append(page, e), bytes+e.listedSize()
+			page, bytes = append(page, e), bytes+f.sizeOf(e)
 			delete(f.named, e)
 		}
 	}
 	return page, seen
 }
 
+// sizeOf is what an item takes in a page.
+func (f *shortfall) sizeOf(e *entry) int {
+	if f.whole {
+		return int(e.size)
+	}
+	return e.listedSize()
+}
+
 // pageIsFull keeps pages short beside a preview, whose changes wait for the lane to empty.
 func (f *shortfall) pageIsFull(items, bytes int) bool {
-	return items >= backlogPage || f.preview != nil && (bytes >= previewPage || items > 0 && f.set.scope.s.n.cfg.AlwaysPreview)
+	return items >= backlogPage || f.whole && bytes >= batchBytes || f.preview != nil && (bytes >= previewPage || items > 0 && f.set.scope.s.n.cfg.AlwaysPreview)
 }
 
 // cost is that of one call of owes, in the units of scanPage.
@@ -226,16 +242,34 @@ func (b *backlog) mostUrgent() *shortfall {
 	return cmp.Or(previewed, plain, b.shortfalls[0])
 }
 
+// quick reports whether a large backlog should still go with its blobs. On a local network most have gone whole before a listing would pay.
+func (b *backlog) quick(f *shortfall) bool {
+	c := b.channel
+	return c.theirs&protocol.Roomy != 0 && c.link.writer.path.Near() && f.quickBytes < maxQuickBytes && c.link.n.now.Sub(f.since) < quickFor
+}
+
 func (b *backlog) queueItems(f *shortfall) {
 	c := b.channel
 	if !c.shares(f.set) {
 		b.shortfalls = remove(b.shortfalls, f)
 		return
 	}
+	if f.preview == nil && f.quickBytes > 0 && !f.slowed && !b.quick(f) { // The link was near, but not fast enough.
+		if f.slowed = true; b.worthPreviewing(f) {
+			b.preview(f)
+		}
+	}
 	if f.preview != nil && !f.preview.queue() {
 		return
 	}
+	f.whole = b.quick(f)
+	defer func() { f.whole = false }()
 	page, last := f.page()
+	for _, e := range page {
+		if f.whole {
+			f.quickBytes += int(e.size)
+		}
+	}
 	if last && f.preview != nil { // No more changes are described, so these are what the device waits for.
 		f.preview, f.since = nil, c.link.n.now
 	}
@@ -265,7 +299,7 @@ func (b *backlog) queuePage(f *shortfall, page []*entry, history bool) {
 		if f.preview != nil {
 			o.queuedAt, o.history = c.link.n.now, history
 		}
-		if (f.large || light) && c.shed.mayList(o) {
+		if (f.large && !f.whole || light) && c.shed.mayList(o) {
 			c.shed.list(o)
 		}
 	}

@@ -251,19 +251,3 @@ func (d *document) lacksPartsBefore(version *entry) bool {
 	}
 	return false
 }
-
-// toCome returns the size of the blobs that the space should hold and does not yet.
-func (sb *spaceBlobs) toCome() (size int64) {
-	if sb.absent == 0 {
-		return 0
-	}
-	sb.space.n.Budget.planIfDue()
-	for _, sc := range sb.space.scopes {
-		for _, d := range sc.documents {
-			if d.lacksBlobs() {
-				size += d.blobs.absent
-			}
-		}
-	}
-	return size
-}

@@ -72,6 +72,9 @@ func (b *Budget) grew() {
 	b.planSoon()
 }
 
+// roomy reports whether the device has room for several hosts' unasked blobs. One without a limit has yet to learn of its disk.
+func (b *Budget) roomy() bool { return b.limit-b.node.bytes-b.absent > 4*maxQuickBytes }
+
 // announceEarly tells the observer of a document whose blobs it is no longer to wait for.
 func (d *document) announceEarly() {
 	some := false

@@ -18,6 +18,8 @@ type comparisons struct {
 	// sets has one element for each of the space's sets of items.
 	sets     []comparison
 	lastSync time.Time
+	// bulkAt is when bulk items last kept the comparisons alive.
+	bulkAt time.Time
 	// unannounced counts the ends of comparisons that the observer has yet to hear of.
 	unannounced int
 	// answerBy is when to test the link, if an answer is owed and no more than received has come over it.
@@ -143,6 +145,12 @@ func (cs *comparisons) underWay() bool {
 // progressed keeps comparisons alive while items are arriving. One that has had no answer may
 // never get one, so only bulk counts for it: live writes need never stop.
 func (cs *comparisons) progressed(flags protocol.ItemFlags) {
+	if now := cs.channel.link.n.now; flags&protocol.Bulk != 0 { // Not for each item, since a space may have thousands of sets.
+		if now.Sub(cs.bulkAt) < compareTimeout/50 {
+			return
+		}
+		cs.bulkAt = now
+	}
 	for i := range cs.sets {
 		if v := &cs.sets[i]; !v.until.IsZero() && (!v.probed || flags&protocol.Bulk != 0) {
 			v.until = cs.channel.link.n.now.Add(compareTimeout)
@@ -290,6 +298,7 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 		cs.noteHinted(set, false)
 	}
 	v.until, v.probed = s.wakeIn(compareTimeout), false
+	v.lacks.newFrom = cmp.Or(v.lacks.newFrom, set.scope.seq+1)
 	if !v.lacks.add(set.scope, lacks) {
 		return errOverBudget
 	}
@@ -328,6 +337,7 @@ func (cs *comparisons) onCompared(m *protocol.Compared) {
 	if s.n.disk.unsynced > 0 {
 		s.n.disk.syncWithin(unhurried, s.n.disk.last)
 	}
+	s.blobs.backfill.lookNow()
 	if s.previews.tick(); !cs.settled() && len(s.previews.byScope) > 0 {
 		cs.noteListed()
 	}

@@ -255,6 +255,10 @@ func (wr *writer) takeTurn(w *write) turnResult {
 	}
 	c.queue.setLaden(false) // It goes to the back.
 	c.queue.advance()
+	if next := c.queue.front; wr.path.Near() && next.item != nil && next.lane == bulkLane && next.item.isItem() {
+		items, _ = c.queue.fit(bulkLane, most) // Here the disk is as slow as the link, so the two work at once.
+		w.loads = append(w.loads, loadsFor(items)...)
+	}
 	return written
 }
 

@@ -82,8 +82,10 @@ const (
 	turnBytesPerSecond = 16 << 10
 	// uplinkBytesPerSecond is what a device is assumed to be able to send: 25 Mbit/s.
 	uplinkBytesPerSecond = 25e6 / 8
-	// bulkInFlight is how many bulk frames of one connection are verified at once.
+	// bulkInFlight is how many runs of bulk frames of one connection are verified at once. A run has one frame, or several within both limits.
 	bulkInFlight = 12
+	maxRun       = 32
+	maxRunBytes  = 64 << 10
 )
 
 // Bounds on serving public documents to outsiders.
@@ -197,4 +199,19 @@ const (
 	maxRunItem = 8 << 10
 	// historyPage is archivePage for the records of one document, which lie far apart.
 	historyPage = 256
+)
+
+// Previews.
+const (
+	// previewAbove is the most bytes of a backlog's items that go without a preview, and previewPage how many are queued at a time beside one.
+	previewAbove = 256 << 10
+	previewPage  = 128 << 10
+	// maxQuickBytes is the most of a large backlog that goes with its blobs to a device that is near.
+	maxQuickBytes = 1 << 30
+	// maxPreviewed is the most documents in a scope that is previewed.
+	maxPreviewed = 250_000
+	// maxAskedHistories bounds the documents whose history is being sent ahead of the others'.
+	maxAskedHistories = 1024
+	// readAheadItems is how many items of a previewed document a reader asks for at a time.
+	readAheadItems = 64
 )

@@ -59,19 +59,30 @@ func (d *document) describe() Document {
 }
 
 // Documents lists the resources of a scope that have a version.
-func (rd *Reader) Documents(space authority.SpaceID, scope authority.ScopeID) []Document {
+func (rd *Reader) Documents(space authority.SpaceID, in authority.ScopeID) (list []Document) {
 	n := rd.node
-	n.lock()
-	defer n.unlock()
-	var list []Document
-	if sc := n.openScope(space, scope); sc != nil {
-		for _, d := range sc.documents {
+	n.inPages(func(from int) bool {
+		sc := n.openScope(space, in)
+		if sc == nil {
+			return false
+		}
+		for _, d := range pageOf(sc.documents, from) {
 			if len(d.versions) > 0 {
 				list = append(list, d.describe())
 			}
 		}
-	}
+		return from+backlogPage < len(sc.documents)
+	})
 	return list
+}
+
+// inPages calls page, with the place at which each page begins, until it returns false. Other spaces get the lock in between.
+func (n *Node) inPages(page func(from int) (more bool)) {
+	for from, more := 0, true; more; from += backlogPage {
+		n.lock()
+		more = page(from)
+		n.unlock()
+	}
 }
 
 func (n *Node) openDocument(space authority.SpaceID, resource item.ResourceID) *document {

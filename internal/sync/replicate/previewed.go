@@ -56,6 +56,16 @@ func (ps *previews) of(sc *scope) *previewed {
 	return nil
 }
 
+// item returns an item that is in a preview, or nil.
+func (ps *previews) item(id item.ID) *item.Item {
+	for sc, p := range ps.byScope {
+		if it := p.Item(id); it != nil && sc.held && !sc.condemns(it) {
+			return it
+		}
+	}
+	return nil
+}
+
 // sentBy returns the preview of a scope that a channel is sending, or nil.
 func (ps *previews) sentBy(c *channel, sc *scope) *previewed {
 	if p := ps.of(sc); p != nil && p.from == c && p.stage != listGivenUp && p.fed() {

@@ -59,6 +59,8 @@ func (b *backlog) worthPreviewing(f *shortfall) bool {
 		return false
 	case f.sorted == nil:
 		return f.set.digest.Len() > 2*len(sc.documents)
+	case b.quick(f):
+		return false
 	}
 	var all, heads int
 	for _, e := range f.sorted {
@@ -82,6 +84,13 @@ func (e *entry) listedSize() int {
 
 // preview begins a shortfall's preview, or begins it again.
 func (b *backlog) preview(f *shortfall) {
+	if f.preview == nil && f.newFrom > 0 { // What was pushed meanwhile may have come before its history, and been dropped.
+		for _, e := range from(f.set.scope.entries, max(f.newFrom, f.next)) {
+			if e.doc != nil && e.signer.device != b.channel.link.peer {
+				f.addLate(e)
+			}
+		}
+	}
 	f.preview, f.large = &previewer{channel: b.channel, lacks: f, owedSince: b.channel.link.n.now}, true
 }
 
@@ -125,10 +134,16 @@ func (p *previewer) offer(e *entry, m *protocol.Item) {
 		return
 	}
 	delete(p.whole, e.doc)
-	if put(&f.named, e, true); f.sorted != nil {
+	f.addLate(e)
+	p.noteChange(e.doc)
+}
+
+// addLate adds an item that is newer than the comparison.
+func (f *shortfall) addLate(e *entry) {
+	if !f.named[e] && f.sorted != nil {
 		f.sorted = append(f.sorted, e)
 	}
-	p.noteChange(e.doc)
+	put(&f.named, e, true)
 }
 
 // queue puts the next page in the lane, and reports whether it is the turn of history instead.
@@ -345,16 +360,3 @@ func (b *backlog) onWantAhead(m *protocol.WantAhead) {
 
 // ahead reports whether a queued item belongs to a preview, so that the other end will still lack it.
 func (o *outgoing) ahead() bool { return o.flags&protocol.Ahead != 0 }
-
-// Previews.
-const (
-	// previewAbove is the most bytes of a backlog's items that go without a preview, and previewPage how many are queued at a time beside one.
-	previewAbove = 256 << 10
-	previewPage  = 128 << 10
-	// maxPreviewed is the most documents in a scope that is previewed.
-	maxPreviewed = 250_000
-	// maxAskedHistories bounds the documents whose history is being sent ahead of the others'.
-	maxAskedHistories = 1024
-	// readAheadItems is how many items of a previewed document a reader asks for at a time.
-	readAheadItems = 64
-)

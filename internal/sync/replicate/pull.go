@@ -76,6 +76,13 @@ func (b *backfill) lookSoon() {
 	}
 }
 
+// lookNow follows the end of a listing, which the blobs may have been waiting for.
+func (b *backfill) lookNow() {
+	if !b.lookAt.IsZero() {
+		b.lookAt = b.space.wakeIn(0)
+	}
+}
+
 // forget drops the plan. What has been asked for is still expected.
 func (b *backfill) forget() { b.queues = [hasteCount][]*entry{} }
 

@@ -1,7 +1,10 @@
 package replicate
 
 import (
+	"errors"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/protocol"
@@ -22,12 +25,14 @@ func (l *Link) Pump() (more bool, err error) {
 	}
 	w := write{class: uplink.Small}
 	more = l.writer.collect(&w)
+	near := l.writer.path.Near()
 	n.unlock()
 
-	if err := l.port.Flush(); err != nil {
-		return false, err
+	var reading errgroup.Group
+	if near && len(w.loads) > 0 {
+		reading.Go(func() error { return l.writer.load(w.loads) })
 	}
-	if len(w.loads) > 0 {
+	if err = errors.Join(l.port.Flush(), reading.Wait()); err == nil && !near && len(w.loads) > 0 {
 		err = l.writer.load(w.loads)
 	}
 	return more && err == nil, err

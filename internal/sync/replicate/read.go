@@ -244,12 +244,15 @@ func (rd *Reader) Bare(space authority.SpaceID, id item.ID) bool {
 	return err == nil && e.bare()
 }
 
-// Early reports whether a version's BlobsAdded is yet to come.
+// Early reports whether a version will be announced again: by BlobsAdded, or if it is only previewed by ItemAdded.
 func (rd *Reader) Early(space authority.SpaceID, id item.ID) bool {
 	n := rd.node
 	n.lock()
 	defer n.unlock()
 	e, err := n.readable(space, id)
+	if s := n.spaces[space]; err != nil && s != nil {
+		return s.previews.item(id) != nil
+	}
 	return err == nil && e.early
 }
 

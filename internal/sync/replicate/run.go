@@ -116,7 +116,7 @@ func (l *Link) run() {
 // the spot. Bulk items go through a pipeline, which lets live writes pass.
 func (l *Link) readAll(ctx context.Context) error {
 	bulk := pipeline{link: l}
-	defer bulk.done.Wait()
+	defer bulk.close()
 	// Everything but an item can cost much more to answer than to ask. Such questions get a
 	// quarter of a core from each connection, which the limiter counts in microseconds.
 	effort := rate.NewLimiter(250_000, 5_000_000)
@@ -134,7 +134,7 @@ func (l *Link) readAll(ctx context.Context) error {
 		_, isPreview := m.(*protocol.Preview)
 		start := time.Now()
 		if isEnd || isPreview || (isItem && it.Flags&protocol.Bulk != 0) {
-			bulk.add(number, m)
+			bulk.add(arrived{number, m, len(frame)})
 		} else if err := l.receive(number, m); err != nil {
 			return err
 		}
@@ -149,37 +149,4 @@ func (l *Link) readAll(ctx context.Context) error {
 			}
 		}
 	}
-}
-
-// pipeline verifies messages in parallel and applies them in order.
-type pipeline struct {
-	link  *Link
-	slots chan struct{}
-	// previous is closed once the last message added has been applied.
-	previous chan struct{}
-	done     sync.WaitGroup
-}
-
-func (p *pipeline) add(number protocol.Channel, m protocol.Message) {
-	if p.slots == nil {
-		p.slots = make(chan struct{}, bulkInFlight)
-	}
-	p.slots <- struct{}{}
-	previous, applied := p.previous, make(chan struct{})
-	p.previous = applied
-	p.done.Go(func() {
-		step, err := p.link.prepare(number, m)
-		if previous != nil {
-			<-previous
-		}
-		if err == nil {
-			err = p.link.finish(step)
-		}
-		if err != nil {
-			p.link.n.cfg.Log.Debug("a connection ended", "error", err)
-			p.link.Close()
-		}
-		close(applied)
-		<-p.slots
-	})
 }

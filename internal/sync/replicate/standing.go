@@ -238,6 +238,8 @@ func (sg *standing) withBlobs(st protocol.Standing) protocol.Standing {
 		return st&^(protocol.Current|protocol.Lagging) | protocol.CatchingUp
 	case !s.host && s.n.Budget.light:
 		return st | protocol.Light
+	case !s.host && s.n.Budget.roomy():
+		return st | protocol.Roomy
 	}
 	return st
 }

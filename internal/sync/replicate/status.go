@@ -85,9 +85,10 @@ type SpaceStatus struct {
 // Status describes every space, those that are still being joined too.
 func (n *Node) Status() []SpaceStatus {
 	n.lock()
-	defer n.unlock()
-	list := make([]SpaceStatus, len(n.order))
-	for i, s := range n.order {
+	spaces := slices.Clone(n.order)
+	n.unlock()
+	list := make([]SpaceStatus, len(spaces))
+	for i, s := range spaces {
 		list[i] = s.reporter.status()
 	}
 	return list
@@ -96,28 +97,81 @@ func (n *Node) Status() []SpaceStatus {
 // SpaceStatus describes one space.
 func (n *Node) SpaceStatus(id authority.SpaceID) (SpaceStatus, bool) {
 	n.lock()
+	s := n.spaces[id]
+	n.unlock()
+	if s == nil {
+		return SpaceStatus{}, false
+	}
+	return s.reporter.status(), true
+}
+
+// SpaceFreshness is the Freshness of SpaceStatus, at a cost that does not grow with the documents.
+func (n *Node) SpaceFreshness(id authority.SpaceID) (report freshness.Report) {
+	n.lock()
 	defer n.unlock()
 	if s := n.spaces[id]; s != nil {
-		return s.reporter.status(), true
+		report = s.standing.overall()
 	}
-	return SpaceStatus{}, false
+	return report
+}
+
+// status takes the lock, and lets go of it after each page of documents.
+func (rp *reporter) status() (st SpaceStatus) {
+	s := rp.space
+	var rest [][]*document
+	var short bool
+	s.n.inPages(func(from int) bool {
+		if from == 0 {
+			if st, short = rp.outline(), s.room.short(); st.Absent > 0 {
+				s.n.Budget.planIfDue()
+			}
+			for _, sc := range s.scopes {
+				rest = append(rest, sc.documents)
+			}
+		}
+		for room := backlogPage; room > 0 && len(rest) > 0; {
+			page := rest[0][:min(room, len(rest[0]))]
+			for _, d := range page {
+				st.count(d)
+			}
+			if room, rest[0] = room-len(page), rest[0][len(page):]; len(rest[0]) == 0 {
+				rest = rest[1:]
+			}
+		}
+		return len(rest) > 0
+	})
+	if st.Listed && st.ToCome > 0 {
+		if st.State = Comparing; short {
+			st.State = Behind
+		}
+	}
+	st.Incomplete = codec.SortIDs(st.Incomplete)
+	return st
+}
+
+func (st *SpaceStatus) count(d *document) {
+	if !d.scope.held {
+		return
+	}
+	if st.SetAside += d.setAside; d.damaged > 0 {
+		st.Incomplete = append(st.Incomplete, d.id)
+	}
+	if d.lacksBlobs() {
+		st.ToCome += d.blobs.absent
+	}
 }
 
 // reporter describes a space for its status.
 type reporter struct{ space *space }
 
-func (rp *reporter) status() SpaceStatus {
+// outline is all of the status that needs no look at each document.
+func (rp *reporter) outline() SpaceStatus {
 	s := rp.space
 	report := s.standing.overall()
 	st := SpaceStatus{Space: s.id, Membership: s.membership, State: rp.syncState(report.State), Freshness: report,
 		Serving: s.fresh.Serves(s.n.now), Pending: s.pending.own(), ToReview: len(s.review.list),
-		Peers: rp.peers(), Incomplete: rp.incomplete(), Bytes: s.bytes, Writes: s.writes, Problem: rp.trouble()}
-	st.Listed, st.Absent, st.ToCome = st.State == Synced || report.State == freshness.Listed, s.blobs.absent, s.blobs.toCome()
-	if st.Listed && st.ToCome > 0 {
-		if st.State = Comparing; s.room.short() {
-			st.State = Behind
-		}
-	}
+		Peers: rp.peers(), Incomplete: rp.stuck(), Bytes: s.bytes, Writes: s.writes, Problem: rp.trouble()}
+	st.Listed, st.Absent = st.State == Synced || report.State == freshness.Listed, s.blobs.absent
 	if s.graph != nil {
 		st.Lease = s.graph.Lease()
 	}
@@ -134,11 +188,6 @@ func (rp *reporter) status() SpaceStatus {
 	}
 	for _, sc := range s.scopes {
 		st.HandingOver = st.HandingOver || sc.handOver != nil
-		for _, d := range sc.documents {
-			if sc.held {
-				st.SetAside += d.setAside
-			}
-		}
 	}
 	return st
 }
@@ -192,16 +241,10 @@ func (rp *reporter) peers() []PeerStatus {
 	return list
 }
 
-func (rp *reporter) incomplete() []item.ResourceID {
+// stuck returns the documents with a version that lacks something it needs.
+func (rp *reporter) stuck() []item.ResourceID {
 	s := rp.space
 	var list []item.ResourceID
-	for _, sc := range s.scopes {
-		for _, d := range sc.documents {
-			if sc.held && d.damaged > 0 {
-				list = append(list, d.id)
-			}
-		}
-	}
 	for resource, id := range s.parked.stuck {
 		if s.item(id) == nil {
 			list = append(list, resource)
@@ -216,7 +259,7 @@ func (rp *reporter) incomplete() []item.ResourceID {
 			}
 		}
 	}
-	return codec.SortIDs(list)
+	return list
 }
 
 var errDeclined = errors.New("a host's operator does not host this space: choose another host")

@@ -121,6 +121,8 @@ const (
 	// A reader asks each peer in reach demandTries times, and waits demandPatience for one that sends nothing.
 	demandTries    = 3
 	demandPatience = 500 * time.Millisecond
+	// quickFor is how long a large backlog goes with its blobs to a device that is near.
+	quickFor = time.Second
 	// previewKept is how long a preview outlives its host, and aheadPatience how long a reader waits for an item from it.
 	previewKept   = 10 * time.Second
 	aheadPatience = 30 * time.Second

@@ -177,3 +177,6 @@ func (p *Path) shrink(now time.Time, flight int, trip time.Duration) {
 		p.base = trip
 	}
 }
+
+// Near reports whether the other end is on this side of the router.
+func (p *Path) Near() bool { return p.near() }
