@@ -210,6 +210,9 @@ func (ps *pendingRecords) hasVotes(p *pending) bool {
 	if voters.Len() == 0 {
 		return !p.change.IsZero() || ps.reachedDevices(p)
 	}
+	if p.change.IsZero() && ps.space.membership == authority.Former { // It hears of no later change of hosts, so only a host can count.
+		return false
+	}
 	if voters.Has(ps.space.n.self) && ps.mayVote() && ps.recordsDurable() {
 		kept = append(slices.Clip(kept), ps.space.n.self)
 	}
