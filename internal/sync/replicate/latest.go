@@ -62,26 +62,19 @@ func (lt *Latest) Document(space authority.SpaceID, resource item.ResourceID) (D
 	return Document{}, false
 }
 
-// Documents lists the resources of a scope that have a version. It lets go of the lock after each page.
+// Documents lists the resources of a scope that have a version.
 func (lt *Latest) Documents(space authority.SpaceID, in authority.ScopeID) (list []Document) {
 	n := lt.node
-	// eachPage calls page under the lock until that returns false.
-	eachPage := func(page func(sc *scope, from int) bool) {
-		for from, more := 0, true; more; from += backlogPage {
-			n.lock()
-			sc := n.openScope(space, in)
-			more = sc != nil && page(sc, from)
-			n.unlock()
-		}
-	}
 	// The preview comes first, since documents pass from there to the index.
 	var named []item.ResourceID
 	previewed := map[item.ResourceID]bool{}
-	eachPage(func(sc *scope, from int) bool {
-		p := sc.s.previews.of(sc)
-		if p == nil {
+	n.inPages(func(from int) bool {
+		sc := n.openScope(space, in)
+		if sc == nil || sc.s.previews.of(sc) == nil {
 			return false
-		} else if from == 0 {
+		}
+		p := sc.s.previews.of(sc)
+		if from == 0 {
 			named = slices.Clone(p.Resources())
 		}
 		for _, resource := range pageOf(named, from) {
@@ -91,19 +84,7 @@ func (lt *Latest) Documents(space authority.SpaceID, in authority.ScopeID) (list
 		}
 		return from+backlogPage < len(named)
 	})
-	eachPage(func(sc *scope, from int) bool {
-		for _, d := range pageOf(sc.documents, from) {
-			if doc := d.describe(); doc.Versions > 0 && !previewed[d.id] {
-				list = append(list, doc)
-			}
-		}
-		return from+backlogPage < len(sc.documents)
-	})
-	return list
-}
-
-func pageOf[T any](list []T, from int) []T {
-	return list[min(len(list), from):min(len(list), from+backlogPage)]
+	return append(slices.DeleteFunc(n.Reader.Documents(space, in), func(doc Document) bool { return previewed[doc.Resource] }), list...)
 }
 
 // previewedItem returns an item that is in a preview, or nil.
@@ -111,12 +92,8 @@ func (lt *Latest) previewedItem(space authority.SpaceID, id item.ID) *item.Item 
 	n := lt.node
 	n.lock()
 	defer n.unlock()
-	if s := n.spaces[space]; s != nil && s.items[id] == nil {
-		for sc, p := range s.previews.byScope {
-			if it := p.Item(id); it != nil && sc.held && !sc.condemns(it) {
-				return it
-			}
-		}
+	if s := n.spaces[space]; s != nil {
+		return s.previews.item(id)
 	}
 	return nil
 }
@@ -130,11 +107,6 @@ func (lt *Latest) Item(space authority.SpaceID, id item.ID) (*item.Item, error) 
 		return it, nil
 	}
 	return lt.node.Reader.Item(space, id) // It may have been stored meanwhile.
-}
-
-// Previewed reports whether an item is known only from a preview.
-func (lt *Latest) Previewed(space authority.SpaceID, id item.ID) bool {
-	return lt.previewedItem(space, id) != nil
 }
 
 // Blob is [Reader.Blob].

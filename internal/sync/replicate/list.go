@@ -127,3 +127,7 @@ func (rd *Reader) Blobs(f func(item.BlobID)) (err error) {
 	}
 	return err
 }
+
+func pageOf[T any](list []T, from int) []T {
+	return list[min(len(list), from):min(len(list), from+backlogPage)]
+}
