@@ -193,3 +193,21 @@ func TestANewcomerThatLeavesASlowHostIsNotSentTheRecordsTwice(t *testing.T) {
 		t.Errorf("it received %d bytes, for %d of records", dee.bytesIn, size)
 	}
 }
+
+func TestAHostDoesNotSayInSyncWhileAWriteWaitsForItsParent(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	late := n.hosts[(slices.Index(n.hosts, n.primaryOf(n.ada))+1)%3]
+	parent := n.write(n.ada, n.root, "story")
+	w.net.withhold = func(from *end, frame []byte) bool { // It is far back in every queue.
+		_, m, _ := protocol.Decode(frame)
+		sent, isItem := m.(*protocol.Item)
+		return isItem && sent.Item.ID == parent.entry.Version && from.other.owner == late
+	}
+	n.save(n.ada, n.root, "story")
+	w.run(5 * time.Second)
+	if w.until(4*time.Second, func() bool { return n.status(late).Freshness.State.Current() }) {
+		t.Error("it says that it is in sync")
+	}
+	w.net.withhold = nil
+	w.within(3*time.Second, "it is in sync again", func() bool { return n.status(late).Freshness.State.Current() })
+}

@@ -21,6 +21,8 @@ type Situation struct {
 	Peers []Peer
 	// Seeking is set while another way to a peer is being chosen, or has only just been tried.
 	Seeking bool
+	// Behind is set while an item that is no longer new waits here for one that it builds on.
+	Behind bool
 	// NoRoom is set while this peer takes no items. Another that then says Lagging has kept some back.
 	NoRoom bool
 	// Others counts the other live devices that hold what is asked about, up to two.

@@ -173,7 +173,7 @@ func (c *Copy) judgeContent(s Situation) State {
 		}
 	}
 	switch {
-	case c.phase != Unproven && enough(prompt):
+	case c.phase != Unproven && !s.Behind && enough(prompt):
 		return Current
 	case c.phase != Unproven && enough(promptlyListed):
 		return Listed

@@ -87,10 +87,15 @@ func (cs *comparisons) restart(set *itemSet) {
 // restartAll sets aside what has been compared so far, and what is being compared.
 func (cs *comparisons) restartAll() {
 	for _, set := range cs.channel.space.sets[:len(cs.sets)] {
-		cs.restart(set)
-		v := &cs.sets[set.slot]
-		v.outdated = !v.until.IsZero()
+		cs.setAside(set)
 	}
+}
+
+// setAside is restartAll for one set.
+func (cs *comparisons) setAside(set *itemSet) {
+	cs.restart(set)
+	v := &cs.sets[set.slot]
+	v.outdated = !v.until.IsZero()
 }
 
 // retry starts again those that the other end was not ready for.
@@ -324,7 +329,7 @@ func (cs *comparisons) onCompared(m *protocol.Compared) {
 	s.wakeAt(v.due)
 	set.turn.end(c)
 	c.promises.end(set)
-	if v.outdated {
+	if v.outdated || !v.settled() && s.isPromised(set) {
 		v.outdated = false
 		cs.restart(set)
 		return

@@ -50,13 +50,17 @@ func (g *lagging) inspect() {
 	if !g.unsentSince.IsZero() && !slices.ContainsFunc(c.compare.sets, pending) && !c.backlog.owes() {
 		g.unsentSince = time.Time{}
 	}
-	late := !g.unsentSince.IsZero() && now.Sub(g.unsentSince) >= freshness.LagAfter
+	lateFrom := now.Add(-freshness.LagAfter)
+	if c.space != nil && !c.host {
+		lateFrom = later(lateFrom, c.space.standing.caughtUpAt)
+	}
+	late := !g.unsentSince.IsZero() && !g.unsentSince.After(lateFrom)
 	for _, queue := range c.queue.lanes[liveLane:] {
 		i := slices.IndexFunc(queue, func(o *outgoing) bool { return o.isItem() && !o.backfill && !o.history })
-		late = late || i >= 0 && now.Sub(queue[i].queuedAt) >= freshness.LagAfter
+		late = late || i >= 0 && !queue[i].queuedAt.After(lateFrom)
 	}
 	for _, f := range c.backlog.shortfalls {
-		late = late || f.preview != nil && f.preview.late(now.Add(-freshness.LagAfter))
+		late = late || f.preview != nil && f.preview.late(lateFrom)
 	}
 	g.set(lagQueued, late)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -21,6 +22,8 @@ type parking struct {
 	freed []*parkedItem
 	// stuck are documents with a version that waited in vain.
 	stuck map[item.ResourceID]item.ID
+	// overdue is set while one of them keeps this copy from being current.
+	overdue bool
 }
 
 type parkedItem struct {
@@ -38,6 +41,7 @@ func (p *parking) add(c *channel, m *protocol.Item, missing []item.ID) {
 		if old := p.byID[m.Item.ID]; old == nil {
 			c.compare.book(sc.main, retryEvery)
 			c.compare.book(sc.sealed, retryEvery)
+			p.dropped(c, sc)
 		} else if old.from.closed {
 			p.release(old)
 			p.add(c, m, missing)
@@ -48,6 +52,7 @@ func (p *parking) add(c *channel, m *protocol.Item, missing []item.ID) {
 	c.link.parkedBytes += sizeOf(m)
 	p.list = append(p.list, pi)
 	put(&p.byID, m.Item.ID, pi)
+	p.setOverdue(p.overdue || p.isOverdue(pi))
 	put(&p.waitingFor, missing[0], append(p.waitingFor[missing[0]], pi))
 }
 
@@ -84,7 +89,9 @@ func (p *parking) retry() {
 			pi.from.link.port.Close()
 		}
 	}
-	p.freed = nil
+	if p.freed = nil; len(p.byID) == 0 {
+		p.setOverdue(false)
+	}
 }
 
 func (p *parking) tick() {
@@ -105,6 +112,7 @@ func (p *parking) tick() {
 			if last, before := p.stuck[it.Resource]; it.Kind.OfDocument() && len(p.stuck) < maxExpected {
 				if put(&p.stuck, it.Resource, it.ID); !before || s.item(last) != nil {
 					wait = retryEvery // What it needs may only be slow, and not missing everywhere.
+					p.dropped(pi.from, s.byScope[it.Scope])
 				}
 			}
 			pi.from.compare.book(s.byScope[it.Scope].main, wait)
@@ -119,5 +127,28 @@ func (p *parking) tick() {
 		}
 	}
 	p.list = slices.DeleteFunc(p.list, func(pi *parkedItem) bool { return pi.gone })
+	p.setOverdue(slices.ContainsFunc(p.list, p.isOverdue))
 	asks.each((*channel).wantNew)
+}
+
+// isOverdue reports whether a majority of the hosts may have had a waiting item for some time. Only a live write is known to be new.
+func (p *parking) isOverdue(pi *parkedItem) bool {
+	_, stuck := p.stuck[pi.message.Item.Resource]
+	return pi.from.host && !stuck && (pi.message.Flags&protocol.Live == 0 || pi.until.Sub(p.space.n.now) <= parkFor-freshness.LagAfter)
+}
+
+func (p *parking) setOverdue(overdue bool) {
+	if p.overdue != overdue {
+		p.overdue = overdue
+		p.space.restep()
+	}
+}
+
+// dropped follows the loss of an item that a host sent. This node is then in step with none of the hosts, whatever it has compared.
+func (p *parking) dropped(from *channel, sc *scope) {
+	for _, c := range p.space.channels {
+		if from.host && c.host && c.mode == protocol.Full && c.shares(sc.main) {
+			c.compare.setAside(sc.main)
+		}
+	}
 }

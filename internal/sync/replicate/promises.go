@@ -60,18 +60,23 @@ func (p *promises) onComing(m *protocol.Coming) {
 		return
 	}
 	var skipped []item.ID
+	promised := false
 	for _, id := range m.IDs {
 		switch e, other := s.item(id), s.promiser(sc, id); {
 		case e != nil && e.whole():
 			skipped = append(skipped, id)
 		case other != nil && other != c:
 			skipped = append(skipped, id)
-			c.compare.sets[sc.main.slot].outdated = true // Its end will not prove that this has come.
+			promised = true
 		case c.host && len(p.items[sc.main]) < maxExpected:
-			promised := p.items[sc.main]
-			put(&promised, id, true)
-			put(&p.items, sc.main, promised)
+			if p.items[sc.main] == nil {
+				put(&p.items, sc.main, map[item.ID]bool{})
+			}
+			p.items[sc.main][id] = true
 		}
+	}
+	if promised { // The end of this comparison will not prove that those have come.
+		c.compare.setAside(sc.main)
 	}
 	c.skip(sc, skipped)
 }
