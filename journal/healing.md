@@ -1,0 +1,98 @@
+# Healing on capped links
+
+After a partition, p99 delivered was 22 to 40 s on 70 machines, and convergence took twice as long as in the release.
+At twice the rate the backlog outlasted the checks' 60 s. [The runs](real-links.md) have those figures.
+
+Every frame of a run on one machine was traced: half of `real-links-small.json` at 40 ms, with a reconnect wave at 15 s, a partition from 30 to 75 s,
+the cascade at 40 s, and the end at 105 s. "The short run" below is that. Its links are simulated, and each figure is one run.
+
+## What the trace showed
+
+Of 1,932 MB that the hosts sent in the 50 s after the heal:
+
+| Finding | Size |
+|---|---|
+| One primary was full for all 50 s, while seven of the nine hosts were under half used | |
+| A newcomer to 30,000 grants left a slow host, which went on sending them all | About 17 MB each for 9.7, to up to 39 devices |
+| Devices fetched from the standby what was still queued at the primary, or the reverse | 172 MB |
+| A host got the backlog from each host of the other side | 85 MB of the 150 MB that were not live |
+| A host's link to another host took its turn among that space's readers | About one item a second, so a live edit waited 3 s for its parents |
+
+So about a quarter was wasted. But the imbalance cost more than the waste.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Give catch-up more shares | Not built. It moves the wait to live writes, and leaves the idle hosts idle |
+| Move devices to another primary | Not built. What is queued on the first is sent twice, and each move costs a comparison |
+| Hosts take turns to compare, as a starting host does | Not built. Comparisons are two-way, so four hosts can wait for each other in a ring |
+| **A full host sends what has waited 300 ms bare, and the device pulls the blobs** | Chosen. The queue is at the one peer that knows what it has, so each item is asked of one host, and a host with room sends more |
+| **Senders name a backlog first, and a host skips what another has named** | Chosen. Repeats between hosts fell from 21% to 10% in the simulation. It needs no waiting |
+| **Hosts' copies get 64 shares** | Chosen. The worst delivery in a simulated heal fell from 1.4-3.6 s to 0.4-1.1 s in four seeds |
+
+Blobs used to follow a listing unasked. That saved a round trip, but tied them to one host, and it is gone.
+
+## Figures
+
+p99 in ms. "Before" is `c21a6dd`. Runs marked † were on a busy machine, and the rest on an idle one that two or three runs shared. No figure is from separate machines.
+
+| The short run | Target | Before | After |
+|---|---|---|---|
+| Healing, saved / delivered | 300 / 1,000 | 238 / 6,660 and 516 / 9,720 † | 343 / 1,605 |
+| Whole steady phase, delivered | 250 | 399 and 10,953 † | 347 |
+| Reconnect wave, saved / delivered | 300 / 1,000 | 113 / 368 † | 143 / 368 |
+| Fully current after the heal | 10,000 | 23,100 and 41,551 † | 13,633 |
+| Convergence | 10,000 | 12,342 and 26,030 † | 308 |
+| Items sent twice by hosts in the 50 s | | 257 MB † | 65 MB |
+
+One machine does not show the wave's tail that 70 did, so whether that is mended is not known.
+
+Three times the rate loads these hosts about as twice the rate loaded those of the 70 machines.
+
+| At three times the rate | Before | After |
+|---|---|---|
+| Delivered before any event; in the healing | 2,512; 71,111 | 947; 38,372 |
+| The busiest host's uplink before any event | 92% | 77% |
+| Convergence | Over 60 s | 42 s |
+| `exact-holdings` | 81 violations | Passes |
+| `no-centre` | 397 violations | 21. Those listed are deliveries of 11 s with one of four hosts in reach |
+| `honest-answers` | 15 violations | 11, before the last two fixes below |
+
+The hosts then sent 9.2 GB, of which 1.2 GB were repeats, or were sent into the partition.
+
+| `overload.json`: one space at ten times what its hosts can carry | Target | Measured |
+|---|---|---|
+| Other spaces, saved / delivered | 150 / 250 | 164 / 403. Missed; before the burst all spaces had 187 / 1,046 |
+| Useful bytes | 90% | 97% |
+| The backlog clears, against what the three uplinks need | 1.25 | 1.08: 45 s for 42 |
+
+In `split.json` convergence took 6.7 s. A returning device got at most 1.02 times the bytes allowed, and a new member 1.12 at p99 and 1.56 at most, which misses.
+No device got the large graph twice: the most was 12 MB for 9.7. The largest repeat left, 25 MB of 2,138, is an item that a comparison and a live push both send.
+
+## Wrong answers that the runs found
+
+None of these was new, and each now has a test in `sim/heal_test.go`, but the last.
+
+- A host that was added in a partition was confirmed as soon as the records crossed. With the senior host it was then half of four, and both said "in sync" without 45 s of writes.
+  A restart between the confirmation and the catch-up still forgets that the old majority is needed.
+- A host only hints at an import that it got from another. One that was in step with it called itself current while the import was queued on the third.
+- Writes waited for their parents for 10 s and were dropped, and `status` looked at neither.
+- A host that stopped trailing told its devices so before it had passed on what it had just received. This was found by reading, and has no test of its own.
+
+## The closed connection
+
+`hash-grants-nothing` failed twice on 70 machines, and it was the load tool. Each machine stopped its hosts 120 s after the load. In both runs the machine that
+reported the failure was still in its drill then, by 6 s and by 28 s, so the host went between the made-up hash and the real one. A machine now stays while another needs it.
+
+## Writes that a partition leaves unsaved
+
+The short run leaves 15 writes unsaved for 30 s. In a trace of their receipts, each author held a lease and had only readers in reach, or nobody.
+A reader's receipt [cannot save a write](lease.md), since a demoted writer and any reader could then make a backdated edit current. That stays.
+
+## Wrong guesses
+
+- That giving hosts' backlogs more shares was enough. Alone it changed nothing: a late live write still waited among the readers, and the rest behind it.
+- That the estimate of the uplink was at fault in overload. It read 140 to 200 Mbit/s, and once 2, only while the machine had six times more work than cores. Otherwise it stayed within 80 to 105.
+  On such a machine `split.json` fails `no-centre` and takes minutes to converge.
+- That push-back could bound a backlog at twice the rate. It slows each writer to one write in 2 s, and there thousands write less often than that. Only capacity that is used helps.
