@@ -10,6 +10,7 @@ import { Y, fromBase64, toBase64, toHexString } from './libraries.js';
  */
 
 const phrasePause = 1500; // typing with no longer pause than this is undone as one
+const applyPatience = 3000;
 const fromPeer = Symbol('from the peer');
 
 /** @param {Y.Doc} doc */
@@ -78,6 +79,25 @@ function applyAll(doc, updates) {
   }
 }
 
+/**
+ * Is applyAll for colleagues' edits. Crafted ones take Yjs minutes to place, so it gives up if that takes too long.
+ * Yjs has no hook for that, and placing one item is quick, so the clock is read between items.
+ * @param {Y.Doc} doc
+ * @param {Uint8Array[]} updates
+ */
+function applyInTime(doc, updates) {
+  const [integrate, deadline] = [Y.Item.prototype.integrate, performance.now() + applyPatience];
+  Y.Item.prototype.integrate = function (transaction, offset) {
+    if (performance.now() > deadline) throw new Error('the edits take too long to apply');
+    integrate.call(this, transaction, offset);
+  };
+  try {
+    applyAll(doc, updates);
+  } finally {
+    Y.Item.prototype.integrate = integrate;
+  }
+}
+
 export class Replica {
   /** What the user edits. It holds deleted text, for undo, so it is never sent. */
   text = textOf(new Y.Doc());
@@ -143,7 +163,7 @@ export class Replica {
    */
   async takeIn(steps, differ, required) {
     const next = steps.length ? copyOf(this.#stored) : this.#stored;
-    applyAll(next, await this.#updatesOf(steps, differ));
+    applyInTime(next, await this.#updatesOf(steps, differ));
     const text = textOf(next).toString();
     const sum = await sumOf(text);
     if ((required && sum !== required) || text.length !== textOf(next).length || /[\0\r]/.test(text)) throw new Broken('the edits do not match the text');
@@ -171,7 +191,7 @@ export class Replica {
       if (!update) {
         const after = new Set(step.after);
         if (!held.isSubsetOf(after)) [doc, held] = [new Y.Doc(), new Set()];
-        applyAll(doc, [...after.difference(held)].map((i) => updates[i]));
+        applyInTime(doc, [...after.difference(held)].map((i) => updates[i]));
         update = await derive(doc, step, [...after].map((i) => steps[i].version), differ);
         held = after.add(updates.length);
         this.#derived.set(step.version, update);
