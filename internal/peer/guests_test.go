@@ -73,6 +73,12 @@ func TestAGuestGetsOneDocumentAndNothingElse(t *testing.T) {
 		t.Error("the guest is listed for another document")
 	}
 
+	for target, want := range map[string]bool{storyDoc: true, "paper": false} {
+		if answer := must(s.editor.Can(ctx, "gus", client.Read, target))(t); answer.Allowed != want {
+			t.Errorf("of %s the answer is %+v", target, answer)
+		}
+	}
+
 	request := client.ShareRequest{Doc: testnet.Doc(storyDoc), Who: s.gus.Self.Card, Level: client.Write}
 	_, err = s.reporter.ShareDocument(ctx, request)
 	wantCode(t, err, client.CodeForbidden)

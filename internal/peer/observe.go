@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"harborline/internal/app/events"
+	"harborline/internal/app/guests"
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/joining"
 	"harborline/internal/app/note"
@@ -60,7 +61,7 @@ func (p *Peer) observeVault(e vault.Event) {
 	case vault.Remarked:
 		p.watchers.Publish(events.Happening{Kind: schema.EventComment, Scope: e.Scope, Resource: e.Resource, Device: e.Author})
 	case vault.NoteChanged:
-		if note.IsTimes(e.Topic) {
+		if note.IsTimes(e.Topic) || guests.IsProgress(e.Topic) {
 			return
 		}
 		p.catalog.ForgetNotes(e.Scope)

@@ -97,6 +97,14 @@ func (s *Service) Can(ctx context.Context, who string, level schema.Level, targe
 			Allowed: why.Allowed, Why: why.Text(describe.Words(names)), Rules: g.Rules(), Heads: describe.IDs(g.Heads()), Level: describe.Level(why.Level), Freshness: fresh,
 		}
 	})
+	if err == nil && !out.Allowed {
+		for _, guest := range s.Guests(target) {
+			if has, _ := input.ParseLevel(guest.Level); guest.Person == person.String() && has >= wanted {
+				out.Allowed, out.Level, out.Why = true, guest.Level, "They have "+guest.Through+"."
+				return out, nil
+			}
+		}
+	}
 	if err == nil && !certain {
 		return schema.Answer{}, schema.Errorf(schema.CodeForbidden, "that depends on whether %s is in a closed group that has access to %s", names.Of(person.String()), s.Catalog.ScopePath(scope)).
 			WithHint("an admin of the space can tell you")

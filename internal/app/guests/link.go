@@ -3,6 +3,7 @@ package guests
 import (
 	"crypto/sha256"
 	"slices"
+	"strings"
 
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
@@ -17,6 +18,9 @@ const (
 	// takenTopic, with a group's ID, holds the latest versions of its copy that have been taken into the original.
 	takenTopic = "share-taken/"
 )
+
+// IsProgress reports whether a note only says how far a copy has been taken in, which no user is shown.
+func IsProgress(topic string) bool { return strings.HasPrefix(topic, takenTopic) }
 
 // terms say what is shared with whom. Any reader can write a note, so the nonce of the
 // group's record is their SHA-256: only terms that an admin signed for are believed.

@@ -25,7 +25,7 @@ func TestOneDocumentIsSharedFromItsPage(t *testing.T) {
 	a.inspect("share-one")
 	a.submit("Share")
 	a.see("Their devices are being told")
-	a.click("Close")
+	a.click("Done")
 	b.see("Shared outside.", "can read and edit this document")
 	b.seeNo(".banner", "Stop sharing")
 	a.inspectWidths("shared-outside")
