@@ -43,8 +43,6 @@ type peer struct {
 	mustRestart, mayRestart bool
 	// capacity is what it takes its uplink to be, from its next start, if that is set.
 	capacity float64
-	// carriers lets it hand readers to others, from its next start.
-	carriers bool
 	// previews makes it preview every catch-up, from its next start.
 	previews bool
 	// invitations are what its home peers would keep for it.
@@ -139,7 +137,7 @@ func (p *peer) start() {
 	p.destroyed = map[item.ID]authority.ScopeID{}
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
 	now := p.clock
-	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity, Carriers: p.carriers,
+	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,
 		Budget: p.budget, NeverWait: true, AlwaysPreview: p.previews,
 		Archive: p.archive, ArchiveBatch: p.archiveBatch, MustRestart: p.noteMustRestart,
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})

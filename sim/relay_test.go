@@ -14,7 +14,7 @@ import (
 
 func (p *peer) restartWith(capacity float64) {
 	p.node.Commit()
-	p.capacity, p.carriers = capacity, true
+	p.capacity = capacity
 	p.restart()
 }
 
@@ -269,6 +269,53 @@ func TestMeasuredLinksHalveTheLastReadersWait(t *testing.T) {
 	}
 	for range 10 {
 		s.edit(alone/2, s.readers...)
+	}
+}
+
+func TestReadersAreSpreadBeforeTheUplinkHasBeenMeasured(t *testing.T) {
+	w, s := newStory(t, 30, 0)
+	s.capLinks(mbit(100))
+	s.edit(time.Second, s.readers...)
+	w.run(time.Second)
+	if s.edit(time.Second, s.readers...); slices.ContainsFunc(s.hosts, func(host *peer) bool { return s.copies[host] < 5 }) {
+		t.Errorf("the second write is sent by %v", s.copies)
+	}
+}
+
+func TestReadersAreNotSpreadFromAnUplinkThatIsSeenToBeFast(t *testing.T) {
+	_, s := newStory(t, 30, 5)
+	s.capLinks(mbit(10_000))
+	for range 4 {
+		if s.edit(time.Second, s.readers...); s.sentBy(slices.Concat(s.hosts, s.relays)) > s.copies[s.busiest(s.hosts)] {
+			t.Fatalf("the write is sent by %v", s.copies)
+		}
+	}
+}
+
+func TestARelayThatIsMadeAHostSendsNothingThatItHasNotStored(t *testing.T) {
+	w, s := newStory(t, 40, 6)
+	s.breaks()
+	relay := s.busiest(s.relays)
+	s.owner.start()
+	w.run(2 * time.Second)
+	relay.uplink.rate = mbit(5)
+	var burst []*write
+	for i := range 10 {
+		burst = append(burst, s.writeSized(s.readers[0], fmt.Sprint("photo", i), 50_000))
+	}
+	w.run(200 * time.Millisecond)
+	w.onSend = func(from, to *peer, m protocol.Message) {
+		if m, ok := m.(*protocol.Item); ok && from == relay && relay.graphs[s.id].IsHost(relay.device.ID()) && relay.stored[m.Item.ID] == 0 {
+			t.Fatalf("as a host, it sent %s a version that it had never stored", to)
+		}
+	}
+	_, err := s.change(s.owner, func(g *authority.Graph) ([]*authority.Record, error) {
+		_, all, err := g.GrantCard(s.owner.device, relay.device.Card(), authority.Terms{Scope: s.root, Level: authority.Hold})
+		return all, err
+	})
+	w.must(err)
+	for _, wr := range burst {
+		w.within(10*time.Second, "the write reaches every reader", wr.reaches(s.readers...))
 	}
 }
 

@@ -55,9 +55,6 @@ type Config struct {
 	// ReviewEvery is how often an owner's device reviews its spaces' hosts, and
 	// ReplaceAfter how long a host must be dead to be replaced.
 	ReviewEvery, ReplaceAfter time.Duration
-	// Carriers has an owner grant pools of relays, and a host hand readers to them and to the other hosts.
-	// No command sets it: on real links it has not yet done more good than harm.
-	Carriers bool
 
 	// Network and FS default to the real ones.
 	Network wire.Network

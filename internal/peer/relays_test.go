@@ -36,7 +36,7 @@ func TestALargeSpaceGetsAPoolOfRelaysUnlessItIsASourcesOrPlacedByHand(t *testing
 	t.Parallel()
 	ctx, peers := t.Context(), testnet.Community(t, 9)
 	ana := testnet.New(t, peer.InitOptions{Name: "Ana"}, peers[0])
-	ana.Config.ReviewEvery, ana.Config.Carriers = 50*time.Millisecond, true
+	ana.Config.ReviewEvery = 50 * time.Millisecond
 	ana.Start().AwaitStatus("to attach", func(s client.Status) bool { return s.Attached && s.Directory == len(peers) })
 	admitSource(t, ana, "harbour")
 	must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "pinned", Hosts: []string{peers[0].Self.Card}}))(t)
@@ -58,20 +58,5 @@ func TestALargeSpaceGetsAPoolOfRelaysUnlessItIsASourcesOrPlacedByHand(t *testing
 		if got := relaysOf(t, ana, space); len(got) != want {
 			t.Errorf("%s has %d relays, not %d", space, len(got), want)
 		}
-	}
-}
-
-func TestNoSpaceGetsRelaysByDefault(t *testing.T) {
-	t.Parallel()
-	peers := testnet.Community(t, 9)
-	ana := testnet.New(t, peer.InitOptions{Name: "Ana"}, peers[0])
-	ana.Config.ReviewEvery = 50 * time.Millisecond
-	ana.Start().AwaitStatus("to attach", func(s client.Status) bool { return s.Attached && s.Directory == len(peers) })
-	newSpace(t, ana, "desk")
-	admitCrowd(t, ana, "desk")
-	ana.Write("desk:a", "on every host", client.Replicated)
-	time.Sleep(20 * ana.Config.ReviewEvery)
-	if relays := relaysOf(t, ana, "desk"); len(relays) > 0 {
-		t.Errorf("desk has the relays %v", relays)
 	}
 }

@@ -105,7 +105,7 @@ func (m *machine) acquaintances() map[identity.DeviceID]plan.PeerID {
 				devices = append(devices, p.People[p.Grants[grant].Person].Devices...)
 			}
 		}
-		if slices.ContainsFunc(devices, local) || m.hasHost() && slices.ContainsFunc(p.Hosts(plan.SpaceID(id)), local) {
+		if slices.ContainsFunc(devices, local) || m.hasHost() && slices.ContainsFunc(slices.Concat(p.Hosts(plan.SpaceID(id)), p.Relays(plan.SpaceID(id))), local) {
 			add(devices...)
 		}
 	}

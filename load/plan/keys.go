@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 	"sync"
 
 	"harborline/internal/identity"
@@ -77,6 +78,17 @@ func (p *Plan) Hosts(id SpaceID) []PeerID {
 		traffic := mesh.Traffic{Writes: space.WritesPerSecond, Bytes: space.WritesPerSecond * float64(w.Writes.BlobsPerWrite) * meanBlob}
 		return ranked[:min(mesh.HostCount(space.Size*w.Devices/w.People, traffic), len(ranked))]
 	})...)
+}
+
+// Relays returns the pool that the product's own placement grants a space.
+func (p *Plan) Relays(id SpaceID) []PeerID {
+	count := mesh.RelayCount(len(p.Readers(p.Spaces[id].Root, SetUp)))
+	if count == 0 {
+		return nil
+	}
+	hosts, ranked := p.Hosts(id), p.peersOf(mesh.RankRelays(p.entries(), derive(p.Workload.Seed, "space", int(id))))
+	ranked = slices.DeleteFunc(ranked, func(peer PeerID) bool { return slices.Contains(hosts, peer) })
+	return ranked[:min(count, len(ranked))]
 }
 
 // entries returns the directory of a network in which every community peer hosts for anyone.

@@ -71,13 +71,16 @@ func (f *Founding) Scope(id ScopeID) string {
 	return f.Space().String() + "/" + f.scopes[id].String()
 }
 
-// Records adds the hosts, members and cascades of the start, and returns all the records. Call it once.
+// Records adds the hosts, relays, members and cascades of the start, and returns all the records. Call it once.
 func (f *Founding) Records() ([]*authority.Record, error) {
 	p, space := f.plan, f.plan.Spaces[f.id]
 	devices, err := f.graph.Admit(p.Card(space.Owner))
 	f.add(err, devices...)
 	for _, host := range p.Hosts(f.id) {
 		f.grant(f.owner, p.Device(host).Card(), authority.Terms{Scope: f.scopes[space.Root], Level: authority.Hold})
+	}
+	for _, relay := range p.Relays(f.id) {
+		f.grant(f.owner, p.Device(relay).Card(), authority.Terms{Scope: f.scopes[space.Root], Level: authority.Hold, Relay: true})
 	}
 	for _, scope := range append([]ScopeID{space.Root}, space.Groups...) {
 		for _, id := range p.Scopes[scope].Grants {

@@ -38,7 +38,6 @@ type Service struct {
 	Mesh         *mesh.Mesh
 	Counters     *metrics.Counters
 	Node         *replicate.Node
-	GrantsRelays bool
 	ReplaceAfter time.Duration
 	ReviewEvery  time.Duration
 	Role         mesh.Role

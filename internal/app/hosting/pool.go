@@ -34,7 +34,7 @@ func (s *Service) fillPool(ctx context.Context, space authority.SpaceID) error {
 	)
 	if err := s.Node.Graph(space, func(g *authority.Graph) {
 		owners, relays, tried = g.Owners(), g.Relays(), slices.Concat(g.Members(), g.FormerHosts(), g.FormerRelays())
-		if s.GrantsRelays && len(g.Hosts()) > 0 {
+		if len(g.Hosts()) > 0 {
 			wanted = mesh.RelayCount(audience(g))
 		}
 	}); err != nil || wanted == 0 || s.Catalog.IsDiscreet(catalog.RootOf(space)) {

@@ -26,6 +26,11 @@ type Uplink struct {
 	Free float64
 }
 
+// WithCapacity returns an uplink that carries as much, and has another capacity.
+func (u Uplink) WithCapacity(capacity float64) Uplink {
+	return Uplink{Capacity: capacity, Free: u.Free + capacity - u.Capacity}
+}
+
 // time returns how long the first few copies of a write take, on an uplink that sends so many of each.
 // The fuller the uplink, the more other writes they have to share it with.
 func (u Uplink) time(t Traffic, first, copies int) time.Duration {

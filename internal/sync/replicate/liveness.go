@@ -193,7 +193,7 @@ func (lv *liveness) uses() (used bool, quiet time.Duration) {
 		if !c.opener && c.membership == authority.Stranger {
 			continue
 		}
-		if used = true; c.mode == protocol.Full && (c.opener || c.host || !l.n.cfg.Community) {
+		if used = true; c.mode == protocol.Full && (c.opener || c.host || !l.n.cfg.Community) || c.mode == protocol.Feed && c.opener {
 			return true, pingAfter
 		}
 	}

@@ -276,6 +276,9 @@ const (
 func (s *space) reassess(origin origin) {
 	g, self := s.graph, s.n.self
 	was := s.membership
+	if s.relaying && !g.IsRelay(self) {
+		s.relay.resign()
+	}
 	s.membership, s.host, s.relaying = g.Membership(self), gate.IsHost(g, self), g.IsRelay(self)
 	if s.membership == authority.Former && was == authority.Member {
 		s.routes.lingerUntil = s.n.now.Add(lingerAfterRemoval)

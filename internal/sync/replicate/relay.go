@@ -57,6 +57,14 @@ func (p *relayer) passOn(m *protocol.Item) error {
 	return nil
 }
 
+// resign drops the versions that are still to be passed on. A relay that is made a host must send only what it has
+// stored, and their readers have been told of them by their own hosts.
+func (p *relayer) resign() {
+	for _, c := range p.space.channels {
+		c.queue.dropPushes()
+	}
+}
+
 // takesFeed reports whether this node, as a host or a relay, sends live versions on a channel in Feed mode.
 func (fd *feed) takesFeed() bool {
 	c := fd.channel

@@ -56,12 +56,12 @@ func (st *steering) tick() {
 	}
 	readers := slices.DeleteFunc(slices.Clone(s.channels), func(c *channel) bool { return !c.feed.isReader() })
 	problem := fanout.Problem{Readers: len(readers), Own: uplinkOf(st.load())}
-	if !s.n.cfg.Carriers {
-		problem.Own.Capacity = 0 // With no known limit it is never crowded, nor narrow.
-	}
 	was := st.width.Narrow()
 	if st.width.Read(now, problem.Own.Capacity); st.width.Narrow() != was {
 		s.wakeChannels()
+	}
+	if problem.Own.Capacity == 0 { // Measuring takes several crowded writes, each of which would be late.
+		problem.Own = problem.Own.WithCapacity(s.n.uplink.Load(now).Presumed)
 	}
 	if s.host && problem.Own.Capacity > 0 {
 		problem.Traffic = st.traffic.Traffic(now)

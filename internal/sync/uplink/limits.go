@@ -47,6 +47,8 @@ const (
 	// swiftRate is 40 Mbit/s, and fastRate 500.
 	swiftRate = 5e6
 	fastRate  = 62.5e6
+	// usualRate is 100 Mbit/s, which operators are told that a host needs.
+	usualRate = 12.5e6
 	// routerQueue is how much may wait in the router. It covers a timer that fires late.
 	routerQueue = 8 * time.Millisecond
 	// minTurn is the least that is worth a turn, in bytes.

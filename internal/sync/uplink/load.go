@@ -9,6 +9,8 @@ import (
 type Load struct {
 	// Capacity is zero if the uplink has never been found full.
 	Capacity float64
+	// Presumed is what to count on until then. It is zero if nothing has been sent beyond the router.
+	Presumed float64
 	// Sending is everything, and Live the part of it that is not catch-up.
 	Sending, Live float64
 	// Wait is the mean time from a small write's asking for a turn to its getting one.
@@ -42,6 +44,6 @@ func (u *usage) served(now time.Time, r Request, waited time.Duration) {
 func (s *Scheduler) Load(now time.Time) Load {
 	u, span := &s.usage, loadMemory.Seconds()
 	u.fade(now)
-	return Load{Capacity: s.gauge.capacity, Sending: u.sent / span, Live: max(u.sent-u.catchUp, 0) / span,
+	return Load{Capacity: s.gauge.capacity, Presumed: s.presumed, Sending: u.sent / span, Live: max(u.sent-u.catchUp, 0) / span,
 		Wait: time.Duration(u.waited / max(u.smallWrites, 1) * float64(time.Second))}
 }

@@ -20,6 +20,8 @@ type Scheduler struct {
 	drainedAt time.Time
 	// swift is set if the last sizeable write crossed at swiftRate or more.
 	swift bool
+	// presumed is usualRate, or more if a burst has been seen to leave faster.
+	presumed float64
 	usage usage
 }
 
@@ -145,6 +147,9 @@ func (s *Scheduler) Wrote(now time.Time, from *Sender, bytes int, class Class, w
 	measures := false
 	if !from.near() {
 		s.charge(now, bytes-from.paid)
+		if from.echoes > 0 {
+			s.presumed = max(s.presumed, usualRate)
+		}
 		measures = s.extendBurst(now, bytes, marked) && from.echoes > 0
 	}
 	from.paid = 0
@@ -222,6 +227,9 @@ func (s *Scheduler) judge(now time.Time, b *burst) {
 	b.judged, b.points = true, nil
 	if b == s.burst {
 		s.burst = nil
+	}
+	if r.growth < minGrowth {
+		s.presumed = max(s.presumed, float64(r.bytes)/(max(r.took, 0)+minGrowth).Seconds())
 	}
 	if s.gauge.take(r, b.paced) {
 		s.watch(now)
