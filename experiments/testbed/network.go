@@ -94,7 +94,12 @@ func (n *network) attach(m *machine, tun *os.File) {
 			to.arriving <- p
 		}
 	})
+	var latest time.Time
 	go whenDue(m.arriving, func(p packet) {
+		if p.due.Before(latest) { // This program ran late, which must not look like a full queue.
+			p.due = latest
+		}
+		latest = p.due
 		if n.cross(&m.down, &p) {
 			m.queued <- p
 		}
