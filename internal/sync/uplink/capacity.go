@@ -43,6 +43,9 @@ type reading struct {
 	took  time.Duration
 	// Meanwhile the queue grew by growth, to queue.
 	growth, queue time.Duration
+	// overall is the rate from the burst's start to the best of its late echoes. Unlike the
+	// growth, it means something even if TCP has mixed the writes of many paths.
+	overall float64
 	// pressed is set if the paths would have sent more.
 	pressed bool
 }
@@ -64,6 +67,7 @@ func (b *burst) read() (r reading, ok bool) {
 	}
 	growth := last.queue - first.queue
 	return reading{bytes: last.offset - first.offset, took: last.at.Sub(first.at) + growth, growth: growth, queue: last.queue,
+		overall: float64(last.offset) / (last.at.Sub(b.start) + max(last.queue, minGrowth)).Seconds(),
 		pressed: first.pressed && last.pressed}, true
 }
 
@@ -132,7 +136,13 @@ func (g *gauge) take(r reading, paced bool) (full bool) {
 		g.trusted = max(g.trusted, trustedShare*pace)
 	}
 	switch {
-	case r.overrun(), r.pressed && !paced && standing && r.took >= burstLength/4 && pace > fastRate:
+	case g.capacity == 0 && standing && r.bytes >= firstEvidence && r.overall < fastRate:
+		// Only a paced burst leaves in the order in which it was written, so a first pace comes quickly, and errs high.
+		g.capacity, g.recent, g.raise = max(r.overall, 2*usualRate), nil, firstRaise
+		g.add(min(rate, g.capacity))
+		return true
+	case standing && !paced && r.took < shortestReading:
+	case r.overrun(), r.pressed && !paced && standing && r.took >= burstLength/4 && (pace > fastRate || g.untested()):
 		g.raise = firstRaise
 		g.add(min(rate, pace))
 		g.retrust(r)
@@ -148,27 +158,39 @@ func (g *gauge) take(r reading, paced bool) (full bool) {
 		g.add(min(max(rate, pace*(1+firstRaise/3)), 2*pace))
 	case paced:
 		g.add(min(max(rate, pace*(1+g.raise)), 2*pace))
-		g.raise = min(max(2*g.raise, firstRaise), 1)
+		g.raise = min(max(2*g.raise, firstRaise), g.mostRaise())
 	case seconds(r.bytes, g.lowest()) >= r.took+2*minGrowth:
 		g.add(pace) // At the lowest of the recent rates, a queue would have grown.
 	}
 	return false
 }
 
+// mostRaise bounds a step up. Past a capacity that has been found, a large one would overflow the router.
+func (g *gauge) mostRaise() float64 {
+	if g.trusted > 0 && trustedShare*g.pace() < g.trusted {
+		return carefulRaise
+	}
+	return 1
+}
+
 // retrust follows an overrun. The trusted capacity moves to the pace once several in a row have
 // agreed on a rate, as they do for a real bottleneck whatever the pace.
 func (g *gauge) retrust(r reading) {
 	pace := g.pace()
+	agrees := func(rate float64) bool { return rate >= trustedShare*pace && trustedShare*rate <= pace }
 	agreeing := 0
 	for _, rate := range g.recent {
-		if rate >= trustedShare*pace && trustedShare*rate <= pace {
+		if agrees(rate) {
 			agreeing++
 		}
 	}
-	if g.trusted == 0 || g.trusted > fastRate || agreeing > readings/2 && r.growth >= r.took/2 {
+	if agrees(g.recent[readings-1]) && (g.untested() || agreeing > readings/2 && r.growth >= r.took/2) {
 		g.trusted = g.capacity
 	}
 }
+
+// untested reports whether no limit that matters has been confirmed yet.
+func (g *gauge) untested() bool { return g.trusted == 0 || g.trusted > fastRate }
 
 func (g *gauge) add(rate float64) {
 	pace := g.pace()

@@ -67,12 +67,18 @@ const (
 	glanceEvery = time.Second
 	// A queue has grown if it is longer by minGrowth at the end of a burst.
 	minGrowth = 6 * time.Millisecond
+	// A reading of less than shortestReading is noise if it was not paced, and met a queue.
+	shortestReading = 25 * time.Millisecond
+	// firstEvidence is the size of a burst whose queue is enough to start pacing.
+	firstEvidence = 256 << 10
 	// The capacity is the median of so many readings.
 	readings = 5
 	// trustedShare is how far below the trusted capacity a queue that grows slowly can bring the pace.
 	trustedShare = 0.8
 	// firstRaise is the share by which the pace is raised while no queue grows. It doubles each time.
 	firstRaise = 0.03
+	// carefulRaise bounds that near the trusted capacity.
+	carefulRaise = 0.12
 	// drainEvery is the least time between pauses that let a queue drain.
 	drainEvery = 200 * time.Millisecond
 	// loadMemory is the time over which the load is averaged.

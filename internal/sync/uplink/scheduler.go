@@ -228,9 +228,7 @@ func (s *Scheduler) judge(now time.Time, b *burst) {
 	if b == s.burst {
 		s.burst = nil
 	}
-	if r.growth < minGrowth {
-		s.presumed = max(s.presumed, float64(r.bytes)/(max(r.took, 0)+minGrowth).Seconds())
-	}
+	s.presumed = max(s.presumed, r.overall)
 	if s.gauge.take(r, b.paced) {
 		s.watch(now)
 	}

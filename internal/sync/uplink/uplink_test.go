@@ -160,6 +160,17 @@ func TestCapacityIsFollowedDownAndUp(t *testing.T) {
 	}
 }
 
+func TestOneCrowdedWriteStartsThePace(t *testing.T) {
+	b := newBench(100)
+	if b.Load(b.now).Presumed != 0 {
+		t.Error("a capacity is presumed before anything has left")
+	}
+	b.fanOut(b.readers(30, Small), 1)
+	if got := b.Load(b.now).Capacity / b.rate; got < 1 || got > 2 {
+		t.Errorf("the first pace is %.2f times the capacity", got)
+	}
+}
+
 func TestLateEchoesAloneDoNotSlowAFastUplink(t *testing.T) {
 	b := newBench(10_000)
 	b.noise = 30 * time.Millisecond
