@@ -33,7 +33,7 @@ type point struct {
 
 func (b *burst) over(now time.Time) bool {
 	return b == nil || now.Sub(b.end) > burstGap || now.Sub(b.start) >= burstLength && len(b.points) >= minMarks ||
-		now.Sub(b.start) >= 10*burstLength
+		now.Sub(b.start) >= 10*burstLength && b.bytes >= 2*minMarks*markEvery // At a crawl, fewer bytes would never give a reading.
 }
 
 // reading is what a burst says about the uplink.
