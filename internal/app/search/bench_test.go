@@ -40,7 +40,8 @@ func BenchmarkSearch(b *testing.B) {
 	colleague.Write("desk:live.md", "", client.Saved)
 	colleague.Share(p, "desk", client.Read)
 	p.AwaitText("desk:live.md", "")
-	events := p.Events(client.WatchOptions{Scope: "desk", Kinds: []client.EventKind{client.EventVersion}})
+	events := must(p.Watch(ctx, client.WatchOptions{Scope: "desk", Kinds: []client.EventKind{client.EventVersion}}))(b)
+	defer events.Close()
 	edit := func(when string, more func(edits int) bool) {
 		var took []time.Duration
 		for ; len(took) == 0 || more(len(took)); time.Sleep(10 * time.Millisecond) {

@@ -61,7 +61,8 @@ var examples = map[string]struct {
 	"Windows text": {"Troms\xf8;12", Text{Words: "Tromsø;12"}},
 	"a web page":   {"<!DOCTYPE html><script>hidden</script><p>Tide<br>t<i>able</i>s &amp; more", Text{Words: "Tide tables & more"}},
 	"mail":         {letter, Text{Words: "From: Łódź <a@example.org> мир bids.docx Dredging bids Check this A note"}},
-	"a mailbox":    {posted + posted, Text{Words: "Subject: Tides Low Subject: Tides Low"}},
+	"a mailbox":    {posted + posted, Text{Words: strings.TrimSpace(strings.Repeat("Message-Id: <1@example.org> Subject: Tides Low ", 2))}},
+	"a memo":       {"Received: Monday\nFrom the clerk, by hand", Text{Words: "Received: Monday From the clerk, by hand"}},
 	"archives":     {tarball("a.zip", zipped("b.txt", "Tides")), Text{Words: "a.zip b.txt Tides"}},
 	"a scan in an archive": {
 		zipped("a.zip", zipped("scan.jpg", "\xff\xd8\xff\xe0"), "b.txt", "Tides"), Text{"a.zip scan.jpg b.txt Tides", NoText, "a.zip: scan.jpg"},

@@ -14,6 +14,9 @@ import (
 // mailboxSeparator comes before each message of an mbox file.
 var mailboxSeparator = regexp.MustCompile(`(?m)^From \S+ .*\d:\d\d.*\n`)
 
+// plumbingHeader matches the headers that hold only formats and signatures.
+var plumbingHeader = regexp.MustCompile(`(?i)^(MIME-|Content-|ARC-|X-Microsoft-Antispam|X-Gm-|Autocrypt)|Signature$`)
+
 // readMailbox reads one message, or an mbox file of many.
 func (e *extraction) readMailbox(file []byte) error {
 	for _, text := range mailboxSeparator.Split(string(bytes.TrimPrefix(file, []byte("\ufeff"))), -1) {
@@ -27,11 +30,11 @@ func (e *extraction) readMailbox(file []byte) error {
 func (e *extraction) readMessage(file []byte) error {
 	letter, err := mail.CreateReader(bytes.NewReader(file))
 	if err != nil && !message.IsUnknownCharset(err) {
-		return err
+		return e.readText(file) // It only begins as a message does.
 	}
-	for _, name := range []string{"From", "To", "Cc", "Bcc", "Date", "Subject"} {
-		if value, _ := letter.Header.Text(name); value != "" { // undecoded, if it must be
-			e.note("", e.write(name+": "+value+"\n"))
+	for fields := letter.Header.Fields(); fields.Next(); {
+		if value, _ := fields.Text(); !plumbingHeader.MatchString(fields.Key()) { // undecoded, if it must be
+			e.note("", e.write(fields.Key()+": "+value+"\n"))
 		}
 	}
 	for {

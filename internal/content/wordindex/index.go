@@ -18,6 +18,8 @@ type wordID uint32
 type Index struct {
 	ids   map[string]wordID
 	words []word
+	// pairs has [pairsOf] each word, which rules most of them out without a look at their letters.
+	pairs []uint64
 	free  []wordID
 	// texts has the words of each text in order, as varints, to check phrases by. A removed text has none.
 	texts [][]byte
@@ -96,6 +98,14 @@ func (x *Index) Add(p Prepared) TextID {
 	return text
 }
 
+// pairsOf sets a bit for each two bytes in a row. A word has all the bits of any part of it.
+func pairsOf(letters string) (bits uint64) {
+	for i := 1; i < len(letters); i++ {
+		bits |= 1 << ((uint(letters[i-1])*11 + uint(letters[i])) % 64)
+	}
+	return bits
+}
+
 func (x *Index) intern(letters string) wordID {
 	id, known := x.ids[letters]
 	if known {
@@ -104,9 +114,9 @@ func (x *Index) intern(letters string) wordID {
 	if n := len(x.free); n > 0 {
 		id, x.free = x.free[n-1], x.free[:n-1]
 	} else {
-		id, x.words = wordID(len(x.words)), append(x.words, word{})
+		id, x.words, x.pairs = wordID(len(x.words)), append(x.words, word{}), append(x.pairs, 0)
 	}
-	x.ids[letters], x.words[id].letters = id, letters
+	x.ids[letters], x.words[id].letters, x.pairs[id] = id, letters, pairsOf(letters)
 	x.size += wordCost + len(letters)
 	return id
 }
@@ -125,7 +135,7 @@ func (x *Index) Remove(text TextID) {
 		case w.live == 0:
 			delete(x.ids, w.letters)
 			x.size -= wordCost + len(w.letters)
-			*w, x.free = word{}, append(x.free, wordID(id))
+			*w, x.pairs[id], x.free = word{}, 0, append(x.free, wordID(id))
 		case w.dead > w.live:
 			x.compact(w)
 		}
@@ -175,8 +185,9 @@ func (x *Index) Find(t Term) Found {
 		}
 	}
 	found, ends := make(Found, len(x.texts)), make([]bool, len(x.words))
-	for id := range x.words {
-		if w := &x.words[id]; t.endsWith(w.letters) {
+	wanted := pairsOf(t.words[len(t.words)-1])
+	for id, pairs := range x.pairs {
+		if w := &x.words[id]; pairs&wanted == wanted && t.endsWith(w.letters) {
 			ends[id] = true
 			found.mark(w)
 			if t.quoted && rarest != nil { // The longer needle is found faster.

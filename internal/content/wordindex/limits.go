@@ -11,7 +11,7 @@ const (
 	// leastInside is the length in bytes from which a term is found inside words too, and not only at their start.
 	leastInside = 3
 	// wordCost is about what the index spends on a word, beside its letters and its list.
-	wordCost = 110
+	wordCost = 120
 	// snippetBefore and snippetAfter are the bytes shown around a match.
 	snippetBefore = 70
 	snippetAfter  = 180
