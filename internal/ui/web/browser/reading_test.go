@@ -39,6 +39,17 @@ func report(pages int) string {
 	return fmt.Sprintf("%s%strailer<</Size %d/Root 1 0 R>>\nstartxref\n%d\n%%%%EOF\n", file, table, len(objects)+1, file.Len())
 }
 
+// awaitPages scrolls on until a PDF has so many pages. Drawing starts a process that may take a minute, which is longer than until waits.
+func (b *tab) awaitPages(n int) {
+	b.t.Helper()
+	const drawn = `() => (document.querySelector('main').scrollTo(0, 1e6), document.querySelectorAll('.pdf img').length)`
+	for began := time.Now(); must(evaluate[int](b, drawn))(b.t) < n; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 2*time.Minute {
+			b.t.Fatalf("%d pages were not drawn: %s", n, b.text("main"))
+		}
+	}
+}
+
 func TestAPDFIsFoundAndRead(t *testing.T) {
 	t.Parallel()
 	p := testnet.Device(t, "Editor")
@@ -62,9 +73,11 @@ func TestAPDFIsFoundAndRead(t *testing.T) {
 	b.inspectWidths("search-pages")
 
 	b.click("contract.pdf")
+	b.awaitPages(1)
 	b.until(`() => document.querySelector('.pdf img')?.naturalWidth > 1000 || miss`)
+	b.until(`() => (document.querySelector('main').scrollTo(0, 0), true)`)
 	b.inspectWidths("pdf")
-	b.until(`() => (document.querySelector('main').scrollTo(0, 1e6), document.querySelectorAll('.pdf img').length === 14 || miss)`)
+	b.awaitPages(14)
 	b.until(`() => document.querySelector('.pdf figure:last-child').textContent.includes('sheet 14') || miss`)
 }
 
