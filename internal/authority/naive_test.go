@@ -168,6 +168,12 @@ func (n *naive) adminOver(via *Record, scope ScopeID) bool {
 	return via != nil && via.Level() == Admin && n.within(scope, via.Scope())
 }
 
+// expires reports whether a revoke is a host's, of a grant that has an end date.
+func (n *naive) expires(revoke *Record) bool {
+	via := n.records[revoke.Via()]
+	return n.records[revoke.Target()].Until() != 0 && via != nil && via.Level() == Hold
+}
+
 // wellFormed judges a record whose past is held, and that Parse accepted.
 func (n *naive) wellFormed(r *Record) bool {
 	if slices.ContainsFunc(r.Keep(), func(id RecordID) bool { return !n.is(id, KindGrant) }) {
@@ -201,8 +207,7 @@ func (n *naive) wellFormed(r *Record) bool {
 	case KindGrant:
 		return n.namesSoundly(r) && (asOwner || n.narrows(r, via))
 	case KindRevoke:
-		grant, via := n.records[r.Target()], n.records[r.Via()]
-		return n.is(r.Target(), KindGrant) && (n.mayCut(r, grant) || grant.Until() != 0 && via != nil && via.Level() == Hold)
+		return n.is(r.Target(), KindGrant) && (n.mayCut(r, n.records[r.Target()]) || n.expires(r))
 	default:
 		return asOwner || via != nil || n.author(r) == r.Person()
 	}

@@ -125,6 +125,10 @@ func TestAdminsAndHostsAreCutOnlyFromAbove(t *testing.T) {
 			for _, ancestor := range h.n.ancestors(g.Record(x.ID)) {
 				above = append(above, ancestor.Person())
 			}
+			// Whoever gives a grant an end date lets the hosts revoke it.
+			if cut := g.Record(x.EndedBy.ID); cut.Kind() == KindRevoke && h.n.expires(cut) {
+				continue
+			}
 			// A key that acts for two people can be retired by either.
 			if by := x.EndedBy; !slices.Contains(above, by.By) && by.Kind != KindRetire && by.Kind != KindSuccession && !h.n.byOwner(g.Record(by.ID), by.By) {
 				t.Fatalf("%s grant was cut by an outsider", x.Level)
