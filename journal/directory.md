@@ -66,3 +66,31 @@ empty one. Each device writes its own slot, takes a new slot when it is wiped, a
 **What failed.** While the machine's disk stalled, the notice benchmark started 9,000 threads and died. Every retry of a notice
 began another blocking write, and senders took the slow disk for a dead peer and hedged to the whole window. Now a peer has four
 writers and a bounded queue, and a sender hedges only its dials.
+
+## Figures for 0.2.0
+
+All the peers run in one process, on loopback.
+
+    go test ./internal/net/mesh -run '^$' -bench . -benchtime 1x
+    go test ./internal/net/wire -run '^$' -bench 'Deliver|Handshake' -cpu 1
+    go test ./internal/net/wire -run '^$' -bench Idle -benchtime 1000x
+
+| Community peers | 20 | 100 | 350 |
+|---|---|---|---|
+| From a cold start to equal directories | 0.5 s | 3.2 s | 3.6 s |
+| Sent by each peer meanwhile | 27 KB | 79 KB | 220 KB |
+| Until all know a peer's new address | 0.4 s | 0.7 s | 1.0 s |
+| Sent by an idle peer | 172 B/s | 264 B/s | 274 B/s |
+| Connections of an idle peer | 8.2 | 8.3 | 8.3 |
+| A device's first contact, both ways | 6.7 KB | 18 KB | 52 KB |
+| Its unchanged reconnect, handshake included | 1.6 KB | 1.6 KB | 1.6 KB |
+| Sent by an idle device | 6 B/s | | 6 B/s |
+| Memory of an idle device, with its home peer's side | 61 KB | | 113 KB |
+
+| Measure | Result |
+|---|---|
+| A notice, from the call to the other device, at 50 a second and 40 ms RTT | p50 170 ms; p99 184 to 342 ms over three runs |
+| Notices held up by a 20 s partition, from the healing | At most 1.2 s. The benchmark resumes stalled dials at once; a real network adds up to the 3 s dial timeout |
+| 11 KB frames, one for each write, with sender and receiver sharing one core | 45,000 to 48,000 a second |
+| A handshake and a one-byte exchange, both ends | 1,312 bytes; 0.7 to 0.9 ms of CPU |
+| One end of an idle connection | 9 KB, or 47 KB once it has received a large frame |

@@ -62,3 +62,20 @@ thousands see frequent single removals, buckets with addressed items are the nex
 The epoch's maker first supplied every new device that it heard of. A test that counted envelopes showed two for
 each grant, one from the grant and one from its device record. The maker now acts only if the grant did not know
 of the cuts that the epoch cites, or the device came without a grant.
+
+## Figures for 0.2.0
+
+These were measured on a busy 32-core AMD EPYC virtual machine with ext4.
+
+Run `go test -run - -bench NAME ./internal/content/vault`, or `./internal/content/document` for the first.
+
+| Benchmark | Measures | Result |
+|---|---|---|
+| `EditLine` | Blobs and manifest for an 80-byte change to a 10 MB file, 1,000 times | median 21 KB, most 54 KB |
+| `Commit` | Four new chunks of 1.5 KB in a document of ten, signed and handed to the store | 98 to 124 µs; 1,408 bytes beyond the content |
+| `Deliver` | Reporting that write as readable | under 0.5 µs, no allocation |
+| `Import` | 20,000 files of 11 KB, durable | 15,000 to 17,000 files/s |
+| `Import` | The first look-up by path among them after a restart | about 110 ms; the index then takes 7.1 MB |
+| `HugeFile` | 2 GiB written durably, with generating it, and read back | On four idle cores, 420 to 510 MB/s and 2.8 to 3.3 GB/s; 41 to 50 MB of heap |
+| `WriteAfterRevocation` | 30,000 readers: from the revocation until the next write is saved on a host in the same process | worst of 10: 144 ms |
+| `WriteAfterRevocation` | The same, until the host has every reader's envelope | worst of 10: 2.3 s |

@@ -68,8 +68,8 @@ alternating runs (314 to 631 ns against 333 to 700), and was taken out.
 
 ## A second look at speed
 
-Each comparison is three alternating runs of old and new on three cores of the same busy machine. [The benchmarks](../docs/benchmarks.md#access-checks)
-have today's figures, and [signatures](signatures.md) have a page of their own.
+Each comparison is three alternating runs of old and new on three cores of the same busy machine. [The last section](#figures-for-020)
+has the figures for 0.2.0, and [signatures](signatures.md) have a page of their own.
 
 **The check.** The old benchmark measured the neighbours: the code that had taken 281 to 691 ns now took 42 to 153, when the shared
 cache happened to hold the graph. So a new one empties the caches, and keeps misses from overlapping. In it one read of memory takes
@@ -133,3 +133,35 @@ it once could and lies about what it has seen, passed 2,000 cases for each prope
 planted in the evaluator, one at a time. Eleven were caught. The other, in the clean-epoch test, got its own
 story. One of the eleven was caught by the stories and not by the default 100 random cases, so raise
 `-rapid.checks` after changing a rule.
+
+## Figures for 0.2.0
+
+Each range is three runs on three cores of a busy AMD EPYC virtual machine. Figures that miss their target are bold.
+
+    go test ./internal/authority -run '^$' -bench 'Check|WritePath|Load|Join' -benchmem
+    go test ./internal/authority -run '^$' -bench Cold -benchtime 10x
+    go test ./internal/peer -run '^$' -bench InForce -benchtime 2x
+
+A check has a target of 200 ns, here with 100,000 grants and 30,000 people. *Cold* means that the processor's caches were emptied and no two
+questions overlap. One read of memory then takes 233 to 286 ns. Every cold figure includes about 25 ns for the clock.
+
+| ns | The same device again | Random devices | Cold |
+|---|---|---|---|
+| Level on the root | | 37 to 40 | **271 to 309** |
+| Level on a group that is open to seven others | | 77 to 89 | **304 to 363** |
+| Membership | 9 to 10 | | **264 to 328** |
+| All that the gate asks about a frame | | | 299 to 352 |
+| Entitled | 42 to 46 | | 1,178 to 1,347 |
+| The first check of a device | | | **933 to 969** |
+
+The first column is among 200 people. A device's first check makes its 64-byte entry in a cache, and allocates only if that must grow. Later checks
+read just that entry and do not allocate, until its person's grants change. Someone with live grants on more than eight scopes does not fit, and is looked up in the graph.
+
+| Task | Target | Time |
+|---|---|---|
+| From the call until a revocation above 30,000 grants is in force, among 90 people | 10 ms | Mean 3.2 to 3.6 ms, worst of six 4.0 |
+| The same among 30,000 people | 10 ms | Mean 4.3 to 9.0 ms, worst of six **11.8** |
+| The whole of that call, with the list of who lost access | | 23 to 34 ms |
+| Decoding and adding 30,000 stored grants among 90 people | | 27 to 30 ms; 710 bytes kept for each |
+| The same for 30,000 records about 10,000 people | | 40 to 45 ms; 1,040 bytes for each |
+| Verifying and adding 30,000 records with 45,000 signatures, on one core. A peer uses all its cores | 1 s to a first document | **1.15 to 1.21 s** |

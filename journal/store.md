@@ -92,3 +92,25 @@ Four faults of the first version, each now covered by a test that fails without 
 
 The third and fourth need two crashes in a row, each at one exact point. Full disks and failed fsyncs were tested only on the
 simulated disk.
+
+## Figures for 0.2.0
+
+The filesystem had no journal, and other work shared the virtual disk.
+
+| Measure | Result | Command |
+|---|---|---|
+| Append and sync 6 KB | p50 0.29 ms, p99 0.51 ms | A |
+| 220 MB in 256 KiB entries, until durable | 1,670 to 1,820 MB/s | A |
+| An idle store | 5 KB, 2 descriptors, no goroutine | A |
+| Open and replay 400,000 entries (16 GB) | 0.22 s with the files evicted from the page cache; 24 bytes of memory an entry | B |
+| Append and flush 6 KB | 9 µs, no allocation | C |
+| Read 6 KB from the page cache | 12 µs | C |
+| Erase five entries | 0.35 ms in the open segment; 9 ms across three sealed ones and the open one | D |
+
+The disk took about 13,000 syncs a second across 1,000 logs with a p99 under 4 ms, and could not keep up with 16,000 (E).
+
+    A  go -C experiments run ./storepebble -run idle,bulk,commit
+    B  go -C experiments run ./storepebble -run reopen -body 40000
+    C  go test -run '^$' -bench 'Append|Read' ./internal/sync/store
+    D  go test -run '^$' -bench Erase -benchtime 50x ./internal/sync/store
+    E  go -C experiments run ./storesync -modes fdatasync -logs 1000 -every 1s -lazy 7000 -prompt 12000
