@@ -17,6 +17,7 @@ const refused = () => new Failure({ code: 'unauthorized', message: 'this address
  */
 let proven;
 let lost = false;
+const askAgainAfter = 300;
 
 /**
  * Has the server prove itself, and returns the header for one request. Once Harborline has ended, any program can take its port.
@@ -27,7 +28,9 @@ async function authorization(signal) {
   if (!token) throw refused();
   const [challenge, text] = [crypto.randomUUID(), new TextEncoder()];
   const key = await crypto.subtle.importKey('raw', text.encode(token), { name: 'HMAC', hash: 'SHA-256' }, false, ['verify']);
-  const proof = await fetch('/proof/' + challenge, { signal }).then((response) => response.arrayBuffer(), () => null);
+  const ask = () => fetch('/proof/' + challenge, { signal }).then((response) => response.arrayBuffer()).catch(() => null);
+  // A reload cuts requests off too, and must not pass for the end of the app. A page that is leaving never asks again.
+  const proof = (await ask()) ?? (await new Promise((resume) => setTimeout(resume, askAgainAfter)).then(ask));
   signal?.throwIfAborted();
   lost = !proof || !(await crypto.subtle.verify('HMAC', key, proof, text.encode(challenge)));
   if (lost) {
