@@ -136,6 +136,23 @@ func TestAShareEndsAndTakesTheCopy(t *testing.T) {
 		"on its date": func(t *testing.T, s sharedStory) {
 			must(s.editor.ShareDocument(t.Context(), client.ShareRequest{Doc: story, Who: "gus", Level: client.Read, Until: time.Now().Add(3 * time.Second)}))(t)
 		},
+		"by a deletion that is undone before an admin hears of it": func(t *testing.T, s sharedStory) {
+			s.editor.Stop()
+			before := must(s.reporter.Stat(t.Context(), story))(t)
+			must(s.reporter.Remove(t.Context(), story, client.WriteOptions{}))(t)
+			must(s.reporter.Restore(t.Context(), client.Doc{Scope: "paper", Resource: before.Resource}, before.Version, client.WriteOptions{}))(t)
+			s.reporter.Write(storyDoc, "Not for Gus.\n", client.Saved)
+			s.editor.Start().AwaitText(storyDoc, "Not for Gus.\n")
+			until(t, "the copy to go", func() bool { return len(must(s.editor.List(t.Context(), s.group, client.ListOptions{}))(t)) == 0 })
+			if log := must(s.editor.Log(t.Context(), testnet.Doc(s.copy)))(t); len(log) != 2 {
+				t.Errorf("the copy's history is %+v", log)
+			}
+			again := must(s.editor.ShareDocument(t.Context(), client.ShareRequest{Doc: story, Who: "gus", Level: client.Read}))(t)
+			must(s.gus.Join(t.Context(), again.Link))(t)
+			s.reporter.Write(storyDoc, "For Gus again.\n", client.Saved)
+			s.gus.AwaitText(again.Group+":story.md", "For Gus again.\n")
+			must(s.editor.Unshare(t.Context(), client.UnshareRequest{Doc: story, Who: "gus"}))(t)
+		},
 		"by a move": func(t *testing.T, s sharedStory) {
 			must(s.editor.CreateGroup(t.Context(), "paper/desk"))(t)
 			must(s.editor.Move(t.Context(), story, testnet.Doc("paper/desk:story.md"), client.WriteOptions{}))(t)

@@ -149,7 +149,7 @@ func (s *Service) checkGuest(team vault.Scope, req schema.ShareRequest) (identit
 // linkTo returns a document's live share with a person.
 func (s *Service) linkTo(at locate.Document, person identity.PersonID) (link, bool) {
 	for _, l := range s.linksIn(at.Scope) {
-		if l.Resource == at.Resource && l.Person == person && len(s.grantsOf(l)) > 0 {
+		if l.Resource == at.Resource && l.Person == person && len(s.grantsOf(l)) > 0 && !s.wasDeleted(l) {
 			return l, true
 		}
 	}
@@ -163,6 +163,7 @@ func (s *Service) begin(ctx context.Context, original *vault.Reader, person iden
 		terms: terms{Resource: original.Entry.Resource, Person: person, Name: s.Names.In(team.Space)[person.String()], Salt: identity.NewSeed()},
 		team:  team, group: vault.Scope{Space: team.Space}, maker: s.Device.ID(),
 	}
+	l.Deletions = strings.Join(s.deletions(team, l.Resource), "")
 	if err := s.Ledger.Change(team.Space, func(g *authority.Graph) ([]*authority.Record, error) {
 		record, err := g.Group(s.Device, team.ID, l.nonce())
 		if err == nil {

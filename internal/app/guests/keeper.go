@@ -130,8 +130,7 @@ func (k *Keeper) tend(ctx context.Context, l link) error {
 	}
 	defer s.turns.Unlock(l.Resource)
 	erased, copyErased := s.Node.Eraser.WasErased(l.team.Space, l.team.ID, l.Resource), s.Node.Eraser.WasErased(l.team.Space, l.group.ID, l.copyID())
-	original, _ := s.Vault.Stat(l.team, l.Resource, item.ID{}) // one that has yet to arrive is not deleted
-	if (erased || copyErased || original.Deleted) && len(s.grantsOf(l)) > 0 {
+	if len(s.grantsOf(l)) > 0 && (erased || copyErased || s.wasDeleted(l)) {
 		if _, err := s.revoke(l, authority.RecordID{}); err != nil {
 			return err
 		}

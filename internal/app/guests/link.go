@@ -31,6 +31,8 @@ type terms struct {
 	Name string `cbor:"3,keyasint"`
 	// Salt keeps hosts from testing guesses at the rest.
 	Salt [32]byte `cbor:"4,keyasint"`
+	// Deletions are the IDs, run together, of the deletions that the document had been restored from. Any other ends the share.
+	Deletions string `cbor:"5,keyasint,omitempty"`
 }
 
 func (t terms) nonce() [32]byte { return sha256.Sum256(codec.Marshal(t)) }
@@ -72,6 +74,22 @@ func (s *Service) linksIn(team vault.Scope) (links []link) {
 		}
 	}
 	return links
+}
+
+// deletions returns the IDs of the versions that deleted a document or moved it away.
+func (s *Service) deletions(in vault.Scope, resource item.ResourceID) (ids []string) {
+	log, _ := s.Vault.Log(in, resource) // one that has yet to arrive is not deleted
+	for _, v := range log {
+		if v.Deleted && !v.SetAside {
+			ids = append(ids, v.Version.String())
+		}
+	}
+	return ids
+}
+
+// wasDeleted reports whether a document has been deleted since it was shared, even if it has been restored.
+func (s *Service) wasDeleted(l link) bool {
+	return slices.ContainsFunc(s.deletions(l.team, l.Resource), func(id string) bool { return !strings.Contains(l.Deletions, id) })
 }
 
 // liveGrants returns the grants that let someone read a share's copy. With none, the share has ended.

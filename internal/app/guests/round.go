@@ -259,7 +259,7 @@ func (r *round) join(in vault.Scope, resource item.ResourceID, heads []item.ID) 
 func (r *round) passOn(agreed item.ID) error {
 	original, err := r.Vault.Open(r.team, r.Resource, item.ID{})
 	heads := r.heads()
-	if err != nil || len(heads) == 0 {
+	if err != nil || len(heads) == 0 || r.wasDeleted(r.link) { // The deletion may have come during the round.
 		return err
 	}
 	inStep := true
