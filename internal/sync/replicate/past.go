@@ -64,12 +64,14 @@ func (s *space) item(id item.ID) *entry {
 	return nil
 }
 
-// entryOf is item for one that is at hand. A new one's rank spares it the archive.
+// entryOf is item for one that is at hand. A new one's rank, or its building on a head, spares it the archive.
 func (s *space) entryOf(it *item.Item) *entry {
 	if sc := s.byScope[it.Scope]; sc == nil || sc.past == nil || it.Rank > sc.past.LastRank || !it.Kind.OfDocument() {
 		return s.items[it.ID]
 	}
-	if d := s.documents[it.Resource]; d == nil || d.past == nil {
+	d := s.documents[it.Resource]
+	follows := func(head *entry) bool { return slices.Contains(it.Parents, head.id) }
+	if d == nil || d.past == nil || it.Kind == item.Version && slices.ContainsFunc(d.heads, follows) { // Nothing archived builds on a head.
 		return s.items[it.ID]
 	}
 	return s.item(it.ID)

@@ -100,7 +100,8 @@ func (cs *comparisons) mayStart(set *itemSet) bool {
 	if !c.opener && !s.takesTurns(set) || slices.ContainsFunc(s.channels, func(o *channel) bool { return o.compare.supplies(set) && o.compare.sets[set.slot].settled() }) {
 		return true
 	}
-	if set.turn.taken(c) && set.turn.holder.compare.supplies(set) {
+	// A device cannot preview, so a host does not wait for one.
+	if holder := set.turn.holder; set.turn.taken(c) && holder.compare.supplies(set) && (holder.host || !c.mayPreview()) {
 		return false
 	}
 	if cs.supplies(set) {
