@@ -332,11 +332,14 @@ func TestAPreviewIsNotCalledUpToDateWithoutItsHost(t *testing.T) {
 
 	w.net.split(a.newcomer)
 	w.within(stalenessBound, "it doubts its listing", func() bool { return !a.newcomer.node.Freshness(a.id, a.root).State.UpToDate() })
-	w.within(time.Minute, "it writes offline", func() bool {
-		w.run(time.Second)
-		_, err := a.tryWrite(a.newcomer, a.root, "doc4", 600)
-		return err == nil
-	})
+	w.run(time.Minute)
+	if !a.shows(missed)() || !a.shows(a.latest["doc4"])() {
+		t.Error("offline, a text has gone back in time")
+	}
+	if _, err := a.tryWrite(a.newcomer, a.root, "doc4", 600); !errors.Is(err, replicate.ErrHistoryToCome) {
+		t.Errorf("offline, a write on a document whose history is not here: %v", err)
+	}
+	a.rewrite(a.newcomer, "new")
 	w.net.heal()
 	a.finish()
 }

@@ -150,7 +150,7 @@ func (lt *Latest) fetch(space authority.SpaceID, resource item.ResourceID, blob 
 			found = b
 			return nil, nil
 		}
-		if p.askAhead(resource, []item.ID{blob.Item}); n.cfg.NeverWait {
+		if p.askAhead(resource, []item.ID{blob.Item}); n.cfg.NeverWait || p.lapsed() {
 			return nil, ErrNotHere
 		}
 		return &p.scope.s.previews.changed, nil
@@ -218,7 +218,7 @@ func (lt *Latest) AwaitHistory(ctx context.Context, space authority.SpaceID, res
 		if held := n.openDocument(space, resource); held != nil {
 			here = held.describe().Versions
 		}
-		if waiting = fmt.Errorf("%w: %d of its %d versions have come", ErrHistoryToCome, here, d.Versions); n.cfg.NeverWait {
+		if waiting = fmt.Errorf("%w: %d of its %d versions have come", ErrHistoryToCome, here, d.Versions); n.cfg.NeverWait || p.lapsed() {
 			return nil, waiting
 		}
 		return &p.scope.s.previews.changed, nil

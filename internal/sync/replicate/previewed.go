@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/codec"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/preview"
 	"harborline/internal/sync/protocol"
@@ -34,8 +35,8 @@ type previewed struct {
 	// What has been asked for, and has yet to come.
 	askedHistory map[item.ResourceID]bool
 	askedAhead   map[item.ID]bool
-	// keptUntil is set while no host keeps it up to date.
-	keptUntil time.Time
+	// lapsesAt is set while no host keeps it up to date. From then on nobody waits for what it lacks.
+	lapsesAt time.Time
 }
 
 // listStage is how much of a preview's list has come.
@@ -211,6 +212,7 @@ func (p *previewed) doubtIfOwn(resource item.ResourceID) {
 
 func (p *previewed) doubt(resource item.ResourceID) {
 	put(&p.doubted, resource, true)
+	p.scope.s.wakeIn(0)
 	p.askHistory(resource)
 	p.scope.s.restep()
 }
@@ -235,10 +237,8 @@ func (p *previewed) askHistory(resource item.ResourceID) {
 func (p *previewed) indexed(d protocol.Previewed) bool {
 	s := p.scope.s
 	return !slices.ContainsFunc(d.Heads, func(id item.ID) bool {
-		if it := p.Item(id); it != nil {
-			return s.entryOf(it) == nil
-		}
-		return s.item(id) == nil
+		// Until the history has come the host describes each change, so a head that is in the archive is about to be replaced.
+		return s.items[id] == nil && (!d.Whole || s.item(id) == nil)
 	})
 }
 
@@ -322,7 +322,7 @@ func (ps *previews) tick() {
 	}
 }
 
-// over reports whether the history has come, or will not for now.
+// over reports whether the history has come, or the preview is of no more use.
 func (p *previewed) over() bool {
 	s, slot := p.scope.s, p.scope.main.slot
 	anyHost := func(test func(*channel) bool) bool {
@@ -336,13 +336,28 @@ func (p *previewed) over() bool {
 	}):
 		return true
 	case p.fed() && p.from.link.well() || anyHost(func(c *channel) bool { return c.compare.listing() }):
-		p.keptUntil = time.Time{}
+		p.lapsesAt = time.Time{}
 		s.wakeIn(tickEvery)
-	case p.keptUntil.IsZero():
-		p.keptUntil = s.wakeIn(previewKept)
+	case p.lapsesAt.IsZero():
+		p.lapsesAt = s.wakeIn(previewPatience)
 	}
-	return s.due(p.keptUntil)
+	if !s.due(p.lapsesAt) {
+		return false
+	}
+	// It stays, or text that has been read would go back in time. What it could not show is left to the index.
+	for _, resource := range codec.SortIDs(slices.Collect(maps.Keys(p.doubted))) {
+		_ = p.AddPage([]protocol.Previewed{{Resource: resource, Whole: true}}) // It only shrinks.
+		p.announce([]item.ResourceID{resource})
+	}
+	p.doubted = nil
+	s.previews.changed.fire()
+	return !slices.ContainsFunc(p.Resources(), func(resource item.ResourceID) bool {
+		d, _ := p.Document(resource)
+		return !p.indexed(d)
+	})
 }
+
+func (p *previewed) lapsed() bool { return p.scope.s.n.reached(p.lapsesAt) }
 
 // noteListed follows the end of a list, or of a comparison beside it. Once the other end has said where every
 // document stands, and the observer has heard, questions can be answered.

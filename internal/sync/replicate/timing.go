@@ -123,9 +123,9 @@ const (
 	demandPatience = 500 * time.Millisecond
 	// quickFor is how long a large backlog goes with its blobs to a device that is near.
 	quickFor = time.Second
-	// previewKept is how long a preview outlives its host, and aheadPatience how long a reader waits for an item from it.
-	previewKept   = 10 * time.Second
-	aheadPatience = 30 * time.Second
+	// previewPatience is how long a preview waits for another host, and aheadPatience how long a reader waits for an item from it.
+	previewPatience = 10 * time.Second
+	aheadPatience   = 30 * time.Second
 )
 
 // Keeping to a budget.
