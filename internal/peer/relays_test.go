@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -45,7 +46,12 @@ func TestALargeSpaceGetsAPoolOfRelaysUnlessItIsASourcesOrPlacedByHand(t *testing
 	for _, space := range []string{"harbour", "pinned", "desk"} {
 		admitCrowd(t, ana, space)
 	}
-	until(t, "three relays", func() bool { return len(relaysOf(t, ana, "desk")) == 3 })
+	testnet.Eventually(t, "three relays", func() error {
+		if relays := relaysOf(t, ana, "desk"); len(relays) != 3 {
+			return fmt.Errorf("there are %d, beside %d hosts, and the status is %+v", len(relays), len(hostKeys(t, ana, "desk")), must(ana.Status(ctx))(t))
+		}
+		return nil
+	})
 	relays := relaysOf(t, ana, "desk")
 	if hosts := hostKeys(t, ana, "desk"); len(hosts) != 3 || slices.ContainsFunc(hosts, func(h string) bool { return slices.Contains(relays, h) }) {
 		t.Errorf("the hosts are %v, and the relays %v", hosts, relays)
