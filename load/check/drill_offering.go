@@ -189,6 +189,10 @@ func (d *drill) shuffleRecords(ctx context.Context) error {
 	if _, err := d.outsider.Client.ImportRecords(ctx, strings.NewReader(strings.Join(lines, ""))); err != nil {
 		return err
 	}
+	// The hosts do not answer an outsider. Its first question waits for them as long as compare tries, and may then be refused.
+	if _, err := d.outsider.Client.Who(ctx, d.space.Root().String()); err != nil && client.CodeOf(err) != client.CodeUnavailable {
+		return err
+	}
 	return d.compare(ctx, SameAnswers, d.outsider)
 }
 
