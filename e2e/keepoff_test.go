@@ -27,6 +27,9 @@ func TestASpaceIsKeptOffOneDeviceAndComesBackWithANewKey(t *testing.T) {
 	if review := ask[client.KeptOff](laptop, "device", "keep-off", "this", "probe", "--dry-run"); len(review.Devices) != 2 {
 		t.Errorf("the device that it linked is not named: %+v", review)
 	}
+	if o := phone.try("device", "keep-off", ask[client.Identity](laptop, "id").Device, "probe", "--yes"); o.code != 1 || o.stdout != "" {
+		t.Errorf("without the recovery secret nothing is done, and the command says: %+v", o)
+	}
 	phone.run("device", "keep-off", "this", "probe", "--yes")
 	laptop.run("device", "keep-off", "phone", "tips", "--yes")
 	phone.holdsExactly(harmless)

@@ -43,6 +43,9 @@ func (as *Aliases) KeepOff(ctx context.Context, req schema.KeepOffRequest) (out 
 		return out, nil
 	}
 	confirmation, err := q.Devices.Exclude(ctx, x, req.Waiting)
+	if describe.Failed(err) {
+		return schema.KeptOff{}, err
+	}
 	if out.Confirmation = &confirmation; err == nil && !req.NoWait && slices.ContainsFunc(out.Devices, func(d schema.Device) bool { return d.This }) {
 		err = q.awaitEmptied(ctx, space)
 	}
