@@ -18,6 +18,7 @@ One run each, on loopback unless a link is given, on a shared 32-core machine at
 |---|---|---|
 | 400,000 versions of 400 documents: listed, read, written | | 0.07, 0.12, 0.27 s |
 | 200,000 versions of 1,000, with the index on disk | | 0.28, 0.45, 0.66 s |
+| 100,000 versions of 1,000 | 6.9, 7.0, 7.0 s (the release) | 0.18, 0.29, 0.40 s |
 | A million versions of 1,000: read | 40 to 66 s | Listed and read in about 1 s in one run, and 67 s in another |
 | 300 MB at 5 Mbit/s and 100 ms: listed | 3.5 s | 2.0 s |
 
