@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 // withSource starts a network and a reporter who has a source, and returns the reporter's recovery file too.
@@ -100,6 +101,7 @@ func TestSourcesOutliveTheDeviceThatLinkedThisOne(t *testing.T) {
 }
 
 func TestASealedHomeDoesNotShowWhichSpacesAreSources(t *testing.T) {
+	slow.Test(t)
 	_, reporter, source, _ := withSource(t)
 	space, alias := ask[[]client.Space](reporter, "space", "list")[0].Space, ask[[]client.Space](source, "space", "list")[0].Owners[0]
 	passphrase := savedOnWindows(t, "several plain words")

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"harborline/tools/bench"
+	"harborline/tools/slow"
 )
 
 // The benchmark has to keep working in every version. It checks its own answers.
 func TestBenchmarkRuns(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	report, err := bench.Run(t.Context(), bench.Options{
 		Binary: binary(t), Dir: t.TempDir(), Seed: 1, Parts: []string{"load", "pair", "folder"},

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 // link makes another device of p's person, and starts it.
@@ -51,6 +52,7 @@ func (p *peer) isLockedOut(host *peer, later client.Written) {
 }
 
 func TestLinkedDeviceGetsEverythingAndCanBeRetired(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 2, 4)
 	desktop, editor, intern, puppet := people[0], people[1], people[2], people[3]
 	desktop.takeRecoveryFile()

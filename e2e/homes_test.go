@@ -14,6 +14,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/home"
+	"harborline/tools/slow"
 )
 
 // homesDir has a directory for each release that changed a format: an owner's home, the home of the
@@ -144,6 +145,7 @@ func copyOfHome(t *testing.T, dir, name string, proxy *socksProxy) *peer {
 }
 
 func TestHomesOfEveryVersionOpenWhole(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	versions, err := os.ReadDir(homesDir)
 	if err != nil || len(versions) == 0 {

@@ -17,6 +17,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/ui/cluster"
+	"harborline/tools/slow"
 )
 
 var (
@@ -67,6 +68,7 @@ type folder struct {
 // TestNewsroomUnderFaults has people use every way in at once while peers are
 // killed, frozen and wiped, and checks what they sent and got back against the promises.
 func TestNewsroomUnderFaults(t *testing.T) {
+	slow.Test(t)
 	n := openNewsroom(t)
 	t.Logf("seed %d", *newsroomSeed)
 	t.Cleanup(func() {

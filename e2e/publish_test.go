@@ -12,6 +12,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/ui/cluster"
+	"harborline/tools/slow"
 )
 
 func (p *peer) publish(doc string, flags ...string) client.Published {
@@ -194,6 +195,7 @@ func TestTheGatewayServesPublicDocumentsAndNothingElse(t *testing.T) {
 }
 
 func TestAWithdrawalIsPendingUntilMostHostsHaveIt(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 3, 2)
 	editor, stranger := people[0], people[1]
 	editor.run("space", "create", "paper")

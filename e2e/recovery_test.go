@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 func TestTheRecoverySecretIsShownOnceAndKeptNowhere(t *testing.T) {
@@ -114,6 +115,7 @@ func TestEachDeviceAnnouncesANewOneUntilItIsConfirmedOrRetired(t *testing.T) {
 }
 
 func TestARetirementIsPendingUntilMostHostsHaveIt(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 3, 1)
 	desktop := people[0]
 	desktop.run("space", "create", "wide")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 func TestRevocationCutsOffInvitees(t *testing.T) {
@@ -63,6 +64,7 @@ func TestRevocationCutsOffInvitees(t *testing.T) {
 }
 
 func TestHostWithOldDiskServesRevokedPersonNothing(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 3, 2)
 	owner, editor, stale := people[0], people[1], hosts[0]
 	owner.run("space", "create", "desk")

@@ -15,6 +15,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/home"
+	"harborline/tools/slow"
 )
 
 const passphrase = "tide ledger owl"
@@ -189,6 +190,7 @@ func (p *peer) stillHas(used usedHome, flags ...string) {
 }
 
 func TestAPassphraseSealsAllOfAUsedHome(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 1, 2)
 	reporter, words := protectedNewcomer(t, hosts[0]), passphraseFile(t)
 	used := useEverything(t, hosts[0], reporter, people[0], people[1])
@@ -222,6 +224,7 @@ func moveFolder(p *peer, from, to string) {
 }
 
 func TestProtectedHomesOfEveryVersionOpenWholeAndAreSealed(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	found, _ := filepath.Glob(filepath.Join(homesDir, "*", "locked.json"))
 	if len(found) == 0 {

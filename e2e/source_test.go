@@ -20,6 +20,7 @@ import (
 	"harborline/client"
 	"harborline/internal/content/metadata"
 	"harborline/internal/ui/cluster"
+	"harborline/tools/slow"
 )
 
 // socksProxy is a SOCKS5 server on loopback that connects only to the peers of its test.
@@ -257,6 +258,7 @@ func (v visitor) leftNothing() {
 }
 
 func TestASourceLeavesNothingAndComesBackWithACode(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 2, 1)
 	reporter, source := people[0], visitor{t, t.TempDir()}
 	link, ledger := ask[client.Invitation](reporter, "source", "invite", "tips").Link, filepath.Join(t.TempDir(), "ledger.txt")

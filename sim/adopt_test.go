@@ -9,6 +9,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
 )
 
 // enlarge has the owner grant many people access at once, and returns the bytes of all the space's records.
@@ -47,6 +48,7 @@ func (s *space) records() (list []*authority.Record) {
 
 // The host's own grant comes last, so it keeps every offer in memory until then.
 func TestNewHostAdoptsALargeSpaceThatManyOffer(t *testing.T) {
+	slow.Test(t)
 	const offered = 160 << 20 // in all: more than a host keeps
 	w := newWorld(t, 1)
 	s, host := w.space(w.person("owner")), w.host("host")

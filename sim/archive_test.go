@@ -15,6 +15,7 @@ import (
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
+	"harborline/tools/slow"
 )
 
 func (p *peer) giveArchive() {
@@ -236,6 +237,7 @@ func TestAnArchiveThatCannotBeWrittenHoldsUpNoErasure(t *testing.T) {
 }
 
 func TestThinningReadsOnlyTheEndOfALongHistory(t *testing.T) {
+	slow.Test(t)
 	d := newDesk(t, 1)
 	y := d.newStory(d.ann, 10)
 	untyped := func(count int) {

@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
 )
 
 // newBusyNewsroom has the host that everyone prefers send Ben 2 MB a second of another space, for a while.
@@ -56,6 +57,7 @@ func TestWhatABusyPrimaryLacksIsFetchedFromTheStandby(t *testing.T) {
 }
 
 func TestPrimaryThatStreamsAndDoesNotHearIsLeft(t *testing.T) {
+	slow.Test(t)
 	w, n, primary := newBusyNewsroom(t, 20*time.Second)
 	w.net.cut[[2]*peer{n.ben, primary}] = true
 	for i := range 15 {
@@ -67,6 +69,7 @@ func TestPrimaryThatStreamsAndDoesNotHearIsLeft(t *testing.T) {
 }
 
 func TestLiveWriteTakesItsParentsOutOfTheBacklog(t *testing.T) {
+	slow.Test(t)
 	w, n := newNewsroom(t, 1)
 	n.cam.node.Commit()
 	n.cam.crash()

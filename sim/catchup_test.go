@@ -12,6 +12,7 @@ import (
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
 	"harborline/tools/crashfs"
+	"harborline/tools/slow"
 )
 
 func TestReconnectCostFollowsWhatIsMissing(t *testing.T) {
@@ -273,6 +274,7 @@ func TestAWipedHostIsCatchingUpUntilItHasAWitness(t *testing.T) {
 
 // Two devices that missed a write return, and what the hosts that have it send them is slow to come.
 func TestAPeerThatIsBehindDoesNotEndADevicesWait(t *testing.T) {
+	slow.Test(t)
 	for _, wiped := range []bool{false, true} {
 		for gap := time.Duration(0); gap < 300*time.Millisecond; gap += 5 * time.Millisecond {
 			w, n := newNewsroom(t, 3)

@@ -10,6 +10,7 @@ import (
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 	"harborline/tools/crashfs"
+	"harborline/tools/slow"
 )
 
 func (d *desk) renamed(by *peer, of *write) *write {
@@ -95,6 +96,7 @@ func TestAnAuthorOnANewDiskGivesUpNothing(t *testing.T) {
 }
 
 func TestASavedWriteOutlivesItsBaseThoughNeitherOfItsDevicesCanSalvage(t *testing.T) {
+	slow.Test(t)
 	for name, left := range map[string]authority.Level{"removed": authority.None, "demoted": authority.Read} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(t, 3)

@@ -10,6 +10,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/sync/replicate"
 	"harborline/tools/crashfs"
+	"harborline/tools/slow"
 )
 
 // The times in these tests are virtual, so they are exact. A round trip is 40 to 44 ms.
@@ -166,6 +167,7 @@ func TestReaderThatNeverReadsDelaysNobody(t *testing.T) {
 }
 
 func TestEditorInManySpacesGetsAStandbyWithTheFirstWrite(t *testing.T) {
+	slow.Test(t)
 	const spaces = 260
 	w, n := newNewsroom(t, 3)
 	for range spaces - 1 {

@@ -10,6 +10,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
+	"harborline/tools/slow"
 )
 
 func TestAHostAddedInAPartitionDoesNotMakeTheMinorityCurrent(t *testing.T) {
@@ -112,6 +113,7 @@ func storedBy(writes []*write, peers ...*peer) func() bool {
 }
 
 func TestABacklogComesOnceFromAllTheHostsAndAnEditOnTopOfItDoesNotWait(t *testing.T) {
+	slow.Test(t)
 	w, n, readers := newCappedBureau(t)
 	for _, p := range readers {
 		p.node.Commit()
@@ -159,6 +161,7 @@ func TestAHealedBacklogComesToAHostFromOneOfTheOthers(t *testing.T) {
 }
 
 func TestHostsThatShareAnOverloadStillHoldTheWritersBack(t *testing.T) {
+	slow.Test(t)
 	w, n, readers := newCappedBureau(t)
 	const writes, size = 400, 30_000 // Ten times what the three can carry.
 	for i := range writes {

@@ -15,6 +15,7 @@ import (
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
 	"harborline/tools/crashfs"
+	"harborline/tools/slow"
 )
 
 func (p *peer) noteStored(a replicate.Audit) {
@@ -421,6 +422,7 @@ func TestALightDeviceIsSentAnImportWithoutItsBlobs(t *testing.T) {
 
 // More items than a comparison names are found by scanning, and a second comparison meanwhile repeats none.
 func TestAVeryLongBacklogComesOnceAndWhole(t *testing.T) {
+	slow.Test(t)
 	w, n := newNewsroom(t, 1)
 	for _, p := range []*peer{n.owner, n.ada, n.cam} {
 		p.node.Commit()

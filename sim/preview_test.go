@@ -14,6 +14,7 @@ import (
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
+	"harborline/tools/slow"
 )
 
 // playPreviewed is a fault schedule in which every catch-up is previewed, and takes seconds. Devices read
@@ -239,6 +240,7 @@ func TestAPreviewedDocumentIsReadFromOlderAndErasedVersions(t *testing.T) {
 }
 
 func TestAPreviewShowsADepartedWritersWorkAndNoBackdatedEdit(t *testing.T) {
+	slow.Test(t)
 	for _, hostile := range []bool{false, true} {
 		w, a := newOldRoom(t, 1)
 		kept := a.rewrite(a.ada, "doc1")

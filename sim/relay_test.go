@@ -10,6 +10,7 @@ import (
 	"harborline/internal/sync/fanout"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
 )
 
 func (p *peer) restartWith(capacity float64) {
@@ -120,6 +121,7 @@ func (s *story) sentBy(peers []*peer) (copies int) {
 }
 
 func TestReadersAreSpreadWithinSecondsAndGatheredAfterwards(t *testing.T) {
+	slow.Test(t)
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { spreadAndGather(t, seed) })
 	}
@@ -180,6 +182,7 @@ func TestASlowRelayGetsFewerReadersThanAFastOne(t *testing.T) {
 }
 
 func TestARelayThatFailsCostsOneWriteUnderTwoSeconds(t *testing.T) {
+	slow.Test(t)
 	for name, fail := range map[string]func(*peer){
 		"crashed": (*peer).crash,
 		"frozen":  func(p *peer) { p.pause(time.Hour) },
@@ -212,6 +215,7 @@ func TestAPartitionBetweenAHostAndItsCarriersDelaysNoReaderLong(t *testing.T) {
 }
 
 func TestARelaySendsNothingUnderACutOrWithoutALease(t *testing.T) {
+	slow.Test(t)
 	w, s := newStory(t, 60, 12)
 	s.breaks()
 	relay := s.busiest(s.relays)
@@ -257,6 +261,7 @@ func (s *story) capLinks(rate float64) {
 }
 
 func TestMeasuredLinksHalveTheLastReadersWait(t *testing.T) {
+	slow.Test(t)
 	w, s := newStory(t, 80, 13)
 	s.capLinks(mbit(100))
 	start := w.now
@@ -345,6 +350,7 @@ func (s *story) flood(count, size int) (burst []*write, took time.Duration) {
 }
 
 func TestAHostThatFallsBehindKeepsItsCarriers(t *testing.T) {
+	slow.Test(t)
 	w, s := newStory(t, 30, 5)
 	s.capLinks(mbit(50))
 	burst, _ := s.flood(60, 50_000)

@@ -10,6 +10,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/tools/crashfs"
+	"harborline/tools/slow"
 )
 
 var (
@@ -21,6 +22,7 @@ var (
 // partitions and one lost disk. Every frame is checked as it is sent. After
 // healing, all peers must hold exactly what they may, and no saved write be gone.
 func TestFaultSchedules(t *testing.T) {
+	slow.Test(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSchedule(t, seed, 0, brief) })
 		t.Run(fmt.Sprint(seed, " with long faults"), func(t *testing.T) { playSchedule(t, seed, int(seed%2), long) })

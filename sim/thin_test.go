@@ -11,6 +11,7 @@ import (
 	"harborline/internal/app/settle"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/tools/slow"
 )
 
 var typingHours = flag.Int("typing-hours", 1, "how long TestTypingIsThinned types")
@@ -61,6 +62,7 @@ func (d *desk) thin(by *peer, of *write) int {
 }
 
 func TestTypingIsThinned(t *testing.T) {
+	slow.Test(t)
 	d := newDesk(t, 1)
 	y := d.newStory(d.ann, 800)
 	var ends []*write

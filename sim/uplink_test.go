@@ -11,6 +11,7 @@ import (
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
+	"harborline/tools/slow"
 )
 
 // audience is a space whose many readers all depend on one host.
@@ -194,6 +195,7 @@ func TestCutStopsAnItemBetweenItsParts(t *testing.T) {
 }
 
 func TestOverloadedHostHoldsWritersBackAndLosesNothing(t *testing.T) {
+	slow.Test(t)
 	w, host, big, _ := newCappedHost(t)
 	began := w.now
 	const writes, size = 300, 30_000 // Ten times what the host can carry.

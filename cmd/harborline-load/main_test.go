@@ -20,6 +20,7 @@ import (
 
 	"harborline/load/check"
 	"harborline/load/report"
+	"harborline/tools/slow"
 )
 
 const (
@@ -117,6 +118,7 @@ func await(t *testing.T, cmd *exec.Cmd, text string) {
 }
 
 func TestSmoke(t *testing.T) {
+	slow.Test(t)
 	dir, page := t.TempDir(), filepath.Join(t.TempDir(), "report.html")
 	if r := expectPass(t, command(t, "run", smoke, "--json", "--dir", dir, "--html", page)); r.Saved.Late > min(r.interrupted(), r.Saved.Count/20) {
 		t.Errorf("%d writes were never saved, and only %d were interrupted: %q", r.Saved.Late, r.interrupted(), r.Problems)

@@ -9,6 +9,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/identity"
+	"harborline/tools/slow"
 	"harborline/tools/testnet"
 )
 
@@ -36,6 +37,7 @@ func (d *desk) wantBacklog(err error) {
 }
 
 func TestALongCatchUpGivesNoShortOrOldAnswer(t *testing.T) {
+	slow.Test(t)
 	atDesks(t, map[string]func(*desk){
 		"after a start": func(d *desk) {
 			d.admit(client.Write)

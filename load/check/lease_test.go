@@ -15,6 +15,7 @@ import (
 	"harborline/internal/sync/item"
 	"harborline/load/check/history"
 	"harborline/load/check/model"
+	"harborline/tools/slow"
 )
 
 const leaseTime = model.DefaultLease
@@ -160,6 +161,7 @@ func (s story) says(wait time.Duration, kind history.Kind, keys ...key) {
 }
 
 func TestACurrentAnswerHasWhatAMajorityHeld(t *testing.T) {
+	slow.Test(t)
 	playStories(t, HonestAnswers, true, map[string]func(story){
 		"in sync without a write": func(s story) {
 			s.writeOn(nil, s.host, s.second)

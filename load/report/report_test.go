@@ -12,6 +12,7 @@ import (
 	"harborline/load/measure"
 	"harborline/load/plan"
 	"harborline/load/workload"
+	"harborline/tools/slow"
 )
 
 // invent returns the summaries of two machines that both saw every write of a
@@ -125,6 +126,7 @@ func TestALostWriteIsInfiniteInJSONToo(t *testing.T) {
 }
 
 func TestLargeSummariesShrinkAndKeepTheirFigures(t *testing.T) {
+	slow.Test(t)
 	_, summaries := invent(t, "full-scale")
 	summaries[1].Series[measure.Delivered].Points[12345].Value = measure.ValueOf(5000)
 	exact := merge(t, summaries).Delivered

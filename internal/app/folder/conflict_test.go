@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 func TestEditsToSeparatePartsMerge(t *testing.T) {
@@ -126,6 +127,7 @@ func TestFilesMadeApartUnderOneName(t *testing.T) {
 // Three people write, rename and delete a few names at random and at once.
 // They must end with the same files, which are the scope's documents.
 func TestRandomWorkConverges(t *testing.T) {
+	slow.Test(t)
 	n, ann, bob := pair(t, files{"a": "start"})
 	desks := []*desk{ann, bob, n.writer("Cat")}
 	converge(func(got files) bool { return len(got) == 1 }, desks...)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"harborline/tools/slow"
 )
 
 func form(who string) string { return "Interview with " + who + "\n\nConsent:\n\nNotes:\n" }
@@ -24,6 +26,7 @@ func (d *desk) replace(name, text string) {
 
 // Bob notes the consent of Ida, in 1.md, while Ann rearranges the files.
 func TestAFileThatIsMovedIntoADirectoryWhileThatIsListedKeepsItsDocument(t *testing.T) {
+	slow.Test(t)
 	const moved = 100
 	before, after := files{}, files{}
 	for i := range moved {
@@ -145,6 +148,7 @@ func TestSavingThroughASyncedNameKeepsTheDocument(t *testing.T) {
 
 // The rename takes several batches, and the peer stops in the middle of them.
 func TestARenameOfManyFilesKeepsEveryHistory(t *testing.T) {
+	slow.Test(t)
 	const count = 5000
 	all := files{}
 	for i := range count {

@@ -11,6 +11,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/folder"
+	"harborline/tools/slow"
 	"harborline/tools/testnet"
 )
 
@@ -171,6 +172,7 @@ func TestAGrowingFileMakesFewVersions(t *testing.T) {
 }
 
 func TestALargeFileThatNeverRestsIsSavedAsFarAsItHasGot(t *testing.T) {
+	slow.Test(t)
 	_, ann, bob := pair(t, files{})
 	tape := bob.open("tape")
 	start := strings.Repeat("frame\x00", 1_500_000)

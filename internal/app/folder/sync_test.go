@@ -13,6 +13,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/folder"
+	"harborline/tools/slow"
 	"harborline/tools/testnet"
 )
 
@@ -33,6 +34,7 @@ func TestBytesArePreservedExactly(t *testing.T) {
 }
 
 func TestManyFilesArriveInBatches(t *testing.T) {
+	slow.Test(t)
 	all := files{}
 	for i := range 300 {
 		all[fmt.Sprintf("d%d/f%d", i/30, i)] = fmt.Sprint(i)

@@ -9,10 +9,12 @@ import (
 
 	"harborline/client"
 	"harborline/internal/peer"
+	"harborline/tools/slow"
 	"harborline/tools/testnet"
 )
 
 func TestSearchLeavesOutASpaceThatIsCatchingUpAndSaysSo(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	ctx, host, link := t.Context(), testnet.Community(t, 1)[0], &testnet.Network{}
 	owner, reader := testnet.Device(t, "Editor", host), testnet.New(t, peer.InitOptions{Name: "Reporter"}, host)
