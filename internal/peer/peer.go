@@ -61,6 +61,8 @@ type Config struct {
 	FS      store.FS
 	// Folders lets a test stand between synced folders and their disk.
 	Folders folder.Options
+	// ArchiveBatch lets a test have old versions archived before there are thousands.
+	ArchiveBatch int
 	// Tap and Audit let a checker watch what the peer sends and stores.
 	Tap   func(to identity.DeviceID, frame [][]byte)
 	Audit func(replicate.Audit)
@@ -126,7 +128,7 @@ func (p *Peer) shutDown() (err error) {
 // Home returns the peer's home.
 func (p *Peer) Home() *home.Home { return p.home }
 
-// Restart receives when the home has a new device key, or has gained or lost its passphrase.
+// Restart receives when the home has a new device key, has gained or lost its passphrase, or has a damaged archive.
 // Whoever runs the peer then closes it and starts it again, with [home.Home.Passphrase].
 func (p *Peer) Restart() <-chan struct{} { return p.restart }
 

@@ -145,6 +145,7 @@ func (p *Peer) openStore() (err error) {
 		HostsOnly:    p.role == mesh.RoleSource || p.Self.IsAlias,
 		Store:        p.store,
 		Archive:      old,
+		ArchiveBatch: p.config.ArchiveBatch,
 		MustRestart:  p.everyday().restart.Ring,
 		Dial:         p.reach.Dial,
 		Admit:        p.hostsFor,

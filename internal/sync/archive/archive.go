@@ -80,7 +80,13 @@ type Document struct {
 	LastApart store.Ref
 	Depth     uint32
 	// Frontier are the versions that no other here builds on.
-	Frontier []item.ID
+	Frontier []Tip
+}
+
+// Tip is one of those.
+type Tip struct {
+	ID  item.ID
+	Seq uint64
 }
 
 // Block describes one of a digest's. None of its members has a seq outside the two.

@@ -163,7 +163,7 @@ func TestRecordsAreFoundEveryWayAfterARestart(t *testing.T) {
 	r.reopen()
 	r.must(r.verify())
 
-	want := Document{Number: 1, Scope: 1, Items: 1000, Versions: 1000, Bytes: 400_000, BlobBytes: 100_000, AbsentBytes: 100, Depth: 999, Frontier: []item.ID{r.heads[1].ID}}
+	want := Document{Number: 1, Scope: 1, Items: 1000, Versions: 1000, Bytes: 400_000, BlobBytes: 100_000, AbsentBytes: 100, Depth: 999, Frontier: []Tip{{r.heads[1].ID, r.heads[1].Seq}}}
 	if docs := r.found.Documents; len(docs) != 2 || fmt.Sprint(docs[0]) != fmt.Sprint(want) {
 		t.Errorf("the summaries are %+v", docs)
 	}
@@ -274,6 +274,17 @@ func TestAnAbandonedArchiveStillListsALostScope(t *testing.T) {
 	}
 	if r.reopen(); r.found.Skip != nil {
 		t.Error("it came back")
+	}
+}
+
+func TestACommitThatHappenedUnknownIsNotRepeated(t *testing.T) {
+	r := newRig(t, nil)
+	r.add(5, 1)
+	before := r.head
+	r.add(5, 1)
+	r.head = before
+	if err := r.Apply([]*Change{{Scope: Scope{Number: 1}}}); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
 	}
 }
 

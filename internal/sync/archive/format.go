@@ -105,17 +105,19 @@ type header struct {
 	unmoved, nextMove uint64
 	// unscrubbed is 1 while free pages may hold what was removed.
 	unscrubbed uint64
+	// writes counts the transactions.
+	writes uint64
 }
 
 func (h header) encode() []byte {
-	return appendNumbers(append([]byte{format}, h.incarnation[:]...), uint64(h.last), h.scopes, h.docs, h.unmoved, h.nextMove, h.unscrubbed)
+	return appendNumbers(append([]byte{format}, h.incarnation[:]...), uint64(h.last), h.scopes, h.docs, h.unmoved, h.nextMove, h.unscrubbed, h.writes)
 }
 
 func decodeHeader(d decoder) (h header, ok bool) {
 	if len(d) == 0 || d.take(1)[0] != format {
 		return h, false
 	}
-	return header{[16]byte(d.take(16)), store.Ref(d.number()), d.number(), d.number(), d.number(), d.number(), d.number()}, true
+	return header{[16]byte(d.take(16)), store.Ref(d.number()), d.number(), d.number(), d.number(), d.number(), d.number(), d.number()}, true
 }
 
 func (r *Record) encode() []byte {
@@ -161,12 +163,20 @@ func decodeScope(number uint64, d decoder) Scope {
 func (doc *Document) encode() []byte {
 	b := appendNumbers(flat.AppendKey(nil, doc.ID), doc.Scope, uint64(doc.Items), uint64(doc.Versions), uint64(doc.Bytes), uint64(doc.BlobBytes),
 		uint64(doc.AbsentBytes), uint64(doc.LastApart), uint64(doc.Depth))
-	return appendIDs(b, doc.Frontier)
+	seqs, ids := make([]uint64, len(doc.Frontier)), make([]item.ID, len(doc.Frontier))
+	for i, tip := range doc.Frontier {
+		ids[i], seqs[i] = tip.ID, tip.Seq
+	}
+	return appendNumbers(appendIDs(b, ids), seqs...)
 }
 
 func decodeDocument(number uint64, d decoder) Document {
-	return Document{Number: number, ID: d.key(), Scope: d.number(), Items: int(d.number()), Versions: int(d.number()), Bytes: int64(d.number()),
-		BlobBytes: int64(d.number()), AbsentBytes: int64(d.number()), LastApart: store.Ref(d.number()), Depth: uint32(d.number()), Frontier: d.ids()}
+	doc := Document{Number: number, ID: d.key(), Scope: d.number(), Items: int(d.number()), Versions: int(d.number()), Bytes: int64(d.number()),
+		BlobBytes: int64(d.number()), AbsentBytes: int64(d.number()), LastApart: store.Ref(d.number()), Depth: uint32(d.number())}
+	for _, id := range d.ids() {
+		doc.Frontier = append(doc.Frontier, Tip{id, d.number()})
+	}
+	return doc
 }
 
 func (b *Block) encode() []byte {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -63,6 +64,12 @@ func (a *Archive) write(change func(*writer)) (err error) {
 	w := &writer{head: a.head, rows: map[page]*rows{}}
 	err = f.update(func(e *edit) {
 		w.edit = e
+		// A commit that reported failure may have happened all the same, and doing it again would count everything twice.
+		if found, _ := decodeHeader(e.get(page{})); e.err == nil && found.writes != a.head.writes {
+			e.err = fmt.Errorf("%w: it is not as it was left", ErrDamaged)
+			return
+		}
+		w.head.writes++
 		w.markAbsent(a.absent)
 		change(w)
 		for p, found := range w.rows {
@@ -165,7 +172,7 @@ func (c changer) add(r *Record) {
 	doc.Items, doc.Bytes, doc.BlobBytes = doc.Items+1, doc.Bytes+int64(r.Size), doc.BlobBytes+int64(r.Size-r.RawSize)
 	if r.Kind == item.Version {
 		doc.Versions, doc.Depth = doc.Versions+1, max(doc.Depth, r.Depth)
-		doc.Frontier = append(slices.DeleteFunc(doc.Frontier, func(id item.ID) bool { return slices.Contains(r.Parents, id) }), r.ID)
+		doc.Frontier = append(slices.DeleteFunc(doc.Frontier, func(tip Tip) bool { return slices.Contains(r.Parents, tip.ID) }), Tip{r.ID, r.Seq})
 	} else {
 		r.Depth = doc.Depth
 	}

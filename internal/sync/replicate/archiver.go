@@ -26,6 +26,9 @@ type archiver struct {
 	batch  int
 	blocks digest.Cache
 	loaded loaded
+	// listed keeps loaded the last page of history that was listed, until the next. amends counts the changes to records.
+	listed []*entry
+	amends uint64
 	// pruneAt is when to give back memory again.
 	pruneAt time.Time
 	// scopes and documents are by their numbers in the archive. Records with any other number are on their way out.
@@ -510,7 +513,7 @@ func (a *archiver) writeChanges(durable store.Ref) error {
 			continue
 		}
 		for _, e := range amended {
-			if !e.amended && !e.damaged {
+			if a.amends++; !e.amended && !e.damaged {
 				delete(a.kept, e)
 			}
 		}

@@ -89,6 +89,7 @@ func (rd *Reader) HistoryBefore(space authority.SpaceID, resource item.ResourceI
 		if end != nil {
 			old.end = line{Revision{ID: end.id}, end.depth}
 		}
+		amends := n.archiver.amends
 		n.unlock()
 		lines, err := old.extend(lines, limit)
 		list := revisions(lines)
@@ -96,6 +97,9 @@ func (rd *Reader) HistoryBefore(space authority.SpaceID, resource item.ResourceI
 		if n.archiver.check(err); err != nil {
 			return nil, ErrClosed
 		} else if d.past != nil && d.past.Number == old.doc.Number { // Otherwise its records may have gone meanwhile.
+			if n.archiver.amends == amends { // The caller usually reads each version next.
+				n.archiver.listed = d.scope.load(old.read, nil)
+			}
 			return list, nil
 		}
 	}
@@ -136,10 +140,12 @@ type oldHistory struct {
 	doc     archive.Document
 	signers []*signer
 	end     line
+	// read are the first records that extend has read.
+	read []archive.Record
 }
 
 // extend returns the newest so many of its versions and some others.
-func (h oldHistory) extend(lines []line, limit int) ([]line, error) {
+func (h *oldHistory) extend(lines []line, limit int) ([]line, error) {
 	for from, found := int64(min(h.end.depth, h.doc.Depth)), 0; from >= 0 && found < limit; {
 		if len(lines) >= limit && found == 0 && int64(lines[limit-1].depth) > from {
 			break
@@ -154,6 +160,7 @@ func (h oldHistory) extend(lines []line, limit int) ([]line, error) {
 		if err != nil {
 			return nil, err
 		}
+		h.read = append(h.read, records[:min(len(records), archivePage-len(h.read))]...)
 		for _, r := range records {
 			if r.Kind != item.Version || r.Document != h.doc.Number || int(r.Signer) >= len(h.signers) {
 				continue

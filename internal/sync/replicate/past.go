@@ -64,17 +64,20 @@ func (s *space) item(id item.ID) *entry {
 	return nil
 }
 
-// entryOf is item for one that is at hand. A new one's rank, or its building on a head, spares it the archive.
+// entryOf is item for one that is at hand. A new one's rank or parent spares it the archive.
 func (s *space) entryOf(it *item.Item) *entry {
 	if sc := s.byScope[it.Scope]; sc == nil || sc.past == nil || it.Rank > sc.past.LastRank || !it.Kind.OfDocument() {
 		return s.items[it.ID]
 	}
-	d := s.documents[it.Resource]
-	follows := func(head *entry) bool { return slices.Contains(it.Parents, head.id) }
-	if d == nil || d.past == nil || it.Kind == item.Version && slices.ContainsFunc(d.heads, follows) { // Nothing archived builds on a head.
+	if d := s.documents[it.Resource]; d == nil || d.past == nil || it.Kind == item.Version && slices.ContainsFunc(it.Parents, d.hasNoArchivedChild) {
 		return s.items[it.ID]
 	}
 	return s.item(it.ID)
+}
+
+// hasNoArchivedChild reports whether that is known of a version.
+func (d *document) hasNoArchivedChild(id item.ID) bool {
+	return d.scope.s.items[id] != nil || slices.ContainsFunc(d.past.Frontier, func(tip archive.Tip) bool { return tip.ID == id })
 }
 
 // find returns the archived items that may have an ID, or a blob with it, in the scopes that pass a test.
@@ -307,7 +310,7 @@ func (sc *scope) recallUnsupported() bool {
 				}
 			}
 		}
-		if slices.ContainsFunc(d.past.Frontier, func(id item.ID) bool { return !built[id] }) {
+		if slices.ContainsFunc(d.past.Frontier, func(tip archive.Tip) bool { return !built[tip.ID] }) {
 			docs = append(docs, d)
 		}
 	}
@@ -416,6 +419,8 @@ type storedPast struct {
 	archive.Scope
 	blocks    []archive.Block
 	documents []archive.Document
+	// frontier keeps in memory what the versions in the store are about to name.
+	frontier []*entry
 }
 
 // restore comes before any of the space's items is read from the store.
@@ -433,12 +438,21 @@ func (p *storedPast) restore(s *space) {
 		sc.main.digest.Restore(b.Block)
 		sc.past.spans[b.Number] = span{b.FirstSeq, b.LastSeq}
 	}
+	var seqs []uint64
 	for _, summary := range p.documents {
+		for _, tip := range summary.Frontier {
+			seqs = append(seqs, tip.Seq)
+		}
 		d := sc.document(summary.ID)
 		d.past, d.blobs.lastBorrowed = &summary, summary.LastApart
 		put(&a.documents, summary.Number, d)
 		d.countPast(1, summary.AbsentBytes)
 	}
+	slices.Sort(seqs)
+	for page := range slices.Chunk(seqs, archivePage) {
+		p.frontier = append(p.frontier, sc.load(a.file.Records(p.Number, page))...)
+	}
+	p.documents = nil
 	for next := p.FirstSeq; s.n.cfg.Audit != nil && next != 0; {
 		var page []*entry
 		page, next = sc.entriesFrom(next, everySeq)
