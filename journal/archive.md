@@ -1,0 +1,62 @@
+# The index on disk
+
+## The problem
+
+Every peer kept an entry in memory for every version, and read every entry's meta at each start. With 10 million versions, 0.2.0 took 67 s to start and 3.9 GB.
+The targets are 1 s, 256 MB on a host and 64 MB on a device, with no slower write and no larger idle device.
+
+All figures are single runs on one 32-core virtual machine that other work shared, at a load average of 50 to 150. Times on a quiet machine should be shorter.
+
+## What goes to disk
+
+| Option | Why not |
+|---|---|
+| The whole index, behind a cache | Support, erasure and hand-over follow pointers between entries under one lock. Each would have to learn to wait for a read, and a live write would touch the file |
+| A checkpoint of all the node's state | Every new piece of state would need an encoding, and a checkpoint costs as much as there are documents |
+| **Only versions behind a head** | Chosen |
+
+The first two were reasoned about, not built. With the third, the file has no state of its own to get wrong: it is a set of items, and a bit for each entry of the log that a start
+may pass over. Everything else is replayed as it always was. Code that needs all of a document recalls it, and then runs unchanged.
+
+The price is that documents stay in memory, at about 1.1 KB each, and so does every document that has been thinned or erased from, with about 250 bytes (by arithmetic) for each version that went.
+A newsroom that mostly types gains little yet. Moving those traces to disk means that placing a version can miss, which the erasure code assumes it cannot.
+
+## Which library
+
+`go -C experiments run ./archivepebble -engine pages|bbolt|pebble` indexes a million versions in batches of 8,192, and then looks up 20,000 at random.
+Only the first column encrypts, and only it sums the digest's blocks. Pebble 2.1.7 had no write-ahead log, a Bloom filter and otherwise its defaults.
+
+| | Pages in bbolt | A key for each fact, bbolt | A key for each fact, Pebble |
+|---|---|---|---|
+| Adding a version, µs | 53 | 58 | 12 |
+| Finding one that is held / is not, µs | 118 / 61 | 6 / 2 | 297 / 201 |
+| On disk, MB | 220 | 615 | 200 |
+| Written, MB | 1,393 | 5,009 | 768 |
+| Peak memory, MB | 145 | 834 | 84 |
+| An idle device with no history, MB (two runs) | 33.3; 33.7 | | 6.1 more |
+| The program, MB | 0.9 more | | 14 more |
+
+Without any of them that device took 32.7 and 32.8 MB. The rise is in the mapped program, and anonymous memory is the same. Pebble's cost was measured by linking it and opening nothing.
+
+Pebble is the better engine for writing, by four times. It lost because every device and every command would pay for linking it, though most never archive anything.
+By its documentation and source it also compacts on goroutines of its own, which the simulation cannot replay, and treats some write errors as fatal. Neither was tried.
+
+Plain bbolt finds things fastest, because it leaves its whole file mapped, which is the 834 MB. It rewrites a page for each random key. So the product packs records into pages, gathers new hashes
+in 256 recent pages, and unmaps the file as it goes. Unmapping is most of what a look-up costs.
+
+## What went wrong
+
+- **bbolt has no checksums.** Encrypting the values was meant to catch damage. A test that flipped bits found 23 of 150 trials in which a damaged key made a page look absent, which was a wrong answer. Hence the presence table.
+- **A backlog came partly twice**, 16% more bytes. A second comparison is checked against what is queued only for its first page, and a page of the archive was shorter than the queue.
+- **Each batch looked at every version of its documents**, which held the lock for up to 244 ms during a migration. It is now 40 to 60 ms at worst with 1,000 documents, and 130 with 50,000.
+- **Retention read all of history.** A minute after each start, a writer's device opened every version to look for typing. That had been hidden by the cost of starting. It now reads what is new,
+  and goes back while it finds typing. After a restart, typing that lies behind 32 or more other versions is not thinned.
+- **A start with 50,000 documents took 4 s**, for two look-ups each. Reading the archived parents in one pass, and knowing that a child of such a parent cannot be archived, made opening the node 0.5 s.
+- The guess that an idle device would cost nothing was wrong by 0.7 MB.
+
+## Left undone
+
+- A rebuild, and so the first start after upgrading, takes the old time and memory once. Support needs the graph, which a start reads last, so nothing can be archived until all is read.
+- Recalling is done under the node's lock. For one document that is its history, and for deleting a space it is the space.
+- The first fetch by hash alone in a scope still reads the items that are in memory, once and outside the lock.
+- Reading all of a long history is slower, since each version is looked up on disk.
