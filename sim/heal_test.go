@@ -128,13 +128,13 @@ func TestABacklogComesOnceFromAllTheHostsAndAnEditOnTopOfItDoesNotWait(t *testin
 	for _, p := range readers {
 		p.start()
 	}
-	began := w.now
+	began, lost := w.now, copiesOf(backlog, readers...) // Those went out before the hosts knew that the readers had gone.
 	w.run(time.Second)
 	w.within(500*time.Millisecond, "the edit arrives", storedBy([]*write{n.writeSized(n.ada, "story", 10_000)}, readers...))
 
 	need := time.Duration(float64(len(backlog)*len(readers)*size) / (3 * mbit(20)) * float64(time.Second))
 	w.within(need*14/10-w.now.Sub(began), "the backlog arrives", storedBy(backlog, readers...))
-	if sent, needed := copiesOf(backlog, readers...), len(backlog)*len(readers); sent > needed*102/100 {
+	if sent, needed := copiesOf(backlog, readers...)-lost, len(backlog)*len(readers); sent > needed*101/100 {
 		t.Errorf("%d copies were sent where %d would do", sent, needed)
 	}
 }
