@@ -35,37 +35,41 @@ Blobs used to follow a listing unasked. That saved a round trip, but tied them t
 
 ## Figures
 
-p99 in ms. "Before" is `c21a6dd`. Runs marked † were on a busy machine, and the rest on an idle one that two or three runs shared. No figure is from separate machines.
+p99 in ms. "Before" is `c21a6dd`. "After" has two runs where there were two, the second with the last two fixes below.
+Runs marked † were on a busy machine, and the rest on one that only two or three runs shared. No figure is from separate machines.
 
 | The short run | Target | Before | After |
 |---|---|---|---|
-| Healing, saved / delivered | 300 / 1,000 | 238 / 6,660 and 516 / 9,720 † | 343 / 1,605 |
-| Whole steady phase, delivered | 250 | 399 and 10,953 † | 347 |
-| Reconnect wave, saved / delivered | 300 / 1,000 | 113 / 368 † | 143 / 368 |
-| Fully current after the heal | 10,000 | 23,100 and 41,551 † | 13,633 |
-| Convergence | 10,000 | 12,342 and 26,030 † | 308 |
-| Items sent twice by hosts in the 50 s | | 257 MB † | 65 MB |
+| Healing, saved | 300 | 238 and 516 † | 343 and 1,026 |
+| Healing, delivered | 1,000 | 6,660 and 9,720 † | 1,605 and 2,720 |
+| Whole steady phase, delivered | 250 | 399 and 10,953 † | 347 and 354 |
+| Reconnect wave, delivered | 1,000 | 368 and 383 † | 368 and 427 |
+| Fully current after the heal | 10,000 | 23,100 and 41,551 † | 13,633 and 14,910 |
+| Convergence | 10,000 | 12,342 and 26,030 † | 308 and 4,990 |
+| Items that hosts sent twice in the 50 s, in MB | | 257 † | 65 and 112 |
 
-One machine does not show the wave's tail that 70 did, so whether that is mended is not known.
+Saves in the healing are no better, and may be worse. One machine does not show the wave's tail that 70 did, so whether that is mended is not known.
 
-Three times the rate loads these hosts about as twice the rate loaded those of the 70 machines.
+Three times the rate loads these hosts about as twice the rate loaded those of the 70 machines. Only the run at twice the rate, after, had the checker's drill.
 
-| At three times the rate | Before | After |
-|---|---|---|
-| Delivered before any event; in the healing | 2,512; 71,111 | 947; 38,372 |
-| The busiest host's uplink before any event | 92% | 77% |
-| Convergence | Over 60 s | 42 s |
-| `exact-holdings` | 81 violations | Passes |
-| `no-centre` | 397 violations | 21. Those listed are deliveries of 11 s with one of four hosts in reach |
-| `honest-answers` | 15 violations | 11, before the last two fixes below |
+| | Twice, before | Twice, after | Three times, before | Three times, after |
+|---|---|---|---|---|
+| Delivered before any event | 532 | 527 | 2,512 | 947 and 901 |
+| Delivered in the healing | 15,986 | 16,969 | 71,111 | 38,372 and 41,551 |
+| Convergence, in s | 54 | 37 | Over 60 | 42 and 40 |
+| Violations of `exact-holdings` | 0 | 0 | 81 | 0 and 0 |
+| Of `no-centre` | 0 | 0 | 397 | 21 and 7 |
+| Of `honest-answers` | 1 | 0 | 15 | 11 and 1 |
 
-The hosts then sent 9.2 GB, of which 1.2 GB were repeats, or were sent into the partition.
+The listed failures of `no-centre` are now deliveries of 10 to 11 s, with one of four hosts in reach. The last one of `honest-answers` was a host that lacked a version 10.2 s old. It was not traced.
+At twice the rate the hosts sent 6.0 GB, of which 0.6 GB were repeats or went into the partition.
 
-| `overload.json`: one space at ten times what its hosts can carry | Target | Measured |
-|---|---|---|
-| Other spaces, saved / delivered | 150 / 250 | 164 / 403. Missed; before the burst all spaces had 187 / 1,046 |
-| Useful bytes | 90% | 97% |
-| The backlog clears, against what the three uplinks need | 1.25 | 1.08: 45 s for 42 |
+| `overload.json`: one space at ten times what its hosts can carry | Target | Before | After |
+|---|---|---|---|
+| Other spaces, saved | 150 | | 164 and 242 |
+| Other spaces, delivered | 250 | | 403 and 1,026. Before the burst all spaces had about 1,000 |
+| Useful bytes | 90% | | 97% twice |
+| The backlog clears, against the 42 s that the three uplinks need | 52 s | 96 s or more; `nothing-lost` and `exact-holdings` fail | 45 s twice |
 
 In `split.json` convergence took 6.7 s. A returning device got at most 1.02 times the bytes allowed, and a new member 1.12 at p99 and 1.56 at most, which misses.
 No device got the large graph twice: the most was 12 MB for 9.7. The largest repeat left, 25 MB of 2,138, is an item that a comparison and a live push both send.
