@@ -109,7 +109,21 @@ type gauge struct {
 	// trusted is a capacity that the pace returns to. Echoes also cross queues that are not this peer's,
 	// and yielding to those a little at a time would end at nothing.
 	trusted float64
+	// found is the pace when the uplink was last seen to be full, at foundAt.
+	found   float64
+	foundAt time.Time
+	// doubted is set while a low capacity is being tried afresh.
+	doubted bool
 }
+
+// doubt follows a pause. A crowd of busy receivers looks like a slow uplink, and
+// the writes after they have gone should not wait long for the pace to climb back.
+func (g *gauge) doubt(now time.Time) {
+	g.doubted = g.doubted || g.capacity > 0 && g.capacity < lowRate && now.Sub(g.foundAt) >= doubtAfter
+}
+
+// restart forgets the earlier readings, so that a new capacity counts at once.
+func (g *gauge) restart(capacity float64) { g.capacity, g.recent, g.raise = capacity, nil, firstRaise }
 
 // pace is the bytes a second to send at.
 func (g *gauge) pace() float64 {
@@ -138,10 +152,17 @@ func (g *gauge) take(r reading, paced bool) (full bool) {
 	switch {
 	case g.capacity == 0 && standing && r.bytes >= firstEvidence && r.overall < fastRate:
 		// Only a paced burst leaves in the order in which it was written, so a first pace comes quickly, and errs high.
-		g.capacity, g.recent, g.raise = max(r.overall, 2*usualRate), nil, firstRaise
+		g.restart(max(r.overall, 2*usualRate))
 		g.add(min(rate, g.capacity))
 		return true
 	case standing && !paced && r.took < shortestReading:
+	case g.doubted && (standing || r.growth >= minGrowth):
+		g.doubted = false
+		g.restart(min(max(rate, g.found), pace))
+		return true
+	case g.doubted && paced:
+		g.restart(min(max(2*rate, pace), 2*pace, usualRate))
+		g.doubted = g.capacity < usualRate
 	case r.overrun(), r.pressed && !paced && standing && r.took >= burstLength/4 && (pace > fastRate || g.untested()):
 		g.raise = firstRaise
 		g.add(min(rate, pace))
@@ -167,7 +188,7 @@ func (g *gauge) take(r reading, paced bool) (full bool) {
 
 // mostRaise bounds a step up. Past a capacity that has been found, a large one would overflow the router.
 func (g *gauge) mostRaise() float64 {
-	if g.trusted > 0 && trustedShare*g.pace() < g.trusted {
+	if trustedShare*g.pace() < g.found {
 		return carefulRaise
 	}
 	return 1

@@ -77,8 +77,11 @@ const (
 	trustedShare = 0.8
 	// firstRaise is the share by which the pace is raised while no queue grows. It doubles each time.
 	firstRaise = 0.03
-	// carefulRaise bounds that near the trusted capacity.
+	// carefulRaise bounds that near the pace at which the uplink was last full.
 	carefulRaise = 0.12
+	// A capacity under lowRate that nothing has confirmed for doubtAfter is doubled until a queue grows.
+	lowRate    = usualRate * 0.6
+	doubtAfter = 5 * time.Second
 	// drainEvery is the least time between pauses that let a queue drain.
 	drainEvery = 200 * time.Millisecond
 	// loadMemory is the time over which the load is averaged.

@@ -20,9 +20,11 @@ type Scheduler struct {
 	drainedAt time.Time
 	// swift is set if the last sizeable write crossed at swiftRate or more.
 	swift bool
+	// lateness is the queue that the last echo met.
+	lateness time.Duration
 	// presumed is usualRate, or more if a burst has been seen to leave faster.
 	presumed float64
-	usage usage
+	usage    usage
 }
 
 // Sender is one connection's place at the uplink.
@@ -134,6 +136,7 @@ func (s *Scheduler) call(now time.Time, awake *Sender) {
 func (s *Scheduler) charge(now time.Time, bytes int) {
 	if s.empty.Before(now) {
 		s.empty = now
+		s.gauge.doubt(now)
 	}
 	s.empty = s.empty.Add(seconds(bytes, s.gauge.pace()))
 }
@@ -187,6 +190,9 @@ func (s *Scheduler) extendBurst(now time.Time, bytes int, marked bool) bool {
 	}
 	b := s.burst
 	b.bytes, b.end = b.bytes+bytes, s.empty
+	if s.gauge.untested() { // With no pace, full windows write as their echoes come, and the router stays busy in between.
+		b.end = b.end.Add(min(s.lateness, burstLength) / 4)
+	}
 	// Marks start close together, since the capacity may be far less than it was.
 	gap := max(markEvery, min(b.bytes/16, int(s.gauge.pace()*burstLength.Seconds()/maxMarks)))
 	switch {
@@ -207,6 +213,7 @@ func (s *Scheduler) Echo(now time.Time, from *Sender) (trip time.Duration, ok bo
 		return 0, false
 	}
 	m, trip := from.echo(now)
+	s.lateness = trip - from.base
 	if m.flight >= firstWindow/partsPerWindow {
 		s.swift = trip-from.base <= seconds(m.flight, swiftRate)
 	}
@@ -230,6 +237,7 @@ func (s *Scheduler) judge(now time.Time, b *burst) {
 	}
 	s.presumed = max(s.presumed, r.overall)
 	if s.gauge.take(r, b.paced) {
+		s.gauge.found, s.gauge.foundAt = s.gauge.pace(), now
 		s.watch(now)
 	}
 	// A pace that was too high has left a queue, which the right pace would only keep. But the

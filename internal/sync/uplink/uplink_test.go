@@ -171,6 +171,20 @@ func TestOneCrowdedWriteStartsThePace(t *testing.T) {
 	}
 }
 
+func TestALowCapacityIsTriedAfreshAfterAPause(t *testing.T) {
+	for _, mbit := range []float64{10, 100} {
+		b := newBench(10)
+		readers := b.readers(20, Small)
+		b.fanOut(readers, 20)
+		b.run(2 * doubtAfter)
+		b.rate, b.queues = mbit*1e6/8, nil
+		b.fanOut(readers, 2)
+		if got, queue := b.Load(b.now).Capacity/b.rate, slices.Max(b.queues); got < 0.7 || got > 1.3 || queue > 400*time.Millisecond {
+			t.Errorf("two writes later the estimate is %.2f times the %v Mbit/s, after a queue of %v", got, mbit, queue)
+		}
+	}
+}
+
 func TestLateEchoesAloneDoNotSlowAFastUplink(t *testing.T) {
 	b := newBench(10_000)
 	b.noise = 30 * time.Millisecond
