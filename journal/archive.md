@@ -60,3 +60,8 @@ in 256 recent pages, and unmaps the file as it goes. Unmapping is most of what a
 - Recalling is done under the node's lock. For one document that is its history, and for deleting a space it is the space.
 - The first fetch by hash alone in a scope still reads the items that are in memory, once and outside the lock.
 - Reading all of a long history is slower, since each version is looked up on disk.
+
+## Against 0.2.0
+
+On the same stores of 1,000 documents, a host of 0.2.0 with a million versions started in 5.7 and 6.4 s, and idled at 358 and 357 MB. With 10 million it took 67 s and 3,919 MB.
+[The benchmarks](../docs/benchmarks.md#long-histories) have the method, and the figures with the archive.
