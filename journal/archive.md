@@ -48,7 +48,7 @@ in 256 recent pages, and unmaps the file as it goes. Unmapping is most of what a
 
 - **bbolt has no checksums.** Encrypting the values was meant to catch damage. A test that flipped bits found 23 of 150 trials in which a damaged key made a page look absent, which was a wrong answer. Hence the presence table.
 - **A backlog came partly twice**, 16% more bytes. A second comparison is checked against what is queued only for its first page, and a page of the archive was shorter than the queue.
-- **Each batch looked at every version of its documents**, which held the lock for up to 244 ms during a migration. It is now 40 to 60 ms at worst with 1,000 documents, and 130 with 50,000.
+- **Each batch looked at every version of its documents**, which held the lock for up to 244 ms during a migration. It is now about 60 ms at worst with 1,000 documents, and 130 with 50,000.
 - **Retention read all of history.** A minute after each start, a writer's device opened every version to look for typing. That had been hidden by the cost of starting. It now reads what is new,
   and goes back while it finds typing. After a restart, typing that lies behind 32 or more other versions is not thinned.
 - **A start with 50,000 documents took 4 s**, for two look-ups each. Reading the archived parents in one pass, and knowing that a child of such a parent cannot be archived, made opening the node 0.5 s.
@@ -64,4 +64,5 @@ in 256 recent pages, and unmaps the file as it goes. Unmapping is most of what a
 ## Against 0.2.0
 
 On the same stores of 1,000 documents, a host of 0.2.0 with a million versions started in 5.7 and 6.4 s, and idled at 358 and 357 MB. With 10 million it took 67 s and 3,919 MB.
+The 6.4 s and the 67 s include rewriting the segments' indexes in its own format.
 [The benchmarks](../docs/benchmarks.md#long-histories) have the method, and the figures with the archive.
