@@ -38,6 +38,9 @@ func newColleagues(t *testing.T) *colleagues {
 	for _, p := range []*testnet.Peer{c.ben, c.cat} {
 		c.ana.Share(p, "news", client.Write)
 		p.AwaitText("news:story.md", draft)
+		until(t, p.Self.Name+"'s name to reach Ana", func() bool {
+			return slices.ContainsFunc(must(c.ana.Who(t.Context(), "news"))(t), func(a client.Access) bool { return a.Name == p.Self.Name })
+		})
 	}
 	c.story = c.stat(c.ana, "news:story.md")
 	return c

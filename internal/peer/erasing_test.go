@@ -23,9 +23,6 @@ func TestEraseSaysWhoHasNotDoneItYet(t *testing.T) {
 	tip := c.ana.Write("news:tip.md", "The source is the clerk.", client.Saved)
 	c.ben.AwaitText("news:tip.md", "The source is the clerk.")
 	c.cat.AwaitText("news:tip.md", "The source is the clerk.")
-	until(t, "Ben to have said his name", func() bool {
-		return slices.ContainsFunc(must(c.ana.Who(ctx, "news"))(t), func(a client.Access) bool { return a.Name == "Ben" })
-	})
 	c.ben.Stop()
 	events := c.cat.Events(client.WatchOptions{Kinds: []client.EventKind{client.EventErased}})
 

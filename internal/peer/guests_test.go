@@ -90,6 +90,18 @@ func TestAGuestGetsOneDocumentAndNothingElse(t *testing.T) {
 	wantCode(t, err, client.CodeInvalid)
 }
 
+func TestWhoCouldReadADocumentIncludesItsPastGuests(t *testing.T) {
+	t.Parallel()
+	ctx, from, s := t.Context(), time.Now().Add(-time.Hour), shareStory(t, client.Read)
+	must(s.editor.Unshare(ctx, client.UnshareRequest{Doc: testnet.Doc(storyDoc), Who: "gus"}))(t)
+	for target, want := range map[string]bool{storyDoc: true, "paper:secret-plan.md": false, "paper": false} {
+		past := must(s.editor.PastReaders(ctx, client.PastReadersRequest{Scope: target, From: from, Until: time.Now().Add(time.Hour)}))(t)
+		if listed := slices.ContainsFunc(past.Access, func(a client.Access) bool { return a.Person == s.gus.Self.Person }); listed != want || !past.Certain {
+			t.Errorf("the readers of %s were %+v", target, past)
+		}
+	}
+}
+
 func TestAGuestsEditsMergeWithTheTeamsWhicheverAdminsAreOnline(t *testing.T) {
 	t.Parallel()
 	ctx, s := t.Context(), shareStory(t, client.Write)

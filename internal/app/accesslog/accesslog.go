@@ -29,6 +29,8 @@ type Service struct {
 
 	// History lists a document's versions, the newest first.
 	History func(schema.Doc) ([]schema.Version, error)
+	// GuestGroups lists the groups in which guests have, or had, a copy of a document.
+	GuestGroups func(schema.Doc) ([]authority.ScopeID, error)
 }
 
 // question is a space's history, as of a question about one of its scopes.
@@ -173,23 +175,26 @@ func (s *Service) Readers(ctx context.Context, req schema.PastReadersRequest) (s
 		return schema.PastReaders{}, schema.Errorf(schema.CodeInvalid, "the period needs a start, and an end that is not before it")
 	}
 	q, err := s.ask(ctx, req.Scope)
-	if err == nil && strings.Contains(req.Scope, ":") {
-		err = s.checkExisted(req)
+	var groups []authority.ScopeID
+	if scope, path, isDocument := strings.Cut(req.Scope, ":"); err == nil && isDocument {
+		doc := schema.Doc{Scope: scope, Path: path}
+		if err = s.checkExisted(doc, req.Until); err == nil {
+			groups, err = s.GuestGroups(doc)
+		}
 	}
 	if err != nil {
 		return schema.PastReaders{}, err
 	}
-	who, certain, err := q.line.readers(q.scope.ID, req.From.Unix(), max(req.Until.Unix(), req.From.Unix()+1))
+	who, certain, err := q.line.readers(append([]authority.ScopeID{q.scope.ID}, groups...), req.From.Unix(), max(req.Until.Unix(), req.From.Unix()+1))
 	return schema.PastReaders{Access: describe.Access(who, q.names), Certain: certain, Freshness: q.fresh}, err
 }
 
 // checkExisted refuses to answer for a document that came into its scope later. Other people may have read it before.
-func (s *Service) checkExisted(req schema.PastReadersRequest) error {
-	scope, path, _ := strings.Cut(req.Scope, ":")
-	versions, err := s.History(schema.Doc{Scope: scope, Path: path})
-	if err != nil || slices.ContainsFunc(versions, func(v schema.Version) bool { return v.Scope == versions[0].Scope && !v.Time.After(req.Until) }) {
+func (s *Service) checkExisted(doc schema.Doc, by time.Time) error {
+	versions, err := s.History(doc)
+	if err != nil || slices.ContainsFunc(versions, func(v schema.Version) bool { return v.Scope == versions[0].Scope && !v.Time.After(by) }) {
 		return err
 	}
-	return schema.Errorf(schema.CodeNotFound, "the document was not in %s then", scope).
+	return schema.Errorf(schema.CodeNotFound, "the document was not in %s then", doc.Scope).
 		WithHint("`harborline log` shows when it came; if it was moved here, ask about the scope that it came from")
 }

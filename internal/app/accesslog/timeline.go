@@ -49,18 +49,20 @@ func newTimeline(records []*authority.Record, claimed func(*authority.Record) (i
 	return line
 }
 
-// readers returns everyone who may have been able to read a scope at some time from one moment until
+// readers returns everyone who may have been able to read one of some scopes at some time from one moment until
 // another, each with their best access. It is certain unless a change in that period has no known time.
-func (line timeline) readers(scope authority.ScopeID, from, until int64) (who []authority.Access, certain bool, _ error) {
+func (line timeline) readers(scopes []authority.ScopeID, from, until int64) (who []authority.Access, certain bool, _ error) {
 	g, err := authority.New(line[0].Record)
 	if err != nil {
 		return nil, false, err
 	}
 	best := map[identity.PersonID]authority.Access{}
 	look := func() {
-		for _, access := range g.Who(scope) {
-			if access.Level >= authority.Read && access.Level > best[access.Person].Level {
-				best[access.Person] = access
+		for _, scope := range scopes {
+			for _, access := range g.Who(scope) {
+				if access.Level >= authority.Read && access.Level > best[access.Person].Level {
+					best[access.Person] = access
+				}
 			}
 		}
 	}
@@ -70,7 +72,7 @@ func (line timeline) readers(scope authority.ScopeID, from, until int64) (who []
 			break
 		}
 		within := m.latest >= from
-		if within && isLogged(m.Record) && m.earliest != m.latest {
+		if addsHost := m.Kind() == authority.KindGrant && m.Level() == authority.Hold; within && isLogged(m.Record) && !addsHost && m.earliest != m.latest {
 			certain = false
 		}
 		if within && m.IsCut() {

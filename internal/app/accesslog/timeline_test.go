@@ -56,7 +56,7 @@ func (s *story) revoke(at int64, grant authority.RecordID) {
 func (s *story) wantReaders(from, until int64, wantCertain bool, want ...string) {
 	s.t.Helper()
 	line := newTimeline(s.records, func(r *authority.Record) (int64, bool) { return s.times[r.ID()], s.times[r.ID()] != 0 })
-	who, certain, err := line.readers(s.graph.Space().Root(), from, until)
+	who, certain, err := line.readers([]authority.ScopeID{s.graph.Space().Root()}, from, until)
 	var got []string
 	for _, access := range who {
 		if !access.Owner {

@@ -257,6 +257,20 @@ func (s *Service) Readers(target string) (guests []schema.Access) {
 	return guests
 }
 
+// Groups returns the groups of a document's shares, ended ones too.
+func (s *Service) Groups(doc schema.Doc) (groups []authority.ScopeID, _ error) {
+	at, err := s.Finder.Find(doc)
+	if err != nil {
+		return nil, err
+	}
+	for _, l := range s.linksIn(at.Scope) {
+		if l.Resource == at.Resource {
+			groups = append(groups, l.group.ID)
+		}
+	}
+	return groups, nil
+}
+
 // describe has an entry for each live grant on a share's group, the guest's first. An admin may have added others.
 func (s *Service) describe(l link) (shares []schema.Share) {
 	grants := s.grantsOf(l)
