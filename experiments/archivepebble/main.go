@@ -62,7 +62,6 @@ func main() {
 		log.Fatalf("unknown engine %q", *name)
 	}
 	dir := must(os.MkdirTemp(*root, "archivepebble"))
-	defer os.RemoveAll(dir)
 	e := open(dir)
 
 	start := time.Now()
@@ -87,6 +86,7 @@ func main() {
 	var size int64
 	must(0, filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error { size += info.Size(); return err }))
 	fmt.Printf(", %d MB on disk, bytes written %s, peak memory %s\n", size/1e6, field("io", "wchar"), field("status", "VmHWM"))
+	must(0, os.RemoveAll(dir))
 }
 
 func must[T any](value T, err error) T {

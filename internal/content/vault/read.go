@@ -198,9 +198,11 @@ func (v *Vault) LogBefore(in Scope, resource item.ResourceID, before item.ID, li
 		if errors.Is(err, replicate.ErrNotFound) && end != before { // It was erased or thinned just after it was read.
 			log, end = nil, before
 			continue
-		} else if err != nil {
+		}
+		if err != nil {
 			return nil, err
-		} else if len(history) == 0 {
+		}
+		if len(history) == 0 {
 			break
 		}
 		log, end = append(s.revisions(resource, history), log...), history[0].ID
