@@ -181,6 +181,9 @@ linters:
         - {pattern: '^(wire\.Conn|wire\.Endpoint\.Dial.*|mesh\.Mesh\.(Dial|Splice)|gate\.NewPort)$', msg: package connect gives each connection to the gate}
         - {pattern: '^wire\.Conn\..*$', msg: only the gate uses a connection}
         - {pattern: '^(net|tls)\.(Dial.*|Listen|Listen[A-Z].*)$', msg: only the network layer and the ways in open sockets}
+        - {pattern: '^(http\..*|net\.(Dialer|ListenConfig).*)$', msg: only the network layer and the ways in open sockets}
+        - {pattern: '^wire\.(Network|TCP)\.(Dial|Listen)$', msg: only the network layer dials and listens}
+        - {pattern: '^gate\.Port\.Consult$', msg: only a link gives a port its facts}
         - {pattern: '^merge\.(Files|Favouring|Diff|Between)$', msg: outsiders' text goes through package confined}
 
   exclusions:
@@ -194,6 +197,9 @@ linters:
       - linters: [forbidigo]
         path: '^internal/ui/'
         text: open sockets
+      - linters: [forbidigo]
+        path: '^internal/sync/replicate/link\.go$'
+        text: its facts
       - linters: [forbidigo]
         path: '^internal/content/merge/'
         text: package confined

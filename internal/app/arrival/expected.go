@@ -9,6 +9,7 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/links"
 	"harborline/internal/authority"
+	"harborline/internal/sync/replicate"
 )
 
 // expected holds an [expectation] for each space that a link or a notice has named, until it is met.
@@ -81,8 +82,10 @@ func (a *Waiter) lackOf(e *expectation) lack {
 		}
 	}
 	// What no peer has by now is not on its way: a crash can leave a notice without its grant.
+	// A link that has stalled counts as well for a while, so a peer must have been heard since it fell due.
 	if e.overdue() {
-		if status, _ := a.Node.SpaceStatus(e.space); status.Listed {
+		heard := func(p replicate.PeerStatus) bool { return p.Heard.Sub(e.since) > JoinWait }
+		if status, _ := a.Node.SpaceStatus(e.space); status.Listed && slices.ContainsFunc(status.Peers, heard) {
 			return lacksNothing
 		}
 	}

@@ -43,8 +43,9 @@ type PeerStatus struct {
 	// Overloaded is set if it is a host that has asked for writes to be held back.
 	Overloaded bool
 	// Standby is set if the two exchange records, and content goes another way.
-	Standby  bool
-	LastSync time.Time
+	Standby bool
+	// LastSync is when a comparison with it last ended, and Heard about when anything last came from it.
+	LastSync, Heard time.Time
 }
 
 // SpaceStatus is how one space stands.
@@ -235,7 +236,7 @@ func (rp *reporter) peers() []PeerStatus {
 			add(PeerStatus{Device: c.link.peer, Host: c.host, Connected: true, Ready: c.theirs&protocol.Ready != 0,
 				InSync: c.inSync(), Declined: c.theirs&protocol.Declined != 0, NoRoom: c.theirs&protocol.NoRoom != 0,
 				Overloaded: c.pushBack.asked() && c.mode == protocol.Full,
-				Standby:    c.mode != protocol.Full, LastSync: c.compare.lastSync})
+				Standby:    c.mode != protocol.Full, LastSync: c.compare.lastSync, Heard: c.link.liveness.heardAt})
 		}
 	}
 	return list
