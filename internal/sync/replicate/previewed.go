@@ -178,7 +178,9 @@ func (p *previewed) judge(d protocol.Previewed) {
 			p.askNextDoubted()
 		}
 	}
-	if !p.indexed(d) {
+	if mayOmitHeads(d) {
+		p.doubt(d.Resource)
+	} else if !p.indexed(d) {
 		for _, id := range d.Heads {
 			if it := p.Item(id); it == nil || it.Resource != d.Resource || !p.supports(it) {
 				p.doubt(d.Resource)
@@ -236,10 +238,15 @@ func (p *previewed) askHistory(resource item.ResourceID) {
 // indexed reports whether the index has come as far as the heads, and so can speak for the document.
 func (p *previewed) indexed(d protocol.Previewed) bool {
 	s := p.scope.s
-	return !slices.ContainsFunc(d.Heads, func(id item.ID) bool {
+	return !mayOmitHeads(d) && !slices.ContainsFunc(d.Heads, func(id item.ID) bool {
 		// Until the history has come the host describes each change, so a head that is in the archive is about to be replaced.
 		return s.items[id] == nil && (!d.Whole || s.item(id) == nil)
 	})
+}
+
+// mayOmitHeads reports whether a document may have more heads than a preview can name. Only its history brings the rest.
+func mayOmitHeads(d protocol.Previewed) bool {
+	return len(d.Heads) == protocol.MaxPreviewedHeads && !d.Whole
 }
 
 // lacksHistory reports whether some of a document has yet to come.
