@@ -41,8 +41,10 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 	defer s.running.Wait()
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
-	defer listener.Close()
-	context.AfterFunc(serving, func() { listener.Close() })
+	// A second Close would return while the first still held the port.
+	closeListener := sync.OnceFunc(func() { listener.Close() })
+	defer closeListener()
+	context.AfterFunc(serving, closeListener)
 	for {
 		stream, err := listener.Accept()
 		switch {
