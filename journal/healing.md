@@ -61,7 +61,10 @@ Three times the rate loads these hosts about as twice the rate loaded those of t
 | Of `no-centre` | 0 | 0 | 397 | 21 and 7 |
 | Of `honest-answers` | 1 | 0 | 15 | 11 and 1 |
 
-The listed failures of `no-centre` are now deliveries of 10 to 11 s, with one of four hosts in reach. The last one of `honest-answers` was a host that lacked a version 10.2 s old. It was not traced.
+The listed failures of `no-centre` are now deliveries of 10 to 11 s, with one of four hosts in reach. The last one of `honest-answers` was a host that lacked a version 10.2 s old.
+The simulation showed the same in 2 of 16 heals at that rate, the worst at 12 s. A host only hints at what it got from another, and the receiver counted on it as if it had pushed.
+The receiver asked the slow host that had promised the item, and forgot the hint after 5 s. Hints could also wait 5 s in a queue without their sender saying that it lagged.
+Now a waiting hint counts as lag, and a hinted item that is 1.5 s late ends the count on its host. The load run was not repeated.
 At twice the rate the hosts sent 6.0 GB, of which 0.6 GB were repeats or went into the partition.
 
 | `overload.json`: one space at ten times what its hosts can carry | Target | Before | After |

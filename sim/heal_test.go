@@ -214,3 +214,29 @@ func TestAHostDoesNotSayInSyncWhileAWriteWaitsForItsParent(t *testing.T) {
 	w.net.withhold = nil
 	w.within(3*time.Second, "it is in sync again", func() bool { return n.status(late).Freshness.State.Current() })
 }
+
+func TestAHostDoesNotSayInSyncWhileAHintedWriteIsLate(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	w.run(45 * time.Second) // The routine comparisons are over.
+	primary := n.primaryOf(n.ada)
+	late := n.hosts[(slices.Index(n.hosts, primary)+1)%3]
+	w.net.withhold = func(from *end, frame []byte) bool { // The primary says that it lags, and the third host only hints.
+		number, m, _ := protocol.Decode(frame)
+		if _, isItem := m.(*protocol.Item); !isItem || from.other.owner != late {
+			return false
+		}
+		if from.owner == primary {
+			lagging := protocol.Ready | protocol.Witness | protocol.Saving | protocol.Current | protocol.Lagging
+			from.transmit(bytes.Join(protocol.Encode(number, &protocol.Update{Standing: lagging}), nil))
+		}
+		return true
+	}
+	story := n.save(n.ada, n.root, "story")
+	inSync := func() bool { return n.status(late).State == replicate.Synced }
+	if w.run(3 * time.Second); w.until(2*time.Second, inSync) {
+		t.Error("it says that it is in sync")
+	}
+	w.net.withhold = nil
+	w.within(time.Minute, "it has the write", storedBy([]*write{story}, late))
+	w.within(3*time.Second, "it is in sync again", inSync)
+}

@@ -17,20 +17,34 @@ import (
 	"harborline/tools/slow"
 )
 
+// bottleneck is what makes a previewed catch-up take seconds.
+type bottleneck uint8
+
+const (
+	deviceDownlinks bottleneck = iota
+	// hostUplinks also slow what the hosts send each other.
+	hostUplinks
+)
+
 // playPreviewed is a fault schedule in which every catch-up is previewed, and takes seconds. Devices read
 // and edit what they know only from a preview, and each answer that is called up to date is checked.
-func playPreviewed(t *testing.T, seed uint64) {
+func playPreviewed(t *testing.T, seed uint64, slowed bottleneck) {
 	t.Helper()
 	r := newSchedule(t, seed, 0, pace(seed%3/2))
 	w := r.w
 	r.erasing = seed%2 == 0
 	for _, host := range r.hosts {
 		host.previews = true
+		if slowed == hostUplinks {
+			host.uplink.rate = mbit(pick(w, []float64{2, 8}))
+		}
 		host.node.Commit()
 		host.restart()
 	}
-	for _, p := range r.people {
-		p.downlink.rate = mbit(pick(w, []float64{1, 4}))
+	if slowed == deviceDownlinks {
+		for _, p := range r.people {
+			p.downlink.rate = mbit(pick(w, []float64{1, 4}))
+		}
 	}
 	for i := range 90 {
 		if _, err := r.tryWrite(r.people[i%3], r.root, fmt.Sprint("doc", w.rand.IntN(5)), 700); !errors.Is(err, replicate.ErrHistoryToCome) {
@@ -53,9 +67,6 @@ func playPreviewed(t *testing.T, seed uint64) {
 	w.after(0, use)
 	r.beforeHealing = func() { playing = false }
 	r.play()
-	w.within(30*time.Second, "every preview ends", func() bool {
-		return !slices.ContainsFunc(r.people, func(p *peer) bool { return p.node.Freshness(r.id, r.root).HistoryToCome })
-	})
 }
 
 func (r *schedule) usePreview(p *peer) {

@@ -29,7 +29,8 @@ func TestFaultSchedules(t *testing.T) {
 		t.Run(fmt.Sprint(seed, " with relays"), func(t *testing.T) { playRelayed(t, seed) })
 		t.Run(fmt.Sprint(seed, " with light devices"), func(t *testing.T) { playLight(t, seed) })
 		t.Run(fmt.Sprint(seed, " with erasures"), func(t *testing.T) { playErasing(t, seed) })
-		t.Run(fmt.Sprint(seed, " with previews"), func(t *testing.T) { playPreviewed(t, seed) })
+		t.Run(fmt.Sprint(seed, " with previews"), func(t *testing.T) { playPreviewed(t, seed, deviceDownlinks) })
+		t.Run(fmt.Sprint(seed, " with previews from slow hosts"), func(t *testing.T) { playPreviewed(t, seed, hostUplinks) })
 		if seed%2 == 0 {
 			t.Run(fmt.Sprint(seed, " with hosts that share the audience"), func(t *testing.T) { playSchedule(t, seed, 3, brief) })
 		}

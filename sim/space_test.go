@@ -261,6 +261,9 @@ func (s *space) divergence() string {
 		if st, _ := p.node.SpaceStatus(s.id); st.HandingOver {
 			return p.name + " still has a lost scope on disk"
 		}
+		if p.node.Freshness(s.id, s.root).HistoryToCome {
+			return p.name + " still has a preview"
+		}
 	}
 	for _, wr := range s.writes {
 		if _, err := s.owner.node.Reader.Item(s.id, wr.entry.Version); wr.isSaved() && err != nil && !s.erasedOn(s.owner, wr) {

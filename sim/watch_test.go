@@ -6,6 +6,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -132,8 +133,12 @@ func (wa *watch) checkAnswers() {
 			if p.stored[id] != 0 || p.listed[id] || wa.erasedOn(p, wr) || !g.HasScope(scope) || g.DeviceLevel(p.id, scope) < authority.Hold {
 				continue
 			}
-			if wa.onMajority(g, id) && p.node.Freshness(wa.id, scope).State.Current() {
+			switch {
+			case !wa.onMajority(g, id):
+			case p.node.Freshness(wa.id, scope).State.Current():
 				wa.w.t.Fatalf("at %v: %s calls %.6s current without %.6s", wa.w.now.Sub(epoch), p, scope, id)
+			case p.node.SpaceFreshness(wa.id).State == freshness.Current: // That is what status shows.
+				wa.w.t.Fatalf("at %v: %s says that it is in sync without %.6s", wa.w.now.Sub(epoch), p, id)
 			}
 		}
 		p.settle()

@@ -56,8 +56,7 @@ type comparison struct {
 	outdated bool
 	// round counts the times that the device has asked for a preview to begin again.
 	round uint8
-	// hinted is set from the other end's word that it has had bulk, which it does not pass on, until a comparison starts.
-	hinted bool
+	bulk  bulkNews
 	// due is when to compare it next, and until when to give up on the comparison under way.
 	due, until time.Time
 	// lacks collects what the other end turns out to lack, to be sent in order at the end.
@@ -229,7 +228,7 @@ func (cs *comparisons) tick() {
 			s.wakeIn(cs.pollDelay())
 		default:
 			v.due, v.until, v.probed = time.Time{}, s.wakeIn(compareTimeout), true
-			cs.noteHinted(set, false)
+			v.seekBulk()
 			c.send(storedLane, &protocol.Compare{Set: set.Set, Data: set.digest.Probe()})
 			if !v.settled() && !set.Envelopes {
 				cs.awaitAnswer()
@@ -300,7 +299,7 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 	s, v := c.space, &cs.sets[set.slot]
 	if digest.IsProbe(m.Data) {
 		v.due = time.Time{}
-		cs.noteHinted(set, false)
+		v.seekBulk()
 	}
 	v.until, v.probed = s.wakeIn(compareTimeout), false
 	v.lacks.newFrom = cmp.Or(v.lacks.newFrom, set.scope.seq+1)
@@ -329,6 +328,7 @@ func (cs *comparisons) onCompared(m *protocol.Compared) {
 	s.wakeAt(v.due)
 	set.turn.end(c)
 	c.promises.end(set)
+	cs.foundBulk(set)
 	if v.outdated || !v.settled() && s.isPromised(set) {
 		v.outdated = false
 		cs.restart(set)

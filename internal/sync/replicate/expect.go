@@ -25,17 +25,52 @@ type expectation struct {
 	by, hinted time.Time
 	// received is how much had come from its usual source when the wait began.
 	received uint64
-	// asked is when it was asked for, if it has been.
-	asked time.Time
+	stage    expectedStage
+	// asked is when it was asked for, and askedOf of whom.
+	asked   time.Time
+	askedOf *channel
+	// overdue is set once the hinting host may have had it for too long for the two to count as in step.
+	overdue bool
 }
 
-func (xs *expectations) add(c *channel, sc *scope, id item.ID, hinted time.Time) {
-	s := c.space
+// expectedStage is how far an expected item has come.
+type expectedStage uint8
+
+const (
+	// unasked may still come by its usual way.
+	unasked expectedStage = iota
+	askedFor
+	// cameEarly has come, and waits for an item that it needs.
+	cameEarly
+)
+
+// hintsBind reports whether the other end is a host that this node counts on. Its hint stands
+// in for a push, so the two are not in step until the item is here.
+func (c *channel) hintsBind() bool {
+	return !c.closed && c.host && (c.space.host || c.mode == protocol.Full && c.theirs&protocol.Current != 0)
+}
+
+// add gives an item some time to come by its usual way.
+func (xs *expectations) add(x expectation) {
+	s := xs.space
 	patience := hintPatience
 	if s.routes.liveSource() != s.routes.primary {
 		patience = feedPatience
 	}
-	xs.list = append(xs.list, expectation{id, sc, c, s.wakeIn(c.link.liveness.hedgeTime(patience)), hinted, xs.fromLiveSource(), time.Time{}})
+	if patience = x.from.link.liveness.hedgeTime(patience); s.host {
+		patience = min(patience, hintOverdue)
+	}
+	x.by, x.received = s.wakeIn(patience), xs.fromLiveSource()
+	xs.put(x)
+}
+
+// put lists an item, and notices if it has become overdue.
+func (xs *expectations) put(x expectation) {
+	if s := xs.space; !x.overdue && x.from.hintsBind() && s.n.now.Sub(x.hinted) >= hintOverdue {
+		x.overdue = true
+		s.restep()
+	}
+	xs.list = append(xs.list, x)
 }
 
 func (xs *expectations) fromLiveSource() uint64 {
@@ -57,7 +92,7 @@ func (xs *expectations) onHint(c *channel, m *protocol.Hint) {
 		return
 	}
 	if len(m.IDs) == 0 && s.host && c.host {
-		c.compare.noteHinted(sc.main, true)
+		c.compare.noteBulk(sc.main)
 	}
 	if len(m.IDs) == 0 && s.host && !xs.hearsAllHosts() { // The host that it should come from may be the one out of reach.
 		c.compare.book(sc.main, compareSoon)
@@ -65,16 +100,53 @@ func (xs *expectations) onHint(c *channel, m *protocol.Hint) {
 	if primary := s.routes.primary; len(m.IDs) == 0 && primary != nil && primary.link.liveness.silent() {
 		primary.link.liveness.suspect()
 	}
+	overdue := c.host && c.theirs&protocol.Lagging != 0 // The hint itself may have waited long.
 	for _, id := range m.IDs {
-		if s.item(id) == nil && len(xs.list) < maxExpected {
-			xs.add(c, sc, id, s.n.now)
+		switch {
+		case s.item(id) != nil:
+		case len(xs.list) < maxExpected:
+			xs.add(expectation{id: id, scope: sc, from: c, hinted: s.n.now, overdue: overdue})
+		case c.host && s.host:
+			c.compare.setAside(sc.main)
+			return
 		}
 	}
 }
 
-func (cs *comparisons) noteHinted(set *itemSet, hinted bool) {
-	if v := &cs.sets[set.slot]; v.hinted != hinted {
-		v.hinted = hinted
+// overdueFrom reports whether an item that a host hinted at is late in coming.
+func (xs *expectations) overdueFrom(c *channel) bool {
+	return c.hintsBind() && slices.ContainsFunc(xs.list, func(x expectation) bool { return x.overdue && x.from == c })
+}
+
+// bulkNews is what has come of a host's word that it has had bulk, which it does not pass on.
+type bulkNews uint8
+
+const (
+	noBulk bulkNews = iota
+	bulkHinted
+	// bulkSought will be found by the comparison that is under way.
+	bulkSought
+)
+
+func (cs *comparisons) noteBulk(set *itemSet) {
+	v := &cs.sets[set.slot]
+	if v.bulk == noBulk {
+		cs.channel.restep()
+	}
+	v.bulk = bulkHinted
+}
+
+// seekBulk follows the start of a comparison.
+func (v *comparison) seekBulk() {
+	if v.bulk == bulkHinted {
+		v.bulk = bulkSought
+	}
+}
+
+// foundBulk follows the end of one.
+func (cs *comparisons) foundBulk(set *itemSet) {
+	if v := &cs.sets[set.slot]; v.bulk == bulkSought {
+		v.bulk = noBulk
 		cs.channel.restep()
 	}
 }
@@ -83,7 +155,7 @@ func (cs *comparisons) noteHinted(set *itemSet, hinted bool) {
 // It is in step with this one then, and says so, but the two are no majority.
 func (xs *expectations) awaitsBulk(c *channel) bool {
 	lags := func(other *channel) bool { return other.host && other.theirs&protocol.Lagging != 0 }
-	return slices.ContainsFunc(c.compare.sets, func(v comparison) bool { return v.hinted }) &&
+	return slices.ContainsFunc(c.compare.sets, func(v comparison) bool { return v.bulk != noBulk }) &&
 		(!xs.hearsAllHosts() || slices.ContainsFunc(xs.space.channels, lags))
 }
 
@@ -105,22 +177,29 @@ func (xs *expectations) tick() {
 	for len(xs.list) > 0 && s.due(xs.list[0].by) {
 		x := xs.list[0]
 		xs.list = xs.list[1:]
-		switch {
-		case s.item(x.id) != nil || s.parked.byID[x.id] != nil:
-			if !x.asked.IsZero() { // Two peers were to send it, and one has.
+		switch held := s.item(x.id) != nil; {
+		case held || s.parked.byID[x.id] != nil:
+			if x.stage == askedFor { // Two peers were to send it, and one has.
 				x.from.skip(x.scope, []item.ID{x.id})
 				if source := s.routes.liveSource(); source != nil && source != x.from {
 					source.skip(x.scope, []item.ID{x.id})
 				}
 			}
-		case !x.asked.IsZero():
-			xs.keep(x)
+			x.stage = cameEarly
+			xs.keepIf(!held && x.from.hintsBind(), x)
+		case x.stage == cameEarly: // The parking has given it up, and deals with that.
+			xs.keepIf(false, x)
+		case x.stage == askedFor && x.askedOf != x.from && x.from.hintsBind() && s.promiser(x.scope, x.id) == nil: // The promise has ended without it.
+			x.stage = unasked
+			xs.keepIf(true, x)
+		case x.stage == askedFor:
+			xs.keepIf(xs.mayStillCome(x), x)
 		case s.routes.liveSource() == s.routes.primary && xs.fromLiveSource() >= x.received+streamingBytes && s.n.now.Sub(x.hinted) < queuedPatience, s.routes.carrierIsBusy(x):
-			xs.add(x.from, x.scope, x.id, x.hinted) // It is probably queued behind all that.
+			xs.add(x) // It is probably queued behind all that.
 		default:
-			asks.add(cmp.Or(s.promiser(x.scope, x.id), x.from), x.id)
-			x.asked = s.n.now
-			xs.keep(x)
+			x.stage, x.asked, x.askedOf = askedFor, s.n.now, cmp.Or(s.promiser(x.scope, x.id), x.from)
+			asks.add(x.askedOf, x.id)
+			xs.keepIf(true, x)
 			hinted = later(hinted, x.hinted)
 		}
 	}
@@ -137,10 +216,19 @@ func (xs *expectations) tick() {
 	}
 }
 
-// keep remembers an item that has been asked for, until its sender would have said that it lags.
-func (xs *expectations) keep(x expectation) {
-	if xs.space.n.now.Sub(x.asked) < freshness.LagAfter+2*tickEvery {
+// mayStillCome reports whether to go on waiting for an item that has been asked for. A peer that has it queued soon says
+// that it lags. But a host counts on the one that hinted, which knows nothing of what a third has promised.
+func (xs *expectations) mayStillCome(x expectation) bool {
+	return xs.space.n.now.Sub(x.asked) < freshness.LagAfter+2*tickEvery ||
+		x.from.hintsBind() && (x.askedOf != x.from || x.from.theirs&protocol.Lagging != 0)
+}
+
+// keepIf looks at an item again shortly, or else forgets it.
+func (xs *expectations) keepIf(keep bool, x expectation) {
+	if keep {
 		x.by = xs.space.wakeIn(hintPatience)
-		xs.list = append(xs.list, x)
+		xs.put(x)
+	} else if x.overdue {
+		xs.space.restep()
 	}
 }

@@ -19,7 +19,7 @@ type lagging struct {
 type lag uint8
 
 const (
-	// lagQueued is items that have waited long for their turn.
+	// lagQueued is items, or hints at them, that have waited long for their turn.
 	lagQueued lag = 1 << iota
 	// lagWithheld is items that were not queued, and that the next comparison will find.
 	lagWithheld
@@ -56,7 +56,7 @@ func (g *lagging) inspect() {
 	}
 	late := !g.unsentSince.IsZero() && !g.unsentSince.After(lateFrom)
 	for _, queue := range c.queue.lanes[liveLane:] {
-		i := slices.IndexFunc(queue, func(o *outgoing) bool { return o.isItem() && !o.backfill && !o.history })
+		i := slices.IndexFunc(queue, (*outgoing).isNews)
 		late = late || i >= 0 && !queue[i].queuedAt.After(lateFrom)
 	}
 	for _, f := range c.backlog.shortfalls {

@@ -43,13 +43,19 @@ type outgoing struct {
 	history bool
 	// held is the bytes counted against the link for keeping the message in memory.
 	held int
-	// queuedAt is when an item was queued, and serial its place among all that the node has queued.
+	// queuedAt is when it was queued, and serial an item's place among all that the node has queued.
 	queuedAt time.Time
 	serial   uint64
 	lane     laneID
 }
 
 func (o *outgoing) isItem() bool { return o.serial != 0 }
+
+// isNews reports whether the other end is behind for as long as this waits.
+func (o *outgoing) isNews() bool {
+	_, hint := o.message.(*protocol.Hint)
+	return hint || o.isItem() && !o.backfill && !o.history
+}
 
 func (o *outgoing) size() int {
 	if m, ok := o.message.(*protocol.Item); ok {
@@ -108,7 +114,7 @@ func (c *channel) sendWithin(wait time.Duration, lane laneID, m protocol.Message
 		return
 	}
 	if !c.closed {
-		c.queue.lanes[lane] = append(c.queue.lanes[lane], &outgoing{message: m})
+		c.queue.lanes[lane] = append(c.queue.lanes[lane], &outgoing{message: m, queuedAt: c.link.n.now})
 		c.wakeWithin(wait)
 	}
 }

@@ -96,7 +96,7 @@ func (c *channel) matters() bool {
 func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	s := c.space
 	p := freshness.Peer{ID: c.link.peer, Progress: sg.progress(c, sc), Says: c.theirs, Gave: c.lease.gave, Leased: c.lease.leased}
-	if s.expected.awaitsBulk(c) {
+	if s.expected.awaitsBulk(c) || s.expected.overdueFrom(c) {
 		p.Says |= protocol.Lagging
 	}
 	switch {

@@ -62,6 +62,9 @@ const (
 	// still take to come by its usual way.
 	hintDelay    = 250 * time.Millisecond
 	hintPatience = 150 * time.Millisecond
+	// hintOverdue is how long a node may lack an item that a host has hinted at, and still be in step with it.
+	// The hint may have waited for almost [freshness.LagAfter], and the item may then wait as long for a device.
+	hintOverdue = 1500 * time.Millisecond
 	// queuedPatience is how long a missing item is taken to be queued behind what keeps arriving.
 	// The sender may be busy and not have it at all.
 	queuedPatience = parkFor / 2
