@@ -210,8 +210,8 @@ func (cs *comparisons) tick() {
 	s := c.space
 	for i := range cs.sets {
 		v, set := &cs.sets[i], s.sets[i]
-		if s.due(v.until) {
-			v.until, v.lacks, v.probed = time.Time{}, shortfall{}, false
+		if s.due(v.until) { // What it has found is kept: its late messages may still conclude it.
+			v.until, v.probed = time.Time{}, false
 			c.promises.end(set)
 			cs.book(set, 0)
 		}
