@@ -9,7 +9,7 @@ only add full hosts. That takes an owner's device, copies the whole space, adds 
 ## The options
 
 `go -C experiments run ./fanout` is a queueing model of real-links.json's steady phase, with the product's placement and
-planner. It has no TCP, CPU, disk or catch-up, so it is optimistic. Only the last row was built in the product, and it is [switched off](#the-verdict-off).
+planner. It has no TCP, CPU, disk or catch-up, so it is optimistic. Only the last row was built in the product.
 The figures are p99 delivered in milliseconds. "Full" means that some uplink was asked for more than it has, and the queue grew without end.
 
 | Design | A twentieth | Whole network | Twice the rate | Hosts of 20, 100 and 180 Mbit/s | Stored copies | Voters in the largest space | Peers with its graph |
@@ -60,12 +60,32 @@ With and without carriers on one commit, one run each on the 70 machines, the p9
 carriers did harm: 59 writes took over 5 s, against 9. A reader then waited 5 s for a hinted version whenever its carrier's connection was busy, with any space.
 It now waits 1 s. That this was the cause is an inference.
 
-## The verdict: off
+## The first verdict: off
 
 A second comparison on one commit gave 858 ms both with and without carriers, and 26% more traffic from hosts with them. With carriers a check failed in
 both comparisons: `no-centre` in the first, and in the second `no-side-door`, once in 1.2 million sends, where a peer sent an item that it had never stored.
-That has not been traced. A relay that is made a host while it has a version queued would look so. Until it is traced and carriers are seen to help, `peer.Config.Carriers` is off:
-no pool is granted, no reader is moved, no host calls itself narrow, and hosts are counted by the first rule. The load tool founds no pools.
+So carriers were switched off for a time.
+
+## The second verdict: on, narrowly
+
+[BBR's pacing](real-links.md#the-tail-traced) had hidden any gain. A relay that is made a host with versions still queued sends what it never stored: the simulation reproduces that, and such a relay now drops them.
+That it was the failure above is an inference, since no history was kept. The failure of `no-centre` came from the host that had talked itself down to 1.5 Mbit/s.
+
+On the testbed at `--scale 0.05`, from 15 to 30 s and from 30 to 42 s, p99 delivered was 325, 281, 354 and 311 ms without carriers, and 298, 271, 259 and 266 with them. Those are two runs each; a third pair on a starved machine is left out.
+The median is about 3 ms slower with them, and hosts send 6% more copies. The gain is small because placement already gives busy spaces more hosts. It is larger where the audience is large and the hosts are three.
+
+`experiments/passing` times only the copying of a 44 KB write to 90 readers, on the testbed. These are the second of two rounds, on a busy machine. In the first, under a load average of 300, the four middle rows were in another order.
+
+| Design | Ready after | p50 / p90, ms | Besides |
+|---|---|---|---|
+| One host | | 423 / 426 | |
+| Three hosts | | 221 / 226 | |
+| Readers pass writes on too | | 210 / 223 | Needs hole punching, and shows colleagues' addresses |
+| Five more full hosts | 19 s, for 30 MB each | 198 / 208 | Five more copies and votes, and an owner online |
+| **Five relays** | 1.6 s | 203 / 214 | |
+| Relays, passing on each 11 KB as it comes | 1.4 s | 217 / 238 | Would send what is not yet stored whole |
+
+The differences among the spread designs are small, so their other costs decide. Passing on pieces gained nothing here, and was not built.
 
 ## Wrong guesses
 
@@ -80,31 +100,3 @@ no pool is granted, no reader is moved, no host calls itself narrow, and hosts a
 ## Not built
 
 Relays that feed relays, which the largest spaces would need at twice the rate. Weighing a hop by its connection's window. Forgetting the records of a space that a relay no longer carries.
-
-## How it works when it is turned on
-
-A host sends the copies of a write one after another. If the last would leave more than 40 ms late, the host hands some of its readers to
-*carriers*: the space's other hosts, and then relays from the pool that an owner has granted. No owner need be online.
-
-| | A host | A relay |
-|---|---|---|
-| Has the space's records | Always | From when a host first needs it |
-| Stores items, compares, gives receipts | Yes | No |
-| Counts in the lease's majority | Yes | No. It takes its lease from the host that feeds it |
-| Its records are taken by others | Yes | No |
-
-1. Every second, a crowded host works out each carrier's share from the usual size and rate of the space's writes, its own measured
-   uplink, and what each carrier answers to `AskLoad`. It believes no carrier to be over three times as fast as itself.
-2. It opens a feed to each relay that would shorten the wait, 16 carriers at most. Their copies leave first.
-3. It names a carrier to a reader with `FeedFrom`. The reader opens a feed there, and once that works says so with `FeedFrom` too.
-4. From then on the host only hints at live versions, once the carrier has them. Keys, records, receipts, comparisons and the lease still come from the host.
-
-Readers are moved at once if that would be a fifth quicker, and taken back when a carrier has been unneeded for 30 s. After 5 minutes
-without a write no carrier is needed. A device that talks only to hosts, as a source's does, connects to no relay.
-
-A carrier that is dead, frozen or dropping writes costs one write about a second: the reader fetches what was hinted from its host, and
-leaves a carrier that has brought nothing since. The host leaves alone for 30 s a carrier that fails more readers than it serves.
-
-A space of 18 devices or more also gets a pool of relays: one for every six devices, and 64 at most. They are ranked
-on the space, among the peers that host for anyone, so that one newsroom's busy spaces use different uplinks. An owner's device grants them
-as the audience grows, and replaces one that stays down. A source's space gets none, and nor does a space whose hosts are chosen by hand.

@@ -1,8 +1,8 @@
 # Runs on real links
 
-Every run here is real-links.json at `--scale 0.1`, seed 5, on 70 two-core machines with the kernel's TCP, a 40 ms round trip, 1,500-byte packets
+The last sections are from one machine. Before them, every run is real-links.json at `--scale 0.1`, seed 5, on 70 two-core machines with the kernel's TCP, a 40 ms round trip, 1,500-byte packets
 and hosts capped at 100 Mbit/s. Three sets of machines ran at once. Each row is one run, and gives p99 saved / delivered in ms.
-The manual has the method and the current figures.
+The manual has the current figures.
 
 | Version | Before any event | Steady | Wave | Healing | Checks |
 |---|---|---|---|---|---|
@@ -72,3 +72,142 @@ This is an inference, and the run was not repeated. No other run refused a small
   large first window on every machine took 31 ms off the median and only 67 ms off p99.
 - That runs on one machine would predict these. There the undisturbed p99 delivered was 326 ms released and 235 ms with relays, a third of what separate machines gave.
   That workload is half the size, and has no TCP windows.
+
+## The figures of commit a46c962, on 70 machines
+
+On an undisturbed network a write is saved in 101 to 103 ms and has reached its last reader in 160 to 163 ms, at the median.
+At p99 that is **296 to 314 ms and 824 to 884 ms, against targets of 150 and 250.** Of the phases with a target, only the loss of a host meets it.
+
+Against 0.2.0, the slowest deliveries take about a sixth less time, and the median write suffers much less in a reconnect wave or a heal. The slowest saves are a little slower.
+Backlogs, which now wait behind live writes, take about twice as long to clear. In a partition, more writes wait for a host before they count as saved.
+
+    harborline-load run workloads/real-links.json --scale 0.1 --hosts-apart --outside-links \
+        --machines 'test%d' --count 70 --index 17 --start 1900000000 --summary summary.json.gz
+
+That is a tenth of the network: 35 community peers, 6,056 devices, 900 spaces and 400 blobs a second for 240 s. Each community peer had a machine of its own,
+capped at 100 Mbit/s each way. The devices shared 35 more, and the [load tool](../docs/load.md#links) held each to 10 Mbit/s up and 50 down. All traffic crossed
+the kernel's TCP, with BBR, 1,500-byte packets and a 40 ms round trip.
+
+| Writes up to 64 KiB | Target | This version | 0.2.0 |
+|---|---|---|---|
+| Before the first event: saved, p50 |  | 101; 103; 101 | 105; 106; 104 |
+| Before the first event: delivered, p50 |  | 161; 163; 160 | 169; 171; 168 |
+| Before the first event: saved | 150 | **314**; **305**; **296** | **270**; **279**; **268** |
+| Before the first event: delivered | 250 | **858**; **824**; **884** | **996**; **1,036**; **1,016** |
+| All of the steady phase: saved | 150 | **323**; **354**; **333** | **2,487**; **1,089**; **792** |
+| All of the steady phase: delivered | 250 | **4,844**; **8,456**; **6,464** | **22,421**; **9,720**; **9,817** |
+| A host is killed: saved | 1,000 | 350; 354; 302 | 333; 350; 311 |
+| A host is killed: delivered | 2,000 | 1,383; 1,144; 1,046 | 1,369; 1,468; 1,167 |
+| Reconnect wave: saved | 300 | **611**; **548**; **636** | **1,016**; **957**; **816** |
+| Reconnect wave: delivered | 1,000 | **1,264**; **1,558**; **3,702** | **3,666**; **4,090**; **3,739** |
+| Partition: saved |  | 8,046; 7,504; 6,528 | 1,089; 1,078; 1,100 |
+| Partition: delivered |  | 2,945; 2,774; 2,975 | 4,090; 4,298; 3,666 |
+| The 10 s after it heals: saved | 300 | **2,038**; **3,488**; **3,815** | **21,122**; **6,089**; **4,429** |
+| The 10 s after it heals: delivered | 1,000 | **32,400**; **39,534**; **22,645** | **38,755**; **35,436**; **27,358** |
+| Of 3,948 writes in the partition, not saved in 30 s |  | 14; 15; 16 | 0; 0; 0 |
+| Of 14,386 steady writes, those that a reader waited for in vain |  | 6; 1; 1 | 5; 1; 1 |
+
+| Catching up | Target | This version | 0.2.0 |
+|---|---|---|---|
+| Reconnect: first document | 1,000 | **2,693**; **2,774**; **3,221** | **2,693**; **2,614**; **2,207** |
+| Reconnect: fully current, beyond what the link needs | 10,000 | **33,382**; **31,136**; **29,041** | **13,907**; **14,186**; **15,210** |
+| Reconnect: share of the bytes allowed | 1 | 0.89; 0.89; 0.92 | **1.07**; **1.03**; **1.09** |
+| Grant: first document | 1,000 | **6,861**; **8,046**; **7,887** | **7,732**; **5,794**; **5,969** |
+| Grant: fully current, beyond what the link needs | 10,000 | **36,148**; **37,243**; **29,331** | **20,500**; **17,139**; **15,671** |
+| Grant: share of the bytes allowed | 1 | 0.89; 0.90; 0.90 | **1.14**; **1.17**; **1.02** |
+| After the partition: fully current, likewise | 10,000 | **61,251**; **65,020**; **52,236** | **42,386**; **40,732**; **39,930** |
+| 30,000 grants cut: in force on all in reach | 1,000 | 115; 176; 146 | 150; 136; 135 |
+| Convergence | 10,000 | **51,719**; **43,671**; **48,722** | **25,265**; **25,772**; **23,100** |
+
+The steady phase includes the half minute after the wave and after the heal, whose backlogs decide its p99.
+
+**One run of this version failed a check.** In `hash-grants-nothing`, one of 888 probes differed: a removed person was refused a made-up hash, and then could not reach
+the host to ask for a real one. No blob was sent, and the cause was not traced. Every other check passed in all six runs.
+
+**At twice the rate both versions are overloaded.** With `--rate-factor 2`, before any event, this version saved in **383** ms and 0.2.0 in **1,078** (target 250). Some reader waited in vain
+for 2% of this version's writes, and for 0.1% of 0.2.0's, whose p99 delivered was **14,472** ms (target 500). In both, the backlog outlasted the run, and `exact-holdings`, `no-centre` and `nothing-lost` failed:
+saved versions were still unreadable on some peers a minute after the load. That is one run each, and this version's lacks 10 of the 70 machines' summaries.
+
+**There is no sound figure for 1% loss.** The one run failed five checks, and [was probably spoilt](#a-run-that-cannot-be-trusted) by the run before it. It needs repeating.
+On one machine, with the load tool's own links and 1% loss, one run of `real-links-small.json` at commit `4cb378a` passed every check.
+
+### How far to trust it
+
+- "This version" is commit `a46c962`, changed so that no reader is handed to a relay or another host, as is now the default. Later commits were not run on these links.
+- The two versions ran side by side, on three sets of machines in rotation, with one seed.
+- The machines were virtual, with two AMD EPYC cores and 8 GiB. Their speeds differ by up to a factor of two, and their traffic goes through tunnels on their own cores. None used over a third of its CPU across a run.
+- Delivery times compare two clocks, which differed by 2 to 4 ms at the median after the load, and by 31 ms at most.
+- The partition is made above TCP. Only this version's load tool questions the peers during the run, which is extra work for them.
+- The content is incompressible, so these runs gain nothing from compression.
+
+### One edit to 30 readers
+
+One author, three hosts and 30 readers had a machine each, capped at 10, 100 and 50 Mbit/s, with a 40 ms round trip. The author replaced one document with random bytes
+100 times. The time runs until the last reader has read them. The target is a third of Syncthing's p99, and **it is missed at both sizes**.
+
+    go -C experiments build ./audience
+    audience --system syncthing --binary ./syncthing --size 11000 --machines a,h1,h2,h3,r1,r2,... --index 4
+
+| p50 / p99 | 11 KB | 44 KB |
+|---|---|---|
+| Commit `a46c962` | 87 / **95**; 87 / **98** | 207 / **563**; 206 / **393** |
+| 0.2.0 | 85 / 113 | 204 / 359 |
+| Syncthing 1.30, each device linked to all three hosts | 183 / 217; 189 / 204 | 341 / 743; 319 / 600 |
+| Syncthing 1.30, each device linked to one | 230 / 250 | 317 / 328; 326 / 344 |
+
+A small edit takes under half of Syncthing's time. At 44 KB the median is two thirds of Syncthing's, but the p99 is worse than that of its better layout.
+In a run whose traffic was counted, one host sent all 30 copies, which takes 105 ms at that size. Syncthing is conda-forge's build, [tuned](../experiments/audience/syncthing.xml), with fsync on,
+and is told of each edit. All of these used BBR. At 11 KB on cubic, Syncthing took 169 / 179 and 0.2.0 took 85 / 104.
+
+## Commit 68b9eab on fast links
+
+With no cap on any link, **this version is slower than 0.2.0 at p99**, and misses the target of 65 ms for saves. The medians are 3 to 4% slower.
+These are three alternating runs of each version on an otherwise idle 32-core machine: `peak.json` cut to 20 s, with `--seed 7 --rtt 40ms`, and writes of all sizes. Every check passed.
+
+| p99, ms | Commit `68b9eab` | 0.2.0 |
+|---|---|---|
+| Saved | **139**; **101**; **83** | 65; 50; 49 |
+| Delivered | 77; 69; 71 | 58; 51; 65 |
+| One `fsync` | 54; 47; 48 | 41; 6; 3 |
+
+The cause is not known. The slow `fsync` suggests more work on the one disk that all the peers share. Each version ran with its own load tool, and only this version's questions the peers during the run.
+
+## The tail, traced
+
+The sockets' own counters from those runs explained it. Of the hosts' connections that had sent over 500 KB, nearly half had left BBR's first phase, and a tenth were paced at under 5 Mbit/s. BBR takes the tail of each
+burst for all that the path can carry, so on a mostly idle connection its estimate only falls. `experiments/testbed` was built to have the kernel's TCP on one machine, and a temporary build logged each hop of each write.
+These are single runs at `--scale 0.03` on a busy machine, from 30 to 40 s into the load, so about 250 writes each.
+
+| p50 / p90 / p99 | Saved | Delivered |
+|---|---|---|
+| Before | 103 / 203 / 284 | 176 / 384 / 1,013 |
+| BBR restarted after each pause | 95 / 132 / 194 | 145 / 222 / 453 |
+| And pings that open the window, and [carriers](carriers.md) | 85 / 108 / 149 | 123 / 181 / 308 |
+
+The window grows by segments and not by bytes, so a ping that is sent a byte at a time opens it. That amounts to a first window of 56 packets, on a path that has not been shown to carry them.
+The peer's own window and pace still bound what is sent. Padding would have been the honest proof, at 80 KB for each connection.
+
+What was left was each host's estimate of its uplink:
+
+- TCP mixes the writes of an unpaced burst, so first readings were 5 to 30 times too high, and the pace kept returning to them. The router's queue overflowed, and a lost packet cost a write 500 to 1,200 ms.
+- A crowd of starting devices left hosts paced at 10 Mbit/s. Small steps up, added against the first fault, made that last ten seconds. A low capacity is now doubled after a pause.
+- Not mended: a host measures a connection's round trip once, often while the device is busy. Its later echoes then look early, and a tenth of the estimates are 200 Mbit/s or more.
+
+From 15 s on, three runs with carriers gave p99 delivered of 298, 259 and 269 ms. A fourth, on a starved machine, is left out.
+
+## Fast links
+
+On a quiet machine saved p99 was 65 ms with and without `Store.Reanchor`, and with and without the load tool's questions. The disk's writes and flushes were within 4% of 0.2.0's. So those guesses were wrong.
+The trace showed a tenth of the writes waiting 15 to 20 ms before they were signed: each public one started a process to look for metadata, though its author had confirmed it and the findings were thrown away.
+With that gone, the wait's p99 is 6 ms. The only comparison since was on a disturbed machine, and this version lost it clearly.
+
+## Two runs that failed
+
+Both were the whole workload at `--scale 0.03` and commit `12484be`, on a machine with a load average of about 100. Neither was traced or repeated.
+
+| Run | Failed | Signs that the machine was at fault |
+|---|---|---|
+| No loss | `same-answers`, `nothing-lost`, `exact-holdings`, `full-cascade`, `no-centre` | Memory was nearly exhausted. The tool's own lag was 13 s at the median, and an `fsync` in memory took 15 s |
+| 1% loss | `exact-holdings`, `no-centre` | Set-up did not finish, and the lag's p99 was 268 ms. That may not explain it all: for two minutes the hosts sent almost nothing |
+
+The last full run that passed with carriers on was `real-links-small.json` on the load tool's own links, before the changes to the estimate.
