@@ -192,6 +192,8 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 			return err
 		}
 		order.Spared = slices.DeleteFunc(order.Spared, func(id item.ID) bool { return !examined[id] })
+		// What only the doomed versions use is not copied, and they stay if the erasure lapses.
+		spared = slices.DeleteFunc(spared, func(id item.ID) bool { return slices.Contains(versions, id) })
 		if err := x.order(order, codec.SortIDs(spared)); err != nil {
 			return err
 		}
