@@ -26,6 +26,8 @@ type shortfall struct {
 	set   *itemSet
 	named map[*entry]bool
 	gaps  []gap
+	// queued were on their way when the comparison ended.
+	queued map[*entry]bool
 	// sorted has the named items in order of need. It is nil if there is too much to sort,
 	// and the scope's items are then gone through in their own order, from the seq next on.
 	sorted  []*entry
@@ -107,11 +109,24 @@ func (b *backlog) conclude(set *itemSet, ask bool) {
 	} else if b.worthPreviewing(f) {
 		b.preview(f)
 	}
+	if f.preview != nil {
+		f.leaveOut(c.queue.lanes[bulkLane])
+	}
 	b.shortfalls = append(b.shortfalls, f)
 	if f.preview == nil && (len(c.queue.lanes[bulkLane]) < backlogPage || len(f.named)+len(f.gaps) == 0) {
 		b.queueItems(f)
 	}
 	c.wake()
+}
+
+// leaveOut is for a shortfall that waits for the lane to empty. What is queued now will have gone by then, ahead of its Compared.
+func (f *shortfall) leaveOut(queue []*outgoing) {
+	for _, o := range queue {
+		if o.entry != nil && !o.backfill && o.flags&protocol.Ahead == 0 {
+			put(&f.queued, o.entry, true)
+			delete(f.named, o.entry)
+		}
+	}
 }
 
 func (f *shortfall) absorb(old *shortfall) {
@@ -197,7 +212,7 @@ func (f *shortfall) cost() int { return 1 + len(f.gaps)/8 }
 
 // owes reports whether an item has yet to be sent.
 func (f *shortfall) owes(e *entry) bool {
-	return e.set() == f.set && e.seq >= f.next && (f.named[e] || f.inGap(e))
+	return e.set() == f.set && e.seq >= f.next && (f.named[e] || !f.queued[e] && f.inGap(e))
 }
 
 func (f *shortfall) inGap(e *entry) bool {
