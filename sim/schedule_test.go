@@ -134,7 +134,7 @@ func (r *schedule) play() []byte {
 	for _, after := range []time.Duration{10 * time.Second, 20 * time.Second} {
 		w.after(after, r.review) // Whom a removed person cut erases nothing until an admin agrees.
 	}
-	r.convergeAfterHealing()
+	r.converge(59 * time.Second)
 	// The space must still work.
 	last := r.write(r.owner, r.root, "last")
 	w.within(20*time.Second, "a last write is replicated", func() bool { return last.state().String() == "replicated" })
