@@ -122,7 +122,8 @@ func (b *backlog) conclude(set *itemSet, ask bool) {
 // leaveOut is for a shortfall that waits for the lane to empty. What is queued now will have gone by then, ahead of its Compared.
 func (f *shortfall) leaveOut(queue []*outgoing) {
 	for _, o := range queue {
-		if o.entry != nil && !o.backfill && o.flags&protocol.Ahead == 0 {
+		// Only a salvage is costly to repeat, since anything else that is large goes without its blobs.
+		if o.entry != nil && !o.backfill && o.flags&protocol.Ahead == 0 && o.entry.kind == item.Salvage {
 			put(&f.queued, o.entry, true)
 			delete(f.named, o.entry)
 		}
