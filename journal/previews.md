@@ -34,3 +34,20 @@ What went wrong on the way:
 
 A write on a document with a very long history still waits for all of it, at about 10,000 versions a second. Not waiting needs a stored
 version whose parent is absent, with its own receipt, export and hand-over.
+
+## What 3,000 seeds found
+
+Six of 6,000 schedules with previews did not converge in the minute. Three causes were found.
+
+| Cause | Seeds | Fix |
+|---|---|---|
+| Two hosts each passed over the other's comparison, for good | 613 | A host that has said it is ready answers the opener |
+| An eraser vouched for a doomed version that it had not copied, and the erasure lapsed | 1182 | It vouches only for versions that stay |
+| Large salvages were sent twice on a slow link | 1812 by its trace; 1304 and 2266 passed after the same fix | Those already queued are left out of a comparison's findings |
+
+Seed 84 passed once the first fix had changed its course, and was not traced.
+
+There were two wrong guesses. One was that the host's pace had collapsed, but a trace showed 4.8 MB/s. The other was that the test asked
+more than the links could carry. It was loosened, and then put back when the repeats were found.
+
+Leaving out everything that was queued lost: overloaded hosts then sent 6,621 copies where 6,000 would do. Why was not traced.
