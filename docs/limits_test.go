@@ -2,13 +2,16 @@
 package docs
 
 import (
+	"errors"
 	"go/ast"
 	"go/constant"
 	"go/importer"
 	"go/parser"
 	"go/token"
 	"go/types"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -30,7 +33,7 @@ func TestLimitsPageMatchesTheConstants(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	imports, checked := importer.Default(), 0
+	imports, checked := importer.ForCompiler(token.NewFileSet(), "gc", exportData), 0
 	for line := range strings.Lines(string(page)) {
 		cells := strings.Split(line, " | ")
 		if len(cells) != 3 || cells[1] == "Value" {
@@ -53,6 +56,18 @@ func TestLimitsPageMatchesTheConstants(t *testing.T) {
 	if checked == 0 {
 		t.Error("found no limits on the page")
 	}
+}
+
+// exportData asks the go command for a compiled package, since a test that is built with -trimpath cannot find one itself.
+func exportData(path string) (io.ReadCloser, error) {
+	if strings.HasPrefix(path, "harborline/") {
+		return nil, errors.ErrUnsupported // a limit is stated in its own file
+	}
+	file, err := exec.Command("go", "list", "-export", "-f", "{{.Export}}", path).Output()
+	if err != nil {
+		return nil, err
+	}
+	return os.Open(strings.TrimSpace(string(file)))
 }
 
 // limit evaluates a constant of a package's limits.go, exported or not.
