@@ -163,7 +163,7 @@ func TestANewcomerGoesFromAnInvitationToACommentedStory(t *testing.T) {
 	b.set("way_in", "Hello! Here is your invitation:\n"+invitation+"\nSee you on Monday.")
 	b.set("name", "   ")
 	b.click("Continue")
-	b.see("is empty")
+	b.seeIn(".banner", "is empty")
 	b.set("name", "Newcomer")
 	b.set("passphrase", passphrase)
 	b.click("Continue")

@@ -94,6 +94,7 @@ func openAt(t *testing.T, who, address string) *tab {
 	b.check(chromedp.Listen(b.ctx, b.observe))
 	must(chromedp.CallBrowser(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloads}))(t)
 	b.resize(1360, 850)
+	b.installSlowServer()
 	b.do(chromedp.Navigate(address))
 	return b
 }
@@ -195,6 +196,7 @@ func (b *tab) seeNo(selector, text string) {
 }
 
 // click uses the mouse on the visible control with a label, or failing that one that contains it as whole words.
+// It waits while the control would do nothing.
 func (b *tab) click(label string) {
 	b.t.Helper()
 	testnet.Eventually(b.t, "a control named "+label, func() error {
@@ -202,7 +204,7 @@ func (b *tab) click(label string) {
 			const all = [...([...document.querySelectorAll('dialog')].at(-1) ?? document).querySelectorAll('a, button, label, summary, [role=link]')].filter(el => el.checkVisibility());
 			const name = el => (el.ariaLabel ?? el.innerText).trim();
 			const el = all.find(el => name(el) === label) ?? all.findLast(el => name(el).split(label).slice(1).some(rest => !/^[a-z]/.test(rest)));
-			if (!el) return [];
+			if (!el || el.disabled || el.ariaBusy === 'true' || el.type === 'submit' && el.form?.ariaBusy === 'true') return [];
 			el.scrollIntoView({block: 'nearest'});
 			const box = el.getClientRects()[0];
 			window.clicked = false;

@@ -2,6 +2,7 @@
 // For a space's admins: who let in and removed whom and when, and who could read on a given day.
 import { call } from './api.js';
 import { banner, fill, h, named } from './dom.js';
+import { latestAnswer } from './latest.js';
 import { scopeTabs } from './registry.js';
 import { aboutAccess, live, may, scopeOf } from './store.js';
 import { field, input } from './ui.js';
@@ -21,22 +22,17 @@ const at = (/** @type {string} */ time) => new Date(time).toLocaleString();
 const whenOf = (c) => (c.time ? at(c.time) : [c.after && `after ${at(c.after)}`, c.before && `before ${at(c.before)}`].filter(Boolean).join(', ') || 'Time unknown');
 
 /**
- * @param {HTMLElement} el
  * @param {string} scope
  * @param {string} day as a date field gives it
+ * @returns {Promise<Readers | null>}
  */
-async function showReaders(el, scope, day) {
-  if (!day) return fill(el);
-  try {
-    /** @type {Readers} */
-    const readers = await call('past-readers', { scope, from: new Date(`${day}T00:00`).toISOString(), until: new Date(`${day}T24:00`).toISOString() });
-    fill(el,
-      !readers.certain && banner('note', 'Some changes have no recorded time, so this list may have people who had no access that day.'),
-      h('ul.rows', readers.access.map((a) => h('li.row', h('span.what', h('strong', named(a.name || a.person.slice(0, 8))), h('small', levels[a.level]))))));
-  } catch (error) {
-    fill(el, banner('bad', explain(error)));
-  }
-}
+const readersOn = async (scope, day) => (day ? call('past-readers', { scope, from: new Date(`${day}T00:00`).toISOString(), until: new Date(`${day}T24:00`).toISOString() }) : null);
+
+/** @param {Readers} readers */
+const readerList = ({ certain, access }) => [
+  !certain && banner('note', 'Some changes have no recorded time, so this list may have people who had no access that day.'),
+  h('ul.rows', access.map((a) => h('li.row', h('span.what', h('strong', named(a.name || a.person.slice(0, 8))), h('small', levels[a.level]))))),
+];
 
 scopeTabs.push({
   key: 'access-log',
@@ -44,7 +40,8 @@ scopeTabs.push({
   shown: (scope) => may('admin', scopeOf(scope)?.space),
   view(el, signal, scope) {
     const [readers, changes] = [h('div', { 'aria-live': 'polite' }), h('div')];
-    const day = input('day', { type: 'date', required: false, onchange: () => showReaders(readers, scope, day.value) });
+    const show = latestAnswer(readers);
+    const day = input('day', { type: 'date', required: false, onchange: () => show(() => readersOn(scope, day.value), (found) => fill(readers, found && readerList(found))) });
     fill(el, h('section.card', field('Who could read here on this day?', day), readers), changes);
     /** @param {Change[]} log */
     const draw = (log) => fill(changes,

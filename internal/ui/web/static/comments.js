@@ -167,9 +167,10 @@ export class CommentPanel {
   #replyForm(thread) {
     if (!this.#replies.has(thread)) {
       const problem = h('', { role: 'alert' });
-      const form = h('form.reply', textBox({ rows: 1, placeholder: 'Reply…', 'aria-label': 'Reply' }), h('button', 'Send'), problem);
+      const box = textBox({ rows: 1, placeholder: 'Reply…', 'aria-label': 'Reply' });
+      const form = h('form.reply', box, h('button', 'Send'), problem);
       onSubmit(form, problem, async (/** @type {{ text: string }} */ { text }) => {
-        if (await this.#send({ thread, text })) form.reset();
+        if (await this.#send({ thread, text }) && box.value.startsWith(text)) box.value = box.value.slice(text.length); // the user may have typed on
         this.#reload();
       });
       this.#replies.set(thread, form);

@@ -50,7 +50,7 @@ async function destroy(operation, request, words) {
   const names = [...new Set(done?.erased.pending.map((holder) => holder.name || (holder.host ? 'a host' : 'an unnamed colleague')))];
   if (names.length) await dialog({ title: 'Erased, but not yet everywhere', body: h('p', `It will be erased when these are next online: ${list(names)}.`) });
   else if (done) toast('Erased on every peer.');
-  await changed();
+  if (!done) await changed(); // otherwise the dialog has
   return preview;
 }
 

@@ -3,6 +3,7 @@
 import { call } from './api.js';
 import { withConsent } from './consent.js';
 import { banner, empty, fill, h, icon, named } from './dom.js';
+import { latestAnswer } from './latest.js';
 import { settingsTabs } from './registry.js';
 import { fromStore, readable, store } from './store.js';
 import { button, dialog, field, input, paged, primary, report, select } from './ui.js';
@@ -44,22 +45,43 @@ function folderRow(f) {
 async function addFolder() {
   const where = select('scope', readable().map((/** @type {{scope: string}} */ s) => [s.scope, place(s.scope)]));
   const [path, browser] = [input('path'), h('')];
-  const suggest = () => browse(`Harborline/${place(where.value).replaceAll(' / ', ' - ').replace(/[\\<>"|?*]|^\.+/g, '_')}`);
-  /** @param {string} to */
-  async function browse(to) {
-    /** @type {Directory} */
-    const dir = await call('directory', { path: to });
+  const show = latestAnswer(browser);
+  /** @type {HTMLButtonElement} */
+  let confirm;
+  const suggestion = () => `Harborline/${place(where.value).replaceAll(' / ', ' - ').replace(/[\\<>"|?*]|^\.+/g, '_')}`;
+  /** @param {Directory} dir */
+  function list(dir) {
     const row = (/** @type {string} */ target, label = target.slice(dir.path.length).replace(/^[\\/]/, '')) => h('li', button(named(label), () => browse(target), { style: '.row', drawing: 'folder' }));
-    path.value = dir.path;
     fill(browser, h('ul.rows', dir.parent && row(dir.parent, 'Up one level')), dir.folders.length > 0 && paged(h('ul.rows.picker'), dir.folders, (/** @type {string} */ sub) => row(sub), {}));
   }
-  await suggest();
-  path.onchange = () => browse(path.value).catch(() => fill(browser)); // submitting says what is wrong
-  where.onchange = () => suggest().catch(report);
+  /**
+   * The field's old folder cannot be confirmed while another is on its way there. What the user types meanwhile stands.
+   * @param {string} to
+   */
+  function browse(to) {
+    const before = path.value;
+    confirm.disabled = to !== before;
+    return show(() => call('directory', { path: to }), (dir) => {
+      if (path.value === before) path.value = dir.path;
+      list(dir);
+      confirm.disabled = false;
+    }, (error) => {
+      if (to === before) fill(browser); // submitting says what is wrong
+      else report(error);
+      confirm.disabled = false;
+    });
+  }
+  /** @type {Directory} */
+  const first = await call('directory', { path: suggestion() });
+  path.value = first.path;
+  list(first);
+  path.onchange = () => browse(path.value);
+  where.onchange = () => browse(suggestion());
   await dialog({
     title: 'Sync a folder',
     action: 'Start syncing',
     body: [field('Space or group', where), field('Folder on this computer', path, 'It is made if it does not exist.'), h('details', h('summary', 'Browse'), browser)],
+    opened: (parts) => (confirm = parts.confirm),
     submit: async ({ scope, path }) => {
       /** @type {Directory} */
       const dir = await call('directory', { path });

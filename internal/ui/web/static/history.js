@@ -3,6 +3,7 @@ import { call, ref } from './api.js';
 import { avatar, banner, fill, h, named, spans } from './dom.js';
 import { erase } from './erase.js';
 import { download } from './files.js';
+import { latestAnswer } from './latest.js';
 import { aboutDocument, changed, live, may } from './store.js';
 import { button, checkbox, paged, primary, select, toast } from './ui.js';
 import { capital, count, docHref, explain, personName, size, someone, when } from './words.js';
@@ -99,10 +100,11 @@ function rivalChoice(v, entries, compare) {
 function showChange(el, v, current, rivals, entries) {
   const body = h('.prose.plain-text', { dir: 'auto' });
   const act = (label, operation, done, make = primary) => make(label, async () => {
+    const here = location.hash;
     const written = await call(operation, { ...ref(v), version: v.version });
     await changed();
     toast(written.conflict_copy ? `Part of it conflicts with later edits, which stay. All of it is kept as ${written.conflict_copy}.` : done);
-    if (operation !== 'decline' || (current && !current.deleted)) location.hash = docHref(v);
+    if (location.hash === here && (operation !== 'decline' || (current && !current.deleted))) location.hash = docHref(v);
   });
   const action = () => {
     if (toReview(v)) {
@@ -115,16 +117,10 @@ function showChange(el, v, current, rivals, entries) {
     if (v.head && rivals) return act('Keep this one', 'restore', 'Kept. The other version is in the history.');
     return !v.current && act('Restore this version', 'restore', 'Restored. The text that it replaced is in the history.');
   };
-  let turn = 0;
-  const compare = async (from, to = v) => {
-    const mine = ++turn;
-    const id = (version) => (version && !version.deleted ? version.version : '');
-    const content = await call('compare', { ...ref(v), path: v.path, from: id(from), to: id(to) }).then(
-      (result) => (result.readable ? (from ? marked(result.spans) : result.spans.map((span) => span.text)) : h('p.muted', `This kind of file cannot be compared here. This version is ${size(v.size)}.`)),
-      (error) => banner('bad', explain(error)),
-    );
-    if (mine === turn) fill(body, content);
-  };
+  const show = latestAnswer(body);
+  const id = (version) => (version && !version.deleted ? version.version : '');
+  const compare = (from, to = v) => show(() => call('compare', { ...ref(v), path: v.path, from: id(from), to: id(to) }), (result) => fill(body,
+    result.readable ? (from ? marked(result.spans) : result.spans.map((span) => span.text)) : h('p.muted', `This kind of file cannot be compared here. This version is ${size(v.size)}.`)));
   fill(el,
     h('.toolbar',
       h('h2', peopleOf(v), ' · ', when(v.time)),

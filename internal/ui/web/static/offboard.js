@@ -2,7 +2,8 @@
 // Removes a person from every space at once, and says what is left.
 import { call } from './api.js';
 import { heldBy } from './confirmation.js';
-import { banner, h, named } from './dom.js';
+import { banner, fill, h, named } from './dom.js';
+import { latestAnswer } from './latest.js';
 import { checkbox, dialog } from './ui.js';
 import { list, personName } from './words.js';
 
@@ -40,14 +41,31 @@ function describe({ spaces, unseen }, verb) {
  */
 export async function offboard(who, name) {
   /** @type {Offboarded} */
-  const preview = await call('offboard', { who, dry_run: true });
-  const expect = Object.fromEntries(preview.spaces.map((part) => [part.space, part.digest ?? '']));
+  let shown = await call('offboard', { who, dry_run: true });
+  let request = { who, keep_invitees: false };
+  /** @type {HTMLButtonElement} */
+  let confirm;
+  const effect = h('.stack', { role: 'status' }, describe(shown, 'Would lose'));
+  const show = latestAnswer(effect);
+
+  /** Nothing can be confirmed until the list is that of the present choice. */
+  function onchange(/** @type {{target: HTMLInputElement}} */ { target }) {
+    request = { who, keep_invitees: target.checked };
+    confirm.disabled = true;
+    show(() => call('offboard', { ...request, dry_run: true }), (answer) => {
+      shown = answer;
+      fill(effect, describe(shown, 'Would lose'));
+      confirm.disabled = false;
+    });
+  }
+
   const done = await dialog({
     title: ['Remove ', named(name), ' from everything?'],
-    action: preview.spaces.length > 0 && 'Remove',
+    action: shown.spaces.length > 0 && 'Remove',
     danger: true,
-    body: [describe(preview, 'Would lose'), preview.spaces.some((part) => part.invitees?.length) && checkbox('Let the people whom they invited stay', { name: 'keep' })],
-    submit: ({ keep }) => call('offboard', keep ? { who, keep_invitees: true } : { who, expect }),
+    body: [effect, shown.spaces.some((part) => part.invitees?.length) && checkbox('Let the people whom they invited stay', { onchange })],
+    opened: (parts) => (confirm = parts.confirm),
+    submit: () => call('offboard', { ...request, expect: Object.fromEntries(shown.spaces.map((part) => [part.space, part.digest ?? ''])) }),
   });
   if (!done) return;
   const pending = done.spaces.some((/** @type {Part} */ { confirmation }) => confirmation?.hosts && !confirmation.confirmed);

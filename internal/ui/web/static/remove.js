@@ -2,7 +2,8 @@
 import { call } from './api.js';
 import { heldBy, showPending } from './confirmation.js';
 import { avatar, banner, fill, h, named } from './dom.js';
-import { checkbox, dialog, paged, report, toast } from './ui.js';
+import { latestAnswer } from './latest.js';
+import { checkbox, dialog, paged, toast } from './ui.js';
 import { allowance, capital, count, grantSentence, list, personName, place, someone } from './words.js';
 
 /** Removes target, which is a person as {who} or a whole group's access as {grant}. */
@@ -12,21 +13,27 @@ export async function remove(scope, target, name) {
   let shown = await request({ dry_run: true });
   let confirm = null;
   const [effect, routes] = [h('.stack', { role: 'status' }), h('.stack')];
+  const show = latestAnswer(effect);
 
   function draw(notice) {
     fill(effect, notice && banner('warn', notice), describeEffect(shown, scope));
     fill(routes, shown.remaining.map((route) => routeBanner(route, shown.names, name)));
     confirm.textContent = shown.remaining.length ? 'Remove what I can' : 'Remove';
+    confirm.disabled = false;
   }
 
-  async function preview(notice) {
-    shown = await request({ ...keeping(), dry_run: true });
-    draw(notice);
+  /** Nothing can be confirmed until the list is that of the present choice. */
+  function preview(notice) {
+    confirm.disabled = true;
+    return show(() => request({ ...keeping(), dry_run: true }), (answer) => {
+      shown = answer;
+      draw(notice);
+    });
   }
 
   const invitees = shown.invitees.map((person) => personName(shown.names, person));
   const keepBox = invitees.length ? checkbox(`Keep the people they invited: ${list(invitees.length > 12 ? [...invitees.slice(0, 10), `${invitees.length - 10} others`] : invitees)}`,
-    { onchange: () => preview().catch(report) }, 'For a friendly departure. If you no longer trust their choices, leave this off and invite people again yourself.') : null;
+    { onchange: () => preview() }, 'For a friendly departure. If you no longer trust their choices, leave this off and invite people again yourself.') : null;
 
   const done = await dialog({
     title: ['Remove ', named(name), ' from ', named(place(scope)), '?'],

@@ -75,6 +75,8 @@ export function searchPage(page, signal) {
     draw: ({ query, listing, ends, hits, total, next, documents, unread, skipped, left_out }) => {
       const which = listing ? 'not searched inside, or only in part' : `for ${query}`;
       summary.textContent = query || listing ? `${count(total, 'document')} ${which}${ends.length || next ? `, page ${ends.length + 1}` : ''}` : '';
+      // Where a page ends says nothing of the words that were typed since.
+      const turnTo = (earlier) => query === box.value.trim() && show({ skipped: listing, ends: earlier });
       const nothing = unread > 0 ? 'Nothing found yet' : left_out.length ? 'Nothing found elsewhere' : 'Nothing found';
       fill(body,
         unread > 0 && banner('warn', `Still reading ${unread.toLocaleString('en')} of ${count(documents, 'document')}. More may be found.`),
@@ -85,8 +87,8 @@ export function searchPage(page, signal) {
           : empty(query ? nothing : 'Search everything you can read', 'Search looks at titles, and inside texts, PDFs, office files, email and archives. Put a phrase in quotes. What you look for never leaves this device.'),
         h('.actions.pager',
           listing && button('Back to results', () => show({ skipped: false, ends: [] })),
-          ends.length > 0 && button('Previous', () => show({ skipped: listing, ends: ends.slice(0, -1) })),
-          next && button('Next', () => show({ skipped: listing, ends: [...ends, next] }))));
+          ends.length > 0 && button('Previous', () => turnTo(ends.slice(0, -1))),
+          next && button('Next', () => turnTo([...ends, next]))));
     },
   });
   box.addEventListener('input', () => show({ skipped: false, ends: [] }), { signal });

@@ -27,12 +27,8 @@ settingsTabs.push({
       load: () => call('stage'),
       failed: (/** @type {Error} */ error) => fill(el, banner('bad', explain(error))),
       draw: (/** @type {{autostart: boolean, protected: boolean, runs_peer: boolean}} */ standing) => {
-        const onchange = (/** @type {{target: HTMLInputElement}} */ { target }) => call('autostart', { on: target.checked }).then(reload, (error) => {
-          target.checked = !target.checked;
-          report(error);
-        });
         fill(el,
-          h('section.card', h('h2', 'At login'), autostartChoice({ checked: standing.autostart, onchange })),
+          h('section.card', h('h2', 'At login'), autostartBox(standing.autostart, reload)),
           h('section.card', h('h2', 'Passphrase'),
             h('p', standing.protected ? 'What Harborline keeps on this computer is encrypted. Synced folders are not.' : 'There is none, so whoever takes this computer can read your documents and act as you.'),
             button(standing.protected ? 'Change the passphrase' : 'Set a passphrase', () => changePassphrase(standing.protected))),
@@ -40,6 +36,24 @@ settingsTabs.push({
             button('Stop Harborline', stop)));
       },
     });
+  },
+});
+
+/**
+ * A box that acts at once. It takes one change at a time, since two could pass each other on their way.
+ * @param {boolean} checked
+ * @param {() => unknown} saved
+ */
+const autostartBox = (checked, saved) => autostartChoice({
+  checked,
+  onclick: (/** @type {{target: HTMLInputElement}} */ { target }) => target.ariaBusy !== 'true',
+  async onchange(/** @type {{target: HTMLInputElement}} */ { target }) {
+    target.ariaBusy = 'true';
+    await call('autostart', { on: target.checked }).then(saved, (error) => {
+      target.checked = !target.checked;
+      report(error);
+    });
+    target.ariaBusy = 'false';
   },
 });
 
