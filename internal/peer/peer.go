@@ -63,6 +63,8 @@ type Config struct {
 	Folders folder.Options
 	// ArchiveBatch lets a test have old versions archived before there are thousands.
 	ArchiveBatch int
+	// TypingSlack lets a test on a slow machine have edits count as made together for this much longer.
+	TypingSlack time.Duration
 	// Tap and Audit let a checker watch what the peer sends and stores.
 	Tap   func(to identity.DeviceID, frame [][]byte)
 	Audit func(replicate.Audit)

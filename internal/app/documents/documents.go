@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"harborline/internal/app/arrival"
 	"harborline/internal/app/catalog"
@@ -33,6 +34,8 @@ type Service struct {
 	Role     mesh.Role
 	Settling *settle.Watcher
 	Vault    *vault.Vault
+	// TypingSlack is passed to [typing.Load].
+	TypingSlack time.Duration
 
 	Life       *lifetime.Lifetime
 	Catalog    *catalog.Catalog

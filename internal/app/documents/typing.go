@@ -23,7 +23,7 @@ func (s *Service) SaveTyped(ctx context.Context, save schema.TypedSave) (schema.
 		if in.ID == in.Space.Public() {
 			return vault.Entry{}, schema.Errorf(schema.CodeForbidden, "a public document is changed by publishing it again")
 		}
-		story, err := typing.Load(s.Settler(), in, w.Resource, time.Now())
+		story, err := typing.Load(s.Settler(), in, w.Resource, time.Now(), s.TypingSlack)
 		if err != nil {
 			return vault.Entry{}, err
 		}
@@ -47,7 +47,7 @@ func (s *Service) Typed(ctx context.Context, req schema.TypedRequest) (schema.Ty
 	if err != nil {
 		return schema.Typed{}, err
 	}
-	story, err := typing.Load(s.Settler(), at.Scope, at.Resource, time.Now())
+	story, err := typing.Load(s.Settler(), at.Scope, at.Resource, time.Now(), s.TypingSlack)
 	if err != nil {
 		return schema.Typed{}, locate.About(req.Doc, err)
 	}

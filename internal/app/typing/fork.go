@@ -42,7 +42,7 @@ func (s *Story) Settle(ctx context.Context) (*Story, error) {
 	if err != nil {
 		return s, err
 	}
-	return Load(s.settler, in, resource, s.now)
+	return Load(s.settler, in, resource, s.now, s.slack)
 }
 
 // isBeingTyped reports whether an editor on another device has just saved a head.
@@ -177,9 +177,11 @@ func (s *Story) lastNotable(side, other past) (revision, notable *version, _ err
 // madeApart reports whether a typed version, which some head lacks, was made out of sight of that head's author.
 // A link that has died in silence shows only in the version's age.
 func (s *Story) madeApart(v *version) bool {
-	age := s.now.Sub(time.UnixMilli(v.record.Since))
+	age := s.age(time.UnixMilli(v.record.Since))
 	return v.record.Alone || age > othersApart || age > ownApart && v.entry.Author == s.settler.Device
 }
+
+func (s *Story) age(edit time.Time) time.Duration { return s.now.Sub(edit) - s.slack }
 
 // keepsText reports whether a version has its only parent's text, as a rename does.
 func (s *Story) keepsText(v *version) bool {

@@ -36,7 +36,7 @@ func (s *Story) Prepare(save schema.TypedSave) (Save, error) {
 	if !save.Since.IsZero() {
 		r.Since, out.Action = save.Since.UnixMilli(), document.Saved
 		status, _ := s.settler.Node.SpaceStatus(s.Current.Scope.Space) // the story was loaded from it
-		r.Alone = status.State == replicate.Offline || s.now.Sub(save.Since) > ownApart
+		r.Alone = status.State == replicate.Offline || s.age(save.Since) > ownApart
 	}
 	if save.Whole {
 		r.Update = deflate(save.Update)

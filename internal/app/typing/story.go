@@ -26,6 +26,7 @@ type Story struct {
 
 	settler settle.Settler
 	now     time.Time
+	slack   time.Duration
 	// versions has parents before their children.
 	versions []*version
 	byID     map[item.ID]*version
@@ -45,9 +46,9 @@ type version struct {
 	text   []byte
 }
 
-// Load reads a document's current version and the shape of its history.
-func Load(settler settle.Settler, in vault.Scope, resource item.ResourceID, now time.Time) (_ *Story, err error) {
-	s := &Story{settler: settler, now: now}
+// Load reads a document's current version and the shape of its history. Slack is taken off the age of each edit.
+func Load(settler settle.Settler, in vault.Scope, resource item.ResourceID, now time.Time, slack time.Duration) (_ *Story, err error) {
+	s := &Story{settler: settler, now: now, slack: slack}
 	if s.Current, err = settler.Vault.Stat(in, resource, item.ID{}); err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"harborline/client"
 	"harborline/internal/app/typing"
 	"harborline/internal/content/merge"
+	"harborline/internal/peer"
 	"harborline/tools/testnet"
 )
 
@@ -36,7 +37,9 @@ type desk struct {
 func newDesk(t testing.TB, text string) desk {
 	t.Helper()
 	host := testnet.Community(t, 1)[0]
-	p := testnet.Device(t, "Editor", host)
+	p := testnet.New(t, peer.InitOptions{Name: "Editor"}, host)
+	p.Config.TypingSlack = testnet.Patience
+	p.Start().AwaitStatus("to attach to a home peer", func(s client.Status) bool { return s.Attached })
 	must(p.CreateSpace(t.Context(), client.SpaceRequest{Name: "desk"}))(t)
 	return desk{p, t, host, client.Doc{Scope: "desk", Resource: p.Write("desk:a.md", text, client.Saved).Resource}}
 }

@@ -109,15 +109,29 @@ type typist struct {
 	peer *testnet.Peer
 }
 
+// cut cuts the link, and waits until the peer has noticed.
+func (who typist) cut() (mend func()) {
+	who.t.Helper()
+	mend = who.link.cut()
+	who.peer.AwaitStatus("to be offline", func(s client.Status) bool { return s.Spaces[0].State == client.Offline })
+	return mend
+}
+
 const draft = "Courier:draft.md"
 
-// typists writes a draft, and has people open it over links with a delay.
-func (n newsroom) typists(t *testing.T, text string, delay time.Duration, names ...string) (all []typist) {
+// typists writes a draft, and has people open it over links with a delay. While connected they are together, however slow the machine.
+func (n newsroom) typists(t *testing.T, text string, delay time.Duration, names ...string) []typist {
+	t.Helper()
+	return n.typistsWithSlack(t, testnet.Patience, text, delay, names...)
+}
+
+// typistsWithSlack is typists for a test that needs silence to count as apart. The slack is [peer.Config.TypingSlack].
+func (n newsroom) typistsWithSlack(t *testing.T, slack time.Duration, text string, delay time.Duration, names ...string) (all []typist) {
 	t.Helper()
 	n.editor.Write(draft, text, client.Saved)
 	for _, name := range names {
 		who := typist{link: &link{delay: delay}, peer: testnet.New(t, peer.InitOptions{Name: name}, n.host)}
-		who.peer.Config.Network = who.link
+		who.peer.Config.Network, who.peer.Config.TypingSlack = who.link, slack
 		admit(t, n.editor, who.peer.Start(), "Courier", client.Write)
 		who.peer.AwaitText(draft, text)
 		who.tab = open(t, who.peer)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/peer"
 	"harborline/tools/testnet"
 )
 
@@ -36,10 +37,19 @@ type newsroom struct{ host, editor, reporter *testnet.Peer }
 func newNewsroom(t *testing.T) newsroom {
 	t.Helper()
 	host := testnet.Community(t, 1)[0]
-	n := newsroom{host, testnet.Device(t, "Editor", host), testnet.Device(t, "Reporter", host)}
+	n := newsroom{host, patientDevice(t, "Editor", host), patientDevice(t, "Reporter", host)}
 	must(n.editor.CreateSpace(t.Context(), client.SpaceRequest{Name: "Courier"}))(t)
 	admit(t, n.editor, n.reporter, "Courier", client.Write)
 	return n
+}
+
+// patientDevice is a device that does not take a stall of the machine for typing apart.
+func patientDevice(t *testing.T, name string, host *testnet.Peer) *testnet.Peer {
+	t.Helper()
+	p := testnet.New(t, peer.InitOptions{Name: name}, host)
+	p.Config.TypingSlack = testnet.Patience
+	p.Start().AwaitStatus("to attach to a home peer", func(s client.Status) bool { return s.Attached })
+	return p
 }
 
 // admit shares a scope between two people who have each other as contacts.
@@ -57,7 +67,7 @@ func admit(t *testing.T, from, to *testnet.Peer, scope string, level client.Leve
 // hire starts a person's device, and has from share a scope with them.
 func (n newsroom) hire(t *testing.T, name string, from *testnet.Peer, scope string, level client.Level) *testnet.Peer {
 	t.Helper()
-	p := testnet.Device(t, name, n.host)
+	p := patientDevice(t, name, n.host)
 	admit(t, from, p, scope, level)
 	return p
 }

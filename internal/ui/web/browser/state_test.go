@@ -157,7 +157,7 @@ func TestANewcomerTypesAlongWithoutSeeingWhatWasDeletedBefore(t *testing.T) {
 	const start = "A clerk spoke. At length.\n\nNotes: "
 	n.editor.AwaitText(draft, start+"\n")
 
-	newcomer := testnet.Device(t, "Newcomer", n.host)
+	newcomer := patientDevice(t, "Newcomer", n.host)
 	granted := must(n.editor.Grant(t.Context(), client.GrantRequest{Who: newcomer.Self.Card, Scope: "Courier", Level: client.Write, NoHistory: true}))(t)
 	must(newcomer.Join(t.Context(), granted.Link))(t)
 	newcomer.AwaitText(draft, start+"\n")

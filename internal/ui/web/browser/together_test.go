@@ -53,7 +53,7 @@ func wantRuns(t *testing.T, text, before, after string, runs ...string) {
 func TestThreePeopleTypeAtOnePointThroughDelayAndOfflineSpells(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)
-	people := n.typists(t, "Lead. End.\n", 120*time.Millisecond, "Editor of the day", "Courts desk", "Labour desk")
+	people := n.typistsWithSlack(t, 0, "Lead. End.\n", 120*time.Millisecond, "Editor of the day", "Courts desk", "Labour desk")
 	// They begin alike and share words, which is where a merge of texts goes wrong.
 	phrases := []string{"The mayor said no. The mayor said it twice, and %d times more. ", "The union will strike. The union said so %d times. ", "The port said that the café is shut for %d days. "}
 	// Each is offline between two of their phrases. The first two spells overlap, and the last outlasts the typing.
@@ -161,7 +161,7 @@ func TestEditsMadeApartToOneSentenceAreAConflict(t *testing.T) {
 func TestALinkThatDiesInSilenceCountsAsApart(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)
-	people := n.typists(t, "It cost 4 million.\n", 0, "Courts desk", "Night desk")
+	people := n.typistsWithSlack(t, 0, "It cost 4 million.\n", 0, "Courts desk", "Night desk")
 	a, b := people[0], people[1]
 	mend := a.stall()
 	a.caretAfter("cost 4")
@@ -333,10 +333,12 @@ func TestTypingInAPassageThatAColleagueDeletesGivesANotice(t *testing.T) {
 	a, b := people[0], people[1]
 	a.caretAfter("is a ")
 	b.caretAfter("clerk. ")
+	mend := a.stall() // so that neither has the other's edit before making their own
 	var typing sync.WaitGroup
 	typing.Go(func() { b.write(strings.Repeat(kb.Backspace, len("The source is a clerk. "))) })
 	a.write("senior ")
 	typing.Wait()
+	mend()
 	a.see("deleted the passage that you were typing in")
 	a.inspect("undercut")
 	if text := n.agree(t, people); strings.Contains(text, "clerk") {
