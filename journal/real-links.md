@@ -201,6 +201,30 @@ On a quiet machine saved p99 was 65 ms with and without `Store.Reanchor`, and wi
 The trace showed a tenth of the writes waiting 15 to 20 ms before they were signed: each public one started a process to look for metadata, though its author had confirmed it and the findings were thrown away.
 With that gone, the wait's p99 is 6 ms. The only comparison since was on a disturbed machine, and this version lost it clearly.
 
+## Commit 12484be against 0.2.0
+
+The versions took turns on the testbed, three runs each, with 18 hosts and 3,000 devices and before the first fault. Times are in ms, and p99 unless marked. These runs were not traced.
+
+| Writes up to 64 KiB | Target | Commit `12484be` | 0.2.0 |
+|---|---|---|---|
+| Saved, p50 | | 78; 78; 78 | 98; 97; 94 |
+| Saved | 150 | 128; 110; 128 | **284**; **273**; **255** |
+| Delivered, p50 | | 116; 115; 115 | 176; 176; 163 |
+| Delivered | 250 | **532**; **323**; **1,036** | **816**; **784**; **761** |
+| The slowest delivery | | 2,185; 2,537; 5,091 | 1,410; 1,277; 1,329 |
+| The busiest host's Mbit/s | | 30; 29; 29 | 39; 41; 41 |
+| Cores that the hosts use together | | 2.3; 2.4; 2.3 | 1.7; 1.5; 1.5 |
+
+On fast links, with `peak.json` cut to 20 s, `--seed 7` and `--rtt 40ms`, on a machine whose own host was short of CPU and disk. On a quiet one 0.2.0 saves in 52 to 71. Every check passed.
+
+| | Commit `12484be` | 0.2.0 |
+|---|---|---|
+| Saved, p50 | 70; 55; 57 | 51; 51; 52 |
+| Saved | **419**; **317**; **293** | **84**; **252**; **175** |
+| Delivered | **183**; 124; 114 | 74; 71; 75 |
+| One `fsync` | 290; 293; 211 | 24; 109; 133 |
+| Cores that the hosts use together | 8.9; 9.3; 9.4 | 8.3; 7.9; 8.2 |
+
 ## Two runs that failed
 
 Both were the whole workload at `--scale 0.03` and commit `12484be`, on a machine with a load average of about 100. Neither was traced or repeated.

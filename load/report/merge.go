@@ -16,7 +16,7 @@ import (
 	"harborline/load/workload"
 )
 
-// Report is the outcome of a run. docs/load.md explains each figure.
+// Report is the outcome of a run. docs/load.md explains the main figures.
 type Report struct {
 	Workload workload.Workload `json:"workload"`
 	Machines int               `json:"machines"`

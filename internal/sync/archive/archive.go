@@ -2,7 +2,7 @@
 //
 // It is a cache of what the store says, in one bbolt file. Each change is atomic, and speaks only of entries that are
 // durable in the store. A start passes over those entries, and reads all others, so any state of the archive is a
-// right one, and so is having none. docs/reference/archive.md describes the file.
+// right one, and so is having none. format.go describes the file.
 //
 // Reads are safe for concurrent use. Load, Apply, Purge, Scrub, NoteAbsent and Abandon are for one goroutine.
 package archive

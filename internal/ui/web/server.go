@@ -3,6 +3,12 @@
 // It reaches the peer through the client package only. The pages are the plain
 // modules in static/, and call the operations listed in routes.go. guard.go
 // decides who may call them.
+//
+// The pages have no build step. A feature is a module that adds itself to the lists
+// in registry.js, and has JSDoc types. Only libraries.js is generated, and it is
+// committed so that a build needs only Go. To change a library, run
+// "npm install NAME@VERSION && node build.js" in libraries/. .ci/web checks the
+// bundle and the types.
 package web
 
 import (
