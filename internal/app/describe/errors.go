@@ -39,6 +39,7 @@ func Error(err error) *schema.Error {
 		{document.ErrBadPath, schema.CodeInvalid, "use a relative path with / between its parts"},
 		{document.ErrInvalid, schema.CodeInvalid, ""},
 		{replicate.ErrForbidden, schema.CodeForbidden, "`harborline can me LEVEL SCOPE` says why; an admin can grant it"},
+		{replicate.ErrCutOff, schema.CodeForbidden, "`harborline status` says where your unsaved work is kept"},
 		{replicate.ErrNotFound, schema.CodeNotFound, ""},
 		{replicate.ErrNotHere, schema.CodeUnavailable, "try again when this device is online; `harborline ls` marks the documents that need a connection"},
 		{replicate.ErrHistoryToCome, schema.CodeUnavailable, "try again in a moment; `harborline status` shows the space in sync once all history has come"},

@@ -44,14 +44,12 @@ func (sc *scope) setHeld(held bool) {
 		return
 	}
 	sc.withdrawHidden()
-	sc.toExport = sc.unsaved()
+	s.n.Writes.wakeAll()
 	sc.exporting++
 	sc.handOver = &handOver{tips: sc.tips()}
 	sc.handOver.retry.start(s, 0)
 	s.n.emit(Event{Kind: ScopeLost, Space: s.id, Scope: sc.id, handled: func() {
-		if sc.exporting--; sc.exporting == 0 {
-			sc.toExport = nil
-		}
+		sc.exporting--
 		s.wakeIn(0)
 	}})
 }

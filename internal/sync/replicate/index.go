@@ -99,10 +99,8 @@ type scope struct {
 
 	// exporting counts the ScopeLost events that the observer has not finished with.
 	exporting int
-	// toExport is what was unsaved when the scope was lost, until those events are finished.
-	toExport []item.ID
-	handOver *handOver
-	keys     wantedKeys
+	handOver  *handOver
+	keys      wantedKeys
 }
 
 // contents is what erasing a scope takes away.

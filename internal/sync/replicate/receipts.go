@@ -188,7 +188,7 @@ func (rs *receipts) onReceipt(m *protocol.Receipt) {
 		}
 		e.scope.handOver.confirmed(e, c, m.Copies)
 		c.confirmedElsewhere(e, m.Copies)
-		if !rs.saves(e) {
+		if !rs.saves(e) || e.mayBeSetAside() {
 			continue
 		}
 		was := e.copies

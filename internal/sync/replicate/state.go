@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/item"
@@ -31,7 +30,7 @@ func (e *entry) state() State {
 	switch {
 	case e.own() && e.ref > e.scope.s.n.disk.durable:
 		return Pending
-	case !e.own() && e.inDoubt():
+	case !e.own() && e.inDoubt(), e.cutOff() && e.scope.held && !e.supported:
 		return Local
 	case e.replicated():
 		return Replicated
@@ -39,6 +38,18 @@ func (e *entry) state() State {
 		return Saved
 	}
 	return Local
+}
+
+// ErrCutOff is a write that was not saved while its author could still write.
+var ErrCutOff = errors.New("your right to write there ended before it was saved, so it may be set aside for review")
+
+// cutOff reports whether an entry is a version that this device wrote under a grant that has since ended.
+func (e *entry) cutOff() bool { return e.kind == item.Version && e.own() && !e.signer.live }
+
+// mayBeSetAside reports whether a receipt says nothing of an unsaved version's fate. Peers take such a version
+// to keep it for review. Only a vouch makes it count, and none reaches a device that has lost the scope.
+func (e *entry) mayBeSetAside() bool {
+	return !e.saved() && e.cutOff() && (!e.scope.held || e.scope.staleSupport)
 }
 
 // Writes says how safe a node's writes are.
@@ -54,11 +65,8 @@ func (ws *Writes) State(space authority.SpaceID, id item.ID) State {
 	n.lock()
 	defer n.unlock()
 	e, err := n.readable(space, id)
-	switch {
-	case err != nil:
+	if err != nil {
 		return Pending
-	case !e.scope.held && slices.Contains(e.scope.toExport, id): // Handed over after the loss, so it may be set aside.
-		return min(e.state(), Local)
 	}
 	return e.state()
 }
@@ -87,6 +95,9 @@ func (ws *Writes) Await(ctx context.Context, space authority.SpaceID, id item.ID
 			n.disk.wantSyncTo(e.ref)
 			return ws.awaiting(e), n.disk.err
 		}
+		if state == Local && e.cutOff() && (!e.scope.held || !e.supported && !e.scope.staleSupport) {
+			return nil, ErrCutOff
+		}
 		if e.lacksContent() {
 			return nil, ErrContentGone
 		}
@@ -102,6 +113,13 @@ func (ws *Writes) Await(ctx context.Context, space authority.SpaceID, id item.ID
 		err = errors.Join(err, trouble)
 	}
 	return state, err
+}
+
+// wakeAll has every wait look again, after a change that concerns many items.
+func (ws *Writes) wakeAll() {
+	for _, b := range ws.awaited {
+		b.fire()
+	}
 }
 
 // awaiting returns what fires when an item's state changes.
@@ -124,8 +142,7 @@ func (ws *Writes) stopAwaiting(e *entry) error {
 	return e.scope.s.reporter.trouble()
 }
 
-// Unsaved lists this device's versions in a scope that no other peer is known to have.
-// During a ScopeLost event it also lists those that were handed over since the loss.
+// Unsaved lists this device's versions in a scope that are not saved. Handing one over after the loss of the scope does not save it.
 func (ws *Writes) Unsaved(space authority.SpaceID, scope authority.ScopeID) []item.ID {
 	n := ws.node
 	n.lock()
@@ -140,13 +157,9 @@ func (ws *Writes) Unsaved(space authority.SpaceID, scope authority.ScopeID) []it
 	return nil
 }
 
-func (sc *scope) unsaved() []item.ID {
-	list, listed := slices.Clone(sc.toExport), make(map[item.ID]bool, len(sc.toExport))
-	for _, id := range list {
-		listed[id] = true
-	}
+func (sc *scope) unsaved() (list []item.ID) {
 	for _, e := range sc.s.outbox.list {
-		if e.kind == item.Version && !e.saved() && !e.erased && e.scope == sc && !listed[e.id] {
+		if e.kind == item.Version && !e.saved() && !e.erased && e.scope == sc {
 			list = append(list, e.id)
 		}
 	}

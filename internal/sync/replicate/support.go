@@ -291,4 +291,8 @@ func (rc *recounts) tick() {
 			sc.recountAndTell(nil)
 		}
 	}
+	s.n.Writes.wakeAll()
+	if slices.ContainsFunc(s.outbox.list, (*entry).cutOff) { // Their receipts now count.
+		s.outbox.retry.start(s, 0)
+	}
 }
