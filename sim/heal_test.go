@@ -14,6 +14,11 @@ import (
 )
 
 func TestAHostAddedInAPartitionDoesNotMakeTheMinorityCurrent(t *testing.T) {
+	t.Run("running", func(t *testing.T) { addAHostInAPartition(t, false) })
+	t.Run("restarted before they have caught up", func(t *testing.T) { addAHostInAPartition(t, true) })
+}
+
+func addAHostInAPartition(t *testing.T, restart bool) {
 	w, n := newNewsroom(t, 3)
 	senior, added := n.hosts[0], w.host("added")
 	w.net.split(senior, added, n.owner)
@@ -30,6 +35,16 @@ func TestAHostAddedInAPartitionDoesNotMakeTheMinorityCurrent(t *testing.T) {
 		p.crash()
 	}
 	w.net.heal()
+	if restart {
+		w.within(30*time.Second, "the first writes have crossed", func() bool {
+			return slices.ContainsFunc(n.writes[1:], func(wr *write) bool { return senior.stored[wr.entry.Version] != 0 })
+		})
+		w.run(time.Second)
+		w.net.split(senior, added)
+		senior.restart()
+		added.restart()
+		w.after(20*time.Second, w.net.heal)
+	}
 	w.within(time.Minute, "both are current", func() bool {
 		current := 0
 		for _, p := range []*peer{senior, added} {

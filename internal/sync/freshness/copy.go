@@ -70,6 +70,9 @@ func (c *Copy) Outgrow(before Voters) {
 	}
 }
 
+// Outgrown reports whether this host has yet to catch up since a host was added.
+func (c *Copy) Outgrown() bool { return len(c.outgrown) > 0 }
+
 // Expect follows the start of a catch-up.
 func (c *Copy) Expect(now time.Time) { c.news = now }
 

@@ -20,6 +20,8 @@ type pendingRecords struct {
 	// lastOwn is the latest record of this device's to have been confirmed, for a caller that asks a moment late.
 	lastOwn   *pending
 	overrides []protocol.Override
+	// unmarked are confirmed records that the store still has as pending.
+	unmarked []authority.RecordID
 	// lastRecord is the space's latest record in the store.
 	lastRecord store.Ref
 }
@@ -244,7 +246,7 @@ func (ps *pendingRecords) confirm(p *pending) {
 		ps.lastOwn = p
 	}
 	if !p.relayed {
-		s.n.disk.remember(stateMark(tagConfirmed, s.id, []authority.RecordID{p.id}))
+		ps.markConfirmed(p)
 		s.n.emit(Event{Kind: FreshnessChanged, Space: s.id})
 	}
 	for _, c := range s.channels {
@@ -257,6 +259,24 @@ func (ps *pendingRecords) confirm(p *pending) {
 		s.wakeChannels()
 	}
 	s.wakeIn(0) // A lost scope may be waiting to be erased.
+}
+
+// markConfirmed stores that a record is confirmed. For a new host that waits until this one has caught up:
+// after a restart it then has the record confirmed again, and so knows that it must still meet the earlier hosts.
+func (ps *pendingRecords) markConfirmed(p *pending) {
+	if s := ps.space; len(p.change.Added) > 0 && s.fresh.Outgrown() {
+		ps.unmarked = append(ps.unmarked, p.id)
+	} else {
+		s.n.disk.remember(stateMark(tagConfirmed, s.id, []authority.RecordID{p.id}))
+	}
+}
+
+// markNewHosts follows a step of the space's freshness, and stores what markConfirmed held back.
+func (ps *pendingRecords) markNewHosts() {
+	if s := ps.space; len(ps.unmarked) > 0 && !s.fresh.Outgrown() {
+		s.n.disk.remember(stateMark(tagConfirmed, s.id, ps.unmarked))
+		ps.unmarked = nil
+	}
 }
 
 // Confirmation is how far a record or an item has got.

@@ -82,6 +82,7 @@ func (sg *standing) step() {
 		sg.becomeWitness()
 	}
 	s.newcomers.forget()
+	s.pending.markNewHosts()
 	was := sg.told
 	sg.told = outlook{s.fresh.Claims(n.now, true), s.fresh.Claims(n.now, false),
 		s.fresh.Overall(n.now).State, s.fresh.Serves(n.now), s.fresh.Paused()}
