@@ -61,7 +61,7 @@ func (d *decoder) message(t tag) Message {
 	case tagItem:
 		return &Item{Flags: ItemFlags(d.Uint8()), Item: d.item(), Payload: d.Rest()}
 	case tagCompare:
-		return &Compare{Set: d.set(), Data: d.Rest()}
+		return &Compare{Set: d.set(), Instead: d.Bool(), Data: d.Rest()}
 	case tagCompared:
 		return &Compared{Set: d.set(), Ask: d.Bool()}
 	case tagHint:

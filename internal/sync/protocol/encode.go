@@ -135,7 +135,7 @@ func appendSet(b []byte, s Set) []byte {
 }
 
 func (m *Compare) encode(b []byte) ([]byte, [][]byte) {
-	return appendSet(b, m.Set), [][]byte{m.Data}
+	return flat.AppendBool(appendSet(b, m.Set), m.Instead), [][]byte{m.Data}
 }
 
 func (m *Compared) encode(b []byte) ([]byte, [][]byte) {

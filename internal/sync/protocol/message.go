@@ -161,8 +161,10 @@ type Set struct {
 
 // Compare is one step of package digest's exchange.
 type Compare struct {
-	Set  Set
-	Data []byte
+	Set Set
+	// Instead is set on a first step if the sender has left the receiver's own first step unanswered.
+	Instead bool
+	Data    []byte
 }
 
 // Compared ends an exchange. It follows every item that the sender found missing.

@@ -27,7 +27,7 @@ func samples(tb testing.TB) []protocol.Message {
 		&protocol.Heads{Standing: protocol.Ready, Ask: true, Heads: stamp.Heads, Landmarks: []authority.RecordID{{7}}},
 		&protocol.SetMode{Mode: protocol.Standby}, &protocol.Close{}, &protocol.RawRecords{List: [][]byte{{8}, {9, 10}}},
 		&protocol.Item{Flags: protocol.Live, Item: it, Payload: []byte("blobs")},
-		&protocol.Compare{Set: shelf, Data: []byte("probe")}, &protocol.Compared{Set: shelf, Ask: true},
+		&protocol.Compare{Set: shelf, Instead: true, Data: []byte("probe")}, &protocol.Compared{Set: shelf, Ask: true},
 		&protocol.Hint{Scope: stamp.Scope, IDs: ids}, &protocol.Want{MayBeBare: true, IDs: ids},
 		&protocol.Confirm{Scope: stamp.Scope, Relay: true, IDs: ids}, &protocol.Receipt{Copies: protocol.Twice, IDs: ids},
 		&protocol.WantKeys{Scope: stamp.Scope, Device: it.Author, Again: true, Epochs: ids},

@@ -52,6 +52,8 @@ type comparison struct {
 	named bool
 	// probed is set from this node's start of a comparison until the first answer.
 	probed bool
+	// passedOver is set while the other end waits for an answer to its start, which will not come.
+	passedOver bool
 	// outdated is set if the comparison under way began too early to settle it.
 	outdated bool
 	// round counts the times that the device has asked for a preview to begin again.
@@ -229,7 +231,8 @@ func (cs *comparisons) tick() {
 		default:
 			v.due, v.until, v.probed = time.Time{}, s.wakeIn(compareTimeout), true
 			v.seekBulk()
-			c.send(storedLane, &protocol.Compare{Set: set.Set, Data: set.digest.Probe()})
+			c.send(storedLane, &protocol.Compare{Set: set.Set, Instead: v.passedOver, Data: set.digest.Probe()})
+			v.passedOver = false
 			if !v.settled() && !set.Envelopes {
 				cs.awaitAnswer()
 				c.keys.offerOwnEnvelopes(set.scope)
@@ -288,7 +291,11 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 	if set == nil || !c.view().Summarises(c.link.peer) { // It starts again when it hears that this node is ready.
 		return nil
 	}
-	if digest.IsProbe(m.Data) && cs.passesOver(set) {
+	s, v := c.space, &cs.sets[set.slot]
+	if m.Instead && v.probed { // Or each end would wait for the other's answer.
+		v.until, v.probed = time.Time{}, false
+	}
+	if v.passedOver = digest.IsProbe(m.Data) && cs.passesOver(set); v.passedOver {
 		cs.book(set, 0) // The one under way may have been answered before the other end had news.
 		return nil
 	}
@@ -296,7 +303,6 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 	if err != nil {
 		return err
 	}
-	s, v := c.space, &cs.sets[set.slot]
 	if digest.IsProbe(m.Data) {
 		v.due = time.Time{}
 		v.seekBulk()

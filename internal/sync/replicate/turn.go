@@ -115,7 +115,7 @@ func (cs *comparisons) mayStart(set *itemSet) bool {
 func (cs *comparisons) passesOver(set *itemSet) bool {
 	s := cs.channel.space
 	if cs.sets[set.slot].probed {
-		// Never at both ends: an opener passes over whoever says that it is ready.
+		// The two starts have crossed, and the opener's goes on.
 		return cs.supplies(set) && (cs.channel.opener || s.takesTurns(set) && cs.channel.ours&protocol.Ready == 0)
 	}
 	return s.takesTurns(set) && (!s.witnessed || !cs.mayStart(set))
