@@ -125,10 +125,10 @@ func TestProtocolFromTheFutureIsReported(t *testing.T) {
 		}
 		return nil
 	})
+	stop(owner)
 	if log := contents(t, owner.Home)[filepath.Join(owner.Home, cluster.LogName)]; !strings.Contains(log, "another version") {
 		t.Errorf("the log does not say so: %s", log)
 	}
-	stop(owner)
 	eventually(t, func() error {
 		if o := invitee.try("join", space.Link, "--timeout", "1s"); o.code != 1 || !strings.Contains(o.stderr, says) {
 			return fmt.Errorf("join does not say why it failed: %v", o)

@@ -17,10 +17,11 @@ func TestARunningHostReplacesItsAnchorAfterEachCut(t *testing.T) {
 		return must(filepath.Glob(filepath.Join(peer.StoreDir(c.host.Config.Home), "anchor-*")))(t)
 	}
 	for _, leaver := range []*testnet.Peer{c.ben, c.cat} { // The second cut comes within the pause between anchors.
-		before := anchors()
-		if len(before) != 1 {
-			t.Fatalf("the anchors are %q", before)
-		}
+		var before []string
+		until(t, "one anchor", func() bool { // There are two while one is being replaced.
+			before = anchors()
+			return len(before) == 1
+		})
 		must(c.ana.Revoke(t.Context(), client.RevokeRequest{Who: leaver.Self.Card, Scope: "news"}))(t)
 		until(t, "a new anchor in place of the old", func() bool {
 			now := anchors()

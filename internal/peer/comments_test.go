@@ -2,7 +2,6 @@ package peer_test
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -138,9 +137,13 @@ func TestCommentsStayOutOfCopiesFoldersAndMoves(t *testing.T) {
 	c.comment(c.ana, "clerk", "She is the source.")
 	c.awaitThreads(c.ben, tip, "[clerk] She is the source.")
 	c.ana.Write("news:later.md", "later", client.Saved)
-	until(t, "the folder to follow", func() bool { _, err := os.Stat(filepath.Join(dir, "later.md")); return err == nil })
+	visible := func() []string { return must(filepath.Glob(filepath.Join(dir, "[^.]*")))(t) }
+	until(t, "the folder to follow", func() bool {
+		files := visible()
+		return len(files) >= 3 && slices.Contains(files, filepath.Join(dir, "later.md"))
+	})
 	wantNotOnDisk(t, dir, "She is the source.")
-	if files := must(filepath.Glob(filepath.Join(dir, "[^.]*")))(t); len(files) != 3 {
+	if files := visible(); len(files) != 3 {
 		t.Errorf("the folder has %v", files)
 	}
 

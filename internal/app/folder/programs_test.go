@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -177,10 +178,10 @@ func TestALargeFileThatNeverRestsIsSavedAsFarAsItHasGot(t *testing.T) {
 	tape := bob.open("tape")
 	start := strings.Repeat("frame\x00", 1_500_000)
 	must(tape.WriteString(start))
-	readings := 0
+	var readings atomic.Int32
 	bob.onIO(func(op folder.Op, _ string) error {
 		if op == folder.OpRead {
-			readings++
+			readings.Add(1)
 		}
 		return nil
 	})
@@ -190,8 +191,8 @@ func TestALargeFileThatNeverRestsIsSavedAsFarAsItHasGot(t *testing.T) {
 			t.Fatalf("it was never saved: %+v", bob.status())
 		}
 	}
-	if readings > 4 {
-		t.Errorf("it was read %d times", readings)
+	if n := readings.Load(); n > 4 {
+		t.Errorf("it was read %d times", n)
 	}
 	check(t, tape.Close())
 	settle(files{"tape": string(must(os.ReadFile(bob.path("tape"))))}, ann, bob)

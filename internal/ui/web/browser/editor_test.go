@@ -79,6 +79,7 @@ func TestTypingOutlivesADeletionAndARemoval(t *testing.T) {
 	b.press(" Two.")
 	b.click("Bring it back with my text")
 	n.editor.AwaitText("Courier:draft.md", "One. Two.\n")
+	b.seeNo("body", "This document was deleted")
 
 	must(n.editor.Remove(t.Context(), testnet.Doc("Courier:draft.md"), client.WriteOptions{}))(t)
 	b.see("This document was deleted")

@@ -28,6 +28,7 @@ func TestASpaceIsKeptOffThisDeviceAndComesBack(t *testing.T) {
 	b.submit("Take it off")
 	b.see("Check before you travel")
 	b.submit("Done")
+	b.seeNo(".sidebar", "Courier")
 	b.click("Recent")
 	b.seeNo("main", "dredging.md")
 	if _, err := m.client().List(t.Context(), "Courier", client.ListOptions{}); err == nil {

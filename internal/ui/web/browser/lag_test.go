@@ -10,7 +10,7 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
-var lag = flag.Duration("lag", 0, "delay each request, answer and event by a random `time` up to this, to shake out races")
+var lag = flag.Duration("lag", 0, "delay each request, answer and event by a random `time` up to this, such as 200ms, to shake out races")
 
 // slowServer stands between a page and its server. It adds the lag, and keeps back the answers that a test holds.
 const slowServer = `lag => {
@@ -19,10 +19,10 @@ const slowServer = `lag => {
 	window.held = new Map();
 	window.fetch = async (address, request) => {
 		const operation = address.match?.(/^\/api\/(.*)/)?.[1];
-		if (!operation) return direct(address, request);
 		const waiting = held.get(operation);
-		await pause();
+		if (address.startsWith?.('/proof/')) await pause(); // a request follows its proof at once
 		const response = await direct(address, request);
+		if (!operation) return response;
 		await pause();
 		if (waiting && held.has(operation)) await new Promise(resume => waiting.push(resume));
 		if (!lag || operation !== 'events' || !response.ok) return response;

@@ -7,19 +7,21 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/ui/cluster"
 )
 
 func TestATabTellsNothingToTheNextProgramOnItsPort(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)
 	n.editor.Write("Courier:draft.md", "One.\n", client.Saved)
-	b := open(t, n.reporter)
+	address := netip.MustParseAddrPort(must(cluster.FreeAddress())(t)) // which no other test takes while it is closed
+	b := openOnPort(t, n.reporter, address.Port())
 	b.click("draft.md")
 	b.caretAfter("One.")
 	b.check(b.server.Close())
@@ -34,7 +36,7 @@ func TestATabTellsNothingToTheNextProgramOnItsPort(t *testing.T) {
 	}))
 	b.check(next.Listener.Close())
 	b.see("stopped")
-	next.Listener = must(net.Listen("tcp", must(url.Parse(b.server.URL()))(t).Host))(t)
+	next.Listener = must(net.Listen("tcp", address.String()))(t)
 	next.Start()
 	defer next.Close()
 

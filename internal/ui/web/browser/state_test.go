@@ -31,7 +31,6 @@ func prose(n int) string {
 	return out.String()
 }
 
-// The figures that this logs are in docs/benchmarks.md.
 func TestASaveRecordsOnlyItsOwnEdits(t *testing.T) {
 	t.Parallel()
 	const saves = 40

@@ -52,7 +52,12 @@ type tab struct {
 // open shows the app of a peer that is running.
 func open(t *testing.T, peer *testnet.Peer) *tab {
 	t.Helper()
-	server := must(web.Listen(peer.Client, 0))(t)
+	return openOnPort(t, peer, 0)
+}
+
+func openOnPort(t *testing.T, peer *testnet.Peer, port uint16) *tab {
+	t.Helper()
+	server := must(web.Listen(peer.Client, port))(t)
 	t.Cleanup(func() {
 		if err := server.Close(); err != nil {
 			t.Error(err)
