@@ -26,8 +26,8 @@ type shortfall struct {
 	set   *itemSet
 	named map[*entry]bool
 	gaps  []gap
-	// queued were on their way when the comparison ended.
-	queued map[*entry]bool
+	// underWay were on their way when the comparison ended. They may have left the queue before their page's turn comes.
+	underWay map[*entry]bool
 	// sorted has the named items in order of need. It is nil if there is too much to sort,
 	// and the scope's items are then gone through in their own order, from the seq next on.
 	sorted  []*entry
@@ -104,13 +104,13 @@ func (b *backlog) conclude(set *itemSet, ask bool) {
 		}
 		f.large = size > smallCatchUp
 	}
+	if len(f.named)+len(f.gaps) > 0 {
+		f.underWay = b.underWay(bulkLane, f.sorted)
+	}
 	if f.preview != nil {
 		f.preview.inherit(f)
 	} else if b.worthPreviewing(f) {
 		b.preview(f)
-	}
-	if f.preview != nil {
-		f.leaveOut(c.queue.lanes[bulkLane])
 	}
 	b.shortfalls = append(b.shortfalls, f)
 	if f.preview == nil && (len(c.queue.lanes[bulkLane]) < backlogPage || len(f.named)+len(f.gaps) == 0) {
@@ -119,22 +119,16 @@ func (b *backlog) conclude(set *itemSet, ask bool) {
 	c.wake()
 }
 
-// leaveOut is for a shortfall that waits for the lane to empty. What is queued now will have gone by then, ahead of its Compared.
-func (f *shortfall) leaveOut(queue []*outgoing) {
-	for _, o := range queue {
-		// Only a salvage is costly to repeat, since anything else that is large goes without its blobs.
-		if o.entry != nil && !o.backfill && o.flags&protocol.Ahead == 0 && o.entry.kind == item.Salvage {
-			put(&f.queued, o.entry, true)
-			delete(f.named, o.entry)
-		}
-	}
-}
-
 func (f *shortfall) absorb(old *shortfall) {
 	f.preview, f.merged, f.sent, f.quickBytes = old.preview, old.merged+1, old.sent, old.quickBytes
 	f.newFrom = cmp.Or(old.newFrom, f.newFrom)
 	for i := range f.gaps {
 		f.gaps[i].found = f.merged
+	}
+	for e, sent := range old.underWay {
+		if sent {
+			delete(old.named, e)
+		}
 	}
 	if len(f.named) < len(old.named) {
 		f.named, old.named = old.named, f.named
@@ -213,7 +207,7 @@ func (f *shortfall) cost() int { return 1 + len(f.gaps)/8 }
 
 // owes reports whether an item has yet to be sent.
 func (f *shortfall) owes(e *entry) bool {
-	return e.set() == f.set && e.seq >= f.next && (f.named[e] || !f.queued[e] && f.inGap(e))
+	return e.set() == f.set && e.seq >= f.next && (f.named[e] || f.inGap(e))
 }
 
 func (f *shortfall) inGap(e *entry) bool {
@@ -301,7 +295,9 @@ func (b *backlog) queuePage(f *shortfall, page []*entry, history bool) {
 	s := c.space
 	var list []*entry
 	for _, e := range page {
-		list = append(list, e)
+		if !f.underWay[e] {
+			list = append(list, e)
+		}
 		if e.kind == item.Epoch && !c.host {
 			list = append(list, s.envelopes[address{e, c.link.peer}]...)
 		}

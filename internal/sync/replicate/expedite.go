@@ -51,7 +51,7 @@ func (b *backlog) owedUpTo(e *entry) (past []*entry, movable bool) {
 		candidates = e.doc.versions
 	}
 	for _, f := range b.shortfalls {
-		if f.set == e.set() && e.seq >= f.next && f.inGap(e) {
+		if f.set == e.set() && e.seq >= f.next && !f.underWay[e] && f.inGap(e) {
 			return nil, false
 		}
 		for _, other := range candidates {
@@ -72,11 +72,36 @@ func (b *backlog) owedUpTo(e *entry) (past []*entry, movable bool) {
 
 func (o *outgoing) inBacklog() bool { return o.lane == bulkLane && !o.backfill && !o.ahead() }
 
-// underWay returns the items that need not be queued in a lane: they are in it or ahead of it, or have yet to arrive.
-// But one that has gone ahead of an earlier item of its document may wait for that in vain, so it must follow again.
+// underWay returns the items that need not be queued in a lane: all that are in it, and those of a list that are ahead of it or
+// have yet to arrive. But one that has gone ahead of an earlier item of its document may wait for that in vain, so it must follow again.
 func (b *backlog) underWay(lane laneID, list []*entry) map[*entry]bool {
 	c := b.channel
-	set := make(map[*entry]bool, len(c.queue.lanes[lane]))
+	set, ahead := make(map[*entry]bool, len(c.queue.lanes[lane])), b.aheadOf(lane)
+	earliest := map[*document]uint64{}
+	queue := func(e *entry) {
+		if len(ahead) > 0 && lane == bulkLane && e != nil && e.doc != nil {
+			earliest[e.doc] = min(cmp.Or(earliest[e.doc], e.seq), e.seq)
+		}
+	}
+	for _, o := range c.queue.lanes[lane] {
+		if o.pushed, set[o.entry] = false, set[o.entry] || !o.ahead(); o.inBacklog() {
+			queue(o.entry)
+		}
+	}
+	for _, e := range list {
+		if first, some := earliest[e.doc]; !ahead[e] || some && first < e.seq {
+			queue(e)
+		} else {
+			set[e] = true
+		}
+	}
+	return set
+}
+
+// aheadOf returns the items that should arrive before anything in a lane.
+func (b *backlog) aheadOf(lane laneID) map[*entry]bool {
+	c := b.channel
+	set := map[*entry]bool{}
 	for _, f := range c.link.writer.flying {
 		set[f.entry] = true
 	}
@@ -87,28 +112,6 @@ func (b *backlog) underWay(lane laneID, list []*entry) map[*entry]bool {
 	}
 	for _, e := range c.hints.list[c.hints.due():] { // They have yet to reach its carrier.
 		set[e] = set[e] || lane == bulkLane
-	}
-	if len(set) > 0 && lane == bulkLane {
-		earliest := map[*document]uint64{}
-		queue := func(e *entry) {
-			if e != nil && e.doc != nil {
-				earliest[e.doc] = min(cmp.Or(earliest[e.doc], e.seq), e.seq)
-			}
-		}
-		for _, o := range c.queue.lanes[lane] {
-			if o.inBacklog() {
-				queue(o.entry)
-			}
-		}
-		for _, e := range list {
-			if first, some := earliest[e.doc]; !set[e] || some && first < e.seq {
-				delete(set, e)
-				queue(e)
-			}
-		}
-	}
-	for _, o := range c.queue.lanes[lane] {
-		o.pushed, set[o.entry] = false, set[o.entry] || !o.ahead()
 	}
 	return set
 }

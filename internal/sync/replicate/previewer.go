@@ -144,6 +144,7 @@ func (f *shortfall) addLate(e *entry) {
 		f.sorted = append(f.sorted, e)
 	}
 	put(&f.named, e, true)
+	delete(f.underWay, e)
 }
 
 // queue puts the next page in the lane, and reports whether it is the turn of history instead.

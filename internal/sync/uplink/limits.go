@@ -28,6 +28,9 @@ const (
 	smallAllowance = 2 * SmallWrite
 	// A window aims at a queue of pathQueue and a quarter of the round trip.
 	pathQueue = 25 * time.Millisecond
+	// For class Upstream that is upstreamQueue. Its echoes cross the queues of two full uplinks, and its
+	// window must not give way to the readers' windows, or its share of the turns would go unused.
+	upstreamQueue = 3 * pathQueue
 	// yieldFor is how long a path stays at minWindow before it takes the delay for normal.
 	yieldFor = 3 * time.Second
 	// A window is written in partsPerWindow parts or more, of at most partTime and maxPart bytes.

@@ -21,6 +21,8 @@ type Path struct {
 	// yieldingSince is when the window last shrank, if that has not yet shortened the queue.
 	yieldingSince time.Time
 	rate          float64
+	// upstream is set if that was the class of the last write, of those that do not go first.
+	upstream bool
 }
 
 type mark struct {
@@ -48,7 +50,12 @@ func (p *Path) limit() int {
 	return p.window
 }
 
-func (p *Path) target() time.Duration { return pathQueue + p.base/4 }
+func (p *Path) target() time.Duration {
+	if p.upstream {
+		return upstreamQueue + p.base/4
+	}
+	return pathQueue + p.base/4
+}
 
 func (p *Path) near() bool { return p.echoes > 0 && p.base < nearby }
 
@@ -95,6 +102,7 @@ func (p *Path) wrote(now time.Time, bytes int, class Class) (mark bool) {
 	if class.first() {
 		return unmarked >= min(window+smallAllowance/2, 3*window) || p.Flight() >= window+smallAllowance
 	}
+	p.upstream = class == Upstream
 	return unmarked >= p.Part() || p.Flight() >= window
 }
 
