@@ -12,6 +12,12 @@ import (
 // after every pause, which costs an occasional write two more round trips.
 func preferBBR(socket uintptr) { setCongestion(int(socket), "bbr") }
 
+// retransmitSooner is best effort too, since it needs Linux 6.15. No later packet shows that the last one
+// of a write, or a receipt's only one, was lost. It waits for a timer, which otherwise takes 200 ms more than the round trip.
+func retransmitSooner(socket uintptr) {
+	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(ackPatience.Microseconds()))
+}
+
 func setCongestion(socket int, name string) {
 	_ = unix.SetsockoptString(socket, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 }

@@ -124,3 +124,23 @@ func TestAPathWithoutBBRIsLeftAlone(t *testing.T) {
 		t.Errorf("%d slivers were sent, and it runs %s", c.slivers, look(t, c).congestion)
 	}
 }
+
+func TestALostLastPacketIsSentAgainSooner(t *testing.T) {
+	t.Parallel()
+	c, other := bbrPair(t)
+	for _, end := range []*burstyConn{c, other.(*burstyConn)} {
+		raw, err := end.SyscallConn()
+		if err != nil {
+			t.Fatal(err)
+		}
+		var least int
+		_ = raw.Control(func(fd uintptr) { least, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US) })
+		if err != nil {
+			t.Skip("this kernel has no such setting")
+		}
+		const tick = 10 * time.Millisecond // It is rounded up to the kernel's.
+		if got := time.Duration(least) * time.Microsecond; got > ackPatience+tick {
+			t.Errorf("it waits %v", got)
+		}
+	}
+}

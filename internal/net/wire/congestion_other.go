@@ -6,4 +6,6 @@ import "net"
 
 func preferBBR(uintptr) {}
 
+func retransmitSooner(uintptr) {}
+
 func forBursts(c net.Conn) net.Conn { return c }

@@ -2,6 +2,9 @@ package wire
 
 import "time"
 
+// ackPatience is the least by which an acknowledgement must be late before a packet is sent again. Linux delays one for 40 ms.
+const ackPatience = 50 * time.Millisecond
+
 // Keeping BBR ready for bursts.
 const (
 	// It is restarted at most once in restartEvery, by a write that follows shortestPause or more.

@@ -53,7 +53,7 @@ func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 
 // tuneSocket runs on dialling and listening sockets. Accepted sockets inherit from the listener.
 func tuneSocket(_, _ string, socket syscall.RawConn) error {
-	return errors.Join(socket.Control(limitUnsent), socket.Control(preferBBR))
+	return errors.Join(socket.Control(limitUnsent), socket.Control(preferBBR), socket.Control(retransmitSooner))
 }
 
 // SOCKS5 returns a Network that makes every connection through a proxy, which it reaches by via.
