@@ -22,8 +22,11 @@ const (
 const (
 	// firstWindow takes half a second at 1 Mbit/s.
 	firstWindow = 64 << 10
-	minWindow   = 8 << 10
-	maxWindow   = 32 << 20
+	// A longer path starts at that rate, in bytes a second, up to maxFirstWindow: to grow to it would take several round trips.
+	firstRate      = 125e3
+	maxFirstWindow = 512 << 10
+	minWindow      = 8 << 10
+	maxWindow      = 32 << 20
 	// smallAllowance is how far small writes may go past the window.
 	smallAllowance = 2 * SmallWrite
 	// A window aims at a queue of pathQueue and a quarter of the round trip.

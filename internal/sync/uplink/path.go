@@ -45,7 +45,7 @@ type round struct {
 
 func (p *Path) limit() int {
 	if p.window == 0 {
-		return firstWindow
+		return min(max(firstWindow, int(firstRate*p.base.Seconds())), maxFirstWindow)
 	}
 	return p.window
 }
