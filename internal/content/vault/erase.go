@@ -168,12 +168,19 @@ func (x *eraser) outline(extent item.Extent, targets []item.ID) (item.Order, err
 }
 
 // erase salvages what is in use of some items, and orders them destroyed, in as many erasures as that takes.
+// What only the doomed versions use is not copied, so no erasure vouches for one of them. The latest go
+// first, so that those which are left if the work stops half-way build on nothing that is gone.
 func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
-	examined := make(map[item.ID]bool, len(x.history))
-	for _, r := range x.history {
-		examined[r.ID] = true
+	age := make(map[item.ID]int, len(x.history)) // from 1, for the latest
+	for i, r := range x.history {
+		age[r.ID] = len(x.history) - i
 	}
-	for targets := slices.Concat(versions, carriers); len(targets) > 0; {
+	doomed := make(map[item.ID]bool, len(versions))
+	for _, id := range versions {
+		doomed[id] = true
+	}
+	latestFirst := slices.SortedFunc(slices.Values(versions), func(a, b item.ID) int { return age[a] - age[b] })
+	for targets := slices.Concat(latestFirst, carriers); len(targets) > 0; {
 		var spared []item.ID
 		n := 0
 		for ; n < min(len(targets), item.MaxTargets) && len(x.published) < item.MaxLinks/2; n++ {
@@ -191,9 +198,8 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 		if err != nil {
 			return err
 		}
-		order.Spared = slices.DeleteFunc(order.Spared, func(id item.ID) bool { return !examined[id] })
-		// What only the doomed versions use is not copied, and they stay if the erasure lapses.
-		spared = slices.DeleteFunc(spared, func(id item.ID) bool { return slices.Contains(versions, id) })
+		order.Spared = slices.DeleteFunc(order.Spared, func(id item.ID) bool { return age[id] == 0 || doomed[id] })
+		spared = slices.DeleteFunc(spared, func(id item.ID) bool { return doomed[id] })
 		if err := x.order(order, codec.SortIDs(spared)); err != nil {
 			return err
 		}
