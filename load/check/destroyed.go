@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/load/check/history"
 )
@@ -76,11 +77,16 @@ func (m *machine) mayGo(c *content, by int64) bool {
 
 // orders is what the erasures that one peer has held name.
 type orders struct {
-	items     map[item.ID]bool
-	documents map[item.ResourceID]bool
+	// items are all their targets, those of orders that destroy nothing included.
+	items map[item.ID]bool
+	// The signers of those that destroy an item, or a whole document.
+	againstItem     map[item.ID][]identity.DeviceID
+	againstDocument map[item.ResourceID][]identity.DeviceID
 }
 
-func newOrders() orders { return orders{map[item.ID]bool{}, map[item.ResourceID]bool{}} }
+func newOrders() orders {
+	return orders{map[item.ID]bool{}, map[item.ID][]identity.DeviceID{}, map[item.ResourceID][]identity.DeviceID{}}
+}
 
 func (o orders) add(c *content) {
 	if c.Kind != item.Erasure {
@@ -88,21 +94,46 @@ func (o orders) add(c *content) {
 	}
 	order, _ := item.ParseOrder(c.Sealed) // Parse has checked it.
 	for _, target := range order.Targets {
-		o.items[target.ID] = true
+		if o.items[target.ID] = true; order.Extent != item.Missing {
+			o.againstItem[target.ID] = append(o.againstItem[target.ID], c.Author)
+		}
 	}
 	if order.Extent == item.WholeDocument {
-		o.documents[item.AnchorOf(c.Space, c.Scope).Resource(order.Nonce)] = true
+		resource := item.AnchorOf(c.Space, c.Scope).Resource(order.Nonce)
+		o.againstDocument[resource] = append(o.againstDocument[resource], c.Author)
 	}
 }
 
-func (o orders) name(c *content) bool {
-	return o.items[c.ID] || c.Kind.OfDocument() && o.documents[c.Resource]
+// signers returns the devices that have ordered an item destroyed.
+func (o orders) signers(c *content) []identity.DeviceID {
+	if !c.Kind.OfDocument() {
+		return nil
+	}
+	return slices.Concat(o.againstItem[c.ID], o.againstDocument[c.Resource])
 }
 
-// excused reports whether a peer that holds some orders may be without a version at some time. What
-// the workload has given up is known only on the author's machine, which judges its own peers by it.
+func (m *machine) wroteHere(c *content) bool { return m.peers[keyOf(c.Author)] != nil }
+
+// excused reports whether a peer that holds some orders may be without a version at some time. What the workload has
+// given up is known only on the author's machine. So elsewhere only the author's own order counts, which that machine judges.
 func (m *machine) excused(c *content, held orders, at int64) bool {
-	return held.name(c) && (m.mayGo(c, at) || m.peers[keyOf(c.Author)] == nil)
+	signers := held.signers(c)
+	if m.wroteHere(c) {
+		return len(signers) > 0 && m.mayGo(c, at)
+	}
+	return slices.Contains(signers, c.Author)
+}
+
+// ordered judges an erasure that a peer has just signed, whether or not anyone carries it out. Each of
+// that peer's versions that it names must have been given up already.
+func (r *replay) ordered(e history.Event, erasure *content) {
+	order := newOrders()
+	order.add(erasure)
+	for _, c := range r.items {
+		if c.Kind == item.Version && c.Author == erasure.Author && len(order.signers(c)) > 0 {
+			r.found.expect(r.machine.mayGo(c, e.At), NothingLost, "peer %v ordered %v destroyed, which nobody had asked to erase", r.name(), short(c.ID))
+		}
+	}
 }
 
 // destroyed judges an item that a peer has given up for an erasure. Whether the versions
@@ -110,9 +141,11 @@ func (m *machine) excused(c *content, held orders, at int64) bool {
 func (r *replay) destroyed(e history.Event, c *content) {
 	m := r.machine
 	allowed := m.excused(c, r.orders, e.At)
-	if c.Kind != item.Version && r.orders.name(c) {
-		allowed = allowed || c.Kind == item.Part && !m.builtOn(c) ||
-			slices.ContainsFunc(r.items, func(v *content) bool { return v.Resource == c.Resource && m.excused(v, r.orders, e.At) })
+	if c.Kind != item.Version {
+		allowed = len(r.orders.signers(c)) > 0 && (c.Kind == item.Part && !m.builtOn(c) ||
+			slices.ContainsFunc(r.items, func(v *content) bool {
+				return v.Kind == item.Version && v.Resource == c.Resource && m.excused(v, r.orders, e.At)
+			}))
 	}
 	r.found.expect(allowed, NothingLost, "peer %v destroyed %v, which nobody had asked to erase", r.name(), short(c.ID))
 	if _, before := r.destroyedAt[c]; !before && c.Author == r.peer.device {
@@ -150,12 +183,12 @@ func judgeErasedBytes(w *witness, found tally) {
 	}
 }
 
-// builtOn reports whether a saved version needs a part, through any others.
+// builtOn reports whether a version needs a part, through any others, and is saved or is another machine's.
 func (m *machine) builtOn(part *content) bool {
 	return slices.ContainsFunc(part.space.items, func(c *content) bool {
 		if c.Resource != part.Resource || c.Kind != item.Version {
 			return false
-		} else if w := m.writes[keyOf(c.ID)]; w == nil || w.savedAt == never {
+		} else if w := m.writes[keyOf(c.ID)]; m.wroteHere(c) && (w == nil || w.savedAt == never) {
 			return false
 		}
 		for c != nil && c != part && len(c.Needs) > 0 {

@@ -5,6 +5,8 @@ package check
 import (
 	"testing"
 
+	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
@@ -19,10 +21,15 @@ func (s *stage) typed(on *item.Item, saved bool) *item.Item {
 }
 
 // order has the host hold an erasure of a version.
-func (s *stage) order(of *item.Item) {
-	order := item.Order{Extent: item.Listed, Nonce: of.Nonce, Targets: []item.Target{{ID: of.ID, Parents: of.Parents}}}
+func (s *stage) order(of *item.Item) { s.host.keep(s.erasure(s.owner.Device, item.Listed, of)) }
+
+func (s *stage) erasure(by *identity.Device, extent item.Extent, of *item.Item) *item.Item {
+	order := item.Order{Extent: extent, Nonce: of.Nonce, Targets: []item.Target{{ID: of.ID, Parents: of.Parents}}}
+	if !extent.Lists() {
+		order.Targets = nil
+	}
 	stamp := item.Stamp{Space: of.Space, Scope: of.Scope, Heads: s.graph.Heads()}
-	s.host.keep(must(item.Sign(s.owner.Device, item.Body{Stamp: stamp, Kind: item.Erasure, Sealed: order.Encode()})))
+	return must(item.Sign(by, item.Body{Stamp: stamp, Kind: item.Erasure, Sealed: order.Encode()}))
 }
 
 func TestOnlyWhatTheWorkloadGaveUpMayBeDestroyed(t *testing.T) {
@@ -60,6 +67,19 @@ func TestOnlyWhatTheWorkloadGaveUpMayBeDestroyed(t *testing.T) {
 			s.typed(last, true)
 			return last
 		}},
+		"typed on only after its author had ordered it destroyed": {false, func(s *stage, first *item.Item) *item.Item {
+			last := s.typed(first, true)
+			erasure := s.erasure(s.writer.Device, item.Thinned, last)
+			s.writer.keep(erasure)
+			s.typed(last, true)
+			s.host.keep(erasure)
+			return last
+		}},
+		"asked for, with an order that only links": {false, func(s *stage, first *item.Item) *item.Item {
+			s.journal.Erasing(Erasure{Versions: []item.ID{first.ID}})
+			s.host.keep(s.erasure(s.owner.Device, item.Missing, first))
+			return first
+		}},
 		"the last save": {false, func(s *stage, first *item.Item) *item.Item { return ordered(s, s.typed(first, true)) }},
 		"the text that the typing began on": {false, func(s *stage, first *item.Item) *item.Item {
 			s.typed(first, true)
@@ -75,5 +95,41 @@ func TestOnlyWhatTheWorkloadGaveUpMayBeDestroyed(t *testing.T) {
 				t.Fatalf("%d violations: %q", r.Violations, r.Notes)
 			}
 		})
+	}
+}
+
+func TestAnotherMachinesVersionGoesOnlyOnItsAuthorsOrder(t *testing.T) {
+	for _, byAuthor := range []bool{true, false} {
+		s := newStage(t)
+		remote := &dummy{Device: newDevice()}
+		s.admit(remote.Device, authority.Write)
+		s.host.catchUp()
+		version, signer := s.version(remote), s.owner
+		if byAuthor {
+			signer = remote
+		}
+		s.host.keep(version)
+		s.host.keep(s.erasure(signer.Device, item.Listed, version))
+		s.host.recorder.Audit(replicate.Audit{Kind: replicate.AuditDestroyed, ID: version.ID})
+		if r := s.judge()[NothingLost]; (r.Violations == 0) != byAuthor {
+			t.Errorf("signed by the author %t: %d violations: %q", byAuthor, r.Violations, r.Notes)
+		}
+	}
+}
+
+// Other machines trust an author's order, so its own must judge it even if no peer there destroys anything.
+func TestAnAuthorsOrderIsJudgedWhenItIsSigned(t *testing.T) {
+	for _, extent := range []item.Extent{item.Listed, item.Thinned, item.WholeDocument} {
+		for _, asked := range []bool{true, false} {
+			s := newStage(t)
+			version := s.version(s.writer)
+			if s.save(s.writer, version); asked {
+				s.journal.Erasing(Erasure{Versions: []item.ID{version.ID}})
+			}
+			s.writer.keep(s.erasure(s.writer.Device, extent, version))
+			if r := s.judge()[NothingLost]; (r.Violations == 0) != asked {
+				t.Errorf("extent %d, asked for %t: %d violations: %q", extent, asked, r.Violations, r.Notes)
+			}
+		}
 	}
 }

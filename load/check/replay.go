@@ -250,7 +250,9 @@ func (r *replay) stored(e history.Event, c *content) {
 	}
 	r.itemDurable[c] = at
 	if own := c.Author == r.peer.device; own && e.C&(flagReplayed|flagFetched) == 0 {
-		r.reliedOn[c] = true
+		if r.reliedOn[c] = true; c.Kind == item.Erasure {
+			r.ordered(e, c)
+		}
 	} else if !own && r.copies.inDocument[c.Resource] > 0 {
 		at = never // It counts as a copy only from its receipt on.
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +27,8 @@ const thinnedAge = 30 * time.Minute
 type typist struct {
 	*member
 	root plan.ScopeID
+	// saves is shared by a device's typists, since a sweep thins the stories of them all.
+	saves *openSaves
 	// story is the latest save.
 	story draft
 	// erasures counts its attempts.
@@ -43,10 +46,16 @@ func (w *worker) typists() (list []*typist) {
 	if w.Workload.Typing == nil {
 		return nil
 	}
+	saves := map[*member]*openSaves{}
 	for _, space := range w.plan.Spaces[:min(w.Workload.Typing.Spaces, len(w.plan.Spaces))] {
-		if m := w.members[w.plan.FirstDevice(space.Owner)]; m != nil {
-			list = append(list, &typist{member: m, root: space.Root})
+		m := w.members[w.plan.FirstDevice(space.Owner)]
+		if m == nil {
+			continue
 		}
+		if saves[m] == nil {
+			saves[m] = &openSaves{file: filepath.Join(w.Records, fmt.Sprintf("saves-%d.json", m.id))}
+		}
+		list = append(list, &typist{member: m, root: space.Root, saves: saves[m]})
 	}
 	return list
 }
@@ -57,13 +66,52 @@ func (t *typist) play(ctx context.Context) {
 	tasks.Go(func() { t.repeat(ctx, typing.EraseEvery.Duration(), "erase", t.erase) })
 	thinAt := t.now() + typing.ThinEvery.Duration()
 	t.repeat(ctx, time.Duration(float64(time.Second)/typing.SavesPerSecond), "type", func(ctx context.Context, l *life) error {
+		t.saves.mu.Lock()
+		defer t.saves.mu.Unlock()
 		if err := t.save(ctx); err != nil || t.now() < thinAt {
 			return err
 		}
-		thinAt = t.now() + typing.ThinEvery.Duration()
-		return l.peer.Retention.Sweep(ctx, time.Now().Add(thinnedAge))
+		thinned, err := t.thin(ctx, l)
+		if thinned { // A sweep passes over a copy that trails at that instant.
+			thinAt = t.now() + typing.ThinEvery.Duration()
+		}
+		return err
 	})
 	tasks.Wait()
+}
+
+// thin sweeps, and reports whether that shortened the story's history. The peer thins a save once the
+// next is saved, so the checker first hears how every save has ended.
+func (t *typist) thin(ctx context.Context, l *life) (bool, error) {
+	if err := t.saves.settle(func(save *openSave) error { return t.followUp(ctx, save) }); err != nil {
+		return false, err
+	}
+	resource, err := item.ParseResourceID(t.story.doc.Resource)
+	if err != nil {
+		return false, err
+	}
+	space, err := t.writer.found(t.root)
+	if err != nil {
+		return false, err
+	}
+	retention := l.peer.Retention
+	before, _ := retention.Node.Reader.Document(space.Space(), resource)
+	err = retention.Sweep(ctx, time.Now().Add(thinnedAge))
+	after, _ := retention.Node.Reader.Document(space.Space(), resource)
+	return after.Versions < before.Versions, err
+}
+
+// followUp reports a save whose answer was cut off, if the peer made it. Nothing was typed after it.
+func (t *typist) followUp(ctx context.Context, save *openSave) error {
+	found, err := t.client.Stat(ctx, save.Doc)
+	if client.CodeOf(err) == client.CodeNotFound || err == nil && found.Version == save.On.String() {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	_, err = t.report(ctx, save.Doc.Scope, client.Written{Resource: found.Resource, Version: found.Version, Path: found.Path}, save.Sum, save.On)
+	save.Reported = err == nil
+	return err
 }
 
 // repeat does something at intervals until the load ends, whenever the device is on.
@@ -95,22 +143,24 @@ func (t *typist) put(ctx context.Context, doc client.Doc, text string) (draft, e
 	if err != nil {
 		return draft{}, err
 	}
-	return t.report(ctx, doc.Scope, written, text, item.ID{})
+	d, err := t.report(ctx, doc.Scope, written, sha256.Sum256([]byte(text)), item.ID{})
+	d.text = text
+	return d, err
 }
 
-// report tells the checker of a write, and again once it is saved. It returns the version even if that takes too long.
-func (t *typist) report(ctx context.Context, scope string, written client.Written, text string, typedOn item.ID) (d draft, err error) {
+// report tells the checker of a write, and again once it is saved.
+func (t *typist) report(ctx context.Context, scope string, written client.Written, sum [32]byte, typedOn item.ID) (d draft, err error) {
 	space, err := t.writer.found(t.root)
 	if err != nil {
 		return d, err
 	}
-	d = draft{doc: client.Doc{Scope: scope, Resource: written.Resource}, text: text}
+	d = draft{doc: client.Doc{Scope: scope, Resource: written.Resource}}
 	if d.version, err = item.ParseID(written.Version); err != nil {
 		return draft{}, err
 	}
 	record := check.Write{
 		Author: t.device().ID(), Space: space.Space(), Doc: d.doc.String(), Path: written.Path, Version: d.version,
-		Sum: sha256.Sum256([]byte(text)), Started: time.Now(), TypedOn: typedOn,
+		Sum: sum, Started: time.Now(), TypedOn: typedOn,
 	}
 	t.journal.Wrote(record)
 	if _, err = t.client.Await(ctx, scope, written.Version, client.WriteOptions{Wait: client.Saved, Timeout: timeout}); err == nil {
@@ -127,20 +177,34 @@ func (d draft) retyped() string {
 }
 
 // save types on. After a failure it begins another story, since the peer may have made a version that it did not name.
-func (t *typist) save(ctx context.Context) (err error) {
+func (t *typist) save(ctx context.Context) error {
 	last := t.story
-	if t.story = (draft{}); last.text == "" {
-		t.story, err = t.begin(ctx)
-		return err
+	t.story = draft{}
+	next, err := t.typeOn(ctx, last)
+	if err == nil {
+		t.story = next
+	}
+	return err
+}
+
+func (t *typist) typeOn(ctx context.Context, last draft) (draft, error) {
+	if last.text == "" {
+		return t.begin(ctx)
 	}
 	text, base := last.retyped(), last.version.String()
+	save := &openSave{Doc: last.doc, On: last.version, Sum: sha256.Sum256([]byte(text))}
+	if err := t.saves.add(save); err != nil {
+		return draft{}, err
+	}
 	written, err := t.client.SaveTyped(ctx, client.TypedSave{
 		Doc: last.doc, Base: []string{base}, Origin: base, Text: text, Update: []byte(rand.Text()), Whole: true, Since: time.Now(),
 	})
-	if err == nil {
-		t.story, err = t.report(ctx, last.doc.Scope, written, text, last.version)
+	if err != nil {
+		return draft{}, err
 	}
-	return err
+	next, err := t.report(ctx, last.doc.Scope, written, save.Sum, last.version)
+	next.text, save.Reported = text, err == nil
+	return next, err
 }
 
 // erase writes three versions that share most of their bytes, and erases in turn the first, the second, the last and all.

@@ -74,6 +74,9 @@ var bugs = []bug{
 		{vault + "erase.go", "func(o item.Origin) bool { return !x.used[o] }))", "func(item.Origin) bool { return true }))"},
 		{vault + "salvage.go", "if len(peril.Versions) == 0 {", "if true {"},
 	}},
+	{"thinning-takes-the-last-save", check.NothingLost, []edit{
+		{vault + "thin.go", " || !typedOn[i] || spell == r.Version:", ":"},
+	}},
 	{"erased-versions-stay-on-disk", check.ExactHoldings, []edit{
 		{replicate + "erasure.go", "job.refs = append(job.refs, e.refs()...)", "_ = e"},
 	}},
