@@ -356,3 +356,74 @@ func TestAPreviewIsNotCalledUpToDateWithoutItsHost(t *testing.T) {
 	w.net.heal()
 	a.finish()
 }
+
+// goOffline cuts the newcomer off, and restarts it twice.
+func (a *oldRoom) goOffline() {
+	a.w.net.split(a.newcomer)
+	for range 2 {
+		a.newcomer.node.Commit()
+		a.newcomer.restart()
+		a.w.run(time.Minute)
+	}
+}
+
+// hasOnDisk reports whether a version's manifest is in the newcomer's files.
+func (a *oldRoom) hasOnDisk(wr *write) bool {
+	a.newcomer.node.Commit()
+	for _, content := range a.newcomer.disk.Files() {
+		if bytes.Contains(content, a.w.items[wr.entry.Version].Sealed) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestNoTextGoesBackWhenANewcomerRestartsOffline(t *testing.T) {
+	w, a := newOldRoom(t, 3)
+	a.rewrite(a.ada, "doc1") // Its author leaves, so that it rests on a vouch.
+	w.run(time.Second)
+	w.must(a.remove(a.owner, a.ada, a.root))
+	w.run(2 * time.Second)
+	a.admit()
+	w.within(2*time.Second, "a later edit shows", a.shows(a.rewrite(a.ben, "doc2")))
+	w.within(10*time.Second, "an old text comes", func() bool { return len(a.newcomer.node.Reader.History(a.id, a.latest["doc4"].entry.Resource)) > 0 })
+	a.goOffline()
+	if a.newcomer.has(a.id, a.latest["doc4"].entry.Version) {
+		t.Fatal("the history has come already, so the test shows nothing")
+	}
+	for path, wr := range a.latest {
+		if !a.shows(wr)() {
+			t.Errorf("%s has gone back in time", path)
+		}
+	}
+	if _, err := a.tryWrite(a.newcomer, a.root, "doc4", 600); !errors.Is(err, replicate.ErrHistoryToCome) {
+		t.Errorf("a write on a document whose history is not here: %v", err)
+	}
+	missed := a.rewrite(a.ben, "doc4")
+	w.net.heal()
+	w.within(30*time.Second, "what it missed shows", a.shows(missed))
+	a.finish()
+	a.goOffline()
+	if entry, err := a.current("doc4"); err != nil || entry.Previewed || entry.Version != missed.entry.Version {
+		t.Errorf("once the history has come it shows %.6s, previewed %t: %v", entry.Version, entry.Previewed, err)
+	}
+}
+
+func TestAStoredPreviewLeavesTheDiskWithItsDocumentOrItsScope(t *testing.T) {
+	w, a := newOldRoom(t, 1)
+	a.admit()
+	replaced := a.latest["doc3"]
+	w.within(2*time.Second, "a later edit shows", a.shows(a.rewrite(a.ben, "doc3")))
+	if !a.hasOnDisk(replaced) || !a.hasOnDisk(a.latest["doc3"]) {
+		t.Fatal("the heads are not on its disk, so the test shows nothing")
+	}
+	a.erase(a.owner, replaced, true)
+	w.within(4*time.Second, "the erased heads leave its disk", func() bool { return !a.hasOnDisk(replaced) && !a.hasOnDisk(a.latest["doc3"]) })
+	if !a.newcomer.node.Freshness(a.id, a.root).HistoryToCome || !a.hasOnDisk(a.latest["doc4"]) {
+		t.Fatal("the preview is over, so the test shows nothing")
+	}
+	a.goOffline()
+	w.must(a.remove(a.owner, a.newcomer, a.root))
+	w.net.heal()
+	w.within(time.Minute, "the rest leaves its disk", func() bool { return !a.hasOnDisk(a.latest["doc4"]) })
+}

@@ -1,8 +1,8 @@
 // Package preview holds what a host has said about a scope's documents ahead of their history:
 // where each stands, its heads, and the items that readers have asked for.
 //
-// A preview is in memory only. Nothing in it is stored, counted in a digest, passed on, built
-// on or given a receipt, so it can be dropped at any moment. The caller checks each item's
+// Nothing in a preview is counted in a digest, passed on, built on or
+// given a receipt, so it can be dropped at any moment. The caller checks each item's
 // signature, its blobs and its author's right, and guards the Scope with a lock.
 package preview
 

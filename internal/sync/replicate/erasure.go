@@ -383,6 +383,7 @@ func (o *order) destroy() {
 		}
 		return
 	}
+	sc.s.previews.removeErased(o)
 	job := sc.release(AuditDestroyed, func(e *entry) bool {
 		return slices.Contains(e.doc.ordersOn(e.id), o) && o.reaches(e.signer.device)
 	})

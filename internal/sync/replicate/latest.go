@@ -196,6 +196,7 @@ func (lt *Latest) Doubt(space authority.SpaceID, resource item.ResourceID) {
 	n.lock()
 	defer n.unlock()
 	if p := n.naming(space, resource); p != nil {
+		p.copies.drop(resource)
 		p.doubt(resource)
 	}
 }

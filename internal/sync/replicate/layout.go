@@ -58,6 +58,8 @@ const (
 	tagAllReplicatedBut
 	// tagLinking has a scope, and an erasure of it that only links versions past its targets.
 	tagLinking
+	// tagShown has a scope, a host and a document that it previewed. Its body is that document's heads.
+	tagShown
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

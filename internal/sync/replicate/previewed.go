@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/preview"
 	"harborline/internal/sync/protocol"
@@ -28,8 +29,11 @@ type previews struct {
 type previewed struct {
 	preview.Scope
 	scope *scope
-	from  *channel
-	stage listStage
+	// host gave it, on the channel from. That is nil if the preview was read from the store.
+	host   identity.DeviceID
+	from   *channel
+	stage  listStage
+	copies shownCopies
 	// doubted are the documents that cannot be shown until their history has come.
 	doubted map[item.ResourceID]bool
 	// What has been asked for, and has yet to come.
@@ -77,7 +81,7 @@ func (ps *previews) sentBy(c *channel, sc *scope) *previewed {
 
 // fed reports whether its host keeps it up to date.
 func (p *previewed) fed() bool {
-	return !p.from.closed && p.from.mayPreview() && p.from.shares(p.scope.main)
+	return p.from != nil && !p.from.closed && p.from.mayPreview() && p.from.shares(p.scope.main)
 }
 
 func (c *channel) mayPreview() bool { return c.host && !c.space.host && c.mode == protocol.Full }
@@ -112,20 +116,27 @@ func (ps *previews) onPreview(c *channel, m *protocol.Preview) {
 		c.send(storedLane, &protocol.WantPreview{Scope: m.Scope, Round: v.round})
 	case m.Complete && m.Round == v.round:
 		p.stage = listComplete
-		p.announce(p.Complete())
+		gone := p.Complete()
+		for _, resource := range gone {
+			p.copies.drop(resource)
+		}
+		p.announce(gone)
 		c.compare.noteListed()
 	}
 	ps.changed.fire()
 }
 
-func (ps *previews) begin(c *channel, sc *scope) {
-	p := ps.byScope[sc]
-	if p == nil {
-		p = &previewed{scope: sc}
-		put(&ps.byScope, sc, p)
+func (ps *previews) open(sc *scope) *previewed {
+	if ps.byScope[sc] == nil {
+		put(&ps.byScope, sc, &previewed{scope: sc})
 	}
+	return ps.byScope[sc]
+}
+
+func (ps *previews) begin(c *channel, sc *scope) {
+	p := ps.open(sc)
 	p.Begin()
-	p.from, p.stage, p.askedHistory, p.askedAhead = c, listComing, nil, nil
+	p.host, p.from, p.stage, p.askedHistory, p.askedAhead = c.link.peer, c, listComing, nil, nil
 	sc.fresh.Previewed = true
 	if v := &c.compare.sets[sc.main.slot]; v.agreement != uncompared {
 		v.agreement = doubted
@@ -188,7 +199,9 @@ func (p *previewed) judge(d protocol.Previewed) {
 				s.n.emit(Event{Kind: ItemAdded, Space: s.id, Scope: it.Scope, Item: it, Resource: it.Resource, Early: true})
 			}
 		}
-		p.doubtIfOwn(d.Resource)
+		if p.doubtIfOwn(d.Resource); !p.doubted[d.Resource] && !p.storeShown(d.Resource) {
+			p.doubt(d.Resource)
+		}
 	}
 	p.announce([]item.ResourceID{d.Resource})
 	s.restep()
@@ -277,7 +290,8 @@ func (p *previewed) giveUp() {
 	if p.scope.held {
 		p.announce(p.Resources())
 	}
-	*p = previewed{scope: p.scope, from: p.from, stage: listGivenUp}
+	p.removeCopies()
+	*p = previewed{scope: p.scope, host: p.host, from: p.from, stage: listGivenUp}
 	s.previews.changed.fire()
 	s.restep()
 }
@@ -322,11 +336,15 @@ func (ps *previews) tick() {
 	}
 	for _, sc := range ps.space.scopes {
 		if p := ps.byScope[sc]; p != nil && p.over() {
-			p.giveUp()
-			delete(ps.byScope, sc)
-			sc.fresh.Previewed = false
+			p.end()
 		}
 	}
+}
+
+func (p *previewed) end() {
+	p.giveUp()
+	delete(p.scope.s.previews.byScope, p.scope)
+	p.scope.fresh.Previewed = false
 }
 
 // over reports whether the history has come, or the preview is of no more use.
@@ -336,7 +354,7 @@ func (p *previewed) over() bool {
 		return slices.ContainsFunc(s.channels, func(c *channel) bool { return c.mayPreview() && c.shares(p.scope.main) && test(c) })
 	}
 	switch {
-	case !p.scope.held || s.host || s.graph.DeviceLevel(p.from.link.peer, p.scope.id) < authority.Hold:
+	case !p.scope.held || s.host || s.graph.DeviceLevel(p.host, p.scope.id) < authority.Hold:
 		return true
 	case anyHost(func(c *channel) bool {
 		return c.compare.sets[slot].settled() && (c == p.from || c.theirs&protocol.Current != 0)
@@ -351,9 +369,9 @@ func (p *previewed) over() bool {
 	if !s.due(p.lapsesAt) {
 		return false
 	}
-	// It stays, or text that has been read would go back in time. What it could not show is left to the index.
+	// It stays, or text that has been read would go back in time.
 	for _, resource := range codec.SortIDs(slices.Collect(maps.Keys(p.doubted))) {
-		_ = p.AddPage([]protocol.Previewed{{Resource: resource, Whole: true}}) // It only shrinks.
+		p.fallBack(resource)
 		p.announce([]item.ResourceID{resource})
 	}
 	p.doubted = nil
@@ -362,6 +380,13 @@ func (p *previewed) over() bool {
 		d, _ := p.Document(resource)
 		return !p.indexed(d)
 	})
+}
+
+// fallBack shows a document as it was last shown, or else leaves it to the index.
+func (p *previewed) fallBack(resource item.ResourceID) {
+	if !p.showStored(resource) {
+		_ = p.AddPage([]protocol.Previewed{{Resource: resource, Whole: true}}) // It only shrinks.
+	}
 }
 
 func (p *previewed) lapsed() bool { return p.scope.s.n.reached(p.lapsesAt) }

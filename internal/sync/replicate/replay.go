@@ -101,6 +101,8 @@ func (n *Node) replay() error {
 			}
 		case tagEnacted, tagLinking:
 			s.restoreStage(tag, r.Key(), r.Key())
+		case tagShown:
+			s.previews.noteShown(r.Key(), r.Key(), r.Key(), ref)
 		case tagStrippedItem:
 			r.Rest()
 		case tagBlobs:
@@ -144,6 +146,7 @@ func (n *Node) replay() error {
 			return err
 		}
 		s.review.restore(found[s].held)
+		s.previews.resume()
 	}
 	// What a killed process left in the page cache is not durable yet.
 	n.disk.last = n.cfg.Store.Last()

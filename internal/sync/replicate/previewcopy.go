@@ -1,0 +1,147 @@
+package replicate
+
+import (
+	"maps"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/base/flat"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/preview"
+	"harborline/internal/sync/store"
+)
+
+// History comes oldest first, so a device that forgot a preview would go back to texts far older than it has shown.
+// It therefore stores each document as it was last shown, until the preview is over. These copies are
+// not in the index: they are never passed on, built on or given a receipt.
+
+// shownCopies are the entries in the store that hold one scope's preview.
+type shownCopies struct {
+	latest map[item.ResourceID]store.Ref
+	// replaced wait until there are enough to be worth rewriting their files, or something is erased.
+	replaced []store.Ref
+}
+
+func (c *shownCopies) set(resource item.ResourceID, ref store.Ref) {
+	c.drop(resource)
+	put(&c.latest, resource, ref)
+}
+
+func (c *shownCopies) drop(resource item.ResourceID) {
+	if ref, stored := c.latest[resource]; stored {
+		c.replaced = append(c.replaced, ref)
+		delete(c.latest, resource)
+	}
+}
+
+// removeReplaced has the store remove those, ahead of anything that it is asked to remove later.
+func (p *previewed) removeReplaced() {
+	if refs := p.copies.replaced; len(refs) > 0 {
+		slices.Sort(refs)
+		p.scope.s.n.disk.remove(removal{refs: refs, lost: !p.scope.held})
+		p.copies.replaced = nil
+	}
+}
+
+func (p *previewed) removeCopies() {
+	p.copies = shownCopies{replaced: slices.AppendSeq(p.copies.replaced, maps.Values(p.copies.latest))}
+	p.removeReplaced()
+}
+
+// storeShown stores a document as the preview is about to show it, and reports whether it could.
+func (p *previewed) storeShown(resource item.ResourceID) bool {
+	s := p.scope.s
+	mark := flat.AppendKey(flat.AppendKey(flat.AppendKey(meta(tagShown, s.id, 96), p.scope.id), p.host), resource)
+	ref, err := s.n.disk.append(mark, p.Export(resource))
+	if err != nil {
+		return false
+	}
+	if p.copies.set(resource, ref); len(p.copies.replaced) >= maxStateMarks {
+		p.removeReplaced()
+	}
+	return true
+}
+
+// showStored goes back to a document's copy, and reports whether that has more to show than the index.
+func (p *previewed) showStored(resource item.ResourceID) bool {
+	s := p.scope.s
+	ref, stored := p.copies.latest[resource]
+	if !stored {
+		return false
+	}
+	data, err := s.n.cfg.Store.Read(ref)
+	if err == nil {
+		err = p.Import(data)
+	}
+	d, _ := p.Document(resource)
+	unfit := func(id item.ID) bool {
+		it := p.Item(id)
+		return it == nil && s.item(id) == nil || it != nil && (p.scope.condemns(it) || !p.supports(it))
+	}
+	if err != nil || p.indexed(d) || slices.ContainsFunc(d.Heads, unfit) {
+		p.copies.drop(resource)
+		return false
+	}
+	return true
+}
+
+// noteShown reads a copy's mark at the start.
+func (ps *previews) noteShown(scope authority.ScopeID, host identity.DeviceID, resource item.ResourceID, ref store.Ref) {
+	sc := ps.space.scope(scope)
+	p := ps.open(sc)
+	if p.host = host; !sc.fresh.Previewed {
+		sc.fresh.Previewed = true
+		ps.space.loader.retryWaiting() // Vouches may name versions that have yet to come.
+	}
+	p.copies.set(resource, ref)
+}
+
+// resume shows those again, as previews that have lost their host.
+func (ps *previews) resume() {
+	s := ps.space
+	for _, sc := range s.scopes {
+		p := ps.byScope[sc]
+		if p == nil {
+			continue
+		} else if s.graph == nil || !sc.held {
+			p.end()
+			continue
+		}
+		for _, resource := range codec.SortIDs(slices.Collect(maps.Keys(p.copies.latest))) {
+			p.fallBack(resource)
+		}
+		p.removeReplaced()
+		p.lapsesAt = s.wakeIn(0)
+	}
+}
+
+// removeErased comes before an order's targets are destroyed, so that no copy of them is left once it is reported done.
+func (ps *previews) removeErased(o *order) {
+	p := ps.byScope[o.entry.scope]
+	switch {
+	case p == nil:
+	case o.doc == nil:
+		p.removeCopies()
+	default:
+		if p.storedIsErased(o.doc.id) {
+			p.copies.drop(o.doc.id)
+		}
+		p.removeReplaced()
+	}
+}
+
+func (p *previewed) storedIsErased(resource item.ResourceID) bool {
+	ref, stored := p.copies.latest[resource]
+	if !stored {
+		return false
+	}
+	var alone preview.Scope
+	data, err := p.scope.s.n.cfg.Store.Read(ref)
+	if err != nil || alone.Import(data) != nil {
+		return true
+	}
+	d, _ := alone.Document(resource)
+	return slices.ContainsFunc(d.Heads, func(id item.ID) bool { return alone.Item(id) != nil && p.scope.condemns(alone.Item(id)) })
+}
