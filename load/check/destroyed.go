@@ -59,9 +59,9 @@ func (g givenUp) note(version key, at int64) bool {
 	return true
 }
 
-// supersede follows the report that a write is saved. It gives up the saves of typing that led to it.
-func (m *machine) supersede(w *write, at int64) {
-	for w.TypedOn != (item.ID{}) {
+// supersede gives up the saves of typing that led to a write, from when that was reported as saved.
+func (m *machine) supersede(w *write) {
+	for at := w.savedAt; at != never && w.TypedOn != (item.ID{}); {
 		k := keyOf(w.TypedOn)
 		if w = m.writes[k]; w == nil || w.TypedOn == (item.ID{}) || !m.givenUp.note(k, at) {
 			return

@@ -56,6 +56,14 @@ func TestOnlyWhatTheWorkloadGaveUpMayBeDestroyed(t *testing.T) {
 			s.typed(s.typed(middle, false), true)
 			return ordered(s, middle)
 		}},
+		"typed on, and that was reported first, as by a later process": {true, func(s *stage, first *item.Item) *item.Item {
+			middle := s.version(s.writer, func(b *item.Body) { b.Nonce, b.Parents = first.Nonce, []item.ID{first.ID} })
+			s.writer.keep(middle)
+			s.host.keep(middle)
+			s.typed(middle, true)
+			s.journal.Wrote(Write{Author: middle.Author, Space: middle.Space, Version: middle.ID, TypedOn: first.ID})
+			return ordered(s, middle)
+		}},
 		"typed on, and that was never saved": {false, func(s *stage, first *item.Item) *item.Item {
 			middle := s.typed(first, true)
 			s.typed(middle, false)

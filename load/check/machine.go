@@ -81,6 +81,9 @@ func (m *machine) read() error {
 	if err := m.reader.Read(m.take); err != nil {
 		return err
 	}
+	for _, w := range m.writes { // Only now, since the logs of a worker and of its successor are read in any order.
+		m.supersede(w)
+	}
 	for l, end := range ends {
 		for ; l.routed < end; l.routed++ {
 			m.route(l, l.routed)
@@ -221,7 +224,6 @@ func (m *machine) takeWrite(at int64, data []byte) error {
 	}
 	if reported.Saved {
 		w.savedAt = min(w.savedAt, at)
-		m.supersede(w, at)
 	}
 	return nil
 }
