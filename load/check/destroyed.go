@@ -147,7 +147,7 @@ func (r *replay) destroyed(e history.Event, c *content) {
 				return v.Kind == item.Version && v.Resource == c.Resource && m.excused(v, r.orders, e.At)
 			}))
 	}
-	r.found.expect(allowed, NothingLost, "peer %v destroyed %v, which nobody had asked to erase", r.name(), short(c.ID))
+	r.found.expect(allowed, NothingLost, "peer %v destroyed %v, of kind %d, which nobody had asked to erase", r.name(), short(c.ID), c.Kind)
 	if _, before := r.destroyedAt[c]; !before && c.Author == r.peer.device {
 		r.destroyedAt[c] = e.At
 	}
