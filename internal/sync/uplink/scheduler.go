@@ -52,6 +52,12 @@ const (
 // Waiting reports whether it has something to send that only the uplink holds back.
 func (s *Sender) Waiting() bool { return s.state != idle }
 
+// Called reports whether its turn has come, and it has yet to take it.
+func (s *Sender) Called() bool { return s.state == called }
+
+// Sooner reports whether senders are waiting, and one request would get a turn before another.
+func (s *Scheduler) Sooner(a, b Request) bool { return len(s.waiting) > 0 && s.queue.Before(a, b) }
+
 // Turn returns the most that a sender should ask for at a time.
 func (s *Scheduler) Turn(from *Sender, class Class) int {
 	if from.near() {
