@@ -25,6 +25,8 @@ type Visit struct {
 	Device *identity.Device
 	// First says that Device is new, and may never be used again.
 	First bool
+	// Patience, unless zero, is how long the source will wait for the reporter's device.
+	Patience time.Duration
 	// Passphrase protects an identity that is kept.
 	Passphrase home.Passphrase
 }
@@ -92,7 +94,7 @@ func (p *Peer) beginVisit() error {
 	if err != nil {
 		return err
 	}
-	return p.Invitations.SendAcceptance(t, p.Self.Fleeting)
+	return p.Invitations.BeginVisit(t, p.config.visit.Patience)
 }
 
 // JoinReporter waits for a source's space. One who has been there before finds it
@@ -128,6 +130,8 @@ func (p *Peer) TryReporter(ctx context.Context, timeout time.Duration) (_ schema
 		return joined, "", cmp.Or(ctx.Err(), err)
 	case joined.Waiting && p.Status.Report(ctx).Attached:
 		return joined, "the reporter's device is offline", nil
+	case p.mesh.Status().Peers > 0 && p.endpoint.Stats().Open > 0:
+		return joined, "the network is slow to answer", nil
 	case p.config.visit.Proxy != "":
 		return joined, "the network does not answer through the proxy", nil
 	default:
@@ -136,7 +140,8 @@ func (p *Peer) TryReporter(ctx context.Context, timeout time.Duration) (_ schema
 }
 
 // AwaitWayBack waits until a source's home peers know of their space, so that the code alone leads back to it.
+// A first visit also waits for the reporter's card, which comes by the same way.
 func (p *Peer) AwaitWayBack(ctx context.Context, timeout time.Duration) {
 	p.life.LogFailure("remembering spaces", p.Joining.RememberSpaces(p.node.Spaces()))
-	p.life.Poll(ctx, timeout, p.mesh.Published)
+	p.life.Poll(ctx, timeout, func() bool { return p.mesh.Published() && (!p.config.visit.First || !p.Invitations.AwaitsVerdict()) })
 }

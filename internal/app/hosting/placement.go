@@ -65,7 +65,7 @@ func (pl *placement) Review(ctx context.Context) {
 		return
 	}
 	for _, space := range s.Node.Spaces() {
-		if !s.placesHosts(space) || ctx.Err() != nil {
+		if !s.PlacesHosts(space) || ctx.Err() != nil {
 			continue
 		}
 		status, _ := s.Node.SpaceStatus(space)
@@ -100,8 +100,8 @@ func (pl *placement) Review(ctx context.Context) {
 	}
 }
 
-// placesHosts reports whether this device is to choose a space's hosts.
-func (s *Service) placesHosts(space authority.SpaceID) bool {
+// PlacesHosts reports whether this device is to choose a space's hosts.
+func (s *Service) PlacesHosts(space authority.SpaceID) bool {
 	owner, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (bool, error) { return g.IsOwner(s.Device.ID()) && !hostsDismissed(g), nil })
 	// Until the name can be read, a note that says "by hand" may be unreadable too.
 	if !owner || len(s.Catalog.NameNote(catalog.RootOf(space)).Path) == 0 {

@@ -3,6 +3,7 @@ package invitations
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"harborline/internal/app/describe"
 	"harborline/internal/app/input"
 	"harborline/internal/app/lifetime"
+	"harborline/internal/app/links"
+	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -21,6 +24,7 @@ import (
 // While the caller waits it only enquires, and accepts once the inviter's device has
 // answered. So a caller who cancels a slow join has used up nothing. When the wait
 // runs out it accepts regardless, unless this identity may not outlive the wait.
+// A source that the hosts have let in does not wait for the verdict.
 func (s *Service) accept(ctx context.Context, req schema.JoinRequest) (schema.Joined, error) {
 	t, err := ParseTicket(req.Link)
 	if err != nil {
@@ -28,10 +32,11 @@ func (s *Service) accept(ctx context.Context, req schema.JoinRequest) (schema.Jo
 	}
 	id := t.Secret.id()
 	i, earlier := s.Table.Lookup(id)
+	letIn := func() bool { return t.namesSpace() && s.Catalog.Membership(t.Space) == authority.Member }
 	decided := func() bool {
 		err = s.SendAcceptance(t, !i.Heard)
 		i, _ = s.Table.Lookup(id)
-		return err != nil || i.State != schema.InvitationWaiting
+		return err != nil || i.State != schema.InvitationWaiting || letIn()
 	}
 	if !req.NoWait && !decided() {
 		s.Life.Poll(ctx, cmp.Or(time.Duration(req.Timeout), arrival.JoinWait), decided)
@@ -47,14 +52,20 @@ func (s *Service) accept(ctx context.Context, req schema.JoinRequest) (schema.Jo
 	if err != nil {
 		return schema.Joined{}, err
 	}
-	switch i, _ = s.Table.Lookup(id); i.State {
-	case schema.InvitationWaiting:
-		return schema.Joined{Waiting: true}, ctx.Err()
-	case schema.InvitationAdmitted:
+	switch i, _ = s.Table.Lookup(id); {
+	case i.State == schema.InvitationAdmitted:
 		link, _ := s.Joined.Lookup(i.Space)
 		link.Space, link.Grant = i.Space, i.Grant
 		return s.Joining.JoinSpace(ctx, link, req, !earlier)
+	case i.State == schema.InvitationWaiting && letIn():
+		return s.Joining.JoinSpace(ctx, links.Link{Space: t.Space, Hosts: t.Seeds}, req, !earlier)
+	case i.State == schema.InvitationWaiting:
+		if s.Mesh.Status().Attached { // The wait may be hours, and the verdict will say when to call the hosts again.
+			err = s.Joining.AbandonJoin(t.Space)
+		}
+		return schema.Joined{Waiting: true}, cmp.Or(ctx.Err(), err)
 	default:
+		s.Life.LogFailure("giving up on a space", s.Joining.AbandonJoin(t.Space))
 		refused := Refusal(i.State, i.Expires)
 		if i.State == schema.InvitationUsed && s.Self.Fleeting {
 			refused.Hint = "if that was you, run `harborline source return` with the code that you were shown then; otherwise " + refused.Hint
@@ -64,7 +75,15 @@ func (s *Service) accept(ctx context.Context, req schema.JoinRequest) (schema.Jo
 }
 
 // SendAcceptance sends the invitation's secret to the inviter, unless that has been done.
-func (s *Service) SendAcceptance(t ticket, enquiry bool) error {
+func (s *Service) SendAcceptance(t ticket, enquiry bool) error { return s.send(t, enquiry, 0) }
+
+// BeginVisit takes up a source's invitation. An identity that may not outlive
+// the visit is let in only by a device that answers while it still waits.
+func (s *Service) BeginVisit(t ticket, patience time.Duration) error {
+	return s.send(t, s.Self.Fleeting, time.Now().Add(min(cmp.Or(patience, promptAnswer), promptAnswer)).Unix())
+}
+
+func (s *Service) send(t ticket, enquiry bool, waitsUntil int64) error {
 	id := t.Secret.id()
 	i, known := s.Table.Lookup(id)
 	enquiry = enquiry && (!known || i.Enquiring)
@@ -93,10 +112,21 @@ func (s *Service) SendAcceptance(t ticket, enquiry bool) error {
 		return err
 	}
 	a := acceptance{Secret: t.Secret, Card: s.Self.Card(), Enquiry: enquiry}
-	if !enquiry {
+	if enquiry {
+		a.WaitsUntil = waitsUntil
+	} else {
 		a.Name = s.Home.Settings.Get().Name
 	}
-	if err := s.Mesh.NotifyKey(t.Person, t.Key, AcceptanceKind, codec.Marshal(a)); err != nil {
+	var hosts []mesh.Seed
+	if t.namesSpace() && !known {
+		if err := s.Joining.Anticipate(links.Link{Space: t.Space, Hosts: t.Seeds}); err != nil {
+			return err
+		}
+		for _, host := range t.Seeds {
+			hosts = append(hosts, mesh.Seed(host))
+		}
+	}
+	if err := s.Mesh.NotifyKey(t.Person, t.Key, AcceptanceKind, codec.Marshal(a), hosts...); err != nil {
 		return err
 	}
 	_, err := s.editInvitation(id, func(i *Invitation) { i.Sent, i.Enquiring = time.Now(), enquiry })
@@ -151,6 +181,11 @@ func (s *Service) ReceiveVerdict(notice mesh.Notice) error {
 	}
 	_, err := s.editInvitation(v.ID, func(stored *Invitation) { *stored = i })
 	return err
+}
+
+// AwaitsVerdict reports whether an invitation that this device has taken up is still unanswered.
+func (s *Service) AwaitsVerdict() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.Table.Get())), func(i Invitation) bool { return i.Received && i.State == schema.InvitationWaiting })
 }
 
 // AwaitsVerdictFrom reports whether this device has accepted a person's invitation,

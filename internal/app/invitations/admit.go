@@ -3,6 +3,7 @@ package invitations
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"harborline/internal/app/describe"
 	"harborline/internal/app/input"
@@ -27,6 +28,9 @@ type acceptance struct {
 	Name   string        `cbor:"3,keyasint,omitempty"`
 	// Enquiry asks only whether the invitation is open, and does not use it up.
 	Enquiry bool `cbor:"4,keyasint,omitempty"`
+	// WaitsUntil, in Unix seconds, makes an enquiry an acceptance if it comes before then, and did not
+	// have to wait for the inviter's device. Its sender is then still there, and is spared a second exchange.
+	WaitsUntil int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // verdict tells someone who was refused nothing but why.
@@ -55,6 +59,9 @@ func (s *Service) ReceiveAcceptance(notice mesh.Notice) error {
 	id, person := a.Secret.id(), a.Card.Person
 	if i, known := s.Table.Lookup(id); !known || i.Received {
 		return nil
+	}
+	if notice.Prompt && time.Now().Unix() < a.WaitsUntil {
+		a.Enquiry = false
 	}
 	card := identity.Card{Person: person, Devices: []identity.Chain{notice.From}}.Merge(a.Card)
 	if card.Address = ""; card.Retired(notice.From) {

@@ -14,6 +14,8 @@ const (
 	maxInvitationLife     = 30 * 24 * time.Hour
 	// acceptanceRepeat keeps someone who asks again and again from filling the inviter's mailbox.
 	acceptanceRepeat = 6 * time.Hour
+	// promptAnswer is how long after a source's first word it can be let in without a second.
+	promptAnswer = 30 * time.Second
 	// invitationMemory is how long after its expiry an invitation is remembered.
 	invitationMemory = 60 * 24 * time.Hour
 )

@@ -99,14 +99,13 @@ func (s *Service) Follow(link links.Link) error {
 	return cmp.Or(err, s.fetchSpace(link))
 }
 
-func (s *Service) fetchSpace(link links.Link) error {
-	if cancelled, _ := s.Cancelled.Lookup(link.Space); cancelled {
-		if err := s.Cancelled.Delete(link.Space); err != nil {
-			return err
-		}
-	}
-	s.Arrival.Expect(link)
-	var peers []identity.DeviceID
+// Anticipate calls the hosts of a space that this device hopes to be let into, and promises nothing.
+func (s *Service) Anticipate(link links.Link) error {
+	return s.Node.Join(link.Space, s.learnHosts(link))
+}
+
+// learnHosts tells the mesh where a link's hosts are, and returns them.
+func (s *Service) learnHosts(link links.Link) (hosts []identity.DeviceID) {
 	for _, host := range link.Hosts {
 		if host.Key == s.Device.ID() {
 			continue
@@ -114,9 +113,19 @@ func (s *Service) fetchSpace(link links.Link) error {
 		if host.Address != "" {
 			s.Mesh.AddSeed(mesh.Seed(host))
 		}
-		peers = append(peers, host.Key)
+		hosts = append(hosts, host.Key)
 	}
-	member := link.Member
+	return hosts
+}
+
+func (s *Service) fetchSpace(link links.Link) error {
+	if cancelled, _ := s.Cancelled.Lookup(link.Space); cancelled {
+		if err := s.Cancelled.Delete(link.Space); err != nil {
+			return err
+		}
+	}
+	s.Arrival.Expect(link)
+	peers, member := s.learnHosts(link), link.Member
 	if member == nil || member.Device == s.Device.ID() || s.Role != mesh.RoleDevice {
 		return s.Node.Join(link.Space, peers)
 	}

@@ -67,7 +67,7 @@ func FuzzReply(f *testing.F) {
 		m.directory.follow(r.Buckets, flipAges(r.Listings))
 		if r.Push != nil {
 			for _, p := range r.Push.Parcels {
-				m.inbox.handle(p, nil)
+				m.inbox.handle(p, false, nil)
 			}
 		}
 		if list := m.List(); len(list) > 1 || (len(list) == 1 && !bytes.Equal(list["k"], []byte("v"))) || len(m.Card().Devices) != 1 {

@@ -26,6 +26,8 @@ type inbox struct {
 type delivery struct {
 	from *link // nil for a second try
 	push *push
+	// fresh is set for what reached the mailbox after the link had emptied it.
+	fresh bool
 }
 
 func (p *push) size() (bytes int) {
@@ -36,13 +38,13 @@ func (p *push) size() (bytes int) {
 }
 
 // add reports false if too much is waiting. The link then ends, and the next one brings it again.
-func (in *inbox) add(from *link, p *push) bool {
+func (in *inbox) add(d delivery) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.bytes+p.size() > maxInboxBytes {
+	if in.bytes+d.push.size() > maxInboxBytes {
 		return false
 	}
-	in.queue, in.bytes = append(in.queue, delivery{from, p}), in.bytes+p.size()
+	in.queue, in.bytes = append(in.queue, d), in.bytes+d.push.size()
 	in.work.kick()
 	return true
 }
@@ -57,7 +59,7 @@ func (in *inbox) retry() {
 	in.deferred = nil
 	in.mu.Unlock()
 	if len(again.Parcels) > 0 {
-		in.add(nil, again)
+		in.add(delivery{push: again})
 	}
 }
 
@@ -74,7 +76,7 @@ func (in *inbox) drain(ctx context.Context) {
 			if d.from != nil && p.Kind != noticeParcel {
 				d.from.noteHeld(p.tag())
 			}
-			in.handle(p, nil)
+			in.handle(p, d.fresh, nil)
 			if d.from != nil && p.Kind == noticeParcel && in.mesh.profile.sawNotice(p.tag()) {
 				d.from.noteHandled(p.tag())
 			}
@@ -90,7 +92,7 @@ func (in *inbox) drain(ctx context.Context) {
 }
 
 // handle applies one parcel. A home peer is not trusted, so what fails its checks is ignored.
-func (in *inbox) handle(p parcel, recovery *identity.Recovery) {
+func (in *inbox) handle(p parcel, fresh bool, recovery *identity.Recovery) {
 	m := in.mesh
 	if p.Person != m.person() {
 		return
@@ -105,17 +107,18 @@ func (in *inbox) handle(p parcel, recovery *identity.Recovery) {
 	case listParcel:
 		m.profile.mergeList(p, recovery, m.config.OnList)
 	case noticeParcel:
-		in.handleNotice(p)
+		in.handleNotice(p, fresh)
 	}
 }
 
-func (in *inbox) handleNotice(p parcel) {
+func (in *inbox) handleNotice(p parcel, fresh bool) {
 	m, t := in.mesh, p.tag()
 	if m.profile.sawNotice(t) {
 		return
 	}
 	notice, err := openNotice(m.config.Device, p.Body)
 	notice.Posted = time.Now().Add(-time.Duration(p.Age) * time.Second)
+	notice.Prompt = fresh && p.Age <= promptSeconds
 	if err != nil || m.config.OnNotice == nil || m.config.OnNotice(notice) == nil {
 		m.profile.noteNotice(t)
 		return
@@ -168,7 +171,7 @@ func (m *Mesh) recoverFrom(ctx context.Context, home Seed, recovery *identity.Re
 			return errProtocol
 		}
 		for _, p := range r.Push.Parcels {
-			m.inbox.handle(p, recovery)
+			m.inbox.handle(p, false, recovery)
 		}
 		if r.Push.Drained {
 			return nil

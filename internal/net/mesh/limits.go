@@ -100,6 +100,8 @@ const (
 	maxBoxKeys = identity.MaxCardDevices + 1
 	// lookoutPings is how many pings of a device's first link go to one of its second.
 	lookoutPings = 8
+	// promptSeconds is how long community peers may take to pass on a notice that still counts as prompt.
+	promptSeconds = 2
 	// maxSending bounds the notices that are on the network at once.
 	maxSending = 32
 	// maxHosts bounds the hosts that are proposed for one space.

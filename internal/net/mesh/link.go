@@ -62,7 +62,7 @@ func (l *link) read(ctx context.Context) {
 	defer close(l.replies)
 	defer l.close()
 	defer context.AfterFunc(ctx, l.close)()
-	for {
+	for drained := false; ; {
 		r, err := receive[reply](l.conn)
 		if err != nil {
 			return
@@ -76,7 +76,8 @@ func (l *link) read(ctx context.Context) {
 				return // nothing was asked
 			}
 		}
-		if l.noticesOnly {
+		fresh := drained
+		if drained = drained || p.Drained; l.noticesOnly {
 			p = &push{Parcels: slices.DeleteFunc(p.Parcels, func(p parcel) bool { return p.Kind != noticeParcel })}
 		}
 		if p.Outline != 0 {
@@ -86,7 +87,7 @@ func (l *link) read(ctx context.Context) {
 		if p.Call != nil && m.takesCalls() {
 			m.tasks.start(func(ctx context.Context) { m.takeCall(ctx, l.home, *p.Call) })
 		}
-		if (len(p.Parcels) > 0 || p.Drained) && !m.inbox.add(l, p) {
+		if (len(p.Parcels) > 0 || p.Drained) && !m.inbox.add(delivery{l, p, fresh}) {
 			return
 		}
 	}

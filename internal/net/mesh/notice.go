@@ -18,6 +18,8 @@ type Notice struct {
 	Payload []byte
 	// Posted is when a home peer first had it, by the home peers' account and this device's clock.
 	Posted time.Time
+	// Prompt says that it did not have to wait for this device, nor long for anything else.
+	Prompt bool
 }
 
 const noticeDomain = "harborline mesh notice"

@@ -343,7 +343,8 @@ func (c *channel) greet() {
 	c.ours, c.sentMode = c.standing(), c.mode
 	if c.opener {
 		c.summary, c.records.next = c.summarise(), c.space.recordCount()
-		c.records.announce = false
+		// A source's space has few records, and its link is long. It asks every host for them at once.
+		c.records.announce = c.space.graph == nil && c.link.n.cfg.HostsOnly
 		c.opened = c.link.n.now
 		if c.put(&protocol.Open{Space: c.spaceID, Mode: c.mode, Standing: c.ours, Summary: c.summary}) != gate.Send {
 			c.greeting = true

@@ -48,7 +48,7 @@ func (in *intake) screen(m *protocol.Item) bool {
 		return true
 	}
 	if m.Flags&protocol.WantReceipt != 0 {
-		c.receipts.acknowledge(e)
+		c.receipts.acknowledge(e, m.Item)
 	}
 	return false
 }
@@ -120,7 +120,7 @@ func (in *intake) take(m *protocol.Item) error {
 		s.n.stats.BlobsReceived += uint64(len(it.Blobs))
 	}
 	if m.Flags&protocol.WantReceipt != 0 {
-		c.receipts.acknowledge(e)
+		c.receipts.acknowledge(e, m.Item)
 	}
 	return nil
 }
@@ -160,7 +160,7 @@ func (in *intake) onBlobs(m *protocol.Item) error {
 	}
 	s.n.stats.BlobsReceived += uint64(len(m.Item.Blobs))
 	if m.Flags&protocol.WantReceipt != 0 {
-		c.receipts.acknowledge(e)
+		c.receipts.acknowledge(e, m.Item)
 	}
 	for _, other := range s.channels {
 		if other != c { // It may have compared while this node had nothing to send.

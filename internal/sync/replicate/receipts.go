@@ -92,13 +92,13 @@ func waitFor(isUnhurried bool) time.Duration {
 	return 0
 }
 
-// acknowledge answers an item that asked for a receipt. A host also finds out,
-// in its own time, when the item is on the other hosts.
-func (rs *receipts) acknowledge(e *entry) {
+// acknowledge answers an item that asked for a receipt. A host also finds out when the item is on the other hosts:
+// in its own time, unless it ends a long write, since those are too few to gain by waiting for each other.
+func (rs *receipts) acknowledge(e *entry, it *item.Item) {
 	c := rs.channel
 	rs.owe(e, 0, 0)
 	if s := c.space; s.host && !c.host && c.shares(e.scope.main) && len(s.graph.Hosts()) > 1 {
-		c.space.inquiries.start(c, e.scope, []*entry{e}, true)
+		c.space.inquiries.start(c, e.scope, []*entry{e}, len(it.Needs) == 0 || it.Kind != item.Version)
 	}
 }
 

@@ -125,7 +125,7 @@ func (f visitFlags) prepare(ctx context.Context, e *env, link []string) (v peer.
 	if err := e.checkBeforeSending(ctx, f.Send, f.consentFlags); err != nil {
 		return v, "", err
 	}
-	if v.Proxy = f.Proxy; len(link) > 0 {
+	if v.Proxy, v.Patience = f.Proxy, f.Timeout; len(link) > 0 {
 		if v.Link, err = e.pasted(strings.Join(link, " ")); err != nil {
 			return v, "", err
 		}
@@ -172,9 +172,9 @@ func (f visitFlags) visit(ctx context.Context, e *env, c *client.Client, dir str
 	if out.Joined, err = f.join(ctx, e, p, v); err != nil {
 		return err
 	}
-	p.AwaitWayBack(ctx, sourceJoinRound)
 	name := cmp.Or(out.Name, out.Space)
 	if !sending {
+		p.AwaitWayBack(ctx, sourceJoinRound)
 		if err := e.result(out, func() {
 			e.say("Joined %s. Use ls, get and put on it from another terminal. Press Ctrl-C to stop.", name)
 		}); err != nil {
@@ -193,7 +193,8 @@ func (f visitFlags) visit(ctx context.Context, e *env, c *client.Client, dir str
 	}
 	private, stop := api.Private(p)
 	defer stop()
-	if err := f.send(ctx, e, private, out.Space); err != nil {
+	err = f.send(ctx, e, private, out.Space)
+	if p.AwaitWayBack(ctx, sourceJoinRound); err != nil { // The way back is laid while the files go.
 		return err
 	}
 	return e.result(out, func() {
