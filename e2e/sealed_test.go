@@ -135,6 +135,9 @@ func TestWriteHomesWithAPassphrase(t *testing.T) {
 	reporter := protectedNewcomer(t, hosts[0])
 	used := useEverything(t, hosts[0], reporter, people[0], people[1])
 	dir := filepath.Join(homesDir, *writeHomes)
+	// All but the start of the aliases' file is padding, which the peer puts back.
+	nests, _ := filepath.Glob(filepath.Join(reporter.Home, home.AliasesDir, "*"))
+	must(t, os.Truncate(nests[0], 20<<16))
 	keepHome(reporter, filepath.Join(dir, "locked"))
 	must(t, os.RemoveAll(filepath.Join(dir, "locked-folder")))
 	must(t, os.CopyFS(filepath.Join(dir, "locked-folder"), os.DirFS(used.Folder)))

@@ -40,6 +40,34 @@ The first version always preferred peers other than the reporter's home peers an
 key. With 12 peers, one of the few that were left hosted five of five spaces, so the avoidance itself pointed at her. Without a
 proxy it is still the smaller leak, since such a peer would see both keys come from one address. With a proxy it is now off.
 
+## Hiding how many there are
+
+Each alias had a directory, so a sealed home showed how many sources its owner had, how much each had sent, and when each last wrote.
+
+| Option | Why not, or why |
+|---|---|
+| Decoy homes | Real ones grow and change, and decoys would have to be made to do the same for ever |
+| Aliases' entries in the everyday store | Nothing to pad, but whoever knows the size of the everyday spaces can subtract. Replay, the archive and budgets would all have to pass over foreign entries |
+| bbolt, with sealed values | It maps its file, so nothing can seal beneath it. Its pages show in the clear how many keys are live and how many commits there have been. It also needs free room to delete, leaves deleted pages as they were, and cannot run on the tests' failing disk |
+| SQLite with an encrypting layer | A large new dependency, whose journal is a second file as large as the last write |
+| **Blocks in one file, over the sealed log's sectors** | It is our own code, about 700 lines. But it has no cryptography and no table to commit, and the store's crash histories run on it |
+
+Only the last was built. Each block's header says which part of which file it holds, so an append and its sync cost one fsync, as before.
+The price is at the start, which reads a header for each 64 KiB. An alias does without the archive, which is a bbolt file, and so keeps its old versions' index in memory.
+
+We guessed that the container and a padded table of aliases would be enough. Listing what an alias touches found more:
+
+- The person's list has an entry for each alias, and the contacts may name sources. So every sealed file is now padded, and these to 64 KiB.
+- The table's own time of change said when the last source was invited. It moved into the container.
+- The times of the list, the contacts and the record of reads said the same. They are written again at each start and stop, and every five minutes.
+- A container that nothing writes to shows that it is empty. It is touched every 30 s.
+- Files that are written just before and just after the aliases stop would time them. That now takes at least 300 ms.
+
+`TestSealedHomesDoNotShowHowManySourcesTheyHave` compares a home with no source and one with three, name by name.
+
+What still shows is the total, in steps, once it passes about 25 MB, and how many sectors differ between two copies of the disk. Hiding the first takes a file as large as anyone might need.
+Hiding the second takes rewriting all of it all the time. Nor is a pause hidden that is longer than the 300 ms, as dozens of aliases or a slow disk can cause.
+
 ## Closing one, and moving an old space
 
 An entry in the person's list would have been the simple way to close an alias. But a stolen device can write the list, and could

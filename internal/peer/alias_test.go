@@ -86,7 +86,6 @@ func TestNobodySeesTheEverydayKeyWithASourcesSpace(t *testing.T) {
 			}
 		}
 		mu.Unlock()
-		wantNotOnDisk(t, filepath.Join(rita.Config.Home, "aliases"), space, described.Space, rawID(t, described.Space), rawID(t, described.Owners[0]))
 		wantNotOnDisk(t, filepath.Join(rita.Config.Home, "store", "log"), rawID(t, described.Space))
 	}
 }
@@ -220,16 +219,12 @@ func TestCancellingWhileInvitingASourceKeepsNothing(t *testing.T) {
 	rita.Config.Network = network
 	rita.Start().AwaitStatus("to attach", func(s client.Status) bool { return s.Attached })
 	resume := network.Silence(wire.Mesh)
-	homes := func() []os.DirEntry {
-		found, _ := os.ReadDir(filepath.Join(rita.Config.Home, "aliases"))
-		return found
-	}
-	cancelWhen(t, func() bool { return len(homes()) > 0 }, func(ctx context.Context) error {
+	cancelWhen(t, func() bool { return aliasHomes(t, rita) > 0 }, func(ctx context.Context) error {
 		_, err := rita.Running.Aliases.InviteSource(ctx, client.SourceRequest{Name: "tips"})
 		return err
 	})
 	resume()
-	if n := len(homes()) + len(must(rita.Spaces(t.Context()))(t)) + len(must(rita.Invitations(t.Context()))(t)); n > 0 {
+	if n := aliasHomes(t, rita) + len(must(rita.Spaces(t.Context()))(t)) + len(must(rita.Invitations(t.Context()))(t)); n > 0 {
 		t.Errorf("%d things are left", n)
 	}
 	admitSource(t, rita, "tips")

@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"errors"
-	"os"
 	"slices"
 
 	"harborline/internal/app/catalog"
@@ -47,7 +46,7 @@ func (as *Aliases) forget(kept keptAlias, q *Peer) error {
 	}
 	as.peers.Store(new(slices.DeleteFunc(slices.Clone(as.running()), func(other *Peer) bool { return other == q })))
 	as.everyday.searching.Forget()
-	if err := errors.Join(q.Close(), os.RemoveAll(q.home.Dir())); err != nil {
+	if err := errors.Join(q.Close(), as.nest.DestroyHome(kept.Home)); err != nil {
 		return err
 	}
 	return as.table.Delete(kept.Person)

@@ -3,7 +3,6 @@ package peer_test
 import (
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -27,7 +26,7 @@ func linkedDevice(t *testing.T, to *testnet.Peer) *testnet.Peer {
 }
 
 func aliasHomes(t *testing.T, p *testnet.Peer) int {
-	return len(must(os.ReadDir(filepath.Join(p.Config.Home, "aliases")))(t))
+	return len(must(p.Running.AliasHomes())(t))
 }
 
 func TestDeletingASourcesSpaceClosesItsAliasOnEveryDevice(t *testing.T) {

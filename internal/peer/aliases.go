@@ -3,10 +3,9 @@ package peer
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
+	"crypto/rand"
 	"errors"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -19,7 +18,6 @@ import (
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/links"
 	"harborline/internal/authority"
-	"harborline/internal/base/atrest"
 	"harborline/internal/base/await"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
@@ -33,9 +31,6 @@ const (
 	aliasKeyEntry = "alias-key"
 )
 
-// aliasDir has a home for each alias, under a name that says nothing.
-const aliasDir = "aliases"
-
 // cover is what makes a Peer an alias. It is zero in any other.
 type cover struct {
 	everyday *Peer
@@ -48,15 +43,21 @@ type cover struct {
 type keptAlias struct {
 	alias.Alias
 	Keys alias.Keys `json:"keys"`
-	// HomeKey seals its home on this device.
-	HomeKey string `json:"home_key"`
+	// Home names its home on this device. It says nothing, since a log may show it.
+	Home string `json:"home"`
+}
+
+func newKeptAlias(a alias.Alias, keys alias.Keys) keptAlias {
+	return keptAlias{Alias: a, Keys: keys, Home: rand.Text()}
 }
 
 // Aliases starts, tends and stops the peers nested in an everyday one, and has the operations that concern them all.
 type Aliases struct {
 	everyday *Peer
-	table    home.Table[identity.PersonID, keptAlias]
-	peers    atomic.Pointer[[]*Peer]
+	// nest has their homes and the table. It is nil unless the peer is an everyday one.
+	nest  *home.Nest
+	table home.Table[identity.PersonID, keptAlias]
+	peers atomic.Pointer[[]*Peer]
 	// mu is held while the table changes, and while peers start or stop.
 	mu sync.Mutex
 	// due counts the pokes that tending has yet to answer.
@@ -112,9 +113,11 @@ func (as *Aliases) changing() bool { return as.due.Load() > 0 }
 func (as *Aliases) close() (err error) {
 	as.mu.Lock()
 	defer as.mu.Unlock()
-	for _, q := range as.running() {
-		err = errors.Join(err, q.Close())
-	}
+	as.unseen(func() {
+		for _, q := range as.running() {
+			err = errors.Join(err, q.Close())
+		}
+	})
 	return err
 }
 
@@ -122,9 +125,11 @@ func (as *Aliases) close() (err error) {
 func (as *Aliases) startAll() error {
 	as.mu.Lock()
 	defer as.mu.Unlock()
-	for _, kept := range as.table.Get() {
-		as.everyday.life.LogFailure("starting an alias", as.run(kept))
-	}
+	as.unseen(func() {
+		for _, kept := range as.table.Get() {
+			as.everyday.life.LogFailure("starting an alias", as.run(kept))
+		}
+	})
 	return nil
 }
 
@@ -177,31 +182,16 @@ func (p *Peer) enrol(addition identity.Card) error {
 	return cmp.Or(p.Devices.ExtendCard(addition), p.ledger.EnrolOwnDevices(p.cover.space))
 }
 
-func (as *Aliases) homeOf(kept keptAlias) (dir string, key *atrest.Key, err error) {
-	if key, err = atrest.ParseKey([]byte(kept.HomeKey)); err != nil {
-		return "", nil, err
-	}
-	name := key.Derive("name of an alias's home")
-	return as.everyday.home.Path(aliasDir, hex.EncodeToString(name[:8])), key, nil
-}
-
 // start starts the peer in an alias's home. If there is none it makes one for device, or with no device returns nil.
 func (as *Aliases) start(kept keptAlias, device *identity.Device) (*Peer, error) {
-	dir, key, err := as.homeOf(kept)
-	if err != nil {
-		return nil, err
-	}
-	h, err := home.OpenInner(dir, key)
+	h, err := as.nest.OpenHome(kept.Home)
 	if schema.CodeOf(err) == schema.CodeNotFound {
 		if device == nil {
 			return nil, nil
 		}
 		contents := home.Contents{Device: device, Settings: home.Settings{Peers: links.HomePeers(as.everyday.reach.SeedsOutside(as.everyday.circle()))}}
-		if err = os.RemoveAll(dir); err == nil { // a crash may have left it half made
-			err = home.CreateInner(dir, key, contents)
-		}
-		if err == nil {
-			h, err = home.OpenInner(dir, key)
+		if err = as.nest.CreateHome(kept.Home, contents); err == nil {
+			h, err = as.nest.OpenHome(kept.Home)
 		}
 	}
 	if err != nil {
@@ -211,7 +201,7 @@ func (as *Aliases) start(kept keptAlias, device *identity.Device) (*Peer, error)
 	return Start(as.everyday.life.Ctx, Config{
 		Listen: Off, Proxy: cmp.Or(as.proxy(), Off),
 		ReviewEvery: shared.ReviewEvery, ReplaceAfter: shared.ReplaceAfter,
-		Network: shared.Network, FS: shared.FS, Tap: shared.Tap, Audit: shared.Audit, Log: shared.Log,
+		Network: shared.Network, Tap: shared.Tap, Audit: shared.Audit, Log: shared.Log,
 		opened: h, cover: cover{as.everyday, kept.Space},
 	})
 }
@@ -253,6 +243,7 @@ func (as *Aliases) tendAll(ctx context.Context) {
 		}
 		as.mu.Unlock()
 		as.due.Add(-due)
+		as.tendNest()
 	}
 }
 
@@ -275,7 +266,7 @@ func (as *Aliases) learn() error {
 	return as.table.Edit(func(table map[identity.PersonID]keptAlias) error {
 		for _, a := range listed {
 			if _, known := table[a.Person]; !known && len(table) < alias.MaxAliases {
-				table[a.Person] = keptAlias{Alias: a, HomeKey: string(atrest.NewKey().Marshal())}
+				table[a.Person] = newKeptAlias(a, nil)
 			}
 		}
 		for _, key := range keys {

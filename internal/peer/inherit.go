@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"time"
 
 	"harborline/internal/app/alias"
@@ -13,7 +12,6 @@ import (
 	"harborline/internal/app/describe"
 	"harborline/internal/app/owners"
 	"harborline/internal/authority"
-	"harborline/internal/base/atrest"
 	"harborline/internal/identity"
 	"harborline/schema"
 )
@@ -29,9 +27,8 @@ func (as *Aliases) inherit(ctx context.Context, estate owners.Estate, w schema.W
 	if as.everyday.catalog.Membership(space) != authority.Stranger {
 		return schema.OwnerChange{}, schema.Errorf(schema.CodeExists, "you are or were in that space under your everyday key, so an alias would hide nothing").WithHint("have the trustees pass it to someone else")
 	}
-	visitor := keptAlias{Alias: alias.Alias{Person: estate.Key.Person(), Space: space}, HomeKey: string(atrest.NewKey().Marshal())}
-	dir, _, _ := as.homeOf(visitor) // its key was made above
-	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	visitor := newKeptAlias(alias.Alias{Person: estate.Key.Person(), Space: space}, nil)
+	defer func() { err = errors.Join(err, as.nest.DestroyHome(visitor.Home)) }()
 	standby, err := as.start(visitor, estate.Device)
 	if err != nil {
 		return schema.OwnerChange{}, err
@@ -97,7 +94,7 @@ func (as *Aliases) heirTo(ctx context.Context, space authority.SpaceID) (*Peer, 
 		return nil, identity.Card{}, err
 	}
 	made.Space = space
-	kept := keptAlias{Alias: made, Keys: keys, HomeKey: string(atrest.NewKey().Marshal())}
+	kept := newKeptAlias(made, keys)
 	if err = as.keep(kept); err == nil {
 		err = as.run(kept)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"os"
 	"slices"
 	"strings"
 
@@ -15,7 +14,6 @@ import (
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/links"
 	"harborline/internal/authority"
-	"harborline/internal/base/atrest"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/schema"
@@ -43,7 +41,7 @@ func (as *Aliases) invite(ctx context.Context, req schema.SourceRequest) (_ sche
 	if err != nil {
 		return schema.Invitation{}, err
 	}
-	kept := keptAlias{Alias: made, Keys: keys, HomeKey: string(atrest.NewKey().Marshal())}
+	kept := newKeptAlias(made, keys)
 	kept.Space, err = as.foundSpace(ctx, kept, req)
 
 	as.mu.Lock()
@@ -52,8 +50,7 @@ func (as *Aliases) invite(ctx context.Context, req schema.SourceRequest) (_ sche
 		err = as.keep(kept)
 	}
 	if err != nil {
-		dir, _, _ := as.homeOf(kept) // its key was made above
-		return schema.Invitation{}, errors.Join(err, os.RemoveAll(dir))
+		return schema.Invitation{}, errors.Join(err, as.nest.DestroyHome(kept.Home))
 	}
 	if err := as.run(kept); err != nil {
 		return schema.Invitation{}, err

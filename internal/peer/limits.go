@@ -11,6 +11,10 @@ const (
 	upkeepPause = 100 * time.Millisecond
 	// saveSyncTimesEvery bounds what a crash makes a device forget of when it was in sync.
 	saveSyncTimesEvery = 10 * time.Minute
+	// blurEvery is how long a sealed home that is switched off without warning may show that its list or contacts had just changed.
+	blurEvery = 5 * time.Minute
+	// aliasesAllowance is enough for a few aliases to start or stop.
+	aliasesAllowance = 300 * time.Millisecond
 	// defaultReviewEvery is how often owners' devices review their spaces' hosts.
 	defaultReviewEvery = 30 * time.Second
 	// defaultReplaceAfter is how long a host stays dead before it is replaced: longer than a reboot.

@@ -60,6 +60,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	}
 	if p.Self.IsEveryday() {
 		p.life.Go(p.Aliases.tendAll)
+		p.life.Go(p.Aliases.blurTimes)
 	}
 	if p.role != mesh.RoleCommunity {
 		p.life.Go(p.Operator.Budget.Run)
@@ -80,13 +81,15 @@ func (p *Peer) open() error {
 	if err != nil {
 		return err
 	}
-	p.Aliases.table = kept.aliases
 	visit := p.config.visit
 	*p.Self = self.Self{
 		Device: p.device, Home: p.home, Role: p.role, Stored: kept.card,
 		IsAlias: p.cover.everyday != nil, Forgetful: visit.Device != nil, Fleeting: visit.Device != nil && visit.First,
 	}
 	if err := p.openStore(); err != nil {
+		return err
+	}
+	if err := p.Aliases.openNest(); err != nil {
 		return err
 	}
 	if err := p.openNetwork(); err != nil {
@@ -134,7 +137,7 @@ func (p *Peer) openStore() (err error) {
 	}
 	p.closers = append(p.closers, p.store.Close)
 	var old *archive.Archive
-	if _, leavesNoTrace := fs.(*scratchfs.FS); !leavesNoTrace {
+	if _, leavesNoTrace := fs.(*scratchfs.FS); !leavesNoTrace && !p.Self.IsAlias { // an archive is a file of its own
 		old = archive.New(StoreDir(p.home.Dir()), p.home.Key())
 		p.closers = append(p.closers, old.Close)
 	}
@@ -161,7 +164,7 @@ func (p *Peer) openStore() (err error) {
 	if err != nil {
 		return err
 	}
-	exportDir := p.everyday().home.Path(home.UnsavedDir)
+	exportDir := p.home.UnsavedPath()
 	if p.Self.Forgetful {
 		exportDir = ""
 	}
@@ -176,6 +179,9 @@ func (p *Peer) openStore() (err error) {
 
 // freeBytes returns the room for the store, if it is on the system's own disk.
 func (p *Peer) freeBytes() (bytes int64, known bool) {
+	if p.Self.IsAlias {
+		return p.everyday().Aliases.nest.Room()
+	}
 	bytes, known = osfile.Free(p.home.Dir())
 	return bytes, known && p.config.FS == nil
 }
@@ -232,8 +238,7 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 		Advertise: p.Self.Address(),
 		Dir:       p.home.Path(home.StoreDir, "mesh"),
 		OutboxDir: p.home.Path(home.OutboxDir),
-		FileKey:   p.home.Key(),
-		Forgetful: p.Self.Forgetful,
+		Files:     p.home.Files(),
 		Proxied:   settings.Proxy != "",
 		Card:      p.Self.Card(),
 		Policy:    func() mesh.Policy { return operator.HostingOffer(p.home.Settings.Get().Policy, p.store.Size()) },

@@ -20,7 +20,6 @@ type tables struct {
 	cancelled   home.Table[authority.SpaceID, bool]
 	notices     home.Table[string, joining.PendingNotice]
 	invitations home.Table[invitations.ID, invitations.Invitation]
-	aliases     home.Table[identity.PersonID, keptAlias]
 	handouts    *home.File[[]audience.Handout]
 }
 
@@ -38,9 +37,6 @@ func loadTables(h *home.Home) (t tables, err error) {
 		return t, err
 	}
 	if t.cancelled, err = home.LoadTable[authority.SpaceID, bool](h, "cancelled.json"); err != nil {
-		return t, err
-	}
-	if t.aliases, err = home.LoadTable[identity.PersonID, keptAlias](h, "aliases.json"); err != nil {
 		return t, err
 	}
 	if t.handouts, err = home.Load[[]audience.Handout](h, "read.json"); err != nil {

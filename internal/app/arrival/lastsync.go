@@ -1,7 +1,6 @@
 package arrival
 
 import (
-	"bytes"
 	"encoding/json"
 	"time"
 
@@ -19,7 +18,7 @@ func (a *Waiter) syncTimesPath() string { return a.Home.Path(home.StoreDir, "las
 
 // LoadSyncTimes reads what earlier runs noted. A missing or torn file says nothing.
 func (a *Waiter) LoadSyncTimes() error {
-	if text, err := a.Home.Key().ReadFile(a.syncTimesPath()); err == nil && json.Unmarshal(text, &a.syncedBefore) != nil {
+	if text, err := a.Home.Files().ReadFile(a.syncTimesPath()); err == nil && json.Unmarshal(text, &a.syncedBefore) != nil {
 		a.syncedBefore = nil
 	}
 	return nil
@@ -42,6 +41,6 @@ func (a *Waiter) SaveSyncTimes() {
 		}
 	}
 	if text, err := json.Marshal(times); err == nil && len(times) > 0 {
-		_ = a.Home.Key().Replace(a.syncTimesPath(), bytes.NewReader(text), osfile.Cached) // a full disk is reported elsewhere
+		_ = a.Home.Files().WriteFile(a.syncTimesPath(), text, osfile.Cached) // a full disk is reported elsewhere
 	}
 }

@@ -28,14 +28,14 @@ func Load[T any](h *Home, name string) (*File[T], error) {
 	if h.transient != nil {
 		return newTransientFile(*new(T)), nil
 	}
-	key, path := h.key, h.Path(name)
-	if name == CardFile && !h.inner {
-		key = nil
-	} else if h.sealed && key == nil {
+	files, path := h.Files(), h.Path(name)
+	if name == CardFile {
+		files = h.plainFiles()
+	} else if h.sealed && h.key == nil {
 		return nil, errLocked()
 	}
-	value, err := readJSON[T](key, path)
-	return newFile(value, func(value T) error { return writeFile(path, key.Seal(encode(value)), osfile.Durable) }), err
+	value, err := readJSON[T](files, path)
+	return newFile(value, func(value T) error { return save(files, path, encode(value)) }), err
 }
 
 func newFile[T any](value T, write func(T) error) *File[T] {
@@ -44,8 +44,8 @@ func newFile[T any](value T, write func(T) error) *File[T] {
 	return f
 }
 
-func readJSON[T any](key *atrest.Key, path string) (value T, err error) {
-	text, err := key.ReadFile(path)
+func readJSON[T any](files atrest.Files, path string) (value T, err error) {
+	text, err := files.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(text, &value)
 	}
@@ -83,6 +83,13 @@ func (f *File[T]) Update(change func(T) (T, error)) error {
 	return nil
 }
 
+// Rewrite writes the value as it is.
+func (f *File[T]) Rewrite() error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	return f.write(f.Get())
+}
+
 // encode panics only on a type that has no JSON form, which is a mistake in the program.
 func encode(value any) []byte {
 	text, err := json.MarshalIndent(value, "", "  ")
@@ -90,6 +97,13 @@ func encode(value any) []byte {
 		panic(err)
 	}
 	return append(text, '\n')
+}
+
+func save(files atrest.Files, path string, data []byte) error {
+	if err := files.WriteFile(path, data, osfile.Durable); err != nil {
+		return fmt.Errorf("writing %s: %w", path, err)
+	}
+	return nil
 }
 
 func writeFile(path string, data []byte, d osfile.Durability) error {

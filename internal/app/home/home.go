@@ -3,6 +3,7 @@
 //	settings.json   format version, role, addresses, policy
 //	device.key      the device's secret and its certificate chain; under a passphrase, also the home's key
 //	*.json          card, contacts, spaces, pending notices, invitations
+//	aliases/        one file, with an inner home for each source
 //	folders/        the index of each synced folder
 //	outbox/         notices not yet acknowledged
 //	unsaved/        work exported when access to a scope was lost
@@ -38,6 +39,7 @@ const (
 	CardFile     = "card.json"
 	// NetworkDir has the members of a community peer's network.
 	NetworkDir   = "network"
+	AliasesDir   = "aliases"
 	FoldersDir   = "folders"
 	OutboxDir    = "outbox"
 	UnsavedDir   = "unsaved"
@@ -57,7 +59,8 @@ type Home struct {
 	key         *atrest.Key
 	passphrase  atomic.Pointer[Passphrase]
 	changingKey sync.Mutex
-	inner       bool
+	// nest holds the home, if it is an inner one.
+	nest *Nest
 	// transient is the device of a home in memory.
 	transient *identity.Device
 }
@@ -93,7 +96,7 @@ func (h *Home) create(c Contents) error {
 			return err
 		}
 	}
-	if c.Passphrase != "" && !h.inner {
+	if c.Passphrase != "" {
 		h.key = atrest.NewKey()
 	}
 	if err := h.writeSecrets(secrets{device: c.Device, key: h.key, allSealed: h.key != nil}, c.Passphrase, osfile.Durability(!c.NoSync)); err != nil {
@@ -123,7 +126,7 @@ func (h *Home) open() (_ *Home, err error) {
 	if h.dir, err = filepath.Abs(h.dir); err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(h.Path(SettingsFile)); errors.Is(err, fs.ErrNotExist) {
+	if _, err := h.plainFiles().ReadFile(h.Path(SettingsFile)); errors.Is(err, fs.ErrNotExist) {
 		return nil, schema.Errorf(schema.CodeNotFound, "there is no identity in %s", h.dir).
 			WithHint("make one with `harborline init --name NAME`, or pick another directory with --home")
 	}
@@ -141,9 +144,44 @@ func (h *Home) Path(elem ...string) string {
 	return filepath.Join(append([]string{h.dir}, elem...)...)
 }
 
+// UnsavedPath returns the directory of the work that was exported, which inner homes share with the outer one.
+func (h *Home) UnsavedPath() string {
+	if h.nest != nil {
+		return filepath.Join(filepath.Dir(h.nest.dir), UnsavedDir)
+	}
+	return h.Path(UnsavedDir)
+}
+
+// Files returns where the peer's small files are kept, which seals them if there is a passphrase.
+func (h *Home) Files() atrest.Files {
+	switch {
+	case h.nest != nil:
+		return h.nest
+	case h.transient != nil:
+		return atrest.Nowhere{}
+	}
+	return atrest.Disk{Key: h.padding(h.key)}
+}
+
+// plainFiles is for those that must be readable without the passphrase.
+func (h *Home) plainFiles() atrest.Files {
+	if h.nest != nil {
+		return h.nest
+	}
+	return atrest.Disk{}
+}
+
+// padding returns the key for the small files. A community peer has no aliases to hide, and a file for each piece of mail.
+func (h *Home) padding(key *atrest.Key) *atrest.Key {
+	if key == nil || h.Settings.Get().Community {
+		return key
+	}
+	return key.PaddedTo(leastFile)
+}
+
 // Lock claims the home for this process until Close, and closes it to other users.
 func (h *Home) Lock() error {
-	if h.transient != nil {
+	if h.transient != nil || h.nest != nil {
 		return nil
 	}
 	// The directory's mode is all that keeps other users from the API's socket.

@@ -1,36 +1,78 @@
 package home
 
 import (
+	"errors"
+	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"harborline/internal/base/atrest"
 	"harborline/internal/base/osfile"
 	"harborline/internal/identity"
+	"harborline/internal/sync/store"
+	"harborline/internal/sync/store/container"
+	"harborline/schema"
 )
 
-// An inner home lies inside another, which keeps its key. Every file of it is
-// sealed, its card too, and it has no passphrase of its own.
-
-// CreateInner is [Create] for an inner home.
-func CreateInner(dir string, key *atrest.Key, c Contents) error {
-	return (&Home{dir: dir, inner: true, key: key}).create(c)
+// Nest holds the inner homes of a home, one for each alias, in a single file that does not show
+// how many there are. An inner home has no key, passphrase or lock: those of the outer one cover it.
+type Nest struct {
+	*container.Container
+	dir string
 }
 
-// OpenInner is [Open] for an inner home. Its settings and files can be read at once.
-func OpenInner(dir string, key *atrest.Key) (*Home, error) {
-	return (&Home{dir: dir, inner: true, key: key}).open()
+// OpenNest opens the nest of a home that has been unlocked. See [container.Config] for lineage and free.
+func (h *Home) OpenNest(disk store.FS, lineage uint64, free func() (bytes int64, known bool)) (*Nest, error) {
+	dir := h.Path(AliasesDir)
+	c, err := container.Open(container.Config{Disk: h.LogFS(disk), Dir: dir, Hiding: h.key != nil, Lineage: lineage, Free: free})
+	if errors.Is(err, container.ErrUnreadable) {
+		return nil, schema.Errorf(schema.CodeDamaged, "cannot read the file in %s: %v", dir, container.ErrUnreadable).
+			WithHint("restore the whole home from one backup, or move that directory away to fetch its spaces again")
+	}
+	return &Nest{c, dir}, err
+}
+
+// Top returns the nest's own level as a home, for [Load].
+func (n *Nest) Top() *Home { return n.home("") }
+
+func (n *Nest) home(name string) *Home { return &Home{dir: filepath.Join(n.dir, name), nest: n} }
+
+// CreateHome is [Create] for an inner home. It replaces whatever had the name.
+func (n *Nest) CreateHome(name string, c Contents) error {
+	if err := n.DestroyHome(name); err != nil {
+		return err
+	}
+	h := n.home(name)
+	if err := h.writeSecrets(secrets{device: c.Device}, "", osfile.Durable); err != nil {
+		return err
+	}
+	return h.writeSettings(c.Settings)
+}
+
+// OpenHome is [Open] for an inner home. Its settings and files can be read at once.
+func (n *Nest) OpenHome(name string) (*Home, error) { return n.home(name).open() }
+
+// DestroyHome overwrites an inner home, if there is one. Its settings go first, so that a crash leaves nothing that opens.
+func (n *Nest) DestroyHome(name string) error {
+	h := n.home(name)
+	if err := n.Remove(h.Path(SettingsFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return n.RemoveAll(h.dir)
+}
+
+// Homes lists the inner homes, whole or not. Their names have no dot.
+func (n *Nest) Homes() ([]string, error) {
+	names, err := n.List(n.dir)
+	return slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != "" }), err
 }
 
 func (h *Home) readInnerDevice() (*identity.Device, error) {
-	text, err := h.key.ReadFile(h.Path(DeviceFile))
+	text, err := h.nest.ReadFile(h.Path(DeviceFile))
 	if err != nil {
 		return nil, h.damagedKey(DeviceFile, err)
 	}
 	return identity.ParseDevice(text)
-}
-
-func (h *Home) writeInnerDevice(device *identity.Device, d osfile.Durability) error {
-	return writeFile(h.Path(DeviceFile), h.key.Seal(device.Marshal()), d)
 }
 
 // InMemory returns a home whose device, settings and tables never touch the disk.

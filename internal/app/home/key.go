@@ -31,7 +31,7 @@ func isProtected(file []byte) bool { return bytes.HasPrefix(file, []byte("age-en
 
 // Protected reports whether the device's key needs a passphrase.
 func (h *Home) Protected() bool {
-	if h.inner || h.transient != nil {
+	if h.nest != nil || h.transient != nil {
 		return false
 	}
 	file, _ := os.ReadFile(h.Path(DeviceFile)) // Device reports a failure
@@ -65,9 +65,9 @@ func (h *Home) readSecrets(passphrase Passphrase) (s secrets, err error) {
 	switch {
 	case h.transient != nil:
 		return secrets{device: h.transient, key: h.key}, nil
-	case h.inner:
+	case h.nest != nil:
 		device, err := h.readInnerDevice()
-		return secrets{device: device, key: h.key}, err
+		return secrets{device: device}, err
 	}
 	file, err := os.ReadFile(h.Path(DeviceFile))
 	if err == nil && isProtected(file) {
@@ -133,8 +133,8 @@ func (h *Home) writeSecrets(s secrets, passphrase Passphrase, d osfile.Durabilit
 	switch {
 	case h.transient != nil:
 		return schema.Errorf(schema.CodeForbidden, "this peer keeps nothing on the disk, and its key cannot change")
-	case h.inner:
-		return h.writeInnerDevice(s.device, d)
+	case h.nest != nil:
+		return h.nest.WriteFile(h.Path(DeviceFile), s.device.Marshal(), d)
 	}
 	text := s.device.Marshal()
 	if s.key != nil {

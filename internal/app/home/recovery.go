@@ -52,7 +52,7 @@ func (h *Home) contains(file string) bool {
 // FindRecovery returns the person's recovery file, if it is in the home or still
 // where `init` wrote it. Earlier versions always wrote it in the home.
 func (h *Home) FindRecovery() (path string, inHome bool) {
-	if h.inner || h.transient != nil {
+	if h.nest != nil || h.transient != nil {
 		return "", false
 	}
 	// A copy that is only renamed, such as recovery.key.bak, has not moved.

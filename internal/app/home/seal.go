@@ -24,7 +24,7 @@ import (
 // Once all are sealed no plain file is taken in, since whoever can write to the disk could have made it.
 func (h *Home) Unlock(passphrase Passphrase) (*identity.Device, error) {
 	s, err := h.readSecrets(passphrase)
-	if err != nil || h.inner || h.transient != nil {
+	if err != nil || h.nest != nil || h.transient != nil {
 		return s.device, err
 	}
 	if !h.Protected() {
@@ -105,11 +105,13 @@ func (h *Home) convert(key *atrest.Key, to atrest.State) error {
 		switch name := entry.Name(); {
 		case slices.Contains([]string{StoreDir, FoldersDir, NetworkDir, OutboxDir, UnsavedDir}, name):
 			err = h.convertDir(name, key, to)
+		case name == AliasesDir:
+			err = sealedlog.Convert(h.Path(name), key, to)
 		case !entry.Type().IsRegular(), name == SettingsFile, name == CardFile:
 		case isLeftOver(name):
 			err = os.Remove(h.Path(name))
 		case filepath.Ext(name) == ".json":
-			err = key.Convert(h.Path(name), to)
+			err = h.padding(key).Convert(h.Path(name), to)
 		}
 		if err != nil {
 			return err
@@ -142,7 +144,7 @@ func (h *Home) convertDir(dir string, key *atrest.Key, to atrest.State) error {
 		case info.IsDir():
 			err = h.convertDir(name, key, to)
 		case info.Mode().IsRegular():
-			err = key.Convert(h.Path(name), to)
+			err = h.padding(key).Convert(h.Path(name), to)
 		}
 		if err != nil {
 			return err
@@ -185,7 +187,12 @@ func (h *Home) Sealed() bool { return h.sealed }
 func (h *Home) Key() *atrest.Key { return h.key }
 
 // LogFS returns the file system for a store that is kept in the home.
-func (h *Home) LogFS(base store.FS) store.FS { return sealedlog.Over(base, h.key) }
+func (h *Home) LogFS(base store.FS) store.FS {
+	if h.nest != nil {
+		return h.nest
+	}
+	return sealedlog.Over(base, h.key)
+}
 
 // Unsaved returns the work that was exported when access was lost. It also works beside a running peer.
 func (h *Home) Unsaved(passphrase Passphrase) (atrest.Tree, error) {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 
 	"harborline/internal/base/atrest"
-	"harborline/internal/base/osfile"
 	"harborline/internal/identity"
 	"harborline/schema"
 )
@@ -75,7 +74,7 @@ func encodeSettings(s Settings, key *atrest.Key) []byte {
 // loadSettings reads as much of the settings as key opens.
 func (h *Home) loadSettings(key *atrest.Key) error {
 	path := h.Path(SettingsFile)
-	text, err := readJSON[json.RawMessage](nil, path)
+	text, err := readJSON[json.RawMessage](h.plainFiles(), path)
 	if err != nil {
 		return err
 	}
@@ -124,5 +123,5 @@ func (h *Home) writeSettings(s Settings) error {
 	if h.sealed && h.key == nil {
 		return errLocked()
 	}
-	return writeFile(h.Path(SettingsFile), encodeSettings(s, h.key), osfile.Durable)
+	return save(h.plainFiles(), h.Path(SettingsFile), encodeSettings(s, h.key))
 }

@@ -13,6 +13,11 @@ func LoadTable[K comparable, V any](h *Home, name string) (Table[K, V], error) {
 	return Table[K, V]{file}, err
 }
 
+// TransientTable returns an empty table that is kept nowhere.
+func TransientTable[K comparable, V any]() Table[K, V] {
+	return Table[K, V]{newTransientFile[map[K]V](nil)}
+}
+
 // Lookup returns the value of key.
 func (t Table[K, V]) Lookup(key K) (V, bool) {
 	value, ok := t.Get()[key]

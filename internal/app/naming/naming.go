@@ -132,7 +132,7 @@ func (r *Resolver) First(text string) (vault.Scope, error) {
 
 func (r *Resolver) errRevoked(space string) error {
 	return schema.Errorf(schema.CodeForbidden, "your access to %q was revoked", space).
-		WithHint("any unsaved work is in %s; ask an admin of the space for a new grant", r.Home.Path(home.UnsavedDir))
+		WithHint("any unsaved work is in %s; ask an admin of the space for a new grant", r.Home.UnsavedPath())
 }
 
 func (r *Resolver) resolveChild(parent vault.Scope, text string) (vault.Scope, error) {

@@ -1,6 +1,6 @@
 // Package atrest seals the files of a home that has a passphrase.
 //
-// A file that is written whole is an [age] file for the home's [Key]. A [Tree]
+// A file that is written whole is padded, and then an [age] file for the home's [Key]. A [Tree]
 // hides names as well, and package sealedlog covers logs, which grow in place.
 // A nil *Key stands for a home without a passphrase, and leaves everything plain.
 //
@@ -31,6 +31,8 @@ type Key struct {
 	text      string
 	recipient *age.ScryptRecipient
 	identity  *age.ScryptIdentity
+	// least is set by [Key.PaddedTo].
+	least int64
 }
 
 // KeyPrefix starts the text of a key.
@@ -86,7 +88,7 @@ func (k *Key) sealing(content io.Reader) io.Reader {
 	if k == nil {
 		return content
 	}
-	sealed, err := age.EncryptReader(content, k.recipient)
+	sealed, err := age.EncryptReader(&padder{content: content, least: k.least}, k.recipient)
 	if err != nil {
 		panic(err) // it reads nothing yet, and the recipient is sound
 	}
@@ -107,11 +109,11 @@ func (k *Key) Unseal(sealed []byte) ([]byte, error) {
 	if k == nil {
 		return sealed, nil
 	}
-	r, err := age.Decrypt(bytes.NewReader(sealed), k.identity)
+	content, err := k.unsealing(bytes.NewReader(sealed), int64(len(sealed)))
 	if err != nil {
-		return nil, ErrNotSealed
+		return nil, err
 	}
-	data, err := io.ReadAll(r)
+	data, err := io.ReadAll(content)
 	if err != nil {
 		return nil, ErrNotSealed
 	}
@@ -159,13 +161,20 @@ func (k *Key) contentOf(file *os.File) (*io.SectionReader, error) {
 	if k == nil {
 		return io.NewSectionReader(file, 0, info.Size()), nil
 	}
-	content, size, err := age.DecryptReaderAt(file, info.Size(), k.identity)
+	return k.unsealing(file, info.Size())
+}
+
+func (k *Key) unsealing(sealed io.ReaderAt, size int64) (content *io.SectionReader, err error) {
+	padded, size, err := age.DecryptReaderAt(sealed, size, k.identity)
+	if err == nil {
+		content, err = unpad(padded, size)
+	}
 	if errors.As(err, new(*os.PathError)) {
 		return nil, err
 	} else if err != nil {
 		return nil, ErrNotSealed
 	}
-	return io.NewSectionReader(content, 0, size), nil
+	return content, nil
 }
 
 // State is how a file is kept.

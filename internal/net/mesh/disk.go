@@ -1,13 +1,11 @@
 package mesh
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 
@@ -40,29 +38,13 @@ func (t *turnstile) leave() { <-t.slots }
 
 // writeState replaces a file atomically.
 func (m *Mesh) writeState(path string, value any, d osfile.Durability) error {
-	if m.config.Forgetful {
-		return nil
-	}
 	body := codec.Marshal(value)
 	raw := append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...)
-	err := m.config.FileKey.Replace(path, bytes.NewReader(raw), d)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = makeDir(filepath.Dir(path), d); err == nil {
-			err = m.config.FileKey.Replace(path, bytes.NewReader(raw), d)
-		}
-	}
-	return err
-}
-
-func makeDir(dir string, d osfile.Durability) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil || d == osfile.Cached {
-		return err
-	}
-	return osfile.SyncDir(filepath.Dir(dir))
+	return m.config.Files.WriteFile(path, raw, d)
 }
 
 func readState[T any](m *Mesh, path string) (value T, err error) {
-	raw, err := m.config.FileKey.ReadFile(path)
+	raw, err := m.config.Files.ReadFile(path)
 	if errors.Is(err, atrest.ErrNotSealed) {
 		return value, errDamaged
 	} else if err != nil {
@@ -86,18 +68,17 @@ func readCache[T any](m *Mesh, path string) T {
 
 // readAll visits the state files in dir, and deletes those that are damaged or half written.
 func readAll[T any](m *Mesh, dir string, visit func(path string, value T)) error {
-	osfile.Sweep(dir)
-	files, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	names, err := m.config.Files.List(dir)
+	if err != nil {
 		return fmt.Errorf("read network state: %w", err)
 	}
-	for _, file := range files {
-		path := filepath.Join(dir, file.Name())
+	for _, name := range names {
+		path := filepath.Join(dir, name)
 		value, err := readState[T](m, path)
 		switch {
 		case errors.Is(err, errDamaged):
 			m.log.Warn("dropped a damaged file", "folder", filepath.Base(dir))
-			discard(path)
+			m.discard(path)
 		case err != nil:
 			return fmt.Errorf("read network state: %w", err)
 		default:
@@ -108,4 +89,4 @@ func readAll[T any](m *Mesh, dir string, visit func(path string, value T)) error
 }
 
 // discard deletes a file that is harmless if it stays: the next start discards it again.
-func discard(path string) { _ = os.Remove(path) }
+func (m *Mesh) discard(path string) { _ = m.config.Files.Remove(path) }

@@ -53,9 +53,8 @@ type Config struct {
 	Bootstrap []Seed
 	// Dir holds what can be fetched again, and OutboxDir the notices that are not yet sent.
 	Dir, OutboxDir string
-	// FileKey, if set, seals those files. Forgetful writes none.
-	FileKey   *atrest.Key
-	Forgetful bool
+	// Files is where those are kept. The default is the disk, in the clear.
+	Files atrest.Files
 	// Card is the person's card as last known here. The caller keeps it: see OnCard.
 	Card identity.Card
 
@@ -149,6 +148,7 @@ func Open(config Config) (_ *Mesh, err error) {
 	if err := config.check(); err != nil {
 		return nil, err
 	}
+	config.Files = cmp.Or[atrest.Files](config.Files, atrest.Disk{})
 	m := &Mesh{
 		ringing: rate.NewLimiter(splicesPerSec, spliceBurst),
 		config:  config,

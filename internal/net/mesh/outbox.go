@@ -37,7 +37,7 @@ func openOutbox(m *Mesh) (*outbox, error) {
 	o := &outbox{mesh: m, sending: make(chan struct{}, maxSending), online: make(chan struct{})}
 	return o, readAll(m, m.config.OutboxDir, func(path string, saved savedParcel) {
 		if time.Since(time.Unix(saved.Time, 0)) > noticeLifetime {
-			discard(path)
+			o.mesh.discard(path)
 			return
 		}
 		o.waiting++
@@ -104,7 +104,7 @@ func (o *outbox) reconnected() {
 func (o *outbox) post(path string, p parcel) {
 	o.mesh.tasks.start(func(ctx context.Context) {
 		if o.deliver(ctx, p) {
-			discard(path)
+			o.mesh.discard(path)
 			o.count(-1)
 		}
 	})

@@ -57,7 +57,7 @@ func (o *postOffice) load() error {
 	err := readAll(o.mesh, o.dir, func(path string, saved savedParcel) {
 		s, err := check(saved.Parcel)
 		if err != nil {
-			discard(path)
+			o.mesh.discard(path)
 			return
 		}
 		if path != o.path(s) { // its name used to show whose it is
@@ -176,7 +176,7 @@ func (o *postOffice) persist(c change) error {
 		}
 	}
 	for _, s := range c.dropped {
-		discard(o.path(s))
+		o.mesh.discard(o.path(s))
 	}
 	return nil
 }
@@ -214,7 +214,7 @@ func (o *postOffice) write(s *stored) error {
 	replaced := b == nil || b.find(s.tag) == nil
 	o.mu.Unlock()
 	if replaced {
-		discard(o.path(s))
+		o.mesh.discard(o.path(s))
 	}
 	return nil
 }

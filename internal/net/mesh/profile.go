@@ -23,6 +23,8 @@ type profile struct {
 	mesh *Mesh
 	path string
 	save job
+	// writing keeps the saves in order.
+	writing sync.Mutex
 
 	mu      sync.Mutex
 	card    identity.Card
@@ -64,7 +66,17 @@ func (p *profile) changed() {
 	p.save.kick()
 }
 
+// SaveProfile writes the file that has the person's list, even if nothing has changed.
+func (m *Mesh) SaveProfile() {
+	m.profile.mu.Lock()
+	m.profile.unsaved = true
+	m.profile.mu.Unlock()
+	m.profile.write()
+}
+
 func (p *profile) write() {
+	p.writing.Lock()
+	defer p.writing.Unlock()
 	p.mu.Lock()
 	if !p.unsaved {
 		p.mu.Unlock()

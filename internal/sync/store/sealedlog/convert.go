@@ -1,14 +1,13 @@
 package sealedlog
 
 import (
-	"bytes"
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"harborline/internal/base/atrest"
@@ -78,17 +77,37 @@ func (s *sealedFS) recode(name, into string, to atrest.State) error {
 		}
 		return osfile.Replace(into, io.NewSectionReader(f, 0, size), osfile.Durable)
 	}
-	plain, err := os.ReadFile(name)
+	plain, err := os.Open(filepath.Clean(name))
 	if err != nil {
 		return err
 	}
-	c := codec{aead: s.cipherOf(name), sectors: make([]byte, 0, sectorsFor(int64(len(plain)))*sectorSize)}
-	for content := range slices.Chunk(plain, capacity) {
-		c.page = page{}
-		c.page.setLength(copy(c.page[:], content))
-		c.seal(int64(len(c.sectors) / sectorSize))
+	defer func() { _ = plain.Close() }() // it was only read
+	return osfile.Replace(into, &sealer{plain: bufio.NewReaderSize(plain, batchSectors*capacity), codec: codec{aead: s.cipherOf(name)}}, osfile.Durable)
+}
+
+// sealer reads a plain file as sectors.
+type sealer struct {
+	plain io.Reader
+	codec
+	next int64
+}
+
+func (s *sealer) Read(b []byte) (int, error) {
+	for len(s.sectors) < len(b) {
+		s.page = page{}
+		n, err := io.ReadFull(s.plain, s.page[:capacity])
+		if errors.Is(err, io.EOF) && len(s.sectors) > 0 {
+			break
+		} else if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return 0, err
+		}
+		s.page.setLength(n)
+		s.seal(s.next)
+		s.next++
 	}
-	return osfile.Replace(into, bytes.NewReader(c.sectors), osfile.Durable)
+	n := copy(b, s.sectors)
+	s.sectors = append(s.sectors[:0], s.sectors[n:]...)
+	return n, nil
 }
 
 // convertControl writes the control file in place, since a new file would make the store pass for a copy.

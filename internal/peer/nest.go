@@ -1,0 +1,75 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"harborline/internal/app/home"
+	"harborline/internal/base/await"
+	"harborline/internal/identity"
+	"harborline/internal/sync/store"
+)
+
+// openNest opens the file that holds the aliases, and destroys what a crash left there of any that is not kept.
+func (as *Aliases) openNest() (err error) {
+	p := as.everyday
+	if !p.Self.IsEveryday() {
+		as.table = home.TransientTable[identity.PersonID, keptAlias]()
+		return nil
+	}
+	incarnation := p.store.Incarnation() // a home is put back from a copy as a whole, and this store notices
+	if as.nest, err = p.home.OpenNest(cmp.Or[store.FS](p.config.FS, store.OS), binary.LittleEndian.Uint64(incarnation[:]), p.freeBytes); err != nil {
+		return err
+	}
+	p.closers = append(p.closers, as.nest.Close)
+	if as.table, err = home.LoadTable[identity.PersonID, keptAlias](as.nest.Top(), "aliases.json"); err != nil {
+		return err
+	}
+	strays, err := as.nest.Homes()
+	for _, kept := range as.table.Get() {
+		strays = slices.DeleteFunc(strays, func(name string) bool { return name == kept.Home })
+	}
+	for _, name := range strays {
+		err = errors.Join(err, as.nest.DestroyHome(name))
+	}
+	return err
+}
+
+// unseen starts or stops the aliases. In a sealed home that takes a set time at least,
+// since the files that are written before and after it would otherwise time it, and so count them.
+func (as *Aliases) unseen(startOrStop func()) {
+	if as.nest == nil {
+		return
+	}
+	began := time.Now()
+	startOrStop()
+	if as.everyday.home.Sealed() {
+		time.Sleep(aliasesAllowance - time.Since(began))
+	}
+	as.rewriteShared()
+	as.tendNest()
+}
+
+// blurTimes keeps a sealed home's times of change from telling when a source was invited, named or read.
+// The files that aliases share with the everyday identity are written again while the peer runs, changed or not.
+func (as *Aliases) blurTimes(ctx context.Context) {
+	for await.Sleep(ctx, blurEvery) == nil {
+		as.rewriteShared()
+	}
+}
+
+func (as *Aliases) rewriteShared() {
+	if p := as.everyday; p.home.Sealed() {
+		p.mesh.SaveProfile()
+		p.life.LogFailure("writing the home's files again", errors.Join(p.Contacts.Table.Rewrite(), p.keptHandouts.Rewrite()))
+	}
+}
+
+// tendNest may fail on a full disk, which must not stop the everyday identity. The next round tries again.
+func (as *Aliases) tendNest() {
+	as.everyday.life.LogFailure("tending the aliases' file", as.nest.Tend())
+}
