@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"bytes"
 	"errors"
 	"reflect"
 	"slices"
@@ -215,5 +216,29 @@ func TestLoweringGivesNoMoreOfThePast(t *testing.T) {
 	ben.AwaitText("desk:draft", "after")
 	if text, err := ben.ReadAll(ctx, testnet.Doc("desk:draft"), first.Version); err == nil {
 		t.Errorf("Ben reads %q", text)
+	}
+}
+
+// A record can outrun the note that was written before it.
+func TestAnotherOwnersDeviceLeavesARemovalOfAHostAlone(t *testing.T) {
+	t.Parallel()
+	ctx, peers := t.Context(), testnet.Community(t, 4)
+	ana, ben := testnet.Device(t, "Ana", peers...), testnet.Device(t, "Ben", peers...)
+	space := must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "desk", Owners: []string{ben.Self.Card}}))(t)
+	must(ben.Join(ctx, space.Link))(t)
+	ana.Write("desk:a", "text", client.Saved)
+	ben.AwaitText("desk:a", "text")
+	ana.Stop()
+	ana.Config.Network, ana.Config.Listen = unplugged{}, peer.Off
+	must(ana.Start().RemoveHostWith(ctx, client.HostRequest{Space: "desk", Host: space.Hosts[0], Waiting: client.Waiting{NoWait: true}}))(t)
+	var records bytes.Buffer
+	if err := ana.ExportRecords(ctx, "desk", &records); err != nil {
+		t.Fatal(err)
+	}
+	must(ben.ImportRecords(ctx, &records))(t)
+	ben.AwaitStatus("to be in sync", func(s client.Status) bool { return s.Attached && s.Spaces[0].State == client.InSync })
+	ben.Running.ReviewHosts(ctx)
+	if hosts := must(ben.Hosts(ctx, "desk"))(t); len(hosts) != 2 {
+		t.Errorf("the hosts are %+v", hosts)
 	}
 }

@@ -293,7 +293,7 @@ func (s *Service) Auto(ctx context.Context, req schema.ScopeRequest) ([]schema.H
 	if err != nil {
 		return nil, err
 	}
-	if err := s.place(ctx, space, mesh.Traffic{}, nil); err != nil {
+	if err := s.place(ctx, space, s.dismissalsSoFar(space), mesh.Traffic{}, nil); err != nil {
 		return nil, err
 	}
 	hosts, err := s.describeHosts(space)

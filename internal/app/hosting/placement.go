@@ -65,6 +65,7 @@ func (pl *placement) Review(ctx context.Context) {
 		return
 	}
 	for _, space := range s.Node.Spaces() {
+		known := s.dismissalsSoFar(space) // first, since the user may dismiss a host at any moment
 		if !s.PlacesHosts(space) || ctx.Err() != nil {
 			continue
 		}
@@ -94,8 +95,8 @@ func (pl *placement) Review(ctx context.Context) {
 		}
 		pl.spaces[space] = history
 		if status.State != replicate.Behind {
-			s.Life.LogFailure("placing a space", s.place(ctx, space, traffic, dead))
-			s.Life.LogFailure("granting relays", s.fillPool(ctx, space))
+			s.Life.LogFailure("placing a space", s.place(ctx, space, known, traffic, dead))
+			s.Life.LogFailure("granting relays", s.fillPool(ctx, space, known))
 		}
 	}
 }
@@ -117,26 +118,54 @@ func (s *Service) PlacesHosts(space authority.SpaceID) bool {
 			}
 			inherited = inherited || n.Note.ByHand && g.EverOwned(person)
 		}
-		return inherited, nil
+		return inherited || leftShort(g), nil // a dismissal can outrun its note
 	})
 	return err == nil && !byHand
 }
 
 // hostsDismissed reports whether someone has taken away a space's last host. Placement never does.
 // The records alone show it, so a device that has missed the note does not undo it either.
-func hostsDismissed(g *authority.Graph) (dismissed bool) {
-	if len(g.Hosts()) > 0 {
-		return false
-	}
+func hostsDismissed(g *authority.Graph) bool {
+	cut := lastHostCut(g)
+	return len(g.Hosts()) == 0 && cut != nil && cut.Kind != authority.KindRetire // a retired device's hosts go by no one's choice
+}
+
+// leftShort reports whether an owner has dismissed a host with none in its place. Placement never does that either.
+func leftShort(g *authority.Graph) bool {
+	cut := lastHostCut(g)
+	return len(g.Hosts()) < mesh.HostCount(0, mesh.Traffic{}) && cut != nil && cut.Kind != authority.KindRetire && slices.Contains(g.Owners(), cut.By)
+}
+
+// lastHostCut returns the cut that last took a host away, or nil.
+func lastHostCut(g *authority.Graph) (found *authority.Cut) {
 	last := -1
 	for _, grant := range records.HoldGrants(g, g.FormerHosts()) {
 		if cut := grant.EndedBy; cut != nil {
 			if at, _ := g.Position(cut.ID); at > last {
-				last, dismissed = at, cut.Kind != authority.KindRetire // a retired device's hosts go by no one's choice
+				last, found = at, cut
 			}
 		}
 	}
-	return dismissed
+	return found
+}
+
+// dismissals counts a space's former hosts and relays. A choice that was made at one count is void at another.
+type dismissals int
+
+func dismissalsIn(g *authority.Graph) dismissals {
+	return dismissals(len(g.FormerHosts()) + len(g.FormerRelays()))
+}
+
+func (s *Service) dismissalsSoFar(space authority.SpaceID) (n dismissals) {
+	_ = s.Node.Graph(space, func(g *authority.Graph) { n = dismissalsIn(g) }) // whatever is done next reports a space that has gone
+	return n
+}
+
+func (n dismissals) unchangedIn(g *authority.Graph) error {
+	if dismissalsIn(g) != n {
+		return schema.Errorf(schema.CodeConflict, "a host was dismissed during the search for another").WithHint("try again")
+	}
+	return nil
 }
 
 // isUseless reports whether a host refuses the space, is full, or is dead. A
@@ -176,16 +205,14 @@ func (s *Service) downFor(device identity.DeviceID) time.Duration {
 // place adds the hosts that a space lacks, and dismisses dead ones only as far
 // as others have taken their place. A dismissed host keeps its copy until live
 // holders confirm theirs, so even a wrong verdict loses nothing.
-func (s *Service) place(ctx context.Context, space authority.SpaceID, traffic mesh.Traffic, dead []identity.DeviceID) error {
+func (s *Service) place(ctx context.Context, space authority.SpaceID, known dismissals, traffic mesh.Traffic, dead []identity.DeviceID) error {
 	var (
 		owners       []identity.PersonID
 		hosts, tried []identity.DeviceID
 		wanted       int
-		dismissed    int
 	)
 	if err := s.Node.Graph(space, func(g *authority.Graph) {
 		owners, hosts, tried = g.Owners(), g.Hosts(), slices.Concat(g.Hosts(), g.FormerHosts(), g.FormerRelays())
-		dismissed = len(g.FormerHosts())
 		wanted = mesh.HostCount(audience(g), traffic)
 	}); err != nil {
 		return err
@@ -194,8 +221,8 @@ func (s *Service) place(ctx context.Context, space authority.SpaceID, traffic me
 	if working < wanted {
 		for _, card := range s.FindHosts(ctx, space, owners, wanted-working, tried) {
 			if err := s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
-				if len(g.FormerHosts()) != dismissed {
-					return nil, schema.Errorf(schema.CodeConflict, "a host was dismissed during the search for another").WithHint("try again")
+				if err := known.unchangedIn(g); err != nil {
+					return nil, err
 				}
 				return s.HostRecords(g, card)
 			}); err != nil {

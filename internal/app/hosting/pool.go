@@ -26,7 +26,7 @@ func audience(g *authority.Graph) int { return len(g.Members()) - len(g.Hosts())
 
 // fillPool grants a space the relays that its audience could come to need, so that its hosts can call
 // on them while no owner is online. It replaces those that stay down. A source's space gets none.
-func (s *Service) fillPool(ctx context.Context, space authority.SpaceID) error {
+func (s *Service) fillPool(ctx context.Context, space authority.SpaceID, known dismissals) error {
 	var (
 		owners        []identity.PersonID
 		relays, tried []identity.DeviceID
@@ -34,7 +34,7 @@ func (s *Service) fillPool(ctx context.Context, space authority.SpaceID) error {
 	)
 	if err := s.Node.Graph(space, func(g *authority.Graph) {
 		owners, relays, tried = g.Owners(), g.Relays(), slices.Concat(g.Members(), g.FormerHosts(), g.FormerRelays())
-		if len(g.Hosts()) > 0 {
+		if len(g.Hosts()) > 0 && dismissalsIn(g) == known { // or else it is for the next review
 			wanted = mesh.RelayCount(audience(g))
 		}
 	}); err != nil || wanted == 0 || s.Catalog.IsDiscreet(catalog.RootOf(space)) {
@@ -58,6 +58,9 @@ func (s *Service) fillPool(ctx context.Context, space authority.SpaceID) error {
 	}
 	for i := 0; err == nil && i < len(cards); i++ {
 		err = s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
+			if err := known.unchangedIn(g); err != nil {
+				return nil, err
+			}
 			_, grant, err := g.GrantCard(s.Device, cards[i], authority.Terms{Scope: space.Root(), Level: authority.Hold, Relay: true})
 			return grant, err
 		})
