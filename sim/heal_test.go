@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
 	"harborline/tools/slow"
@@ -254,4 +255,18 @@ func TestAHostDoesNotSayInSyncWhileAHintedWriteIsLate(t *testing.T) {
 	w.net.withhold = nil
 	w.within(time.Minute, "it has the write", storedBy([]*write{story}, late))
 	w.within(3*time.Second, "it is in sync again", inSync)
+}
+
+func TestAHostWithOnlyDevicesInReachIsNotOffline(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	n.hosts[1].crash()
+	n.hosts[2].crash()
+	says := func(state freshness.State) func() bool {
+		return func() bool { return n.hosts[0].node.SpaceFreshness(n.id).State == state }
+	}
+	w.within(30*time.Second, "it says that it is cut off", says(freshness.CutOff))
+	w.net.split(n.hosts[0])
+	w.within(3*time.Minute, "it says that it is offline", says(freshness.Offline))
+	w.net.heal()
+	w.within(time.Minute, "it says that it is cut off again", says(freshness.CutOff))
 }

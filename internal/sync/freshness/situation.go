@@ -19,6 +19,8 @@ type Situation struct {
 	Lease time.Duration
 	// Peers are the other peers in reach whose word could matter, and those that are being called.
 	Peers []Peer
+	// Visited is set on a host while a member's device is connected whose word does not matter.
+	Visited bool
 	// Seeking is set while another way to a peer is being chosen, or has only just been tried.
 	Seeking bool
 	// Behind is set while an item that is no longer new waits here for one that it builds on.

@@ -194,7 +194,7 @@ func (c *Copy) unanswered(s Situation) State {
 	switch {
 	case s.Seeking, (s.any(soon) || starting && s.Hosting) && !c.past(s, later(c.awake, c.news).Add(Patience)):
 		return Connecting
-	case s.any(func(p Peer) bool { return p.Progress > Calling }):
+	case s.Visited, s.any(func(p Peer) bool { return p.Progress > Calling }):
 		return CutOff
 	}
 	return Offline

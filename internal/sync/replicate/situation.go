@@ -21,6 +21,8 @@ func (sg *standing) situation(sc *scope) freshness.Situation {
 	for _, c := range s.channels {
 		if c.matters() {
 			st.Peers = append(st.Peers, sg.describe(c, sc))
+		} else if s.host && c.membership == authority.Member {
+			st.Visited = true
 		}
 	}
 	called := s.routes.seeds

@@ -42,9 +42,14 @@ func (l lease) Held() bool { return l.s.fresh.Serves(l.s.n.now) && !l.s.expiries
 func (s *space) restep() { s.standing.stepAt = s.wakeIn(0) }
 
 func (c *channel) restep() {
-	if c.space != nil && c.matters() {
-		c.space.restep()
+	if s := c.space; s != nil && (c.matters() || s.standing.isolated()) {
+		s.restep()
 	}
+}
+
+// isolated reports whether the last step found too few hosts in reach, or nobody. Any device decides which.
+func (sg *standing) isolated() bool {
+	return sg.told.state == freshness.Offline || sg.told.state == freshness.CutOff
 }
 
 func (sg *standing) tick() {
