@@ -100,6 +100,9 @@ func TestWhoCouldReadADocumentIncludesItsPastGuests(t *testing.T) {
 			t.Errorf("the readers of %s were %+v", target, past)
 		}
 	}
+	future := time.Now().AddDate(0, 0, 2)
+	_, err := s.editor.PastReaders(ctx, client.PastReadersRequest{Scope: "paper", From: future, Until: future.Add(time.Hour)})
+	wantCode(t, err, client.CodeInvalid)
 }
 
 func TestAGuestsEditsMergeWithTheTeamsWhicheverAdminsAreOnline(t *testing.T) {

@@ -174,6 +174,9 @@ func (s *Service) Readers(ctx context.Context, req schema.PastReadersRequest) (s
 	if req.From.IsZero() || req.Until.Before(req.From) {
 		return schema.PastReaders{}, schema.Errorf(schema.CodeInvalid, "the period needs a start, and an end that is not before it")
 	}
+	if req.From.After(time.Now().AddDate(0, 0, 1)) { // A record is dated by its signer's clock, which may be ahead.
+		return schema.PastReaders{}, schema.Errorf(schema.CodeInvalid, "that day has not come yet").WithHint("`harborline who SCOPE` lists those who have access now")
+	}
 	q, err := s.ask(ctx, req.Scope)
 	var groups []authority.ScopeID
 	if scope, path, isDocument := strings.Cut(req.Scope, ":"); err == nil && isDocument {

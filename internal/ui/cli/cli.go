@@ -126,11 +126,11 @@ func (e *env) fail(err error) int {
 // shorthand spells out a call with no command, "help COMMAND" and a leading --version.
 // The last cannot be a global flag, because get has a --version of its own.
 func shorthand(args []string) []string {
-	switch {
-	case len(afterGlobals(args)) == 0:
+	switch rest := afterGlobals(args); {
+	case len(rest) == 0:
 		return slices.Concat(args, []string{"start"})
-	case args[0] == "help":
-		return slices.Concat(args[1:], []string{"--help"})
+	case rest[0] == "help":
+		return slices.Concat(rest[1:], []string{"--help"})
 	case args[len(args)-1] == "--version" && strings.HasPrefix(args[0], "-") && !slices.Contains(args, "get"):
 		return slices.Concat(args[:len(args)-1], []string{"version"})
 	default:

@@ -29,3 +29,11 @@ func TestNoCommandMeansStart(t *testing.T) {
 		}
 	}
 }
+
+func TestHelpWorksAfterTheGlobalFlags(t *testing.T) {
+	for _, args := range []string{"help put", "--home dir help put", "--json --home=dir help put"} {
+		if got := strings.Join(shorthand(strings.Fields(args)), " "); got != "put --help" {
+			t.Errorf("%q becomes %q", args, got)
+		}
+	}
+}

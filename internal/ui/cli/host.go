@@ -109,7 +109,10 @@ func (a hostAbandonCmd) Run(ctx context.Context, e *env, c *client.Client) error
 		}
 	}
 	hosts, err := c.AbandonHosts(ctx, client.AbandonRequest{Space: a.Space, Hosts: gone, AcceptCost: true, Recovery: recovery})
-	return changed(err, func() error { return listHosts(e, hosts) })
+	return changed(err, func() error {
+		e.note("No host takes their place until you run `harborline host auto` or `harborline host add`.")
+		return listHosts(e, hosts)
+	})
 }
 
 func listHosts(e *env, hosts []client.Host) error {
