@@ -1,4 +1,4 @@
-# Size classes for sources
+# Size classes for large files
 
 A host that has a copy of a leaked file could recognise it by the size of a write. Padmé has 32 classes in each doubling, and large files are rare.
 
@@ -17,4 +17,15 @@ worked out from the bytes, and were not timed. Two classes would cost twice that
 Pages of references had been left out of the sum, since they are under 1% of it. But they follow the true size and not the filler, so with coarse classes they would have told which
 end of its class a file is at. They are now counted. Files of 4.3, 5.0 and 5.2 MB then took 5,333,104, 5,332,976 and 5,333,344 bytes.
 
-Other spaces keep Padmé. Every reader downloads the filler, and a newsroom's large files are many.
+At first only sources' spaces had these classes, since every reader downloads the filler. But a reporter shows a source's file to colleagues by moving it into a shared space,
+whose host could then recognise it. Padding only such files would have marked them as a source's. So every private write has the classes now, and large files cost 9% more on average.
+
+`go -C experiments run ./blobsizes` plays that host, which also counts a write's blobs. It was run once each way, among 66,004 files.
+
+| Known file | Files of that size | Singled out, with Padmé | With four classes |
+|---|---|---|---|
+| Under 256 KiB | 65,501 | 0% | 0% |
+| 256 KiB to 2 MiB | 456 | 14% | 2% |
+| 2 to 16 MiB | 47 | 65% | 29% |
+
+The largest files have few others near them, and the number of blobs says how well one compressed.

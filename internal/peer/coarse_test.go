@@ -9,7 +9,7 @@ import (
 	"harborline/tools/testnet"
 )
 
-func TestLargeWritesInASourcesSpaceArePaddedCoarsely(t *testing.T) {
+func TestASourcesLargeFileIsPaddedCoarselyWhereverItGoes(t *testing.T) {
 	t.Parallel()
 	ctx, rita := t.Context(), testnet.Device(t, "rita", testnet.Community(t, 1)...)
 	source, _ := admitSource(t, rita, "tips")
@@ -20,4 +20,8 @@ func TestLargeWritesInASourcesSpaceArePaddedCoarsely(t *testing.T) {
 		must(p.Put(ctx, testnet.Doc("tips:"+name), bytes.NewReader(file), client.WriteOptions{Consent: client.Consent{Confirmed: true}}))(t)
 		until(t, "the "+name+" to send a whole class", func() bool { return must(p.Status(ctx))(t).BytesSent-before > 1_300_000 })
 	}
+	newSpace(t, rita, "paper")
+	before := must(rita.Status(ctx))(t).BytesSent
+	must(rita.Move(ctx, testnet.Doc("tips:reporter"), testnet.Doc("paper:lead"), client.WriteOptions{Consent: client.Consent{Confirmed: true}}))(t)
+	until(t, "the moved file to fill a whole class", func() bool { return must(rita.Status(ctx))(t).BytesSent-before > 1_300_000 })
 }

@@ -14,7 +14,6 @@ func TestCoarseSizesMakeFilesOfOneClassAlike(t *testing.T) {
 		for _, n := range sizes {
 			s, data := newShelf(), random(4, n)
 			d := s.draft(Content{})
-			d.CoarseSize = true
 			written, err := d.Write(bytes.NewReader(data))
 			if err != nil {
 				t.Fatal(err)

@@ -39,7 +39,8 @@ type padder struct {
 	sum int
 	// noted are padded lengths of the write's latest blobs, pages included.
 	noted []int32
-	// coarse pads a large write by [coarseClass]. It then counts pages too, whose size would tell how much is filler.
+	// coarse pads a large write by [coarseClass], so that a host cannot recognise a known file by its size.
+	// It then counts pages too, whose size would tell how much is filler.
 	coarse bool
 	pages  int
 }

@@ -23,8 +23,6 @@ type Sink func(Batch) (item.ID, error)
 type Draft struct {
 	// Public is set for a document of the public scope.
 	Public bool
-	// CoarseSize pads a large stream by up to a quarter, so that a host cannot recognise a known file by its size.
-	CoarseSize bool
 	// Base is the content of an earlier version of the same resource, if any,
 	// and Source has its blobs. Source must be goroutine-safe.
 	Base   Content

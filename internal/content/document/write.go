@@ -69,7 +69,7 @@ func (d Draft) Commit(chunks []Chunk) (Written, error) {
 // Write cuts, compresses and encrypts a stream. Its memory does not grow with the stream.
 func (d Draft) Write(r io.Reader) (Written, error) {
 	t := newTree(d)
-	t.padder = &padder{coarse: d.CoarseSize}
+	t.padder = &padder{coarse: !d.Public}
 	s := stream{tree: t, buffers: writeBuffers.Get().(*buffers)}
 	defer writeBuffers.Put(s.buffers)
 	input := slices.Grow(s.input[:0], firstRead(r))

@@ -56,8 +56,6 @@ type Config struct {
 	// HideFileTimes dates every version by when it is written. A file's own time
 	// says when a source copied it.
 	HideFileTimes bool
-	// CoarseSizes is [document.Draft.CoarseSize] for every write.
-	CoarseSizes bool
 	Now         func() time.Time
 	Log         *slog.Logger
 }
