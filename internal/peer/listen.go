@@ -45,6 +45,9 @@ func (c Config) apply(s home.Settings) (home.Settings, error) {
 			return s, schema.Errorf(schema.CodeInvalid, "cannot use a --peer: %v", err).
 				WithHint("pass the card that `harborline id` prints on a running community peer")
 		}
+		if seed.Key == (identity.DeviceID{}) && slices.ContainsFunc(s.Peers, func(old home.Peer) bool { return old.Address == seed.Address }) {
+			continue // only a card changes who is expected there
+		}
 		s.Peers = slices.DeleteFunc(slices.Clone(s.Peers), func(old home.Peer) bool {
 			return old.Address == seed.Address || old.Key == seed.Key && seed.Key != identity.DeviceID{}
 		})
@@ -52,6 +55,17 @@ func (c Config) apply(s home.Settings) (home.Settings, error) {
 	}
 	s.Peers = s.Peers[max(0, len(s.Peers)-maxSeeds):]
 	return s, nil
+}
+
+// rememberSeed keeps the key of a community peer that was given by its address alone.
+func (p *Peer) rememberSeed(seed mesh.Seed) {
+	p.life.LogFailure("remembering a community peer's key", p.home.Settings.Update(func(s home.Settings) (home.Settings, error) {
+		if i := slices.Index(s.Peers, home.Peer{Address: seed.Address}); i >= 0 {
+			s.Peers = slices.Clone(s.Peers)
+			s.Peers[i].Key = seed.Key
+		}
+		return s, nil
+	}))
 }
 
 // deviceListen tells a port that the user chose for every interface, which is

@@ -249,6 +249,7 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 			p.pokeAliases()
 		},
 		OnList: p.learnListEntry,
+		OnSeed: p.rememberSeed,
 		Log:    p.log,
 	}
 	config.MembersOnly = func() bool { return p.home.Settings.Get().MembersOnly }

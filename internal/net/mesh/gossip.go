@@ -145,8 +145,8 @@ func (g *gossiper) join(ctx context.Context, seed Seed) {
 		if err != nil {
 			return
 		}
+		g.mesh.pin(seed, key)
 		seed.Key = key
-		g.mesh.seeds.add(seed)
 	}
 	if seed.Key != g.mesh.config.Device.ID() {
 		if err := g.exchange(ctx, seed); err != nil {

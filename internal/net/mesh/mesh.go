@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -78,6 +79,8 @@ type Config struct {
 	OnNotice func(Notice) error
 	// OnCard receives the person's card when the network has added to it.
 	OnCard func(identity.Card)
+	// OnSeed receives the key of a peer that Bootstrap names by address alone. The caller keeps it, so that no other can pass as that peer later.
+	OnSeed func(Seed)
 	// OnList receives each change that the network makes to the person's list. A nil value is a deletion.
 	OnList func(key string, value []byte)
 
@@ -180,6 +183,9 @@ func Open(config Config) (_ *Mesh, err error) {
 	}
 	for _, seed := range config.Bootstrap {
 		m.seeds.add(seed)
+		if i := slices.IndexFunc(m.savedView.listings, func(l listing) bool { return l.seed().Address == seed.Address }); i >= 0 {
+			m.pin(seed, m.savedView.listings[i].seed().Key)
+		}
 	}
 	m.tasks.start(m.resident.run)
 	if config.Role == RoleDevice {

@@ -138,6 +138,7 @@ func (m *Mesh) bootstrap(ctx context.Context) error {
 				return 0, err
 			}
 			defer c.Close()
+			m.pin(peer, c.Peer())
 			return m.copyDirectory(ctx, m.over(c))
 		},
 	}.run(ctx, m.timing.hedge)

@@ -51,6 +51,17 @@ func (s *seeds) address(key identity.DeviceID) (string, bool) {
 	return "", false
 }
 
+// pin gives a seed that has no key the one that answered there first.
+func (m *Mesh) pin(seed Seed, key identity.DeviceID) {
+	if seed.Key != (identity.DeviceID{}) {
+		return
+	}
+	seed.Key = key
+	if m.seeds.add(seed); m.config.OnSeed != nil {
+		m.config.OnSeed(seed)
+	}
+}
+
 // unlistedBootstrap returns the peers that the user joined through and that the directory does not show as
 // live. Other seeds come from links and cards, which anyone can send, so they are only addresses.
 func (m *Mesh) unlistedBootstrap() []Seed {
