@@ -73,27 +73,15 @@ func TestTheSizeOfASmallChunkSaysNothingOfItsWords(t *testing.T) {
 	}
 }
 
+// Larger writes are for TestCoarseSizesMakeFilesOfOneClassAlike.
 func TestTheSumOfAWritesBlobsGivesOnlyItsSizeClass(t *testing.T) {
-	for _, n := range []int{1, 700, 11_000, 300_000, 1<<20 + 1, window + 1, 9 << 20} {
+	for _, n := range []int{1, 700, 11_000, 100_000, 240_000} {
 		for _, data := range [][]byte{random(2, n), prose(2, n)} {
 			s := newShelf()
 			if sum := s.unpaged(t, s.write(t, Content{}, data)); sum != seal.Padded(sum) {
 				t.Errorf("the blobs of %d bytes add up to %d, short of %d", n, sum, seal.Padded(sum))
 			}
 		}
-	}
-	var sums []int
-	for _, n := range []int{8<<20 + 1, 8<<20 + 100_000, 8<<20 + 200_000} {
-		s := newShelf()
-		sums = append(sums, s.unpaged(t, s.write(t, Content{}, random(3, n))))
-		for _, b := range s.items {
-			if i := slices.IndexFunc(b.Blobs, func(blob item.Blob) bool { return blob.Size > maxCut+seal.BlobOverhead }); i >= 0 {
-				t.Fatalf("a blob of %d bytes stands out", b.Blobs[i].Size)
-			}
-		}
-	}
-	if len(slices.Compact(sums)) != 1 {
-		t.Errorf("files of one class add up to %v", sums)
 	}
 }
 
