@@ -1,8 +1,9 @@
 package document
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"math/bits"
-	"math/rand/v2"
 	"slices"
 
 	"harborline/internal/content/seal"
@@ -23,6 +24,13 @@ const (
 func mostPadded(n int) int { return 2 * wholeSteps(n+padStep) }
 
 func wholeSteps(n int) int { return (n + padStep - 1) / padStep * padStep }
+
+// draw returns a number below n that nobody can predict.
+func draw(n int) int {
+	var b [8]byte
+	rand.Read(b[:])
+	return int(binary.LittleEndian.Uint64(b[:]) % uint64(n))
+}
 
 // coarseClass rounds up to one of four sizes in each doubling. Each lies a 64th
 // above a round number, so that a round file fits with its pages.
@@ -60,7 +68,7 @@ func (p *padder) pad(pieces []piece, last bool, unpaged int) (fillers []int) {
 		if c := &pieces[i]; !c.kept {
 			n := len(c.packed)
 			if c.ref.Deflated { // Without this, planted text could hold a chunk at the edge of a step, where one byte shows.
-				n += rand.IntN(padNoise)
+				n += draw(padNoise)
 			}
 			c.padded = wholeSteps(n)
 			p.sum += c.padded
@@ -79,7 +87,7 @@ func (p *padder) pad(pieces []piece, last bool, unpaged int) (fillers []int) {
 		}
 	}
 	for short > maxCut && len(p.noted) > 0 {
-		n := int(p.noted[rand.IntN(len(p.noted))])
+		n := int(p.noted[draw(len(p.noted))])
 		fillers, short = append(fillers, n), short-n
 	}
 	// The rest goes to as few chunks as can take it and still look like any other.
