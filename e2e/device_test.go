@@ -191,7 +191,8 @@ func TestRecoveryWithNoDeviceLeft(t *testing.T) {
 	spare := emptyHome(t, "spare")
 	spare.refuses("hlrecovery1", "recover", savedOnWindows(t, laptop.Card), "--peer", hosts[0].Card)
 	spare.refuses("--peer", "recover", recovery)
-	found := ask[client.Recovered](spare, "recover", recovery, "--peer", hosts[0].Card, "--listen", "127.0.0.1:0")
+	invitation := ask[client.Invitation](editor, "invite", "paper").Link // The other tests of recovery give a card.
+	found := ask[client.Recovered](spare, "recover", recovery, "--peer", invitation, "--listen", "127.0.0.1:0")
 	if found.Person != laptop.Person || found.Name != laptop.Name || len(found.Spaces) != 2 || found.Contacts != 1 || len(found.Others) != 2 {
 		t.Fatalf("recovered %+v", found)
 	}

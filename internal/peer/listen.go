@@ -3,12 +3,15 @@ package peer
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
 	"strings"
 
 	"harborline/internal/app/home"
+	"harborline/internal/app/input"
+	"harborline/internal/app/invitations"
 	"harborline/internal/app/links"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -39,22 +42,35 @@ func (c Config) apply(s home.Settings) (home.Settings, error) {
 		return s, schema.Errorf(schema.CodeInvalid, "%q is not an address that others can dial", s.Advertise).
 			WithHint("pass --advertise HOST:PORT")
 	}
-	for _, text := range c.Peers {
-		seed, err := mesh.ParseSeed(text)
-		if err != nil {
-			return s, schema.Errorf(schema.CodeInvalid, "cannot use a --peer: %v", err).
-				WithHint("pass the card that `harborline id` prints on a running community peer")
-		}
+	seeds, err := input.ResolveAll(c.Peers, parsePeers)
+	if err != nil {
+		return s, schema.Errorf(schema.CodeInvalid, "cannot use a --peer: %v", err).
+			WithHint("pass the card that `harborline id` prints on a running community peer, or a colleague's invitation")
+	}
+	for _, seed := range slices.Concat(seeds...) {
 		if seed.Key == (identity.DeviceID{}) && slices.ContainsFunc(s.Peers, func(old home.Peer) bool { return old.Address == seed.Address }) {
 			continue // only a card changes who is expected there
 		}
 		s.Peers = slices.DeleteFunc(slices.Clone(s.Peers), func(old home.Peer) bool {
 			return old.Address == seed.Address || old.Key == seed.Key && seed.Key != identity.DeviceID{}
 		})
-		s.Peers = append(s.Peers, home.Peer(seed))
+		s.Peers = append(s.Peers, seed)
 	}
 	s.Peers = s.Peers[max(0, len(s.Peers)-maxSeeds):]
 	return s, nil
+}
+
+// parsePeers reads a community peer's card or address, or the peers that an invitation names.
+func parsePeers(text string) ([]home.Peer, error) {
+	if !invitations.IsTicket(text) {
+		seed, err := mesh.ParseSeed(text)
+		return []home.Peer{home.Peer(seed)}, err
+	}
+	ticket, err := invitations.ParseTicket(text)
+	if err == nil && ticket.Source { // Those peers must never see a lasting identity of the source's.
+		err = errors.New("that is a source's link")
+	}
+	return links.HomePeers(ticket.Seeds), err
 }
 
 // rememberSeed keeps the key of a community peer that was given by its address alone.

@@ -14,7 +14,7 @@ import (
 
 type recoverCmd struct {
 	File    string        `arg:"" help:"The recovery file, or - to type the secret."`
-	Peer    []string      `placeholder:"CARD" sep:"none" help:"Any community peer of your network. Repeatable."`
+	Peer    []string      `placeholder:"CARD" sep:"none" help:"Any community peer of your network, or an invitation from any colleague. Repeatable."`
 	Name    string        `help:"The name that colleagues see. Default: the one that you had."`
 	Listen  string        `placeholder:"ADDR" help:"As for serve."`
 	Timeout time.Duration `default:"1m" help:"Exit 3 if the spaces take longer. Running it again carries on."`
@@ -63,7 +63,7 @@ func (r recoverCmd) withNewPeer(ctx context.Context, e *env, file string, work f
 	_, err = peer.Identify(config.Home)
 	fresh := client.CodeOf(err) == client.CodeNotFound
 	if fresh && len(r.Peer) == 0 {
-		return usage("pass --peer CARD, with the card or HOST:PORT of any community peer", "a new device does not know where the network is")
+		return usage("pass --peer CARD, with the card or HOST:PORT of any community peer, or a colleague's invitation", "a new device does not know where the network is")
 	}
 	if config.Passphrase, err = r.passphrase(ctx, e, config.Home); err != nil {
 		return err
