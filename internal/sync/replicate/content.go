@@ -196,7 +196,26 @@ func (wr *writer) mostUrgent() (best *channel, request uplink.Request) {
 			best, request = c, r
 		}
 	}
+	if best == nil || request.Class <= uplink.Small || !wr.paced() {
+		return best, request
+	}
+	if c := wr.booked; wr.path.Called() && c != nil && c.queue.laden && !c.queue.blocked() {
+		return c, c.queue.request()
+	}
+	// The link waits for one turn at a time. A crowded backlog's is long in coming, and must not hold up what is more urgent.
+	least := request.Class
+	for _, c := range wr.laden {
+		if r := c.queue.request(); r.Class <= least && wr.link.n.uplink.Sooner(c.shared(r), best.shared(request)) && !c.queue.blocked() {
+			best, request = c, r
+		}
+	}
 	return best, request
+}
+
+// shared returns a request as the uplink counts it: against the space, whatever its audience.
+func (c *channel) shared(r uplink.Request) uplink.Request {
+	r.Flow = &c.space.flow
+	return r
 }
 
 // turnResult is what came of trying to take a turn.
@@ -235,8 +254,8 @@ func (wr *writer) takeTurn(w *write) turnResult {
 			return lookAgain
 		}
 	}
-	shared := r
-	if shared.Flow = &c.space.flow; wr.paced() && !n.uplink.Ask(n.now, &wr.path, shared) {
+	if wr.booked = nil; wr.paced() && !n.uplink.Ask(n.now, &wr.path, c.shared(r)) {
+		wr.booked = c
 		for _, waiting := range wr.laden {
 			waiting.shed.book()
 		}

@@ -42,7 +42,9 @@ func (l *Link) Pump() (more bool, err error) {
 type writer struct {
 	link *Link
 	// laden are the channels that wait for a turn, in the order of queue.
-	laden      []*channel
+	laden []*channel
+	// booked is the one for which the link is waiting at the uplink.
+	booked     *channel
 	queue      uplink.Queue
 	path       uplink.Sender
 	unfinished [laneCount - liveLane]unfinished
