@@ -50,6 +50,7 @@ func (b *Budget) SetLimit(limit int64) {
 func (b *Budget) setLimit(limit int64) {
 	if b.limit != limit && !b.node.cfg.Community {
 		b.limit = limit
+		b.node.cfg.Store.LimitReserve(limit / reservedShare)
 		b.grew()
 	}
 }

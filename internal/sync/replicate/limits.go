@@ -128,6 +128,8 @@ const (
 	onDemandShare = 4
 	// One part in slackShare of the budget is freed beyond what must be.
 	slackShare = 10
+	// The store reserves at most one part in reservedShare of the budget ahead of what it has written.
+	reservedShare = 50
 )
 
 // Choosing peers.

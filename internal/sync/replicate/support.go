@@ -175,7 +175,7 @@ func (sc *scope) recountAndTell(trusted func(*entry) bool) {
 	former := sc.recount()
 	vouch := func() {
 		if trusted != nil {
-			sc.vouch(latestOf(slices.Concat(former...), func(e *entry) bool { return e.supported }, trusted))
+			sc.keepSupported(latestOf(slices.Concat(former...), func(e *entry) bool { return e.supported }, trusted))
 		}
 	}
 	if vouch(); sc.recallUnsupported() {
@@ -189,9 +189,21 @@ func (sc *scope) recountAndTell(trusted func(*entry) bool) {
 	}
 }
 
+// keepSupported vouches for versions that a recount has just left without support. It gives them that
+// first, so that the vouches do not tell the observer of a change in each document.
+func (sc *scope) keepSupported(versions []*entry) {
+	var ownVouch entry
+	for _, e := range versions {
+		e.doc.support(e, &ownVouch)
+	}
+	if !sc.vouch(versions) {
+		sc.recount()
+	}
+}
+
 // latestOf returns the latest wanted versions among some and their ancestors. It does not look behind one that is safe.
 func latestOf(versions []*entry, safe, wanted func(*entry) bool) (found []*entry) {
-	seen := map[*entry]bool{}
+	seen := make(map[*entry]bool, len(versions))
 	for i := 0; i < len(versions); i++ {
 		switch e := versions[i]; {
 		case safe(e) || seen[e]:
@@ -204,7 +216,9 @@ func latestOf(versions []*entry, safe, wanted func(*entry) bool) (found []*entry
 	return found
 }
 
-func (sc *scope) vouch(versions []*entry) {
+// vouch reports whether it could for them all.
+func (sc *scope) vouch(versions []*entry) bool {
+	all := true
 	for batch := range slices.Chunk(versions, item.MaxLinks) {
 		var it *item.Item
 		stamp, err := sc.stamp(sc.vouchLevel())
@@ -216,8 +230,10 @@ func (sc *scope) vouch(versions []*entry) {
 		}
 		if err != nil {
 			sc.s.n.cfg.Log.Warn("could not vouch for a removed writer's versions", "error", err)
+			all = false
 		}
 	}
+	return all
 }
 
 // vouchLevel returns the level that makes this node's vouch count, or None.

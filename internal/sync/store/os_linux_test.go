@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 
@@ -32,5 +33,32 @@ func TestRoomIsReservedOnlyWhereThereIsPlenty(t *testing.T) {
 		if reserved := file.Blocks*512 >= size; reserved != (name == "little") || file.Size != 0 {
 			t.Errorf("asked for %d of %d free bytes, a file has length %d and %d blocks", size, free, file.Size, file.Blocks)
 		}
+	}
+}
+
+func TestAStoreReservesNoMoreThanItsLimit(t *testing.T) {
+	const limit, written = 256 << 10, 3 << 20
+	dir := t.TempDir()
+	s, err := store.Open(store.OS, dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.LimitReserve(limit)
+	err = s.Replay(func(store.Ref, []byte) error { return nil })
+	for i := 0; err == nil && i < 3; i++ {
+		if _, err = s.Append([]byte("meta"), make([]byte, written/3)); err == nil {
+			_, err = s.Sync()
+		}
+	}
+	defer func() { _ = s.Close() }()
+	files, _ := filepath.Glob(filepath.Join(dir, "*"))
+	var taken int64
+	for _, name := range files {
+		var file unix.Stat_t
+		err = errors.Join(err, unix.Stat(name, &file))
+		taken += file.Blocks * 512
+	}
+	if err != nil || taken > written+2*limit {
+		t.Errorf("the store takes %d bytes: %v", taken, err)
 	}
 }

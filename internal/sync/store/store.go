@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 )
 
 // Ref names an entry. Refs count from 1 in the order of appending, and one that
@@ -37,6 +38,7 @@ type Store struct {
 	control     File
 	recovery    Recovery
 	incarnation [16]byte
+	maxReserve  atomic.Int64
 
 	// Locks are taken in the order tidyMu, syncMu, flushMu, readMu, headMu, mu.
 	// Append takes only mu, which is never held during I/O.

@@ -120,6 +120,9 @@ func (s *Store) writeChunk(c *chunk) error {
 		if seg.first == 1 { // Most stores stay small.
 			seg.reserved = min(max(minReserve, reserveFactor*end), s.segmentSize)
 		}
+		if most := s.maxReserve.Load(); most > 0 {
+			seg.reserved = min(seg.reserved, end+most)
+		}
 		seg.file.Reserve(c.off, seg.reserved-c.off)
 	}
 	if _, err := seg.file.WriteAt(c.data, c.off); err != nil {
@@ -246,3 +249,6 @@ func (s *Store) rewrite(seg *segment, f File, end int64) error {
 }
 
 func resize(b []byte, n int64) []byte { return slices.Grow(b[:0], int(n))[:n] }
+
+// LimitReserve bounds the room that the store takes on the disk ahead of what it has written. Zero is no bound.
+func (s *Store) LimitReserve(bytes int64) { s.maxReserve.Store(bytes) }

@@ -21,8 +21,15 @@ const (
 	freshness = "internal/sync/freshness/"
 )
 
-// needLongSplit are the bugs that show only in a long partition, and so are run with workloads/long-split.json.
-var needLongSplit = []string{"no-saving-without-a-lease", "any-host-is-a-majority", "a-lone-host-is-current", "old-answers-unmarked"}
+// needsWorkload names a file in workloads for the bugs that the short run may not show. They take a
+// long partition, or more saves of typing than a busy machine makes in a few seconds.
+var needsWorkload = map[string]string{
+	"no-saving-without-a-lease":    "long-split.json",
+	"any-host-is-a-majority":       "long-split.json",
+	"a-lone-host-is-current":       "long-split.json",
+	"old-answers-unmarked":         "long-split.json",
+	"thinning-takes-the-last-save": "history.json",
+}
 
 var bugs = []bug{
 	{"late-grants-escape-the-cut", check.SameAnswers, []edit{

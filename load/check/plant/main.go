@@ -124,8 +124,8 @@ func (b bug) run(ctx context.Context, root string, port int) (report check.Repor
 	if out, err := build.CombinedOutput(); err != nil {
 		return report, fmt.Errorf("building: %w\n%s", err, out)
 	}
-	if slices.Contains(needLongSplit, b.name) {
-		file = filepath.Join(root, "workloads", "long-split.json")
+	if name, needed := needsWorkload[b.name]; needed {
+		file = filepath.Join(root, "workloads", name)
 	} else if err := os.WriteFile(file, workload, 0o600); err != nil {
 		return report, err
 	}
