@@ -76,7 +76,8 @@ func (o *outgoing) inBacklog() bool { return o.lane == bulkLane && !o.backfill &
 // have yet to arrive. But one that has gone ahead of an earlier item of its document may wait for that in vain, so it must follow again.
 func (b *backlog) underWay(lane laneID, list []*entry) map[*entry]bool {
 	c := b.channel
-	set, ahead := make(map[*entry]bool, len(c.queue.lanes[lane])), b.aheadOf(lane)
+	concerned := sameScope(list)
+	set, ahead := map[*entry]bool{}, b.aheadOf(lane, concerned)
 	earliest := map[*document]uint64{}
 	queue := func(e *entry) {
 		if len(ahead) > 0 && lane == bulkLane && e != nil && e.doc != nil {
@@ -84,7 +85,10 @@ func (b *backlog) underWay(lane laneID, list []*entry) map[*entry]bool {
 		}
 	}
 	for _, o := range c.queue.lanes[lane] {
-		if o.pushed, set[o.entry] = false, set[o.entry] || !o.ahead(); o.inBacklog() {
+		if o.pushed = false; !concerned(o.entry) {
+			continue
+		}
+		if set[o.entry] = set[o.entry] || !o.ahead(); o.inBacklog() {
 			queue(o.entry)
 		}
 	}
@@ -98,16 +102,28 @@ func (b *backlog) underWay(lane laneID, list []*entry) map[*entry]bool {
 	return set
 }
 
-// aheadOf returns the items that should arrive before anything in a lane.
-func (b *backlog) aheadOf(lane laneID) map[*entry]bool {
+// sameScope returns a test that passes over other scopes' items if a list has only one's. Thousands of scopes may share a queue.
+func sameScope(list []*entry) func(*entry) bool {
+	if len(list) == 0 || slices.ContainsFunc(list, func(e *entry) bool { return e.scope != list[0].scope }) {
+		return func(*entry) bool { return true }
+	}
+	return func(e *entry) bool { return e != nil && e.scope == list[0].scope }
+}
+
+// aheadOf returns the items that should arrive before anything in a lane, or at least those concerned.
+func (b *backlog) aheadOf(lane laneID, concerned func(*entry) bool) map[*entry]bool {
 	c := b.channel
 	set := map[*entry]bool{}
 	for _, f := range c.link.writer.flying {
-		set[f.entry] = true
+		if concerned(f.entry) {
+			set[f.entry] = true
+		}
 	}
 	for _, queue := range c.queue.lanes[:lane] {
 		for _, o := range queue {
-			o.pushed, set[o.entry] = false, set[o.entry] || !o.ahead() // It has been asked for now, perhaps.
+			if o.pushed = false; concerned(o.entry) { // It has been asked for now, perhaps.
+				set[o.entry] = set[o.entry] || !o.ahead()
+			}
 		}
 	}
 	for _, e := range c.hints.list[c.hints.due():] { // They have yet to reach its carrier.
