@@ -33,6 +33,23 @@ type Fabric struct {
 	lines sync.Map
 	// delayed and delays measure how long data was really held back.
 	delayed, delays atomic.Int64
+	nearness        nearness
+}
+
+// nearness keeps the quickest dial to each machine, which stands for the round trip when the network itself adds that.
+// One dial may have lost a packet or met a busy machine, and every loss on its connection would then stall as long.
+type nearness struct {
+	mu       sync.Mutex
+	quickest map[string]time.Duration
+}
+
+// note takes the time of a dial, and returns the round trip.
+func (n *nearness) note(addr string, took time.Duration) time.Duration {
+	machine, _, _ := net.SplitHostPort(addr) // It has just been dialled.
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.quickest[machine] = min(cmp.Or(n.quickest[machine], took), took)
+	return n.quickest[machine]
 }
 
 // cut is the partition in force. over is closed when another replaces it.
@@ -47,7 +64,7 @@ func New(roundTrip time.Duration, peerAt func(addr string) (peer int, ok bool), 
 	if links.Of == nil {
 		links.Of = func(int) (Rates, bool) { return Rates{}, false }
 	}
-	f := &Fabric{delay: roundTrip / 2, peerAt: peerAt, links: links}
+	f := &Fabric{delay: roundTrip / 2, peerAt: peerAt, links: links, nearness: nearness{quickest: map[string]time.Duration{}}}
 	f.cut.Store(&cut{over: make(chan struct{})})
 	return f
 }
@@ -141,7 +158,7 @@ func (p *Port) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	roundTrip := cmp.Or(2*p.fabric.delay, time.Since(began))
+	roundTrip := cmp.Or(2*p.fabric.delay, p.fabric.nearness.note(addr, time.Since(began)))
 	if _, shaped := p.fabric.links.Of(remote); shaped {
 		if err := binary.Write(raw, binary.BigEndian, greeting{greetingMark, int32(p.peer), roundTrip}); err != nil {
 			return nil, errors.Join(err, raw.Close())

@@ -132,3 +132,12 @@ func TestADiallerOutsideTheFabricIsHeard(t *testing.T) {
 		t.Errorf("read %q: %v", got, err)
 	}
 }
+
+func TestOneSlowDialIsNotTakenForTheRoundTrip(t *testing.T) {
+	n := &New(0, nil, Links{}).nearness
+	n.note("192.0.2.1:1", 40*time.Millisecond)
+	n.note("192.0.2.2:1", time.Millisecond)
+	if got := n.note("192.0.2.1:2", time.Second); got != 40*time.Millisecond {
+		t.Errorf("a loss would stall for %v", got)
+	}
+}
