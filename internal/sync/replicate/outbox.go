@@ -133,7 +133,8 @@ func (o *outbox) movingUntil(h hedge) time.Time {
 		return h.at
 	}
 	l := c.link
-	part := time.Duration(min(l.writer.path.Flight(), l.writer.path.Part())) * time.Second / slowUplinkBytesPerSecond
+	path := &l.writer.path
+	part := time.Duration(min(path.Flight(), path.Part())) * time.Second / time.Duration(max(path.Rate(), slowUplinkBytesPerSecond))
 	return later(h.sent, l.liveness.echoAt).Add(l.liveness.hedgeTime(minHedge) + part)
 }
 
