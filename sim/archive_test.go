@@ -172,7 +172,7 @@ func TestADocumentCanBeRecalledWhileItIsBeingArchived(t *testing.T) {
 	recalls := 0
 	c.host.onOpen = func() { // The archiver reads each item, without the lock, just before it writes.
 		if recalls++; recalls%5 == 0 {
-			c.host.node.Eraser.Carriers(c.id, c.saves[0].entry.Resource)
+			_, _ = c.host.node.Eraser.Outline(c.id, c.saves[0].entry.Resource, []item.ID{pick(c.w, c.saves).entry.Version})
 		}
 	}
 	for range 30 {

@@ -33,6 +33,8 @@ func TestFaultSchedules(t *testing.T) {
 		t.Run(fmt.Sprint(seed, " with previews from slow hosts"), func(t *testing.T) { playPreviewed(t, seed, hostUplinks) })
 		if seed%2 == 0 {
 			t.Run(fmt.Sprint(seed, " with hosts that share the audience"), func(t *testing.T) { playSchedule(t, seed, 3, brief) })
+		} else {
+			t.Run(fmt.Sprint(seed, " with thinning"), func(t *testing.T) { playThinning(t, seed) })
 		}
 	}
 }
@@ -69,6 +71,8 @@ type schedule struct {
 	// beforeHealing, if set, is called when the faults end.
 	beforeHealing func()
 	erasing       bool
+	// alsoAct, if set, is called after each random action.
+	alsoAct func()
 }
 
 func playSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) []byte {
@@ -111,6 +115,9 @@ func (r *schedule) play() []byte {
 		r.act()
 		if r.erasing {
 			r.editOrErase()
+		}
+		if r.alsoAct != nil {
+			r.alsoAct()
 		}
 		w.until(w.between(0, pick(w, gaps)), func() bool {
 			r.noteSaved()

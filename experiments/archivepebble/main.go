@@ -105,7 +105,7 @@ func field(file, key string) string {
 func hash(seq uint64, of byte) [32]byte { return sha256.Sum256(binary.AppendUvarint([]byte{of}, seq)) }
 
 func record(seq uint64) archive.Record {
-	return archive.Record{ID: hash(seq, ofItem), Seq: seq, Rank: seq, Document: 1 + seq%documents, Ref: store.Ref(seq), RawSize: 500, Size: 600,
+	return archive.Record{ID: hash(seq, ofItem), Seq: seq, Rank: seq, Shelf: 1 + seq%documents, Ref: store.Ref(seq), RawSize: 500, Size: 600,
 		Depth: uint32(seq / documents), Kind: item.Version, Parents: []item.ID{hash(seq-documents, ofItem)}, Blobs: []item.BlobID{hash(seq, ofBlob)}}
 }
 
@@ -128,10 +128,10 @@ func facts(list []archive.Record, put func(key, value []byte) error) (err error)
 	for _, r := range list {
 		seq := number(r.Seq)
 		err = errors.Join(err,
-			put(slices.Concat([]byte("s"), seq), slices.Concat(r.ID[:], r.Parents[0][:], r.Blobs[0][:8], number(r.Document), number(r.Rank), number(uint64(r.Ref)))),
+			put(slices.Concat([]byte("s"), seq), slices.Concat(r.ID[:], r.Parents[0][:], r.Blobs[0][:8], number(r.Shelf), number(r.Rank), number(uint64(r.Ref)))),
 			put(slices.Concat([]byte("h"), r.ID[:8]), seq),
 			put(slices.Concat([]byte("h"), r.Blobs[0][:8]), seq),
-			put(slices.Concat([]byte("d"), number(r.Document), number(uint64(r.Depth)), seq), nil),
+			put(slices.Concat([]byte("d"), number(r.Shelf), number(uint64(r.Depth)), seq), nil),
 			put(slices.Concat([]byte("r"), number(r.Rank), r.ID[:]), nil))
 	}
 	return err

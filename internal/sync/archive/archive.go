@@ -1,4 +1,4 @@
-// Package archive is the part of a peer's index that is on disk: the old versions of documents, and their parts.
+// Package archive is the part of a peer's index that is on disk: the old versions of documents, their parts, and the erasures that thinned them.
 //
 // It is a cache of what the store says, in one bbolt file. Each change is atomic, and speaks only of entries that are
 // durable in the store. A start passes over those entries, and reads all others, so any state of the archive is a
@@ -30,23 +30,33 @@ type Record struct {
 	ID item.ID
 	// Seq is its place in its scope. Whatever it needs has a lower one.
 	Seq, Rank uint64
-	Document  uint64
+	// Place counts the records below it on its shelf.
+	Shelf uint64
+	Place int
 	// Ref is its entry in the store, and Apart that of its blobs if they have their own.
 	Ref, Apart store.Ref
+	// Mark is another entry that the record stands for, which says that an erasure is in force.
+	Mark store.Ref
 	// Signer is a position in its scope's Signers.
 	Signer        uint32
 	RawSize, Size uint32
-	// Depth places it in its document's history.
+	// Depth places it in its shelf's history.
 	Depth uint32
 	Kind  item.Kind
-	// State is the caller's.
+	// State and Extra are the caller's.
 	State uint8
+	Extra []byte
 	// Bare is set if its blobs are not here.
-	Bare           bool
-	Parents, Needs []item.ID
-	// Blobs are given with a new record, so that Find can lead to it. They are not read back.
-	Blobs  []item.BlobID
+	Bare bool
+	// Parents are a version's nearest ancestors that are left. Signed are those that it names, if they are others.
+	Parents, Signed, Needs []item.ID
+	// Blobs and Names are given with a new record, so that Find can lead to it. They are not read back.
+	Blobs []item.BlobID
+	Names []item.ID
+	// Order is given with a new erasure, and Find leads to it from each target. The method Order reads it back.
+	Order  *item.Order
 	prints []fingerprint
+	below  below
 }
 
 // Member returns the item as its scope's digest has it.
@@ -66,27 +76,6 @@ type Scope struct {
 	lost bool
 	// sumPages are the pages that describe its digest's blocks.
 	sumPages []uint64
-}
-
-// Document sums up the records of one document. Its number is never used again, so a document that was
-// dropped and archived afresh has another.
-type Document struct {
-	Number, Scope   uint64
-	ID              item.ResourceID
-	Items, Versions int
-	// Bytes is the size of its items with their blobs, BlobBytes that of the blobs, and AbsentBytes that of those that are not here.
-	Bytes, BlobBytes, AbsentBytes int64
-	// No record has had a later Apart, or has a greater depth.
-	LastApart store.Ref
-	Depth     uint32
-	// Frontier are the versions that no other here builds on.
-	Frontier []Tip
-}
-
-// Tip is one of those.
-type Tip struct {
-	ID  item.ID
-	Seq uint64
 }
 
 // Block describes one of a digest's. None of its members has a seq outside the two.
@@ -144,14 +133,14 @@ func remove(path string) error {
 
 // Contents is what a start needs.
 type Contents struct {
-	Scopes    []Scope
-	Documents []Document
+	Scopes  []Scope
+	Shelves []Shelf
 	// Blocks are those of each scope's digest, by its number.
 	Blocks map[uint64][]Block
 	// Skip covers the store's entries that the records stand for.
 	Skip store.Skip
-	// LastScope and LastDocument are the highest numbers that have been used.
-	LastScope, LastDocument uint64
+	// LastScope and LastShelf are the highest numbers that have been used.
+	LastScope, LastShelf uint64
 	// Discarded is why a file was deleted, if one was.
 	Discarded error
 }
@@ -206,7 +195,7 @@ func (a *Archive) load(f *file, last store.Ref) (found Contents, err error) {
 	}
 	a.head = head
 	skip := refSet{}
-	found = Contents{Blocks: map[uint64][]Block{}, Skip: skip.covers, LastScope: head.scopes, LastDocument: head.docs}
+	found = Contents{Blocks: map[uint64][]Block{}, Skip: skip.covers, LastScope: head.scopes, LastShelf: head.shelves}
 	for number := range uint64(head.last)/refsPerPage + 1 {
 		skip[number] = read(page{refTable, 0, number})
 	}
@@ -227,10 +216,10 @@ func (a *Archive) load(f *file, last store.Ref) (found Contents, err error) {
 			})
 		}
 	}
-	for index := range head.docs/rowsPerPage + 1 {
-		eachRow(page{docTable, 0, index}, func(number uint64, row []byte) {
-			if doc := decodeDocument(number, row); found.Blocks[doc.Scope] != nil {
-				found.Documents = append(found.Documents, doc)
+	for index := range head.shelves/rowsPerPage + 1 {
+		eachRow(page{shelfTable, 0, index}, func(number uint64, row []byte) {
+			if s := decodeShelf(number, row); found.Blocks[s.Scope] != nil {
+				found.Shelves = append(found.Shelves, s)
 			}
 		})
 	}

@@ -73,7 +73,7 @@ func (r *rig) add(versions int, docs ...uint64) {
 			r.seq++
 			ref, err := r.log.Append(nil)
 			r.must(err)
-			rec := Record{ID: hashOf("item", r.seq), Seq: r.seq, Rank: r.seq, Document: doc, Ref: ref, RawSize: 300, Size: 400, Kind: item.Version,
+			rec := Record{ID: hashOf("item", r.seq), Seq: r.seq, Rank: r.seq, Shelf: doc, Ref: ref, RawSize: 300, Size: 400, Kind: item.Version,
 				Blobs: []item.BlobID{hashOf("blob", r.seq)}}
 			if head, found := r.heads[doc]; found {
 				rec.Parents, rec.Depth = []item.ID{head.ID}, head.Depth+1
@@ -85,8 +85,8 @@ func (r *rig) add(versions int, docs ...uint64) {
 }
 
 func (r *rig) drop(doc uint64) {
-	r.must(r.Apply([]*Change{{Scope: Scope{Number: 1}, Drop: []uint64{doc}}}))
-	maps.DeleteFunc(r.records, func(_ uint64, rec Record) bool { return rec.Document == doc })
+	r.must(r.Apply([]*Change{{Scope: Scope{Number: 1}, Cuts: []Cut{{Shelf: doc}}}}))
+	maps.DeleteFunc(r.records, func(_ uint64, rec Record) bool { return rec.Shelf == doc })
 	delete(r.heads, doc)
 }
 
@@ -108,7 +108,7 @@ func (r *rig) verify() error {
 		for _, what := range []string{"item", "blob"} {
 			if places, err := r.Find(hashOf(what, seq)); err != nil {
 				return err
-			} else if held != slices.Equal(places, []Place{{1, seq}}) {
+			} else if held != slices.Equal(places, []Posting{{1, seq}}) {
 				return fmt.Errorf("%s %d is at %v", what, seq, places)
 			}
 		}
@@ -163,8 +163,8 @@ func TestRecordsAreFoundEveryWayAfterARestart(t *testing.T) {
 	r.reopen()
 	r.must(r.verify())
 
-	want := Document{Number: 1, Scope: 1, Items: 1000, Versions: 1000, Bytes: 400_000, BlobBytes: 100_000, AbsentBytes: 100, Depth: 999, Frontier: []Tip{{r.heads[1].ID, r.heads[1].Seq}}}
-	if docs := r.found.Documents; len(docs) != 2 || fmt.Sprint(docs[0]) != fmt.Sprint(want) {
+	want := Shelf{Number: 1, Scope: 1, Top: r.heads[1].Seq, Newest: r.heads[1].Ref, Items: 1000, Versions: 1000, Bytes: 400_000, BlobBytes: 100_000, AbsentBytes: 100, Depth: 999, Frontier: []Tip{{r.heads[1].ID, r.heads[1].Seq}}}
+	if docs := r.found.Shelves; len(docs) != 2 || fmt.Sprint(docs[0]) != fmt.Sprint(want) {
 		t.Errorf("the summaries are %+v", docs)
 	}
 	for ref := store.Ref(1); ref <= r.log.Last(); ref++ {
@@ -195,7 +195,7 @@ func TestWhatIsRemovedLeavesTheFile(t *testing.T) {
 			r.must(r.Apply([]*Change{{Scope: Scope{Number: 1}, Lost: true}}))
 			var refs []store.Ref
 			for r.reopen(); r.Purging(); r.reopen() {
-				if len(r.found.Scopes)+len(r.found.Documents) > 0 {
+				if len(r.found.Scopes)+len(r.found.Shelves) > 0 {
 					t.Fatal("a lost scope came back")
 				}
 				more, err := r.Purge(500)

@@ -28,9 +28,10 @@ type table byte
 const (
 	headTable     table = iota // the salt, and the header
 	scopeTable                 // summaries of scopes, by number
-	docTable                   // summaries of documents, by number
+	shelfTable                 // summaries of shelves, by number
 	recordTable                // records, by scope and seq
-	historyTable               // seqs, by document and depth
+	historyTable               // seqs, by shelf and depth
+	orderTable                 // the orders of erasures, by scope and seq
 	blockTable                 // the members of digests, by scope and block
 	sumTable                   // the descriptions of blocks, by scope and block
 	refTable                   // the Refs that a start passes over

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"harborline/internal/base/flat"
@@ -11,7 +12,7 @@ import (
 )
 
 // format changes with any encoding here. A file with another is made again.
-const format = 1
+const format = 2
 
 // Every page has been authenticated by the time that it is decoded, so the decoders check nothing.
 type decoder []byte
@@ -27,6 +28,8 @@ func (d *decoder) take(n int) []byte {
 	*d = (*d)[n:]
 	return b
 }
+
+func (d *decoder) ref() store.Ref { return store.Ref(d.number()) }
 
 func (d *decoder) key() [32]byte { return [32]byte(d.take(32)) }
 
@@ -99,8 +102,8 @@ type header struct {
 	incarnation [16]byte
 	// last is the latest Ref that the file knows of.
 	last store.Ref
-	// scopes and docs are the highest numbers given out.
-	scopes, docs uint64
+	// scopes and shelves are the highest numbers given out.
+	scopes, shelves uint64
 	// unmoved counts the fingerprints that have yet to pay for a move, and nextMove is the recent page to move.
 	unmoved, nextMove uint64
 	// unscrubbed is 1 while free pages may hold what was removed.
@@ -110,21 +113,25 @@ type header struct {
 }
 
 func (h header) encode() []byte {
-	return appendNumbers(append([]byte{format}, h.incarnation[:]...), uint64(h.last), h.scopes, h.docs, h.unmoved, h.nextMove, h.unscrubbed, h.writes)
+	return appendNumbers(append([]byte{format}, h.incarnation[:]...), uint64(h.last), h.scopes, h.shelves, h.unmoved, h.nextMove, h.unscrubbed, h.writes)
 }
 
 func decodeHeader(d decoder) (h header, ok bool) {
 	if len(d) == 0 || d.take(1)[0] != format {
 		return h, false
 	}
-	return header{[16]byte(d.take(16)), store.Ref(d.number()), d.number(), d.number(), d.number(), d.number(), d.number(), d.number()}, true
+	return header{[16]byte(d.take(16)), d.ref(), d.number(), d.number(), d.number(), d.number(), d.number(), d.number()}, true
 }
 
 func (r *Record) encode() []byte {
-	b := flat.AppendKey(make([]byte, 0, 72+32*len(r.Parents)+8*len(r.prints)), r.ID)
-	b = appendNumbers(b, r.Document, r.Rank, uint64(r.Ref), uint64(r.Apart), uint64(r.Signer), uint64(r.RawSize), uint64(r.Size), uint64(r.Depth))
+	b := flat.AppendKey(make([]byte, 0, 96+64*len(r.Parents)+8*len(r.prints)), r.ID)
+	b = appendNumbers(b, r.Shelf, uint64(r.Place), r.Rank, uint64(r.Ref), uint64(r.Apart), uint64(r.Mark), uint64(r.Signer), uint64(r.RawSize), uint64(r.Size), uint64(r.Depth))
 	b = flat.AppendBool(append(b, byte(r.Kind), r.State), r.Bare)
-	b = appendIDs(appendIDs(b, r.Parents), r.Needs)
+	b = appendBytes(appendIDs(appendIDs(appendIDs(b, r.Parents), r.Signed), r.Needs), r.Extra)
+	b = appendNumbers(b, r.below.top, uint64(r.below.newest), uint64(len(r.below.tips)))
+	for _, tip := range r.below.tips {
+		b = appendNumbers(b, uint64(slices.Index(r.Parents, tip.ID)), tip.Seq)
+	}
 	for _, p := range r.prints {
 		b = binary.BigEndian.AppendUint64(b, uint64(p))
 	}
@@ -132,11 +139,15 @@ func (r *Record) encode() []byte {
 }
 
 func decodeRecord(seq uint64, d decoder) Record {
-	r := Record{Seq: seq, ID: d.key(), Document: d.number(), Rank: d.number(), Ref: store.Ref(d.number()), Apart: store.Ref(d.number()),
+	r := Record{Seq: seq, ID: d.key(), Shelf: d.number(), Place: int(d.number()), Rank: d.number(), Ref: d.ref(), Apart: d.ref(), Mark: d.ref(),
 		Signer: uint32(d.number()), RawSize: uint32(d.number()), Size: uint32(d.number()), Depth: uint32(d.number())}
 	flags := d.take(3)
 	r.Kind, r.State, r.Bare = item.Kind(flags[0]), flags[1], flags[2] != 0
-	r.Parents, r.Needs = d.ids(), d.ids()
+	r.Parents, r.Signed, r.Needs, r.Extra = d.ids(), d.ids(), d.ids(), d.bytes()
+	r.below = below{top: d.number(), newest: d.ref()}
+	for range d.number() {
+		r.below.tips = append(r.below.tips, Tip{r.Parents[d.number()], d.number()})
+	}
 	for len(d) > 0 {
 		r.prints = append(r.prints, fingerprint(binary.BigEndian.Uint64(d.take(8))))
 	}
@@ -160,23 +171,40 @@ func decodeScope(number uint64, d decoder) Scope {
 	return s
 }
 
-func (doc *Document) encode() []byte {
-	b := appendNumbers(flat.AppendKey(nil, doc.ID), doc.Scope, uint64(doc.Items), uint64(doc.Versions), uint64(doc.Bytes), uint64(doc.BlobBytes),
-		uint64(doc.AbsentBytes), uint64(doc.LastApart), uint64(doc.Depth))
-	seqs, ids := make([]uint64, len(doc.Frontier)), make([]item.ID, len(doc.Frontier))
-	for i, tip := range doc.Frontier {
-		ids[i], seqs[i] = tip.ID, tip.Seq
+func (s *Shelf) encode() []byte {
+	b := appendNumbers(flat.AppendKey(nil, s.Resource), s.Scope, uint64(s.Holds), s.Top, uint64(s.Items), uint64(s.Versions), uint64(s.Bytes), uint64(s.BlobBytes),
+		uint64(s.AbsentBytes), uint64(s.Newest), uint64(s.LastApart), uint64(s.Depth), uint64(s.Seen), uint64(len(s.Frontier)))
+	for _, tip := range s.Frontier {
+		b = appendNumbers(flat.AppendKey(b, tip.ID), tip.Seq)
 	}
-	return appendNumbers(appendIDs(b, ids), seqs...)
+	b = appendNumbers(b, uint64(len(s.Placed)))
+	for _, p := range s.Placed {
+		b = appendIDs(appendNumbers(flat.AppendKey(b, p.ID), uint64(p.Depth)), p.Parents)
+	}
+	for _, signer := range slices.Sorted(maps.Keys(s.Shares)) {
+		b = appendNumbers(b, uint64(signer), uint64(s.Shares[signer]))
+	}
+	return b
 }
 
-func decodeDocument(number uint64, d decoder) Document {
-	doc := Document{Number: number, ID: d.key(), Scope: d.number(), Items: int(d.number()), Versions: int(d.number()), Bytes: int64(d.number()),
-		BlobBytes: int64(d.number()), AbsentBytes: int64(d.number()), LastApart: store.Ref(d.number()), Depth: uint32(d.number())}
-	for _, id := range d.ids() {
-		doc.Frontier = append(doc.Frontier, Tip{id, d.number()})
+func decodeShelf(number uint64, d decoder) Shelf {
+	s := Shelf{Number: number, Resource: d.key(), Scope: d.number(), Holds: Holds(d.number()), Top: d.number(), Items: int(d.number()), Versions: int(d.number()),
+		Bytes: int64(d.number()), BlobBytes: int64(d.number()), AbsentBytes: int64(d.number()), Newest: d.ref(), LastApart: d.ref(), Depth: uint32(d.number())}
+	s.Seen = d.ref()
+	for range d.number() {
+		s.Frontier = append(s.Frontier, Tip{d.key(), d.number()})
 	}
-	return doc
+	for range d.number() {
+		s.Placed = append(s.Placed, Placement{d.key(), uint32(d.number()), d.ids()})
+	}
+	if len(d) > 0 {
+		s.Shares = map[uint32]int64{}
+	}
+	for len(d) > 0 {
+		signer := uint32(d.number())
+		s.Shares[signer] = int64(d.number())
+	}
+	return s
 }
 
 func (b *Block) encode() []byte {

@@ -4,7 +4,7 @@ const (
 	// rowsPerPage is how many consecutive records, or summaries, one page holds.
 	rowsPerPage = 64
 
-	// depthsPerPage is how many depths of a document's history one page lists.
+	// depthsPerPage is how many depths of a shelf's history one page lists.
 	depthsPerPage = 64
 
 	// refsPerPage is how many of the store's Refs one page has a bit for.

@@ -32,11 +32,11 @@ func (p fingerprint) posting(b []byte, scope, seq uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(p)), scope<<seqBits|seq)
 }
 
-// Place is where a record is.
-type Place struct{ Scope, Seq uint64 }
+// Posting is where a record is.
+type Posting struct{ Scope, Seq uint64 }
 
-// Find returns the places of the records that may be of an item, or have a blob, with this ID.
-func (a *Archive) Find(id [32]byte) (places []Place, _ error) {
+// Find returns the places of the records that may be of an item, or have a blob, a name or a target, with this ID.
+func (a *Archive) Find(id [32]byte) (places []Posting, _ error) {
 	f := a.file.Load()
 	if f == nil {
 		return nil, nil
@@ -47,7 +47,7 @@ func (a *Archive) Find(id [32]byte) (places []Place, _ error) {
 		for ; len(postings) > 0; postings = postings[postingSize:] {
 			if fingerprint(binary.BigEndian.Uint64(postings)) == p {
 				at := binary.BigEndian.Uint64(postings[8:])
-				places = append(places, Place{at >> seqBits, at & (1<<seqBits - 1)})
+				places = append(places, Posting{at >> seqBits, at & (1<<seqBits - 1)})
 			}
 		}
 	}

@@ -2,9 +2,11 @@ package archive
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"harborline/internal/sync/digest"
+	"harborline/internal/sync/item"
 )
 
 func (a *Archive) read(p page) ([]byte, error) {
@@ -48,14 +50,23 @@ func (a *Archive) Range(scope, from uint64, count int) ([]Record, error) {
 	return a.Records(scope, seqs)
 }
 
-// Line is one record in a document's history.
+// Order returns that of an erasure which has a record.
+func (a *Archive) Order(scope, seq uint64) (item.Order, error) {
+	content, err := a.read(page{orderTable, scope, seq})
+	if err != nil {
+		return item.Order{}, err
+	}
+	return item.ParseOrder(content)
+}
+
+// Line is one record in a shelf's history.
 type Line struct {
 	Depth uint32
 	Seq   uint64
 }
 
-func historyPage(doc uint64, depth uint32) page {
-	return page{historyTable, doc, uint64(depth / depthsPerPage)}
+func historyPage(shelf uint64, depth uint32) page {
+	return page{historyTable, shelf, uint64(depth / depthsPerPage)}
 }
 
 func decodeLines(d decoder) (list []Line) {
@@ -65,11 +76,11 @@ func decodeLines(d decoder) (list []Line) {
 	return list
 }
 
-// History returns a document's records from a depth down, the deepest first. It stops
+// History returns a shelf's records from a depth down, the deepest first. It stops
 // once it has so many, and all the others of the same depth.
-func (a *Archive) History(doc uint64, from uint32, count int) (list []Line, _ error) {
+func (a *Archive) History(shelf uint64, from uint32, count int) (list []Line, _ error) {
 	for depth := int64(from); depth >= 0 && len(list) < count; depth -= depth%depthsPerPage + 1 {
-		content, err := a.read(historyPage(doc, uint32(depth)))
+		content, err := a.read(historyPage(shelf, uint32(depth)))
 		if err != nil {
 			return nil, err
 		}
@@ -83,6 +94,23 @@ func (a *Archive) History(doc uint64, from uint32, count int) (list []Line, _ er
 		}
 	}
 	return list, nil
+}
+
+// Carriers returns the parts and the salvage that a summary of a shelf covers.
+func (a *Archive) Carriers(s *Shelf) (list []Tip, _ error) {
+	lines, err := a.History(s.Number, s.Depth, math.MaxInt)
+	for seqs := range slices.Chunk(Seqs(lines), rowsPerPage) {
+		records, err := a.Records(s.Scope, seqs)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range records {
+			if r.Kind != item.Version && r.Place < s.Items {
+				list = append(list, Tip{r.ID, r.Seq})
+			}
+		}
+	}
+	return list, err
 }
 
 // Seqs returns those of some lines, in order.

@@ -1,6 +1,10 @@
 package archive
 
-import "harborline/internal/sync/store"
+import (
+	"slices"
+
+	"harborline/internal/sync/store"
+)
 
 // refSet is a set of the store's Refs, as pages of bits.
 type refSet map[uint64][]byte
@@ -29,16 +33,20 @@ func (s refSet) covers(first, last store.Ref) bool {
 	return true
 }
 
-// markRef says whether a start is to pass over an entry of the store.
-func (w *writer) markRef(ref store.Ref, skip bool) {
-	if ref == 0 {
-		return
+// refs returns the entries of the store that a record stands for.
+func (r *Record) refs() []store.Ref {
+	return slices.DeleteFunc([]store.Ref{r.Ref, r.Apart, r.Mark}, func(ref store.Ref) bool { return ref == 0 })
+}
+
+// markRefs says whether a start is to pass over those.
+func (w *writer) markRefs(r *Record, skip bool) {
+	for _, ref := range r.refs() {
+		bits, bit := w.refPage(uint64(ref)/refsPerPage), byte(1)<<(ref%8)
+		if bits[ref%refsPerPage/8] &^= bit; skip {
+			bits[ref%refsPerPage/8] |= bit
+		}
+		w.head.last = max(w.head.last, ref)
 	}
-	bits, bit := w.refPage(uint64(ref)/refsPerPage), byte(1)<<(ref%8)
-	if bits[ref%refsPerPage/8] &^= bit; skip {
-		bits[ref%refsPerPage/8] |= bit
-	}
-	w.head.last = max(w.head.last, ref)
 }
 
 func (w *writer) refPage(number uint64) []byte {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -16,17 +17,22 @@ type Change struct {
 	Scope Scope
 	// Lost gives up all its records, and leaves them to Purge. Nothing else then happens.
 	Lost bool
-	// Drop are documents whose records go.
-	Drop []uint64
+	Cuts []Cut
 	// Amend are records whose Ref, Apart, State and Bare change.
 	Amend []Record
-	// Add are new records, after those that they build on. Documents has at least their documents' IDs, by number. Apply
-	// replaces it with the summaries of the documents that it amended or added to.
-	Add       []Record
-	Documents map[uint64]Document
+	// Add are new records, after those that they build on. Shelves has what their shelves hold and their notes, by number.
+	// Apply replaces it with the summaries of the shelves that it changed.
+	Add     []Record
+	Shelves map[uint64]Shelf
 	// InMemory has the other members of each block of the digest that gains or loses one. Apply fills in Blocks.
 	InMemory map[uint64][]digest.Member
 	Blocks   map[uint64]*BlockChange
+}
+
+// Cut takes all but so many records off a shelf. With none left the shelf is gone.
+type Cut struct {
+	Shelf uint64
+	Keep  int
 }
 
 // BlockChange is what has happened to a block of a digest.
@@ -111,10 +117,15 @@ func (w *writer) apply(c *Change) {
 	}
 	w.head.scopes = max(w.head.scopes, s.Number)
 	if s.lost = c.Lost; !c.Lost {
-		ch := changer{w, c, map[uint64]*Document{}}
+		ch := changer{w, c, map[uint64]*Shelf{}}
 		c.Blocks = map[uint64]*BlockChange{}
-		for _, doc := range c.Drop {
-			ch.drop(doc)
+		for _, cut := range c.Cuts {
+			ch.cut(cut)
+		}
+		for number, given := range c.Shelves {
+			shelf := ch.shelf(number)
+			shelf.Holds, shelf.Resource, shelf.Notes = given.Holds, given.Resource, given.Notes
+			w.head.last = max(w.head.last, given.Seen)
 		}
 		for i := range c.Amend {
 			ch.amend(&c.Amend[i])
@@ -131,18 +142,18 @@ func (w *writer) apply(c *Change) {
 type changer struct {
 	*writer
 	*Change
-	docs map[uint64]*Document
+	shelves map[uint64]*Shelf
 }
 
-func (c changer) document(number uint64) *Document {
-	if c.docs[number] == nil {
-		doc := Document{Number: number, Scope: c.Scope.Number, ID: c.Documents[number].ID}
-		if row := *c.row(docTable, 0, number); row != nil {
-			doc = decodeDocument(number, row)
+func (c changer) shelf(number uint64) *Shelf {
+	if c.shelves[number] == nil {
+		shelf := Shelf{Number: number, Scope: c.Scope.Number}
+		if row := *c.row(shelfTable, 0, number); row != nil {
+			shelf = decodeShelf(number, row)
 		}
-		c.docs[number], c.head.docs = &doc, max(c.head.docs, number)
+		c.shelves[number], c.head.shelves = &shelf, max(c.head.shelves, number)
 	}
-	return c.docs[number]
+	return c.shelves[number]
 }
 
 func (c changer) block(rank uint64) *BlockChange {
@@ -158,24 +169,25 @@ func (c changer) block(rank uint64) *BlockChange {
 
 // place stores a record, and counts what it says of the store.
 func (c changer) place(r *Record) {
-	doc := c.document(r.Document)
-	if doc.LastApart = max(doc.LastApart, r.Apart); r.Bare {
-		doc.AbsentBytes += int64(r.Size - r.RawSize)
+	shelf := c.shelf(r.Shelf)
+	if shelf.LastApart = max(shelf.LastApart, r.Apart); r.Bare {
+		shelf.AbsentBytes += int64(r.Size - r.RawSize)
 	}
-	c.markRef(r.Ref, true)
-	c.markRef(r.Apart, true)
+	c.markRefs(r, true)
 	*c.row(recordTable, c.Scope.Number, r.Seq) = r.encode()
 }
 
-func (c changer) add(r *Record) {
-	s, doc := &c.Scope, c.document(r.Document)
-	doc.Items, doc.Bytes, doc.BlobBytes = doc.Items+1, doc.Bytes+int64(r.Size), doc.BlobBytes+int64(r.Size-r.RawSize)
-	if r.Kind == item.Version {
-		doc.Versions, doc.Depth = doc.Versions+1, max(doc.Depth, r.Depth)
-		doc.Frontier = append(slices.DeleteFunc(doc.Frontier, func(tip Tip) bool { return slices.Contains(r.Parents, tip.ID) }), Tip{r.ID, r.Seq})
-	} else {
-		r.Depth = doc.Depth
+// unplace undoes the counting.
+func (c changer) unplace(r *Record) {
+	if r.Bare {
+		c.shelf(r.Shelf).AbsentBytes -= int64(r.Size - r.RawSize)
 	}
+	c.markRefs(r, false)
+}
+
+func (c changer) add(r *Record) {
+	s := &c.Scope
+	c.shelf(r.Shelf).push(r)
 	if s.FirstSeq == 0 || r.Seq < s.FirstSeq {
 		s.FirstSeq = r.Seq
 	}
@@ -184,10 +196,21 @@ func (c changer) add(r *Record) {
 	r.prints = nil
 	for _, blob := range r.Blobs {
 		r.prints = append(r.prints, c.fingerprint(blob))
-		c.post(c.fingerprint(blob), s.Number, r.Seq)
+	}
+	for _, name := range r.Names {
+		r.prints = append(r.prints, c.fingerprint(name))
+	}
+	for _, p := range r.prints {
+		c.post(p, s.Number, r.Seq)
+	}
+	if r.Order != nil {
+		c.put(page{orderTable, s.Number, r.Seq}, r.Order.Encode())
+		for _, t := range r.Order.Targets {
+			c.post(c.fingerprint(t.ID), s.Number, r.Seq)
+		}
 	}
 	c.place(r)
-	lines := historyPage(r.Document, r.Depth)
+	lines := historyPage(r.Shelf, r.Depth)
 	c.put(lines, appendNumbers(c.get(lines), uint64(r.Depth), r.Seq))
 	b := c.block(r.Rank)
 	b.Gained, b.FirstSeq, b.LastSeq = append(b.Gained, r.Member()), min(b.FirstSeq, r.Seq), max(b.LastSeq, r.Seq)
@@ -199,52 +222,63 @@ func (c changer) amend(to *Record) {
 		return
 	}
 	r := decodeRecord(to.Seq, row)
-	if r.Bare {
-		c.document(r.Document).AbsentBytes -= int64(r.Size - r.RawSize)
-	}
-	c.markRef(r.Ref, false)
-	c.markRef(r.Apart, false)
+	c.unplace(&r)
 	r.Ref, r.Apart, r.State, r.Bare = to.Ref, to.Apart, to.State, to.Bare
 	c.place(&r)
 }
 
-func (c changer) drop(number uint64) {
-	summary := *c.row(docTable, 0, number)
-	if summary == nil {
-		return
+func (c changer) cut(cut Cut) {
+	shelf := c.shelf(cut.Shelf)
+	gone, pages := map[uint64]bool{}, map[page]bool{}
+	for shelf.Items > cut.Keep && c.err == nil {
+		r, found := c.take(c.Scope.Number, shelf.Top)
+		if !found {
+			c.err = cmp.Or(c.err, fmt.Errorf("%w: a shelf lacks a record", ErrDamaged))
+			return
+		}
+		shelf.Pop(&r)
+		c.unplace(&r)
+		b := c.block(r.Rank)
+		b.Lost, gone[r.Seq], pages[historyPage(r.Shelf, r.Depth)] = append(b.Lost, r.Member()), true, true
 	}
-	for index := range uint64(decodeDocument(number, summary).Depth/depthsPerPage) + 1 {
-		for _, l := range decodeLines(c.get(page{historyTable, number, index})) {
-			if r, found := c.take(c.Scope.Number, l.Seq); found {
-				b := c.block(r.Rank)
-				b.Lost = append(b.Lost, r.Member())
+	for at := range pages {
+		var left []byte
+		for _, l := range decodeLines(c.get(at)) {
+			if !gone[l.Seq] {
+				left = appendNumbers(left, uint64(l.Depth), l.Seq)
 			}
 		}
+		c.put(at, left)
 	}
 }
 
-// take removes a record, and with it its document's summary and a page of its history. The caller sees to the digest.
+// take removes a record and all that leads to it by an ID. The caller sees to its shelf, its Refs and the digest.
 func (w *writer) take(scope, seq uint64) (r Record, found bool) {
 	row := w.row(recordTable, scope, seq)
 	if *row == nil {
 		return r, false
 	}
-	r, *row = decodeRecord(seq, *row), nil
+	r, *row, w.head.unscrubbed = decodeRecord(seq, *row), nil, 1
 	for _, p := range append(r.prints, w.fingerprint(r.ID)) {
 		w.unpost(p, scope, seq)
 	}
-	w.markRef(r.Ref, false)
-	w.markRef(r.Apart, false)
-	w.put(historyPage(r.Document, r.Depth), nil)
-	*w.row(docTable, 0, r.Document), w.head.unscrubbed = nil, 1
+	if at := (page{orderTable, scope, seq}); r.Kind == item.Erasure {
+		order, _ := item.ParseOrder(w.get(at)) // It fails only if the transaction has.
+		for _, t := range order.Targets {
+			w.unpost(w.fingerprint(t.ID), scope, seq)
+		}
+		w.put(at, nil)
+	}
 	return r, true
 }
 
 func (c changer) finish() {
 	s := &c.Scope
-	c.Documents = make(map[uint64]Document, len(c.docs))
-	for number, doc := range c.docs {
-		c.Documents[number], *c.row(docTable, 0, number) = *doc, doc.encode()
+	c.Shelves = make(map[uint64]Shelf, len(c.shelves))
+	for number, shelf := range c.shelves {
+		if *c.row(shelfTable, 0, number) = nil; shelf.Items > 0 {
+			c.Shelves[number], *c.row(shelfTable, 0, number) = *shelf, shelf.encode()
+		}
 	}
 	for number, b := range c.Blocks {
 		at, lost := page{blockTable, s.Number, number}, make(map[digest.Member]bool, len(b.Lost))
@@ -285,9 +319,7 @@ func (a *Archive) Purge(count int) (refs []store.Ref, err error) {
 		a.lost = a.lost[1:]
 	}
 	for _, r := range list {
-		if refs = append(refs, r.Ref); r.Apart != 0 {
-			refs = append(refs, r.Apart)
-		}
+		refs = append(refs, r.refs()...)
 	}
 	slices.Sort(refs)
 	return refs, nil
@@ -297,6 +329,9 @@ func (w *writer) purge(s *Scope, from uint64) (list []Record) {
 	for seq := from; seq < min(s.FirstSeq, s.LastSeq+1); seq++ {
 		if r, found := w.take(s.Number, seq); found {
 			w.put(page{blockTable, s.Number, digest.BlockOf(r.Rank)}, nil)
+			w.put(historyPage(r.Shelf, r.Depth), nil)
+			w.markRefs(&r, false)
+			*w.row(shelfTable, 0, r.Shelf) = nil
 			list = append(list, r)
 		}
 	}

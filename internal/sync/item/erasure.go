@@ -98,7 +98,8 @@ type Origin struct {
 	Index uint16
 }
 
-const originSize = len(ID{}) + 2
+// OriginSize is what each takes in the sealed part of a Salvage.
+const OriginSize = len(ID{}) + 2
 
 // Append adds an origin to the sealed part of a Salvage.
 func (o Origin) Append(sealed []byte) []byte {
@@ -129,8 +130,8 @@ func BlindCopy(of *Item, keptFor []ID) Body {
 
 // Blind reports whether this is a Salvage that BlindCopy made.
 func (b *Body) Blind() bool {
-	return b.Kind == Salvage && len(b.Sealed) == originSize*len(b.Blobs)+len(ID{})
+	return b.Kind == Salvage && len(b.Sealed) == OriginSize*len(b.Blobs)+len(ID{})
 }
 
 // Copied returns the item that a blind Salvage is a copy of.
-func (b *Body) Copied() ID { return ID(b.Sealed[originSize*len(b.Blobs):]) }
+func (b *Body) Copied() ID { return ID(b.Sealed[OriginSize*len(b.Blobs):]) }

@@ -166,7 +166,7 @@ func (b *Body) check() error {
 		problem = "keys and notes need no other items"
 	case len(b.Sealed) > 0 && (b.Kind == Vouch || b.Kind == Erased):
 		problem = "a vouch or a report seals nothing"
-	case b.Kind == Salvage && len(b.Sealed) != originSize*len(b.Blobs) && !b.Blind():
+	case b.Kind == Salvage && len(b.Sealed) != OriginSize*len(b.Blobs) && !b.Blind():
 		problem = "a salvage says where each of its blobs came from"
 	case b.Kind == Erasure && !isOrder(b.Sealed):
 		problem = "an erasure's order cannot be read"

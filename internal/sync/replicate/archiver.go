@@ -31,43 +31,41 @@ type archiver struct {
 	amends uint64
 	// pruneAt is when to give back memory again.
 	pruneAt time.Time
-	// scopes and documents are by their numbers in the archive. Records with any other number are on their way out.
-	scopes                  map[uint64]*scope
-	documents               map[uint64]*document
-	lastScope, lastDocument uint64
+	// found has the latest answers to searches by ID, which often come twice.
+	found map[[32]byte][]archive.Record
+	tombs openTombs
+	// scopes and shelves are by their numbers in the archive. Records with any other number are on their way out.
+	scopes               map[uint64]*scope
+	shelves              map[uint64]*shelf
+	lastScope, lastShelf uint64
 	// err is set once the archive has failed to give back what it was given.
 	err error
 
 	// news counts the versions that may have become fit to archive since the last round began, and inMemory the items that it left.
 	news, inMemory int
 	round          round
+	// resting counts the items that rounds have passed over until restedAt.
+	resting  int
+	restedAt time.Time
 	// retryAt is when to go on after a round that could not.
 	retryAt time.Time
 
 	// amended differ from their records. kept has those, and the damaged ones.
 	amended []*entry
 	kept    map[*entry]bool
-	dropped []droppedDocument
+	cuts    []cut
 	lost    []archive.Scope
 	// untidy is set while the archive has records to purge or bytes to overwrite, and purged waits for the former.
 	untidy bool
-	purged []func()
+	// owesScrub is set from the erasing of something that a person wanted gone, until no free page can have a trace of it.
+	owesScrub bool
+	purged    []func()
 }
 
 // round is a pass over every scope's items.
 type round struct {
 	scopes []*scope
 	next   uint64
-}
-
-// droppedDocument has been recalled, and still has its records.
-type droppedDocument struct {
-	scope  *scope
-	past   *scopePast
-	number uint64
-	items  int
-	// blocks are those of the digest that it has members in.
-	blocks map[uint64]bool
 }
 
 // open reads what the archive has for a start, by space.
@@ -80,14 +78,15 @@ func (a *archiver) open() (store.Skip, map[authority.SpaceID][]*storedPast, erro
 	if found.Discarded != nil {
 		cfg.Log.Warn("the index of old versions is being made again", "reason", found.Discarded)
 	}
-	a.lastScope, a.lastDocument, a.untidy = found.LastScope, found.LastDocument, a.file.Purging() || a.file.Unscrubbed()
+	a.lastScope, a.lastShelf, a.untidy = found.LastScope, found.LastShelf, a.file.Purging() || a.file.Unscrubbed()
+	a.owesScrub = a.untidy
 	bySpace, byNumber := map[authority.SpaceID][]*storedPast{}, map[uint64]*storedPast{}
 	for _, summary := range found.Scopes {
 		p := &storedPast{Scope: summary, blocks: found.Blocks[summary.Number]}
 		bySpace[summary.Space], byNumber[summary.Number] = append(bySpace[summary.Space], p), p
 	}
-	for _, doc := range found.Documents {
-		byNumber[doc.Scope].documents = append(byNumber[doc.Scope].documents, doc)
+	for _, summary := range found.Shelves {
+		byNumber[summary.Scope].shelves = append(byNumber[summary.Scope].shelves, summary)
 	}
 	return found.Skip, bySpace, err
 }
@@ -110,8 +109,12 @@ func (a *archiver) check(err error) {
 func (a *archiver) tick() {
 	if now := a.node.now; a.file != nil && !now.Before(a.pruneAt) {
 		a.pruneAt = now.Add(pruneEvery)
+		a.found, a.tombs = nil, nil
 		a.loaded.pruneSome()
 		a.file.Tick()
+	}
+	if a.resting > 0 && a.node.reached(a.restedAt) {
+		a.news, a.inMemory, a.resting = a.news+a.resting, max(0, a.inMemory-a.resting), 0
 	}
 }
 
@@ -130,7 +133,7 @@ func (a *archiver) wanted() bool {
 }
 
 func (a *archiver) mustRelease() bool {
-	return a.untidy || len(a.dropped)+len(a.lost) > 0 || len(a.amended) >= a.batch
+	return a.untidy || len(a.cuts)+len(a.lost) > 0 || len(a.amended) >= a.batch
 }
 
 func (a *archiver) amend(e *entry) {
@@ -138,17 +141,6 @@ func (a *archiver) amend(e *entry) {
 		e.amended, a.amended = true, append(a.amended, e)
 	}
 	put(&a.kept, e, true)
-}
-
-// drop follows the recall of a document.
-func (a *archiver) drop(d *document) {
-	gone := droppedDocument{scope: d.scope, past: d.scope.past, number: d.past.Number, items: d.past.Items}
-	for _, e := range slices.Concat(d.versions, d.blobs.parts) {
-		put(&gone.blocks, digest.BlockOf(e.rank), true)
-	}
-	delete(a.documents, d.past.Number)
-	d.past, a.dropped = nil, append(a.dropped, gone)
-	a.node.wakeAt(a.node.now)
 }
 
 func (a *archiver) lose(sc *scope) {
@@ -167,7 +159,7 @@ type update struct {
 func (u *update) change(sc *scope) *archive.Change {
 	c := u.byScope[sc]
 	if c == nil {
-		c = &archive.Change{Scope: sc.past.Scope, Documents: map[uint64]archive.Document{}, InMemory: map[uint64][]digest.Member{}}
+		c = &archive.Change{Scope: sc.past.Scope, Shelves: map[uint64]archive.Shelf{}, InMemory: map[uint64][]digest.Member{}}
 		u.changes = append(u.changes, c)
 		put(&u.byScope, sc, c)
 	}
@@ -184,7 +176,7 @@ func (u *update) touchBlock(sc *scope, number uint64) {
 func (a *archiver) grow() {
 	n := a.node
 	n.lock()
-	due := a.wanted() && len(a.dropped)+len(a.lost) == 0 && a.mayGoOn()
+	due := a.wanted() && len(a.cuts)+len(a.lost) == 0 && a.mayGoOn()
 	n.unlock()
 	if !due {
 		return
@@ -194,7 +186,7 @@ func (a *archiver) grow() {
 	n.lock()
 	if !mayGrow {
 		a.postpone()
-	} else if len(a.dropped)+len(a.lost) == 0 { // A document's old records go before it gets new ones.
+	} else if len(a.cuts)+len(a.lost) == 0 { // A shelf's old records go before it gets new ones.
 		a.choose(&u)
 	}
 	n.unlock()
@@ -238,87 +230,43 @@ func (a *archiver) failed(err error) {
 func (a *archiver) choose(u *update) {
 	r := &a.round
 	if len(r.scopes) == 0 {
-		a.news, a.inMemory, a.batch = 0, 0, min(max(a.batch, a.node.stats.Items/32), archiveBatch)
+		a.news, a.inMemory, a.resting, a.batch = 0, 0, 0, min(max(a.batch, a.node.stats.Items/32), archiveBatch)
 		for _, s := range a.node.order {
 			r.scopes = append(r.scopes, s.scopes...)
 		}
 	}
-	chosen := map[*entry]bool{}
-	for work := 0; len(r.scopes) > 0 && work < scanPage; work++ {
+	c := choice{chosen: map[*entry]bool{}}
+	for ; len(r.scopes) > 0 && c.work < scanPage; c.work++ {
 		sc := r.scopes[0]
-		at, _ := slices.BinarySearchFunc(sc.entries, &entry{seq: r.next}, bySeq)
-		for _, e := range sc.entries[at:] {
-			if len(chosen) >= a.batch || work >= scanPage {
+		for _, e := range from(sc.entries, r.next) {
+			if c.weight >= a.batch || c.work >= scanPage {
 				r.next = e.seq
 				return
 			}
-			work++
-			if list := e.withParts(chosen); list != nil && e.seq+uint64(a.batch/recentShare) <= sc.seq {
-				a.add(u, list, chosen)
-			} else if !e.archived {
-				a.inMemory++
-			}
+			c.work++
+			a.consider(u, e, &c)
 		}
 		r.scopes, r.next = r.scopes[1:], 0
 	}
 }
 
-// withParts returns a version, after its parts that are in memory, if they can all be archived once some others are.
-func (e *entry) withParts(chosen map[*entry]bool) []*entry {
-	sc, d := e.scope, e.doc
-	if e.kind != item.Version || e.archived || !e.settled() || e.own() && !e.replicated() ||
-		!sc.held || sc.staleSupport || d.staysInMemory || len(sc.erasures.whole) > 0 || sc.main.digest.Crowded(e.rank) ||
-		e.early && len(d.needs[e.id]) > 0 || slices.ContainsFunc(e.links, func(parent *entry) bool { return !parent.archived && !chosen[parent] }) {
-		return nil
+// consider adds an item to an update, if it may be archived now.
+func (a *archiver) consider(u *update, e *entry, c *choice) {
+	n := a.node
+	var list []*entry
+	switch {
+	case e.archived || c.chosen[e]:
+		return
+	case e.doc != nil && e.doc.restsUntil > n.now.Sub(n.born):
+		a.resting, a.restedAt = a.resting+1, later(a.restedAt, n.born.Add(e.doc.restsUntil))
+	case e.seq+uint64(a.batch/recentShare) <= e.scope.seq:
+		list = c.group(e)
 	}
-	list, listed := []*entry{e}, map[*entry]bool{}
-	for i := 0; i < len(list); i++ {
-		if list[i].damaged {
-			return nil
-		}
-		for _, id := range d.needs[list[i].id] {
-			switch needed := sc.s.items[id]; {
-			case needed == nil || chosen[needed] || listed[needed]:
-			case needed.kind != item.Part:
-				return nil
-			default:
-				list, listed[needed] = append(list, needed), true
-			}
-		}
+	if list != nil {
+		a.add(u, list, c)
+	} else if a.inMemory++; e.unplaced() && c.isQuiet(e.doc) {
+		u.note(e.doc.tombs)
 	}
-	slices.SortFunc(list, bySeq)
-	return list
-}
-
-// settled reports whether a version is behind a head, and would be vouched for.
-func (e *entry) settled() bool {
-	_, isHead := slices.BinarySearchFunc(e.doc.heads, e, byCurrency)
-	return e.supported && !isHead && e.arrival&withoutLease == 0
-}
-
-// add puts some items of one document in an update.
-func (a *archiver) add(u *update, list []*entry, chosen map[*entry]bool) {
-	sc, d := list[0].scope, list[0].doc
-	if sc.past == nil {
-		a.lastScope++
-		sc.attach(archive.Scope{Number: a.lastScope, Space: sc.s.id, ID: sc.id})
-	}
-	if d.past == nil {
-		a.lastDocument++
-		d.past = &archive.Document{Number: a.lastDocument, Scope: sc.past.Number, ID: d.id}
-		put(&a.documents, a.lastDocument, d)
-	}
-	c := u.change(sc)
-	c.Documents[d.past.Number] = *d.past
-	for _, e := range list {
-		r := e.amendment()
-		r.ID, r.Rank, r.Document, r.Signer, r.Kind = e.id, e.rank, d.past.Number, sc.past.number(e.signer), e.kind
-		r.RawSize, r.Size, r.Depth, r.Parents, r.Needs = e.rawSize, e.size, e.depth, ids(e.links), d.needs[e.id]
-		chosen[e], c.Add = true, append(c.Add, r)
-		put(&u.added, c, append(u.added[c], e.location()))
-		u.touchBlock(sc, digest.BlockOf(e.rank))
-	}
-	c.Scope.Signers = sc.past.Signers
 }
 
 // readBlobIDs gets from the store what fetching by hash needs. An item that is damaged keeps the update from happening.
@@ -344,9 +292,7 @@ func (a *archiver) readBlobIDs(u *update) error {
 			if run = run[min(1, len(run)):]; err != nil {
 				return err
 			}
-			for _, blob := range it.Blobs {
-				r.Blobs = append(r.Blobs, blob.ID)
-			}
+			describeBlobs(r, it)
 		}
 	}
 	return nil
@@ -354,6 +300,7 @@ func (a *archiver) readBlobIDs(u *update) error {
 
 // applied brings memory in line with an update that is durable. Anything may have happened while it was written.
 func (a *archiver) applied(u *update) {
+	defer func() { a.found = nil }()
 	for _, c := range u.changes {
 		sc := a.scopes[c.Scope.Number]
 		if sc == nil {
@@ -361,26 +308,27 @@ func (a *archiver) applied(u *update) {
 		}
 		past := sc.past
 		past.FirstSeq, past.LastSeq, past.LastRank = c.Scope.FirstSeq, c.Scope.LastSeq, c.Scope.LastRank
-		var unsettled []*document
-		for i, at := range u.added[c] {
-			if e := at.entry; a.documents[c.Add[i].Document] != nil && e.kind == item.Version && !e.settled() && !slices.Contains(unsettled, e.doc) {
-				unsettled = append(unsettled, e.doc)
-			}
-		}
-		sc.recall(unsettled)
+		a.keepUnfit(u, c)
 		var staying map[item.ID]bool
 		for i, at := range u.added[c] {
-			if a.documents[c.Add[i].Document] != nil {
+			if sh := a.shelves[c.Add[i].Shelf]; sh != nil && sh.unwritten == 0 {
 				at.entry.archive(&c.Add[i])
 			} else {
 				put(&staying, at.entry.id, true)
 			}
 		}
-		for number, summary := range c.Documents {
-			if d := a.documents[number]; d != nil {
-				d.past = &summary
+		for number, summary := range c.Shelves {
+			sh := a.shelves[number]
+			if sh == nil || sh.unwritten > 0 {
+				continue
+			}
+			if sh.Shelf, sh.changes = summary, sh.changes+1; sh.Holds == archive.Content {
+				d := sh.doc
 				d.versions, d.blobs.parts = withoutArchived(d.versions, past.lastLeft), withoutArchived(d.blobs.parts, past.lastLeft)
 			}
+		}
+		if slices.ContainsFunc(c.Add, func(r archive.Record) bool { return !r.Kind.OfDocument() }) {
+			sc.keysAndNotes = withoutArchived(sc.keysAndNotes, past.lastLeft)
 		}
 		for _, number := range slices.Sorted(maps.Keys(c.Blocks)) {
 			b := c.Blocks[number]
@@ -394,18 +342,14 @@ func (a *archiver) applied(u *update) {
 	}
 }
 
-// archive lets go of an entry that now has a record.
-func (e *entry) archive(r *archive.Record) {
-	s := e.scope.s
-	s.mostItems = max(s.mostItems, len(s.items))
-	delete(s.items, e.id)
-	delete(e.doc.needs, e.id)
-	e.archived, e.links = true, nil
-	e.scope.past.left, e.scope.past.lastLeft = e.scope.past.left+1, max(e.scope.past.lastLeft, e.seq)
-	s.archived++
-	s.n.archiver.loaded.add(e)
-	if now := e.amendment(); e.damaged || now.Ref != r.Ref || now.Apart != r.Apart || now.State != r.State || now.Bare != r.Bare {
-		e.changed()
+// keepUnfit takes back what has been added to the shelves of documents that have changed for the worse meanwhile.
+func (a *archiver) keepUnfit(u *update, c *archive.Change) {
+	var now choice
+	for i, at := range u.added[c] {
+		e, sh := at.entry, a.shelves[c.Add[i].Shelf]
+		if sh != nil && sh.unwritten == 0 && sh.doc != nil && (e.erased || e.kind == item.Version && !e.settled() || !now.isQuiet(sh.doc)) {
+			sh.cutBack(nil)
+		}
 	}
 }
 
@@ -425,8 +369,12 @@ func (a *archiver) release(list []removal, durable store.Ref) ([]removal, error)
 		return list, nil
 	}
 	err := a.writeChanges(durable)
-	if err == nil && !a.file.Purging() && a.file.Unscrubbed() {
-		err = a.file.Scrub()
+	a.owesScrub = a.owesScrub || a.file.Purging() || slices.ContainsFunc(list, func(e removal) bool { return e.secret })
+	if err == nil && a.owesScrub && !a.file.Purging() {
+		if a.file.Unscrubbed() {
+			err = a.file.Scrub()
+		}
+		a.owesScrub = err != nil
 	}
 	if err == nil {
 		list, err = a.purge(list)
@@ -441,7 +389,7 @@ func (a *archiver) release(list []removal, durable store.Ref) ([]removal, error)
 		// Erasing is how a full disk is cured, so it cannot wait for room.
 		n.cfg.Log.Warn("giving up the index of old versions until the next start", "error", errors.Join(err, a.file.Abandon()))
 	}
-	a.untidy = a.file.Purging() || a.file.Unscrubbed() || len(a.purged) > 0
+	a.untidy = a.file.Purging() || a.owesScrub && a.file.Unscrubbed() || len(a.purged) > 0
 	return list, cmp.Or(err, a.err)
 }
 
@@ -465,23 +413,23 @@ func (a *archiver) purge(list []removal) ([]removal, error) {
 
 var errNotDurable = errors.New("the store has yet to take an entry that replaces another")
 
-// writeChanges stores all that has been lost, dropped or amended so far, a batch at a time.
+// writeChanges stores all that has been lost, recalled or amended so far, a batch at a time.
 func (a *archiver) writeChanges(durable store.Ref) error {
 	n := a.node
 	n.lock()
 	defer n.unlock()
-	for amends := len(a.amended); a.err == nil && len(a.lost)+len(a.dropped)+amends > 0; {
+	for amends := len(a.amended); a.err == nil && len(a.lost)+len(a.cuts)+amends > 0; {
 		var u update
-		lost, dropped, amended := len(a.lost), 0, slices.Clone(a.amended[:min(amends, a.batch)])
+		lost, cuts, amended := len(a.lost), 0, slices.Clone(a.amended[:min(amends, a.batch)])
 		for _, summary := range a.lost {
 			u.changes = append(u.changes, &archive.Change{Scope: summary, Lost: true})
 		}
-		for items := 0; dropped < len(a.dropped) && items < a.batch; dropped++ {
-			if gone := a.dropped[dropped]; gone.scope.past == gone.past {
-				c := u.change(gone.scope)
-				c.Drop, items = append(c.Drop, gone.number), items+gone.items
-				for _, number := range slices.Sorted(maps.Keys(gone.blocks)) {
-					u.touchBlock(gone.scope, number)
+		for items := 0; cuts < len(a.cuts) && items < a.batch; cuts++ {
+			if next := a.cuts[cuts]; a.scopes[next.shelf.Scope] != nil {
+				c := u.change(next.shelf.scope)
+				c.Cuts, items = append(c.Cuts, archive.Cut{Shelf: next.shelf.Number, Keep: next.keep}), items+next.items
+				for _, number := range slices.Sorted(maps.Keys(next.blocks)) {
+					u.touchBlock(next.shelf.scope, number)
 				}
 			}
 		}
@@ -507,7 +455,10 @@ func (a *archiver) writeChanges(durable store.Ref) error {
 			}
 			return err
 		}
-		a.lost, a.dropped = slices.Delete(a.lost, 0, lost), slices.Delete(a.dropped, 0, dropped)
+		for _, written := range a.cuts[:cuts] {
+			written.shelf.unwritten--
+		}
+		a.lost, a.cuts = slices.Delete(a.lost, 0, lost), slices.Delete(a.cuts, 0, cuts)
 		a.amended, amends = slices.Delete(a.amended, 0, len(amended)), amends-len(amended)
 		if a.file.Abandoned() {
 			continue

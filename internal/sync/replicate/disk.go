@@ -58,6 +58,8 @@ type removal struct {
 	done func()
 	// lost is set if they are a lost scope's, so that nothing need reach the disk first.
 	lost bool
+	// secret is set if a person asked for them to be erased, so that the archive's free pages are overwritten too.
+	secret bool
 	// strip, if set, is an item that is first to be stored again without its blobs.
 	strip location
 }

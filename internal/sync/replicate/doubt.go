@@ -44,7 +44,7 @@ func (d *document) overlookedBy(id item.ID, found map[item.ID][]*order) (orders 
 	}
 	found[id] = nil // An order can give its targets any parents, and so make a loop.
 	var sources []item.ID
-	switch e, g := d.scope.s.items[id], d.ghosts[id]; {
+	switch e, g := d.scope.s.items[id], d.ghost(id); {
 	case d.doubts.whole[id] != 0:
 	case e != nil && e.kind != item.Version:
 	case e != nil && d.doubts.known:
@@ -76,7 +76,7 @@ func (d *document) takersOf(id item.ID) []*order {
 	if orders := d.ordersOn(id); len(orders) > 0 || !d.isGhost(id) {
 		return orders
 	}
-	return d.ghosts[id].by
+	return d.ghost(id).by
 }
 
 // spares reports whether the order's author has seen to a version. A host checks that its salvage is there before it acts.
@@ -101,13 +101,13 @@ func (d *document) judge(e *entry) {
 	case d.ghosts[e.id] != nil:
 		d.relink()
 		d.doubts.reconsider()
-	case len(d.ghosts) > 0 && d.doubts.known && d.doubts.whole[e.id] == 0:
+	case d.haunted() && d.doubts.known && d.doubts.whole[e.id] == 0:
 		d.noteDoubt(e, d.overlooking(e.id, d.namedBy(e), map[item.ID][]*order{}))
 	}
 }
 
 func (d *document) judgeAll() {
-	if d.doubts.known || len(d.ghosts)+len(d.doubts.unseenBy) == 0 {
+	if d.doubts.known || !d.haunted() && len(d.doubts.unseenBy) == 0 {
 		return
 	}
 	former, found := d.doubts.unseenBy, map[item.ID][]*order{}
@@ -142,7 +142,7 @@ func (d *document) doubted() []*entry {
 
 // surelyWhole reports whether, as far as erasures go, this node has on its disk all that an item needs.
 func (e *entry) surelyWhole() bool {
-	if e.kind != item.Version || len(e.doc.ghosts) == 0 {
+	if e.kind != item.Version || !e.doc.haunted() {
 		return true
 	}
 	awaitsSalvage := func(o *order) bool { return o.doc == e.doc && o.stage >= enacted && !o.salvaged() }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"harborline/internal/authority"
@@ -28,11 +29,12 @@ func (er *Eraser) Outline(space authority.SpaceID, resource item.ResourceID, tar
 	n := er.node
 	n.lock()
 	defer n.unlock()
+	n.recallFor(space, resource, targets)
 	d := n.anyDocument(space, resource)
 	if d == nil {
 		return item.Order{}, fmt.Errorf("document %w", ErrNotFound)
 	}
-	d.recall()
+	d.extentOf(targets...).recallSome([]*document{d}, math.MaxInt)
 	s, listed := d.scope.s, make(map[item.ID]bool, len(targets))
 	order := item.Order{Extent: item.Listed}
 	for _, e := range slices.SortedFunc(slices.Values(s.entries(targets)), bySeq) {
@@ -59,10 +61,17 @@ func (er *Eraser) MayErase(stamp item.Stamp, asked item.Order) error {
 	}
 	o := order{Order: asked, heads: stamp.Heads, entry: &entry{scope: sc, signer: &signer{device: n.self, grants: stamp.Grants}},
 		doc: sc.s.documents[item.AnchorOf(stamp.Space, stamp.Scope).Resource(asked.Nonce)]}
-	switch o.doc.recall(); {
+	switch {
 	case !o.signerLive() || o.doc == nil && len(asked.Targets) > 0:
 		return ErrForbidden
-	case !o.byAdmin() && !o.harmless():
+	case len(asked.Targets) == 0:
+		if o.doc != nil || asked.Extent == item.WholeScope {
+			n.recallInPages(allContent, o.documents())
+		}
+		return nil
+	}
+	d := []*document{o.doc}
+	if o.doc.extentOf(targetIDs(asked.Targets)...).recallSome(d, math.MaxInt); !o.byAdmin() && !o.harmless() {
 		return ErrNotAlone
 	}
 	return nil
@@ -73,11 +82,26 @@ func (er *Eraser) Carriers(space authority.SpaceID, resource item.ResourceID) []
 	n := er.node
 	n.lock()
 	defer n.unlock()
-	if d := n.anyDocument(space, resource); d != nil {
-		d.recall()
-		return ids(d.blobs.parts)
+	for {
+		d := n.anyDocument(space, resource)
+		if d == nil {
+			return nil
+		}
+		sh, list := d.past, slices.Clone(d.blobs.parts)
+		if sh == nil || sh.Items == sh.Versions {
+			return ids(list)
+		}
+		summary, cuts := sh.Shelf, sh.cuts
+		n.unlock()
+		old, err := n.archiver.file.Carriers(&summary)
+		n.lock()
+		if n.archiver.check(err); err != nil || d.past == sh && sh.cuts == cuts { // Otherwise its records may have gone meanwhile.
+			for _, tip := range old {
+				list = append(list, &entry{id: tip.ID, seq: tip.Seq})
+			}
+			return ids(slices.SortedFunc(slices.Values(list), bySeq))
+		}
 	}
-	return nil
 }
 
 // LooseParts are the parts of one document by one device that no version here was written with.
@@ -147,15 +171,15 @@ func (er *Eraser) Peril(space authority.SpaceID, resource item.ResourceID) (p Pe
 	if d == nil {
 		return p
 	}
-	first := d.scope.seq
+	first := afterAll
 	for id := range d.ghosts {
-		if e := d.find(id); e != nil && slices.ContainsFunc(d.ordersOn(id), func(o *order) bool { return o.told && o.reaches(e.signer.device) }) {
+		if e := d.inMemory(id); e != nil && slices.ContainsFunc(d.ordersOn(id), func(o *order) bool { return o.told && o.reaches(e.signer.device) }) {
 			put(&p.Doomed, id, true)
-			first = min(first, e.seq)
+			first = first.or(e)
 		}
 	}
 	for _, e := range d.versions {
-		if !p.Doomed[e.id] && e.seq > first && !e.inDoubt() {
+		if !p.Doomed[e.id] && first.precedes(e) && !e.inDoubt() {
 			p.Versions = append(p.Versions, e.id)
 		}
 	}
@@ -177,7 +201,7 @@ func (er *Eraser) Salvagers(space authority.SpaceID, resource item.ResourceID, b
 	n.lock()
 	defer n.unlock()
 	if d := n.openDocument(space, resource); d != nil {
-		for _, p := range d.salvaged[blob] {
+		for _, p := range d.copiesOf(blob) {
 			if !d.condemns(p.carrier.id, p.carrier.signer.device) {
 				authors = append(authors, p.carrier.signer.device)
 			}
@@ -206,7 +230,7 @@ func (er *Eraser) WasErased(space authority.SpaceID, scope authority.ScopeID, re
 		return false
 	}
 	d := sc.s.documents[resource]
-	return len(sc.erasures.whole) > 0 || d != nil && d.scope == sc && len(d.versions) == 0 && len(d.whole)+len(d.ghosts) > 0
+	return len(sc.erasures.whole) > 0 || d != nil && d.scope == sc && len(d.versions) == 0 && (len(d.whole) > 0 || d.haunted())
 }
 
 // Fate is what erasures have done to a version.
@@ -226,7 +250,7 @@ func (er *Eraser) Fate(space authority.SpaceID, scope authority.ScopeID, resourc
 	n.lock()
 	defer n.unlock()
 	sc := n.openScope(space, scope)
-	if sc == nil || len(sc.erasures.orders) == 0 || sc.s.item(version) != nil {
+	if sc == nil || !sc.hasOrders() || sc.s.item(version) != nil {
 		return Untouched, ancestor
 	}
 	d := cmp.Or(sc.s.documents[resource], &document{scope: sc})
@@ -250,7 +274,7 @@ func (sc *scope) buildsOnErased(it *item.Item) bool {
 
 // noteForErasures follows the arrival of a new item.
 func (sc *scope) noteForErasures(e *entry) {
-	if len(sc.erasures.orders) == 0 {
+	if !sc.hasOrders() {
 		return
 	}
 	if d := e.doc; e.kind == item.Version {
@@ -287,10 +311,19 @@ func (n *Node) withBody(st stored) (_ stored, intact bool, _ error) {
 }
 
 // restoreStage reads the mark of an erasure that is in force, or only links.
-func (s *space) restoreStage(tag metaTag, scope authority.ScopeID, id item.ID) {
-	switch o := s.scope(scope).erasures.orders[id]; {
-	case o == nil:
+func (s *space) restoreStage(tag metaTag, ref store.Ref, scope authority.ScopeID, id item.ID) {
+	sc := s.scope(scope)
+	if tag == tagLinking && sc.past != nil {
+		for _, r := range s.n.archiver.search(id) {
+			if sh := s.n.archiver.shelves[r.Shelf]; sh.has(&r) && r.ID == id && r.Kind == item.Erasure && r.Mark < ref { // It has lapsed.
+				sh.doc.thaw()
+			}
+		}
+	}
+	switch o := sc.erasures.orders[id]; {
+	case o == nil || ref < o.enactedAt:
 	case tag == tagEnacted:
+		o.enactedAt = ref
 		o.take(enacted)
 	case o.stage == proposed && len(o.Targets) > 0:
 		o.take(linking)
@@ -320,7 +353,7 @@ func (o *order) progress() Progress {
 	s := sc.s
 	p := Progress{Erasure: o.entry.id, Scope: sc.id, Refused: o.stage < hidden && o.entry.own(), HostsOnly: !s.reportsErasures(), Hosts: len(s.graph.Hosts())}
 	done := map[identity.DeviceID]bool{}
-	for _, report := range sc.erasures.reports[o.entry.id] {
+	for _, report := range o.reports() {
 		done[report.signer.device] = true
 	}
 	for _, device := range s.graph.Members() {

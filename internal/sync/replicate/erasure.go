@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/store"
 )
 
 // An erasure cannot be undone, so holding a signed one is not enough. It comes into force when:
@@ -63,15 +65,24 @@ type order struct {
 	unheard int
 	// told is set once one of those has come after its salvage, so that the observer could see what is still missing.
 	told bool
+	// closed is set once it has been destroyed and reported.
+	closed bool
+	// reach is what has yet to be recalled for it. Until that has been, it stays proposed.
+	reach reach
+	// enactedAt is the store's mark that it is in force.
+	enactedAt store.Ref
+	old       oldReports
 }
 
 // erasures is one scope's part in erasing.
 type erasures struct {
+	// orders are those in memory.
 	orders map[item.ID]*order
 	// open are those that may have more to do, in the order that they came.
 	open []*order
-	// reports are the Erased items, by the erasures that they name.
-	reports map[item.ID][]*entry
+	// reports are the Erased items in memory, by the erasures that they name, and reported has those.
+	reports  map[item.ID][]*entry
+	reported map[*entry][]item.ID
 	// whole are the orders for the whole scope that are hidden or in force.
 	whole []*order
 	// limbo has the items that have left the index, and are still on disk.
@@ -82,6 +93,8 @@ type erasures struct {
 	doubted []*document
 	// reviewedAt is the latest cut when the open orders were chosen.
 	reviewedAt authority.RecordID
+	// unreviewed are the tombs that have yet to be looked at since that cut, or since the start.
+	unreviewed tombScan
 	retry      backoff
 }
 
@@ -93,9 +106,12 @@ func (x *erasures) index(e *entry, it *item.Item) {
 		o := &order{entry: e, heads: it.Heads, salvage: it.Needs, came: sc.s.n.now}
 		if o.Order, _ = item.ParseOrder(it.Sealed); o.Extent != item.WholeScope { // Parse has checked it.
 			o.doc = sc.document(item.AnchorOf(sc.s.id, sc.id).Resource(o.Nonce))
+			o.doc.orders = append(o.doc.orders, o)
 		}
 		put(&x.orders, e.id, o)
 		x.open = append(x.open, o)
+		o.survey()
+		o.gather()
 		for _, c := range sc.s.channels {
 			if sc.s.host && c.host && o.Extent != item.Missing {
 				c.lease.renewSoon()
@@ -105,9 +121,16 @@ func (x *erasures) index(e *entry, it *item.Item) {
 		for _, id := range it.Needs {
 			put(&x.reports, id, append(x.reports[id], e))
 		}
+		put(&x.reported, e, it.Needs)
+		sc.s.n.archiver.news++
 		sc.s.n.stepped.fire()
 	}
 	x.retry.start(sc.s, 0)
+}
+
+// gathersScope reports whether documents are being recalled for an order on them all.
+func (x *erasures) gathersScope() bool {
+	return slices.ContainsFunc(x.open, func(o *order) bool { return o.doc == nil && o.reach != noReach })
 }
 
 // signerHas reports whether an item's signer had a level in the past of some heads.
@@ -135,7 +158,7 @@ func (o *order) signerLive() bool {
 }
 
 func (o *order) reportedBy(who func(*entry) bool) bool {
-	return slices.ContainsFunc(o.entry.scope.erasures.reports[o.entry.id], who)
+	return slices.ContainsFunc(o.reports(), who)
 }
 
 func byLiveHost(report *entry) bool {
@@ -152,6 +175,19 @@ func byLiveAdmin(report *entry) bool {
 	return report.signerHas(authority.Admin, report.scope.s.graph.Heads())
 }
 
+// moment is when an item came. A start gives a new seq to what is in memory, and a repair a new entry in the store, so it has both.
+type moment struct {
+	seq uint64
+	ref store.Ref
+}
+
+var afterAll = moment{math.MaxUint64, math.MaxUint64}
+
+// or returns the earlier of the moment and an item's.
+func (m moment) or(e *entry) moment { return moment{min(m.seq, e.seq), min(m.ref, e.ref)} }
+
+func (m moment) precedes(e *entry) bool { return e.seq > m.seq || e.ref > m.ref }
+
 // harmless reports whether the order would leave every other version here readable, as far as
 // ciphertext shows. A writer's word for that is not taken once someone else has written to the document.
 func (o *order) harmless() bool {
@@ -159,17 +195,17 @@ func (o *order) harmless() bool {
 		return true
 	}
 	s, d, admin := o.entry.scope.s, o.doc, o.byAdmin()
-	targets, first := make(map[item.ID]bool, len(o.Targets)), o.entry.scope.seq
+	targets, first := make(map[item.ID]bool, len(o.Targets)), afterAll
 	for _, t := range o.Targets {
-		if e := d.find(t.ID); e != nil {
+		if e := d.inMemory(t.ID); e != nil {
 			if !o.reaches(e.signer.device) || !slices.Equal(t.Parents, d.parentsOf(e)) {
 				return false
 			}
-			targets[t.ID], first = true, min(first, e.seq)
+			targets[t.ID], first = true, first.or(e)
 		}
 	}
 	return !slices.ContainsFunc(d.versions, func(e *entry) bool {
-		if e.seq <= first || targets[e.id] {
+		if !first.precedes(e) || targets[e.id] {
 			return false
 		}
 		return !admin && !s.graph.SamePerson(e.signer.device, o.entry.signer.device) ||
@@ -180,7 +216,7 @@ func (o *order) harmless() bool {
 // salvaged reports whether the blobs that must outlive the order's targets are here.
 func (o *order) salvaged() bool {
 	return !slices.ContainsFunc(o.salvage, func(id item.ID) bool {
-		return o.entry.scope.s.items[id] == nil && !o.doc.erasedID(id)
+		return o.entry.scope.s.item(id) == nil && !o.doc.erasedID(id)
 	})
 }
 
@@ -238,6 +274,9 @@ func (sc *scope) withdrawHidden() {
 // advance takes an order as far as it can go without writing an item.
 func (o *order) advance() {
 	s := o.entry.scope.s
+	if !o.gather() {
+		return
+	}
 	if o.stage == proposed && (o.Extent == item.Missing || len(o.Targets) > 0 && o.reportedBy(byHostEver) && !o.inForce()) && o.mark(tagLinking) {
 		o.take(linking)
 		o.doc.announce(SalvageWanted, nil)
@@ -245,7 +284,7 @@ func (o *order) advance() {
 	if o.stage < enacted && o.Extent != item.Missing {
 		switch wanted := o.entry.own() && o.signerLive() && (o.byAdmin() || o.harmless()) && !o.passedOver(); {
 		case o.inForce():
-			if o.mark(tagEnacted) {
+			if o.gatherScope() && o.mark(tagEnacted) {
 				o.take(enacted)
 				o.condemn()
 			}
@@ -270,7 +309,10 @@ func (o *order) advance() {
 // mark stores the stage that the order is about to take, and reports whether it could.
 func (o *order) mark(tag metaTag) bool {
 	sc := o.entry.scope
-	_, err := sc.s.n.disk.append(flat.AppendKey(flat.AppendKey(meta(tag, sc.s.id, 64), sc.id), o.entry.id))
+	ref, err := sc.s.n.disk.append(flat.AppendKey(flat.AppendKey(meta(tag, sc.s.id, 64), sc.id), o.entry.id))
+	if tag == tagEnacted {
+		o.enactedAt = ref
+	}
 	return err == nil
 }
 
@@ -301,11 +343,18 @@ func (o *order) backed() bool {
 	return o.signerLive() || o.reportedBy(byLiveHost) || o.reportedBy(byLiveAdmin)
 }
 
-// lapse takes an order that nobody backs out of force on a device. A host or an admin would back it by its own report.
+// mayLapse reports whether this is a device, and nobody backs the order. A host or an admin would back it by its own report.
+func (o *order) mayLapse() bool {
+	sc := o.entry.scope
+	s := sc.s
+	return o.stage >= enacted && o.stage != sweeping && !s.host && s.graph.DeviceLevel(s.n.self, sc.id) != authority.Admin && !o.backed()
+}
+
+// lapse takes such an order out of force.
 func (o *order) lapse() {
 	sc := o.entry.scope
 	s := sc.s
-	if o.stage < enacted || o.stage == sweeping || s.host || s.graph.DeviceLevel(s.n.self, sc.id) == authority.Admin || o.backed() || !o.mark(tagLinking) {
+	if !o.mayLapse() || !o.mark(tagLinking) {
 		return
 	}
 	s.n.audit(Audit{Kind: AuditLapsed, Space: s.id, Scope: sc.id, ID: o.entry.id})
@@ -317,7 +366,10 @@ func (o *order) lapse() {
 // disarm leaves an order no more than its ghosts.
 func (o *order) disarm() {
 	x := &o.entry.scope.erasures
-	o.stage, o.graceUntil, o.told, x.whole = linking, time.Time{}, false, remove(x.whole, o)
+	if o.doc != nil && o.stage >= enacted {
+		o.doc.thaw()
+	}
+	o.stage, o.graceUntil, o.told, o.closed, x.whole = linking, time.Time{}, false, false, remove(x.whole, o)
 	if o.doc != nil {
 		o.doc.whole = remove(o.doc.whole, o)
 		o.doc.doubts.reconsider()
@@ -327,10 +379,7 @@ func (o *order) disarm() {
 // condemn takes the order's targets out of the index, and tells the observer, which may have blobs to salvage.
 func (o *order) condemn() {
 	sc := o.entry.scope
-	docs := []*document{o.doc}
-	if o.doc == nil {
-		docs = slices.Clone(sc.documents)
-	}
+	docs := slices.Clone(o.documents())
 	if o.told = o.salvaged(); o.graceUntil.IsZero() {
 		var heads []*entry
 		if o.entry.own() && o.Extent == item.Listed {
@@ -387,7 +436,10 @@ func (o *order) destroy() {
 	job := sc.release(AuditDestroyed, func(e *entry) bool {
 		return slices.Contains(e.doc.ordersOn(e.id), o) && o.reaches(e.signer.device)
 	})
-	o.stage = sweeping
+	if o.Extent == item.Thinned && len(job.refs) > 0 {
+		o.doc.rest(restAfterThinning)
+	}
+	o.stage, job.secret = sweeping, o.Extent != item.Thinned
 	job.done = func() {
 		o.stage = destroyed
 		sc.erasures.retry.start(sc.s, 0)
@@ -461,16 +513,17 @@ func (sc *scope) advanceErasures() {
 
 func (sc *scope) tickErasures() {
 	s, x := sc.s, &sc.erasures
-	if len(x.orders) == 0 || !sc.held {
+	if !sc.hasOrders() || !sc.held {
 		return
 	}
 	if x.reviewedAt != s.lastCut { // A cut can leave one without a backer.
 		x.reviewedAt, x.open = s.lastCut, nil
-		for _, e := range sc.entries {
+		for _, e := range sc.keysAndNotes {
 			if o := x.orders[e.id]; o != nil {
-				x.open = append(x.open, o)
+				x.open, o.closed = append(x.open, o), false
 			}
 		}
+		sc.reviewTombsSoon()
 	} else if !s.due(x.retry.at) {
 		return
 	}
@@ -482,8 +535,12 @@ func (sc *scope) tickErasures() {
 		}
 	}
 	reported := sc.report(done) == nil
+	reviewed := sc.reviewTombs()
 	x.open = slices.DeleteFunc(x.open, func(o *order) bool {
-		return o.stage == destroyed && reported || o.Extent == item.Missing && o.stage == linking
+		if o.closed = o.stage == destroyed && reported; o.closed {
+			s.n.archiver.news += o.freed()
+		}
+		return o.closed || o.Extent == item.Missing && o.stage == linking
 	})
 	x.doubted = slices.DeleteFunc(x.doubted, func(d *document) bool { return len(d.doubted()) == 0 || sc.vouchLevel() != authority.Write })
 	for _, d := range x.doubted {
@@ -491,9 +548,11 @@ func (sc *scope) tickErasures() {
 	}
 	waitsForHosts := func(o *order) bool { return s.host && o.stage < hidden && s.n.now.Sub(o.came) < retryEvery }
 	switch x.retry = (backoff{wait: x.retry.wait}); {
+	case reviewed && len(x.unreviewed.docs) > 0 || slices.ContainsFunc(x.open, func(o *order) bool { return o.reach != noReach }):
+		x.retry.start(s, pageEvery)
 	case slices.ContainsFunc(x.open, waitsForHosts):
 		x.retry.start(s, reportEvery)
-	case len(x.open)+len(x.doubted) > 0:
+	case len(x.open)+len(x.doubted) > 0 || !reviewed:
 		x.retry.again(s)
 	}
 }
@@ -508,6 +567,7 @@ func (s *space) resumeErasures() {
 			}
 		}
 		sc.advanceErasures()
+		sc.resumeTombs()
 	}
 }
 

@@ -22,13 +22,16 @@ type ghost struct {
 
 // remains is what erasures have left of a document.
 type remains struct {
+	// ghosts and orders are those in memory. The method ghost finds the archived ones too.
 	ghosts map[item.ID]*ghost
+	orders []*order
 	// whole are the orders for all of it that are hidden or in force.
 	whole []*order
 	// signedParents are those of the versions whose links pass over a ghost, and needs has what items need besides.
 	signedParents, needs map[item.ID][]item.ID
-	// salvaged finds the copies of erased items' blobs, the first to have come first.
-	salvaged map[item.Origin][]blobAt
+	// salvaged finds the copies of erased items' blobs that are in memory, and speaksFor has the salvage that names versions.
+	salvaged  map[item.Origin][]blobAt
+	speaksFor map[*entry]bool
 	// copies has, for an erased item, the salvage that has all its blobs.
 	copies map[item.ID][]*entry
 	doubts doubts
@@ -46,7 +49,17 @@ func byRef(a, b stored) int { return cmp.Compare(a.ref, b.ref) }
 
 // find returns one of the document's items that is on disk, in the index or in limbo.
 func (d *document) find(id item.ID) *entry {
-	if e := d.scope.s.item(id); e != nil && e.doc == d {
+	if e := d.inMemory(id); e != nil || d.past == nil || d.ghosts[id] != nil {
+		return e
+	} else if e := d.scope.s.item(id); e != nil && e.doc == d {
+		return e
+	}
+	return nil
+}
+
+// inMemory is find for an item that is not archived, as the target of an order is not once that has been gathered.
+func (d *document) inMemory(id item.ID) *entry {
+	if e := d.scope.s.items[id]; e != nil && e.doc == d {
 		return e
 	} else if g := d.ghosts[id]; g != nil {
 		return g.held
@@ -57,7 +70,7 @@ func (d *document) find(id item.ID) *entry {
 // ordersOn returns the orders, hidden or in force, that name an item or all around it.
 func (d *document) ordersOn(id item.ID) []*order {
 	orders := slices.Concat(d.scope.erasures.whole, d.whole)
-	if g := d.ghosts[id]; g != nil {
+	if g := d.ghost(id); g != nil {
 		orders = append(orders, g.by...)
 	}
 	return slices.DeleteFunc(orders, func(o *order) bool { return o.stage == linking })
@@ -72,7 +85,7 @@ func (d *document) condemns(id item.ID, author identity.DeviceID) bool {
 
 // condemns reports whether an item, which need not be held, has been erased.
 func (sc *scope) condemns(it *item.Item) bool {
-	if !it.Kind.OfDocument() || len(sc.erasures.orders) == 0 {
+	if !it.Kind.OfDocument() || !sc.hasOrders() {
 		return false
 	}
 	return cmp.Or(sc.s.documents[it.Resource], &document{scope: sc}).condemns(it.ID, it.Author)
@@ -103,7 +116,16 @@ func (d *document) addGhosts(o *order) {
 
 // isGhost reports whether an item is passed over, being erased and not in the index.
 func (d *document) isGhost(id item.ID) bool {
-	return d != nil && d.ghosts[id] != nil && len(d.ghosts[id].by) > 0 && d.scope.s.items[id] == nil
+	if d == nil {
+		return false
+	}
+	g := d.ghost(id)
+	return g != nil && len(g.by) > 0 && d.scope.s.items[id] == nil
+}
+
+// wasDestroyed reports whether an item is passed over on the word of an order that is in force.
+func (d *document) wasDestroyed(id item.ID) bool {
+	return d.isGhost(id) && slices.ContainsFunc(d.ghost(id).by, func(o *order) bool { return o.stage >= enacted })
 }
 
 // parentsOf returns the parents that a version was signed with.
@@ -118,40 +140,33 @@ func (d *document) parentsOf(e *entry) []item.ID {
 // the order of the parents, and for each the length of the longest way to it.
 func (d *document) lineage(parents []item.ID) (nearest []item.ID, steps map[item.ID]uint32, toRoot uint32) {
 	type visit struct {
-		id   item.ID
+		item.Target
 		next int
 	}
-	var finished []item.ID
+	var finished []item.Target
 	seen := map[item.ID]bool{}
-	parentsOf := func(depth int, id item.ID) []item.ID {
-		if depth == 0 {
-			return parents
-		}
-		return d.ghosts[id].parents
-	}
-	for stack := []visit{{}}; len(stack) > 0; {
+	for stack := []visit{{Target: item.Target{Parents: parents}}}; len(stack) > 0; {
 		top := &stack[len(stack)-1]
-		list := parentsOf(len(stack)-1, top.id)
-		if top.next == len(list) {
-			finished, stack = append(finished, top.id), stack[:len(stack)-1]
+		if top.next == len(top.Parents) {
+			finished, stack = append(finished, top.Target), stack[:len(stack)-1]
 			continue
 		}
-		id := list[top.next]
+		id := top.Parents[top.next]
 		if top.next++; seen[id] {
 			continue
 		}
 		if seen[id] = true; d.isGhost(id) {
-			stack = append(stack, visit{id: id})
+			stack = append(stack, visit{Target: item.Target{ID: id, Parents: d.ghost(id).parents}})
 		} else {
 			nearest = append(nearest, id)
 		}
 	}
 	steps = make(map[item.ID]uint32, len(seen))
 	slices.Reverse(finished)
-	for i, id := range finished {
-		toRoot = max(toRoot, steps[id])
-		for _, parent := range parentsOf(i, id) {
-			steps[parent] = max(steps[parent], steps[id]+1)
+	for _, passed := range finished {
+		toRoot = max(toRoot, steps[passed.ID])
+		for _, parent := range passed.Parents {
+			steps[parent] = max(steps[parent], steps[passed.ID]+1)
 		}
 	}
 	return nearest, steps, toRoot
@@ -165,18 +180,27 @@ func (s *space) withoutGhosts(it *item.Item) (parents, needs []item.ID) {
 		return nil, nil
 	case it.Kind == item.Salvage:
 		return slices.DeleteFunc(slices.Clone(it.Parents), d.isGhost), nil
-	case it.Kind == item.Vouch && sc != nil && (len(sc.erasures.orders) > 0 || sc.fresh.Previewed): // It may name a version that is gone with no trace, or yet to come.
+	case it.Kind == item.Vouch && sc != nil && (sc.hasOrders() || sc.fresh.Previewed): // It may name a version that is gone with no trace, or yet to come.
 		return nil, ids(s.entries(it.Needs))
-	case d == nil || len(d.ghosts) == 0:
+	case d == nil || !d.haunted():
 		return it.Parents, it.Needs
 	}
-	parents, _, _ = d.lineage(it.Parents)
+	if p := d.placed(it.ID); p != nil {
+		parents = p.Parents
+	} else {
+		parents, _, _ = d.lineage(it.Parents)
+	}
 	return parents, slices.DeleteFunc(slices.Clone(it.Needs), d.isGhost)
 }
 
 // link ties a version to its nearest ancestors in the index. Its depth counts the ghosts between.
 func (d *document) link(e *entry, parents []item.ID) {
 	s := d.scope.s
+	if p := d.placed(e.id); p != nil {
+		put(&d.signedParents, e.id, parents)
+		e.links, e.depth = s.entries(p.Parents), p.Depth
+		return
+	}
 	if !slices.ContainsFunc(parents, d.isGhost) {
 		e.links = s.entries(parents)
 		delete(d.signedParents, e.id)
@@ -184,7 +208,9 @@ func (d *document) link(e *entry, parents []item.ID) {
 	}
 	put(&d.signedParents, e.id, parents)
 	nearest, steps, toRoot := d.lineage(parents)
-	e.links, e.depth = nil, toRoot
+	if e.links, e.depth = nil, toRoot; d.tombs != nil && d.placementOf(e.id) == nil { // A round spares the next start this walk.
+		s.n.archiver.news += len(steps) / ghostsPerItem
+	}
 	for _, parent := range s.entries(nearest) {
 		if parent.doc == d && parent.kind == item.Version && parent != e {
 			e.links, e.depth = append(e.links, parent), max(e.depth, parent.depth+steps[parent.id])
@@ -235,6 +261,9 @@ func (d *document) addCarrier(e *entry, it *item.Item) {
 	for i, origin := range it.Origins() {
 		put(&d.salvaged, origin, append(d.salvaged[origin], blobAt{e, i}))
 	}
+	if len(it.Needs) > 0 || it.Blind() {
+		put(&d.speaksFor, e, true)
+	}
 	d.doubts.reconsider()
 	if it.Blind() {
 		put(&d.copies, it.Copied(), append(d.copies[it.Copied()], e))
@@ -247,7 +276,7 @@ func (d *document) addCarrier(e *entry, it *item.Item) {
 	}
 }
 
-// forget drops the last of an item that is being destroyed.
+// forget drops the last of an item that is being destroyed or archived.
 func (d *document) forget(e *entry) {
 	delete(d.signedParents, e.id)
 	delete(d.needs, e.id)
@@ -259,6 +288,7 @@ func (d *document) forget(e *entry) {
 	if e.links = nil; e.kind != item.Salvage {
 		return
 	}
+	delete(d.speaksFor, e)
 	for origin, places := range d.salvaged {
 		if d.salvaged[origin] = slices.DeleteFunc(places, func(p blobAt) bool { return p.carrier == e }); len(d.salvaged[origin]) == 0 {
 			delete(d.salvaged, origin)
@@ -377,7 +407,22 @@ func (d *document) relink() {
 func (sc *scope) recountSome(docs []*document) {
 	former := make(map[*document][]*entry, len(docs))
 	for _, d := range docs {
-		former[d], d.heads, d.setAside = d.heads, nil, len(d.versions)
+		former[d] = d.heads
+	}
+	sc.supportAfresh(former)
+	for again := false; recallUnsupported(docs, again); again = true {
+		sc.supportAfresh(former)
+	}
+	for _, d := range docs {
+		if !slices.Equal(d.heads, former[d]) && len(d.versions) > 0 {
+			d.announceChange()
+		}
+	}
+}
+
+func (sc *scope) supportAfresh(docs map[*document][]*entry) {
+	for d := range docs {
+		d.heads, d.setAside = nil, len(d.versions)
 		for _, e := range d.versions {
 			e.supported = false
 		}
@@ -390,16 +435,11 @@ func (sc *scope) recountSome(docs []*document) {
 				}
 				return version.erased
 			})
-		} else if _, wanted := former[e.doc]; !wanted {
+		} else if _, wanted := docs[e.doc]; !wanted {
 			continue
 		}
 		e.claimVouches()
 		e.giveSupport()
-	}
-	for _, d := range docs {
-		if !slices.Equal(d.heads, former[d]) && len(d.versions) > 0 {
-			d.announceChange()
-		}
 	}
 }
 

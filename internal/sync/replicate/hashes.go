@@ -69,7 +69,7 @@ func (n *Node) archivedWith(blob item.BlobID, test func(*scope) bool) []*entry {
 	if len(n.archiver.scopes) == 0 {
 		return nil
 	}
-	return n.archiver.find(blob, test)
+	return n.archiver.find(blob, func(sc *scope, r *archive.Record) bool { return r.Kind.OfDocument() && test(sc) })
 }
 
 // eachStored visits the scope's items that pass a test, from the seq next on and if archived within

@@ -59,7 +59,7 @@ func (rd *Reader) Revisions(space authority.SpaceID, resource item.ResourceID, v
 		if n.archiver.check(err); len(records) == 0 {
 			return nil
 		}
-		found.Parents = records[0].Parents
+		found.Parents, found.AfterGap = records[0].Parents, records[0].Signed != nil
 	}
 	return []Revision{found}
 }
@@ -85,18 +85,18 @@ func (rd *Reader) HistoryBefore(space authority.SpaceID, resource item.ResourceI
 		if d.past == nil || d.past.Versions == 0 {
 			return revisions(lines), nil
 		}
-		old := oldHistory{file: n.archiver.file, doc: *d.past, signers: d.scope.past.signers, end: line{depth: math.MaxUint32}}
+		old := oldHistory{file: n.archiver.file, doc: d.past.Shelf, signers: d.scope.past.signers, end: line{depth: math.MaxUint32}}
 		if end != nil {
 			old.end = line{Revision{ID: end.id}, end.depth}
 		}
-		amends := n.archiver.amends
+		amends, shelf, cuts := n.archiver.amends, d.past, d.past.cuts
 		n.unlock()
 		lines, err := old.extend(lines, limit)
 		list := revisions(lines)
 		n.lock()
 		if n.archiver.check(err); err != nil {
 			return nil, ErrClosed
-		} else if d.past != nil && d.past.Number == old.doc.Number { // Otherwise its records may have gone meanwhile.
+		} else if d.past == shelf && shelf.cuts == cuts { // Otherwise its records may have gone meanwhile.
 			if n.archiver.amends == amends { // The caller usually reads each version next.
 				n.archiver.listed = d.scope.load(old.read, nil)
 			}
@@ -137,7 +137,7 @@ func revisions(lines []line) []Revision {
 // oldHistory is what it takes to read a document's archived versions, before one of them, without the lock.
 type oldHistory struct {
 	file    *archive.Archive
-	doc     archive.Document
+	doc     archive.Shelf
 	signers []*signer
 	end     line
 	// read are the first records that extend has read.
@@ -162,10 +162,10 @@ func (h *oldHistory) extend(lines []line, limit int) ([]line, error) {
 		}
 		h.read = append(h.read, records[:min(len(records), archivePage-len(h.read))]...)
 		for _, r := range records {
-			if r.Kind != item.Version || r.Document != h.doc.Number || int(r.Signer) >= len(h.signers) {
+			if r.Kind != item.Version || r.Shelf != h.doc.Number || r.Place >= h.doc.Items || int(r.Signer) >= len(h.signers) {
 				continue
 			}
-			if l := (line{Revision{ID: r.ID, Parents: r.Parents, Author: h.signers[r.Signer].device}, r.Depth}); newestFirst(h.end, l) < 0 {
+			if l := (line{Revision{ID: r.ID, Parents: r.Parents, Author: h.signers[r.Signer].device, AfterGap: r.Signed != nil}, r.Depth}); newestFirst(h.end, l) < 0 {
 				lines, found = append(lines, l), found+1
 			}
 		}

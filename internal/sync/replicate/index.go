@@ -40,6 +40,7 @@ type entry struct {
 	early     bool // the observer is to hear of it again when its blobs come
 	holding   holding
 	archived  bool // see past.go
+	shared    bool // an archived order that has ghosts in common with another
 	amended   bool // its record in the archive is yet to be brought up to date
 }
 
@@ -199,6 +200,9 @@ func (s *space) lacking(it *item.Item) (missing []item.ID, err error) {
 // insert indexes a stored item that lacks nothing.
 func (s *space) insert(st stored) *entry {
 	it, sc := st.item, s.scope(st.item.Scope)
+	if d := s.documents[it.Resource]; it.Kind.OfDocument() && d.wasDestroyed(it.ID) {
+		d.thaw()
+	}
 	e := &entry{id: it.ID, ref: st.ref, seq: sc.nextSeq(it.Kind), rank: it.Rank, scope: sc, signer: sc.signer(it),
 		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding}
 	if !e.own() {
@@ -206,14 +210,14 @@ func (s *space) insert(st stored) *entry {
 	}
 	s.arrivals.note(e, s.arrivals.last)
 	put(&s.items, e.id, e)
-	sc.entries = append(sc.entries, e)
+	if sc.entries = append(sc.entries, e); !it.Kind.OfDocument() {
+		sc.keysAndNotes = append(sc.keysAndNotes, e)
+	}
 	e.set().digest.AddNew(e.rank, e.id)
 
 	switch it.Kind {
 	case item.Part, item.Salvage:
-		if e.doc = sc.document(it.Resource); it.Kind == item.Salvage {
-			e.doc.keepInMemory()
-		}
+		e.doc = sc.document(it.Resource)
 		e.doc.blobs.parts = append(e.doc.blobs.parts, e)
 		e.doc.addCarrier(e, it)
 	case item.Version:
@@ -228,9 +232,7 @@ func (s *space) insert(st stored) *entry {
 		e.links = s.entries(it.Needs)
 		e.awaitVouched(it.Needs)
 	case item.Erasure, item.Erased:
-		if sc.erasures.index(e, it); it.Kind == item.Erasure {
-			sc.erasures.orders[e.id].doc.keepInMemory()
-		}
+		sc.erasures.index(e, it)
 	case item.Envelope:
 		key := address{s.items[it.Epoch], it.To}
 		put(&s.envelopes, key, append(s.envelopes[key], e))
@@ -240,9 +242,6 @@ func (s *space) insert(st stored) *entry {
 	case item.Epoch:
 		sc.spent.addEpoch(e, it.Parents)
 	case item.Note:
-	}
-	if e.doc == nil {
-		sc.keysAndNotes = append(sc.keysAndNotes, e)
 	}
 	s.account(e, 1)
 	return e

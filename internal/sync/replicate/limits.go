@@ -201,6 +201,15 @@ const (
 	maxRunItem = 8 << 10
 	// historyPage is archivePage for the records of one document, which lie far apart.
 	historyPage = 256
+	// ghostsPerItem is how many ghosts count as one item of a batch.
+	ghostsPerItem = 2
+	// tombsPerPage is how many archived orders are looked at under the lock at a time, and maxOpenTombs how many stay read.
+	tombsPerPage = 32
+	maxOpenTombs = 4
+	// maxPlacements bounds the versions of one document whose places are kept with its tombs.
+	maxPlacements = 16
+	// maxRemembered is how many searches of the archive are remembered.
+	maxRemembered = 64
 )
 
 // Previews.

@@ -24,7 +24,7 @@ func (rd *Reader) Items(space authority.SpaceID, scope authority.ScopeID, kind i
 	sc := n.openScope(space, scope)
 	for next, more := uint64(0), sc != nil; more; more = next != 0 {
 		entries := sc.keysAndNotes
-		if kind.OfDocument() {
+		if mayBeArchived(kind) {
 			entries, next = sc.entriesFrom(next, everySeq)
 		}
 		for _, e := range entries {

@@ -61,7 +61,7 @@ func (d *document) forgetMissing(list []*entry) {
 	for _, e := range list {
 		lost[e.id] = true
 	}
-	d.keepInMemory()
+	d.recall()
 	var named []item.ID
 	held := slices.Concat(d.blobs.parts, d.versions)
 	for _, e := range held {

@@ -12,14 +12,68 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// Old versions, and their parts, leave memory for the archive. They are then in none of space.items, scope.entries
-// and a document's lists, and are found with space.item, scope.entriesFrom and document.archived. What is archived:
+// Old versions, their parts and their salvage leave memory for the archive, and so do spent thinnings (tombs.go). They are then in none
+// of space.items, scope.entries and a document's lists, and are found with space.item, scope.entriesFrom and document.archived. An archived version:
 //
 //  1. is supported and is no head, so that heads are worked out in memory alone;
-//  2. has all its ancestors archived too;
-//  3. is in no document that an erasure concerns.
+//  2. has all its ancestors archived too, or destroyed;
+//  3. is not in doubt, and came before all that an unfinished erasure names.
 //
-// Whatever would break one of these recalls the document first, which brings all of it back to memory.
+// Whatever would break one of these recalls it first (recall.go).
+
+// shelf is a stack of records in the archive, as far as it has not been recalled.
+type shelf struct {
+	archive.Shelf
+	scope *scope
+	// doc is nil for reports.
+	doc *document
+	// changes counts those to its summary, cuts the recalls, and unwritten the ones of those that the archive has yet to hear of.
+	changes, cuts, unwritten int
+	// read is set once one of its tombs has been.
+	read bool
+}
+
+// slot returns where a shelf is kept.
+func (sc *scope) slot(holds archive.Holds, d *document) **shelf {
+	switch holds {
+	case archive.Content:
+		return &d.past
+	case archive.Orders:
+		return &d.tombs
+	}
+	return &sc.past.reports
+}
+
+func (sc *scope) addShelf(summary archive.Shelf, d *document) *shelf {
+	sh := &shelf{Shelf: summary, scope: sc, doc: d, changes: 1}
+	*sc.slot(sh.Holds, d) = sh
+	put(&sc.s.n.archiver.shelves, sh.Number, sh)
+	return sh
+}
+
+// retire gives up a shelf. What is still on it counts for nothing.
+func (sh *shelf) retire() {
+	delete(sh.scope.s.n.archiver.shelves, sh.Number)
+	*sh.scope.slot(sh.Holds, sh.doc) = nil
+}
+
+// has reports whether a record is on the shelf. One that is being archived, or has been recalled, is not.
+func (sh *shelf) has(r *archive.Record) bool {
+	return sh != nil && r.Shelf == sh.Number && r.Place < sh.Items
+}
+
+// naming returns the records of a shelf, which may be nil, that may be of an ID or name it.
+func (sh *shelf) naming(id [32]byte) (list []archive.Record) {
+	if sh == nil {
+		return nil
+	}
+	for _, r := range sh.scope.s.n.archiver.search(id) {
+		if sh.has(&r) {
+			list = append(list, r)
+		}
+	}
+	return list
+}
 
 // scopePast is what a scope knows of its part of the archive.
 type scopePast struct {
@@ -32,6 +86,9 @@ type scopePast struct {
 	lastLeft uint64
 	// resumedAt is the last seq from before this process.
 	resumedAt uint64
+	reports   *shelf
+	// entombed is set once any order has been archived.
+	entombed bool
 	// nextBare is where the search for missing blobs goes on.
 	nextBare uint64
 }
@@ -56,37 +113,59 @@ func (s *space) item(id item.ID) *entry {
 	if e := s.n.archiver.loaded.get(id); e != nil && e.scope.s == s {
 		return e
 	}
-	for _, e := range s.n.archiver.find(id, func(sc *scope) bool { return sc.s == s }) {
-		if e.id == id {
-			return e
-		}
+	if found := s.n.archiver.find(id, func(sc *scope, r *archive.Record) bool { return sc.s == s && r.ID == id }); len(found) > 0 {
+		return found[0]
 	}
 	return nil
 }
 
 // entryOf is item for one that is at hand. A new one's rank or parent spares it the archive.
 func (s *space) entryOf(it *item.Item) *entry {
-	if sc := s.byScope[it.Scope]; sc == nil || sc.past == nil || it.Rank > sc.past.LastRank || !it.Kind.OfDocument() {
+	if sc := s.byScope[it.Scope]; sc == nil || sc.past == nil || it.Rank > sc.past.LastRank || !mayBeArchived(it.Kind) {
 		return s.items[it.ID]
 	}
-	if d := s.documents[it.Resource]; d == nil || d.past == nil || it.Kind == item.Version && slices.ContainsFunc(it.Parents, d.hasNoArchivedChild) {
+	if d := s.documents[it.Resource]; it.Kind.OfDocument() && (d == nil || d.past == nil || it.Kind == item.Version && slices.ContainsFunc(it.Parents, d.hasNoArchivedChild)) {
 		return s.items[it.ID]
 	}
 	return s.item(it.ID)
 }
+
+func mayBeArchived(kind item.Kind) bool { return !kind.OfKeys() && kind != item.Vouch }
 
 // hasNoArchivedChild reports whether that is known of a version.
 func (d *document) hasNoArchivedChild(id item.ID) bool {
 	return d.scope.s.items[id] != nil || slices.ContainsFunc(d.past.Frontier, func(tip archive.Tip) bool { return tip.ID == id })
 }
 
-// find returns the archived items that may have an ID, or a blob with it, in the scopes that pass a test.
-func (a *archiver) find(id [32]byte, test func(*scope) bool) (list []*entry) {
-	places, err := a.file.Find(id)
+// search returns the records that may be of an ID or name it, in order.
+func (a *archiver) search(id [32]byte) []archive.Record {
+	list, known := a.found[id]
+	if known {
+		return list
+	}
+	postings, err := a.file.Find(id)
 	a.check(err)
-	for _, at := range places {
-		if sc := a.scopes[at.Scope]; sc != nil && test(sc) {
-			list = append(list, sc.load(a.file.Records(at.Scope, []uint64{at.Seq}))...)
+	for _, at := range postings {
+		records, err := a.file.Records(at.Scope, []uint64{at.Seq})
+		a.check(err)
+		list = append(list, records...)
+	}
+	slices.SortFunc(list, recordsBySeq)
+	if len(a.found) >= maxRemembered {
+		clear(a.found)
+	}
+	put(&a.found, id, list)
+	return list
+}
+
+func recordsBySeq(a, b archive.Record) int { return cmp.Compare(a.Seq, b.Seq) }
+
+// find returns the archived items that may have an ID, or a blob with it, in the scopes that pass a test.
+func (a *archiver) find(id [32]byte, test func(*scope, *archive.Record) bool) (list []*entry) {
+	found := a.search(id)
+	for i := range found {
+		if sh := a.shelves[found[i].Shelf]; sh != nil && test(sh.scope, &found[i]) {
+			list = append(list, sh.scope.load(found[i:i+1], nil)...)
 		}
 	}
 	return list
@@ -94,19 +173,19 @@ func (a *archiver) find(id [32]byte, test func(*scope) bool) (list []*entry) {
 
 // load returns the entries of some records. It leaves out those that are being archived or have been recalled.
 func (sc *scope) load(records []archive.Record, err error) []*entry {
-	s := sc.s
-	s.n.archiver.check(err)
+	a := &sc.s.n.archiver
+	a.check(err)
 	list := make([]*entry, 0, len(records))
 	for i := range records {
 		r := &records[i]
-		d := s.n.archiver.documents[r.Document]
-		if d == nil || s.items[r.ID] != nil {
+		sh := a.shelves[r.Shelf]
+		if !sh.has(r) {
 			continue
 		}
-		e := s.n.archiver.loaded.get(r.ID)
+		e := a.loaded.get(r.ID)
 		if e == nil {
-			e = d.entryFrom(r)
-			s.n.archiver.loaded.add(e)
+			e = sh.entryFrom(r)
+			a.loaded.add(e)
 		}
 		list = append(list, e)
 	}
@@ -118,13 +197,17 @@ const (
 	stateCopies = 3
 	stateDirect = 4
 	stateEarly  = 8
+	stateShared = 16
 )
 
-func (d *document) entryFrom(r *archive.Record) *entry {
-	past := d.scope.past
-	e := &entry{id: r.ID, ref: r.Ref, apart: r.Apart, seq: r.Seq, rank: r.Rank, scope: d.scope, signer: past.signers[r.Signer], doc: d,
+func (sh *shelf) entryFrom(r *archive.Record) *entry {
+	past := sh.scope.past
+	e := &entry{id: r.ID, ref: r.Ref, apart: r.Apart, seq: r.Seq, rank: r.Rank, scope: sh.scope, signer: past.signers[r.Signer],
 		rawSize: r.RawSize, size: r.Size, kind: r.Kind, copies: copies(r.State & stateCopies), archived: true,
-		early: r.State&stateEarly != 0 && r.Seq > past.resumedAt}
+		early: r.State&stateEarly != 0 && r.Seq > past.resumedAt, shared: r.State&stateShared != 0}
+	if r.Kind.OfDocument() {
+		e.doc = sh.doc
+	}
 	if r.Kind == item.Version {
 		e.depth, e.supported = r.Depth, true
 	}
@@ -147,6 +230,9 @@ func (e *entry) amendment() archive.Record {
 	}
 	if e.early {
 		r.State |= stateEarly
+	}
+	if e.shared {
+		r.State |= stateShared
 	}
 	return r
 }
@@ -209,68 +295,6 @@ func (d *document) archivedVersions() int {
 	return d.past.Versions
 }
 
-// recall brings back to memory all that is archived of a document, which may be nil.
-func (d *document) recall() {
-	if d != nil {
-		d.scope.recall([]*document{d})
-	}
-}
-
-// keepInMemory recalls a document, which may be nil, for good.
-func (d *document) keepInMemory() {
-	if d.recall(); d != nil {
-		d.staysInMemory = true
-	}
-}
-
-// recall does so for some of the scope's documents, and reports whether any had a past.
-func (sc *scope) recall(docs []*document) bool {
-	docs = slices.DeleteFunc(slices.Clone(docs), func(d *document) bool { return d.past == nil })
-	if len(docs) == 0 {
-		return false
-	}
-	s, a := sc.s, &sc.s.n.archiver
-	var lines []archive.Line
-	for _, d := range docs {
-		more, err := a.file.History(d.past.Number, d.past.Depth, math.MaxInt)
-		a.check(err)
-		lines = append(lines, more...)
-	}
-	sc.tidy()
-	for seqs := range slices.Chunk(archive.Seqs(lines), archivePage) {
-		records, err := a.file.Records(sc.past.Number, seqs)
-		a.check(err)
-		for i := range records {
-			for _, e := range sc.load(records[i:i+1], nil) {
-				e.unarchive(&records[i])
-			}
-		}
-	}
-	slices.SortFunc(sc.entries, bySeq)
-	for _, d := range docs {
-		slices.SortFunc(d.versions, bySeq)
-		slices.SortFunc(d.blobs.parts, bySeq)
-		s.archived -= d.past.Items
-		a.drop(d)
-	}
-	sc.hashes = nil
-	return true
-}
-
-func (e *entry) unarchive(r *archive.Record) {
-	sc, s, d := e.scope, e.scope.s, e.doc
-	s.n.archiver.loaded.remove(e.id)
-	delete(s.n.archiver.kept, e)
-	put(&s.items, e.id, e)
-	e.archived, sc.entries = false, append(sc.entries, e)
-	sc.main.digest.Recall(r.Member())
-	if d.noteNeeds(e, r.Needs); e.kind != item.Version {
-		d.blobs.parts = append(d.blobs.parts, e)
-		return
-	}
-	e.links, d.versions = s.entries(r.Parents), append(d.versions, e)
-}
-
 // tidy takes archived entries out of the scope's list.
 func (sc *scope) tidy() {
 	if sc.past != nil && sc.past.left > 0 {
@@ -294,37 +318,24 @@ func withoutArchived(list []*entry, last uint64) []*entry {
 	return list[start:]
 }
 
-// recallUnsupported follows a recount. It recalls the documents with an archived version
-// on which no supported one builds any more, and reports whether there were any.
-func (sc *scope) recallUnsupported() bool {
-	var docs []*document
-	for _, d := range sc.documents {
-		if d.past == nil {
-			continue
-		}
-		built := map[item.ID]bool{}
-		for _, e := range d.versions {
-			for _, parent := range e.links {
-				if e.supported && parent.archived {
-					built[parent.id] = true
-				}
-			}
-		}
-		if slices.ContainsFunc(d.past.Frontier, func(tip archive.Tip) bool { return !built[tip.ID] }) {
-			docs = append(docs, d)
-		}
-	}
-	return sc.recall(docs)
-}
-
-// countPast adds a document's archived items to the totals, or with a sign of -1 takes them off.
-func (d *document) countPast(sign int, absent int64) {
-	s, past := d.scope.s, d.past
-	held := int64(sign) * (past.Bytes - absent)
+// count adds the shelf's items to the totals, or with a sign of -1 takes them off.
+func (sh *shelf) count(sign int, absent int64) {
+	s := sh.scope.s
+	held := int64(sign) * (sh.Bytes - absent)
 	s.bytes, s.n.bytes = s.bytes+held, s.n.bytes+held
-	s.archived, s.n.stats.Items = s.archived+sign*past.Items, s.n.stats.Items+sign*past.Items
-	d.blobs.size += int64(sign) * past.BlobBytes
-	s.blobs.countAbsent(d, int64(sign)*absent)
+	s.archived, s.n.stats.Items = s.archived+sign*sh.Items, s.n.stats.Items+sign*sh.Items
+	kind := item.Erasure
+	switch sh.Holds {
+	case archive.Content:
+		sh.doc.blobs.size += int64(sign) * sh.BlobBytes
+		s.blobs.countAbsent(sh.doc, int64(sign)*absent)
+	case archive.Reports:
+		kind = item.Erased
+	}
+	for number, size := range sh.Shares {
+		a := allowance{sh.scope.past.signers[number].device, kind}
+		put(&s.overhead, a, s.overhead[a]+sign*int(size))
+	}
 }
 
 // archivedBlobs returns the size of the archived items' blobs that are here, and of those that are not.
@@ -372,14 +383,19 @@ func (sc *scope) forgetPast() (inUse []*entry) {
 	}
 	a := &sc.s.n.archiver
 	sc.tidy()
-	for _, d := range sc.documents {
-		if d.past != nil {
-			_, absent := d.archivedBlobs()
-			d.countPast(-1, absent)
-			delete(a.documents, d.past.Number)
-			d.past = nil
+	forget := func(sh *shelf, absent int64) {
+		if sh != nil {
+			sh.count(-1, absent)
+			sh.retire()
 		}
 	}
+	for _, d := range sc.documents {
+		_, absent := d.archivedBlobs()
+		forget(d.past, absent)
+		forget(d.tombs, 0)
+	}
+	forget(sc.past.reports, 0)
+	a.tombs = nil
 	a.loaded.removeIf(func(e *entry) bool {
 		if e.scope == sc {
 			if e.erased = true; a.kept[e] { // Its record may not know all its entries in the store.
@@ -417,8 +433,8 @@ func (p *scopePast) number(sg *signer) uint32 {
 // storedPast is what the archive has of one scope, at the start.
 type storedPast struct {
 	archive.Scope
-	blocks    []archive.Block
-	documents []archive.Document
+	blocks  []archive.Block
+	shelves []archive.Shelf
 	// frontier keeps in memory what the versions in the store are about to name.
 	frontier []*entry
 }
@@ -439,20 +455,23 @@ func (p *storedPast) restore(s *space) {
 		sc.past.spans[b.Number] = span{b.FirstSeq, b.LastSeq}
 	}
 	var seqs []uint64
-	for _, summary := range p.documents {
+	for _, summary := range p.shelves {
 		for _, tip := range summary.Frontier {
 			seqs = append(seqs, tip.Seq)
 		}
-		d := sc.document(summary.ID)
-		d.past, d.blobs.lastBorrowed = &summary, summary.LastApart
-		put(&a.documents, summary.Number, d)
-		d.countPast(1, summary.AbsentBytes)
+		var d *document
+		if summary.Holds != archive.Reports {
+			d = sc.document(summary.Resource)
+			d.blobs.lastBorrowed = max(d.blobs.lastBorrowed, summary.LastApart)
+		}
+		sc.addShelf(summary, d).count(1, summary.AbsentBytes)
+		sc.past.entombed = sc.past.entombed || summary.Holds == archive.Orders
 	}
 	slices.Sort(seqs)
 	for page := range slices.Chunk(seqs, archivePage) {
 		p.frontier = append(p.frontier, sc.load(a.file.Records(p.Number, page))...)
 	}
-	p.documents = nil
+	p.shelves = nil
 	for next := p.FirstSeq; s.n.cfg.Audit != nil && next != 0; {
 		var page []*entry
 		page, next = sc.entriesFrom(next, everySeq)

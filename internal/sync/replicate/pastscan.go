@@ -52,7 +52,7 @@ func (f *shortfall) unscanned() (list []*entry, rest uint64) {
 	return x.read, x.rest
 }
 
-// span returns seqs that all of a shortfall's items are among, but for those that belong to no document.
+// span returns seqs that all of a shortfall's items are among, but for those that are never archived.
 func (f *shortfall) span() (all span) {
 	sc := f.set.scope
 	if f.set != sc.main {
@@ -64,12 +64,12 @@ func (f *shortfall) span() (all span) {
 		first, last = min(first, from), max(last, to)
 	}
 	for e := range f.named {
-		if e.doc != nil {
+		if mayBeArchived(e.kind) {
 			all = all.union(span{e.seq, e.seq})
 		}
 	}
 	// What is in memory now may be archived before its turn.
-	if at := slices.IndexFunc(sc.entries, func(e *entry) bool { return first <= e.rank && e.rank <= last && e.doc != nil }); at >= 0 {
+	if at := slices.IndexFunc(sc.entries, func(e *entry) bool { return first <= e.rank && e.rank <= last && mayBeArchived(e.kind) }); at >= 0 {
 		all = all.union(span{sc.entries[at].seq, sc.seq})
 	}
 	if sc.past == nil {
@@ -85,9 +85,10 @@ func (f *shortfall) span() (all span) {
 
 // historyScan goes through the items of one document.
 type historyScan struct {
-	// seqs are those of its archived items, as of a summary of them.
-	seqs []uint64
-	asOf *archive.Document
+	// seqs are those of its archived items, as of so many changes to their shelf.
+	seqs  []uint64
+	shelf *shelf
+	asOf  int
 }
 
 // entriesFrom returns a page of a document's items from a seq on, in order, and the seq after them or zero.
@@ -95,10 +96,10 @@ func (x *historyScan) entriesFrom(d *document, seq uint64) (list []*entry, rest 
 	versions, parts := from(d.versions, seq), from(d.blobs.parts, seq)
 	list = slices.Concat(versions[:min(len(versions), historyPage+1)], parts[:min(len(parts), historyPage+1)])
 	if a := &d.scope.s.n.archiver; d.past != nil {
-		if x.asOf != d.past {
+		if x.shelf != d.past || x.asOf != d.past.changes {
 			lines, err := a.file.History(d.past.Number, d.past.Depth, math.MaxInt)
 			a.check(err)
-			x.seqs, x.asOf = archive.Seqs(lines), d.past
+			x.seqs, x.shelf, x.asOf = archive.Seqs(lines), d.past, d.past.changes
 		}
 		at, _ := slices.BinarySearch(x.seqs, seq)
 		list = append(list, d.scope.load(a.file.Records(d.past.Scope, x.seqs[at:min(at+historyPage+1, len(x.seqs))]))...)

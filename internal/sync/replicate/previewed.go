@@ -310,7 +310,7 @@ func (ps *previews) noteChange(d *document) {
 
 func (p *previewed) erase(held *document) {
 	d, named := p.Document(held.id)
-	if !named || len(p.scope.erasures.orders) == 0 {
+	if !named || !p.scope.hasOrders() {
 		return
 	}
 	p.Erase(held.id, p.scope.condemns)

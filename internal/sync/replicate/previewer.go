@@ -19,6 +19,7 @@ const (
 	sendingKeys previewStage = iota
 	listingDocuments
 	sendingThinnings
+	sendingTombs
 	sendingHistory
 )
 
@@ -32,6 +33,8 @@ type previewer struct {
 	// nextKey is a seq, and nextDocument a place among the scope's documents.
 	nextKey      uint64
 	nextDocument int
+	// tombs are the archived thinnings that have yet to be sent.
+	tombs tombScan
 	// changed are the documents to describe again.
 	changed   []*document
 	isChanged map[*document]bool
@@ -47,6 +50,9 @@ type askedHistory struct {
 	doc  *document
 	next uint64
 	scan historyScan
+	// tombs go first, once begun is set.
+	tombs tombScan
+	begun bool
 }
 
 // worthPreviewing reports whether a device would know what exists much sooner from a preview than from the backlog.
@@ -167,6 +173,11 @@ func (p *previewer) queue() (history bool) {
 		p.queueChanges()
 	case p.stage == sendingThinnings:
 		p.queueKeys((*entry).thins)
+		p.tombs = scanTombs(p.lacks.set.scope.documents)
+	case p.stage == sendingTombs:
+		if p.queueOrders(p.tombs.next()); len(p.tombs.docs) == 0 {
+			p.stage++
+		}
 	default:
 		return true
 	}
@@ -263,8 +274,13 @@ func (p *previewer) queueAsked() {
 	}
 	f, ask := p.lacks, p.asked[0]
 	p.asked = p.asked[1:]
-	if ask.next == 0 {
-		p.queueOrders(ask.doc)
+	if !ask.begun {
+		ask.begun, ask.tombs = true, scanTombs([]*document{ask.doc})
+		p.queueOrders(ask.doc.orders)
+	}
+	if p.queueOrders(ask.tombs.next()); len(ask.tombs.docs) > 0 {
+		p.asked = append(p.asked, ask)
+		return
 	}
 	next, rest := ask.scan.entriesFrom(ask.doc, max(ask.next, f.next))
 	page, seen := f.takeAhead(next, func(*entry) bool { return true })
@@ -282,18 +298,20 @@ func (p *previewer) queueAsked() {
 	p.send(protocol.Preview{Documents: last.documents})
 }
 
-// queueOrders queues the erasures without which a document's versions could not be placed.
-func (p *previewer) queueOrders(d *document) {
-	var orders []*entry
-	for _, o := range d.scope.erasures.orders {
-		if o.doc == d && p.lacks.owes(o.entry) {
-			orders = append(orders, o.entry)
-			delete(p.lacks.named, o.entry)
-			p.lacks.markSent(o.entry.id)
+// queueOrders queues some erasures, without which a document's versions could not be placed, and their reports.
+func (p *previewer) queueOrders(orders []*order) {
+	var page []*entry
+	for _, o := range orders {
+		for _, e := range append([]*entry{o.entry}, o.reports()...) {
+			if p.lacks.owes(e) {
+				page = append(page, e)
+				delete(p.lacks.named, e)
+				p.lacks.markSent(e.id)
+			}
 		}
 	}
-	slices.SortFunc(orders, bySeq)
-	p.channel.backlog.queuePage(p.lacks, orders, false)
+	slices.SortFunc(page, bySeq)
+	p.channel.backlog.queuePage(p.lacks, page, false)
 }
 
 // from returns those of some entries, which are in order, from a seq on.
@@ -347,6 +365,9 @@ func (b *backlog) onWantAhead(m *protocol.WantAhead) {
 		}
 	}
 	if len(erased) > 0 {
+		for id := range erased {
+			list = append(list, d.scope.load(d.salvageOf(id), nil)...)
+		}
 		for origin, copies := range d.salvaged {
 			if i := slices.IndexFunc(copies, func(at blobAt) bool { return !at.carrier.erased }); erased[origin.Item] && i >= 0 {
 				list = append(list, copies[i].carrier)

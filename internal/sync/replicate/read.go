@@ -277,12 +277,12 @@ func (rd *Reader) locateBlob(space authority.SpaceID, resource item.ResourceID, 
 	}
 	e := d.find(id)
 	if e == nil || e.erased {
-		copies := d.salvaged[item.Origin{Item: id, Index: uint16(index)}]
+		copies := d.copiesOf(item.Origin{Item: id, Index: uint16(index)})
 		if i := slices.IndexFunc(copies, func(p blobAt) bool { return !p.carrier.erased }); len(copies) > 0 {
 			e, index = copies[max(i, 0)].carrier, copies[max(i, 0)].index
 		}
 	}
-	if e == nil && len(d.ghosts) > 0 {
+	if e == nil && d.haunted() {
 		return location{}, 0, false, ErrContentGone
 	} else if e == nil {
 		return location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)

@@ -235,8 +235,13 @@ func (rs *remnants) refusesErased(m *protocol.Item) bool {
 		return false
 	}
 	g := c.space.graph
-	orders := cmp.Or(c.space.documents[m.Item.Resource], &document{scope: sc}).ordersOn(m.Item.ID)
+	d := cmp.Or(c.space.documents[m.Item.Resource], &document{scope: sc})
+	orders := d.ordersOn(m.Item.ID)
 	if c.host || len(g.Hosts()) == 0 && g.DeviceLevel(c.link.peer, sc.id) == authority.Admin {
+		if slices.ContainsFunc(orders, func(o *order) bool { return o.entry.archived && o.mayLapse() }) {
+			d.thaw()
+			orders = d.ordersOn(m.Item.ID)
+		}
 		for _, o := range orders {
 			o.lapse()
 		}

@@ -100,7 +100,7 @@ func (n *Node) replay() error {
 				}
 			}
 		case tagEnacted, tagLinking:
-			s.restoreStage(tag, r.Key(), r.Key())
+			s.restoreStage(tag, ref, r.Key(), r.Key())
 		case tagShown:
 			s.previews.noteShown(r.Key(), r.Key(), r.Key(), ref)
 		case tagStrippedItem:
@@ -267,7 +267,8 @@ func (ld *loader) resume() {
 	for _, sc := range s.scopes {
 		sc.held = len(sc.entries) > 0 || sc.past != nil || stranded[sc.id] // So that a hand-over that was cut short starts again.
 		sc.retireSigners()
-		if sc.recount(); sc.recallUnsupported() {
+		sc.recount()
+		for again := false; recallUnsupported(sc.documents, again); again = true {
 			sc.recount()
 		}
 		sc.main.digest.Sum() // The first one hashes the whole set, which is best done before others wait for the lock.

@@ -9,7 +9,6 @@ import (
 	"harborline/internal/base/codec"
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
-	"harborline/internal/sync/archive"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 )
@@ -22,11 +21,11 @@ import (
 type document struct {
 	id    item.ResourceID
 	scope *scope
-	// versions are those in memory, and past sums up the archived items, if there are any.
-	versions []*entry
-	past     *archive.Document
-	// staysInMemory is set once an erasure concerns it.
-	staysInMemory bool
+	// versions are those in memory. past has the archived items and tombs the archived orders, if there are any.
+	versions    []*entry
+	past, tombs *shelf
+	// restsUntil is how long after the node's start its items may be archived again.
+	restsUntil time.Duration
 	// heads are the supported versions with no supported child, the current one first.
 	heads    []*entry
 	setAside int
@@ -178,7 +177,8 @@ func (sc *scope) recountAndTell(trusted func(*entry) bool) {
 			sc.keepSupported(latestOf(slices.Concat(former...), func(e *entry) bool { return e.supported }, trusted))
 		}
 	}
-	if vouch(); sc.recallUnsupported() {
+	vouch()
+	for again := false; recallUnsupported(sc.documents, again); again = true {
 		sc.recount()
 		vouch()
 	}

@@ -198,5 +198,15 @@ const (
 // pruneEvery paces the forgetting of archived entries that are no longer in use.
 const pruneEvery = 500 * time.Millisecond
 
+// pageEvery is the pause between the pages of a long recall, or of a review of tombs.
+const pageEvery = time.Millisecond
+
+// For each item of a batch, a document stays in memory so long after a recall and after it is thinned: 40 s and 14 minutes
+// in all. The first is for the order that is being made, and the second because typing that goes on is thinned again.
+const (
+	restAfterRecall   = 5 * time.Millisecond
+	restAfterThinning = 100 * time.Millisecond
+)
+
 // archiveRetry is the pause after old versions could not be archived.
 const archiveRetry = 10 * time.Second
