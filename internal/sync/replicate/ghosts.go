@@ -389,7 +389,7 @@ func (sc *scope) bringBack() {
 	}
 	sc.recountSome(docs)
 	for _, c := range s.channels { // It is not current until it has what it turned away meanwhile.
-		c.compare.restart(sc.main)
+		c.compare.setAside(sc.main)
 	}
 	s.blobs.replan()
 }
