@@ -19,6 +19,7 @@ import (
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/peer"
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 	"harborline/internal/sync/store"
 )
@@ -28,6 +29,7 @@ var (
 	space     = flag.String("space", "", "the space's ID")
 	versions  = flag.Int("versions", 1_000_000, "how many versions to write")
 	documents = flag.Int("documents", 1000, "how many documents take turns to get one")
+	spell     = flag.Int("spell", 1, "a document gets so many at a time, of which all but the last are thinned. The space must then have no host yet")
 	writers   = flag.Int("writers", 4, "how many are signed at once")
 )
 
@@ -72,16 +74,48 @@ func run() (err error) {
 			for i := range next {
 				next[i] = vault.Write{Path: fmt.Sprintf("d/%d-%d", w, i), New: true, Bulk: true}
 			}
+			var saves []item.ID
 			for i := range *versions / *writers {
-				write := &next[i%len(next)]
+				write := &next[i / *spell % len(next)]
 				entry, err := v.Put(ctx, root, *write, strings.NewReader(fmt.Sprintf("%08d", i)))
 				if err = errors.Join(err, node.Throttle(ctx)); err != nil {
 					return err
 				}
 				*write = vault.Write{Resource: entry.Resource, Bulk: true}
+				if (i+1)%*spell > 0 {
+					saves = append(saves, entry.Version)
+				} else if len(saves) > 0 {
+					if err := thin(node, device, entry, saves); err != nil {
+						return err
+					}
+					saves = nil
+				}
 			}
 			return nil
 		})
 	}
 	return writing.Wait()
+}
+
+// thin signs the order that retention would, once another peer had the last save. No two saves share a blob, so nothing is salvaged.
+func thin(node *replicate.Node, device *identity.Device, last vault.Entry, saves []item.ID) error {
+	in := last.Scope
+	order, err := node.Eraser.Outline(in.Space, last.Resource, saves)
+	if err != nil {
+		return err
+	}
+	head, err := node.Reader.Item(in.Space, last.Version)
+	if err != nil {
+		return err
+	}
+	stamp, err := node.Stamp(in.Space, in.ID, authority.Admin)
+	if err != nil {
+		return err
+	}
+	order.Extent, order.Nonce = item.Thinned, head.Nonce
+	it, err := item.Sign(device, item.Body{Stamp: stamp, Kind: item.Erasure, Sealed: order.Encode()})
+	if err != nil {
+		return err
+	}
+	return node.Publish(it, nil, false)
 }

@@ -318,3 +318,50 @@ func TestDamageIsNeverAWrongAnswer(t *testing.T) {
 		t.Errorf("only %d were noticed", noticed)
 	}
 }
+
+func TestACutLeavesAShelfAsItWasBefore(t *testing.T) {
+	r := newRig(t, nil)
+	r.add(100, 1, 2)
+	r.reopen()
+	before, records, head := r.found.Shelves[0], maps.Clone(r.records), r.heads[1]
+	r.add(70, 1)
+	r.must(r.Apply([]*Change{{Scope: Scope{Number: 1}, Cuts: []Cut{{Shelf: 1, Keep: 100}}}}))
+	r.records, r.heads[1] = records, head
+	r.reopen()
+	r.must(r.verify())
+	before.Depth = 169 // It is only a bound.
+	if got := r.found.Shelves[0]; fmt.Sprint(got) != fmt.Sprint(before) {
+		t.Errorf("the summary is %+v, and was %+v", got, before)
+	}
+	if !r.found.Skip(1, 200) || r.found.Skip(201, 201) {
+		t.Error("a start would pass over the wrong entries")
+	}
+}
+
+func TestAnOrderIsFoundByEachTargetUntilItIsCut(t *testing.T) {
+	r := newRig(t, nil)
+	order := item.Order{Extent: item.Thinned}
+	for i := range uint64(3000) {
+		order.Targets = append(order.Targets, item.Target{ID: hashOf("save", i), Parents: []item.ID{hashOf("save", i-1)}})
+	}
+	ref, _ := r.log.Append(nil)
+	mark, _ := r.log.Append(nil)
+	notes := Notes{Seen: ref, Placed: []Placement{{hashOf("head", 0), 3000, []item.ID{hashOf("first", 0)}}}}
+	r.must(r.Apply([]*Change{{Scope: Scope{Number: 1}, Shelves: map[uint64]Shelf{1: {Holds: Orders, Notes: notes}},
+		Add: []Record{{ID: hashOf("order", 0), Seq: 7, Shelf: 1, Ref: ref, Mark: mark, Signer: 2, Size: 90, RawSize: 90, Kind: item.Erasure, Order: &order}}}}))
+	r.reopen()
+	if got, err := r.Order(1, 7); err != nil || !bytes.Equal(got.Encode(), order.Encode()) {
+		t.Fatalf("it reads back with %d targets: %v", len(got.Targets), err)
+	}
+	if got := r.found.Shelves[0]; fmt.Sprint(got.Notes) != fmt.Sprint(notes) || got.Holds != Orders || got.Shares[2] != 90 || !r.found.Skip(ref, mark) {
+		t.Errorf("the summary is %+v", got)
+	}
+	for _, want := range [][]Posting{{{1, 7}}, nil} {
+		for _, target := range order.Targets {
+			if got, err := r.Find(target.ID); err != nil || !slices.Equal(got, want) {
+				t.Fatalf("a target is at %v: %v", got, err)
+			}
+		}
+		r.drop(1)
+	}
+}

@@ -70,10 +70,10 @@ func (b *backlog) worthPreviewing(f *shortfall) bool {
 	}
 	var all, heads int
 	for _, e := range f.sorted {
-		if e.doc == nil {
+		if e.doc == nil && !e.thins() {
 			continue
 		}
-		if all += e.listedSize(); slices.Contains(e.doc.heads, e) {
+		if all += e.listedSize(); e.doc != nil && slices.Contains(e.doc.heads, e) {
 			heads += e.listedSize()
 		}
 	}
@@ -185,7 +185,7 @@ func (p *previewer) queue() (history bool) {
 }
 
 func (e *entry) thins() bool {
-	return e.kind == item.Erasure && e.scope.erasures.orders[e.id].Extent == item.Thinned
+	return e.kind == item.Erasure && (e.archived || e.scope.erasures.orders[e.id].Extent == item.Thinned)
 }
 
 func (p *previewer) send(m protocol.Preview) {

@@ -199,6 +199,7 @@ func (rs *receipts) onReceipt(m *protocol.Receipt) {
 		case e.copies == was:
 		case e.replicated():
 			replicated = append(replicated, e.id)
+			e.scope.erasures.noteReplicated(e)
 			s.outbox.noteReceipt(e, c)
 		case was == onlyHere:
 			saved = append(saved, e.id)

@@ -126,6 +126,13 @@ func (o *order) freed() int {
 	return 0
 }
 
+// noteReplicated follows the word that every host has one of this device's items, which may be an order that waited for that.
+func (x *erasures) noteReplicated(e *entry) {
+	if o := x.orders[e.id]; o != nil && o.closed {
+		e.scope.s.n.archiver.news += o.freed()
+	}
+}
+
 // withFellows returns an order and all that share ghosts with it, if they are spent.
 func (o *order) withFellows() (list []*entry) {
 	sc, orders := o.entry.scope, []*order{o}
