@@ -65,6 +65,8 @@ We guessed that the container and a padded table of aliases would be enough. Lis
 
 `TestSealedHomesDoNotShowHowManySourcesTheyHave` compares a home with no source and one with three, name by name.
 
+On a real full disk, the first version refused writes with 56 MiB free, because a step was 64. Nor did evicting content free any blocks. It now takes small steps there, and zeroing frees blocks.
+
 What still shows is the total, in steps, once it passes about 25 MB, and how many sectors differ between two copies of the disk. Hiding the first takes a file as large as anyone might need.
 Hiding the second takes rewriting all of it all the time. Nor is a pause hidden that is longer than the 300 ms, as dozens of aliases or a slow disk can cause.
 

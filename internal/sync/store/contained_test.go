@@ -34,6 +34,9 @@ func newContained(t *testing.T, seed, diskSeed uint64) *contained {
 		c.key = atrest.NewKey()
 	}
 	c.disk = crashfs.New(diskSeed)
+	if seed%3 == 0 {
+		c.segment = 8 << 20
+	}
 	c.must(c.tryOpen())
 	c.incarnation = c.Incarnation()
 	return c
@@ -58,6 +61,8 @@ func (c *contained) step() (err error) {
 		err = c.box.RemoveAll("other")
 	case 3:
 		return c.box.Tend()
+	case 4:
+		return c.tryAdd(140_000) // erasing it frees a block
 	default:
 		return c.history.step()
 	}

@@ -6,7 +6,7 @@
 //
 //  1. All that no file uses is zeros. Where a crash or a failure may have left anything else, mend blanks it.
 //  2. A file exists while its first block names it. Of two with one name, the later counts.
-//  3. A block is wiped only once its file is durably gone, and used again only once it is durably wiped.
+//  3. A block is wiped only once its file is durably gone or has zeroed it, and used again only once it is durably wiped.
 //
 // Removing needs no free room, and overwrites. Every method is safe for concurrent use.
 package container

@@ -180,6 +180,28 @@ func TestAFullDiskRefusesAndLosesNothing(t *testing.T) {
 	}
 }
 
+func TestErasingPartOfAFileMakesRoomOnAFullDisk(t *testing.T) {
+	disk := crashfs.New(0)
+	disk.SetCapacity(leastBlocks * blockSize)
+	c, content := open(t, disk), filled("x", (leastBlocks-1)*capacity)
+	must(t, put(c, "file", content))
+	f, err := c.Open("d/file")
+	must(t, err)
+	must(t, errors.Join(f.Zero(0, int64(len(content))), f.Sync(), put(c, "other", content[:(leastBlocks-3)*capacity])))
+	disk.Crash()
+	wantFile(t, open(t, disk), "file", make([]byte, len(content)))
+}
+
+func TestOnANearlyFullDiskTheStepsAreSmall(t *testing.T) {
+	const room = (4*leastStep + leastStep/2) * blockOnDisk
+	disk := crashfs.New(0)
+	c, err := Open(Config{Disk: disk, Dir: "d", Free: func() (int64, bool) { return room - disk.Used()/blockSize*blockOnDisk, true }})
+	must(t, errors.Join(err, put(c, "file", make([]byte, 2*leastStep*capacity))))
+	if disk.Used() != 3*leastStep*blockSize {
+		t.Errorf("it took %d blocks", disk.Used()/blockSize)
+	}
+}
+
 func TestAFailedSyncIsToldToEveryOpenFile(t *testing.T) {
 	disk := crashfs.New(0)
 	c := open(t, disk)

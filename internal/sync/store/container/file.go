@@ -151,18 +151,27 @@ func (f *file) Truncate(size int64) error {
 	return f.change(func() error { return f.truncate(f.node, size) })
 }
 
-// Zero passes over holes, so it needs no free room.
+// Zero needs no free room. The next sync frees the blocks that it covers, but for those that hold the file's name and end.
 func (f *file) Zero(off, n int64) error {
-	return f.change(func() error {
-		for end := off + n; off < end; off += capacity - off%capacity {
-			if b, from := f.node.blocks[off/capacity], off%capacity; b != nil {
-				if err := f.write(zeros[:min(end-off, capacity-from)], offsetOf(b.at)+contentAt+from); err != nil {
-					return err
-				}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed || f.node.blocks == nil {
+		return fs.ErrClosed
+	}
+	for end := off + n; off < end; off += capacity - off%capacity {
+		b, from := f.node.blocks[off/capacity], off%capacity
+		switch size := min(end-off, capacity-from); {
+		case b == nil:
+		case size == capacity && off > 0 && off+capacity < f.node.size:
+			delete(f.node.blocks, b.index)
+			f.doomed = append(f.doomed, b)
+		default:
+			if err := f.write(zeros[:size], offsetOf(b.at)+contentAt+from); err != nil {
+				return err
 			}
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // Sync also reports a failure that another file's Sync ran into, since that may have cost this one's writes.

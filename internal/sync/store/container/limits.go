@@ -18,6 +18,8 @@ const (
 	leastBlocks = 16
 	leastHiding = 512
 	stepBlocks  = 4096
+	// leastStep, which is 8 MiB, is the step on a disk that is nearly full.
+	leastStep = 128
 	// spareShare is the fraction of its content that a container must have to spare after it has shrunk.
 	spareShare = 4
 )

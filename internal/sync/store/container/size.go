@@ -3,7 +3,6 @@ package container
 import (
 	"errors"
 	"fmt"
-	"math"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -30,25 +29,30 @@ func (c *Container) inUse() int {
 	return n
 }
 
-// affordable returns how many blocks the disk has room for, with those that the container has.
-func (c *Container) affordable() (blocks int, known bool) {
+// free returns how many blocks the disk has room for.
+func (c *Container) free() (blocks int64, known bool) {
 	if c.config.Free == nil {
 		return 0, false
 	}
-	free, known := c.config.Free()
-	return len(c.blocks) + int(min(free/blockOnDisk, math.MaxInt32)), known
+	bytes, known := c.config.Free()
+	return bytes / blockOnDisk, known
 }
 
 // Room returns how many more bytes the container can take, if the room on the disk is known.
 func (c *Container) Room() (bytes int64, known bool) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	most, known := c.affordable()
-	size := len(c.blocks)
-	for next := c.sizeFor(size + 1); next <= most; next += min(next, stepBlocks) {
-		size = next
+	free, known := c.free()
+	return (free - free%leastStep + int64(max(0, len(c.blocks)-c.inUse()))) * capacity, known
+}
+
+// nextSize takes a small step if a whole one would take most of the room on the disk.
+func (c *Container) nextSize() int {
+	size := c.sizeFor(len(c.blocks) + 1)
+	if free, known := c.free(); known && int64(size-len(c.blocks)) > free/2 {
+		return min(size, len(c.blocks)+leastStep)
 	}
-	return int64(max(0, size-c.inUse())) * capacity, known
+	return size
 }
 
 // allocate takes the first free block. Its header is for the caller to write.
@@ -57,7 +61,7 @@ func (c *Container) allocate(h header) (*block, error) {
 		c.firstFree++
 	}
 	if c.firstFree >= len(c.blocks) {
-		if err := c.grow(c.sizeFor(len(c.blocks) + 1)); err != nil {
+		if err := c.grow(c.nextSize()); err != nil {
 			return nil, err
 		}
 	}
@@ -65,10 +69,10 @@ func (c *Container) allocate(h header) (*block, error) {
 	return c.blocks[c.firstFree], nil
 }
 
-// grow takes a whole step or none, since a size between two would show how much is in use.
+// grow goes all the way or not at all, since a size in between would show how much is in use.
 func (c *Container) grow(size int) error {
-	if most, known := c.affordable(); known && size > most {
-		return fmt.Errorf("%w: the aliases' file needs %d MiB more", syscall.ENOSPC, int64(size-len(c.blocks))*blockOnDisk>>20)
+	if free, known := c.free(); known && int64(size-len(c.blocks)) > free {
+		return fmt.Errorf("%w: %d MiB more is needed", syscall.ENOSPC, int64(size-len(c.blocks))*blockOnDisk>>20)
 	}
 	if c.disk == nil {
 		return c.create(size)
