@@ -73,23 +73,31 @@ const (
 	glanceEvery = time.Second
 	// A queue has grown if it is longer by minGrowth at the end of a burst.
 	minGrowth = 6 * time.Millisecond
-	// A reading of less than shortestReading is noise if it was not paced, and met a queue.
-	shortestReading = 25 * time.Millisecond
+	// It is an overrun if that is overrunGrowth, and a quarter of the time.
+	overrunGrowth = 20 * time.Millisecond
+	// A reading of less than shortestReading says more about its receivers than about the uplink.
+	shortestReading = 30 * time.Millisecond
+	// floodQueue is a queue that the paths' own windows would have shortened, if it were theirs.
+	floodQueue = 100 * time.Millisecond
 	// firstEvidence is the size of a burst whose queue is enough to start pacing.
 	firstEvidence = 256 << 10
-	// The capacity is the median of so many readings.
+	// The capacity is the second highest of so many readings.
 	readings = 5
-	// trustedShare is how far below the trusted capacity a queue that grows slowly can bring the pace.
-	trustedShare = 0.8
-	// firstRaise is the share by which the pace is raised while no queue grows. It doubles each time.
-	firstRaise = 0.03
-	// carefulRaise bounds that near the pace at which the uplink was last full.
-	carefulRaise = 0.12
-	// A capacity under lowRate that nothing has confirmed for doubtAfter is doubled until a queue grows.
-	lowRate    = usualRate * 0.6
-	doubtAfter = 5 * time.Second
-	// drainEvery is the least time between pauses that let a queue drain.
-	drainEvery = 200 * time.Millisecond
+	// The pace is the capacity times one of these.
+	settledGain   = 1.08
+	searchingGain = 1.6
+	drainingGain  = 0.9
+	// One reading lowers the capacity to one part in steepestFall at most.
+	steepestFall = 6
+	// A reading confirms a capacity if they differ by no more than this factor.
+	agreement = 1.25
+	// Until it has been confirmed wellConfirmed times, a search starts at usualRate.
+	wellConfirmed = 3
+	// It is doubted after leastPatience, and as long again for each confirmation, up to mostPatience.
+	leastPatience = 2 * time.Second
+	mostPatience  = 16 * time.Second
+	// refutedAt times a capacity shows that it was wrong, or that the uplink has changed.
+	refutedAt = 1.4
 	// loadMemory is the time over which the load is averaged.
 	loadMemory = 2 * time.Second
 )

@@ -44,6 +44,10 @@ func (u *usage) served(now time.Time, r Request, waited time.Duration) {
 func (s *Scheduler) Load(now time.Time) Load {
 	u, span := &s.usage, loadMemory.Seconds()
 	u.fade(now)
-	return Load{Capacity: s.gauge.capacity, Presumed: s.presumed, Sending: u.sent / span, Live: max(u.sent-u.catchUp, 0) / span,
+	capacity := s.gauge.capacity
+	if s.gauge.state == unpaced {
+		capacity = 0
+	}
+	return Load{Capacity: capacity, Presumed: s.gauge.capacity, Sending: u.sent / span, Live: max(u.sent-u.catchUp, 0) / span,
 		Wait: time.Duration(u.waited / max(u.smallWrites, 1) * float64(time.Second))}
 }

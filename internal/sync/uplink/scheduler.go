@@ -16,14 +16,12 @@ type Scheduler struct {
 	burst *burst
 	// watchUntil is when to stop measuring every burst, and glanceAt when to measure one all the same.
 	watchUntil, glanceAt time.Time
-	// drainedAt is when the pace last made up for a queue that was longer than planned.
-	drainedAt time.Time
+	// heldAt is when a sender last had to wait.
+	heldAt time.Time
 	// swift is set if the last sizeable write crossed at swiftRate or more.
 	swift bool
 	// lateness is the queue that the last echo met.
 	lateness time.Duration
-	// presumed is usualRate, or more if a burst has been seen to leave faster.
-	presumed float64
 	usage    usage
 }
 
@@ -90,7 +88,7 @@ func (s *Scheduler) Ask(now time.Time, from *Sender, r Request) bool {
 	}
 	if from.state != called {
 		s.watch(now)
-		if s.burst != nil {
+		if s.heldAt = now; s.burst != nil {
 			s.burst.paced = true
 		}
 		return false
@@ -142,8 +140,8 @@ func (s *Scheduler) call(now time.Time, awake *Sender) {
 func (s *Scheduler) charge(now time.Time, bytes int) {
 	if s.empty.Before(now) {
 		s.empty = now
-		s.gauge.doubt(now)
 	}
+	s.gauge.age(now, now.Sub(s.heldAt) < burstLength)
 	s.empty = s.empty.Add(seconds(bytes, s.gauge.pace()))
 }
 
@@ -156,8 +154,8 @@ func (s *Scheduler) Wrote(now time.Time, from *Sender, bytes int, class Class, w
 	measures := false
 	if !from.near() {
 		s.charge(now, bytes-from.paid)
-		if from.echoes > 0 {
-			s.presumed = max(s.presumed, usualRate)
+		if from.echoes > 0 && s.gauge.state == unpaced {
+			s.gauge.presume()
 		}
 		measures = s.extendBurst(now, bytes, marked) && from.echoes > 0
 	}
@@ -184,7 +182,7 @@ func (s *Scheduler) Spend(now time.Time, from *Sender, bytes int, marked bool) {
 
 // watch follows a sign that the uplink is full. Marks cost the more and matter the less, the faster it is.
 func (s *Scheduler) watch(now time.Time) {
-	if s.gauge.lowest() < fastRate {
+	if s.gauge.capacity < fastRate {
 		s.watchUntil = now.Add(watchFor)
 	}
 }
@@ -196,7 +194,7 @@ func (s *Scheduler) extendBurst(now time.Time, bytes int, marked bool) bool {
 	}
 	b := s.burst
 	b.bytes, b.end = b.bytes+bytes, s.empty
-	if s.gauge.untested() { // With no pace, full windows write as their echoes come, and the router stays busy in between.
+	if s.gauge.state == unpaced { // With no pace, full windows write as their echoes come, and the router stays busy in between.
 		b.end = b.end.Add(min(s.lateness, burstLength) / 4)
 	}
 	// Marks start close together, since the capacity may be far less than it was.
@@ -205,7 +203,8 @@ func (s *Scheduler) extendBurst(now time.Time, bytes int, marked bool) bool {
 	case !b.watched || bytes < markEvery && !marked || len(b.points) == maxMarks:
 		return false
 	case len(b.points) == 0:
-		return b.bytes > bytes // A write on its own is no burst.
+		// A write on its own is no burst, and most bursts end before they could have made a queue.
+		return b.bytes > bytes && (marked || seconds(b.bytes, min(s.gauge.pace(), usualRate)) >= routerQueue)
 	case len(b.points) == 2*minMarks:
 		s.glanceAt = now.Add(glanceEvery)
 	}
@@ -218,13 +217,14 @@ func (s *Scheduler) Echo(now time.Time, from *Sender) (trip time.Duration, ok bo
 	if len(from.marks) == 0 {
 		return 0, false
 	}
+	base := from.base
 	m, trip := from.echo(now)
 	s.lateness = trip - from.base
 	if m.flight >= firstWindow/partsPerWindow {
 		s.swift = trip-from.base <= seconds(m.flight, swiftRate)
 	}
-	if b := m.burst; b != nil && !b.judged {
-		b.points[m.point].queue, b.points[m.point].echoed = trip-from.base, true
+	if b := m.burst; b != nil && !b.judged && trip > base-minGrowth { // A base that was wrong hides the queue.
+		s.gauge.prove(now, b.echo(m.point, trip-from.base))
 		if b != s.burst || b.over(now) {
 			s.judge(now, b)
 		}
@@ -241,14 +241,11 @@ func (s *Scheduler) judge(now time.Time, b *burst) {
 	if b == s.burst {
 		s.burst = nil
 	}
-	s.presumed = max(s.presumed, r.overall)
-	if s.gauge.take(r, b.paced) {
-		s.gauge.found, s.gauge.foundAt = s.gauge.pace(), now
+	searched := s.gauge.state <= searching
+	if s.gauge.take(now, r) {
 		s.watch(now)
-	}
-	// A pace that was too high has left a queue, which the right pace would only keep. But the
-	// queue may be someone else's, or in the way of the echoes, so the pauses are short and few.
-	if excess := r.queue - 2*routerQueue; excess > 0 && b.paced && s.empty.After(now) && b.start.Sub(s.drainedAt) >= drainEvery {
-		s.empty, s.drainedAt = s.empty.Add(min(excess, b.end.Sub(b.start)/3)), now
+		if searched && r.paced && s.empty.After(now) { // The queue is of its own making, so it waits for that to go.
+			s.empty = s.empty.Add(min(r.queue, lateAfter))
+		}
 	}
 }

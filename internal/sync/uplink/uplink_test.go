@@ -176,7 +176,7 @@ func TestALowCapacityIsTriedAfreshAfterAPause(t *testing.T) {
 		b := newBench(10)
 		readers := b.readers(20, Small)
 		b.fanOut(readers, 20)
-		b.run(2 * doubtAfter)
+		b.run(mostPatience)
 		b.rate, b.queues = mbit*1e6/8, nil
 		b.fanOut(readers, 2)
 		if got, queue := b.Load(b.now).Capacity/b.rate, slices.Max(b.queues); got < 0.7 || got > 1.3 || queue > 400*time.Millisecond {
@@ -332,6 +332,48 @@ func TestOrderOfClasses(t *testing.T) {
 			if !q.Before(a, b) || q.Before(b, a) {
 				t.Errorf("%+v does not go before %+v", a, b)
 			}
+		}
+	}
+}
+
+func TestAWronglyLowCapacityIsLeftWithinOneWrite(t *testing.T) {
+	for _, c := range []struct {
+		readers int
+		delay   time.Duration
+	}{{1, 0}, {3, 0}, {20, 0}, {20, 40 * time.Millisecond}} {
+		b := newBench(3)
+		readers := b.readers(20, Small)
+		for range 10 {
+			b.fanOut(readers, 1)
+			b.run(2 * time.Second)
+		}
+		if capacity := b.Load(b.now).Capacity; capacity == 0 || capacity > 2*b.rate {
+			t.Fatalf("3 Mbit/s is taken for %.0f bytes a second", capacity)
+		}
+		for range mostPatience / (20 * time.Millisecond) { // A host is never silent.
+			readers[0].write(100, false)
+			b.run(20 * time.Millisecond)
+		}
+		b.rate = usualRate
+		for _, r := range readers {
+			r.trip += c.delay
+		}
+		b.fanOut(readers[:c.readers], 1)
+		if got := b.Load(b.now).Capacity / b.rate; got < 0.9 {
+			t.Errorf("after a write to %d readers, who are %v late, the estimate is %.2f of the uplink", c.readers, c.delay, got)
+		}
+	}
+}
+
+func TestSmallCrowdsOfBusyReadersLeaveTheCapacityAlone(t *testing.T) {
+	b := newBench(100)
+	b.noise = 30 * time.Millisecond
+	readers := b.readers(40, Small)
+	b.fanOut(readers, 5)
+	for i := range 300 {
+		b.fanOut(readers[:4+i%12], 1)
+		if got := b.Load(b.now).Capacity / b.rate; got < 0.7 || got > 2 {
+			t.Fatalf("after %d writes the estimate is %.2f of the uplink", i, got)
 		}
 	}
 }
