@@ -153,12 +153,17 @@ func TestASourcesSpaceWorksAsAnyOther(t *testing.T) {
 
 	rita.Write("tips:notes", "for the editor", client.Saved)
 	befriend(t, rita, editor)
-	granted := must(rita.Grant(ctx, client.GrantRequest{Who: "editor", Scope: "tips", Level: client.Read}))(t)
-	must(editor.Join(ctx, granted.Link))(t)
-	editor.AwaitText("tips:notes", "for the editor")
-	if cut := must(rita.Revoke(ctx, client.RevokeRequest{Grant: granted.Grant}))(t); !slices.Equal(cut.Lost, []string{editor.Self.Person}) {
+	// No way in is open to a colleague, whose key would show the hosts whose space it is.
+	_, err = rita.Grant(ctx, client.GrantRequest{Who: "editor", Scope: "tips", Level: client.Read})
+	wantCode(t, err, client.CodeForbidden)
+	_, err = rita.Invite(ctx, client.InviteRequest{Scope: "tips"})
+	wantCode(t, err, client.CodeForbidden)
+	_, err = rita.Running.Identities()[1].Guests.Share(ctx, client.ShareRequest{Doc: testnet.Doc("tips:notes"), Who: "editor", Level: client.Read})
+	wantCode(t, err, client.CodeForbidden)
+	if cut := must(rita.Revoke(ctx, client.RevokeRequest{Who: source.Self.Person, Scope: "tips"}))(t); !slices.Equal(cut.Lost, []string{source.Self.Person}) {
 		t.Errorf("the revocation is %+v", cut)
 	}
+	must(rita.Grant(ctx, client.GrantRequest{Who: source.Self.Card, Scope: "tips", Level: client.Read, Quiet: true}))(t)
 
 	// A colleague's space of the same name must not be taken for it.
 	editor.Share(rita, newSpace(t, editor, "tips").Space, client.Write)

@@ -21,7 +21,8 @@ func admitCrowd(t *testing.T, owner *testnet.Peer, space string) {
 	for mesh.RelayCount(len(card.Devices)) == 0 {
 		card = card.Merge(identity.NewDevice(person).Card())
 	}
-	must(owner.Grant(t.Context(), client.GrantRequest{Who: card.String(), Scope: space, Level: client.Read, Quiet: true}))(t)
+	holder := must(owner.Running.For(space))(t) // in a source's space, that person can only be the source
+	must(holder.Access.AdmitSource(t.Context(), client.GrantRequest{Who: card.String(), Scope: space, Level: client.Read, Quiet: true}))(t)
 }
 
 func relaysOf(t *testing.T, p *testnet.Peer, name string) []string {

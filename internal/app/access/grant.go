@@ -18,6 +18,15 @@ import (
 // Grant issues a grant, shares the keys, and notifies the person. It returns
 // once the grant is durable here.
 func (s *Service) Grant(ctx context.Context, req schema.GrantRequest) (schema.Granted, error) {
+	return s.grant(ctx, req, s.Reach.CheckMayEnter)
+}
+
+// AdmitSource is Grant for the one who accepted a source's invitation.
+func (s *Service) AdmitSource(ctx context.Context, req schema.GrantRequest) (schema.Granted, error) {
+	return s.grant(ctx, req, func(authority.SpaceID, identity.PersonID) error { return nil })
+}
+
+func (s *Service) grant(ctx context.Context, req schema.GrantRequest, mayEnter func(authority.SpaceID, identity.PersonID) error) (schema.Granted, error) {
 	if err := input.CheckWaiting(req.Waiting); err != nil {
 		return schema.Granted{}, err
 	}
@@ -45,7 +54,9 @@ func (s *Service) Grant(ctx context.Context, req schema.GrantRequest) (schema.Gr
 	case req.Group != "":
 		terms.To.Scope, err = s.resolveAudience(ctx, scope, req.Group)
 	default:
-		card, err = s.resolveGrantee(req)
+		if card, err = s.resolveGrantee(req); err == nil && (terms.Level > authority.Hold || card.Address == "") {
+			err = mayEnter(scope.Space, card.Person)
+		}
 		terms.To.Person, out.Person = card.Person, card.Person.String()
 	}
 	if err != nil {

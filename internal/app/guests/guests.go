@@ -67,6 +67,9 @@ func (s *Service) Share(ctx context.Context, req schema.ShareRequest) (schema.Sh
 	if err != nil {
 		return schema.Shared{}, err
 	}
+	if err := s.Access.Reach.CheckMayEnter(at.Scope.Space, card.Person); err != nil {
+		return schema.Shared{}, err
+	}
 	if err := s.turns.Lock(ctx, at.Resource); err != nil {
 		return schema.Shared{}, err
 	}

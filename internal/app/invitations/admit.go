@@ -89,9 +89,13 @@ func (s *Service) admit(id ID, i Invitation, card identity.Card, claimed string)
 	if s.Catalog.Membership(i.Space) == authority.Stranger {
 		return i, errors.New("the space has yet to be fetched again")
 	}
+	grant := s.Access.Grant
+	if i.Source {
+		grant = s.Access.AdmitSource
+	}
 	// A source is not looked up, gets no link with this device in it, and does not
 	// become a contact, whose grants this device would follow to any address.
-	granted, err := s.Access.Grant(s.Life.Ctx, schema.GrantRequest{Who: card.String(), Scope: i.Scope.String(), Level: i.Level, CanShare: i.CanShare, NoHistory: i.NoHistory, Until: i.Until, Quiet: i.Source})
+	granted, err := grant(s.Life.Ctx, schema.GrantRequest{Who: card.String(), Scope: i.Scope.String(), Level: i.Level, CanShare: i.CanShare, NoHistory: i.NoHistory, Until: i.Until, Quiet: i.Source})
 	state := schema.InvitationAdmitted
 	switch {
 	case err != nil && !slices.Contains([]schema.Code{schema.CodeForbidden, schema.CodeNotFound, schema.CodeInvalid}, describe.Error(err).Code):

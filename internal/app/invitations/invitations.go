@@ -112,6 +112,9 @@ func (s *Service) Invite(_ context.Context, req schema.InviteRequest) (schema.In
 	if err != nil {
 		return schema.Invitation{}, err
 	}
+	if err := s.Reach.CheckMayEnter(scope.Space, identity.PersonID{}); err != nil {
+		return schema.Invitation{}, err
+	}
 	offer.Space, offer.Scope = scope.Space, scope.ID
 	// A grant that is built and dropped shows now, and not a week later, that the real one would be refused.
 	if _, err := catalog.InGraph(s.Node, scope.Space, func(g *authority.Graph) (*authority.Record, error) {

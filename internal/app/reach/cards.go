@@ -23,6 +23,20 @@ func (s *Service) CheckMayRead(card identity.Card) error {
 	return nil
 }
 
+// CheckMayEnter keeps a source's space to those who have been in it. The zero person is whoever accepts an invitation.
+// A colleague's everyday key in its graph would tell its hosts, and the source, whose space it is.
+func (s *Service) CheckMayEnter(space authority.SpaceID, person identity.PersonID) error {
+	if !s.Self.IsAlias {
+		return nil
+	}
+	known := false
+	if err := s.Node.Graph(space, func(g *authority.Graph) { known = len(g.Devices(person)) > 0 }); err != nil || known {
+		return err
+	}
+	return schema.Errorf(schema.CodeForbidden, "this is a source's space, and letting someone else in would show its hosts and the source who you work with").
+		WithHint("move the documents to a space that you share with them")
+}
+
 // WithEnrolled returns a card with the devices that a space knows for its
 // person, and without those that the space has retired.
 func WithEnrolled(g *authority.Graph, card identity.Card) identity.Card {
