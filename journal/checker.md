@@ -92,3 +92,20 @@ moment alone would blame it for a race.
   leaves every check "not checked", and a test fails until the model has it.
 - The new `no-centre` at first demanded a save between writers with no host in reach, which is not promised. It failed three
   times on real links: an author with no host talks to two holders, both were readers, and a reader's receipt does not count.
+
+## A save that nobody had given up
+
+One run of `history.json` in 15 failed `nothing-lost`: 13 peers destroyed one item. Its histories were not kept. A workload with 30 kills in 28 s passed at first, because kills on
+whole seconds fell between two saves. With the kills off the beat, five saves were destroyed that the workload had not given up. There were three ways to that, all in the load tool:
+
+| Cause | Shown by | Fix |
+|---|---|---|
+| A kill cut off the answer to the next save, which the peer rightly took as saved | That run | The typist notes each save in a file first, and reports how it ended before it sweeps |
+| The log of a restarted worker was read before its predecessor's | A run with only the first fix, and a test | Saves are given up once all logs have been read |
+| Two stories on one device: one's sweep overtook the other's report | Reading only. 25 s of sweeping ten times a second did not force it | A device's saves and sweeps take turns |
+
+The first failure passed `exact-holdings`, which the first two causes do not. That fits the third, and two of that workload's stories do share a device, but it is not proven.
+Afterwards four runs with those kills, two of `history.json` and one of it as two machines passed `nothing-lost`.
+
+The checker was not loosened. It now judges an order when its signer stores it, and not only when a peer carries it out, since typing on a save that was wrongly thinned gave it up in between.
+On other machines only the author's own order excuses a version. The planted bug in thinning was missed in 2 of 6 runs of 8 s, at a load of over 100, so it runs with `history.json`, which caught it 5 times in 5.

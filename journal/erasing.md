@@ -122,6 +122,12 @@ Three wrong guesses, each found by a fault schedule:
 
 The same linking mends a listed write that its only host lost: a device forgets it after a current host has lacked it for 20 s, and a writer signs an order that only links.
 
+## Several erasures for one request
+
+One order lists 8,192 items. A longer request went in the order that it was given, and the first order vouched for doomed versions that the second was to take, without copying their blobs.
+With the second withheld, five versions stayed and could not be read. Not vouching for them is not enough, since a host refuses an order that leaves a version unspared.
+So the latest versions go first, and what is left at any point builds on nothing that is gone.
+
 ## Envelopes
 
 Dropping an envelope once its device has a later one would be exact, but an author's device does not hold other devices' envelopes, and would offer a refused one for ever.

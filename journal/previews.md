@@ -22,8 +22,9 @@ One run each, on loopback unless a link is given, on a shared 32-core machine at
 | A million versions of 1,000: read | 40 to 66 s | Listed and read in about 1 s in one run, and 67 s in another |
 | 300 MB at 5 Mbit/s and 100 ms: listed | 3.5 s | 2.0 s |
 
-The run of 67 s was at a load of 157, and its host stalled for 2.4 s. It was not traced. The likely cause is that the newcomer turned to the owner's device,
-which cannot preview and kept its turn. Pausing the host did not reproduce that.
+The run of 67 s was at a load of 157, and its host stalled for 2.4 s. It never came again, and its cause is unknown. The guess was that the newcomer turned to the
+owner's device, which cannot preview and kept its turn. But with the rule against that taken out, two stalls of the host did not reproduce it.
+Later, ten newcomers joined a million versions at a load of about 80, six of them while the host was stopped for 2.4 or 4.5 s. Each had its listing within 0.3 s, not counting the stop.
 
 What went wrong on the way:
 
@@ -34,6 +35,18 @@ What went wrong on the way:
 
 A write on a document with a very long history still waits for all of it, at about 10,000 versions a second. Not waiting needs a stored
 version whose parent is absent, with its own receipt, export and hand-over.
+
+## Restarts
+
+A restart dropped the preview, and history comes oldest first. So a newcomer who restarted offline saw first drafts of texts that it had read.
+
+| Option | Why not, or why |
+|---|---|
+| Store only that the history is incomplete, and refuse | A returning laptop would lose all its documents on a flight, for a few that had changed |
+| Store the IDs of the heads | Those documents would have no name, and so would seem deleted |
+| Store each document's heads beside the index (chosen) | A restarted device behaves as one that stayed up. An erasure and the loss of the scope must remove these copies too |
+
+Only the last was built. A text can still go back if its shown head is erased or loses its support, if the list outgrows 256 MB, or while a host that lags previews it afresh.
 
 ## What 3,000 seeds found
 
