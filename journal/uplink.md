@@ -54,3 +54,5 @@ A live write whose parents are in a backlog takes them out of it, where it used 
 
 Still repeated, in 30 s of healing at half of `real-links-small.json`: about 250 MB of items, and 130 MB of records for devices.
 A host that lacks the same items as its side's other hosts still gets them from each host on the other side.
+
+The estimate of the capacity has since been [replaced](estimate.md).
