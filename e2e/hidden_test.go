@@ -35,7 +35,9 @@ func (p *peer) listing(since time.Time) map[string]string {
 			size = 0
 		}
 		name = randomPart.ReplaceAllString(name, "*")
-		seen[name] += fmt.Sprintf("%d bytes, changed: %t;", size, info.ModTime().After(since))
+		// The list of community peers is written when they change, whatever this peer does.
+		changed := info.ModTime().After(since) && name != "store/mesh/directory"
+		seen[name] += fmt.Sprintf("%d bytes, changed: %t;", size, changed)
 		return nil
 	}))
 	return seen
@@ -99,7 +101,6 @@ func TestSealedHomesDoNotShowHowManySourcesTheyHave(t *testing.T) {
 			}
 		}
 	}
-	t.Log(looks[1].sinceStart)
 }
 
 func TestAliasesSurviveEveryChangeOfPassphrase(t *testing.T) {
