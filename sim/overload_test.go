@@ -38,3 +38,28 @@ func TestAReadersCatchUpInOneSpaceDoesNotHoldUpAnothersWrite(t *testing.T) {
 	w.within(time.Second, "the others have it", wr.savedAndReaches(small.readers...))
 	w.within(50*time.Millisecond, "the one who is catching up has it", wr.reaches(both))
 }
+
+func TestASpaceThatOverloadsThreeHostsLeavesAnotherItsSpeed(t *testing.T) {
+	slow.Test(t)
+	w, n, readers := newCappedBureau(t)
+	other := w.space(w.person("editor"), n.hosts...)
+	dee := w.person("dee")
+	other.staff(dee)
+	other.save(other.owner, other.root, "first")
+	const writes, size = 400, 40_000 // Ten times what the three can carry.
+	for i := range writes {
+		w.after(time.Duration(i)*8*time.Millisecond, func() { n.writeSized(readers[i%len(readers)], fmt.Sprint("story", i%10), size) })
+	}
+	w.run(4 * time.Second) // Two of the hosts have yet to measure their uplinks.
+	late := 0
+	for range 40 {
+		began := w.now
+		if w.within(time.Second, "it arrives", other.writeSized(other.owner, "note", 10_000).savedAndReaches(dee)); w.now.Sub(began) > 200*time.Millisecond {
+			late++
+		}
+		w.run(100 * time.Millisecond)
+	}
+	if late > 1 {
+		t.Errorf("%d of 40 writes took over 200 ms", late)
+	}
+}

@@ -171,9 +171,9 @@ func (q *sendQueue) classOfSmall(o *outgoing) uplink.Class {
 	s, now := c.space, c.link.n.now
 	class := uplink.OfSmallWrite(c.feed.forwards(), now.Sub(o.queuedAt))
 	if class == uplink.Late && c.link.writer.path.Waiting() {
-		s.lateAt = now
+		s.lateUntil = later(s.lateUntil, now.Add(lateLasts))
 	}
-	if now.Sub(s.lateAt) < lateLasts {
+	if now.Before(s.lateUntil) {
 		return uplink.Late
 	}
 	return class

@@ -43,8 +43,8 @@ type space struct {
 	channels []*channel
 	// flow is what the space has had of the uplink.
 	flow uplink.Flow
-	// lateAt is when one of its small writes was last found late while it waited for the uplink.
-	lateAt time.Time
+	// lateUntil is when its small writes go first again, after some have waited too long for the uplink.
+	lateUntil time.Time
 	// overloaded is set while this host asks the writers to hold back.
 	overloaded bool
 	// next is when tick must run, or zero.

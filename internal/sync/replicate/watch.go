@@ -73,6 +73,9 @@ func (lw *linkWatch) inspectOverload() {
 			}
 			bytes += c.shed.awaitedBytes()
 		}
+		if capacity > 0 && float64(bytes) >= capacity*tickEvery.Seconds() { // It will still be behind at the next look, though what waited has left its queues bare.
+			s.lateUntil = n.now.Add(tickEvery + lateLasts)
+		}
 		limit := overloadedAt
 		if s.overloaded {
 			limit = relievedAt
