@@ -87,6 +87,27 @@ None of these was new, and each now has a test in `sim/heal_test.go`, but the la
 - Writes waited for their parents for 10 s and were dropped, and `status` looked at neither.
 - A host that stopped trailing told its devices so before it had passed on what it had just received. This was found by reading, and has no test of its own.
 
+## Who gets a full uplink
+
+Leaving everything that was queued out of a comparison's findings once raised the copies in a simulated overload from 6,305 to 6,621. That was chance: other seeds gave 6,068 to 6,434 either way.
+The repeats came from a host that got its copies 35 s late, and passed them to readers who had fetched them long before.
+
+| Fault | Remedy | In the simulation |
+|---|---|---|
+| Echoes between two full hosts cross both their queues, so that window fell to 8 KB and its 64 shares went unused | Such a path aims at three times the queue | Hosts had everything after 11 s, not 43. Copies: 6,034 to 6,150 |
+| A link waited at the uplink for a crowded backlog's turn, with another space's write behind it | It asks for whichever the uplink would serve first | That reader is no longer 180 to 240 ms after the others |
+| Going bare emptied an overloaded space's queues, so its next writes went first again | A space that is a second behind stays late | Of 240 writes in another space, 3 took over 200 ms, not 14 |
+
+In a burst's first three seconds other spaces still wait up to 750 ms there, behind hosts that have not yet measured their uplinks.
+
+None of that shortens the slowest deliveries of a heal. With hosts about half full before the backlog, the largest space's live writes need more than their share, and its readers wait up to 20 s for blobs.
+These were built and dropped, since in 8 to 12 seeds at four rates they changed less than the seeds differ:
+
+- listings and comparisons that pass requested blobs, and count as late writes;
+- late writes' blobs with 16 shares and not 8, and hinted items fetched as live ones;
+- one share for all spaces' catch-up together;
+- sending superseded versions bare at once.
+
 ## The closed connection
 
 `hash-grants-nothing` failed twice on 70 machines, and it was the load tool. Each machine stopped its hosts 120 s after the load. In both runs the machine that

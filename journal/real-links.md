@@ -227,7 +227,7 @@ On fast links, with `peak.json` cut to 20 s, `--seed 7` and `--rtt 40ms`, on a m
 
 ## Two runs that failed
 
-Both were the whole workload at `--scale 0.03` and commit `12484be`, on a machine with a load average of about 100. Neither was traced or repeated.
+Both were the whole workload at `--scale 0.03` and commit `12484be`, on a machine with a load average of about 100. [Starving a run on purpose](packet-loss.md) later gave the same signs.
 
 | Run | Failed | Signs that the machine was at fault |
 |---|---|---|
