@@ -197,7 +197,10 @@ func (s *Service) grantToPerson(ctx context.Context, o *granting, card identity.
 		card, late = s.Reach.RefreshCard(ctx, card)
 	}
 	card, err := catalog.InGraph(s.Node, scope.Space, func(g *authority.Graph) (identity.Card, error) { return reach.WithEnrolled(g, card), nil })
-	if err == nil && terms.Level > authority.Hold {
+	if err != nil {
+		return err
+	}
+	if card, late = reach.AwaitDevices(ctx, card, late); terms.Level > authority.Hold {
 		err = s.Reach.CheckMayRead(card)
 	}
 	if err == nil {

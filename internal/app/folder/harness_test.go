@@ -203,9 +203,16 @@ func (d *desk) awaitFile(name, want string) {
 	})
 }
 
+// awaitFileCount waits for n files to be in sync. Its patience is for each gain, since thousands take a slow machine long.
 func (d *desk) awaitFileCount(n int) {
 	d.t.Helper()
-	d.awaitFolder("its files", func(f client.Folder) bool { return f.State == client.FolderInSync && f.Files == n })
+	for most, done := 0, false; !done; {
+		d.awaitFolder("its files", func(f client.Folder) bool {
+			gained := f.Files > most
+			most, done = max(most, f.Files), f.State == client.FolderInSync && f.Files == n
+			return done || gained
+		})
+	}
 }
 
 // resources maps the paths of the documents to their IDs.

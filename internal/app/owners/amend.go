@@ -98,11 +98,12 @@ func (s *Service) cardOf(ctx context.Context, space authority.SpaceID, who strin
 	if unknown != nil {
 		card = identity.Card{Person: person}
 	}
+	var late <-chan identity.Card
 	if !s.Self.IsAlias { // which must not be seen to ask about a colleague
-		card, _ = s.Reach.RefreshCard(ctx, card)
+		card, late = s.Reach.RefreshCard(ctx, card)
 	}
 	card, err = catalog.InGraph(s.Node, space, func(g *authority.Graph) (identity.Card, error) { return reach.WithEnrolled(g, card), nil })
-	if err == nil && len(card.Live()) == 0 {
+	if card, _ = reach.AwaitDevices(ctx, card, late); err == nil && len(card.Live()) == 0 {
 		err = reach.ErrNoDevices(card)
 	}
 	return card, cmp.Or(err, s.Reach.CheckMayRead(card))

@@ -75,13 +75,28 @@ func (s *Service) RefreshCard(ctx context.Context, card identity.Card) (identity
 	return card, outcome
 }
 
+// AwaitDevices waits for the rest of a slow [Service.RefreshCard] if the card has no device to go ahead with.
+// It returns the card, and late if that is still to come.
+func AwaitDevices(ctx context.Context, card identity.Card, late <-chan identity.Card) (identity.Card, <-chan identity.Card) {
+	if late == nil || len(card.Live()) > 0 {
+		return card, late
+	}
+	select {
+	case fresh := <-late:
+		return fresh, nil
+	case <-ctx.Done():
+		return card, late
+	}
+}
+
 // FreshCard resolves someone who is to read: a person with a device, and no community peer.
 func (s *Service) FreshCard(ctx context.Context, who string) (identity.Card, error) {
 	card, err := s.Contacts.Resolve(who)
 	if err != nil {
 		return card, err
 	}
-	if card, _ = s.RefreshCard(ctx, card); len(card.Live()) == 0 {
+	card, late := s.RefreshCard(ctx, card)
+	if card, _ = AwaitDevices(ctx, card, late); len(card.Live()) == 0 {
 		return card, ErrNoDevices(card)
 	}
 	return card, s.CheckMayRead(card)

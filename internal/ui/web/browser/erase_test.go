@@ -5,6 +5,8 @@ package browser
 import (
 	"testing"
 
+	"github.com/chromedp/chromedp/kb"
+
 	"harborline/client"
 	"harborline/tools/testnet"
 )
@@ -27,6 +29,8 @@ func TestErasingTakesTheTextOutOfOpenPages(t *testing.T) {
 	editor.see("The other versions stay")
 	editor.submit("Erase")
 	reporter.editorReads("A source said so.")
+	editor.see("Erased")
+	editor.press(kb.Escape) // It is said in a dialog if the reporter's device took over a second.
 
 	editor.click("Document")
 	editor.click("Erase")
