@@ -22,7 +22,7 @@ Too high a pace only moves the queue to the router, as in 0.2.0. Too low a pace 
 
 The last row favours the rate that operators are told to provide. A slower host pays for it with up to three overruns.
 
-These are single runs of `real-links.json --scale 0.02` on the testbed, on eight cores that other work shared. In the first the testbed itself was short of CPU; since then it has had priority. [The comparison](real-links.md#the-new-estimate) on a quiet machine is the one to trust.
+These are single runs of `real-links.json --scale 0.02` on the testbed, on eight cores that other work shared. In the first the testbed itself was short of CPU; since then it has had priority.
 
 | | Estimates in Mbit/s: p10, median, p90 | p99 delivered in the first 15 s |
 |---|---|---|
