@@ -34,14 +34,33 @@ func (TCP) Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tcpListener{ln}, nil
+	return tcpListener{ln.(*net.TCPListener)}, nil
 }
 
-type tcpListener struct{ net.Listener }
+// CheckFree returns why nothing can listen on a host:port now, or nil.
+func CheckFree(addr string) error {
+	probe, err := TCP{}.Listen(addr)
+	if err != nil {
+		return err
+	}
+	return probe.Close()
+}
+
+type tcpListener struct{ *net.TCPListener }
 
 func (l tcpListener) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
+	c, err := l.TCPListener.Accept()
+	if errors.Is(err, syscall.EINVAL) { // Close has begun
+		return nil, net.ErrClosed
+	}
 	return forBursts(c), err
+}
+
+func (l tcpListener) Close() error {
+	if socket, err := l.SyscallConn(); err == nil {
+		_ = socket.Control(stopListening) // it fails only if the listener is closed, which Close reports
+	}
+	return l.TCPListener.Close()
 }
 
 // Dial connects to a host:port.

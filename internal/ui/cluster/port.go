@@ -6,6 +6,8 @@ import (
 	"net"
 	"strconv"
 	"sync"
+
+	"harborline/internal/net/wire"
 )
 
 // A process hands out ports in turn from blocks that it has claimed, by listening on the first port of
@@ -24,15 +26,18 @@ func FreeAddress() (string, error) {
 	for range lastPort - firstPort {
 		offset := ports.next % (lastPort - firstPort)
 		ports.next++
-		var probe net.Listener
-		probe, err = net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+offset)))
-		switch first := offset%portBlock == 0; {
-		case first && err != nil:
+		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+offset))
+		if offset%portBlock != 0 {
+			if err = wire.CheckFree(address); err == nil {
+				return address, nil
+			}
+			continue
+		}
+		var claim net.Listener
+		if claim, err = net.Listen("tcp", address); err == nil {
+			ports.claims = append(ports.claims, claim)
+		} else {
 			ports.next += portBlock - 1
-		case first:
-			ports.claims = append(ports.claims, probe)
-		case err == nil:
-			return probe.Addr().String(), probe.Close()
 		}
 	}
 	return "", fmt.Errorf("finding a free port on loopback: %w", err)
