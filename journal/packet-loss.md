@@ -31,8 +31,9 @@ A small packet after each write would show the loss on any system. It was not bu
 |---|---|
 | Before, with the tool's fault | 284 / 543 |
 | With the tool mended, without the two remedies | 281 / 587 and 233 / 520 |
-| With both | 224 / 374 |
+| With both | 224 / 374, and 240 / 423 in a whole run |
 | With the timer alone and the tool's fault, after a starved set-up | 412 / 1,421 |
 
+The last whole run passed every check. Its wave (270 / 1,144) and healing (553 / 1,144) were worse than the first run's (262 / 643 and 407 / 753), on a busier machine.
 Three more runs did not finish their set-up, and one lacked some machines. The devices' losses are the tool's, which cost a round trip and never a timer.
 The simulation's losses stall a connection for 200 to 600 ms, so a slow link there is still idle for part of the time.
