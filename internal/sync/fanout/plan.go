@@ -167,10 +167,13 @@ func (p Problem) deal(carriers []int) Plan {
 type Pacer struct {
 	// surplusSince is set while the best plan has needed fewer carriers than are in use.
 	surplusSince time.Time
+	// capacity is what the host's uplink was taken to carry when the present plan was chosen.
+	capacity float64
 }
 
 // Choose returns the plan to follow. It is the best one at once if that is
 // clearly quicker than the present one, and after a while if it is merely smaller.
+// There is no such wait if the uplink has turned out far faster than was thought.
 func (pc *Pacer) Choose(now time.Time, p Problem, present Plan) Plan {
 	best := p.Solve()
 	if best.Used() >= present.Used() {
@@ -183,8 +186,9 @@ func (pc *Pacer) Choose(now time.Time, p Problem, present Plan) Plan {
 		margin = leastGain
 	}
 	slow := p.Wait(present) > max(quickEnough, time.Duration(float64(p.Wait(best))*(1+margin)))
-	if slow || !pc.surplusSince.IsZero() && now.Sub(pc.surplusSince) >= ShrinkAfter {
-		pc.surplusSince = time.Time{}
+	misjudged := p.Own.Capacity >= 2*pc.capacity
+	if slow || !pc.surplusSince.IsZero() && (misjudged || now.Sub(pc.surplusSince) >= ShrinkAfter) {
+		pc.surplusSince, pc.capacity = time.Time{}, p.Own.Capacity
 		return best
 	}
 	return present

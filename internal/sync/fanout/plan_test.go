@@ -91,6 +91,16 @@ func TestAPlanGrowsAtOnceAndShrinksLater(t *testing.T) {
 	}
 }
 
+func TestReadersComeBackAtOnceToAnUplinkThatWasMisjudged(t *testing.T) {
+	var pacer Pacer
+	now, p := time.Unix(1, 0), problem(60, idle(100), pool(10)...)
+	grown := pacer.Choose(now, p, make(Plan, 10))
+	p.Own = idle(10_000)
+	if plan := pacer.Choose(now, p, grown); grown.Used() == 0 || plan.Used() != 0 {
+		t.Errorf("the plan went from %v to %v", grown, plan)
+	}
+}
+
 func TestAGaugeFollowsTrafficAndFallsQuiet(t *testing.T) {
 	var g Gauge
 	now := time.Unix(1, 0)
