@@ -20,6 +20,6 @@ const (
 	minFreeBytes = 256 << 20
 
 	// maxMappedBytes is how much of the file may stay mapped into memory. That is looked at once in readsPerLook.
-	maxMappedBytes = 12 << 20
-	readsPerLook   = 64
+	maxMappedBytes = 3 << 20
+	readsPerLook   = 32
 )

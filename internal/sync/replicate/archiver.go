@@ -44,6 +44,7 @@ type archiver struct {
 	// news counts the versions that may have become fit to archive since the last round began, and inMemory the items that it left.
 	news, inMemory int
 	round          round
+	arrears        arrears
 	// resting counts the items that rounds have passed over until restedAt.
 	resting  int
 	restedAt time.Time
@@ -71,7 +72,7 @@ type round struct {
 // open reads what the archive has for a start, by space.
 func (a *archiver) open() (store.Skip, map[authority.SpaceID][]*storedPast, error) {
 	cfg := &a.node.cfg
-	if a.file, a.batch = cfg.Archive, cmp.Or(cfg.ArchiveBatch, archiveBatch); a.file == nil {
+	if a.file, a.batch = cfg.Archive, cmp.Or(cfg.ArchiveBatch, a.fullBatch()); a.file == nil {
 		return nil, nil, nil
 	}
 	found, err := a.file.Load(cfg.Store)
@@ -89,6 +90,13 @@ func (a *archiver) open() (store.Skip, map[authority.SpaceID][]*storedPast, erro
 		byNumber[summary.Scope].shelves = append(byNumber[summary.Scope].shelves, summary)
 	}
 	return found.Skip, bySpace, err
+}
+
+func (a *archiver) fullBatch() int {
+	if a.node.cfg.Community {
+		return archiveBatch
+	}
+	return deviceArchiveBatch
 }
 
 // check stops the node if the archive could not be read, since it no longer knows what it holds. The next start reads the whole store.
@@ -119,7 +127,15 @@ func (a *archiver) tick() {
 }
 
 func (a *archiver) mayGoOn() bool {
-	return (len(a.round.scopes) > 0 || a.news >= max(a.batch, a.inMemory/4)) && !a.node.now.Before(a.retryAt)
+	return (len(a.round.scopes) > 0 || a.news >= max(a.batch, a.inMemory/4, a.firstRound())) && !a.node.now.Before(a.retryAt)
+}
+
+// firstRound returns how much news it takes to begin an archive.
+func (a *archiver) firstRound() int {
+	if len(a.scopes) > 0 {
+		return 0
+	}
+	return cmp.Or(a.node.cfg.ArchiveBatch, archiveBatch)
 }
 
 // postpone begins the round again later.
@@ -154,6 +170,8 @@ type update struct {
 	byScope map[*scope]*archive.Change
 	// added has the entry of each record that is added, and where to read it.
 	added map[*archive.Change][]location
+	// weight counts those, with their ghosts.
+	weight int
 }
 
 func (u *update) change(sc *scope) *archive.Change {
@@ -172,14 +190,14 @@ func (u *update) touchBlock(sc *scope, number uint64) {
 	}
 }
 
-// grow archives a batch of items, if a round is due or under way.
-func (a *archiver) grow() {
+// grow archives a batch of items, if a round is due or under way, and returns their weight.
+func (a *archiver) grow() int {
 	n := a.node
 	n.lock()
 	due := a.wanted() && len(a.cuts)+len(a.lost) == 0 && a.mayGoOn()
 	n.unlock()
 	if !due {
-		return
+		return 0
 	}
 	mayGrow := a.file.MayGrow()
 	var u update
@@ -191,7 +209,7 @@ func (a *archiver) grow() {
 	}
 	n.unlock()
 	if len(u.changes) == 0 {
-		return
+		return 0
 	}
 	err := a.readBlobIDs(&u)
 	if err == nil {
@@ -216,6 +234,7 @@ func (a *archiver) grow() {
 	for c, x := range hashes {
 		x.forget(c.Add)
 	}
+	return u.weight
 }
 
 func (a *archiver) failed(err error) {
@@ -230,7 +249,7 @@ func (a *archiver) failed(err error) {
 func (a *archiver) choose(u *update) {
 	r := &a.round
 	if len(r.scopes) == 0 {
-		a.news, a.inMemory, a.resting, a.batch = 0, 0, 0, min(max(a.batch, a.node.stats.Items/32), archiveBatch)
+		a.news, a.inMemory, a.resting, a.batch = 0, 0, 0, min(max(a.batch, a.node.stats.Items/32), a.fullBatch())
 		for _, s := range a.node.order {
 			r.scopes = append(r.scopes, s.scopes...)
 		}
@@ -239,7 +258,7 @@ func (a *archiver) choose(u *update) {
 	for ; len(r.scopes) > 0 && c.work < scanPage; c.work++ {
 		sc := r.scopes[0]
 		for _, e := range from(sc.entries, r.next) {
-			if c.weight >= a.batch || c.work >= scanPage {
+			if u.weight >= a.batch || c.work >= scanPage {
 				r.next = e.seq
 				return
 			}
@@ -263,7 +282,7 @@ func (a *archiver) consider(u *update, e *entry, c *choice) {
 		list = c.group(e)
 	}
 	if list != nil {
-		a.add(u, list, c)
+		a.add(u, list, c.chosen)
 	} else if a.inMemory++; e.unplaced() && c.isQuiet(e.doc) {
 		u.note(e.doc.tombs)
 	}

@@ -262,7 +262,7 @@ func (d *disk) remove(e removal) {
 func (n *Node) Sweep() {
 	n.lock()
 	list, unindexed := n.disk.removals, n.disk.unindexed
-	n.disk.removals, n.disk.unindexed = nil, false
+	n.disk.removals, n.disk.unindexed, n.archiver.arrears.sweeping = nil, false, true
 	reanchor, release := n.disk.wantsAnchor(n.now), n.archiver.wanted() && n.archiver.mustRelease()
 	if reanchor {
 		n.disk.unanchored, n.disk.anchorAt = false, n.now.Add(anchorEvery)
@@ -280,7 +280,8 @@ func (n *Node) Sweep() {
 	if unindexed {
 		n.cfg.Store.Index()
 	}
-	if n.archiver.grow(); len(list) == 0 && !release {
+	defer n.archiver.pay(n.archiver.grow())
+	if len(list) == 0 && !release {
 		return
 	}
 	for i := range list {

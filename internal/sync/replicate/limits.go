@@ -191,7 +191,10 @@ const (
 const (
 	// archiveBatch is how many items go to the archive at a time. A node with fewer old versions has none.
 	archiveBatch = 8192
-	// recentShare sets how many of a scope's latest items stay in memory, as a fraction of a batch: 32.
+	// deviceArchiveBatch takes less memory, and more writing. hostArrears is how many batches of history a host takes ahead of its archive.
+	deviceArchiveBatch = 4096
+	hostArrears        = 4
+	// recentShare sets how many of a scope's latest items stay in memory, as a fraction of a batch: 32 on a host.
 	recentShare = 256
 	// archivePage is how many records are read under the lock at a time.
 	archivePage = 2048

@@ -132,7 +132,7 @@ func (l *Link) readAll(ctx context.Context) error {
 		it, isItem := m.(*protocol.Item)
 		_, isEnd := m.(*protocol.Compared)
 		_, isPreview := m.(*protocol.Preview)
-		start := time.Now()
+		history, start := isItem && it.Flags&protocol.Repair != 0, time.Now()
 		if isEnd || isPreview || (isItem && it.Flags&protocol.Bulk != 0) {
 			bulk.add(arrived{number, m, len(frame)})
 		} else if err := l.receive(number, m); err != nil {
@@ -140,7 +140,7 @@ func (l *Link) readAll(ctx context.Context) error {
 		}
 		if isItem {
 			// A full disk refuses items by itself, so only the wait matters here.
-			if l.n.Throttle(ctx) != nil && ctx.Err() != nil {
+			if errors.Join(l.n.Throttle(ctx), l.n.awaitArchiver(ctx, it.Item, history)) != nil && ctx.Err() != nil {
 				return ctx.Err()
 			}
 		} else if spent := time.Since(start).Microseconds(); spent > 100 {

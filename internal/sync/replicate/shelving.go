@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,8 +18,8 @@ type choice struct {
 	chosen map[*entry]bool
 	// quiet has the answers of document.quiet so far.
 	quiet map[*document]bool
-	// weight counts the items, with their ghosts, and work the looking.
-	weight, work int
+	// work counts the looking.
+	work int
 }
 
 func (c *choice) isQuiet(d *document) bool {
@@ -42,7 +43,7 @@ func (d *document) quiet() bool {
 // rest keeps the document's versions in memory for a while, since an erasure may be about to want them.
 func (d *document) rest(perItem time.Duration) {
 	n := d.scope.s.n
-	d.restsUntil = max(d.restsUntil, n.now.Sub(n.born)+perItem*time.Duration(n.archiver.batch))
+	d.restsUntil = max(d.restsUntil, n.now.Sub(n.born)+perItem*time.Duration(cmp.Or(n.cfg.ArchiveBatch, archiveBatch)))
 }
 
 func (e *entry) mayLeaveMemory() bool {
@@ -157,9 +158,12 @@ func (u *update) note(sh *shelf) *archive.Change {
 }
 
 // add puts a group of items in an update.
-func (a *archiver) add(u *update, list []*entry, into *choice) {
+func (a *archiver) add(u *update, list []*entry, chosen map[*entry]bool) {
 	sh := a.shelfFor(list[0])
 	sc, d, c := sh.scope, sh.doc, u.note(sh)
+	if len(c.Add) == cap(c.Add) { // Records are large, and append grows a long list in small steps.
+		c.Add = slices.Grow(c.Add, min(4*len(c.Add), max(0, a.batch-u.weight)))
+	}
 	for _, e := range list {
 		r := e.amendment()
 		r.ID, r.Rank, r.Shelf, r.Signer, r.Kind, r.RawSize, r.Size = e.id, e.rank, sh.Number, sc.past.number(e.signer), e.kind, e.rawSize, e.size
@@ -168,13 +172,13 @@ func (a *archiver) add(u *update, list []*entry, into *choice) {
 			o := sc.erasures.orders[e.id]
 			e.shared = len(list) > 1
 			r.State, r.Order, r.Needs, r.Extra, r.Mark = e.amendment().State, &o.Order, o.salvage, flat.AppendKeys(nil, o.heads), o.enactedAt
-			into.weight += len(o.Targets) / ghostsPerItem
+			u.weight += len(o.Targets) / ghostsPerItem
 		case item.Erased:
 			r.Needs, r.Names = sc.erasures.reported[e], sc.erasures.reported[e]
 		default:
 			r.Depth, r.Parents, r.Signed, r.Needs = e.depth, ids(e.links), d.signedParents[e.id], d.needs[e.id]
 		}
-		into.chosen[e], into.weight, c.Add = true, into.weight+1, append(c.Add, r)
+		chosen[e], u.weight, c.Add = true, u.weight+1, append(c.Add, r)
 		put(&u.added, c, append(u.added[c], e.location()))
 		u.touchBlock(sc, digest.BlockOf(e.rank))
 	}

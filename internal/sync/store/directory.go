@@ -92,7 +92,7 @@ type indexFile struct {
 
 func (x *indexFile) add(e slot, meta []byte) {
 	if n := len(x.pages); n == 0 || len(x.contents[n-1]) >= x.pageSize {
-		x.pages, x.contents = append(x.pages, page{first: e.ref}), append(x.contents, nil)
+		x.pages, x.contents = append(x.pages, page{first: e.ref}), append(x.contents, make(index, 0, min(n, 1)*(x.pageSize+x.pageSize/32)))
 	}
 	n := len(x.pages) - 1
 	x.contents[n] = x.contents[n].add(e, meta)
@@ -100,6 +100,7 @@ func (x *indexFile) add(e slot, meta []byte) {
 	x.last, x.size, x.end = e.ref, x.size+e.size(), e.end()
 }
 
+// encode finishes the pages, and returns the directory and its bytes.
 func (x *indexFile) encode(mark salt) (*directory, []byte) {
 	dir := x.directory
 	b := binary.LittleEndian.AppendUint32(slices.Clone(mark[:]), uint32(len(dir.pages)))
@@ -115,9 +116,5 @@ func (x *indexFile) encode(mark salt) (*directory, []byte) {
 		b = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(b, uint64(p.first)), p.count)
 		b = binary.LittleEndian.AppendUint32(b, uint32(len(x.contents[i])))
 	}
-	b = slices.Grow(appendSum(b), int(end))
-	for _, content := range x.contents {
-		b = append(b, content...)
-	}
-	return &dir, b
+	return &dir, appendSum(b)
 }

@@ -74,9 +74,14 @@ func (s *Store) saveIndex(seg *segment, file *indexFile) {
 	if file == nil {
 		return
 	}
-	dir, content := file.encode(seg.salt)
+	dir, head := file.encode(seg.salt)
 	err := s.with(s.fs.Create, seg.name(indexExt), func(f File) error {
-		_, err := f.WriteAt(content, 0)
+		for i, page := range file.contents {
+			if _, err := f.WriteAt(page, dir.extent(i).off); err != nil {
+				return err
+			}
+		}
+		_, err := f.WriteAt(head, 0) // Last, so that a file which could not be finished counts for nothing.
 		return err
 	})
 	if err == nil {

@@ -52,7 +52,7 @@ func usage(hint, format string, args ...any) error {
 func Main(ctx context.Context, p Process) int {
 	e := &env{Process: p, interrupted: ctx.Done()}
 	ctx = client.OnStale(ctx, e.noteStale)
-	tuneCollector(ctx)
+	e.collector.run(ctx)
 	args := shorthand(p.Args)
 	grammar := grammarFor(args)
 	answered := false // by --help

@@ -22,7 +22,8 @@ type env struct {
 	interrupted <-chan struct{}
 	writeErr    error // the first failure to write to stdout
 	// stale is set once an answer has come from a copy that is not current.
-	stale atomic.Pointer[client.Freshness]
+	stale     atomic.Pointer[client.Freshness]
+	collector collector
 }
 
 // noteStale says, once, as of when the command's answers are.

@@ -34,9 +34,11 @@ const (
 	minRelease     = 2 << 20
 )
 
-// A busy peer allows as much garbage as its live heap, but minGarbage at least,
-// and past ampleGarbage only half as much.
+// A busy peer allows as much garbage as its live heap, but busyGarbage at least, and past ampleGarbage only half as much.
+// A device allows only what it allocates in collectEvery, down to half its live heap and leastGarbage.
 const (
-	minGarbage   = 24 << 20
+	leastGarbage = 6 << 20
+	busyGarbage  = 24 << 20
+	collectEvery = 20 * time.Millisecond
 	ampleGarbage = 64 << 20
 )

@@ -6,29 +6,61 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 )
 
-// tuneCollector sets the garbage allowed before the next collection, again after
+// collector sets the garbage allowed before the next collection, again after
 // each one. By default that equals the live heap, which has a device collect
 // hundreds of times a second during a sync and a command collect before it has
 // begun, and doubles a full host's memory.
 // An operator's GOGC is left alone.
-func tuneCollector(ctx context.Context) {
-	if ctx.Err() != nil || os.Getenv("GOGC") != "" {
-		return
-	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	debug.SetGCPercent(gcPercent(live[0].Value.Uint64()))
-	runtime.AddCleanup(new([64]byte), tuneCollector, ctx)
+type collector struct {
+	mu sync.Mutex
+	// thrifty is set on a device, which allows only the garbage that keeps collections collectEvery apart.
+	thrifty bool
+	// allocated is the total at the time of the last look.
+	allocated uint64
+	at        time.Time
 }
 
-func gcPercent(live uint64) int {
+// run tunes until the context ends.
+func (c *collector) run(ctx context.Context) {
+	if ctx.Err() == nil {
+		c.tune()
+		runtime.AddCleanup(new([64]byte), c.run, ctx)
+	}
+}
+
+func (c *collector) setThrifty(thrifty bool) {
+	c.mu.Lock()
+	c.thrifty = thrifty
+	c.mu.Unlock()
+	c.tune()
+}
+
+func (c *collector) tune() {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	allocated, now, useful := samples[0].Value.Uint64(), time.Now(), uint64(ampleGarbage)
+	if c.thrifty {
+		useful = uint64(float64(allocated-c.allocated) * float64(collectEvery) / float64(max(now.Sub(c.at), time.Millisecond)))
+	}
+	c.allocated, c.at = allocated, now
+	debug.SetGCPercent(gcPercent(samples[1].Value.Uint64(), useful))
+}
+
+// gcPercent allows no more garbage than is useful, within the limits.
+func gcPercent(live, useful uint64) int {
 	// The runtime treats a smaller heap as if it had this size.
 	const smallestHeap = 4 << 20
 	live = max(live, smallestHeap)
-	return int(100 * max(min(max(live, minGarbage), ampleGarbage), live/2) / live)
+	return int(100 * max(min(max(live, busyGarbage), useful), leastGarbage, live/2) / live)
 }
 
 // releaseWhenIdle gives memory back to the system once a burst of work is over.

@@ -25,8 +25,16 @@ func TestMemoryIsReleasedOnceAfterEachBurst(t *testing.T) {
 
 func TestGarbageIsAFloorOrAShare(t *testing.T) {
 	for live, want := range map[uint64]int{0: 600, 12 << 20: 200, 48 << 20: 100, 80 << 20: 80, 2 << 30: 50} {
-		if got := gcPercent(live); got != want {
+		if got := gcPercent(live, ampleGarbage); got != want {
 			t.Errorf("%d bytes live: %d%%, want %d%%", live, got, want)
+		}
+	}
+}
+
+func TestADeviceAllowsGarbageOnlyAsItAllocates(t *testing.T) {
+	for useful, want := range map[uint64]int{0: 60, 15 << 20: 150, 1 << 30: 240} {
+		if got := gcPercent(10<<20, useful); got != want {
+			t.Errorf("%d bytes useful: %d%%, want %d%%", useful, got, want)
 		}
 	}
 }

@@ -52,7 +52,9 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go releaseWhenIdle(ctx)
+	e.collector.setThrifty(true)
 	return launcher.Serve(ctx, config, func(p *peer.Peer) error {
+		e.collector.setThrifty(!p.Self.Home.Settings.Get().Community)
 		if p.Devices.RecoveryProblem() != "" {
 			e.note("Your recovery file is still in this home. Move it off the device: `harborline status` says how.")
 		}

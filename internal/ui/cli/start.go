@@ -49,6 +49,7 @@ func (s startCmd) Run(ctx context.Context, e *env) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go releaseWhenIdle(ctx)
+	e.collector.setThrifty(true)
 	if s.AtLogin {
 		autostart.HideConsole()
 		_ = app.Start(ctx) // nobody reads this command's output, so the page says what went wrong
