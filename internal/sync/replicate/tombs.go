@@ -252,14 +252,19 @@ func (x *tombScan) next() (page []*order) {
 	return page
 }
 
-// resumeTombs ends a start. A version that had to be placed through tombs may be in doubt.
+// resumeTombs ends a start. A version that had to be placed through tombs may be in doubt. Where none had, and no order
+// has come since they were placed, the document is as free of doubt as it was then.
 func (sc *scope) resumeTombs() {
 	if sc.past == nil || !sc.past.entombed {
 		return
 	}
 	for _, d := range sc.documents {
-		if d.tombs != nil && d.tombs.read {
+		switch {
+		case d.tombs == nil:
+		case d.tombs.read || len(d.orders) > 0:
 			d.judgeAll()
+		default:
+			d.doubts.known = true
 		}
 	}
 	sc.reviewTombsSoon()
