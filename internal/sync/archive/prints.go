@@ -51,7 +51,7 @@ func (a *Archive) Find(id [32]byte) (places []Posting, _ error) {
 			}
 		}
 	}
-	return places, err
+	return slices.Compact(places), err
 }
 
 func (w *writer) post(p fingerprint, scope, seq uint64) {

@@ -138,9 +138,12 @@ func (l *Link) readAll(ctx context.Context) error {
 		} else if err := l.receive(number, m); err != nil {
 			return err
 		}
+		if history {
+			l.n.archiver.await(ctx, it.Item)
+		}
 		if isItem {
 			// A full disk refuses items by itself, so only the wait matters here.
-			if errors.Join(l.n.Throttle(ctx), l.n.awaitArchiver(ctx, it.Item, history)) != nil && ctx.Err() != nil {
+			if l.n.Throttle(ctx) != nil && ctx.Err() != nil {
 				return ctx.Err()
 			}
 		} else if spent := time.Since(start).Microseconds(); spent > 100 {

@@ -208,5 +208,8 @@ const (
 	restAfterThinning = 100 * time.Millisecond
 )
 
+// maxArrearsWait is the longest that a connection with history waits for one sweep.
+const maxArrearsWait = time.Second
+
 // archiveRetry is the pause after old versions could not be archived.
 const archiveRetry = 10 * time.Second
