@@ -198,10 +198,16 @@ func (e *edit) put(p page, content []byte) { e.pages[p] = content }
 // update makes all of a change durable, or none of it.
 func (f *file) update(change func(*edit)) (err error) {
 	defer catch(&err, debug.SetPanicOnFault(true))
+	var resting sync.WaitGroup
+	committed := make(chan struct{})
+	defer resting.Wait()
+	defer close(committed)
 	err = f.db.Update(func(tx *bolt.Tx) error {
 		e := &edit{file: f, tx: tx, pages: map[page][]byte{}}
 		change(e)
-		e.notePresence()
+		if e.notePresence(); len(e.pages) > manyPages {
+			defer resting.Go(func() { f.restUntil(committed) })
+		}
 		for _, p := range slices.SortedFunc(maps.Keys(e.pages), page.compare) {
 			if e.err == nil {
 				e.err = f.put(tx, p, e.pages[p])
@@ -233,6 +239,20 @@ func (f *file) rest() {
 		f.release(tx)
 		return nil
 	})
+}
+
+// restUntil rests again and again during a commit, which visits every page that it changes. The system maps the neighbours of each too.
+func (f *file) restUntil(committed <-chan struct{}) {
+	ticker := time.NewTicker(restEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-committed:
+			return
+		case <-ticker.C:
+			f.rest()
+		}
+	}
 }
 
 // scrub overwrites the free pages, in which bbolt leaves what was deleted. A commit must have followed

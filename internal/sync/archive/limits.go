@@ -1,5 +1,7 @@
 package archive
 
+import "time"
+
 const (
 	// rowsPerPage is how many consecutive records, or summaries, one page holds.
 	rowsPerPage = 64
@@ -22,4 +24,8 @@ const (
 	// maxMappedBytes is how much of the file may stay mapped into memory. That is looked at once in readsPerLook.
 	maxMappedBytes = 3 << 20
 	readsPerLook   = 32
+
+	// A commit of more than manyPages gives back what is mapped each restEvery.
+	manyPages = 128
+	restEvery = time.Millisecond
 )
