@@ -121,6 +121,23 @@ func (s *space) erasedOn(p *peer, wr *write) bool {
 	})
 }
 
+// erasedByFormerHosts reports whether a user asked to erase a write, and a host carried that out before they were both removed.
+// The peers that are left may not adopt that erasure, and those that had the write have destroyed it.
+func (s *space) erasedByFormerHosts(wr *write) bool {
+	version, former := s.w.items[wr.entry.Version], s.owner.graphs[s.id].FormerHosts()
+	return slices.ContainsFunc(s.erasures, func(x *erasure) bool {
+		if !slices.Contains(x.covers, version.ID) || !s.outlivedItsBackers(x) {
+			return false
+		}
+		for _, report := range s.w.items {
+			if report.Kind == item.Erased && slices.Contains(report.Needs, x.items[0]) && slices.Contains(former, report.Author) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 // knownToLackContent reports whether a write that a peer cannot read was never called saved, and the peer says why.
 func (wr *write) knownToLackContent(on *peer, failure error) bool {
 	space := wr.entry.Scope.Space
