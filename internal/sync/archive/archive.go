@@ -173,14 +173,11 @@ func (a *Archive) Load(log *store.Store) (found Contents, err error) {
 func (a *Archive) load(f *file, last store.Ref) (found Contents, err error) {
 	defer f.rest()
 	read := func(p page) []byte {
-		var pages [][]byte
+		var content []byte
 		if err == nil {
-			pages, err = f.read(p)
+			content, err = f.read(p)
 		}
-		if err != nil {
-			return nil
-		}
-		return pages[0]
+		return content
 	}
 	eachRow := func(p page, visit func(number uint64, row []byte)) {
 		for at, row := range decodeRows(read(p)) {

@@ -148,32 +148,46 @@ func (f *file) name(p page) []byte {
 	return name
 }
 
-func (f *file) get(tx *bolt.Tx, p page) ([]byte, error) {
+// get returns a page in the memory of a buffer, if that is large enough.
+func (f *file) get(tx *bolt.Tx, p page, buffer []byte) ([]byte, error) {
 	name := f.name(p)
 	sealed := tx.Bucket([]byte{byte(p.table)}).Get(name)
 	if sealed == nil {
-		return nil, confirmAbsent(p, func(in page) ([]byte, error) { return f.get(tx, in) })
+		return nil, confirmAbsent(p, func(in page) ([]byte, error) { return f.get(tx, in, buffer) })
 	}
-	content, err := f.content.Open(nil, nil, sealed, name)
+	content, err := f.content.Open(buffer[:0], nil, sealed, name)
 	if f.touch(tx); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return content, nil
 }
 
-// read returns some pages as of one moment. One that is absent is empty.
-func (f *file) read(pages ...page) (contents [][]byte, err error) {
+// buffers hold a page while it is looked at. A look-up would otherwise leave kilobytes of garbage.
+var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+
+// visit shows some pages as of one moment, each only until the call returns. One that is absent is empty.
+func (f *file) visit(look func(content []byte), pages ...page) (err error) {
 	f.readers.RLock()
 	defer f.readers.RUnlock()
 	defer catch(&err, debug.SetPanicOnFault(true))
-	contents = make([][]byte, len(pages))
-	err = f.db.View(func(tx *bolt.Tx) (err error) {
-		for i := 0; i < len(pages) && err == nil; i++ {
-			contents[i], err = f.get(tx, pages[i])
+	buffer, _ := buffers.Get().(*[bufferSize]byte)
+	defer buffers.Put(buffer)
+	return f.db.View(func(tx *bolt.Tx) error {
+		for _, p := range pages {
+			content, err := f.get(tx, p, buffer[:])
+			if err != nil {
+				return err
+			}
+			look(content)
 		}
-		return err
+		return nil
 	})
-	return contents, err
+}
+
+// read returns a copy of a page.
+func (f *file) read(p page) (content []byte, _ error) {
+	err := f.visit(func(found []byte) { content = bytes.Clone(found) }, p)
+	return content, err
 }
 
 // edit is a transaction. It encrypts each page once, at the end, and remembers the first error.
@@ -189,7 +203,7 @@ func (e *edit) get(p page) []byte {
 		return content
 	}
 	var content []byte
-	content, e.err = e.file.get(e.tx, p)
+	content, e.err = e.file.get(e.tx, p, nil)
 	return content
 }
 

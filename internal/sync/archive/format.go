@@ -143,7 +143,7 @@ func decodeRecord(seq uint64, d decoder) Record {
 		Signer: uint32(d.number()), RawSize: uint32(d.number()), Size: uint32(d.number()), Depth: uint32(d.number())}
 	flags := d.take(3)
 	r.Kind, r.State, r.Bare = item.Kind(flags[0]), flags[1], flags[2] != 0
-	r.Parents, r.Signed, r.Needs, r.Extra = d.ids(), d.ids(), d.ids(), d.bytes()
+	r.Parents, r.Signed, r.Needs, r.Extra = d.ids(), d.ids(), d.ids(), slices.Clone(d.bytes())
 	r.below = below{top: d.number(), newest: d.ref()}
 	for range d.number() {
 		r.below.tips = append(r.below.tips, Tip{r.Parents[d.number()], d.number()})

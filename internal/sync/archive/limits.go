@@ -18,6 +18,9 @@ const (
 	// presencePages is how many pages say which others exist.
 	presencePages = 128
 
+	// bufferSize is more than the usual page of records or fingerprints.
+	bufferSize = 32 << 10
+
 	// minFreeBytes is how much of the disk must be free for the archive to grow.
 	minFreeBytes = 256 << 20
 

@@ -42,15 +42,14 @@ func (a *Archive) Find(id [32]byte) (places []Posting, _ error) {
 		return nil, nil
 	}
 	p := f.fingerprint(id)
-	pages, err := f.read(p.recentPage(), p.mainPage())
-	for _, postings := range pages {
+	err := f.visit(func(postings []byte) {
 		for ; len(postings) > 0; postings = postings[postingSize:] {
 			if fingerprint(binary.BigEndian.Uint64(postings)) == p {
 				at := binary.BigEndian.Uint64(postings[8:])
 				places = append(places, Posting{at >> seqBits, at & (1<<seqBits - 1)})
 			}
 		}
-	}
+	}, p.recentPage(), p.mainPage())
 	return slices.Compact(places), err
 }
 

@@ -14,28 +14,23 @@ func (a *Archive) read(p page) ([]byte, error) {
 	if f == nil {
 		return nil, nil
 	}
-	pages, err := f.read(p)
-	if err != nil {
-		return nil, err
-	}
-	return pages[0], nil
+	return f.read(p)
 }
 
 // Records returns those of a scope's records that have some seqs, which are best given in order.
 func (a *Archive) Records(scope uint64, seqs []uint64) ([]Record, error) {
-	list := make([]Record, 0, len(seqs))
-	var open page
-	var found rows
-	for _, seq := range seqs {
-		if p := rowPage(recordTable, scope, seq); p != open {
-			content, err := a.read(p)
-			if err != nil {
-				return nil, err
+	f, list := a.file.Load(), make([]Record, 0, len(seqs))
+	for f != nil && len(seqs) > 0 {
+		p := rowPage(recordTable, scope, seqs[0])
+		err := f.visit(func(content []byte) {
+			for found := decodeRows(content); len(seqs) > 0 && rowPage(recordTable, scope, seqs[0]) == p; seqs = seqs[1:] {
+				if row := found[seqs[0]%rowsPerPage]; row != nil {
+					list = append(list, decodeRecord(seqs[0], row))
+				}
 			}
-			open, found = p, decodeRows(content)
-		}
-		if row := found[seq%rowsPerPage]; row != nil {
-			list = append(list, decodeRecord(seq, row))
+		}, p)
+		if err != nil {
+			return nil, err
 		}
 	}
 	return list, nil

@@ -39,6 +39,6 @@ const (
 const (
 	leastGarbage = 6 << 20
 	busyGarbage  = 24 << 20
-	collectEvery = 20 * time.Millisecond
+	collectEvery = 80 * time.Millisecond
 	ampleGarbage = 64 << 20
 )
