@@ -18,8 +18,45 @@ All figures are single runs on one 32-core virtual machine that other work share
 The first two were reasoned about, not built. With the third, the file has no state of its own to get wrong: it is a set of items, and a bit for each entry of the log that a start
 may pass over. Everything else is replayed as it always was. Code that needs all of a document recalls it, and then runs unchanged.
 
-The price is that documents stay in memory, at about 1.1 KB each, and so does every document that has been thinned or erased from, with about 250 bytes (by arithmetic) for each version that went.
-A newsroom that mostly types gains little yet. Moving those traces to disk means that placing a version can miss, which the erasure code assumes it cannot.
+The price is that documents stay in memory, at about 1.1 KB each.
+
+## Thinned documents
+
+At first a document stayed wholly in memory once it had been thinned or erased from, with a ghost for each version that went. Typed stories are such documents.
+A device with a million thinned saves took 3.1 s to start and 430 MB, and with 7.7 million 26 s and 3 GB.
+
+| Option | Why not, or why |
+|---|---|
+| Archive the document whole while nothing happens to it | Each thinning would recall its whole history, every five minutes of typing |
+| Keep only a shortcut past each run of ghosts | Doubt depends on which ghost an order spared. A wrong doubt on one host withholds receipts for good |
+| Keep the orders in memory, and only their ghosts on disk | By arithmetic 1.5 KB an order with its reports, so 30 MB for 10 million saves |
+| **Archive spent orders, and find them by any target** | Chosen |
+
+Only the last was built. The code that places versions and judges doubt runs unchanged, and reads an order back when it meets one of its ghosts.
+So that a start reads none, the places of the versions in memory are kept with the orders.
+
+A document's records form a stack, in the order that they were archived, which puts everything above what it builds on. An erasure pops it down to its first target,
+256 records at a time, and stays proposed until that is done. Popping by depth was dropped: a late branch can use the blobs of a deeper version.
+
+With 7.7 million saves thinned 500 at a time, a host starts in 0.4 to 0.5 s and a device in 0.55 to 0.7 s, and they idle at 43 and 44 to 50 MB. The costs:
+
+- The archive takes 65 to 80 bytes for each thinned save, on top of the log's 34. Its free pages are overwritten after an erasure that a person asked for, and no longer after each thinning.
+- A newcomer looks up each target. A device takes a million in 16 to 23 s, against 5 s and 327 MB when nothing held it back. A host took 7.7 million in 16 minutes, within 151 MB.
+- After a start or a cut, a host or an admin looks at who reported each archived order. For 15,000 orders that took 3 to 6 s of CPU, in pages.
+
+The run stopped at 7.7 million because one device may store only 256 MiB of erasures in a space.
+
+## A device's memory
+
+| | Before | After |
+|---|---|---|
+| Fetching a million versions | 171 to 195 MB | 116 MB |
+| After a start | 78 to 80 MB at 10 million versions | 48 MB at a million, and 56 MB with 7.7 million thinned |
+| Listing 10,000 versions | 98 MB | 69 to 73 MB |
+
+Four things made up the peak. History came faster than it was archived. A segment's index was built and then copied. A commit of the archive mapped the neighbours of every page that it changed.
+And 24 MB of garbage was allowed at any pace. A device now allows what it allocates in 80 ms. With 20 ms a cold sync of 220 MB took 17% longer in four alternating runs, and with 80 ms no longer.
+The 116 MB was measured with 20 ms. The target of 64 MB is missed while fetching: the program is 30 MB, and about 30 MB is live during a batch.
 
 ## Which library
 
@@ -57,7 +94,8 @@ in 256 recent pages, and unmaps the file as it goes. Unmapping is most of what a
 ## Left undone
 
 - A rebuild, and so the first start after upgrading, takes the old time and memory once. Support needs the graph, which a start reads last, so nothing can be archived until all is read.
-- Recalling is done under the node's lock. For one document that is its history, and for deleting a space it is the space.
+- What an erasure recalls is all in memory until it is done. For an old version that is most of its document, and for deleting a space it is the space.
+- A document is recalled at once, under the lock, if an erasure in it lapses or a light device hands it over. Nothing more of it is archived while it has an erasure that was refused or only links.
 - The first fetch by hash alone in a scope still reads the items that are in memory, once and outside the lock.
 - Reading all of a long history is slower, since each version is looked up on disk.
 
