@@ -121,20 +121,19 @@ func (s *space) erasedOn(p *peer, wr *write) bool {
 	})
 }
 
-// erasedByFormerHosts reports whether a user asked to erase a write, and a host carried that out before they were both removed.
-// The peers that are left may not adopt that erasure, and those that had the write have destroyed it.
-func (s *space) erasedByFormerHosts(wr *write) bool {
-	version, former := s.w.items[wr.entry.Version], s.owner.graphs[s.id].FormerHosts()
+// erasedByThoseWhoLeft reports whether a user asked to erase a write, and a host carried that out while the user still had the right.
+// If they have left since, or lost a disk, the rest may never hear of the erasure or may not adopt it.
+func (s *space) erasedByThoseWhoLeft(wr *write) bool {
+	g := s.owner.graphs[s.id]
 	return slices.ContainsFunc(s.erasures, func(x *erasure) bool {
-		if !slices.Contains(x.covers, version.ID) || !s.outlivedItsBackers(x) {
+		order := s.w.items[x.items[0]]
+		if order == nil || !slices.Contains(x.covers, wr.entry.Version) || s.owner.has(s.id, order.ID) && !s.outlivedItsBackers(x) {
 			return false
 		}
-		for _, report := range s.w.items {
-			if report.Kind == item.Erased && slices.Contains(report.Needs, x.items[0]) && slices.Contains(former, report.Author) {
-				return true
-			}
-		}
-		return false
+		return slices.ContainsFunc(slices.Collect(maps.Values(s.w.items)), func(report *item.Item) bool {
+			return report.Kind == item.Erased && slices.Contains(report.Needs, order.ID) && s.w.byID[report.Author].community &&
+				g.Entitled(order.Author, order.Scope, authority.Write, order.Grants, report.Heads)
+		})
 	})
 }
 

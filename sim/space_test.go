@@ -266,7 +266,7 @@ func (s *space) divergence() string {
 		}
 	}
 	for _, wr := range s.writes {
-		if _, err := s.owner.node.Reader.Item(s.id, wr.entry.Version); wr.isSaved() && err != nil && !s.erasedOn(s.owner, wr) && !s.erasedByFormerHosts(wr) {
+		if _, err := s.owner.node.Reader.Item(s.id, wr.entry.Version); wr.isSaved() && err != nil && !s.erasedOn(s.owner, wr) && !s.erasedByThoseWhoLeft(wr) {
 			return fmt.Sprintf("the saved write %.6s of %s is lost", wr.entry.Version, wr.author)
 		}
 	}

@@ -37,6 +37,9 @@ func (sc *scope) setHeld(held bool) {
 		if sc.staleSupport {
 			s.recounts.at = s.wakeIn(recountAfter)
 		}
+		if len(sc.erasures.limbo) > 0 { // What was kept out of the hand-over would otherwise be fetched a second time.
+			sc.bringBack()
+		}
 		for _, d := range sc.documents { // Let back in before the erasure.
 			d.announceChange()
 		}
