@@ -122,7 +122,7 @@ func (s *space) erasedOn(p *peer, wr *write) bool {
 }
 
 // erasedByThoseWhoLeft reports whether a user asked to erase a write, and a host carried that out while the user still had the right.
-// If they have left since, or lost a disk, the rest may never hear of the erasure or may not adopt it.
+// If every such host has since left or lost its disk, the rest may never hear of the erasure or may not adopt it.
 func (s *space) erasedByThoseWhoLeft(wr *write) bool {
 	g := s.owner.graphs[s.id]
 	return slices.ContainsFunc(s.erasures, func(x *erasure) bool {
@@ -130,10 +130,16 @@ func (s *space) erasedByThoseWhoLeft(wr *write) bool {
 		if order == nil || !slices.Contains(x.covers, wr.entry.Version) || s.owner.has(s.id, order.ID) && !s.outlivedItsBackers(x) {
 			return false
 		}
-		return slices.ContainsFunc(slices.Collect(maps.Values(s.w.items)), func(report *item.Item) bool {
-			return report.Kind == item.Erased && slices.Contains(report.Needs, order.ID) && s.w.byID[report.Author].community &&
-				g.Entitled(order.Author, order.Scope, authority.Write, order.Grants, report.Heads)
-		})
+		done := false
+		for _, report := range s.w.items {
+			if host := s.w.byID[report.Author]; report.Kind == item.Erased && slices.Contains(report.Needs, order.ID) && host.community {
+				if g.IsHost(host.id) && host.disks == 0 {
+					return false
+				}
+				done = done || g.Entitled(order.Author, order.Scope, authority.Write, order.Grants, report.Heads)
+			}
+		}
+		return done
 	})
 }
 
