@@ -39,7 +39,7 @@ func looks(w *flate.Writer, data []byte) (l [len(schemes)]look) {
 	must(0, u.content.EachRef(u, func(ref *document.Ref) error {
 		n := int(ref.Length)
 		l[0].add(seal.Padded(n))
-		if ref.Deflated {
+		if ref.Packing != document.Plain {
 			n = deflatedSize(w, data[:n])
 		}
 		l[1].add(seal.Padded(n))

@@ -3,7 +3,7 @@
 //
 //	cd experiments && go run ./sendless BINARY FILE...
 //
-// The first file is also edited, and must be a text of at least 30,000 bytes.
+// Each file must be a text of at least 30,000 bytes. All are edited through put, and the first in other ways too.
 package main
 
 import (
@@ -68,9 +68,11 @@ func main() {
 	for _, name := range os.Args[2:] {
 		d.newFile(filepath.Base(name), must(os.ReadFile(name)))
 	}
-	story := must(os.ReadFile(os.Args[2]))[:storySize]
 	fmt.Printf("\nOne word changed in %d bytes: median and most bytes sent\n", storySize)
-	d.edits("put", story, d.put)
+	for _, name := range os.Args[2:] {
+		d.edits(filepath.Base(name), must(os.ReadFile(name))[:storySize], d.put)
+	}
+	story := must(os.ReadFile(os.Args[2]))[:storySize]
 	d.edits("synced folder", story, d.saveFile)
 	d.edits("editor", story, d.saveTyped)
 }
@@ -134,27 +136,36 @@ func (d *device) saveTyped(name string, data []byte) {
 	}))
 }
 
-// edits changes a word in a new story, then one close by, and so on, and at last words anywhere in one story.
+// edits changes a word in a new story, then one close by, and then others anywhere. Last it changes five in one save.
 func (d *device) edits(way string, story []byte, save func(name string, data []byte)) {
 	var name string
 	var text []byte
-	change := func(near int) int {
-		from := near + bytes.IndexByte(text[near:], ' ') + 1
-		text = slices.Replace(text, from, from+bytes.IndexAny(text[from:], " \n"), fmt.Appendf(nil, "word%d", rand.IntN(1000))...)
+	anywhere := func() int { return rand.IntN(storySize - 1000) }
+	change := func(places ...int) int {
+		for _, near := range places {
+			from := near + bytes.IndexAny(text[near:], " \n") + 1
+			text = slices.Replace(text, from, from+min(12, bytes.IndexAny(text[from:], " \n")), fmt.Appendf(nil, "word%d", rand.IntN(1000))...)
+			text = bytes.ToValidUTF8(text, nil)
+		}
 		return d.cost(func() { save(name, text) })
 	}
-	var first, nearby, anywhere []int
-	for range trials {
-		name, text = d.newName(), slices.Clone(story)
+	begin := func() {
+		name, text = d.newName(), bytes.ToValidUTF8(story, nil)
 		d.cost(func() { save(name, text) })
-		at := rand.IntN(storySize - 500)
-		first = append(first, change(at))
-		nearby = append(nearby, change(at+20), change(at+40))
+	}
+	var first, nearby, second, later, five []int
+	for range trials {
+		begin()
+		five = append(five, change(anywhere(), anywhere(), anywhere(), anywhere(), anywhere()))
+		begin()
+		at := anywhere()
+		first, nearby, second = append(first, change(at)), append(nearby, change(at+20)), append(second, change(anywhere()))
 	}
 	for range 60 {
-		anywhere = append(anywhere, change(rand.IntN(storySize-500)))
+		later = append(later, change(anywhere()))
 	}
-	fmt.Printf("%-14s first %s, next nearby %s, 1st to 30th anywhere %s, 31st to 60th %s\n", way, spread(first), spread(nearby), spread(anywhere[:30]), spread(anywhere[30:]))
+	fmt.Printf("%-14s first %s, close by %s, second place %s, 3rd to 12th %s, 33rd to 62nd %s, five at once %s\n",
+		way, spread(first), spread(nearby), spread(second), spread(later[:10]), spread(later[30:]), spread(five))
 }
 
 func spread(sent []int) string {

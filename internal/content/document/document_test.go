@@ -28,6 +28,8 @@ type shelf struct {
 	secret *seal.Secret
 	// sent counts the bytes of blobs, their accounts and manifests.
 	sent, blobs int
+	// typing makes its writes an editor's.
+	typing bool
 }
 
 func newShelf() *shelf {
@@ -51,7 +53,7 @@ func (s *shelf) Blob(ref *Ref) ([]byte, error) {
 
 func (s *shelf) draft(base Content) Draft {
 	s.sent, s.blobs = 0, 0
-	return Draft{Base: base, Source: s, Sink: s.store}
+	return Draft{Base: base, Source: s, Sink: s.store, Typing: s.typing}
 }
 
 type failer interface{ Fatal(...any) }
@@ -337,6 +339,7 @@ func FuzzManifest(f *testing.F) {
 	for _, n := range []int{0, 5000, 500 << 10} {
 		f.Add((&Manifest{Meta{Path: "a/b", Time: time.Unix(1, 0)}, s.write(f, Content{}, random(8, n))}).append(nil))
 	}
+	f.Add((&Manifest{Meta{Path: "a/b", Time: time.Unix(1, 0)}, s.write(f, Content{}, prose(8, 9000))}).append(nil))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		m, err := parseManifest(raw, item.ID{1}, false)
 		if err != nil {

@@ -38,6 +38,15 @@ const (
 	lookAhead = 16 << 10
 )
 
+// A short text is cut finely, and its manifest lists its chunks as runs.
+const (
+	maxShortText = 1<<16 - 1
+	// maxNewChunks leaves room in the root for what edits add.
+	maxNewChunks = maxRoot - 4
+	// maxSplit is the most chunks that an edit makes of one, since each makes the edit dearer.
+	maxSplit = 4
+)
+
 // A text is cut around its edits only while it has at most these bytes and chunks.
 const (
 	maxRecutSize   = 256 << 10

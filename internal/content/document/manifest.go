@@ -1,6 +1,6 @@
 // Package document turns content into encrypted blobs and a manifest, and back.
 //
-// Content is cut into chunks, and each chunk is one blob under its own random
+// Content is cut into chunks, and each chunk is one blob under its own
 // key. A manifest lists the chunks of a short document itself, and those of a
 // long one through a tree of pages, which are blobs too. A new version reuses
 // every chunk and page that did not change. The package does no I/O of its own:
@@ -30,6 +30,7 @@ const (
 
 	flagDeleted = 1 << 0
 	flagPublic  = 1 << 1
+	flagRuns    = 1 << 2
 )
 
 // Meta is what a version says about itself.
@@ -51,6 +52,8 @@ type Content struct {
 	// epoch, so that unchanged text is always cut at the same places.
 	cutKey cutKey
 	root   []Ref
+	// runs, if there are any, divide the root, which is then a short text's chunks.
+	runs []run
 }
 
 // Size returns the length of the content.
@@ -86,6 +89,9 @@ func (m *Manifest) append(b []byte) []byte {
 	if m.Deleted {
 		flags |= flagDeleted
 	}
+	if len(m.runs) > 0 {
+		flags |= flagRuns
+	}
 	format := byte(provenanceFormat)
 	if m.public {
 		format, flags = plainFormat, flags|flagPublic
@@ -98,6 +104,9 @@ func (m *Manifest) append(b []byte) []byte {
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(m.Path))), m.Path...)
 	if format == provenanceFormat {
 		b = m.Provenance.append(b)
+	}
+	if len(m.runs) > 0 {
+		return appendRuns(b, m.root, m.runs)
 	}
 	return m.appendRefs(b, m.root)
 }
@@ -134,7 +143,13 @@ func parseManifest(raw []byte, self item.ID, public bool) (*Manifest, error) {
 		m.Provenance = parseProvenance(&r)
 	}
 	var err error
-	if m.root, err = m.parseRefs(r.Rest(), self, maxRoot); err != nil {
+	if flags&flagRuns != 0 && m.layout == (layout{}) {
+		flags &^= flagRuns
+		m.root, m.runs, err = parseRuns(r.Rest(), self)
+	} else {
+		m.root, err = m.parseRefs(r.Rest(), self, maxRoot)
+	}
+	if err != nil {
 		return nil, err
 	}
 	size, chunks := total(m.root)

@@ -60,6 +60,16 @@ func (p *padder) note(padded int) {
 	p.noted = append(p.noted, int32(padded))
 }
 
+// spread pads a whole write of freshly cut pieces. Where the cuts fell already blurs each one's size, so they share the padding of their sum.
+func spread(pieces []piece, noise int) {
+	packed := sum(pieces, func(p *piece) int { return len(p.packed) })
+	short := seal.Padded(packed+noise) - packed
+	for i := range pieces {
+		share := short / (len(pieces) - i)
+		pieces[i].padded, short = len(pieces[i].packed)+share, short-share
+	}
+}
+
 // pad chooses the padded length of each new piece. If they end the write, it also
 // returns the lengths of the fillers that complete the sum, which only a long write needs.
 // unpaged is about what the pages that are still to be written will take.
@@ -67,7 +77,7 @@ func (p *padder) pad(pieces []piece, last bool, unpaged int) (fillers []int) {
 	for i := range pieces {
 		if c := &pieces[i]; !c.kept {
 			n := len(c.packed)
-			if c.ref.Deflated { // Without this, planted text could hold a chunk at the edge of a step, where one byte shows.
+			if c.ref.Packing != Plain { // Without this, planted text could hold a chunk at the edge of a step, where one byte shows.
 				n += draw(padNoise)
 			}
 			c.padded = wholeSteps(n)

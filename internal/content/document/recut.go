@@ -7,6 +7,7 @@ import (
 
 // People edit a text again where they last did. So a chunk that an edit replaces is
 // written as three: before the edit, around it, and after it. The next edit there sends only the middle one.
+// A short text's chunks are small already, so there this is worth its cost only to an editor, which saves every few words.
 const (
 	// editMargin is how much unchanged text goes with an edit, on each side.
 	editMargin = 128
@@ -41,9 +42,13 @@ func (s *stream) recut(text []byte) bool {
 	if s.unchanged = bytes.Equal(old, text); s.unchanged {
 		return true
 	}
+	kept := absorbSmall(locate(chunks, old, text), len(text))
+	if s.short && len(kept) == 0 && !s.Typing {
+		return false
+	}
 	s.paging = narrowPages
 	at, oldAt := 0, 0
-	for _, c := range absorbSmall(locate(chunks, old, text), len(text)) {
+	for _, c := range kept {
 		s.cutEdited(text[at:c.now], old[oldAt:], old[:c.old])
 		at, oldAt = c.now+c.length(), c.old+c.length()
 		s.pieces = append(s.pieces, piece{ref: *c.ref, kept: true})
@@ -52,27 +57,37 @@ func (s *stream) recut(text []byte) bool {
 	return true
 }
 
-// locate returns the chunks that text still has whole, in its order and without overlaps.
+// locate returns the chunks that text still has whole, in its order and without overlaps. Each is first
+// sought where it is due, or a passage that the text has twice would be taken for one that has moved.
 func locate(chunks []found, old, text []byte) (kept []found) {
-	from := 0
+	var missing []found
+	end, shift, growth := 0, 0, max(0, len(text)-len(old))
 	for _, c := range chunks {
 		data := old[c.old:][:c.length()]
-		if i := bytes.Index(text[from:], data); i >= 0 {
-			c.now = from + i
-		} else if c.now = bytes.Index(text[:from], data); c.now < 0 {
-			continue
+		if c.now = min(c.old+shift, len(text)); !bytes.HasPrefix(text[c.now:], data) {
+			i := bytes.Index(text[end:min(c.now+len(data)+growth+smallChunk, len(text))], data)
+			if c.now = end + i; i < 0 {
+				missing = append(missing, c)
+				continue
+			}
 		}
-		kept, from = append(kept, c), c.now+len(data)
+		kept, end, shift = append(kept, c), c.now+len(data), c.now-c.old
 	}
-	slices.SortStableFunc(kept, func(a, b found) int { return a.now - b.now })
-	end := 0
-	return slices.DeleteFunc(kept, func(c found) bool {
-		overlaps := c.now < end
-		if !overlaps {
-			end = c.now + c.length()
+	for _, c := range missing {
+		for gap, from := 0, 0; gap <= len(kept); gap++ {
+			next := found{ref: new(Ref), now: len(text)}
+			if gap < len(kept) {
+				next = kept[gap]
+			}
+			if i := bytes.Index(text[from:next.now], old[c.old:][:c.length()]); i >= 0 {
+				c.now = from + i
+				kept = slices.Insert(kept, gap, c)
+				break
+			}
+			from = next.now + next.length()
 		}
-		return overlaps
-	})
+	}
+	return kept
 }
 
 // absorbSmall drops each chunk that would still be small together with the new text beside it.
@@ -95,7 +110,7 @@ func absorbSmall(chunks []found, size int) (kept []found) {
 // followed the first of those and behind preceded the second.
 func (s *stream) cutEdited(text, ahead, behind []byte) {
 	start, end := 0, len(text)
-	if len(text) > smallChunk {
+	if len(text) > smallChunk && (s.Typing || !s.short) {
 		same := 0
 		for same < min(len(text), len(ahead)) && text[same] == ahead[same] {
 			same++
@@ -112,6 +127,11 @@ func (s *stream) cutEdited(text, ahead, behind []byte) {
 		}
 	}
 	for _, part := range [][]byte{text[:start], text[start:end], text[end:]} {
-		s.cutByContent(part, true)
+		if !s.short {
+			s.cutByContent(part, true)
+		} else if len(part) > 0 {
+			w := weigh(part)
+			s.pieces = append(s.pieces, w.cut(min(1+w.total()/heavyWeight, maxSplit))...)
+		}
 	}
 }

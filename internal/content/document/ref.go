@@ -3,6 +3,7 @@ package document
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"harborline/internal/base/flat"
@@ -20,9 +21,8 @@ type Ref struct {
 	Hash item.BlobID
 	Key  seal.Key
 	// Length is the size of the chunk or page, without padding or compression.
-	Length uint32
-	// Deflated is set for a chunk that was compressed before it was encrypted.
-	Deflated bool
+	Length  uint32
+	Packing Packing
 	// Size and Chunks count the content below: for a chunk, Length and 1.
 	Size   int64
 	Chunks uint32
@@ -30,8 +30,40 @@ type Ref struct {
 	Hint uint32
 }
 
-// deflatedBit is set in the encoded length of a compressed chunk.
-const deflatedBit = 1 << 31
+func (ref *Ref) check() error {
+	if ref.Length == 0 || ref.Length > MaxChunk || ref.Packing > Brotli || ref.Packing != Plain && ref.Length > maxCut ||
+		ref.Packing == Brotli && ref.Length <= smallChunk || ref.Chunks == 0 || ref.Size < int64(ref.Chunks) || ref.Size > MaxSize {
+		return fmt.Errorf("%w: a chunk or page has an impossible size", ErrInvalid)
+	}
+	return nil
+}
+
+// packingBits are the top two of a chunk's encoded length. They hold its [Packing], in reverse.
+const packingBits = 3 << 30
+
+var errBadList = fmt.Errorf("%w: bad list of chunks", ErrInvalid)
+
+// itemsOf returns each distinct item that some Refs name.
+func itemsOf(refs []Ref) []item.ID {
+	items := make([]item.ID, 0, 16)
+	for i := range refs {
+		if id := refs[i].Item; id != (item.ID{}) && !slices.Contains(items, id) {
+			items = append(items, id)
+		}
+	}
+	return items
+}
+
+// pickItem returns the item with some number in an encoded list, which counts from 1. Zero is the list's own.
+func pickItem(items []byte, number uint8, self item.ID) (item.ID, error) {
+	switch at := 32 * int(number); {
+	case at > len(items):
+		return item.ID{}, fmt.Errorf("%w: a chunk is in an unlisted item", ErrInvalid)
+	case at > 0:
+		return item.ID(items[at-32:]), nil
+	}
+	return self, nil
+}
 
 // layout is how one list of Refs is encoded.
 type layout struct {
@@ -44,23 +76,14 @@ func (l layout) below() layout { return layout{l.depth - 1, l.public} }
 
 // appendRefs names each distinct item once, and then lists the Refs.
 func (l layout) appendRefs(b []byte, refs []Ref) []byte {
-	items := make([]item.ID, 0, 16)
-	for i := range refs {
-		if id := refs[i].Item; id != (item.ID{}) && !slices.Contains(items, id) {
-			items = append(items, id)
-		}
-	}
+	items := itemsOf(refs)
 	b = slices.Grow(b, 3+32*len(items)+l.refSize()*len(refs))
 	b = append(flat.AppendKeys(b, items), byte(len(refs)))
 	for i := range refs {
 		ref := &refs[i]
 		b = append(b, byte(slices.Index(items, ref.Item)+1))
 		b = binary.BigEndian.AppendUint16(b, ref.Index)
-		length := ref.Length
-		if ref.Deflated {
-			length |= deflatedBit
-		}
-		b = binary.BigEndian.AppendUint32(flat.AppendKey(b, ref.Key), length)
+		b = binary.BigEndian.AppendUint32(flat.AppendKey(b, ref.Key), ref.Length|bits.Reverse32(uint32(ref.Packing)))
 		if l.depth == 0 {
 			b = binary.BigEndian.AppendUint32(b, ref.Hint)
 		} else {
@@ -85,25 +108,22 @@ func (l layout) refSize() int {
 }
 
 // parseRefs reads a list that the item self carries.
-func (l layout) parseRefs(raw []byte, self item.ID, limit int) ([]Ref, error) {
+func (l layout) parseRefs(raw []byte, self item.ID, limit int) (_ []Ref, err error) {
 	r := flat.NewReader(raw)
 	items := r.Take(32 * r.Count(32))
 	n := int(r.Uint8())
 	if n > limit || r.Len() != n*l.refSize() {
-		return nil, fmt.Errorf("%w: bad list of chunks", ErrInvalid)
+		return nil, errBadList
 	}
 	refs := make([]Ref, n)
 	for i := range refs {
 		ref := &refs[i]
-		ref.Item = self
-		if at := 32 * int(r.Uint8()); at > len(items) {
-			return nil, fmt.Errorf("%w: a chunk is in an unlisted item", ErrInvalid)
-		} else if at > 0 {
-			ref.Item = item.ID(items[at-32:])
+		if ref.Item, err = pickItem(items, r.Uint8(), self); err != nil {
+			return nil, err
 		}
 		ref.Index, ref.Key, ref.Length = r.Uint16(), r.Key(), r.Uint32()
 		if l.depth == 0 {
-			ref.Deflated, ref.Length = ref.Length&deflatedBit != 0, ref.Length&^deflatedBit
+			ref.Packing, ref.Length = Packing(bits.Reverse32(ref.Length&packingBits)), ref.Length&^packingBits
 			ref.Hint, ref.Size, ref.Chunks = r.Uint32(), int64(ref.Length), 1
 		} else {
 			ref.Size, ref.Chunks = int64(r.Uint64()), r.Uint32()
@@ -111,9 +131,8 @@ func (l layout) parseRefs(raw []byte, self item.ID, limit int) ([]Ref, error) {
 		if l.public {
 			ref.Hash = r.Key()
 		}
-		if ref.Length == 0 || ref.Length > MaxChunk || (ref.Deflated && ref.Length > maxCut) ||
-			ref.Chunks == 0 || ref.Size < int64(ref.Chunks) || ref.Size > MaxSize {
-			return nil, fmt.Errorf("%w: a chunk or page has an impossible size", ErrInvalid)
+		if err := ref.check(); err != nil {
+			return nil, err
 		}
 	}
 	if !r.Done() {
@@ -155,11 +174,11 @@ func (l layout) open(dst []byte, src Source, ref *Ref) ([]byte, error) {
 // unpack appends exactly ref.Length bytes to dst. Its work is in proportion to that, whatever the blob holds.
 func unpack(dst []byte, ref *Ref, blob []byte) ([]byte, error) {
 	n, padded := int(ref.Length), len(blob)-seal.BlobOverhead
-	if padded > mostPadded(n) || (padded < n && !ref.Deflated) {
+	if padded > mostPadded(n) || (padded < n && ref.Packing == Plain) {
 		return nil, fmt.Errorf("a blob of %d bytes cannot hold %d", len(blob), n)
 	}
-	if ref.Deflated {
-		return openDeflated(dst, ref.Key, blob, n)
+	if ref.Packing != Plain {
+		return ref.Packing.open(dst, ref.Key, blob, n)
 	}
 	plain, err := seal.OpenBlob(dst, ref.Key, blob)
 	if err != nil {

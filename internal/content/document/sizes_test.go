@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/andybalholm/brotli"
 	"pgregory.net/rapid"
 
 	"harborline/internal/content/seal"
@@ -87,6 +88,7 @@ func TestTheSumOfAWritesBlobsGivesOnlyItsSizeClass(t *testing.T) {
 
 func TestEditsInOnePlaceSendLittleAndLeaveFewChunks(t *testing.T) {
 	s, text := newShelf(), prose(3, 30_000)
+	s.typing = true
 	c := s.write(t, Content{}, text)
 	var sent []int
 	for i, word := range slices.Collect(slices.Chunk(prose(4, 6000), 6)) {
@@ -130,6 +132,17 @@ func TestAMuchEditedTextHasFewChunksAndIsFetchedInFewRounds(t *testing.T) {
 	}
 }
 
+// brotliEnd finds where the padding after a stream begins.
+func brotliEnd(padded []byte) int {
+	end := len(bytes.TrimRight(padded, "\x00"))
+	for ; end < len(padded); end++ {
+		if _, err := io.ReadAll(brotli.NewReader(bytes.NewReader(padded[:end]))); err == nil {
+			break
+		}
+	}
+	return end
+}
+
 // What a version's keys open, padding included, is all that a reader of that version alone can learn.
 func TestAVersionsKeysOpenItsTextAndNothingElse(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -154,8 +167,12 @@ func TestAVersionsKeysOpenItsTextAndNothingElse(t *testing.T) {
 				all, err := seal.OpenBlob(nil, ref.Key, blob)
 				rest := bytes.NewReader(all)
 				chunk := io.LimitReader(rest, int64(ref.Length))
-				if ref.Deflated {
+				switch ref.Packing {
+				case Deflate:
 					chunk = flate.NewReader(rest)
+				case Brotli:
+					chunk = brotli.NewReader(io.LimitReader(rest, int64(brotliEnd(all))))
+				case Plain:
 				}
 				data, readErr := io.ReadAll(chunk)
 				if opened = append(opened, data...); len(bytes.Trim(all[len(all)-rest.Len():], "\x00")) > 0 {
@@ -180,13 +197,13 @@ func TestRewritingRepairsADamagedText(t *testing.T) {
 }
 
 func TestACompressedChunkYieldsItsLengthOrAnError(t *testing.T) {
-	zeros, _ := deflate(nil, make([]byte, 16<<20))
-	short, _ := deflate(nil, make([]byte, 1000))
+	zeros, _ := Deflate.compress(nil, make([]byte, 16<<20))
+	short, _ := Deflate.compress(nil, make([]byte, 1000))
 	read := func(packed []byte, length int) ([]byte, error) {
 		blob, key := seal.AppendBlob(nil, packed, len(packed))
 		s := newShelf()
 		id, _ := s.store(Batch{[]item.Blob{account(blob)}, blob})
-		ref := Ref{Item: id, Key: key, Length: uint32(length), Deflated: true}
+		ref := Ref{Item: id, Key: key, Length: uint32(length), Packing: Deflate}
 		refs, err := layout{}.parseRefs(layout{}.appendRefs(nil, []Ref{ref}), id, 1)
 		if err != nil {
 			return nil, err
@@ -216,7 +233,7 @@ func TestAPlainChunkCannotLieAboutItsLength(t *testing.T) {
 }
 
 func TestTheTopBitOfALengthMarksACompressedChunk(t *testing.T) {
-	raw := layout{}.appendRefs(nil, []Ref{{Length: 0x0102, Deflated: true, Hint: 7}})
+	raw := layout{}.appendRefs(nil, []Ref{{Length: 0x0102, Packing: Deflate, Hint: 7}})
 	if !bytes.HasSuffix(raw, []byte{0x80, 0, 1, 2, 0, 0, 0, 7}) {
 		t.Errorf("encoded as %x", raw)
 	}

@@ -30,6 +30,8 @@ type stream struct {
 	cutter *cutter
 	// unchanged is set if the content is known to be exactly the base.
 	unchanged bool
+	// short is set if it is a short text.
+	short bool
 }
 
 // buffers is the working memory of a write, which the next one reuses.
@@ -67,12 +69,20 @@ func (s *stream) cutByContent(input []byte, last bool) (used int) {
 
 // write adds the pieces to the tree.
 func (s *stream) write(last bool) error {
-	s.base.slide(int(s.chunks))
 	s.packed = lend(s.packed, s.pieces, func(p *piece) (*[]byte, int) { return &p.packed, seal.Padded(len(p.data)) })
-	s.each(s.pack)
-	fillers := s.padder.pad(s.pieces, last, (len(s.levels[0])+len(s.pieces))*layout{public: s.Public}.refSize())
+	s.each(piecesPerWorker, s.pack)
+	for i := range s.pieces {
+		if p := &s.pieces[i]; !p.kept {
+			p.ref.Key = seal.NewKey()
+		}
+	}
+	return s.store(s.padder.pad(s.pieces, last, (len(s.levels[0])+len(s.pieces))*layout{public: s.Public}.refSize()), last)
+}
+
+// store encrypts the new pieces, which are packed and have their keys, and adds all to the tree.
+func (s *stream) store(fillers []int, last bool) error {
 	s.sealed = lend(s.sealed, s.pieces, func(p *piece) (*[]byte, int) { return &p.blob, p.padded + seal.BlobOverhead })
-	s.each(encryptPiece)
+	s.each(piecesPerWorker, encryptPiece)
 
 	if s.expected = len(s.sealed); !last {
 		s.expected += item.TargetPayload
@@ -111,8 +121,8 @@ func lend(buffer []byte, pieces []piece, ask func(*piece) (*[]byte, int)) []byte
 // piecesPerWorker is enough work to be worth a goroutine.
 const piecesPerWorker = 16
 
-// each calls do with every new piece, on several cores if there are many.
-func (s *stream) each(do func(*piece)) {
+// each calls do with every new piece, on several cores if each gets so many.
+func (s *stream) each(least int, do func(*piece)) {
 	work := func(pieces []piece) {
 		for i := range pieces {
 			if !pieces[i].kept {
@@ -120,7 +130,7 @@ func (s *stream) each(do func(*piece)) {
 			}
 		}
 	}
-	share := max(piecesPerWorker, len(s.pieces)/runtime.GOMAXPROCS(0)+1)
+	share := max(least, len(s.pieces)/runtime.GOMAXPROCS(0)+1)
 	if len(s.pieces) <= share {
 		work(s.pieces)
 		return
@@ -142,11 +152,11 @@ func (s *stream) pack(p *piece) {
 			return
 		}
 	}
-	p.packed, p.ref.Deflated = deflate(p.packed, p.data)
+	p.packed, p.ref.Packing = Deflate.compress(p.packed, p.data)
 }
 
 func encryptPiece(p *piece) {
-	p.blob, p.ref.Key = seal.AppendBlob(p.blob, p.packed, p.padded)
+	p.blob = p.ref.Key.AppendBlob(p.blob, p.packed, p.padded)
 	p.account = account(p.blob)
 }
 
@@ -175,7 +185,7 @@ func (s *stream) fill(lengths []int) error {
 	}
 	var filler piece
 	for _, filler.padded = range lengths {
-		filler.blob = filler.blob[:0]
+		filler.blob, filler.ref.Key = filler.blob[:0], seal.NewKey()
 		encryptPiece(&filler)
 		if err := s.carry(&filler); err != nil {
 			return err

@@ -23,6 +23,8 @@ type Sink func(Batch) (item.ID, error)
 type Draft struct {
 	// Public is set for a document of the public scope.
 	Public bool
+	// Bulk is set for one of many writes, which are to take little time. Typing is set for an editor's save.
+	Bulk, Typing bool
 	// Base is the content of an earlier version of the same resource, if any,
 	// and Source has its blobs. Source must be goroutine-safe.
 	Base   Content
@@ -48,6 +50,8 @@ type tree struct {
 	batch   Batch
 	// padder is nil if an application cuts the chunks.
 	padder *padder
+	// runs is set for a short text. It has those that the chunks may belong to.
+	runs []run
 	// expected is how many more bytes of blobs are known to be coming.
 	expected     int
 	size, chunks int64
@@ -191,5 +195,8 @@ func (t *tree) finish() (Written, error) {
 	}
 	t.content.depth = len(t.levels) - 1
 	t.content.root = t.levels[t.content.depth]
+	if len(t.runs) > 0 && t.content.depth == 0 {
+		t.content.runs = gather(t.content.root, t.runs)
+	}
 	return Written{t.content, t.batch}, nil
 }

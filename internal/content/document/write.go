@@ -78,6 +78,13 @@ func (d Draft) Write(r io.Reader) (Written, error) {
 		if input, last, err = fill(input, r); err != nil {
 			return Written{}, err
 		}
+		s.base.slide(int(s.chunks))
+		if last && s.chunks == 0 && d.isShortText(input) {
+			if err := s.writeShort(input); err != nil {
+				return Written{}, err
+			}
+			break
+		}
 		used, err := s.cut(input, last)
 		if err == nil && !s.unchanged {
 			err = s.write(last)

@@ -8,7 +8,9 @@ package seal
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hkdf"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"math/bits"
 	"slices"
@@ -49,11 +51,23 @@ func BlobSize(n int) int { return Padded(n) + tagSize }
 // AppendBlob pads plain with zeros to the given length, encrypts it under a fresh key, and
 // appends the blob to dst. The blob does not record the length of plain: keep it with the key.
 func AppendBlob(dst, plain []byte, padded int) ([]byte, Key) {
-	key, start := NewKey(), len(dst)
+	key := NewKey()
+	return key.AppendBlob(dst, plain, padded), key
+}
+
+// Split derives two keys, neither of which says anything of k or of the other. A key that is split is used for nothing else.
+func (k Key) Split() (Key, Key) {
+	both := must(hkdf.Expand(sha256.New, k[:], "harborline split 1", 2*len(k)))
+	return Key(both), Key(both[len(k):])
+}
+
+// AppendBlob is [AppendBlob] under a key that the caller made, which must encrypt nothing else.
+func (k Key) AppendBlob(dst, plain []byte, padded int) []byte {
+	start := len(dst)
 	dst = append(slices.Grow(dst, padded+tagSize), plain...)[:start+padded]
 	clear(dst[start+len(plain):])
 	var nonce [12]byte // each key encrypts one message
-	return blobCipher(key).Seal(dst[:start], nonce[:], dst[start:], nil), key
+	return blobCipher(k).Seal(dst[:start], nonce[:], dst[start:], nil)
 }
 
 // OpenBlob decrypts a blob, and appends what it holds to dst, padding included.

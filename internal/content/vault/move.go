@@ -50,7 +50,9 @@ func (v *Vault) Move(ctx context.Context, from Scope, resource item.ResourceID, 
 			w.Mode, w.Time = e.base.Mode, e.base.Time
 		}
 		moved, err = target.write(w, func(target *edit) (document.Written, error) {
-			return target.draft().Write(sized{e.base.NewReader(e.s.runs(e.base)), e.base.Size()})
+			d := target.draft()
+			d.Bulk = true // It may be one of a folder's thousands.
+			return d.Write(sized{e.base.NewReader(e.s.runs(e.base)), e.base.Size()})
 		})
 		// Once the copy is made, a caller that gives up must not leave the document in both places.
 		e.ctx = context.WithoutCancel(ctx)

@@ -257,7 +257,7 @@ func (e *edit) describe(w Write) (err error) {
 }
 
 func (e *edit) draft() document.Draft {
-	d := document.Draft{Public: e.s.public, Sink: e.part}
+	d := document.Draft{Public: e.s.public, Bulk: e.bulk, Typing: len(e.meta.Edits) > 0, Sink: e.part}
 	if e.base != nil && len(e.parents) > 0 {
 		d.Base, d.Source = e.base.Content, blobs{e.s, e.base.item.Resource}
 	}
