@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/andybalholm/brotli"
 	"github.com/klauspost/compress/flate"
 
 	"harborline/internal/content/seal"
@@ -14,16 +15,27 @@ import (
 // perChunk is a blob's tag, its account in the item and its reference.
 const perChunk = seal.BlobOverhead + 36 + 43
 
+func brotliSize(data []byte) int {
+	var out bytes.Buffer
+	w := brotli.NewWriterOptions(&out, brotli.WriterOptions{Quality: 10, LGWin: 16})
+	must(w.Write(data))
+	must(0, w.Close())
+	return out.Len()
+}
+
 // weighEdits measures two ways to make even a first edit small.
 func weighEdits(story []byte) {
 	fmt.Println("\nSmall chunks from the start, with their tags, accounts and references, but no padding or item")
 	w := newDeflater()
 	for _, size := range []int{600, 1200, 2400, 11_000} {
-		sent := 0
+		var sent [2]int
 		for chunk := range slices.Chunk(story, size) {
-			sent += deflatedSize(w, chunk) + perChunk
+			sent[0] += deflatedSize(w, chunk) + perChunk
+			sent[1] += brotliSize(chunk) + perChunk
 		}
-		fmt.Printf("%6d bytes each: new text travels at %.1f%%, and one chunk is %d bytes\n", size, 100*float64(sent)/float64(len(story)), sent*size/len(story))
+		for i, name := range []string{"DEFLATE", "Brotli"} {
+			fmt.Printf("%6d bytes each, %-7s: new text travels at %.1f%%, and one chunk is %d bytes\n", size, name, 100*float64(sent[i])/float64(len(story)), sent[i]*size/len(story))
+		}
 	}
 
 	const name = "Quillfeather"
