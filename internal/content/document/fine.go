@@ -1,7 +1,6 @@
 package document
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"harborline/internal/content/seal"
@@ -13,6 +12,8 @@ const (
 	// A chunk starts at fineWeight, and an edit splits it at heavyWeight, past which sending it takes over 2 KB.
 	fineWeight  = 850
 	heavyWeight = 1200
+	// mostFiner bounds a new text's chunks, as a multiple of those that it needs.
+	mostFiner = 1.3
 	// weighed is about how many bytes are compressed together to find their weight.
 	weighed = 1024
 	// wander is how far a cut may lie from its place, as a share of a chunk.
@@ -63,7 +64,7 @@ func (w weights) cut(n int) (pieces []piece) {
 	for i, from := 1, 0; i <= n; i++ {
 		to := len(w.text)
 		if i < n {
-			to = w.offset((float64(i) + wander*(2*rand.Float64()-1)) * float64(w.total()) / float64(n))
+			to = w.offset((float64(i) + between(-wander, wander)) * float64(w.total()) / float64(n))
 		}
 		if half := (from + to) / 2; to-from > maxCut {
 			pieces, from = append(pieces, piece{data: w.text[from:half]}), half
@@ -112,16 +113,18 @@ func keyInRuns(pieces []piece) (runs []run) {
 
 // cutNew cuts and compresses a short text that shares nothing with the base.
 func (s *stream) cutNew(text []byte) {
-	w, noise := weigh(text), rand.IntN(padNoise)
+	w, noise := weigh(text), draw(padNoise)
 	fits := func(packed, chunks int) bool {
 		return float64(seal.Padded(packed+noise)+chunks*chunkOverhead) <= newTextShare*float64(len(text))
 	}
 	quickSizes := func(pieces []piece) int { return sum(pieces, func(p *piece) int { return quickSize(p.data) }) }
-	n := max(1, min(w.total()/fineWeight, maxNewChunks))
+	// The number of chunks and their sum both vary, or together they would pick out a known text.
+	n := max(1, int(min(float64(w.total())/fineWeight, maxNewChunks/mostFiner)*between(1, mostFiner)))
+	var packed int
 	for next := w.cut(n); n > 0; {
 		s.pieces = next
 		s.each(1, packHard)
-		packed := sum(s.pieces, func(p *piece) int { return len(p.packed) })
+		packed = sum(s.pieces, func(p *piece) int { return len(p.packed) })
 		if fits(packed, len(s.pieces)) {
 			break
 		}
@@ -133,8 +136,14 @@ func (s *stream) cutNew(text []byte) {
 			}
 		}
 	}
-	spread(s.pieces, noise)
+	extra := draw(1 + packed/8)
+	for n > 0 && !fits(packed+extra, len(s.pieces)) {
+		extra /= 2
+	}
+	spread(s.pieces, noise+extra)
 }
+
+func between(least, most float64) float64 { return least + (most-least)*float64(draw(1<<20))/(1<<20) }
 
 func fewer(chunks int) int { return chunks * 15 / 16 }
 

@@ -116,7 +116,7 @@ var bugs = []bug{
 		{gate, "return len(ids) == 0", "return true"},
 	}},
 	{"blobs-in-the-clear", check.NoMetadata, []edit{
-		{blobs, "return blobCipher(key).Seal(dst[:start], nonce[:], dst[start:], nil), key", "_ = nonce\nreturn append(dst, key[:tagSize]...), key"},
+		{blobs, "return blobCipher(k).Seal(dst[:start], nonce[:], dst[start:], nil)", "_ = nonce\nreturn append(dst, k[:tagSize]...)"},
 		{blobs, "out, err := blobCipher(key).Open(dst, nonce[:], blob, nil)", "_ = nonce\nout, err := append(dst, blob...), error(nil)"},
 	}},
 	{"any-member-writes", check.EntitledAuthors, []edit{
