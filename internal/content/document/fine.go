@@ -24,7 +24,7 @@ const (
 	chunkOverhead = seal.BlobOverhead + 36 + 3
 )
 
-// isShortText reports whether a write's whole content is to be cut finely. That takes about a millisecond for each kilobyte that is new.
+// isShortText reports whether a write's whole content is to be cut finely. That takes one to three milliseconds for each kilobyte that is new.
 func (d Draft) isShortText(content []byte) bool {
 	return !d.Public && !d.Bulk && len(content) > minCut && len(content) <= maxShortText && looksCompressible(content)
 }
