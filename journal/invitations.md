@@ -60,4 +60,16 @@ sync and there is nothing at stake. Only the retiring device is named as an agen
 At a 3 s round trip a source took 17 round trips to join. Each new connection costs three: the proxy's, TLS and the request.
 The enquiry waited until the source had a home peer, which it does not need, and the acceptance dialled again. Without those five,
 sending 5 MB at 1 Mbit/s took 91 s in all against 107 s (one run each, through a delaying proxy on loopback). The link alone needs 40 s.
-What is left is the directory, the home peer, the acceptance and the first exchange with a host, and each needs the answer to the one before.
+
+A trace of what was left, 93 s: the directory 9 s, a home peer 9, the enquiry and the acceptance 4, a host 15, a window that grew from 64 KB 7, the bytes 43, and the receipts 4.
+
+| Change | Why it is safe |
+|---|---|
+| A source's link names the space, and has its hosts as seeds. The source calls them at once, and they pass the acceptance on | The hosts follow from the alias's key, which the link had, and they would see the source anyway. Hosts that were named by hand are left out, and such a link is as slow as before |
+| An enquiry counts as an acceptance if the reporter's device was attached and the source still waits | The enquiry was there so that a source who gives up leaves the link unused. A device that is frozen for less than the wait can still admit one who has just interrupted it |
+| The source asks for the records with its first word, and takes them as its verdict | A space's ID proves its records |
+| The mailbox is set up while the file goes | Until then the link and the code lead back, and not the code alone |
+| A long path's first window is what 1 Mbit/s needs | Paths under 0.5 s are as they were |
+
+The first byte now leaves after four round trips: the proxy, TLS, the records, and the keys with the listing. The file was saved after 59.3 to 60.0 s in ten runs on a busy machine, of which 0.9 to 1.4 s is Argon2 and 2.6 s padding.
+The command ended up to 2 s later, once every host had it. In four runs a question overtook the last item, and up to 4% was sent twice. A host could save one more round trip by sending a small space's items unasked.

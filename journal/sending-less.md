@@ -3,7 +3,7 @@
 ## The problem
 
 Text travelled at 103% to 106% of its size, and each change of one word in 30 KB sent its whole chunk again: medians of 7 to 18 KB.
-The aims were under half, and under 2 KB. The first is met for most texts of that size. The second is met only for an edit close to an earlier one.
+The aims were under half, and under 2 KB. The first is met. The second is met for the first few edits of most texts, and not after that: see [Fine cuts](#fine-cuts).
 
 ## What sizes tell
 
@@ -49,7 +49,7 @@ This slows the attack and does not end it. So the writes that repeat most are no
 | A difference from the last version | As chosen | 251 bytes | The same | It opens only with the text that it changes |
 | Chunks of 1.2 KB from the start | 57% | 683 bytes | The same | Over half before any padding, with nine times the blobs |
 | Chunks of 2.4 KB from the start | 49% | 1,169 bytes | The same | Over half once padded, and the edit passes 2 KB with its item and references |
-| **Cut around each edit** | 38% | 4.2 KB | About 0.3 KB | Chosen |
+| **Cut around each edit** | 38% | 4.2 KB | About 0.3 KB | Chosen first, and still used for long texts and the editor |
 
 These count chunks only, on Newton's *Opticks*. The item, the manifest and TLS add about 0.9 KB or more.
 
@@ -100,3 +100,43 @@ Where the secret cuts fall moves the first and last rows by a factor of two betw
 
 Importing 3,000 files of 11 KB, three times with each binary in turn: noise took 0.30 to 0.36 s before and 0.30 to 0.37 s after, and travelled at 108% both times.
 Text took 0.28 to 0.31 s before and 0.33 to 0.41 s after, with twice the CPU time, and travelled at 46%.
+
+## Fine cuts
+
+The first edit of a text still sent 4 to 9 KB. Both ways out were weighed again.
+
+**Differences** lost again, by reasoning. Whoever lacks the old version must be sent the chunk whole by someone who has it. That is every newcomer without history, and everyone after an erasure or a thinning.
+So a difference only puts the bytes off, and puts them in the way of a grant, whose maker may have no right to write. If the base's key is only in the base's manifest, erasing it can lose a concurrent saved write.
+If the difference holds that key, erasure no longer destroys keys, and two concurrent erasers can leave the words readable. A dictionary for each document tells that a word was once more common than it is.
+
+**Small chunks** were too dear in two ways, and each could be mended. From `blobsizes`, with 95 bytes for each chunk and no padding or item:
+
+| New text, in chunks of | *Opticks*, DEFLATE | Brotli 10 | *Tom Sawyer*, DEFLATE | Brotli 10 |
+|---|---|---|---|---|
+| 1.2 KB | 54% | 47% | 62% | 56% |
+| 2.4 KB | 45% | 40% | 55% | 49% |
+| 11 KB | 36% | 31% | 46% | 41% |
+
+Brotli's dictionary is public, so it gives nothing away. Levels 5 and 9 gained at most 5 points over DEFLATE, and on most texts under 3. The other cost was the list of chunks, which each version repeats. Keys that halve from a seed
+bring it to about 280 bytes after one edit, with no pages. Pieces inside one blob would save 2 points more, but an erasure would then leave their ciphertext.
+Even so, hard prose cannot have both aims. It gets the finest cut that stays under half.
+
+On the wire, by `sendless`, on twelve texts of 30 KB that had no part in choosing the constants (two are other passages of the same books, and three of the same collections). KB, median and most, on one busy machine:
+
+| | New, before | after | First edit, before | after | 33rd to 62nd, before | after | Five in one save, before | after |
+|---|---|---|---|---|---|---|---|---|
+| Eight texts: manuals, licences, *Opticks*, Russian, Greek, French, Vietnamese | 35% to 47% | 39% to 49% | 4.1 to 8.8; 13.7 | **1.5 to 1.8; 1.85** | 2.6 to 3.1 | 2.4 to 2.6 | 9.7 to 13.6 | 3.9 to 5.9 |
+| *Tom Sawyer*, Spanish sayings, Polish | 40% to 49% | 48% | 5.6 to 6.6; 14.6 | 2.3 to 2.6; 2.9 | 2.6 to 2.8 | 2.7 to 2.8 | 11.6 to 13.7 | 7.3 to 7.7 |
+| German jokes | 50.4% | 48% | 7.2; 14.2 | 8.7; 8.7 | 2.9 | 2.7 | 13.7 | 14.5 |
+
+Each edit in a new place adds a key and an item's ID to the list, so the aim is missed from about the fourth on. By arithmetic, two levels of pages would hold it at about 2.0 KB. They were not built.
+An edit close to the last one now sends 1.5 to 1.8 KB where it sent 1.2, except in the editor, which still cuts around it.
+
+The price is time. A new text of 30 KB takes 35 to 100 ms of one core, where it took under 1, and an edit 4 ms. Through the real binary, `put` of *Tom Sawyer* went from 47 to 100 and 121 ms. Reading takes 0.28 ms against 0.04.
+So imports and moves keep the quick way. Data that does not compress, which is the main job's, is untouched: 3.5 ms of CPU for a `put`, before and after. A cold sync of 200 such texts and 200 other files took 0.3 s both ways.
+
+Wrong guesses:
+
+- The first cutter chose the number of chunks from the text alone. Among 11,268 files of Go's source, a known file of 3 to 32 KiB then looked like 140 others, down from 439, and one of 32 to 256 KiB like 7, down from 73.
+  The number and the padding now vary at random, which gives 265 and 47. The share that is alone is as it was, 0% and 2% against 0% and 4%.
+- A chunk was sought from the start of the text, so in a text that has a passage twice, an edited chunk was "found" in the other copy, and took its neighbours with it.
