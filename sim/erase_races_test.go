@@ -21,7 +21,7 @@ func (d *desk) renamed(by *peer, of *write) *write {
 
 // onlineOnly returns a story whose content is not on bert's device.
 func (d *desk) onlineOnly() *write {
-	d.bert.setBudget(100_000)
+	d.bert.setBudget(1) // With more it might hold a short last item, whose blobs are rightly kept for a version in doubt.
 	first := d.story(d.ann, 2_000_000)
 	if d.w.run(20 * time.Second); first.offlineOn(d.bert) {
 		d.w.t.Fatal("the light device should not hold the content")
