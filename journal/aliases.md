@@ -50,10 +50,10 @@ Each alias had a directory, so a sealed home showed how many sources its owner h
 | Aliases' entries in the everyday store | Nothing to pad, but whoever knows the size of the everyday spaces can subtract. Replay, the archive and budgets would all have to pass over foreign entries |
 | bbolt, with sealed values | It maps its file, so nothing can seal beneath it. Its pages show in the clear how many keys are live and how many commits there have been. It also needs free room to delete, leaves deleted pages as they were, and cannot run on the tests' failing disk |
 | SQLite with an encrypting layer | A large new dependency, whose journal is a second file as large as the last write |
-| **Blocks in one file, over the sealed log's sectors** | It is our own code, about 700 lines. But it has no cryptography and no table to commit, and the store's crash histories run on it |
+| **Blocks in one file, over the sealed log's sectors** | It is our own code, about 950 lines. But it has no cryptography and no table to commit, and the store's crash histories run on it |
 
 Only the last was built. Each block's header says which part of which file it holds, so an append and its sync cost one fsync, as before.
-The price is at the start, which reads a header for each 64 KiB. An alias does without the archive, which is a bbolt file, and so keeps its old versions' index in memory.
+The price is at the start, which reads a header for each 64 KiB. With 50 aliases and no passphrase, an invitation took 61 ms and a restart 270 ms, in one run. An alias does without the archive, which is a bbolt file, and so keeps its old versions' index in memory.
 
 We guessed that the container and a padded table of aliases would be enough. Listing what an alias touches found more:
 
