@@ -56,8 +56,8 @@ type Config struct {
 	// HideFileTimes dates every version by when it is written. A file's own time
 	// says when a source copied it.
 	HideFileTimes bool
-	Now         func() time.Time
-	Log         *slog.Logger
+	Now           func() time.Time
+	Log           *slog.Logger
 }
 
 // Vault is one device's documents and keys.
