@@ -108,6 +108,10 @@ These were built and dropped, since in 8 to 12 seeds at four rates they changed 
 - one share for all spaces' catch-up together;
 - sending superseded versions bare at once.
 
+Twice the rate on 50 Mbit/s hosts, with the kernel's TCP at `--scale 0.015`, was run after the first remedy and after all three. `no-centre` passed both times, and healing's p99 delivered was 66 s and over 59 s.
+Both backlogs outlasted the minute. In the second, two hosts spent the last minute on the graph of 30,000 grants, and at least six newcomers got all of it from each.
+The likely cause is that a peer asks everyone once two hosts have been slow to begin. That is not mended.
+
 ## The closed connection
 
 `hash-grants-nothing` failed twice on 70 machines, and it was the load tool. Each machine stopped its hosts 120 s after the load. In both runs the machine that
