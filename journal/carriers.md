@@ -96,6 +96,20 @@ The differences among the spread designs are small, so their other costs decide.
 - That a missing write is the carrier's fault. When the host was behind, readers left their carriers and asked the host, which sent 4,397 copies
   where 2,730 would do. A host now hints only at what the carrier has. That in turn left readers waiting 6 s for a carrier beyond a partition, until the host tested it.
 - That a relay could pass records on like any member. One that is not in use hears of no removal, and would pass on what a removed member gave it.
+- That waiting 30 s before taking readers back was free. In `peak.json`, on uncapped links, hosts that were short of CPU during the set-up read their uplinks as 20 Mbit/s and called carriers.
+  Over 1% of deliveries then kept the extra hop, and p99 was 66 to 68 ms in nearly every second. Readers now come back as soon as the estimate has doubled.
+
+## On fast links
+
+`peak.json` for 30 s at 40 ms, on a quiet machine, in turn with 0.2.0. Every check passed. p99 in ms.
+
+| | Saved | 0.2.0 | Delivered | 0.2.0 |
+|---|---|---|---|---|
+| Before readers came back at once (`7d073bec`, seed 11) | 53; 59; 78 | 55; 60; 53 | 67; 62; 66 | 55; 61; 53 |
+| After (`f04b50bf`, seed 23) | 66; 83; 81 | 63; 56; 71 | 67; 61; 67 | 57; 51; 53 |
+
+So the change did not move the whole run's p99. The extra hop now lasts for the first 4 to 14 s, where it lasted throughout, and for 3 s in 0.2.0. The seconds after that have a p99 of about 56, against 51.
+Saving follows the disk: fsync took 15, 32 and 30 ms at p99, against 12, 9 and 35. Hosts use 17% more CPU.
 
 ## Not built
 

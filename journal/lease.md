@@ -45,6 +45,21 @@ grows gets five hosts anyway. The rows for five hosts rest on a handful of outag
   It also found a vote that outlived its host's restore, and two ways for new hosts to wait for ever for a witness.
 - The fix for one of its findings, a write saved on an unleased host and then set aside, let a revoked writer launder her invitee's edit by revoking him. The vouch now waits for the lease.
 - A wrong guess: that a new host could be told from a wiped one by the age of the owner's lease. That fails for a space made offline, so the owner now says so.
+- A receipt was taken to mean that a write counts. A host also gives one for a write that it keeps only for review. So a cut writer's peer now counts a receipt only once it has seen a vouch.
+- A host forgot at a restart that it had yet to meet the earlier hosts. It now leaves a new host's record pending in its store until it has, which needs no new kind of entry.
+
+## Idle traffic
+
+Bytes a second, both ways, over three minutes, with 3 hosts, 2 devices and 16 spaces. The versions ran side by side, three times.
+
+| | 0.2.0 | With the lease | With each renewal's answer held for the pong |
+|---|---|---|---|
+| A host | 249; 261; 248 | 303; 304; 293 | 298; 302; 301 |
+| A device | 71; 69; 71 | 78; 77; 77 | 78; 77; 62, with one connection fewer |
+
+The aim was 10% more at most, and hosts miss it. I guessed that renewals travelled in packets of their own, and joining them gained nothing, so it was not kept.
+A connection between two hosts carries about 1,900 bytes a minute, where it carried 1,100, and two hosts often have two. Closing one would more than pay for the lease.
+That was not built, since moving a space to the other connection stops its pushes for a comparison.
 
 ## Left open
 
