@@ -49,6 +49,13 @@ func (in dir) read(base string, growing bool) (*steady, error) {
 		return nil, err
 	}
 	s := &steady{file: file, stamp: stampOf(info), growing: growing}
+	if growing {
+		// An append changes a file's time before its size, so two looks may differ in time alone. Nothing has been read yet.
+		if opened, err := fstat(file); err == nil && stampOf(opened).Inode == s.stamp.Inode {
+			s.stamp = stampOf(opened)
+			return s, nil
+		}
+	}
 	// A link that took the file's place in between has been followed.
 	if err := s.check(); err != nil {
 		s.close()
