@@ -11,6 +11,7 @@ import (
 
 	"harborline/internal/base/await"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
 
@@ -132,14 +133,18 @@ func (l *Link) readAll(ctx context.Context) error {
 		it, isItem := m.(*protocol.Item)
 		_, isEnd := m.(*protocol.Compared)
 		_, isPreview := m.(*protocol.Preview)
-		history, start := isItem && it.Flags&protocol.Repair != 0, time.Now()
+		var history *item.Item // taken now, since the pipeline changes the message
+		if isItem && it.Flags&protocol.Repair != 0 {
+			history = it.Item
+		}
+		start := time.Now()
 		if isEnd || isPreview || (isItem && it.Flags&protocol.Bulk != 0) {
 			bulk.add(arrived{number, m, len(frame)})
 		} else if err := l.receive(number, m); err != nil {
 			return err
 		}
-		if history {
-			l.n.archiver.await(ctx, it.Item)
+		if history != nil {
+			l.n.archiver.await(ctx, history)
 		}
 		if isItem {
 			// A full disk refuses items by itself, so only the wait matters here.
