@@ -119,7 +119,12 @@ func TestCrashAtEveryOperation(t *testing.T) {
 
 // TestFaultsAndCrashes lets any operation fail while the store stays in use.
 func TestFaultsAndCrashes(t *testing.T) {
+	// In these, a crash tears an index that was written in the middle of an erasure.
+	histories := []uint64{710, 822, 1419, 1461, 1523, 1633, 1801, 1966, 2086, 2258, 2299}
 	for seed := range *seeds * 8 {
+		histories = append(histories, seed)
+	}
+	for _, seed := range slices.Compact(slices.Sorted(slices.Values(histories))) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := newHistory(t, seed, seed)
@@ -269,4 +274,36 @@ func TestFailedErasureIsAllOrNothing(t *testing.T) {
 	h.disk.Kill()
 	h.open()
 	h.judge()
+}
+
+// TestATornIndexDuringAnErasureIsNoLoss starts from an index that leaves out an entry which is yet to be
+// zeroed. With its page torn, the entry is found again in the segment, and must not be taken off twice.
+func TestATornIndexDuringAnErasureIsNoLoss(t *testing.T) {
+	for lost := range uint64(2) {
+		h := newHistory(t, 0, 0)
+		h.add(4, 1000)
+		h.disk.SetFault(func(op crashfs.Op, _ string) error {
+			if op == crashfs.Remove {
+				return syscall.EIO
+			}
+			return nil
+		})
+		h.add(4, 1000)
+		h.durable, h.erasing = 8, []store.Ref{1, 2, 3, 4, 6}
+		wantError(t, h.Erase(h.erasing), syscall.EIO)
+		h.disk.SetFault(nil)
+		h.disk.Kill()
+		index := h.files(".idx")[0]
+		h.overwrite(index, int64(len(h.disk.Files()[index])-8), make([]byte, 8))
+		if lost > 0 {
+			name, off := h.place(7)
+			h.overwrite(name, int64(off), make([]byte, 32))
+			delete(h.held, 7)
+		}
+		if h.open(); h.Recovery().Lost != lost {
+			t.Fatalf("%d entries are lost, and Open says %+v", lost, h.Recovery())
+		}
+		h.forget(h.erasing)
+		h.checkOpened()
+	}
 }

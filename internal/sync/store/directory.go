@@ -32,6 +32,13 @@ const (
 
 func directorySize(pages int) int64 { return directoryHeadSize + int64(pages)*directoryPageSize + 4 }
 
+func (d *directory) entries() (n uint64) {
+	for _, p := range d.pages {
+		n += uint64(p.count)
+	}
+	return n
+}
+
 // extent returns where page i is in the file.
 func (d *directory) extent(i int) extent {
 	var start uint32

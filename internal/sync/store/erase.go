@@ -166,6 +166,11 @@ func (s *Store) redo(in intent) error {
 	if len(in.runs) == 0 {
 		return nil
 	}
+	for _, seg := range s.touchedBy(in.runs) {
+		if err := s.recount(seg); err != nil {
+			return err
+		}
+	}
 	if _, err := s.drop(in.runs); err != nil {
 		return err
 	}
@@ -174,6 +179,23 @@ func (s *Store) redo(in intent) error {
 	}
 	s.erasing = true
 	return s.finishErasure()
+}
+
+// recount loads seg's slots while the store opens, and counts them in place of what its index said. An index
+// written during an erasure leaves out entries that are yet to be zeroed, and if it is torn they are found again.
+func (s *Store) recount(seg *segment) error {
+	if !seg.paged {
+		return nil
+	}
+	counted := seg.dir
+	if err := s.load(seg); err != nil {
+		return err
+	}
+	s.entries, s.size = s.entries+uint64(len(seg.slots))-counted.entries(), s.size-counted.size
+	for _, e := range seg.slots {
+		s.size += e.size()
+	}
+	return nil
 }
 
 // purge gets a segment's stale bytes off the disk. Zeroing them needs no free

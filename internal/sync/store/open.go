@@ -239,10 +239,7 @@ func (ld *loader) loadIndex(seg *segment, limit Ref, size int64) bool {
 		return false
 	}
 	seg.dir, seg.paged = dir, true
-	ld.found, ld.size = dir.last, ld.size+dir.size
-	for _, p := range dir.pages {
-		ld.entries += uint64(p.count)
-	}
+	ld.found, ld.entries, ld.size = dir.last, ld.entries+dir.entries(), ld.size+dir.size
 	return true
 }
 
