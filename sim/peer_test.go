@@ -31,6 +31,8 @@ type peer struct {
 	// hidden devices cannot be dialled.
 	hidden        bool
 	quota, budget int64
+	// overhead, if set, is the room that it gives each device for erasures.
+	overhead      int
 	disk          *crashfs.Mem
 	noDescriptors bool
 	// onOpen, if set, is called whenever its store opens a file.
@@ -138,7 +140,7 @@ func (p *peer) start() {
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
 	now := p.clock
 	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,
-		Budget: p.budget, NeverWait: true, AlwaysPreview: p.previews,
+		Budget: p.budget, Overhead: p.overhead, NeverWait: true, AlwaysPreview: p.previews,
 		Archive: p.archive, ArchiveBatch: p.archiveBatch, MustRestart: p.noteMustRestart,
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
 	w.must(err)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"harborline/internal/app/settle"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 	"harborline/tools/slow"
 )
 
@@ -181,4 +183,40 @@ func TestAVersionIsThinnedOnlyOnceWhatReplacesItIsSaved(t *testing.T) {
 		t.Fatalf("%d versions were thinned once the new one was saved", thinned)
 	}
 	d.mustKeep(y.last)
+}
+
+func TestThinningLeavesRoomForAPersonsErasure(t *testing.T) {
+	d := newDesk(t, 3)
+	for _, p := range append([]*peer{d.owner}, d.hosts...) {
+		p.overhead = 16 << 10
+		p.restart()
+	}
+	y := d.newStory(d.owner, 3)
+	in, resource := y.last.entry.Scope, y.last.entry.Resource
+	var err error
+	rounds := 0
+	for ; err == nil && rounds < 40; rounds++ {
+		y.types(30)
+		d.converge(time.Minute)
+		_, _, err = d.owner.vault.Thin(t.Context(), in, resource, vault.Retention{Now: d.w.now.Add(time.Hour)})
+		d.owner.settle()
+	}
+	if !errors.Is(err, replicate.ErrNoRoomForUpkeep) || rounds < 3 {
+		t.Fatalf("after %d rounds, thinning ended with: %v", rounds, err)
+	}
+	d.mustKeep(y.last)
+
+	// Listing 30 versions takes as much room as a round of thinning.
+	log, err := d.owner.vault.Log(in, resource)
+	d.w.must(err)
+	var doomed []item.ID
+	for _, r := range log[len(log)-30:] {
+		doomed = append(doomed, r.Version)
+	}
+	_, err = d.owner.vault.EraseVersions(t.Context(), in, resource, doomed)
+	d.w.must(err)
+	d.owner.settle()
+	d.w.within(time.Minute, "the hosts carry the erasure out", func() bool {
+		return !slices.ContainsFunc(d.hosts, func(h *peer) bool { return h.has(d.id, y.last.entry.Version) })
+	})
 }

@@ -69,6 +69,8 @@ type eraser struct {
 	// used are the blobs of the versions that stay.
 	used map[item.Origin]bool
 	made []item.ID
+	// optional is set for upkeep that can be left undone, and so must leave room for other erasures.
+	optional bool
 }
 
 func (v *Vault) erasing(ctx context.Context, in Scope, resource item.ResourceID, do func(*eraser) error) ([]item.ID, error) {
@@ -181,6 +183,11 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 	}
 	latestFirst := slices.SortedFunc(slices.Values(versions), func(a, b item.ID) int { return age[a] - age[b] })
 	for targets := slices.Concat(latestFirst, carriers); len(targets) > 0; {
+		if x.optional {
+			if err := x.s.v.node.Eraser.MayThin(x.s.Space); err != nil {
+				return err
+			}
+		}
 		var spared []item.ID
 		n := 0
 		for ; n < min(len(targets), item.MaxTargets) && len(x.published) < item.MaxLinks/2; n++ {

@@ -48,6 +48,9 @@ func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, po
 	if v.node.Writes.State(in.Space, doc.Heads[0]) < replicate.Saved {
 		return 0, true, nil // The erasure could overtake it, and leave the document on this disk alone.
 	}
+	if err := v.node.Eraser.MayThin(in.Space); err != nil {
+		return 0, true, err
+	}
 	log, err := v.logToThin(in, resource, doc.Versions, policy)
 	if err != nil {
 		return 0, false, err
@@ -65,7 +68,10 @@ func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, po
 			return 0, true, err
 		}
 	}
-	_, err = v.erasing(ctx, in, resource, func(x *eraser) error { return x.eraseVersions(item.Thinned, doomed) })
+	_, err = v.erasing(ctx, in, resource, func(x *eraser) error {
+		x.optional = true
+		return x.eraseVersions(item.Thinned, doomed)
+	})
 	return len(doomed), more, err
 }
 

@@ -274,7 +274,7 @@ func (s *space) account(e *entry, sign int) {
 func (s *space) overAllowance(it *item.Item) bool {
 	a := allowance{it.Author, it.Kind}
 	used := s.overhead[a] + len(it.Raw)
-	return !it.Kind.OfDocument() && used > maxOverheadBytes && (it.Kind != item.Envelope || used/envelopeBytesPerMember >= len(s.graph.Members()))
+	return !it.Kind.OfDocument() && used > s.n.maxOverhead() && (it.Kind != item.Envelope || used/envelopeBytesPerMember >= len(s.graph.Members()))
 }
 
 // entries returns the held items among ids.

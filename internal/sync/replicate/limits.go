@@ -40,10 +40,12 @@ const (
 	// longer in, and maxAllHandOverBytes what all such people may.
 	maxHandOverBytes    = 256 << 20
 	maxAllHandOverBytes = 1 << 30
-	// maxOverheadBytes bounds each of one author's epochs, notes and vouches in one space. It
-	// bounds its envelopes too, or in a large space envelopeBytesPerMember does.
+	// maxOverheadBytes bounds each of one author's epochs, notes, vouches, erasures and reports of them
+	// in one space. It bounds its envelopes too, or in a large space envelopeBytesPerMember does.
 	maxOverheadBytes       = 256 << 20
 	envelopeBytesPerMember = 256 << 10
+	// Upkeep stops at one part in upkeepShare of that. The rest is for the erasures that people ask for.
+	upkeepShare = 2
 	// maxReviewRecords and maxReviewBytes bound what a space keeps for an admin's review.
 	maxReviewRecords = 64
 	maxReviewBytes   = 256 << 10

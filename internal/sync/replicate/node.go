@@ -65,6 +65,8 @@ type Config struct {
 	Admit func(owners []identity.PersonID) bool
 	// Quota and SpaceQuota bound the bytes held in all and for one space. Zero is no bound.
 	Quota, SpaceQuota int64
+	// Overhead, if set, replaces maxOverheadBytes. It is for tests.
+	Overhead int
 	// Capacity, if set, replaces the measured uplink in sharing out readers. It is in bytes a second, and is for tests.
 	Capacity float64
 	// Budget is the first value of SetBudget.
