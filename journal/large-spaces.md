@@ -19,7 +19,7 @@ The two took turns, three times each, on a 32-core machine that ran nothing else
 | `log`: first lines | 20,000 versions | 0.42 to 0.45 s | 0.03 s |
 | | 200,000 | 4.8 to 5.9 s | 0.02 to 0.03 s |
 | `log`: all of it | 20,000 | 0.44 to 0.47 s | 1.2 to 1.3 s |
-| | 200,000 | 5.0 to 6.1 s | 18 to 21 s |
+| | 200,000 | 5.0 to 6.1 s | 18 to 21 s; 5.1 and 7.0 s once mended, as below |
 | An admin joins, and reads the last group | 200 groups | 0.26 to 0.27 s | 0.15 to 0.20 s |
 | | 2,000 | Set-up took over a minute, and was stopped | **1.6 to 1.9 s** (four runs) |
 | A cold sync, median of five | 22 MB | 0.082 to 0.091 s | 0.100 to 0.101 s |
@@ -32,4 +32,5 @@ Some runs of the larger sizes ran out of time, so their figures for "now" come f
 - **A revocation.** The host's own vouches told the observer of a change in each of 50,000 documents, under the lock. That is gone. What is left is the recount, and signing 200 vouches. It grows with the documents that the removed person wrote last.
 - **The budget.** The store reserved up to 32 MB ahead of its writes, whatever the budget, and the peak was 100 MB. It now reserves a fiftieth of the budget. The rest was not traced: blobs are dropped only once the budget is passed, and a compaction holds two copies for a moment.
 - **Groups.** Each of 2,000 comparisons put the host's whole queue in a map, for 0.5 s of its processor. Mending that did not bring the join under 1 s. The owner takes 0.5 s to seal the keys, and the newcomer checks and opens them and then writes a note in each group.
-- **All of a long `log`** is three to four times slower than it was. Each version is looked up in the archive three times. That is not mended.
+- **All of a long `log`** was three to four times slower than in the release. Only 2,048 records of a page of 10,000 stayed loaded, so each of the rest was searched for by ID, which took two thirds of the processor's time. Now the whole page stays loaded.
+  On a busy machine, 200,000 versions took 24 s before, 5.1 and 7.0 s after, and 4.2 and 5.9 s with the release. The row for 20,000 was not measured again.

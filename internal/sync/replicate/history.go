@@ -97,12 +97,28 @@ func (rd *Reader) HistoryBefore(space authority.SpaceID, resource item.ResourceI
 		if n.archiver.check(err); err != nil {
 			return nil, ErrClosed
 		} else if d.past == shelf && shelf.cuts == cuts { // Otherwise its records may have gone meanwhile.
-			if n.archiver.amends == amends { // The caller usually reads each version next.
-				n.archiver.listed = d.scope.load(old.read, nil)
-			}
+			d.keepListed(old.read, amends)
 			return list, nil
 		}
 	}
+}
+
+// keepListed loads the records of a page of history, since its caller usually reads each version next, and a search
+// by ID costs far more. It lets go of the lock now and then, and stops once the records may be out of date.
+func (d *document) keepListed(records []archive.Record, amends uint64) {
+	n, shelf, cuts := d.scope.s.n, d.past, d.past.cuts
+	var listed []*entry
+	for page := range slices.Chunk(records, archivePage) {
+		if len(listed) > 0 {
+			n.unlock()
+			n.lock()
+		}
+		if n.archiver.amends != amends || n.openDocument(d.scope.s.id, d.id) != d || d.past != shelf || shelf.cuts != cuts {
+			return
+		}
+		listed = append(listed, d.scope.load(page, nil)...)
+	}
+	n.archiver.listed = listed
 }
 
 // newest returns so many of the versions in memory that are before one, which may be nil, the newest first.
@@ -160,7 +176,7 @@ func (h *oldHistory) extend(lines []line, limit int) ([]line, error) {
 		if err != nil {
 			return nil, err
 		}
-		h.read = append(h.read, records[:min(len(records), archivePage-len(h.read))]...)
+		h.read = append(h.read, records[:min(len(records), maxListed-len(h.read))]...)
 		for _, r := range records {
 			if r.Kind != item.Version || r.Shelf != h.doc.Number || r.Place >= h.doc.Items || int(r.Signer) >= len(h.signers) {
 				continue

@@ -200,6 +200,8 @@ const (
 	recentShare = 256
 	// archivePage is how many records are read under the lock at a time.
 	archivePage = 2048
+	// maxListed is how many records of a history stay loaded once it has been listed. It covers the API's longest page.
+	maxListed = 5 * archivePage
 	// loadedShards is how many maps share the archived entries that are in use.
 	loadedShards = 64
 	// maxRunItem is the largest item, with its blobs, that the archiver reads together with its neighbours.
