@@ -154,9 +154,11 @@ func (c *Copy) judgeContent(s Situation) State {
 	switch {
 	case s.Hosting:
 		enough = func(test func(Peer) bool) bool {
-			// A host that is still being filled has nothing that a current one lacks.
+			// A host that is still being filled has nothing that a current one lacks, unless it is late in
+			// passing on the writes that it takes meanwhile. With a third host it may be a majority for those.
 			empty := func(p Peer) bool {
-				return c.state == Current && p.testifies() && p.says(protocol.CatchingUp) && !p.says(protocol.Ready)
+				late := p.says(protocol.Lagging) && s.Voters.Len() > 2
+				return c.state == Current && p.testifies() && p.says(protocol.CatchingUp) && !p.says(protocol.Ready) && !late
 			}
 			hosts := append(s.those(func(p Peer) bool { return test(p) || empty(p) }), s.Self)
 			missed := func(old Voters) bool { return !old.among(s.Voters).Prevails(hosts) }
