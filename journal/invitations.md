@@ -65,11 +65,23 @@ A trace of what was left, 93 s: the directory 9 s, a home peer 9, the enquiry an
 
 | Change | Why it is safe |
 |---|---|
-| A source's link names the space, and has its hosts as seeds. The source calls them at once, and they pass the acceptance on | The hosts follow from the alias's key, which the link had, and they would see the source anyway. Hosts that were named by hand are left out, and such a link is as slow as before |
 | An enquiry counts as an acceptance if the reporter's device was attached and the source still waits | The enquiry was there so that a source who gives up leaves the link unused. A device that is frozen for less than the wait can still admit one who has just interrupted it |
-| The source asks for the records with its first word, and takes them as its verdict | A space's ID proves its records |
-| The mailbox is set up while the file goes | Until then the link and the code lead back, and not the code alone |
+| The source asks for the records with its first word | A space's ID proves its records |
+| The way back is laid while the file goes | Until then the link and the code lead back, and not the code alone |
 | A long path's first window is what 1 Mbit/s needs | Paths under 0.5 s are as they were |
 
-The first byte now leaves after four round trips: the proxy, TLS, the records, and the keys with the listing. The file was saved after 59.3 to 60.0 s in ten runs on a busy machine, of which 0.9 to 1.4 s is Argon2 and 2.6 s padding.
-The command ended up to 2 s later, once every host had it. In four runs a question overtook the last item, and up to 4% was sent twice. A host could save one more round trip by sending a small space's items unasked.
+The file was saved after 77.8 s in both of two runs on a busy machine, and the command ended up to 2 s later.
+
+## Why a source's link names no hosts
+
+A link that named the space and its hosts let the source call them at once, and the file was saved after 59.3 to 60.0 s in ten runs.
+We took the hosts to follow from the alias's key, which the link has anyway. That was wrong. The ranking is public, and an alias skips the peers that its reporter deals with.
+So whoever saw a link could subtract. With 30 community peers, 5 links of 12 showed a skipped peer, and in 4 it was a host of the reporter's newsroom.
+
+| Option | Why not, or why |
+|---|---|
+| Draw keys until nothing needs skipping, and name the hosts only if nothing was | Not built. Every key would clear six more peers of being the reporter's, so a few links would narrow down the rest. A link without hosts would say that one of its best-ranked peers is the reporter's |
+| **Name neither the space nor its hosts** | It costs 18 s, and misses the target of 60 |
+
+Two hints remain. A link's random seeds and its key's home peers are chosen away from the reporter's, so many links that are known to be one reporter's show which peers never appear.
+And a source who joins sees the hosts, and can subtract.

@@ -136,14 +136,8 @@ func (p *Peer) issueToSource(req schema.SourceRequest) (schema.Invitation, error
 		return schema.Invitation{}, err
 	}
 	space := p.cover.space
-	hosts := p.reach.HostsLink(space).Hosts
-	// Hosts that were named by hand could tell whoever sees the link whose it is.
-	if up := p.reach.SeemsUp(); len(hosts) > 0 && len(hosts) <= links.MaxTicketSeeds && p.Hosting.PlacesHosts(space) &&
-		!slices.ContainsFunc(hosts, func(h links.Host) bool { return !up(h) || h.Address == "" }) {
-		t.Space, t.Seeds = space, hosts
-	}
 	out, err := p.Invitations.Issue(t, invitations.Invitation{Source: true, Space: space, Scope: space.Root(), Level: schema.Write}, req.QR)
 	circle := p.circle()
-	out.SharedHosts = slices.ContainsFunc(hosts, func(h links.Host) bool { return circle[h.Key] == mesh.Insider })
+	out.SharedHosts = slices.ContainsFunc(p.reach.HostsLink(space).Hosts, func(h links.Host) bool { return circle[h.Key] == mesh.Insider })
 	return out, err
 }

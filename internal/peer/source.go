@@ -140,8 +140,7 @@ func (p *Peer) TryReporter(ctx context.Context, timeout time.Duration) (_ schema
 }
 
 // AwaitWayBack waits until a source's home peers know of their space, so that the code alone leads back to it.
-// A first visit also waits for the reporter's card, which comes by the same way.
 func (p *Peer) AwaitWayBack(ctx context.Context, timeout time.Duration) {
 	p.life.LogFailure("remembering spaces", p.Joining.RememberSpaces(p.node.Spaces()))
-	p.life.Poll(ctx, timeout, func() bool { return p.mesh.Published() && (!p.config.visit.First || !p.Invitations.AwaitsVerdict()) })
+	p.life.Poll(ctx, timeout, p.mesh.Published)
 }

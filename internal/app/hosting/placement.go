@@ -66,7 +66,7 @@ func (pl *placement) Review(ctx context.Context) {
 	}
 	for _, space := range s.Node.Spaces() {
 		known := s.dismissalsSoFar(space) // first, since the user may dismiss a host at any moment
-		if !s.PlacesHosts(space) || ctx.Err() != nil {
+		if !s.placesHosts(space) || ctx.Err() != nil {
 			continue
 		}
 		status, _ := s.Node.SpaceStatus(space)
@@ -101,8 +101,8 @@ func (pl *placement) Review(ctx context.Context) {
 	}
 }
 
-// PlacesHosts reports whether this device is to choose a space's hosts.
-func (s *Service) PlacesHosts(space authority.SpaceID) bool {
+// placesHosts reports whether this device is to choose a space's hosts.
+func (s *Service) placesHosts(space authority.SpaceID) bool {
 	owner, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (bool, error) { return g.IsOwner(s.Device.ID()) && !hostsDismissed(g), nil })
 	// Until the name can be read, a note that says "by hand" may be unreadable too.
 	if !owner || len(s.Catalog.NameNote(catalog.RootOf(space)).Path) == 0 {

@@ -3,7 +3,6 @@ package invitations
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -11,8 +10,6 @@ import (
 	"harborline/internal/app/describe"
 	"harborline/internal/app/input"
 	"harborline/internal/app/lifetime"
-	"harborline/internal/app/links"
-	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -24,7 +21,6 @@ import (
 // While the caller waits it only enquires, and accepts once the inviter's device has
 // answered. So a caller who cancels a slow join has used up nothing. When the wait
 // runs out it accepts regardless, unless this identity may not outlive the wait.
-// A source that the hosts have let in does not wait for the verdict.
 func (s *Service) accept(ctx context.Context, req schema.JoinRequest) (schema.Joined, error) {
 	t, err := ParseTicket(req.Link)
 	if err != nil {
@@ -32,11 +28,10 @@ func (s *Service) accept(ctx context.Context, req schema.JoinRequest) (schema.Jo
 	}
 	id := t.Secret.id()
 	i, earlier := s.Table.Lookup(id)
-	letIn := func() bool { return t.namesSpace() && s.Catalog.Membership(t.Space) == authority.Member }
 	decided := func() bool {
 		err = s.SendAcceptance(t, !i.Heard)
 		i, _ = s.Table.Lookup(id)
-		return err != nil || i.State != schema.InvitationWaiting || letIn()
+		return err != nil || i.State != schema.InvitationWaiting
 	}
 	if !req.NoWait && !decided() {
 		s.Life.Poll(ctx, cmp.Or(time.Duration(req.Timeout), arrival.JoinWait), decided)
@@ -52,20 +47,14 @@ func (s *Service) accept(ctx context.Context, req schema.JoinRequest) (schema.Jo
 	if err != nil {
 		return schema.Joined{}, err
 	}
-	switch i, _ = s.Table.Lookup(id); {
-	case i.State == schema.InvitationAdmitted:
+	switch i, _ = s.Table.Lookup(id); i.State {
+	case schema.InvitationWaiting:
+		return schema.Joined{Waiting: true}, ctx.Err()
+	case schema.InvitationAdmitted:
 		link, _ := s.Joined.Lookup(i.Space)
 		link.Space, link.Grant = i.Space, i.Grant
 		return s.Joining.JoinSpace(ctx, link, req, !earlier)
-	case i.State == schema.InvitationWaiting && letIn():
-		return s.Joining.JoinSpace(ctx, links.Link{Space: t.Space, Hosts: t.Seeds}, req, !earlier)
-	case i.State == schema.InvitationWaiting:
-		if s.Mesh.Status().Attached { // The wait may be hours, and the verdict will say when to call the hosts again.
-			err = s.Joining.AbandonJoin(t.Space)
-		}
-		return schema.Joined{Waiting: true}, cmp.Or(ctx.Err(), err)
 	default:
-		s.Life.LogFailure("giving up on a space", s.Joining.AbandonJoin(t.Space))
 		refused := Refusal(i.State, i.Expires)
 		if i.State == schema.InvitationUsed && s.Self.Fleeting {
 			refused.Hint = "if that was you, run `harborline source return` with the code that you were shown then; otherwise " + refused.Hint
@@ -117,16 +106,7 @@ func (s *Service) send(t ticket, enquiry bool, waitsUntil int64) error {
 	} else {
 		a.Name = s.Home.Settings.Get().Name
 	}
-	var hosts []mesh.Seed
-	if t.namesSpace() && !known {
-		if err := s.Joining.Anticipate(links.Link{Space: t.Space, Hosts: t.Seeds}); err != nil {
-			return err
-		}
-		for _, host := range t.Seeds {
-			hosts = append(hosts, mesh.Seed(host))
-		}
-	}
-	if err := s.Mesh.NotifyKey(t.Person, t.Key, AcceptanceKind, codec.Marshal(a), hosts...); err != nil {
+	if err := s.Mesh.NotifyKey(t.Person, t.Key, AcceptanceKind, codec.Marshal(a)); err != nil {
 		return err
 	}
 	_, err := s.editInvitation(id, func(i *Invitation) { i.Sent, i.Enquiring = time.Now(), enquiry })
@@ -181,11 +161,6 @@ func (s *Service) ReceiveVerdict(notice mesh.Notice) error {
 	}
 	_, err := s.editInvitation(v.ID, func(stored *Invitation) { *stored = i })
 	return err
-}
-
-// AwaitsVerdict reports whether an invitation that this device has taken up is still unanswered.
-func (s *Service) AwaitsVerdict() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(s.Table.Get())), func(i Invitation) bool { return i.Received && i.State == schema.InvitationWaiting })
 }
 
 // AwaitsVerdictFrom reports whether this device has accepted a person's invitation,

@@ -135,10 +135,10 @@ func (s *Service) NewTicket(lifetime schema.Duration) (ticket, error) {
 	if lasts < time.Second || lasts > maxInvitationLife {
 		return ticket{}, schema.Errorf(schema.CodeInvalid, "an invitation cannot last %v", lasts).WithHint("give it from a second to 30 days")
 	}
-	t := ticket{ticketBody: ticketBody{
+	t := ticket{
 		Expires: time.Now().Add(lasts).Unix() + 1, Seeds: s.Reach.SomeSeeds(),
 		Person: s.Device.Person(), Device: s.Device.ID(), Key: s.Device.EncryptionKey(),
-	}}
+	}
 	if len(t.Seeds) == 0 {
 		return ticket{}, schema.Errorf(schema.CodeUnavailable, "an invitation is answered through a community peer, and this device knows none").
 			WithHint("start it with `harborline serve --peer CARD`, or ask for their card and use `harborline grant`")

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harborline/internal/app/links"
-	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/schema"
@@ -17,16 +16,11 @@ import (
 const ticketPrefix = "hlinvite1"
 
 // ticket is an invitation's link: a secret, and how to get it to the one device
-// that can redeem it. It gives nobody's name or whereabouts.
+// that can redeem it. It names no space and gives nobody's name or whereabouts.
+//
+// Nor does it name hosts. Anyone can rank them for the key in it, and those that an alias
+// passed over are the ones that its reporter deals with.
 type ticket struct {
-	ticketBody
-	// Space is set only for a source, and the seeds are then its hosts. The source so calls them while it
-	// is being let in. Both follow from the alias's key, which is in the link anyway, and is used for nothing else.
-	Space authority.SpaceID
-}
-
-// ticketBody is all that a ticket without a space encodes.
-type ticketBody struct {
 	_       struct{} `cbor:",toarray"`
 	Secret  ticketSecret
 	Source  bool
@@ -48,30 +42,7 @@ func (s ticketSecret) id() ID {
 	return ID(hex.EncodeToString(sum[:len(s)]))
 }
 
-// ticketWithSpace is the encoding of a ticket that names its space.
-type ticketWithSpace struct {
-	_     struct{} `cbor:",toarray"`
-	Body  ticketBody
-	Space authority.SpaceID
-}
-
-func (t ticket) namesSpace() bool { return t.Space != authority.SpaceID{} }
-
-func (t ticket) String() string {
-	if t.namesSpace() {
-		return codec.Armor(ticketPrefix, codec.Marshal(ticketWithSpace{Body: t.ticketBody, Space: t.Space}))
-	}
-	return codec.Armor(ticketPrefix, codec.Marshal(t.ticketBody))
-}
-
-func unmarshalTicket(raw []byte) (t ticket, err error) {
-	var long ticketWithSpace
-	if codec.Unmarshal(raw, &long) == nil && long.Body.Source && long.Space != (authority.SpaceID{}) {
-		return ticket{long.Body, long.Space}, nil
-	}
-	err = codec.Unmarshal(raw, &t.ticketBody)
-	return t, err
-}
+func (t ticket) String() string { return codec.Armor(ticketPrefix, codec.Marshal(t)) }
 
 func (t ticket) Expiry() time.Time { return time.Unix(t.Expires, 0).UTC() }
 
@@ -82,7 +53,7 @@ func IsTicket(text string) bool { return codec.Mentions(ticketPrefix, text) }
 func ParseTicket(text string) (t ticket, err error) {
 	raw, err := codec.Find(ticketPrefix, text)
 	if err == nil {
-		t, err = unmarshalTicket(raw)
+		err = codec.Unmarshal(raw, &t)
 	}
 	if err == nil {
 		err = links.CheckSeeds(t.Seeds)

@@ -8,10 +8,7 @@ import (
 )
 
 func FuzzTicket(f *testing.F) {
-	body := ticketBody{Source: true, Expires: 1 << 31, Seeds: []links.Host{{Address: "127.0.0.1:7000"}}}
-	f.Add(codec.Marshal(body))
-	f.Add(codec.Marshal(ticketWithSpace{Body: body}))
-	f.Add(codec.Marshal(ticketWithSpace{Body: body, Space: [32]byte{1}}))
+	f.Add(codec.Marshal(ticket{Expires: 1 << 31, Seeds: []links.Host{{Address: "127.0.0.1:7000"}}}))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		text := codec.Armor(ticketPrefix, raw)
 		parsed, err := ParseTicket("Hello (" + text + "). Bye")

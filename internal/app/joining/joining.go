@@ -99,25 +99,6 @@ func (s *Service) Follow(link links.Link) error {
 	return cmp.Or(err, s.fetchSpace(link))
 }
 
-// Anticipate calls the hosts of a space that this device hopes to be let into, and promises nothing.
-func (s *Service) Anticipate(link links.Link) error {
-	return s.Node.Join(link.Space, s.learnHosts(link))
-}
-
-// learnHosts tells the mesh where a link's hosts are, and returns them.
-func (s *Service) learnHosts(link links.Link) (hosts []identity.DeviceID) {
-	for _, host := range link.Hosts {
-		if host.Key == s.Device.ID() {
-			continue
-		}
-		if host.Address != "" {
-			s.Mesh.AddSeed(mesh.Seed(host))
-		}
-		hosts = append(hosts, host.Key)
-	}
-	return hosts
-}
-
 func (s *Service) fetchSpace(link links.Link) error {
 	if cancelled, _ := s.Cancelled.Lookup(link.Space); cancelled {
 		if err := s.Cancelled.Delete(link.Space); err != nil {
@@ -125,7 +106,17 @@ func (s *Service) fetchSpace(link links.Link) error {
 		}
 	}
 	s.Arrival.Expect(link)
-	peers, member := s.learnHosts(link), link.Member
+	var peers []identity.DeviceID
+	for _, host := range link.Hosts {
+		if host.Key == s.Device.ID() {
+			continue
+		}
+		if host.Address != "" {
+			s.Mesh.AddSeed(mesh.Seed(host))
+		}
+		peers = append(peers, host.Key)
+	}
+	member := link.Member
 	if member == nil || member.Device == s.Device.ID() || s.Role != mesh.RoleDevice {
 		return s.Node.Join(link.Space, peers)
 	}

@@ -57,14 +57,10 @@ func (m *Mesh) Notify(to identity.Card, kind string, payload []byte) error {
 }
 
 // NotifyKey is Notify for one device of a person, of which only the encryption key is known.
-// One of via, which may learn who is written to, is also given the notice to pass on. That needs no directory.
-func (m *Mesh) NotifyKey(to identity.PersonID, key identity.EncryptionKey, kind string, payload []byte, via ...Seed) error {
+func (m *Mesh) NotifyKey(to identity.PersonID, key identity.EncryptionKey, kind string, payload []byte) error {
 	p, err := sealNoticeTo(m.config.Device, to, []identity.EncryptionKey{key}, kind, payload)
 	if err != nil {
 		return err
-	}
-	if len(via) > 0 {
-		m.tasks.start(func(ctx context.Context) { m.outbox.pass(ctx, p, via, 1) })
 	}
 	return m.enqueue(p)
 }
