@@ -96,6 +96,26 @@ func (c *channel) skip(sc *scope, ids []item.ID) {
 	}
 }
 
+// skipHeldSalvages follows an item that has come a second time. If it is a large salvage, the sender is working through
+// a queue that another peer has overtaken. Salvages never go bare, so any more of them would fill its uplink for long.
+func (c *channel) skipHeldSalvages(again *entry) {
+	sc := again.scope
+	if !again.largeSalvage() || !c.shares(sc.main) {
+		return
+	}
+	var held []item.ID
+	for _, e := range slices.Backward(sc.entries) {
+		if e != again && e.largeSalvage() && e.whole() && len(held) < protocol.MaxIDs {
+			held = append(held, e.id)
+		}
+	}
+	c.skip(sc, held)
+}
+
+func (e *entry) largeSalvage() bool {
+	return e.kind == item.Salvage && e.blobSize() > item.TargetPayload
+}
+
 func (q *sendQueue) onSkip(m *protocol.Skip) {
 	skipped := make(map[item.ID]bool, len(m.IDs))
 	for _, id := range m.IDs {
