@@ -182,7 +182,7 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 	caughtUp := from != nil && from.records.next == s.recordCount()
 	tracked, hosts := len(s.pending.list), s.hostsIf(s.host && s.witnessed)
 	added, err := s.extend(records, func(r *authority.Record) tracking {
-		if from == nil && r.IsCut() {
+		if r.IsCut() && (from == nil || r.Signer() == n.self) { // Its own can come back, if it left before it was on the disk.
 			return trackAlways
 		}
 		return trackHostChanges
