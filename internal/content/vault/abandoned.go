@@ -88,7 +88,7 @@ func (v *Vault) eraseUnused(ctx context.Context, in Scope, loose replicate.Loose
 // collectUsed finds the blobs of every version.
 func (x *eraser) collectUsed() error {
 	for _, r := range x.history {
-		if err := x.s.collectBlobs(x.resource, r.ID, x.used); err != nil && !errors.Is(err, document.ErrInvalid) {
+		if err := x.noteUsed(r.ID); err != nil && !errors.Is(err, document.ErrInvalid) {
 			return err
 		}
 	}

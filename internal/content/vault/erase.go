@@ -68,7 +68,9 @@ type eraser struct {
 	history []replicate.Revision
 	// used are the blobs of the versions that stay.
 	used map[item.Origin]bool
-	made []item.ID
+	// unread is set if one of those could not be read to its end.
+	unread bool
+	made   []item.ID
 	// optional is set for upkeep that can be left undone, and so must leave room for other erasures.
 	optional bool
 }
@@ -115,7 +117,7 @@ func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
 			_ = x.s.collectBlobs(x.resource, r.ID, touched)
 			continue
 		}
-		err := x.s.collectBlobs(x.resource, r.ID, x.used)
+		err := x.noteUsed(r.ID)
 		if err != nil && descends[r.ID] && !errors.Is(err, document.ErrInvalid) {
 			return fmt.Errorf("a later version may use the same bytes, and cannot be read here: %w", err)
 		}
@@ -132,6 +134,13 @@ func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
 		}
 	}
 	return x.erase(extent, versions, carriers)
+}
+
+// noteUsed notes the blobs of a version that stays.
+func (x *eraser) noteUsed(id item.ID) error {
+	err := x.s.collectBlobs(x.resource, id, x.used)
+	x.unread = x.unread || err != nil
+	return err
 }
 
 // collectBlobs adds a version's blobs to a set.
@@ -188,22 +197,30 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 				return err
 			}
 		}
-		var spared []item.ID
+		var spared, keptFor []item.ID
 		n := 0
 		for ; n < min(len(targets), item.MaxTargets) && len(x.published) < item.MaxLinks/2; n++ {
 			it, err := x.s.anyItem(targets[n])
 			if err == nil {
 				err = x.keep(slices.DeleteFunc(it.Origins(), func(o item.Origin) bool { return !x.used[o] }))
 			}
-			if err != nil {
+			switch {
+			case err != nil:
 				return err
-			} else if it.Kind == item.Salvage && !it.Blind() {
+			case it.Blind():
+				keptFor = slices.Concat(keptFor, it.Needs)
+			case it.Kind == item.Salvage:
 				spared = slices.Concat(spared, it.Needs)
 			}
 		}
 		order, err := x.outline(extent, targets[:n])
 		if err != nil {
 			return err
+		}
+		for _, id := range keptFor { // Or a peer that still doubts one would copy the blind salvage again, without end.
+			if !x.unread && !slices.Contains(order.Spared, id) {
+				order.Spared = append(order.Spared, id)
+			}
 		}
 		order.Spared = slices.DeleteFunc(order.Spared, func(id item.ID) bool { return age[id] == 0 || doomed[id] })
 		spared = slices.DeleteFunc(spared, func(id item.ID) bool { return doomed[id] })

@@ -34,7 +34,7 @@ type Order struct {
 	Nonce [32]byte
 	// Targets are empty unless the extent lists them.
 	Targets []Target
-	// Spared are the versions that build on a target, and whose blobs the author has seen to.
+	// Spared are the versions that build on a target or that it was kept for, and whose blobs the author has seen to.
 	Spared []ID
 }
 
