@@ -181,7 +181,7 @@ func TestANewcomerTypesAlongWithoutSeeingWhatWasDeletedBefore(t *testing.T) {
 }
 
 func TestAClashAmongPeopleWhoTypeOnMakesOneCopy(t *testing.T) {
-	t.Parallel()
+	// It runs alone, because the peer takes a pause of a few seconds in the typing for its end.
 	n := newNewsroom(t)
 	people := n.typists(t, "It cost 4 million.\n", 80*time.Millisecond, "Courts desk", "Night desk")
 	runs := []string{strings.Repeat(", the mayor said", 12), strings.Repeat(", says the union", 12)}

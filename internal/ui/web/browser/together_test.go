@@ -51,7 +51,7 @@ func wantRuns(t *testing.T, text, before, after string, runs ...string) {
 }
 
 func TestThreePeopleTypeAtOnePointThroughDelayAndOfflineSpells(t *testing.T) {
-	t.Parallel()
+	// It runs alone, because the peer takes a pause of a few seconds in the typing for its end.
 	n := newNewsroom(t)
 	people := n.typistsWithSlack(t, 0, "Lead. End.\n", 120*time.Millisecond, "Editor of the day", "Courts desk", "Labour desk")
 	// They begin alike and share words, which is where a merge of texts goes wrong.
