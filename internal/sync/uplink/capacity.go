@@ -35,9 +35,9 @@ func (b *burst) over(now time.Time) bool {
 		now.Sub(b.start) >= 10*burstLength && b.bytes >= 2*minMarks*markEvery // At a crawl, fewer bytes would never give a reading.
 }
 
-// echo takes the answer to a mark, and returns a rate that the uplink is now known to reach.
-// Whatever else delays an echo, or mixes the writes, can only make that lower.
-func (b *burst) echo(index int, queue time.Duration) (rate float64) {
+// echo takes the answer to a mark, and returns so many bytes that are now known to have left in so long.
+// Whatever else delays an echo, or mixes the writes, can only make that rate lower.
+func (b *burst) echo(index int, queue time.Duration) (bytes int, took time.Duration) {
 	p := &b.points[index]
 	p.queue, p.echoed = queue, true
 	if b.proved += p.offset; index > 0 {
@@ -46,7 +46,7 @@ func (b *burst) echo(index int, queue time.Duration) (rate float64) {
 	if left := p.at.Add(queue); left.After(b.leftAt) {
 		b.leftAt = left
 	}
-	return float64(b.proved) / (b.leftAt.Sub(b.start) + routerQueue).Seconds()
+	return b.proved, b.leftAt.Sub(b.start) + routerQueue
 }
 
 // reading is what a burst says about the uplink.

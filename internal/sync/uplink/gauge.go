@@ -72,9 +72,17 @@ func (g *gauge) presume() {
 	g.fallenTo = g.capacity
 }
 
-// prove takes a rate that the uplink has reached.
-func (g *gauge) prove(now time.Time, rate float64) {
-	if g.floor = max(g.floor, rate); rate > g.capacity {
+// prove takes a rate that the uplink has reached. A provider's limit may let
+// a short burst through faster, so one of those raises a pace no further than to the usual.
+func (g *gauge) prove(now time.Time, bytes int, took time.Duration) {
+	rate := float64(bytes) / took.Seconds()
+	switch {
+	case took >= sustainedFor:
+		g.floor = max(g.floor, rate)
+	case g.state != unpaced:
+		rate = min(rate, usualRate)
+	}
+	if rate > g.capacity {
 		g.restart(rate)
 		g.refute(now)
 	}

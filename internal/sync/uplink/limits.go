@@ -77,6 +77,8 @@ const (
 	overrunGrowth = 20 * time.Millisecond
 	// A reading of less than shortestReading says more about its receivers than about the uplink.
 	shortestReading = 30 * time.Millisecond
+	// sustainedFor is how long a rate must be kept up to prove a capacity.
+	sustainedFor = 70 * time.Millisecond
 	// floodQueue is a queue that the paths' own windows would have shortened, if it were theirs.
 	floodQueue = 100 * time.Millisecond
 	// firstEvidence is the size of a burst whose queue is enough to start pacing.

@@ -224,7 +224,8 @@ func (s *Scheduler) Echo(now time.Time, from *Sender) (trip time.Duration, ok bo
 		s.swift = trip-from.base <= seconds(m.flight, swiftRate)
 	}
 	if b := m.burst; b != nil && !b.judged && trip > base-minGrowth { // A base that was wrong hides the queue.
-		s.gauge.prove(now, b.echo(m.point, trip-from.base))
+		bytes, took := b.echo(m.point, trip-from.base)
+		s.gauge.prove(now, bytes, took)
 		if b != s.burst || b.over(now) {
 			s.judge(now, b)
 		}

@@ -16,6 +16,8 @@ type bench struct {
 	// rate is the router's, and empty is when its queue will be.
 	rate  float64
 	empty time.Time
+	// allowance is how far the router lets a burst run ahead of its rate.
+	allowance time.Duration
 	// noise is the most that a busy machine adds to an echo.
 	noise time.Duration
 	rand  *rand.Rand
@@ -109,7 +111,7 @@ func (r *reader) write(bytes int, mark bool) {
 	b.empty = later(b.empty, b.now)
 	b.queues = append(b.queues, b.empty.Sub(b.now))
 	b.empty = b.empty.Add(seconds(bytes, b.rate))
-	if r.drained = later(r.drained, b.empty); r.downlink > 0 {
+	if r.drained = later(later(r.drained, b.now), b.empty.Add(-b.allowance)); r.downlink > 0 {
 		r.drained = r.drained.Add(seconds(bytes, r.downlink))
 	}
 	if b.Wrote(b.now, &r.Sender, bytes, r.request.Class, mark) {
@@ -375,5 +377,18 @@ func TestSmallCrowdsOfBusyReadersLeaveTheCapacityAlone(t *testing.T) {
 		if got := b.Load(b.now).Capacity / b.rate; got < 0.7 || got > 2 {
 			t.Fatalf("after %d writes the estimate is %.2f of the uplink", i, got)
 		}
+	}
+}
+
+func TestABurstAllowanceIsNotTakenForCapacity(t *testing.T) {
+	b := newBench(100)
+	b.allowance = 15 * time.Millisecond
+	readers := b.readers(40, Small)
+	for range 20 {
+		b.fanOut(readers[:8], 2)
+		b.fanOut(readers, 1)
+	}
+	if got := b.Load(b.now).Capacity / b.rate; got < 0.9 || got > 1.15 {
+		t.Errorf("the estimate is %.2f times the capacity", got)
 	}
 }
