@@ -40,7 +40,9 @@ These are single runs of `real-links.json --scale 0.02` on the testbed, on eight
 
 Wrong guesses: that a host's uplink ever pauses for 100 ms (it answers 60 pings a second), and that ignoring short readings is neutral. A reading is long *because* its echoes were late, so quick short ones must count against a fall.
 
-Not mended: estimates lean 10 to 20% high, and a search can put 100 to 300 ms in the router before its first reading comes.
+On [separate machines](real-links.md#commit-115e8d7-on-70-machines) short proofs were too high, so now a proof must last 70 ms, or else counts only up to 100 Mbit/s.
+
+Not mended: a host starts with no pace, and a search can put 100 to 300 ms in the router before its first reading comes.
 
 ## Opening TCP's window with pings: kept
 

@@ -1,6 +1,6 @@
 # Runs on real links
 
-The last sections are from one machine. Before them, every run is real-links.json at `--scale 0.1`, seed 5, on 70 two-core machines with the kernel's TCP, a 40 ms round trip, 1,500-byte packets
+The [last section](#commit-115e8d7-on-70-machines) is the newest, and those from "Commit 68b9eab" up to it are from one machine. Before them, every run is real-links.json at `--scale 0.1`, seed 5, on 70 two-core machines with the kernel's TCP, a 40 ms round trip, 1,500-byte packets
 and hosts capped at 100 Mbit/s. Three sets of machines ran at once. Each row is one run, and gives p99 saved / delivered in ms.
 The manual has the current figures.
 
@@ -235,3 +235,51 @@ Both were the whole workload at `--scale 0.03` and commit `12484be`, on a machin
 | 1% loss | `exact-holdings`, `no-centre` | Set-up did not finish, and the lag's p99 was 268 ms. That may not explain it all: for two minutes the hosts sent almost nothing |
 
 The last full run that passed with carriers on was `real-links-small.json` on the load tool's own links, before the changes to the estimate.
+
+## Commit 115e8d7 on 70 machines
+
+The first run of [the new estimate](estimate.md) on separate machines, set up as at the top of this page. One set of 70 ran this version and 0.2.0 by turns. "Mended" is the same commit with the change of `ad5584c`, described below.
+Figures are p99 saved / delivered in ms. Every check passed in all six; 0.2.0's load tool has fewer of them.
+
+| Run | Before any event | Steady | Host killed | Wave | Partition | Healing |
+|---|---|---|---|---|---|---|
+| Target | 150 / 250 | 150 / 250 | 1,000 / 2,000 | 300 / 1,000 | | 300 / 1,000 |
+| 1: `115e8d7` | 178 / 559 | 213 / 769 | 143 / 605 | 710 / 1,573 | 10,115 / 2,693 | 3,158 / 13,769 |
+| 2: 0.2.0 | 268 / 1,016 | 724 / 9,528 | 317 / 1,264 | 1,036 / 3,777 | 1,089 / 4,385 | 4,214 / 26,553 |
+| 3: `115e8d7` | 164 / 559 | 201 / 901 | 144 / 553 | 724 / 1,369 | 7,430 / 2,693 | 2,251 / 11,626 |
+| 4: 0.2.0 | 270 / 996 | 901 / 9,528 | 387 / 1,424 | 919 / 3,221 | 1,122 / 4,090 | 7,732 / 26,553 |
+| 5: mended | 152 / 427 | 195 / 717 | 153 / 320 | 605 / 1,453 | 5,852 / 2,614 | 1,264 / 11,173 |
+| 6: 0.2.0 | 270 / 1,026 | 746 / 9,817 | 343 / 1,468 | 1,078 / 3,523 | 1,078 / 4,049 | 3,385 / 31,136 |
+
+| | Runs 1; 3; 5 | 0.2.0 |
+|---|---|---|
+| Percent of its uplink that the median host used before any event | 26; 25; 26 | 23; 24; 24 |
+| The same for the busiest | 45; 44; 41 | 57; 57; 56 |
+| Cores that the hosts used together | 6.8; 6.7; 6.8 | 4.6; 4.5; 4.5 |
+| Of 3,948 writes in the partition, not saved in 30 s | 14; 14; 14 | 0; 0; 0 |
+| Reconnect: first document, p99 in s (target 1) | 2.9; 2.3; 2.6 | 2.3; 2.6; 2.3 |
+| Reconnect: current, beyond what the link needs (10) | 8.0; 9.2; 7.4 | 14.5; 15.5; 17.7 |
+| After the partition, likewise (10) | 23.8; 23.8; 23.3 | 41.1; 41.6; 39.5 |
+| Convergence after the load, in s (10) | 36; 13; 49 | 25; 22; 20 |
+
+Convergence, the wave and the healing were not traced. Another 35 machines ran `--scale 0.05`, once for each row, without the mending. Every check passed.
+
+| Run | Before any event | Steady | Host killed | Wave | Healing | Uplinks before any event: median, busiest |
+|---|---|---|---|---|---|---|
+| With tracing, at `a8f84a9` | 160 / 559 | 205 / 624 | 129 / 407 | 543 / 1,589 | 3,594 / 6,400 | 24%, 35% |
+| Cubic | 180 / 532 | 217 / 689 | 158 / 543 | 379 / 1,468 | 2,414 / 7,579 | 23%, 40% |
+| 1% loss | 276 / 565 | 284 / 669 | 302 / 458 | 501 / 1,067 | 1,369 / 8,976 | 24%, 37% |
+| Twice the rate | 245 / 724 | 582 / 14,472 | 219 / 866 | 1,315 / 2,274 | 4,518 / 44,548 | 48%, 63% |
+
+Cubic's median delivery before any event was 215 ms, against 118. At twice the rate a reader waited in vain for 20 of 14,354 steady writes.
+
+**The tail is mostly one slow hop.** In the traced run, nearly all of the slowest 2% spent 400 to 700 ms between a host's socket and the receiver, and little in any queue of the peer's.
+One host's kernel sent 0.4% of its segments again, so these are taken to be lost packets. Why one costs that long is not known.
+
+The hosts believed in 124 Mbit/s at the median. Bursts of a few hundred KB had "proved" that, most likely because the cap lets a short burst through, and only an overrun could take an estimate below a proof.
+The testbed's links have no such allowance, so it had not shown this. With proofs that must last 70 ms, a second traced run had estimates of 98 to 110 (p10 to p90), and gave 143 / 422 where the first gave 158 / 554.
+What was left came in the first six seconds, before hosts have a pace, and in two crowded spells. From 15 to 60 s, p99 delivered was 254 to 269.
+
+**Power loss.** In an 89 s run of the mended version, two hosts lost power together for 15 s. The outage gave 150 / 761. `no-centre` had nothing to examine, and every other check passed.
+A first attempt failed `nothing-lost`, `exact-holdings` and `intact-content`, and is void: the logs show that one host of the run before was still up, with the same keys, for the first 11 s of its set-up.
+Writes were refused as revoked before the outage, as in [the spoilt run above](#a-run-that-cannot-be-trusted).
