@@ -134,12 +134,17 @@ type approach struct {
 // approaches returns goal and every scope whose members get want there, nearest
 // first.
 func (g *Graph) approaches(goal *scope, want Level, l lens) []*approach {
+	return g.approachesBy(goal, func(t *tally) bool { return t.levels[l].best() >= want })
+}
+
+// approachesBy returns goal and every scope from which usable steps lead there, nearest first.
+func (g *Graph) approachesBy(goal *scope, usable func(*tally) bool) []*approach {
 	g.walk++
 	goal.visit = g.walk
 	found := []*approach{{scope: goal}}
 	for i := 0; i < len(found); i++ {
 		for _, t := range found[i].scope.feeders {
-			if t.from.visit != g.walk && t.levels[l].best() >= want {
+			if t.from.visit != g.walk && usable(t) {
 				t.from.visit = g.walk
 				found = append(found, &approach{t.from, found[i], t})
 			}
@@ -157,10 +162,10 @@ func (a *approach) needs(want Level) Level {
 }
 
 // path returns first, a person's grant at a, and live grants from there on.
-func (a *approach) path(first *grant) []*grant {
+func (g *Graph) path(first *grant, a *approach) []*grant {
 	path := []*grant{first}
 	for ; a.next != nil; a = a.next {
-		path = append(path, a.step.liveAt(a.step.levels[liveOnly].best()))
+		path = append(path, g.liveAt(a.step, a.step.levels[liveOnly].best()))
 	}
 	return path
 }

@@ -54,7 +54,7 @@ func (g *Graph) Enact(signer Signer, proposal *Record, approvals []Approval, car
 // Enacted returns the held record that put a proposal into force, or nil.
 func (g *Graph) Enacted(proposal *Record) *Record {
 	if t := g.termByID[proposal.Term()]; t != nil {
-		return g.node(t.records[0]).record
+		return g.recordOf(t)
 	}
 	return nil
 }

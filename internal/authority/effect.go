@@ -68,6 +68,7 @@ func (g *Graph) effectOf(cuts []*cut) (effect Effect) {
 			}
 		}
 		if len(effect.Losses) > earlier {
+			slices.SortFunc(effect.Losses[earlier:], func(a, b Loss) int { return compareScopes(g.scope(a.Scope), g.scope(b.Scope)) })
 			effect.Lost = append(effect.Lost, p.id)
 		}
 	}

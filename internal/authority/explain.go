@@ -96,10 +96,11 @@ func (g *Graph) routes(p *person, on ScopeID, want Level) (routes []Route) {
 	if s == nil {
 		return nil
 	}
+	grants := g.oldestFirst(p.grants)
 	for _, a := range g.approaches(s, want, liveOnly) {
-		for _, x := range p.grants {
+		for _, x := range grants {
 			if x.live() && x.gives(a.scope, a.needs(want)) && len(routes) < MaxRoutes {
-				routes = append(routes, g.describeRoute(on, a.path(x)))
+				routes = append(routes, g.describeRoute(on, g.path(x, a)))
 			}
 		}
 	}
@@ -121,7 +122,7 @@ func (g *Graph) ended(p *person, on ScopeID, want Level) []Grant {
 		for ; a.next != nil; a = a.next {
 			candidates = append(candidates, a.step.grants...)
 		}
-		for _, x := range slices.Backward(candidates) {
+		for _, x := range slices.Backward(g.oldestFirst(candidates)) {
 			if !x.live() && len(grants) < MaxRoutes && !slices.Contains(grants, x) {
 				grants = append(grants, x)
 			}
@@ -179,10 +180,13 @@ func (g *Graph) allGrants() (grants []*grant) {
 	return grants
 }
 
-// describeAll sorts grants into an order that every peer shares.
+// oldestFirst returns grants in an order that every peer shares.
+func (g *Graph) oldestFirst(grants []*grant) []*grant {
+	return slices.SortedFunc(slices.Values(grants), func(a, b *grant) int { return g.compareAge(a.at, b.at) })
+}
+
 func (g *Graph) describeAll(grants []*grant) (described []Grant) {
-	slices.SortFunc(grants, func(a, b *grant) int { return g.compareAge(a.at, b.at) })
-	for _, x := range grants {
+	for _, x := range g.oldestFirst(grants) {
 		described = append(described, g.describe(x))
 	}
 	return described

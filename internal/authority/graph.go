@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 
@@ -336,14 +337,11 @@ func (g *Graph) fileUnderPerson(x *grant, p *person) {
 }
 
 func (s *scope) ensureFeeder(from *scope) *tally {
-	for _, t := range s.feeders {
-		if t.from == from {
-			return t
-		}
+	i, found := slices.BinarySearchFunc(s.feeders, from.id, func(t *tally, id ScopeID) int { return codec.CompareIDs(t.from.id, id) })
+	if !found {
+		s.feeders = slices.Insert(s.feeders, i, &tally{from: from})
 	}
-	t := &tally{from: from}
-	s.feeders = append(s.feeders, t)
-	return t
+	return s.feeders[i]
 }
 
 // count adds x to the live grants, or takes it out.

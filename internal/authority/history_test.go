@@ -114,6 +114,9 @@ func (a *author) draft() (Draft, Signer) {
 	if a.successions && a.oneIn(8) {
 		return a.succeed(d)
 	}
+	if a.oneIn(12) {
+		d.Kind = pick(a, []Kind{KindHorizon, KindHorizon, KindSetting})
+	}
 	switch d.Kind {
 	case KindDevice:
 		d.Chain, d.Target = dev(subject).Chain(), a.find(grantsToPerson(who(subject)))
@@ -141,8 +144,13 @@ func (a *author) terms(d *Draft, subject identity.PersonID) {
 	switch d.Kind {
 	case KindGroup:
 		d.Nonce = seed(string(rune(len(a.records))))
+	case KindHorizon:
+		d.Via = none
+	case KindSetting:
+		d.Via, d.Scope, d.Lease = none, ScopeID{}, pick(a, []LeaseSeconds{MinLease, MaxLease, NoLease})
 	case KindGrant:
 		d.Level = pick(a, []Level{Hold, Read, Read, Write, Write, Admin, Admin})
+		d.NoHistory, d.Relay = d.Level != Hold && a.oneIn(4), d.Level == Hold && a.oneIn(4)
 		if a.oneIn(6) {
 			d.Target = a.find(isScope)
 			return
@@ -276,7 +284,7 @@ func (h history) compare(t failer, g *Graph) {
 		if now.member(id) {
 			members = append(members, id)
 		}
-		if now.has(id, func(r *Record) bool { return r.Level() == Hold }) {
+		if now.has(id, func(r *Record) bool { return r.Level() == Hold && !r.Relay() }) {
 			hosts = append(hosts, id)
 		}
 	}

@@ -97,12 +97,11 @@ func (g *Graph) MayOpen(id identity.DeviceID, on ScopeID, heads []RecordID, hist
 		past := g.pastOf(x.at)
 		return slices.ContainsFunc(unknown, func(h horizon) bool { return past.has(h.at) }) // 1
 	}
-	approaches := g.approaches(s, Read, liveOnly)
+	counts := func(x *grant) bool { return x.live() && !bars(x) }
+	approaches := g.approachesBy(s, func(t *tally) bool { return slices.ContainsFunc(t.grants, counts) })
 	return slices.ContainsFunc(g.enrolmentsOf(id), func(e *enrolment) bool {
 		return !e.dead && (e.person.owner() || slices.ContainsFunc(e.person.grants, func(x *grant) bool {
-			return x.live() && slices.ContainsFunc(approaches, func(a *approach) bool {
-				return x.gives(a.scope, Read) && !slices.ContainsFunc(a.path(x), bars)
-			})
+			return slices.ContainsFunc(approaches, func(a *approach) bool { return x.gives(a.scope, Read) }) && counts(x)
 		}))
 	})
 }

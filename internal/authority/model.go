@@ -1,8 +1,9 @@
 package authority
 
 import (
-	"slices"
+	"cmp"
 
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 
@@ -14,7 +15,7 @@ type scope struct {
 	parent  *scope
 	depth   int
 	index   int32    // in Graph.scopes
-	feeders []*tally // grants on this scope to other scopes, one tally for each
+	feeders []*tally // grants on this scope to other scopes, one tally for each, by that scope's ID
 	visit   uint64   // the last walk that reached it
 }
 
@@ -24,6 +25,11 @@ func (s *scope) within(outer *scope) bool {
 		s = s.parent
 	}
 	return s == outer
+}
+
+// compareScopes puts outer scopes first, in an order that every peer shares.
+func compareScopes(a, b *scope) int {
+	return cmp.Or(cmp.Compare(a.depth, b.depth), codec.CompareIDs(a.id, b.id))
 }
 
 // person is an owner, or anyone whom a grant or remove names.
@@ -187,7 +193,7 @@ type tally struct {
 	counts  [Admin + 1]int32
 	from    *scope // the audience, if that is a scope
 	grants  []*grant
-	witness *grant // the grant that liveAt last returned
+	witness *grant // the grant that liveAt last returned, until one is added or cut
 }
 
 // lens chooses which grants a question counts.
@@ -206,19 +212,32 @@ func (s levelSet) has(level Level) bool { return s&(1<<level) != 0 }
 
 func (t *tally) count(level Level, delta int32) {
 	t.counts[level] += delta
+	t.witness = nil
 	t.levels[liveOnly] &^= 1 << level
 	if t.counts[level] > 0 {
 		t.levels[liveOnly] |= 1 << level
 	}
 }
 
-// liveAt returns a live grant of exactly this level. There must be one.
-func (t *tally) liveAt(level Level) *grant {
-	fits := func(x *grant) bool { return x != nil && x.live() && x.level == level }
-	if !fits(t.witness) {
-		t.witness = t.grants[slices.IndexFunc(t.grants, fits)]
+// liveAt returns the oldest of t's live grants of exactly this level. There must be one.
+func (g *Graph) liveAt(t *tally, level Level) *grant {
+	if t.witness == nil || t.witness.level != level {
+		t.witness = nil
+		for _, x := range t.grants {
+			if x.live() && x.level == level {
+				t.witness = g.older(t.witness, x)
+			}
+		}
 	}
 	return t.witness
+}
+
+// older returns the one of two grants that every peer takes to be older. The first may be nil.
+func (g *Graph) older(a, b *grant) *grant {
+	if a != nil && g.compareAge(a.at, b.at) < 0 {
+		return a
+	}
+	return b
 }
 
 // findTally is a binary search, written out so that it is inlined into a check.

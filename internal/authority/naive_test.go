@@ -197,11 +197,15 @@ func (n *naive) wellFormed(r *Record) bool {
 	if via != nil && (via.Kind() != KindGrant || via.Person() != n.author(r)) {
 		return false
 	}
-	if r.Kind() != KindRevoke && !slices.Contains(n.scopes(), r.Scope()) {
+	if r.Kind() != KindRevoke && r.Kind() != KindSetting && !slices.Contains(n.scopes(), r.Scope()) {
 		return false
 	}
 	asOwner := via == nil && n.byOwner(r, n.author(r))
 	switch r.Kind() {
+	case KindHorizon:
+		return true
+	case KindSetting:
+		return asOwner
 	case KindGroup:
 		return asOwner || n.adminOver(via, r.Scope())
 	case KindGrant:

@@ -69,7 +69,7 @@ func (g *Graph) Remaining(cuts []*Record, id identity.PersonID, from ScopeID) ([
 	}
 	var all []Route
 	err := g.suppose(cuts, func(*trial) {
-		for _, s := range g.scopes {
+		for _, s := range slices.SortedFunc(slices.Values(g.scopes), compareScopes) {
 			if !s.within(outer) || len(all) >= MaxRoutes {
 				continue
 			}

@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"slices"
+
 	"harborline/internal/identity"
 )
 
@@ -10,7 +12,11 @@ import (
 // Any grant proves Read or Hold on the public scope, but a device that is not a
 // Member has no proof.
 func (g *Graph) Proof(id identity.DeviceID, on ScopeID, want Level) ([]RecordID, bool) {
-	for _, e := range g.enrolmentsOf(id) {
+	enrolments := g.enrolmentsOf(id)
+	if len(enrolments) > 1 {
+		enrolments = slices.SortedFunc(slices.Values(enrolments), compareEnrolments)
+	}
+	for _, e := range enrolments {
 		if e.dead {
 			continue
 		}
@@ -58,7 +64,7 @@ func (g *Graph) route(p *person, on ScopeID, want Level) ([]*grant, bool) {
 	}
 	for _, a := range g.approaches(s, want, liveOnly)[1:] {
 		if x := g.directGrant(p, a.scope, a.needs(want)); x != nil {
-			return a.path(x), true
+			return g.path(x, a), true
 		}
 	}
 	return nil, false
@@ -67,18 +73,20 @@ func (g *Graph) route(p *person, on ScopeID, want Level) ([]*grant, bool) {
 // directGrant returns a live grant to p that alone gives want on s, or nil.
 func (g *Graph) directGrant(p *person, s *scope, want Level) *grant {
 	if s == nil {
+		var first *grant
 		for _, t := range p.tallies {
 			if best := t.levels[liveOnly].best(); best != None {
-				return t.liveAt(best)
+				first = g.older(first, g.liveAt(t, best))
 			}
 		}
+		return first
 	}
 	for at := s; at != nil; at = at.parent {
 		switch levels := p.levelsOn(at, liveOnly); {
 		case levels.has(Admin), at == s && levels.best() >= want:
-			return p.tallyOn(at).liveAt(levels.best())
+			return g.liveAt(p.tallyOn(at), levels.best())
 		case want == Hold && levels.has(Hold):
-			return p.tallyOn(at).liveAt(Hold)
+			return g.liveAt(p.tallyOn(at), Hold)
 		}
 	}
 	return nil

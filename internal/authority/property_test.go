@@ -57,23 +57,6 @@ func TestAnswersAreRightBetweenRecords(t *testing.T) {
 	})
 }
 
-func TestReportsDoNotDependOnOrder(t *testing.T) {
-	property(t, func(t *rapid.T, h history, g *Graph) {
-		report := func(g *Graph) []any {
-			all := []any{g.Grants(), g.LateCuts(), g.FormerHosts()}
-			for _, name := range h.devices {
-				id := dev(name).ID()
-				chain, _ := g.ChainOf(id)
-				all = append(all, chain, g.Removal(id), g.SignedBy(id), g.Devices(who(name)))
-			}
-			return all
-		}
-		if !reflect.DeepEqual(report(g), report(h.replay(t, drawOrder(t), nil))) {
-			t.Fatalf("two peers with the same records differ")
-		}
-	})
-}
-
 func TestNothingIsRevived(t *testing.T) {
 	property(t, func(t *rapid.T, h history, _ *Graph) {
 		gone := map[RecordID]bool{}

@@ -206,10 +206,21 @@ func (g *Graph) rankOwners() {
 // seatProof returns what an owner names in place of grants: nothing for a seat in the genesis, and
 // otherwise the succession. So what they wrote under a seat that has ended is not revived by a new one.
 func (g *Graph) seatProof(p *person) []RecordID {
-	if t := p.seats[slices.IndexFunc(p.seats, (*seat).live)].term; t.index > 0 {
-		return []RecordID{t.cuts[0].record.id}
+	var first *Record
+	for _, s := range p.seats {
+		if r := g.recordOf(s.term); s.live() && (first == nil || g.compareAge(g.positions[r.id], g.positions[first.id]) < 0) {
+			first = r
+		}
 	}
-	return nil
+	if first.kind == KindGenesis {
+		return nil
+	}
+	return []RecordID{first.id}
+}
+
+// recordOf returns the oldest of the records that lay down a term.
+func (g *Graph) recordOf(t *term) *Record {
+	return g.node(slices.MinFunc(t.records, g.compareAge)).record
 }
 
 // seatedIn reports whether p has a seat of t that is live in v.
