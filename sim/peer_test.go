@@ -325,6 +325,7 @@ func (p *peer) sent(to *peer, frame []byte) {
 	fmt.Fprintf(w.history, "%d %s %s %x", w.now.UnixNano(), p.name, to.name, frame)
 	to.bytesIn += len(frame)
 	p.checkScope(to, m)
+	p.checkNamed(to, m, frame)
 	if w.onSend != nil {
 		w.onSend(p, to, m)
 	}

@@ -101,12 +101,15 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return allow((m.Standing == 0 || v.known(to)) && v.mayKnow(to, m.Heads...) && v.mayKnow(to, m.Landmarks...))
 	case *protocol.Records:
 		return allow(!slices.ContainsFunc(m.List, func(r *authority.Record) bool { return !v.mayKnow(to, r.ID()) }))
-	case *protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.Receipt, *protocol.Checked, *protocol.Dismiss:
+	case *protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.Receipt, *protocol.Dismiss:
 		return allow(v.known(to)) // These repeat IDs that the receiver has named.
 	case *protocol.NoBlobs, *protocol.FeedFrom, *protocol.AskLoad, *protocol.Load:
 		return allow(v.membership(to) == authority.Member)
 	case *protocol.Check:
 		return allow(v.mayKnow(to, m.Cuts...) && v.mayKnow(to, m.Changes...))
+	case *protocol.Checked: // Even of a record that the receiver has named, it says that the space has it now.
+		return allow(v.known(to) && v.mayKnow(to, m.Kept...) && v.mayKnow(to, m.Confirmed...) &&
+			!slices.ContainsFunc(m.Overrides, func(o protocol.Override) bool { return !v.mayKnow(to, o.Record) }))
 	case *protocol.Review:
 		return allow(v.membership(to) == authority.Member && v.Graph.DeviceLevel(to, v.Graph.Space().Root()) == authority.Admin)
 

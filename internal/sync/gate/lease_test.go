@@ -39,7 +39,8 @@ func TestACheckNamesOnlyRecordsThatTheReceiverMayKnow(t *testing.T) {
 	for _, m := range []protocol.Message{&protocol.Check{Cuts: removal}, &protocol.Checked{Confirmed: removal}, &protocol.Dismiss{}} {
 		s.expect(m, s.host, s.reporter, s.colleague, s.former)
 	}
-	for _, m := range []protocol.Message{&protocol.Check{Cuts: latest}, &protocol.Check{Changes: latest}} {
+	for _, m := range []protocol.Message{&protocol.Check{Cuts: latest}, &protocol.Check{Changes: latest},
+		&protocol.Checked{Kept: latest}, &protocol.Checked{Confirmed: latest}, &protocol.Checked{Overrides: []protocol.Override{{Record: latest[0]}}}} {
 		s.expect(m, s.host, s.reporter, s.colleague)
 	}
 }

@@ -49,12 +49,18 @@ func (cs *checks) collect() {
 	}
 }
 
+// mayName reports whether the other end may be told anything about a record.
+func (cs *checks) mayName(id authority.RecordID) bool {
+	c := cs.channel
+	return c.membership == authority.Member || c.space.graph.Covers(c.records.removal, id)
+}
+
 func (cs *checks) putCheck() {
 	c := cs.channel
 	s, m := c.space, &protocol.Check{}
 	for _, p := range s.pending.list[:min(len(s.pending.list), protocol.MaxRecords)] {
 		switch {
-		case c.membership != authority.Member && !s.graph.Covers(c.records.removal, p.id):
+		case !cs.mayName(p.id):
 		case !p.followedByAll():
 			m.Cuts = append(m.Cuts, p.id)
 		default:
@@ -68,6 +74,7 @@ func (cs *checks) putCheck() {
 
 func (cs *checks) putChecked() {
 	s, m := cs.channel.space, &protocol.Checked{}
+	cs.theirs = slices.DeleteFunc(cs.theirs, func(k check) bool { return !cs.mayName(k.id) })
 	// A host that is leaving is not believed when it says that a record is confirmed. It has only its vote.
 	leaving := s.membership == authority.Former
 	finished := func(k check) bool { return k.confirmed && (!leaving || k.toldKept) }

@@ -88,9 +88,19 @@ func (ps *pendingRecords) doubts(host identity.DeviceID) bool {
 	return slices.ContainsFunc(ps.list, func(p *pending) bool { return !p.trusted && slices.Contains(p.change.Added, host) })
 }
 
+// answerable returns the pending records that this node can hear more of. A former member hears only of its removal.
+func (ps *pendingRecords) answerable() []*pending {
+	s := ps.space
+	if s.membership != authority.Former || len(ps.list) == 0 {
+		return ps.list
+	}
+	removal := s.graph.Removal(s.n.self)
+	return slices.DeleteFunc(slices.Clone(ps.list), func(p *pending) bool { return !s.graph.Covers(removal, p.id) })
+}
+
 // awaitsOthersCut reports whether someone else's cut is pending.
 func (ps *pendingRecords) awaitsOthersCut() bool {
-	return slices.ContainsFunc(ps.list, func(p *pending) bool {
+	return slices.ContainsFunc(ps.answerable(), func(p *pending) bool {
 		r := ps.space.graph.Record(p.id)
 		return r.IsCut() && r.Signer() != ps.space.n.self
 	})
@@ -106,14 +116,14 @@ func (ps *pendingRecords) track(id authority.RecordID, change freshness.Change) 
 	return p
 }
 
-// trackLosses makes new cuts pending if they cost this node a scope.
+// trackLosses makes new cuts pending if they cost this node a scope, or take the place of the cut that removed it.
 func (ps *pendingRecords) trackLosses(added []*authority.Record) {
 	s := ps.space
-	if slices.ContainsFunc(s.scopes, func(sc *scope) bool { return sc.held && !s.holds(s.n.self, sc) }) {
-		for _, r := range added {
-			if r.IsCut() {
-				ps.track(r.ID(), freshness.Change{})
-			}
+	lost := slices.ContainsFunc(s.scopes, func(sc *scope) bool { return sc.held && !s.holds(s.n.self, sc) })
+	removal := s.graph.Removal(s.n.self)
+	for _, r := range added {
+		if r.IsCut() && (lost || slices.Contains(removal, r.ID())) {
+			ps.track(r.ID(), freshness.Change{})
 		}
 	}
 }

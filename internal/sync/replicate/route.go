@@ -79,7 +79,7 @@ func (rt *routes) choose() {
 			}
 		}
 		rt.toRelays()
-	case s.membership != authority.Former || handingOver || len(s.pending.list) > 0 || s.n.now.Before(rt.lingerUntil):
+	case s.membership != authority.Former || handingOver || len(s.pending.answerable()) > 0 || s.n.now.Before(rt.lingerUntil):
 		if s.membership == authority.Former && s.n.now.Before(rt.lingerUntil) {
 			rt.chooseAt(rt.lingerUntil)
 		}

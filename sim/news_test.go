@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/protocol"
+)
+
+// checkNamed fails if a message of any kind names to a former member a record from after its removal.
+func (p *peer) checkNamed(to *peer, m protocol.Message, frame []byte) {
+	for _, g := range p.graphs {
+		if g.Membership(to.id) != authority.Former {
+			continue
+		}
+		for _, at := range g.Missing(g.Removal(to.id)) {
+			if id := g.At(at).ID(); bytes.Contains(frame, id[:]) {
+				p.w.t.Fatalf("at %v, %s named to %s, in a %s, the record %.6s from after its removal", p.w.now.Sub(epoch), p, to, describe(m), id)
+			}
+		}
+	}
+}
+
+// Ada loses a group on one side of a partition, and the space on the other. She is told nothing more of the first cut, and erases on the second.
+func TestARemovedDeviceIsNotToldThatALaterCutIsConfirmed(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	group := n.group(n.owner)
+	w.must(n.grant(n.owner, n.ada, group, authority.Write))
+	w.must(n.grant(n.owner, n.ben, n.root, authority.Admin))
+	w.run(time.Second)
+	n.save(n.ada, group, "story")
+	n.converge(5 * time.Second)
+
+	w.net.split(n.ada, n.ben, n.hosts[0])
+	w.must(n.remove(n.ben, n.ada, group))
+	w.must(n.remove(n.owner, n.ada, n.root))
+	w.run(15 * time.Second)
+	w.net.heal()
+	n.converge(30 * time.Second)
+	if n.status(n.ada).Bytes > 0 {
+		t.Error("the removed device kept content")
+	}
+}
