@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -13,6 +12,7 @@ import (
 	"harborline/client"
 	"harborline/internal/app/describe"
 	"harborline/internal/peer"
+	"harborline/internal/ui/apijson"
 )
 
 // call is one request in progress.
@@ -59,7 +59,7 @@ func (c *call) reply(out any, err error) error {
 
 // send announces the answer's length, so that the caller can read it into one buffer.
 func (c *call) send(status int, out any) {
-	text, err := json.Marshal(out)
+	text, err := apijson.Marshal(out)
 	if err != nil {
 		c.fail(err)
 		return

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/term"
 
 	"harborline/client"
+	"harborline/internal/ui/apijson"
 )
 
 // env is a command's way to its home and to the user.
@@ -55,7 +55,7 @@ func (e *env) result(value any, text func()) error {
 		text()
 		return e.writeErr
 	}
-	encoded, err := json.Marshal(value)
+	encoded, err := apijson.Marshal(value)
 	if err != nil {
 		return err
 	}

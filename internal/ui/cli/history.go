@@ -3,12 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"math"
 	"slices"
 	"strings"
 
 	"harborline/client"
+	"harborline/internal/ui/apijson"
 )
 
 type logCmd struct {
@@ -53,7 +53,7 @@ func (p *logPrinter) page(versions []client.Version) error {
 		return nil
 	}
 	if p.json {
-		encoded, err := json.Marshal(versions)
+		encoded, err := apijson.Marshal(versions)
 		if err == nil {
 			p.write(cmp.Or(when(p.begun, ","), "[") + string(printableJSON(encoded[1:len(encoded)-1])))
 		}

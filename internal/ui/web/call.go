@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"harborline/client"
+	"harborline/internal/ui/apijson"
 )
 
 // call makes a handler of an operation that takes JSON and answers JSON.
@@ -56,7 +57,12 @@ func fail(w http.ResponseWriter, err error) {
 }
 
 func send(w http.ResponseWriter, status int, out any) {
+	text, err := apijson.Marshal(out)
+	if err != nil {
+		fail(w, client.Errorf(client.CodeInternal, "the answer could not be written: %v", err))
+		return
+	}
 	w.Header().Set("Content-Type", client.ContentJSON)
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(out) // fails only if the browser has gone
+	_, _ = w.Write(text) // fails only if the browser has gone
 }

@@ -21,6 +21,8 @@ func TestATrusteeReplacesTheOwner(t *testing.T) {
 	must(founder.AddContact(t.Context(), "Lawyer", trustee.Self.Card))(t)
 	must(deputy.AddContact(t.Context(), "Founder", founder.Self.Card))(t)
 	founder.Share(deputy, "Courier", client.Admin)
+	intern := testnet.Device(t, "Intern", host)
+	founder.Share(intern, "Courier", client.Read)
 
 	a, b, c := open(t, founder), open(t, deputy), open(t, trustee)
 	a.click("Courier")
@@ -68,6 +70,13 @@ func TestATrusteeReplacesTheOwner(t *testing.T) {
 	if answer := must(deputy.Can(t.Context(), founder.Self.Person, client.Read, "Courier"))(t); answer.Allowed {
 		t.Errorf("the founder still reads: %+v", answer)
 	}
+
+	b.click("Who can see this")
+	b.seeIn(".graph", "Former owner")
+	b.inspect("access-after-handover")
+	b.click("Remove Intern")
+	b.submit("Remove")
+	b.seeNo(".people", "Intern")
 }
 
 func TestRemovingSomeoneFromEverything(t *testing.T) {

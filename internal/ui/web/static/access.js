@@ -26,7 +26,7 @@ export function accessView(el, signal, scope) {
   function draw(graph) {
     owner = graph.owners.some(isMe);
     redrawHosts();
-    const grants = new Map((graph.grants ??= []).map((g) => [g.grant, g]));
+    const grants = new Map(graph.grants.map((g) => [g.grant, g]));
     const people = graph.access.filter((a) => atLeast(a.level, 'read') && !a.closed);
     const unlisted = graph.access.some((a) => a.closed);
     const toGroups = graph.grants.filter((g) => g.live && g.group && g.scope === scope);

@@ -17,9 +17,10 @@ export function reasons(access, grants, names) {
   return access.grants.map((id) => grantSentence(grants.get(id), names)).join(' ');
 }
 
-/** Builds the trees under the owners: each grant that opens the scope, below the grants that it came through. */
+/** Builds the trees under the owners, past and present: each grant that opens the scope, below the grants that it came through. */
 function forest(graph, grants, people, former) {
   const roots = new Map(graph.owners.map((person) => [person, { person, note: 'Owner', children: [] }]));
+  const rootOf = (person) => roots.get(person) ?? roots.set(person, { person, ended: true, note: 'Former owner', children: [] }).get(person);
   const nodes = new Map();
   const add = (grant) => {
     let parent;
@@ -27,7 +28,7 @@ function forest(graph, grants, people, former) {
       if (!nodes.has(g.grant)) {
         const role = levels[g.level] + (g.scope === graph.scope ? '' : ` of ${place(g.scope)}`) + (g.can_share ? ' and invite' : '');
         nodes.set(g.grant, { key: g.grant, person: g.person, grant: g, ended: !g.live, note: g.live ? role : 'This route ended', children: [] });
-        (parent ?? roots.get(g.issuer)).children.push(nodes.get(g.grant));
+        (parent ?? rootOf(g.issuer)).children.push(nodes.get(g.grant));
       }
       parent = nodes.get(g.grant);
     }

@@ -102,7 +102,7 @@ let answered = 0;
 export async function refresh() {
   const turn = ++asked;
   const change = await call('overview').then(
-    (overview) => ({ ...Object.fromEntries(Object.entries(overview).map(([key, value]) => [key, value ?? []])), failure: null }),
+    (overview) => ({ ...overview, failure: null }),
     (failure) => ({ failure }),
   );
   if (turn < answered) return;
