@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"harborline/internal/content/document"
 	"harborline/internal/sync/item"
-	"harborline/internal/sync/replicate"
 )
 
 // ErrMoved is a write to where a document was before it moved to another scope.
@@ -107,33 +105,4 @@ func (s *scope) isFolded(shown view) bool {
 		}
 	}
 	return false
-}
-
-// Successor follows a document that moved away, through any later moves, and
-// describes it as it is now. It reports false if this device cannot read it there.
-func (v *Vault) Successor(moved Entry) (Entry, bool) {
-	for range maxMovesFollowed {
-		next, ok := v.successor(moved)
-		if !ok || next.Action != document.MovedAway {
-			return next, ok
-		}
-		moved = next
-	}
-	return Entry{}, false
-}
-
-func (v *Vault) successor(moved Entry) (Entry, bool) {
-	for _, space := range v.node.Spaces() {
-		doc, held := v.node.Reader.Document(space, moved.Successor)
-		if !held {
-			continue
-		}
-		in := Scope{space, doc.Scope}
-		next, err := v.Stat(in, doc.Resource, item.ID{})
-		// Any writer can name any resource. In another scope it counts only if one of the document's own writers began it.
-		there := v.node.Reader.History(space, doc.Resource)
-		return next, err == nil && len(there) > 0 && (in == moved.Scope ||
-			slices.ContainsFunc(v.node.Reader.History(moved.Scope.Space, moved.Resource), func(r replicate.Revision) bool { return r.Author == there[0].Author }))
-	}
-	return Entry{}, false
 }

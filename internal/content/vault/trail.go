@@ -1,0 +1,119 @@
+package vault
+
+import (
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/content/document"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// Doc is a document in its scope.
+type Doc struct {
+	Scope    Scope
+	Resource item.ResourceID
+}
+
+// Fate is what has become of a document, as far as this device can see.
+type Fate uint8
+
+// The fates.
+const (
+	// FateUnseen means that it has yet to arrive, waits for a key, or has moved to where this device cannot read.
+	FateUnseen Fate = iota
+	FateListed
+	FateDeleted
+	// FateErased means that it has been erased where it is, or in a scope that it passed through.
+	FateErased
+)
+
+// Trail is the way that a document has taken through moves. It is how any copy finds its original:
+// the copy keeps the [Doc] that it was made from. It rests on the versions that made the moves,
+// so it holds whoever has left since, and tells nothing to someone who cannot read those.
+type Trail struct {
+	// Docs begins with the document that was asked about, and has one more for each move that can be followed.
+	Docs []Doc
+	Fate Fate
+	// Current is the latest version of the last of Docs, if that can be read.
+	Current Entry
+}
+
+// Ended reports whether the document is known to be deleted or erased.
+func (t Trail) Ended() bool { return t.Fate == FateDeleted || t.Fate == FateErased }
+
+// Last returns where the document was seen last.
+func (t Trail) Last() Doc { return t.Docs[len(t.Docs)-1] }
+
+// Resources returns those whose events can change the trail, with the one that it has moved to unseen.
+func (t Trail) Resources() (resources []item.ResourceID) {
+	for _, doc := range t.Docs {
+		resources = append(resources, doc.Resource)
+	}
+	if t.Current.Action == document.MovedAway {
+		resources = append(resources, t.Current.Successor)
+	}
+	return resources
+}
+
+// Trail follows a document through all its moves.
+func (v *Vault) Trail(doc Doc) (t Trail) {
+	for found := true; found && !slices.Contains(t.Docs, doc); doc, found = v.movedTo(t.Current) {
+		t.Docs, t.Current = append(t.Docs, doc), Entry{}
+		if v.node.Eraser.WasErased(doc.Scope.Space, doc.Scope.ID, doc.Resource) {
+			t.Fate = FateErased
+			break
+		}
+		current, err := v.Stat(doc.Scope, doc.Resource, item.ID{})
+		if err != nil {
+			break
+		}
+		if t.Current = current; !current.Deleted {
+			t.Fate = FateListed
+			break
+		} else if current.Action != document.MovedAway {
+			t.Fate = FateDeleted
+			break
+		}
+	}
+	return t
+}
+
+// Successor describes a document that moved away as it is now. It reports false if this device cannot read it there.
+func (v *Vault) Successor(moved Entry) (Entry, bool) {
+	next, found := v.movedTo(moved)
+	if !found {
+		return Entry{}, false
+	}
+	t := v.Trail(next)
+	return t.Current, t.Fate == FateListed || t.Fate == FateDeleted
+}
+
+// movedTo finds the document that a move made. A move names no scope, since its readers may not know of that.
+func (v *Vault) movedTo(moved Entry) (Doc, bool) {
+	for _, space := range v.node.Spaces() {
+		doc, _ := v.node.Reader.Document(space, moved.Successor)
+		if there := v.node.Reader.History(space, moved.Successor); len(there) > 0 {
+			in := Scope{space, doc.Scope}
+			// Any writer can name any resource. In another scope it counts only if one of the document's own writers began it.
+			return Doc{in, moved.Successor}, in == moved.Scope ||
+				slices.ContainsFunc(v.node.Reader.History(moved.Scope.Space, moved.Resource), func(r replicate.Revision) bool { return r.Author == there[0].Author })
+		}
+		if scope, erased := v.erasedFrom(space, moved.Successor); erased {
+			return Doc{Scope{space, scope}, moved.Successor}, true
+		}
+	}
+	return Doc{}, false
+}
+
+// erasedFrom finds the scope that an erased document was in. One that was erased whole says so of every resource, and proves nothing.
+func (v *Vault) erasedFrom(space authority.SpaceID, resource item.ResourceID) (authority.ScopeID, bool) {
+	var scopes []authority.ScopeID
+	_ = v.node.Graph(space, func(g *authority.Graph) { scopes = slices.Clone(g.Scopes()) }) // an unknown space has none
+	for _, scope := range scopes {
+		if v.node.Eraser.WasErased(space, scope, resource) && !v.node.Eraser.WasErased(space, scope, item.ResourceID{}) {
+			return scope, true
+		}
+	}
+	return authority.ScopeID{}, false
+}
