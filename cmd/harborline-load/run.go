@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ type runCommand struct {
 	Duration   time.Duration `group:"Changing the workload" help:"Replace its duration, and drop the events after it." placeholder:"30s"`
 	RateFactor float64       `group:"Changing the workload" default:"1" help:"Multiply its rates of writes and authority changes."`
 	Scale      float64       `group:"Changing the workload" default:"1" help:"Multiply its population, data and rates in proportion."`
+	BuildsOn   workload.Base `group:"Changing the workload" help:"Have each write keep the other chunks of the 'preloaded' or the 'latest' version." placeholder:"latest"`
 
 	Machines      string `group:"Several machines" help:"Every machine's address, with commas between, or a pattern such as 'name%d'." placeholder:"LIST"`
 	Count         int    `group:"Several machines" help:"How many machines a pattern stands for." placeholder:"N"`
@@ -109,6 +111,7 @@ func (c *runCommand) workload() (workload.Workload, error) {
 	if c.Seed != nil {
 		w.Seed = *c.Seed
 	}
+	w.Writes.BuildsOn = cmp.Or(c.BuildsOn, w.Writes.BuildsOn)
 	if c.Duration != 0 {
 		w = w.Lasting(c.Duration)
 	}

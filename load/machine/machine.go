@@ -105,7 +105,7 @@ func (m *machine) run(ctx context.Context, resumed *state) (err error) {
 		return err
 	}
 	m.say("computing the figures")
-	if m.summary.Series, err = measure.Analyse(m.plan, m.peers, m.summary.Outages, m.dirs.Records); err != nil {
+	if m.summary.Series, m.summary.Trace, err = measure.Analyse(m.plan, m.peers, m.summary.Outages, m.dirs.Records); err != nil {
 		return err
 	}
 	m.summary.Series[measure.Fsync] = &m.fsyncs

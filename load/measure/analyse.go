@@ -101,15 +101,18 @@ type analysis struct {
 	set Set
 	// delivered is the latest local arrival of each write, plus one.
 	delivered []Value
+	lineage   *lineage
+	tracer    *tracer
 }
 
-// Analyse computes the series of the machine that ran peers, from the logs in
+// Analyse computes the series and the trace of the machine that ran peers, from the logs in
 // dir. During outages the whole machine was down, and began nothing.
-func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string) (Set, error) {
+func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string) (Set, Trace, error) {
 	a := &analysis{
 		plan: p, content: plan.NewContent(p, check.Marker), local: map[plan.PeerID]bool{}, outages: outages, set: Set{},
 		savedAt: slices.Repeat([]time.Duration{plan.Forever}, len(p.Writes)), delivered: make([]Value, len(p.Writes)),
 	}
+	a.lineage, a.tracer = newLineage(a.content), newTracer()
 	for _, id := range peers {
 		a.local[id] = true
 	}
@@ -118,6 +121,8 @@ func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string)
 	carried := map[plan.PeerID][]Observation{}
 	cutSeen := map[peerCut]time.Duration{}
 	err := ReadLogs(dir, func(o Observation) {
+		a.lineage.note(o)
+		a.tracer.note(o, p.Community(o.Peer))
 		switch o.Kind {
 		case WriteSaved, WriteFailed:
 			if o.Kind == WriteSaved {
@@ -139,7 +144,7 @@ func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string)
 		}
 	})
 	if err != nil {
-		return nil, err
+		return nil, Trace{}, err
 	}
 	for id, w := range p.Writes {
 		if w.Timed() {
@@ -177,7 +182,7 @@ func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string)
 	for _, series := range a.set {
 		series.Points.sort()
 	}
-	return a.set, err
+	return a.set, a.tracer.trace(), err
 }
 
 func (a *analysis) running(id plan.PeerID) []plan.Span {
@@ -213,7 +218,7 @@ type device struct {
 	id      plan.PeerID
 	running []plan.Span
 	access  map[plan.ScopeID][]plan.Span
-	// arrivals holds each write's first delivery, for each stretch between wipes.
+	// arrivals holds the delivery that made all of each write readable, for each stretch between wipes.
 	arrivals []map[plan.WriteID]*Observation
 	wipes    []time.Duration
 	granted  map[time.Duration]Observation
@@ -245,6 +250,9 @@ func (a *analysis) newDevice(id plan.PeerID, seen []Observation) *device {
 		case arrivals[plan.WriteID(o.ID)] == nil:
 			arrivals[plan.WriteID(o.ID)] = &seen[i]
 		}
+	}
+	for i, arrivals := range d.arrivals {
+		d.arrivals[i] = a.lineage.whole(arrivals)
 	}
 	return d
 }
@@ -288,6 +296,9 @@ func (d *device) deliveries() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, point := range points {
-		d.delivered[point.Key] = max(d.delivered[point.Key], point.Value+1)
+		if id := plan.WriteID(point.Key); point.Value >= d.delivered[id] {
+			d.delivered[id] = point.Value + 1
+			d.tracer.slowest(id, d.lineage.versions[id], d.id, d.arrivalsAt(p.Writes[id].At)[id])
+		}
 	}
 }

@@ -27,7 +27,7 @@ const (
 	// ChangeDone and ChangeFailed end the change ID at its signer.
 	ChangeDone
 	ChangeFailed
-	// Delivery is the write ID becoming readable on a device.
+	// Delivery is the chunks that the write ID added becoming readable on a device, as the version Item.
 	Delivery
 	// Granted notes a device's byte counts at the moment of a grant to its person.
 	Granted
@@ -37,7 +37,24 @@ const (
 	Stopped
 	// Carried is the bytes that a peer Sent and Received in the time Lag from At.
 	Carried
+	// Sent is the version Item beginning to leave for the peer Other: pushed, or if ID is Asked in answer to a request or a comparison.
+	Sent
+	// Arrived is a version that was new to the peer having come from Other.
+	Arrived
+	// Stored is a version being stored with its blobs, which waits for its parents. Other is the first of those.
+	Stored
+	// Named gives the peer's own Tag as Other.
+	Named
 )
+
+// Asked is the ID of a Sent observation that was not a push of a live write.
+const Asked = 1
+
+// Tag is the start of an item's or a device's ID.
+type Tag uint32
+
+// TagOf returns an ID's tag.
+func TagOf[ID ~[32]byte](id ID) Tag { return Tag(binary.BigEndian.Uint32(id[:])) }
 
 // Observation is one thing that a worker saw.
 type Observation struct {
@@ -52,11 +69,12 @@ type Observation struct {
 	// it started, and Allowed the bytes that the target allows for what it gained.
 	Received, Allowed int64
 	Sent              int64
+	Item, Other       Tag
 }
 
 const (
 	logPattern = "observed-*.bin"
-	rowSize    = 49
+	rowSize    = 57
 )
 
 // Log appends observations to a file of its own. It is safe for concurrent use.
@@ -89,6 +107,7 @@ func (l *Log) Add(o Observation) {
 	for _, v := range [...]int64{int64(o.At), int64(o.Lag), o.Received, o.Allowed, o.Sent} {
 		row = le.AppendUint64(row, uint64(v))
 	}
+	row = le.AppendUint32(le.AppendUint32(row, uint32(o.Item)), uint32(o.Other))
 	_, _ = l.buffer.Write(row) // the writer keeps its first error
 }
 
@@ -131,6 +150,7 @@ func readLog(path string, visit func(Observation)) error {
 			Kind: Kind(row[0]), Peer: plan.PeerID(le.Uint32(row[1:])), ID: int32(le.Uint32(row[5:])),
 			At: time.Duration(le.Uint64(row[9:])), Lag: time.Duration(le.Uint64(row[17:])),
 			Received: int64(le.Uint64(row[25:])), Allowed: int64(le.Uint64(row[33:])), Sent: int64(le.Uint64(row[41:])),
+			Item: Tag(le.Uint32(row[49:])), Other: Tag(le.Uint32(row[53:])),
 		})
 	}
 }

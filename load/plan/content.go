@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -114,15 +115,48 @@ func (c *Content) AddedSize(w WriteID) (size int) {
 	return size
 }
 
-// Kept is how many blobs a write keeps from the start of its document's first version.
-func (c *Content) Kept(w WriteID) int {
-	if doc := c.plan.Docs[c.plan.Writes[w].Doc]; doc.Writes[0] != w {
-		return doc.Kept
+// Kept returns how many chunks of its base a write keeps before its own, and how many after them.
+func (c *Content) Kept(w WriteID) (before, after int) {
+	doc := c.plan.Docs[c.plan.Writes[w].Doc]
+	switch {
+	case doc.Writes[0] == w:
+		return 0, 0
+	case c.plan.Workload.Writes.BuildsOn != workload.Latest:
+		return doc.Kept, 0
 	}
-	return 0
+	source, _ := c.draws(blobOf(w, math.MaxInt32))
+	before = int(source.Uint64() % uint64(doc.Kept+1))
+	return before, doc.Kept - before
 }
 
-// AppendKept appends the blobs that every version of a document starts with.
+// Sources returns the earlier writes whose chunks a write's version keeps. base
+// gives the write that one was built on, or None if that is not known.
+func (c *Content) Sources(w WriteID, base func(WriteID) WriteID) (sources []WriteID) {
+	doc := c.plan.Docs[c.plan.Writes[w].Doc]
+	if doc.Writes[0] == w || doc.Kept == 0 {
+		return nil
+	}
+	covered := make([]bool, doc.Kept+int(c.plan.Writes[w].Blobs))
+	for at := w; at != None && at != doc.Writes[0] && slices.Contains(covered, false); at = base(at) {
+		before, _ := c.Kept(at)
+		own := covered[before:min(before+int(c.plan.Writes[at].Blobs), len(covered))]
+		if at != w && slices.Contains(own, false) {
+			sources = append(sources, at)
+		}
+		for i := range own {
+			own[i] = true
+		}
+		if c.plan.Workload.Writes.BuildsOn != workload.Latest {
+			break
+		}
+	}
+	if slices.Contains(covered, false) {
+		sources = append(sources, doc.Writes[0])
+	}
+	return sources
+}
+
+// AppendKept appends the blobs that every version of a document starts with, unless writes build on the latest.
 func (c *Content) AppendKept(dst []byte, id DocID) []byte {
 	doc := c.plan.Docs[id]
 	for i := range doc.Kept {
@@ -138,11 +172,7 @@ func (c *Content) Identify(doc DocID, added, scratch []byte) (WriteID, []byte) {
 		return None, scratch
 	}
 	first := blobID(binary.BigEndian.Uint64(added[markerSize:]))
-	candidates := c.plan.Docs[doc].Writes
-	if w := first.write(); w >= 0 && int(w) < len(c.plan.Writes) && c.plan.Writes[w].Doc == doc {
-		candidates = []WriteID{w}
-	}
-	for _, w := range candidates {
+	for _, w := range c.candidates(doc, first) {
 		if c.origin(blobOf(w, 0)) != first {
 			continue
 		}
@@ -153,18 +183,51 @@ func (c *Content) Identify(doc DocID, added, scratch []byte) (WriteID, []byte) {
 	return None, scratch
 }
 
-// IdentifyWhole is Identify for the whole content of a version.
+// IdentifyWhole is Identify for the whole content of a version. Each chunk must be one that
+// a write put in that very place, and the newest of those writes must be there in full.
 func (c *Content) IdentifyWhole(doc DocID, whole []byte) WriteID {
-	first := c.plan.Docs[doc].Writes[0]
-	w, scratch := c.Identify(doc, whole, nil)
-	if w == first {
-		return w
+	var writers []WriteID
+	for blob := []byte(nil); len(whole) > 0; whole = whole[len(blob):] {
+		w, index := c.writerOf(doc, len(writers), whole)
+		if w == None {
+			return None
+		}
+		if blob = c.AppendBlob(blob[:0], w, index); !bytes.HasPrefix(whole, blob) {
+			return None
+		}
+		writers = append(writers, w)
 	}
-	if added, ok := bytes.CutPrefix(whole, c.AppendKept(scratch[:0], doc)); ok {
-		w, _ = c.Identify(doc, added, nil)
-		return w
+	if len(writers) == 0 {
+		return None
 	}
-	return None
+	newest := slices.Max(writers)
+	before, after := c.Kept(newest)
+	if len(writers) != before+int(c.plan.Writes[newest].Blobs)+after ||
+		slices.ContainsFunc(writers[before:len(writers)-after], func(w WriteID) bool { return w < newest && c.plan.Workload.Writes.BuildsOn != workload.Latest }) {
+		return None
+	}
+	return newest
+}
+
+// writerOf returns the write to a document that put, at a place, the blob whose header starts some bytes.
+func (c *Content) writerOf(doc DocID, place int, data []byte) (_ WriteID, index int) {
+	if len(data) >= headerSize {
+		origin := blobID(binary.BigEndian.Uint64(data[markerSize:]))
+		for _, w := range c.candidates(doc, origin) {
+			if before, _ := c.Kept(w); before <= place && place-before < int(c.plan.Writes[w].Blobs) && c.origin(blobOf(w, place-before)) == origin {
+				return w, place - before
+			}
+		}
+	}
+	return None, 0
+}
+
+// candidates returns the writes to a document that a blob may belong to. A repeat names another space's.
+func (c *Content) candidates(doc DocID, origin blobID) []WriteID {
+	if w := origin.write(); w >= 0 && int(w) < len(c.plan.Writes) && c.plan.Writes[w].Doc == doc {
+		return []WriteID{w}
+	}
+	return c.plan.Docs[doc].Writes
 }
 
 // Path returns the path of a document.

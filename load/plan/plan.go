@@ -131,7 +131,7 @@ type Grant struct {
 	Span
 }
 
-// Doc is a document. Every version is its first Kept blobs, then the blobs of one write.
+// Doc is a document. Every later version has the blobs of one write, and Kept more from the version before it.
 type Doc struct {
 	Scope ScopeID
 	Kept  int

@@ -1,11 +1,18 @@
 package report
 
-// MaxSummary is the size limit of a machine's summary, in bytes.
+// MaxSummary is the size limit of a machine's summary without its trace, in bytes.
 const MaxSummary = 150_000
 
 const (
-	maxUnpacked = 16 << 20
-	maxHalvings = 32
+	// All machines' traces together take maxTraces bytes, as if there were at least fewMachines.
+	maxTraces   = 40 << 20
+	fewMachines = 32
+	// largestSpaces is how many of the largest spaces are reported apart.
+	largestSpaces = 3
+	// slowestShare is one in how many of a phase's writes count as its slowest.
+	slowestShare = 50
+	maxUnpacked  = 64 << 20
+	maxHalvings  = 32
 	// maxListed bounds the problems and notes that a report shows.
 	maxListed = 12
 	// maxBins bounds the points of a line in the plot.

@@ -31,8 +31,11 @@ type Report struct {
 	// BeforeEvents is a part of the steady phase.
 	BeforeEvents Phase `json:"before_events,omitzero"`
 	// OtherSpaces is the small writes that a burst in one space should leave alone, from its start on.
-	OtherSpaces Phase     `json:"other_spaces,omitzero"`
-	CatchUps    []CatchUp `json:"catch_up"`
+	OtherSpaces Phase `json:"other_spaces,omitzero"`
+	// LargestSpaces is the steady writes in the largest spaces, if there are others.
+	LargestSpaces Phase     `json:"largest_spaces,omitzero"`
+	Splits        []Split   `json:"where_time_went,omitempty"`
+	CatchUps      []CatchUp `json:"catch_up"`
 
 	Grant  Figure `json:"grant_ms"`
 	Revoke Figure `json:"revoke_ms"`
@@ -80,6 +83,8 @@ type Resources struct {
 	BusiestCores  Number `json:"busiest_process_cores"`
 	Memory        Number `json:"memory_mb"`
 	LargestMemory Number `json:"largest_process_mb"`
+	// Traffic is in megabytes, by kind.
+	Traffic map[string]Number `json:"traffic_mb"`
 }
 
 // Busiest gives the most that one machine used.
@@ -149,7 +154,7 @@ func Merge(summaries []Summary) (*Report, error) {
 	m.addResources(r)
 	m.addAuthority(r)
 	m.addRemarks(r)
-	r.Phases, r.BeforeEvents = m.phases()
+	m.addPhases(r)
 	r.OtherSpaces = m.otherSpaces()
 	r.CatchUps, r.Timeline, r.Links = m.catchUps(), m.timeline(), m.linkUse()
 	return r, nil
@@ -195,8 +200,14 @@ func (m *merger) addResources(r *Report) {
 		var memory Number
 		for role, u := range s.Roles {
 			sum := r.Roles[role]
+			traffic := map[string]Number{}
+			for cargo, bytes := range u.Bytes {
+				name := worker.Cargo(cargo).String()
+				traffic[name] = sum.Traffic[name] + Number(bytes)/1e6
+			}
 			r.Roles[role] = Resources{
-				Peers: sum.Peers + u.Peers, Processes: sum.Processes + u.Processes,
+				Traffic: traffic,
+				Peers:   sum.Peers + u.Peers, Processes: sum.Processes + u.Processes,
 				Cores: sum.Cores + cores(u.CPU), BusiestCores: max(sum.BusiestCores, cores(u.BusiestCPU)),
 				Memory: sum.Memory + Number(u.Memory)/1e6, LargestMemory: max(sum.LargestMemory, Number(u.LargestMemory)/1e6),
 			}

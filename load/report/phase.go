@@ -139,8 +139,8 @@ type Phase struct {
 	Delivered Figure `json:"delivered_ms"`
 }
 
-// phases also returns the steady writes before the first event, which have none of its backlog behind them.
-func (m *merger) phases() (phases []Phase, beforeEvents Phase) {
+// addPhases also adds the steady writes before the first event, which have none of its backlog behind them, and those in the largest spaces.
+func (m *merger) addPhases(report *Report) {
 	p := m.plan
 	rows := slices.Concat([]window{{name: "steady"}}, m.windows, []window{{name: "writes over 64 KiB", condition: divided}, {name: "no peer in reach", condition: divided}})
 	content := plan.NewContent(p, check.Marker)
@@ -156,19 +156,32 @@ func (m *merger) phases() (phases []Phase, beforeEvents Phase) {
 			row[id] = 1 + windowAt(m.windows, w.At)
 		}
 	}
+	routes := m.routes()
 	for i, r := range rows {
 		wanted := func(key int32) bool { return row[key] == i }
 		saved, delivered := m.targets(r.condition)
-		phase := Phase{r.name, figureOf(m.series[measure.Saved], wanted).against(saved), figureOf(m.series[measure.Delivered], wanted).against(delivered)}
-		if phase.Saved.Count > 0 {
-			phases = append(phases, phase)
+		phase := m.phase(r.name, wanted)
+		if phase.Saved, phase.Delivered = phase.Saved.against(saved), phase.Delivered.against(delivered); phase.Saved.Count > 0 {
+			report.Phases = append(report.Phases, phase)
+		}
+		if r.condition != divided {
+			report.Splits = append(report.Splits, splitsOf(r.name, routes, wanted, i == 0)...)
 		}
 	}
 	if len(m.windows) > 0 {
 		early := func(key int32) bool { return row[key] == 0 && p.Writes[key].At < m.windows[0].From }
-		beforeEvents = Phase{"steady, before the first event", figureOf(m.series[measure.Saved], early), figureOf(m.series[measure.Delivered], early)}
+		report.BeforeEvents = m.phase("steady, before the first event", early)
+		report.Splits = append(report.Splits, splitsOf("before any event", routes, early, false)...)
 	}
-	return phases, beforeEvents
+	if len(p.Spaces) > largestSpaces {
+		report.LargestSpaces = m.phase(fmt.Sprintf("steady, in the %d largest spaces", largestSpaces), func(key int32) bool {
+			return row[key] == 0 && p.Scopes[p.ScopeOf(plan.WriteID(key))].Space < largestSpaces
+		})
+	}
+}
+
+func (m *merger) phase(name string, wanted func(key int32) bool) Phase {
+	return Phase{name, figureOf(m.series[measure.Saved], wanted), figureOf(m.series[measure.Delivered], wanted)}
 }
 
 // otherSpaces judges by the steady targets, for a workload whose only event is a burst in one space.

@@ -45,6 +45,7 @@ type Summary struct {
 	Outages []plan.Span              `json:"outages,omitempty"`
 	Roles   map[workload.Role]*Usage `json:"roles"`
 	Series  measure.Set              `json:"series"`
+	Trace   measure.Trace            `json:"trace"`
 	Check   check.Summary            `json:"check"`
 	// Problems counts failed operations by cause.
 	Problems map[string]int `json:"problems"`
@@ -76,18 +77,29 @@ func (s *Summary) Total() (total worker.Counts) {
 	return total
 }
 
-// Encode returns the summary as gzipped JSON of at most MaxSummary bytes. To
-// fit, it halves the sample of the longest series as often as it takes.
+// Encode returns the summary as gzipped JSON of at most MaxSummary bytes, and its share of maxTraces more.
+// To fit, it halves the sample of the trace, and of the longest series, as often as it takes.
 func (s Summary) Encode() ([]byte, error) {
 	s.Series = maps.Clone(s.Series)
+	trace := s.Trace
 	for {
-		var packed bytes.Buffer
-		zip := gzip.NewWriter(&packed)
-		if err := errors.Join(json.NewEncoder(zip).Encode(s), zip.Close()); err != nil {
+		packed, err := pack(trace)
+		if err != nil {
 			return nil, err
 		}
-		if packed.Len() <= MaxSummary {
-			return packed.Bytes(), nil
+		if len(packed) <= maxTraces/max(s.Machines, fewMachines) {
+			break
+		}
+		trace = trace.Halve()
+	}
+	for s.Trace = (measure.Trace{}); ; {
+		packed, err := pack(s)
+		if err != nil {
+			return nil, err
+		}
+		if len(packed) <= MaxSummary {
+			s.Trace = trace
+			return pack(s)
 		}
 		longest, most := measure.Name(""), 0
 		for _, name := range slices.Sorted(maps.Keys(s.Series)) {
@@ -96,12 +108,19 @@ func (s Summary) Encode() ([]byte, error) {
 			}
 		}
 		if most <= 1 {
-			return nil, fmt.Errorf("the summary takes %d bytes even without measurements", packed.Len())
+			return nil, fmt.Errorf("the summary takes %d bytes even without measurements", len(packed))
 		}
 		halved := *s.Series[longest]
 		halved.Halve()
 		s.Series[longest] = &halved
 	}
+}
+
+func pack(v any) ([]byte, error) {
+	var packed bytes.Buffer
+	zip := gzip.NewWriter(&packed)
+	err := errors.Join(json.NewEncoder(zip).Encode(v), zip.Close())
+	return packed.Bytes(), err
 }
 
 // Decode reads what Encode wrote.

@@ -65,7 +65,7 @@ func (r *Report) tables() []table {
 	saved, delivered := figureTable("Saved (ms)"), figureTable("Delivered (ms)")
 	saved.addFigure("all writes", r.Saved)
 	delivered.addFigure("all writes", r.Delivered)
-	for _, phase := range slices.Concat(r.Phases, []Phase{r.BeforeEvents, r.OtherSpaces}) {
+	for _, phase := range slices.Concat(r.Phases, []Phase{r.BeforeEvents, r.LargestSpaces, r.OtherSpaces}) {
 		saved.addFigure(phase.Name, phase.Saved)
 		delivered.addFigure(phase.Name, phase.Delivered)
 	}
@@ -112,7 +112,7 @@ func (r *Report) tables() []table {
 	}
 
 	var tables []table
-	for _, t := range []table{saved, delivered, catchUp, other, rates, linkTable(r.Links), roles, checks} {
+	for _, t := range []table{saved, delivered, splitTable(r.Splits), catchUp, other, rates, linkTable(r.Links), trafficTable(r.Roles), roles, checks} {
 		if len(t) > 1 {
 			tables = append(tables, t)
 		}

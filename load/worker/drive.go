@@ -126,8 +126,9 @@ func (m *member) attempt(ctx context.Context, o measure.Observation, failure mea
 
 func (m *member) write(ctx context.Context, id int32) {
 	write := m.plan.Writes[id]
-	prepare := func(ctx context.Context) (func() error, error) {
-		draft, err := m.writer.Draft(plan.WriteID(id))
+	var draft *Draft
+	prepare := func(ctx context.Context) (_ func() error, err error) {
+		draft, err = m.writer.Draft(plan.WriteID(id))
 		return func() error {
 			return draft.Commit(ctx, m.client, client.Saved, max(write.At+timeout-m.now(), time.Millisecond))
 		}, err
@@ -135,6 +136,10 @@ func (m *member) write(ctx context.Context, id int32) {
 	if m.attempt(ctx, measure.Observation{Kind: measure.WriteSaved, ID: id, At: write.At}, measure.WriteFailed, "write", prepare) {
 		m.saved.Add(1)
 		m.savedBlobs.Add(int64(write.Blobs))
+		l, _ := m.current()
+		if err := draft.settleSum(ctx, m.client, write.Doc); err != nil && l != nil && l.ctx.Err() == nil {
+			m.problem(m.id, "read its own write", err)
+		}
 	}
 }
 

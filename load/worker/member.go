@@ -157,9 +157,11 @@ func (m *member) run(ctx context.Context) (err error) {
 	l.ctx, l.end = context.WithCancel(ctx)
 	defer l.port.Open()
 	l.recorder = m.journal.Start(m.device().ID(), check.Life{Community: m.plan == nil, Wiped: fresh && m.began != plan.SetUp, Light: budget > 0})
+	m.observed.Add(measure.Observation{Kind: measure.Named, Peer: m.id, Other: measure.TagOf(m.device().ID())})
 	l.peer, err = peer.Start(ctx, peer.Config{
 		Home: m.Home(m.id), Listen: m.layout.Listen(m.id), Advertise: m.layout.Address(m.id), Peers: m.seeds(),
-		Network: l.port, FS: l.recorder.FS(store.OS), Tap: l.recorder.Tap, Log: m.log.With("peer", m.id),
+		Network: l.port, FS: l.recorder.FS(store.OS), Log: m.log.With("peer", m.id),
+		Tap:   func(to identity.DeviceID, frame [][]byte) { l.recorder.Tap(to, frame); m.traceSent(to, frame) },
 		Audit: func(a replicate.Audit) { m.audit(l, a) },
 	})
 	if err != nil {
@@ -229,6 +231,7 @@ func (m *member) seeds() []string {
 
 func (m *member) audit(l *life, a replicate.Audit) {
 	l.recorder.Audit(a)
+	m.traceHeld(a)
 	if a.Kind != replicate.AuditRecord {
 		return
 	}

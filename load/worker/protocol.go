@@ -103,9 +103,10 @@ type Counts struct {
 	Changes    int64 `json:"changes"`
 	Deliveries int64 `json:"deliveries"`
 	// Delayed is for how long Delays network writes were held back in all.
-	Delayed time.Duration `json:"delayed_ns"`
-	Delays  int64         `json:"delays"`
-	CPU     time.Duration `json:"cpu_ns"`
+	Delayed time.Duration  `json:"delayed_ns"`
+	Delays  int64          `json:"delays"`
+	CPU     time.Duration  `json:"cpu_ns"`
+	Bytes   [Cargoes]int64 `json:"bytes"`
 }
 
 // Add adds times the other counts.
@@ -118,4 +119,7 @@ func (c *Counts) Add(o Counts, times int64) {
 	c.Delayed += time.Duration(times * int64(o.Delayed))
 	c.Delays += times * o.Delays
 	c.CPU += time.Duration(times * int64(o.CPU))
+	for i, bytes := range o.Bytes {
+		c.Bytes[i] += times * bytes
+	}
 }

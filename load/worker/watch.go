@@ -65,6 +65,7 @@ func (m *member) readBack(ctx context.Context, l *life, e client.Event, doc plan
 		return
 	}
 	var allowance int64
+	o.Other = measure.Merged
 	write := m.writer.content.IdentifyWhole(doc, whole)
 	if write != plan.None {
 		allowance = measure.Allowance(m.writer.content.AddedSize(write), int(m.plan.Writes[write].Blobs))
@@ -73,13 +74,13 @@ func (m *member) readBack(ctx context.Context, l *life, e client.Event, doc plan
 }
 
 func (m *member) delivered(l *life, e client.Event, write plan.WriteID, o measure.Observation, allowance int64) {
+	version, _ := item.ParseID(e.Version) // a garbled ID is still a mismatch
 	if write == plan.None {
-		version, _ := item.ParseID(e.Version) // a garbled ID is still a mismatch
 		m.journal.Mismatch(m.device().ID(), version)
 		m.problem(m.id, "compare a delivered version", errors.New("nobody wrote these bytes to "+e.Path))
 		return
 	}
-	o.ID, o.Allowed = int32(write), l.allowed.Add(allowance)
+	o.ID, o.Item, o.Allowed = int32(write), measure.TagOf(version), l.allowed.Add(allowance)
 	m.observed.Add(o)
 	if !e.Own {
 		m.deliveries.Add(1)

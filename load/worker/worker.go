@@ -51,6 +51,8 @@ type worker struct {
 
 	online, unloaded, saved, savedBlobs, failed, changes, deliveries atomic.Int64
 
+	traffic traffic
+
 	mu       sync.Mutex
 	problems map[string]int
 }
@@ -253,6 +255,7 @@ func (w *worker) report(ctx context.Context, out io.Writer) error {
 		if s.Ready && s.Unloaded > 0 {
 			s.Waiting = w.waiting()
 		}
+		s.Bytes = w.traffic.totals()
 		s.Delayed, s.Delays = w.fabric.Held()
 		s.CPU, s.Memory = Usage()
 		w.mu.Lock()

@@ -13,6 +13,7 @@ import (
 	"harborline/internal/sync/item"
 	"harborline/load/check"
 	"harborline/load/plan"
+	"harborline/load/workload"
 )
 
 // Writer carries out a plan's writes through the client API, and tells the checker of each.
@@ -46,6 +47,8 @@ type Draft struct {
 	doc    client.Doc
 	pieces []client.Piece
 	record check.Write
+	// written names the document by its ID, once the peer has answered.
+	written client.Doc
 }
 
 // Draft makes a write's content.
@@ -59,9 +62,10 @@ func (w *Writer) Draft(id plan.WriteID) (*Draft, error) {
 		writer: w, doc: client.Doc{Scope: space.Scope(scope), Path: w.content.Path(write.Doc)},
 		record: check.Write{Author: w.plan.Device(write.Author).ID(), Space: space.Space()},
 	}
+	before, after := w.content.Kept(id)
 	sum := sha256.New()
-	if kept := w.content.Kept(id); kept > 0 {
-		d.pieces = append(d.pieces, client.Keep(0, kept))
+	if before > 0 {
+		d.pieces = append(d.pieces, client.Keep(0, before))
 		if sum, err = w.prefix(write.Doc); err != nil {
 			return nil, err
 		}
@@ -71,8 +75,30 @@ func (w *Writer) Draft(id plan.WriteID) (*Draft, error) {
 		sum.Write(blob)
 		d.pieces = append(d.pieces, client.NewChunk(blob))
 	}
-	sum.Sum(d.record.Sum[:0])
+	if after > 0 {
+		d.pieces = append(d.pieces, client.Keep(before+int(write.Blobs), after))
+	}
+	if before+after == 0 || w.plan.Workload.Writes.BuildsOn != workload.Latest {
+		sum.Sum(d.record.Sum[:0])
+	}
 	return d, nil
+}
+
+// settleSum tells the checker what a committed write holds, if that depended on what its author had.
+func (d *Draft) settleSum(ctx context.Context, c *client.Client, doc plan.DocID) error {
+	if d.record.Sum != [sha256.Size]byte{} {
+		return nil
+	}
+	whole, err := c.ReadAll(ctx, d.written, d.record.Version.String())
+	if err != nil {
+		return err
+	}
+	if d.writer.content.IdentifyWhole(doc, whole) == plan.None {
+		d.writer.journal.Mismatch(d.record.Author, d.record.Version)
+	}
+	d.record.Sum = sha256.Sum256(whole)
+	d.writer.journal.Wrote(d.record)
+	return nil
 }
 
 // prefix returns a hash that has been fed the blobs that a document keeps.
@@ -102,7 +128,8 @@ func (d *Draft) report(written client.Written) (err error) {
 	if d.record.Version, err = item.ParseID(written.Version); err != nil {
 		return err
 	}
-	d.record.Doc, d.record.Saved = client.Doc{Scope: d.doc.Scope, Resource: written.Resource}.String(), written.State.Reached(client.Saved)
+	d.written = client.Doc{Scope: d.doc.Scope, Resource: written.Resource}
+	d.record.Doc, d.record.Saved = d.written.String(), written.State.Reached(client.Saved)
 	d.record.Path = d.doc.Path
 	d.writer.journal.Wrote(d.record)
 	d.pieces = nil

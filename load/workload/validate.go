@@ -43,6 +43,9 @@ func (w Workload) Validate() error {
 	within(p, "writes.space_zipf_s", w.Writes.SpaceZipf, 0, maxZipf)
 	within(p, "writes.document_zipf_s", w.Writes.DocumentZipf, 0, maxZipf)
 	within(p, "writes.new_document_fraction", w.Writes.NewDocumentFraction, 0, 1)
+	if base := w.Writes.BuildsOn; base != "" && base != Preloaded && base != Latest {
+		p.addf("writes.builds_on is %q; it must be %q or %q", base, Preloaded, Latest)
+	}
 	within(p, "authority.changes_per_s", w.Authority.ChangesPerSecond, 0, maxOperations)
 	within(p, "authority.revoke_fraction", w.Authority.RevokeFraction, 0, 1)
 	within(p, "online_fraction", w.OnlineFraction, 0, 1)

@@ -113,7 +113,19 @@ type Writes struct {
 	SpaceZipf           float64 `json:"space_zipf_s"`
 	DocumentZipf        float64 `json:"document_zipf_s"`
 	NewDocumentFraction float64 `json:"new_document_fraction"`
+	BuildsOn            Base    `json:"builds_on,omitempty"`
 }
+
+// Base is the version whose other chunks a write keeps. Empty means Preloaded.
+type Base string
+
+// The bases.
+const (
+	// Preloaded is the document's first version.
+	Preloaded Base = "preloaded"
+	// Latest is the version that the author has as current, as in a real edit.
+	Latest Base = "latest"
+)
 
 // PerSecond is the rate of writes.
 func (w Writes) PerSecond() float64 { return w.BlobsPerSecond / float64(max(w.BlobsPerWrite, 1)) }

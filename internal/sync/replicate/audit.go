@@ -37,6 +37,8 @@ const (
 	AuditLapsed
 	// AuditForgotten reports that the node no longer lists the item ID, whose content no host has.
 	AuditForgotten
+	// AuditArrived reports that Item, which was not here, has come from Peer with its blobs. It may have to wait for its parents.
+	AuditArrived
 )
 
 // Audit is one change of a node's state, for a program that checks its history.

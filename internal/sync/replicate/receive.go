@@ -183,7 +183,12 @@ func (l *Link) prepareItem(number protocol.Channel, m *protocol.Item) (func() er
 			return nil, err
 		}
 	}
-	return l.on(number, func(c *channel) error { return take(&c.intake, m) }), nil
+	return l.on(number, func(c *channel) error {
+		if m.Flags&protocol.Bare == 0 {
+			l.n.audit(Audit{Kind: AuditArrived, Space: m.Item.Space, Scope: m.Item.Scope, ID: m.Item.ID, Item: m.Item, Peer: l.peer})
+		}
+		return take(&c.intake, m)
+	}), nil
 }
 
 // handle deals with a message on channel 0.

@@ -1,0 +1,113 @@
+package worker
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/replicate"
+	"harborline/load/measure"
+)
+
+// Cargo is a kind of traffic.
+type Cargo int
+
+// The kinds of traffic that peers send, and then Useful, which is the items that were new to the peer that received them.
+const (
+	LiveItems Cargo = iota
+	LateItems
+	Listings
+	Keys
+	Records
+	Talk
+	Useful
+	Cargoes
+)
+
+func (c Cargo) String() string {
+	return [...]string{"sent: live writes", "sent: backlogs and repairs", "sent: versions without their blobs", "sent: keys and notes", "sent: records", "sent: all other messages", "received: documents that were new"}[c]
+}
+
+// traffic counts a worker's bytes by kind.
+type traffic struct {
+	bytes [Cargoes]atomic.Int64
+	// cargoes has the kind of each type of message but items, by its first byte.
+	cargoes sync.Map
+}
+
+func (t *traffic) totals() (totals [Cargoes]int64) {
+	for i := range totals {
+		totals[i] = t.bytes[i].Load()
+	}
+	return totals
+}
+
+func (t *traffic) cargoOf(frame [][]byte) Cargo {
+	cargo, known := t.cargoes.Load(frame[0][0])
+	if !known {
+		_, m, _ := protocol.Decode(slices.Concat(frame...)) // The checker reports a frame that cannot be read.
+		switch m.(type) {
+		case *protocol.Item:
+			cargo = LiveItems
+		case *protocol.RawRecords:
+			cargo = Records
+		default:
+			cargo = Talk
+		}
+		t.cargoes.Store(frame[0][0], cargo)
+	}
+	return cargo.(Cargo)
+}
+
+// itemFlagsAt is where a frame's first piece has the flags of an item: after the type and the channel.
+const itemFlagsAt = 5
+
+// traceSent counts a frame that is about to be written, and logs it if it is a version with its blobs.
+func (m *member) traceSent(to identity.DeviceID, frame [][]byte) {
+	cargo := m.traffic.cargoOf(frame)
+	if cargo == LiveItems {
+		flags := protocol.ItemFlags(frame[0][itemFlagsAt])
+		it, err := item.Parse(frame[1])
+		o := measure.Observation{Kind: measure.Sent, Peer: m.id, At: m.now(), Other: measure.TagOf(to)}
+		switch {
+		case err != nil || !it.Kind.OfDocument():
+			cargo = Keys
+		case flags&protocol.Bare != 0:
+			cargo = Listings
+		case flags&protocol.Live == 0:
+			cargo, o.ID = LateItems, measure.Asked
+		}
+		if cargo <= LateItems && it.Kind == item.Version {
+			o.Item = measure.TagOf(it.ID)
+			m.observed.Add(o)
+		}
+	}
+	for _, piece := range frame {
+		m.traffic.bytes[cargo].Add(int64(len(piece)))
+	}
+}
+
+// traceHeld logs a version's arrival, and its being stored.
+func (m *member) traceHeld(a replicate.Audit) {
+	if a.Item == nil || !a.Item.Kind.OfDocument() {
+		return
+	}
+	o := measure.Observation{Peer: m.id, At: m.now(), Item: measure.TagOf(a.ID)}
+	switch a.Kind {
+	case replicate.AuditArrived:
+		o.Kind, o.Other = measure.Arrived, measure.TagOf(a.Peer)
+		m.traffic.bytes[Useful].Add(int64(len(a.Item.Raw) + a.Item.PayloadSize()))
+	case replicate.AuditItem:
+		if o.Kind = measure.Stored; len(a.Item.Parents) > 0 {
+			o.Other = measure.TagOf(a.Item.Parents[0])
+		}
+	default:
+		return
+	}
+	if a.Item.Kind == item.Version {
+		m.observed.Add(o)
+	}
+}
