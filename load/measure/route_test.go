@@ -1,0 +1,71 @@
+package measure
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline/load/check"
+	"harborline/load/plan"
+	"harborline/load/workload"
+)
+
+func TestRouteNamesEveryLeg(t *testing.T) {
+	const author, host, carrier, reader, ms = 1, 2, 3, 4, time.Millisecond
+	steps := Steps{
+		{Kind: Stored, Peer: author, At: 102 * ms},
+		{Kind: Sent, Peer: author, Other: host, At: 105 * ms},
+		{Kind: Arrived, Peer: host, Other: author, At: 155 * ms},
+		{Kind: Stored, Peer: host, At: 162 * ms},
+		{Kind: Sent, Peer: host, Other: carrier, At: 173 * ms},
+		{Kind: Arrived, Peer: carrier, Other: host, At: 196 * ms},
+		{Kind: Sent, ID: Asked, Peer: carrier, Other: reader, At: 596 * ms},
+		{Kind: Arrived, Peer: reader, Other: carrier, At: 625 * ms},
+		{Kind: Sent, Peer: carrier, Other: reader, At: 630 * ms},
+		{Kind: Stored, Peer: reader, At: 638 * ms},
+		{Kind: Delivery, Peer: reader, At: 655 * ms},
+	}
+	var read Steps
+	if text, err := json.Marshal(steps); err != nil || json.Unmarshal(text, &read) != nil || !slices.Equal(read, steps) {
+		t.Fatalf("the steps came back as %v (%v)", read, err)
+	}
+	want := Route{Hops: 3, Took: [Legs]time.Duration{
+		Signing: 2 * ms, AuthorQueue: 3 * ms, Upload: 50 * ms, MiddleParents: 7 * ms, MiddleQueue: 11 * ms, MiddleWire: 23 * ms,
+		ReaderAsked: 400 * ms, ReaderWire: 29 * ms, ReaderParents: 13 * ms, Opening: 17 * ms,
+	}}
+	if got := RouteOf(steps, steps[len(steps)-1], 100*ms); got != want {
+		t.Errorf("the route is %v, want %v", got, want)
+	}
+	if got := RouteOf(steps[5:], steps[len(steps)-1], 100*ms); got.Took[Untraced] != 96*ms {
+		t.Errorf("without the first machines' steps, the route is %v", got)
+	}
+}
+
+func TestWriteIsDeliveredWithTheChunksThatItKeeps(t *testing.T) {
+	for _, base := range []workload.Base{workload.Preloaded, workload.Latest} {
+		p := &plan.Plan{Docs: []plan.Doc{{Kept: 2}}}
+		p.Workload.Writes.BuildsOn = base
+		content := plan.NewContent(p, check.Marker)
+		l, arrivals := newLineage(content), map[plan.WriteID]*Observation{}
+		const writes, places = 40, 3
+		for w := range plan.WriteID(writes) {
+			p.Writes, p.Docs[0].Writes = append(p.Writes, plan.Write{Blobs: 1}), append(p.Docs[0].Writes, w)
+			l.note(Observation{Kind: Stored, Item: Tag(100 + w), Other: Tag(99 + w)})
+			l.note(Observation{Kind: Delivery, ID: int32(w), Item: Tag(100 + w)})
+			arrivals[w] = &Observation{At: time.Duration(writes - w)} // The newest comes first.
+		}
+		whole := l.whole(arrivals)
+		var writers [places]plan.WriteID
+		for w := range plan.WriteID(writes) {
+			place, _ := content.Kept(w)
+			writers[place] = w
+			if oldest := slices.Min(writers[:]); whole[w] != arrivals[oldest] {
+				t.Fatalf("%s: write %d has the chunks of %v, and counts as delivered at %d", base, w, writers, whole[w].At)
+			}
+		}
+		if replaced := slices.Min(writers[:]) > 0; replaced != (base == workload.Latest) {
+			t.Errorf("%s: the last version has the chunks of %v", base, writers)
+		}
+	}
+}
