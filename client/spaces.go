@@ -99,6 +99,8 @@ type (
 	SpaceRequest = schema.SpaceRequest
 	// Scope is [schema.Scope].
 	Scope = schema.Scope
+	// GuestCopy is where a guest has, or had, a document.
+	GuestCopy = schema.GuestCopy
 	// ScopeRequest is [schema.ScopeRequest].
 	ScopeRequest = schema.ScopeRequest
 	// RenameRequest is [schema.RenameRequest].

@@ -47,6 +47,20 @@ type Scope struct {
 	Public bool   `json:"public,omitempty"`
 	// Level is this device's level on the scope.
 	Level Level `json:"level"`
+	// ForGuest marks a group that holds only a guest's copy of one document. It takes no other document, and no comments.
+	ForGuest bool `json:"for_guest,omitempty"`
+	// GuestCopies are such groups directly inside the scope. Its admins are given them here, and not as scopes.
+	GuestCopies []GuestCopy `json:"guest_copies,omitempty"`
+}
+
+// GuestCopy is where a guest has, or had, a document.
+type GuestCopy struct {
+	// Group and Resource name the copy.
+	Group    string `json:"group"`
+	Resource string `json:"resource"`
+	// Original and Path are the team's document, unless that has been erased.
+	Original string `json:"original,omitempty"`
+	Path     string `json:"path,omitempty"`
 }
 
 // ScopeRequest picks a scope.

@@ -223,6 +223,7 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 		return moved, schema.Errorf(schema.CodeInDoubt, "the document is now at %q, but it could not be deleted where it was: %v", input.Clip(to.String()), err).
 			WithHint("delete it there with `harborline rm`")
 	}
+	moved.Removed = passed.Removed
 	moved.State, err = receiver.Progress.Await(ctx, to.Scope, moved.Version, opts)
 	return moved, err
 }

@@ -90,6 +90,53 @@ func TestAGuestGetsOneDocumentAndNothingElse(t *testing.T) {
 	wantCode(t, err, client.CodeInvalid)
 }
 
+func TestTheTeamIsShownOneDocumentAndNeverTheGuestsGroup(t *testing.T) {
+	t.Parallel()
+	ctx, s := t.Context(), shareStory(t, client.Write)
+	events := must(s.editor.Watch(ctx, client.WatchOptions{Kinds: []client.EventKind{client.EventVersion}}))(t)
+	defer events.Close()
+	s.gus.Write(s.copy, "Gus was here.\n", client.Saved)
+	if first := must(events.Next())(t); first.Scope == s.group {
+		t.Errorf("the admin is told of %+v", first)
+	}
+	s.editor.AwaitText(storyDoc, "Gus was here.\n")
+	check := func() {
+		t.Helper()
+		scopes := must(s.editor.Scopes(ctx, ""))(t)
+		if slices.ContainsFunc(scopes, func(scope client.Scope) bool { return scope.Scope == s.group }) || len(scopes[0].GuestCopies) != 1 {
+			t.Errorf("the admin's scopes are %+v", scopes)
+		}
+		if hits := must(s.editor.Search(ctx, client.SearchRequest{Query: "gus"}))(t).Hits; len(hits) != 1 || hits[0].ScopePath != "paper" {
+			t.Errorf("the admin finds %+v", hits)
+		}
+	}
+	check()
+	told := fmt.Sprint(must(s.editor.Graph(ctx, "paper"))(t), must(s.editor.AccessLog(ctx, "paper"))(t), must(s.editor.Status(ctx))(t))
+	if strings.Contains(told, "shared-") || !strings.Contains(told, "write on "+storyDoc) {
+		t.Errorf("the admin is told %s", told)
+	}
+	_, err := s.editor.List(ctx, "paper/shared-"+s.group[:6], client.ListOptions{})
+	wantCode(t, err, client.CodeNotFound)
+	must(s.editor.Rename(ctx, s.group, "for Gus"))(t)
+	check()
+}
+
+func TestAGuestsGroupTakesNothingThatTheTeamWouldNotSee(t *testing.T) {
+	t.Parallel()
+	ctx, s := t.Context(), shareStory(t, client.Write)
+	for _, p := range []*testnet.Peer{s.editor, s.gus} {
+		_, err := p.Comment(ctx, client.CommentRequest{Doc: testnet.Doc(s.copy), Text: "Ask Ines."})
+		wantCode(t, err, client.CodeForbidden)
+		_, err = p.Put(ctx, testnet.Doc(s.group+":notes.md"), strings.NewReader("Notes"), local)
+		wantCode(t, err, client.CodeForbidden)
+	}
+	_, err := s.editor.Move(ctx, testnet.Doc("paper:secret-plan.md"), testnet.Doc(s.group+":plan.md"), local)
+	wantCode(t, err, client.CodeForbidden)
+	if !slices.ContainsFunc(must(s.gus.Who(ctx, s.copy))(t), func(a client.Access) bool { return a.Person == s.reporter.Self.Person }) {
+		t.Error("the guest is not told of a reporter who reads her edits")
+	}
+}
+
 func TestWhoCouldReadADocumentIncludesItsPastGuests(t *testing.T) {
 	t.Parallel()
 	ctx, from, s := t.Context(), time.Now().Add(-time.Hour), shareStory(t, client.Read)

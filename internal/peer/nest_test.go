@@ -68,7 +68,8 @@ func TestAnAliasKeepsItsWritesThroughAPowerCutAndRefusesOnAFullDisk(t *testing.T
 	disk.SetCapacity(disk.Used())
 	large := make([]byte, 3<<20)
 	rand.Read(large)
-	_, err := rita.Put(ctx, testnet.Doc("tips:large"), bytes.NewReader(large), client.WriteOptions{Wait: client.Local, Timeout: 100 * time.Millisecond})
+	unchecked := client.Consent{Confirmed: true} // No format has such bytes, and a source would get them.
+	_, err := rita.Put(ctx, testnet.Doc("tips:large"), bytes.NewReader(large), client.WriteOptions{Wait: client.Local, Timeout: 100 * time.Millisecond, Consent: unchecked})
 	if err == nil {
 		t.Fatal("a write that does not fit is said to be stored")
 	}
@@ -76,7 +77,7 @@ func TestAnAliasKeepsItsWritesThroughAPowerCutAndRefusesOnAFullDisk(t *testing.T
 	disk.SetCapacity(-1)
 	hosts[0].Start()
 	until(t, "writes to be taken again", func() bool {
-		_, err := rita.Put(ctx, testnet.Doc("tips:later"), bytes.NewReader(large), local)
+		_, err := rita.Put(ctx, testnet.Doc("tips:later"), bytes.NewReader(large), client.WriteOptions{Wait: client.Local, Consent: unchecked})
 		return err == nil
 	})
 }

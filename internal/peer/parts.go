@@ -217,7 +217,7 @@ func (p *Peer) wireParts(kept tables) {
 		p.keptHandouts = kept.handouts
 	}
 	*p.disclosure = disclosure.Checker{
-		Handed: handed,
+		Handed: handed, IsAlias: p.Self.IsAlias,
 		Device: p.device, Node: p.node, Role: p.role, Vault: p.vault, Catalog: p.catalog, Names: p.Names,
 		Who:    p.Access.Who,
 		Holder: func(space authority.SpaceID) *disclosure.Checker { return p.holder(space).disclosure },

@@ -3,12 +3,15 @@ package peer
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
+	"harborline/internal/app/catalog"
 	"harborline/internal/app/home"
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/links"
 	"harborline/internal/app/ownlist"
+	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/store/scratchfs"
 	"harborline/schema"
@@ -113,7 +116,12 @@ func (p *Peer) JoinReporter(ctx context.Context, timeout time.Duration) (schema.
 	}
 	switch {
 	case req.Link != "":
-		return p.Invitations.Join(ctx, req)
+		joined, err := p.Invitations.Join(ctx, req)
+		if p.hasUnknownCode() && slices.ContainsFunc(p.Invitations.List(), func(i schema.Invitation) bool { return i.State == schema.InvitationUsed }) {
+			err = schema.Errorf(schema.CodeForbidden, "this is not the code that the link was used with").
+				WithHint("check the words and their order; only if you are sure of them, tell the reporter that someone else may have used the link")
+		}
+		return joined, cmp.Or(p.CheckVisit(), err)
 	case !p.Self.Registered.Load():
 		return schema.Joined{}, schema.Errorf(schema.CodeUnavailable, "no community peer has answered")
 	default:
@@ -122,12 +130,31 @@ func (p *Peer) JoinReporter(ctx context.Context, timeout time.Duration) (schema.
 	}
 }
 
+// hasUnknownCode reports whether a source has come back with words under which nobody has been let in.
+// Any six words make an identity, so that is all that shows of a mistake in them.
+func (p *Peer) hasUnknownCode() bool {
+	return p.config.visit.Device != nil && !p.config.visit.First && len(p.node.Spaces()) == 0
+}
+
+// CheckVisit fails once the reporter has ended the conversation.
+func (p *Peer) CheckVisit() error {
+	for _, space := range p.node.Spaces() {
+		if p.catalog.Deleted(catalog.RootOf(space)) || p.catalog.Membership(space) == authority.Former {
+			return schema.Errorf(schema.CodeForbidden, "the reporter has closed this conversation, and nothing more can be sent or read here").
+				WithHint("to send more, ask them for a new link")
+		}
+	}
+	return nil
+}
+
 // TryReporter is [Peer.JoinReporter] for a caller who will go on waiting. While there is hope, delay says what for.
 func (p *Peer) TryReporter(ctx context.Context, timeout time.Duration) (_ schema.Joined, delay string, _ error) {
 	joined, err := p.JoinReporter(ctx, timeout)
 	switch {
 	case !joined.Waiting && schema.CodeOf(err) != schema.CodeUnavailable || ctx.Err() != nil:
 		return joined, "", cmp.Or(ctx.Err(), err)
+	case joined.Waiting && p.Status.Report(ctx).Attached && p.hasUnknownCode():
+		return joined, "nobody has been let in with this code, so check its words and their order, and the reporter's device is offline", nil
 	case joined.Waiting && p.Status.Report(ctx).Attached:
 		return joined, "the reporter's device is offline", nil
 	case p.mesh.Status().Peers > 0 && p.endpoint.Stats().Open > 0:

@@ -150,8 +150,10 @@ type roster struct {
 	g     *authority.Graph
 	view  visible.View
 	scope authority.ScopeID
-	names schema.Names
-	fresh schema.Freshness
+	// guestGroup is nil unless the scope is one.
+	guestGroup *catalog.GuestGroup
+	names      schema.Names
+	fresh      schema.Freshness
 }
 
 func askRoster[T any](ctx context.Context, s *Service, target string, ask func(roster) T) (out T, _ error) {
@@ -162,13 +164,13 @@ func askRoster[T any](ctx context.Context, s *Service, target string, ask func(r
 	if err := s.Names.CheckOpen(ctx, scope); err != nil {
 		return out, err
 	}
-	names := s.Names.In(scope.Space)
+	names, guestGroup := s.Names.In(scope.Space), s.Catalog.GuestGroup(scope)
 	out, err = catalog.InGraph(s.Node, scope.Space, func(g *authority.Graph) (T, error) {
 		view := s.Catalog.ViewOf(g)
 		if view.Closed(scope.ID) { // lost just now
 			return out, catalog.ErrClosed()
 		}
-		return ask(roster{g, view, scope.ID, names, fresh}), nil
+		return ask(roster{g, view, scope.ID, guestGroup, names, fresh}), nil
 	})
 	if err != nil {
 		return out, err
@@ -177,8 +179,12 @@ func askRoster[T any](ctx context.Context, s *Service, target string, ask func(r
 }
 
 func (r roster) access() []schema.Access {
-	out := describe.Access(r.view.Who(r.g, r.scope), r.names)
-	if level := r.view.Unlisted(r.g, r.scope); level > authority.None {
+	who, level := r.view.Who(r.g, r.scope), r.view.Unlisted(r.g, r.scope)
+	if r.guestGroup != nil { // Whoever reads the original reads what is written in the copy.
+		who, level = r.view.WhoOfEither(r.g, r.scope, r.guestGroup.Team.ID)
+	}
+	out := describe.Access(who, r.names)
+	if level > authority.None {
 		out = append(out, schema.Access{
 			Closed: true, Name: "members of a closed group", Level: describe.Level(level), Through: "only they and their admins see who they are",
 		})

@@ -1,10 +1,10 @@
 // Package audience is the guard on every write that shows content to new
 // readers: a move or a synced file that reaches a wider scope, anything that
-// becomes public, and whatever a source sends.
+// becomes public, and whatever a source and a reporter send each other.
 //
 //  1. New readers need the user's consent.
-//  2. A file that reaches new readers, or comes from a source, is examined for metadata.
-//  3. What becomes public or comes from a source is replaced by a cleaned copy, unless the user says to keep it.
+//  2. A file that reaches new readers, or goes into a source's space, is examined for metadata.
+//  3. What becomes public or goes into a source's space is replaced by a cleaned copy, unless the user says to keep it.
 //     Between colleagues a file stays as it is.
 //  4. Metadata that stays needs the user's consent.
 //  5. A file that was read out of the peer comes from the scope that it was read from.
@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline/internal/authority"
 	"harborline/internal/content/metadata"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -32,6 +33,8 @@ type Guard struct {
 	Describe func(context.Context, vault.Scope, []identity.PersonID) []string
 	// Source is set on a source's machine.
 	Source bool
+	// ForSource reports whether a space is one in which the user meets a source. It may be nil.
+	ForSource func(authority.SpaceID) bool
 	// Handed knows what has been read out of the peer. It may be nil.
 	Handed *Handouts
 }
@@ -80,7 +83,9 @@ func (g Guard) gainOf(p Passage) Gain {
 }
 
 // Examines reports whether every file that goes into a scope is examined, wherever it comes from.
-func (g Guard) Examines(to vault.Scope) bool { return g.Source || isPublic(to) }
+func (g Guard) Examines(to vault.Scope) bool {
+	return g.Source || isPublic(to) || g.ForSource != nil && g.ForSource(to.Space)
+}
 
 // Passed is what may be written.
 type Passed struct {

@@ -44,6 +44,9 @@ type catalogEntry struct {
 	members func() map[identity.DeviceID]note.Member
 	// paths has, by scope, the names that have been read. It outlives the entry if only another scope's notes changed.
 	paths *sync.Map
+	// guestGroups has, by scope, what [Catalog.GuestGroup] has answered.
+	guestGroups sync.Map
+	forSource   func() bool
 }
 
 // ForgetNotes is Forget for a change in one scope's notes, which leaves the other scopes' names as they were.
@@ -61,6 +64,8 @@ func (c *Catalog) newEntry(space authority.SpaceID, paths *sync.Map) *catalogEnt
 		names:   sync.OnceValue(func() map[authority.ScopeID]string { return c.readNames(space, paths) }),
 		members: sync.OnceValue(func() map[identity.DeviceID]note.Member { return c.readMembers(space) }),
 		paths:   paths,
+
+		forSource: sync.OnceValue(func() bool { is, _ := c.ForSource(space); return is }),
 	}
 }
 
@@ -70,6 +75,14 @@ func (c *Catalog) pathOf(scope vault.Scope) (names [2]string) {
 		names = [2]string{input.NameOrNothing(path[len(path)-1]), input.NameOrNothing(path[0])}
 	}
 	return names
+}
+
+func (c *Catalog) cachedPath(paths *sync.Map, scope vault.Scope) [2]string {
+	read, known := paths.Load(scope.ID)
+	if !known { // It is stored before it is read, so that a change meanwhile drops it.
+		read, _ = paths.LoadOrStore(scope.ID, sync.OnceValue(func() [2]string { return c.pathOf(scope) }))
+	}
+	return read.(func() [2]string)()
 }
 
 // Forget drops what is cached of a space that has changed.
@@ -230,6 +243,11 @@ func (c *Catalog) ForSource(space authority.SpaceID) (is, known bool) {
 	return slices.ContainsFunc(believed, func(n note.Name) bool { return n.Discreet }), len(believed) > 0
 }
 
+// KnownForSource is the first answer of ForSource, from the cache.
+func (c *Catalog) KnownForSource(space authority.SpaceID) bool {
+	return c.catalogEntry(space).forSource()
+}
+
 // IsDiscreet reports whether no address is to be announced in a scope, or taken
 // from it. A source is let into the space itself, so there doubt is enough.
 func (c *Catalog) IsDiscreet(scope vault.Scope) bool {
@@ -241,11 +259,7 @@ func (c *Catalog) IsDiscreet(scope vault.Scope) bool {
 func (c *Catalog) readNames(space authority.SpaceID, paths *sync.Map) map[authority.ScopeID]string {
 	names := map[authority.ScopeID]string{}
 	for _, id := range c.ReadableScopes(space) {
-		read, known := paths.Load(id)
-		if !known { // It is stored before it is read, so that a change meanwhile drops it.
-			read, _ = paths.LoadOrStore(id, sync.OnceValue(func() [2]string { return c.pathOf(vault.Scope{Space: space, ID: id}) }))
-		}
-		if path := read.(func() [2]string)(); path != [2]string{} {
+		if path := c.cachedPath(paths, vault.Scope{Space: space, ID: id}); path != [2]string{} {
 			names[space.Root()] = cmp.Or(names[space.Root()], path[1])
 			names[id] = cmp.Or(names[id], path[0])
 		}

@@ -23,10 +23,14 @@ func (c *Catalog) DescribeScopes(space authority.SpaceID) []schema.Scope {
 		}
 		return scopes, nil
 	})
-	return slices.DeleteFunc(scopes, func(scope schema.Scope) bool {
-		id, _ := authority.ParseScopeID(scope.Scope)
-		return c.Deleted(vault.Scope{Space: space, ID: id}) || scope.Public && c.Deleted(RootOf(space))
-	})
+	return c.foldGuestGroups(space, slices.DeleteFunc(scopes, func(scope schema.Scope) bool {
+		return c.Deleted(scopeOf(space, scope)) || scope.Public && c.Deleted(RootOf(space))
+	}))
+}
+
+func scopeOf(space authority.SpaceID, described schema.Scope) vault.Scope {
+	id, _ := authority.ParseScopeID(described.Scope) // this package wrote it
+	return vault.Scope{Space: space, ID: id}
 }
 
 // Deleted reports whether an owner has deleted a scope. It is then not listed, and its name is free.
@@ -39,6 +43,11 @@ func (c *Catalog) DescribeScope(scope vault.Scope) schema.Scope {
 	names := c.ScopeNames(scope.Space)
 	out := schema.Scope{Scope: scope.ID.String(), Space: scope.Space.String()}
 	_ = c.Node.Graph(scope.Space, func(g *authority.Graph) { out = c.describeInView(g, c.ViewOf(g), names, scope.ID) })
+	if group := c.GuestGroup(scope); group != nil {
+		if out.ForGuest = true; group.Hidden {
+			out.Name, out.Path = "", guestCopyPath(c.ScopePath(group.Team), c.guestCopy(scope, group))
+		}
+	}
 	return out
 }
 
@@ -73,7 +82,7 @@ func (c *Catalog) GroupsIn(parent vault.Scope) (groups []authority.ScopeID) {
 			}
 		}
 	})
-	return groups
+	return slices.DeleteFunc(groups, func(group authority.ScopeID) bool { return c.Hidden(vault.Scope{Space: parent.Space, ID: group}) })
 }
 
 // GroupsCalled returns the groups in a scope that have a name.
@@ -106,6 +115,9 @@ func (c *Catalog) ScopePaths(space authority.SpaceID) schema.Names {
 	for _, scope := range c.DescribeScopes(space) {
 		if scope.Name != "" {
 			paths[scope.Scope] = scope.Path
+		}
+		for _, held := range scope.GuestCopies {
+			paths[held.Group] = guestCopyPath(scope.Path, held)
 		}
 	}
 	return paths

@@ -31,6 +31,8 @@ type Checker struct {
 	Node   *replicate.Node
 	Role   mesh.Role
 	Vault  *vault.Vault
+	// IsAlias is set for an identity that was made to meet one source.
+	IsAlias bool
 
 	Catalog *catalog.Catalog
 	Names   *naming.Resolver
@@ -45,7 +47,13 @@ type Checker struct {
 
 // Guard returns what every write that may reach new readers has to pass.
 func (c *Checker) Guard() audience.Guard {
-	return audience.Guard{Readers: c.OtherReaders, Describe: c.describeReaders, Source: c.Role == mesh.RoleSource, Handed: c.Handed}
+	return audience.Guard{Readers: c.OtherReaders, Describe: c.describeReaders, Source: c.Role == mesh.RoleSource, ForSource: c.forSource, Handed: c.Handed}
+}
+
+// forSource also knows the spaces that earlier releases made under the everyday key.
+func (c *Checker) forSource(space authority.SpaceID) bool {
+	c = c.Holder(space)
+	return c.IsAlias || c.Catalog.KnownForSource(space)
 }
 
 // OtherReaders goes by what this device is shown, or who is missing from a list of new readers would tell who is

@@ -30,7 +30,7 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 	if err != nil {
 		return schema.Imported{}, err
 	}
-	if err := s.Names.Require(in, authority.Write); err != nil {
+	if err := cmp.Or(s.Names.Require(in, authority.Write), s.Catalog.CheckNotGuestGroup(in, anotherDocument)); err != nil {
 		return schema.Imported{}, err
 	}
 	s.Arrival.AwaitArrival(ctx, in, func() bool { return false })

@@ -3,11 +3,14 @@ package documents
 import (
 	"cmp"
 	"context"
+	"io"
 
 	"harborline/internal/app/locate"
 	"harborline/internal/app/publication"
 	"harborline/internal/authority"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 	"harborline/schema"
 )
 
@@ -77,12 +80,24 @@ func (s *Service) Restore(ctx context.Context, doc schema.Doc, version string, o
 	})
 }
 
+// moveCleaned moves a version of a document as the cleaned copy that the guard made of it.
+func (s *Service) moveCleaned(ctx context.Context, at locate.Document, version item.ID, to vault.Scope, path string, cleaned io.Reader) (vault.Entry, error) {
+	if _, err := s.Vault.Lookup(to, path); err == nil {
+		return vault.Entry{}, vault.ErrExists
+	}
+	moved, err := s.Vault.Put(ctx, to, vault.Write{Path: path, New: true, Action: document.MovedHere}, cleaned)
+	if err == nil {
+		_, err = s.Vault.Supersede(context.WithoutCancel(ctx), at.Scope, at.Resource, []item.ID{version}, moved.Resource)
+	}
+	return moved, err
+}
+
 // moveGuarded lets move take a document to a scope, if the guard does. Its public copy stays its own.
 func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.Scope, path string, consent schema.Consent, move func() (vault.Entry, error)) (vault.Entry, error) {
 	if at.Scope == to {
 		return move()
 	}
-	if err := s.Names.Require(at.Scope, authority.Write); err != nil {
+	if err := cmp.Or(s.Names.Require(at.Scope, authority.Write), s.Catalog.CheckNotGuestGroup(to, anotherDocument)); err != nil {
 		return vault.Entry{}, err
 	}
 	if old, ok := s.Publishing.Publications().Claimed(at.Doc()); ok && !old.Deleted && old.Scope != at.Scope && to == publication.ScopeOf(to.Space) {
@@ -95,6 +110,9 @@ func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.
 	}
 	if to == publication.ScopeOf(to.Space) {
 		return s.Publishing.MoveToPublic(ctx, at, version, to, path, passed.Content)
+	}
+	if passed.Cleaned {
+		move = func() (vault.Entry, error) { return s.moveCleaned(ctx, at, version, to, path, passed.Content) }
 	}
 	moved, err := move()
 	if err != nil {

@@ -16,6 +16,8 @@ import (
 	"harborline/schema"
 )
 
+const anotherDocument = "another document"
+
 // Put writes content as a new version, creating the document if need be. If
 // the wait runs out, the result comes with an error of [schema.CodeTimeout].
 func (s *Service) Put(ctx context.Context, doc schema.Doc, content io.Reader, opts schema.WriteOptions) (schema.Written, error) {
@@ -119,6 +121,9 @@ func (s *Service) writeIn(ctx context.Context, in vault.Scope, doc schema.Doc, o
 		return vault.Entry{}, locate.ErrBlankPath()
 	}
 	s.Arrival.AwaitArrival(ctx, in, func() bool { return s.Finder.CanBuildOn(in, w) })
+	if err := s.Catalog.CheckNotGuestGroup(in, anotherDocument); err != nil && doc.Resource == "" && len(s.Vault.Namesakes(in, doc.Path)) == 0 {
+		return vault.Entry{}, err
+	}
 	if pin || opts.Base != "" || opts.Create || len(opts.Merge) > 0 {
 		unlock, err := s.lockDocument(ctx, documentKey{in.ID, cmp.Or(doc.Resource, doc.Path)})
 		if err != nil {

@@ -167,7 +167,7 @@ func (w *Watch) Poll() (schema.Event, bool) {
 		if h.Kind == schema.EventMissed {
 			return schema.Event{Kind: schema.EventMissed, Missed: w.takenMissed}, true
 		}
-		if w.covers(h.Scope) {
+		if w.covers(h.Scope) && !w.hides(h) {
 			return w.describe(h), true
 		}
 	}
@@ -192,6 +192,11 @@ func (w *Watch) take() bool {
 func (w *Watch) covers(scope vault.Scope) bool {
 	return w.opts.Scope == "" || w.scope.ID == scope.Space.Root() || scope.ID == authority.ScopeID{} ||
 		slices.Contains(w.service.Catalog.Lineage(scope), w.scope.ID)
+}
+
+// hides reports whether an event is of a guest's copy of a document that the user has the original of, and did not ask about.
+func (w *Watch) hides(h *Happening) bool {
+	return h.Resource != (item.ResourceID{}) && h.Scope != w.scope && w.service.Holder(h.Scope.Space).Catalog.Hidden(h.Scope)
 }
 
 func (w *Watch) describe(h *Happening) schema.Event {

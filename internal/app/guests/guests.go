@@ -163,7 +163,7 @@ func (s *Service) linkTo(at locate.Document, person identity.PersonID) (link, bo
 func (s *Service) begin(ctx context.Context, original *vault.Reader, person identity.PersonID) (link, error) {
 	team := original.Entry.Scope
 	l := link{
-		terms: terms{Resource: original.Entry.Resource, Person: person, Name: s.Names.In(team.Space)[person.String()], Salt: identity.NewSeed()},
+		Share: note.Share{Resource: original.Entry.Resource, Person: person, Name: s.Names.In(team.Space)[person.String()], Salt: identity.NewSeed()},
 		team:  team, group: vault.Scope{Space: team.Space}, maker: s.Device.ID(),
 	}
 	l.Deletions = strings.Join(s.deletions(team, l.Resource), "")
@@ -177,15 +177,16 @@ func (s *Service) begin(ctx context.Context, original *vault.Reader, person iden
 		return l, err
 	}
 	names := make([]string, len(s.Catalog.Lineage(l.group)))
-	names[0], names[len(names)-1] = s.Catalog.ScopeNames(team.Space)[team.Space.Root()], "shared-"+l.group.ID.String()[:6]
+	names[0], names[len(names)-1] = s.Catalog.ScopeNames(team.Space)[team.Space.Root()], catalog.GuestGroupName(l.group.ID)
 	if err := s.Catalog.WriteNote(l.group, note.Name{Path: names}); err != nil {
 		return l, err
 	}
-	if _, err := s.Vault.SetNote(team, shareTopic+l.group.ID.String(), codec.Marshal(l.terms)); err != nil {
+	if _, err := s.Vault.SetNote(team, note.ShareTopic+l.group.ID.String(), codec.Marshal(l.Share)); err != nil {
 		return l, err
 	}
+	s.Catalog.ForgetNotes(team)
 	// The names of its folders are the team's business.
-	_, err := s.Vault.Put(ctx, l.group, vault.Write{New: true, Seed: l.copySeed(), Path: path.Base(original.Entry.Path), Action: document.Mirrored}, original)
+	_, err := s.Vault.Put(ctx, l.group, vault.Write{New: true, Seed: l.group.ID, Path: path.Base(original.Entry.Path), Action: document.Mirrored}, original)
 	return l, err
 }
 
@@ -250,7 +251,7 @@ func (s *Service) Readers(target string) (guests []schema.Access) {
 	if name == "" {
 		return nil
 	}
-	if team, err := s.Names.Scope(scope); err != nil || len(s.Vault.Topics(team, shareTopic)) == 0 {
+	if team, err := s.Names.Scope(scope); err != nil || len(s.Vault.Topics(team, note.ShareTopic)) == 0 {
 		return nil
 	}
 	shares, _ := s.List(schema.Doc{Scope: scope, Path: name}) // a path with no document has no guests

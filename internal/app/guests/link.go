@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/note"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/vault"
@@ -12,65 +14,31 @@ import (
 	"harborline/internal/sync/item"
 )
 
-const (
-	// shareTopic, with a group's ID, holds the terms of the share that the group was made for.
-	shareTopic = "share/"
-	// takenTopic, with a group's ID, holds the latest versions of its copy that have been taken into the original.
-	takenTopic = "share-taken/"
-)
+// takenTopic, with a group's ID, holds the latest versions of its copy that have been taken into the original.
+const takenTopic = "share-taken/"
 
 // IsProgress reports whether a note only says how far a copy has been taken in, which no user is shown.
 func IsProgress(topic string) bool { return strings.HasPrefix(topic, takenTopic) }
 
-// terms say what is shared with whom. Any reader can write a note, so the nonce of the
-// group's record is their SHA-256: only terms that an admin signed for are believed.
-type terms struct {
-	Resource item.ResourceID   `cbor:"1,keyasint"`
-	Person   identity.PersonID `cbor:"2,keyasint"`
-	// Name is what the admin calls the person.
-	Name string `cbor:"3,keyasint"`
-	// Salt keeps hosts from testing guesses at the rest.
-	Salt [32]byte `cbor:"4,keyasint"`
-	// Deletions are the IDs, run together, of the deletions that the document had been restored from. Any other ends the share.
-	Deletions string `cbor:"5,keyasint,omitempty"`
-}
-
-func (t terms) nonce() [32]byte { return sha256.Sum256(codec.Marshal(t)) }
-
 // link ties a document to its copy.
 type link struct {
-	terms
+	note.Share
 	team, group vault.Scope
 	maker       identity.DeviceID
 }
 
-// copySeed makes every device mean the same document.
-func (l link) copySeed() [32]byte { return l.group.ID }
+// nonce is that of the group's record, which thus vouches for the terms.
+func (l link) nonce() [32]byte { return sha256.Sum256(codec.Marshal(l.Share)) }
 
-func (l link) copyID() item.ResourceID {
-	return item.AnchorOf(l.group.Space, l.group.ID).Resource(l.copySeed())
-}
+func (l link) copyID() item.ResourceID { return catalog.GuestCopyOf(l.group) }
 
 // linksIn returns the shares of a scope's documents, ended ones too.
 func (s *Service) linksIn(team vault.Scope) (links []link) {
-	for _, topic := range s.Vault.Topics(team, shareTopic) {
-		id, err := authority.ParseScopeID(topic[len(shareTopic):])
-		if err != nil {
-			continue
-		}
-		var record *authority.Record
-		_ = s.Node.Graph(team.Space, func(g *authority.Graph) { // an unknown space has no shares
-			if parent, known := g.Parent(id); known && parent == team.ID {
-				record = g.Record(authority.RecordID(id))
-			}
-		})
-		notes, _ := s.Vault.Notes(team, topic) // the scope has just been read
-		for _, note := range notes {
-			var t terms
-			if record != nil && codec.Unmarshal(note.Value, &t) == nil && t.nonce() == record.Nonce() {
-				links = append(links, link{t, team, vault.Scope{Space: team.Space, ID: id}, record.Signer()})
-				break
-			}
+	for _, topic := range s.Vault.Topics(team, note.ShareTopic) {
+		id, err := authority.ParseScopeID(topic[len(note.ShareTopic):])
+		group := vault.Scope{Space: team.Space, ID: id}
+		if terms, record, found := s.Catalog.ShareTerms(group); err == nil && found && record.Scope() == team.ID {
+			links = append(links, link{terms, team, group, record.Signer()})
 		}
 	}
 	return links
@@ -124,9 +92,9 @@ func (s *Service) revoke(l link, keep authority.RecordID) (cuts []*authority.Rec
 func (s *Service) taken(l link) map[item.ID]bool {
 	taken := map[item.ID]bool{}
 	notes, _ := s.Vault.Notes(l.team, takenTopic+l.group.ID.String()) // with none, nothing is
-	for _, note := range notes {
+	for _, n := range notes {
 		var heads []item.ID
-		if s.administers(note.Author, l.team) && codec.Unmarshal(note.Value, &heads) == nil {
+		if s.administers(n.Author, l.team) && codec.Unmarshal(n.Value, &heads) == nil {
 			for _, head := range heads {
 				taken[head] = true
 			}

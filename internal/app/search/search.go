@@ -86,7 +86,7 @@ func (s *Service) readable() map[vault.Scope]Library {
 	for _, library := range s.Libraries() {
 		for _, space := range library.Node.Spaces() {
 			for _, id := range library.Catalog.ReadableScopes(space) {
-				if in := (vault.Scope{Space: space, ID: id}); !library.Catalog.Deleted(in) {
+				if in := (vault.Scope{Space: space, ID: id}); !library.Catalog.Deleted(in) && !library.Catalog.Hidden(in) {
 					scopes[in] = library
 				}
 			}

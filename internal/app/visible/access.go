@@ -1,6 +1,7 @@
 package visible
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline/internal/authority"
@@ -72,6 +73,21 @@ func (v View) Who(g *authority.Graph, on authority.ScopeID) (who []authority.Acc
 		who = append(who, access)
 	}
 	return who
+}
+
+// WhoOfEither is Who and Unlisted for an open scope together with another, which may be closed.
+func (v View) WhoOfEither(g *authority.Graph, open, other authority.ScopeID) (who []authority.Access, unlisted authority.Level) {
+	who, unlisted = v.Who(g, open), v.Unlisted(g, open)
+	if v.Closed(other) {
+		return who, max(unlisted, authority.Read)
+	}
+	listed := map[identity.PersonID]bool{}
+	for _, access := range who {
+		listed[access.Person] = true
+	}
+	who = append(who, slices.DeleteFunc(v.Who(g, other), func(access authority.Access) bool { return listed[access.Person] })...)
+	slices.SortStableFunc(who, func(a, b authority.Access) int { return cmp.Compare(b.Level, a.Level) })
+	return who, max(unlisted, v.Unlisted(g, other))
 }
 
 func hasEnded(grant authority.Grant) bool { return grant.EndedBy != nil }

@@ -186,7 +186,7 @@ func (v *visit) stopWhenAbandoned(ctx context.Context, stop func()) {
 }
 
 func (v *visit) unsaved(ctx context.Context) (writes int) {
-	if v == nil {
+	if v == nil || v.peer.CheckVisit() != nil { // Nothing can leave any more.
 		return 0
 	}
 	for _, space := range v.peer.Status.Report(ctx).Spaces {
@@ -202,6 +202,8 @@ func (v *visit) describe(ctx context.Context) (visitState, error) {
 	v.mu.Unlock()
 	if state.Unsaved = v.unsaved(ctx); state.Space == "" {
 		return state, nil
+	} else if err := v.peer.CheckVisit(); err != nil {
+		return visitState{Stage: state.Stage, Failure: describe.Error(err)}, nil
 	}
 	graph, _ := v.client.Graph(ctx, state.Space) // the conversation says why there is none
 	for _, owner := range graph.Owners {

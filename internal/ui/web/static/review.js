@@ -68,9 +68,12 @@ function setAsideCard(version) {
     read);
 }
 
-function heldCard({ folder, path }) {
-  return card([named(path), ' would reach more people'],
-    h('p', 'It was put in the folder ', named(folder.dir), ' from a place with fewer readers, and has not been sent. To keep it private, move it back.'),
+function heldCard({ folder, path, message }) {
+  const toSource = store.source_spaces.includes(folder.scope);
+  return card([named(path), toSource ? ' would reach a source as it is' : ' would reach more people'],
+    h('p', 'It was put in the folder ', named(folder.dir), toSource
+      ? [', and has not been sent. ', explain({ message }), ' To send a cleaned copy, use Send files under Conversation.']
+      : ' from a place with fewer readers, and has not been sent. To keep it private, move it back.'),
     link(scopeHref(folder.scope, 'access'), 'Who would see it', '.button'),
     primary(['Share it with ', named(place(folder.scope))], () => call('allow', { path: `${folder.dir}/${path}` }).then(changed)));
 }

@@ -46,7 +46,7 @@ function goTo({ url }) {
 /** Shows the visit until the source leaves. */
 export async function visitPage() {
   const [code, standing, talk, safety] = [h(''), h('', { role: 'status' }), h(''), h('')];
-  const left = new AbortController();
+  const [left, closed] = [new AbortController(), new AbortController()];
   /** @type {Visit} */
   let visit = { unsaved: 0 };
   let [reload, uploading] = [() => {}, 0];
@@ -85,7 +85,10 @@ export async function visitPage() {
     }
     if (visit.code && !before.code) fill(code, codeCard(visit.code, () => fill(code)));
     if (visit.safety_code && !before.safety_code) fill(safety, h('details', h('summary', 'Safety code'), safetyCode(visit.safety_code, 'the reporter')));
-    if (visit.space && !before.space) reload = conversation(talk, left.signal, { scope: visit.space, other: 'The reporter', sendFiles, download: saveHere });
+    if (visit.failure) {
+      closed.abort();
+      for (const el of [code, talk, safety]) fill(el);
+    } else if (visit.space && !before.space) reload = conversation(talk, AbortSignal.any([left.signal, closed.signal]), { scope: visit.space, other: 'The reporter', sendFiles, download: saveHere });
     if (JSON.stringify(visit) !== JSON.stringify(before)) fill(standing, describe(visit));
     reload();
   }

@@ -1,0 +1,21 @@
+package note
+
+import (
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+// ShareTopic, with a group's ID, holds the [Share] that the group was made for.
+const ShareTopic = "share/"
+
+// Share says which document is shared with whom. It is written in the document's scope.
+type Share struct {
+	Resource item.ResourceID   `cbor:"1,keyasint"`
+	Person   identity.PersonID `cbor:"2,keyasint"`
+	// Name is what the admin calls the person.
+	Name string `cbor:"3,keyasint"`
+	// Salt keeps hosts from testing guesses at the rest.
+	Salt [32]byte `cbor:"4,keyasint"`
+	// Deletions are the IDs, run together, of the deletions that the document had been restored from. Any other ends the share.
+	Deletions string `cbor:"5,keyasint,omitempty"`
+}
