@@ -28,5 +28,6 @@
 //
 // No record ever undoes a cut. That is what makes the evaluation incremental:
 // whether a cut touches a grant is settled once, when the later of the two
-// arrives.
+// arrives. A cut that turns out to be void is not undone either: the caller
+// changes to a [Graph.Revised], in which it never had an effect.
 package authority

@@ -34,6 +34,8 @@ type Graph struct {
 	horizons   map[*scope][]horizon // in order of addition
 	holders    []*person            // those ever granted hold
 	admins     []*person            // those ever granted admin
+	void       []RecordID           // in order of addition
+	isVoid     map[RecordID]bool
 
 	badges                 badges
 	hosts, relays, members []identity.DeviceID // caches; nil when stale
@@ -61,7 +63,7 @@ func New(genesis *Record) (*Graph, error) {
 		devices:   map[identity.DeviceID]deviceEntry{},
 		badges:    newBadges(2),
 	}
-	g.addTerm(genesis, 0, nil)
+	g.addTerm(genesis, 0, nil, false)
 	g.addScope(&scope{id: g.space.Root()})
 	g.append(genesis, nil, g.enrol(genesis.Chain(), g.people[genesis.Chain().Person()]))
 	return g, nil
@@ -69,7 +71,9 @@ func New(genesis *Record) (*Graph, error) {
 
 // Add applies a record. It returns ErrDuplicate, ErrMissingPast or ErrMalformed
 // and changes nothing if the record cannot be added.
-func (g *Graph) Add(r *Record) error {
+func (g *Graph) Add(r *Record) error { return g.add(r, false) }
+
+func (g *Graph) add(r *Record, void bool) error {
 	if err := g.screen(r); err != nil {
 		return err
 	}
@@ -85,7 +89,7 @@ func (g *Graph) Add(r *Record) error {
 		if follows, err = g.resolveSuccession(r); err == nil {
 			c := &cut{record: r}
 			c.at = g.append(r, parents, c)
-			g.addSuccession(c, follows)
+			g.addSuccession(c, follows, void)
 		}
 	case KindDevice:
 		var p *person
@@ -112,14 +116,16 @@ func (g *Graph) Add(r *Record) error {
 	case KindSetting:
 		var s *setting
 		if s, err = g.resolveSetting(r, l); err == nil {
-			g.append(r, parents, s)
-			g.addSetting(s)
+			if g.append(r, parents, s); !void {
+				g.addSetting(s)
+			}
 		}
 	default:
 		var c *cut
 		if c, err = g.resolveCut(r, l); err == nil {
-			g.append(r, parents, c)
-			g.addCut(c)
+			if g.append(r, parents, c); !void {
+				g.addCut(c)
+			}
 		}
 	}
 	g.hosts, g.relays, g.members, g.disputed = nil, nil, nil, nil

@@ -56,15 +56,7 @@ func (g *Graph) isLate(c *cut) bool {
 	if c.term != nil {
 		return g.contested(c.term)
 	}
-	var enders []*cut
-	if c.signer != nil {
-		enders = slices.Collect(g.enders(c))
-	} else {
-		for _, e := range g.enrolmentsOf(c.record.Signer()) {
-			enders = slices.AppendSeq(enders, e.retires)
-		}
-	}
-	return slices.ContainsFunc(enders, func(ender *cut) bool { return !g.pastOf(ender.at).has(c.at) })
+	return len(g.Enders(c.record)) > 0
 }
 
 // madeGood reports whether another grant stands in for x: a live one, or one

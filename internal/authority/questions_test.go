@@ -15,14 +15,14 @@ import (
 
 // notAsked lists the methods of a Graph that [TestNoAnswerDependsOnOrder] leaves out, and why.
 var notAsked = map[string]string{
-	"they change the graph, or only run a question":    "Add Suppose Disregarding",
-	"they tell of the order of arrival":                "At Position Missing Past Outcome EndedBy",
+	"they change the graph, or only run a question":    "Add AddVoid Revised Suppose Disregarding",
+	"they tell of the order of arrival":                "At Position Missing Past Outcome EndedBy EndsOlder LateSince",
 	"they build records, and have tests of their own":  "Draft Group Grant GrantCard Admit Enrol Merge Revoke Remove Retire Exclude Propose Enact RelayNotices Expire Horizon AgreeToLateCuts Reissue SetLease",
 	"they return a record by its ID, whoever holds it": "Record",
 }
 
 // unordered lists the questions whose answers are sets, in the order of arrival.
-var unordered = strings.Fields("Scopes Opened LatestHorizons Charters")
+var unordered = strings.Fields("Scopes Opened LatestHorizons Charters Enders Void")
 
 // arguments returns some values of each type that a question takes.
 func (h history) arguments(t *rapid.T, g *Graph) map[reflect.Type][]any {

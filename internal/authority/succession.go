@@ -20,6 +20,8 @@ type term struct {
 	records  []position
 	cuts     []*cut
 	followed bool
+	// void is set if it ends nothing. It still has seats, which its rival ends, so that what was signed by them stays well formed.
+	void bool
 	// dropped are the owners of the terms that it follows whom it does not list.
 	dropped []*person
 	seats   []*seat
@@ -38,7 +40,9 @@ type seat struct {
 }
 
 // endedBy is rule 12.
-func (s *seat) endedBy(t *term) bool { return !s.term.lineage.has(t.index) && !t.lists(s.holder) }
+func (s *seat) endedBy(t *term) bool {
+	return !t.void && !s.term.lineage.has(t.index) && !t.lists(s.holder)
+}
 
 func (s *seat) live() bool { return len(s.enders) == 0 }
 
@@ -90,7 +94,7 @@ func (g *Graph) ownerBefore(p *person, r *Record) bool {
 func (g *Graph) unseaters(p *person, made *Record) iter.Seq[*cut] {
 	return cutsOf(func(yield func(*term) bool) {
 		for _, t := range g.terms[1:] {
-			if !t.lists(p) && !t.in(g.knownTo(made)) && !yield(t) {
+			if !t.void && !t.lists(p) && !t.in(g.knownTo(made)) && !yield(t) {
 				return
 			}
 		}
@@ -100,7 +104,7 @@ func (g *Graph) unseaters(p *person, made *Record) iter.Seq[*cut] {
 // unseats reports whether succession c touches x (rule 13).
 func (g *Graph) unseats(c *cut, x *grant) bool {
 	made := x.via == nil && !c.term.lists(x.signer.person) && !g.pastOf(c.at).has(x.at)
-	return (made || slices.Contains(c.term.dropped, x.to)) && !c.term.in(g.pastOf(x.at))
+	return !c.term.void && (made || slices.Contains(c.term.dropped, x.to)) && !c.term.in(g.pastOf(x.at))
 }
 
 // unseating yields the successions that touch x, and reports whether yield let it finish.
@@ -146,24 +150,26 @@ func (g *Graph) resolveSuccession(r *Record) (follows []*term, err error) {
 }
 
 // addSuccession applies a succession that is held at c.at.
-func (g *Graph) addSuccession(c *cut, follows []*term) {
-	c.term = g.addTerm(c.record, c.at, follows)
-	c.term.cuts = append(c.term.cuts, c)
+func (g *Graph) addSuccession(c *cut, follows []*term, void bool) {
+	c.term = g.addTerm(c.record, c.at, follows, void)
+	if c.term.cuts = append(c.term.cuts, c); c.term.void {
+		return
+	}
 	g.cuts = append(g.cuts, c)
 	g.strike(c, slices.DeleteFunc(g.atStake(c.term), func(x *grant) bool { return !g.unseats(c, x) }))
 }
 
 // addTerm seats the owners of a genesis or a succession, and ends the seats that it leaves out.
-func (g *Graph) addTerm(r *Record, at position, follows []*term) *term {
+func (g *Graph) addTerm(r *Record, at position, follows []*term, void bool) *term {
 	t := g.termByID[r.Term()]
 	if t != nil {
 		t.records = append(t.records, at)
 		return t
 	}
-	t = &term{Charter: r.Charter(), follows: follows, index: int32(len(g.terms)), records: []position{at}}
+	t = &term{Charter: r.Charter(), follows: follows, index: int32(len(g.terms)), records: []position{at}, void: void}
 	t.lineage.add(t.index)
 	for _, earlier := range follows {
-		earlier.followed = true
+		earlier.followed = earlier.followed || !void
 		t.lineage.addAll(earlier.lineage)
 		for _, s := range earlier.seats {
 			if !t.lists(s.holder) {
@@ -241,7 +247,7 @@ func (g *Graph) wasOwner(e *enrolment) bool {
 
 // latestTerms returns those that no other follows. There are several if successions were rivals.
 func (g *Graph) latestTerms() []*term {
-	return slices.DeleteFunc(slices.Clone(g.terms), func(t *term) bool { return t.followed })
+	return slices.DeleteFunc(slices.Clone(g.terms), func(t *term) bool { return t.followed || t.void })
 }
 
 // contested reports whether t has a rival, and no succession has followed both.

@@ -1,0 +1,142 @@
+package authority
+
+import (
+	"iter"
+	"slices"
+)
+
+// A record that takes something away is late if its signer's right was ended by a cut that had not seen it.
+// The records cannot tell which came first, so by the rules it counts. The hosts can tell, and a record
+// that they show to have come second is void: it stays, since others may name it, and it does nothing.
+// Answers are a function of the records and of which are void. This package does not decide that.
+
+// Voidable reports whether a record is of a kind that can be late, and so void.
+func (r *Record) Voidable() bool { return r.IsCut() || r.kind == KindSetting }
+
+// AddVoid is [Graph.Add] for a record that is void. One that is not Voidable is added like any other.
+func (g *Graph) AddVoid(r *Record) error {
+	err := g.add(r, r.Voidable())
+	if err == nil && r.Voidable() {
+		if g.isVoid == nil {
+			g.isVoid = map[RecordID]bool{}
+		}
+		g.void, g.isVoid[r.id] = append(g.void, r.id), true
+	}
+	return err
+}
+
+// IsVoid reports whether a record is held, and void.
+func (g *Graph) IsVoid(id RecordID) bool { return g.isVoid[id] }
+
+// Void returns the void records, in the order of their addition.
+func (g *Graph) Void() []RecordID { return slices.Clip(g.void) }
+
+// Revised returns another graph with the same records in the same order, of which those are void that
+// void chooses. It calls each, if that is set, after it has added a record.
+func (g *Graph) Revised(void func(RecordID) bool, each func(*Graph, *Record)) (*Graph, error) {
+	revised, err := New(g.At(0))
+	for i := 1; i < g.Len() && err == nil; i++ {
+		r := g.At(i)
+		if void(r.id) {
+			err = revised.AddVoid(r)
+		} else {
+			err = revised.Add(r)
+		}
+		if err == nil && each != nil {
+			each(revised, r)
+		}
+	}
+	return revised, err
+}
+
+// Enders returns the cuts that make a record late. It need not be held, and has none if its past is not.
+func (g *Graph) Enders(r *Record) (ids []RecordID) {
+	for ender := range g.lateBy(r) {
+		if !slices.Contains(ids, ender.record.id) {
+			ids = append(ids, ender.record.id)
+		}
+	}
+	return ids
+}
+
+func (g *Graph) lateBy(r *Record) iter.Seq[*cut] {
+	return func(yield func(*cut) bool) {
+		if !r.Voidable() {
+			return
+		}
+		for ender := range g.endersOfRight(r) {
+			if at, held := g.positions[r.id]; (!held || !g.pastOf(ender.at).has(at)) && !yield(ender) {
+				return
+			}
+		}
+	}
+}
+
+// endersOfRight yields the cuts that end the device, the via or the seat by which a record was signed.
+// For a succession they are its rivals.
+func (g *Graph) endersOfRight(r *Record) iter.Seq[*cut] {
+	return func(yield func(*cut) bool) {
+		switch r.kind {
+		case KindSuccession:
+			cutsOf(g.rivalsOf(r))(yield)
+		case KindRetire:
+			for _, e := range g.enrolmentsOf(r.Signer()) {
+				for ender := range e.retires {
+					if !yield(ender) {
+						return
+					}
+				}
+			}
+		default:
+			if c := lookup[cut](g, r.id); c != nil {
+				g.enders(c)(yield)
+			} else if by, err := g.authorityOf(r, g.linksOf(r)); err == nil {
+				g.enders(&cut{record: r, actor: by})(yield)
+			}
+		}
+	}
+}
+
+// rivalsOf yields the terms that a succession neither follows nor is followed by, unless one follows both.
+func (g *Graph) rivalsOf(r *Record) iter.Seq[*term] {
+	return func(yield func(*term) bool) {
+		own := g.termByID[r.Term()]
+		var lineage bitset
+		for _, id := range r.Follows() {
+			if !g.Has(id) || g.termByID[g.Record(id).Term()] == nil {
+				return
+			}
+			lineage.addAll(g.termByID[g.Record(id).Term()].lineage)
+		}
+		for _, t := range g.terms {
+			settles := func(later *term) bool {
+				return !later.void && later.lineage.has(own.index) && later.lineage.has(t.index)
+			}
+			if !t.void && !lineage.has(t.index) && (own == nil || !slices.ContainsFunc(g.terms, settles)) && !yield(t) {
+				return
+			}
+		}
+	}
+}
+
+// LateSince returns the late records that are in force and that the records from a position on may have
+// made so. It costs nothing for a record that had seen all the others.
+func (g *Graph) LateSince(from int) (late []RecordID) {
+	unseen := position(from)
+	for i := len(g.cuts) - 1; i >= 0 && g.cuts[i].at >= position(from); i-- {
+		unseen = min(unseen, g.pastOf(g.cuts[i].at).prefix())
+	}
+	consider := func(r *Record) {
+		for range g.lateBy(r) {
+			late = append(late, r.id)
+			break
+		}
+	}
+	for i := len(g.cuts) - 1; i >= 0 && g.cuts[i].at >= unseen; i-- {
+		consider(g.cuts[i].record)
+	}
+	for _, s := range g.settings {
+		consider(s.record)
+	}
+	return late
+}

@@ -1,0 +1,83 @@
+package authority
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// drawVoid picks some of the records of certain kinds that are late.
+func drawVoid(t *rapid.T, h history, g *Graph, kinds ...Kind) func(RecordID) bool {
+	void := map[RecordID]bool{}
+	for _, r := range h.records {
+		if slices.Contains(kinds, r.Kind()) && len(g.Enders(r)) > 0 {
+			void[r.ID()] = rapid.Bool().Draw(t, "void")
+		}
+	}
+	return func(id RecordID) bool { return void[id] }
+}
+
+func TestAVoidCutKillsNothing(t *testing.T) {
+	property(t, func(t *rapid.T, h history, g *Graph) {
+		void := drawVoid(t, h, g, KindRevoke, KindRetire)
+		revised := must(g.Revised(void, nil))
+		sameIDs(t, "Heads", revised.Heads(), g.Heads())
+		for _, x := range revised.Grants() {
+			if x.EndedBy != nil && void(x.EndedBy.ID) {
+				t.Fatalf("a void %s ended a grant", x.EndedBy.Kind)
+			}
+		}
+		for _, r := range h.records {
+			equal(t, "IsVoid", revised.IsVoid(r.ID()), void(r.ID()))
+		}
+	})
+}
+
+func TestTheSameVoidRecordsGiveTheSameAnswersInAnyOrder(t *testing.T) {
+	property(t, func(t *rapid.T, h history, g *Graph) {
+		void := drawVoid(t, h, g, KindRevoke, KindRemove, KindRetire, KindSetting)
+		one, other := must(g.Revised(void, nil)), must(h.replay(t, drawOrder(t), nil).Revised(void, nil))
+		sameIDs(t, "Members", one.Members(), other.Members())
+		h.eachQuestion(one, func(name string, scope ScopeID, _ Level) {
+			equal(t, "DeviceLevel", one.DeviceLevel(dev(name).ID(), scope), other.DeviceLevel(dev(name).ID(), scope))
+		})
+	})
+}
+
+func TestEveryLateCutIsFoundAsRecordsArrive(t *testing.T) {
+	property(t, func(t *rapid.T, h history, _ *Graph) {
+		var found []RecordID
+		h.replay(t, drawOrder(t), func(g *Graph, _ *Record) {
+			found = append(found, g.LateSince(g.Len()-1)...)
+			for _, c := range g.cuts {
+				// A retire's signer need not be enrolled, so a device record can be what makes it late.
+				if len(g.Enders(c.record)) > 0 && c.record.kind != KindRetire && !slices.Contains(found, c.record.id) {
+					t.Fatalf("a late %s was not found", c.record.kind)
+				}
+			}
+		})
+	})
+}
+
+func TestAVoidRivalUnseatsNobodyAndSeatsNobody(t *testing.T) {
+	g := must(New(must(Genesis(dev("olga"), nil, seed("space")))))
+	succession := func(owner string) *Record {
+		d := Draft{Kind: KindSuccession, Space: g.Space(), Follows: []RecordID{RecordID(g.Space())}, Owners: append(g.Owners()[:0:0], who(owner))}
+		d.Approvals = []Approval{must(d.Sign(dev("olga"))).Approve(recovery("olga"))}
+		return must(d.Sign(dev("olga")))
+	}
+	heir, rival := succession("bob"), succession("mallory")
+	enrol := must(Draft{Kind: KindDevice, Space: g.Space(), Seen: []RecordID{rival.ID()}, Chain: dev("mallory").Chain()}.Sign(nil))
+	for _, r := range []*Record{rival, enrol, heir} {
+		equal(t, "adding", g.Add(r), nil)
+	}
+	equal(t, "owners among rivals", len(g.Owners()), 0)
+	sameIDs(t, "the rival's enders", g.Enders(rival), []RecordID{heir.ID()})
+
+	g = must(g.Revised(func(id RecordID) bool { return id == rival.ID() }, nil))
+	sameIDs(t, "owners", g.Owners(), heir.Owners())
+	equal(t, "the rival's device", g.Membership(dev("mallory").ID()), Former)
+	equal(t, "charters", len(g.Charters()), 1)
+	equal(t, "the heir's enders", len(g.Enders(heir)), 0)
+}

@@ -1,0 +1,96 @@
+package votes
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+)
+
+// Book holds verified votes of one space. The zero Book is empty.
+type Book struct {
+	// byVoter has each voter's votes in the order of their serials, and voters their keys in the order of arrival.
+	byVoter map[identity.DeviceID][]*Vote
+	voters  []identity.DeviceID
+}
+
+// Mark says that a peer has a voter's votes up to a serial.
+type Mark struct {
+	Voter  identity.DeviceID
+	Serial uint64
+}
+
+func bySerial(v *Vote, serial uint64) int { return cmp.Compare(v.Serial, serial) }
+
+// Lacks reports whether Add would keep a vote.
+func (b *Book) Lacks(v *Vote, history bool) bool {
+	list := b.byVoter[v.Voter]
+	i, found := slices.BinarySearchFunc(list, v.Serial, bySerial)
+	return !found && (history || i == len(list))
+}
+
+// Add keeps a vote, and reports whether it is new. Without history, only the voter's latest is kept.
+func (b *Book) Add(v *Vote, history bool) bool {
+	if !b.Lacks(v, history) {
+		return false
+	}
+	list := b.byVoter[v.Voter]
+	if len(list) == 0 {
+		b.voters = append(b.voters, v.Voter)
+	}
+	if b.byVoter == nil {
+		b.byVoter = map[identity.DeviceID][]*Vote{}
+	}
+	if !history {
+		list = nil
+	}
+	i, _ := slices.BinarySearchFunc(list, v.Serial, bySerial)
+	b.byVoter[v.Voter] = slices.Insert(list, i, v)
+	return true
+}
+
+// Voters returns everyone who has a vote here. The caller must not change it.
+func (b *Book) Voters() []identity.DeviceID { return b.voters }
+
+// Latest returns a voter's latest vote, or nil.
+func (b *Book) Latest(voter identity.DeviceID) *Vote {
+	if list := b.byVoter[voter]; len(list) > 0 {
+		return list[len(list)-1]
+	}
+	return nil
+}
+
+// After returns the votes that follow a mark, in order. The caller must not change it.
+func (b *Book) After(m Mark) []*Vote {
+	list := b.byVoter[m.Voter]
+	return list[sort.Search(len(list), func(i int) bool { return list[i].Serial > m.Serial }):]
+}
+
+// Supporters returns the voters whose latest vote is for a record.
+func (b *Book) Supporters(g *authority.Graph, id authority.RecordID) []identity.DeviceID {
+	return slices.DeleteFunc(slices.Clone(b.voters), func(voter identity.DeviceID) bool { return !b.Latest(voter).supports(g, id) })
+}
+
+// FirstFor returns the first vote for a record of each present or former host that has one, the earliest first.
+func (b *Book) FirstFor(g *authority.Graph, id authority.RecordID) (first []*Vote) {
+	for _, host := range slices.Concat(g.Hosts(), g.FormerHosts()) {
+		list := b.byVoter[host]
+		list = list[sort.Search(len(list), func(i int) bool { return !list[i].legible(g) || list[i].Covers(g, id) }):]
+		if i := slices.IndexFunc(list, func(v *Vote) bool { return v.supports(g, id) }); i >= 0 {
+			first = append(first, list[i])
+		}
+	}
+	slices.SortStableFunc(first, func(a, b *Vote) int { return a.At.Compare(b.At) })
+	return first
+}
+
+// ConfirmedAt returns when more than half of so many hosts had voted for a record, by their clocks.
+func (b *Book) ConfirmedAt(g *authority.Graph, id authority.RecordID, hosts int) (time.Time, bool) {
+	if first := b.FirstFor(g, id); 2*len(first) > hosts {
+		return first[hosts/2].At, true
+	}
+	return time.Time{}, false
+}
