@@ -70,6 +70,10 @@ type SpaceStatus struct {
 	Heads []string `json:"heads"`
 	// Removed is set once this device has lost all access.
 	Removed bool `json:"removed,omitempty"`
+	// Needed is set on a dismissed host until the remaining hosts hold all that it does. It must stay on until then.
+	Needed bool `json:"needed,omitempty"`
+	// Released is set while this host serves the space on its operator's word, without most of the hosts.
+	Released bool `json:"released,omitempty"`
 	// Damaged names the documents that await repair, by path or else by ID.
 	Damaged []string `json:"damaged,omitempty"`
 	// Problems are conditions that need a person's attention, in words.

@@ -31,6 +31,8 @@ func TestFaultSchedules(t *testing.T) {
 		t.Run(fmt.Sprint(seed, " with erasures"), func(t *testing.T) { playErasing(t, seed) })
 		t.Run(fmt.Sprint(seed, " with previews"), func(t *testing.T) { playPreviewed(t, seed, deviceDownlinks) })
 		t.Run(fmt.Sprint(seed, " with previews from slow hosts"), func(t *testing.T) { playPreviewed(t, seed, hostUplinks) })
+		t.Run(fmt.Sprint(seed, " with a move to other hosts"), func(t *testing.T) { playMove(t, seed) })
+		t.Run(fmt.Sprint(seed, " with hosts that retire"), func(t *testing.T) { playRetiring(t, seed) })
 		if seed%2 == 0 {
 			t.Run(fmt.Sprint(seed, " with hosts that share the audience"), func(t *testing.T) { playSchedule(t, seed, 3, brief) })
 		} else {

@@ -23,6 +23,7 @@ import (
 	"harborline/internal/app/reach"
 	"harborline/internal/app/records"
 	"harborline/internal/authority"
+	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -172,7 +173,8 @@ func (s *Service) hostsAfter(space authority.SpaceID, outcome error) ([]schema.H
 	return hosts, cmp.Or(outcome, describe.DoneHere(err))
 }
 
-// Remove dismisses a host, and waits until that is confirmed. The host keeps its copy until live holders confirm theirs.
+// Remove dismisses a host, and waits until that is confirmed and the host, if it is in reach, has handed over all that it holds.
+// It leaves in place a host that has the last copy.
 func (s *Service) Remove(ctx context.Context, req schema.HostRequest) ([]schema.Host, error) {
 	if err := input.CheckWaiting(req.Waiting); err != nil {
 		return nil, err
@@ -185,6 +187,14 @@ func (s *Service) Remove(ctx context.Context, req schema.HostRequest) ([]schema.
 	if err != nil {
 		return nil, err
 	}
+	patience := cmp.Or(time.Duration(req.Timeout), handOverWait)
+	if req.NoWait {
+		patience = 0
+	}
+	if !s.awaitStatus(ctx, space, patience, func(status replicate.SpaceStatus) bool { return !s.isLastCopy(status, host) }) {
+		return nil, schema.Errorf(schema.CodeConflict, "nothing was changed, because the host is still needed: neither this device nor another host in reach holds all of the space").
+			WithHint("add a host that has room with `harborline host add`, and try again once it has caught up")
+	}
 	cuts, err := s.dismiss(space, host)
 	if err == nil {
 		_, err = s.Ledger.ConfirmRecords(ctx, catalog.RootOf(space), req.Waiting, cuts...)
@@ -192,7 +202,43 @@ func (s *Service) Remove(ctx context.Context, req schema.HostRequest) ([]schema.
 			pending.Hint += "; if half of the hosts or more are gone for good, see `harborline host abandon`"
 		}
 	}
+	handedOver := func(status replicate.SpaceStatus) bool {
+		return !slices.ContainsFunc(status.Leaving, func(id identity.DeviceID) bool { return id.String() == host.Device })
+	}
+	if err == nil && !req.NoWait && !s.awaitStatus(ctx, space, patience, handedOver) {
+		err = schema.Errorf(schema.CodeTimeout, "the host is dismissed, but is still needed: most of the other hosts do not have all that it holds yet").
+			WithHint("it must stay on until `harborline status` no longer says so; check there that the other hosts are up and have room")
+	}
 	return s.hostsAfter(space, err)
+}
+
+// isLastCopy reports whether a host may be the only peer in reach that holds all of a space.
+// Once dismissed it would hear of no later host, and so could hand over to none.
+func (s *Service) isLastCopy(status replicate.SpaceStatus, host schema.Host) bool {
+	leaving := func(p replicate.PeerStatus) bool { return p.Host && p.Device.String() == host.Device }
+	if host.Device != s.Device.ID().String() {
+		holdsSome := func(p replicate.PeerStatus) bool { return leaving(p) && p.Connected && !p.Declined }
+		if status.Absent == 0 && !status.Freshness.State.InProgress() && !status.Freshness.HistoryToCome || !slices.ContainsFunc(status.Peers, holdsSome) {
+			return false
+		}
+	} else if status.Membership != authority.Member {
+		return false
+	}
+	return !slices.ContainsFunc(status.Peers, func(p replicate.PeerStatus) bool { return p.Whole && !leaving(p) })
+}
+
+// awaitStatus reports whether a space's status passes a test within some time.
+func (s *Service) awaitStatus(ctx context.Context, space authority.SpaceID, patience time.Duration, test func(replicate.SpaceStatus) bool) bool {
+	ctx, cancel := s.Life.Bound(ctx, patience)
+	defer cancel()
+	for {
+		if status, _ := s.Node.SpaceStatus(space); test(status) {
+			return true
+		}
+		if await.Sleep(ctx, handOverPoll) != nil {
+			return false
+		}
+	}
 }
 
 // Abandon dismisses hosts that are gone for good, and settles that without their majority.
@@ -321,8 +367,8 @@ func (s *Service) dismissal(g *authority.Graph, hosts ...identity.DeviceID) (cut
 	return cuts, nil
 }
 
-// Release makes a restarted host serve a space without hearing from its other hosts first.
-func (s *Service) Release(_ context.Context, req schema.ReleaseRequest) error {
+// Release makes a host serve a space without the word of its other hosts, until most of them answer again.
+func (s *Service) Release(ctx context.Context, req schema.ReleaseRequest) error {
 	space, err := s.Names.Space(req.Space)
 	if err != nil {
 		return err
@@ -330,5 +376,8 @@ func (s *Service) Release(_ context.Context, req schema.ReleaseRequest) error {
 	if s.Role != mesh.RoleCommunity { // or a stolen device could serve without a lease
 		return schema.Errorf(schema.CodeInvalid, "this is for a host's operator").WithHint("an owner can run `harborline host abandon`, which says what it gives up")
 	}
-	return s.Node.Cuts.Release(space)
+	if err := s.Node.Cuts.Release(space); err != nil {
+		return err
+	}
+	return describe.DoneHere(s.Node.Sync(ctx))
 }

@@ -7,4 +7,7 @@ import (
 const (
 	// placementTimeout bounds one search for hosts.
 	placementTimeout = 5 * time.Second
+	// handOverWait is how long the dismissal of a host waits by default for its hand-over, and handOverPoll how often it looks.
+	handOverWait = 10 * time.Second
+	handOverPoll = 100 * time.Millisecond
 )

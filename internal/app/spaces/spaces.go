@@ -186,7 +186,7 @@ func (s *Service) List() []schema.Space {
 	s.Arrival.AwaitSpaces()
 	spaces := []schema.Space{}
 	for _, space := range s.Node.Spaces() {
-		if s.Catalog.Membership(space) == authority.Member && !s.Catalog.Deleted(catalog.RootOf(space)) {
+		if s.Catalog.Membership(space) == authority.Member && !s.Catalog.Deleted(catalog.RootOf(space)) || s.Node.Cuts.Needed(space) {
 			spaces = append(spaces, s.describeSpace(space))
 		}
 	}

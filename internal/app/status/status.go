@@ -98,13 +98,17 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	out := schema.SpaceStatus{
 		Space: space.String(), Name: r.Catalog.LastName(space), State: describe.SyncState(status.State), LastSync: r.Arrival.LastSync(space, status.Freshness),
 		Serving: status.Serving, ToReview: status.ToReview, AbsentBytes: status.Absent, BytesToCome: status.ToCome,
-		Unsaved: status.Unsaved, Removed: status.Membership == authority.Former, Peers: []schema.PeerStatus{}, Heads: []string{},
+		Unsaved: status.Unsaved, Removed: status.Membership == authority.Former, Needed: status.Needed, Released: status.Released,
+		Peers: []schema.PeerStatus{}, Heads: []string{},
 	}
 	problem := func(format string, args ...any) { out.Problems = append(out.Problems, fmt.Sprintf(format, args...)) }
 	if status.Lease != authority.NoLease {
 		out.LeaseSeconds = int(status.Lease)
 	}
-	if status.Listed && out.State != schema.InSync {
+	if status.Needed {
+		out.Reason = "this peer is no longer a host, but is still needed: keep it on until most of the hosts have what it holds, and the space leaves `harborline ls`; " +
+			"if the hosts below are gone too, ask an owner to add this peer again, so that it learns of their successors"
+	} else if status.Listed && out.State != schema.InSync {
 		out.Reason = "every document is listed and can be read, and their history or content is still arriving"
 	} else if out.State != schema.InSync {
 		out.Reason = arrival.Reasons[status.Freshness.State]
@@ -158,6 +162,13 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	if status.Freshness.Unproven && !status.Freshness.State.InProgress() && r.Role == mesh.RoleCommunity {
 		problem("this copy is new or was put back from a backup, so it serves nobody until the other hosts or an admin's device have answered; "+
 			"if they are gone for good, see `harborline host release %.12s`", space)
+	}
+	if status.Released {
+		problem("this peer serves the space by its own records, which may lack a removal, until it hears from most of the hosts again; no removal can be confirmed meanwhile")
+	}
+	for _, host := range status.Leaving {
+		problem("the dismissed host %.12s is still needed, since most of the hosts do not have all that it holds yet; "+
+			"if every host that it knew has gone, add it again until the present hosts have caught up", host)
 	}
 	if out.ToReview > 0 {
 		problem("%d records were handed over by someone who had been removed, and have no effect until an admin reviews them; see `harborline late list %.12s`", out.ToReview, space)

@@ -62,6 +62,15 @@ func (c *Copy) Trust(now time.Time) {
 	c.phase, c.lease.began = max(c.phase, Starting), now
 }
 
+// Release has a host serve without the word of the others, until a majority of them answers again.
+func (c *Copy) Release(now time.Time) { c.lease.released = now }
+
+// EndRelease undoes [Copy.Release].
+func (c *Copy) EndRelease() { c.lease.released = time.Time{} }
+
+// Released reports whether [Copy.Release] is in force.
+func (c *Copy) Released() bool { return !c.lease.released.IsZero() }
+
 // Outgrow follows the confirmation of a new host, with the voters as they were before it. That takes only records,
 // so a majority of the new hosts may still lack a write that a majority of the old ones has.
 func (c *Copy) Outgrow(before Voters) {

@@ -14,8 +14,10 @@ type lease struct {
 	began time.Time
 	// length is zero where no lease is needed.
 	length time.Duration
-	// own is set on a host that is a majority by itself. Its lease always begins now.
+	// own is set on a host that is a majority by itself, or is released. Its lease always begins now.
 	own bool
+	// released is when the host's operator gave up the other hosts, or zero. A majority that answers after that ends it.
+	released time.Time
 }
 
 // renew takes the best lease that the peers' answers give.
@@ -39,14 +41,19 @@ func (l *lease) renew(s Situation, witness bool) {
 		voted = append(voted, s.Self)
 	}
 	if l.own = len(voted) > 0 && s.Voters.Majority(voted); l.own {
-		l.began = s.Now
+		l.began, l.released = s.Now, time.Time{}
 	}
 	slices.SortFunc(votes, func(a, b Peer) int { return b.Gave.Compare(a.Gave) })
 	for _, vote := range votes {
 		if voted = append(voted, vote.ID); s.Voters.Majority(voted) {
-			l.began = later(l.began, vote.Gave)
+			if l.began = later(l.began, vote.Gave); vote.Gave.After(l.released) {
+				l.released = time.Time{}
+			}
 			break
 		}
+	}
+	if !l.released.IsZero() && witness && s.Hosting {
+		l.own, l.began = true, s.Now
 	}
 }
 

@@ -14,16 +14,24 @@ import (
 // Cuts follows the records that take access away: it waits for the hosts to confirm them, and takes an admin's review of late ones.
 type Cuts struct{ node *Node }
 
-// Release is a host's operator saying so. The host serves the space by the records that it has.
+// Release is a host's operator saying so. The host serves the space by the records that it has, until it hears from most hosts again.
 func (cs *Cuts) Release(id authority.SpaceID) error {
 	n := cs.node
 	n.lock()
 	defer n.unlock()
 	s, err := n.known(id)
-	if err == nil {
-		s.pending.trust()
+	if err != nil {
+		return err
 	}
-	return err
+	if s.host {
+		if _, err := n.disk.append(releaseMark(id, true)); err != nil {
+			return err
+		}
+		n.disk.wantSync()
+		s.fresh.Release(n.now)
+	}
+	s.pending.trust()
+	return nil
 }
 
 // Override is an owner saying so, after removing those hosts. The others then count a majority
@@ -153,4 +161,12 @@ func (cs *Cuts) Review(id authority.SpaceID, record authority.RecordID, accept b
 	}
 	slices.Reverse(records)
 	return s.review.admit(records)
+}
+
+// Needed reports whether this node is a dismissed host that the space cannot do without yet.
+func (cs *Cuts) Needed(id authority.SpaceID) bool {
+	n := cs.node
+	n.lock()
+	defer n.unlock()
+	return n.spaces[id] != nil && n.spaces[id].needed()
 }

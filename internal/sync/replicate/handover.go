@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/digest"
 	"harborline/internal/sync/item"
@@ -14,12 +15,17 @@ import (
 // handOver gets a lost scope into safe hands before it is erased. The cut must be confirmed too,
 // which one that a removed person made is not until an admin agrees. A receipt covers
 // a version's ancestors, so the usual case costs one ID for each document.
+//
+// An item is safe once two live holders have it. A dismissed host also waits until most of the hosts have it,
+// and gives them the keys and vouches, which no device may have fetched yet.
 type handOver struct {
-	// tips are the latest versions that two live holders have not confirmed yet.
+	// tips are the items that are not safe yet: the latest versions, and a dismissed host's keys and vouches.
 	tips []*entry
-	// first is the one holder that has confirmed an item, and safe marks those with two.
+	// byHost is set if this node lost the scope as a host.
+	byHost bool
+	// first is the first holder to have confirmed an item, and known what all the receipts for it have shown.
 	first map[*entry]identity.DeviceID
-	safe  map[*entry]bool
+	known map[*entry]protocol.Copies
 	// short has, by document, the hosts that need its erased items.
 	short map[*document][]identity.DeviceID
 	// asked is set once the tips have been offered.
@@ -49,7 +55,8 @@ func (sc *scope) setHeld(held bool) {
 	sc.withdrawHidden()
 	s.n.Writes.wakeAll()
 	sc.exporting++
-	sc.handOver = &handOver{tips: sc.tips()}
+	sc.handOver = &handOver{byHost: s.dismissed()}
+	sc.handOver.tips = sc.handOver.owed(sc)
 	sc.handOver.retry.start(s, 0)
 	s.n.emit(Event{Kind: ScopeLost, Space: s.id, Scope: sc.id, handled: func() {
 		sc.exporting--
@@ -94,10 +101,56 @@ func (h *handOver) confirmed(e *entry, by *channel, copies protocol.Copies) {
 	if !seen {
 		put(&h.first, e, by.link.peer)
 	}
-	if copies&protocol.Twice != 0 || (seen && first != by.link.peer && e.scope.s.holds(first, e.scope)) {
-		put(&h.safe, e, true)
+	if seen && first != by.link.peer && e.scope.s.holds(first, e.scope) {
+		copies |= protocol.Twice
+	}
+	if put(&h.known, e, h.known[e]|copies); h.safe(e) {
 		e.scope.s.wakeIn(0)
 	}
+}
+
+func (h *handOver) safe(e *entry) bool {
+	wanted := protocol.Twice
+	switch {
+	case e.doc == nil: // Only hosts take all of these, and another member can give a key again.
+		wanted = protocol.OnMost
+	case h.byHost:
+		wanted |= protocol.OnMost
+	}
+	return h.known[e]&wanted == wanted
+}
+
+// done reports whether nothing is left that anyone could take.
+func (h *handOver) done(sc *scope) bool {
+	return len(h.tips) == 0 || !slices.ContainsFunc(h.tips, func(e *entry) bool { return e.kind != item.Envelope }) &&
+		!slices.ContainsFunc(sc.s.channels, func(c *channel) bool { return c.host && c.link.well() })
+}
+
+// keysAndVouches returns what a dismissed host hands over besides the documents.
+func (sc *scope) keysAndVouches() []*entry {
+	return slices.DeleteFunc(slices.Clone(sc.keysAndNotes), func(e *entry) bool {
+		return e.kind != item.Epoch && e.kind != item.Envelope && e.kind != item.Vouch || e.beyondHandOver()
+	})
+}
+
+// dismissed reports whether this node was a host, and is none now.
+func (s *space) dismissed() bool { return slices.Contains(s.graph.FormerHosts(), s.n.self) }
+
+// needed reports whether the space still depends on this dismissed host: for what it holds, or for its vote.
+func (s *space) needed() bool {
+	return s.graph != nil && !s.host && s.dismissed() &&
+		(s.pending.concerns(s.n.self) || slices.ContainsFunc(s.scopes, func(sc *scope) bool { return sc.handOver != nil }))
+}
+
+// leaving returns the dismissed hosts that are in reach, and have not said that they hold nothing more.
+func (s *space) leaving() (hosts []identity.DeviceID) {
+	for _, c := range s.channels {
+		if c.membership == authority.Former && c.link.well() && c.theirs&(protocol.Emptied|protocol.Declined) == 0 && c.theirs != 0 &&
+			slices.Contains(s.graph.FormerHosts(), c.link.peer) {
+			hosts = append(hosts, c.link.peer)
+		}
+	}
+	return hosts
 }
 
 func (sc *scope) tickHandOver() {
@@ -108,8 +161,8 @@ func (sc *scope) tickHandOver() {
 	if slices.ContainsFunc(h.tips, (*entry).beyondHandOver) {
 		h.tips = h.owed(sc)
 	}
-	h.tips = slices.DeleteFunc(h.tips, func(e *entry) bool { return h.safe[e] })
-	if len(h.tips) == 0 {
+	h.tips = slices.DeleteFunc(h.tips, h.safe)
+	if h.done(sc) {
 		if sc.exporting == 0 && !s.pending.awaitsOthersCut() {
 			sc.erase()
 		}
@@ -122,7 +175,7 @@ func (sc *scope) tickHandOver() {
 	tips, rest := ids(h.tips[:min(len(h.tips), confirmsPerRound)]), ids(sc.unconfirmed())
 	holders := 0
 	for _, c := range s.channels {
-		if (holders < 2 || h.isShort(c.link.peer)) && c.usable() && s.holds(c.link.peer, sc) {
+		if (holders < 2 || h.byHost || h.isShort(c.link.peer)) && c.usable() && s.holds(c.link.peer, sc) {
 			holders++
 			h.asked = true
 			for batch := range slices.Chunk(rest, protocol.MaxIDs) {
@@ -144,7 +197,7 @@ func (sc *scope) unconfirmed() (list []*entry) {
 	h := sc.handOver
 	lacked := map[*document]bool{}
 	for _, e := range h.tips {
-		if _, seen := h.first[e]; h.asked && !seen {
+		if _, seen := h.first[e]; h.asked && !seen && e.doc != nil {
 			lacked[e.doc] = true
 		}
 	}

@@ -79,16 +79,16 @@ func (qs *inquiries) tell(e *entry, r *inquiry, alone bool) {
 			holding++
 		}
 	}
-	if 2*holding > len(hosts) {
+	if 2*holding > len(hosts) || len(hosts) == 0 {
 		if copies |= protocol.OnMost; holding == len(hosts) {
 			copies |= protocol.OnHosts
 		}
 	}
 	for _, c := range r.askers {
-		// A holder wants to hear of the hosts, and a peer that hands over of a second copy.
+		// A holder wants to hear of the hosts, and a peer that hands over of a second copy and of most hosts.
 		wanted := protocol.OnHosts
 		if !c.shares(e.scope.main) {
-			wanted = protocol.Twice
+			wanted = protocol.Twice | protocol.OnMost
 		} else if r.wait == 0 {
 			wanted |= protocol.OnMost
 		}

@@ -88,6 +88,9 @@ func (in *intake) take(m *protocol.Item) error {
 		return errNotEntitled
 	}
 	if it.Kind == item.Envelope && sc.isSpent(it.Epoch, it.To, it.Rank) {
+		if !c.shares(sc.main) { // A dismissed host need not keep it.
+			c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{it.ID}})
+		}
 		return nil
 	}
 	if c.remnants.wants(m) {

@@ -60,6 +60,8 @@ const (
 	tagLinking
 	// tagShown has a scope, a host and a document that it previewed. Its body is that document's heads.
 	tagShown
+	// tagReleased says whether this host serves on its operator's word.
+	tagReleased
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,
@@ -82,6 +84,10 @@ func joinMark(space authority.SpaceID, peers []identity.DeviceID) []byte {
 
 func witnessMark(space authority.SpaceID, incarnation [16]byte) []byte {
 	return append(meta(tagWitness, space, 16), incarnation[:]...)
+}
+
+func releaseMark(space authority.SpaceID, released bool) []byte {
+	return flat.AppendBool(meta(tagReleased, space, 1), released)
 }
 
 func stateMark[ID flat.Key](tag metaTag, space authority.SpaceID, ids []ID) []byte {

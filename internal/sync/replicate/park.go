@@ -106,6 +106,8 @@ func (p *parking) tick() {
 		it := pi.message.Item
 		switch {
 		case pi.gone:
+		case s.room.short() && s.due(pi.until): // What it needs was turned away, and all is compared again once there is room.
+			p.release(pi)
 		case s.due(pi.until):
 			p.release(pi)
 			wait := compareEvery

@@ -225,6 +225,9 @@ func (ps *pendingRecords) hasVotes(p *pending) bool {
 	if p.change.IsZero() && ps.space.membership == authority.Former { // It hears of no later change of hosts, so only a host can count.
 		return false
 	}
+	if ps.space.membership == authority.Former && slices.Contains(p.change.Removed, ps.space.n.self) { // Its vote is needed until those who stay have counted it.
+		return false
+	}
 	if voters.Has(ps.space.n.self) && ps.mayVote() && ps.recordsDurable() {
 		kept = append(slices.Clip(kept), ps.space.n.self)
 	}

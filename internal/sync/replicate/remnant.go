@@ -186,7 +186,7 @@ func (h *handOver) offerWhole(d *document, host identity.DeviceID) {
 	d.recall()
 	put(&h.short, d, append(h.short[d], host))
 	for _, e := range slices.Concat(d.versions, d.blobs.parts, d.remnants()) {
-		delete(h.safe, e)
+		delete(h.known, e)
 	}
 	h.tips = h.owed(d.scope)
 	h.retry.start(d.scope.s, 0)
@@ -199,6 +199,9 @@ func (h *handOver) owed(sc *scope) []*entry {
 		if h.short[e.doc] != nil && !e.beyondHandOver() {
 			list = append(list, e)
 		}
+	}
+	if h.byHost {
+		list = append(sc.keysAndVouches(), list...)
 	}
 	return list
 }
@@ -223,7 +226,7 @@ func (h *handOver) gone(e *entry, by *channel) {
 		return slices.Contains(h.short[e.doc], c.link.peer) && c.usable() && s.holds(c.link.peer, e.scope)
 	}
 	if asked(by) || !slices.ContainsFunc(s.channels, asked) {
-		h.confirmed(e, by, protocol.Twice)
+		h.confirmed(e, by, protocol.Twice|protocol.OnMost)
 	}
 }
 

@@ -85,6 +85,10 @@ func (n *Node) replay() error {
 			s.newcomers.hosts = flat.Keys[identity.DeviceID](&r)
 		case tagOverride:
 			s.pending.overrides = append(s.pending.overrides, protocol.ReadOverride(&r))
+		case tagReleased:
+			if s.fresh.EndRelease(); r.Bool() {
+				s.fresh.Release(n.now)
+			}
 		case tagLeased:
 			s.arrivals.clearDoubts()
 		case tagItem, tagBareItem:

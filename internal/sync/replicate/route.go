@@ -217,11 +217,11 @@ func (rt *routes) toHosts() bool {
 	s := rt.space
 	need, candidates := hostsPerDevice, rt.candidates()
 	switch {
-	case s.membership == authority.Former && s.bytes == 0:
+	case s.membership == authority.Former && s.bytes == 0 && !s.needed():
 		need = 1 // It only listens for a new grant.
 	case s.graph != nil && s.graph.IsOwner(s.n.self):
 		need = len(candidates) // An owner seeds every host, and is its witness.
-	case s.fresh.DoubtsDisk():
+	case s.fresh.DoubtsDisk(), s.needed():
 		need = len(candidates)
 	case s.graph != nil && rt.takesShortcuts():
 		need = len(candidates)

@@ -76,7 +76,7 @@ func (sg *standing) tick() {
 // step works out the space's freshness, and acts on what has changed.
 func (sg *standing) step() {
 	s := sg.space
-	n, phase := s.n, s.fresh.Phase()
+	n, phase, released := s.n, s.fresh.Phase(), s.fresh.Released()
 	if s.fresh.Paused() {
 		sg.updatePause()
 	}
@@ -85,6 +85,10 @@ func (sg *standing) step() {
 	s.wakeAt(sg.stepAt)
 	if !s.witnessed && s.fresh.Phase() != freshness.Unproven {
 		sg.becomeWitness()
+	}
+	if released && !s.fresh.Released() {
+		n.disk.remember(releaseMark(s.id, false))
+		n.disk.wantSync()
 	}
 	s.newcomers.forget()
 	s.pending.markNewHosts()
@@ -175,7 +179,7 @@ func (sg *standing) claims(toHost bool) protocol.Standing {
 		st |= protocol.NoRoom
 	}
 	if s.membership == authority.Former {
-		if st |= protocol.Removed; len(s.items) == 0 {
+		if st |= protocol.Removed; len(s.items) == 0 && !s.needed() {
 			st |= protocol.Emptied
 		}
 	}

@@ -40,6 +40,8 @@ type PeerStatus struct {
 	// Connected is set if it answers, and Ready if it has caught up.
 	Connected, Ready, InSync bool
 	Declined, NoRoom         bool
+	// Whole is set if it is a host with room, and says that it has all that most hosts have.
+	Whole bool
 	// Overloaded is set if it is a host that has asked for writes to be held back.
 	Overloaded bool
 	// Standby is set if the two exchange records, and content goes another way.
@@ -76,6 +78,12 @@ type SpaceStatus struct {
 	Incomplete []item.ResourceID
 	// HandingOver is set while a lost scope is still on disk.
 	HandingOver bool
+	// Needed is set on a dismissed host until the space can do without it.
+	Needed bool
+	// Leaving are the dismissed hosts in reach that still hold some of the space.
+	Leaving []identity.DeviceID
+	// Released is set while this host serves on its operator's word, and not on that of most hosts.
+	Released bool
 	// Bytes are held. Absent are those of the blobs that are not here, and ToCome those of them that should be.
 	Bytes, Absent, ToCome int64
 	// Writes counts the versions added since the start.
@@ -172,6 +180,7 @@ func (rp *reporter) outline() SpaceStatus {
 	st := SpaceStatus{Space: s.id, Membership: s.membership, State: rp.syncState(report.State), Freshness: report,
 		Serving: s.fresh.Serves(s.n.now), Pending: s.pending.own(), ToReview: len(s.review.list),
 		Peers: rp.peers(), Incomplete: rp.stuck(), Bytes: s.bytes, Writes: s.writes, Problem: rp.trouble()}
+	st.Needed, st.Leaving, st.Released = s.needed(), s.leaving(), s.fresh.Released()
 	st.Listed, st.Absent = st.State == Synced || report.State == freshness.Listed, s.blobs.absent
 	if s.graph != nil {
 		st.Lease = s.graph.Lease()
@@ -199,7 +208,7 @@ func (rp *reporter) syncState(state freshness.State) SyncState {
 		return c.records.heard && c.link.well() && (c.opener || c.membership == authority.Member)
 	})
 	switch {
-	case state == freshness.Full:
+	case state == freshness.Full, s.needed():
 		return Behind
 	case s.membership == authority.Member && state == freshness.Current && (connected || s.host):
 		return Synced
@@ -235,6 +244,7 @@ func (rp *reporter) peers() []PeerStatus {
 		if c.membership == authority.Member && c.records.heard && c.link.well() {
 			add(PeerStatus{Device: c.link.peer, Host: c.host, Connected: true, Ready: c.theirs&protocol.Ready != 0,
 				InSync: c.inSync(), Declined: c.theirs&protocol.Declined != 0, NoRoom: c.theirs&protocol.NoRoom != 0,
+				Whole:      c.host && c.theirs&unwilling == 0 && c.theirs&(protocol.Current|protocol.Lagging) != 0,
 				Overloaded: c.pushBack.asked() && c.mode == protocol.Full,
 				Standby:    c.mode != protocol.Full, LastSync: c.compare.lastSync, Heard: c.link.liveness.heardAt})
 		}

@@ -13,7 +13,7 @@ type hostCmd struct {
 	Remove  hostRemoveCmd  `cmd:"" help:"Dismiss a host or a relay. For owners."`
 	Auto    hostAutoCmd    `cmd:"" help:"Let the owners' devices choose the hosts again."`
 	Abandon hostAbandonCmd `cmd:"" help:"Give up hosts that are gone for good, when too few are left to confirm it. For owners."`
-	Release hostReleaseCmd `cmd:"" help:"On a restarted host, serve a space whose other hosts are gone for good."`
+	Release hostReleaseCmd `cmd:"" help:"On a host, serve a space whose other hosts are gone for good."`
 }
 
 type hostListCmd struct {
@@ -133,5 +133,5 @@ func (r hostReleaseCmd) Run(ctx context.Context, e *env, c *client.Client) error
 	if err := c.Release(ctx, r.Space); err != nil {
 		return err
 	}
-	return e.done("This peer now serves the space by its own records.")
+	return e.done("This peer now serves the space by its own records, until it hears from most of the hosts again.")
 }

@@ -46,6 +46,7 @@ func (statusCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 func describeSpace(e *env, s client.SpaceStatus) {
 	e.say("%s: %s", cmp.Or(s.Name, s.Space), marks(
 		when(s.Removed, "removed"),
+		when(s.Needed, "still needed"),
 		string(s.State),
 		when(s.State != client.InSync && !s.LastSync.IsZero(), "last in sync "+ago(s.LastSync)),
 		when(s.LeaseSeconds == 0 && len(s.Heads) > 0, "no lease"),
