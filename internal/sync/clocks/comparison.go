@@ -1,0 +1,58 @@
+// Package clocks says whether a write was held before its author's removal was confirmed, when no
+// message connects the two. It has no clock of its own and does no I/O.
+//
+// Clocks need not agree. A peer keeps a [Comparison] with each host's clock, so it can give a moment a
+// [Date]: the latest that each of those clocks can have read then. A host's [Vote] for a cut has a reading
+// of its own clock, so the two are set side by side one clock at a time. [Judge] does that.
+package clocks
+
+import "time"
+
+const (
+	// quartzError is one part in so many by which two clocks may run apart, unless they are seen to do worse.
+	quartzError = 10_000
+	// longestPath is the longest round trip that distance explains. That is as long each way, where a queue may be on one only.
+	longestPath = 300 * time.Millisecond
+)
+
+// Comparison is what a peer knows of one other clock, from questions on one connection. Neither clock can
+// have been reset meanwhile, since that ends the connection. The zero Comparison knows nothing.
+type Comparison struct {
+	first, last sample
+	// path is the shortest round trip so far.
+	path time.Duration
+}
+
+// sample bounds how far the other clock was ahead of this one.
+type sample struct {
+	askedAt     time.Time
+	least, most time.Duration
+}
+
+// Add takes a reading that the other clock gave between two readings of this one.
+func (c *Comparison) Add(askedAt, theirs, answeredAt time.Time) {
+	if c.last = (sample{askedAt, theirs.Sub(answeredAt), theirs.Sub(askedAt)}); c.first.askedAt.IsZero() {
+		c.first, c.path = c.last, longestPath
+	}
+	c.path = min(c.path, answeredAt.Sub(askedAt))
+}
+
+// AskedAt returns when the last question was asked, or zero.
+func (c *Comparison) AskedAt() time.Time { return c.last.askedAt }
+
+// Latest returns the latest that the other clock can read, when this one reads now.
+func (c *Comparison) Latest(now time.Time) time.Time {
+	age := now.Sub(c.last.askedAt)
+	gained := age / quartzError
+	least, most := c.last.least-c.first.most, c.last.most-c.first.least
+	if span := c.last.askedAt.Sub(c.first.askedAt); span > 0 && (least > 0 || most < 0) {
+		gained += time.Duration(float64(age) * float64(most) / float64(span))
+	}
+	return now.Add(c.Offset().Most).Add(gained)
+}
+
+// Offset returns how far the other clock was ahead at the last question.
+func (c *Comparison) Offset() Offset { return Offset{c.last.least + c.path/2, c.last.most - c.path/2} }
+
+// Offset bounds how far another clock is ahead of this one.
+type Offset struct{ Least, Most time.Duration }

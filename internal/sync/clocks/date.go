@@ -1,0 +1,54 @@
+package clocks
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline/internal/base/flat"
+	"harborline/internal/identity"
+)
+
+// MaxReadings bounds a Date.
+const MaxReadings = 16
+
+// Host names a host's clock, by the start of its device's ID.
+type Host uint64
+
+// HostOf returns the name of a device's clock.
+func HostOf(device identity.DeviceID) Host { return Host(binary.BigEndian.Uint64(device[:])) }
+
+// Reading is the latest that a host's clock can have read at some moment, in Unix nanoseconds.
+type Reading struct {
+	Host Host
+	At   int64
+}
+
+// Date is a moment by the clocks of some hosts. The first reading is the most recent: that of the peer's own
+// clock if it is a host. No other device's clock is ever in one, since its error would tell who the device is.
+type Date []Reading
+
+func (d Date) by(host Host) (time.Time, bool) {
+	i := slices.IndexFunc(d, func(r Reading) bool { return r.Host == host })
+	if i < 0 {
+		return time.Time{}, false
+	}
+	return time.Unix(0, d[i].At), true
+}
+
+// AppendTo encodes the date.
+func (d Date) AppendTo(b []byte) []byte {
+	b = append(b, byte(len(d)))
+	for _, r := range d {
+		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(r.Host)), uint64(r.At))
+	}
+	return b
+}
+
+// ReadDate decodes one.
+func ReadDate(r *flat.Reader) (d Date) {
+	for range r.Uint8() {
+		d = append(d, Reading{Host(r.Uint64()), int64(r.Uint64())})
+	}
+	return d
+}

@@ -1,0 +1,169 @@
+package clocks
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline/internal/base/flat"
+)
+
+var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// clock is a model of one machine's. It is wrong by offset, and by another amount between two resets.
+type clock struct {
+	offset, meanwhile time.Duration
+	from, until       time.Duration
+	drift             float64
+}
+
+func (c clock) at(t time.Duration) time.Time {
+	if c.from <= t && t < c.until {
+		return epoch.Add(t + c.meanwhile)
+	}
+	return epoch.Add(t + c.offset + time.Duration(c.drift*float64(t)))
+}
+
+func (c clock) resetBetween(a, b time.Duration) bool {
+	return c.from < c.until && (a < c.from && c.from <= b || a < c.until && c.until <= b)
+}
+
+// roundTrip is three times as long one way as the other.
+const roundTrip = 40 * time.Millisecond
+
+func compare(mine, theirs clock, times ...time.Duration) *Comparison {
+	c := new(Comparison)
+	for _, t := range times {
+		if !mine.resetBetween(times[0], t+roundTrip) && !theirs.resetBetween(times[0], t+roundTrip) {
+			c.Add(mine.at(t), theirs.at(t+roundTrip*3/4), mine.at(t+roundTrip))
+		}
+	}
+	return c
+}
+
+// story is a partition of three hosts, from minute 1 to minute 5. Host 0 is cut off and saves a write, and the others vote for a cut.
+type story struct {
+	hosts          [3]clock
+	author         clock
+	write, removal time.Duration
+	// restarted is set if host 0 has compared no clock since its start, and gone if it never comes back.
+	restarted, gone, authorLies bool
+}
+
+func (s story) verdict() Verdict {
+	const split, healed = time.Minute, 5 * time.Minute
+	signer, judge := s.hosts[0], s.hosts[1]
+	held := Held{Date: Date{{0, signer.at(s.write).UnixNano()}}}
+	for i := 1; i < 3 && !s.restarted && !signer.resetBetween(0, s.write); i++ {
+		held.Date = append(held.Date, Reading{Host(i), compare(signer, s.hosts[i], 0, split-time.Second).Latest(signer.at(s.write)).UnixNano()})
+	}
+	if held.Claimed = judge.at(healed).Add(-s.author.at(healed).Sub(s.author.at(s.write))); s.authorLies {
+		held.Claimed = epoch.AddDate(-50, 0, 0)
+	}
+	votes := []Vote{{Host: 1, At: judge.at(s.removal)}, {Host: 2, At: s.hosts[2].at(s.removal)}}
+	offsets := map[Host]Offset{1: {}, 2: compare(judge, s.hosts[2], healed).Offset()}
+	if !s.gone {
+		votes, offsets[0] = append(votes, Vote{Host: 0, At: signer.at(healed)}), compare(judge, signer, healed).Offset()
+	}
+	return Judge(held, votes, []Host{0, 1, 2}, offsets)
+}
+
+func between(r *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(r.Int64N(int64(most-least)))
+}
+
+func randomStory(r *rand.Rand) story {
+	s := story{write: between(r, 2*time.Minute, 4*time.Minute), restarted: r.IntN(3) == 0, gone: r.IntN(3) == 0}
+	near := []time.Duration{100 * time.Millisecond, time.Second, 50 * time.Second}[r.IntN(3)]
+	s.removal = s.write + between(r, -near, near)
+	return s
+}
+
+func anError(r *rand.Rand) time.Duration {
+	size := []time.Duration{time.Second, time.Minute, 365 * 24 * time.Hour}[r.IntN(3)]
+	return between(r, -size, size)
+}
+
+func TestNoSingleClockMakesALateWriteEarly(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for range 300_000 {
+		s := randomStory(r)
+		var wrong clock
+		switch r.IntN(4) {
+		case 0:
+			wrong.offset = anError(r)
+		case 1:
+			wrong.drift = (r.Float64() - 0.5) * 0.06
+		case 2: // It is reset once.
+			wrong.meanwhile, wrong.from, wrong.until = anError(r), between(r, time.Minute, 5*time.Minute), time.Hour
+		default: // And put right again.
+			wrong.meanwhile, wrong.from = anError(r), between(r, time.Minute, 3*time.Minute)
+			wrong.until = wrong.from + between(r, 0, 2*time.Minute)
+		}
+		switch i := r.IntN(5); i {
+		case 3:
+			s.author = wrong
+		case 4:
+			s.authorLies = true
+		default:
+			s.hosts[i] = wrong
+		}
+		if s.write >= s.removal+roundTrip && s.verdict() == Before {
+			t.Fatalf("a late write was taken to be early: %+v", s)
+		}
+	}
+}
+
+func TestAnEarlyWriteIsKnownToBeThoughClocksDisagree(t *testing.T) {
+	r := rand.New(rand.NewPCG(2, 2))
+	for range 100_000 {
+		s := randomStory(r)
+		if s.author.offset = anError(r); !s.restarted || !s.gone { // Otherwise the signer's clock was never compared with any.
+			for i := range s.hosts {
+				s.hosts[i].offset = anError(r)
+			}
+		}
+		margin := roundTrip + (s.write-time.Minute)/quartzError
+		if s.write+margin < s.removal && s.verdict() != Before {
+			t.Fatalf("an early write was not known to be: %+v", s)
+		}
+	}
+}
+
+func TestAnEarlyWriteIsKnownToBeThoughAHostsClockIsReset(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 3))
+	for range 100_000 {
+		s := story{write: 2 * time.Minute, removal: 2*time.Minute + time.Second}
+		s.hosts[r.IntN(3)] = clock{meanwhile: anError(r), from: between(r, s.write+1, 5*time.Minute), until: time.Hour}
+		if s.verdict() != Before {
+			t.Fatalf("an early write was not known to be: %+v", s)
+		}
+	}
+}
+
+func TestHostsThatWereAddedLaterDoNotOutvoteThoseThatConfirmed(t *testing.T) {
+	held := Held{Date: Date{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}
+	votes := []Vote{{0, epoch.Add(-time.Second)}, {1, epoch.Add(time.Hour)}, {2, epoch.Add(time.Hour)}}
+	if Judge(held, votes, []Host{0, 1, 2}, map[Host]Offset{0: {}, 1: {}, 2: {}}) == Before {
+		t.Error("the only host had the cut first")
+	}
+}
+
+func TestTheVotesThatAreUnknownMustBeNoMajority(t *testing.T) {
+	held := Held{Date: Date{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}
+	votes := []Vote{{0, epoch.Add(time.Second)}, {1, epoch.Add(time.Second)}}
+	for known, want := range []Verdict{Open, Open, Before} {
+		if got := Judge(held, votes[:known], []Host{0, 1, 2}, nil); got != want {
+			t.Errorf("with %d votes of 3: %v", known, got)
+		}
+	}
+}
+
+func TestADateSurvivesItsEncoding(t *testing.T) {
+	date := Date{{7, -1}, {1 << 63, epoch.UnixNano()}}
+	r := flat.NewReader(date.AppendTo(nil))
+	if got := ReadDate(&r); !r.Done() || !slices.Equal(got, date) {
+		t.Errorf("got %v", got)
+	}
+}
