@@ -11,6 +11,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -20,6 +21,9 @@ import (
 func writeParams(o WriteOptions, doc Doc, more ...string) url.Values {
 	if !o.Time.IsZero() {
 		more = append(more, "time", o.Time.Format(time.RFC3339Nano))
+	}
+	if o.Size > 0 {
+		more = append(more, "size", strconv.FormatInt(o.Size, 10))
 	}
 	more = append(more, "confirmed", flag(o.Confirmed), "keep_metadata", flag(o.KeepMetadata))
 	return docParams(doc, append(more, "executable", flag(o.Executable), "wait", string(o.Wait), "timeout", nanoseconds(o.Timeout),

@@ -53,7 +53,8 @@ type Published struct {
 
 // Takedown is how far the withdrawal of a public document has come.
 type Takedown struct {
-	// Scope, Resource and Path are the public document's.
+	// Scope, Resource and Path are the public document's. If that is in a space which this device is not in,
+	// Scope is empty, Path is the original's, and the copy may have been withdrawn already.
 	Scope    string `json:"scope"`
 	Resource string `json:"resource"`
 	Path     string `json:"path"`
@@ -69,6 +70,9 @@ func (t *Takedown) Check(wait State) error {
 	switch {
 	case t == nil || t.Confirmed || wait != "" && !wait.Reached(Saved):
 		return nil
+	case t.Scope == "":
+		return Errorf(CodeTimeout, "done here, but %q may still be public: it was published in the space that it was moved from", t.Path).
+			WithHint("it is withdrawn once the device of someone who is in both spaces has seen this; if there is nobody, ask an admin of that space")
 	case !t.Withdrawn:
 		return Errorf(CodeTimeout, "done here, but %q is still public: withdrawing it takes an admin of the space", t.Path).
 			WithHint("the next admin's device to come online does it; `harborline publish list` shows what is public")

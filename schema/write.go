@@ -35,6 +35,8 @@ type WriteOptions struct {
 	Time time.Time
 	// Executable marks the document as a program, for synced folders.
 	Executable bool
+	// Size is that of the content, if it is known, so that too much is refused before it is sent.
+	Size int64
 	// Consent answers an error of [CodeHeld].
 	Consent
 }

@@ -219,13 +219,20 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	}
 	// The deletion is of what was copied, so an edit made meanwhile stays.
 	source := schema.Doc{Scope: at.Scope.ID.String(), Resource: at.Resource.String()}
-	if _, err := c.Documents.Remove(context.WithoutCancel(ctx), source, schema.WriteOptions{Wait: schema.Local, Base: original.Version.String()}); err != nil {
+	// It is no move to anyone else, since that would tie the two identities together. So a public copy comes down.
+	removed, err := c.Documents.Remove(context.WithoutCancel(ctx), source, schema.WriteOptions{Wait: schema.Local, Base: original.Version.String()})
+	if err != nil {
 		return moved, schema.Errorf(schema.CodeInDoubt, "the document is now at %q, but it could not be deleted where it was: %v", input.Clip(to.String()), err).
 			WithHint("delete it there with `harborline rm`")
 	}
 	moved.Removed = passed.Removed
+	if original.Pinned {
+		_, err = receiver.Documents.Pin(ctx, schema.PinRequest{Doc: schema.Doc{Scope: to.Scope, Resource: moved.Resource}, Pinned: true})
+		c.life.LogFailure("moving a pin", err)
+	}
+	moved.Takedown = removed.Takedown
 	moved.State, err = receiver.Progress.Await(ctx, to.Scope, moved.Version, opts)
-	return moved, err
+	return moved, c.Publishing.ConfirmTakedown(ctx, moved.Takedown, opts, err)
 }
 
 // WithdrawInvitation takes back an invitation of whichever identity made it.

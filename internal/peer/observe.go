@@ -49,6 +49,8 @@ func (p *Peer) observeNode(e replicate.Event) {
 func (p *Peer) observeVault(e vault.Event) {
 	p.settling.Handle(e)
 	p.guestKeeper.Handle(e)
+	p.originals.Handle(e)
+	p.pinned.Handle(e)
 	p.folders.HandleVault(e)
 	p.everyday().searching.HandleVault(e)
 	switch e.Kind {

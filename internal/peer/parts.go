@@ -35,6 +35,7 @@ import (
 	"harborline/internal/app/self"
 	"harborline/internal/app/spaces"
 	"harborline/internal/app/status"
+	"harborline/internal/app/trails"
 	"harborline/internal/authority"
 	"harborline/internal/sync/connect"
 	"harborline/schema"
@@ -68,6 +69,8 @@ type parts struct {
 	Comments    *comments.Service
 	Guests      *guests.Service
 	guestKeeper *guests.Keeper
+	originals   *trails.Watcher
+	pinned      *trails.Watcher
 	Erasing     *erasing.Service
 	Retention   *retention.Service
 	Following   *following.Service
@@ -86,6 +89,8 @@ func newParts() parts {
 	return parts{
 		Guests:      shares,
 		guestKeeper: guests.NewKeeper(shares),
+		originals:   trails.NewWatcher(),
+		pinned:      trails.NewWatcher(),
 		Self:        new(self.Self),
 		ownList:     new(ownlist.List),
 		catalog:     new(catalog.Catalog),
@@ -229,7 +234,7 @@ func (p *Peer) wireParts(kept tables) {
 		Holder: func(space authority.SpaceID) *publishing.Service { return p.holder(space).Publishing },
 	}
 	*p.Documents = documents.Service{
-		Device: p.device, Node: p.node, Role: p.role, Settling: p.settling, Vault: p.vault, TypingSlack: p.config.TypingSlack,
+		Device: p.device, Node: p.node, Role: p.role, Settling: p.settling, Pinned: p.pinned, Vault: p.vault, TypingSlack: p.config.TypingSlack,
 		Life: p.life, Catalog: p.catalog, Arrival: p.Arrival, Names: p.Names, Finder: p.finder, Progress: p.Progress,
 		Disclosure: p.disclosure, Publishing: p.Publishing,
 	}

@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"harborline/internal/app/hosting"
+	"harborline/internal/app/trails"
 	"harborline/internal/base/await"
 )
 
 // runUpkeep does a device's background work: after each change, and at intervals.
 func (p *Peer) runUpkeep(ctx context.Context) {
 	p.life.Go(p.guestKeeper.Run)
+	p.watchTrails(p.originals, "withdrawing public copies", p.Publishing.WithdrawDue)
+	p.watchTrails(p.pinned, "moving pins", p.Documents.MovePins)
 	p.Spaces.ForgetIntroductions()
 	p.Devices.ReportRecoveryFile()
 	placement := hosting.NewPlacement(p.Hosting)
@@ -48,7 +51,8 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 		for _, space := range spaces {
 			p.life.LogFailure("finishing retirements", p.Devices.FinishRetirements(space))
 			p.life.LogFailure("enrolling this person's devices", p.ledger.EnrolOwnDevices(space))
-			p.life.LogFailure("withdrawing public copies", p.Publishing.WithdrawDue(ctx, space))
+			p.originals.Review(space)
+			p.pinned.Review(space)
 			p.guestKeeper.Review(space)
 			p.life.LogFailure("introducing this device", p.Spaces.Introduce(space))
 		}
@@ -56,4 +60,8 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 		p.life.LogFailure("reviewing notices", p.Joining.ReviewNotices())
 		_ = await.Sleep(ctx, upkeepPause) // the loop ends with ctx
 	}
+}
+
+func (p *Peer) watchTrails(w *trails.Watcher, doing string, job trails.Job) {
+	p.life.Go(func(ctx context.Context) { w.Run(ctx, p.vault, job, func(err error) { p.life.LogFailure(doing, err) }) })
 }

@@ -37,6 +37,7 @@ func Error(err error) *schema.Error {
 		{vault.ErrExists, schema.CodeExists, ""},
 		{vault.ErrNoKey, schema.CodeNoKey, "it comes as soon as another reader of the scope is online; try again then"},
 		{document.ErrBadPath, schema.CodeInvalid, "use a relative path with / between its parts"},
+		{document.ErrTooLargeToFollow, schema.CodeTooLarge, "publish it in parts"},
 		{document.ErrInvalid, schema.CodeInvalid, ""},
 		{replicate.ErrForbidden, schema.CodeForbidden, "`harborline can me LEVEL SCOPE` says why; an admin can grant it"},
 		{replicate.ErrCutOff, schema.CodeForbidden, "`harborline status` says where your unsaved work is kept"},

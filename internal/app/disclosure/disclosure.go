@@ -149,6 +149,8 @@ func (c *Checker) PassTyped(ctx context.Context, doc vault.Entry, parents []item
 func (c *Checker) PassAgain(ctx context.Context, old vault.Entry, consent schema.Consent) error {
 	if old.Scope != publication.ScopeOf(old.Scope.Space) || old.Deleted {
 		return nil
+	} else if err := audience.CheckSize(old.Scope, old.Size); err != nil {
+		return err
 	}
 	content, err := c.Vault.Open(old.Scope, old.Resource, old.Version)
 	if err != nil {
@@ -160,6 +162,9 @@ func (c *Checker) PassAgain(ctx context.Context, old vault.Entry, consent schema
 // PassDocument takes the current version of a document through the guard, on its way to another scope.
 func (c *Checker) PassDocument(ctx context.Context, at locate.Document, to vault.Scope, consent schema.Consent) (audience.Passed, item.ID, error) {
 	content, err := c.Vault.Open(at.Scope, at.Resource, item.ID{})
+	if err == nil {
+		err = audience.CheckSize(to, content.Entry.Size)
+	}
 	if err != nil {
 		return audience.Passed{}, item.ID{}, err
 	}

@@ -18,6 +18,7 @@ import (
 	"harborline/internal/app/progress"
 	"harborline/internal/app/publishing"
 	"harborline/internal/app/settle"
+	"harborline/internal/app/trails"
 	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -33,6 +34,7 @@ type Service struct {
 	Node     *replicate.Node
 	Role     mesh.Role
 	Settling *settle.Watcher
+	Pinned   *trails.Watcher
 	Vault    *vault.Vault
 	// TypingSlack is passed to [typing.Load].
 	TypingSlack time.Duration

@@ -2,8 +2,13 @@ package documents
 
 import (
 	"context"
+	"errors"
 
 	"harborline/internal/app/locate"
+	"harborline/internal/app/trails"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
 
@@ -19,5 +24,30 @@ func (s *Service) Pin(ctx context.Context, req schema.PinRequest) (schema.Docume
 	if err := s.Node.Sync(ctx); err != nil {
 		return schema.Document{}, err
 	}
+	s.Pinned.Review(at.Scope.Space)
 	return s.Stat(req.Doc)
+}
+
+// MovePins passes on the pins of a space's documents that have moved. It is a [trails.Job].
+func (s *Service) MovePins(_ context.Context, space authority.SpaceID) (pinned []vault.Trail, failed error) {
+	for _, resource := range s.Node.Budget.Pins(space) {
+		doc, held := s.Node.Latest.Document(space, resource)
+		if !held {
+			continue
+		}
+		trail := s.Vault.Trail(vault.Doc{Scope: vault.Scope{Space: space, ID: doc.Scope}, Resource: resource})
+		if pinned = append(pinned, trail); len(trail.Docs) == 1 || trail.Fate != vault.FateListed && trail.Fate != vault.FateDeleted {
+			continue
+		}
+		now := trail.Last()
+		err := s.Node.Budget.Pin(now.Scope.Space, now.Resource, true)
+		if errors.Is(err, replicate.ErrNotFound) { // Its history is on its way.
+			err = trails.ErrTooEarly
+		} else if err == nil {
+			s.Pinned.Review(now.Scope.Space)
+			err = s.Node.Budget.Pin(space, resource, false)
+		}
+		failed = errors.Join(failed, err)
+	}
+	return pinned, failed
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"harborline/internal/app/audience"
 	"harborline/internal/app/input"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/progress"
@@ -27,6 +28,9 @@ func (s *Service) Put(ctx context.Context, doc schema.Doc, content io.Reader, op
 	}
 	var removed []schema.Warning
 	out, err := s.write(ctx, doc, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
+		if err := audience.CheckSize(in, opts.Size); err != nil {
+			return vault.Entry{}, err
+		}
 		passed, err := s.Disclosure.Pass(ctx, in, doc, content, opts.Consent)
 		if err != nil {
 			return vault.Entry{}, err

@@ -16,6 +16,9 @@ import (
 func (j *job) erasePublic(at locate.Document, version item.ID, whole bool) error {
 	public, ok := j.Publishing.Publications().Claimed(at.Doc())
 	if !ok {
+		if _, remote := j.Publishing.Publications().Remote(at.Doc()); remote {
+			j.stays("a public copy in the space that it was moved from, until the device of someone who is in both spaces withdraws it")
+		}
 		return nil
 	}
 	log, err := j.Vault.Log(public.Scope, public.Resource)
@@ -37,6 +40,9 @@ func (j *job) erasePublic(at locate.Document, version item.ID, whole bool) error
 	level, _ := j.Catalog.LevelIn(public.Scope) // on failure it is none
 	_, proven := j.Publishing.Publications().CopyOf(at.Doc())
 	mayErase := level == authority.Admin && proven
+	if !mayErase && withdraws {
+		j.stays("the public copy %q, until the device of an admin of its space is next online", public.Path)
+	}
 	if !mayErase && len(doomed) > 0 {
 		j.stays("the history of the public copy %q, which the space's members can read until an admin erases it", public.Path)
 	}
@@ -46,7 +52,7 @@ func (j *job) erasePublic(at locate.Document, version item.ID, whole bool) error
 	case withdraws && mayErase:
 		_, err = j.Vault.Remove(j.ctx, public.Scope, public.Resource)
 	case withdraws:
-		err = j.Publishing.Publications().AskToWithdraw(at.Doc(), public)
+		err = j.Publishing.Publications().AskToWithdraw(at.Doc(), public.Resource, public.Version)
 	}
 	if err != nil || !mayErase {
 		return err

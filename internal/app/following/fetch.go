@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/describe"
 	"harborline/internal/app/follow"
 	"harborline/internal/app/home"
 	"harborline/internal/app/links"
-	"harborline/internal/app/publishing"
 	"harborline/internal/base/atrest"
 	"harborline/internal/content/document"
 	"harborline/internal/sync/connect"
@@ -168,8 +168,8 @@ func (o offer) Read(b []byte) (int, error) {
 
 // saveCopy stores a version's content, unless it is here. The file appears only once it is whole.
 func (s *Service) saveCopy(f followed, content io.Reader) error {
-	if f.Size > publishing.MaxPublicSize {
-		return publishing.ErrTooLargeToFollow()
+	if f.Size > document.MaxPublicSize {
+		return describe.Error(document.ErrTooLargeToFollow)
 	}
 	if f.Withdrawn || s.copies().Has(f.copyName()) {
 		return nil

@@ -2,10 +2,12 @@
 // private one, through moves and up to a deletion. It keeps that in notes of the
 // private document's scope, so only its readers can connect the two.
 //
-// Any reader can write a note, so each is believed only as far as its author's rights go.
+// Any reader can write a note, so each is believed only as far as its author's rights go,
+// or as far as the versions that its author wrote bear it out. Those outlast the rights.
 package publication
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline/internal/authority"
@@ -16,8 +18,7 @@ import (
 )
 
 const (
-	// copyTopic, with a document's ID, holds its public copy's ID. After a move to
-	// another scope the ID of the document that it came from follows.
+	// copyTopic, with a document's ID, holds a [Link].
 	copyTopic = "published/"
 	// withdrawTopic, with a public document's ID, asks an admin to withdraw it. It holds
 	// the ID of the document that was deleted, and of the public version meant.
@@ -31,10 +32,7 @@ const (
 )
 
 // Doc is a document in its scope.
-type Doc struct {
-	Scope    vault.Scope
-	Resource item.ResourceID
-}
+type Doc = vault.Doc
 
 // ScopeOf returns a space's public scope.
 func ScopeOf(space authority.SpaceID) vault.Scope {
@@ -47,10 +45,9 @@ type Register struct {
 	Vault *vault.Vault
 }
 
-// Record notes that a public document is the copy of another. Only an admin's is believed.
-func (r Register) Record(of Doc, public item.ResourceID) error {
-	_, err := r.Vault.SetNote(of.Scope, copyTopic+of.Resource.String(), public[:])
-	return err
+// Record notes that a public version is the copy of a document. Only an admin's is believed.
+func (r Register) Record(of Doc, public vault.Entry) error {
+	return r.write(Link{Original: of, Public: public.Resource, Version: public.Version})
 }
 
 // MarkCopy notes that a public version has an original, so that erasing it loses nothing.
@@ -59,66 +56,103 @@ func (r Register) MarkCopy(space authority.SpaceID, version item.ID) error {
 	return err
 }
 
-// IsCopy reports whether an admin has called [Register.MarkCopy].
+// IsCopy reports whether an admin, or the version's own author, has called [Register.MarkCopy].
 func (r Register) IsCopy(space authority.SpaceID, version item.ID) bool {
 	root := vault.Scope{Space: space, ID: space.Root()}
 	notes, _ := r.Vault.Notes(root, copiedTopic+version.String()) // with none, it is not
-	return slices.ContainsFunc(notes, func(note vault.Note) bool { return r.level(note.Author, root) == authority.Admin })
+	return slices.ContainsFunc(notes, func(note vault.Note) bool {
+		it, err := r.Node.Latest.Item(space, version)
+		return err == nil && it.Author == note.Author || r.level(note.Author, root) == authority.Admin
+	})
 }
 
 // Carry passes a document's public copy, if it has one, to the document that a move made of it.
 func (r Register) Carry(from, to Doc) error {
-	public, ok := r.CopyOf(from)
-	if !ok || from.Scope == public.Scope || to.Scope == ScopeOf(to.Scope.Space) || from == to {
+	if from == to || from.Scope == ScopeOf(from.Scope.Space) || to.Scope == ScopeOf(to.Scope.Space) {
 		return nil
 	}
-	_, err := r.Vault.SetNote(to.Scope, copyTopic+to.Resource.String(), slices.Concat(public.Resource[:], from.Resource[:]))
-	return err
+	link := Link{Original: to, from: from.Resource}
+	if public, ok := r.Claimed(from); ok {
+		if link.Public = public.Resource; !public.Deleted {
+			link.Version = public.Version
+		}
+	} else if remote, ok := r.Remote(from); ok {
+		link.Public, link.Version = remote.Public, cmp.Or(remote.Version, item.ID(remote.Public)) // An old link names none, and any will do.
+	} else {
+		return nil
+	}
+	return r.write(link)
 }
 
 // CopyOf returns the public copy of a document, even a withdrawn one. A public document is its own.
-func (r Register) CopyOf(doc Doc) (vault.Entry, bool) { return r.copyOf(doc, maxMoves, false) }
+func (r Register) CopyOf(doc Doc) (vault.Entry, bool) {
+	return r.copyOf(doc, r.Proves)
+}
 
 // Claimed is CopyOf on any writer's word, for a reader who cannot see the scope that
 // a document was moved from. It is fit to show, and not to act on.
-func (r Register) Claimed(doc Doc) (vault.Entry, bool) { return r.copyOf(doc, maxMoves, true) }
+func (r Register) Claimed(doc Doc) (vault.Entry, bool) { return r.copyOf(doc, r.plausible) }
 
-func (r Register) copyOf(doc Doc, moves int, trusting bool) (vault.Entry, bool) {
+// Remote returns a document's link to a public copy in a space that this device is not in. It cannot tell whether that is still up.
+func (r Register) Remote(doc Doc) (Link, bool) {
+	for _, link := range r.linksOf(doc) {
+		if _, here := r.find(link.Public, doc.Scope.Space); !here && r.plausible(link) {
+			return link, !link.Withdrawn
+		}
+	}
+	return Link{}, false
+}
+
+func (r Register) copyOf(doc Doc, believed func(Link) bool) (vault.Entry, bool) {
 	if doc.Scope == ScopeOf(doc.Scope.Space) {
 		entry, err := r.Vault.Stat(doc.Scope, doc.Resource, item.ID{})
 		return entry, err == nil
 	}
-	notes, _ := r.Vault.Notes(doc.Scope, copyTopic+doc.Resource.String()) // with none, it was never published
-	followed := false
-	for _, note := range notes {
-		if len(note.Value) != idSize && len(note.Value) != 2*idSize {
-			continue
-		}
-		public, ok := r.find(item.ResourceID(note.Value), doc.Scope.Space)
-		if !ok || public.Scope != ScopeOf(public.Scope.Space) {
-			continue
-		}
-		believed := r.level(note.Author, public.Scope) == authority.Admin || trusting && r.level(note.Author, doc.Scope) >= authority.Write
-		if !believed && len(note.Value) == 2*idSize && moves > 0 && !followed {
-			// Whoever moved it could as well have edited it, so their word lets them do nothing new.
-			origin, ok := r.find(item.ResourceID(note.Value[idSize:]), doc.Scope.Space)
-			if followed = ok && r.wrote(note.Author, origin); followed {
-				earlier, ok := r.copyOf(origin, moves-1, false)
-				believed = ok && earlier.Resource == public.Resource
-			}
-		}
-		if believed {
-			return r.copyOf(public, 0, false)
+	for _, link := range r.linksOf(doc) {
+		if public, ok := r.Copy(link); ok && believed(link) {
+			return public, true
 		}
 	}
 	return vault.Entry{}, false
+}
+
+// Copy returns the current version of the public document that a link names.
+func (r Register) Copy(link Link) (vault.Entry, bool) {
+	public, ok := r.find(link.Public, link.Original.Scope.Space)
+	if !ok || public.Scope != ScopeOf(public.Scope.Space) {
+		return vault.Entry{}, false
+	}
+	return r.copyOf(public, nil)
+}
+
+// Proves reports whether a link goes back to an admin's word, or to that of someone who published the copy when they were one.
+func (r Register) Proves(link Link) bool {
+	public, ok := r.find(link.Public, link.Original.Scope.Space)
+	links, seen := []Link{link}, map[Doc]bool{}
+	for ; ok && len(links) > 0; links = links[1:] {
+		link := links[0]
+		if link.Public != public.Resource {
+			continue
+		} else if r.level(link.author, public.Scope) == authority.Admin || r.wrote(link.author, public) {
+			return true
+		}
+		// Whoever moved it could as well have edited it, so their word lets them do nothing new.
+		if origin, ok := r.find(link.from, link.Original.Scope.Space); ok && !seen[origin] && len(seen) < maxMoves && r.wrote(link.author, origin) {
+			seen[origin], links = true, append(links, r.linksOf(origin)...)
+		}
+	}
+	return false
+}
+
+func (r Register) plausible(link Link) bool {
+	return r.level(link.author, link.Original.Scope) >= authority.Write || r.wrote(link.author, link.Original) || r.Proves(link)
 }
 
 // find looks for a document in all spaces, the likely one first. A note names no space, since its readers may not know of it.
 func (r Register) find(resource item.ResourceID, likely authority.SpaceID) (Doc, bool) {
 	for _, space := range append([]authority.SpaceID{likely}, r.Node.Spaces()...) {
 		if doc, ok := r.Node.Reader.Document(space, resource); ok {
-			return Doc{vault.Scope{Space: space, ID: doc.Scope}, resource}, true
+			return Doc{Scope: vault.Scope{Space: space, ID: doc.Scope}, Resource: resource}, true
 		}
 	}
 	return Doc{}, false
@@ -141,27 +175,15 @@ func (r Register) level(device identity.DeviceID, in vault.Scope) (level authori
 }
 
 // AskToWithdraw leaves word for the admins that a document is deleted, and that this version of its copy must come down.
-func (r Register) AskToWithdraw(doc Doc, public vault.Entry) error {
-	_, err := r.Vault.SetNote(doc.Scope, withdrawTopic+public.Resource.String(), slices.Concat(doc.Resource[:], public.Version[:]))
+func (r Register) AskToWithdraw(doc Doc, public item.ResourceID, version item.ID) error {
+	_, err := r.Vault.SetNote(doc.Scope, withdrawTopic+public.String(), slices.Concat(doc.Resource[:], version[:]))
 	return err
 }
 
-// Due returns the public documents whose withdrawal a writer of one of these scopes has asked for.
-func (r Register) Due(in []vault.Scope) (due []Doc) {
-	for _, scope := range in {
-		for _, topic := range r.Vault.Topics(scope, withdrawTopic) {
-			notes, _ := r.Vault.Notes(scope, topic) // the scope has just been read
-			for _, note := range notes {
-				if len(note.Value) != 2*idSize || r.level(note.Author, scope) < authority.Write {
-					continue
-				}
-				public, ok := r.CopyOf(Doc{scope, item.ResourceID(note.Value)})
-				if ok && !public.Deleted && public.Version == item.ID(note.Value[idSize:]) {
-					due = append(due, Doc{public.Scope, public.Resource})
-					break
-				}
-			}
-		}
-	}
-	return due
+// Asked reports whether a writer has called [Register.AskToWithdraw] with these arguments.
+func (r Register) Asked(doc Doc, public item.ResourceID, version item.ID) bool {
+	notes, _ := r.Vault.Notes(doc.Scope, withdrawTopic+public.String()) // with none, nobody has
+	return slices.ContainsFunc(notes, func(note vault.Note) bool {
+		return slices.Equal(note.Value, slices.Concat(doc.Resource[:], version[:])) && r.level(note.Author, doc.Scope) >= authority.Write
+	})
 }

@@ -24,7 +24,7 @@ func (s *Service) eraseAllWithdrawn(ctx context.Context, space authority.SpaceID
 // eraseWithdrawn leaves the withdrawal, which is what makes followers delete their copies. It also
 // leaves what was written straight into the public scope, since that may be nowhere else.
 func (s *Service) eraseWithdrawn(ctx context.Context, public publication.Doc) error {
-	if level, _ := s.Catalog.LevelIn(public.Scope); level != authority.Admin { // on failure it is none
+	if !s.administers(public.Scope) {
 		return nil
 	}
 	log, err := s.Vault.Log(public.Scope, public.Resource)

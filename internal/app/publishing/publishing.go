@@ -80,12 +80,16 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 	if err := s.mayPublish(public); err != nil {
 		return out, err
 	}
+	if from.Scope != public && s.Vault.Trail(from.Doc()).Ended() {
+		return out, schema.Errorf(schema.CodeNotFound, "%q is deleted, and a public copy goes with its original", input.Clip(req.Doc.String())).
+			WithHint("restore it first, with `harborline restore`")
+	}
 	r, err := s.Vault.Open(from.Scope, from.Resource, version)
 	if err != nil {
 		return out, locate.About(req.Doc, err)
 	}
-	if r.Entry.Size > MaxPublicSize {
-		return out, ErrTooLargeToFollow()
+	if err := audience.CheckSize(public, r.Entry.Size); err != nil {
+		return out, err
 	}
 	consent := schema.Consent{Confirmed: req.Despite, KeepMetadata: req.KeepMetadata}
 	passed, err := s.Disclosure.Guard().Pass(ctx, audience.Passage{To: public, Publishing: true, Consent: consent}, r)
@@ -110,7 +114,7 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 		}
 		written, err := s.Vault.Put(ctx, public, w, passed.Content)
 		if err == nil && from.Scope != public {
-			err = cmp.Or(s.Publications().MarkCopy(public.Space, written.Version), s.Publications().Record(from.Doc(), written.Resource))
+			err = cmp.Or(s.Publications().MarkCopy(public.Space, written.Version), s.Publications().Record(from.Doc(), written))
 		}
 		return written, err
 	}()
@@ -151,16 +155,11 @@ func (s *Service) unpublish(ctx context.Context, written vault.Entry) error {
 // publicScopeFor is that of a document's own space, unless it was published in another and moved since.
 func (s *Service) publicScopeFor(from locate.Document) vault.Scope {
 	if old, known := s.Publications().CopyOf(from.Doc()); known {
-		if level, _ := s.Catalog.LevelIn(old.Scope); level == authority.Admin || !old.Deleted {
+		if s.administers(old.Scope) || !old.Deleted {
 			return old.Scope
 		}
 	}
 	return publication.ScopeOf(from.Scope.Space)
-}
-
-// ErrTooLargeToFollow is the refusal of a public document above [MaxPublicSize].
-func ErrTooLargeToFollow() error {
-	return schema.Errorf(schema.CodeTooLarge, "a public document can have at most %d GiB", MaxPublicSize>>30).WithHint("publish it in parts")
 }
 
 func (s *Service) mayPublish(public vault.Scope) error {

@@ -3,7 +3,6 @@ package publishing
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -109,7 +108,10 @@ func (s *Service) TakeDownLater(scope vault.Scope, resource item.ResourceID) {
 
 func (s *Service) takeDownCopy(ctx context.Context, at locate.Document) (*schema.Takedown, error) {
 	public, ok := s.Publications().Claimed(at.Doc())
-	if !ok || public.Deleted {
+	if remote, found := s.Publications().Remote(at.Doc()); found && !ok { // Someone who is in both spaces will see it deleted.
+		original, err := s.Vault.Stat(at.Scope, at.Resource, item.ID{})
+		return &schema.Takedown{Resource: remote.Public.String(), Path: original.Path}, err
+	} else if !ok || public.Deleted {
 		return nil, nil
 	} else if public.Scope == at.Scope { // the deletion is the withdrawal
 		return takedownOf(public), nil
@@ -117,27 +119,35 @@ func (s *Service) takeDownCopy(ctx context.Context, at locate.Document) (*schema
 	if err := s.Names.Require(at.Scope, authority.Write); err != nil {
 		return nil, err
 	}
-	if err := s.Publications().AskToWithdraw(at.Doc(), public); err != nil {
+	if err := s.Publications().AskToWithdraw(at.Doc(), public.Resource, public.Version); err != nil {
 		return nil, err
 	}
-	s.Life.LogFailure("withdrawing a public copy", s.WithdrawDue(ctx, at.Scope.Space))
+	if _, proven := s.Publications().CopyOf(at.Doc()); proven && s.administers(public.Scope) {
+		s.Life.LogFailure("withdrawing a public copy", s.withdraw(ctx, public))
+	}
 	takedown := takedownOf(public)
 	now, err := s.currentOf(*takedown)
 	takedown.Withdrawn = now.Deleted
 	return takedown, err
 }
 
-// WithdrawDue withdraws the public copies of a space's deleted documents, and erases all that are withdrawn, where this device is an admin.
-func (s *Service) WithdrawDue(ctx context.Context, space authority.SpaceID) (failed error) {
-	var scopes []vault.Scope
-	for _, id := range s.Catalog.ReadableScopes(space) {
-		scopes = append(scopes, vault.Scope{Space: space, ID: id})
+func (s *Service) administers(public vault.Scope) bool {
+	level, _ := s.Catalog.LevelIn(public) // on failure it is none
+	return level == authority.Admin
+}
+
+// withdraw deletes a public document unless it has changed, and erases the copies in its history.
+func (s *Service) withdraw(ctx context.Context, public vault.Entry) error {
+	unlock, err := s.lockPublic(ctx, public.Scope)
+	if err != nil {
+		return err
 	}
-	for _, public := range s.Publications().Due(scopes) {
-		if level, _ := s.Catalog.LevelIn(public.Scope); level == authority.Admin {
-			_, err := s.Vault.Remove(ctx, public.Scope, public.Resource)
-			failed = errors.Join(failed, err)
-		}
+	defer unlock()
+	if now, err := s.Vault.Stat(public.Scope, public.Resource, item.ID{}); err != nil || now.Version != public.Version {
+		return err
 	}
-	return errors.Join(failed, s.eraseAllWithdrawn(ctx, space))
+	if _, err := s.Vault.Remove(ctx, public.Scope, public.Resource); err != nil {
+		return err
+	}
+	return s.eraseWithdrawn(ctx, publication.Doc{Scope: public.Scope, Resource: public.Resource})
 }

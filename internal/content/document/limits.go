@@ -6,6 +6,8 @@ const (
 	MaxChunk = 1 << 20
 	// MaxSize bounds a document.
 	MaxSize = 1 << 40
+	// MaxPublicSize is the most that a publisher can make a follower store for one document. It binds writers and followers only.
+	MaxPublicSize = 4 << 30
 	// MaxChunks bounds a document's chunks by count.
 	MaxChunks = 1 << 29
 	// MaxKept bounds the chunks of a version from which Commit keeps some.

@@ -113,10 +113,15 @@ func (t *tree) encrypt(ref *Ref, plain []byte) {
 	t.list(ref, account(t.batch.Payload[start:]))
 }
 
+// ErrTooLargeToFollow is the refusal of a public document above [MaxPublicSize].
+var ErrTooLargeToFollow = fmt.Errorf("a public document can have at most %d GiB", MaxPublicSize>>30)
+
 // add appends a chunk to the content.
 func (t *tree) add(ref Ref) error {
 	if t.size, t.chunks = t.size+ref.Size, t.chunks+1; t.size > MaxSize || t.chunks > MaxChunks {
 		return fmt.Errorf("%w: a document holds at most %d GiB in %d chunks", ErrInvalid, MaxSize>>30, MaxChunks)
+	} else if t.Public && t.size > MaxPublicSize {
+		return ErrTooLargeToFollow
 	}
 	return t.push(0, ref)
 }

@@ -30,6 +30,7 @@ var (
 		{"merge", "Further parent versions, separated by commas.", false},
 		{"create", "true: answer with a conflict if the path is taken.", false},
 		{"time", "The modification time to record, in RFC 3339. Default: now.", false},
+		{"size", "The content's size in bytes, so that too much is refused before it is sent.", false},
 		{"executable", "true: the document is a program.", false},
 	})
 )
@@ -72,6 +73,7 @@ func (c *call) writeOptions() (opts client.WriteOptions, err error) {
 	opts.Confirmed = c.flag(&err, "confirmed")
 	opts.KeepMetadata = c.flag(&err, "keep_metadata")
 	opts.Executable = c.flag(&err, "executable")
+	parse(c, &err, "size", "1048576", &opts.Size, func(s string) (int64, error) { return strconv.ParseInt(s, 10, 64) })
 	parse(c, &err, "timeout", "30s", &opts.Timeout, time.ParseDuration)
 	parse(c, &err, "time", time.RFC3339, &opts.Time, func(s string) (time.Time, error) { return time.Parse(time.RFC3339, s) })
 	return opts, err

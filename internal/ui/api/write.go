@@ -49,7 +49,8 @@ func writeRoutes() []route {
 		waiting(http.MethodPut, "/v1/content", "Write a version", writeParams, body{contentType: client.ContentBinary},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
 				var content io.Reader = c.r.Body
-				if err := client.CheckDocumentSize(c.r.ContentLength); err != nil {
+				opts.Size = max(opts.Size, c.r.ContentLength)
+				if err := client.CheckDocumentSize(opts.Size); err != nil {
 					return client.Written{}, err
 				} else if c.r.ContentLength >= 0 {
 					content = sized{content, c.r.ContentLength}

@@ -57,6 +57,8 @@ func (e *env) noteEffects(removed []client.Warning, takedown *client.Takedown) {
 	case takedown == nil:
 	case takedown.Confirmed:
 		e.note("The public copy %s is withdrawn. Copies that readers saved cannot be taken back.", takedown.Path)
+	case takedown.Scope == "":
+		e.note("%s was published in the space that it was moved from. That copy stays up until someone who is in both spaces is next online.", takedown.Path)
 	case takedown.Withdrawn:
 		e.note("The public copy %s stays up until the hosts hear of this.", takedown.Path)
 	default:

@@ -53,7 +53,8 @@ type putCmd struct {
 func (p putCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	opts := p.options()
 	opts.Base = p.Base
-	if err := client.CheckDocumentSize(e.sizeOf(p.File)); err != nil {
+	opts.Size = e.sizeOf(p.File)
+	if err := client.CheckDocumentSize(opts.Size); err != nil {
 		return err
 	}
 	var total int64

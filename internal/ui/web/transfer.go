@@ -19,7 +19,7 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
 	}
 	query := r.URL.Query()
 	opts := consenting(client.Consent{Confirmed: query.Get("confirmed") == "true", KeepMetadata: query.Get("keep_metadata") == "true"})
-	opts.Create = query.Get("replace") != "true"
+	opts.Create, opts.Size = query.Get("replace") != "true", r.ContentLength
 	written, err := s.peer.Put(r.Context(), client.Doc{Scope: query.Get("scope"), Path: query.Get("path")}, r.Body, opts)
 	if err != nil {
 		_, _ = io.Copy(io.Discard, r.Body) // a browser reads no answer until it has sent everything

@@ -7,7 +7,7 @@ import { checkbox, dialog, toast } from './ui.js';
  * @typedef {{kind: string, field: string, value: string, path?: string}} Warning
  * @typedef {{anyone?: boolean, readers?: string[], warnings?: Warning[], removed?: Warning[], version?: string}} Disclosure
  * @typedef {{confirmed?: boolean, keep_metadata?: boolean}} Consent
- * @typedef {{removed?: Warning[], takedown?: {path: string, withdrawn: boolean, confirmed: boolean}, documents?: Effects[]}} Effects
+ * @typedef {{removed?: Warning[], takedown?: {scope: string, path: string, withdrawn: boolean, confirmed: boolean}, documents?: Effects[]}} Effects
  */
 
 /** @type {Record<string, string>} */
@@ -43,6 +43,7 @@ function tell({ removed = [], takedown, documents = [] }) {
   documents.forEach(tell);
   if (removed.length > 0) toast(`A cleaned copy was written, without ${removed.length === 1 ? 'one hidden detail' : `${removed.length} hidden details`} of the original.`);
   if (takedown?.withdrawn) toast(['Its public copy ', named(takedown.path), takedown.confirmed ? ' is withdrawn.' : ' is withdrawn as soon as the hosts hear of it.']);
+  else if (takedown?.scope === '') toast([named(takedown.path), ' was published in the space that it was moved from. That copy comes down when someone who is in both spaces is next online.']);
   else if (takedown) toast(['Its public copy ', named(takedown.path), ' is still up. It comes down when an admin of the space is next online.']);
 }
 
