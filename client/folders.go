@@ -52,16 +52,17 @@ type (
 
 // These constants are described in package [schema].
 const (
-	FolderInSync    = schema.FolderInSync
-	FolderSyncing   = schema.FolderSyncing
-	FolderPaused    = schema.FolderPaused
-	FolderRemoved   = schema.FolderRemoved
-	ProblemHeld     = schema.ProblemHeld
-	ProblemUnsent   = schema.ProblemUnsent
-	ProblemError    = schema.ProblemError
-	ProblemInUse    = schema.ProblemInUse
-	ProblemConflict = schema.ProblemConflict
-	ProblemClash    = schema.ProblemClash
-	ProblemRestored = schema.ProblemRestored
-	ProblemSkipped  = schema.ProblemSkipped
+	FolderInSync     = schema.FolderInSync
+	FolderIncomplete = schema.FolderIncomplete
+	FolderSyncing    = schema.FolderSyncing
+	FolderPaused     = schema.FolderPaused
+	FolderRemoved    = schema.FolderRemoved
+	ProblemHeld      = schema.ProblemHeld
+	ProblemUnsent    = schema.ProblemUnsent
+	ProblemError     = schema.ProblemError
+	ProblemInUse     = schema.ProblemInUse
+	ProblemConflict  = schema.ProblemConflict
+	ProblemClash     = schema.ProblemClash
+	ProblemRestored  = schema.ProblemRestored
+	ProblemSkipped   = schema.ProblemSkipped
 )

@@ -21,11 +21,31 @@ The first guess, that it took a wiped store, was wrong. Keeping each version's p
 | Sync the store before placing a download | Taken. It ends the first case, for at most one more sync in each batch |
 | Record an intent before placing, with the new file's inode | Not built. An editor that saves by renaming changes the inode, and a reused inode would name a wrong base, which undoes others' words |
 | Take as parent the latest version that merges into the file without changing it | Built, and replaced. With six times the folder traffic, failures showed the mirror image: a save, a crash before its record, and more typing at the same point, which a merge calls a conflict |
-| Take as parent the latest version on a shortest path, in words, from the record to the file (`merge.Between`) | Taken. It needs no new state, and runs only for a text whose record is from before the start |
+| Take as parent the latest version on a shortest path, in words, from the record to the file (`merge.Between`) | Built, and replaced. It needs no new state, and 32 of 32 fresh seeds passed, and 12 of 12 with six times the folder traffic. But see below |
+| Say in the index what is about to happen, and make a conflict copy when a crash leaves that in doubt | Taken |
 
-After that, 32 of 32 fresh seeds passed, and 12 of 12 with six times the folder traffic.
+## Why the text cannot tell
+
+One person took a name out of a paragraph while another, whose peer was stopped, moved that paragraph. A move is a deletion and an insertion,
+so the redacted version lay on a shortest path to the moved one, and was taken as its parent. The name came back as a plain edit, with no conflict.
+No crash was needed: the search ran after every start. Any rule that reads the text has such a case, because "she never saw it" and "she saw it and put it back" give the same bytes.
+
+Now a download's record is marked as doubted in the flush that makes its staged file durable, and an edit's sum is noted before it is sent.
+Neither names a parent by itself. A doubted file with the bytes of no version becomes a conflict copy. A noted sum counts only if this device's own version with that sum exists.
+The price is one more commit of the index for each batch of downloads, and a flush before each batch of edits in place of only after it.
+
+## Files from before a loss of track
+
+A backup that was put back sent an erased document to everyone again. Its file had no record and matched no history, so it looked new.
+
+| Option | Result |
+|---|---|
+| Keep the sums or names of erased files | Not built. They would confirm a guess at what was erased, and are lost with the index |
+| Hold every unknown file after a loss of track | Not built. Most scopes have never had an erasure, and there it only annoys |
+| Hold them if the scope has any erasure, or if a document has left their name | Taken |
+| Keep a hash of an erased file's size and date | Taken too. It knows a single file that comes back from a backup without the marker |
 
 ## What remains
 
-A file that is not text, or is over 1 MiB, still becomes a child of its record, and so may get a needless conflict copy. So may a
-text in which the user rewrote the very words that had just arrived.
+An edit over 1 MiB is not noted, so a crash just after it was sent can give a needless conflict copy. One erased file that is put back with a new date
+and with no other sign of a restore is taken for new work.

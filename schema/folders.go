@@ -5,8 +5,10 @@ type FolderState string
 
 // The states of a folder.
 const (
-	// FolderInSync means that every file without a problem matches its document, durably.
+	// FolderInSync means that no file has failed, and every one without a problem matches its document, durably.
 	FolderInSync FolderState = "in sync"
+	// FolderIncomplete means that all is done but for the files that have a [ProblemError].
+	FolderIncomplete FolderState = "incomplete"
 	// FolderSyncing means that changes are being read or written.
 	FolderSyncing FolderState = "syncing"
 	// FolderPaused means that the folder or its disk cannot be used. See [Folder.Reason].

@@ -36,10 +36,12 @@ type download struct {
 // names. So no crash leaves an empty or partial file where the user, or a scan,
 // would take it for the document.
 func (f *folder) commit(batch []*download) (err error) {
-	staged := unsynced{}
+	staged, intended := unsynced{}, set[*download]{}
 	for _, d := range batch {
 		if d.staged && d.err == nil {
 			staged[path.Join(path.Dir(d.name), d.temp)] = d.name
+			f.intendToPlace(d)
+			intended.add(d)
 		}
 	}
 	if len(staged) > 0 {
@@ -60,6 +62,9 @@ func (f *folder) commit(batch []*download) (err error) {
 	})
 	for _, d := range batch {
 		if d.err != nil {
+			if intended.has(d) {
+				f.withdrawIntent(d)
+			}
 			f.failedAt(d.was, d.doc.resource, d.name, d.err)
 			continue
 		}

@@ -10,9 +10,7 @@ import (
 // A file whose version has been erased goes, even from under an editor. One that was changed and
 // not yet sent is the user's own work: it stays, and is held, so that it does not bring the text back.
 
-const madeFromErased = "it was made from a version that has been erased, and may bring that text back"
-
-var errMadeFromErased = errors.New(madeFromErased)
+var errMadeFromErased = errors.New("it was made from a version that has been erased, and may bring that text back")
 
 // fate returns what erasures have done to a file's version, and its nearest ancestor that is left.
 func (f *folder) fate(r *record) (replicate.Fate, item.ID) {
@@ -37,10 +35,13 @@ func (f *folder) rebase(u *upload) bool {
 	return true
 }
 
-func (f *folder) holdErased(u *upload) {
-	f.hold(u, heldError{f.elsewhere(), madeFromErased})
-	f.index.forget(u.was)
-	f.queue(u.was.Resource)
+// holdOld holds a file that may bring back what has gone, for the reason that its error gives.
+func (f *folder) holdOld(u *upload) {
+	f.hold(u, heldError{f.elsewhere(), u.err.Error()})
+	if u.was != nil {
+		f.index.forget(u.was)
+		f.queue(u.was.Resource)
+	}
 	f.OnHold(f.scope)
 }
 
@@ -50,6 +51,7 @@ func (f *folder) takeAwayErased(batch []*removal) (others []*removal, _ error) {
 	for _, j := range batch {
 		if fate, _ := f.fate(j.was); fate == replicate.Erased {
 			j.to, erased = "", append(erased, j)
+			f.index.markErased(j.was)
 		} else {
 			others = append(others, j)
 		}
@@ -69,6 +71,7 @@ func (f *folder) scrub() error {
 	for _, r := range f.index.all(departed) {
 		if r.Resource != (item.ResourceID{}) && f.node().Eraser.WasErased(f.scope.Space, f.scope.ID, r.Resource) {
 			f.index.forget(r)
+			f.index.markErased(r)
 		}
 	}
 	err := f.flush(nil)

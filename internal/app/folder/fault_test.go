@@ -222,21 +222,6 @@ func TestAPowerFailureAfterDownloadsUploadsNothing(t *testing.T) {
 	}
 }
 
-func TestAnEditOfADownloadThatACrashLeftUnrecordedBuildsOnIt(t *testing.T) {
-	_, ann, bob := pair(t, files{"story.md": "One.\n\nEnd.\n"})
-	bob.Stop()
-	for _, text := range []string{"One. Two.\n\nEnd.\n", "One. Two. Three.\n\nEnd.\n"} {
-		ann.save(files{"story.md": text})
-		ann.AwaitText("news:story.md", text) // A folder is in sync until it has noticed the save.
-		settle(files{"story.md": text}, ann)
-	}
-
-	// Bob's file had become Ann's second version, though his index has the first.
-	bob.save(files{"story.md": "Bob: One. Two.\n\nEnd.\n"})
-	bob.Start()
-	settle(files{"story.md": "Bob: One. Two. Three.\n\nEnd.\n"}, bob, ann)
-}
-
 func TestAWipedStoreLosesNothing(t *testing.T) {
 	n, ann, bob := pair(t, files{"kept": "1", "edited.txt": "1\n2\n3\n", "deleted": "3"})
 	n.host.Stop()

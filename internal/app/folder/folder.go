@@ -84,8 +84,8 @@ type view struct {
 	// rewritten has the change times of such files, and gaveWay those that a restore had made old.
 	rewritten map[key]int64
 	gaveWay   map[string]time.Time
-	// formerPaths has the documents that once had the names of the files that a restore brought.
-	formerPaths map[key][]item.ResourceID
+	// past is loaded while there are strays.
+	past *past
 	// shuffled is set if files may have been renamed. Those that are moving wait until that is sure.
 	shuffled bool
 	moving   set[key]
@@ -99,8 +99,6 @@ type view struct {
 	queued        set[item.ResourceID]
 	stuck, unread map[item.ResourceID]error
 	conflicts     map[item.ResourceID]*conflict
-	// inherited are the documents whose records are from before the view, and so may be behind their files.
-	inherited set[item.ResourceID]
 	// written are the documents that this pass has changed.
 	written []item.ResourceID
 	// caughtUp is set once the folder has been informed of the scope's
@@ -244,7 +242,7 @@ func (f *folder) sync(m mail) error {
 	if err := f.scrub(); err != nil {
 		return err
 	}
-	return f.settleFormer()
+	return f.closeGap()
 }
 
 // readWritten brings the catalog up to date with this pass's own writes, ahead of their events.
@@ -288,12 +286,10 @@ func (f *folder) openView(m *mail) {
 	for _, doc := range f.node().Reader.Documents(f.scope.Space, f.scope.ID) {
 		m.tell(doc.Resource)
 	}
-	f.inherited = set[item.ResourceID]{}
 	for resource, r := range f.index.byResource {
 		if ignored(r.Name) {
 			f.index.forget(r) // an earlier release synced it
 		}
-		f.inherited.add(resource)
 		m.tell(resource)
 	}
 }

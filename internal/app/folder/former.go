@@ -102,6 +102,14 @@ func (m *Manager) formerScopes(location string, to vault.Scope) (scopes []vault.
 	return scopes
 }
 
+// wasSynced reports whether a directory was last synced with a scope.
+func (m *Manager) wasSynced(location string, scope vault.Scope) (was bool) {
+	if former, mark := m.former.Load(), directoryMark(location); former != nil {
+		former.eachForeign(scope, scope, func(r *record, from vault.Scope) { was = was || r.Sum == mark && from == scope })
+	}
+	return was
+}
+
 // askToAdd returns the guard's refusal to show a directory's files to new readers.
 func (m *Manager) askToAdd(ctx context.Context, location string, from []vault.Scope, to vault.Scope) error {
 	err := m.Guard.Check(ctx, audience.Passage{From: from, To: to, Name: location}, strings.NewReader(""))
@@ -110,22 +118,4 @@ func (m *Manager) askToAdd(ctx context.Context, location string, from []vault.Sc
 		refusal.Message = audience.Held(location, *refusal.Disclosure).Message + ". It was last synced with " + m.ScopeName(from[0])
 	}
 	return err
-}
-
-// settleFormer ends the time in which a folder's new files count as coming from its former scopes.
-func (f *folder) settleFormer() error {
-	if len(f.Former) == 0 || !f.caughtUp || f.restore != nil {
-		return nil
-	}
-	for k, c := range f.changes {
-		if f.index.at(k) == nil && (f.index.records[held][k] == nil || c.err == nil) {
-			return nil
-		}
-	}
-	for _, s := range f.skipped {
-		if !parked(s.err) {
-			return nil
-		}
-	}
-	return f.updateSetting(func(s *setting) { s.Former = nil })
 }

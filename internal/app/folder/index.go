@@ -35,6 +35,8 @@ type index struct {
 	// generation is the marker's, and ahead is set if some record has the next one.
 	generation uint64
 	ahead      bool
+	// behind is set if the log was missing, old or damaged when it was opened.
+	behind bool
 	// refs locates each committed record, and garbage is the rest of the log.
 	refs    map[slot]store.Ref
 	garbage []store.Ref
@@ -73,7 +75,8 @@ func openIndex(fsys store.FS, dir string, n naming) (*index, error) {
 		_ = log.Close()
 		return nil, err
 	}
-	if found := log.Recovery(); found.Restored || found.Lost > 0 {
+	if found := log.Recovery(); found.Created || found.Restored || found.Lost > 0 {
+		x.behind = true
 		x.doubtAll()
 	}
 	return x, nil

@@ -27,7 +27,7 @@ const (
 	maxHints = 1 << 16
 	// maxCandidates is how many versions a changed file is compared with.
 	maxCandidates = 64
-	// maxBaseSearch is how many bytes are compared to find what a text was made from, after a restart.
+	// maxBaseSearch is how many bytes of earlier versions a file that may come from a backup is compared with.
 	maxBaseSearch = 32 << 20
 	// Every save is compared with maxQuickVersions earlier versions, and at most maxQuickBytes
 	// of them. One that may come from a backup is compared with maxOldVersions.

@@ -105,7 +105,13 @@ func Open(config Config) (*Manager, error) {
 	// All are loaded before any runs, so that each knows the files of the others.
 	var folders []*folder
 	for location, s := range m.settings.Get() {
-		if f, err := m.load(location, s); err != nil {
+		f, err := m.load(location, s)
+		if err == nil && f.index.behind {
+			if err = f.updateSetting(func(s *setting) { s.Gap = gapUntilNow(s.Gap.Foreign) }); err != nil {
+				_ = f.close()
+			}
+		}
+		if err != nil {
 			m.broken.Store(location, err)
 		} else {
 			folders = append(folders, f)
@@ -254,7 +260,7 @@ func (m *Manager) Add(ctx context.Context, dir string, scope vault.Scope, confir
 	if err := m.checkFree(location); err != nil {
 		return schema.Folder{}, err
 	}
-	s := setting{ID: rand.Text(), Space: scope.Space, ScopeID: scope.ID, Former: m.formerScopes(location, scope)}
+	s := setting{ID: rand.Text(), Space: scope.Space, ScopeID: scope.ID, Former: m.formerScopes(location, scope), Gap: gapUntilNow(!m.wasSynced(location, scope))}
 	if len(s.Former) > 0 && !confirmed {
 		if err := m.askToAdd(ctx, location, s.Former, scope); err != nil {
 			return schema.Folder{}, err

@@ -28,6 +28,7 @@ type setting struct {
 	Inode uint64 `json:"marker_inode"`
 	// Former are the narrower scopes that the directory was synced with, until its files have all been examined.
 	Former []vault.Scope `json:"former,omitempty"`
+	Gap    gap           `json:"gap,omitzero"`
 }
 
 func (f *folder) updateSetting(change func(*setting)) error {
@@ -36,7 +37,7 @@ func (f *folder) updateSetting(change func(*setting)) error {
 	if err := f.settings.Put(f.location, updated); err != nil {
 		return err
 	}
-	f.Inode, f.Former = updated.Inode, updated.Former
+	f.Inode, f.Former, f.Gap = updated.Inode, updated.Former, updated.Gap
 	return nil
 }
 

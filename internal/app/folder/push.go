@@ -36,7 +36,7 @@ type upload struct {
 	// was is the file's record, and renamed is set if its document is to have a new name.
 	was     *record
 	renamed bool
-	// madeFrom is set if the file builds on a later version than its record's.
+	// madeFrom is set if its record's version has been thinned away, to the nearest ancestor that is left.
 	madeFrom item.ID
 	// undoes is set if it has gone back to an earlier version.
 	undoes *undoing
@@ -60,12 +60,9 @@ func (f *folder) push() error {
 	}
 	each(f.disk, batch, false, f.take)
 	for _, u := range batch {
-		if u.err == nil && !f.caughtUp && u.stamp.Modified < f.opened.UnixNano() && (u.sum != u.was.Sum || u.renamed) {
+		if u.err == nil && !f.caughtUp && u.stamp.Modified < f.opened.UnixNano() && (u.sum != u.was.Sum || u.renamed || u.was.Sending != sum{}) {
 			u.change.differs, u.err = true, errLater
 		}
-	}
-	if f.formerPaths == nil && slices.ContainsFunc(batch, func(u *upload) bool { return u.change.restored }) {
-		f.loadFormerPaths()
 	}
 	await.Range(len(batch), workers, func(i int) {
 		if u := batch[i]; u.err == nil {
@@ -73,10 +70,13 @@ func (f *folder) push() error {
 		}
 	})
 	// What was read is the user's work only if no backup has been put back meanwhile.
-	f.screen(batch)
+	if err := f.screen(batch); err != nil {
+		return err
+	}
 	if original, err := f.isOriginal(); !original {
 		return err
 	}
+	f.judgeStrays(batch)
 	for _, u := range batch {
 		if u.err == nil && !u.isVersion() && f.level < authority.Write {
 			u.err = errReadOnly
@@ -90,6 +90,9 @@ func (f *folder) push() error {
 		}
 		return large
 	})
+	if err := f.intendToSend(batch); err != nil {
+		return err
+	}
 	bulk := len(batch) >= bulkFrom
 	each(f.disk, batch, false, func(u *upload, in dir, base string) error { return f.send(u, in, base, bulk) })
 	for _, u := range batch {
@@ -189,6 +192,8 @@ func (f *folder) dueUploads() []*upload {
 
 func (u *upload) isVersion() bool { return u.version != item.ID{} }
 
+func (u *upload) parent() item.ID { return cmp.Or(u.madeFrom, u.was.Version) }
+
 func (u *upload) needsContent() bool { return !u.isVersion() && (u.was == nil || u.was.Sum != u.sum) }
 
 // send writes a file as a version. Its only parent is the version that the file
@@ -203,7 +208,7 @@ func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
 	}
 	switch {
 	case u.was != nil:
-		if w.Resource, w.Parents = u.was.Resource, []item.ID{cmp.Or(u.madeFrom, u.was.Version)}; u.renamed {
+		if w.Resource, w.Parents = u.was.Resource, []item.ID{u.parent()}; u.renamed {
 			w.Path = u.name
 		}
 	case u.rival != nil:
@@ -273,8 +278,8 @@ func (f *folder) pushed(u *upload) {
 		}
 	case errors.Is(u.err, vault.ErrMoved) && u.was != nil:
 		f.holdMoved(u)
-	case errors.Is(u.err, errMadeFromErased):
-		f.holdErased(u)
+	case errors.Is(u.err, errMadeFromErased), errors.Is(u.err, errMayBeErased), errors.Is(u.err, errLeftItsName):
+		f.holdOld(u)
 	case errors.Is(u.err, errCutShort) && u.was.Cut != u.sum:
 		cut := *u.was
 		cut.Cut = u.sum
@@ -297,7 +302,7 @@ func (f *folder) pushed(u *upload) {
 	if u.was != nil {
 		r.Anchor = u.was.Anchor
 	}
-	if u.was != nil && u.was.Doubted && u.wrote == nil && u.was.Sum != u.sum {
+	if u.was != nil && u.was.Doubted && u.wrote == nil && u.was.Sum != u.sum && u.was.Placing != u.sum {
 		f.gaveWay[u.name] = time.Now()
 	}
 	if u.growing {
@@ -322,10 +327,7 @@ func (f *folder) pushed(u *upload) {
 // track puts a file's record in the index, with its anchor brought up to date.
 func (f *folder) track(r record) {
 	old := f.index.byResource[r.Resource]
-	if old == nil || old.Version != r.Version {
-		delete(f.inherited, r.Resource)
-	}
-	if old != nil && old.Name == r.Name && old.Sum == r.Sum {
+	if old != nil && old.Name == r.Name && old.Sum == r.Sum && old.Placing == (sum{}) {
 		r.Generation = old.Generation
 	}
 	if f.isSaved(r.Version) {

@@ -1,17 +1,16 @@
 package folder
 
 import (
-	"bytes"
+	"errors"
 	"slices"
 
-	"harborline/internal/content/merge"
-	"harborline/internal/content/merge/confined"
 	"harborline/internal/sync/item"
 )
 
 // recognise finds out whether a file is a version that exists already, as it
 // is after a crash between writing the file and the index.
 func (f *folder) recognise(u *upload) {
+	f.findSent(u)
 	was := u.was
 	switch {
 	case f.rebase(u):
@@ -21,9 +20,6 @@ func (f *folder) recognise(u *upload) {
 		}
 		if u.rival != nil && f.index.byResource[u.rival.resource] == nil {
 			u.resource, u.version = u.rival.resource, f.findVersion(u.rival.resource, item.ID{}, u.snapshot, maxOldVersions)
-		}
-		if !u.isVersion() && u.change.restored && f.isSuperseded(u) {
-			u.err = errSuperseded
 		}
 	case u.renamed:
 		if doc := f.catalog.docs[was.Resource]; doc != nil && doc.path == u.name && f.hasContent(doc.resource, doc.version, u.stamp.Size, u.sum) {
@@ -41,13 +37,13 @@ func (f *folder) recognise(u *upload) {
 	default:
 		if doc := f.catalog.docs[was.Resource]; doc == nil || doc.forked || doc.version != was.Version {
 			u.resource, u.version = was.Resource, f.findVersion(was.Resource, was.Version, u.snapshot, maxCandidates)
-			if !u.isVersion() && f.inherited.has(was.Resource) {
-				u.madeFrom = f.findBase(u)
-			}
 		}
 		if !u.isVersion() {
 			u.undoes = f.findUndoing(u)
 		}
+	}
+	if u.needsContent() && !f.allowed.has(u.key) && !errors.Is(u.err, errMadeFromErased) && f.mayBeErased(u) {
+		u.err = errMayBeErased
 	}
 }
 
@@ -67,48 +63,6 @@ func (f *folder) findVersion(resource item.ResourceID, known item.ID, file snaps
 		}
 		if !revision.SetAside && f.hasContent(resource, revision.ID, file.stamp.Size, file.sum) {
 			return revision.ID
-		}
-	}
-	return item.ID{}
-}
-
-// findBase returns the latest version after a file's record whose changes the
-// file has all of, or zero. There is one if a crash came between a transfer and
-// its record, and the user then edited the text. As a child of the record's
-// version, the file would claim those changes as its own, and a merge could repeat them.
-func (f *folder) findBase(u *upload) item.ID {
-	if u.data == nil || !merge.Mergeable(u.data) {
-		return item.ID{}
-	}
-	read := func(version item.ID) ([]byte, bool) {
-		entry, err := f.vault().Stat(f.scope, u.was.Resource, version)
-		if err != nil || entry.Deleted || entry.Size > maxBuffered {
-			return nil, false
-		}
-		var text bytes.Buffer
-		_, err = f.copyVersion(&text, u.was.Resource, version)
-		return text.Bytes(), err == nil
-	}
-	recorded, ok := read(u.was.Version)
-	if !ok {
-		return item.ID{}
-	}
-	var later []item.ID
-	descends := set[item.ID]{u.was.Version: {}}
-	for _, revision := range f.node().Reader.History(f.scope.Space, u.was.Resource) {
-		if !revision.SetAside && slices.ContainsFunc(revision.Parents, descends.has) {
-			descends.add(revision.ID)
-			later = append(later, revision.ID)
-		}
-	}
-	work := 0
-	for _, version := range slices.Backward(later) {
-		text, ok := read(version)
-		if work += len(text) + len(u.data); work > maxBaseSearch {
-			break
-		}
-		if ok && !bytes.Equal(text, recorded) && confined.Between(f.ctx, recorded, text, u.data) {
-			return version
 		}
 	}
 	return item.ID{}

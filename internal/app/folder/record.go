@@ -28,7 +28,7 @@ type record struct {
 	// Doubted means that the file's absence is no deletion, and that content
 	// which any version has had is no edit.
 	Doubted bool `cbor:"12,keyasint,omitzero"`
-	// Behind means that the file was put back from before Version, so other content is no edit of that.
+	// Behind means that the file may be from before Version, or after it, so other content is no edit of that.
 	Behind bool `cbor:"13,keyasint,omitzero"`
 	// Moved means that the file has been renamed to Name, and its document not yet.
 	Moved bool `cbor:"14,keyasint,omitzero"`
@@ -40,6 +40,9 @@ type record struct {
 	Hold *hold `cbor:"17,keyasint,omitzero"`
 	// Head is a hash of the start of a long file.
 	Head uint64 `cbor:"19,keyasint,omitzero"`
+	// Placing and Sending are the content of a download or an upload that was about to happen.
+	Placing sum `cbor:"20,keyasint,omitzero"`
+	Sending sum `cbor:"21,keyasint,omitzero"`
 	// Void marks an entry of the log that cancels the one before it.
 	Void bool `cbor:"18,keyasint,omitzero"`
 }

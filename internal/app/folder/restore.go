@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -55,29 +56,23 @@ func (f *folder) endRestore() (bool, error) {
 		}
 	}
 	for k, c := range f.changes {
-		if r := f.index.at(k); r == nil {
-			c.restored = true
-		} else {
+		if r := f.index.at(k); r != nil {
 			doubted := *r
 			doubted.Doubted, doubted.Behind = true, r.Generation > f.restore.generation || c.stamp.Modified < r.Stamp.Modified
 			f.index.put(doubted)
 		}
 	}
-	if err := f.flush(nil); err != nil {
+	if err := cmp.Or(f.openGap(), f.flush(nil)); err != nil {
 		return false, err
 	}
-	f.restore, f.shuffled, f.formerPaths = nil, true, nil
+	f.restore, f.shuffled = nil, true
 	return true, f.renewMarker()
 }
 
-// The outcomes of an upload that turns out to come from a backup.
-var (
-	errSuperseded = errors.New("an earlier version of a document that has been renamed or deleted")
-	errDoubtful   = errors.New("it may be from before a colleague's work")
-)
+var errDoubtful = errors.New("it may be from before a colleague's work")
 
 // screen keeps the uploads that may be part of a restore from being sent as edits.
-func (f *folder) screen(batch []*upload) {
+func (f *folder) screen(batch []*upload) error {
 	for _, u := range batch {
 		if u.err == nil && u.was != nil && !u.was.Doubted && !u.renamed && u.stamp != u.was.Stamp && (u.sum == u.was.Sum || u.undoes != nil) {
 			if f.rewritten[u.key] != u.stamp.Changed {
@@ -85,8 +80,13 @@ func (f *folder) screen(batch []*upload) {
 			}
 		}
 	}
+	if len(f.rewritten) > 0 && slices.ContainsFunc(keys(f.changes), f.cameWithCopy) {
+		if err := f.openGap(); err != nil {
+			return err
+		}
+	}
 	for _, u := range batch {
-		returned := u.was == nil && !u.change.restored &&
+		returned := u.was == nil && !u.change.stray &&
 			(f.index.records[departed][key(u.sum[:])] != nil || len(f.rewritten) > 0 && time.Since(f.stirred) < grace)
 		if u.err != nil || u.isVersion() || u.undoes == nil && !returned {
 			continue
@@ -94,9 +94,9 @@ func (f *folder) screen(batch []*upload) {
 		signs := 0
 		if u.undoes != nil {
 			if u.stamp.Modified < u.was.Stamp.Modified {
-				signs = 1 + f.rewrittenWith(u)
+				signs = 1 + f.rewrittenWith(u.key, u.stamp)
 			} else if u.undoes.others {
-				signs = f.rewrittenWith(u)
+				signs = f.rewrittenWith(u.key, u.stamp)
 			}
 		}
 		// The marker may be the last file to be copied.
@@ -109,6 +109,16 @@ func (f *folder) screen(batch []*upload) {
 			u.err = errDoubtful
 		}
 	}
+	return nil
+}
+
+// cameWithCopy reports whether a new file came with a copy of the folder, which need not have undone any edit.
+func (f *folder) cameWithCopy(k key) bool {
+	c, signs := f.changes[k], 0
+	if c.stamp.isOld() {
+		signs++
+	}
+	return !c.stray && c.err == nil && f.index.at(k) == nil && signs+f.rewrittenWith(k, c.stamp) > 1
 }
 
 // restAt returns when a run of deletions and rewrites will count as over, for one that was noticed at since.
@@ -121,9 +131,9 @@ func (f *folder) restAt(since time.Time) time.Time {
 }
 
 // rewrittenWith counts, up to two, the other files that were written with no new content at the same time as one.
-func (f *folder) rewrittenWith(u *upload) (n int) {
+func (f *folder) rewrittenWith(own key, file stamp) (n int) {
 	for k, changed := range f.rewritten {
-		if k != u.key && time.Duration(changed-u.stamp.Changed).Abs() < together {
+		if k != own && time.Duration(changed-file.Changed).Abs() < together {
 			if n++; n == 2 {
 				break
 			}
@@ -166,49 +176,6 @@ func (f *folder) findUndoing(u *upload) *undoing {
 		undone.others = undone.others || revision.Author != f.device()
 	}
 	return nil
-}
-
-// loadFormerPaths finds the documents that have ever had each path.
-func (f *folder) loadFormerPaths() {
-	docs := f.node().Reader.Documents(f.scope.Space, f.scope.ID)
-	paths := make([]set[key], len(docs))
-	await.Range(len(docs), workers, func(i int) {
-		paths[i] = set[key]{}
-		log, _ := f.vault().Log(f.scope, docs[i].Resource) // what cannot be read supersedes nothing
-		for _, revision := range log {
-			paths[i].add(f.Naming.key(revision.Path))
-		}
-	})
-	f.formerPaths = map[key][]item.ResourceID{}
-	for i, doc := range docs {
-		for k := range paths[i] {
-			if c := f.changes[k]; c != nil && c.restored {
-				f.formerPaths[k] = append(f.formerPaths[k], doc.Resource)
-			}
-		}
-	}
-}
-
-// isSuperseded reports whether a file that a restore brought is a version of a document that has left its name.
-func (f *folder) isSuperseded(u *upload) bool {
-	return slices.ContainsFunc(f.formerPaths[u.key], func(resource item.ResourceID) bool {
-		return f.findVersion(resource, item.ID{}, u.snapshot, maxOldVersions) != item.ID{}
-	})
-}
-
-// dropSuperseded removes a file whose content is in a document's history.
-func (f *folder) dropSuperseded(u *upload) error {
-	each(f.disk, []*task{{name: u.name}}, false, func(_ *task, in dir, base string) error {
-		if u.err = in.unlessInUse(base); u.err == nil {
-			u.err = in.remove(base, u.stamp, false)
-		}
-		return nil
-	})
-	if u.err == nil {
-		f.disk.prune(u.name)
-		f.gaveWay[u.name] = time.Now()
-	}
-	return u.err
 }
 
 // forgetRestores drops what is too old to belong to a restore, or to be news.

@@ -23,6 +23,8 @@ var urgency = []schema.ProblemKind{
 	schema.ProblemConflict, schema.ProblemClash, schema.ProblemRestored, schema.ProblemSkipped,
 }
 
+func isFailure(p schema.FolderProblem) bool { return p.Kind == schema.ProblemError }
+
 func (f *folder) describe(state schema.FolderState) *schema.Folder {
 	return &schema.Folder{Dir: f.location, Scope: f.scope.ID.String(), State: state, Problems: []schema.FolderProblem{}}
 }
@@ -54,6 +56,8 @@ func (f *folder) publish(failure error) {
 		r.documents()
 		if status.State == schema.FolderInSync && (status.Pending > 0 || f.more || !f.caughtUp || f.restore != nil) {
 			status.State = schema.FolderSyncing
+		} else if status.State == schema.FolderInSync && slices.ContainsFunc(status.Problems, isFailure) {
+			status.State = schema.FolderIncomplete
 		}
 		slices.SortFunc(status.Problems, func(a, b schema.FolderProblem) int {
 			return cmp.Or(cmp.Compare(slices.Index(urgency, a.Kind), slices.Index(urgency, b.Kind)), cmp.Compare(a.Path, b.Path))

@@ -28,8 +28,8 @@ type change struct {
 	seen snapshot
 	// differs is set if it changed before the view was opened, and waits for the folder to catch up.
 	differs bool
-	// restored is set if it has no record, and may have come from a backup.
-	restored bool
+	// stray is set if it is from before a loss of track, or came with other files that were put back.
+	stray bool
 	// read is a large file as it was read in the background, and sending is
 	// set while it is being sent there.
 	read    *snapshot
@@ -293,6 +293,7 @@ func (s survey) saw(name string, info fs.FileInfo) {
 		settle = settleNew
 	}
 	c.name, c.stamp, c.read, c.id, c.overdue, c.differs = name, now, nil, fileID{}, false, false
+	c.stray = c.stray || s.Gap.covers(now)
 	c.written = await.Earliest(time.Now(), info.ModTime())
 	c.due = await.Earliest(c.written.Add(max(settle, c.rest)), c.deadline)
 	if soon := c.since.Add(settleEdit); r != nil && r.Stamp != now && c.due.Before(soon) && now.Inode != r.Stamp.Inode {

@@ -26,19 +26,6 @@ func Diff(before, after string) (edits []Edit) {
 	return edits
 }
 
-// Between reports whether text has every change that middle made to base: going
-// from base to text by way of middle takes no more words than going straight.
-func Between(base, middle, text []byte) bool {
-	distance := func(before, after string) (n int) {
-		for _, e := range Diff(before, after) {
-			n += len(words(before[e.Start:e.End])) + len(words(e.Text))
-		}
-		return n
-	}
-	from, via, to := string(base), string(middle), string(text)
-	return distance(from, via)+distance(via, to) == distance(from, to)
-}
-
 // offsets returns where each token starts, and where the last one ends.
 func offsets(tokens []string) []int {
 	at := make([]int, len(tokens)+1)

@@ -66,9 +66,8 @@ func (in texts) encode() []byte {
 }
 
 var (
-	mergeJob   job[merged]
-	diffJob    job[[]merge.Edit]
-	betweenJob job[bool]
+	mergeJob job[merged]
+	diffJob  job[[]merge.Edit]
 )
 
 func init() {
@@ -79,7 +78,6 @@ func init() {
 		return out
 	})
 	diffJob = newJob("diff", func(in texts) []merge.Edit { return merge.Diff(string(in.A), string(in.B)) })
-	betweenJob = newJob("between", func(in texts) bool { return merge.Between(in.Base, in.A, in.B) })
 }
 
 // Files is [merge.Files], and if that fails and partly is set, [merge.Favouring] of a. The only error is that of ctx.
@@ -114,12 +112,6 @@ func Clash(ctx context.Context, name string, base, a, b []byte) bool {
 	}
 	_, clean, _ := Files(ctx, name, base, a, b, false) // if ctx has ended, they do not merge
 	return !clean
-}
-
-// Between is [merge.Between].
-func Between(ctx context.Context, base, middle, text []byte) bool {
-	between, err := betweenJob.ask(ctx, texts{Base: base, A: middle, B: text})
-	return err == nil && between
 }
 
 // Diff is [merge.Diff]. The edits always turn before into after: failing all else, one replaces the whole.

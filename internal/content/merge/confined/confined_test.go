@@ -33,9 +33,6 @@ func TestTheAnswersAreThoseOfPackageMerge(t *testing.T) {
 				t.Errorf("%q: Clash disagrees with Files", other)
 			}
 		}
-		if got := Between(t.Context(), old, b, text); got != merges {
-			t.Errorf("%q: Between is %v", other, got)
-		}
 	}
 	if got, want := Diff(t.Context(), "The bar\n", rivals), merge.Diff("The bar\n", rivals); !slices.Equal(got, want) {
 		t.Errorf("the edits are %v, not %v", got, want)

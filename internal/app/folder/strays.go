@@ -1,0 +1,156 @@
+package folder
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"harborline/internal/base/await"
+	"harborline/internal/sync/item"
+)
+
+// A folder loses track of what it synced when a backup is put back, when its index is lost or old,
+// and when it is removed and added again. A file from before then that has no record is a stray.
+// It may be new work, or an old copy of what has since been deleted, renamed or erased:
+//
+//  1. If it is a version of the document that has its name, it is that document's file.
+//  2. If it is a version of a document that has left its name, it is removed.
+//  3. If a document has left its name, or anything in the scope has been erased, it is held.
+//     Nothing is kept of what was erased, so only the user can tell.
+//
+// A directory that this device has not synced with the scope may be a copy of one that was, if it has any name that the scope
+// has had. Its strays are held and never removed. With no such name they are all new.
+
+// gap is a loss of track, until all its strays have been looked at.
+type gap struct {
+	// Until is when it ended, in Unix nanoseconds. A file that has changed since is no stray.
+	Until int64 `json:"until"`
+	// Foreign is set if the directory is not known to have been synced with the scope.
+	Foreign bool `json:"foreign,omitempty"`
+}
+
+func gapUntilNow(foreign bool) gap { return gap{time.Now().UnixNano(), foreign} }
+
+func (g gap) covers(file stamp) bool { return g.Until != 0 && file.Changed <= g.Until }
+
+var (
+	errSuperseded  = errors.New("an earlier version of a document that has been renamed or deleted")
+	errLeftItsName = errors.New("it may be an old copy of a document that has been deleted or renamed, and would bring that back")
+	errMayBeErased = errors.New("it may be an old copy of something that has been erased, and would bring that back")
+)
+
+// past is what a stray is compared with.
+type past struct {
+	// paths has the documents that have ever had each path.
+	paths  map[key][]item.ResourceID
+	erased bool
+	// shared is set if some stray has one of the paths.
+	shared bool
+}
+
+// openGap takes the files that have no record now for strays.
+func (f *folder) openGap() error {
+	for _, c := range f.changes {
+		c.stray = true
+	}
+	f.past = nil
+	return f.updateSetting(func(s *setting) { s.Gap = gapUntilNow(false) })
+}
+
+func (f *folder) loadPast() {
+	docs := f.node().Reader.Documents(f.scope.Space, f.scope.ID)
+	paths := make([]set[key], len(docs))
+	await.Range(len(docs), workers, func(i int) {
+		paths[i] = set[key]{}
+		log, _ := f.vault().Log(f.scope, docs[i].Resource) // what cannot be read supersedes nothing
+		for _, revision := range log {
+			paths[i].add(f.Naming.key(revision.Path))
+		}
+	})
+	f.past = &past{paths: map[key][]item.ResourceID{}, erased: len(f.node().Eraser.ErasedIn(f.scope.Space, f.scope.ID)) > 0}
+	for i, doc := range docs {
+		for k := range paths[i] {
+			f.past.paths[k], f.past.shared = append(f.past.paths[k], doc.Resource), f.past.shared || f.changes[k] != nil
+		}
+	}
+}
+
+// judgeStrays applies rules 2 and 3.
+func (f *folder) judgeStrays(batch []*upload) {
+	batch = slices.DeleteFunc(slices.Clone(batch), func(u *upload) bool {
+		return u.err != nil || u.was != nil || u.isVersion() || !u.change.stray || f.allowed.has(u.key)
+	})
+	if len(batch) > 0 && f.past == nil {
+		f.loadPast()
+	}
+	await.Range(len(batch), workers, func(i int) {
+		u := batch[i]
+		if f.Gap.Foreign && !f.past.shared {
+			return
+		}
+		for _, resource := range f.past.paths[u.key] {
+			if doc := f.catalog.docs[resource]; !f.Gap.Foreign && f.findVersion(resource, item.ID{}, u.snapshot, maxOldVersions) != (item.ID{}) {
+				u.err = errSuperseded
+				return
+			} else if doc == nil || f.Naming.key(doc.path) != u.key {
+				u.err = errLeftItsName
+			}
+		}
+		if u.err == nil && f.past.erased {
+			u.err = errMayBeErased
+		}
+	})
+}
+
+// dropSuperseded removes a file whose content is in a document's history.
+func (f *folder) dropSuperseded(u *upload) error {
+	each(f.disk, []*task{{name: u.name}}, false, func(_ *task, in dir, base string) error {
+		if u.err = in.unlessInUse(base); u.err == nil {
+			u.err = in.remove(base, u.stamp, false)
+		}
+		return nil
+	})
+	if u.err == nil {
+		f.disk.prune(u.name)
+		f.gaveWay[u.name] = time.Now()
+	}
+	return u.err
+}
+
+// erasedMark stands in the index for the file of an erased version. It is made of the size and the date,
+// which a backup keeps, and of nothing that the file said or was called.
+func erasedMark(of stamp) sum {
+	return sumOf([]byte("erased\x00"), binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(of.Size)), uint64(of.Modified)))
+}
+
+func (x *index) markErased(r *record) { x.put(record{Kind: departed, Sum: erasedMark(r.Stamp)}) }
+
+// mayBeErased reports whether a file that is no version may be the copy of an erased one: it has
+// such a file's size and date, or it was put back over the file of a document that has lost versions.
+func (f *folder) mayBeErased(u *upload) bool {
+	mark := erasedMark(u.stamp)
+	putBack := u.was != nil && (u.was.Doubted || u.stamp.Modified < u.was.Stamp.Modified)
+	return f.index.records[departed][key(mark[:])] != nil || putBack && f.node().Eraser.ErasedIn(f.scope.Space, f.scope.ID)[u.was.Resource]
+}
+
+// closeGap ends the time in which files without a record may be strays, or come from the folder's former scopes.
+func (f *folder) closeGap() error {
+	if len(f.Former) == 0 && f.Gap == (gap{}) && f.past == nil || !f.caughtUp || f.restore != nil {
+		return nil
+	}
+	for k, c := range f.changes {
+		if f.index.at(k) == nil && (f.index.records[held][k] == nil || c.err == nil) {
+			return nil
+		}
+	}
+	for _, s := range f.skipped {
+		if !parked(s.err) {
+			return nil
+		}
+	}
+	if f.past = nil; len(f.Former) == 0 && f.Gap == (gap{}) {
+		return nil
+	}
+	return f.updateSetting(func(s *setting) { s.Former, s.Gap = nil, gap{} })
+}

@@ -1,0 +1,113 @@
+package folder_test
+
+import (
+	"maps"
+	"slices"
+	"syscall"
+	"testing"
+
+	"harborline/client"
+	"harborline/internal/app/folder"
+	"harborline/tools/testnet"
+)
+
+func TestAFolderThatHasLostTrackBringsNothingBack(t *testing.T) {
+	work := []string{"kept", "also kept", "deleted", "renamed", "erased", "redacted"}
+	for how, loseTrack := range map[string]func(*newsroom, backup, *desk) *desk{
+		"a backup with the marker": func(_ *newsroom, b backup, d *desk) *desk {
+			b.putBack(d, true, append([]string{folder.MarkerName}, work...)...)
+			return d
+		},
+		"a backup without the marker": func(_ *newsroom, b backup, d *desk) *desk {
+			b.putBack(d, true, work...)
+			return d
+		},
+		"a backup with new dates, while stopped": func(_ *newsroom, b backup, d *desk) *desk {
+			d.Stop()
+			b.putBack(d, false, append(slices.Clone(work), folder.MarkerName)...)
+			d.Start()
+			return d
+		},
+		"a lost index": func(_ *newsroom, b backup, d *desk) *desk {
+			d.Wipe(folder.IndexDir)
+			b.putBack(d, false, work...)
+			d.Start()
+			return d
+		},
+		"removing it and adding it again": func(_ *newsroom, b backup, d *desk) *desk {
+			check(d.t, d.RemoveFolder(d.t.Context(), d.dir))
+			b.putBack(d, false, work...)
+			return d.add("news")
+		},
+		"a copy on another device": func(n *newsroom, b backup, _ *desk) *desk {
+			d := n.member("Cy", client.Write, false)
+			b.putBack(d, false, work...)
+			return d.add("news")
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			n, ann, bob := pair(t, files{"kept": "1", "also kept": "2", "deleted": "3", "renamed": "4", "erased": "the clerk", "redacted": "the judge"})
+			old, named := bob.backUp(), ann.stat("redacted").Version
+			ann.remove("deleted")
+			ann.rename("renamed", "new name")
+			ann.save(files{"redacted": "a source"})
+			ann.erase("erased", "")
+			want := files{"kept": "1", "also kept": "2", "new name": "4", "redacted": "a source"}
+			settle(want, ann, bob)
+			ann.erase("redacted", named)
+			testnet.Eventually(t, "the erasure to arrive", func() error {
+				if len(must(bob.Log(t.Context(), testnet.Doc("news:redacted")))) > 1 {
+					return syscall.EAGAIN
+				}
+				return nil
+			})
+
+			d := loseTrack(n, old, bob)
+			d.awaitProblem(client.ProblemHeld, "erased")
+			d.awaitProblem(client.ProblemHeld, "redacted")
+			d.Stop()
+			d.Start()
+			d.awaitProblem(client.ProblemHeld, "erased")
+			want["later"] = "New work goes on."
+			d.save(files{"later": want["later"]})
+			settle(want, ann)
+			ann.wantDocuments(append(slices.Collect(maps.Keys(want)), "deleted")...)
+
+			must(d.AllowFile(t.Context(), d.path("erased")))
+			ann.awaitFile("erased", "the clerk")
+		})
+	}
+}
+
+func TestOneErasedFileFromABackupIsHeld(t *testing.T) {
+	_, ann, bob := pair(t, files{"memo.md": "the clerk"})
+	old := bob.backUp()
+	ann.erase("memo.md", "")
+	settle(files{}, ann, bob)
+	old.putBack(bob, true, "memo.md")
+	bob.awaitProblem(client.ProblemHeld, "memo.md")
+	bob.wantDocuments()
+}
+
+func TestADirectoryOfNewFilesIsSentThoughSomethingWasErased(t *testing.T) {
+	n, ann, _ := pair(t, files{"memo.md": "the clerk", "story.md": "A story."})
+	ann.erase("memo.md", "")
+	cy := n.member("Cy", client.Write, false)
+	cy.save(files{"notes.md": "Mine."})
+	settle(files{"notes.md": "Mine.", "story.md": "A story."}, cy.add("news"), ann)
+}
+
+func TestAFolderWithAFailedFileIsNotInSync(t *testing.T) {
+	_, ann, bob := pair(t, files{"a": "1"})
+	bob.onIO(func(op folder.Op, name string) error {
+		if op == folder.OpWrite && name == "b" {
+			return syscall.EIO
+		}
+		return nil
+	})
+	ann.save(files{"b": "2"})
+	bob.awaitProblem(client.ProblemError, "b")
+	bob.awaitState(client.FolderIncomplete)
+	bob.onIO(nil)
+	settle(files{"a": "1", "b": "2"}, ann, bob)
+}
