@@ -13,10 +13,7 @@ func TestTakingAccessAwayExits3UntilTheHostsHaveIt(t *testing.T) {
 	owner.run("space", "create", "desk")
 	owner.grant(leaver, "desk", client.Write)
 	owner.put("desk:a.md", "text", client.Replicated)
-	if o := owner.try("grant", leaver.Card, "desk", "--level", "read"); o.code != 0 || !strings.Contains(o.stdout, "still write") || !strings.Contains(o.stderr, "--lower") {
-		t.Errorf("granting less than they have: %v", o)
-	}
-	if out := owner.run("grant", leaver.Card, "desk", "--level", "read", "--lower"); !strings.Contains(out, "Confirmed") {
+	if out := owner.run("grant", leaver.Card, "desk", "--level", "read"); !strings.Contains(out, "Confirmed") {
 		t.Errorf("lowering: %s", out)
 	}
 

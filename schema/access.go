@@ -14,7 +14,8 @@ const (
 	Admin Level = "admin"
 )
 
-// GrantRequest gives a person, or everyone in a scope, access to a scope.
+// GrantRequest gives a person, or everyone in a scope, access to a scope. Its terms replace
+// those that they had on that scope, as far as this person may take those away. Their invitees stay.
 type GrantRequest struct {
 	// Who is the person. Set either this or Group.
 	Who string `json:"who,omitempty"`
@@ -34,7 +35,7 @@ type GrantRequest struct {
 	// Name also saves the person as a contact. If it cannot, as when the card is
 	// that of a contact with another name, nothing is granted.
 	Name string `json:"name,omitempty"`
-	// Lower also cuts the audience's grants of a higher level on the scope itself. Their invitees stay.
+	// Lower keeps the end date that the audience had unless Until is set, and gives no history if they had none.
 	Lower bool `json:"lower,omitempty"`
 	Waiting
 }
@@ -48,11 +49,13 @@ type Granted struct {
 	// Person is empty for a grant to a group.
 	Person string `json:"person,omitempty"`
 	// Level is what the audience has on the scope now. It is above the level
-	// asked for if they had more, since a grant only adds.
+	// asked for if they have more from elsewhere.
 	Level Level `json:"level"`
-	// Why tells in words where a higher Level comes from.
+	// Why is set if they still have more than was asked for, in any term. It tells in words where that comes from.
 	Why string `json:"why,omitempty"`
-	// Confirmation is set if [GrantRequest.Lower] cut something.
+	// Regranted counts the grants of their invitees that this person has made anew, so that they follow the new end date.
+	Regranted int `json:"regranted,omitempty"`
+	// Confirmation is set if the new terms took something away.
 	Confirmation *Confirmation `json:"confirmation,omitempty"`
 }
 
@@ -62,13 +65,16 @@ type Grant struct {
 	// Issuer is the person who signed it.
 	Issuer string `json:"issuer"`
 	// Either Person or Group (a scope ID, or [ClosedGroup]) is the audience.
-	Person   string `json:"person,omitempty"`
-	Group    string `json:"group,omitempty"`
-	Scope    string `json:"scope"`
-	Level    Level  `json:"level"`
-	CanShare bool   `json:"can_share,omitempty"`
+	Person    string `json:"person,omitempty"`
+	Group     string `json:"group,omitempty"`
+	Scope     string `json:"scope"`
+	Level     Level  `json:"level"`
+	CanShare  bool   `json:"can_share,omitempty"`
+	NoHistory bool   `json:"no_history,omitempty"`
 	// Until is its end date, if it has one.
 	Until time.Time `json:"until,omitzero"`
+	// RenewedBy is a later grant that gives the audience more. While that is live, this one has its end date.
+	RenewedBy string `json:"renewed_by,omitempty"`
 	// Via is the grant that it narrows; empty if an owner issued it.
 	Via  string `json:"via,omitempty"`
 	Live bool   `json:"live"`

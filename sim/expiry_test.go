@@ -7,10 +7,10 @@ import (
 	"harborline/internal/authority"
 )
 
-// grantFor lets a person write for some time.
+// grantFor lets a person write and invite for some time.
 func (s *space) grantFor(to *peer, d time.Duration) {
 	_, err := s.change(s.owner, func(g *authority.Graph) ([]*authority.Record, error) {
-		terms := authority.Terms{Scope: s.root, Level: authority.Write, Until: authority.EndDate(s.w.now.Add(d).Unix())}
+		terms := authority.Terms{Scope: s.root, Level: authority.Write, CanShare: true, Until: authority.EndDate(s.w.now.Add(d).Unix())}
 		_, records, err := g.GrantCard(s.owner.device, to.device.Card(), terms)
 		return records, err
 	})
@@ -50,4 +50,35 @@ func TestAccessEndsOnItsDateWhileTheGranterIsOffline(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARenewalCarriesInviteesPastTheOldDateAndEndsThemOnItsOwn(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	temp, friend, host := w.person("temp"), w.person("friend"), n.primaryOf(n.ada)
+	n.grantFor(temp, time.Minute)
+	w.run(5 * time.Second)
+	_, err := n.change(temp, func(g *authority.Graph) ([]*authority.Record, error) {
+		_, records, err := g.GrantCard(temp.device, friend.device.Card(), authority.Terms{Scope: n.root, Level: authority.Read})
+		return records, err
+	})
+	w.must(err)
+	w.run(5 * time.Second)
+	n.grantFor(temp, 5*time.Minute)
+	w.run(5 * time.Second)
+	n.owner.crash()
+	temp.crash()
+	wantLevel := func(when string, want authority.Level) {
+		w.must(host.node.Graph(n.id, func(g *authority.Graph) {
+			if got := g.Level(friend.device.Person(), n.root); got != want {
+				t.Errorf("%s the invitee has %v", when, got)
+			}
+		}))
+	}
+	w.run(2 * time.Minute)
+	host.crash()
+	host.start()
+	w.run(time.Minute)
+	wantLevel("after the old date", authority.Read)
+	w.run(3 * time.Minute)
+	wantLevel("after the new date", authority.None)
 }

@@ -31,15 +31,13 @@ func (a actor) mayRevoke(x *grant) bool {
 // endDate returns the earliest of the end dates of x and its ancestors.
 func (x *grant) endDate() (first EndDate) {
 	for ; x != nil; x = x.via {
-		if until := x.record.Until(); until != 0 && (first == 0 || until < first) {
-			first = until
-		}
+		first = earliest(first, x.record.Until())
 	}
 	return first
 }
 
 // Expire revokes a grant that has an end date, with all below it, even what an
-// earlier cut kept. It returns nil if none of that is live. The caller has looked at the clock.
+// earlier cut kept. It returns nil if none of that is live. The caller has looked at the clock, and at [Graph.Renewed].
 func (g *Graph) Expire(signer *identity.Device, id RecordID) (*Record, error) {
 	x := lookup[grant](g, id)
 	if x == nil || x.record.Until() == 0 {
@@ -66,6 +64,7 @@ func (g *Graph) Bounds(to Audience, scope ScopeID) (noHistory bool, until EndDat
 	for _, x := range g.grantsTo(to) {
 		if x.live() && x.scope.id == scope {
 			t := x.terms()
+			t.Until = g.endBelow(nil, x)
 			noHistory = t.NoHistory && (first || noHistory)
 			if first || t.Until == 0 || until != 0 && t.Until > until {
 				until = t.Until

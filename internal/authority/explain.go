@@ -20,9 +20,13 @@ type Grant struct {
 	Level    Level             `json:"level"`
 	CanShare bool              `json:"can_share"`
 	Relay    bool              `json:"relay,omitempty"`
-	Until    EndDate           `json:"until,omitempty"`
-	Via      RecordID          `json:"via,omitzero"`
-	EndedBy  *Cut              `json:"ended_by,omitempty"` // the earliest cut that kills it; nil if it is live
+	// NoHistory is set if it or one of its ancestors comes without history.
+	NoHistory bool `json:"no_history,omitempty"`
+	// Until is its own end date, or that of the grant that it is RenewedBy.
+	Until     EndDate  `json:"until,omitempty"`
+	RenewedBy RecordID `json:"renewed_by,omitzero"`
+	Via       RecordID `json:"via,omitzero"`
+	EndedBy   *Cut     `json:"ended_by,omitempty"` // the earliest cut that kills it; nil if it is live
 }
 
 // Cut describes a revoke, remove, retire or succession.
@@ -140,7 +144,7 @@ func (g *Graph) Who(on ScopeID) []Access {
 		if path, ok := g.route(p, on, level); ok {
 			access := Access{Person: p.id, Level: level, Owner: p.owner()}
 			for _, x := range path {
-				access.Through = append(access.Through, g.describe(x))
+				access.Through = append(access.Through, g.describe(g.current(x)))
 			}
 			all = append(all, access)
 		}
@@ -196,6 +200,10 @@ func (g *Graph) describe(x *grant) Grant {
 	described := Grant{
 		ID: x.record.id, By: x.signer.person.id, Device: x.record.Signer(), To: x.record.Audience(),
 		Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Relay: x.record.Relay(), Until: x.record.Until(), Via: x.via.id(),
+		NoHistory: x.terms().NoHistory,
+	}
+	if now := g.current(x); now != x {
+		described.RenewedBy, described.Until = now.id(), now.record.Until()
 	}
 	if c := g.endOf(x).first; c != nil {
 		described.EndedBy = new(c.describe())

@@ -142,7 +142,7 @@ func TestARemovalSaysWhoIsOutAndWhatEachKeeps(t *testing.T) {
 	}
 }
 
-func TestSharingAtALowerLevelSaysSoAndCanLower(t *testing.T) {
+func TestSharingAtALowerLevelLowersOrSaysWhyNot(t *testing.T) {
 	t.Parallel()
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.New(t, peer.InitOptions{Name: "Cleo"})
@@ -153,10 +153,9 @@ func TestSharingAtALowerLevelSaysSoAndCanLower(t *testing.T) {
 	until(t, "Ana to hear of Cleo", func() bool { return writes(cleo) })
 
 	req := client.GrantRequest{Who: ben.Self.Card, Scope: "desk", Level: client.Read}
-	if granted := must(ana.Grant(ctx, req))(t); granted.Level != client.Write || granted.Why == "" {
-		t.Errorf("the grant is %+v", granted)
+	if granted := must(ben.Grant(ctx, req))(t); granted.Level != client.Write || granted.Why == "" {
+		t.Errorf("the grant that could not lower is %+v", granted)
 	}
-	req.Lower = true
 	if granted := must(ana.Grant(ctx, req))(t); granted.Level != client.Read || writes(ben) || !writes(cleo) {
 		t.Errorf("after lowering, the grant is %+v, Ben writes: %t, Cleo writes: %t", granted, writes(ben), writes(cleo))
 	}

@@ -3,6 +3,7 @@ package access
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/contacts"
@@ -15,18 +16,23 @@ import (
 	"harborline/schema"
 )
 
-// Grant issues a grant, shares the keys, and notifies the person. It returns
-// once the grant is durable here.
+// Grant issues a grant in place of the audience's earlier terms, shares the keys, and notifies the
+// person. It returns once the grant is durable here, and whatever it took away is confirmed.
 func (s *Service) Grant(ctx context.Context, req schema.GrantRequest) (schema.Granted, error) {
-	return s.grant(ctx, req, s.Reach.CheckMayEnter)
+	return s.grant(ctx, req, &granting{replaces: true}, s.Reach.CheckMayEnter)
 }
 
-// AdmitSource is Grant for the one who accepted a source's invitation.
+// Admit is Grant for the one who accepted an invitation. It takes nothing away, since the inviter did not know who that would be.
+func (s *Service) Admit(ctx context.Context, req schema.GrantRequest) (schema.Granted, error) {
+	return s.grant(ctx, req, &granting{}, s.Reach.CheckMayEnter)
+}
+
+// AdmitSource is Admit for the one who accepted a source's invitation.
 func (s *Service) AdmitSource(ctx context.Context, req schema.GrantRequest) (schema.Granted, error) {
-	return s.grant(ctx, req, func(authority.SpaceID, identity.PersonID) error { return nil })
+	return s.grant(ctx, req, &granting{}, func(authority.SpaceID, identity.PersonID) error { return nil })
 }
 
-func (s *Service) grant(ctx context.Context, req schema.GrantRequest, mayEnter func(authority.SpaceID, identity.PersonID) error) (schema.Granted, error) {
+func (s *Service) grant(ctx context.Context, req schema.GrantRequest, o *granting, mayEnter func(authority.SpaceID, identity.PersonID) error) (schema.Granted, error) {
 	if err := input.CheckWaiting(req.Waiting); err != nil {
 		return schema.Granted{}, err
 	}
@@ -68,7 +74,7 @@ func (s *Service) grant(ctx context.Context, req schema.GrantRequest, mayEnter f
 			terms.NoHistory, terms.Until = terms.NoHistory || noHistory, cmp.Or(terms.Until, until)
 		})
 	}
-	o := &granting{scope: scope, terms: terms, lower: req.Lower}
+	o.scope, o.terms = scope, terms
 	if req.Group == "" {
 		err = s.grantToPerson(ctx, o, card, req.Quiet)
 	} else if err = s.closePast(ctx, scope.Space, terms); err == nil {
@@ -82,12 +88,13 @@ func (s *Service) grant(ctx context.Context, req schema.GrantRequest, mayEnter f
 	link.Grant = &o.grant
 	out.Grant, out.Link = o.grant.String(), link.String()
 	out.Level, out.Why = s.standingAfter(o)
+	out.Regranted = len(o.replacement.Regrants)
 	if req.Name != "" {
 		_, unsaved := s.Contacts.SaveContact(req.Name, card, contacts.CheckNewContact)
 		err = cmp.Or(err, describe.DoneHere(unsaved))
 	}
-	if len(o.cuts) > 0 {
-		confirmation, unconfirmed := s.Ledger.ConfirmRecords(ctx, scope, req.Waiting, o.cuts...)
+	if cuts := o.replacement.Cuts; len(cuts) > 0 {
+		confirmation, unconfirmed := s.Ledger.ConfirmRecords(ctx, scope, req.Waiting, cuts...)
 		out.Confirmation, err = &confirmation, cmp.Or(unconfirmed, err)
 	}
 	return out, err
@@ -97,11 +104,11 @@ func (s *Service) grant(ctx context.Context, req schema.GrantRequest, mayEnter f
 type granting struct {
 	scope vault.Scope
 	terms authority.Terms
-	// lower also cuts the audience's higher grants on the scope.
-	lower bool
-	// grant and cuts are set once the records are built.
-	grant authority.RecordID
-	cuts  []*authority.Record
+	// replaces also takes away what the audience has beyond the terms.
+	replaces bool
+	// grant and replacement are set once the records are built.
+	grant       authority.RecordID
+	replacement authority.Replacement
 }
 
 // records builds the grant, to the person on a card if there is one.
@@ -115,41 +122,41 @@ func (o *granting) records(g *authority.Graph, signer *identity.Device, card *id
 	if err != nil {
 		return nil, err
 	}
-	if o.grant = grant.ID(); !o.lower {
-		return records, nil
+	if o.grant = grant.ID(); o.replaces {
+		o.replacement, err = g.Replace(signer, grant, records[len(records)-1])
 	}
-	for _, higher := range g.GrantsTo(o.terms.To) {
-		if higher.EndedBy == nil && higher.Scope == o.terms.Scope && higher.Level > o.terms.Level {
-			cut, err := g.Revoke(signer, higher.ID, true)
-			if err != nil {
-				return nil, err
-			}
-			o.cuts = append(o.cuts, cut)
-		}
-	}
-	return append(records, o.cuts...), nil
+	return slices.Concat(records, o.replacement.Regrants, o.replacement.Cuts), err
 }
 
-// standingAfter returns the level that a grant's audience has, and why if that is more than the grant gives.
+// isExceededBy reports whether another grant gives the audience more on the scope, in any term.
+func (o *granting) isExceededBy(other authority.Grant) bool {
+	return other.EndedBy == nil && other.Level > authority.Hold && other.Scope == o.scope.ID &&
+		!o.terms.Covers(authority.Terms{Level: other.Level, CanShare: other.CanShare, NoHistory: other.NoHistory, Until: other.Until})
+}
+
+// standingAfter returns the level that a grant's audience has, and why if they have more than the grant gives.
 func (s *Service) standingAfter(o *granting) (level schema.Level, why string) {
 	has, to := o.terms.Level, o.terms.To
 	var explain func(authority.Names) string
 	_ = s.Node.Graph(o.scope.Space, func(g *authority.Graph) {
-		if to.Scope != (authority.ScopeID{}) {
-			for _, other := range g.GrantsTo(to) {
-				if other.EndedBy == nil && other.Scope == o.scope.ID && other.Level > has {
-					has, explain = other.Level, func(n authority.Names) string { return other.Text(n) + "." }
-				}
+		for _, other := range g.GrantsTo(to) {
+			if o.isExceededBy(other) && (explain == nil || other.Level > has) {
+				has, explain = max(has, other.Level), func(n authority.Names) string { return other.Text(n) + "." }
 			}
-			return
 		}
-		if g.Level(to.Person, o.scope.ID) <= has {
+		bounded := o.terms.Until != 0 || o.terms.NoHistory
+		if to.Scope != (authority.ScopeID{}) || !bounded && g.Level(to.Person, o.scope.ID) <= has {
 			return
 		}
 		view := s.Catalog.ViewOf(g)
 		if shown := view.Level(g, to.Person, o.scope.ID); shown > has {
 			explanation, _ := view.Why(g, to.Person, o.scope.ID, shown) // a yes is always certain
 			has, explain = shown, explanation.Text
+			return
+		}
+		reading, _ := view.Why(g, to.Person, o.scope.ID, authority.Read)
+		if i := slices.IndexFunc(reading.Routes, func(r authority.Route) bool { return r.Steps[0].Grant.Scope != o.scope.ID }); i >= 0 && explain == nil {
+			explain = func(n authority.Names) string { return reading.Routes[i].Text(n) + "." }
 		}
 	})
 	if explain != nil {

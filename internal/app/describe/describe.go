@@ -27,7 +27,7 @@ func Grant(grant authority.Grant) schema.Grant {
 	return schema.Grant{
 		Grant: grant.ID.String(), Issuer: grant.By.String(), Person: ID(grant.To.Person), Group: Audience(grant.To.Scope),
 		Scope: grant.Scope.String(), Level: Level(grant.Level), CanShare: grant.CanShare, Via: ID(grant.Via),
-		Until: Date(grant.Until), Live: grant.EndedBy == nil,
+		NoHistory: grant.NoHistory, Until: Date(grant.Until), RenewedBy: ID(grant.RenewedBy), Live: grant.EndedBy == nil,
 	}
 }
 

@@ -89,7 +89,7 @@ func (s *Service) admit(id ID, i Invitation, card identity.Card, claimed string)
 	if s.Catalog.Membership(i.Space) == authority.Stranger {
 		return i, errors.New("the space has yet to be fetched again")
 	}
-	grant := s.Access.Grant
+	grant := s.Access.Admit
 	if i.Source {
 		grant = s.Access.AdmitSource
 	}

@@ -14,9 +14,20 @@ type expiries struct {
 	space *space
 	// dated are the grants with an end date that this node has yet to see to, the earliest first.
 	dated []*authority.Record
+	// renewed are past their dates, and last as long as the grants that renew them.
+	renewed []*authority.Record
 }
 
 func (x *expiries) note(r *authority.Record) {
+	if r.IsCut() {
+		x.renewed = slices.DeleteFunc(x.renewed, func(grant *authority.Record) bool {
+			due := !x.space.graph.Renewed(grant.ID())
+			if due {
+				x.note(grant)
+			}
+			return due
+		})
+	}
 	if r.Until() != 0 {
 		at, _ := slices.BinarySearchFunc(x.dated, r, func(a, b *authority.Record) int { return cmp.Compare(a.Until(), b.Until()) })
 		x.dated = slices.Insert(x.dated, at, r)
@@ -40,6 +51,11 @@ func (x *expiries) tick() {
 	for x.pending() && s.due(x.next()) {
 		grant := x.dated[0]
 		x.dated = x.dated[1:]
+		if s.graph.Renewed(grant.ID()) {
+			x.renewed = append(x.renewed, grant)
+			s.wakeChannels()
+			continue
+		}
 		cut, err := s.graph.Expire(s.n.cfg.Device, grant.ID())
 		if cut != nil {
 			err = s.apply([]*authority.Record{cut}, nil)

@@ -18,8 +18,12 @@ type grantCmd struct {
 	Group     bool         `help:"Give the access to everyone who reads the scope WHO."`
 	Via       string       `placeholder:"GRANT" help:"Which of your own grants to delegate from."`
 	Quiet     bool         `help:"Send no notice: you pass the link by hand."`
-	Lower     bool         `help:"If they have more on this scope, take that away. Their invitees stay."`
+	Lower     bool         `help:"Keep the last day that they had, and give no history if they had none."`
 	waitingFlags
+}
+
+func (grantCmd) Help() string {
+	return "Granting again replaces all their terms on that scope: the level, the last day, the right to invite and the history. Their invitees stay."
 }
 
 func (g grantCmd) Run(ctx context.Context, e *env, c *client.Client) error {
@@ -36,18 +40,16 @@ func (g grantCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 }
 
 func (g grantCmd) show(e *env, granted client.Granted) error {
-	if granted.Level != g.Level {
-		e.note("They have %s on %s, which is more than %s: %s", granted.Level, g.Scope, g.Level, granted.Why)
-		if g.Lower {
-			e.note("That does not come from a grant to them on this scope, so it was not lowered.")
-		} else {
-			e.note("A grant only adds. To take the rest away, run this again with --lower.")
-		}
+	if granted.Why != "" {
+		e.note("They still have more than that on %s, which has to be changed where it comes from: %s", g.Scope, granted.Why)
 	}
 	return e.result(granted, func() {
 		e.say("Granted %s on %s%s.", g.Level, g.Scope, when(granted.Level != g.Level, "; their level is still "+string(granted.Level)))
 		if until := g.Until.end; !until.IsZero() {
-			e.say("This grant ends at %s. It does not shorten any other that they have.", timestamp(until))
+			e.say("It ends at %s, and with it the access of anyone whom they invite.", timestamp(until))
+		}
+		if granted.Regranted > 0 {
+			e.say("Those whom they had invited now have their access from you, so that it follows the new date: %s.", count(granted.Regranted, "grant"))
 		}
 		e.confirmation(granted.Confirmation)
 		if g.Level != client.Hold {

@@ -24,7 +24,9 @@ function forest(graph, grants, people, former) {
   const nodes = new Map();
   const add = (grant) => {
     let parent;
-    for (const g of chain(grant, grants)) {
+    for (const step of chain(grant, grants)) {
+      const renewal = grants.get(step.renewed_by);
+      const g = renewal && renewal.issuer === step.issuer && renewal.via === step.via ? renewal : step;
       if (!nodes.has(g.grant)) {
         const role = levels[g.level] + (g.scope === graph.scope ? '' : ` of ${place(g.scope)}`) + (g.can_share ? ' and invite' : '');
         nodes.set(g.grant, { key: g.grant, person: g.person, grant: g, ended: !g.live, note: g.live ? role : 'This route ended', children: [] });

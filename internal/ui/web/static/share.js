@@ -5,7 +5,7 @@ import { banner, fill, h } from './dom.js';
 import { expiry, showInvitation } from './invite.js';
 import { atLeast, isMe, may, readable, store } from './store.js';
 import { checkbox, copyBox, dialog, field, input, pasteBox, select, toast } from './ui.js';
-import { levels, place, scopeName } from './words.js';
+import { count, levels, place, scopeName } from './words.js';
 
 const levelHelp = {
   read: 'Reads and downloads everything here, its history too.',
@@ -19,10 +19,13 @@ const levelHelp = {
  */
 export const endOf = (day) => (day ? new Date(`${day}T24:00`).toISOString() : undefined);
 
+/** The reverse of endOf. */
+const lastDayOf = (until) => (until ? new Date(new Date(until) - 1).toLocaleDateString('sv') : '');
+
 export async function share(scope) {
   const admin = may('admin', scope.scope);
   const { grants } = await call('graph', { scope: scope.scope });
-  const mine = (grants ?? []).filter((g) => g.live && g.can_share && isMe(g.person) && g.scope === scope.scope);
+  const mine = grants.filter((g) => g.live && g.can_share && isMe(g.person) && g.scope === scope.scope);
   const offered = Object.keys(levels).filter((level) => admin || mine.some((g) => atLeast(g.level, level)));
   const title = `Share ${scopeName(scope)}`;
   if (!offered.length) return dialog({ title, body: h('p', 'You cannot invite people here. Ask one of the admins, who are listed under “Who can see this”.') });
@@ -34,11 +37,13 @@ export async function share(scope) {
     ...store.contacts.map((c) => ['person:' + c.person, c.name]),
     ...groups.map((s) => ['group:' + s.scope, `Everyone in ${place(s.scope)}`]),
   ]);
-  const level = select('level', offered.map((l) => [l, levels[l]]), offered.includes('write') ? 'write' : 'read');
+  const usual = offered.includes('write') ? 'write' : 'read';
+  const level = select('level', offered.map((l) => [l, levels[l]]), usual);
   const [more, help] = [h('.stack'), h('small')];
   const invites = checkbox('May invite others', { name: 'can_share' }, 'If you remove this person later, you choose whether their invitees stay.');
   const history = checkbox('Include earlier versions', { name: 'history', checked: true }, 'They show what was cut from a text. Deleted documents are never included.');
-  const lastDay = field('Last day (optional)', input('last_day', { type: 'date', required: false }), 'Their access ends by itself after this day, even while you are offline.');
+  const day = input('last_day', { type: 'date', required: false });
+  const lastDay = field('Last day (optional)', day, 'Their access ends by itself after this day, even while you are offline.');
   const adjust = () => {
     const toGroup = who.value.startsWith('group:');
     for (const option of level.options) option.disabled = toGroup && option.value === 'admin';
@@ -47,45 +52,45 @@ export async function share(scope) {
     help.textContent = levelHelp[level.value];
   };
   level.onchange = adjust;
+  let present;
   who.onchange = () => {
+    const chosen = who.value.split(':')[1];
+    const before = present;
+    present = grants.findLast((g) => g.live && !g.renewed_by && g.scope === scope.scope && g.level !== 'hold' && (g.person ?? g.group) === chosen);
+    // What is sent replaces their terms, so the form starts from those.
+    if (present || before) {
+      level.value = offered.includes(present?.level) ? present.level : usual;
+      invites.firstChild.checked = Boolean(present?.can_share);
+      history.firstChild.checked = !present?.no_history;
+      day.value = lastDayOf(present?.until);
+    }
     fill(more,
+      present && banner('note', 'They have access already. What you choose here replaces their terms, and the people they invited stay.'),
       who.value === 'card' && [field('Their name', input('name'), 'They are saved as a contact.'), field('Their card', pasteBox('card'), 'They find it under Contacts. Make sure that it really came from them.')],
       who.value === 'invite' && [field('Their name (optional)', input('name', { required: false })), expiry()]);
     adjust();
   };
   who.onchange();
 
-  let request;
   const done = await changeDialog({
     title,
     action: 'Share',
     body: [field('With', who), more, h('label.field', h('span', 'Access'), level, help), invites, history, lastDay],
     submit: async (form) => {
-      const terms = { scope: scope.scope, level: form.level, can_share: Boolean(form.can_share), no_history: !form.history, until: endOf(form.last_day) };
+      const until = form.last_day === lastDayOf(present?.until) ? present?.until : endOf(form.last_day);
+      const terms = { scope: scope.scope, level: form.level, can_share: Boolean(form.can_share), no_history: !form.history, until };
       const [kind, id] = form.who.split(':');
       if (kind === 'invite') return { invitation: await call('invite', { ...terms, for: form.name, expires: form.expires, qr: true }) };
-      request = kind === 'group' ? { ...terms, group: id } : { ...terms, who: id ?? form.card, name: form.name };
-      return call('grant', request);
+      return call('grant', kind === 'group' ? { ...terms, group: id } : { ...terms, who: id ?? form.card, name: form.name });
     },
   });
   if (done?.invitation) return showInvitation(done.invitation, 'They paste it into “Join with a link”.');
-  if (done && done.level !== request.level) return offerToLower(request, done);
+  if (done?.why) return dialog({ title: 'They still have more', body: banner('warn', `Their access is “${levels[done.level]}” on other terms too, which have to be changed where they come from. ${done.why}`) });
+  if (done?.regranted) return dialog({ title: 'Their terms are changed', body: h('p', `So that it follows the new date, the access of ${count(done.regranted, 'invitee')} now comes from you. Removing the person who invited them no longer removes them.`) });
+  if (done && (present || done.confirmation)) return void toast('Their terms are changed.');
   if (!done?.person) return done && toast('Shared.');
   return dialog({
     title: 'Shared',
     body: [banner('good', 'Their devices are being told. If you are not yet their contact, it waits for them under “To review”.'), h('p', 'You can also send them this link, which works for nobody else.'), copyBox('Link', done.link)],
   });
-}
-
-/** Sharing only adds, so someone who had more still has it. */
-async function offerToLower(request, { level, why }) {
-  const lowered = await changeDialog({
-    title: 'They already have more',
-    action: `Lower to “${levels[request.level]}”`,
-    body: [banner('warn', `Their access is still “${levels[level]}”. ${why}`), h('p', 'Lowering it keeps the people they invited.')],
-    submit: () => call('grant', { ...request, lower: true }),
-  });
-  if (!lowered) return;
-  if (lowered.level === request.level) return void toast(`Their access is now “${levels[request.level]}”.`);
-  await dialog({ title: 'They still have more', body: banner('warn', `Their access is “${levels[lowered.level]}”, and has to be changed where it comes from. ${lowered.why}`) });
 }

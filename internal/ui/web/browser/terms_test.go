@@ -1,0 +1,45 @@
+//go:build browser
+
+package browser
+
+import (
+	"testing"
+
+	"harborline/client"
+)
+
+func TestSharingAgainStartsFromTheirTermsAndReplacesThem(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	intern := n.hire(t, "Intern", n.reporter, "Courier", client.Read)
+	n.can(t, intern, client.Read, "Courier", true)
+	b := open(t, n.editor)
+	b.click("Courier")
+	b.click("Who can see this")
+	b.seeIn(".people", "You let Reporter edit Courier and invite others.")
+
+	b.click("Share")
+	b.set("who", "Reporter")
+	b.seeIn("dialog", "They have access already")
+	b.set("last_day", "2099-03-31")
+	b.inspectWidths("share-again")
+	b.submit("Share")
+	b.seeIn("dialog", "the access of 1 invitee now comes from you")
+	b.submit("Done")
+	b.seeIn(".people", "You let Reporter edit Courier and invite others until")
+	b.seeIn(".people", "You let Intern read Courier until")
+
+	b.click("Share")
+	b.set("who", "Reporter")
+	b.click("May invite others")
+	b.submit("Share")
+	b.seeIn(".people", "You let Reporter edit Courier until")
+
+	b.click("Share")
+	b.set("who", "Reporter")
+	b.seeIn("dialog input", "2099-03-31")
+	b.set("last_day", "")
+	b.submit("Share")
+	b.seeIn(".people", "You let Reporter edit Courier.")
+	b.until(`() => document.querySelectorAll('.graph .node:not(.ended)').length === 3`)
+}
