@@ -11,12 +11,15 @@ An admin needs to know who could read a document on a given day. Records have no
 |---|---|---|
 | A time in each record | Exact, and free | Hosts read records, so each would hold a dated history of the newsroom. Old records would still have none |
 | Each device notes when it first saw a record | No new data travels | A new or restored device knows nothing, and two admins give different answers |
-| **The signer writes the time in a sealed note** | Hosts learn nothing new, and all admins agree | About 900 bytes for each change. Someone who leaves cannot write one |
+| **The signer writes the time in a sealed note** | Hosts learn nothing new, and all admins agree | About 900 bytes for each change. Someone who leaves must write it first |
 
 A record with no time lies between its neighbours in the graph. The list for a day then errs towards more people, and says so.
 
 Two things were wrong at first. The list for a document left out its guests, who read a copy in another group. And every
 new space warned of changes with no time, because its first hosts are added before it can hold a note. Hosts read nothing, so those no longer count.
+
+A third showed later: a handover had no date, because its signer was out before the note was written. The note of one's own departure now goes first.
+Letting the next admin note when it first saw the record was the other option, but that device may have been off for weeks.
 
 ## Keeping a space off a device
 

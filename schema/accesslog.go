@@ -15,6 +15,8 @@ type AccessChange struct {
 	By     string `json:"by,omitempty"`
 	Person string `json:"person,omitempty"`
 	Scope  string `json:"scope"`
+	// Lost are the others who could read no longer, such as those whom Person had invited.
+	Lost []string `json:"lost,omitempty"`
 	// Text tells it in words.
 	Text string `json:"text"`
 }

@@ -140,6 +140,8 @@ type SpaceRetirement struct {
 // RecoveryRequest carries the text of the recovery file. The peer does not keep it.
 type RecoveryRequest struct {
 	Recovery string `json:"recovery"`
+	// Peers are more ways to find the network, which a recovery remembers: invitations, or community peers' cards or addresses.
+	Peers []string `json:"peers,omitempty"`
 	// Timeout bounds the wait for other peers (default 1 minute).
 	Timeout Duration `json:"timeout,omitempty"`
 }

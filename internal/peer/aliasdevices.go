@@ -20,6 +20,9 @@ import (
 
 // Recover is [devices.Service.Recover], and then the same for each alias.
 func (as *Aliases) Recover(ctx context.Context, req schema.RecoveryRequest) (schema.Recovered, error) {
+	if err := as.everyday.addPeers(req.Peers); err != nil {
+		return schema.Recovered{}, err
+	}
 	out, err := as.everyday.Devices.Recover(ctx, req)
 	if err != nil {
 		return out, err

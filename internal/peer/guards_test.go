@@ -110,11 +110,11 @@ func TestARemovalSaysWhoIsOutAndWhatEachKeeps(t *testing.T) {
 	ana.Share(ben, "desk", client.Write)
 	invite := func(name, alsoOn string) string {
 		invitee := testnet.New(t, peer.InitOptions{Name: name}).Self
-		must(ben.Grant(ctx, client.GrantRequest{Who: invitee.Card, Scope: "desk", Level: client.Write}))(t)
-		until(t, "Ana to hear of "+name, func() bool { return must(ana.Can(ctx, invitee.Card, client.Write, "desk"))(t).Allowed })
 		if alsoOn != "" {
 			must(ana.Grant(ctx, client.GrantRequest{Who: invitee.Card, Scope: alsoOn, Level: client.Read}))(t)
 		}
+		must(ben.Grant(ctx, client.GrantRequest{Who: invitee.Card, Scope: "desk", Level: client.Write}))(t)
+		until(t, "Ana to hear of "+name, func() bool { return must(ana.Can(ctx, invitee.Card, client.Write, "desk"))(t).Allowed })
 		return invitee.Person
 	}
 	lowered, inGroup := invite("Cleo", "desk"), invite("Dara", "desk/legal")

@@ -47,17 +47,39 @@ func (c Config) apply(s home.Settings) (home.Settings, error) {
 		return s, schema.Errorf(schema.CodeInvalid, "cannot use a --peer: %v", err).
 			WithHint("pass the card that `harborline id` prints on a running community peer, or a colleague's invitation")
 	}
-	for _, seed := range slices.Concat(seeds...) {
-		if seed.Key == (identity.DeviceID{}) && slices.ContainsFunc(s.Peers, func(old home.Peer) bool { return old.Address == seed.Address }) {
+	s.Peers = withPeers(s.Peers, slices.Concat(seeds...))
+	return s, nil
+}
+
+// withPeers returns the remembered community peers, and some more.
+func withPeers(peers, more []home.Peer) []home.Peer {
+	for _, seed := range more {
+		if seed.Key == (identity.DeviceID{}) && slices.ContainsFunc(peers, func(old home.Peer) bool { return old.Address == seed.Address }) {
 			continue // only a card changes who is expected there
 		}
-		s.Peers = slices.DeleteFunc(slices.Clone(s.Peers), func(old home.Peer) bool {
+		peers = slices.DeleteFunc(slices.Clone(peers), func(old home.Peer) bool {
 			return old.Address == seed.Address || old.Key == seed.Key && seed.Key != identity.DeviceID{}
 		})
-		s.Peers = append(s.Peers, seed)
+		peers = append(peers, seed)
 	}
-	s.Peers = s.Peers[max(0, len(s.Peers)-maxSeeds):]
-	return s, nil
+	return peers[max(0, len(peers)-maxSeeds):]
+}
+
+// addPeers has a running peer use more community peers, now and at later starts.
+func (p *Peer) addPeers(texts []string) error {
+	parsed, err := input.ResolveAll(texts, parsePeers)
+	if err != nil {
+		return schema.Errorf(schema.CodeInvalid, "that is not a colleague's invitation, nor a community peer's card or address").
+			WithHint("paste all of it; an invitation starts with hlinvite1")
+	}
+	seeds := slices.Concat(parsed...)
+	for _, seed := range seeds {
+		p.mesh.AddSeed(mesh.Seed(seed))
+	}
+	return p.home.Settings.Update(func(s home.Settings) (home.Settings, error) {
+		s.Peers = withPeers(s.Peers, seeds)
+		return s, nil
+	})
 }
 
 // parsePeers reads a community peer's card or address, or the peers that an invitation names.

@@ -104,30 +104,87 @@ func (s *Service) Log(ctx context.Context, target string) ([]schema.AccessChange
 		return nil, q.fresh, err
 	}
 	g, err := authority.New(q.line[0].Record)
-	changes := []schema.AccessChange{}
+	if err != nil {
+		return nil, q.fresh, err
+	}
+	var changes []schema.AccessChange
 	for _, m := range q.line[1:] {
-		if err == nil {
-			err = g.Add(m.Record)
+		var before []authority.Charter
+		if m.Kind() == authority.KindSuccession {
+			before = g.Charters()
 		}
-		if err == nil && isLogged(m.Record) && concerns(g, scopeOf(g, m.Record), q.scope.ID) {
-			changes = append(changes, q.describe(g, m))
+		if err := g.Add(m.Record); err != nil {
+			return nil, q.fresh, err
+		} else if !isLogged(m.Record) {
+			continue
+		}
+		// Admins come from the scopes above, and readers through any group.
+		changed, lost := scopeOf(g, m.Record), lostBy(g, m.Record, q.scope.ID)
+		if within(g, changed, q.scope.ID) || within(g, q.scope.ID, changed) || len(lost) > 0 {
+			changes = append(changes, q.withLosses(q.describe(g, m, before), lost))
 		}
 	}
-	return changes, q.fresh, err
+	return changes, q.fresh, nil
 }
 
-// concerns reports whether one scope is at or below another, or above it, from where admins come.
-func concerns(g *authority.Graph, changed, asked authority.ScopeID) bool {
-	below := func(scope, top authority.ScopeID) bool {
-		for more := true; more && scope != top; {
-			scope, more = g.Parent(scope)
-		}
-		return scope == top
+// within reports whether one scope is at or below another.
+func within(g *authority.Graph, scope, top authority.ScopeID) bool {
+	for more := true; more && scope != top; {
+		scope, more = g.Parent(scope)
 	}
-	return below(changed, asked) || below(asked, changed)
+	return scope == top
 }
 
-func (q question) describe(g *authority.Graph, m *moment) schema.AccessChange {
+// lostBy returns the people whom the record that was added last stopped from reading a scope, or one inside it.
+func lostBy(g *authority.Graph, r *authority.Record, top authority.ScopeID) (lost []identity.PersonID) {
+	for _, loss := range g.Outcome([]*authority.Record{r}).Losses {
+		if loss.Before >= authority.Read && loss.After < authority.Read && within(g, loss.Scope, top) {
+			lost = append(lost, loss.Person)
+		}
+	}
+	return slices.Compact(lost)
+}
+
+func (q question) withLosses(change schema.AccessChange, lost []identity.PersonID) schema.AccessChange {
+	lost = slices.DeleteFunc(lost, func(person identity.PersonID) bool { return person.String() == change.Person })
+	if len(lost) > 0 {
+		change.Lost = describe.IDs(lost)
+		change.Text += ". With that, " + q.list(lost) + " lost access"
+	}
+	return change
+}
+
+func (q question) list(people []identity.PersonID) string {
+	var names []string
+	for _, person := range people[:min(len(people), maxNamed)] {
+		names = append(names, q.names.Of(person.String()))
+	}
+	if len(people) > maxNamed {
+		names = append(names, fmt.Sprintf("and %d more", len(people)-maxNamed))
+	}
+	return strings.Join(names, ", ")
+}
+
+// describeSuccession tells how a charter differs from those before it.
+func (q question) describeSuccession(before []authority.Charter, now authority.Charter) string {
+	var clauses []string
+	owners := slices.ContainsFunc(before, func(c authority.Charter) bool { return !slices.Equal(c.Owners, now.Owners) })
+	trustees := slices.ContainsFunc(before, func(c authority.Charter) bool {
+		return c.Trustees.Need != now.Trustees.Need || !slices.Equal(c.Trustees.People, now.Trustees.People)
+	})
+	if owners || !trustees {
+		clauses = append(clauses, "The owners became "+q.list(now.Owners))
+	}
+	if trustees && len(now.Trustees.People) == 0 {
+		clauses = append(clauses, "The trustees were dismissed")
+	} else if trustees {
+		clauses = append(clauses, fmt.Sprintf("The trustees became %s, of whom %d must approve a change of owners", q.list(now.Trustees.People), now.Trustees.Need))
+	}
+	return strings.Join(clauses, ". ")
+}
+
+// describe tells of the record that was added last. For a succession, before has the charters until then.
+func (q question) describe(g *authority.Graph, m *moment, before []authority.Charter) schema.AccessChange {
 	words, signer := describe.Words(q.names), m.Chain().Person()
 	if person, known := g.PersonOf(m.Signer()); known {
 		signer = person
@@ -153,11 +210,7 @@ func (q question) describe(g *authority.Graph, m *moment) schema.AccessChange {
 	case authority.KindRetire:
 		change.Person, change.Text = m.Chain().Person().String(), fmt.Sprintf("The device %.8s of %s was locked out", m.Chain().Device(), words.Person(m.Chain().Person()))
 	default:
-		var owners []string
-		for _, owner := range m.Owners() {
-			owners = append(owners, words.Person(owner))
-		}
-		change.Text = "The owners became " + strings.Join(owners, ", ")
+		change.Text = q.describeSuccession(before, m.Charter())
 	}
 	return change
 }

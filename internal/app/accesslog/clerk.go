@@ -12,6 +12,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
 
@@ -25,20 +26,55 @@ type Clerk struct {
 
 	// writing is taken before mu. Changes that are made during a write go into the next one together.
 	writing sync.Mutex
+	// latest has the page that was last written in each scope. It is under writing.
+	latest  map[vault.Scope]item.ID
 	mu      sync.Mutex
 	waiting map[vault.Scope][]note.Time
 }
 
-// Note follows the making of some records. It does not wait.
-func (c *Clerk) Note(space authority.SpaceID, records []*authority.Record) {
+// Note comes before some records are added, and returns what to call once they have been. That does not wait.
+// A device can write nothing once it is out, so the time of its own departure is written and sent first.
+func (c *Clerk) Note(space authority.SpaceID, records []*authority.Record) (added func()) {
+	var departures, others []*authority.Record
+	_ = c.Node.Graph(space, func(g *authority.Graph) {
+		self, _ := g.PersonOf(c.Device)
+		for _, r := range records {
+			if r.Kind() == authority.KindRemove && r.Person() == self || r.Kind() == authority.KindSuccession && !slices.Contains(r.Owners(), self) {
+				departures = append(departures, r)
+			} else {
+				others = append(others, r)
+			}
+		}
+	})
+	for _, scope := range c.note(space, departures) {
+		c.Flush()
+		c.awaitSaved(scope)
+	}
+	return func() { c.note(space, others) }
+}
+
+// note queues the present time for some records, and returns the scopes that it is to be written in.
+func (c *Clerk) note(space authority.SpaceID, records []*authority.Record) (scopes []vault.Scope) {
 	now := time.Now().Unix()
 	_ = c.Node.Graph(space, func(g *authority.Graph) {
 		for _, r := range records {
 			if scope := (vault.Scope{Space: space, ID: scopeOf(g, r)}); isLogged(r) && g.DeviceLevel(c.Device, scope.ID) >= authority.Read {
 				c.add(scope, note.Time{Record: shorten(r.ID()), Unix: now})
+				scopes = append(scopes, scope)
 			}
 		}
 	})
+	return slices.Compact(scopes)
+}
+
+// awaitSaved gives this device's latest page in a scope a moment to reach another peer. The departure goes ahead either way.
+func (c *Clerk) awaitSaved(scope vault.Scope) {
+	ctx, cancel := context.WithTimeout(c.Life.Ctx, departureWait)
+	defer cancel()
+	c.writing.Lock()
+	page := c.latest[scope]
+	c.writing.Unlock()
+	_, _ = c.Node.Writes.Await(ctx, scope.Space, page, replicate.Saved)
 }
 
 func (c *Clerk) add(scope vault.Scope, t note.Time) {
@@ -78,9 +114,14 @@ func (c *Clerk) write(scope vault.Scope, times []note.Time) error {
 		if level, _ := c.Catalog.LevelIn(scope); last.Page >= maxPages && level < authority.Admin {
 			return nil // Its other notes need the rest of its room.
 		}
-		if _, err := c.Vault.SetNote(scope, last.Topic(), note.Marshal(note.Times{Page: last.Page, Records: records})); err != nil {
+		page, err := c.Vault.SetNote(scope, last.Topic(), note.Marshal(note.Times{Page: last.Page, Records: records}))
+		if err != nil {
 			return err
 		}
+		if c.latest == nil {
+			c.latest = map[vault.Scope]item.ID{}
+		}
+		c.latest[scope] = page
 		last.Page++
 	}
 	return nil

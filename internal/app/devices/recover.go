@@ -25,8 +25,8 @@ func (s *Service) OwnRecovery(text string) (*identity.Recovery, error) {
 	if text == "" {
 		file, err := os.ReadFile(s.Home.Path(home.RecoveryFile))
 		if errors.Is(err, fs.ErrNotExist) {
-			return nil, schema.Errorf(schema.CodeForbidden, "this takes your recovery file or secret").
-				WithHint("pass --recovery-file FILE, or - to type the secret; without it, a device retires only those that it linked")
+			return nil, schema.Errorf(schema.CodeForbidden, "this takes your recovery code").
+				WithHint("pass --recovery-file FILE, or - to type the secret")
 		} else if err != nil {
 			return nil, err
 		}
@@ -34,7 +34,7 @@ func (s *Service) OwnRecovery(text string) (*identity.Recovery, error) {
 	}
 	recovery, err := input.ParseRecovery(text)
 	if err == nil && recovery.Person() != s.Device.Person() {
-		return nil, schema.Errorf(schema.CodeInvalid, "the recovery file is another person's").WithHint("use your own, or pick another home with --home")
+		return nil, schema.Errorf(schema.CodeInvalid, "that recovery code is another person's").WithHint("give your own, or pick another home with --home")
 	}
 	return recovery, err
 }
@@ -54,7 +54,7 @@ func (s *Service) Recover(ctx context.Context, req schema.RecoveryRequest) (sche
 	defer cancel()
 	if err := s.Mesh.Recover(bounded, recovery); err != nil {
 		return schema.Recovered{}, schema.Errorf(schema.CodeUnavailable, "no community peer has given your list of spaces").
-			WithHint("check the network, pass the card of a running community peer with --peer, and run this again")
+			WithHint("check that you are online, and that the address or invitation is right; pass another with --peer")
 	}
 	s.Vault.Recover(recovery)
 	var spaces []schema.RecoveredSpace

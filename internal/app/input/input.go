@@ -132,8 +132,8 @@ func ParseLevel(name schema.Level) (authority.Level, error) {
 func ParseRecovery(text string) (*identity.Recovery, error) {
 	recovery, err := identity.ParseRecovery([]byte(text))
 	if err != nil {
-		return nil, schema.Errorf(schema.CodeInvalid, "%v", err).
-			WithHint("give the file that `harborline init` wrote, or - and then type the secret that it showed")
+		return nil, schema.Errorf(schema.CodeInvalid, "the recovery code is incomplete or mistyped").
+			WithHint("check each group; it starts with hlrecovery1; give the file that `harborline init` wrote, or - and then type the secret that it showed")
 	}
 	return recovery, nil
 }

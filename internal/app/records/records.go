@@ -32,8 +32,8 @@ type Ledger struct {
 	// IntroduceHosts lets a space's hosts find each other.
 	IntroduceHosts func(ctx context.Context, space authority.SpaceID)
 
-	// NoteTimes follows the making of some records.
-	NoteTimes func(authority.SpaceID, []*authority.Record)
+	// NoteTimes comes before some records are added, and returns what to call once they have been.
+	NoteTimes func(authority.SpaceID, []*authority.Record) (added func())
 
 	// changing makes each change of authority see the one before it.
 	changing sync.Mutex
@@ -49,6 +49,7 @@ func (l *Ledger) Change(space authority.SpaceID, build func(*authority.Graph) ([
 	if err != nil || len(records) == 0 {
 		return err
 	}
+	added := l.NoteTimes(space, records)
 	refusal := l.Node.AddRecords(records)
 	if refusal != nil && l.Catalog.CountHeld(space, records) == 0 {
 		return refusal
@@ -65,7 +66,7 @@ func (l *Ledger) Change(space authority.SpaceID, build func(*authority.Graph) ([
 		l.Life.LogFailure("sharing keys", l.Vault.Supply(space, readers))
 	}
 	if refusal == nil {
-		l.NoteTimes(space, records)
+		added()
 	}
 	return describe.DoneHere(refusal)
 }

@@ -26,17 +26,21 @@ func (r recoverCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
+	peers, err := e.allPasted(r.Peer)
+	if err != nil {
+		return err
+	}
 	var found client.Recovered
 	ask := func() (err error) {
 		found, err = during(e, "Recovering", func() (client.Recovered, error) {
-			return c.Recover(ctx, client.RecoveryRequest{Recovery: file, Timeout: client.Duration(r.Timeout)})
+			return c.Recover(ctx, client.RecoveryRequest{Recovery: file, Peers: peers, Timeout: client.Duration(r.Timeout)})
 		})
 		return err
 	}
 	if _, err = c.Health(ctx); err == nil {
 		err = ask()
 	} else {
-		err = r.withNewPeer(ctx, e, file, ask)
+		err = r.withNewPeer(ctx, e, file, peers, ask)
 	}
 	if err != nil {
 		return err
@@ -48,16 +52,13 @@ func (r recoverCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 }
 
 // withNewPeer makes the home, unless an earlier try has, and runs its peer for the length of work.
-func (r recoverCmd) withNewPeer(ctx context.Context, e *env, file string, work func() error) error {
+func (r recoverCmd) withNewPeer(ctx context.Context, e *env, file string, peers []string, work func() error) error {
 	recovery, err := input.ParseRecovery(file)
 	if err != nil {
 		return err
 	}
-	config := peer.Config{Listen: r.Listen}
+	config := peer.Config{Listen: r.Listen, Peers: peers}
 	if config.Home, err = e.homeDir(); err != nil {
-		return err
-	}
-	if config.Peers, err = e.allPasted(r.Peer); err != nil {
 		return err
 	}
 	_, err = peer.Identify(config.Home)

@@ -9,6 +9,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"harborline/client"
+	"harborline/internal/identity"
 	"harborline/tools/testnet"
 )
 
@@ -86,9 +87,15 @@ func TestARemovedWriterGetsTheirWorkAndAReaderGetsNoCard(t *testing.T) {
 	n.reporter.Start()
 	n.reporter.AwaitStatus("to keep the work", func(s client.Status) bool { return len(s.Problems) > 0 })
 
+	editor := open(t, n.editor)
+	editor.click("To review")
+	editor.click("Read the change")
+	editor.click("Accept this version")
+	n.editor.AwaitText("Courier:port/late.md", "Written on the ferry.")
+
 	b := open(t, n.reporter) // long after the event
 	b.click("To review")
-	b.see("Your work on port/late.md was not sent")
+	b.see("Your work on port/late.md was not saved in time", "who can accept or decline it")
 	b.inspectWidths("unsent-work")
 	b.click("Download")
 	b.downloaded("late.md", "Written on the ferry.")
@@ -121,6 +128,9 @@ func TestErrorsNameTheAppsPagesAndNoIDs(t *testing.T) {
 		{"document", map[string]any{"scope": space, "resource": space[1:] + "0"}, ""},
 		{"grant", map[string]any{"scope": space, "who": "Nobody", "level": "read"}, ""},
 		{"contact", map[string]any{"name": "Auditor", "card": "hello"}, ""},
+		{"recover", map[string]any{}, "This takes your recovery code."},
+		{"recover", map[string]any{"recovery": "hlrecovery1qq"}, "The recovery code is incomplete or mistyped. Check each group; it starts with hlrecovery1."},
+		{"recover", map[string]any{"recovery": identity.NewRecovery().Secret()}, "That recovery code is another person's. Give your own."},
 		{"device/retire", map[string]any{"device": "phone --old"}, `You have no device "phone --old". Devices and recovery are under Settings.`},
 	} {
 		got := must(evaluate[string](b, `async (operation, input) => (await import('/api.js')).call(operation, input).catch((await import('/words.js')).explain)`, c.operation, c.input))(t)

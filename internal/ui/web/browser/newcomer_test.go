@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -294,6 +295,15 @@ func TestADeviceIsLinkedAndALostOneIsRecoveredAndRetired(t *testing.T) {
 	spare.click("Recover")
 	spare.see("incomplete or mistyped")
 	spare.set("recovery", code)
+	spare.set("way_in", closedAddress(t))
+	spare.click("Recover")
+	spare.seeIn("dialog", "Check that you are online, and that the address or invitation is right.")
+	spare.inspectWidths("recover-wrong-address")
+	spare.submit("Cancel")
+	spare.inspect("recover-empty")
+	spare.click("Find my spaces")
+	spare.set("recovery", code)
+	spare.set("way_in", invitation)
 	spare.click("Recover")
 	spare.see("Found 1 space")
 	spare.inspectWidths("recovered")
@@ -312,4 +322,16 @@ func TestADeviceIsLinkedAndALostOneIsRecoveredAndRetired(t *testing.T) {
 	spare.submit("Retire it")
 	spare.see("Retired in 1 space")
 	n.can(t, thief, client.Read, "Courier", false)
+}
+
+// closedAddress returns an address on this machine where whoever calls is hung up on.
+func closedAddress(t *testing.T) string {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			conn.Close()
+		}
+	}()
+	return listener.Addr().String()
 }

@@ -225,6 +225,10 @@ func TestARemovalThatNoHostHasIsShownAsPending(t *testing.T) {
 	b.seeIn("dialog", "Not confirmed yet")
 	b.seeIn("dialog", "So far it is on 0 of 1 host")
 	b.inspect("remove-pending")
+	n.host.Start()
+	b.seeIn("dialog h2", "Confirmed")
+	b.seeNo("body", "Not confirmed yet")
+	b.inspect("remove-confirmed")
 	b.submit("Done")
 	n.can(t, n.reporter, client.Read, "Courier", false)
 }

@@ -1,7 +1,7 @@
 // @ts-check
 // The first run of someone who has an identity already: links this device, or recovers with the code.
 import { call } from './api.js';
-import { deviceID, findSpaces, recoveryField } from './devices.js';
+import { deviceID, findSpaces, networkField, recoveryField } from './devices.js';
 import { h } from './dom.js';
 import { applyAutostart, autostartChoice } from './startup.js';
 import { passphraseFields, passphraseOf, step } from './steps.js';
@@ -43,7 +43,7 @@ export function recoverHere(done, back) {
     title: 'Get your spaces back',
     body: [
       recoveryField(),
-      field('Where the network is', pasteBox('way_in'), 'Paste any invitation from a colleague, even a used one, or a community peer’s card or address.'),
+      networkField(),
       passphraseFields(),
       autostartChoice(),
     ],
@@ -52,7 +52,7 @@ export function recoverHere(done, back) {
     submit: async (values) => {
       await call('setup/recover', { recovery: values.recovery, way_in: values.way_in, passphrase: passphraseOf(values) });
       await applyAutostart(values);
-      done(() => findSpaces(values.recovery));
+      done(() => findSpaces(values));
     },
   });
 }

@@ -17,18 +17,27 @@ const places = [
   [/^(log|restore)\b/, 'Earlier versions are under History.'],
 ];
 
-const command = /`harborline ([^`]*)`/;
-const flag = /(^|\s)--[a-z]/;
+const command = /`harborline ([^`]*)/;
+/** Any other text than a hint may quote a name that looks like a flag. */
+const flagInText = /\b(with|pass|give|set) --[a-z]/;
+const terminalTalk = /(^|\s)--[a-z]|\b[A-Z]+:[A-Z]+\b|\brun (this|it|the command)\b/;
+const condition = /^([;:.] )?(if|to|unless|without|otherwise|on)\b/i;
 
 /**
- * Takes out each clause that names a command.
+ * Takes out what is meant for a terminal. A sentence is kept only up to that, since the rest leans on it.
  * @param {string} text
- * @param {boolean} isHint A hint also loses its flags. Any other text may quote a name that looks like one.
+ * @param {boolean} isHint
  * @returns {{ rest: string, advice: string[] }} What is left, and where to go in the app.
  */
 export function withoutCommands(text, isHint) {
-  const clauses = text.split(/(?=[;:.] |, (?:and|or|which|where|but) )/);
-  const advice = clauses.flatMap((clause) => places.find(([pattern]) => pattern.test(command.exec(clause)?.[1] ?? ''))?.[1] ?? []);
-  const rest = clauses.filter((clause) => !command.test(clause) && !(isHint && flag.test(clause))).join('').replace(/^[;:.,] (and |or |but |otherwise )?/, '');
-  return { rest, advice };
+  const forTerminal = (/** @type {string} */ words) => command.test(words) || (isHint ? terminalTalk : flagInText).test(words);
+  const sentences = text.split(/(?=[;:.] )/);
+  const advice = sentences.flatMap((sentence) => places.find(([pattern]) => pattern.test(command.exec(sentence)?.[1] ?? ''))?.[1] ?? []);
+  const kept = sentences.map((sentence, i) => {
+    if (sentence.startsWith('; then ') && forTerminal(sentences[i - 1])) return '';
+    const clauses = sentence.split(/(?=, (?:and|or|which|where|but) )/);
+    const end = clauses.findIndex(forTerminal);
+    return end < 0 ? sentence : condition.test(sentence) ? '' : clauses.slice(0, end).join('');
+  });
+  return { rest: kept.join('').replace(/^[;:.] /, ''), advice };
 }

@@ -81,14 +81,20 @@ async function linkDevice() {
   if (linked) await dialog({ title: 'Give it this answer', body: [h('p', 'Paste it on the new computer. It is of no use to any other. Keep this one online until your spaces are there.'), copyBox('Answer', linked.answer)] });
 }
 
-/** @param {string} [code] With it, the search starts at once. */
-export async function findSpaces(code) {
+export const networkField = (more = {}) => field('Where the network is', Object.assign(pasteBox('way_in'), more), 'Paste any invitation from a colleague, even a used one, or a community peer’s card or address.');
+
+/** @param {{recovery?: string, way_in?: string}} typed What the first page was given. With a code, the search starts at once. */
+export async function findSpaces({ recovery: code, way_in: address = '' } = {}) {
+  const looking = h('p', { hidden: true }, 'Looking for them. This can take a minute.');
   const found = await dialog({
     title: 'Recover your spaces',
     action: 'Recover',
-    body: code ? h('p', 'Looking for them. This can take a minute.') : recoveryField(),
+    body: [!code && recoveryField(), networkField({ value: address, required: false }), looking],
     opened: ({ form }) => code && form.requestSubmit(),
-    submit: ({ recovery = code }, closed) => call('recover', { recovery }, closed),
+    submit: ({ recovery = code, way_in }, closed) => {
+      looking.hidden = false;
+      return call('recover', { recovery, peers: way_in.trim() ? [way_in] : [] }, closed).finally(() => (looking.hidden = true));
+    },
   });
   if (!found) return;
   /** @type {{spaces: {name?: string, arrived: boolean, locked?: boolean}[], others: Device[], contacts: number}} */

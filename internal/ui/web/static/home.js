@@ -1,5 +1,6 @@
 // The first page: what changed lately, or how to begin.
 import { call } from './api.js';
+import { findSpaces } from './devices.js';
 import { banner, empty, fill, h, link } from './dom.js';
 import { staleBanner } from './freshness.js';
 import { invitationList } from './invite.js';
@@ -33,4 +34,5 @@ export function homePage(page, signal) {
 const welcome = () => h('.cards',
   h('section.card', h('h2', 'Start a space'), h('p', 'A space holds a newsroom’s or a story’s documents. You decide who is in it, and nobody else can read it.'), primary('New space', newSpace, { drawing: 'plus' })),
   h('section.card', h('h2', 'Join colleagues'), h('p', 'Paste an invitation, or send your card to someone who can share a space with you.'), copyBox('Your card', store.me.card), button('Join with a link', joinSpace)),
+  h('section.card', h('h2', 'Had spaces before?'), h('p', 'Your recovery code finds them again, once this computer knows where the network is.'), button('Find my spaces', () => findSpaces())),
 );

@@ -1,11 +1,11 @@
 // @ts-check
 // Removes a person from every space at once, and says what is left.
 import { call } from './api.js';
-import { heldBy } from './confirmation.js';
+import { heldBy, isSettled, showPending } from './confirmation.js';
 import { banner, fill, h, named } from './dom.js';
 import { latestAnswer } from './latest.js';
 import { checkbox, dialog } from './ui.js';
-import { list, personName } from './words.js';
+import { explain, list, personName } from './words.js';
 
 /**
  * @typedef {{
@@ -15,6 +15,8 @@ import { list, personName } from './words.js';
  * @typedef {{person: string, spaces: Part[], unseen: string[]}} Offboarded
  */
 
+const isPending = (/** @type {Part} */ { confirmation }) => Boolean(confirmation?.hosts) && !confirmation?.confirmed;
+
 /**
  * @param {Offboarded} report
  * @param {string} verb
@@ -23,10 +25,10 @@ function describe({ spaces, unseen }, verb) {
   const row = (/** @type {Part} */ part) => {
     const names = (/** @type {string[]} */ ids) => named(list(ids.map((id) => personName(part.names, id))));
     return h('section', h('h3', named(part.name)),
-      part.lost?.length ? h('p', `${verb} access: `, names(part.lost), '. ', part.confirmation && heldBy(part.confirmation)) : null,
+      part.lost?.length ? h('p', `${verb} access: `, names(part.lost), '. ', part.confirmation && !isPending(part) && heldBy(part.confirmation)) : null,
       part.remaining?.map((route) => banner('warn', ['They keep access: ', named(route.why), '. ', route.cut_by && ['That can be ended by ', names(route.cut_by), '.']])),
       part.trustee && banner('warn', 'They are still a trustee. Change that under Owners.'),
-      part.failure && banner('bad', `Not finished: ${part.failure}.`));
+      part.failure && banner('bad', `Not finished. ${explain({ message: part.failure })}`));
   };
   return [
     spaces.length ? spaces.map(row) : h('p', 'They are in none of your spaces.'),
@@ -68,7 +70,8 @@ export async function offboard(who, name) {
     submit: () => call('offboard', { ...request, expect: Object.fromEntries(shown.spaces.map((part) => [part.space, part.digest ?? ''])) }),
   });
   if (!done) return;
-  const pending = done.spaces.some((/** @type {Part} */ { confirmation }) => confirmation?.hosts && !confirmation.confirmed);
-  const title = done.left ? 'Some access is left' : 'They are removed';
-  await dialog({ title: pending ? 'Not confirmed yet' : title, body: describe(done, pending ? 'Will lose' : 'Lost') });
+  /** @type {Part[]} */
+  const pending = done.spaces.filter(isPending);
+  if (pending.length > 0) await showPending(`It is pending in ${list(pending.map((part) => part.name))}.`, () => pending.every((part) => isSettled(part.space)), describe(done, 'Losing'));
+  else await dialog({ title: done.left ? 'Some access is left' : 'They are removed', body: describe(done, 'Lost') });
 }

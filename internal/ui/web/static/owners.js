@@ -1,7 +1,7 @@
 // @ts-check
 // Who owns a space, and the three steps of changing that: propose, approve, apply.
 import { call } from './api.js';
-import { heldBy } from './confirmation.js';
+import { heldBy, isSettled, untilConfirmed } from './confirmation.js';
 import { recoveryField } from './devices.js';
 import { avatar, banner, fill, h, named } from './dom.js';
 import { scopeTabs, settingsTabs } from './registry.js';
@@ -124,15 +124,20 @@ async function propose(o, title, body, wanted) {
 }
 
 /** @param {Change} change */
-const showApplied = (change) => dialog({
-  title: 'The change is made',
-  body: [
-    summary(change),
-    change.confirmation && banner(change.confirmation.confirmed ? 'note' : 'warn', heldBy(change.confirmation)),
-    change.shares && h('p', 'Give each trustee their share to keep. Only their recovery code opens it, and it is not shown again.'),
-    change.shares?.map(({ person, text }) => field(people(change, [person]), copyBox(`The share of ${personName(change.names, person)}`, text))),
-  ],
-});
+async function showApplied(change) {
+  const [{ confirmation }, closed] = [change, new AbortController()];
+  const confirmed = () => Boolean(confirmation?.confirmed || (confirmation?.hosts && isSettled(change.space)));
+  await dialog({
+    title: 'The change is made',
+    body: [
+      summary(change),
+      confirmation && untilConfirmed(closed.signal, confirmed, banner('warn', heldBy(confirmation)), banner('note', heldBy({ ...confirmation, confirmed: true }))),
+      change.shares && h('p', 'Give each trustee their share to keep. Only their recovery code opens it, and it is not shown again.'),
+      change.shares?.map(({ person, text }) => field(people(change, [person]), copyBox(`The share of ${personName(change.names, person)}`, text))),
+    ],
+  });
+  closed.abort();
+}
 
 async function approve() {
   const asked = await dialog({

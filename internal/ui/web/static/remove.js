@@ -1,13 +1,15 @@
 // Removing someone, after showing all that follows from it.
 import { call } from './api.js';
-import { heldBy, showPending } from './confirmation.js';
+import { heldBy, isSettled, showPending } from './confirmation.js';
 import { avatar, banner, fill, h, named } from './dom.js';
 import { latestAnswer } from './latest.js';
+import { scopeOf, statusOf } from './store.js';
 import { checkbox, dialog, paged, toast } from './ui.js';
 import { allowance, capital, count, grantSentence, list, personName, place, someone } from './words.js';
 
 /** Removes target, which is a person as {who} or a whole group's access as {grant}. */
 export async function remove(scope, target, name) {
+  const { space } = scopeOf(scope);
   const request = (more) => call('revoke', { scope, ...target, ...more });
   const keeping = () => ({ keep_invitees: keepBox?.firstChild.checked ?? false });
   let shown = await request({ dry_run: true });
@@ -49,7 +51,7 @@ export async function remove(scope, target, name) {
   });
   if (!done) return;
   const progress = done.confirmation ? heldBy(done.confirmation) : '';
-  if (done.pending) return showPending(progress);
+  if (done.pending) return showPending(progress, () => (name === 'yourself' ? !statusOf(space)?.pending?.length : isSettled(space)));
   if (!done.remaining.length) return void toast(`${summary(done)} ${progress}`);
   await dialog({
     title: [named(capital(name)), ' can still get in'],

@@ -1,10 +1,10 @@
 // @ts-check
 // Locks a lost device out, after the user has said which of the people it let in stay.
 import { call } from './api.js';
-import { showPending } from './confirmation.js';
+import { isSettled, showPending } from './confirmation.js';
 import { deviceName, recoveryField } from './devices.js';
 import { banner, h, named } from './dom.js';
-import { store } from './store.js';
+import { rootOf, store } from './store.js';
 import { dialog, field, select, toast } from './ui.js';
 import { allowance, audience, capital, count, list, when } from './words.js';
 
@@ -42,7 +42,8 @@ export async function retire(target) {
       device, recovery, new_key: review.new_key, reviewed: review.spaces.map((s) => s.space), keep: grants.map((g) => g.grant).filter((id) => choices[id] === 'keep'),
     }),
   });
-  if (done?.pending?.length) await showPending(`It is pending in ${list(done.pending)}.`);
+  const everywhere = () => store.spaces.every((/** @type {{space: string, removed?: boolean}} */ s) => s.removed || (rootOf(s.space) && isSettled(s.space)));
+  if (done?.pending?.length) await showPending(`It is pending in ${list(done.pending)}.`, everywhere);
   else if (done) toast(`Retired in ${count(done.spaces.length, 'space')}, with new keys.`);
 }
 

@@ -1,5 +1,5 @@
 // @ts-check
-// Gives someone who was removed the work that they could no longer send.
+// Gives someone who was removed the work that was not yet saved. Their peer hands it over for review, but is told nothing of the outcome.
 import { call, downloadAddress } from './api.js';
 import { h, named } from './dom.js';
 import { save } from './files.js';
@@ -12,10 +12,10 @@ reviewKinds.push({
   pick: () => store.unsaved,
   card(/** @type {{name: string, size: number}} */ { name, size: bytes }) {
     const discard = () => dialog({
-      title: 'Discard your work?', body: h('p', 'This computer has the only copy.'), action: 'Discard', danger: true, submit: () => call('unsaved/discard', { name }),
+      title: 'Discard your work?', body: h('p', 'Unless the team has accepted it, this may be the only copy.'), action: 'Discard', danger: true, submit: () => call('unsaved/discard', { name }),
     });
-    return reviewCard(['Your work on ', named(name.slice(name.indexOf('/') + 1)), ' was not sent'],
-      h('p', `You lost access before it reached anyone else. It is kept on this computer (${size(bytes)}).`),
+    return reviewCard(['Your work on ', named(name.slice(name.indexOf('/') + 1)), ' was not saved in time'],
+      h('p', `You lost access first. This computer offers it to the team, who can accept or decline it. You are not told which, so ask them. A copy is kept here (${size(bytes)}).`),
       button('Discard', discard), primary('Download', async () => save(await downloadAddress('unsaved/download', { name }), baseName(name))));
   },
 });

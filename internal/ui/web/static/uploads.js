@@ -2,12 +2,13 @@
 // Uploads files, and tells of those that a reload cut short.
 import { call, keepForReload, upload } from './api.js';
 import { withConsent } from './consent.js';
-import { h, link, named } from './dom.js';
-import { changed } from './store.js';
-import { button, dialog, report, toast } from './ui.js';
+import { fill, h, link, named } from './dom.js';
+import { changed, isOutage } from './store.js';
+import { button, checkbox, dialog, field, report, select, toast } from './ui.js';
 import { count, explain, list, place, scopeHref } from './words.js';
 
 /** @typedef {{ scope: string, path: string }} Target */
+/** @typedef {{ left: number, stopped: boolean, replace?: boolean, bar: HTMLProgressElement }} Batch Files chosen together. `replace` is the answer for all that are there already. */
 
 const key = 'uploads';
 const namesShown = 10;
@@ -25,37 +26,64 @@ export const pickedFiles = (/** @type {HTMLInputElement} */ picker) => [...(pick
 export async function uploadFiles(scope, folder, files) {
   const queue = files.map(({ file, path }) => ({ file, target: { scope, path: folder + path } }));
   queue.forEach(({ target }) => waiting.add(target));
+  /** @type {Batch} */
+  const batch = { left: queue.length, stopped: false, bar: h('progress') };
+  const label = h('span');
+  const shown = toast([label, batch.bar, queue.length > 1 && h('.actions', button('Stop', () => (batch.stopped = true)))], { stay: true });
   let stored = 0;
   for (const { file, target } of queue) {
+    batch.left--;
     try {
-      if (await uploadFile(target, file)) stored++;
+      fill(label, 'Uploading ', named(file.name));
+      if (!batch.stopped && (await uploadFile(target, file, batch))) stored++;
     } catch (error) {
       report(new Error(`${target.path}: ${explain(error)}`));
+      batch.stopped ||= isOutage(/** @type {{code: string}} */ (error));
     }
     waiting.delete(target);
   }
-  if (stored) toast(`Added ${count(stored, 'file')}.`);
+  shown.remove();
+  if (stored || queue.length > 1) toast(`Added ${count(stored, 'file')}${stored < queue.length ? `, and left out ${queue.length - stored}` : ''}.`);
   await changed();
 }
 
 /**
- * Reports whether the file was stored. The user may decide against it.
+ * Reports whether the file was stored. Cancelling a question about it stops the batch.
  * @param {Target} target
  * @param {File} file
+ * @param {Batch} batch
  */
-async function uploadFile(target, file) {
-  const taken = await call('document', target).then(() => true, () => false);
-  const replace = taken && Boolean(await dialog({
+async function uploadFile(target, file, batch) {
+  const replace = await call('document', target).then(() => true, () => false);
+  if (batch.stopped) return false;
+  if (replace && !(batch.replace ?? (await askToReplace(target, batch)))) return false;
+  const done = await withConsent((consent) => upload({ ...target, replace, ...consent }, file, (part) => (batch.bar.value = part || 0)));
+  batch.stopped ||= !done;
+  return Boolean(done);
+}
+
+/**
+ * @param {Target} target
+ * @param {Batch} batch
+ * @returns {Promise<boolean>}
+ */
+async function askToReplace(target, batch) {
+  const answer = await dialog({
     title: ['Replace ', named(target.path), '?'],
-    body: h('p', 'A document with this name is already here. What it holds now stays in its history.'),
-    action: 'Replace',
-  }));
-  if (taken && !replace) return false;
-  return Boolean(await withConsent((consent) => {
-    const bar = h('progress');
-    const shown = toast([h('span', 'Uploading ', named(file.name)), bar], { stay: true });
-    return upload({ ...target, replace, ...consent }, file, (part) => (bar.value = part || 0)).finally(() => shown.remove());
-  }));
+    body: [
+      h('p', 'A document with this name is already here. What it holds now stays in its history.'),
+      batch.left > 0 && [
+        field('What to do', select('choice', [['replace', 'Replace it'], ['skip', 'Keep the one that is here']])),
+        checkbox('Do the same for the rest', { name: 'all', checked: true }, `Cancel stops the upload, with ${count(batch.left, 'more file')} to go.`),
+      ],
+    ],
+    action: batch.left > 0 ? 'Continue' : 'Replace',
+    submit: (form) => form,
+  });
+  const replace = Boolean(answer) && answer.choice !== 'skip';
+  if (answer?.all) batch.replace = replace;
+  batch.stopped ||= !answer;
+  return replace;
 }
 
 /** Warns before the page is left in mid-upload. If it was, says which files to add again. */
