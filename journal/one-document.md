@@ -30,3 +30,19 @@ after it. So the device that made the share acts at once, and others only after 
 Erasing the copy at the end could destroy an edit that the guest had saved and no admin had yet fetched. So the grant is cut, which takes the copy from the
 guest, and the copy is only deleted. Its history goes when the original is erased. Every move out of the scope ends the share, and not only one to a narrower scope:
 the new scope has other admins, who never agreed to it.
+
+## What the team is shown
+
+An admin reads every group below their scope, so the copy was in their Recent, under the original's title and often above it. A comment made there went to the guest.
+
+| Option | For | Against |
+|---|---|---|
+| A banner on the copy | Small | Search, exports and events still have two of everything, and a banner can be missed |
+| Treat the group as closed to admins | One place, `visible` | The guest would vanish from `who`, `offboard` and the access log |
+| Leave it out of listings, and name it after its document wherever access is told | One document, and the guest stays in sight | The web app has to resolve an ID that is not among its scopes |
+
+The last was built. The group is known by the terms that its record vouches for, or by its name, which is all that the guest can read. So no stored format changed.
+A late edit of the guest's that was set aside still leads to the copy from To review, which is why the copy's page remains, with a warning.
+
+A guest's comments were kept in the copy, where the team never looked. Passing them on needs a second author in each remark, a record of which were taken, and erasure
+both ways, and the guest would still see no answer. They are refused instead, as is any other document in the group. These were weighed by reasoning only.

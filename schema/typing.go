@@ -51,6 +51,8 @@ type Typed struct {
 	// Reset is set if the steps build a new state, in place of the editor's.
 	Reset bool        `json:"reset,omitempty"`
 	Steps []TypedStep `json:"steps"`
+	// BaseGone is set if a version that the editor held has been erased. Its unsaved edits must move to the new state.
+	BaseGone bool `json:"base_gone,omitempty"`
 	// Whole is set if a save on Base must be [TypedSave.Whole].
 	Whole bool `json:"whole,omitempty"`
 	// Overlap is set if the versions of Base changed one sentence, in a way that a person should check.

@@ -235,6 +235,18 @@ func TestAShareEndsAndTakesTheCopy(t *testing.T) {
 	}
 }
 
+func TestErasingAMovedDocumentReachesTheCopyThatAGuestHad(t *testing.T) {
+	t.Parallel()
+	ctx, s, there := t.Context(), shareStory(t, client.Write), testnet.Doc("paper/desk:story.md")
+	must(s.editor.CreateGroup(ctx, "paper/desk"))(t)
+	must(s.editor.Move(ctx, testnet.Doc(storyDoc), there, client.WriteOptions{}))(t)
+	s.awaitEnd(t)
+	must(s.editor.Erase(ctx, client.EraseRequest{Doc: there}))(t)
+	until(t, "the copy's history to be erased", func() bool {
+		return len(must(s.editor.List(ctx, s.group, client.ListOptions{Deleted: true}))(t)) == 0
+	})
+}
+
 func TestAVersionThatTheTeamErasesLeavesTheGuestsCopy(t *testing.T) {
 	t.Parallel()
 	ctx, s := t.Context(), shareStory(t, client.Write)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"harborline/internal/app/describe"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/typing"
 	"harborline/internal/content/vault"
@@ -60,6 +61,10 @@ func (s *Service) Typed(ctx context.Context, req schema.TypedRequest) (schema.Ty
 	authorOf := s.Catalog.AuthorsIn(at.Scope.Space)
 	typed, err := story.CatchUp(req, authorOf)
 	typed.Document = s.Finder.DescribeDocument(story.Current, authorOf)
+	if typed.Document.Moved && len(typed.Base) == 1 { // What matters to the editor is how safe its own text is.
+		own, _ := item.ParseID(typed.Base[0]) // the story wrote it
+		typed.Document.State = describe.State(s.Node.Writes.State(at.Scope.Space, own))
+	}
 	for _, c := range story.Conflicts(ctx, req) {
 		typed.Conflicts = append(typed.Conflicts, schema.TypedConflict{Kept: c.Kept.String(), Other: c.Of.String(), Copy: s.Finder.DescribeDocument(c.Document, authorOf)})
 	}

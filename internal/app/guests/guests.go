@@ -151,8 +151,8 @@ func (s *Service) checkGuest(team vault.Scope, req schema.ShareRequest) (identit
 
 // linkTo returns a document's live share with a person.
 func (s *Service) linkTo(at locate.Document, person identity.PersonID) (link, bool) {
-	for _, l := range s.linksIn(at.Scope) {
-		if l.Resource == at.Resource && l.Person == person && len(s.grantsOf(l)) > 0 && !s.wasDeleted(l) {
+	for _, l := range s.linksOf(at) {
+		if l.Person == person && len(s.grantsOf(l)) > 0 && !s.wasDeleted(l) {
 			return l, true
 		}
 	}
@@ -202,11 +202,11 @@ func (s *Service) End(ctx context.Context, req schema.UnshareRequest) (schema.Co
 	person, unknown := s.Names.Member(at.Scope.Space, req.Who)
 	var cuts []*authority.Record
 	var unfinished error
-	for _, l := range s.linksIn(at.Scope) {
+	for _, l := range s.linksOf(at) {
 		isMeant := func(share schema.Share) bool {
 			return unknown == nil && share.Person == person.String() || unknown != nil && share.Name == req.Who
 		}
-		if l.Resource != at.Resource || !slices.ContainsFunc(s.describe(l), isMeant) {
+		if !slices.ContainsFunc(s.describe(l), isMeant) {
 			continue
 		}
 		made, err := s.revoke(l, authority.RecordID{})
@@ -235,7 +235,7 @@ func (s *Service) List(doc schema.Doc) ([]schema.Share, error) {
 		if err != nil {
 			return nil, err
 		}
-		links = slices.DeleteFunc(links, func(l link) bool { return l.Resource != at.Resource })
+		links = s.linksOf(at)
 	}
 	shares := []schema.Share{}
 	for _, l := range links {
@@ -262,17 +262,20 @@ func (s *Service) Readers(target string) (guests []schema.Access) {
 }
 
 // Groups returns the groups of a document's shares, ended ones too.
-func (s *Service) Groups(doc schema.Doc) (groups []authority.ScopeID, _ error) {
+func (s *Service) Groups(doc schema.Doc) ([]authority.ScopeID, error) {
 	at, err := s.Finder.Find(doc)
 	if err != nil {
 		return nil, err
 	}
-	for _, l := range s.linksIn(at.Scope) {
-		if l.Resource == at.Resource {
-			groups = append(groups, l.group.ID)
-		}
+	return s.GroupsOf(at), nil
+}
+
+// GroupsOf is Groups for a document that has been found.
+func (s *Service) GroupsOf(at locate.Document) (groups []authority.ScopeID) {
+	for _, l := range s.linksOf(at) {
+		groups = append(groups, l.group.ID)
 	}
-	return groups, nil
+	return groups
 }
 
 // describe has an entry for each live grant on a share's group, the guest's first. An admin may have added others.

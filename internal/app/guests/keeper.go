@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline/internal/app/locate"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
@@ -20,7 +21,7 @@ type Keeper struct {
 	sums    sums
 
 	mu sync.Mutex
-	// watched has each share under its original and under its copy.
+	// watched has each share under its copy, its original, and whatever that has become through moves.
 	watched map[item.ResourceID][]link
 	due     map[link]time.Time
 }
@@ -34,25 +35,30 @@ func NewKeeper(s *Service) *Keeper {
 func (k *Keeper) Review(space authority.SpaceID) {
 	for _, id := range k.service.Catalog.ReadableScopes(space) {
 		team := vault.Scope{Space: space, ID: id}
-		if id == space.Public() || !k.mayTend(team) {
+		if id == space.Public() || !k.service.mayTend(team) {
 			continue
 		}
 		links := k.service.linksIn(team)
 		k.mu.Lock()
 		for _, l := range links {
-			for _, resource := range []item.ResourceID{l.Resource, l.copyID()} {
-				if !slices.Contains(k.watched[resource], l) {
-					k.watched[resource] = append(k.watched[resource], l)
-				}
-			}
+			k.watch(l, l.Resource, l.copyID())
 			k.schedule(l, 0)
 		}
 		k.mu.Unlock()
 	}
 }
 
-func (k *Keeper) mayTend(team vault.Scope) bool {
-	level, _ := k.service.Catalog.LevelIn(team) // an unknown space gives no rights
+// watch needs the lock.
+func (k *Keeper) watch(l link, resources ...item.ResourceID) {
+	for _, resource := range resources {
+		if !slices.Contains(k.watched[resource], l) {
+			k.watched[resource] = append(k.watched[resource], l)
+		}
+	}
+}
+
+func (s *Service) mayTend(team vault.Scope) bool {
+	level, _ := s.Catalog.LevelIn(team) // an unknown space gives no rights
 	return level == authority.Admin
 }
 
@@ -89,7 +95,11 @@ func (k *Keeper) Run(ctx context.Context) {
 			return
 		}
 		for _, l := range k.takeDue() {
-			err := k.tend(ctx, l)
+			trail := k.service.Vault.Trail(l.original())
+			k.mu.Lock()
+			k.watch(l, trail.Resources()...)
+			k.mu.Unlock()
+			err := k.service.tend(ctx, l, &k.sums)
 			if err == nil || ctx.Err() != nil {
 				continue
 			}
@@ -119,17 +129,25 @@ func (k *Keeper) takeDue() (due []link) {
 
 var errNotCurrent = errors.New("this device is not up to date")
 
+// Tend does now, for the shares of one document, what a [Keeper] would do soon.
+func (s *Service) Tend(ctx context.Context, at locate.Document) (err error) {
+	for _, l := range s.linksOf(at) {
+		err = errors.Join(err, s.tend(ctx, l, new(sums)))
+	}
+	return err
+}
+
 // tend ends a share whose document has been deleted, moved away or erased, and brings any other into step.
-func (k *Keeper) tend(ctx context.Context, l link) error {
-	s := k.service
-	if !k.mayTend(l.team) {
+// The copy is erased with the document, wherever that has been moved to since.
+func (s *Service) tend(ctx context.Context, l link, known *sums) error {
+	if !s.mayTend(l.team) {
 		return nil
 	}
 	if err := s.turns.Lock(ctx, l.Resource); err != nil {
 		return err
 	}
 	defer s.turns.Unlock(l.Resource)
-	erased, copyErased := s.Node.Eraser.WasErased(l.team.Space, l.team.ID, l.Resource), s.Node.Eraser.WasErased(l.team.Space, l.group.ID, l.copyID())
+	erased, copyErased := s.Vault.Trail(l.original()).Fate == vault.FateErased, s.Node.Eraser.WasErased(l.team.Space, l.group.ID, l.copyID())
 	if len(s.grantsOf(l)) > 0 && (erased || copyErased || s.wasDeleted(l)) {
 		if _, err := s.revoke(l, authority.RecordID{}); err != nil {
 			return err
@@ -143,7 +161,7 @@ func (k *Keeper) tend(ctx context.Context, l link) error {
 	case !s.Node.Freshness(l.team.Space, l.team.ID).State.Current() || !s.Node.Freshness(l.team.Space, l.group.ID).State.Current():
 		return errNotCurrent
 	}
-	if err := s.newRound(ctx, l, &k.sums).run(item.ID{}); !errors.Is(err, vault.ErrNotFound) {
+	if err := s.newRound(ctx, l, known).run(item.ID{}); !errors.Is(err, vault.ErrNotFound) {
 		return err
 	}
 	return nil // Its arrival is an event.

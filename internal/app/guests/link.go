@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/locate"
 	"harborline/internal/app/note"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
@@ -31,6 +32,13 @@ type link struct {
 func (l link) nonce() [32]byte { return sha256.Sum256(codec.Marshal(l.Share)) }
 
 func (l link) copyID() item.ResourceID { return catalog.GuestCopyOf(l.group) }
+
+func (l link) original() vault.Doc { return vault.Doc{Scope: l.team, Resource: l.Resource} }
+
+// linksOf returns the shares of one document, ended ones too.
+func (s *Service) linksOf(at locate.Document) []link {
+	return slices.DeleteFunc(s.linksIn(at.Scope), func(l link) bool { return l.Resource != at.Resource })
+}
 
 // linksIn returns the shares of a scope's documents, ended ones too.
 func (s *Service) linksIn(team vault.Scope) (links []link) {

@@ -5,7 +5,7 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// ShareTopic, with a group's ID, holds the [Share] that the group was made for.
+// ShareTopic with a group's ID after it holds the [Share] that the group was made for.
 const ShareTopic = "share/"
 
 // Share says which document is shared with whom. It is written in the document's scope.

@@ -2,6 +2,7 @@ package typing
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -28,7 +29,7 @@ const (
 // Settle joins the heads by their texts if an editor may not join them, and then reads the
 // document again. It leaves alone what an editor cannot open.
 func (s *Story) Settle(ctx context.Context) (*Story, error) {
-	if _, err := s.textOf(s.byID[s.Current.Version]); err != nil || s.judge(s.heads()) != toSettle {
+	if _, err := s.textOf(s.byID[s.Current.Version]); err != nil || s.movedAway() || s.judge(s.heads()) != toSettle {
 		return s, nil
 	}
 	in, resource := s.Current.Scope, s.Current.Resource
@@ -45,14 +46,20 @@ func (s *Story) Settle(ctx context.Context) (*Story, error) {
 	return Load(s.settler, in, resource, s.now, s.slack)
 }
 
+func (s *Story) movedAway() bool { return s.Current.Action == document.MovedAway }
+
 // isBeingTyped reports whether an editor on another device has just saved a head.
 func (s *Story) isBeingTyped(head *version) bool {
 	return s.open(head) == nil && head.record != nil && head.entry.Author != s.settler.Device && s.now.Sub(head.entry.Written) < typingPause
 }
 
 // company returns the versions that an editor goes on from: all the heads, or while
-// those wait to be settled, its own and whichever it may join with that.
+// those wait to be settled, its own and whichever it may join with that. Nothing is built
+// on a move, so after one it stays with what it has.
 func (s *Story) company(base []*version) ([]*version, verdict) {
+	if s.movedAway() && len(base) > 0 {
+		return base, join
+	}
 	heads := s.heads()
 	if all := s.judge(heads); all != toSettle {
 		return s.namerFirst(heads), all
@@ -114,6 +121,7 @@ func (s *Story) heads() []*version {
 //  2. So are people who were apart and only wrote on. They are told if it was at one place.
 //  3. A revision made apart, or a plain version, is settled, which checks each sentence.
 //  4. But not if that would make a conflict of 1 or 2, while the revision itself clashes with nothing.
+//  5. Someone who restores a version while others type is together with them. Settling would let the next keystroke undo it.
 func (s *Story) judge(heads []*version) verdict {
 	if len(heads) == 1 {
 		return join
@@ -165,6 +173,8 @@ func (s *Story) lastNotable(side, other past) (revision, notable *version, _ err
 		}
 		switch r := v.record; {
 		case v.entry.Deleted || v.entry.Action == document.Joined:
+		case v.entry.Action == document.Restored && s.age(v.entry.Written) <= othersApart: // 5
+			notable = cmp.Or(notable, v)
 		case r == nil && !s.keepsText(v), r != nil && r.Revises && s.madeApart(v):
 			return v, notable, nil
 		case r != nil && notable == nil && (r.Revises || s.madeApart(v)):

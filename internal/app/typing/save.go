@@ -55,7 +55,7 @@ func (s *Story) Prepare(save schema.TypedSave) (Save, error) {
 			return Save{Repeats: v.id}, nil
 		}
 	}
-	if s.Current.Deleted && !save.Revive && s.Current.Action != document.MovedAway { // the vault refuses that
+	if s.Current.Deleted && !save.Revive && s.Current.Action != document.MovedAway { // the vault decides about that
 		return Save{}, schema.Errorf(schema.CodeConflict, "%q was deleted", s.Current.Path)
 	}
 	model := base[0]

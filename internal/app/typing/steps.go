@@ -17,7 +17,8 @@ var errTooLong = errors.New("the recorded edits are too many to follow")
 // CatchUp returns what an editor lacks, but for the description of the document.
 func (s *Story) CatchUp(req schema.TypedRequest, authorOf func(identity.DeviceID) string) (schema.Typed, error) {
 	base, origin, err := s.held(req.Base, req.Origin)
-	if err != nil && !errors.Is(err, vault.ErrNotFound) { // a base that is gone means a reset
+	gone := errors.Is(err, vault.ErrNotFound) // which means a reset
+	if err != nil && !gone {
 		return schema.Typed{}, err
 	}
 	current := s.byID[s.Current.Version]
@@ -34,6 +35,7 @@ func (s *Story) CatchUp(req schema.TypedRequest, authorOf func(identity.DeviceID
 		id := current.id.String()
 		out, err = schema.Typed{Base: []string{id}, Origin: id, Reset: true, Whole: true, Steps: []schema.TypedStep{{Version: id}}}, nil
 	}
+	out.BaseGone = gone
 	if sum := sha256.Sum256(text); !s.Current.Deleted {
 		out.Sum = hex.EncodeToString(sum[:])
 	}

@@ -86,3 +86,29 @@ func TestACommentFollowsTypingAndIsAnsweredResolvedAndErased(t *testing.T) {
 	b.click("Reopen")
 	b.seeIn(".comments-toggle", "1")
 }
+
+func TestAHalfWrittenReplyOutlastsWhatColleaguesDoToItsThread(t *testing.T) {
+	t.Parallel()
+	n, ctx, doc := newNewsroom(t), t.Context(), testnet.Doc(commented)
+	n.editor.Write(commented, story, client.Saved)
+	thread := must(n.editor.Comment(ctx, client.CommentRequest{Doc: doc, Text: "Which authority?"}))(t).Thread
+	b := open(t, n.reporter)
+	b.click("dredging.md")
+	b.until(`() => (document.querySelector('.reply textarea')?.focus(), document.activeElement.matches('textarea'))`)
+	b.press("The port")
+	must(n.editor.ResolveThread(ctx, client.ResolveRequest{Doc: doc, Thread: thread}))(t)
+	b.see("This thread has been resolved")
+	b.press(" authority.")
+	b.inspect("reply-resolved")
+	b.click("Send")
+	awaitThread(t, n.editor, func(t client.Thread) bool {
+		return !t.Resolved && len(t.Replies) == 1 && t.Replies[0].Text == "The port authority."
+	})
+
+	b.until(`() => { const box = document.querySelector('.reply textarea'); box.focus(); return box.value === '' }`)
+	b.press("And the city")
+	must(n.editor.EraseComment(ctx, client.EraseCommentRequest{Doc: doc, Comment: thread}))(t)
+	b.see("The thread that you were answering has been erased")
+	b.seeIn(".reply textarea", "And the city")
+	b.seeNo("body", "Which authority?")
+}

@@ -3,8 +3,14 @@
 package browser
 
 import (
+	"bytes"
+	"fmt"
+	"image"
+	"image/png"
+	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
 	"harborline/client"
@@ -64,4 +70,59 @@ func TestTypingGoesOnAfterASaveBeforeItIsErased(t *testing.T) {
 	other.caretAfter("Three.")
 	other.press(" Four.")
 	b.editorReads("Start. One. Two. Three. Four.")
+}
+
+func TestErasingReachesADraftThatNoPageShows(t *testing.T) {
+	t.Parallel()
+	for _, reloaded := range []bool{false, true} {
+		t.Run(fmt.Sprint("reloaded ", reloaded), func(t *testing.T) {
+			t.Parallel()
+			n, ctx := newNewsroom(t), t.Context()
+			a := n.typists(t, "The clerk spoke.\n", 0, "Courts desk")[0]
+			gone := must(n.editor.Remove(ctx, testnet.Doc(draft), client.WriteOptions{}))(t)
+			a.see("This document was deleted")
+			a.caretAfter("spoke.")
+			a.press(" Twice.")
+			a.see("Not saved")
+			a.click("To review")
+			a.see("Download my text")
+			here := must(evaluate[string](a.tab, `() => location.href`))(t)
+			if reloaded {
+				a.do(chromedp.Navigate(strings.Split(here, "#")[0] + "icon.svg"))
+			}
+			must(n.editor.Erase(ctx, client.EraseRequest{Doc: client.Doc{Scope: "Courier", Resource: gone.Resource}}))(t)
+			if reloaded {
+				a.do(chromedp.Navigate(here))
+			}
+			a.see("Nothing waits for you")
+			a.until(`() => !Object.keys(sessionStorage).some(key => key.startsWith('typing:'))`)
+		})
+	}
+}
+
+func TestErasingTakesAPictureOutOfAPreviewAndAQuotationOutOfADialog(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNewsroom(t), t.Context()
+	var photo bytes.Buffer
+	must(0, png.Encode(&photo, image.NewGray(image.Rect(0, 0, 8, 8))))(t)
+	n.editor.Write("Courier:face.png", photo.String(), client.Saved)
+	n.editor.Write(draft, "![The clerk](face.png)\n\nA source spoke.\n", client.Saved)
+	slip := n.editor.Write(draft, "![The clerk](face.png)\n\nInes Duarte spoke to a man.\n", client.Saved)
+	b := open(t, n.reporter)
+	b.click("draft.md")
+	b.until(`() => document.querySelector('.rendered img')?.naturalWidth === 8`)
+	must(n.editor.Erase(ctx, client.EraseRequest{Doc: testnet.Doc("Courier:face.png")}))(t)
+	b.until(`() => !document.querySelector('.rendered img')`)
+
+	for _, step := range []struct{ quote, version string }{{"Ines Duarte", slip.Version}, {"A source", ""}} {
+		b.selectText(step.quote, 0)
+		b.click("Comment on this")
+		b.seeIn("dialog", step.quote)
+		b.press("Who?")
+		must(n.editor.Erase(ctx, client.EraseRequest{Doc: testnet.Doc(draft), Version: step.version}))(t)
+		b.seeNo("body", step.quote)
+		b.seeIn("dialog textarea", "Who?")
+		b.inspect("quotation-erased")
+		b.submit("Cancel")
+	}
 }

@@ -43,3 +43,47 @@ func TestOneDocumentIsSharedFromItsPage(t *testing.T) {
 	a.submit("Stop sharing")
 	b.seeNo(".banner", "Shared outside")
 }
+
+func TestTheTeamSeesOneDocumentAndBothSidesAreCounted(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNewsroom(t), t.Context()
+	lawyer := testnet.Device(t, "Lawyer", n.host)
+	must(n.editor.AddContact(ctx, "Lawyer", lawyer.Self.Card))(t)
+	must(lawyer.AddContact(ctx, "Editor", n.editor.Self.Card))(t)
+	n.editor.Write(draft, "The port paid.\n", client.Saved)
+	shared := must(n.editor.ShareDocument(ctx, client.ShareRequest{Doc: testnet.Doc(draft), Who: "Lawyer", Level: client.Write}))(t)
+	a, b, guest := open(t, n.editor), open(t, n.reporter), open(t, lawyer)
+
+	guest.click("draft.md")
+	guest.see("Shared with you.")
+	guest.caretAfter("paid")
+	guest.press(" twice")
+	n.editor.AwaitText(draft, "The port paid twice.\n")
+	guest.click("Comments")
+	guest.see("Comments do not pass between a guest and the team")
+	guest.seeNo(".comments", "Add")
+	guest.inspect("guest-comments")
+	guest.click("Who can see this")
+	guest.see("3 people can read")
+	guest.inspect("guest-readers")
+
+	a.until(`() => document.querySelectorAll('main a.row').length === 1`)
+	a.seeNo("body", "shared-")
+	for _, team := range []*tab{b, a} {
+		team.click("draft.md")
+		team.see("Shared outside.")
+		team.click("Who can see this")
+		team.see("3 people can read this document", "Has been given this document as a guest.")
+		team.seeNo("body", "shared-")
+	}
+	a.seeIn(".guests", "Can edit in Courier / draft.md")
+	a.inspectWidths("team-readers")
+
+	// An address of the copy that was kept from before says what it is.
+	copied := must(n.editor.Stat(ctx, testnet.Doc(shared.Group+":draft.md")))(t)
+	a.until(`address => Boolean(location.hash = address)`, "#/doc/"+copied.Scope+"/"+copied.Resource)
+	a.click("Comments")
+	a.see("This is a guest’s copy.", "Comments do not pass")
+	a.click("Open the team’s document")
+	a.see("Shared outside.")
+}

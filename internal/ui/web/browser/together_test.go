@@ -200,19 +200,45 @@ func TestAReaderWatchesPeopleType(t *testing.T) {
 	reader.see("Read only", "Saved")
 }
 
-func TestTypingInAMovedDocumentDoesNotBringItBack(t *testing.T) {
+func TestTypingInAMovedDocumentFollowsItAndDoesNotBringItBack(t *testing.T) {
 	t.Parallel()
-	n := newNewsroom(t)
+	n, ctx := newNewsroom(t), t.Context()
 	a := n.typists(t, "One.\n", 0, "Courts desk")[0]
-	must(n.editor.CreateGroup(t.Context(), "Courier/Investigations"))(t)
+	must(n.editor.CreateGroup(ctx, "Courier/Investigations"))(t)
+	n.editor.Share(a.peer, "Courier/Investigations", client.Write)
+	const there = "Courier/Investigations:draft.md"
 	a.caretAfter("One.")
-	must(n.editor.Move(t.Context(), testnet.Doc(draft), testnet.Doc("Courier/Investigations:draft.md"), client.WriteOptions{}))(t)
-	a.see("moved")
+	must(n.editor.Move(ctx, testnet.Doc(draft), testnet.Doc(there), client.WriteOptions{}))(t)
+	a.see("What you type follows it")
 	a.press(" Two.")
-	a.see("Not saved", "Your text is only in this tab")
-	a.seeNo("button", "Bring it back")
-	a.click("Download my text")
-	a.downloaded("draft.md", "One. Two.\n")
+	n.editor.AwaitText(there, "One. Two.\n")
+	a.press(" Three.")
+	n.editor.AwaitText(there, "One. Two. Three.\n")
+	a.editorReads("One. Two. Three.\n")
+	a.seeNo("body", "Not saved")
+	a.seeNo(".badge", "1")
+	a.inspect("moved-while-typing")
+	if listed := must(n.editor.List(ctx, "Courier", client.ListOptions{}))(t); len(listed) > 0 {
+		t.Errorf("the space has %+v", listed)
+	}
+}
+
+func TestARestoreTakesEffectWhileAColleagueTypes(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNewsroom(t), t.Context()
+	a := n.typists(t, "The port paid.\n", 0, "Courts desk")[0]
+	first := must(n.editor.Stat(ctx, testnet.Doc(draft)))(t)
+	a.caretAfter("paid.")
+	a.press(" A clerk says")
+	n.editor.AwaitText(draft, "The port paid. A clerk says\n")
+	mend := a.stall() // so that the restore and her next words cross
+	must(n.editor.Restore(ctx, testnet.Doc(draft), first.Version, client.WriteOptions{}))(t)
+	a.write(" more")
+	a.peer.AwaitText(draft, "The port paid. A clerk says more\n")
+	mend()
+	a.editorReads("The port paid. more\n")
+	n.editor.AwaitText(draft, "The port paid. more\n")
+	n.wantNoCopy(t)
 }
 
 func TestOneCorrectionMadeTwiceApartIsMadeOnce(t *testing.T) {

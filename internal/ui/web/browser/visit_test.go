@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -82,12 +83,7 @@ func TestASourceSendsAndTalksAndLeavesNothing(t *testing.T) {
 	reporter.seeIn(".conversation", "The <b>second</b> invoice was backdated.")
 	reporter.seeIn(".conversation", "memo (2).docx")
 	sent := must(n.reporter.ReadAll(ctx, testnet.Doc("Tip line:memo.docx"), ""))(t)
-	for _, part := range must(zip.NewReader(bytes.NewReader(sent), int64(len(sent))))(t).File {
-		var text bytes.Buffer
-		if must(text.ReadFrom(must(part.Open())(t)))(t); strings.Contains(text.String(), "The Clerk") {
-			t.Errorf("%s of the file that was sent names its author", part.Name)
-		}
-	}
+	wantUnsigned(t, sent)
 	b.click("memo.docx")
 	b.submit("Save it")
 	b.downloaded("memo.docx", string(sent))
@@ -123,5 +119,63 @@ func TestASourceSendsAndTalksAndLeavesNothing(t *testing.T) {
 	b.see("You have left")
 	if left := m.files(); len(left) > 0 {
 		t.Errorf("after a crash the machine has %v", left)
+	}
+}
+
+func TestASourceGetsCleanFilesAndIsToldOfAWrongCodeAndOfTheEnd(t *testing.T) {
+	t.Parallel()
+	n, m, ctx := newNewsroom(t), newMachine(t), t.Context()
+	link := must(n.reporter.InviteSource(ctx, client.SourceRequest{Name: "Tip line"}))(t).Link
+	b, _ := m.start("Source")
+	connect := func(code string) {
+		b.click("I am a source")
+		b.set("link", link)
+		if code != "" {
+			b.click("I have been here before")
+			b.set("code", code)
+		}
+		b.click("Directly")
+		b.click("Connect")
+	}
+	connect("")
+	b.see("Your code", "Nothing has been sent yet")
+	words := strings.Fields(b.text(".passcode"))
+
+	reporter := open(t, n.reporter)
+	reporter.click("Tip line")
+	reporter.click("Conversation")
+	reporter.see("Send files")
+	reporter.do(chromedp.SetUploadFiles(chromedp.CSS("input[type=file]"), []string{signedMemo(t)}))
+	reporter.see("A cleaned copy was written")
+	b.seeIn(".conversation", "memo.docx")
+	wantUnsigned(t, must(n.reporter.ReadAll(ctx, testnet.Doc("Tip line:memo.docx"), ""))(t))
+
+	b.do(chromedp.Navigate(must(evaluate[string](b, `async () => (await (await import('/api.js')).call('source/back')).url`))(t)))
+	connect(strings.Join(append(slices.Clone(words[1:]), words[0]), " "))
+	b.see("This is not the code that the link was used with", "Check the words and their order")
+	b.seeNo("body", "revoke")
+	b.inspect("source-wrong-code")
+	b.click("Start again")
+	connect(strings.Join(words, " "))
+	b.seeIn(".conversation", "memo.docx")
+
+	must(n.reporter.DeleteScope(ctx, client.DeleteScopeRequest{Scope: "Tip line", Waiting: client.Waiting{Timeout: client.Duration(testnet.Patience)}}))(t)
+	for range 2 { // on the page that is open, and on coming back
+		b.see("The reporter has closed this conversation")
+		b.until(`() => !document.querySelector('.compose, .conversation')`)
+		b.inspect("source-closed")
+		b.click("Start again")
+		connect(strings.Join(words, " "))
+	}
+}
+
+// wantUnsigned checks a copy of [signedMemo].
+func wantUnsigned(t *testing.T, sent []byte) {
+	t.Helper()
+	for _, part := range must(zip.NewReader(bytes.NewReader(sent), int64(len(sent))))(t).File {
+		var text bytes.Buffer
+		if must(text.ReadFrom(must(part.Open())(t)))(t); strings.Contains(text.String(), "The Clerk") {
+			t.Errorf("%s of the file that was sent names its author", part.Name)
+		}
 	}
 }

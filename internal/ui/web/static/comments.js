@@ -7,7 +7,7 @@ import { avatar, banner, fill, h, icon, named } from './dom.js';
 import { settled } from './files.js';
 import { noteFocus } from './focus.js';
 import { Passages } from './passages.js';
-import { aboutAccess, isMe, listen, live, may } from './store.js';
+import { aboutAccess, aboutErasure, isMe, listen, live, may, scopeOf } from './store.js';
 import { button, dialog, field, onSubmit } from './ui.js';
 import { capital, count, explain, someone, stateChip, when } from './words.js';
 
@@ -78,7 +78,16 @@ export class CommentPanel {
   }
 
   get #writable() {
-    return may('write', this.#at.scope) && !this.#ended;
+    return may('write', this.#at.scope) && !this.#ended && !this.#onGuestCopy;
+  }
+
+  get #onGuestCopy() {
+    return Boolean(scopeOf(this.#at.scope)?.for_guest);
+  }
+
+  /** @param {string} thread */
+  #halfWritten(thread) {
+    return Boolean(this.#replies.get(thread)?.querySelector('textarea')?.value);
   }
 
   /** A deleted document's comments can only be read. */
@@ -112,17 +121,23 @@ export class CommentPanel {
     if (!this.#loaded) return;
     const { threads, locked } = this.#loaded;
     const [open, resolved] = [threads.filter((t) => !t.resolved), threads.filter((t) => t.resolved)];
+    // Nothing that a colleague does takes away a reply that is being written.
+    const inSight = threads.filter((t) => !t.resolved || this.#halfWritten(t.comment));
+    const stranded = [...this.#replies].filter(([thread]) => this.#halfWritten(thread) && !threads.some((t) => t.comment === thread));
     this.toggle.ariaLabel = open.length ? `Comments, ${open.length} open` : 'Comments';
     fill(this.toggle, icon('comment'), h('span.roomy', 'Comments'), open.length > 0 && h('strong', String(open.length)));
     const refocus = this.el.contains(document.activeElement) && noteFocus(); // a form loses it as soon as its new thread is made
     const flip = () => ((this.#showResolved = !this.#showResolved), this.#draw());
     fill(this.el, this.#heading(),
       locked && banner('note', 'Some comments are still locked. They open as soon as a colleague is online.'),
-      open.map((t) => this.#thread(t)),
-      open.length === 0 && h('p.muted', 'No open comments.', this.#writable && ' Select some words to comment on them.'),
-      !may('write', this.#at.scope) && h('p.muted', 'Only people who can edit may comment.'),
+      inSight.map((t) => this.#thread(t)),
+      stranded.map(([, form]) => h('section.thread', h('small', 'The thread that you were answering has been erased.'), form)),
+      inSight.length === 0 && h('p.muted', 'No open comments.', this.#writable && ' Select some words to comment on them.'),
+      this.#onGuestCopy
+        ? h('p.muted', 'Comments do not pass between a guest and the team. Only the text does.')
+        : !may('write', this.#at.scope) && h('p.muted', 'Only people who can edit may comment.'),
       resolved.length > 0 && button(`${this.#showResolved ? 'Hide' : 'Show'} ${count(resolved.length, 'resolved thread')}`, flip, { style: '.link', 'data-key': 'resolved' }),
-      this.#showResolved && resolved.map((t) => this.#thread(t)));
+      this.#showResolved && resolved.filter((t) => !inSight.includes(t)).map((t) => this.#thread(t)));
     if (refocus) refocus(this.el);
   }
 
@@ -135,7 +150,9 @@ export class CommentPanel {
       t.detached && h('small', 'Its passage is no longer in the text.'),
       t.was && h('small.was', 'It read: ', named(t.was)),
       [t, ...t.replies].map((c) => this.#comment(c, c === t && t.replies.length > 0)),
-      this.#writable && [!t.resolved && this.#replyForm(t.comment), button([icon('check'), t.resolved ? 'Reopen' : 'Resolve'], resolve, { style: '.link', 'data-key': 'resolve' + t.comment })]);
+      t.resolved && this.#halfWritten(t.comment) && h('small', 'This thread has been resolved. Your reply opens it again.'),
+      ((this.#writable && !t.resolved) || this.#halfWritten(t.comment)) && this.#replyForm(t.comment),
+      this.#writable && button([icon('check'), t.resolved ? 'Reopen' : 'Resolve'], resolve, { style: '.link', 'data-key': 'resolve' + t.comment }));
   }
 
   /**
@@ -180,10 +197,12 @@ export class CommentPanel {
 
   async #begin() {
     const passage = this.passages.selection;
+    const quotation = passage && h('.quotation', h('span', named(passage.quote)));
     const made = await dialog({
       title: passage ? 'Comment on this passage' : 'Comment on the whole document',
       action: 'Comment',
-      body: [passage && h('.quotation', h('span', named(passage.quote))), field('Your comment', textBox({ rows: 4 }), 'Everyone who can read the document sees it. It is never published.')],
+      body: [quotation, field('Your comment', textBox({ rows: 4 }), 'Everyone who can read the document sees it. It is never published.')],
+      opened: ({ closed }) => quotation && this.#dropIfErased(quotation, passage.quote, closed),
       submit: async ({ text }) => {
         await settled(this.#at);
         // Colleagues may have typed meanwhile, and the selection has followed that.
@@ -193,5 +212,19 @@ export class CommentPanel {
     if (!made) return;
     this.passages.unselect();
     this.#focus(made.thread);
+  }
+
+  /**
+   * Takes a quotation away if an erasure leaves the document without its words.
+   * @param {HTMLElement} quotation
+   * @param {string} quote
+   * @param {AbortSignal} signal
+   */
+  #dropIfErased(quotation, quote, signal) {
+    listen(signal, async (/** @type {PeerEvent} */ e) => {
+      if (!aboutErasure(e)) return;
+      const { text = '' } = await call('read', this.#at).catch(() => ({}));
+      if (!text.replaceAll('\r', '').includes(quote)) fill(quotation, h('span.muted', 'These words are no longer in the text.'));
+    });
   }
 }

@@ -3,7 +3,7 @@
 import { call, ref } from './api.js';
 import { banner, fill, h, link, named, spans } from './dom.js';
 import { settled } from './files.js';
-import { aboutDocument, live } from './store.js';
+import { aboutDocument, aboutErasure, listen, live } from './store.js';
 import { button, dialog } from './ui.js';
 import { baseName, docHref } from './words.js';
 
@@ -27,7 +27,7 @@ export function conflictBanners(el, signal, draft, reword) {
   const reload = live({
     signal,
     when: (/** @type {object} */ event) => all().some(({ copy }) => aboutDocument(copy.resource)(event)),
-    load: async () => (await Promise.all(all().map(async (conflict) => ({ ...conflict, copy: await call('document', ref(conflict.copy)) })))).filter(({ copy }) => !copy.deleted),
+    load: async () => (await Promise.all(all().map(async (conflict) => ({ ...conflict, copy: await call('document', ref(conflict.copy)).catch((error) => (error.erased ? { deleted: true } : Promise.reject(error))) })))).filter(({ copy }) => !copy.deleted),
     failed: () => {}, // the editor reports for itself
     draw: (/** @type {Conflict[]} */ open) => fill(el, open.map((conflict) => banner('warn',
       'Two people changed the same sentence while apart. One wording is here, and the other is in a copy.',
@@ -57,7 +57,8 @@ function passages(compared) {
  * @param {Reword} [reword]
  */
 async function decide(draft, { kept, other, copy }, reword) {
-  const compared = await call('compare', { ...ref(draft.doc), from: kept, to: other });
+  const compare = () => call('compare', { ...ref(draft.doc), from: kept, to: other });
+  const compared = await compare();
   const choices = passages(compared.spans ?? []).map((passage) => {
     const [here, there] = ['ins', 'del'].map((kind) => passage.filter((span) => span.kind !== kind).map((span) => ({ text: span.text.replaceAll('\r', ''), kind: span.kind && 'mark' })));
     const words = (/** @type {Span[]} */ side) => side.map((span) => span.text).join('');
@@ -70,7 +71,11 @@ async function decide(draft, { kept, other, copy }, reword) {
     title: 'Which wording is right?',
     body: [choices, h('p', 'The copy is ', link(docHref(copy), named(baseName(copy.path))), '. Both wordings stay in the history.')],
     action: Boolean(reword) && 'Finish, and delete the copy',
-    opened: ({ form }) => form.querySelector('a')?.addEventListener('click', () => form.closest('dialog')?.close()),
+    opened: ({ form, closed }) => {
+      const close = () => form.closest('dialog')?.close();
+      form.querySelector('a')?.addEventListener('click', close);
+      listen(closed, (/** @type {object} */ event) => aboutErasure(event) && compare().catch(close));
+    },
     submit: () => settled(draft.doc).then(() => call('delete', ref(copy))),
   });
 }

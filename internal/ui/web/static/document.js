@@ -8,7 +8,7 @@ import { editor } from './editor.js';
 import { erase } from './erase.js';
 import { deleteDocument, download, moveDocument, settled } from './files.js';
 import { staleTag } from './freshness.js';
-import { guestBanners, shareDocument } from './guests.js';
+import { guestBanners, guestReaders, shareDocument } from './guests.js';
 import { historyView } from './history.js';
 import { mayPublish, publicBanner, publish } from './publish.js';
 import { crumbs, whileLevel } from './scope.js';
@@ -20,7 +20,10 @@ import { baseName, count, docHref, explain, folderHref, folderOf, personName, so
 export function documentPage(page, pageSignal, scope, resource, tab = '', version = '') {
   const at = { scope, resource };
   page.classList.add('wide');
-  whileLevel(page, pageSignal, scope, (signal) => {
+  whileLevel(page, pageSignal, scope, (viewSignal) => {
+    const erased = new AbortController();
+    const signal = AbortSignal.any([viewSignal, erased.signal]);
+    const guestCopy = Boolean(scopeOf(scope).for_guest);
     const [title, state, byline, actions, notes, body] = [h(''), h('span'), h('span'), h('.actions'), h(''), h('.content')];
     const comments = tab === '' && !scopeOf(scope).public ? new CommentPanel(signal, at) : undefined;
     fill(page, h('header.heading', h('', title, h('p.sync', state, byline, staleTag(signal, scopeOf(scope).space))), actions), tabs('Views', [
@@ -60,9 +63,9 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
           doc = { ...doc, pinned: (await call('pin', { doc: ref(doc), pinned: !doc.pinned })).pinned };
           showHeading();
         }),
-        may('write', scope) && [button(h('span', 'Rename', h('span.roomy', ' or move')), () => moveDocument(doc)), button('Delete', () => deleteDocument(doc))],
-        may('admin', scope) && button('Share', () => shareDocument(doc)),
-        may('write', scope) && mayPublish(scope) && button('Publish', () => publish(doc), { drawing: 'globe' }),
+        may('write', scope) && !guestCopy && [button(h('span', 'Rename', h('span.roomy', ' or move')), () => moveDocument(doc)), button('Delete', () => deleteDocument(doc))],
+        may('admin', scope) && !guestCopy && button('Share', () => shareDocument(doc)),
+        may('write', scope) && !guestCopy && mayPublish(scope) && button('Publish', () => publish(doc), { drawing: 'globe' }),
       ], may('write', scope) && button('Erase', () => erase(doc)));
       const toHistory = tab !== 'history' && link(docHref(at, 'history'), 'Open history', '.button');
       fill(notes,
@@ -74,6 +77,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
     /** Takes the text out of the tab too, with any typing that was not saved. */
     function showErased() {
       draftOf(resource)?.discard();
+      erased.abort();
       fill(page, empty('This document has been erased'));
     }
 
@@ -100,6 +104,10 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
     });
     liveNames(signal, scope, (known) => showHeading((names = known)));
     if (tab === 'history') historyView(body, signal, at, version);
-    if (tab === 'access') accessView(body, signal, scope);
+    if (tab === 'access') {
+      const team = h('');
+      fill(body, guestReaders(signal, at), team);
+      accessView(team, signal, scope);
+    }
   });
 }

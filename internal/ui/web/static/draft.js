@@ -4,14 +4,14 @@
 // A draft goes on saving after its page is left, and waits in sessionStorage until the peer has it.
 import { call, keepForReload, ref } from './api.js';
 import { Broken, Replica } from './replica.js';
-import { may } from './store.js';
+import { aboutErasure, listen, may, refresh } from './store.js';
 
 /**
  * @typedef {{ scope: string, resource: string, path: string, version: string, state: string, deleted?: boolean, moved?: boolean }} Doc
  * @typedef {import('./replica.js').Step} Step
- * @typedef {{ document: Doc, sum?: string, base: string[], origin: string, reset?: boolean, steps: Step[], whole?: boolean, overlap?: boolean, conflicts?: Conflict[] }} Typed
+ * @typedef {{ document: Doc, sum?: string, base: string[], origin: string, reset?: boolean, base_gone?: boolean, steps: Step[], whole?: boolean, overlap?: boolean, conflicts?: Conflict[] }} Typed
  * @typedef {{ kept: string, other: string, copy: Doc }} Conflict
- * @typedef {Error & { code?: string }} Failure
+ * @typedef {Error & { code?: string, erased?: boolean }} Failure
  * @typedef {{ steps?: Step[], overlap?: boolean, conflicted?: boolean }} News
  */
 
@@ -20,7 +20,7 @@ const retryAfter = 2000;
 const fetchPatience = 2000; // how long typing waits to be saved behind a slow fetch
 const prefix = 'typing:';
 /** Answers after which nothing was written. */
-const refusals = ['not_text', 'too_large', 'forbidden', 'held', 'invalid', 'conflict', 'moved'];
+const refusals = ['not_text', 'too_large', 'forbidden', 'held', 'invalid', 'conflict', 'moved', 'not_found'];
 /** @type {Map<string, Draft>} */
 const drafts = new Map();
 
@@ -79,7 +79,12 @@ export class Draft extends EventTarget {
 
   /** Set when typed text cannot be saved without the user's help. */
   get stuck() {
-    return this.unsent && Boolean(this.failure || this.doc.deleted);
+    return this.unsent && Boolean(this.failure || this.orphaned);
+  }
+
+  /** Set while the document is deleted. One that has moved still takes the typing, which the peer passes on. */
+  get orphaned() {
+    return Boolean(this.doc.deleted && !this.doc.moved);
   }
 
   /** It is a state of the document only while every reader gets the text that is shown. */
@@ -144,11 +149,15 @@ export class Draft extends EventTarget {
     let news = {};
     let saved = false;
     try {
-      await this.#save();
-      [saved, this.failure] = [true, null];
+      this.failure = await this.#save();
+      saved = true;
       news = await this.#fetch();
     } catch (error) {
       const failure = /** @type {Failure} */ (error);
+      if (failure.erased) {
+        this.discard();
+        return void refresh();
+      }
       if (!saved || !this.replica || (failure.code === 'not_text' && !this.unsent)) this.failure = failure;
       if (failure.code !== 'not_text') this.#later(retryAfter);
     }
@@ -165,17 +174,18 @@ export class Draft extends EventTarget {
     this.#tell(news);
   }
 
+  /** Returns the failure of a save whose document or base is not there. The fetch finds out why. */
   async #save() {
     const [{ replica }, memory, { join, revive }] = [this, this.#memory, this.#wanted];
     this.#wanted = { join: false, revive: false };
-    if (!replica || (this.doc.deleted && !revive && !memory.sent)) return;
+    if (!replica || (this.orphaned && !revive && !memory.sent)) return null;
     if (!memory.sent && (this.unsent || (join && this.#joinable))) {
       const { base, origin, whole, since, revises } = memory;
       const typed = since ? { since, caret: replica.anchor(this.caret) } : {};
       const request = { ...ref(this.doc), base, origin, whole, revises, revive, ...typed, ...replica.pack(whole) };
       Object.assign(memory, { sent: { request, count: replica.pending.length }, since: '', revises: false });
     }
-    if (!memory.sent) return;
+    if (!memory.sent) return null;
     const { request, count } = memory.sent;
     try {
       const { version } = await call('typing/save', request);
@@ -185,8 +195,13 @@ export class Draft extends EventTarget {
     } catch (error) {
       const { code = '' } = /** @type {Failure} */ (error);
       if (refusals.includes(code)) Object.assign(memory, { sent: null, whole: true, since: request.since ?? memory.since, revises: request.revises || memory.revises });
-      if (code !== 'conflict' && code !== 'moved') throw error; // the document is gone, which the fetch reports
+      if (code === 'not_found') {
+        this.#later(retryAfter);
+        return /** @type {Failure} */ (error);
+      }
+      if (code !== 'conflict') throw error; // the document is deleted, which the fetch reports
     }
+    return null;
   }
 
   /** Brings in what the replica lacks. If that does not give the stored text, it opens the document anew, and at last without its recorded edits. */
@@ -209,14 +224,17 @@ export class Draft extends EventTarget {
    * @param {Typed} typed
    * @returns {Promise<News>}
    */
-  async #takeIn({ document: doc, sum, base, origin, reset, steps, whole, overlap, conflicts = [] }) {
+  async #takeIn({ document: doc, sum, base, origin, reset, base_gone, steps, whole, overlap, conflicts = [] }) {
     const replica = reset || !this.replica ? this.#newReplica() : this.replica;
     const differ = (/** @type {string} */ text, /** @type {string} */ version) => call('changes', { ...ref(doc), text, version });
     const shown = await replica.takeIn(steps, differ, String(base) === doc.version ? sum : undefined);
     this.doc = doc;
     for (const conflict of conflicts) this.conflicts.set(conflict.copy.resource, conflict);
-    if (replica !== this.replica && this.unsent) { // what was typed is saved on the old base first
-      if (!doc.deleted) this.#later(0);
+    if (base_gone && this.unsent) {
+      await this.replica?.bequeath(replica, (text, to) => call('changes', { text, to }));
+      this.failure = null;
+    } else if (replica !== this.replica && this.unsent) { // what was typed is saved on the old base first
+      if (!this.orphaned) this.#later(0);
       return {};
     }
     const moved = String(base) !== String(this.#memory.base);
@@ -290,6 +308,8 @@ export function resumeDrafts() {
     drafts.set(kept.doc.resource, new Draft(kept.doc, kept));
   }
   drafts.forEach((draft) => draft.sync());
+  // A draft that no page shows must hear of an erasure too.
+  listen(undefined, (/** @type {{ kind: string }} */ event) => aboutErasure(event) && drafts.forEach((draft) => draft.viewers || draft.poke()));
   addEventListener('pagehide', () => drafts.forEach((draft) => draft.keep()));
   addEventListener('beforeunload', (event) => {
     drafts.forEach((draft) => draft.sync({ join: true }));

@@ -43,16 +43,15 @@ export function editor(el, pageSignal, doc, { showState, notText, nameOf, passag
 
   function drawNotes() {
     const problem = draft.failure && (draft.unsent || !draft.replica) && explain(draft.failure);
-    const orphaned = draft.doc.deleted && draft.unsent;
-    const key = JSON.stringify([problem, orphaned, notice]);
+    const [orphaned, moved] = [draft.orphaned && draft.unsent, draft.doc.moved && writable && !problem];
+    const key = JSON.stringify([problem, orphaned, moved, notice]);
     if (key === shownNotes) return;
     shownNotes = key;
     const rescue = () => button('Download my text', () => downloadText(doc.path, draft.text));
     fill(notes,
       problem && banner('bad', draft.unsent ? `Your latest typing is not saved. ${problem} Keep this tab open.` : problem, draft.unsent && rescue()),
-      orphaned && (draft.doc.moved
-        ? banner('bad', 'Someone moved this elsewhere while you were writing. Your text is only in this tab.', rescue())
-        : banner('bad', 'Someone deleted this while you were writing. Your text is still here.', button('Bring it back with my text', () => draft.sync({ revive: true })), rescue())),
+      orphaned && banner('bad', 'Someone deleted this while you were writing. Your text is still here.', button('Bring it back with my text', () => draft.sync({ revive: true })), rescue()),
+      moved && banner('note', ['Someone moved this while you were writing. What you type follows it, or waits under ', link('#/review', 'To review'), ' if it cannot.']),
       notice && banner('warn', notices[notice], link(docHref(doc, 'history'), 'Open history', '.button'), button('Dismiss', () => {
         notice = null;
         drawNotes();

@@ -3,15 +3,15 @@
 import { call, ref } from './api.js';
 import { changeDialog } from './confirmation.js';
 import { withConsent } from './consent.js';
-import { banner, fill, h, named } from './dom.js';
+import { avatar, banner, fill, h, link, named } from './dom.js';
 import { endOf } from './share.js';
-import { aboutScope, live, may, store } from './store.js';
+import { aboutAccess, aboutScope, atLeast, live, may, scopeOf, store } from './store.js';
 import { button, copyBox, dialog, field, input, pasteBox, select } from './ui.js';
-import { baseName, levels } from './words.js';
+import { baseName, count, docHref, levels, personName } from './words.js';
 
 /**
  * @typedef {{scope: string, resource: string, path?: string}} Doc
- * @typedef {{person: string, name?: string, level: 'read' | 'write', until?: string, held?: object[]}} Share
+ * @typedef {{group: string, person: string, name?: string, level: 'read' | 'write', until?: string, held?: object[]}} Share
  */
 
 /** @type {(doc: Doc, terms: {who: string, level: string, until?: string}) => Promise<any>} */
@@ -28,7 +28,7 @@ export async function shareDocument(doc) {
     title: ['Share only ', named(baseName(doc.path))],
     action: 'Share',
     body: [
-      h('p', 'They get this document as it is now, and every later change. They see no other document, no earlier version and none of your comments.'),
+      h('p', 'They get this document as it is now, and every later change. They see no other document, no earlier version and none of your comments, and cannot comment.'),
       field('With', who), more,
       field('Access', select('level', [['read', levels.read], ['write', levels.write]], 'read'), 'Changes pass between you while a device of an admin is online.'),
       field('Last day (optional)', input('last_day', { type: 'date', required: false })),
@@ -50,6 +50,9 @@ const stop = (doc, share) => changeDialog({
 
 /** @type {(signal: AbortSignal, doc: Doc) => HTMLElement} */
 export function guestBanners(signal, doc) {
+  const { for_guest, original } = scopeOf(doc.scope);
+  if (original) return banner('warn', [h('strong', 'This is a guest’s copy. '), 'They see all that is here.'], original.resource && link(docHref(original), 'Open the team’s document', '.button'));
+  if (for_guest) return banner('note', [h('strong', 'Shared with you. '), 'The text is kept in step with the team’s document, and all who read that see what you write.']);
   const el = h('');
   const line = (/** @type {Share} */ share) => banner(share.held ? 'warn' : 'note',
     [
@@ -63,8 +66,53 @@ export function guestBanners(signal, doc) {
     signal,
     when: (/** @type {{kind: string}} */ event) => event.kind === 'overview' || aboutScope()(event),
     gap: 500,
-    load: () => call('shares', ref(doc)),
-    draw: (/** @type {Share[]} */ shares) => fill(el, shares.map(line)),
+    load: async () => [await call('shares', ref(doc)), await commentedCopies(doc)],
+    draw: (/** @type {[Share[], Doc[]]} */ [shares, copies]) => fill(el, shares.map(line),
+      copies.map((copy) => banner('note', 'A guest’s copy has comments of its own.', link(docHref(copy), 'Read them', '.button')))),
+    failed: () => {}, // the page around it reports that
+  });
+  return el;
+}
+
+/**
+ * Earlier releases let people comment on a guest's copy. Only admins can read those comments.
+ * @param {Doc} doc
+ */
+async function commentedCopies(doc) {
+  const found = [];
+  for (const { group, resource, original } of scopeOf(doc.scope)?.guest_copies ?? []) {
+    const copy = { scope: group, resource };
+    if (original === doc.resource && (await call('comments', copy).catch(() => ({}))).threads?.length) found.push(copy);
+  }
+  return found;
+}
+
+/**
+ * Counts a document's readers with its guests, and lists those. It is empty if there are none.
+ * @type {(signal: AbortSignal, doc: Doc) => HTMLElement}
+ */
+export function guestReaders(signal, doc) {
+  const el = h('');
+  const row = (/** @type {Share} */ share) => {
+    const name = share.name ?? personName({}, share.person);
+    return h('li.row', avatar(name, share.person || share.group), h('span.what', h('strong', named(name)), h('small', 'Has been given this document as a guest.')),
+      h('span.level', levels[share.level]), h('span.end', may('admin', doc.scope) && share.person && button('Stop sharing', () => stop(doc, share))));
+  };
+  live({
+    signal,
+    when: aboutAccess,
+    gap: 300,
+    load: async () => {
+      const shares = await call('shares', ref(doc));
+      return [shares, shares.length ? (await call('graph', { scope: doc.scope })).access : []];
+    },
+    draw: (/** @type {[Share[], {person: string, level: string}[]]} */ [shares, team]) => {
+      const readers = [...team, ...shares].filter((a) => atLeast(a.level, 'read'));
+      const people = new Set(readers.map((a) => a.person).filter(Boolean));
+      fill(el, shares.length > 0 && h('section.card',
+        h('h2', `${count(people.size, 'person', 'people')}${readers.every((a) => a.person) ? '' : ' and a group'} can read this document`),
+        h('p.muted', 'They are the team, which is listed below, and these guests.'), h('ul.rows.people', shares.map(row))));
+    },
     failed: () => {}, // the page around it reports that
   });
   return el;

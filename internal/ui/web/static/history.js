@@ -15,7 +15,7 @@ export const authorOf = (version) => capital(someone({ [version.author]: version
 /** Whether a version waits for someone's decision. */
 const toReview = (v) => v.set_aside || v.left_behind;
 
-/** One row for each spell of work: its last version, with who took part and in `from` the text that it began with. */
+/** One row for each spell of work: its last version, with the IDs of all in `versions`, who took part, and in `from` the text that it began with. */
 function spells(versions, everySave) {
   const byID = new Map(versions.map((v) => [v.version, v]));
   const followed = new Set(versions.flatMap((v) => v.parents ?? []));
@@ -26,7 +26,7 @@ function spells(versions, everySave) {
     while (last.set_aside && from?.set_aside) from = byID.get(from.parents?.[0]);
     const written = saves.filter((v) => v.action !== 'merged');
     const people = [...new Set((written.length ? written : saves).map(authorOf))];
-    return { ...last, saves: written.length, people, from, head: !followed.has(last.version), earlier: (last.parents ?? []).map((id) => byID.get(id)) };
+    return { ...last, versions: saves.map((v) => v.version), saves: written.length, people, from, head: !followed.has(last.version), earlier: (last.parents ?? []).map((id) => byID.get(id)) };
   });
 }
 
@@ -67,13 +67,20 @@ export function historyView(el, signal, at, wanted) {
       h('span.what', h('strong', peopleOf(v), tagOf(v)), h('small', [summary(v), when(v.time), v.saves > 1 && count(v.saves, 'save')].filter(Boolean).join(' · '))),
     ], () => draw((chosen = v.version)), { style: '.row', 'data-key': v.version, 'aria-current': v === selected && 'true' })), paging);
     const rivals = entries.filter((v) => v.head && !toReview(v)).length > 1;
-    const key = [chosen, selected.from?.version, toReview(selected), current?.version, rivals, everySave].join();
+    const key = [chosen, selected.from?.version, toReview(selected), current?.version, rivals, everySave, selected.versions].join();
     if (key !== shown) showChange(detail, selected, current, rivals, entries);
     shown = key;
   }
 
+  function take(all) {
+    const kept = new Set(all.map((v) => v.version));
+    if (!versions.every((v) => kept.has(v.version))) shown = ''; // what is on show may be a comparison with one that was erased
+    versions = all;
+    draw();
+  }
+
   fill(el, h('.history', h('', checkbox('Show every save', { onchange: (e) => draw((everySave = e.target.checked)) }), rows), detail));
-  live({ signal, when: aboutDocument(at.resource), gap: 500, load: () => call('history', at), draw: (all) => draw((versions = all)), failed: (error) => fill(rows, h('li', banner('bad', explain(error)))) });
+  live({ signal, when: aboutDocument(at.resource), gap: 500, load: () => call('history', at), draw: take, failed: (error) => fill(rows, h('li', banner('bad', explain(error)))) });
 }
 
 function tagOf(v) {

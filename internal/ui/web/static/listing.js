@@ -2,7 +2,7 @@
 import { call } from './api.js';
 import { banner, empty, fill, h, icon, link, named } from './dom.js';
 import { isProse, newDocument } from './files.js';
-import { aboutScope, live, liveNames, may } from './store.js';
+import { aboutScope, live, liveNames, may, scopeOf } from './store.js';
 import { droppedFiles, folderActions } from './tree.js';
 import { button, paged, report } from './ui.js';
 import { pickedFiles, uploadFiles } from './uploads.js';
@@ -21,7 +21,7 @@ export function documentRow(doc, { label = doc.path, detail, extra } = {}) {
 
 /** The folder is the one at a depth above the document called within: see folderHref. */
 export function listing(el, signal, scope, deleted, within = '', depth = 0) {
-  const writable = may('write', scope) && !deleted;
+  const writable = may('write', scope) && !deleted && !scopeOf(scope).for_guest;
   const [trail, rows, whole] = [h('nav.crumbs', { 'aria-label': 'Folder' }), h(''), h('.actions.whole-folder')];
   let opened = foldersByHref.get(location.hash);
   const folder = () => opened ?? '';

@@ -1,7 +1,7 @@
 // Shows rendered Markdown. The server's HTML refers to nothing, and this decides what its links and pictures do.
 import { call } from './api.js';
 import { h, named } from './dom.js';
-import { live } from './store.js';
+import { aboutScope, live } from './store.js';
 import { dialog, toast } from './ui.js';
 import { picture, pictureType } from './viewer.js';
 import { docHref, explain, folderOf } from './words.js';
@@ -11,7 +11,7 @@ const trusted = globalThis.trustedTypes?.createPolicy('preview', { createHTML: (
 
 /** Returns the function that shows a text in el. A document with no scope is an outsider's, and reaches no other. */
 export function previewer(el, signal, doc) {
-  const pictures = new Map();
+  const showPictures = gallery(el, signal, doc);
   let text = '';
   const reload = live({
     signal,
@@ -21,7 +21,7 @@ export function previewer(el, signal, doc) {
     failed: (error) => el.replaceChildren(h('p.muted', explain(error))),
     draw: ({ html }) => {
       el.innerHTML = trusted?.createHTML(html) ?? html;
-      for (const span of el.querySelectorAll('[data-image]')) showPicture(span, doc, pictures, signal);
+      showPictures();
       for (const span of el.querySelectorAll('[data-link]')) {
         const open = () => follow(span.dataset.link, doc);
         Object.assign(span, { role: 'link', tabIndex: 0, title: span.dataset.link, onclick: open, onkeydown: (e) => e.key === 'Enter' && (open(), false) });
@@ -46,14 +46,56 @@ function neighbour(target, doc) {
   }
 }
 
-async function showPicture(span, doc, pictures, signal) {
-  const path = neighbour(span.dataset.image, doc);
-  span.title = span.dataset.image;
-  span.dataset.why = path ? 'Picture not shown' : 'Picture from the internet, not loaded';
-  if (!path || !pictureType(path) || !doc.scope) return;
-  if (!pictures.has(path)) pictures.set(path, call('document', { scope: doc.scope, path }).then((found) => picture(found, signal)));
-  const src = await pictures.get(path).catch(() => void pictures.delete(path));
-  if (src) span.replaceWith(h('img', { src, alt: span.textContent }));
+/** Keeps the pictures in el as their documents are now, so that one that is erased goes. Returns the function to call when el has new text. */
+function gallery(el, signal, doc) {
+  /** The places for pictures in the text, each with its path and with what stands there now. */
+  let places = [];
+  /** By path, the version that is shown, its address once it has loaded, and the way to let go of it. */
+  const pictures = new Map();
+  const paths = () => [...new Set(places.map(({ path }) => path))];
+  const draw = () => {
+    for (const place of places) {
+      const src = pictures.get(place.path)?.src;
+      if (src === place.shown.src) continue;
+      const next = src ? h('img', { src, alt: place.span.textContent }) : place.span;
+      place.shown.replaceWith(next);
+      place.shown = next;
+    }
+  };
+  const load = (path, found) => {
+    const held = { version: found.version, drop: new AbortController() };
+    pictures.set(path, held);
+    picture(found, AbortSignal.any([signal, held.drop.signal])).then((src) => draw((held.src = src)), () => pictures.get(path) === held && pictures.delete(path));
+  };
+  const lookUp = (path) => call('document', { scope: doc.scope, path }).catch((error) => (error.code === 'not_found' ? null : Promise.reject(error)));
+  const reload = live({
+    signal,
+    when: (event) => event.resource !== doc.resource && aboutScope(doc.scope)(event),
+    gap: 200,
+    load: () => Promise.all(paths().map(async (path) => [path, await lookUp(path)])),
+    failed: () => {}, // the page around it reports that
+    draw: (entries) => {
+      const current = new Map(entries.filter(([, found]) => found && !found.deleted));
+      for (const [path, held] of pictures) {
+        if (current.get(path)?.version === held.version) continue;
+        held.drop.abort();
+        pictures.delete(path);
+      }
+      for (const [path, found] of current) if (!pictures.has(path)) load(path, found);
+      draw();
+    },
+  });
+  return () => {
+    const before = String(paths());
+    places = [...el.querySelectorAll('[data-image]')].flatMap((span) => {
+      const path = neighbour(span.dataset.image, doc);
+      span.title = span.dataset.image;
+      span.dataset.why = path ? 'Picture not shown' : 'Picture from the internet, not loaded';
+      return path && pictureType(path) && doc.scope ? [{ path, span, shown: span }] : [];
+    });
+    draw();
+    if (String(paths()) !== before) reload();
+  };
 }
 
 async function follow(target, doc) {

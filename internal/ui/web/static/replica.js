@@ -41,6 +41,14 @@ function recorded(doc, change) {
   return update;
 }
 
+/** @type {(doc: Y.Doc, changes: Change[]) => void} */
+const edit = (doc, changes) => doc.transact(() => {
+  for (const { start, end, text } of changes.toReversed()) {
+    textOf(doc).delete(start, end - start);
+    textOf(doc).insert(start, text);
+  }
+});
+
 /**
  * Makes the edits of a plain version on its parents' state. They are the same in
  * every tab, since even the ID of their author comes from the change itself.
@@ -50,16 +58,10 @@ function recorded(doc, change) {
  * @param {Differ} differ
  */
 async function derive(doc, step, past, differ) {
-  const [text, own] = [textOf(doc), doc.clientID];
-  const before = text.toString();
+  const [before, own] = [textOf(doc).toString(), doc.clientID];
   const changes = await differ(before, step.version);
   doc.clientID = parseInt((await sumOf(JSON.stringify([past.toSorted(), before, changes]))).slice(0, 13), 16);
-  const update = recorded(doc, () => doc.transact(() => {
-    for (const { start, end, text: inserted } of changes.toReversed()) {
-      text.delete(start, end - start);
-      text.insert(start, inserted);
-    }
-  }));
+  const update = recorded(doc, () => edit(doc, changes));
   doc.clientID = own;
   return update;
 }
@@ -170,6 +172,19 @@ export class Replica {
     if (steps.length) this.unshown.push(Y.encodeStateAsUpdate(next, Y.encodeStateVector(this.#stored)));
     this.#stored = next;
     return sum;
+  }
+
+  /**
+   * Makes the pending edits again in another replica, which has none. Nothing else of this one's text goes with them.
+   * @param {Replica} heir
+   * @param {(from: string, to: string) => Promise<Change[]>} differ
+   */
+  async bequeath(heir, differ) {
+    heir.show();
+    const bridge = copyOf(this.#stored);
+    edit(bridge, await differ(textOf(bridge).toString(), heir.text.toString()));
+    textOf(bridge).observe(({ delta }) => heir.text.applyDelta(delta));
+    Y.applyUpdate(bridge, Y.mergeUpdates(this.pending));
   }
 
   /** Brings what was taken in into the text. */

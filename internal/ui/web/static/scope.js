@@ -10,7 +10,7 @@ import { syncDot } from './sidebar.js';
 import { newGroup, renameScope } from './spaces.js';
 import { fromStore, lineage, may, readable, scopeOf, statusOf, store } from './store.js';
 import { button, primary, tabs } from './ui.js';
-import { count, scopeHref, scopeName, syncWords } from './words.js';
+import { count, docHref, scopeHref, scopeName, syncWords } from './words.js';
 
 export const crumbs = (scopes) => h('nav.crumbs', { 'aria-label': 'Location' }, scopes.map((s) => (may('read', s.scope) ? link(scopeHref(s.scope), named(scopeName(s))) : h('span', named(scopeName(s))))));
 
@@ -29,6 +29,8 @@ export function whileLevel(page, signal, id, view) {
 }
 
 export function scopePage(page, pageSignal, id, tab = '', ...folder) {
+  const { original } = scopeOf(id) ?? {};
+  if (original) return location.replace(original.resource ? docHref(original, 'access') : scopeHref(original.scope, 'access'));
   whileLevel(page, pageSignal, id, (signal) => {
     const [heading, sync, body] = [h('header.heading'), h('p.sync'), h('')];
     const added = scopeTabs.filter(({ shown }) => shown(id));

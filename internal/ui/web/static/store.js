@@ -20,8 +20,9 @@ export const listen = (signal, onEvent) => bus.addEventListener('change', (e) =>
 const mayBeAnything = ({ kind }) => kind === 'ready' || kind === 'missed';
 const onContent = (event) => ['version', 'document', 'state', 'erased'].includes(event.kind);
 export const aboutAccess = (event) => mayBeAnything(event) || ['access', 'name', 'scope_lost', 'notice'].includes(event.kind);
+export const aboutErasure = (event) => mayBeAnything(event) || event.kind === 'erased';
 export const aboutScope = (scope) => (event) => aboutAccess(event) || event.kind === 'in_sync' || (onContent(event) && (!scope || event.scope === scope));
-export const aboutDocument = (resource) => (event) => aboutAccess(event) || event.kind === 'in_sync' || event.resource === resource;
+export const aboutDocument = (resource) => (event) => aboutAccess(event) || event.kind === 'in_sync' || event.resource === resource || (event.kind === 'erased' && !event.resource);
 
 /** Returns a function that runs job, never twice at once, and once more if asked meanwhile. */
 function coalesced(job, gap) {
@@ -141,7 +142,17 @@ const ranks = ['none', 'hold', 'read', 'write', 'admin'];
 export const atLeast = (level, wanted) => ranks.indexOf(level) >= ranks.indexOf(wanted);
 /** In a source's space the user acts under an alias. */
 export const isMe = (id) => id === store.me.person || Boolean(store.me.aliases?.includes(id));
-export const scopeOf = (id) => store.scopes.find((s) => s.scope === id);
+export const scopeOf = (id) => store.scopes.find((s) => s.scope === id) ?? guestGroupOf(id);
+
+/** A guest's group is not among an admin's scopes. Where access to it is told, it goes by the name of its document. */
+function guestGroupOf(id) {
+  for (const { scope, space, level, guest_copies = [] } of store.scopes) {
+    const copy = guest_copies.find(({ group }) => group === id);
+    if (copy) return { scope: id, space, level, parent: scope, name: copy.path ?? 'A document that is gone', for_guest: true, original: { scope, resource: copy.original } };
+  }
+  return undefined;
+}
+
 export const rootOf = (space) => store.scopes.find((s) => s.space === space && !s.parent && !s.public);
 export const statusOf = (space) => store.spaces.find((s) => s.space === space);
 

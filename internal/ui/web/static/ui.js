@@ -60,7 +60,7 @@ export function onSubmit(form, problem, submit) {
  * @type {(options: {
  *   title: unknown, body?: unknown, action?: string | false, danger?: boolean,
  *   submit?: (values: Record<string, any>, closed: AbortSignal) => unknown,
- *   opened?: (parts: { form: HTMLFormElement, confirm: HTMLButtonElement }) => void,
+ *   opened?: (parts: { form: HTMLFormElement, confirm: HTMLButtonElement, closed: AbortSignal }) => void,
  * }) => Promise<any>}
  */
 export function dialog({ title, body, action, danger, submit = () => true, opened }) {
@@ -80,7 +80,7 @@ export function dialog({ title, body, action, danger, submit = () => true, opene
   addEventListener('hashchange', () => location.hash !== openedAt && el.close(), { signal: closed.signal });
   document.body.append(el);
   el.showModal();
-  opened?.({ form, confirm });
+  opened?.({ form, confirm, closed: closed.signal });
   return new Promise((resolve) => {
     el.onclose = () => {
       closed.abort();
