@@ -6,9 +6,12 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/base64"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
+
+	"harborline/tools/slow"
 )
 
 // zipped takes names and contents in turn.
@@ -119,4 +122,20 @@ func FuzzExtract(f *testing.F) {
 			t.Errorf("got %q", text)
 		}
 	})
+}
+
+func TestAPDFKeepsTheHyphenThatEndsALine(t *testing.T) {
+	slow.Test(t)
+	const page = "BT /F 12 Tf 14 TL 72 700 Td (Signed by Ms Smith-) Tj (Jones for the dredg-) ' (ing.) ' ET"
+	file := fmt.Sprintf(`%%PDF-1.4
+1 0 obj <</Type/Catalog/Pages 2 0 R>> endobj
+2 0 obj <</Type/Pages/Count 1/Kids[3 0 R]>> endobj
+3 0 obj <</Type/Page/Parent 2 0 R/MediaBox[0 0 595 842]/Contents 4 0 R/Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Times-Roman>>>>>>>> endobj
+4 0 obj <</Length %d>>stream
+%s
+endstream endobj
+trailer<</Root 1 0 R>>`, len(page), page)
+	if got := extract([]byte(file)); strings.TrimSpace(got.Words) != "Signed by Ms Smith\u00adJones for the dredg\u00ading." {
+		t.Errorf("got %q", got)
+	}
 }

@@ -79,8 +79,8 @@ func (f *File) page(index int) requests.Page {
 	return requests.Page{ByIndex: &requests.PageByIndex{Document: f.document, Index: index}}
 }
 
-// lineEnds also joins the words that PDFium marks as hyphenated at the end of a line.
-var lineEnds = strings.NewReplacer("\r\n", "\n", "\x02", "", "\ufffe", "")
+// lineEnds also makes a soft hyphen of each that PDFium marks at the end of a line. It may break one word, or join two.
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\x02", "\u00ad", "\ufffe", "\u00ad")
 
 // Text returns the words of a page, counted from zero.
 func (f *File) Text(index int) (string, error) {

@@ -62,16 +62,26 @@ type Prepared struct {
 // Prepare cuts a text into words.
 func Prepare(text string) (p Prepared) {
 	seen := make(map[string]uint32, min(len(text)/12, 1024))
-	for word := range words(text) {
+	add := func(word []byte) {
 		n, known := seen[string(word)]
 		if !known {
 			if p.Cut = len(p.distinct) == maxDistinct; p.Cut {
-				break
+				return
 			}
 			n, p.distinct = uint32(len(p.distinct)), append(p.distinct, string(word))
 			seen[p.distinct[n]] = n
 		}
 		p.sequence = append(p.sequence, n)
+	}
+	for i, reading := range readings(text) {
+		if i > 0 {
+			add([]byte{' '}) // No query has this word, so no phrase runs from one reading into the next.
+		}
+		for word := range words(reading) {
+			if add(word); p.Cut {
+				return p
+			}
+		}
 	}
 	return p
 }

@@ -16,7 +16,12 @@ var blanks = regexp.MustCompile(`[\s\p{Z}]+`)
 
 // Snippet returns, on one line, the text around the first match, or else its start.
 func Snippet(text string, terms []Term) (spans []Span) {
-	matches := firstMatches(text, terms)
+	var matches []place
+	for _, reading := range readings(text) {
+		if found := firstMatches(reading, terms); len(found) > len(matches) {
+			text, matches = reading, found
+		}
+	}
 	from, to := 0, snippetBefore+snippetAfter
 	if len(matches) > 0 {
 		from, to = matches[0].start-snippetBefore, max(matches[0].start+snippetAfter, matches[len(matches)-1].end)

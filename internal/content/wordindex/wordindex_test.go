@@ -120,3 +120,17 @@ func FuzzSnippet(f *testing.F) {
 		}
 	})
 }
+
+func TestAHyphenAtTheEndOfALineMayBreakAWordOrJoinTwo(t *testing.T) {
+	const text = "Ms Smith\u00adJones signed for the dredg\u00ading work"
+	var x Index
+	id := x.Add(Prepare(text))
+	for query, want := range map[string]string{
+		"Smith-Jones": "[Smith-Jones]", `"Jones signed"`: "[Jones signed]", `"the dredging work"`: "[the dredg\u00ading work]", `"work Ms"`: "",
+	} {
+		terms, _ := Parse(query)
+		if found, shown := x.Find(terms[0]).Has(id), marked(text, terms); found != (want != "") || !strings.Contains(shown, want) {
+			t.Errorf("%s: found is %v, and it shows %q", query, found, shown)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package wordindex
 
 import (
 	"iter"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -36,6 +37,15 @@ func appendFolded(word []byte, letter string) []byte {
 		}
 	}
 	return word
+}
+
+// readings returns the ways to read a text. A soft hyphen, as a PDF's text has where a line ends
+// in a hyphen, may break one word or join two, so a text with any is read in both ways.
+func readings(text string) []string {
+	if split := strings.ReplaceAll(text, "\u00ad", "-"); len(split) != len(text) {
+		return []string{text, split}
+	}
+	return []string{text}
 }
 
 // words yields a text's runs of letters and digits, without case or accents. Each is valid until the next.
