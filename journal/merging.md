@@ -30,6 +30,15 @@ claim merge. A false continuation costs only a conflict, so the rules here lean 
 - Requiring a gap between two changes made neighbouring Chinese sentences conflict. Only lines with no stop between them need one.
 - For encodings, requiring a shared line beyond ASCII refused a Latin-1 table in which only one side touched such a line.
 
+## Paragraphs beside a clash
+
+Two people reworded one sentence while apart, and each added a paragraph at the end. Two insertions at one point conflict, so the winner's was taken, and the
+dialog then offered the two paragraphs as rivals. An added paragraph was also dropped if it shared two words in a row with the disputed sentence, as one on the same subject does.
+
+Keeping both sides of every such insertion was not built: a diff joins an added paragraph to a rewording next to it, and a moved rewording can bring back a name that was cut.
+Instead the loser's paragraphs that owe nothing to the base are lifted out before the merge and put back after it. In doubt one stays in the copy, and the dialog offers **Keep both**.
+The dialog compares the kept text with the same merge run in the loser's favour, so the two differ only where they clash.
+
 ## Who merges
 
 Folders and the editor each had a merge of their own, and `get` had none, so a page could show a text that no other reader got.

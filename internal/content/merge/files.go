@@ -24,7 +24,7 @@ func Files(name string, base, a, b []byte) (text []byte, clean bool) {
 }
 
 // Favouring is for prose that [Files] cannot merge. It returns winner with those
-// of other's changes that conflict with nothing, or if that breaks a rule, winner as it is.
+// of other's changes that conflict with nothing, and with the paragraphs that other added. If that breaks a rule, it returns winner as it is.
 func Favouring(name string, base, winner, other []byte) []byte {
 	if text, clean := files(name, base, winner, other, true); clean {
 		return text
@@ -44,8 +44,10 @@ func files(name string, base, a, b []byte, favourA bool) (text []byte, clean boo
 	}
 	ext := extension(name)
 	var merged string
-	if slices.Contains(proseExtensions, ext) { // 2 and 3
-		merged, clean = bySentences(string(base), string(a), string(b), favourA)
+	if isProse := slices.Contains(proseExtensions, ext); isProse && favourA {
+		merged, clean = withAddedParagraphs(string(base), string(a), string(b)), true
+	} else if isProse { // 2 and 3
+		merged, clean = bySentences(string(base), string(a), string(b), false)
 	} else if merged, clean = byLines(string(base), string(a), string(b)); clean && !slices.Contains(recordExtensions, ext) {
 		// Any other file may hold prose that is wrapped over several lines.
 		_, clean = bySentences(string(base), string(a), string(b), false)

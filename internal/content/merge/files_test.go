@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -220,6 +221,32 @@ func TestFavouringKeepsWhatConflictsWithNothing(t *testing.T) {
 	} {
 		if got := Favouring("a.md", []byte(base), []byte(winner), []byte(other)); string(got) != want {
 			t.Errorf("with %q: got %q, want %q", other, got, want)
+		}
+	}
+}
+
+func TestFavouringKeepsTheParagraphsThatBothAdded(t *testing.T) {
+	for name, c := range map[string]struct{ base, winner, other, want string }{
+		"at the end":             {"It rained.|End.", "It snowed.|End.|Ann wrote.", "It froze.|End.|Bob wrote.|And more", "It snowed.|End.|Ann wrote.|Bob wrote.|And more"},
+		"after the clash":        {"It rained.", "It snowed.|Ann wrote.", "It froze.|Bob wrote.", "It snowed.|Ann wrote.|Bob wrote."},
+		"at the start":           {"It rained.", "It snowed.", "Bob wrote.|It froze.", "Bob wrote.|It snowed."},
+		"between two changes":    {"It rained.|Ships waited.", "It snowed.|Ships waited.", "It froze.|Bob wrote.|Ships left.", "It snowed.|Bob wrote.|Ships left."},
+		"on the same subject":    {"The mayor was cleared.|End.", "The mayor was fined.|End.", "The mayor was jailed.|End.|The mayor declined.", "The mayor was fined.|End.|The mayor declined."},
+		"one that both have":     {"It rained.", "It snowed.|Both wrote.", "It froze.|Both wrote.|Bob wrote.", "It snowed.|Both wrote.|Bob wrote."},
+		"no whole rewording":     {"Guilty.|End.", "Cleared.|End.", "Acquitted.|End.", "Cleared.|End."},
+		"no moved rewording":     {"The clerk saw it.|Two.|End.", "A source saw it.|Two.|End.", "Two.|End.|The clerk saw it all.", "A source saw it.|Two.|End."},
+		"no half of a split one": {"One. The clerk saw it.", "One. A source saw it.", "One.|The clerk saw it all.", "One. A source saw it."},
+	} {
+		for _, gap := range []string{"\n\n", "\n", "\r\n\r\n"} {
+			text := func(s string) []byte { return []byte(strings.ReplaceAll(s, "|", gap) + gap[len(gap)/2:]) }
+			got := Favouring("a.md", text(c.base), text(c.winner), text(c.other))
+			if !bytes.Equal(got, text(c.want)) {
+				t.Errorf("%s: got %q, want %q", name, got, text(c.want))
+			}
+			// Favouring the loser against that leaves only the clash to choose about.
+			if rival := Favouring("a.md", text(c.base), text(c.other), got); !strings.HasPrefix(name, "no ") && len(Diff(string(got), string(rival))) != 1 {
+				t.Errorf("%s: %q stands against %q", name, rival, got)
+			}
 		}
 	}
 }

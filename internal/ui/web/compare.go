@@ -2,9 +2,11 @@ package web
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"harborline/client"
+	"harborline/internal/content/merge"
 	"harborline/internal/content/merge/confined"
 )
 
@@ -13,6 +15,8 @@ type compareRequest struct {
 	client.Doc
 	From string `json:"from"`
 	To   string `json:"to"`
+	// Clash is for a version To that lost a conflict, which From settled. It leaves out what only the winner changed.
+	Clash bool `json:"clash"`
 }
 
 // span is a stretch of text, and how to show it: "", "del" or "ins".
@@ -38,7 +42,30 @@ func (s *Server) compare(ctx context.Context, req compareRequest) (comparison, e
 		}
 		texts[i] = words.Text
 	}
+	if req.Clash {
+		texts[1] = s.ifItHadWon(ctx, req, texts[0], texts[1])
+	}
 	return comparison{true, differences(ctx, texts[0], texts[1])}, nil
+}
+
+// ifItHadWon returns the text that a conflict would have come to with the loser's wordings. Failing that, it returns the loser's own.
+func (s *Server) ifItHadWon(ctx context.Context, req compareRequest, kept, lost string) string {
+	log, _ := s.peer.Log(ctx, req.Doc) // without it there is no base
+	history := merge.History{Parents: map[string][]string{}}
+	for _, v := range log {
+		history.Parents[v.Version] = v.Parents
+	}
+	winners := slices.DeleteFunc(slices.Clone(history.Parents[req.From]), func(version string) bool { return version == req.To })
+	bases := history.Bases(winners, []string{req.To})
+	if len(bases) != 1 {
+		return lost
+	}
+	base, err := s.read(ctx, readRequest{versionRequest: versionRequest{req.Doc, bases[0]}})
+	if err != nil || !base.Readable {
+		return lost
+	}
+	text, _, _ := confined.Files(ctx, log[0].Path, []byte(base.Text), []byte(lost), []byte(kept), true) // on failure it is the loser's
+	return string(text)
 }
 
 // differences marks up a change. Edits with only a space between them read better as one.
