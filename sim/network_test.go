@@ -148,6 +148,7 @@ func (e *end) deliver(frames int) {
 
 func (n *network) dial(from, to *peer) {
 	w := n.w
+	from.dials++
 	reachable := to != nil && !to.paused && !n.cut[[2]*peer{from, to}] && !n.cut[[2]*peer{to, from}]
 	if !reachable {
 		from.later(5*time.Second, func() { from.node.DialFailed(to.id) })

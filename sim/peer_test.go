@@ -58,6 +58,8 @@ type peer struct {
 	slept time.Duration
 	// uplink and downlink are what all its connections share.
 	uplink, downlink line
+	// dials counts its attempts to connect.
+	dials int
 	// disks counts the times that its disk has been replaced or put back.
 	disks int
 

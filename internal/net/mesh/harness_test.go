@@ -58,6 +58,7 @@ type peer struct {
 	notices []Notice
 	list    map[string]string
 	cards   int
+	dials   int
 }
 
 // newWorld starts community peers that each know only the first, and waits until they agree.
@@ -257,6 +258,7 @@ type network struct {
 
 func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	w := n.from.world
+	n.from.record(func() { n.from.dials++ })
 	w.mu.Lock()
 	to, rtt := w.at[addr], w.rtt
 	w.mu.Unlock()

@@ -169,7 +169,7 @@ func Open(config Config) (_ *Mesh, err error) {
 	m.noteListed(m.savedView)
 	m.saveDirectory = m.saving(m.writeDirectory)
 	m.profile = openProfile(m)
-	m.resident = &resident{mesh: m, wake: await.NewBell(), ready: make(chan struct{})}
+	m.resident = &resident{mesh: m, wake: await.NewBell(), ready: make(chan struct{}), searching: rate.NewLimiter(rate.Every(m.timing.retry/2), homeCount)}
 	m.inbox = &inbox{mesh: m}
 	m.inbox.work = job{tasks: &m.tasks, work: m.inbox.drain}
 	if m.outbox, err = openOutbox(m); err != nil {

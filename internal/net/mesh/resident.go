@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"harborline/internal/base/await"
 )
 
@@ -19,6 +21,8 @@ type resident struct {
 	link atomic.Pointer[link]
 	// misses counts the searches since one last found a home peer.
 	misses atomic.Int64
+	// searching paces the dials of those searches. A peer that refuses answers at once, so nothing else would.
+	searching *rate.Limiter
 
 	ready     chan struct{} // closed once a mailbox has been handled and published to
 	readyOnce sync.Once
@@ -74,6 +78,9 @@ func (r *resident) attach(ctx context.Context, peers []Seed, takesCalls bool) (*
 		peers: peers,
 		width: 1,
 		try: func(ctx context.Context, home Seed) (*link, error) {
+			if err := r.awaitDial(ctx); err != nil {
+				return nil, err
+			}
 			return m.attach(ctx, home, m.profile.have(), takesCalls)
 		},
 		release: (*link).close,
@@ -82,6 +89,14 @@ func (r *resident) attach(ctx context.Context, peers []Seed, takesCalls bool) (*
 		return nil, err
 	}
 	return links[0], nil
+}
+
+// awaitDial holds up a dial of a device that keeps finding no home peer.
+func (r *resident) awaitDial(ctx context.Context) error {
+	if r.misses.Load() < 2 {
+		return nil
+	}
+	return r.searching.Wait(ctx)
 }
 
 // stay uses a link until it fails, or returns a link to a better home peer.

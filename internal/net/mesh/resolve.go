@@ -133,6 +133,9 @@ func (m *Mesh) bootstrap(ctx context.Context) error {
 		peers: peers[:min(len(peers), homeWindow)],
 		width: 1,
 		try: func(ctx context.Context, peer Seed) (digest, error) {
+			if err := m.resident.awaitDial(ctx); err != nil {
+				return 0, err
+			}
 			c, err := m.dialAnonymous(ctx, peer)
 			if err != nil {
 				return 0, err

@@ -20,6 +20,8 @@ type dialer struct {
 	remotes map[identity.DeviceID]*remote
 	// wanted are the dials that nobody has been handed yet.
 	wanted []Dial
+	// nextProbe is the next free moment to retry a peer that keeps failing, for each ceiling of the backoff.
+	nextProbe map[time.Duration]time.Time
 }
 
 // remote is this node's attempts to keep a connection to one peer.
@@ -32,6 +34,10 @@ type remote struct {
 	at time.Time
 	// spread is the share of the backoff that the next attempt waits.
 	spread float64
+	// probeAt is its place among those retries, or zero.
+	probeAt time.Time
+	// unreached is set if the last attempt made no connection.
+	unreached bool
 	// waiting are the spaces to tell when the attempt ends.
 	waiting []*space
 }
@@ -41,6 +47,37 @@ func (dl *dialer) remote(peer identity.DeviceID) *remote {
 		dl.remotes[peer] = &remote{}
 	}
 	return dl.remotes[peer]
+}
+
+// retryAt returns when to dial a peer that has failed. Attempts back off to a ceiling, or longer for a peer that stays away.
+// Peers that have reached it take turns, so that a node which is cut off does not dial the more for knowing more of them.
+func (dl *dialer) retryAt(r *remote, ceiling time.Duration) time.Time {
+	wait := minBackoff << min(r.failures, 16)
+	if wait < ceiling {
+		return r.at.Add(time.Duration(r.spread * float64(wait)))
+	}
+	longest := awayBackoffs * ceiling
+	if r.probeAt.IsZero() {
+		r.probeAt = earlier(later(dl.nextProbe[ceiling], dl.node.now), r.at.Add(longest))
+		put(&dl.nextProbe, ceiling, r.probeAt.Add(probeEvery))
+	}
+	if wait = ceiling; r.failures > awayAfter {
+		wait = longest
+	}
+	return later(r.at.Add(time.Duration(r.spread*float64(wait))), r.probeAt)
+}
+
+// retryAll follows the return of a peer that was long out of reach. What cut it off may have cut off the others.
+func (dl *dialer) retryAll() {
+	for _, r := range dl.remotes {
+		if !r.probeAt.IsZero() {
+			r.probeAt, r.spread = r.at, 0
+			for _, s := range r.waiting {
+				s.reroute()
+			}
+		}
+	}
+	clear(dl.nextProbe)
 }
 
 func (dl *dialer) dial(r *remote, d Dial) {
@@ -63,16 +100,25 @@ func (n *Node) Dials() []Dial {
 func (n *Node) DialFailed(peer identity.DeviceID) {
 	n.lock()
 	defer n.unlock()
-	n.dialer.failed(n.dialer.remote(peer))
+	r := n.dialer.remote(peer)
+	r.unreached = true
+	n.dialer.failed(r)
 }
 
 func (dl *dialer) failed(r *remote) {
-	r.failures++
+	r.failures, r.probeAt = r.failures+1, time.Time{}
 	r.at, r.spread = dl.node.now, 0.25+0.75*dl.node.jitter.Float64()
 	dl.settle(r, nil)
 }
 
-func (dl *dialer) connected(l *Link) { dl.settle(dl.remote(l.peer), l) }
+func (dl *dialer) connected(l *Link) {
+	r := dl.remote(l.peer)
+	returned := r.unreached && !r.probeAt.IsZero()
+	r.unreached, r.probeAt = false, time.Time{}
+	if dl.settle(r, l); returned {
+		dl.retryAll()
+	}
+}
 
 func (dl *dialer) disconnected(l *Link) {
 	n := dl.node

@@ -351,7 +351,6 @@ func (rt *routes) toRelays() {
 }
 
 // connect returns the attempts to reach a peer, and starts one if it is time to.
-// Attempts are at most ceiling apart, or longer for a peer that stays away.
 func (rt *routes) connect(peer identity.DeviceID, ceiling time.Duration) *remote {
 	s := rt.space
 	n := s.n
@@ -362,11 +361,7 @@ func (rt *routes) connect(peer identity.DeviceID, ceiling time.Duration) *remote
 	if r.waiting = append(remove(r.waiting, s), s); r.dialing {
 		return r
 	}
-	if r.failures > 64 {
-		ceiling *= 3
-	}
-	retryAt := r.at.Add(time.Duration(r.spread * float64(min(minBackoff<<min(r.failures, 16), ceiling))))
-	if r.failures > 0 && n.now.Before(retryAt) {
+	if retryAt := n.dialer.retryAt(r, ceiling); r.failures > 0 && n.now.Before(retryAt) {
 		rt.chooseAt(retryAt)
 		return r
 	}

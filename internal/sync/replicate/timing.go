@@ -46,6 +46,11 @@ const (
 	minBackoff   = 100 * time.Millisecond
 	hostBackoff  = 2 * time.Second
 	otherBackoff = 10 * time.Second
+	// Of the peers that have backed off so far, one is tried every probeEvery. None waits more than awayBackoffs
+	// times its backoff, which is also how long one may wait that has failed awayAfter times.
+	probeEvery   = time.Second
+	awayBackoffs = 3
+	awayAfter    = 64
 	// returnAfter is how long a preferred host must be well before it is used again.
 	returnAfter = 10 * time.Second
 	// lingerAfterRemoval is how long a removed device listens for a new grant.
