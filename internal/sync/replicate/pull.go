@@ -30,6 +30,8 @@ type backfill struct {
 	starved bool
 	asked   map[*entry]request
 	sources []*source
+	// cameAt is when blobs that were asked for last came.
+	cameAt time.Time
 	// lookAt is when to look over them, or zero.
 	lookAt time.Time
 }
@@ -108,7 +110,7 @@ func (b *backfill) came(e *entry) {
 	if !asked {
 		return
 	}
-	r.of.since = b.space.n.now
+	r.of.since, b.cameAt = b.space.n.now, b.space.n.now
 	r.of.pace(r, int(e.size))
 	if b.close(e); 4*r.of.owes[r.haste] <= 3*r.of.window {
 		b.ask(r.haste)
@@ -206,6 +208,9 @@ func (b *backfill) inspect(src *source) {
 	}
 	switch gone := src.from.closed || !src.from.link.well(); {
 	case src.idle(), !gone && now.Before(src.checkAt):
+	case !src.from.closed && src.owes[live] == 0 && b.othersFillLink(src):
+		src.since = later(src.since, b.cameAt)
+		src.lookLater(turnPatience)
 	case !src.lapsed(turnPatience) || src.from.compare.listing():
 		src.lookLater(turnPatience)
 	default:
@@ -219,6 +224,13 @@ func (b *backfill) inspect(src *source) {
 		b.takeBack(owed)
 		src.window, src.restUntil = minPull, now.Add(turnPatience)
 	}
+}
+
+// othersFillLink reports whether blobs keep coming from other peers. What a silent one has sent may then
+// be queued behind them on this node's own link, and asking elsewhere would bring it twice and no sooner.
+func (b *backfill) othersFillLink(src *source) bool {
+	waited := b.space.n.now.Sub(b.cameAt)
+	return waited < turnPatience || waited < parkFor && slices.ContainsFunc(b.sources, func(other *source) bool { return other != src && !other.idle() })
 }
 
 // usable returns the sources in the order to try them. The primary is the last of the hosts, since it has the live writes to send.
