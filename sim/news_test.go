@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/replicate"
 )
 
 // checkNamed fails if a message of any kind names to a former member a record from after its removal.
@@ -41,5 +42,18 @@ func TestARemovedDeviceIsNotToldThatALaterCutIsConfirmed(t *testing.T) {
 	n.converge(30 * time.Second)
 	if n.status(n.ada).Bytes > 0 {
 		t.Error("the removed device kept content")
+	}
+}
+
+func TestAWriteStaysLocalWhileItsRemovedAuthorHandsItOver(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	w.net.split(n.ada)
+	late := n.write(n.ada, n.root, "late")
+	w.must(n.remove(n.owner, n.ada, n.root))
+	w.run(10 * time.Second)
+	w.net.heal()
+	w.within(20*time.Second, "Ada hears of her removal", func() bool { return n.status(n.ada).HandingOver })
+	if state := late.state(); state != replicate.Local {
+		t.Errorf("the write is %v, want local", state)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/replicate"
 	"harborline/internal/sync/store"
+	"harborline/schema"
 )
 
 // Waiter knows what this peer expects, and waits for it.
@@ -47,6 +48,23 @@ func (a *Waiter) AwaitArrival(ctx context.Context, in vault.Scope, here func() b
 		return a.Node.Freshness(in.Space, in.ID).Opening && time.Since(asked) < freshness.StartWait
 	}
 	a.Life.WaitWhile(ctx, func() bool { return (opening() || a.Vault.AwaitsKey(in)) && !here() })
+}
+
+// AwaitDocuments follows [Waiter.AwaitArrival] for a write that means to replace whatever is at its path. Unless here says
+// that the document has come, it waits as a question would, and refuses if the scope is still being fetched.
+func (a *Waiter) AwaitDocuments(ctx context.Context, in vault.Scope, here func() bool) error {
+	var state freshness.State
+	asked, absent := time.Now(), false
+	a.Life.WaitWhile(ctx, func() bool {
+		state = a.Node.Freshness(in.Space, in.ID).State
+		absent = state.InProgress() && !here()
+		return absent && time.Since(asked) < JoinWait
+	})
+	if !absent || state == freshness.Connecting {
+		return nil
+	}
+	return schema.Errorf(schema.CodeUnavailable, "this peer is still fetching what it missed in %s, and cannot tell whether the document exists", a.Catalog.ScopePath(in)).
+		WithHint("nothing was written; try again when `harborline status` shows the space in sync, or make a new document with `put --new`")
 }
 
 // AwaitLevel waits while this device lacks a level on a scope, and records that could give it are on their way.

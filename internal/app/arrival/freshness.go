@@ -92,5 +92,5 @@ func (a *Waiter) ErrBehind(space authority.SpaceID, state freshness.State) error
 			WithHint("free some space; until then a version that is here can be read by its full ID")
 	}
 	return schema.Errorf(schema.CodeUnavailable, "this peer is still fetching what it missed in %s", a.Catalog.ScopePath(catalog.RootOf(space))).
-		WithHint("try again when `harborline status` shows the space in sync; writes work meanwhile")
+		WithHint("try again when `harborline status` shows the space in sync; writes to the documents that are here work meanwhile")
 }

@@ -34,7 +34,11 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 	if err := cmp.Or(s.Names.Require(in, authority.Write), s.Catalog.CheckNotGuestGroup(in, anotherDocument)); err != nil {
 		return schema.Imported{}, err
 	}
-	s.Arrival.AwaitArrival(ctx, in, func() bool { return false })
+	unknown := func() bool { return false } // Any of the files may have a document already.
+	s.Arrival.AwaitArrival(ctx, in, unknown)
+	if err := s.Arrival.AwaitDocuments(ctx, in, unknown); err != nil {
+		return schema.Imported{}, err
+	}
 	var (
 		mu       sync.Mutex
 		versions []item.ID
@@ -70,10 +74,7 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 		}
 	}
 	if err := s.Progress.AwaitAll(ctx, in.Space, wait, versions, reached); err != nil {
-		out.State, out.Trouble = schema.Replicated, describe.Error(err).Message
-		for i, version := range versions {
-			reached(i, describe.State(s.Node.Writes.State(in.Space, version)))
-		}
+		out.Trouble = describe.Error(err).Message
 	}
 	slices.SortStableFunc(out.Documents, func(a, b schema.Written) int { return cmp.Compare(a.Path, b.Path) })
 	return out, opts.Explain(out.State, out.Trouble)

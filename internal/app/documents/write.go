@@ -124,7 +124,12 @@ func (s *Service) writeIn(ctx context.Context, in vault.Scope, doc schema.Doc, o
 	case locate.IsBlank(doc.Path) && len(s.Vault.Namesakes(in, doc.Path)) == 0:
 		return vault.Entry{}, locate.ErrBlankPath()
 	}
-	s.Arrival.AwaitArrival(ctx, in, func() bool { return s.Finder.CanBuildOn(in, w) })
+	here := func() bool { return s.Finder.CanBuildOn(in, w) }
+	if s.Arrival.AwaitArrival(ctx, in, here); !opts.Create {
+		if err := s.Arrival.AwaitDocuments(ctx, in, here); err != nil {
+			return vault.Entry{}, err
+		}
+	}
 	if err := s.Catalog.CheckNotGuestGroup(in, anotherDocument); err != nil && doc.Resource == "" && len(s.Vault.Namesakes(in, doc.Path)) == 0 {
 		return vault.Entry{}, err
 	}

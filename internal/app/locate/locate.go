@@ -66,6 +66,11 @@ func (f *Finder) FindCurrent(doc schema.Doc) (at Document, err error) {
 		at.Resource, err = input.ParseID[item.ResourceID]("resource ID", doc.Resource)
 		if err == nil && f.Node.Eraser.WasErased(at.Scope.Space, at.Scope.ID, at.Resource) {
 			err = &schema.Error{Code: schema.CodeNotFound, Message: "the document has been erased", Erased: true}
+		} else if err == nil {
+			err = f.unlessMissed(at.Scope, func() bool {
+				_, here := f.Node.Latest.Document(at.Scope.Space, at.Resource)
+				return here
+			})
 		}
 		return at, err
 	}
@@ -81,8 +86,23 @@ func (f *Finder) FindCurrent(doc schema.Doc) (at Document, err error) {
 	return at, About(doc, err)
 }
 
-// AwaitKeys waits briefly for the keys of a scope's latest versions, and refuses if some do not come.
+// unlessMissed refuses a question about something that is named by its ID and is not here, if this peer's copy is
+// not current. An ID comes from a peer that has the thing, so "no such document" would be taken to mean that it is lost.
+func (f *Finder) unlessMissed(in vault.Scope, here func() bool) error {
+	state := f.Node.Freshness(in.Space, in.ID).State // First, since what arrives may make the copy current.
+	if state.UpToDate() || here() {
+		return nil
+	}
+	return schema.Errorf(schema.CodeUnavailable, "this peer does not have that yet, and its copy of %s is not current: %s", f.Catalog.ScopePath(in), arrival.Reasons[state]).
+		WithHint("try again when `harborline status` shows the space in sync")
+}
+
+// AwaitKeys waits briefly for the paths and the keys of a scope's latest versions, and refuses if some do not come.
 func (f *Finder) AwaitKeys(in vault.Scope) error {
+	// The index of paths follows the node's events, so it may lack a document that is here.
+	ctx, cancel := context.WithTimeout(f.Life.Ctx, arrival.JoinWait)
+	defer cancel()
+	f.Node.AwaitObserver(ctx)
 	locked, fetching := 0, false
 	f.Life.WaitWhile(f.Life.Ctx, func() bool {
 		if locked = f.Vault.Locked(in); locked == 0 {
@@ -147,16 +167,24 @@ func (f *Finder) Version(at Document, text string) (item.ID, error) {
 		return item.ID{}, nil
 	}
 	if id, err := item.ParseID(text); err == nil && id != (item.ID{}) {
-		return id, nil
+		return id, f.unlessMissed(at.Scope, func() bool {
+			_, err := f.Node.Latest.Item(at.Scope.Space, id)
+			fate, _ := f.Node.Eraser.Fate(at.Scope.Space, at.Scope.ID, at.Resource, id)
+			return err == nil || fate != replicate.Untouched
+		})
 	}
 	if err := f.AwaitHistory(at); err != nil {
 		return item.ID{}, err
 	}
+	missed := f.unlessMissed(at.Scope, func() bool { return len(text) < input.MinIDPrefix })
 	var ids []item.ID
 	for _, revision := range f.Node.Reader.History(at.Scope.Space, at.Resource) {
 		ids = append(ids, revision.ID)
 	}
-	switch ids = input.WithPrefix(ids, text); len(ids) {
+	if ids = input.WithPrefix(ids, text); len(ids) == 0 && missed != nil {
+		return item.ID{}, missed
+	}
+	switch len(ids) {
 	case 0:
 		return item.ID{}, schema.Errorf(schema.CodeNotFound, "the document has no version %q", input.Clip(text)).
 			WithHint("`harborline log` lists its versions; give at least %d digits of one", input.MinIDPrefix)
@@ -177,6 +205,9 @@ func (f *Finder) FindVersion(doc schema.Doc, version string) (Document, item.ID,
 		find = f.FindCurrent
 	}
 	at, err := find(doc)
+	if version != "" && at.Scope != (vault.Scope{}) && doc.Resource == "" && schema.CodeOf(err) == schema.CodeNotFound {
+		err = cmp.Or(f.unlessMissed(at.Scope, func() bool { return false }), err)
+	}
 	if err != nil {
 		return at, item.ID{}, err
 	}

@@ -48,24 +48,26 @@ func NewWait(opts schema.WriteOptions) (wait, error) {
 }
 
 // AwaitAll waits for some versions with one deadline, and gives each one's state to reached.
-func (t *Tracker) AwaitAll(ctx context.Context, space authority.SpaceID, w wait, versions []item.ID, reached func(int, schema.State)) error {
+// It returns the first trouble other than the deadline.
+func (t *Tracker) AwaitAll(ctx context.Context, space authority.SpaceID, w wait, versions []item.ID, reached func(int, schema.State)) (trouble error) {
 	bounded, cancel := t.Life.Bound(ctx, cmp.Or(w.opts.Timeout, schema.DefaultTimeout))
 	defer cancel()
 	for i, version := range versions {
 		state, err := t.Node.Writes.Await(bounded, space, version, w.state)
 		if err != nil && (bounded.Err() == nil || ctx.Err() != nil) {
-			return err
+			trouble = cmp.Or(trouble, err)
+			cancel() // The rest are only looked at.
 		}
-		// However short the timeout, a write that is reported as timed out is on this disk.
+		// However short the timeout, a write that is reported as timed out is on this disk, unless that has failed.
 		if state == replicate.Pending && w.state > state {
-			if err := t.Node.Sync(ctx); err != nil {
-				return err
+			if err = t.Node.Sync(ctx); err == nil {
+				state = max(replicate.Local, t.Node.Writes.State(space, version))
 			}
-			state = t.Node.Writes.State(space, version)
+			trouble = cmp.Or(trouble, err)
 		}
 		reached(i, describe.State(state))
 	}
-	return nil
+	return trouble
 }
 
 // Finish waits for a write and describes it.
@@ -73,7 +75,7 @@ func (t *Tracker) Finish(ctx context.Context, w wait, entry vault.Entry) (schema
 	out := describe.Written(entry)
 	if err := t.AwaitAll(ctx, entry.Scope.Space, w, []item.ID{entry.Version}, func(_ int, s schema.State) { out.State = s }); err != nil {
 		// The version has been made and may yet spread, so to report a failure would be false.
-		out.State, out.Trouble = describe.State(t.Node.Writes.State(entry.Scope.Space, entry.Version)), describe.Error(err).Message
+		out.Trouble = describe.Error(err).Message
 	}
 	t.Counters.ObserveWrite(out.State, time.Since(w.started))
 	return out, w.opts.Explain(out.State, out.Trouble)

@@ -59,16 +59,18 @@ type Writes struct {
 	awaited map[*entry]*broadcast
 }
 
-// State returns how safe an item is known to be. Another device's counts as saved, unless it is in doubt.
+// State returns how safe an item is known to be, even in a scope that has just been lost.
+// Another device's counts as saved, unless it is in doubt.
 func (ws *Writes) State(space authority.SpaceID, id item.ID) State {
 	n := ws.node
 	n.lock()
 	defer n.unlock()
-	e, err := n.readable(space, id)
-	if err != nil {
-		return Pending
+	if s := n.spaces[space]; s != nil {
+		if e := s.item(id); e != nil {
+			return e.state()
+		}
 	}
-	return e.state()
+	return Pending
 }
 
 // Await waits until an item has reached a state, and returns the state that it is

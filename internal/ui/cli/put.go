@@ -45,14 +45,15 @@ func describeState(s client.State) string {
 type putCmd struct {
 	File string   `arg:"" help:"A file, a folder, or - for stdin."`
 	Doc  placeArg `arg:"" complete:"doc" help:"SCOPE:PATH. If PATH is empty or ends in /, a file keeps its name."`
-	Base string   `placeholder:"VERSION" help:"Fail if the document has changed since this version."`
+	Base string   `xor:"base" placeholder:"VERSION" help:"Fail if the document has changed since this version."`
+	New  bool     `xor:"base" help:"Fail if this device has a document at the path. It does not wait for a catch-up."`
 	consentFlags
 	waitFlags
 }
 
 func (p putCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	opts := p.options()
-	opts.Base = p.Base
+	opts.Base, opts.Create = p.Base, p.New
 	opts.Size = e.sizeOf(p.File)
 	if err := client.CheckDocumentSize(opts.Size); err != nil {
 		return err
@@ -109,6 +110,8 @@ func executable(info fs.FileInfo) bool { return info.Mode().IsRegular() && info.
 func (p putCmd) importFolder(ctx context.Context, e *env, c *client.Client) error {
 	if p.Base != "" {
 		return usage("leave out --base", "--base applies to one document, and %s is a folder", p.File)
+	} else if p.New {
+		return usage("leave out --new", "--new applies to one document, and %s is a folder", p.File)
 	}
 	root, err := os.OpenRoot(p.File)
 	if err != nil {
