@@ -128,6 +128,7 @@ func (wa *watch) checkAnswers() {
 		if wa.w.now.Sub(wa.hostsSince[p].since) < stalenessBound { // These were not the hosts then.
 			continue
 		}
+		wa.checkAccessAnswers(p, g)
 		for _, wr := range wa.writes {
 			scope, id := wr.entry.Scope.ID, wr.entry.Version
 			if p.stored[id] != 0 || p.listed[id] || wa.erasedOn(p, wr) || !g.HasScope(scope) || g.DeviceLevel(p.id, scope) < authority.Hold {
@@ -142,5 +143,17 @@ func (wa *watch) checkAnswers() {
 			}
 		}
 		p.settle()
+	}
+}
+
+// checkAccessAnswers requires a member that calls its records current to have every cut that was confirmed ten seconds ago.
+func (wa *watch) checkAccessAnswers(p *peer, g *authority.Graph) {
+	removed := func(by *peer) bool {
+		return by.graphs[wa.id] != nil && by.graphs[wa.id].Membership(p.id) == authority.Former
+	}
+	for id, at := range wa.confirmedAt {
+		if wa.w.now.Sub(at) > stalenessBound && !g.Has(id) && !slices.ContainsFunc(wa.w.peers, removed) && p.node.RecordFreshness(wa.id).State.UpToDate() {
+			wa.w.t.Fatalf("at %v: %s calls its records current without the cut %.6s, confirmed %v ago", wa.w.now.Sub(epoch), p, id, wa.w.now.Sub(at))
+		}
 	}
 }

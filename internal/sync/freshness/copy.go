@@ -20,6 +20,8 @@ type Copy struct {
 	lostDisk bool
 	// settled is set once StartWait has passed. Until then a space with no lease is hesitant while a host has yet to answer.
 	settled, hesitant bool
+	// recordsLate is set while this peer cannot tell that it has every record that most hosts have.
+	recordsLate bool
 	// born is when the process started, and awake when it last woke or first heard of the space.
 	born, awake time.Time
 	// made is when the space was made here, if it was.
@@ -135,6 +137,7 @@ func (c *Copy) Step(s Situation, parts []Part) time.Time {
 	if s.Hosting && !c.Serves(s.Now) {
 		c.past(s, c.currentSince.Add(StartWait)) // Until then its lease is expected.
 	}
+	c.recordsLate = c.lacksRecords(s) || !c.hasRecords(s)
 	c.settled = c.past(s, c.awake.Add(StartWait))
 	c.hesitant = s.Lease == 0 && !c.settled && s.anyHost(func(p Peer) bool { return p.Progress < Agreed })
 	return c.next
@@ -200,6 +203,7 @@ func (c *Copy) Claims(now time.Time, toHost bool) (st protocol.Standing) {
 		add(protocol.Saving, ready || c.settled)
 		add(protocol.Current, ready && c.state >= Current)
 		add(protocol.Lagging, ready && c.state == Trailing && !toHost)
+		add(protocol.RecordsLate, ready && c.recordsLate && !toHost)
 		add(protocol.CatchingUp, c.state.InProgress() || !ready && c.state == Current && now.Before(c.currentSince.Add(StartWait)))
 	} else {
 		add(protocol.CatchingUp, !toHost && c.phase <= Rebuilding)

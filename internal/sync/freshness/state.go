@@ -132,14 +132,15 @@ func (c *Copy) lacksRecords(s Situation) bool {
 }
 
 func (c *Copy) hasRecords(s Situation) bool {
+	gaveAll := func(p Peer) bool { return p.testifies() && !p.says(protocol.RecordsLate) }
 	switch {
 	case s.Hosting:
-		return s.Voters.Prevails(append(s.those(Peer.testifies), s.Self))
+		return s.Voters.Prevails(append(s.those(gaveAll), s.Self))
 	case s.Voters.Len() == 0:
-		return s.Others == 0 || s.any(Peer.testifies)
+		return s.Others == 0 || s.any(gaveAll)
 	}
 	return s.anyHost(func(p Peer) bool {
-		return p.testifies() && (p.says(protocol.Current|protocol.Lagging) || p.says(protocol.Ready) && p.says(protocol.CatchingUp))
+		return gaveAll(p) && (p.says(protocol.Current|protocol.Lagging) || p.says(protocol.Ready) && p.says(protocol.CatchingUp))
 	})
 }
 

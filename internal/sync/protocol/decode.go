@@ -61,9 +61,9 @@ func (d *decoder) message(t tag) Message {
 	case tagItem:
 		return &Item{Flags: ItemFlags(d.Uint8()), Item: d.item(), Payload: d.Rest()}
 	case tagCompare:
-		return &Compare{Set: d.set(), Instead: d.Bool(), Data: d.Rest()}
+		return &Compare{Set: d.set(), Instead: d.Bool(), Doubts: Doubts{d.Uint32(), d.Uint32()}, Data: d.Rest()}
 	case tagCompared:
-		return &Compared{Set: d.set(), Ask: d.Bool()}
+		return &Compared{Set: d.set(), Ask: d.Bool(), Outdated: d.Bool(), Doubts: Doubts{d.Uint32(), d.Uint32()}}
 	case tagHint:
 		return &Hint{Scope: d.Key(), IDs: d.ids()}
 	case tagComing:

@@ -135,11 +135,15 @@ func appendSet(b []byte, s Set) []byte {
 }
 
 func (m *Compare) encode(b []byte) ([]byte, [][]byte) {
-	return flat.AppendBool(appendSet(b, m.Set), m.Instead), [][]byte{m.Data}
+	return m.Doubts.appendTo(flat.AppendBool(appendSet(b, m.Set), m.Instead)), [][]byte{m.Data}
 }
 
 func (m *Compared) encode(b []byte) ([]byte, [][]byte) {
-	return flat.AppendBool(appendSet(b, m.Set), m.Ask), nil
+	return m.Doubts.appendTo(flat.AppendBool(flat.AppendBool(appendSet(b, m.Set), m.Ask), m.Outdated)), nil
+}
+
+func (d Doubts) appendTo(b []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, d.Sender), d.Receiver)
 }
 
 func (m *Hint) encode(b []byte) ([]byte, [][]byte) {

@@ -69,6 +69,8 @@ const (
 	Overloaded
 	// Roomy means that it is a device with room for gigabytes more than it knows of, so blobs that it has not asked for do it no harm.
 	Roomy
+	// RecordsLate means that most hosts may have had a record for a while that this peer has not sent the receiver.
+	RecordsLate
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.
@@ -164,14 +166,25 @@ type Compare struct {
 	Set Set
 	// Instead is set on a first step if the sender has left the receiver's own first step unanswered.
 	Instead bool
+	Doubts  Doubts
 	Data    []byte
 }
+
+// Doubts says how often each end of a channel had had cause to compare again when an exchange began. Every step repeats it,
+// so that an exchange which ends late is not taken for a later one. A first step cannot know the receiver's count.
+type Doubts struct{ Sender, Receiver uint32 }
+
+// Reply returns the counts as the receiver sends them back.
+func (d Doubts) Reply() Doubts { return Doubts{Sender: d.Receiver, Receiver: d.Sender} }
 
 // Compared ends an exchange. It follows every item that the sender found missing.
 type Compared struct {
 	Set Set
 	// Ask requests the receiver's items and its own Compared.
 	Ask bool
+	// Outdated is set if the sender may have kept items back since the exchange began, so that it proves nothing.
+	Outdated bool
+	Doubts   Doubts
 }
 
 // Hint names new items that the receiver should get from elsewhere. With no IDs

@@ -40,9 +40,10 @@ type shortfall struct {
 	// quickBytes counts the bytes of such pages, and slowed is set once they have stopped.
 	quickBytes int
 	slowed     bool
-	// ask and since are for the Compared that follows it.
-	ask   bool
-	since time.Time
+	// ask, doubts and since are for the Compared that follows it.
+	ask    bool
+	doubts protocol.Doubts
+	since  time.Time
 	// newFrom is the first seq that is newer than the comparison, or zero.
 	newFrom uint64
 	// preview is set if a preview goes first. It sends some items ahead of their turn.
@@ -75,12 +76,12 @@ func (f *shortfall) add(sc *scope, found digest.Lacks) bool {
 
 // conclude ends this side of a comparison: it sends what the other end lacks, and a Compared behind it.
 // A comparison that ends while the last one's findings are being sent is merged with it.
-func (b *backlog) conclude(set *itemSet, ask bool) {
+func (b *backlog) conclude(set *itemSet, ask bool, doubts protocol.Doubts) {
 	c := b.channel
 	v := &c.compare.sets[set.slot]
 	f := new(shortfall)
 	*f, v.lacks = v.lacks, shortfall{}
-	f.set, f.ask, f.since = set, ask, c.link.n.now
+	f.set, f.ask, f.doubts, f.since = set, ask, doubts, c.link.n.now
 	for i := range f.gaps {
 		f.gaps[i].found = 1
 	}
@@ -285,7 +286,8 @@ func (b *backlog) queueItems(f *shortfall) {
 	}
 	if b.queuePage(f, page, true); last {
 		b.shortfalls = remove(b.shortfalls, f)
-		c.send(bulkLane, &protocol.Compared{Set: f.set.Set, Ask: f.ask})
+		outdated := f.doubts.Sender < c.compare.sets[f.set.slot].withheldAt
+		c.send(bulkLane, &protocol.Compared{Set: f.set.Set, Ask: f.ask, Outdated: outdated, Doubts: f.doubts})
 	}
 }
 

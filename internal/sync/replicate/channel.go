@@ -254,6 +254,9 @@ func (c *channel) standing() protocol.Standing {
 	if c.lag.reasons != 0 && c.mode == protocol.Full && (st&protocol.Current != 0 || c.space.host == c.host) {
 		st |= protocol.Lagging
 	}
+	if c.lag.reasons&lagRecords != 0 {
+		st |= protocol.RecordsLate
+	}
 	return st
 }
 

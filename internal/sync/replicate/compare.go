@@ -18,6 +18,8 @@ type comparisons struct {
 	// sets has one element for each of the space's sets of items.
 	sets     []comparison
 	lastSync time.Time
+	// doubts counts the times that a set has been doubted.
+	doubts uint32
 	// bulkAt is when bulk items last kept the comparisons alive.
 	bulkAt time.Time
 	// unannounced counts the ends of comparisons that the observer has yet to hear of.
@@ -54,8 +56,9 @@ type comparison struct {
 	probed bool
 	// passedOver is set while the other end waits for an answer to its start, which will not come.
 	passedOver bool
-	// outdated is set if the comparison under way began too early to settle it.
-	outdated bool
+	// These are the channel's count of doubts when the set was last doubted, when the other end last may have missed
+	// items of it, and when the latest comparison began. Only one that began after a doubt can end that.
+	doubtedAt, withheldAt, begunAt uint32
 	// round counts the times that the device has asked for a preview to begin again.
 	round uint8
 	bulk  bulkNews
@@ -70,6 +73,12 @@ func (v *comparison) settled() bool { return v.agreement >= settled }
 // restart follows anything that may have made the other end miss items.
 // Both ends usually notice, and the one that opened the channel goes first.
 func (cs *comparisons) restart(set *itemSet) {
+	cs.setAside(set)
+	cs.sets[set.slot].withheldAt = cs.doubts
+}
+
+// repeat has a set compared again before it counts as settled.
+func (cs *comparisons) repeat(set *itemSet) {
 	c := cs.channel
 	v := &cs.sets[set.slot]
 	v.agreement = doubted
@@ -85,7 +94,7 @@ func (cs *comparisons) restart(set *itemSet) {
 	}
 }
 
-// restartAll sets aside what has been compared so far, and what is being compared.
+// restartAll follows anything that may have made this node miss items. It sets aside what has been compared so far, and what is being compared.
 func (cs *comparisons) restartAll() {
 	for _, set := range cs.channel.space.sets[:len(cs.sets)] {
 		cs.setAside(set)
@@ -94,9 +103,9 @@ func (cs *comparisons) restartAll() {
 
 // setAside is restartAll for one set.
 func (cs *comparisons) setAside(set *itemSet) {
-	cs.restart(set)
-	v := &cs.sets[set.slot]
-	v.outdated = !v.until.IsZero()
+	cs.doubts++
+	cs.sets[set.slot].doubtedAt = cs.doubts
+	cs.repeat(set)
 }
 
 // retry starts again those that the other end was not ready for.
@@ -231,7 +240,8 @@ func (cs *comparisons) tick() {
 		default:
 			v.due, v.until, v.probed = time.Time{}, s.wakeIn(compareTimeout), true
 			v.seekBulk()
-			c.send(storedLane, &protocol.Compare{Set: set.Set, Instead: v.passedOver, Data: set.digest.Probe()})
+			v.begunAt = cs.doubts
+			c.send(storedLane, &protocol.Compare{Set: set.Set, Instead: v.passedOver, Doubts: protocol.Doubts{Sender: v.begunAt}, Data: set.digest.Probe()})
 			v.passedOver = false
 			if !v.settled() && !set.Envelopes {
 				cs.awaitAnswer()
@@ -303,8 +313,9 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 	if err != nil {
 		return err
 	}
+	doubts := m.Doubts.Reply()
 	if digest.IsProbe(m.Data) {
-		v.due = time.Time{}
+		v.due, v.begunAt, doubts.Sender = time.Time{}, cs.doubts, cs.doubts
 		v.seekBulk()
 	}
 	v.until, v.probed = s.wakeIn(compareTimeout), false
@@ -313,10 +324,10 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 		return errOverBudget
 	}
 	if reply == nil {
-		c.backlog.conclude(set, true)
+		c.backlog.conclude(set, true, doubts)
 		return nil
 	}
-	c.send(storedLane, &protocol.Compare{Set: m.Set, Data: reply})
+	c.send(storedLane, &protocol.Compare{Set: m.Set, Doubts: doubts, Data: reply})
 	return nil
 }
 
@@ -327,17 +338,20 @@ func (cs *comparisons) onCompared(m *protocol.Compared) {
 		return
 	}
 	if m.Ask {
-		c.backlog.conclude(set, false)
+		c.backlog.conclude(set, false, m.Doubts.Reply())
 	}
 	s, v := c.space, &cs.sets[set.slot]
+	tooEarly := m.Doubts.Receiver < v.doubtedAt
+	if tooEarly && v.begunAt >= v.doubtedAt && !v.settled() && !v.until.IsZero() { // A later one is under way.
+		return
+	}
 	v.until, v.probed = time.Time{}, false
 	s.wakeAt(v.due)
 	set.turn.end(c)
 	c.promises.end(set)
 	cs.foundBulk(set)
-	if v.outdated || !v.settled() && s.isPromised(set) {
-		v.outdated = false
-		cs.restart(set)
+	if !v.settled() && (tooEarly || m.Outdated || s.isPromised(set)) {
+		cs.repeat(set)
 		return
 	}
 	if v.settled() {

@@ -73,9 +73,6 @@ func (fd *feed) askToUse(carrier identity.DeviceID) {
 	}
 }
 
-// lagCarried is items that have waited long on their way to a reader's carrier.
-const lagCarried = lagWithheld << 1
-
 // inspectCarriedLag ends the lag once the last hints have surely arrived.
 func (fd *feed) inspectCarriedLag() {
 	c := fd.channel

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/authority"
 	"harborline/internal/sync/freshness"
 )
 
@@ -13,6 +14,8 @@ type lagging struct {
 	reasons lag
 	// unsentSince is when the oldest item came that was left to a comparison, until that is over.
 	unsentSince time.Time
+	// recordsSince is when records were first found waiting, until none is.
+	recordsSince time.Time
 }
 
 // lag is why the other end may lack items that have been here for a while.
@@ -23,6 +26,10 @@ const (
 	lagQueued lag = 1 << iota
 	// lagWithheld is items that were not queued, and that the next comparison will find.
 	lagWithheld
+	// lagCarried is items that have waited long on their way to a reader's carrier.
+	lagCarried
+	// lagRecords is records that have waited long. No item passes them.
+	lagRecords
 )
 
 func (g *lagging) set(why lag, on bool) {
@@ -43,9 +50,22 @@ func (g *lagging) leaveToComparison(set *itemSet) {
 	g.unsentSince = earlier(g.unsentSince, g.channel.link.n.now)
 }
 
+// inspectRecords notices records that wait behind many others, or for the other end's own.
+func (g *lagging) inspectRecords() {
+	c := g.channel
+	now := c.link.n.now
+	if c.membership != authority.Member || !c.records.heard || c.records.allSent() {
+		g.recordsSince = time.Time{}
+	} else {
+		g.recordsSince = earlier(g.recordsSince, now)
+	}
+	g.set(lagRecords, !g.recordsSince.IsZero() && now.Sub(g.recordsSince) >= freshness.LagAfter-tickEvery) // They may have come a tick before.
+}
+
 func (g *lagging) inspect() {
 	c := g.channel
 	now := c.link.n.now
+	g.inspectRecords()
 	pending := func(v comparison) bool { return !v.until.IsZero() || !v.due.IsZero() && v.due.Sub(now) <= compareSoon }
 	if !g.unsentSince.IsZero() && !slices.ContainsFunc(c.compare.sets, pending) && !c.backlog.owes() {
 		g.unsentSince = time.Time{}

@@ -28,6 +28,8 @@ type liveness struct {
 	// patience is the share of the usual silence after which this link is pinged.
 	patience float64
 	stalled  bool
+	// delayed is set while echoes take so long that what arrives over the link may be old news.
+	delayed bool
 	// wellSince is when the link last recovered, or began.
 	wellSince time.Time
 	// roundTrip is a running average of the time to an answer, and leastTrip the shortest.
@@ -117,6 +119,9 @@ func (lv *liveness) onPong() {
 	}
 	lv.echoAt = n.now
 	lv.observeRoundTrip(trip)
+	if lv.setDelayed(trip); lv.delayed {
+		lv.measure()
+	}
 	l.writer.land()
 	if len(l.writer.laden) > 0 {
 		l.pumpNow.Ring()
@@ -126,6 +131,25 @@ func (lv *liveness) onPong() {
 	}
 	lv.pongBy, lv.patience = time.Time{}, 1-l.n.jitter.Float64()/2
 	lv.setStalled(false)
+}
+
+// measure asks for an echo, unless one is awaited. It does not test the link.
+func (lv *liveness) measure() {
+	if l := lv.link; l.writer.path.OldestMark().IsZero() {
+		lv.pingWanted = true
+		l.pumpNow.Ring()
+	}
+}
+
+// setDelayed follows the time that an echo has taken, or has taken so far. The other end
+// cannot tell of a queue that is on the way or in this machine's buffers, since its word would wait there too.
+func (lv *liveness) setDelayed(trip time.Duration) {
+	if delayed := trip >= freshness.LagAfter+lv.distance(); delayed != lv.delayed {
+		lv.delayed = delayed
+		for _, c := range lv.link.sortedChannels() {
+			c.restep()
+		}
+	}
 }
 
 func (lv *liveness) setStalled(stalled bool) {
@@ -166,6 +190,11 @@ func (lv *liveness) inspect() {
 		c.lag.inspect()
 		c.pushBack.inspect()
 	}
+	if marked := l.writer.path.OldestMark(); !marked.IsZero() && !lv.delayed {
+		if lv.setDelayed(n.now.Sub(marked)); lv.delayed && quiet == pingAfter {
+			lv.ping(routinePingWait)
+		}
+	}
 	silence := n.now.Sub(lv.heardAt)
 	unanswered := time.Duration(0)
 	if !lv.pongBy.IsZero() {
@@ -180,6 +209,8 @@ func (lv *liveness) inspect() {
 	case quiet > 0 && silence >= time.Duration(lv.patience*float64(quiet)),
 		lv.sluggish() && n.now.Sub(lv.pingedAt) >= pingAfter: // To see it recover.
 		lv.ping(routinePingWait)
+	case quiet == pingAfter && n.now.Sub(later(lv.echoAt, l.since)) >= pingAfter:
+		lv.measure()
 	case l.dialed && n.now.Sub(lv.sentAt) >= beatAfter && len(l.control) == 0:
 		l.send(&protocol.Beat{})
 	}

@@ -22,8 +22,16 @@ type parking struct {
 	freed []*parkedItem
 	// stuck are documents with a version that waited in vain.
 	stuck map[item.ResourceID]item.ID
+	// givenUp has, by the item that it lacked, each such version that a host sent.
+	givenUp map[item.ID]droppedItem
 	// overdue is set while one of them keeps this copy from being current.
 	overdue bool
+}
+
+type droppedItem struct {
+	id       item.ID
+	resource item.ResourceID
+	scope    *scope
 }
 
 type parkedItem struct {
@@ -61,6 +69,19 @@ func (p *parking) arrived(id item.ID) {
 		p.freed = append(p.freed, list...)
 		delete(p.waitingFor, id)
 	}
+	if dropped, ok := p.givenUp[id]; ok { // What it needed was only slow.
+		delete(p.givenUp, id)
+		delete(p.stuck, dropped.resource)
+		if p.byID[dropped.id] == nil && p.space.item(dropped.id) == nil {
+			p.compareWithHosts(dropped.scope)
+		}
+	}
+}
+
+// isStuck reports whether a document has a version that waited in vain, and has not come since.
+func (p *parking) isStuck(resource item.ResourceID) bool {
+	id, stuck := p.stuck[resource]
+	return stuck && p.space.item(id) == nil
 }
 
 // release takes an item out of the parking.
@@ -111,8 +132,11 @@ func (p *parking) tick() {
 		case s.due(pi.until):
 			p.release(pi)
 			wait := compareEvery
-			if last, before := p.stuck[it.Resource]; it.Kind.OfDocument() && len(p.stuck) < maxExpected {
-				if put(&p.stuck, it.Resource, it.ID); !before || s.item(last) != nil {
+			if pi.from.host && len(p.givenUp) < maxExpected {
+				put(&p.givenUp, pi.missing[0], droppedItem{it.ID, it.Resource, s.byScope[it.Scope]})
+			}
+			if before := p.isStuck(it.Resource); it.Kind.OfDocument() && len(p.stuck) < maxExpected {
+				if put(&p.stuck, it.Resource, it.ID); !before {
 					wait = retryEvery // What it needs may only be slow, and not missing everywhere.
 					p.dropped(pi.from, s.byScope[it.Scope])
 				}
@@ -135,8 +159,7 @@ func (p *parking) tick() {
 
 // isOverdue reports whether a majority of the hosts may have had a waiting item for some time. Only a live write is known to be new.
 func (p *parking) isOverdue(pi *parkedItem) bool {
-	_, stuck := p.stuck[pi.message.Item.Resource]
-	return pi.from.host && !stuck && (pi.message.Flags&protocol.Live == 0 || pi.until.Sub(p.space.n.now) <= parkFor-freshness.LagAfter)
+	return pi.from.host && !p.isStuck(pi.message.Item.Resource) && (pi.message.Flags&protocol.Live == 0 || pi.until.Sub(p.space.n.now) <= parkFor-freshness.LagAfter)
 }
 
 func (p *parking) setOverdue(overdue bool) {
@@ -148,8 +171,14 @@ func (p *parking) setOverdue(overdue bool) {
 
 // dropped follows the loss of an item that a host sent. This node is then in step with none of the hosts, whatever it has compared.
 func (p *parking) dropped(from *channel, sc *scope) {
+	if from.host {
+		p.compareWithHosts(sc)
+	}
+}
+
+func (p *parking) compareWithHosts(sc *scope) {
 	for _, c := range p.space.channels {
-		if from.host && c.host && c.mode == protocol.Full && c.shares(sc.main) {
+		if c.host && c.mode == protocol.Full && c.shares(sc.main) {
 			c.compare.setAside(sc.main)
 		}
 	}

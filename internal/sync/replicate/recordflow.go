@@ -232,6 +232,7 @@ func (f *recordFlow) sendFrame() bool {
 		return true
 	}
 	f.backlog = nil
+	c.lag.inspectRecords()
 	if len(list) > 0 && len(f.missing) == 0 {
 		f.known = append(f.known, f.removal...)
 	}

@@ -318,9 +318,10 @@ func (sc *scope) record() authority.RecordID {
 }
 
 // enrolStrangers admits connected devices whose chains show that they act for a member.
+// A relay leaves that to the hosts, since nobody would take the record from it.
 func (s *space) enrolStrangers() {
 	n := s.n
-	for i := 0; i < len(s.channels); i++ {
+	for i := 0; i < len(s.channels) && !s.relaying; i++ {
 		c := s.channels[i]
 		if c.membership != authority.Stranger || c.link.chain == (identity.Chain{}) || s.membership != authority.Member {
 			continue

@@ -101,6 +101,12 @@ func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	if s.expected.awaitsBulk(c) || s.expected.overdueFrom(c) {
 		p.Says |= protocol.Lagging
 	}
+	if c.link.liveness.delayed {
+		p.Says |= protocol.Lagging | protocol.RecordsLate
+	}
+	if c.mode != protocol.Full { // Its link is tested so seldom that it may have been dead for a while.
+		p.Says |= protocol.RecordsLate
+	}
 	switch {
 	case c.membership != authority.Member:
 		p.Says = 0
@@ -163,7 +169,6 @@ func (sg *standing) awaitsItems(sc *scope) bool {
 	s := sg.space
 	return slices.ContainsFunc(s.expected.list, func(x expectation) bool { return s.item(x.id) == nil }) ||
 		slices.ContainsFunc(s.parked.list, func(pi *parkedItem) bool {
-			_, stuck := s.parked.stuck[pi.message.Item.Resource]
-			return !pi.gone && !stuck && pi.message.Item.Scope == sc.id
+			return !pi.gone && pi.message.Item.Scope == sc.id && !s.parked.isStuck(pi.message.Item.Resource)
 		})
 }
