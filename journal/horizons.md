@@ -29,8 +29,16 @@ each version. `go test -run - -bench Horizon ./internal/content/vault`, three ru
 | 700 | 0.19 s | 117 |
 | 20,000 | 4.6 s | 3,334 |
 
-Old inventories are not collected. A key for each document and epoch, in place of one for each version, would shrink them, but only for
-versions written from then on.
+That is the first list. Each later one listed everything again: 1.5 MB on every peer at 20,000 versions, so at 200,000 the 19th grant used up the granter's allowance.
+
+| Option | Why not, or why |
+|---|---|
+| Collect old inventories | Bounds the disk, but every grant still sends the whole list to everyone |
+| A key for each document and epoch | Helps only versions written from then on, and still grows with the documents |
+| Let a page list the keys of earlier pages (chosen) | A page is a message with a key of its own, like a version. Old pages serve as they are |
+
+Only the last was built. The granter still works out all that the newcomer may read, and then replaces each earlier page that has nothing else by its key.
+So the rule for what may be read did not change, and a page with one forbidden key is never passed on. The granter's time still grows with the scope.
 
 ## Wrong guesses
 

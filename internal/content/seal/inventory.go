@@ -13,12 +13,14 @@ const inventoryContext = "harborline inventory 1"
 // Inventory is one page of a list of what may still be read of the items under earlier epochs.
 type Inventory struct {
 	// Horizon is set on the pages that were made with it, and Pages is then how many they are.
-	Horizon  authority.RecordID
-	Pages    uint32
+	Horizon authority.RecordID
+	Pages   uint32
+	// Index is set if the listings are of other pages, whose listings then count as this one's.
+	Index    bool
 	Listings []Listing
 }
 
-// Listing is the key of one version or note. A zero key says that the version is withheld.
+// Listing is the key of one version, note or page. A zero key says that the version is withheld.
 type Listing struct {
 	Item item.ID
 	Key  MessageKey
@@ -30,12 +32,15 @@ func (s *Secret) SealInventory(page Inventory) []byte {
 	for _, l := range page.Listings {
 		b = flat.AppendKey(flat.AppendKey(b, l.Item), l.Key)
 	}
+	if page.Index {
+		b = append(b, indexMark)
+	}
 	return s.Seal([]byte(inventoryContext), b)
 }
 
 // OpenInventory fails for a note of any other kind.
-func (s *Secret) OpenInventory(sealed []byte) (Inventory, error) {
-	plain, err := s.Open([]byte(inventoryContext), sealed)
+func (k MessageKey) OpenInventory(sealed []byte) (Inventory, error) {
+	plain, err := k.Open([]byte(inventoryContext), sealed)
 	if err != nil {
 		return Inventory{}, err
 	}
@@ -44,10 +49,13 @@ func (s *Secret) OpenInventory(sealed []byte) (Inventory, error) {
 	for range r.Len() / listingSize {
 		page.Listings = append(page.Listings, Listing{r.Key(), r.Key()})
 	}
-	if !r.Done() {
+	if page.Index = r.Len() > 0; page.Index && r.Uint8() != indexMark || !r.Done() {
 		return Inventory{}, ErrInvalid
 	}
 	return page, nil
 }
+
+// indexMark ends an index page.
+const indexMark = 1
 
 const listingSize = len(item.ID{}) + len(MessageKey{})

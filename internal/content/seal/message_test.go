@@ -24,10 +24,11 @@ func TestAMessageKeyOpensOnlyItsMessage(t *testing.T) {
 
 func TestAFullPageOfAnInventoryFitsANote(t *testing.T) {
 	secret := Domain{Purpose: ForEpoch}.NewSecret()
-	page := Inventory{Horizon: [32]byte{1}, Pages: 2, Listings: slices.Repeat([]Listing{{item.ID{3}, MessageKey{4}}}, MaxListings)}
+	page := Inventory{Horizon: [32]byte{1}, Pages: 2, Index: true, Listings: slices.Repeat([]Listing{{item.ID{3}, MessageKey{4}}}, MaxListings)}
 	sealed := secret.SealInventory(page)
-	got, err := secret.OpenInventory(sealed)
-	if err != nil || got.Horizon != page.Horizon || got.Pages != 2 || !slices.Equal(got.Listings, page.Listings) || len(sealed) > item.MaxSmallSealed {
+	key, _ := secret.MessageKey(sealed) // A wrong one opens nothing.
+	got, err := key.OpenInventory(sealed)
+	if err != nil || got.Horizon != page.Horizon || got.Pages != 2 || !got.Index || !slices.Equal(got.Listings, page.Listings) || len(sealed) > item.MaxSmallSealed {
 		t.Errorf("%d bytes open as %+v, %v", len(sealed), got, err)
 	}
 }

@@ -73,8 +73,14 @@ func (s *scope) latestHorizons() (latest []*authority.Record) {
 func (s *scope) hasWholeInventory(horizon *authority.Record) (whole bool) {
 	var withheld []item.ID
 	s.withInventory(func(x *inventory) {
-		if drawn := x.drawn[drawing{horizon.ID(), horizon.Signer()}]; drawn != nil {
-			whole, withheld = drawn.held >= drawn.all, drawn.withheld
+		drawn, pages := x.drawn[drawing{horizon.ID(), horizon.Signer()}], map[*page]bool{}
+		whole = len(drawn) > 0 && len(drawn) >= int(drawn[0].Pages) && x.below(drawn, pages)
+		for p := range pages {
+			for _, l := range p.Listings {
+				if l.Key == (seal.MessageKey{}) {
+					withheld = append(withheld, l.Item)
+				}
+			}
 		}
 	})
 	return whole && !slices.ContainsFunc(withheld, func(id item.ID) bool {
@@ -130,11 +136,22 @@ type stocktake struct {
 	latest           []*authority.Record
 	behind           map[item.ID]bool
 	current, history []seal.Listing
+	// carried are the pages that those since the latest horizon led to at its start.
+	carried map[*page]bool
 }
 
 func newStocktake(s *scope) *stocktake {
-	return &stocktake{scope: s, latest: s.latestHorizons(), behind: map[item.ID]bool{}}
+	t := &stocktake{scope: s, latest: s.latestHorizons(), behind: map[item.ID]bool{}, carried: map[*page]bool{}}
+	if len(t.latest) > 0 {
+		s.withInventory(func(x *inventory) {
+			x.below(slices.DeleteFunc(slices.Clone(x.order), func(p *page) bool { return t.isBehind(p.epoch) }), t.carried)
+		})
+	}
+	return t
 }
+
+// counts reports whether someone who is let in now can get to a listing.
+func (t *stocktake) counts(l listing) bool { return t.carried[l.page] || !t.isBehind(l.page.epoch) }
 
 // isBehind reports whether an epoch is behind a horizon.
 func (t *stocktake) isBehind(id item.ID) bool {
@@ -148,11 +165,11 @@ func (t *stocktake) isBehind(id item.ID) bool {
 }
 
 func (t *stocktake) listed(id item.ID, key seal.MessageKey) bool {
-	return slices.ContainsFunc(t.listingsOf(id), func(l listing) bool { return l.key == key && !t.isBehind(l.epoch) })
+	return slices.ContainsFunc(t.listingsOf(id), func(l listing) bool { return l.key == key && t.counts(l) })
 }
 
 func (t *stocktake) hasKey(id item.ID) bool {
-	return slices.ContainsFunc(t.listingsOf(id), func(l listing) bool { return !l.withholds() && !t.isBehind(l.epoch) })
+	return slices.ContainsFunc(t.listingsOf(id), func(l listing) bool { return !l.withholds() && t.counts(l) })
 }
 
 // unlisted reports whether a version is behind a horizon, and the inventory has no key for it.
@@ -170,19 +187,7 @@ func (t *stocktake) disclose(list *[]seal.Listing, id item.ID) {
 	if err != nil || !t.isBehind(it.Epoch) {
 		return
 	}
-	var keys []seal.MessageKey
-	if secret, err := t.secret(it.Epoch); err == nil {
-		if key, err := secret.MessageKey(it.Sealed); err == nil {
-			keys = append(keys, key)
-		}
-	} else {
-		for _, l := range t.listingsOf(id) {
-			if !l.withholds() && !slices.Contains(keys, l.key) {
-				keys = append(keys, l.key)
-			}
-		}
-	}
-	for _, key := range keys {
+	for _, key := range t.keysTo(it, t.listingsOf) {
 		if !t.listed(id, key) {
 			*list = append(*list, seal.Listing{Item: id, Key: key})
 		}
@@ -252,44 +257,40 @@ func (s *scope) takeStock(ctx context.Context, horizon authority.RecordID) error
 	for _, id := range notes {
 		t.disclose(&t.current, id)
 	}
-	for listings := range slices.Chunk(t.history, seal.MaxListings) {
-		if err := t.publishPage(seal.Inventory{Listings: listings}, true); err != nil {
-			return err
-		}
+	if err := t.publishAll(t.paginate(t.history, t.current), true); err != nil {
+		return err
 	}
-	pages := slices.Collect(slices.Chunk(t.current, seal.MaxListings))
-	page := seal.Inventory{Horizon: horizon}
-	if drawn {
-		if len(pages) == 0 {
-			pages = append(pages, nil)
-		}
-		page.Pages = uint32(len(pages))
+	pages := t.paginate(t.current, nil)
+	if drawn && len(pages) == 0 {
+		pages = append(pages, seal.Inventory{})
 	}
-	for _, page.Listings = range pages {
-		if err := t.publishPage(page, false); err != nil {
-			return err
-		}
+	for i := 0; drawn && i < len(pages); i++ {
+		pages[i].Horizon, pages[i].Pages = horizon, uint32(len(pages))
 	}
-	return nil
+	return t.publishAll(pages, false)
 }
 
 // ErrNewHorizon stops an inventory: there is a horizon that may hide deletions which this device has yet to hear of.
 var ErrNewHorizon = errors.New("someone else is letting a person in at the same time")
 
 // publishPage seals a page under a clean epoch. Earlier versions are listed under one that only they use.
-func (t *stocktake) publishPage(page seal.Inventory, history bool) error {
+func (t *stocktake) publishPage(content seal.Inventory, history bool) (*page, error) {
+	p := &page{Inventory: content}
 	it, err := t.publish(item.Note, nil, false, func(body *item.Body) error {
 		key, err := t.cleanKey(nil, history)
 		if !slices.Equal(t.latest, t.latestHorizons()) {
 			return ErrNewHorizon
+		} else if err != nil {
+			return err
 		}
-		if err == nil {
-			body.Epoch, body.Sealed = key.id, key.secret.SealInventory(page)
-		}
+		body.Epoch, body.Sealed = key.id, key.secret.SealInventory(content)
+		p.key, err = key.secret.MessageKey(body.Sealed)
 		return err
 	})
-	if err == nil {
-		t.withInventory(func(x *inventory) { x.add(it, page) })
+	if err != nil {
+		return nil, err
 	}
-	return err
+	p.item, p.epoch = it.ID, it.Epoch
+	t.withInventory(func(x *inventory) { x.add(p, it.Author) })
+	return p, nil
 }

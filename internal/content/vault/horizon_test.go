@@ -244,7 +244,7 @@ func TestAWrongKeyInAnInventoryHidesNothing(t *testing.T) {
 		o.letIn(newcomer, r.toWrite())
 		r.settle()
 		lies := seal.Inventory{Listings: []seal.Listing{{Item: story.Version}, {Item: story.Version, Key: seal.MessageKey{1}}}}
-		r.check(newStocktake(ok(vandal.scope(r.root))).publishPage(lies, false))
+		ok(newStocktake(ok(vandal.scope(r.root))).publishPage(lies, false))
 		r.settle()
 		newcomer.restart()
 		newcomer.expect(r.root, "story", "one")

@@ -13,7 +13,8 @@ import (
 
 // Someone who is let in after a horizon gets none of the epochs behind it. They read
 // what is under those through inventories: notes, under later epochs, with the key
-// of each version or note that they may read. This file reads inventories.
+// of each version or note that they may read. A page can also list the keys of earlier pages, so what has
+// not changed is not listed again (pageindex.go). This file reads inventories.
 
 // ErrWithheld is a version from before this device was let in, which did not go with its grant.
 var ErrWithheld = fmt.Errorf("%w: it is from before this device was let in", ErrNotFound)
@@ -21,17 +22,28 @@ var ErrWithheld = fmt.Errorf("%w: it is from before this device was let in", Err
 // inventory is what the pages that this device can open say. It is built on first use.
 type inventory struct {
 	mu sync.Mutex
-	// read is nil until it is built.
-	read     map[item.ID]bool
+	// pages is nil until it is built. order has them as they were opened.
+	pages    map[item.ID]*page
+	order    []*page
 	listings map[item.ID][]listing
 	// drawn has the pages that were made with each horizon.
-	drawn map[drawing]*drawnPages
+	drawn map[drawing][]*page
 }
 
-// listing is a key, or with a zero one the word that a version is withheld, and the epoch of its page.
-type listing struct {
-	key   seal.MessageKey
+// page is an open page of an inventory.
+type page struct {
+	seal.Inventory
+	item  item.ID
 	epoch item.ID
+	key   seal.MessageKey
+	// announced is set once what it makes readable has been. The inventory's lock guards it.
+	announced bool
+}
+
+// listing is a key, or with a zero one the word that a version is withheld, and the page that has it.
+type listing struct {
+	key  seal.MessageKey
+	page *page
 }
 
 func (l listing) withholds() bool { return l.key == seal.MessageKey{} }
@@ -41,17 +53,30 @@ type drawing struct {
 	author  identity.DeviceID
 }
 
-type drawnPages struct {
-	held, all uint32
-	withheld  []item.ID
+// openPage opens a page with its epoch's secret, or else by one of its listings.
+func (s *scope) openPage(it *item.Item, listings func(item.ID) []listing) *page {
+	for _, key := range s.keysTo(it, listings) {
+		if opened, err := key.OpenInventory(it.Sealed); err == nil {
+			return &page{Inventory: opened, item: it.ID, epoch: it.Epoch, key: key}
+		}
+	}
+	return nil
 }
 
-func (s *scope) openPage(it *item.Item) (seal.Inventory, error) {
-	secret, err := s.secret(it.Epoch)
-	if err != nil {
-		return seal.Inventory{}, err
+// keysTo returns the key to an item if this device has its epoch, and otherwise those that are listed for it.
+func (s *scope) keysTo(it *item.Item, listings func(item.ID) []listing) (keys []seal.MessageKey) {
+	if secret, err := s.secret(it.Epoch); err == nil {
+		if key, err := secret.MessageKey(it.Sealed); err == nil {
+			keys = append(keys, key)
+		}
+		return keys
 	}
-	return secret.OpenInventory(it.Sealed)
+	for _, l := range listings(it.ID) {
+		if !l.withholds() && !slices.Contains(keys, l.key) {
+			keys = append(keys, l.key)
+		}
+	}
+	return keys
 }
 
 // withInventory runs fn with the inventory built and locked.
@@ -59,43 +84,81 @@ func (s *scope) withInventory(fn func(*inventory)) {
 	x := &s.inventory
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.read == nil {
-		x.read, x.listings, x.drawn = map[item.ID]bool{}, map[item.ID][]listing{}, map[drawing]*drawnPages{}
-		for _, id := range s.v.node.Reader.Items(s.Space, s.ID, item.Note) {
-			if it, err := s.item(item.Note, id); err == nil {
-				if page, err := s.openPage(it); err == nil {
-					x.add(it, page)
-				}
+	if x.pages == nil {
+		x.pages, x.listings, x.drawn = map[item.ID]*page{}, map[item.ID][]listing{}, map[drawing][]*page{}
+		todo := s.v.node.Reader.Items(s.Space, s.ID, item.Note)
+		for i := 0; i < len(todo); i++ {
+			if x.pages[todo[i]] != nil {
+				continue
+			}
+			it, err := s.item(item.Note, todo[i])
+			if err != nil {
+				continue
+			}
+			if p := s.openPage(it, func(id item.ID) []listing { return x.listings[id] }); p != nil {
+				x.add(p, it.Author)
+				todo = append(todo, p.indexed()...)
 			}
 		}
 	}
 	fn(x)
 }
 
-// add needs the lock. It does nothing before the inventory is built.
-func (x *inventory) add(it *item.Item, page seal.Inventory) {
-	if x.read == nil || x.read[it.ID] {
-		return
-	}
-	x.read[it.ID] = true
-	by := drawing{page.Horizon, it.Author}
-	if x.drawn[by] == nil {
-		x.drawn[by] = &drawnPages{all: page.Pages}
-	}
-	drawn := x.drawn[by]
-	drawn.held++
-	for _, l := range page.Listings {
-		held := listing{l.Key, it.Epoch}
-		if x.listings[l.Item] = append(x.listings[l.Item], held); held.withholds() && page.Pages > 0 {
-			drawn.withheld = append(drawn.withheld, l.Item)
+// indexed returns the pages that a page lists.
+func (p *page) indexed() (pages []item.ID) {
+	if p.Index {
+		for _, l := range p.Listings {
+			pages = append(pages, l.Item)
 		}
 	}
+	return pages
+}
+
+// add needs the lock. It does nothing before the inventory is built.
+func (x *inventory) add(p *page, author identity.DeviceID) {
+	if x.pages == nil || x.pages[p.item] != nil {
+		return
+	}
+	x.pages[p.item], x.order = p, append(x.order, p)
+	if by := (drawing{p.Horizon, author}); p.Pages > 0 {
+		x.drawn[by] = append(x.drawn[by], p)
+	}
+	for _, l := range p.Listings {
+		x.listings[l.Item] = append(x.listings[l.Item], listing{l.Key, p})
+	}
+}
+
+// below adds to a set some pages and those that they lead to, and reports whether all are here.
+func (x *inventory) below(tops []*page, set map[*page]bool) (whole bool) {
+	whole = true
+	for todo := slices.Clone(tops); len(todo) > 0; {
+		p := todo[len(todo)-1]
+		if todo = todo[:len(todo)-1]; p == nil {
+			whole = false
+		} else if !set[p] {
+			set[p] = true
+			todo = append(todo, x.childrenOf(p)...)
+		}
+	}
+	return whole
+}
+
+// childrenOf returns the pages that one lists, with nil for each that is not here or has another key.
+func (x *inventory) childrenOf(p *page) (children []*page) {
+	for i, id := range p.indexed() {
+		child := x.pages[id]
+		if child != nil && child.key != p.Listings[i].Key {
+			child = nil
+		}
+		children = append(children, child)
+	}
+	return children
 }
 
 func (x *inventory) forget() {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.read, x.listings, x.drawn = nil, nil, nil
+	x.pages, x.order, x.listings, x.drawn = nil, nil, nil, nil
 }
 
 func (s *scope) listingsOf(id item.ID) (listings []listing) {
@@ -126,15 +189,23 @@ func (s *scope) unseal(it *item.Item, open func(seal.Opener) error) error {
 }
 
 // pageAdded takes in a page of an inventory, and announces what it has made readable.
-func (s *scope) pageAdded(it *item.Item, page seal.Inventory) {
+func (s *scope) pageAdded(p *page, author identity.DeviceID) {
 	s.inventory.mu.Lock()
-	s.inventory.add(it, page)
+	s.inventory.add(p, author)
 	s.inventory.mu.Unlock()
 	s.resumeTopUp()
 	if !s.hasClosedEpochs() {
 		return
 	}
-	for _, l := range page.Listings {
+	announced := false
+	s.withInventory(func(x *inventory) {
+		x.add(p, author)
+		announced, x.pages[p.item].announced = x.pages[p.item].announced, true
+	})
+	if announced {
+		return
+	}
+	for _, l := range p.Listings {
 		listed, err := s.anyItem(l.Item)
 		if err != nil || !s.isClosed(listed.Epoch) {
 			continue

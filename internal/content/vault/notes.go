@@ -60,8 +60,8 @@ func (s *scope) openNote(it *item.Item) (note seal.Note, _ error) {
 func (s *scope) noteAdded(it *item.Item) {
 	note, err := s.openNote(it)
 	if err != nil {
-		if page, err := s.openPage(it); err == nil {
-			s.pageAdded(it, page)
+		if p := s.openPage(it, s.listingsOf); p != nil {
+			s.pageAdded(p, it.Author)
 		}
 		return
 	}

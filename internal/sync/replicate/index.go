@@ -274,7 +274,19 @@ func (s *space) account(e *entry, sign int) {
 func (s *space) overAllowance(it *item.Item) bool {
 	a := allowance{it.Author, it.Kind}
 	used := s.overhead[a] + len(it.Raw)
+	if it.Kind == item.Note && used > s.n.maxOverhead() {
+		used -= noteBytesPerVersion * s.documentItems()
+	}
 	return !it.Kind.OfDocument() && used > s.n.maxOverhead() && (it.Kind != item.Envelope || used/envelopeBytesPerMember >= len(s.graph.Members()))
+}
+
+// documentItems counts the versions and what goes with them.
+func (s *space) documentItems() int {
+	n := len(s.items) + s.archived
+	for _, sc := range s.scopes {
+		n -= len(sc.keysAndNotes)
+	}
+	return n
 }
 
 // entries returns the held items among ids.

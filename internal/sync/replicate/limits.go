@@ -44,6 +44,8 @@ const (
 	// in one space. It bounds its envelopes too, or in a large space envelopeBytesPerMember does.
 	maxOverheadBytes       = 256 << 20
 	envelopeBytesPerMember = 256 << 10
+	// noteBytesPerVersion is how much more room notes get for each version, since inventories list them: twice a listing.
+	noteBytesPerVersion = 128
 	// Upkeep stops at one part in upkeepShare of that. The rest is for the erasures that people ask for.
 	upkeepShare = 2
 	// maxReviewRecords and maxReviewBytes bound what a space keeps for an admin's review.
