@@ -108,6 +108,19 @@ So a rename with no bytes anywhere was called saved. A device that had heard of 
 Only the last was built. With it goes one rule for every peer: an erased item's blobs are not destroyed while a version in doubt may need them, unless they have a blind copy.
 That replaced separate rules for hosts, authors and hand-overs. It also made it safe for an admin to collect another device's abandoned parts.
 
+## Parts that only an erased version named
+
+A long version names its last part, and each part the one before. A later version reuses them and names only its parent. With that parent erased, nothing named the parts,
+and a host gave a receipt with 0.1 MB of 10. The first fix had the salvage name them, so that it could not be stored before them. It deadlocked when the edit was in the middle:
+the parts after an erased part can be placed only once the order is in force, and the order waited for its salvage. Holding back receipts for the whole document would have let
+one dead laptop stop all later saves. So the order lists the parts, and a version that it spares is in doubt until they have come. A writer can end that doubt like any other.
+
+## Half a text
+
+A light device that had renamed a version copied the half that it held, blind, to every peer, though the rename could never be read. Whoever gives a receipt has all of a version's blobs,
+so a peer that has found a version short holds nothing that a saved write depends on, and now destroys it. A host cannot look, and may still copy in vain. Trimming such a copy
+is not safe while another host may be half-way through sending the rest, so the erasure's progress names the version instead, and no reader gives out part of it.
+
 ## Erasures that nobody adopts
 
 A device acts on one host's report. If that host and the signer are then removed, the others never adopt the erasure. Waiting for a majority's reports does not end this:

@@ -197,9 +197,9 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 				return err
 			}
 		}
-		var spared, keptFor []item.ID
+		var spared, keptFor, parts []item.ID
 		n := 0
-		for ; n < min(len(targets), item.MaxTargets) && len(x.published) < item.MaxLinks/2; n++ {
+		for ; n < len(targets) && len(x.published) < item.MaxLinks/2 && n+len(parts) < item.MaxTargets; n++ {
 			it, err := x.s.anyItem(targets[n])
 			if err == nil {
 				err = x.keep(slices.DeleteFunc(it.Origins(), func(o item.Origin) bool { return !x.used[o] }))
@@ -211,6 +211,8 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 				keptFor = slices.Concat(keptFor, it.Needs)
 			case it.Kind == item.Salvage:
 				spared = slices.Concat(spared, it.Needs)
+			default:
+				parts = append(parts, x.partsNamedBy(it)...)
 			}
 		}
 		order, err := x.outline(extent, targets[:n])
@@ -222,6 +224,7 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 				order.Spared = append(order.Spared, id)
 			}
 		}
+		order.Kept = slices.DeleteFunc(codec.SortIDs(parts), func(id item.ID) bool { return slices.Contains(targets[:n], id) })
 		order.Spared = slices.DeleteFunc(order.Spared, func(id item.ID) bool { return age[id] == 0 || doomed[id] })
 		spared = slices.DeleteFunc(spared, func(id item.ID) bool { return doomed[id] })
 		if err := x.order(order, codec.SortIDs(spared)); err != nil {
@@ -230,6 +233,14 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 		targets = targets[n:]
 	}
 	return nil
+}
+
+// partsNamedBy returns the parts that a doomed item names.
+func (x *eraser) partsNamedBy(it *item.Item) []item.ID {
+	return slices.DeleteFunc(slices.Clone(it.Needs), func(id item.ID) bool {
+		_, err := x.s.item(item.Part, id)
+		return err != nil
+	})
 }
 
 // order publishes an erasure after its salvage, which takes over the word of erased salvage for some versions.

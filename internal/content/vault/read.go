@@ -79,6 +79,9 @@ func (v *Vault) Open(in Scope, resource item.ResourceID, version item.ID) (*Read
 	case ver.Deleted:
 		return nil, errDeleted
 	}
+	if err := s.checkWhole(ver); err != nil {
+		return nil, err
+	}
 	if err := s.beginFetch(ver); err != nil {
 		return nil, err
 	}
@@ -89,6 +92,9 @@ func (v *Vault) Open(in Scope, resource item.ResourceID, version item.ID) (*Read
 // version added. The data is valid only during the call.
 func (v *Vault) Chunks(in Scope, resource item.ResourceID, version item.ID, onlyAdded bool, fn func(index int, data []byte) error) error {
 	s, ver, _, err := v.pick(in, resource, version)
+	if err == nil {
+		err = s.checkWhole(ver)
+	}
 	if err != nil {
 		return err
 	}

@@ -74,6 +74,11 @@ func (v *Vault) itemsErased(in Scope, resource item.ResourceID) bool {
 	s.trimAgain(resource)
 	if v.level(in, v.me) >= authority.Write {
 		v.report("keep what later versions need of erased ones", s.rescue(resource))
+		return true
+	}
+	for _, id := range v.node.Eraser.Peril(in.Space, resource).Doubted {
+		_, err := s.borrowedBy(resource, id)
+		v.node.Eraser.Examined(in.Space, id, err)
 	}
 	return true
 }
@@ -120,20 +125,11 @@ func (x *rescuer) makeWhole(id item.ID) error {
 		return err
 	}
 	x.nonce = it.Nonce
-	used := map[item.Origin]bool{}
-	if err := s.collectBlobs(x.resource, id, used); errors.Is(err, document.ErrInvalid) && it.Author != s.v.me {
+	borrowed, err := s.borrowedBy(x.resource, id)
+	if errors.Is(err, document.ErrInvalid) && it.Author != s.v.me {
 		return x.flush([]item.ID{id}) // No blob would make it readable.
 	} else if err != nil {
 		return err
-	}
-	maps.DeleteFunc(used, func(origin item.Origin, _ bool) bool { return origin.Item == id })
-	borrowed := slices.SortedFunc(maps.Keys(used), func(a, b item.Origin) int {
-		return cmp.Or(codec.CompareIDs(a.Item, b.Item), cmp.Compare(a.Index, b.Index))
-	})
-	for _, origin := range borrowed {
-		if err := s.v.node.Eraser.FindBlob(s.Space, x.resource, origin); err != nil {
-			return err
-		}
 	}
 	for _, origin := range borrowed { // A light device fetches them all before it stores any.
 		if _, err := s.v.node.Reader.Blob(s.Space, x.resource, origin.Item, int(origin.Index)); err != nil {
@@ -146,6 +142,32 @@ func (x *rescuer) makeWhole(id item.ID) error {
 		}
 	}
 	return x.flush([]item.ID{id})
+}
+
+// borrowedBy returns the blobs that a version uses of other items. It fails if a held item does not account for each.
+func (s *scope) borrowedBy(resource item.ResourceID, id item.ID) ([]item.Origin, error) {
+	used := map[item.Origin]bool{}
+	if err := s.collectBlobs(resource, id, used); err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(used, func(origin item.Origin, _ bool) bool { return origin.Item == id })
+	borrowed := slices.SortedFunc(maps.Keys(used), func(a, b item.Origin) int {
+		return cmp.Or(codec.CompareIDs(a.Item, b.Item), cmp.Compare(a.Index, b.Index))
+	})
+	for _, origin := range borrowed {
+		if err := s.v.node.Eraser.FindBlob(s.Space, resource, origin); err != nil {
+			return nil, err
+		}
+	}
+	return borrowed, nil
+}
+
+// checkWhole fails for a version that an erasure has left short of blobs. What remains of it is erased text, so none is given out.
+func (s *scope) checkWhole(ver *version) (err error) {
+	if s.v.node.Eraser.InDoubt(s.Space, ver.item.ID) {
+		_, err = s.borrowedBy(ver.item.Resource, ver.item.ID)
+	}
+	return err
 }
 
 // checkEraser copies what an eraser said that it had seen to, and had not. Each person does so for their own versions, and an admin for all.

@@ -36,6 +36,8 @@ type Order struct {
 	Targets []Target
 	// Spared are the versions that build on a target or that it was kept for, and whose blobs the author has seen to.
 	Spared []ID
+	// Kept are the parts that stay, and that only targets name. The spared versions may use them, and the parts that they name in turn.
+	Kept []ID
 }
 
 // Target is all that stays of an erased item: enough to place the versions that build on it.
@@ -47,9 +49,16 @@ type Target struct {
 // followsLast stands in a target's encoding for a list of parents that is just the target before it.
 const followsLast = 0xffff
 
+// hasKept is added to the extent of an order that has that list.
+const hasKept = 0x80
+
 // Encode returns the sealed part of an Erasure. A run of saves costs 34 bytes for each.
 func (o *Order) Encode() []byte {
 	b := flat.AppendKeys(flat.AppendKey([]byte{byte(o.Extent)}, o.Nonce), o.Spared)
+	if len(o.Kept) > 0 {
+		b[0] |= hasKept
+		b = flat.AppendKeys(b, o.Kept)
+	}
 	for i, t := range o.Targets {
 		b = flat.AppendKey(b, t.ID)
 		if i > 0 && len(t.Parents) == 1 && t.Parents[0] == o.Targets[i-1].ID {
@@ -67,6 +76,11 @@ var errBadOrder = fmt.Errorf("%w: an erasure's order cannot be read", ErrMalform
 func ParseOrder(sealed []byte) (Order, error) {
 	r := flat.NewReader(sealed)
 	o := Order{Extent: Extent(r.Uint8()), Nonce: r.Key(), Spared: flat.Keys[ID](&r)}
+	if o.Extent&hasKept != 0 {
+		if o.Extent, o.Kept = o.Extent&^hasKept, flat.Keys[ID](&r); len(o.Kept) == 0 || o.Extent != Listed && o.Extent != Thinned {
+			return Order{}, errBadOrder
+		}
+	}
 	for r.Len() >= len(ID{})+2 && len(o.Targets) < MaxTargets {
 		t := Target{ID: r.Key()}
 		switch n := int(r.Uint16()); {

@@ -6,7 +6,7 @@ import (
 )
 
 func TestAnOrderReadsBackAndARunOfSavesIsSmall(t *testing.T) {
-	order := Order{Extent: Thinned, Nonce: [32]byte{9}, Spared: []ID{{7}}, Targets: []Target{{ID: ID{1}}, {ID{2}, []ID{{1}, {8}}}}}
+	order := Order{Extent: Thinned, Nonce: [32]byte{9}, Spared: []ID{{7}}, Kept: []ID{{6}}, Targets: []Target{{ID: ID{1}}, {ID{2}, []ID{{1}, {8}}}}}
 	short := len(order.Encode())
 	for i := byte(3); i < 103; i++ {
 		order.Targets = append(order.Targets, Target{ID{i}, []ID{{i - 1}}})

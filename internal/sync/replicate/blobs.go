@@ -209,7 +209,8 @@ func (sb *spaceBlobs) kept(e *entry, m *protocol.Item, from *channel, lent bool)
 
 // finished reports whether an item is not among the parts of a write that is under way, or was abandoned.
 func (d *document) finished(e *entry) bool {
-	return len(d.versions) > 0 && (e.seq <= d.versions[len(d.versions)-1].seq || e.kind == item.Salvage)
+	kept := d.doubts.mendedBy
+	return len(d.versions) > 0 && (e.seq <= d.versions[len(d.versions)-1].seq || e.kind == item.Salvage || kept != nil && e.seq <= kept.seq)
 }
 
 // needsBare reports whether the parts that were written with a version are here without their blobs.

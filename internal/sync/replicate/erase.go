@@ -212,11 +212,7 @@ func (er *Eraser) Salvagers(space authority.SpaceID, resource item.ResourceID, b
 
 // FindBlob fails unless a held item accounts for a blob. It reads and fetches nothing.
 func (er *Eraser) FindBlob(space authority.SpaceID, resource item.ResourceID, blob item.Origin) error {
-	n := er.node
-	at, _, inLimbo, err := n.Reader.locateBlob(space, resource, blob.Item, int(blob.Index))
-	if inLimbo && at.bare {
-		return ErrContentGone
-	}
+	_, _, _, err := er.node.Reader.locateBlob(space, resource, blob.Item, int(blob.Index))
 	return err
 }
 
@@ -285,8 +281,14 @@ func (sc *scope) noteForErasures(e *entry) {
 			d.announce(SalvageWanted, nil)
 		}
 	}
-	if e.kind == item.Salvage && len(e.doc.doubted()) > 0 && !e.own() { // It may make a version whole.
+	if e.mends() {
+		sc.s.n.disk.lastRepair = e.ref
+	}
+	if e.mends() && !e.own() && len(e.doc.doubted()) > 0 { // It may make a version whole.
+		clear(e.doc.doubts.short)
 		e.doc.announce(SalvageWanted, nil)
+	} else if e.mends() && e.kind == item.Part {
+		e.doc.announceChange()
 	}
 	if e.kind != item.Part && len(sc.erasures.open) > 0 && (e.kind != item.Version || !e.own() && !sc.s.host) {
 		sc.advanceErasures()
@@ -343,6 +345,8 @@ type Progress struct {
 	Refused bool
 	// Done and Waiting are the other devices that hold the scope, by whether they have said that it is gone.
 	Done, Waiting []identity.DeviceID
+	// KeptFor are versions that build on what was erased and cannot be read. Every peer keeps some of its bytes for them.
+	KeptFor []item.ID
 	// HostsOnly is set if the space is too large for devices to report.
 	HostsOnly bool
 	Hosts     int
@@ -352,6 +356,7 @@ func (o *order) progress() Progress {
 	sc := o.entry.scope
 	s := sc.s
 	p := Progress{Erasure: o.entry.id, Scope: sc.id, Refused: o.stage < hidden && o.entry.own(), HostsOnly: !s.reportsErasures(), Hosts: len(s.graph.Hosts())}
+	p.KeptFor = o.keptFor()
 	done := map[identity.DeviceID]bool{}
 	for _, report := range o.reports() {
 		done[report.signer.device] = true

@@ -256,6 +256,7 @@ func (d *document) partsOf(e *entry) iter.Seq[item.ID] {
 func (d *document) addCarrier(e *entry, it *item.Item) {
 	if it.Kind == item.Part {
 		d.noteNeeds(e, it.Needs)
+		d.partCame(e)
 		return
 	}
 	for i, origin := range it.Origins() {

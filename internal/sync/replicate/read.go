@@ -282,7 +282,7 @@ func (rd *Reader) locateBlob(space authority.SpaceID, resource item.ResourceID, 
 			e, index = copies[max(i, 0)].carrier, copies[max(i, 0)].index
 		}
 	}
-	if e == nil && d.haunted() {
+	if e == nil && d.haunted() || e != nil && e.erased && e.bare() {
 		return location{}, 0, false, ErrContentGone
 	} else if e == nil {
 		return location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)

@@ -48,10 +48,7 @@ func (o owedReceipt) pay() {
 	if !o.entry.scope.held || !o.entry.whole() {
 		return
 	}
-	if c.remnants.askFor(o.entry); o.entry.signer.device == c.link.peer && !o.entry.surelyWhole() {
-		if !c.shares(o.entry.scope.main) { // Its author has lost the scope, and can do nothing more for it.
-			c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{o.entry.id}})
-		}
+	if !c.remnants.mayConfirm(o.entry) {
 		return
 	}
 	if s := c.space; !s.host && o.entry.arrival&withoutLease != 0 {

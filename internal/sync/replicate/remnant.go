@@ -23,17 +23,7 @@ type remnants struct{ channel *channel }
 
 // mayNeed reports whether a version in doubt may use the blobs of an erased item, for all that its erasers knew.
 func (d *document) mayNeed(id item.ID) bool {
-	if d.judgeAll(); len(d.doubts.unseenBy) == 0 {
-		return false
-	}
-	for _, o := range d.ordersOn(id) {
-		for version := range d.doubts.unseenBy {
-			if o.stage >= enacted && !o.spares(version.id) {
-				return true
-			}
-		}
-	}
-	return false
+	return d.anyUnspared(id, func(*entry) bool { return true })
 }
 
 func (d *document) hasCopyOf(id item.ID) bool {
@@ -41,7 +31,7 @@ func (d *document) hasCopyOf(id item.ID) bool {
 }
 
 func (e *entry) isRemnant() bool {
-	return e.erased && e.doc != nil && e.doc.find(e.id) == e && e.blobSize() > 0 && !e.bare() && !e.damaged && e.doc.mayNeed(e.id) && !e.doc.hasCopyOf(e.id)
+	return e.erased && e.doc != nil && e.doc.find(e.id) == e && e.blobSize() > 0 && !e.bare() && !e.damaged && e.doc.mayMend(e.id) && !e.doc.hasCopyOf(e.id)
 }
 
 func (d *document) remnants() (list []*entry) {
@@ -153,8 +143,15 @@ func (rs *remnants) keepsBlobsOf(it *item.Item) bool {
 	return d != nil && len(it.Blobs) > 0 && d.scope.id == it.Scope && d.mayNeed(it.ID) && d.scope.condemns(it) && d.scope.isKeeper(c.link.n.self)
 }
 
+// wants reports whether to copy an erased item that has come. What a comparison brings is not copied:
+// its sender has yet to hear of the erasure, and will then judge whether what it holds can mend anything.
 func (rs *remnants) wants(m *protocol.Item) bool {
-	return m.Flags&protocol.Bare == 0 && rs.keepsBlobsOf(m.Item) && !rs.channel.space.documents[m.Item.Resource].hasCopyOf(m.Item.ID)
+	c := rs.channel
+	if m.Flags&protocol.Bare != 0 || !rs.keepsBlobsOf(m.Item) {
+		return false
+	}
+	d := c.space.documents[m.Item.Resource]
+	return !d.hasCopyOf(m.Item.ID) && (m.Flags&protocol.Repair == 0 || !c.shares(d.scope.main))
 }
 
 // awaits reports whether the other end must keep an erased item for now.
@@ -196,7 +193,8 @@ func (h *handOver) offerWhole(d *document, host identity.DeviceID) {
 func (h *handOver) owed(sc *scope) []*entry {
 	list := slices.DeleteFunc(sc.tips(), func(e *entry) bool { return h.short[e.doc] != nil })
 	for _, e := range slices.Concat(sc.entries, sc.erasures.limbo) {
-		if h.short[e.doc] != nil && !e.beyondHandOver() {
+		// Borrowed blobs on which no receipt rests, and which are only a part, would keep erased text and mend nothing.
+		if h.short[e.doc] != nil && !e.beyondHandOver() && (!e.droppable() || e.doc.blobs.absent == 0) {
 			list = append(list, e)
 		}
 	}

@@ -66,7 +66,7 @@ func (c *choice) group(e *entry) []*entry {
 			return []*entry{e}
 		}
 	case e.kind == item.Erasure:
-		if o := x.orders[e.id]; o.Extent == item.Thinned && c.isQuiet(o.doc) {
+		if o := x.orders[e.id]; o.Extent == item.Thinned && len(o.Kept) == 0 && c.isQuiet(o.doc) {
 			return o.withFellows()
 		}
 	case e.kind == item.Erased:
