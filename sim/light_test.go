@@ -65,7 +65,9 @@ func (p *peer) checkAnnounced(e vault.Event) {
 	if e.Kind != vault.Readable {
 		return
 	}
-	p.announced[e.Version] = true
+	if p.announced[e.Version] = true; p.w.onReadable != nil {
+		p.w.onReadable(p, e.Version)
+	}
 	if it := p.w.items[e.Version]; it != nil && p.life == 1 && !p.hadBudget &&
 		slices.ContainsFunc(append([]item.ID{it.ID}, it.Needs...), func(id item.ID) bool {
 			return p.node.Reader.Bare(e.Scope.Space, id) && (id == it.ID || p.w.items[id].Kind == item.Part)

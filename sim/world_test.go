@@ -39,6 +39,8 @@ type world struct {
 	history hash.Hash
 	// onSend, if set, sees every message as it is written.
 	onSend func(from, to *peer, m protocol.Message)
+	// onReadable, if set, is told of each version that a vault announces.
+	onReadable func(p *peer, version item.ID)
 }
 
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
