@@ -11,6 +11,8 @@ import "time"
 const (
 	// quartzError is one part in so many by which two clocks may run apart, unless they are seen to do worse.
 	quartzError = 10_000
+	// worstDrift is one part in so many by which they may at worst: each by the 3% that the lease allows.
+	worstDrift = 15
 	// longestPath is the longest round trip that distance explains. That is as long each way, where a queue may be on one only.
 	longestPath = 300 * time.Millisecond
 )

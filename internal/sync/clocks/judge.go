@@ -33,64 +33,93 @@ const (
 	Before
 )
 
-// Judge orders an item and a cut. The item is first if no vote is earlier, and so many hosts voted later
-// that the rest are no majority. Offsets has the judge's own clock, and those that it has compared since
-// it got the evidence and the votes.
-//
-// Where the two ways of ordering one vote differ, a clock has been reset. Unless the claim settles it, that vote shows nothing.
-func Judge(held Held, votes []Vote, hosts []Host, offsets map[Host]Offset) Verdict {
+// Present is where a judge stands.
+type Present struct {
+	// Now is by its own clock.
+	Now   time.Time
+	Hosts []Host
+	// Offsets has its own clock, and those that it has compared since it got the evidence and the votes.
+	Offsets map[Host]Offset
+}
+
+// Judge orders an item and a cut. The item is first if no vote is earlier, and so many hosts voted later that the rest are no majority.
+func (p Present) Judge(held Held, votes []Vote) Verdict {
 	if len(held.Date) == 0 {
 		return NotBefore
 	}
-	voters, later, disputed := len(hosts), 0, false
+	voters, later := len(p.Hosts), 0
 	for _, v := range votes {
-		if !slices.Contains(hosts, v.Host) { // It has been dismissed since.
+		if !slices.Contains(p.Hosts, v.Host) { // It has been dismissed since.
 			voters++
 		}
-		switch ways := held.precedes(v, offsets); {
-		case len(ways) == 0:
-		case !slices.Contains(ways, false):
+	}
+	verdict := Before
+	for _, v := range votes {
+		switch p.order(held, v) {
+		case itemFirst:
 			later++
-		case slices.Contains(ways, true):
-		case len(ways) > 1:
+		case voteFirst:
 			return NotBefore
-		default:
-			disputed = true
+		case voteSeemsFirst:
+			verdict = Open
+		case unknown:
 		}
 	}
-	if disputed || later == 0 || 2*later < voters {
+	if later == 0 || 2*later < voters {
 		return Open
 	}
-	return Before
+	return verdict
 }
 
-// precedes reports whether the item was held before a vote, in each way that there is to tell.
-func (h Held) precedes(v Vote, offsets map[Host]Offset) (ways []bool) {
-	voter, voterCompared := offsets[v.Host]
-	signer, signerCompared := offsets[h.Date[0].Host]
-	signed, voted := time.Unix(0, h.Date[0].At), v.At.Add(-voter.Most)
-	reading, read := h.Date.by(v.Host)
-	switch {
-	case read: // By the comparison from before the moment.
-		ways = append(ways, reading.Before(v.At))
-	case voterCompared && !h.Claimed.IsZero():
-		ways = append(ways, h.Claimed.Before(voted))
-	default:
-		return nil
+// order is that of an item and one vote.
+type order uint8
+
+const (
+	// unknown means that they cannot be compared, or that a clock has been reset.
+	unknown order = iota
+	itemFirst
+	voteFirst
+	// voteSeemsFirst rests on one comparison, with no second to check it.
+	voteSeemsFirst
+)
+
+// order compares in two ways, which no single reset of a clock can both get wrong: by the date's own reading of the
+// voter's clock, from a comparison before the moment, and by the offsets of now. The claim is a third clock.
+func (p Present) order(held Held, v Vote) order {
+	voter, voterCompared := p.Offsets[v.Host]
+	signer, signerCompared := p.Offsets[held.Date[0].Host]
+	signed, voted := time.Unix(0, held.Date[0].At), v.At.Add(-voter.Most)
+	// An offset of now says less about a moment the longer ago that is.
+	drift := p.Now.Sub(voted).Abs() / worstDrift
+	claimed := voterCompared && !held.Claimed.IsZero()
+	claimedFirst := claimed && held.Claimed.Before(voted)
+
+	// lead is how long before the vote the item was held, by the offsets. Where the voter is the signer, they show nothing.
+	lead, measured := voted.Sub(signed.Add(-signer.Least)), voterCompared && signerCompared
+	reading, read := held.Date.by(v.Host)
+	if held.Date[0].Host == v.Host {
+		lead, measured = voted.Sub(held.Claimed), claimed
 	}
 	switch {
-	case h.Date[0].Host == v.Host: // Both are by one clock, which may have been set back in between.
-		if !ways[0] && voterCompared && !h.Claimed.IsZero() {
-			ways = append(ways, h.Claimed.Before(voted))
+	case read && reading.Before(v.At):
+		if !measured || lead > 0 || claimedFirst || held.Date[0].Host == v.Host {
+			return itemFirst
 		}
-	case voterCompared && signerCompared: // By the comparisons from after it.
-		after := signed.Add(-signer.Least).Before(voted)
-		if read && after != ways[0] && !h.Claimed.IsZero() && h.Claimed.Before(voted) {
-			return []bool{true, true} // Two of three.
+	case read && !measured:
+		return voteSeemsFirst
+	case read:
+		if lead <= 0 || lead-v.At.Sub(reading) <= drift {
+			return voteFirst
 		}
-		ways = append(ways, after)
-	case !read: // The two clocks were never compared, so they must agree by themselves.
-		ways = append(ways, signed.Before(v.At))
+	// The signer had not compared its clock with the voter's. They must agree by themselves, or the lead be beyond doubt.
+	case claimedFirst:
+		if agree := signed.Before(v.At); agree && (!measured || lead > 0) || measured && lead > drift {
+			return itemFirst
+		}
+	case claimed && measured && lead <= 0:
+		return voteFirst
+	case claimed && !measured && !signed.Before(v.At):
+		return voteSeemsFirst
 	}
-	return ways
+	return unknown
 }

@@ -66,7 +66,7 @@ func (s story) verdict() Verdict {
 	if !s.gone {
 		votes, offsets[0] = append(votes, Vote{Host: 0, At: signer.at(healed)}), compare(judge, signer, healed).Offset()
 	}
-	return Judge(held, votes, []Host{0, 1, 2}, offsets)
+	return Present{judge.at(healed), []Host{0, 1, 2}, offsets}.Judge(held, votes)
 }
 
 func between(r *rand.Rand, least, most time.Duration) time.Duration {
@@ -115,6 +115,20 @@ func TestNoSingleClockMakesALateWriteEarly(t *testing.T) {
 	}
 }
 
+func TestClocksThatAllDriftMakeNoLateWriteEarly(t *testing.T) {
+	r := rand.New(rand.NewPCG(4, 4))
+	for range 100_000 {
+		s := randomStory(r)
+		s.gone = s.gone && !s.restarted // Its clock must have been compared once, before or after.
+		for _, c := range []*clock{&s.hosts[0], &s.hosts[1], &s.hosts[2], &s.author} {
+			c.drift = (r.Float64() - 0.5) * 0.06
+		}
+		if s.write >= s.removal+4*roundTrip && s.verdict() == Before {
+			t.Fatalf("a late write was taken to be early: %+v", s)
+		}
+	}
+}
+
 func TestAnEarlyWriteIsKnownToBeThoughClocksDisagree(t *testing.T) {
 	r := rand.New(rand.NewPCG(2, 2))
 	for range 100_000 {
@@ -125,6 +139,9 @@ func TestAnEarlyWriteIsKnownToBeThoughClocksDisagree(t *testing.T) {
 			}
 		}
 		margin := roundTrip + (s.write-time.Minute)/quartzError
+		if s.restarted { // Its clock is first compared minutes later.
+			margin += 4 * time.Minute / worstDrift
+		}
 		if s.write+margin < s.removal && s.verdict() != Before {
 			t.Fatalf("an early write was not known to be: %+v", s)
 		}
@@ -135,7 +152,11 @@ func TestAnEarlyWriteIsKnownToBeThoughAHostsClockIsReset(t *testing.T) {
 	r := rand.New(rand.NewPCG(3, 3))
 	for range 100_000 {
 		s := story{write: 2 * time.Minute, removal: 2*time.Minute + time.Second}
-		s.hosts[r.IntN(3)] = clock{meanwhile: anError(r), from: between(r, s.write+1, 5*time.Minute), until: time.Hour}
+		by := anError(r)
+		if by.Abs() < 4*time.Minute/worstDrift { // That may be drift, and the write goes to review.
+			continue
+		}
+		s.hosts[r.IntN(3)] = clock{meanwhile: by, from: between(r, s.write+1, 5*time.Minute), until: time.Hour}
 		if s.verdict() != Before {
 			t.Fatalf("an early write was not known to be: %+v", s)
 		}
@@ -145,7 +166,7 @@ func TestAnEarlyWriteIsKnownToBeThoughAHostsClockIsReset(t *testing.T) {
 func TestHostsThatWereAddedLaterDoNotOutvoteThoseThatConfirmed(t *testing.T) {
 	held := Held{Date: Date{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}
 	votes := []Vote{{0, epoch.Add(-time.Second)}, {1, epoch.Add(time.Hour)}, {2, epoch.Add(time.Hour)}}
-	if Judge(held, votes, []Host{0, 1, 2}, map[Host]Offset{0: {}, 1: {}, 2: {}}) == Before {
+	if (Present{epoch.Add(time.Hour), []Host{0, 1, 2}, map[Host]Offset{0: {}, 1: {}, 2: {}}}).Judge(held, votes) == Before {
 		t.Error("the only host had the cut first")
 	}
 }
@@ -154,7 +175,7 @@ func TestTheVotesThatAreUnknownMustBeNoMajority(t *testing.T) {
 	held := Held{Date: Date{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}
 	votes := []Vote{{0, epoch.Add(time.Second)}, {1, epoch.Add(time.Second)}}
 	for known, want := range []Verdict{Open, Open, Before} {
-		if got := Judge(held, votes[:known], []Host{0, 1, 2}, nil); got != want {
+		if got := (Present{Hosts: []Host{0, 1, 2}}).Judge(held, votes[:known]); got != want {
 			t.Errorf("with %d votes of 3: %v", known, got)
 		}
 	}
