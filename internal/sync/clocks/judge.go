@@ -33,28 +33,34 @@ const (
 	Before
 )
 
+// Ballot is the hosts' votes for one cut. It leaves out hosts that were appointed after the cut, since they could only vote late.
+type Ballot struct {
+	// Hosts are the present ones. Votes has those of dismissed hosts too.
+	Hosts []Host
+	Votes []Vote
+}
+
 // Present is where a judge stands.
 type Present struct {
 	// Now is by its own clock.
-	Now   time.Time
-	Hosts []Host
+	Now time.Time
 	// Offsets has its own clock, and those that it has compared since it got the evidence and the votes.
 	Offsets map[Host]Offset
 }
 
 // Judge orders an item and a cut. The item is first if no vote is earlier, and so many hosts voted later that the rest are no majority.
-func (p Present) Judge(held Held, votes []Vote) Verdict {
+func (p Present) Judge(held Held, b Ballot) Verdict {
 	if len(held.Date) == 0 {
 		return NotBefore
 	}
-	voters, later := len(p.Hosts), 0
-	for _, v := range votes {
-		if !slices.Contains(p.Hosts, v.Host) { // It has been dismissed since.
+	voters, later, unordered := len(b.Hosts), 0, 0
+	for _, v := range b.Votes {
+		if !slices.Contains(b.Hosts, v.Host) { // It has been dismissed since.
 			voters++
 		}
 	}
 	verdict := Before
-	for _, v := range votes {
+	for _, v := range b.Votes {
 		switch p.order(held, v) {
 		case itemFirst:
 			later++
@@ -63,9 +69,10 @@ func (p Present) Judge(held Held, votes []Vote) Verdict {
 		case voteSeemsFirst:
 			verdict = Open
 		case unknown:
+			unordered++
 		}
 	}
-	if later == 0 || 2*later < voters {
+	if later <= unordered || 2*later < voters {
 		return Open
 	}
 	return verdict

@@ -66,7 +66,7 @@ func (s story) verdict() Verdict {
 	if !s.gone {
 		votes, offsets[0] = append(votes, Vote{Host: 0, At: signer.at(healed)}), compare(judge, signer, healed).Offset()
 	}
-	return Present{judge.at(healed), []Host{0, 1, 2}, offsets}.Judge(held, votes)
+	return Present{judge.at(healed), offsets}.Judge(held, Ballot{[]Host{0, 1, 2}, votes})
 }
 
 func between(r *rand.Rand, least, most time.Duration) time.Duration {
@@ -163,11 +163,11 @@ func TestAnEarlyWriteIsKnownToBeThoughAHostsClockIsReset(t *testing.T) {
 	}
 }
 
-func TestHostsThatWereAddedLaterDoNotOutvoteThoseThatConfirmed(t *testing.T) {
+func TestOneEarlierVoteOutweighsTheOthers(t *testing.T) {
 	held := Held{Date: Date{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}
 	votes := []Vote{{0, epoch.Add(-time.Second)}, {1, epoch.Add(time.Hour)}, {2, epoch.Add(time.Hour)}}
-	if (Present{epoch.Add(time.Hour), []Host{0, 1, 2}, map[Host]Offset{0: {}, 1: {}, 2: {}}}).Judge(held, votes) == Before {
-		t.Error("the only host had the cut first")
+	if (Present{epoch.Add(time.Hour), map[Host]Offset{0: {}, 1: {}, 2: {}}}).Judge(held, Ballot{[]Host{0, 1, 2}, votes}) == Before {
+		t.Error("a host had the cut first")
 	}
 }
 
@@ -175,7 +175,7 @@ func TestTheVotesThatAreUnknownMustBeNoMajority(t *testing.T) {
 	held := Held{Date: Date{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}
 	votes := []Vote{{0, epoch.Add(time.Second)}, {1, epoch.Add(time.Second)}}
 	for known, want := range []Verdict{Open, Open, Before} {
-		if got := (Present{Hosts: []Host{0, 1, 2}}).Judge(held, votes[:known]); got != want {
+		if got := (Present{}).Judge(held, Ballot{[]Host{0, 1, 2}, votes[:known]}); got != want {
 			t.Errorf("with %d votes of 3: %v", known, got)
 		}
 	}
