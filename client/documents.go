@@ -19,7 +19,7 @@ func docParams(d Doc, more ...string) url.Values {
 
 // List returns the documents of a scope, by path. Groups are separate scopes.
 func (c *Client) List(ctx context.Context, scope string, opts ListOptions) ([]Document, error) {
-	return get[[]Document](ctx, c, "/v1/documents", params("scope", scope, "prefix", opts.Prefix, "deleted", flag(opts.Deleted), "partial", flag(opts.Partial)))
+	return get[[]Document](ctx, c, "/v1/documents", params("scope", scope, "prefix", opts.Prefix, "deleted", flag(opts.Deleted), "set_aside", flag(opts.SetAside), "partial", flag(opts.Partial)))
 }
 
 // Stat returns a document's current version and state.
@@ -76,6 +76,8 @@ type Content struct {
 	Resource string
 	Version  string
 	Size     int64
+	// SetAside counts the versions that wait for review, if this is the current one.
+	SetAside int
 }
 
 // wholeBody explains a body that stops short: once it has begun, that is the peer's only way to fail.
@@ -101,7 +103,9 @@ func (c *Client) content(ctx context.Context, r request) (*Content, error) {
 	if err != nil {
 		return nil, err
 	}
+	setAside, _ := strconv.Atoi(resp.Header.Get(HeaderSetAside)) // It is absent if there are none.
 	return &Content{
+		SetAside:   setAside,
 		ReadCloser: wholeBody{resp.Body},
 		Resource:   resp.Header.Get(HeaderResource),
 		Version:    resp.Header.Get(HeaderVersion),
@@ -167,6 +171,7 @@ const (
 	Mirrored       = schema.Mirrored
 	HeaderResource = schema.HeaderResource
 	HeaderVersion  = schema.HeaderVersion
+	HeaderSetAside = schema.HeaderSetAside
 )
 
 // ParseDoc is [schema.ParseDoc].

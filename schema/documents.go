@@ -79,6 +79,8 @@ type Document struct {
 	Concurrent []string `json:"concurrent,omitempty"`
 	// SetAside counts the versions that wait for review.
 	SetAside int `json:"set_aside,omitempty"`
+	// OnlySetAside marks a document that has no others. It is described by the latest, and listed only with [ListOptions.SetAside].
+	OnlySetAside bool `json:"only_set_aside,omitempty"`
 	// Damaged is set while some of its data awaits repair.
 	Damaged bool `json:"damaged,omitempty"`
 	// OnlineOnly is set if some of the version's content is not on this device, so that reading it takes a connection.
@@ -141,6 +143,8 @@ type ListOptions struct {
 	Prefix string
 	// Deleted includes deleted documents.
 	Deleted bool
+	// SetAside includes the documents that have no version but those which wait for review.
+	SetAside bool
 	// Partial lists what can be read, even if some latest versions wait for their key.
 	Partial bool
 }
@@ -149,6 +153,8 @@ type ListOptions struct {
 const (
 	HeaderResource = "Harborline-Resource"
 	HeaderVersion  = "Harborline-Version"
+	// HeaderSetAside comes with the current version, and counts the others that wait for review, if there are any.
+	HeaderSetAside = "Harborline-Set-Aside"
 )
 
 // Chunk is a piece of a version's content, stored as one blob.

@@ -33,6 +33,7 @@ func Error(err error) *schema.Error {
 		hint  string
 	}{
 		{replicate.ErrContentGone, schema.CodeNotFound, "unless a peer that is away has it, write the document again, or restore or erase a version; `harborline log` lists them"},
+		{vault.ErrSetAside, schema.CodeNotFound, "`harborline set-aside` lists its versions, which `get --version` reads and a writer can accept"},
 		{vault.ErrNotFound, schema.CodeNotFound, "`harborline ls SCOPE` lists the documents, and `harborline status` shows whether more are on their way"},
 		{vault.ErrExists, schema.CodeExists, ""},
 		{vault.ErrNoKey, schema.CodeNoKey, "it comes as soon as another reader of the scope is online; try again then"},

@@ -77,7 +77,7 @@ func (s *Service) ListPage(scope string, opts schema.ListOptions, after string, 
 	if after == "" && limit == 0 {
 		entries, err = s.listWhole(in, opts)
 	} else {
-		entries, err = s.Vault.ListPage(in, vault.Page{Prefix: opts.Prefix, After: after, Limit: cmp.Or(limit, math.MaxInt32), Deleted: opts.Deleted})
+		entries, err = s.Vault.ListPage(in, vault.Page{Prefix: opts.Prefix, After: after, Limit: cmp.Or(limit, math.MaxInt32), Deleted: opts.Deleted, SetAside: opts.SetAside})
 	}
 	if err != nil {
 		return nil, err
@@ -85,7 +85,9 @@ func (s *Service) ListPage(scope string, opts schema.ListOptions, after string, 
 	docs, authorOf := make([]schema.Document, 0, len(entries)), s.Catalog.AuthorsIn(in.Space)
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Path, opts.Prefix) {
-			docs = append(docs, s.Finder.DescribeDocument(entry, authorOf))
+			doc := s.Finder.DescribeDocument(entry, authorOf)
+			doc.OnlySetAside = entry.OnlySetAside()
+			docs = append(docs, doc)
 		}
 	}
 	return docs, nil
@@ -93,12 +95,17 @@ func (s *Service) ListPage(scope string, opts schema.ListOptions, after string, 
 
 func (s *Service) listWhole(in vault.Scope, opts schema.ListOptions) ([]vault.Entry, error) {
 	entries, err := s.Vault.ListUnder(in, opts.Prefix)
-	if err != nil || !opts.Deleted {
-		return entries, err
+	var deleted, setAside []vault.Entry
+	if err == nil && opts.Deleted {
+		deleted, err = s.Vault.ListDeleted(in)
 	}
-	deleted, err := s.Vault.ListDeleted(in)
-	entries = slices.Concat(entries, deleted)
-	slices.SortStableFunc(entries, func(a, b vault.Entry) int { return cmp.Compare(a.Path, b.Path) })
+	if err == nil && opts.SetAside {
+		setAside, err = s.Vault.ListSetAside(in)
+	}
+	if len(deleted)+len(setAside) > 0 {
+		entries = slices.Concat(entries, deleted, setAside)
+		slices.SortStableFunc(entries, func(a, b vault.Entry) int { return cmp.Compare(a.Path, b.Path) })
+	}
 	return entries, err
 }
 
@@ -131,7 +138,7 @@ func (s *Service) Get(doc schema.Doc, version string) (*locate.Content, error) {
 		return nil, locate.About(doc, err)
 	}
 	s.Disclosure.Handed.Note(r)
-	return &locate.Content{ReadSeeker: r, Resource: at.Resource.String(), Version: r.Entry.Version.String(), Size: r.Entry.Size}, nil
+	return &locate.Content{ReadSeeker: r, Resource: at.Resource.String(), Version: r.Entry.Version.String(), Size: r.Entry.Size, SetAside: r.Entry.SetAside}, nil
 }
 
 // Chunks lists the chunks of a version, or of the current one if version is empty.

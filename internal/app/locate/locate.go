@@ -286,6 +286,7 @@ type Content struct {
 	io.ReadSeeker
 	Resource, Version string
 	Size              int64
+	SetAside          int
 }
 
 // Current returns the current version of the document that a write is for.

@@ -61,6 +61,20 @@ func (s *scope) overtaken(found *slot, shown view) bool {
 	return true
 }
 
+// ErrSetAside is a document that has no current version yet. It is an [ErrNotFound] too.
+var ErrSetAside error = setAsideError{}
+
+type setAsideError struct{}
+
+func (setAsideError) Error() string {
+	return "it exists, but is set aside for review: it is not known to be from before its author's removal"
+}
+
+func (setAsideError) Unwrap() error { return ErrNotFound }
+
+// OnlySetAside reports whether all of the document's versions are set aside.
+func (e Entry) OnlySetAside() bool { return e.SetAside > 0 && len(e.Heads) == 0 }
+
 // LookupAny is Lookup, but also finds a document that is deleted or wholly set aside.
 func (v *Vault) LookupAny(in Scope, name string) (Entry, error) {
 	entry, _, err := v.lookup(in, name)
@@ -70,7 +84,9 @@ func (v *Vault) LookupAny(in Scope, name string) (Entry, error) {
 // Lookup describes the current version of the document that is listed under a name.
 func (v *Vault) Lookup(in Scope, name string) (Entry, error) {
 	entry, live, err := v.lookup(in, name)
-	if err == nil && !live {
+	if err == nil && entry.OnlySetAside() {
+		return Entry{}, ErrSetAside
+	} else if err == nil && !live {
 		return Entry{}, ErrNotFound
 	}
 	return entry, err
@@ -103,7 +119,16 @@ func (v *Vault) Namesakes(in Scope, path string) (resources []item.ResourceID) {
 }
 
 // ListDeleted returns the deleted documents of a scope in no order, each under the name that LookupAny knows it by.
-func (v *Vault) ListDeleted(in Scope) (entries []Entry, _ error) {
+func (v *Vault) ListDeleted(in Scope) ([]Entry, error) {
+	return v.listUnlisted(in, func(doc replicate.Document) bool { return len(doc.Heads) > 0 })
+}
+
+// ListSetAside does so for the documents that have no version but those which are set aside.
+func (v *Vault) ListSetAside(in Scope) ([]Entry, error) {
+	return v.listUnlisted(in, func(doc replicate.Document) bool { return len(doc.Heads) == 0 })
+}
+
+func (v *Vault) listUnlisted(in Scope, wanted func(replicate.Document) bool) (entries []Entry, _ error) {
 	s, err := v.scope(in)
 	if err != nil {
 		return nil, err
@@ -117,7 +142,11 @@ func (v *Vault) ListDeleted(in Scope) (entries []Entry, _ error) {
 		}
 	})
 	for resource, name := range names {
-		if shown, err := s.view(resource); err == nil && shown.Deleted && !shown.setAside {
+		doc, ok := v.node.Latest.Document(in.Space, resource)
+		if !ok || !wanted(doc) {
+			continue
+		}
+		if shown, err := s.show(doc); err == nil && !shown.live() {
 			entries = append(entries, shown.entry())
 			entries[len(entries)-1].Path = name
 		}

@@ -51,12 +51,21 @@ type Page struct {
 	Limit         int
 	// Deleted includes deleted documents, each under the name that LookupAny knows it by.
 	Deleted bool
+	// SetAside includes, likewise, those that have no version but those which are set aside.
+	SetAside bool
+}
+
+func (p Page) wants(shown *view) bool {
+	if shown.setAside {
+		return p.SetAside
+	}
+	return p.Deleted || !shown.Deleted
 }
 
 func (x *pathIndex) page(p Page) (found []named) {
 	wanted := func(name string) bool { return name > p.After && strings.HasPrefix(name, p.Prefix) }
 	trees := []*btree.BTreeG[named]{x.ordered().live}
-	if p.Deleted {
+	if p.Deleted || p.SetAside {
 		trees = append(trees, x.order.deleted)
 	}
 	for _, tree := range trees {
@@ -96,7 +105,7 @@ func (v *Vault) ListPage(in Scope, p Page) (entries []Entry, _ error) {
 			if errs[i] == nil && s.overtaken(n.slot, views[i]) {
 				break
 			}
-			if p.After = n.name; errs[i] == nil && !views[i].setAside {
+			if p.After = n.name; errs[i] == nil && p.wants(&views[i]) {
 				entry := views[i].entry()
 				entry.Path = n.name
 				entries, p.Limit = append(entries, entry), p.Limit-1

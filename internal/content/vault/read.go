@@ -29,7 +29,7 @@ func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *v
 	}
 	shown, err := s.view(resource)
 	if err == nil && shown.setAside {
-		err = fmt.Errorf("%w: all its versions are set aside", ErrNotFound)
+		err = ErrSetAside
 	}
 	if err != nil {
 		return nil, nil, Entry{}, err

@@ -16,9 +16,10 @@ func documentRoutes() []route {
 	return []route{
 		get("/v1/documents", "List the documents of a scope",
 			with([]param{scopeParam, {"prefix", "Keep the paths that start with this.", false}, {"deleted", "true: include deleted documents.", false},
+				{"set_aside", "true: include documents that have no version but those which wait for review.", false},
 				{"partial", "true: list what can be read, even if some latest versions wait for their key.", false}}, pageParams("path")...),
 			func(c *call) (_ []client.Document, err error) {
-				opts := client.ListOptions{Prefix: c.query.Get("prefix"), Deleted: c.flag(&err, "deleted"), Partial: c.flag(&err, "partial")}
+				opts := client.ListOptions{Prefix: c.query.Get("prefix"), Deleted: c.flag(&err, "deleted"), SetAside: c.flag(&err, "set_aside"), Partial: c.flag(&err, "partial")}
 				if err != nil {
 					return nil, err
 				}
@@ -101,6 +102,9 @@ func (c *call) sendContent(content *locate.Content) {
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set(client.HeaderResource, content.Resource)
 	header.Set(client.HeaderVersion, content.Version)
+	if content.SetAside > 0 {
+		header.Set(client.HeaderSetAside, strconv.Itoa(content.SetAside))
+	}
 	if whole, ok := content.ReadSeeker.(io.WriterTo); ok && content.Size > largeContent && wantsAll(c.r) {
 		// ServeContent would have it decrypted on one core, 32 KB at a time.
 		header.Set("Accept-Ranges", "bytes")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"path"
+	"slices"
 	"strconv"
 
 	"harborline/client"
@@ -19,9 +20,17 @@ func (l lsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if l.Scope.Scope == "" {
 		return spaceListCmd{}.Run(ctx, e, c)
 	}
-	docs, err := c.List(ctx, l.Scope.Scope, client.ListOptions{Prefix: l.Scope.Path, Deleted: l.Deleted, Partial: l.Partial})
+	docs, err := c.List(ctx, l.Scope.Scope, client.ListOptions{Prefix: l.Scope.Path, Deleted: l.Deleted, SetAside: true, Partial: l.Partial})
 	if err != nil {
 		return err
+	}
+	if e.json { // A script can get all that it is given.
+		docs = slices.DeleteFunc(docs, func(d client.Document) bool {
+			if d.OnlySetAside {
+				e.note("%s is left out: it is set aside for review. See `harborline set-aside`.", d.Path)
+			}
+			return d.OnlySetAside
+		})
 	}
 	return list(e, docs, "No documents. Groups are listed apart: see `harborline group list`.", func(d client.Document) []string {
 		return []string{size(d.Size), timestamp(d.Time), d.Path, marks(
@@ -32,7 +41,8 @@ func (l lsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 			when(d.Pinned, "pinned"),
 			when(d.Damaged, "damaged"),
 			when(len(d.Concurrent) > 0, count(len(d.Concurrent), "concurrent version")),
-			when(d.SetAside > 0, strconv.Itoa(d.SetAside)+" set aside"),
+			when(d.OnlySetAside, "set aside for review"),
+			when(d.SetAside > 0 && !d.OnlySetAside, strconv.Itoa(d.SetAside)+" set aside"),
 		)}
 	})
 }

@@ -56,6 +56,9 @@ func (g getCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		return err
 	}
 	defer content.Close()
+	if content.SetAside > 0 {
+		e.note("This leaves out %s set aside for review. See `harborline set-aside`.", count(content.SetAside, "version"))
+	}
 	if toStdout {
 		return cutShort(e.stream(content))
 	}

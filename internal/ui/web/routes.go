@@ -21,8 +21,9 @@ type repeatRequest struct {
 }
 
 type listRequest struct {
-	Scope   string `json:"scope"`
-	Deleted bool   `json:"deleted"`
+	Scope    string `json:"scope"`
+	Deleted  bool   `json:"deleted"`
+	SetAside bool   `json:"set_aside"`
 }
 
 type moveRequest struct {
@@ -85,7 +86,7 @@ func (s *Server) documentOperations() Operations {
 		"changes":        call(s.changes),
 
 		"documents": call(func(ctx context.Context, r listRequest) ([]client.Document, error) {
-			return c.List(ctx, r.Scope, client.ListOptions{Deleted: r.Deleted, Partial: true}) // the page says if some wait for a key
+			return c.List(ctx, r.Scope, client.ListOptions{Deleted: r.Deleted, SetAside: r.SetAside, Partial: true}) // the page says if some wait for a key
 		}),
 		"document": call(c.Stat),
 		"history":  call(c.Log),

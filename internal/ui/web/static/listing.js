@@ -22,7 +22,7 @@ export function documentRow(doc, { label = doc.path, detail, extra } = {}) {
 /** The folder is the one at a depth above the document called within: see folderHref. */
 export function listing(el, signal, scope, deleted, within = '', depth = 0) {
   const writable = may('write', scope) && !deleted && !scopeOf(scope).for_guest;
-  const [trail, rows, whole] = [h('nav.crumbs', { 'aria-label': 'Folder' }), h(''), h('.actions.whole-folder')];
+  const [trail, rows, whole, waiting] = [h('nav.crumbs', { 'aria-label': 'Folder' }), h(''), h('.actions.whole-folder'), h('')];
   let opened = foldersByHref.get(location.hash);
   const folder = () => opened ?? '';
   const pick = ({ target }) => uploadFiles(scope, folder(), pickedFiles(target)).then(() => (target.value = ''));
@@ -52,12 +52,22 @@ export function listing(el, signal, scope, deleted, within = '', depth = 0) {
   fill(el, h('.toolbar', trail, writable && h('.actions', picker, folderPicker,
     button('Upload', () => picker.click(), { drawing: 'up' }),
     button('Upload a folder', () => folderPicker.click()),
-    button('New document', () => newDocument(scope, folder()), { drawing: 'plus' }))), whole, rows);
+    button('New document', () => newDocument(scope, folder()), { drawing: 'plus' }))), whole, waiting, rows);
   if (writable) acceptDrops(el, (files) => uploadFiles(scope, folder(), files));
 
+  const take = (all) => {
+    fill(waiting, setAsideBanner(all.filter((doc) => doc.only_set_aside)));
+    draw((docs = all.filter((doc) => !doc.only_set_aside && Boolean(doc.deleted) === deleted)));
+  };
   const failed = (error) => fill(rows, banner('bad', explain(error)));
-  live({ signal, failed, when: aboutScope(scope), gap: 200, load: () => call('documents', { scope, deleted }), draw: (all) => draw((docs = all.filter((doc) => Boolean(doc.deleted) === deleted))) });
+  live({ signal, failed, when: aboutScope(scope), gap: 200, load: () => call('documents', { scope, deleted, set_aside: !deleted }), draw: take });
   liveNames(signal, scope, (known) => draw((names = known)));
+}
+
+/** Names the documents that exist only as versions which wait for review. */
+function setAsideBanner(docs) {
+  const shown = docs.slice(0, 5).map((doc) => [' ', link(docHref(doc, 'history', doc.version), named(doc.path))]);
+  return docs.length > 0 && banner('warn', [`${count(docs.length, 'document')} by someone who was removed ${docs.length > 1 ? 'are' : 'is'} set aside for review:`, shown, docs.length > shown.length && ' …']);
 }
 
 function folderRow(name, docs, href) {
