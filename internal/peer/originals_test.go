@@ -79,6 +79,30 @@ func TestAPublicCopyGoesWithAnOriginalThatEndsInAnotherSpace(t *testing.T) {
 	}
 }
 
+func TestAPublicCopyGoesWithTheSpaceThatItsOriginalWasMovedTo(t *testing.T) {
+	for name, online := range map[string]bool{"with its publisher online": true, "with its publisher away": false} {
+		t.Run(name, func(t *testing.T) {
+			n, ctx := newPaper(t), t.Context()
+			archivist := testnet.Device(t, "Archivist", n.host)
+			must(archivist.CreateSpace(ctx, client.SpaceRequest{Name: "archive", Hosts: []string{n.host.Self.Card}}))(t)
+			archivist.Share(n.editor, "archive", client.Write)
+			n.editor.Write("paper:story.md", "A story.", client.Replicated)
+			link := n.publish("paper:story.md").Link
+			must(n.editor.Move(ctx, testnet.Doc("paper:story.md"), testnet.Doc("archive:story.md"), confirmed))(t)
+			until(t, "word of the public copy", func() bool {
+				return len(must(archivist.DeleteScope(ctx, client.DeleteScopeRequest{Scope: "archive", DryRun: true}))(t).Stays) > 0
+			})
+			if !online {
+				n.editor.Stop()
+			}
+			if must(archivist.DeleteScope(ctx, client.DeleteScopeRequest{Scope: "archive"}))(t); !online {
+				n.editor.Start()
+			}
+			n.serves(link, "")
+		})
+	}
+}
+
 func TestAMoveOutOfASourcesSpaceSaysThatItsPublicCopyIsWithdrawn(t *testing.T) {
 	c, ctx := newColleagues(t), t.Context()
 	admitSource(t, c.ana, "harbour")

@@ -202,16 +202,31 @@ func (j *job) deleteScope(top vault.Scope) error {
 			scopes = append(scopes, in)
 		}
 	}
-	published := scopes
-	if top.ID == top.Space.Root() {
-		published = []vault.Scope{public}
+	published, whole := scopes, top.ID == top.Space.Root()
+	if whole {
+		published = append([]vault.Scope{public}, scopes...)
 	}
+	var foreign []locate.Document
 	for _, in := range published {
 		for _, doc := range j.Node.Latest.Documents(in.Space, in.ID) {
-			if err := j.erasePublic(locate.Document{Scope: in, Resource: doc.Resource}, item.ID{}, true); err != nil {
+			at := locate.Document{Scope: in, Resource: doc.Resource}
+			if j.Publishing.Publications().IsPublicElsewhere(at.Doc()) {
+				foreign = append(foreign, at)
+			} else if whole && in != public {
+				continue
+			}
+			if err := j.erasePublic(at, item.ID{}, true); err != nil {
 				return err
 			}
 		}
+	}
+	for _, at := range foreign { // The other space can tell that these have gone only if an erasure names them.
+		if j.dryRun {
+			break
+		} else if _, err := j.Vault.EraseDocument(j.ctx, at.Scope, at.Resource); err != nil {
+			return err
+		}
+		j.out.Documents++
 	}
 	for _, in := range slices.Backward(scopes) { // The top goes last, so that it can be named again after a crash.
 		for _, doc := range j.Node.Latest.Documents(in.Space, in.ID) {

@@ -103,6 +103,13 @@ func (r Register) Remote(doc Doc) (Link, bool) {
 	return Link{}, false
 }
 
+// IsPublicElsewhere reports whether a document may have a public copy in a space that it was moved from.
+func (r Register) IsPublicElsewhere(doc Doc) bool {
+	public, claimed := r.Claimed(doc)
+	_, remote := r.Remote(doc)
+	return remote || claimed && public.Scope.Space != doc.Scope.Space
+}
+
 func (r Register) copyOf(doc Doc, believed func(Link) bool) (vault.Entry, bool) {
 	if doc.Scope == ScopeOf(doc.Scope.Space) {
 		entry, err := r.Vault.Stat(doc.Scope, doc.Resource, item.ID{})

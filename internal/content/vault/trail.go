@@ -106,12 +106,12 @@ func (v *Vault) movedTo(moved Entry) (Doc, bool) {
 	return Doc{}, false
 }
 
-// erasedFrom finds the scope that an erased document was in. One that was erased whole says so of every resource, and proves nothing.
+// erasedFrom finds the scope that an erased document was in. The erasure of a whole scope names no document, so it does not count.
 func (v *Vault) erasedFrom(space authority.SpaceID, resource item.ResourceID) (authority.ScopeID, bool) {
 	var scopes []authority.ScopeID
 	_ = v.node.Graph(space, func(g *authority.Graph) { scopes = slices.Clone(g.Scopes()) }) // an unknown space has none
 	for _, scope := range scopes {
-		if v.node.Eraser.WasErased(space, scope, resource) && !v.node.Eraser.WasErased(space, scope, item.ResourceID{}) {
+		if v.node.Eraser.WasErased(space, scope, resource) && v.node.Eraser.ErasedIn(space, scope)[resource] {
 			return scope, true
 		}
 	}
