@@ -57,14 +57,16 @@ function passages(compared) {
  * @param {Reword} [reword]
  */
 async function decide(draft, { kept, other, copy }, reword) {
-  const compare = () => call('compare', { ...ref(draft.doc), from: kept, to: other });
+  const compare = () => call('compare', { ...ref(draft.doc), from: kept, to: other, clash: true });
   const compared = await compare();
   const choices = passages(compared.spans ?? []).map((passage) => {
     const [here, there] = ['ins', 'del'].map((kind) => passage.filter((span) => span.kind !== kind).map((span) => ({ text: span.text.replaceAll('\r', ''), kind: span.kind && 'mark' })));
     const words = (/** @type {Span[]} */ side) => side.map((span) => span.text).join('');
+    const choose = (/** @type {string} */ text) => () => use?.replaceWith(h('small', reword?.(words(here), text)
+      ? 'It is in the document now.' : 'That passage is no longer as it was. Copy the words in by hand.'));
     /** @type {HTMLElement | undefined} */
-    const use = reword && button('Use the copy’s wording', () => use?.replaceWith(h('small', reword(words(here), words(there))
-      ? 'It is in the document now.' : 'That passage is no longer as it was. Copy the words in by hand.')));
+    const use = reword && h('.actions', button('Use the copy’s wording', choose(words(there))),
+      Boolean(words(here).trim() && words(there).trim()) && button('Keep both', choose(`${words(here)}\n\n${words(there)}`)));
     return h('.wordings', h('small', 'In the document'), h('p', { dir: 'auto' }, spans(here)), h('small', 'In the copy'), h('p', { dir: 'auto' }, spans(there)), use);
   });
   await dialog({
