@@ -29,6 +29,8 @@ type Terms struct {
 	Until EndDate
 	// Relay makes the audience of a hold grant a relay, and not a host.
 	Relay bool
+	// Learner makes it a learner.
+	Learner bool
 	// Via is the signer's grant to issue this one under. If it is zero, an owner
 	// uses none, and anyone else the one nearest an owner.
 	Via RecordID
@@ -160,6 +162,7 @@ func (g *Graph) draftGrant(signer *identity.Device, t Terms) (Draft, error) {
 	}
 	d.Via, d.Scope, d.Level, d.CanShare, d.Until = via.id(), t.Scope, t.Level, t.CanShare, t.Until
 	d.Person, d.Target, d.NoHistory, d.Relay = t.To.Person, RecordID(t.To.Scope), t.NoHistory, t.Relay
+	d.Learner = t.Learner
 	if p := g.people[t.To.Person]; p != nil && len(p.removes) > 0 {
 		planned := newGrant(&Record{level: t.Level}, e, via, on)
 		planned.to = p

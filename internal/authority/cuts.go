@@ -33,6 +33,11 @@ func (g *Graph) enders(c *cut) iter.Seq[*cut] {
 				}
 			}
 		}
+		for ender := range g.dismissalsOf(c.backers) {
+			if !yield(ender) {
+				return
+			}
+		}
 		g.killers(c.via)(yield)
 	}
 }
@@ -49,10 +54,12 @@ func (c *cut) reaches(x *grant) bool {
 func (g *Graph) aimsAt(c *cut, x *grant) bool {
 	switch {
 	case c.record.kind == KindRevoke:
-		return true
+		return !c.record.ByHosts() || c.backers != nil // Rule 15.
 	case c.record.kind == KindRemove:
 		return c.reaches(x) && !x.record.list().contains(c.record.id) &&
 			(!x.record.OverridesPast() || c.at > x.at || !g.pastOf(x.at).has(c.at))
+	case x.record.ByHosts(): // Rule 16.
+		return false
 	case c.record.relayed():
 		// Rule 7: whoever relays a notice has no say over what the device
 		// granted, so it cuts only grants that admit to knowing of it.
@@ -75,7 +82,7 @@ func (g *Graph) spares(c *cut, child *grant) bool {
 // applyEarlierCuts settles a new grant against the cuts already held. No cut can
 // have kept it, since a cut's list is part of its past.
 func (g *Graph) applyEarlierCuts(x *grant) {
-	doomed := x.via != nil && !x.via.live()
+	doomed := x.via != nil && !x.via.live() || x.record.ByHosts() && g.addAppointment(x)
 	if x.to != nil && len(x.to.removes) > 0 {
 		past := g.pastOf(x.at)
 		for _, c := range x.to.removes {
@@ -120,6 +127,7 @@ func (g *Graph) addCut(c *cut) {
 	}
 	g.cuts = append(g.cuts, c)
 	g.strike(c, victims)
+	g.undermine(c)
 }
 
 // victims returns the held grants that c touches.
@@ -270,6 +278,9 @@ func (g *Graph) touching(x *grant) iter.Seq[*cut] {
 			if g.aimsAt(c, x) && !yield(c) {
 				return
 			}
+		}
+		if x.record.ByHosts() && slices.ContainsFunc(g.appointed[x].ends, func(c *cut) bool { return !yield(c) }) {
+			return
 		}
 		if !g.unseating(x, yield) || x.to == nil {
 			return

@@ -31,6 +31,7 @@ type Draft struct {
 	CanShare      bool
 	NoHistory     bool
 	Relay         bool
+	Learner       bool
 	Until         EndDate
 	OverridesPast bool
 	Overrides     []RecordID
@@ -39,6 +40,8 @@ type Draft struct {
 	Owners        []identity.PersonID
 	Trustees      Quorum
 	Approvals     []Approval
+	HostApprovals []HostApproval
+	Policy        Policy
 	Chain         identity.Chain
 	Notice        *identity.Retirement
 	Rules         uint64
@@ -74,17 +77,24 @@ type body struct {
 	Need          uint64       `cbor:"22,keyasint,omitempty"`
 	Approvals     []byte       `cbor:"23,keyasint,omitempty"`
 	Until         EndDate      `cbor:"24,keyasint,omitempty"`
+	Learner       bool         `cbor:"25,keyasint,omitempty"`
+	Among         []byte       `cbor:"26,keyasint,omitempty"`
 }
 
 // Encode returns the signed record without checking it. signer is nil for a
 // device record or a relayed retire.
 func (d Draft) Encode(signer Signer) []byte {
+	approvals := slices.Clone(d.Approvals)
+	for _, a := range d.HostApprovals {
+		approvals = append(approvals, Approval{identity.PersonID(a.By), a.Signature})
+	}
 	b := body{
 		Kind: d.Kind, Space: optional(d.Space), Device: optional(d.DeviceRecord), Via: optional(d.Via),
 		Scope: optional(d.Scope), Person: optional(d.Person), Target: optional(d.Target), Nonce: optional(d.Nonce),
-		Seen: pack(d.Seen), List: slices.Concat(pack(d.Overrides), pack(d.Keep), pack(d.Follows)),
+		Seen: pack(d.Seen), List: slices.Concat(pack(d.Overrides), pack(d.Keep), pack(d.Follows), pack(d.Policy.Replaceable)),
 		Level: d.Level, CanShare: d.CanShare, Chain: d.Chain.Marshal(), Rules: d.Rules, Lease: d.Lease, NoHistory: d.NoHistory, Relay: d.Relay,
-		Until: d.Until, OverridesPast: d.OverridesPast, Trustees: pack(d.Trustees.People), Need: uint64(d.Trustees.Need), Approvals: packApprovals(d.Approvals),
+		Until: d.Until, OverridesPast: d.OverridesPast, Trustees: pack(d.Trustees.People), Need: uint64(d.Trustees.Need + d.Policy.Hosts),
+		Approvals: packApprovals(approvals), Learner: d.Learner, Among: pack(d.Policy.Among),
 	}
 	if d.Kind == KindSuccession {
 		b.Owners = pack(d.Owners)

@@ -24,18 +24,21 @@ type Graph struct {
 	termByID   map[termID]*term
 	everOwners []*person
 
-	scopes     []*scope // the root first
-	scopeByID  map[ScopeID]*scope
-	people     map[identity.PersonID]*person
-	devices    map[identity.DeviceID]deviceEntry
-	enrolments []*enrolment
-	cuts       []*cut
-	settings   []*setting           // the latest
-	horizons   map[*scope][]horizon // in order of addition
-	holders    []*person            // those ever granted hold
-	admins     []*person            // those ever granted admin
-	void       []RecordID           // in order of addition
-	isVoid     map[RecordID]bool
+	scopes       []*scope // the root first
+	scopeByID    map[ScopeID]*scope
+	people       map[identity.PersonID]*person
+	devices      map[identity.DeviceID]deviceEntry
+	enrolments   []*enrolment
+	cuts         []*cut
+	settings     []*setting     // the latest
+	policies     []*policy      // in order of addition
+	appointments []*appointment // likewise, without the unfounded
+	appointed    map[*grant]*appointment
+	horizons     map[*scope][]horizon // in order of addition
+	holders      []*person            // those ever granted hold
+	admins       []*person            // those ever granted admin
+	void         []RecordID           // in order of addition
+	isVoid       map[RecordID]bool
 
 	badges                 badges
 	hosts, relays, members []identity.DeviceID // caches; nil when stale
@@ -50,7 +53,7 @@ func New(genesis *Record) (*Graph, error) {
 	if genesis.kind != KindGenesis {
 		return nil, malformed("a space starts with a genesis, not a %s record", genesis.kind)
 	}
-	if genesis.Rules() > RulesWithSuccession { // Rule 10.
+	if genesis.Rules() > RulesWithPolicy { // Rule 10.
 		return nil, fmt.Errorf("rule set %d: %w", genesis.Rules(), ErrUnknownRules)
 	}
 	g := &Graph{
@@ -61,6 +64,7 @@ func New(genesis *Record) (*Graph, error) {
 		scopeByID: map[ScopeID]*scope{},
 		people:    map[identity.PersonID]*person{},
 		devices:   map[identity.DeviceID]deviceEntry{},
+		appointed: map[*grant]*appointment{},
 		badges:    newBadges(2),
 	}
 	g.addTerm(genesis, 0, nil, false)
@@ -112,6 +116,12 @@ func (g *Graph) add(r *Record, void bool) error {
 		var s *scope
 		if s, err = g.resolveHorizon(r, l); err == nil {
 			g.addHorizon(s, horizon{r, g.append(r, parents, nil)})
+		}
+	case KindPolicy:
+		var p *policy
+		if p, err = g.resolvePolicy(r, l); err == nil {
+			g.append(r, parents, nil)
+			g.policies = append(g.policies, p)
 		}
 	case KindSetting:
 		var s *setting

@@ -69,7 +69,7 @@ func (g *Graph) madeGood(x *grant, blame map[*grant]*cut) bool {
 
 // terms returns what x gives, within the bounds that its ancestors set.
 func (x *grant) terms() Terms {
-	t := Terms{To: x.record.Audience(), Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Relay: x.record.Relay(), Until: x.endDate()}
+	t := Terms{To: x.record.Audience(), Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Relay: x.record.Relay(), Learner: x.record.Learner(), Until: x.endDate()}
 	for up := x; up != nil; up = up.via {
 		t.NoHistory = t.NoHistory || up.record.NoHistory()
 	}
@@ -79,7 +79,7 @@ func (x *grant) terms() Terms {
 // includes compares terms with the same audience and scope. Only a hold grant
 // makes a host, so no other level stands in for one, and nor does a relay's.
 func (t Terms) includes(other Terms) bool {
-	return t.Level >= other.Level && (t.Level == Hold) == (other.Level == Hold) && (!t.Relay || other.Relay) &&
+	return t.Level >= other.Level && (t.Level == Hold) == (other.Level == Hold) && (!t.Relay || other.Relay) && (!t.Learner || other.Learner) &&
 		(t.CanShare || t.Level == Admin || !other.CanShare)
 }
 

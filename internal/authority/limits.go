@@ -12,7 +12,9 @@ const (
 	MaxOwners = 64
 	// MaxTrustees is the most trustees of a space.
 	MaxTrustees = 16
-	// maxApprovals is the most approvals in a succession.
+	// MaxCandidates is the most devices that a policy names.
+	MaxCandidates = 256
+	// maxApprovals is the most approvals in a record.
 	maxApprovals = 256
 	// MaxGroupDepth is how far below the space a group may be.
 	MaxGroupDepth = 32
@@ -25,6 +27,8 @@ const (
 	// maxSeen is the most heads that a builder cites. Records made in a row
 	// take in the rest.
 	maxSeen = 8192
+	// maxMotionSize leaves room for that many heads in a motion.
+	maxMotionSize = (maxSeen + 32) * idSize
 	// maxSpans is the most runs of positions stored for one record's past.
 	maxSpans = 16
 	// remeasureEvery is how often a record that descends from a scattered past

@@ -173,12 +173,13 @@ type actor struct {
 type cut struct {
 	record  *Record
 	at      position
-	actor          // zero for a retire or a succession
-	term    *term  // succession
-	target  *grant // revoke
-	earlier *cut   // revoke: the one before it that touches target
-	scope   *scope // remove
-	touched bitset // which of the person's grants a remove touches; 0 for a revoke's target
+	actor            // zero for a retire or a succession
+	term    *term    // succession
+	target  *grant   // revoke
+	earlier *cut     // revoke: the one before it that touches target
+	backers []*grant // revoke by the hosts; nil if it is unfounded
+	scope   *scope   // remove
+	touched bitset   // which of the person's grants a remove touches; 0 for a revoke's target
 
 	// What was live until this cut arrived. Unlike the above, it depends on order.
 	lastKilled *grant

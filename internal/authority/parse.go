@@ -43,6 +43,8 @@ const (
 	hasNeed
 	hasApprovals
 	hasUntil
+	hasLearner
+	hasAmong
 
 	byMember = hasSpace | hasSigner | hasDevice
 )
@@ -52,13 +54,14 @@ var shapes = [...]struct{ must, may fieldSet }{
 	KindGenesis:    {hasSigner | hasList | hasChain | hasRules, hasNonce | hasTrustees | hasNeed},
 	KindDevice:     {hasSpace | hasChain, hasSeen | hasTarget},
 	KindGroup:      {byMember | hasScope, hasSeen | hasVia | hasNonce},
-	KindGrant:      {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasList | hasCanShare | hasNoHistory | hasRelay | hasOverridesPast | hasUntil},
-	KindRevoke:     {byMember | hasTarget, hasSeen | hasVia | hasList},
+	KindGrant:      {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasList | hasCanShare | hasNoHistory | hasRelay | hasOverridesPast | hasUntil | hasLearner | hasApprovals},
+	KindRevoke:     {byMember | hasTarget, hasSeen | hasVia | hasList | hasApprovals},
 	KindRemove:     {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList},
 	KindRetire:     {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice},
 	KindSetting:    {byMember | hasLease, hasSeen},
 	KindHorizon:    {byMember | hasScope, hasSeen},
 	KindSuccession: {hasSpace | hasSigner | hasList | hasOwners, hasSeen | hasTrustees | hasNeed | hasApprovals},
+	KindPolicy:     {byMember, hasSeen | hasList | hasNeed | hasAmong},
 }
 
 // IDOf returns the ID of an encoded record without decoding or verifying it.
@@ -84,7 +87,7 @@ func Parse(raw []byte) (*Record, error) {
 	sig := [signatureSize]byte(raw[len(raw)-signatureSize:])
 	if r.has(fieldSigner) && !identity.Verify(r.Signer(), recordDomain, r.id[:], sig) ||
 		!r.has(fieldSigner) && sig != [signatureSize]byte{} ||
-		slices.ContainsFunc(r.charter().approvals, func(a Approval) bool { return !a.Approves(r) }) {
+		slices.ContainsFunc(r.charter().approvals, func(a Approval) bool { return !a.Approves(r) }) || !r.motion().verified() {
 		return nil, malformed("%w", identity.ErrSignature)
 	}
 	return r, nil
@@ -134,10 +137,12 @@ type rawRareFields struct {
 	chain, notice    []byte
 	rules, lease     uint64
 	owners, trustees idList
+	among            idList
 	need, until      uint64
 	approvals        []byte
-	// termEnd is where the fields before the approvals end.
-	termEnd int
+	// approvalsAt is where that field lies, with its key. termEnd is where the other fields of a succession end.
+	approvalsAt extent
+	termEnd     int
 }
 
 // scan finds the fields in the record's own bytes, so that a graph holds each ID
@@ -154,9 +159,10 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		return value
 	}
 	for ; pairs > 1; pairs-- {
+		start := s.Offset()
 		key := s.Uint()
 		field := fieldSet(1) << (key - 1)
-		if !s.Require(field > r.fields && field <= hasUntil) {
+		if !s.Require(field > r.fields && field <= hasAmong) {
 			break
 		}
 		switch r.fields |= field; field {
@@ -167,7 +173,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		case hasLevel:
 			level = s.Uint()
 			s.Require(level > 0)
-		case hasCanShare, hasNoHistory, hasRelay, hasOverridesPast:
+		case hasCanShare, hasNoHistory, hasRelay, hasOverridesPast, hasLearner:
 			s.True()
 		case hasChain:
 			rare.chain = filled()
@@ -183,6 +189,8 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 			rare.owners = filled()
 		case hasTrustees:
 			rare.trustees = filled()
+		case hasAmong:
+			rare.among = filled()
 		case hasNeed:
 			rare.need = s.Uint()
 			s.Require(rare.need > 0 && rare.need <= MaxTrustees)
@@ -191,6 +199,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 			s.Require(rare.until > 0 && rare.until <= uint64(maxEndDate))
 		case hasApprovals:
 			rare.approvals = filled()
+			rare.approvalsAt = extent{uint32(start), uint32(s.Offset())}
 			continue
 		default:
 			if id := filled(); len(id) > 0 && (len(id) != idSize || [idSize]byte(id) == [idSize]byte{}) {
@@ -202,7 +211,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 	switch err := s.Close(); {
 	case err != nil:
 		return rare, malformed("%w", err)
-	case kind < uint64(KindGenesis) || kind > uint64(KindSuccession):
+	case kind < uint64(KindGenesis) || kind > uint64(KindPolicy):
 		return rare, malformed("kind %d is unknown", kind)
 	case level > uint64(Admin):
 		return rare, malformed("level %d is unknown", level)
@@ -226,6 +235,12 @@ func (r *Record) decodeRare(rare rawRareFields, parse proofParsers) (err error) 
 	switch {
 	case r.kind == KindSuccession:
 		r.rare = &rareFields{charter: charter}
+	case r.kind == KindPolicy:
+		r.rare = &rareFields{}
+		r.rare.policy, err = r.decodePolicy(rare)
+	case r.ByHosts():
+		r.rare = &rareFields{until: EndDate(rare.until)}
+		r.rare.motion, err = r.decodeMotion(rare)
 	case rare.chain != nil && rare.notice != nil:
 		return malformed("a retire has a chain or a notice, not both")
 	case rare.until != 0:
@@ -245,5 +260,5 @@ func (r *Record) decodeRare(rare rawRareFields, parse proofParsers) (err error) 
 		}
 		r.rare = &rareFields{chain: notice.Chain(), notice: &notice}
 	}
-	return nil
+	return err
 }

@@ -17,7 +17,7 @@ import (
 var notAsked = map[string]string{
 	"they change the graph, or only run a question":    "Add AddVoid Revised Suppose Disregarding",
 	"they tell of the order of arrival":                "At Position Missing Past Outcome EndedBy EndsOlder LateSince",
-	"they build records, and have tests of their own":  "Draft Group Grant GrantCard Admit Enrol Merge Revoke Remove Retire Exclude Propose Enact RelayNotices Expire Horizon AgreeToLateCuts Reissue Replace SetLease",
+	"they build records, and have tests of their own":  "Draft Group Grant GrantCard Admit Enrol Merge Revoke Remove Retire Exclude Propose Enact RelayNotices Expire Horizon AgreeToLateCuts Reissue Replace SetLease SetPolicy MoveGrant MoveRevoke KnowsOfHosts",
 	"they return a record by its ID, whoever holds it": "Record",
 }
 

@@ -8,11 +8,12 @@ import (
 	"harborline/internal/identity"
 )
 
-// The rule sets that this package implements. The second gives the same answers as the first
-// for any records that the first allows.
+// The rule sets that this package implements. Each gives the same answers as the one before
+// for any records that that one allows.
 const (
 	Rules               = 1
 	RulesWithSuccession = 2
+	RulesWithPolicy     = 3
 )
 
 // Kind says what a record does.
@@ -30,9 +31,10 @@ const (
 	KindSetting                    // sets the lease, which no rule depends on
 	KindHorizon                    // parts a scope's keys, which no rule depends on
 	KindSuccession                 // replaces the owners and the trustees
+	KindPolicy                     // lets the hosts replace each other
 )
 
-var kindNames = [...]string{"none", "genesis", "device", "group", "grant", "revoke", "remove", "retire", "setting", "horizon", "succession"}
+var kindNames = [...]string{"none", "genesis", "device", "group", "grant", "revoke", "remove", "retire", "setting", "horizon", "succession", "policy"}
 
 // String returns the kind's name.
 func (k Kind) String() string { return nameOf(kindNames[:], k) }
@@ -91,6 +93,8 @@ type rareFields struct {
 	chain   identity.Chain
 	notice  *identity.Retirement
 	charter *charterFields
+	policy  *Policy
+	motion  *motionFields
 }
 
 func (r *Record) has(f idField) bool { return r.fields&(1<<f) != 0 }

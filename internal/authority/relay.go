@@ -10,7 +10,7 @@ import (
 // A relay passes a space's live writes on to readers. Its grant is a hold grant with a mark, so the
 // rules answer for it as they do for a host. But it keeps no copy, and counts in no majority.
 
-func (x *grant) makesHost() bool { return x.level == Hold && !x.record.Relay() }
+func (x *grant) makesHost() bool { return x.level == Hold && !x.record.Relay() && !x.record.Learner() }
 
 // onlyRelays reports whether p has no part in the space but a relay's.
 func (p *person) onlyRelays() bool {

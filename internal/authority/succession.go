@@ -103,7 +103,7 @@ func (g *Graph) unseaters(p *person, made *Record) iter.Seq[*cut] {
 
 // unseats reports whether succession c touches x (rule 13).
 func (g *Graph) unseats(c *cut, x *grant) bool {
-	made := x.via == nil && !c.term.lists(x.signer.person) && !g.pastOf(c.at).has(x.at)
+	made := x.via == nil && !x.record.ByHosts() && !c.term.lists(x.signer.person) && !g.pastOf(c.at).has(x.at)
 	return !c.term.void && (made || slices.Contains(c.term.dropped, x.to)) && !c.term.in(g.pastOf(x.at))
 }
 
@@ -157,6 +157,7 @@ func (g *Graph) addSuccession(c *cut, follows []*term, void bool) {
 	}
 	g.cuts = append(g.cuts, c)
 	g.strike(c, slices.DeleteFunc(g.atStake(c.term), func(x *grant) bool { return !g.unseats(c, x) }))
+	g.undermine(c)
 }
 
 // addTerm seats the owners of a genesis or a succession, and ends the seats that it leaves out.
@@ -277,10 +278,13 @@ func (g *Graph) Charters() (charters []Charter) {
 
 // Rules returns the rule set that the space's records need.
 func (g *Graph) Rules() int {
-	if len(g.terms) > 1 {
-		return RulesWithSuccession
+	rules := int(g.At(0).Rules())
+	if len(g.policies) > 0 {
+		return RulesWithPolicy
+	} else if len(g.terms) > 1 {
+		return max(rules, RulesWithSuccession)
 	}
-	return int(g.At(0).Rules())
+	return rules
 }
 
 // EverOwned reports whether the genesis or any succession lists a person.

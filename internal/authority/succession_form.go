@@ -102,24 +102,35 @@ func (r *Record) charter() charterFields {
 }
 
 func (r *Record) decodeCharter(rare rawRareFields) (*charterFields, error) {
-	if !rare.owners.valid() || !rare.trustees.valid() || len(rare.approvals)%approvalSize != 0 || len(rare.approvals) > maxApprovals*approvalSize {
-		return nil, malformed("its owners, trustees or approvals are not a list of keys in ascending order")
+	if !rare.owners.valid() || !rare.trustees.valid() {
+		return nil, malformed("its owners or trustees are not a list of keys in ascending order")
 	}
-	c := &charterFields{term: termID(r.id)}
+	approvals, err := unpackApprovals(rare.approvals)
+	if err != nil {
+		return nil, err
+	}
+	c := &charterFields{term: termID(r.id), approvals: approvals}
 	if r.kind == KindGenesis {
 		rare.owners = r.list()
 	} else {
 		c.term = sha256.Sum256(r.raw[1:rare.termEnd]) // The first byte counts the fields.
 	}
 	c.Charter = Charter{unpack[identity.PersonID](rare.owners), Quorum{unpack[identity.PersonID](rare.trustees), int(rare.need)}}
-	for raw := range slices.Chunk(rare.approvals, approvalSize) {
+	return c, c.check()
+}
+
+func unpackApprovals(packed []byte) (approvals []Approval, _ error) {
+	if len(packed)%approvalSize != 0 || len(packed) > maxApprovals*approvalSize {
+		return nil, malformed("its approvals are not a list of keys and signatures")
+	}
+	for raw := range slices.Chunk(packed, approvalSize) {
 		a := Approval{identity.PersonID(raw[:idSize]), [signatureSize]byte(raw[idSize:])}
-		if len(c.approvals) > 0 && compareApprovals(c.approvals[len(c.approvals)-1], a) >= 0 {
+		if len(approvals) > 0 && compareApprovals(approvals[len(approvals)-1], a) >= 0 {
 			return nil, malformed("its approvals are not in ascending order")
 		}
-		c.approvals = append(c.approvals, a)
+		approvals = append(approvals, a)
 	}
-	return c, c.check()
+	return approvals, nil
 }
 
 func compareApprovals(a, b Approval) int { return codec.CompareIDs(a.By, b.By) }

@@ -91,7 +91,11 @@ func (g *Graph) endersOfRight(r *Record) iter.Seq[*cut] {
 			if c := lookup[cut](g, r.id); c != nil {
 				g.enders(c)(yield)
 			} else if by, err := g.authorityOf(r, g.linksOf(r)); err == nil {
-				g.enders(&cut{record: r, actor: by})(yield)
+				c := &cut{record: r, actor: by}
+				if r.ByHosts() {
+					c.backers = g.backersOf(r, nil)
+				}
+				g.enders(c)(yield)
 			}
 		}
 	}

@@ -6,6 +6,11 @@ package authority
 
 // checkAlone applies the conditions that need no other record.
 func (r *Record) checkAlone() error {
+	if r.ByHosts() {
+		if err := r.checkMotion(); err != nil {
+			return err
+		}
+	}
 	switch r.kind {
 	case KindGenesis:
 		return r.checkGenesis()
@@ -40,6 +45,8 @@ func (r *Record) checkTerms() error {
 		return malformed("a hold grant has no end date")
 	case r.Relay() && r.level != Hold:
 		return malformed("only a hold grant makes a relay")
+	case r.Learner() && (r.level != Hold || r.Relay()):
+		return malformed("only a hold grant that is no relay's makes a learner")
 	case toScope && (r.level > Write || r.CanShare()):
 		return malformed("a grant to a group is read or write, and cannot be shared")
 	}
@@ -136,8 +143,12 @@ func (g *Graph) resolveGrant(r *Record, l links) (*grant, error) {
 			return nil, err
 		}
 	}
-	// Rule 2.
-	if by.via == nil && !by.owner || by.via != nil && !by.via.canIssue(on, r.level, r.has(fieldTarget)) {
+	// Rules 2 and 15.
+	if r.ByHosts() {
+		if !g.moves(r, by.signer) {
+			return nil, errNeverHeld
+		}
+	} else if by.via == nil && !by.owner || by.via != nil && !by.via.canIssue(on, r.level, r.has(fieldTarget)) {
 		return nil, malformed("a grant must come from an owner, or narrow a grant that may be passed on")
 	}
 	for i := range r.list().len() {
@@ -170,6 +181,15 @@ func (g *Graph) resolveCut(r *Record, l links) (c *cut, err error) {
 	}
 	if c.actor, err = g.authorityOf(r, l); err != nil {
 		return nil, err
+	}
+	if r.ByHosts() { // Rule 15.
+		if c.target = formAt[grant](g, l.target); c.target == nil || c.target.level != Hold {
+			return nil, malformed("the hosts revoke only hold grants")
+		} else if !g.moves(r, c.signer) {
+			return nil, errNeverHeld
+		}
+		c.backers = g.backersOf(r, c.target)
+		return c, nil
 	}
 	if r.kind == KindRevoke {
 		if c.target = formAt[grant](g, l.target); c.target == nil || !c.mayRevoke(c.target) {

@@ -15,7 +15,7 @@ var kinds = map[authority.Kind]model.Kind{
 	authority.KindGenesis: model.Genesis, authority.KindDevice: model.Device, authority.KindGroup: model.Group,
 	authority.KindGrant: model.Grant, authority.KindRevoke: model.Revoke, authority.KindRemove: model.Remove,
 	authority.KindRetire: model.Retire, authority.KindSetting: model.Setting, authority.KindHorizon: model.Horizon,
-	authority.KindSuccession: model.Succession,
+	authority.KindSuccession: model.Succession, authority.KindPolicy: model.Policy,
 }
 
 var levels = map[authority.Level]model.Level{
@@ -35,7 +35,8 @@ func decodeRecord(raw []byte) (*model.Record, authority.SpaceID, error) {
 		Owners: plainIDs(r.Owners()), Person: r.Person(), Scope: r.Scope(), ToScope: r.Audience().Scope,
 		Level: levels[r.Level()], CanShare: r.CanShare(), Relay: r.Relay(), Via: r.Via(), Target: r.Target(),
 		Keep: plainIDs(r.Keep()), Overrides: plainIDs(r.Overrides()), OverridesPast: r.OverridesPast(), Lease: time.Duration(r.Lease()) * time.Second,
-		Trustees: plainIDs(r.Charter().Trustees.People), Need: r.Charter().Trustees.Need, Term: r.Term(), Follows: plainIDs(r.Follows()), Approvers: plainIDs(r.Approvers()),
+		Trustees: plainIDs(r.Charter().Trustees.People), Need: r.Charter().Trustees.Need + r.Policy().Hosts, Term: r.Term(), Follows: plainIDs(r.Follows()), Approvers: plainIDs(r.Approvers()),
+		Learner: r.Learner(), Hosts: plainIDs(r.ApprovingHosts()), Replaceable: plainIDs(r.Policy().Replaceable),
 	}
 	if chain := r.Chain(); !chain.IsZero() {
 		m.Person, m.Chain = chain.Person(), plainIDs(chain.Devices())

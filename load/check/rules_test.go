@@ -105,6 +105,48 @@ func (g *tangle) next() []byte {
 	return d.Encode(signer)
 }
 
+// nextOfHosts is next for a history that is mostly about hosts.
+func (g *tangle) nextOfHosts() []byte {
+	signer, other := pick(g.Rand, g.devices), pick(g.Rand, g.devices[2:])
+	d := authority.Draft{Space: g.graph.Space(), Seen: g.graph.Heads()}
+	if g.IntN(4) == 0 {
+		d.Seen = []authority.RecordID{pick(g.Rand, g.held).ID()}
+	}
+	hold := func(r *authority.Record) bool { return r.Level() == authority.Hold }
+	roll := g.IntN(100)
+	switch hosts := g.graph.Hosts(); {
+	case roll < 10:
+		return g.next()
+	case roll < 35:
+		d.Kind, d.Chain, d.Target = authority.KindDevice, other.Chain(), g.grantTo(other)
+		return d.Encode(nil)
+	case roll < 55:
+		signer = pick(g.Rand, g.devices[:2])
+	case roll < 58: // A resignation, if the grant is the signer's.
+	default:
+		for _, device := range g.devices {
+			if device == signer || g.IntN(5) > 0 && slices.Contains(hosts, device.ID()) || g.IntN(5) == 0 {
+				d.HostApprovals = append(d.HostApprovals, authority.HostApproval{By: device.ID()})
+			}
+		}
+	}
+	d.DeviceRecord = g.some(func(r *authority.Record) bool {
+		return r.Kind() <= authority.KindDevice && r.Chain().Device() == signer.ID()
+	})
+	switch {
+	case roll < 42:
+		d.Kind, d.Policy.Hosts = authority.KindPolicy, pick(g.Rand, []int{0, 3, 3, 3, 5})
+		if id := g.some(hold); id != (authority.RecordID{}) {
+			d.Policy.Replaceable = append(d.Policy.Replaceable, id)
+		}
+	case g.IntN(3) == 0:
+		d.Kind, d.Target = authority.KindRevoke, g.some(hold)
+	default:
+		d.Kind, d.Scope, d.Level, d.Person, d.Learner = authority.KindGrant, d.Space.Root(), authority.Hold, other.Person(), g.IntN(5) == 0
+	}
+	return d.Encode(signer)
+}
+
 // succeed follows any term, or repeats one with other approvals.
 func (g *tangle) succeed(d authority.Draft) []byte {
 	term := g.graph.Record(g.some(func(r *authority.Record) bool { return len(r.Owners()) > 0 }))
@@ -134,17 +176,30 @@ func TestModelAgreesWithTheProduct(t *testing.T) {
 		devices = append(devices, identity.DeviceFromSeed(recovery, [32]byte{2, person}), identity.DeviceFromSeed(recovery, [32]byte{3, person}))
 	}
 	genesis := must(authority.Genesis(devices[0], nil, [32]byte{1}))
-	for seed := range uint64(*tangles) {
+	appointed := 0
+	for seed := range 2 * uint64(*tangles) {
 		g := &tangle{rand.New(rand.NewPCG(seed, 0)), devices, must(authority.New(genesis)), []*authority.Record{genesis}, seed%2 == 0}
 		offered := []*authority.Record{genesis}
+		next := g.next
+		if seed >= uint64(*tangles) {
+			next = g.nextOfHosts
+		}
 		for range 150 {
-			if r, err := authority.ParseTrusted(g.next()); err == nil && !g.graph.Has(r.ID()) {
+			if r, err := authority.ParseTrusted(next()); err == nil && !g.graph.Has(r.ID()) {
 				if offered = append(offered, r); g.graph.Add(r) == nil {
 					g.held = append(g.held, r)
 				}
 			}
 		}
 		compareWithModel(t, seed, g, offered)
+		for _, r := range g.held {
+			if grant, ok := g.graph.Describe(r.ID()); ok && r.ByHosts() && grant.EndedBy == nil {
+				appointed++
+			}
+		}
+	}
+	if appointed == 0 {
+		t.Error("no history had a live grant by the hosts")
 	}
 }
 
@@ -179,6 +234,9 @@ func compareWithModel(t *testing.T, seed uint64, g *tangle, offered []*authority
 	for _, d := range g.devices {
 		if member := g.graph.Membership(d.ID()) == authority.Member; member != view.Member(d.ID()) {
 			t.Fatalf("seed %d: the product says member=%t", seed, member)
+		}
+		if host := g.graph.IsHost(d.ID()); host != view.Host(d.ID()) {
+			t.Fatalf("seed %d: the product says host=%t", seed, host)
 		}
 		if stranger := g.graph.Membership(d.ID()) == authority.Stranger; stranger == view.Admitted(d.ID()) {
 			t.Fatalf("seed %d: the product says stranger=%t", seed, stranger)

@@ -94,10 +94,10 @@ func (v *View) Admitted(device ID) bool {
 	})
 }
 
-// Host reports whether a device has a live hold grant that is not a relay's.
+// Host reports whether a device has a live hold grant that is not a relay's or a learner's.
 func (v *View) Host(device ID) bool {
 	return slices.ContainsFunc(v.space.devices[device], func(d *Node) bool {
-		return v.Live(d) && slices.ContainsFunc(v.space.toPerson[d.Person], func(g *Node) bool { return g.Level == Hold && !g.Relay && v.Live(g) })
+		return v.Live(d) && slices.ContainsFunc(v.space.toPerson[d.Person], func(g *Node) bool { return g.makesHost() && v.Live(g) })
 	})
 }
 

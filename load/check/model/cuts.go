@@ -20,6 +20,9 @@ func (s *Space) mayCut(cut, grant *Node) bool {
 
 // fenced applies rule 4.
 func (s *Space) fenced(cut, grant *Node) bool {
+	if cut.via != nil && !s.founded(cut.via) && (cut.via == grant || s.Past(grant.Past).Has(cut.via)) { // It counts as its own cut.
+		return true
+	}
 	for i := range grant.cutsInPast.all() {
 		earlier := s.cuts[i]
 		if retires(earlier, cut.signer) || cut.via != nil && s.kills(earlier, cut.via) || s.endsSeatOf(earlier, cut) {
@@ -38,6 +41,9 @@ func retires(cut, device *Node) bool {
 func (s *Space) touches(cut, grant *Node) bool {
 	switch cut.Kind {
 	case Retire:
+		if grant.byHosts() {
+			return false
+		}
 		if cut.Key == (ID{}) { // relayed
 			return retires(cut, grant.signer) && grant.cutsInPast.contains(cut.self)
 		}
@@ -47,6 +53,9 @@ func (s *Space) touches(cut, grant *Node) bool {
 	case Revoke:
 		if cut.Target != grant.ID {
 			return false
+		}
+		if cut.byHosts() {
+			return s.founded(cut) && !s.fenced(cut, grant)
 		}
 	default:
 		if !isGrantTo(grant, cut.Person) || !s.within(grant.Scope, cut.Scope) || slices.Contains(grant.Overrides, cut.ID) ||
@@ -65,7 +74,7 @@ func (s *Space) touches(cut, grant *Node) bool {
 
 // kills applies rule 6.
 func (s *Space) kills(cut, grant *Node) bool {
-	if s.touches(cut, grant) {
+	if s.touches(cut, grant) || s.undermines(cut, grant) {
 		return true
 	}
 	for child := grant; child.via != nil; child = child.via {
@@ -103,6 +112,10 @@ func (s *Space) killersOf(n *Node) []*Node {
 	}
 	if n.Kind != Grant {
 		consider(n.Chain...)
+		return n.killers
+	}
+	if n.byHosts() {
+		n.killers = slices.DeleteFunc(slices.Clone(s.cuts), func(cut *Node) bool { return !s.kills(cut, n) })
 		return n.killers
 	}
 	consider(s.id)

@@ -37,6 +37,15 @@ func (s *Space) flaw(n *Node) string {
 	if n.Kind == Setting {
 		return unless(owner, "only owners set the lease")
 	}
+	if n.Kind == Policy {
+		return unless(owner && !slices.ContainsFunc(n.Replaceable, func(id ID) bool { return !isHold(s.byID[id]) }), "only owners make a policy, and list hold grants in it")
+	}
+	if n.byHosts() {
+		if flaw := s.motionFlaw(n); flaw != "" || n.Kind == Revoke {
+			return flaw
+		}
+		asOwner = true
+	}
 	if n.Kind == Revoke {
 		g := s.byID[n.Target]
 		return unless(g != nil && g.Kind == Grant && s.mayCut(n, g), "rule 3 does not let its signer cut that grant")
@@ -65,6 +74,8 @@ func (s *Space) grantFlaw(n *Node, owner bool) string {
 		return "it has no level"
 	case n.Relay && n.Level != Hold:
 		return "only a hold grant makes a relay"
+	case n.Learner && (n.Level != Hold || n.Relay):
+		return "only a hold grant that is no relay's makes a learner"
 	case !admin && !shared:
 		return "it does not narrow its parent"
 	case n.Level == Hold:

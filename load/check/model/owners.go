@@ -57,7 +57,7 @@ func (s *Space) endsSeatOf(cut, n *Node) bool {
 
 // successionTouches applies rule 13.
 func (s *Space) successionTouches(cut, grant *Node) bool {
-	if grant.via == nil && s.endsSeatOf(cut, grant) && !s.Past(cut.Past).Has(grant) {
+	if grant.via == nil && !grant.byHosts() && s.endsSeatOf(cut, grant) && !s.Past(cut.Past).Has(grant) {
 		return true
 	}
 	dropped := !grant.isToScope() && !slices.Contains(cut.Owners, grant.Person) &&

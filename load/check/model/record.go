@@ -43,6 +43,7 @@ const (
 	Setting
 	Horizon
 	Succession
+	Policy
 )
 
 // Record is what a record says. Signatures are the caller's business.
@@ -73,8 +74,12 @@ type Record struct {
 	ToScope  ID
 	Level    Level
 	CanShare bool
-	// Relay marks a hold grant that makes no host.
-	Relay bool
+	// Relay and Learner mark a hold grant that makes no host.
+	Relay, Learner bool
+	// Hosts are the devices that approve a grant or a revoke by the hosts.
+	Hosts []ID
+	// Replaceable are the grants that a policy lists. Its number of hosts is in Need.
+	Replaceable []ID
 	// Via is the signer's own grant, or zero.
 	Via ID
 	// Target is the grant that a revoke cuts or that a device record names.

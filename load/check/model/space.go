@@ -13,6 +13,8 @@ type Node struct {
 	cutsInPast bitset // positions in Space.cuts
 	self       bitset // a cut's own position there
 	killers    []*Node
+	backers    []*Node
+	weighed    bool // backers is filled in
 	judged     bool // killers is filled in
 }
 
@@ -27,11 +29,14 @@ type Space struct {
 
 	groups      []*Node
 	settings    []*Node
+	policies    []*Node
+	holds       []*Node        // hold grants
 	toPerson    map[ID][]*Node // grants by audience
 	toScopes    []*Node
 	devices     map[ID][]*Node // genesis and device records by device key
 	cutsAimedAt map[ID][]*Node // by target grant, removed person or retired key; successions by the space
 	touched     map[[2]*Node]bool
+	undermined  map[[2]*Node]bool
 	pasts       map[string]*View
 }
 
@@ -42,7 +47,7 @@ func NewSpace(id, public ID, records []*Record) *Space {
 		id: id, public: public,
 		byID:     make(map[ID]*Node, len(records)),
 		toPerson: map[ID][]*Node{}, devices: map[ID][]*Node{}, cutsAimedAt: map[ID][]*Node{},
-		touched: map[[2]*Node]bool{}, pasts: map[string]*View{},
+		touched: map[[2]*Node]bool{}, undermined: map[[2]*Node]bool{}, pasts: map[string]*View{},
 	}
 	for _, r := range records {
 		s.byID[r.ID] = &Node{Record: r, index: -1}
@@ -99,7 +104,12 @@ func (s *Space) file(n *Node) {
 		s.groups = append(s.groups, n)
 	case Setting:
 		s.settings = append(s.settings, n)
+	case Policy:
+		s.policies = append(s.policies, n)
 	case Grant:
+		if n.Level == Hold {
+			s.holds = append(s.holds, n)
+		}
 		if n.isToScope() {
 			s.toScopes = append(s.toScopes, n)
 		} else {

@@ -1,0 +1,52 @@
+package authority
+
+import (
+	"slices"
+
+	"harborline/internal/identity"
+)
+
+// A learner is being filled before it is made a host. Its grant is a hold grant with a mark,
+// so it may hold all that a host may. But it counts in no majority.
+
+// Learner reports whether a hold grant makes a learner, and not a host.
+func (r *Record) Learner() bool { return r.fields&hasLearner != 0 }
+
+func (e *enrolment) learner() bool {
+	return !e.dead && !e.host() && slices.ContainsFunc(e.person.grants, func(x *grant) bool { return x.live() && x.record.Learner() })
+}
+
+// IsLearner reports whether a device has a learner's grant, and is no host.
+func (g *Graph) IsLearner(id identity.DeviceID) bool {
+	return slices.ContainsFunc(g.enrolmentsOf(id), (*enrolment).learner)
+}
+
+// Learners returns the devices that are, in order.
+func (g *Graph) Learners() []identity.DeviceID {
+	return deviceIDs(g.holderDevices(), (*enrolment).learner)
+}
+
+// FailedLearners returns the devices that were learners, were never made hosts, and are no members now, in order.
+func (g *Graph) FailedLearners() []identity.DeviceID {
+	return deviceIDs(g.holderDevices(), func(e *enrolment) bool {
+		return !e.member() && !slices.ContainsFunc(e.person.grants, (*grant).makesHost) &&
+			slices.ContainsFunc(e.person.grants, func(x *grant) bool { return x.record.Learner() })
+	})
+}
+
+// Unwelcome returns, in order, the devices that the hosts must not choose: the members other than relays,
+// retired devices, and those that an owner has dismissed or that have resigned.
+func (g *Graph) Unwelcome() []identity.DeviceID {
+	byPerson := func(x *grant) bool {
+		for c := range g.killers(x) {
+			if c.record.kind == KindRevoke && !c.record.ByHosts() && c.target == x {
+				return true
+			}
+		}
+		return false
+	}
+	return deviceIDs(g.enrolments, func(e *enrolment) bool {
+		return e.dead || e.person.member() && !e.person.onlyRelays() || slices.ContainsFunc(e.person.removes, func(c *cut) bool { return c.owner }) ||
+			slices.ContainsFunc(e.person.grants, byPerson)
+	})
+}

@@ -1,0 +1,113 @@
+package authority
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline/internal/base/codec"
+	"harborline/internal/identity"
+)
+
+// Policy is an owner's leave for a space's hosts to replace each other. The zero value withdraws it.
+type Policy struct {
+	// Hosts is how many the space should have.
+	Hosts int
+	// Replaceable are the owners' hold grants that the hosts may revoke, besides those that they made themselves.
+	Replaceable []RecordID
+	// Among are the devices that honest hosts choose from. With none, they choose from their network.
+	Among []identity.DeviceID
+}
+
+// InForce reports whether the policy allows anything.
+func (p Policy) InForce() bool { return p.Hosts > 0 }
+
+// Policy returns what a policy record says.
+func (r *Record) Policy() Policy {
+	if r.kind != KindPolicy {
+		return Policy{}
+	}
+	return *r.rare.policy
+}
+
+func (r *Record) decodePolicy(rare rawRareFields) (*Policy, error) {
+	if !rare.among.valid() || rare.among.len() > MaxCandidates {
+		return nil, malformed("a policy names at most %d candidates, in ascending order", MaxCandidates)
+	}
+	return &Policy{int(rare.need), unpack[RecordID](r.list()), unpack[identity.DeviceID](rare.among)}, nil
+}
+
+// policy is a policy record.
+type policy struct {
+	record *Record
+	signer *enrolment
+	at     position
+}
+
+func (g *Graph) resolvePolicy(r *Record, l links) (*policy, error) {
+	by, err := g.authorityOf(r, l)
+	switch {
+	case err != nil:
+		return nil, err
+	case !by.owner:
+		return nil, malformed("a policy is made by an owner")
+	case slices.ContainsFunc(r.Policy().Replaceable, func(id RecordID) bool { x := lookup[grant](g, id); return x == nil || x.level != Hold }):
+		return nil, malformed("a policy lists only hold grants")
+	}
+	return &policy{r, by.signer, g.next()}, nil
+}
+
+// policyIn returns the policy that the records in v put in force (rule 14).
+func (g *Graph) policyIn(v view) Policy {
+	var latest []*policy
+	for _, p := range slices.Backward(g.policies) {
+		followed := func(later *policy) bool { return g.pastOf(later.at).has(p.at) }
+		if v.has(p.at) && !slices.ContainsFunc(latest, followed) && !g.lapsedIn(p, v) {
+			latest = append(latest, p)
+		}
+	}
+	if len(latest) == 0 {
+		return Policy{}
+	}
+	return slices.MinFunc(latest, func(a, b *policy) int {
+		return cmp.Or(cmp.Compare(a.record.Policy().Hosts, b.record.Policy().Hosts), codec.CompareIDs(a.record.id, b.record.id))
+	}).record.Policy()
+}
+
+// lapsedIn reports whether a cut in v ends the device or the seat that signed p, without having seen p.
+func (g *Graph) lapsedIn(p *policy, v view) bool {
+	for ender := range g.enders(&cut{record: p.record, actor: actor{signer: p.signer, owner: true}}) {
+		if v.has(ender.at) && !g.pastOf(ender.at).has(p.at) {
+			return true
+		}
+	}
+	return false
+}
+
+// Policy returns the policy in force.
+func (g *Graph) Policy() Policy { return g.policyIn(view{{0, g.next()}}) }
+
+// SetPolicy returns an owner's record that replaces the policy.
+func (g *Graph) SetPolicy(signer *identity.Device, p Policy) (*Record, error) {
+	d, e, err := g.draft(KindPolicy, signer)
+	if err != nil {
+		return nil, err
+	}
+	if !e.person.owner() {
+		return nil, forbidden("only an owner can let a space's hosts replace each other")
+	}
+	d.Policy = p
+	return d.Sign(signer)
+}
+
+// lets reports whether the hosts may revoke x.
+func (p Policy) lets(x *grant) bool {
+	return p.InForce() && (x.record.ByHosts() || slices.Contains(p.Replaceable, x.record.id))
+}
+
+// Replaceable reports whether the hosts may revoke every live grant of a device's person.
+func (g *Graph) Replaceable(id identity.DeviceID) bool {
+	p := g.Policy()
+	return !slices.ContainsFunc(g.enrolmentsOf(id), func(e *enrolment) bool {
+		return e.person.owner() || slices.ContainsFunc(e.person.grants, func(x *grant) bool { return x.live() && !x.record.Relay() && !p.lets(x) })
+	})
+}
