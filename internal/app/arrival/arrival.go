@@ -53,18 +53,27 @@ func (a *Waiter) AwaitArrival(ctx context.Context, in vault.Scope, here func() b
 // AwaitDocuments follows [Waiter.AwaitArrival] for a write that means to replace whatever is at its path. Unless here says
 // that the document has come, it waits as a question would, and refuses if the scope is still being fetched.
 func (a *Waiter) AwaitDocuments(ctx context.Context, in vault.Scope, here func() bool) error {
+	if here() {
+		return nil
+	}
 	var state freshness.State
-	asked, absent := time.Now(), false
+	asked := time.Now()
 	a.Life.WaitWhile(ctx, func() bool {
 		state = a.Node.Freshness(in.Space, in.ID).State
-		absent = state.InProgress() && !here()
-		return absent && time.Since(asked) < JoinWait
+		return state.InProgress() && time.Since(asked) < JoinWait && !here()
 	})
-	if !absent || state == freshness.Connecting {
+	if a.AwaitPaths(); !state.InProgress() || state == freshness.Connecting || here() {
 		return nil
 	}
 	return schema.Errorf(schema.CodeUnavailable, "this peer is still fetching what it missed in %s, and cannot tell whether the document exists", a.Catalog.ScopePath(in)).
 		WithHint("nothing was written; try again when `harborline status` shows the space in sync, or make a new document with `put --new`")
+}
+
+// AwaitPaths waits until every document that is here can be found by its path. The index of paths follows the node's events.
+func (a *Waiter) AwaitPaths() {
+	ctx, cancel := context.WithTimeout(a.Life.Ctx, JoinWait)
+	defer cancel()
+	a.Node.AwaitObserver(ctx)
 }
 
 // AwaitLevel waits while this device lacks a level on a scope, and records that could give it are on their way.
