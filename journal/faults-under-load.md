@@ -47,7 +47,7 @@ A relay enrolled a device that dialled it, if it knew the person and not yet the
 
 ## `nothing-lost`
 
-Three runs that were overloaded on purpose, with hosts on 12 Mbit/s, did not converge in the minute. Two were seen to fail `nothing-lost`, on readers that refused because they were still fetching. That is a matter of speed, and the check stays as it is.
+Three runs that were overloaded on purpose, with hosts on 12 Mbit/s, did not converge in the minute. Two failed `nothing-lost`, on readers that refused because they were still fetching. That is a matter of speed, and the check stays as it is.
 But a peer that was late, cut off or offline answered "no such document" for an ID, and with no warning. It now says `unavailable`. A path still gets "not found, as of then", since nobody has told the asker that it exists.
 
 ## A second document at a path

@@ -99,10 +99,7 @@ func (f *Finder) unlessMissed(in vault.Scope, here func() bool) error {
 
 // AwaitKeys waits briefly for the paths and the keys of a scope's latest versions, and refuses if some do not come.
 func (f *Finder) AwaitKeys(in vault.Scope) error {
-	// The index of paths follows the node's events, so it may lack a document that is here.
-	ctx, cancel := context.WithTimeout(f.Life.Ctx, arrival.JoinWait)
-	defer cancel()
-	f.Node.AwaitObserver(ctx)
+	f.Names.Arrival.AwaitPaths()
 	locked, fetching := 0, false
 	f.Life.WaitWhile(f.Life.Ctx, func() bool {
 		if locked = f.Vault.Locked(in); locked == 0 {
