@@ -216,6 +216,9 @@ func TestTrusteesPassASourcesSpaceOnAndNobodysKeyIsSeen(t *testing.T) {
 	naming := client.OwnersRequest{Space: "tips", Trustees: &client.Quorum{People: []string{ann.Self.Card, bob.Self.Card, heir.Self.Card}}}
 	void := rita.propose(t, naming).Shares
 	named := rita.propose(t, naming)
+	if log := must(rita.AccessLog(ctx, "tips"))(t); log[len(log)-1].Text != "New trustees were named" {
+		t.Errorf("the log ends with %+v", log[len(log)-1])
+	}
 	rita.Write("tips:question", "who signed it?", client.Replicated)
 	rita.Stop()
 

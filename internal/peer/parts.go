@@ -172,7 +172,7 @@ func (p *Peer) wireParts(kept tables) {
 	}
 	clerk := &accesslog.Clerk{Device: p.device.ID(), Node: p.node, Vault: p.vault, Life: p.life, Catalog: p.catalog}
 	*p.AccessLog = accesslog.Service{
-		Node: p.node, Vault: p.vault, Catalog: p.catalog, Names: p.Names, Clerk: clerk, GuestGroups: p.Guests.Groups,
+		Node: p.node, Vault: p.vault, Catalog: p.catalog, Names: p.Names, Clerk: clerk, GuestGroups: p.Guests.Groups, ForSource: p.Self.IsAlias,
 		History: func(doc schema.Doc) ([]schema.Version, error) { return p.Documents.LogPage(doc, "", 0) },
 	}
 	*p.ledger = records.Ledger{

@@ -27,6 +27,9 @@ type Service struct {
 	Names   *naming.Resolver
 	Clerk   *Clerk
 
+	// ForSource is set for an alias. The trustees of a source's space are one standby owner in its records.
+	ForSource bool
+
 	// History lists a document's versions, the newest first.
 	History func(schema.Doc) ([]schema.Version, error)
 	// GuestGroups lists the groups in which guests have, or had, a copy of a document.
@@ -39,6 +42,8 @@ type question struct {
 	line  timeline
 	names schema.Names
 	fresh schema.Freshness
+	// forSource is [Service.ForSource].
+	forSource bool
 }
 
 func (s *Service) ask(ctx context.Context, target string) (q question, err error) {
@@ -46,6 +51,7 @@ func (s *Service) ask(ctx context.Context, target string) (q question, err error
 		return q, err
 	}
 	space := q.scope.Space
+	q.forSource = s.ForSource
 	if level, _ := s.Catalog.LevelIn(catalog.RootOf(space)); level < authority.Admin {
 		return q, schema.Errorf(schema.CodeForbidden, "only an admin of the space sees its history of access").WithHint("`harborline who` shows who has access now")
 	}
@@ -166,7 +172,13 @@ func (q question) list(people []identity.PersonID) string {
 }
 
 // describeSuccession tells how a charter differs from those before it.
-func (q question) describeSuccession(before []authority.Charter, now authority.Charter) string {
+func (q question) describeSuccession(before []authority.Charter, now authority.Charter, signer identity.PersonID) string {
+	if q.forSource && slices.Contains(before[0].Owners, signer) && slices.Contains(now.Owners, signer) {
+		if len(now.Trustees.People) == 0 {
+			return "The trustees were dismissed"
+		}
+		return "New trustees were named"
+	}
 	var clauses []string
 	owners := slices.ContainsFunc(before, func(c authority.Charter) bool { return !slices.Equal(c.Owners, now.Owners) })
 	trustees := slices.ContainsFunc(before, func(c authority.Charter) bool {
@@ -210,7 +222,7 @@ func (q question) describe(g *authority.Graph, m *moment, before []authority.Cha
 	case authority.KindRetire:
 		change.Person, change.Text = m.Chain().Person().String(), fmt.Sprintf("The device %.8s of %s was locked out", m.Chain().Device(), words.Person(m.Chain().Person()))
 	default:
-		change.Text = q.describeSuccession(before, m.Charter())
+		change.Text = q.describeSuccession(before, m.Charter(), signer)
 	}
 	return change
 }
