@@ -103,7 +103,7 @@ func (ws *Writes) Await(ctx context.Context, space authority.SpaceID, id item.ID
 		if e.lacksContent() {
 			return nil, ErrContentGone
 		}
-		if state == Saved && !asked {
+		if (state == Saved || e.kind != item.Version) && !asked { // Only a version's first receipt comes unasked.
 			if asked = true; !e.own() {
 				s.outbox.track(e)
 			}

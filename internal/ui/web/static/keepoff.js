@@ -52,6 +52,6 @@ export async function renew() {
     submit: ({ recovery }) => call('device/renew', { recovery }).then(() => ({ recovery })),
   });
   if (!renewed) return;
-  await findSpaces(renewed.recovery);
+  await findSpaces({ recovery: renewed.recovery });
   await dialog({ title: 'Now retire the old key', body: h('p', `It may have been copied. It is listed here as ${old.slice(0, 12)}.`) });
 }
