@@ -37,3 +37,20 @@ A warning holds the document back until the publisher agrees, since a warning af
 
 Erasing every version of a withdrawn document would have destroyed text that was written straight into the public scope, and is nowhere else.
 So `publish` notes each version that it makes, and only those are erased. The note is in the space's own scope, where any admin can find it.
+
+## Finding the original
+
+A public copy stayed up after its original was erased. The note that linked them counted only while its author was an admin, and only the device that deleted the original acted on it.
+That device may be in another space, and know nothing of the copy.
+
+| Option | Result |
+|---|---|
+| A lasting ID in every version, passed on by moves | Not built. It changes the manifest, old documents lack it, and it would tie a source's space to the newsroom's |
+| Judge a note by its author's rights at the note's heads | Not built. The heads are the author's claim, and after a move they are another space's |
+| Believe a note whose author wrote a version of the copy, and follow the versions that made each move | Taken. Both are stored already, so copies from 0.3.0 work, and one that it left up comes down after the upgrade |
+
+Any device that sees the trail end withdraws the copy if it may, and otherwise leaves word where the link is. Going by state has a risk that a request had not: an old link to a deleted document
+would take down whatever has the public name now. So a link records the version that it was made for, is spent by any later withdrawal, and yields to a newer link.
+
+The price is that a former admin who can still write can link a copy that they once published to another document, and so have it withdrawn.
+A move between a source's space and any other stays a deletion, since a trail would tie the alias to the person. It now says that the copy is withdrawn.

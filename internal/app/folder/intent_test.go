@@ -54,7 +54,7 @@ func (d *desk) crashOnceThat(happened func() bool, cause func()) {
 	d.onIO(nil)
 }
 
-func TestAnEditOfADownloadThatACrashLeftUnrecordedBuildsOnIt(t *testing.T) {
+func TestAnEditOfADownloadThatACrashLeftUnrecordedIsKeptBesideIt(t *testing.T) {
 	_, ann, bob := pair(t, files{"story.md": "One.\n\nEnd.\n"})
 	const placed, edited = "One. Two.\n\nEnd.\n", "Bob: One. Two.\n\nEnd.\n"
 	bob.crashOnceThat(func() bool { text, _ := os.ReadFile(bob.path("story.md")); return string(text) == placed },
