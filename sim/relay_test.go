@@ -151,6 +151,14 @@ func spreadAndGather(t *testing.T, seed uint64) {
 	}
 
 	w.run(fanout.QuietAfter + fanout.ShrinkAfter + time.Minute)
+	if s.edit(70*time.Millisecond, s.readers...); s.sentBy(s.relays) < 20 {
+		t.Errorf("of a large audience's first write after a quiet spell, the relays send %d copies", s.sentBy(s.relays))
+	}
+	for _, p := range s.readers[16:] {
+		p.crash()
+	}
+	s.readers = s.readers[:16]
+	w.run(fanout.QuietAfter + fanout.ShrinkAfter + time.Minute)
 	if slices.ContainsFunc(s.relays, func(p *peer) bool { return len(p.ends) > 0 }) {
 		t.Error("a relay is still connected long after the last write")
 	}

@@ -7,6 +7,10 @@ const (
 	MaxCarriers = 16
 	// quickEnough is a wait that is not worth another connection.
 	quickEnough = 40 * time.Millisecond
+	// standByAbove is the wait for which a quiet space keeps carriers ready. It would make a delivery late by itself.
+	standByAbove = 100 * time.Millisecond
+	// handyGain is how much quicker another carrier must be than one that is handy.
+	handyGain = 0.1
 	// hopCost is added to a hop, for checking the write and for the chance of a queue.
 	hopCost = 8 * time.Millisecond
 	// leastGain is the share of the wait that one more carrier must save.
@@ -32,6 +36,8 @@ const (
 	// meterSpan is the time, and sizeSpan the number of writes, over which traffic is averaged.
 	meterSpan = 8 * time.Second
 	sizeSpan  = 8
+	// shortestSpan is the least time over which a space's first writes are averaged.
+	shortestSpan = 2 * time.Second
 	// steadySpan is the time over which the capacity is averaged, but for a fall to less than one part in steepFall.
 	steadySpan = 10 * time.Second
 	steepFall  = 2.5

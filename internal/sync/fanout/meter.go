@@ -5,45 +5,39 @@ import (
 	"time"
 )
 
-// Meter measures bytes a second, over about the last few seconds.
-type Meter struct {
-	rate float64
-	at   time.Time
-}
-
-// Add counts some bytes.
-func (m *Meter) Add(now time.Time, bytes int) {
-	m.rate, m.at = m.Rate(now)+float64(bytes)/meterSpan.Seconds(), now
-}
-
-// Rate returns the bytes a second.
-func (m *Meter) Rate(now time.Time) float64 {
-	return m.rate * math.Exp(-max(now.Sub(m.at), 0).Seconds()/meterSpan.Seconds())
-}
-
-// Gauge measures a space's Traffic.
+// Gauge measures a space's Traffic, over about the last few seconds.
 type Gauge struct {
-	meter Meter
-	size  float64
+	// bytes fades with time. It was last added to at, and first since the space was quiet at since.
+	bytes, size float64
+	at, since   time.Time
 }
 
 // Add counts one write.
 func (g *Gauge) Add(now time.Time, bytes int) {
 	size := float64(min(bytes, urgentWrite))
 	if g.Traffic(now) == (Traffic{}) {
-		g.size = size
+		*g = Gauge{size: size, at: now, since: now}
 	}
 	g.size += (size - g.size) / sizeSpan
-	g.meter.Add(now, bytes)
+	g.bytes, g.at = g.bytes*faded(now.Sub(g.at))+float64(bytes), now
 }
 
 // Traffic returns the space's traffic. It is zero once the space has fallen quiet.
 func (g *Gauge) Traffic(now time.Time) Traffic {
-	if g.meter.at.IsZero() || now.Sub(g.meter.at) >= QuietAfter {
+	if g.at.IsZero() || now.Sub(g.at) >= QuietAfter {
 		return Traffic{}
 	}
-	return Traffic{Size: g.size, Rate: g.meter.Rate(now)}
+	span := meterSpan.Seconds() * (1 - faded(max(now.Sub(g.since), shortestSpan)))
+	return Traffic{Size: g.size, Rate: g.bytes * faded(now.Sub(g.at)) / span}
 }
+
+// Taken returns the bytes a second that so many copies of each write take. Even a quiet space
+// takes a little, so that those which are only standing by do not all pick the same carriers.
+func (g *Gauge) Taken(now time.Time, copies int) float64 {
+	return float64(copies) * max(g.Traffic(now).Rate, urgentWrite/meterSpan.Seconds())
+}
+
+func faded(d time.Duration) float64 { return math.Exp(-max(d, 0).Seconds() / meterSpan.Seconds()) }
 
 // Steady smooths the readings of an uplink's capacity, which waver by half and more.
 type Steady struct {

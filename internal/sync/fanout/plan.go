@@ -80,6 +80,8 @@ type Carrier struct {
 	Busy int
 	// Hop is how long a byte takes to reach it.
 	Hop time.Duration
+	// Handy is set if it costs less than another: it is in use, or gets every write anyway.
+	Handy bool
 }
 
 // Problem is one host's part of one space.
@@ -87,7 +89,7 @@ type Problem struct {
 	Traffic
 	Own     Uplink
 	Readers int
-	// Carriers are in order of preference.
+	// Carriers that are equally quick are in order of preference.
 	Carriers []Carrier
 }
 
@@ -104,10 +106,7 @@ func (p Plan) Used() (n int) {
 
 // Wait returns how long after the host has a write its last copy leaves for a reader.
 func (p Problem) Wait(plan Plan) time.Duration {
-	copies := p.Readers + plan.Used()
-	for _, share := range plan {
-		copies -= share
-	}
+	copies := p.left(plan) + plan.Used()
 	last, place := p.Own.time(p.Traffic, copies, copies), 0
 	for i, share := range plan {
 		if share > 0 {
@@ -119,42 +118,64 @@ func (p Problem) Wait(plan Plan) time.Duration {
 }
 
 func (c Carrier) wait(t Traffic, readers int) time.Duration {
-	return c.Hop + hopCost + c.time(t, c.Busy+readers, c.Busy+readers)
+	return c.Hop + hopCost + c.busyFor(t, readers)
+}
+
+func (c Carrier) busyFor(t Traffic, readers int) time.Duration {
+	return c.time(t, c.Busy+readers, c.Busy+readers)
 }
 
 // Crowded reports whether the host would be too slow by itself.
 func (p Problem) Crowded() bool { return p.Wait(nil) > quickEnough }
 
-// Solve takes on carriers, in order of preference, until the wait is short enough.
-// It passes over those that would not help, since each costs connections and sees the space's records.
+// Expecting gives a quiet space a write to plan for, if its audience is so large that the next one would be late.
+func (p Problem) Expecting() Problem {
+	expected := p
+	if expected.Size = urgentWrite; p.Traffic == (Traffic{}) && p.Own.Capacity > 0 && expected.Wait(nil) > standByAbove {
+		return expected
+	}
+	return p
+}
+
+// Solve takes on carriers, those with most to spare first, until the wait is short enough
+// or one more would not help. Each costs connections, and sees the space's records.
 func (p Problem) Solve() Plan {
+	order, costs := make([]int, len(p.Carriers)), make([]float64, len(p.Carriers))
+	for i, c := range p.Carriers {
+		if order[i], costs[i] = i, float64(c.wait(p.Traffic, int(math.Sqrt(float64(p.Readers))))); c.Handy {
+			costs[i] *= 1 - handyGain
+		}
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
 	best := make(Plan, len(p.Carriers))
-	wait := p.Wait(best)
-	var chosen []int
-	for i := range p.Carriers {
-		if wait <= quickEnough || len(chosen) == MaxCarriers {
+	for wait := p.Wait(best); wait > quickEnough && best.Used() < min(len(order), MaxCarriers); {
+		plan := p.deal(order[:best.Used()+1], make(Plan, len(order)), 0)
+		shorter := p.Wait(plan)
+		if plan.Used() <= best.Used() || float64(shorter) > float64(wait)*(1-leastGain) {
 			break
 		}
-		with := append(slices.Clip(chosen), i)
-		plan := p.deal(with)
-		if shorter := p.Wait(plan); float64(shorter) < float64(wait)*(1-leastGain) {
-			best, wait, chosen = plan, shorter, with
-		}
+		best, wait = plan, shorter
 	}
 	return best
 }
 
-// deal gives each reader in turn to whichever of the host and some carriers would serve it first.
-func (p Problem) deal(carriers []int) Plan {
-	plan, copies := make(Plan, len(p.Carriers)), len(carriers)
-	for range p.Readers {
-		taker, soonest := -1, p.Own.time(p.Traffic, copies+1, copies+1)
+// deal adds to a plan the readers that it leaves to the host, but for some that the host keeps. Each goes to whichever of some carriers would
+// serve it first, unless the host is quicker. Past quickEnough the host takes only as many as keep it
+// no busier than the carrier, since receipts, keys and catch-up all need its uplink too.
+func (p Problem) deal(carriers []int, plan Plan, kept int) Plan {
+	copies := len(carriers) + kept
+	for range p.left(plan) - kept {
+		taker, soonest := -1, time.Duration(math.MaxInt64)
 		for place, i := range carriers {
 			if at := p.Own.time(p.Traffic, place+1, copies) + p.Carriers[i].wait(p.Traffic, plan[i]+1); at < soonest {
 				taker, soonest = i, at
 			}
 		}
-		if taker < 0 {
+		own := p.Own.time(p.Traffic, copies+1, copies+1)
+		if taker >= 0 && own > quickEnough {
+			soonest = p.Carriers[taker].busyFor(p.Traffic, plan[taker]+1)
+		}
+		if own <= soonest {
 			copies++
 		} else {
 			plan[taker]++
@@ -163,19 +184,41 @@ func (p Problem) deal(carriers []int) Plan {
 	return plan
 }
 
+// left counts the readers that a plan leaves to the host.
+func (p Problem) left(plan Plan) int {
+	left := p.Readers
+	for _, share := range plan {
+		left -= share
+	}
+	return left
+}
+
+// extend gives the carriers of a plan the readers that have come since it left so many to the host.
+func (p Problem) extend(plan Plan, kept int) Plan {
+	var used []int
+	for i, share := range plan {
+		if share > 0 {
+			used = append(used, i)
+		}
+	}
+	return p.deal(used, slices.Clone(plan), kept)
+}
+
 // Pacer keeps readers from being moved to and fro as the load wavers.
 type Pacer struct {
 	// surplusSince is set while the best plan has needed fewer carriers than are in use.
 	surplusSince time.Time
 	// capacity is what the host's uplink was taken to carry when the present plan was chosen.
 	capacity float64
+	// kept is how many readers the present plan left to the host.
+	kept int
 }
 
 // Choose returns the plan to follow. It is the best one at once if that is
 // clearly quicker than the present one, and after a while if it is merely smaller.
 // There is no such wait if the uplink has turned out far faster than was thought.
 func (pc *Pacer) Choose(now time.Time, p Problem, present Plan) Plan {
-	best := p.Solve()
+	best, present := p.Solve(), p.extend(present, pc.kept)
 	if best.Used() >= present.Used() {
 		pc.surplusSince = time.Time{}
 	} else if pc.surplusSince.IsZero() {
@@ -189,7 +232,8 @@ func (pc *Pacer) Choose(now time.Time, p Problem, present Plan) Plan {
 	misjudged := p.Own.Capacity >= 2*pc.capacity
 	if slow || !pc.surplusSince.IsZero() && (misjudged || now.Sub(pc.surplusSince) >= ShrinkAfter) {
 		pc.surplusSince, pc.capacity = time.Time{}, p.Own.Capacity
-		return best
+		present = best
 	}
+	pc.kept = p.left(present)
 	return present
 }

@@ -153,3 +153,34 @@ func TestCongestionDoesNotMakeAHostNarrow(t *testing.T) {
 		t.Errorf("narrow is %v, not %v", got, want)
 	}
 }
+
+func TestNewReadersGoToTheCarriersThatAreInUse(t *testing.T) {
+	var pacer Pacer
+	now, p := time.Unix(1, 0), problem(60, idle(100), pool(10)...)
+	before := pacer.Choose(now, p, make(Plan, 10))
+	kept := p.left(before)
+	p.Readers += 3
+	if after := pacer.Choose(now, p, before); after.Used() != before.Used() || p.left(after) != kept {
+		t.Errorf("the plan went from %v to %v", before, after)
+	}
+}
+
+func TestTheCarriersWithMostToSpareAreChosen(t *testing.T) {
+	p := problem(60, idle(100), pool(20)...)
+	for i := range 10 {
+		p.Carriers[i].Free /= 2
+	}
+	if plan := p.Solve(); plan[:10].Used() > 0 || plan.Used() == 0 {
+		t.Errorf("the first ten are half full, and the plan is %v", plan)
+	}
+}
+
+func TestOnlyALargeQuietAudienceKeepsCarriers(t *testing.T) {
+	for readers, want := range map[int]bool{12: false, 60: true} {
+		p := problem(readers, idle(100), pool(10)...)
+		p.Traffic = Traffic{}
+		if plan := p.Expecting().Solve(); plan.Used() > 0 != want {
+			t.Errorf("for %d readers the plan is %v", readers, plan)
+		}
+	}
+}

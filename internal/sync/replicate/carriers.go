@@ -50,8 +50,7 @@ func (st *steering) shun(carrier identity.DeviceID, d time.Duration) {
 	put(&st.shunned, carrier, st.space.n.now.Add(d))
 }
 
-// carriers lists the peers that could carry, in order of preference: those that do, the hosts,
-// which get every version anyway, the relays that have been called, and the rest of the pool.
+// carriers lists the peers that could carry: the hosts, the relays that have been called, and the rest of the pool.
 func (st *steering) carriers(readers []*channel) (list []*carrier) {
 	s := st.space
 	hosts, pool := s.graph.Hosts(), s.graph.Relays()
@@ -75,8 +74,6 @@ func (st *steering) carriers(readers []*channel) (list []*carrier) {
 	}
 	rank := func(k *carrier) int {
 		switch {
-		case len(k.readers) > 0:
-			return 0
 		case s.graph.IsHost(k.id):
 			return 1
 		case st.find(k.id) != nil:
@@ -95,17 +92,27 @@ func (st *steering) find(relay identity.DeviceID) *recruit {
 	return nil
 }
 
-// with adds carriers to a problem. What is not known about one is taken to be as it is here.
+// with adds carriers to a problem. One that has not said how busy it is counts as the mean of the relays that have, or else as this host.
 func (st *steering) with(problem fanout.Problem, carriers []*carrier) fanout.Problem {
-	hop := st.usualTrip() / 2
+	usual, hop, known := problem.Own, st.usualTrip()/2, 0.0
 	for _, k := range carriers {
-		known := fanout.Carrier{Uplink: problem.Own, Hop: hop}
+		host := st.space.graph.IsHost(k.id)
+		described := fanout.Carrier{Hop: hop, Handy: host || len(k.readers) > 0}
 		if c := k.channel; c.knowsLoad() {
 			load := c.feed.load.Load
 			load.Capacity = uint64(fanout.Credit(float64(load.Capacity), problem.Own.Capacity))
-			known = fanout.Carrier{Uplink: uplinkOf(load), Busy: max(0, int(load.Copies)-len(k.readers)), Hop: cmp.Or(c.link.liveness.leastTrip/2, hop)}
+			described.Uplink, described.Busy, described.Hop = uplinkOf(load), c.feed.load.others, cmp.Or(c.link.liveness.leastTrip/2, hop)
+			if !host {
+				known++
+				usual.Capacity, usual.Free = usual.Capacity+(described.Capacity-usual.Capacity)/known, usual.Free+(described.Free-usual.Free)/known
+			}
 		}
-		problem.Carriers = append(problem.Carriers, known)
+		problem.Carriers = append(problem.Carriers, described)
+	}
+	for i, k := range carriers {
+		if !k.channel.knowsLoad() {
+			problem.Carriers[i].Uplink = usual
+		}
 	}
 	return problem
 }
@@ -132,8 +139,8 @@ func (st *steering) recruit(problem fanout.Problem, carriers []*carrier) {
 		r := st.find(k.id)
 		switch {
 		case s.graph.IsHost(k.id), r == nil && plan[i] == 0:
-		case r == nil && st.mayCallRelay():
-			st.relays, st.calledAt = append(st.relays, recruit{k.id, now, now}), now
+		case r == nil && st.mayCallRelay(carriers):
+			st.relays = append(st.relays, recruit{k.id, now, now})
 			s.reroute()
 		case r == nil:
 		case k.ready():
@@ -143,7 +150,7 @@ func (st *steering) recruit(problem fanout.Problem, carriers []*carrier) {
 		case k.channel != nil && k.channel.theirs&protocol.Declined != 0:
 			st.shun(k.id, shunDeclined)
 		case k.channel != nil && k.channel.link.well() && len(k.channel.records.backlog) > 0:
-			r.called, r.needed, st.calledAt = now, now, now
+			r.called, r.needed = now, now
 		case now.Sub(r.called) >= carrierPatience:
 			st.shun(k.id, shunFor)
 		}
@@ -158,10 +165,7 @@ func (st *steering) recruit(problem fanout.Problem, carriers []*carrier) {
 	})
 }
 
-// mayCallRelay reports whether the space's records can go to one more relay now. A large graph
-// goes to one at a time, and only while it takes the uplink from no device that is catching up.
-func (st *steering) mayCallRelay() bool {
-	s := st.space
-	load := s.n.uplink.Load(s.n.now)
-	return s.recordCount() <= manyRecords || s.n.now.Sub(st.calledAt) >= largeGraphEvery && load.Sending-load.Live <= load.Capacity/4
+// mayCallRelay reports whether the space's records can go to one more relay now. A large graph goes to one at a time.
+func (st *steering) mayCallRelay(carriers []*carrier) bool {
+	return st.space.recordCount() <= manyRecords || !slices.ContainsFunc(carriers, func(k *carrier) bool { return st.find(k.id) != nil && !k.channel.canCarry() })
 }

@@ -130,7 +130,7 @@ func (q *sendQueue) request() uplink.Request {
 	r, o := uplink.Request{Class: uplink.Large, Flow: &q.flow}, q.front.item
 	switch {
 	case o == nil:
-		if !c.host && c.theirs&protocol.Witness == 0 { // It is joining, and holds nothing that a cut could bear on.
+		if !c.host && !c.withRelay() && c.theirs&protocol.Witness == 0 { // It is joining, and holds nothing that a cut could bear on.
 			r.Class = uplink.CatchUp
 		}
 	case q.front.lane == bulkLane:

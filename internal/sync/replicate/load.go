@@ -11,26 +11,46 @@ import (
 // reportedLoad is a carrier's last answer to AskLoad.
 type reportedLoad struct {
 	protocol.Load
+	// others is how many of its copies were not for this host's readers.
+	others      int
 	askedAt, at time.Time
 }
 
-func (st *steering) countCopy(m *protocol.Item) {
-	s := st.space
-	st.copies.Add(s.n.now, sizeOf(m))
-	s.n.copies.Add(s.n.now, sizeOf(m))
+// commitments is how much of a node's uplink its spaces' live writes take, as of a recent moment.
+type commitments struct {
+	at    time.Time
+	total float64
+}
+
+// takenByOthers returns the bytes a second that the live writes of the node's other spaces take.
+// It counts the copies that are owed now, so that a carrier's new readers show before their traffic does.
+func (st *steering) takenByOthers() float64 {
+	n := st.space.n
+	if all := &n.commitments; n.now.Sub(all.at) >= commitmentsLast {
+		*all = commitments{at: n.now}
+		for _, s := range n.order {
+			s.steering.taken = s.steering.traffic.Taken(n.now, s.steering.copies())
+			all.total += s.steering.taken
+		}
+	}
+	return max(0, n.commitments.total-st.taken)
+}
+
+// copies counts those that this node sends of each live version, to readers and relays.
+func (st *steering) copies() (count int) {
+	for _, c := range st.space.channels {
+		if c.feed.takesFeed() || c.feed.isReader() && c.feed.feeding.using == nobody {
+			count++
+		}
+	}
+	return count
 }
 
 // load describes this node's uplink, as one space sees it.
 func (st *steering) load() protocol.Load {
 	n := st.space.n
 	capacity := st.capacity.Read(n.now, cmp.Or(n.cfg.Capacity, n.uplink.Load(n.now).Capacity))
-	load := protocol.Load{Capacity: uint64(capacity), Taken: uint64(max(0, n.copies.Rate(n.now)-st.copies.Rate(n.now)))}
-	for _, c := range st.space.channels {
-		if c.feed.takesFeed() || c.feed.isReader() && c.feed.feeding.using == nobody {
-			load.Copies++
-		}
-	}
-	return load
+	return protocol.Load{Capacity: uint64(capacity), Taken: uint64(st.takenByOthers()), Copies: uint32(st.copies())}
 }
 
 func uplinkOf(load protocol.Load) fanout.Uplink {
@@ -56,6 +76,12 @@ func (fd *feed) onLoad(m *protocol.Load) {
 	c := fd.channel
 	if now := c.link.n.now; fd.load.askedAt.After(fd.load.at) {
 		first := !c.knowsLoad()
+		fd.load.others = int(m.Copies)
+		for _, reader := range c.space.channels {
+			if f := reader.feed.feeding; f.asked == c.link.peer || f.using == c.link.peer {
+				fd.load.others = max(0, fd.load.others-1)
+			}
+		}
 		if fd.load.Load, fd.load.at = *m, now; first {
 			c.space.steering.lookIn(gatherAnswers)
 		}

@@ -29,7 +29,6 @@ import (
 	"harborline/internal/base/await"
 	"harborline/internal/identity"
 	"harborline/internal/sync/archive"
-	"harborline/internal/sync/fanout"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/store"
 	"harborline/internal/sync/uplink"
@@ -128,13 +127,12 @@ type Node struct {
 	offered int // bytes of records of spaces not yet adopted
 	strange strangeLoad
 
-	disk     disk
-	archiver archiver
-	events   eventQueue
-	fetches  fetches
-	stats    Stats
-	// copies measures the live versions that it sends, as a host or a relay.
-	copies fanout.Meter
+	disk        disk
+	archiver    archiver
+	events      eventQueue
+	fetches     fetches
+	stats       Stats
+	commitments commitments
 	// outsiders are the links that have been sent public content.
 	outsiders []*Link
 

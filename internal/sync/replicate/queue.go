@@ -50,9 +50,6 @@ func (q *sendQueue) push(e *entry, m *protocol.Item) {
 		}
 		return
 	}
-	if goesByFeed(m) {
-		c.space.steering.countCopy(m)
-	}
 	o := &outgoing{entry: e, flags: m.Flags, pushed: true, listable: true}
 	if c.link.writer.heldBytes+sizeOf(m) <= maxHeldBytes {
 		o.message, o.held = m, sizeOf(m)

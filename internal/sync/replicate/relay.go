@@ -50,7 +50,6 @@ func (p *relayer) passOn(m *protocol.Item) error {
 	for _, c := range s.channels {
 		if c.feed.takesFeed() && c.link.peer != m.Item.Author && s.holds(c.link.peer, s.byScope[m.Item.Scope]) &&
 			c.theirs&protocol.NoRoom == 0 && c.link.writer.heldBytes+sizeOf(m) <= maxHeldBytes {
-			s.steering.countCopy(m)
 			c.queue.add(liveLane, &outgoing{message: live, flags: live.Flags, pushed: true, held: sizeOf(m)})
 		}
 	}

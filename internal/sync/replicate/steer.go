@@ -21,17 +21,15 @@ type steering struct {
 	pacer fanout.Pacer
 	// width says whether devices are told to prefer another host.
 	width fanout.Width
-	// calledAt is when a relay was last called.
-	calledAt time.Time
 	// carrying are the carriers that readers use, or have been asked to.
 	carrying []identity.DeviceID
 	// relays are those that have been called.
 	relays []recruit
 	// shunned are carriers that have failed, and until when they are left alone.
 	shunned map[identity.DeviceID]time.Time
-	// traffic counts each live version once, and copies every time that it is queued.
-	traffic  fanout.Gauge
-	copies   fanout.Meter
+	traffic fanout.Gauge
+	// taken is the space's part of the node's commitments.
+	taken    float64
 	capacity fanout.Steady
 }
 
@@ -41,6 +39,13 @@ func (st *steering) lookIn(d time.Duration) { st.at = earlier(st.at, st.space.wa
 func (st *steering) noteLive(m *protocol.Item) {
 	st.traffic.Add(st.space.n.now, sizeOf(m))
 	st.lookIn(steerEvery / 2)
+}
+
+// noteReader follows a change in a channel that may have made it a reader's. Until it has a carrier, the host sends it everything.
+func (st *steering) noteReader(c *channel) {
+	if st.space.host && c.feed.isReader() && len(st.space.channels) > fewHosts+1 {
+		st.lookIn(gatherAnswers)
+	}
 }
 
 func (st *steering) tick() {
@@ -65,6 +70,7 @@ func (st *steering) tick() {
 	}
 	if s.host && problem.Own.Capacity > 0 {
 		problem.Traffic = st.traffic.Traffic(now)
+		problem = problem.Expecting()
 	}
 	if len(st.relays) > 0 || problem.Crowded() || slices.ContainsFunc(readers, func(c *channel) bool { return c.feed.feeding != feeding{} }) {
 		st.judgeCarriers(readers)

@@ -159,6 +159,8 @@ const (
 	// loadEvery is how often it asks a carrier for its load, and loadLasts how long the answer is good for.
 	loadEvery = 2 * time.Second
 	loadLasts = 3 * loadEvery
+	// commitmentsLast is how long a sum of all spaces' loads is good for.
+	commitmentsLast = 250 * time.Millisecond
 	// carrierPatience is how long a relay may take to get ready, and a reader to reach its carrier.
 	carrierPatience = 4 * time.Second
 	// readerRest is how long a host itself serves a reader whom a carrier has failed.
@@ -166,8 +168,6 @@ const (
 	// shunFor is how long a carrier that has failed is left alone, and shunDeclined one whose operator says no.
 	shunFor      = 30 * time.Second
 	shunDeclined = 10 * time.Minute
-	// largeGraphEvery is the least time between the calls of relays to a space with many records.
-	largeGraphEvery = 10 * time.Second
 	// relayLinger is how long a relay that is not needed is kept at hand.
 	relayLinger = 30 * time.Second
 	// feedOverlap is how long a reader listens on to a carrier that it has left.
