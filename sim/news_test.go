@@ -13,11 +13,12 @@ import (
 // checkNamed fails if a message of any kind names to a former member a record from after its removal.
 func (p *peer) checkNamed(to *peer, m protocol.Message, frame []byte) {
 	for _, g := range p.graphs {
+		_, saysVoid := m.(*protocol.Voids)
 		if g.Membership(to.id) != authority.Former {
 			continue
 		}
 		for _, at := range g.Missing(g.Removal(to.id)) {
-			if id := g.At(at).ID(); bytes.Contains(frame, id[:]) {
+			if id := g.At(at).ID(); bytes.Contains(frame, id[:]) && (!saysVoid || !g.IsVoid(id) || !to.everHeld[id]) { // It may learn that one of its own copy is void.
 				p.w.t.Fatalf("at %v, %s named to %s, in a %s, the record %.6s from after its removal", p.w.now.Sub(epoch), p, to, describe(m), id)
 			}
 		}

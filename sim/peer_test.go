@@ -26,6 +26,7 @@ type peer struct {
 	w         *world
 	name      string
 	device    *identity.Device
+	recovery  *identity.Recovery
 	id        identity.DeviceID
 	community bool
 	// hidden devices cannot be dialled.
@@ -37,6 +38,8 @@ type peer struct {
 	noDescriptors bool
 	// onOpen, if set, is called whenever its store opens a file.
 	onOpen func()
+	// onRest, if set, is called whenever it comes to rest.
+	onRest func()
 	// archive, if it has one, takes its old versions so many at a time. It is a real file, which outlives a change of disk.
 	archive      *index.Archive
 	archiveBatch int
@@ -77,6 +80,8 @@ type peer struct {
 	// What the test has seen it do, through Audit and on the wire.
 	graphs map[authority.SpaceID]*authority.Graph
 	stored map[item.ID]store.Ref
+	// everHeld has its records, over all its lives.
+	everHeld map[authority.RecordID]bool
 	// listed has the items that it holds, or has held, without their blobs.
 	// reliedOn has what it wrote or gave a receipt for, over all its lives on one disk.
 	reliedOn map[item.ID]bool
@@ -113,9 +118,9 @@ type invitation struct {
 }
 
 func (w *world) addPeer(name string, person *identity.Recovery, community bool) *peer {
-	p := &peer{w: w, name: name, device: identity.NewDevice(person), community: community,
+	p := &peer{w: w, name: name, device: identity.NewDevice(person), recovery: person, community: community,
 		disk: crashfs.New(w.rand.Uint64()), fsync: 2 * time.Millisecond, received: map[item.ID]int{}, reliedOn: map[item.ID]bool{}, announced: map[item.ID]bool{}}
-	p.id = p.device.ID()
+	p.id, p.everHeld = p.device.ID(), map[authority.RecordID]bool{}
 	if p.archiveBatch = int(w.seed+uint64(len(w.peers))) % 4; p.archiveBatch > 0 {
 		p.giveArchive()
 	}
@@ -268,6 +273,9 @@ func (p *peer) settle() {
 			break
 		}
 	}
+	if p.onRest != nil {
+		p.onRest()
+	}
 	if !p.committing && n.CommitWanted() {
 		p.committing = true
 		p.later(w.between(p.fsync/2, p.fsync), func() { p.committing = false; n.Commit() })
@@ -281,13 +289,24 @@ func (p *peer) settle() {
 func (p *peer) audit(a replicate.Audit) {
 	switch a.Kind {
 	case replicate.AuditRecord:
+		p.everHeld[a.Record.ID()] = true
 		if g := p.graphs[a.Space]; g != nil {
-			if !g.Has(a.Record.ID()) {
+			if !g.Has(a.Record.ID()) && a.Void {
+				p.w.must(g.AddVoid(a.Record))
+			} else if !g.Has(a.Record.ID()) {
 				p.w.must(g.Add(a.Record))
 			}
 			return
 		}
 		g, err := authority.New(a.Record)
+		p.w.must(err)
+		p.graphs[a.Space] = g
+	case replicate.AuditRevised:
+		p.w.logf("%s finds %.6s void: %v", p, a.Record.ID(), a.Void)
+		old := p.graphs[a.Space]
+		g, err := old.Revised(func(id authority.RecordID) bool {
+			return id == a.Record.ID() && a.Void || id != a.Record.ID() && old.IsVoid(id)
+		}, nil)
 		p.w.must(err)
 		p.graphs[a.Space] = g
 	case replicate.AuditItem:

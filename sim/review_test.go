@@ -18,7 +18,7 @@ func TestARetiredLaptopsCutWaitsForAnAdmin(t *testing.T) {
 			w.must(n.remove(n.laptop, n.ben, n.root))
 			w.net.heal()
 			w.run(pastLease)
-			held := n.owner.node.Cuts.HeldForReview(n.id)
+			held := n.owner.node.Cuts.ToReview(n.id)
 			if len(held) == 0 {
 				t.Fatal("nothing waits for review")
 			}
@@ -27,7 +27,11 @@ func TestARetiredLaptopsCutWaitsForAnAdmin(t *testing.T) {
 			}
 			n.delivers(n.ada, n.ben)
 
-			w.must(n.owner.node.Cuts.Review(n.id, held[0].ID(), accept))
+			if accept {
+				n.agree(held[0].ID())
+			} else {
+				w.must(n.owner.node.Cuts.Decline(n.id, held[0].ID()))
+			}
 			n.owner.settle()
 			w.run(time.Minute)
 			for _, p := range append(n.hosts, n.owner) {
@@ -36,27 +40,29 @@ func TestARetiredLaptopsCutWaitsForAnAdmin(t *testing.T) {
 			}
 			w.run(time.Minute)
 			for _, p := range append(n.hosts, n.owner) {
-				if cut := p.graphs[n.id].Membership(n.ben.id) != authority.Member; cut != accept || p.graphs[n.id].Has(held[0].ID()) != accept {
+				if cut := p.graphs[n.id].Membership(n.ben.id) != authority.Member; cut != accept || !p.graphs[n.id].IsVoid(held[0].ID()) {
 					t.Errorf("on %s the colleague is cut: %v", p, cut)
 				}
 			}
-			if left := n.owner.node.Cuts.HeldForReview(n.id); len(left) > 0 {
+			if left := n.owner.node.Cuts.ToReview(n.id); len(left) > 0 {
 				t.Errorf("%d records wait for review again", len(left))
 			}
 		})
 	}
 }
 
-// A demoted admin is still a member, so her records are taken as they come.
+// The hosts had her cut first, but the owner did not, so it may have been made in spite.
 func TestALateCutThatGotInErasesNothingUntilAnAdminAgrees(t *testing.T) {
 	w, n := newBureau(t, 3)
 	desk := n.group(n.owner)
 	w.must(n.grant(n.owner, n.ada, n.root, authority.Admin))
 	w.run(3 * time.Second)
-	w.net.split(n.ada)
-	n.cut(n.ada)
-	w.must(n.grant(n.owner, n.ada, desk, authority.Read))
+	w.net.split(n.owner, n.ben)
 	w.must(n.remove(n.ada, n.ben, n.root))
+	w.run(3 * time.Second)
+	w.must(n.remove(n.owner, n.ada, n.root))
+	w.must(n.grant(n.owner, n.ada, desk, authority.Read))
+	w.run(20 * time.Second)
 	w.net.heal()
 	w.run(pastLease)
 	if st := n.status(n.ben); st.Membership != authority.Former || !st.HandingOver {

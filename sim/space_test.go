@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/codec"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -118,15 +119,13 @@ func (s *space) remove(by, whom *peer, scope authority.ScopeID) error {
 	return err
 }
 
-// review has the owner accept every cut that is held back, and agree with every late one.
-func (s *space) review() {
-	for _, r := range slices.Backward(s.owner.node.Cuts.HeldForReview(s.id)) {
-		if !s.owner.graphs[s.id].Has(r.ID()) {
-			s.w.must(s.owner.node.Cuts.Review(s.id, r.ID(), true))
-		}
-	}
+// review has the owner agree with every late cut that is in force.
+func (s *space) review() { s.agree(authority.RecordID{}) }
+
+// agree has the owner accept a late or void cut, or with the zero ID all that are in force.
+func (s *space) agree(id authority.RecordID) {
 	_, _ = s.change(s.owner, func(g *authority.Graph) ([]*authority.Record, error) {
-		records, _, err := g.AgreeToLateCuts(s.owner.device, authority.RecordID{})
+		records, _, err := g.AgreeToLateCuts(s.owner.device, id)
 		return records, err
 	})
 }
@@ -253,6 +252,9 @@ func (s *space) divergence() string {
 		if truth.Membership(p.id) == authority.Member && !truth.IsRelay(p.id) && (g == nil || !slices.Equal(g.Heads(), truth.Heads())) {
 			return p.name + " has other records than the owner"
 		}
+		if g != nil && truth.Membership(p.id) == authority.Member && !truth.IsRelay(p.id) && !slices.Equal(codec.SortIDs(slices.Clone(g.Void())), codec.SortIDs(slices.Clone(truth.Void()))) {
+			return p.name + " has other void records than the owner"
+		}
 		for _, scope := range truth.Scopes() {
 			if problem := s.scopeDivergence(p, scope, truth); problem != "" {
 				return fmt.Sprintf("%s, in %.6s: %s", p.name, scope, problem)
@@ -289,12 +291,21 @@ func (s *space) scopeDivergence(p *peer, scope authority.ScopeID, truth *authori
 	}
 	for _, wr := range s.writes {
 		if _, err := p.node.Reader.Item(s.id, wr.entry.Version); err == nil && wr.entry.Scope.ID == scope && level >= authority.Read {
-			if err := wr.readBy(p); err != nil && !wr.knownToLackContent(p, err) && (p.budget == 0 || !errors.Is(err, replicate.ErrNotHere)) {
+			if err := wr.readBy(p); err != nil && !wr.knownToLackContent(p, err) && !s.sealedWithoutOwners(wr, truth) && (p.budget == 0 || !errors.Is(err, replicate.ErrNotHere)) {
 				return fmt.Sprintf("cannot read %.6s: %v", wr.entry.Version, err)
 			}
 		}
 	}
 	return ""
+}
+
+// sealedWithoutOwners reports whether a write's key was made by a peer that took a void change of owners
+// for the real one. Only its readers of that time have the key, and all of them may have been removed since.
+func (s *space) sealedWithoutOwners(wr *write, truth *authority.Graph) bool {
+	epoch := s.w.items[s.w.items[wr.entry.Version].Epoch]
+	return epoch != nil && truth.DeviceLevel(epoch.Author, epoch.Scope) < authority.Read && slices.ContainsFunc(truth.Void(), func(id authority.RecordID) bool {
+		return truth.Record(id).Kind() == authority.KindSuccession && truth.Covers(epoch.Heads, id)
+	})
 }
 
 // holdings lists a scope's items, and each document's heads.

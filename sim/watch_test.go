@@ -63,7 +63,7 @@ func (wa *watch) noteConfirmed() {
 		if slices.ContainsFunc(st.Pending, func(r *authority.Record) bool { return r.ID() == c.id }) {
 			return false
 		}
-		if c.by.disks == 0 { // On another disk it may have fetched its own cut like anyone's.
+		if c.by.disks == 0 && !c.by.graphs[wa.id].IsVoid(c.id) { // On another disk it may have fetched its own cut like anyone's.
 			wa.confirmedAt[c.id] = wa.w.now
 		}
 		return true
@@ -79,7 +79,7 @@ func (wa *watch) checkExposure(from, to *peer, m protocol.Message) {
 	}
 	g := from.graphs[wa.id]
 	for id, at := range wa.confirmedAt {
-		if age := wa.w.now.Sub(at); age >= exposureBound && !g.Has(id) && !wa.isHost(to) {
+		if age := wa.w.now.Sub(at); age >= exposureBound && !g.Has(id) && !wa.isHost(to) && !from.hostile {
 			wa.w.t.Fatalf("at %v: %s sent %s a %s without the cut %.6s, confirmed %v ago", wa.w.now.Sub(epoch), from, to, describe(m), id, age)
 		}
 	}
@@ -119,7 +119,7 @@ func (p *peer) has(space authority.SpaceID, id item.ID) bool {
 func (wa *watch) checkAnswers() {
 	for _, p := range wa.w.peers {
 		g := p.graphs[wa.id]
-		if !p.running() || g == nil || g.Membership(p.id) != authority.Member || g.IsRelay(p.id) { // A relay answers no questions.
+		if !p.running() || p.hostile || g == nil || g.Membership(p.id) != authority.Member || g.IsRelay(p.id) { // A relay answers no questions.
 			continue
 		}
 		if !slices.Equal(wa.hostsSince[p].hosts, g.Hosts()) {

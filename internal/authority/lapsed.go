@@ -7,35 +7,6 @@ import (
 	"harborline/internal/identity"
 )
 
-// Lapsed reports whether a record, which need not be held, is a cut or a setting whose signer has
-// lost the authority that it names. It would count all the same (rule 3), were it added.
-// A succession has lapsed if another has taken its place.
-func (g *Graph) Lapsed(r *Record) bool {
-	if !r.IsCut() && r.kind != KindSetting {
-		return false
-	}
-	if r.kind == KindSuccession {
-		return g.IsRival(r) || g.Enacted(r) != nil
-	}
-	if r.kind == KindRetire {
-		signers := g.enrolmentsOf(r.Signer())
-		return len(signers) > 0 && !slices.ContainsFunc(signers, func(e *enrolment) bool { return !e.dead })
-	}
-	by, err := g.authorityOf(r, g.linksOf(r))
-	return err == nil && (!by.signer.member() || by.via != nil && !by.via.live() || by.owner && !by.signer.person.owner())
-}
-
-// Harmless reports whether a cut that is not held would take nothing from anyone but its signer:
-// it revokes what is dead already, or removes its own signer, who has nothing left.
-func (g *Graph) Harmless(r *Record) bool {
-	signer, _ := g.PersonOf(r.Signer())
-	if r.kind != KindRevoke && (r.kind != KindRemove || r.Person() != signer) {
-		return false
-	}
-	effect, err := g.Preview([]*Record{r})
-	return err == nil && effect.Grants == 0
-}
-
 // Disputed reports whether a held record is a late cut that still costs someone access.
 // It is so until a live admin reissues what it cut, or agrees with it. A succession
 // is disputed until another follows both it and its rivals.
@@ -60,33 +31,65 @@ func (g *Graph) Disputed(id RecordID) bool {
 	return g.disputed[c]
 }
 
-// AgreeToLateCuts cuts again, on the signer's own authority, what one late cut took, or with
-// the zero ID what they all did. It returns the grants that are beyond the signer as skipped.
+// AgreeToLateCuts cuts again, on the signer's own authority, what one late cut took or one void cut would take, or
+// with the zero ID what all those in force did. It returns the grants that are beyond the signer as skipped.
 func (g *Graph) AgreeToLateCuts(signer *identity.Device, id RecordID) (records []*Record, skipped []RecordID, err error) {
 	b := batch{g: g}
-	for _, late := range g.LateCuts() {
-		if id != (RecordID{}) && id != late.Cut.ID {
-			continue
-		}
+	agree := func(lost []Grant) {
 		agreed := map[RecordID]bool{}
-		for _, lost := range late.Lost { // Parents come before their children, which fall with them.
-			if agreed[lost.Via] {
-				agreed[lost.ID] = true
+		for _, x := range lost { // Parents come before their children, which fall with them.
+			if agreed[x.Via] {
+				agreed[x.ID] = true
 				continue
 			}
-			switch d, err := g.draftRevoke(signer, lost.ID, true); {
-			case errors.Is(err, ErrForbidden):
-				skipped = append(skipped, lost.ID)
-			case err != nil:
-				return nil, nil, err
+			switch d, refusal := g.draftRevoke(signer, x.ID, true); {
+			case errors.Is(refusal, ErrForbidden):
+				skipped = append(skipped, x.ID)
+			case refusal != nil:
+				err = refusal
 			default:
-				agreed[lost.ID] = true
+				agreed[x.ID] = true
 				b.add(d, signer)
 			}
 		}
 	}
+	for _, late := range g.LateCuts() {
+		if id == (RecordID{}) || id == late.Cut.ID {
+			agree(late.Lost)
+		}
+	}
+	if g.supposeVoid(id, func(ended []*grant) { agree(g.describeAll(ended)) }); err != nil {
+		return nil, nil, err
+	}
 	records, err = b.result()
 	return records, skipped, err
+}
+
+// WouldEnd returns the live grants that a void revoke, remove or retire would end, were it in force.
+func (g *Graph) WouldEnd(id RecordID) (lost []Grant) {
+	g.supposeVoid(id, func(ended []*grant) { lost = g.describeAll(ended) })
+	for i := range lost {
+		lost[i].EndedBy = nil
+	}
+	return lost
+}
+
+// supposeVoid calls ask while a void cut is in force, with the grants that it ends.
+func (g *Graph) supposeVoid(id RecordID, ask func([]*grant)) {
+	if g.IsVoid(id) { // Any other kind ends no grant.
+		_ = g.suppose([]*Record{g.Record(id)}, func(t *trial) { ask(slices.Collect(t.cuts[0].killed)) })
+	}
+}
+
+// Moot reports whether a void record would change nothing, were it in force.
+func (g *Graph) Moot(id RecordID) bool {
+	r := g.Record(id)
+	if !g.IsVoid(id) || r.kind == KindRetire && !g.Retired(r.Chain()) {
+		return false
+	}
+	moot := false
+	g.supposeVoid(id, func(ended []*grant) { moot = len(ended) == 0 })
+	return moot
 }
 
 // Admins returns the live devices of the owners and of the admins of the whole space, in order.

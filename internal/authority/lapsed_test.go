@@ -84,10 +84,10 @@ func TestARemovedAdminsCutLapsesAndIsDisputedUntilAnAdminAgrees(t *testing.T) {
 	o := newOutpost(t)
 	admin, writer := o.admit(authority.Admin), o.admit(authority.Write)
 	late, removal := o.removal(admin, writer)[0], o.removal(o.owner, admin)
-	if o.g.Lapsed(late) {
+	if len(o.g.Enders(late)) > 0 {
 		t.Error("a live admin's cut has lapsed")
 	}
-	if o.add(removal...); !o.g.Lapsed(late) {
+	if o.add(removal...); len(o.g.Enders(late)) == 0 {
 		t.Error("a removed admin's cut has not lapsed")
 	}
 	if o.add(late); !o.g.Disputed(late.ID()) || o.g.Disputed(removal[0].ID()) {

@@ -14,12 +14,12 @@ type trial struct {
 }
 
 // suppose calls ask while cuts are in force, and leaves the graph as it was.
-// Cuts that are already held are in force anyway.
+// Cuts that are already held are in force anyway, unless they are void.
 func (g *Graph) suppose(records []*Record, ask func(*trial)) error {
 	t := &trial{}
 	var victims [][]*grant
 	for _, r := range records {
-		if g.Has(r.id) {
+		if g.Has(r.id) && !g.IsVoid(r.id) {
 			continue
 		}
 		if !r.IsCut() || r.kind == KindSuccession || r.Space() != g.space {

@@ -6,11 +6,11 @@ import (
 	"harborline/internal/identity"
 )
 
-// Unaware returns, in order, the members' devices that could be at work without having heard of a record:
-// neither their enrolment nor all of their person's access has it in its past. Hosts and relays are left out.
-func (g *Graph) Unaware(of RecordID) []identity.DeviceID {
+// MayBeUnaware reports whether a member's device could be at work without having heard of a record:
+// neither its enrolment nor all of its person's access has that in its past. A host or a relay never is.
+func (g *Graph) MayBeUnaware(device identity.DeviceID, of RecordID) bool {
 	predates := g.predates(of)
-	return deviceIDs(g.enrolments, func(e *enrolment) bool {
+	return slices.ContainsFunc(g.enrolmentsOf(device), func(e *enrolment) bool {
 		return e.member() && slices.ContainsFunc(e.records, predates) && (e.person.owner() ||
 			slices.ContainsFunc(e.person.grants, func(x *grant) bool { return x.live() && x.level > Hold && predates(x.at) }))
 	})
@@ -35,13 +35,4 @@ func (g *Graph) EndsOlder(id, than RecordID) bool {
 func (g *Graph) predates(id RecordID) func(position) bool {
 	follows := g.follows([]position{g.positions[id]})
 	return func(at position) bool { return !follows(at) }
-}
-
-// RemovedBy reports whether a held cut and its past are enough to put a device out of the space.
-func (g *Graph) RemovedBy(device identity.DeviceID, id RecordID) bool {
-	past, _ := g.viewOf([]RecordID{id})
-	return !slices.ContainsFunc(g.enrolmentsOf(device), func(e *enrolment) bool {
-		return !e.deadIn(past) && (slices.ContainsFunc(e.person.seats, func(s *seat) bool { return !past.hasAny(s.cuts) }) ||
-			slices.ContainsFunc(e.person.grants, func(x *grant) bool { return !g.deadIn(x, past) }))
-	})
 }

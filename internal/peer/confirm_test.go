@@ -267,8 +267,8 @@ func TestAnAdminReviewsWhatARemovedAdminHandsOver(t *testing.T) {
 
 	var late []client.LateCut
 	until(t, "both cuts to wait for review", func() bool { late = must(ana.LateCuts(ctx, "desk"))(t); return len(late) == 2 })
-	if !late[0].Held || late[0].By != ben.Self.Person || len(late[0].Grants) != 1 || len(late[1].Grants) != 2 {
-		t.Fatalf("the second cut builds on the first, and they are listed as %+v", late)
+	if !late[0].Held || late[0].By != ben.Self.Person || len(late[0].Grants) != 1 || len(late[1].Grants) != 1 {
+		t.Fatalf("each cut would end one grant, and they are listed as %+v", late)
 	}
 	awaitAnswer(t, ana, writers[0], "desk", true)
 	must(ana.ReviewLateCut(ctx, client.LateCutReview{Space: "desk", Record: late[1].Record[:12]}))(t)

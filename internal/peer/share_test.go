@@ -206,12 +206,16 @@ func TestUnsavedWorkIsExportedWhenAccessIsLost(t *testing.T) {
 func TestALateCutIsShownAndReissued(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
-	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.New(t, peer.InitOptions{Name: "Cleo"})
-	newSpace(t, ana, "desk")
+	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo")
+	space := newSpace(t, ana, "desk").Space
+	cleo.Stop()
 	must(ana.Grant(ctx, client.GrantRequest{Who: cleo.Self.Card, Scope: "desk", Level: client.Write}))(t)
+	dan := testnet.Device(t, "Dan")
+	ana.Share(dan, "desk", client.Admin)
 	ana.Share(ben, "desk", client.Admin)
 
 	ana.Stop()
+	dan.Stop()
 	must(ben.Revoke(ctx, client.RevokeRequest{Who: cleo.Self.Card, Scope: "desk", Waiting: client.Waiting{NoWait: true}}))(t)
 	var export bytes.Buffer
 	if err := ben.ExportRecords(ctx, "desk", &export); err != nil {
@@ -220,17 +224,35 @@ func TestALateCutIsShownAndReissued(t *testing.T) {
 	ben.Stop()
 	ana.Start()
 	must(ana.Revoke(ctx, client.RevokeRequest{Who: ben.Self.Card, Scope: "desk", Waiting: client.Waiting{NoWait: true}}))(t)
-	lines := strings.Fields(export.String())
-	slices.Reverse(lines)
-	if got := must(ana.ImportRecords(ctx, strings.NewReader(strings.Join(lines, "\r\n"))))(t); got.Added != 1 || got.Known != len(lines)-1 {
+	late := strings.Fields(export.String())
+	slices.Reverse(late)
+	if got := must(ana.ImportRecords(ctx, strings.NewReader(strings.Join(late, "\r\n"))))(t); got.Added != 1 || got.Known != len(late)-1 {
 		t.Fatalf("the import is %+v", got)
 	}
-
-	if late := must(ana.LateCuts(ctx, "desk"))(t); len(late) != 1 || late[0].By != ben.Self.Person {
-		t.Fatalf("the late cuts are %+v", late)
+	until(t, "the owner, who had the removal first, to find it void", func() bool {
+		return must(ana.Can(ctx, cleo.Self.Card, client.Write, "desk"))(t).Allowed
+	})
+	export.Reset()
+	if err := ana.ExportRecords(ctx, "desk", &export); err != nil {
+		t.Fatal(err)
 	}
-	must(ana.Reissue(ctx, client.ReissueRequest{Space: "desk"}))(t)
-	if !must(ana.Can(ctx, cleo.Self.Card, client.Write, "desk"))(t).Allowed || len(must(ana.LateCuts(ctx, "desk"))(t)) != 0 {
+	ana.Stop()
+	cleo.Start()
+	must(cleo.ImportRecords(ctx, strings.NewReader(export.String())))(t)
+	if cuts := must(cleo.LateCuts(ctx, space))(t); len(cuts) != 0 {
+		t.Fatalf("on a peer that has only the owner's export, the cut counts: %+v", cuts)
+	}
+	cleo.Stop()
+
+	// An admin who has the cut first, and no owner's vote, cannot know.
+	dan.Start()
+	must(dan.ImportRecords(ctx, strings.NewReader(strings.Join(late, "\n"))))(t)
+	must(dan.ImportRecords(ctx, &export))(t)
+	if cuts := must(dan.LateCuts(ctx, "desk"))(t); len(cuts) != 1 || cuts[0].By != ben.Self.Person || cuts[0].Held {
+		t.Fatalf("the late cuts are %+v", cuts)
+	}
+	must(dan.Reissue(ctx, client.ReissueRequest{Space: "desk"}))(t)
+	if !must(dan.Can(ctx, cleo.Self.Card, client.Write, "desk"))(t).Allowed || len(must(dan.LateCuts(ctx, "desk"))(t)) != 0 {
 		t.Fatal("reissuing did not make good the cut")
 	}
 }

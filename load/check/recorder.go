@@ -123,8 +123,10 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 		r.tapItem(keyOf(to), m.Item, whole, listed)
 	case *protocol.RawRecords:
 		sentRecords(m.List)
-	case *protocol.Review:
-		sentRecords(m.List)
+	case *protocol.Votes:
+		for _, v := range m.List {
+			sentIDs(v.Heads, v.Withheld, v.Void)
+		}
 	case *protocol.Heads:
 		sentIDs(m.Heads, m.Landmarks)
 	case *protocol.Check:

@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -15,7 +16,7 @@ import (
 )
 
 // LateCuts lists what was signed by someone who has been cut and waits for review: the
-// cuts that are held back, and those that got in and still cost someone access.
+// cuts that are void, and those that may have come in time and still cost someone access.
 func (s *Service) LateCuts(space string) ([]schema.LateCut, error) {
 	id, err := s.Names.Space(space)
 	if err != nil {
@@ -25,7 +26,7 @@ func (s *Service) LateCuts(space string) ([]schema.LateCut, error) {
 }
 
 func (s *Service) lateCutsIn(space authority.SpaceID) ([]schema.LateCut, error) {
-	out, err := s.heldCuts(space)
+	out, err := s.voidCuts(space)
 	if err != nil {
 		return nil, err
 	}
@@ -38,6 +39,37 @@ func (s *Service) lateCutsIn(space authority.SpaceID) ([]schema.LateCut, error) 
 		out[i].Names = names
 	}
 	return out, err
+}
+
+// voidCuts describes, to an admin, the void records that wait for review.
+func (s *Service) voidCuts(space authority.SpaceID) ([]schema.LateCut, error) {
+	records := s.Node.Cuts.ToReview(space)
+	if level, _ := s.Catalog.LevelIn(catalog.RootOf(space)); level != authority.Admin {
+		records = nil
+	}
+	return catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]schema.LateCut, error) {
+		cuts := []schema.LateCut{}
+		for _, record := range records {
+			by, _ := g.PersonOf(record.Signer())
+			cuts = append(cuts, schema.LateCut{Record: record.ID().String(), Held: true, By: by.String(),
+				Grants: describe.Grants(g.WouldEnd(record.ID())), Also: otherEffects(record)})
+		}
+		return cuts, nil
+	})
+}
+
+// otherEffects says what a record does besides ending grants.
+func otherEffects(record *authority.Record) []string {
+	switch record.Kind() {
+	case authority.KindRevoke, authority.KindRemove:
+		return nil
+	case authority.KindRetire:
+		return []string{fmt.Sprintf("retire the device %.12s", record.Chain().Device())}
+	case authority.KindSuccession:
+		return []string{"contest the change of owners"}
+	default:
+		return []string{"change the space's settings"}
+	}
 }
 
 // ReviewLateCut accepts a late cut or turns it down.
@@ -58,10 +90,13 @@ func (s *Service) ReviewLateCut(ctx context.Context, req schema.LateCutReview) (
 	}
 	out := schema.ReviewedCut{LateCut: cut, Skipped: []string{}}
 	switch {
+	case req.Accept && len(cut.Also) > 0:
+		return schema.ReviewedCut{}, schema.Errorf(schema.CodeInvalid, "only a removal can be accepted, and this would %s", cut.Also[0]).
+			WithHint("if you want the same change, make it yourself; then reject this one")
 	case req.Accept:
 		return s.acceptLateCut(ctx, space, id, out, req.Waiting)
 	case cut.Held:
-		if err := s.Node.Cuts.Review(space, id, false); err != nil {
+		if err := s.Node.Cuts.Decline(space, id); err != nil {
 			return schema.ReviewedCut{}, err
 		}
 		return out, describe.DoneHere(s.Node.Sync(ctx))
@@ -92,19 +127,14 @@ func (s *Service) resolveLateCut(space authority.SpaceID, text string) (schema.L
 // acceptLateCut signs this admin's agreement, and waits until that is confirmed.
 func (s *Service) acceptLateCut(ctx context.Context, space authority.SpaceID, id authority.RecordID, out schema.ReviewedCut, w schema.Waiting) (schema.ReviewedCut, error) {
 	var agreement []*authority.Record
-	var err error
-	if out.Held {
-		agreement, err = s.admitHeld(space, id)
-	} else {
-		err = s.Ledger.Change(space, func(g *authority.Graph) (_ []*authority.Record, err error) {
-			var skipped []authority.RecordID
-			if agreement, skipped, err = g.AgreeToLateCuts(s.Device, id); err == nil && len(agreement) == 0 {
-				err = schema.Errorf(schema.CodeForbidden, "only an owner can agree to this cut").WithHint("`harborline who SPACE` lists the owners")
-			}
-			out.Skipped = describe.IDs(skipped)
-			return agreement, err
-		})
-	}
+	err := s.Ledger.Change(space, func(g *authority.Graph) (_ []*authority.Record, err error) {
+		var skipped []authority.RecordID
+		if agreement, skipped, err = g.AgreeToLateCuts(s.Device, id); err == nil && len(agreement) == 0 {
+			err = schema.Errorf(schema.CodeForbidden, "only an owner can agree to this cut").WithHint("`harborline who SPACE` lists the owners")
+		}
+		out.Skipped = describe.IDs(skipped)
+		return agreement, err
+	})
 	if err != nil {
 		return out, err
 	}

@@ -21,13 +21,18 @@ import (
 	"harborline/schema"
 )
 
-// ExportRecords writes a space's authority records, one on each line in base64.
+// voidPrefix marks a void record in an export, so that a peer which has only the export gives the same answers.
+const voidPrefix = "void:"
+
+// ExportRecords writes a space's authority records, one on each line in base64. That of a void record begins with [voidPrefix].
 func (s *Service) ExportRecords(ctx context.Context, space string, w io.Writer) error {
 	id, err := s.Names.Space(space)
 	if err != nil {
 		return err
 	}
+	var void []authority.RecordID
 	records, err := answer(ctx, s, catalog.RootOf(id), func(g *authority.Graph) []*authority.Record {
+		void = g.Void()
 		records := make([]*authority.Record, g.Len())
 		for i := range records {
 			records[i] = g.At(i)
@@ -39,6 +44,9 @@ func (s *Service) ExportRecords(ctx context.Context, space string, w io.Writer) 
 	}
 	lines := bufio.NewWriter(w)
 	for _, record := range records {
+		if slices.Contains(void, record.ID()) {
+			_, _ = lines.WriteString(voidPrefix)
+		}
 		_, _ = lines.Write(append(base64.StdEncoding.AppendEncode(lines.AvailableBuffer(), record.Bytes()), '\n')) // Flush reports it
 	}
 	return lines.Flush()
@@ -47,7 +55,8 @@ func (s *Service) ExportRecords(ctx context.Context, space string, w io.Writer) 
 // ImportRecords adds exported records, of any spaces and in any order. A line
 // that is not a signed record refuses the whole file.
 func (s *Service) ImportRecords(ctx context.Context, r io.Reader) (schema.RecordsImported, error) {
-	records, err := readRecords(r)
+	var void []authority.RecordID
+	records, err := readRecords(r, func(id authority.RecordID) { void = append(void, id) })
 	if err != nil {
 		return schema.RecordsImported{}, err
 	}
@@ -63,7 +72,7 @@ func (s *Service) ImportRecords(ctx context.Context, r io.Reader) (schema.Record
 	for _, space := range spaces {
 		s := s.Holder(space) // a source's space belongs to an alias
 		known := s.Catalog.CountHeld(space, bySpace[space])
-		refusal = errors.Join(refusal, s.Node.ImportRecords(bySpace[space]))
+		refusal = errors.Join(refusal, s.Node.ImportRecords(bySpace[space], void...))
 		out.Known += known
 		out.Added += s.Catalog.CountHeld(space, bySpace[space]) - known
 		s.Catalog.Forget(space)
@@ -84,10 +93,10 @@ func (s *Service) ImportRecords(ctx context.Context, r io.Reader) (schema.Record
 }
 
 // readRecords reads the lines of an export and drops repeats. Only once it is known to be within the limit are they verified, in parallel.
-func readRecords(r io.Reader) ([]*authority.Record, error) {
+func readRecords(r io.Reader, noteVoid func(authority.RecordID)) ([]*authority.Record, error) {
 	limited := &io.LimitedReader{R: r, N: schema.MaxRecordsBytes + 1}
 	lines := bufio.NewScanner(limited)
-	lines.Buffer(make([]byte, 64<<10), base64.StdEncoding.EncodedLen(authority.MaxRecordSize)+len("\r\n"))
+	lines.Buffer(make([]byte, 64<<10), base64.StdEncoding.EncodedLen(authority.MaxRecordSize)+len(voidPrefix+"\r\n"))
 	var raws [][]byte
 	var numbers []int
 	var raw []byte
@@ -95,8 +104,12 @@ func readRecords(r io.Reader) ([]*authority.Record, error) {
 	for lines.Scan() && limited.N > 0 {
 		number++
 		var err error
-		if raw, err = base64.StdEncoding.Strict().AppendDecode(raw[:0], bytes.TrimSpace(lines.Bytes())); err == nil && len(raw) > 0 {
-			_, err = authority.IDOf(raw)
+		line, void := bytes.CutPrefix(bytes.TrimSpace(lines.Bytes()), []byte(voidPrefix))
+		if raw, err = base64.StdEncoding.Strict().AppendDecode(raw[:0], line); err == nil && len(raw) > 0 {
+			var id authority.RecordID
+			if id, err = authority.IDOf(raw); void {
+				noteVoid(id)
+			}
 		}
 		if err != nil {
 			return nil, badRecordLine(number, err)

@@ -63,15 +63,21 @@ func (l *Ledger) confirm(ctx context.Context, in vault.Scope, w schema.Waiting, 
 	defer cancel()
 	reached, err := ask(ctx)
 	// The node stops waiting when no peer is in reach, but a host that is restarting is back in a moment.
-	for err == nil && !reached.Confirmed && reached.Hosts > 0 && await.Sleep(ctx, confirmRetry) == nil {
+	for err == nil && !reached.Confirmed && !reached.Void && reached.Hosts > 0 && await.Sleep(ctx, confirmRetry) == nil {
 		reached, err = ask(ctx)
 	}
 	out := l.describeConfirmation(in.Space, reached)
 	switch {
 	case err != nil:
 		return out, describe.DoneHere(err)
+	case reached.Void:
+		return out, schema.Errorf(schema.CodeForbidden, "it has no effect: your right to make it had already ended").WithHint("an admin of the space can accept it, with `harborline late`")
 	case out.Confirmed || w.NoWait || out.Hosts == 0 && !l.othersHold(in):
 		return out, nil
+	}
+	if len(reached.Unheard) > 0 {
+		return out, schema.Errorf(schema.CodeTimeout, "not yet confirmed: %s may not have heard that the space has hosts, or of its shorter lease, and could go on sending", l.nameDevices(in.Space, reached.Unheard)).
+			WithHint("each has to reach a host once; if one is lost, retire it, or remove its user and grant them access again")
 	}
 	short := "no other device has it"
 	if out.Hosts > 0 {
@@ -102,6 +108,16 @@ func (l *Ledger) describeConfirmation(space authority.SpaceID, reached replicate
 		out.HeldBy = append(out.HeldBy, holder)
 	}
 	return out
+}
+
+// nameDevices names the first of some devices that this person may be shown.
+func (l *Ledger) nameDevices(space authority.SpaceID, devices []identity.DeviceID) string {
+	for _, device := range devices {
+		if l.Catalog.ShowsDevice(space, device) {
+			return fmt.Sprintf("the device %.12s of %s", device, l.Names.In(space).Of(l.Catalog.AuthorsIn(space)(device)))
+		}
+	}
+	return "a device"
 }
 
 // othersHold reports whether another device could still pass on what is in a scope or inside it.

@@ -131,7 +131,8 @@ func (s *Service) charterOf(ctx context.Context, req schema.SpaceRequest) (chart
 	return charter, owners, err
 }
 
-// founding returns a new space's first records: its genesis, its owners' devices and its hosts.
+// founding returns a new space's first records: its genesis, its hosts and its owners' devices.
+// The hosts come first, so that no device can know of the space without knowing that it needs a lease.
 func (s *Service) founding(genesis *authority.Record, owners, hosts []identity.Card) ([]*authority.Record, error) {
 	g, err := authority.New(genesis)
 	if err != nil {
@@ -145,13 +146,13 @@ func (s *Service) founding(genesis *authority.Record, owners, hosts []identity.C
 		all = append(all, records...)
 		return err
 	}
-	for _, owner := range owners {
-		if err := add(g.Admit(owner)); err != nil {
+	for _, host := range hosts {
+		if err := add(s.Hosting.HostRecords(g, host)); err != nil {
 			return nil, err
 		}
 	}
-	for _, host := range hosts {
-		if err := add(s.Hosting.HostRecords(g, host)); err != nil {
+	for _, owner := range owners {
+		if err := add(g.Admit(owner)); err != nil {
 			return nil, err
 		}
 	}

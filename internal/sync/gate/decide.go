@@ -10,6 +10,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/votes"
 )
 
 // Verdict is the gate's answer about one message.
@@ -101,17 +102,21 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return allow((m.Standing == 0 || v.known(to)) && v.mayKnow(to, m.Heads...) && v.mayKnow(to, m.Landmarks...))
 	case *protocol.Records:
 		return allow(!slices.ContainsFunc(m.List, func(r *authority.Record) bool { return !v.mayKnow(to, r.ID()) }))
-	case *protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.Receipt, *protocol.Dismiss:
+	case *protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.Receipt:
 		return allow(v.known(to)) // These repeat IDs that the receiver has named.
-	case *protocol.NoBlobs, *protocol.FeedFrom, *protocol.AskLoad, *protocol.Load:
+	case *protocol.NoBlobs, *protocol.FeedFrom, *protocol.AskLoad, *protocol.Load, *protocol.Votes, *protocol.Dismiss:
 		return allow(v.membership(to) == authority.Member)
 	case *protocol.Check:
 		return allow(v.mayKnow(to, m.Cuts...) && v.mayKnow(to, m.Changes...))
 	case *protocol.Checked: // Even of a record that the receiver has named, it says that the space has it now.
 		return allow(v.known(to) && v.mayKnow(to, m.Kept...) && v.mayKnow(to, m.Confirmed...) &&
+			(len(m.Unheard) == 0 || v.membership(to) == authority.Member) &&
 			!slices.ContainsFunc(m.Overrides, func(o protocol.Override) bool { return !v.mayKnow(to, o.Record) }))
-	case *protocol.Review:
-		return allow(v.membership(to) == authority.Member && v.Graph.DeviceLevel(to, v.Graph.Space().Root()) == authority.Admin)
+	case *protocol.Voids: // A former member that has a void record and cannot learn so may never hand over.
+		return allow(v.known(to) && !slices.ContainsFunc(m.IDs, func(id authority.RecordID) bool { return !v.Graph.IsVoid(id) }))
+	case *protocol.WantVotes: // A former host still has its own.
+		return allow(v.membership(to) == authority.Member ||
+			v.known(to) && !slices.ContainsFunc(m.After, func(mark votes.Mark) bool { return mark.Voter != to }))
 
 	case *protocol.Item:
 		return v.item(to, m.Item, m.Flags&protocol.Live != 0)

@@ -7,6 +7,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/votes"
 )
 
 func TestWithoutALeaseContentGoesOnlyToAConfirmedHostWithNoKey(t *testing.T) {
@@ -36,7 +37,7 @@ func TestWithoutALeaseContentGoesOnlyToAConfirmedHostWithNoKey(t *testing.T) {
 func TestACheckNamesOnlyRecordsThatTheReceiverMayKnow(t *testing.T) {
 	s := newStory(t)
 	removal, latest := s.g.Removal(s.former.ID()), s.g.Heads()
-	for _, m := range []protocol.Message{&protocol.Check{Cuts: removal}, &protocol.Checked{Confirmed: removal}, &protocol.Dismiss{}} {
+	for _, m := range []protocol.Message{&protocol.Check{Cuts: removal}, &protocol.Checked{Confirmed: removal}, &protocol.Voids{}, &protocol.WantVotes{}} {
 		s.expect(m, s.host, s.reporter, s.colleague, s.former)
 	}
 	for _, m := range []protocol.Message{&protocol.Check{Cuts: latest}, &protocol.Check{Changes: latest},
@@ -45,9 +46,11 @@ func TestACheckNamesOnlyRecordsThatTheReceiverMayKnow(t *testing.T) {
 	}
 }
 
-func TestRecordsForReviewGoOnlyToAdmins(t *testing.T) {
+func TestVotesGoOnlyToMembers(t *testing.T) {
 	s := newStory(t)
-	s.expect(&protocol.Review{})
-	s.grant(s.colleague, s.g.Space().Root(), authority.Admin)
-	s.expect(&protocol.Review{}, s.colleague)
+	s.expect(&protocol.Voids{IDs: s.g.Heads()}) // Those are in force.
+	for _, m := range []protocol.Message{&protocol.Votes{}, &protocol.Dismiss{},
+		&protocol.WantVotes{After: []votes.Mark{{Voter: s.host.ID()}}}, &protocol.Checked{Unheard: s.g.Hosts()}} {
+		s.expect(m, s.host, s.reporter, s.colleague)
+	}
 }

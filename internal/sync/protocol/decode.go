@@ -106,8 +106,12 @@ func (d *decoder) message(t tag) Message {
 		return &Check{Cuts: d.recordIDs(MaxRecords), Changes: d.recordIDs(MaxRecords)}
 	case tagChecked:
 		return d.checked()
-	case tagReview:
-		return &Review{List: d.records().List}
+	case tagWantVotes:
+		return d.wantVotes()
+	case tagVotes:
+		return d.votes()
+	case tagVoids:
+		return &Voids{IDs: d.recordIDs(MaxRecords)}
 	case tagDismiss:
 		return &Dismiss{IDs: d.recordIDs(MaxRecords)}
 	case tagFeedFrom:

@@ -38,7 +38,7 @@ const (
 	tagRenewed
 	tagCheck
 	tagChecked
-	tagReview
+	tagVoids
 	tagDismiss
 	tagFeedFrom
 	tagAskLoad
@@ -51,6 +51,8 @@ const (
 	tagComing
 	tagSkip
 	tagWantAhead
+	tagWantVotes
+	tagVotes
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

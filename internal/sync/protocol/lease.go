@@ -59,6 +59,9 @@ type Checked struct {
 	Kept, Confirmed []authority.RecordID
 	// Overrides stand in for the majority of some of those that are Confirmed.
 	Overrides []Override
+	// Unheard are some of the devices that may go on serving those whom the receiver's own cuts removed,
+	// since they are not known to have heard that the space has hosts, or of its shorter lease.
+	Unheard []identity.DeviceID
 }
 
 // Override is the signature of a change of hosts by an owner's recovery key.
@@ -82,23 +85,17 @@ func ReadOverride(r *flat.Reader) Override {
 	return o
 }
 
-// Review carries records that a removed device handed over, and that wait outside the graph
-// for an admin. As decoded, none is verified.
-type Review struct{ List [][]byte }
-
-// Dismiss says that an admin has declined such records.
+// Dismiss says that an admin has declined some void records.
 type Dismiss struct{ IDs []authority.RecordID }
 
 func (*Renew) tag() tag   { return tagRenew }
 func (*Renewed) tag() tag { return tagRenewed }
 func (*Check) tag() tag   { return tagCheck }
 func (*Checked) tag() tag { return tagChecked }
-func (*Review) tag() tag  { return tagReview }
 func (*Dismiss) tag() tag { return tagDismiss }
 
 func (m *Renew) encode(b []byte) ([]byte, [][]byte)   { return append(b, m.Ask), nil }
 func (m *Dismiss) encode(b []byte) ([]byte, [][]byte) { return flat.AppendKeys(b, m.IDs), nil }
-func (m *Review) encode(b []byte) ([]byte, [][]byte)  { return (&RawRecords{List: m.List}).encode(b) }
 
 func (m *Renewed) encode(b []byte) ([]byte, [][]byte) {
 	b = binary.BigEndian.AppendUint32(append(b, m.Ask), uint32(m.Usual))
@@ -118,7 +115,7 @@ func (m *Checked) encode(b []byte) ([]byte, [][]byte) {
 	for _, o := range m.Overrides {
 		b = o.AppendTo(b)
 	}
-	return b, nil
+	return flat.AppendKeys(b, m.Unheard), nil
 }
 
 func (d *decoder) checked() *Checked {
@@ -127,6 +124,8 @@ func (d *decoder) checked() *Checked {
 		m.Overrides = append(m.Overrides, ReadOverride(&d.Reader))
 	}
 	d.limit("overrides", len(m.Overrides), MaxRecords)
+	m.Unheard = flat.Keys[identity.DeviceID](&d.Reader)
+	d.limit("devices", len(m.Unheard), MaxUnheard)
 	return m
 }
 

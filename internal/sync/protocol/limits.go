@@ -8,6 +8,10 @@ const (
 	MaxPreviewedHeads = 64
 	// MaxRecords bounds the authority records in one message.
 	MaxRecords = 256
+	// MaxVotes bounds the votes in one message, and the marks.
+	MaxVotes = 256
+	// MaxUnheard bounds the devices that a Checked names.
+	MaxUnheard = 64
 	// MaxLandmarks bounds the landmarks that go with announced heads.
 	MaxLandmarks = 64
 	// MaxPublicBlobs bounds the blobs in one Public.

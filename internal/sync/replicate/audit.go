@@ -39,6 +39,8 @@ const (
 	AuditForgotten
 	// AuditArrived reports that Item, which was not here, has come from Peer with its blobs. It may have to wait for its parents.
 	AuditArrived
+	// AuditRevised reports that Record, which is held, has become void, or is so no longer.
+	AuditRevised
 )
 
 // Audit is one change of a node's state, for a program that checks its history.
@@ -48,10 +50,12 @@ type Audit struct {
 	Space  authority.SpaceID
 	Scope  authority.ScopeID
 	Record *authority.Record
-	ID     item.ID
-	Item   *item.Item
-	Peer   identity.DeviceID
-	Ref    store.Ref
+	// Void is set if Record has no effect.
+	Void bool
+	ID   item.ID
+	Item *item.Item
+	Peer identity.DeviceID
+	Ref  store.Ref
 }
 
 // audited describes how an item is stored.

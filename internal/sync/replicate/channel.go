@@ -45,6 +45,7 @@ type channel struct {
 	admission admission
 	records   recordFlow
 	checks    checks
+	votes     voteFlow
 	lease     channelLease
 
 	// Content that comes in.
@@ -73,7 +74,7 @@ func (l *Link) newChannel(number protocol.Channel, id authority.SpaceID) *channe
 	c.intake.channel, c.receipts.channel, c.remnants.channel, c.keys.channel = c, c, c, c
 	c.compare.channel, c.backlog.channel, c.queue.channel, c.hints.channel = c, c, c, c
 	c.lag.channel, c.pushBack.channel, c.shed.channel, c.feed.channel = c, c, c, c
-	c.promises.channel = c
+	c.promises.channel, c.votes.channel = c, c
 	put(&l.channels, number, c)
 	c.wake()
 	return c

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
 )
@@ -74,7 +75,7 @@ func (cs *checks) putCheck() {
 
 func (cs *checks) putChecked() {
 	s, m := cs.channel.space, &protocol.Checked{}
-	cs.theirs = slices.DeleteFunc(cs.theirs, func(k check) bool { return !cs.mayName(k.id) })
+	cs.theirs = slices.DeleteFunc(cs.theirs, func(k check) bool { return !cs.mayName(k.id) || s.graph.IsVoid(k.id) })
 	// A host that is leaving is not believed when it says that a record is confirmed. It has only its vote.
 	leaving := s.membership == authority.Former
 	finished := func(k check) bool { return k.confirmed && (!leaving || k.toldKept) }
@@ -91,16 +92,36 @@ func (cs *checks) putChecked() {
 	}
 	cs.theirs = slices.DeleteFunc(cs.theirs, finished)
 	if m.Overrides = s.pending.overridesOf(m.Confirmed); len(m.Kept)+len(m.Confirmed) > 0 {
+		m.Unheard = cs.unheard(slices.Concat(m.Kept, m.Confirmed))
 		cs.channel.put(m)
 	}
+}
+
+// unheard returns some of the devices that keep the other end's own cuts from holding everywhere.
+func (cs *checks) unheard(ids []authority.RecordID) []identity.DeviceID {
+	c := cs.channel
+	s := c.space
+	for _, id := range ids {
+		if !s.host || c.host || c.membership != authority.Member {
+			break
+		}
+		if devices := remove(s.tightenings.unheard(id), c.link.peer); len(devices) > 0 {
+			return devices[:min(len(devices), protocol.MaxUnheard)]
+		}
+	}
+	return nil
 }
 
 func (cs *checks) onCheck(m *protocol.Check) {
 	c := cs.channel
 	s := c.space
 	cs.theirs = nil
+	var void []authority.RecordID
 	for i, id := range slices.Concat(m.Cuts, m.Changes) {
-		if !s.graph.Has(id) || s.graph.Disputed(id) {
+		if s.graph.IsVoid(id) {
+			void = append(void, id)
+		}
+		if !s.graph.Has(id) || s.late.bars(id) {
 			continue
 		}
 		k := check{id: id}
@@ -115,6 +136,9 @@ func (cs *checks) onCheck(m *protocol.Check) {
 		}
 		cs.theirs = append(cs.theirs, k)
 	}
+	for batch := range slices.Chunk(void, protocol.MaxRecords) {
+		c.send(controlLane, &protocol.Voids{IDs: batch})
+	}
 	c.wake()
 }
 
@@ -124,13 +148,18 @@ func (cs *checks) onChecked(m *protocol.Checked) {
 	if !c.answered() {
 		return // It is asked again once its records are here.
 	}
+	for _, id := range slices.Concat(m.Kept, m.Confirmed) {
+		if p := s.pending.find(id); p != nil && c.knownHost() && s.pending.isOwnCut(p) {
+			p.unheard = m.Unheard
+		}
+	}
 	for _, id := range m.Kept {
 		if p := s.pending.find(id); p != nil {
 			p.keptOn = append(slices.DeleteFunc(p.keptOn, func(o *channel) bool { return o.closed || o.link.peer == c.link.peer }), c)
 		}
 	}
 	for _, id := range m.Confirmed {
-		if p := s.pending.find(id); p != nil && cs.believed(p) {
+		if p := s.pending.find(id); p != nil && len(p.unheard) == 0 && cs.believed(p) {
 			s.pending.confirm(p)
 		}
 	}
@@ -140,11 +169,11 @@ func (cs *checks) onChecked(m *protocol.Checked) {
 	s.pending.countVotes()
 }
 
-// believed reports whether the other end's word that a record is confirmed will do. An owner, or a host
-// that was appointed unseen, is believed only by a device that can reach none of the hosts that it knew.
+// believed reports whether the other end's word that a record is confirmed will do. A host that was appointed
+// unseen may be a stolen device's, so the signed votes of the hosts before it must say the same.
 func (cs *checks) believed(p *pending) bool {
 	c := cs.channel
 	s := c.space
-	known := func(o *channel) bool { return o.host && o.link.well() && !s.pending.doubts(o.link.peer) }
-	return known(c) || (c.host || s.graph.IsOwner(c.link.peer)) && (p.trusted || !s.host && !slices.ContainsFunc(s.channels, known))
+	return c.knownHost() && c.link.well() ||
+		(c.host || s.graph.IsOwner(c.link.peer)) && (p.trusted || s.voting.prove(p.id, s.pending.votersOn(p)))
 }

@@ -75,7 +75,10 @@ func (cs *Cuts) AwaitConfirmed(ctx context.Context, id authority.SpaceID, record
 				watched[record] = last
 			}
 			if p := watched[record]; p != nil {
-				out.Confirmed, out.HeldBy = out.Confirmed && p.confirmed, p.keptBy()
+				out.Confirmed, out.HeldBy, out.Unheard = out.Confirmed && p.confirmed, p.keptBy(), append(out.Unheard, p.unheard...)
+			}
+			if s.graph.IsVoid(record) {
+				out.Confirmed, out.Void = false, true
 			}
 		}
 		return out, &cs.node.stepped, nil
@@ -110,7 +113,7 @@ func (cs *Cuts) awaitConfirmation(ctx context.Context, id authority.SpaceID, loo
 			out, changed, err = look(s)
 			out.Hosts = len(s.graph.Hosts())
 		}
-		if err != nil || out.Confirmed || !s.inReach() {
+		if err != nil || out.Confirmed || out.Void || !s.inReach() {
 			return nil, nil
 		}
 		return changed, nil
@@ -118,22 +121,19 @@ func (cs *Cuts) awaitConfirmation(ctx context.Context, id authority.SpaceID, loo
 	return out, err
 }
 
-// HeldForReview returns the records that someone handed over after their removal, each after its past.
-func (cs *Cuts) HeldForReview(id authority.SpaceID) (records []*authority.Record) {
+// ToReview returns the void records that would still do something, and that no admin has declined.
+func (cs *Cuts) ToReview(id authority.SpaceID) []*authority.Record {
 	n := cs.node
 	n.lock()
 	defer n.unlock()
-	if s := n.spaces[id]; s != nil {
-		for _, r := range s.review.list {
-			records = append(records, r.Record)
-		}
+	if s, err := n.known(id); err == nil {
+		return s.review.waiting()
 	}
-	return records
+	return nil
 }
 
-// Review is an admin's answer about a held record. Accepting it adds the held records
-// in its past too. Declining it declines those that have it in theirs.
-func (cs *Cuts) Review(id authority.SpaceID, record authority.RecordID, accept bool) error {
+// Decline is an admin's word that a void record needs no more attention.
+func (cs *Cuts) Decline(id authority.SpaceID, record authority.RecordID) error {
 	n := cs.node
 	n.lock()
 	defer n.unlock()
@@ -143,24 +143,11 @@ func (cs *Cuts) Review(id authority.SpaceID, record authority.RecordID, accept b
 		return err
 	case s.graph.DeviceLevel(n.self, id.Root()) != authority.Admin:
 		return ErrForbidden
-	case !s.review.has(record):
+	case !s.graph.IsVoid(record):
 		return fmt.Errorf("a record that waits for review was %w", ErrNotFound)
-	case !accept:
-		s.review.dismiss([]authority.RecordID{record})
-		return nil
 	}
-	needed := []authority.RecordID{record}
-	var records []*authority.Record
-	for _, r := range slices.Backward(s.review.list) {
-		if slices.Contains(needed, r.ID()) {
-			needed, records = append(needed, r.Past()...), append(records, r.Record)
-		}
-	}
-	if slices.ContainsFunc(records, s.graph.IsRival) && !s.graph.IsOwner(n.self) { // The hosts take one from nobody else.
-		return fmt.Errorf("%w: only an owner can accept a rival change of owners", ErrForbidden)
-	}
-	slices.Reverse(records)
-	return s.review.admit(records)
+	s.review.decline([]authority.RecordID{record})
+	return nil
 }
 
 // Needed reports whether this node is a dismissed host that the space cannot do without yet.

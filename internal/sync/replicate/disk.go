@@ -195,7 +195,7 @@ func (n *Node) Commit() {
 	d.unwritten = nil
 	for _, r := range unwritten {
 		if ref := n.spaces[r.Space()].storeRecord(r); ref != 0 {
-			n.audit(Audit{Kind: AuditRecord, Space: r.Space(), Record: r, Ref: ref})
+			n.audit(Audit{Kind: AuditRecord, Space: r.Space(), Record: r, Void: n.spaces[r.Space()].graph.IsVoid(r.ID()), Ref: ref})
 		}
 	}
 	if len(d.unwritten) < len(unwritten) {
@@ -204,6 +204,7 @@ func (n *Node) Commit() {
 	checking := d.checking
 	d.checking = nil
 	for _, s := range checking {
+		s.voting.cast()
 		s.pending.countVotes()
 		for _, c := range s.channels {
 			if len(c.checks.theirs) > 0 {

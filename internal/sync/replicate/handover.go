@@ -89,7 +89,7 @@ func (sc *scope) tips() []*entry {
 
 // beyondHandOver reports whether no holder could take a version. One that is unsaved has been exported.
 func (e *entry) beyondHandOver() bool {
-	return e.damaged || e.erased && !e.isRemnant() || e.bare() || e.scope.s.review.refused && e.own() && !e.saved()
+	return e.damaged || e.erased && !e.isRemnant() || e.bare()
 }
 
 // confirmed counts a receipt that came after the scope was lost.

@@ -84,7 +84,10 @@ func (in *intake) take(m *protocol.Item) error {
 		c.compare.book(sc.main, retryEvery) // The sender no longer shows this node all of its records.
 		return nil
 	}
-	if !s.entitled(it) {
+	if entitled := s.entitled(it); !entitled && s.late.undecided { // The sender may know that a cut is void.
+		c.compare.book(sc.main, retryEvery)
+		return nil
+	} else if !entitled {
 		return errNotEntitled
 	}
 	if it.Kind == item.Envelope && sc.isSpent(it.Epoch, it.To, it.Rank) {

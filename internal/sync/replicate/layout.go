@@ -31,7 +31,7 @@ const (
 	// tagPendingRecord is a tagRecord that is yet to be confirmed, and tagConfirmed has the IDs of those that have been.
 	tagPendingRecord
 	tagConfirmed
-	// tagHeldRecord has a record that waits for review as its body, and tagDismissed the IDs of those that were declined.
+	// tagHeldRecord has as its body a record that an earlier version kept out of the graph. tagDismissed has the IDs of void records that were declined.
 	tagHeldRecord
 	tagDismissed
 	// tagArrival says how the items after it came.
@@ -62,6 +62,10 @@ const (
 	tagShown
 	// tagReleased says whether this host serves on its operator's word.
 	tagReleased
+	// tagVote has a vote.
+	tagVote
+	// tagLate has a late record's ID, and its recordStatus.
+	tagLate
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

@@ -48,9 +48,6 @@ const (
 	noteBytesPerVersion = 128
 	// Upkeep stops at one part in upkeepShare of that. The rest is for the erasures that people ask for.
 	upkeepShare = 2
-	// maxReviewRecords and maxReviewBytes bound what a space keeps for an admin's review.
-	maxReviewRecords = 64
-	maxReviewBytes   = 256 << 10
 	// maxExpected bounds the hinted items that a space is waiting for.
 	maxExpected = 8192
 	// maxSeeds bounds the peers that a link or notice may name.

@@ -46,8 +46,10 @@ func (a *admission) consider(records []*authority.Record) error {
 	if err := c.link.shedOffers(); err != nil {
 		return err
 	}
-	if _, err := grow(&g, c.spaceID, records); err != nil {
-		return err
+	for i, r := range records { // This graph only shows whether to adopt the space, so the sender's word will do.
+		if _, err := grow(&g, c.spaceID, records[i:i+1], slices.Contains(c.votes.marked, r.ID())); err != nil {
+			return err
+		}
 	}
 	full := n.cfg.Quota > 0 && n.bytes >= n.cfg.Quota
 	if full || (n.cfg.Admit != nil && !n.cfg.Admit(g.Owners())) {
@@ -60,13 +62,14 @@ func (a *admission) consider(records []*authority.Record) error {
 		return nil
 	}
 	a.dropOffer()
+	c.votes.marked = g.Void()
 	return n.space(c.spaceID).apply(allRecords(g), c)
 }
 
 func (a *admission) joinOffer(records []*authority.Record) error {
 	c := a.channel
 	n, o := c.link.n, &offer{}
-	if _, err := grow(&o.graph, c.spaceID, records[:1]); err != nil || o.graph == nil {
+	if _, err := grow(&o.graph, c.spaceID, records[:1], false); err != nil || o.graph == nil {
 		return cmp.Or(err, authority.ErrMissingPast)
 	}
 	if n.offers[c.spaceID] == nil {

@@ -28,9 +28,18 @@ func (ps *pendingRecords) overridesOf(ids []authority.RecordID) []protocol.Overr
 	return slices.DeleteFunc(slices.Clone(ps.overrides), func(o protocol.Override) bool { return !slices.Contains(ids, o.Record) })
 }
 
+// takeOverride keeps an override, since it stands in for votes and is passed on like them.
 func (ps *pendingRecords) takeOverride(o protocol.Override) {
-	if p := ps.find(o.Record); p != nil && !p.change.IsZero() && slices.Contains(ps.space.graph.Owners(), o.Owner) &&
-		identity.Verify(identity.DeviceID(o.Owner), overrideDomain, o.Record[:], o.Signature) {
+	s := ps.space
+	if !s.graph.Has(o.Record) || !slices.Contains(s.graph.Owners(), o.Owner) ||
+		!identity.Verify(identity.DeviceID(o.Owner), overrideDomain, o.Record[:], o.Signature) {
+		return
+	}
+	if len(ps.overridesOf([]authority.RecordID{o.Record})) == 0 {
+		ps.overrides = append(ps.overrides, o)
+		s.n.disk.remember(o.AppendTo(meta(tagOverride, s.id, 0)))
+	}
+	if p := ps.find(o.Record); p != nil && !p.change.IsZero() {
 		ps.confirm(p)
 	}
 }

@@ -24,6 +24,8 @@ type pendingRecords struct {
 	unmarked []authority.RecordID
 	// lastRecord is the space's latest record in the store.
 	lastRecord store.Ref
+	// knewHosts is set if the store has had the whole space before, so that what comes now is no first copy.
+	knewHosts bool
 }
 
 type pending struct {
@@ -43,6 +45,8 @@ type pending struct {
 	confirmed bool
 	// relayed is set if only a device is waiting, so that it is not in the store.
 	relayed bool
+	// unheard are devices that a host says may go on serving those whom it cuts.
+	unheard []identity.DeviceID
 }
 
 // followedByAll reports whether every peer keeps the record pending until it is confirmed.
@@ -88,6 +92,11 @@ func (ps *pendingRecords) doubts(host identity.DeviceID) bool {
 	return slices.ContainsFunc(ps.list, func(p *pending) bool { return !p.trusted && slices.Contains(p.change.Added, host) })
 }
 
+// doubtsHosts reports whether any change of hosts is pending, and not trusted.
+func (ps *pendingRecords) doubtsHosts() bool {
+	return slices.ContainsFunc(ps.list, func(p *pending) bool { return !p.trusted && !p.change.IsZero() })
+}
+
 // answerable returns the pending records that this node can hear more of. A former member hears only of its removal.
 func (ps *pendingRecords) answerable() []*pending {
 	s := ps.space
@@ -122,10 +131,39 @@ func (ps *pendingRecords) trackLosses(added []*authority.Record) {
 	lost := slices.ContainsFunc(s.scopes, func(sc *scope) bool { return sc.held && !s.holds(s.n.self, sc) })
 	removal := s.graph.Removal(s.n.self)
 	for _, r := range added {
-		if r.IsCut() && (lost || slices.Contains(removal, r.ID())) {
+		if r.IsCut() && !s.graph.IsVoid(r.ID()) && (lost || slices.Contains(removal, r.ID())) {
 			ps.track(r.ID(), freshness.Change{})
 		}
 	}
+}
+
+// isOwnCut reports whether this device made a record, and it changes neither the hosts nor the lease.
+func (ps *pendingRecords) isOwnCut(p *pending) bool {
+	r := ps.space.graph.Record(p.id)
+	return !p.followedByAll() && (r.Signer() == ps.space.n.self || r.Signer() == (identity.DeviceID{}) && p.trusted)
+}
+
+// keepLatestOwn follows records from a peer. This device's own cuts come back after its store was lost, and
+// only the latest need be waited for: a host that has a record has its past.
+func (ps *pendingRecords) keepLatestOwn(added []*authority.Record) {
+	s := ps.space
+	for _, r := range slices.Backward(added) {
+		if r.IsCut() && r.Signer() == s.n.self && ps.find(r.ID()) != nil {
+			ps.list = slices.DeleteFunc(ps.list, func(p *pending) bool {
+				return p.id != r.ID() && ps.isOwnCut(p) && s.graph.Covers([]authority.RecordID{r.ID()}, p.id)
+			})
+			return
+		}
+	}
+}
+
+// revise follows a change in which records are void, with what each record now does to the hosts.
+func (ps *pendingRecords) revise(changes map[authority.RecordID]freshness.Change) {
+	ps.list = slices.DeleteFunc(ps.list, func(p *pending) bool { return ps.space.graph.IsVoid(p.id) })
+	for _, p := range ps.list {
+		p.change = changes[p.id]
+	}
+	ps.recheck()
 }
 
 func (ps *pendingRecords) own() (records []*authority.Record) {
@@ -204,7 +242,7 @@ func (ps *pendingRecords) recordsDurable() bool {
 // countVotes confirms the records that enough hosts have, earliest first.
 func (ps *pendingRecords) countVotes() {
 	for i := 0; i < len(ps.list); i++ {
-		if p := ps.list[i]; ps.hasVotes(p) && !ps.space.graph.Disputed(p.id) {
+		if p := ps.list[i]; ps.hasVotes(p) && len(p.unheard) == 0 && !ps.space.late.bars(p.id) {
 			ps.confirm(p)
 			i--
 		}
@@ -232,7 +270,7 @@ func (ps *pendingRecords) hasVotes(p *pending) bool {
 		kept = append(slices.Clip(kept), ps.space.n.self)
 	}
 	if !p.change.IsZero() {
-		return voters.Prevails(kept)
+		return voters.Prevails(append(slices.Clip(kept), ps.space.voting.pastAsking(p.id)...))
 	}
 	return voters.Majority(kept)
 }
@@ -249,6 +287,9 @@ func (ps *pendingRecords) reachedDevices(p *pending) bool {
 
 func (ps *pendingRecords) confirm(p *pending) {
 	s := ps.space
+	if !p.change.IsZero() {
+		s.late.beforeNewHosts()
+	}
 	p.heldBy = p.keptBy()
 	p.confirmed, p.keptOn = true, nil
 	if len(p.change.Added) > 0 {
@@ -267,6 +308,7 @@ func (ps *pendingRecords) confirm(p *pending) {
 	}
 	s.n.stepped.fire()
 	if p.followedByAll() {
+		s.late.stale = true // Other hosts decide now.
 		s.restep()
 		s.reroute()
 		s.wakeChannels()
@@ -301,6 +343,11 @@ type Confirmation struct {
 	HeldBy []identity.DeviceID
 	// Hosts counts the space's hosts.
 	Hosts int
+	// Void is set if it came after this device's own right had ended, and so has no effect.
+	Void bool
+	// Unheard are devices that keep it from being confirmed. They may go on serving those whom it
+	// cuts, since they are not known to have heard that the space has hosts, or of its shorter lease.
+	Unheard []identity.DeviceID
 }
 
 func (s *space) itemConfirmed(e *entry) bool {

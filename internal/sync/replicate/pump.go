@@ -110,6 +110,7 @@ func (c *channel) collectUrgent() {
 		c.sentMode = c.mode
 		c.put(&protocol.SetMode{Mode: c.mode})
 	}
+	c.votes.explain()
 	if c.records.announce && c.records.mayAnnounce() {
 		c.records.sendHeads()
 	}
@@ -123,6 +124,7 @@ func (c *channel) collectUrgent() {
 		c.ours = st
 		c.put(&protocol.Update{Standing: st})
 	}
+	c.votes.collect()
 	c.checks.collect()
 	c.queue.advance()
 }

@@ -68,8 +68,8 @@ func (l *Link) prepare(number protocol.Channel, m protocol.Message) (func() erro
 		return l.prepareHello(m)
 	case *protocol.RawRecords:
 		return l.prepareRecords(number, m)
-	case *protocol.Review:
-		return l.prepareReview(number, m)
+	case *protocol.Votes:
+		return l.prepareVotes(number, m)
 	case *protocol.Item:
 		return l.prepareItem(number, m)
 	case *protocol.Fetch:
@@ -225,6 +225,8 @@ func (c *channel) handle(m protocol.Message) error {
 			return errUnexpected
 		}
 		c.setMode(m.Mode)
+	case *protocol.Voids:
+		c.votes.onVoids(m)
 	case *protocol.Close:
 		c.detach()
 	default:
@@ -271,6 +273,8 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.checks.onCheck(m)
 	case *protocol.Checked:
 		c.checks.onChecked(m)
+	case *protocol.WantVotes:
+		c.votes.onWantVotes(m)
 	case *protocol.Dismiss:
 		c.space.review.onDismiss(c, m)
 	case *protocol.FeedFrom:

@@ -16,8 +16,8 @@ type recordFlow struct {
 	heard bool
 	// announce is set while this end owes its own.
 	announce bool
-	// heldBack is set once a record from the other end has been kept out of the graph.
-	heldBack bool
+	// keptOut is the first late record from the other end that was not taken, for want of a verdict. Nor is what builds on it.
+	keptOut *authority.Record
 	// far is set if this node is far behind the other end, and has yet to tell it so.
 	far bool
 	// known are records that the other end holds, with their past.
@@ -39,8 +39,8 @@ func (f *recordFlow) reassess(membership authority.Membership) {
 	c := f.channel
 	g := c.space.graph
 	c.admission.setStrange(c.admission.strange() && membership == authority.Stranger)
-	if f.heldBack && membership == authority.Member {
-		c.link.port.Close() // A member's graph must become this one's, so it sends them again.
+	if f.keptOut != nil && (g.Has(f.keptOut.ID()) || c.membership != membership) {
+		c.link.port.Close() // It sends the rest again on a new connection.
 	}
 	var removal []authority.RecordID
 	if membership == authority.Former {
@@ -184,7 +184,7 @@ func (f *recordFlow) afterAgreeing() {
 	c := f.channel
 	c.lease.renewSoon()
 	c.space.pending.recheck()
-	c.space.review.offer(c)
+	c.space.review.share(c)
 }
 
 // leftToHosts reports whether the other end is a new host or relay that lacks many records, which
@@ -226,6 +226,7 @@ func (f *recordFlow) sendFrame() bool {
 		}
 	}
 	if len(list) > 0 {
+		c.votes.mark(list)
 		c.put(&protocol.Records{List: list})
 	}
 	if more() {
@@ -279,14 +280,6 @@ func (f *recordFlow) onRecords(records []*authority.Record) error {
 	if c.admission.offer != nil { // Another peer's offer was adopted while this one was under way.
 		records = slices.Concat(allRecords(c.admission.offer.graph), records)
 		c.admission.dropOffer()
-	}
-	// A host that is leaving still votes, and may bring a cut that was confirmed before its signer was removed.
-	outsider := c.membership == authority.Former && !s.pending.concerns(c.link.peer) || c.membership == authority.Stranger && !c.opener
-	if s.witnessed && s.graph != nil && outsider {
-		return c.space.review.applyFromOutsider(c, records)
-	}
-	if s.witnessed && s.graph != nil && c.membership == authority.Member {
-		return s.review.applyFromMember(c, records)
 	}
 	return s.apply(records, c)
 }

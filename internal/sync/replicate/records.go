@@ -29,10 +29,13 @@ func (n *Node) Graph(id authority.SpaceID, f func(*authority.Graph)) error {
 func (n *Node) AddRecords(records []*authority.Record) error { return n.addRecords(records, true) }
 
 // ImportRecords is AddRecords for records that may be old. A space whose first record
-// this device signed is not taken to have been made just now.
-func (n *Node) ImportRecords(records []*authority.Record) error { return n.addRecords(records, false) }
+// this device signed is not taken to have been made just now. Those that are new and
+// that it is told are void are added so, until the hosts' votes say otherwise.
+func (n *Node) ImportRecords(records []*authority.Record, void ...authority.RecordID) error {
+	return n.addRecords(records, false, void...)
+}
 
-func (n *Node) addRecords(records []*authority.Record, justMade bool) error {
+func (n *Node) addRecords(records []*authority.Record, justMade bool, void ...authority.RecordID) error {
 	records = inCausalOrder(records)
 	var first error
 	for len(records) > 0 {
@@ -41,7 +44,7 @@ func (n *Node) addRecords(records []*authority.Record, justMade bool) error {
 		for run < min(len(records), 1024) && records[run].Space() == id {
 			run++
 		}
-		if err := n.addLocal(id, records[:run], justMade); first == nil {
+		if err := n.addLocal(id, records[:run], justMade, void); first == nil {
 			first = err
 		}
 		records = records[run:]
@@ -49,7 +52,7 @@ func (n *Node) addRecords(records []*authority.Record, justMade bool) error {
 	return first
 }
 
-func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record, justMade bool) error {
+func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record, justMade bool, void []authority.RecordID) error {
 	n.lock()
 	defer n.unlock()
 	genesis := isGenesis(records[0])
@@ -63,8 +66,11 @@ func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record, justM
 		s.fresh.Make(n.now)
 	}
 	before := s.hostsIf(true)
+	for _, id := range void {
+		put(&s.late.void, id, true)
+	}
 	err := s.apply(records, nil)
-	if justMade {
+	if s.late.void = nil; justMade {
 		s.newcomers.note(freshness.Changed(before, s.hostsIf(true)).Added)
 	}
 	if s.graph != nil && (created || hostless && len(s.graph.Hosts()) > 0) {
@@ -118,12 +124,14 @@ func inCausalOrder(records []*authority.Record) []*authority.Record {
 
 // grow adds records to a graph, which is nil before its genesis. It returns those
 // that were new, and the first refusal.
-func grow(g **authority.Graph, space authority.SpaceID, records []*authority.Record) (added []*authority.Record, first error) {
+func grow(g **authority.Graph, space authority.SpaceID, records []*authority.Record, void bool) (added []*authority.Record, first error) {
 	for _, r := range records {
 		var err error
 		switch {
 		case r.Space() != space:
 			err = fmt.Errorf("%w: it belongs to another space", authority.ErrMalformed)
+		case *g != nil && void:
+			err = (*g).AddVoid(r)
 		case *g != nil:
 			err = (*g).Add(r)
 		case isGenesis(r):
@@ -140,20 +148,32 @@ func grow(g **authority.Graph, space authority.SpaceID, records []*authority.Rec
 	return added, first
 }
 
-// extend adds records to the space's graph, and does nothing about them.
-func (s *space) extend(records []*authority.Record, track func(*authority.Record) tracking) (added []*authority.Record, err error) {
+// extend adds records to the space's graph, and does nothing about them. They came on a channel, or with nil did not.
+func (s *space) extend(records []*authority.Record, from *channel, track func(*authority.Record) tracking) (added []*authority.Record, err error) {
 	for i, r := range records {
-		how := track(r)
-		before, lease := s.hostsIf(how != trackNever), authority.LeaseSeconds(0)
+		how, status := track(r), s.late.statusOf(r, from)
+		if status == keptOut {
+			from.records.keptOut = cmp.Or(from.records.keptOut, r)
+			continue
+		}
+		var lease authority.LeaseSeconds
 		if r.Kind() == authority.KindSetting && s.graph != nil && how != trackNever {
 			how, lease = trackAlways, s.graph.Lease()
 		}
-		one, refusal := grow(&s.graph, s.id, records[i:i+1])
+		one, refusal := grow(&s.graph, s.id, records[i:i+1], status == madeVoid)
+		if from != nil && refusal != nil && s.late.excuses(r, refusal, from) {
+			continue
+		}
 		if err = cmp.Or(err, refusal); len(one) == 0 {
 			continue
 		}
 		added = append(added, r)
-		if change := freshness.Changed(before, s.hostsIf(how != trackNever)); how == trackAlways || !change.IsZero() {
+		change := s.voting.note(r)
+		s.tightenings.note(s.graph, r)
+		if status != inForce {
+			s.late.added(r.ID(), status)
+		}
+		if status != madeVoid && (how == trackAlways || how == trackHostChanges && !change.IsZero()) {
 			s.pending.track(r.ID(), change).leaseBefore = lease
 		}
 	}
@@ -181,7 +201,7 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 	n, lastCut := s.n, s.lastCut
 	caughtUp := from != nil && from.records.next == s.recordCount()
 	tracked, hosts := len(s.pending.list), s.hostsIf(s.host && s.witnessed)
-	added, err := s.extend(records, func(r *authority.Record) tracking {
+	added, err := s.extend(records, from, func(r *authority.Record) tracking {
 		if r.IsCut() && (from == nil || r.Signer() == n.self) { // Its own can come back, if it left before it was on the disk.
 			return trackAlways
 		}
@@ -191,7 +211,10 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 		return err
 	}
 	for _, p := range s.pending.list[tracked:] {
-		p.trusted = from == nil || !s.witnessed
+		p.trusted = from == nil || !s.witnessed && !s.pending.knewHosts
+	}
+	if from != nil && len(s.pending.list) > tracked {
+		s.pending.keepLatestOwn(added)
 	}
 	if hosts != nil {
 		s.newcomers.note(freshness.Changed(hosts, s.graph.Hosts()).Added)
@@ -220,8 +243,9 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 		}
 	}
 	for _, r := range added {
-		n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Ref: s.storeRecord(r)})
+		n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Void: s.graph.IsVoid(r.ID()), Ref: s.storeRecord(r)})
 	}
+	s.late.follow(s.graph.Len() - len(added))
 	n.emit(Event{Kind: RecordsAdded, Space: s.id, Records: added})
 	if from != nil {
 		s.reassess(fromPeer)
@@ -302,7 +326,6 @@ func (s *space) reassess(origin origin) {
 	}
 	s.routes.members = nil
 	s.reroute()
-	s.review.forgetAdmitted()
 	s.standing.updatePause()
 	if origin != fromDisk {
 		s.standing.step()

@@ -13,6 +13,7 @@ import (
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
+	"harborline/internal/sync/votes"
 )
 
 // storedRecords is what the store says about a space's records.
@@ -78,7 +79,11 @@ func (n *Node) replay() error {
 		case tagHeldRecord:
 			records.held = append(records.held, ref)
 		case tagDismissed:
-			s.review.dismissed = append(s.review.dismissed, flat.Keys[authority.RecordID](&r)...)
+			s.review.declined = append(s.review.declined, flat.Keys[authority.RecordID](&r)...)
+		case tagVote:
+			s.voting.book.Add(votes.Read(&r), true)
+		case tagLate:
+			s.late.restore(r.Key(), recordStatus(r.Uint8()))
 		case tagArrival:
 			s.arrivals.last = arrival(r.Uint8())
 		case tagNewcomers:
@@ -121,7 +126,7 @@ func (n *Node) replay() error {
 		case tagJoin:
 			s.routes.seeds = flat.Keys[identity.DeviceID](&r)
 		case tagWitness:
-			s.witnessed = bytes.Equal(r.Rest(), incarnation[:])
+			s.witnessed, s.pending.knewHosts = bytes.Equal(r.Rest(), incarnation[:]), true
 		case tagSaved, tagReplicated, tagAllReplicatedBut:
 			list := flat.Keys[item.ID](&r)
 			records.oncePlaced(s, func() { s.outbox.restoreState(tag, ref, list) })
@@ -233,15 +238,15 @@ func (ld *loader) restoreGraph(found *storedRecords) error {
 		run = run[1:]
 		list, refOf[r] = append(list, r), ref
 	}
-	added, err := s.extend(inCausalOrder(list), func(r *authority.Record) tracking {
+	added, err := s.extend(inCausalOrder(list), nil, func(r *authority.Record) tracking {
 		if found.pending[refOf[r]] != 0 && !found.confirmed[r.ID()] {
 			return trackAlways
 		}
 		return trackNever
 	})
 	for _, r := range added {
-		if found.pending[refOf[r]] == tagTrustedRecord && !found.confirmed[r.ID()] {
-			s.pending.find(r.ID()).trusted = true
+		if p := s.pending.find(r.ID()); p != nil && found.pending[refOf[r]] == tagTrustedRecord {
+			p.trusted = true
 		}
 	}
 	if err != nil || !intact {
@@ -251,10 +256,11 @@ func (ld *loader) restoreGraph(found *storedRecords) error {
 		s.n.disk.remember(witnessMark(s.id, [16]byte{}))
 	}
 	for _, r := range added {
-		s.n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Ref: refOf[r]})
+		s.n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Void: s.graph.IsVoid(r.ID()), Ref: refOf[r]})
 	}
 	if s.graph != nil {
 		ld.resume()
+		s.late.resume()
 	}
 	return nil
 }

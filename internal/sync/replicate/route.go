@@ -87,6 +87,7 @@ func (rt *routes) choose() {
 			rt.toMembers()
 		}
 		rt.toCarrier()
+		rt.toConfirmedHosts()
 	}
 	if s.graph != nil && s.graph.IsOwner(s.n.self) {
 		// A former host cannot dial a device, and may hold the last copy of a write.
@@ -340,6 +341,17 @@ func (rt *routes) toMembers() {
 				}
 			}
 		}
+	}
+}
+
+// toConfirmedHosts keeps trying the hosts that this node knew, while it has only the word of others that they were replaced.
+func (rt *routes) toConfirmedHosts() {
+	s := rt.space
+	if s.graph == nil || !s.pending.doubtsHosts() || s.knowsAHost() {
+		return
+	}
+	for _, host := range s.voting.confirmedHosts() {
+		rt.reach(host, protocol.Quiet, hostBackoff)
 	}
 }
 

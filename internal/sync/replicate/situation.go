@@ -111,7 +111,7 @@ func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	case c.membership != authority.Member:
 		p.Says = 0
 	case c.host && s.pending.doubts(p.ID):
-		p.Leased = time.Time{}
+		p.Leased, p.Says = time.Time{}, p.Says&^(protocol.Current|protocol.Lagging|protocol.CatchingUp)
 		p.Role = freshness.Host
 	case c.host:
 		p.Role = freshness.Host

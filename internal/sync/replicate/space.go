@@ -51,12 +51,15 @@ type space struct {
 	next time.Time
 
 	// Authority and freshness.
-	standing   standing
-	newcomers  newcomers
-	pending    pendingRecords
-	review     heldForReview
-	expiries   expiries
-	recordTurn recordTurn
+	standing    standing
+	newcomers   newcomers
+	pending     pendingRecords
+	voting      voting
+	late        lateRecords
+	review      review
+	tightenings tightenings
+	expiries    expiries
+	recordTurn  recordTurn
 
 	// Whom it talks to.
 	routes   routes
@@ -82,7 +85,7 @@ type space struct {
 func newSpace(n *Node, id authority.SpaceID) *space {
 	s := &space{n: n, id: id, fresh: freshness.NewCopy(n.born, n.now, n.disk.wasLost())}
 	s.standing.space, s.newcomers.space, s.pending.space, s.review.space, s.recordTurn.space = s, s, s, s, s
-	s.expiries.space = s
+	s.expiries.space, s.voting.space, s.late.space, s.tightenings.space = s, s, s, s
 	s.routes.space, s.steering.space, s.relay.space = s, s, s
 	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.expected.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s
 	s.outbox.space, s.inquiries.space, s.reporter.space, s.blobs.space, s.blobs.backfill.space = s, s, s, s, s
@@ -213,6 +216,9 @@ func (s *space) tick() {
 	s.previews.tick()
 	s.parked.tick()
 	s.outbox.tick()
+	s.late.tick()
+	s.voting.cast()
+	s.review.tick()
 	s.pending.tick()
 	s.inquiries.tick()
 	s.recounts.tick()

@@ -178,7 +178,7 @@ func (rp *reporter) outline() SpaceStatus {
 	s := rp.space
 	report := s.standing.overall()
 	st := SpaceStatus{Space: s.id, Membership: s.membership, State: rp.syncState(report.State), Freshness: report,
-		Serving: s.fresh.Serves(s.n.now), Pending: s.pending.own(), ToReview: len(s.review.list),
+		Serving: s.fresh.Serves(s.n.now), Pending: s.pending.own(), ToReview: len(s.review.waiting()),
 		Peers: rp.peers(), Incomplete: rp.stuck(), Bytes: s.bytes, Writes: s.writes, Problem: rp.trouble()}
 	st.Needed, st.Leaving, st.Released = s.needed(), s.leaving(), s.fresh.Released()
 	st.Listed, st.Absent = st.State == Synced || report.State == freshness.Listed, s.blobs.absent

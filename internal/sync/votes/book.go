@@ -74,11 +74,16 @@ func (b *Book) Supporters(g *authority.Graph, id authority.RecordID) []identity.
 	return slices.DeleteFunc(slices.Clone(b.voters), func(voter identity.DeviceID) bool { return !b.Latest(voter).supports(g, id) })
 }
 
+// since returns a voter's votes from the first that may cover a record.
+func (b *Book) since(voter identity.DeviceID, g *authority.Graph, id authority.RecordID) []*Vote {
+	list := b.byVoter[voter]
+	return list[sort.Search(len(list), func(i int) bool { return !list[i].legible(g) || list[i].Covers(g, id) }):]
+}
+
 // FirstFor returns the first vote for a record of each present or former host that has one, the earliest first.
 func (b *Book) FirstFor(g *authority.Graph, id authority.RecordID) (first []*Vote) {
 	for _, host := range slices.Concat(g.Hosts(), g.FormerHosts()) {
-		list := b.byVoter[host]
-		list = list[sort.Search(len(list), func(i int) bool { return !list[i].legible(g) || list[i].Covers(g, id) }):]
+		list := b.since(host, g, id)
 		if i := slices.IndexFunc(list, func(v *Vote) bool { return v.supports(g, id) }); i >= 0 {
 			first = append(first, list[i])
 		}

@@ -27,36 +27,79 @@ type Electorate struct {
 	// Owners are the owners' devices, in a space that has no hosts. They are not expected
 	// to be online, so one of them is enough, and one that upholds a record outweighs the others.
 	Owners []identity.DeviceID
+	// Earlier are the sets of hosts before those. What most of them once opposed stays void.
+	Earlier []Term
 }
 
-func (b *Book) carried(e Electorate, test func(*Vote) bool) bool {
-	count := func(voters []identity.DeviceID) (n int) {
-		for _, voter := range voters {
-			if v := b.Latest(voter); v != nil && test(v) {
-				n++
-			}
-		}
-		return n
+// Term is a set of hosts, and the record that changed it.
+type Term struct {
+	Hosts   []identity.DeviceID
+	EndedBy authority.RecordID
+}
+
+// opposed reports whether a voter, in a vote that was cast among some hosts, had ender and not the record that it makes late.
+func (b *Book) opposed(voter identity.DeviceID, among []HostsDigest, g *authority.Graph, id, ender authority.RecordID) bool {
+	if v := b.Latest(voter); v == nil || v.supports(g, id) && !v.Covers(g, ender) { // It has lost its store since.
+		return false
 	}
-	return 2*count(e.Hosts) > len(e.Hosts) || count(e.Owners) > 0
+	for _, v := range b.since(voter, g, ender) {
+		if lists(v.Void, id) || slices.Contains(among, v.Among) && v.opposes(g, id, ender) {
+			return true
+		} else if v.supports(g, id) {
+			break
+		}
+	}
+	return lists(b.Latest(voter).Void, id)
+}
+
+// opposedByMost reports whether most hosts of some term opposed a record, then or later.
+func (b *Book) opposedByMost(e Electorate, g *authority.Graph, id, ender authority.RecordID) bool {
+	var among []HostsDigest
+	for _, t := range slices.Backward(append(slices.Clip(e.Earlier), Term{Hosts: e.Hosts})) {
+		if t.EndedBy != ender && g.Covers([]authority.RecordID{ender}, t.EndedBy) { // These hosts had gone before the ender was made.
+			break
+		}
+		among = append(among, DigestOf(t.Hosts))
+		if most(t.Hosts, func(host identity.DeviceID) bool { return b.opposed(host, among, g, id, ender) }) {
+			return true
+		}
+	}
+	return false
+}
+
+func most(voters []identity.DeviceID, test func(identity.DeviceID) bool) bool {
+	count := 0
+	for _, voter := range voters {
+		if test(voter) {
+			count++
+		}
+	}
+	return 2*count > len(voters)
 }
 
 // Judge returns the verdict on a record, which need not be in the graph.
 //
 // A host that has voted for a removal never votes for what its target signed and it had not yet
 // seen. So a majority that opposes a record overlaps every majority that could confirm it.
-// That holds among one set of hosts, so a vote that was cast among others does not oppose.
+// A host stops withholding when the hosts change, so a vote opposes nothing among later hosts than its own.
 func (b *Book) Judge(g *authority.Graph, r *authority.Record, e Electorate) Verdict {
-	id, among := r.ID(), DigestOf(e.Hosts)
-	knowsVoid := func(v *Vote) bool { return lists(v.Void, id) }
-	opposed := func(ender authority.RecordID) bool {
-		return b.carried(e, func(v *Vote) bool { return knowsVoid(v) || v.Among == among && v.opposes(g, id, ender) })
+	id, enders := r.ID(), g.Enders(r)
+	supports := func(voter identity.DeviceID) bool { v := b.Latest(voter); return v != nil && v.supports(g, id) }
+	knowsVoid := func(voter identity.DeviceID) bool { v := b.Latest(voter); return v != nil && lists(v.Void, id) }
+	ownerOpposed := func(ender authority.RecordID) bool {
+		return slices.ContainsFunc(e.Owners, func(owner identity.DeviceID) bool {
+			return b.opposed(owner, []HostsDigest{DigestOf(nil)}, g, id, ender)
+		})
 	}
 	switch {
-	case b.carried(e, func(v *Vote) bool { return v.supports(g, id) }):
-		return Upheld
-	case slices.ContainsFunc(g.Enders(r), opposed), len(e.Owners) == 0 && b.carried(e, knowsVoid):
+	case slices.ContainsFunc(enders, func(ender authority.RecordID) bool { return b.opposedByMost(e, g, id, ender) }):
 		return Void
+	case most(e.Hosts, supports), slices.ContainsFunc(e.Owners, supports):
+		return Upheld
+	case most(e.Hosts, knowsVoid), slices.ContainsFunc(enders, ownerOpposed):
+		return Void
+	case r.Kind() == authority.KindSuccession && len(enders) > 0 && len(e.Hosts) > 0 && !most(e.Hosts, func(host identity.DeviceID) bool { return !knowsVoid(host) }):
+		return Void // Half will do. A rival in force hides the hosts that the real owners added, and with them their votes.
 	}
 	return Open
 }

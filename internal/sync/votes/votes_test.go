@@ -94,6 +94,21 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+func TestWhatEarlierHostsOpposedStaysVoid(t *testing.T) {
+	r := newRace()
+	r.cast(0, Vote{Heads: []authority.RecordID{r.removal.ID()}})
+	r.cast(1, Vote{Heads: []authority.RecordID{r.removal.ID()}})
+	old := r.electorate.Hosts
+	r.electorate.Hosts = []identity.DeviceID{r.hosts[2].ID()}
+	r.cast(2, Vote{Heads: r.g.Heads()})
+	for endedBy, want := range map[authority.RecordID]Verdict{{1}: Void, r.removal.Seen()[0]: Upheld} {
+		r.electorate.Earlier = []Term{{old, endedBy}}
+		if got := r.book.Judge(r.g, r.late, r.electorate); got != want {
+			t.Errorf("verdict %d, want %d", got, want)
+		}
+	}
+}
+
 func TestACutIsDatedByTheVoteThatMadeAMajority(t *testing.T) {
 	r := newRace()
 	removal := []authority.RecordID{r.removal.ID()}

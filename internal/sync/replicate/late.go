@@ -1,0 +1,310 @@
+package replicate
+
+import (
+	"errors"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/flat"
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/votes"
+)
+
+// lateRecords follows the records whose signers' rights were ended by a cut that had not seen them. Such a
+// record is in force, since it may have been confirmed first, until the votes show that it was not. It is then void.
+type lateRecords struct {
+	space *space
+	// list has the late records and the void ones.
+	list []authority.RecordID
+	// withheld are those in force that came here after the cut. This node does not vote for them.
+	withheld []authority.RecordID
+	// undecided is set while the votes leave one open.
+	undecided bool
+	// stale is set if the votes have to be counted again.
+	stale bool
+	// void has the records that the store or this node's user has called void, and that are yet to be added.
+	void map[authority.RecordID]bool
+}
+
+// recordStatus is what the store says about a late record.
+type recordStatus uint8
+
+const (
+	inForce recordStatus = iota
+	voteWithheld
+	madeVoid
+	// keptOut is never stored.
+	keptOut
+)
+
+func (lr *lateRecords) store(id authority.RecordID, status recordStatus) {
+	lr.space.n.disk.remember(append(flat.AppendKey(meta(tagLate, lr.space.id, 33), id), byte(status)))
+}
+
+func (lr *lateRecords) restore(id authority.RecordID, status recordStatus) {
+	put(&lr.void, id, status == madeVoid)
+	if lr.withheld = remove(lr.withheld, id); status == voteWithheld {
+		lr.withheld = append(lr.withheld, id)
+	}
+}
+
+// resume follows the reading of the store. A crash can leave a mark without its record.
+func (lr *lateRecords) resume() {
+	g := lr.space.graph
+	lr.void, lr.withheld = nil, slices.DeleteFunc(lr.withheld, func(id authority.RecordID) bool { return !g.Has(id) })
+	lr.list = slices.Concat(g.Void(), g.LateSince(0))
+	lr.judge()
+}
+
+// statusOf decides about a new record before it is added. It came on a channel, or with nil from the user or the store.
+func (lr *lateRecords) statusOf(r *authority.Record, from *channel) recordStatus {
+	s := lr.space
+	switch {
+	case s.graph == nil || !r.Voidable() || r.Space() != s.id || s.graph.Has(r.ID()):
+		return inForce
+	case lr.void[r.ID()], from != nil && from.votes.calledVoid(r.ID()):
+		return madeVoid
+	case s.n.opening || len(s.graph.Enders(r)) == 0:
+		return inForce
+	case lr.verdict(r) == votes.Void:
+		return madeVoid
+	case !s.witnessed: // The order in which a first copy comes says nothing.
+		return inForce
+	case from != nil && !lr.mustTake(from):
+		return keptOut
+	}
+	return voteWithheld
+}
+
+func (lr *lateRecords) verdict(r *authority.Record) votes.Verdict {
+	s := lr.space
+	return s.voting.book.Judge(s.graph, r, s.voting.electorate())
+}
+
+// mustTake reports whether an undecided record has to be taken from a peer. If it was confirmed, a host will bring it.
+// But a member's work may build on it, so a host takes it from a member, and so does a device that has no host to wait for.
+func (lr *lateRecords) mustTake(from *channel) bool {
+	s := lr.space
+	if from.knownHost() || s.pending.concerns(from.link.peer) && from.membership == authority.Former {
+		return true
+	}
+	outsider := from.membership == authority.Former || from.membership == authority.Stranger && !from.opener
+	return !outsider && (s.host || !s.knowsAHost())
+}
+
+// excuses reports whether a record that could not be added may only have to wait for a verdict. It may build on
+// one that was kept out, or be an owner's whose rival is void on the sender and in force here.
+func (lr *lateRecords) excuses(r *authority.Record, refusal error, from *channel) bool {
+	g, flow := lr.space.graph, &from.records
+	if flow.keptOut == nil && g != nil && errors.Is(refusal, authority.ErrMalformed) && len(g.Charters()) > 1 {
+		flow.keptOut = r
+	}
+	return flow.keptOut != nil
+}
+
+// added follows the addition of a record that is withheld or void.
+func (lr *lateRecords) added(id authority.RecordID, status recordStatus) {
+	if lr.space.n.opening {
+		return
+	}
+	delete(lr.void, id)
+	if lr.list = append(lr.list, id); status == voteWithheld {
+		lr.withheld = append(lr.withheld, id)
+	}
+	lr.store(id, status)
+}
+
+// follow looks for what the records from a position on have made late.
+func (lr *lateRecords) follow(from int) {
+	for _, id := range lr.space.graph.LateSince(from) {
+		if !slices.Contains(lr.list, id) {
+			lr.list = append(lr.list, id)
+		}
+	}
+	lr.decide()
+}
+
+// release stops withholding the records that pass a test.
+func (lr *lateRecords) release(test func(authority.RecordID) bool) {
+	lr.withheld = slices.DeleteFunc(lr.withheld, func(id authority.RecordID) bool {
+		released := test(id)
+		if released && !lr.space.graph.IsVoid(id) {
+			lr.store(id, inForce)
+		}
+		return released
+	})
+	lr.space.voting.recheck()
+}
+
+// beforeNewHosts precedes the confirmation of a change of hosts. What the old ones leave undecided
+// they may have confirmed, so the new ones must not be able to call it void.
+func (lr *lateRecords) beforeNewHosts() { lr.release(func(authority.RecordID) bool { return true }) }
+
+// bars reports whether this node must not help to confirm a record. One that takes nothing more, after an admin's review, is harmless.
+func (lr *lateRecords) bars(id authority.RecordID) bool {
+	g := lr.space.graph
+	if g.IsVoid(id) || g.Disputed(id) {
+		return true
+	}
+	kind := g.Record(id).Kind()
+	return slices.Contains(lr.withheld, id) && kind != authority.KindRevoke && kind != authority.KindRemove
+}
+
+func (lr *lateRecords) tick() {
+	if lr.stale {
+		lr.judge()
+	}
+}
+
+// judge follows new votes, or new voters.
+func (lr *lateRecords) judge() {
+	s := lr.space
+	if lr.stale = false; lr.decide() {
+		lr.afterCuts()
+	}
+	for _, c := range s.channels {
+		if r := c.records.keptOut; r != nil && lr.verdict(r) != votes.Open {
+			c.link.port.Close() // It sends the record again on a new connection.
+		}
+	}
+}
+
+// afterCuts follows a revision, which may have put cuts back in force.
+func (lr *lateRecords) afterCuts() {
+	for _, sc := range lr.space.scopes {
+		sc.afterCut(false)
+	}
+}
+
+// takeWord makes held records void on another peer's word. That is for a node that has no way to the votes
+// or cannot yet tell whose count: one with its first copy, and one that is out of the space, perhaps by those very records.
+func (lr *lateRecords) takeWord(from *channel, ids []authority.RecordID) {
+	s := lr.space
+	isHost := from.knownHost() || slices.Contains(s.voting.confirmedHosts(), from.link.peer)
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id authority.RecordID) bool {
+		believed := !s.witnessed && from.votes.mayExplain() || s.membership != authority.Member && isHost && s.pending.find(id) != nil
+		return !believed || !s.graph.Has(id) || s.graph.IsVoid(id) || !s.graph.Record(id).Voidable()
+	})
+	if len(ids) > 0 && lr.revise(ids) {
+		lr.afterCuts()
+		lr.judge()
+	}
+}
+
+// decide applies the verdicts, and reports whether that changed the graph.
+func (lr *lateRecords) decide() (changed bool) {
+	s := lr.space
+	was := lr.undecided
+	// A second round, since a record that is void makes no other late.
+	for range 2 {
+		if len(lr.list) == 0 {
+			lr.undecided = false
+			break
+		}
+		flips := lr.count()
+		if len(flips) == 0 || !lr.revise(flips) {
+			break
+		}
+		changed = true
+	}
+	if lr.undecided && !was {
+		s.wakeChannels()
+	}
+	return changed
+}
+
+// count returns the records that the votes make void, or put back in force.
+func (lr *lateRecords) count() (flips []authority.RecordID) {
+	s := lr.space
+	g, electorate := s.graph, s.voting.electorate()
+	var settled []authority.RecordID
+	lr.undecided = false
+	lr.list = slices.DeleteFunc(lr.list, func(id authority.RecordID) bool {
+		if !g.IsVoid(id) && len(g.Enders(g.Record(id))) == 0 {
+			settled = append(settled, id)
+			return true
+		}
+		switch verdict := s.voting.book.Judge(g, g.Record(id), electorate); {
+		case verdict == votes.Open:
+			lr.undecided = true
+		case g.IsVoid(id) != (verdict == votes.Void):
+			flips = append(flips, id)
+			fallthrough
+		default:
+			settled = append(settled, id)
+		}
+		return false
+	})
+	if isSettled := func(id authority.RecordID) bool { return slices.Contains(settled, id) }; slices.ContainsFunc(lr.withheld, isSettled) {
+		lr.release(isSettled)
+	}
+	return flips
+}
+
+// revise changes to a graph in which some records are void that were not, or the reverse, and reports whether it could.
+func (lr *lateRecords) revise(flips []authority.RecordID) bool {
+	s := lr.space
+	old := s.graph
+	isVoid := func(id authority.RecordID) bool { return old.IsVoid(id) != slices.Contains(flips, id) }
+	var past hostHistory
+	changes, tightenings := map[authority.RecordID]freshness.Change{}, tightenings{space: s}
+	revised, err := old.Revised(isVoid, func(g *authority.Graph, r *authority.Record) {
+		if change := past.note(g, r); !change.IsZero() {
+			changes[r.ID()] = change
+		}
+		tightenings.note(g, r)
+	})
+	if err != nil {
+		s.n.cfg.Log.Error("a void record cannot be put back in force", "error", err)
+		return false
+	}
+	s.graph, s.tightenings, s.voting.past = revised, tightenings, past
+	for _, id := range flips {
+		status := madeVoid
+		if !revised.IsVoid(id) {
+			status = inForce
+			s.pending.track(id, freshness.Change{})
+		}
+		lr.store(id, status)
+		s.n.audit(Audit{Kind: AuditRevised, Space: s.id, Record: revised.Record(id), Void: status == madeVoid})
+	}
+	lr.list = slices.Concat(revised.Void(), revised.LateSince(0))
+	s.n.disk.wantSync()
+	s.pending.revise(changes)
+	s.voting.recheck()
+	s.afterRevision()
+	return true
+}
+
+// afterRevision brings the space in line with a graph in which what was dead may be live.
+func (s *space) afterRevision() {
+	for _, l := range s.n.links {
+		l.port.Recall()
+	}
+	for _, c := range s.channels {
+		if c.records.keptOut != nil {
+			c.link.port.Close()
+		}
+	}
+	s.n.emit(Event{Kind: RecordsAdded, Space: s.id})
+	s.n.emit(Event{Kind: FreshnessChanged, Space: s.id})
+	s.expiries.dated = nil
+	for i := range s.graph.Len() {
+		s.expiries.note(s.graph.At(i))
+	}
+	s.reassess(fromPeer)
+	for _, sc := range s.scopes {
+		revived := false
+		for _, sg := range sc.signers {
+			if !sg.live && sc.counts(sg) {
+				sg.live, revived = true, true
+			}
+		}
+		if revived {
+			sc.recountAndTell(nil)
+		}
+	}
+	s.n.Writes.wakeAll()
+	s.n.stepped.fire()
+	s.wakeChannels()
+}

@@ -1,0 +1,82 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/votes"
+)
+
+// tightenings are the records that gave a space its first hosts, or a shorter lease. A device that has not heard
+// of one serves by the old terms, and no lease can stop it. So each device that was there before
+// says in a vote that it has heard, and until then the removal of anyone whom it knows is not called confirmed.
+type tightenings struct {
+	space *space
+	list  []tightening
+	// hosted and lease are the terms after the latest record.
+	hosted bool
+	lease  authority.LeaseSeconds
+}
+
+type tightening struct {
+	id authority.RecordID
+	// by is the device that made it.
+	by identity.DeviceID
+	// before is how long a device may serve that has not heard.
+	before authority.LeaseSeconds
+}
+
+// note follows the addition of a record to a graph.
+func (ts *tightenings) note(g *authority.Graph, r *authority.Record) {
+	if ts.hosted && !r.Voidable() {
+		return
+	}
+	before := ts.lease
+	if !ts.hosted {
+		before = authority.NoLease
+	}
+	ts.hosted, ts.lease = len(g.Hosts()) > 0, g.Lease()
+	if !ts.hosted || ts.lease >= before {
+		return
+	}
+	t := tightening{id: r.ID(), by: r.Signer(), before: before}
+	if grant := g.Record(r.Target()); r.Kind() == authority.KindDevice && grant != nil {
+		t.by = grant.Signer()
+	}
+	ts.list = append(ts.list, t)
+}
+
+func (ts *tightenings) heard(t tightening, device identity.DeviceID, vote *votes.Vote) bool {
+	return device == t.by || vote != nil && vote.Covers(ts.space.graph, t.id)
+}
+
+// owesWord reports whether this node has yet to say that it has heard of one. own is its latest vote, or nil.
+func (ts *tightenings) owesWord(own *votes.Vote) bool {
+	s := ts.space
+	return slices.ContainsFunc(ts.list, func(t tightening) bool {
+		return !ts.heard(t, s.n.self, own) && s.graph.MayBeUnaware(s.n.self, t.id)
+	})
+}
+
+// unheard returns the devices that may still serve those whom a cut removed, as far as this host knows.
+func (ts *tightenings) unheard(cut authority.RecordID) (devices []identity.DeviceID) {
+	s := ts.space
+	g, book := s.graph, &s.voting.book
+	for _, t := range ts.list {
+		if !g.EndsOlder(cut, t.id) {
+			continue
+		}
+		at, confirmed := book.ConfirmedAt(g, t.id, len(g.Hosts()))
+		if t.before != authority.NoLease && confirmed && s.n.now.Sub(at) > time.Duration(t.before)*time.Second {
+			continue // Every lease of the old length has ended.
+		}
+		for _, device := range g.Members() {
+			if !ts.heard(t, device, book.Latest(device)) && g.MayBeUnaware(device, t.id) && !slices.Contains(devices, device) {
+				devices = append(devices, device)
+			}
+		}
+	}
+	return devices
+}

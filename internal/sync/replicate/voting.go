@@ -1,0 +1,192 @@
+package replicate
+
+import (
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/identity"
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/votes"
+)
+
+// voting signs this node's votes on a space's records, and keeps other peers'.
+type voting struct {
+	space *space
+	book  votes.Book
+	// subject is the latest record that calls for a vote. One that covers it covers those before it.
+	subject authority.RecordID
+	// due is set while this node's latest vote may be out of date.
+	due  bool
+	past hostHistory
+}
+
+// hostHistory has the sets of hosts that a graph has had, in the order of its records.
+type hostHistory struct {
+	terms []votes.Term
+	hosts []identity.DeviceID
+}
+
+// note follows the addition of a record to a graph, and returns what it did to the hosts.
+func (h *hostHistory) note(g *authority.Graph, r *authority.Record) (change freshness.Change) {
+	if !r.IsCut() && r.Level() != authority.Hold && (r.Kind() != authority.KindDevice || !g.IsHost(r.Chain().Device())) {
+		return change
+	}
+	if change = freshness.Changed(h.hosts, g.Hosts()); !change.IsZero() {
+		h.terms, h.hosts = append(h.terms, votes.Term{Hosts: h.hosts, EndedBy: r.ID()}), g.Hosts()
+	}
+	return change
+}
+
+// note follows the addition of a record, and returns what it did to the hosts.
+func (vo *voting) note(r *authority.Record) freshness.Change {
+	change := vo.past.note(vo.space.graph, r)
+	if r.Voidable() || !change.IsZero() {
+		vo.subject = r.ID()
+		vo.recheck()
+	}
+	return change
+}
+
+// recheck follows a change that may call for a new vote.
+func (vo *voting) recheck() {
+	vo.due = true
+	vo.space.wakeIn(0)
+}
+
+// confirmedHosts returns the hosts as they are without the changes that are pending.
+func (vo *voting) confirmedHosts() []identity.DeviceID {
+	s := vo.space
+	hosts := s.graph.Hosts()
+	for _, p := range slices.Backward(s.pending.list) {
+		if !p.change.IsZero() {
+			hosts = p.change.Undo(hosts)
+		}
+	}
+	return hosts
+}
+
+// electorate returns whose votes decide about a late record.
+func (vo *voting) electorate() votes.Electorate {
+	s := vo.space
+	if s.pending.voters().Len() > 0 {
+		e := votes.Electorate{Hosts: vo.confirmedHosts()}
+		for _, t := range vo.past.terms {
+			if s.pending.find(t.EndedBy) != nil {
+				break
+			}
+			e.Earlier = append(e.Earlier, t)
+		}
+		return e
+	}
+	return votes.Electorate{Owners: slices.DeleteFunc(slices.Clone(vo.book.Voters()), func(d identity.DeviceID) bool { return !s.graph.IsOwner(d) })}
+}
+
+// decides reports whether a device's votes are of use to every member. Anyone else's only shows what it has heard of.
+func (vo *voting) decides(device identity.DeviceID) bool {
+	g := vo.space.graph
+	return g.IsHost(device) || slices.Contains(g.FormerHosts(), device) || len(g.Hosts()) == 0 && g.IsOwner(device)
+}
+
+// cast signs a vote, if one is due. It waits for the records to be on the disk.
+func (vo *voting) cast() {
+	s := vo.space
+	n := s.n
+	if !vo.due || s.graph == nil {
+		return
+	}
+	own := vo.book.Latest(n.self)
+	decides := vo.decides(n.self)
+	if vo.subject == (authority.RecordID{}) || !decides && !s.tightenings.owesWord(own) {
+		vo.due = false
+		return
+	}
+	if decides && (!s.pending.mayVote() || own == nil && slices.ContainsFunc(s.channels, func(c *channel) bool { return c.votes.mayHaveOwn() })) {
+		return
+	}
+	v := votes.Vote{Among: votes.DigestOf(vo.confirmedHosts()), Withheld: s.late.withheld, Void: s.graph.Void()}
+	same := func(signed, now []authority.RecordID) bool {
+		return slices.Equal(signed, codec.SortIDs(slices.Clone(now[:min(len(now), votes.MaxListed)])))
+	}
+	if decides && own != nil && own.Among == v.Among && own.Covers(s.graph, vo.subject) && same(own.Withheld, v.Withheld) && same(own.Void, v.Void) &&
+		len(s.absent(slices.Clone(own.Heads))) == 0 {
+		vo.due = false
+		return
+	}
+	if s.mergeHeads() != nil || !s.pending.recordsDurable() {
+		return
+	}
+	// The serial follows the clock, so that it still grows after the store has been lost.
+	v.Heads, v.At, v.Serial = s.graph.Heads(), n.now, uint64(max(n.now.UnixMilli(), 1))
+	if own != nil {
+		v.Serial = max(v.Serial, own.Serial+1)
+	}
+	vo.due = false
+	vo.take([]*votes.Vote{votes.Sign(n.cfg.Device, s.id, v)})
+}
+
+// keepsHistory reports whether this node keeps earlier votes too. Hosts do, to date cuts and to judge by earlier hosts' votes.
+func (vo *voting) keepsHistory() bool {
+	s := vo.space
+	return s.host || slices.Contains(s.graph.FormerHosts(), s.n.self)
+}
+
+// wants reports whether a vote, which need not be verified, would be kept.
+func (vo *voting) wants(v *votes.Vote) bool {
+	s := vo.space
+	return vo.book.Lacks(v, vo.keepsHistory()) && s.graph.Membership(v.Voter) != authority.Stranger &&
+		(vo.decides(v.Voter) || vo.book.Lacks(v, false) && (s.host || v.Voter == s.n.self))
+}
+
+// take keeps verified votes, and acts on what they show.
+func (vo *voting) take(list []*votes.Vote) {
+	s := vo.space
+	news := false
+	for _, v := range list {
+		if vo.wants(v) && vo.book.Add(v, vo.keepsHistory() && vo.decides(v.Voter)) {
+			news = true
+			s.n.disk.remember(v.AppendTo(meta(tagVote, s.id, v.Size())))
+			vo.due = vo.due || v.Voter == s.n.self // It may be from before the store was lost.
+		}
+	}
+	if !news {
+		return
+	}
+	s.late.judge()
+	if s.pending.doubtsHosts() && !s.knowsAHost() {
+		s.pending.recheck()
+	}
+	s.pending.countVotes()
+	for _, c := range s.channels {
+		if c.votes.wanted || c.host && !s.host {
+			c.wake()
+		}
+	}
+}
+
+// prove reports whether the votes of the hosts before a record show that they confirmed it.
+func (vo *voting) prove(id authority.RecordID, voters freshness.Voters) bool {
+	return voters.Prevails(vo.book.Supporters(vo.space.graph, id))
+}
+
+// pastAsking returns the former hosts that have voted for a record, and that may no longer be asked about it.
+func (vo *voting) pastAsking(id authority.RecordID) []identity.DeviceID {
+	g := vo.space.graph
+	return slices.DeleteFunc(vo.book.Supporters(g, id), func(voter identity.DeviceID) bool {
+		return g.Membership(voter) != authority.Former || g.Covers(g.Removal(voter), id)
+	})
+}
+
+// lacksVotes reports whether this node waits for something that only votes can settle.
+func (vo *voting) lacksVotes() bool {
+	s := vo.space
+	return s.late.undecided || s.pending.doubtsHosts() && !s.knowsAHost()
+}
+
+// knownHost reports whether the other end is a host whose appointment is not in doubt.
+func (c *channel) knownHost() bool { return c.host && !c.space.pending.doubts(c.link.peer) }
+
+// knowsAHost reports whether such a host is in reach.
+func (s *space) knowsAHost() bool {
+	return slices.ContainsFunc(s.channels, func(c *channel) bool { return c.knownHost() && c.link.well() })
+}
