@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net/url"
 
 	"harborline/schema"
 )
@@ -11,6 +12,8 @@ type (
 	Network = schema.Network
 	// NetworkPeer is one community peer.
 	NetworkPeer = schema.NetworkPeer
+	// PeerHealth is how a community peer stands.
+	PeerHealth = schema.PeerHealth
 	// NetworkPeerState says whether a community peer answers.
 	NetworkPeerState = schema.NetworkPeerState
 	// AdmitRequest makes a community peer a member of the network.
@@ -29,6 +32,11 @@ const (
 // Network lists the community peers that this peer knows of.
 func (c *Client) Network(ctx context.Context) (Network, error) {
 	return get[Network](ctx, c, "/v1/network", nil)
+}
+
+// NetworkHealth is [Client.Network] with what each peer says of itself. Only a community peer is told.
+func (c *Client) NetworkHealth(ctx context.Context) (Network, error) {
+	return get[Network](ctx, c, "/v1/network", url.Values{"health": {"true"}})
 }
 
 // AdmitPeer makes the community peer on a card a member of this community peer's network.

@@ -12,6 +12,29 @@ type NetworkPeer struct {
 	Device  string           `json:"device"`
 	Address string           `json:"address"`
 	State   NetworkPeerState `json:"state"`
+	// Health is what the peer says of itself, if it was asked and answered.
+	Health *PeerHealth `json:"health,omitempty"`
+}
+
+// PeerHealth is how a community peer stands. It names no person and no space.
+type PeerHealth struct {
+	Version string `json:"version"`
+	// Spaces counts those that it hosts.
+	Spaces int `json:"spaces"`
+	// ShortOfCopies counts those with a host that is down, full or catching up.
+	ShortOfCopies int `json:"short_of_copies"`
+	// WithoutMajority counts those with too few hosts in its reach, and Released those that it serves all the same.
+	WithoutMajority int `json:"without_majority"`
+	Released        int `json:"released"`
+	// Full counts those for which it has no room.
+	Full int `json:"full"`
+	// HandingOver counts the spaces that have dismissed it and still need it.
+	HandingOver int `json:"handing_over"`
+	// UplinkUse is the share of its uplink in use, or zero if that has never been found full.
+	UplinkUse float64 `json:"uplink_use"`
+	// SlowUplink is set while new writes wait long to leave, and SlowReceipts while receipts wait long for its disk.
+	SlowUplink   bool `json:"slow_uplink"`
+	SlowReceipts bool `json:"slow_receipts"`
 }
 
 // NetworkPeerState says whether a community peer answers.

@@ -13,6 +13,7 @@ import (
 
 	"harborline/internal/app/events"
 	"harborline/internal/app/folder"
+	"harborline/internal/app/health"
 	"harborline/internal/app/home"
 	"harborline/internal/app/metrics"
 	"harborline/internal/app/settle"
@@ -52,6 +53,9 @@ type Config struct {
 	// Passphrase opens a protected device key.
 	Passphrase home.Passphrase
 
+	// Version is the program's, which a community peer tells the others.
+	Version string
+
 	// ReviewEvery is how often an owner's device reviews its spaces' hosts, and
 	// ReplaceAfter how long a host must be dead to be replaced.
 	ReviewEvery, ReplaceAfter time.Duration
@@ -83,6 +87,8 @@ type Config struct {
 // Peer is a running peer. Its methods are safe for concurrent use.
 type Peer struct {
 	parts
+	// Monitor watches a community peer.
+	Monitor *health.Monitor
 
 	config Config
 	log    *slog.Logger

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"harborline/internal/app/events"
+	"harborline/internal/app/health"
 	"harborline/internal/app/home"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/metrics"
@@ -65,6 +66,8 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	if p.role != mesh.RoleCommunity {
 		p.life.Go(p.Operator.Budget.Run)
 		p.life.Go(p.runUpkeep)
+	} else {
+		p.life.Go(p.Monitor.Run)
 	}
 	if !p.Self.IsAlias { // a log should not count someone's sources
 		p.log.Info("peer started", "community", p.role == mesh.RoleCommunity, "spaces", len(p.node.Spaces()))
@@ -96,6 +99,8 @@ func (p *Peer) open() error {
 		return err
 	}
 	p.wireParts(kept)
+	p.Monitor = &health.Monitor{Counters: p.counters, Log: p.log, Mesh: p.mesh, Node: p.node, Version: p.config.Version, Every: p.config.ReviewEvery / 3}
+	p.Status.Monitor = p.Monitor
 	return nil
 }
 
@@ -253,6 +258,7 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 		Log:    p.log,
 	}
 	config.MembersOnly = func() bool { return p.home.Settings.Get().MembersOnly }
+	config.Health = func() []byte { return p.Monitor.Answer() }
 	config.RosterFile = p.home.Path(home.NetworkDir, "members")
 	if p.Self.IsAlias { // it takes no calls, and keeps to peers that do not know the person
 		config.OnSync, config.Avoid = nil, p.circle

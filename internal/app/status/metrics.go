@@ -42,6 +42,17 @@ func (r *Reporter) WriteMetrics(w io.Writer) {
 	gauge("items", "Items held.", node.Items)
 	emit("gauge", "store_bytes", "Size of the store.", uint64(r.Store.Size()))
 
+	own, uplink := r.Monitor.Own(), r.Node.Uplink()
+	gauge("spaces_hosted", "Spaces that this peer hosts.", own.Spaces)
+	gauge("spaces_short_of_copies", "Hosted spaces with a host that is down, full or catching up.", own.ShortOfCopies)
+	gauge("spaces_without_majority", "Hosted spaces with too few hosts in reach for a lease.", own.WithoutMajority)
+	gauge("spaces_released", "Hosted spaces that are served without a majority, on the operator's word.", own.Released)
+	gauge("spaces_full", "Hosted spaces for which the disk or a quota is full.", own.Full)
+	gauge("spaces_handing_over", "Spaces that have dismissed this peer and still need it.", own.HandingOver)
+	gauge("uplink_capacity_bytes", "Bytes a second that the uplink carries, or 0 if it has never been found full.", int(uplink.Capacity))
+	explain("gauge", "uplink_use_ratio", "The share of that capacity in use.")
+	fmt.Fprintf(w, "harborline_uplink_use_ratio %g\n", own.UplinkUse)
+
 	network := r.Mesh.Status()
 	gauge("directory_peers", "Community peers known.", network.Peers)
 	gauge("directory_live_peers", "Community peers not known to be down.", network.Live)

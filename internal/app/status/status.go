@@ -14,6 +14,7 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/describe"
 	"harborline/internal/app/devices"
+	"harborline/internal/app/health"
 	"harborline/internal/app/joining"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/metrics"
@@ -51,6 +52,7 @@ type Reporter struct {
 	Names   *naming.Resolver
 	Access  *access.Service
 	Devices *devices.Service
+	Monitor *health.Monitor
 
 	// FolderProblems has a line for each synced folder that needs the user.
 	FolderProblems func() (lines []string)

@@ -67,6 +67,8 @@ type Config struct {
 	RosterFile  string
 	// Admit says whether a community peer would host a space of these owners. The default is yes.
 	Admit func(owners []identity.PersonID) bool
+	// Health, if set, returns what a community peer reports about itself to another.
+	Health func() []byte
 	// Avoid, if set, says which community peers to propose as hosts last, or not at all.
 	Avoid func() Circle
 	// MailQuota caps the bytes of all mailboxes on a community peer. The default is 256 MiB.

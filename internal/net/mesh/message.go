@@ -31,6 +31,8 @@ type request struct {
 	Splice *spliceTarget `cbor:"8,keyasint,omitempty"`
 	// Answer takes a call: this connection is the other half of that splice.
 	Answer *callToken `cbor:"9,keyasint,omitempty"`
+	// Health asks for the peer's report on itself.
+	Health bool `cbor:"11,keyasint,omitempty"`
 }
 
 type comparison struct {
@@ -60,6 +62,7 @@ type reply struct {
 	Card     []byte    `cbor:"5,keyasint,omitempty"`
 	Holds    []tag     `cbor:"6,keyasint,omitempty"` // the mailbox's card and lists
 	Push     *push     `cbor:"7,keyasint,omitempty"`
+	Health   []byte    `cbor:"8,keyasint,omitempty"`
 }
 
 // push is what a home peer tells an attached device unasked.

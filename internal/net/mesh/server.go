@@ -77,6 +77,8 @@ func (m *Mesh) respond(asker identity.DeviceID, q *request) (*reply, error) {
 		return &reply{Listings: []listing{*m.directory.view().find(m.config.Device.ID())}}, err
 	case q.Host != nil:
 		return m.offerHosting(q.Host.Owners), nil
+	case q.Health:
+		return m.tellHealth(asker), nil
 	case q.Card != nil:
 		return m.office.card(*q.Card), nil
 	case len(q.Put) > 0:

@@ -29,8 +29,15 @@ func operatorRoutes() []route {
 		post("/v1/settings", "Replace the settings", func(p *peer.Peer, ctx context.Context, req client.Settings) (client.Settings, error) {
 			return p.Operator.SetSettings(ctx, req)
 		}),
-		get("/v1/network", "The community peers that this peer knows of", nil,
-			func(c *call) (client.Network, error) { return c.peer.Network.Describe(), nil }),
+		get("/v1/network", "The community peers that this peer knows of",
+			[]param{{"health", "true: on a community peer, add what each says of itself.", false}},
+			func(c *call) (client.Network, error) {
+				var err error
+				if c.flag(&err, "health") {
+					return c.peer.Monitor.AddTo(c.ctx, c.peer.Network.Describe())
+				}
+				return c.peer.Network.Describe(), err
+			}),
 		post("/v1/network/admit", "Make another community peer a member of the network",
 			func(p *peer.Peer, ctx context.Context, req client.AdmitRequest) (client.NetworkPeer, error) {
 				return p.Network.Admit(ctx, req)

@@ -1,16 +1,19 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
 	"harborline/client"
 )
 
 type networkCmd struct {
-	List  networkListCmd  `cmd:"" help:"List the community peers that this peer knows of."`
-	Admit networkAdmitCmd `cmd:"" help:"On a community peer: admit another community peer to the network."`
-	Close networkCloseCmd `cmd:"" help:"On a community peer: take in only those that a member has admitted."`
-	Open  networkOpenCmd  `cmd:"" help:"On a community peer: take in any community peer, which opens the whole network."`
+	List   networkListCmd   `cmd:"" help:"List the community peers that this peer knows of."`
+	Health networkHealthCmd `cmd:"" help:"On a community peer: show every community peer's version, load and troubles."`
+	Admit  networkAdmitCmd  `cmd:"" help:"On a community peer: admit another community peer to the network."`
+	Close  networkCloseCmd  `cmd:"" help:"On a community peer: take in only those that a member has admitted."`
+	Open   networkOpenCmd   `cmd:"" help:"On a community peer: take in any community peer, which opens the whole network."`
 }
 
 type networkListCmd struct{}
@@ -25,6 +28,37 @@ func (networkListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 			return []string{p.Device, p.Address, string(p.State)}
 		})
 	})
+}
+
+type networkHealthCmd struct{}
+
+func (networkHealthCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	network, err := during(e, "Asking", func() (client.Network, error) { return c.NetworkHealth(ctx) })
+	if err != nil {
+		return err
+	}
+	return e.result(network, func() {
+		well := 0
+		table(e, network.Peers, "No community peer is known.", func(p client.NetworkPeer) []string {
+			h := p.Health
+			if h == nil {
+				return []string{short(p.Device), p.Address, "", "", cmp.Or(when(p.State == client.PeerUp, "no answer"), string(p.State))}
+			}
+			trouble := troubles(*h)
+			if trouble == "" {
+				well++
+			}
+			load := marks(count(h.Spaces, "space"), when(h.UplinkUse > 0, fmt.Sprintf("uplink at %.0f%%", 100*h.UplinkUse)))
+			return []string{short(p.Device), p.Address, h.Version, load, cmp.Or(trouble, "well")}
+		})
+		e.say("Well: %d of %s.", well, count(len(network.Peers), "community peer"))
+	})
+}
+
+func troubles(h client.PeerHealth) string {
+	some := func(n int, what string) string { return when(n > 0, fmt.Sprint(n, " ", what)) }
+	return marks(some(h.WithoutMajority, "without a majority"), some(h.ShortOfCopies, "short of a copy"), some(h.Released, "released"),
+		some(h.Full, "full"), some(h.HandingOver, "to hand over"), when(h.SlowUplink, "slow uplink"), when(h.SlowReceipts, "slow disk"))
 }
 
 type networkAdmitCmd struct {

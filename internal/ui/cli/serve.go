@@ -47,6 +47,7 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 		Metrics:     s.Metrics,
 		Gateway:     s.Gateway,
 		Passphrase:  passphrase,
+		Version:     e.build().Version,
 		Log:         slog.New(slog.NewTextHandler(e.Stderr, &slog.HandlerOptions{Level: s.LogLevel})),
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -1,0 +1,59 @@
+package peer_test
+
+import (
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline/client"
+	"harborline/tools/testnet"
+)
+
+func (b *logBuffer) has(text string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return strings.Contains(b.text.String(), text)
+}
+
+func hasMetric(p *testnet.Peer, line string) bool {
+	var all strings.Builder
+	p.Running.Status.WriteMetrics(&all)
+	return strings.Contains(all.String(), "\nharborline_"+line+"\n")
+}
+
+func TestALostCopyAndALostMajorityShowInTheMetricsTheLogAndTheNetworksHealth(t *testing.T) {
+	t.Parallel()
+	ctx, hosts := t.Context(), testnet.Community(t, 4)
+	watched, outsider, log := hosts[0], hosts[3], new(logBuffer)
+	watched.Stop()
+	watched.Config.Log, watched.Config.ReviewEvery, watched.Config.Version = slog.New(slog.NewTextHandler(log, nil)), 50*time.Millisecond, "9.9"
+	watched.Start()
+	ana := testnet.Device(t, "Ana", hosts...)
+	space := newSpace(t, ana, "desk", hosts[:3]...)
+	ana.Write("desk:story", "text", client.Replicated)
+	shows := func(short, withoutMajority int, lines ...string) {
+		t.Helper()
+		until(t, "the metrics, the log and another peer to show "+strings.Join(lines, ", "), func() bool {
+			return slices.ContainsFunc(must(outsider.NetworkHealth(ctx))(t).Peers, func(p client.NetworkPeer) bool {
+				h := p.Health
+				return h != nil && h.Version == "9.9" && h.Spaces == 1 && h.ShortOfCopies == short && h.WithoutMajority == withoutMajority
+			}) && !slices.ContainsFunc(lines, func(line string) bool { return !hasMetric(watched, line) && !log.has(line) })
+		})
+	}
+	shows(0, 0, "spaces_short_of_copies 0", "spaces_without_majority 0")
+	hosts[1].Stop()
+	shows(1, 0, "spaces_short_of_copies 1", "spaces are short of a copy")
+	hosts[2].Stop()
+	shows(1, 1, "spaces_without_majority 1", "too few hosts in reach")
+	hosts[1].Start()
+	hosts[2].Start()
+	shows(0, 0, "every space has all its copies", "every space has a majority")
+
+	if log.has(space.Space[:12]) || log.has(ana.Self.Person[:12]) {
+		t.Error("the log names the space or its owner")
+	}
+	_, err := ana.NetworkHealth(ctx)
+	wantCode(t, err, client.CodeInvalid)
+}

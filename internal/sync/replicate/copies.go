@@ -1,0 +1,60 @@
+package replicate
+
+import (
+	"slices"
+
+	"harborline/internal/identity"
+	"harborline/internal/sync/protocol"
+)
+
+// Copies counts the spaces that a node hosts, by how they stand as far as it can see.
+type Copies struct {
+	Hosted int
+	// Short have a host that is out of reach, full or still being filled.
+	Short int
+	// WithoutMajority have too few hosts in reach to give a lease, and Released are served without one.
+	WithoutMajority, Released int
+	// Full take no more writes here.
+	Full int
+	// HandingOver are not hosted here any more, and still need this node.
+	HandingOver int
+}
+
+// Copies describes the spaces that this node hosts, at a cost that does not grow with their documents.
+func (n *Node) Copies() (all Copies) {
+	n.lock()
+	defer n.unlock()
+	count := func(total *int, so bool) {
+		if so {
+			*total++
+		}
+	}
+	for _, s := range n.order {
+		if count(&all.HandingOver, s.needed()); !s.host {
+			continue
+		}
+		voters := s.pending.voters()
+		answering := slices.DeleteFunc(voters.All(), func(id identity.DeviceID) bool { return s.standingOf(id)&protocol.Witness == 0 })
+		all.Hosted++
+		count(&all.Short, slices.ContainsFunc(s.graph.Hosts(), func(id identity.DeviceID) bool { return !isFilled(s.standingOf(id)) }))
+		count(&all.WithoutMajority, !voters.Majority(answering))
+		count(&all.Released, s.fresh.Released())
+		count(&all.Full, s.room.short())
+	}
+	return all
+}
+
+// standingOf returns what a peer, which may be this one, tells a host about its copy. It is zero for one that is out of reach.
+func (s *space) standingOf(peer identity.DeviceID) (st protocol.Standing) {
+	if peer == s.n.self {
+		return s.standing.claims(true)
+	}
+	for _, c := range s.channels {
+		if c.link.peer == peer && c.link.well() {
+			st |= c.theirs
+		}
+	}
+	return st
+}
+
+func isFilled(st protocol.Standing) bool { return st&protocol.Ready != 0 && st&unwilling == 0 }
