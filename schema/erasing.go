@@ -5,6 +5,8 @@ type EraseRequest struct {
 	Doc Doc `json:"doc"`
 	// Version is an ID or the start of one. Empty means the document with all its history.
 	Version string `json:"version,omitempty"`
+	// Also are more versions that go with Version, by their whole IDs. Those that have gone already are passed over.
+	Also []string `json:"also,omitempty"`
 	// DryRun says what would be destroyed, and changes nothing.
 	DryRun bool `json:"dry_run,omitempty"`
 	Waiting

@@ -247,6 +247,17 @@ func TestErasingAMovedDocumentReachesTheCopyThatAGuestHad(t *testing.T) {
 	})
 }
 
+func TestAnErasureIsDoneOnlyWithTheGuestsCopyOrSaysSo(t *testing.T) {
+	t.Parallel()
+	ctx, s, story := t.Context(), shareStory(t, client.Write), testnet.Doc(storyDoc)
+	if stays := must(s.reporter.Erase(ctx, client.EraseRequest{Doc: story, DryRun: true}))(t).Stays; len(stays) != 1 || !strings.Contains(stays[0], "a guest's copy") {
+		t.Errorf("a writer is told that these stay: %q", stays)
+	}
+	must(s.editor.Erase(ctx, client.EraseRequest{Doc: story}))(t)
+	s.editor.Stop()
+	s.awaitEnd(t)
+}
+
 func TestAVersionThatTheTeamErasesLeavesTheGuestsCopy(t *testing.T) {
 	t.Parallel()
 	ctx, s := t.Context(), shareStory(t, client.Write)

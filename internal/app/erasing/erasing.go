@@ -10,6 +10,7 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/comments"
 	"harborline/internal/app/describe"
+	"harborline/internal/app/guests"
 	"harborline/internal/app/input"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/locate"
@@ -36,6 +37,7 @@ type Service struct {
 	Finder     *locate.Finder
 	Publishing *publishing.Service
 	Comments   *comments.Service
+	Guests     *guests.Service
 }
 
 // job is one request, with the erasures that it has made so far.
@@ -83,7 +85,7 @@ func (j *job) finish(w schema.Waiting, err error) (schema.Erased, error) {
 	return j.out, unconfirmed
 }
 
-// Erase destroys a document or one of its versions, and waits until that is confirmed.
+// Erase destroys a document or some of its versions, and waits until that is confirmed.
 func (s *Service) Erase(ctx context.Context, req schema.EraseRequest) (schema.Erased, error) {
 	at, err := s.Finder.Find(req.Doc)
 	if err == nil {
@@ -95,9 +97,12 @@ func (s *Service) Erase(ctx context.Context, req schema.EraseRequest) (schema.Er
 	at = s.Finder.OwnerOf(at, req.Doc, req.Version)
 	j := s.begin(ctx, at.Scope, req.DryRun)
 	j.out.Resource, j.out.Path = at.Resource.String(), req.Doc.Path
-	version, err := s.Finder.Version(at, req.Version)
+	only, err := s.versionsMeant(at, req)
 	if err == nil {
-		err = j.erase(at, version)
+		err = j.erase(at, only)
+	}
+	if err == nil {
+		j.eraseGuestCopies(at)
 	}
 	if errors.Is(err, replicate.ErrNotAlone) {
 		err = schema.Errorf(schema.CodeForbidden, "%q has other people's work in it, so only an admin can erase this", input.Clip(req.Doc.String())).
@@ -106,14 +111,38 @@ func (s *Service) Erase(ctx context.Context, req schema.EraseRequest) (schema.Er
 	return j.finish(req.Waiting, locate.About(req.Doc, err))
 }
 
-// erase destroys one version, or with the zero ID all.
-func (j *job) erase(at locate.Document, version item.ID) error {
-	var only []item.ID
+// versionsMeant returns the versions that a request names, or none if it is for the whole document.
+func (s *Service) versionsMeant(at locate.Document, req schema.EraseRequest) ([]item.ID, error) {
+	if req.Version == "" && len(req.Also) > 0 {
+		return nil, schema.Errorf(schema.CodeInvalid, "more versions are named, but not the first")
+	}
+	version, err := s.Finder.Version(at, req.Version)
+	if err != nil || version == (item.ID{}) {
+		return nil, err
+	}
+	also := map[item.ID]bool{}
+	for _, text := range req.Also {
+		id, err := input.ParseID[item.ID]("version ID", text)
+		if err != nil {
+			return nil, err
+		}
+		also[id] = true
+	}
+	only := []item.ID{version}
+	for _, r := range s.Node.Reader.History(at.Scope.Space, at.Resource) {
+		if also[r.ID] && r.ID != version {
+			only = append(only, r.ID)
+		}
+	}
+	return only, nil
+}
+
+// erase destroys some versions, or with none named all.
+func (j *job) erase(at locate.Document, only []item.ID) error {
 	history := j.Node.Reader.History(at.Scope.Space, at.Resource)
-	if j.out.Documents, j.out.Versions = 1, len(history); version != (item.ID{}) {
-		only, j.out.Version = []item.ID{version}, version.String()
-		if len(history) > 1 {
-			j.out.Documents, j.out.Versions = 0, 1
+	if j.out.Documents, j.out.Versions = 1, len(history); len(only) > 0 {
+		if j.out.Version = only[0].String(); len(history) > len(only) {
+			j.out.Documents, j.out.Versions = 0, len(only)
 		}
 	}
 	if err := j.Vault.MayErase(j.ctx, at.Scope, at.Resource, only); err != nil {
@@ -123,16 +152,18 @@ func (j *job) erase(at locate.Document, version item.ID) error {
 	if whole {
 		if err := j.mayEraseMargin(at); err != nil {
 			return err
+		} else if err := j.eraseLeftBehind(at, history); err != nil { // It goes first: afterwards no move leads here.
+			return err
 		}
 	} else {
-		history = slices.DeleteFunc(history, func(r replicate.Revision) bool { return r.ID != version })
+		history = slices.DeleteFunc(history, func(r replicate.Revision) bool { return !slices.Contains(only, r.ID) })
 	}
 	j.noteCopies(at, history)
 	if _, commented := j.Node.Latest.Document(at.Scope.Space, vault.MarginOf(at.Scope, at.Resource)); commented && !whole {
 		j.stays("what people wrote in their comments")
 	}
 	// The public copy goes first, so that a crash cannot leave it up.
-	if err := j.erasePublic(at, version, whole); err != nil || j.dryRun || at.Scope == publication.ScopeOf(at.Scope.Space) {
+	if err := j.erasePublic(at, only, whole); err != nil || j.dryRun || at.Scope == publication.ScopeOf(at.Scope.Space) {
 		return err
 	}
 	if whole {
@@ -215,7 +246,7 @@ func (j *job) deleteScope(top vault.Scope) error {
 			} else if whole && in != public {
 				continue
 			}
-			if err := j.erasePublic(at, item.ID{}, true); err != nil {
+			if err := j.erasePublic(at, nil, true); err != nil {
 				return err
 			}
 		}

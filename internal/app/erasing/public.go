@@ -11,9 +11,9 @@ import (
 )
 
 // erasePublic deals with a document's public copy, which may be the document itself. It erases the
-// copy's versions: all of them, or those with the bytes of one version. If the current one is among
+// copy's versions: all of them, or those with the bytes of one of only. If the current one is among
 // them, it withdraws the copy first. The withdrawal stays, since it is what makes followers delete theirs.
-func (j *job) erasePublic(at locate.Document, version item.ID, whole bool) error {
+func (j *job) erasePublic(at locate.Document, only []item.ID, whole bool) error {
 	public, ok := j.Publishing.Publications().Claimed(at.Doc())
 	if !ok {
 		if _, remote := j.Publishing.Publications().Remote(at.Doc()); remote {
@@ -27,7 +27,10 @@ func (j *job) erasePublic(at locate.Document, version item.ID, whole bool) error
 	}
 	var doomed []item.ID
 	for _, r := range log {
-		if !r.Deleted && (whole || r.Version == version || public.Scope != at.Scope && j.sameBytes(at, version, public, r)) {
+		isSource := func(version item.ID) bool {
+			return r.Version == version || public.Scope != at.Scope && j.sameBytes(at, version, public, r)
+		}
+		if !r.Deleted && (whole || slices.ContainsFunc(only, isSource)) {
 			doomed = append(doomed, r.Version)
 		}
 	}

@@ -94,7 +94,7 @@ func (s *Service) Share(ctx context.Context, req schema.ShareRequest) (schema.Sh
 	if err != nil {
 		return schema.Shared{}, err
 	}
-	granted, err := s.Access.Grant(ctx, schema.GrantRequest{Who: req.Who, Scope: l.group.ID.String(), Level: req.Level, Until: req.Until})
+	granted, err := s.Access.Admit(ctx, schema.GrantRequest{Who: req.Who, Scope: l.group.ID.String(), Level: req.Level, Until: req.Until})
 	if describe.Failed(err) {
 		return schema.Shared{}, err
 	}

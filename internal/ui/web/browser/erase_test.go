@@ -126,3 +126,36 @@ func TestErasingTakesAPictureOutOfAPreviewAndAQuotationOutOfADialog(t *testing.T
 		b.submit("Cancel")
 	}
 }
+
+func TestErasingARowOfTheHistoryErasesAllItsSaves(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNewsroom(t), t.Context()
+	a := n.typists(t, "Start.", 0, "Courts desk")[0]
+	a.caretAfter("Start.")
+	text := "Start."
+	for _, words := range []string{" Ines", " Duarte", " spoke."} {
+		a.press(words)
+		text += words
+		n.editor.AwaitText(draft, text)
+	}
+	b := open(t, n.editor)
+	b.click("draft.md")
+	b.click("History")
+	b.see(" saves")
+	b.click("Erase this version")
+	b.seeIn("dialog", "with all its")
+	b.inspect("erase-row")
+
+	// What she has typed and not yet saved stays, and brings nothing back.
+	a.until(`() => { const direct = fetch; window.fetch = (address, request) => window.stalled && address === '/api/typing/save' ? Promise.reject(new Error()) : direct(address, request); return window.stalled = true }`)
+	a.press(" End.")
+	a.see("Not saved")
+	b.submit("Erase")
+	a.peer.AwaitText(draft, "Start.")
+	if log := must(n.editor.Log(ctx, testnet.Doc(draft)))(t); len(log) != 1 {
+		t.Errorf("the history is %+v", log)
+	}
+	a.until(`() => !(window.stalled = false)`)
+	a.editorReads("Start. End.")
+	n.editor.AwaitText(draft, "Start. End.")
+}

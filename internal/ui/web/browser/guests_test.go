@@ -65,6 +65,7 @@ func TestTheTeamSeesOneDocumentAndBothSidesAreCounted(t *testing.T) {
 	guest.inspect("guest-comments")
 	guest.click("Who can see this")
 	guest.see("3 people can read")
+	guest.seeIn(".graph", "Unnamed person")
 	guest.inspect("guest-readers")
 
 	a.until(`() => document.querySelectorAll('main a.row').length === 1`)

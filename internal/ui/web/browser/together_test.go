@@ -223,6 +223,28 @@ func TestTypingInAMovedDocumentFollowsItAndDoesNotBringItBack(t *testing.T) {
 	}
 }
 
+func TestTypingThatCannotFollowAMoveWaitsForReviewUntilTheDocumentIsErased(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNewsroom(t), t.Context()
+	a := n.typists(t, "One.\n", 0, "Courts desk")[0]
+	must(n.editor.CreateGroup(ctx, "Courier/Investigations"))(t)
+	there := testnet.Doc("Courier/Investigations:draft.md")
+	a.caretAfter("One.")
+	must(n.editor.Move(ctx, testnet.Doc(draft), there, client.WriteOptions{}))(t)
+	a.see("What you type follows it")
+	a.press(" Two.")
+	b := open(t, n.editor)
+	for _, who := range []*tab{a.tab, b} {
+		who.click("To review")
+		who.see("has a change that a move left behind")
+		who.seeNo("body", "Download my text")
+	}
+	must(n.editor.Erase(ctx, client.EraseRequest{Doc: there}))(t)
+	for _, who := range []*tab{b, a.tab} {
+		who.see("Nothing waits for you")
+	}
+}
+
 func TestARestoreTakesEffectWhileAColleagueTypes(t *testing.T) {
 	t.Parallel()
 	n, ctx := newNewsroom(t), t.Context()

@@ -55,15 +55,15 @@ async function destroy(operation, request, words) {
 }
 
 /**
- * Erases a document with its history, or with `version` only that one.
+ * Erases a document with its history, or only some versions: the saves that one row of its history stands for.
  * @param {Doc} doc
- * @param {string} [version]
+ * @param {string[]} [saves]
  */
-export async function erase(doc, version) {
+export async function erase(doc, saves) {
   const name = named(baseName(doc.path));
-  const gone = await destroy('erase', { doc: ref(doc), version }, ({ documents, versions }) => (documents
+  const gone = await destroy('erase', { doc: ref(doc), version: saves?.[0], also: saves?.slice(1) }, ({ documents, versions }) => (documents
     ? { title: ['Erase ', name, '?'], what: `The document and its history of ${count(versions, 'version')} are destroyed`, action: 'Erase' }
-    : { title: ['Erase this version of ', name, '?'], what: 'The other versions stay, with any of its text that they have. This one is destroyed', action: 'Erase' }));
+    : { title: ['Erase this version of ', name, '?'], what: `The other versions stay, with any of its text that they have. This one${versions > 1 ? `, with all its ${count(versions, 'save')},` : ''} is destroyed`, action: 'Erase' }));
   if (gone) location.hash = gone.documents ? scopeHref(doc.scope) : docHref(doc, 'history');
 }
 

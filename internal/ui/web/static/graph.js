@@ -39,8 +39,10 @@ function forest(graph, grants, people, former) {
   const readers = new Set(people.map((a) => a.person));
   const above = new Set();
   for (let s = graph.scope; s; s = graph.scopes.find((other) => other.scope === s)?.parent) above.add(s);
+  const own = graph.scopes.find((s) => s.scope === graph.scope);
+  const team = own?.for_guest && own.parent; // its readers read a guest's edits
   for (const g of graph.grants) {
-    const opens = g.level !== 'hold' && (g.scope === graph.scope || (g.level === 'admin' && above.has(g.scope)));
+    const opens = g.level !== 'hold' && (g.scope === graph.scope || g.scope === team || (g.level === 'admin' && above.has(g.scope)));
     if (opens && (g.live ? g.group || readers.has(g.person) : former)) add(g);
   }
   for (const a of people) {
