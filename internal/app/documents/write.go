@@ -60,7 +60,13 @@ func (s *Service) Commit(ctx context.Context, doc schema.Doc, pieces []schema.Pi
 		if err != nil {
 			return vault.Entry{}, err
 		}
-		return s.Vault.Commit(ctx, in, w, chunks)
+		entry, err := s.Vault.Commit(ctx, in, w, chunks)
+		if errors.Is(err, vault.ErrNoBase) {
+			if err = s.Finder.MayBeMissed(in); err == nil {
+				return s.Vault.Commit(ctx, in, w, chunks) // It may have come meanwhile.
+			}
+		}
+		return entry, err
 	})
 }
 

@@ -52,8 +52,16 @@ func (v *Vault) Put(ctx context.Context, in Scope, w Write, content io.Reader) (
 // Commit writes a new version from chunks that the caller cut. Each new chunk
 // is exactly one blob, and a document of up to 32 chunks needs no others.
 func (v *Vault) Commit(ctx context.Context, in Scope, w Write, chunks []Chunk) (Entry, error) {
-	return v.write(ctx, in, w, func(e *edit) (document.Written, error) { return e.draft().Commit(chunks) })
+	return v.write(ctx, in, w, func(e *edit) (document.Written, error) {
+		if len(e.parents) == 0 && slices.ContainsFunc(chunks, func(c Chunk) bool { return c.Keep }) {
+			return document.Written{}, ErrNoBase
+		}
+		return e.draft().Commit(chunks)
+	})
 }
+
+// ErrNoBase is a commit that keeps chunks of a document which has no current version here.
+var ErrNoBase = fmt.Errorf("%w: there is no version whose chunks could be kept", ErrNotFound)
 
 // turn is a path or a resource. This device's writes to one follow each other,
 // so that they never conflict among themselves. A write that needs both takes
