@@ -36,10 +36,6 @@ type outbox struct {
 func openOutbox(m *Mesh) (*outbox, error) {
 	o := &outbox{mesh: m, sending: make(chan struct{}, maxSending), online: make(chan struct{})}
 	return o, readAll(m, m.config.OutboxDir, func(path string, saved savedParcel) {
-		if time.Since(time.Unix(saved.Time, 0)) > noticeLifetime {
-			o.mesh.discard(path)
-			return
-		}
 		o.waiting++
 		o.post(path, saved.Parcel)
 	})

@@ -54,6 +54,7 @@ func openPostOffice(m *Mesh) (*postOffice, error) {
 
 func (o *postOffice) load() error {
 	var found []*stored
+	redated := map[tag]bool{}
 	err := readAll(o.mesh, o.dir, func(path string, saved savedParcel) {
 		s, err := check(saved.Parcel)
 		if err != nil {
@@ -63,7 +64,11 @@ func (o *postOffice) load() error {
 		if path != o.path(s) { // its name used to show whose it is
 			_ = os.Rename(path, o.path(s)) // it is read again next time
 		}
-		s.arrived = s.arrived.Add(-max(0, time.Since(time.Unix(saved.Time, 0))))
+		// Only this peer's clock says how long it was off, so that alone expires no notice. The file is dated afresh instead.
+		off, arrived := max(0, time.Since(time.Unix(saved.Time, 0))), s.arrived
+		if s.arrived = arrived.Add(-off); s.expired(time.Now()) {
+			s.arrived, redated[s.tag] = arrived, true
+		}
 		found = append(found, s)
 	})
 	// Cards go last, or their retirements would shut out the lists that were written before them.
@@ -71,7 +76,7 @@ func (o *postOffice) load() error {
 	for _, s := range found {
 		c, _ := o.file(s, nil) // a parcel that no longer fits is discarded below
 		if c.added != nil && c.added.tag == s.tag {
-			c.added.written = true
+			c.added.written = !redated[s.tag]
 		} else {
 			c.dropped = append(c.dropped, s)
 		}
