@@ -51,6 +51,8 @@ type Erasure struct {
 	// Done are the other peers that have said that they have destroyed it, and Pending those that have not.
 	Done    []Holder `json:"done"`
 	Pending []Holder `json:"pending"`
+	// KeptFor are versions that were written on what was erased, and cannot be read. Peers keep some of its bytes until those are erased too.
+	KeptFor []string `json:"kept_for,omitempty"`
 	// HostsOnly is set if the space is so large that only its hosts are listed.
 	HostsOnly bool `json:"hosts_only,omitempty"`
 }

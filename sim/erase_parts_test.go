@@ -112,22 +112,44 @@ func TestNoPartOfAnErasedTextStaysBehindAVersionThatCannotBeRead(t *testing.T) {
 	}
 }
 
+// halfErased returns a rename, made offline, of a text whose second half has since been erased, and the version that has the first.
+func (d *desk) halfErased() (renamed, half *write) {
+	first := d.onlineOnly()
+	d.w.net.split(d.bert)
+	renamed = d.renamed(d.bert, first)
+	half, err := d.tryPut(d.ann, d.root, first.entry.Path, first.content[:len(first.content)/2])
+	d.w.must(err)
+	d.w.within(10*time.Second, "the half is saved", half.savedAndReaches(d.admin))
+	d.w.within(20*time.Second, "the erasure is confirmed", d.erase(d.admin, first, false).isConfirmed)
+	d.w.run(10 * time.Second)
+	d.w.net.heal()
+	return renamed, half
+}
+
 func TestAVersionThatLacksHalfItsContentDoesNotOpen(t *testing.T) {
 	d := newDesk(t, 3)
-	first := d.onlineOnly()
-	second := d.changedAt(d.ann, first, len(first.content)-1)
-	d.w.run(20 * time.Second)
-	d.w.net.split(d.bert)
-	renamed := d.renamed(d.bert, second)
-	replacement, err := d.tryPut(d.ann, d.root, first.entry.Path, first.content[:len(first.content)/2])
-	d.w.must(err)
-	d.w.within(10*time.Second, "half is replaced", replacement.savedAndReaches(d.admin))
-	for _, wr := range []*write{second, first} {
-		d.w.within(20*time.Second, "the erasure is confirmed", d.erase(d.admin, wr, false).isConfirmed)
-	}
-	d.w.net.heal()
+	renamed, _ := d.halfErased()
 	d.w.run(time.Minute)
 	if _, err := d.owner.vault.Open(renamed.entry.Scope, renamed.entry.Resource, renamed.entry.Version); !errors.Is(err, replicate.ErrContentGone) {
-		t.Fatalf("opening a version of which half is left: %v", err)
+		t.Fatalf("opening it: %v", err)
 	}
+}
+
+// A host cannot read a manifest, so it keeps what it has for a version that the eraser had not seen.
+func TestAnErasureNamesTheVersionForWhichHostsKeptPartOfIt(t *testing.T) {
+	d := newDesk(t, 3)
+	renamed, half := d.halfErased()
+	traces := d.traces(half)
+	d.w.net.split(d.admin)
+	d.w.run(time.Minute)
+	x := d.erase(d.admin, half, false)
+	d.w.net.heal()
+	if d.w.run(time.Minute); !slices.Equal(x.progress().KeptFor, []item.ID{renamed.entry.Version}) {
+		t.Fatalf("the erasure stands at %+v", x.progress())
+	}
+	d.erase(d.admin, renamed, false)
+	if d.w.run(time.Minute); len(x.progress().KeptFor) > 0 {
+		t.Errorf("with that version erased too, it stands at %+v", x.progress())
+	}
+	d.mustBeGone(traces)
 }

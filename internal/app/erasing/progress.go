@@ -55,6 +55,7 @@ func (s *Service) await(ctx context.Context, erasures []made, patience time.Dura
 		p, _ := s.Node.Eraser.AwaitErasure(ctx, x.in.Space, x.in.ID, x.id, enough) // With its scope lost, it is unconfirmed.
 		p.Confirmed, p.Refused = p.Confirmed && all.Confirmed, p.Refused || all.Refused
 		p.Done, p.Waiting = union(all.Done, p.Done), union(all.Waiting, p.Waiting)
+		p.KeptFor = codec.SortIDs(slices.Concat(all.KeptFor, p.KeptFor))
 		all = p
 	}
 	all.Done = slices.DeleteFunc(all.Done, func(device identity.DeviceID) bool { return slices.Contains(all.Waiting, device) })
@@ -77,7 +78,7 @@ func (s *Service) describe(space authority.SpaceID, p replicate.Progress) schema
 		return list
 	}
 	return schema.Erasure{ID: describe.ID(p.Erasure), Confirmed: p.Confirmed, Refused: p.Refused, Hosts: p.Hosts,
-		Done: holders(p.Done), Pending: holders(p.Waiting), HostsOnly: p.HostsOnly}
+		Done: holders(p.Done), Pending: holders(p.Waiting), KeptFor: describe.IDs(p.KeptFor), HostsOnly: p.HostsOnly}
 }
 
 // List returns this person's erasures in a space.

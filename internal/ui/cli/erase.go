@@ -117,6 +117,8 @@ func describeErasure(x client.Erasure) string {
 	switch {
 	case x.Refused:
 		return "Refused: nothing was destroyed."
+	case len(x.KeptFor) > 0:
+		return state + " Part of it stays on every peer, for the sake of version " + short(x.KeptFor[0]) + ", which builds on it. Erase that version too."
 	case len(pending) > 0:
 		return state + " Yet to erase it, when next online: " + strings.Join(pending, ", ") + "."
 	case x.HostsOnly:
