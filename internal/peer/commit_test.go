@@ -25,7 +25,7 @@ func TestACommitThatKeepsChunksSaysWhyItsDocumentIsNotHere(t *testing.T) {
 	d.host.Start()
 	d.ben.AwaitText("desk:other", "one")
 	d.ben.AwaitStatus("to be in sync", func(s client.Status) bool { return s.Spaces[0].State == client.InSync })
-	wantCode(t, commit("desk:nowhere"), client.CodeNotFound)
+	wantCode(t, commit("desk:nowhere"), client.CodeInvalid)
 	if err := commit("desk:other"); err != nil {
 		t.Fatal(err)
 	}

@@ -61,7 +61,7 @@ func (v *Vault) Commit(ctx context.Context, in Scope, w Write, chunks []Chunk) (
 }
 
 // ErrNoBase is a commit that keeps chunks of a document which has no current version here.
-var ErrNoBase = fmt.Errorf("%w: there is no version whose chunks could be kept", ErrNotFound)
+var ErrNoBase = fmt.Errorf("%w: there is no version whose chunks could be kept", document.ErrInvalid)
 
 // turn is a path or a resource. This device's writes to one follow each other,
 // so that they never conflict among themselves. A write that needs both takes
