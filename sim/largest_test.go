@@ -13,6 +13,8 @@ import (
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/replicate"
+	"harborline/load/measure"
 )
 
 var (
@@ -36,6 +38,7 @@ type busySpace struct {
 	// chunks has, for each version, the version that added each of its chunks.
 	chunks map[item.ID][]item.ID
 	sent   map[string]int
+	steps  map[item.ID][]measure.Step
 }
 
 type timedEdit struct {
@@ -48,9 +51,11 @@ type timedEdit struct {
 const busyDocs, busyChunks, editChunks = 50, 12, 4
 
 func newBusySpace(w *world, hosts, readers, relays int) *busySpace {
+	w.noArchives = true
 	_, s := tellStory(w, hosts, readers, relays)
 	c := &busySpace{story: s, docs: rand.NewZipf(w.rand, 1.01, 2, busyDocs-1), byID: map[item.ID]*timedEdit{},
-		readable: map[*peer]map[item.ID]time.Time{}, since: map[*peer]time.Time{}, chunks: map[item.ID][]item.ID{}, sent: map[string]int{}}
+		readable: map[*peer]map[item.ID]time.Time{}, since: map[*peer]time.Time{}, chunks: map[item.ID][]item.ID{}, sent: map[string]int{},
+		steps: map[item.ID][]measure.Step{}}
 	for doc := range busyDocs {
 		c.commit(s.readers[0], doc, slices.Repeat([]vault.Chunk{{Data: []byte("first")}}, busyChunks))
 	}
@@ -62,12 +67,29 @@ func newBusySpace(w *world, hosts, readers, relays int) *busySpace {
 	w.onReadable = func(p *peer, version item.ID) { c.readable[p][version] = cmp.Or(c.readable[p][version], w.now) }
 	w.onSend = nil
 	w.net.withhold = func(from *end, frame []byte) bool {
-		if _, m, _ := protocol.Decode(frame); from.owner.community {
-			c.sent[cargoOf(m)] += len(frame)
-		}
+		c.noteSent(from.owner, from.other.owner, frame)
 		return false
 	}
+	w.onAudit = func(p *peer, a replicate.Audit) {
+		if kind := map[replicate.AuditKind]measure.Kind{replicate.AuditArrived: measure.Arrived, replicate.AuditItem: measure.Stored}[a.Kind]; kind != 0 {
+			c.steps[a.ID] = append(c.steps[a.ID], measure.Step{Kind: kind, Peer: measure.TagOf(p.id), Other: measure.TagOf(a.Peer), At: w.now.Sub(epoch)})
+		}
+	}
 	return c
+}
+
+func (c *busySpace) noteSent(from, to *peer, frame []byte) {
+	_, m, _ := protocol.Decode(frame)
+	if from.community {
+		c.sent[cargoOf(m)] += len(frame)
+	}
+	step := measure.Step{Kind: measure.Sent, Peer: measure.TagOf(from.id), Other: measure.TagOf(to.id), At: c.w.now.Sub(epoch)}
+	if m, ok := m.(*protocol.Item); ok && m.Flags&protocol.Bare == 0 {
+		if m.Flags&protocol.Live == 0 {
+			step.ID = measure.Asked
+		}
+		c.steps[m.Item.ID] = append(c.steps[m.Item.ID], step)
+	}
 }
 
 func cargoOf(m protocol.Message) string {
@@ -129,24 +151,50 @@ func (c *busySpace) play(length time.Duration, rate float64, latest bool) []*tim
 	return c.edits[first:]
 }
 
-// delivered returns how long each small edit took until its last reader had every chunk, the quickest first.
-func (c *busySpace) delivered(edits []*timedEdit) (waits []time.Duration) {
+// delivery is how long an edit took until its last reader had every chunk, and where the time went.
+type delivery struct {
+	took  time.Duration
+	route measure.Route
+}
+
+// delivered describes the small edits, the quickest first.
+func (c *busySpace) delivered(edits []*timedEdit) (list []delivery) {
 	for _, e := range edits {
-		var longest time.Duration
+		var last measure.Step
 		for _, p := range e.readers {
-			if c.readable[p][e.version].IsZero() {
-				longest = time.Hour
-			}
 			for _, source := range c.chunks[e.version] {
-				longest = max(longest, c.readable[p][source].Sub(e.at))
+				at := c.readable[p][source]
+				if at.IsZero() && source == e.version {
+					at = e.at.Add(time.Hour)
+				}
+				if at.Sub(epoch) > last.At {
+					last = measure.Step{Peer: measure.TagOf(p.id), At: at.Sub(epoch)}
+				}
 			}
 		}
-		if e.size <= 64<<10 {
-			waits = append(waits, longest)
+		if start := e.at.Sub(epoch); e.size <= 64<<10 && last.At > 0 {
+			list = append(list, delivery{last.At - start, measure.RouteOf(c.steps[e.version], last, start)})
 		}
 	}
-	slices.Sort(waits)
-	return waits
+	slices.SortFunc(list, func(a, b delivery) int { return cmp.Compare(a.took, b.took) })
+	return list
+}
+
+// mainLegs names the legs that took a twentieth of some deliveries' time or more, with their means.
+func mainLegs(list []delivery) (text string) {
+	var total time.Duration
+	var legs [measure.Legs]time.Duration
+	for _, d := range list {
+		for leg, took := range d.route.Took {
+			legs[leg], total = legs[leg]+took, total+took
+		}
+	}
+	for leg, took := range legs {
+		if 20*took >= total {
+			text += fmt.Sprintf("; %v %d", measure.Leg(leg), took.Milliseconds()/int64(len(list)))
+		}
+	}
+	return text
 }
 
 // holdAll reports whether every running device has been told of all these edits.
@@ -221,8 +269,9 @@ func BenchmarkLargestSpace(b *testing.B) {
 	w.until(time.Minute, func() bool { w.run(time.Second); return c.holdAll(c.edits) })
 	for _, p := range phases {
 		waits := c.delivered(p.edits)
-		at := func(percent int) int64 { return waits[(len(waits)-1)*percent/100].Milliseconds() }
-		b.Logf("%-10s %4d edits: p50 %5d, p90 %5d, slowest %5d ms; all earlier ones were everywhere after %v", p.name, len(waits), at(50), at(90), at(100), *p.current)
+		at := func(percent int) int64 { return waits[(len(waits)-1)*percent/100].took.Milliseconds() }
+		b.Logf("%-10s %3d edits: p50 %4d, p90 %5d, slowest %5d ms; current after %v. The slowest tenth%s",
+			p.name, len(waits), at(50), at(90), at(100), *p.current, mainLegs(waits[len(waits)*9/10:]))
 	}
 	for cargo, bytes := range c.sent {
 		b.ReportMetric(float64(bytes)/1e6, cargo+"-MB")

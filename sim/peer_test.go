@@ -121,7 +121,7 @@ func (w *world) addPeer(name string, person *identity.Recovery, community bool) 
 	p := &peer{w: w, name: name, device: identity.NewDevice(person), recovery: person, community: community,
 		disk: crashfs.New(w.rand.Uint64()), fsync: 2 * time.Millisecond, received: map[item.ID]int{}, reliedOn: map[item.ID]bool{}, announced: map[item.ID]bool{}}
 	p.id, p.everHeld = p.device.ID(), map[authority.RecordID]bool{}
-	if p.archiveBatch = int(w.seed+uint64(len(w.peers))) % 4; p.archiveBatch > 0 {
+	if p.archiveBatch = int(w.seed+uint64(len(w.peers))) % 4; p.archiveBatch > 0 && !w.noArchives {
 		p.giveArchive()
 	}
 	w.peers, w.byID[p.id] = append(w.peers, p), p
@@ -287,6 +287,9 @@ func (p *peer) settle() {
 }
 
 func (p *peer) audit(a replicate.Audit) {
+	if p.w.onAudit != nil {
+		p.w.onAudit(p, a)
+	}
 	switch a.Kind {
 	case replicate.AuditRecord:
 		p.everHeld[a.Record.ID()] = true
@@ -343,7 +346,8 @@ func (p *peer) sent(to *peer, frame []byte) {
 	w := p.w
 	number, m, err := protocol.Decode(frame)
 	w.must(err)
-	fmt.Fprintf(w.history, "%d %s %s %x", w.now.UnixNano(), p.name, to.name, frame)
+	fmt.Fprintf(w.history, "%d %s %s %d ", w.now.UnixNano(), p.name, to.name, len(frame))
+	w.history.Write(frame)
 	to.bytesIn += len(frame)
 	p.checkScope(to, m)
 	p.checkNamed(to, m, frame)
@@ -404,8 +408,8 @@ func (p *peer) checkItem(to *peer, it *item.Item) {
 		p.w.t.Fatalf("%s sent %s an item that its own records forbid", p.name, to.name)
 	case slices.ContainsFunc(it.Heads, func(head authority.RecordID) bool { return !g.Has(head) }):
 		p.w.t.Fatalf("%s sent an item whose heads it lacks", p.name)
-	case g.IsRelay(to.id) && it.Kind != item.Version:
-		p.w.t.Fatalf("%s sent the relay %s something other than a version", p.name, to.name)
+	case g.IsRelay(to.id) && it.Kind != item.Version && it.Kind != item.Part:
+		p.w.t.Fatalf("%s sent the relay %s something other than a version or its parts", p.name, to.name)
 	case it.Kind == item.Envelope && it.To != to.id && !g.IsHost(to.id):
 		p.w.t.Fatalf("%s sent %s another device's envelope", p.name, to.name)
 	}

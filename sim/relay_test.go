@@ -179,10 +179,11 @@ func TestTheOtherHostsShareReadersWhereThereIsNoPool(t *testing.T) {
 }
 
 func TestASlowRelayGetsFewerReadersThanAFastOne(t *testing.T) {
-	_, s := newStory(t, 60, 2)
+	w, s := newStory(t, 60, 2)
 	slow, fast := s.relays[0], s.relays[1]
 	slow.restartWith(mbit(20))
 	fast.restartWith(mbit(400))
+	w.run(time.Minute) // They were standing by, so that was a fault.
 	s.breaks()
 	if s.edit(70*time.Millisecond, s.readers...); s.copies[slow] > 3 || s.copies[fast] < 20 {
 		t.Errorf("the slow relay sends %d copies, and the fast one %d", s.copies[slow], s.copies[fast])
@@ -298,6 +299,7 @@ func TestReadersAreSpreadBeforeTheUplinkHasBeenMeasured(t *testing.T) {
 func TestReadersAreNotSpreadFromAnUplinkThatIsSeenToBeFast(t *testing.T) {
 	_, s := newStory(t, 30, 5)
 	s.capLinks(mbit(10_000))
+	s.edit(time.Second, s.readers...) // Until it has seen that, carriers stand by.
 	for range 4 {
 		if s.edit(time.Second, s.readers...); s.sentBy(slices.Concat(s.hosts, s.relays)) > s.copies[s.busiest(s.hosts)] {
 			t.Fatalf("the write is sent by %v", s.copies)

@@ -15,6 +15,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/replicate"
 )
 
 var trace = flag.Bool("frames", false, "print every frame and fault")
@@ -37,10 +38,14 @@ type world struct {
 	erasable map[item.ID]bool
 	// history digests every frame with its time, to show that a seed replays exactly.
 	history hash.Hash
+	// noArchives saves the time that their real files take.
+	noArchives bool
 	// onSend, if set, sees every message as it is written.
 	onSend func(from, to *peer, m protocol.Message)
 	// onReadable, if set, is told of each version that a vault announces.
 	onReadable func(p *peer, version item.ID)
+	// onAudit, if set, sees every change of a node's state.
+	onAudit func(p *peer, a replicate.Audit)
 }
 
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)

@@ -81,8 +81,8 @@ func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
 	if e.C&flagPlaintext != 0 {
 		r.found.fail(NoMetadata, "peer %v sent plaintext in %v to %v", r.name(), short(c.ID), short(to))
 	}
-	if c.Kind != item.Version && r.view.Relay(to) {
-		r.found.fail(PermittedSends, "peer %v sent the relay %v an item that is no version", r.name(), short(to))
+	if c.Kind != item.Version && c.Kind != item.Part && r.view.Relay(to) {
+		r.found.fail(PermittedSends, "peer %v sent the relay %v an item that is neither a version nor a part", r.name(), short(to))
 	}
 	if c.Kind == item.Envelope {
 		r.found.expect(to == c.To || r.view.Host(to), KeysToReaders, "peer %v sent %v an envelope for someone else", r.name(), short(to))
@@ -94,7 +94,7 @@ func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
 
 // passesOn reports whether this peer is a relay that may send an item without storing it, and notes that it did.
 func (r *replay) passesOn(c *content, at int64) bool {
-	if c.Kind != item.Version || !r.view.Relay(r.peer.device) {
+	if c.Kind != item.Version && c.Kind != item.Part || !r.view.Relay(r.peer.device) {
 		return false
 	}
 	if first, ok := r.passedOn[c]; !ok || at < first {

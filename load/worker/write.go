@@ -47,6 +47,8 @@ type Draft struct {
 	doc    client.Doc
 	pieces []client.Piece
 	record check.Write
+	// first is set if it creates its document.
+	first bool
 	// written names the document by its ID, once the peer has answered.
 	written client.Doc
 }
@@ -62,6 +64,7 @@ func (w *Writer) Draft(id plan.WriteID) (*Draft, error) {
 		writer: w, doc: client.Doc{Scope: space.Scope(scope), Path: w.content.Path(write.Doc)},
 		record: check.Write{Author: w.plan.Device(write.Author).ID(), Space: space.Space()},
 	}
+	d.first = w.plan.Docs[write.Doc].Writes[0] == id
 	before, after := w.content.Kept(id)
 	sum := sha256.New()
 	if before > 0 {
@@ -116,7 +119,7 @@ func (w *Writer) prefix(doc plan.DocID) (hash.Hash, error) {
 func (d *Draft) Commit(ctx context.Context, c *client.Client, wait client.State, limit time.Duration) error {
 	d.record.Started = time.Now()
 	// A public document is held back without its author's consent.
-	written, err := c.Commit(ctx, d.doc, d.pieces, client.WriteOptions{Wait: wait, Timeout: limit, Consent: client.Consent{Confirmed: true}})
+	written, err := c.Commit(ctx, d.doc, d.pieces, client.WriteOptions{Wait: wait, Timeout: limit, Create: d.first, Consent: client.Consent{Confirmed: true}})
 	return errors.Join(err, d.report(written))
 }
 

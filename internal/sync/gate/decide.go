@@ -76,7 +76,7 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 //  4. the sender knows of no records that it lacks, unless this is a live write passing through;
 //  5. the receiver is a confirmed host with no key, or the sender holds a lease.
 //
-// Of all content, a relay gets only live versions.
+// Of all content, a relay gets only versions and their parts.
 // Records and heads need live membership. A former member gets only the cut
 // that removed it and that cut's past, and answers to what it hands over.
 // A stranger gets what it would get about a space that does not exist, and
@@ -106,6 +106,8 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return allow(v.known(to)) // These repeat IDs that the receiver has named.
 	case *protocol.NoBlobs, *protocol.FeedFrom, *protocol.AskLoad, *protocol.Load, *protocol.Votes, *protocol.Dismiss:
 		return allow(v.membership(to) == authority.Member)
+	case *protocol.Forward:
+		return allow(v.Graph != nil && v.Graph.IsRelay(to) && v.leased())
 	case *protocol.Check:
 		return allow(v.mayKnow(to, m.Cuts...) && v.mayKnow(to, m.Changes...))
 	case *protocol.Checked: // Even of a record that the receiver has named, it says that the space has it now.
@@ -121,6 +123,9 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 	case *protocol.Item:
 		return v.item(to, m.Item, m.Flags&protocol.Live != 0)
 	case *protocol.Blob:
+		if v.Graph != nil && v.Graph.IsRelay(to) {
+			return Drop
+		}
 		return v.item(to, m.Item, false)
 	case *protocol.Public:
 		return v.public(m)
@@ -225,11 +230,7 @@ func (v View) item(to identity.DeviceID, it *item.Item, live bool) Verdict {
 	if it.Kind == item.Envelope && it.To != to && !IsHost(v.Graph, to) {
 		return Drop
 	}
-	v.Paused = v.Paused && !live
-	if live && it.Kind == item.Version {
-		return v.content(to, it.Scope)
-	}
-	return v.Content(to, it.Scope)
+	return v.Foresee(to, it.Scope, it.Kind, live)
 }
 
 func (v View) shelf(to identity.DeviceID, s protocol.Set) Verdict {

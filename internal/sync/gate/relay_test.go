@@ -9,7 +9,7 @@ import (
 	"harborline/internal/sync/protocol"
 )
 
-func TestARelayGetsOnlyLiveVersionsAndOnlyUnderALease(t *testing.T) {
+func TestARelayGetsOnlyDocumentsAndOnlyUnderALease(t *testing.T) {
 	s, relay := newStory(t), person()
 	_, all, err := s.g.GrantCard(s.owner, relay.Card(), authority.Terms{Scope: s.g.Space().Root(), Level: authority.Hold, Relay: true})
 	s.add(must(all, err)...)
@@ -26,7 +26,7 @@ func TestARelayGetsOnlyLiveVersionsAndOnlyUnderALease(t *testing.T) {
 		return m
 	}
 	live, shelf := of(item.Version, protocol.Live), protocol.Set{Scope: s.desk}
-	for _, m := range []protocol.Message{of(item.Version, 0), of(item.Epoch, protocol.Live), of(item.Envelope, protocol.Live), &protocol.Blob{Item: live.Item},
+	for _, m := range []protocol.Message{of(item.Note, 0), of(item.Epoch, protocol.Live), of(item.Envelope, protocol.Live), &protocol.Blob{Item: live.Item},
 		&protocol.Compare{Set: shelf}, &protocol.Hint{Scope: s.desk}, &protocol.Coming{Scope: s.desk}, &protocol.Skip{Scope: s.desk}, &protocol.Confirm{Scope: s.desk}, &protocol.WantKeys{Scope: s.desk},
 		&protocol.Preview{Scope: s.desk}, &protocol.WantPreview{Scope: s.desk}} {
 		if got := gate.Decide(relay.ID(), s.view(), m); got != gate.Drop {
@@ -35,12 +35,19 @@ func TestARelayGetsOnlyLiveVersionsAndOnlyUnderALease(t *testing.T) {
 	}
 	lapsed := s.view()
 	lapsed.Lease = lease(false)
-	if with, without := gate.Decide(relay.ID(), s.view(), live), gate.Decide(relay.ID(), lapsed, live); with != gate.Send || without != gate.Wait {
-		t.Errorf("a live version: verdict %d with a lease, and %d without", with, without)
+	forward := &protocol.Forward{To: s.reporter.ID(), IDs: []item.ID{live.Item.ID}}
+	s.expect(forward)
+	carried := []protocol.Message{live, of(item.Version, 0), forward}
+	for _, m := range carried {
+		if with, without := gate.Decide(relay.ID(), s.view(), m), gate.Decide(relay.ID(), lapsed, m); with != gate.Send || without == gate.Send {
+			t.Errorf("%T: verdict %d with a lease, and %d without", m, with, without)
+		}
 	}
 	s.remove(relay)
-	if got := gate.Decide(relay.ID(), s.view(), live); got != gate.Drop {
-		t.Errorf("after its removal: verdict %d", got)
+	for _, m := range carried {
+		if got := gate.Decide(relay.ID(), s.view(), m); got != gate.Drop {
+			t.Errorf("%T after its removal: verdict %d", m, got)
+		}
 	}
 }
 

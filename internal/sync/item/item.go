@@ -54,6 +54,9 @@ func (k Kind) Level() authority.Level {
 // OfDocument reports whether items of this kind belong to a resource.
 func (k Kind) OfDocument() bool { return k == Version || k == Part || k == Salvage }
 
+// Carried reports whether a relay may be given items of this kind.
+func (k Kind) Carried() bool { return k == Version || k == Part }
+
 // OfKeys reports whether items of this kind exist only in scopes that have keys.
 func (k Kind) OfKeys() bool { return k == Epoch || k == Envelope || k == Note }
 

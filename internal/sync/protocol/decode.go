@@ -116,6 +116,8 @@ func (d *decoder) message(t tag) Message {
 		return &Dismiss{IDs: d.recordIDs(MaxRecords)}
 	case tagFeedFrom:
 		return &FeedFrom{Carrier: d.Key()}
+	case tagForward:
+		return &Forward{To: d.Key(), IDs: d.ids()}
 	case tagAskLoad:
 		return &AskLoad{}
 	case tagLoad:

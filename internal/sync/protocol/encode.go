@@ -53,6 +53,7 @@ const (
 	tagWantAhead
 	tagWantVotes
 	tagVotes
+	tagForward
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

@@ -5,11 +5,19 @@ import (
 
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
+	"harborline/internal/sync/item"
 )
 
 // FeedFrom names a carrier: a relay or another host, from which a reader takes live versions in [Feed] mode.
 // From a host it is a request, and from its reader it says what is so. The zero ID means the host itself.
 type FeedFrom struct{ Carrier identity.DeviceID }
+
+// Forward asks a relay to send a reader some items that the reader has asked its host for with [WantBlobs].
+// The relay asks the host for those that it lacks in the same way, once for all its readers.
+type Forward struct {
+	To  identity.DeviceID
+	IDs []item.ID
+}
 
 // AskLoad is a host's question to a carrier. The answer is Load.
 type AskLoad struct{}
@@ -24,11 +32,16 @@ type Load struct {
 }
 
 func (*FeedFrom) tag() tag { return tagFeedFrom }
+func (*Forward) tag() tag  { return tagForward }
 func (*AskLoad) tag() tag  { return tagAskLoad }
 func (*Load) tag() tag     { return tagLoad }
 
 func (m *FeedFrom) encode(b []byte) ([]byte, [][]byte) { return flat.AppendKey(b, m.Carrier), nil }
 func (*AskLoad) encode(b []byte) ([]byte, [][]byte)    { return b, nil }
+
+func (m *Forward) encode(b []byte) ([]byte, [][]byte) {
+	return flat.AppendKeys(flat.AppendKey(b, m.To), m.IDs), nil
+}
 
 func (m *Load) encode(b []byte) ([]byte, [][]byte) {
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, m.Capacity), m.Taken)

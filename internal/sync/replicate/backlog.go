@@ -313,7 +313,7 @@ func (b *backlog) queuePage(f *shortfall, page []*entry, history bool) {
 		if f.preview != nil {
 			o.queuedAt, o.history = c.link.n.now, history
 		}
-		if (f.large && !f.whole || light) && c.shed.mayList(o) {
+		if (f.large && !f.whole || light) && c.shed.mayList(o) || c.shed.leavesToRelay(o) {
 			c.shed.list(o)
 		}
 	}
@@ -353,11 +353,14 @@ func (b *backlog) overtaken(list []item.ID) {
 // onWantBlobs queues blobs, those of live writes ahead of all catch-up, and names those that will not come.
 func (b *backlog) onWantBlobs(m *protocol.WantBlobs) {
 	c := b.channel
-	var refused []item.ID
+	var refused, forwarded []item.ID
+	relay := c.feed.relay()
 	for _, id := range m.IDs {
 		switch e := c.space.item(id); {
-		case e == nil || !c.shares(e.set()) || blobsOf(e).gone() || len(b.blobs) >= maxQueuedBulk:
+		case e == nil || !c.shares(e.set()) && (!c.withRelay() || !c.feed.takesFeed() || !e.carried()) || blobsOf(e).gone() || len(b.blobs) >= maxQueuedBulk:
 			refused = append(refused, id)
+		case relay != nil && e.carried():
+			forwarded = append(forwarded, id)
 		case m.Live > 0 && c.queue.length(storedLane) < maxQueuedLive:
 			c.queue.add(storedLane, blobsOf(e))
 		case !b.owed[e]:
@@ -367,6 +370,9 @@ func (b *backlog) onWantBlobs(m *protocol.WantBlobs) {
 	}
 	if m.Live > 0 {
 		c.shed.noteAwaited(m.Live)
+	}
+	if len(forwarded) > 0 {
+		relay.send(controlLane, &protocol.Forward{To: c.link.peer, IDs: forwarded})
 	}
 	if len(refused) > 0 {
 		c.send(controlLane, &protocol.NoBlobs{IDs: refused})

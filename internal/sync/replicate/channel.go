@@ -56,14 +56,15 @@ type channel struct {
 	keys     keyRequests
 
 	// Content that goes out.
-	compare  comparisons
-	backlog  backlog
-	queue    sendQueue
-	hints    hinter
-	lag      lagging
-	pushBack pushBack
-	shed     shedder
-	feed     feed
+	compare    comparisons
+	backlog    backlog
+	queue      sendQueue
+	hints      hinter
+	lag        lagging
+	pushBack   pushBack
+	shed       shedder
+	feed       feed
+	forwarding forwarding
 }
 
 var errChannel = errors.New("a channel was opened twice, by the wrong side, or past the limit")
@@ -75,6 +76,7 @@ func (l *Link) newChannel(number protocol.Channel, id authority.SpaceID) *channe
 	c.compare.channel, c.backlog.channel, c.queue.channel, c.hints.channel = c, c, c, c
 	c.lag.channel, c.pushBack.channel, c.shed.channel, c.feed.channel = c, c, c, c
 	c.promises.channel, c.votes.channel = c, c
+	c.forwarding.channel = c
 	put(&l.channels, number, c)
 	c.wake()
 	return c
@@ -190,6 +192,7 @@ func (c *channel) reassess() {
 			}
 		}
 	}
+	s.steering.noteReader(c)
 	c.wake()
 }
 
@@ -310,7 +313,7 @@ func (c *channel) setMode(mode protocol.Mode) {
 	if was == protocol.Full {
 		c.queue.dropPushes()
 	}
-	if mode == protocol.Full && !c.greeting {
+	if c.space.steering.noteReader(c); mode == protocol.Full && !c.greeting {
 		for _, set := range c.space.sets[:len(c.compare.sets)] {
 			c.compare.restart(set)
 		}

@@ -113,7 +113,7 @@ func (q *sendQueue) foresee(view gate.View, o *outgoing) gate.Verdict {
 	case o.gone():
 		return gate.Drop
 	}
-	return view.Foresee(q.channel.link.peer, o.entry.scope.id, o.flags&protocol.Live != 0)
+	return view.Foresee(q.channel.link.peer, o.entry.scope.id, o.entry.kind, o.flags&protocol.Live != 0)
 }
 
 func (q *sendQueue) pop(lane laneID) {
@@ -158,10 +158,10 @@ func (q *sendQueue) upstream() bool {
 }
 
 // awaited reports whether live writes may be waiting for a message of the backlog. A device needs only to know
-// of their parents. Another host needs those whole, and all its readers wait with it.
+// of their parents. Another host needs those whole, and all its readers wait with it, as a relay's do.
 func (q *sendQueue) awaited(o *outgoing) bool {
 	c := q.channel
-	return c.space.host && !o.backfill && !o.history && (o.size() <= listingBytes || q.upstream() && o.flags&protocol.Repair != 0)
+	return c.withRelay() || c.space.host && !o.backfill && !o.history && (o.size() <= listingBytes || q.upstream() && o.flags&protocol.Repair != 0)
 }
 
 // classOfSmall returns the class of a small live write. While some of a space's have waited too long for

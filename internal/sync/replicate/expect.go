@@ -200,7 +200,9 @@ func (xs *expectations) tick() {
 			x.stage, x.asked, x.askedOf = askedFor, s.n.now, cmp.Or(s.promiser(x.scope, x.id), x.from)
 			asks.add(x.askedOf, x.id)
 			xs.keepIf(true, x)
-			hinted = later(hinted, x.hinted)
+			if x.from == s.routes.primary { // Only that host knows when its carrier had it.
+				hinted = later(hinted, x.hinted)
+			}
 		}
 	}
 	if len(xs.list) == 0 {

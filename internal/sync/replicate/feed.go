@@ -58,6 +58,11 @@ func (c *channel) canCarry() bool {
 	return c != nil && !c.closed && c.link.well() && c.answered() && c.membership == authority.Member && c.theirs&protocol.Ready != 0
 }
 
+// usesRelay reports whether this is a reader's channel to a primary that has handed it to a relay.
+func (fd *feed) usesRelay() bool {
+	return fd.channel.opener && fd.channel.space.graph.IsRelay(fd.feeding.using)
+}
+
 // supplier returns the channel on which to ask for what an item from this one needs.
 func (fd *feed) supplier() *channel {
 	if primary := fd.channel.space.routes.primary; primary != nil && fd.fromCarrier() {

@@ -71,7 +71,7 @@ func (in *intake) take(m *protocol.Item) error {
 	}
 	s, it := c.space, m.Item
 	if s.relaying {
-		return s.relay.passOn(m)
+		return s.relay.passOn(m, c)
 	}
 	if m.Flags&protocol.Ahead != 0 {
 		return s.previews.take(c, m)
@@ -170,7 +170,7 @@ func (in *intake) onBlobs(m *protocol.Item) error {
 		c.receipts.acknowledge(e, m.Item)
 	}
 	for _, other := range s.channels {
-		if other != c { // It may have compared while this node had nothing to send.
+		if other != c.feed.supplier() && (!other.host || !c.host) { // It may have compared while this node had nothing to send.
 			other.compare.book(e.set(), retryEvery)
 		}
 	}

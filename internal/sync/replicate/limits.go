@@ -168,8 +168,9 @@ const (
 
 // Carriers and their readers.
 const (
-	// maxPassed bounds the versions that a relay remembers having passed on.
-	maxPassed = 256
+	// carriedItems is how many of a scope's latest items go to readers by their relays, and maxForwarded how many may wait there for one reader.
+	carriedItems = 4096
+	maxForwarded = 1024
 	// fewQueued is the most versions that may be waiting for a carrier when readers are moved away from it.
 	fewQueued = 2
 )

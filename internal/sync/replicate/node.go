@@ -29,6 +29,7 @@ import (
 	"harborline/internal/base/await"
 	"harborline/internal/identity"
 	"harborline/internal/sync/archive"
+	"harborline/internal/sync/carry"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/store"
 	"harborline/internal/sync/uplink"
@@ -133,6 +134,8 @@ type Node struct {
 	fetches     fetches
 	stats       Stats
 	commitments commitments
+	// carried is what it has lately passed on as a relay.
+	carried carry.Cache
 	// outsiders are the links that have been sent public content.
 	outsiders []*Link
 
@@ -246,6 +249,7 @@ func (n *Node) Tick() time.Time {
 	}
 	n.uplink.Tick(n.now)
 	n.disk.tick()
+	n.carried.Trim(n.now)
 	n.Budget.tick()
 	for _, s := range n.order {
 		if n.reached(s.next) {

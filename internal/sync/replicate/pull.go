@@ -182,7 +182,7 @@ func (b *backfill) tick() {
 	b.ask(routine)
 	if len(b.asked) == 0 {
 		b.setStarved(false)
-	} else if len(b.queues[live])+len(b.queues[routine]) > 0 && !slices.ContainsFunc(b.sources, (*source).prompt) {
+	} else if len(b.queues[live])+len(b.queues[routine]) > 0 && !slices.ContainsFunc(b.sources, (*source).prompt) && !suppliers[0].feed.usesRelay() {
 		b.setStarved(true)
 	}
 	if b.lookAt = (time.Time{}); len(b.asked) > 0 {
@@ -267,7 +267,9 @@ func (b *backfill) ask(h haste) {
 		}
 		offers := func(src *source) bool { return src.offers(e) }
 		among := hosts
-		if !slices.ContainsFunc(hosts, offers) {
+		if last := len(hosts) - 1; last >= 0 && hosts[last].from.feed.usesRelay() && offers(hosts[last]) {
+			among = hosts[last:] // The other hosts have no relay to send it by, and no uplink to spare.
+		} else if !slices.ContainsFunc(hosts, offers) {
 			among = devices
 		}
 		hasRoom := func(src *source) bool { return src.owes[h] < src.window }

@@ -34,7 +34,7 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 		case copies && c.mode != protocol.Full && c.host && c.usable():
 			c.queue.push(e, &protocol.Item{Flags: protocol.Live | protocol.Copy, Item: m.Item, Payload: m.Payload})
 		case from != nil && c.link.peer == from.link.peer, c.mode == protocol.Quiet, fed && c.host:
-		case c.feed.takesFeed() && e.kind == item.Version && flags&protocol.Bulk == 0: // It may have had to ask for it.
+		case c.feed.takesFeed() && feeds:
 			if c.link.peer != m.Item.Author {
 				c.queue.push(e, relayed)
 			}

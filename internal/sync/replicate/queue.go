@@ -51,7 +51,9 @@ func (q *sendQueue) push(e *entry, m *protocol.Item) {
 		return
 	}
 	o := &outgoing{entry: e, flags: m.Flags, pushed: true, listable: true}
-	if c.link.writer.heldBytes+sizeOf(m) <= maxHeldBytes {
+	if lane != liveLane && c.shed.leavesToRelay(o) {
+		c.shed.list(o)
+	} else if c.link.writer.heldBytes+sizeOf(m) <= maxHeldBytes {
 		o.message, o.held = m, sizeOf(m)
 	}
 	q.add(lane, o)
@@ -82,6 +84,9 @@ func (q *sendQueue) onWant(m *protocol.Want) {
 		for _, o := range q.lanes[lane][before:] {
 			if o.listable = m.MayBeBare; slices.Contains(moved, o.entry) && c.shed.mayList(o) {
 				c.shed.list(o) // What waits for it does not need its blobs.
+			} else if c.shed.leavesToRelay(o) {
+				o.flags |= protocol.Live // It has been hinted at, and is late already.
+				c.shed.list(o)
 			}
 		}
 	}

@@ -257,6 +257,7 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.backlog.onWantBlobs(m)
 	case *protocol.NoBlobs:
 		c.space.blobs.backfill.onNoBlobs(c, m)
+		c.forwarding.onNoBlobs(m)
 	case *protocol.Preview:
 		c.space.previews.onPreview(c, m)
 	case *protocol.WantPreview:
@@ -279,6 +280,8 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.space.review.onDismiss(c, m)
 	case *protocol.FeedFrom:
 		c.feed.onFeedFrom(m)
+	case *protocol.Forward:
+		c.forwarding.onForward(m)
 	case *protocol.AskLoad:
 		c.feed.onAskLoad()
 	case *protocol.Load:

@@ -3,40 +3,30 @@ package replicate
 import (
 	"slices"
 
-	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
 
 // A relay has a space's records and a host's lease, and passes that host's live versions on through the gate.
-// It stores no item, gives no receipt and dials nobody. It first hears of a space when a host needs it.
+// It keeps recent items in memory and stores none, gives no receipt and dials nobody. It first hears of a space when a host needs it.
 
-// relayer remembers the versions that a relay has lately passed on. Two hosts may both send it one.
-type relayer struct {
-	space *space
-	ids   []item.ID
-	next  int
-}
-
-func (p *relayer) add(id item.ID) {
-	if len(p.ids) < maxPassed {
-		p.ids = append(p.ids, id)
-		return
-	}
-	p.ids[p.next], p.next = id, (p.next+1)%maxPassed
-}
+// relayer is a relay's part in a space.
+type relayer struct{ space *space }
 
 // feedsRelay reports whether this is a relay's channel to a host that sends it versions.
 func (fd *feed) feedsRelay() bool {
 	return fd.channel.space.relaying && fd.channel.host && fd.channel.mode == protocol.Feed
 }
 
-// isNewsToRelay reports whether a relay would pass an item on, should it be genuine.
+// isNewsToRelay reports whether a relay would pass an item on, should it be genuine. Two hosts may both send it one.
 func (fd *feed) isNewsToRelay(m *protocol.Item) bool {
-	return fd.feedsRelay() && goesByFeed(m) && m.Item.Space == fd.channel.space.id && !slices.Contains(fd.channel.space.relay.ids, m.Item.ID)
+	c := fd.channel
+	awaited := c.forwarding.waiting[m.Item.ID] != nil && m.Item.Kind.Carried() && m.Flags&protocol.Bare == 0
+	return fd.feedsRelay() && m.Item.Space == c.space.id && (awaited || goesByFeed(m) && c.link.n.carried.Get(c.space.id, m.Item.ID) == nil)
 }
 
-// passOn sends a verified version to a relay's readers. One that is far behind is skipped, and fetches it from its host.
-func (p *relayer) passOn(m *protocol.Item) error {
+// passOn sends a verified item to the readers that wait for it, or a live one to all.
+// One that is far behind is skipped, and fetches it from its host.
+func (p *relayer) passOn(m *protocol.Item, from *channel) error {
 	s := p.space
 	if len(s.absent(slices.Clone(m.Item.Heads))) > 0 {
 		return nil
@@ -44,7 +34,11 @@ func (p *relayer) passOn(m *protocol.Item) error {
 	if !s.entitled(m.Item) {
 		return errNotEntitled
 	}
-	p.add(m.Item.ID)
+	news := goesByFeed(m) && s.n.carried.Get(s.id, m.Item.ID) == nil
+	s.n.carried.Add(s.n.now, m)
+	if from.forwarding.came(m); !news {
+		return nil
+	}
 	s.steering.traffic.Add(s.n.now, sizeOf(m))
 	live := &protocol.Item{Flags: protocol.Live, Item: m.Item, Payload: m.Payload}
 	for _, c := range s.channels {

@@ -284,7 +284,7 @@ func (rt *routes) choosePrimary(best *channel, good, all []*channel, hope bool) 
 	switch {
 	case slices.Contains(good, old):
 		if best != old && best.serves() {
-			if at := later(best.link.liveness.wellSince, best.opened).Add(returnAfter); !s.n.reached(at) {
+			if at := later(best.link.liveness.wellSince, best.opened).Add(rt.returnAfter()); !s.n.reached(at) {
 				rt.chooseAt(at)
 			} else if best.link.liveness.justAnswered() {
 				rt.primary = best
@@ -307,6 +307,15 @@ func (rt *routes) choosePrimary(best *channel, good, all []*channel, hope bool) 
 			rt.primary = all[i]
 		}
 	}
+}
+
+// returnAfter is how long a preferred host must be well before this device goes back to it. Readers that
+// have carriers go one by one, since each needs a new one, and its new host serves it until then.
+func (rt *routes) returnAfter() time.Duration {
+	if rt.primary.feed.feeding.using == nobody {
+		return returnAfter
+	}
+	return returnAfter + returnSpread*time.Duration(rt.space.n.self[0])/256
 }
 
 func later(a, b time.Time) time.Time {

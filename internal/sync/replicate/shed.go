@@ -31,6 +31,11 @@ func (sh *shedder) mayList(o *outgoing) bool {
 		o.flags&(protocol.WantReceipt|protocol.Bare) == 0
 }
 
+// leavesToRelay reports whether an item should go without its blobs, so that those come by the reader's relay.
+func (sh *shedder) leavesToRelay(o *outgoing) bool {
+	return sh.mayList(o) && o.entry.carried() && sh.channel.feed.relay() != nil
+}
+
 // list makes an item that has only just been queued go without its blobs.
 func (sh *shedder) list(o *outgoing) {
 	o.flags |= protocol.Bare

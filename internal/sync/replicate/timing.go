@@ -53,6 +53,8 @@ const (
 	awayAfter    = 64
 	// returnAfter is how long a preferred host must be well before it is used again.
 	returnAfter = 10 * time.Second
+	// returnSpread is the time over which readers with carriers go back.
+	returnSpread = 2 * time.Minute
 	// lingerAfterRemoval is how long a removed device listens for a new grant.
 	lingerAfterRemoval = 10 * time.Minute
 )
