@@ -104,6 +104,7 @@ func (p Present) order(held Held, v Vote) order {
 	// lead is how long before the vote the item was held, by the offsets. Where the voter is the signer, they show nothing.
 	lead, measured := voted.Sub(signed.Add(-signer.Least)), voterCompared && signerCompared
 	reading, read := held.Date.by(v.Host)
+	agree := signed.Before(v.At)
 	if held.Date[0].Host == v.Host {
 		lead, measured = voted.Sub(held.Claimed), claimed
 	}
@@ -119,13 +120,11 @@ func (p Present) order(held Held, v Vote) order {
 			return voteFirst
 		}
 	// The signer had not compared its clock with the voter's. They must agree by themselves, or the lead be beyond doubt.
-	case claimedFirst:
-		if agree := signed.Before(v.At); agree && (!measured || lead > 0) || measured && lead > drift {
-			return itemFirst
-		}
-	case claimed && measured && lead <= 0:
+	case claimedFirst && (agree && (!measured || lead > 0) || measured && lead > drift):
+		return itemFirst
+	case claimed && !claimedFirst && measured && lead <= 0:
 		return voteFirst
-	case claimed && !measured && !signed.Before(v.At):
+	case !agree && (!measured || lead <= 0):
 		return voteSeemsFirst
 	}
 	return unknown
