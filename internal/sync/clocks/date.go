@@ -26,20 +26,27 @@ type Reading struct {
 
 // Date is a moment by the clocks of some hosts. The first reading is the most recent: that of the peer's own
 // clock if it is a host. No other device's clock is ever in one, since its error would tell who the device is.
-type Date []Reading
+type Date struct {
+	Readings []Reading
+	// Witness is set if it is by a host that has forgotten nothing. That had not voted for a cut which it did not know of.
+	Witness bool
+}
+
+// IsZero reports whether it says nothing.
+func (d Date) IsZero() bool { return len(d.Readings) == 0 }
 
 func (d Date) by(host Host) (time.Time, bool) {
-	i := slices.IndexFunc(d, func(r Reading) bool { return r.Host == host })
+	i := slices.IndexFunc(d.Readings, func(r Reading) bool { return r.Host == host })
 	if i < 0 {
 		return time.Time{}, false
 	}
-	return time.Unix(0, d[i].At), true
+	return time.Unix(0, d.Readings[i].At), true
 }
 
 // AppendTo encodes the date.
 func (d Date) AppendTo(b []byte) []byte {
-	b = append(b, byte(len(d)))
-	for _, r := range d {
+	b = append(flat.AppendBool(b, d.Witness), byte(len(d.Readings)))
+	for _, r := range d.Readings {
 		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(r.Host)), uint64(r.At))
 	}
 	return b
@@ -47,8 +54,9 @@ func (d Date) AppendTo(b []byte) []byte {
 
 // ReadDate decodes one.
 func ReadDate(r *flat.Reader) (d Date) {
+	d.Witness = r.Bool()
 	for range r.Uint8() {
-		d = append(d, Reading{Host(r.Uint64()), int64(r.Uint64())})
+		d.Readings = append(d.Readings, Reading{Host(r.Uint64()), int64(r.Uint64())})
 	}
 	return d
 }

@@ -50,7 +50,7 @@ type Present struct {
 
 // Judge orders an item and a cut. The item is first if no vote is earlier, and so many hosts voted later that the rest are no majority.
 func (p Present) Judge(held Held, b Ballot) Verdict {
-	if len(held.Date) == 0 {
+	if held.Date.IsZero() {
 		return NotBefore
 	}
 	voters, later, unordered := len(b.Hosts), 0, 0
@@ -59,8 +59,14 @@ func (p Present) Judge(held Held, b Ballot) Verdict {
 			voters++
 		}
 	}
-	verdict := Before
+	verdict, signer := Before, held.Date.Readings[0].Host
+	if held.Date.Witness && slices.Contains(b.Hosts, signer) {
+		later++
+	}
 	for _, v := range b.Votes {
+		if held.Date.Witness && v.Host == signer {
+			continue
+		}
 		switch p.order(held, v) {
 		case itemFirst:
 			later++
@@ -94,8 +100,8 @@ const (
 // voter's clock, from a comparison before the moment, and by the offsets of now. The claim is a third clock.
 func (p Present) order(held Held, v Vote) order {
 	voter, voterCompared := p.Offsets[v.Host]
-	signer, signerCompared := p.Offsets[held.Date[0].Host]
-	signed, voted := time.Unix(0, held.Date[0].At), v.At.Add(-voter.Most)
+	signer, signerCompared := p.Offsets[held.Date.Readings[0].Host]
+	signed, voted := time.Unix(0, held.Date.Readings[0].At), v.At.Add(-voter.Most)
 	// An offset of now says less about a moment the longer ago that is.
 	drift := p.Now.Sub(voted).Abs() / worstDrift
 	claimed := voterCompared && !held.Claimed.IsZero()
@@ -105,12 +111,12 @@ func (p Present) order(held Held, v Vote) order {
 	lead, measured := voted.Sub(signed.Add(-signer.Least)), voterCompared && signerCompared
 	reading, read := held.Date.by(v.Host)
 	agree := signed.Before(v.At)
-	if held.Date[0].Host == v.Host {
+	if held.Date.Readings[0].Host == v.Host {
 		lead, measured = voted.Sub(held.Claimed), claimed
 	}
 	switch {
 	case read && reading.Before(v.At):
-		if !measured || lead > 0 || claimedFirst || held.Date[0].Host == v.Host {
+		if !measured || lead > 0 || claimedFirst || held.Date.Readings[0].Host == v.Host {
 			return itemFirst
 		}
 	case read && !measured:

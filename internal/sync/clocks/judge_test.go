@@ -2,7 +2,7 @@ package clocks
 
 import (
 	"math/rand/v2"
-	"slices"
+	"reflect"
 	"testing"
 	"time"
 
@@ -48,15 +48,15 @@ type story struct {
 	author         clock
 	write, removal time.Duration
 	// restarted is set if host 0 has compared no clock since its start, and gone if it never comes back.
-	restarted, gone, authorLies bool
+	restarted, wiped, gone, authorLies bool
 }
 
 func (s story) verdict() Verdict {
 	const split, healed = time.Minute, 5 * time.Minute
 	signer, judge := s.hosts[0], s.hosts[1]
-	held := Held{Date: Date{{0, signer.at(s.write).UnixNano()}}}
+	held := Held{Date: Date{[]Reading{{0, signer.at(s.write).UnixNano()}}, !s.wiped}}
 	for i := 1; i < 3 && !s.restarted && !signer.resetBetween(0, s.write); i++ {
-		held.Date = append(held.Date, Reading{Host(i), compare(signer, s.hosts[i], 0, split-time.Second).Latest(signer.at(s.write)).UnixNano()})
+		held.Date.Readings = append(held.Date.Readings, Reading{Host(i), compare(signer, s.hosts[i], 0, split-time.Second).Latest(signer.at(s.write)).UnixNano()})
 	}
 	if held.Claimed = judge.at(healed).Add(-s.author.at(healed).Sub(s.author.at(s.write))); s.authorLies {
 		held.Claimed = epoch.AddDate(-50, 0, 0)
@@ -75,6 +75,7 @@ func between(r *rand.Rand, least, most time.Duration) time.Duration {
 
 func randomStory(r *rand.Rand) story {
 	s := story{write: between(r, 2*time.Minute, 4*time.Minute), restarted: r.IntN(3) == 0, gone: r.IntN(3) == 0}
+	s.wiped = s.restarted && r.IntN(2) == 0
 	near := []time.Duration{100 * time.Millisecond, time.Second, 50 * time.Second}[r.IntN(3)]
 	s.removal = s.write + between(r, -near, near)
 	return s
@@ -164,7 +165,7 @@ func TestAnEarlyWriteIsKnownToBeThoughAHostsClockIsReset(t *testing.T) {
 }
 
 func TestOneEarlierVoteOutweighsTheOthers(t *testing.T) {
-	held := Held{Date: Date{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}
+	held := Held{Date: Date{Readings: []Reading{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}}
 	votes := []Vote{{0, epoch.Add(-time.Second)}, {1, epoch.Add(time.Hour)}, {2, epoch.Add(time.Hour)}}
 	if (Present{epoch.Add(time.Hour), map[Host]Offset{0: {}, 1: {}, 2: {}}}).Judge(held, Ballot{[]Host{0, 1, 2}, votes}) == Before {
 		t.Error("a host had the cut first")
@@ -172,7 +173,7 @@ func TestOneEarlierVoteOutweighsTheOthers(t *testing.T) {
 }
 
 func TestTheVotesThatAreUnknownMustBeNoMajority(t *testing.T) {
-	held := Held{Date: Date{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}
+	held := Held{Date: Date{Readings: []Reading{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}}
 	votes := []Vote{{0, epoch.Add(time.Second)}, {1, epoch.Add(time.Second)}}
 	for known, want := range []Verdict{Open, Open, Before} {
 		if got := (Present{}).Judge(held, Ballot{[]Host{0, 1, 2}, votes[:known]}); got != want {
@@ -182,9 +183,9 @@ func TestTheVotesThatAreUnknownMustBeNoMajority(t *testing.T) {
 }
 
 func TestADateSurvivesItsEncoding(t *testing.T) {
-	date := Date{{7, -1}, {1 << 63, epoch.UnixNano()}}
+	date := Date{[]Reading{{7, -1}, {1 << 63, epoch.UnixNano()}}, true}
 	r := flat.NewReader(date.AppendTo(nil))
-	if got := ReadDate(&r); !r.Done() || !slices.Equal(got, date) {
+	if got := ReadDate(&r); !r.Done() || !reflect.DeepEqual(got, date) {
 		t.Errorf("got %v", got)
 	}
 }
