@@ -299,7 +299,7 @@ func TestReadersAreSpreadBeforeTheUplinkHasBeenMeasured(t *testing.T) {
 func TestReadersAreNotSpreadFromAnUplinkThatIsSeenToBeFast(t *testing.T) {
 	_, s := newStory(t, 30, 5)
 	s.capLinks(mbit(10_000))
-	s.edit(time.Second, s.readers...) // Until it has seen that, carriers stand by.
+	s.breaks() // Until it has seen that, carriers stand by.
 	for range 4 {
 		if s.edit(time.Second, s.readers...); s.sentBy(slices.Concat(s.hosts, s.relays)) > s.copies[s.busiest(s.hosts)] {
 			t.Fatalf("the write is sent by %v", s.copies)
