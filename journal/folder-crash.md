@@ -33,6 +33,7 @@ No crash was needed: the search ran after every start. Any rule that reads the t
 Now a download's record is marked as doubted in the flush that makes its staged file durable, and an edit's sum is noted before it is sent.
 Neither names a parent by itself. A doubted file with the bytes of no version becomes a conflict copy. A noted sum counts only if this device's own version with that sum exists.
 The price is one more commit of the index for each batch of downloads, and a flush before each batch of edits in place of only after it.
+In two runs of each build on a busy machine, a save took 30.5 and 30.8 ms at the median before, and 30.6 and 31.7 ms after. A cold sync of 10,000 files was no slower.
 
 ## Files from before a loss of track
 
