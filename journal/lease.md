@@ -61,7 +61,6 @@ The aim was 10% more at most, and hosts miss it. I guessed that renewals travell
 A connection between two hosts carries about 1,900 bytes a minute, where it carried 1,100, and two hosts often have two. Closing one would more than pay for the lease.
 That was not built, since moving a space to the other connection stops its pushes for a comparison.
 
-## Left open
+## Since then
 
-A device that reaches none of the hosts it knows believes a new host that says the change was confirmed. Signed votes that travel with the change would close that.
-They would need every host to keep them, and changes made by earlier versions have none.
+A device that reached none of the hosts it knew believed a new host that said the change was confirmed. [Signed votes](late-cuts.md) closed that.

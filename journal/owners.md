@@ -32,8 +32,8 @@ The search to two successions was run before the product's code was written, and
 One promise failed under every rule that keeps a dropped owner out: that a founder cannot harm their successor. No rule can keep it. A sole founder signs both "B follows me" and "C follows me", and
 the two records are alike in all but their hashes. A function of the set must seat both, neither, or one that the founder can pick. Only neither is no leak.
 
-So that case is narrowed outside the rules. It takes the founder's recovery secret. A peer holds a rival out unless a host or an owner brings it, so the succession that the hosts had first
-stands. And a genesis may name trustees, after which no owner was ever a quorum.
+So that case is narrowed outside the rules. It takes the founder's recovery secret. The succession that most hosts had first stands, and its rival is
+[void](late-cuts.md). And a genesis may name trustees, after which no owner was ever a quorum.
 
 ## Smaller choices
 

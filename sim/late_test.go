@@ -82,12 +82,19 @@ func succession(g *authority.Graph, by *peer, owner *peer) ([]*authority.Record,
 	return g.Enact(by.device, proposal, []authority.Approval{proposal.Approve(by.recovery)}, nil)
 }
 
+// relayedRetire passes on the owner's notice that a device is retired, and says nothing of its grants.
+func (s *space) relayedRetire(g *authority.Graph, p *peer) ([]*authority.Record, error) {
+	notice, err := s.owner.recovery.Retire(p.device.Chain())
+	s.w.must(err)
+	return one(authority.Draft{Kind: authority.KindRetire, Space: s.id, Seen: g.Heads(), Notice: &notice}.Sign(nil))
+}
+
 // changedNothing requires that nothing which the rogue signed has an effect on a peer.
 func (r *rogue) changedNothing(on *peer) {
 	r.w.t.Helper()
 	g := on.graphs[r.s.id]
 	for _, record := range r.signed {
-		if id := record.ID(); g != nil && (g.Live(id) || g.Has(id) && record.Voidable() && !g.IsVoid(id)) {
+		if id := record.ID(); g != nil && (g.Live(id) || g.Has(id) && record.NeedsConfirming() && !g.IsVoid(id)) {
 			r.w.t.Fatalf("on %s, the %s %.6s counts, which %s signed after its removal was confirmed", on, record.Kind(), id, r)
 		}
 	}
@@ -114,6 +121,15 @@ var lateActs = map[string]struct {
 			r.grant(n.spare[0], authority.Hold)
 			r.remove(append(slices.Clone(n.hosts), n.ben, n.cam)...)
 		},
+	},
+	"a laptop whose notice was only passed on lets someone in": {
+		func(n *bureau) *peer { n.linkLaptop(); return n.laptop },
+		func(n bureau) {
+			_, err := n.change(n.owner, func(g *authority.Graph) ([]*authority.Record, error) { return n.relayedRetire(g, n.laptop) })
+			n.w.must(err)
+			n.awaitConfirmed()
+		},
+		func(n bureau, r *rogue) { r.grant(n.w.person("accomplice"), authority.Admin) },
 	},
 	"a demoted admin removes a colleague": {
 		func(n *bureau) *peer { n.w.must(n.grant(n.owner, n.ada, n.root, authority.Admin)); return n.ada },
@@ -353,6 +369,10 @@ func playLate(t *testing.T, seed uint64) {
 			w.must(err)
 			records, err := succession(g, s.owner, s.owner) // The rogue has the recovery key too, and can sign a rival.
 			w.must(err)
+			if seed%5 == 0 {
+				retire, err := s.relayedRetire(g, signer)
+				return append(records, retire...), err
+			}
 			retire, err := g.Retire(s.owner.device, notice, nil)
 			return append(records, retire), err
 		}

@@ -62,8 +62,8 @@ func (g *Graph) aimsAt(c *cut, x *grant) bool {
 		return false
 	case c.record.relayed():
 		// Rule 7: whoever relays a notice has no say over what the device
-		// granted, so it cuts only grants that admit to knowing of it.
-		return c.at < x.at && g.pastOf(x.at).has(c.at)
+		// granted, so it cuts only grants that admit to knowing of it, or that are void.
+		return c.at < x.at && g.pastOf(x.at).has(c.at) || g.IsVoid(x.record.id)
 	default:
 		return !c.record.list().contains(x.record.id)
 	}

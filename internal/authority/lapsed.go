@@ -87,6 +87,9 @@ func (g *Graph) Moot(id RecordID) bool {
 	if !g.IsVoid(id) || r.kind == KindRetire && !g.Retired(r.Chain()) {
 		return false
 	}
+	if r.kind == KindGrant { // A signed retire says which grants stay.
+		return g.Reviewed(lookup[grant](g, id).signer.chain)
+	}
 	moot := false
 	g.supposeVoid(id, func(ended []*grant) { moot = len(ended) == 0 })
 	return moot

@@ -97,6 +97,15 @@ func (g *Graph) directGrant(p *person, s *scope, want Level) *grant {
 // the level. The grants may be in any order. Once the heads are held the answer
 // never changes; until then it is false.
 func (g *Graph) Entitled(id identity.DeviceID, on ScopeID, want Level, grants, heads []RecordID) bool {
+	return g.entitled(id, on, want, grants, heads, false)
+}
+
+// SeemedEntitled is Entitled for a peer that may not have known a grant to be void. What it wrote is kept, and counts for nothing.
+func (g *Graph) SeemedEntitled(id identity.DeviceID, on ScopeID, want Level, grants, heads []RecordID) bool {
+	return g.entitled(id, on, want, grants, heads, true)
+}
+
+func (g *Graph) entitled(id identity.DeviceID, on ScopeID, want Level, grants, heads []RecordID, despiteVoid bool) bool {
 	s, want, ok := g.goal(on, want)
 	past, held := g.viewOf(heads)
 	if !ok || !held {
@@ -113,7 +122,7 @@ func (g *Graph) Entitled(id identity.DeviceID, on ScopeID, want Level, grants, h
 				break
 			}
 		}
-		if x == nil || !past.has(x.at) || g.deadIn(x, past) {
+		if x == nil || !past.has(x.at) || g.deadIn(x, past) && (!despiteVoid || !g.belowVoid(x)) {
 			return false
 		}
 		named = append(named, x)

@@ -5,22 +5,32 @@ import (
 	"slices"
 )
 
-// A record that takes something away is late if its signer's right was ended by a cut that had not seen it.
+// A record is late if its signer's right was ended by a cut that had not seen it.
 // The records cannot tell which came first, so by the rules it counts. The hosts can tell, and a record
 // that they show to have come second is void: it stays, since others may name it, and it does nothing.
 // Answers are a function of the records and of which are void. This package does not decide that.
 
 // Voidable reports whether a record is of a kind that can be late, and so void.
-func (r *Record) Voidable() bool { return r.IsCut() || r.kind == KindSetting }
+// A late grant is dead by the rules, unless all that ends its device is a relayed retire.
+func (r *Record) Voidable() bool { return r.NeedsConfirming() || r.kind == KindGrant && !r.ByHosts() }
+
+// NeedsConfirming reports whether a record is a cut or a setting.
+func (r *Record) NeedsConfirming() bool { return r.IsCut() || r.kind == KindSetting }
 
 // AddVoid is [Graph.Add] for a record that is void. One that is not Voidable is added like any other.
 func (g *Graph) AddVoid(r *Record) error {
-	err := g.add(r, r.Voidable())
-	if err == nil && r.Voidable() {
-		if g.isVoid == nil {
-			g.isVoid = map[RecordID]bool{}
-		}
-		g.void, g.isVoid[r.id] = append(g.void, r.id), true
+	if !r.Voidable() || g.Has(r.id) {
+		return g.Add(r)
+	}
+	if g.isVoid == nil {
+		g.isVoid = map[RecordID]bool{}
+	}
+	g.isVoid[r.id] = true
+	err := g.add(r, true)
+	if err == nil {
+		g.void = append(g.void, r.id)
+	} else {
+		delete(g.isVoid, r.id)
 	}
 	return err
 }
@@ -79,10 +89,13 @@ func (g *Graph) endersOfRight(r *Record) iter.Seq[*cut] {
 		switch r.kind {
 		case KindSuccession:
 			cutsOf(g.rivalsOf(r))(yield)
-		case KindRetire:
+		case KindRetire, KindGrant:
 			for _, e := range g.enrolmentsOf(r.Signer()) {
+				if r.kind == KindGrant && (!e.dead || !g.mayOutlive(r, e)) {
+					continue
+				}
 				for ender := range e.retires {
-					if !yield(ender) {
+					if (r.kind == KindRetire || ender.record.relayed()) && !yield(ender) {
 						return
 					}
 				}
@@ -99,6 +112,21 @@ func (g *Graph) endersOfRight(r *Record) iter.Seq[*cut] {
 			}
 		}
 	}
+}
+
+// mayOutlive reports whether a grant is void, or else could be live, though its device is retired.
+func (g *Graph) mayOutlive(r *Record, e *enrolment) bool {
+	return !g.Reviewed(e.chain) || g.IsVoid(r.id) || g.Live(r.id)
+}
+
+// belowVoid reports whether a grant or one of its ancestors is void.
+func (g *Graph) belowVoid(x *grant) bool {
+	for ; x != nil; x = x.via {
+		if g.IsVoid(x.record.id) {
+			return true
+		}
+	}
+	return false
 }
 
 // rivalsOf yields the terms that a succession neither follows nor is followed by, unless one follows both.
@@ -138,6 +166,20 @@ func (g *Graph) LateSince(from int) (late []RecordID) {
 	}
 	for i := len(g.cuts) - 1; i >= 0 && g.cuts[i].at >= unseen; i-- {
 		consider(g.cuts[i].record)
+	}
+	for i := len(g.cuts) - 1; i >= 0 && g.cuts[i].at >= position(from); i-- {
+		for _, e := range g.retiredBy(g.cuts[i]) {
+			for _, x := range e.issued {
+				if x.at < position(from) {
+					consider(x.record)
+				}
+			}
+		}
+	}
+	for at := position(from); at < g.next(); at++ {
+		if x := formAt[grant](g, at); x != nil && x.signer.dead {
+			consider(x.record)
+		}
 	}
 	for _, s := range g.settings {
 		consider(s.record)

@@ -36,7 +36,7 @@ func TestAVoidCutKillsNothing(t *testing.T) {
 
 func TestTheSameVoidRecordsGiveTheSameAnswersInAnyOrder(t *testing.T) {
 	property(t, func(t *rapid.T, h history, g *Graph) {
-		void := drawVoid(t, h, g, KindRevoke, KindRemove, KindRetire, KindSetting)
+		void := drawVoid(t, h, g, KindRevoke, KindRemove, KindRetire, KindSetting, KindGrant)
 		one, other := must(g.Revised(void, nil)), must(h.replay(t, drawOrder(t), nil).Revised(void, nil))
 		sameIDs(t, "Members", one.Members(), other.Members())
 		h.eachQuestion(one, func(name string, scope ScopeID, _ Level) {

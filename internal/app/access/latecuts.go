@@ -65,6 +65,8 @@ func otherEffects(record *authority.Record) []string {
 		return nil
 	case authority.KindRetire:
 		return []string{fmt.Sprintf("retire the device %.12s", record.Chain().Device())}
+	case authority.KindGrant:
+		return []string{fmt.Sprintf("grant %s access", record.Level())}
 	case authority.KindSuccession:
 		return []string{"contest the change of owners"}
 	default:

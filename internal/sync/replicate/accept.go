@@ -110,7 +110,7 @@ func (s *space) needsPart(it *item.Item) bool {
 
 func (s *space) entitled(it *item.Item) bool {
 	return len(s.absent(slices.Clone(it.Heads))) == 0 &&
-		s.graph.Entitled(it.Author, it.Scope, s.levelFor(it), it.Grants, it.Heads)
+		s.graph.SeemedEntitled(it.Author, it.Scope, s.levelFor(it), it.Grants, it.Heads)
 }
 
 func sizeOf(m *protocol.Item) int { return len(m.Item.Raw) + len(m.Payload) }

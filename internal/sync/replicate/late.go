@@ -112,6 +112,7 @@ func (lr *lateRecords) added(id authority.RecordID, status recordStatus) {
 		lr.withheld = append(lr.withheld, id)
 	}
 	lr.store(id, status)
+	lr.space.voting.recheck()
 }
 
 // follow looks for what the records from a position on have made late.
@@ -263,7 +264,9 @@ func (lr *lateRecords) revise(flips []authority.RecordID) bool {
 		status := madeVoid
 		if !revised.IsVoid(id) {
 			status = inForce
-			s.pending.track(id, freshness.Change{})
+			if revised.Record(id).NeedsConfirming() {
+				s.pending.track(id, freshness.Change{})
+			}
 		}
 		lr.store(id, status)
 		s.n.audit(Audit{Kind: AuditRevised, Space: s.id, Record: revised.Record(id), Void: status == madeVoid})

@@ -82,7 +82,7 @@ func (rv *review) tick() {
 	s := rv.space
 	for len(rv.unplaced) > 0 {
 		r := rv.unplaced[0]
-		if r.Voidable() && !s.graph.Has(r.ID()) && s.late.verdict(r) != votes.Void {
+		if r.NeedsConfirming() && !s.graph.Has(r.ID()) && s.late.verdict(r) != votes.Void {
 			return
 		}
 		rv.unplaced = rv.unplaced[1:]

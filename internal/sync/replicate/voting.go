@@ -41,7 +41,7 @@ func (h *hostHistory) note(g *authority.Graph, r *authority.Record) (change fres
 // note follows the addition of a record, and returns what it did to the hosts.
 func (vo *voting) note(r *authority.Record) freshness.Change {
 	change := vo.past.note(vo.space.graph, r)
-	if r.Voidable() || !change.IsZero() {
+	if r.NeedsConfirming() || !change.IsZero() {
 		vo.subject = r.ID()
 		vo.recheck()
 	}

@@ -1,0 +1,60 @@
+# What is signed after a removal
+
+The rule is in [the reference](../docs/reference/lease.md#what-someone-signs-after-their-removal). This is why it is so.
+
+## The problem
+
+By the rules a cut counts even if its signer has lost the right, since the records cannot say which came first. Peers made up for that by keeping such a cut
+out of the graph when its signer handed it over in person. Any peer that had not yet heard of the removal was a way round. Through one reader's device, a retired laptop
+locked out a writer and had two hosts delete their copies. A demoted admin needed no carrier at all, and a replaced founder could leave a space with no members.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Someone else's cut waits outside the graph until it has its votes | Every cut then costs every device a wait and two more signatures, and the gate needs a second graph to refuse by. A write that cites a waiting cut cannot be stored, and is stranded if the cut never gets in. The signer's own graph has the cut, so a demoted admin who stays a member needs a way back all the same. Not built |
+| A new rule set, with a record that annuls a cut and carries the votes | A rule can check votes only against the hosts of some past, and a thief chooses the past: one with no hosts but their own. That would let them give access back. Not built |
+| **Every record enters the graph, and one that is shown to have come too late is void** | Nothing changes on the path of an ordinary cut, and anything may cite a void record. Each peer counts the votes among the hosts that it knows itself. The price is that answers depend on which records are void, and that a peer on the small side of a partition refuses for a while and then serves again |
+
+## When a record is void
+
+`go -C experiments run ./latecuts` tries every order of a removal and a late cut on three hosts, with stale votes and a change of hosts: about 58,600 states for each rule.
+
+| Rule | States in which a confirmed cut is void | States in which a late one is not |
+|---|---|---|
+| Void whenever late, with no votes | 13,480 | 0 |
+| One host's word | 5,248 | 0 |
+| Every host's vote | 0 | 1,944 |
+| Most hosts' votes | 896 | 0 |
+| and a host stops withholding when the hosts change | 768 | 0 |
+| **and a vote names the hosts that it was cast among** | 0 | 0 |
+
+The last rule first showed 800. Those were cuts that the new hosts confirmed after the old ones had found them void. The product never confirms a late cut without
+an admin, and the model had left that out.
+
+A vote names heads, not one record. So one signature covers a burst of cuts, a host's first vote covers all that an earlier version left, and a vote for a removal
+also shows what the host did not have then. That matters when the host is gone by the time the late cut turns up.
+
+## What stayed as it was
+
+A cut is still confirmed by answers on live connections, and not by signed votes. A signed vote outlives its host's disk, and the lease needs a majority that has the cut now.
+
+## What failed
+
+The simulation's schedules with a removed signer failed on 10 of the first 90 seeds.
+
+- I counted only the present hosts' latest votes. A change of hosts between the removal and the late cut then lost the proof. Hosts now keep all votes, and what most hosts of an earlier time opposed stays void.
+- A peer that the late cut itself had removed could get no votes, and a wiped host could not tell whose counted. Those two take a host's word, and votes can overrule it.
+- A rival succession in force makes the real owner's later records malformed, and hides the hosts that they added. Such a record now waits for the verdict, and for a succession half of the hosts are enough.
+- A device called its records current on the word of a host that it doubted.
+- A device that missed `host abandon` used to take the new host's word. Now the owner's signature is passed on like a vote.
+
+## Devices that have not heard of the lease
+
+No message can stop a device that is cut off and believes that the space has no hosts. So the only choice is not to say "confirmed". Waiting for every device would let one phone
+in a drawer hold up every removal. But such a device serves only those whom it knows, so it matters only when the cut ends something older than the hosts. A new space
+appoints its hosts before it enrols anyone, and never waits.
+
+## Left as it is
+
+A late horizon counts. An honest peer may have relied on it when it let someone in without history, so making it void could open old keys.
