@@ -231,12 +231,12 @@ type Graph struct {
 // may have been made in spite, so it waits for an admin's review.
 type LateCut struct {
 	Record string `json:"record"`
-	// Held is set if it is kept out of the graph, and has no effect unless it is accepted.
-	// Otherwise it got in: it stops service, and nothing is erased unless it is accepted.
+	// Held is set if the hosts found it void, so that it has no effect unless it is accepted.
+	// Otherwise it may have come in time: it stops service, and nothing is erased unless it is accepted.
 	Held bool `json:"held,omitempty"`
 	// By is the person who signed it.
 	By string `json:"by"`
-	// Also says in words what a held one would do besides ending grants.
+	// Also says in words what a held one would do besides ending grants. Such a one can only be turned down.
 	Also []string `json:"also,omitempty"`
 	// Grants are the grants that it would end, or that it ended and that nothing has replaced.
 	Grants []Grant `json:"grants"`

@@ -383,12 +383,21 @@ func playLate(t *testing.T, seed uint64) {
 
 	var removal []*authority.Record
 	confirmed := false
+	// A peer with an empty disk has to believe its first copy. So none is emptied while the rogue's could be taken for the real one.
+	everyoneHas := func(records ...*authority.Record) bool {
+		return !slices.ContainsFunc(w.peers, func(p *peer) bool {
+			g := p.graphs[s.id]
+			return p.disks > 0 && g == nil || g != nil && !p.hostile && slices.ContainsFunc(records, func(r *authority.Record) bool { return !g.Has(r.ID()) })
+		}) && s.owner.graphs[s.id] != nil
+	}
 	s.alsoAct = func() {
+		s.lostDisk = !everyoneHas(removal...) || slices.ContainsFunc(w.peers, func(p *peer) bool { return p.disks > 0 })
 		switch {
-		case removal == nil && s.owner.running() && s.owner.graphs[s.id] != nil && w.rand.IntN(6) == 0:
+		case removal == nil && s.owner.running() && everyoneHas() && w.rand.IntN(6) == 0:
 			w.net.heal()
 			w.net.split(signer, own, pick(w, s.hosts), pick(w, s.people[1:]))
 			removal, _ = s.change(s.owner, oust)
+			s.lostDisk = true
 		case removal == nil:
 		case !confirmed:
 			confirmed = !slices.ContainsFunc(removal, func(r *authority.Record) bool { return s.watched.confirmedAt[r.ID()].IsZero() })

@@ -159,7 +159,7 @@ func (cs *checks) onChecked(m *protocol.Checked) {
 		}
 	}
 	for _, id := range m.Confirmed {
-		if p := s.pending.find(id); p != nil && len(p.unheard) == 0 && cs.believed(p) {
+		if p := s.pending.find(id); p != nil && !s.pending.heldUp(p) && cs.believed(p) {
 			s.pending.confirm(p)
 		}
 	}

@@ -20,6 +20,8 @@ type lateRecords struct {
 	withheld []authority.RecordID
 	// undecided is set while the votes leave one open.
 	undecided bool
+	// hostInDoubt is set while one of those is a hold grant in force. No host is then added, since the record that would add it need not be late itself.
+	hostInDoubt bool
 	// stale is set if the votes have to be counted again.
 	stale bool
 	// void has the records that the store or this node's user has called void, and that are yet to be added.
@@ -199,7 +201,7 @@ func (lr *lateRecords) decide() (changed bool) {
 	// A second round, since a record that is void makes no other late.
 	for range 2 {
 		if len(lr.list) == 0 {
-			lr.undecided = false
+			lr.undecided, lr.hostInDoubt = false, false
 			break
 		}
 		flips := lr.count()
@@ -219,7 +221,7 @@ func (lr *lateRecords) count() (flips []authority.RecordID) {
 	s := lr.space
 	g, electorate := s.graph, s.voting.electorate()
 	var settled []authority.RecordID
-	lr.undecided = false
+	lr.undecided, lr.hostInDoubt = false, false
 	lr.list = slices.DeleteFunc(lr.list, func(id authority.RecordID) bool {
 		if !g.IsVoid(id) && len(g.Enders(g.Record(id))) == 0 {
 			settled = append(settled, id)
@@ -227,7 +229,7 @@ func (lr *lateRecords) count() (flips []authority.RecordID) {
 		}
 		switch verdict := s.voting.book.Judge(g, g.Record(id), electorate); {
 		case verdict == votes.Open:
-			lr.undecided = true
+			lr.undecided, lr.hostInDoubt = true, lr.hostInDoubt || !g.IsVoid(id) && g.Record(id).Level() == authority.Hold && g.Live(id)
 		case g.IsVoid(id) != (verdict == votes.Void):
 			flips = append(flips, id)
 			fallthrough

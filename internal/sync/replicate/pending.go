@@ -137,6 +137,11 @@ func (ps *pendingRecords) trackLosses(added []*authority.Record) {
 	}
 }
 
+// heldUp reports whether a record must stay pending, whoever has it.
+func (ps *pendingRecords) heldUp(p *pending) bool {
+	return len(p.unheard) > 0 || len(p.change.Added) > 0 && !p.trusted && ps.space.late.hostInDoubt
+}
+
 // isOwnCut reports whether this device made a record, and it changes neither the hosts nor the lease.
 func (ps *pendingRecords) isOwnCut(p *pending) bool {
 	r := ps.space.graph.Record(p.id)
@@ -242,7 +247,7 @@ func (ps *pendingRecords) recordsDurable() bool {
 // countVotes confirms the records that enough hosts have, earliest first.
 func (ps *pendingRecords) countVotes() {
 	for i := 0; i < len(ps.list); i++ {
-		if p := ps.list[i]; ps.hasVotes(p) && len(p.unheard) == 0 && !ps.space.late.bars(p.id) {
+		if p := ps.list[i]; ps.hasVotes(p) && !ps.heldUp(p) && !ps.space.late.bars(p.id) {
 			ps.confirm(p)
 			i--
 		}
