@@ -45,8 +45,9 @@ The simulation's schedules with a removed signer failed on 10 of the first 90 se
 
 - I counted only the present hosts' latest votes. A change of hosts between the removal and the late cut then lost the proof. Hosts now keep all votes, and what most hosts of an earlier time opposed stays void.
 - A peer that the late cut itself had removed could get no votes, and a wiped host could not tell whose counted. Those two take a host's word, and votes can overrule it.
-- A rival succession in force makes the real owner's later records malformed, and hides the hosts that they added. Such a record now waits for the verdict, and for a succession half of the hosts are enough.
-- A device called its records current on the word of a host that it doubted.
+- A rival succession in force makes the real owner's later records malformed, and hides the hosts that they added. Such a record now waits for the verdict, and half of the hosts are enough for it, as for a late change of hosts.
+- A device called its records current, and its own cuts confirmed, on the word of a host that it doubted.
+- The real hosts confirmed a thief's host, because the record that adds a host is its enrolment, and only its grant was late.
 - A device that missed `host abandon` used to take the new host's word. Now the owner's signature is passed on like a vote.
 
 ## Devices that have not heard of the lease

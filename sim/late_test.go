@@ -220,6 +220,12 @@ func TestARetiredLaptopsOwnHostIsNotBelieved(t *testing.T) {
 			if id := secret.entry.Version; n.laptop.received[id]+n.spare[0].received[id] > 0 {
 				t.Error("a new write reached the laptop, or its host")
 			}
+			guest := w.person("guest")
+			w.must(n.grant(n.ben, guest, n.root, authority.Read))
+			w.must(n.remove(n.ben, guest, n.root))
+			if n.ben.settle(); w.until(20*time.Second, func() bool { defer n.ben.settle(); return len(n.status(n.ben).Pending) == 0 }) {
+				t.Error("the colleague's own cut is confirmed on that host's word")
+			}
 			w.net.heal()
 			w.within(time.Minute, "the write reaches the real hosts", secret.reaches(n.cam))
 		})
@@ -387,7 +393,7 @@ func playLate(t *testing.T, seed uint64) {
 	everyoneHas := func(records ...*authority.Record) bool {
 		return !slices.ContainsFunc(w.peers, func(p *peer) bool {
 			g := p.graphs[s.id]
-			return p.disks > 0 && g == nil || g != nil && !p.hostile && slices.ContainsFunc(records, func(r *authority.Record) bool { return !g.Has(r.ID()) })
+			return p.disks > 0 && g == nil || g != nil && slices.ContainsFunc(records, func(r *authority.Record) bool { return !g.Has(r.ID()) })
 		}) && s.owner.graphs[s.id] != nil
 	}
 	s.alsoAct = func() {

@@ -174,6 +174,7 @@ func (cs *checks) onChecked(m *protocol.Checked) {
 func (cs *checks) believed(p *pending) bool {
 	c := cs.channel
 	s := c.space
-	return c.knownHost() && c.link.well() ||
-		(c.host || s.graph.IsOwner(c.link.peer)) && (p.trusted || s.voting.prove(p.id, s.pending.votersOn(p)))
+	owner := s.graph.IsOwner(c.link.peer)
+	return c.knownHost() && c.link.well() || owner && s.pending.cameWithFirstCopy(p) ||
+		(c.host || owner) && s.voting.prove(p.id, s.pending.votersOn(p))
 }

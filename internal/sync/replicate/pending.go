@@ -137,6 +137,20 @@ func (ps *pendingRecords) trackLosses(added []*authority.Record) {
 	}
 }
 
+// cameWithFirstCopy reports whether a record is trusted, though this device did not make it.
+func (ps *pendingRecords) cameWithFirstCopy(p *pending) bool {
+	g := ps.space.graph
+	return p.trusted && makerOf(g, g.Record(p.id)) != ps.space.n.self
+}
+
+// makerOf returns a record's signer, or for a device record that of the grant which it rests on.
+func makerOf(g *authority.Graph, r *authority.Record) identity.DeviceID {
+	if grant := g.Record(r.Target()); r.Kind() == authority.KindDevice && grant != nil {
+		return grant.Signer()
+	}
+	return r.Signer()
+}
+
 // heldUp reports whether a record must stay pending, whoever has it.
 func (ps *pendingRecords) heldUp(p *pending) bool {
 	return len(p.unheard) > 0 || len(p.change.Added) > 0 && !p.trusted && ps.space.late.hostInDoubt

@@ -41,11 +41,7 @@ func (ts *tightenings) note(g *authority.Graph, r *authority.Record) {
 	if !ts.hosted || ts.lease >= before {
 		return
 	}
-	t := tightening{id: r.ID(), by: r.Signer(), before: before}
-	if grant := g.Record(r.Target()); r.Kind() == authority.KindDevice && grant != nil {
-		t.by = grant.Signer()
-	}
-	ts.list = append(ts.list, t)
+	ts.list = append(ts.list, tightening{id: r.ID(), by: makerOf(g, r), before: before})
 }
 
 func (ts *tightenings) heard(t tightening, device identity.DeviceID, vote *votes.Vote) bool {

@@ -77,6 +77,11 @@ func (vo *voting) electorate() votes.Electorate {
 			}
 			e.Earlier = append(e.Earlier, t)
 		}
+		for _, p := range s.pending.list {
+			if !p.change.IsZero() {
+				e.Unconfirmed = append(e.Unconfirmed, p.id)
+			}
+		}
 		return e
 	}
 	return votes.Electorate{Owners: slices.DeleteFunc(slices.Clone(vo.book.Voters()), func(d identity.DeviceID) bool { return !s.graph.IsOwner(d) })}

@@ -29,6 +29,8 @@ type Electorate struct {
 	Owners []identity.DeviceID
 	// Earlier are the sets of hosts before those. What most of them once opposed stays void.
 	Earlier []Term
+	// Unconfirmed are the records that would change the hosts again.
+	Unconfirmed []authority.RecordID
 }
 
 // Term is a set of hosts, and the record that changed it.
@@ -98,8 +100,9 @@ func (b *Book) Judge(g *authority.Graph, r *authority.Record, e Electorate) Verd
 		return Upheld
 	case most(e.Hosts, knowsVoid), slices.ContainsFunc(enders, ownerOpposed):
 		return Void
-	case r.Kind() == authority.KindSuccession && len(enders) > 0 && len(e.Hosts) > 0 && !most(e.Hosts, func(host identity.DeviceID) bool { return !knowsVoid(host) }):
-		return Void // Half will do. A rival in force hides the hosts that the real owners added, and with them their votes.
+	case (r.Kind() == authority.KindSuccession || slices.Contains(e.Unconfirmed, id)) && len(enders) > 0 && len(e.Hosts) > 0 &&
+		!most(e.Hosts, func(host identity.DeviceID) bool { return !knowsVoid(host) }):
+		return Void // Half will do, since while such a record is in force it hides who the hosts have been, and so whose votes count.
 	}
 	return Open
 }
