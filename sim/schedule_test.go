@@ -27,6 +27,7 @@ func TestFaultSchedules(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSchedule(t, seed, 0, brief) })
 		t.Run(fmt.Sprint(seed, " with long faults"), func(t *testing.T) { playSchedule(t, seed, int(seed%2), long) })
 		t.Run(fmt.Sprint(seed, " with a removed signer"), func(t *testing.T) { playLate(t, seed) })
+		t.Run(fmt.Sprint(seed, " with a wrong date"), func(t *testing.T) { playWrongClocks(t, seed) })
 		t.Run(fmt.Sprint(seed, " with relays"), func(t *testing.T) { playRelayed(t, seed) })
 		t.Run(fmt.Sprint(seed, " with light devices"), func(t *testing.T) { playLight(t, seed) })
 		t.Run(fmt.Sprint(seed, " with erasures"), func(t *testing.T) { playErasing(t, seed) })

@@ -28,6 +28,12 @@ func (s *Service) accept(ctx context.Context, req schema.JoinRequest) (schema.Jo
 	}
 	id := t.Secret.id()
 	i, earlier := s.Table.Lookup(id)
+	if i.Received && i.State == schema.InvitationExpired && time.Now().Before(t.Expiry()) { // The inviter's clock may have been put right since.
+		if err := s.Table.Delete(id); err != nil {
+			return schema.Joined{}, err
+		}
+		i, earlier = Invitation{}, false
+	}
 	decided := func() bool {
 		err = s.SendAcceptance(t, !i.Heard)
 		i, _ = s.Table.Lookup(id)
@@ -118,7 +124,8 @@ func Refusal(state schema.InvitationState, expires time.Time) *schema.Error {
 	const askAgain = "ask for a new one"
 	switch state {
 	case schema.InvitationExpired:
-		return schema.Errorf(schema.CodeForbidden, "the invitation expired on %s", expires.Local().Format("2006-01-02 at 15:04 MST")).WithHint(askAgain)
+		return schema.Errorf(schema.CodeForbidden, "the invitation expired on %s", expires.Local().Format("2006-01-02 at 15:04 MST")).
+			WithHint("%s; if that time has not come, this device's clock or the inviter's is wrong, and the link works once it is right", askAgain)
 	case schema.InvitationUsed:
 		return schema.Errorf(schema.CodeForbidden, "the invitation has already been used by someone else").
 			WithHint("tell the person who sent it: if it was meant for you, they should revoke whoever used it and send a new one")

@@ -167,7 +167,8 @@ func (s *Service) Issue(t ticket, offer Invitation, image bool) (out schema.Invi
 func (s *Service) addInvitation(id ID, added Invitation) error {
 	return s.Table.Edit(func(all map[ID]Invitation) error {
 		maps.DeleteFunc(all, func(_ ID, old Invitation) bool {
-			return time.Since(old.Expires) > invitationMemory && (!old.Source || old.State != schema.InvitationAdmitted)
+			unsettled := old.State == schema.InvitationOpen || old.State == schema.InvitationWaiting // It may be only this clock that says so.
+			return time.Since(old.Expires) > invitationMemory && (!old.Source || old.State != schema.InvitationAdmitted) && (!unsettled || len(all) >= maxInvitations)
 		})
 		if len(all) >= maxInvitations {
 			return schema.Errorf(schema.CodeTooLarge, "this device has %d recent invitations, which is the most", len(all)).
@@ -260,7 +261,7 @@ func (s *Service) resolveInvitation(text string) (ID, error) {
 
 // CloseExpiredInvitations is called at intervals. Until the mailbox has been
 // read after an invitation's expiry, an acceptance made in time may lie in it.
-// From then on none is believed, whatever date it bears.
+// From then on none is believed, whatever date it bears. That is for good, so it takes another peer's clock too.
 func (s *Service) CloseExpiredInvitations() error {
 	if len(s.Table.Get()) == 0 {
 		return nil
@@ -270,7 +271,10 @@ func (s *Service) CloseExpiredInvitations() error {
 		s.attachedAt = time.Time{}
 		return nil
 	}
-	return s.CloseInvitations(schema.InvitationExpired, func(i Invitation) bool { return i.Expires.Before(readAt) })
+	return s.CloseInvitations(schema.InvitationExpired, func(i Invitation) bool {
+		lead, compared := s.Node.ClockLead(i.Space)
+		return compared && i.Expires.Before(readAt.Add(-lead))
+	})
 }
 
 // CloseInvitations puts some of the open invitations in a final state.

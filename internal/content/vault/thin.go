@@ -26,6 +26,7 @@ const (
 
 // Retention says which versions a device thins.
 type Retention struct {
+	// Now is by this device's clock. It counts only as far as another peer's agrees.
 	Now time.Time
 	// KeepFor, unless zero, is how long any version is kept once it has been superseded.
 	KeepFor time.Duration
@@ -38,8 +39,8 @@ type Retention struct {
 // Thin erases the versions of a document that retention does not keep. It returns how many, and
 // whether time alone will make more of them due.
 //
-// Dates and the marks of typing are their authors' claims. So a version goes only on the word of its own
-// author's later work, or an admin's: nothing that another writer signs makes it superseded.
+// Dates and the marks of typing are their authors' claims. So a version's age counts from when this device had it, and it
+// goes only on the word of its own author's later work, or an admin's: nothing that another writer signs makes it superseded.
 func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, policy Retention) (thinned int, more bool, _ error) {
 	doc, _ := v.node.Reader.Document(in.Space, resource)
 	if len(doc.Heads) != 1 || doc.SetAside > 0 || doc.Damaged {
@@ -55,10 +56,21 @@ func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, po
 	if err != nil {
 		return 0, false, err
 	}
-	h := v.authorship(in, log)
-	doomed, more := h.supersededSaves(policy.Now)
+	h, versions := v.authorship(in, log), make([]item.ID, len(log))
+	for i, r := range log {
+		versions[i] = r.Version
+	}
+	lead, compared := v.node.ClockLead(in.Space)
+	if compared {
+		h.held, compared = v.node.Reader.HeldBy(in.Space, versions)
+	}
+	if !compared {
+		return 0, true, nil
+	}
+	now := policy.Now.Add(-lead)
+	doomed, more := h.supersededSaves(now)
 	if policy.KeepFor > 0 {
-		doomed = append(doomed, h.expired(policy.Now.Add(-policy.KeepFor))...)
+		doomed = append(doomed, h.expired(now.Add(-policy.KeepFor))...)
 	}
 	if doomed = codec.SortIDs(doomed); len(doomed) == 0 {
 		return 0, more, nil
@@ -112,6 +124,8 @@ func isTyped(r Revision) bool { return r.Typed }
 type authorship struct {
 	log   []Revision
 	place map[item.ID]int
+	// held has by when this device had each version.
+	held []time.Time
 	// person numbers each version's author, and admin says whether that device is one now.
 	person []int
 	admin  []bool
@@ -172,10 +186,10 @@ func (h *authorship) supersededSaves(now time.Time) (due []item.ID, more bool) {
 		}
 		switch {
 		case i < from || !r.Typed || !typedOn[i] || spell == r.Version:
-		case now.Sub(r.Written) < wait:
+		case now.Sub(h.held[i]) < wait:
 			more = true
 		default:
-			if due = append(due, r.Version); now.Sub(h.log[h.place[spell]].Written) < wait {
+			if due = append(due, r.Version); now.Sub(h.held[h.place[spell]]) < wait {
 				open++
 			}
 		}
@@ -196,11 +210,11 @@ func (h *authorship) expired(before time.Time) (due []item.ID) {
 		if h.person[i] < people {
 			own = 1 << h.person[i]
 		}
-		if supersededBy[i]&(own|byAdmin) != 0 && !r.Locked && r.Written.Before(before) {
+		if supersededBy[i]&(own|byAdmin) != 0 && !r.Locked && h.held[i].Before(before) {
 			due = append(due, r.Version)
 		}
 		passed := supersededBy[i]
-		if !r.Locked && !r.Deleted && r.Written.Before(before) { // A deletion can still be undone.
+		if !r.Locked && !r.Deleted && h.held[i].Before(before) { // A deletion can still be undone.
 			if passed |= own; h.admin[i] {
 				passed |= byAdmin
 			}

@@ -118,6 +118,8 @@ func (d *decoder) message(t tag) Message {
 		return &FeedFrom{Carrier: d.Key()}
 	case tagForward:
 		return &Forward{To: d.Key(), IDs: d.ids()}
+	case tagClock:
+		return &Clock{Now: int64(d.Uint64()), Ended: authority.EndDate(d.Uint64())}
 	case tagAskLoad:
 		return &AskLoad{}
 	case tagLoad:

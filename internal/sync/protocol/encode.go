@@ -54,6 +54,7 @@ const (
 	tagWantVotes
 	tagVotes
 	tagForward
+	tagClock
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

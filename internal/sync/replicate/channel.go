@@ -47,6 +47,7 @@ type channel struct {
 	checks    checks
 	votes     voteFlow
 	lease     channelLease
+	clock     channelClock
 
 	// Content that comes in.
 	intake   intake

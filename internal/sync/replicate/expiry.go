@@ -10,12 +10,26 @@ import (
 
 // expiries revokes the grants whose end dates have come. The hosts do that, so the granter
 // need not be online. In a space without hosts, any device does that has the right.
+//
+// A revocation is for good, and any one clock may be wrong. So once a date has come by its own clock, a node:
+//
+//  1. revokes, if another member says so too, and no more hosts deny it than agree;
+//  2. or else goes on serving, if a host or a member who does not rely on the grant denies it;
+//  3. or else serves nobody, until it hears one or the other.
+//
+// Its own clock may be the slow one, so a date has also come if an owner's device and another both say so.
 type expiries struct {
 	space *space
 	// dated are the grants with an end date that this node has yet to see to, the earliest first.
 	dated []*authority.Record
 	// renewed are past their dates, and last as long as the grants that renew them.
 	renewed []*authority.Record
+	// denied is how many of dated are under rule 2.
+	denied int
+	// dates are all the end dates that the space has had, in order.
+	dates []authority.EndDate
+	// attested is the latest that has come by the word of an owner's device and another.
+	attested authority.EndDate
 }
 
 func (x *expiries) note(r *authority.Record) {
@@ -30,7 +44,10 @@ func (x *expiries) note(r *authority.Record) {
 	}
 	if r.Until() != 0 {
 		at, _ := slices.BinarySearchFunc(x.dated, r, func(a, b *authority.Record) int { return cmp.Compare(a.Until(), b.Until()) })
-		x.dated = slices.Insert(x.dated, at, r)
+		x.dated, x.denied = slices.Insert(x.dated, at, r), min(x.denied, at)
+		if at, known := slices.BinarySearch(x.dates, r.Until()); !known {
+			x.dates = slices.Insert(x.dates, at, r.Until())
+		}
 		x.space.wakeIn(0)
 	}
 }
@@ -38,31 +55,106 @@ func (x *expiries) note(r *authority.Record) {
 // pending reports whether there is a date to wait for. A copy that is still being fetched may lack the revocation.
 func (x *expiries) pending() bool {
 	s := x.space
-	return len(x.dated) > 0 && s.witnessed && (s.host || len(s.graph.Hosts()) == 0)
+	return len(x.dated) > x.denied && s.witnessed && (s.host || len(s.graph.Hosts()) == 0)
 }
 
-func (x *expiries) next() time.Time { return time.Unix(int64(x.dated[0].Until()), 0) }
+func timeOf(date authority.EndDate) time.Time { return time.Unix(int64(date), 0) }
 
-// overdue reports whether a date has passed since the last tick, as it may have while the node was off.
-func (x *expiries) overdue() bool { return x.pending() && x.space.n.reached(x.next()) }
+func (x *expiries) next() time.Time { return timeOf(x.dated[x.denied].Until()) }
+
+// overdue reports whether a date has passed that is not settled: under rule 3, or since the last tick, as while the node was off.
+func (x *expiries) overdue() bool {
+	return x.pending() && (x.space.n.reached(x.next()) || x.dated[x.denied].Until() <= x.attested)
+}
+
+// ended returns the latest date that has come, and books a tick for the next.
+func (x *expiries) ended() authority.EndDate {
+	s := x.space
+	come, _ := slices.BinarySearch(x.dates, authority.EndDate(max(0, s.n.now.Unix())+1))
+	if come < len(x.dates) {
+		s.wakeAt(timeOf(x.dates[come]))
+	}
+	if come == 0 {
+		return 0
+	}
+	return x.dates[come-1]
+}
+
+func (x *expiries) attest() {
+	var byOwner, latest, second authority.EndDate
+	for _, c := range x.space.channels {
+		if ended := c.clock.theirs.Ended; ended > 0 && c.membership == authority.Member {
+			if latest, second = max(latest, ended), max(second, min(latest, ended)); x.space.graph.IsOwner(c.link.peer) {
+				byOwner = max(byOwner, ended)
+			}
+		}
+	}
+	x.attested = min(byOwner, second)
+}
+
+// opinions reports whether rule 1 holds for a grant whose date has come by this node's clock, and whether rule 2 does.
+func (x *expiries) opinions(grant *authority.Record) (agreed, denied bool) {
+	s := x.space
+	hostsFor, hostsAgainst := 1, 0
+	for _, c := range s.channels {
+		switch {
+		case c.membership != authority.Member || c.clock.heardAt.IsZero():
+		case c.clock.theirs.Ended >= grant.Until():
+			if agreed = true; c.host {
+				hostsFor++
+			}
+		case c.host:
+			denied, hostsAgainst = true, hostsAgainst+1
+		case !denied:
+			person, _ := s.graph.PersonOf(c.link.peer)
+			denied = !s.graph.ReliesOn(person, grant.Audience())
+		}
+	}
+	return agreed && hostsFor >= hostsAgainst, denied
+}
 
 func (x *expiries) tick() {
 	s := x.space
-	for x.pending() && s.due(x.next()) {
-		grant := x.dated[0]
-		x.dated = x.dated[1:]
-		if s.graph.Renewed(grant.ID()) {
-			x.renewed = append(x.renewed, grant)
-			s.wakeChannels()
-			continue
+	if s.graph == nil {
+		return
+	}
+	x.attest()
+	ended, wasOverdue := x.ended(), x.overdue()
+	for _, c := range s.channels {
+		c.tellClock(ended)
+	}
+	for x.denied = 0; x.overdue(); {
+		grant := x.dated[x.denied]
+		if agreed, denied := x.opinions(grant); x.settle(grant, agreed) {
+			x.dated = remove(x.dated, grant)
+		} else if denied {
+			x.denied++
+		} else {
+			return
 		}
-		cut, err := s.graph.Expire(s.n.cfg.Device, grant.ID())
-		if cut != nil {
-			err = s.apply([]*authority.Record{cut}, nil)
-		}
-		if err != nil {
-			s.n.cfg.Log.Debug("a grant's end is left to other peers", "error", err)
-		}
+	}
+	if wasOverdue {
 		s.wakeChannels()
 	}
+}
+
+// settle revokes a grant if that is agreed, and reports whether there is no more to do about it.
+func (x *expiries) settle(grant *authority.Record, agreed bool) bool {
+	s := x.space
+	if s.graph.Renewed(grant.ID()) {
+		x.renewed = append(x.renewed, grant)
+		return true
+	} else if !agreed && s.graph.Live(grant.ID()) {
+		return false
+	}
+	cut, err := s.graph.Expire(s.n.cfg.Device, grant.ID())
+	if cut != nil && !agreed {
+		return false
+	} else if cut != nil {
+		err = s.apply([]*authority.Record{cut}, nil)
+	}
+	if err != nil {
+		s.n.cfg.Log.Debug("a grant's end is left to other peers", "error", err)
+	}
+	return true
 }

@@ -224,6 +224,7 @@ func (s *space) insert(st stored) *entry {
 		e.doc = sc.document(it.Resource)
 		e.doc.link(e, it.Parents)
 		e.doc.add(e)
+		s.ages.newest = max(s.ages.newest, e.ref)
 		e.doc.noteNeeds(e, it.Needs)
 		e.doc.judge(e)
 		e.claimVouches()

@@ -66,6 +66,8 @@ const (
 	tagVote
 	// tagLate has a late record's ID, and its recordStatus.
 	tagLate
+	// tagHeldBy has a time, in Unix seconds, by which all the entries before it were here.
+	tagHeldBy
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

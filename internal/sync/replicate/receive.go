@@ -229,6 +229,8 @@ func (c *channel) handle(m protocol.Message) error {
 		c.votes.onVoids(m)
 	case *protocol.Close:
 		c.detach()
+	case *protocol.Clock:
+		c.onClock(m)
 	default:
 		if c.membership != authority.Stranger {
 			return c.handleContent(m)

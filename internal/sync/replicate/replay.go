@@ -110,6 +110,8 @@ func (n *Node) replay() error {
 			}
 		case tagEnacted, tagLinking:
 			s.restoreStage(tag, ref, r.Key(), r.Key())
+		case tagHeldBy:
+			s.noteDate(ref, int64(r.Uint64()))
 		case tagShown:
 			s.previews.noteShown(r.Key(), r.Key(), r.Key(), ref)
 		case tagStrippedItem:

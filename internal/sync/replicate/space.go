@@ -75,6 +75,7 @@ type space struct {
 	previews previews
 	arrivals arrivals
 	recounts recounts
+	ages     ages
 
 	// Items on their way to being safe.
 	outbox    outbox
@@ -208,6 +209,7 @@ func (s *space) tick() {
 		c.hints.tick()
 		c.shed.tick()
 	}
+	s.tickAges()
 	s.steering.tick()
 	s.blobs.tickDemands()
 	s.blobs.backfill.tick()

@@ -1,0 +1,191 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+)
+
+const (
+	day  = 24 * time.Hour
+	year = 365 * day
+)
+
+// setClock restarts a peer with its clock so far ahead.
+func (p *peer) setClock(ahead time.Duration) {
+	p.w.logf("%s's clock is set %v ahead", p, ahead)
+	if p.node != nil {
+		p.crash()
+	}
+	p.skew = ahead
+	p.start()
+}
+
+// expire applies a limit of 90 days by the device's own clock, and returns how many versions that erased.
+func (d *desk) expire(by *peer, of *write) int {
+	d.w.t.Helper()
+	d.w.run(2 * time.Minute)
+	thinned, _, err := by.vault.Thin(d.w.t.Context(), of.entry.Scope, of.entry.Resource, vault.Retention{Now: by.clock(), KeepFor: 90 * day})
+	d.w.must(err)
+	by.settle()
+	return thinned
+}
+
+func (d *desk) drafts(by *peer) (last *write) {
+	for range 4 {
+		last = d.story(by, 100)
+	}
+	d.w.run(2 * time.Minute)
+	return last
+}
+
+func TestOneWrongClockExpiresNoVersion(t *testing.T) {
+	stories := map[string]func(*desk) *write{
+		"the owner's is fast": func(d *desk) *write {
+			defer d.owner.setClock(year)
+			return d.drafts(d.owner)
+		},
+		"a writer's was slow": func(d *desk) *write {
+			d.ann.setClock(-year)
+			return d.drafts(d.ann)
+		},
+		"the owner's was slow": func(d *desk) *write {
+			d.owner.setClock(-year)
+			defer d.owner.setClock(0)
+			return d.drafts(d.owner)
+		},
+		"the owner's was slow, offline": func(d *desk) *write {
+			d.w.net.split(d.owner)
+			d.owner.setClock(-year)
+			last := d.drafts(d.owner)
+			d.owner.setClock(0)
+			d.w.net.heal()
+			return last
+		},
+		"a host's is fast": func(d *desk) *write {
+			defer d.hosts[0].setClock(year)
+			return d.drafts(d.ann)
+		},
+		"a host's was slow": func(d *desk) *write {
+			d.hosts[0].setClock(-year)
+			defer d.hosts[0].setClock(0)
+			return d.drafts(d.ann)
+		},
+	}
+	for name, story := range stories {
+		for _, hosts := range []int{1, 3} {
+			t.Run(fmt.Sprint(name, " with ", hosts), func(t *testing.T) {
+				d := newDesk(t, hosts)
+				last := story(d)
+				if n := d.expire(d.owner, last); n != 0 {
+					t.Fatalf("%d versions were erased within minutes", n)
+				}
+				for _, p := range d.w.peers { // Now the time has really passed.
+					p.setClock(91 * day)
+				}
+				if n := d.expire(d.owner, last); n != 3 {
+					t.Fatalf("after 91 days %d of 3 versions were erased", n)
+				}
+			})
+		}
+	}
+}
+
+func TestAFastClockThinsNoFreshTyping(t *testing.T) {
+	d := newDesk(t, 3)
+	y := d.newStory(d.ann, 3)
+	y.types(30)
+	d.w.run(2 * time.Minute)
+	d.ann.setClock(year)
+	if n := d.expire(d.ann, y.last); n != 0 {
+		t.Fatalf("%d saves were thinned within minutes", n)
+	}
+	if d.w.run(10 * time.Minute); d.expire(d.ann, y.last) == 0 {
+		t.Fatal("none was thinned in its time")
+	}
+}
+
+func (d *desk) levelOf(p, on *peer) authority.Level { return on.graphs[d.id].DeviceLevel(p.id, d.root) }
+
+func TestOneWrongClockNeitherEndsNorProlongsAccess(t *testing.T) {
+	for _, hosts := range []int{0, 1, 2, 3} {
+		for _, wrong := range []string{"a host", "the granter", "the guest"} {
+			for _, by := range []time.Duration{year, -year} {
+				if hosts == 0 && (wrong == "a host" || wrong == "the granter" && by < 0) {
+					continue // With no host, it is the granter's own device that must find that the date has come.
+				}
+				t.Run(fmt.Sprint(hosts, " hosts, ", wrong, " off by ", by), func(t *testing.T) {
+					d := newDesk(t, hosts)
+					temp := d.w.person("temp")
+					d.grantFor(temp, 5*time.Minute)
+					d.w.run(10 * time.Second)
+					switch wrong {
+					case "a host":
+						d.hosts[0].setClock(by)
+					case "the granter":
+						d.owner.setClock(by)
+					default:
+						temp.setClock(by)
+					}
+					d.w.run(2 * time.Minute)
+					before := d.story(d.ann, 100)
+					d.w.within(20*time.Second, "the guest still gets what is written", func() bool { return before.readBy(temp) == nil })
+					if d.w.run(3*time.Minute + 10*time.Second); d.levelOf(temp, d.ann) != authority.None {
+						t.Error("the grant has outlived its date")
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAGuestWhoseClockIsSlowGetsNothingFromALoneHostAfterTheDate(t *testing.T) {
+	d := newDesk(t, 1)
+	temp := d.w.person("temp")
+	d.grantFor(temp, time.Minute)
+	d.w.run(10 * time.Second)
+	temp.crash()
+	d.w.run(10 * time.Second)
+	unseen := d.story(d.ann, 100)
+	d.w.within(10*time.Second, "it is saved", unseen.isSaved)
+	for _, p := range []*peer{d.owner, d.admin, d.ann, d.bert} {
+		p.crash()
+	}
+	d.w.run(2 * time.Minute)
+	clear(temp.received)
+	temp.setClock(-year)
+	if d.w.run(time.Minute); temp.received[unseen.entry.Version] > 0 {
+		t.Fatal("it was served after its date")
+	}
+	d.ann.start()
+	d.w.within(20*time.Second, "the grant ends", func() bool { return d.levelOf(temp, d.hosts[0]) == authority.None })
+}
+
+// playWrongClocks is a fault schedule in which one machine's clock is set back and forth. Meanwhile
+// devices apply a limit of 90 days, and a guest has a grant for a month. Neither may take effect.
+func playWrongClocks(t *testing.T, seed uint64) {
+	t.Helper()
+	r := newSchedule(t, seed, 0, pace(seed%2))
+	w, guest := r.w, r.w.person("guest")
+	r.grantFor(guest, 30*day)
+	w.run(5 * time.Second)
+	wrong := pick(w, w.peers)
+	r.alsoAct = func() {
+		if w.rand.IntN(8) == 0 {
+			wrong.setClock(pick(w, []time.Duration{year, -year, 100 * day, -time.Hour, 0}))
+		}
+		if by := pick(w, r.people); by.running() && len(r.writes) > 0 {
+			of := pick(w, r.writes).entry
+			if n, _, _ := by.vault.Thin(t.Context(), of.Scope, of.Resource, vault.Retention{Now: by.clock(), KeepFor: 90 * day}); n > 0 {
+				t.Fatalf("%s expired %d versions", by, n)
+			}
+			by.settle()
+		}
+	}
+	if r.play(); r.owner.graphs[r.id].DeviceLevel(guest.id, r.root) == authority.None {
+		t.Error("the guest's grant was ended early")
+	}
+}
