@@ -299,9 +299,18 @@ func TestReadersAreSpreadBeforeTheUplinkHasBeenMeasured(t *testing.T) {
 func TestReadersAreNotSpreadFromAnUplinkThatIsSeenToBeFast(t *testing.T) {
 	_, s := newStory(t, 30, 5)
 	s.capLinks(mbit(10_000))
-	s.breaks() // Until it has seen that, carriers stand by.
+	spread := func() bool {
+		s.edit(time.Second, s.readers...)
+		return s.sentBy(slices.Concat(s.hosts, s.relays)) > s.copies[s.busiest(s.hosts)]
+	}
+	// Carriers stand by until it has seen that, which takes a few writes, and not the wait that follows a lull.
+	for began := s.w.now; s.w.now.Sub(began) < fanout.ShrinkAfter/4; {
+		if !spread() {
+			break
+		}
+	}
 	for range 4 {
-		if s.edit(time.Second, s.readers...); s.sentBy(slices.Concat(s.hosts, s.relays)) > s.copies[s.busiest(s.hosts)] {
+		if spread() {
 			t.Fatalf("the write is sent by %v", s.copies)
 		}
 	}
