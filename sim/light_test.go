@@ -365,6 +365,7 @@ func TestOwnWorkIsDroppedOnlyOnceTwoHostsHaveIt(t *testing.T) {
 		w.within(20*time.Second, "it is saved", own.isSaved)
 		w.run(15 * time.Second)
 		w.net.split(a.phone)
+		a.phone.node.Commit() // The mark that it is replicated is otherwise synced at a random time within 20 s.
 		a.phone.restart()
 		if kept := own.offlineOn(a.phone); kept != wantKept || own.state() != replicate.Replicated {
 			t.Errorf("with %d hosts it is kept: %t, and after a restart is %v", hosts, kept, own.state())

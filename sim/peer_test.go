@@ -61,6 +61,8 @@ type peer struct {
 	slept time.Duration
 	// skew is how far its clock has been set ahead.
 	skew time.Duration
+	// comparedAt is when each other peer last told this process the time.
+	comparedAt map[identity.DeviceID]time.Time
 	// uplink and downlink are what all its connections share.
 	uplink, downlink line
 	// dials counts its attempts to connect.
@@ -147,6 +149,8 @@ func (p *peer) start() {
 	p.listed = map[item.ID]bool{}
 	p.destroyed = map[item.ID]authority.ScopeID{}
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
+	p.comparedAt = map[identity.DeviceID]time.Time{}
+	p.slept = 0 // A start reads the wall clock, which ran on.
 	now := p.clock
 	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,
 		Budget: p.budget, Overhead: p.overhead, NeverWait: true, AlwaysPreview: p.previews,
@@ -340,6 +344,9 @@ func (p *peer) audit(a replicate.Audit) {
 		maps.DeleteFunc(p.reliedOn, func(id item.ID, _ bool) bool { return p.w.items[id].Scope == a.Scope })
 		maps.DeleteFunc(p.destroyed, func(_ item.ID, scope authority.ScopeID) bool { return scope == a.Scope })
 	case replicate.AuditReceipt:
+		if it := p.w.items[a.ID]; it != nil && it.Author == p.id && p.w.savers[a.ID].peer == nil {
+			p.w.savers[a.ID] = p.w.byID[a.Peer].asSaver(p.graphs[a.Space])
+		}
 	}
 }
 
@@ -392,6 +399,7 @@ func (p *peer) sent(to *peer, frame []byte) {
 	case *protocol.Check, *protocol.Checked:
 		detail = fmt.Sprintf("%.6s", m)
 	case *protocol.Renewed:
+		to.comparedAt[p.id] = w.now
 		detail = fmt.Sprintf("%+v", m)
 	case *protocol.Want:
 		detail = fmt.Sprintf("%.6s", m.IDs)

@@ -28,6 +28,7 @@ func TestFaultSchedules(t *testing.T) {
 		t.Run(fmt.Sprint(seed, " with long faults"), func(t *testing.T) { playSchedule(t, seed, int(seed%2), long) })
 		t.Run(fmt.Sprint(seed, " with a removed signer"), func(t *testing.T) { playLate(t, seed) })
 		t.Run(fmt.Sprint(seed, " with a wrong date"), func(t *testing.T) { playWrongClocks(t, seed) })
+		t.Run(fmt.Sprint(seed, " with removals and a wrong clock"), func(t *testing.T) { playRemovals(t, seed) })
 		t.Run(fmt.Sprint(seed, " with relays"), func(t *testing.T) { playRelayed(t, seed) })
 		t.Run(fmt.Sprint(seed, " with light devices"), func(t *testing.T) { playLight(t, seed) })
 		t.Run(fmt.Sprint(seed, " with erasures"), func(t *testing.T) { playErasing(t, seed) })
@@ -150,6 +151,7 @@ func (r *schedule) play() []byte {
 	last := r.write(r.owner, r.root, "last")
 	w.within(20*time.Second, "a last write is replicated", func() bool { return last.state().String() == "replicated" })
 	r.converge(60 * time.Second)
+	r.checkOrder()
 	return w.history.Sum(nil)
 }
 

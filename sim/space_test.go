@@ -35,7 +35,8 @@ type write struct {
 	entry   vault.Entry
 	content []byte
 	// saved is set once the author's peer has said so.
-	saved bool
+	saved           bool
+	madeAt, savedAt time.Time
 }
 
 func (w *world) space(owner *peer, hosts ...*peer) *space {
@@ -66,6 +67,7 @@ func (s *space) change(by *peer, build func(*authority.Graph) ([]*authority.Reco
 	for _, r := range records {
 		if s.watched != nil && r.IsCut() {
 			s.watched.cuts = append(s.watched.cuts, cutMade{r.ID(), by})
+			s.watched.madeAt[r.ID()] = s.w.now
 		}
 	}
 	if slices.ContainsFunc(records, (*authority.Record).IsCut) {
@@ -162,7 +164,7 @@ func (s *space) tryPut(by *peer, scope authority.ScopeID, path string, content [
 		return nil, err
 	}
 	s.w.logf("%s writes %.6s to %.6s", by, entry.Version, scope)
-	wr := &write{author: by, entry: entry, content: content}
+	wr := &write{author: by, entry: entry, content: content, madeAt: s.w.now}
 	s.writes = append(s.writes, wr)
 	return wr, nil
 }
@@ -190,7 +192,9 @@ func (wr *write) state() replicate.State {
 }
 
 func (wr *write) isSaved() bool {
-	wr.saved = wr.saved || wr.state() >= replicate.Saved
+	if !wr.saved && wr.state() >= replicate.Saved {
+		wr.saved, wr.savedAt = true, wr.author.w.now
+	}
 	return wr.saved
 }
 

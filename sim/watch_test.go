@@ -21,8 +21,8 @@ const (
 type watch struct {
 	*space
 	// cuts are those that have been made, and confirmedAt has the ones that their authors call confirmed.
-	cuts        []cutMade
-	confirmedAt map[authority.RecordID]time.Time
+	cuts                []cutMade
+	madeAt, confirmedAt map[authority.RecordID]time.Time
 	// durableSince says since when each host has had each write on its disk.
 	durableSince map[*peer]map[item.ID]time.Time
 	hostsSince   map[*peer]hostsKnown
@@ -42,6 +42,7 @@ type cutMade struct {
 func (s *space) watch() {
 	wa := &watch{space: s, confirmedAt: map[authority.RecordID]time.Time{}, durableSince: map[*peer]map[item.ID]time.Time{},
 		hostsSince: map[*peer]hostsKnown{}}
+	wa.madeAt = map[authority.RecordID]time.Time{}
 	s.watched, s.w.onSend = wa, wa.checkExposure
 	var look func()
 	look = func() {

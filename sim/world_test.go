@@ -34,6 +34,8 @@ type world struct {
 	// items are all that any peer has stored, and hosted says which community peers ever have.
 	items  map[item.ID]*item.Item
 	hosted map[item.ID][]*peer
+	// savers are the peers that gave each write its first receipt.
+	savers map[item.ID]saver
 	// erasable are the items that an erasure has listed.
 	erasable map[item.ID]bool
 	// history digests every frame with its time, to show that a seed replays exactly.
@@ -62,7 +64,7 @@ func worldOf(t testing.TB, seed uint64) *world {
 	t.Cleanup(func() { runtime.GOMAXPROCS(procs) })
 	w := &world{t: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 1)), now: epoch, byID: map[identity.DeviceID]*peer{}, history: sha256.New(),
 		items: map[item.ID]*item.Item{}, hosted: map[item.ID][]*peer{}}
-	w.erasable = map[item.ID]bool{}
+	w.erasable, w.savers = map[item.ID]bool{}, map[item.ID]saver{}
 	w.net = network{w: w, delay: 20 * time.Millisecond, cut: map[[2]*peer]bool{}}
 	return w
 }

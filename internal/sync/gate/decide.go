@@ -102,7 +102,7 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return allow((m.Standing == 0 || v.known(to)) && v.mayKnow(to, m.Heads...) && v.mayKnow(to, m.Landmarks...))
 	case *protocol.Records:
 		return allow(!slices.ContainsFunc(m.List, func(r *authority.Record) bool { return !v.mayKnow(to, r.ID()) }))
-	case *protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.Receipt:
+	case *protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.Receipt, *protocol.Dated:
 		return allow(v.known(to)) // These repeat IDs that the receiver has named.
 	case *protocol.NoBlobs, *protocol.FeedFrom, *protocol.AskLoad, *protocol.Load, *protocol.Clock, *protocol.Votes, *protocol.Dismiss:
 		return allow(v.membership(to) == authority.Member)
@@ -145,6 +145,11 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return v.Content(to, m.Scope)
 	case *protocol.Confirm:
 		return v.Content(to, m.Scope)
+	case *protocol.Evidence:
+		if !IsHost(v.Graph, to) { // It may name items of any scope.
+			return Drop
+		}
+		return v.Content(to, v.Graph.Space().Root())
 	case *protocol.WantKeys:
 		return v.Content(to, m.Scope)
 	}

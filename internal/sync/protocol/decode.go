@@ -86,6 +86,10 @@ func (d *decoder) message(t tag) Message {
 		return &WantAhead{Resource: d.Key(), IDs: d.ids()}
 	case tagConfirm:
 		return &Confirm{Scope: d.Key(), Relay: d.Bool(), Unhurried: d.Bool(), IDs: d.ids()}
+	case tagDated:
+		return d.dated()
+	case tagEvidence:
+		return d.evidence()
 	case tagReceipt:
 		return &Receipt{Copies: Copies(d.Uint8()), IDs: d.ids()}
 	case tagWantKeys:

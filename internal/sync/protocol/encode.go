@@ -55,6 +55,8 @@ const (
 	tagVotes
 	tagForward
 	tagClock
+	tagDated
+	tagEvidence
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

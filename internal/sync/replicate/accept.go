@@ -130,9 +130,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	}
 	err := ErrNoRoom
 	if len(n.disk.unwritten) == 0 && (e != nil || it.Kind.Essential() || s.room.fits(sizeOf(m))) {
-		if err = s.arrivals.mark(from); err == nil {
-			st.ref, err = n.disk.append(st.meta(), it.Raw, payload)
-		}
+		err = s.arrivals.append(&st, payload, from)
 	}
 	if err != nil {
 		if from != nil {
@@ -173,6 +171,8 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 		}
 		if e.own() {
 			s.outbox.track(e)
+		} else if s.host && !e.signer.live {
+			s.evidence.reconsider()
 		}
 		if e.kind == item.Version {
 			if s.writes++; s.writes == 1 && !s.host && len(n.order) > manySpaces {

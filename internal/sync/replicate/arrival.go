@@ -1,100 +1,188 @@
 package replicate
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
+	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/identity"
+	"harborline/internal/base/flat"
+	"harborline/internal/sync/clocks"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/store"
 )
 
-// arrival is how an item came. It decides whether this node vouches for the item, should its
-// author be cut: an edit that was made after the hosts knew of the cut must never become current.
-type arrival uint8
-
-const (
-	// withoutLease is set if the author may already have been cut, unknown to this node.
-	// It is cleared when the lease comes back, since the cut would have come first.
-	withoutLease arrival = 1 << iota
-	// direct is set if one device gave it to another, so that no host may have it.
-	direct
-)
-
-// arrivals remembers how a space's items came.
+// arrivals remembers which items were here before a cut was confirmed.
+//
+// A lease brings every cut that was confirmed before it began. So an item that was here by then is in time for
+// any cut that comes later, and no clock is needed. The few that are newer have a date, for evidence.go to judge.
 type arrivals struct {
 	space *space
-	// last is how the last item in the store came.
-	last arrival
-	// doubted are the items that have come since the lease ran out.
-	doubted    []*entry
-	timelyCuts []timelyCut
+	// leased is the last entry of the store that was there when a lease began, and leasedAtCut what that was when each cut came.
+	leased      store.Ref
+	leasedAtCut map[authority.RecordID]store.Ref
+	// recent are the arrivals since, in order.
+	recent []arrival
 }
 
-// mark stores how the next item came, unless the last one came the same way.
-func (as *arrivals) mark(from *channel) error {
-	s := as.space
-	var how arrival
-	if from != nil && !s.host && !from.host && !from.feed.fromCarrier() {
-		how = direct
+// arrival is when a version or a vouch came. One with no ID only says how far the store had got.
+type arrival struct {
+	id  item.ID
+	ref store.Ref
+	// now is the node's time, and clock its clock's.
+	now, clock time.Time
+	date       clocks.Date
+	// restored is set if it is from before the start.
+	restored bool
+}
+
+// The first byte of what follows an item's meta part.
+const (
+	undated byte = iota
+	datedOnHost
+	datedOnDevice
+)
+
+// append stores an item, with its arrival if this node may have to vouch for it: a host for any, and a device
+// for what another device gave it, since no host may have that.
+func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error) {
+	s, it := as.space, st.item
+	n := s.n
+	st.direct = from != nil && !s.host && !from.host && !from.feed.fromCarrier()
+	if it.Kind != item.Version && it.Kind != item.Vouch || !s.host && !st.direct || s.items[it.ID] != nil || !s.byScope[it.Scope].signer(it).live {
+		st.ref, err = n.disk.append(append(st.meta(), undated), it.Raw, payload)
+		return err
 	}
-	if from != nil && (s.host || how == direct) && !s.fresh.Serves(s.n.now) {
-		how |= withoutLease
+	as.settle()
+	a, how := arrival{id: it.ID, now: n.now, clock: n.clock(), date: s.date()}, datedOnHost
+	if st.direct {
+		how = datedOnDevice
 	}
-	if how == as.last {
-		return nil
-	}
-	_, err := s.n.disk.append(append(meta(tagArrival, s.id, 1), byte(how)))
-	if err == nil {
-		as.last = how
+	b := binary.BigEndian.AppendUint64(append(st.meta(), how), uint64(as.leased))
+	b = a.date.AppendTo(binary.BigEndian.AppendUint64(b, uint64(a.clock.UnixNano())))
+	if st.ref, err = n.disk.append(b, it.Raw, payload); err == nil {
+		a.ref = st.ref
+		as.recent = append(as.recent, a)
 	}
 	return err
 }
 
-func (as *arrivals) note(e *entry, how arrival) {
-	if how&^e.arrival&withoutLease != 0 {
-		as.doubted = append(as.doubted, e)
+// leaseBegan returns when this node's lease began, if it has one. Where none is needed, that is now.
+func (s *space) leaseBegan() (time.Time, bool) {
+	age, _ := s.fresh.LeaseAge(s.n.now)
+	return s.n.now.Add(-age), s.fresh.Serves(s.n.now)
+}
+
+// settle forgets the arrivals that a lease has followed.
+func (as *arrivals) settle() {
+	n := as.space.n
+	began, held := as.space.leaseBegan()
+	for held && len(as.recent) > 0 && !as.recent[0].now.After(began) {
+		as.leased, as.recent = as.recent[0].ref, as.recent[1:]
 	}
-	e.arrival |= how
-}
-
-func (as *arrivals) clearDoubts() {
-	for _, e := range as.doubted {
-		e.arrival &^= withoutLease
+	switch {
+	case len(as.recent) > 0:
+	case held && began.Equal(n.now) || as.leased >= n.disk.last:
+		as.leased, as.recent = max(as.leased, n.disk.last), nil
+	default:
+		as.recent = []arrival{{ref: n.disk.last, now: n.now}}
 	}
-	as.doubted = nil
 }
 
-// timelyCut is a cut that a host with no lease heard of from its signer, as it was made. What the
-// host held then was written before it. That counts only if the signer was not already cut too.
-type timelyCut struct {
-	scope  *scope
-	signer identity.DeviceID
-	// heads are the doubted versions that were current until the cut.
-	heads []*entry
+func (as *arrivals) noteRecord(r *authority.Record, leased store.Ref) {
+	if r.IsCut() && leased > 0 {
+		put(&as.leasedAtCut, r.ID(), leased)
+	}
 }
 
-func (sc *scope) noteTimelyCut(signer identity.DeviceID) {
-	s, cut := sc.s, timelyCut{scope: sc, signer: signer}
-	if len(s.arrivals.doubted) == 0 || len(s.arrivals.timelyCuts) >= maxTimelyCuts {
+// inTime returns a test of whether an item whose signer has been cut is known to be from before that was confirmed.
+func (sc *scope) inTime() func(*entry) bool {
+	s, bounds := sc.s, map[*signer]store.Ref{}
+	return func(e *entry) bool {
+		if !s.host && !e.direct {
+			return false
+		}
+		bound, known := bounds[e.signer]
+		if !known {
+			cuts := s.graph.CutsEnding(e.signer.device, sc.id, e.signer.grants)
+			if len(cuts) > 0 {
+				bound = math.MaxUint64
+			}
+			for _, id := range cuts {
+				bound = min(bound, s.arrivals.leasedAtCut[id])
+			}
+			bounds[e.signer] = bound
+		}
+		return e.ref <= bound || s.evidence.inTime[e.id]
+	}
+}
+
+// passOnCutOff makes evidence of the dates whose signers have been cut.
+func (as *arrivals) passOnCutOff() {
+	s := as.space
+	for i, a := range as.recent {
+		if a.date.IsZero() {
+			continue
+		}
+		if e := s.item(a.id); e != nil && !e.signer.live {
+			s.evidence.addOwn(a)
+			as.recent[i].date = clocks.Date{}
+		}
+	}
+}
+
+// storedArrivals is what a start has read so far about a space's arrivals.
+type storedArrivals struct {
+	// leasedAt has the value of leased at each record, and kept counts the recent arrivals that a record follows.
+	leasedAt map[store.Ref]store.Ref
+	kept     int
+	// came is the last tagArrival, and unleased is set from an item that came without a lease until a tagLeased.
+	came     byte
+	unleased bool
+}
+
+// The bits of a tagArrival.
+const (
+	cameWithoutLease byte = 1 << iota
+	cameDirect
+)
+
+// readItem reads what follows an item's meta part.
+func (found *storedArrivals) readItem(as *arrivals, r *flat.Reader, st *stored) {
+	if r.Len() == 0 { // It was stored before items had dates, when a lease at its arrival was enough.
+		st.direct, found.unleased = found.came&cameDirect != 0, found.unleased || found.came&cameWithoutLease != 0
+		if !found.unleased {
+			as.leased = st.ref
+		}
 		return
 	}
-	for _, d := range sc.documents {
-		for _, e := range d.heads {
-			if e.arrival&withoutLease != 0 && !sc.counts(e.signer) {
-				cut.heads = append(cut.heads, e)
-			}
-		}
+	how := r.Uint8()
+	if st.direct = how == datedOnDevice; how == undated {
+		return
 	}
-	if len(cut.heads) > 0 {
-		s.arrivals.timelyCuts = append(s.arrivals.timelyCuts, cut)
+	as.leased = max(as.leased, store.Ref(r.Uint64()))
+	end := found.kept
+	for end < len(as.recent) && as.recent[end].ref <= as.leased {
+		end++
 	}
+	a := arrival{id: st.item.ID, ref: st.ref, now: as.space.n.now, restored: true, clock: time.Unix(0, int64(r.Uint64())), date: clocks.ReadDate(r)}
+	as.recent = append(slices.Delete(as.recent, found.kept, end), a)
 }
 
-// vouchForTimelyCuts follows the lease's return, when the signers are known to be live or not.
-func (as *arrivals) vouchForTimelyCuts() {
-	for _, cut := range as.timelyCuts {
-		if as.space.graph.DeviceLevel(cut.signer, cut.scope.id) >= authority.Write {
-			cut.scope.vouch(slices.DeleteFunc(cut.heads, func(e *entry) bool { return e.supported || e.erased }))
-		}
-	}
-	as.timelyCuts = nil
+// readLeased follows a tagLeased.
+func (found *storedArrivals) readLeased(as *arrivals, ref store.Ref) {
+	as.leased, found.unleased = ref, false
+}
+
+// readRecord follows a record, which may turn out to be a cut.
+func (found *storedArrivals) readRecord(as *arrivals, ref store.Ref) {
+	put(&found.leasedAt, ref, as.leased)
+	found.kept = len(as.recent)
+}
+
+// resume follows the reading of the store, when it is known who has been cut.
+func (as *arrivals) resume() {
+	as.passOnCutOff()
+	as.recent = slices.Clone(slices.DeleteFunc(as.recent, func(a arrival) bool { return a.ref <= as.leased }))
 }

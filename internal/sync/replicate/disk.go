@@ -44,6 +44,9 @@ type disk struct {
 	lazyAt    time.Time
 }
 
+// failing reports whether the store takes no items just now.
+func (d *disk) failing() bool { return d.err != nil || len(d.unwritten) > 0 }
+
 func (d *disk) wantsAnchor(now time.Time) bool {
 	return d.unanchored && d.lastCut <= d.durable && !now.Before(d.anchorAt)
 }

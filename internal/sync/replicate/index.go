@@ -36,7 +36,7 @@ type entry struct {
 	damaged   bool // the stored bytes are bad, so it is not in the digest
 	erased    bool
 	copies    copies
-	arrival   arrival
+	direct    bool // one device gave it to another, so no host may have it
 	early     bool // the observer is to hear of it again when its blobs come
 	holding   holding
 	archived  bool // see past.go
@@ -119,8 +119,10 @@ type contents struct {
 	damagedEpochs int
 	// staleSupport is set while versions may still count as supported that no longer are.
 	staleSupport bool
-	erasures     erasures
-	spent        spentEnvelopes
+	// owesVouches is set while this node may have yet to vouch for some that were in time.
+	owesVouches bool
+	erasures    erasures
+	spent       spentEnvelopes
 }
 
 // itemSet is the items that one digest covers.
@@ -204,11 +206,10 @@ func (s *space) insert(st stored) *entry {
 		d.thaw()
 	}
 	e := &entry{id: it.ID, ref: st.ref, seq: sc.nextSeq(it.Kind), rank: it.Rank, scope: sc, signer: sc.signer(it),
-		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding}
+		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding, direct: st.direct}
 	if !e.own() {
 		e.copies = onAnother
 	}
-	s.arrivals.note(e, s.arrivals.last)
 	put(&s.items, e.id, e)
 	if sc.entries = append(sc.entries, e); !it.Kind.OfDocument() {
 		sc.keysAndNotes = append(sc.keysAndNotes, e)

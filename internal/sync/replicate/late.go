@@ -163,19 +163,12 @@ func (lr *lateRecords) tick() {
 func (lr *lateRecords) judge() {
 	s := lr.space
 	if lr.stale = false; lr.decide() {
-		lr.afterCuts()
+		s.afterCut(false) // It may have put cuts back in force.
 	}
 	for _, c := range s.channels {
 		if r := c.records.keptOut; r != nil && lr.verdict(r) != votes.Open {
 			c.link.port.Close() // It sends the record again on a new connection.
 		}
-	}
-}
-
-// afterCuts follows a revision, which may have put cuts back in force.
-func (lr *lateRecords) afterCuts() {
-	for _, sc := range lr.space.scopes {
-		sc.afterCut(false)
 	}
 }
 
@@ -189,7 +182,7 @@ func (lr *lateRecords) takeWord(from *channel, ids []authority.RecordID) {
 		return !believed || !s.graph.Has(id) || s.graph.IsVoid(id) || !s.graph.Record(id).Voidable()
 	})
 	if len(ids) > 0 && lr.revise(ids) {
-		lr.afterCuts()
+		s.afterCut(false)
 		lr.judge()
 	}
 }

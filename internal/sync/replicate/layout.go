@@ -17,7 +17,7 @@ type metaTag uint8
 const (
 	// tagRecord has an authority record as its body.
 	tagRecord metaTag = iota + 1
-	// tagItem has what the index needs. Its body is the item and then its blobs.
+	// tagItem has what the index needs, and how it arrived. Its body is the item and then its blobs.
 	tagItem
 	// tagJoin has the peers that a link or a notice named.
 	tagJoin
@@ -34,9 +34,8 @@ const (
 	// tagHeldRecord has as its body a record that an earlier version kept out of the graph. tagDismissed has the IDs of void records that were declined.
 	tagHeldRecord
 	tagDismissed
-	// tagArrival says how the items after it came.
+	// tagArrival says how the items after it came, and tagLeased that the lease has come back. They are only read.
 	tagArrival
-	// tagLeased says that the lease has come back.
 	tagLeased
 	// tagTrustedRecord is a tagPendingRecord that came from this node's user, or with its first copy of the space.
 	tagTrustedRecord
@@ -68,6 +67,8 @@ const (
 	tagLate
 	// tagHeldBy has a time, in Unix seconds, by which all the entries before it were here.
 	tagHeldBy
+	// tagDatedReceipt has a signer, a time and a protocol.Dated.
+	tagDatedReceipt
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,
@@ -78,6 +79,7 @@ type stored struct {
 	rawSize, size uint32
 	// holding is inline or bare.
 	holding holding
+	direct  bool
 }
 
 func meta(tag metaTag, space authority.SpaceID, room int) []byte {

@@ -185,8 +185,9 @@ const (
 const (
 	// maxStateMarks is how many marks of saved writes a space keeps before it replaces them with a summary.
 	maxStateMarks = 512
-	// maxTimelyCuts bounds the cuts that a space remembers until its lease is back.
-	maxTimelyCuts = 1024
+	// maxDatedReceipts bounds those that a space keeps, and pruneReceiptsEvery is how many it takes before it drops the spent ones.
+	maxDatedReceipts   = 4096
+	pruneReceiptsEvery = 256
 )
 
 // Archiving.

@@ -113,6 +113,7 @@ type Node struct {
 	// born is when the node was opened, and wokeAt when it last found that it had been stopped.
 	born, wokeAt time.Time
 	slept        time.Duration
+	clocks       hostClocks
 
 	spaces map[authority.SpaceID]*space
 	order  []*space // as first seen
@@ -200,6 +201,9 @@ func (n *Node) lock() {
 		slept, n.slept = n.cfg.Slept()-n.slept, n.cfg.Slept()
 	}
 	if clockStopped := slept > clockGap; clockStopped || ran > sleepGap {
+		if clockStopped {
+			n.clocks.asleep += slept
+		}
 		n.woke(before, clockStopped)
 	}
 }

@@ -34,6 +34,7 @@ func (o *outbox) track(e *entry) {
 
 // askAgain follows a new way to a peer: whatever waits for an answer is asked now.
 func (s *space) askAgain() {
+	s.evidence.reconsider()
 	if len(s.outbox.list) > 0 {
 		s.outbox.retry.start(s, 0)
 	}

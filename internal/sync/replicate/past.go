@@ -211,9 +211,7 @@ func (sh *shelf) entryFrom(r *archive.Record) *entry {
 	if r.Kind == item.Version {
 		e.depth, e.supported = r.Depth, true
 	}
-	if r.State&stateDirect != 0 {
-		e.arrival = direct
-	}
+	e.direct = r.State&stateDirect != 0
 	if r.Bare {
 		e.holding = bare
 	} else if r.Apart != 0 {
@@ -225,7 +223,7 @@ func (sh *shelf) entryFrom(r *archive.Record) *entry {
 // amendment returns what can change about an archived item.
 func (e *entry) amendment() archive.Record {
 	r := archive.Record{Seq: e.seq, Ref: e.ref, Apart: e.apart, Bare: e.bare(), State: uint8(e.copies)}
-	if e.arrival&direct != 0 {
+	if e.direct {
 		r.State |= stateDirect
 	}
 	if e.early {

@@ -126,6 +126,7 @@ func (c *channel) collectUrgent() {
 	}
 	c.votes.collect()
 	c.checks.collect()
+	c.receipts.sendDated()
 	c.queue.advance()
 }
 

@@ -11,7 +11,11 @@ import (
 )
 
 // receipts gives, asks for and takes the receipts of one channel.
-type receipts struct{ channel *channel }
+type receipts struct {
+	channel *channel
+	// undated are the other end's versions whose receipts are about to leave.
+	undated []item.ID
+}
 
 // owedReceipt is a receipt that waits for an fsync.
 type owedReceipt struct {
@@ -51,8 +55,11 @@ func (o owedReceipt) pay() {
 	if !c.remnants.mayConfirm(o.entry) {
 		return
 	}
-	if s := c.space; !s.host && o.entry.arrival&withoutLease != 0 {
-		return // Should the author turn out to be cut, this device would not vouch for it.
+	if s := c.space; !s.host && o.entry.direct && o.entry.ref > s.arrivals.leased && !s.fresh.Serves(s.n.now) {
+		return // This device may have been cut, and its word would then count for nothing.
+	}
+	if e := o.entry; o.copies == 0 && e.kind == item.Version && e.signer.device == c.link.peer && e.signer.live {
+		c.receipts.undated = append(c.receipts.undated, e.id)
 	}
 	if queue := c.queue.lanes[controlLane]; len(queue) > 0 {
 		last, ok := queue[len(queue)-1].message.(*protocol.Receipt)
@@ -63,6 +70,17 @@ func (o owedReceipt) pay() {
 		}
 	}
 	c.sendWithin(o.wait, controlLane, &protocol.Receipt{Copies: o.copies, IDs: []item.ID{o.entry.id}})
+}
+
+// sendDated goes ahead of a batch of receipts, with one signature for all the other end's own versions among them.
+func (rs *receipts) sendDated() {
+	c := rs.channel
+	for batch := range slices.Chunk(rs.undated, protocol.MaxIDs) {
+		if date := c.space.date(); !date.IsZero() {
+			c.put(protocol.SignDated(c.link.n.cfg.Device, date, batch))
+		}
+	}
+	rs.undated = nil
 }
 
 // ask asks for receipts, in the last message queued if that is of the same sort.

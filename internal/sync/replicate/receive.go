@@ -72,6 +72,8 @@ func (l *Link) prepare(number protocol.Channel, m protocol.Message) (func() erro
 		return l.prepareVotes(number, m)
 	case *protocol.Item:
 		return l.prepareItem(number, m)
+	case *protocol.Evidence:
+		return l.prepareEvidence(number, m), nil
 	case *protocol.Fetch:
 		return l.prepareFetch(m), nil
 	case *protocol.ReadPublic:
@@ -270,6 +272,8 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.backlog.onWantAhead(m)
 	case *protocol.Confirm:
 		c.receipts.onConfirm(m)
+	case *protocol.Dated:
+		c.space.evidence.onDated(c, m)
 	case *protocol.Receipt:
 		c.receipts.onReceipt(m)
 	case *protocol.Check:

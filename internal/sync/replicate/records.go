@@ -200,6 +200,7 @@ func (s *space) hostsIf(wanted bool) []identity.DeviceID {
 func (s *space) apply(records []*authority.Record, from *channel) error {
 	n, lastCut := s.n, s.lastCut
 	caughtUp := from != nil && from.records.next == s.recordCount()
+	s.arrivals.settle()
 	tracked, hosts := len(s.pending.list), s.hostsIf(s.host && s.witnessed)
 	added, err := s.extend(records, from, func(r *authority.Record) tracking {
 		if r.IsCut() && (from == nil || r.Signer() == n.self) { // Its own can come back, if it left before it was on the disk.
@@ -222,8 +223,9 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 	if s.lastCut != lastCut {
 		s.pending.trackLosses(added)
 	}
-	// A cut that its signer has only just made came after everything that is here.
-	justMade := from != nil && from.answered() && s.host
+	for _, r := range added {
+		s.arrivals.noteRecord(r, s.arrivals.leased)
+	}
 	if from != nil {
 		from.records.took(sizeOfRecords(added))
 		if len(from.records.missing) > 0 {
@@ -254,13 +256,7 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 	}
 	if s.lastCut != lastCut {
 		revoker := from == nil && !s.host && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() == n.self })
-		heardAtOnce := justMade && !slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() != from.link.peer })
-		for _, sc := range s.scopes {
-			if heardAtOnce {
-				sc.noteTimelyCut(from.link.peer)
-			}
-			sc.afterCut(revoker)
-		}
+		s.afterCut(revoker)
 	}
 	s.enrolStrangers()
 	return err

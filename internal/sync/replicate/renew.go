@@ -1,9 +1,12 @@
 package replicate
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/clocks"
 	"harborline/internal/sync/protocol"
 )
 
@@ -19,6 +22,10 @@ type renewal struct {
 	// dueAt is when to ask next, and wanted is set while a question waits to be written.
 	dueAt  time.Time
 	wanted bool
+
+	// clock is set once the other end has answered as a host, and askedByClock is askedAt by this node's clock.
+	clock        *clocks.Comparison
+	askedByClock time.Time
 
 	// theirAsk is the other end's question, while owed is set.
 	theirAsk uint8
@@ -83,7 +90,7 @@ func (r *renewal) collect() {
 	l := r.link
 	if r.wanted && r.askedAt.IsZero() {
 		r.ask++
-		r.wanted, r.askedAt, r.dueAt = false, l.n.now, time.Time{}
+		r.wanted, r.askedAt, r.askedByClock, r.dueAt = false, l.n.now, l.n.clock(), time.Time{}
 		l.port.Offer(0, &protocol.Renew{Ask: r.ask})
 	}
 	if r.owed {
@@ -103,7 +110,9 @@ func (r *renewal) renewed() *protocol.Renewed {
 	channels := r.link.sortedChannels()
 	answers, recent := make([]protocol.Renewal, len(channels)), make([]bool, len(channels))
 	for i, c := range channels {
-		answers[i] = c.lease.answer()
+		if answers[i] = c.lease.answer(); c.membership == authority.Member && c.space.host {
+			m.Clock = r.link.n.clock().UnixNano()
+		}
 		age, leased := answers[i].Age()
 		recent[i] = leased && c.space.witnessed && c.theirs&protocol.Witness != 0 && age <= 2*c.space.standing.leaseLength()/hostRenewals
 		if recent[i] && (m.Usual == protocol.NotRenewed || answers[i] > m.Usual) {
@@ -139,7 +148,13 @@ func (r *renewal) onRenewed(m *protocol.Renewed) {
 	for _, x := range m.Except {
 		except[x.Channel] = x.Renewal
 	}
-	for _, c := range r.link.sortedChannels() {
+	channels := r.link.sortedChannels()
+	if n := r.link.n; m.Clock != 0 && slices.ContainsFunc(channels, func(c *channel) bool { return c.host }) {
+		r.clock = cmp.Or(r.clock, new(clocks.Comparison))
+		r.clock.Add(r.askedByClock, time.Unix(0, m.Clock), n.clock())
+		put(&n.clocks.compared, r.link.peer, r.clock)
+	}
+	for _, c := range channels {
 		if c.space == nil || c.space.graph == nil || !c.matters() {
 			continue
 		}
@@ -170,4 +185,6 @@ func (cl *channelLease) take(answer protocol.Renewal, askedAt time.Time) {
 		}
 	}
 	c.space.standing.step()
+	c.space.arrivals.settle()
+	c.space.evidence.afterRenewal()
 }

@@ -21,6 +21,7 @@ type storedRecords struct {
 	refs, held []store.Ref
 	pending    map[store.Ref]metaTag
 	confirmed  map[authority.RecordID]bool
+	arrivals   storedArrivals
 	// deferred applies the marks that may be about items which an erasure further on in the store will place.
 	deferred []func()
 }
@@ -72,6 +73,7 @@ func (n *Node) replay() error {
 			fallthrough
 		case tagRecord:
 			records.refs = append(records.refs, ref)
+			records.arrivals.readRecord(&s.arrivals, ref)
 		case tagConfirmed:
 			for _, id := range flat.Keys[authority.RecordID](&r) {
 				put(&records.confirmed, id, true)
@@ -85,7 +87,9 @@ func (n *Node) replay() error {
 		case tagLate:
 			s.late.restore(r.Key(), recordStatus(r.Uint8()))
 		case tagArrival:
-			s.arrivals.last = arrival(r.Uint8())
+			records.arrivals.came = r.Uint8()
+		case tagDatedReceipt:
+			s.evidence.restore(&r, ref)
 		case tagNewcomers:
 			s.newcomers.hosts = flat.Keys[identity.DeviceID](&r)
 		case tagOverride:
@@ -95,9 +99,10 @@ func (n *Node) replay() error {
 				s.fresh.Release(n.now)
 			}
 		case tagLeased:
-			s.arrivals.clearDoubts()
+			records.arrivals.readLeased(&s.arrivals, ref)
 		case tagItem, tagBareItem:
-			if st := readStored(&r, s.id, ref); r.Done() {
+			st := readStored(&r, s.id, ref)
+			if records.arrivals.readItem(&s.arrivals, &r, &st); r.Done() {
 				if tag == tagBareItem {
 					st.holding = bare
 				}
@@ -258,6 +263,7 @@ func (ld *loader) restoreGraph(found *storedRecords) error {
 		s.n.disk.remember(witnessMark(s.id, [16]byte{}))
 	}
 	for _, r := range added {
+		s.arrivals.noteRecord(r, found.arrivals.leasedAt[refOf[r]])
 		s.n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Void: s.graph.IsVoid(r.ID()), Ref: refOf[r]})
 	}
 	if s.graph != nil {
@@ -293,6 +299,7 @@ func (ld *loader) resume() {
 	}
 	s.outbox.marks.excepted = nil
 	s.reassess(fromDisk)
+	s.resumeVouching()
 	s.blobs.want()
 	s.resumeErasures()
 }

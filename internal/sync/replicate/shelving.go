@@ -102,10 +102,10 @@ func (c *choice) withParts(e *entry) []*entry {
 	return list
 }
 
-// settled reports whether a version is behind a head, and would be vouched for.
+// settled reports whether a version is behind a head.
 func (e *entry) settled() bool {
 	_, isHead := slices.BinarySearchFunc(e.doc.heads, e, byCurrency)
-	return e.supported && !isHead && e.arrival&withoutLease == 0
+	return e.supported && !isHead
 }
 
 // unplaced reports whether a start would have to read tombs to place a version.

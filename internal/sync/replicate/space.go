@@ -74,6 +74,7 @@ type space struct {
 	expected expectations
 	previews previews
 	arrivals arrivals
+	evidence evidence
 	recounts recounts
 	ages     ages
 
@@ -90,7 +91,7 @@ func newSpace(n *Node, id authority.SpaceID) *space {
 	s.routes.space, s.steering.space, s.relay.space = s, s, s
 	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.expected.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s
 	s.outbox.space, s.inquiries.space, s.reporter.space, s.blobs.space, s.blobs.backfill.space = s, s, s, s, s
-	s.previews.space = s
+	s.previews.space, s.evidence.space = s, s
 	return s
 }
 
@@ -217,6 +218,7 @@ func (s *space) tick() {
 	s.expected.tick()
 	s.previews.tick()
 	s.parked.tick()
+	s.evidence.tick()
 	s.outbox.tick()
 	s.late.tick()
 	s.voting.cast()

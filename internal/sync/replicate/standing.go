@@ -60,11 +60,6 @@ func (sg *standing) tick() {
 	if s.due(sg.stepAt) {
 		sg.step()
 	}
-	if sg.told.serves && len(s.arrivals.doubted) > 0 { // Not in a step: that may come before the cut that it follows is dealt with.
-		s.arrivals.clearDoubts()
-		s.arrivals.vouchForTimelyCuts()
-		s.n.disk.remember(meta(tagLeased, s.id, 0))
-	}
 	if s.due(sg.recallAt) {
 		sg.recallAt = time.Time{}
 		for _, l := range s.n.links { // A write outlives its channel.

@@ -96,8 +96,8 @@ func (d *document) add(version *entry) {
 	d.setAside++
 }
 
-// support marks a version and its ancestors on the word of an item, and reports whether that was news.
-func (d *document) support(version, by *entry) bool {
+// support marks a version and its ancestors as supported, and reports whether that was news.
+func (d *document) support(version *entry) bool {
 	if version.supported {
 		return false
 	}
@@ -106,9 +106,6 @@ func (d *document) support(version, by *entry) bool {
 		e := todo[len(todo)-1]
 		todo = todo[:len(todo)-1]
 		d.setAside--
-		if !e.signer.live {
-			e.scope.s.arrivals.note(e, by.arrival&withoutLease)
-		}
 		for _, parent := range e.links {
 			if !parent.supported {
 				parent.supported = true
@@ -135,11 +132,11 @@ func (e *entry) giveSupport() (changed []*document) {
 		return nil
 	}
 	if e.kind == item.Version {
-		e.doc.support(e, e)
+		e.doc.support(e)
 		return nil
 	}
 	for _, version := range e.links {
-		if version.doc.support(version, e) {
+		if version.doc.support(version) {
 			changed = append(changed, version.doc)
 		}
 	}
@@ -168,19 +165,17 @@ func (sc *scope) recount() [][]*entry {
 	return former
 }
 
-// recountAndTell recounts, and tells the observer of the documents that changed. It first vouches
-// for the heads that have lost their support, or for as much of their history as is trusted.
-func (sc *scope) recountAndTell(trusted func(*entry) bool) {
+// recountAndTell recounts, and tells the observer of the documents that changed. Given a test of
+// which items were in time, it first vouches for what those supported and nothing else does.
+func (sc *scope) recountAndTell(inTime func(*entry) bool) {
 	former := sc.recount()
-	vouch := func() {
-		if trusted != nil {
-			sc.keepSupported(latestOf(slices.Concat(former...), func(e *entry) bool { return e.supported }, trusted))
-		}
+	if inTime != nil {
+		sc.owesVouches = false
 	}
-	vouch()
+	sc.keepSupported(inTime)
 	for again := false; recallUnsupported(sc.documents, again); again = true {
 		sc.recount()
-		vouch()
+		sc.keepSupported(inTime)
 	}
 	for i, d := range sc.documents {
 		if !slices.Equal(d.heads, former[i]) {
@@ -189,15 +184,38 @@ func (sc *scope) recountAndTell(trusted func(*entry) bool) {
 	}
 }
 
-// keepSupported vouches for versions that a recount has just left without support. It gives them that
-// first, so that the vouches do not tell the observer of a change in each document.
-func (sc *scope) keepSupported(versions []*entry) {
-	var ownVouch entry
-	for _, e := range versions {
-		e.doc.support(e, &ownVouch)
+// unsupported returns the versions that an item would give support to, and that have none.
+func (e *entry) unsupported() []*entry {
+	if e.kind == item.Vouch {
+		return slices.DeleteFunc(slices.Clone(e.links), func(version *entry) bool { return version.supported || version.erased })
+	} else if e.kind == item.Version && !e.supported && !e.erased {
+		return []*entry{e}
+	}
+	return nil
+}
+
+// keepSupported vouches for the latest versions that were in time, after a recount. It gives them their
+// support first, so that the vouches do not tell the observer of a change in each document.
+func (sc *scope) keepSupported(inTime func(*entry) bool) {
+	if inTime == nil || !sc.held || sc.vouchLevel() == authority.None {
+		return
+	}
+	var versions []*entry
+	for _, e := range slices.Backward(sc.entries) {
+		if e.signer.live {
+			continue
+		}
+		if lacking := e.unsupported(); len(lacking) > 0 && inTime(e) {
+			for _, version := range lacking {
+				version.doc.support(version)
+			}
+			versions = append(versions, lacking...)
+		}
 	}
 	if !sc.vouch(versions) {
 		sc.recount()
+		sc.owesVouches = sc.s.n.disk.failing() // Nothing else that stops it will pass.
+		sc.s.recounts.at = sc.s.wakeIn(recountAfter)
 	}
 }
 
@@ -247,42 +265,62 @@ func (sc *scope) vouchLevel() authority.Level {
 	return authority.None
 }
 
-// retireSigners notes the signers that are no longer live, and returns them.
-func (sc *scope) retireSigners() (retired []*signer) {
+// retireSigners notes the signers that are no longer live, and reports whether there were any.
+func (sc *scope) retireSigners() (retired bool) {
 	for _, sg := range sc.signers {
 		if sg.live && !sc.counts(sg) {
-			sg.live, retired = false, append(retired, sg)
+			sg.live, retired = false, true
 		}
 	}
 	return retired
 }
 
-// afterCut deals with the versions that a cut leaves without support. The revoker vouches for
-// all that it has, and a host for what it got under a lease. A writer vouches for what it saved
-// for another device, and like a reader keeps its view until the other vouches can have arrived.
-func (sc *scope) afterCut(revoker bool) {
-	retired := sc.retireSigners()
-	if len(retired) == 0 {
-		return
-	}
-	switch {
-	case !sc.held || sc.vouchLevel() == authority.None:
-	case revoker:
-		sc.recountAndTell(func(*entry) bool { return true })
-		return
-	case sc.s.host:
-		sc.recountAndTell(func(e *entry) bool { return e.arrival&withoutLease == 0 })
-		return
-	default:
-		var heads []*entry
-		for _, d := range sc.documents {
-			heads = append(heads, d.heads...)
+// afterCut deals with the versions that a cut leaves without support. The revoker vouches for all that
+// counted until then, and a host for what was in time. Any other device keeps its view until those vouches
+// can have arrived, and then a writer vouches for what it saved in time.
+func (s *space) afterCut(revoker bool) {
+	some := false
+	for _, sc := range s.scopes {
+		switch {
+		case !sc.retireSigners():
+			continue
+		case revoker && sc.held && sc.vouchLevel() != authority.None:
+			sc.recountAndTell(sc.latestVersions())
+		case s.host && sc.held:
+			sc.recountAndTell(sc.inTime())
+		default:
+			sc.staleSupport = true
+			s.recounts.at = s.wakeIn(recountAfter)
 		}
-		others := func(e *entry) bool { return e.arrival&direct == 0 || !slices.Contains(retired, e.signer) }
-		sc.vouch(latestOf(heads, others, func(e *entry) bool { return e.arrival&withoutLease == 0 }))
+		some = true
 	}
-	sc.staleSupport = true
-	sc.s.recounts.at = sc.s.wakeIn(recountAfter)
+	if some {
+		s.arrivals.passOnCutOff()
+		s.evidence.afterCut()
+	}
+}
+
+// latestVersions returns a test of whether an item is now the head of a document.
+func (sc *scope) latestVersions() func(*entry) bool {
+	counted := map[*entry]bool{}
+	for _, d := range sc.documents {
+		for _, head := range d.heads {
+			counted[head] = true
+		}
+	}
+	return func(e *entry) bool { return counted[e] }
+}
+
+// resumeVouching follows a start. The last run may have ended before it could vouch.
+func (s *space) resumeVouching() {
+	s.arrivals.resume()
+	s.evidence.afterCut()
+	s.evidence.prune()
+	for _, sc := range s.scopes {
+		if sc.owesVouches = slices.ContainsFunc(sc.documents, func(d *document) bool { return d.setAside > 0 }); sc.owesVouches {
+			s.recounts.at = s.wakeIn(recountAfter)
+		}
+	}
 }
 
 // recounts works out a space's support again after a cut, once the vouches that go with it can have arrived.
@@ -303,8 +341,12 @@ func (rc *recounts) tick() {
 	}
 	rc.at = time.Time{}
 	for _, sc := range s.scopes {
-		if sc.staleSupport && sc.held {
-			sc.recountAndTell(nil)
+		switch {
+		case !sc.held:
+		case sc.staleSupport, sc.owesVouches && !s.n.disk.failing():
+			sc.recountAndTell(sc.inTime())
+		case sc.owesVouches:
+			rc.at = s.wakeIn(recountAfter)
 		}
 	}
 	s.n.Writes.wakeAll()

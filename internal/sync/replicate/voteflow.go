@@ -91,7 +91,11 @@ func (f *voteFlow) ask() {
 	vo, m := &c.space.voting, &protocol.WantVotes{}
 	for _, voter := range vo.book.Voters() {
 		if (c.membership == authority.Member && vo.decides(voter) || voter == c.link.peer) && len(m.After) < protocol.MaxVotes {
-			m.After = append(m.After, votes.Mark{Voter: voter, Serial: vo.book.Latest(voter).Serial})
+			mark := votes.Mark{Voter: voter, Serial: vo.book.Latest(voter).Serial}
+			if vo.keepsHistory() && vo.decides(voter) { // The latest may have come ahead of the others.
+				mark.Serial = vo.book.Through(voter)
+			}
+			m.After = append(m.After, mark)
 		}
 	}
 	f.asked = true
@@ -185,7 +189,9 @@ func (f *voteFlow) onVotes(m *protocol.Votes, verified []*votes.Vote) error {
 	size := 0
 	for _, v := range verified {
 		size += v.Size()
-		put(&f.has, v.Voter, max(f.has[v.Voter], v.Serial))
+		if !c.host || v.Follows <= f.has[v.Voter] {
+			put(&f.has, v.Voter, max(f.has[v.Voter], v.Serial))
+		}
 	}
 	if person, _ := s.graph.PersonOf(c.link.peer); size > 0 && !c.host && !s.rations.spend(person, size) {
 		return errOverBudget

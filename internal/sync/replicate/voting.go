@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"harborline/internal/authority"
@@ -109,11 +110,12 @@ func (vo *voting) cast() {
 	if decides && (!s.pending.mayVote() || own == nil && slices.ContainsFunc(s.channels, func(c *channel) bool { return c.votes.mayHaveOwn() })) {
 		return
 	}
-	v := votes.Vote{Among: votes.DigestOf(vo.confirmedHosts()), Withheld: s.late.withheld, Void: s.graph.Void()}
+	incarnation := n.cfg.Store.Incarnation()
+	v := votes.Vote{Disk: binary.BigEndian.Uint64(incarnation[:]), Among: votes.DigestOf(vo.confirmedHosts()), Withheld: s.late.withheld, Void: s.graph.Void()}
 	same := func(signed, now []authority.RecordID) bool {
 		return slices.Equal(signed, codec.SortIDs(slices.Clone(now[:min(len(now), votes.MaxListed)])))
 	}
-	if decides && own != nil && own.Among == v.Among && own.Covers(s.graph, vo.subject) && same(own.Withheld, v.Withheld) && same(own.Void, v.Void) &&
+	if decides && own != nil && own.Disk == v.Disk && own.Among == v.Among && own.Covers(s.graph, vo.subject) && same(own.Withheld, v.Withheld) && same(own.Void, v.Void) &&
 		len(s.absent(slices.Clone(own.Heads))) == 0 {
 		vo.due = false
 		return
@@ -122,9 +124,9 @@ func (vo *voting) cast() {
 		return
 	}
 	// The serial follows the clock, so that it still grows after the store has been lost.
-	v.Heads, v.At, v.Serial = s.graph.Heads(), n.now, uint64(max(n.now.UnixMilli(), 1))
+	v.Heads, v.At, v.Serial = s.graph.Heads(), n.clock(), uint64(max(n.now.UnixMilli(), 1))
 	if own != nil {
-		v.Serial = max(v.Serial, own.Serial+1)
+		v.Serial, v.Follows = max(v.Serial, own.Serial+1), own.Serial
 	}
 	vo.due = false
 	vo.take([]*votes.Vote{votes.Sign(n.cfg.Device, s.id, v)})
@@ -162,6 +164,7 @@ func (vo *voting) take(list []*votes.Vote) {
 		s.pending.recheck()
 	}
 	s.pending.countVotes()
+	s.evidence.reconsider()
 	for _, c := range s.channels {
 		if c.votes.wanted || c.host && !s.host {
 			c.wake()

@@ -63,6 +63,22 @@ func (b *Book) Latest(voter identity.DeviceID) *Vote {
 	return nil
 }
 
+func (b *Book) hasPrevious(v *Vote) bool {
+	i, found := slices.BinarySearchFunc(b.byVoter[v.Voter], v.Follows, bySerial)
+	return found && b.byVoter[v.Voter][i].Disk == v.Disk
+}
+
+// Through returns the serial up to which no vote of a voter is missing.
+func (b *Book) Through(voter identity.DeviceID) (serial uint64) {
+	for _, v := range b.byVoter[voter] {
+		if v.Follows > serial {
+			break
+		}
+		serial = v.Serial
+	}
+	return serial
+}
+
 // After returns the votes that follow a mark, in order. The caller must not change it.
 func (b *Book) After(m Mark) []*Vote {
 	list := b.byVoter[m.Voter]
@@ -90,6 +106,11 @@ func (b *Book) FirstFor(g *authority.Graph, id authority.RecordID) (first []*Vot
 	}
 	slices.SortStableFunc(first, func(a, b *Vote) int { return a.At.Compare(b.At) })
 	return first
+}
+
+// SurelyFirstFor is FirstFor without the votes that may not be the first: the one before is missing, or was cast with another store.
+func (b *Book) SurelyFirstFor(g *authority.Graph, id authority.RecordID) []*Vote {
+	return slices.DeleteFunc(b.FirstFor(g, id), func(v *Vote) bool { return !b.hasPrevious(v) })
 }
 
 // ConfirmedAt returns when more than half of so many hosts had voted for a record, by their clocks.

@@ -26,8 +26,10 @@ const domain = "vote"
 // Vote is one device's statement about its copy of a space's records. It must not change once it is signed.
 type Vote struct {
 	Voter identity.DeviceID
-	// Serial orders a voter's votes.
-	Serial uint64
+	// Serial orders a voter's votes, and Follows is that of the one before, or zero.
+	Serial, Follows uint64
+	// Disk changes when the voter's store is lost or restored.
+	Disk uint64
 	// At is what the voter's clock read.
 	At time.Time
 	// Among are the hosts that the voter knew to be confirmed.
@@ -73,7 +75,8 @@ func (v *Vote) signed(space authority.SpaceID) []byte {
 }
 
 func (v *Vote) appendBody(b []byte) []byte {
-	b = binary.BigEndian.AppendUint64(flat.AppendKey(b, v.Voter), v.Serial)
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(flat.AppendKey(b, v.Voter), v.Serial), v.Follows)
+	b = binary.BigEndian.AppendUint64(b, v.Disk)
 	b = append(binary.BigEndian.AppendUint64(b, uint64(v.At.UnixNano())), v.Among[:]...)
 	return flat.AppendBool(flat.AppendKeys(flat.AppendKeys(flat.AppendKeys(b, v.Heads), v.Withheld), v.Void), v.Partial)
 }
@@ -86,7 +89,7 @@ func (v *Vote) Size() int { return MinSize + 32*(len(v.Heads)+len(v.Withheld)+le
 
 // Read decodes one, and does not verify it.
 func Read(r *flat.Reader) *Vote {
-	v := &Vote{Voter: r.Key(), Serial: r.Uint64(), At: time.Unix(0, int64(r.Uint64()))}
+	v := &Vote{Voter: r.Key(), Serial: r.Uint64(), Follows: r.Uint64(), Disk: r.Uint64(), At: time.Unix(0, int64(r.Uint64()))}
 	copy(v.Among[:], r.Take(len(v.Among)))
 	v.Heads, v.Withheld, v.Void = flat.Keys[authority.RecordID](r), flat.Keys[authority.RecordID](r), flat.Keys[authority.RecordID](r)
 	v.Partial = r.Bool()

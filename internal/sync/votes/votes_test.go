@@ -125,6 +125,22 @@ func TestACutIsDatedByTheVoteThatMadeAMajority(t *testing.T) {
 	}
 }
 
+func TestAVoteIsSurelyTheFirstOnlyAfterAnotherWithTheSameStore(t *testing.T) {
+	r := newRace()
+	before, removal := r.removal.Seen(), []authority.RecordID{r.removal.ID()}
+	sure := r.cast(0, Vote{Heads: removal, Follows: r.cast(0, Vote{Heads: before}).Serial})
+	r.cast(1, Vote{Heads: removal, Follows: r.cast(1, Vote{Heads: before}).Serial, Disk: 1})
+	known := r.cast(2, Vote{Heads: before})
+	r.serial++
+	r.cast(2, Vote{Heads: removal, Follows: r.serial})
+	if got := r.book.SurelyFirstFor(r.g, r.removal.ID()); !slices.Equal(got, []*Vote{sure}) {
+		t.Errorf("got %d votes", len(got))
+	}
+	if got := r.book.Through(known.Voter); got != known.Serial {
+		t.Errorf("no vote is missing through %d, want %d", got, known.Serial)
+	}
+}
+
 func TestNoChangedVoteVerifies(t *testing.T) {
 	r := newRace()
 	v := r.cast(0, Vote{Heads: r.g.Heads(), Withheld: r.removal.Seen(), Void: []authority.RecordID{r.late.ID()}})

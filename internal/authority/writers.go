@@ -1,0 +1,50 @@
+package authority
+
+import (
+	"slices"
+
+	"harborline/internal/base/codec"
+	"harborline/internal/identity"
+)
+
+// CutsEnding returns the cuts that each ended a device's right to write in a scope, or to host it, by
+// some grants. It returns none while that right lasts, and none if the grants never gave it.
+func (g *Graph) CutsEnding(id identity.DeviceID, on ScopeID, grants []RecordID) (ids []RecordID) {
+	s, want, ok := g.goal(on, Write)
+	if !ok {
+		return nil
+	}
+	var named []*grant
+	var cuts []*cut
+	seating := g.terms[0]
+	for _, id := range grants {
+		if x := lookup[grant](g, id); x != nil {
+			named, cuts = append(named, x), slices.AppendSeq(cuts, g.killers(x))
+		} else if c := lookup[cut](g, id); c != nil && c.term != nil {
+			seating = c.term
+		}
+	}
+	hadRight := len(named) == 1 && named[0].level == Hold && !named[0].record.Relay()
+	for _, e := range g.enrolmentsOf(id) {
+		hadRight, cuts = hadRight || g.suffices(named, e.person, s, want), slices.AppendSeq(cuts, e.retires)
+		for _, seat := range e.person.seats {
+			if len(named) == 0 && seat.term == seating {
+				hadRight, cuts = true, slices.AppendSeq(cuts, seat.cuts)
+			}
+		}
+	}
+	if !hadRight {
+		return nil
+	}
+	for _, c := range cuts {
+		ids = append(ids, c.record.id)
+	}
+	return codec.SortIDs(ids)
+}
+
+// AppointedAfter reports whether every grant that a host has ever had has a record in its past.
+func (g *Graph) AppointedAfter(host identity.DeviceID, id RecordID) bool {
+	return !slices.ContainsFunc(g.enrolmentsOf(host), func(e *enrolment) bool {
+		return slices.ContainsFunc(e.person.grants, func(x *grant) bool { return !g.Covers([]RecordID{x.record.id}, id) })
+	})
+}

@@ -1,0 +1,13 @@
+package gate_test
+
+import (
+	"testing"
+
+	"harborline/internal/sync/protocol"
+)
+
+func TestDatedReceiptsAreShownOnlyToHosts(t *testing.T) {
+	s := newStory(t)
+	s.expect(&protocol.Dated{}, s.host, s.reporter, s.colleague, s.former)
+	s.expect(&protocol.Evidence{Dated: &protocol.Dated{}}, s.host)
+}

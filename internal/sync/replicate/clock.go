@@ -1,0 +1,56 @@
+package replicate
+
+import (
+	"time"
+
+	"harborline/internal/identity"
+	"harborline/internal/sync/clocks"
+)
+
+// hostClocks is this node's clock, and what it knows of its hosts'.
+type hostClocks struct {
+	// asleep is how long the monotonic clock has stood still since the start.
+	asleep time.Duration
+	// compared has the latest comparison with each. It outlives its connection.
+	compared map[identity.DeviceID]*clocks.Comparison
+}
+
+// clock returns the time that votes and dates are given in. It is the system's at the start, and is never set back.
+func (n *Node) clock() time.Time { return n.born.Round(0).Add(n.now.Sub(n.born) + n.clocks.asleep) }
+
+// date returns the present by the clocks of the space's hosts, as far as they have been compared.
+func (s *space) date() clocks.Date {
+	n, hosts := s.n, s.graph.Hosts()
+	now, date := n.clock(), make([]clocks.Reading, 0, len(hosts))
+	var newest time.Time
+	for _, host := range hosts {
+		reading, askedAt := now, now.Add(1)
+		if c := n.clocks.compared[host]; c != nil {
+			reading, askedAt = c.Latest(now), c.AskedAt()
+		} else if host != n.self {
+			continue
+		}
+		if date = append(date, clocks.Reading{Host: clocks.HostOf(host), At: reading.UnixNano()}); askedAt.After(newest) {
+			newest, date[0], date[len(date)-1] = askedAt, date[len(date)-1], date[0]
+		}
+	}
+	return clocks.Date{Readings: date[:min(len(date), clocks.MaxReadings)], Witness: s.host && s.witnessed}
+}
+
+// offsets compares this host's clock with those that it has asked since some time.
+// It reports false while an answer is still to be expected.
+func (s *space) offsets(since time.Time) (map[clocks.Host]clocks.Offset, bool) {
+	offsets := map[clocks.Host]clocks.Offset{clocks.HostOf(s.n.self): {}}
+	for _, c := range s.channels {
+		switch r := &c.link.renewal; {
+		case !c.host || !c.link.well():
+		case r.answeredAt.Before(since):
+			if c.lease.renewsEvery() > 0 {
+				return nil, false
+			}
+		case r.clock != nil:
+			offsets[clocks.HostOf(c.link.peer)] = r.clock.Offset()
+		}
+	}
+	return offsets, true
+}

@@ -1,0 +1,282 @@
+package replicate
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/flat"
+	"harborline/internal/identity"
+	"harborline/internal/sync/clocks"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/store"
+)
+
+// evidence is the dated receipts that show a write to be older than its author's removal, though the peer
+// that saved it was cut off then, or has since lost its disk. A device keeps those for its own writes. After a
+// cut it shows them to the hosts, which set them against the votes for that cut and vouch for what came first.
+type evidence struct {
+	space *space
+	list  []*datedReceipt
+	// added counts those that have come since the list was last pruned.
+	added int
+	// inTime are the items that this host has judged to be.
+	inTime map[item.ID]bool
+	// askedAt is set while there is something to show or to judge. A host judges under a lease that began later,
+	// so that it knows of every cut that matters, and has just compared its clock.
+	askedAt time.Time
+}
+
+type datedReceipt struct {
+	*protocol.Dated
+	signer identity.DeviceID
+	ref    store.Ref
+	// at is the date by this node's clock, on the word of whoever brought it. A host relies on that
+	// only if it was heard since the node last woke, as the clock may otherwise have been reset.
+	at, heardAt time.Time
+	// due is set once an author of its items is known to be cut, and shownOn are the channels that have had it since.
+	due     bool
+	shownOn []*channel
+}
+
+// onDated keeps a receipt that is the first for one of this node's versions. It is verified only if it is ever shown.
+func (ev *evidence) onDated(c *channel, m *protocol.Dated) {
+	s := ev.space
+	if slices.ContainsFunc(m.IDs, func(id item.ID) bool { e := s.items[id]; return e != nil && e.own() && !e.saved() && e.signer.live }) {
+		ev.keep(&datedReceipt{Dated: m, signer: c.link.peer, at: s.n.clock()})
+	}
+}
+
+// prepareEvidence verifies a receipt that a device shows.
+func (l *Link) prepareEvidence(number protocol.Channel, m *protocol.Evidence) func() error {
+	if !m.Dated.Verify(m.Signer) {
+		return nil // The sender may have been given it so.
+	}
+	return l.on(number, func(c *channel) error {
+		if s := c.space; c.membership != authority.Stranger && s.host && s.graph.Membership(m.Signer) == authority.Member {
+			s.evidence.take(m)
+		}
+		return nil
+	})
+}
+
+func (ev *evidence) take(m *protocol.Evidence) {
+	n := ev.space.n
+	r := &datedReceipt{Dated: m.Dated, signer: m.Signer, at: n.clock().Add(-m.Age), heardAt: n.now, due: true}
+	if i := slices.IndexFunc(ev.list, func(old *datedReceipt) bool { return old.Signature == r.Signature }); i >= 0 {
+		ev.list[i].at, ev.list[i].heardAt = r.at, r.heardAt
+	} else {
+		ev.keep(r)
+		n.disk.wantSync()
+	}
+	ev.reconsider()
+}
+
+// addOwn takes the date at which this node got an item whose signer has been cut. The store has it already.
+func (ev *evidence) addOwn(a arrival) {
+	s := ev.space
+	r := &datedReceipt{Dated: &protocol.Dated{Date: a.date, IDs: []item.ID{a.id}}, signer: s.n.self, at: a.clock, due: true}
+	if !s.host {
+		r.Dated = protocol.SignDated(s.n.cfg.Device, a.date, r.IDs)
+	} else if !a.restored {
+		r.heardAt = a.now
+	}
+	ev.list = append(ev.list, r)
+}
+
+func (ev *evidence) keep(r *datedReceipt) {
+	s := ev.space
+	if ev.added++; ev.added >= pruneReceiptsEvery {
+		ev.prune()
+	}
+	b := binary.BigEndian.AppendUint64(flat.AppendKey(meta(tagDatedReceipt, s.id, 256), r.signer), uint64(r.at.UnixNano()))
+	r.ref, _ = s.n.disk.append(r.AppendTo(b)) // On a full disk it lasts as long as the process.
+	ev.list = append(ev.list, r)
+}
+
+// restore reads one at the start.
+func (ev *evidence) restore(r *flat.Reader, ref store.Ref) {
+	ev.list = append(ev.list, &datedReceipt{ref: ref, signer: r.Key(), at: time.Unix(0, int64(r.Uint64())), Dated: protocol.ReadDated(r)})
+}
+
+// prune drops the receipts that are of no more use, and then the oldest stored ones if there are too many.
+func (ev *evidence) prune() {
+	s := ev.space
+	ev.added = 0
+	ev.drop(func(r *datedReceipt) bool {
+		return (!r.due || !s.host) && !slices.ContainsFunc(r.IDs, func(id item.ID) bool {
+			e := s.items[id]
+			if e != nil && !e.signer.live {
+				return !e.supported || e.scope.staleSupport || !e.scope.held
+			}
+			return e != nil && (!e.replicated() || len(s.graph.Hosts()) == 1) // The only host may lose its disk.
+		})
+	})
+	excess := -maxDatedReceipts
+	for _, r := range ev.list {
+		if r.ref != 0 {
+			excess++
+		}
+	}
+	ev.drop(func(r *datedReceipt) bool {
+		if r.ref != 0 {
+			excess--
+		}
+		return r.ref != 0 && excess >= 0
+	})
+}
+
+func (ev *evidence) drop(unwanted func(*datedReceipt) bool) {
+	var refs []store.Ref
+	ev.list = slices.DeleteFunc(ev.list, func(r *datedReceipt) bool {
+		gone := unwanted(r)
+		if gone && r.ref != 0 {
+			refs = append(refs, r.ref)
+		}
+		return gone
+	})
+	if len(refs) > 0 {
+		ev.space.n.disk.remove(removal{refs: refs})
+	}
+}
+
+// afterCut follows the cutting of some signers, and a start.
+func (ev *evidence) afterCut() {
+	s := ev.space
+	for _, r := range ev.list {
+		r.due = r.due || slices.ContainsFunc(r.IDs, func(id item.ID) bool {
+			e := s.item(id)
+			return e == nil && s.host || e != nil && !e.signer.live
+		})
+	}
+	ev.reconsider()
+}
+
+// reconsider follows anything that may let a receipt be shown or judged.
+func (ev *evidence) reconsider() {
+	s := ev.space
+	if !slices.ContainsFunc(ev.list, func(r *datedReceipt) bool { return r.due && (!s.host || len(ev.undecided(r)) > 0) }) {
+		return
+	}
+	if s.wakeIn(0); ev.askedAt.IsZero() {
+		ev.askedAt = s.n.now
+	}
+	for _, c := range s.channels {
+		if s.host && c.host {
+			c.lease.renewSoon()
+		}
+	}
+}
+
+// undecided returns a receipt's items that are here, and that a verdict would give support to.
+func (ev *evidence) undecided(r *datedReceipt) []*entry {
+	return slices.DeleteFunc(ev.space.entries(r.IDs), func(e *entry) bool {
+		return e.signer.live || ev.inTime[e.id] || len(e.unsupported()) == 0
+	})
+}
+
+func (ev *evidence) afterRenewal() {
+	if !ev.askedAt.IsZero() {
+		ev.space.wakeIn(0)
+	}
+}
+
+func (ev *evidence) tick() {
+	s := ev.space
+	switch began, held := s.leaseBegan(); {
+	case ev.askedAt.IsZero():
+	case !s.host:
+		ev.askedAt = time.Time{}
+		ev.show()
+	case held && !began.Before(ev.askedAt):
+		if offsets, all := s.offsets(ev.askedAt); all {
+			ev.judge(offsets)
+		}
+	}
+}
+
+// show sends the hosts the receipts that are due, ahead of any hand-over.
+func (ev *evidence) show() {
+	s := ev.space
+	for _, c := range s.channels {
+		for _, r := range ev.list {
+			if !r.due || !c.host || slices.Contains(r.shownOn, c) {
+				continue
+			} else if len(c.queue.lanes[storedLane]) >= maxQueuedLive {
+				ev.askedAt = s.wakeIn(retryEvery)
+				break
+			}
+			r.shownOn = append(slices.DeleteFunc(r.shownOn, func(old *channel) bool { return old.closed }), c)
+			c.send(storedLane, &protocol.Evidence{Signer: r.signer, Age: s.n.clock().Sub(r.at), Dated: r.Dated})
+		}
+	}
+}
+
+// judge vouches for the items that were in time. Those that are still open wait for the next lease.
+func (ev *evidence) judge(offsets map[clocks.Host]clocks.Offset) {
+	s := ev.space
+	ev.askedAt = time.Time{}
+	present := clocks.Present{Now: s.n.clock(), Offsets: offsets}
+	ballots := map[*signer][]clocks.Ballot{}
+	var changed []*scope
+	ev.drop(func(r *datedReceipt) bool {
+		held, tooLate := clocks.Held{Date: r.Date}, 0
+		held.Date.Witness = r.Date.Witness && s.graph.IsHost(r.signer)
+		if r.heardAt.After(s.n.wokeAt) {
+			held.Claimed = r.at
+		}
+		for _, e := range ev.undecided(r) {
+			if _, known := ballots[e.signer]; !known {
+				ballots[e.signer] = e.scope.ballotsAgainst(e.signer)
+			}
+			verdict := clocks.NotBefore
+			if len(ballots[e.signer]) > 0 && e.scope.believes(r.signer) {
+				verdict = clocks.Before
+			}
+			for _, ballot := range ballots[e.signer] {
+				verdict = min(verdict, present.Judge(held, ballot))
+			}
+			switch verdict {
+			case clocks.Before:
+				put(&ev.inTime, e.id, true)
+				changed = append(remove(changed, e.scope), e.scope)
+			case clocks.Open:
+				ev.askedAt = s.n.now.Add(1)
+			case clocks.NotBefore:
+				tooLate++
+			}
+		}
+		return tooLate == len(r.IDs)
+	})
+	for _, sc := range changed {
+		sc.recountAndTell(sc.inTime())
+	}
+}
+
+// ballotsAgainst returns the hosts' votes for each cut that ended a signer's right.
+func (sc *scope) ballotsAgainst(sg *signer) (ballots []clocks.Ballot) {
+	s, g := sc.s, sc.s.graph
+	for _, cut := range g.CutsEnding(sg.device, sc.id, sg.grants) {
+		var b clocks.Ballot
+		for _, host := range g.Hosts() {
+			if !g.AppointedAfter(host, cut) {
+				b.Hosts = append(b.Hosts, clocks.HostOf(host))
+			}
+		}
+		for _, v := range s.voting.book.SurelyFirstFor(s.graph, cut) {
+			if !g.AppointedAfter(v.Voter, cut) {
+				b.Votes = append(b.Votes, clocks.Vote{Host: clocks.HostOf(v.Voter), At: v.At})
+			}
+		}
+		ballots = append(ballots, b)
+	}
+	return ballots
+}
+
+// believes reports whether a device's dates count in the scope: whether it could vouch there itself.
+func (sc *scope) believes(device identity.DeviceID) bool {
+	s := sc.s
+	return s.graph.IsHost(device) && !s.pending.doubts(device) || s.graph.DeviceLevel(device, sc.id) >= authority.Write
+}

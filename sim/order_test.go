@@ -1,0 +1,378 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/tools/crashfs"
+)
+
+// resetClock stops the peer in good order, and starts it with its clock so far ahead.
+func (p *peer) resetClock(ahead time.Duration) {
+	p.node.Commit()
+	p.setClock(ahead)
+}
+
+func (p *peer) wipe() { p.replaceDisk(crashfs.New(p.w.rand.Uint64())) }
+
+func (wr *write) setAsideOn(p *peer) bool {
+	return slices.ContainsFunc(p.node.Reader.History(wr.entry.Scope.Space, wr.entry.Resource), func(r replicate.Revision) bool {
+		return r.ID == wr.entry.Version && r.SetAside
+	})
+}
+
+// mishap is what befalls a space in which Ada and the first host are cut off, at each stage of her write and her removal.
+type mishap struct{ before, apart, between, after func(bureau) }
+
+func (m mishap) play(t *testing.T, first, second func(bureau)) bureau {
+	t.Helper()
+	w, n := newBureau(t, 3)
+	do := func(f func(bureau)) {
+		if f != nil {
+			f(n)
+		}
+	}
+	do(m.before)
+	w.run(20 * time.Second)
+	w.net.split(n.hosts[0], n.ada)
+	w.run(10 * time.Second)
+	do(m.apart)
+	w.run(10 * time.Second)
+	first(n)
+	do(m.between)
+	w.run(time.Second)
+	second(n)
+	w.run(5 * time.Second)
+	do(m.after)
+	w.run(5 * time.Second)
+	w.net.heal()
+	w.run(30 * time.Second)
+	n.converge(30 * time.Second)
+	return n
+}
+
+func mishaps() map[string]mishap {
+	wipe := func(n bureau) { n.hosts[0].wipe() }
+	restart := func(n bureau) { n.hosts[0].restart() }
+	lapse := func(n bureau) { n.w.run(pastLease) }
+	all := map[string]mishap{
+		"nothing else":                     {},
+		"a lapsed lease":                   {apart: lapse},
+		"a wiped host":                     {after: wipe},
+		"a host wiped in between":          {between: wipe},
+		"a lapsed lease and a wiped host":  {apart: lapse, after: wipe},
+		"a host that never returns":        {after: func(n bureau) { n.hosts[0].crash() }},
+		"a restarted host":                 {apart: restart},
+		"a host that restarts twice":       {apart: restart, after: restart},
+		"a restarted host that is wiped":   {apart: restart, after: wipe},
+		"a wiped voter":                    {after: func(n bureau) { n.hosts[1].wipe() }},
+		"a voter that never returns":       {after: func(n bureau) { n.hosts[1].crash() }},
+		"a restarted author, a wiped host": {after: func(n bureau) { n.ada.resetClock(0); wipe(n) }},
+		"a host that is out of room": {after: func(n bureau) {
+			disk := n.hosts[0].disk
+			disk.SetCapacity(disk.Used())
+			n.hosts[0].filled = true
+			n.w.after(20*time.Second, func() { disk.SetCapacity(-1) })
+		}},
+	}
+	for name, who := range map[string]func(bureau) *peer{
+		"her host's":  func(n bureau) *peer { return n.hosts[0] },
+		"a voter's":   func(n bureau) *peer { return n.hosts[1] },
+		"her own":     func(n bureau) *peer { return n.ada },
+		"the owner's": func(n bureau) *peer { return n.owner },
+	} {
+		for _, skew := range []time.Duration{year, -year, 20 * time.Second, -20 * time.Second} {
+			set := func(n bureau) { who(n).resetClock(skew) }
+			all[fmt.Sprintf("%s clock off by %v", name, skew)] = mishap{before: set, after: wipe}
+			all[fmt.Sprintf("%s clock reset by %v while apart", name, skew)] = mishap{apart: set}
+			all[fmt.Sprintf("%s clock reset by %v afterwards", name, skew)] = mishap{after: set}
+		}
+	}
+	return all
+}
+
+func (n bureau) edit() *write {
+	n.w.t.Helper()
+	wr := n.write(n.ada, n.root, "first")
+	n.w.within(20*time.Second, "the cut-off host saves it", wr.isSaved)
+	return wr
+}
+
+func TestAWriteSavedBeforeItsAuthorsRemovalStaysTheDocument(t *testing.T) {
+	for name, m := range mishaps() {
+		t.Run(name, func(t *testing.T) {
+			var work *write
+			n := m.play(t, func(n bureau) { work = n.edit() }, func(n bureau) { n.cut(n.ada) })
+			if !work.currentOn(n.owner) {
+				t.Error("it is set aside")
+			}
+		})
+	}
+}
+
+func TestAnEditAfterAConfirmedRemovalWaitsForReview(t *testing.T) {
+	all := mishaps()
+	for i, name := range []string{"her host's", "a voter's"} {
+		for _, skew := range []time.Duration{year, -year, 5 * time.Second, -5 * time.Second} {
+			all[fmt.Sprintf("%s clock off by %v for a while", name, skew)] = mishap{
+				apart: func(n bureau) { n.hosts[i].resetClock(skew) }, after: func(n bureau) { n.hosts[i].resetClock(0) }}
+		}
+	}
+	for name, m := range all {
+		t.Run(name, func(t *testing.T) {
+			var late *write
+			n := m.play(t, func(n bureau) { n.cut(n.ada) }, func(n bureau) { late = n.edit() })
+			if !late.setAsideOn(n.owner) {
+				t.Error("it is not set aside")
+			}
+		})
+	}
+}
+
+func TestAColleagueSavesOnlyWhatCameBeforeTheRemoval(t *testing.T) {
+	for name, after := range map[string]func(bureau){
+		"nothing else":       func(bureau) {},
+		"the author is gone": func(n bureau) { n.ada.crash(); n.ben.restart() },
+		"he loses his disk":  func(n bureau) { n.ben.wipe() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newBureau(t, 3)
+			w.net.split(n.ada, n.ben)
+			early := n.edit()
+			w.run(2 * time.Second)
+			n.cut(n.ada)
+			w.run(time.Second)
+			late := n.edit()
+			after(n)
+			w.run(pastLease)
+			w.net.heal()
+			w.run(time.Minute)
+			if !early.currentOn(n.owner) || !late.setAsideOn(n.owner) {
+				t.Errorf("the early edit is current: %t; the late one is set aside: %t", early.currentOn(n.owner), late.setAsideOn(n.owner))
+			}
+		})
+	}
+}
+
+func TestAWriteOutlivesItsOnlyHostsDiskAndItsAuthorsRemoval(t *testing.T) {
+	w, n := newBureau(t, 1)
+	w.net.split(n.hosts[0], n.ada)
+	work := n.edit()
+	w.run(time.Minute)
+	w.net.heal()
+	w.net.split(n.ada)
+	n.hosts[0].wipe()
+	w.run(30 * time.Second)
+	w.must(n.hosts[0].node.Cuts.Release(n.id))
+	n.cut(n.ada)
+	w.net.heal()
+	w.within(time.Minute, "it is the document", func() bool { return work.currentOn(n.owner) })
+}
+
+func TestALateEditOnAColleagueGainsNothingFromTheOnlyHostsLostVote(t *testing.T) {
+	w, n := newBureau(t, 1)
+	w.net.split(n.ada, n.ben)
+	n.cut(n.ada)
+	w.run(time.Second)
+	late := n.edit()
+	w.run(5 * time.Second)
+	n.hosts[0].wipe()
+	w.run(30 * time.Second)
+	w.must(n.hosts[0].node.Cuts.Release(n.id))
+	w.net.heal()
+	w.run(time.Minute)
+	if !late.setAsideOn(n.owner) {
+		t.Error("it is not set aside")
+	}
+}
+
+func TestTheLastWriteOfSomeoneWhoLeavesStays(t *testing.T) {
+	w, n := newBureau(t, 3)
+	work := n.edit()
+	w.run(200 * time.Millisecond)
+	w.must(n.remove(n.ada, n.ada, n.root))
+	w.run(time.Second)
+	w.until(20*time.Second, func() bool {
+		if !work.currentOn(n.ben) {
+			t.Fatalf("it is not the document at %v", w.now.Sub(epoch))
+		}
+		return false
+	})
+	n.converge(10 * time.Second)
+}
+
+func TestAFormerReadersVouchIsNotMadeGood(t *testing.T) {
+	w, n := newBureau(t, 3)
+	reader := w.person("reader")
+	w.must(n.grant(n.owner, reader, n.root, authority.Read))
+	w.net.split(n.ada)
+	n.cut(n.ada)
+	late := n.write(n.ada, n.root, "first")
+	w.net.heal()
+	n.converge(30 * time.Second)
+	stamp, err := reader.node.Stamp(n.id, n.root, authority.Hold)
+	w.must(err)
+	vouch, err := item.Sign(reader.device, item.Body{Stamp: stamp, Kind: item.Vouch, Needs: []item.ID{late.entry.Version}})
+	w.must(err)
+	w.must(reader.node.Publish(vouch, nil, false))
+	reader.settle()
+	w.run(30 * time.Second)
+	n.cut(reader)
+	n.cut(n.cam)
+	w.run(30 * time.Second)
+	if !late.setAsideOn(n.owner) {
+		t.Error("the late edit is not set aside")
+	}
+}
+
+// misleadAClock gives one machine a wrong clock, which each of its starts may change.
+func (r *schedule) misleadAClock() {
+	w := r.w
+	wrong := pick(w, w.peers)
+	skews := []time.Duration{0, year, -year, 30 * time.Second, -30 * time.Second}
+	wrong.resetClock(pick(w, skews))
+	r.alsoAct = func() {
+		if wrong.node == nil && w.rand.IntN(2) == 0 {
+			wrong.skew = pick(w, skews)
+		}
+		r.workThenRemove()
+	}
+}
+
+// workThenRemove sometimes has a writer edit just before their removal, and again after it.
+func (r *schedule) workThenRemove() {
+	w := r.w
+	who := pick(w, r.people[1:])
+	if w.rand.IntN(8) > 0 || !r.owner.running() {
+		return
+	}
+	if g := r.owner.graphs[r.id]; g != nil && g.DeviceLevel(who.id, r.root) < authority.Write {
+		_ = r.grant(r.owner, who, r.root, authority.Write)
+		return
+	}
+	wait := func(d time.Duration) { w.until(w.between(0, d), func() bool { r.noteSaved(); return false }) }
+	edit := func() {
+		if who.running() {
+			_, _ = r.tryWrite(who, r.root, fmt.Sprint("story", len(r.writes)), 100)
+		}
+		wait(8 * time.Second)
+	}
+	if w.rand.IntN(2) == 0 {
+		w.net.heal()
+		w.net.split(who, pick(w, w.peers))
+		wait(80 * time.Second)
+	}
+	edit()
+	r.fault(pick(w, r.hosts))
+	if r.owner.running() {
+		_ = r.remove(r.owner, who, r.root)
+	}
+	wait(5 * time.Second)
+	edit()
+}
+
+func playRemovals(t *testing.T, seed uint64) {
+	t.Helper()
+	r := newSchedule(t, seed, int(seed%2), long)
+	r.misleadAClock()
+	r.play()
+}
+
+// checkOrder requires that a write which was saved before its author's removal is part of its document,
+// and that one which was signed after the confirmation is not, unless a person has taken it up.
+func (r *schedule) checkOrder() {
+	w, truth := r.w, r.owner.graphs[r.id]
+	w.run(15 * time.Second) // A verdict waits for a lease.
+	early, late := 0, 0
+	for _, wr := range r.writes {
+		it := w.items[wr.entry.Version]
+		if it == nil || !r.owner.has(r.id, it.ID) {
+			continue
+		}
+		var made, confirmed time.Time
+		for id, at := range r.watched.madeAt {
+			if truth.Has(id) && !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, append(slices.Clip(it.Heads), id)) {
+				made, confirmed = earliest(made, at), earliest(confirmed, r.watched.confirmedAt[id])
+			}
+		}
+		switch {
+		case wr.saved && !made.IsZero() && wr.savedAt.Add(r.margin(wr)).Before(made) && r.saverRemains(wr):
+			if early++; wr.setAsideOn(r.owner) {
+				w.t.Errorf("%.6s of %s was saved on %s at %v, %v before the removal, and is set aside", it.ID, wr.author, w.savers[it.ID].peer, wr.savedAt.Sub(epoch), made.Sub(wr.savedAt))
+			}
+		case !confirmed.IsZero() && wr.madeAt.After(confirmed) && !r.takenUp(it):
+			if late++; !wr.setAsideOn(r.owner) {
+				w.t.Errorf("%.6s of %s was signed at %v, %v after the removal was confirmed, and counts", it.ID, wr.author, wr.madeAt.Sub(epoch), wr.madeAt.Sub(confirmed))
+			}
+		}
+	}
+	w.t.Logf("writes saved before their author's removal: %d; signed after its confirmation: %d", early, late)
+}
+
+func earliest(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// saver is the peer that gave a write its first receipt, and how long it had then gone without comparing
+// its clock: a host with any one of the others, and a device with all of them.
+type saver struct {
+	*peer
+	uncompared time.Duration
+}
+
+func (p *peer) asSaver(g *authority.Graph) saver {
+	var ages []time.Duration
+	for _, host := range g.Hosts() {
+		if host != p.id {
+			ages = append(ages, p.w.now.Sub(cmp.Or(p.comparedAt[host], epoch)))
+		}
+	}
+	switch {
+	case len(ages) == 0:
+		return saver{p, 0}
+	case p.community:
+		return saver{p, slices.Max(ages)}
+	}
+	return saver{p, slices.Min(ages)}
+}
+
+// margin is how near to a removal a write may be and still go to review: a
+// round trip with a lost packet, and what the clocks can have drifted unseen.
+func (r *schedule) margin(wr *write) time.Duration {
+	var fastest, slowest float64
+	for _, p := range r.w.peers {
+		fastest, slowest = max(fastest, p.drift), min(slowest, p.drift)
+	}
+	return 2*r.w.net.delay + 250*time.Millisecond + time.Duration((fastest-slowest)*float64(r.w.savers[wr.entry.Version].uncompared))
+}
+
+// saverRemains reports whether the peer that saved a write may still speak for it. One that has been removed could backdate anything.
+func (r *schedule) saverRemains(wr *write) bool {
+	truth, saver := r.owner.graphs[r.id], r.w.savers[wr.entry.Version].peer
+	return saver == nil || truth.IsHost(saver.id) || truth.DeviceLevel(saver.id, wr.entry.Scope.ID) >= authority.Write
+}
+
+// takenUp reports whether a person had a version before them and went on from it: they built on it, or removed its author.
+func (r *schedule) takenUp(it *item.Item) bool {
+	for _, other := range r.w.items {
+		same := other.Author == it.Author && slices.Equal(other.Grants, it.Grants)
+		switch {
+		case other.Kind == item.Version && slices.Contains(other.Parents, it.ID) && (!same || r.takenUp(other)),
+			other.Kind == item.Vouch && slices.Contains(other.Needs, it.ID) && slices.ContainsFunc(other.Heads, func(id authority.RecordID) bool {
+				record := r.owner.graphs[r.id].Record(id)
+				return record != nil && record.IsCut() && record.Signer() == other.Author
+			}):
+			return true
+		}
+	}
+	return false
+}
