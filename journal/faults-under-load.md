@@ -65,3 +65,14 @@ One host that returns alone may wait 6 s, where it waited 2.
 
 Three hosts' answers queue on a device's own slow link. Each host in turn looked silent for 2 s, and its items were asked of another. A request is now left alone while other hosts' blobs keep coming.
 At 0.5 Mbit/s, 5.6 MB took 157 s with 14 items repeated, and now takes 104 s with none. The link needs 90 s.
+
+## What it costs a heal
+
+A workload of 70 devices with a partition of 37 s ran before and after these changes, with three seeds, on five cores. Figures are p99 in s while it healed.
+
+| Runs | Saved, before | Saved, after | Fully current, before | Fully current, after |
+|---|---|---|---|---|
+| Each heal alone | 0.2; 1.1; 0.4 | 0.4; 1.0; 0.3 | 2.2; 3.0; 2.0 | 3.0; 2.7; 1.3 |
+| All six at once, with the tool 0.5 to 2.4 s late | 4.0; 8.5; never | 11.4; never; 12.7 | 13; 17; never | 18; never; never |
+
+So there is no cost that shows with cores to spare. Without them the median save was slower in all three, and that is not traced. One of the crowded runs of the old code failed `honest-answers`, on a cut that was 17 s old.
