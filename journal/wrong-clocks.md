@@ -25,6 +25,7 @@ A search for every use of a wall clock or a signed date found the rest of the ki
 
 Only the last was built. A note takes the later of the device's clock and its hosts' median, and the present the earlier, so both must be wrong for a version to go early.
 No note is made with no other clock in reach: the first draft trusted the device's own, and an owner who wrote offline with a slow clock lost those versions on coming back.
+Thinning waits only ten minutes, so there a save's own date is believed up to two minutes before the note.
 The price is that every error delays. A new device, and every device after the upgrade, counts from the day that it first held a version.
 
 ## Has the date come?

@@ -17,6 +17,8 @@ const (
 	// thinAfter is how old a save is before its author's device thins it, and thinOthersAfter before an admin's does.
 	thinAfter       = 10 * time.Minute
 	thinOthersAfter = time.Hour
+	// datingSlack is how much earlier than this device noted a save it may believe that save's own date. Its notes are a minute or so apart.
+	datingSlack = 2 * time.Minute
 	// LeastThinned is the fewest saves that are worth an erasure, and leastOfOpenSpell that for a spell which goes on.
 	LeastThinned     = 8
 	leastOfOpenSpell = 500
@@ -164,6 +166,11 @@ func (v *Vault) authorship(in Scope, log []Revision) *authorship {
 	return h
 }
 
+// savedAt returns a save's own date, as far as that fits when this device had it.
+func (h *authorship) savedAt(i int) time.Time {
+	return h.held[i].Add(-min(max(h.held[i].Sub(h.log[i].Written), 0), datingSlack))
+}
+
 // supersededSaves returns the saves of typing that are due: those within a spell on
 // which their own author typed on, with nobody else's changes coming in between.
 func (h *authorship) supersededSaves(now time.Time) (due []item.ID, more bool) {
@@ -186,10 +193,10 @@ func (h *authorship) supersededSaves(now time.Time) (due []item.ID, more bool) {
 		}
 		switch {
 		case i < from || !r.Typed || !typedOn[i] || spell == r.Version:
-		case now.Sub(h.held[i]) < wait:
+		case now.Sub(h.savedAt(i)) < wait:
 			more = true
 		default:
-			if due = append(due, r.Version); now.Sub(h.held[h.place[spell]]) < wait {
+			if due = append(due, r.Version); now.Sub(h.savedAt(h.place[spell])) < wait {
 				open++
 			}
 		}
