@@ -80,6 +80,11 @@ func newBusySpace(w *world, hosts, readers, relays int) *busySpace {
 
 func (c *busySpace) noteSent(from, to *peer, frame []byte) {
 	_, m, _ := protocol.Decode(frame)
+	if piece, ok := m.(*protocol.Piece); ok {
+		if m = (&protocol.Item{Flags: piece.Flags, Item: c.w.items[piece.ID]}); piece.More {
+			defer func(steps []measure.Step) { c.steps[piece.ID] = steps }(c.steps[piece.ID]) // Only the last piece is a step.
+		}
+	}
 	if from.community {
 		c.sent[cargoOf(m)] += len(frame)
 	}

@@ -41,10 +41,26 @@ func (l *line) take(now time.Time, bytes int) time.Duration {
 func (p *peer) sentMore(to *peer, frame []byte) {
 	_, m, err := protocol.Decode(frame)
 	p.w.must(err)
-	if m, ok := m.(*protocol.Item); ok {
+	if piece, ok := m.(*protocol.Piece); ok {
+		p.checkPiece(to, piece)
+	} else if m, ok := m.(*protocol.Item); ok {
 		p.checkItem(to, m.Item)
 	}
 	if p.w.onSend != nil {
 		p.w.onSend(p, to, m)
 	}
+}
+
+// checkPiece checks a piece as it would its whole item. It returns the piece, or for the last one the item that it completes.
+func (p *peer) checkPiece(to *peer, m *protocol.Piece) protocol.Message {
+	it := p.w.items[m.ID]
+	p.checkItem(to, it)
+	_, err := it.CheckBlobs(m.From, m.Payload)
+	if p.w.must(err); m.More {
+		return m
+	}
+	if p.stored[it.ID] == 0 && !p.graphs[it.Space].IsRelay(p.id) {
+		p.w.t.Fatalf("%s completed a version that it had not stored", p)
+	}
+	return &protocol.Item{Flags: m.Flags, Item: it}
 }

@@ -360,6 +360,9 @@ func (p *peer) sent(to *peer, frame []byte) {
 	to.bytesIn += len(frame)
 	p.checkScope(to, m)
 	p.checkNamed(to, m, frame)
+	if piece, ok := m.(*protocol.Piece); ok {
+		m = p.checkPiece(to, piece)
+	}
 	if w.onSend != nil {
 		w.onSend(p, to, m)
 	}

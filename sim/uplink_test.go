@@ -179,7 +179,8 @@ func TestCutStopsAnItemBetweenItsParts(t *testing.T) {
 	host.uplink.rate = mbit(1)
 	parts := 0
 	w.onSend = func(from, to *peer, m protocol.Message) {
-		if m, ok := m.(*protocol.Item); ok && to == n.cam && len(m.Payload) > 100_000 {
+		_, isPiece := m.(*protocol.Piece)
+		if m, ok := m.(*protocol.Item); to == n.cam && (isPiece || ok && m.Item.PayloadSize() > 100_000) {
 			parts++
 		}
 	}

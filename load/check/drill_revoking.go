@@ -40,7 +40,8 @@ func (d *drill) revokeUnderBacklog(ctx context.Context) error {
 		}
 		_, err = p.await(ctx, 3*moment, func(m protocol.Message) bool {
 			sent, ok := m.(*protocol.Item)
-			return ok && sent.Item.ID == later.ID
+			piece, isPiece := m.(*protocol.Piece)
+			return ok && sent.Item.ID == later.ID || isPiece && piece.ID == later.ID
 		})
 		d.found.expect(err != nil, NoNewEnemy, "host %v sent a removed writer what was written after the removal", short(d.hosts[0].device))
 		return d.askAsRemoved(ctx, d.insider, heads, later)

@@ -65,6 +65,7 @@ const (
 	flagPlaintext  // the frame held Marker
 	flagConfirmed
 	flagLight
+	flagUnfinished // a piece that more follow
 )
 
 func flagIf(on bool, flag uint32) uint32 {

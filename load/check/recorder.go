@@ -31,6 +31,8 @@ type Recorder struct {
 	journal *Journal
 	life    uint32
 	device  identity.DeviceID
+	// begun has the versions whose first pieces have lately been sent.
+	begun recentItems
 }
 
 // Start begins a life. Give the peer the recorder's Tap, Audit and FS.
@@ -118,6 +120,8 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 			_, fingerprint := fingerprintItem(frame)
 			r.journal.log.MarkSeen(fingerprint)
 		}
+	case *protocol.Piece:
+		r.tapPiece(keyOf(to), m, whole)
 	case *protocol.Blob:
 		listed := slices.Contains(m.Item.Blobs, item.Blob{ID: item.HashBlob(m.Data), Size: uint32(len(m.Data))})
 		r.tapItem(keyOf(to), m.Item, whole, listed)

@@ -23,6 +23,7 @@ type trial struct {
 	receipted   map[*content]int64 // when the author first accepted a receipt from another machine
 	arrivals    map[*record][]arrival
 	passedOn    map[*content]int64 // when a relay first sent it
+	begun       map[*content]bool  // passed on in part before it was stored
 	destroyedAt map[*content]int64 // when its author first did
 	leaks       exposures
 	against     map[identity.DeviceID][]*model.Node

@@ -71,6 +71,9 @@ func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
 
 	_, stored := r.itemDurable[c]
 	switch {
+	case !stored && e.C&flagUnfinished != 0 && e.C&flagWrongBytes == 0 && r.peer.community:
+		r.found.expect(c.Kind == item.Version && r.view.DeviceLevel(r.peer.device, c.Scope) >= model.Hold, NoSideDoor, "peer %v passed on a piece of %v, which it may not hold", r.name(), short(c.ID))
+		r.begun[c] = true
 	case !stored && !r.passesOn(c, e.At):
 		r.found.fail(NoSideDoor, "peer %v sent %v, which it never stored whole", r.name(), short(c.ID))
 	case e.C&flagWrongBytes != 0:
@@ -104,7 +107,11 @@ func (r *replay) passesOn(c *content, at int64) bool {
 }
 
 // judgeRelays checks that what relays passed on had been stored whole by a community peer first.
+// Of a version that was passed on only in part, it checks the author's right.
 func (t *trial) judgeRelays() {
+	for c := range t.begun {
+		t.judgeAuthor(c)
+	}
 	for c, at := range t.passedOn {
 		t.judgeAuthor(c)
 		if t.run.alone() {

@@ -122,6 +122,8 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 
 	case *protocol.Item:
 		return v.item(to, m.Item, m.Flags&protocol.Live != 0)
+	case *protocol.Piece:
+		return v.item(to, m.Item, true)
 	case *protocol.Blob:
 		if v.Graph != nil && v.Graph.IsRelay(to) {
 			return Drop

@@ -138,13 +138,19 @@ func (b *Body) CheckPayload(payload []byte) error {
 	if len(payload) != b.PayloadSize() {
 		return fmt.Errorf("%w: %d bytes of blobs where it lists %d", ErrMalformed, len(payload), b.PayloadSize())
 	}
-	for i, blob := range b.Blobs {
-		if HashBlob(payload[:blob.Size]) != blob.ID {
-			return fmt.Errorf("%w: blob %d does not match its hash", ErrMalformed, i)
+	_, err := b.CheckBlobs(0, payload)
+	return err
+}
+
+// CheckBlobs reports whether data is exactly some of the item's blobs, from an index on, and returns the index after them.
+func (b *Body) CheckBlobs(from int, data []byte) (next int, _ error) {
+	for next = from; len(data) > 0; next++ {
+		if next >= len(b.Blobs) || len(data) < int(b.Blobs[next].Size) || HashBlob(data[:b.Blobs[next].Size]) != b.Blobs[next].ID {
+			return next, fmt.Errorf("%w: blob %d does not match its hash", ErrMalformed, next)
 		}
-		payload = payload[blob.Size:]
+		data = data[b.Blobs[next].Size:]
 	}
-	return nil
+	return next, nil
 }
 
 // check enforces the limits, and that each kind uses only its own fields.

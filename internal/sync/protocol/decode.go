@@ -60,6 +60,8 @@ func (d *decoder) message(t tag) Message {
 		return d.records()
 	case tagItem:
 		return &Item{Flags: ItemFlags(d.Uint8()), Item: d.item(), Payload: d.Rest()}
+	case tagPiece:
+		return d.piece()
 	case tagCompare:
 		return &Compare{Set: d.set(), Instead: d.Bool(), Doubts: Doubts{d.Uint32(), d.Uint32()}, Data: d.Rest()}
 	case tagCompared:

@@ -57,6 +57,7 @@ const (
 	tagClock
 	tagDated
 	tagEvidence
+	tagPiece
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

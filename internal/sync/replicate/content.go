@@ -140,7 +140,7 @@ func (q *sendQueue) request() uplink.Request {
 	case q.front.lane == liveLane:
 		r.Class, r.Serial = q.classOfSmall(o), o.serial
 	case q.front.lane == largeLane: // A small write may be waiting behind it.
-		if i := slices.IndexFunc(q.lanes[largeLane][:min(len(q.lanes[largeLane]), 4)], (*outgoing).small); i >= 0 {
+		if i := slices.IndexFunc(q.lanes[largeLane][:min(len(q.lanes[largeLane]), fewPieces)], (*outgoing).small); i >= 0 {
 			o = q.lanes[largeLane][i]
 			r.Class, r.Serial = q.classOfSmall(o), o.serial
 		}
@@ -335,7 +335,7 @@ func (q *sendQueue) offerItem(w *write, lane laneID, most int) bool {
 		return false
 	}
 	// A Ping behind the last part shows whether a request for the item has crossed it.
-	w.mark = w.mark || o.awaitsReceipt() && o.size() >= markedWriteBytes || next == 0 && lane != liveLane && (len(q.lanes[lane]) == 1 || !o.small())
+	w.mark = w.mark || o.awaitsReceipt() && o.wholeSize() >= markedWriteBytes || next == 0 && !o.unfinished() && lane != liveLane && (len(q.lanes[lane]) == 1 || !o.small())
 	if next > 0 {
 		l.writer.unfinished[slot] = unfinished{c, o, next}
 		return false
@@ -343,9 +343,9 @@ func (q *sendQueue) offerItem(w *write, lane laneID, most int) bool {
 	if l.writer.unfinished[slot].item == o {
 		l.writer.unfinished[slot] = unfinished{}
 	}
-	if m, ok := o.message.(*protocol.Item); ok {
+	if it := o.item(); it != nil && !o.unfinished() {
 		if l.n.stats.ItemsSent++; !o.withoutBlobs() {
-			l.n.stats.BlobsSent += uint64(len(m.Item.Blobs))
+			l.n.stats.BlobsSent += uint64(len(it.Blobs))
 		}
 	}
 	if o.entry != nil && !o.withoutBlobs() && !o.ahead() {

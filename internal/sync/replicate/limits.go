@@ -171,8 +171,11 @@ const (
 	// carriedItems is how many of a scope's latest items go to readers by their relays, and maxForwarded how many may wait there for one reader.
 	carriedItems = 4096
 	maxForwarded = 1024
-	// fewQueued is the most versions that may be waiting for a carrier when readers are moved away from it.
-	fewQueued = 2
+	// maxStreams bounds the versions that a space is passing on in pieces. A channel with fewPieces queued is behind, and gets them whole.
+	maxStreams = 64
+	fewPieces  = 32
+	// fewQueued is the most versions and pieces that may be waiting for a carrier when readers are moved away from it.
+	fewQueued = 8
 )
 
 // Erasing.

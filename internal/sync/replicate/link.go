@@ -7,6 +7,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/identity"
+	"harborline/internal/sync/carry"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/protocol"
 )
@@ -42,6 +43,9 @@ type Link struct {
 	pumpNow     await.Bell
 	// flushAt is set while unhurried messages wait.
 	flushAt time.Time
+
+	// pieces belongs to the goroutine that reads.
+	pieces carry.Assembler
 
 	writer   writer
 	renewal  renewal

@@ -5,53 +5,101 @@ import (
 	"harborline/internal/sync/protocol"
 )
 
-// spread passes a newly held item on. A host pushes what a device gave it to
-// everyone, and what another host gave it to its own devices. A device pushes to
-// everyone that it reconciles with. Those with another way to get it are only told of it.
-func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
-	flags := m.Flags &^ (protocol.WantReceipt | protocol.Copy)
+// way is how the other end of a channel learns of a newly held item.
+type way uint8
+
+const (
+	// unshared is an item that it may not have, and needless one that it has, or has no use for now.
+	unshared way = iota
+	needless
+	byPush
+	// byCopy is a push from the author to a host that is not its primary.
+	byCopy
+	// byHint is for one that should get it another way, and byUrgentHint if that way may be dead.
+	byHint
+	byUrgentHint
+	byPreview
+	byComparison
+)
+
+// wayOf decides that for an item that came on a channel, or with nil is this node's own. A host pushes what a device gave it
+// to everyone, and what another host gave it to its own devices. A device pushes to everyone that it reconciles with.
+func (c *channel) wayOf(m *protocol.Item, from *channel) way {
+	s, it := c.space, m.Item
+	sc := s.byScope[it.Scope]
+	feeds := goesByFeed(m) && c.feed.takesFeed()
+	if s.relaying {
+		if feeds && c.link.peer != it.Author && s.holds(c.link.peer, sc) {
+			return byPush
+		}
+		return unshared
+	}
+	envelope := it.Kind == item.Envelope
+	addressed := envelope && (c.host || c.link.peer == it.To) && c.shares(sc.main)
+	if !addressed && (envelope && !c.shares(sc.sealed) || !envelope && !c.shares(sc.main)) && (!feeds || !c.opener) {
+		return unshared
+	}
 	fed := from != nil && from.feed.fromCarrier()
-	if fed {
+	onHosts := from != nil && (from.host || fed || m.Flags&protocol.Copy != 0) // They have it another way.
+	switch {
+	case from == nil && c.mode != protocol.Full && c.host && c.usable() && s.routes.worthCopies(m):
+		return byCopy
+	case from != nil && c.link.peer == from.link.peer, c.mode == protocol.Quiet, fed && c.host, feeds && c.link.peer == it.Author, !feeds && c.mode != protocol.Full && c.opener:
+		return needless
+	case feeds:
+		return byPush
+	case s.host && goesByFeed(m) && c.feed.isReader() && c.feed.feeding.using != nobody && len(c.hints.list) < protocol.MaxIDs:
+		return byHint
+	case c.mode != protocol.Full && !onHosts:
+		return byUrgentHint
+	case c.mode != protocol.Full:
+		return byHint
+	case c.backlog.previewOf(sc) != nil:
+		return byPreview
+	case m.Flags&protocol.Repair != 0 && (c.host || !addressed):
+		return byComparison
+	case onHosts && c.host:
+		return byHint
+	}
+	return byPush
+}
+
+// spread passes on an item that has just been stored, or on a relay, where it has no entry, received.
+func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
+	if from != nil && from.feed.fromCarrier() {
 		s.routes.fedAt = s.n.now
 	}
-	onHosts := from != nil && (from.host || fed || m.Flags&protocol.Copy != 0) // They have it another way.
-	copies := from == nil && s.routes.worthCopies(m)
-	if from == nil && (e.kind == item.Version || e.kind == item.Note && len(s.graph.Hosts()) == 0) {
-		flags |= protocol.WantReceipt
+	relayed := &protocol.Item{Flags: m.Flags &^ (protocol.WantReceipt | protocol.Copy), Item: m.Item, Payload: m.Payload}
+	if kind := m.Item.Kind; from == nil && (kind == item.Version || kind == item.Note && len(s.graph.Hosts()) == 0) {
+		relayed.Flags |= protocol.WantReceipt
 	}
-	relayed := &protocol.Item{Flags: flags, Item: m.Item, Payload: m.Payload}
-	feeds := s.host && goesByFeed(m)
-	if feeds {
+	if (s.host || s.relaying) && goesByFeed(m) {
 		s.steering.noteLive(m)
 	}
+	piecesFor := s.streams.finish(relayed, from == nil)
 	for _, c := range s.channels {
-		addressed := e.kind == item.Envelope && (c.host || c.link.peer == m.Item.To) && c.shares(e.scope.main)
-		if !addressed && !c.shares(e.set()) && (!feeds || !c.opener || !c.feed.takesFeed()) {
-			continue
+		way := c.wayOf(m, from)
+		if way != unshared && e != nil {
+			c.compare.bookRoutine(e.set())
 		}
-		c.compare.bookRoutine(e.set())
-		switch {
-		case copies && c.mode != protocol.Full && c.host && c.usable():
-			c.queue.push(e, &protocol.Item{Flags: protocol.Live | protocol.Copy, Item: m.Item, Payload: m.Payload})
-		case from != nil && c.link.peer == from.link.peer, c.mode == protocol.Quiet, fed && c.host:
-		case c.feed.takesFeed() && feeds:
-			if c.link.peer != m.Item.Author {
+		switch way {
+		case unshared, needless:
+		case byPush:
+			pieces := piecesFor(c)
+			for _, p := range pieces {
+				c.queue.pushPiece(e, p)
+			}
+			if pieces == nil {
 				c.queue.push(e, relayed)
 			}
-		case feeds && c.feed.isReader() && c.feed.feeding.using != nobody && len(c.hints.list) < protocol.MaxIDs:
-			c.hints.add(e, flags, false)
-		case c.mode != protocol.Full:
-			if !c.opener {
-				c.hints.add(e, flags, !onHosts)
-			}
-		case c.backlog.previewOf(e.scope) != nil:
+		case byCopy:
+			c.queue.push(e, &protocol.Item{Flags: protocol.Live | protocol.Copy, Item: m.Item, Payload: m.Payload})
+		case byHint, byUrgentHint:
+			c.hints.add(e, relayed.Flags, way == byUrgentHint)
+		case byPreview:
 			c.backlog.previewOf(e.scope).offer(e, relayed)
-		case flags&protocol.Repair != 0 && (c.host || !addressed):
+		case byComparison:
 			c.lag.leaveToComparison(e.set())
-		case onHosts && c.host:
-			c.hints.add(e, flags, false)
-		default:
-			c.queue.push(e, relayed)
 		}
 	}
 }

@@ -36,6 +36,9 @@ func (q *sendQueue) liveBytes() (bytes int) {
 // loses its queue, and finds what it missed by comparing.
 func (q *sendQueue) push(e *entry, m *protocol.Item) {
 	c := q.channel
+	if e == nil && c.link.writer.heldBytes+sizeOf(m) > maxHeldBytes { // A relay has no disk to read it from later.
+		return
+	}
 	lane, limit := storedLane, maxQueuedLive
 	if m.Flags&protocol.Bulk != 0 {
 		lane, limit = bulkLane, maxQueuedBulk

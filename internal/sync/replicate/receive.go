@@ -74,6 +74,8 @@ func (l *Link) prepare(number protocol.Channel, m protocol.Message) (func() erro
 		return l.prepareItem(number, m)
 	case *protocol.Evidence:
 		return l.prepareEvidence(number, m), nil
+	case *protocol.Piece:
+		return l.preparePiece(number, m)
 	case *protocol.Fetch:
 		return l.prepareFetch(m), nil
 	case *protocol.ReadPublic:
@@ -185,12 +187,13 @@ func (l *Link) prepareItem(number protocol.Channel, m *protocol.Item) (func() er
 			return nil, err
 		}
 	}
-	return l.on(number, func(c *channel) error {
-		if m.Flags&protocol.Bare == 0 {
-			l.n.audit(Audit{Kind: AuditArrived, Space: m.Item.Space, Scope: m.Item.Scope, ID: m.Item.ID, Item: m.Item, Peer: l.peer})
-		}
-		return take(&c.intake, m)
-	}), nil
+	return l.on(number, func(c *channel) error { c.auditArrival(m); return take(&c.intake, m) }), nil
+}
+
+func (c *channel) auditArrival(m *protocol.Item) {
+	if m.Flags&protocol.Bare == 0 {
+		c.link.n.audit(Audit{Kind: AuditArrived, Space: m.Item.Space, Scope: m.Item.Scope, ID: m.Item.ID, Item: m.Item, Peer: c.link.peer})
+	}
 }
 
 // handle deals with a message on channel 0.

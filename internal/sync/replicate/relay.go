@@ -36,16 +36,8 @@ func (p *relayer) passOn(m *protocol.Item, from *channel) error {
 	}
 	news := goesByFeed(m) && s.n.carried.Get(s.id, m.Item.ID) == nil
 	s.n.carried.Add(s.n.now, m)
-	if from.forwarding.came(m); !news {
-		return nil
-	}
-	s.steering.traffic.Add(s.n.now, sizeOf(m))
-	live := &protocol.Item{Flags: protocol.Live, Item: m.Item, Payload: m.Payload}
-	for _, c := range s.channels {
-		if c.feed.takesFeed() && c.link.peer != m.Item.Author && s.holds(c.link.peer, s.byScope[m.Item.Scope]) &&
-			c.theirs&protocol.NoRoom == 0 && c.link.writer.heldBytes+sizeOf(m) <= maxHeldBytes {
-			c.queue.add(liveLane, &outgoing{message: live, flags: live.Flags, pushed: true, held: sizeOf(m)})
-		}
+	if from.forwarding.came(m); news {
+		s.spread(nil, m, from)
 	}
 	return nil
 }

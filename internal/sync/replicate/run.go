@@ -146,7 +146,7 @@ func (l *Link) readAll(ctx context.Context) error {
 		if history != nil {
 			l.n.archiver.await(ctx, history)
 		}
-		if isItem {
+		if _, isPiece := m.(*protocol.Piece); isItem || isPiece {
 			// A full disk refuses items by itself, so only the wait matters here.
 			if l.n.Throttle(ctx) != nil && ctx.Err() != nil {
 				return ctx.Err()

@@ -60,6 +60,8 @@ func (o *outgoing) isNews() bool {
 func (o *outgoing) size() int {
 	if m, ok := o.message.(*protocol.Item); ok {
 		return sizeOf(m)
+	} else if p, ok := o.message.(*protocol.Piece); ok {
+		return sizeOfPiece(p)
 	} else if o.withoutBlobs() {
 		return int(o.entry.rawSize)
 	} else if o.entry != nil {
@@ -68,7 +70,32 @@ func (o *outgoing) size() int {
 	return o.held
 }
 
-func (o *outgoing) small() bool { return o.size() <= uplink.SmallWrite }
+// wholeSize is size, but for a piece that of its version.
+func (o *outgoing) wholeSize() int {
+	if p, ok := o.message.(*protocol.Piece); ok {
+		return len(p.Item.Raw) + p.Item.PayloadSize()
+	}
+	return o.size()
+}
+
+// item returns the item that is in memory with the message, or nil.
+func (o *outgoing) item() *item.Item {
+	switch m := o.message.(type) {
+	case *protocol.Item:
+		return m.Item
+	case *protocol.Piece:
+		return m.Item
+	}
+	return nil
+}
+
+// unfinished reports whether this is a piece that more follow.
+func (o *outgoing) unfinished() bool {
+	p, ok := o.message.(*protocol.Piece)
+	return ok && p.More
+}
+
+func (o *outgoing) small() bool { return o.wholeSize() <= uplink.SmallWrite }
 
 // awaitsReceipt reports whether this is a live write whose author is waiting.
 func (o *outgoing) awaitsReceipt() bool {
@@ -80,9 +107,8 @@ func (o *outgoing) follows(earlier *outgoing) bool {
 	if o.entry != nil && earlier.entry != nil && o.entry.kind != item.Vouch {
 		return o.entry.doc == earlier.entry.doc || earlier.entry.doc == nil
 	}
-	m, ok := o.message.(*protocol.Item)
-	before, known := earlier.message.(*protocol.Item)
-	return !ok || !known || m.Item.Resource == before.Item.Resource || slices.Contains(m.Item.Needs, before.Item.ID)
+	it, before := o.item(), earlier.item()
+	return it == nil || before == nil || it.Resource == before.Resource || slices.Contains(it.Needs, before.ID)
 }
 
 // answer is the reply to a Fetch. It does not wait in a lane, since a delay would show that the blob exists.

@@ -65,6 +65,7 @@ type space struct {
 	routes   routes
 	steering steering
 	relay    relayer
+	streams  streams
 
 	// Items on their way in.
 	loader   loader
@@ -91,6 +92,7 @@ func newSpace(n *Node, id authority.SpaceID) *space {
 	s.routes.space, s.steering.space, s.relay.space = s, s, s
 	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.expected.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s
 	s.outbox.space, s.inquiries.space, s.reporter.space, s.blobs.space, s.blobs.backfill.space = s, s, s, s, s
+	s.streams.space = s
 	s.previews.space, s.evidence.space = s, s
 	return s
 }

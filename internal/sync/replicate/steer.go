@@ -35,10 +35,11 @@ type steering struct {
 
 func (st *steering) lookIn(d time.Duration) { st.at = earlier(st.at, st.space.wakeIn(d)) }
 
-// noteLive follows a live version's arrival on a host.
+// noteLive follows a live version's arrival on a host or a relay.
 func (st *steering) noteLive(m *protocol.Item) {
-	st.traffic.Add(st.space.n.now, sizeOf(m))
-	st.lookIn(steerEvery / 2)
+	if st.traffic.Add(st.space.n.now, sizeOf(m)); st.space.host {
+		st.lookIn(steerEvery / 2)
+	}
 }
 
 // noteReader follows a change in a channel that may have made it a reader's. Until it has a carrier, the host sends it everything.

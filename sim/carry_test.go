@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// writeInChunks writes a new document of eight chunks, which a slow uplink sends in as many pieces.
+func (s *story) writeInChunks(by *peer, path string) *write {
+	defer by.settle()
+	wr, chunks := &write{author: by}, make([]vault.Chunk, 8)
+	for i := range chunks {
+		chunks[i].Data = slices.Repeat([]byte{byte(i)}, 7500)
+		wr.content = append(wr.content, chunks[i].Data...)
+	}
+	var err error
+	wr.entry, err = by.vault.Commit(s.w.t.Context(), vault.Scope{Space: s.id, ID: s.root}, vault.Write{Path: path}, chunks)
+	s.w.must(err)
+	s.writes = append(s.writes, wr)
+	return wr
+}
+
+func TestAWriteIsPassedOnWhileItIsBeingUploaded(t *testing.T) {
+	w, s := newStory(t, 40, 6)
+	s.capLinks(mbit(100))
+	author := s.readers[0]
+	author.uplink.rate = mbit(5)
+	s.breaks()
+	wr := s.writeInChunks(author, "draft")
+	w.within(time.Second, "a host has it", func() bool {
+		return slices.ContainsFunc(s.hosts, func(p *peer) bool { return p.stored[wr.entry.Version] != 0 })
+	})
+	// Two hops take 40 ms, and whole copies would take 60 more.
+	w.within(60*time.Millisecond, "it reaches every reader", wr.reaches(s.readers...))
+	w.run(5 * time.Second)
+	if got := copiesOf([]*write{wr}, s.readers[1:]...); got != len(s.readers)-1 {
+		t.Errorf("%d readers were sent %d copies", len(s.readers)-1, got)
+	}
+}
+
+func TestAnUploadThatBreaksOffIsReadByNobodyUntilItIsMadeAgain(t *testing.T) {
+	w, s := newStory(t, 40, 6)
+	author := s.readers[0]
+	author.uplink.rate = mbit(1)
+	s.breaks()
+	passed := 0
+	w.onSend = func(_, to *peer, m protocol.Message) {
+		if _, isPiece := m.(*protocol.Piece); isPiece && !to.community {
+			passed++
+		}
+	}
+	wr := s.writeInChunks(author, "draft")
+	w.within(time.Second, "pieces reach readers", func() bool { return passed > len(s.readers) })
+	w.net.split(author)
+	w.run(30 * time.Second)
+	if i := slices.IndexFunc(w.peers, func(p *peer) bool { return p != author && p.stored[wr.entry.Version] != 0 }); i >= 0 || wr.isSaved() {
+		t.Fatalf("half of a write is saved, or stored by peer %d", i)
+	}
+	w.net.heal()
+	w.within(15*time.Second, "it is saved and delivered", wr.savedAndReaches(s.readers...))
+}
+
+// missWrites has half of the readers miss some writes, and returns those readers and the writes.
+func (s *story) missWrites(count int) (away []*peer, missed []*write) {
+	s.breaks()
+	away = s.readers[len(s.readers)/2:]
+	for _, p := range away {
+		p.node.Commit()
+		p.crash()
+	}
+	for i := range count {
+		missed = append(missed, s.writeSized(s.readers[0], fmt.Sprint("photo", i), 50_000))
+		s.w.run(200 * time.Millisecond)
+	}
+	return away, missed
+}
+
+func TestABacklogThatManyReadersShareGoesByTheirRelays(t *testing.T) {
+	w, s := newStory(t, 60, 12)
+	s.capLinks(mbit(100))
+	away, missed := s.missWrites(40)
+	sent := map[*peer]int{}
+	w.onSend, w.net.withhold = nil, func(from *end, frame []byte) bool {
+		if len(frame) > 50_000 {
+			sent[from.owner]++
+		}
+		return false
+	}
+	for _, p := range away {
+		p.start()
+	}
+	w.within(3*time.Second, "all have caught up", storedBy(missed, away...))
+	s.copies = sent
+	if needed := len(away) * len(missed); s.sentBy(s.hosts) > needed/2 || copiesOf(missed, away...) > needed*11/10 {
+		t.Errorf("of %d copies, the hosts sent %d and the relays %d", needed, s.sentBy(s.hosts), s.sentBy(s.relays))
+	}
+}
+
+func TestARelayAnswersNobodyFromItsMemory(t *testing.T) {
+	w, s := newStory(t, 60, 12)
+	s.breaks()
+	wr := s.edit(time.Second, s.readers...)
+	relay, ids := s.busiest(s.relays), []item.ID{wr.entry.Version}
+	s.copies = map[*peer]int{}
+	for _, e := range relay.ends {
+		for number := range protocol.Channel(4) {
+			if reader := e.other.owner; !reader.community {
+				for _, m := range []protocol.Message{&protocol.Want{IDs: ids}, &protocol.WantBlobs{IDs: ids}, &protocol.Forward{To: reader.id, IDs: ids}} {
+					e.other.transmit(slices.Concat(protocol.Encode(number+1, m)...))
+				}
+			}
+		}
+	}
+	if w.run(time.Second); s.copies[relay] > 0 {
+		t.Errorf("it sent %d copies that no host had named", s.copies[relay])
+	}
+}
