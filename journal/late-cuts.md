@@ -48,6 +48,7 @@ The simulation's schedules with a removed signer failed on 10 of the first 90 se
 - A rival succession in force makes the real owner's later records malformed, and hides the hosts that they added. Such a record now waits for the verdict, and half of the hosts are enough for it, as for a late change of hosts.
 - A device called its records current, and its own cuts confirmed, on the word of a host that it doubted.
 - The real hosts confirmed a thief's host, because the record that adds a host is its enrolment, and only its grant was late.
+- Two hosts confirmed a removal without meeting, each to its signer, so neither had the proof. The signer now carries the votes, for a cut that ends a right to cut.
 - A device that missed `host abandon` used to take the new host's word. Now the owner's signature is passed on like a vote.
 
 ## Devices that have not heard of the lease

@@ -267,6 +267,23 @@ func TestACutThatMostHostsHadFirstStands(t *testing.T) {
 	n.withholds(n.cam, n.ben)
 }
 
+func TestTheRemoverCarriesTheVotesBetweenHostsThatCannotMeet(t *testing.T) {
+	w, n := newBureau(t, 3)
+	w.must(n.grant(n.owner, n.ada, n.root, authority.Admin))
+	w.run(5 * time.Second)
+	r := n.turnRogue(n.ada)
+	n.hosts[2].crash()
+	w.net.cut[[2]*peer{n.hosts[0], n.hosts[1]}], w.net.cut[[2]*peer{n.hosts[1], n.hosts[0]}] = true, true
+	w.run(15 * time.Second)
+	n.cut(n.ada)
+	w.must(n.grant(n.owner, n.ada, n.root, authority.Read))
+	w.run(5 * time.Second)
+	r.remove(n.ben)
+	r.neverHurts(n.owner, n.hosts[0], n.hosts[1])
+	w.within(30*time.Second, "a host has the late cut", func() bool { return n.hosts[0].graphs[n.id].Has(r.signed[0].ID()) })
+	w.run(5 * time.Second)
+}
+
 func TestAWriteThatCitesAVoidCutIsKept(t *testing.T) {
 	w, n := newBureau(t, 3)
 	w.must(n.grant(n.owner, n.ada, n.root, authority.Admin))

@@ -47,9 +47,9 @@ func (cs *Cuts) Override(id authority.SpaceID, key *identity.Recovery) error {
 	if !slices.Contains(s.graph.Owners(), key.Person()) {
 		return fmt.Errorf("%w: it takes an owner's recovery key", ErrForbidden)
 	}
-	for _, p := range s.pending.list {
-		if !p.change.IsZero() {
-			o := protocol.Override{Record: p.id, Owner: key.Person(), Signature: key.Sign(overrideDomain, p.id[:])}
+	for _, t := range s.voting.past.terms { // Also those that are confirmed here: a dismissed host may have no way to their votes.
+		if change := t.EndedBy; len(s.pending.overridesOf([]authority.RecordID{change})) == 0 {
+			o := protocol.Override{Record: change, Owner: key.Person(), Signature: key.Sign(overrideDomain, change[:])}
 			if _, err := n.disk.append(o.AppendTo(meta(tagOverride, id, 0))); err != nil {
 				return err
 			}

@@ -154,6 +154,13 @@ func (lr *lateRecords) bars(id authority.RecordID) bool {
 }
 
 func (lr *lateRecords) tick() {
+	if s := lr.space; lr.undecided && !s.witnessed { // A peer may have given its word before this node knew who it was.
+		for _, c := range s.channels {
+			if c.membership != authority.Stranger {
+				lr.takeWord(c, c.votes.marked)
+			}
+		}
+	}
 	if lr.stale {
 		lr.judge()
 	}

@@ -64,13 +64,26 @@ func (f *voteFlow) collect() {
 	if c.membership != authority.Member || !c.records.allSent() {
 		return
 	}
-	if own := s.voting.book.Latest(s.n.self); own != nil && c.host && !s.host && !f.wanted && own.Serial > f.has[own.Voter] {
-		put(&f.has, own.Voter, own.Serial)
-		f.put([]*votes.Vote{own}, false)
+	if c.host && !s.host {
+		f.bring()
 	}
 	if f.wanted {
 		f.answer()
 	}
+}
+
+// bring gives a host, unasked, this device's own vote and those that it carries.
+func (f *voteFlow) bring() {
+	s := f.channel.space
+	var list []*votes.Vote
+	for _, voter := range s.voting.book.Voters() {
+		v := s.voting.book.Latest(voter)
+		if v.Serial > f.has[voter] && (voter == s.n.self || s.voting.carried != (authority.RecordID{}) && v.Covers(s.graph, s.voting.carried)) {
+			put(&f.has, voter, v.Serial)
+			list = append(list, v)
+		}
+	}
+	f.put(list, false)
 }
 
 func (f *voteFlow) worthAsking() bool {
@@ -81,6 +94,8 @@ func (f *voteFlow) worthAsking() bool {
 		return false
 	case s.host:
 		return c.host || s.pending.concerns(c.link.peer)
+	case c.host && s.voting.awaitsVoteOf(c.link.peer):
+		return true
 	}
 	// Once on every channel for a void record too, in case the hosts have since upheld it.
 	return (s.voting.lacksVotes() || !f.answered && len(s.graph.Void()) > 0) && (c.membership == authority.Member || s.pending.concerns(c.link.peer))

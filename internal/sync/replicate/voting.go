@@ -20,6 +20,9 @@ type voting struct {
 	// due is set while this node's latest vote may be out of date.
 	due  bool
 	past hostHistory
+	// carried is the latest cut by which this device ended someone's right to cut. It takes the hosts' votes on that
+	// from each to the others, since it may be all that joins them, and they need the votes to find that person's later cuts void.
+	carried authority.RecordID
 }
 
 // hostHistory has the sets of hosts that a graph has had, in the order of its records.
@@ -44,9 +47,29 @@ func (vo *voting) note(r *authority.Record) freshness.Change {
 	change := vo.past.note(vo.space.graph, r)
 	if r.NeedsConfirming() || !change.IsZero() {
 		vo.subject = r.ID()
+		if n := vo.space.n; !n.opening && r.Signer() == n.self && endsRightToCut(vo.space.graph, r) {
+			vo.carried = r.ID()
+		}
 		vo.recheck()
 	}
 	return change
+}
+
+func endsRightToCut(g *authority.Graph, r *authority.Record) bool {
+	switch r.Kind() {
+	case authority.KindRevoke:
+		return g.Record(r.Target()).Level() == authority.Admin || g.Record(r.Target()).CanShare()
+	case authority.KindRemove:
+		return slices.ContainsFunc(g.GrantsTo(authority.Audience{Person: r.Person()}), func(x authority.Grant) bool { return x.Level == authority.Admin || x.CanShare })
+	default:
+		return r.IsCut()
+	}
+}
+
+// awaitsVoteOf reports whether this device has yet to get a host's vote on the cut that it carries votes for.
+func (vo *voting) awaitsVoteOf(host identity.DeviceID) bool {
+	v := vo.book.Latest(host)
+	return vo.carried != (authority.RecordID{}) && (v == nil || !v.Covers(vo.space.graph, vo.carried))
 }
 
 // recheck follows a change that may call for a new vote.
@@ -194,7 +217,7 @@ func (vo *voting) lacksVotes() bool {
 // knownHost reports whether the other end is a host whose appointment is not in doubt.
 func (c *channel) knownHost() bool { return c.host && !c.space.pending.doubts(c.link.peer) }
 
-// knowsAHost reports whether such a host is in reach.
+// knowsAHost reports whether such a host is in reach. While routes are being chosen, only those chosen so far count.
 func (s *space) knowsAHost() bool {
-	return slices.ContainsFunc(s.channels, func(c *channel) bool { return c.knownHost() && c.link.well() })
+	return slices.ContainsFunc(s.channels, func(c *channel) bool { return (c.wanted || !c.opener) && c.knownHost() && c.link.well() })
 }
