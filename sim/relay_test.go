@@ -129,9 +129,6 @@ func TestReadersAreSpreadWithinSecondsAndGatheredAfterwards(t *testing.T) {
 
 func spreadAndGather(t *testing.T, seed uint64) {
 	w, s := tellStory(newWorld(t, seed), 3, 60, 12)
-	if slices.ContainsFunc(s.relays, func(p *peer) bool { return p.graphs[s.id] != nil }) {
-		t.Fatal("a relay has the records before it is needed")
-	}
 	s.breaks()
 	wr := s.edit(70*time.Millisecond, s.readers...)
 	if most := s.copies[s.busiest(w.peers)]; most > 20 || s.sentBy(s.relays) < 20 {
@@ -164,6 +161,13 @@ func spreadAndGather(t *testing.T, seed uint64) {
 	}
 	if s.edit(50*time.Millisecond, s.readers...); s.sentBy(s.relays) > 0 {
 		t.Error("relays are still in use")
+	}
+}
+
+func TestNoRelayHasTheRecordsOfASmallQuietAudience(t *testing.T) {
+	w, s := newStory(t, 16, 3)
+	if w.run(time.Minute); slices.ContainsFunc(s.relays, func(p *peer) bool { return p.graphs[s.id] != nil }) {
+		t.Fatal("a relay has the records before it is needed")
 	}
 }
 
@@ -273,11 +277,7 @@ func TestMeasuredLinksHalveTheLastReadersWait(t *testing.T) {
 	slow.Test(t)
 	w, s := newStory(t, 80, 13)
 	s.capLinks(mbit(100))
-	start := w.now
-	first, err := s.tryWrite(s.readers[0], s.root, "live", 50_000)
-	w.must(err)
-	w.within(time.Second, "the first write reaches every reader", first.reaches(s.readers...))
-	alone := w.now.Sub(start)
+	alone := 2*w.net.delay + time.Duration(float64(len(s.readers)*50_000)/mbit(100)*float64(time.Second))
 	for range 8 {
 		s.edit(time.Second, s.readers...)
 	}

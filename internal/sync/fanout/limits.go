@@ -9,8 +9,8 @@ const (
 	quickEnough = 40 * time.Millisecond
 	// standByAbove is the wait for which a quiet space keeps carriers ready. It would make a delivery late by itself.
 	standByAbove = 100 * time.Millisecond
-	// handyGain is how much quicker another carrier must be than one that is handy.
-	handyGain = 0.1
+	// readinessGain is how much quicker a carrier must be for each degree that it is less ready than another.
+	readinessGain = 0.1
 	// hopCost is added to a hop, for checking the write and for the chance of a queue.
 	hopCost = 8 * time.Millisecond
 	// leastGain is the share of the wait that one more carrier must save.

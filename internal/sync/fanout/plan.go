@@ -79,10 +79,21 @@ type Carrier struct {
 	// Busy counts the copies of each write that it sends for others.
 	Busy int
 	// Hop is how long a byte takes to reach it.
-	Hop time.Duration
-	// Handy is set if it costs less than another: it is in use, or gets every write anyway.
-	Handy bool
+	Hop       time.Duration
+	Readiness Readiness
 }
+
+// Readiness is how little it would cost to use a carrier.
+type Readiness int
+
+// The degrees of readiness. Each makes up for being a little slower.
+const (
+	// Uncalled would have to be shown the space's records.
+	Uncalled Readiness = iota
+	Called
+	// Fed gets every write anyway: it is in use, or is a host.
+	Fed
+)
 
 // Problem is one host's part of one space.
 type Problem struct {
@@ -142,9 +153,7 @@ func (p Problem) Expecting() Problem {
 func (p Problem) Solve() Plan {
 	order, costs := make([]int, len(p.Carriers)), make([]float64, len(p.Carriers))
 	for i, c := range p.Carriers {
-		if order[i], costs[i] = i, float64(c.wait(p.Traffic, int(math.Sqrt(float64(p.Readers))))); c.Handy {
-			costs[i] *= 1 - handyGain
-		}
+		order[i], costs[i] = i, float64(c.wait(p.Traffic, int(math.Sqrt(float64(p.Readers)))))*(1-readinessGain*float64(c.Readiness))
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
 	best := make(Plan, len(p.Carriers))

@@ -97,7 +97,12 @@ func (st *steering) with(problem fanout.Problem, carriers []*carrier) fanout.Pro
 	usual, hop, known := problem.Own, st.usualTrip()/2, 0.0
 	for _, k := range carriers {
 		host := st.space.graph.IsHost(k.id)
-		described := fanout.Carrier{Hop: hop, Handy: host || len(k.readers) > 0}
+		described := fanout.Carrier{Hop: hop}
+		if host || len(k.readers) > 0 {
+			described.Readiness = fanout.Fed
+		} else if st.find(k.id) != nil {
+			described.Readiness = fanout.Called
+		}
 		if c := k.channel; c.knowsLoad() {
 			load := c.feed.load.Load
 			load.Capacity = uint64(fanout.Credit(float64(load.Capacity), problem.Own.Capacity))

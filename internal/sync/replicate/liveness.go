@@ -166,6 +166,7 @@ func (lv *liveness) setStalled(stalled bool) {
 				c.compare.restartAll()
 			}
 			c.space.reroute()
+			c.space.steering.noteCarrier(c)
 			c.restep()
 		}
 	}

@@ -44,8 +44,15 @@ func (st *steering) noteLive(m *protocol.Item) {
 
 // noteReader follows a change in a channel that may have made it a reader's. Until it has a carrier, the host sends it everything.
 func (st *steering) noteReader(c *channel) {
-	if st.space.host && c.feed.isReader() && len(st.space.channels) > fewHosts+1 {
+	if st.space.host && c.feed.isReader() && len(st.space.channels) > len(st.space.graph.Hosts())+1 {
 		st.lookIn(gatherAnswers)
+	}
+}
+
+// noteCarrier follows a change in the health of a channel, on which readers may depend.
+func (st *steering) noteCarrier(c *channel) {
+	if slices.Contains(st.carrying, c.link.peer) {
+		st.lookIn(0)
 	}
 }
 
