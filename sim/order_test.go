@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 	"harborline/tools/crashfs"
@@ -296,13 +297,15 @@ func (r *schedule) checkOrder() {
 			continue
 		}
 		var made, confirmed time.Time
+		remembered := true
 		for id, at := range r.watched.madeAt {
 			if truth.Has(id) && !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, append(slices.Clip(it.Heads), id)) {
 				made, confirmed = earliest(made, at), earliest(confirmed, r.watched.confirmedAt[id])
+				remembered = remembered && r.someHostRemembers(id)
 			}
 		}
 		switch {
-		case wr.saved && !made.IsZero() && wr.savedAt.Add(r.margin(wr)).Before(made) && r.saverRemains(wr):
+		case wr.saved && !made.IsZero() && wr.savedAt.Add(r.margin(wr)).Before(made) && r.saverRemains(wr) && remembered:
 			if early++; wr.setAsideOn(r.owner) {
 				w.t.Errorf("%.6s of %s was saved on %s at %v, %v before the removal, and is set aside", it.ID, wr.author, w.savers[it.ID].peer, wr.savedAt.Sub(epoch), made.Sub(wr.savedAt))
 			}
@@ -358,7 +361,18 @@ func (r *schedule) margin(wr *write) time.Duration {
 // saverRemains reports whether the peer that saved a write may still speak for it. One that has been removed could backdate anything.
 func (r *schedule) saverRemains(wr *write) bool {
 	truth, saver := r.owner.graphs[r.id], r.w.savers[wr.entry.Version].peer
-	return saver == nil || truth.IsHost(saver.id) || truth.DeviceLevel(saver.id, wr.entry.Scope.ID) >= authority.Write
+	if saver == nil || !saver.community {
+		return saver == nil || truth.DeviceLevel(saver.id, wr.entry.Scope.ID) >= authority.Write
+	}
+	return !slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: saver.device.Person()}), func(g authority.Grant) bool { return g.EndedBy != nil })
+}
+
+// someHostRemembers reports whether a host from the time of a cut remains, with the disk that it had.
+func (r *schedule) someHostRemembers(cut authority.RecordID) bool {
+	truth := r.owner.graphs[r.id]
+	return slices.ContainsFunc(truth.Hosts(), func(host identity.DeviceID) bool {
+		return r.w.byID[host].disks == 0 && !truth.AppointedAfter(host, cut)
+	})
 }
 
 // takenUp reports whether a person had a version before them and went on from it: they built on it, or removed its author.

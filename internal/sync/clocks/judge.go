@@ -38,6 +38,8 @@ type Ballot struct {
 	// Hosts are the present ones. Votes has those of dismissed hosts too.
 	Hosts []Host
 	Votes []Vote
+	// Grown is set if any were left out. Half of the rest may then have made a majority with them.
+	Grown bool
 }
 
 // Present is where a judge stands.
@@ -78,7 +80,7 @@ func (p Present) Judge(held Held, b Ballot) Verdict {
 			unordered++
 		}
 	}
-	if later <= unordered || 2*later < voters {
+	if later <= unordered || 2*later < voters || b.Grown && 2*later == voters {
 		return Open
 	}
 	return verdict

@@ -66,7 +66,7 @@ func (s story) verdict() Verdict {
 	if !s.gone {
 		votes, offsets[0] = append(votes, Vote{Host: 0, At: signer.at(healed)}), compare(judge, signer, healed).Offset()
 	}
-	return Present{judge.at(healed), offsets}.Judge(held, Ballot{[]Host{0, 1, 2}, votes})
+	return Present{judge.at(healed), offsets}.Judge(held, Ballot{Hosts: []Host{0, 1, 2}, Votes: votes})
 }
 
 func between(r *rand.Rand, least, most time.Duration) time.Duration {
@@ -167,7 +167,7 @@ func TestAnEarlyWriteIsKnownToBeThoughAHostsClockIsReset(t *testing.T) {
 func TestOneEarlierVoteOutweighsTheOthers(t *testing.T) {
 	held := Held{Date: Date{Readings: []Reading{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}}
 	votes := []Vote{{0, epoch.Add(-time.Second)}, {1, epoch.Add(time.Hour)}, {2, epoch.Add(time.Hour)}}
-	if (Present{epoch.Add(time.Hour), map[Host]Offset{0: {}, 1: {}, 2: {}}}).Judge(held, Ballot{[]Host{0, 1, 2}, votes}) == Before {
+	if (Present{epoch.Add(time.Hour), map[Host]Offset{0: {}, 1: {}, 2: {}}}).Judge(held, Ballot{Hosts: []Host{0, 1, 2}, Votes: votes}) == Before {
 		t.Error("a host had the cut first")
 	}
 }
@@ -176,8 +176,17 @@ func TestTheVotesThatAreUnknownMustBeNoMajority(t *testing.T) {
 	held := Held{Date: Date{Readings: []Reading{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}}
 	votes := []Vote{{0, epoch.Add(time.Second)}, {1, epoch.Add(time.Second)}}
 	for known, want := range []Verdict{Open, Open, Before} {
-		if got := (Present{}).Judge(held, Ballot{[]Host{0, 1, 2}, votes[:known]}); got != want {
+		if got := (Present{}).Judge(held, Ballot{Hosts: []Host{0, 1, 2}, Votes: votes[:known]}); got != want {
 			t.Errorf("with %d votes of 3: %v", known, got)
+		}
+	}
+}
+
+func TestOneOfTwoHostsIsEnoughUnlessMoreWereAdded(t *testing.T) {
+	held := Held{Date: Date{[]Reading{{0, epoch.UnixNano()}}, true}}
+	for grown, want := range map[bool]Verdict{false: Before, true: Open} {
+		if got := (Present{}).Judge(held, Ballot{Hosts: []Host{0, 1}, Grown: grown}); got != want {
+			t.Errorf("grown %t: %v", grown, got)
 		}
 	}
 }

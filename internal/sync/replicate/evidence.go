@@ -261,12 +261,16 @@ func (sc *scope) ballotsAgainst(sg *signer) (ballots []clocks.Ballot) {
 	for _, cut := range g.CutsEnding(sg.device, sc.id, sg.grants) {
 		var b clocks.Ballot
 		for _, host := range g.Hosts() {
-			if !g.AppointedAfter(host, cut) {
+			if g.AppointedAfter(host, cut) {
+				b.Grown = true
+			} else {
 				b.Hosts = append(b.Hosts, clocks.HostOf(host))
 			}
 		}
 		for _, v := range s.voting.book.SurelyFirstFor(s.graph, cut) {
-			if !g.AppointedAfter(v.Voter, cut) {
+			if g.AppointedAfter(v.Voter, cut) {
+				b.Grown = true
+			} else {
 				b.Votes = append(b.Votes, clocks.Vote{Host: clocks.HostOf(v.Voter), At: v.At})
 			}
 		}

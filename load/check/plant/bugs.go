@@ -69,7 +69,7 @@ var bugs = []bug{
 		{"internal/sync/store/write.go", "err := seg.file.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
 	{"cut-erases-everywhere", check.NothingLost, []edit{
-		{replicate + "support.go", "retired := sc.retireSigners()", "if sc.id == sc.s.id.Public() {\nsc.erase()\n}\nretired := sc.retireSigners()"},
+		{replicate + "support.go", "switch {\n\t\tcase !sc.retireSigners():", "if sc.id == sc.s.id.Public() {\nsc.erase()\n}\nswitch {\ncase !sc.retireSigners():"},
 	}},
 	{"removed-peer-keeps-all", check.ExactHoldings, []edit{
 		{replicate + "handover.go", "if sc.exporting == 0 && ", "if false && "},
@@ -120,7 +120,7 @@ var bugs = []bug{
 		{blobs, "out, err := blobCipher(key).Open(dst, nonce[:], blob, nil)", "_ = nonce\nout, err := append(dst, blob...), error(nil)"},
 	}},
 	{"any-member-writes", check.EntitledAuthors, []edit{
-		{replicate + "intake.go", "if !s.entitled(it) {\n\t\treturn errNotEntitled", "if false {\nreturn errNotEntitled"},
+		{replicate + "intake.go", "entitled := s.entitled(it);", "entitled := true;"},
 	}},
 	{"envelopes-to-everyone", check.KeysToReaders, []edit{
 		{replicate + "push.go", " && (c.host || c.link.peer == m.Item.To)", ""},
