@@ -1,0 +1,59 @@
+# Did the write come before the removal?
+
+## The problem
+
+A removed writer can sign anything and call it old, so their versions need someone else's word. That word used to be "I got it while I held a lease".
+It was wrong in both directions. A host keeps its lease for most of a minute after it is cut off, so an edit made after a confirmed removal became the current text.
+And a write that was saved in good time was set aside if its host had no lease, lost its disk, or had no room for the vouch when the cut came.
+
+No message connects a write on one side of a partition with a removal on the other. Only time can order them.
+
+## What was chosen
+
+The verdict is still a vouch, so which version is current is still a function of the items and the records, and stored vouches mean what they meant. What changed is when a peer signs one.
+
+1. It held the item before a lease *began* that did not bring the cut. That needs no clock. It is one position in the log for each cut, in place of a flag on each item.
+2. Otherwise, a date by a live host or writer is earlier than the hosts' votes for the cut.
+
+Vouching is no longer done once, at the cut. It is done whenever something is in time and has no support, so a full disk or a crash only delays it.
+
+## Options for the dates
+
+| Option | Why not, or why |
+|---|---|
+| Call a write saved only under a lease | Nothing is saved while most hosts are down, and it does not stop the late edit |
+| Compare wall clocks | A host whose clock is slow makes every late edit early |
+| Pass the cut's age along with it | A frame can wait in a socket for the length of a partition, so the age is too small. It also dies with the host's disk |
+| One agreed time for the space, such as the hosts' median | It jumps when the hosts change, and a side that is cut off does not hear of that |
+| A fixed margin of 3%, as the lease has | After a minute apart that is 2 to 4 s. People write and are removed closer than that, and real clocks are 300 times better |
+| The author's clock in each message | How wrong a clock is tells who the device is, and would tie a source's alias to its owner. Only a duration is sent |
+| **A reading of each host's clock, set against that host's vote** | A clock that is steadily wrong cancels out. A second comparison after the cut shows a reset |
+
+## What the model and the schedules found
+
+The model is `clocks/judge_test.go`: three hosts and an author, of which one clock is off, drifts, is reset, or is reset and put right, or the author lies.
+
+- I began with "most hosts voted after the write". A voter that restarts with a fast clock, and is put right before the partition heals, then makes a majority with the host that was cut off.
+  No comparison can see that. So one earlier vote now outweighs the rest, and the rule became shorter. The price is the last seconds of work before a removal that had long sat on one host.
+- Strict bounds, with a whole round trip on each side, sent to review a write that was saved 20 ms before its removal. The shortest round trip seen is now taken to be as long each way.
+- A receipt that had been judged late came out early minutes afterwards, as drift spoiled the second comparison. That may now overrule the first only by more than drift explains.
+- Hosts that were appointed after the cut vote late, and outvoted those that had confirmed it. They are left out, and a majority of the rest must then be strict.
+- A vote that is a host's first *in this book* need not be its first: the latest can arrive ahead of the others, and a restored host votes again. A vote now names the one before it, and its store.
+- A wrong guess: that the author need keep nothing once every host has the write. With one host, that is the very disk that may be lost.
+
+## Results
+
+From the schedules "with removals and a wrong clock" of `TestFaultSchedules`. The check leaves out the cases that [the lease's page](../docs/reference/lease.md#the-work-of-a-writer-who-is-cut) lists as unknowable.
+
+| | Seeds | Saved before the removal | Of those, set aside | Signed after the confirmation | Of those, current |
+|---|---|---|---|---|---|
+| 0.3.0, under an earlier check whose margin had no term for drift | 200 | 909 | 63 | 267 | 25 |
+| Now | 329 | 1,089 | 0 | 430 | 0 |
+
+A batch of receipts costs one signature, about 35 µs on a busy shared core, and one frame of 153 bytes with three hosts (`BenchmarkSignDated`). It adds no round trip and no fsync.
+A host stores 67 bytes more with each version, and the author one entry until the write is replicated. The machine was too busy to show any difference in the time until a write is saved.
+
+## Left open
+
+A colleague who builds on a late edit while both are cut off makes it part of their own version. So does an admin who removes its author a second time while it is on their screen.
+A host that has been dismissed is not believed, though it is probably honest: it could sign any date.
