@@ -20,7 +20,7 @@ import (
 
 // Recover is [devices.Service.Recover], and then the same for each alias.
 func (as *Aliases) Recover(ctx context.Context, req schema.RecoveryRequest) (schema.Recovered, error) {
-	if err := as.everyday.addPeers(req.Peers); err != nil {
+	if err := as.everyday.addPeers(ctx, req.Peers); err != nil {
 		return schema.Recovered{}, err
 	}
 	out, err := as.everyday.Devices.Recover(ctx, req)

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"cmp"
+	"context"
 	"encoding/hex"
 	"errors"
 	"net"
@@ -66,17 +67,25 @@ func withPeers(peers, more []home.Peer) []home.Peer {
 }
 
 // addPeers has a running peer use more community peers, now and at later starts.
-func (p *Peer) addPeers(texts []string) error {
+// If they are of another network and it has nothing in its own, that was a wrong address, and it leaves.
+func (p *Peer) addPeers(ctx context.Context, texts []string) error {
 	parsed, err := input.ResolveAll(texts, parsePeers)
 	if err != nil {
 		return schema.Errorf(schema.CodeInvalid, "that is not a colleague's invitation, nor a community peer's card or address").
 			WithHint("paste all of it; an invitation starts with hlinvite1")
 	}
 	seeds := slices.Concat(parsed...)
+	var added []mesh.Seed
 	for _, seed := range seeds {
+		added = append(added, mesh.Seed(seed))
 		p.mesh.AddSeed(mesh.Seed(seed))
 	}
+	switched := len(added) > 0 && p.Self.CheckManagesDevices() == nil && p.mesh.Status().Peers > 0 &&
+		len(p.node.Spaces())+len(p.Aliases.table.Get()) == 0 && p.mesh.SwitchTo(ctx, added)
 	return p.home.Settings.Update(func(s home.Settings) (home.Settings, error) {
+		if switched {
+			s.Peers = nil
+		}
 		s.Peers = withPeers(s.Peers, seeds)
 		return s, nil
 	})

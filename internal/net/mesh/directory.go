@@ -21,6 +21,7 @@ type directory struct {
 
 	current atomic.Pointer[view]
 	editing sync.Mutex
+	left    *view      // what it listed before a change of network; it needs editing
 	merging sync.Mutex // so that news heard from several peers at once is verified once
 }
 
@@ -125,9 +126,13 @@ func (d *directory) merge(heard []listing) error {
 
 // follow makes some buckets of a device's copy match a community peer's. A device checks a signature
 // only to settle two adverts of one key: a false address for any other fails at the handshake.
-func (d *directory) follow(buckets bucketSet, heard []listing) {
+func (d *directory) follow(buckets bucketSet, heard []listing) (err error) {
 	now := time.Now()
 	d.edit(func(e *draft) {
+		if d.left != nil && d.left.listsAny(heard) {
+			err = errLeftNetwork
+			return
+		}
 		listed := make(map[identity.DeviceID]bool, len(heard))
 		for _, l := range heard {
 			if !l.wellFormed() {
@@ -154,6 +159,7 @@ func (d *directory) follow(buckets bucketSet, heard []listing) {
 		}
 		e.forget(now)
 	})
+	return err
 }
 
 func (e *draft) forget(now time.Time) {

@@ -115,8 +115,7 @@ func (m *Mesh) copyDirectory(ctx context.Context, call caller) (digest, error) {
 	if len(r.Listings) > maxListings {
 		return 0, errProtocol
 	}
-	m.directory.follow(r.Buckets, flipAges(r.Listings))
-	return r.Digest, nil
+	return r.Digest, m.directory.follow(r.Buckets, flipAges(r.Listings))
 }
 
 // bootstrap gives a device the directory of any seed that answers, or of a few other known peers.

@@ -93,7 +93,7 @@ func describeRecovery(e *env, found client.Recovered) {
 			when(!s.Arrived, "not here yet"), when(s.Locked, "opens when a colleague's device is next online"), "recovered"))
 	}
 	if len(found.Spaces)+len(found.Others) == 0 {
-		e.say("This network has no trace of you. If that is wrong, delete this home and try the --peer of another.")
+		e.say("This network has no trace of you. If that is wrong, run this again with the --peer of another.")
 	}
 	e.say("Next: harborline serve")
 	for _, d := range found.Others {
