@@ -25,3 +25,6 @@ The old grant is revoked, and its invitees are kept. That fails if the day chang
 so nobody who is sure to be online could end the invitees of an undated one. Either they outlast their inviter's last day, or the granter signs them
 again with that day and they lose their tie to the inviter. The second was chosen. A date passes with nobody watching, whereas
 whoever removes a person is shown who else goes.
+
+Signing the invitees again from an old copy of the graph let back in someone whom their inviter had since removed. It is refused unless the device's records are current.
+A removal in the few seconds that "current" allows can still cross it. The invitee then has a grant of the granter's own, who is told how many were made.

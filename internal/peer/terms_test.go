@@ -70,3 +70,26 @@ func TestAcceptingAnInvitationTakesNothingAway(t *testing.T) {
 		t.Error("Ben is no longer an admin")
 	}
 }
+
+func TestNewTermsFromADeviceThatIsBehindBringBackNoInvitee(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo")
+	newSpace(t, ana, "desk", host)
+	ana.Share(ben, "desk", client.Admin)
+	ben.Share(cleo, "desk", client.Read)
+	awaitAnswer(t, ana, cleo.Self.Card, "desk", true)
+	ana.Stop()
+	must(ben.Revoke(ctx, client.RevokeRequest{Who: cleo.Self.Card, Scope: "desk"}))(t)
+	ben.Stop()
+	host.Stop()
+	ana.Start()
+	less := client.GrantRequest{Who: ben.Self.Card, Scope: "desk", Level: client.Write, Until: time.Now().Add(time.Hour), Quiet: true, Waiting: client.Waiting{NoWait: true}}
+	_, err := ana.Grant(ctx, less)
+	wantCode(t, err, client.CodeUnavailable)
+	host.Start()
+	testnet.Eventually(t, "the new terms", func() error { _, err := ana.Grant(ctx, less); return err })
+	if must(ana.Can(ctx, cleo.Self.Card, client.Read, "desk"))(t).Allowed {
+		t.Error("Cleo is back")
+	}
+}

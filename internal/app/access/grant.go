@@ -74,7 +74,7 @@ func (s *Service) grant(ctx context.Context, req schema.GrantRequest, o *grantin
 			terms.NoHistory, terms.Until = terms.NoHistory || noHistory, cmp.Or(terms.Until, until)
 		})
 	}
-	o.scope, o.terms = scope, terms
+	o.scope, o.terms, o.behind = scope, terms, !s.Node.RecordFreshness(scope.Space).State.Current()
 	if req.Group == "" {
 		err = s.grantToPerson(ctx, o, card, req.Quiet)
 	} else if err = s.closePast(ctx, scope.Space, terms); err == nil {
@@ -106,6 +106,8 @@ type granting struct {
 	terms authority.Terms
 	// replaces also takes away what the audience has beyond the terms.
 	replaces bool
+	// behind is set if this device may not have heard of a removal.
+	behind bool
 	// grant and replacement are set once the records are built.
 	grant       authority.RecordID
 	replacement authority.Replacement
@@ -124,6 +126,10 @@ func (o *granting) records(g *authority.Graph, signer *identity.Device, card *id
 	}
 	if o.grant = grant.ID(); o.replaces {
 		o.replacement, err = g.Replace(signer, grant, records[len(records)-1])
+	}
+	if o.behind && len(o.replacement.Regrants) > 0 { // One of them may have been removed, and would be back.
+		return nil, schema.Errorf(schema.CodeUnavailable, "these terms give new grants to those they invited, and this device is not up to date on who those are").
+			WithHint("try again once it is in sync, or keep their last day as it is for now")
 	}
 	return slices.Concat(records, o.replacement.Regrants, o.replacement.Cuts), err
 }

@@ -65,7 +65,7 @@ export async function share(scope) {
       day.value = lastDayOf(present?.until);
     }
     fill(more,
-      present && banner('note', 'They have access already. What you choose here replaces their terms, and the people they invited stay.'),
+      present && banner('note', 'They have access already. What you choose here replaces their terms, and the people they invited stay. If you take something away and also change the last day, those people have their access from you afterwards.'),
       who.value === 'card' && [field('Their name', input('name'), 'They are saved as a contact.'), field('Their card', pasteBox('card'), 'They find it under Contacts. Make sure that it really came from them.')],
       who.value === 'invite' && [field('Their name (optional)', input('name', { required: false })), expiry()]);
     adjust();
