@@ -146,3 +146,16 @@ So the latest versions go first, and what is left at any point builds on nothing
 Dropping an envelope once its device has a later one would be exact, but an author's device does not hold other devices' envelopes, and would offer a refused one for ever.
 The rule chosen needs only epochs and records, which every holder has. After 20 removals among 104 readers a host holds under 630 envelopes, of about 2,100 made (simulated).
 Epochs and records stay, so a grant and a removal still cost 2.4 KB for good.
+
+## The history that a move leaves behind
+
+Erasing a moved story erased one version, and left every earlier one readable under Deleted at its old place, with a line under "Not erased". That is where a source's name is most likely to be.
+
+| Option | Result |
+|---|---|
+| Only name the old place | As it was. Nobody thinks of a moved story as two documents |
+| Have the old scope's admins follow the trail and erase, as they do for a guest's copy | Not built. Any writer of the new scope could then destroy other people's history, with nobody asked |
+| The eraser's device goes back along the moves, and erases where it has the right | Taken. The preview names each place, and so does "Not erased" where it has no right |
+
+A move counts only if one device wrote both its ends. Erasing a public document and deleting a whole scope only name the old places: the first is how a story is taken down, and the second could empty other spaces of years of history.
+A guest's former copy is readable only by those who can read that history, and goes when it does.

@@ -32,6 +32,8 @@ type Erased struct {
 	Versions  int `json:"versions"`
 	// Withdrawn are the paths of the public copies that come down with it.
 	Withdrawn []string `json:"withdrawn"`
+	// MovedFrom are the scopes where the document was before it was moved, and whose history of it goes too.
+	MovedFrom []string `json:"moved_from"`
 	// Stays says in words what may have the same text, and is not erased.
 	Stays []string `json:"stays"`
 	// Erasure is zero after a dry run.

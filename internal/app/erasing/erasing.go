@@ -47,6 +47,8 @@ type job struct {
 	dryRun bool
 	out    schema.Erased
 	made   []made
+	// moves is loaded by movedInto.
+	moves map[item.ResourceID][]vault.Entry
 }
 
 type made struct {
@@ -56,7 +58,7 @@ type made struct {
 
 func (s *Service) begin(ctx context.Context, in vault.Scope, dryRun bool) *job {
 	return &job{Service: s, ctx: ctx, dryRun: dryRun, out: schema.Erased{
-		Scope: in.ID.String(), ScopePath: s.Catalog.ScopePath(in), Withdrawn: []string{}, Stays: []string{},
+		Scope: in.ID.String(), ScopePath: s.Catalog.ScopePath(in), Withdrawn: []string{}, MovedFrom: []string{}, Stays: []string{},
 		Erasure: schema.Erasure{Done: []schema.Holder{}, Pending: []schema.Holder{}},
 	}}
 }
@@ -152,26 +154,26 @@ func (j *job) erase(at locate.Document, only []item.ID) error {
 	if whole {
 		if err := j.mayEraseMargin(at); err != nil {
 			return err
-		} else if err := j.eraseLeftBehind(at, history); err != nil { // It goes first: afterwards no move leads here.
-			return err
 		}
 	} else {
 		history = slices.DeleteFunc(history, func(r replicate.Revision) bool { return !slices.Contains(only, r.ID) })
 	}
 	j.noteCopies(at, history)
+	if !whole {
+		j.noteEarlier(at, only)
+	}
 	if _, commented := j.Node.Latest.Document(at.Scope.Space, vault.MarginOf(at.Scope, at.Resource)); commented && !whole {
 		j.stays("what people wrote in their comments")
 	}
 	// The public copy goes first, so that a crash cannot leave it up.
-	if err := j.erasePublic(at, only, whole); err != nil || j.dryRun || at.Scope == publication.ScopeOf(at.Scope.Space) {
-		return err
+	err := j.erasePublic(at, only, whole)
+	if err == nil && whole {
+		err = j.eraseEarlier(at)
 	}
-	if whole {
-		if err := j.eraseMargin(at); err != nil { // It goes first too: afterwards nothing could name it.
-			return err
-		}
-		erasures, err := j.Vault.EraseDocument(j.ctx, at.Scope, at.Resource)
-		return j.note(at.Scope, erasures, err)
+	if err != nil || j.dryRun || at.Scope == publication.ScopeOf(at.Scope.Space) {
+		return err
+	} else if whole {
+		return j.destroy(at)
 	}
 	if err := j.Comments.Outlast(j.ctx, at.Scope, at.Resource, only); err != nil {
 		return err
@@ -180,25 +182,28 @@ func (j *job) erase(at locate.Document, only []item.ID) error {
 	return j.note(at.Scope, erasures, err)
 }
 
-// noteCopies tells of the other documents that were made from some versions, or that they were made from.
-func (j *job) noteCopies(at locate.Document, versions []replicate.Revision) {
+// destroy erases a document and its comments. Those go first: afterwards nothing could name them.
+func (j *job) destroy(at locate.Document) error {
+	if j.dryRun {
+		return nil
+	} else if err := j.eraseMargin(at); err != nil {
+		return err
+	}
+	erasures, err := j.Vault.EraseDocument(j.ctx, at.Scope, at.Resource)
+	return j.note(at.Scope, erasures, err)
+}
+
+func (j *job) noteConflictCopies(at locate.Document, versions []replicate.Revision) {
 	for _, r := range versions {
 		if made, err := (settle.Settler{Vault: j.Vault}).ConflictCopy(at.Scope, r.ID); err == nil {
 			j.stays("the conflict copy %q", made.Path)
 		}
-		if len(r.Parents) == 0 {
-			if first, err := j.Vault.Stat(at.Scope, at.Resource, r.ID); err == nil && first.Action == document.MovedHere {
-				j.stays("the history in the space or group that it was moved from, where `harborline ls --deleted` lists it")
-			}
-		}
 	}
-	// Any writer can say that a document went on as this one, so it is named and not erased.
-	deleted, _ := j.Vault.ListDeleted(at.Scope) // the scope has just been read
-	for _, earlier := range deleted {
-		if earlier.Successor == at.Resource {
-			j.stays("the deleted document %q, whose text was taken into this one", earlier.Path)
-		}
-	}
+}
+
+// noteCopies tells of the other documents that were made from some versions.
+func (j *job) noteCopies(at locate.Document, versions []replicate.Revision) {
+	j.noteConflictCopies(at, versions)
 	current, err := j.Vault.Stat(at.Scope, at.Resource, item.ID{})
 	if err != nil {
 		return
@@ -233,6 +238,7 @@ func (j *job) deleteScope(top vault.Scope) error {
 			scopes = append(scopes, in)
 		}
 	}
+	j.noteMovedIn(scopes)
 	published, whole := scopes, top.ID == top.Space.Root()
 	if whole {
 		published = append([]vault.Scope{public}, scopes...)

@@ -23,11 +23,10 @@ func (s *Service) confirm(ctx context.Context, erasures []made, w schema.Waiting
 	if w.NoWait || failure != nil {
 		patience = 0
 	}
-	all := s.await(ctx, erasures, patience, func(p replicate.Progress) bool { return p.Confirmed })
-	if all.Confirmed && patience > 0 {
-		all = s.await(ctx, erasures, reportWait, func(p replicate.Progress) bool { return len(p.Waiting) == 0 })
+	if all := s.await(ctx, erasures, patience, func(p replicate.Progress) bool { return p.Confirmed }); all.Confirmed && patience > 0 {
+		s.await(ctx, erasures, reportWait, func(p replicate.Progress) bool { return len(p.Waiting) == 0 })
 	}
-	out := s.describe(erasures[len(erasures)-1].in.Space, all)
+	out := s.report(ctx, erasures)
 	switch {
 	case failure != nil:
 		return out, describe.DoneHere(failure)
@@ -44,6 +43,28 @@ func (s *Service) confirm(ctx context.Context, erasures []made, w schema.Waiting
 	}
 	return out, schema.Errorf(schema.CodeTimeout, "done on this device, but not yet confirmed: %s", short).
 		WithHint("other peers keep it until they hear; keep this device online, and `harborline erasures SPACE` shows how far it has come")
+}
+
+// report describes some erasures by the space in which they have come least far, with all who have yet to follow in any.
+func (s *Service) report(ctx context.Context, erasures []made) schema.Erasure {
+	space := erasures[len(erasures)-1].in.Space
+	here := slices.DeleteFunc(slices.Clone(erasures), func(x made) bool { return x.in.Space != space })
+	out := s.describe(space, s.await(ctx, here, 0, func(replicate.Progress) bool { return true }))
+	if len(here) == len(erasures) {
+		return out
+	}
+	rest := s.report(ctx, slices.DeleteFunc(slices.Clone(erasures), func(x made) bool { return x.in.Space == space }))
+	if out.Confirmed && !rest.Confirmed {
+		out, rest = rest, out
+	}
+	for _, holder := range rest.Pending {
+		same := func(h schema.Holder) bool { return h.Device == holder.Device }
+		if out.Done = slices.DeleteFunc(out.Done, same); !slices.ContainsFunc(out.Pending, same) {
+			out.Pending = append(out.Pending, holder)
+		}
+	}
+	out.KeptFor, out.HostsOnly = append(out.KeptFor, rest.KeptFor...), out.HostsOnly || rest.HostsOnly
+	return out
 }
 
 // await waits for some erasures, and returns how far they have all come.

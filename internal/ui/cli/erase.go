@@ -97,6 +97,9 @@ func describeErased(line func(string, ...any), x client.Erased, erase, withdraw 
 	default:
 		line("%s %s, with its history of %s.", erase, name, count(x.Versions, "version"))
 	}
+	for _, scope := range x.MovedFrom {
+		line("That includes its history and comments in %s, from where it was moved.", scope)
+	}
 	for _, path := range x.Withdrawn {
 		line("%s the public copy %s. Outsiders may have kept it.", withdraw, path)
 	}

@@ -9,7 +9,7 @@ import { baseName, count, docHref, list, scopeHref } from './words.js';
 
 /**
  * @typedef {{scope: string, resource: string, path: string, version?: string}} Doc
- * @typedef {{documents: number, versions: number, withdrawn: string[], stays: string[], scope_path: string, pending: import('./confirmation.js').Holder[]}} Erased
+ * @typedef {{documents: number, versions: number, withdrawn: string[], moved_from: string[], stays: string[], scope_path: string, pending: import('./confirmation.js').Holder[]}} Erased
  */
 
 /**
@@ -29,6 +29,7 @@ async function destroy(operation, request, words) {
     title,
     body: [
       h('p', `${what} on every colleague’s device, in their synced folders and on the hosts.`),
+      preview.moved_from.length > 0 && h('p', 'That includes its history and comments where it was moved from: ', named(list(preview.moved_from)), '.'),
       preview.withdrawn.length > 0 && h('p', `The public copy comes down too: ${list(preview.withdrawn)}. Outsiders may have kept it.`),
       preview.stays.length > 0 && h('p', `Not erased: ${list(preview.stays)}.`),
       banner('warn', 'This cannot be undone, and does not reach what someone has downloaded.'),

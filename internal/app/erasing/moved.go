@@ -1,0 +1,162 @@
+package erasing
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline/internal/app/locate"
+	"harborline/internal/app/publication"
+	"harborline/internal/authority"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// A move to another scope makes a new document, and leaves the old one deleted with its history, its comments
+// and its guests' copies. To the user they are one document, so erasing it goes back along its moves.
+
+// movedInto returns the deleted documents that say they went on as another, in every scope that this device reads.
+func (j *job) movedInto(resource item.ResourceID) []vault.Entry {
+	if j.moves == nil {
+		j.moves = map[item.ResourceID][]vault.Entry{}
+		for _, space := range j.Node.Spaces() {
+			for _, id := range j.Catalog.ReadableScopes(space) {
+				deleted, _ := j.Vault.ListDeleted(vault.Scope{Space: space, ID: id}) // a scope that was just lost has none
+				for _, old := range deleted {
+					if old.Action == document.MovedAway {
+						j.moves[old.Successor] = append(j.moves[old.Successor], old)
+					}
+				}
+			}
+		}
+	}
+	return j.moves[resource]
+}
+
+// eraseEarlier erases a document wherever it was before its moves, or says where it stays. The earliest goes first, so that after a crash the rest still leads here.
+func (j *job) eraseEarlier(at locate.Document) error {
+	earlier := j.movedInto(at.Resource)
+	delete(j.moves, at.Resource) // Writers can make the moves go round.
+	if !slices.ContainsFunc(earlier, func(old vault.Entry) bool { return old.Scope != at.Scope }) && j.first(at).Action == document.MovedHere {
+		j.stays(staysWhereItWas)
+	}
+	for _, old := range earlier {
+		was := locate.Document{Scope: old.Scope, Resource: old.Resource}
+		var err error
+		switch {
+		case old.Scope == at.Scope: // Any writer can say that a document went on as this one, so it is named and not erased.
+			j.stays(staysTakenIn, old.Path)
+		case at.Scope != publication.ScopeOf(at.Scope.Space) && j.isMove(was, at) && j.mayEraseWhole(was):
+			err = j.eraseOld(was)
+		default:
+			j.stays("its history in %s, until an admin erases the deleted document %q there", j.Catalog.ScopePath(old.Scope), old.Path)
+			err = j.eraseEditsAfterMove(was.Doc())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+const (
+	staysWhereItWas = "the history in the space or group that it was moved from, where `harborline ls --deleted` lists it"
+	staysTakenIn    = "the deleted document %q, whose text was taken into this one"
+)
+
+// noteEarlier tells of the documents that some versions may have come from.
+func (j *job) noteEarlier(at locate.Document, versions []item.ID) {
+	if first := j.first(at); first.Action == document.MovedHere && slices.Contains(versions, first.Version) {
+		j.stays(staysWhereItWas)
+	}
+	for _, old := range j.movedInto(at.Resource) {
+		if old.Scope == at.Scope {
+			j.stays(staysTakenIn, old.Path)
+		}
+	}
+}
+
+// first returns the earliest version of a document, or zero if that cannot be read.
+func (j *job) first(at locate.Document) (first vault.Entry) {
+	if history := j.Node.Reader.History(at.Scope.Space, at.Resource); len(history) > 0 {
+		first, _ = j.Vault.Stat(at.Scope, at.Resource, history[0].ID)
+		first.Author = history[0].Author
+	}
+	return first
+}
+
+// isMove reports whether the device that began one document also ended the other for it.
+func (j *job) isMove(from, to locate.Document) bool {
+	mover := j.first(to).Author
+	log, _ := j.Vault.Log(from.Scope, from.Resource) // with none, it is not
+	return slices.ContainsFunc(log, func(v vault.Revision) bool { return v.Author == mover && v.Action == document.MovedAway && !v.SetAside })
+}
+
+func (j *job) mayEraseWhole(at locate.Document) bool {
+	return at.Scope != publication.ScopeOf(at.Scope.Space) &&
+		cmp.Or(j.Names.Require(at.Scope, authority.Write), j.Vault.MayErase(j.ctx, at.Scope, at.Resource, nil), j.mayEraseMargin(at)) == nil
+}
+
+func (j *job) eraseOld(was locate.Document) error {
+	if err := j.eraseEarlier(was); err != nil {
+		return err
+	}
+	history := j.Node.Reader.History(was.Scope.Space, was.Resource)
+	j.noteConflictCopies(was, history)
+	j.out.Versions, j.out.MovedFrom = j.out.Versions+len(history), append(j.out.MovedFrom, j.Catalog.ScopePath(was.Scope))
+	if err := j.destroy(was); err != nil {
+		return err
+	}
+	j.eraseGuestCopies(was)
+	return nil
+}
+
+// noteMovedIn tells of the history that the documents of some scopes have left in others.
+func (j *job) noteMovedIn(scopes []vault.Scope) {
+	left := map[vault.Scope]int{}
+	var in []vault.Scope
+	for _, scope := range scopes {
+		for _, doc := range j.Node.Latest.Documents(scope.Space, scope.ID) {
+			for _, old := range j.movedInto(doc.Resource) {
+				if slices.Contains(scopes, old.Scope) {
+					continue
+				} else if left[old.Scope]++; left[old.Scope] == 1 {
+					in = append(in, old.Scope)
+				}
+			}
+		}
+	}
+	for _, scope := range in {
+		j.stays("the history and the guests' copies that %d of its documents left in %s, where they are among the deleted ones", left[scope], j.Catalog.ScopePath(scope))
+	}
+}
+
+// eraseEditsAfterMove erases the edits that wait, where a document was moved from, to be taken into it.
+func (j *job) eraseEditsAfterMove(old vault.Doc) error {
+	moved, err := j.Vault.Stat(old.Scope, old.Resource, item.ID{})
+	if err != nil {
+		return err
+	}
+	var edits []item.ID
+	before := map[item.ID]bool{moved.Version: true}
+	for _, r := range slices.Backward(j.Node.Reader.History(old.Scope.Space, old.Resource)) {
+		if before[r.ID] {
+			for _, parent := range r.Parents {
+				before[parent] = true
+			}
+		} else if edit, _ := j.Vault.Stat(old.Scope, old.Resource, r.ID); edit.Action != document.MovedAway {
+			edits = append(edits, r.ID)
+		}
+	}
+	switch {
+	case len(edits) == 0:
+		return nil
+	case j.Vault.MayErase(j.ctx, old.Scope, old.Resource, edits) != nil:
+		j.stays("a change that the move left behind in %s, until an admin erases it there", j.Catalog.ScopePath(old.Scope))
+		return nil //nolint:nilerr // it is reported
+	case j.dryRun:
+		return nil
+	}
+	erasures, err := j.Vault.EraseVersions(j.ctx, old.Scope, old.Resource, edits)
+	return j.note(old.Scope, erasures, err)
+}
