@@ -64,5 +64,6 @@ const (
 	ProblemConflict  = schema.ProblemConflict
 	ProblemClash     = schema.ProblemClash
 	ProblemRestored  = schema.ProblemRestored
+	ProblemWithdrawn = schema.ProblemWithdrawn
 	ProblemSkipped   = schema.ProblemSkipped
 )

@@ -49,4 +49,4 @@ A backup that was put back sent an erased document to everyone again. Its file h
 ## What remains
 
 An edit over 1 MiB is not noted, so a crash just after it was sent can give a needless conflict copy. One erased file that is put back with a new date
-and with no other sign of a restore is taken for new work.
+and with no other sign of a restore is known by its sum, which is kept only in memory. After a restart it is taken for new work: whatever recognises it on a disk also confirms a guess at it.

@@ -36,6 +36,8 @@ const (
 	ProblemClash ProblemKind = "clash"
 	// ProblemRestored is an old copy from a backup, which has given way to later work. It is listed for some minutes.
 	ProblemRestored ProblemKind = "restored"
+	// ProblemWithdrawn is a file whose deletion has taken its public copy down. It is listed for some minutes.
+	ProblemWithdrawn ProblemKind = "withdrawn"
 	// ProblemSkipped is a file or document that folders do not sync.
 	ProblemSkipped ProblemKind = "skipped"
 )

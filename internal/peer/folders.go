@@ -19,7 +19,13 @@ func (p *Peer) openFolders() (err error) {
 			q := p.holder(space)
 			return folder.Holder{Device: q.device.ID(), Node: q.node, Vault: q.vault}
 		},
-		OnDelete:  p.Publishing.TakeDownLater,
+		CheckNew: func(scope vault.Scope) error {
+			return p.holder(scope.Space).catalog.CheckNotGuestGroup(scope, "another file")
+		},
+		OnDelete: p.Publishing.TakeDownLater,
+		OnMove: func(from, to vault.Doc) {
+			p.life.LogFailure("passing on a public copy", p.holder(from.Scope.Space).Publishing.Publications().Carry(from, to))
+		},
 		ScopeName: p.folderScopeName,
 		OnHold:    func(scope vault.Scope) { p.watchers.Publish(events.Happening{Kind: schema.EventHeld, Scope: scope}) },
 	})

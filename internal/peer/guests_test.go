@@ -135,6 +135,26 @@ func TestAGuestsGroupTakesNothingThatTheTeamWouldNotSee(t *testing.T) {
 	if !slices.ContainsFunc(must(s.gus.Who(ctx, s.copy))(t), func(a client.Access) bool { return a.Person == s.reporter.Self.Person }) {
 		t.Error("the guest is not told of a reporter who reads her edits")
 	}
+	file := syncedFile(t, s.gus, s.group, "story.md")
+	must(0, os.WriteFile(filepath.Join(filepath.Dir(file), "notes.md"), []byte("Notes"), 0o600))(t)
+	awaitFolderProblem(t, s.gus, client.ProblemUnsent, "notes.md")
+	must(0, os.WriteFile(file, []byte("Edited in a folder.\n"), 0o600))(t)
+	s.editor.AwaitText(storyDoc, "Edited in a folder.\n")
+}
+
+func TestNoCopyIsMadeOfAGuestsCopy(t *testing.T) {
+	t.Parallel()
+	ctx, s := t.Context(), shareStory(t, client.Write)
+	copied := testnet.Doc(s.copy)
+	_, err := s.editor.Publish(ctx, client.PublishRequest{Doc: copied})
+	wantCode(t, err, client.CodeForbidden)
+	_, err = s.editor.ShareDocument(ctx, client.ShareRequest{Doc: copied, Who: s.reporter.Self.Card, Level: client.Read})
+	wantCode(t, err, client.CodeForbidden)
+	_, err = s.editor.CreateGroup(ctx, s.group+"/inner")
+	wantCode(t, err, client.CodeForbidden)
+	newSpace(t, s.gus, "own")
+	_, err = s.gus.Move(ctx, copied, testnet.Doc("own:story.md"), confirmed)
+	wantCode(t, err, client.CodeForbidden)
 }
 
 func TestWhoCouldReadADocumentIncludesItsPastGuests(t *testing.T) {

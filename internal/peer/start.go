@@ -175,7 +175,7 @@ func (p *Peer) openStore() (err error) {
 	}
 	p.vault = vault.New(vault.Config{
 		Device: p.device, Node: p.node, Observe: p.observeVault, ExportDir: exportDir, Log: p.log,
-		ExportKey: p.everyday().home.Key(), HideFileTimes: p.role == mesh.RoleSource,
+		ExportKey: p.everyday().home.Key(), HideFileTimes: p.role == mesh.RoleSource || p.Self.IsAlias,
 	})
 	p.settling = p.newSettleWatcher()
 	return nil

@@ -120,3 +120,11 @@ func (c *Catalog) CheckNotGuestGroup(scope vault.Scope, what string) error {
 	return schema.Errorf(schema.CodeForbidden, "only the shared document's text passes between a guest and the team, and %s would not", what).
 		WithHint("write it in the document, or send it another way")
 }
+
+// CheckNotGuestCopy refuses to do with a guest's copy what would leave it, or a copy of it, out of its original's reach.
+func (c *Catalog) CheckNotGuestCopy(scope vault.Scope, done string) error {
+	if c.GuestGroup(scope) == nil {
+		return nil
+	}
+	return schema.Errorf(schema.CodeForbidden, "this is a guest's copy, which cannot be %s", done).WithHint("the team can do that with their own document")
+}

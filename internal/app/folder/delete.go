@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
@@ -101,18 +102,31 @@ func (f *folder) hiddenFiles() hidden {
 func (f *folder) pushDeletion(r *record) error {
 	doc := f.catalog.docs[r.Resource]
 	if doc != nil && !r.Doubted && r.Cut == (sum{}) && f.level >= authority.Write && f.hasSeen(r, doc) {
-		deletion, err := f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{doc.version})
-		if err != nil {
+		if err := f.end(r, doc.version); err != nil {
 			return err
 		}
-		f.handOver(r.Resource, func(h *handover) { h.deletion = deletion.Version })
-		if f.written = append(f.written, r.Resource); f.OnDelete != nil {
-			f.OnDelete(f.scope, r.Resource)
-		}
+		f.written = append(f.written, r.Resource)
 	}
 	f.index.depart(r)
 	f.unsynced.entry(r.Name)
 	f.queue(r.Resource)
+	return nil
+}
+
+// end deletes a document, or moves it if another folder has taken its file over.
+func (f *folder) end(r *record, seen item.ID) error {
+	if h := f.handovers[r.Resource]; h.successor != (vault.Doc{}) && time.Since(h.began) <= maxHandover {
+		delete(f.handovers, r.Resource)
+		return f.moveTo(r.Resource, seen, h.successor)
+	}
+	deletion, err := f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{seen})
+	if err != nil {
+		return err
+	}
+	f.handOver(r.Resource, func(h *handover) { h.deletion = deletion.Version })
+	if f.OnDelete(f.scope, r.Resource) {
+		f.withdrawn[r.Name] = time.Now()
+	}
 	return nil
 }
 

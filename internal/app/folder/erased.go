@@ -51,7 +51,7 @@ func (f *folder) takeAwayErased(batch []*removal) (others []*removal, _ error) {
 	for _, j := range batch {
 		if fate, _ := f.fate(j.was); fate == replicate.Erased {
 			j.to, erased = "", append(erased, j)
-			f.index.markErased(j.was)
+			f.markErased(j.was)
 		} else {
 			others = append(others, j)
 		}
@@ -71,7 +71,7 @@ func (f *folder) scrub() error {
 	for _, r := range f.index.all(departed) {
 		if r.Resource != (item.ResourceID{}) && f.node().Eraser.WasErased(f.scope.Space, f.scope.ID, r.Resource) {
 			f.index.forget(r)
-			f.index.markErased(r)
+			f.markErased(r)
 		}
 	}
 	err := f.flush(nil)

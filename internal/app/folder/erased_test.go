@@ -84,3 +84,17 @@ func TestAnEditThatWasMadeApartGoesWithItsErasedDocument(t *testing.T) {
 	bob.Start()
 	settle(files{}, ann, bob)
 }
+
+func TestAnErasedFileThatIsPutBackWithANewDateIsHeld(t *testing.T) {
+	_, ann, bob := pair(t, files{"memo.md": "the clerk", "story.md": "a source"})
+	bob.save(files{"story.md": "the judge"})
+	settle(files{"memo.md": "the clerk", "story.md": "the judge"}, ann, bob)
+	ann.erase("memo.md", "")
+	ann.erase("story.md", ann.stat("story.md").Version)
+	settle(files{"story.md": "a source"}, ann, bob)
+	bob.save(files{"recovered.md": "the clerk", "story.md": "the judge"})
+	bob.awaitProblem(client.ProblemHeld, "recovered.md")
+	bob.awaitProblem(client.ProblemHeld, "story.md")
+	bob.wantDocuments("story.md")
+	bob.wantVersions("story.md", 1)
+}

@@ -58,6 +58,8 @@ type folder struct {
 	// handovers are the documents that may be moving to another folder, and moved those that have.
 	handovers map[item.ResourceID]handover
 	moved     []item.ResourceID
+	// erased has the sums of the erased files that this run has seen. On a disk they would confirm a guess at what those said.
+	erased set[sum]
 	// scrubbed is set while the index is known to have no trace of an erased document.
 	scrubbed bool
 	// left is set once the files of a lost scope have been removed.
@@ -84,6 +86,8 @@ type view struct {
 	// rewritten has the change times of such files, and gaveWay those that a restore had made old.
 	rewritten map[key]int64
 	gaveWay   map[string]time.Time
+	// withdrawn has the files whose deletion took a public copy down.
+	withdrawn map[string]time.Time
 	// past is loaded while there are strays.
 	past *past
 	// shuffled is set if files may have been renamed. Those that are moving wait until that is sure.
@@ -273,7 +277,7 @@ func (f *folder) isInformed() bool {
 func (f *folder) emptyView() *view {
 	return &view{
 		changes: map[key]*change{}, missing: map[key]time.Time{}, skipped: map[key]skipped{}, allowed: set[key]{},
-		rewritten: map[key]int64{}, gaveWay: map[string]time.Time{}, spells: map[key]*spell{},
+		rewritten: map[key]int64{}, gaveWay: map[string]time.Time{}, withdrawn: map[string]time.Time{}, spells: map[key]*spell{},
 		catalog: newCatalog(f.Naming), queued: set[item.ResourceID]{}, conflicts: map[item.ResourceID]*conflict{},
 		stuck: map[item.ResourceID]error{}, unread: map[item.ResourceID]error{}, opened: time.Now(),
 	}

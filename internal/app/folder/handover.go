@@ -17,7 +17,7 @@ import (
 type handover struct {
 	// deletion is this folder's, and successor the other folder's document.
 	deletion  item.ID
-	successor item.ResourceID
+	successor vault.Doc
 	began     time.Time
 }
 
@@ -28,11 +28,13 @@ type original struct {
 }
 
 // announce tells the folders that a new document's file came from, if it now has fewer readers.
+// A move names its other end, so there is none between two identities: it would tie an alias to its person.
+// Nor is there one out of a scope that could not take the document back.
 func (f *folder) announce(u *upload) {
 	for _, from := range u.originals {
 		for _, other := range f.siblings() {
-			if other.scope == from.scope && f.Guard.Gain(f.scope, from.scope).Any() {
-				successor := u.resource
+			if other.scope == from.scope && other.device() == f.device() && f.CheckNew(other.scope) == nil && f.Guard.Gain(f.scope, from.scope).Any() {
+				successor := vault.Doc{Scope: f.scope, Resource: u.resource}
 				other.inbox.post(func(m *mail) {
 					m.calls = append(m.calls, func() { other.handOver(from.resource, func(h *handover) { h.successor = successor }) })
 				})
@@ -47,7 +49,7 @@ func (f *folder) handOver(resource item.ResourceID, note func(*handover)) {
 	if !known || time.Since(h.began) > maxHandover {
 		h = handover{began: time.Now()}
 	}
-	if note(&h); h.deletion != (item.ID{}) && h.successor != (item.ResourceID{}) {
+	if note(&h); h.deletion != (item.ID{}) && h.successor != (vault.Doc{}) {
 		f.moved = append(f.moved, resource)
 	}
 	f.handovers[resource] = h
@@ -60,7 +62,7 @@ func (f *folder) endMoved() error {
 		h := f.handovers[resource]
 		// One that has come back since has text which the other folder lacks.
 		if now, err := f.vault().Stat(f.scope, resource, item.ID{}); err == nil && now.Version == h.deletion && f.level >= authority.Write {
-			if _, err := f.vault().Supersede(f.ctx, f.scope, resource, []item.ID{h.deletion}, h.successor); err != nil {
+			if err := f.moveTo(resource, h.deletion, h.successor); err != nil {
 				return err
 			}
 		}
@@ -68,6 +70,14 @@ func (f *folder) endMoved() error {
 		delete(f.handovers, resource)
 	}
 	return nil
+}
+
+func (f *folder) moveTo(resource item.ResourceID, seen item.ID, successor vault.Doc) error {
+	_, err := f.vault().Supersede(f.ctx, f.scope, resource, []item.ID{seen}, successor.Resource)
+	if err == nil {
+		f.OnMove(vault.Doc{Scope: f.scope, Resource: resource}, successor)
+	}
+	return err
 }
 
 func (f *folder) expireHandovers() {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -171,7 +172,7 @@ func TestAStoryDraggedIntoANarrowerFolderDoesNotComeBack(t *testing.T) {
 	check(t, os.Rename(ann.path("story.md"), closed.path("story.md")))
 	closed.awaitFileCount(1)
 	testnet.Eventually(t, "the move to be final", func() error {
-		if log := must(ann.Log(t.Context(), testnet.Doc("news:story.md"))); len(log) < 3 {
+		if log := must(ann.Log(t.Context(), testnet.Doc("news:story.md"))); !slices.ContainsFunc(log, func(v client.Version) bool { return v.Action == client.MovedAway }) {
 			return fmt.Errorf("%+v", log)
 		}
 		return nil

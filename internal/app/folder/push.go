@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -20,6 +21,7 @@ import (
 
 var (
 	errReadOnly = errors.New("not sent: this device may only read the scope")
+	errNotTaken = errors.New("not sent")
 	// errLater puts a file off until its change is due again.
 	errLater = errors.New("not yet")
 )
@@ -77,9 +79,12 @@ func (f *folder) push() error {
 		return err
 	}
 	f.judgeStrays(batch)
+	refusal := f.CheckNew(f.scope)
 	for _, u := range batch {
 		if u.err == nil && !u.isVersion() && f.level < authority.Write {
 			u.err = errReadOnly
+		} else if u.err == nil && !u.isVersion() && u.was == nil && refusal != nil {
+			u.err = fmt.Errorf("%w: %s", errNotTaken, refusal.Error())
 		}
 	}
 	f.holdBack(batch)

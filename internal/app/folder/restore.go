@@ -183,5 +183,7 @@ func (f *folder) forgetRestores() {
 	if time.Since(f.stirred) > maxWait {
 		clear(f.rewritten)
 	}
-	maps.DeleteFunc(f.gaveWay, func(_ string, at time.Time) bool { return time.Since(at) > noticeFor })
+	for _, news := range []map[string]time.Time{f.gaveWay, f.withdrawn} {
+		maps.DeleteFunc(news, func(_ string, at time.Time) bool { return time.Since(at) > noticeFor })
+	}
 }

@@ -20,7 +20,7 @@ const diskFull = "the disk is full; syncing resumes when there is room"
 // urgency orders problems.
 var urgency = []schema.ProblemKind{
 	schema.ProblemHeld, schema.ProblemUnsent, schema.ProblemError, schema.ProblemInUse,
-	schema.ProblemConflict, schema.ProblemClash, schema.ProblemRestored, schema.ProblemSkipped,
+	schema.ProblemConflict, schema.ProblemClash, schema.ProblemRestored, schema.ProblemWithdrawn, schema.ProblemSkipped,
 }
 
 func isFailure(p schema.FolderProblem) bool { return p.Kind == schema.ProblemError }
@@ -88,7 +88,7 @@ func (r report) failure(name string, err error) {
 			r.origins[hold.from] = " It seems to come from " + r.ScopeName(hold.from) + "."
 		}
 		kind, message = schema.ProblemHeld, hold.reason+"."+r.origins[hold.from]+" Send it with `harborline folder allow`, or take it out"
-	case errors.Is(err, errReadOnly):
+	case errors.Is(err, errReadOnly), errors.Is(err, errNotTaken):
 		kind = schema.ProblemUnsent
 	case errors.Is(err, errInUse):
 		kind = schema.ProblemInUse
@@ -118,6 +118,9 @@ func (r report) files() {
 	}
 	for name := range r.gaveWay {
 		r.add(schema.ProblemRestored, name, "an old copy of it was put back, and has given way to what happened since; `harborline restore` goes back on purpose")
+	}
+	for name := range r.withdrawn {
+		r.add(schema.ProblemWithdrawn, name, "it has left this folder, so its document is deleted and its public copy is withdrawn")
 	}
 }
 

@@ -124,14 +124,19 @@ func erasedMark(of stamp) sum {
 	return sumOf([]byte("erased\x00"), binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(of.Size)), uint64(of.Modified)))
 }
 
-func (x *index) markErased(r *record) { x.put(record{Kind: departed, Sum: erasedMark(r.Stamp)}) }
+func (f *folder) markErased(r *record) {
+	f.index.put(record{Kind: departed, Sum: erasedMark(r.Stamp)})
+	if r.Stamp.Size > 0 {
+		f.erased.add(r.Sum)
+	}
+}
 
 // mayBeErased reports whether a file that is no version may be the copy of an erased one: it has
-// such a file's size and date, or it was put back over the file of a document that has lost versions.
+// such a file's bytes, or its size and date, or it was put back over the file of a document that has lost versions.
 func (f *folder) mayBeErased(u *upload) bool {
 	mark := erasedMark(u.stamp)
 	putBack := u.was != nil && (u.was.Doubted || u.stamp.Modified < u.was.Stamp.Modified)
-	return f.index.records[departed][key(mark[:])] != nil || putBack && f.node().Eraser.ErasedIn(f.scope.Space, f.scope.ID)[u.was.Resource]
+	return f.erased.has(u.sum) || f.index.records[departed][key(mark[:])] != nil || putBack && f.node().Eraser.ErasedIn(f.scope.Space, f.scope.ID)[u.was.Resource]
 }
 
 // closeGap ends the time in which files without a record may be strays, or come from the folder's former scopes.

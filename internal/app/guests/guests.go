@@ -60,6 +60,9 @@ type Service struct {
 // Share gives a person one document as it is now. Sharing it with them again changes the terms, and releases a held version.
 func (s *Service) Share(ctx context.Context, req schema.ShareRequest) (schema.Shared, error) {
 	at, err := s.administered(req.Doc)
+	if err == nil {
+		err = s.Catalog.CheckNotGuestCopy(at.Scope, "shared")
+	}
 	if err != nil {
 		return schema.Shared{}, err
 	}

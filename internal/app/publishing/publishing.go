@@ -77,7 +77,7 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 		return out, err
 	}
 	public := s.publicScopeFor(from)
-	if err := s.mayPublish(public); err != nil {
+	if err := cmp.Or(s.mayPublish(public), s.Catalog.CheckNotGuestCopy(from.Scope, "published")); err != nil {
 		return out, err
 	}
 	if from.Scope != public && s.Vault.Trail(from.Doc()).Ended() {

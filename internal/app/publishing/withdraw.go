@@ -99,11 +99,12 @@ func (s *Service) TakeDown(ctx context.Context, at locate.Document) (*schema.Tak
 	return s.takeDownCopy(ctx, at)
 }
 
-// TakeDownLater is takeDown for a document that a synced folder has deleted.
-func (s *Service) TakeDownLater(scope vault.Scope, resource item.ResourceID) {
+// TakeDownLater is takeDown for a document that a synced folder has deleted. It reports whether there was a copy.
+func (s *Service) TakeDownLater(scope vault.Scope, resource item.ResourceID) bool {
 	holder := s.Holder(scope.Space)
-	_, err := holder.takeDownCopy(holder.Life.Ctx, locate.Document{Scope: scope, Resource: resource})
+	takedown, err := holder.takeDownCopy(holder.Life.Ctx, locate.Document{Scope: scope, Resource: resource})
 	s.Life.LogFailure("withdrawing a public copy", err)
+	return takedown != nil && scope != publication.ScopeOf(scope.Space)
 }
 
 func (s *Service) takeDownCopy(ctx context.Context, at locate.Document) (*schema.Takedown, error) {

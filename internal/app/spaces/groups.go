@@ -30,6 +30,9 @@ func (s *Service) CreateGroup(ctx context.Context, req schema.ScopeRequest) (sch
 		return schema.Scope{}, err
 	}
 	parent, err := s.Names.Scope(text[:split])
+	if err == nil {
+		err = s.Catalog.CheckNotGuestGroup(parent, "a group")
+	}
 	if err != nil {
 		return schema.Scope{}, err
 	}
