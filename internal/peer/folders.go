@@ -22,7 +22,7 @@ func (p *Peer) openFolders() (err error) {
 		CheckNew: func(scope vault.Scope) error {
 			return p.holder(scope.Space).catalog.CheckNotGuestGroup(scope, "another file")
 		},
-		OnDelete: p.Publishing.TakeDownLater,
+		OnDelete: p.Publishing.TakeDownForFolder,
 		OnMove: func(from, to vault.Doc) {
 			p.life.LogFailure("passing on a public copy", p.holder(from.Scope.Space).Publishing.Publications().Carry(from, to))
 		},

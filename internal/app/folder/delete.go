@@ -119,14 +119,14 @@ func (f *folder) end(r *record, seen item.ID) error {
 		delete(f.handovers, r.Resource)
 		return f.moveTo(r.Resource, seen, h.successor)
 	}
+	if f.OnDelete(f.scope, r.Resource) {
+		f.withdrawn[r.Name] = time.Now()
+	}
 	deletion, err := f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{seen})
 	if err != nil {
 		return err
 	}
 	f.handOver(r.Resource, func(h *handover) { h.deletion = deletion.Version })
-	if f.OnDelete(f.scope, r.Resource) {
-		f.withdrawn[r.Name] = time.Now()
-	}
 	return nil
 }
 

@@ -57,7 +57,7 @@ type Config struct {
 	OnHold func(vault.Scope)
 	// CheckNew says why a scope takes no new documents, even from a writer.
 	CheckNew func(vault.Scope) error
-	// OnDelete is told when a folder has deleted a document, and reports whether a public copy comes down with it.
+	// OnDelete is told when a folder is about to delete a document, and reports whether a public copy comes down with it.
 	OnDelete func(vault.Scope, item.ResourceID) bool
 	// OnMove is told when a document goes on as one of another folder.
 	OnMove func(from, to vault.Doc)

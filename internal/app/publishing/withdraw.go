@@ -99,8 +99,8 @@ func (s *Service) TakeDown(ctx context.Context, at locate.Document) (*schema.Tak
 	return s.takeDownCopy(ctx, at)
 }
 
-// TakeDownLater is takeDown for a document that a synced folder has deleted. It reports whether there was a copy.
-func (s *Service) TakeDownLater(scope vault.Scope, resource item.ResourceID) bool {
+// TakeDownForFolder is TakeDown for a synced folder, which waits for no confirmation. It reports whether there was a copy.
+func (s *Service) TakeDownForFolder(scope vault.Scope, resource item.ResourceID) bool {
 	holder := s.Holder(scope.Space)
 	takedown, err := holder.takeDownCopy(holder.Life.Ctx, locate.Document{Scope: scope, Resource: resource})
 	s.Life.LogFailure("withdrawing a public copy", err)

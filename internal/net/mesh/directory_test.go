@@ -57,8 +57,8 @@ func TestNobodyElseCanMoveAPeer(t *testing.T) {
 	}
 	for _, order := range [][]listing{{genuine, forged}, {forged, genuine}, {genuine, advertised(peer, 0, "older:1")}} {
 		device := emptyDirectory()
-		device.follow(math.MaxUint64, order[:1])
-		if device.follow(math.MaxUint64, order[1:]); address(device) != "true:1" {
+		_ = device.follow(math.MaxUint64, order[:1])
+		if err := device.follow(math.MaxUint64, order[1:]); err != nil || address(device) != "true:1" {
 			t.Error("a device kept", address(device))
 		}
 	}

@@ -64,7 +64,7 @@ func FuzzReply(f *testing.F) {
 		if codec.Unmarshal(frame, &r) != nil {
 			return
 		}
-		m.directory.follow(r.Buckets, flipAges(r.Listings))
+		_ = m.directory.follow(r.Buckets, flipAges(r.Listings))
 		if r.Push != nil {
 			for _, p := range r.Push.Parcels {
 				m.inbox.handle(p, false, nil)
