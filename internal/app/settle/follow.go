@@ -55,7 +55,7 @@ func (s Settler) Fold(ctx context.Context, in vault.Scope, resource item.Resourc
 	if err != nil || stray.Deleted || len(stray.Heads) > 1 || stray.Author != s.Device {
 		return err
 	}
-	if start, err := j.load(j.oldest); err != nil || start.Action != document.Placed || start.Author != s.Device || start.Since != stray.Since {
+	if start, err := j.load(j.history.Oldest()); err != nil || start.Action != document.Placed || start.Author != s.Device || start.Since != stray.Since {
 		return err
 	}
 	first, err := s.Vault.Lookup(in, stray.Path)

@@ -10,6 +10,8 @@ import (
 	"io"
 	"slices"
 
+	"harborline/internal/app/ancestry"
+	"harborline/internal/base/codec"
 	"harborline/internal/content/document"
 	"harborline/internal/content/merge"
 	"harborline/internal/content/merge/confined"
@@ -32,28 +34,14 @@ type joiner struct {
 	ctx      context.Context
 	scope    vault.Scope
 	resource item.ResourceID
-	history  merge.History
-	oldest   item.ID
+	history  *ancestry.History
 	sums     map[item.ID]sum
 }
 
 type sum [sha256.Size]byte
 
 func (s Settler) joiner(ctx context.Context, in vault.Scope, resource item.ResourceID) *joiner {
-	j := &joiner{Settler: s, ctx: ctx, scope: in, resource: resource, history: merge.History{Parents: map[string][]string{}}, sums: map[item.ID]sum{}}
-	for i, revision := range s.Node.Reader.History(in.Space, resource) {
-		if j.history.Parents[string(revision.ID[:])] = labels(revision.Parents); i == 0 {
-			j.oldest = revision.ID
-		}
-	}
-	return j
-}
-
-func labels(ids []item.ID) (list []string) {
-	for _, id := range ids {
-		list = append(list, string(id[:]))
-	}
-	return list
+	return &joiner{Settler: s, ctx: ctx, scope: in, resource: resource, history: ancestry.Of(&s.Node.Reader, in.Space, resource), sums: map[item.ID]sum{}}
 }
 
 func (j *joiner) load(version item.ID) (*draft, error) {
@@ -139,13 +127,10 @@ func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
 // nearest ancestors are joined in turn. With none, the document is a conflict
 // copy that several devices made, and its first versions are all alike.
 func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
-	var bases []item.ID
-	for _, label := range j.history.Bases(labels(done), labels([]item.ID{next})) {
-		bases = append(bases, item.ID([]byte(label)))
-	}
+	bases := codec.SortIDs(j.history.Bases(done, []item.ID{next}))
 	switch {
 	case len(bases) == 0:
-		bases = []item.ID{j.oldest}
+		bases = []item.ID{j.history.Oldest()}
 	case len(bases) > 1 && len(bases) <= maxBases && depth < maxBaseDepth:
 		joined, _, err := j.join(bases, depth+1)
 		return joined, err

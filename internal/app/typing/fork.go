@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/ancestry"
 	"harborline/internal/app/settle"
 	"harborline/internal/content/document"
 	"harborline/internal/content/merge/confined"
@@ -29,7 +30,7 @@ const (
 // Settle joins the heads by their texts if an editor may not join them, and then reads the
 // document again. It leaves alone what an editor cannot open.
 func (s *Story) Settle(ctx context.Context) (*Story, error) {
-	if _, err := s.textOf(s.byID[s.Current.Version]); err != nil || s.movedAway() || s.judge(s.heads()) != toSettle {
+	if _, err := s.textOf(s.version(s.Current.Version)); err != nil || s.movedAway() || s.judge(s.heads()) != toSettle {
 		return s, nil
 	}
 	in, resource := s.Current.Scope, s.Current.Resource
@@ -64,8 +65,8 @@ func (s *Story) company(base []*version) ([]*version, verdict) {
 	if all := s.judge(heads); all != toSettle {
 		return s.namerFirst(heads), all
 	}
-	own := slices.IndexFunc(heads, func(head *version) bool { return s.pastOf(head).hasAll(base) })
-	if own < 0 && s.pastOf(heads...).hasAll(base) {
+	own := slices.IndexFunc(heads, func(head *version) bool { return s.includes([]*version{head}, base) })
+	if own < 0 && s.includes(heads, base) {
 		return base, join
 	}
 	own = max(own, 0)
@@ -90,25 +91,27 @@ type Conflict struct {
 // Conflicts returns the conflicts that an editor has not met, and that nobody has decided.
 func (s *Story) Conflicts(ctx context.Context, req schema.TypedRequest) (found []Conflict) {
 	base, _, _ := s.held(req.Base, req.Origin) // with no valid base, it has met none
-	known, looked := s.pastOf(base...), 0
-	for _, v := range slices.Backward(s.versions) {
-		if known[v.index] || len(v.parents) < 2 {
-			continue
-		} else if looked++; looked > maxJoinsSearched {
-			break
+	versions, joins := 0, 0
+	s.walk(s.heads(), base, func(v *version) ancestry.Next {
+		if len(v.Parents) > 1 {
+			joins++
 		}
-		if s.open(v) == nil && v.entry.Action == document.Conflicted {
+		if versions++; versions > maxVersionsSearched || joins > maxJoinsSearched {
+			return ancestry.Stop
+		}
+		if len(v.Parents) > 1 && s.open(v) == nil && v.entry.Action == document.Conflicted {
 			for _, made := range s.settler.Copies(ctx, *v.entry) {
-				found = append(found, Conflict{v.id, made})
+				found = append(found, Conflict{v.ID, made})
 			}
 		}
-	}
+		return ancestry.Follow
+	})
 	return found
 }
 
 func (s *Story) heads() []*version {
 	heads := s.find(s.Current.Heads)
-	if current := s.byID[s.Current.Version]; !slices.Contains(heads, current) {
+	if current := s.version(s.Current.Version); !slices.Contains(heads, current) {
 		return []*version{current}
 	}
 	return heads
@@ -129,14 +132,10 @@ func (s *Story) judge(heads []*version) verdict {
 		return toSettle
 	}
 	heads = slices.DeleteFunc(slices.Clone(heads), func(v *version) bool { return v.entry.Deleted })
-	pasts := make([]past, len(heads))
-	for i, head := range heads {
-		pasts[i] = s.pastOf(head)
-	}
 	var unseen, overlap bool
-	for i := range heads {
-		for j, other := range heads {
-			revision, notable, err := s.lastNotable(pasts[i], pasts[j])
+	for _, head := range heads {
+		for _, other := range heads {
+			revision, notable, err := s.lastNotable(head, other)
 			if err != nil || revision != nil && s.clash(revision, other) { // 3
 				return toSettle
 			}
@@ -164,24 +163,24 @@ func (s *Story) shareOrigin(heads []*version) bool {
 
 // lastNotable looks through the versions that one side has and the other lacks. It returns the last that
 // revised the text unseen, and the last after it that either revised it or was unseen.
-func (s *Story) lastNotable(side, other past) (revision, notable *version, _ error) {
-	for _, v := range slices.Backward(s.versions) {
-		if !side[v.index] || other[v.index] {
-			continue
-		} else if err := s.open(v); err != nil {
-			return nil, nil, err
+func (s *Story) lastNotable(side, other *version) (revision, notable *version, err error) {
+	s.walk([]*version{side}, []*version{other}, func(v *version) ancestry.Next {
+		if err = s.open(v); err != nil {
+			return ancestry.Stop
 		}
 		switch r := v.record; {
 		case v.entry.Deleted || v.entry.Action == document.Joined:
 		case v.entry.Action == document.Restored && s.age(v.entry.Written) <= othersApart: // 5
 			notable = cmp.Or(notable, v)
 		case r == nil && !s.keepsText(v), r != nil && r.Revises && s.madeApart(v):
-			return v, notable, nil
+			revision = v
+			return ancestry.Stop
 		case r != nil && notable == nil && (r.Revises || s.madeApart(v)):
 			notable = v
 		}
-	}
-	return nil, notable, nil
+		return ancestry.Follow
+	})
+	return revision, notable, err
 }
 
 // madeApart reports whether a typed version, which some head lacks, was made out of sight of that head's author.
@@ -195,10 +194,11 @@ func (s *Story) age(edit time.Time) time.Duration { return s.now.Sub(edit) - s.s
 
 // keepsText reports whether a version has its only parent's text, as a rename does.
 func (s *Story) keepsText(v *version) bool {
-	if len(v.parents) != 1 {
+	parents := s.find(v.Parents)
+	if len(parents) != 1 {
 		return false
 	}
-	before, errBefore := s.textOf(v.parents[0])
+	before, errBefore := s.textOf(parents[0])
 	after, errAfter := s.textOf(v)
 	return errBefore == nil && errAfter == nil && bytes.Equal(before, after)
 }

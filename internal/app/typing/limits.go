@@ -16,8 +16,9 @@ const (
 	// maxPlainSteps and maxStepBytes bound one answer. Past them the editor begins afresh.
 	maxPlainSteps = 1024
 	maxStepBytes  = 64 << 20
-	// maxJoinsSearched is how far back undecided conflicts are looked for.
-	maxJoinsSearched = 4096
+	// maxJoinsSearched and maxVersionsSearched are how far back undecided conflicts are looked for.
+	maxVersionsSearched = 4 * maxJoinsSearched
+	maxJoinsSearched    = 4096
 	// An edit that a colleague's version still lacks after this long was made apart from it. Other devices' clocks get more room.
 	ownApart    = 3 * time.Second
 	othersApart = 15 * time.Second

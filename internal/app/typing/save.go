@@ -49,18 +49,21 @@ func (s *Story) Prepare(save schema.TypedSave) (Save, error) {
 		return Save{}, schema.Errorf(schema.CodeTooLarge, "the record of the edits is over %d KiB", document.MaxEdits>>10).
 			WithHint("download your text, and upload it as a file")
 	}
-	for _, v := range s.versions[base[0].index:] {
-		if slices.Contains(v.parents, base[0]) && s.open(v) == nil && v.entry.Author == s.settler.Device && v.record != nil &&
-			v.record.Since == r.Since && len(v.parents) == len(base) && bytes.Equal(v.record.Update, r.Update) && s.pastOf(v).hasAll(base) {
-			return Save{Repeats: v.id}, nil
+	for later := range s.history.NewestFirst() {
+		if later.ID == base[0].ID {
+			break
+		}
+		if v := s.version(later.ID); slices.Contains(v.Parents, base[0].ID) && s.open(v) == nil && v.entry.Author == s.settler.Device && v.record != nil &&
+			v.record.Since == r.Since && len(v.Parents) == len(base) && bytes.Equal(v.record.Update, r.Update) && s.includes([]*version{v}, base) {
+			return Save{Repeats: v.ID}, nil
 		}
 	}
 	if s.Current.Deleted && !save.Revive && s.Current.Action != document.MovedAway { // the vault decides about that
 		return Save{}, schema.Errorf(schema.CodeConflict, "%q was deleted", s.Current.Path)
 	}
 	model := base[0]
-	for s.open(model) == nil && model.entry.Deleted && len(model.parents) > 0 {
-		model = model.parents[0]
+	for s.open(model) == nil && model.entry.Deleted && s.firstParent(model) != nil {
+		model = s.firstParent(model)
 	}
 	original, err := s.stored(model)
 	out.Content = fromEditor([]byte(save.Text), original)
@@ -77,10 +80,10 @@ func (s *Story) held(versions []string, originText string) (base []*version, ori
 	}
 	for _, text := range versions {
 		id, err := item.ParseID(text)
-		if err != nil || s.byID[id] == nil {
+		if err != nil || s.version(id) == nil {
 			return nil, origin, vault.ErrNotFound
 		}
-		base = append(base, s.byID[id])
+		base = append(base, s.version(id))
 	}
 	return base, origin, nil
 }

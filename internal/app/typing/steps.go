@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"harborline/internal/app/ancestry"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -21,7 +22,7 @@ func (s *Story) CatchUp(req schema.TypedRequest, authorOf func(identity.DeviceID
 	if err != nil && !gone {
 		return schema.Typed{}, err
 	}
-	current := s.byID[s.Current.Version]
+	current := s.version(s.Current.Version)
 	text, err := s.textOf(current)
 	if err != nil {
 		return schema.Typed{}, err
@@ -32,7 +33,7 @@ func (s *Story) CatchUp(req schema.TypedRequest, authorOf func(identity.DeviceID
 	}
 	// Edits that cannot be read must not keep anyone from the text. A missing key is worth waiting for, in an open editor.
 	if req.Afresh || err != nil && (len(base) == 0 || !errors.Is(err, vault.ErrNoKey)) {
-		id := current.id.String()
+		id := current.ID.String()
 		out, err = schema.Typed{Base: []string{id}, Origin: id, Reset: true, Whole: true, Steps: []schema.TypedStep{{Version: id}}}, nil
 	}
 	out.BaseGone = gone
@@ -46,13 +47,13 @@ func (s *Story) CatchUp(req schema.TypedRequest, authorOf func(identity.DeviceID
 func (s *Story) follow(base []*version, origin item.ID, authorOf func(identity.DeviceID) string) (out schema.Typed, err error) {
 	target, verdict := s.company(base)
 	out = schema.Typed{Overlap: verdict == joinAndTell, Steps: []schema.TypedStep{}}
-	if known := s.pastOf(base...); !known.hasAll(target) || !s.pastOf(target...).hasAll(base) {
+	if known, ahead := base, s.includes(target, base); !ahead || !s.includes(base, target) {
 		theirs, err := s.originOf(target[0])
 		if err != nil {
 			return out, err
 		}
-		if out.Reset = theirs != origin || len(base) == 0 || !s.pastOf(target...).hasAll(base); out.Reset {
-			known, origin = s.pastOf(), theirs
+		if out.Reset = theirs != origin || len(base) == 0 || !ahead; out.Reset {
+			known, origin = nil, theirs
 		}
 		p := plan{Story: s, origin: origin, authorOf: authorOf, placed: map[*version]int{}, steps: out.Steps}
 		if _, err := p.reach(target, known); err != nil {
@@ -61,7 +62,7 @@ func (s *Story) follow(base []*version, origin item.ID, authorOf func(identity.D
 		out.Steps = p.steps
 	}
 	for _, v := range target {
-		out.Base = append(out.Base, v.id.String())
+		out.Base = append(out.Base, v.ID.String())
 	}
 	depth, err := s.depthAfter(target, origin)
 	out.Origin, out.Whole = origin.String(), depth == 0
@@ -80,7 +81,7 @@ type plan struct {
 }
 
 // reach adds the steps that take an editor from known to the tips, and returns their indexes.
-func (p *plan) reach(tips []*version, known past) (indexes []int, _ error) {
+func (p *plan) reach(tips, known []*version) (indexes []int, _ error) {
 	needed, err := p.needed(tips, known)
 	if err != nil {
 		return nil, err
@@ -100,44 +101,33 @@ func (p *plan) reach(tips []*version, known past) (indexes []int, _ error) {
 
 // needed returns, latest first, the versions whose edits make up the tips. It leaves out
 // what is known, what a whole state among them stands for, and what has another origin.
-func (p *plan) needed(tips []*version, known past) (needed []*version, _ error) {
-	wanted, covered := make([]bool, len(p.versions)), slices.Clone(known)
-	for _, v := range tips {
-		wanted[v.index] = true
-	}
-	for _, v := range slices.Backward(p.versions) {
-		marks := covered
-		if !covered[v.index] {
-			if !wanted[v.index] {
-				continue
-			}
-			if origin, err := p.originOf(v); err != nil {
-				return nil, err
-			} else if origin != p.origin {
-				continue
-			}
-			if !v.entry.Deleted {
-				needed = append(needed, v)
-			}
-			if v.id != p.origin && (v.record == nil || !v.record.whole()) {
-				marks = wanted
-			}
+func (p *plan) needed(tips, known []*version) (needed []*version, err error) {
+	p.walk(tips, known, func(v *version) ancestry.Next {
+		var origin item.ID
+		if origin, err = p.originOf(v); err != nil {
+			return ancestry.Stop
+		} else if origin != p.origin {
+			return ancestry.Prune
 		}
-		for _, parent := range v.parents {
-			marks[parent.index] = true
+		if !v.entry.Deleted {
+			needed = append(needed, v)
 		}
-	}
-	return needed, nil
+		if v.ID == p.origin || v.record != nil && v.record.whole() {
+			return ancestry.Cover
+		}
+		return ancestry.Follow
+	})
+	return needed, err
 }
 
 func (p *plan) step(v *version) (step schema.TypedStep, err error) {
-	step.Version = v.id.String()
+	step.Version = v.ID.String()
 	if v.record == nil {
 		if p.plain++; p.plain > maxPlainSteps {
 			return step, errTooLong
 		}
-		if v.id != p.origin {
-			step.After, err = p.reach(v.parents, p.pastOf())
+		if v.ID != p.origin {
+			step.After, err = p.reach(p.find(v.Parents), nil)
 		}
 		return step, err
 	}

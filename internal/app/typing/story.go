@@ -13,10 +13,12 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/ancestry"
 	"harborline/internal/app/settle"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // Story is one document, for the length of one request.
@@ -27,18 +29,16 @@ type Story struct {
 	settler settle.Settler
 	now     time.Time
 	slack   time.Duration
-	// versions has parents before their children.
-	versions []*version
-	byID     map[item.ID]*version
+	history *ancestry.History
+	// met are the versions that the request has looked at.
+	met map[item.ID]*version
 }
 
 // version is a place in the history. Its manifest is opened on first use.
 type version struct {
-	id      item.ID
-	index   int
-	parents []*version
-	// unbroken is how many saves back the history can be followed before one that has been erased.
-	unbroken int
+	replicate.Revision
+	// The history is known to be unbroken for wholeFor saves back, and to be broken within brokenWithin, unless that is zero.
+	wholeFor, brokenWithin uint16
 
 	entry  *vault.Entry
 	record *record
@@ -46,39 +46,59 @@ type version struct {
 	text   []byte
 }
 
-// Load reads a document's current version and the shape of its history. Slack is taken off the age of each edit.
+// Load reads a document's current version. Slack is taken off the age of each edit.
 func Load(settler settle.Settler, in vault.Scope, resource item.ResourceID, now time.Time, slack time.Duration) (_ *Story, err error) {
-	s := &Story{settler: settler, now: now, slack: slack}
+	s := &Story{settler: settler, now: now, slack: slack, history: ancestry.Of(&settler.Node.Reader, in.Space, resource), met: map[item.ID]*version{}}
 	if s.Current, err = settler.Vault.Stat(in, resource, item.ID{}); err != nil {
 		return nil, err
 	}
-	history := settler.Node.Reader.History(in.Space, resource)
-	s.versions, s.byID = make([]*version, len(history)), make(map[item.ID]*version, len(history))
-	for i, revision := range history {
-		v := &version{id: revision.ID, index: i}
-		v.parents = s.find(revision.Parents)
-		if !revision.AfterGap {
-			v.unbroken = maxDepth
-			for _, parent := range v.parents {
-				v.unbroken = min(v.unbroken, parent.unbroken+1)
-			}
-		}
-		s.versions[i], s.byID[v.id] = v, v
-	}
-	if s.byID[s.Current.Version] == nil {
+	if s.version(s.Current.Version) == nil {
 		return nil, vault.ErrNotFound
 	}
 	return s, nil
 }
 
+// version returns one that is here, or nil.
+func (s *Story) version(id item.ID) *version {
+	if s.met[id] == nil {
+		if revision, found := s.history.Find(id); found {
+			s.met[id] = &version{Revision: revision}
+		}
+	}
+	return s.met[id]
+}
+
 // find returns the versions that are here.
 func (s *Story) find(ids []item.ID) (found []*version) {
 	for _, id := range ids {
-		if v := s.byID[id]; v != nil {
+		if v := s.version(id); v != nil {
 			found = append(found, v)
 		}
 	}
 	return found
+}
+
+// firstParent returns nil for a version that has none here.
+func (s *Story) firstParent(v *version) *version {
+	if parents := s.find(v.Parents); len(parents) > 0 {
+		return parents[0]
+	}
+	return nil
+}
+
+// unbroken reports whether the history can be followed so many saves back without passing one that has been erased.
+func (s *Story) unbroken(v *version, saves uint16) bool {
+	switch {
+	case saves <= v.wholeFor:
+		return true
+	case v.AfterGap || saves > maxDepth || v.brokenWithin != 0 && saves >= v.brokenWithin:
+		return false
+	case saves > 1 && slices.ContainsFunc(s.find(v.Parents), func(parent *version) bool { return !s.unbroken(parent, saves-1) }):
+		v.brokenWithin = saves
+		return false
+	}
+	v.wholeFor = saves
+	return true
 }
 
 // open reads a manifest. A malformed one counts as a deletion, which changes no text.
@@ -86,7 +106,7 @@ func (s *Story) open(v *version) error {
 	if v.entry != nil {
 		return nil
 	}
-	entry, err := s.settler.Vault.Stat(s.Current.Scope, s.Current.Resource, v.id)
+	entry, err := s.settler.Vault.Stat(s.Current.Scope, s.Current.Resource, v.ID)
 	if errors.Is(err, document.ErrInvalid) {
 		entry = vault.Entry{Deleted: true}
 	} else if err != nil {
@@ -95,8 +115,8 @@ func (s *Story) open(v *version) error {
 	if v.entry = &entry; !entry.Deleted {
 		v.record = parseRecord(entry.Edits)
 	}
-	if v.record != nil && int(v.record.Depth) > v.unbroken { // Some of the edits that it builds on are gone, so its text starts afresh.
-		v.record, v.origin = nil, v.id
+	if v.record != nil && !s.unbroken(v, v.record.Depth) { // Some of the edits that it builds on are gone, so its text starts afresh.
+		v.record, v.origin = nil, v.ID
 	}
 	return nil
 }
@@ -108,7 +128,7 @@ func (s *Story) stored(v *version) ([]byte, error) {
 	} else if v.entry.Size > MaxStored {
 		return nil, errNotText()
 	}
-	r, err := s.settler.Vault.Open(s.Current.Scope, s.Current.Resource, v.id)
+	r, err := s.settler.Vault.Open(s.Current.Scope, s.Current.Resource, v.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +158,7 @@ func (s *Story) textOf(v *version) ([]byte, error) {
 // only on the version's own past, so every peer finds the same.
 func (s *Story) originOf(v *version) (item.ID, error) {
 	var heirs []*version
-	for ; v.origin == (item.ID{}); v = v.parents[0] {
+	for ; v.origin == (item.ID{}); v = s.firstParent(v) {
 		if err := s.open(v); err != nil {
 			return item.ID{}, err
 		} else if v.record != nil {
@@ -148,7 +168,7 @@ func (s *Story) originOf(v *version) (item.ID, error) {
 		if fresh, err := s.beginsAfresh(v); err != nil {
 			return item.ID{}, err
 		} else if fresh {
-			v.origin = v.id
+			v.origin = v.ID
 			break
 		}
 		heirs = append(heirs, v)
@@ -162,16 +182,16 @@ func (s *Story) originOf(v *version) (item.ID, error) {
 // beginsAfresh reports whether a plain version is an origin. The first under a new key is, since its past may be
 // closed to a newcomer. So are some of a long row, by their IDs, or opening would take a difference for each.
 func (s *Story) beginsAfresh(v *version) (bool, error) {
-	if len(v.parents) == 0 || s.underNewKey(v) && !v.entry.Deleted {
+	if s.firstParent(v) == nil || s.underNewKey(v) && !v.entry.Deleted {
 		return true, nil
-	} else if v.id[0]%freshOneIn != 0 || v.entry.Deleted {
+	} else if v.ID[0]%freshOneIn != 0 || v.entry.Deleted {
 		return false, nil
 	}
 	for range freshAfter {
-		if v.record != nil || len(v.parents) == 0 {
+		if v.record != nil || s.firstParent(v) == nil {
 			return false, nil
 		}
-		v = v.parents[0]
+		v = s.firstParent(v)
 		if err := s.open(v); err != nil {
 			return false, err
 		}
@@ -182,45 +202,38 @@ func (s *Story) beginsAfresh(v *version) (bool, error) {
 // underNewKey reports whether none of a version's parents is sealed under its key.
 func (s *Story) underNewKey(v *version) bool {
 	epochOf := func(v *version) item.ID {
-		it, err := s.settler.Node.Reader.Item(s.Current.Scope.Space, v.id)
+		it, err := s.settler.Node.Reader.Item(s.Current.Scope.Space, v.ID)
 		if err != nil {
 			return item.ID{}
 		}
 		return it.Epoch
 	}
 	own := epochOf(v)
-	return !slices.ContainsFunc(v.parents, func(parent *version) bool { return epochOf(parent) == own })
+	return !slices.ContainsFunc(s.find(v.Parents), func(parent *version) bool { return epochOf(parent) == own })
 }
 
-// past is a set of versions, by index, that has the ancestors of each.
-type past []bool
-
-func (s *Story) pastOf(tips ...*version) past {
-	in := make(past, len(s.versions))
-	for _, v := range tips {
-		in[v.index] = true
+func idsOf(versions []*version) []item.ID {
+	ids := make([]item.ID, len(versions))
+	for i, v := range versions {
+		ids[i] = v.ID
 	}
-	for _, v := range slices.Backward(s.versions) {
-		if in[v.index] {
-			for _, parent := range v.parents {
-				in[parent.index] = true
-			}
-		}
-	}
-	return in
+	return ids
 }
 
-func (p past) hasAll(versions []*version) bool {
-	return !slices.ContainsFunc(versions, func(v *version) bool { return !p[v.index] })
+// includes reports whether some versions are all among the tips and their ancestors.
+func (s *Story) includes(tips, versions []*version) bool {
+	return s.history.Includes(idsOf(tips), idsOf(versions))
+}
+
+// walk visits the tips and their ancestors, the latest first, but for what is known.
+func (s *Story) walk(tips, known []*version, visit func(*version) ancestry.Next) {
+	s.history.Walk(idsOf(tips), idsOf(known), func(r replicate.Revision) ancestry.Next { return visit(s.version(r.ID)) })
 }
 
 // latestShared returns the last common ancestor of two versions, or nil.
 func (s *Story) latestShared(a, b *version) *version {
-	ofA, ofB := s.pastOf(a), s.pastOf(b)
-	for _, v := range slices.Backward(s.versions) {
-		if ofA[v.index] && ofB[v.index] {
-			return v
-		}
+	if bases := s.history.Bases([]item.ID{a.ID}, []item.ID{b.ID}); len(bases) > 0 {
+		return s.version(bases[0])
 	}
 	return nil
 }

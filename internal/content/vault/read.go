@@ -169,6 +169,8 @@ type Revision struct {
 	Parents  []item.ID
 	Author   identity.DeviceID
 	SetAside bool
+	// AfterGap is set if a parent has been erased, so that Parents are the nearest ancestors left.
+	AfterGap bool
 	// Locked means that its key has not arrived, or that it cannot be read. The rest is then zero.
 	Locked bool
 	Path   string
@@ -233,7 +235,7 @@ func (s *scope) revisions(resource item.ResourceID, history []replicate.Revision
 	hidden := make([]bool, len(history))
 	inParallel(len(history), 64, func(i int) {
 		h := history[i]
-		r := Revision{Version: h.ID, Parents: h.Parents, Author: h.Author, SetAside: h.SetAside}
+		r := Revision{Version: h.ID, Parents: h.Parents, Author: h.Author, SetAside: h.SetAside, AfterGap: h.AfterGap}
 		if ver, err := s.version(resource, h.ID); err != nil {
 			r.Locked, hidden[i] = true, errors.Is(err, ErrNotFound)
 		} else {

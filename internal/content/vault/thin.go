@@ -1,12 +1,14 @@
 package vault
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/content/blame"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -24,6 +26,8 @@ const (
 	leastOfOpenSpell = 500
 	// thinPage is how many versions are looked at for typing, at the least.
 	thinPage = 64
+	// maxBlamed is the longest text in which it is followed who typed what. No editor saves a longer one.
+	maxBlamed = 2 << 20
 )
 
 // Retention says which versions a device thins.
@@ -43,6 +47,7 @@ type Retention struct {
 //
 // Dates and the marks of typing are their authors' claims. So a version's age counts from when this device had it, and it
 // goes only on the word of its own author's later work, or an admin's: nothing that another writer signs makes it superseded.
+// Where people typed together, what one took out of another's typing stays too.
 func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, policy Retention) (thinned int, more bool, _ error) {
 	doc, _ := v.node.Reader.Document(in.Space, resource)
 	if len(doc.Heads) != 1 || doc.SetAside > 0 || doc.Damaged {
@@ -70,7 +75,7 @@ func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, po
 		return 0, true, nil
 	}
 	now := policy.Now.Add(-lead)
-	doomed, more := h.supersededSaves(now)
+	doomed, more := h.supersededSaves(now, func(r Revision) ([]byte, error) { return v.textToBlame(in, resource, r) })
 	if policy.KeepFor > 0 {
 		doomed = append(doomed, h.expired(now.Add(-policy.KeepFor))...)
 	}
@@ -171,52 +176,108 @@ func (h *authorship) savedAt(i int) time.Time {
 	return h.held[i].Add(-min(max(h.held[i].Sub(h.log[i].Written), 0), datingSlack))
 }
 
-// supersededSaves returns the saves of typing that are due: those within a spell on
-// which their own author typed on, with nobody else's changes coming in between.
-func (h *authorship) supersededSaves(now time.Time) (due []item.ID, more bool) {
-	typedOn, from := make([]bool, len(h.log)), 0
-	for i, r := range h.log {
-		if len(r.Parents) == 1 {
-			if at, held := h.place[r.Parents[0]]; held && h.person[at] == h.person[i] {
-				typedOn[at] = true
-			}
-		}
-		if !h.iAmAdmin && h.person[i] != h.myPerson {
-			from = i + 1 // Hosts refuse a writer's erasure of what a colleague's version may use.
-		}
+// supersededSaves returns the saves of typing that are due: those within a spell, on which their own author typed on.
+func (h *authorship) supersededSaves(now time.Time, read func(Revision) ([]byte, error)) (due []item.ID, more bool) {
+	// From alone on, the history is one person's.
+	alone := len(h.log)
+	for alone > 0 && h.person[alone-1] == h.person[len(h.log)-1] {
+		alone--
 	}
-	open := 0
-	for i, spell := range Spells(h.log) {
-		r, wait := h.log[i], thinAfter
-		if r.Author != h.me {
-			wait = thinOthersAfter
+	saves, spells := h.saves(), Spells(h.log)
+	typedOn, typedIn := h.typedOn(saves, spells), map[item.ID]bool{}
+	for i, r := range h.log {
+		typedIn[spells[i]] = typedIn[spells[i]] || r.Author == h.me
+	}
+	inOpenSpell := make([]bool, len(h.log))
+	for i, r := range h.log {
+		wait := thinOthersAfter
+		if r.Author == h.me || i < alone && typedIn[spells[i]] {
+			wait = thinAfter
 		}
 		switch {
-		case i < from || !r.Typed || !typedOn[i] || spell == r.Version:
+		case !h.iAmAdmin && (i < alone || h.person[i] != h.myPerson): // Hosts refuse a writer's erasure of what a colleague's version may use.
+		case !r.Typed || !typedOn[i] || spells[i] == r.Version:
 		case now.Sub(h.savedAt(i)) < wait:
 			more = true
 		default:
-			if due = append(due, r.Version); now.Sub(h.savedAt(h.place[spell])) < wait {
-				open++
+			saves[i].Doomed, inOpenSpell[i] = true, now.Sub(h.savedAt(h.place[spells[i]])) < wait
+		}
+	}
+	worthErasing := func() (due []item.ID) {
+		open := 0
+		for i, save := range saves {
+			if save.Doomed {
+				if due = append(due, h.log[i].Version); inOpenSpell[i] {
+					open++
+				}
+			}
+		}
+		if len(due) < LeastThinned || open == len(due) && open < leastOfOpenSpell {
+			due, more = nil, more || open > 0
+		}
+		return due
+	}
+	if due = worthErasing(); len(due) == 0 || !slices.ContainsFunc(saves[:alone], func(s blame.Save) bool { return s.Doomed }) {
+		return due, more // No colleague's save goes, so all their typing stays.
+	}
+	blame.Reprieve(saves, func(i int) ([]byte, error) { return read(h.log[i]) })
+	due = worthErasing()
+	return due, more
+}
+
+// saves returns the shape of the history.
+func (h *authorship) saves() []blame.Save {
+	saves := make([]blame.Save, len(h.log))
+	for i, r := range h.log {
+		saves[i] = blame.Save{Person: h.person[i], AfterGap: r.AfterGap}
+		for _, parent := range r.Parents {
+			if at, held := h.place[parent]; held {
+				saves[i].Parents = append(saves[i].Parents, at)
 			}
 		}
 	}
-	if len(due) < LeastThinned || open == len(due) && open < leastOfOpenSpell {
-		return nil, more || open > 0
+	return saves
+}
+
+// typedOn reports, for each save, whether a later one of the same spell and person builds on it.
+func (h *authorship) typedOn(saves []blame.Save, spells []item.ID) []bool {
+	typedOn, builders := make([]bool, len(saves)), make([]uint64, len(saves))
+	for i, save := range slices.Backward(saves) {
+		own := h.bitOf(i)
+		typedOn[i] = typedOn[i] || builders[i]&own != 0
+		for _, parent := range save.Parents {
+			if spells[parent] == spells[i] {
+				builders[parent] |= builders[i] | own
+				typedOn[parent] = typedOn[parent] || h.person[parent] == h.person[i]
+			}
+		}
 	}
-	return due, more
+	return typedOn
+}
+
+// bitOf returns a bit that stands for a version's person, or none if there are too many people. The lowest is nobody's.
+func (h *authorship) bitOf(i int) uint64 { return 1 << h.person[i] }
+
+func (v *Vault) textToBlame(in Scope, resource item.ResourceID, r Revision) ([]byte, error) {
+	if r.Locked || r.Deleted || r.Size > maxBlamed {
+		return nil, ErrNotFound
+	}
+	content, err := v.Open(in, resource, r.Version)
+	if err != nil {
+		return nil, err
+	}
+	text := bytes.NewBuffer(make([]byte, 0, r.Size))
+	_, err = content.WriteTo(text)
+	return text.Bytes(), err
 }
 
 // expired returns the versions that their own author or an admin superseded before some time.
 func (h *authorship) expired(before time.Time) (due []item.ID) {
-	const byAdmin, people = 1, 64
+	const byAdmin = 1
 	// supersededBy has a bit for each person with a descendant that is old enough. Beyond the bits, only an admin's counts.
 	supersededBy := make([]uint64, len(h.log))
 	for i, r := range slices.Backward(h.log) {
-		var own uint64
-		if h.person[i] < people {
-			own = 1 << h.person[i]
-		}
+		own := h.bitOf(i)
 		if supersededBy[i]&(own|byAdmin) != 0 && !r.Locked && h.held[i].Before(before) {
 			due = append(due, r.Version)
 		}
