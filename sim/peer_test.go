@@ -490,7 +490,7 @@ func (p *peer) checkRecord(to *peer, raw []byte) {
 
 // refused reports a frame that made this peer drop a connection. Honest peers never send one.
 func (p *peer) refused(from *peer, err error) {
-	if !from.hostile && !errors.Is(err, replicate.ErrClosed) {
+	if !from.hostile && !p.hostile && !errors.Is(err, replicate.ErrClosed) {
 		p.w.t.Fatalf("at %v: %s refused a frame from %s: %v", p.w.now.Sub(epoch), p.name, from.name, err)
 	}
 }

@@ -171,10 +171,13 @@ func TestAReplacedFounderCannotUnseatTheSuccessorThroughAMember(t *testing.T) {
 	key, id := must(identity.ParseRecovery([]byte(ana.secret)))(t), must(authority.ParseSpaceID(space))(t)
 	draft := authority.Draft{Kind: authority.KindSuccession, Space: id, Follows: []authority.RecordID{authority.RecordID(id)}, Owners: []identity.PersonID{key.Person()}}
 	draft.Approvals = []authority.Approval{must(draft.Sign(key))(t).Approve(key)}
+	hosts[0].Stop() // Or its vote settles the matter at once.
 	must(cat.ImportRecords(ctx, strings.NewReader(base64.StdEncoding.EncodeToString(draft.Encode(key))+"\n")))(t)
 	if now := must(cat.Owners(ctx, space))(t); !now.Contested || len(now.Owners) > 0 {
 		t.Fatalf("with both rivals: %+v", now)
 	}
+	hosts[0].Start()
+	awaitOwners(t, cat.Peer, space, ben)
 
 	var held []client.LateCut
 	until(t, "the rival to wait for review", func() bool {

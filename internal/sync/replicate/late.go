@@ -100,6 +100,7 @@ func (lr *lateRecords) excuses(r *authority.Record, refusal error, from *channel
 	g, flow := lr.space.graph, &from.records
 	if flow.keptOut == nil && g != nil && errors.Is(refusal, authority.ErrMalformed) && len(g.Charters()) > 1 {
 		flow.keptOut = r
+		lr.space.wakeIn(0)
 	}
 	return flow.keptOut != nil
 }
@@ -154,9 +155,9 @@ func (lr *lateRecords) bars(id authority.RecordID) bool {
 }
 
 func (lr *lateRecords) tick() {
-	if s := lr.space; lr.undecided && !s.witnessed { // A peer may have given its word before this node knew who it was.
+	if s := lr.space; lr.undecided { // A peer may have given its word before this node had need of it.
 		for _, c := range s.channels {
-			if c.membership != authority.Stranger {
+			if c.membership != authority.Stranger && len(c.votes.marked) > 0 {
 				lr.takeWord(c, c.votes.marked)
 			}
 		}
@@ -180,13 +181,16 @@ func (lr *lateRecords) judge() {
 }
 
 // takeWord makes held records void on another peer's word. That is for a node that has no way to the votes
-// or cannot yet tell whose count: one with its first copy, and one that is out of the space, perhaps by those very records.
+// or cannot yet tell whose count: one with its first copy, one that is out of the space, perhaps by those
+// very records, and one that cannot add the other's records because of them.
 func (lr *lateRecords) takeWord(from *channel, ids []authority.RecordID) {
 	s := lr.space
 	isHost := from.knownHost() || slices.Contains(s.voting.confirmedHosts(), from.link.peer)
 	ids = slices.DeleteFunc(slices.Clone(ids), func(id authority.RecordID) bool {
-		believed := !s.witnessed && from.votes.mayExplain() || s.membership != authority.Member && isHost && s.pending.find(id) != nil
-		return !believed || !s.graph.Has(id) || s.graph.IsVoid(id) || !s.graph.Record(id).Voidable()
+		cutOff := s.membership != authority.Member || from.records.keptOut != nil
+		believed := !s.witnessed && from.votes.mayExplain() || cutOff && isHost && (s.pending.find(id) != nil || slices.Contains(lr.list, id))
+		r := s.graph.Record(id)
+		return !believed || r == nil || !r.Voidable() || s.graph.IsVoid(id) || lr.verdict(r) == votes.Upheld
 	})
 	if len(ids) > 0 && lr.revise(ids) {
 		s.afterCut(false)

@@ -49,6 +49,9 @@ func (f *voteFlow) explain() {
 		f.name(s.graph.Void())
 		s.review.share(c)
 	}
+	if c.membership == authority.Former && c.records.announce { // It gets no votes, and may hold some already.
+		f.name(slices.DeleteFunc(slices.Clone(s.graph.Void()), func(id authority.RecordID) bool { return !s.graph.Covers(c.records.removal, id) }))
+	}
 }
 
 // collect goes after them, so that the other end knows the voters.
