@@ -39,6 +39,7 @@ The model is `clocks/judge_test.go`: three hosts and an author, of which one clo
 - A receipt that had been judged late came out early minutes afterwards, as drift spoiled the second comparison. That may now overrule the first only by more than drift explains.
 - Hosts that were appointed after the cut vote late, and outvoted those that had confirmed it. They are left out, and a majority of the rest must then be strict.
 - A vote that is a host's first *in this book* need not be its first: the latest can arrive ahead of the others, and a restored host votes again. A vote now names the one before it, and its store.
+  Leaving out all such votes set saved writes aside where one host was new and another wiped. They count once every host has been heard.
 - A wrong guess: that the author need keep nothing once every host has the write. With one host, that is the very disk that may be lost.
 
 ## Results
@@ -51,7 +52,9 @@ From the schedules "with removals and a wrong clock" of `TestFaultSchedules`. Th
 | Now | 329 | 1,089 | 0 | 430 | 0 |
 
 A batch of receipts costs one signature, about 35 µs on a busy shared core, and one frame of 153 bytes with three hosts (`BenchmarkSignDated`). It adds no round trip and no fsync.
-A host stores 67 bytes more with each version, and the author one entry until the write is replicated. The machine was too busy to show any difference in the time until a write is saved.
+A host stores 67 bytes more with each version, and the author one entry until the write is replicated.
+With `harborline-bench --parts load` at 100 writes a second on loopback, twice each on a busy machine, a write was saved after 4.33 and 4.42 ms at the median before, and 4.42 and 4.50 ms now.
+At 500 a second that machine's noise hid everything.
 
 ## Left open
 

@@ -12,6 +12,7 @@ import (
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
+	"harborline/internal/sync/votes"
 )
 
 // evidence is the dated receipts that show a write to be older than its author's removal, though the peer
@@ -267,7 +268,7 @@ func (sc *scope) ballotsAgainst(sg *signer) (ballots []clocks.Ballot) {
 				b.Hosts = append(b.Hosts, clocks.HostOf(host))
 			}
 		}
-		for _, v := range s.voting.book.SurelyFirstFor(s.graph, cut) {
+		for _, v := range s.firstVotes(cut) {
 			if g.AppointedAfter(v.Voter, cut) {
 				b.Grown = true
 			} else {
@@ -277,6 +278,21 @@ func (sc *scope) ballotsAgainst(sg *signer) (ballots []clocks.Ballot) {
 		ballots = append(ballots, b)
 	}
 	return ballots
+}
+
+// firstVotes returns the votes that date a cut. A host that is new, or has lost its disk, cannot show that its vote was its first.
+// It counts all the same once every host's votes are here: not all that had the cut lose their disks, so one would show an earlier vote.
+func (s *space) firstVotes(cut authority.RecordID) []*votes.Vote {
+	book := &s.voting.book
+	sure, all := book.SurelyFirstFor(s.graph, cut), book.FirstFor(s.graph, cut)
+	unheard := func(host identity.DeviceID) bool {
+		return !slices.ContainsFunc(all, func(v *votes.Vote) bool { return v.Voter == host && book.Through(host) >= v.Serial })
+	}
+	earlier := func(v *votes.Vote) bool { return !s.graph.AppointedAfter(v.Voter, cut) }
+	if !slices.ContainsFunc(sure, earlier) || slices.ContainsFunc(s.graph.Hosts(), unheard) {
+		return sure
+	}
+	return all
 }
 
 // believes reports whether a device's dates count in the scope: whether it could vouch there itself.
