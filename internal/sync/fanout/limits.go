@@ -15,8 +15,11 @@ const (
 	hopCost = 8 * time.Millisecond
 	// leastGain is the share of the wait that one more carrier must save.
 	leastGain = 0.04
-	// tolerance is how much slower than the best a plan may become before readers are moved.
-	tolerance = 0.2
+	// A reader is moved or a carrier swapped, about once in moveEvery, if another carrier would be quicker by tolerance.
+	moveEvery = time.Second
+	tolerance = 0.3
+	// HostWeight is how many of a carrier's copies one of a busy host's counts for.
+	HostWeight = 1.5
 	// tight is the spare share of an uplink below which it counts as filling up.
 	tight = 0.25
 	// narrowBelow and broadAbove are in bytes a second.
@@ -34,8 +37,8 @@ const (
 	// QuietAfter is how long after its last write a space is no longer expected to have another.
 	QuietAfter = 5 * time.Minute
 	// meterSpan is the time, and sizeSpan the number of writes, over which traffic is averaged.
-	meterSpan = 8 * time.Second
-	sizeSpan  = 8
+	meterSpan = 16 * time.Second
+	sizeSpan  = 16
 	// shortestSpan is the least time over which a space's first writes are averaged.
 	shortestSpan = 2 * time.Second
 	// steadySpan is the time over which the capacity is averaged, but for a fall to less than one part in steepFall.

@@ -151,11 +151,11 @@ func (p Problem) Expecting() Problem {
 // Solve takes on carriers, those with most to spare first, until the wait is short enough
 // or one more would not help. Each costs connections, and sees the space's records.
 func (p Problem) Solve() Plan {
-	order, costs := make([]int, len(p.Carriers)), make([]float64, len(p.Carriers))
-	for i, c := range p.Carriers {
-		order[i], costs[i] = i, float64(c.wait(p.Traffic, int(math.Sqrt(float64(p.Readers)))))*(1-readinessGain*float64(c.Readiness))
+	order := make([]int, len(p.Carriers))
+	for i := range order {
+		order[i] = i
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
+	slices.SortStableFunc(order, p.byRank)
 	best := make(Plan, len(p.Carriers))
 	for wait := p.Wait(best); wait > quickEnough && best.Used() < min(len(order), MaxCarriers); {
 		plan := p.deal(order[:best.Used()+1], make(Plan, len(order)), 0)
@@ -168,29 +168,47 @@ func (p Problem) Solve() Plan {
 	return best
 }
 
-// deal adds to a plan the readers that it leaves to the host, but for some that the host keeps. Each goes to whichever of some carriers would
-// serve it first, unless the host is quicker. Past quickEnough the host takes only as many as keep it
-// no busier than the carrier, since receipts, keys and catch-up all need its uplink too.
+// rank is the lower, the better a carrier would be for a usual share of the readers.
+func (p Problem) rank(carrier int) float64 {
+	c := p.Carriers[carrier]
+	return float64(c.wait(p.Traffic, int(math.Sqrt(float64(p.Readers))))) * (1 - readinessGain*float64(c.Readiness))
+}
+
+func (p Problem) byRank(a, b int) int { return cmp.Compare(p.rank(a), p.rank(b)) }
+
+// deal adds to a plan the readers that it leaves to the host, but for some that the host keeps.
+// Each goes to the least busy of some carriers, or to the host if that is better.
 func (p Problem) deal(carriers []int, plan Plan, kept int) Plan {
 	copies := len(carriers) + kept
 	for range p.left(plan) - kept {
-		taker, soonest := -1, time.Duration(math.MaxInt64)
-		for place, i := range carriers {
-			if at := p.Own.time(p.Traffic, place+1, copies) + p.Carriers[i].wait(p.Traffic, plan[i]+1); at < soonest {
-				taker, soonest = i, at
-			}
-		}
-		own := p.Own.time(p.Traffic, copies+1, copies+1)
-		if taker >= 0 && own > quickEnough {
-			soonest = p.Carriers[taker].busyFor(p.Traffic, plan[taker]+1)
-		}
-		if own <= soonest {
+		if taker, cost := p.leastBusy(carriers, plan); taker < 0 || p.hostCost(copies+1, p.Carriers[taker].Hop) <= cost {
 			copies++
 		} else {
 			plan[taker]++
 		}
 	}
 	return plan
+}
+
+// leastBusy returns the carrier that would be quickest over its copies with one more reader, and how quick. With none it returns -1.
+func (p Problem) leastBusy(carriers []int, plan Plan) (taker int, cost time.Duration) {
+	taker = -1
+	for _, i := range carriers {
+		if busy := p.Carriers[i].busyFor(p.Traffic, plan[i]+1); taker < 0 || busy < cost {
+			taker, cost = i, busy
+		}
+	}
+	return taker, cost
+}
+
+// hostCost is what the host's time over so many copies counts for, against a carrier's. While it is quick,
+// it saves a hop. Past that it counts for more, since receipts, keys and catch-up all need its uplink too.
+func (p Problem) hostCost(copies int, hop time.Duration) time.Duration {
+	own := p.Own.time(p.Traffic, copies, copies)
+	if own <= quickEnough {
+		return own - hop - hopCost
+	}
+	return time.Duration(HostWeight * float64(own))
 }
 
 // left counts the readers that a plan leaves to the host.
@@ -202,47 +220,12 @@ func (p Problem) left(plan Plan) int {
 	return left
 }
 
-// extend gives the carriers of a plan the readers that have come since it left so many to the host.
-func (p Problem) extend(plan Plan, kept int) Plan {
-	var used []int
-	for i, share := range plan {
+// carriers lists those that have readers.
+func (p Plan) carriers() (used []int) {
+	for i, share := range p {
 		if share > 0 {
 			used = append(used, i)
 		}
 	}
-	return p.deal(used, slices.Clone(plan), kept)
-}
-
-// Pacer keeps readers from being moved to and fro as the load wavers.
-type Pacer struct {
-	// surplusSince is set while the best plan has needed fewer carriers than are in use.
-	surplusSince time.Time
-	// capacity is what the host's uplink was taken to carry when the present plan was chosen.
-	capacity float64
-	// kept is how many readers the present plan left to the host.
-	kept int
-}
-
-// Choose returns the plan to follow. It is the best one at once if that is
-// clearly quicker than the present one, and after a while if it is merely smaller.
-// There is no such wait if the uplink has turned out far faster than was thought.
-func (pc *Pacer) Choose(now time.Time, p Problem, present Plan) Plan {
-	best, present := p.Solve(), p.extend(present, pc.kept)
-	if best.Used() >= present.Used() {
-		pc.surplusSince = time.Time{}
-	} else if pc.surplusSince.IsZero() {
-		pc.surplusSince = now
-	}
-	margin := tolerance
-	if best.Used() > present.Used() { // A carrier that has been called should not stand idle.
-		margin = leastGain
-	}
-	slow := p.Wait(present) > max(quickEnough, time.Duration(float64(p.Wait(best))*(1+margin)))
-	misjudged := p.Own.Capacity >= 2*pc.capacity
-	if slow || !pc.surplusSince.IsZero() && (misjudged || now.Sub(pc.surplusSince) >= ShrinkAfter) {
-		pc.surplusSince, pc.capacity = time.Time{}, p.Own.Capacity
-		present = best
-	}
-	pc.kept = p.left(present)
-	return present
+	return used
 }

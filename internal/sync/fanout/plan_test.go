@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -71,32 +72,34 @@ func TestACarrierThatClaimsNothingGetsNobody(t *testing.T) {
 }
 
 func TestAPlanGrowsAtOnceAndShrinksLater(t *testing.T) {
-	var pacer Pacer
+	pacer, luck := Pacer{}, rand.New(rand.NewPCG(1, 2))
 	now, busy := time.Unix(1, 0), problem(60, idle(100), pool(10)...)
-	grown := pacer.Choose(now, busy, make(Plan, 10))
+	grown := pacer.Choose(now, luck, busy, make(Plan, 10))
 	if grown.Used() == 0 {
 		t.Fatal("it did not grow")
 	}
-	busy.Own.Free *= 0.9
-	if plan := pacer.Choose(now, busy, grown); !slices.Equal(plan, grown) {
+	for i := range busy.Carriers {
+		busy.Carriers[i].Free *= 1 - 0.1*float64(i%2)
+	}
+	if plan := pacer.Choose(now, luck, busy, grown); !slices.Equal(plan, grown) {
 		t.Errorf("a little more load made %v of %v", plan, grown)
 	}
 	calm := busy
 	calm.Traffic = Traffic{}
-	if plan := pacer.Choose(now, calm, grown); !slices.Equal(plan, grown) {
+	if plan := pacer.Choose(now, luck, calm, grown); !slices.Equal(plan, grown) {
 		t.Errorf("it shrank at once, to %v", plan)
 	}
-	if plan := pacer.Choose(now.Add(ShrinkAfter), calm, grown); plan.Used() != 0 {
+	if plan := pacer.Choose(now.Add(ShrinkAfter), luck, calm, grown); plan.Used() != 0 {
 		t.Errorf("it has not shrunk: %v", plan)
 	}
 }
 
 func TestReadersComeBackAtOnceToAnUplinkThatWasMisjudged(t *testing.T) {
-	var pacer Pacer
+	pacer, luck := Pacer{}, rand.New(rand.NewPCG(1, 2))
 	now, p := time.Unix(1, 0), problem(60, idle(100), pool(10)...)
-	grown := pacer.Choose(now, p, make(Plan, 10))
+	grown := pacer.Choose(now, luck, p, make(Plan, 10))
 	p.Own = idle(10_000)
-	if plan := pacer.Choose(now, p, grown); grown.Used() == 0 || plan.Used() != 0 {
+	if plan := pacer.Choose(now, luck, p, grown); grown.Used() == 0 || plan.Used() != 0 {
 		t.Errorf("the plan went from %v to %v", grown, plan)
 	}
 }
@@ -155,12 +158,12 @@ func TestCongestionDoesNotMakeAHostNarrow(t *testing.T) {
 }
 
 func TestNewReadersGoToTheCarriersThatAreInUse(t *testing.T) {
-	var pacer Pacer
+	pacer, luck := Pacer{}, rand.New(rand.NewPCG(1, 2))
 	now, p := time.Unix(1, 0), problem(60, idle(100), pool(10)...)
-	before := pacer.Choose(now, p, make(Plan, 10))
+	before := pacer.Choose(now, luck, p, make(Plan, 10))
 	kept := p.left(before)
 	p.Readers += 3
-	if after := pacer.Choose(now, p, before); after.Used() != before.Used() || p.left(after) != kept {
+	if after := pacer.Choose(now, luck, p, before); after.Used() != before.Used() || p.left(after) != kept {
 		t.Errorf("the plan went from %v to %v", before, after)
 	}
 }
@@ -182,5 +185,39 @@ func TestOnlyALargeQuietAudienceKeepsCarriers(t *testing.T) {
 		if plan := p.Expecting().Solve(); plan.Used() > 0 != want {
 			t.Errorf("for %d readers the plan is %v", readers, plan)
 		}
+	}
+}
+
+// Twelve hosts of three spaces share forty carriers, and each hears of their loads a step late.
+func TestHostsThatShareCarriersComeToRest(t *testing.T) {
+	const hosts, carriers, readers, rate = 12, 40, 60, 400e3
+	pacers, plans, moves := make([]Pacer, hosts), make([]Plan, hosts), 0
+	var load [carriers]int
+	luck := rand.New(rand.NewPCG(1, 2))
+	for step := range 120 {
+		heard := load
+		for h := range hosts {
+			if step == 0 {
+				plans[h] = make(Plan, carriers)
+			}
+			p := problem(readers, idle(100))
+			p.Rate = rate
+			at := func(i int) int { return (i + h%4*10) % carriers } // The three spaces start at the same places.
+			for i := range carriers {
+				u := idle(100)
+				u.Free -= float64(heard[at(i)]-plans[h][i]) * rate
+				p.Carriers = append(p.Carriers, Carrier{Uplink: u, Hop: 20 * time.Millisecond, Readiness: Called + Readiness(min(plans[h][i], 1))})
+			}
+			next := pacers[h].Choose(time.Unix(int64(step+1), 0), luck, p, plans[h])
+			for i := range next {
+				if load[at(i)] += next[i] - plans[h][i]; step >= 100 {
+					moves += max(0, next[i]-plans[h][i])
+				}
+			}
+			plans[h] = next
+		}
+	}
+	if busiest, mean := slices.Max(load[:]), hosts*readers/carriers; moves > 20 || busiest > mean*4/3 {
+		t.Errorf("%d readers moved in the last 20 s, and the carriers have %v", moves, load)
 	}
 }

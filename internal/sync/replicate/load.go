@@ -30,6 +30,9 @@ func (st *steering) takenByOthers() float64 {
 		*all = commitments{at: n.now}
 		for _, s := range n.order {
 			s.steering.taken = s.steering.traffic.Taken(n.now, s.steering.copies())
+			if len(s.steering.carrying) > 0 {
+				s.steering.taken *= fanout.HostWeight
+			}
 			all.total += s.steering.taken
 		}
 	}

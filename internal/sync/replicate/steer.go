@@ -96,7 +96,7 @@ func (st *steering) shareOut(problem fanout.Problem, carriers []*carrier, reader
 	for i, k := range carriers {
 		present[i] = len(k.readers)
 	}
-	plan := st.pacer.Choose(st.space.n.now, st.with(problem, carriers), present)
+	plan := st.pacer.Choose(st.space.n.now, st.space.n.jitter, st.with(problem, carriers), present)
 	for i, k := range carriers {
 		if k.channel.queue.length(liveLane) > fewQueued { // Its readers would miss all that.
 			plan[i] = max(plan[i], present[i])
