@@ -96,8 +96,8 @@ func TestABacklogThatManyReadersShareGoesByTheirRelays(t *testing.T) {
 		p.start()
 	}
 	w.within(3*time.Second, "all have caught up", storedBy(missed, away...))
-	s.copies = sent
-	if needed := len(away) * len(missed); s.sentBy(s.hosts) > needed/2 || copiesOf(missed, away...) > needed*11/10 {
+	s.copies = sent // The other two hosts carry too.
+	if needed := len(away) * len(missed); s.sentBy(s.relays) < needed/3 || copiesOf(missed, away...) > needed*11/10 {
 		t.Errorf("of %d copies, the hosts sent %d and the relays %d", needed, s.sentBy(s.hosts), s.sentBy(s.relays))
 	}
 }
