@@ -78,13 +78,9 @@ func TestHomeOrStoreFromTheFutureIsRefusedUnchanged(t *testing.T) {
 	p.reads("paper:story.md", "kept")
 }
 
-// futurePeer listens as a community peer that has only later protocols, and returns its card.
-func futurePeer(t *testing.T) identity.Card {
+// futureTLS returns a home's device, and how it would shake hands if it had only later protocols.
+func futureTLS(t *testing.T, home string) (*identity.Device, *tls.Config) {
 	t.Helper()
-	home := t.TempDir()
-	if o := harborline(t, "", "--home", home, "init", "--name", "future", "--community"); o.code != 0 {
-		t.Fatal(o)
-	}
 	secret, err := os.ReadFile(filepath.Join(home, "device.key"))
 	must(t, err)
 	device, err := identity.ParseDevice(secret)
@@ -92,11 +88,23 @@ func futurePeer(t *testing.T) identity.Card {
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, device.Signer().Public().(ed25519.PublicKey), device.Signer())
 	must(t, err)
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: device.Signer()}},
-		NextProtos:   []string{"harborline-sync/99", "harborline-mesh/99", "harborline"},
-	})
+	return device, &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		Certificates:       []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: device.Signer()}},
+		NextProtos:         []string{"harborline-sync/99", "harborline-mesh/99", "harborline"},
+		InsecureSkipVerify: true,
+	}
+}
+
+// futurePeer listens as a community peer that has only later protocols, and returns its card.
+func futurePeer(t *testing.T) identity.Card {
+	t.Helper()
+	home := t.TempDir()
+	if o := harborline(t, "", "--home", home, "init", "--name", "future", "--community"); o.code != 0 {
+		t.Fatal(o)
+	}
+	device, config := futureTLS(t, home)
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", config)
 	must(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
@@ -135,4 +143,34 @@ func TestProtocolFromTheFutureIsReported(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAHostCountsTheDevicesThatAreOnAnotherVersion(t *testing.T) {
+	hosts, people := network(t, 1, 3)
+	host, owner, member, stranger := hosts[0], people[0], people[1], people[2]
+	owner.run("space", "create", "paper", "--host", host.Card)
+	member.run("join", owner.grant(member, "paper", client.Read).Link)
+	owner.put("paper:story.md", "text", client.Replicated)
+	member.reads("paper:story.md", "text")
+	stop(member, stranger)
+
+	for _, p := range []*peer{stranger, member, member} {
+		_, config := futureTLS(t, p.Home)
+		conn, err := tls.Dial("tcp", host.Address, config)
+		must(t, err)
+		_, _ = conn.Read(make([]byte, 1)) // The host hangs up.
+		_ = conn.Close()
+	}
+	says := func(want bool, text string) {
+		t.Helper()
+		eventually(t, func() error {
+			if status := host.run("status"); strings.Contains(status, text) != want {
+				return fmt.Errorf("wanted %q to be there: %t, in %s", text, want, status)
+			}
+			return nil
+		})
+	}
+	says(true, "not in sync with it: 1;")
+	start(member)
+	says(false, "another version")
 }

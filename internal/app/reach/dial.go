@@ -15,16 +15,18 @@ import (
 
 // Dial connects to a device of a space: a community peer through the directory,
 // a member at the addresses that it announced or else through a splice.
-func (s *Service) Dial(ctx context.Context, space authority.SpaceID, device identity.DeviceID) (*gate.Port, error) {
+func (s *Service) Dial(ctx context.Context, space authority.SpaceID, device identity.DeviceID) (_ *gate.Port, err error) {
+	defer func() {
+		if err == nil {
+			s.NoteMatch(device)
+		}
+	}()
 	// TCP's retries grow far apart, so a long dial would sleep through the end of a partition.
 	ctx, cancel := context.WithTimeout(ctx, s.Mesh.DialPatience())
 	defer cancel()
 	if _, listed := s.Mesh.Address(device); listed {
 		port, err := s.Dialer.Listed(ctx, device)
 		s.NoteAnswer(device, err)
-		if err == nil {
-			s.NoteMatch(device)
-		}
 		return port, err
 	}
 	if space == (authority.SpaceID{}) { // a lone question: any space that knows the device will do

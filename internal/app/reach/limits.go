@@ -13,7 +13,7 @@ const (
 	AskTimeout = 10 * time.Second
 	// spliceDelay is the head start that direct addresses get over a splice.
 	spliceDelay = 250 * time.Millisecond
-	// mismatchMemory is how long a peer of another protocol version is reported after the last dial to it.
+	// mismatchMemory is how long a peer of another protocol version is reported after the last handshake with it.
 	mismatchMemory = 2 * time.Minute
 	// maxMismatchesNamed is how many of those peers a report names.
 	maxMismatchesNamed = 5

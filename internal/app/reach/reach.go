@@ -40,6 +40,5 @@ type Service struct {
 
 	// unanswered holds the community peers whose last dial failed, as keys.
 	unanswered sync.Map
-	// mismatches holds each address where a dial met another version of the protocol, with the time of the last.
-	mismatches sync.Map
+	mismatches mismatches
 }

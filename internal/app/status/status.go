@@ -82,9 +82,7 @@ func (r *Reporter) Report(ctx context.Context) schema.Status {
 	if b := r.Node.Budget.Status(); b.Light {
 		out.Light = &schema.Light{Budget: b.Limit, Held: b.Held, Whole: b.Whole}
 	}
-	if problem := r.Reach.VersionProblem(); problem != nil {
-		out.Problems = append(out.Problems, problem.Message+": "+problem.Hint)
-	}
+	out.Problems = append(out.Problems, r.Reach.VersionProblems()...)
 	// The heads above count as seen, so their cuts must be durable. A failing disk must not hide the status.
 	ctx, cancel := r.Life.Bound(ctx, time.Second)
 	defer cancel()

@@ -23,8 +23,8 @@ type Config struct {
 	Network Network
 	// Tap, if set, sees each Sync frame just before its first byte is written. It must not keep the frame.
 	Tap func(to identity.DeviceID, frame [][]byte)
-	// OnMismatch, if set, hears the address of each dial that fails with ErrVersion. It must not wait.
-	OnMismatch func(addr string)
+	// OnMismatch, if set, hears of each handshake that fails with ErrVersion. The address is empty unless this side dialled it.
+	OnMismatch func(peer identity.DeviceID, addr string)
 	// MaxConns caps the inbound connections of a listener. The default is 16,384.
 	MaxConns int
 	// HandshakesPerSecond paces the inbound handshakes of a listener. The default is 1,500.
@@ -133,10 +133,7 @@ func (e *Endpoint) dial(ctx context.Context, addr string, config *tls.Config) (_
 	}
 	shaking, cancel := context.WithTimeout(ctx, max(handshakeTimeout, slowDialFactor*time.Since(began)))
 	defer cancel()
-	c, err := e.secure(shaking, stream, tls.Client, config)
-	if errors.Is(err, ErrVersion) && e.config.OnMismatch != nil {
-		e.config.OnMismatch(addr)
-	}
+	c, err := e.secure(shaking, stream, addr, tls.Client, config)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", addr, err)
 	}

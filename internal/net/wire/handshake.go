@@ -21,7 +21,7 @@ type Protocol string
 
 const (
 	// Sync carries the records and content of spaces.
-	Sync Protocol = "harborline-sync/2"
+	Sync Protocol = "harborline-sync/3"
 	// Mesh carries the directory, mailboxes and splices.
 	Mesh Protocol = "harborline-mesh/1"
 
@@ -87,8 +87,8 @@ func pin(expect identity.DeviceID) func(tls.ConnectionState) error {
 }
 
 // secure runs the handshake over stream, on the side that role gives: tls.Client or tls.Server.
-// It closes the stream if it fails.
-func (e *Endpoint) secure(ctx context.Context, stream net.Conn, role func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Conn, error) {
+// It closes the stream if it fails. The address is empty unless this side dialled it.
+func (e *Endpoint) secure(ctx context.Context, stream net.Conn, dialled string, role func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Conn, error) {
 	c := &Conn{socket: socket{Conn: stream, totals: &e.totals}}
 	if _, spliced := stream.(*tunnel); spliced {
 		c.socket.totals = new(counters) // the connection that carries it is counted already
@@ -96,6 +96,9 @@ func (e *Endpoint) secure(ctx context.Context, stream net.Conn, role func(net.Co
 	c.socket.totals.open.Add(1)
 	c.tls = role(&c.socket, config)
 	if err := c.handshake(ctx); err != nil {
+		if errors.Is(err, ErrVersion) && e.config.OnMismatch != nil {
+			e.config.OnMismatch(c.peer, dialled)
+		}
 		c.Close()
 		return nil, err
 	}

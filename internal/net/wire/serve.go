@@ -102,7 +102,7 @@ func (s *server) awaitTurn(ctx context.Context, c net.Conn) error {
 
 func (s *server) establish(ctx context.Context, stream net.Conn, from origin) {
 	limited, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	c, err := s.endpoint.secure(limited, stream, tls.Server, s.tls)
+	c, err := s.endpoint.secure(limited, stream, "", tls.Server, s.tls)
 	cancel()
 	s.shaking.Add(-1)
 	s.pending.give(from)

@@ -13,14 +13,14 @@ import (
 func (e *Endpoint) DialThrough(ctx context.Context, carrier *Conn, expect identity.DeviceID) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, e.Patience(handshakeTimeout))
 	defer cancel()
-	return e.secure(ctx, newTunnel(carrier), tls.Client, e.clientConfig(Sync, expect))
+	return e.secure(ctx, newTunnel(carrier), "", tls.Client, e.clientConfig(Sync, expect))
 }
 
 // AcceptThrough is the other end of DialThrough.
 func (e *Endpoint) AcceptThrough(ctx context.Context, carrier *Conn) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, e.Patience(handshakeTimeout))
 	defer cancel()
-	return e.secure(ctx, newTunnel(carrier), tls.Server, tlsConfig(e.cert, Sync))
+	return e.secure(ctx, newTunnel(carrier), "", tls.Server, tlsConfig(e.cert, Sync))
 }
 
 // tunnel is a byte stream made of a connection's frames.
