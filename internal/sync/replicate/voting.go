@@ -47,7 +47,9 @@ func (vo *voting) note(r *authority.Record) freshness.Change {
 	change := vo.past.note(vo.space.graph, r)
 	if r.NeedsConfirming() || !change.IsZero() {
 		vo.subject = r.ID()
-		if n := vo.space.n; !n.opening && r.Signer() == n.self && endsRightToCut(vo.space.graph, r) {
+		n, g := vo.space.n, vo.space.graph
+		own := r.Signer() == n.self || r.Signer() == (identity.DeviceID{}) && g.IsOwner(n.self) // Nobody signs a relayed retire.
+		if !n.opening && own && endsRightToCut(g, r) {
 			vo.carried = r.ID()
 		}
 		vo.recheck()
