@@ -12,6 +12,8 @@ type (
 	Network = schema.Network
 	// NetworkPeer is one community peer.
 	NetworkPeer = schema.NetworkPeer
+	// ExpelRequest names a member to put out of the network.
+	ExpelRequest = schema.ExpelRequest
 	// PeerHealth is how a community peer stands.
 	PeerHealth = schema.PeerHealth
 	// NetworkPeerState says whether a community peer answers.
@@ -26,6 +28,7 @@ type (
 const (
 	PeerUp       = schema.PeerUp
 	PeerDown     = schema.PeerDown
+	PeerExpelled = schema.PeerExpelled
 	PeerAdmitted = schema.PeerAdmitted
 )
 
@@ -42,6 +45,11 @@ func (c *Client) NetworkHealth(ctx context.Context) (Network, error) {
 // AdmitPeer makes the community peer on a card a member of this community peer's network.
 func (c *Client) AdmitPeer(ctx context.Context, card string) (NetworkPeer, error) {
 	return post[NetworkPeer](ctx, c, "/v1/network/admit", AdmitRequest{Card: card})
+}
+
+// ExpelPeer signs for putting a member out of the network. That takes two members' operators.
+func (c *Client) ExpelPeer(ctx context.Context, peer string) (NetworkPeer, error) {
+	return post[NetworkPeer](ctx, c, "/v1/network/expel", ExpelRequest{Peer: peer})
 }
 
 // SetNetworkPolicy chooses whether this community peer takes in only those that a member has admitted.

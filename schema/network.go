@@ -12,6 +12,8 @@ type NetworkPeer struct {
 	Device  string           `json:"device"`
 	Address string           `json:"address"`
 	State   NetworkPeerState `json:"state"`
+	// Against counts the members that have signed for expelling it.
+	Against int `json:"against,omitempty"`
 	// Health is what the peer says of itself, if it was asked and answered.
 	Health *PeerHealth `json:"health,omitempty"`
 }
@@ -44,6 +46,8 @@ type NetworkPeerState string
 const (
 	PeerUp   NetworkPeerState = "up"
 	PeerDown NetworkPeerState = "down"
+	// PeerExpelled has been put out of the network, for good.
+	PeerExpelled NetworkPeerState = "expelled"
 	// PeerAdmitted was admitted here, and has not been heard from yet.
 	PeerAdmitted NetworkPeerState = "admitted"
 )
@@ -57,4 +61,10 @@ type AdmitRequest struct {
 type NetworkPolicy struct {
 	// Open takes in any community peer, with no admission.
 	Open bool `json:"open"`
+}
+
+// ExpelRequest names a member to put out of the network.
+type ExpelRequest struct {
+	// Peer is its card, its address, or the start of its ID.
+	Peer string `json:"peer"`
 }

@@ -128,6 +128,8 @@ type Settings struct {
 type Policy struct {
 	// Restricted hosts only the spaces with an owner in HostFor. Otherwise anyone's.
 	Restricted bool `json:"restricted"`
+	// Draining turns away new spaces, and asks the other hosts of each to replace this one.
+	Draining bool `json:"draining,omitempty"`
 	// HostFor and Refuse list people. They are returned as person IDs.
 	HostFor []string `json:"host_for"`
 	// Refuse turns away new spaces that have one of these owners.

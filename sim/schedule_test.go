@@ -36,6 +36,7 @@ func TestFaultSchedules(t *testing.T) {
 		t.Run(fmt.Sprint(seed, " with previews from slow hosts"), func(t *testing.T) { playPreviewed(t, seed, hostUplinks) })
 		t.Run(fmt.Sprint(seed, " with a move to other hosts"), func(t *testing.T) { playMove(t, seed) })
 		t.Run(fmt.Sprint(seed, " with hosts that retire"), func(t *testing.T) { playRetiring(t, seed) })
+		t.Run(fmt.Sprint(seed, " with hosts that replace each other"), func(t *testing.T) { playRepairing(t, seed) })
 		if seed%2 == 0 {
 			t.Run(fmt.Sprint(seed, " with hosts that share the audience"), func(t *testing.T) { playSchedule(t, seed, 3, brief) })
 		} else {

@@ -10,7 +10,11 @@ import (
 // Under a policy, most of a space's hosts may together grant hold and revoke it. One of them signs
 // the record, and it carries the approvals of them all.
 
-const hostingDomain = "hosting"
+const (
+	hostingDomain = "hosting"
+	// MinApprovals is the fewest hosts that can make a record, so that no host alone chooses who sees the records.
+	MinApprovals = 2
+)
 
 var errNeverHeld = malformed("a record by the hosts is signed by someone who has been granted hold")
 
@@ -105,7 +109,7 @@ func (g *Graph) backersOf(r *Record, target *grant) (backers []*grant) {
 			}
 		}
 	}
-	if approving := len(slices.DeleteFunc(approvers, func(id identity.DeviceID) bool { return !approves[id] })); 2*approving <= len(approves) {
+	if approving := len(slices.DeleteFunc(approvers, func(id identity.DeviceID) bool { return !approves[id] })); approving < MinApprovals || 2*approving <= len(approves) {
 		return nil
 	}
 	return backers

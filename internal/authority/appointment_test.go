@@ -135,6 +135,14 @@ func TestTooFewHostsOrNoPolicyDoNothing(t *testing.T) {
 	equal(t, "x", c.g.Membership(dev("x").ID()), Stranger)
 }
 
+func TestAnOnlyHostAppointsNobody(t *testing.T) {
+	c := newCouncil(t)
+	c.revoke("olga", "b")
+	c.revoke("olga", "c")
+	c.elect("x", false, "a")
+	c.wantHosts("a")
+}
+
 func TestARecordByTheHostsNeedsTrueApprovalsAndAHoldersSignature(t *testing.T) {
 	c := newCouncil(t)
 	m, other := must(c.g.MoveGrant(dev("a"), who("d"), false)), must(c.g.MoveGrant(dev("a"), who("d"), true))

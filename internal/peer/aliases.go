@@ -200,8 +200,8 @@ func (as *Aliases) start(kept keptAlias, device *identity.Device) (*Peer, error)
 	shared := as.everyday.config
 	return Start(as.everyday.life.Ctx, Config{
 		Listen: Off, Proxy: cmp.Or(as.proxy(), Off),
-		ReviewEvery: shared.ReviewEvery, ReplaceAfter: shared.ReplaceAfter,
-		Network: shared.Network, Tap: shared.Tap, Audit: shared.Audit, Log: shared.Log,
+		ReviewEvery: shared.ReviewEvery,
+		Network:     shared.Network, Tap: shared.Tap, Audit: shared.Audit, Log: shared.Log,
 		opened: h, cover: cover{as.everyday, kept.Space},
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"harborline/internal/app/catalog"
-	"harborline/internal/app/hosting"
 	"harborline/internal/app/note"
 	"harborline/internal/authority"
 )
@@ -28,7 +27,7 @@ func (p *Peer) NamePaths(scope string) (paths [][]string) {
 }
 
 // ReviewHosts makes one review of the spaces' hosts now.
-func (p *Peer) ReviewHosts(ctx context.Context) { hosting.NewPlacement(p.Hosting).Review(ctx) }
+func (p *Peer) ReviewHosts(ctx context.Context) { p.Hosting.Review(ctx) }
 
 // CountRecords returns how many records of a space are in force here, on the disk or not.
 func (p *Peer) CountRecords(space string) int {

@@ -15,10 +15,8 @@ const (
 	blurEvery = 5 * time.Minute
 	// aliasesAllowance is enough for a few aliases to start or stop.
 	aliasesAllowance = 300 * time.Millisecond
-	// defaultReviewEvery is how often owners' devices review their spaces' hosts.
+	// defaultReviewEvery is how often a peer reviews its spaces' hosts.
 	defaultReviewEvery = 30 * time.Second
-	// defaultReplaceAfter is how long a host stays dead before it is replaced: longer than a reboot.
-	defaultReplaceAfter = 10 * time.Minute
 )
 
 // emptyWait is how long a device that has given up a space is waited for to delete its copy.

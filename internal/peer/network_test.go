@@ -8,7 +8,6 @@ import (
 
 	"harborline/client"
 	"harborline/internal/identity"
-	"harborline/internal/net/mesh"
 	"harborline/internal/peer"
 	"harborline/tools/testnet"
 )
@@ -103,9 +102,8 @@ func TestDevicesThatCannotListenAreSpliced(t *testing.T) {
 
 func TestAHostThatStaysDeadIsReplaced(t *testing.T) {
 	t.Parallel()
-	ctx, peers := t.Context(), testnet.Community(t, 4)
+	ctx, peers := t.Context(), eagerCommunity(t, 4, 200*time.Millisecond)
 	ana := testnet.New(t, peer.InitOptions{Name: "Ana", Recovery: anasKey}, peers...)
-	ana.Config.ReviewEvery, ana.Config.ReplaceAfter = 50*time.Millisecond, 200*time.Millisecond
 	ana.Start()
 	space := newSpace(t, ana, "desk")
 	isHost := func(p *testnet.Peer) bool { return slices.Contains(space.Hosts, p.Self.Device) }
@@ -191,7 +189,7 @@ func TestHostsThatWereNeverIntroducedBothGetTheWrite(t *testing.T) {
 	}
 }
 
-func TestHostsAreFoundLaterAndGrowWithTheAudience(t *testing.T) {
+func TestHostsAreFoundLater(t *testing.T) {
 	t.Parallel()
 	ctx, peers := t.Context(), testnet.Community(t, 4)
 	ana := testnet.Device(t, "Ana")
@@ -202,15 +200,4 @@ func TestHostsAreFoundLaterAndGrowWithTheAudience(t *testing.T) {
 	ana.Config.Peers, ana.Config.ReviewEvery = []string{peers[0].Self.Card}, 50*time.Millisecond
 	ana.Start()
 	until(t, "three hosts", func() bool { return len(must(ana.Hosts(ctx, "desk"))(t)) == 3 })
-
-	const devicesEach = 50
-	for audience := 0; mesh.HostCount(audience, mesh.Traffic{}) == 3; audience += devicesEach {
-		person := identity.NewRecovery()
-		card := identity.Card{Person: person.Person()}
-		for range devicesEach {
-			card = card.Merge(identity.NewDevice(person).Card())
-		}
-		must(ana.Grant(ctx, client.GrantRequest{Who: card.String(), Scope: "desk", Level: client.Read, Quiet: true}))(t)
-	}
-	until(t, "a fourth host", func() bool { return len(must(ana.Hosts(ctx, "desk"))(t)) >= 4 })
 }

@@ -16,6 +16,8 @@ import (
 	"harborline/internal/app/health"
 	"harborline/internal/app/home"
 	"harborline/internal/app/metrics"
+	"harborline/internal/app/operator"
+	"harborline/internal/app/repair"
 	"harborline/internal/app/settle"
 	"harborline/internal/app/upkeep"
 	"harborline/internal/base/await"
@@ -56,8 +58,8 @@ type Config struct {
 	// Version is the program's, which a community peer tells the others.
 	Version string
 
-	// ReviewEvery is how often an owner's device reviews its spaces' hosts, and
-	// ReplaceAfter how long a host must be dead to be replaced.
+	// ReviewEvery is how often a peer reviews its spaces' hosts. ReplaceAfter, if set, is how
+	// long a fellow host may be down before a community peer agrees to replace it.
 	ReviewEvery, ReplaceAfter time.Duration
 
 	// Network and FS default to the real ones.
@@ -87,8 +89,9 @@ type Config struct {
 // Peer is a running peer. Its methods are safe for concurrent use.
 type Peer struct {
 	parts
-	// Monitor watches a community peer.
 	Monitor *health.Monitor
+	Drain   *operator.Drain
+	keeper  *repair.Keeper
 
 	config Config
 	log    *slog.Logger

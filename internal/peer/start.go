@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"harborline/internal/app/events"
 	"harborline/internal/app/health"
@@ -13,6 +14,7 @@ import (
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/metrics"
 	"harborline/internal/app/operator"
+	"harborline/internal/app/repair"
 	"harborline/internal/app/self"
 	"harborline/internal/app/settle"
 	"harborline/internal/app/upkeep"
@@ -34,7 +36,6 @@ import (
 // Start runs the peer that lives in config.Home, until [Peer.Close]. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Peer, error) {
 	config.ReviewEvery = cmp.Or(config.ReviewEvery, defaultReviewEvery)
-	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, defaultReplaceAfter)
 	if config.interfaceIPs == nil {
 		config.interfaceIPs = interfaceIPs
 	}
@@ -68,6 +69,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 		p.life.Go(p.runUpkeep)
 	} else {
 		p.life.Go(p.Monitor.Run)
+		p.life.Go(p.keeper.Run)
 	}
 	if !p.Self.IsAlias { // a log should not count someone's sources
 		p.log.Info("peer started", "community", p.role == mesh.RoleCommunity, "spaces", len(p.node.Spaces()))
@@ -99,8 +101,13 @@ func (p *Peer) open() error {
 		return err
 	}
 	p.wireParts(kept)
+	waits := repair.WaitsOf(p.config.ReplaceAfter)
+	p.keeper = &repair.Keeper{
+		Device: p.device, Log: p.log, Network: p.mesh, Node: p.node, Now: time.Now, Waits: waits, Every: min(p.config.ReviewEvery, max(waits.Urgent, time.Second)),
+	}
+	p.Drain = &operator.Drain{Device: p.device.ID(), Settings: p.home.Settings, Mesh: p.mesh, Node: p.node}
 	p.Monitor = &health.Monitor{Counters: p.counters, Log: p.log, Mesh: p.mesh, Node: p.node, Version: p.config.Version, Every: p.config.ReviewEvery / 3}
-	p.Status.Monitor = p.Monitor
+	p.Status.Monitor, p.Hosting.Self, p.Hosting.Circle = p.Monitor, p.Self, p.circle
 	return nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"harborline/internal/app/hosting"
 	"harborline/internal/app/trails"
 	"harborline/internal/base/await"
 )
@@ -17,7 +16,6 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 	p.watchTrails(p.pinned, "moving pins", p.Documents.MovePins)
 	p.Spaces.ForgetIntroductions()
 	p.Devices.ReportRecoveryFile()
-	placement := hosting.NewPlacement(p.Hosting)
 	jittered := func() time.Duration { return p.config.ReviewEvery/2 + rand.N(p.config.ReviewEvery) }
 	review := time.NewTimer(jittered())
 	defer review.Stop()
@@ -28,7 +26,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-review.C:
-			placement.Review(ctx)
+			p.Hosting.Review(ctx)
 			p.life.LogFailure("closing invitations", p.Invitations.CloseExpiredInvitations())
 			p.Devices.ReportRecoveryFile()
 			if p.hasMoved() {

@@ -54,23 +54,26 @@ type hostCopy struct {
 	From, Until int64
 }
 
-// hostCopies keeps the copies that were durable on hosts. One ends when its peer is wiped, or is a host no more.
+// hostCopies keeps the copies that were durable on hosts. One ends when its peer is wiped, or the hosts change.
+// It then begins again, as one among the new hosts, if its peer is one of them.
 func (t *trial) hostCopies(holdings []holding) (copies []hostCopy) {
 	for _, h := range holdings {
 		if h.durableAt == never {
 			continue
 		}
-		sets := t.hostSetsFrom(h.durableAt)
-		c := hostCopy{Host: prefix(h.peer.device), Hosts: len(sets[0].hosts), From: h.durableAt, Until: never}
-		if i := slices.IndexFunc(sets, func(s hostSet) bool { return !slices.Contains(s.hosts, h.peer.device) }); i == 0 {
-			continue
-		} else if i > 0 {
-			c.Until = sets[i].from
+		wiped, sets := int64(never), t.hostSetsFrom(h.durableAt)
+		if i := slices.IndexFunc(h.peer.lives, func(l *life) bool { return l.wiped && l.start > h.durableAt }); i >= 0 {
+			wiped = h.peer.lives[i].start
 		}
-		if i := slices.IndexFunc(h.peer.lives, func(l *life) bool { return l.wiped && l.start > c.From }); i >= 0 {
-			c.Until = min(c.Until, h.peer.lives[i].start)
+		for i, set := range sets {
+			c := hostCopy{Host: prefix(h.peer.device), Hosts: len(set.hosts), From: max(h.durableAt, set.from), Until: wiped}
+			if i+1 < len(sets) {
+				c.Until = min(wiped, sets[i+1].from)
+			}
+			if c.From < c.Until && slices.Contains(set.hosts, h.peer.device) {
+				copies = append(copies, c)
+			}
 		}
-		copies = append(copies, c)
 	}
 	return copies
 }

@@ -21,15 +21,20 @@ func (m *machine) check(ctx context.Context) error {
 		Progress: func(text string) { m.say("%s", text) }, BeforeDrill: m.freeLinks,
 	}
 	control := drillControl{m, m.acquaintances()}
-	for _, id := range m.peers {
+	for _, id := range slices.DeleteFunc(slices.Clone(m.peers), m.plan.Gone) {
 		c := client.New(m.dirs.Home(id))
 		defer c.Close()
 		run.Peers = append(run.Peers, check.Peer{Device: m.plan.Device(id).ID(), Community: m.plan.Community(id), Home: m.dirs.Home(id), Client: c})
 	}
-	community := m.Workload.CommunityPeers
+	var community []plan.PeerID
+	for id := range plan.PeerID(m.Workload.CommunityPeers) {
+		if !m.plan.Gone(id) {
+			community = append(community, id)
+		}
+	}
 	var needed []string // The clocks of the machines that the drill's hosts are on.
-	for i := range min(community, drillHosts) {
-		host := plan.PeerID((m.Index + i) % community)
+	for i := range min(len(community), drillHosts) {
+		host := community[(m.Index+i)%len(community)]
 		run.Hosts = append(run.Hosts, m.plan.Keys.HostCard(host, m.layout).String())
 		if other := m.layout.Machine(host); other != m.Index {
 			address, _ := m.layout.Clock(other)
@@ -55,7 +60,7 @@ func (m *machine) check(ctx context.Context) error {
 	returning, cancel := context.WithTimeout(ctx, stallLimit)
 	defer cancel()
 	for _, p := range m.packs {
-		if m.awaitPacks(returning, []*pack{p}, func(s worker.Status) bool { return s.Online == len(p.peers) }) != nil && ctx.Err() == nil {
+		if !m.plan.Gone(p.peers[0]) && m.awaitPacks(returning, []*pack{p}, func(s worker.Status) bool { return s.Online == len(p.peers) }) != nil && ctx.Err() == nil {
 			m.note("some peers were not running %v after the load", stallLimit) // the checks then fail on them
 			break
 		}
@@ -105,7 +110,8 @@ func (m *machine) acquaintances() map[identity.DeviceID]plan.PeerID {
 				devices = append(devices, p.People[p.Grants[grant].Person].Devices...)
 			}
 		}
-		if slices.ContainsFunc(devices, local) || m.hasHost() && slices.ContainsFunc(slices.Concat(p.Hosts(plan.SpaceID(id)), p.Relays(plan.SpaceID(id))), local) {
+		if slices.ContainsFunc(devices, local) || m.hasHost() && (m.Workload.Spares() > 0 || // A repair can bring any space here.
+			slices.ContainsFunc(slices.Concat(p.Hosts(plan.SpaceID(id)), p.Relays(plan.SpaceID(id))), local)) {
 			add(devices...)
 		}
 	}

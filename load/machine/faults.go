@@ -2,10 +2,13 @@ package machine
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 	"time"
 
+	"harborline/client"
+	"harborline/internal/base/await"
 	"harborline/load/plan"
 	"harborline/load/worker"
 	"harborline/load/workload"
@@ -56,15 +59,71 @@ func (m *machine) followFaults(ctx context.Context, p *pack) error {
 	began := m.now()
 	for _, i := range m.plan.Peers[p.peers[0]].Faults {
 		f := m.plan.Faults[i]
-		if f.To < began {
+		if f.To < began && !f.Kind.IsFinal() {
 			continue
 		}
 		cause := m.crash
 		if f.Kind == workload.Pause {
 			cause = m.freeze
+		} else if f.Kind.IsFinal() {
+			cause = m.retire
 		}
 		if err := cause(ctx, p, f); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// retire takes a community peer away for good, with its home: at once, or when it has had its time to drain.
+func (m *machine) retire(ctx context.Context, p *pack, f plan.Fault) error {
+	if err := m.sleepUntil(ctx, f.From); err != nil {
+		return err
+	}
+	m.say("%s %s", f.Kind, p.name)
+	if f.Kind == workload.Drain {
+		if err := m.drain(ctx, p, f); err != nil {
+			return fmt.Errorf("drain %s: %w", p.name, err)
+		}
+	}
+	if err := m.kill(p); err != nil {
+		return err
+	}
+	return os.RemoveAll(m.dirs.Home(p.peers[0]))
+}
+
+func (m *machine) drain(ctx context.Context, p *pack, f plan.Fault) error {
+	c := client.New(m.dirs.Home(p.peers[0]))
+	defer c.Close()
+	progress, err := c.SetDrain(ctx, client.DrainRequest{})
+	for spaces := progress.Spaces; err == nil; progress, err = c.Drain(ctx) {
+		if progress.Safe {
+			m.note("%s moved its %d spaces in %v", p.name, spaces, (m.now() - f.From).Round(time.Second))
+			return m.sleepUntil(ctx, f.To)
+		} else if m.now() > f.To {
+			return fmt.Errorf("%d spaces still need it after %v; stuck: %v", progress.Spaces, f.To-f.From, progress.Stuck)
+		} else if err := await.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// followSpares has each of the machine's spare peers begin to host when its turn comes.
+func (m *machine) followSpares(ctx context.Context) error {
+	for _, f := range m.plan.Faults {
+		for _, id := range f.Spares {
+			if m.layout.Machine(id) != m.Index {
+				continue
+			}
+			if err := m.sleepUntil(ctx, f.From); err != nil {
+				return err
+			}
+			c := client.New(m.dirs.Home(id))
+			_, err := c.SetDrain(ctx, client.DrainRequest{Cancel: true})
+			if c.Close(); err != nil {
+				return fmt.Errorf("start to host on peer %d: %w", id, err)
+			}
 		}
 	}
 	return nil

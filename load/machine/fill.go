@@ -135,7 +135,7 @@ func (m *machine) fillStores(ctx context.Context) (map[plan.WriteID]*item.Item, 
 	}
 	var peers []preload.Peer
 	for _, id := range m.peers {
-		if _, err := worker.MakeHome(m.dirs.Home(id), m.plan.Keys, id, m.plan.Peers[id].Person, m.plan.Workload.Budget(int(id)), true); err != nil {
+		if _, err := worker.MakeHome(m.dirs.Home(id), m.plan.Keys, id, m.plan.Peers[id].Person, m.Workload.Settings(int(id)), true); err != nil {
 			return nil, err
 		}
 		peers = append(peers, preload.Peer{ID: id, Home: m.dirs.Home(id), Spaces: spaces[id]})

@@ -141,6 +141,7 @@ func (m *machine) supervise(ctx context.Context, resumed *state) error {
 	group.Go(func() error { return m.showProgress(during) })
 	group.Go(func() error { return m.probeDisk(during) })
 	group.Go(func() error { return m.followPartitions(during) })
+	group.Go(func() error { return m.followSpares(during) })
 	for _, p := range m.packs {
 		group.Go(func() error { return m.followFaults(during, p) })
 	}

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"math"
 	"slices"
 	"sync"
 
@@ -74,9 +73,7 @@ func (p *Plan) Hosts(id SpaceID) []PeerID {
 	return append([]PeerID(nil), p.Keys.hosts.get(id, func() []PeerID {
 		space := p.Spaces[id]
 		ranked := p.peersOf(mesh.RankHosts(p.entries(), p.Keys.Person(space.Owner).Person(), derive(w.Seed, "space", int(id))))
-		meanBlob := min(w.BlobBytes.Median*math.Exp(w.BlobBytes.Sigma*w.BlobBytes.Sigma/2), float64(w.BlobBytes.Max))
-		traffic := mesh.Traffic{Writes: space.WritesPerSecond, Bytes: space.WritesPerSecond * float64(w.Writes.BlobsPerWrite) * meanBlob}
-		return ranked[:min(mesh.HostCount(space.Size*w.Devices/w.People, traffic), len(ranked))]
+		return ranked[:min(mesh.HostCount(w.CommunityPeers), len(ranked))]
 	})...)
 }
 
@@ -91,9 +88,9 @@ func (p *Plan) Relays(id SpaceID) []PeerID {
 	return ranked[:min(count, len(ranked))]
 }
 
-// entries returns the directory of a network in which every community peer hosts for anyone.
+// entries returns the directory of a network in which every community peer but the spares hosts for anyone.
 func (p *Plan) entries() []mesh.Entry {
-	entries := make([]mesh.Entry, p.Workload.CommunityPeers)
+	entries := make([]mesh.Entry, p.Workload.CommunityPeers-p.Workload.Spares())
 	for i := range entries {
 		entries[i].Key = p.Device(PeerID(i)).ID()
 	}

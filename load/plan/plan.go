@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"harborline/load/workload"
@@ -170,12 +171,31 @@ type Change struct {
 	Revoke bool
 }
 
-// Fault is a kill, a pause or a wipe. A wipe's span is empty.
+// Fault is a kill, a pause, a wipe, a destruction or a drain. A wipe's span is empty. That of the last two is the time allowed for the repair.
 type Fault struct {
 	Kind workload.Kind
 	Role workload.Role
 	Span
 	Victims []PeerID
+	// Spares begin to host as the victims of a destruction or a drain stop.
+	Spares []PeerID
+}
+
+// Down returns when its victims do not run.
+func (f Fault) Down() Span {
+	switch f.Kind {
+	case workload.Destroy:
+		return Span{f.From, Forever}
+	case workload.Drain:
+		return Span{f.To, Forever}
+	default:
+		return f.Span
+	}
+}
+
+// Gone reports whether a peer is destroyed or drained during the run.
+func (p *Plan) Gone(id PeerID) bool {
+	return slices.ContainsFunc(p.Peers[id].Faults, func(f int) bool { return p.Faults[f].Kind.IsFinal() })
 }
 
 // Partition cuts some peers off from the rest.

@@ -22,7 +22,7 @@ func (p *Plan) Settled(t time.Duration) time.Duration {
 func (p *Plan) Running(id PeerID) []Span {
 	spans := p.Peers[id].Sessions
 	for _, f := range p.Peers[id].Faults {
-		spans = Without(spans, p.Faults[f].Span)
+		spans = Without(spans, p.Faults[f].Down())
 	}
 	return spans
 }

@@ -6,6 +6,7 @@ import (
 	"harborline/client"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
 )
 
 // Founding is a space as it stands at the start. Signatures are deterministic,
@@ -71,14 +72,17 @@ func (f *Founding) Scope(id ScopeID) string {
 	return f.Space().String() + "/" + f.scopes[id].String()
 }
 
-// Records adds the hosts, relays, members and cascades of the start, and returns all the records. Call it once.
+// Records adds the hosts, their policy, the relays, members and cascades of the start, and returns all the records. Call it once.
 func (f *Founding) Records() ([]*authority.Record, error) {
 	p, space := f.plan, f.plan.Spaces[f.id]
 	devices, err := f.graph.Admit(p.Card(space.Owner))
 	f.add(err, devices...)
+	policy := authority.Policy{Hosts: mesh.HostCount(p.Workload.CommunityPeers)}
 	for _, host := range p.Hosts(f.id) {
-		f.grant(f.owner, p.Device(host).Card(), authority.Terms{Scope: f.scopes[space.Root], Level: authority.Hold})
+		policy.Replaceable = append(policy.Replaceable, f.grant(f.owner, p.Device(host).Card(), authority.Terms{Scope: f.scopes[space.Root], Level: authority.Hold}))
 	}
+	granted, err := f.graph.SetPolicy(f.owner, policy)
+	f.add(err, granted)
 	for _, relay := range p.Relays(f.id) {
 		f.grant(f.owner, p.Device(relay).Card(), authority.Terms{Scope: f.scopes[space.Root], Level: authority.Hold, Relay: true})
 	}

@@ -36,6 +36,7 @@ type step struct {
 // a device that is certain to know of its right by then, so a refusal is the
 // product's fault.
 type scheduler struct {
+	sparesUsed int
 	*Plan
 	*presence
 	steps []step
@@ -118,7 +119,7 @@ func (s *scheduler) addEvents() {
 			s.addLoad(s.random("burst", i), rate*(e.Factor-1), s.spanOf(e), SpaceID(e.SpaceRank-1))
 		case workload.Reconnect:
 			s.at(at, func() { s.wave(e.Fraction, Span{at, at + time.Second}) })
-		case workload.Kill, workload.Pause, workload.Wipe:
+		case workload.Kill, workload.Pause, workload.Wipe, workload.Destroy, workload.Drain:
 			s.at(at-changeLead, func() { s.fault(s.random("victims", i), e, space) })
 		}
 	}
@@ -263,7 +264,7 @@ func (s *scheduler) fault(r *rand.Rand, e workload.Event, space SpaceID) {
 	var first, rest []PeerID
 	if e.Role == workload.Community {
 		first = s.Hosts(space)
-		for id := range s.Workload.CommunityPeers {
+		for id := range s.Workload.CommunityPeers - s.Workload.Spares() {
 			rest = append(rest, PeerID(id))
 		}
 	} else {
@@ -277,6 +278,13 @@ func (s *scheduler) fault(r *rand.Rand, e workload.Event, space SpaceID) {
 		state := &s.state[id]
 		if faults := s.Peers[id].Faults; state.busyUntil == Forever || len(faults) > 0 && (faults[len(faults)-1] == len(s.Faults) || s.Faults[faults[len(faults)-1]].To >= f.From) {
 			continue
+		}
+		if s.Gone(id) {
+			continue
+		}
+		if e.Kind.IsFinal() {
+			s.sparesUsed++
+			f.Spares = append(f.Spares, PeerID(s.Workload.CommunityPeers-s.sparesUsed))
 		}
 		s.connect(id, s.now)
 		s.hold(id, f.To+Settle)

@@ -90,6 +90,8 @@ func windowsOf(p *plan.Plan, imports measure.Series, outages []plan.Span) []wind
 			if at+length < p.End {
 				add("healing", healing, at+length, plan.Settle)
 			}
+		case e.Kind == workload.Drain:
+			add(name, steady, at, length)
 		case e.Role == workload.Community:
 			add(name+" host", hostLost, at, failover)
 		case e.Role == workload.Device:

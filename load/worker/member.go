@@ -149,7 +149,7 @@ func (m *member) run(ctx context.Context) (err error) {
 		}
 	}()
 	budget := m.Workload.Budget(int(m.id))
-	fresh, err := MakeHome(m.Home(m.id), m.keys, m.id, m.person, budget, m.Crashes)
+	fresh, err := MakeHome(m.Home(m.id), m.keys, m.id, m.person, m.Workload.Settings(int(m.id)), m.Crashes)
 	if err != nil {
 		return err
 	}
@@ -160,7 +160,7 @@ func (m *member) run(ctx context.Context) (err error) {
 	m.observed.Add(measure.Observation{Kind: measure.Named, Peer: m.id, Other: measure.TagOf(m.device().ID())})
 	l.peer, err = peer.Start(ctx, peer.Config{
 		Home: m.Home(m.id), Listen: m.layout.Listen(m.id), Advertise: m.layout.Address(m.id), Peers: m.seeds(),
-		Network: l.port, FS: l.recorder.FS(store.OS), Log: m.log.With("peer", m.id),
+		Network: l.port, FS: l.recorder.FS(store.OS), Log: m.log.With("peer", m.id), ReplaceAfter: m.Workload.ReplaceAfter.Duration(),
 		Tap:   func(to identity.DeviceID, frame [][]byte) { l.recorder.Tap(to, frame); m.traceSent(to, frame) },
 		Audit: func(a replicate.Audit) { m.audit(l, a) },
 	})
@@ -193,7 +193,7 @@ func (m *member) run(ctx context.Context) (err error) {
 }
 
 // MakeHome makes a peer's home unless it has one. Its person is None for a community peer.
-func MakeHome(home string, keys *plan.Keys, id plan.PeerID, person plan.PersonID, budget int64, durable bool) (made bool, err error) {
+func MakeHome(home string, keys *plan.Keys, id plan.PeerID, person plan.PersonID, settings client.Settings, durable bool) (made bool, err error) {
 	if _, err := os.Stat(home); !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
@@ -203,7 +203,7 @@ func MakeHome(home string, keys *plan.Keys, id plan.PeerID, person plan.PersonID
 	}
 	_, err = peer.Init(home, peer.InitOptions{
 		Name: name, Community: person == plan.None, OpenNetwork: true, Device: keys.Device(id, person),
-		NoSync: !durable, Settings: client.Settings{FollowStrangers: true, Budget: budget},
+		NoSync: !durable, Settings: settings,
 	})
 	if err != nil {
 		return false, errors.Join(err, os.RemoveAll(home))

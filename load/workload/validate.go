@@ -22,6 +22,8 @@ func (w Workload) Validate() error {
 	p := new(problems)
 	within(p, "duration_s", w.Duration, 0.1, maxSeconds)
 	within(p, "community_peers", w.CommunityPeers, 1, maxPeers)
+	within(p, "replace_after_s", w.ReplaceAfter, 0, maxSeconds)
+	within(p, "the count of all destroy and drain events (each takes a spare community peer)", w.Spares(), 0, w.CommunityPeers/2)
 	within(p, "people", w.People, 1, maxPeers)
 	within(p, "devices (each person has one)", w.Devices, max(w.People, 1), maxPeers)
 	within(p, "spaces", w.Spaces, 1, maxSpaces)
@@ -112,12 +114,17 @@ func (w Workload) validateEvent(p *problems, prefix string, e Event) {
 			p.addf("%srole is %q; it must be %q or %q", prefix, e.Role, Community, Device)
 		}
 		within(p, prefix+"count", e.Count, 1, w.Peers(e.Role))
+	case Destroy, Drain:
+		if e.Role != Community {
+			p.addf("%srole is %q; it must be %q", prefix, e.Role, Community)
+		}
+		within(p, prefix+"count", e.Count, 1, w.CommunityPeers)
 	default:
-		p.addf("%skind is %q; it must be burst, import, reconnect, cascade, partition, kill, pause or wipe", prefix, e.Kind)
+		p.addf("%skind is %q; it must be burst, import, reconnect, cascade, partition, kill, pause, wipe, destroy or drain", prefix, e.Kind)
 	}
 	within(p, prefix+"space_rank", e.SpaceRank, leastRank, w.Spaces)
 	switch e.Kind {
-	case Burst, Partition, Pause:
+	case Burst, Partition, Pause, Destroy, Drain:
 		within(p, prefix+"for_s", e.For, 0.001, maxSeconds)
 	default:
 		within(p, prefix+"for_s", e.For, 0, maxSeconds)

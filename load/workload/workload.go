@@ -38,6 +38,7 @@ type Workload struct {
 	Authority      Authority `json:"authority"`
 	OnlineFraction float64   `json:"online_fraction"`
 	Churn          float64   `json:"churn_per_s"`
+	ReplaceAfter   Seconds   `json:"replace_after_s,omitempty"`
 	Links          *Links    `json:"links,omitempty"`
 	Light          *Light    `json:"light,omitempty"`
 	Typing         *Typing   `json:"typing,omitempty"`
@@ -149,7 +150,22 @@ const (
 	Kill      Kind = "kill"
 	Pause     Kind = "pause"
 	Wipe      Kind = "wipe"
+	Destroy   Kind = "destroy"
+	Drain     Kind = "drain"
 )
+
+// IsFinal reports whether an event of this kind takes a community peer away for good.
+func (k Kind) IsFinal() bool { return k == Destroy || k == Drain }
+
+// Spares counts the community peers that host nothing until they take the place of one that has gone. They are the last ones.
+func (w Workload) Spares() (n int) {
+	for _, e := range w.Events {
+		if e.Kind.IsFinal() {
+			n += e.Count
+		}
+	}
+	return n
+}
 
 // Role is what a peer is for.
 type Role string

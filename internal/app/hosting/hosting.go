@@ -22,35 +22,41 @@ import (
 	"harborline/internal/app/note"
 	"harborline/internal/app/reach"
 	"harborline/internal/app/records"
+	"harborline/internal/app/self"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
 
 // Service manages hosts, by hand and by automatic placement.
 type Service struct {
-	Device       *identity.Device
-	Home         *home.Home
-	Log          *slog.Logger
-	Mesh         *mesh.Mesh
-	Counters     *metrics.Counters
-	Node         *replicate.Node
-	ReplaceAfter time.Duration
-	ReviewEvery  time.Duration
-	Role         mesh.Role
-	Vault        *vault.Vault
+	Device *identity.Device
+	Home   *home.Home
+	Mesh   *mesh.Mesh
+	Node   *replicate.Node
+	Role   mesh.Role
+	Vault  *vault.Vault
+
+	// These are no longer used.
+	Log                       *slog.Logger
+	Counters                  *metrics.Counters
+	ReplaceAfter, ReviewEvery time.Duration
 
 	Life     *lifetime.Lifetime
+	Self     *self.Self
 	Catalog  *catalog.Catalog
 	Contacts *contacts.Book
 	Reach    *reach.Service
 	Names    *naming.Resolver
 	Ledger   *records.Ledger
 
+	// Circle returns, in an alias, the community peers that have to do with the person's other identities.
+	Circle func() mesh.Circle
 	// OwnersKey reads the person's recovery secret, and returns the key of this identity.
 	OwnersKey func(secret string) (*identity.Recovery, error)
 }
@@ -195,6 +201,10 @@ func (s *Service) Remove(ctx context.Context, req schema.HostRequest) ([]schema.
 		return nil, schema.Errorf(schema.CodeConflict, "nothing was changed, because the host is still needed: neither this device nor another host in reach holds all of the space").
 			WithHint("add a host that has room with `harborline host add`, and try again once it has caught up")
 	}
+	if !req.NoWait && !s.awaitStatus(ctx, space, patience, s.knowsPresentHosts) {
+		return nil, schema.Errorf(schema.CodeUnavailable, "nothing was changed, because this device reaches no host, and they may have replaced each other meanwhile").
+			WithHint("try again once it is online; if the hosts are gone for good, see `harborline host abandon`")
+	}
 	cuts, err := s.dismiss(space, host)
 	if err == nil {
 		_, err = s.Ledger.ConfirmRecords(ctx, catalog.RootOf(space), req.Waiting, cuts...)
@@ -210,6 +220,15 @@ func (s *Service) Remove(ctx context.Context, req schema.HostRequest) ([]schema.
 			WithHint("it must stay on until `harborline status` no longer says so; check there that the other hosts are up and have room")
 	}
 	return s.hostsAfter(space, err)
+}
+
+// knowsPresentHosts reports whether this device hears from a host, or the hosts do not change by themselves.
+// A dismissal would end the hosts that the dismissed one had helped to appoint unseen.
+func (s *Service) knowsPresentHosts(status replicate.SpaceStatus) bool {
+	repairs, _ := catalog.InGraph(s.Node, status.Space, func(g *authority.Graph) (bool, error) {
+		return g.Policy().InForce() && len(g.Hosts()) >= authority.MinApprovals && g.IsOwner(s.Device.ID()), nil
+	})
+	return !repairs || status.Freshness.State != freshness.FetchingRecords && slices.ContainsFunc(status.Peers, func(p replicate.PeerStatus) bool { return p.Host && p.Connected })
 }
 
 // isLastCopy reports whether a host may be the only peer in reach that holds all of a space.
@@ -321,7 +340,10 @@ func (s *Service) ChooseHostsByHand(space authority.SpaceID, byHand bool) error 
 	if !s.Catalog.Owns(space) {
 		return nil
 	}
-	return s.Catalog.WriteNote(catalog.RootOf(space), note.Placement{ByHand: byHand})
+	if err := s.Catalog.WriteNote(catalog.RootOf(space), note.Placement{ByHand: byHand}); err != nil || !byHand {
+		return err
+	}
+	return s.Ledger.Change(space, s.withdrawPolicy)
 }
 
 // ownedSpace is resolveSpace for a choice of hosts.
@@ -333,13 +355,13 @@ func (s *Service) ownedSpace(text string) (authority.SpaceID, error) {
 	return space, err
 }
 
-// Auto has the owners' devices choose a space's hosts again, starting now. They never pick one that was dismissed.
+// Auto gives a space the hosts that it lacks, and has them replace each other from now on. One that an owner dismissed is never picked.
 func (s *Service) Auto(ctx context.Context, req schema.ScopeRequest) ([]schema.Host, error) {
 	space, err := s.ownedSpace(req.Scope)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.place(ctx, space, s.dismissalsSoFar(space), mesh.Traffic{}, nil); err != nil {
+	if err := s.place(ctx, space, s.dismissalsSoFar(space)); err != nil {
 		return nil, err
 	}
 	hosts, err := s.describeHosts(space)

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/links"
 	"harborline/internal/app/note"
 	"harborline/internal/app/records"
+	"harborline/internal/app/repair"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -32,73 +32,51 @@ func (s *Service) FindHosts(ctx context.Context, space authority.SpaceID, owners
 	return cards
 }
 
-// placement is how an owner's device keeps its spaces hosted. It adds hosts as
-// audience and traffic grow, and replaces those that stay useless. It never
-// dismisses a working host, so the hosts do not flap with the load.
-type placement struct {
-	hosting  *Service
-	reviewed time.Time
-	spaces   map[authority.SpaceID]placementHistory
-	// probed has the hosts probed in this review: true for those that did not answer.
-	probed map[identity.DeviceID]bool
-}
+// WantedHosts returns how many hosts a space of this device's should have.
+func (s *Service) WantedHosts() int { return mesh.HostCount(s.Mesh.Status().Peers) }
 
-// placementHistory is what the last review saw of a space.
-type placementHistory struct {
-	writes uint64
-	bytes  int64
-	// growth is in bytes a second since the review before.
-	growth float64
-	// uselessFor says for how long a host has been dead, unwilling or full at every review.
-	uselessFor map[identity.DeviceID]time.Duration
-}
-
-// NewPlacement returns a placement that has seen nothing yet.
-func NewPlacement(s *Service) *placement { return &placement{hosting: s, reviewed: time.Now()} }
-
-func (pl *placement) Review(ctx context.Context) {
-	s, now, before := pl.hosting, time.Now(), pl.spaces
-	elapsed := now.Sub(pl.reviewed)
-	pl.reviewed, pl.spaces, pl.probed = now, map[authority.SpaceID]placementHistory{}, map[identity.DeviceID]bool{}
-	// A device that is itself offline cannot tell a dead host from its own silence.
-	if s.Role != mesh.RoleDevice || !s.Mesh.Status().Attached {
+// Review does what a space's hosts cannot do for themselves. An owner's device gives the space its first hosts
+// and its policy, and any device looks for the space if all the hosts that it knew have been replaced.
+func (s *Service) Review(ctx context.Context) {
+	if !s.Mesh.Status().Attached { // it cannot tell a dead host from its own silence
 		return
 	}
 	for _, space := range s.Node.Spaces() {
 		known := s.dismissalsSoFar(space) // first, since the user may dismiss a host at any moment
-		if !s.placesHosts(space) || ctx.Err() != nil {
-			continue
-		}
 		status, _ := s.Node.SpaceStatus(space)
-		last, seen := before[space]
-		history := placementHistory{writes: status.Writes, bytes: status.Bytes, uselessFor: map[identity.DeviceID]time.Duration{}}
-		var traffic mesh.Traffic
-		if seen {
-			history.growth = float64(status.Bytes-last.bytes) / elapsed.Seconds()
-			// Growth counts only if it lasts, because one import should not add hosts for good.
-			traffic = mesh.Traffic{Writes: float64(status.Writes-last.writes) / elapsed.Seconds(), Bytes: min(history.growth, last.growth)}
-		}
-		var dead []identity.DeviceID
-		for _, host := range status.Peers {
-			if !host.Host || !pl.isUseless(ctx, host) {
-				continue
-			}
-			lasted, again := last.uselessFor[host.Device]
-			if again { // time asleep, which may have stretched the interval, is no evidence
-				lasted += min(elapsed, 2*s.ReviewEvery)
-			}
-			history.uselessFor[host.Device] = lasted
-			// The directory's account lets a laptop that is open only briefly replace a host too.
-			if again && max(lasted, s.downFor(host.Device)) >= s.ReplaceAfter {
-				dead = append(dead, host.Device)
-			}
-		}
-		pl.spaces[space] = history
-		if status.State != replicate.Behind {
-			s.Life.LogFailure("placing a space", s.place(ctx, space, known, traffic, dead))
+		s.Life.LogFailure("looking for a space's new hosts", s.seekSuccessors(status))
+		if s.Role == mesh.RoleDevice && status.State != replicate.Behind && ctx.Err() == nil && s.placesHosts(space) {
+			s.Life.LogFailure("placing a space", s.tend(ctx, status, known))
 			s.Life.LogFailure("granting relays", s.fillPool(ctx, space, known))
 		}
 	}
+}
+
+// seekSuccessors asks the peers that a space's hosts would have chosen, if this device reaches none that it knows of.
+func (s *Service) seekSuccessors(status replicate.SpaceStatus) error {
+	seemsUp := s.Reach.SeemsUp()
+	if status.Membership != authority.Member || slices.ContainsFunc(status.Peers, func(p replicate.PeerStatus) bool {
+		return p.Host && (p.Connected || !s.Reach.LastDialFailed(p.Device) && seemsUp(links.Host{Key: p.Device}))
+	}) {
+		return nil
+	}
+	var (
+		owners []identity.PersonID
+		policy authority.Policy
+	)
+	if err := s.Node.Graph(status.Space, func(g *authority.Graph) { owners, policy = g.Owners(), g.Policy() }); err != nil || !policy.InForce() {
+		return err
+	}
+	var likely []identity.DeviceID
+	for _, e := range repair.Ranking(s.Mesh.Directory(), status.Space, owners, policy) {
+		if likely = append(likely, e.Key); len(likely) == successorsAsked {
+			break
+		}
+	}
+	if len(likely) == 0 {
+		return nil
+	}
+	return s.Node.Join(status.Space, likely)
 }
 
 // placesHosts reports whether this device is to choose a space's hosts.
@@ -133,7 +111,7 @@ func hostsDismissed(g *authority.Graph) bool {
 // leftShort reports whether an owner has dismissed a host with none in its place. Placement never does that either.
 func leftShort(g *authority.Graph) bool {
 	cut := lastHostCut(g)
-	return len(g.Hosts()) < mesh.HostCount(0, mesh.Traffic{}) && cut != nil && cut.Kind != authority.KindRetire && slices.Contains(g.Owners(), cut.By)
+	return len(g.Hosts()) < mesh.HostCount(0) && cut != nil && cut.Kind != authority.KindRetire && slices.Contains(g.Owners(), cut.By)
 }
 
 // lastHostCut returns the cut that last took a host away, or nil.
@@ -168,77 +146,55 @@ func (n dismissals) unchangedIn(g *authority.Graph) error {
 	return nil
 }
 
-// isUseless reports whether a host refuses the space, is full, or is dead. A
-// device connects to only some of the hosts, so it probes one that it has cause to doubt.
-func (pl *placement) isUseless(ctx context.Context, host replicate.PeerStatus) bool {
-	s := pl.hosting
-	if host.Declined || host.NoRoom {
-		return true
+// tend gives a space the hosts and the policy that it needs to look after itself. It leaves alone a policy that an owner has withdrawn.
+func (s *Service) tend(ctx context.Context, status replicate.SpaceStatus, known dismissals) error {
+	var (
+		hosts     int
+		policy    authority.Policy
+		hadPolicy bool
+	)
+	if err := s.Node.Graph(status.Space, func(g *authority.Graph) {
+		hosts, policy, hadPolicy = len(g.Hosts()), g.Policy(), g.Rules() >= authority.RulesWithPolicy
+	}); err != nil || hadPolicy && !policy.InForce() || hosts > 0 && !status.Freshness.State.UpToDate() {
+		return err
 	}
-	if host.Connected || s.Reach.SeemsUp()(links.Host{Key: host.Device}) {
-		return false
+	if !hadPolicy || hosts < authority.MinApprovals {
+		return s.place(ctx, status.Space, known)
 	}
-	if _, probed := pl.probed[host.Device]; !probed {
-		ctx, cancel := s.Life.Bound(ctx, placementTimeout)
-		defer cancel()
-		address, listed := s.Mesh.Address(host.Device)
-		err := mesh.ErrNoAddress
-		if listed {
-			_, err = s.Mesh.HostCard(ctx, mesh.Seed{Key: host.Device, Address: address})
+	return s.Ledger.Change(status.Space, func(g *authority.Graph) ([]*authority.Record, error) {
+		if policy = g.Policy(); !policy.InForce() || policy.Hosts >= s.WantedHosts() && (len(policy.Among) == 0 || s.hasSpare(g, policy)) {
+			return nil, nil
 		}
-		s.Reach.NoteAnswer(host.Device, err)
-		pl.probed[host.Device] = err != nil
-	}
-	return pl.probed[host.Device]
+		return s.grantPolicy(g, policy.Replaceable)
+	})
 }
 
-// downFor returns how long the directory has had a peer as down.
-func (s *Service) downFor(device identity.DeviceID) time.Duration {
-	for _, entry := range s.Mesh.Directory() {
-		if entry.Key == device {
-			return entry.DownFor
-		}
-	}
-	return 0
-}
-
-// place adds the hosts that a space lacks, and dismisses dead ones only as far
-// as others have taken their place. A dismissed host keeps its copy until live
-// holders confirm theirs, so even a wrong verdict loses nothing.
-func (s *Service) place(ctx context.Context, space authority.SpaceID, known dismissals, traffic mesh.Traffic, dead []identity.DeviceID) error {
+// place adds the hosts that a space lacks, and lets them all replace each other.
+func (s *Service) place(ctx context.Context, space authority.SpaceID, known dismissals) error {
 	var (
 		owners       []identity.PersonID
 		hosts, tried []identity.DeviceID
-		wanted       int
 	)
 	if err := s.Node.Graph(space, func(g *authority.Graph) {
 		owners, hosts, tried = g.Owners(), g.Hosts(), slices.Concat(g.Hosts(), g.FormerHosts(), g.FormerRelays())
-		wanted = mesh.HostCount(audience(g), traffic)
 	}); err != nil {
 		return err
 	}
-	working := len(hosts) - len(dead)
-	if working < wanted {
-		for _, card := range s.FindHosts(ctx, space, owners, wanted-working, tried) {
-			if err := s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
-				if err := known.unchangedIn(g); err != nil {
-					return nil, err
-				}
-				return s.HostRecords(g, card)
-			}); err != nil {
-				return err
-			}
-			working++
-			s.Counters.HostsAdded.Add(1)
+	var changes []func(*authority.Graph) ([]*authority.Record, error)
+	if lacking := s.WantedHosts() - len(hosts); lacking > 0 {
+		for _, card := range s.FindHosts(ctx, space, owners, lacking, tried) {
+			changes = append(changes, func(g *authority.Graph) ([]*authority.Record, error) { return s.HostRecords(g, card) })
 		}
 	}
-	surplus := min(len(dead), max(0, working+len(dead)-wanted))
-	for _, host := range dead[:surplus] {
-		if err := s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) { return s.dismissal(g, host) }); err != nil {
+	for _, change := range append(changes, s.PolicyRecords) {
+		if err := s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
+			if err := known.unchangedIn(g); err != nil {
+				return nil, err
+			}
+			return change(g)
+		}); err != nil {
 			return err
 		}
-		s.Counters.HostsReplaced.Add(1)
-		s.Log.Info("replaced a host that stayed dead")
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/repair"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -22,7 +23,9 @@ func (s *Service) Relays(space string) ([]schema.Host, error) {
 }
 
 // audience counts the devices that a space's hosts serve.
-func audience(g *authority.Graph) int { return len(g.Members()) - len(g.Hosts()) - len(g.Relays()) }
+func audience(g *authority.Graph) int {
+	return len(g.Members()) - len(g.Hosts()) - len(g.Relays()) - len(g.Learners())
+}
 
 // fillPool grants a space the relays that its audience could come to need, so that its hosts can call
 // on them while no owner is online. It replaces those that stay down. A source's space gets none.
@@ -42,7 +45,7 @@ func (s *Service) fillPool(ctx context.Context, space authority.SpaceID, known d
 	}
 	var dead []identity.DeviceID
 	for _, entry := range s.Mesh.Directory() {
-		if entry.Down && entry.DownFor >= s.ReplaceAfter && slices.Contains(relays, entry.Key) {
+		if entry.Down && entry.DownFor >= repair.DefaultWaits.Urgent && slices.Contains(relays, entry.Key) {
 			dead = append(dead, entry.Key)
 		}
 	}

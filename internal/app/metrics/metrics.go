@@ -17,9 +17,8 @@ import (
 
 // Counters holds the counts that no lower layer keeps. No metric has a person, a space or a path as a label.
 type Counters struct {
-	Grants, Revocations       atomic.Uint64
-	HostsAdded, HostsReplaced atomic.Uint64
-	MissedEvents              atomic.Uint64
+	Grants, Revocations atomic.Uint64
+	MissedEvents        atomic.Uint64
 	// Receipts has how long receipts wait for the disk, and UplinkWaits how long new writes wait to leave.
 	Receipts, UplinkWaits Timing
 

@@ -3,10 +3,13 @@ package operator
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 
 	"harborline/internal/app/contacts"
 	"harborline/internal/app/home"
 	"harborline/internal/app/input"
+	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/schema"
 )
@@ -23,10 +26,12 @@ func (n *Network) Describe() schema.Network {
 	out := schema.Network{MembersOnly: n.Settings.Get().MembersOnly, Peers: []schema.NetworkPeer{}}
 	for _, e := range n.Mesh.Directory() {
 		state := schema.PeerUp
-		if e.Down {
+		if e.Expelled {
+			state = schema.PeerExpelled
+		} else if e.Down {
 			state = schema.PeerDown
 		}
-		out.Peers = append(out.Peers, schema.NetworkPeer{Device: e.Key.String(), Address: e.Address, State: state})
+		out.Peers = append(out.Peers, schema.NetworkPeer{Device: e.Key.String(), Address: e.Address, State: state, Against: e.Against})
 	}
 	for _, peer := range n.Mesh.Awaited() {
 		out.Peers = append(out.Peers, schema.NetworkPeer{Device: peer.Key.String(), Address: peer.Address, State: schema.PeerAdmitted})
@@ -56,12 +61,40 @@ func (n *Network) Admit(_ context.Context, req schema.AdmitRequest) (schema.Netw
 		return schema.NetworkPeer{}, schema.Errorf(schema.CodeInvalid, "cannot admit %q: %v", input.Clip(req.Card), err).
 			WithHint("start the new peer with `harborline serve`, and take its card afterwards")
 	}
-	if err := n.Mesh.AdmitPeer(peer); errors.Is(err, mesh.ErrRosterFull) {
+	if err := n.Mesh.AdmitPeer(peer); errors.Is(err, mesh.ErrRosterFull) || errors.Is(err, mesh.ErrExpelled) {
 		return schema.NetworkPeer{}, schema.Errorf(schema.CodeInvalid, "%v", err)
 	} else if err != nil {
 		return schema.NetworkPeer{}, err
 	}
 	return schema.NetworkPeer{Device: peer.Key.String(), Address: peer.Address, State: schema.PeerAdmitted}, nil
+}
+
+// Expel signs for putting a member out of the network.
+func (n *Network) Expel(_ context.Context, req schema.ExpelRequest) (schema.NetworkPeer, error) {
+	if err := n.needCommunity(); err != nil {
+		return schema.NetworkPeer{}, err
+	}
+	wanted := strings.TrimSpace(req.Peer)
+	if seed, err := mesh.ParseSeed(wanted); err == nil && identity.IsCard(wanted) {
+		wanted = seed.Key.String()
+	}
+	find := func() []schema.NetworkPeer {
+		return slices.DeleteFunc(n.Describe().Peers, func(p schema.NetworkPeer) bool {
+			return p.State == schema.PeerAdmitted || wanted != p.Address && (len(wanted) < input.MinIDPrefix || !strings.HasPrefix(p.Device, wanted))
+		})
+	}
+	found := find()
+	if len(found) != 1 {
+		return schema.NetworkPeer{}, schema.Errorf(schema.CodeNotFound, "%q is not one member of this network", input.Clip(req.Peer)).
+			WithHint("give its ID from `harborline network list`")
+	}
+	key, _ := identity.ParseDeviceID(found[0].Device) // Describe wrote it
+	if err := n.Mesh.Expel(key); errors.Is(err, mesh.ErrCannotExpel) {
+		return schema.NetworkPeer{}, schema.Errorf(schema.CodeInvalid, "%v", err)
+	} else if err != nil {
+		return schema.NetworkPeer{}, err
+	}
+	return append(find(), found...)[0], nil
 }
 
 // SetPolicy chooses whether this peer takes in only community peers that a member has admitted.

@@ -39,7 +39,7 @@ func (s *Service) Settings() schema.Settings {
 	return settings
 }
 
-// SetSettings replaces them. A policy governs new spaces and new writes, and drops nothing already held.
+// SetSettings replaces them. A policy governs new spaces and new writes. Only hosting for nobody moves spaces away.
 func (s *Service) SetSettings(_ context.Context, settings schema.Settings) (schema.Settings, error) {
 	policy := &settings.Policy
 	if policy.Quota < 0 || policy.SpaceQuota < 0 {

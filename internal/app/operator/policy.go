@@ -13,14 +13,14 @@ func Admits(policy schema.Policy, owners []identity.PersonID) bool {
 	anyIn := func(people []string) bool {
 		return slices.ContainsFunc(owners, func(owner identity.PersonID) bool { return slices.Contains(people, owner.String()) })
 	}
-	return !anyIn(policy.Refuse) && (!policy.Restricted || anyIn(policy.HostFor))
+	return !policy.Draining && !anyIn(policy.Refuse) && (!policy.Restricted || anyIn(policy.HostFor))
 }
 
 // HostingOffer is what the directory says of this community peer.
 func HostingOffer(policy schema.Policy, stored int64) mesh.Policy {
 	offer := mesh.Policy{Hosting: mesh.HostAnyone, Room: -1}
 	switch {
-	case policy.Restricted && len(policy.HostFor) == 0:
+	case policy.Draining, policy.Restricted && len(policy.HostFor) == 0:
 		offer.Hosting = mesh.HostNobody
 	case policy.Restricted:
 		offer.Hosting = mesh.HostListed

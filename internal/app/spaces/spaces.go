@@ -84,7 +84,7 @@ func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, discr
 	}
 	space, byHand := genesis.Space(), req.NoHosts || len(hosts) > 0
 	if !byHand {
-		hosts = s.Hosting.FindHosts(ctx, space, genesis.Owners(), mesh.HostCount(1, mesh.Traffic{}), nil)
+		hosts = s.Hosting.FindHosts(ctx, space, genesis.Owners(), s.Hosting.WantedHosts(), nil)
 	}
 	if discreet && len(hosts) == 0 {
 		return schema.Space{}, schema.Errorf(schema.CodeUnavailable, "no community peer has agreed to host the space, and a source talks only to hosts").
@@ -93,7 +93,7 @@ func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, discr
 	if err := ctx.Err(); err != nil { // the search for hosts may have been cut short
 		return schema.Space{}, err
 	}
-	records, err := s.founding(genesis, append(owners, s.Self.Card()), hosts)
+	records, err := s.founding(genesis, append(owners, s.Self.Card()), hosts, byHand)
 	if err != nil {
 		return schema.Space{}, err
 	}
@@ -131,9 +131,9 @@ func (s *Service) charterOf(ctx context.Context, req schema.SpaceRequest) (chart
 	return charter, owners, err
 }
 
-// founding returns a new space's first records: its genesis, its hosts and its owners' devices.
+// founding returns a new space's first records: its genesis, its hosts, their policy and its owners' devices.
 // The hosts come first, so that no device can know of the space without knowing that it needs a lease.
-func (s *Service) founding(genesis *authority.Record, owners, hosts []identity.Card) ([]*authority.Record, error) {
+func (s *Service) founding(genesis *authority.Record, owners, hosts []identity.Card, byHand bool) ([]*authority.Record, error) {
 	g, err := authority.New(genesis)
 	if err != nil {
 		return nil, err
@@ -148,6 +148,11 @@ func (s *Service) founding(genesis *authority.Record, owners, hosts []identity.C
 	}
 	for _, host := range hosts {
 		if err := add(s.Hosting.HostRecords(g, host)); err != nil {
+			return nil, err
+		}
+	}
+	if !byHand {
+		if err := add(s.Hosting.PolicyRecords(g)); err != nil {
 			return nil, err
 		}
 	}

@@ -62,8 +62,7 @@ func (r *Reporter) WriteMetrics(w io.Writer) {
 
 	counter("grants", "Grants issued here.", r.Counters.Grants.Load())
 	counter("revocations", "Revocations issued here.", r.Counters.Revocations.Load())
-	counter("hosts_added", "Hosts added by automatic placement.", r.Counters.HostsAdded.Load())
-	counter("hosts_replaced", "Dead hosts dismissed by automatic placement.", r.Counters.HostsReplaced.Load())
+	counter("host_changes", "Steps of repairs that this host proposed, and most hosts approved.", node.HostChanges)
 	counter("missed_events", "Events dropped because a watcher fell behind.", r.Counters.MissedEvents.Load())
 
 	states := map[schema.SyncState]int{schema.InSync: 0, schema.Comparing: 0, schema.Behind: 0, schema.Offline: 0}

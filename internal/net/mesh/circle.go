@@ -39,7 +39,7 @@ func (c Circle) Farthest(peers []Seed) []Seed {
 func (m *Mesh) Acquaintances() Circle {
 	c, entries := Circle{}, m.Directory()
 	pool := RankHosts(entries, m.person(), [32]byte{})
-	for _, e := range pool[:min(len(pool), ownerPool)] {
+	for _, e := range pool[:min(len(pool), OwnerPool)] {
 		c[e.Key] = Acquainted
 	}
 	for _, key := range m.Homes(m.person()) {

@@ -157,7 +157,7 @@ func TestPlacementSpreadsOwnersAndKeepsEachOnFewHosts(t *testing.T) {
 			load[e.Key]++
 		}
 	}
-	if len(load) != ownerPool {
+	if len(load) != OwnerPool {
 		t.Errorf("one owner's spaces are on %d hosts", len(load))
 	}
 
@@ -166,21 +166,5 @@ func TestPlacementSpreadsOwnersAndKeepsEachOnFewHosts(t *testing.T) {
 	entries[slices.Index(entries, before[0])].Down = true
 	if after := RankHosts(entries, owner, owner); len(after) != 49 || !slices.Contains(after[:minHosts], before[1]) || !slices.Contains(after[:minHosts], before[2]) {
 		t.Error("one death moved more than one host")
-	}
-}
-
-func TestHostCount(t *testing.T) {
-	for _, c := range []struct {
-		devices       int
-		writes, bytes float64
-		want          int
-	}{
-		{0, 0, 0, 3}, {450, 10, 1e4, 3}, {501, 0, 0, 4}, {450, 100, 0, 7}, {450, 10, 1e5, 10}, {45000, 0, 0, maxHosts},
-		{90, 1, 6e3, 3}, {90, 1, 4e4, 4}, {450, 1, 1e5, 17}, {90, 0.1, 4e3, 3},
-		{10, math.NaN(), 0, 3}, {10, math.Inf(1), 0, maxHosts}, {-1, 1, 1, 3},
-	} {
-		if got := HostCount(c.devices, Traffic{c.writes, c.bytes}); got != c.want {
-			t.Errorf("HostCount(%d, %v, %v) = %d, want %d", c.devices, c.writes, c.bytes, got, c.want)
-		}
 	}
 }

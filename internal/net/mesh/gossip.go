@@ -68,7 +68,9 @@ func (g *gossiper) hear(heard []listing) error {
 	if i := slices.IndexFunc(heard, isOwn); i >= 0 {
 		g.refute(&heard[i])
 	}
-	return g.mesh.directory.merge(slices.DeleteFunc(slices.Clone(heard), isOwn))
+	heard = slices.DeleteFunc(slices.Clone(heard), isOwn)
+	g.mesh.expulsions.strike(heard)
+	return g.mesh.directory.merge(heard)
 }
 
 // refute is paced, so that two machines run with one key cannot flood the network with their quarrel.
@@ -123,7 +125,7 @@ func (g *gossiper) search(ctx context.Context) {
 		if seed, ok := pick(append(m.unlistedBootstrap(), m.roster.awaited()...)); ok {
 			m.tasks.start(func(ctx context.Context) { g.join(ctx, seed) })
 		}
-		down := m.directory.view().filter((*listing).down)
+		down := m.directory.view().filter(func(l *listing) bool { return l.down() && !m.expulsions.expelled(l.key()) })
 		if recent := slices.DeleteFunc(slices.Clone(down), func(l listing) bool { return l.Gone }); len(recent) > 0 && rand.N(2) == 0 {
 			down = recent
 		}
@@ -205,7 +207,8 @@ func (g *gossiper) exchange(ctx context.Context, peer Seed) error {
 		r, err := call(ctx, &request{Ping: new(complete)})
 		if err != nil {
 			return err
-		} else if r.Digest == directory.view().digests[complete] {
+		}
+		if g.mesh.expulsions.compare(ctx, call, r.Expulsions); r.Digest == directory.view().digests[complete] {
 			g.mesh.roster.turnedAway.Store(false)
 			return nil
 		}
@@ -213,7 +216,8 @@ func (g *gossiper) exchange(ctx context.Context, peer Seed) error {
 	r, err := call(ctx, &request{Compare: &comparison{Detail: complete, Buckets: directory.view().buckets[complete]}})
 	if err != nil {
 		return err
-	} else if r.Buckets == 0 {
+	}
+	if g.mesh.expulsions.compare(ctx, call, r.Expulsions); r.Buckets == 0 {
 		g.mesh.roster.turnedAway.Store(false)
 		return nil
 	}

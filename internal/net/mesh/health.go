@@ -42,7 +42,7 @@ func (m *Mesh) AskHealth(ctx context.Context) (map[identity.DeviceID][]byte, err
 
 // tellHealth answers only the peers in the directory.
 func (m *Mesh) tellHealth(asker identity.DeviceID) *reply {
-	if m.config.Health == nil || m.directory.view().find(asker) == nil {
+	if m.config.Health == nil || m.directory.view().find(asker) == nil || m.expulsions.expelled(asker) {
 		return &reply{Refusal: errPolicy}
 	}
 	return &reply{Health: m.config.Health()}

@@ -104,6 +104,6 @@ const (
 	promptSeconds = 2
 	// maxSending bounds the notices that are on the network at once.
 	maxSending = 32
-	// maxHosts bounds the hosts that are proposed for one space.
+	// maxHosts bounds the hosts of another network that are introduced at once.
 	maxHosts = 32
 )

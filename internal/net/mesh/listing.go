@@ -44,6 +44,9 @@ type Entry struct {
 	// peer knows within half a minute. A device is told only of a peer that has stayed down for minutes.
 	Down    bool
 	DownFor time.Duration
+	// Against counts the members that have signed for expelling it, and Expelled is set once they are enough. Only a community peer knows.
+	Against  int
+	Expelled bool
 }
 
 // advert is what a community peer signs about itself.

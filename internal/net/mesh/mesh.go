@@ -140,12 +140,13 @@ type Mesh struct {
 	ringing  *rate.Limiter // paces the splices made
 
 	// Only a community peer has these.
-	roster   *roster
-	guests   *guests
-	gossiper *gossiper
-	office   *postOffice
-	relay    *relay
-	pool     *pool
+	roster     *roster
+	expulsions *expulsions
+	guests     *guests
+	gossiper   *gossiper
+	office     *postOffice
+	relay      *relay
+	pool       *pool
 }
 
 // Open reads the peer's saved state. Nothing happens in the background until Run.
@@ -199,6 +200,7 @@ func Open(config Config) (_ *Mesh, err error) {
 func (m *Mesh) openCommunity() (err error) {
 	m.seeds.added = await.NewBell()
 	m.roster, m.guests = openRoster(m), openGuests(m)
+	m.expulsions = &expulsions{mesh: m, list: readCache[[]expulsion](m, m.expulsionsFile())}
 	m.pool, m.relay = &pool{mesh: m}, newRelay(m)
 	if m.office, err = openPostOffice(m); err != nil {
 		return err
@@ -252,9 +254,11 @@ type Status struct {
 	Attached    bool // to a home peer
 	// Unadmitted is set on a community peer that its network turns away.
 	Unadmitted bool
-	Outbox     int // notices not yet acknowledged
-	Mailboxes  int // kept for others
-	Splices    int // relayed for others, or taken by this device
+	// Expelled is set on one that its network has put out.
+	Expelled  bool
+	Outbox    int // notices not yet acknowledged
+	Mailboxes int // kept for others
+	Splices   int // relayed for others, or taken by this device
 }
 
 // Status returns the present state.
@@ -267,7 +271,8 @@ func (m *Mesh) Status() Status {
 		}
 	}
 	if m.office != nil {
-		s.Unadmitted = m.roster.turnedAway.Load()
+		s.Expelled = m.expulsions.expelled(m.config.Device.ID())
+		s.Unadmitted = m.roster.turnedAway.Load() && !s.Expelled
 		m.office.mu.Lock()
 		s.Mailboxes = len(m.office.boxes)
 		m.office.mu.Unlock()

@@ -33,6 +33,8 @@ type request struct {
 	Answer *callToken `cbor:"9,keyasint,omitempty"`
 	// Health asks for the peer's report on itself.
 	Health bool `cbor:"11,keyasint,omitempty"`
+	// Expel passes expulsions on. The reply has the peer's.
+	Expel *expelQuery `cbor:"12,keyasint,omitempty"`
 }
 
 type comparison struct {
@@ -63,6 +65,9 @@ type reply struct {
 	Holds    []tag     `cbor:"6,keyasint,omitempty"` // the mailbox's card and lists
 	Push     *push     `cbor:"7,keyasint,omitempty"`
 	Health   []byte    `cbor:"8,keyasint,omitempty"`
+	// Expulsions is the digest of those that the peer knows of, in a reply to gossip. Expelled lists them.
+	Expulsions digest      `cbor:"9,keyasint,omitempty"`
+	Expelled   []expulsion `cbor:"10,keyasint,omitempty"`
 }
 
 // push is what a home peer tells an attached device unasked.

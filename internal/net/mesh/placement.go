@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"harborline/internal/identity"
@@ -15,38 +14,22 @@ var ErrNoHosts = errors.New("no community peer agreed to host the space")
 
 const (
 	minHosts = 3
-	// One space should ask no more than this of a host, which has others to serve.
-	devicesPerHost    = 500
-	deliveriesPerHost = 10000
-	bytesPerHost      = 50e6 / 8 // a second
-	// burstPerHost bounds the copies of one write, since the last reader waits for all of them to be
-	// sent: 16 ms at 1 Gbit/s. Writes larger than urgentWrite are files, which may take longer.
-	burstPerHost = 2e6
-	urgentWrite  = 64 << 10
-	// steadyWrites is the least rate that says how large a space's writes usually are.
-	steadyWrites = 0.5
-	// ownerPool is how many hosts share the spaces of one owner.
-	ownerPool = 6
+	// safeHosts outlast a second loss during a repair, which a network of largeNetwork peers or more must expect.
+	safeHosts    = 5
+	largeNetwork = 20
+	// OwnerPool is how many hosts share the spaces of one owner.
+	OwnerPool = 6
 	// spareHosts is how many more than were wanted are asked before giving up.
 	spareHosts = 16
 )
 
-// Traffic is what is written to a space in a second.
-type Traffic struct{ Writes, Bytes float64 }
-
-// HostCount returns how many hosts a space should have: enough to carry its audience and its
-// traffic with two of them down.
-func HostCount(devices int, traffic Traffic) int {
-	audience := float64(devices)
-	var burst float64
-	if traffic.Writes >= steadyWrites {
-		burst = audience * min(traffic.Bytes/traffic.Writes, urgentWrite)
+// HostCount returns how many hosts a space should have in a network of so many community peers.
+// Its size and its traffic play no part: relays carry those.
+func HostCount(peers int) int {
+	if peers >= largeNetwork {
+		return safeHosts
 	}
-	needed := math.Ceil(max(audience/devicesPerHost, audience*traffic.Writes/deliveriesPerHost, audience*traffic.Bytes/bytesPerHost, burst/burstPerHost))
-	if !(needed > 1) { // also catches NaN
-		return minHosts
-	}
-	return int(min(needed+minHosts-1, maxHosts))
+	return minHosts
 }
 
 // RankHosts returns the peers that may take a space, best first. It leaves out those that are down,
@@ -63,7 +46,7 @@ func RankHosts(entries []Entry, owner identity.PersonID, salt [32]byte) []Entry 
 		return ranked
 	}
 	open := offering(HostAnyone)
-	slices.SortFunc(open[:min(len(open), ownerPool)], func(a, b Entry) int { return bySpace.compare(a.Key, b.Key) })
+	slices.SortFunc(open[:min(len(open), OwnerPool)], func(a, b Entry) int { return bySpace.compare(a.Key, b.Key) })
 	return append(open, offering(HostListed)...)
 }
 
@@ -73,6 +56,16 @@ func (m *Mesh) ProposeHosts(ctx context.Context, owners []identity.PersonID, sal
 	return m.propose(ctx, owners, n, exclude, func() []Seed { return m.candidates(owners[0], salt) })
 }
 
+// Willing asks some peers in turn whether they would host a space of these owners, and returns the cards of the first n that say yes.
+func (m *Mesh) Willing(ctx context.Context, peers []Entry, owners []identity.PersonID, n int) []identity.Card {
+	seeds := make([]Seed, len(peers))
+	for i, e := range peers {
+		seeds[i] = Seed{e.Key, e.Address}
+	}
+	cards, _ := m.askToHost(ctx, seeds, owners, n) // none is an answer too
+	return cards
+}
+
 func (m *Mesh) propose(ctx context.Context, owners []identity.PersonID, n int, exclude []identity.DeviceID, ranked func() []Seed) ([]identity.Card, error) {
 	if len(owners) == 0 || len(owners) > maxOwners || n < 1 {
 		return nil, fmt.Errorf("hosts are proposed for 1 to %d owners, and at least one at a time", maxOwners)
@@ -80,6 +73,10 @@ func (m *Mesh) propose(ctx context.Context, owners []identity.PersonID, n int, e
 	m.awaitDirectory(ctx)
 	m.refresh(ctx)
 	peers := slices.DeleteFunc(ranked(), func(s Seed) bool { return slices.Contains(exclude, s.Key) })
+	return m.askToHost(ctx, peers, owners, n)
+}
+
+func (m *Mesh) askToHost(ctx context.Context, peers []Seed, owners []identity.PersonID, n int) ([]identity.Card, error) {
 	cards, err := canvass[identity.Card]{
 		peers: peers[:min(len(peers), n+spareHosts)],
 		width: n,

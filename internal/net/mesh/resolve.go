@@ -19,13 +19,14 @@ var ErrNoAddress = errors.New("no address is known for that peer")
 // Directory returns the known community peers, in order of key.
 func (m *Mesh) Directory() []Entry {
 	now, listings := time.Now(), m.directory.view().listings
-	entries := make([]Entry, len(listings))
+	entries, signed := make([]Entry, len(listings)), m.expulsions.all()
 	for i := range listings {
 		l := &listings[i]
 		entries[i] = Entry{
 			Key: l.key(), Address: l.Advert.Address, Hosting: l.Advert.Hosting, Full: l.Advert.Full,
-			Down: l.down(), DownFor: l.downFor(now),
+			Down: l.down(), DownFor: l.downFor(now), Against: against(signed, l.key()),
 		}
+		entries[i].Expelled = entries[i].Against >= ExpelQuorum
 	}
 	return entries
 }

@@ -42,10 +42,15 @@ func (m *Mesh) membersOnly() bool { return m.config.MembersOnly != nil && m.conf
 
 // believes reports whether a peer may add to this one's directory.
 func (r *roster) believes(peer identity.DeviceID) bool {
+	return (!r.mesh.membersOnly() || r.knows(peer)) && !r.mesh.expulsions.expelled(peer)
+}
+
+// knows reports whether a peer is or was a member. An open network has none.
+func (r *roster) knows(peer identity.DeviceID) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_, known := r.members[peer]
-	return known || !r.mesh.membersOnly() || r.mesh.directory.view().find(peer) != nil
+	return r.mesh.membersOnly() && (known || r.mesh.directory.view().find(peer) != nil)
 }
 
 // awaited returns the peers that were admitted, and have yet to be listed.
@@ -104,6 +109,9 @@ func (m *Mesh) AdmitPeer(peer Seed) error {
 		return errors.New("only a community peer admits others")
 	} else if err := checkAddress(peer.Address); err != nil {
 		return err
+	}
+	if m.expulsions.expelled(peer.Key) {
+		return ErrExpelled
 	}
 	err := m.roster.add(peer)
 	if err == nil {

@@ -36,6 +36,8 @@ func (m *Mesh) serve(ctx context.Context, c *wire.Conn) {
 		q, err := receive[request](c)
 		switch {
 		case err != nil:
+		case m.expulsions.expelled(m.config.Device.ID()): // Its devices must find other homes.
+			return
 		case q.Splice != nil && attached == nil:
 			m.relay.connect(ctx, c, q.Splice)
 			return
@@ -65,10 +67,11 @@ func (m *Mesh) respond(asker identity.DeviceID, q *request) (*reply, error) {
 	v := m.directory.view()
 	switch {
 	case q.Ping != nil && *q.Ping <= complete:
-		return &reply{Digest: v.digests[*q.Ping]}, nil
+		return &reply{Digest: v.digests[*q.Ping], Expulsions: m.expulsions.digestFor(*q.Ping)}, nil
 	case q.Compare != nil && q.Compare.Detail <= complete:
 		differing := v.differences(&q.Compare.Buckets, q.Compare.Detail)
-		return &reply{Digest: v.digests[q.Compare.Detail], Buckets: differing, Listings: flipAges(v.filter(differing.covers))}, nil
+		return &reply{Digest: v.digests[q.Compare.Detail], Buckets: differing, Listings: flipAges(v.filter(differing.covers)),
+			Expulsions: m.expulsions.digestFor(q.Compare.Detail)}, nil
 	case len(q.Tell) > 0 && !m.roster.believes(asker):
 		m.guests.add(q.Tell)
 		return &reply{Refusal: errPolicy}, nil
@@ -77,6 +80,9 @@ func (m *Mesh) respond(asker identity.DeviceID, q *request) (*reply, error) {
 		return &reply{Listings: []listing{*m.directory.view().find(m.config.Device.ID())}}, err
 	case q.Host != nil:
 		return m.offerHosting(q.Host.Owners), nil
+	case q.Expel != nil:
+		err := m.expulsions.take(q.Expel.List)
+		return &reply{Expelled: m.expulsions.all()}, err
 	case q.Health:
 		return m.tellHealth(asker), nil
 	case q.Card != nil:

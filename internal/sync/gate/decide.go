@@ -108,6 +108,8 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return allow(v.membership(to) == authority.Member)
 	case *protocol.Forward:
 		return allow(v.Graph != nil && v.Graph.IsRelay(to) && v.leased())
+	case *protocol.Motion, *protocol.Approval:
+		return allow(IsHost(v.Graph, to))
 	case *protocol.Check:
 		return allow(v.mayKnow(to, m.Cuts...) && v.mayKnow(to, m.Changes...))
 	case *protocol.Checked: // Even of a record that the receiver has named, it says that the space has it now.

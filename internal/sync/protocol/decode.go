@@ -118,6 +118,12 @@ func (d *decoder) message(t tag) Message {
 		return d.votes()
 	case tagVoids:
 		return &Voids{IDs: d.recordIDs(MaxRecords)}
+	case tagMotion:
+		return &Motion{Raw: d.Rest()}
+	case tagApproval:
+		m := new(Approval)
+		copy(m.Signature[:], d.Take(len(m.Signature)))
+		return m
 	case tagDismiss:
 		return &Dismiss{IDs: d.recordIDs(MaxRecords)}
 	case tagFeedFrom:

@@ -58,6 +58,8 @@ const (
 	tagDated
 	tagEvidence
 	tagPiece
+	tagMotion
+	tagApproval
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

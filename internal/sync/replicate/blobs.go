@@ -143,7 +143,7 @@ func (sb *spaceBlobs) borrow(e *entry, m *protocol.Item, from *channel) error {
 	e.announceBlobs()
 	sb.came(e)
 	n.Budget.grew()
-	if s.host && sb.absent == 0 {
+	if (s.host || s.n.cfg.Community) && sb.absent == 0 {
 		s.wakeChannels()
 	}
 	return nil

@@ -25,7 +25,7 @@ func allRecords(g *authority.Graph) []*authority.Record {
 }
 
 // consider collects an offered space in memory, and adopts it once its records
-// make this node a host or a relay, if the operator's policy allows.
+// make this node a host, a learner or a relay, if the operator's policy allows.
 func (a *admission) consider(records []*authority.Record) error {
 	c := a.channel
 	n := c.link.n
@@ -58,7 +58,7 @@ func (a *admission) consider(records []*authority.Record) error {
 		c.wake()
 		return nil
 	}
-	if !gate.IsHost(g, n.self) && !g.IsRelay(n.self) && !slices.Contains(g.FormerHosts(), n.self) { // One that is leaving has a vote on that.
+	if !gate.IsHost(g, n.self) && !g.IsRelay(n.self) && !g.IsLearner(n.self) && !slices.Contains(g.FormerHosts(), n.self) { // One that is leaving has a vote on that.
 		return nil
 	}
 	a.dropOffer()

@@ -279,6 +279,10 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.space.evidence.onDated(c, m)
 	case *protocol.Receipt:
 		c.receipts.onReceipt(m)
+	case *protocol.Motion:
+		return c.space.council.onMotion(c, m)
+	case *protocol.Approval:
+		c.space.council.onApproval(c, m)
 	case *protocol.Check:
 		c.checks.onCheck(m)
 	case *protocol.Checked:

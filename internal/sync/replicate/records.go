@@ -169,6 +169,9 @@ func (s *space) extend(records []*authority.Record, from *channel, track func(*a
 		}
 		added = append(added, r)
 		change := s.voting.note(r)
+		if change.IsZero() && how != trackNever {
+			change = s.crossedAppointment(r)
+		}
 		s.tightenings.note(s.graph, r)
 		if status != inForce {
 			s.late.added(r.ID(), status)
@@ -295,7 +298,7 @@ const (
 // reassess brings everything that depends on the graph in line with it.
 func (s *space) reassess(origin origin) {
 	g, self := s.graph, s.n.self
-	was := s.membership
+	was, hosted := s.membership, s.host
 	if s.relaying && !g.IsRelay(self) {
 		s.relay.resign()
 	}
@@ -318,7 +321,10 @@ func (s *space) reassess(origin origin) {
 		sc.setHeld(held)
 	}
 	for _, c := range s.channels {
-		c.reassess()
+		betweenHosts := hosted && c.host
+		if c.reassess(); s.host && c.host && !betweenHosts && c.records.heard { // Each may now need the other's word for its lease.
+			c.lease.renewSoon()
+		}
 	}
 	s.routes.members = nil
 	s.reroute()

@@ -73,6 +73,9 @@ func (rt *routes) choose() {
 		for _, host := range s.graph.Hosts() {
 			rt.join(host, protocol.Full, hostBackoff)
 		}
+		for _, learner := range s.graph.Learners() { // It fetches as a device does, once it has been told of the space.
+			rt.join(learner, protocol.Quiet, hostBackoff)
+		}
 		for _, host := range s.pending.voters().Changing { // One that is leaving still has a vote on that.
 			if !s.graph.IsHost(host) {
 				rt.join(host, protocol.Quiet, hostBackoff)

@@ -52,6 +52,7 @@ type space struct {
 
 	// Authority and freshness.
 	standing    standing
+	council     council
 	newcomers   newcomers
 	pending     pendingRecords
 	voting      voting
@@ -88,6 +89,7 @@ type space struct {
 func newSpace(n *Node, id authority.SpaceID) *space {
 	s := &space{n: n, id: id, fresh: freshness.NewCopy(n.born, n.now, n.disk.wasLost())}
 	s.standing.space, s.newcomers.space, s.pending.space, s.review.space, s.recordTurn.space = s, s, s, s, s
+	s.council.space = s
 	s.expiries.space, s.voting.space, s.late.space, s.tightenings.space = s, s, s, s
 	s.routes.space, s.steering.space, s.relay.space = s, s, s
 	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.expected.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s

@@ -249,6 +249,8 @@ func (sg *standing) withBlobs(st protocol.Standing) protocol.Standing {
 	switch {
 	case s.host && s.blobs.absent > 0:
 		return st&^(protocol.Current|protocol.Lagging) | protocol.CatchingUp
+	case s.filledLearner():
+		return st | protocol.Current
 	case !s.host && s.n.Budget.light:
 		return st | protocol.Light
 	case !s.host && s.n.Budget.roomy():

@@ -306,6 +306,8 @@ type Stats struct {
 	// The rest count from the start. Refused items were not stored, and a failover
 	// is a device leaving a host that failed it.
 	ItemsSent, ItemsReceived, BlobsSent, BlobsReceived, Refused, Failovers uint64
+	// HostChanges are the motions of this host's that were carried.
+	HostChanges uint64
 }
 
 // Stats returns the node's totals.

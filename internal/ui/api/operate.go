@@ -29,6 +29,12 @@ func operatorRoutes() []route {
 		post("/v1/settings", "Replace the settings", func(p *peer.Peer, ctx context.Context, req client.Settings) (client.Settings, error) {
 			return p.Operator.SetSettings(ctx, req)
 		}),
+		get("/v1/drain", "How far a community peer has got with emptying itself", nil,
+			func(c *call) (client.Drain, error) { return c.peer.Drain.Progress(), nil }),
+		post("/v1/drain", "Move every space off a community peer, or stop that",
+			func(p *peer.Peer, ctx context.Context, req client.DrainRequest) (client.Drain, error) {
+				return p.Drain.Set(ctx, req)
+			}),
 		get("/v1/network", "The community peers that this peer knows of",
 			[]param{{"health", "true: on a community peer, add what each says of itself.", false}},
 			func(c *call) (client.Network, error) {
@@ -41,6 +47,10 @@ func operatorRoutes() []route {
 		post("/v1/network/admit", "Make another community peer a member of the network",
 			func(p *peer.Peer, ctx context.Context, req client.AdmitRequest) (client.NetworkPeer, error) {
 				return p.Network.Admit(ctx, req)
+			}),
+		post("/v1/network/expel", "Sign for putting a member out of the network",
+			func(p *peer.Peer, ctx context.Context, req client.ExpelRequest) (client.NetworkPeer, error) {
+				return p.Network.Expel(ctx, req)
 			}),
 		post("/v1/network/policy", "Choose whether community peers need admitting",
 			func(p *peer.Peer, ctx context.Context, req client.NetworkPolicy) (client.Network, error) {

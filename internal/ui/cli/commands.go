@@ -67,7 +67,8 @@ type commands struct {
 	Status   statusCmd   `cmd:"" group:"Upkeep" help:"Show how each space stands, and what is unsaved."`
 	Settings settingsCmd `cmd:"" group:"Upkeep" help:"Show or change settings, such as whom to host for."`
 	Host     hostCmd     `cmd:"" group:"Upkeep" help:"List, add and remove a space's hosts."`
-	Network  networkCmd  `cmd:"" group:"Upkeep" help:"List the community peers, and admit new ones."`
+	Network  networkCmd  `cmd:"" group:"Upkeep" help:"List the community peers and their health, and admit or expel one."`
+	Drain    drainCmd    `cmd:"" group:"Upkeep" help:"Move every space off this community peer, and say when it is safe to switch off."`
 	Verify   verifyCmd   `cmd:"" group:"Upkeep" help:"Rehash the store and repair it from peers."`
 	Blobs    blobsCmd    `cmd:"" group:"Upkeep" help:"List the hashes of all blobs held."`
 	Fetch    fetchCmd    `cmd:"" group:"Upkeep" help:"Ask one peer for one blob's ciphertext."`

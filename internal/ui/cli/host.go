@@ -11,7 +11,7 @@ type hostCmd struct {
 	Relays  hostRelaysCmd  `cmd:"" help:"List the peers that may pass a large space's new writes on to its readers."`
 	Add     hostAddCmd     `cmd:"" help:"Make a community peer a host. For owners."`
 	Remove  hostRemoveCmd  `cmd:"" help:"Dismiss a host or a relay. For owners."`
-	Auto    hostAutoCmd    `cmd:"" help:"Let the owners' devices choose the hosts again."`
+	Auto    hostAutoCmd    `cmd:"" help:"Have the hosts chosen automatically again, and replace each other. For owners."`
 	Abandon hostAbandonCmd `cmd:"" help:"Give up hosts that are gone for good, when too few are left to confirm it. For owners."`
 	Release hostReleaseCmd `cmd:"" help:"On a host, serve a space whose other hosts are gone for good."`
 }

@@ -12,6 +12,7 @@ type networkCmd struct {
 	List   networkListCmd   `cmd:"" help:"List the community peers that this peer knows of."`
 	Health networkHealthCmd `cmd:"" help:"On a community peer: show every community peer's version, load and troubles."`
 	Admit  networkAdmitCmd  `cmd:"" help:"On a community peer: admit another community peer to the network."`
+	Expel  networkExpelCmd  `cmd:"" help:"On a community peer: sign for putting a member out of the network. It takes two."`
 	Close  networkCloseCmd  `cmd:"" help:"On a community peer: take in only those that a member has admitted."`
 	Open   networkOpenCmd   `cmd:"" help:"On a community peer: take in any community peer, which opens the whole network."`
 }
@@ -25,7 +26,7 @@ func (networkListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	return e.result(network, func() {
 		table(e, network.Peers, "No community peer is known.", func(p client.NetworkPeer) []string {
-			return []string{p.Device, p.Address, string(p.State)}
+			return []string{p.Device, p.Address, marks(string(p.State), when(p.Against > 0 && p.State != client.PeerExpelled, "a member has signed to expel it"))}
 		})
 	})
 }
@@ -76,6 +77,33 @@ func (a networkAdmitCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 	}
 	return e.result(peer, func() {
 		e.say("Admitted the peer at %s. It can now be chosen as a host, and admit others.", peer.Address)
+	})
+}
+
+type networkExpelCmd struct {
+	Peer string `arg:"" help:"Its card, or its ID from \"network list\"."`
+	Yes  bool   `short:"y" help:"Do not ask."`
+}
+
+func (x networkExpelCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	who, err := e.pasted(x.Peer)
+	if err == nil && !x.Yes {
+		err = e.confirm(ctx, "A signature cannot be taken back. Sign for expelling that peer?")
+	}
+	if err != nil {
+		return err
+	}
+	peer, err := c.ExpelPeer(ctx, who)
+	if err == nil && peer.State != client.PeerExpelled {
+		err = client.Errorf(client.CodeTimeout, "signed, but the peer is not expelled yet").
+			WithHint("a second member's operator must run `harborline network expel %s`", peer.Device)
+	}
+	return changed(err, func() error {
+		return e.result(peer, func() {
+			if peer.State == client.PeerExpelled {
+				e.say("The peer at %s is expelled. Its spaces move to other hosts, unless their owners named it.", peer.Address)
+			}
+		})
 	})
 }
 

@@ -3,20 +3,23 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"time"
 
+	"harborline/client"
 	"harborline/internal/peer"
 	"harborline/internal/ui/launcher"
 )
 
 type serveCmd struct {
-	Listen      string     `placeholder:"ADDR" help:"Where to accept connections, as HOST:PORT; \"off\"; or \"auto\", the default, which on a device differs on each network."`
-	Advertise   string     `placeholder:"ADDR" help:"The address that other peers dial, if it differs."`
-	Peer        []string   `placeholder:"CARD" sep:"none" help:"A community peer to join the network through. Repeatable."`
-	Proxy       string     `placeholder:"ADDR" help:"A SOCKS5 proxy for every connection, as IP:PORT, or \"off\"."`
-	SourceProxy string     `placeholder:"ADDR" help:"A SOCKS5 proxy for the connections of sources' spaces only, or \"off\"."`
-	Metrics     string     `placeholder:"ADDR" help:"Where to serve /metrics and /healthz, or \"off\"."`
-	Gateway     string     `placeholder:"ADDR" help:"Where to serve the public documents that this peer hosts over HTTP, or \"off\"."`
-	LogLevel    slog.Level `placeholder:"LEVEL" default:"info" help:"debug, info, warn or error."`
+	Listen       string        `placeholder:"ADDR" help:"Where to accept connections, as HOST:PORT; \"off\"; or \"auto\", the default, which on a device differs on each network."`
+	Advertise    string        `placeholder:"ADDR" help:"The address that other peers dial, if it differs."`
+	Peer         []string      `placeholder:"CARD" sep:"none" help:"A community peer to join the network through. Repeatable."`
+	Proxy        string        `placeholder:"ADDR" help:"A SOCKS5 proxy for every connection, as IP:PORT, or \"off\"."`
+	SourceProxy  string        `placeholder:"ADDR" help:"A SOCKS5 proxy for the connections of sources' spaces only, or \"off\"."`
+	Metrics      string        `placeholder:"ADDR" help:"Where to serve /metrics and /healthz, or \"off\"."`
+	Gateway      string        `placeholder:"ADDR" help:"Where to serve the public documents that this peer hosts over HTTP, or \"off\"."`
+	ReplaceAfter time.Duration `placeholder:"TIME" help:"On a community peer: how long a fellow host may be down before this one agrees to replace it. Not remembered. The default is 24h, or 10m where one more failure would pause the space."`
+	LogLevel     slog.Level    `placeholder:"LEVEL" default:"info" help:"debug, info, warn or error."`
 	unlockFlags
 }
 
@@ -25,6 +28,9 @@ func (serveCmd) Help() string {
 }
 
 func (s serveCmd) Run(ctx context.Context, e *env) error {
+	if s.ReplaceAfter < 0 {
+		return client.Errorf(client.CodeInvalid, "--replace-after cannot be negative")
+	}
 	home, err := e.homeDir()
 	if err != nil {
 		return err
@@ -38,17 +44,18 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 		return err
 	}
 	config := peer.Config{
-		Home:        home,
-		Listen:      s.Listen,
-		Advertise:   s.Advertise,
-		Peers:       peers,
-		Proxy:       s.Proxy,
-		SourceProxy: s.SourceProxy,
-		Metrics:     s.Metrics,
-		Gateway:     s.Gateway,
-		Passphrase:  passphrase,
-		Version:     e.build().Version,
-		Log:         slog.New(slog.NewTextHandler(e.Stderr, &slog.HandlerOptions{Level: s.LogLevel})),
+		Home:         home,
+		Listen:       s.Listen,
+		Advertise:    s.Advertise,
+		Peers:        peers,
+		Proxy:        s.Proxy,
+		SourceProxy:  s.SourceProxy,
+		Metrics:      s.Metrics,
+		Gateway:      s.Gateway,
+		Passphrase:   passphrase,
+		ReplaceAfter: s.ReplaceAfter,
+		Version:      e.build().Version,
+		Log:          slog.New(slog.NewTextHandler(e.Stderr, &slog.HandlerOptions{Level: s.LogLevel})),
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -54,7 +54,7 @@ func (s settingsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	return e.result(settings, func() {
 		policy := settings.Policy
-		hostFor := cmp.Or(when(!policy.Restricted, "anyone"), strings.Join(policy.HostFor, " "), "nobody")
+		hostFor := cmp.Or(when(policy.Draining, "nobody, while it drains"), when(!policy.Restricted, "anyone"), strings.Join(policy.HostFor, " "), "nobody")
 		table(e, [][]string{
 			{"follow-strangers", strconv.FormatBool(settings.FollowStrangers)},
 			{"budget", cmp.Or(when(settings.Budget > 0, size(settings.Budget)), "none")},

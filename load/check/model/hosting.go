@@ -72,7 +72,7 @@ func (s *Space) backersOf(n *Node) []*Node {
 			approving, backers = approving+1, append(backers, own...)
 		}
 	}
-	if 2*approving > hosts {
+	if approving >= 2 && 2*approving > hosts {
 		n.backers = backers
 	}
 	return n.backers

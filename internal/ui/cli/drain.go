@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/base/await"
+)
+
+const (
+	// drainPoll is how often a drain's progress is looked at.
+	drainPoll = time.Second
+	// drainStuckLooks is how many looks in a row must find every space stuck. A peer that has just started finds most so.
+	drainStuckLooks = 10
+)
+
+type drainCmd struct {
+	Cancel bool `help:"Host again. Spaces that have moved stay where they are."`
+}
+
+func (drainCmd) Help() string {
+	return "The other hosts of each space fill a replacement, and then dismiss this peer. That goes on after Ctrl-C, and after a restart."
+}
+
+func (d drainCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	progress, err := c.SetDrain(ctx, client.DrainRequest{Cancel: d.Cancel})
+	if err != nil {
+		return err
+	}
+	if d.Cancel {
+		return e.result(progress, func() {
+			e.say("The drain is cancelled.%s", when(progress.Draining, " Spaces go on leaving while this peer hosts for nobody: see `harborline settings`."))
+		})
+	}
+	for told, stuckLooks := 0, 0; progress.Draining && !progress.Safe && stuckLooks < drainStuckLooks; stuckLooks++ {
+		if progress.Spaces != told {
+			told = progress.Spaces
+			e.note("Still to move: %s, with %s.", count(progress.Spaces, "space"), size(progress.Bytes))
+		}
+		if len(progress.Stuck) < progress.Spaces {
+			stuckLooks = 0
+		}
+		if await.Sleep(ctx, drainPoll) != nil {
+			return client.Errorf(client.CodeTimeout, "the drain goes on, and it is not yet safe to switch off").WithHint("run `harborline drain` again to see its progress")
+		}
+		if progress, err = c.Drain(ctx); err != nil {
+			return err
+		}
+	}
+	var unfinished error
+	if !progress.Safe {
+		unfinished = client.Errorf(client.CodeTimeout, "it is not safe to switch off: %s cannot move", count(progress.Spaces, "space")).
+			WithHint("keep this peer on, and run `harborline drain` again once that is mended")
+	}
+	return changed(unfinished, func() error {
+		return e.result(progress, func() {
+			for _, s := range progress.Stuck {
+				e.say("%s: %s", s.Space, s.Reason)
+			}
+			if progress.Safe {
+				e.say("Every space has moved. It is safe to switch off.")
+			}
+		})
+	})
+}

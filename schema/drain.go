@@ -1,0 +1,26 @@
+package schema
+
+// DrainRequest starts moving every space off a community peer, or stops that.
+type DrainRequest struct {
+	Cancel bool `json:"cancel,omitempty"`
+}
+
+// Drain is how far a community peer has got with emptying itself.
+type Drain struct {
+	// Draining is set while the peer asks to be replaced.
+	Draining bool `json:"draining"`
+	// Safe is set once no space depends on it, so that it can be switched off.
+	Safe bool `json:"safe"`
+	// Spaces counts those that still do, and Bytes what it holds of them.
+	Spaces int   `json:"spaces"`
+	Bytes  int64 `json:"bytes"`
+	// Stuck are those that will not move unless someone acts.
+	Stuck []StuckSpace `json:"stuck"`
+}
+
+// StuckSpace is a space that cannot move off a peer, and why.
+type StuckSpace struct {
+	Space  string   `json:"space"`
+	Owners []string `json:"owners"`
+	Reason string   `json:"reason"`
+}
