@@ -3,12 +3,12 @@ package note
 import (
 	"strconv"
 	"strings"
+
+	"harborline/internal/content/vault"
 )
 
 // TimesPerPage keeps a page small, since it is written again with each change.
 const TimesPerPage = 32
-
-const timesTopic = "times/"
 
 // Times is a page of one device's word on when it changed who has access to a scope.
 // The records have no times, so that hosts keep none.
@@ -28,7 +28,7 @@ type Time struct {
 type ShortID [12]byte
 
 // Topic implements [Note].
-func (t Times) Topic() string { return timesTopic + strconv.Itoa(t.Page) }
+func (t Times) Topic() string { return vault.TimesTopic + strconv.Itoa(t.Page) }
 
 // IsTimes reports whether a topic is that of a page of times.
-func IsTimes(topic string) bool { return strings.HasPrefix(topic, timesTopic) }
+func IsTimes(topic string) bool { return strings.HasPrefix(topic, vault.TimesTopic) }

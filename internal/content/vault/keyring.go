@@ -52,6 +52,8 @@ type keyring struct {
 	// tips is in order of opening. It is replaced, never modified.
 	tips   []*tip
 	locked []*epoch
+	// sealing has, for an epoch that has yet to come, the open ones that seal it.
+	sealing map[item.ID][]*epoch
 	// closedAt is when an epoch was last found to be closed, and unlisted are the closed ones that hold up a document.
 	closedAt time.Time
 	unlisted []item.ID
@@ -100,7 +102,7 @@ func (s *scope) withKeys(fn func(*keyring)) {
 // loadKeys opens the newest epochs first, because each opens those before it.
 func (s *scope) loadKeys() {
 	k := &s.keys
-	k.epochs = map[item.ID]*epoch{}
+	k.epochs, k.sealing = map[item.ID]*epoch{}, map[item.ID][]*epoch{}
 	var all []*epoch
 	for _, id := range s.v.node.Reader.Items(s.Space, s.ID, item.Epoch) {
 		if it, err := s.item(item.Epoch, id); err == nil {
@@ -178,10 +180,28 @@ func (k *keyring) register(it *item.Item) *epoch {
 func (s *scope) admit(it *item.Item) {
 	k := &s.keys
 	if e := k.register(it); e != nil {
+		s.openByLater(e, it)
 		if s.tryAll(e, it); e.secret == nil {
 			s.lock(e)
 		}
 	}
+}
+
+// openByLater opens an epoch that has come after one that seals it.
+func (s *scope) openByLater(e *epoch, it *item.Item) {
+	k := &s.keys
+	for _, later := range k.sealing[e.id] {
+		laterItem, sealed, err := s.sealedEpoch(later.id, nil)
+		if err != nil || e.secret != nil {
+			continue
+		}
+		link := sealed.Links[slices.Index(laterItem.Parents, e.id)]
+		if secret, err := s.domain(seal.ForEpoch).OpenLink(e.commitment, link, later.secret); err == nil {
+			s.open(e, secret, it)
+			k.tips = slices.DeleteFunc(k.tips, func(t *tip) bool { return t.id == e.id }) // The list is a new one.
+		}
+	}
+	delete(k.sealing, e.id)
 }
 
 // epoch returns an epoch of the locked keyring, open if it can be, or nil. The
@@ -267,6 +287,7 @@ func (s *scope) open(first *epoch, secret *seal.Secret, it *item.Item) {
 		for i, link := range sealed.Links {
 			parent := k.epochs[later.Parents[i]]
 			if parent == nil {
+				k.sealing[later.Parents[i]] = append(k.sealing[later.Parents[i]], e)
 				continue
 			}
 			old, err := s.domain(seal.ForEpoch).OpenLink(parent.commitment, link, e.secret)

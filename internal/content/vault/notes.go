@@ -41,9 +41,9 @@ type noteIndex struct {
 }
 
 type heldNote struct {
-	id    item.ID
-	time  int64
-	value []byte
+	id, epoch item.ID
+	time      int64
+	value     []byte
 }
 
 // noteOverhead estimates a note's place in the index, in bytes.
@@ -100,7 +100,7 @@ func (s *scope) indexNote(it *item.Item, note seal.Note) {
 	if x.topics[note.Topic] == nil {
 		x.topics[note.Topic] = map[identity.DeviceID]heldNote{}
 	}
-	x.topics[note.Topic][it.Author] = heldNote{it.ID, note.Time, note.Value}
+	x.topics[note.Topic][it.Author] = heldNote{it.ID, it.Epoch, note.Time, note.Value}
 	x.byAuthor[it.Author] += grown
 	x.bytes += int64(grown)
 	s.v.indexBytes.Add(int64(grown))

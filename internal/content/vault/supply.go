@@ -3,6 +3,7 @@ package vault
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
@@ -134,6 +135,10 @@ func (s *scope) cover(devices []identity.DeviceID, bulk bool) error {
 	if devices = slices.Compact(codec.SortIDs(devices)); len(devices) == 0 {
 		return nil
 	}
+	inUse := func() []*tip { return nil }
+	if len(devices) <= fewDevices && !bulk {
+		inUse = sync.OnceValue(s.epochsInUse)
+	}
 	for _, t := range s.tips() {
 		_, sealed, err := s.sealedEpoch(t.id, nil)
 		if err != nil {
@@ -144,7 +149,7 @@ func (s *scope) cover(devices []identity.DeviceID, bulk bool) error {
 		inParallel(len(devices), 4, func(i int) {
 			key, reads := s.readerKey(devices[i], t)
 			if reads && !slices.Contains(inline, seal.AddressOf(key)) && len(s.v.node.Reader.Envelopes(s.Space, t.id, devices[i])) == 0 {
-				failures[i] = s.sendEnvelope(t, devices[i], bulk)
+				failures[i] = s.sendTip(t, inUse(), devices[i], bulk)
 			}
 		})
 		if i := slices.IndexFunc(failures, func(err error) bool { return err != nil }); i >= 0 {
@@ -179,7 +184,7 @@ func (s *scope) answer(r request) error {
 			return !may || s.sentBefore(t.id, r.device)
 		})
 		for _, t := range group {
-			if err := s.sendEnvelope(t, r.device, false); err != nil {
+			if err := s.sendEnvelope(t, nil, r.device, false); err != nil {
 				return err
 			}
 		}
@@ -211,14 +216,27 @@ func (s *scope) readerKey(device identity.DeviceID, t *tip) (key identity.Encryp
 
 var errNoEnvelope = errors.New("the device may not read, or its key is unusable")
 
+// sendTip seals a tip to a device, after the earlier epochs that are in use.
+func (s *scope) sendTip(t *tip, inUse []*tip, to identity.DeviceID, bulk bool) error {
+	var named []item.ID
+	for _, earlier := range inUse {
+		if named = append(named, earlier.id); len(s.v.node.Reader.Envelopes(s.Space, earlier.id, to)) == 0 {
+			if err := s.sendEnvelope(earlier, nil, to, bulk); err != nil {
+				return err
+			}
+		}
+	}
+	return s.sendEnvelope(t, named, to, bulk)
+}
+
 // sendEnvelope is the only place where a key goes to one more device.
-func (s *scope) sendEnvelope(t *tip, to identity.DeviceID, bulk bool) error {
+func (s *scope) sendEnvelope(t *tip, inUse []item.ID, to identity.DeviceID, bulk bool) error {
 	_, err := s.publish(item.Envelope, nil, bulk, func(body *item.Body) (err error) {
 		key, reads := s.readerKey(to, t)
 		if !reads {
 			return errNoEnvelope
 		}
-		body.Epoch, body.To = t.id, to
+		body.Epoch, body.To, body.Parents = t.id, to, inUse
 		if body.Sealed, err = t.secret.Envelope(key); err != nil {
 			return errNoEnvelope
 		}

@@ -98,6 +98,7 @@ type Body struct {
 	// To is the addressee of an Envelope.
 	To identity.DeviceID
 	// Parents are a Version's parent versions, the epochs that an Epoch seals, or the Salvage that another continues.
+	// An Envelope can name with them the earlier epochs that are in use.
 	Parents []ID
 	// Needs are other items of the same resource whose blobs a Version or Part
 	// relies on, or the versions that a Vouch speaks for. An Erasure names the salvage that
@@ -169,8 +170,8 @@ func (b *Body) check() error {
 		problem = "an addressee is missing or out of place"
 	case !b.Kind.OfDocument() && (b.Nonce != [32]byte{} || len(b.Blobs) > 0):
 		problem = "only documents have a nonce and blobs"
-	case len(b.Parents) > 0 && b.Kind != Version && b.Kind != Epoch && b.Kind != Salvage:
-		problem = "only versions, epochs and salvage have parents"
+	case len(b.Parents) > 0 && b.Kind != Version && b.Kind != Epoch && b.Kind != Envelope && b.Kind != Salvage:
+		problem = "only versions, keys and salvage have parents"
 	case len(b.Needs) > 0 && b.Kind.OfKeys():
 		problem = "keys and notes need no other items"
 	case len(b.Sealed) > 0 && (b.Kind == Vouch || b.Kind == Erased):

@@ -78,6 +78,7 @@ func (sc *scope) tickEnvelopes() {
 		s.envelopes[at] = slices.DeleteFunc(list, func(e *entry) bool {
 			if sc.isSpent(at.epoch.id, at.to, e.rank) {
 				e.leave()
+				delete(sc.keyLinks.named, e)
 				job.refs = append(job.refs, e.ref)
 			}
 			return e.erased

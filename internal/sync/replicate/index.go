@@ -123,6 +123,7 @@ type contents struct {
 	owesVouches bool
 	erasures    erasures
 	spent       spentEnvelopes
+	keyLinks    keyLinks
 }
 
 // itemSet is the items that one digest covers.
@@ -189,6 +190,9 @@ func (s *space) lacking(it *item.Item) (missing []item.ID, err error) {
 	if it.Epoch != (item.ID{}) {
 		need([]item.ID{it.Epoch}, item.Epoch)
 	}
+	if it.Kind.OfKeys() { // The other epochs that it names are of no use in opening it, and may follow.
+		return missing, err
+	}
 	parents, needs := s.withoutGhosts(it)
 	need(parents, it.Kind)
 	if it.Kind == item.Vouch {
@@ -244,6 +248,9 @@ func (s *space) insert(st stored) *entry {
 	case item.Epoch:
 		sc.spent.addEpoch(e, it.Parents)
 	case item.Note:
+	}
+	if it.Kind.OfKeys() {
+		sc.keyLinks.add(e, it)
 	}
 	s.account(e, 1)
 	return e

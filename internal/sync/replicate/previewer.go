@@ -15,9 +15,10 @@ import (
 type previewStage uint8
 
 const (
-	// sendingKeys sends the items that belong to no document, but for thinnings, which can be long and change no head.
+	// sendingKeys sends the items that belong to no document, but for thinnings, which can be long and change no head, and old keys.
 	sendingKeys previewStage = iota
 	listingDocuments
+	sendingOldKeys
 	sendingThinnings
 	sendingTombs
 	sendingHistory
@@ -33,6 +34,7 @@ type previewer struct {
 	// nextKey is a seq, and nextDocument a place among the scope's documents.
 	nextKey      uint64
 	nextDocument int
+	old          oldKeys
 	// tombs are the archived thinnings that have yet to be sent.
 	tombs tombScan
 	// changed are the documents to describe again.
@@ -69,8 +71,9 @@ func (b *backlog) worthPreviewing(f *shortfall) bool {
 		return false
 	}
 	var all, heads int
+	old := sc.oldKeysOf(c.link.peer)
 	for _, e := range f.sorted {
-		if e.doc == nil && !e.thins() {
+		if e.doc == nil && !e.thins() && !old.has(e) {
 			continue
 		}
 		if all += e.listedSize(); e.doc != nil && slices.Contains(e.doc.heads, e) {
@@ -97,13 +100,13 @@ func (b *backlog) preview(f *shortfall) {
 			}
 		}
 	}
-	f.preview, f.large = &previewer{channel: b.channel, lacks: f, owedSince: b.channel.link.n.now}, true
+	f.preview, f.large = &previewer{channel: b.channel, lacks: f, old: f.set.scope.oldKeysOf(b.channel.link.peer), owedSince: b.channel.link.n.now}, true
 }
 
 // inherit follows a comparison that ended while the preview was under way, and may have found more keys missing.
 func (p *previewer) inherit(f *shortfall) {
 	p.lacks, f.preview, f.large = f, p, true
-	p.stage, p.nextKey = sendingKeys, 0
+	p.stage, p.nextKey, p.old = sendingKeys, 0, f.set.scope.oldKeysOf(p.channel.link.peer)
 }
 
 func (b *backlog) previewOf(sc *scope) *previewer {
@@ -161,16 +164,20 @@ func (p *previewer) queue() (history bool) {
 	}
 	switch {
 	case p.stage == sendingKeys:
-		p.queueKeys(func(e *entry) bool { return !e.thins() })
+		p.queueKeys(func(e *entry) bool { return !e.thins() && !p.old.has(e) })
 	case len(p.changed) > 0 && p.complete:
 		p.queueChanges()
 		p.queueAsked() // Or a steady stream of writes would hold it up.
-	case len(p.asked) > 0:
+	case len(p.asked) > 0 && len(p.old.unsent) == 0:
 		p.queueAsked()
 	case p.stage == listingDocuments:
 		p.queueList()
 	case !p.complete:
 		p.queueChanges()
+	case p.stage == sendingOldKeys:
+		if p.queueOldKeys(); len(p.old.unsent) == 0 {
+			p.stage++
+		}
 	case p.stage == sendingThinnings:
 		p.queueKeys((*entry).thins)
 		p.tombs = scanTombs(p.lacks.set.scope.documents)
@@ -206,6 +213,16 @@ func (p *previewer) queueKeys(wanted func(*entry) bool) {
 	} else {
 		p.stage, p.nextKey = p.stage+1, 0
 	}
+}
+
+// queueOldKeys queues a page of the old epochs. The notes under them go with the history.
+func (p *previewer) queueOldKeys() {
+	page, seen := p.lacks.takeAhead(p.old.unsent, func(*entry) bool { return true })
+	for _, e := range page {
+		p.lacks.markSent(e.id)
+	}
+	p.old.unsent = p.old.unsent[seen:]
+	p.channel.backlog.queuePage(p.lacks, page, true)
 }
 
 // queueList describes a page of the documents of which the device lacks a head.
@@ -270,6 +287,9 @@ func (p *previewer) describe(page *describing, d *document) {
 // queueAsked queues a page of the first history that was asked for, which then goes to the back.
 func (p *previewer) queueAsked() {
 	if len(p.asked) == 0 {
+		return
+	} else if len(p.old.unsent) > 0 { // A history may be under any of them.
+		p.queueOldKeys()
 		return
 	}
 	f, ask := p.lacks, p.asked[0]
