@@ -37,14 +37,24 @@ func TestARelayGetsOnlyDocumentsAndOnlyUnderALease(t *testing.T) {
 	lapsed.Lease = lease(false)
 	forward := &protocol.Forward{To: s.reporter.ID(), IDs: []item.ID{live.Item.ID}}
 	s.expect(forward)
-	carried := []protocol.Message{live, of(item.Version, 0), forward}
-	for _, m := range carried {
-		if with, without := gate.Decide(relay.ID(), s.view(), m), gate.Decide(relay.ID(), lapsed, m); with != gate.Send || without == gate.Send {
+	old := of(item.Version, 0)
+	carried := map[protocol.Message]gate.Verdict{live: gate.Wait, old: gate.Wait, forward: gate.Drop}
+	for m, unleased := range carried {
+		if with, without := gate.Decide(relay.ID(), s.view(), m), gate.Decide(relay.ID(), lapsed, m); with != gate.Send || without != unleased {
 			t.Errorf("%T: verdict %d with a lease, and %d without", m, with, without)
 		}
 	}
+	paused := s.view()
+	if paused.Paused = true; gate.Decide(relay.ID(), paused, old) != gate.Wait {
+		t.Error("a sender that lacks records gives a relay a stored version")
+	}
+	for kind := item.Version; kind <= item.Erased; kind++ {
+		if sent := s.view().Foresee(relay.ID(), s.desk, kind, true) == gate.Send; sent != (kind == item.Version || kind == item.Part) {
+			t.Errorf("an item of kind %d is sent: %t", kind, sent)
+		}
+	}
 	s.remove(relay)
-	for _, m := range carried {
+	for m := range carried {
 		if got := gate.Decide(relay.ID(), s.view(), m); got != gate.Drop {
 			t.Errorf("%T after its removal: verdict %d", m, got)
 		}
