@@ -82,7 +82,7 @@ func TestAHostIsNotCurrentOnTheWordOfOneThatOnlyHintedAtAnImport(t *testing.T) {
 		}
 		return true
 	}
-	photo := n.writeSized(n.ada, "photo", 600_000)
+	photo := n.writeSized(n.ada, "photo", 1_200_000)
 	w.run(15 * time.Second) // The watch checks every answer meanwhile.
 	if !photo.isSaved() || late.stored[photo.entry.Version] != 0 {
 		t.Fatal("the late host was not left behind, so the test shows nothing")

@@ -97,10 +97,10 @@ func TestKnowingAnIDGrantsNothing(t *testing.T) {
 				t.Errorf("%s can tell a real hash from a made-up one", as)
 			}
 		}
-		for _, live := range []uint64{0, 1} {
+		for _, priority := range []protocol.Priority{protocol.Later, protocol.Soon, protocol.Sooner} {
 			madeUp := item.ID{1}
-			refusal := bytes.ReplaceAll(p.answers(1, &protocol.WantBlobs{Live: live, IDs: []item.ID{madeUp}}), madeUp[:], doc.Version[:])
-			if got := p.answers(1, &protocol.WantBlobs{Live: live, IDs: []item.ID{doc.Version}}); !bytes.Equal(got, refusal) || as != n.ada && len(got) > 0 {
+			refusal := bytes.ReplaceAll(p.answers(1, &protocol.WantBlobs{Priority: priority, IDs: []item.ID{madeUp}}), madeUp[:], doc.Version[:])
+			if got := p.answers(1, &protocol.WantBlobs{Priority: priority, IDs: []item.ID{doc.Version}}); !bytes.Equal(got, refusal) || as != n.ada && len(got) > 0 {
 				t.Errorf("%s can tell a real item from a made-up one, or is answered though it is no member", as)
 			}
 		}

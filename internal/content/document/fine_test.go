@@ -151,7 +151,7 @@ func TestABrotliChunkYieldsItsLengthOrAnError(t *testing.T) {
 	read := func(packed []byte, length uint32) ([]byte, error) {
 		blob, key := seal.AppendBlob(nil, packed, len(packed))
 		s := newShelf()
-		id, _ := s.store(Batch{[]item.Blob{account(blob)}, blob})
+		id, _ := s.store(Batch{Blobs: []item.Blob{account(blob)}, Payload: blob})
 		refs, _, err := parseRuns(appendRuns(nil, []Ref{{Length: length, Packing: Brotli}}, []run{{key, 1}}), id)
 		if err != nil {
 			return nil, err

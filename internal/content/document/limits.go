@@ -31,6 +31,9 @@ const (
 // about 1 MB, or 3 MB if the chunks are the largest.
 const maxReadAhead = 4
 
+// longWrite is the most bytes of blobs that a write adds and still goes as a live one. A longer one is an import.
+const longWrite = 1 << 20
+
 // Bounds on the memory of one write.
 const (
 	// window is how much input is cut and encrypted at a time.

@@ -202,7 +202,7 @@ func TestACompressedChunkYieldsItsLengthOrAnError(t *testing.T) {
 	read := func(packed []byte, length int) ([]byte, error) {
 		blob, key := seal.AppendBlob(nil, packed, len(packed))
 		s := newShelf()
-		id, _ := s.store(Batch{[]item.Blob{account(blob)}, blob})
+		id, _ := s.store(Batch{Blobs: []item.Blob{account(blob)}, Payload: blob})
 		ref := Ref{Item: id, Key: key, Length: uint32(length), Packing: Deflate}
 		refs, err := layout{}.parseRefs(layout{}.appendRefs(nil, []Ref{ref}), id, 1)
 		if err != nil {

@@ -13,6 +13,8 @@ import (
 type Batch struct {
 	Blobs   []item.Blob
 	Payload []byte
+	// Long is set on a Part if much more of the write is still to come.
+	Long bool
 }
 
 // Sink stores a Batch as the next Part of a large write, and returns its ID.
@@ -52,8 +54,9 @@ type tree struct {
 	padder *padder
 	// runs is set for a short text. It has those that the chunks may belong to.
 	runs []run
-	// expected is how many more bytes of blobs are known to be coming.
+	// expected is how many more bytes of blobs are known to be coming, and unread is set if there may be others.
 	expected     int
+	unread       bool
 	size, chunks int64
 }
 
@@ -69,6 +72,7 @@ func newTree(d Draft) *tree {
 // makeRoom starts a new item unless this one can take a blob of that size.
 func (t *tree) makeRoom(size int) error {
 	if n := len(t.batch.Blobs); n == item.MaxBlobs || (n > 0 && len(t.batch.Payload)+size > item.TargetPayload) {
+		t.batch.Long = t.unread || len(t.batch.Payload)+t.expected > longWrite
 		id, err := t.Sink(t.batch)
 		if err != nil {
 			return err

@@ -78,6 +78,7 @@ func (d Draft) Write(r io.Reader) (Written, error) {
 		if input, last, err = fill(input, r); err != nil {
 			return Written{}, err
 		}
+		t.unread = !last
 		s.base.slide(int(s.chunks))
 		if last && s.chunks == 0 && d.isShortText(input) {
 			if err := s.writeShort(input); err != nil {

@@ -54,6 +54,10 @@ func (v *Vault) Handle(e replicate.Event) {
 		v.itemAdded(e.Item, e.Blobs, e.Early)
 	case replicate.BlobsAdded:
 		v.blobsAdded(id, e.Version)
+	case replicate.BlobsLacking:
+		if s, err := v.scope(id); err == nil {
+			s.hurry(e)
+		}
 	case replicate.DocumentChanged:
 		if s, err := v.scope(id); err == nil {
 			s.touch(e.Resource)

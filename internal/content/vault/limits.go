@@ -45,9 +45,6 @@ const (
 	maxAdminNoteBytes = 4 << 20
 	// maxReportedBlobs bounds Entry.Blobs.
 	maxReportedBlobs = 16 << 10
-	// liveParts is how many parts a write may have before it waits its turn
-	// with other bulk work.
-	liveParts = 4
 	// maxWorkers bounds the goroutines of one import, listing or fan-out.
 	maxWorkers = 8
 )

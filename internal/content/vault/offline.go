@@ -37,6 +37,13 @@ func (s *scope) firstAbsent(ver *version) item.ID {
 	return src.absent
 }
 
+// hurry names the items that a version reads from, as far as its pages are here to say.
+func (s *scope) hurry(lacking replicate.Event) {
+	if ver, err := s.version(lacking.Resource, lacking.Version); err == nil { // Any failure is for a reader to meet.
+		_ = ver.EachLevel(&heldBlobs{blobs: blobs{s, lacking.Resource}}, func(items []item.ID) { s.v.node.Reader.Hurry(lacking, items) })
+	}
+}
+
 // beginFetch starts to fetch what a version lacks, so that a reader who cannot have it hears so before the first byte.
 func (s *scope) beginFetch(ver *version) error {
 	node := s.v.node

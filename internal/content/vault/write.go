@@ -281,7 +281,7 @@ func (e *edit) part(batch document.Batch) (item.ID, error) {
 	if e.parts++; e.parts == 1 {
 		e.s.v.unfinished.Store(e, item.AnchorOf(e.s.Space, e.s.ID).Resource(e.nonce))
 	}
-	e.bulk = e.bulk || e.parts > liveParts
+	e.bulk = e.bulk || batch.Long
 	it, err := e.publish(item.Part, batch, func(*item.Body) error { return nil })
 	if err != nil {
 		return item.ID{}, err

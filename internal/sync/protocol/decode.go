@@ -75,7 +75,7 @@ func (d *decoder) message(t tag) Message {
 	case tagWant:
 		return &Want{MayBeBare: d.Bool(), IDs: d.ids()}
 	case tagWantBlobs:
-		return &WantBlobs{Live: d.Uint64(), IDs: d.ids()}
+		return &WantBlobs{Priority: d.priority(), Awaited: d.Uint64(), IDs: d.ids()}
 	case tagNoBlobs:
 		return &NoBlobs{IDs: d.ids()}
 	case tagPreview:
@@ -129,7 +129,7 @@ func (d *decoder) message(t tag) Message {
 	case tagFeedFrom:
 		return &FeedFrom{Carrier: d.Key()}
 	case tagForward:
-		return &Forward{To: d.Key(), IDs: d.ids()}
+		return &Forward{To: d.Key(), Priority: d.priority(), IDs: d.ids()}
 	case tagClock:
 		return &Clock{Now: int64(d.Uint64()), Ended: authority.EndDate(d.Uint64())}
 	case tagAskLoad:

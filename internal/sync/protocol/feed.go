@@ -15,8 +15,9 @@ type FeedFrom struct{ Carrier identity.DeviceID }
 // Forward asks a relay to send a reader some items that the reader has asked its host for with [WantBlobs].
 // The relay asks the host for those that it lacks in the same way, once for all its readers.
 type Forward struct {
-	To  identity.DeviceID
-	IDs []item.ID
+	To       identity.DeviceID
+	Priority Priority
+	IDs      []item.ID
 }
 
 // AskLoad is a host's question to a carrier. The answer is Load.
@@ -40,7 +41,7 @@ func (m *FeedFrom) encode(b []byte) ([]byte, [][]byte) { return flat.AppendKey(b
 func (*AskLoad) encode(b []byte) ([]byte, [][]byte)    { return b, nil }
 
 func (m *Forward) encode(b []byte) ([]byte, [][]byte) {
-	return flat.AppendKeys(flat.AppendKey(b, m.To), m.IDs), nil
+	return flat.AppendKeys(append(flat.AppendKey(b, m.To), byte(m.Priority)), m.IDs), nil
 }
 
 func (m *Load) encode(b []byte) ([]byte, [][]byte) {

@@ -38,8 +38,8 @@ func (d *decoder) piece() *Piece {
 	} else if m.Item = d.item(); m.Item != nil {
 		m.ID = m.Item.ID
 	}
-	if m.Payload = d.Rest(); m.Flags&^(WantReceipt|Copy) != Live || m.Item != nil && m.Item.Kind != item.Version {
-		d.err = errors.New("only a live version goes in pieces")
+	if m.Payload = d.Rest(); m.Flags&^(WantReceipt|Copy) != Live || m.Item != nil && !m.Item.Kind.Carried() {
+		d.err = errors.New("only a live version or part goes in pieces")
 	}
 	return m
 }

@@ -88,8 +88,8 @@ func (s *space) publish(it *item.Item, blobs []byte, bulk bool) error {
 		return nil
 	}
 	m := &protocol.Item{Flags: protocol.Live, Item: it, Payload: blobs}
-	if bulk || it.Kind == item.Part || (it.Kind == item.Version && s.needsPart(it)) {
-		m.Flags = protocol.Bulk // A version stays behind its parts.
+	if bulk {
+		m.Flags = protocol.Bulk
 	}
 	e, err := s.keep(m, nil)
 	if err != nil {
@@ -102,10 +102,6 @@ func (s *space) publish(it *item.Item, blobs []byte, bulk bool) error {
 		s.routes.noteOwnWrite()
 	}
 	return nil
-}
-
-func (s *space) needsPart(it *item.Item) bool {
-	return slices.ContainsFunc(it.Needs, func(id item.ID) bool { return s.item(id).kind == item.Part })
 }
 
 func (s *space) entitled(it *item.Item) bool {
@@ -162,7 +158,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 		e.ref, n.disk.lastRepair = st.ref, st.ref
 		e.hold(st.holding, 0)
 		e.setDamaged(false)
-		s.blobs.came(e)
+		s.blobs.came(e, from)
 		n.disk.wantSync()
 	} else {
 		e = s.insert(st)
@@ -183,7 +179,8 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 		s.parked.arrived(e.id)
 	}
 	e.early = event.Early
-	s.blobs.kept(e, m, from, lent)
+	hinted := s.asking.remove(e.id, e.scope, from)
+	s.blobs.kept(e, m, from, lent, hinted || m.Flags&protocol.Live != 0)
 	s.spread(e, m, from)
 	e.scope.noteForErasures(e)
 	return e, nil

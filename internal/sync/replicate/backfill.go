@@ -5,80 +5,163 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/authority"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/wants"
 )
 
-// The blobs of bare items come in two ways: in the background, and ahead of that when someone reads them.
+// This file says which blobs of bare items are wanted, and how urgently.
 
-// supply is the peer that some blobs are expected from.
-type supply struct {
-	from *channel
-	// checkAt is when to look at it again, or zero. received is what had come over its link at the last look.
-	checkAt  time.Time
-	received uint64
-	// since is when it was asked, or last brought blobs.
-	since time.Time
-	// lapses counts the peers in a row that brought nothing.
-	lapses int
-}
-
-// suppliers returns the channels that would send blobs, the hosts first.
-func (sb *spaceBlobs) suppliers() (list []*channel) {
-	for _, c := range sb.space.channels {
-		if c.link.well() && c.answered() && c.membership == authority.Member && c.theirs&protocol.Ready != 0 {
-			list = append(list, c)
-		}
-	}
-	rank := func(c *channel) int {
-		return slices.Index([]bool{c == sb.space.routes.primary, c.host, true}, true)
-	}
-	slices.SortStableFunc(list, func(a, b *channel) int { return rank(a) - rank(b) })
-	return list
-}
-
-func (p *supply) start(c *channel, patience time.Duration) {
-	p.from, p.since = c, c.link.n.now
-	p.lookLater(patience)
-}
-
-func (p *supply) lookLater(patience time.Duration) {
-	p.received, p.checkAt = p.from.link.port.Received(), p.from.space.wakeIn(p.from.link.liveness.hedgeTime(patience))
-}
-
-// lapsed reports whether to give up on the peer. What it owes may be queued behind much else.
-func (p *supply) lapsed(patience time.Duration) bool {
-	l := p.from.link
-	waited := l.n.now.Sub(p.since)
-	return p.from.closed || !l.well() || waited >= parkFor || waited >= patience && l.port.Received()-p.received < trickleBytes
+func (e *entry) wanted() wants.Blobs {
+	return wants.Blobs{ID: e.id, Scope: e.scope.id, Size: int(e.size)}
 }
 
 // want follows anything that may have left the space without blobs that it should hold.
-func (sb *spaceBlobs) want() { sb.backfill.lookSoon() }
+func (sb *spaceBlobs) want() { sb.planIn(compareSoon) }
+
+func (sb *spaceBlobs) planIn(d time.Duration) {
+	if sb.absent > 0 {
+		sb.planAt = earlier(sb.planAt, sb.space.wakeIn(d))
+	}
+}
+
+// planNow follows the end of a listing, which the plan may have been waiting for.
+func (sb *spaceBlobs) planNow() {
+	if !sb.planAt.IsZero() {
+		sb.planIn(0)
+	}
+}
 
 // replan follows a change in which blobs the space should hold.
 func (sb *spaceBlobs) replan() {
-	sb.backfill.forget()
+	sb.space.asking.table.Forget()
 	sb.want()
 }
 
-func (sb *spaceBlobs) came(e *entry) {
+// tick adds the backlog to the table, once the primary has said what exists.
+func (sb *spaceBlobs) tick() {
+	s := sb.space
+	if !s.due(sb.planAt) {
+		return
+	}
+	sb.planAt = time.Time{}
+	switch primary := s.routes.primary; {
+	case sb.absent == 0:
+	case s.room.short() || !slices.ContainsFunc(s.channels, (*channel).suppliesBlobs):
+		sb.planIn(retryEvery)
+	case primary != nil && primary.compare.listing() || s.asking.table.Planned() >= backlogPage:
+		sb.planIn(compareSoon)
+	default:
+		sb.announceNewest()
+		list, more := sb.missing()
+		if s.asking.table.Plan(s.n.now, list); more {
+			sb.planIn(planGap)
+		}
+	}
+}
+
+// announceNewest has the observer look at the latest of the versions that have their own blobs, and may lack others.
+func (sb *spaceBlobs) announceNewest() {
+	var heads []*entry
+	for _, sc := range sb.space.scopes {
+		for _, d := range sc.documents {
+			if d.lacksBlobs() && len(d.heads) > 0 && !d.heads[0].bare() {
+				heads = append(heads, d.heads[0])
+			}
+		}
+	}
+	slices.SortStableFunc(heads, func(a, b *entry) int { return cmp.Compare(a.age(), b.age()) })
+	for _, e := range heads[:min(len(heads), newestDocuments)] {
+		e.announceLacking(false)
+	}
+}
+
+// listed follows the arrival of an item without its blobs.
+func (sb *spaceBlobs) listed(e *entry, live bool) {
+	if !live || !sb.hurry([]*entry{e}, wants.Live) {
+		sb.want()
+	}
+}
+
+// hurry wants the blobs that a new version needs, and reports whether this device is to hold any of them.
+func (sb *spaceBlobs) hurry(list []*entry, urgency wants.Urgency) (some bool) {
+	s := sb.space
+	for _, e := range list {
+		if e.bare() && !e.erased && e.doc.lacksBlobs() {
+			s.asking.table.Want(s.n.now, e.wanted(), urgency)
+			some = true
+		}
+	}
+	s.wakeAt(s.asking.table.Next())
+	return some
+}
+
+// demand asks for blobs that a reader waits for.
+func (sb *spaceBlobs) demand(list []*entry) {
+	s := sb.space
+	list = slices.DeleteFunc(list, func(e *entry) bool { return !e.bare() || !e.scope.held || e.demanded() })
+	if len(list) == 0 {
+		return
+	}
+	s.n.Budget.spare(list, s.n.now)
+	for _, e := range list {
+		s.asking.table.Want(s.n.now, e.wanted(), wants.Read)
+	}
+	s.asking.tick()
+}
+
+func (e *entry) demanded() bool { return e.scope.s.asking.table.Urgency(e.id) == wants.Read }
+
+// came follows the arrival of an item's blobs on a channel.
+func (sb *spaceBlobs) came(e *entry, from *channel) {
 	s := sb.space
 	if e.bare() {
 		return
 	}
-	sb.backfill.came(e)
-	if d := &sb.demands; slices.Contains(d.list, e) {
-		d.list, d.since, d.lapses = remove(d.list, e), s.n.now, 0
+	urgency, asked := s.asking.table.Came(s.n.now, e.id)
+	if asked != nil && (from == nil || asked != from && asked != from.feed.supplier()) {
+		asked.skip(e.scope, []item.ID{e.id})
+	}
+	if urgency == wants.Read {
 		s.n.fetches.changed.fire()
+	}
+	if d := e.doc; d != nil && len(d.heads) > 0 && (urgency != wants.Backlog || d.heads[0] == e) { // They may say where the rest of it is.
+		d.heads[0].announceLacking(urgency >= wants.Live)
+	}
+	s.wakeAt(s.asking.table.Next())
+}
+
+// announceLacking has the observer find the blobs that a version keeps of earlier ones. Which they are is sealed.
+func (e *entry) announceLacking(live bool) {
+	if s := e.scope.s; e.kind == item.Version && e.depth > 0 && e.doc.lacksBlobs() && e.scope.everReadable {
+		s.n.emit(Event{Kind: BlobsLacking, Space: s.id, Scope: e.scope.id, Resource: e.doc.id, Version: e.id, Live: live})
 	}
 }
 
-// missing returns the bare items whose blobs should be here, in order of need. Of archived ones it has those
-// that are queued and the next few pages, and more is set if there are any.
-func (sb *spaceBlobs) missing(queued []*entry) (list []*entry, more bool) {
-	list = slices.DeleteFunc(slices.Clone(queued), func(e *entry) bool { return !e.archived })
+// Hurry answers BlobsLacking with some items that the version reads from. Those that this device is to hold go ahead of its history.
+func (rd *Reader) Hurry(lacking Event, list []item.ID) {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	urgency := wants.Current
+	if lacking.Live {
+		urgency = wants.Live
+	}
+	if s := n.spaces[lacking.Space]; s != nil {
+		s.blobs.hurry(s.entries(list), urgency)
+	}
+}
+
+func (sb *spaceBlobs) onNoBlobs(c *channel, m *protocol.NoBlobs) {
+	s := sb.space
+	s.asking.table.Refused(s.n.now, c, m.IDs)
+	s.wakeAt(s.asking.table.Next())
+}
+
+// missing returns the bare items whose blobs should be here: those of current versions first, and the newest first.
+// Of archived ones it has the next few pages, and more is set if there are any.
+func (sb *spaceBlobs) missing() (blobs []wants.Blobs, more bool) {
+	var list []*entry
 	sb.space.n.Budget.planIfDue()
 	for _, sc := range sb.space.scopes {
 		for _, d := range sc.documents {
@@ -94,84 +177,35 @@ func (sb *spaceBlobs) missing(queued []*entry) (list []*entry, more bool) {
 		}
 	}
 	slices.SortFunc(list, func(a, b *entry) int {
-		return cmp.Or(a.lateness()-b.lateness(), byNeed(a.doc, b.doc), bySeq(a, b))
+		return cmp.Or(a.lateness()-b.lateness(), cmp.Compare(a.age(), b.age()), bySeq(a, b))
 	})
-	return slices.Compact(list), more
+	for _, e := range list {
+		blobs = append(blobs, e.wanted())
+	}
+	return blobs, more
+}
+
+// age counts the items that the scope has gained since a write, by its author's word. A part is as old as its version.
+func (e *entry) age() uint64 {
+	if e.kind != item.Version && !e.archived {
+		if at, _ := slices.BinarySearchFunc(e.doc.versions, e, bySeq); at < len(e.doc.versions) {
+			e = e.doc.versions[at]
+		}
+	}
+	total := uint64(e.scope.main.digest.Len())
+	return total - min(total, e.rank)
 }
 
 // lacksBlobs reports whether some of the document's blobs should be here and are not.
 func (d *document) lacksBlobs() bool { return d.blobs.absent > 0 && d.scope.held && !d.blobs.shunned }
 
 // lateness is 0 for blobs that were written with a current version, and 1 for history.
-// Which older blobs a version reuses is sealed, so a reader asks for those itself.
+// Which older blobs a version reuses is sealed, so the observer names those.
 func (e *entry) lateness() int {
 	if v := e.doc.versions; !e.archived && (len(v) < 2 || e.seq > v[len(v)-2].seq || slices.Contains(e.doc.heads, e)) {
 		return 0
 	}
 	return 1
-}
-
-// demands are the blobs that readers are waiting for.
-type demands struct {
-	supply
-	list []*entry
-}
-
-// demand asks for blobs ahead of everything else.
-func (sb *spaceBlobs) demand(list []*entry) {
-	d := &sb.demands
-	list = slices.DeleteFunc(list, func(e *entry) bool { return !e.bare() || !e.scope.held || slices.Contains(d.list, e) })
-	if len(list) == 0 {
-		return
-	}
-	sb.space.n.Budget.spare(list, sb.space.n.now)
-	waiting := len(d.list) > 0 && d.from != nil
-	if d.list = append(d.list, list...); waiting {
-		d.from.wantNow(list)
-		return
-	}
-	d.lapses = 0
-	sb.askDemands()
-}
-
-func (c *channel) wantNow(list []*entry) {
-	for batch := range slices.Chunk(ids(list), protocol.MaxIDs) {
-		c.want(batch)
-	}
-}
-
-// askDemands turns to the next supplier, or gives up once each has been asked a few times.
-func (sb *spaceBlobs) askDemands() {
-	s := sb.space
-	d := &sb.demands
-	switch suppliers := sb.suppliers(); {
-	case d.lapses < demandTries*len(suppliers):
-		first := max(0, slices.Index(suppliers, sb.backfill.askedOf(d.list[0]))) // It sends them sooner, and not twice.
-		d.start(suppliers[(first+d.lapses)%len(suppliers)], demandPatience)
-		d.from.wantNow(d.list)
-	case len(suppliers) == 0 && s.fresh.Overall(s.n.now).State.InProgress():
-		d.from, d.checkAt = nil, s.wakeIn(reportEvery)
-	default:
-		*d = demands{}
-		sb.failures++
-		s.n.fetches.changed.fire()
-	}
-}
-
-func (sb *spaceBlobs) tickDemands() {
-	switch d := &sb.demands; {
-	case len(d.list) == 0:
-		*d = demands{}
-	case !sb.space.due(d.checkAt):
-	case d.from == nil:
-		sb.askDemands()
-	case d.lapsed(demandPatience):
-		d.from.link.liveness.suspect()
-		d.lapses++
-		sb.askDemands()
-	default:
-		d.lookLater(demandPatience)
-	}
 }
 
 // readAhead returns an item, and the parts that were written after it for the same version.

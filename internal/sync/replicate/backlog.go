@@ -337,47 +337,71 @@ func blobsOf(e *entry) *outgoing {
 // forgetBlobs follows the other end's word that it has no room for them.
 func (b *backlog) forgetBlobs() { b.blobs, b.owed = nil, nil }
 
-// overtaken follows a request for items that are sent at once.
-func (b *backlog) overtaken(list []item.ID) {
-	c := b.channel
-	if queue := c.queue.lanes[bulkLane]; len(b.owed) == 0 && (len(queue) == 0 || !queue[0].backfill) {
-		return
-	}
-	wanted := c.space.entries(list)
-	for _, e := range wanted {
-		delete(b.owed, e)
-	}
-	c.queue.drop(func(o *outgoing) bool { return o.backfill && slices.Contains(wanted, o.entry) })
-}
-
-// onWantBlobs queues blobs, those of live writes ahead of all catch-up, and names those that will not come.
+// onWantBlobs queues blobs, those that are needed soon ahead of all catch-up, and names those that will not come.
 func (b *backlog) onWantBlobs(m *protocol.WantBlobs) {
 	c := b.channel
 	var refused, forwarded []item.ID
 	relay := c.feed.relay()
-	for _, id := range m.IDs {
+	for _, id := range c.queue.unqueued(m.IDs, m.Priority) {
 		switch e := c.space.item(id); {
 		case e == nil || !c.shares(e.set()) && (!c.withRelay() || !c.feed.takesFeed() || !e.carried()) || blobsOf(e).gone() || len(b.blobs) >= maxQueuedBulk:
 			refused = append(refused, id)
-		case relay != nil && e.carried():
+		case relay != nil && e.carried() && !b.owed[e]:
 			forwarded = append(forwarded, id)
-		case m.Live > 0 && c.queue.length(storedLane) < maxQueuedLive:
+		case m.Priority == protocol.Sooner && !b.owed[e]:
+		case m.Priority != protocol.Later && c.queue.length(storedLane) < maxQueuedLive:
+			delete(b.owed, e)
 			c.queue.add(storedLane, blobsOf(e))
 		case !b.owed[e]:
 			put(&b.owed, e, true)
 			b.blobs = append(b.blobs, e)
 		}
 	}
-	if m.Live > 0 {
-		c.shed.noteAwaited(m.Live)
+	if m.Priority != protocol.Later {
+		c.shed.noteAwaited(m.Awaited)
 	}
 	if len(forwarded) > 0 {
-		relay.send(controlLane, &protocol.Forward{To: c.link.peer, IDs: forwarded})
+		relay.send(controlLane, &protocol.Forward{To: c.link.peer, Priority: m.Priority, IDs: forwarded})
 	}
 	if len(refused) > 0 {
 		c.send(controlLane, &protocol.NoBlobs{IDs: refused})
 	}
 	c.wake()
+}
+
+// unqueued returns those of some items that are not queued with their blobs. The others leave the bulk lane if they are needed soon.
+func (q *sendQueue) unqueued(ids []item.ID, priority protocol.Priority) []item.ID {
+	lacking := make(map[item.ID]bool, len(ids))
+	for _, id := range ids {
+		lacking[id] = true
+	}
+	var moved []*outgoing
+	for _, queue := range q.lanes[liveLane:] {
+		for _, o := range queue {
+			if id := o.id(); lacking[id] && (o.backfill || o.lane < storedLane && !o.withoutBlobs()) {
+				if delete(lacking, id); priority != protocol.Later && o.lane == bulkLane && q.channel.link.writer.offsetOf(bulkLane, o) == 0 {
+					moved = append(moved, o)
+				}
+			}
+		}
+	}
+	if len(moved) > 0 {
+		q.drop(func(o *outgoing) bool { return o.backfill && slices.Contains(moved, o) })
+	}
+	for _, o := range moved {
+		q.add(storedLane, o)
+	}
+	return slices.DeleteFunc(slices.Clone(ids), func(id item.ID) bool { return !lacking[id] })
+}
+
+// id returns that of a queued item, or zero.
+func (o *outgoing) id() item.ID {
+	if o.entry != nil {
+		return o.entry.id
+	} else if it := o.item(); it != nil {
+		return it.ID
+	}
+	return item.ID{}
 }
 
 // withoutBlobs reports whether a queued item goes without its blobs.

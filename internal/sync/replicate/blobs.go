@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"harborline/internal/base/flat"
 	"harborline/internal/sync/item"
@@ -30,13 +31,11 @@ const (
 type spaceBlobs struct {
 	space *space
 	// absent is the size of those that are not here.
-	absent   int64
-	pinned   map[item.ResourceID]bool
-	backfill backfill
-	demands  demands
-	orphans  orphans
-	// failures counts the times that demands were given up.
-	failures uint64
+	absent  int64
+	pinned  map[item.ResourceID]bool
+	orphans orphans
+	// planAt is when to look for those that should be here, or zero.
+	planAt time.Time
 }
 
 // docBlobs is what a document knows of its blobs.
@@ -141,7 +140,7 @@ func (sb *spaceBlobs) borrow(e *entry, m *protocol.Item, from *channel) error {
 	n.disk.lastRepair = ref
 	n.audit(Audit{Kind: AuditItem, Space: s.id, Scope: e.scope.id, ID: e.id, Item: m.Item, Peer: from.link.peer, Ref: ref})
 	e.announceBlobs()
-	sb.came(e)
+	sb.came(e, from)
 	n.Budget.grew()
 	if (s.host || s.n.cfg.Community) && sb.absent == 0 {
 		s.wakeChannels()
@@ -197,14 +196,20 @@ func (sb *spaceBlobs) borrows(from *channel) bool {
 }
 
 // kept follows the storing of an item. With lent set its blobs have come too, and are yet to be stored.
-func (sb *spaceBlobs) kept(e *entry, m *protocol.Item, from *channel, lent bool) {
+func (sb *spaceBlobs) kept(e *entry, m *protocol.Item, from *channel, lent, live bool) {
 	if lent && sb.borrow(e, m, from) != nil {
 		sb.want()
 	}
-	if e.kind == item.Version && (from == nil || m.Flags&protocol.Live != 0) {
+	if e.kind == item.Version && (from == nil || live) {
 		e.doc.use()
 	}
 	sb.space.n.Budget.grew()
+	if m.Flags&protocol.Bare != 0 {
+		sb.listed(e, live)
+	}
+	if live {
+		e.announceLacking(true)
+	}
 }
 
 // finished reports whether an item is not among the parts of a write that is under way, or was abandoned.

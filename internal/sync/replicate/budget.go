@@ -182,8 +182,11 @@ func (b *Budget) plan() {
 }
 
 func (d *document) want(wanted bool) {
+	lacked := d.lacksBlobs()
 	if d.blobs.shunned = !wanted; d.lacksBlobs() {
 		d.scope.s.blobs.want()
+	} else if lacked {
+		d.scope.s.blobs.replan()
 	}
 }
 

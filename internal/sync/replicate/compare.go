@@ -362,7 +362,7 @@ func (cs *comparisons) onCompared(m *protocol.Compared) {
 	if s.n.disk.unsynced > 0 {
 		s.n.disk.syncWithin(unhurried, s.n.disk.last)
 	}
-	s.blobs.backfill.lookNow()
+	s.blobs.planNow()
 	if s.previews.tick(); !cs.settled() && len(s.previews.byScope) > 0 {
 		cs.noteListed()
 	}

@@ -137,6 +137,10 @@ func (q *sendQueue) request() uplink.Request {
 		if !q.awaited(o) {
 			r.Class = uplink.CatchUp
 		}
+	case q.front.lane == storedLane:
+		if c.space.host && !o.backfill && o.size() <= listingBytes { // A live write that has arrived may be waiting for it.
+			r.Class, r.Serial = uplink.Small, o.serial
+		}
 	case q.front.lane == liveLane:
 		r.Class, r.Serial = q.classOfSmall(o), o.serial
 	case q.front.lane == largeLane: // A small write may be waiting behind it.

@@ -42,6 +42,9 @@ const (
 	BlobsAdded
 	// SalvageWanted is ItemsErased for thinning, or for a version that turns out to build on an erased one.
 	SalvageWanted
+	// BlobsLacking reports a Version, Live if it has just been written, of a document that is not all here.
+	// The observer names to [Reader.Hurry] the items that it reads from.
+	BlobsLacking
 )
 
 // Event is something that the layers above may act on. What it points to is immutable.
@@ -52,6 +55,7 @@ type Event struct {
 	Item     *item.Item
 	Blobs    []byte
 	Early    bool
+	Live     bool
 	Resource item.ResourceID
 	Version  item.ID
 	Device   identity.DeviceID

@@ -6,7 +6,6 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
 
@@ -39,7 +38,7 @@ type formerFeed struct {
 
 // goesByFeed reports whether an item is of the sort that carriers pass on.
 func goesByFeed(m *protocol.Item) bool {
-	return m.Flags&(protocol.Live|protocol.Bare) == protocol.Live && m.Item.Kind == item.Version
+	return m.Flags&(protocol.Live|protocol.Bare) == protocol.Live && m.Item.Kind.Carried()
 }
 
 // fromCarrier reports whether this is a reader's channel to a carrier.
@@ -153,14 +152,6 @@ func (fd *feed) useCarrier(carrier identity.DeviceID) {
 	if was != nobody {
 		s.routes.formerFeed = formerFeed{s.routes.openedTo(was), s.n.now.Add(feedOverlap)}
 	}
-}
-
-// carrierIsBusy reports whether a version is most likely queued behind those that the carrier keeps bringing.
-// While the primary says that it is behind, another host's hint may be any time ahead of it.
-func (rt *routes) carrierIsBusy(x expectation) bool {
-	primary := rt.primary
-	return primary != nil && primary.feed.feeding.using != nobody && rt.space.n.now.Sub(rt.fedAt) < feedSilence &&
-		(rt.space.n.now.Sub(x.hinted) < feedQueued || x.from != primary && primary.theirs&protocol.Lagging != 0)
 }
 
 // doubtCarrier follows a version that has not come in time. A carrier that has brought others since the hint

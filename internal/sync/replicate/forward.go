@@ -14,7 +14,12 @@ import (
 type forwarding struct {
 	channel *channel
 	// waiting has the readers of each item that the host has been asked for.
-	waiting map[item.ID][]*channel
+	waiting map[item.ID][]waiter
+}
+
+type waiter struct {
+	reader *channel
+	soon   bool
 }
 
 // relay returns a host's working channel to the relay that a reader uses, or nil.
@@ -36,25 +41,39 @@ func (f *forwarding) onForward(m *protocol.Forward) {
 		return
 	}
 	reader := s.channels[i]
-	var lacking []item.ID
-	for _, id := range m.IDs {
-		if held := s.n.carried.Get(s.id, id); held != nil {
-			reader.queue.forward(held)
-		} else if waiting := f.waiting[id]; len(f.waiting) < maxQueuedBulk && !slices.Contains(waiting, reader) {
-			if put(&f.waiting, id, append(waiting, reader)); waiting == nil {
-				lacking = append(lacking, id)
-			}
+	soon := m.Priority != protocol.Later
+	var asks batches[protocol.Priority, item.ID]
+	for _, id := range reader.queue.unqueued(m.IDs, m.Priority) {
+		waiting := f.waiting[id]
+		at := slices.IndexFunc(waiting, func(w waiter) bool { return w.reader == reader })
+		switch held := s.n.carried.Get(s.id, id); {
+		case at < 0 && m.Priority == protocol.Sooner:
+			continue
+		case held != nil:
+			reader.queue.forward(held, soon)
+			continue
+		case len(f.waiting) >= maxQueuedBulk:
+			continue
+		case waiting == nil:
+			asks.add(m.Priority, id)
+		case soon && !slices.ContainsFunc(waiting, func(w waiter) bool { return w.soon }):
+			asks.add(protocol.Sooner, id)
+		}
+		if at < 0 {
+			put(&f.waiting, id, append(waiting, waiter{reader, soon}))
+		} else if soon {
+			waiting[at].soon = true
 		}
 	}
-	if len(lacking) > 0 {
-		c.send(controlLane, &protocol.WantBlobs{IDs: lacking})
-	}
+	asks.each(func(p protocol.Priority, ids []item.ID) {
+		c.send(controlLane, &protocol.WantBlobs{Priority: p, IDs: ids})
+	})
 }
 
 // came follows an item from the host.
 func (f *forwarding) came(m *protocol.Item) {
-	for _, reader := range f.waiting[m.Item.ID] {
-		reader.queue.forward(m)
+	for _, w := range f.waiting[m.Item.ID] {
+		w.reader.queue.forward(m, w.soon)
 	}
 	delete(f.waiting, m.Item.ID)
 }
@@ -67,9 +86,13 @@ func (f *forwarding) onNoBlobs(m *protocol.NoBlobs) {
 }
 
 // forward queues an item of a relay's cache.
-func (q *sendQueue) forward(m *protocol.Item) {
-	if q.length(bulkLane) < maxForwarded {
+func (q *sendQueue) forward(m *protocol.Item, soon bool) {
+	lane := bulkLane
+	if soon {
+		lane = storedLane
+	}
+	if q.length(lane) < maxForwarded {
 		m = &protocol.Item{Flags: protocol.Bulk | protocol.Repair, Item: m.Item, Payload: m.Payload}
-		q.add(bulkLane, &outgoing{message: m, flags: m.Flags, backfill: true, pushed: true})
+		q.add(lane, &outgoing{message: m, flags: m.Flags, backfill: true, pushed: true})
 	}
 }

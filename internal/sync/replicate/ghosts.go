@@ -323,7 +323,12 @@ func (sc *scope) removeIf(docs []*document, unwanted func(*entry) bool) {
 		return true
 	})
 	for _, c := range s.channels {
-		c.queue.drop(func(o *outgoing) bool { return o.entry != nil && o.entry.erased && !o.remnant })
+		c.queue.drop(func(o *outgoing) bool {
+			if o.unfinished() { // Only the last piece has the entry.
+				return slices.ContainsFunc(sc.erasures.limbo, func(e *entry) bool { return e.id == o.id() })
+			}
+			return o.entry != nil && o.entry.erased && !o.remnant
+		})
 	}
 	for _, d := range docs {
 		d.versions, d.blobs.parts = slices.DeleteFunc(d.versions, isErased), slices.DeleteFunc(d.blobs.parts, isErased)

@@ -6,7 +6,6 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
-	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
 
@@ -39,7 +38,7 @@ func (fd *feed) onReadersFeed(using identity.DeviceID) {
 	c.space.steering.lookIn(gatherAnswers)
 	if carrier := fd.carrier(); carrier != nil {
 		c.queue.drop(func(o *outgoing) bool { // What has yet to reach the carrier will come that way.
-			twice := o.pushed && o.entry != nil && o.entry.kind == item.Version && len(c.hints.list) < protocol.MaxIDs && carrier.queue.carries(o.entry)
+			twice := o.pushed && o.entry != nil && o.entry.kind.Carried() && len(c.hints.list) < protocol.MaxIDs && carrier.queue.carries(o.entry)
 			if twice {
 				c.hints.add(o.entry, o.flags, false)
 			}

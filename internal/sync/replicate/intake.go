@@ -121,9 +121,7 @@ func (in *intake) take(m *protocol.Item) error {
 		s.fresh.Receive(s.n.now)
 	}
 	s.n.stats.ItemsReceived++
-	if m.Flags&protocol.Bare != 0 {
-		c.space.blobs.backfill.expect(e, m.Flags)
-	} else {
+	if m.Flags&protocol.Bare == 0 {
 		s.n.stats.BlobsReceived += uint64(len(it.Blobs))
 	}
 	if m.Flags&protocol.WantReceipt != 0 {
@@ -141,7 +139,7 @@ func (in *intake) screenBare(m *protocol.Item, e *entry) bool {
 		c.want([]item.ID{m.Item.ID})
 		return false
 	case e != nil && !e.damaged:
-		c.space.blobs.backfill.expect(e, m.Flags)
+		c.space.blobs.listed(e, m.Flags&protocol.Live != 0)
 		return false
 	}
 	return true

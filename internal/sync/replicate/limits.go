@@ -48,7 +48,7 @@ const (
 	noteBytesPerVersion = 128
 	// Upkeep stops at one part in upkeepShare of that. The rest is for the erasures that people ask for.
 	upkeepShare = 2
-	// maxExpected bounds the hinted items that a space is waiting for.
+	// maxExpected bounds the items that a host may have promised, and those that parked ones are remembered to have lacked.
 	maxExpected = 8192
 	// maxSeeds bounds the peers that a link or notice may name.
 	maxSeeds = 64
@@ -105,16 +105,14 @@ const (
 	maxSorted = 16384
 	// maxGaps bounds the runs of items that comparisons may leave to be scanned for. Past it the connection is closed.
 	maxGaps = 65536
-	// trickleBytes is the most that comes over a link with nothing queued on it, between two looks.
-	trickleBytes = 2 << 10
 	// listingBytes is the most that an item is without its blobs, unless it lists hundreds of them.
 	listingBytes = 8 << 10
 	// shedSight is how far into a lane a host looks for blobs that it could leave out.
 	shedSight = 64
-	// A peer is asked for firstPull bytes of blobs at a time, and later for between minPull and maxPull.
-	firstPull = 256 << 10
-	minPull   = 32 << 10
-	maxPull   = 64 << 20
+	// newestDocuments is how many documents a plan of the backlog has looked at, to learn which history they still use.
+	newestDocuments = 64
+	// maxPushedRepairs is how much of its own backlog a host queues for a reader. The rest is left to a comparison.
+	maxPushedRepairs = 1024
 	// maxPullHosts is how many hosts a device asks for blobs once they come slowly.
 	maxPullHosts = 4
 	// maxExpedited bounds the bytes of one document that may leave a backlog at once.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
 
@@ -29,7 +28,7 @@ func (p *pushBack) asked() bool {
 
 // mayBeHeld reports whether an item belongs in largeLane, where it can wait without holding up keys and notes.
 func (p *pushBack) mayBeHeld(o *outgoing) bool {
-	return o.entry != nil && o.entry.kind == item.Version && p.asked()
+	return o.entry != nil && o.entry.kind.Carried() && p.asked()
 }
 
 // holds reports whether the version at the head of largeLane must wait for its host.

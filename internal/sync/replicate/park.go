@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -35,11 +34,11 @@ type droppedItem struct {
 }
 
 type parkedItem struct {
-	message      *protocol.Item
-	from         *channel
-	missing      []item.ID
-	askAt, until time.Time
-	gone         bool
+	message *protocol.Item
+	from    *channel
+	missing []item.ID
+	until   time.Time
+	gone    bool
 }
 
 func (p *parking) add(c *channel, m *protocol.Item, missing []item.ID) {
@@ -56,12 +55,19 @@ func (p *parking) add(c *channel, m *protocol.Item, missing []item.ID) {
 		}
 		return
 	}
-	pi := &parkedItem{message: m, from: c, missing: missing, askAt: s.wakeIn(0), until: s.n.now.Add(parkFor)}
+	pi := &parkedItem{message: m, from: c, missing: missing, until: s.n.now.Add(parkFor)}
+	s.wakeIn(freshness.LagAfter)
 	c.link.parkedBytes += sizeOf(m)
 	p.list = append(p.list, pi)
 	put(&p.byID, m.Item.ID, pi)
 	p.setOverdue(p.overdue || p.isOverdue(pi))
 	put(&p.waitingFor, missing[0], append(p.waitingFor[missing[0]], pi))
+	s.asking.table.Parked(m.Item.ID)
+	for _, id := range missing {
+		if p.byID[id] == nil {
+			s.asking.need(id, c, pi.until)
+		}
+	}
 }
 
 func (p *parking) arrived(id item.ID) {
@@ -97,6 +103,11 @@ func (p *parking) release(pi *parkedItem) {
 	}
 }
 
+// forget follows an item that has left the parking for good.
+func (p *parking) forget(pi *parkedItem) {
+	p.space.asking.remove(pi.message.Item.ID, p.space.byScope[pi.message.Item.Scope], pi.from)
+}
+
 // retry tries again the items whose wait is over.
 func (p *parking) retry() {
 	for len(p.freed) > 0 {
@@ -108,6 +119,9 @@ func (p *parking) retry() {
 		p.release(pi)
 		if err := pi.from.intake.take(pi.message); err != nil {
 			pi.from.link.port.Close()
+		}
+		if p.byID[pi.message.Item.ID] == nil {
+			p.forget(pi)
 		}
 	}
 	if p.freed = nil; len(p.byID) == 0 {
@@ -121,16 +135,16 @@ func (p *parking) tick() {
 		return
 	}
 	p.retry()
-	var asks batches[*channel, item.ID]
-	asked := map[item.ID]bool{}
 	for _, pi := range p.list {
 		it := pi.message.Item
 		switch {
 		case pi.gone:
 		case s.room.short() && s.due(pi.until): // What it needs was turned away, and all is compared again once there is room.
 			p.release(pi)
+			p.forget(pi)
 		case s.due(pi.until):
 			p.release(pi)
+			p.forget(pi)
 			wait := compareEvery
 			if pi.from.host && len(p.givenUp) < maxExpected {
 				put(&p.givenUp, pi.missing[0], droppedItem{it.ID, it.Resource, s.byScope[it.Scope]})
@@ -142,19 +156,12 @@ func (p *parking) tick() {
 				}
 			}
 			pi.from.compare.book(s.byScope[it.Scope].main, wait)
-		case s.due(pi.askAt):
-			pi.askAt = s.wakeIn(retryEvery)
-			for _, id := range pi.missing {
-				if s.item(id) == nil && p.byID[id] == nil && !asked[id] {
-					asked[id] = true
-					asks.add(cmp.Or(s.promiser(s.byScope[it.Scope], id), pi.from.feed.supplier()), id)
-				}
-			}
+		default:
+			s.wakeIn(retryEvery) // It may become overdue.
 		}
 	}
 	p.list = slices.DeleteFunc(p.list, func(pi *parkedItem) bool { return pi.gone })
 	p.setOverdue(slices.ContainsFunc(p.list, p.isOverdue))
-	asks.each((*channel).wantNew)
 }
 
 // isOverdue reports whether a majority of the hosts may have had a waiting item for some time. Only a live write is known to be new.

@@ -42,10 +42,12 @@ func (s *space) isPromised(set *itemSet) bool {
 }
 
 // promiser returns the host that an item is coming from, or nil.
-func (s *space) promiser(sc *scope, id item.ID) *channel {
-	if s.host {
-		if i := slices.IndexFunc(s.channels, func(c *channel) bool { return c.promises.of(sc.main)[id] }); i >= 0 {
-			return s.channels[i]
+func (s *space) promiser(id item.ID) *channel {
+	for _, c := range s.channels {
+		for set := range c.promises.items {
+			if c.promises.of(set)[id] {
+				return c
+			}
 		}
 	}
 	return nil
@@ -62,7 +64,7 @@ func (p *promises) onComing(m *protocol.Coming) {
 	var skipped []item.ID
 	promised := false
 	for _, id := range m.IDs {
-		switch e, other := s.item(id), s.promiser(sc, id); {
+		switch e, other := s.item(id), s.promiser(id); {
 		case e != nil && e.whole():
 			skipped = append(skipped, id)
 		case other != nil && other != c:
@@ -121,7 +123,14 @@ func (q *sendQueue) onSkip(m *protocol.Skip) {
 	for _, id := range m.IDs {
 		skipped[id] = true
 	}
+	// A host that skips what another has promised may hold it bare, and have asked for the blobs.
+	blobsToo := !q.channel.host
+	for _, e := range q.channel.space.entries(m.IDs) {
+		if blobsToo {
+			delete(q.channel.backlog.owed, e)
+		}
+	}
 	q.drop(func(o *outgoing) bool {
-		return o.entry != nil && skipped[o.entry.id] && !o.backfill && o.flags&protocol.WantReceipt == 0
+		return o.entry != nil && skipped[o.entry.id] && (blobsToo || !o.backfill) && o.flags&protocol.WantReceipt == 0
 	})
 }

@@ -56,12 +56,19 @@ func (c *channel) wayOf(m *protocol.Item, from *channel) way {
 		return byHint
 	case c.backlog.previewOf(sc) != nil:
 		return byPreview
-	case m.Flags&protocol.Repair != 0 && (c.host || !addressed):
+	case m.Flags&protocol.Repair != 0 && (c.host || !addressed) && !c.lacksRepairs(sc):
 		return byComparison
 	case onHosts && c.host:
 		return byHint
 	}
 	return byPush
+}
+
+// lacksRepairs reports whether the other end is a reader that was in step with this host, and so lacks what the host has just found that it lacked.
+// Live writes build on those items, and would wait for a comparison.
+func (c *channel) lacksRepairs(sc *scope) bool {
+	return c.space.host && c.feed.isReader() && c.shares(sc.main) && c.compare.sets[sc.main.slot].settled() &&
+		c.lag.unsentSince.IsZero() && c.queue.length(bulkLane) < maxPushedRepairs
 }
 
 // spread passes on an item that has just been stored, or on a relay, where it has no entry, received.
@@ -105,8 +112,3 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 }
 
 func (c *channel) want(ids []item.ID) { c.send(controlLane, &protocol.Want{IDs: ids}) }
-
-// wantNew is want for items of which even the listing is news.
-func (c *channel) wantNew(ids []item.ID) {
-	c.send(controlLane, &protocol.Want{MayBeBare: true, IDs: ids})
-}

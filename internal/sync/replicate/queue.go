@@ -54,13 +54,15 @@ func (q *sendQueue) push(e *entry, m *protocol.Item) {
 		return
 	}
 	o := &outgoing{entry: e, flags: m.Flags, pushed: true, listable: true}
-	if lane != liveLane && c.shed.leavesToRelay(o) {
+	if lane != liveLane && c.shed.leavesToRelay(o) || m.Flags&protocol.Repair != 0 && c.shed.mayList(o) && (q.length(lane) > 0 || q.uplinkFull()) {
 		c.shed.list(o)
 	} else if c.link.writer.heldBytes+sizeOf(m) <= maxHeldBytes {
 		o.message, o.held = m, sizeOf(m)
 	}
 	q.add(lane, o)
 }
+
+func (q *sendQueue) uplinkFull() bool { return !q.channel.link.n.uplink.Next().IsZero() }
 
 // onWant queues items that were asked for by ID. The gate decides about each, so
 // one that is forbidden gets the same silence as one that does not exist.
@@ -82,13 +84,11 @@ func (q *sendQueue) onWant(m *protocol.Want) {
 			list, moved = c.backlog.expedite(list)
 		}
 		slices.SortFunc(list, bySeq)
-		before := len(q.lanes[lane])
+		before, full := len(q.lanes[lane]), q.uplinkFull()
 		q.addStored(lane, list, flags)
 		for _, o := range q.lanes[lane][before:] {
-			if o.listable = m.MayBeBare; slices.Contains(moved, o.entry) && c.shed.mayList(o) {
-				c.shed.list(o) // What waits for it does not need its blobs.
-			} else if c.shed.leavesToRelay(o) {
-				o.flags |= protocol.Live // It has been hinted at, and is late already.
+			// What waits for it may not need its blobs, and a full uplink has room only for the listing.
+			if o.listable = m.MayBeBare; c.shed.mayList(o) && (full || slices.Contains(moved, o.entry)) || c.shed.leavesToRelay(o) {
 				c.shed.list(o)
 			}
 		}

@@ -218,16 +218,16 @@ func (rd *Reader) locateBlobs(space authority.SpaceID, id item.ID) (at location,
 		}
 		s := e.scope.s
 		if !asked {
-			asked, failures = true, s.blobs.failures
+			asked, failures = true, s.asking.unread
 		}
 		// Blobs that came may have been dropped again before this reader woke.
-		if e.bare() && failures == s.blobs.failures && !slices.Contains(s.blobs.demands.list, e) {
+		if e.bare() && failures == s.asking.unread && !e.demanded() {
 			s.blobs.demand(e.readAhead())
 		}
 		switch {
 		case !e.bare():
 			return nil, nil
-		case n.cfg.NeverWait || !slices.Contains(s.blobs.demands.list, e):
+		case n.cfg.NeverWait || !e.demanded():
 			return nil, ErrNotHere
 		}
 		return &n.fetches.changed, nil

@@ -132,7 +132,7 @@ func (rs *receipts) onConfirm(m *protocol.Confirm) {
 			rs.owe(e, 0, waitFor(m.Unhurried))
 		} else if e != nil && e.scope == sc && e.bare() && e.doc.blobs.shunned {
 			e.doc.use() // It is fetched only if there is room for the whole document.
-		} else if s.parked.byID[id] == nil && s.promiser(sc, id) == nil {
+		} else if s.parked.byID[id] == nil && s.promiser(id) == nil {
 			lacking = append(lacking, id)
 		}
 	}

@@ -256,14 +256,13 @@ func (c *channel) handleContent(m protocol.Message) error {
 	case *protocol.Skip:
 		c.queue.onSkip(m)
 	case *protocol.Hint:
-		c.space.expected.onHint(c, m)
+		c.space.asking.onHint(c, m)
 	case *protocol.Want:
-		c.backlog.overtaken(m.IDs)
 		c.queue.onWant(m)
 	case *protocol.WantBlobs:
 		c.backlog.onWantBlobs(m)
 	case *protocol.NoBlobs:
-		c.space.blobs.backfill.onNoBlobs(c, m)
+		c.space.blobs.onNoBlobs(c, m)
 		c.forwarding.onNoBlobs(m)
 	case *protocol.Preview:
 		c.space.previews.onPreview(c, m)

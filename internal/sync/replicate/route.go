@@ -229,7 +229,7 @@ func (rt *routes) toHosts() bool {
 		need = len(candidates)
 	case s.graph != nil && rt.takesShortcuts():
 		need = len(candidates)
-	case s.blobs.backfill.starved:
+	case s.asking.starved:
 		need = maxPullHosts
 	case len(s.n.order) > manySpaces && s.writes == 0:
 		need = 1 // The standby follows the first write.

@@ -98,7 +98,7 @@ func (c *channel) matters() bool {
 func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	s := c.space
 	p := freshness.Peer{ID: c.link.peer, Progress: sg.progress(c, sc), Says: c.theirs, Gave: c.lease.gave, Leased: c.lease.leased}
-	if s.expected.awaitsBulk(c) || s.expected.overdueFrom(c) {
+	if c.compare.awaitsBulk() || s.asking.overdueFrom(c) {
 		p.Says |= protocol.Lagging
 	}
 	if c.link.liveness.delayed {
@@ -167,7 +167,7 @@ func (sg *standing) calling(peer identity.DeviceID) bool {
 // A document whose missing piece has been waited for in vain is reported as incomplete instead.
 func (sg *standing) awaitsItems(sc *scope) bool {
 	s := sg.space
-	return slices.ContainsFunc(s.expected.list, func(x expectation) bool { return s.item(x.id) == nil }) ||
+	return s.asking.table.Hinted() ||
 		slices.ContainsFunc(s.parked.list, func(pi *parkedItem) bool {
 			return !pi.gone && pi.message.Item.Scope == sc.id && !s.parked.isStuck(pi.message.Item.Resource)
 		})

@@ -73,7 +73,7 @@ type space struct {
 	room     room
 	rations  rations
 	parked   parking
-	expected expectations
+	asking   asking
 	previews previews
 	arrivals arrivals
 	evidence evidence
@@ -92,8 +92,8 @@ func newSpace(n *Node, id authority.SpaceID) *space {
 	s.council.space = s
 	s.expiries.space, s.voting.space, s.late.space, s.tightenings.space = s, s, s, s
 	s.routes.space, s.steering.space, s.relay.space = s, s, s
-	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.expected.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s
-	s.outbox.space, s.inquiries.space, s.reporter.space, s.blobs.space, s.blobs.backfill.space = s, s, s, s, s
+	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.asking.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s
+	s.outbox.space, s.inquiries.space, s.reporter.space, s.blobs.space = s, s, s, s
 	s.streams.space = s
 	s.previews.space, s.evidence.space = s, s
 	return s
@@ -216,12 +216,11 @@ func (s *space) tick() {
 	}
 	s.tickAges()
 	s.steering.tick()
-	s.blobs.tickDemands()
-	s.blobs.backfill.tick()
+	s.blobs.tick()
 	s.blobs.orphans.tick()
-	s.expected.tick()
 	s.previews.tick()
 	s.parked.tick()
+	s.asking.tick()
 	s.evidence.tick()
 	s.outbox.tick()
 	s.late.tick()

@@ -69,9 +69,6 @@ const (
 	// still take to come by its usual way.
 	hintDelay    = 250 * time.Millisecond
 	hintPatience = 150 * time.Millisecond
-	// hintOverdue is how long a node may lack an item that a host has hinted at, and still be in step with it.
-	// The hint may have waited for almost [freshness.LagAfter], and the item may then wait as long for a device.
-	hintOverdue = 1500 * time.Millisecond
 	// queuedPatience is how long a missing item is taken to be queued behind what keeps arriving.
 	// The sender may be busy and not have it at all.
 	queuedPatience = parkFor / 2
@@ -122,15 +119,8 @@ const (
 	scanPage    = 32768
 	// shedAfter is how long an item waits for a host's uplink before it goes without its blobs.
 	shedAfter = 300 * time.Millisecond
-	// A peer is asked for as many blobs at a time as it sends in pullTime and two round trips.
-	pullTime = 400 * time.Millisecond
-	// pullLook is how often a device looks over the blobs that it has asked for.
-	pullLook = 250 * time.Millisecond
 	// readAheadParts is how many parts a reader asks for at a time.
 	readAheadParts = 16
-	// A reader asks each peer in reach demandTries times, and waits demandPatience for one that sends nothing.
-	demandTries    = 3
-	demandPatience = 500 * time.Millisecond
 	// quickFor is how long a large backlog goes with its blobs to a device that is near.
 	quickFor = time.Second
 	// previewPatience is how long a preview waits for another host, and aheadPatience how long a reader waits for an item from it.

@@ -1,0 +1,229 @@
+package replicate
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/wants"
+)
+
+// asking ties a space to package wants, which decides whom to ask for what is missing, and when.
+type asking struct {
+	space *space
+	table wants.Table[*channel]
+	// streaming is set if much came from the primary in the last look, which ended at lookedAt with received in all.
+	streaming bool
+	lookedAt  time.Time
+	received  uint64
+	// starved is set from when every host is slow and more is waiting, until all has come.
+	starved bool
+	// unread counts the times that a reader's blobs were given up.
+	unread uint64
+}
+
+// The tiers of the sources of blobs. A reader's other hosts have no relay to send by, and no uplink to spare.
+const (
+	tierRelayed = 1 + iota
+	tierHost
+	tierDevice
+)
+
+// tick sends the requests that are due.
+func (a *asking) tick() {
+	s := a.space
+	if !s.due(a.table.Next()) {
+		return
+	}
+	ready := a.table.Ask(s.n.now, a.sources(), s.blobs.absent > 0 && s.fresh.Overall(s.n.now).State.InProgress())
+	s.wakeAt(a.table.Next())
+	a.sendForItems(ready.Items)
+	for _, r := range ready.Blobs {
+		a.sendForBlobs(r)
+	}
+	for _, c := range ready.Silent {
+		c.link.liveness.suspect()
+	}
+	if primary := s.routes.primary; len(ready.Missed) > 0 && primary != nil {
+		primary.link.liveness.suspect()
+		s.routes.doubtCarrier(ready.Missed[primary]) // Only that host knows when its carrier had it.
+	}
+	for _, r := range ready.Items {
+		if !ready.Missed[r.To].IsZero() {
+			r.To.link.liveness.ping(routinePingWait) // It may be no quicker.
+		}
+	}
+	if ready.OverdueChanged {
+		s.restep()
+	}
+	if ready.Unsupplied {
+		s.blobs.planIn(retryEvery)
+	}
+	if ready.Unread {
+		a.unread++
+		s.n.fetches.changed.fire()
+	}
+	if starved := a.table.Starved() || a.starved && !a.table.Idle(); starved != a.starved {
+		a.starved = starved
+		s.reroute() // To reach more hosts, or let them go.
+	}
+}
+
+func (a *asking) sendForItems(requests []wants.Request[*channel]) {
+	var asks batches[*channel, item.ID]
+	for _, r := range requests {
+		for _, id := range r.IDs {
+			asks.add(cmp.Or(a.space.promiser(id), r.To), id)
+		}
+	}
+	asks.each(func(c *channel, ids []item.ID) { c.send(controlLane, &protocol.Want{MayBeBare: true, IDs: ids}) })
+}
+
+func (a *asking) sendForBlobs(r wants.Request[*channel]) {
+	priority, awaited := protocol.Later, 0
+	if r.Urgency >= wants.Live {
+		priority, awaited = protocol.Soon, a.table.LiveBytes()
+	}
+	if r.Again {
+		priority = protocol.Sooner
+	}
+	for ids := range slices.Chunk(r.IDs, protocol.MaxIDs) {
+		r.To.send(controlLane, &protocol.WantBlobs{Priority: priority, Awaited: uint64(awaited), IDs: ids})
+	}
+}
+
+// sources describes the peers that could be asked. The primary comes last, since it has the live writes to send.
+func (a *asking) sources() (list []wants.Source[*channel]) {
+	s := a.space
+	primary, holders := s.routes.primary, a.table.Holders()
+	a.look()
+	for _, c := range s.channels {
+		if c != primary && (holders[c] || s.blobs.absent > 0 && c.suppliesBlobs()) {
+			list = append(list, a.describe(c))
+		}
+	}
+	if primary != nil && !primary.closed {
+		list = append(list, a.describe(primary))
+	}
+	return list
+}
+
+// look measures what comes from the primary while items are awaited.
+func (a *asking) look() {
+	s := a.space
+	if since := s.n.now.Sub(a.lookedAt); s.routes.primary != nil && since >= wants.LookEvery {
+		received := s.routes.primary.link.port.Received()
+		a.streaming = since < 3*wants.LookEvery && received >= a.received+streamingBytes
+		a.lookedAt, a.received = s.n.now, received
+	}
+}
+
+func (c *channel) suppliesBlobs() bool {
+	return c.link.well() && c.answered() && c.membership == authority.Member && c.theirs&protocol.Ready != 0 && !c.withRelay() && !c.space.room.short()
+}
+
+func (a *asking) describe(c *channel) wants.Source[*channel] {
+	s := a.space
+	src := wants.Source[*channel]{Peer: c, Well: c.link.well(), RoundTrip: c.link.liveness.distance(), Received: c.link.port.Received(),
+		Holds:    func(id authority.ScopeID) bool { return c.shares(s.byScope[id].main) },
+		Patience: a.patience(c), Binds: c.hintsBind(),
+		Delayed: c.theirs&protocol.Lagging != 0 || slices.ContainsFunc(s.sets, s.isPromised)}
+	switch {
+	case !c.suppliesBlobs():
+	case c == s.routes.primary && c.feed.usesRelay():
+		src.Tier, src.Relayed = tierRelayed, true
+		src.Received += s.routes.liveSource().link.port.Received()
+	case c.host:
+		src.Tier = tierHost
+	default:
+		src.Tier = tierDevice
+	}
+	return src
+}
+
+// patience is how long an item that a peer hints at may take to come by its usual way. It may be queued behind what keeps
+// coming. While the primary says that it is behind, another host's hint may be any time ahead of the carrier.
+func (a *asking) patience(c *channel) time.Duration {
+	s, primary := a.space, a.space.routes.primary
+	carried := s.routes.liveSource() != primary
+	switch busy := carried && s.n.now.Sub(s.routes.fedAt) < feedSilence; {
+	case s.host:
+		return min(c.link.liveness.hedgeTime(hintPatience), wants.OverdueAfter)
+	case busy && c != primary && primary.theirs&protocol.Lagging != 0:
+		return parkFor
+	case busy:
+		return c.link.liveness.hedgeTime(feedQueued)
+	case carried:
+		return c.link.liveness.hedgeTime(feedPatience)
+	case a.streaming:
+		return queuedPatience
+	}
+	return c.link.liveness.hedgeTime(hintPatience)
+}
+
+// hintsBind reports whether the other end is a host that this node counts on. Its hint stands
+// in for a push, so the two are not in step until the item is here.
+func (c *channel) hintsBind() bool {
+	return !c.closed && c.host && (c.space.host || c.mode == protocol.Full && c.theirs&protocol.Current != 0)
+}
+
+// overdueFrom reports whether an item that a host hinted at is late in coming.
+func (a *asking) overdueFrom(c *channel) bool { return c.hintsBind() && a.table.Overdue(c) }
+
+func (a *asking) onHint(c *channel, m *protocol.Hint) {
+	s := a.space
+	sc := s.byScope[m.Scope]
+	switch {
+	case sc == nil || !c.shares(sc.main) || s.previews.covers(sc):
+		return
+	case s.room.short():
+		sc.fresh.Refused = sc.fresh.Refused || len(s.entries(m.IDs)) < max(1, len(m.IDs))
+		s.restep()
+		return
+	case len(m.IDs) == 0:
+		c.compare.onBulkHint(sc.main)
+	}
+	for _, id := range m.IDs {
+		switch e := s.item(id); {
+		case e != nil:
+			if e.bare() && a.table.Urgency(id) < wants.Live && s.blobs.hurry([]*entry{e}, wants.Live) {
+				e.announceLacking(true)
+			}
+		case !a.table.Hint(s.n.now, id, c, c.host && c.theirs&protocol.Lagging != 0):
+			if c.host && s.host {
+				c.compare.setAside(sc.main)
+				return
+			}
+		case s.parked.byID[id] != nil:
+			a.table.Parked(id)
+		}
+	}
+	a.look()
+	s.wakeAt(a.table.Next())
+}
+
+// need asks for an item that another waits for.
+func (a *asking) need(id item.ID, from *channel, until time.Time) {
+	a.table.Need(a.space.n.now, id, from.feed.supplier(), until)
+	a.space.wakeAt(a.table.Next())
+}
+
+// remove ends the wait for an item, and reports whether it had been hinted at. It came on a channel, or with nil on none.
+func (a *asking) remove(id item.ID, sc *scope, from *channel) (hinted bool) {
+	was := a.table.Remove(id)
+	if was.Overdue {
+		a.space.restep()
+	}
+	if usual := a.space.routes.liveSource(); was.Hinted && len(was.Asked) > 0 && usual != nil && !slices.Contains(was.Asked, usual) {
+		was.Asked = append(was.Asked, usual)
+	}
+	for _, c := range was.Asked {
+		if c != from {
+			c.skip(sc, []item.ID{id})
+		}
+	}
+	return was.Hinted
+}

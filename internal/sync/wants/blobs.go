@@ -1,0 +1,284 @@
+package wants
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+)
+
+// Urgency is how soon some blobs are needed.
+type Urgency uint8
+
+// The urgencies, the least first.
+const (
+	// Backlog blobs get what the others leave.
+	Backlog Urgency = iota
+	// Current blobs are the part of the backlog that the latest versions are known to need.
+	Current
+	// Live blobs are those of a new write, or those that it keeps of earlier ones.
+	Live
+	// Read blobs have a reader waiting.
+	Read
+	urgencies
+)
+
+// Blobs names the blobs of one item.
+type Blobs struct {
+	ID    item.ID
+	Scope authority.ScopeID
+	Size  int
+}
+
+// blobRows are the missing blobs. Each is asked of one source, and a source owes only a window's worth.
+// So each crosses the network once, and the sources with the most room send the most.
+type blobRows[P comparable] struct {
+	byID map[item.ID]*blobRow[P]
+	// queues have the rows that await a request at each urgency, in order. They may also have some that no longer do.
+	queues [urgencies][]*blobRow[P]
+	// asked has the rows that have been asked for, in order, and likewise some that no longer are.
+	asked    []*blobRow[P]
+	accounts []*account[P]
+	// open counts the requests. cameAt is when one was last answered, and lookAt when to look over them.
+	open           int
+	cameAt, lookAt time.Time
+}
+
+type blobRow[P comparable] struct {
+	Blobs
+	urgency Urgency
+	// of is the source that has been asked, or nil. It was asked at askedAt with askedAs, and last reminded at remindedAt.
+	of                  *account[P]
+	askedAs             Urgency
+	askedAt, remindedAt time.Time
+	// listed is set while it is among the asked.
+	listed bool
+	// tried are the sources that have failed a reader in this round, and restUntil is when the next round may begin.
+	tried     []P
+	rounds    int
+	restUntil time.Time
+}
+
+// Want adds blobs, or makes them more urgent.
+func (t *Table[P]) Want(now time.Time, b Blobs, urgency Urgency) {
+	row := t.blobs.byID[b.ID]
+	if row == nil {
+		row = &blobRow[P]{Blobs: b}
+		put(&t.blobs.byID, b.ID, row)
+	} else if row.urgency >= urgency {
+		return
+	}
+	if row.of != nil && urgency == Current { // A source knows only whether blobs can wait.
+		return
+	}
+	row.urgency = urgency
+	t.blobs.queues[urgency] = append(t.blobs.queues[urgency], row)
+	t.askBy(now)
+}
+
+// Plan puts blobs at the front of the backlog, in order.
+func (t *Table[P]) Plan(now time.Time, list []Blobs) {
+	b := &t.blobs
+	old := b.queues[Backlog]
+	b.queues[Backlog] = nil
+	for _, blobs := range list {
+		if row := b.byID[blobs.ID]; row != nil && row.awaits(Backlog) {
+			delete(b.byID, blobs.ID)
+		}
+		t.Want(now, blobs, Backlog)
+	}
+	b.queues[Backlog] = append(b.queues[Backlog], slices.DeleteFunc(old, func(row *blobRow[P]) bool { return b.byID[row.ID] != row })...)
+}
+
+// Forget removes the blobs that have yet to be asked for, unless a reader waits for them.
+func (t *Table[P]) Forget() {
+	b := &t.blobs
+	for urgency := range Read {
+		for _, row := range b.queues[urgency] {
+			if b.byID[row.ID] == row && row.of == nil && row.urgency != Read {
+				delete(b.byID, row.ID)
+			}
+		}
+		b.queues[urgency] = slices.DeleteFunc(b.queues[urgency], func(row *blobRow[P]) bool { return b.byID[row.ID] != row })
+	}
+}
+
+// awaits reports whether a request is to be made at some urgency.
+func (row *blobRow[P]) awaits(urgency Urgency) bool {
+	return row.urgency == urgency && (row.of == nil || row.askedAs < urgency)
+}
+
+// Urgency returns how soon an item's blobs are needed. It is Backlog if they are not in the table.
+func (t *Table[P]) Urgency(id item.ID) Urgency {
+	if row := t.blobs.byID[id]; row != nil {
+		return row.urgency
+	}
+	return Backlog
+}
+
+// Planned returns about how many items of the backlog have yet to be asked for.
+func (t *Table[P]) Planned() int { return len(t.blobs.queues[Backlog]) }
+
+// LiveBytes returns the size of the live blobs that have yet to come.
+func (t *Table[P]) LiveBytes() (bytes int) {
+	for _, a := range t.blobs.accounts {
+		bytes += a.owes[Live]
+	}
+	for _, row := range t.blobs.queues[Live] {
+		bytes += row.Size
+	}
+	return bytes
+}
+
+// Idle reports whether no blobs are asked for.
+func (t *Table[P]) Idle() bool { return t.blobs.open == 0 }
+
+// Starved reports whether blobs wait to be asked for, and every source is slow.
+func (t *Table[P]) Starved() bool {
+	b := &t.blobs
+	return b.open > 0 && len(b.queues[Backlog])+len(b.queues[Current])+len(b.queues[Live]) > 0 &&
+		!slices.ContainsFunc(b.accounts, func(a *account[P]) bool { return a.owed() > 0 && (a.window >= firstWindow || a.Relayed) })
+}
+
+// Came follows the arrival of an item's blobs. It returns how urgent they were, and who had been asked.
+func (t *Table[P]) Came(now time.Time, id item.ID) (urgency Urgency, asked P) {
+	b := &t.blobs
+	row := b.byID[id]
+	if row == nil {
+		return Backlog, asked
+	}
+	if a := row.of; a != nil {
+		asked, a.since, b.cameAt = a.Peer, now, now
+		a.pace(now, row)
+		if b.close(row); 4*a.load(row.askedAs) <= 3*a.window {
+			t.askBy(now)
+		}
+	}
+	delete(b.byID, id)
+	return row.urgency, asked
+}
+
+// Refused follows a source's word that it will not send an item's blobs.
+func (t *Table[P]) Refused(now time.Time, from P, ids []item.ID) {
+	var back []*blobRow[P]
+	for _, id := range ids {
+		if row := t.blobs.byID[id]; row != nil && row.of != nil && row.of.Peer == from && !slices.Contains(back, row) {
+			if len(row.of.lacks) == 0 {
+				row.of.refusedAt = now
+			}
+			put(&row.of.lacks, id, true)
+			back = append(back, row)
+			t.askBy(now)
+		}
+	}
+	t.blobs.takeBack(back)
+}
+
+func (b *blobRows[P]) close(row *blobRow[P]) {
+	row.of.owes[row.askedAs] -= row.Size
+	row.of = nil
+	b.open--
+}
+
+// takeBack puts requests that will not be answered at the front again.
+func (b *blobRows[P]) takeBack(list []*blobRow[P]) {
+	var again [urgencies][]*blobRow[P]
+	for _, row := range list {
+		if again[row.urgency] = append(again[row.urgency], row); row.urgency == Read {
+			row.tried = append(row.tried, row.of.Peer)
+		}
+		b.close(row)
+	}
+	for urgency := range urgencies {
+		b.queues[urgency] = slices.Insert(b.queues[urgency], 0, again[urgency]...)
+	}
+}
+
+func (t *Table[P]) askBlobs(now time.Time, sources []Source[P], connecting bool, r *Ready[P]) {
+	b := &t.blobs
+	if len(b.byID) == 0 {
+		*b = blobRows[P]{accounts: b.accounts}
+		b.update(sources)
+		return
+	}
+	if b.update(sources); !now.Before(b.lookAt) {
+		b.lookAt = now.Add(LookEvery)
+		b.inspect(now, r)
+	}
+	for _, urgency := range [...]Urgency{Read, Live, Current, Backlog} {
+		b.fill(now, urgency, connecting, r)
+	}
+	t.askBy(b.lookAt)
+}
+
+// fill fills the sources' windows from the front of one queue.
+func (b *blobRows[P]) fill(now time.Time, urgency Urgency, connecting bool, r *Ready[P]) {
+	var resting []*blobRow[P]
+	queue := b.queues[urgency]
+	for ; len(queue) > 0 && (b.open < maxAsked || urgency >= Live); queue = queue[1:] {
+		row := queue[0]
+		if b.byID[row.ID] != row || !row.awaits(urgency) {
+			continue
+		}
+		if a := row.of; a != nil { // It sends them sooner, and not twice.
+			b.close(row)
+			b.ask(now, row, a, true, r)
+			continue
+		}
+		a, offered := b.choose(now, row)
+		if a == nil && offered {
+			break
+		}
+		switch {
+		case a != nil:
+			b.ask(now, row, a, false, r)
+		case urgency == Read && (connecting && len(b.accounts) == 0 || len(b.accounts) > 0 && row.rests(now)):
+			resting = append(resting, row)
+		default: // It must not hold up what others can send.
+			delete(b.byID, row.ID)
+			r.Unsupplied, r.Unread = true, r.Unread || urgency == Read
+		}
+	}
+	if b.queues[urgency] = queue; len(resting) > 0 {
+		b.queues[urgency] = append(resting, queue...)
+	}
+}
+
+// rests reports whether every source is to be tried once more for a reader.
+func (row *blobRow[P]) rests(now time.Time) bool {
+	if !now.Before(row.restUntil) {
+		row.rounds, row.tried, row.restUntil = row.rounds+1, nil, now.Add(silentForReader)
+	}
+	return row.rounds < readRounds
+}
+
+// choose returns the first source with room in the lowest tier that offers some blobs, and whether any does.
+func (b *blobRows[P]) choose(now time.Time, row *blobRow[P]) (_ *account[P], offered bool) {
+	tier := 0
+	for _, a := range b.accounts {
+		switch {
+		case offered && a.Tier > tier:
+			return nil, true
+		case !a.offers(now, row):
+		case a.load(row.urgency) < a.window:
+			return a, true
+		default:
+			offered, tier = true, a.Tier
+		}
+	}
+	return nil, offered
+}
+
+func (b *blobRows[P]) ask(now time.Time, row *blobRow[P], a *account[P], again bool, r *Ready[P]) {
+	if a.owed() == 0 || row.urgency == Read && a.owes[Read] == 0 {
+		a.since, a.checkedAt, a.checked = now, now, a.Received
+	}
+	if !row.listed {
+		row.listed, b.asked = true, append(b.asked, row)
+	}
+	row.of, row.askedAs, row.askedAt, row.remindedAt = a, row.urgency, now, now
+	a.owes[row.urgency] += row.Size
+	b.open++
+	request(&r.Blobs, Request[P]{To: a.Peer, Urgency: row.urgency, Again: again}, row.ID)
+}
