@@ -45,9 +45,16 @@ type datedReceipt struct {
 // onDated keeps a receipt that is the first for one of this node's versions. It is verified only if it is ever shown.
 func (ev *evidence) onDated(c *channel, m *protocol.Dated) {
 	s := ev.space
-	if slices.ContainsFunc(m.IDs, func(id item.ID) bool { e := s.items[id]; return e != nil && e.own() && !e.saved() && e.signer.live }) {
+	if slices.ContainsFunc(m.IDs, func(id item.ID) bool { e := s.items[id]; return e != nil && e.own() && !e.saved() && e.signer.live }) &&
+		ev.withinRation(c, m) {
 		ev.keep(&datedReceipt{Dated: m, signer: c.link.peer, at: s.n.clock()})
 	}
+}
+
+// withinRation counts a receipt against its sender's ration of records, since any member can sign them without end.
+func (ev *evidence) withinRation(c *channel, m *protocol.Dated) bool {
+	person, _ := ev.space.graph.PersonOf(c.link.peer)
+	return c.host || ev.space.rations.spend(person, usualRecordBytes+len(m.IDs)*len(item.ID{}))
 }
 
 // prepareEvidence verifies a receipt that a device shows.
@@ -56,7 +63,7 @@ func (l *Link) prepareEvidence(number protocol.Channel, m *protocol.Evidence) fu
 		return nil // The sender may have been given it so.
 	}
 	return l.on(number, func(c *channel) error {
-		if s := c.space; c.membership != authority.Stranger && s.host && s.graph.Membership(m.Signer) == authority.Member {
+		if s := c.space; c.membership != authority.Stranger && s.host && s.graph.Membership(m.Signer) == authority.Member && s.evidence.withinRation(c, m.Dated) {
 			s.evidence.take(m)
 		}
 		return nil

@@ -123,7 +123,9 @@ func (f *voteFlow) ask() {
 func (f *voteFlow) onWantVotes(m *protocol.WantVotes) {
 	f.wanted, f.owed = true, true
 	for _, mark := range m.After {
-		put(&f.has, mark.Voter, max(f.has[mark.Voter], mark.Serial))
+		if f.channel.space.graph.Membership(mark.Voter) != authority.Stranger { // Made-up voters would take memory without end.
+			put(&f.has, mark.Voter, max(f.has[mark.Voter], mark.Serial))
+		}
 	}
 	f.channel.wake()
 }
