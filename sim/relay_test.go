@@ -234,8 +234,11 @@ func TestARelaySendsNothingUnderACutOrWithoutALease(t *testing.T) {
 	relay := s.busiest(s.relays)
 	var fed []*peer
 	w.onSend = func(from, to *peer, m protocol.Message) {
-		if _, ok := m.(*protocol.Item); ok && from == relay {
-			fed = append(fed, to)
+		switch m.(type) {
+		case *protocol.Item, *protocol.Piece:
+			if from == relay {
+				fed = append(fed, to)
+			}
 		}
 	}
 	s.edit(time.Second, s.readers...)

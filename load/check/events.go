@@ -46,6 +46,8 @@ const (
 	evSentScope   // B: scope of a digest, hint or request
 	evSentSpace   // B: space
 	evSentReceipt // B: item
+	evSentForward // B: item that a relay is to pass on
+	evSentDate    // B: item of a dated receipt that is shown
 
 	// Answers that claimed to be current. A is when the question was asked, and the data starts with its scope.
 	evSaidInSync //

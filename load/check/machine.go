@@ -252,7 +252,7 @@ func (m *machine) spaceOf(l *life, e history.Event) *space {
 		r = m.records[l.list(e)[0]]
 	case evStored, evListed, evEvicted, evDestroyed, evForgotten:
 		c = m.items[e.A]
-	case evSentItem, evSentReceipt, evAccepted:
+	case evSentItem, evSentReceipt, evSentForward, evSentDate, evAccepted:
 		c = m.items[e.B]
 	case evSentScope:
 		return m.scopes[e.B].space

@@ -157,6 +157,14 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 		sent(evSentScope, keyOf(m.Scope), nil)
 	case *protocol.WantKeys:
 		sent(evSentScope, keyOf(m.Scope), nil)
+	case *protocol.Forward:
+		for _, id := range m.IDs {
+			sent(evSentForward, keyOf(id), nil)
+		}
+	case *protocol.Evidence:
+		for _, id := range m.Dated.IDs {
+			sent(evSentDate, keyOf(id), nil)
+		}
 	case *protocol.Receipt:
 		if m.Copies == protocol.Gone || m.Copies == protocol.Short { // It claims no copy.
 			break

@@ -19,6 +19,11 @@ func (r *replay) sent(e history.Event, to identity.DeviceID) {
 		if r.view.Relay(to) {
 			r.found.fail(PermittedSends, "peer %v sent the relay %v a digest or hint", r.name(), short(to))
 		}
+	case evSentForward:
+		r.sentContent(e.At, to, m.items[e.B].Scope, "an item's ID")
+		r.found.expect(r.view.Relay(to), PermittedSends, "peer %v asked %v, which is no relay, to pass on an item", r.name(), short(to))
+	case evSentDate:
+		r.found.expect(r.view.Host(to), PermittedSends, "peer %v showed a dated receipt to %v, which is no host", r.name(), short(to))
 	case evSentRecords:
 		r.sentRecords(to, r.life.list(e), m.copies)
 	case evSentHeads:
@@ -72,7 +77,8 @@ func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
 	_, stored := r.itemDurable[c]
 	switch {
 	case !stored && e.C&flagUnfinished != 0 && e.C&flagWrongBytes == 0 && r.peer.community:
-		r.found.expect(c.Kind == item.Version && r.view.DeviceLevel(r.peer.device, c.Scope) >= model.Hold, NoSideDoor, "peer %v passed on a piece of %v, which it may not hold", r.name(), short(c.ID))
+		r.found.expect(carried(c) && (r.view.Host(r.peer.device) || r.view.Relay(r.peer.device)), NoSideDoor,
+			"peer %v passed on a piece of %v, which only a host or a relay may do, and only with a version or a part", r.name(), short(c.ID))
 		r.begun[c] = true
 	case !stored && !r.passesOn(c, e.At):
 		r.found.fail(NoSideDoor, "peer %v sent %v, which it never stored whole", r.name(), short(c.ID))
@@ -84,7 +90,7 @@ func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
 	if e.C&flagPlaintext != 0 {
 		r.found.fail(NoMetadata, "peer %v sent plaintext in %v to %v", r.name(), short(c.ID), short(to))
 	}
-	if c.Kind != item.Version && c.Kind != item.Part && r.view.Relay(to) {
+	if !carried(c) && r.view.Relay(to) {
 		r.found.fail(PermittedSends, "peer %v sent the relay %v an item that is neither a version nor a part", r.name(), short(to))
 	}
 	if c.Kind == item.Envelope {
@@ -95,9 +101,11 @@ func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
 	}
 }
 
+func carried(c *content) bool { return c.Kind == item.Version || c.Kind == item.Part }
+
 // passesOn reports whether this peer is a relay that may send an item without storing it, and notes that it did.
 func (r *replay) passesOn(c *content, at int64) bool {
-	if c.Kind != item.Version && c.Kind != item.Part || !r.view.Relay(r.peer.device) {
+	if !carried(c) || !r.view.Relay(r.peer.device) {
 		return false
 	}
 	if first, ok := r.passedOn[c]; !ok || at < first {

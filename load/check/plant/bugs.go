@@ -42,6 +42,14 @@ var bugs = []bug{
 		{replicate + "fetch.go", "view.ForeseeAnswer(l.peer, sc.id) != gate.Send", "view.ForeseeAnswer(l.peer, c.space.id.Root()) != gate.Send"},
 		{gate, "return v.item(to, m.Item, false)", "return Send"},
 	}},
+	{"pieces-skip-the-gate", check.PermittedSends, []edit{
+		{gate, "return v.item(to, m.Item, true)", "return Send"},
+		{replicate + "stream.go", "c.wayOf(headOf(p), from) != byPush", "c == from"},
+		// So that writes go in pieces on one machine too.
+		{replicate + "stream.go", " && !ss.space.n.uplink.Swift()", ""},
+		{replicate + "stream.go", "c.link.writer.path.Near() || ", ""},
+		{"internal/sync/carry/limits.go", "leastPiece = 6 << 10", "leastPiece = 2"},
+	}},
 	{"queue-outlives-the-cut", check.NothingAfterRevocation, []edit{
 		{gate, "case !Holds(v.Graph, to, scope):", "case v.Graph == nil || !v.Graph.EverHeld(to, scope):"},
 	}},

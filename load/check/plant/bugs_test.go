@@ -3,10 +3,13 @@ package main
 import (
 	"go/parser"
 	"go/token"
+	"os/exec"
+	"path"
 	"slices"
 	"testing"
 
 	"harborline/load/check"
+	"harborline/tools/slow"
 )
 
 func TestEveryBugStillFitsTheSource(t *testing.T) {
@@ -15,10 +18,33 @@ func TestEveryBugStillFitsTheSource(t *testing.T) {
 		if err != nil {
 			t.Error(err)
 		}
-		for path, text := range changed {
-			if _, err := parser.ParseFile(token.NewFileSet(), path, text, 0); err != nil {
+		for file, text := range changed {
+			if _, err := parser.ParseFile(token.NewFileSet(), file, text, 0); err != nil {
 				t.Errorf("%s: %v", b.name, err)
 			}
+		}
+	}
+}
+
+func TestEveryBugCompiles(t *testing.T) {
+	slow.Test(t)
+	root, err := moduleRoot(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range bugs {
+		overlay, err := b.overlay(root, t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		args := []string{"build", "-overlay", overlay}
+		for _, e := range b.edits {
+			args = append(args, "./"+path.Dir(e.file))
+		}
+		build := exec.CommandContext(t.Context(), "go", args...)
+		build.Dir = root
+		if out, err := build.CombinedOutput(); err != nil {
+			t.Errorf("%s: %v\n%s", b.name, err, out)
 		}
 	}
 }
