@@ -90,7 +90,7 @@ var bugs = []bug{
 		{vault + "salvage.go", "if len(peril.Versions) == 0 {", "if true {"},
 	}},
 	{"thinning-takes-the-last-save", check.NothingLost, []edit{
-		{vault + "thin.go", " || !typedOn[i] || spell == r.Version:", ":"},
+		{vault + "thin.go", " || !typedOn[i] || spells[i] == r.Version:", ":"},
 	}},
 	{"erased-versions-stay-on-disk", check.ExactHoldings, []edit{
 		{replicate + "erasure.go", "job.refs = append(job.refs, e.refs()...)", "_ = e"},
@@ -131,7 +131,7 @@ var bugs = []bug{
 		{replicate + "intake.go", "entitled := s.entitled(it);", "entitled := true;"},
 	}},
 	{"envelopes-to-everyone", check.KeysToReaders, []edit{
-		{replicate + "push.go", " && (c.host || c.link.peer == m.Item.To)", ""},
+		{replicate + "push.go", " && (c.host || c.link.peer == it.To)", ""},
 		{gate, "it.Kind == item.Envelope && it.To != to", "false && it.Kind == item.Envelope && it.To != to"},
 	}},
 	{"removed-peer-hears-on", check.RemovalEndsNews, []edit{
