@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/authority"
 	"harborline/internal/peer"
 	"harborline/tools/testnet"
 )
@@ -129,6 +130,9 @@ func TestItTakesTwoMembersToExpelAThirdWhoseSpacesThenMove(t *testing.T) {
 	}
 	awaitReplaced(t, first, space.Space, out)
 	until(t, "the expelled peer to give up its copy", func() bool { return !holds(t, out, written.Blobs[0]) })
+	out.AwaitStatus("to say that it is expelled", func(s client.Status) bool { return strings.Contains(strings.Join(s.Problems, ";"), "expelled") })
+	_, err = out.ExpelPeer(ctx, first.Self.Card)
+	wantCode(t, err, client.CodeInvalid)
 
 	first.Stop()
 	if first.Start(); stateAt(first).State != client.PeerExpelled {
@@ -171,5 +175,24 @@ func TestASourcesSpaceLetsItsHostsChooseOnlyPeersThatItsOwnerDid(t *testing.T) {
 		if slices.Contains(everyday.Hosts, host.Device) {
 			t.Error("the source's space moved to a host of the reporter's everyday space")
 		}
+	}
+}
+
+func TestASpaceFromBeforePoliciesGetsOneAndShedsItsExtraHosts(t *testing.T) {
+	t.Parallel()
+	ctx, peers := t.Context(), eagerCommunity(t, 5, time.Hour)
+	ana := testnet.Device(t, "Ana", peers...)
+	old, named := newSpace(t, ana, "old", peers...), newSpace(t, ana, "named", peers...)
+	if err := ana.Running.Hosting.ChooseHostsByHand(must(authority.ParseSpaceID(old.Space))(t), false); err != nil { // It writes only the note.
+		t.Fatal(err)
+	}
+	ana.Write("old:a", "text", client.Replicated)
+	ana.Write("named:a", "text", client.Replicated)
+	until(t, "the space to have three hosts", func() bool {
+		ana.Running.ReviewHosts(ctx)
+		return len(must(ana.Hosts(ctx, "old"))(t)) == 3
+	})
+	if hosts := must(ana.Hosts(ctx, named.Space))(t); len(hosts) != len(peers) {
+		t.Errorf("a space whose hosts were named has %d left", len(hosts))
 	}
 }

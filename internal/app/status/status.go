@@ -75,6 +75,9 @@ func (r *Reporter) Report(ctx context.Context) schema.Status {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Space, b.Space))
 	})
 	out.Problems = r.Devices.RetirementProblems()
+	if network.Expelled {
+		out.Problems = append(out.Problems, "the network has expelled this peer: keep it on until `harborline ls` lists nothing, so that it can hand its spaces over")
+	}
 	if network.Unadmitted {
 		out.Problems = append(out.Problems, "the network is for members only, and has not admitted this peer: "+
 			"send the card from `harborline id` to a member's operator, who runs `harborline network admit CARD`")
