@@ -26,13 +26,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+var mtu = flag.Int("mtu", 1500, "the size of a packet; larger ones let few cores carry a fast link")
+
 func main() {
 	groups := flag.String("machines", "2x100/100", "groups of COUNTxUP/DOWN, in Mbit/s; 0 is no limit")
 	roundTrip := flag.Duration("rtt", 40*time.Millisecond, "the round trip")
 	queue := flag.Duration("queue", 100*time.Millisecond, "how much each link's queue holds")
 	loss := flag.Float64("loss", 0, "the percentage of packets that a limited uplink loses")
+	burst := flag.Duration("burst", 0, "how far a link that has been idle may run ahead of its rate")
 	flag.Parse()
-	net, err := newNetwork(*groups, *roundTrip/2, *queue, *loss/100)
+	net, err := newNetwork(*groups, *roundTrip/2, *queue, *burst, *loss/100)
 	if err != nil || flag.NArg() == 0 {
 		log.Fatal("usage: testbed --machines COUNTxUP/DOWN,... -- COMMAND...; ", err)
 	}
@@ -80,7 +83,7 @@ func enter(address netip.Addr) (*os.File, error) {
 		return nil, fmt.Errorf("make an interface: %w", err)
 	}
 	ip := exec.Command("ip", "-batch", "-")
-	ip.Stdin = strings.NewReader(fmt.Sprintf("link set lo up\naddress add %v/16 dev link0\nlink set link0 txqueuelen 10000 up\n", address))
+	ip.Stdin = strings.NewReader(fmt.Sprintf("link set lo up\naddress add %v/16 dev link0\nlink set link0 txqueuelen 10000 mtu %d up\n", address, *mtu))
 	if output, err := ip.CombinedOutput(); err != nil {
 		return nil, errors.Join(err, errors.New(string(output)))
 	}

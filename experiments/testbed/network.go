@@ -36,13 +36,14 @@ type network struct {
 	machines     []*machine
 	byAddress    map[netip.Addr]*machine
 	delay, queue time.Duration
+	burst        time.Duration
 	loss         float64
 	dropped      atomic.Int64
 }
 
-func newNetwork(groups string, delay, queue time.Duration, loss float64) (*network, error) {
+func newNetwork(groups string, delay, queue, burst time.Duration, loss float64) (*network, error) {
 	const room = 1 << 14
-	n := &network{byAddress: map[netip.Addr]*machine{}, delay: delay, queue: queue, loss: loss}
+	n := &network{byAddress: map[netip.Addr]*machine{}, delay: delay, queue: queue, burst: burst, loss: loss}
 	address := netip.MustParseAddr("198.18.0.0") // The range that is reserved for benchmarks.
 	for group := range strings.SplitSeq(groups, ",") {
 		var count int
@@ -70,14 +71,16 @@ func (n *network) cross(l *line, p *packet) bool {
 		return false
 	}
 	l.empty = p.due.Add(wait + time.Duration(float64(8*len(p.data))/l.mbit*float64(time.Microsecond)))
-	p.due = l.empty
+	if out := l.empty.Add(-n.burst); out.After(p.due) {
+		p.due = out
+	}
 	return true
 }
 
 // attach starts carrying a machine's packets.
 func (n *network) attach(m *machine, tun *os.File) {
 	go func() {
-		buffer := make([]byte, 2048)
+		buffer := make([]byte, *mtu)
 		for {
 			size, err := tun.Read(buffer)
 			if err != nil {
