@@ -5,163 +5,105 @@ import (
 	"time"
 )
 
-// gauge turns echoes into a capacity and a pace. The zero value has never found the uplink full.
+// gauge turns echoes into a capacity. The zero value has never found the uplink full.
 //
-// Too high a pace only moves the queue to the router, but too low a one delays everything.
-// So the capacity rises on one proof, falls only on several readings, and is doubted unless it keeps being confirmed.
+// Until it has, the capacity is the most that has been seen to leave. From then on it is the median of
+// the last few samples. A sample is the rate at which a burst left that was offered faster:
+// a probe, or one that overran the uplink by far. A queue that grows slowly may be anyone's, so it gives none.
 type gauge struct {
-	state         gaugeState
-	drainingSince time.Time
-	// capacity is in bytes a second. It is the second highest of recent, which has the oldest first.
-	capacity float64
-	recent   [readings]float64
-	// floor is the most that has been seen to leave. Echoes also cross queues that are not this peer's, and
-	// yielding to those a little at a time would end at nothing, so only an overrun goes below it.
-	floor float64
-	// fallenTo is the capacity after its last fall, at fellAt.
-	fallenTo float64
-	fellAt   time.Time
-	// fullAt is when the uplink was last seen full. confirmations counts the times that it was full at about this capacity.
-	fullAt        time.Time
-	confirmations int
+	full bool
+	// estimate and samples are in bytes a second. The oldest sample is first.
+	estimate float64
+	samples  [sampleCount]float64
+	// agreed counts the samples in a row that were near the estimate, passed the probes in a row
+	// that made no queue, and calm those that met none but were too short to say more.
+	agreed, passed, calm            int
+	restartedAt, sampledAt, probeAt time.Time
 }
 
-type gaugeState uint8
+func (g *gauge) capacity() float64 {
+	if !g.full {
+		return max(g.estimate, firstPace)
+	}
+	return g.estimate
+}
 
-const (
-	// unpaced holds nothing back.
-	unpaced gaugeState = iota
-	// searching doubts the capacity, and paces well above it.
-	searching
-	// settled has lately seen the uplink full, and paces a little above the capacity.
-	settled
-	// draining has left a queue, and paces a little below it.
-	draining
-)
+// doubtful reports whether the capacity may be far too low: it has had no sample
+// lately, or none since it was set. A crowd of busy receivers looks like a slow uplink.
+func (g *gauge) doubtful(now time.Time) bool {
+	return now.Sub(g.sampledAt) >= staleAfter
+}
 
-var gains = [...]float64{searching: searchingGain, settled: settledGain, draining: drainingGain}
-
-// pace is the bytes a second to send at.
-func (g *gauge) pace() float64 {
+// prove takes so many bytes that have left in so long, from start on. A provider's limit may let a short burst through faster.
+func (g *gauge) prove(now, start time.Time, bytes int, took time.Duration) {
+	rate := float64(bytes) / (took + spareQueue).Seconds()
 	switch {
-	case g.state == unpaced:
-		return unlimited
-	case g.state == searching && g.confirmations < wellConfirmed: // A crowd of busy receivers looks like a slow uplink, but seldom the same one twice.
-		return max(searchingGain*g.capacity, usualRate)
-	}
-	return gains[g.state] * g.capacity
-}
-
-// age doubts a capacity that nothing has confirmed for a while. While senders are waiting,
-// a search would only queue them in the router, so a well confirmed one is left alone.
-func (g *gauge) age(now time.Time, busy bool) {
-	if !busy {
-		g.state = min(g.state, settled)
-	}
-	patience := min(leastPatience*time.Duration(1+g.confirmations), mostPatience)
-	if g.state == settled && now.Sub(g.fullAt) >= patience && (!busy || g.confirmations < wellConfirmed) {
-		g.state = searching
-	}
-}
-
-// presume takes the uplink for a usual one, until it shows otherwise.
-func (g *gauge) presume() {
-	if g.capacity < usualRate {
-		g.restart(usualRate)
-	}
-	g.fallenTo = g.capacity
-}
-
-// prove takes a rate that the uplink has reached. A provider's limit may let
-// a short burst through faster, so one of those raises a pace no further than to the usual.
-func (g *gauge) prove(now time.Time, bytes int, took time.Duration) {
-	rate := float64(bytes) / took.Seconds()
-	switch {
-	case took >= sustainedFor:
-		g.floor = max(g.floor, rate)
-	case g.state != unpaced:
-		rate = min(rate, usualRate)
-	}
-	if rate > g.capacity {
-		g.restart(rate)
-		g.refute(now)
-	}
-}
-
-func (g *gauge) restart(capacity float64) {
-	g.capacity = capacity
-	for i := range g.recent {
-		g.recent[i] = capacity
-	}
-}
-
-// refute starts over once the capacity is far above what it fell to, so that no write waits for a climb.
-func (g *gauge) refute(now time.Time) {
-	if g.capacity > refutedAt*g.fallenTo {
-		if g.state = min(g.state, searching); g.capacity < usualRate { // That leap is search enough for now.
-			g.state, g.fullAt = settled, now
+	case !g.full:
+		if bytes >= firstWindow { // Fewer would say how little was offered.
+			g.estimate = max(g.estimate, rate)
 		}
-		g.presume()
-		g.confirmations = 0
+	case float64(bytes) > probeGain*g.estimate*(took+providerBurst).Seconds(),
+		start.Before(g.restartedAt) && rate > g.estimate: // It is more of the evidence for the last restart.
+		g.restart(now, rate)
 	}
 }
 
-// take learns from a reading, and reports whether it showed a full uplink.
-func (g *gauge) take(now time.Time, r reading) (full bool) {
-	long := max(r.took, r.took-r.growth) >= shortestReading
-	flooded := r.pressed && !r.paced && r.queue >= floodQueue && g.confirmations < wellConfirmed
-	standing := r.shared && r.queue >= 2*routerQueue
-	overrun := r.shared && long && (r.growth >= max(overrunGrowth, r.took/4) || flooded)
-	full = overrun || r.shared && long && r.paced && r.growth >= minGrowth
-	rate := float64(r.bytes) / max(r.took, time.Microsecond).Seconds()
-	if full && agree(rate, g.capacity) {
-		g.confirmations++
+// begin takes the first capacity, and leaves time for the queue that showed it to clear.
+func (g *gauge) begin(now time.Time, capacity float64) {
+	g.restart(now, capacity)
+	g.probeAt = now.Add(probeEvery)
+}
+
+func (g *gauge) restart(now time.Time, capacity float64) {
+	*g = gauge{full: true, estimate: capacity, passed: g.passed, restartedAt: now}
+	for i := range g.samples {
+		g.samples[i] = capacity
 	}
+}
+
+// take learns from a reading. A queue of up to foreign is not this peer's.
+func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
+	rate, offeredFor := float64(r.bytes)/max(r.took, time.Microsecond).Seconds(), r.took-r.growth
+	// Only a reading that is long whatever its echoes do is heard on a small queue, or only the late ones would be.
+	paced := r.held && offeredFor >= shortestReading
+	ours := r.shared && r.queue > foreign && max(r.growth, offeredFor) >= shortestReading
+	overrun := ours && r.growth >= max(overrunGrowth, r.took/4, foreign/2)
+	queued := ours && paced && r.growth >= minGrowth
 	switch {
-	case g.state == unpaced && overrun: // There are no other readings to weigh it against.
-		was := g.capacity
-		g.restart(min(max(rate, was/steepestFall), was))
-		g.fell(now, was)
-	case g.state == unpaced: // TCP can mix the writes of an unpaced burst, which then shows that there is a limit, and not where.
-		full = full || standing && r.bytes >= firstEvidence && g.capacity < fastRate
-	case r.start.Before(g.fellAt):
-	case !long: // It may still speak against a fall, or only the slow ones would be heard.
-		if seconds(r.bytes, slices.Min(g.recent[:])) >= r.took+shortestReading/2 {
-			g.add(now, g.capacity)
+	case !g.full && overrun:
+		g.begin(now, max(min(rate, probeGain*g.estimate), r.proved, minCapacity))
+	case !g.full && g.estimate > 0 && r.shared && !r.untried && r.queue >= foreign+shortestReading:
+		// TCP mixes the writes of an unpaced burst, which then end together and show no rate.
+		g.begin(now, g.estimate)
+	case !g.full || r.start.Before(g.restartedAt):
+	case overrun || queued && r.probe:
+		g.add(now, rate)
+	case paced && r.probe && r.growth < minGrowth && rate > g.estimate:
+		// The first of them may only have used up a provider's allowance.
+		if g.passed, g.probeAt = g.passed+1, now; float64(g.passed)*(probeGain-1) > providerBurst.Seconds()/burstLength.Seconds() {
+			g.restart(now, min(rate, probeGain*g.estimate))
 		}
-	case overrun:
-		g.add(now, min(max(rate, g.capacity/steepestFall), g.capacity))
-	case full, r.paced && r.growth < minGrowth:
-		g.add(now, min(max(rate, g.floor), max(g.pace(), g.capacity)))
+	case r.probe && r.queue < minGrowth && g.doubtful(now): // It is too short to raise the capacity, but shows no need for a pace.
+		g.calm++
+		g.full = g.calm <= sampleCount
+	case paced || r.held && r.queue < minGrowth: // It speaks against any sample that was lower.
+		for i, sample := range g.samples {
+			g.samples[i] = max(sample, min(rate, spareGain*g.estimate))
+		}
 	}
-	full = full || g.state == searching && standing && r.pressed && !r.paced
-	if full {
-		g.state, g.fullAt = max(g.state, settled), now
+	if r.shared && r.queue >= minGrowth {
+		g.calm = 0
 	}
-	switch {
-	case g.state == settled && standing:
-		g.state, g.drainingSince = draining, now
-	case g.state == draining && (!standing || r.start.After(g.drainingSince) && r.growth.Abs() < r.took/32): // A queue that the pace does not move is someone else's.
-		g.state = settled
-	}
-	return full
 }
 
+// add takes a sample, and probes again the sooner, the fewer have agreed.
 func (g *gauge) add(now time.Time, rate float64) {
-	copy(g.recent[:], g.recent[1:])
-	g.recent[readings-1] = max(rate, minCapacity)
-	was := g.capacity
-	if g.capacity = slices.Sorted(slices.Values(g.recent[:]))[readings-2]; g.capacity < was {
-		g.fell(now, was)
+	if g.agreed++; max(rate, g.estimate) > agreement*min(rate, g.estimate) {
+		g.agreed = 0
 	}
-	g.refute(now)
+	g.passed, g.calm, g.sampledAt = 0, 0, now
+	g.probeAt = now.Add(min(time.Duration(g.agreed)*probeEvery, mostPatience))
+	copy(g.samples[:], g.samples[1:])
+	g.samples[sampleCount-1] = max(min(rate, probeGain*g.estimate), g.estimate/steepestFall, minCapacity)
+	g.estimate = slices.Sorted(slices.Values(g.samples[:]))[sampleCount/2]
 }
-
-func (g *gauge) fell(now time.Time, from float64) {
-	if !agree(from, g.capacity) {
-		g.confirmations = 0
-	}
-	g.fallenTo, g.fellAt, g.floor = g.capacity, now, min(g.floor, g.capacity)
-}
-
-func agree(a, b float64) bool { return max(a, b) <= agreement*min(a, b) }

@@ -22,6 +22,8 @@ const (
 const (
 	// firstWindow takes half a second at 1 Mbit/s.
 	firstWindow = 64 << 10
+	// tcpFirstWindow is ten packets.
+	tcpFirstWindow = 14 << 10
 	// A longer path starts at that rate, in bytes a second, up to maxFirstWindow: to grow to it would take several round trips.
 	firstRate      = 125e3
 	maxFirstWindow = 512 << 10
@@ -44,62 +46,66 @@ const (
 	nearby = time.Millisecond
 )
 
-// The shared uplink.
+// The pace of the shared uplink. Rates are in bytes a second.
 const (
-	// unlimited is the pace, in bytes a second, of an uplink that has never been found full.
+	// unlimited is the pace of small writes on an uplink that has not been found full.
 	unlimited = 5e9
-	// minCapacity is 64 kbit/s.
-	minCapacity = 8e3
-	// swiftRate is 40 Mbit/s, and fastRate 500.
-	swiftRate = 5e6
-	fastRate  = 62.5e6
-	// usualRate is 100 Mbit/s, which operators are told that a host needs.
-	usualRate = 12.5e6
-	// routerQueue is how much may wait in the router. It covers a timer that fires late.
+	// The rest then starts with firstFlight bytes, goes on at firstPace, and speeds up by searchGain in each round trip or two.
+	firstFlight = 2 * firstWindow
+	firstPace   = firstFlight / 0.1
+	searchGain  = 1.4
+	// Once it has been, small writes go at the capacity and the rest at spareGain times that, so that the router stays empty.
+	spareGain = 0.94
+	// Small writes may run routerQueue ahead of the pace, and the rest spareQueue. That covers a timer that fires late.
 	routerQueue = 8 * time.Millisecond
+	spareQueue  = 5 * time.Millisecond
+	// tickSlack lets one tick give several turns.
+	tickSlack = time.Millisecond
 	// minTurn is the least that is worth a turn, in bytes.
 	minTurn = 4 << 10
-
-	// A burst ends at a pause of burstGap, or after burstLength.
-	burstGap    = 5 * time.Millisecond
-	burstLength = 100 * time.Millisecond
-	// It is measured by minMarks to maxMarks marks, at least markEvery bytes apart, on minPaths paths or more.
-	minMarks  = 5
-	maxMarks  = 48
-	markEvery = 4 << 10
-	minPaths  = 4
-	// Every burst is measured for watchFor after a sign that the uplink is full, and otherwise one in each glanceEvery.
-	watchFor    = 10 * time.Second
-	glanceEvery = time.Second
-	// A queue has grown if it is longer by minGrowth at the end of a burst.
-	minGrowth = 6 * time.Millisecond
-	// It is an overrun if that is overrunGrowth, and a quarter of the time.
-	overrunGrowth = 20 * time.Millisecond
-	// A reading of less than shortestReading says more about its receivers than about the uplink.
-	shortestReading = 30 * time.Millisecond
-	// sustainedFor is how long a rate must be kept up to prove a capacity.
-	sustainedFor = 70 * time.Millisecond
-	// floodQueue is a queue that the paths' own windows would have shortened, if it were theirs.
-	floodQueue = 100 * time.Millisecond
-	// firstEvidence is the size of a burst whose queue is enough to start pacing.
-	firstEvidence = 256 << 10
-	// The capacity is the second highest of so many readings.
-	readings = 5
-	// The pace is the capacity times one of these.
-	settledGain   = 1.08
-	searchingGain = 1.6
-	drainingGain  = 0.9
-	// One reading lowers the capacity to one part in steepestFall at most.
-	steepestFall = 6
-	// A reading confirms a capacity if they differ by no more than this factor.
-	agreement = 1.25
-	// Until it has been confirmed wellConfirmed times, a search starts at usualRate.
-	wellConfirmed = 3
-	// It is doubted after leastPatience, and as long again for each confirmation, up to mostPatience.
-	leastPatience = 2 * time.Second
-	mostPatience  = 16 * time.Second
-	// refutedAt times a capacity shows that it was wrong, or that the uplink has changed.
-	refutedAt = 1.4
+	// The brake aims to clear a queue in drainTime, and slows the pace to hardestBrake at most.
+	drainTime    = 200 * time.Millisecond
+	hardestBrake = 0.6
+	// A queue that lasts for trimAfter takes mostTrim off the pace, which comes back in releaseAfter.
+	mostTrim     = 0.2
+	trimAfter    = 2 * time.Second
+	releaseAfter = 5 * time.Second
+	// swiftRate is 40 Mbit/s.
+	swiftRate = 5e6
 	// loadMemory is the time over which the load is averaged.
 	loadMemory = 2 * time.Second
+)
+
+// Measuring its capacity.
+const (
+	// A burst ends at a pause of burstGap, or after burstLength.
+	burstGap    = 5 * time.Millisecond
+	burstLength = 64 * time.Millisecond
+	// It is measured by minMarks to maxMarks marks, on minPaths paths or more. If too few come by themselves, one is added for each markEvery.
+	minMarks  = 5
+	maxMarks  = 48
+	minPaths  = 4
+	markEvery = 5 * time.Millisecond
+	// A reading of less than shortestReading says more about its receivers than about the uplink.
+	shortestReading = 30 * time.Millisecond
+	// providerBurst is how far a provider's limit may let a burst run ahead.
+	providerBurst = 30 * time.Millisecond
+	// A queue has grown if it is longer by minGrowth at the end of a burst.
+	minGrowth = 4 * time.Millisecond
+	// It is an overrun if that is overrunGrowth, and a quarter of the time.
+	overrunGrowth = 20 * time.Millisecond
+
+	// A probe goes at probeGain times the capacity. The next follows after probeEvery for
+	// each sample in a row that differed by no more than the factor agreement, up to mostPatience.
+	probeGain    = 1.2
+	agreement    = 1.12
+	probeEvery   = 500 * time.Millisecond
+	mostPatience = 8 * time.Second
+	// A capacity that has had no sample for staleAfter is doubtful.
+	staleAfter = 2 * mostPatience
+	// The capacity is the median of sampleCount samples, none of which is below one part in steepestFall of what it was.
+	sampleCount  = 5
+	steepestFall = 6
+	// minCapacity is 64 kbit/s.
+	minCapacity = 8e3
 )

@@ -9,7 +9,8 @@ import (
 type Load struct {
 	// Capacity is zero if the uplink has never been found full.
 	Capacity float64
-	// Presumed is what to count on until then. It is zero if nothing has been sent beyond the router.
+	// Presumed is what to count on until then: the most that has been seen to leave.
+	// It is zero until a sizeable burst has gone beyond the router.
 	Presumed float64
 	// Sending is everything, and Live the part of it that is not catch-up.
 	Sending, Live float64
@@ -44,10 +45,10 @@ func (u *usage) served(now time.Time, r Request, waited time.Duration) {
 func (s *Scheduler) Load(now time.Time) Load {
 	u, span := &s.usage, loadMemory.Seconds()
 	u.fade(now)
-	capacity := s.gauge.capacity
-	if s.gauge.state == unpaced {
-		capacity = 0
+	capacity := 0.0
+	if s.gauge.full {
+		capacity = s.gauge.capacity()
 	}
-	return Load{Capacity: capacity, Presumed: s.gauge.capacity, Sending: u.sent / span, Live: max(u.sent-u.catchUp, 0) / span,
+	return Load{Capacity: capacity, Presumed: s.gauge.estimate, Sending: u.sent / span, Live: max(u.sent-u.catchUp, 0) / span,
 		Wait: time.Duration(u.waited / max(u.smallWrites, 1) * float64(time.Second))}
 }

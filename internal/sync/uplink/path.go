@@ -15,12 +15,15 @@ type Path struct {
 	base time.Duration
 	// window is zero until it first changes.
 	window int
+	shrunk bool
 	round  round
 	// shortest is the shortest trip in this round and the last.
 	shortest time.Duration
 	// yieldingSince is when the window last shrank, if that has not yet shortened the queue.
 	yieldingSince time.Time
 	rate          float64
+	// carried is what TCP's window should hold by now: half as much again as has been on its way at once.
+	carried int
 	// upstream is set if that was the class of the last write, of those that do not go first.
 	upstream bool
 }
@@ -143,12 +146,12 @@ func (p *Path) echo(now time.Time) (m mark, trip time.Duration) {
 		p.base = trip
 	}
 	arrived := int(m.offset - p.arrived)
-	p.arrived = m.offset
+	p.arrived, p.carried = m.offset, max(p.carried, m.flight*3/2, tcpFirstWindow)
 	if p.round.trip == 0 || trip < p.round.trip {
 		p.round.best, p.round.trip = m, trip
 	}
 	if p.shortest = min(p.shortest, trip); 2*m.flight >= p.limit() {
-		p.grow(arrived, trip-p.base)
+		p.grow(m.flight, arrived, trip-p.base)
 		p.rate = float64(m.flight) / max(trip, nearby).Seconds()
 	}
 	if m.offset >= p.round.end {
@@ -158,16 +161,18 @@ func (p *Path) echo(now time.Time) (m mark, trip time.Duration) {
 	return m, trip
 }
 
-// grow widens a window that is in use and has met little queue: fourfold in a round trip if it has met none.
-func (p *Path) grow(arrived int, queue time.Duration) {
-	switch target := p.target(); {
-	case queue < target/3:
-		p.window = min(p.limit()+3*arrived, maxWindow)
-	case queue < target && p.shortest-p.base < target/3: // The queue is only that of a burst.
-		p.window = min(p.limit()+arrived, maxWindow)
-	case queue < target:
-		p.window = min(p.limit()+arrived/4, maxWindow)
+// grow widens a window that is in use and has met little queue: twofold in a round trip if it has met none, or fourfold until it first shrinks.
+func (p *Path) grow(flight, arrived int, queue time.Duration) {
+	target, most := p.target(), 2*flight
+	switch {
+	case queue >= target:
+		return
+	case queue < target/3 && !p.shrunk:
+		arrived, most = 3*arrived, 4*flight
+	case p.shortest-p.base >= target/3: // The queue is more than that of a burst.
+		arrived /= 4
 	}
+	p.window = max(p.limit(), min(p.limit()+arrived, most, maxWindow))
 }
 
 // shrink narrows the window to what would have met the target, by half at most.
@@ -178,7 +183,7 @@ func (p *Path) shrink(now time.Time, flight int, trip time.Duration) {
 		p.yieldingSince = time.Time{}
 	case window > minWindow:
 		p.window = max(int(float64(window)*aim.Seconds()/trip.Seconds()), window/2, minWindow)
-		p.yieldingSince = now
+		p.yieldingSince, p.shrunk = now, true
 	case p.yieldingSince.IsZero():
 		p.yieldingSince = now
 	case now.Sub(p.yieldingSince) >= yieldFor: // The queue is someone else's, or the route has changed.

@@ -5,24 +5,24 @@ import (
 	"time"
 )
 
-// Scheduler shares one uplink among the senders on it. The zero value holds nothing back
+// Scheduler shares one uplink among the senders on it. The zero value holds no small write back
 // until it has found the uplink full.
 type Scheduler struct {
 	queue   Queue
 	waiting []*Sender
-	// empty is when the router should have sent all that it has been given.
-	empty time.Time
-	gauge gauge
-	burst *burst
-	// watchUntil is when to stop measuring every burst, and glanceAt when to measure one all the same.
-	watchUntil, glanceAt time.Time
-	// heldAt is when a sender last had to wait.
-	heldAt time.Time
+	// next is when the first of them should have room.
+	next time.Time
+	// ahead is the bytes by which the turns had run ahead of the capacity at aheadAt.
+	ahead   float64
+	aheadAt time.Time
+	gauge   gauge
+	brake   brake
+	burst   *burst
+	// crowdedAt is when a burst last had minPaths spare senders.
+	crowdedAt time.Time
 	// swift is set if the last sizeable write crossed at swiftRate or more.
 	swift bool
-	// lateness is the queue that the last echo met.
-	lateness time.Duration
-	usage    usage
+	usage usage
 }
 
 // Sender is one connection's place at the uplink.
@@ -36,6 +36,8 @@ type Sender struct {
 	since   time.Time
 	// paid is the bytes of its turns that it has yet to write.
 	paid int
+	// spareIn is the last burst that had a write of its which could have waited.
+	spareIn *burst
 }
 
 type senderState uint8
@@ -54,18 +56,35 @@ func (s *Sender) Waiting() bool { return s.state != idle }
 func (s *Sender) Called() bool { return s.state == called }
 
 // Sooner reports whether senders are waiting, and one request would get a turn before another.
-func (s *Scheduler) Sooner(a, b Request) bool { return len(s.waiting) > 0 && s.queue.Before(a, b) }
+func (s *Scheduler) Sooner(a, b Request) bool {
+	return len(s.waiting) > 0 && s.queue.Before(s.behindWaiting(a), s.behindWaiting(b))
+}
+
+// behindWaiting returns a request as it will stand once those of its flow and class that are waiting have been served.
+func (s *Scheduler) behindWaiting(r Request) Request {
+	queue, flow := s.queue, *r.Flow
+	for _, other := range s.waiting {
+		if other.request.Flow == r.Flow && other.request.Class == r.Class {
+			queue.Serve(Request{Class: r.Class, Flow: &flow, Bytes: other.request.Bytes})
+		}
+	}
+	r.Flow = &flow
+	return r
+}
 
 // Turn returns the most that a sender should ask for at a time.
 func (s *Scheduler) Turn(from *Sender, class Class) int {
 	if from.near() {
 		return maxPart
 	}
-	turn := int(s.gauge.pace() * routerQueue.Seconds())
+	turn := routerQueue
 	if !class.first() {
-		turn /= 2
+		turn -= spareQueue // So a small write never waits for it.
 	}
-	return max(turn, minTurn)
+	if !s.gauge.full && (class.first() || s.few(s.aheadAt)) {
+		return maxPart
+	}
+	return max(int(s.gauge.capacity()*turn.Seconds()), minTurn)
 }
 
 // Swift reports whether a small write leaves so quickly that nobody need follow its progress.
@@ -87,9 +106,8 @@ func (s *Scheduler) Ask(now time.Time, from *Sender, r Request) bool {
 		s.call(now, from)
 	}
 	if from.state != called {
-		s.watch(now)
-		if s.heldAt = now; s.burst != nil {
-			s.burst.paced = true
+		if s.burst != nil {
+			s.burst.held = true
 		}
 		return false
 	}
@@ -113,12 +131,12 @@ func (s *Scheduler) Next() time.Time {
 	if len(s.waiting) == 0 {
 		return time.Time{}
 	}
-	return s.empty.Add(-routerQueue * 3 / 4)
+	return s.next
 }
 
 // call gives turns for as long as the router has room. One sender is awake already.
 func (s *Scheduler) call(now time.Time, awake *Sender) {
-	for len(s.waiting) > 0 && s.empty.Sub(now) < routerQueue {
+	for s.settle(now); len(s.waiting) > 0; {
 		best := 0
 		for i, other := range s.waiting {
 			if s.queue.Before(other.request, s.waiting[best].request) {
@@ -126,10 +144,14 @@ func (s *Scheduler) call(now time.Time, awake *Sender) {
 			}
 		}
 		next := s.waiting[best]
+		if over := s.ahead - s.allowance(now, next.request.Class); over >= 0 {
+			s.next = now.Add(seconds(int(over), s.gauge.capacity()) + tickSlack)
+			return
+		}
 		s.waiting = slices.Delete(s.waiting, best, best+1)
 		s.queue.Serve(next.request)
 		s.usage.served(now, next.request, now.Sub(next.since))
-		s.charge(now, next.request.Bytes)
+		s.charge(now, next.request.Bytes, next.request.Class)
 		next.state, next.paid = called, next.paid+next.request.Bytes
 		if next != awake {
 			next.Wake()
@@ -137,12 +159,50 @@ func (s *Scheduler) call(now time.Time, awake *Sender) {
 	}
 }
 
-func (s *Scheduler) charge(now time.Time, bytes int) {
-	if s.empty.Before(now) {
-		s.empty = now
+// settle brings ahead up to date.
+func (s *Scheduler) settle(now time.Time) {
+	s.ahead, s.aheadAt = max(s.ahead-now.Sub(s.aheadAt).Seconds()*s.gauge.capacity(), 0), now
+}
+
+// allowance returns the bytes by which a class may run ahead.
+func (s *Scheduler) allowance(now time.Time, class Class) float64 {
+	g := &s.gauge
+	switch {
+	case !g.full && (class.first() || s.few(now)):
+		return unlimited
+	case !g.full:
+		return max(g.capacity()*spareQueue.Seconds(), firstFlight)
+	case !class.first():
+		return g.capacity() * spareQueue.Seconds()
+	case g.doubtful(now) && s.probing(now): // It loses nothing by waiting in the router, and may prove a far higher capacity.
+		return max(g.capacity()*routerQueue.Seconds(), firstFlight)
 	}
-	s.gauge.age(now, now.Sub(s.heldAt) < burstLength)
-	s.empty = s.empty.Add(seconds(bytes, s.gauge.pace()))
+	return g.capacity() * routerQueue.Seconds()
+}
+
+// few reports whether so few senders have lately had much to send that their own windows keep the queue short.
+func (s *Scheduler) few(now time.Time) bool { return now.Sub(s.crowdedAt) >= drainTime }
+
+// probing reports whether a probe is under way, or due.
+func (s *Scheduler) probing(now time.Time) bool {
+	return !s.burst.over(now) && s.burst.probe || !now.Before(s.gauge.probeAt)
+}
+
+// charge counts bytes for the less, the faster their class may go.
+func (s *Scheduler) charge(now time.Time, bytes int, class Class) {
+	gain := 1.0
+	switch {
+	case !s.gauge.full:
+		gain = searchGain * s.brake.factor(now)
+	case s.probing(now):
+		gain = probeGain
+	case !class.first():
+		gain = spareGain * s.brake.factor(now)
+	}
+	s.settle(now)
+	if s.ahead += float64(bytes) / gain; !s.gauge.full { // What was not paced may have left long ago.
+		s.ahead = min(s.ahead, firstFlight+s.gauge.capacity()*burstLength.Seconds())
+	}
 }
 
 // Wrote counts all of one write, whether or not it needed a turn, under the class of its
@@ -153,11 +213,8 @@ func (s *Scheduler) Wrote(now time.Time, from *Sender, bytes int, class Class, w
 	s.usage.sent += float64(bytes)
 	measures := false
 	if !from.near() {
-		s.charge(now, bytes-from.paid)
-		if from.echoes > 0 && s.gauge.state == unpaced {
-			s.gauge.presume()
-		}
-		measures = s.extendBurst(now, bytes, marked) && from.echoes > 0
+		s.charge(now, bytes-from.paid, class)
+		measures = s.extendBurst(now, from, bytes, class, marked) && from.echoes > 0
 	}
 	from.paid = 0
 	if marked || measures {
@@ -166,7 +223,10 @@ func (s *Scheduler) Wrote(now time.Time, from *Sender, bytes int, class Class, w
 	if measures {
 		b, m := s.burst, &from.marks[len(from.marks)-1]
 		m.burst, m.point = b, len(b.points)
-		b.points = append(b.points, point{path: &from.Path, at: now, offset: b.bytes, pressed: 2*m.flight >= from.limit() && !class.first()})
+		b.points = append(b.points, point{path: &from.Path, at: now, offset: b.bytes, untried: m.flight > from.carried})
+		if count := len(b.points); b.closely && count <= minMarks { // Unless its reading says otherwise.
+			s.gauge.probeAt = now.Add(probeEvery * time.Duration(count) / minMarks)
+		}
 	}
 	return marked || measures
 }
@@ -180,35 +240,32 @@ func (s *Scheduler) Spend(now time.Time, from *Sender, bytes int, marked bool) {
 	}
 }
 
-// watch follows a sign that the uplink is full. Marks cost the more and matter the less, the faster it is.
-func (s *Scheduler) watch(now time.Time) {
-	if s.gauge.capacity < fastRate {
-		s.watchUntil = now.Add(watchFor)
+// extendBurst reports whether a mark after these bytes should help to measure the uplink.
+func (s *Scheduler) extendBurst(now time.Time, from *Sender, bytes int, class Class, marked bool) bool {
+	if probe := s.gauge.full && s.probing(now); s.burst.over(now) || probe && !s.burst.probe || s.burst.start.Before(s.gauge.restartedAt) {
+		s.burst = &burst{start: now, probe: probe, closely: s.probing(now)}
 	}
-}
-
-// extendBurst reports whether a mark after these bytes would help to measure the uplink.
-func (s *Scheduler) extendBurst(now time.Time, bytes int, marked bool) bool {
-	if s.burst.over(now) {
-		s.burst = &burst{start: now, watched: now.Before(s.watchUntil) || !now.Before(s.glanceAt)}
+	b, capacity := s.burst, s.gauge.capacity()
+	b.bytes, b.end = b.bytes+bytes, now
+	if !class.first() && from.spareIn != b {
+		from.spareIn = b
+		if b.spare++; b.spare >= minPaths {
+			s.crowdedAt = now
+		}
 	}
-	b := s.burst
-	b.bytes, b.end = b.bytes+bytes, s.empty
-	if s.gauge.state == unpaced { // With no pace, full windows write as their echoes come, and the router stays busy in between.
-		b.end = b.end.Add(min(s.lateness, burstLength) / 4)
+	if s.gauge.full || len(s.waiting) > 0 {
+		b.end = s.aheadAt.Add(seconds(int(s.ahead), capacity))
 	}
-	// Marks start close together, since the capacity may be far less than it was.
-	gap := max(markEvery, min(b.bytes/16, int(s.gauge.pace()*burstLength.Seconds()/maxMarks)))
+	spacing := int(capacity * markEvery.Seconds())
 	switch {
-	case !b.watched || bytes < markEvery && !marked || len(b.points) == maxMarks:
+	case len(b.points) == maxMarks, b.bytes == bytes && !marked: // A write on its own is no burst.
 		return false
-	case len(b.points) == 0:
-		// A write on its own is no burst, and most bursts end before they could have made a queue.
-		return b.bytes > bytes && (marked || seconds(b.bytes, min(s.gauge.pace(), usualRate)) >= routerQueue)
-	case len(b.points) == 2*minMarks:
-		s.glanceAt = now.Add(glanceEvery)
+	case marked:
+		return b.unmarked() >= max(min(b.bytes/16, spacing/2), minTurn/2)
+	case b.closely || !s.gauge.full && b.bytes >= 2*spacing: // Marks start close together, since the capacity may be far less than it was.
+		return bytes >= minTurn/2 && b.bytes >= min(2*spacing, firstWindow/2) && b.unmarked() >= max(min(b.bytes/6, spacing), minTurn)
 	}
-	return b.bytes-b.points[len(b.points)-1].offset >= gap
+	return !class.first() && b.held && b.unmarked() >= max(2*spacing, 2*minTurn) // For the brake.
 }
 
 // Echo takes the answer to a sender's oldest mark, and returns how long it took.
@@ -219,16 +276,17 @@ func (s *Scheduler) Echo(now time.Time, from *Sender) (trip time.Duration, ok bo
 	}
 	base := from.base
 	m, trip := from.echo(now)
-	s.lateness = trip - from.base
 	if m.flight >= firstWindow/partsPerWindow {
 		s.swift = trip-from.base <= seconds(m.flight, swiftRate)
 	}
 	if b := m.burst; b != nil && !b.judged && trip > base-minGrowth { // A base that was wrong hides the queue.
+		s.settle(now)
 		bytes, took := b.echo(m.point, trip-from.base)
-		s.gauge.prove(now, bytes, took)
+		s.gauge.prove(now, b.start, bytes, took)
 		if b != s.burst || b.over(now) {
 			s.judge(now, b)
 		}
+		s.call(now, nil) // The pace may have risen.
 	}
 	return trip, true
 }
@@ -242,11 +300,8 @@ func (s *Scheduler) judge(now time.Time, b *burst) {
 	if b == s.burst {
 		s.burst = nil
 	}
-	searched := s.gauge.state <= searching
-	if s.gauge.take(now, r) {
-		s.watch(now)
-		if searched && r.paced && s.empty.After(now) { // The queue is of its own making, so it waits for that to go.
-			s.empty = s.empty.Add(min(r.queue, lateAfter))
-		}
+	s.gauge.take(now, r, s.brake.foreign)
+	if b.spare > 0 && !b.probe && r.shared && !r.untried {
+		s.brake.take(now, max(r.queue-seconds(minTurn, s.gauge.capacity()), 0)) // An echo waits for its own write too.
 	}
 }

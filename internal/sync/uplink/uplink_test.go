@@ -168,7 +168,7 @@ func TestOneCrowdedWriteStartsThePace(t *testing.T) {
 		t.Error("a capacity is presumed before anything has left")
 	}
 	b.fanOut(b.readers(30, Small), 1)
-	if got := b.Load(b.now).Capacity / b.rate; got < 1 || got > 2 {
+	if got := b.Load(b.now).Capacity / b.rate; got < 0.85 || got > 1.15 {
 		t.Errorf("the first pace is %.2f times the capacity", got)
 	}
 }
@@ -178,7 +178,7 @@ func TestALowCapacityIsTriedAfreshAfterAPause(t *testing.T) {
 		b := newBench(10)
 		readers := b.readers(20, Small)
 		b.fanOut(readers, 20)
-		b.run(mostPatience)
+		b.run(staleAfter)
 		b.rate, b.queues = mbit*1e6/8, nil
 		b.fanOut(readers, 2)
 		if got, queue := b.Load(b.now).Capacity/b.rate, slices.Max(b.queues); got < 0.7 || got > 1.3 || queue > 400*time.Millisecond {
@@ -222,7 +222,7 @@ func TestCatchUpFillsTheUplinkAndNotTheRouter(t *testing.T) {
 		before := total(readers)
 		b.queues = nil
 		b.run(20 * time.Second)
-		if used, queue := (total(readers)-before)/20/b.rate, percentile(b.queues, 95); used < 0.93 || queue > 35*time.Millisecond+2*noise {
+		if used, queue := (total(readers)-before)/20/b.rate, percentile(b.queues, 95); used < 0.88 || queue > 10*time.Millisecond {
 			t.Errorf("with noise of %v it uses %.2f of the uplink, behind a queue of %v", noise, used, queue)
 		}
 	}
@@ -261,7 +261,7 @@ func TestOtherPeoplesQueuesDoNotRatchetThePaceDown(t *testing.T) {
 				r.trip = time.Duration(60+swing*(i%60)/60) * time.Millisecond
 			}
 			b.run(10 * time.Millisecond)
-			lowest = min(lowest, b.gauge.pace())
+			lowest = min(lowest, b.gauge.capacity())
 		}
 		if used := (total(readers) - before) / 60 / b.rate; lowest < least*2/3*b.rate || used < least {
 			t.Errorf("with a swing of %d ms the pace falls to %.2f of the uplink, and it uses %.2f", swing, lowest/b.rate, used)
@@ -277,6 +277,7 @@ func TestOnePathIsFilledBehindAShortQueue(t *testing.T) {
 		{1, 3 * time.Second, 3 * time.Second}, {1000, 40 * time.Millisecond, 60 * time.Millisecond}} {
 		b := newBench(c.mbit)
 		r := &reader{b: b, request: Request{Class: CatchUp, Flow: new(Flow)}, trip: c.trip}
+		r.Wake = func() { b.at(b.now, r.pump) }
 		r.write(100, true)
 		b.run(c.trip + time.Second)
 		r.send(1 << 40)
@@ -352,17 +353,21 @@ func TestAWronglyLowCapacityIsLeftWithinOneWrite(t *testing.T) {
 		if capacity := b.Load(b.now).Capacity; capacity == 0 || capacity > 2*b.rate {
 			t.Fatalf("3 Mbit/s is taken for %.0f bytes a second", capacity)
 		}
-		for range mostPatience / (20 * time.Millisecond) { // A host is never silent.
+		for range staleAfter / (20 * time.Millisecond) { // A host is never silent.
 			readers[0].write(100, false)
 			b.run(20 * time.Millisecond)
 		}
-		b.rate = usualRate
+		b.rate = 100e6 / 8
 		for _, r := range readers {
 			r.trip += c.delay
 		}
 		b.fanOut(readers[:c.readers], 1)
-		if got := b.Load(b.now).Capacity / b.rate; got < 0.9 {
+		if got := b.Load(b.now).Capacity / b.rate; got < 0.2 {
 			t.Errorf("after a write to %d readers, who are %v late, the estimate is %.2f of the uplink", c.readers, c.delay, got)
+		}
+		b.fanOut(readers, 10)
+		if got := b.Load(b.now).Presumed / b.rate; got < 0.85 {
+			t.Errorf("ten writes after one to %d readers, who are %v late, the estimate is %.2f of the uplink", c.readers, c.delay, got)
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package uplink
 
-import "time"
+import (
+	"sort"
+	"time"
+)
 
 // burst is a run of writes with no pause. If the uplink cannot keep up with it, each echo
 // comes later than the one before, whatever its path, and their spacing gives the capacity.
@@ -9,10 +12,14 @@ type burst struct {
 	// end is when its last write should have left the uplink.
 	end   time.Time
 	bytes int
-	// paced is set if the scheduler held something back during it.
-	paced           bool
-	watched, judged bool
-	points          []point
+	// probe is set if it goes faster than the capacity, to test that. held is set if the scheduler held something back.
+	probe, held bool
+	// spare counts the senders whose part of it could have waited.
+	spare int
+	// closely is set if it is marked from its start.
+	closely bool
+	points  []point
+	judged  bool
 	// The echoes so far show that proved bytes of it had left the uplink by leftAt.
 	proved int
 	leftAt time.Time
@@ -23,8 +30,8 @@ type point struct {
 	path   *Path
 	at     time.Time
 	offset int
-	// pressed is set if its path was sending as much as it could.
-	pressed bool
+	// untried is set if its path had never carried so much at once, so that TCP's window may have held it up.
+	untried bool
 	// queue is by how much its echo was late, once that has come.
 	queue  time.Duration
 	echoed bool
@@ -32,7 +39,15 @@ type point struct {
 
 func (b *burst) over(now time.Time) bool {
 	return b == nil || now.Sub(b.end) > burstGap || now.Sub(b.start) >= burstLength && len(b.points) >= minMarks ||
-		now.Sub(b.start) >= 10*burstLength && b.bytes >= 2*minMarks*markEvery // At a crawl, fewer bytes would never give a reading.
+		now.Sub(b.start) >= 10*burstLength && b.bytes >= 2*minMarks*minTurn // At a crawl, fewer bytes would never give a reading.
+}
+
+// unmarked counts the bytes since the last point.
+func (b *burst) unmarked() int {
+	if len(b.points) == 0 {
+		return b.bytes
+	}
+	return b.bytes - b.points[len(b.points)-1].offset
 }
 
 // echo takes the answer to a mark, and returns so many bytes that are now known to have left in so long.
@@ -46,7 +61,7 @@ func (b *burst) echo(index int, queue time.Duration) (bytes int, took time.Durat
 	if left := p.at.Add(queue); left.After(b.leftAt) {
 		b.leftAt = left
 	}
-	return b.proved, b.leftAt.Sub(b.start) + routerQueue
+	return b.proved, b.leftAt.Sub(b.start)
 }
 
 // reading is what a burst says about the uplink.
@@ -55,20 +70,33 @@ type reading struct {
 	// So many bytes left the uplink in took.
 	bytes int
 	took  time.Duration
+	// proved is the bytes a second at which all that has been echoed left.
+	proved float64
 	// Meanwhile the queue grew by growth, to queue.
 	growth, queue time.Duration
-	// paced is set if the scheduler would have sent more, and pressed if the paths would.
-	paced, pressed bool
+	probe         bool
+	// held is set if more would have been sent but for the pace.
+	held bool
 	// shared is set if it is from so many paths that a queue on all of them is likely to be the uplink's.
 	shared bool
+	// untried is set if the queue may be TCP's, and not the router's.
+	untried bool
 }
 
-// read compares the first third of the burst with the last. Of each it takes the echo that was
+// read compares the first quarter of the burst with the last. Of each it takes the echo that was
 // least late, since a busy receiver or a slow path only ever adds delay.
 func (b *burst) read() (r reading, ok bool) {
-	third := (len(b.points) + 1) / 3
-	early, late := b.points[:third], b.points[len(b.points)-third:]
-	if len(b.points) < minMarks || 3*echoes(late) < 2*third {
+	points := b.points
+	for b.held && len(points) > minMarks && points[0].at.Sub(b.start) < markEvery { // A provider's limit may have let these through.
+		points = points[1:]
+	}
+	if len(points) < minMarks {
+		return reading{}, false
+	}
+	from, to := points[0].offset, points[len(points)-1].offset
+	early := points[:max(2, before(points, from+(to-from)/4))]
+	late := points[min(len(points)-2, before(points, to-(to-from)/4)):]
+	if 3*echoes(late) < 2*len(late) {
 		return reading{}, false
 	}
 	first, last := leastLate(early), leastLate(late)
@@ -76,8 +104,13 @@ func (b *burst) read() (r reading, ok bool) {
 		return reading{}, false
 	}
 	growth := last.queue - first.queue
-	return reading{start: b.start, bytes: last.offset - first.offset, took: last.at.Sub(first.at) + growth, growth: growth, queue: last.queue,
-		paced: b.paced, pressed: first.pressed && last.pressed, shared: paths(b.points) >= minPaths && paths(late) >= 2}, true
+	return reading{start: b.start, proved: float64(b.proved) / (b.leftAt.Sub(b.start) + spareQueue).Seconds(), untried: last.untried, bytes: last.offset - first.offset, took: last.at.Sub(first.at) + growth, growth: growth, queue: last.queue,
+		probe: b.probe, held: b.held, shared: paths(b.points) >= minPaths && paths(late) >= 2 && (first.untried || !last.untried)}, true
+}
+
+// before counts the points that are below an offset.
+func before(points []point, offset int) int {
+	return sort.Search(len(points), func(i int) bool { return points[i].offset >= offset })
 }
 
 // paths counts the paths that have echoed.
