@@ -324,7 +324,9 @@ func (o *order) take(to stage) {
 	}
 	switch o.took = sc.s.n.now; o.Extent {
 	case item.WholeScope:
-		sc.recall(sc.documents)
+		if !sc.archivesOnlyContent() {
+			sc.recall(sc.documents)
+		}
 		sc.erasures.whole = append(sc.erasures.whole, o)
 	case item.WholeDocument:
 		o.doc.whole = append(o.doc.whole, o)
@@ -433,9 +435,17 @@ func (o *order) destroy() {
 		return
 	}
 	sc.s.previews.removeErased(o)
+	var unindexed []store.Ref
+	whole := o.doc == nil && o.reaches(sc.s.n.self)
+	if whole {
+		unindexed = sc.destroyUnindexed()
+	}
 	job := sc.release(AuditDestroyed, func(e *entry) bool {
 		return slices.Contains(e.doc.ordersOn(e.id), o) && o.reaches(e.signer.device)
 	})
+	if job.refs, job.lost = append(job.refs, unindexed...), whole; whole { // It is done once the archive has given up the last of them.
+		slices.Sort(job.refs)
+	}
 	if o.Extent == item.Thinned && len(job.refs) > 0 {
 		o.doc.rest(restAfterThinning)
 	}

@@ -336,7 +336,7 @@ func (e *entry) setDamaged(damaged bool) {
 // readable returns an item that the local user may be shown.
 func (n *Node) readable(space authority.SpaceID, id item.ID) (*entry, error) {
 	if s := n.spaces[space]; s != nil {
-		if e := s.item(id); e != nil && e.scope.open() {
+		if e := s.item(id); e != nil && e.scope.open() && (e.doc == nil || !e.scope.condemned()) {
 			return e, nil
 		}
 	}

@@ -163,7 +163,7 @@ func (d *document) thaw() {
 // and reports whether there were any. Those may have no support of their own, so it recalls all of a document that it is asked about again.
 func recallUnsupported(docs []*document, again bool) (some bool) {
 	for _, d := range docs {
-		if d.past == nil {
+		if d.past == nil || d.scope.condemned() {
 			continue
 		}
 		built := map[item.ID]bool{}
@@ -283,7 +283,7 @@ func (o *order) gather() bool {
 
 // gatherScope is gather for an order that has come into force, and may be for a whole scope.
 func (o *order) gatherScope() bool {
-	if o.doc == nil {
+	if o.doc == nil && !o.entry.scope.archivesOnlyContent() {
 		o.reach = allContent
 	}
 	return o.gather()
