@@ -111,29 +111,68 @@ func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
 	}
 	// touched are the blobs of the doomed versions. What cannot be read of those has no key left once they are gone.
 	touched, descends := map[item.Origin]bool{}, map[item.ID]bool{}
+	earlier := x.beforeAll(doomed)
 	for _, r := range x.history {
 		descends[r.ID] = doomed[r.ID] || slices.ContainsFunc(r.Parents, func(id item.ID) bool { return descends[id] })
 		if doomed[r.ID] {
 			_ = x.s.collectBlobs(x.resource, r.ID, touched)
-			continue
-		}
-		err := x.noteUsed(r.ID)
-		if err != nil && descends[r.ID] && !errors.Is(err, document.ErrInvalid) {
-			return fmt.Errorf("a later version may use the same bytes, and cannot be read here: %w", err)
+		} else if !earlier[r.ID] {
+			if err := x.noteUsed(r.ID); err != nil && descends[r.ID] && !errors.Is(err, document.ErrInvalid) {
+				return fmt.Errorf("a later version may use the same bytes, and cannot be read here: %w", err)
+			}
 		}
 	}
-	var carriers []item.ID
+	carriers, err := x.spentCarriers(touched)
+	if err == nil && len(carriers) > 0 && len(earlier) > 0 { // The earlier versions cannot use a doomed one's own blobs, but may use these.
+		for _, r := range x.history {
+			if earlier[r.ID] {
+				_ = x.noteUsed(r.ID)
+			}
+		}
+		carriers, err = x.spentCarriers(touched)
+	}
+	if err != nil {
+		return err
+	}
+	return x.erase(extent, versions, carriers)
+}
+
+// beforeAll returns the ancestors of the oldest of some versions, if the others all build on that one.
+func (x *eraser) beforeAll(versions map[item.ID]bool) map[item.ID]bool {
+	oldest := slices.IndexFunc(x.history, func(r replicate.Revision) bool { return versions[r.ID] })
+	if oldest < 0 {
+		return nil
+	}
+	later := map[item.ID]bool{x.history[oldest].ID: true}
+	for _, r := range x.history[oldest+1:] {
+		if later[r.ID] = slices.ContainsFunc(r.Parents, func(id item.ID) bool { return later[id] }); versions[r.ID] && !later[r.ID] {
+			return nil
+		}
+	}
+	earlier := map[item.ID]bool{}
+	for i, r := range slices.Backward(x.history[:oldest+1]) {
+		for _, parent := range r.Parents {
+			if i == oldest || earlier[r.ID] {
+				earlier[parent] = true
+			}
+		}
+	}
+	return earlier
+}
+
+// spentCarriers returns the parts and the salvage that have some of the touched blobs which are not in use, and that may be erased.
+func (x *eraser) spentCarriers(touched map[item.Origin]bool) (carriers []item.ID, _ error) {
 	for _, id := range x.s.v.node.Eraser.Carriers(x.s.Space, x.resource) {
 		it, err := x.s.anyItem(id)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		spent := slices.ContainsFunc(it.Origins(), func(o item.Origin) bool { return touched[o] && !x.used[o] })
 		if spent && (it.Kind != item.Salvage || !x.s.v.awaitsAny(x.s.Scope, x.resource, it.Needs)) && x.check([]item.ID{id}) == nil {
 			carriers = append(carriers, id)
 		}
 	}
-	return x.erase(extent, versions, carriers)
+	return carriers, nil
 }
 
 // noteUsed notes the blobs of a version that stays.

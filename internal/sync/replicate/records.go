@@ -37,6 +37,10 @@ func (n *Node) ImportRecords(records []*authority.Record, void ...authority.Reco
 
 func (n *Node) addRecords(records []*authority.Record, justMade bool, void ...authority.RecordID) error {
 	records = inCausalOrder(records)
+	var implied map[authority.RecordID]bool
+	if !justMade {
+		implied = beforeLaterCuts(records, void)
+	}
 	var first error
 	for len(records) > 0 {
 		// A run at a time, so that a large import does not hold the lock for long.
@@ -44,7 +48,7 @@ func (n *Node) addRecords(records []*authority.Record, justMade bool, void ...au
 		for run < min(len(records), 1024) && records[run].Space() == id {
 			run++
 		}
-		if err := n.addLocal(id, records[:run], justMade, void); first == nil {
+		if err := n.addLocal(id, records[:run], justMade, void, implied); first == nil {
 			first = err
 		}
 		records = records[run:]
@@ -52,7 +56,21 @@ func (n *Node) addRecords(records []*authority.Record, justMade bool, void ...au
 	return first
 }
 
-func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record, justMade bool, void []authority.RecordID) error {
+// beforeLaterCuts returns what is in the past of those of some records, in causal order, that are cuts and are not void.
+// A host that has a record has its past, so there is no need to wait for each of those to be confirmed.
+func beforeLaterCuts(records []*authority.Record, void []authority.RecordID) map[authority.RecordID]bool {
+	before := make(map[authority.RecordID]bool, len(records))
+	for _, r := range slices.Backward(records) {
+		if before[r.ID()] || r.IsCut() && !slices.Contains(void, r.ID()) {
+			for _, id := range r.Past() {
+				before[id] = true
+			}
+		}
+	}
+	return before
+}
+
+func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record, justMade bool, void []authority.RecordID, implied map[authority.RecordID]bool) error {
 	n.lock()
 	defer n.unlock()
 	genesis := isGenesis(records[0])
@@ -69,7 +87,7 @@ func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record, justM
 	for _, id := range void {
 		put(&s.late.void, id, true)
 	}
-	err := s.apply(records, nil)
+	err := s.applyExcept(records, nil, implied)
 	if s.late.void = nil; justMade {
 		s.newcomers.note(freshness.Changed(before, s.hostsIf(true)).Added)
 	}
@@ -201,12 +219,17 @@ func (s *space) hostsIf(wanted bool) []identity.DeviceID {
 
 // apply puts records into force. They came on a channel, or with nil from this node's user.
 func (s *space) apply(records []*authority.Record, from *channel) error {
+	return s.applyExcept(records, from, nil)
+}
+
+// applyExcept is apply, but does not wait for the implied cuts to be confirmed.
+func (s *space) applyExcept(records []*authority.Record, from *channel, implied map[authority.RecordID]bool) error {
 	n, lastCut := s.n, s.lastCut
 	caughtUp := from != nil && from.records.next == s.recordCount()
 	s.arrivals.settle()
 	tracked, hosts := len(s.pending.list), s.hostsIf(s.host && s.witnessed)
 	added, err := s.extend(records, from, func(r *authority.Record) tracking {
-		if r.IsCut() && (from == nil || r.Signer() == n.self) { // Its own can come back, if it left before it was on the disk.
+		if r.IsCut() && !implied[r.ID()] && (from == nil || r.Signer() == n.self) { // Its own can come back, if it left before it was on the disk.
 			return trackAlways
 		}
 		return trackHostChanges
