@@ -295,7 +295,7 @@ func TestReviewOfACutThatWasHeldBack(t *testing.T) {
 
 	b := open(t, n.editor.Start())
 	b.click("Review")
-	b.see("Deputy tried to remove others after being removed", "Lawyer can read Courier", "Reporter can edit Courier")
+	b.see("Deputy tried to change who has access after being removed", "Lawyer can read Courier", "Reporter can edit Courier")
 	b.inspect("review-held")
 	b.click("Agree to it")
 	b.seeNo("dialog", "Reporter")
