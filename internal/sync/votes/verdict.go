@@ -54,12 +54,17 @@ func (b *Book) opposed(voter identity.DeviceID, among []HostsDigest, g *authorit
 	return lists(b.Latest(voter).Void, id)
 }
 
-// opposedByMost reports whether most hosts of some term opposed a record, then or later.
+// opposedByMost reports whether most hosts of some term opposed a record. A vote from after that term counts only if the
+// change that ended it had seen the ender. Otherwise the next hosts may have confirmed the record without them, and
+// an ender that claims an old past could choose its own judges.
 func (b *Book) opposedByMost(e Electorate, g *authority.Graph, id, ender authority.RecordID) bool {
 	var among []HostsDigest
 	for _, t := range slices.Backward(append(slices.Clip(e.Earlier), Term{Hosts: e.Hosts})) {
 		if t.EndedBy != ender && g.Covers([]authority.RecordID{ender}, t.EndedBy) { // These hosts had gone before the ender was made.
 			break
+		}
+		if !g.Covers([]authority.RecordID{t.EndedBy}, ender) {
+			among = nil
 		}
 		among = append(among, DigestOf(t.Hosts))
 		if most(t.Hosts, func(host identity.DeviceID) bool { return b.opposed(host, among, g, id, ender) }) {

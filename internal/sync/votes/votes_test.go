@@ -109,6 +109,19 @@ func TestWhatEarlierHostsOpposedStaysVoid(t *testing.T) {
 	}
 }
 
+func TestOneHostThatWasOnceAloneCannotVoidWhatLaterHostsConfirmed(t *testing.T) {
+	r := newRace()
+	r.cast(0, Vote{Heads: []authority.RecordID{r.removal.ID()}})
+	r.cast(1, Vote{Heads: r.g.Heads()})
+	r.cast(2, Vote{Heads: r.g.Heads()})
+	for endedBy, want := range map[authority.RecordID]Verdict{r.late.ID(): Upheld, r.removal.ID(): Void} {
+		r.electorate.Earlier = []Term{{[]identity.DeviceID{r.hosts[0].ID()}, endedBy}}
+		if got := r.book.Judge(r.g, r.late, r.electorate); got != want {
+			t.Errorf("verdict %d, want %d", got, want)
+		}
+	}
+}
+
 func TestACutIsDatedByTheVoteThatMadeAMajority(t *testing.T) {
 	r := newRace()
 	removal := []authority.RecordID{r.removal.ID()}
