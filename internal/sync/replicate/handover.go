@@ -26,8 +26,12 @@ type handOver struct {
 	// first is the first holder to have confirmed an item, and known what all the receipts for it have shown.
 	first map[*entry]identity.DeviceID
 	known map[*entry]protocol.Copies
+	// holders have given those receipts.
+	holders []identity.DeviceID
 	// short has, by document, the hosts that need its erased items.
 	short map[*document][]identity.DeviceID
+	// inDoubtOn has those of them that have confirmed an item all the same.
+	inDoubtOn map[*entry][]identity.DeviceID
 	// asked is set once the tips have been offered.
 	asked bool
 	retry backoff
@@ -55,13 +59,17 @@ func (sc *scope) setHeld(held bool) {
 	sc.withdrawHidden()
 	s.n.Writes.wakeAll()
 	sc.exporting++
-	sc.handOver = &handOver{byHost: s.dismissed()}
-	sc.handOver.tips = sc.handOver.owed(sc)
-	sc.handOver.retry.start(s, 0)
+	sc.startHandOver()
 	s.n.emit(Event{Kind: ScopeLost, Space: s.id, Scope: sc.id, handled: func() {
 		sc.exporting--
 		s.wakeIn(0)
 	}})
+}
+
+func (sc *scope) startHandOver() {
+	sc.handOver = &handOver{byHost: sc.s.dismissed()}
+	sc.handOver.tips = sc.handOver.owed(sc)
+	sc.handOver.retry.start(sc.s, 0)
 }
 
 // tips returns the intact versions that no intact version builds on.
@@ -97,12 +105,21 @@ func (h *handOver) confirmed(e *entry, by *channel, copies protocol.Copies) {
 	if h == nil || !h.asked {
 		return
 	}
+	if !slices.Contains(h.holders, by.link.peer) {
+		h.holders = append(h.holders, by.link.peer)
+	}
 	first, seen := h.first[e]
 	if !seen {
 		put(&h.first, e, by.link.peer)
 	}
-	if seen && first != by.link.peer && e.scope.s.holds(first, e.scope) {
+	if seen && first != by.link.peer {
 		copies |= protocol.Twice
+	}
+	if by.host && slices.Contains(h.short[e.doc], by.link.peer) { // Hosts do not confirm to each other what is in doubt, so none can speak for most.
+		put(&h.inDoubtOn, e, append(remove(h.inDoubtOn[e], by.link.peer), by.link.peer))
+		if 2*len(h.inDoubtOn[e]) > len(by.space.graph.Hosts()) {
+			copies |= protocol.OnMost
+		}
 	}
 	if put(&h.known, e, h.known[e]|copies); h.safe(e) {
 		e.scope.s.wakeIn(0)
@@ -158,6 +175,10 @@ func (sc *scope) tickHandOver() {
 	if h == nil {
 		return
 	}
+	if slices.ContainsFunc(h.holders, func(holder identity.DeviceID) bool { return !s.holds(holder, sc) }) {
+		sc.startHandOver() // Its word counts for nothing now. A removed owner may have appointed it.
+		h = sc.handOver
+	}
 	if slices.ContainsFunc(h.tips, (*entry).beyondHandOver) {
 		h.tips = h.owed(sc)
 	}
@@ -176,8 +197,9 @@ func (sc *scope) tickHandOver() {
 	holders := 0
 	for _, c := range s.channels {
 		if (holders < 2 || h.byHost || h.isShort(c.link.peer)) && c.usable() && s.holds(c.link.peer, sc) {
-			holders++
-			h.asked = true
+			if h.asked = true; c.knownHost() || s.fresh.Serves(s.n.now) { // The gate lets nothing through to any other.
+				holders++
+			}
 			for batch := range slices.Chunk(rest, protocol.MaxIDs) {
 				c.receipts.ask(protocol.Confirm{Scope: sc.id, IDs: batch})
 			}
