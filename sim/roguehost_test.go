@@ -19,6 +19,8 @@ func TestWorkThatOnlyARetiredLaptopsHostTookIsHandedOverAgain(t *testing.T) {
 	r.remove(n.ada)
 	w.run(20 * time.Second)
 	n.cut(n.ada)
+	n.laptop.crash()
+	own.crash()
 	w.net.heal()
 	w.within(time.Minute, "the owner has it", func() bool { return n.owner.has(n.id, work.entry.Version) })
 }

@@ -29,10 +29,7 @@ func TestTheProductFollowsTheWrittenRules(t *testing.T) {
 
 // play grows a history, and compares the answers in the order of writing and in others, with and without void records.
 func (a *author) play() error {
-	genesis := a.genesis()
-	genesis.encoded = must(a.encode(genesis))
-	a.add(genesis)
-	g := must(authority.New(genesis.encoded))
+	g := a.start()
 	for range 10 + a.rand.IntN(36) {
 		r := a.next()
 		var err error
@@ -42,7 +39,7 @@ func (a *author) play() error {
 		switch {
 		case errors.Is(err, authority.ErrDuplicate):
 		case a.wellFormed(r) != (err == nil):
-			return fmt.Errorf("well formed: the product says %v of %s", err, a.describe(r))
+			return fmt.Errorf("the model and the product (%s) differ on whether this is well formed: %s", fmt.Sprint(err), a.describe(r))
 		case err == nil:
 			for t := range a.terms(a.everything()).all() {
 				if r.kind == authority.KindSuccession && t != root && a.records[t].encoded.Term() == r.encoded.Term() {

@@ -201,13 +201,16 @@ func (a author) charter(r *record) {
 	}
 }
 
-func (a author) genesis() *record {
+// start makes the genesis, and the product's graph of it.
+func (a author) start() *authority.Graph {
 	r := blank(authority.KindGenesis)
 	r.signer, r.chain, r.owners = 0, 0, 1
 	if a.chance(60) {
 		a.charter(r)
 	}
-	return r
+	r.encoded = must(a.encode(r))
+	a.add(r)
+	return must(authority.New(r.encoded))
 }
 
 // signed starts a record by a device of one of some people.
@@ -361,14 +364,19 @@ func (a author) next() *record {
 		r = a.newPolicy(past)
 	default:
 		if a.chance(45) {
-			past = a.withPast(one(a.pick(past)) | one(a.pick(past)))
+			head, another := one(a.pick(past)), one(a.pick(past))
+			past = a.withPast(head | another)
 		}
 		r = a.anything(past)
 	}
+	return a.after(past, r)
+}
+
+// after gives a record its past, unless it is a copy of another.
+func (a author) after(past set, r *record) *record {
 	if r.past == 0 {
-		r.term = n
+		r.term, r.past = len(a.records), past
 		r.seen = past.where(func(i int) bool { return !past.any(func(j int) bool { return a.records[j].past.has(i) }) })
-		r.past = past
 	}
 	return r
 }

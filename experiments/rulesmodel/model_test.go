@@ -59,7 +59,7 @@ type record struct {
 	level                      authority.Level
 	canShare, relay, learner   bool
 	until, overridesPast       bool
-	noHistory, relayed         bool
+	relayed                    bool
 	owners, trustees           set
 	need                       int
 	approvals                  set // people in a succession, devices in a record by the hosts
@@ -294,7 +294,7 @@ func (m *model) backers(i int) set {
 	r := m.records[i]
 	policy, hosts := m.policy(r.past), m.holders(r.past, isHosts)
 	var found set
-	if policy != nil && 2*(hosts&r.approvals).len() > hosts.len() &&
+	if approving := peopleOf(hosts & r.approvals).len(); policy != nil && approving >= 2 && 2*approving > peopleOf(hosts).len() &&
 		(r.kind == authority.KindGrant || m.records[r.target].byHosts() || policy.list.has(r.target)) {
 		found = m.live(r.past).where(func(g int) bool {
 			return isHosts(m.records[g]) && peopleOf(hosts&r.approvals).has(m.records[g].person)

@@ -98,18 +98,18 @@ func (g *Graph) backersOf(r *Record, target *grant) (backers []*grant) {
 	if p := g.policyIn(past); !p.InForce() || target != nil && !p.lets(target) {
 		return nil
 	}
-	approves := map[identity.DeviceID]bool{}
+	// People are counted, since a host can enrol as many devices as it likes.
+	hosting, approving := map[*person]bool{}, map[*person]bool{}
 	for _, e := range g.holderDevices() {
-		id := e.chain.Device()
 		for _, x := range e.person.grants {
 			if x.makesHost() && x.record != r && past.has(x.at) && !g.deadIn(x, past) && e.liveIn(past) {
-				if approves[id] = slices.Contains(approvers, id); approves[id] {
-					backers = append(backers, x)
+				if hosting[e.person] = true; slices.Contains(approvers, e.chain.Device()) {
+					approving[e.person], backers = true, append(backers, x)
 				}
 			}
 		}
 	}
-	if approving := len(slices.DeleteFunc(approvers, func(id identity.DeviceID) bool { return !approves[id] })); approving < MinApprovals || 2*approving <= len(approves) {
+	if len(approving) < MinApprovals || 2*len(approving) <= len(hosting) {
 		return nil
 	}
 	return backers

@@ -215,3 +215,13 @@ func TestAMotionMustKnowOfEveryChangeOfHosts(t *testing.T) {
 	c.revoke("olga", "c")
 	equal(t, "after a dismissal", c.g.KnowsOfHosts(m), false)
 }
+
+func TestAHostsOtherDevicesAddNothingToItsApproval(t *testing.T) {
+	c := newCouncil(t)
+	for _, name := range []string{"a.2", "a.3"} {
+		c.add(must(c.g.Admit(dev(name).Card()))...)
+	}
+	if len(c.g.Hosts()) != 5 || c.g.Live(c.elect("d", false, "a", "a.2", "a.3")) {
+		t.Errorf("one person with three of %d hosts appointed another", len(c.g.Hosts()))
+	}
+}

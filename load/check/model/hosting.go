@@ -60,7 +60,7 @@ func (s *Space) backersOf(n *Node) []*Node {
 		return !g.makesHost() || !past.Has(g) || !s.founded(g) || slices.ContainsFunc(s.cuts, func(cut *Node) bool { return past.Has(cut) && s.kills(cut, g) })
 	})
 	var backers []*Node
-	hosts, approving := 0, 0
+	hosting, approving := map[ID]bool{}, map[ID]bool{}
 	for device, records := range s.devices {
 		own := slices.DeleteFunc(slices.Clone(live), func(g *Node) bool {
 			return !slices.ContainsFunc(records, func(d *Node) bool { return d.Person == g.Person && past.Live(d) })
@@ -68,11 +68,11 @@ func (s *Space) backersOf(n *Node) []*Node {
 		if len(own) == 0 {
 			continue
 		}
-		if hosts++; slices.Contains(n.Hosts, device) {
-			approving, backers = approving+1, append(backers, own...)
+		if hosting[own[0].Person] = true; slices.Contains(n.Hosts, device) {
+			approving[own[0].Person], backers = true, append(backers, own...)
 		}
 	}
-	if approving >= 2 && 2*approving > hosts {
+	if len(approving) >= 2 && 2*len(approving) > len(hosting) {
 		n.backers = backers
 	}
 	return n.backers
