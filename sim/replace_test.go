@@ -386,3 +386,53 @@ func TestHostsThatAllProposeAtOnceAgree(t *testing.T) {
 		}
 	}
 }
+
+// The other two then cannot know that they have all that the first had, and do not call themselves current.
+func TestAFirstHostThatDiesAsTheSpaceIsMadeIsReplaced(t *testing.T) {
+	for ms := 60; ms <= 300; ms += 20 {
+		w := newWorld(t, 1)
+		hosts, spare := []*peer{w.host("first"), w.host("second"), w.host("third")}, w.host("spare")
+		s := w.space(w.person("owner"))
+		_, err := s.change(s.owner, func(held *authority.Graph) (all []*authority.Record, _ error) { // All at once, as a new space gets them.
+			g, err := held.Revised(held.IsVoid, nil)
+			w.must(err)
+			for _, p := range hosts {
+				_, records, err := g.GrantCard(s.owner.device, p.device.Card(), authority.Terms{Scope: s.root, Level: authority.Hold})
+				w.must(err)
+				for _, r := range records {
+					w.must(g.Add(r))
+				}
+				all = append(all, records...)
+			}
+			return all, nil
+		})
+		w.must(err)
+		s.grantPolicy(3, testWaits, hosts...)
+		s.write(s.owner, s.root, "doc")
+		w.run(time.Duration(ms) * time.Millisecond)
+		hosts[0].crash()
+		w.within(5*time.Minute, fmt.Sprint("a host that died after ", ms, " ms is replaced"), func() bool {
+			g := s.owner.graphs[s.id]
+			return g.IsHost(spare.id) && !g.IsHost(hosts[0].id)
+		})
+	}
+}
+
+func TestASecondDismissalOfAHostIsNotConfirmedByOneHostAlone(t *testing.T) {
+	w, d := newOffice(t, 4, 3, 3)
+	d.owner.start()
+	d.converge(time.Minute)
+	w.net.split(d.owner)
+	d.peers[0].crash()
+	w.within(5*time.Minute, "the dead host is replaced", d.replaced(d.peers[0], 3))
+	w.run(10 * time.Second)
+	w.net.heal()
+	w.net.split(d.owner, d.peers[1])
+	w.must(d.remove(d.owner, d.peers[0], d.root))
+	w.run(time.Minute)
+	if st, _ := d.owner.node.SpaceStatus(d.id); len(st.Pending) == 0 {
+		t.Error("the dismissal is called confirmed, and two of the three hosts lack it")
+	}
+	w.net.heal()
+	w.within(time.Minute, "it is confirmed", func() bool { st, _ := d.owner.node.SpaceStatus(d.id); return len(st.Pending) == 0 })
+}

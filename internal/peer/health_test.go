@@ -43,6 +43,12 @@ func TestALostCopyAndALostMajorityShowInTheMetricsTheLogAndTheNetworksHealth(t *
 		})
 	}
 	shows(0, 0, "spaces_short_of_copies 0", "spaces_without_majority 0")
+	ana.Write("desk:story", "more text", client.Replicated)
+	for _, count := range []string{"receipt_seconds_count 0", "uplink_wait_seconds_count 0"} {
+		if !slices.ContainsFunc(hosts[:3], func(p *testnet.Peer) bool { return !hasMetric(p, count) }) {
+			t.Errorf("every host has %s", count)
+		}
+	}
 	hosts[1].Stop()
 	shows(1, 0, "spaces_short_of_copies 1", "spaces are short of a copy")
 	hosts[2].Stop()

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"time"
+
 	"harborline/internal/app/access"
 	"harborline/internal/app/accesslog"
 	"harborline/internal/app/arrival"
@@ -16,6 +18,7 @@ import (
 	"harborline/internal/app/events"
 	"harborline/internal/app/following"
 	"harborline/internal/app/guests"
+	"harborline/internal/app/health"
 	"harborline/internal/app/home"
 	"harborline/internal/app/hosting"
 	"harborline/internal/app/invitations"
@@ -30,6 +33,7 @@ import (
 	"harborline/internal/app/publishing"
 	"harborline/internal/app/reach"
 	"harborline/internal/app/records"
+	"harborline/internal/app/repair"
 	"harborline/internal/app/retention"
 	"harborline/internal/app/search"
 	"harborline/internal/app/self"
@@ -78,6 +82,9 @@ type parts struct {
 	Invitations *invitations.Service
 	Devices     *devices.Service
 	Status      *status.Reporter
+	Monitor     *health.Monitor
+	Drain       *operator.Drain
+	keeper      *repair.Keeper
 
 	// keptHandouts is nil in an alias.
 	keptHandouts *home.File[[]audience.Handout]
@@ -121,6 +128,9 @@ func newParts() parts {
 		Invitations: new(invitations.Service),
 		Devices:     new(devices.Service),
 		Status:      new(status.Reporter),
+		Monitor:     new(health.Monitor),
+		Drain:       new(operator.Drain),
+		keeper:      new(repair.Keeper),
 	}
 }
 
@@ -180,11 +190,15 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Self: p.Self, Catalog: p.catalog, Names: p.Names, IntroduceHosts: p.Hosting.IntroduceHosts, NoteTimes: clerk.Note,
 	}
 	*p.Hosting = hosting.Service{
-		Device: p.device, Home: p.home, Log: p.log, Mesh: p.mesh, Counters: p.counters, Node: p.node,
-		ReplaceAfter: p.config.ReplaceAfter, ReviewEvery: p.config.ReviewEvery, Role: p.role, Vault: p.vault,
+		Device: p.device, Home: p.home, Mesh: p.mesh, Node: p.node, Role: p.role, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Names: p.Names, Ledger: p.ledger,
-		OwnersKey: p.ownersKey,
+		Self: p.Self, Circle: p.circle, OwnersKey: p.ownersKey,
 	}
+	waits := repair.WaitsOf(p.config.ReplaceAfter)
+	*p.keeper = repair.Keeper{
+		Device: p.device, Log: p.log, Network: p.mesh, Node: p.node, Now: time.Now, Waits: waits, Every: min(p.config.ReviewEvery, max(waits.Urgent, time.Second)),
+	}
+	*p.Drain = operator.Drain{Device: p.device.ID(), Settings: p.home.Settings, Mesh: p.mesh, Node: p.node}
 	*p.Network = operator.Network{Settings: p.home.Settings, Mesh: p.mesh, Contacts: p.Contacts}
 	*p.Operator = operator.Service{
 		Home: p.home, Node: p.node, Upkeep: p.upkeep,
@@ -270,10 +284,13 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Self: p.Self, OwnList: p.ownList, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach,
 		Joining: p.Joining, Names: p.Names, Ledger: p.ledger, Invitations: p.Invitations,
 	}
+	*p.Monitor = health.Monitor{
+		Counters: p.counters, Log: p.log, Mesh: p.mesh, Node: p.node, Version: p.config.Version, Every: p.config.ReviewEvery / 3,
+	}
 	*p.Status = status.Reporter{
 		Device: p.device, Endpoint: p.endpoint, Mesh: p.mesh, Counters: p.counters, Node: p.node, Role: p.role,
 		Store: p.store, Vault: p.vault,
 		Life: p.life, Self: p.Self, Catalog: p.catalog, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
-		Names: p.Names, Access: p.Access, Devices: p.Devices, FolderProblems: p.folderProblems,
+		Names: p.Names, Access: p.Access, Devices: p.Devices, Monitor: p.Monitor, FolderProblems: p.folderProblems,
 	}
 }

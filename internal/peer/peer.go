@@ -13,11 +13,8 @@ import (
 
 	"harborline/internal/app/events"
 	"harborline/internal/app/folder"
-	"harborline/internal/app/health"
 	"harborline/internal/app/home"
 	"harborline/internal/app/metrics"
-	"harborline/internal/app/operator"
-	"harborline/internal/app/repair"
 	"harborline/internal/app/settle"
 	"harborline/internal/app/upkeep"
 	"harborline/internal/base/await"
@@ -89,9 +86,6 @@ type Config struct {
 // Peer is a running peer. Its methods are safe for concurrent use.
 type Peer struct {
 	parts
-	Monitor *health.Monitor
-	Drain   *operator.Drain
-	keeper  *repair.Keeper
 
 	config Config
 	log    *slog.Logger

@@ -6,15 +6,12 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"time"
 
 	"harborline/internal/app/events"
-	"harborline/internal/app/health"
 	"harborline/internal/app/home"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/metrics"
 	"harborline/internal/app/operator"
-	"harborline/internal/app/repair"
 	"harborline/internal/app/self"
 	"harborline/internal/app/settle"
 	"harborline/internal/app/upkeep"
@@ -101,13 +98,6 @@ func (p *Peer) open() error {
 		return err
 	}
 	p.wireParts(kept)
-	waits := repair.WaitsOf(p.config.ReplaceAfter)
-	p.keeper = &repair.Keeper{
-		Device: p.device, Log: p.log, Network: p.mesh, Node: p.node, Now: time.Now, Waits: waits, Every: min(p.config.ReviewEvery, max(waits.Urgent, time.Second)),
-	}
-	p.Drain = &operator.Drain{Device: p.device.ID(), Settings: p.home.Settings, Mesh: p.mesh, Node: p.node}
-	p.Monitor = &health.Monitor{Counters: p.counters, Log: p.log, Mesh: p.mesh, Node: p.node, Version: p.config.Version, Every: p.config.ReviewEvery / 3}
-	p.Status.Monitor, p.Hosting.Self, p.Hosting.Circle = p.Monitor, p.Self, p.circle
 	return nil
 }
 
@@ -171,6 +161,8 @@ func (p *Peer) openStore() (err error) {
 		AnswerPublic: public.Answer,
 		Observe:      p.observeNode,
 		Audit:        p.config.Audit,
+		ReceiptTook:  p.counters.Receipts.Observe,
+		UplinkWaited: p.counters.UplinkWaits.Observe,
 		Log:          p.log,
 	})
 	if err != nil {
@@ -265,7 +257,7 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 		Log:    p.log,
 	}
 	config.MembersOnly = func() bool { return p.home.Settings.Get().MembersOnly }
-	config.Health = func() []byte { return p.Monitor.Answer() }
+	config.Health = p.Monitor.Answer
 	config.RosterFile = p.home.Path(home.NetworkDir, "members")
 	if p.Self.IsAlias { // it takes no calls, and keeps to peers that do not know the person
 		config.OnSync, config.Avoid = nil, p.circle

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"harborline/internal/app/input"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/links"
-	"harborline/internal/app/metrics"
 	"harborline/internal/app/naming"
 	"harborline/internal/app/note"
 	"harborline/internal/app/reach"
@@ -41,11 +39,6 @@ type Service struct {
 	Node   *replicate.Node
 	Role   mesh.Role
 	Vault  *vault.Vault
-
-	// These are no longer used.
-	Log                       *slog.Logger
-	Counters                  *metrics.Counters
-	ReplaceAfter, ReviewEvery time.Duration
 
 	Life     *lifetime.Lifetime
 	Self     *self.Self

@@ -127,7 +127,7 @@ func (cs *checks) onCheck(m *protocol.Check) {
 		k := check{id: id}
 		switch isChange := i >= len(m.Cuts); {
 		case s.pending.find(id) != nil:
-		case isChange: // Every peer follows every such change until it is confirmed.
+		case isChange && s.wasFollowed(id): // Every peer follows every such change until it is confirmed.
 			k.confirmed = !slices.ContainsFunc(s.pending.list, func(p *pending) bool {
 				return p.followedByAll() && !s.graph.Covers([]authority.RecordID{p.id}, id)
 			})

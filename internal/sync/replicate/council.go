@@ -9,6 +9,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/votes"
 )
 
 // motionLasts is how long a host that has proposed or approved a motion refuses another host's.
@@ -166,9 +167,14 @@ func (cl *council) carry(m authority.Motion) error {
 	return s.apply(devices, nil)
 }
 
-// filledLearner reports whether this node is a learner that has everything.
+// filledLearner reports whether this node is a learner that has all that its host has.
+// That host need not be current, which it may be only once the dead one has been dismissed.
 func (s *space) filledLearner() bool {
-	return s.n.cfg.Community && s.graph != nil && s.graph.IsLearner(s.n.self) && s.fresh.Overall(s.n.now).State.Current() && s.blobs.absent == 0
+	if !s.n.cfg.Community || s.graph == nil || !s.graph.IsLearner(s.n.self) || s.blobs.absent > 0 || s.room.short() {
+		return false
+	}
+	primary, state := s.routes.primary, s.fresh.Overall(s.n.now).State
+	return state.Current() || state == freshness.CutOff && primary != nil && primary.serves() && primary.inSync()
 }
 
 // crossedAppointment returns the change that a new record would have made, if it appoints a host and a pending dismissal of
@@ -189,4 +195,10 @@ func (s *space) crossedAppointment(r *authority.Record) (change freshness.Change
 		}
 	}
 	return change
+}
+
+// wasFollowed reports whether this node kept a record pending, if it changed the hosts or the lease for another peer.
+// The second dismissal of a host changes nothing where the first came before it.
+func (s *space) wasFollowed(id authority.RecordID) bool {
+	return !s.graph.Record(id).IsCut() || slices.ContainsFunc(s.voting.past.terms, func(t votes.Term) bool { return t.EndedBy == id })
 }

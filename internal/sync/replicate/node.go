@@ -84,6 +84,9 @@ type Config struct {
 	Observe func(Event)
 	// Audit, if set, is called under the lock for every change of state.
 	Audit func(Audit)
+	// ReceiptTook, if set, is told how long each prompt receipt waited for the disk, and UplinkWaited how long each live item
+	// waited to leave. Both are called under the lock.
+	ReceiptTook, UplinkWaited func(time.Duration)
 	// Now is the clock. Slept, if set, returns how long in all it has stood still, which the system's clock tells by itself.
 	Now   func() time.Time
 	Slept func() time.Duration

@@ -25,6 +25,8 @@ type owedReceipt struct {
 	ref    store.Ref
 	// wait is how long it may then wait for other traffic.
 	wait time.Duration
+	// since is when it began to wait for the fsync, if it had to.
+	since time.Time
 }
 
 // owe sends a receipt once an item is durable. Everything that it needs was
@@ -35,13 +37,14 @@ func (rs *receipts) owe(e *entry, copies protocol.Copies, wait time.Duration) {
 	if e.doc != nil && !e.doc.pledge() {
 		return
 	}
-	owed := owedReceipt{c, e, copies, max(e.ref, n.disk.lastRepair), wait}
+	owed := owedReceipt{c, e, copies, max(e.ref, n.disk.lastRepair), wait, time.Time{}}
 	switch {
 	case owed.ref <= n.disk.durable:
 		owed.pay()
 	case n.disk.err != nil:
 		c.space.room.refuse(0)
 	case len(n.disk.owed) < maxQueuedBulk:
+		owed.since = n.now
 		n.disk.owed = append(n.disk.owed, owed)
 		n.disk.syncWithin(wait, owed.ref)
 	}
@@ -49,6 +52,9 @@ func (rs *receipts) owe(e *entry, copies protocol.Copies, wait time.Duration) {
 
 func (o owedReceipt) pay() {
 	c := o.to
+	if n := c.link.n; o.wait == 0 && !o.since.IsZero() && n.cfg.ReceiptTook != nil {
+		n.cfg.ReceiptTook(n.now.Sub(o.since))
+	}
 	if !o.entry.scope.held || !o.entry.whole() {
 		return
 	}
