@@ -81,7 +81,8 @@ func (f *voteFlow) bring() {
 	var list []*votes.Vote
 	for _, voter := range s.voting.book.Voters() {
 		v := s.voting.book.Latest(voter)
-		if v.Serial > f.has[voter] && (voter == s.n.self || s.voting.carried != (authority.RecordID{}) && v.Covers(s.graph, s.voting.carried)) {
+		former := s.voting.carriesFormer && slices.Contains(s.graph.FormerHosts(), voter)
+		if v.Serial > f.has[voter] && (voter == s.n.self || former || s.voting.carried != (authority.RecordID{}) && v.Covers(s.graph, s.voting.carried)) {
 			put(&f.has, voter, v.Serial)
 			list = append(list, v)
 		}
@@ -97,7 +98,7 @@ func (f *voteFlow) worthAsking() bool {
 		return false
 	case s.host:
 		return c.host || s.pending.concerns(c.link.peer)
-	case c.host && s.voting.awaitsVoteOf(c.link.peer):
+	case c.host && s.voting.awaitsVoteOf(c.link.peer), s.voting.awaitsLastVoteOf(c):
 		return true
 	}
 	// Once on every channel for a void record too, in case the hosts have since upheld it.

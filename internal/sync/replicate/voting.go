@@ -24,6 +24,9 @@ type voting struct {
 	// carried is the latest cut by which this device ended someone's right to cut. It takes the hosts' votes on that
 	// from each to the others, since it may be all that joins them, and they need the votes to find that person's later cuts void.
 	carried authority.RecordID
+	// carriesFormer is set on an owner's device that has seen a person dismiss a host. It takes former hosts' votes to the
+	// present ones, which may never meet them, so that a peer that was away can still be shown how the hosts changed.
+	carriesFormer bool
 }
 
 // hostHistory has the sets of hosts that a graph has had, in the order of its records.
@@ -53,6 +56,7 @@ func (vo *voting) note(r *authority.Record) freshness.Change {
 		if !n.opening && own && endsRightToCut(g, r) {
 			vo.carried = r.ID()
 		}
+		vo.carriesFormer = vo.carriesFormer || !n.opening && len(change.Removed) > 0 && !r.ByHosts() && g.IsOwner(n.self)
 		vo.recheck()
 	}
 	return change
@@ -73,6 +77,13 @@ func endsRightToCut(g *authority.Graph, r *authority.Record) bool {
 func (vo *voting) awaitsVoteOf(host identity.DeviceID) bool {
 	v := vo.book.Latest(host)
 	return vo.carried != (authority.RecordID{}) && (v == nil || !v.Covers(vo.space.graph, vo.carried))
+}
+
+// awaitsLastVoteOf reports whether this device has yet to get a former host's vote on its own dismissal.
+func (vo *voting) awaitsLastVoteOf(c *channel) bool {
+	v := vo.book.Latest(c.link.peer)
+	return vo.carriesFormer && c.membership == authority.Former && vo.decides(c.link.peer) &&
+		slices.ContainsFunc(c.records.removal, func(id authority.RecordID) bool { return v == nil || !v.Covers(vo.space.graph, id) })
 }
 
 // recheck follows a change that may call for a new vote.
