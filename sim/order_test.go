@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 	"harborline/tools/crashfs"
@@ -290,22 +288,29 @@ func playRemovals(t *testing.T, seed uint64) {
 func (r *schedule) checkOrder() {
 	w, truth := r.w, r.owner.graphs[r.id]
 	w.run(15 * time.Second) // A verdict waits for a lease.
-	early, late := 0, 0
+	early, unknowable, late := 0, 0, 0
 	for _, wr := range r.writes {
 		it := w.items[wr.entry.Version]
 		if it == nil || !r.owner.has(r.id, it.ID) {
 			continue
 		}
+		var cuts []authority.RecordID
 		var made, confirmed time.Time
-		remembered := true
 		for id, at := range r.watched.madeAt {
 			if truth.Has(id) && !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, append(slices.Clip(it.Heads), id)) {
-				made, confirmed = earliest(made, at), earliest(confirmed, r.watched.confirmedAt[id])
-				remembered = remembered && r.someHostRemembers(id)
+				cuts, made, confirmed = append(cuts, id), earliest(made, at), earliest(confirmed, r.watched.confirmedAt[id])
 			}
 		}
+		inDoubt := func(cut authority.RecordID) bool {
+			follows := func(other authority.RecordID) bool {
+				return other != cut && truth.Covers([]authority.RecordID{cut}, other)
+			}
+			return !slices.ContainsFunc(cuts, follows) && !r.knownBefore(wr, cut)
+		}
 		switch {
-		case wr.saved && !made.IsZero() && wr.savedAt.Add(r.margin(wr)).Before(made) && r.saverRemains(wr) && remembered:
+		case wr.saved && wr.savedAt.Before(made) && slices.ContainsFunc(cuts, inDoubt):
+			unknowable++
+		case wr.saved && wr.savedAt.Before(made):
 			if early++; wr.setAsideOn(r.owner) {
 				w.t.Errorf("%.6s of %s was saved on %s at %v, %v before the removal, and is set aside", it.ID, wr.author, w.savers[it.ID].peer, wr.savedAt.Sub(epoch), made.Sub(wr.savedAt))
 			}
@@ -315,7 +320,7 @@ func (r *schedule) checkOrder() {
 			}
 		}
 	}
-	w.t.Logf("writes saved before their author's removal: %d; signed after its confirmation: %d", early, late)
+	w.t.Logf("writes saved before their author's removal: %d, and %d that cannot be known to be; signed after its confirmation: %d", early, unknowable, late)
 }
 
 func earliest(a, b time.Time) time.Time {
@@ -323,56 +328,6 @@ func earliest(a, b time.Time) time.Time {
 		return b
 	}
 	return a
-}
-
-// saver is the peer that gave a write its first receipt, and how long it had then gone without comparing
-// its clock: a host with any one of the others, and a device with all of them.
-type saver struct {
-	*peer
-	uncompared time.Duration
-}
-
-func (p *peer) asSaver(g *authority.Graph) saver {
-	var ages []time.Duration
-	for _, host := range g.Hosts() {
-		if host != p.id {
-			ages = append(ages, p.w.now.Sub(cmp.Or(p.comparedAt[host], epoch)))
-		}
-	}
-	switch {
-	case len(ages) == 0:
-		return saver{p, 0}
-	case p.community:
-		return saver{p, slices.Max(ages)}
-	}
-	return saver{p, slices.Min(ages)}
-}
-
-// margin is how near to a removal a write may be and still go to review: a
-// round trip with a lost packet, and what the clocks can have drifted unseen.
-func (r *schedule) margin(wr *write) time.Duration {
-	var fastest, slowest float64
-	for _, p := range r.w.peers {
-		fastest, slowest = max(fastest, p.drift), min(slowest, p.drift)
-	}
-	return 2*r.w.net.delay + 250*time.Millisecond + time.Duration((fastest-slowest)*float64(r.w.savers[wr.entry.Version].uncompared))
-}
-
-// saverRemains reports whether the peer that saved a write may still speak for it. One that has been removed could backdate anything.
-func (r *schedule) saverRemains(wr *write) bool {
-	truth, saver := r.owner.graphs[r.id], r.w.savers[wr.entry.Version].peer
-	if saver == nil || !saver.community {
-		return saver == nil || truth.DeviceLevel(saver.id, wr.entry.Scope.ID) >= authority.Write
-	}
-	return !slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: saver.device.Person()}), func(g authority.Grant) bool { return g.EndedBy != nil })
-}
-
-// someHostRemembers reports whether a host from the time of a cut remains, with the disk that it had.
-func (r *schedule) someHostRemembers(cut authority.RecordID) bool {
-	truth := r.owner.graphs[r.id]
-	return slices.ContainsFunc(truth.Hosts(), func(host identity.DeviceID) bool {
-		return r.w.byID[host].disks == 0 && !truth.AppointedAfter(host, cut)
-	})
 }
 
 // takenUp reports whether a person had a version before them and went on from it: they built on it, or removed its author.

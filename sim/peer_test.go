@@ -60,7 +60,11 @@ type peer struct {
 	drift float64
 	slept time.Duration
 	// skew is how far its clock has been set ahead.
-	skew time.Duration
+	skew  time.Duration
+	boots []boot
+	// joinedAt is when it first had a record, and everFilled is set once its disk has been full.
+	joinedAt   time.Time
+	everFilled bool
 	// comparedAt is when each other peer last told this process the time.
 	comparedAt map[identity.DeviceID]time.Time
 	// uplink and downlink are what all its connections share.
@@ -145,6 +149,7 @@ func (p *peer) start() {
 	log, err := store.Open(machine{p.disk, p}, "store")
 	w.must(err)
 	p.life, p.filled = p.life+1, false
+	p.boots = append(p.boots, boot{w.now, p.skew})
 	p.graphs, p.stored, p.durable = map[authority.SpaceID]*authority.Graph{}, map[item.ID]store.Ref{}, 0
 	p.listed = map[item.ID]bool{}
 	p.destroyed = map[item.ID]authority.ScopeID{}
@@ -298,7 +303,7 @@ func (p *peer) audit(a replicate.Audit) {
 	}
 	switch a.Kind {
 	case replicate.AuditRecord:
-		p.everHeld[a.Record.ID()] = true
+		p.everHeld[a.Record.ID()], p.joinedAt = true, earliest(p.joinedAt, p.w.now)
 		if g := p.graphs[a.Space]; g != nil {
 			if !g.Has(a.Record.ID()) && a.Void {
 				p.w.must(g.AddVoid(a.Record))

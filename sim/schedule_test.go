@@ -240,7 +240,7 @@ func (r *schedule) fault(p *peer) {
 		w.logf("%s's disk fills", p)
 		disk := p.disk
 		disk.SetCapacity(disk.Used())
-		p.filled = true
+		p.filled, p.everFilled = true, true
 		w.after(w.between(0, 5*time.Second), func() { disk.SetCapacity(-1) })
 	case n < 26:
 		r.backups[p] = p.disk.Copy()
@@ -268,7 +268,7 @@ func (r *schedule) longFault(p *peer) {
 		w.logf("%s's disk fills for %v", p, lasts)
 		disk := p.disk
 		disk.SetCapacity(disk.Used())
-		p.filled = true
+		p.filled, p.everFilled = true, true
 		w.after(lasts, func() { disk.SetCapacity(-1) })
 	case n == 3 && r.backups[p] != nil && !r.lostDisk && r.mayLoseDisk(p):
 		r.lostDisk = true

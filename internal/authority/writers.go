@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"iter"
 	"slices"
 
 	"harborline/internal/base/codec"
@@ -42,9 +43,15 @@ func (g *Graph) CutsEnding(id identity.DeviceID, on ScopeID, grants []RecordID) 
 	return codec.SortIDs(ids)
 }
 
-// AppointedAfter reports whether every grant that a host has ever had has a record in its past.
-func (g *Graph) AppointedAfter(host identity.DeviceID, id RecordID) bool {
-	return !slices.ContainsFunc(g.enrolmentsOf(host), func(e *enrolment) bool {
-		return slices.ContainsFunc(e.person.grants, func(x *grant) bool { return !g.Covers([]RecordID{x.record.id}, id) })
+// HostsAt returns the devices that may have been hosts when a record was made, in order: they
+// were not appointed after it, and their dismissal is not in its past.
+func (g *Graph) HostsAt(id RecordID) []identity.DeviceID {
+	endedBefore := func(cuts iter.Seq[*cut]) bool {
+		return slices.ContainsFunc(slices.Collect(cuts), func(c *cut) bool { return g.Covers([]RecordID{id}, c.record.id) })
+	}
+	return deviceIDs(g.holderDevices(), func(e *enrolment) bool {
+		return g.wasMember(e) && !endedBefore(e.retires) && slices.ContainsFunc(e.person.grants, func(x *grant) bool {
+			return x.makesHost() && !g.Covers([]RecordID{x.record.id}, id) && !endedBefore(g.killers(x))
+		})
 	})
 }

@@ -42,9 +42,12 @@ func (c *Comparison) Add(askedAt, theirs, answeredAt time.Time) {
 // AskedAt returns when the last question was asked, or zero.
 func (c *Comparison) AskedAt() time.Time { return c.last.askedAt }
 
-// Latest returns the latest that the other clock can read, when this one reads now.
+// Latest returns the latest that the other clock can read, when this one reads now. That may be before the last question.
 func (c *Comparison) Latest(now time.Time) time.Time {
 	age := now.Sub(c.last.askedAt)
+	if age < 0 {
+		return now.Add(c.Offset().Most - age/worstDrift)
+	}
 	gained := age / quartzError
 	least, most := c.last.least-c.first.most, c.last.most-c.first.least
 	if span := c.last.askedAt.Sub(c.first.askedAt); span > 0 && (least > 0 || most < 0) {

@@ -33,13 +33,21 @@ const (
 	Before
 )
 
-// Ballot is the hosts' votes for one cut. It leaves out hosts that were appointed after the cut, since they could only vote late.
+// Ballot is the hosts' votes for one cut.
 type Ballot struct {
-	// Hosts are the present ones. Votes has those of dismissed hosts too.
+	// Hosts are those of the cut's time, with any that have been dismissed since, and Votes are theirs.
 	Hosts []Host
 	Votes []Vote
-	// Grown is set if any were left out. Half of the rest may then have made a majority with them.
-	Grown bool
+	// Senior is set if the hosts have changed since. Half of them can confirm a change, and so the cut, if that one is among them.
+	Senior Host
+}
+
+// blockedBy reports whether the cut cannot have been confirmed without one of some hosts.
+func (b Ballot) blockedBy(some []Host) bool {
+	if len(some) > 0 && 2*len(some) == len(b.Hosts) {
+		return b.Senior == 0 || slices.Contains(some, b.Senior)
+	}
+	return 2*len(some) > len(b.Hosts)
 }
 
 // Present is where a judge stands.
@@ -50,37 +58,34 @@ type Present struct {
 	Offsets map[Host]Offset
 }
 
-// Judge orders an item and a cut. The item is first if no vote is earlier, and so many hosts voted later that the rest are no majority.
+// Judge orders an item and a cut. The item is first if so many hosts voted later that the rest could not confirm the cut.
+// Where that rests on clocks, one earlier vote outweighs the others.
 func (p Present) Judge(held Held, b Ballot) Verdict {
 	if held.Date.IsZero() {
 		return NotBefore
 	}
-	voters, later, unordered := len(b.Hosts), 0, 0
-	for _, v := range b.Votes {
-		if !slices.Contains(b.Hosts, v.Host) { // It has been dismissed since.
-			voters++
+	var later []Host
+	if signer := held.Date.Readings[0].Host; held.Date.Witness && slices.Contains(b.Hosts, signer) {
+		if later = []Host{signer}; b.Senior == 0 && b.blockedBy(later) {
+			return Before
 		}
 	}
-	verdict, signer := Before, held.Date.Readings[0].Host
-	if held.Date.Witness && slices.Contains(b.Hosts, signer) {
-		later++
-	}
+	verdict := Before
 	for _, v := range b.Votes {
-		if held.Date.Witness && v.Host == signer {
+		if slices.Contains(later, v.Host) {
 			continue
 		}
 		switch p.order(held, v) {
 		case itemFirst:
-			later++
+			later = append(later, v.Host)
 		case voteFirst:
 			return NotBefore
 		case voteSeemsFirst:
 			verdict = Open
 		case unknown:
-			unordered++
 		}
 	}
-	if later <= unordered || 2*later < voters || b.Grown && 2*later == voters {
+	if !b.blockedBy(later) {
 		return Open
 	}
 	return verdict
@@ -132,7 +137,7 @@ func (p Present) order(held Held, v Vote) order {
 		return itemFirst
 	case claimed && !claimedFirst && measured && lead <= 0:
 		return voteFirst
-	case !agree && (!measured || lead <= 0):
+	case voterCompared && !agree && (!measured || lead <= 0):
 		return voteSeemsFirst
 	}
 	return unknown

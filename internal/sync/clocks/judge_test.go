@@ -182,12 +182,28 @@ func TestTheVotesThatAreUnknownMustBeNoMajority(t *testing.T) {
 	}
 }
 
-func TestOneOfTwoHostsIsEnoughUnlessMoreWereAdded(t *testing.T) {
-	held := Held{Date: Date{[]Reading{{0, epoch.UnixNano()}}, true}}
-	for grown, want := range map[bool]Verdict{false: Before, true: Open} {
-		if got := (Present{}).Judge(held, Ballot{Hosts: []Host{0, 1}, Grown: grown}); got != want {
-			t.Errorf("grown %t: %v", grown, got)
+func TestHalfOfTheHostsAreEnoughUnlessTheRestCouldChangeThem(t *testing.T) {
+	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano()}}, true}}
+	for senior, want := range []Verdict{Before, Before, Open} {
+		if got := (Present{}).Judge(held, Ballot{Hosts: []Host{1, 2}, Senior: Host(senior)}); got != want {
+			t.Errorf("with the senior %d: %v", senior, got)
 		}
+	}
+}
+
+func TestAWitnessWhoseVoteWasNeededNeedsNoClock(t *testing.T) {
+	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano()}, {2, epoch.UnixNano()}}, true}}
+	votes := []Vote{{2, epoch.AddDate(-1, 0, 0)}}
+	if got := (Present{epoch.Add(time.Hour), map[Host]Offset{1: {}, 2: {}}}).Judge(held, Ballot{Hosts: []Host{1, 2}, Votes: votes}); got != Before {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestAVoteThatCannotBeOrderedDoesNotOutweighEnoughThatCan(t *testing.T) {
+	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano()}}}}
+	votes := []Vote{{1, epoch.Add(time.Second)}, {2, epoch.Add(-time.Hour)}}
+	if got := (Present{epoch.Add(time.Hour), map[Host]Offset{1: {}}}).Judge(held, Ballot{Hosts: []Host{1, 2}, Votes: votes, Senior: 1}); got != Before {
+		t.Errorf("got %v", got)
 	}
 }
 

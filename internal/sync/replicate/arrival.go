@@ -127,8 +127,25 @@ func (as *arrivals) passOnCutOff() {
 		}
 		if e := s.item(a.id); e != nil && !e.signer.live {
 			s.evidence.addOwn(a)
-			as.recent[i].date = clocks.Date{}
+			as.recent[i].id, as.recent[i].date = item.ID{}, clocks.Date{}
 		}
+	}
+}
+
+// dateBack follows a comparison of clocks. A device dates what came while it had compared its own with no host's.
+func (as *arrivals) dateBack() {
+	s, some := as.space, false
+	if s.host {
+		return
+	}
+	for i, a := range as.recent {
+		if a.id != (item.ID{}) && a.date.IsZero() && !a.restored {
+			as.recent[i].date, some = s.dateOf(a.clock), true
+		}
+	}
+	if some {
+		as.passOnCutOff()
+		s.evidence.reconsider()
 	}
 }
 

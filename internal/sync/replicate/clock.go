@@ -19,9 +19,12 @@ type hostClocks struct {
 func (n *Node) clock() time.Time { return n.born.Round(0).Add(n.now.Sub(n.born) + n.clocks.asleep) }
 
 // date returns the present by the clocks of the space's hosts, as far as they have been compared.
-func (s *space) date() clocks.Date {
+func (s *space) date() clocks.Date { return s.dateOf(s.n.clock()) }
+
+// dateOf does that for any moment since the start, given by this node's clock.
+func (s *space) dateOf(now time.Time) clocks.Date {
 	n, hosts := s.n, s.graph.Hosts()
-	now, date := n.clock(), make([]clocks.Reading, 0, len(hosts))
+	date := make([]clocks.Reading, 0, len(hosts))
 	var newest time.Time
 	for _, host := range hosts {
 		reading, askedAt := now, now.Add(1)

@@ -26,8 +26,8 @@ type disk struct {
 	unsynced int // bytes
 	// err is why the last append or sync failed.
 	err error
-	// unwritten are records in force that the store has not taken yet.
-	unwritten []*authority.Record
+	// unwritten are records in force, and marks that go with them, which the store has not taken yet.
+	unwritten []unwritten
 	owed      []owedReceipt
 	marks     latestMarks
 	removals  []removal
@@ -42,6 +42,12 @@ type disk struct {
 
 	commitNow await.Bell
 	lazyAt    time.Time
+}
+
+// unwritten is a record, or else a mark.
+type unwritten struct {
+	record *authority.Record
+	mark   []byte
 }
 
 // failing reports whether the store takes no items just now.
@@ -100,6 +106,16 @@ func (d *disk) remember(mark []byte) {
 	}
 }
 
+// storeMark appends a mark that no later record may be stored without, or keeps it for later if the disk is full.
+func (d *disk) storeMark(mark []byte) {
+	if len(d.unwritten) == 0 {
+		if _, err := d.append(mark); err == nil {
+			return
+		}
+	}
+	d.unwritten = append(d.unwritten, unwritten{mark: mark})
+}
+
 // storeRecord appends a record, or keeps it for later if the disk is full.
 func (s *space) storeRecord(r *authority.Record) store.Ref {
 	n, d, tag := s.n, &s.n.disk, tagRecord
@@ -119,7 +135,7 @@ func (s *space) storeRecord(r *authority.Record) store.Ref {
 			return ref
 		}
 	}
-	d.unwritten = append(d.unwritten, r)
+	d.unwritten = append(d.unwritten, unwritten{record: r})
 	return 0
 }
 
@@ -194,16 +210,7 @@ func (n *Node) Commit() {
 		d.commitNow.Take() // What asked meanwhile is covered, and whatever else was appended can wait.
 	}
 
-	unwritten := d.unwritten
-	d.unwritten = nil
-	for _, r := range unwritten {
-		if ref := n.spaces[r.Space()].storeRecord(r); ref != 0 {
-			n.audit(Audit{Kind: AuditRecord, Space: r.Space(), Record: r, Void: n.spaces[r.Space()].graph.IsVoid(r.ID()), Ref: ref})
-		}
-	}
-	if len(d.unwritten) < len(unwritten) {
-		n.disk.wantSync()
-	}
+	d.retryUnwritten()
 	checking := d.checking
 	d.checking = nil
 	for _, s := range checking {
@@ -214,6 +221,21 @@ func (n *Node) Commit() {
 				c.wake()
 			}
 		}
+	}
+}
+
+func (d *disk) retryUnwritten() {
+	n, list := d.node, d.unwritten
+	d.unwritten = nil
+	for _, u := range list {
+		if r := u.record; r == nil {
+			d.storeMark(u.mark)
+		} else if ref := n.spaces[r.Space()].storeRecord(r); ref != 0 {
+			n.audit(Audit{Kind: AuditRecord, Space: r.Space(), Record: r, Void: n.spaces[r.Space()].graph.IsVoid(r.ID()), Ref: ref})
+		}
+	}
+	if len(d.unwritten) < len(list) {
+		d.wantSync()
 	}
 }
 

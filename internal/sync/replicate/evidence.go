@@ -263,40 +263,40 @@ func (ev *evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 	}
 }
 
-// ballotsAgainst returns the hosts' votes for each cut that ended a signer's right.
+// ballotsAgainst returns the hosts' votes for the cuts that ended a signer's right. One that follows another was confirmed no sooner.
 func (sc *scope) ballotsAgainst(sg *signer) (ballots []clocks.Ballot) {
 	s, g := sc.s, sc.s.graph
-	for _, cut := range g.CutsEnding(sg.device, sc.id, sg.grants) {
-		var b clocks.Ballot
-		for _, host := range g.Hosts() {
-			if g.AppointedAfter(host, cut) {
-				b.Grown = true
-			} else {
-				b.Hosts = append(b.Hosts, clocks.HostOf(host))
-			}
+	cuts := g.CutsEnding(sg.device, sc.id, sg.grants)
+	for _, cut := range cuts {
+		if slices.ContainsFunc(cuts, func(other authority.RecordID) bool { return other != cut && g.Covers([]authority.RecordID{cut}, other) }) {
+			continue
 		}
-		for _, v := range s.firstVotes(cut) {
-			if g.AppointedAfter(v.Voter, cut) {
-				b.Grown = true
-			} else {
-				b.Votes = append(b.Votes, clocks.Vote{Host: clocks.HostOf(v.Voter), At: v.At})
-			}
+		var b clocks.Ballot
+		hosts := g.HostsAt(cut)
+		for _, host := range hosts {
+			b.Hosts = append(b.Hosts, clocks.HostOf(host))
+		}
+		for _, v := range s.firstVotes(cut, hosts) {
+			b.Votes = append(b.Votes, clocks.Vote{Host: clocks.HostOf(v.Voter), At: v.At})
+		}
+		if !slices.Equal(hosts, g.Hosts()) {
+			b.Senior = clocks.HostOf(g.Senior(hosts))
 		}
 		ballots = append(ballots, b)
 	}
 	return ballots
 }
 
-// firstVotes returns the votes that date a cut. A host that is new, or has lost its disk, cannot show that its vote was its first.
-// It counts all the same once every host's votes are here: not all that had the cut lose their disks, so one would show an earlier vote.
-func (s *space) firstVotes(cut authority.RecordID) []*votes.Vote {
+// firstVotes returns the votes that date a cut, by the hosts of its time. One that is new, or has lost its disk, cannot show that its vote was its first.
+// It counts all the same once all their votes are here: not all that had the cut lose their disks, so one would show an earlier vote.
+func (s *space) firstVotes(cut authority.RecordID, hosts []identity.DeviceID) []*votes.Vote {
 	book := &s.voting.book
-	sure, all := book.SurelyFirstFor(s.graph, cut), book.FirstFor(s.graph, cut)
+	byOther := func(v *votes.Vote) bool { return !slices.Contains(hosts, v.Voter) }
+	sure, all := slices.DeleteFunc(book.SurelyFirstFor(s.graph, cut), byOther), slices.DeleteFunc(book.FirstFor(s.graph, cut), byOther)
 	unheard := func(host identity.DeviceID) bool {
 		return !slices.ContainsFunc(all, func(v *votes.Vote) bool { return v.Voter == host && book.Through(host) >= v.Serial })
 	}
-	earlier := func(v *votes.Vote) bool { return !s.graph.AppointedAfter(v.Voter, cut) }
-	if !slices.ContainsFunc(sure, earlier) || slices.ContainsFunc(s.graph.Hosts(), unheard) {
+	if len(sure) == 0 || slices.ContainsFunc(hosts, unheard) {
 		return sure
 	}
 	return all

@@ -40,7 +40,7 @@ const (
 )
 
 func (lr *lateRecords) store(id authority.RecordID, status recordStatus) {
-	lr.space.n.disk.remember(append(flat.AppendKey(meta(tagLate, lr.space.id, 33), id), byte(status)))
+	lr.space.n.disk.storeMark(append(flat.AppendKey(meta(tagLate, lr.space.id, 33), id), byte(status)))
 }
 
 func (lr *lateRecords) restore(id authority.RecordID, status recordStatus) {

@@ -185,6 +185,7 @@ func (cl *channelLease) take(answer protocol.Renewal, askedAt time.Time) {
 		}
 	}
 	c.space.standing.step()
+	c.space.arrivals.dateBack()
 	c.space.arrivals.settle()
 	c.space.evidence.afterRenewal()
 }

@@ -260,7 +260,7 @@ func (ld *loader) restoreGraph(found *storedRecords) error {
 		// A lost record may have been a cut, so this copy vouches for nothing until it has caught up.
 		s.n.cfg.Log.Warn("stored authority records are damaged and will be fetched again")
 		s.witnessed = false
-		s.n.disk.remember(witnessMark(s.id, [16]byte{}))
+		s.n.disk.storeMark(witnessMark(s.id, [16]byte{}))
 	}
 	for _, r := range added {
 		s.arrivals.noteRecord(r, found.arrivals.leasedAt[refOf[r]])

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+)
+
+func TestALateEditGainsNothingFromAVotersDismissal(t *testing.T) {
+	w, n := newBureau(t, 3)
+	w.run(20 * time.Second)
+	w.net.split(n.hosts[0], n.ada)
+	n.cut(n.ada)
+	w.run(time.Second)
+	late := n.edit()
+	n.cut(n.hosts[2])
+	n.hosts[2].crash()
+	n.hosts[1].wipe()
+	n.owner.resetClock(0) // It would carry the votes.
+	w.run(10 * time.Second)
+	w.net.heal()
+	w.run(2 * time.Minute)
+	if !late.setAsideOn(n.owner) {
+		t.Error("it is not set aside")
+	}
+}
+
+func TestAWriteOnOneOfTwoHostsStaysThoughTheOthersClockIsReset(t *testing.T) {
+	w, n := newBureau(t, 2)
+	w.run(20 * time.Second)
+	w.net.split(n.hosts[0], n.ada)
+	n.hosts[1].resetClock(-year)
+	w.run(20 * time.Second)
+	work := n.edit()
+	w.run(time.Second)
+	w.must(n.remove(n.owner, n.ada, n.root))
+	w.run(5 * time.Second)
+	w.net.heal()
+	w.within(time.Minute, "it is the document", func() bool { return work.currentOn(n.owner) })
+}
+
+func TestAColleagueWhoseHostWasDismissedDatesAWriteAfterwards(t *testing.T) {
+	w, n := newBureau(t, 3)
+	w.net.split(n.ben)
+	for host := range n.ben.comparedAt {
+		n.cut(w.byID[host])
+	}
+	w.run(10 * time.Second)
+	w.net.heal()
+	w.net.split(n.ada, n.ben)
+	w.run(10 * time.Second)
+	early := n.edit()
+	w.run(20 * time.Second)
+	n.cut(n.ada)
+	w.run(time.Second)
+	late := n.edit()
+	w.run(30 * time.Second)
+	w.net.heal()
+	w.run(time.Minute)
+	if !early.currentOn(n.owner) || !late.setAsideOn(n.owner) {
+		t.Errorf("the early edit is current: %t; the late one is set aside: %t", early.currentOn(n.owner), late.setAsideOn(n.owner))
+	}
+}
+
+func TestARecordThatCameVoidToAFullDiskIsStoredSo(t *testing.T) {
+	w, n := newBureau(t, 3)
+	w.must(n.grant(n.owner, n.ada, n.root, authority.Admin))
+	w.run(5 * time.Second)
+	r := n.turnRogue(n.ada)
+	n.cut(n.ada)
+	w.must(n.grant(n.owner, n.ada, n.root, authority.Read))
+	w.run(5 * time.Second)
+	full := n.cam
+	full.disk.SetCapacity(full.disk.Used())
+	full.filled = true
+	n.write(n.ben, n.root, "more than fits")
+	w.run(30 * time.Second)
+	r.remove(n.ben)
+	w.within(30*time.Second, "it has the late cut", func() bool { return full.graphs[n.id].Has(r.signed[0].ID()) })
+	full.disk.SetCapacity(-1)
+	w.run(30 * time.Second)
+	w.net.split(full)
+	full.restart()
+	r.changedNothing(full)
+}
