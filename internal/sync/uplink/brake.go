@@ -8,18 +8,19 @@ type brake struct {
 	at time.Time
 	// foreign is the queue that slowing down did not clear. It is on the echoes' way back, or a neighbour's.
 	foreign time.Duration
-	// excess is the rest of the last queue. trim grows for as long as there is any.
+	// excess is the rest of the last queue. trim grows for as long as there is any that is not falling.
 	excess time.Duration
 	trim   float64
 }
 
 func (b *brake) take(now time.Time, queue time.Duration) {
 	passed := min(now.Sub(b.at), drainTime).Seconds()
+	was := b.excess
 	b.at, b.excess = now, max(queue-b.foreign-spareQueue, 0)
-	if b.excess > 0 {
-		b.trim += passed * mostTrim / trimAfter.Seconds()
-	} else {
+	if b.excess == 0 {
 		b.trim = max(b.trim-passed*mostTrim/releaseAfter.Seconds(), 0)
+	} else if b.excess > was-minGrowth {
+		b.trim += passed * mostTrim / trimAfter.Seconds()
 	}
 	wavering := queue * 3 / 2
 	if b.trim >= mostTrim {

@@ -81,6 +81,8 @@ type reading struct {
 	shared bool
 	// untried is set if the queue may be TCP's, and not the router's.
 	untried bool
+	// warm is set if no path can still have been waiting for TCP's window to open.
+	warm bool
 }
 
 // read compares the first quarter of the burst with the last. Of each it takes the echo that was

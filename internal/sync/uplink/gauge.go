@@ -51,7 +51,7 @@ func (g *gauge) prove(now, start time.Time, bytes int, took time.Duration) {
 // begin takes the first capacity, and leaves time for the queue that showed it to clear.
 func (g *gauge) begin(now time.Time, capacity float64) {
 	g.restart(now, capacity)
-	g.probeAt = now.Add(probeEvery)
+	g.probeAt = now.Add(drainTime)
 }
 
 func (g *gauge) restart(now time.Time, capacity float64) {
@@ -69,20 +69,23 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 	ours := r.shared && r.queue > foreign && max(r.growth, offeredFor) >= shortestReading
 	overrun := ours && r.growth >= max(overrunGrowth, r.took/4, foreign/2)
 	queued := ours && paced && r.growth >= minGrowth
+	passed := paced && r.probe && (rate > agreement*g.estimate || rate > g.estimate && r.growth < minGrowth)
 	switch {
 	case !g.full && overrun:
-		g.begin(now, max(min(rate, probeGain*g.estimate), r.proved, minCapacity))
-	case !g.full && g.estimate > 0 && r.shared && !r.untried && r.queue >= foreign+shortestReading:
+		g.begin(now, max(min(rate, agreement*g.estimate), r.proved, minCapacity))
+	case !g.full && g.estimate > 0 && r.shared && r.warm && r.queue >= foreign+shortestReading:
 		// TCP mixes the writes of an unpaced burst, which then end together and show no rate.
 		g.begin(now, g.estimate)
 	case !g.full || r.start.Before(g.restartedAt):
-	case overrun || queued && r.probe:
+	case overrun || queued && r.probe && !passed:
 		g.add(now, rate)
-	case paced && r.probe && r.growth < minGrowth && rate > g.estimate:
+	case passed:
 		// The first of them may only have used up a provider's allowance.
-		if g.passed, g.probeAt = g.passed+1, now; float64(g.passed)*(probeGain-1) > providerBurst.Seconds()/burstLength.Seconds() {
+		if g.passed, g.probeAt = g.passed+1, now; g.doubtful(now) || float64(g.passed)*(probeGain-1) > providerBurst.Seconds()/burstLength.Seconds() {
 			g.restart(now, min(rate, probeGain*g.estimate))
 		}
+	case paced && r.probe && r.growth >= minGrowth && !g.doubtful(now): // It made a queue, though it cannot tell where.
+		g.probeAt = now.Add(mostPatience / 4)
 	case r.probe && r.queue < minGrowth && g.doubtful(now): // It is too short to raise the capacity, but shows no need for a pace.
 		g.calm++
 		g.full = g.calm <= sampleCount
@@ -90,6 +93,9 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 		for i, sample := range g.samples {
 			g.samples[i] = max(sample, min(rate, spareGain*g.estimate))
 		}
+	}
+	if g.full && r.probe && r.held && !paced && g.doubtful(now) && !r.start.Before(g.restartedAt) { // It has settled nothing.
+		g.probeAt = now
 	}
 	if r.shared && r.queue >= minGrowth {
 		g.calm = 0

@@ -20,6 +20,8 @@ type Scheduler struct {
 	burst   *burst
 	// crowdedAt is when a burst last had minPaths spare senders.
 	crowdedAt time.Time
+	// untriedAt is when a path was last given more than TCP's window may hold.
+	untriedAt time.Time
 	// swift is set if the last sizeable write crossed at swiftRate or more.
 	swift bool
 	usage usage
@@ -224,6 +226,9 @@ func (s *Scheduler) Wrote(now time.Time, from *Sender, bytes int, class Class, w
 		b, m := s.burst, &from.marks[len(from.marks)-1]
 		m.burst, m.point = b, len(b.points)
 		b.points = append(b.points, point{path: &from.Path, at: now, offset: b.bytes, untried: m.flight > from.carried})
+		if m.flight > from.carried {
+			s.untriedAt = now
+		}
 		if count := len(b.points); b.closely && count <= minMarks { // Unless its reading says otherwise.
 			s.gauge.probeAt = now.Add(probeEvery * time.Duration(count) / minMarks)
 		}
@@ -300,6 +305,7 @@ func (s *Scheduler) judge(now time.Time, b *burst) {
 	if b == s.burst {
 		s.burst = nil
 	}
+	r.warm = b.start.Sub(s.untriedAt) > r.queue
 	s.gauge.take(now, r, s.brake.foreign)
 	if b.spare > 0 && !b.probe && r.shared && !r.untried {
 		s.brake.take(now, max(r.queue-seconds(minTurn, s.gauge.capacity()), 0)) // An echo waits for its own write too.

@@ -397,3 +397,35 @@ func TestABurstAllowanceIsNotTakenForCapacity(t *testing.T) {
 		t.Errorf("the estimate is %.2f times the capacity", got)
 	}
 }
+
+func TestBacklogsLeaveTheRouterEmptyAtAnyRate(t *testing.T) {
+	for _, mbit := range []float64{5, 20, 100, 1000} {
+		for _, allowance := range []time.Duration{0, 15 * time.Millisecond} {
+			b := newBench(mbit)
+			b.allowance, b.noise = allowance, 3*time.Millisecond
+			readers := b.readers(12, CatchUp)
+			for _, r := range readers {
+				r.send(1 << 40)
+			}
+			b.run(5 * time.Second)
+			before := total(readers)
+			b.queues = nil
+			b.run(30 * time.Second)
+			used, capacity, queue := (total(readers)-before)/30/b.rate, b.Load(b.now).Capacity/b.rate, percentile(b.queues, 95)-allowance
+			if used < 0.85 || capacity < 0.85 || capacity > 1.15 || queue > 10*time.Millisecond+seconds(minTurn, b.rate) {
+				t.Errorf("at %v Mbit/s with an allowance of %v it uses %.2f of the uplink and reports %.2f, behind a queue of %v", mbit, allowance, used, capacity, queue)
+			}
+		}
+	}
+}
+
+func TestNoMoreIsPresumedThanHasBeenSeenToLeave(t *testing.T) {
+	for _, mbit := range []float64{2, 10, 400} {
+		b := newBench(mbit)
+		b.readers(1, CatchUp)[0].send(1 << 40)
+		b.run(time.Minute)
+		if got := b.Load(b.now).Presumed / b.rate; got < 0.7 || got > 1.15 {
+			t.Errorf("one path has filled %v Mbit/s, and %.2f times that is presumed", mbit, got)
+		}
+	}
+}
