@@ -58,6 +58,9 @@ func main() {
 	machines := strings.Split(os.Getenv("MACHINES"), ",")
 	endpoint, err := wire.New(wire.Config{Device: identity.NewDevice(identity.NewRecovery()), Network: network()})
 	check(err)
+	if *neighbour && index == len(machines)-1 {
+		go download(machines[0])
+	}
 	if index == 0 {
 		send(context.Background(), endpoint, len(machines)-1)
 	} else {

@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"sync"
 	"time"
 
@@ -55,9 +56,14 @@ func send(ctx context.Context, endpoint *wire.Endpoint, machines int) {
 	listener, err := endpoint.Listen(port)
 	check(err)
 	go func() { check(endpoint.Serve(ctx, listener, s.serve)) }()
+	stop := func() string { return "" }
+	if *neighbour {
+		stop = upload()
+	}
 	s.joined.Wait()
 	time.Sleep(*rest)
 	s.play()
+	fmt.Print(stop())
 	s.do(func(time.Time) {
 		for _, links := range s.links {
 			for _, l := range links {

@@ -19,15 +19,18 @@ func network() wire.Network {
 	if *congestion == "" {
 		return wire.TCP{}
 	}
-	return plainTCP{}
+	return plainTCP{congestion: *congestion}
 }
 
-type plainTCP struct{ wire.TCP }
+type plainTCP struct {
+	wire.TCP
+	congestion string
+}
 
-func (plainTCP) Listen(addr string) (net.Listener, error) {
+func (t plainTCP) Listen(addr string) (net.Listener, error) {
 	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
 		return socket.Control(func(fd uintptr) {
-			check(unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, *congestion))
+			check(unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, t.congestion))
 			check(unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, 50_000))
 		})
 	}}

@@ -12,6 +12,17 @@ import (
 // after every pause, which costs an occasional write two more round trips.
 func preferBBR(socket uintptr) { setCongestion(int(socket), "bbr") }
 
+// LacksBBR reports whether the system could offer this process the congestion control BBR, and does not.
+func LacksBBR() bool {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = unix.Close(socket) }() // It has carried nothing.
+	preferBBR(uintptr(socket))
+	return congestion(socket) != "bbr"
+}
+
 // retransmitSooner is best effort too, since it needs Linux 6.15. No later packet shows that the last one
 // of a write, or a receipt's only one, was lost. It waits for a timer, which otherwise takes 200 ms more than the round trip.
 func retransmitSooner(socket uintptr) {
@@ -27,19 +38,20 @@ func congestion(socket int) string {
 	return name
 }
 
-// burstyConn keeps BBR ready for a connection that is mostly idle, and then carries one write that someone waits for.
+// burstyConn keeps BBR ready for a write that someone waits for, on a connection that its sender paces.
 //
 // BBR expects a steady stream. It takes the tail of each burst for all that the path can carry, so its pace only
-// ever falls, and every ten seconds it may hold a burst back for 200 ms. So it is started afresh after a pause,
-// with the window that it had.
+// ever falls, and every ten seconds it may hold everything back for 200 ms. So it is started afresh, with the window
+// that it had. That is not done on a path that loses many packets, where BBR may have found a provider's limit.
 type burstyConn struct {
 	*net.TCPConn
 
-	mu                   sync.Mutex
-	wroteAt, restartedAt time.Time
-	path                 pathKind
-	// slivers counts the segments that have been spent on opening the window.
-	slivers int
+	mu      sync.Mutex
+	wroteAt time.Time
+	// checkedAt is when a restart was last weighed. By then so many segments had been sent, and sent again.
+	checkedAt    time.Time
+	sent, resent uint32
+	path         pathKind
 }
 
 // pathKind says whether a connection needs any care.
@@ -50,76 +62,64 @@ const (
 	// plain is a path that is short, or has no BBR.
 	plain
 	farWithBBR
+	// lossy is one of those that lost many packets before the last check.
+	lossy
 )
 
 func forBursts(c net.Conn) net.Conn {
 	if tcp, ok := c.(*net.TCPConn); ok {
-		return &burstyConn{TCPConn: tcp, restartedAt: time.Now()}
+		return &burstyConn{TCPConn: tcp, checkedAt: time.Now()}
 	}
 	return c
 }
 
 func (c *burstyConn) Write(p []byte) (int, error) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	sent := 0
 	if c.path != plain {
-		sent = c.prepare(time.Now(), p)
+		c.prepare(time.Now())
 	}
-	if sent == len(p) {
-		return sent, nil
-	}
-	n, err := c.TCPConn.Write(p[sent:])
-	return sent + n, err
+	c.mu.Unlock()
+	return c.TCPConn.Write(p)
 }
 
-// prepare goes before a write, and returns how much of it it has sent itself. It never blocks.
-// A failure here is met again by the write.
-func (c *burstyConn) prepare(now time.Time, p []byte) (sent int) {
-	pause := now.Sub(c.wroteAt)
-	if c.wroteAt = now; pause < shortestPause || now.Sub(c.restartedAt) < restartEvery {
-		return 0
+// prepare goes before a write. A failure here is met again by the write.
+func (c *burstyConn) prepare(now time.Time) {
+	paused, age := now.Sub(c.wroteAt) >= shortestPause, now.Sub(c.checkedAt)
+	if c.wroteAt = now; age < restartEvery || age < restartAnyway && (!paused || c.path == lossy) {
+		return
 	}
+	inspect(c.TCPConn, func(socket int, info *unix.TCPInfo) {
+		if age < restartAnyway && (info.Unacked > 0 || info.Notsent_bytes > 0) {
+			return
+		}
+		if c.checkedAt = now; c.classify(socket, info) == farWithBBR {
+			setCongestion(socket, "reno") // Only a change resets it, and every kernel allows this one.
+			setCongestion(socket, "bbr")
+		}
+	})
+}
+
+func (c *burstyConn) classify(socket int, info *unix.TCPInfo) pathKind {
+	sent, resent := info.Data_segs_out-c.sent, info.Total_retrans-c.resent
+	c.sent, c.resent = info.Data_segs_out, info.Total_retrans
+	switch {
+	case c.path == unexamined && (congestion(socket) != "bbr" || time.Duration(info.Min_rtt)*time.Microsecond < nearTrip):
+		c.path = plain
+	case resent > strayLosses+sent/lossyOneIn:
+		c.path = lossy
+	default:
+		c.path = farWithBBR
+	}
+	return c.path
+}
+
+// inspect shows a socket and its counters to a function, unless it is closed.
+func inspect(c *net.TCPConn, f func(socket int, info *unix.TCPInfo)) {
 	if raw, err := c.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			if window := c.restart(int(fd), now); pause >= restPause {
-				sent = c.openWindow(int(fd), window, p)
+		_ = raw.Control(func(socket uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				f(int(socket), info)
 			}
 		})
 	}
-	return sent
-}
-
-// restart starts BBR afresh if nothing is on its way, and then returns its window in segments.
-func (c *burstyConn) restart(socket int, now time.Time) (window int) {
-	info, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil || info.Unacked > 0 || info.Notsent_bytes > 0 {
-		return 0
-	}
-	if c.path == unexamined {
-		if congestion(socket) != "bbr" || time.Duration(info.Min_rtt)*time.Microsecond < nearTrip {
-			c.path = plain
-			return 0
-		}
-		c.path = farWithBBR
-	}
-	setCongestion(socket, "reno") // Only a change resets it, and every kernel allows this one.
-	setCongestion(socket, "bbr")
-	c.restartedAt = now
-	return int(info.Snd_cwnd)
-}
-
-// openWindow sends a short message, such as a ping, a byte to a segment. The window grows by the segments
-// that are acknowledged, so a few pings open it to one small write, which would otherwise take two round trips.
-func (c *burstyConn) openWindow(socket, window int, p []byte) (sent int) {
-	if window >= openedWindow || len(p) > shortMessage {
-		return 0
-	}
-	for ; sent < min(len(p), window-spareSegments) && c.slivers < maxSlivers; sent++ {
-		if unix.Send(socket, p[sent:sent+1], unix.MSG_EOR|unix.MSG_NOSIGNAL) != nil {
-			break
-		}
-		c.slivers++
-	}
-	return sent
 }

@@ -67,7 +67,7 @@ func writeAfterRest(t *testing.T, c *burstyConn, other net.Conn, size int) (segm
 	t.Helper()
 	message, got, before := make([]byte, size), make([]byte, size), look(t, c).Data_segs_out
 	rand.Read(message)
-	c.wroteAt, c.restartedAt = time.Time{}, time.Time{}
+	c.wroteAt, c.checkedAt = time.Time{}, time.Time{}
 	if n, err := c.Write(message); n != size || err != nil {
 		t.Fatalf("wrote %d of %d bytes: %v", n, size, err)
 	}
@@ -86,29 +86,56 @@ func TestBBRForgetsItsPaceAfterAPause(t *testing.T) {
 	c.path = farWithBBR
 	writeAfterRest(t, c, other, 8<<10)
 	before := look(t, c)
-	if c.prepare(c.restartedAt.Add(restartEvery/2), nil); look(t, c).estimate == 0 {
+	if c.prepare(c.checkedAt.Add(restartEvery / 2)); look(t, c).estimate == 0 {
 		t.Fatal("it was restarted twice in a short time")
 	}
-	c.prepare(c.restartedAt.Add(time.Minute), nil)
+	c.prepare(c.checkedAt.Add(time.Minute))
 	if after := look(t, c); after.estimate != 0 || after.congestion != "bbr" || after.Snd_cwnd < before.Snd_cwnd {
 		t.Errorf("after a pause it runs %s with an estimate of %d, and its window went from %d to %d",
 			after.congestion, after.estimate, before.Snd_cwnd, after.Snd_cwnd)
 	}
 }
 
-func TestShortMessagesOpenTheWindowAtABoundedCost(t *testing.T) {
+func TestABusyConnectionIsRestartedBeforeBBRWouldHoldItBack(t *testing.T) {
 	t.Parallel()
 	c, other := bbrPair(t)
 	c.path = farWithBBR
-	if segments := writeAfterRest(t, c, other, 30); segments < 10-spareSegments {
+	writeAfterRest(t, c, other, 8<<10)
+	start := c.checkedAt
+	for at := start; look(t, c).estimate != 0; at = at.Add(shortestPause / 2) {
+		if c.wroteAt = at; at.Sub(start) >= 10*time.Second {
+			t.Fatal("it was never restarted")
+		}
+		c.prepare(at)
+	}
+	if age := c.checkedAt.Sub(start); age < restartAnyway {
+		t.Errorf("it was restarted after %v, with no pause", age)
+	}
+}
+
+func TestBBRKeepsWhatItKnowsOfALossyPath(t *testing.T) {
+	t.Parallel()
+	c, other := bbrPair(t)
+	c.path = farWithBBR
+	writeAfterRest(t, c, other, 8<<10)
+	c.resent -= 10 // As if so many more had been sent again since the last check.
+	for range 2 {
+		if c.prepare(c.checkedAt.Add(time.Second)); look(t, c).estimate == 0 {
+			t.Fatal("it was restarted soon after its losses")
+		}
+	}
+	if c.prepare(c.checkedAt.Add(restartAnyway)); look(t, c).estimate != 0 {
+		t.Error("it was not restarted once the losses had ended")
+	}
+}
+
+func TestAShortMessageIsOnePacket(t *testing.T) {
+	t.Parallel()
+	c, other := bbrPair(t)
+	c.path = farWithBBR
+	before := look(t, c).Total_retrans
+	if segments := writeAfterRest(t, c, other, 30) - int(look(t, c).Total_retrans-before); segments != 1 {
 		t.Errorf("a ping went in %d segments", segments)
-	}
-	for range 40 {
-		writeAfterRest(t, c, other, 30)
-	}
-	before := c.slivers
-	if writeAfterRest(t, c, other, shortMessage+1); c.slivers != before || c.slivers > maxSlivers {
-		t.Errorf("%d slivers were sent, %d of them for a long message", c.slivers, c.slivers-before)
 	}
 }
 
@@ -120,15 +147,15 @@ func TestAPathWithoutBBRIsLeftAlone(t *testing.T) {
 		t.Fatal(err)
 	}
 	_ = raw.Control(func(fd uintptr) { setCongestion(int(fd), "reno") })
-	if writeAfterRest(t, c, other, 30); c.slivers > 0 || look(t, c).congestion != "reno" {
-		t.Errorf("%d slivers were sent, and it runs %s", c.slivers, look(t, c).congestion)
+	if writeAfterRest(t, c, other, 30); look(t, c).congestion != "reno" {
+		t.Errorf("it runs %s", look(t, c).congestion)
 	}
 }
 
 func TestALostLastPacketIsSentAgainSooner(t *testing.T) {
 	t.Parallel()
 	c, other := bbrPair(t)
-	for _, end := range []*burstyConn{c, other.(*burstyConn)} {
+	for _, end := range []*burstyConn{c, other.(dialledConn).burstyConn} {
 		raw, err := end.SyscallConn()
 		if err != nil {
 			t.Fatal(err)
@@ -142,5 +169,22 @@ func TestALostLastPacketIsSentAgainSooner(t *testing.T) {
 		if got := time.Duration(least) * time.Microsecond; got > ackPatience+tick {
 			t.Errorf("it waits %v", got)
 		}
+	}
+}
+
+func TestBBRIsMissedOnlyIfConnectionsLackIt(t *testing.T) {
+	t.Parallel()
+	ln, err := TCP{}.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ln.Close()
+	c, err := TCP{}.Dial(t.Context(), ln.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if name := look(t, c.(dialledConn).burstyConn).congestion; LacksBBR() != (name != "bbr") {
+		t.Errorf("a connection runs %s, and LacksBBR says %v", name, LacksBBR())
 	}
 }

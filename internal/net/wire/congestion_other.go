@@ -9,3 +9,10 @@ func preferBBR(uintptr) {}
 func retransmitSooner(uintptr) {}
 
 func forBursts(c net.Conn) net.Conn { return c }
+
+func forDialling(c net.Conn) net.Conn { return c }
+
+func avoidBlackHole(uintptr) {}
+
+// LacksBBR reports whether the system could offer this process the congestion control BBR, and does not. Only Linux could.
+func LacksBBR() bool { return false }

@@ -10,15 +10,23 @@ const (
 	// It is restarted at most once in restartEvery, by a write that follows shortestPause or more.
 	restartEvery  = 250 * time.Millisecond
 	shortestPause = 20 * time.Millisecond
+	// After restartAnyway any write will do. At ten seconds BBR would hold back to see an empty queue, and the sender keeps that short anyway.
+	restartAnyway = 8 * time.Second
 	// nearTrip is the round trip below which a window opens in no time that matters.
 	nearTrip = 2 * time.Millisecond
+	// A path is lossy if it has lost more than strayLosses and one in lossyOneIn of its packets. BBR suspects a provider's limit at one in five.
+	strayLosses = 2
+	lossyOneIn  = 20
+)
 
-	// openedWindow holds a small write, in segments of 1,448 bytes.
-	openedWindow = 56
-	// It is opened by messages of up to shortMessage bytes that follow restPause, which leave
-	// spareSegments for whatever comes next. A connection spends no more than maxSlivers on it.
-	shortMessage  = 512
-	restPause     = 500 * time.Millisecond
-	spareSegments = 3
-	maxSlivers    = 128
+// Paths that drop large packets.
+const (
+	// smallSegment makes packets of 1,280 bytes at most, which every path that carries IPv6 must take.
+	smallSegment = 1220
+	// A connection is new until it has carried newConnection bytes one way.
+	newConnection = 64 << 10
+	// stuckFor is time for a lost packet to be sent again several times.
+	stuckFor = 2 * time.Second
+	// blackHoleLasts is how long to dial with those, before large ones are tried again.
+	blackHoleLasts = time.Hour
 )

@@ -65,9 +65,11 @@ func (l tcpListener) Close() error {
 
 // Dial connects to a host:port.
 func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: keepAlive, Control: tuneSocket}
+	dialer := net.Dialer{KeepAlive: keepAlive, Control: func(network, addr string, socket syscall.RawConn) error {
+		return errors.Join(tuneSocket(network, addr, socket), socket.Control(avoidBlackHole))
+	}}
 	c, err := dialer.DialContext(ctx, "tcp", addr)
-	return forBursts(c), err
+	return forDialling(c), err
 }
 
 // tuneSocket runs on dialling and listening sockets. Accepted sockets inherit from the listener.
