@@ -38,6 +38,8 @@ type Status struct {
 	Light *Light `json:"light,omitempty"`
 	// Notices counts the grants that wait for consent.
 	Notices int `json:"notices"`
+	// LacksBBR is set on a community peer whose Linux does not offer it the congestion control BBR.
+	LacksBBR bool `json:"lacks_bbr,omitempty"`
 	// Problems are conditions that need a person's attention, in words.
 	Problems []string `json:"problems,omitempty"`
 }

@@ -66,6 +66,7 @@ func (r *Reporter) Report(ctx context.Context) schema.Status {
 		Community: r.Role == mesh.RoleCommunity, Address: r.Self.Address(), Directory: network.Peers, Attached: network.Attached && r.Self.Registered.Load(),
 		Outbox: network.Outbox, PID: os.Getpid(), StoreBytes: r.Store.Size(), Notices: r.Joining.CountNotices(),
 	}
+	out.LacksBBR = out.Community && wire.LacksBBR()
 	for _, status := range r.Node.Status() {
 		if !r.Arrival.IsCancelled(status.Space) {
 			out.Spaces = append(out.Spaces, r.describeStatus(status))

@@ -34,6 +34,9 @@ func (statusCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		if status.Notices > 0 {
 			e.say("! Waiting for your consent: %s. See `harborline notice list`.", count(status.Notices, "grant"))
 		}
+		if status.LacksBBR {
+			e.say("! The congestion control BBR is missing, which slows delivery. Run `modprobe tcp_bbr` as root, and restart the peer.")
+		}
 		for _, problem := range status.Problems {
 			e.say("! %s", problem)
 		}
