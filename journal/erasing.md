@@ -59,6 +59,7 @@ Each of these was a wrong guess, and each showed up within a few thousand fault 
 
 Grouping by spell alone lets a hostile writer blank a story with a save dated inside the spell, and have an admin's device thin the honest text. Comparing texts would bound the harm,
 but not end it. The rule chosen is that only its own author's next save, with no other parent, supersedes a save. The cost is that two people who type at the very same time keep many of their saves.
+That rule has since given way to following who typed each byte: see [old spaces](old-spaces.md).
 
 The marks that say which writes are saved were about 200 bytes a save, more than all the rest. They are now replaced by one summary every 512 marks.
 

@@ -54,7 +54,15 @@ func (a *oldRoom) admitAmongOldKeys() {
 	a.w.t.Helper()
 	a.newcomer.crash()
 	a.w.must(a.grant(a.owner, a.newcomer, a.root, authority.Write))
-	a.w.run(time.Second)
+	passer := a.w.person("passer")
+	passer.crash()
+	for range 8 { // So many that an ordinary envelope is collected.
+		a.w.must(a.grant(a.owner, passer, a.root, authority.Read))
+		a.w.must(a.remove(a.owner, passer, a.root))
+		a.setNote("placement")
+		a.rewrite(a.owner, "last")
+	}
+	a.w.run(10 * time.Minute)
 	a.w.net.split(a.newcomer, a.hosts[0])
 	a.hosts[0].uplink.rate, a.newcomer.uplink.delay = mbit(1), 50*time.Millisecond
 	a.newcomer.start()

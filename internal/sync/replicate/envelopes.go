@@ -14,6 +14,7 @@ import (
 //
 //  1. that device may no longer read the scope; or
 //  2. it was made before an admin's epoch that seals its epoch, and keptEpochs more have followed.
+//     One that names the epochs in use stays, since its device may join much later.
 //
 // Both follow from the records and the epochs, so hosts agree. A device that returns after months needs only
 // the latest epoch's envelope, which opens all before it. If it lacks a key it asks, and the answer is not spent.
@@ -48,12 +49,12 @@ func (x *spentEnvelopes) sweepSoon(s *space) {
 }
 
 // isSpent applies the rules above.
-func (sc *scope) isSpent(epoch item.ID, to identity.DeviceID, rank uint64) bool {
+func (sc *scope) isSpent(epoch item.ID, to identity.DeviceID, rank uint64, inUse []item.ID) bool {
 	g, x := sc.s.graph, &sc.spent
 	if to == sc.s.n.self {
 		return false
 	}
-	return g.DeviceLevel(to, sc.id) < authority.Read || len(x.ranks) > keptEpochs && slices.ContainsFunc(x.sealedBy[epoch], func(later *entry) bool {
+	return g.DeviceLevel(to, sc.id) < authority.Read || len(inUse) == 0 && len(x.ranks) > keptEpochs && slices.ContainsFunc(x.sealedBy[epoch], func(later *entry) bool {
 		return rank <= later.rank && later.rank < x.ranks[len(x.ranks)-keptEpochs] && g.DeviceLevel(later.signer.device, sc.id) == authority.Admin
 	})
 }
@@ -76,7 +77,7 @@ func (sc *scope) tickEnvelopes() {
 			continue
 		}
 		s.envelopes[at] = slices.DeleteFunc(list, func(e *entry) bool {
-			if sc.isSpent(at.epoch.id, at.to, e.rank) {
+			if sc.isSpent(at.epoch.id, at.to, e.rank, sc.keyLinks.named[e]) {
 				e.leave()
 				delete(sc.keyLinks.named, e)
 				job.refs = append(job.refs, e.ref)

@@ -90,7 +90,7 @@ func (in *intake) take(m *protocol.Item) error {
 	} else if !entitled {
 		return errNotEntitled
 	}
-	if it.Kind == item.Envelope && sc.isSpent(it.Epoch, it.To, it.Rank) {
+	if it.Kind == item.Envelope && sc.isSpent(it.Epoch, it.To, it.Rank, it.Parents) {
 		if !c.shares(sc.main) { // A dismissed host need not keep it.
 			c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{it.ID}})
 		}
