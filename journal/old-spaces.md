@@ -9,6 +9,7 @@ Each was found by measuring at one size and at ten times it. All figures are sin
 | A first read after 2,000 removals among 90 readers, at 5 Mbit/s and 100 ms | 37.7 s, 22.7 MB | 3.0 s, 1.3 MB | Naming the epochs in use |
 | Deleting 400,000 versions: a host's time, its memory, the worst save in another space | 98 s, 417 MB, 3 s | 34 s, 133 MB, 0.03 s | Giving up the archive whole |
 | Importing 300,000 records, and the slowest `status` meanwhile | Stopped after 60 s, 9 s | 12 s, 0.16 s | Waiting only for the latest cut |
+| A grant and a removal of someone who has had 3,000 | 64 ms | 16 ms, and 7 at first | Seeking no renewal of a dead grant (half of the time before), describing only live ones, and reading only the last page of times |
 
 `go run ./cmd/harborline-bench --parts growth` times some thirty operations at two ages.
 
@@ -65,6 +66,7 @@ would cost more, at about 430 bytes for each thinned save. The cure is for the o
 
 - Erasing or thinning a version no longer opens its ancestors, but lists the history several times: about 1 s at 50,000 versions.
 - Finding a version by the start of its ID lists the history, to refuse one that is ambiguous: 0.2 s at 50,000.
+- A grant or a removal still goes through that one person's earlier grants.
 - A start reads every record, key and note: 0.3 s after 1,000 removals.
 - Every peer holds every record in memory, and a newcomer takes them all first. Importing 300,000 peaked at 450 MB.
 

@@ -175,6 +175,11 @@ func (g *Graph) Grants() []Grant { return g.describeAll(g.allGrants()) }
 // GrantsTo returns the grants to an audience, live or dead.
 func (g *Graph) GrantsTo(who Audience) []Grant { return g.describeAll(g.grantsTo(who)) }
 
+// LiveGrantsTo returns those that are live.
+func (g *Graph) LiveGrantsTo(who Audience) []Grant {
+	return g.describeAll(slices.DeleteFunc(g.grantsTo(who), func(x *grant) bool { return !x.live() }))
+}
+
 func (g *Graph) allGrants() (grants []*grant) {
 	for i := range g.next() {
 		if x, ok := g.node(i).form.(*grant); ok {

@@ -37,9 +37,12 @@ func (g *Graph) renews(y, x *grant) bool {
 
 // current returns the grant that states x's terms now: its latest renewal, or x itself.
 func (g *Graph) current(x *grant) *grant {
+	if !x.live() {
+		return x
+	}
 	var latest *grant
 	for _, y := range x.tally.grants {
-		if x.live() && g.renews(y, x) && (latest == nil || g.compareAge(y.at, latest.at) > 0) {
+		if g.renews(y, x) && (latest == nil || g.compareAge(y.at, latest.at) > 0) {
 			latest = y
 		}
 	}

@@ -136,7 +136,7 @@ func (o *granting) records(g *authority.Graph, signer *identity.Device, card *id
 
 // isExceededBy reports whether another grant gives the audience more on the scope, in any term.
 func (o *granting) isExceededBy(other authority.Grant) bool {
-	return other.EndedBy == nil && other.Level > authority.Hold && other.Scope == o.scope.ID &&
+	return other.Level > authority.Hold && other.Scope == o.scope.ID &&
 		!o.terms.Covers(authority.Terms{Level: other.Level, CanShare: other.CanShare, NoHistory: other.NoHistory, Until: other.Until})
 }
 
@@ -145,7 +145,7 @@ func (s *Service) standingAfter(o *granting) (level schema.Level, why string) {
 	has, to := o.terms.Level, o.terms.To
 	var explain func(authority.Names) string
 	_ = s.Node.Graph(o.scope.Space, func(g *authority.Graph) {
-		for _, other := range g.GrantsTo(to) {
+		for _, other := range g.LiveGrantsTo(to) {
 			if o.isExceededBy(other) && (explain == nil || other.Level > has) {
 				has, explain = max(has, other.Level), func(n authority.Names) string { return other.Text(n) + "." }
 			}

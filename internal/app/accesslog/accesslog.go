@@ -79,7 +79,7 @@ func (s *Service) claims(space authority.SpaceID, records []*authority.Record) f
 	}
 	said, saidByAnyone, now := map[claim]int64{}, map[note.ShortID]int64{}, time.Now().Unix()
 	for _, scope := range s.Catalog.ReadableScopes(space) {
-		for _, page := range pagesOf(s.Vault, vault.Scope{Space: space, ID: scope}) {
+		for _, page := range pagesFrom(s.Vault, vault.Scope{Space: space, ID: scope}, 0) {
 			for _, t := range page.Note.Records {
 				if t.Unix > 0 && t.Unix <= now+int64(clockSlack.Seconds()) {
 					said[claim{t.Record, page.Author}], saidByAnyone[t.Record] = t.Unix, t.Unix

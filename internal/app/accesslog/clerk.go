@@ -27,9 +27,14 @@ type Clerk struct {
 	// writing is taken before mu. Changes that are made during a write go into the next one together.
 	writing sync.Mutex
 	// latest has the page that was last written in each scope. It is under writing.
-	latest  map[vault.Scope]item.ID
+	latest  map[vault.Scope]writtenPage
 	mu      sync.Mutex
 	waiting map[vault.Scope][]note.Time
+}
+
+type writtenPage struct {
+	number int
+	item   item.ID
 }
 
 // Note comes before some records are added, and returns what to call once they have been. That does not wait.
@@ -72,7 +77,7 @@ func (c *Clerk) awaitSaved(scope vault.Scope) {
 	ctx, cancel := context.WithTimeout(c.Life.Ctx, departureWait)
 	defer cancel()
 	c.writing.Lock()
-	page := c.latest[scope]
+	page := c.latest[scope].item
 	c.writing.Unlock()
 	_, _ = c.Node.Writes.Await(ctx, scope.Space, page, replicate.Saved)
 }
@@ -102,7 +107,7 @@ func (c *Clerk) Flush() {
 
 func (c *Clerk) write(scope vault.Scope, times []note.Time) error {
 	var last note.Times
-	for _, page := range pagesOf(c.Vault, scope) {
+	for _, page := range pagesFrom(c.Vault, scope, c.latest[scope].number) {
 		if page.Author == c.Device {
 			last = page.Note
 		}
@@ -119,17 +124,17 @@ func (c *Clerk) write(scope vault.Scope, times []note.Time) error {
 			return err
 		}
 		if c.latest == nil {
-			c.latest = map[vault.Scope]item.ID{}
+			c.latest = map[vault.Scope]writtenPage{}
 		}
-		c.latest[scope] = page
+		c.latest[scope] = writtenPage{last.Page, page}
 		last.Page++
 	}
 	return nil
 }
 
-// pagesOf returns every device's pages in a scope, in order.
-func pagesOf(v *vault.Vault, scope vault.Scope) (pages []catalog.Authored[note.Times]) {
-	for number := 0; ; number++ {
+// pagesFrom returns every device's pages in a scope from one number on, in order.
+func pagesFrom(v *vault.Vault, scope vault.Scope, first int) (pages []catalog.Authored[note.Times]) {
+	for number := first; ; number++ {
 		notes, _ := v.Notes(scope, note.Times{Page: number}.Topic()) // A scope that cannot be read has none.
 		if len(notes) == 0 {
 			return pages
