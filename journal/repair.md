@@ -52,6 +52,7 @@ A space is **stuck** once half of its hosts have left for good. Waits are the us
 | 3 | 24 h, 2 h | 4 of 5 | 5 | 0 | 8.4 h | 191 h | 90 | 8.0 | 517 |
 | 5 | 6 h, 10 min | 0 of 5 | 0 | 0 | under 3 min | 7 h | 84 | 11.5 | 485 |
 | **5** | **24 h, 10 min** | 0 of 5 | 0 | 0 | under 3 min | 9 h | 62 | 11.1 | 359 |
+| 5 | 72 h, 10 min | 0 of 5 | 0 | 0 | under 3 min | 9 h | 62 | 11.0 | 356 |
 
 Three hosts left a space stuck with either wait, and the short wait that nearly saves them copies 1.9 TB a year to each peer. Five cost two thirds more disk, and two
 more copies of each write. I had guessed that one wait would do. Two are better, because most outages end by themselves, and only a second one makes the first matter.
