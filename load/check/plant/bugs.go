@@ -90,7 +90,7 @@ var bugs = []bug{
 		{vault + "salvage.go", "if len(peril.Versions) == 0 {", "if true {"},
 	}},
 	{"thinning-takes-the-last-save", check.NothingLost, []edit{
-		{vault + "thin.go", " || !typedOn[i] || spells[i] == r.Version:", ":"},
+		{vault + "thin.go", " || !typedOn[i] || spells[i] == r.Version:", " || typedOn == nil:"},
 	}},
 	{"erased-versions-stay-on-disk", check.ExactHoldings, []edit{
 		{replicate + "erasure.go", "job.refs = append(job.refs, e.refs()...)", "_ = e"},

@@ -37,7 +37,7 @@ func TestEveryBugCompiles(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		args := []string{"build", "-overlay", overlay}
+		args := []string{"build", "-gcflags=-N -l", "-overlay", overlay} // Optimising takes most of the time.
 		for _, e := range b.edits {
 			args = append(args, "./"+path.Dir(e.file))
 		}
