@@ -1,0 +1,121 @@
+# Why it is built this way
+
+Each entry has a problem, the options, the choice and what went wrong. This page gives one line for each.
+The figures are the entry's own, mostly from single runs on a busy machine, and describe the code of that day. [The manual](../docs/performance.md) has today's.
+An entry with no figure here was mostly decided by reasoning. The losing designs that were built are in [experiments](../experiments).
+
+## Access and removal
+
+| Decision | What it gained |
+|---|---|
+| [Every cut counts, and admins cannot cut their peers](revocation-rules.md) | Peers with the same records agree, and nothing that is revoked revives |
+| [A peer sends only under a lease from most hosts](lease.md) | A bound on a cut-off host, which had served a revoked reader for 12 minutes |
+| [What is signed after a removal is void, by the hosts' votes](late-cuts.md) | No wrong verdict in about 58,600 states of a model, where every simpler rule had some |
+| [Dated receipts order a write and its author's removal](dated-receipts.md) | None of 1,089 saved writes set aside in the simulation, against 63 of 909 |
+| [Owners change by a record, in place](owners.md) | A detained owner can be replaced, and the space keeps its history and links |
+| [A host may revoke a grant that has an end date](end-dates.md) | Access ends while the granter is offline, and the rules still have no clock |
+| [Sharing again replaces the terms](changing-terms.md) | A new last day, or a lost right to invite, takes effect |
+| [No single clock erases or revokes](wrong-clocks.md) | A clock that is a year fast no longer erases history |
+| [Answers disregard grants to closed groups](closed-groups.md) | Nothing that is shown depends on who is in one |
+| [The time of a change is in a sealed note](access-log.md) | Admins can ask who could read on a given day, and hosts learn nothing new |
+| [One document is shared as a linked copy](one-document.md) | A guest reads one story, with no change to the gate or the keys |
+| [The device that made an invitation redeems it](invitations.md) | A link admits exactly one person, with no coordinator |
+
+## Keys, sources and privacy
+
+| Decision | What it gained |
+|---|---|
+| [Flat envelopes, inline in small scopes](keys.md) | Among 30,000 readers, the write after a revocation is saved in 144 ms |
+| [A horizon before a grant](horizons.md) | A newcomer cannot read what was deleted earlier |
+| [An alias for each source](aliases.md) | Hosts do not see the reporter's everyday key, for 450 KB an alias |
+| [A source's home is in memory](source-machine.md) | Nothing stays on their machine, however the process ends |
+| [A passphrase seals the whole home](sealed-home.md) | A copied home gives no names, graphs or IDs of spaces |
+| [A device answers only to a knock](knocking.md) | A stranger cannot recognise a laptop by calling it |
+| [Four size classes in each doubling](size-classes.md) | A host singles out 29% of known files over 2 MiB, against 65%. Large files cost 9% more |
+| [A file is clean only if it is understood](metadata.md) | An unknown part gives a warning, where it passed in silence |
+| [One guard for every write that reaches new readers](audience-guard.md) | No interface can skip it |
+| [Outsiders ask for a byte offset](publishing.md) | A request cannot name an old version, and the host keeps no state |
+| [Rations for records, and writers join heads](hostile-peers.md) | Strangers cannot add records, and a flood of heads does not stop writing |
+| [The threat model lists only what cannot be defended](threat-model.md) | Five of its lines were defended instead |
+
+## Hosts and the network
+
+| Decision | What it gained |
+|---|---|
+| [Gossip, and placement by the owner's hash](directory.md) | An idle peer sends 274 B/s among 350, where heartbeats would take 1,517 |
+| [Gossip is taken only from members](admission.md) | A stranger cannot become a host |
+| [Five hosts, which replace each other](repair.md) | No space stuck or lost in five simulated years, with no owner online |
+| [TLS over TCP, with X25519 only](transport.md) | A handshake takes 1,312 bytes, against 3,584 |
+| [TCP with BBR, and not QUIC](quic.md) | 60 of the 71 ms that QUIC gains on a hop, for a fifth of its CPU or less |
+
+## Delivering writes
+
+| Decision | What it gained |
+|---|---|
+| [One state machine under one lock](replication.md) | The whole protocol replays from a seed |
+| [An item carries its blobs](items.md) | A large write resumes by ordinary comparison |
+| [Fewer heartbeats, hints and questions](small-messages.md) | Hosts used 6.2 cores at the peak rate, against 8.3 |
+| [The writer sends each host a copy](fan-out.md) | With the other changes of that time, p99 delivered fell from about 72 ms to between 52 and 65 |
+| [One scheduler for the uplink](uplink.md) | An import at 1 Mbit/s sends 98% useful bytes, against 2% |
+| [Proofs raise the uplink's estimate, and long readings lower it](estimate.md) | p99 delivered in a run's first 15 s fell from 2,647 ms to between 536 and 891 |
+| [Other hosts and relays carry for a busy host](carriers.md) | A write reaches 90 readers in 203 ms, against 423 from one host, with no more stored copies |
+| [A shorter retransmission timer](packet-loss.md) | With 1% loss, p99 of a write on one hop fell from 258 to 160 ms |
+| [Ask again only after two measured round trips](overload.md) | 920 failed writes at four times the peak rate, against 14,800 |
+
+## Catching up
+
+| Decision | What it gained |
+|---|---|
+| [A hash tree in rank order](digests.md) | Finding 100 missing versions at a new host takes 1.2 KB, against 114 KB |
+| [One peer goes first with a backlog](backlogs.md) | A returning device receives 0.98 of its allowance, against 1.43 |
+| [Items first, blobs after](light.md) | 30 MB is listed in 1.0 s at 5 Mbit/s, against 50.5, and a space need not fit its device |
+| [A preview ahead of history](previews.md) | The first document among 100,000 versions is read in 0.29 s, against 7.0 |
+| [Devices pull what a full host cannot push](healing.md) | p99 delivered in a heal fell from 6.7 and 9.7 s to 1.6 and 2.7 |
+| [Wait on evidence before refusing](refusals.md) | A device no longer denies a space that is on its way |
+
+## Storage
+
+| Decision | What it gained |
+|---|---|
+| [A segment log, and not Pebble](store.md) | Four to nine times the speed in bulk, and 5 KB for an idle store against 570 |
+| [Fewer disk requests for each write](disk-tail.md) | 6,384 fsyncs a second at three times the peak rate, against 8,311 |
+| [Old versions' index is on disk](archive.md) | A host with 7.7 million thinned saves starts in 0.5 s and idles at 43 MB |
+| [Erasures are items, and typing is thinned](erasing.md) | A file can be taken back, and 9,600 saves leave 0.53 MB, against 54 |
+| [Manifests in pages that end by content](manifests.md) | An edit of a 10 MB file sends 21 KB at the median |
+| [Compress, cut around edits, and store no differences](sending-less.md) | 30 KB of text travels at 33 to 50% of its size, against 105% |
+
+## Working with documents
+
+| Decision | What it gained |
+|---|---|
+| [The sentence is the unit of merging](merging.md) | No merge makes a sentence that nobody wrote |
+| [Plain text, with Yjs updates beside it](web-editor.md) | People type together and lose nothing, and other programs still read a plain file |
+| [Comments are a second resource](comments.md) | They are sealed, can be erased, and are in no copy |
+| [The search index is in memory](search.md) | Erasing a document from it takes 0.07 ms, against 3.5 s on disk |
+| [A file is an edit of the version that it came from](folders.md) | One form of conflict, and one conflict copy for all peers |
+| [A folder records what it is about to do](folder-crash.md) | A crash neither repeats a word nor brings back a name that was cut |
+| [A folder asks whether a file is open, and matches all renames at once](folders-beside-programs.md) | Renaming 200,000 files loses no history, against about 148,000 |
+| [The first run is a page of the web app](first-run.md) | A newcomer needs no terminal |
+
+## The program
+
+| Decision | What it gained |
+|---|---|
+| [A struct for each job](shape.md) | `peer.Peer` went from 442 methods to 56 |
+| [JSON lines, then raw bytes](api.md) | An event with an 11 KB chunk takes about 7 µs, against 136 or more in base64 |
+| [Tune the collector, and return idle memory](single-peer-speed.md) | A full host rests at 237 MB, against 368 |
+| [Cache verified chains](signatures.md) | A repeated chain takes 0.25 µs, against about 70 |
+| [A library must gain on the main job](dependencies.md) | Signatures and the client need only the standard library |
+
+## Measuring and checking
+
+| Entry | What it gave |
+|---|---|
+| [Every process plays the workload from the seed](load-tool.md) | Runs on 1,000 machines with no coordinator |
+| [The checker judges afterwards, from a mapped log](checker.md) | Every send is recorded, for 126 ns an event, and survives a kill |
+| [Capped links inside the load tool](links.md) | The tail was traced to fan-out: 188 of the slowest writes' 318 ms |
+| [The baseline](baseline.md) | A fixed commit, with which later versions take turns |
+| [Climbing to 1,000 machines](scale.md) | Three faults of scale: placement, handshakes and adopting a large space |
+| [Runs on real links](real-links.md) | Faults that one machine hid, such as a dial that slept through a heal |
+| [Large and old spaces](large-spaces.md) | A newcomer's first document among 200,000 versions takes 0.1 s, against 8.5 or more |
+| [Faults that load runs showed](faults-under-load.md) | Wrongly current answers in a simulated burst went from 7 of 40 seeds to 0 of 60 |
