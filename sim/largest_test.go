@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
@@ -224,8 +225,22 @@ func (c *busySpace) playUntilCurrent(length time.Duration, rate float64, latest 
 	return c.play(length, rate, latest), took
 }
 
+// join admits a new reader, and returns how long it takes to have a first version. It is waited for after ten seconds.
+func (c *busySpace) join(p *peer) (first *time.Duration) {
+	w, start, note := c.w, c.w.now, c.w.onReadable
+	p.uplink.rate, p.downlink.rate, c.readable[p] = mbit(10), mbit(50), map[item.ID]time.Time{}
+	first, c.since[p], c.readers = new(time.Hour), w.now.Add(10*time.Second), append(c.readers, p)
+	w.onReadable = func(on *peer, version item.ID) {
+		if note(on, version); on == p {
+			*first = min(*first, w.now.Sub(start))
+		}
+	}
+	w.must(c.grant(c.owner, p, c.root, authority.Write))
+	return first
+}
+
 // BenchmarkLargestSpace plays a share of the largest space of workloads/real-links.json in virtual time: steady, in a
-// reconnect wave, and through a partition. It has no TCP and no CPU time.
+// reconnect wave, through a partition, and with a joiner. It has no TCP and no CPU time.
 func BenchmarkLargestSpace(b *testing.B) {
 	w, hosts := worldOf(b, *largestSeed), *largestHosts
 	c := newBusySpace(w, hosts, 45*hosts, 3*hosts)
@@ -235,6 +250,7 @@ func BenchmarkLargestSpace(b *testing.B) {
 		}
 	}
 	away := c.readers[:len(c.readers)/5]
+	var joined *time.Duration
 	for _, p := range away {
 		p.node.Commit()
 		p.crash()
@@ -269,7 +285,11 @@ func BenchmarkLargestSpace(b *testing.B) {
 		play("apart", 12*time.Second)
 		w.net.heal()
 		play("healing", 10*time.Second)
+		c.readable[c.owner] = map[item.ID]time.Time{}
+		c.owner.start()
 		play("after that", 5*time.Second)
+		joined = c.join(w.person("joiner"))
+		play("joining", 20*time.Second)
 	}
 	w.until(time.Minute, func() bool { w.run(time.Second); return c.holdAll(c.edits) })
 	for _, p := range phases {
@@ -277,6 +297,9 @@ func BenchmarkLargestSpace(b *testing.B) {
 		at := func(percent int) int64 { return waits[(len(waits)-1)*percent/100].took.Milliseconds() }
 		b.Logf("%-10s %3d edits: p50 %4d, p90 %5d, slowest %5d ms; current after %v. The slowest tenth%s",
 			p.name, len(waits), at(50), at(90), at(100), *p.current, mainLegs(waits[len(waits)*9/10:]))
+	}
+	if joined != nil {
+		b.ReportMetric(float64(joined.Milliseconds()), "first-document-ms")
 	}
 	for cargo, bytes := range c.sent {
 		b.ReportMetric(float64(bytes)/1e6, cargo+"-MB")

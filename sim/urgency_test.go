@@ -125,6 +125,14 @@ func heal(t *testing.T, relays int) (*world, healed) {
 	return w, h
 }
 
+// limit is how long a write may take. Where there are relays, the author's host has yet to reach the readers' host, and ten readers share each uplink.
+func (h healed) limit() time.Duration {
+	if len(h.relays) > 0 {
+		return 3 * time.Second
+	}
+	return time.Second
+}
+
 func inAHeal(t *testing.T, test func(*world, healed)) {
 	t.Helper()
 	slow.Test(t)
@@ -142,14 +150,14 @@ func inAHeal(t *testing.T, test func(*world, healed)) {
 func TestAnEditOnSixtyMissedVersionsGoesAheadOfAHeal(t *testing.T) {
 	inAHeal(t, func(w *world, h healed) {
 		h.report.add(h.author, 2000)
-		w.timed(4*time.Second, "the whole report is on every reader", wholeOn(h.report.versions, h.behind...))
+		w.timed(h.limit(), "the whole report is on every reader", wholeOn(h.report.versions, h.behind...))
 	})
 }
 
 func TestANewDocumentWithPartsGoesAheadOfAHeal(t *testing.T) {
 	inAHeal(t, func(w *world, h healed) {
 		scan := h.writeSized(h.author, "scan", 400_000)
-		w.timed(4*time.Second, "the document is on every reader", wholeOn([]item.ID{scan.entry.Version}, h.behind...))
+		w.timed(h.limit(), "the document is on every reader", wholeOn([]item.ID{scan.entry.Version}, h.behind...))
 	})
 }
 
@@ -167,4 +175,30 @@ func TestHistoryComesNewestFirst(t *testing.T) {
 	if slices.ContainsFunc(history[:20], func(id item.ID) bool { return joiner.announced[id] }) {
 		t.Error("one of the twenty oldest came before them")
 	}
+}
+
+func TestAnEditFollowsThousandsOfGrantsAsFastAsTheyCanCross(t *testing.T) {
+	slow.Test(t)
+	w, n := newNewsroom(t, 3)
+	n.ben.downlink.rate = mbit(50)
+	size := n.missGrants(n.ben, 6000)
+	n.ben.start()
+	edit := n.write(n.ada, n.root, "story")
+	crossing := time.Duration(float64(size) / mbit(50) * float64(time.Second))
+	w.timed(500*time.Millisecond+crossing, "the edit is readable", wholeOn([]item.ID{edit.entry.Version}, n.ben))
+}
+
+func TestAFirstDocumentComesAheadOfABacklog(t *testing.T) {
+	slow.Test(t)
+	w, n := newNewsroom(t, 3)
+	n.ben.node.Commit()
+	n.ben.crash()
+	photos := n.importPhotos(n.ada, 10)
+	w.run(3 * time.Second)
+	joiner := w.person("joiner")
+	joiner.downlink.rate, n.ben.downlink.rate = mbit(20), mbit(20)
+	n.ben.start()
+	w.timed(time.Second, "the newest is on a device that has reconnected", wholeOn(photos[len(photos)-1:], n.ben))
+	w.must(n.grant(n.owner, joiner, n.root, authority.Read))
+	w.timed(time.Second, "the newest is on a joiner", wholeOn(photos[len(photos)-1:], joiner))
 }

@@ -179,8 +179,11 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 		s.parked.arrived(e.id)
 	}
 	e.early = event.Early
-	hinted := s.asking.remove(e.id, e.scope, from)
-	s.blobs.kept(e, m, from, lent, hinted || m.Flags&protocol.Live != 0)
+	awaited := s.asking.remove(e.id, e.scope, from)
+	s.blobs.kept(e, m, from, lent, awaited.Hinted || m.Flags&protocol.Live != 0)
+	if awaited.Hinted && !awaited.Overdue && s.host && from != nil && from.host { // A new write is as urgent whichever way it came.
+		m = &protocol.Item{Flags: protocol.Live, Item: it, Payload: m.Payload}
+	}
 	s.spread(e, m, from)
 	e.scope.noteForErasures(e)
 	return e, nil

@@ -75,6 +75,10 @@ func (a *asking) tick() {
 func (a *asking) sendForItems(requests []wants.Request[*channel]) {
 	var asks batches[*channel, item.ID]
 	for _, r := range requests {
+		// A crowd that asked another host would each be sent a copy. The primary will soon have it, and has a relay.
+		if primary := a.space.routes.primary; !r.Again && primary != nil && primary.feed.usesRelay() && primary.link.well() {
+			r.To = primary
+		}
 		for _, id := range r.IDs {
 			asks.add(cmp.Or(a.space.promiser(id), r.To), id)
 		}
@@ -134,8 +138,8 @@ func (a *asking) describe(c *channel) wants.Source[*channel] {
 	switch {
 	case !c.suppliesBlobs():
 	case c == s.routes.primary && c.feed.usesRelay():
-		src.Tier, src.Relayed = tierRelayed, true
-		src.Received += s.routes.liveSource().link.port.Received()
+		src.Tier, src.Relay = tierRelayed, s.routes.liveSource()
+		src.Received += src.Relay.link.port.Received()
 	case c.host:
 		src.Tier = tierHost
 	default:
@@ -211,8 +215,8 @@ func (a *asking) need(id item.ID, from *channel, until time.Time) {
 	a.space.wakeAt(a.table.Next())
 }
 
-// remove ends the wait for an item, and reports whether it had been hinted at. It came on a channel, or with nil on none.
-func (a *asking) remove(id item.ID, sc *scope, from *channel) (hinted bool) {
+// remove ends the wait for an item, and returns what was known of it. It came on a channel, or with nil on none.
+func (a *asking) remove(id item.ID, sc *scope, from *channel) wants.Removed[*channel] {
 	was := a.table.Remove(id)
 	if was.Overdue {
 		a.space.restep()
@@ -225,5 +229,5 @@ func (a *asking) remove(id item.ID, sc *scope, from *channel) (hinted bool) {
 			c.skip(sc, []item.ID{id})
 		}
 	}
-	return was.Hinted
+	return was
 }

@@ -41,6 +41,11 @@ func (l *Link) well() bool { return !l.closed && !l.liveness.stalled }
 // silent reports whether nothing has arrived since the links were last looked at.
 func (lv *liveness) silent() bool { return lv.link.port.Received() == lv.received }
 
+// longSilent reports whether nothing has arrived for longer than a primary's link takes to fail a test. A standby that has just become the primary can be so.
+func (lv *liveness) longSilent() bool {
+	return lv.silent() && lv.link.n.now.Sub(lv.heardAt) > pingAfter+maxPingWait+tickEvery
+}
+
 func (lv *liveness) observeRoundTrip(d time.Duration) {
 	if lv.leastTrip == 0 {
 		lv.roundTrip, lv.leastTrip = d, d

@@ -104,7 +104,7 @@ func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	if c.link.liveness.delayed {
 		p.Says |= protocol.Lagging | protocol.RecordsLate
 	}
-	if c.mode != protocol.Full { // Its link is tested so seldom that it may have been dead for a while.
+	if c.mode != protocol.Full || !s.host && c.link.liveness.longSilent() { // Its link is tested so seldom that it may have been dead for a while.
 		p.Says |= protocol.RecordsLate
 	}
 	switch {

@@ -77,7 +77,7 @@ func (b *blobRows[P]) askedOf(test func(*account[P]) bool) []*blobRow[P] {
 	return slices.DeleteFunc(slices.Clone(b.asked), func(row *blobRow[P]) bool { return row.of == nil || !test(row.of) })
 }
 
-// inspect gives up on the sources that send nothing, forgets old refusals, and repeats what a relay may have lost.
+// inspect gives up on the sources that send nothing, forgets old refusals, and repeats what a relay may have lost, or has been left with.
 func (b *blobRows[P]) inspect(now time.Time, r *Ready[P]) {
 	for _, a := range b.accounts {
 		if now.Sub(a.refusedAt) >= askAgainAfter {
@@ -93,8 +93,8 @@ func (b *blobRows[P]) inspect(now time.Time, r *Ready[P]) {
 		a.window, a.restUntil = minWindow, now.Add(silentFor)
 	}
 	b.asked = slices.DeleteFunc(b.asked, func(row *blobRow[P]) bool {
-		if a := row.of; a != nil && a.Relayed && now.Sub(row.remindedAt) >= askAgainAfter+2*a.RoundTrip {
-			row.remindedAt = now
+		if a := row.of; a != nil && (row.by != a.Relay || a.relayed() && now.Sub(row.remindedAt) >= askAgainAfter+2*a.RoundTrip) {
+			row.remindedAt, row.by = now, a.Relay
 			request(&r.Blobs, Request[P]{To: a.Peer, Urgency: row.askedAs}, row.ID)
 		}
 		row.listed = row.of != nil

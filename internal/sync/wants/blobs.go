@@ -52,6 +52,8 @@ type blobRow[P comparable] struct {
 	of                  *account[P]
 	askedAs             Urgency
 	askedAt, remindedAt time.Time
+	// by is the relay that it was then to come by.
+	by P
 	// listed is set while it is among the asked.
 	listed bool
 	// tried are the sources that have failed a reader in this round, and restUntil is when the next round may begin.
@@ -138,7 +140,7 @@ func (t *Table[P]) Idle() bool { return t.blobs.open == 0 }
 func (t *Table[P]) Starved() bool {
 	b := &t.blobs
 	return b.open > 0 && len(b.queues[Backlog])+len(b.queues[Current])+len(b.queues[Live]) > 0 &&
-		!slices.ContainsFunc(b.accounts, func(a *account[P]) bool { return a.owed() > 0 && (a.window >= firstWindow || a.Relayed) })
+		!slices.ContainsFunc(b.accounts, func(a *account[P]) bool { return a.owed() > 0 && (a.window >= firstWindow || a.relayed()) })
 }
 
 // Came follows the arrival of an item's blobs. It returns how urgent they were, and who had been asked.
@@ -253,21 +255,27 @@ func (row *blobRow[P]) rests(now time.Time) bool {
 	return row.rounds < readRounds
 }
 
-// choose returns the first source with room in the lowest tier that offers some blobs, and whether any does.
-func (b *blobRows[P]) choose(now time.Time, row *blobRow[P]) (_ *account[P], offered bool) {
+// choose returns a source with room in the lowest tier that offers some blobs, and whether any does.
+// For a backlog that is the first, and otherwise the quickest.
+func (b *blobRows[P]) choose(now time.Time, row *blobRow[P]) (best *account[P], offered bool) {
 	tier := 0
 	for _, a := range b.accounts {
-		switch {
-		case offered && a.Tier > tier:
-			return nil, true
-		case !a.offers(now, row):
-		case a.load(row.urgency) < a.window:
-			return a, true
-		default:
-			offered, tier = true, a.Tier
+		if offered && a.Tier > tier || !a.offers(now, row) {
+			continue
+		}
+		offered, tier = true, a.Tier
+		if b.hasRoom(a, row.urgency) && (best == nil || row.urgency >= Live && a.window > best.window) {
+			best = a
 		}
 	}
-	return nil, offered
+	return best, offered
+}
+
+// hasRoom reports whether a source may be asked for more. A backlog waits for the urgent blobs of
+// other sources, which cross this node's own link too. One source sends its urgent blobs first.
+func (b *blobRows[P]) hasRoom(a *account[P], urgency Urgency) bool {
+	return a.load(urgency) < a.window &&
+		(urgency >= Live || !slices.ContainsFunc(b.accounts, func(other *account[P]) bool { return other != a && other.load(Live) > 0 }))
 }
 
 func (b *blobRows[P]) ask(now time.Time, row *blobRow[P], a *account[P], again bool, r *Ready[P]) {
@@ -277,7 +285,7 @@ func (b *blobRows[P]) ask(now time.Time, row *blobRow[P], a *account[P], again b
 	if !row.listed {
 		row.listed, b.asked = true, append(b.asked, row)
 	}
-	row.of, row.askedAs, row.askedAt, row.remindedAt = a, row.urgency, now, now
+	row.of, row.askedAs, row.askedAt, row.remindedAt, row.by = a, row.urgency, now, now, a.Relay
 	a.owes[row.urgency] += row.Size
 	b.open++
 	request(&r.Blobs, Request[P]{To: a.Peer, Urgency: row.urgency, Again: again}, row.ID)

@@ -29,7 +29,8 @@ type holder[P comparable] struct {
 	needed bool
 	// asked is when it was last asked, and until when it is forgotten. Either may be zero.
 	asked, until time.Time
-	overdue      bool
+	// missed is set once the usual way has had its time.
+	missed, overdue bool
 }
 
 func (t *Table[P]) holder(id item.ID, peer P) *holder[P] {
@@ -148,7 +149,7 @@ func (t *Table[P]) askItems(now time.Time, sources []Source[P], r *Ready[P]) {
 	}
 }
 
-// age finds the hints that have become overdue, and forgets the holders that have gone or were asked in vain.
+// age finds the hints that have been missed or become overdue, and forgets the holders that have gone or were asked in vain.
 func (row *itemRow[P]) age(now time.Time, sources map[P]*Source[P], r *Ready[P]) {
 	kept := row.holders[:0]
 	for _, h := range row.holders {
@@ -156,6 +157,11 @@ func (row *itemRow[P]) age(now time.Time, sources map[P]*Source[P], r *Ready[P])
 		binds := src != nil && src.Binds && !h.hinted.IsZero()
 		if binds && !h.overdue && now.Sub(h.hinted) >= OverdueAfter {
 			h.overdue, r.OverdueChanged = true, true
+		}
+		if src != nil && !h.missed && !h.needed && !row.parked && now.Sub(h.hinted) >= src.Patience {
+			if h.missed = true; h.hinted.After(r.Missed[h.peer]) {
+				put(&r.Missed, h.peer, h.hinted)
+			}
 		}
 		if binds && src.Delayed && !h.until.IsZero() {
 			h.until = now.Add(hintLasts)
@@ -177,7 +183,7 @@ func (row *itemRow[P]) ask(now time.Time, sources map[P]*Source[P], r *Ready[P])
 		switch waiting := !h.asked.IsZero() && now.Sub(h.asked) < max(askAgainAfter, 2*src.RoundTrip); {
 		case row.parked, waiting && src.Well:
 			return
-		case waiting, !h.needed && now.Sub(h.hinted) < src.Patience:
+		case waiting, !h.needed && !h.missed:
 		case next == nil || h.asked.Before(next.asked):
 			next = h
 		}
@@ -185,11 +191,8 @@ func (row *itemRow[P]) ask(now time.Time, sources map[P]*Source[P], r *Ready[P])
 	if next == nil {
 		return
 	}
-	if !next.needed && next.asked.IsZero() && next.hinted.After(r.Missed[next.peer]) {
-		put(&r.Missed, next.peer, next.hinted)
-	}
+	request(&r.Items, Request[P]{To: next.peer, Again: !next.asked.IsZero()}, row.id)
 	if next.asked = now; next.until.IsZero() {
 		next.until = now.Add(hintLasts)
 	}
-	request(&r.Items, Request[P]{To: next.peer}, row.id)
 }

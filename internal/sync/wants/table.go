@@ -33,8 +33,8 @@ type Source[P comparable] struct {
 	Holds func(authority.ScopeID) bool
 	// Received counts the bytes that have come from it, and from its relay.
 	Received uint64
-	// Relayed is set if a relay sends blobs for it. Nobody says so if the relay loses a request.
-	Relayed bool
+	// Relay sends blobs for it, if it has one. Nobody says so if that loses a request.
+	Relay P
 
 	// Patience is how long an item that it hints at may take to come by the usual way.
 	Patience time.Duration
@@ -43,13 +43,15 @@ type Source[P comparable] struct {
 	Binds, Delayed bool
 }
 
+func (src *Source[P]) relayed() bool { return src.Relay != *new(P) }
+
 // Request is a message to send.
 type Request[P comparable] struct {
 	To  P
 	IDs []item.ID
 	// Urgency is that of blobs. It is zero for items.
 	Urgency Urgency
-	// Again is set if the same peer has been asked for those blobs already.
+	// Again is set if the same peer has been asked for them already, and for blobs only if they have become more urgent.
 	Again bool
 }
 

@@ -22,7 +22,7 @@ var rewrite = flag.Bool("rewrite", false, "write what the table does into the tr
 
 // TestTranscripts plays each file in testdata. A line is a command, a comment, or with an indent what the table does about the command above.
 //
-//	source NAME [tier=N] [patience=D] [relayed] [binds] [delayed] [unwell] [busy]   adds a peer, or describes it anew
+//	source NAME [tier=N] [patience=D] [relay=NAME] [binds] [delayed] [unwell] [busy]   adds a peer, or describes it anew
 //	gone NAME
 //	hint NAME ID...   need NAME D ID...   parked ID   stored ID...
 //	plan KB ID...   current KB ID...   live KB ID...   read KB ID...   came ID...   refuse NAME ID...   forget
@@ -120,12 +120,15 @@ func (p *player) describe(verb string, args []string) bool {
 		p.sources = slices.DeleteFunc(p.sources, func(s wants.Source[string]) bool { return s.Peer == args[0] })
 	case "source":
 		has := func(word string) bool { return slices.Contains(args, word) }
-		s := wants.Source[string]{Peer: args[0], Well: !has("unwell"), Relayed: has("relayed"), Binds: has("binds"), Delayed: has("delayed"),
+		s := wants.Source[string]{Peer: args[0], Well: !has("unwell"), Binds: has("binds"), Delayed: has("delayed"),
 			RoundTrip: 40 * time.Millisecond, Holds: func(authority.ScopeID) bool { return true }}
 		for _, arg := range args {
-			if value, ok := strings.CutPrefix(arg, "tier="); ok {
+			switch key, value, _ := strings.Cut(arg, "="); key {
+			case "tier":
 				s.Tier = must(strconv.Atoi(value))
-			} else if value, ok := strings.CutPrefix(arg, "patience="); ok {
+			case "relay":
+				s.Relay = value
+			case "patience":
 				s.Patience = must(time.ParseDuration(value))
 			}
 		}
@@ -212,7 +215,7 @@ func (p *player) ask() {
 		p.say("what %s hinted at has not come", peer)
 	}
 	for _, q := range r.Items {
-		p.say("ask %s for %s", q.To, names(q.IDs))
+		p.say("ask %s for %s%s", q.To, names(q.IDs), map[bool]string{true: " again"}[q.Again])
 	}
 	for _, q := range r.Blobs {
 		how := []string{"backlog", "current", "live", "read"}[q.Urgency]
