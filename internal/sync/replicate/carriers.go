@@ -56,6 +56,9 @@ func (st *steering) carriers(readers []*channel) (list []*carrier) {
 	hosts, pool := s.graph.Hosts(), s.graph.Relays()
 	first := max(0, slices.Index(hosts, s.n.self)) * len(pool) / max(1, len(hosts)) // Each host starts at its own part of the pool.
 	byID := map[identity.DeviceID]*carrier{}
+	if len(pool) > 0 && s.routes.sharesHosts() { // Each has a crowd of its own.
+		hosts = nil
+	}
 	for _, id := range slices.Concat(hosts, pool[first:], pool[:first]) {
 		if _, shunned := st.shunned[id]; !shunned && id != s.n.self {
 			byID[id] = &carrier{id: id}

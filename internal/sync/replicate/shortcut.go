@@ -12,8 +12,13 @@ import (
 
 // takesShortcuts reports whether this device keeps a channel to every host, for copies of its writes.
 func (rt *routes) takesShortcuts() bool {
-	hosts := len(rt.space.graph.Hosts())
-	return rt.wrote && !rt.space.host && hosts > fewHosts && hosts <= maxShortcutHosts
+	return rt.wrote && !rt.space.host && rt.sharesHosts() && len(rt.space.graph.Hosts()) <= maxShortcutHosts
+}
+
+// sharesHosts reports whether the space's devices spread over its hosts. Otherwise all prefer the same one, so that a write crosses only that.
+func (rt *routes) sharesHosts() bool {
+	g := rt.space.graph
+	return len(g.Hosts()) > fewHosts || len(g.Hosts()) > 1 && len(g.Members())-len(g.Relays()) > crowdedMembers
 }
 
 // worthCopies reports whether one of this device's items should go to every host.
