@@ -36,7 +36,7 @@ func newCrowd(t *testing.T, hosts int) (*world, newsroom, []*peer) {
 }
 
 func TestWriteTakesOneRoundTripWhenHostsShareTheAudience(t *testing.T) {
-	w, n, readers := newCrowd(t, 5)
+	w, n, readers := newCrowd(t, 6)
 	wr := n.write(n.ada, n.root, "story")
 	w.within(48*time.Millisecond, "saved and delivered", wr.savedAndReaches(readers...))
 	w.within(2*time.Second, "replicated", func() bool { return wr.state() == replicate.Replicated })
@@ -53,7 +53,7 @@ func TestWriteTakesOneRoundTripWhenHostsShareTheAudience(t *testing.T) {
 }
 
 func TestAuthorUploadsALargeWriteOnce(t *testing.T) {
-	w, n, readers := newCrowd(t, 5)
+	w, n, readers := newCrowd(t, 6)
 	wr, err := n.tryWrite(n.ada, n.root, "photo", 50_000)
 	w.must(err)
 	w.within(72*time.Millisecond, "saved and delivered", wr.savedAndReaches(readers...))
@@ -66,7 +66,7 @@ func TestAuthorUploadsALargeWriteOnce(t *testing.T) {
 }
 
 func TestCopyThatOnlyOneHostGetsReachesEveryone(t *testing.T) {
-	w, n, readers := newCrowd(t, 5)
+	w, n, readers := newCrowd(t, 6)
 	spared := n.hosts[0]
 	if spared == n.primaryOf(n.ada) {
 		spared = n.hosts[1]

@@ -67,7 +67,7 @@ func TestEmptyHostIsSentTheContentOnce(t *testing.T) {
 	}
 	for name, arrive := range arrivals {
 		t.Run(name, func(t *testing.T) {
-			w, n, _ := newCrowd(t, 5)
+			w, n, _ := newCrowd(t, 6)
 			for i := range 100 {
 				n.write(n.ben, n.root, fmt.Sprint("doc", i))
 			}
@@ -87,7 +87,7 @@ func TestEmptyHostIsSentTheContentOnce(t *testing.T) {
 }
 
 func TestMembersWhoSendNothingCannotKeepTheTurnAmongThemselves(t *testing.T) {
-	w, n, readers := newCrowd(t, 5)
+	w, n, readers := newCrowd(t, 6)
 	host, story := n.hosts[0], n.writes[len(n.writes)-1]
 	w.net.withhold = func(from *end, frame []byte) bool {
 		_, compare := decoded[*protocol.Compare](frame)

@@ -168,5 +168,5 @@ func (rt *routes) doubtCarrier(hinted time.Time) {
 func (fd *feed) forwards() bool {
 	c := fd.channel
 	s := c.space
-	return c.host && (!s.host || len(s.graph.Hosts()) > fewHosts || s.steering.width.Narrow()) || slices.Contains(s.steering.carrying, c.link.peer)
+	return c.host && (!s.host || s.routes.sharesHosts() || s.steering.width.Narrow()) || slices.Contains(s.steering.carrying, c.link.peer)
 }

@@ -135,8 +135,10 @@ const (
 const (
 	// hostsPerDevice is a primary and a standby.
 	hostsPerDevice = 2
-	// fewHosts is the most hosts among which all devices prefer the same one.
-	fewHosts = 3
+	// All devices prefer the same host, unless there are more than fewHosts, or more than crowdedMembers,
+	// which is past what one host and its carriers reach sooner than another hop would.
+	fewHosts       = 5
+	crowdedMembers = 128
 	// maxNarrowHosts is how many slow hosts a device tries in search of a quicker primary.
 	maxNarrowHosts = 4
 	// maxShortcutHosts is the most hosts that a writer sends its writes to itself.

@@ -186,14 +186,12 @@ func rankedFor(subject []byte, devices []identity.DeviceID) []identity.DeviceID 
 	return slices.SortedFunc(slices.Values(devices), func(a, b identity.DeviceID) int { return cmp.Compare(score[a], score[b]) })
 }
 
-// candidates lists the hosts that a device would use, best first. In a space with
-// three, everyone prefers the same, so that a write crosses one host. More hosts
-// are there to share the audience, and one more takes only its share from the others.
+// candidates lists the hosts that a device would use, best first. Where devices spread over the hosts, one more takes only its share from the others.
 func (rt *routes) candidates() []identity.DeviceID {
 	s := rt.space
 	n := s.n
 	var list []identity.DeviceID
-	if s.graph != nil && len(s.graph.Hosts()) > fewHosts {
+	if s.graph != nil && rt.sharesHosts() {
 		list = rankedFor(n.self[:], s.graph.Hosts())
 	} else if s.graph != nil {
 		list = rt.ranked(s.graph.Hosts())
