@@ -15,9 +15,11 @@ const (
 	hopCost = 8 * time.Millisecond
 	// leastGain is the share of the wait that one more carrier must save.
 	leastGain = 0.04
-	// A reader is moved or a carrier swapped, about once in moveEvery, if another carrier would be quicker by tolerance.
-	moveEvery = time.Second
-	tolerance = 0.3
+	// A reader is moved if another carrier would be quicker by tolerance.
+	// One step moves up to one part in stepParts of the readers, and starts on up to newPerStep carriers.
+	tolerance  = 0.3
+	stepParts  = 8
+	newPerStep = 2
 	// HostWeight is how many of a carrier's copies one of a busy host's counts for.
 	HostWeight = 1.5
 	// tight is the spare share of an uplink below which it counts as filling up.

@@ -11,16 +11,14 @@ import (
 type Pacer struct {
 	// surplusSince is set while the best plan has needed fewer carriers than are in use.
 	surplusSince time.Time
-	// moveAt is when a reader may next be moved. It is drawn at random, or hosts would move in step.
-	moveAt time.Time
 	// capacity is what the host's uplink was taken to carry when it last took on a carrier.
 	capacity float64
 	// kept is how many readers the present plan left to the host.
 	kept int
 }
 
-// Choose returns the plan that follows the present one. New readers are placed at once, and carriers are added at once
-// if there are too few. Otherwise a reader is moved or a carrier swapped now and then, and a carrier is dropped after a while.
+// Choose returns the plan that follows the present one. New readers are placed at once, on new carriers if they are many.
+// Otherwise a few readers are moved at a time, and a carrier that is not needed is dropped after a while.
 func (pc *Pacer) Choose(now time.Time, luck *rand.Rand, p Problem, present Plan) Plan {
 	best, plan := p.Solve(), slices.Clone(present)
 	used := plan.carriers()
@@ -29,18 +27,12 @@ func (pc *Pacer) Choose(now time.Time, luck *rand.Rand, p Problem, present Plan)
 	} else if pc.surplusSince.IsZero() {
 		pc.surplusSince = now
 	}
-	var spare []int
-	for _, i := range best.carriers() {
-		if plan[i] == 0 {
-			spare = append(spare, i)
-		}
-	}
+	spare := slices.DeleteFunc(best.carriers(), func(i int) bool { return plan[i] > 0 })
+	luck.Shuffle(len(spare), func(a, b int) { spare[a], spare[b] = spare[b], spare[a] })
+	kept := min(pc.kept, p.left(plan))
 	switch {
-	case len(used) < best.Used() && (len(used) == 0 || float64(p.Wait(best)) < float64(p.Wait(plan))*(1-tolerance)):
-		added := spare[:best.Used()-len(used)]
-		plan, pc.capacity = p.deal(slices.Concat(used, added), plan, min(pc.kept, p.left(best), p.left(plan))), p.Own.Capacity
-		for p.move(plan, added, 0) {
-		}
+	case len(used) < best.Used() && (len(used) == 0 || p.left(plan)-p.left(best) > p.Readers/best.Used()):
+		plan, pc.capacity = p.deal(slices.Concat(used, spare[:best.Used()-len(used)]), plan, min(kept, p.left(best))), p.Own.Capacity
 	case len(used) > best.Used() && (p.Own.Capacity >= 2*pc.capacity || now.Sub(pc.surplusSince) >= ShrinkAfter):
 		slices.SortStableFunc(used, p.byRank)
 		for _, i := range used[best.Used():] {
@@ -48,37 +40,36 @@ func (pc *Pacer) Choose(now time.Time, luck *rand.Rand, p Problem, present Plan)
 		}
 		plan = p.deal(used[:best.Used()], plan, 0)
 	default:
-		plan = p.deal(used, plan, min(pc.kept, p.left(plan)))
-		if !now.Before(pc.moveAt) {
-			pc.moveAt = now.Add(time.Duration(2 * luck.Float64() * float64(moveEvery)))
-			if len(spare) == 0 || !p.swap(plan, spare[luck.IntN(len(spare))]) {
-				p.move(plan, used, tolerance)
-			}
+		plan = p.deal(used, plan, kept)
+		takers := slices.Concat(used, p.worthStarting(spare, plan, best))
+		for range 1 + luck.IntN(1+p.Readers/stepParts) { // By chance, or hosts would move in step.
+			p.move(plan, takers)
+		}
+		if plan.Used() > len(used) {
+			pc.capacity = p.Own.Capacity
 		}
 	}
 	pc.kept = p.left(plan)
 	return plan
 }
 
-// swap gives the readers of the worst carrier to one that has none, if that is clearly better.
-func (p Problem) swap(plan Plan, spare int) bool {
+// worthStarting picks the spare carriers that a step may give readers to. A plan may have one more than the best, while it leaves a busy one.
+func (p Problem) worthStarting(spare []int, plan, best Plan) []int {
 	if plan.Used() == 0 {
-		return false
+		return nil
 	}
-	worst := slices.MaxFunc(plan.carriers(), p.byRank)
-	if p.rank(spare) >= p.rank(worst)*(1-tolerance) {
-		return false
+	if plan.Used() >= best.Used() || float64(p.Wait(best)) >= float64(p.Wait(plan))*(1-tolerance) {
+		worst := p.rank(slices.MaxFunc(plan.carriers(), p.byRank))
+		spare = slices.DeleteFunc(spare, func(i int) bool { return p.rank(i) >= worst*(1-tolerance) })
 	}
-	plan[spare], plan[worst] = plan[worst], 0
-	return true
+	return spare[:min(len(spare), newPerStep, max(0, best.Used()+1-plan.Used()))]
 }
 
-// move gives one reader of the busiest, be that the host or a carrier, to the least busy of some carriers.
-// It reports whether that was better by a margin, and otherwise changes nothing.
-func (p Problem) move(plan Plan, takers []int, margin float64) bool {
+// move gives one reader of the busiest, be that the host or a carrier, to the least busy of some carriers, if that is clearly better.
+func (p Problem) move(plan Plan, takers []int) {
 	taker, cost := p.leastBusy(takers, plan)
 	if taker < 0 {
-		return false
+		return
 	}
 	giver, worst := -1, time.Duration(0)
 	if left := p.left(plan); left > 0 {
@@ -89,11 +80,10 @@ func (p Problem) move(plan Plan, takers []int, margin float64) bool {
 			giver, worst = i, busy
 		}
 	}
-	if float64(cost) >= float64(worst)*(1-margin) {
-		return false
+	if float64(cost) >= float64(worst)*(1-tolerance) {
+		return
 	}
 	if plan[taker]++; giver >= 0 {
 		plan[giver]--
 	}
-	return true
 }

@@ -78,6 +78,8 @@ type Carrier struct {
 	Uplink
 	// Busy counts the copies of each write that it sends for others.
 	Busy int
+	// StandingBy counts the readers in other spaces, which are quiet, that it is ready to send to.
+	StandingBy int
 	// Hop is how long a byte takes to reach it.
 	Hop       time.Duration
 	Readiness Readiness
@@ -144,6 +146,19 @@ func (p Problem) Expecting() Problem {
 	expected := p
 	if expected.Size = urgentWrite; p.Traffic == (Traffic{}) && p.Own.Capacity > 0 && expected.Wait(nil) > standByAbove {
 		return expected
+	}
+	return p
+}
+
+// With returns the problem with its carriers. Quiet spaces often wake together,
+// so one that is quiet keeps away from the carriers that stand by for more readers than the others do.
+func (p Problem) With(carriers []Carrier) Problem {
+	p.Carriers = slices.Clone(carriers)
+	if p.Rate == 0 && len(carriers) > 0 {
+		least := slices.MinFunc(carriers, func(a, b Carrier) int { return a.StandingBy - b.StandingBy }).StandingBy
+		for i := range p.Carriers {
+			p.Carriers[i].Busy += carriers[i].StandingBy - least
+		}
 	}
 	return p
 }

@@ -221,3 +221,14 @@ func TestHostsThatShareCarriersComeToRest(t *testing.T) {
 		t.Errorf("%d readers moved in the last 20 s, and the carriers have %v", moves, load)
 	}
 }
+
+func TestAQuietSpaceKeepsAwayFromCarriersThatStandByForOthers(t *testing.T) {
+	p := problem(60, idle(100), pool(20)...)
+	for i := range 10 {
+		p.Carriers[i].StandingBy = 15
+	}
+	p.Traffic = Traffic{}
+	if plan := p.Expecting().With(p.Carriers).Solve(); plan[:10].Used() > 0 || plan.Used() == 0 {
+		t.Errorf("the first ten stand by for others, and the plan is %v", plan)
+	}
+}

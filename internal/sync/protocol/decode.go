@@ -135,7 +135,7 @@ func (d *decoder) message(t tag) Message {
 	case tagAskLoad:
 		return &AskLoad{}
 	case tagLoad:
-		return &Load{Capacity: d.Uint64(), Taken: d.Uint64(), Copies: d.Uint32()}
+		return &Load{Capacity: d.Uint64(), Taken: d.Uint64(), Copies: d.Uint32(), StandingBy: d.Uint32()}
 	case tagAbsent:
 		return &Absent{Request: d.Uint32()}
 	}

@@ -30,6 +30,8 @@ type Load struct {
 	Capacity, Taken uint64
 	// Copies is how many it sends of each of this space's.
 	Copies uint32
+	// StandingBy is how many readers it is ready to carry to in other spaces, which are quiet.
+	StandingBy uint32
 }
 
 func (*FeedFrom) tag() tag { return tagFeedFrom }
@@ -46,5 +48,5 @@ func (m *Forward) encode(b []byte) ([]byte, [][]byte) {
 
 func (m *Load) encode(b []byte) ([]byte, [][]byte) {
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, m.Capacity), m.Taken)
-	return binary.BigEndian.AppendUint32(b, m.Copies), nil
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, m.Copies), m.StandingBy), nil
 }

@@ -97,11 +97,11 @@ func (st *steering) find(relay identity.DeviceID) *recruit {
 
 // with adds carriers to a problem. One that has not said how busy it is counts as the mean of the relays that have, or else as this host.
 func (st *steering) with(problem fanout.Problem, carriers []*carrier) fanout.Problem {
-	usual, hop, known := problem.Own, st.usualTrip()/2, 0.0
-	for _, k := range carriers {
-		host := st.space.graph.IsHost(k.id)
-		described := fanout.Carrier{Hop: hop}
-		if host || len(k.readers) > 0 {
+	usual, hop, known, standingBy := problem.Own, st.usualTrip()/2, 0, 0
+	list := make([]fanout.Carrier, len(carriers))
+	for i, k := range carriers {
+		host, described := st.space.graph.IsHost(k.id), &list[i]
+		if described.Hop = hop; host || len(k.readers) > 0 {
 			described.Readiness = fanout.Fed
 		} else if st.find(k.id) != nil {
 			described.Readiness = fanout.Called
@@ -109,20 +109,19 @@ func (st *steering) with(problem fanout.Problem, carriers []*carrier) fanout.Pro
 		if c := k.channel; c.knowsLoad() {
 			load := c.feed.load.Load
 			load.Capacity = uint64(fanout.Credit(float64(load.Capacity), problem.Own.Capacity))
-			described.Uplink, described.Busy, described.Hop = uplinkOf(load), c.feed.load.others, cmp.Or(c.link.liveness.leastTrip/2, hop)
-			if !host {
-				known++
-				usual.Capacity, usual.Free = usual.Capacity+(described.Capacity-usual.Capacity)/known, usual.Free+(described.Free-usual.Free)/known
+			described.Uplink, described.Hop = uplinkOf(load), cmp.Or(c.link.liveness.leastTrip/2, hop)
+			if described.Busy, described.StandingBy = c.feed.load.others, int(load.StandingBy); !host {
+				known, standingBy = known+1, standingBy+described.StandingBy
+				usual.Capacity, usual.Free = usual.Capacity+(described.Capacity-usual.Capacity)/float64(known), usual.Free+(described.Free-usual.Free)/float64(known)
 			}
 		}
-		problem.Carriers = append(problem.Carriers, described)
 	}
 	for i, k := range carriers {
 		if !k.channel.knowsLoad() {
-			problem.Carriers[i].Uplink = usual
+			list[i].Uplink, list[i].StandingBy = usual, standingBy/max(known, 1)
 		}
 	}
-	return problem
+	return problem.With(list)
 }
 
 func (st *steering) usualTrip() (trip time.Duration) {

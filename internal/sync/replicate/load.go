@@ -16,27 +16,44 @@ type reportedLoad struct {
 	askedAt, at time.Time
 }
 
-// commitments is how much of a node's uplink its spaces' live writes take, as of a recent moment.
-type commitments struct {
-	at    time.Time
-	total float64
+// commitment is what the live writes of some spaces take of a node's uplink.
+type commitment struct {
+	// taken is in bytes a second.
+	taken float64
+	// standingBy counts the readers that a relay carries to in spaces that are quiet.
+	standingBy int
 }
 
-// takenByOthers returns the bytes a second that the live writes of the node's other spaces take.
+// commitments is the sum over all of a node's spaces, as of a recent moment.
+type commitments struct {
+	at time.Time
+	commitment
+}
+
+// others returns what the node's other spaces take.
 // It counts the copies that are owed now, so that a carrier's new readers show before their traffic does.
-func (st *steering) takenByOthers() float64 {
+func (st *steering) others() commitment {
 	n := st.space.n
-	if all := &n.commitments; n.now.Sub(all.at) >= commitmentsLast {
+	all := &n.commitments
+	if n.now.Sub(all.at) >= commitmentsLast {
 		*all = commitments{at: n.now}
 		for _, s := range n.order {
-			s.steering.taken = s.steering.traffic.Taken(n.now, s.steering.copies())
-			if len(s.steering.carrying) > 0 {
-				s.steering.taken *= fanout.HostWeight
-			}
-			all.total += s.steering.taken
+			s.steering.commit()
+			all.taken, all.standingBy = all.taken+s.steering.committed.taken, all.standingBy+s.steering.committed.standingBy
 		}
 	}
-	return max(0, n.commitments.total-st.taken)
+	return commitment{max(0, all.taken-st.committed.taken), max(0, all.standingBy-st.committed.standingBy)}
+}
+
+func (st *steering) commit() {
+	now, copies := st.space.n.now, st.copies()
+	st.committed = commitment{taken: st.traffic.Taken(now, copies)}
+	if len(st.carrying) > 0 {
+		st.committed.taken *= fanout.HostWeight
+	}
+	if st.space.relaying && st.traffic.Traffic(now) == (fanout.Traffic{}) {
+		st.committed.standingBy = copies
+	}
 }
 
 // copies counts those that this node sends of each live version, to readers and relays.
@@ -53,7 +70,8 @@ func (st *steering) copies() (count int) {
 func (st *steering) load() protocol.Load {
 	n := st.space.n
 	capacity := st.capacity.Read(n.now, cmp.Or(n.cfg.Capacity, n.uplink.Load(n.now).Capacity))
-	return protocol.Load{Capacity: uint64(capacity), Taken: uint64(st.takenByOthers()), Copies: uint32(st.copies())}
+	others := st.others()
+	return protocol.Load{Capacity: uint64(capacity), Taken: uint64(others.taken), Copies: uint32(st.copies()), StandingBy: uint32(others.standingBy)}
 }
 
 func uplinkOf(load protocol.Load) fanout.Uplink {
@@ -61,7 +79,7 @@ func uplinkOf(load protocol.Load) fanout.Uplink {
 }
 
 func (fd *feed) askLoad() {
-	if now := fd.channel.link.n.now; now.Sub(fd.load.askedAt) >= loadEvery {
+	if now := fd.channel.link.n.now; now.Sub(fd.load.askedAt) >= steerEvery/2 {
 		fd.load.askedAt = now
 		fd.channel.send(controlLane, &protocol.AskLoad{})
 	}

@@ -28,9 +28,9 @@ type steering struct {
 	// shunned are carriers that have failed, and until when they are left alone.
 	shunned map[identity.DeviceID]time.Time
 	traffic fanout.Gauge
-	// taken is the space's part of the node's commitments.
-	taken    float64
-	capacity fanout.Steady
+	// committed is the space's part of the node's commitments.
+	committed commitment
+	capacity  fanout.Steady
 }
 
 func (st *steering) lookIn(d time.Duration) { st.at = earlier(st.at, st.space.wakeIn(d)) }

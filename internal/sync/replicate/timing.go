@@ -148,9 +148,8 @@ const (
 	// steerEvery is how often a crowded host looks at its use of carriers, and gatherAnswers how soon after news.
 	steerEvery    = time.Second
 	gatherAnswers = 50 * time.Millisecond
-	// loadEvery is how often it asks a carrier for its load, and loadLasts how long the answer is good for.
-	loadEvery = 2 * time.Second
-	loadLasts = 3 * loadEvery
+	// It asks each carrier for its load at each look, and loadLasts is how long the answer is good for.
+	loadLasts = 6 * steerEvery
 	// commitmentsLast is how long a sum of all spaces' loads is good for.
 	commitmentsLast = 250 * time.Millisecond
 	// carrierPatience is how long a relay may take to get ready, and a reader to reach its carrier.
