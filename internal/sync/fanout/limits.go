@@ -16,10 +16,11 @@ const (
 	// leastGain is the share of the wait that one more carrier must save.
 	leastGain = 0.04
 	// A reader is moved if another carrier would be quicker by tolerance.
-	// One step moves up to one part in stepParts of the readers, and starts on up to newPerStep carriers.
-	tolerance  = 0.3
-	stepParts  = 8
-	newPerStep = 2
+	// One step moves up to one part in stepParts of the readers, starts on up to newPerStep carriers, and gives none more than gainPerStep.
+	tolerance   = 0.3
+	stepParts   = 8
+	newPerStep  = 2
+	gainPerStep = 2
 	// HostWeight is how many of a carrier's copies one of a busy host's counts for.
 	HostWeight = 1.5
 	// tight is the spare share of an uplink below which it counts as filling up.
@@ -43,9 +44,8 @@ const (
 	sizeSpan  = 16
 	// shortestSpan is the least time over which a space's first writes are averaged.
 	shortestSpan = 2 * time.Second
-	// steadySpan is the time over which the capacity is averaged, but for a fall to less than one part in steepFall.
-	steadySpan = 10 * time.Second
-	steepFall  = 2.5
+	// steadySpan is the time over which a rise in the capacity is believed.
+	steadySpan = 4 * time.Second
 	// fastest bounds a capacity, at 100 Gbit/s.
 	fastest = 100e9 / 8
 	// urgentWrite is the largest write that someone is taken to be waiting for. Larger ones are files.

@@ -39,17 +39,17 @@ func (g *Gauge) Taken(now time.Time, copies int) float64 {
 
 func faded(d time.Duration) float64 { return math.Exp(-max(d, 0).Seconds() / meterSpan.Seconds()) }
 
-// Steady smooths the readings of an uplink's capacity, which waver by half and more.
+// Steady is wary of the readings of an uplink's capacity. One that is too high draws readers that the uplink cannot serve.
 type Steady struct {
 	capacity float64
 	at       time.Time
 }
 
 // Read takes the latest reading, or zero for no known limit, and returns the capacity to plan with.
-// It follows a steep fall at once. Once there has been a limit, it is lifted only by degrees.
+// It follows a fall at once. Once there has been a limit, it is lifted only by degrees.
 func (s *Steady) Read(now time.Time, reading float64) float64 {
 	switch {
-	case s.capacity == 0, reading > 0 && reading < s.capacity/steepFall:
+	case s.capacity == 0, reading > 0 && reading < s.capacity:
 		s.capacity = reading
 	default:
 		if reading == 0 || reading > 2*s.capacity {

@@ -44,6 +44,7 @@ func (pc *Pacer) Choose(now time.Time, luck *rand.Rand, p Problem, present Plan)
 		takers := slices.Concat(used, p.worthStarting(spare, plan, best))
 		for range 1 + luck.IntN(1+p.Readers/stepParts) { // By chance, or hosts would move in step.
 			p.move(plan, takers)
+			takers = slices.DeleteFunc(takers, func(i int) bool { return plan[i] >= present[i]+gainPerStep })
 		}
 		if plan.Used() > len(used) {
 			pc.capacity = p.Own.Capacity

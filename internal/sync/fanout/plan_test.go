@@ -127,11 +127,11 @@ func TestCapacityIsSteadiedButFollowsARealChange(t *testing.T) {
 		return s.Read(now, mbits*mbit) / mbit
 	}
 	if read(0) != 0 || read(3000) != 3000 || read(100) != 100 {
-		t.Fatal("the first limit, or a steep fall, was not taken at once")
+		t.Fatal("the first limit, or a fall, was not taken at once")
 	}
-	for _, reading := range []float64{60, 170, 300, 0, 90, 70} {
-		if got := read(reading); got < 90 || got > 125 {
-			t.Errorf("a reading of %v made it %v", reading, got)
+	for _, wrong := range []float64{170, 300, 0} {
+		if high, next := read(wrong), read(100); high > 125 || next != 100 {
+			t.Errorf("a reading of %v made it %v, and the next %v", wrong, high, next)
 		}
 	}
 	for range 60 {
@@ -194,7 +194,7 @@ func TestHostsThatShareCarriersComeToRest(t *testing.T) {
 	pacers, plans, moves := make([]Pacer, hosts), make([]Plan, hosts), 0
 	var load [carriers]int
 	luck := rand.New(rand.NewPCG(1, 2))
-	for step := range 120 {
+	for step := range 240 {
 		heard := load
 		for h := range hosts {
 			if step == 0 {
@@ -210,14 +210,14 @@ func TestHostsThatShareCarriersComeToRest(t *testing.T) {
 			}
 			next := pacers[h].Choose(time.Unix(int64(step+1), 0), luck, p, plans[h])
 			for i := range next {
-				if load[at(i)] += next[i] - plans[h][i]; step >= 100 {
+				if load[at(i)] += next[i] - plans[h][i]; step >= 220 {
 					moves += max(0, next[i]-plans[h][i])
 				}
 			}
 			plans[h] = next
 		}
 	}
-	if busiest, mean := slices.Max(load[:]), hosts*readers/carriers; moves > 20 || busiest > mean*4/3 {
+	if busiest, mean := slices.Max(load[:]), hosts*readers/carriers; moves > 0 || busiest > mean*4/3 {
 		t.Errorf("%d readers moved in the last 20 s, and the carriers have %v", moves, load)
 	}
 }
