@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -49,7 +50,7 @@ func (a *asking) tick() {
 	}
 	if primary := s.routes.primary; len(ready.Missed) > 0 && primary != nil {
 		primary.link.liveness.suspect()
-		s.routes.doubtCarrier(ready.Missed[primary]) // Only that host knows when its carrier had it.
+		s.routes.doubtCarrier(slices.MaxFunc(slices.Collect(maps.Values(ready.Missed)), time.Time.Compare))
 	}
 	for _, r := range ready.Items {
 		if !ready.Missed[r.To].IsZero() {
