@@ -111,8 +111,10 @@ func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	case c.membership != authority.Member:
 		p.Says = 0
 	case c.host && s.pending.doubts(p.ID):
-		p.Leased, p.Says = time.Time{}, p.Says&^(protocol.Current|protocol.Lagging|protocol.CatchingUp)
-		p.Role = freshness.Host
+		p.Role, p.Leased, p.Says = freshness.Host, time.Time{}, p.Says&^(protocol.Current|protocol.CatchingUp)
+		if !s.host { // To a device it says that the host is otherwise current. To a host it says only that items are missing.
+			p.Says &^= protocol.Lagging
+		}
 	case c.host:
 		p.Role = freshness.Host
 	case s.graph.IsOwner(p.ID):

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+)
+
+// Its own vote is needed to confirm the new hosts, and it has no room for that.
+func TestAFullHostIsNotCurrentBesideHostsThatItDoubts(t *testing.T) {
+	w, n := newBureau(t, 1)
+	full := n.hosts[0]
+	n.watch()
+	full.disk.SetCapacity(full.disk.Used())
+	full.filled = true
+	n.write(n.ada, n.root, "first")
+	for _, host := range n.spare[:2] {
+		w.run(time.Second)
+		w.must(n.grant(n.owner, host, n.root, authority.Hold))
+	}
+	work := n.write(n.owner, n.root, "story")
+	w.run(30 * time.Second)
+	if !n.spare[1].has(n.id, work.entry.Version) || full.node.Freshness(n.id, n.root).State.Current() {
+		t.Error("the new hosts lack the write, or the full one is current without it")
+	}
+}
+
+func TestADismissalThatOnlyRepeatsAnotherIsNotConfirmedByOneHost(t *testing.T) {
+	w, n := newBureau(t, 3)
+	w.net.split(n.owner)
+	w.must(n.remove(n.hosts[2], n.hosts[2], n.root))
+	w.run(20 * time.Second)
+	w.must(n.remove(n.owner, n.hosts[2], n.root))
+	w.net.heal()
+	w.net.split(n.owner, n.hosts[0])
+	pending := func() bool { st, _ := n.owner.node.SpaceStatus(n.id); return len(st.Pending) > 0 }
+	if w.run(30 * time.Second); !pending() {
+		t.Error("it is confirmed, though one of two hosts has it")
+	}
+	w.net.heal()
+	w.within(30*time.Second, "it is confirmed", func() bool { return !pending() })
+}
