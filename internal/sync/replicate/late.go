@@ -18,6 +18,8 @@ type lateRecords struct {
 	list []authority.RecordID
 	// withheld are those in force that came here after the cut. This node does not vote for them.
 	withheld []authority.RecordID
+	// overruled are those that the votes have put back in force. Nobody's word makes one void again.
+	overruled []authority.RecordID
 	// undecided is set while the votes leave one open.
 	undecided bool
 	// hostInDoubt is set while one of those is a hold grant in force. No host is then added, since the record that would add it need not be late itself.
@@ -190,7 +192,7 @@ func (lr *lateRecords) takeWord(from *channel, ids []authority.RecordID) {
 		cutOff := s.membership != authority.Member || from.records.keptOut != nil
 		believed := !s.witnessed && from.votes.mayExplain() || cutOff && isHost && (s.pending.find(id) != nil || slices.Contains(lr.list, id))
 		r := s.graph.Record(id)
-		return !believed || r == nil || !r.Voidable() || s.graph.IsVoid(id) || lr.verdict(r) == votes.Upheld
+		return !believed || r == nil || !r.Voidable() || s.graph.IsVoid(id) || slices.Contains(lr.overruled, id) || lr.verdict(r) == votes.Upheld
 	})
 	if len(ids) > 0 && lr.revise(ids) {
 		s.afterCut(false)
@@ -269,7 +271,7 @@ func (lr *lateRecords) revise(flips []authority.RecordID) bool {
 	for _, id := range flips {
 		status := madeVoid
 		if !revised.IsVoid(id) {
-			status = inForce
+			status, lr.overruled = inForce, append(remove(lr.overruled, id), id)
 			if revised.Record(id).NeedsConfirming() {
 				s.pending.track(id, freshness.Change{})
 			}
