@@ -22,6 +22,8 @@ type network struct {
 	loss float64
 	// cut has the pairs, from and to, between which nothing gets through.
 	cut map[[2]*peer]bool
+	// apart, if set, picks pairs that cannot connect, whatever is healed.
+	apart func(a, b *peer) bool
 	// withhold, if set, picks frames that are never sent, as if they were stuck in a long queue.
 	withhold func(from *end, frame []byte) bool
 }
@@ -149,7 +151,8 @@ func (e *end) deliver(frames int) {
 func (n *network) dial(from, to *peer) {
 	w := n.w
 	from.dials++
-	reachable := to != nil && !to.paused && !n.cut[[2]*peer{from, to}] && !n.cut[[2]*peer{to, from}]
+	reachable := to != nil && !to.paused && !n.cut[[2]*peer{from, to}] && !n.cut[[2]*peer{to, from}] &&
+		(n.apart == nil || !n.apart(from, to) && !n.apart(to, from))
 	if !reachable {
 		from.later(5*time.Second, func() { from.node.DialFailed(to.id) })
 		return
