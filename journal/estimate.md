@@ -1,5 +1,7 @@
 # Estimating an uplink
 
+This gauge, and the pings that opened TCP's window, have since been [replaced](pace.md).
+
 ## The problem
 
 On the kernel's TCP the slowest deliveries took 2 to 5 s, and all came in a run's first seconds. A trace of seven hosts on 100 Mbit/s showed why. Their estimates ranged from 2 to 856 Mbit/s.

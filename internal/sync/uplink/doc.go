@@ -7,8 +7,8 @@
 //
 //   - A [Path] is one connection. Its window keeps the queue short wherever that
 //     connection's own bottleneck is.
-//   - The [Scheduler] is the uplink that all paths share. It paces them together at the
-//     capacity that it has measured, and gives the next turn to the most urgent.
+//   - The [Scheduler] is the uplink that all paths share. It gives the next turn to the most urgent.
+//     It paces small writes at the capacity that it has measured, and the rest a little below.
 //
 // The package does no I/O and reads no clock, so a simulation can drive it.
 // Nothing in it is safe for concurrent use.
