@@ -1,5 +1,7 @@
 # Carriers: spreading readers over uplinks
 
+[Delivery in the largest spaces](delivery.md) later gave relays a cache and built pieces, and [steering](steering.md) replaced the way in which they are chosen.
+
 ## The problem
 
 On capped links the slowest writes waited behind their own copies. In real-links-small.json they had 47 readers on one
