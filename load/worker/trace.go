@@ -72,12 +72,13 @@ const itemFlagsAt = 5
 // traceSent counts a frame that is about to be written, and logs it if it is a version with its blobs.
 func (m *member) traceSent(to identity.DeviceID, frame [][]byte) {
 	cargo := m.traffic.cargoOf(frame)
-	if cargo == pieces {
+	switch cargo {
+	case pieces:
 		cargo = LiveItems
 		if _, last, _ := protocol.Decode(frame[0]); last != nil && !last.(*protocol.Piece).More { // The head of a later piece decodes alone.
 			m.observed.Add(measure.Observation{Kind: measure.Sent, Peer: m.id, At: m.now(), Item: measure.TagOf(last.(*protocol.Piece).ID), Other: measure.TagOf(to)})
 		}
-	} else if cargo == LiveItems {
+	case LiveItems:
 		flags := protocol.ItemFlags(frame[0][itemFlagsAt])
 		it, err := item.Parse(frame[1])
 		o := measure.Observation{Kind: measure.Sent, Peer: m.id, At: m.now(), Other: measure.TagOf(to)}

@@ -3,8 +3,9 @@ package carry
 import "time"
 
 const (
-	// A cache holds an item for CachedFor, and maxCachedBytes of them, an eighth of the memory that a community peer needs.
-	CachedFor      = 10 * time.Minute
+	// CachedFor is how long a cache holds an item.
+	CachedFor = 10 * time.Minute
+	// maxCachedBytes is an eighth of the memory that a community peer needs.
 	maxCachedBytes = 256 << 20
 	// itemOverhead is about what an item takes in memory beyond its bytes.
 	itemOverhead = 512
