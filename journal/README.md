@@ -8,7 +8,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 
 | Decision | What it gained |
 |---|---|
-| [Every cut counts, and admins cannot cut their peers](revocation-rules.md) | Peers with the same records agree, and nothing that is revoked revives |
+| [Every cut counts, and admins cannot cut their peers](revocation-rules.md) | Peers with the same records agree, and no later record undoes a revocation |
 | [A peer sends only under a lease from most hosts](lease.md) | A bound on a cut-off host, which had served a revoked reader for 12 minutes |
 | [What is signed after a removal is void, by the hosts' votes](late-cuts.md) | No wrong verdict in about 58,600 states of a model, where every simpler rule had some |
 | [Dated receipts order a write and its author's removal](dated-receipts.md) | None of 1,089 saved writes set aside in the simulation, against 63 of 909 |
@@ -71,6 +71,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Items first, blobs after](light.md) | 30 MB is listed in 1.0 s at 5 Mbit/s, against 50.5, and a space need not fit its device |
 | [A preview ahead of history](previews.md) | The first document among 100,000 versions is read in 0.29 s, against 7.0 |
 | [Devices pull what a full host cannot push](healing.md) | p99 delivered in a heal fell from 6.7 and 9.7 s to 1.6 and 2.7 |
+| [One table of wants, and urgency follows the item](wants.md) | An edit during a 40 MB join is whole on its last reader in 0.09 s in the simulation, against 14.2 |
 | [Wait on evidence before refusing](refusals.md) | A device no longer denies a space that is on its way |
 
 ## Storage
@@ -80,6 +81,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [A segment log, and not Pebble](store.md) | Four to nine times the speed in bulk, and 5 KB for an idle store against 570 |
 | [Fewer disk requests for each write](disk-tail.md) | 6,384 fsyncs a second at three times the peak rate, against 8,311 |
 | [Old versions' index is on disk](archive.md) | A host with 7.7 million thinned saves starts in 0.5 s and idles at 43 MB |
+| [Remove the costs that grew with a space's past](old-spaces.md) | A save at 50,000 versions takes 2 ms, against 156. A first read after 2,000 removals takes 3.0 s, against 37.7 |
 | [Erasures are items, and typing is thinned](erasing.md) | A file can be taken back, and 9,600 saves leave 0.53 MB, against 54 |
 | [Manifests in pages that end by content](manifests.md) | An edit of a 10 MB file sends 21 KB at the median |
 | [Compress, cut around edits, and store no differences](sending-less.md) | 30 KB of text travels at 33 to 50% of its size, against 105% |
