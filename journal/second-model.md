@@ -6,6 +6,7 @@ in random orders, with and without void records. It does not model entitlement, 
 
 The first run differed in 15 of 3,000 histories, all for one reason. The page said that a void succession's rival "ends its own seats".
 It ends only those of people whom it does not list. The code was right, and the page now says so.
+A run of 200,000 then differed twice, through the model's misreading of rule 4: a seat that has ended fences an owner's cut even if that has a `via`.
 
 Agreeing with the page is not being safe. A search in which one person signs anything, with any past, found at its third seed that
 one host could appoint another: it enrolled two more devices, and was then most of the hosts.

@@ -433,6 +433,15 @@ func playLate(t *testing.T, seed uint64) {
 			r.act(s, own)
 		}
 	}
+	s.beforeHealing = func() { // A newcomer's notice may have named only the rogue's host.
+		w.after(2*time.Second, func() {
+			for _, p := range s.people {
+				if len(p.invitations) > 0 && p.graphs[s.id] == nil && s.owner.graphs[s.id] != nil {
+					s.invite(s.owner, p)
+				}
+			}
+		})
+	}
 	s.play()
 	r.changedNothing(s.owner)
 }

@@ -175,7 +175,7 @@ func (m *model) fenced(c, g *record) bool {
 	cuts := m.cuts(g.past)
 	return cuts.any(func(k int) bool { return m.retires(k, c.device) || c.via != none && m.kills(k, c.via) }) ||
 		g.past.has(c.via) && m.unfounded(c.via) ||
-		c.via == none && !c.byHosts() && m.unseats(cuts, c)
+		!c.byHosts() && m.unseats(cuts, c)
 }
 
 func (m *model) touches(cut, grant int) bool {
