@@ -240,3 +240,26 @@ func TestAHostAtItsQuotaIsNotDamaged(t *testing.T) {
 		t.Error("the host never reached its quota")
 	}
 }
+
+func TestAHostThatLostItsDiskHasNoVoteOnItsDismissal(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	w.must(n.grant(n.owner, w.host("fourth"), n.root, authority.Hold))
+	w.run(time.Minute)
+	away, wiped := n.hosts[0], n.hosts[2]
+	away.crash()
+	wiped.crash()
+	w.must(n.remove(n.owner, wiped, n.root))
+	w.run(time.Second)
+	wiped.replaceDisk(crashfs.New(1))
+	confirmed := func() bool {
+		st, _ := n.owner.node.SpaceStatus(n.id)
+		n.owner.settle()
+		return len(st.Pending) == 0
+	}
+	w.run(2 * time.Minute)
+	if confirmed() {
+		t.Fatal("the dismissal was confirmed without the only host that may remember what the wiped one confirmed")
+	}
+	away.restart()
+	w.within(time.Minute, "the dismissal is confirmed", confirmed)
+}
