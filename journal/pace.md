@@ -30,7 +30,7 @@ Builds differ in small ways from row to row.
 | Mbit/s, and load | Before | After | The backlogs' share of what is left |
 |---|---|---|---|
 | 100, no backlog | 2 / 5 / 8; 3 / 11 / 26 | 2 / 4 / 7, twice | |
-| 100, six backlogs | 21 / 38 / 278; 24 / 47 / 254 | 4 / 8 / 15; 7 / 15 / 26; 8 / 17 / 41 | 97% became 91, 84 and 81 |
+| 100, six backlogs | 21 / 38 / 278; 24 / 47 / 254 | 4 / 8 / 15; 7 / 15 / 26; 8 / 17 / 41; the last build 5 / 10 / 18 | 97% became 91, 84, 81 and 92 |
 | The same, while its cores also compiled and ran tests | | 12 / 30 / 79 | 72% |
 | The same, a cap that lets 15 ms through | 26 / 39 / 187; 51 / 72 / 100 | -1 / 4 / 10; 3 / 17 / 35 | 99% became 93 and 90 |
 | 100, one backlog, which fills a reader's downlink | 10 / 23 / 32; 9 / 22 / 36 | 5 / 13 / 17; 6 / 14 / 38 | The downlink's, in both |
