@@ -20,7 +20,7 @@ There were three causes. The estimate itself was not one: it was within 5%.
 | The rest | Goes at 0.94 of it, in turns so short that no small write waits for one. A brake slows it further while all paths meet a queue |
 | A queue that braking does not move | Is taken for someone else's after 2 s |
 | The capacity | Is the median of five probes, each 64 ms at 1.2 times. They come up to 8 s apart while they agree |
-| A cold start | Backlogs to four paths or more start with 128 KiB and grow by 1.4 times what has been seen to leave. No rate is presumed |
+| A cold start | Backlogs to four paths or more start with 128 KiB and grow by 1.4 times what has been seen to leave. Until a burst has shown more, carriers are planned for 10 Mbit/s |
 
 ## Figures
 
@@ -89,6 +89,7 @@ A Mac or Windows device whose *incoming* packets are dropped is not helped.
 - That the TLS handshake has full-sized packets, and would show such a path at once. It has none.
 - That readings from a write's first seconds could be trusted. A cold TCP window makes every echo a round trip late, which gave a third of the capacity.
 - That a brake may get used to any queue that lasts. It got used to its own, twice: once by fading, and once while the queue was still draining.
+- That a host could presume nothing before its first burst. No carrier then stood by, and in the simulation a large space's first edits took seconds in place of 150 ms.
 - That going back to no pace is a cheap way to search. The unpaced writes overflowed the router, and TCP mixed them so that they measured nothing.
 - That small writes could run 64 ms ahead whenever the capacity is in doubt. The mixed readings kept it in doubt.
 - That a late reading may be heard because it is long. It is long because it is late, and a noisy crowd then halved the capacity.

@@ -10,7 +10,7 @@ type Load struct {
 	// Capacity is zero if the uplink has never been found full.
 	Capacity float64
 	// Presumed is what to count on until then: the most that has been seen to leave.
-	// It is zero until a sizeable burst has gone beyond the router.
+	// Before any sizeable burst it is the pace at which a backlog starts, or zero if no peer is beyond the router.
 	Presumed float64
 	// Sending is everything, and Live the part of it that is not catch-up.
 	Sending, Live float64
@@ -49,6 +49,10 @@ func (s *Scheduler) Load(now time.Time) Load {
 	if s.gauge.full {
 		capacity = s.gauge.capacity()
 	}
-	return Load{Capacity: capacity, Presumed: s.gauge.estimate, Sending: u.sent / span, Live: max(u.sent-u.catchUp, 0) / span,
+	presumed := s.gauge.estimate
+	if presumed == 0 && s.far {
+		presumed = firstPace
+	}
+	return Load{Capacity: capacity, Presumed: presumed, Sending: u.sent / span, Live: max(u.sent-u.catchUp, 0) / span,
 		Wait: time.Duration(u.waited / max(u.smallWrites, 1) * float64(time.Second))}
 }

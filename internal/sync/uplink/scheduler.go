@@ -24,6 +24,8 @@ type Scheduler struct {
 	untriedAt time.Time
 	// swift is set if the last sizeable write crossed at swiftRate or more.
 	swift bool
+	// far is set once a peer beyond the router has echoed.
+	far   bool
 	usage usage
 }
 
@@ -281,6 +283,7 @@ func (s *Scheduler) Echo(now time.Time, from *Sender) (trip time.Duration, ok bo
 	}
 	base := from.base
 	m, trip := from.echo(now)
+	s.far = s.far || !from.near()
 	if m.flight >= firstWindow/partsPerWindow {
 		s.swift = trip-from.base <= seconds(m.flight, swiftRate)
 	}

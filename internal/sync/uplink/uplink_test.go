@@ -419,6 +419,13 @@ func TestBacklogsLeaveTheRouterEmptyAtAnyRate(t *testing.T) {
 	}
 }
 
+func TestAHostThatHasSentLittleCanPlanForItsReaders(t *testing.T) {
+	b := newBench(100)
+	if b.readers(30, Small); b.Load(b.now).Presumed == 0 {
+		t.Error("nothing is presumed, so no carrier would stand by for the first write")
+	}
+}
+
 func TestNoMoreIsPresumedThanHasBeenSeenToLeave(t *testing.T) {
 	for _, mbit := range []float64{2, 10, 400} {
 		b := newBench(mbit)
