@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/protocol"
 )
 
 func TestALateEditGainsNothingFromAVotersDismissal(t *testing.T) {
@@ -16,8 +18,11 @@ func TestALateEditGainsNothingFromAVotersDismissal(t *testing.T) {
 	late := n.edit()
 	n.cut(n.hosts[2])
 	n.hosts[2].crash()
-	n.hosts[1].wipe()
-	n.owner.resetClock(0) // It would carry the votes.
+	w.net.withhold = func(from *end, frame []byte) bool {
+		_, m, _ := protocol.Decode(frame)
+		_, votes := m.(*protocol.Votes)
+		return votes && from.other.owner == n.hosts[0]
+	}
 	w.run(10 * time.Second)
 	w.net.heal()
 	w.run(2 * time.Minute)
@@ -83,4 +88,59 @@ func TestARecordThatCameVoidToAFullDiskIsStoredSo(t *testing.T) {
 	w.net.split(full)
 	full.restart()
 	r.changedNothing(full)
+}
+
+func TestAWritersWorkCountsAgainOnceARottenGrantIsBack(t *testing.T) {
+	w, n := newBureau(t, 3)
+	work := n.save(n.ben, n.root, "story")
+	n.converge(5 * time.Second)
+	host := n.hosts[0]
+	host.node.Commit()
+	grant := host.graphs[n.id].Record(w.items[work.entry.Version].Grants[0])
+	for name, content := range host.disk.Files() {
+		if i := bytes.Index(content, grant.Bytes()); i >= 0 {
+			host.disk.Rot(name, i+10)
+		}
+	}
+	host.restart()
+	if host.graphs[n.id].Has(grant.ID()) {
+		t.Fatal("the grant is intact")
+	}
+	n.converge(30 * time.Second)
+}
+
+func TestAVoteIsOnTheDiskWhenItsCutIsConfirmed(t *testing.T) {
+	w, n := newBureau(t, 1)
+	w.net.split(n.ada, n.ben)
+	n.cut(n.ada)
+	n.hosts[0].crash()
+	w.run(time.Second)
+	late := n.edit()
+	w.run(5 * time.Second)
+	n.hosts[0].start()
+	w.net.heal()
+	w.run(time.Minute)
+	if !late.setAsideOn(n.owner) {
+		t.Error("the host dated the removal by its restart")
+	}
+}
+
+func TestAnErasureDoesNotVouchForALateEdit(t *testing.T) {
+	d := newDesk(t, 3)
+	w := d.w
+	first := d.story(d.bert, 2000)
+	d.converge(5 * time.Second)
+	second := d.edited(d.bert, first)
+	d.converge(5 * time.Second)
+	w.net.split(d.admin, d.ann)
+	w.must(d.remove(d.owner, d.ann, d.root))
+	w.run(10 * time.Second)
+	late := d.edited(d.ann, second)
+	w.within(20*time.Second, "the admin has the late edit", late.reaches(d.admin))
+	d.erase(d.admin, first, false)
+	w.net.heal()
+	w.run(time.Minute)
+	if !late.setAsideOn(d.owner) {
+		t.Error("it is not set aside")
+	}
 }

@@ -56,7 +56,8 @@ func (p *peer) resets(from time.Time) (jumps []time.Duration) {
 
 // knownBefore reports whether the peers can know that a write was saved before a cut.
 func (r *schedule) knownBefore(wr *write, cut authority.RecordID) bool {
-	s, hosts := r.w.savers[wr.entry.Version], r.owner.graphs[r.id].HostsAt(cut)
+	s := r.w.savers[wr.entry.Version]
+	hosts, _ := r.owner.graphs[r.id].HostsAt(cut)
 	if s.peer == nil { // It was saved only after its author's process or disk was gone.
 		return false
 	}
@@ -104,7 +105,7 @@ func (r *schedule) resetClockAmong(wr *write, hosts []identity.DeviceID) (reset 
 // enoughHostsRemember reports whether so many hosts of a cut's time can say when they got it that the rest could not have confirmed it.
 func (r *schedule) enoughHostsRemember(cut authority.RecordID, s saver, reset *peer) bool {
 	truth := r.owner.graphs[r.id]
-	hosts := truth.HostsAt(cut)
+	hosts, unseen := truth.HostsAt(cut)
 	sure := func(host identity.DeviceID) bool {
 		p := r.w.byID[host]
 		return truth.IsHost(host) && p.disks == 0 && p.joinedAt.Add(time.Second).Before(r.watched.madeAt[cut])
@@ -113,10 +114,12 @@ func (r *schedule) enoughHostsRemember(cut authority.RecordID, s saver, reset *p
 	some := slices.DeleteFunc(slices.Clone(hosts), func(host identity.DeviceID) bool {
 		return (host != s.id || s.wiped) && (r.w.byID[host] == reset || !sure(host) && !allHeard)
 	})
-	if len(some) > 0 && 2*len(some) == len(hosts) {
-		return slices.Equal(hosts, truth.Hosts()) || slices.Contains(some, truth.Senior(hosts))
+	rest := len(hosts) - len(some)
+	some = slices.DeleteFunc(some, func(host identity.DeviceID) bool { return slices.Contains(unseen, host) })
+	if rest > 0 && len(some) == rest {
+		return len(unseen) == 0 && slices.Equal(hosts, truth.Hosts()) || slices.Contains(some, truth.Senior(hosts))
 	}
-	return 2*len(some) > len(hosts)
+	return len(some) > rest
 }
 
 // margin is how near to a removal a write may be and still go to review: a round trip with a lost
@@ -131,9 +134,10 @@ func (r *schedule) margin(s saver, hosts []identity.DeviceID) time.Duration {
 		}
 	}
 	drift := func(d time.Duration) time.Duration { return time.Duration((fastest - slowest) * float64(d)) }
-	oldest, gone := s.at, false
+	isGone := func(host identity.DeviceID) bool { return !r.owner.graphs[r.id].IsHost(host) }
+	oldest, gone := s.at, slices.ContainsFunc(hosts, isGone)
 	for host, at := range s.compared {
-		oldest, gone = earliest(oldest, at), gone || !r.owner.graphs[r.id].IsHost(host)
+		oldest, gone = earliest(oldest, at), gone || isGone(host)
 	}
 	margin := 2*r.w.net.delay + 250*time.Millisecond + drift(s.at.Sub(oldest))
 	later, disagreement := r.w.now.Sub(s.at), min(ahead-behind, 2*year)+drift(r.w.now.Sub(epoch))
@@ -141,8 +145,9 @@ func (r *schedule) margin(s saver, hosts []identity.DeviceID) time.Duration {
 	case s.knewAll(hosts), len(hosts) == 1 && !s.compared[hosts[0]].IsZero():
 		return margin
 	case !s.community && len(s.compared) == 0:
-		return margin + later/15 + min(disagreement, later/15+drift(later))
-	case !s.community && gone: // The clock that it was dated by can no longer be compared.
+		margin += later / 15
+	}
+	if gone { // Its clock can no longer be compared.
 		return margin + disagreement
 	}
 	return margin + min(disagreement, later/15+drift(later))

@@ -43,15 +43,20 @@ func (g *Graph) CutsEnding(id identity.DeviceID, on ScopeID, grants []RecordID) 
 	return codec.SortIDs(ids)
 }
 
-// HostsAt returns the devices that may have been hosts when a record was made, in order: they
-// were not appointed after it, and their dismissal is not in its past.
-func (g *Graph) HostsAt(id RecordID) []identity.DeviceID {
+// HostsAt returns the devices that may have been hosts when a record was made, in order: they were not appointed
+// after it, and their dismissal is not in its past. Those whose appointment is not in its past either are also unseen.
+func (g *Graph) HostsAt(id RecordID) (hosts, unseen []identity.DeviceID) {
 	endedBefore := func(cuts iter.Seq[*cut]) bool {
 		return slices.ContainsFunc(slices.Collect(cuts), func(c *cut) bool { return g.Covers([]RecordID{id}, c.record.id) })
 	}
-	return deviceIDs(g.holderDevices(), func(e *enrolment) bool {
-		return g.wasMember(e) && !endedBefore(e.retires) && slices.ContainsFunc(e.person.grants, func(x *grant) bool {
-			return x.makesHost() && !g.Covers([]RecordID{x.record.id}, id) && !endedBefore(g.killers(x))
+	appointed := func(inTime func(grant RecordID) bool) []identity.DeviceID {
+		return deviceIDs(g.holderDevices(), func(e *enrolment) bool {
+			return g.wasMember(e) && !endedBefore(e.retires) && slices.ContainsFunc(e.person.grants, func(x *grant) bool {
+				return x.makesHost() && inTime(x.record.id) && !endedBefore(g.killers(x))
+			})
 		})
-	})
+	}
+	hosts = appointed(func(grant RecordID) bool { return !g.Covers([]RecordID{grant}, id) })
+	seen := appointed(func(grant RecordID) bool { return g.Covers([]RecordID{id}, grant) })
+	return hosts, slices.DeleteFunc(slices.Clone(hosts), func(host identity.DeviceID) bool { return slices.Contains(seen, host) })
 }

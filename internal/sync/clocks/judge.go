@@ -38,16 +38,20 @@ type Ballot struct {
 	// Hosts are those of the cut's time, with any that have been dismissed since, and Votes are theirs.
 	Hosts []Host
 	Votes []Vote
+	// Unseen are those among them that the cut had not seen appointed. It may have been confirmed with or without them.
+	Unseen []Host
 	// Senior is set if the hosts have changed since. Half of them can confirm a change, and so the cut, if that one is among them.
 	Senior Host
 }
 
 // blockedBy reports whether the cut cannot have been confirmed without one of some hosts.
 func (b Ballot) blockedBy(some []Host) bool {
-	if len(some) > 0 && 2*len(some) == len(b.Hosts) {
+	in := len(slices.DeleteFunc(slices.Clone(some), func(host Host) bool { return slices.Contains(b.Unseen, host) }))
+	size := len(b.Hosts) - len(some) + in
+	if in > 0 && 2*in == size {
 		return b.Senior == 0 || slices.Contains(some, b.Senior)
 	}
-	return 2*len(some) > len(b.Hosts)
+	return 2*in > size
 }
 
 // Present is where a judge stands.
@@ -137,7 +141,7 @@ func (p Present) order(held Held, v Vote) order {
 		return itemFirst
 	case claimed && !claimedFirst && measured && lead <= 0:
 		return voteFirst
-	case voterCompared && !agree && (!measured || lead <= 0):
+	case !agree && (!measured || lead <= 0):
 		return voteSeemsFirst
 	}
 	return unknown

@@ -201,9 +201,17 @@ func TestAWitnessWhoseVoteWasNeededNeedsNoClock(t *testing.T) {
 
 func TestAVoteThatCannotBeOrderedDoesNotOutweighEnoughThatCan(t *testing.T) {
 	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano()}}}}
-	votes := []Vote{{1, epoch.Add(time.Second)}, {2, epoch.Add(-time.Hour)}}
+	votes := []Vote{{1, epoch.Add(time.Second)}, {2, epoch.Add(time.Hour)}}
 	if got := (Present{epoch.Add(time.Hour), map[Host]Offset{1: {}}}).Judge(held, Ballot{Hosts: []Host{1, 2}, Votes: votes, Senior: 1}); got != Before {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestAHostThatWasAppointedMeanwhileMakesNoWriteEarly(t *testing.T) {
+	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano()}, {4, epoch.UnixNano()}}, true}}
+	b := Ballot{Hosts: []Host{1, 2, 3, 4}, Unseen: []Host{4}, Votes: []Vote{{4, epoch.Add(time.Hour)}}}
+	if got := (Present{}).Judge(held, b); got != Open {
+		t.Errorf("got %v, and the two other hosts may have confirmed the cut", got)
 	}
 }
 

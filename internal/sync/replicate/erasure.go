@@ -385,6 +385,9 @@ func (o *order) condemn() {
 	if o.told = o.salvaged(); o.graceUntil.IsZero() {
 		var heads []*entry
 		if o.entry.own() && o.Extent == item.Listed {
+			if sc.staleSupport { // A head may be a late edit, which is yet to be set aside.
+				sc.recountAndTell(sc.inTime())
+			}
 			heads = o.doc.heads
 		}
 		uncovered := latestOf(slices.Clone(heads), func(*entry) bool { return false }, func(e *entry) bool { return !o.doc.erasedID(e.id) })

@@ -271,20 +271,24 @@ func (sc *scope) ballotsAgainst(sg *signer) (ballots []clocks.Ballot) {
 		if slices.ContainsFunc(cuts, func(other authority.RecordID) bool { return other != cut && g.Covers([]authority.RecordID{cut}, other) }) {
 			continue
 		}
-		var b clocks.Ballot
-		hosts := g.HostsAt(cut)
-		for _, host := range hosts {
-			b.Hosts = append(b.Hosts, clocks.HostOf(host))
-		}
+		hosts, unseen := g.HostsAt(cut)
+		b := clocks.Ballot{Hosts: clocksOf(hosts), Unseen: clocksOf(unseen)}
 		for _, v := range s.firstVotes(cut, hosts) {
 			b.Votes = append(b.Votes, clocks.Vote{Host: clocks.HostOf(v.Voter), At: v.At})
 		}
-		if !slices.Equal(hosts, g.Hosts()) {
+		if len(unseen) > 0 || !slices.Equal(hosts, g.Hosts()) {
 			b.Senior = clocks.HostOf(g.Senior(hosts))
 		}
 		ballots = append(ballots, b)
 	}
 	return ballots
+}
+
+func clocksOf(hosts []identity.DeviceID) (list []clocks.Host) {
+	for _, host := range hosts {
+		list = append(list, clocks.HostOf(host))
+	}
+	return list
 }
 
 // firstVotes returns the votes that date a cut, by the hosts of its time. One that is new, or has lost its disk, cannot show that its vote was its first.

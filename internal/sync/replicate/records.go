@@ -284,6 +284,7 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 		revoker := from == nil && !s.host && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() == n.self })
 		s.afterCut(revoker)
 	}
+	s.loader.afterRecords()
 	s.enrolStrangers()
 	return err
 }

@@ -171,7 +171,25 @@ func (n *Node) replay() error {
 }
 
 // loader rebuilds one space from what is in the store.
-type loader struct{ space *space }
+type loader struct {
+	space *space
+	// ungrounded are the signers of stored items whose grants the disk has lost. They count once those are back.
+	ungrounded []*signer
+}
+
+// lacksRecordsOf reports whether the graph lacks a signer's grants, or its device.
+func (ld *loader) lacksRecordsOf(sg *signer) bool {
+	s := ld.space
+	return s.graph.Membership(sg.device) == authority.Stranger || len(s.absent(slices.Clone(sg.grants))) > 0
+}
+
+// afterRecords follows new records.
+func (ld *loader) afterRecords() {
+	before := len(ld.ungrounded)
+	if ld.ungrounded = slices.DeleteFunc(ld.ungrounded, func(sg *signer) bool { return !ld.lacksRecordsOf(sg) }); len(ld.ungrounded) < before {
+		ld.space.reviveSigners()
+	}
+}
 
 // restore indexes an item found on disk. If corruption took one that it needs,
 // it is left out until that one is back.
@@ -285,6 +303,11 @@ func (ld *loader) resume() {
 	for _, sc := range s.scopes {
 		sc.held = len(sc.entries) > 0 || sc.past != nil || stranded[sc.id] // So that a hand-over that was cut short starts again.
 		sc.retireSigners()
+		for _, sg := range sc.signers {
+			if !sg.live && ld.lacksRecordsOf(sg) {
+				ld.ungrounded = append(ld.ungrounded, sg)
+			}
+		}
 		sc.recount()
 		for again := false; recallUnsupported(sc.documents, again); again = true {
 			sc.recount()

@@ -275,6 +275,21 @@ func (sc *scope) retireSigners() (retired bool) {
 	return retired
 }
 
+// reviveSigners follows a correction of the graph: a cut is void, or a record that the disk lost is back.
+func (s *space) reviveSigners() {
+	for _, sc := range s.scopes {
+		revived := false
+		for _, sg := range sc.signers {
+			if !sg.live && sc.counts(sg) {
+				sg.live, revived = true, true
+			}
+		}
+		if revived {
+			sc.recountAndTell(nil)
+		}
+	}
+}
+
 // afterCut deals with the versions that a cut leaves without support. The revoker vouches for all that
 // counted until then, and a host for what was in time. Any other device keeps its view until those vouches
 // can have arrived, and then a writer vouches for what it saved in time.

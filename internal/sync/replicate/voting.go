@@ -192,7 +192,10 @@ func (vo *voting) take(list []*votes.Vote) {
 	for _, v := range list {
 		if vo.wants(v) && vo.book.Add(v, vo.keepsHistory() && vo.decides(v.Voter)) {
 			news = true
-			s.n.disk.remember(v.AppendTo(meta(tagVote, s.id, v.Size())))
+			// This node's word that it has a record waits for its own vote. One that a crash took would be cast again, with a later time.
+			if ref, err := s.n.disk.append(v.AppendTo(meta(tagVote, s.id, v.Size()))); err == nil && v.Voter == s.n.self {
+				s.pending.lastRecord = ref
+			}
 			vo.due = vo.due || v.Voter == s.n.self // It may be from before the store was lost.
 		}
 	}
