@@ -42,6 +42,23 @@ The model is `clocks/judge_test.go`: three hosts and an author, of which one clo
   Leaving out all such votes set saved writes aside where one host was new and another wiped. They count once every host has been heard.
 - A wrong guess: that the author need keep nothing once every host has the write. With one host, that is the very disk that may be lost.
 
+## What thousands of seeds found
+
+The 329 seeds below were too few. In 1,000 seeds of every schedule, 11 set a saved write aside and 5 let a late edit count.
+
+- **Late edits counted** mostly for one reason. The voters were the present hosts and any dismissed one whose vote was here. So when a host confirmed a cut and was then dismissed,
+  the one that had been cut off was half of two, and no vote spoke against it. The voters now come from the records alone (`Graph.HostingAt`), and no verdict relies on a vote having arrived.
+- An erasure vouched for the heads of its document, on a device that had not yet set a late edit aside.
+- A vote was not on the disk when its cut was confirmed. After a crash the host voted again, and that looked like its first. Confirming a cut now costs each host a second fsync.
+- A device that had asked its host the time only once took its own drift to be nil. I first assumed the worst drift for every date. That sent to review a write saved 20 ms before its removal.
+  Now the saver's own date keeps the likely drift, and must agree with the saver's claim, which errs the other way. Only the author's copy assumes the worst.
+- **Saved writes were set aside** by a rule that later votes must outnumber those that cannot be ordered. With three hosts it never applied, so the model had never tested it, and it protected nothing that three hosts do not lack too.
+- I tried letting a dismissed host's vote, which seems earlier only by its face, be ignored. A seed with a wrong date then let a late edit count. It still holds a verdict up.
+- I tried excusing a second comparison that disagrees by no more than drift. The model at once found a late write that it let through.
+- The rest cannot be known, and the check had not said so: most voters gone, a clock set and set back, the date lost at both ends. `sim/knowable_test.go` now works that out from what really happened.
+
+Not built: the remover could date the cut, as a saver dates a write. That would order the two without any vote, and so survive the dismissal of every voter.
+
 ## Results
 
 From the schedules "with removals and a wrong clock" of `TestFaultSchedules`. The check leaves out the cases that [the lease's page](../docs/reference/lease.md#the-work-of-a-writer-who-is-cut) lists as unknowable.

@@ -48,7 +48,7 @@ func TestAWriteOnOneOfTwoHostsStaysThoughTheOthersClockIsReset(t *testing.T) {
 func TestAColleagueWhoseHostWasDismissedDatesAWriteAfterwards(t *testing.T) {
 	w, n := newBureau(t, 3)
 	w.net.split(n.ben)
-	for host := range n.ben.comparedAt {
+	for host := range n.ben.compared {
 		n.cut(w.byID[host])
 	}
 	w.run(10 * time.Second)
@@ -141,6 +141,25 @@ func TestAnErasureDoesNotVouchForALateEdit(t *testing.T) {
 	w.net.heal()
 	w.run(time.Minute)
 	if !late.setAsideOn(d.owner) {
+		t.Error("it is not set aside")
+	}
+}
+
+func TestAHostThatWasDismissedAndIsBackIsNoWitnessAgainstAnEarlierVote(t *testing.T) {
+	w, n := newBureau(t, 2)
+	away := n.hosts[0]
+	if n.owner.graphs[n.id].Senior(n.owner.graphs[n.id].Hosts()) == away.id {
+		away = n.hosts[1]
+	}
+	w.net.split(away, n.ada)
+	w.must(n.remove(n.owner, n.ada, n.root))
+	n.cut(away)
+	w.run(5 * time.Second)
+	late := n.edit()
+	w.must(n.grant(n.owner, away, n.root, authority.Hold))
+	w.net.heal()
+	w.run(time.Minute)
+	if !late.setAsideOn(n.owner) {
 		t.Error("it is not set aside")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/protocol"
 )
 
 // This file says, from what really happened, whether the order of a write and a removal can be known.
@@ -24,19 +25,34 @@ type saver struct {
 	at time.Time
 	// wiped is set if it had lost a disk.
 	wiped bool
+	// heads are those of its records.
+	heads []authority.RecordID
 	// compared is when it had last compared its clock with each of the hosts that it knew.
-	compared map[identity.DeviceID]time.Time
+	compared map[identity.DeviceID]comparison
+}
+
+// comparison is when a peer was first and last told the time on one connection.
+type comparison struct{ first, last time.Time }
+
+func (p *peer) noteCompared(with *peer, m *protocol.Renewed) {
+	c := p.compared[with.id]
+	if c.last = p.w.now; m.Ask == 1 || c.first.IsZero() {
+		c.first = c.last
+	}
+	if m.Clock != 0 {
+		p.compared[with.id] = c
+	}
 }
 
 func (p *peer) asSaver(g *authority.Graph) saver {
-	compared := maps.Clone(p.comparedAt)
-	maps.DeleteFunc(compared, func(host identity.DeviceID, _ time.Time) bool { return g == nil || !g.IsHost(host) })
-	return saver{p, p.w.now, p.disks > 0, compared}
+	compared := maps.Clone(p.compared)
+	maps.DeleteFunc(compared, func(host identity.DeviceID, _ comparison) bool { return !g.IsHost(host) })
+	return saver{p, p.w.now, p.disks > 0, slices.Clone(g.Heads()), compared}
 }
 
 // knewAll reports whether it was a host, and had compared its clock with each of some others.
 func (s saver) knewAll(hosts []identity.DeviceID) bool {
-	return s.community && !slices.ContainsFunc(hosts, func(host identity.DeviceID) bool { return host != s.id && s.compared[host].IsZero() })
+	return s.community && !slices.ContainsFunc(hosts, func(host identity.DeviceID) bool { return host != s.id && s.compared[host].last.IsZero() })
 }
 
 // startedBetween reports whether a peer has started in some span of time.
@@ -57,7 +73,7 @@ func (p *peer) resets(from time.Time) (jumps []time.Duration) {
 // knownBefore reports whether the peers can know that a write was saved before a cut.
 func (r *schedule) knownBefore(wr *write, cut authority.RecordID) bool {
 	s := r.w.savers[wr.entry.Version]
-	hosts, _ := r.owner.graphs[r.id].HostsAt(cut)
+	hosts := r.owner.graphs[r.id].HostingAt(cut).Hosts
 	if s.peer == nil { // It was saved only after its author's process or disk was gone.
 		return false
 	}
@@ -69,10 +85,10 @@ func (r *schedule) knownBefore(wr *write, cut authority.RecordID) bool {
 // saverRemains reports whether the peer that saved a write may still speak for it. One that has been removed could backdate anything.
 func (r *schedule) saverRemains(wr *write) bool {
 	truth, s := r.owner.graphs[r.id], r.w.savers[wr.entry.Version]
-	if !s.community {
-		return truth.DeviceLevel(s.id, wr.entry.Scope.ID) >= authority.Write
-	}
-	return !slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: s.device.Person()}), func(g authority.Grant) bool { return g.EndedBy != nil })
+	return (s.community || truth.DeviceLevel(s.id, wr.entry.Scope.ID) >= authority.Write) &&
+		!slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: s.device.Person()}), func(g authority.Grant) bool {
+			return g.EndedBy != nil && (s.community || g.Level >= authority.Write && !truth.Covers(s.heads, g.EndedBy.ID))
+		})
 }
 
 // dateSurvives reports whether some peer still has a date for a write that says enough.
@@ -91,10 +107,7 @@ func (r *schedule) dateSurvives(wr *write, hosts []identity.DeviceID) bool {
 func (r *schedule) resetClockAmong(wr *write, hosts []identity.DeviceID) (reset *peer, told bool) {
 	s := r.w.savers[wr.entry.Version]
 	for _, p := range r.w.peers {
-		from, compared := s.compared[p.id]
-		if !compared {
-			from = s.at
-		}
+		from := earliest(s.at, s.compared[p.id].last)
 		if jumps := p.resets(from); len(jumps) > 0 && (slices.Contains(hosts, p.id) || !s.knewAll(hosts) && (p == s.peer || p == wr.author)) {
 			return p, len(jumps) == 1 && jumps[0].Abs() > 2*time.Minute && s.knewAll(hosts)
 		}
@@ -105,7 +118,8 @@ func (r *schedule) resetClockAmong(wr *write, hosts []identity.DeviceID) (reset 
 // enoughHostsRemember reports whether so many hosts of a cut's time can say when they got it that the rest could not have confirmed it.
 func (r *schedule) enoughHostsRemember(cut authority.RecordID, s saver, reset *peer) bool {
 	truth := r.owner.graphs[r.id]
-	hosts, unseen := truth.HostsAt(cut)
+	then := truth.HostingAt(cut)
+	hosts := then.Hosts
 	sure := func(host identity.DeviceID) bool {
 		p := r.w.byID[host]
 		return truth.IsHost(host) && p.disks == 0 && p.joinedAt.Add(time.Second).Before(r.watched.madeAt[cut])
@@ -115,9 +129,9 @@ func (r *schedule) enoughHostsRemember(cut authority.RecordID, s saver, reset *p
 		return (host != s.id || s.wiped) && (r.w.byID[host] == reset || !sure(host) && !allHeard)
 	})
 	rest := len(hosts) - len(some)
-	some = slices.DeleteFunc(some, func(host identity.DeviceID) bool { return slices.Contains(unseen, host) })
+	some = slices.DeleteFunc(some, func(host identity.DeviceID) bool { return slices.Contains(then.Unseen, host) })
 	if rest > 0 && len(some) == rest {
-		return len(unseen) == 0 && slices.Equal(hosts, truth.Hosts()) || slices.Contains(some, truth.Senior(hosts))
+		return !then.Changed || slices.Contains(some, truth.Senior(hosts))
 	}
 	return len(some) > rest
 }
@@ -135,14 +149,18 @@ func (r *schedule) margin(s saver, hosts []identity.DeviceID) time.Duration {
 	}
 	drift := func(d time.Duration) time.Duration { return time.Duration((fastest - slowest) * float64(d)) }
 	isGone := func(host identity.DeviceID) bool { return !r.owner.graphs[r.id].IsHost(host) }
-	oldest, gone := s.at, slices.ContainsFunc(hosts, isGone)
-	for host, at := range s.compared {
-		oldest, gone = earliest(oldest, at), gone || isGone(host)
+	gone, roundTrip := slices.ContainsFunc(hosts, isGone), 2*r.w.net.delay+250*time.Millisecond
+	var unseen time.Duration
+	for host, c := range s.compared {
+		age := s.at.Sub(c.last)
+		if unseen, gone = max(unseen, drift(age)), gone || isGone(host); s.disks > 0 { // Only the author has the date.
+			unseen = max(unseen, drift(age)+time.Duration(float64(age)*min(1.0/15, float64(roundTrip)/float64(c.last.Sub(c.first)+1))))
+		}
 	}
-	margin := 2*r.w.net.delay + 250*time.Millisecond + drift(s.at.Sub(oldest))
+	margin := roundTrip + unseen
 	later, disagreement := r.w.now.Sub(s.at), min(ahead-behind, 2*year)+drift(r.w.now.Sub(epoch))
 	switch {
-	case s.knewAll(hosts), len(hosts) == 1 && !s.compared[hosts[0]].IsZero():
+	case s.knewAll(hosts):
 		return margin
 	case !s.community && len(s.compared) == 0:
 		margin += later / 15

@@ -65,8 +65,8 @@ type peer struct {
 	// joinedAt is when it first had a record, and everFilled is set once its disk has been full.
 	joinedAt   time.Time
 	everFilled bool
-	// comparedAt is when each other peer last told this process the time.
-	comparedAt map[identity.DeviceID]time.Time
+	// compared says when each other peer has told this process the time.
+	compared map[identity.DeviceID]comparison
 	// uplink and downlink are what all its connections share.
 	uplink, downlink line
 	// dials counts its attempts to connect.
@@ -154,7 +154,7 @@ func (p *peer) start() {
 	p.listed = map[item.ID]bool{}
 	p.destroyed = map[item.ID]authority.ScopeID{}
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
-	p.comparedAt = map[identity.DeviceID]time.Time{}
+	p.compared = map[identity.DeviceID]comparison{}
 	p.slept = 0 // A start reads the wall clock, which ran on.
 	now := p.clock
 	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,
@@ -407,7 +407,7 @@ func (p *peer) sent(to *peer, frame []byte) {
 	case *protocol.Check, *protocol.Checked:
 		detail = fmt.Sprintf("%.6s", m)
 	case *protocol.Renewed:
-		to.comparedAt[p.id] = w.now
+		to.noteCompared(p, m)
 		detail = fmt.Sprintf("%+v", m)
 	case *protocol.Want:
 		detail = fmt.Sprintf("%.6s", m.IDs)

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"iter"
 	"slices"
 
 	"harborline/internal/base/codec"
@@ -43,20 +42,36 @@ func (g *Graph) CutsEnding(id identity.DeviceID, on ScopeID, grants []RecordID) 
 	return codec.SortIDs(ids)
 }
 
-// HostsAt returns the devices that may have been hosts when a record was made, in order: they were not appointed
-// after it, and their dismissal is not in its past. Those whose appointment is not in its past either are also unseen.
-func (g *Graph) HostsAt(id RecordID) (hosts, unseen []identity.DeviceID) {
-	endedBefore := func(cuts iter.Seq[*cut]) bool {
-		return slices.ContainsFunc(slices.Collect(cuts), func(c *cut) bool { return g.Covers([]RecordID{id}, c.record.id) })
+// Hosting is who hosted a space when a record was made. Its lists are in order.
+type Hosting struct {
+	// Hosts may have been hosts then: they were not appointed after the record, and their dismissal is not in its past.
+	Hosts []identity.DeviceID
+	// Unseen are those among them whose appointment is not in its past either.
+	Unseen []identity.DeviceID
+	// Changed is set if any appointment or dismissal is not in its past.
+	Changed bool
+}
+
+// HostingAt returns who hosted the space when a record was made.
+func (g *Graph) HostingAt(id RecordID) (h Hosting) {
+	seen := func(r *Record) bool { return g.Covers([]RecordID{id}, r.id) }
+	var sure []identity.DeviceID
+	for _, e := range g.holderDevices() {
+		for _, x := range e.person.grants {
+			ends := slices.AppendSeq(slices.Collect(e.retires), g.killers(x))
+			if !x.makesHost() || !g.wasMember(e) || slices.ContainsFunc(ends, func(c *cut) bool { return seen(c.record) }) {
+				continue
+			}
+			h.Changed = h.Changed || len(ends) > 0 || !seen(x.record)
+			if !g.Covers([]RecordID{x.record.id}, id) {
+				h.Hosts = append(h.Hosts, e.chain.Device())
+			}
+			if seen(x.record) {
+				sure = append(sure, e.chain.Device())
+			}
+		}
 	}
-	appointed := func(inTime func(grant RecordID) bool) []identity.DeviceID {
-		return deviceIDs(g.holderDevices(), func(e *enrolment) bool {
-			return g.wasMember(e) && !endedBefore(e.retires) && slices.ContainsFunc(e.person.grants, func(x *grant) bool {
-				return x.makesHost() && inTime(x.record.id) && !endedBefore(g.killers(x))
-			})
-		})
-	}
-	hosts = appointed(func(grant RecordID) bool { return !g.Covers([]RecordID{grant}, id) })
-	seen := appointed(func(grant RecordID) bool { return g.Covers([]RecordID{id}, grant) })
-	return hosts, slices.DeleteFunc(slices.Clone(hosts), func(host identity.DeviceID) bool { return slices.Contains(seen, host) })
+	h.Hosts = codec.SortIDs(h.Hosts)
+	h.Unseen = slices.DeleteFunc(slices.Clone(h.Hosts), func(host identity.DeviceID) bool { return slices.Contains(sure, host) })
+	return h
 }

@@ -56,6 +56,16 @@ func (c *Comparison) Latest(now time.Time) time.Time {
 	return now.Add(c.Offset().Most).Add(gained)
 }
 
+// LatestAtWorst is Latest for clocks that drift as fast as the questions so far allow. It is for a date that no second comparison will check.
+func (c *Comparison) LatestAtWorst(now time.Time) time.Time {
+	age := now.Sub(c.last.askedAt)
+	gained := age.Abs() / worstDrift
+	if span := c.last.askedAt.Sub(c.first.askedAt); span > 0 && age > 0 {
+		gained = min(gained, age/quartzError+time.Duration(float64(age)*float64(c.last.most-c.first.least)/float64(span)))
+	}
+	return now.Add(c.Offset().Most + gained)
+}
+
 // Offset returns how far the other clock was ahead at the last question.
 func (c *Comparison) Offset() Offset { return Offset{c.last.least + c.path/2, c.last.most - c.path/2} }
 

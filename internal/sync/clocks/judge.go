@@ -127,7 +127,7 @@ func (p Present) order(held Held, v Vote) order {
 	}
 	switch {
 	case read && reading.Before(v.At):
-		if !measured || lead > 0 || claimedFirst || held.Date.Readings[0].Host == v.Host {
+		if !measured || lead > 0 || claimedFirst {
 			return itemFirst
 		}
 	case read && !measured:

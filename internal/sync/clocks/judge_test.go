@@ -215,6 +215,21 @@ func TestAHostThatWasAppointedMeanwhileMakesNoWriteEarly(t *testing.T) {
 	}
 }
 
+func TestOneQuestionShowsNothingOfDrift(t *testing.T) {
+	slow, fast := clock{drift: -0.03}, clock{drift: 0.03}
+	if latest := compare(slow, fast, 0).LatestAtWorst(slow.at(time.Minute)); latest.Before(fast.at(time.Minute)) {
+		t.Errorf("the other clock reads %v later than it can", fast.at(time.Minute).Sub(latest))
+	}
+}
+
+func TestADevicesDriftShowsInItsClaim(t *testing.T) {
+	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano()}}}, Claimed: epoch.Add(time.Second)}
+	b := Ballot{Hosts: []Host{1}, Votes: []Vote{{1, epoch.Add(time.Second / 2)}}}
+	if (Present{epoch.Add(time.Minute), map[Host]Offset{1: {}}}).Judge(held, b) == Before {
+		t.Error("its slow clock made a late write early")
+	}
+}
+
 func TestADateSurvivesItsEncoding(t *testing.T) {
 	date := Date{[]Reading{{7, -1}, {1 << 63, epoch.UnixNano()}}, true}
 	r := flat.NewReader(date.AppendTo(nil))

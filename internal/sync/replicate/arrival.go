@@ -55,7 +55,7 @@ func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error
 		return err
 	}
 	as.settle()
-	a, how := arrival{id: it.ID, now: n.now, clock: n.clock(), date: s.date()}, datedOnHost
+	a, how := arrival{id: it.ID, now: n.now, clock: n.clock(), date: s.date(n.clock(), (*clocks.Comparison).Latest)}, datedOnHost
 	if st.direct {
 		how = datedOnDevice
 	}
@@ -140,7 +140,7 @@ func (as *arrivals) dateBack() {
 	}
 	for i, a := range as.recent {
 		if a.id != (item.ID{}) && a.date.IsZero() && !a.restored {
-			as.recent[i].date, some = s.dateOf(a.clock), true
+			as.recent[i].date, some = s.date(a.clock, (*clocks.Comparison).Latest), true
 		}
 	}
 	if some {

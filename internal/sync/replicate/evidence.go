@@ -271,13 +271,13 @@ func (sc *scope) ballotsAgainst(sg *signer) (ballots []clocks.Ballot) {
 		if slices.ContainsFunc(cuts, func(other authority.RecordID) bool { return other != cut && g.Covers([]authority.RecordID{cut}, other) }) {
 			continue
 		}
-		hosts, unseen := g.HostsAt(cut)
-		b := clocks.Ballot{Hosts: clocksOf(hosts), Unseen: clocksOf(unseen)}
-		for _, v := range s.firstVotes(cut, hosts) {
+		then := g.HostingAt(cut)
+		b := clocks.Ballot{Hosts: clocksOf(then.Hosts), Unseen: clocksOf(then.Unseen)}
+		for _, v := range s.firstVotes(cut, then.Hosts) {
 			b.Votes = append(b.Votes, clocks.Vote{Host: clocks.HostOf(v.Voter), At: v.At})
 		}
-		if len(unseen) > 0 || !slices.Equal(hosts, g.Hosts()) {
-			b.Senior = clocks.HostOf(g.Senior(hosts))
+		if then.Changed {
+			b.Senior = clocks.HostOf(g.Senior(then.Hosts))
 		}
 		ballots = append(ballots, b)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/clocks"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
@@ -82,7 +83,7 @@ func (o owedReceipt) pay() {
 func (rs *receipts) sendDated() {
 	c := rs.channel
 	for batch := range slices.Chunk(rs.undated, protocol.MaxIDs) {
-		if date := c.space.date(); !date.IsZero() {
+		if date := c.space.date(c.link.n.clock(), (*clocks.Comparison).LatestAtWorst); !date.IsZero() {
 			c.put(protocol.SignDated(c.link.n.cfg.Device, date, batch))
 		}
 	}
