@@ -304,17 +304,7 @@ func (s *space) afterRevision() {
 		s.expiries.note(s.graph.At(i))
 	}
 	s.reassess(fromPeer)
-	for _, sc := range s.scopes {
-		revived := false
-		for _, sg := range sc.signers {
-			if !sg.live && sc.counts(sg) {
-				sg.live, revived = true, true
-			}
-		}
-		if revived {
-			sc.recountAndTell(nil)
-		}
-	}
+	s.reviveSigners()
 	s.n.Writes.wakeAll()
 	s.n.stepped.fire()
 	s.wakeChannels()
