@@ -289,7 +289,7 @@ func (ps *pendingRecords) hasVotes(p *pending) bool {
 		kept = append(slices.Clip(kept), ps.space.n.self)
 	}
 	if !p.change.IsZero() {
-		return voters.Prevails(append(slices.Clip(kept), ps.space.voting.pastAsking(p.id)...))
+		return voters.Prevails(slices.Concat(kept, ps.space.voting.pastAsking(p.id), ps.space.voting.knownToBeOut(p)))
 	}
 	return voters.Majority(kept)
 }
@@ -333,6 +333,19 @@ func (ps *pendingRecords) confirm(p *pending) {
 		s.wakeChannels()
 	}
 	s.wakeIn(0) // A lost scope may be waiting to be erased.
+	if removal := s.graph.Removal(s.n.self); slices.Equal(removal, []authority.RecordID{p.id}) {
+		ps.confirmCrossed(removal)
+	}
+}
+
+// confirmCrossed follows the confirmation of this host's dismissal. It will hear no more of another that crossed it, which changes nothing further.
+func (ps *pendingRecords) confirmCrossed(removal []authority.RecordID) {
+	s := ps.space
+	for _, p := range slices.Clone(ps.list) {
+		if len(p.change.Added) == 0 && slices.Equal(p.change.Removed, []identity.DeviceID{s.n.self}) && !s.graph.Covers(removal, p.id) {
+			ps.confirm(p)
+		}
+	}
 }
 
 // markConfirmed stores that a record is confirmed. For a new host that waits until this one has caught up:

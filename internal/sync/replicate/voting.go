@@ -228,6 +228,21 @@ func (vo *voting) pastAsking(id authority.RecordID) []identity.DeviceID {
 	})
 }
 
+// knownToBeOut returns the host that a record dismisses, if it has voted for another dismissal which crossed that one.
+// It is told of no second, and what it has voted for is the same change.
+func (vo *voting) knownToBeOut(p *pending) []identity.DeviceID {
+	g, change := vo.space.graph, p.change
+	if len(change.Added) > 0 || len(change.Removed) != 1 {
+		return nil
+	}
+	host := change.Removed[0]
+	removal := g.Removal(host)
+	if len(removal) == 0 || g.Covers(removal, p.id) || slices.ContainsFunc(removal, func(id authority.RecordID) bool { return !slices.Contains(vo.book.Supporters(g, id), host) }) {
+		return nil
+	}
+	return change.Removed
+}
+
 // lacksVotes reports whether this node waits for something that only votes can settle.
 func (vo *voting) lacksVotes() bool {
 	s := vo.space
