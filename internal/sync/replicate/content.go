@@ -85,6 +85,11 @@ func (q *sendQueue) head(lane laneID) *outgoing {
 		switch {
 		case lane == largeLane && c.pushBack.holds(o):
 			return nil
+		case q.lacksFirstPiece(o) && o.entry == nil:
+		case q.lacksFirstPiece(o):
+			l.writer.heldBytes -= o.held
+			o.message, o.held = nil, 0 // It goes whole.
+			continue
 		case o.isItem():
 			verdict = q.foresee(view, o)
 		case l.port.Pending() >= 2*batchBytes:
@@ -359,6 +364,7 @@ func (q *sendQueue) offerItem(w *write, lane laneID, most int) bool {
 		l.n.cfg.UplinkWaited(l.n.now.Sub(o.queuedAt))
 	}
 	c.pushBack.noteRelease(o)
+	q.notePiece(o)
 	q.pop(lane)
 	return true
 }

@@ -10,6 +10,8 @@ import (
 
 // sendQueue is what a channel has ready to send, in one lane for each priority.
 type sendQueue struct {
+	// begun are the versions whose first piece has been sent, and not yet their last.
+	begun []item.ID
 	channel *channel
 	lanes   [laneCount][]*outgoing
 	// laden is set while it has a front, and so waits for a turn.

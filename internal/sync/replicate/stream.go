@@ -131,3 +131,18 @@ func sizeOfPiece(p *protocol.Piece) int {
 	}
 	return len(p.ID) + len(p.Payload)
 }
+
+// notePiece follows the sending of an item, or of a piece of one.
+func (q *sendQueue) notePiece(o *outgoing) {
+	if p, ok := o.message.(*protocol.Piece); ok && !p.More {
+		q.begun = remove(q.begun, p.ID)
+	} else if ok && p.From == 0 {
+		q.begun = append(q.begun[max(0, len(q.begun)+1-maxStreams):], p.ID)
+	}
+}
+
+// lacksFirstPiece reports whether a queued piece would be of no use, since the first of its version was dropped.
+func (q *sendQueue) lacksFirstPiece(o *outgoing) bool {
+	p, ok := o.message.(*protocol.Piece)
+	return ok && p.From > 0 && !slices.Contains(q.begun, p.ID)
+}
