@@ -60,6 +60,8 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Proofs raise the uplink's estimate, and long readings lower it](estimate.md) | p99 delivered in a run's first 15 s fell from 2,647 ms to between 536 and 891 |
 | [A pace below the capacity](pace.md) | With six backlogs, the last hop of a live write is 15 to 41 ms late at p99, against over 250 |
 | [Other hosts and relays carry for a busy host](carriers.md) | A write reaches 90 readers in 203 ms, against 423 from one host, with no more stored copies |
+| [Pieces, and a cache on each relay](delivery.md) | In the simulation the median fell from 177 to 151 ms, and a heal's p90 from 21.9 to 8.9 s |
+| [Readers move between relays a few at a time](steering.md) | p99 delivered from a cold start fell from 10.1 to 2.1 s |
 | [A shorter retransmission timer](packet-loss.md) | With 1% loss, p99 of a write on one hop fell from 258 to 160 ms |
 | [Ask again only after two measured round trips](overload.md) | 920 failed writes at four times the peak rate, against 14,800 |
 

@@ -82,9 +82,9 @@ func (s *story) missWrites(count int) (away []*peer, missed []*write) {
 }
 
 func TestABacklogThatManyReadersShareGoesByTheirRelays(t *testing.T) {
-	w, s := newStory(t, 60, 12)
+	w, s := tellStory(newWorld(t, 1), 3, 130, 12) // So many that no host carries for another.
 	s.capLinks(mbit(100))
-	away, missed := s.missWrites(40)
+	away, missed := s.missWrites(20)
 	sent := map[*peer]int{}
 	w.onSend, w.net.withhold = nil, func(from *end, frame []byte) bool {
 		if len(frame) > 50_000 {
@@ -96,8 +96,8 @@ func TestABacklogThatManyReadersShareGoesByTheirRelays(t *testing.T) {
 		p.start()
 	}
 	w.within(3*time.Second, "all have caught up", storedBy(missed, away...))
-	s.copies = sent // The other two hosts carry too.
-	if needed := len(away) * len(missed); s.sentBy(s.relays) < needed/3 || copiesOf(missed, away...) > needed*11/10 {
+	s.copies = sent
+	if needed := len(away) * len(missed); s.sentBy(s.relays) < needed/2 || copiesOf(missed, away...) > needed*11/10 {
 		t.Errorf("of %d copies, the hosts sent %d and the relays %d", needed, s.sentBy(s.hosts), s.sentBy(s.relays))
 	}
 }
