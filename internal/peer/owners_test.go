@@ -252,7 +252,8 @@ func TestTrusteesPassASourcesSpaceOnAndNobodysKeyIsSeen(t *testing.T) {
 	heir.AwaitText("tips:more", "a second tip")
 	rita.Start()
 	until(t, "Rita's alias to be out", func() bool {
-		_, err := rita.Stat(ctx, testnet.Doc("tips:tip"))
+		// By its ID: she loses the space's name with the space, which may be before she has read it since her start.
+		_, err := rita.Stat(ctx, testnet.Doc(taken.Space+":tip"))
 		return client.CodeOf(err) == client.CodeForbidden
 	})
 	if holds(t, rita.Peer, later.Blobs[0]) {
