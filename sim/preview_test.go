@@ -10,6 +10,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
+	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
@@ -426,4 +427,75 @@ func TestAStoredPreviewLeavesTheDiskWithItsDocumentOrItsScope(t *testing.T) {
 	w.must(a.remove(a.owner, a.newcomer, a.root))
 	w.net.heal()
 	w.within(time.Minute, "the rest leaves its disk", func() bool { return !a.hasOnDisk(a.latest["doc4"]) })
+}
+
+// Such a reader gets live writes from its carrier, and can store only those whose history is here.
+func TestAPreviewKeepsUpOnAReaderThatUsesACarrier(t *testing.T) {
+	slow.Test(t)
+	w, s := newStory(t, 40, 6)
+	writer, late := s.readers[0], s.readers[1:]
+	rewrite := func(path string) *write {
+		wr, err := s.tryWrite(writer, s.root, path, 600)
+		w.must(err)
+		return wr
+	}
+	base := rewrite("forked")
+	s.breaks()
+	for _, p := range late {
+		p.node.Commit()
+		p.crash()
+		p.downlink.rate = mbit(1)
+	}
+	for range 2500 {
+		rewrite("long")
+		w.run(time.Millisecond)
+	}
+	rewrite("forked")
+	rewrite("forked")
+	w.run(2 * time.Second)
+
+	carried := map[*peer]bool{}
+	w.onSend = func(from, _ *peer, m protocol.Message) {
+		if m, ok := m.(*protocol.FeedFrom); ok {
+			carried[from] = m.Carrier != identity.DeviceID{}
+		}
+	}
+	for _, host := range s.hosts {
+		host.restartWith(mbit(1))
+	}
+	for _, p := range late {
+		p.start()
+	}
+	listed := func(p *peer) bool { return p.node.Freshness(s.id, s.root).State == freshness.Listed }
+	shows := func(p *peer, wr *write) bool {
+		doc, _ := p.node.Latest.Document(s.id, wr.entry.Resource)
+		return slices.Contains(doc.Heads, wr.entry.Version)
+	}
+	var reader *peer
+	w.within(10*time.Second, "a reader with a preview uses a carrier", func() bool {
+		if i := slices.IndexFunc(late, func(p *peer) bool { return carried[p] && listed(p) }); i >= 0 {
+			reader = late[i]
+		}
+		return reader != nil
+	})
+	w.run(time.Second)
+	edit := rewrite("long")
+	w.within(stalenessBound, "an edit shows", func() bool { return shows(reader, edit) })
+	if reader.has(s.id, edit.entry.Version) {
+		t.Fatal("the edit showed only once its history had come")
+	}
+
+	w.net.withhold = func(from *end, frame []byte) bool { // The carrier is quicker than the host.
+		_, describes := decoded[*protocol.Preview](frame)
+		return describes && from.other.owner == reader
+	}
+	fork, err := s.rename(writer, base, "renamed")
+	w.must(err)
+	w.within(5*time.Second, "the reader stores a concurrent edit", func() bool { return reader.has(s.id, fork.entry.Version) })
+	if doc, _ := reader.node.Latest.Document(s.id, fork.entry.Resource); !shows(reader, fork) && (len(doc.Heads) > 0 || listed(reader)) {
+		t.Error("it answers for the document without a version that it has stored")
+	}
+	if !carried[reader] || !reader.node.Freshness(s.id, s.root).HistoryToCome {
+		t.Error("the preview or the carrier is gone, so the test shows nothing")
+	}
 }

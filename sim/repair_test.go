@@ -93,9 +93,9 @@ func TestHostThatReadsAgainListsWhatCameMeanwhile(t *testing.T) {
 	w, n := newNewsroom(t, 1)
 	host := n.hosts[0]
 	list := func() int {
-		entries, err := host.vault.ListUnder(vault.Scope{Space: n.id, ID: n.root}, "meanwhile")
+		listing, err := host.vault.ListUnder(vault.Scope{Space: n.id, ID: n.root}, "meanwhile")
 		w.must(err)
-		return len(entries)
+		return len(listing.Entries)
 	}
 	w.must(n.grant(n.owner, host, n.root, authority.Read))
 	w.run(2 * time.Second)

@@ -3,6 +3,7 @@ package documents
 
 import (
 	"cmp"
+	"context"
 	"io/fs"
 	"math"
 	"slices"
@@ -23,6 +24,7 @@ import (
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
@@ -93,8 +95,25 @@ func (s *Service) ListPage(scope string, opts schema.ListOptions, after string, 
 	return docs, nil
 }
 
+// listUnlocked lists the live documents. One may have become locked since the wait for keys, and would then be missing or old.
+func (s *Service) listUnlocked(in vault.Scope, opts schema.ListOptions) ([]vault.Entry, error) {
+	ctx, cancel := context.WithTimeout(s.Life.Ctx, arrival.JoinWait)
+	defer cancel()
+	for {
+		looked := time.Now()
+		listing, err := s.Vault.ListUnder(in, opts.Prefix)
+		if err != nil || listing.Locked == 0 || opts.Partial {
+			return listing.Entries, err
+		} else if err := s.Finder.AwaitKeys(in); err != nil {
+			return nil, err
+		} else if lifetime.Pause(ctx, looked) != nil {
+			return nil, s.Names.Arrival.ErrBehind(in.Space, freshness.Fetching)
+		}
+	}
+}
+
 func (s *Service) listWhole(in vault.Scope, opts schema.ListOptions) ([]vault.Entry, error) {
-	entries, err := s.Vault.ListUnder(in, opts.Prefix)
+	entries, err := s.listUnlocked(in, opts)
 	var deleted, setAside []vault.Entry
 	if err == nil && opts.Deleted {
 		deleted, err = s.Vault.ListDeleted(in)

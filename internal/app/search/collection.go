@@ -89,10 +89,11 @@ func (c *collection) open(in vault.Scope, library Library) error {
 		c.retry(sh)
 		return nil
 	}
-	entries, err := library.Vault.ListUnder(in, "")
+	listing, err := library.Vault.ListUnder(in, "")
 	if err != nil {
 		return err
 	}
+	entries := listing.Entries
 	if c.shelves == nil {
 		c.shelves = map[vault.Scope]*shelf{}
 	}

@@ -172,12 +172,12 @@ func (v *Vault) List(in Scope) (Listing, error) {
 	return s.list(v.node.Latest.Documents(in.Space, in.ID), nil), nil
 }
 
-// ListUnder returns the entries of List whose paths start with prefix. As a rule
-// the path index knows them: it then opens no version, and leaves Parents out.
-func (v *Vault) ListUnder(in Scope, prefix string) ([]Entry, error) {
+// ListUnder is List for the paths that start with prefix. As a rule the path
+// index knows them: it then opens no version, and leaves Parents out.
+func (v *Vault) ListUnder(in Scope, prefix string) (Listing, error) {
 	s, err := v.scope(in)
 	if err != nil {
-		return nil, err
+		return Listing{}, err
 	}
 	var found []item.ResourceID
 	all := prefix == ""
@@ -207,7 +207,9 @@ func (v *Vault) ListUnder(in Scope, prefix string) ([]Entry, error) {
 			indexed[i] = x.slots[docs[i].Resource]
 		}
 	})
-	return slices.DeleteFunc(s.list(docs, indexed).Entries, func(e Entry) bool { return !strings.HasPrefix(e.Path, prefix) }), nil
+	listing := s.list(docs, indexed)
+	listing.Entries = slices.DeleteFunc(listing.Entries, func(e Entry) bool { return !strings.HasPrefix(e.Path, prefix) })
+	return listing, nil
 }
 
 // describes reports whether the slot is of the version that show would pick.

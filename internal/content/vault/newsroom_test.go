@@ -289,7 +289,7 @@ func (m *member) paths(in Scope) (paths []string) {
 	// Whatever a test has done to a scope, listing by prefix must agree with the whole list.
 	for _, path := range paths[:min(len(paths), 8)] {
 		for _, prefix := range []string{"", path[:1], path} {
-			got := ok(m.ListUnder(in, prefix))
+			got := ok(m.ListUnder(in, prefix)).Entries
 			for i := range got {
 				got[i].Parents = nil
 			}

@@ -95,7 +95,6 @@ func (s *space) publish(it *item.Item, blobs []byte, bulk bool) error {
 	if err != nil {
 		return err
 	}
-	s.previews.noteOwn(e)
 	if it.Kind == item.Version && m.Flags == protocol.Live {
 		s.n.disk.wantSync()
 		s.outbox.hedgeLater(e)
@@ -175,6 +174,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 				s.reroute()
 			}
 		}
+		s.previews.noteStored(e, m.Flags&protocol.Live != 0)
 		s.loader.unstrand(it)
 		s.parked.arrived(e.id)
 	}

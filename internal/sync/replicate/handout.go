@@ -38,7 +38,8 @@ func (fd *feed) onReadersFeed(using identity.DeviceID) {
 	c.space.steering.lookIn(gatherAnswers)
 	if carrier := fd.carrier(); carrier != nil {
 		c.queue.drop(func(o *outgoing) bool { // What has yet to reach the carrier will come that way.
-			twice := o.pushed && o.entry != nil && o.entry.kind.Carried() && len(c.hints.list) < protocol.MaxIDs && carrier.queue.carries(o.entry)
+			twice := o.pushed && o.entry != nil && o.entry.kind.Carried() && len(c.hints.list) < protocol.MaxIDs && carrier.queue.carries(o.entry) &&
+				c.backlog.previewOf(o.entry.scope) == nil // A reader with a preview ignores hints.
 			if twice {
 				c.hints.add(o.entry, o.flags, false)
 			}

@@ -36,6 +36,8 @@ type previewed struct {
 	copies shownCopies
 	// doubted are the documents that cannot be shown until their history has come.
 	doubted map[item.ResourceID]bool
+	// unnamed are versions that have been stored live since it began, and that it has yet to name as heads.
+	unnamed map[item.ID]bool
 	// What has been asked for, and has yet to come.
 	askedHistory map[item.ResourceID]bool
 	askedAhead   map[item.ID]bool
@@ -183,6 +185,9 @@ func (ps *previews) take(c *channel, m *protocol.Item) error {
 func (p *previewed) judge(d protocol.Previewed) {
 	s := p.scope.s
 	delete(p.doubted, d.Resource)
+	for _, id := range d.Heads {
+		delete(p.unnamed, id)
+	}
 	if d.Whole {
 		full := len(p.askedHistory) == maxAskedHistories
 		if delete(p.askedHistory, d.Resource); full {
@@ -199,7 +204,7 @@ func (p *previewed) judge(d protocol.Previewed) {
 				s.n.emit(Event{Kind: ItemAdded, Space: s.id, Scope: it.Scope, Item: it, Resource: it.Resource, Early: true})
 			}
 		}
-		if p.doubtIfOwn(d.Resource); !p.doubted[d.Resource] && !p.storeShown(d.Resource) {
+		if p.doubtIfAhead(d.Resource); !p.doubted[d.Resource] && !p.storeShown(d.Resource) {
 			p.doubt(d.Resource)
 		}
 	}
@@ -217,10 +222,15 @@ func (p *previewed) supports(it *item.Item) bool {
 	return it.Kind == item.Version && (head.speaks() || slices.ContainsFunc(sc.erasures.vouchers[it.ID], (*entry).speaks))
 }
 
-// doubtIfOwn deals with a document that this device wrote last, as far as it knows. The host may not have heard of that.
-func (p *previewed) doubtIfOwn(resource item.ResourceID) {
+// doubtIfAhead deals with a document that has a head here of which the host may not have heard: this device's own, one from
+// another device, or a live write. Only the history tells whether the previewed heads build on that, or would hide it.
+func (p *previewed) doubtIfAhead(resource item.ResourceID) {
 	held := p.scope.s.documents[resource]
-	if d, named := p.Document(resource); named && held != nil && !p.indexed(d) && slices.ContainsFunc(held.heads, (*entry).own) {
+	d, named := p.Document(resource)
+	ahead := func(e *entry) bool {
+		return e.own() || p.fed() && (e.direct || p.unnamed[e.id]) && !slices.Contains(d.Heads, e.id)
+	}
+	if named && held != nil && !p.indexed(d) && slices.ContainsFunc(held.heads, ahead) {
 		p.doubt(resource)
 	}
 }
@@ -323,10 +333,17 @@ func (p *previewed) erase(held *document) {
 	}
 }
 
-// noteOwn follows a write of this device's.
-func (ps *previews) noteOwn(e *entry) {
-	if p := ps.of(e.scope); p != nil && e.kind == item.Version {
-		p.doubtIfOwn(e.doc.id)
+// noteStored follows an item's entry into the index.
+func (ps *previews) noteStored(e *entry, live bool) {
+	p := ps.of(e.scope)
+	if p == nil || e.kind != item.Version {
+		return
+	}
+	if d, _ := p.Document(e.doc.id); live && !slices.Contains(d.Heads, e.id) {
+		put(&p.unnamed, e.id, true)
+	}
+	if live || e.own() || e.direct {
+		p.doubtIfAhead(e.doc.id)
 	}
 }
 

@@ -48,14 +48,14 @@ func (c *channel) wayOf(m *protocol.Item, from *channel) way {
 		return needless
 	case feeds:
 		return byPush
+	case c.mode == protocol.Full && c.backlog.previewOf(sc) != nil: // A carrier's copy is of no use without its history.
+		return byPreview
 	case s.host && goesByFeed(m) && c.feed.isReader() && c.feed.feeding.using != nobody && len(c.hints.list) < protocol.MaxIDs:
 		return byHint
 	case c.mode != protocol.Full && !onHosts:
 		return byUrgentHint
 	case c.mode != protocol.Full:
 		return byHint
-	case c.backlog.previewOf(sc) != nil:
-		return byPreview
 	case m.Flags&protocol.Repair != 0 && (c.host || !addressed) && !c.lacksRepairs(sc):
 		return byComparison
 	case onHosts && c.host:
