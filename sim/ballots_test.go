@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
 
@@ -162,4 +163,67 @@ func TestAHostThatWasDismissedAndIsBackIsNoWitnessAgainstAnEarlierVote(t *testin
 	if !late.setAsideOn(n.owner) {
 		t.Error("it is not set aside")
 	}
+}
+
+func TestAHostThatIsBackIsNotBelievedAboutTheTimeOfItsDismissal(t *testing.T) {
+	w, n := newBureau(t, 2)
+	senior, others := n.bySeniority()
+	away := others[0]
+	w.net.split(away, n.ada)
+	away.restart()
+	senior.resetClock(time.Minute)
+	w.run(10 * time.Second)
+	w.must(n.remove(n.owner, n.ada, n.root))
+	n.cut(away)
+	w.run(5 * time.Second)
+	late := n.edit()
+	senior.resetClock(0)
+	w.must(n.grant(n.owner, away, n.root, authority.Hold))
+	w.net.heal()
+	w.run(time.Minute)
+	if !late.setAsideOn(n.owner) {
+		t.Error("it is not set aside")
+	}
+}
+
+func TestDriftThatAHostHasNotSeenMakesNoLateEditEarly(t *testing.T) {
+	w, n := newBureau(t, 3)
+	n.hosts[0].drift = -0.02
+	n.hosts[0].resetClock(0)
+	w.run(time.Second)
+	w.net.split(n.hosts[0], n.ada)
+	w.run(100 * time.Second)
+	n.cut(n.ada)
+	w.run(500 * time.Millisecond)
+	late := n.edit()
+	n.hosts[2].crash()
+	w.run(5 * time.Second)
+	w.net.heal()
+	w.run(time.Minute)
+	if !late.setAsideOn(n.owner) {
+		t.Error("it is not set aside")
+	}
+}
+
+func TestErasingAVouchedVersionLeavesTheOneBeforeItVouchedFor(t *testing.T) {
+	d := newDesk(t, 3)
+	w := d.w
+	w.run(20 * time.Second)
+	w.net.split(d.hosts[0], d.ann, d.admin)
+	w.run(10 * time.Second)
+	first := d.story(d.ann, 2000)
+	second := d.edited(d.ann, first)
+	w.within(20*time.Second, "it is saved", second.savedAndReaches(d.admin))
+	w.net.split(d.admin)
+	d.erase(d.admin, second, false)
+	w.run(time.Second)
+	w.must(d.remove(d.owner, d.ann, d.root))
+	w.run(5 * time.Second)
+	w.net.heal()
+	w.net.split(d.admin)
+	w.within(time.Minute, "the hosts vouch for the second", func() bool { return second.currentOn(d.owner) })
+	w.net.heal()
+	w.within(time.Minute, "a host has the erasure", func() bool { return len(d.hosts[1].node.Reader.Items(d.id, d.root, item.Erasure)) > 0 })
+	d.admin.crash()
+	w.within(time.Minute, "the first is the document", func() bool { return first.currentOn(d.owner) })
 }

@@ -153,7 +153,7 @@ func (r *schedule) margin(s saver, hosts []identity.DeviceID) time.Duration {
 	var unseen time.Duration
 	for host, c := range s.compared {
 		age := s.at.Sub(c.last)
-		if unseen, gone = max(unseen, drift(age)), gone || isGone(host); s.disks > 0 { // Only the author has the date.
+		if unseen, gone = max(unseen, drift(age)), gone || isGone(host); s.community || s.disks > 0 { // No claim of its own checks the date.
 			unseen = max(unseen, drift(age)+time.Duration(float64(age)*min(1.0/15, float64(roundTrip)/float64(c.last.Sub(c.first)+1))))
 		}
 	}

@@ -55,7 +55,11 @@ func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error
 		return err
 	}
 	as.settle()
-	a, how := arrival{id: it.ID, now: n.now, clock: n.clock(), date: s.date(n.clock(), (*clocks.Comparison).Latest)}, datedOnHost
+	latest := (*clocks.Comparison).Latest // A device's own claim checks its date.
+	if s.host {
+		latest = (*clocks.Comparison).LatestAtWorst
+	}
+	a, how := arrival{id: it.ID, now: n.now, clock: n.clock(), date: s.date(n.clock(), latest)}, datedOnHost
 	if st.direct {
 		how = datedOnDevice
 	}

@@ -393,6 +393,7 @@ func (o *order) condemn() {
 		uncovered := latestOf(slices.Clone(heads), func(*entry) bool { return false }, func(e *entry) bool { return !o.doc.erasedID(e.id) })
 		sc.remove(docs)
 		sc.vouch(slices.DeleteFunc(uncovered, func(e *entry) bool { return e.supported })) // A departed writer's text becomes current again.
+		sc.vouchAgain(docs)
 	}
 	kind := ItemsErased
 	if o.Extent == item.Thinned {

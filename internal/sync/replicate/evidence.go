@@ -240,7 +240,7 @@ func (ev *evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 				ballots[e.signer] = e.scope.ballotsAgainst(e.signer)
 			}
 			verdict := clocks.NotBefore
-			if len(ballots[e.signer]) > 0 && e.scope.believes(r.signer) {
+			if len(ballots[e.signer]) > 0 && e.scope.believes(r.signer, e.signer) {
 				verdict = clocks.Before
 			}
 			for _, ballot := range ballots[e.signer] {
@@ -298,7 +298,7 @@ func (s *space) firstVotes(cut authority.RecordID, hosts []identity.DeviceID) []
 	byOther := func(v *votes.Vote) bool { return !slices.Contains(hosts, v.Voter) }
 	sure, all := slices.DeleteFunc(book.SurelyFirstFor(s.graph, cut), byOther), slices.DeleteFunc(book.FirstFor(s.graph, cut), byOther)
 	unheard := func(host identity.DeviceID) bool {
-		return !slices.ContainsFunc(all, func(v *votes.Vote) bool { return v.Voter == host && book.Through(host) >= v.Serial })
+		return !slices.ContainsFunc(all, func(v *votes.Vote) bool { return v.Voter == host && book.HasAllBefore(v) })
 	}
 	if len(sure) == 0 || slices.ContainsFunc(hosts, unheard) {
 		return sure
@@ -306,8 +306,11 @@ func (s *space) firstVotes(cut authority.RecordID, hosts []identity.DeviceID) []
 	return all
 }
 
-// believes reports whether a device's dates count in the scope: whether it could vouch there itself.
-func (sc *scope) believes(device identity.DeviceID) bool {
+// believes reports whether a device's dates count for what a signer wrote in the scope: whether it could vouch there itself.
+// A host that has been dismissed since the signer's removal may not have been asked about that, even if it is a host again.
+func (sc *scope) believes(device identity.DeviceID, about *signer) bool {
 	s := sc.s
-	return s.graph.IsHost(device) && !s.pending.doubts(device) || s.graph.DeviceLevel(device, sc.id) >= authority.Write
+	dismissedSince := func(cut authority.RecordID) bool { return s.voting.past.dismissedSince(s.graph, device, cut) }
+	return s.graph.DeviceLevel(device, sc.id) >= authority.Write ||
+		s.graph.IsHost(device) && !s.pending.doubts(device) && !slices.ContainsFunc(s.graph.CutsEnding(about.device, sc.id, about.grants), dismissedSince)
 }

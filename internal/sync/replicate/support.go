@@ -326,6 +326,14 @@ func (sc *scope) latestVersions() func(*entry) bool {
 	return func(e *entry) bool { return counted[e] }
 }
 
+// vouchAgain follows an erasure in some documents. A vouch names only the latest version, which may be the one that is gone.
+func (sc *scope) vouchAgain(docs []*document) {
+	if s := sc.s; slices.ContainsFunc(docs, func(d *document) bool { return d.setAside > 0 }) {
+		sc.owesVouches, s.recounts.at = true, s.wakeIn(recountAfter)
+		s.evidence.reconsider()
+	}
+}
+
 // resumeVouching follows a start. The last run may have ended before it could vouch.
 func (s *space) resumeVouching() {
 	s.arrivals.resume()

@@ -46,6 +46,18 @@ func (h *hostHistory) note(g *authority.Graph, r *authority.Record) (change fres
 	return change
 }
 
+// dismissedSince reports whether a host was dismissed by a record that another had not seen.
+func (h *hostHistory) dismissedSince(g *authority.Graph, host identity.DeviceID, id authority.RecordID) bool {
+	after := h.hosts
+	for _, t := range slices.Backward(h.terms) {
+		if slices.Contains(t.Hosts, host) && !slices.Contains(after, host) && !g.Covers([]authority.RecordID{id}, t.EndedBy) {
+			return true
+		}
+		after = t.Hosts
+	}
+	return false
+}
+
 // note follows the addition of a record, and returns what it did to the hosts.
 func (vo *voting) note(r *authority.Record) freshness.Change {
 	change := vo.past.note(vo.space.graph, r)

@@ -79,6 +79,18 @@ func (b *Book) Through(voter identity.DeviceID) (serial uint64) {
 	return serial
 }
 
+// HasAllBefore reports whether every earlier vote of the same voter is here, but for those that went with a store that it has lost.
+func (b *Book) HasAllBefore(v *Vote) bool {
+	list := b.byVoter[v.Voter]
+	i, _ := slices.BinarySearchFunc(list, v.Serial, bySerial)
+	for ; list[i].Disk == list[len(list)-1].Disk && list[i].Follows != 0; i-- {
+		if i == 0 || list[i-1].Serial < list[i].Follows {
+			return false
+		}
+	}
+	return true
+}
+
 // After returns the votes that follow a mark, in order. The caller must not change it.
 func (b *Book) After(m Mark) []*Vote {
 	list := b.byVoter[m.Voter]
