@@ -178,7 +178,7 @@ func TestASourcesSpaceLetsItsHostsChooseOnlyPeersThatItsOwnerDid(t *testing.T) {
 	}
 }
 
-func TestASpaceFromBeforePoliciesGetsOneAndShedsItsExtraHosts(t *testing.T) {
+func TestASpaceFromBeforePoliciesShedsItsExtraHostsOnlyWhenAsked(t *testing.T) {
 	t.Parallel()
 	ctx, peers := t.Context(), eagerCommunity(t, 5, time.Hour)
 	ana := testnet.Device(t, "Ana", peers...)
@@ -188,6 +188,16 @@ func TestASpaceFromBeforePoliciesGetsOneAndShedsItsExtraHosts(t *testing.T) {
 	}
 	ana.Write("old:a", "text", client.Replicated)
 	ana.Write("named:a", "text", client.Replicated)
+	var policy authority.Policy
+	until(t, "the space to have a policy", func() bool {
+		ana.Running.ReviewHosts(ctx)
+		_ = ana.Running.Hosting.Node.Graph(must(authority.ParseSpaceID(old.Space))(t), func(g *authority.Graph) { policy = g.Policy() })
+		return policy.InForce()
+	})
+	if len(policy.Replaceable) > 0 {
+		t.Errorf("%d hosts that were named may be replaced", len(policy.Replaceable))
+	}
+	must(ana.AutoHosts(ctx, "old"))(t)
 	until(t, "the space to have three hosts", func() bool {
 		ana.Running.ReviewHosts(ctx)
 		return len(must(ana.Hosts(ctx, "old"))(t)) == 3

@@ -354,7 +354,11 @@ func (s *Service) Auto(ctx context.Context, req schema.ScopeRequest) ([]schema.H
 	if err != nil {
 		return nil, err
 	}
-	if err := s.place(ctx, space, s.dismissalsSoFar(space)); err != nil {
+	var present []identity.DeviceID
+	if err := s.Node.Graph(space, func(g *authority.Graph) { present = g.Hosts() }); err != nil {
+		return nil, err
+	}
+	if err := s.place(ctx, space, s.dismissalsSoFar(space), present); err != nil {
 		return nil, err
 	}
 	hosts, err := s.describeHosts(space)

@@ -159,7 +159,11 @@ func (s *Service) tend(ctx context.Context, status replicate.SpaceStatus, known 
 		return err
 	}
 	if !hadPolicy || hosts < authority.MinApprovals {
-		return s.place(ctx, status.Space, known)
+		chosen, err := s.chosenHosts(status.Space)
+		if err != nil {
+			return err
+		}
+		return s.place(ctx, status.Space, known, chosen)
 	}
 	return s.Ledger.Change(status.Space, func(g *authority.Graph) ([]*authority.Record, error) {
 		if policy = g.Policy(); !policy.InForce() || policy.Hosts >= s.WantedHosts() && (len(policy.Among) == 0 || s.hasSpare(g, policy)) {
@@ -169,8 +173,8 @@ func (s *Service) tend(ctx context.Context, status replicate.SpaceStatus, known 
 	})
 }
 
-// place adds the hosts that a space lacks, and lets them all replace each other.
-func (s *Service) place(ctx context.Context, space authority.SpaceID, known dismissals) error {
+// place adds the hosts that a space lacks, and lets the hosts replace those and the chosen ones.
+func (s *Service) place(ctx context.Context, space authority.SpaceID, known dismissals, chosen []identity.DeviceID) error {
 	var (
 		owners       []identity.PersonID
 		hosts, tried []identity.DeviceID
@@ -184,9 +188,13 @@ func (s *Service) place(ctx context.Context, space authority.SpaceID, known dism
 	if lacking := s.WantedHosts() - len(hosts); lacking > 0 {
 		for _, card := range s.FindHosts(ctx, space, owners, lacking, tried) {
 			changes = append(changes, func(g *authority.Graph) ([]*authority.Record, error) { return s.HostRecords(g, card) })
+			for _, chain := range card.Live() {
+				chosen = append(chosen, chain.Device())
+			}
 		}
 	}
-	for _, change := range append(changes, s.PolicyRecords) {
+	policy := func(g *authority.Graph) ([]*authority.Record, error) { return s.policyRecordsFor(g, chosen) }
+	for _, change := range append(changes, policy) {
 		if err := s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
 			if err := known.unchangedIn(g); err != nil {
 				return nil, err

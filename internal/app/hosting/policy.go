@@ -13,14 +13,19 @@ import (
 
 // PolicyRecords returns what lets all of a space's present hosts replace each other: nothing if it has none, or if they may.
 func (s *Service) PolicyRecords(g *authority.Graph) ([]*authority.Record, error) {
+	return s.policyRecordsFor(g, g.Hosts())
+}
+
+// policyRecordsFor returns what lets a space's hosts replace the chosen ones among them, and no others.
+func (s *Service) policyRecordsFor(g *authority.Graph, chosen []identity.DeviceID) ([]*authority.Record, error) {
+	if len(g.Hosts()) == 0 {
+		return nil, nil
+	}
 	var replaceable []authority.RecordID
-	for _, grant := range records.HoldGrants(g, g.Hosts()) {
+	for _, grant := range records.HoldGrants(g, chosen) {
 		if grant.EndedBy == nil && !grant.Relay {
 			replaceable = append(replaceable, grant.ID)
 		}
-	}
-	if len(replaceable) == 0 {
-		return nil, nil
 	}
 	return s.grantPolicy(g, replaceable)
 }
