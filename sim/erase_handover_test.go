@@ -53,3 +53,23 @@ func TestAWriteOnAnErasedBaseIsWholeWhenItsAuthorIsLetBackIn(t *testing.T) {
 	d.mustKeep(apart)
 	d.mustBeGone(traces)
 }
+
+func TestDismissedHostsHandOverTheErasureThatTheirVersionsPassOver(t *testing.T) {
+	d := newDesk(t, 3)
+	d.converge(10 * time.Second)
+	d.w.net.split(d.ann, d.hosts[1], d.hosts[2])
+	d.w.run(time.Minute) // Their connections end, so nothing crosses late.
+	first := d.story(d.ann, 3000)
+	saved := d.edited(d.ann, first)
+	d.w.within(30*time.Second, "the edit is saved", saved.isSaved)
+	d.w.within(30*time.Second, "the erasure is confirmed", d.erase(d.ann, first, false).isConfirmed)
+	d.w.run(5 * time.Second)
+	for _, p := range []*peer{d.ann, d.hosts[1], d.hosts[2]} {
+		d.w.must(d.remove(d.owner, p, d.root))
+	}
+	d.w.run(5 * time.Second)
+	d.w.net.heal()
+	d.w.run(time.Minute)
+	d.converge(60 * time.Second)
+	d.w.must(saved.readBy(d.owner))
+}

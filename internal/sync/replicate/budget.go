@@ -243,6 +243,10 @@ func (b *Budget) evict(docs []*document, excess int64) {
 func (e *entry) dropBlobs() {
 	s := e.scope.s
 	e.hold(bare, 0)
+	for _, c := range s.channels {
+		c.receipts.withdraw(e.doc)
+		c.queue.dropPieces(e.id)
+	}
 	s.n.audit(Audit{Kind: AuditEvicted, Space: s.id, Scope: e.scope.id, ID: e.id})
 }
 

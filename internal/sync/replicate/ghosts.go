@@ -324,8 +324,9 @@ func (sc *scope) removeIf(docs []*document, unwanted func(*entry) bool) {
 	})
 	for _, c := range s.channels {
 		c.queue.drop(func(o *outgoing) bool {
-			if o.unfinished() { // Only the last piece has the entry.
-				return slices.ContainsFunc(sc.erasures.limbo, func(e *entry) bool { return e.id == o.id() })
+			if o.unfinished() { // Only the last piece has the entry, and a host passes the others on before it has one.
+				return o.item().Scope == sc.id && sc.condemns(o.item()) ||
+					slices.ContainsFunc(sc.erasures.limbo, func(e *entry) bool { return e.id == o.id() })
 			}
 			return o.entry != nil && o.entry.erased && !o.remnant
 		})

@@ -224,12 +224,40 @@ func (sc *scope) unconfirmed() (list []*entry) {
 		}
 	}
 	sc.recall(slices.DeleteFunc(slices.Clone(sc.documents), func(d *document) bool { return !lacked[d] }))
-	for _, e := range sc.entries {
-		if len(lacked) == 0 || len(list) == confirmsPerRound {
-			break
-		}
-		if _, seen := h.first[e]; !seen && !e.damaged && !e.bare() && (e.kind == item.Epoch || lacked[e.doc]) {
+	if len(lacked) == 0 {
+		return nil
+	}
+	offer := func(e *entry) {
+		if _, seen := h.first[e]; !seen && !e.damaged && !e.bare() && len(list) < confirmsPerRound {
 			list = append(list, e)
+		}
+	}
+	for _, e := range sc.erasuresOf(lacked) {
+		offer(e)
+	}
+	for _, e := range sc.entries {
+		if e.kind == item.Epoch || lacked[e.doc] {
+			offer(e)
+		}
+	}
+	return list
+}
+
+// erasuresOf returns the orders that have taken items from some documents here, and the hosts' reports of them.
+// A holder that has never heard of those would wait for the items, and place nothing that builds on them.
+func (sc *scope) erasuresOf(docs map[*document]bool) (list []*entry) {
+	reports := map[*entry]bool{}
+	for _, d := range sc.documents {
+		for _, o := range d.orders {
+			if !docs[d] || len(o.Targets) == 0 || o.stage < enacted && o.stage != linking {
+				continue
+			}
+			list = append(list, o.entry)
+			for _, report := range o.reports() {
+				if byHostEver(report) && !reports[report] {
+					list, reports[report] = append(list, report), true
+				}
+			}
 		}
 	}
 	return list

@@ -11,7 +11,7 @@ import (
 // sendQueue is what a channel has ready to send, in one lane for each priority.
 type sendQueue struct {
 	// begun are the versions whose first piece has been sent, and not yet their last.
-	begun []item.ID
+	begun   []item.ID
 	channel *channel
 	lanes   [laneCount][]*outgoing
 	// laden is set while it has a front, and so waits for a turn.
@@ -182,4 +182,15 @@ func (q *sendQueue) drop(unwanted func(*outgoing) bool) (some bool) {
 		c.wake() // Its front may be gone.
 	}
 	return some
+}
+
+// dropPieces forgets what is left to send of a version that goes in pieces.
+func (q *sendQueue) dropPieces(id item.ID) {
+	if q.length(liveLane) == 0 {
+		return
+	}
+	q.drop(func(o *outgoing) bool {
+		p, ok := o.message.(*protocol.Piece)
+		return ok && p.ID == id
+	})
 }

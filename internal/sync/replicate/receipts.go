@@ -79,6 +79,21 @@ func (o owedReceipt) pay() {
 	c.sendWithin(o.wait, controlLane, &protocol.Receipt{Copies: o.copies, IDs: []item.ID{o.entry.id}})
 }
 
+// withdraw takes back the receipts for a document that have yet to leave, since it is no longer whole here.
+func (rs *receipts) withdraw(d *document) {
+	if rs.channel.queue.length(controlLane) == 0 {
+		return
+	}
+	rs.channel.queue.drop(func(o *outgoing) bool {
+		m, ok := o.message.(*protocol.Receipt)
+		if !ok || m.Copies&(protocol.Gone|protocol.Short) != 0 {
+			return false
+		}
+		m.IDs = slices.DeleteFunc(m.IDs, func(id item.ID) bool { return d.find(id) != nil })
+		return len(m.IDs) == 0
+	})
+}
+
 // sendDated goes ahead of a batch of receipts, with one signature for all the other end's own versions among them.
 func (rs *receipts) sendDated() {
 	c := rs.channel

@@ -74,6 +74,9 @@ func (ss *streams) find(id item.ID) int {
 // passOn queues a piece that is not the last for the peers that would be pushed its version. It ends before the blob at index next.
 func (ss *streams) passOn(p *protocol.Piece, next int, from *channel) {
 	s := ss.space
+	if !s.relaying && s.byScope[p.Item.Scope].condemns(p.Item) { // It is taken only for its blobs, as a remnant.
+		return
+	}
 	if p.From == 0 && ss.find(p.ID) < 0 && (s.relaying || s.host && !s.room.short() && from.shares(s.byScope[p.Item.Scope].main)) && s.entitled(p.Item) {
 		takers := slices.DeleteFunc(slices.Clone(s.channels), func(c *channel) bool {
 			return c.wayOf(headOf(p), from) != byPush || c.queue.length(liveLane) >= fewPieces
