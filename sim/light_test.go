@@ -60,13 +60,16 @@ func (p *peer) checkEviction(id item.ID) {
 	delete(p.reliedOn, id)
 }
 
-// checkAnnounced requires a device that has never had a budget to hold what a version adds before it calls that readable.
+// checkAnnounced requires a device to hold a version that it calls readable, and if it has never had a budget what that adds.
 func (p *peer) checkAnnounced(e vault.Event) {
 	if e.Kind != vault.Readable {
 		return
 	}
 	if p.announced[e.Version] = true; p.w.onReadable != nil {
 		p.w.onReadable(p, e.Version)
+	}
+	if !p.has(e.Scope.Space, e.Version) {
+		p.w.t.Fatalf("%s called %.6s readable, and does not have it", p, e.Version)
 	}
 	if it := p.w.items[e.Version]; it != nil && p.life == 1 && !p.hadBudget &&
 		slices.ContainsFunc(append([]item.ID{it.ID}, it.Needs...), func(id item.ID) bool {

@@ -161,7 +161,7 @@ func (s *scope) announce(a arrival, it *item.Item) {
 		if s.paths.placed.Load() && a.author != s.v.me && (it == nil || len(it.Parents) == 0) {
 			s.later(func(o *owed) { o.refresh = true })
 		}
-		if !s.v.node.Reader.Early(s.Space, a.id) {
+		if s.v.node.Reader.Arrived(s.Space, a.id) {
 			s.v.config.Observe(Event{Kind: Readable, Scope: s.Scope, Resource: a.resource, Version: a.id, Author: a.author})
 		}
 		return

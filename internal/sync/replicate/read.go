@@ -244,16 +244,13 @@ func (rd *Reader) Bare(space authority.SpaceID, id item.ID) bool {
 	return err == nil && e.bare()
 }
 
-// Early reports whether a version will be announced again: by BlobsAdded, or if it is only previewed by ItemAdded.
-func (rd *Reader) Early(space authority.SpaceID, id item.ID) bool {
+// Arrived reports whether a version is here, and no BlobsAdded is to follow. One that is erased or only previewed is not here.
+func (rd *Reader) Arrived(space authority.SpaceID, id item.ID) bool {
 	n := rd.node
 	n.lock()
 	defer n.unlock()
 	e, err := n.readable(space, id)
-	if s := n.spaces[space]; err != nil && s != nil {
-		return s.previews.item(id) != nil
-	}
-	return err == nil && e.early
+	return err == nil && !e.early
 }
 
 // Carrier returns the item that has a blob of a resource now, and the blob's position in it.
