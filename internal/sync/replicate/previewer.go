@@ -101,12 +101,26 @@ func (b *backlog) preview(f *shortfall) {
 		}
 	}
 	f.preview, f.large = &previewer{channel: b.channel, lacks: f, old: f.set.scope.oldKeysOf(b.channel.link.peer), owedSince: b.channel.link.n.now}, true
+	f.preview.takeOverHints()
+}
+
+// takeOverHints owes again the items that were left to a carrier and a hint, since a device heeds no hints during a preview.
+func (p *previewer) takeOverHints() {
+	hints := &p.channel.hints
+	hints.list = slices.DeleteFunc(hints.list, func(e *entry) bool {
+		left := e.set() == p.lacks.set && p.lacks.underWay[e]
+		if left {
+			p.lacks.addLate(e)
+		}
+		return left
+	})
 }
 
 // inherit follows a comparison that ended while the preview was under way, and may have found more keys missing.
 func (p *previewer) inherit(f *shortfall) {
 	p.lacks, f.preview, f.large = f, p, true
 	p.stage, p.nextKey, p.old = sendingKeys, 0, f.set.scope.oldKeysOf(p.channel.link.peer)
+	p.takeOverHints()
 }
 
 func (b *backlog) previewOf(sc *scope) *previewer {
