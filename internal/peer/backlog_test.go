@@ -47,7 +47,7 @@ func TestALongCatchUpGivesNoShortOrOldAnswer(t *testing.T) {
 			_, err := d.ben.Start().ReadAll(d.Context(), testnet.Doc("desk:story"), "")
 			d.wantBacklog(err)
 			must(d.ben.Can(d.Context(), "me", client.Write, "desk"))(d.T)
-			d.ben.Write("desk:own", "meanwhile", client.Local)
+			must(d.ben.Put(d.Context(), testnet.Doc("desk:own"), strings.NewReader("meanwhile"), client.WriteOptions{Wait: client.Local, Create: true}))(d.T)
 			lift()
 			if got := must(d.ben.ReadAll(d.Context(), testnet.Doc("desk:story"), ""))(d.T); string(got) != "newer" {
 				d.Errorf("it read %q", got)
