@@ -51,6 +51,12 @@ The simulation's schedules with a removed signer failed on 10 of the first 90 se
 - Two hosts confirmed a removal without meeting, each to its signer, so neither had the proof. The signer now carries the votes, for a cut that ends a right to cut.
 - A device that missed `host abandon` used to take the new host's word. Now the owner's signature is passed on like a vote.
 
+Three thousand seeds, with hosts that replace each other, found three more.
+
+- A dismissed host gets no more records. When the owner's removal of it crossed the hosts' own, its vote seemed to oppose all that the later hosts had confirmed. A vote cast out of office now counts only if all its heads have seen the removal.
+- A dismissed host that lost its disk got back only the past of its dismissal, and opposed what it had itself confirmed. Its votes now name no hosts.
+- Half of the hosts were enough to void a late change of hosts, but not the grant behind a new host's enrolment. A host with that grant in force confirmed no further host, and so never had a majority to count.
+
 ## Devices that have not heard of the lease
 
 No message can stop a device that is cut off and believes that the space has no hosts. So the only choice is not to say "confirmed". Waiting for every device would let one phone

@@ -33,19 +33,27 @@ type Electorate struct {
 	Unconfirmed []authority.RecordID
 }
 
+// awaits reports whether a record would change the hosts: by itself, or as the grant on which a new host's enrolment rests.
+func (e Electorate) awaits(g *authority.Graph, id authority.RecordID) bool {
+	return slices.ContainsFunc(e.Unconfirmed, func(change authority.RecordID) bool {
+		r := g.Record(change)
+		return change == id || r.Kind() == authority.KindDevice && r.Target() == id
+	})
+}
+
 // Term is a set of hosts, and the record that changed it.
 type Term struct {
 	Hosts   []identity.DeviceID
 	EndedBy authority.RecordID
 }
 
-// opposed reports whether a voter, in a vote that was cast among some hosts, had ender and not the record that it makes late.
-func (b *Book) opposed(voter identity.DeviceID, among []HostsDigest, g *authority.Graph, id, ender authority.RecordID) bool {
+// opposed reports whether a voter, in a vote that was cast in one of some terms, had ender and not the record that it makes late.
+func (b *Book) opposed(voter identity.DeviceID, terms []Term, g *authority.Graph, id, ender authority.RecordID) bool {
 	if v := b.Latest(voter); v == nil || v.supports(g, id) && !v.Covers(g, ender) { // It has lost its store since.
 		return false
 	}
 	for _, v := range b.since(voter, g, ender) {
-		if lists(v.Void, id) || slices.Contains(among, v.Among) && v.opposes(g, id, ender) {
+		if lists(v.Void, id) || v.opposes(g, id, ender) && v.countsIn(terms, g, ender) {
 			return true
 		} else if v.supports(g, id) {
 			break
@@ -54,11 +62,20 @@ func (b *Book) opposed(voter identity.DeviceID, among []HostsDigest, g *authorit
 	return lists(b.Latest(voter).Void, id)
 }
 
+// countsIn reports whether a vote on ender was cast in one of some terms. A host that has left gets no more records. So if it
+// left by a change that had not seen ender, the hosts after it may have confirmed what it lacks, and its vote shows nothing.
+func (v *Vote) countsIn(terms []Term, g *authority.Graph, ender authority.RecordID) bool {
+	crosses := func(head authority.RecordID) bool { return !g.Covers([]authority.RecordID{head}, ender) }
+	return slices.ContainsFunc(terms, func(t Term) bool {
+		return DigestOf(t.Hosts) == v.Among && (len(t.Hosts) == 0 || slices.Contains(t.Hosts, v.Voter) || !slices.ContainsFunc(v.Heads, crosses))
+	})
+}
+
 // opposedByMost reports whether most hosts of some term opposed a record. A vote from after that term counts only if the
 // change that ended it had seen the ender. Otherwise the next hosts may have confirmed the record without them, and
 // an ender that claims an old past could choose its own judges.
 func (b *Book) opposedByMost(e Electorate, g *authority.Graph, id, ender authority.RecordID) bool {
-	var among []HostsDigest
+	var among []Term
 	for _, t := range slices.Backward(append(slices.Clip(e.Earlier), Term{Hosts: e.Hosts})) {
 		if t.EndedBy != ender && g.Covers([]authority.RecordID{ender}, t.EndedBy) { // These hosts had gone before the ender was made.
 			break
@@ -66,7 +83,7 @@ func (b *Book) opposedByMost(e Electorate, g *authority.Graph, id, ender authori
 		if !g.Covers([]authority.RecordID{t.EndedBy}, ender) {
 			among = nil
 		}
-		among = append(among, DigestOf(t.Hosts))
+		among = append(among, t)
 		if most(t.Hosts, func(host identity.DeviceID) bool { return b.opposed(host, among, g, id, ender) }) {
 			return true
 		}
@@ -95,7 +112,7 @@ func (b *Book) Judge(g *authority.Graph, r *authority.Record, e Electorate) Verd
 	knowsVoid := func(voter identity.DeviceID) bool { v := b.Latest(voter); return v != nil && lists(v.Void, id) }
 	ownerOpposed := func(ender authority.RecordID) bool {
 		return slices.ContainsFunc(e.Owners, func(owner identity.DeviceID) bool {
-			return b.opposed(owner, []HostsDigest{DigestOf(nil)}, g, id, ender)
+			return b.opposed(owner, []Term{{}}, g, id, ender)
 		})
 	}
 	switch {
@@ -105,7 +122,7 @@ func (b *Book) Judge(g *authority.Graph, r *authority.Record, e Electorate) Verd
 		return Upheld
 	case most(e.Hosts, knowsVoid), slices.ContainsFunc(enders, ownerOpposed):
 		return Void
-	case (r.Kind() == authority.KindSuccession || slices.Contains(e.Unconfirmed, id)) && len(enders) > 0 && len(e.Hosts) > 0 &&
+	case (r.Kind() == authority.KindSuccession || e.awaits(g, id)) && len(enders) > 0 && len(e.Hosts) > 0 &&
 		!most(e.Hosts, func(host identity.DeviceID) bool { return !knowsVoid(host) }):
 		return Void // Half will do, since while such a record is in force it hides who the hosts have been, and so whose votes count.
 	}

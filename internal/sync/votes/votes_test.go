@@ -17,8 +17,10 @@ type race struct {
 	hosts         []*identity.Device
 	electorate    Electorate
 	removal, late *authority.Record
-	book          Book
-	serial        uint64
+	// crossing is a third cut, which has seen neither.
+	crossing *authority.Record
+	book     Book
+	serial   uint64
 }
 
 func must[T any](v T, err error) T {
@@ -45,6 +47,7 @@ func newRace() *race {
 	r := &race{g: g, hosts: []*identity.Device{admit(authority.Hold), admit(authority.Hold), admit(authority.Hold)}}
 	admin, writer := admit(authority.Admin), admit(authority.Write)
 	r.removal, r.late, r.electorate = remove(owner, admin), remove(admin, writer), Electorate{Hosts: g.Hosts()}
+	r.crossing = remove(owner, writer)
 	must(r, g.Add(r.removal))
 	must(r, g.Add(r.late))
 	return r
@@ -116,6 +119,21 @@ func TestOneHostThatWasOnceAloneCannotVoidWhatLaterHostsConfirmed(t *testing.T) 
 	r.cast(2, Vote{Heads: r.g.Heads()})
 	for endedBy, want := range map[authority.RecordID]Verdict{r.late.ID(): Upheld, r.removal.ID(): Void} {
 		r.electorate.Earlier = []Term{{[]identity.DeviceID{r.hosts[0].ID()}, endedBy}}
+		if got := r.book.Judge(r.g, r.late, r.electorate); got != want {
+			t.Errorf("verdict %d, want %d", got, want)
+		}
+	}
+}
+
+func TestAHostThatLeftByACrossingChangeOpposesNothing(t *testing.T) {
+	r := newRace()
+	must(r, r.g.Add(r.crossing))
+	removal := []authority.RecordID{r.removal.ID()}
+	r.electorate = Electorate{Hosts: []identity.DeviceID{r.hosts[0].ID(), r.hosts[2].ID()}, Earlier: []Term{{r.electorate.Hosts, r.removal.ID()}}}
+	for want, heads := range map[Verdict][]authority.RecordID{Void: removal, Open: {r.removal.ID(), r.crossing.ID()}} {
+		r.book = Book{}
+		r.cast(0, Vote{Heads: removal})
+		r.cast(1, Vote{Heads: heads})
 		if got := r.book.Judge(r.g, r.late, r.electorate); got != want {
 			t.Errorf("verdict %d, want %d", got, want)
 		}

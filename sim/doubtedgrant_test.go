@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+)
+
+// The host that has the grant in force adds no other host meanwhile, so it cannot count the third one's vote.
+func TestHalfOfTheHostsVoidTheGrantOfAHostThatIsStillInDoubt(t *testing.T) {
+	w, n := newBureau(t, 2)
+	n.linkLaptop()
+	r := n.turnRogue(n.laptop)
+	w.net.split(n.laptop, n.hosts[1], n.spare[0])
+	w.must(n.grant(n.owner, n.spare[1], n.root, authority.Hold))
+	w.run(20 * time.Second)
+	_, err := n.change(n.owner, func(g *authority.Graph) ([]*authority.Record, error) { return n.relayedRetire(g, n.laptop) })
+	w.must(err)
+	n.awaitConfirmed()
+	n.spare[0].hostile = true
+	r.grant(n.spare[0], authority.Hold)
+	w.run(20 * time.Second)
+	w.net.heal()
+	w.run(time.Minute)
+	r.changedNothing(n.hosts[1])
+}
