@@ -161,6 +161,9 @@ func (vo *voting) cast() {
 	}
 	incarnation := n.cfg.Store.Incarnation()
 	v := votes.Vote{Disk: binary.BigEndian.Uint64(incarnation[:]), Among: votes.DigestOf(vo.confirmedHosts()), Withheld: s.late.withheld, Void: s.graph.Void()}
+	if s.membership == authority.Former && (own == nil || own.Disk != v.Disk || own.Among == votes.UnknownHosts) {
+		v.Among = votes.UnknownHosts // It may have confirmed more than it is given back, which is only the past of its dismissal.
+	}
 	same := func(signed, now []authority.RecordID) bool {
 		return slices.Equal(signed, codec.SortIDs(slices.Clone(now[:min(len(now), votes.MaxListed)])))
 	}

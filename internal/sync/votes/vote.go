@@ -46,6 +46,9 @@ type Vote struct {
 // HostsDigest stands for a set of hosts.
 type HostsDigest [16]byte
 
+// UnknownHosts stands for no set of hosts, so a vote that names it opposes nothing. It is for a store that was filled after its host's dismissal.
+var UnknownHosts HostsDigest
+
 // DigestOf returns the digest of some hosts, given in any order.
 func DigestOf(hosts []identity.DeviceID) HostsDigest {
 	sum := sha256.Sum256(flat.AppendKeys(nil, codec.SortIDs(slices.Clone(hosts))))
