@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"iter"
 	"slices"
 
 	"harborline/internal/base/codec"
@@ -74,4 +75,17 @@ func (g *Graph) HostingAt(id RecordID) (h Hosting) {
 	h.Hosts = codec.SortIDs(h.Hosts)
 	h.Unseen = slices.DeleteFunc(slices.Clone(h.Hosts), func(host identity.DeviceID) bool { return slices.Contains(sure, host) })
 	return h
+}
+
+// IsHostApartFrom reports whether a device is a host by the records that are neither this one nor built on it.
+func (g *Graph) IsHostApartFrom(device identity.DeviceID, id RecordID) bool {
+	apart := func(at position) bool { return !g.Covers(g.idsAt([]position{at}), id) }
+	ended := func(cuts iter.Seq[*cut]) bool {
+		return slices.ContainsFunc(slices.Collect(cuts), func(c *cut) bool { return apart(c.at) })
+	}
+	return slices.ContainsFunc(g.enrolmentsOf(device), func(e *enrolment) bool {
+		return slices.ContainsFunc(e.records, apart) && !ended(e.retires) && slices.ContainsFunc(e.person.grants, func(x *grant) bool {
+			return x.makesHost() && apart(x.at) && !ended(g.killers(x))
+		})
+	})
 }

@@ -94,7 +94,7 @@ func (c *Copy) Receive(now time.Time) { c.news, c.received = now, now }
 // clock stood still meanwhile, as while a laptop sleeps, the lease's age is unknown.
 func (c *Copy) Wake(from, now time.Time, clockStopped bool) {
 	c.leave(from, Connecting)
-	c.phase, c.awake, c.news = min(c.phase, Starting), now, now
+	c.phase, c.awake, c.news = min(c.phase, Starting), later(from, now), now // Nothing made before is new, even if the clock lost time.
 	if clockStopped {
 		c.lease.began = time.Time{}
 	}

@@ -47,3 +47,14 @@ func TestAFillingHostThatLagsKeepsNoOtherCurrent(t *testing.T) {
 		})
 	}
 }
+
+func TestASpaceIsNotNewAfterASleepInWhichTheClockLostTime(t *testing.T) {
+	made := time.Unix(1000, 0)
+	c := freshness.NewCopy(made, made, false)
+	c.Make(made)
+	s := freshness.Situation{Now: made.Add(-time.Second), Voters: freshness.Voters{Steady: hostsIn(1)}, Others: 2}
+	c.Wake(made.Add(time.Second), s.Now, true)
+	if state := c.RecordReport(s).State; state.UpToDate() {
+		t.Errorf("the records are %v, on nobody's word", state)
+	}
+}

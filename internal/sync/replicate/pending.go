@@ -163,9 +163,13 @@ func (ps *pendingRecords) isOwnCut(p *pending) bool {
 }
 
 // keepLatestOwn follows records from a peer. This device's own cuts come back after its store was lost, and
-// only the latest need be waited for: a host that has a record has its past.
+// only the latest need be waited for: a host that has a record has its past. A witness gets back only
+// the few that had not reached its disk, and its user may be waiting for any of them.
 func (ps *pendingRecords) keepLatestOwn(added []*authority.Record) {
 	s := ps.space
+	if s.witnessed {
+		return
+	}
 	for _, r := range slices.Backward(added) {
 		if r.IsCut() && r.Signer() == s.n.self && ps.find(r.ID()) != nil {
 			ps.list = slices.DeleteFunc(ps.list, func(p *pending) bool {
@@ -198,18 +202,25 @@ func (ps *pendingRecords) own() (records []*authority.Record) {
 func (ps *pendingRecords) voters() freshness.Voters { return ps.votersOn(nil) }
 
 // votersOn returns those among which a record needs one. They are the hosts as they were
-// before it, since whoever has a later change of hosts has the record too.
+// before it, since whoever has a later change of hosts has the record too. But a record that has
+// not seen it may make the same change, and others may count by that one, so such a host is changing.
 func (ps *pendingRecords) votersOn(subject *pending) freshness.Voters {
 	s := ps.space
 	hosts := s.graph.Hosts()
 	var unconfirmed []freshness.Change
+	var undone []identity.DeviceID
 	for _, p := range slices.Backward(ps.list) {
 		switch {
 		case p.change.IsZero():
 		case subject != nil && s.graph.Covers([]authority.RecordID{p.id}, subject.id):
-			hosts = p.change.Undo(hosts)
+			hosts, undone = p.change.Undo(hosts), slices.Concat(undone, p.change.Added, p.change.Removed)
 		default:
 			unconfirmed = append(unconfirmed, p.change)
+		}
+	}
+	for _, host := range undone {
+		if slices.Contains(hosts, host) != s.graph.IsHostApartFrom(host, subject.id) {
+			unconfirmed = append(unconfirmed, freshness.Change{Removed: []identity.DeviceID{host}})
 		}
 	}
 	voters := freshness.VotersOf(hosts, unconfirmed)
