@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
 )
 
@@ -32,6 +33,8 @@ type Copy struct {
 	currentSince, asOf time.Time
 	// comparingSince is set while a host that counts as current is comparing with the others.
 	comparingSince time.Time
+	// counted are the voters among which the copy was last found current.
+	counted []identity.DeviceID
 	// outgrown are the sets of hosts that have been added to since this host last had all that a majority had.
 	outgrown []Voters
 	// next is when to step again.
@@ -117,9 +120,11 @@ func (c *Copy) Step(s Situation, parts []Part) time.Time {
 	}
 	if state == Current {
 		c.outgrown = nil
+		c.counted = append(append(c.counted[:0], s.Voters.Steady...), s.Voters.Changing...)
 	}
 	// Without this, each new group and each redial would make all a host's devices compare again.
-	if !s.Hosting || c.state != Current || state != Fetching {
+	// But a host that this one has only just heard of may have had writes for any length of time.
+	if !s.Hosting || c.state != Current || state != Fetching || len(without(s.Voters.All(), c.counted)) > 0 {
 		c.comparingSince = time.Time{}
 	} else if c.comparingSince = cmp.Or(c.comparingSince, s.Now); !c.past(s, c.comparingSince.Add(LagAfter)) {
 		state = Current
