@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -19,6 +20,17 @@ type gauge struct {
 	// that made no queue, and calm those that met none but were too short to say more.
 	agreed, passed, calm            int
 	restartedAt, sampledAt, probeAt time.Time
+	usual                           usual
+}
+
+// usual is the highest capacity on which samples have agreed. It fades with time.
+type usual struct {
+	capacity float64
+	at       time.Time
+}
+
+func (u usual) now(now time.Time) float64 {
+	return u.capacity * math.Exp(-now.Sub(u.at).Seconds()/usualMemory.Seconds())
 }
 
 func (g *gauge) capacity() float64 {
@@ -55,7 +67,7 @@ func (g *gauge) begin(now time.Time, capacity float64) {
 }
 
 func (g *gauge) restart(now time.Time, capacity float64) {
-	*g = gauge{full: true, estimate: capacity, passed: g.passed, restartedAt: now}
+	*g = gauge{full: true, estimate: capacity, passed: g.passed, restartedAt: now, usual: g.usual}
 	for i := range g.samples {
 		g.samples[i] = capacity
 	}
@@ -78,6 +90,9 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 		g.begin(now, g.estimate)
 	case !g.full || r.start.Before(g.restartedAt):
 	case overrun || queued && r.probe && !passed:
+		if r.queue < longQueue { // Busy receivers make short queues too. An uplink that had slowed much would make a long one.
+			rate = max(rate, min(g.usual.now(now)/agreement, g.estimate))
+		}
 		g.add(now, rate)
 	case passed:
 		// The first of them may only have used up a provider's allowance.
@@ -112,4 +127,7 @@ func (g *gauge) add(now time.Time, rate float64) {
 	copy(g.samples[:], g.samples[1:])
 	g.samples[sampleCount-1] = max(min(rate, probeGain*g.estimate), g.estimate/steepestFall, minCapacity)
 	g.estimate = slices.Sorted(slices.Values(g.samples[:]))[sampleCount/2]
+	if g.agreed >= sampleCount/2 && g.estimate > g.usual.now(now) {
+		g.usual = usual{g.estimate, now}
+	}
 }

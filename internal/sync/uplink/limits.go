@@ -106,6 +106,9 @@ const (
 	// The capacity is the median of sampleCount samples, none of which is below one part in steepestFall of what it was.
 	sampleCount  = 5
 	steepestFall = 6
+	// Only a queue of longQueue can bring it well below what it has been in about the last usualMemory.
+	longQueue   = 100 * time.Millisecond
+	usualMemory = 5 * time.Minute
 	// minCapacity is 64 kbit/s.
 	minCapacity = 8e3
 )

@@ -111,7 +111,8 @@ func (b *blobRows[P]) lapsed(now time.Time, a *account[P]) bool {
 	if patience = max(patience, 2*a.RoundTrip); a.owed() == 0 || now.Sub(a.checkedAt) < patience {
 		return false
 	}
-	silent := a.Received-a.checked < trickleBytes
+	// A relay is silent while it waits for its own copy. Every reader who then went to a host would cost that a copy more.
+	silent := a.Received-a.checked < trickleBytes && (!a.relayed() || a.owes[Read] > 0)
 	if a.checked, a.checkedAt = a.Received, now; a.load(Live) == 0 && b.othersFillLink(now, a) {
 		a.since = b.cameAt
 		return false
