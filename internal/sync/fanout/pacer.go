@@ -59,7 +59,7 @@ func (p Problem) worthStarting(spare []int, plan, best Plan) []int {
 	if plan.Used() == 0 {
 		return nil
 	}
-	if plan.Used() >= best.Used() || float64(p.Wait(best)) >= float64(p.Wait(plan))*(1-tolerance) {
+	if plan.Used() >= best.Used() || float64(p.Wait(best)) >= float64(p.Wait(plan))*(1-tolerance/2) {
 		worst := p.rank(slices.MaxFunc(plan.carriers(), p.byRank))
 		spare = slices.DeleteFunc(spare, func(i int) bool { return p.rank(i) >= worst*(1-tolerance) })
 	}
