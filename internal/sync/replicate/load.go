@@ -69,11 +69,7 @@ func (st *steering) copies() (count int) {
 // load describes this node's uplink, as one space sees it.
 func (st *steering) load() protocol.Load {
 	n := st.space.n
-	measured := n.uplink.Load(n.now)
-	if !measured.Sampled {
-		measured.Capacity = fanout.Unmeasured(measured.Capacity)
-	}
-	capacity := st.capacity.Read(n.now, cmp.Or(n.cfg.Capacity, measured.Capacity))
+	capacity := st.capacity.Read(n.now, cmp.Or(n.cfg.Capacity, n.uplink.Load(n.now).Capacity))
 	others := st.others()
 	return protocol.Load{Capacity: uint64(capacity), Taken: uint64(others.taken), Copies: uint32(st.copies()), StandingBy: uint32(others.standingBy)}
 }

@@ -9,8 +9,6 @@ import (
 type Load struct {
 	// Capacity is zero if the uplink has never been found full.
 	Capacity float64
-	// Sampled is set once a burst has tested the capacity. Until then it may be far too low.
-	Sampled bool
 	// Presumed is what to count on until then: the most that has been seen to leave.
 	// Before any sizeable burst it is the pace at which a backlog starts, or zero if no peer is beyond the router.
 	Presumed float64
@@ -52,9 +50,9 @@ func (s *Scheduler) Load(now time.Time) Load {
 		capacity = s.gauge.capacity()
 	}
 	presumed := s.gauge.estimate
-	if presumed == 0 && s.far {
-		presumed = firstPace
+	if s.far {
+		presumed = s.gauge.capacity()
 	}
-	return Load{Capacity: capacity, Sampled: !s.gauge.sampledAt.IsZero(), Presumed: presumed, Sending: u.sent / span, Live: max(u.sent-u.catchUp, 0) / span,
+	return Load{Capacity: capacity, Presumed: presumed, Sending: u.sent / span, Live: max(u.sent-u.catchUp, 0) / span,
 		Wait: time.Duration(u.waited / max(u.smallWrites, 1) * float64(time.Second))}
 }
