@@ -84,7 +84,7 @@ func (s *story) missWrites(count int) (away []*peer, missed []*write) {
 func TestABacklogThatManyReadersShareGoesByTheirRelays(t *testing.T) {
 	w, s := tellStory(newWorld(t, 1), 3, 130, 12) // So many that no host carries for another.
 	s.capLinks(mbit(100))
-	away, missed := s.missWrites(20)
+	away, missed := s.missWrites(40)
 	sent := map[*peer]int{}
 	w.onSend, w.net.withhold = nil, func(from *end, frame []byte) bool {
 		if len(frame) > 50_000 {
@@ -95,7 +95,7 @@ func TestABacklogThatManyReadersShareGoesByTheirRelays(t *testing.T) {
 	for _, p := range away {
 		p.start()
 	}
-	w.within(3*time.Second, "all have caught up", storedBy(missed, away...))
+	w.within(4*time.Second, "all have caught up", storedBy(missed, away...)) // The hosts alone would take that long at full speed.
 	s.copies = sent
 	if needed := len(away) * len(missed); s.sentBy(s.relays) < needed/2 || copiesOf(missed, away...) > needed*11/10 {
 		t.Errorf("of %d copies, the hosts sent %d and the relays %d", needed, s.sentBy(s.hosts), s.sentBy(s.relays))

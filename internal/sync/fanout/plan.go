@@ -44,6 +44,15 @@ func (u Uplink) time(t Traffic, first, copies int) time.Duration {
 // Slow reports whether an uplink would take too long even to hand a write on.
 func Slow(capacity float64) bool { return capacity > 0 && capacity < narrowBelow }
 
+// Unmeasured returns the capacity to plan with for an uplink that has never been found full, from the most that it has been seen to carry.
+// That may be little only because little was offered, which is no reason to take it for narrow.
+func Unmeasured(seen float64) float64 {
+	if seen == 0 {
+		return 0
+	}
+	return max(seen, narrowBelow)
+}
+
 // Width decides whether a host is narrow: too slow to be a primary, where there is a choice.
 // That moves all its devices, and a congested uplink reads as a slow one. So for an
 // uplink that has been measured as fast, it takes long evidence.

@@ -31,7 +31,23 @@ func (fd *feed) relay() *channel {
 }
 
 // carried reports whether an item goes by a relay: it is so recent that others may lack it too.
-func (e *entry) carried() bool { return e.kind.Carried() && e.scope.seq-e.seq < carriedItems }
+func (e *entry) carried() bool { return e.kind.Carried() && !e.archived && e.seq > e.scope.recent.from }
+
+// recent finds a scope's latest versions and parts: between half of carriedItems and all of it. Keys, which may come by the thousand, do not count.
+type recent struct {
+	// They come after the seq from. The latest count of them come after next.
+	from, next uint64
+	count      int
+}
+
+func (r *recent) add(seq uint64) {
+	if r.next == 0 { // What came before is archived.
+		r.from, r.next = seq-1, seq-1
+	}
+	if r.count++; r.count == carriedItems/2 {
+		*r = recent{from: r.next, next: seq}
+	}
+}
 
 func (f *forwarding) onForward(m *protocol.Forward) {
 	c := f.channel

@@ -96,7 +96,8 @@ type scope struct {
 	main, sealed *itemSet
 	contents
 	// seq is the last that was given out.
-	seq uint64
+	seq    uint64
+	recent recent
 
 	// exporting counts the ScopeLost events that the observer has not finished with.
 	exporting int
@@ -263,7 +264,9 @@ func (sc *scope) nextSeq(kind item.Kind) uint64 {
 	if sc.s.n.opening && sc.past != nil && kind.OfKeys() {
 		return uint64(len(sc.keysAndNotes)) + 1
 	}
-	sc.seq++
+	if sc.seq++; kind.Carried() {
+		sc.recent.add(sc.seq)
+	}
 	return sc.seq
 }
 

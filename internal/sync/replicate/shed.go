@@ -32,8 +32,11 @@ func (sh *shedder) mayList(o *outgoing) bool {
 }
 
 // leavesToRelay reports whether an item should go without its blobs, so that those come by the reader's relay.
+// A host that needs relays for its own readers takes another host's to have one too.
 func (sh *shedder) leavesToRelay(o *outgoing) bool {
-	return sh.mayList(o) && o.entry.carried() && sh.channel.feed.relay() != nil
+	c := sh.channel
+	return sh.mayList(o) && o.entry.carried() &&
+		(c.feed.relay() != nil || c.mode != protocol.Full && !c.withRelay() && len(c.space.steering.relays) > 0 && c.space.routes.sharesHosts())
 }
 
 // list makes an item that has only just been queued go without its blobs.

@@ -74,7 +74,7 @@ func (st *steering) tick() {
 		s.wakeChannels()
 	}
 	if problem.Own.Capacity == 0 { // Measuring takes several crowded writes, each of which would be late.
-		problem.Own = problem.Own.WithCapacity(s.n.uplink.Load(now).Presumed)
+		problem.Own = problem.Own.WithCapacity(fanout.Unmeasured(s.n.uplink.Load(now).Presumed))
 	}
 	if s.host && problem.Own.Capacity > 0 {
 		problem.Traffic = st.traffic.Traffic(now)

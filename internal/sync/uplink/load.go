@@ -50,8 +50,8 @@ func (s *Scheduler) Load(now time.Time) Load {
 		capacity = s.gauge.capacity()
 	}
 	presumed := s.gauge.estimate
-	if s.far {
-		presumed = s.gauge.capacity()
+	if presumed == 0 && s.far {
+		presumed = firstPace
 	}
 	return Load{Capacity: capacity, Presumed: presumed, Sending: u.sent / span, Live: max(u.sent-u.catchUp, 0) / span,
 		Wait: time.Duration(u.waited / max(u.smallWrites, 1) * float64(time.Second))}
