@@ -28,31 +28,24 @@ type saver struct {
 	// heads are those of its records.
 	heads []authority.RecordID
 	// compared is when it had last compared its clock with each of the hosts that it knew.
-	compared map[identity.DeviceID]comparison
+	compared map[identity.DeviceID]time.Time
 }
 
-// comparison is when a peer was first and last told the time on one connection.
-type comparison struct{ first, last time.Time }
-
 func (p *peer) noteCompared(with *peer, m *protocol.Renewed) {
-	c := p.compared[with.id]
-	if c.last = p.w.now; m.Ask == 1 || c.first.IsZero() {
-		c.first = c.last
-	}
 	if m.Clock != 0 {
-		p.compared[with.id] = c
+		p.compared[with.id] = p.w.now
 	}
 }
 
 func (p *peer) asSaver(g *authority.Graph) saver {
 	compared := maps.Clone(p.compared)
-	maps.DeleteFunc(compared, func(host identity.DeviceID, _ comparison) bool { return !g.IsHost(host) })
+	maps.DeleteFunc(compared, func(host identity.DeviceID, _ time.Time) bool { return !g.IsHost(host) })
 	return saver{p, p.w.now, p.disks > 0, slices.Clone(g.Heads()), compared}
 }
 
 // knewAll reports whether it was a host, and had compared its clock with each of some others.
 func (s saver) knewAll(hosts []identity.DeviceID) bool {
-	return s.community && !slices.ContainsFunc(hosts, func(host identity.DeviceID) bool { return host != s.id && s.compared[host].last.IsZero() })
+	return s.community && !slices.ContainsFunc(hosts, func(host identity.DeviceID) bool { return host != s.id && s.compared[host].IsZero() })
 }
 
 // startedBetween reports whether a peer has started in some span of time.
@@ -107,7 +100,7 @@ func (r *schedule) dateSurvives(wr *write, hosts []identity.DeviceID) bool {
 func (r *schedule) resetClockAmong(wr *write, hosts []identity.DeviceID) (reset *peer, told bool) {
 	s := r.w.savers[wr.entry.Version]
 	for _, p := range r.w.peers {
-		from := earliest(s.at, s.compared[p.id].last)
+		from := earliest(s.at, s.compared[p.id])
 		if jumps := p.resets(from); len(jumps) > 0 && (slices.Contains(hosts, p.id) || !s.knewAll(hosts) && (p == s.peer || p == wr.author)) {
 			return p, len(jumps) == 1 && jumps[0].Abs() > 2*time.Minute && s.knewAll(hosts)
 		}
@@ -124,7 +117,7 @@ func (r *schedule) enoughHostsRemember(cut authority.RecordID, s saver, reset *p
 		p := r.w.byID[host]
 		return truth.IsHost(host) && p.disks == 0 && p.joinedAt.Add(time.Second).Before(r.watched.madeAt[cut])
 	}
-	allHeard := slices.ContainsFunc(hosts, sure) && !slices.ContainsFunc(hosts, func(host identity.DeviceID) bool { return !truth.IsHost(host) })
+	allHeard := reset == nil && slices.ContainsFunc(hosts, sure) && !slices.ContainsFunc(hosts, func(host identity.DeviceID) bool { return !truth.IsHost(host) })
 	some := slices.DeleteFunc(slices.Clone(hosts), func(host identity.DeviceID) bool {
 		return (host != s.id || s.wiped) && (r.w.byID[host] == reset || !sure(host) && !allHeard)
 	})
@@ -151,17 +144,14 @@ func (r *schedule) margin(s saver, hosts []identity.DeviceID) time.Duration {
 	isGone := func(host identity.DeviceID) bool { return !r.owner.graphs[r.id].IsHost(host) }
 	gone, roundTrip := slices.ContainsFunc(hosts, isGone), 2*r.w.net.delay+250*time.Millisecond
 	var unseen time.Duration
-	for host, c := range s.compared {
-		age := s.at.Sub(c.last)
-		if unseen, gone = max(unseen, drift(age)), gone || isGone(host); s.community || s.disks > 0 { // No claim of its own checks the date.
-			unseen = max(unseen, drift(age)+time.Duration(float64(age)*min(1.0/15, float64(roundTrip)/float64(c.last.Sub(c.first)+1))))
-		}
+	for host, at := range s.compared {
+		unseen, gone = max(unseen, drift(s.at.Sub(at))), gone || isGone(host)
 	}
 	margin := roundTrip + unseen
 	later, disagreement := r.w.now.Sub(s.at), min(ahead-behind, 2*year)+drift(r.w.now.Sub(epoch))
 	switch {
-	case s.knewAll(hosts):
-		return margin
+	case s.knewAll(hosts): // The second comparison must agree.
+		return margin + drift(later)
 	case !s.community && len(s.compared) == 0:
 		margin += later / 15
 	}

@@ -66,7 +66,7 @@ type peer struct {
 	joinedAt   time.Time
 	everFilled bool
 	// compared says when each other peer has told this process the time.
-	compared map[identity.DeviceID]comparison
+	compared map[identity.DeviceID]time.Time
 	// uplink and downlink are what all its connections share.
 	uplink, downlink line
 	// dials counts its attempts to connect.
@@ -154,7 +154,7 @@ func (p *peer) start() {
 	p.listed = map[item.ID]bool{}
 	p.destroyed = map[item.ID]authority.ScopeID{}
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
-	p.compared = map[identity.DeviceID]comparison{}
+	p.compared = map[identity.DeviceID]time.Time{}
 	p.slept = 0 // A start reads the wall clock, which ran on.
 	now := p.clock
 	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,

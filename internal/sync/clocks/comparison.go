@@ -20,7 +20,8 @@ const (
 // Comparison is what a peer knows of one other clock, from questions on one connection. Neither clock can
 // have been reset meanwhile, since that ends the connection. The zero Comparison knows nothing.
 type Comparison struct {
-	first, last sample
+	// best is the last, unless that answer was held up for so long that an earlier one says more.
+	first, best, last sample
 	// path is the shortest round trip so far.
 	path time.Duration
 }
@@ -34,7 +35,10 @@ type sample struct {
 // Add takes a reading that the other clock gave between two readings of this one.
 func (c *Comparison) Add(askedAt, theirs, answeredAt time.Time) {
 	if c.last = (sample{askedAt, theirs.Sub(answeredAt), theirs.Sub(askedAt)}); c.first.askedAt.IsZero() {
-		c.first, c.path = c.last, longestPath
+		c.first, c.best, c.path = c.last, c.last, longestPath
+	}
+	if c.last.most <= c.best.most+askedAt.Sub(c.best.askedAt)/worstDrift {
+		c.best = c.last
 	}
 	c.path = min(c.path, answeredAt.Sub(askedAt))
 }
@@ -44,26 +48,16 @@ func (c *Comparison) AskedAt() time.Time { return c.last.askedAt }
 
 // Latest returns the latest that the other clock can read, when this one reads now. That may be before the last question.
 func (c *Comparison) Latest(now time.Time) time.Time {
-	age := now.Sub(c.last.askedAt)
+	age := now.Sub(c.best.askedAt)
 	if age < 0 {
-		return now.Add(c.Offset().Most - age/worstDrift)
+		return now.Add(c.best.most - c.path/2 - age/worstDrift)
 	}
 	gained := age / quartzError
-	least, most := c.last.least-c.first.most, c.last.most-c.first.least
-	if span := c.last.askedAt.Sub(c.first.askedAt); span > 0 && (least > 0 || most < 0) {
+	least, most := c.best.least-c.first.most, c.best.most-c.first.least
+	if span := c.best.askedAt.Sub(c.first.askedAt); span > 0 && (least > 0 || most < 0) {
 		gained += time.Duration(float64(age) * float64(most) / float64(span))
 	}
-	return now.Add(c.Offset().Most).Add(gained)
-}
-
-// LatestAtWorst is Latest for clocks that drift as fast as the questions so far allow. It is for a date that no second comparison will check.
-func (c *Comparison) LatestAtWorst(now time.Time) time.Time {
-	age := now.Sub(c.last.askedAt)
-	gained := age.Abs() / worstDrift
-	if span := c.last.askedAt.Sub(c.first.askedAt); span > 0 && age > 0 {
-		gained = min(gained, age/quartzError+time.Duration(float64(age)*float64(c.last.most-c.first.least)/float64(span)))
-	}
-	return now.Add(c.Offset().Most + gained)
+	return now.Add(c.best.most - c.path/2).Add(gained)
 }
 
 // Offset returns how far the other clock was ahead at the last question.

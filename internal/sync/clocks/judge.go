@@ -40,6 +40,8 @@ type Ballot struct {
 	Votes []Vote
 	// Unseen are those among them that the cut had not seen appointed. It may have been confirmed with or without them.
 	Unseen []Host
+	// Unsure are those whose vote may not be their first. An earlier one would show in another's, so they count only if all can be ordered.
+	Unsure []Host
 	// Senior is set if the hosts have changed since. Half of them can confirm a change, and so the cut, if that one is among them.
 	Senior Host
 }
@@ -74,7 +76,7 @@ func (p Present) Judge(held Held, b Ballot) Verdict {
 			return Before
 		}
 	}
-	verdict := Before
+	verdict, witness, allOrdered := Before, slices.Clone(later), true
 	for _, v := range b.Votes {
 		if slices.Contains(later, v.Host) {
 			continue
@@ -87,7 +89,11 @@ func (p Present) Judge(held Held, b Ballot) Verdict {
 		case voteSeemsFirst:
 			verdict = Open
 		case unknown:
+			allOrdered = false
 		}
+	}
+	if !allOrdered {
+		later = slices.DeleteFunc(later, func(host Host) bool { return slices.Contains(b.Unsure, host) && !slices.Contains(witness, host) })
 	}
 	if !b.blockedBy(later) {
 		return Open
@@ -127,7 +133,7 @@ func (p Present) order(held Held, v Vote) order {
 	}
 	switch {
 	case read && reading.Before(v.At):
-		if !measured || lead > 0 || claimedFirst {
+		if measured && lead > 0 || claimedFirst { // The reading alone may be off by drift that had not yet shown.
 			return itemFirst
 		}
 	case read && !measured:
@@ -141,7 +147,7 @@ func (p Present) order(held Held, v Vote) order {
 		return itemFirst
 	case claimed && !claimedFirst && measured && lead <= 0:
 		return voteFirst
-	case !agree && (!measured || lead <= 0):
+	case !agree && (!measured || lead <= 0), claimed && !claimedFirst && !measured:
 		return voteSeemsFirst
 	}
 	return unknown

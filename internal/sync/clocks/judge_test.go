@@ -173,10 +173,10 @@ func TestOneEarlierVoteOutweighsTheOthers(t *testing.T) {
 }
 
 func TestTheVotesThatAreUnknownMustBeNoMajority(t *testing.T) {
-	held := Held{Date: Date{Readings: []Reading{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}}
+	held := Held{Date: Date{Readings: []Reading{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}, Claimed: epoch}
 	votes := []Vote{{0, epoch.Add(time.Second)}, {1, epoch.Add(time.Second)}}
 	for known, want := range []Verdict{Open, Open, Before} {
-		if got := (Present{}).Judge(held, Ballot{Hosts: []Host{0, 1, 2}, Votes: votes[:known]}); got != want {
+		if got := (Present{epoch, map[Host]Offset{0: {}, 1: {}}}).Judge(held, Ballot{Hosts: []Host{0, 1, 2}, Votes: votes[:known]}); got != want {
 			t.Errorf("with %d votes of 3: %v", known, got)
 		}
 	}
@@ -200,7 +200,7 @@ func TestAWitnessWhoseVoteWasNeededNeedsNoClock(t *testing.T) {
 }
 
 func TestAVoteThatCannotBeOrderedDoesNotOutweighEnoughThatCan(t *testing.T) {
-	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano()}}}}
+	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano()}}}, Claimed: epoch}
 	votes := []Vote{{1, epoch.Add(time.Second)}, {2, epoch.Add(time.Hour)}}
 	if got := (Present{epoch.Add(time.Hour), map[Host]Offset{1: {}}}).Judge(held, Ballot{Hosts: []Host{1, 2}, Votes: votes, Senior: 1}); got != Before {
 		t.Errorf("got %v", got)
@@ -215,10 +215,20 @@ func TestAHostThatWasAppointedMeanwhileMakesNoWriteEarly(t *testing.T) {
 	}
 }
 
-func TestOneQuestionShowsNothingOfDrift(t *testing.T) {
-	slow, fast := clock{drift: -0.03}, clock{drift: 0.03}
-	if latest := compare(slow, fast, 0).LatestAtWorst(slow.at(time.Minute)); latest.Before(fast.at(time.Minute)) {
-		t.Errorf("the other clock reads %v later than it can", fast.at(time.Minute).Sub(latest))
+func TestAnAnswerThatWasHeldUpDoesNotSpoilADate(t *testing.T) {
+	c := compare(clock{}, clock{}, 0)
+	c.Add(epoch.Add(6*time.Second), epoch.Add(10*time.Second), epoch.Add(10*time.Second))
+	if now := epoch.Add(11 * time.Second); c.Latest(now).Sub(now) > roundTrip {
+		t.Errorf("it is %v late", c.Latest(now).Sub(now))
+	}
+}
+
+func TestAVoteThatMayBeASecondCountsOnlyIfAllCanBeOrdered(t *testing.T) {
+	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano()}, {2, epoch.UnixNano()}, {3, epoch.UnixNano()}}, true}}
+	b := Ballot{Hosts: []Host{1, 2, 3}, Unsure: []Host{3}, Votes: []Vote{{2, epoch.Add(-time.Second)}, {3, epoch.Add(time.Minute)}}}
+	setAhead := Offset{time.Hour, time.Hour}
+	if got := (Present{epoch.Add(time.Minute), map[Host]Offset{1: setAhead, 2: {}, 3: {}}}).Judge(held, b); got != Open {
+		t.Errorf("got %v", got)
 	}
 }
 

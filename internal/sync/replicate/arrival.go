@@ -55,11 +55,7 @@ func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error
 		return err
 	}
 	as.settle()
-	latest := (*clocks.Comparison).Latest // A device's own claim checks its date.
-	if s.host {
-		latest = (*clocks.Comparison).LatestAtWorst
-	}
-	a, how := arrival{id: it.ID, now: n.now, clock: n.clock(), date: s.date(n.clock(), latest)}, datedOnHost
+	a, how := arrival{id: it.ID, now: n.now, clock: n.clock(), date: s.date(n.clock())}, datedOnHost
 	if st.direct {
 		how = datedOnDevice
 	}
@@ -144,7 +140,7 @@ func (as *arrivals) dateBack() {
 	}
 	for i, a := range as.recent {
 		if a.id != (item.ID{}) && a.date.IsZero() && !a.restored {
-			as.recent[i].date, some = s.date(a.clock, (*clocks.Comparison).Latest), true
+			as.recent[i].date, some = s.date(a.clock), true
 		}
 	}
 	if some {

@@ -19,14 +19,14 @@ type hostClocks struct {
 func (n *Node) clock() time.Time { return n.born.Round(0).Add(n.now.Sub(n.born) + n.clocks.asleep) }
 
 // date returns a moment since the start, given by this node's clock, by the clocks of the space's hosts as far as they have been compared.
-func (s *space) date(now time.Time, latest func(*clocks.Comparison, time.Time) time.Time) clocks.Date {
+func (s *space) date(now time.Time) clocks.Date {
 	n, hosts := s.n, s.graph.Hosts()
 	date := make([]clocks.Reading, 0, len(hosts))
 	var newest time.Time
 	for _, host := range hosts {
 		reading, askedAt := now, now.Add(1)
 		if c := n.clocks.compared[host]; c != nil {
-			reading, askedAt = latest(c, now), c.AskedAt()
+			reading, askedAt = c.Latest(now), c.AskedAt()
 		} else if host != n.self {
 			continue
 		}

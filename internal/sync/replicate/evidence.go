@@ -273,7 +273,11 @@ func (sc *scope) ballotsAgainst(sg *signer) (ballots []clocks.Ballot) {
 		}
 		then := g.HostingAt(cut)
 		b := clocks.Ballot{Hosts: clocksOf(then.Hosts), Unseen: clocksOf(then.Unseen)}
+		sure := s.voting.book.SurelyFirstFor(g, cut)
 		for _, v := range s.firstVotes(cut, then.Hosts) {
+			if !slices.Contains(sure, v) {
+				b.Unsure = append(b.Unsure, clocks.HostOf(v.Voter))
+			}
 			b.Votes = append(b.Votes, clocks.Vote{Host: clocks.HostOf(v.Voter), At: v.At})
 		}
 		if then.Changed {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/sync/clocks"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
@@ -98,7 +97,7 @@ func (rs *receipts) withdraw(d *document) {
 func (rs *receipts) sendDated() {
 	c := rs.channel
 	for batch := range slices.Chunk(rs.undated, protocol.MaxIDs) {
-		if date := c.space.date(c.link.n.clock(), (*clocks.Comparison).LatestAtWorst); !date.IsZero() {
+		if date := c.space.date(c.link.n.clock()); !date.IsZero() {
 			c.put(protocol.SignDated(c.link.n.cfg.Device, date, batch))
 		}
 	}
