@@ -50,8 +50,10 @@ The 329 seeds below were too few. In 1,000 seeds of every schedule, 11 set a sav
   the one that had been cut off was half of two, and no vote spoke against it. The voters now come from the records alone (`Graph.HostingAt`), and no verdict relies on a vote having arrived.
 - An erasure vouched for the heads of its document, on a device that had not yet set a late edit aside.
 - A vote was not on the disk when its cut was confirmed. After a crash the host voted again, and that looked like its first. Confirming a cut now costs each host a second fsync.
-- A device that had asked its host the time only once took its own drift to be nil. I first assumed the worst drift for every date. That sent to review a write saved 20 ms before its removal.
-  Now the saver's own date keeps the likely drift, and must agree with the saver's claim, which errs the other way. Only the author's copy assumes the worst.
+- A peer that had asked a host the time only once took its own drift to be nil. I assumed the worst drift, first for every date and then for most. On real processes with one clock, that sent to review
+  a write saved a moment before its removal, which no schedule had caught. Dates keep the likely drift, and now count only if a second comparison or the claim agrees, which errs the other way.
+  An author who lies about the claim can still gain the drift that the saver had not seen.
+- A wiped host's new vote counted although another vote could not be ordered. A host that was dismissed and appointed again was believed about the time between.
 - **Saved writes were set aside** by a rule that later votes must outnumber those that cannot be ordered. With three hosts it never applied, so the model had never tested it, and it protected nothing that three hosts do not lack too.
 - I tried letting a dismissed host's vote, which seems earlier only by its face, be ignored. A seed with a wrong date then let a late edit count. It still holds a verdict up.
 - I tried excusing a second comparison that disagrees by no more than drift. The model at once found a late write that it let through.
