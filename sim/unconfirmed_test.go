@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"harborline/internal/authority"
 )
 
 // Once a host has retired, the others count without it. So its vote must not confirm a second dismissal, or what came before that.
@@ -41,5 +43,30 @@ func TestCutsThatComeBackAfterACrashStayPending(t *testing.T) {
 	w.run(time.Minute)
 	if got := len(n.status(n.owner).Pending); got != 2 {
 		t.Fatalf("%d cuts are pending, want 2", got)
+	}
+}
+
+// A peer that takes another for removed names only the removal as its heads.
+func TestAReappointedHostIsNotCurrentOnTheWordOfOneThatTakesItForDismissed(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	back := n.hosts[2]
+	w.must(n.remove(n.owner, back, n.root))
+	w.run(5 * time.Second)
+	w.net.split(back, n.owner)
+	w.must(n.grant(n.owner, back, n.root, authority.Hold))
+	w.must(n.remove(n.ben, n.ben, n.root))
+	w.run(2 * time.Minute)
+	if !back.graphs[n.id].IsHost(back.id) {
+		t.Fatal("the host has not heard of its appointment")
+	}
+	n.owner.crash()
+	n.hosts[1].crash() // The senior host's word is then all that it gets.
+	w.net.heal()
+	w.within(2*time.Minute, "the host's records are current", func() bool {
+		defer back.settle()
+		return back.node.RecordFreshness(n.id).State.UpToDate()
+	})
+	if back.graphs[n.id].Membership(n.ben.id) != authority.Former {
+		t.Error("the host calls its records current without a cut that was confirmed long ago")
 	}
 }

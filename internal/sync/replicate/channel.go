@@ -259,7 +259,7 @@ func (c *channel) standing() protocol.Standing {
 	if c.lag.reasons != 0 && c.mode == protocol.Full && (st&protocol.Current != 0 || c.space.host == c.host) {
 		st |= protocol.Lagging
 	}
-	if c.lag.reasons&lagRecords != 0 {
+	if c.lag.reasons&lagRecords != 0 || c.membership == authority.Former { // It may know of a later grant, and take its removal for all there is.
 		st |= protocol.RecordsLate
 	}
 	return st

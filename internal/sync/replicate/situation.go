@@ -98,6 +98,9 @@ func (c *channel) matters() bool {
 func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	s := c.space
 	p := freshness.Peer{ID: c.link.peer, Progress: sg.progress(c, sc), Says: c.theirs, Gave: c.lease.gave, Leased: c.lease.leased}
+	if s.membership == authority.Former { // It is owed no records beyond its removal.
+		p.Says &^= protocol.RecordsLate
+	}
 	if c.compare.awaitsBulk() || s.asking.overdueFrom(c) {
 		p.Says |= protocol.Lagging
 	}
