@@ -73,7 +73,7 @@ func TestLinkedDeviceGetsEverythingAndCanBeRetired(t *testing.T) {
 	laptop.reads("paper:draft.md", "first draft")
 	laptop.answers(0, editor.Person, "contact", "list")
 	laptop.put("paper:mine.md", "from the laptop", client.Saved)
-	laptop.refuses("recovery file", "device", "retire", desktop.deviceID(), "--yes")
+	laptop.refuses("takes your recovery code", "device", "retire", desktop.deviceID(), "--yes")
 
 	laptop.grant(intern, "own", client.Read)
 	stolen := laptop.grant(puppet, "own", client.Admin)
