@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/wants"
@@ -169,6 +170,14 @@ func (a *asking) patience(c *channel) time.Duration {
 	return c.link.liveness.hedgeTime(hintPatience)
 }
 
+// reachesEveryHost reports whether this host has a working channel to each of the others.
+func (rt *routes) reachesEveryHost() bool {
+	s := rt.space
+	return !slices.ContainsFunc(s.graph.Hosts(), func(host identity.DeviceID) bool {
+		return host != s.n.self && !slices.ContainsFunc(s.channels, func(c *channel) bool { return c.link.peer == host && c.usable() })
+	})
+}
+
 // hintsBind reports whether the other end is a host that this node counts on. Its hint stands
 // in for a push, so the two are not in step until the item is here.
 func (c *channel) hintsBind() bool {
@@ -191,6 +200,7 @@ func (a *asking) onHint(c *channel, m *protocol.Hint) {
 	case len(m.IDs) == 0:
 		c.compare.onBulkHint(sc.main)
 	}
+	cutOff := s.host && c.host && !s.routes.reachesEveryHost() // The usual way may be the link that is down.
 	for _, id := range m.IDs {
 		switch e := s.item(id); {
 		case e != nil:
@@ -204,6 +214,8 @@ func (a *asking) onHint(c *channel, m *protocol.Hint) {
 			}
 		case s.parked.byID[id] != nil:
 			a.table.Parked(id)
+		case cutOff:
+			a.table.Need(s.n.now, id, c, time.Time{})
 		}
 	}
 	a.look()

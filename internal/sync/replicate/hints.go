@@ -52,9 +52,12 @@ func (h *hinter) add(e *entry, flags protocol.ItemFlags, urgent bool) {
 		h.list = append(h.list[max(0, len(h.list)+1-protocol.MaxIDs):], e) // The newest lead to the rest.
 	}
 	h.urgent = h.urgent || urgent
-	if h.at.IsZero() {
-		h.at = h.channel.link.n.now.Add(hintDelay).Truncate(flushGrid / 2)
-		h.channel.space.wakeAt(h.at)
+	switch c := h.channel; {
+	case flags&protocol.Live != 0 && c.host && c.space.host && c.backlog.owes(): // It is just back, and may have reached no other host yet.
+		h.at, h.urgent = c.space.wakeIn(0), true
+	case h.at.IsZero():
+		h.at = c.link.n.now.Add(hintDelay).Truncate(flushGrid / 2)
+		c.space.wakeAt(h.at)
 	}
 }
 
