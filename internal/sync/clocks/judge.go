@@ -131,6 +131,12 @@ func (p Present) order(held Held, v Vote) order {
 	if held.Date.Readings[0].Host == v.Host {
 		lead, measured = voted.Sub(held.Claimed), claimed
 	}
+	// A signer's clock that is far from the claim does not bear it out. The claim must then lead by more than drift explains.
+	claimLead, signerLead := voted.Sub(held.Claimed), v.At.Sub(signed)
+	if measured {
+		signerLead = lead
+	}
+	claimStands := claimLead > drift || (signerLead-claimLead).Abs() <= drift
 	switch {
 	case read && reading.Before(v.At):
 		if measured && lead > 0 || claimedFirst { // The reading alone may be off by drift that had not yet shown.
@@ -143,7 +149,7 @@ func (p Present) order(held Held, v Vote) order {
 			return voteFirst
 		}
 	// The signer had not compared its clock with the voter's. They must agree by themselves, or the lead be beyond doubt.
-	case claimedFirst && (agree && (!measured || lead > 0) || measured && lead > drift):
+	case claimedFirst && claimStands && (agree && (!measured || lead > 0) || measured && lead > drift):
 		return itemFirst
 	case claimed && !claimedFirst && measured && lead <= 0:
 		return voteFirst

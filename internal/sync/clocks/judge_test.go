@@ -232,6 +232,14 @@ func TestAVoteThatMayBeASecondCountsOnlyIfAllCanBeOrdered(t *testing.T) {
 	}
 }
 
+func TestAClockThatIsAYearBehindBearsOutNoClaim(t *testing.T) {
+	held := Held{Date: Date{[]Reading{{1, epoch.AddDate(-1, 0, 0).UnixNano()}}, true}, Claimed: epoch.Add(-time.Second)}
+	b := Ballot{Hosts: []Host{1, 2, 3}, Votes: []Vote{{2, epoch}, {3, epoch}}}
+	if (Present{epoch.Add(5 * time.Minute), map[Host]Offset{2: {}, 3: {}}}).Judge(held, b) == Before {
+		t.Error("the author's clock alone, which may have drifted, made the write early")
+	}
+}
+
 func TestADevicesDriftShowsInItsClaim(t *testing.T) {
 	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano()}}}, Claimed: epoch.Add(time.Second)}
 	b := Ballot{Hosts: []Host{1}, Votes: []Vote{{1, epoch.Add(time.Second / 2)}}}
