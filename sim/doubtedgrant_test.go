@@ -25,3 +25,26 @@ func TestHalfOfTheHostsVoidTheGrantOfAHostThatIsStillInDoubt(t *testing.T) {
 	w.run(time.Minute)
 	r.changedNothing(n.hosts[1])
 }
+
+func TestAHostThatWasDismissedUnseenDoesNotHelpToConfirmAThiefsHost(t *testing.T) {
+	w, n := newBureau(t, 3)
+	n.linkLaptop()
+	r := n.turnRogue(n.laptop)
+	dismissed, apart := n.hosts[1], []*peer{n.laptop, n.ben, n.hosts[2], n.spare[0]}
+	w.net.split(apart...)
+	n.cut(dismissed)
+	w.run(20 * time.Second)
+	w.must(n.grant(n.owner, n.spare[1], n.root, authority.Hold))
+	w.run(20 * time.Second)
+	n.retireLaptop()
+	w.run(pastLease)
+	r.takeOver(n.spare[0], n.hosts)
+	secret := n.write(n.ben, n.root, "secret")
+	w.run(20 * time.Second)
+	w.net.heal()
+	w.net.split(append(apart, dismissed)...)
+	w.run(time.Minute)
+	if id := secret.entry.Version; n.laptop.received[id]+n.spare[0].received[id] > 0 {
+		t.Error("a new write reached the laptop, or its host")
+	}
+}
