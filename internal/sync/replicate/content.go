@@ -113,8 +113,6 @@ func (q *sendQueue) head(lane laneID) *outgoing {
 // foresee returns what the gate would say about a queued item.
 func (q *sendQueue) foresee(view gate.View, o *outgoing) gate.Verdict {
 	switch {
-	case o.entry != nil && o.entry.erased && !o.remnant: // It may have waited here while its scope was lost, and granted again.
-		return gate.Drop
 	case o.message != nil:
 		return gate.Decide(q.channel.link.peer, view, o.message)
 	case o.gone():

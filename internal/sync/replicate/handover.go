@@ -292,6 +292,9 @@ func (sc *scope) erase() {
 		}
 		return true
 	})
+	for _, c := range s.channels { // What waits in a queue would be sent after a new grant.
+		c.queue.drop(func(o *outgoing) bool { it := o.item(); return it != nil && it.Scope == sc.id })
+	}
 	slices.Sort(refs)
 	sc.contents, sc.handOver = contents{}, nil
 	sc.main.digest, sc.sealed.digest = digest.Set{}, digest.Set{}
