@@ -71,7 +71,10 @@ func (f *folder) loadPast() {
 	f.past = &past{paths: map[key][]item.ResourceID{}, erased: len(f.node().Eraser.ErasedIn(f.scope.Space, f.scope.ID)) > 0}
 	for i, doc := range docs {
 		for k := range paths[i] {
-			f.past.paths[k], f.past.shared = append(f.past.paths[k], doc.Resource), f.past.shared || f.changes[k] != nil
+			f.past.paths[k] = append(f.past.paths[k], doc.Resource)
+			if c := f.changes[k]; c != nil && (c.stray || f.index.at(k) == nil) { // A file that has just been downloaded is a change too.
+				f.past.shared = true
+			}
 		}
 	}
 }

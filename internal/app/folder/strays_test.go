@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/app/folder"
@@ -95,6 +96,20 @@ func TestADirectoryOfNewFilesIsSentThoughSomethingWasErased(t *testing.T) {
 	cy := n.member("Cy", client.Write, false)
 	cy.save(files{"notes.md": "Mine."})
 	settle(files{"notes.md": "Mine.", "story.md": "A story."}, cy.add("news"), ann)
+}
+
+func TestADownloadDoesNotMakeANewDirectoryLookLikeACopy(t *testing.T) {
+	n, ann, _ := pair(t, files{"memo.md": "the clerk", "story.md": "A story."})
+	ann.erase("memo.md", "")
+	cy := n.member("Cy", client.Write, false)
+	cy.onIO(func(op folder.Op, _ string) error {
+		if op == folder.OpPlace {
+			time.Sleep(1200 * time.Millisecond) // The empty file comes due meanwhile, and is judged along with this one.
+		}
+		return nil
+	})
+	cy.save(files{"notes.md": ""})
+	settle(files{"notes.md": "", "story.md": "A story."}, cy.add("news"), ann)
 }
 
 func TestAFolderWithAFailedFileIsNotInSync(t *testing.T) {
