@@ -51,3 +51,34 @@ Readers who serve each other were not built. [An earlier model](carriers.md) fou
 
 ## Measured
 
+largest-spaces.json on 100 two-core machines, one run each, with the same load tool. The figures are p50 / p99 in ms, for writes up to 64 KiB.
+The second column is from before the three changes below, and no later build has played the whole workload.
+
+| | 0.3.0, seed 9102 | `51b2c12`, seed 9110 |
+|---|---|---|
+| Saved, before the first event | 102 / 337 | 106 / 496 |
+| Delivered, before the first event | 565 / 10,115 | 372 / 7,966 |
+| All steady time | 866 / never | 543 / never |
+| A host is killed | 527 / 2,207 | about 410 / 860 |
+| Reconnect wave | 2,079 / 21,546 | about 1,600 / 14,800 |
+| Healing | 39,930 / 80,130 | about 22,600 / 78,600 |
+| Fully current after the heal | 48 s / 83 s | about 63 s / 103 s |
+| Checks that failed | `no-centre` | `no-centre`, `exact-holdings`, `same-answers`, `honest-answers` |
+
+The other checks of the second run found nothing, but gave no verdict: three hosts had sent a later piece of a version without its first, which the recorder cannot read. Such a piece is no longer sent.
+`honest-answers` failed because a preview went stale on a reader with a carrier, which is fixed. The p99 before any event is the first 8 s, in which no carriers stood by, because that build presumed no capacity.
+
+So the heal was no better, and ended later. Counting each host's bytes by receiver, in a shorter workload, showed why:
+
+| Finding | Change | Effect |
+|---|---|---|
+| "Recent" meant a scope's last 4,096 items. 30,000 grants brought as many keys, so nothing was recent, and hosts sent 55 Mbit/s straight to readers beside idle relays | Only versions and parts count | Those hosts then sent their relays 10 to 30 Mbit/s, and their own readers under 10 while the load lasted |
+| Readers whose relay was slow asked the other hosts, which sent each a copy | A crowded host lists to other hosts' readers, and a reader waits longer for its relay | Less, but still 10 to 30 Mbit/s of each host late in a heal |
+| Hosts took their 100 Mbit/s for 20 to 50. Their one lock was held for up to 260 ms, and late echoes look like a queue | A much lower capacity needs a long queue | Two or three hosts in fifteen still fall to 30 |
+
+What is left, worst first: time an echo as it is read, not once the lock is free; list a backlog once for each relay, since bare listings take 5 to 20 Mbit/s of each host; let readers serve each other.
+
+## Wrong guesses
+
+- That the simulation's heal stood for the real one. It has no CPU time and no cascade, and so showed none of the three findings.
+- That the cascade's records starved the live writes. They were 27 MB of the worst host's 1,850.
