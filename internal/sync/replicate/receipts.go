@@ -27,6 +27,8 @@ type owedReceipt struct {
 	wait time.Duration
 	// since is when it began to wait for the fsync, if it had to.
 	since time.Time
+	// original is set if the entry is a blind copy, and the receipt says Gone of the item that was copied.
+	original item.ID
 }
 
 // owe sends a receipt once an item is durable. Everything that it needs was
@@ -37,7 +39,17 @@ func (rs *receipts) owe(e *entry, copies protocol.Copies, wait time.Duration) {
 	if e.doc != nil && !e.doc.pledge() {
 		return
 	}
-	owed := owedReceipt{c, e, copies, max(e.ref, n.disk.lastRepair), wait, time.Time{}}
+	rs.payWhenDurable(owedReceipt{to: c, entry: e, copies: copies, ref: max(e.ref, n.disk.lastRepair), wait: wait})
+}
+
+// oweGone says that an erased item need not be kept, once its blind copy is durable.
+func (rs *receipts) oweGone(original item.ID, blind *entry) {
+	rs.payWhenDurable(owedReceipt{to: rs.channel, entry: blind, ref: blind.ref, original: original})
+}
+
+func (rs *receipts) payWhenDurable(owed owedReceipt) {
+	c := rs.channel
+	n := c.link.n
 	switch {
 	case owed.ref <= n.disk.durable:
 		owed.pay()
@@ -46,7 +58,7 @@ func (rs *receipts) owe(e *entry, copies protocol.Copies, wait time.Duration) {
 	case len(n.disk.owed) < maxQueuedBulk:
 		owed.since = n.now
 		n.disk.owed = append(n.disk.owed, owed)
-		n.disk.syncWithin(wait, owed.ref)
+		n.disk.syncWithin(owed.wait, owed.ref)
 	}
 }
 
@@ -54,6 +66,12 @@ func (o owedReceipt) pay() {
 	c := o.to
 	if n := c.link.n; o.wait == 0 && !o.since.IsZero() && n.cfg.ReceiptTook != nil {
 		n.cfg.ReceiptTook(n.now.Sub(o.since))
+	}
+	if o.original != (item.ID{}) {
+		if o.entry.scope.held && !o.entry.damaged { // It may have been trimmed already, which will do.
+			c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{o.original}})
+		}
+		return
 	}
 	if !o.entry.scope.held || !o.entry.whole() {
 		return

@@ -161,7 +161,8 @@ func (rs *remnants) awaits(it *item.Item) bool {
 	return rs.keepsBlobsOf(it) && !slices.ContainsFunc(c.space.documents[it.Resource].copies[it.ID], durable)
 }
 
-// salvage copies the blobs of a verified item. A sender that hands over offers it again, and hears then that it may let go.
+// salvage copies the blobs of a verified item. A sender that hands over hears that it may let go once the copy is
+// durable. By its next offer an admin may have trimmed the copy, and it would be asked for the item without end.
 func (rs *remnants) salvage(m *protocol.Item) error {
 	c := rs.channel
 	s := c.space
@@ -171,8 +172,14 @@ func (rs *remnants) salvage(m *protocol.Item) error {
 	}
 	if d.copyBlind(m.Item, m.Payload) != nil {
 		s.n.stats.Refused++
+	} else if copies := d.copies[m.Item.ID]; len(copies) > 0 && !c.shares(d.scope.main) && d.erasedForGood(m.Item) {
+		c.receipts.oweGone(m.Item.ID, copies[len(copies)-1])
 	}
 	return nil
+}
+
+func (d *document) erasedForGood(it *item.Item) bool {
+	return slices.ContainsFunc(d.ordersOn(it.ID), func(o *order) bool { return o.stage >= enacted && o.reaches(it.Author) })
 }
 
 // offerWhole adds all of a document to the hand-over, for a host that has said Short.
@@ -237,8 +244,8 @@ func (rs *remnants) refusesErased(m *protocol.Item) bool {
 	}
 	g := c.space.graph
 	d := cmp.Or(c.space.documents[m.Item.Resource], &document{scope: sc})
-	orders := d.ordersOn(m.Item.ID)
 	if c.host || len(g.Hosts()) == 0 && g.DeviceLevel(c.link.peer, sc.id) == authority.Admin {
+		orders := d.ordersOn(m.Item.ID)
 		if slices.ContainsFunc(orders, func(o *order) bool { return o.entry.archived && o.mayLapse() }) {
 			d.thaw()
 			orders = d.ordersOn(m.Item.ID)
@@ -248,8 +255,7 @@ func (rs *remnants) refusesErased(m *protocol.Item) bool {
 		}
 		return sc.condemns(m.Item)
 	}
-	final := func(o *order) bool { return o.stage >= enacted && o.reaches(m.Item.Author) }
-	if !c.shares(sc.main) && !rs.awaits(m.Item) && slices.ContainsFunc(orders, final) {
+	if !c.shares(sc.main) && !rs.awaits(m.Item) && d.erasedForGood(m.Item) {
 		c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{m.Item.ID}})
 	}
 	return true
