@@ -188,6 +188,9 @@ func (lr *lateRecords) judge() {
 func (lr *lateRecords) takeWord(from *channel, ids []authority.RecordID) {
 	s := lr.space
 	isHost := from.knownHost() || slices.Contains(s.voting.confirmedHosts(), from.link.peer)
+	if s.membership == authority.Former && from.knownHost() {
+		s.pending.giveUpOn(ids, lr.overruled)
+	}
 	ids = slices.DeleteFunc(slices.Clone(ids), func(id authority.RecordID) bool {
 		cutOff := s.membership != authority.Member || from.records.keptOut != nil
 		believed := !s.witnessed && from.votes.mayExplain() || cutOff && isHost && (s.pending.find(id) != nil || slices.Contains(lr.list, id))
@@ -308,4 +311,17 @@ func (s *space) afterRevision() {
 	s.n.Writes.wakeAll()
 	s.n.stepped.fire()
 	s.wakeChannels()
+}
+
+// giveUpOn stops a former member waiting for cuts that a host calls void, and that its own last votes uphold.
+// It is sent no later votes, and no host will confirm them. The cut that removed it is still waited for.
+func (ps *pendingRecords) giveUpOn(void, upheld []authority.RecordID) {
+	s := ps.space
+	before := len(ps.list)
+	ps.list = slices.DeleteFunc(ps.list, func(p *pending) bool {
+		return !p.followedByAll() && slices.Contains(void, p.id) && slices.Contains(upheld, p.id) && !slices.Contains(s.graph.Removal(s.n.self), p.id)
+	})
+	if len(ps.list) < before {
+		s.reroute()
+	}
 }
