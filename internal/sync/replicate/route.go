@@ -357,7 +357,7 @@ func (rt *routes) toMembers() {
 // toConfirmedHosts keeps trying the hosts that this node knew, while it has only the word of others that they were replaced.
 func (rt *routes) toConfirmedHosts() {
 	s := rt.space
-	if s.graph == nil || !s.pending.doubtsHosts() || s.knowsAHost() {
+	if s.graph == nil || !s.pending.doubtsHosts() && !s.pending.cameWithoutHosts() || s.knowsAHost() {
 		return
 	}
 	for _, host := range s.voting.confirmedHosts() {
@@ -389,4 +389,11 @@ func (rt *routes) connect(peer identity.DeviceID, ceiling time.Duration) *remote
 	}
 	n.dialer.dial(r, Dial{s.id, peer})
 	return r
+}
+
+// cameWithoutHosts reports whether this node's first copy dismisses every host, and that has yet to be confirmed.
+// The peer that gave it may not have heard that the dismissals are void, and only those hosts can say.
+func (ps *pendingRecords) cameWithoutHosts() bool {
+	return len(ps.space.graph.Hosts()) == 0 &&
+		slices.ContainsFunc(ps.list, func(p *pending) bool { return len(p.change.Removed) > 0 && ps.cameWithFirstCopy(p) })
 }
