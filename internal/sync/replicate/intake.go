@@ -50,7 +50,7 @@ func (in *intake) screen(m *protocol.Item) bool {
 	if m.Flags&protocol.WantReceipt != 0 {
 		c.receipts.acknowledge(e, m.Item)
 	}
-	c.skipHeldSalvages(e)
+	c.skipHeld(e)
 	return false
 }
 

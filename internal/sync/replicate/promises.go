@@ -6,6 +6,7 @@ import (
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/uplink"
 )
 
 // After a partition a host compares with every host of the other side, and each finds the same backlog.
@@ -98,16 +99,18 @@ func (c *channel) skip(sc *scope, ids []item.ID) {
 	}
 }
 
-// skipHeldSalvages follows an item that has come a second time. If it is a large salvage, the sender is working through
-// a queue that another peer has overtaken. Salvages never go bare, so any more of them would fill its uplink for long.
-func (c *channel) skipHeldSalvages(again *entry) {
+// skipHeld follows an item that has come a second time. If it is large, the sender is working through a queue that another
+// peer has overtaken. Salvages never go bare, nor does anything between hosts, so more of those would fill its uplink for long.
+func (c *channel) skipHeld(again *entry) {
 	sc := again.scope
-	if !again.largeSalvage() || !c.shares(sc.main) {
+	behind := c.host && c.space.host && c.theirs&protocol.Lagging != 0
+	costly := func(e *entry) bool { return e.largeSalvage() || behind && e.size > uplink.SmallWrite }
+	if !costly(again) || !c.shares(sc.main) {
 		return
 	}
 	var held []item.ID
 	for _, e := range slices.Backward(sc.entries) {
-		if e != again && e.largeSalvage() && e.whole() && len(held) < protocol.MaxIDs {
+		if e != again && costly(e) && e.whole() && len(held) < protocol.MaxIDs {
 			held = append(held, e.id)
 		}
 	}
