@@ -98,11 +98,19 @@ func (f *voteFlow) worthAsking() bool {
 		return false
 	case s.host:
 		return c.host || s.pending.concerns(c.link.peer)
-	case c.host && s.voting.awaitsVoteOf(c.link.peer), s.voting.awaitsLastVoteOf(c):
+	case c.host && s.voting.awaitsVoteOf(c.link.peer), s.voting.awaitsLastVoteOf(c), f.disputes():
 		return true
 	}
 	// Once on every channel for a void record too, in case the hosts have since upheld it.
 	return (s.voting.lacksVotes() || !f.answered && len(s.graph.Void()) > 0) && (c.membership == authority.Member || s.pending.concerns(c.link.peer))
+}
+
+// disputes reports whether the other end is a host that has called a record void which is in force here.
+// The votes that came with its word may have been cast before the hosts had found that out.
+func (f *voteFlow) disputes() bool {
+	c := f.channel
+	g := c.space.graph
+	return c.host && c.membership == authority.Member && slices.ContainsFunc(f.marked, func(id authority.RecordID) bool { return g.Has(id) && !g.IsVoid(id) })
 }
 
 func (f *voteFlow) ask() {
@@ -237,6 +245,9 @@ func (f *voteFlow) onVoids(m *protocol.Voids) {
 	}
 	if c.membership != authority.Stranger {
 		c.space.late.takeWord(c, m.IDs)
+		if f.disputes() {
+			c.wake()
+		}
 	}
 }
 
