@@ -354,10 +354,16 @@ func (rt *routes) toMembers() {
 	}
 }
 
-// toConfirmedHosts keeps trying the hosts that this node knew, while it has only the word of others that they were replaced.
+// toConfirmedHosts keeps trying the hosts that this node knew, while it has only the word of others that they were replaced,
+// or while the record that dismisses one may be void. A first copy can hold such a record, and only they can say so.
 func (rt *routes) toConfirmedHosts() {
 	s := rt.space
-	if s.graph == nil || !s.pending.doubtsHosts() && !s.pending.cameWithoutHosts() || s.knowsAHost() {
+	if s.graph == nil {
+		return
+	}
+	mayBeVoid := func(p *pending) bool { return len(p.change.Removed) > 0 && slices.Contains(s.late.list, p.id) }
+	doubts := (s.pending.doubtsHosts() || s.pending.cameWithoutHosts()) && !s.knowsAHost()
+	if !doubts && (!s.late.undecided || !slices.ContainsFunc(s.pending.list, mayBeVoid)) {
 		return
 	}
 	for _, host := range s.voting.confirmedHosts() {
