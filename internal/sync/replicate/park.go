@@ -7,6 +7,7 @@ import (
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/wants"
 )
 
 // parking holds verified items that came before one that they need, which happens
@@ -39,6 +40,8 @@ type parkedItem struct {
 	missing []item.ID
 	until   time.Time
 	gone    bool
+	// live is set if a hint or another copy has shown it to be a new write.
+	live bool
 }
 
 func (p *parking) add(c *channel, m *protocol.Item, missing []item.ID) {
@@ -52,6 +55,8 @@ func (p *parking) add(c *channel, m *protocol.Item, missing []item.ID) {
 		} else if old.from.closed {
 			p.release(old)
 			p.add(c, m, missing)
+		} else if m.Flags&protocol.Live != 0 {
+			old.live = true
 		}
 		return
 	}
@@ -62,7 +67,7 @@ func (p *parking) add(c *channel, m *protocol.Item, missing []item.ID) {
 	put(&p.byID, m.Item.ID, pi)
 	p.setOverdue(p.overdue || p.isOverdue(pi))
 	put(&p.waitingFor, missing[0], append(p.waitingFor[missing[0]], pi))
-	s.asking.table.Parked(m.Item.ID)
+	pi.live = s.asking.table.Parked(m.Item.ID)
 	for _, id := range missing {
 		if p.byID[id] == nil {
 			s.asking.need(id, c, pi.until)
@@ -120,8 +125,14 @@ func (p *parking) retry() {
 		if err := pi.from.intake.take(pi.message); err != nil {
 			pi.from.link.port.Close()
 		}
-		if p.byID[pi.message.Item.ID] == nil {
-			p.forget(pi)
+		if again := p.byID[pi.message.Item.ID]; again != nil {
+			again.live = again.live || pi.live
+			continue
+		}
+		p.forget(pi)
+		if e := p.space.item(pi.message.Item.ID); e != nil && pi.live && pi.message.Flags&protocol.Live == 0 {
+			p.space.blobs.hurry([]*entry{e}, wants.Live)
+			e.announceLacking(true)
 		}
 	}
 	if p.freed = nil; len(p.byID) == 0 {

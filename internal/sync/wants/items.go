@@ -72,10 +72,14 @@ func (t *Table[P]) Need(now time.Time, id item.ID, from P, until time.Time) {
 }
 
 // Parked follows an item that has come, but cannot be stored yet. It is asked for no more, and still counts as missing.
-func (t *Table[P]) Parked(id item.ID) {
-	if row := t.items.byID[id]; row != nil {
-		row.parked = true
+// It reports whether the item was hinted at.
+func (t *Table[P]) Parked(id item.ID) (hinted bool) {
+	row := t.items.byID[id]
+	if row == nil {
+		return false
 	}
+	row.parked = true
+	return slices.ContainsFunc(row.holders, func(h holder[P]) bool { return !h.hinted.IsZero() })
 }
 
 // Removed is what a missing item's row said.
