@@ -78,7 +78,7 @@ func Run(ctx context.Context, in io.Reader, out, logs io.Writer) error {
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
-	return errors.Join(err, w.observed.Close(), w.journal.Close())
+	return errors.Join(err, w.observed.Close()) // The journal stays open, since the peers run until the process ends.
 }
 
 func newWorker(config Config, logs io.Writer) (*worker, error) {
