@@ -28,12 +28,15 @@ The last has the one that presumes no rate, and the later rules below. Each is o
 |---|---|---|---|
 | 2 KB on 600 KB in parts, during a 40 MB join at 20 Mbit/s | 14.2 | 0.08 | 0.09 |
 | The same, under pages | 14.2 | 1.03 | 0.51 |
-| 2 KB on 60 missed versions, in a 10 MB heal, 6 readers | 1.14 | 0.36 | 0.93 |
-| The same, 30 readers and 3 relays | 11.0 | 2.76 | 1.25 |
-| A new 400 KB in that heal, 6 readers | 1.35 | 0.47 | 0.70 |
-| The same, 30 readers and 3 relays | 4.05 | 2.76 | 1.44 |
+| 2 KB on 60 missed versions, in a 10 MB heal, 6 readers | 1.14 | 0.36 | 0.45 |
+| The same, 30 readers and 3 relays | 11.0 | 2.76 | 1.42 |
+| A new 400 KB in that heal, 6 readers | 1.35 | 0.47 | 0.95 |
+| The same, 30 readers and 3 relays | 4.05 | 2.76 | 1.00 |
 | An edit behind 6,000 grants, which take 0.27 to cross | 0.53 | | 0.53 |
 | The newest document after a reconnect; after a grant | 0.40; 0.52 | | 0.40; 0.59 |
+
+In these heals the readers' host reaches the author's host a second after the third one. It used to spend 0.4 s of that on a gathered hint and on waiting for a push.
+Now the host that is catching it up hints at once, and a host that lacks a link to another asks at once. A hinted write also stays urgent while it is parked: three readers of 30 took it for backlog.
 
 The last two rows were not slow here. The simulation has no CPU time, and these spaces have idle hosts.
 
