@@ -59,10 +59,10 @@ The second column is from before the three changes below, and no later build has
 | Saved, before the first event | 102 / 337 | 106 / 496 |
 | Delivered, before the first event | 565 / 10,115 | 372 / 7,966 |
 | All steady time | 866 / never | 543 / never |
-| A host is killed | 527 / 2,207 | about 410 / 860 |
-| Reconnect wave | 2,079 / 21,546 | about 1,600 / 14,800 |
-| Healing | 39,930 / 80,130 | about 22,600 / 78,600 |
-| Fully current after the heal | 48 s / 83 s | about 63 s / 103 s |
+| A host is killed | 527 / 2,207 | 415 / 858 |
+| Reconnect wave | 2,079 / 21,546 | 1,621 / 14,762 |
+| Healing | 39,930 / 80,130 | 22,645 / 78,551 |
+| Fully current after the heal | 48 s / 83 s | 64 s / 103 s |
 | Checks that failed | `no-centre` | `no-centre`, `exact-holdings`, `same-answers`, `honest-answers` |
 
 The other checks of the second run found nothing, but gave no verdict: three hosts had sent a later piece of a version without its first, which the recorder cannot read. Such a piece is no longer sent.
