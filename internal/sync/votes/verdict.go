@@ -45,6 +45,12 @@ func (e Electorate) awaits(g *authority.Graph, id authority.RecordID) bool {
 type Term struct {
 	Hosts   []identity.DeviceID
 	EndedBy authority.RecordID
+	// resumedBy is the record that began the term, if an earlier one had the same hosts. Only that tells their votes apart.
+	resumedBy authority.RecordID
+}
+
+func (t Term) sameHosts(other Term) bool {
+	return len(t.Hosts) == len(other.Hosts) && !slices.ContainsFunc(t.Hosts, func(host identity.DeviceID) bool { return !slices.Contains(other.Hosts, host) })
 }
 
 // opposed reports whether a voter, in a vote that was cast in one of some terms, had ender and not the record that it makes late.
@@ -67,7 +73,8 @@ func (b *Book) opposed(voter identity.DeviceID, terms []Term, g *authority.Graph
 func (v *Vote) countsIn(terms []Term, g *authority.Graph, ender authority.RecordID) bool {
 	crosses := func(head authority.RecordID) bool { return !g.Covers([]authority.RecordID{head}, ender) }
 	return slices.ContainsFunc(terms, func(t Term) bool {
-		return DigestOf(t.Hosts) == v.Among && (len(t.Hosts) == 0 || slices.Contains(t.Hosts, v.Voter) || !slices.ContainsFunc(v.Heads, crosses))
+		return DigestOf(t.Hosts) == v.Among && (t.resumedBy == authority.RecordID{} || v.Covers(g, t.resumedBy)) &&
+			(len(t.Hosts) == 0 || slices.Contains(t.Hosts, v.Voter) || !slices.ContainsFunc(v.Heads, crosses))
 	})
 }
 
@@ -76,12 +83,15 @@ func (v *Vote) countsIn(terms []Term, g *authority.Graph, ender authority.Record
 // an ender that claims an old past could choose its own judges.
 func (b *Book) opposedByMost(e Electorate, g *authority.Graph, id, ender authority.RecordID) bool {
 	var among []Term
-	for _, t := range slices.Backward(append(slices.Clip(e.Earlier), Term{Hosts: e.Hosts})) {
+	for i, t := range slices.Backward(append(slices.Clip(e.Earlier), Term{Hosts: e.Hosts})) {
 		if t.EndedBy != ender && g.Covers([]authority.RecordID{ender}, t.EndedBy) { // These hosts had gone before the ender was made.
 			break
 		}
 		if !g.Covers([]authority.RecordID{t.EndedBy}, ender) {
 			among = nil
+		}
+		if slices.ContainsFunc(e.Earlier[:i], t.sameHosts) {
+			t.resumedBy = e.Earlier[i-1].EndedBy
 		}
 		among = append(among, t)
 		if most(t.Hosts, func(host identity.DeviceID) bool { return b.opposed(host, among, g, id, ender) }) {

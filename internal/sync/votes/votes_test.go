@@ -14,6 +14,7 @@ import (
 // race is a space with three hosts, in which an owner removes an admin while the admin removes a writer.
 type race struct {
 	g             *authority.Graph
+	owner         *identity.Device
 	hosts         []*identity.Device
 	electorate    Electorate
 	removal, late *authority.Record
@@ -44,7 +45,7 @@ func newRace() *race {
 	remove := func(by, whom *identity.Device) *authority.Record {
 		return must(g.Remove(by, authority.Audience{Person: whom.Person()}, g.Space().Root(), false))[0]
 	}
-	r := &race{g: g, hosts: []*identity.Device{admit(authority.Hold), admit(authority.Hold), admit(authority.Hold)}}
+	r := &race{g: g, owner: owner, hosts: []*identity.Device{admit(authority.Hold), admit(authority.Hold), admit(authority.Hold)}}
 	admin, writer := admit(authority.Admin), admit(authority.Write)
 	r.removal, r.late, r.electorate = remove(owner, admin), remove(admin, writer), Electorate{Hosts: g.Hosts()}
 	r.crossing = remove(owner, writer)
@@ -105,7 +106,7 @@ func TestWhatEarlierHostsOpposedStaysVoid(t *testing.T) {
 	r.electorate.Hosts = []identity.DeviceID{r.hosts[2].ID()}
 	r.cast(2, Vote{Heads: r.g.Heads()})
 	for endedBy, want := range map[authority.RecordID]Verdict{{1}: Void, r.removal.Seen()[0]: Upheld} {
-		r.electorate.Earlier = []Term{{old, endedBy}}
+		r.electorate.Earlier = []Term{{Hosts: old, EndedBy: endedBy}}
 		if got := r.book.Judge(r.g, r.late, r.electorate); got != want {
 			t.Errorf("verdict %d, want %d", got, want)
 		}
@@ -118,10 +119,24 @@ func TestOneHostThatWasOnceAloneCannotVoidWhatLaterHostsConfirmed(t *testing.T) 
 	r.cast(1, Vote{Heads: r.g.Heads()})
 	r.cast(2, Vote{Heads: r.g.Heads()})
 	for endedBy, want := range map[authority.RecordID]Verdict{r.late.ID(): Upheld, r.removal.ID(): Void} {
-		r.electorate.Earlier = []Term{{[]identity.DeviceID{r.hosts[0].ID()}, endedBy}}
+		r.electorate.Earlier = []Term{{Hosts: []identity.DeviceID{r.hosts[0].ID()}, EndedBy: endedBy}}
 		if got := r.book.Judge(r.g, r.late, r.electorate); got != want {
 			t.Errorf("verdict %d, want %d", got, want)
 		}
+	}
+}
+
+// The owner's side of a partition goes down to one host, unconfirmed, and later appoints the other two again.
+func TestAVoteDoesNotCountForALaterTermOfTheSameHosts(t *testing.T) {
+	r := newRace()
+	again := must(r.g.Group(r.owner, r.g.Space().Root(), identity.NewSeed()))
+	must(r, r.g.Add(again))
+	r.cast(0, Vote{Heads: []authority.RecordID{r.removal.ID()}})
+	r.cast(1, Vote{Heads: r.g.Heads()})
+	r.cast(2, Vote{Heads: r.g.Heads()})
+	r.electorate.Earlier = []Term{{Hosts: r.electorate.Hosts, EndedBy: r.removal.ID()}, {Hosts: []identity.DeviceID{r.hosts[0].ID()}, EndedBy: again.ID()}}
+	if got := r.book.Judge(r.g, r.late, r.electorate); got != Upheld {
+		t.Errorf("verdict %d, want %d", got, Upheld)
 	}
 }
 
@@ -129,7 +144,7 @@ func TestAHostThatLeftByACrossingChangeOpposesNothing(t *testing.T) {
 	r := newRace()
 	must(r, r.g.Add(r.crossing))
 	removal := []authority.RecordID{r.removal.ID()}
-	r.electorate = Electorate{Hosts: []identity.DeviceID{r.hosts[0].ID(), r.hosts[2].ID()}, Earlier: []Term{{r.electorate.Hosts, r.removal.ID()}}}
+	r.electorate = Electorate{Hosts: []identity.DeviceID{r.hosts[0].ID(), r.hosts[2].ID()}, Earlier: []Term{{Hosts: r.electorate.Hosts, EndedBy: r.removal.ID()}}}
 	for want, heads := range map[Verdict][]authority.RecordID{Void: removal, Open: {r.removal.ID(), r.crossing.ID()}} {
 		r.book = Book{}
 		r.cast(0, Vote{Heads: removal})
