@@ -30,7 +30,7 @@ The whole network has more room: live copies take 30% of its uplinks.
 | **and passed on blob by blob** | 163 / 319 | 96 / 194 |
 | and in pieces of 8 KB | 145 / 300 | 89 / 177 |
 
-More hosts are slower, so a space keeps five. A blob can be checked by itself against the signed item. A piece of 8 KB cannot, without a new tree of hashes in the stored format, so it was not built.
+More hosts are slower in the model, so a space keeps five. [The whole network](#the-whole-network) puts that in doubt. A blob can be checked by itself against the signed item. A piece of 8 KB cannot, without a new tree of hashes in the stored format, so it was not built.
 
 ## What each change gained
 
@@ -78,7 +78,29 @@ So the heal was no better, and ended later. Counting each host's bytes by receiv
 
 What is left, worst first: time an echo as it is read, not once the lock is free; list a backlog once for each relay, since bare listings take 5 to 20 Mbit/s of each host; let readers serve each other.
 
+## The whole network
+
+real-links.json on 650 machines, one run each. 0.3.0 was measured with its own tool, which asked only for the chunks that a version adds. p50 / p99 in ms.
+
+| | 0.3.0, seed 3302 | `3a3efed`, seed 9120 |
+|---|---|---|
+| Saved, before the first event | 86 / 173 | 105 / 238 |
+| Delivered, before the first event | 132 / 662 | 164 / 26,553 |
+| All steady time, p99 | 22,199 | never |
+| A host is killed, p99 | 624 | 491 |
+| Healing, p99 saved | 14,328 | 7,356 |
+| Fully current after the heal | 153 s | 156 s |
+| `exact-holdings` | 1,878 violations | 3,024 |
+
+That is worse. The three largest spaces had a median of 33 s, and most of the slowest writes' time was spent waiting to be sent late, for parents, or for kept chunks.
+The cause is not traced. Their five hosts each also host over a hundred other spaces, where 0.3.0 gave them up to 32 hosts. But no host used over 76% of its link, so the lock and the low estimates of capacity above are suspects too.
+
+`no-metadata` failed 28,040 times: peers named a space to strangers. A device that reached none of its hosts asked the twelve best-ranked peers for the space, in case all had been replaced, and a partition sets that off.
+That search is removed. It was found by reading, and the run was not repeated.
+`nothing-lost`, `same-answers` and `no-centre` failed too. The other checks gave no verdict, again for a piece without its first. The recorder remembered only the last few thousand first pieces, which a queue of half a minute may outlast. It now keeps eight times as many.
+
 ## Wrong guesses
 
+- That five hosts are enough for any space. The model and the smaller runs gave those hosts no other spaces to serve.
 - That the simulation's heal stood for the real one. It has no CPU time and no cascade, and so showed none of the three findings.
 - That the cascade's records starved the live writes. They were 27 MB of the worst host's 1,850.

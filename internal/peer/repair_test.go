@@ -79,7 +79,7 @@ func TestADrainMovesWhatItCanAndSaysWhenItIsSafe(t *testing.T) {
 	}
 }
 
-func TestAnOwnerFindsItsSpaceAfterEveryHostHasBeenReplaced(t *testing.T) {
+func TestAnOwnerFindsItsSpaceThroughAMemberAfterEveryHostHasBeenReplaced(t *testing.T) {
 	t.Parallel()
 	peers := eagerCommunity(t, 7, 200*time.Millisecond)
 	ana := testnet.Device(t, "Ana", peers...)
@@ -95,8 +95,6 @@ func TestAnOwnerFindsItsSpaceAfterEveryHostHasBeenReplaced(t *testing.T) {
 		ben.Write("desk:a", "after "+gone.Self.Device, client.Replicated)
 	}
 	ben.Write("desk:b", "last", client.Replicated)
-	ben.Stop()
-	ana.Config.ReviewEvery = 100 * time.Millisecond
 	ana.Start().AwaitText("desk:b", "last")
 	ana.Write("desk:c", "the owner is back", client.Replicated)
 }

@@ -15,7 +15,8 @@ type recentItems struct {
 	now, older map[item.ID]*item.Item
 }
 
-const maxBegun = 2048
+// maxBegun is some minutes of a busy relay's versions, since a piece may wait that long in a queue.
+const maxBegun = 16384
 
 // of returns a piece's item, or nil if no first piece has brought it.
 func (r *recentItems) of(m *protocol.Piece) *item.Item {

@@ -7,8 +7,6 @@ import (
 const (
 	// placementTimeout bounds one search for hosts.
 	placementTimeout = 5 * time.Second
-	// successorsAsked is how many of the best-ranked peers a device asks for a space whose hosts have all gone.
-	successorsAsked = 12
 	// sparePeers is how many the policy of a source's space names besides its hosts.
 	sparePeers = 3
 	// handOverWait is how long the dismissal of a host waits by default for its hand-over, and handOverPoll how often it looks.

@@ -6,10 +6,8 @@ import (
 	"slices"
 
 	"harborline/internal/app/catalog"
-	"harborline/internal/app/links"
 	"harborline/internal/app/note"
 	"harborline/internal/app/records"
-	"harborline/internal/app/repair"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -35,8 +33,7 @@ func (s *Service) FindHosts(ctx context.Context, space authority.SpaceID, owners
 // WantedHosts returns how many hosts a space of this device's should have.
 func (s *Service) WantedHosts() int { return mesh.HostCount(s.Mesh.Status().Peers) }
 
-// Review does what a space's hosts cannot do for themselves. An owner's device gives the space its first hosts
-// and its policy, and any device looks for the space if all the hosts that it knew have been replaced.
+// Review does what a space's hosts cannot do for themselves. An owner's device gives the space its first hosts and its policy.
 func (s *Service) Review(ctx context.Context) {
 	if !s.Mesh.Status().Attached { // it cannot tell a dead host from its own silence
 		return
@@ -44,39 +41,11 @@ func (s *Service) Review(ctx context.Context) {
 	for _, space := range s.Node.Spaces() {
 		known := s.dismissalsSoFar(space) // first, since the user may dismiss a host at any moment
 		status, _ := s.Node.SpaceStatus(space)
-		s.Life.LogFailure("looking for a space's new hosts", s.seekSuccessors(status))
 		if s.Role == mesh.RoleDevice && status.State != replicate.Behind && ctx.Err() == nil && s.placesHosts(space) {
 			s.Life.LogFailure("placing a space", s.tend(ctx, status, known))
 			s.Life.LogFailure("granting relays", s.fillPool(ctx, space, known))
 		}
 	}
-}
-
-// seekSuccessors asks the peers that a space's hosts would have chosen, if this device reaches none that it knows of.
-func (s *Service) seekSuccessors(status replicate.SpaceStatus) error {
-	seemsUp := s.Reach.SeemsUp()
-	if status.Membership != authority.Member || slices.ContainsFunc(status.Peers, func(p replicate.PeerStatus) bool {
-		return p.Host && (p.Connected || !s.Reach.LastDialFailed(p.Device) && seemsUp(links.Host{Key: p.Device}))
-	}) {
-		return nil
-	}
-	var (
-		owners []identity.PersonID
-		policy authority.Policy
-	)
-	if err := s.Node.Graph(status.Space, func(g *authority.Graph) { owners, policy = g.Owners(), g.Policy() }); err != nil || !policy.InForce() {
-		return err
-	}
-	var likely []identity.DeviceID
-	for _, e := range repair.Ranking(s.Mesh.Directory(), status.Space, owners, policy) {
-		if likely = append(likely, e.Key); len(likely) == successorsAsked {
-			break
-		}
-	}
-	if len(likely) == 0 {
-		return nil
-	}
-	return s.Node.Join(status.Space, likely)
 }
 
 // placesHosts reports whether this device is to choose a space's hosts.
