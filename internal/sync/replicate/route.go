@@ -362,13 +362,21 @@ func (rt *routes) toConfirmedHosts() {
 		return
 	}
 	mayBeVoid := func(p *pending) bool { return len(p.change.Removed) > 0 && slices.Contains(s.late.list, p.id) }
-	doubts := (s.pending.doubtsHosts() || s.pending.cameWithoutHosts()) && !s.knowsAHost()
+	doubts := (s.pending.doubtsHosts() || s.pending.cameWithoutHosts()) && (!s.knowsAHost() || s.knowsOnlyRetiredHosts())
 	if !doubts && (!s.late.undecided || !slices.ContainsFunc(s.pending.list, mayBeVoid)) {
 		return
 	}
 	for _, host := range s.voting.confirmedHosts() {
 		rt.reach(host, protocol.Quiet, hostBackoff)
 	}
+}
+
+// knowsOnlyRetiredHosts reports whether this is a former member, and each known host in reach says that it was removed.
+// This node may never be sent the records that did that, and such a host cannot confirm its removal.
+func (s *space) knowsOnlyRetiredHosts() bool {
+	return s.membership == authority.Former && !slices.ContainsFunc(s.channels, func(c *channel) bool {
+		return (c.wanted || !c.opener) && c.knownHost() && c.link.well() && c.theirs&protocol.Removed == 0
+	})
 }
 
 // toRelays keeps a host's channels to the relays that it has called.
