@@ -288,6 +288,9 @@ func (c *channel) onStanding(st protocol.Standing) {
 	case c.host && gained(protocol.Current|protocol.Lagging) && (!s.host || s.fresh.Phase() < freshness.Running),
 		was&^st&protocol.NoRoom != 0 && c.lag.reasons&lagWithheld != 0:
 		c.compare.restartAll()
+	// A host that was being filled has not passed on what it got meanwhile, and now counts towards a majority.
+	case gained(protocol.Ready) && was != 0 && c.host && s.host && s.standing.told.state != freshness.Current && c.compare.settled():
+		c.compare.restartAll()
 	case gained(protocol.Ready):
 		c.compare.retry()
 	}
