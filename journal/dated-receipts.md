@@ -57,6 +57,8 @@ The 329 seeds below were too few. In 1,000 seeds of every schedule, 11 set a sav
 - **Saved writes were set aside** by a rule that later votes must outnumber those that cannot be ordered. With three hosts it never applied, so the model had never tested it, and it protected nothing that three hosts do not lack too.
 - I tried letting a dismissed host's vote, which seems earlier only by its face, be ignored. A seed with a wrong date then let a late edit count. It still holds a verdict up.
 - I tried excusing a second comparison that disagrees by no more than drift. The model at once found a late write that it let through.
+- A dismissed host's clock cannot be compared again, so its vote could never be ordered, and that kept a new host's vote from counting (seeds 1150 and 1241).
+  It no longer does if the date's own reading puts it clearly later. The price: a late edit can count if one voter lost its disk, and the other's clock gained unseen and it was then dismissed.
 - The rest cannot be known, and the check had not said so: most voters gone, a clock set and set back, the date lost at both ends. `sim/knowable_test.go` now works that out from what really happened.
 
 Not built: the remover could date the cut, as a saver dates a write. That would order the two without any vote, and so survive the dismissal of every voter.

@@ -42,6 +42,8 @@ type Ballot struct {
 	Unseen []Host
 	// Unsure are those whose vote may not be their first. An earlier one would show in another's, so they count only if all can be ordered.
 	Unsure []Host
+	// Gone are those that have been dismissed, so that their clocks cannot be compared again.
+	Gone []Host
 	// Senior is set if the hosts have changed since. Half of them can confirm a change, and so the cut, if that one is among them.
 	Senior Host
 }
@@ -89,7 +91,7 @@ func (p Present) Judge(held Held, b Ballot) Verdict {
 		case voteSeemsFirst:
 			verdict = Open
 		case unknown:
-			allOrdered = false
+			allOrdered = allOrdered && slices.Contains(b.Gone, v.Host) && p.readsLater(held, v)
 		}
 	}
 	if !allOrdered {
@@ -99,6 +101,16 @@ func (p Present) Judge(held Held, b Ballot) Verdict {
 		return Open
 	}
 	return verdict
+}
+
+// readsLater reports whether a vote is later by the date's own reading of a clock that has not been compared since: by more
+// than drift explains, and by no more than the time that has passed. Such a vote is not counted, but is no sign of an earlier one.
+func (p Present) readsLater(held Held, v Vote) bool {
+	_, voterCompared := p.Offsets[v.Host]
+	signer, signerCompared := p.Offsets[held.Date.Readings[0].Host]
+	reading, read := held.Date.by(v.Host)
+	age, lead := p.Now.Sub(time.Unix(0, held.Date.Readings[0].At).Add(-signer.Least)), v.At.Sub(reading)
+	return read && signerCompared && !voterCompared && lead > age/worstDrift && lead <= age
 }
 
 // order is that of an item and one vote.

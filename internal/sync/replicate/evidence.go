@@ -273,6 +273,7 @@ func (sc *scope) ballotsAgainst(sg *signer) (ballots []clocks.Ballot) {
 		}
 		then := g.HostingAt(cut)
 		b := clocks.Ballot{Hosts: clocksOf(then.Hosts), Unseen: clocksOf(then.Unseen)}
+		b.Gone = clocksOf(slices.DeleteFunc(slices.Clone(then.Hosts), g.IsHost))
 		sure := s.voting.book.SurelyFirstFor(g, cut)
 		for _, v := range s.firstVotes(cut, then.Hosts) {
 			if !slices.Contains(sure, v) {
