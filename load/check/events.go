@@ -68,6 +68,7 @@ const (
 	flagConfirmed
 	flagLight
 	flagUnfinished // a piece that more follow
+	flagStray      // a piece whose receiver was not sent the first
 )
 
 func flagIf(on bool, flag uint32) uint32 {

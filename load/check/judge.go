@@ -21,6 +21,7 @@ func (m *machine) judge(run *Run) (tally, exposures) {
 		leaks.add(t.leaks)
 	})
 	found.add(m.verifySignatures())
+	m.judgeStrays(found)
 	for _, e := range m.mismatch {
 		found.fail(IntactContent, "peer %v delivered other content than was written as version %08x", short(m.device(e.A)), e.B>>32)
 	}

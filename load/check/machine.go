@@ -234,7 +234,7 @@ func (m *machine) route(l *life, i int) {
 	s := m.spaceOf(l, e)
 	if s != nil {
 		s.trails[l] = append(s.trails[l], int32(i))
-	} else if e.Kind != evSentSpace && e.Kind != evErased && !isAnswer(e.Kind) && len(m.unread) < maxNotes {
+	} else if e.Kind != evSentSpace && e.Kind != evErased && !isAnswer(e.Kind) && !isStray(e) && len(m.unread) < maxNotes {
 		// A peer that follows a link names a space, and may be asked about one, of which it has no record yet.
 		m.unread = append(m.unread, fmt.Errorf("peer %.4x mentions a record, item or scope that no history holds (event type %d)", l.peer.device[:], e.Kind))
 	}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"harborline/internal/sync/item"
@@ -9,43 +10,59 @@ import (
 	"harborline/load/check/history"
 )
 
-// recentItems remembers at least the last maxBegun items that were added.
-type recentItems struct {
-	mu         sync.Mutex
-	now, older map[item.ID]*item.Item
+// firstPieces are those that a peer has sent. Only a first piece carries its item, and nothing that the transport sees says that no more
+// will follow: even a last piece is sent again if another message displaced it. So they are kept for the peer's life, as the judge keeps every item.
+type firstPieces struct {
+	mu     sync.Mutex
+	byItem map[key]*firstPiece
 }
 
-// maxBegun is some minutes of a busy relay's versions, since a piece may wait that long in a queue.
-const maxBegun = 16384
+type firstPiece struct {
+	blobs []item.Blob
+	to    []key
+}
 
-// of returns a piece's item, or nil if no first piece has brought it.
-func (r *recentItems) of(m *protocol.Piece) *item.Item {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if m.Item == nil {
-		if it := r.now[m.ID]; it != nil {
-			return it
+// note returns the blobs that a piece's receiver has been told to expect, if it has.
+func (f *firstPieces) note(to key, m *protocol.Piece) (_ []item.Blob, told bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	first := f.byItem[keyOf(m.ID)]
+	if m.Item != nil {
+		if first == nil {
+			first = &firstPiece{blobs: slices.Clone(m.Item.Blobs)}
+			f.byItem[keyOf(m.ID)] = first
 		}
-		return r.older[m.ID]
+		first.to = append(first.to, to)
 	}
-	if r.now == nil || len(r.now) >= maxBegun {
-		r.now, r.older = map[item.ID]*item.Item{}, r.now
+	if first == nil || !slices.Contains(first.to, to) {
+		return nil, false
 	}
-	if r.now[m.ID] == nil {
-		r.now[m.ID], _ = item.Parse(bytes.Clone(m.Item.Raw)) // It has been parsed once. The copy lets the frame go.
-	}
-	return m.Item
+	return first.blobs, true
 }
 
 // tapPiece records a piece as a send of its item. One that more follow need not have been stored yet.
 func (r *Recorder) tapPiece(to key, m *protocol.Piece, frame []byte) {
-	it := r.begun.of(m)
-	if it == nil {
-		r.add(history.Event{Kind: evUnread}, []byte("a piece that no first piece accounts for"))
-		return
+	if m.Item != nil {
+		r.journal.define(evItemBytes, keyOf(m.ID), m.Item.Raw)
 	}
-	next, err := it.CheckBlobs(m.From, m.Payload)
-	flags := flagIf(err != nil, flagWrongBytes) | flagIf(bytes.Contains(frame, []byte(Marker)), flagPlaintext) | flagIf(next < len(it.Blobs), flagUnfinished)
-	r.journal.define(evItemBytes, keyOf(it.ID), it.Raw)
-	r.add(history.Event{Kind: evSentItem, A: to, B: keyOf(it.ID), C: flags}, nil)
+	flags := flagStray | flagIf(m.More, flagUnfinished)
+	if blobs, told := r.begun.note(to, m); told {
+		next, err := (&item.Body{Blobs: blobs}).CheckBlobs(m.From, m.Payload)
+		flags = flagIf(err != nil, flagWrongBytes) | flagIf(next < len(blobs), flagUnfinished)
+	}
+	flags |= flagIf(bytes.Contains(frame, []byte(Marker)), flagPlaintext)
+	r.add(history.Event{Kind: evSentItem, A: to, B: keyOf(m.ID), C: flags}, nil)
+}
+
+func isStray(e history.Event) bool { return e.Kind == evSentItem && e.C&flagStray != 0 }
+
+// judgeStrays fails the pieces that went without their first, whether or not any history holds their item.
+func (m *machine) judgeStrays(found tally) {
+	for _, l := range m.lives {
+		for _, e := range l.events {
+			if isStray(e) {
+				found.fail(NoSideDoor, "peer %v sent %v a piece of %08x, but not the first, whose item accounts for it", short(l.peer.device), short(m.device(e.A)), e.B>>32)
+			}
+		}
+	}
 }

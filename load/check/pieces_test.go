@@ -35,6 +35,38 @@ func TestAHostMayPassOnAllButTheLastPieceBeforeItHasStoredThem(t *testing.T) {
 	}
 }
 
+func TestALastPieceIsJudgedHoweverLongItWaitedAndHoweverOftenItWent(t *testing.T) {
+	s := newStage(t)
+	it := s.version(s.owner, twoBlobs)
+	s.owner.keep(it)
+	s.owner.sendPiece(s.host, it, 0)
+	for i := range 40_000 {
+		s.owner.recorder.begun.note(0, &protocol.Piece{Item: it, ID: item.ID{byte(i), byte(i >> 8)}})
+	}
+	s.owner.sendPiece(s.host, it, 1)
+	s.owner.sendPiece(s.host, it, 1)
+	s.expectOnly(NoSideDoor, 0)
+}
+
+func TestAPieceOfAnUnknownItemLeavesNoCheckWithoutAVerdict(t *testing.T) {
+	s := newStage(t)
+	s.host.sendPiece(s.writer, s.version(s.owner, twoBlobs), 1)
+	s.expectOnly(NoSideDoor, 1)
+}
+
+// expectOnly expects so many violations of one check, none of the others, and no gap in any.
+func (s *stage) expectOnly(failing ID, violations int64) {
+	found := s.judge()
+	if got := found.of(failing).Violations; got != violations {
+		s.Errorf("%s has %d violations, want %d", failing, got, violations)
+	}
+	for id, result := range found {
+		if result.Gaps > 0 || id != failing && result.Violations > 0 {
+			s.Errorf("%s: %q", id, result.Notes)
+		}
+	}
+}
+
 func TestPiecesAndNamedItemsAreJudgedAsContent(t *testing.T) {
 	for _, c := range []struct {
 		check ID
@@ -50,6 +82,11 @@ func TestPiecesAndNamedItemsAreJudgedAsContent(t *testing.T) {
 		}},
 		{NoSideDoor, "the last piece before it is stored", func(s *stage, it *item.Item) {
 			s.host.sendPiece(s.writer, it, 0)
+			s.host.sendPiece(s.writer, it, 1)
+		}},
+		{NoSideDoor, "a later piece to one who was not sent the first", func(s *stage, it *item.Item) {
+			s.host.keep(it)
+			s.host.sendPiece(s.owner, it, 0)
 			s.host.sendPiece(s.writer, it, 1)
 		}},
 		{NoSideDoor, "a device passes one on", func(s *stage, it *item.Item) { s.writer.sendPiece(s.host, it, 0) }},

@@ -31,13 +31,12 @@ type Recorder struct {
 	journal *Journal
 	life    uint32
 	device  identity.DeviceID
-	// begun has the versions whose first pieces have lately been sent.
-	begun recentItems
+	begun   firstPieces
 }
 
 // Start begins a life. Give the peer the recorder's Tap, Audit and FS.
 func (j *Journal) Start(device identity.DeviceID, life Life) *Recorder {
-	r := &Recorder{journal: j, life: j.lives.Add(1), device: device}
+	r := &Recorder{journal: j, life: j.lives.Add(1), device: device, begun: firstPieces{byItem: map[key]*firstPiece{}}}
 	r.add(history.Event{Kind: evStart, C: flagIf(life.Community, flagCommunity) | flagIf(life.Wiped, flagWiped) | flagIf(life.Light, flagLight)}, device[:])
 	return r
 }
