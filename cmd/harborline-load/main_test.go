@@ -5,7 +5,6 @@ package main
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -13,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -50,18 +48,8 @@ type result struct {
 	Problems  []string          `json:"problems"`
 	Saved     figure            `json:"saved_ms"`
 	Delivered figure            `json:"delivered_ms"`
-}
-
-// interrupted counts the writes that were cancelled. The workload may shut a device 3 s after its write, so on a slow
-// machine a few are. A write that is refused or that times out is not counted.
-func (r result) interrupted() (total int) {
-	for _, problem := range r.Problems {
-		count, cause, _ := strings.Cut(problem, " × ")
-		if n, err := strconv.Atoi(count); err == nil && strings.HasPrefix(cause, "write: ") && strings.HasSuffix(cause, context.Canceled.Error()) {
-			total += n
-		}
-	}
-	return total
+	// The workload may revoke an author 250 ms after a write, and shut its device 3 s after, so on a slow machine it interrupts a few.
+	Interrupted int `json:"interrupted_writes"`
 }
 
 type figure struct {
@@ -120,8 +108,8 @@ func await(t *testing.T, cmd *exec.Cmd, text string) {
 func TestSmoke(t *testing.T) {
 	slow.Test(t)
 	dir, page := t.TempDir(), filepath.Join(t.TempDir(), "report.html")
-	if r := expectPass(t, command(t, "run", smoke, "--json", "--dir", dir, "--html", page)); r.Saved.Late > min(r.interrupted(), r.Saved.Count/20) {
-		t.Errorf("%d writes were never saved, and only %d were interrupted: %q", r.Saved.Late, r.interrupted(), r.Problems)
+	if r := expectPass(t, command(t, "run", smoke, "--json", "--dir", dir, "--html", page)); r.Saved.Late > min(r.Interrupted, r.Saved.Count/20) {
+		t.Errorf("%d writes were never saved, and only %d were interrupted: %q", r.Saved.Late, r.Interrupted, r.Problems)
 	}
 	expectEmpty(t, dir)
 	if text, err := os.ReadFile(page); err != nil || !bytes.Contains(text, []byte("partition at 9 s")) {

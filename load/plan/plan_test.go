@@ -116,6 +116,27 @@ func TestOperationsGoToDevicesThatCanDoThem(t *testing.T) {
 	}
 }
 
+func TestAWriteIsInterruptedOnlyOnceItsDeviceStopsOrItsRightEnds(t *testing.T) {
+	const s = time.Second
+	always := []Span{{SetUp, Forever}}
+	p := &Plan{
+		Peers:  []Peer{{Person: 0, Sessions: []Span{{SetUp, 4 * s}, {5 * s, Forever}}}, {Person: 1, Sessions: always}, {Person: 2, Sessions: always}},
+		Spaces: []Space{{Owner: 0}}, Scopes: []Scope{{Grants: []GrantID{0, 1, 2, 3}}}, Docs: []Doc{{}},
+		Grants: []Grant{
+			{Person: 1, Write: true, Span: Span{SetUp, 2 * s}}, {Person: 1, Span: always[0]}, {Person: 1, Write: true, Span: Span{5 * s, Forever}},
+			{Person: 2, Write: true, Span: always[0]},
+		},
+		Writes: []Write{{At: s, Author: 0}, {At: s, Author: 1}, {At: s, Author: 2}},
+	}
+	for id, from := range []time.Duration{4 * s, 2 * s, Forever} {
+		for _, until := range []time.Duration{s, 2*s - 1, 2 * s, 4*s - 1, 4 * s, 6 * s} {
+			if got := p.Interrupted(WriteID(id), until); got != (until >= from) {
+				t.Errorf("write %d, by %v: %v", id, until, got)
+			}
+		}
+	}
+}
+
 func TestVictimsComeFromTheNamedSpace(t *testing.T) {
 	p := New(example(t, "storm"))
 	for _, f := range p.Faults {

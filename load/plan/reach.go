@@ -155,6 +155,19 @@ func (p *Plan) Readers(scope ScopeID, t time.Duration) []PeerID {
 	return slices.Compact(devices)
 }
 
+// Interrupted reports whether, between the start of a write and a later time, the workload
+// stops its author's device or ends its author's right to write there.
+func (p *Plan) Interrupted(id WriteID, until time.Duration) bool {
+	w, scope := p.Writes[id], p.Scopes[p.ScopeOf(id)]
+	person := p.Peers[w.Author].Person
+	lasts := func(s Span) bool { return s.Contains(w.At) && s.Contains(until) }
+	entitled := person == p.Spaces[scope.Space].Owner || slices.ContainsFunc(scope.Grants, func(id GrantID) bool {
+		g := p.Grants[id]
+		return g.Person == person && g.Write && lasts(g.Span)
+	})
+	return !entitled || !slices.ContainsFunc(p.Running(w.Author), lasts)
+}
+
 // Isolated reports whether a fault leaves the author of a write with no other
 // permitted peer in reach, so that nothing could save it.
 func (p *Plan) Isolated(id WriteID) bool {

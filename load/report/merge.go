@@ -28,6 +28,8 @@ type Report struct {
 	Saved     Figure  `json:"saved_ms"`
 	Delivered Figure  `json:"delivered_ms"`
 	Phases    []Phase `json:"phases"`
+	// Interrupted counts those of Saved.Late whose device the workload stopped, or whose author it revoked, while they were under way.
+	Interrupted int `json:"interrupted_writes"`
 	// BeforeEvents is a part of the steady phase.
 	BeforeEvents Phase `json:"before_events,omitzero"`
 	// OtherSpaces is the small writes that a burst in one space should leave alone, from its start on.
@@ -151,6 +153,7 @@ func Merge(summaries []Summary) (*Report, error) {
 		Import: figureOf(m.series[measure.Imported], nil), Spread: figureOf(m.series[measure.Spread], nil).against(millis(spreadTarget)),
 		Fsync: figureOf(m.series[measure.Fsync], nil), Lag: figureOf(m.series[measure.Lag], nil),
 	}
+	r.Interrupted = figureOf(m.series[measure.Interrupted], nil).Count
 	m.addResources(r)
 	m.addAuthority(r)
 	m.addRemarks(r)

@@ -126,6 +126,9 @@ func (r *Report) Remarks() []string {
 	if r.Network.Injected > 0 {
 		lines = append(lines, fmt.Sprintf("The added round trip came to %v ms on average.", r.Network.Achieved))
 	}
+	if r.Interrupted > 0 {
+		lines = append(lines, fmt.Sprintf("Of the writes that were never saved, the workload interrupted %d: it stopped their devices or revoked their authors.", r.Interrupted))
+	}
 	lines = append(lines, r.Notes...)
 	lines = append(lines, r.Problems...)
 	for _, id := range check.IDs() {

@@ -140,6 +140,8 @@ func (m *member) write(ctx context.Context, id int32) {
 		if err := draft.settleSum(ctx, m.client, write.Doc); err != nil && l != nil && l.ctx.Err() == nil {
 			m.problem(m.id, "read its own write", err)
 		}
+	} else if now := m.now(); now < write.At+timeout && m.plan.Interrupted(plan.WriteID(id), now) { // Nothing excuses a timeout.
+		m.observed.Add(measure.Observation{Kind: measure.WriteInterrupted, Peer: m.id, ID: id, At: now})
 	}
 }
 
