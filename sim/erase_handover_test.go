@@ -73,3 +73,25 @@ func TestDismissedHostsHandOverTheErasureThatTheirVersionsPassOver(t *testing.T)
 	d.converge(60 * time.Second)
 	d.w.must(saved.readBy(d.owner))
 }
+
+// Bert may only read by the time he hears that the base of his edit is erased. The hosts ask him for it, and his disk has lost it.
+func TestAnErasedItemThatCannotBeReadLeavesTheQueue(t *testing.T) {
+	d := newDesk(t, 3)
+	first := d.story(d.ann, 200_000)
+	d.converge(10 * time.Second)
+	d.w.net.split(d.bert, d.ann)
+	apart := d.edited(d.bert, first)
+	d.w.within(30*time.Second, "the edit is saved", apart.isSaved)
+	d.story(d.admin, 1000)
+	d.w.run(5 * time.Second)
+	d.w.within(10*time.Second, "the erasure is confirmed", d.erase(d.admin, first, false).isConfirmed)
+	for _, p := range []*peer{d.ann, d.bert} {
+		rot(p, first)
+		d.w.must(d.remove(d.owner, p, d.root))
+		d.w.must(d.grant(d.owner, p, d.root, authority.Read))
+	}
+	d.w.run(time.Minute)
+	d.w.net.heal()
+	d.w.run(time.Minute)
+	d.w.within(10*time.Second, "a later write arrives", d.story(d.admin, 1000).reaches(d.ann, d.bert))
+}

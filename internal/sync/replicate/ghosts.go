@@ -373,6 +373,7 @@ func (sc *scope) bringBack() {
 			return false
 		}
 		e.erased, d.ghosts[e.id].held, s.items[e.id] = false, nil, e
+		e.damaged = false // The next read finds that again, and counts it.
 		e.set().digest.Add(e.rank, e.id)
 		s.account(e, 1)
 		if sc.entries = append(sc.entries, e); e.kind == item.Version {

@@ -93,7 +93,8 @@ func exhausted(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
-// unreadable marks an item as damaged: a disk that cannot return it has lost it.
+// unreadable marks an item as damaged: a disk that cannot return it has lost it. Whatever would read it
+// again relies on that, so only a move, a lack of descriptors or the node's end leaves it unmarked.
 func (rd *Reader) unreadable(at location, err error) error {
 	n := rd.node
 	n.lock()
@@ -103,10 +104,11 @@ func (rd *Reader) unreadable(at location, err error) error {
 		return ErrClosed
 	case exhausted(err):
 		return err
-	case at.entry.erased:
-		return fmt.Errorf("item %w", ErrNotFound)
 	case at.entry.ref != at.ref || at.entry.location().apart != at.apart:
 		return errMoved
+	case at.entry.erased: // It is in no digest, and is not fetched again.
+		at.entry.damaged = true
+		return fmt.Errorf("item %w", ErrNotFound)
 	}
 	at.entry.setDamaged(true)
 	return errors.Join(ErrDamaged, err)

@@ -2,7 +2,6 @@ package replicate
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"harborline/internal/authority"
@@ -99,10 +98,8 @@ func (er *Eraser) CopyRemnants(space authority.SpaceID, resource item.ResourceID
 		it, blobs, err := n.Reader.read(at)
 		n.lock()
 		switch e := at.entry; {
-		case !e.isRemnant():
+		case !e.isRemnant(): // Nor is one that the disk has lost.
 			err = nil
-		case errors.Is(err, ErrNotFound): // The disk has lost it, so there is nothing to keep.
-			e.damaged, err = true, nil
 		case err == nil:
 			err = e.doc.copyBlind(it, blobs)
 		}
