@@ -125,3 +125,4 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Large and old spaces](large-spaces.md) | A newcomer's first document among 200,000 versions takes 0.1 s, against 8.5 or more |
 | [Faults that load runs showed](faults-under-load.md) | Wrongly current answers in a simulated burst went from 7 of 40 seeds to 0 of 60 |
 | [A second model of the rules, and fresh seeds](second-model.md) | It showed that one host with three devices could appoint another. Fresh seeds found seven more faults |
+| [What a seed costs, and what rare seeds found](seeds.md) | A seed takes 3.9 s, against 8.0 |

@@ -43,6 +43,8 @@ type end struct {
 	outbound []packet
 	// withheld says for each slot whether the frame under way in it is.
 	withheld [wire.Slots]bool
+	// joined has for each slot the last frame that went in parts.
+	joined   [wire.Slots][]byte
 	arriveAt time.Time
 	retrying bool
 	received uint64
@@ -64,7 +66,7 @@ func (e *end) WriteParts(parts []wire.Part) error {
 		return io.ErrClosedPipe
 	}
 	for _, part := range parts {
-		frame := bytes.Join(part.Frame, nil)
+		frame := e.join(part)
 		withheld := e.withheld[part.Slot]
 		if part.From == 0 {
 			withhold := e.owner.w.net.withhold
@@ -86,6 +88,24 @@ func (e *end) WriteParts(parts []wire.Part) error {
 		e.carry(packet{part.To - part.From, frame})
 	}
 	return nil
+}
+
+// join returns the whole frame of a part, and copies it only once for all its parts.
+func (e *end) join(part wire.Part) []byte {
+	frame := e.joined[part.Slot]
+	rest, same := frame, part.From > 0
+	for _, piece := range part.Frame {
+		if same {
+			rest, same = bytes.CutPrefix(rest, piece)
+		}
+	}
+	if !same || len(rest) > 0 {
+		frame = bytes.Join(part.Frame, nil)
+	}
+	if !part.Last() {
+		e.joined[part.Slot] = frame
+	}
+	return frame
 }
 
 func (e *end) Close() error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -100,6 +101,8 @@ type peer struct {
 	durable   store.Ref
 	received  map[item.ID]int
 	bytesIn   int
+	// upsets counts the changes of its state that could have cost it an item.
+	upsets int
 	// destroyed has the scope of each item that this process has destroyed for an erasure.
 	destroyed map[item.ID]authority.ScopeID
 }
@@ -149,6 +152,7 @@ func (p *peer) start() {
 	log, err := store.Open(machine{p.disk, p}, "store")
 	w.must(err)
 	p.life, p.filled = p.life+1, false
+	p.upsets++
 	p.boots = append(p.boots, boot{w.now, p.skew})
 	p.graphs, p.stored, p.durable = map[authority.SpaceID]*authority.Graph{}, map[item.ID]store.Ref{}, 0
 	p.listed = map[item.ID]bool{}
@@ -162,7 +166,7 @@ func (p *peer) start() {
 		Archive: p.archive, ArchiveBatch: p.archiveBatch, MustRestart: p.noteMustRestart,
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
 	w.must(err)
-	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, ExportDir: w.t.TempDir(), Observe: p.checkAnnounced})
+	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, ExportDir: filepath.Join(w.exports, fmt.Sprint(p.name, "-", p.life)), Observe: p.checkAnnounced})
 	for _, in := range p.invitations {
 		w.must(p.node.Join(in.space, in.hosts))
 	}
@@ -274,6 +278,7 @@ func (p *peer) settle() {
 		p.ends = slices.DeleteFunc(p.ends, func(e *end) bool { return e.closed })
 		for _, e := range p.ends {
 			for more := !e.narrow && (len(e.outbound) < 16 || !e.other.deaf) && e.link.PumpWanted(); more; busy = true {
+				w.step()
 				var err error
 				if more, err = e.link.Pump(); err != nil {
 					e.link.Close()
@@ -300,6 +305,11 @@ func (p *peer) settle() {
 func (p *peer) audit(a replicate.Audit) {
 	if p.w.onAudit != nil {
 		p.w.onAudit(p, a)
+	}
+	switch a.Kind {
+	case replicate.AuditItem, replicate.AuditArrived, replicate.AuditDurable, replicate.AuditReceipt:
+	default:
+		p.upsets++
 	}
 	switch a.Kind {
 	case replicate.AuditRecord:
@@ -360,8 +370,10 @@ func (p *peer) sent(to *peer, frame []byte) {
 	w := p.w
 	number, m, err := protocol.Decode(frame)
 	w.must(err)
-	fmt.Fprintf(w.history, "%d %s %s %d ", w.now.UnixNano(), p.name, to.name, len(frame))
-	w.history.Write(frame)
+	if w.history != nil {
+		fmt.Fprintf(w.history, "%d %s %s %d ", w.now.UnixNano(), p.name, to.name, len(frame))
+		w.history.Write(frame)
+	}
 	to.bytesIn += len(frame)
 	p.checkScope(to, m)
 	p.checkNamed(to, m, frame)
@@ -371,21 +383,18 @@ func (p *peer) sent(to *peer, frame []byte) {
 	if w.onSend != nil {
 		w.onSend(p, to, m)
 	}
-	detail := ""
 	switch m := m.(type) {
 	case *protocol.Item:
 		p.checkItem(to, m.Item)
 		if m.Flags&(protocol.Bare|protocol.Ahead) == 0 {
 			to.received[m.Item.ID]++
 		}
-		detail = fmt.Sprintf("%.6s kind %d flags %04b", m.Item.ID, m.Item.Kind, m.Flags)
 	case *protocol.Blob:
 		p.checkItem(to, m.Item)
 	case *protocol.RawRecords:
 		for _, raw := range m.List {
 			p.checkRecord(to, raw)
 		}
-		detail = fmt.Sprint(len(m.List))
 	case *protocol.Receipt:
 		for _, id := range m.IDs {
 			if m.Copies == protocol.Gone || m.Copies == protocol.Short {
@@ -395,26 +404,39 @@ func (p *peer) sent(to *peer, frame []byte) {
 			}
 			p.checkReceipt(id)
 		}
-		detail = fmt.Sprintf("%.6s copies %02b", m.IDs, m.Copies)
-	case *protocol.Beat:
-		return
-	case *protocol.Heads:
-		detail = fmt.Sprintf("%.6s standing %05b", m.Heads, m.Standing)
-	case *protocol.Open:
-		detail = fmt.Sprintf("mode %d standing %05b", m.Mode, m.Standing)
-	case *protocol.Update, *protocol.SetMode, *protocol.Same:
-		detail = fmt.Sprintf("%+v", m)
-	case *protocol.Check, *protocol.Checked:
-		detail = fmt.Sprintf("%.6s", m)
 	case *protocol.Renewed:
 		to.noteCompared(p, m)
-		detail = fmt.Sprintf("%+v", m)
-	case *protocol.Want:
-		detail = fmt.Sprintf("%.6s", m.IDs)
-	case *protocol.Confirm:
-		detail = fmt.Sprintf("%.6s", m.IDs)
+	case *protocol.Beat:
+		return
 	}
-	w.logf("%s > %s #%d %s %s", p.name, to.name, number, describe(m), detail)
+	if *trace {
+		w.logf("%s > %s #%d %s %s", p.name, to.name, number, describe(m), details(m))
+	}
+}
+
+// details is what a trace shows of a message.
+func details(m protocol.Message) string {
+	switch m := m.(type) {
+	case *protocol.Item:
+		return fmt.Sprintf("%.6s kind %d flags %04b", m.Item.ID, m.Item.Kind, m.Flags)
+	case *protocol.RawRecords:
+		return fmt.Sprint(len(m.List))
+	case *protocol.Receipt:
+		return fmt.Sprintf("%.6s copies %02b", m.IDs, m.Copies)
+	case *protocol.Heads:
+		return fmt.Sprintf("%.6s standing %05b", m.Heads, m.Standing)
+	case *protocol.Open:
+		return fmt.Sprintf("mode %d standing %05b", m.Mode, m.Standing)
+	case *protocol.Update, *protocol.SetMode, *protocol.Same, *protocol.Renewed:
+		return fmt.Sprintf("%+v", m)
+	case *protocol.Check, *protocol.Checked:
+		return fmt.Sprintf("%.6s", m)
+	case *protocol.Want:
+		return fmt.Sprintf("%.6s", m.IDs)
+	case *protocol.Confirm:
+		return fmt.Sprintf("%.6s", m.IDs)
+	}
+	return ""
 }
 
 func (p *peer) checkItem(to *peer, it *item.Item) {

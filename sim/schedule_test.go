@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"slices"
@@ -48,7 +49,12 @@ func TestFaultSchedules(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	var runs [3][]byte
 	for i, seed := range []uint64{7, 7, 8} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runs[i] = playSchedule(t, seed, 0, brief) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r := newSchedule(t, seed, 0, brief)
+			r.w.history = sha256.New()
+			r.play()
+			runs[i] = r.w.history.Sum(nil)
+		})
 	}
 	if !bytes.Equal(runs[0], runs[1]) || bytes.Equal(runs[0], runs[2]) {
 		t.Fatalf("histories of seeds 7, 7 and 8: %x", runs)
@@ -81,9 +87,9 @@ type schedule struct {
 	alsoAct func()
 }
 
-func playSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) []byte {
+func playSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) {
 	t.Helper()
-	return newSchedule(t, seed, moreHosts, pace).play()
+	newSchedule(t, seed, moreHosts, pace).play()
 }
 
 func newSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) *schedule {
@@ -105,7 +111,7 @@ func newSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) *schedule 
 	return r
 }
 
-func (r *schedule) play() []byte {
+func (r *schedule) play() {
 	w := r.w
 	w.net.loss = pick(w, []float64{0, 0, 0.02})
 	gaps := []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second}
@@ -153,7 +159,6 @@ func (r *schedule) play() []byte {
 	w.within(20*time.Second, "a last write is replicated", func() bool { return last.state().String() == "replicated" })
 	r.converge(60 * time.Second)
 	r.checkOrder()
-	return w.history.Sum(nil)
 }
 
 // noteSaved checks each write as its author first calls it saved.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"time"
@@ -204,8 +203,8 @@ func (wr *write) readBy(p *peer) error {
 	if err != nil {
 		return err
 	}
-	content, err := io.ReadAll(r)
-	if err == nil && !bytes.Equal(content, wr.content) {
+	content := bytes.NewBuffer(make([]byte, 0, len(wr.content)+bytes.MinRead))
+	if _, err = content.ReadFrom(r); err == nil && !bytes.Equal(content.Bytes(), wr.content) {
 		p.w.t.Fatalf("%s read other bytes than were written", p.name)
 	}
 	return err

@@ -25,7 +25,9 @@ type watch struct {
 	madeAt, confirmedAt map[authority.RecordID]time.Time
 	// durableSince says since when each host has had each write on its disk.
 	durableSince map[*peer]map[item.ID]time.Time
-	hostsSince   map[*peer]hostsKnown
+	// upsets is each host's count of them when it was last asked for every write.
+	upsets     map[*peer]int
+	hostsSince map[*peer]hostsKnown
 }
 
 // hostsKnown is who the hosts are by one peer's records, and since when.
@@ -41,7 +43,7 @@ type cutMade struct {
 
 func (s *space) watch() {
 	wa := &watch{space: s, confirmedAt: map[authority.RecordID]time.Time{}, durableSince: map[*peer]map[item.ID]time.Time{},
-		hostsSince: map[*peer]hostsKnown{}}
+		hostsSince: map[*peer]hostsKnown{}, upsets: map[*peer]int{}}
 	wa.madeAt = map[authority.RecordID]time.Time{}
 	s.watched, s.w.onSend = wa, wa.checkExposure
 	var look func()
@@ -94,16 +96,23 @@ func (wa *watch) noteDurable() {
 		if !p.community || p.node == nil {
 			continue
 		}
-		since := map[item.ID]time.Time{}
+		if wa.durableSince[p] == nil {
+			wa.durableSince[p] = map[item.ID]time.Time{}
+		}
+		// A peer that drops an item and reports nothing still counts as having it, which only asks more of the others.
+		since, upset := wa.durableSince[p], wa.upsets[p] != p.upsets
 		for _, wr := range wa.writes {
 			id := wr.entry.Version
-			if ref := p.stored[id]; ref != 0 && ref <= p.durable && p.has(wa.id, id) {
-				if since[id] = wa.durableSince[p][id]; since[id].IsZero() {
-					since[id] = wa.w.now
-				}
+			_, had := since[id]
+			if ref := p.stored[id]; ref == 0 || ref > p.durable || (upset || !had) && !p.has(wa.id, id) {
+				delete(since, id)
+			} else if !had {
+				since[id] = wa.w.now
 			}
 		}
-		wa.durableSince[p] = since
+		if wa.upsets[p] = p.upsets; p.paused { // It was not asked.
+			wa.upsets[p] = 0
+		}
 	}
 }
 
@@ -132,11 +141,11 @@ func (wa *watch) checkAnswers() {
 		wa.checkAccessAnswers(p, g)
 		for _, wr := range wa.writes {
 			scope, id := wr.entry.Scope.ID, wr.entry.Version
-			if p.stored[id] != 0 || p.listed[id] || wa.erasedOn(p, wr) || !g.HasScope(scope) || g.DeviceLevel(p.id, scope) < authority.Hold {
+			if p.stored[id] != 0 || p.listed[id] || !g.HasScope(scope) || g.DeviceLevel(p.id, scope) < authority.Hold {
 				continue
 			}
 			switch {
-			case !wa.onMajority(g, id):
+			case !wa.onMajority(g, id) || wa.erasedOn(p, wr):
 			case p.node.Freshness(wa.id, scope).State.Current():
 				wa.w.t.Fatalf("at %v: %s calls %.6s current without %.6s", wa.w.now.Sub(epoch), p, scope, id)
 			case p.node.SpaceFreshness(wa.id).State == freshness.Current: // That is what status shows.

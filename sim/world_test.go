@@ -2,12 +2,12 @@ package sim
 
 import (
 	"container/heap"
-	"crypto/sha256"
 	"flag"
 	"fmt"
 	"hash"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"testing"
 	"testing/cryptotest"
 	"time"
@@ -20,6 +20,13 @@ import (
 
 var trace = flag.Bool("frames", false, "print every frame and fault")
 
+// TestMain spends memory to save time: a simulation makes much garbage, and all its peers check the same signatures.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400)
+	identity.RememberSignatures()
+	m.Run()
+}
+
 // world is virtual time, and the peers that live in it.
 type world struct {
 	t     testing.TB
@@ -28,9 +35,12 @@ type world struct {
 	now   time.Time
 	queue eventQueue
 	count int
-	peers []*peer
-	byID  map[identity.DeviceID]*peer
-	net   network
+	// steps counts the events and pumps of the instant steppedAt.
+	steps     int
+	steppedAt time.Time
+	peers     []*peer
+	byID      map[identity.DeviceID]*peer
+	net       network
 	// items are all that any peer has stored, and hosted says which community peers ever have.
 	items  map[item.ID]*item.Item
 	hosted map[item.ID][]*peer
@@ -38,8 +48,10 @@ type world struct {
 	savers map[item.ID]saver
 	// erasable are the items that an erasure has listed.
 	erasable map[item.ID]bool
-	// history digests every frame with its time, to show that a seed replays exactly.
+	// history, if set, digests every frame with its time, to show that a seed replays exactly.
 	history hash.Hash
+	// exports is where all the vaults put unsaved work, each process in a folder of its own.
+	exports string
 	// noArchives saves the time that their real files take.
 	noArchives bool
 	// onSend, if set, sees every message as it is written.
@@ -62,8 +74,9 @@ func newWorld(t *testing.T, seed uint64) *world {
 func worldOf(t testing.TB, seed uint64) *world {
 	procs := runtime.GOMAXPROCS(1) // Parallel sealing would draw its random bytes in any order.
 	t.Cleanup(func() { runtime.GOMAXPROCS(procs) })
-	w := &world{t: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 1)), now: epoch, byID: map[identity.DeviceID]*peer{}, history: sha256.New(),
+	w := &world{t: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 1)), now: epoch, byID: map[identity.DeviceID]*peer{},
 		items: map[item.ID]*item.Item{}, hosted: map[item.ID][]*peer{}}
+	w.exports = t.TempDir()
 	w.erasable, w.savers = map[item.ID]bool{}, map[item.ID]saver{}
 	w.net = network{w: w, delay: 20 * time.Millisecond, cut: map[[2]*peer]bool{}}
 	return w
@@ -109,9 +122,23 @@ func (w *world) until(limit time.Duration, done func() bool) bool {
 		}
 		e := heap.Pop(&w.queue).(event)
 		w.now = e.at
+		w.step()
 		e.do()
 	}
 	return true
+}
+
+// mostSteps is far more than any test does at one instant.
+const mostSteps = 100_000
+
+// step counts one piece of work, and fails the test if the work goes on and on while no time passes.
+func (w *world) step() {
+	if !w.now.Equal(w.steppedAt) {
+		w.steppedAt, w.steps = w.now, 0
+	}
+	if w.steps++; w.steps > mostSteps {
+		w.t.Fatalf("at %v: livelock: %d steps and no time has passed\n%s", w.now.Sub(epoch), mostSteps, debug.Stack())
+	}
 }
 
 // within fails the test unless done comes true in the given virtual time.
@@ -135,8 +162,8 @@ func (w *world) logf(format string, args ...any) {
 }
 
 func (w *world) must(err error) {
-	w.t.Helper()
 	if err != nil {
+		w.t.Helper()
 		w.t.Fatalf("at %v: %v", w.now.Sub(epoch), err)
 	}
 }

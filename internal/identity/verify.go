@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 )
 
@@ -12,33 +13,50 @@ var ErrSignature = errors.New("bad signature")
 
 // Verify reports whether sig is key's signature of msg in domain.
 func Verify(key DeviceID, domain string, msg []byte, sig [64]byte) bool {
-	return ed25519.Verify(key[:], signed(domain, msg), sig[:])
+	message := signed(domain, msg)
+	if verifiedSignatures == nil {
+		return ed25519.Verify(key[:], message, sig[:])
+	}
+	h := cachedHash(sha256.Sum256(slices.Concat(key[:], sig[:], message)))
+	if !verifiedSignatures.has(h) {
+		if !ed25519.Verify(key[:], message, sig[:]) {
+			return false
+		}
+		verifiedSignatures.add(h)
+	}
+	return true
 }
 
-// verifiedChains gives each entry one place, where it replaces the last. So it never
-// grows, and crowding an entry out costs only the work that it saved.
-var verifiedChains chainCache
+// RememberSignatures makes Verify check a good signature only once. It saves a tenth of the time of a
+// simulation, whose peers share a process (journal/seeds.md). A real peer seldom meets a signature twice,
+// so it is off there. Call it before any other goroutine starts.
+func RememberSignatures() { verifiedSignatures = new(hashCache) }
 
-// chainCache holds the hashes of whole chains that verified. A peer meets the same
-// chain in each connection, card and space of a device.
-type chainCache struct {
+var verifiedSignatures *hashCache
+
+// verifiedChains has whole chains. A peer meets the same one in each connection, card and space of a device.
+var verifiedChains hashCache
+
+// hashCache holds the hashes of things that verified. Each has one place, where it replaces the last.
+// So it never grows, and crowding an entry out costs only the work that it saved.
+type hashCache struct {
 	mu     sync.Mutex
-	hashes [cachedChains]chainHash
+	hashes [cachedChains]cachedHash
 }
 
-type chainHash [sha256.Size]byte
+type cachedHash [sha256.Size]byte
 
-func (c *chainCache) place(h chainHash) *chainHash {
+func (c *hashCache) place(h cachedHash) *cachedHash {
 	return &c.hashes[(int(h[0])<<8|int(h[1]))%cachedChains]
 }
 
-func (c *chainCache) has(h chainHash) bool {
+func (c *hashCache) has(h cachedHash) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return *c.place(h) == h
 }
 
-func (c *chainCache) add(h chainHash) {
+func (c *hashCache) add(h cachedHash) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	*c.place(h) = h

@@ -26,6 +26,9 @@ type inode struct {
 }
 
 func setLength(b []byte, n int) []byte {
+	if n > cap(b) { // Files grow by many small steps, and append would copy a long one too often.
+		b = slices.Grow(b, 2*n-len(b))
+	}
 	return append(b[:min(n, len(b))], make([]byte, max(n-len(b), 0))...)
 }
 
