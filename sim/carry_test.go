@@ -66,6 +66,31 @@ func TestAnUploadThatBreaksOffIsReadByNobodyUntilItIsMadeAgain(t *testing.T) {
 	w.within(15*time.Second, "it is saved and delivered", wr.savedAndReaches(s.readers...))
 }
 
+// A reader that turns to another host and back has lost what was queued for it, and is still queued the later pieces.
+func TestNoPieceGoesWithoutItsFirst(t *testing.T) {
+	w, s := tellStory(newWorld(t, 1), 1, 3, 0)
+	slowAuthor, author, reader := s.readers[0], s.readers[1], s.readers[2]
+	slowAuthor.uplink.rate = mbit(1)
+	s.breaks()
+	toHost := reader.ends[slices.IndexFunc(reader.ends, func(e *end) bool { return e.other.owner == s.hosts[0] })]
+	toHost.deaf = true // So the host's window fills, and what follows waits in its queue.
+	var writes []*write
+	for i := range 3 {
+		writes = append(writes, s.writeSized(author, fmt.Sprint("photo", i), 50_000))
+	}
+	w.run(400 * time.Millisecond)
+	writes = append(writes, s.writeInChunks(slowAuthor, "draft"))
+	w.run(150 * time.Millisecond)
+	for _, mode := range []protocol.Mode{protocol.Quiet, protocol.Full} {
+		toHost.transmit(slices.Concat(protocol.Encode(1, &protocol.SetMode{Mode: mode})...))
+	}
+	w.run(10 * time.Millisecond)
+	writes = append(writes, s.writeSized(author, "note", 100)) // The later pieces could go in one turn with this.
+	w.run(200 * time.Millisecond)
+	toHost.deaf = false
+	w.within(time.Minute, "all arrive", storedBy(writes, reader)) // Every frame is checked as it is sent.
+}
+
 // missWrites has half of the readers miss some writes, and returns those readers and the writes.
 func (s *story) missWrites(count int) (away []*peer, missed []*write) {
 	s.breaks()

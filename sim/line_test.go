@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
 
@@ -51,10 +52,21 @@ func (p *peer) sentMore(to *peer, frame []byte) {
 	}
 }
 
+// pieceWay is a version that one peer sends another in pieces.
+type pieceWay struct {
+	from, to *peer
+	id       item.ID
+}
+
 // checkPiece checks a piece as it would its whole item. It returns the piece, or for the last one the item that it completes.
 func (p *peer) checkPiece(to *peer, m *protocol.Piece) protocol.Message {
 	it := p.w.items[m.ID]
 	p.checkItem(to, it)
+	if way := (pieceWay{p, to, m.ID}); m.From == 0 {
+		p.w.firstPieces[way] = true
+	} else if !p.w.firstPieces[way] {
+		p.w.t.Fatalf("%s sent %s a piece of %.6s, but not its first", p, to, m.ID)
+	}
 	_, err := it.CheckBlobs(m.From, m.Payload)
 	if p.w.must(err); m.More {
 		return m

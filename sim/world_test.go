@@ -42,8 +42,10 @@ type world struct {
 	byID      map[identity.DeviceID]*peer
 	net       network
 	// items are all that any peer has stored, and hosted says which community peers ever have.
-	items  map[item.ID]*item.Item
-	hosted map[item.ID][]*peer
+	items map[item.ID]*item.Item
+	// firstPieces are those that have been sent.
+	firstPieces map[pieceWay]bool
+	hosted      map[item.ID][]*peer
 	// savers are the peers that gave each write its first receipt.
 	savers map[item.ID]saver
 	// erasable are the items that an erasure has listed.
@@ -75,7 +77,7 @@ func worldOf(t testing.TB, seed uint64) *world {
 	procs := runtime.GOMAXPROCS(1) // Parallel sealing would draw its random bytes in any order.
 	t.Cleanup(func() { runtime.GOMAXPROCS(procs) })
 	w := &world{t: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 1)), now: epoch, byID: map[identity.DeviceID]*peer{},
-		items: map[item.ID]*item.Item{}, hosted: map[item.ID][]*peer{}}
+		items: map[item.ID]*item.Item{}, hosted: map[item.ID][]*peer{}, firstPieces: map[pieceWay]bool{}}
 	w.exports = t.TempDir()
 	w.erasable, w.savers = map[item.ID]bool{}, map[item.ID]saver{}
 	w.net = network{w: w, delay: 20 * time.Millisecond, cut: map[[2]*peer]bool{}}

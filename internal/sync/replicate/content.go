@@ -277,7 +277,7 @@ func (wr *writer) takeTurn(w *write) turnResult {
 		c.records.sendFrame()
 	}
 	for _, o := range items {
-		if o.message == nil || !c.queue.offerItem(w, was.lane, most) {
+		if o.message == nil || c.queue.lacksFirstPiece(o) || !c.queue.offerItem(w, was.lane, most) {
 			break
 		}
 	}
