@@ -89,7 +89,13 @@ func (d *drill) staysCurrent(ctx context.Context, doc *document, otherwise strin
 		return err
 	}
 	for _, a := range []*actor{d.owner, d.reader} {
-		err := d.reads(ctx, a, doc)
+		var err error
+		_ = eventually(ctx, func() error { // A peer that is catching up may decline to answer for a while. Its first answer counts.
+			if err = d.reads(ctx, a, doc); client.CodeOf(err) == client.CodeUnavailable {
+				return err
+			}
+			return nil
+		})
 		d.found.expect(err == nil, NoBackdating, "on peer %v, %s the current text: %v", short(a.Peer.Device), otherwise, err)
 	}
 	return nil
