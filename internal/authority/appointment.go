@@ -95,7 +95,7 @@ func (g *Graph) moves(r *Record, signer *enrolment) bool {
 // or nil if r is unfounded (rule 15). target is what it revokes, if anything.
 func (g *Graph) backersOf(r *Record, target *grant) (backers []*grant) {
 	past, approvers := g.knownTo(r), r.ApprovingHosts()
-	if p := g.policyIn(past); !p.InForce() || target != nil && !p.lets(target) {
+	if !g.policyIn(past).allows(target) {
 		return nil
 	}
 	// People are counted, since a host can enrol as many devices as it likes.
@@ -121,8 +121,7 @@ func (g *Graph) dismissalsOf(backers []*grant) iter.Seq[*cut] {
 	return func(yield func(*cut) bool) {
 		for _, x := range backers {
 			for c := range g.killers(x) {
-				resigns := c.signer != nil && c.signer.person == x.to && !c.record.ByHosts()
-				if !resigns && !yield(c) {
+				if !c.resigns(x) && !yield(c) {
 					return
 				}
 			}
@@ -130,10 +129,77 @@ func (g *Graph) dismissalsOf(backers []*grant) iter.Seq[*cut] {
 	}
 }
 
+// resigns reports whether c, which kills x, is the own doing of the person whom x is to.
+func (c *cut) resigns(x *grant) bool {
+	return c.signer != nil && c.signer.person == x.to && !c.record.ByHosts()
+}
+
+// Withdrawals returns the records that take away what a record by the hosts rests on, and that neither have seen it nor are in its past:
+// an approver's resignation, the retire of its device, and the end of the policy. No rule acts on them, since an approver could
+// sign one with an old past. They make the record late, and the votes decide.
+func (g *Graph) Withdrawals(r *Record) (ids []RecordID) {
+	backers := g.foundation(r)
+	if backers == nil {
+		return nil
+	}
+	past, target := g.knownTo(r), lookup[grant](g, r.Target())
+	own, held := g.positions[r.id]
+	consider := func(record *Record, at position) {
+		if !past.has(at) && (!held || !g.pastOf(at).has(own)) && !slices.Contains(ids, record.id) {
+			ids = append(ids, record.id)
+		}
+	}
+	for _, x := range backers {
+		for c := range g.killers(x) {
+			if c.resigns(x) {
+				consider(c.record, c.at)
+			}
+		}
+	}
+	for _, approver := range r.ApprovingHosts() {
+		for _, e := range g.enrolmentsOf(approver) {
+			for c := range e.retires {
+				consider(c.record, c.at)
+			}
+		}
+	}
+	for c := range g.lapsesOf(g.policyIn(past)) {
+		consider(c.record, c.at)
+	}
+	for _, p := range g.policies {
+		if !p.allows(target) && !g.everything().hasAny(g.lapsesOf(p)) {
+			consider(p.record, p.at)
+		}
+	}
+	return ids
+}
+
+// foundation returns the backers of a record, which need not be held. It returns nil unless that is by the hosts, and founded.
+func (g *Graph) foundation(r *Record) []*grant {
+	if !r.ByHosts() {
+		return nil
+	}
+	switch c, x := lookup[cut](g, r.id), lookup[grant](g, r.id); {
+	case c != nil:
+		return c.backers
+	case x != nil:
+		return g.appointed[x].backers
+	}
+	if _, err := g.parentsOf(r, g.linksOf(r), nil); err != nil {
+		return nil
+	}
+	return g.backersOf(r, lookup[grant](g, r.Target()))
+}
+
+// annulled reports whether x is a founded grant by the hosts that is void. Its holder may have begun to work, so it is a former member.
+func (g *Graph) annulled(x *grant) bool {
+	return g.IsVoid(x.record.id) && g.foundation(x.record) != nil
+}
+
 // addAppointment settles a new grant by the hosts against rules 15 and 16, and reports whether they doom it.
 func (g *Graph) addAppointment(x *grant) (doomed bool) {
 	a := &appointment{grant: x, backers: g.backersOf(x.record, nil)}
-	if g.appointed[x] = a; a.backers == nil {
+	if g.appointed[x] = a; a.backers == nil || g.IsVoid(x.record.id) {
 		a.ends = []*cut{{record: x.record, at: x.at}} // It is its own cut, so no past has it live.
 		return true
 	}

@@ -87,8 +87,8 @@ func (g *Graph) Moot(id RecordID) bool {
 	if !g.IsVoid(id) || r.kind == KindRetire && !g.Retired(r.Chain()) {
 		return false
 	}
-	if r.kind == KindGrant { // A signed retire says which grants stay.
-		return g.Reviewed(lookup[grant](g, id).signer.chain)
+	if r.kind == KindGrant { // A signed retire says which grants stay. The hosts appoint again if they still should.
+		return r.ByHosts() || g.Reviewed(lookup[grant](g, id).signer.chain)
 	}
 	moot := false
 	g.supposeVoid(id, func(ended []*grant) { moot = len(ended) == 0 })

@@ -56,7 +56,10 @@ func (g *Graph) isLate(c *cut) bool {
 	if c.term != nil {
 		return g.contested(c.term)
 	}
-	return len(g.Enders(c.record)) > 0
+	for range g.lateBy(c.record) {
+		return true
+	}
+	return false
 }
 
 // madeGood reports whether another grant stands in for x: a live one, or one

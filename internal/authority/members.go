@@ -63,7 +63,9 @@ func (g *Graph) admitted(e *enrolment, records []position, grants []*grant) bool
 	return slices.ContainsFunc(records, func(at position) bool {
 		enrolled := g.pastOf(at)
 		return !e.deadIn(enrolled) && slices.ContainsFunc(grants, func(x *grant) bool {
-			if g.deadIn(x, enrolled) {
+			if g.annulled(x) {
+				return true
+			} else if g.deadIn(x, enrolled) {
 				return false
 			}
 			granted := g.pastOf(x.at)
@@ -106,7 +108,7 @@ func (g *Graph) removalOf(e *enrolment) []*cut {
 	var cuts []*cut
 	for _, x := range e.person.grants {
 		// Whoever holds a grant that was dead from the start holds its cut.
-		if end := g.endOf(x); !end.stillborn {
+		if end := g.endOf(x); !end.stillborn || g.annulled(x) {
 			cuts = append(cuts, end.first)
 		}
 	}

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"harborline/internal/base/codec"
@@ -56,35 +57,49 @@ func (g *Graph) resolvePolicy(r *Record, l links) (*policy, error) {
 	return &policy{r, by.signer, g.next()}, nil
 }
 
-// policyIn returns the policy that the records in v put in force (rule 14).
-func (g *Graph) policyIn(v view) Policy {
+// allows reports whether there is a policy, and it lets the hosts revoke target, or with nil make a grant.
+func (p *policy) allows(target *grant) bool {
+	return p != nil && p.record.Policy().InForce() && (target == nil || p.record.Policy().lets(target))
+}
+
+// policyIn returns the policy record that prevails among the records in v (rule 14), or nil.
+func (g *Graph) policyIn(v view) *policy {
 	var latest []*policy
 	for _, p := range slices.Backward(g.policies) {
 		followed := func(later *policy) bool { return g.pastOf(later.at).has(p.at) }
-		if v.has(p.at) && !slices.ContainsFunc(latest, followed) && !g.lapsedIn(p, v) {
+		if v.has(p.at) && !slices.ContainsFunc(latest, followed) && !v.hasAny(g.lapsesOf(p)) {
 			latest = append(latest, p)
 		}
 	}
 	if len(latest) == 0 {
-		return Policy{}
+		return nil
 	}
 	return slices.MinFunc(latest, func(a, b *policy) int {
 		return cmp.Or(cmp.Compare(a.record.Policy().Hosts, b.record.Policy().Hosts), codec.CompareIDs(a.record.id, b.record.id))
-	}).record.Policy()
+	})
 }
 
-// lapsedIn reports whether a cut in v ends the device or the seat that signed p, without having seen p.
-func (g *Graph) lapsedIn(p *policy, v view) bool {
-	for ender := range g.enders(&cut{record: p.record, actor: actor{signer: p.signer, owner: true}}) {
-		if v.has(ender.at) && !g.pastOf(ender.at).has(p.at) {
-			return true
+// lapsesOf yields the cuts that end the device or the seat that signed p, without having seen p.
+func (g *Graph) lapsesOf(p *policy) iter.Seq[*cut] {
+	return func(yield func(*cut) bool) {
+		for ender := range g.enders(&cut{record: p.record, actor: actor{signer: p.signer, owner: true}}) {
+			if !g.pastOf(ender.at).has(p.at) && !yield(ender) {
+				return
+			}
 		}
 	}
-	return false
 }
 
+// everything is the view that has every record.
+func (g *Graph) everything() view { return view{{0, g.next()}} }
+
 // Policy returns the policy in force.
-func (g *Graph) Policy() Policy { return g.policyIn(view{{0, g.next()}}) }
+func (g *Graph) Policy() Policy {
+	if p := g.policyIn(g.everything()); p != nil {
+		return p.record.Policy()
+	}
+	return Policy{}
+}
 
 // SetPolicy returns an owner's record that replaces the policy.
 func (g *Graph) SetPolicy(signer *identity.Device, p Policy) (*Record, error) {

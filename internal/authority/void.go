@@ -11,8 +11,8 @@ import (
 // Answers are a function of the records and of which are void. This package does not decide that.
 
 // Voidable reports whether a record is of a kind that can be late, and so void.
-// A late grant is dead by the rules, unless all that ends its device is a relayed retire.
-func (r *Record) Voidable() bool { return r.NeedsConfirming() || r.kind == KindGrant && !r.ByHosts() }
+// A late grant is dead by the rules, unless all that ends its device is a relayed retire, or it is by the hosts.
+func (r *Record) Voidable() bool { return r.NeedsConfirming() || r.kind == KindGrant }
 
 // NeedsConfirming reports whether a record is a cut or a setting.
 func (r *Record) NeedsConfirming() bool { return r.IsCut() || r.kind == KindSetting }
@@ -59,8 +59,9 @@ func (g *Graph) Revised(void func(RecordID) bool, each func(*Graph, *Record)) (*
 	return revised, err
 }
 
-// Enders returns the cuts that make a record late. It need not be held, and has none if its past is not.
-func (g *Graph) Enders(r *Record) (ids []RecordID) {
+// Enders returns the records that make another late. That need not be held, and has none if its past is not.
+func (g *Graph) Enders(r *Record) []RecordID {
+	ids := g.Withdrawals(r)
 	for ender := range g.lateBy(r) {
 		if !slices.Contains(ids, ender.record.id) {
 			ids = append(ids, ender.record.id)
@@ -91,7 +92,7 @@ func (g *Graph) endersOfRight(r *Record) iter.Seq[*cut] {
 			cutsOf(g.rivalsOf(r))(yield)
 		case KindRetire, KindGrant:
 			for _, e := range g.enrolmentsOf(r.Signer()) {
-				if r.kind == KindGrant && (!e.dead || !g.mayOutlive(r, e)) {
+				if r.kind == KindGrant && (r.ByHosts() || !e.dead || !g.mayOutlive(r, e)) {
 					continue
 				}
 				for ender := range e.retires {
@@ -158,11 +159,16 @@ func (g *Graph) LateSince(from int) (late []RecordID) {
 	for i := len(g.cuts) - 1; i >= 0 && g.cuts[i].at >= position(from); i-- {
 		unseen = min(unseen, g.pastOf(g.cuts[i].at).prefix())
 	}
+	for i := len(g.policies) - 1; i >= 0 && g.policies[i].at >= position(from); i-- {
+		unseen = min(unseen, g.pastOf(g.policies[i].at).prefix())
+	}
 	consider := func(r *Record) {
-		for range g.lateBy(r) {
+		if len(g.Enders(r)) > 0 {
 			late = append(late, r.id)
-			break
 		}
+	}
+	for i := len(g.appointments) - 1; i >= 0 && g.appointments[i].at >= unseen; i-- {
+		consider(g.appointments[i].record)
 	}
 	for i := len(g.cuts) - 1; i >= 0 && g.cuts[i].at >= unseen; i-- {
 		consider(g.cuts[i].record)
@@ -170,14 +176,14 @@ func (g *Graph) LateSince(from int) (late []RecordID) {
 	for i := len(g.cuts) - 1; i >= 0 && g.cuts[i].at >= position(from); i-- {
 		for _, e := range g.retiredBy(g.cuts[i]) {
 			for _, x := range e.issued {
-				if x.at < position(from) {
+				if x.at < position(from) && !x.record.ByHosts() {
 					consider(x.record)
 				}
 			}
 		}
 	}
 	for at := position(from); at < g.next(); at++ {
-		if x := formAt[grant](g, at); x != nil && x.signer.dead {
+		if x := formAt[grant](g, at); x != nil && x.signer.dead && !x.record.ByHosts() {
 			consider(x.record)
 		}
 	}

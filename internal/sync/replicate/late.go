@@ -6,6 +6,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/base/flat"
+	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/votes"
 )
@@ -22,8 +23,8 @@ type lateRecords struct {
 	overruled []authority.RecordID
 	// undecided is set while the votes leave one open.
 	undecided bool
-	// hostInDoubt is set while one of those is a hold grant in force. No host is then added, since the record that would add it need not be late itself.
-	hostInDoubt bool
+	// holds are the hold grants in force among those.
+	holds []*authority.Record
 	// stale is set if the votes have to be counted again.
 	stale bool
 	// void has the records that the store or this node's user has called void, and that are yet to be added.
@@ -152,8 +153,15 @@ func (lr *lateRecords) bars(id authority.RecordID) bool {
 	if g.IsVoid(id) || g.Disputed(id) {
 		return true
 	}
-	kind := g.Record(id).Kind()
-	return slices.Contains(lr.withheld, id) && kind != authority.KindRevoke && kind != authority.KindRemove
+	r := g.Record(id)
+	return slices.Contains(lr.withheld, id) && (r.Kind() != authority.KindRevoke && r.Kind() != authority.KindRemove || len(g.Withdrawals(r)) > 0)
+}
+
+// doubtsHost reports whether a new host must wait for a verdict, though the record that adds it need not be late itself.
+// Any may rest on a retired device's hosts. The hosts' own late appointment stops only its holder: the others may be its judges.
+func (lr *lateRecords) doubtsHost(host identity.DeviceID) bool {
+	person, _ := lr.space.graph.PersonOf(host)
+	return slices.ContainsFunc(lr.holds, func(r *authority.Record) bool { return !r.ByHosts() || r.Person() == person })
 }
 
 func (lr *lateRecords) tick() {
@@ -184,7 +192,7 @@ func (lr *lateRecords) judge() {
 
 // takeWord makes held records void on another peer's word. That is for a node that has no way to the votes
 // or cannot yet tell whose count: one with its first copy, one that is out of the space, perhaps by those
-// very records, and one that cannot add the other's records because of them.
+// very records or by a void appointment, and one that cannot add the other's records because of them.
 func (lr *lateRecords) takeWord(from *channel, ids []authority.RecordID) {
 	s := lr.space
 	isHost := from.knownHost() || slices.Contains(s.voting.confirmedHosts(), from.link.peer)
@@ -195,7 +203,11 @@ func (lr *lateRecords) takeWord(from *channel, ids []authority.RecordID) {
 		cutOff := s.membership != authority.Member || from.records.keptOut != nil
 		believed := !s.witnessed && from.votes.mayExplain() || cutOff && isHost && (s.pending.find(id) != nil || slices.Contains(lr.list, id))
 		r := s.graph.Record(id)
-		return !believed || r == nil || !r.Voidable() || s.graph.IsVoid(id) || slices.Contains(lr.overruled, id) || lr.verdict(r) == votes.Upheld
+		if r == nil || !r.Voidable() || s.graph.IsVoid(id) || slices.Contains(lr.overruled, id) {
+			return true
+		}
+		ownAppointment := isHost && r.ByHosts() && r.Person() == s.n.cfg.Device.Person()
+		return !believed && !ownAppointment || lr.verdict(r) == votes.Upheld
 	})
 	if len(ids) > 0 && lr.revise(ids) {
 		s.afterCut(false)
@@ -210,7 +222,7 @@ func (lr *lateRecords) decide() (changed bool) {
 	// A second round, since a record that is void makes no other late.
 	for range 2 {
 		if len(lr.list) == 0 {
-			lr.undecided, lr.hostInDoubt = false, false
+			lr.undecided, lr.holds = false, nil
 			break
 		}
 		flips := lr.count()
@@ -230,7 +242,7 @@ func (lr *lateRecords) count() (flips []authority.RecordID) {
 	s := lr.space
 	g, electorate := s.graph, s.voting.electorate()
 	var settled []authority.RecordID
-	lr.undecided, lr.hostInDoubt = false, false
+	lr.undecided, lr.holds = false, nil
 	lr.list = slices.DeleteFunc(lr.list, func(id authority.RecordID) bool {
 		if !g.IsVoid(id) && len(g.Enders(g.Record(id))) == 0 {
 			settled = append(settled, id)
@@ -238,7 +250,9 @@ func (lr *lateRecords) count() (flips []authority.RecordID) {
 		}
 		switch verdict := s.voting.book.Judge(g, g.Record(id), electorate); {
 		case verdict == votes.Open:
-			lr.undecided, lr.hostInDoubt = true, lr.hostInDoubt || !g.IsVoid(id) && g.Record(id).Level() == authority.Hold && g.Live(id)
+			if lr.undecided = true; !g.IsVoid(id) && g.Record(id).Level() == authority.Hold && g.Live(id) {
+				lr.holds = append(lr.holds, g.Record(id))
+			}
 		case g.IsVoid(id) != (verdict == votes.Void):
 			flips = append(flips, id)
 			fallthrough

@@ -153,7 +153,7 @@ func makerOf(g *authority.Graph, r *authority.Record) identity.DeviceID {
 
 // heldUp reports whether a record must stay pending, whoever has it.
 func (ps *pendingRecords) heldUp(p *pending) bool {
-	return len(p.unheard) > 0 || len(p.change.Added) > 0 && !p.trusted && ps.space.late.hostInDoubt
+	return len(p.unheard) > 0 || !p.trusted && slices.ContainsFunc(p.change.Added, ps.space.late.doubtsHost)
 }
 
 // isOwnCut reports whether this device made a record, and it changes neither the hosts nor the lease.

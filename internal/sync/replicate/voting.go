@@ -61,7 +61,7 @@ func (h *hostHistory) dismissedSince(g *authority.Graph, host identity.DeviceID,
 // note follows the addition of a record, and returns what it did to the hosts.
 func (vo *voting) note(r *authority.Record) freshness.Change {
 	change := vo.past.note(vo.space.graph, r)
-	if r.NeedsConfirming() || !change.IsZero() {
+	if r.NeedsConfirming() || r.Kind() == authority.KindPolicy || !change.IsZero() {
 		vo.subject = r.ID()
 		n, g := vo.space.n, vo.space.graph
 		own := r.Signer() == n.self || r.Signer() == (identity.DeviceID{}) && g.IsOwner(n.self) // Nobody signs a relayed retire.

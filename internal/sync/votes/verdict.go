@@ -80,9 +80,11 @@ func (v *Vote) countsIn(terms []Term, g *authority.Graph, ender authority.Record
 
 // opposedByMost reports whether most hosts of some term opposed a record. A vote from after that term counts only if the
 // change that ended it had seen the ender. Otherwise the next hosts may have confirmed the record without them, and
-// an ender that claims an old past could choose its own judges.
-func (b *Book) opposedByMost(e Electorate, g *authority.Graph, id, ender authority.RecordID) bool {
+// an ender that claims an old past could choose its own judges. Only the present hosts judge by a withdrawal:
+// former ones could sign both that and their votes, and so undo the appointment of their successors.
+func (b *Book) opposedByMost(e Electorate, g *authority.Graph, r *authority.Record, ender authority.RecordID) bool {
 	var among []Term
+	withdrawal := slices.Contains(g.Withdrawals(r), ender)
 	for i, t := range slices.Backward(append(slices.Clip(e.Earlier), Term{Hosts: e.Hosts})) {
 		if t.EndedBy != ender && g.Covers([]authority.RecordID{ender}, t.EndedBy) { // These hosts had gone before the ender was made.
 			break
@@ -94,8 +96,8 @@ func (b *Book) opposedByMost(e Electorate, g *authority.Graph, id, ender authori
 			t.resumedBy = e.Earlier[i-1].EndedBy
 		}
 		among = append(among, t)
-		if most(t.Hosts, func(host identity.DeviceID) bool { return b.opposed(host, among, g, id, ender) }) {
-			return true
+		if opposed := most(t.Hosts, func(host identity.DeviceID) bool { return b.opposed(host, among, g, r.ID(), ender) }); opposed || withdrawal {
+			return opposed
 		}
 	}
 	return false
@@ -126,7 +128,7 @@ func (b *Book) Judge(g *authority.Graph, r *authority.Record, e Electorate) Verd
 		})
 	}
 	switch {
-	case slices.ContainsFunc(enders, func(ender authority.RecordID) bool { return b.opposedByMost(e, g, id, ender) }):
+	case slices.ContainsFunc(enders, func(ender authority.RecordID) bool { return b.opposedByMost(e, g, r, ender) }):
 		return Void
 	case most(e.Hosts, supports), slices.ContainsFunc(e.Owners, supports):
 		return Upheld
