@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/protocol"
 )
 
 // letHostsAct has the owner set a policy over all the hosts, or with none wanted withdraw it.
@@ -24,15 +25,19 @@ func (n bureau) letHostsAct(want int) {
 	n.w.run(5 * time.Second)
 }
 
-// carry signs a motion with its own approval and another host's.
-func (r *rogue) carry(with *peer, m authority.Motion) {
-	r.sign(one(m.Carry(r.device, []authority.HostApproval{m.Approve(r.device), m.Approve(with.device)})))
+// carry signs a motion with its own approval and some other hosts'.
+func (r *rogue) carry(m authority.Motion, with ...*peer) {
+	approvals := []authority.HostApproval{m.Approve(r.device)}
+	for _, host := range with {
+		approvals = append(approvals, m.Approve(host.device))
+	}
+	r.sign(one(m.Carry(r.device, approvals)))
 }
 
 func (r *rogue) appoint(with, whom *peer, learner bool) {
 	m, err := r.graph.MoveGrant(r.device, whom.device.Person(), learner)
 	r.w.must(err)
-	r.carry(with, m)
+	r.carry(m, with)
 	r.sign(r.graph.Admit(whom.device.Card()))
 }
 
@@ -63,12 +68,11 @@ func TestHostsThatResignedOrLostTheirPolicyAppointAndDismissNobody(t *testing.T)
 				dismissal, err := r.graph.MoveRevoke(r.device, n.hosts[2].id)
 				w.must(err)
 				if learner { // Two of four are no majority.
-					r.carry(n.hosts[1], dismissal)
+					r.carry(dismissal, n.hosts[1])
 				}
-				w.must(own.node.ImportRecords(slices.Collect(func(yield func(*authority.Record) bool) {
-					for i := 0; i < r.graph.Len() && yield(r.graph.At(i)); i++ {
-					}
-				})))
+				for i := range r.graph.Len() {
+					w.must(own.node.ImportRecords([]*authority.Record{r.graph.At(i)}))
+				}
 				own.settle()
 				w.run(time.Minute)
 				n.withholds(n.ada, own)
@@ -112,7 +116,7 @@ func TestAResignationWithAnOldPastUndoesNoAppointment(t *testing.T) {
 	for _, host := range n.spare {
 		m, err := r.graph.MoveGrant(r.device, host.device.Person(), false)
 		w.must(err)
-		r.sign(one(m.Carry(r.device, []authority.HostApproval{m.Approve(old.device), m.Approve(r.device), m.Approve(n.hosts[2].device)})))
+		r.carry(m, old.peer, n.hosts[2])
 		r.sign(r.graph.Admit(host.device.Card()))
 		w.run(30 * time.Second)
 	}
@@ -124,4 +128,35 @@ func TestAResignationWithAnOldPastUndoesNoAppointment(t *testing.T) {
 	if g := n.ben.graphs[n.id]; len(g.Hosts()) != 4 || len(n.status(n.ben).Pending) > 0 {
 		t.Errorf("a device that was away counts %d hosts, or waits for one", len(g.Hosts()))
 	}
+}
+
+// It is never sent the owner's review, so for it the dismissal stays disputed.
+func TestADismissedHostStillVotesOnItsDismissalThatAnOwnersCrossed(t *testing.T) {
+	w, n := newBureau(t, 4)
+	n.letHostsAct(4)
+	senior := w.byID[n.owner.graphs[n.id].Senior(n.owner.graphs[n.id].Hosts())]
+	others := slices.DeleteFunc(slices.Clone(n.hosts), func(p *peer) bool { return p == senior })
+	r := n.turnRogue(others[0])
+	r.hostile = false
+	others[1].crash()
+	others[2].crash()
+	w.net.split(r.peer)
+	dismissal, err := r.graph.MoveRevoke(r.device, r.id)
+	w.must(err)
+	second, err := r.graph.MoveGrant(r.device, r.device.Person(), true) // The owner's dismissal ends this, so it is sent that too.
+	w.must(err)
+	r.carry(second, others[1:]...)
+	r.carry(dismissal, others[1:]...)
+	w.must(n.remove(n.owner, others[1], n.root))
+	w.run(15 * time.Second)
+	w.net.heal()
+	w.run(20 * time.Second)
+	n.review()
+	voted := false
+	w.net.withhold = func(from *end, frame []byte) bool {
+		m, ok := decoded[*protocol.Checked](frame)
+		voted = voted || ok && from.owner == r.peer && slices.Contains(m.Kept, r.signed[1].ID())
+		return false
+	}
+	w.within(time.Minute, "it votes", func() bool { return voted })
 }

@@ -121,7 +121,8 @@ func (cs *checks) onCheck(m *protocol.Check) {
 		if s.graph.IsVoid(id) {
 			void = append(void, id)
 		}
-		if !s.graph.Has(id) || s.late.bars(id) {
+		// A former host hears of no review. It only says that it has the record, and the asker waits for that itself.
+		if !s.graph.Has(id) || s.late.opposes(id) || s.membership != authority.Former && s.graph.Disputed(id) {
 			continue
 		}
 		k := check{id: id}

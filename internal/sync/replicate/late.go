@@ -149,12 +149,14 @@ func (lr *lateRecords) beforeNewHosts() { lr.release(func(authority.RecordID) bo
 
 // bars reports whether this node must not help to confirm a record. One that takes nothing more, after an admin's review, is harmless.
 func (lr *lateRecords) bars(id authority.RecordID) bool {
+	return lr.opposes(id) || lr.space.graph.Disputed(id)
+}
+
+// opposes is bars, but for the need of a review.
+func (lr *lateRecords) opposes(id authority.RecordID) bool {
 	g := lr.space.graph
-	if g.IsVoid(id) || g.Disputed(id) {
-		return true
-	}
 	r := g.Record(id)
-	return slices.Contains(lr.withheld, id) && (r.Kind() != authority.KindRevoke && r.Kind() != authority.KindRemove || len(g.Withdrawals(r)) > 0)
+	return g.IsVoid(id) || slices.Contains(lr.withheld, id) && (r.Kind() != authority.KindRevoke && r.Kind() != authority.KindRemove || len(g.Withdrawals(r)) > 0)
 }
 
 // doubtsHost reports whether a new host must wait for a verdict, though the record that adds it need not be late itself.
