@@ -123,12 +123,22 @@ func (lr *lateRecords) added(id authority.RecordID, status recordStatus) {
 
 // follow looks for what the records from a position on have made late.
 func (lr *lateRecords) follow(from int) {
-	for _, id := range lr.space.graph.LateSince(from) {
-		if !slices.Contains(lr.list, id) {
+	s := lr.space
+	late := s.graph.LateSince(from)
+	lr.reopen(late)
+	lr.decide()
+	if dismissed := s.voting.past.dismissedBy(s.graph, late); len(dismissed) > 0 && !s.host {
+		s.unchecked.add(dismissed)
+	}
+}
+
+// reopen has the votes counted again for those of some records that are held.
+func (lr *lateRecords) reopen(ids []authority.RecordID) {
+	for _, id := range ids {
+		if lr.space.graph.Has(id) && !slices.Contains(lr.list, id) {
 			lr.list = append(lr.list, id)
 		}
 	}
-	lr.decide()
 }
 
 // release stops withholding the records that pass a test.
@@ -182,6 +192,11 @@ func (lr *lateRecords) tick() {
 // judge follows new votes, or new voters.
 func (lr *lateRecords) judge() {
 	s := lr.space
+	for _, c := range s.channels { // Those that seemed upheld may have been so only by a thief's host.
+		if c.membership == authority.Former {
+			lr.reopen(slices.DeleteFunc(slices.Clone(c.votes.marked), s.graph.IsVoid))
+		}
+	}
 	if lr.stale = false; lr.decide() {
 		s.afterCut(false) // It may have put cuts back in force.
 	}

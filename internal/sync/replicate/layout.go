@@ -69,6 +69,8 @@ const (
 	tagHeldBy
 	// tagDatedReceipt has a signer, a time and a protocol.Dated.
 	tagDatedReceipt
+	// tagUnchecked has the groups of hosts none of which has answered.
+	tagUnchecked
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

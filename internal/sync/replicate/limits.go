@@ -52,6 +52,8 @@ const (
 	maxExpected = 8192
 	// maxSeeds bounds the peers that a link or notice may name.
 	maxSeeds = 64
+	// maxUnchecked bounds the groups of hosts that a space keeps calling until one answers.
+	maxUnchecked = 4
 )
 
 // Sizes of units of work.

@@ -132,6 +132,8 @@ func (n *Node) replay() error {
 			put(&s.blobs.pinned, id, r.Bool())
 		case tagJoin:
 			s.routes.seeds = flat.Keys[identity.DeviceID](&r)
+		case tagUnchecked:
+			s.unchecked.restore(&r)
 		case tagWitness:
 			s.witnessed, s.pending.knewHosts = bytes.Equal(r.Rest(), incarnation[:]), true
 		case tagSaved, tagReplicated, tagAllReplicatedBut:

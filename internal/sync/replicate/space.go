@@ -54,6 +54,7 @@ type space struct {
 	standing    standing
 	council     council
 	newcomers   newcomers
+	unchecked   unchecked
 	pending     pendingRecords
 	voting      voting
 	late        lateRecords
@@ -89,6 +90,7 @@ type space struct {
 func newSpace(n *Node, id authority.SpaceID) *space {
 	s := &space{n: n, id: id, fresh: freshness.NewCopy(n.born, n.now, n.disk.wasLost())}
 	s.standing.space, s.newcomers.space, s.pending.space, s.review.space, s.recordTurn.space = s, s, s, s, s
+	s.unchecked.space = s
 	s.council.space = s
 	s.expiries.space, s.voting.space, s.late.space, s.tightenings.space = s, s, s, s
 	s.routes.space, s.steering.space, s.relay.space = s, s, s
@@ -150,13 +152,15 @@ func (n *Node) Join(id authority.SpaceID, peers []identity.DeviceID) error {
 	n.lock()
 	defer n.unlock()
 	s := n.space(id)
+	peers = peers[:min(len(peers), maxSeeds)]
+	s.unchecked.add(peers)
+	s.reroute()
 	if s.membership == authority.Member && s.routes.primary.usable() {
 		return nil
 	}
 	// A member keeps them too: the link may be for a grant that follows a cut it has not seen.
-	s.routes.seeds = slices.Clone(peers[:min(len(peers), maxSeeds)])
+	s.routes.seeds = slices.Clone(peers)
 	s.routes.lingerUntil = n.now.Add(lingerAfterRemoval)
-	s.reroute()
 	_, err := n.disk.append(joinMark(id, s.routes.seeds))
 	n.disk.wantSync()
 	return err

@@ -244,7 +244,9 @@ func (f *voteFlow) onVoids(m *protocol.Voids) {
 		}
 	}
 	if c.membership != authority.Stranger {
-		c.space.late.takeWord(c, m.IDs)
+		if c.space.late.takeWord(c, m.IDs); c.membership == authority.Former {
+			c.space.late.judge()
+		}
 		if f.disputes() {
 			c.wake()
 		}

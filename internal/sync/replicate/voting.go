@@ -58,6 +58,18 @@ func (h *hostHistory) dismissedSince(g *authority.Graph, host identity.DeviceID,
 	return false
 }
 
+// dismissedBy returns the hosts that a person dismissed by one of some records, and that are no hosts now.
+func (h *hostHistory) dismissedBy(g *authority.Graph, ids []authority.RecordID) (hosts []identity.DeviceID) {
+	after := h.hosts
+	for _, t := range slices.Backward(h.terms) {
+		if slices.Contains(ids, t.EndedBy) && !g.Record(t.EndedBy).ByHosts() {
+			hosts = append(hosts, freshness.Changed(t.Hosts, after).Removed...)
+		}
+		after = t.Hosts
+	}
+	return slices.DeleteFunc(hosts, g.IsHost)
+}
+
 // note follows the addition of a record, and returns what it did to the hosts.
 func (vo *voting) note(r *authority.Record) freshness.Change {
 	change := vo.past.note(vo.space.graph, r)
@@ -134,7 +146,8 @@ func (vo *voting) electorate() votes.Electorate {
 		}
 		return e
 	}
-	return votes.Electorate{Owners: slices.DeleteFunc(slices.Clone(vo.book.Voters()), func(d identity.DeviceID) bool { return !s.graph.IsOwner(d) })}
+	owners := slices.DeleteFunc(slices.Clone(vo.book.Voters()), func(d identity.DeviceID) bool { return !s.graph.IsOwner(d) })
+	return votes.Electorate{Owners: owners, Earlier: vo.past.terms}
 }
 
 // decides reports whether a device's votes are of use to every member. Anyone else's only shows what it has heard of.
