@@ -7,7 +7,11 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/clocks"
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/votes"
 )
 
 // This file says, from what really happened, whether the order of a write and a removal can be known.
@@ -19,28 +23,59 @@ type boot struct {
 	skew time.Duration
 }
 
-// saver is the peer that gave a write its first receipt, as it was then.
+// saver is a peer that stored a write, as it was then.
 type saver struct {
 	*peer
 	at time.Time
-	// wiped is set if it had lost a disk.
-	wiped bool
+	// hosting is set if it was a host, and disksThen counts the disks that it had lost.
+	hosting   bool
+	disksThen int
 	// heads are those of its records.
 	heads []authority.RecordID
-	// compared is when it had last compared its clock with each of the hosts that it knew.
+	// compared is when it had last compared its clock with each of the hosts that it knew, and runs in which of their runs.
 	compared map[identity.DeviceID]time.Time
+	runs     map[identity.DeviceID]clocks.Run
+}
+
+// history is what a peer has seen and said that bears on the order of a write and a cut.
+type history struct {
+	took map[item.ID]saver
+	runs map[identity.DeviceID]clocks.Run
+	// run is the latest of its own that it has named, and votes are those of its own that it has sent.
+	run   clocks.Run
+	votes votes.Book
+	// renewedBefore says, for each cut, when each host had last answered it before that came.
+	renewedBefore map[authority.RecordID]map[identity.DeviceID]time.Time
+}
+
+func newHistory() history {
+	return history{took: map[item.ID]saver{}, runs: map[identity.DeviceID]clocks.Run{}, renewedBefore: map[authority.RecordID]map[identity.DeviceID]time.Time{}}
 }
 
 func (p *peer) noteCompared(with *peer, m *protocol.Renewed) {
 	if m.Clock != 0 {
-		p.compared[with.id] = p.w.now
+		p.compared[with.id], p.past.runs[with.id], with.past.run = p.w.now, m.Run, m.Run
 	}
 }
 
-func (p *peer) asSaver(g *authority.Graph) saver {
-	compared := maps.Clone(p.compared)
-	maps.DeleteFunc(compared, func(host identity.DeviceID, _ time.Time) bool { return !g.IsHost(host) })
-	return saver{p, p.w.now, p.disks > 0, slices.Clone(g.Heads()), compared}
+func (p *peer) noteVotes(m *protocol.Votes) {
+	for _, v := range m.List {
+		if voter := p.w.byID[v.Voter]; voter != nil {
+			voter.past.votes.Add(v, true)
+		}
+	}
+}
+
+func (p *peer) noteHistory(a replicate.Audit) {
+	switch g := p.graphs[a.Space]; {
+	case p.w.onSend == nil || g == nil: // No schedule is watching.
+	case a.Kind == replicate.AuditRecord && a.Record.IsCut() && !p.everHeld[a.Record.ID()]:
+		p.past.renewedBefore[a.Record.ID()] = maps.Clone(p.compared)
+	case a.Kind == replicate.AuditItem:
+		compared := maps.Clone(p.compared)
+		maps.DeleteFunc(compared, func(host identity.DeviceID, _ time.Time) bool { return !g.IsHost(host) })
+		p.past.took[a.ID] = saver{p, p.w.now, g.IsHost(p.id), p.disks, slices.Clone(g.Heads()), compared, maps.Clone(p.past.runs)}
+	}
 }
 
 // knewAll reports whether it was a host, and had compared its clock with each of some others.
@@ -63,42 +98,60 @@ func (p *peer) resets(from time.Time) (jumps []time.Duration) {
 	return jumps
 }
 
-// knownBefore reports whether the peers can know that a write was saved before a cut.
+// knownBefore reports whether the peers can know that a write was saved before a cut: on the word
+// of the peer that saved it, of any host that had it, or of the owner who made the cut.
 func (r *schedule) knownBefore(wr *write, cut authority.RecordID) bool {
-	s := r.w.savers[wr.entry.Version]
-	hosts := r.owner.graphs[r.id].HostingAt(cut).Hosts
-	if s.peer == nil { // It was saved only after its author's process or disk was gone.
-		return false
-	}
-	reset, told := r.resetClockAmong(wr, hosts)
-	return told && r.saverRemains(wr) && r.dateSurvives(wr, hosts) && r.enoughHostsRemember(cut, s, reset) &&
-		wr.savedAt.Add(r.margin(s, hosts)).Before(r.watched.madeAt[cut])
+	truth, made := r.owner.graphs[r.id], r.watched.madeAt[cut]
+	hosts := truth.HostingAt(cut).Hosts
+	return slices.ContainsFunc(r.w.peers, func(p *peer) bool {
+		s, took := p.past.took[wr.entry.Version]
+		first := p == r.w.savers[wr.entry.Version].peer
+		switch {
+		case !took || !s.at.Before(made) || p == wr.author:
+			return false
+		case p == r.owner && truth.Record(cut).Signer() == p.id && p.disks == 0 && !p.everFilled:
+			return true
+		case !first && !s.hosting || !r.saverRemains(wr, s):
+			return false
+		case r.leaseFollowed(s, cut, hosts):
+			return true
+		}
+		reset, told := r.resetClockAmong(wr, s, hosts)
+		return told && r.dateSurvives(wr, s, first, hosts) && r.enoughHostsRemember(cut, s, reset) && s.at.Add(r.margin(s, hosts)).Before(made)
+	})
 }
 
-// saverRemains reports whether the peer that saved a write may still speak for it. One that has been removed could backdate anything.
-func (r *schedule) saverRemains(wr *write) bool {
-	truth, s := r.owner.graphs[r.id], r.w.savers[wr.entry.Version]
-	return (s.community || truth.DeviceLevel(s.id, wr.entry.Scope.ID) >= authority.Write) &&
+// leaseFollowed reports whether a host that has forgotten nothing heard from all the others, well after it had a write and before it had the cut.
+func (r *schedule) leaseFollowed(s saver, cut authority.RecordID, hosts []identity.DeviceID) bool {
+	return s.hosting && s.disks == 0 && !s.everFilled && slices.Contains(hosts, s.id) && !slices.ContainsFunc(hosts, func(host identity.DeviceID) bool {
+		at := s.past.renewedBefore[cut][host]
+		return host != s.id && (r.w.byID[host].disks > 0 || at.Before(s.at.Add(15*time.Second)) || at.After(r.watched.madeAt[cut]))
+	})
+}
+
+// saverRemains reports whether a peer that had a write may still speak for it. One that has been removed could backdate anything.
+func (r *schedule) saverRemains(wr *write, s saver) bool {
+	truth := r.owner.graphs[r.id]
+	return (s.community && truth.IsHost(s.id) || truth.DeviceLevel(s.id, wr.entry.Scope.ID) >= authority.Write) &&
 		!slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: s.device.Person()}), func(g authority.Grant) bool {
-			return g.EndedBy != nil && (s.community || g.Level >= authority.Write && !truth.Covers(s.heads, g.EndedBy.ID))
+			return g.EndedBy != nil && (s.community || g.Level >= authority.Write) && !truth.Covers(s.heads, g.EndedBy.ID)
 		})
 }
 
-// dateSurvives reports whether some peer still has a date for a write that says enough.
-func (r *schedule) dateSurvives(wr *write, hosts []identity.DeviceID) bool {
+// dateSurvives reports whether some peer still has a date for a write that says enough. Its author has only that of the first receipt.
+func (r *schedule) dateSurvives(wr *write, s saver, first bool, hosts []identity.DeviceID) bool {
 	const lazySync = 20 * time.Second
-	s := r.w.savers[wr.entry.Version]
+	restarted := s.startedBetween(s.at, r.w.now)
 	if !s.community && len(s.compared) == 0 { // Only that process knows when it was.
-		return !s.startedBetween(s.at, r.w.now)
+		return !restarted
 	}
-	authorLostIt := wr.author.disks > 0 || wr.author.startedBetween(s.at, s.at.Add(lazySync)) || wr.author.everFilled
-	return !authorLostIt || s.disks == 0 && (!s.community || s.knewAll(hosts))
+	authorLostIt := !first || wr.author.disks > 0 || wr.author.startedBetween(s.at, wr.savedAt.Add(lazySync)) || wr.author.everFilled
+	return !authorLostIt || s.disks == s.disksThen && s.has(r.id, wr.entry.Version) && (!s.community || s.knewAll(hosts) || !restarted)
 }
 
 // resetClockAmong returns the peer whose clock was reset after it had gone into a write's date, if there is one. It reports
 // false if nobody can tell by how much: that takes a single reset, more than drift explains, and a date by every host's clock.
-func (r *schedule) resetClockAmong(wr *write, hosts []identity.DeviceID) (reset *peer, told bool) {
-	s := r.w.savers[wr.entry.Version]
+func (r *schedule) resetClockAmong(wr *write, s saver, hosts []identity.DeviceID) (reset *peer, told bool) {
 	for _, p := range r.w.peers {
 		from := earliest(s.at, s.compared[p.id])
 		if jumps := p.resets(from); len(jumps) > 0 && (slices.Contains(hosts, p.id) || !s.knewAll(hosts) && (p == s.peer || p == wr.author)) {
@@ -114,19 +167,31 @@ func (r *schedule) enoughHostsRemember(cut authority.RecordID, s saver, reset *p
 	then := truth.HostingAt(cut)
 	hosts := then.Hosts
 	sure := func(host identity.DeviceID) bool {
-		p := r.w.byID[host]
-		return truth.IsHost(host) && p.disks == 0 && p.joinedAt.Add(time.Second).Before(r.watched.madeAt[cut])
+		p := r.w.byID[host] // The first vote of a new host looks like that of one which confirmed the cut and then lost its disk.
+		cast := p.past.votes.After(votes.Mark{Voter: host})
+		return truth.IsHost(host) && p.disks == 0 && len(cast) > 0 && !cast[0].Covers(truth, cut)
 	}
 	allHeard := reset == nil && slices.ContainsFunc(hosts, sure) && !slices.ContainsFunc(hosts, func(host identity.DeviceID) bool { return !truth.IsHost(host) })
 	some := slices.DeleteFunc(slices.Clone(hosts), func(host identity.DeviceID) bool {
-		return (host != s.id || s.wiped) && (r.w.byID[host] == reset || !sure(host) && !allHeard)
+		return (host != s.id || s.disksThen > 0) && (r.w.byID[host] == reset || !sure(host) && !allHeard)
 	})
+	voters := slices.DeleteFunc(slices.Clone(some), func(host identity.DeviceID) bool { return host == s.id && s.disksThen == 0 })
+	if len(voters) == 1 && !r.clockSeen(r.w.byID[voters[0]], cut, s) {
+		some = slices.DeleteFunc(some, func(host identity.DeviceID) bool { return host == voters[0] })
+	}
 	rest := len(hosts) - len(some)
 	some = slices.DeleteFunc(some, func(host identity.DeviceID) bool { return slices.Contains(then.Unseen, host) })
 	if rest > 0 && len(some) == rest {
 		return !then.Changed || slices.Contains(some, truth.Senior(hosts))
 	}
 	return len(some) > rest
+}
+
+// clockSeen reports whether a host voted for a cut in a run in which the saver had compared its clock, or in its last.
+func (r *schedule) clockSeen(host *peer, cut authority.RecordID, s saver) bool {
+	return !slices.ContainsFunc(host.past.votes.FirstFor(r.owner.graphs[r.id], cut), func(v *votes.Vote) bool {
+		return v.Run != host.past.run && (s.compared[host.id].IsZero() || v.Run != s.runs[host.id])
+	})
 }
 
 // margin is how near to a removal a write may be and still go to review: a round trip with a lost

@@ -191,6 +191,23 @@ func TestALateEditOnAColleagueGainsNothingFromTheOnlyHostsLostVote(t *testing.T)
 	}
 }
 
+func TestALateEditGainsNothingFromTheOnlyHostsClockBeingSetAheadAndPutBack(t *testing.T) {
+	w, n := newBureau(t, 1)
+	w.net.split(n.ada, n.ben)
+	n.hosts[0].resetClock(time.Minute)
+	w.run(15 * time.Second)
+	n.cut(n.ada)
+	w.run(time.Second)
+	late := n.edit()
+	n.hosts[0].resetClock(0)
+	w.run(pastLease)
+	w.net.heal()
+	w.run(time.Minute)
+	if !late.setAsideOn(n.owner) {
+		t.Error("it is not set aside")
+	}
+}
+
 func TestTheLastWriteOfSomeoneWhoLeavesStays(t *testing.T) {
 	w, n := newBureau(t, 3)
 	work := n.edit()

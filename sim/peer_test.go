@@ -63,8 +63,8 @@ type peer struct {
 	// skew is how far its clock has been set ahead.
 	skew  time.Duration
 	boots []boot
-	// joinedAt is when it first had a record, and everFilled is set once its disk has been full.
-	joinedAt   time.Time
+	past  history
+	// everFilled is set once its disk has been full.
 	everFilled bool
 	// compared says when each other peer has told this process the time.
 	compared map[identity.DeviceID]time.Time
@@ -131,7 +131,7 @@ type invitation struct {
 func (w *world) addPeer(name string, person *identity.Recovery, community bool) *peer {
 	p := &peer{w: w, name: name, device: identity.NewDevice(person), recovery: person, community: community,
 		disk: crashfs.New(w.rand.Uint64()), fsync: 2 * time.Millisecond, received: map[item.ID]int{}, reliedOn: map[item.ID]bool{}, announced: map[item.ID]bool{}}
-	p.id, p.everHeld = p.device.ID(), map[authority.RecordID]bool{}
+	p.id, p.everHeld, p.past = p.device.ID(), map[authority.RecordID]bool{}, newHistory()
 	if p.archiveBatch = int(w.seed+uint64(len(w.peers))) % 4; p.archiveBatch > 0 && !w.noArchives {
 		p.giveArchive()
 	}
@@ -306,6 +306,7 @@ func (p *peer) audit(a replicate.Audit) {
 	if p.w.onAudit != nil {
 		p.w.onAudit(p, a)
 	}
+	p.noteHistory(a)
 	switch a.Kind {
 	case replicate.AuditItem, replicate.AuditArrived, replicate.AuditDurable, replicate.AuditReceipt:
 	default:
@@ -313,7 +314,7 @@ func (p *peer) audit(a replicate.Audit) {
 	}
 	switch a.Kind {
 	case replicate.AuditRecord:
-		p.everHeld[a.Record.ID()], p.joinedAt = true, earliest(p.joinedAt, p.w.now)
+		p.everHeld[a.Record.ID()] = true
 		if g := p.graphs[a.Space]; g != nil {
 			if !g.Has(a.Record.ID()) && a.Void {
 				p.w.must(g.AddVoid(a.Record))
@@ -360,7 +361,7 @@ func (p *peer) audit(a replicate.Audit) {
 		maps.DeleteFunc(p.destroyed, func(_ item.ID, scope authority.ScopeID) bool { return scope == a.Scope })
 	case replicate.AuditReceipt:
 		if it := p.w.items[a.ID]; it != nil && it.Author == p.id && p.w.savers[a.ID].peer == nil {
-			p.w.savers[a.ID] = p.w.byID[a.Peer].asSaver(p.graphs[a.Space])
+			p.w.savers[a.ID] = saver{peer: p.w.byID[a.Peer]}
 		}
 	}
 }
@@ -406,6 +407,8 @@ func (p *peer) sent(to *peer, frame []byte) {
 		}
 	case *protocol.Renewed:
 		to.noteCompared(p, m)
+	case *protocol.Votes:
+		p.noteVotes(m)
 	case *protocol.Beat:
 		return
 	}

@@ -20,6 +20,8 @@ const (
 // Comparison is what a peer knows of one other clock, from questions on one connection. Neither clock can
 // have been reset meanwhile, since that ends the connection. The zero Comparison knows nothing.
 type Comparison struct {
+	// Run is the other clock's.
+	Run Run
 	// best is the last, unless that answer was held up for so long that an earlier one says more.
 	first, best, last sample
 	// path is the shortest round trip so far.
@@ -61,7 +63,12 @@ func (c *Comparison) Latest(now time.Time) time.Time {
 }
 
 // Offset returns how far the other clock was ahead at the last question.
-func (c *Comparison) Offset() Offset { return Offset{c.last.least + c.path/2, c.last.most - c.path/2} }
+func (c *Comparison) Offset() Offset {
+	return Offset{c.last.least + c.path/2, c.last.most - c.path/2, c.Run}
+}
 
-// Offset bounds how far another clock is ahead of this one.
-type Offset struct{ Least, Most time.Duration }
+// Offset bounds how far another clock is ahead of this one, in one of its runs.
+type Offset struct {
+	Least, Most time.Duration
+	Run         Run
+}

@@ -18,10 +18,18 @@ type Host uint64
 // HostOf returns the name of a device's clock.
 func HostOf(device identity.DeviceID) Host { return Host(binary.BigEndian.Uint64(device[:])) }
 
+// Run names one start of a host's process. Its clock can be reset only between two.
+type Run uint32
+
+// RunOf returns the name of the run that began at some time.
+func RunOf(start time.Time) Run { ns := start.UnixNano(); return Run(ns ^ ns>>32) }
+
 // Reading is the latest that a host's clock can have read at some moment, in Unix nanoseconds.
 type Reading struct {
 	Host Host
 	At   int64
+	// Run is the one whose clock it goes by.
+	Run Run
 }
 
 // Date is a moment by the clocks of some hosts. The first reading is the most recent: that of the peer's own
@@ -35,12 +43,12 @@ type Date struct {
 // IsZero reports whether it says nothing.
 func (d Date) IsZero() bool { return len(d.Readings) == 0 }
 
-func (d Date) by(host Host) (time.Time, bool) {
+func (d Date) by(host Host) (Reading, bool) {
 	i := slices.IndexFunc(d.Readings, func(r Reading) bool { return r.Host == host })
 	if i < 0 {
-		return time.Time{}, false
+		return Reading{}, false
 	}
-	return time.Unix(0, d.Readings[i].At), true
+	return d.Readings[i], true
 }
 
 // AppendTo encodes the date.
@@ -48,6 +56,7 @@ func (d Date) AppendTo(b []byte) []byte {
 	b = append(flat.AppendBool(b, d.Witness), byte(len(d.Readings)))
 	for _, r := range d.Readings {
 		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(r.Host)), uint64(r.At))
+		b = binary.BigEndian.AppendUint32(b, uint32(r.Run))
 	}
 	return b
 }
@@ -56,7 +65,7 @@ func (d Date) AppendTo(b []byte) []byte {
 func ReadDate(r *flat.Reader) (d Date) {
 	d.Witness = r.Bool()
 	for range r.Uint8() {
-		d.Readings = append(d.Readings, Reading{Host(r.Uint64()), int64(r.Uint64())})
+		d.Readings = append(d.Readings, Reading{Host(r.Uint64()), int64(r.Uint64()), Run(r.Uint32())})
 	}
 	return d
 }

@@ -18,6 +18,7 @@ type Held struct {
 type Vote struct {
 	Host Host
 	At   time.Time
+	Run  Run
 }
 
 // Verdict is the order of an item and a cut.
@@ -42,8 +43,6 @@ type Ballot struct {
 	Unseen []Host
 	// Unsure are those whose vote may not be their first. An earlier one would show in another's, so they count only if all can be ordered.
 	Unsure []Host
-	// Gone are those that have been dismissed, so that their clocks cannot be compared again.
-	Gone []Host
 	// Senior is set if the hosts have changed since. Half of them can confirm a change, and so the cut, if that one is among them.
 	Senior Host
 }
@@ -91,26 +90,25 @@ func (p Present) Judge(held Held, b Ballot) Verdict {
 		case voteSeemsFirst:
 			verdict = Open
 		case unknown:
-			allOrdered = allOrdered && slices.Contains(b.Gone, v.Host) && p.readsLater(held, v)
+			allOrdered = false
 		}
 	}
 	if !allOrdered {
 		later = slices.DeleteFunc(later, func(host Host) bool { return slices.Contains(b.Unsure, host) && !slices.Contains(witness, host) })
 	}
-	if !b.blockedBy(later) {
+	byClock := slices.DeleteFunc(slices.Clone(b.Votes), func(v Vote) bool { return !slices.Contains(later, v.Host) || slices.Contains(witness, v.Host) })
+	if !b.blockedBy(later) || len(byClock) == 1 && !p.saw(held, byClock[0]) && !b.blockedBy(witness) {
 		return Open
 	}
 	return verdict
 }
 
-// readsLater reports whether a vote is later by the date's own reading of a clock that has not been compared since: by more
-// than drift explains, and by no more than the time that has passed. Such a vote is not counted, but is no sign of an earlier one.
-func (p Present) readsLater(held Held, v Vote) bool {
-	_, voterCompared := p.Offsets[v.Host]
-	signer, signerCompared := p.Offsets[held.Date.Readings[0].Host]
+// saw reports whether a voter's clock was compared in the run in which it voted. Otherwise it may have been
+// set ahead for that run alone, and only a second vote can bear it out.
+func (p Present) saw(held Held, v Vote) bool {
 	reading, read := held.Date.by(v.Host)
-	age, lead := p.Now.Sub(time.Unix(0, held.Date.Readings[0].At).Add(-signer.Least)), v.At.Sub(reading)
-	return read && signerCompared && !voterCompared && lead > age/worstDrift && lead <= age
+	offset, compared := p.Offsets[v.Host]
+	return read && reading.Run == v.Run || compared && offset.Run == v.Run
 }
 
 // order is that of an item and one vote.
@@ -138,7 +136,8 @@ func (p Present) order(held Held, v Vote) order {
 
 	// lead is how long before the vote the item was held, by the offsets. Where the voter is the signer, they show nothing.
 	lead, measured := voted.Sub(signed.Add(-signer.Least)), voterCompared && signerCompared
-	reading, read := held.Date.by(v.Host)
+	own, read := held.Date.by(v.Host)
+	reading := time.Unix(0, own.At)
 	agree := signed.Before(v.At)
 	if held.Date.Readings[0].Host == v.Host {
 		lead, measured = voted.Sub(held.Claimed), claimed
@@ -151,7 +150,8 @@ func (p Present) order(held Held, v Vote) order {
 	claimStands := claimLead > drift || (signerLead-claimLead).Abs() <= drift
 	switch {
 	case read && reading.Before(v.At):
-		if measured && lead > 0 || claimedFirst { // The reading alone may be off by drift that had not yet shown.
+		// The reading alone may be off by drift that had not yet shown. The claim outweighs the offsets only if they show a reset.
+		if measured && lead > 0 || claimedFirst && (!measured || v.At.Sub(reading)-lead > drift) {
 			return itemFirst
 		}
 	case read && !measured:

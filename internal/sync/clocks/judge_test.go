@@ -54,9 +54,9 @@ type story struct {
 func (s story) verdict() Verdict {
 	const split, healed = time.Minute, 5 * time.Minute
 	signer, judge := s.hosts[0], s.hosts[1]
-	held := Held{Date: Date{[]Reading{{0, signer.at(s.write).UnixNano()}}, !s.wiped}}
+	held := Held{Date: Date{[]Reading{{0, signer.at(s.write).UnixNano(), 0}}, !s.wiped}}
 	for i := 1; i < 3 && !s.restarted && !signer.resetBetween(0, s.write); i++ {
-		held.Date.Readings = append(held.Date.Readings, Reading{Host(i), compare(signer, s.hosts[i], 0, split-time.Second).Latest(signer.at(s.write)).UnixNano()})
+		held.Date.Readings = append(held.Date.Readings, Reading{Host(i), compare(signer, s.hosts[i], 0, split-time.Second).Latest(signer.at(s.write)).UnixNano(), 0})
 	}
 	if held.Claimed = judge.at(healed).Add(-s.author.at(healed).Sub(s.author.at(s.write))); s.authorLies {
 		held.Claimed = epoch.AddDate(-50, 0, 0)
@@ -165,16 +165,16 @@ func TestAnEarlyWriteIsKnownToBeThoughAHostsClockIsReset(t *testing.T) {
 }
 
 func TestOneEarlierVoteOutweighsTheOthers(t *testing.T) {
-	held := Held{Date: Date{Readings: []Reading{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}}
-	votes := []Vote{{0, epoch.Add(-time.Second)}, {1, epoch.Add(time.Hour)}, {2, epoch.Add(time.Hour)}}
+	held := Held{Date: Date{Readings: []Reading{{0, epoch.UnixNano(), 0}, {1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}}}}
+	votes := []Vote{{0, epoch.Add(-time.Second), 0}, {1, epoch.Add(time.Hour), 0}, {2, epoch.Add(time.Hour), 0}}
 	if (Present{epoch.Add(time.Hour), map[Host]Offset{0: {}, 1: {}, 2: {}}}).Judge(held, Ballot{Hosts: []Host{0, 1, 2}, Votes: votes}) == Before {
 		t.Error("a host had the cut first")
 	}
 }
 
 func TestTheVotesThatAreUnknownMustBeNoMajority(t *testing.T) {
-	held := Held{Date: Date{Readings: []Reading{{0, epoch.UnixNano()}, {1, epoch.UnixNano()}, {2, epoch.UnixNano()}}}, Claimed: epoch}
-	votes := []Vote{{0, epoch.Add(time.Second)}, {1, epoch.Add(time.Second)}}
+	held := Held{Date: Date{Readings: []Reading{{0, epoch.UnixNano(), 0}, {1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}}}, Claimed: epoch}
+	votes := []Vote{{0, epoch.Add(time.Second), 0}, {1, epoch.Add(time.Second), 0}}
 	for known, want := range []Verdict{Open, Open, Before} {
 		if got := (Present{epoch, map[Host]Offset{0: {}, 1: {}}}).Judge(held, Ballot{Hosts: []Host{0, 1, 2}, Votes: votes[:known]}); got != want {
 			t.Errorf("with %d votes of 3: %v", known, got)
@@ -183,7 +183,7 @@ func TestTheVotesThatAreUnknownMustBeNoMajority(t *testing.T) {
 }
 
 func TestHalfOfTheHostsAreEnoughUnlessTheRestCouldChangeThem(t *testing.T) {
-	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano()}}, true}}
+	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano(), 0}}, true}}
 	for senior, want := range []Verdict{Before, Before, Open} {
 		if got := (Present{}).Judge(held, Ballot{Hosts: []Host{1, 2}, Senior: Host(senior)}); got != want {
 			t.Errorf("with the senior %d: %v", senior, got)
@@ -192,24 +192,24 @@ func TestHalfOfTheHostsAreEnoughUnlessTheRestCouldChangeThem(t *testing.T) {
 }
 
 func TestAWitnessWhoseVoteWasNeededNeedsNoClock(t *testing.T) {
-	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano()}, {2, epoch.UnixNano()}}, true}}
-	votes := []Vote{{2, epoch.AddDate(-1, 0, 0)}}
+	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}}, true}}
+	votes := []Vote{{2, epoch.AddDate(-1, 0, 0), 0}}
 	if got := (Present{epoch.Add(time.Hour), map[Host]Offset{1: {}, 2: {}}}).Judge(held, Ballot{Hosts: []Host{1, 2}, Votes: votes}); got != Before {
 		t.Errorf("got %v", got)
 	}
 }
 
 func TestAVoteThatCannotBeOrderedDoesNotOutweighEnoughThatCan(t *testing.T) {
-	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano()}}}, Claimed: epoch}
-	votes := []Vote{{1, epoch.Add(time.Second)}, {2, epoch.Add(time.Hour)}}
+	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano(), 0}}}, Claimed: epoch}
+	votes := []Vote{{1, epoch.Add(time.Second), 0}, {2, epoch.Add(time.Hour), 0}}
 	if got := (Present{epoch.Add(time.Hour), map[Host]Offset{1: {}}}).Judge(held, Ballot{Hosts: []Host{1, 2}, Votes: votes, Senior: 1}); got != Before {
 		t.Errorf("got %v", got)
 	}
 }
 
 func TestAHostThatWasAppointedMeanwhileMakesNoWriteEarly(t *testing.T) {
-	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano()}, {4, epoch.UnixNano()}}, true}}
-	b := Ballot{Hosts: []Host{1, 2, 3, 4}, Unseen: []Host{4}, Votes: []Vote{{4, epoch.Add(time.Hour)}}}
+	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano(), 0}, {4, epoch.UnixNano(), 0}}, true}}
+	b := Ballot{Hosts: []Host{1, 2, 3, 4}, Unseen: []Host{4}, Votes: []Vote{{4, epoch.Add(time.Hour), 0}}}
 	if got := (Present{}).Judge(held, b); got != Open {
 		t.Errorf("got %v, and the two other hosts may have confirmed the cut", got)
 	}
@@ -224,34 +224,64 @@ func TestAnAnswerThatWasHeldUpDoesNotSpoilADate(t *testing.T) {
 }
 
 func TestAVoteThatMayBeASecondCountsOnlyIfAllCanBeOrdered(t *testing.T) {
-	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano()}, {2, epoch.UnixNano()}, {3, epoch.UnixNano()}}, true}}
-	b := Ballot{Hosts: []Host{1, 2, 3}, Unsure: []Host{3}, Votes: []Vote{{2, epoch.Add(-time.Second)}, {3, epoch.Add(time.Minute)}}}
-	setAhead := Offset{time.Hour, time.Hour}
+	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}, {3, epoch.UnixNano(), 0}}, true}}
+	b := Ballot{Hosts: []Host{1, 2, 3}, Unsure: []Host{3}, Votes: []Vote{{2, epoch.Add(-time.Second), 0}, {3, epoch.Add(time.Minute), 0}}}
+	setAhead := Offset{Least: time.Hour, Most: time.Hour}
 	if got := (Present{epoch.Add(time.Minute), map[Host]Offset{1: setAhead, 2: {}, 3: {}}}).Judge(held, b); got != Open {
 		t.Errorf("got %v", got)
 	}
 }
 
 func TestAClockThatIsAYearBehindBearsOutNoClaim(t *testing.T) {
-	held := Held{Date: Date{[]Reading{{1, epoch.AddDate(-1, 0, 0).UnixNano()}}, true}, Claimed: epoch.Add(-time.Second)}
-	b := Ballot{Hosts: []Host{1, 2, 3}, Votes: []Vote{{2, epoch}, {3, epoch}}}
+	held := Held{Date: Date{[]Reading{{1, epoch.AddDate(-1, 0, 0).UnixNano(), 0}}, true}, Claimed: epoch.Add(-time.Second)}
+	b := Ballot{Hosts: []Host{1, 2, 3}, Votes: []Vote{{2, epoch, 0}, {3, epoch, 0}}}
 	if (Present{epoch.Add(5 * time.Minute), map[Host]Offset{2: {}, 3: {}}}).Judge(held, b) == Before {
 		t.Error("the author's clock alone, which may have drifted, made the write early")
 	}
 }
 
 func TestADevicesDriftShowsInItsClaim(t *testing.T) {
-	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano()}}}, Claimed: epoch.Add(time.Second)}
-	b := Ballot{Hosts: []Host{1}, Votes: []Vote{{1, epoch.Add(time.Second / 2)}}}
+	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano(), 0}}}, Claimed: epoch.Add(time.Second)}
+	b := Ballot{Hosts: []Host{1}, Votes: []Vote{{1, epoch.Add(time.Second / 2), 0}}}
 	if (Present{epoch.Add(time.Minute), map[Host]Offset{1: {}}}).Judge(held, b) == Before {
 		t.Error("its slow clock made a late write early")
 	}
 }
 
 func TestADateSurvivesItsEncoding(t *testing.T) {
-	date := Date{[]Reading{{7, -1}, {1 << 63, epoch.UnixNano()}}, true}
+	date := Date{[]Reading{{7, -1, 0}, {1 << 63, epoch.UnixNano(), 0}}, true}
 	r := flat.NewReader(date.AppendTo(nil))
 	if got := ReadDate(&r); !r.Done() || !reflect.DeepEqual(got, date) {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestALoneVoteCountsOnlyIfItsClockWasComparedInThatRun(t *testing.T) {
+	const dated, unseen, present Run = 1, 2, 3
+	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano(), dated}}}, Claimed: epoch}
+	for run, want := range map[Run]Verdict{dated: Before, unseen: Open, present: Before} {
+		b := Ballot{Hosts: []Host{1}, Votes: []Vote{{1, epoch.Add(5 * time.Second), run}}}
+		if got := (Present{epoch.Add(time.Minute), map[Host]Offset{1: {Run: present}}}).Judge(held, b); got != want {
+			t.Errorf("with a vote of run %d: %v", run, got)
+		}
+	}
+}
+
+func TestAnAuthorsClaimDoesNotOutweighADriftThatTheHostsHaveSeenSince(t *testing.T) {
+	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}}, true}, Claimed: epoch}
+	b := Ballot{Hosts: []Host{1, 2, 3}, Votes: []Vote{{2, epoch.Add(time.Second), 0}}}
+	slow := Offset{Least: -2 * time.Second, Most: -2 * time.Second}
+	if (Present{epoch.Add(time.Minute), map[Host]Offset{1: slow, 2: {}}}).Judge(held, b) == Before {
+		t.Error("the saver's slow clock and the author's word made a late write early")
+	}
+}
+
+func TestADismissedHostsUncheckedClockDoesNotLetAWipedHostsVoteCount(t *testing.T) {
+	const saver, wiped, dismissed Host = 1, 2, 3
+	held := Held{Claimed: epoch, Date: Date{[]Reading{{saver, epoch.UnixNano(), 0}, {dismissed, epoch.UnixNano(), 0}}, true}}
+	b := Ballot{Hosts: []Host{saver, wiped, dismissed}, Unsure: []Host{wiped}, Senior: saver,
+		Votes: []Vote{{wiped, epoch.Add(20 * time.Second), 0}, {dismissed, epoch.Add(10 * time.Second), 1}}}
+	if (Present{epoch.Add(time.Minute), map[Host]Offset{saver: {}, wiped: {}}}).Judge(held, b) == Before {
+		t.Error("both may have confirmed the cut before the write")
 	}
 }

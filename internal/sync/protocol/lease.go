@@ -8,6 +8,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
+	"harborline/internal/sync/clocks"
 )
 
 // Renew asks for all the receiver's records, in every space on the connection. The answer is Renewed.
@@ -16,8 +17,9 @@ type Renew struct{ Ask uint8 }
 // Renewed follows the records that a Renew asked for.
 type Renewed struct {
 	Ask uint8
-	// Clock is what a host's clock reads, in Unix nanoseconds. Any other peer sends zero.
+	// Clock is what a host's clock reads, in Unix nanoseconds, and Run names its start. Any other peer sends zeros.
 	Clock int64
+	Run   clocks.Run
 	// Usual is the answer for every channel that Except does not list.
 	Usual  Renewal
 	Except []ChannelRenewal
@@ -100,7 +102,8 @@ func (m *Renew) encode(b []byte) ([]byte, [][]byte)   { return append(b, m.Ask),
 func (m *Dismiss) encode(b []byte) ([]byte, [][]byte) { return flat.AppendKeys(b, m.IDs), nil }
 
 func (m *Renewed) encode(b []byte) ([]byte, [][]byte) {
-	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(b, m.Ask), uint64(m.Clock)), uint32(m.Usual))
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(b, m.Ask), uint64(m.Clock)), uint32(m.Run))
+	b = binary.BigEndian.AppendUint32(b, uint32(m.Usual))
 	b = binary.BigEndian.AppendUint16(b, uint16(len(m.Except)))
 	for _, x := range m.Except {
 		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(x.Channel)), uint32(x.Renewal))
@@ -132,7 +135,7 @@ func (d *decoder) checked() *Checked {
 }
 
 func (d *decoder) renewed() *Renewed {
-	m := &Renewed{Ask: d.Uint8(), Clock: int64(d.Uint64()), Usual: Renewal(d.Uint32())}
+	m := &Renewed{Ask: d.Uint8(), Clock: int64(d.Uint64()), Run: clocks.Run(d.Uint32()), Usual: Renewal(d.Uint32())}
 	for range d.Count(8) {
 		m.Except = append(m.Except, ChannelRenewal{Channel(d.Uint32()), Renewal(d.Uint32())})
 	}

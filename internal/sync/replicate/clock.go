@@ -18,19 +18,21 @@ type hostClocks struct {
 // clock returns the time that votes and dates are given in. It is the system's at the start, and is never set back.
 func (n *Node) clock() time.Time { return n.born.Round(0).Add(n.now.Sub(n.born) + n.clocks.asleep) }
 
+func (n *Node) clockRun() clocks.Run { return clocks.RunOf(n.born) }
+
 // date returns a moment since the start, given by this node's clock, by the clocks of the space's hosts as far as they have been compared.
 func (s *space) date(now time.Time) clocks.Date {
 	n, hosts := s.n, s.graph.Hosts()
 	date := make([]clocks.Reading, 0, len(hosts))
 	var newest time.Time
 	for _, host := range hosts {
-		reading, askedAt := now, now.Add(1)
+		reading, run, askedAt := now, n.clockRun(), now.Add(1)
 		if c := n.clocks.compared[host]; c != nil {
-			reading, askedAt = c.Latest(now), c.AskedAt()
+			reading, run, askedAt = c.Latest(now), c.Run, c.AskedAt()
 		} else if host != n.self {
 			continue
 		}
-		if date = append(date, clocks.Reading{Host: clocks.HostOf(host), At: reading.UnixNano()}); askedAt.After(newest) {
+		if date = append(date, clocks.Reading{Host: clocks.HostOf(host), At: reading.UnixNano(), Run: run}); askedAt.After(newest) {
 			newest, date[0], date[len(date)-1] = askedAt, date[len(date)-1], date[0]
 		}
 	}
@@ -40,7 +42,7 @@ func (s *space) date(now time.Time) clocks.Date {
 // offsets compares this host's clock with those that it has asked since some time.
 // It reports false while an answer is still to be expected.
 func (s *space) offsets(since time.Time) (map[clocks.Host]clocks.Offset, bool) {
-	offsets := map[clocks.Host]clocks.Offset{clocks.HostOf(s.n.self): {}}
+	offsets := map[clocks.Host]clocks.Offset{clocks.HostOf(s.n.self): {Run: s.n.clockRun()}}
 	for _, c := range s.channels {
 		switch r := &c.link.renewal; {
 		case !c.host || !c.link.well():

@@ -273,13 +273,12 @@ func (sc *scope) ballotsAgainst(sg *signer) (ballots []clocks.Ballot) {
 		}
 		then := g.HostingAt(cut)
 		b := clocks.Ballot{Hosts: clocksOf(then.Hosts), Unseen: clocksOf(then.Unseen)}
-		b.Gone = clocksOf(slices.DeleteFunc(slices.Clone(then.Hosts), g.IsHost))
 		sure := s.voting.book.SurelyFirstFor(g, cut)
 		for _, v := range s.firstVotes(cut, then.Hosts) {
 			if !slices.Contains(sure, v) {
 				b.Unsure = append(b.Unsure, clocks.HostOf(v.Voter))
 			}
-			b.Votes = append(b.Votes, clocks.Vote{Host: clocks.HostOf(v.Voter), At: v.At})
+			b.Votes = append(b.Votes, clocks.Vote{Host: clocks.HostOf(v.Voter), At: v.At, Run: v.Run})
 		}
 		if then.Changed {
 			b.Senior = clocks.HostOf(g.Senior(then.Hosts))

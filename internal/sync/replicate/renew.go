@@ -111,7 +111,7 @@ func (r *renewal) renewed() *protocol.Renewed {
 	answers, recent := make([]protocol.Renewal, len(channels)), make([]bool, len(channels))
 	for i, c := range channels {
 		if answers[i] = c.lease.answer(); c.membership == authority.Member && c.space.host {
-			m.Clock = r.link.n.clock().UnixNano()
+			m.Clock, m.Run = r.link.n.clock().UnixNano(), r.link.n.clockRun()
 		}
 		age, leased := answers[i].Age()
 		recent[i] = leased && c.space.witnessed && c.theirs&protocol.Witness != 0 && age <= 2*c.space.standing.leaseLength()/hostRenewals
@@ -150,7 +150,7 @@ func (r *renewal) onRenewed(m *protocol.Renewed) {
 	}
 	channels := r.link.sortedChannels()
 	if n := r.link.n; m.Clock != 0 && slices.ContainsFunc(channels, func(c *channel) bool { return c.host }) {
-		r.clock = cmp.Or(r.clock, new(clocks.Comparison))
+		r.clock = cmp.Or(r.clock, &clocks.Comparison{Run: m.Run})
 		r.clock.Add(r.askedByClock, time.Unix(0, m.Clock), n.clock())
 		put(&n.clocks.compared, r.link.peer, r.clock)
 	}

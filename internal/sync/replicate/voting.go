@@ -189,9 +189,9 @@ func (vo *voting) cast() {
 		return
 	}
 	// The serial follows the clock, so that it still grows after the store has been lost.
-	v.Heads, v.At, v.Serial = s.graph.Heads(), n.clock(), uint64(max(n.now.UnixMilli(), 1))
+	v.Heads, v.At, v.Run, v.Serial = s.graph.Heads(), n.clock(), n.clockRun(), uint64(max(n.now.UnixMilli(), 1))
 	if !vo.keepsHistory() { // The error of a device's clock would tell a host who it is. Within a day, the records grow.
-		v.At, v.Serial = time.Unix(0, 0), uint64(max(n.now.Truncate(24*time.Hour).UnixMilli(), 0))+uint64(s.graph.Len())
+		v.At, v.Run, v.Serial = time.Unix(0, 0), 0, uint64(max(n.now.Truncate(24*time.Hour).UnixMilli(), 0))+uint64(s.graph.Len())
 	}
 	if own != nil {
 		v.Serial, v.Follows = max(v.Serial, own.Serial+1), own.Serial

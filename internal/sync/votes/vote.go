@@ -19,6 +19,7 @@ import (
 	"harborline/internal/base/codec"
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
+	"harborline/internal/sync/clocks"
 )
 
 const domain = "vote"
@@ -30,8 +31,9 @@ type Vote struct {
 	Serial, Follows uint64
 	// Disk changes when the voter's store is lost or restored.
 	Disk uint64
-	// At is what the voter's clock read.
-	At time.Time
+	// At is what the voter's clock read, and Run names its last start.
+	At  time.Time
+	Run clocks.Run
 	// Among are the hosts that the voter knew to be confirmed.
 	Among HostsDigest
 	// Heads are durable on the voter, with their past.
@@ -80,7 +82,8 @@ func (v *Vote) signed(space authority.SpaceID) []byte {
 func (v *Vote) appendBody(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(flat.AppendKey(b, v.Voter), v.Serial), v.Follows)
 	b = binary.BigEndian.AppendUint64(b, v.Disk)
-	b = append(binary.BigEndian.AppendUint64(b, uint64(v.At.UnixNano())), v.Among[:]...)
+	b = binary.BigEndian.AppendUint64(b, uint64(v.At.UnixNano()))
+	b = append(binary.BigEndian.AppendUint32(b, uint32(v.Run)), v.Among[:]...)
 	return flat.AppendBool(flat.AppendKeys(flat.AppendKeys(flat.AppendKeys(b, v.Heads), v.Withheld), v.Void), v.Partial)
 }
 
@@ -93,6 +96,7 @@ func (v *Vote) Size() int { return MinSize + 32*(len(v.Heads)+len(v.Withheld)+le
 // Read decodes one, and does not verify it.
 func Read(r *flat.Reader) *Vote {
 	v := &Vote{Voter: r.Key(), Serial: r.Uint64(), Follows: r.Uint64(), Disk: r.Uint64(), At: time.Unix(0, int64(r.Uint64()))}
+	v.Run = clocks.Run(r.Uint32())
 	copy(v.Among[:], r.Take(len(v.Among)))
 	v.Heads, v.Withheld, v.Void = flat.Keys[authority.RecordID](r), flat.Keys[authority.RecordID](r), flat.Keys[authority.RecordID](r)
 	v.Partial = r.Bool()
