@@ -241,7 +241,9 @@ func (ev *evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 			}
 			verdict := clocks.NotBefore
 			if len(ballots[e.signer]) > 0 && e.scope.believes(r.signer, e.signer) {
-				verdict = clocks.Before
+				if verdict = clocks.Before; s.pending.doubts(r.signer) { // Its appointment may yet be confirmed.
+					verdict = clocks.Open
+				}
 			}
 			for _, ballot := range ballots[e.signer] {
 				verdict = min(verdict, present.Judge(held, ballot))
@@ -316,5 +318,5 @@ func (sc *scope) believes(device identity.DeviceID, about *signer) bool {
 	s := sc.s
 	dismissedSince := func(cut authority.RecordID) bool { return s.voting.past.dismissedSince(s.graph, device, cut) }
 	return s.graph.DeviceLevel(device, sc.id) >= authority.Write ||
-		s.graph.IsHost(device) && !s.pending.doubts(device) && !slices.ContainsFunc(s.graph.CutsEnding(about.device, sc.id, about.grants), dismissedSince)
+		s.graph.IsHost(device) && !slices.ContainsFunc(s.graph.CutsEnding(about.device, sc.id, about.grants), dismissedSince)
 }
