@@ -413,7 +413,7 @@ func (p *peer) sent(to *peer, frame []byte) {
 		return
 	}
 	if *trace {
-		w.logf("%s > %s #%d %s %s", p.name, to.name, number, describe(m), details(m))
+		w.logf("%s > %s #%d %s %s (%d B)", p.name, to.name, number, describe(m), details(m), len(frame))
 	}
 }
 
