@@ -305,7 +305,7 @@ func playRemovals(t *testing.T, seed uint64) {
 func (r *schedule) checkOrder() {
 	w, truth := r.w, r.owner.graphs[r.id]
 	w.run(15 * time.Second) // A verdict waits for a lease.
-	early, unknowable, late := 0, 0, 0
+	early, unknowable, inReview, late := 0, 0, 0, 0
 	for _, wr := range r.writes {
 		it := w.items[wr.entry.Version]
 		if it == nil || !r.owner.has(r.id, it.ID) {
@@ -326,7 +326,9 @@ func (r *schedule) checkOrder() {
 		}
 		switch {
 		case wr.saved && wr.savedAt.Before(made) && slices.ContainsFunc(cuts, inDoubt):
-			unknowable++
+			if unknowable++; wr.setAsideOn(r.owner) {
+				inReview++
+			}
 		case wr.saved && wr.savedAt.Before(made):
 			if early++; wr.setAsideOn(r.owner) {
 				w.t.Errorf("%.6s of %s was saved on %s at %v, %v before the removal, and is set aside", it.ID, wr.author, w.savers[it.ID].peer, wr.savedAt.Sub(epoch), made.Sub(wr.savedAt))
@@ -337,7 +339,7 @@ func (r *schedule) checkOrder() {
 			}
 		}
 	}
-	w.t.Logf("writes saved before their author's removal: %d, and %d that cannot be known to be; signed after its confirmation: %d", early, unknowable, late)
+	w.t.Logf("writes saved before their author's removal: %d, and %d that cannot be known to be, of which %d are set aside; signed after its confirmation: %d", early, unknowable, inReview, late)
 }
 
 func earliest(a, b time.Time) time.Time {

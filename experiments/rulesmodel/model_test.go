@@ -174,7 +174,7 @@ func (m *model) mayCut(c *record, grant int) bool {
 func (m *model) fenced(c, g *record) bool {
 	cuts := m.cuts(g.past)
 	return cuts.any(func(k int) bool { return m.retires(k, c.device) || c.via != none && m.kills(k, c.via) }) ||
-		g.past.has(c.via) && m.unfounded(c.via) ||
+		g.past.has(c.via) && (m.unfounded(c.via) || m.annulled(c.via)) ||
 		!c.byHosts() && m.unseats(cuts, c)
 }
 
@@ -234,7 +234,7 @@ func (m *model) kills(cut, grant int) bool {
 
 func (m *model) live(in set) set {
 	return m.grants(in).where(func(g int) bool {
-		return !m.unfounded(g) && !m.cuts(in).any(func(c int) bool { return m.kills(c, g) })
+		return !m.unfounded(g) && !m.annulled(g) && !m.cuts(in).any(func(c int) bool { return m.kills(c, g) })
 	})
 }
 
@@ -285,6 +285,11 @@ func (m *model) holders(in set, sort func(*record) bool) set {
 }
 
 func (m *model) unfounded(i int) bool { return m.records[i].byHosts() && m.backers(i) == 0 }
+
+// annulled reports whether a grant is by the hosts, founded and void.
+func (m *model) annulled(g int) bool {
+	return m.records[g].kind == authority.KindGrant && m.void.has(g) && m.records[g].byHosts() && !m.unfounded(g)
+}
 
 // backers is rule 15. An unfounded record has none.
 func (m *model) backers(i int) set {
@@ -348,7 +353,9 @@ func (m *model) membership(in, members set, device int) authority.Membership {
 		return i == root || r.owners.has(p) || r.kind == authority.KindGrant && r.person == p
 	})
 	if m.enrolments(in).any(func(e int) bool {
-		return m.records[e].chain == device && reasons.any(func(i int) bool { return m.members(m.withPast(one(e) | one(i))).has(device) })
+		return m.records[e].chain == device && reasons.any(func(i int) bool {
+			return m.members(m.withPast(one(e)|one(i))).has(device) || m.annulled(i) && m.devices(m.withPast(one(e))).has(device)
+		})
 	}) {
 		return authority.Former
 	}

@@ -48,10 +48,17 @@ func (g *Graph) Horizon(signer *identity.Device, on ScopeID) (*Record, error) {
 }
 
 // LatestHorizons returns the horizons of a scope that no other has in its past.
-func (g *Graph) LatestHorizons(on ScopeID) (latest []*Record) {
+func (g *Graph) LatestHorizons(on ScopeID) []*Record {
+	return g.latestHorizons(on, func(horizon) bool { return false })
+}
+
+// HorizonsInUse is LatestHorizons, but passes over those that someone who is out has left behind, and that no live grant has seen.
+func (g *Graph) HorizonsInUse(on ScopeID) []*Record { return g.latestHorizons(on, g.leftover) }
+
+func (g *Graph) latestHorizons(on ScopeID, skip func(horizon) bool) (latest []*Record) {
 	var pasts []view
 	for _, h := range slices.Backward(g.horizons[g.scope(on)]) {
-		if !slices.ContainsFunc(pasts, func(past view) bool { return past.has(h.at) }) {
+		if !slices.ContainsFunc(pasts, func(past view) bool { return past.has(h.at) }) && !skip(h) {
 			latest, pasts = append(latest, h.record), append(pasts, g.pastOf(h.at))
 		}
 	}

@@ -24,7 +24,7 @@ func (c *Catalog) DescribeScopes(space authority.SpaceID) []schema.Scope {
 		return scopes, nil
 	})
 	return c.foldGuestGroups(space, slices.DeleteFunc(scopes, func(scope schema.Scope) bool {
-		return c.Deleted(scopeOf(space, scope)) || scope.Public && c.Deleted(RootOf(space))
+		return c.Deleted(scopeOf(space, scope)) || c.leftover(scopeOf(space, scope)) || scope.Public && c.Deleted(RootOf(space))
 	}))
 }
 
@@ -36,6 +36,18 @@ func scopeOf(space authority.SpaceID, described schema.Scope) vault.Scope {
 // Deleted reports whether an owner has deleted a scope. It is then not listed, and its name is free.
 func (c *Catalog) Deleted(scope vault.Scope) bool {
 	return c.Node.Eraser.WasErased(scope.Space, scope.ID, item.ResourceID{})
+}
+
+// leftover reports whether a group was made by someone who may already have been removed, and has nobody and nothing in it.
+// It is then not listed, and takes no name.
+func (c *Catalog) leftover(group vault.Scope) bool {
+	var inside []authority.ScopeID
+	_ = c.Node.Graph(group.Space, func(g *authority.Graph) {
+		if g.LeftoverGroup(group.ID) {
+			inside = visible.View{}.Below(g, group.ID)
+		}
+	})
+	return len(inside) > 0 && !slices.ContainsFunc(inside, func(id authority.ScopeID) bool { return len(c.Node.Reader.Documents(group.Space, id)) > 0 })
 }
 
 // DescribeScope describes one scope.
@@ -62,7 +74,9 @@ func (c *Catalog) describeInView(g *authority.Graph, view visible.View, names ma
 // KnowsNames reports whether every scope that this device may read has a name.
 func (c *Catalog) KnowsNames(space authority.SpaceID) bool {
 	names := c.ScopeNames(space)
-	return !slices.ContainsFunc(c.ReadableScopes(space), func(scope authority.ScopeID) bool { return names[scope] == "" })
+	return !slices.ContainsFunc(c.ReadableScopes(space), func(scope authority.ScopeID) bool {
+		return names[scope] == "" && !c.leftover(vault.Scope{Space: space, ID: scope})
+	})
 }
 
 // SpacesCalled returns the spaces that have a name.
@@ -82,7 +96,10 @@ func (c *Catalog) GroupsIn(parent vault.Scope) (groups []authority.ScopeID) {
 			}
 		}
 	})
-	return slices.DeleteFunc(groups, func(group authority.ScopeID) bool { return c.Hidden(vault.Scope{Space: parent.Space, ID: group}) })
+	return slices.DeleteFunc(groups, func(id authority.ScopeID) bool {
+		group := vault.Scope{Space: parent.Space, ID: id}
+		return c.Hidden(group) || c.leftover(group)
+	})
 }
 
 // GroupsCalled returns the groups in a scope that have a name.

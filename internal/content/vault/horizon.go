@@ -114,7 +114,7 @@ func (s *scope) resumeTopUp() {
 func (s *scope) lateArrival(it *item.Item) {
 	mine := false
 	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
-		mine = g.Behind(s.ID, it.Heads) && slices.ContainsFunc(g.LatestHorizons(s.ID), func(h *authority.Record) bool { return h.Signer() == s.v.me })
+		mine = g.Behind(s.ID, it.Heads) && slices.ContainsFunc(g.HorizonsInUse(s.ID), func(h *authority.Record) bool { return h.Signer() == s.v.me })
 	})
 	if mine {
 		s.later(func(o *owed) { o.topUp = true })
@@ -238,7 +238,9 @@ func (s *scope) takeStock(ctx context.Context, horizon authority.RecordID) error
 	s.stocktaking.Lock()
 	defer s.stocktaking.Unlock()
 	t, drawn := newStocktake(s), horizon != authority.RecordID{}
-	if len(t.latest) == 0 || slices.ContainsFunc(t.latest, func(h *authority.Record) bool { return h.ID() != horizon && !s.hasWholeInventory(h) }) {
+	var inUse []*authority.Record
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) { inUse = g.HorizonsInUse(s.ID) })
+	if len(inUse) == 0 || slices.ContainsFunc(inUse, func(h *authority.Record) bool { return h.ID() != horizon && !s.hasWholeInventory(h) }) {
 		return ErrNewHorizon
 	}
 	for _, doc := range s.v.node.Reader.Documents(s.Space, s.ID) {

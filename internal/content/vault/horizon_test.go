@@ -183,6 +183,35 @@ func TestAWriteFromBehindAHorizonReachesTheNewcomer(t *testing.T) {
 	}
 }
 
+func TestAHorizonByARemovedMemberKeepsNoWriteFromANewcomer(t *testing.T) {
+	story(t, func(t *testing.T, r *newsroom) {
+		o, writer, leaver, newcomer := r.owner, r.hire(authority.Write), r.hire(authority.Read), r.person()
+		notes := o.put(r.root, "notes", "the clerk")
+		r.settle()
+		writer.setOffline(true)
+		ok(o.Remove(t.Context(), r.root, notes.Resource))
+		o.letIn(newcomer, r.toWrite())
+		r.settle()
+		leaver.setOffline(true)
+		o.revoke(leaver, r.root)
+		r.check(o.node.ImportRecords(leaver.record(func(g *authority.Graph) ([]*authority.Record, error) {
+			horizon, err := g.Horizon(leaver.device, r.root.ID)
+			return []*authority.Record{horizon}, err
+		})))
+		writer.put(r.root, "story", "one")
+		writer.setOffline(false)
+		r.settle()
+		newcomer.expect(r.root, "story", "one")
+		newcomer.cannotOpen(notes)
+
+		next := r.person()
+		o.letIn(next, r.toWrite())
+		r.settle()
+		next.expect(r.root, "story", "one")
+		next.cannotOpen(notes)
+	})
+}
+
 func TestAReaderWhoHasNotHeardOfADeletionListsNothing(t *testing.T) {
 	story(t, func(t *testing.T, r *newsroom) {
 		o, stale, newcomer := r.owner, r.hire(authority.Write), r.person()
