@@ -211,7 +211,7 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	if target != publication.ScopeOf(target.Space) {
 		copying.Time, copying.Executable = original.Time, original.Mode == documents.ExecutableMode
 	}
-	moved, err := receiver.Documents.Put(ctx, to, passed.Content, copying)
+	moved, err := receiver.Documents.PutMoved(ctx, to, passed.Content, copying)
 	if schema.CodeOf(err) == schema.CodeConflict {
 		return moved, schema.Errorf(schema.CodeExists, "there is already a document at %q", input.Clip(to.String())).WithHint("remove or rename it first")
 	} else if err != nil {

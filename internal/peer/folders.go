@@ -22,10 +22,8 @@ func (p *Peer) openFolders() (err error) {
 		CheckNew: func(scope vault.Scope) error {
 			return p.holder(scope.Space).catalog.CheckNotGuestGroup(scope, "another file")
 		},
-		OnDelete: p.Publishing.TakeDownForFolder,
-		OnMove: func(from, to vault.Doc) {
-			p.life.LogFailure("passing on a public copy", p.holder(from.Scope.Space).Publishing.Publications().Carry(from, to))
-		},
+		OnDelete:  p.Publishing.TakeDownForFolder,
+		OnMove:    p.Publishing.MovedForFolder,
 		ScopeName: p.folderScopeName,
 		OnHold:    func(scope vault.Scope) { p.watchers.Publish(events.Happening{Kind: schema.EventHeld, Scope: scope}) },
 	})

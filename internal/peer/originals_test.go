@@ -17,8 +17,11 @@ var endings = map[string]func(t *testing.T, by *testnet.Peer, doc string){
 		}
 	},
 	"erased.md": func(t *testing.T, by *testnet.Peer, doc string) {
-		if gone := must(by.Erase(t.Context(), eraseOf(doc, "")))(t); !strings.Contains(strings.Join(gone.Stays, " "), "public copy") && len(gone.Withdrawn) == 0 {
-			t.Errorf("erasing %s says nothing of its public copy", doc)
+		gone, err := by.Erase(t.Context(), eraseOf(doc, ""))
+		withdrawn := err == nil && len(gone.Withdrawn) == 1 && len(gone.Stays) == 0
+		pending := client.CodeOf(err) == client.CodeTimeout && gone.Confirmed && len(gone.Withdrawn) == 0 && strings.Contains(strings.Join(gone.Stays, " "), "public copy")
+		if !withdrawn && !pending {
+			t.Errorf("erasing %s says of its public copy: %+v, %v", doc, gone, err)
 		}
 	},
 }
@@ -59,7 +62,11 @@ func TestAPublicCopyGoesWithAnOriginalThatEndsInAnotherSpace(t *testing.T) {
 			n, ctx := newPaper(t), t.Context()
 			archivist, mover := testnet.Device(t, "Archivist", n.host), pick(n)
 			must(archivist.CreateSpace(ctx, client.SpaceRequest{Name: "archive", Hosts: []string{n.host.Self.Card}}))(t)
-			archivist.Share(mover, "archive", client.Write)
+			if archivist.Share(mover, "archive", client.Write); mover != n.editor {
+				archivist.Share(n.editor, "archive", client.Read)
+				archivist.Write("archive:after-the-grants", "Both have it.", client.Saved)
+				mover.AwaitText("archive:after-the-grants", "Both have it.")
+			}
 			for name, end := range endings {
 				from, to := testnet.Doc("paper:"+name), testnet.Doc("archive:"+name)
 				n.editor.Write(from.String(), name, client.Replicated)
@@ -95,11 +102,89 @@ func TestAPublicCopyGoesWithTheSpaceThatItsOriginalWasMovedTo(t *testing.T) {
 			if !online {
 				n.editor.Stop()
 			}
-			if must(archivist.DeleteScope(ctx, client.DeleteScopeRequest{Scope: "archive"}))(t); !online {
+			if gone, err := archivist.DeleteScope(ctx, client.DeleteScopeRequest{Scope: "archive"}); !gone.Confirmed || client.CodeOf(err) != client.CodeTimeout {
+				t.Errorf("the archivist, who cannot see the copy go, is told %+v, %v", gone, err)
+			}
+			if !online {
 				n.editor.Start()
 			}
 			n.serves(link, "")
 		})
+	}
+}
+
+func TestAMoveOutOfEveryAdminsSightWithdrawsThePublicCopy(t *testing.T) {
+	t.Run("by a writer", func(t *testing.T) {
+		n, ctx, from := newPaper(t), t.Context(), testnet.Doc("paper:story.md")
+		must(n.reporter.CreateSpace(ctx, client.SpaceRequest{Name: "own", NoHosts: true}))(t)
+		n.editor.Write(from.String(), "A story.", client.Replicated)
+		link := n.publish(from.String()).Link
+		until(t, "the link", func() bool { _, err := n.reporter.PublicCopy(ctx, from); return err == nil })
+		if moved := must(n.reporter.Move(ctx, from, testnet.Doc("own:story.md"), confirmed))(t); moved.Takedown == nil {
+			t.Errorf("the mover is told %+v", moved)
+		}
+		n.serves(link, "")
+	})
+	t.Run("onward, by someone who is not in its space", func(t *testing.T) {
+		n, ctx, from := newPaper(t), t.Context(), testnet.Doc("archive:story.md")
+		archivist := testnet.Device(t, "Archivist", n.host)
+		must(archivist.CreateSpace(ctx, client.SpaceRequest{Name: "archive", Hosts: []string{n.host.Self.Card}}))(t)
+		must(archivist.CreateGroup(ctx, "archive/sealed"))(t)
+		archivist.Share(n.editor, "archive", client.Write)
+		n.editor.Write("paper:story.md", "A story.", client.Replicated)
+		link := n.publish("paper:story.md").Link
+		must(n.editor.Move(ctx, testnet.Doc("paper:story.md"), from, confirmed))(t)
+		until(t, "word of the public copy", func() bool {
+			preview, _ := archivist.Erase(ctx, client.EraseRequest{Doc: from, DryRun: true})
+			return strings.Contains(strings.Join(preview.Stays, " "), "public copy")
+		})
+		n.serves(link, "A story.")
+		if moved := must(archivist.Move(ctx, from, testnet.Doc("archive/sealed:story.md"), confirmed))(t); moved.Takedown == nil {
+			t.Errorf("the mover is told %+v", moved)
+		}
+		n.serves(link, "")
+	})
+}
+
+func TestAWritersErasureIsPendingWhileItsPublicCopyIsUp(t *testing.T) {
+	n, ctx, doc := newPaper(t), t.Context(), testnet.Doc("paper:story.md")
+	n.reporter.Write(doc.String(), "A story.", client.Saved)
+	n.editor.AwaitText(doc.String(), "A story.")
+	link := n.publish(doc.String()).Link
+	until(t, "the link", func() bool { _, err := n.reporter.PublicCopy(ctx, doc); return err == nil })
+	n.editor.Stop()
+	erased, err := n.reporter.Erase(ctx, eraseOf(doc.String(), ""))
+	if client.CodeOf(err) != client.CodeTimeout || !strings.Contains(err.Error(), "still public") || len(erased.Withdrawn) > 0 {
+		t.Errorf("the writer is told %+v, %v", erased, err)
+	}
+	n.editor.Start()
+	n.serves(link, "")
+}
+
+func TestErasingAVersionTakesDownTheCleanedCopyOfIt(t *testing.T) {
+	n, ctx := newPaper(t), t.Context()
+	named := n.editor.Write("paper:memo.docx", signedMemo(t), client.Saved)
+	published := n.publish("paper:memo.docx")
+	other := n.editor.Write("paper:memo.docx", "Another text.", client.Saved)
+	n.editor.Write("paper:memo.docx", "A third.", client.Saved)
+	if erased := must(n.editor.Erase(ctx, eraseOf("paper:memo.docx", other.Version)))(t); len(published.Removed) == 0 || len(erased.Withdrawn) > 0 {
+		t.Fatalf("after publishing %+v, erasing another version: %+v", published, erased)
+	}
+	if erased := must(n.editor.Erase(ctx, eraseOf("paper:memo.docx", named.Version)))(t); len(erased.Withdrawn) != 1 {
+		t.Errorf("the erasure is %+v", erased)
+	}
+	n.serves(published.Link, "")
+}
+
+func TestErasingWhatWasMovedAcrossAnAliasSaysThatItsHistoryStays(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	admitSource(t, c.ana, "harbour")
+	for _, move := range [][2]string{{"harbour:tip.md", "news:tip.md"}, {"news:reply.md", "harbour:reply.md"}} {
+		c.ana.Write(move[0], "A name.", client.Saved)
+		must(c.ana.Move(ctx, testnet.Doc(move[0]), testnet.Doc(move[1]), confirmed))(t)
+		if erased := must(c.ana.Erase(ctx, eraseOf(move[1], "")))(t); len(erased.Stays) != 1 || !strings.Contains(erased.Stays[0], "moved from") {
+			t.Errorf("erasing %s: %+v", move[1], erased)
+		}
 	}
 }
 

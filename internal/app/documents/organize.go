@@ -58,9 +58,11 @@ func (s *Service) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 			return vault.Entry{}, err
 		}
 		takedown = s.Publishing.LeavingPublic(at, target)
-		return s.moveGuarded(ctx, at, target, to.Path, opts.Consent, func() (vault.Entry, error) {
-			return s.moveWhole(ctx, at, target, to.Path)
-		})
+		moved, err := s.moveGuarded(ctx, at, target, to.Path, opts.Consent)
+		if err == nil && takedown == nil && target != at.Scope && target != publication.ScopeOf(target.Space) {
+			takedown, err = s.Publishing.Moved(ctx, at.Doc(), vault.Doc{Scope: moved.Scope, Resource: moved.Resource})
+		}
+		return moved, err
 	})
 	out.Takedown = takedown
 	return out, s.Publishing.ConfirmTakedown(ctx, takedown, opts, err)
@@ -92,10 +94,10 @@ func (s *Service) moveCleaned(ctx context.Context, at locate.Document, version i
 	return moved, err
 }
 
-// moveGuarded lets move take a document to a scope, if the guard does. Its public copy stays its own.
-func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.Scope, path string, consent schema.Consent, move func() (vault.Entry, error)) (vault.Entry, error) {
+// moveGuarded takes a document to a scope, if the guard lets it.
+func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.Scope, path string, consent schema.Consent) (vault.Entry, error) {
 	if at.Scope == to {
-		return move()
+		return s.moveWhole(ctx, at, to, path)
 	}
 	if err := cmp.Or(s.Names.Require(at.Scope, authority.Write), s.Catalog.CheckNotGuestCopy(at.Scope, "moved"), s.Catalog.CheckNotGuestGroup(to, anotherDocument)); err != nil {
 		return vault.Entry{}, err
@@ -112,11 +114,7 @@ func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.
 		return s.Publishing.MoveToPublic(ctx, at, version, to, path, passed.Content)
 	}
 	if passed.Cleaned {
-		move = func() (vault.Entry, error) { return s.moveCleaned(ctx, at, version, to, path, passed.Content) }
+		return s.moveCleaned(ctx, at, version, to, path, passed.Content)
 	}
-	moved, err := move()
-	if err != nil {
-		return moved, err
-	}
-	return moved, s.Publishing.Publications().Carry(at.Doc(), publication.Doc{Scope: moved.Scope, Resource: moved.Resource})
+	return s.moveWhole(ctx, at, to, path)
 }

@@ -12,6 +12,7 @@ import (
 	"harborline/internal/app/locate"
 	"harborline/internal/app/progress"
 	"harborline/internal/authority"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/schema"
@@ -22,6 +23,15 @@ const anotherDocument = "another document"
 // Put writes content as a new version, creating the document if need be. If
 // the wait runs out, the result comes with an error of [schema.CodeTimeout].
 func (s *Service) Put(ctx context.Context, doc schema.Doc, content io.Reader, opts schema.WriteOptions) (schema.Written, error) {
+	return s.put(ctx, doc, content, opts, document.Saved)
+}
+
+// PutMoved is Put for a document that comes from another identity's space. It says that it was moved, and not from where.
+func (s *Service) PutMoved(ctx context.Context, doc schema.Doc, content io.Reader, opts schema.WriteOptions) (schema.Written, error) {
+	return s.put(ctx, doc, content, opts, document.MovedHere)
+}
+
+func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, opts schema.WriteOptions, action document.Action) (schema.Written, error) {
 	doc, opts, err := s.besideEarlier(ctx, doc, opts)
 	if err != nil {
 		return schema.Written{}, err
@@ -35,7 +45,7 @@ func (s *Service) Put(ctx context.Context, doc schema.Doc, content io.Reader, op
 		if err != nil {
 			return vault.Entry{}, err
 		}
-		removed = passed.Removed
+		removed, w.Action = passed.Removed, action
 		return s.Vault.Put(ctx, in, w, passed.Content)
 	})
 	out.Removed = removed

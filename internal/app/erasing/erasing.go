@@ -47,6 +47,8 @@ type job struct {
 	dryRun bool
 	out    schema.Erased
 	made   []made
+	// takedowns are of the public copies that this device cannot withdraw itself.
+	takedowns []*schema.Takedown
 	// moves is loaded by movedInto.
 	moves map[item.ResourceID][]vault.Entry
 }
@@ -77,11 +79,13 @@ func (j *job) stays(format string, args ...any) {
 // finish waits for what was made. After the first erasure nothing is reported as a failure, since it cannot be taken back.
 func (j *job) finish(w schema.Waiting, err error) (schema.Erased, error) {
 	if len(j.made) == 0 {
+		j.reportTakedowns()
 		return j.out, err
 	}
 	var unconfirmed error
 	j.out.Erasure, unconfirmed = j.confirm(j.ctx, j.made, w)
-	if err != nil {
+	unconfirmed = j.confirmTakedowns(w, unconfirmed)
+	if j.reportTakedowns(); err != nil {
 		return j.out, describe.DoneHere(err)
 	}
 	return j.out, unconfirmed

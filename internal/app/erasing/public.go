@@ -1,13 +1,18 @@
 package erasing
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"io"
 	"slices"
+	"time"
 
+	"harborline/internal/app/audience"
 	"harborline/internal/app/locate"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/schema"
 )
 
 // erasePublic deals with a document's public copy, which may be the document itself. It erases the
@@ -16,8 +21,11 @@ import (
 func (j *job) erasePublic(at locate.Document, only []item.ID, whole bool) error {
 	public, ok := j.Publishing.Publications().Claimed(at.Doc())
 	if !ok {
-		if _, remote := j.Publishing.Publications().Remote(at.Doc()); remote {
-			j.stays("a public copy in the space that it was moved from, until the device of someone who is in both spaces withdraws it")
+		if link, remote := j.Publishing.Publications().Remote(at.Doc()); remote && whole {
+			original, _ := j.Vault.Stat(at.Scope, at.Resource, item.ID{}) // one that cannot be read has no name
+			j.takedowns = append(j.takedowns, &schema.Takedown{Resource: link.Public.String(), Path: original.Path})
+		} else if remote {
+			j.stays("a public copy in the space that it was moved from, which only an admin there can withdraw")
 		}
 		return nil
 	}
@@ -26,25 +34,26 @@ func (j *job) erasePublic(at locate.Document, only []item.ID, whole bool) error 
 		return err
 	}
 	var doomed []item.ID
+	isCopy := func(vault.Revision) bool { return false }
+	if !whole && public.Scope != at.Scope {
+		isCopy = j.copiesOf(at, only, public)
+	}
 	for _, r := range log {
-		isSource := func(version item.ID) bool {
-			return r.Version == version || public.Scope != at.Scope && j.sameBytes(at, version, public, r)
-		}
-		if !r.Deleted && (whole || slices.ContainsFunc(only, isSource)) {
+		if !r.Deleted && (whole || slices.Contains(only, r.Version) || isCopy(r)) {
 			doomed = append(doomed, r.Version)
 		}
 	}
 	withdraws := !public.Deleted && slices.Contains(doomed, public.Version)
-	if withdraws {
-		j.out.Withdrawn = append(j.out.Withdrawn, public.Path)
-	} else if !public.Deleted && public.Scope != at.Scope {
-		j.stays("the public copy %q, which was made from another version", public.Path)
-	}
 	level, _ := j.Catalog.LevelIn(public.Scope) // on failure it is none
 	_, proven := j.Publishing.Publications().CopyOf(at.Doc())
 	mayErase := level == authority.Admin && proven
-	if !mayErase && withdraws {
-		j.stays("the public copy %q, until the device of an admin of its space is next online", public.Path)
+	switch {
+	case withdraws && mayErase:
+		j.out.Withdrawn = append(j.out.Withdrawn, public.Path)
+	case withdraws:
+		j.takedowns = append(j.takedowns, &schema.Takedown{Scope: public.Scope.ID.String(), Resource: public.Resource.String(), Path: public.Path})
+	case !public.Deleted && public.Scope != at.Scope:
+		j.stays("the public copy %q, which was made from another version", public.Path)
 	}
 	if !mayErase && len(doomed) > 0 {
 		j.stays("the history of the public copy %q, which the space's members can read until an admin erases it", public.Path)
@@ -64,18 +73,63 @@ func (j *job) erasePublic(at locate.Document, only []item.ID, whole bool) error 
 	return j.note(public.Scope, erasures, err)
 }
 
-// sameBytes reports whether a public version has a private one's content. In doubt it has.
-func (j *job) sameBytes(at locate.Document, version item.ID, public vault.Entry, published vault.Revision) bool {
-	private, err := j.Vault.Open(at.Scope, at.Resource, version)
-	if err != nil || private.Entry.Size != published.Size {
-		return false
+// copiesOf returns a test of whether a public version has the bytes of one of some private ones, as they are or cleaned. In doubt it has.
+func (j *job) copiesOf(at locate.Document, versions []item.ID, public vault.Entry) func(vault.Revision) bool {
+	sums, inDoubt := map[[sha256.Size]byte]bool{}, false
+	for _, version := range versions {
+		for _, keep := range []bool{true, false} {
+			private, err := j.Vault.Open(at.Scope, at.Resource, version)
+			if err != nil {
+				continue // It has no content, as a deletion.
+			}
+			passed := audience.Passed{Content: private}
+			if !keep {
+				passed, err = j.Publishing.Disclosure.Guard().Pass(j.ctx, audience.Passage{To: public.Scope, Consent: schema.Consent{Confirmed: true}}, private)
+			}
+			var sum [sha256.Size]byte
+			if err == nil {
+				sum, err = sumOf(passed.Content)
+			}
+			sums[sum], inDoubt = true, inDoubt || err != nil
+		}
 	}
-	copied, err := j.Vault.Open(public.Scope, public.Resource, published.Version)
-	if err != nil {
-		return true
+	return func(published vault.Revision) bool {
+		copied, err := j.Vault.Open(public.Scope, public.Resource, published.Version)
+		if err != nil {
+			return true
+		}
+		sum, err := sumOf(copied)
+		return inDoubt || err != nil || sums[sum]
 	}
-	a, b := sha256.New(), sha256.New()
-	_, errA := private.WriteTo(a)
-	_, errB := copied.WriteTo(b)
-	return errA != nil || errB != nil || slices.Equal(a.Sum(nil), b.Sum(nil))
+}
+
+func sumOf(content io.Reader) ([sha256.Size]byte, error) {
+	hash := sha256.New()
+	_, err := io.Copy(hash, content)
+	return [sha256.Size]byte(hash.Sum(nil)), err
+}
+
+// confirmTakedowns follows a wait that ended with err. An erasure is pending while a public copy of it may be up.
+func (j *job) confirmTakedowns(w schema.Waiting, err error) error {
+	opts := schema.WriteOptions{Timeout: time.Duration(w.Timeout)}
+	if w.NoWait {
+		opts.Wait = schema.Local
+	}
+	for _, takedown := range j.takedowns {
+		err = cmp.Or(err, j.Publishing.ConfirmTakedown(j.ctx, takedown, opts, err))
+	}
+	return err
+}
+
+func (j *job) reportTakedowns() {
+	for _, takedown := range j.takedowns {
+		switch {
+		case takedown.Withdrawn:
+			j.out.Withdrawn = append(j.out.Withdrawn, takedown.Path)
+		case takedown.Scope == "":
+			j.stays("the public copy of %q in the space that it was moved from, until the device of someone who is in both spaces withdraws it", takedown.Path)
+		default:
+			j.stays("the public copy %q, until the device of an admin of its space is next online", takedown.Path)
+		}
+	}
 }

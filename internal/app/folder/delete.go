@@ -117,7 +117,11 @@ func (f *folder) pushDeletion(r *record) error {
 func (f *folder) end(r *record, seen item.ID) error {
 	if h := f.handovers[r.Resource]; h.successor != (vault.Doc{}) && time.Since(h.began) <= maxHandover {
 		delete(f.handovers, r.Resource)
-		return f.moveTo(r.Resource, seen, h.successor)
+		withdrawn, err := f.moveTo(r.Resource, seen, h.successor)
+		if withdrawn {
+			f.withdrawn[r.Name] = time.Now()
+		}
+		return err
 	}
 	if f.OnDelete(f.scope, r.Resource) {
 		f.withdrawn[r.Name] = time.Now()

@@ -51,7 +51,6 @@ func (f *folder) takeAwayErased(batch []*removal) (others []*removal, _ error) {
 	for _, j := range batch {
 		if fate, _ := f.fate(j.was); fate == replicate.Erased {
 			j.to, erased = "", append(erased, j)
-			f.markErased(j.was)
 		} else {
 			others = append(others, j)
 		}
@@ -71,7 +70,6 @@ func (f *folder) scrub() error {
 	for _, r := range f.index.all(departed) {
 		if r.Resource != (item.ResourceID{}) && f.node().Eraser.WasErased(f.scope.Space, f.scope.ID, r.Resource) {
 			f.index.forget(r)
-			f.markErased(r)
 		}
 	}
 	err := f.flush(nil)

@@ -2,6 +2,7 @@ package folder_test
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -85,16 +86,69 @@ func TestAnEditThatWasMadeApartGoesWithItsErasedDocument(t *testing.T) {
 	settle(files{}, ann, bob)
 }
 
-func TestAnErasedFileThatIsPutBackWithANewDateIsHeld(t *testing.T) {
-	_, ann, bob := pair(t, files{"memo.md": "the clerk", "story.md": "a source"})
-	bob.save(files{"story.md": "the judge"})
-	settle(files{"memo.md": "the clerk", "story.md": "the judge"}, ann, bob)
+func TestWhatWasErasedIsHeldWhenItIsPutBackWithANewDate(t *testing.T) {
+	for when, meanwhile := range map[string]func(*desk){
+		"at once":         func(*desk) {},
+		"after a restart": func(d *desk) { d.Stop(); d.Start() },
+		"after the folder was added again": func(d *desk) {
+			check(d.t, d.RemoveFolder(d.t.Context(), d.dir))
+			d.add("news")
+		},
+	} {
+		t.Run(when, func(t *testing.T) {
+			_, ann, bob := pair(t, files{"memo.md": "a first draft", "deleted.md": "the porter", "redacted.md": "the nurse", "story.md": "a source"})
+			named := ann.stat("redacted.md").Version
+			ann.remove("deleted.md")
+			ann.save(files{"memo.md": "the clerk", "redacted.md": "a witness", "story.md": "the judge"})
+			settle(files{"memo.md": "the clerk", "redacted.md": "a witness", "story.md": "the judge"}, ann, bob)
+			ann.erase("deleted.md", "")
+			ann.erase("redacted.md", named)
+			ann.erase("memo.md", "")
+			ann.erase("story.md", ann.stat("story.md").Version)
+			settle(files{"redacted.md": "a witness", "story.md": "a source"}, ann, bob)
+			bob.awaitVersions("redacted.md", 1)
+			meanwhile(bob)
+			bob.save(files{"later.md": "New work goes on."})
+			settle(files{"redacted.md": "a witness", "story.md": "a source", "later.md": "New work goes on."}, ann, bob)
+
+			back := files{"recovered.md": "the clerk", "memo.md": "a first draft", "deleted.md": "the porter", "redacted.md": "the nurse", "story.md": "the judge"}
+			bob.save(back)
+			for name := range back {
+				bob.awaitProblem(client.ProblemHeld, name)
+			}
+			bob.wantDocuments("later.md", "redacted.md", "story.md")
+			bob.wantVersions("redacted.md", 1)
+			bob.wantVersions("story.md", 1)
+		})
+	}
+}
+
+func (d *desk) awaitVersions(name string, want int) {
+	d.t.Helper()
+	testnet.Eventually(d.t, "the erasure to arrive", func() error {
+		if log := must(d.Log(d.t.Context(), testnet.Doc("news:"+name))); len(log) != want {
+			return fmt.Errorf("%s has %d versions", name, len(log))
+		}
+		return nil
+	})
+}
+
+func TestAnErasedFileIsHeldInAnotherFolder(t *testing.T) {
+	_, ann, _ := pair(t, files{"memo.md": "the clerk"})
+	must(ann.CreateSpace(t.Context(), client.SpaceRequest{Name: "other"}))
+	other := ann.beside("other", "other")
 	ann.erase("memo.md", "")
-	ann.erase("story.md", ann.stat("story.md").Version)
-	settle(files{"story.md": "a source"}, ann, bob)
-	bob.save(files{"recovered.md": "the clerk", "story.md": "the judge"})
-	bob.awaitProblem(client.ProblemHeld, "recovered.md")
-	bob.awaitProblem(client.ProblemHeld, "story.md")
-	bob.wantDocuments("story.md")
-	bob.wantVersions("story.md", 1)
+	ann.awaitFiles(files{})
+	other.save(files{"memo.md": "the clerk"})
+	other.awaitProblem(client.ProblemHeld, "memo.md")
+}
+
+func TestATemplateThatAnErasedDocumentBeganAsIsStillSent(t *testing.T) {
+	_, ann, bob := pair(t, files{"template.md": "Headline", "memo.md": "Headline"})
+	ann.save(files{"memo.md": "the clerk"})
+	settle(files{"template.md": "Headline", "memo.md": "the clerk"}, ann, bob)
+	ann.erase("memo.md", "")
+	settle(files{"template.md": "Headline"}, ann, bob)
+	bob.save(files{"next.md": "Headline"})
+	settle(files{"template.md": "Headline", "next.md": "Headline"}, ann, bob)
 }

@@ -58,9 +58,7 @@ type folder struct {
 	// handovers are the documents that may be moving to another folder, and moved those that have.
 	handovers map[item.ResourceID]handover
 	moved     []item.ResourceID
-	// erased has the sums of the erased files that this run has seen. On a disk they would confirm a guess at what those said.
-	erased set[sum]
-	// scrubbed is set while the index is known to have no trace of an erased document.
+	// scrubbed is set while the index is known to have no name or sum of an erased document.
 	scrubbed bool
 	// left is set once the files of a lost scope have been removed.
 	left bool

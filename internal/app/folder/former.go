@@ -56,6 +56,7 @@ func (m *Manager) retire(location string, scope vault.Scope, files *index) error
 		files.eachForeign(scope, vault.Scope{}, func(r *record, from vault.Scope) {
 			former.put(record{Kind: departed, Sum: r.Sum, Head: r.Head, File: r.File, Stamp: stamp{Size: r.Stamp.Size, Modified: r.Stamp.Modified}, From: from})
 		})
+		former.copyEarlier(files, scope)
 	}
 	return former.commit()
 }

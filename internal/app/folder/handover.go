@@ -62,7 +62,7 @@ func (f *folder) endMoved() error {
 		h := f.handovers[resource]
 		// One that has come back since has text which the other folder lacks.
 		if now, err := f.vault().Stat(f.scope, resource, item.ID{}); err == nil && now.Version == h.deletion && f.level >= authority.Write {
-			if err := f.moveTo(resource, h.deletion, h.successor); err != nil {
+			if _, err := f.moveTo(resource, h.deletion, h.successor); err != nil { // The deletion has withdrawn any copy.
 				return err
 			}
 		}
@@ -72,12 +72,10 @@ func (f *folder) endMoved() error {
 	return nil
 }
 
-func (f *folder) moveTo(resource item.ResourceID, seen item.ID, successor vault.Doc) error {
+// moveTo reports whether the move takes a public copy down.
+func (f *folder) moveTo(resource item.ResourceID, seen item.ID, successor vault.Doc) (bool, error) {
 	_, err := f.vault().Supersede(f.ctx, f.scope, resource, []item.ID{seen}, successor.Resource)
-	if err == nil {
-		f.OnMove(vault.Doc{Scope: f.scope, Resource: resource}, successor)
-	}
-	return err
+	return err == nil && f.OnMove(vault.Doc{Scope: f.scope, Resource: resource}, successor), err
 }
 
 func (f *folder) expireHandovers() {

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"harborline/internal/base/codec"
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/store"
 )
@@ -30,8 +31,10 @@ type index struct {
 	records [kinds]map[key]*record
 
 	byResource map[item.ResourceID]*record
-	dirs       tally
-	unsaved    int
+	// byFingerprint has the records of earlier contents, and needs the lock.
+	byFingerprint map[fingerprint][]*record
+	dirs          tally
+	unsaved       int
 	// generation is the marker's, and ahead is set if some record has the next one.
 	generation uint64
 	ahead      bool
@@ -51,7 +54,7 @@ func openIndex(fsys store.FS, dir string, n naming) (*index, error) {
 	}
 	x := &index{
 		naming: n, log: log, byResource: map[item.ResourceID]*record{}, dirs: tally{},
-		refs: map[slot]store.Ref{}, pending: map[slot]*record{},
+		refs: map[slot]store.Ref{}, pending: map[slot]*record{}, byFingerprint: map[fingerprint][]*record{},
 	}
 	for k := range x.records {
 		x.records[k] = map[key]*record{}
@@ -83,10 +86,14 @@ func openIndex(fsys store.FS, dir string, n naming) (*index, error) {
 }
 
 func (x *index) slot(r *record) slot {
-	if r.Kind == departed {
+	switch r.Kind {
+	case departed:
 		return slot{departed, key(r.Sum[:])}
+	case earlier:
+		return slot{earlier, key(r.Resource[:])}
+	default:
+		return slot{r.Kind, x.naming.key(r.Name)}
 	}
-	return slot{r.Kind, x.naming.key(r.Name)}
 }
 
 func (x *index) at(k key) *record { return x.records[tracked][k] }
@@ -116,6 +123,9 @@ func (x *index) count(r *record, k key, delta int) {
 	if r.unsaved() {
 		x.unsaved += delta
 	}
+	if r.Kind == earlier {
+		x.listEarlier(r, delta > 0)
+	}
 }
 
 // put adds a record. A document has one file, so its record under another name goes.
@@ -125,6 +135,9 @@ func (x *index) put(r record) {
 		r.Generation, x.ahead = x.generation+1, true
 	}
 	old := x.byResource[r.Resource]
+	if was := x.at(x.slot(&r).key); r.Kind == tracked && was != nil && (was.Sum != r.Sum || was != old) {
+		x.keepEarlier(was, vault.Scope{})
+	}
 	x.apply(&r)
 	x.pending[x.slot(&r)] = &r
 	if old != nil && r.Kind == tracked && x.slot(old) != x.slot(&r) {
@@ -133,6 +146,9 @@ func (x *index) put(r record) {
 }
 
 func (x *index) forget(r *record) {
+	if now := x.byResource[r.Resource]; now == nil || x.slot(now) == x.slot(r) || now.Sum != r.Sum { // It has not just been renamed.
+		x.keepEarlier(r, vault.Scope{})
+	}
 	void := &record{Kind: r.Kind, Name: r.Name, Resource: r.Resource, Sum: r.Sum, Void: true}
 	x.apply(void)
 	x.pending[x.slot(r)] = void
@@ -180,15 +196,17 @@ func (x *index) logged(r *record, ref store.Ref) {
 
 // commit makes the changes durable. A crash keeps a prefix of them, so voids go
 // first: a record too few is made up for by comparing content. Those of renamed
-// files go last, so that no document loses its file.
+// files go last, so that no document loses its file. Earlier contents go before the records that they replace.
 func (x *index) commit() error {
 	x.trimDeparted()
 	if _, err := x.log.Sync(); err != nil { // which also clears an earlier failure
 		return err
 	}
-	var voids, puts, renamed []*record
+	var contents, voids, puts, renamed []*record
 	for _, r := range x.pending {
 		switch {
+		case r.Kind == earlier:
+			contents = append(contents, r)
 		case !r.Void:
 			puts = append(puts, r)
 		case r.Kind == tracked && x.byResource[r.Resource] != nil:
@@ -197,7 +215,7 @@ func (x *index) commit() error {
 			voids = append(voids, r)
 		}
 	}
-	for _, records := range [][]*record{voids, puts, renamed} {
+	for _, records := range [][]*record{contents, voids, puts, renamed} {
 		for _, r := range records {
 			ref, err := x.log.Append(codec.Marshal(r))
 			if err != nil {

@@ -29,6 +29,9 @@ func (f *folder) leave() error {
 	if err := f.takeAway(batch, true); err != nil {
 		return err
 	}
+	for _, r := range f.index.all(earlier) {
+		f.index.forget(r)
+	}
 	if err := f.flush(nil); err != nil {
 		return err
 	}

@@ -38,6 +38,8 @@ const (
 	headSize = 64 << 10
 	// maxDeparted is how many deleted files are recognised in other folders.
 	maxDeparted = 50_000
+	// maxEarlier is how many of a file's earlier contents are recognised once they have been erased.
+	maxEarlier = 64
 	// spareRoom is what a large download leaves free on its drive, for the store and the user's saves.
 	spareRoom = 64 << 20
 	// diskBlock is the unit in which drives give out room, and maxTrailer how far from a file's end its format may close.

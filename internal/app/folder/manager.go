@@ -59,8 +59,8 @@ type Config struct {
 	CheckNew func(vault.Scope) error
 	// OnDelete is told when a folder is about to delete a document, and reports whether a public copy comes down with it.
 	OnDelete func(vault.Scope, item.ResourceID) bool
-	// OnMove is told when a document goes on as one of another folder.
-	OnMove func(from, to vault.Doc)
+	// OnMove is told when a document goes on as one of another folder, and reports whether that takes a public copy down.
+	OnMove func(from, to vault.Doc) bool
 }
 
 // Holder is one of a peer's identities, with its copies of its spaces.
@@ -132,7 +132,7 @@ func (m *Manager) load(location string, s setting) (*folder, error) {
 	}
 	f := &folder{
 		Manager: m, setting: s, location: location, scope: vault.Scope{Space: s.Space, ID: s.ScopeID},
-		index: index, unsynced: unsynced{}, handovers: map[item.ResourceID]handover{}, erased: set[sum]{}, done: make(chan struct{}),
+		index: index, unsynced: unsynced{}, handovers: map[item.ResourceID]handover{}, done: make(chan struct{}),
 	}
 	f.inbox.wake, f.locks.gone = await.NewBell(), map[key]time.Time{}
 	f.status.Store(f.describe(schema.FolderSyncing))

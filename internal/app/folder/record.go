@@ -43,6 +43,8 @@ type record struct {
 	// Placing and Sending are the content of a download or an upload that was about to happen.
 	Placing sum `cbor:"20,keyasint,omitzero"`
 	Sending sum `cbor:"21,keyasint,omitzero"`
+	// Earlier is set in a record of that kind. The latest comes first.
+	Earlier *[]earlierContent `cbor:"22,keyasint,omitzero"`
 	// Void marks an entry of the log that cancels the one before it.
 	Void bool `cbor:"18,keyasint,omitzero"`
 }
@@ -56,6 +58,8 @@ const (
 	held
 	// departed is a file that has gone from here, and may turn up again or in another folder.
 	departed
+	// earlier is what a document's file has held before. It has no name, and outlasts an erasure.
+	earlier
 	kinds
 )
 
@@ -90,7 +94,7 @@ func decodeRecord(entry []byte) (*record, error) {
 	}
 	if r.Kind == held && r.Hold == nil {
 		r.Hold = new(hold)
-	} else if r.Kind >= kinds {
+	} else if r.Kind >= kinds || r.Kind == earlier && r.Earlier == nil && !r.Void {
 		return nil, codec.ErrEncoding
 	}
 	return r, nil

@@ -120,7 +120,7 @@ func (r report) files() {
 		r.add(schema.ProblemRestored, name, "an old copy of it was put back, and has given way to what happened since; `harborline restore` goes back on purpose")
 	}
 	for name := range r.withdrawn {
-		r.add(schema.ProblemWithdrawn, name, "it has left this folder, so its document is deleted and its public copy is withdrawn")
+		r.add(schema.ProblemWithdrawn, name, "it has left this folder, so its public copy is withdrawn, by this device or by the next admin's that is online")
 	}
 }
 

@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -119,27 +118,6 @@ func (f *folder) dropSuperseded(u *upload) error {
 		f.gaveWay[u.name] = time.Now()
 	}
 	return u.err
-}
-
-// erasedMark stands in the index for the file of an erased version. It is made of the size and the date,
-// which a backup keeps, and of nothing that the file said or was called.
-func erasedMark(of stamp) sum {
-	return sumOf([]byte("erased\x00"), binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(of.Size)), uint64(of.Modified)))
-}
-
-func (f *folder) markErased(r *record) {
-	f.index.put(record{Kind: departed, Sum: erasedMark(r.Stamp)})
-	if r.Stamp.Size > 0 {
-		f.erased.add(r.Sum)
-	}
-}
-
-// mayBeErased reports whether a file that is no version may be the copy of an erased one: it has
-// such a file's bytes, or its size and date, or it was put back over the file of a document that has lost versions.
-func (f *folder) mayBeErased(u *upload) bool {
-	mark := erasedMark(u.stamp)
-	putBack := u.was != nil && (u.was.Doubted || u.stamp.Modified < u.was.Stamp.Modified)
-	return f.erased.has(u.sum) || f.index.records[departed][key(mark[:])] != nil || putBack && f.node().Eraser.ErasedIn(f.scope.Space, f.scope.ID)[u.was.Resource]
 }
 
 // closeGap ends the time in which files without a record may be strays, or come from the folder's former scopes.

@@ -9,7 +9,6 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/folder"
-	"harborline/tools/testnet"
 )
 
 func TestAFolderThatHasLostTrackBringsNothingBack(t *testing.T) {
@@ -56,12 +55,7 @@ func TestAFolderThatHasLostTrackBringsNothingBack(t *testing.T) {
 			want := files{"kept": "1", "also kept": "2", "new name": "4", "redacted": "a source"}
 			settle(want, ann, bob)
 			ann.erase("redacted", named)
-			testnet.Eventually(t, "the erasure to arrive", func() error {
-				if len(must(bob.Log(t.Context(), testnet.Doc("news:redacted")))) > 1 {
-					return syscall.EAGAIN
-				}
-				return nil
-			})
+			bob.awaitVersions("redacted", 1)
 
 			d := loseTrack(n, old, bob)
 			d.awaitProblem(client.ProblemHeld, "erased")

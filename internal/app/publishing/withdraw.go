@@ -52,14 +52,20 @@ func (s *Service) ConfirmTakedown(ctx context.Context, takedown *schema.Takedown
 	if takedown == nil || err != nil && schema.CodeOf(err) != schema.CodeTimeout {
 		return err
 	}
-	if public, failure := s.currentOf(*takedown); failure == nil && public.Deleted {
+	patience := cmp.Or(opts.Timeout, schema.DefaultTimeout)
+	if err != nil || takedown.Check(opts.Wait) == nil { // the time is spent, or nobody is to be waited for
+		patience = 0
+	}
+	ctx, cancel := s.Life.Bound(ctx, patience)
+	defer cancel()
+	var public vault.Entry
+	s.Life.Poll(ctx, adminWait, func() bool {
+		now, failure := s.currentOf(*takedown)
+		public = now
+		return failure != nil || public.Deleted
+	})
+	if public.Deleted {
 		s.Life.LogFailure("erasing a withdrawn copy", s.eraseWithdrawn(s.Life.Ctx, publication.Doc{Scope: public.Scope, Resource: public.Resource}))
-		patience := cmp.Or(opts.Timeout, schema.DefaultTimeout)
-		if err != nil || takedown.Check(opts.Wait) == nil { // the time is spent, or nobody is to be waited for
-			patience = 0
-		}
-		ctx, cancel := s.Life.Bound(ctx, patience)
-		defer cancel()
 		reached, _ := s.Node.Cuts.AwaitItemConfirmed(ctx, public.Scope.Space, public.Version) // a failure leaves it unconfirmed
 		takedown.Withdrawn, takedown.Confirmed = true, reached.Confirmed
 	}

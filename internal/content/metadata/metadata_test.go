@@ -245,6 +245,9 @@ func TestExamine(t *testing.T) {
 			if (c.Copy != nil) != (e.found != e.left) || strings.Contains(unzipped(c.Copy), "Ada") {
 				t.Errorf("the copy is %q", unzipped(c.Copy))
 			}
+			if c.Copy != nil && !bytes.Equal(clean(t, e.file).Copy, c.Copy) {
+				t.Error("a second copy has other bytes, so erasing the file would miss its public copy")
+			}
 		})
 	}
 }

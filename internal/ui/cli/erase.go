@@ -82,7 +82,7 @@ func (f erasingFlags) run(ctx context.Context, e *env, erase func(dryRun bool) (
 	return changed(err, func() error {
 		return e.result(done, func() {
 			describeErased(e.say, done, "Erased", "Withdrew")
-			e.say("%s", describeErasure(done.Erasure))
+			e.say("%s", describeErasure(done.Erasure, cmp.Or(when(len(done.Stays) > 0, "erased the rest"), "erased it")))
 		})
 	})
 }
@@ -108,7 +108,8 @@ func describeErased(line func(string, ...any), x client.Erased, erase, withdraw 
 	}
 }
 
-func describeErasure(x client.Erasure) string {
+// describeErasure says how far an erasure has come, and in the end that every peer has done something.
+func describeErasure(x client.Erasure, done string) string {
 	var pending []string
 	for _, h := range x.Pending[:min(len(x.Pending), maxListedPeople)] {
 		pending = append(pending, fmt.Sprintf("%s (%s)", cmp.Or(h.Name, when(h.Host, "a host"), "a device"), short(h.Device)))
@@ -125,9 +126,9 @@ func describeErasure(x client.Erasure) string {
 	case len(pending) > 0:
 		return state + " Yet to erase it, when next online: " + strings.Join(pending, ", ") + "."
 	case x.HostsOnly:
-		return state + " Every host has erased it. In a space this large, devices do not report."
+		return state + " Every host has " + done + ". In a space this large, devices do not report."
 	}
-	return state + " Every peer has erased it."
+	return state + " Every peer has " + done + "."
 }
 
 type erasuresCmd struct {
@@ -140,7 +141,7 @@ func (x erasuresCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		return err
 	}
 	return list(e, erasures, "You have erased nothing there.", func(x client.ListedErasure) []string {
-		return []string{short(x.ID), x.ScopePath, describeErasure(x.Erasure)}
+		return []string{short(x.ID), x.ScopePath, describeErasure(x.Erasure, "carried it out")}
 	})
 }
 

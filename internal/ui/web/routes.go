@@ -99,8 +99,8 @@ func (s *Server) documentOperations() Operations {
 		"pin": call(func(ctx context.Context, r client.PinRequest) (client.Document, error) {
 			return c.Pin(ctx, r.Doc, r.Pinned)
 		}),
-		"erase":        call(c.Erase),
-		"scope/delete": call(c.DeleteScope),
+		"erase":        call(evenIfPending(leavesACopy, c.Erase)),
+		"scope/delete": call(evenIfPending(leavesACopy, c.DeleteScope)),
 		"restore": call(func(ctx context.Context, r repeatRequest) (client.Written, error) {
 			return c.Restore(ctx, r.Doc, r.Version, consenting(r.Consent))
 		}),
@@ -132,3 +132,17 @@ func (s *Server) documentOperations() Operations {
 		"following/download": call(s.offerFollowed),
 	}
 }
+
+// evenIfPending answers with the result of a change that is pending, and not with its error, if the page needs that result.
+func evenIfPending[In, Out any](needed func(Out) bool, change func(context.Context, In) (Out, error)) func(context.Context, In) (Out, error) {
+	return func(ctx context.Context, in In) (Out, error) {
+		out, err := change(ctx, in)
+		if client.CodeOf(err) == client.CodeTimeout && needed(out) {
+			err = nil
+		}
+		return out, err
+	}
+}
+
+// leavesACopy reports whether all that an erasure still waits for is named among what stays.
+func leavesACopy(erased client.Erased) bool { return erased.Confirmed && len(erased.Stays) > 0 }

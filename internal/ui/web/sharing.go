@@ -31,7 +31,7 @@ func sharingOperations(c *client.Client) Operations {
 			return c.AccessLog(ctx, r.Scope)
 		}),
 		"past-readers": call(c.PastReaders),
-		"grant":        call(c.Grant),
+		"grant":        call(evenIfPending(func(g client.Granted) bool { return g.Why != "" }, c.Grant)),
 		"revoke":       call(c.Revoke),
 		"reissue":      call(c.Reissue),
 

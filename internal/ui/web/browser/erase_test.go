@@ -159,3 +159,22 @@ func TestErasingARowOfTheHistoryErasesAllItsSaves(t *testing.T) {
 	a.editorReads("Start. End.")
 	n.editor.AwaitText(draft, "Start. End.")
 }
+
+func TestErasingSaysThatAPublicCopyIsStillUp(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNewsroom(t), t.Context()
+	n.reporter.Write(draft, "The clerk spoke.", client.Saved)
+	n.editor.AwaitText(draft, "The clerk spoke.")
+	must(n.editor.Publish(ctx, client.PublishRequest{Doc: testnet.Doc(draft), Wait: client.Replicated}))(t)
+	b := open(t, n.reporter)
+	b.click("draft.md")
+	b.see("Anyone with the link can read a copy of this")
+	n.editor.Stop()
+	b.click("Erase")
+	b.seeIn("dialog", "Not erased:")
+	b.submit("Erase")
+	b.seeIn("dialog h2", "Erased, but not")
+	b.seeIn("dialog", "until the device of an admin of its space is next online")
+	b.seeNo("body", "Erased on every peer")
+	b.inspect("erased-but-public")
+}

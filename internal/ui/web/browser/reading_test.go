@@ -24,7 +24,7 @@ func report(pages int) string {
 	}
 	var kids string
 	for i := 1; i <= pages; i++ {
-		text := fmt.Sprintf("BT /F 26 Tf 72 740 Td (Dredging contract, sheet %d) Tj /F 13 Tf 18 TL 0 -20 Td %s ET", i,
+		text := fmt.Sprintf("BT /F 26 Tf 72 740 Td (Dredging contract, sheet %d) Tj /F 13 Tf 18 TL 0 -20 Td %s (Signed by Ms Smith-) ' (Jones.) ' ET", i,
 			strings.Repeat("(The harbor board paid the invoice twice, and the auditor was not told.) ' ", 12))
 		kids += fmt.Sprint(len(objects)+1, " 0 R ")
 		objects = append(objects, fmt.Sprintf("<</Type/Page/Parent 2 0 R/MediaBox[0 0 595 842]/Resources<</Font<</F 3 0 R>>>>/Contents %d 0 R>>", len(objects)+2),
@@ -71,6 +71,11 @@ func TestAPDFIsFoundAndRead(t *testing.T) {
 	b.click("Next")
 	b.see("page 2", "contract.pdf")
 	b.inspectWidths("search-pages")
+
+	b.press("k", chromedp.ModifierCtrl)
+	b.press("a", chromedp.ModifierCtrl)
+	b.press("Smith-Jones" + kb.Enter) // A line ends at its hyphen.
+	b.see("1 document for Smith-Jones")
 
 	b.click("contract.pdf")
 	b.awaitPages(1)

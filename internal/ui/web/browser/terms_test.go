@@ -43,3 +43,31 @@ func TestSharingAgainStartsFromTheirTermsAndReplacesThem(t *testing.T) {
 	b.seeIn(".people", "You let Reporter edit Courier.")
 	b.until(`() => document.querySelectorAll('.graph .node:not(.ended)').length === 3`)
 }
+
+func TestSharingLessSaysWhereTheyStillHaveMore(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	must(n.editor.CreateGroup(t.Context(), "Courier/Probe"))(t)
+	deputy := n.hire(t, "Deputy", n.editor, "Courier", client.Admin)
+	n.editor.Share(deputy, "Courier/Probe", client.Write)
+	b := open(t, n.editor)
+	b.click("Probe")
+	b.click("Who can see this")
+	lower := func(confirmation string) {
+		b.click("Share")
+		b.set("who", "Deputy")
+		b.set("level", "Can read")
+		b.submit("Share")
+		b.seeIn("dialog h2", "They still have more")
+		b.seeIn("dialog", "where they come from")
+		b.seeIn("dialog", confirmation)
+		b.inspect("still-more")
+		b.submit("Done")
+	}
+	lower("The hosts have confirmed it")
+	n.can(t, deputy, client.Admin, "Courier/Probe", true)
+
+	n.editor.Share(deputy, "Courier/Probe", client.Write)
+	n.host.Stop()
+	lower("So far it is on 0 of 1 host")
+}

@@ -49,7 +49,9 @@ async function destroy(operation, request, words) {
   });
   if (!made) return undefined;
   const names = [...new Set(done?.erased.pending.map((holder) => holder.name || (holder.host ? 'a host' : 'an unnamed colleague')))];
-  if (names.length) await dialog({ title: 'Erased, but not yet everywhere', body: h('p', `It will be erased when these are next online: ${list(names)}.`) });
+  const stays = done?.erased.stays ?? [];
+  const left = [names.length > 0 && h('p', `It will be erased when these are next online: ${list(names)}.`), stays.length > 0 && h('p', `Not erased: ${list(stays)}.`)];
+  if (left.some(Boolean)) await dialog({ title: names.length ? 'Erased, but not yet everywhere' : 'Erased, but not all of it', body: left });
   else if (done) toast('Erased on every peer.');
   if (!done) await changed(); // otherwise the dialog has
   return preview;
