@@ -63,6 +63,20 @@ takes 18 to 19. The longer wait is there so that fewer half-written files become
 Asking before every new file would make folders useless, and a warning after sending is too late. So a file that another folder has, or had,
 is held if the readers differ. Matching by inode alone was rejected, because ext4 gives a deleted file's inode to the next new one.
 
+## An erased file that is put back
+
+The first fix kept an erased file's size and date on disk, and its sum only in memory, since a sum on a seized disk confirms a guess. But `cp` gives a new date, so after a restart the file went to everyone.
+So did the usual case at any time: the version from before a redaction, which the folder had replaced long before it was erased.
+
+| Option | Result |
+|---|---|
+| Hold every new file once anything has been erased | Makes the folder useless for good |
+| Hold a file that takes an erased name | Misses a renamed copy, and holds the rewrite that usually follows an erasure |
+| Keep 32 bits of the sum of each content that a file has had | Taken |
+
+These were weighed by reasoning. Whatever recognises a file confirms a guess at it, so there is no option without that cost. It is small beside the file's own blocks, which were on that disk unencrypted and were only unlinked.
+A passphrase seals the index. An editor's saves would push last night's text out of any short list within minutes, so the contents that lasted longest stay.
+
 ## What went wrong
 
 - A deletion was written only if the file was the current version. A test in which two devices resolved one conflict showed a deleted copy coming back:

@@ -57,3 +57,18 @@ A move between a source's space and any other stays a deletion, since a trail wo
 
 A file dragged between synced folders was a deletion first and a move afterwards, so its copy came down in silence. If the new folder has sent it by the time the old one misses it, the old one now writes only the move, and the link follows.
 Otherwise the copy is withdrawn, which is the safe side, and the folder says so. That drag also named the newsroom's document in a source's space, which `mv` takes care not to do. Between two identities it is now a plain deletion.
+
+## When nobody is in both spaces
+
+Only someone who can read both ends can tell the copy's admins that the original has ended. These were weighed by reasoning.
+
+| Option | Result |
+|---|---|
+| A mailbox whose key travels with the link | Any past reader of the other space could take a published story down, and the admins could check nothing |
+| Withdraw at every move to another space | Complete, but archiving a story would end its link |
+| Withdraw when the last person who is in both leaves | A colleague's departure would take stories down with nobody told |
+| Withdraw at a move that no admin of the copy can follow | Taken. The mover is there to be told |
+
+That leaves the case where those admins leave later. An erasure or deletion then stays pending, and says whom to ask.
+
+Erasing one version found its public copy by comparing bytes, and so called a cleaned copy "made from another version". It now also cleans the version and compares that, which rests on cleaning giving the same bytes each time.
