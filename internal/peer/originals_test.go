@@ -146,6 +146,19 @@ func TestAMoveOutOfEveryAdminsSightWithdrawsThePublicCopy(t *testing.T) {
 	})
 }
 
+func TestAWritersDeletionIsConfirmedOnceAnAdminsDeviceHasWithdrawnTheCopy(t *testing.T) {
+	n, ctx, doc := newPaper(t), t.Context(), testnet.Doc("paper:story.md")
+	n.editor.Write(doc.String(), "A story.", client.Replicated)
+	link := n.publish(doc.String()).Link
+	until(t, "the link", func() bool { _, err := n.reporter.PublicCopy(ctx, doc); return err == nil })
+	gone := must(n.reporter.Remove(ctx, doc, unasked))(t)
+	n.serves(link, "")
+	until(t, "the withdrawal to arrive", func() bool { _, err := n.reporter.PublicCopy(ctx, doc); return err != nil })
+	if err := n.reporter.Running.Publishing.ConfirmTakedown(ctx, gone.Takedown, client.WriteOptions{Timeout: testnet.Patience}, nil); err != nil {
+		t.Errorf("%+v: %v", gone.Takedown, err)
+	}
+}
+
 func TestAWritersErasureIsPendingWhileItsPublicCopyIsUp(t *testing.T) {
 	n, ctx, doc := newPaper(t), t.Context(), testnet.Doc("paper:story.md")
 	n.reporter.Write(doc.String(), "A story.", client.Saved)

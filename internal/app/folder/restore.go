@@ -80,7 +80,7 @@ func (f *folder) screen(batch []*upload) error {
 			}
 		}
 	}
-	if len(f.rewritten) > 0 && slices.ContainsFunc(keys(f.changes), f.cameWithCopy) {
+	if len(f.rewritten) > 0 && (slices.ContainsFunc(keys(f.changes), f.cameWithCopy) || f.cameBackWithCopy(batch)) {
 		if err := f.openGap(); err != nil {
 			return err
 		}
@@ -119,6 +119,23 @@ func (f *folder) cameWithCopy(k key) bool {
 		signs++
 	}
 	return !c.stray && c.err == nil && f.index.at(k) == nil && signs+f.rewrittenWith(k, c.stamp) > 1
+}
+
+// cameBackWithCopy is cameWithCopy for files that have been read. It takes one sign less
+// if a file has the bytes of one that has gone, or that is here under another name and was not copied.
+func (f *folder) cameBackWithCopy(batch []*upload) bool {
+	came := set[sum]{}
+	for _, u := range batch {
+		if u.was == nil && u.err == nil && !u.change.stray && u.stamp.Size > 0 && f.rewrittenWith(u.key, u.stamp) > 0 {
+			if came.add(u.sum); f.index.records[departed][key(u.sum[:])] != nil {
+				return true
+			}
+		}
+	}
+	return len(came) > 0 && slices.ContainsFunc(f.index.all(tracked), func(r *record) bool {
+		_, copied := f.rewritten[f.Naming.key(r.Name)]
+		return came.has(r.Sum) && !copied
+	})
 }
 
 // restAt returns when a run of deletions and rewrites will count as over, for one that was noticed at since.

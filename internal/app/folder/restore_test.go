@@ -92,6 +92,24 @@ func TestABackupCopiedOverAFolderUndoesNothing(t *testing.T) {
 	}
 }
 
+func TestASmallBackupWithNewTimesBringsBackNoName(t *testing.T) {
+	for how, leave := range map[string]func(*desk) files{
+		"deleted": func(d *desk) files { d.remove("gone"); return files{"same": "1"} },
+		"renamed": func(d *desk) files { d.rename("gone", "new name"); return files{"same": "1", "new name": "2"} },
+	} {
+		t.Run(how, func(t *testing.T) {
+			_, ann, bob := pair(t, files{"same": "1", "gone": "2"})
+			old, want := bob.backUp(), leave(ann)
+			settle(want, ann, bob)
+			bob.Stop()
+			old.putBack(bob, false, "same", "gone")
+			bob.Start()
+			bob.awaitProblem(client.ProblemRestored, "gone")
+			settle(want, bob, ann)
+		})
+	}
+}
+
 func TestABackupThatOnlyLacksFilesDeletesNothing(t *testing.T) {
 	_, ann, bob := pair(t, files{"a": "1"})
 	old := bob.backUp()

@@ -64,7 +64,7 @@ func TestTheTeamSeesOneDocumentAndBothSidesAreCounted(t *testing.T) {
 	guest.seeNo(".comments", "Add")
 	guest.inspect("guest-comments")
 	guest.click("Who can see this")
-	guest.see("3 people can read")
+	guest.see("3 people can read", "other guests")
 	guest.seeIn(".graph", "Unnamed person")
 	guest.inspect("guest-readers")
 

@@ -65,6 +65,7 @@ export function accessView(el, signal, scope) {
           })),
         drawGraph(graph, grants, people, view, trace)),
       h('.toolbar', h('h2', `${count(people.length, 'person', 'people')}${unlisted ? ' and a closed group' : ''} can read everything in `, named(place(scope))), button('Add people', () => share(scopeOf(scope)), { drawing: 'plus' })),
+      scopeOf(scope).for_guest && h('p.muted', 'The team may have given the document to other guests. They would read it too, and are not listed here.'),
       paged(h('ul.rows.people'), [...toGroups, ...people], (entry) => (entry.group ? groupRow(entry) : personRow(entry)), paging),
       graph.in_groups.length > 0 && [
         h('h2.section', `${count(graph.in_groups.length, 'person is', 'people are')} only in groups inside it`),
