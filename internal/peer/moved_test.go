@@ -104,6 +104,22 @@ func TestAPublishedFileThatLeavesItsFolderKeepsItsLinkOrSaysSo(t *testing.T) {
 	n.serves(link, "")
 }
 
+func TestErasingADraggedFileTellsOfTheHistoryThatTheEraserCannotSee(t *testing.T) {
+	n, ctx := newPaper(t), t.Context()
+	outsider := testnet.Device(t, "Outsider", n.host)
+	must(n.editor.CreateSpace(ctx, client.SpaceRequest{Name: "desk", Hosts: []string{n.host.Self.Card}}))(t)
+	n.editor.Write("paper:story.md", "A story.", client.Saved)
+	n.editor.Write("desk:notes.md", "Notes.", client.Saved)
+	from, to := syncedFile(t, n.editor, "paper", "story.md"), filepath.Join(filepath.Dir(syncedFile(t, n.editor, "desk", "notes.md")), "story.md")
+	must(0, os.Rename(from, to))(t)
+	n.editor.AwaitText("desk:story.md", "A story.")
+	n.editor.Share(outsider, "desk", client.Admin)
+	outsider.AwaitText("desk:story.md", "A story.")
+	if erased := must(outsider.Erase(ctx, eraseOf("desk:story.md", "")))(t); len(erased.Stays) != 1 || !strings.Contains(erased.Stays[0], "moved from") {
+		t.Errorf("the erasure is %+v", erased)
+	}
+}
+
 func TestNeitherAFilesDateNorItsDragTiesAnAliasToItsPerson(t *testing.T) {
 	c, ctx := newColleagues(t), t.Context()
 	admitSource(t, c.ana, "harbour")

@@ -14,6 +14,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/schema"
@@ -220,6 +221,9 @@ func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
 		w.New, w.Path = true, conflictName(u.name, u.sum)
 	default:
 		w.New, w.Path = true, u.name
+	}
+	if w.New && len(u.originals) > 0 { // Whoever erases it may not see the other folder's scope, and must be told of it.
+		w.Action = document.MovedHere
 	}
 
 	var entry vault.Entry
