@@ -85,7 +85,7 @@ func (cs *Cuts) AwaitConfirmed(ctx context.Context, id authority.SpaceID, record
 	})
 }
 
-// AwaitItemConfirmed is AwaitConfirmed for one of this node's items.
+// AwaitItemConfirmed is AwaitConfirmed for an item, which may be another device's.
 func (cs *Cuts) AwaitItemConfirmed(ctx context.Context, id authority.SpaceID, version item.ID) (Confirmation, error) {
 	n := cs.node
 	var e *entry
@@ -96,7 +96,9 @@ func (cs *Cuts) AwaitItemConfirmed(ctx context.Context, id authority.SpaceID, ve
 			if e, err = n.readable(id, version); err != nil {
 				return Confirmation{}, nil, err
 			}
-			n.disk.wantSyncTo(e.ref)
+			if n.disk.wantSyncTo(e.ref); !e.own() {
+				s.outbox.track(e)
+			}
 			s.outbox.retry.start(s, 0)
 		}
 		return Confirmation{Confirmed: s.itemConfirmed(e)}, n.Writes.awaiting(e), nil
