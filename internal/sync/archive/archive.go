@@ -257,6 +257,14 @@ func (a *Archive) Tick() {
 	a.readsAtTick = reads
 }
 
+// Reads counts the reads of the present file. It wraps around.
+func (a *Archive) Reads() uint32 {
+	if f := a.file.Load(); f != nil {
+		return f.reads.Load()
+	}
+	return 0
+}
+
 // Close releases the file.
 func (a *Archive) Close() error {
 	if f := a.file.Load(); f != nil {

@@ -43,6 +43,8 @@ type Link struct {
 	pumpNow     await.Bell
 	// flushAt is set while unhurried messages wait.
 	flushAt time.Time
+	// turnsUntil is how long its channels keep their turns to go first, for the news that it has brought.
+	turnsUntil time.Time
 
 	// pieces belongs to the goroutine that reads.
 	pieces carry.Assembler

@@ -10,10 +10,11 @@ import (
 
 // This file finds the archived items that another peer lacks, and reads few others.
 
-// mostNamed is how many items a step of a comparison may name. Each that is archived costs a read.
+// mostNamed is how many items a step of a comparison may name. Each that is archived costs a read
+// under the lock, so a run that is too long to be all in memory is left to a scan, which goes at the pace of the link.
 func (set *itemSet) mostNamed() int {
 	if set.scope.past != nil {
-		return archivePage
+		return min(archivePage, len(set.scope.entries))
 	}
 	return maxSorted
 }

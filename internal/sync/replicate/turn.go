@@ -11,7 +11,8 @@ import (
 // A node that lacks much would be sent all of it by every peer that it talks to.
 // So it lets one of them go first, and asks the others for what is then left.
 
-// turn is one channel's right to go first. It lasts while that channel brings news.
+// turn is one channel's right to go first. It lasts while that channel's link brings news in any turn that it holds,
+// since each of many spaces gets only a trickle of the link that they share.
 type turn struct {
 	holder *channel
 	until  time.Time
@@ -21,7 +22,7 @@ type turn struct {
 
 // taken reports whether another channel has the turn, and if so books a tick for its end.
 func (t *turn) taken(c *channel) bool {
-	return t.holder != nil && t.holder != c && t.lapses < maxLapses && t.holder.link.well() && !c.space.due(t.until)
+	return t.holder != nil && t.holder != c && t.lapses < maxLapses && t.holder.link.well() && !c.space.due(later(t.until, t.holder.link.turnsUntil))
 }
 
 func (t *turn) take(c *channel) {
@@ -35,8 +36,8 @@ func (t *turn) take(c *channel) {
 
 // extend pays for new bytes with time, so that a trickle does not keep the others waiting.
 func (t *turn) extend(c *channel, bytes int) {
-	if t.holder == c {
-		t.until = earlier(t.until.Add(time.Duration(bytes)*time.Second/turnBytesPerSecond), c.link.n.now.Add(turnPatience))
+	if l := c.link; t.holder == c {
+		l.turnsUntil = earlier(later(t.until, l.turnsUntil).Add(time.Duration(bytes)*time.Second/turnBytesPerSecond), l.n.now.Add(turnPatience))
 	}
 }
 
