@@ -39,8 +39,10 @@ import (
 	"harborline/internal/app/self"
 	"harborline/internal/app/spaces"
 	"harborline/internal/app/status"
+	"harborline/internal/app/successors"
 	"harborline/internal/app/trails"
 	"harborline/internal/authority"
+	"harborline/internal/net/mesh"
 	"harborline/internal/sync/connect"
 	"harborline/schema"
 )
@@ -85,6 +87,7 @@ type parts struct {
 	Monitor     *health.Monitor
 	Drain       *operator.Drain
 	keeper      *repair.Keeper
+	successors  *successors.Finder
 
 	// keptHandouts is nil in an alias.
 	keptHandouts *home.File[[]audience.Handout]
@@ -131,6 +134,7 @@ func newParts() parts {
 		Monitor:     new(health.Monitor),
 		Drain:       new(operator.Drain),
 		keeper:      new(repair.Keeper),
+		successors:  new(successors.Finder),
 	}
 }
 
@@ -197,6 +201,10 @@ func (p *Peer) wireParts(kept tables) {
 	waits := repair.WaitsOf(p.config.ReplaceAfter)
 	*p.keeper = repair.Keeper{
 		Device: p.device, Log: p.log, Network: p.mesh, Node: p.node, Now: time.Now, Waits: waits, Every: min(p.config.ReviewEvery, max(waits.Urgent, time.Second)),
+	}
+	*p.successors = successors.Finder{
+		Device: p.device, Joined: kept.joined, Life: p.life, Mesh: p.mesh, Node: p.node,
+		Everyday: p.role == mesh.RoleDevice && !p.Self.IsAlias, Every: p.config.ReviewEvery / 6, Patience: waits.Urgent,
 	}
 	*p.Drain = operator.Drain{Device: p.device.ID(), Settings: p.home.Settings, Mesh: p.mesh, Node: p.node}
 	*p.Network = operator.Network{Settings: p.home.Settings, Mesh: p.mesh, Contacts: p.Contacts}

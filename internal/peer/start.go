@@ -54,6 +54,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p.life.Go(p.settling.Run)
 	p.life.Go(p.Retention.Run)
 	p.life.Go(p.register)
+	p.life.Go(p.successors.Run)
 	if !p.Self.IsAlias {
 		p.folders.Start(p.life.Ctx)
 	}
@@ -258,6 +259,10 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 	}
 	config.MembersOnly = func() bool { return p.home.Settings.Get().MembersOnly }
 	config.Health = p.Monitor.Answer
+	config.SpacesOf = func(asker identity.DeviceID) []gate.Fingerprint {
+		return p.node.Window().SpacesOf(asker, p.device.ID())
+	}
+	config.PublicUnder = func(prefix gate.Prefix) []gate.Fingerprint { return p.node.Window().Under(prefix, p.device.ID()) }
 	config.RosterFile = p.home.Path(home.NetworkDir, "members")
 	if p.Self.IsAlias { // it takes no calls, and keeps to peers that do not know the person
 		config.OnSync, config.Avoid = nil, p.circle

@@ -40,22 +40,22 @@ func (s *Service) refresh(ctx context.Context, link links.Public, add bool) (fol
 	if !known && !add {
 		return old, errNotFollowed()
 	}
-	hosts := slices.Clone(link.Hosts)
-	for _, host := range old.Link.Hosts {
-		if len(hosts) < links.MaxLinkHosts && !slices.Contains(hosts, host) {
-			hosts = append(hosts, host)
+	link.Hosts = joinHosts(link.Hosts, old.Link.Hosts)
+	now, err := s.fetchPublic(ctx, link, old)
+	if err != nil && !isOwnFailure(err) && !errors.Is(err, follow.ErrChanged) && (add || s.searchIsDue(link.Resource)) {
+		if found := s.findHosts(ctx, link.Resource); len(found) > 0 {
+			link.Hosts = joinHosts(found, link.Hosts)
+			now, err = s.fetchPublic(ctx, link, old)
 		}
 	}
-	link.Hosts = hosts
-	now, err := s.fetchPublic(ctx, link, old)
 	for tries := 1; errors.Is(err, follow.ErrChanged) && tries < maxFollowTries; tries++ {
 		now, err = s.fetchPublic(ctx, link, old)
 	}
 	if err != nil {
-		if !known || schema.CodeOf(err) == schema.CodeTooLarge || errors.As(err, new(*fs.PathError)) {
+		if !known || isOwnFailure(err) {
 			return old, explainFollow(err)
 		}
-		s.kept.stale.Store(link.Resource, true)
+		s.kept.stale.LoadOrStore(link.Resource, &staleness{since: time.Now()})
 		return old, nil
 	}
 	s.kept.stale.Delete(link.Resource)
@@ -71,13 +71,18 @@ func (s *Service) refresh(ctx context.Context, link links.Public, add bool) (fol
 	return now, nil
 }
 
+// isOwnFailure reports whether no other host could do better.
+func isOwnFailure(err error) bool {
+	return schema.CodeOf(err) == schema.CodeTooLarge || errors.As(err, new(*fs.PathError))
+}
+
 func explainFollow(err error) error {
 	switch {
 	case schema.CodeOf(err) != "", errors.As(err, new(*fs.PathError)):
 		return err
 	case errors.Is(err, follow.ErrAbsent):
 		return schema.Errorf(schema.CodeNotFound, "no host serves that document").
-			WithHint("it may have been withdrawn, or its hosts replaced or just restarted; try again, or ask the publisher for a new link")
+			WithHint("it may have been withdrawn, or its hosts have just restarted, or this peer is not in their network; try again, or ask the publisher for a new link")
 	case errors.Is(err, document.ErrInvalid):
 		return schema.Errorf(schema.CodeDamaged, "what the hosts sent is not what was published: %v", err).WithHint("ask the publisher for a new link")
 	}

@@ -42,7 +42,7 @@ type kept struct {
 	table home.Table[item.ResourceID, followed]
 	// watchers has a value for each document that a goroutine keeps current.
 	watchers sync.Map
-	// stale holds, as keys, the documents that no host confirmed at the last attempt.
+	// stale has a *staleness for each document that no host confirmed at the last attempt.
 	stale sync.Map
 }
 

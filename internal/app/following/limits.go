@@ -11,6 +11,8 @@ const (
 	// A follower asks for news after minFollowPause, and then ever less often.
 	minFollowPause = 2 * time.Second
 	maxFollowPause = time.Minute
+	// maxSearchPause is the most time between two searches for the hosts of a document that none serves.
+	maxSearchPause = 24 * time.Hour
 	// slowHostGrace is how long the other hosts get once one has answered.
 	slowHostGrace   = 500 * time.Millisecond
 	publicProofWait = 10 * time.Second

@@ -3,40 +3,24 @@ package mesh
 import (
 	"context"
 	"errors"
-	"sync"
 
 	"harborline/internal/identity"
 )
 
-const (
-	// maxHealth bounds a peer's report on its health, in bytes.
-	maxHealth = 4 << 10
-	// healthAskers is how many peers are asked at once.
-	healthAskers = 32
-)
+// maxHealth bounds a peer's report on its health, in bytes.
+const maxHealth = 4 << 10
 
 // AskHealth returns what each community peer that is up reports about itself: see [Config.Health].
 func (m *Mesh) AskHealth(ctx context.Context) (map[identity.DeviceID][]byte, error) {
 	if m.pool == nil {
 		return nil, errors.New("only a community peer is told how the others are")
 	}
-	var (
-		asking sync.WaitGroup
-		mu     sync.Mutex
-	)
-	reports, turns := map[identity.DeviceID][]byte{}, make(chan struct{}, healthAskers)
-	for _, l := range m.directory.view().filter(func(l *listing) bool { return !l.down() }) {
-		turns <- struct{}{}
-		asking.Go(func() {
-			defer func() { <-turns }()
-			if r, err := m.pool.to(l.seed())(ctx, &request{Health: true}); err == nil && len(r.Health) <= maxHealth {
-				mu.Lock()
-				defer mu.Unlock()
-				reports[l.key()] = r.Health
-			}
-		})
+	reports := map[identity.DeviceID][]byte{}
+	for key, r := range survey(m.Directory(), func(peer Seed) (*reply, error) { return m.pool.to(peer)(ctx, &request{Health: true}) }) {
+		if len(r.Health) <= maxHealth {
+			reports[key] = r.Health
+		}
 	}
-	asking.Wait()
 	return reports, nil
 }
 

@@ -35,6 +35,9 @@ type request struct {
 	Health bool `cbor:"11,keyasint,omitempty"`
 	// Expel passes expulsions on. The reply has the peer's.
 	Expel *expelQuery `cbor:"12,keyasint,omitempty"`
+	// Spaces asks for the fingerprints of the caller's spaces, and Public for those of the public documents whose IDs start so.
+	Spaces bool     `cbor:"13,keyasint,omitempty"`
+	Public *[2]byte `cbor:"14,keyasint,omitempty"`
 }
 
 type comparison struct {
@@ -68,6 +71,8 @@ type reply struct {
 	// Expulsions is the digest of those that the peer knows of, in a reply to gossip. Expelled lists them.
 	Expulsions digest      `cbor:"9,keyasint,omitempty"`
 	Expelled   []expulsion `cbor:"10,keyasint,omitempty"`
+
+	Fingerprints [][16]byte `cbor:"11,keyasint,omitempty"`
 }
 
 // push is what a home peer tells an attached device unasked.

@@ -16,6 +16,10 @@ var ErrNotPublic = errors.New("there is no such public document")
 type Holdings interface {
 	// WithView calls look with the view of one public document, under the lock that guards the graphs.
 	WithView(resource item.ResourceID, look func(View))
+	// WithHosted calls look with the view of each space that the peer hosts, under the same lock.
+	WithHosted(look func(View))
+	// Public returns the wanted documents of those spaces' public scopes.
+	Public(wanted func(item.ResourceID) bool) []item.ResourceID
 	Item(space authority.SpaceID, id item.ID) (*item.Item, error)
 	// Carrier returns the item that has a blob of a resource now, and the blob's index in it.
 	Carrier(space authority.SpaceID, resource item.ResourceID, blob item.Origin) (*item.Item, int, error)

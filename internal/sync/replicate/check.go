@@ -172,10 +172,13 @@ func (cs *checks) onChecked(m *protocol.Checked) {
 
 // believed reports whether the other end's word that a record is confirmed will do. A host that was appointed
 // unseen may be a stolen device's, so the signed votes of the hosts before it must say the same.
+// A former member gets no votes, and goes by the approvals in the records if only the hosts have changed the hosts.
 func (cs *checks) believed(p *pending) bool {
 	c := cs.channel
 	s := c.space
 	owner := s.graph.IsOwner(c.link.peer)
-	return c.knownHost() && c.link.well() || owner && s.pending.cameWithFirstCopy(p) ||
+	byOwner := func(p *pending) bool { return !p.trusted && !p.change.IsZero() && !s.graph.Record(p.id).ByHosts() }
+	approved := c.host && s.membership == authority.Former && !slices.ContainsFunc(s.pending.list, byOwner)
+	return (c.knownHost() || approved) && c.link.well() || owner && s.pending.cameWithFirstCopy(p) ||
 		(c.host || owner) && s.voting.prove(p.id, s.pending.votersOn(p))
 }

@@ -153,8 +153,28 @@ func (sc *scope) keysAndVouches() []*entry {
 // dismissed reports whether this node was a host, and is none now.
 func (s *space) dismissed() bool { return slices.Contains(s.graph.FormerHosts(), s.n.self) }
 
-// needed reports whether the space still depends on this dismissed host: for what it holds, or for its vote.
-func (s *space) needed() bool {
+// needed reports whether the space still depends on this dismissed host.
+func (s *space) needed() bool { return s.unreleased() && !s.outlived() }
+
+// outlived reports whether the hosts replaced this one, and have all been replaced in turn. It is told of no later record, so it
+// may send their successors nothing. Each of those was filled before it was appointed. Their word deletes nothing here.
+func (s *space) outlived() bool {
+	successors := 0
+	for _, c := range s.channels {
+		switch {
+		case !c.link.well() || c.theirs == 0 || c.theirs&protocol.Removed != 0:
+		case c.host:
+			return false
+		case c.opener && c.membership == authority.Stranger && c.theirs&protocol.Current != 0:
+			successors++
+		}
+	}
+	return successors > 0 && 2*successors > len(s.graph.Hosts()) &&
+		!slices.ContainsFunc(s.graph.Removal(s.n.self), func(id authority.RecordID) bool { return !s.graph.Record(id).ByHosts() })
+}
+
+// unreleased reports whether this dismissed host has yet to hand over what it holds, or to have its vote counted.
+func (s *space) unreleased() bool {
 	return s.graph != nil && !s.host && s.dismissed() &&
 		(s.pending.concerns(s.n.self) || slices.ContainsFunc(s.scopes, func(sc *scope) bool { return sc.handOver != nil }))
 }

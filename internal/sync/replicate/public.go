@@ -31,6 +31,31 @@ func (h holdings) WithView(resource item.ResourceID, look func(gate.View)) {
 	look(gate.View{})
 }
 
+func (h holdings) WithHosted(look func(gate.View)) {
+	h.node.lock()
+	defer h.node.unlock()
+	for _, s := range h.node.order {
+		if s.host {
+			look(gate.View{Graph: s.graph})
+		}
+	}
+}
+
+func (h holdings) Public(wanted func(item.ResourceID) bool) (list []item.ResourceID) {
+	h.node.lock()
+	defer h.node.unlock()
+	for _, s := range h.node.order {
+		if sc := s.byScope[s.id.Public()]; s.host && sc != nil {
+			for _, d := range sc.documents {
+				if wanted(d.id) {
+					list = append(list, d.id)
+				}
+			}
+		}
+	}
+	return list
+}
+
 func (h holdings) Erased(of *item.Item, id item.ID) bool {
 	fate, _ := h.node.Eraser.Fate(of.Space, of.Scope, of.Resource, id)
 	return fate != Untouched

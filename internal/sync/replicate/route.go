@@ -81,6 +81,11 @@ func (rt *routes) choose() {
 				rt.join(host, protocol.Quiet, hostBackoff)
 			}
 		}
+		for _, seed := range rt.seeds { // It may have been dismissed long ago, by hosts that have all gone since.
+			if s.graph.Membership(seed) == authority.Stranger && !s.fresh.Serves(s.n.now) {
+				rt.join(seed, protocol.Quiet, otherBackoff)
+			}
+		}
 		rt.toRelays()
 	case s.membership != authority.Former || handingOver || len(s.pending.answerable()) > 0 || s.n.now.Before(rt.lingerUntil):
 		if s.membership == authority.Former && s.n.now.Before(rt.lingerUntil) {
@@ -224,7 +229,7 @@ func (rt *routes) toHosts() bool {
 		need = 1 // It only listens for a new grant.
 	case s.graph != nil && s.graph.IsOwner(s.n.self):
 		need = len(candidates) // An owner seeds every host, and is its witness.
-	case s.fresh.DoubtsDisk(), s.needed():
+	case s.fresh.DoubtsDisk(), s.unreleased():
 		need = len(candidates)
 	case s.graph != nil && rt.takesShortcuts():
 		need = len(candidates)

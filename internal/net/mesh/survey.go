@@ -1,0 +1,68 @@
+package mesh
+
+import (
+	"context"
+	"sync"
+
+	"harborline/internal/identity"
+)
+
+// surveyWidth is how many peers a survey asks at once.
+const surveyWidth = 32
+
+// survey asks all of some peers, and returns the replies of those that gave one.
+func survey(peers []Entry, ask func(Seed) (*reply, error)) map[identity.DeviceID]*reply {
+	var (
+		asking sync.WaitGroup
+		mu     sync.Mutex
+	)
+	replies, turns := map[identity.DeviceID]*reply{}, make(chan struct{}, surveyWidth)
+	for _, e := range peers {
+		if e.Down {
+			continue
+		}
+		turns <- struct{}{}
+		asking.Go(func() {
+			defer func() { <-turns }()
+			if r, err := ask(Seed{e.Key, e.Address}); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				replies[e.Key] = r
+			}
+		})
+	}
+	asking.Wait()
+	return replies
+}
+
+// Fingerprints are what each peer has shown of its holdings: see [Config.SpacesOf] and [Config.PublicUnder].
+type Fingerprints map[identity.DeviceID][][16]byte
+
+// AskForSpaces asks some peers which of this device's spaces they host. They learn its key, and nothing of any space.
+func (m *Mesh) AskForSpaces(ctx context.Context, peers []Entry) Fingerprints {
+	return fingerprintsIn(survey(peers, func(peer Seed) (*reply, error) {
+		c, err := m.dialNamed(ctx, peer)
+		if err != nil {
+			return nil, err
+		}
+		defer c.Close()
+		return m.over(c)(ctx, &request{Spaces: true})
+	}))
+}
+
+// AskForPublic asks every community peer which public documents it serves whose IDs start so. They do not learn who asked.
+func (m *Mesh) AskForPublic(ctx context.Context, prefix [2]byte) Fingerprints {
+	m.awaitDirectory(ctx)
+	return fingerprintsIn(survey(m.Directory(), func(peer Seed) (*reply, error) {
+		r, _, err := m.ask(ctx, peer, &request{Public: &prefix})
+		return r, err
+	}))
+}
+
+func fingerprintsIn(replies map[identity.DeviceID]*reply) Fingerprints {
+	all := Fingerprints{}
+	for key, r := range replies {
+		all[key] = r.Fingerprints
+	}
+	return all
+}
