@@ -59,9 +59,47 @@ more copies of each write. I had guessed that one wait would do. Two are better,
 
 A network of under 20 peers keeps three. It has far fewer sets of hosts that can fail, and five would leave it few spare peers. That line is a judgement, and was not simulated.
 
+## Refilling a host with many spaces
+
+A wiped host with 150,000 versions in 150 spaces got them twice. The guess was that each space's turn lapsed, since its share of the link was under the least pace of 16 KB/s.
+That is so in the simulation, with 40 spaces on 4 Mbit/s. But mending it changed little for real processes, where the turns lapsed before the first item had come.
+A profile of the receiver showed it 17% busy. The supplier was looking up each of a space's 1,000 archived versions by ID, under its lock, 60 ms for a space. It missed its pings, and the links were closed and made again.
+
+| Three processes on three cores of a busy machine | Seconds | MB received, where one copy is 93 |
+|---|---|---|
+| Before | 35 | 183 |
+| News on a link keeps all its turns | 33 to 49 | 166 to 191 |
+| and a run that cannot be all in memory is scanned, not looked up | 12 | 93 |
+
+Closing the channel of a holder whose turn lapses would make a lapse cheap. It was not built: with two sets on a slow path, each takeover would end the other's turn for ever.
+So a supplier that brings nothing in its first 2 s is still joined by a second. The simulation shows that with 40 spaces on 1 Mbit/s, where the records alone take so long.
+
+## Finding the hosts again
+
+With repair, all of a space's hosts change within some months, and links and sleeping devices know only the old ones.
+
+| Option | Verdict |
+|---|---|
+| Name the space to the best-ranked peers | Built, and removed. Every partition showed spaces' IDs to strangers |
+| Hosts mail each member when they change | Mail expires, the member's home peers change too, and followers have no mailbox |
+| Keep a sealed list of hosts under a hash of the ID | A new store to replicate and republish, which any former member could read and forge |
+| Ask by a hash of the space's ID | Whoever has the ID could learn who hosts it, which the gate refuses to tell |
+| Ask every peer for a public document by its ID | It tells 350 operators who reads what |
+| **Ask "which of my spaces do you have?", or by two bytes of a public ID, and get fingerprints** | Chosen. It works for links that are already out |
+
+## A removed peer, and hosts that it never knew
+
+A host that came back after its replacement stayed "needed" for ever, and a removed device kept the space. I took that for one fault, and it was two.
+
+It is sent its removal and that record's past, so it knows the hosts of that day. But it doubted those appointed while it was away, since only votes end such a doubt and a former member gets none.
+It now goes by the approvals in the records, if only the hosts have changed the hosts. A stolen owner's device cannot make those.
+
+If those hosts have all gone too, it may send their successors nothing. Telling it of them would tell it of every record since, which is what a removal is meant to end.
+Recruiting it again as a learner would let a former host choose when it sees the graph. So it keeps its copy, since it cannot check that the space has all of it.
+A host that the hosts replaced stops saying that it is needed once most of the successors answer, because each was filled before it was appointed. One that an owner removed may have the only copy, and goes on saying so.
+
 ## What is left
 
-- A dismissed host hears of no later host. If all that it knew go before it has handed over, it says that it is needed until an owner adds it again.
-  Telling it of its successors would tell it of every record since, which is what a dismissal is meant to end.
+- A removed device keeps its old copy for good if every host of the day of its removal is replaced before it comes back.
 - An owner's dismissal that is signed offline also ends the hosts that the dismissed one helped to appoint meanwhile. `host remove` therefore waits to hear from a host first.
-- Links, and notices that are already on their way, name the hosts of their day.
+- A link to a space does not name its owner, whose ranking says where to ask. The asker tries its own and that of the link's maker.
