@@ -39,6 +39,8 @@ type machine struct {
 
 	mu      sync.Mutex
 	spawned []*process
+	// short and paused are the times for which a community peer had a space without all its copies, or without a majority.
+	short, paused spells
 	// start is on this machine's monotonic clock, and zero during set-up.
 	start time.Time
 	sides []byte
@@ -109,6 +111,8 @@ func (m *machine) run(ctx context.Context, resumed *state) (err error) {
 		return err
 	}
 	m.summary.Series[measure.Fsync] = &m.fsyncs
+	gone := func(p *pack) bool { return m.plan.Gone(p.peers[0]) }
+	m.summary.Series[measure.Short], m.summary.Series[measure.Paused] = m.short.finish(gone), m.paused.finish(gone)
 	return nil
 }
 

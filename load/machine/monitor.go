@@ -25,6 +25,8 @@ func (m *machine) account(p *pack, proc *process, status worker.Status) {
 		m.summary.Problems[cause] += n - proc.status.Problems[cause]
 	}
 	proc.status = status
+	m.short.note(p, status.Short, m.now(), m.plan.End)
+	m.paused.note(p, status.Paused, m.now(), m.plan.End)
 	// A report covers the time since the one before, so the window is shifted by that much.
 	if now := m.now(); now < 0 || now > m.plan.End+worker.StatusEvery {
 		return

@@ -36,6 +36,9 @@ const (
 	Imported Name = "imported"
 	// Keyed by milliseconds from the start of the load.
 	Fsync Name = "fsync"
+	// Keyed by the millisecond at which a community peer came to have a space without all its copies, or without a majority: until it had none.
+	Short  Name = "short"
+	Paused Name = "paused"
 )
 
 // Cause is why a device has to catch up. The series of a cause are keyed by

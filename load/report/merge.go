@@ -49,6 +49,9 @@ type Report struct {
 	Sent         check.Exposure `json:"exposure_sent_ms"`
 	Spread       Figure         `json:"cascade_spread_ms"`
 	Convergence  Figure         `json:"convergence_ms"`
+	// Short and Paused are how long a community peer had a space without all its copies, or without a majority.
+	Short  Figure `json:"short_of_copies_ms"`
+	Paused Figure `json:"without_majority_ms"`
 
 	Rates   Rates                       `json:"rates"`
 	Roles   map[workload.Role]Resources `json:"roles"`
@@ -151,6 +154,7 @@ func Merge(summaries []Summary) (*Report, error) {
 		Convergence: describe([]measure.Value{measure.Millis(verdict.Converged)}, 0).against(millis(convergenceTarget) + m.finalBacklog()),
 		Saved:       figureOf(m.series[measure.Saved], nil), Delivered: figureOf(m.series[measure.Delivered], nil),
 		Import: figureOf(m.series[measure.Imported], nil), Spread: figureOf(m.series[measure.Spread], nil).against(millis(spreadTarget)),
+		Short: figureOf(m.series[measure.Short], nil), Paused: figureOf(m.series[measure.Paused], nil),
 		Fsync: figureOf(m.series[measure.Fsync], nil), Lag: figureOf(m.series[measure.Lag], nil),
 	}
 	r.Interrupted = figureOf(m.series[measure.Interrupted], nil).Count

@@ -86,6 +86,8 @@ func (r *Report) tables() []table {
 	other.addFigure("cascade in force everywhere in reach", r.Spread)
 	other.addFigure("import", r.Import)
 	other.addFigure("convergence after the load", r.Convergence)
+	other.addFigure("a host has spaces short of a copy", r.Short)
+	other.addFigure("a host has spaces without a majority", r.Paused)
 	other.addFigure("fsync", r.Fsync)
 	other.addFigure("the tool's lag", r.Lag)
 	other.addFigure("round trip between machines", r.Network.RoundTrip)

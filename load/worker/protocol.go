@@ -83,6 +83,8 @@ type Status struct {
 	Unloaded int64
 	// Waiting is one of those documents, if there are any.
 	Waiting *Waiting `json:",omitempty"`
+	// Short and Paused are set while its community peer has a space that lacks a copy, or a majority. Only a workload that replaces hosts looks.
+	Short, Paused bool
 	Counts
 	Memory int64
 	// Problems counts failed operations by their cause.
