@@ -40,6 +40,8 @@ type archiver struct {
 	lastScope, lastShelf uint64
 	// err is set once the archive has failed to give back what it was given.
 	err error
+	// inherited is set if the start found a file.
+	inherited bool
 
 	// news counts the versions that may have become fit to archive since the last round began, and inMemory the items that it left.
 	news, inMemory int
@@ -80,7 +82,7 @@ func (a *archiver) open() (store.Skip, map[authority.SpaceID][]*storedPast, erro
 		cfg.Log.Warn("the index of old versions is being made again", "reason", found.Discarded)
 	}
 	a.lastScope, a.lastShelf, a.untidy = found.LastScope, found.LastShelf, a.file.Purging() || a.file.Unscrubbed()
-	a.owesScrub = a.untidy
+	a.owesScrub, a.inherited = a.untidy, found.Skip != nil
 	bySpace, byNumber := map[authority.SpaceID][]*storedPast{}, map[uint64]*storedPast{}
 	for _, summary := range found.Scopes {
 		p := &storedPast{Scope: summary, blocks: found.Blocks[summary.Number]}

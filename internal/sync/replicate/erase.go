@@ -327,6 +327,7 @@ func (s *space) restoreStage(tag metaTag, ref store.Ref, scope authority.ScopeID
 	case tag == tagEnacted:
 		o.enactedAt = ref
 		o.take(enacted)
+		s.n.archiver.news += len(o.Targets) / ghostsPerItem
 	case o.stage == proposed && len(o.Targets) > 0:
 		o.take(linking)
 	default:

@@ -430,10 +430,7 @@ func (sc *scope) recountSome(docs []*document) {
 
 func (sc *scope) supportAfresh(docs map[*document][]*entry) {
 	for d := range docs {
-		d.heads, d.setAside = nil, len(d.versions)
-		for _, e := range d.versions {
-			e.supported = false
-		}
+		d.dropSupport()
 	}
 	for _, e := range sc.entries {
 		if e.kind == item.Vouch {

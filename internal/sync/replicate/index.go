@@ -261,8 +261,9 @@ func (s *space) insert(st stored) *entry {
 const firstSeq = 1 << 32
 
 func (sc *scope) nextSeq(kind item.Kind) uint64 {
-	if sc.s.n.opening && sc.past != nil && kind.OfKeys() {
-		return uint64(len(sc.keysAndNotes)) + 1
+	if sc.s.n.opening && sc.past != nil && sc.past.resumedAt != 0 && kind.OfKeys() {
+		sc.past.lastKey++
+		return sc.past.lastKey
 	}
 	if sc.seq++; kind.Carried() {
 		sc.recent.add(sc.seq)

@@ -202,6 +202,8 @@ const (
 	// deviceArchiveBatch takes less memory, and more writing. hostArrears is how many batches of history a host takes ahead of its archive.
 	deviceArchiveBatch = 4096
 	hostArrears        = 4
+	// startArrears is how many batches a start reads ahead of its archive.
+	startArrears = 32
 	// recentShare sets how many of a scope's latest items stay in memory, as a fraction of a batch: 32 on a host.
 	recentShare = 256
 	// archivePage is how many records are read under the lock at a time.

@@ -177,12 +177,13 @@ func Open(cfg Config) (*Node, error) {
 		n.slept = cfg.Slept()
 	}
 	n.disk.commitNow, n.events.ready = await.NewBell(), await.NewBell()
-	if err := n.replay(); n.archiver.err != nil && n.archiver.file.Discard() == nil {
+	if err := n.replay(); n.archiver.err != nil && n.archiver.inherited && n.archiver.file.Discard() == nil {
 		return Open(cfg)
 	} else if err = errors.Join(err, n.archiver.err); err != nil {
 		return nil, fmt.Errorf("reading the store: %w", err)
 	}
-	n.now = cfg.Now()
+	n.lock()
+	defer n.unlock()
 	n.Budget.setLimit(cfg.Budget)
 	for _, s := range n.order {
 		s.fresh.Resume(n.now, s.witnessed)
@@ -194,7 +195,9 @@ func Open(cfg Config) (*Node, error) {
 // lock takes the node's lock and reads the clock. Every way in comes through
 // here, so a process that was suspended notices before it answers anything.
 func (n *Node) lock() {
-	n.mu.Lock()
+	if n.mu.Lock(); n.opening { // However long a start takes, all that it reads dates from its beginning.
+		return
+	}
 	before := n.now
 	n.now = n.cfg.Now()
 	// The monotonic clock stops while a laptop sleeps, and the wall clock does not.

@@ -84,9 +84,9 @@ type scopePast struct {
 	// left counts the archived entries that are still in the scope's list, and lastLeft is the highest seq among them.
 	left     int
 	lastLeft uint64
-	// resumedAt is the last seq from before this process.
-	resumedAt uint64
-	reports   *shelf
+	// resumedAt is the last seq from before this process, and lastKey the last that its start gave to a key or a note.
+	resumedAt, lastKey uint64
+	reports            *shelf
 	// entombed is set once any order has been archived.
 	entombed bool
 	// nextBare is where the search for missing blobs goes on.

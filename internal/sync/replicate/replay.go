@@ -145,17 +145,15 @@ func (n *Node) replay() error {
 		if !r.Done() {
 			return fmt.Errorf("entry %d, of type %d, is not one that this version wrote: upgrade harborline", ref, tag)
 		}
-		return nil
+		n.archiver.keepUp()
+		return n.archiver.err
 	})
 	if err != nil {
 		return err
 	}
 	for _, s := range n.order {
 		for _, sc := range s.scopes {
-			if sc.past != nil {
-				slices.SortFunc(sc.entries, bySeq)
-				slices.SortFunc(sc.keysAndNotes, bySeq)
-			}
+			sc.sortBySeq()
 		}
 		for _, apply := range found[s].deferred {
 			apply()

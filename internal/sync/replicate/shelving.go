@@ -49,7 +49,7 @@ func (d *document) rest(perItem time.Duration) {
 func (e *entry) mayLeaveMemory() bool {
 	sc := e.scope
 	needsReceipt := e.own() && e.kind != item.Erased && !e.replicated()
-	return !e.archived && !e.damaged && !needsReceipt && sc.held && !sc.staleSupport && !sc.main.digest.Crowded(e.rank)
+	return !e.archived && !e.damaged && !needsReceipt && (sc.held || sc.s.n.opening) && !sc.staleSupport && !sc.main.digest.Crowded(e.rank)
 }
 
 // group returns an item, in order with those that must go with it, if they can be archived once the chosen ones are.

@@ -120,6 +120,13 @@ func (d *document) support(version *entry) bool {
 	return true
 }
 
+func (d *document) dropSupport() {
+	d.heads, d.setAside = nil, len(d.versions)
+	for _, e := range d.versions {
+		e.supported = false
+	}
+}
+
 // byCurrency puts the longest history first, so that writing on the current
 // version stays current, and settles ties the same way everywhere.
 func byCurrency(a, b *entry) int {
@@ -153,10 +160,8 @@ func (d *document) announceChange() {
 func (sc *scope) recount() [][]*entry {
 	former := make([][]*entry, len(sc.documents))
 	for i, d := range sc.documents {
-		former[i], d.heads, d.setAside = d.heads, nil, len(d.versions)
-		for _, e := range d.versions {
-			e.supported = false
-		}
+		former[i] = d.heads
+		d.dropSupport()
 	}
 	for _, e := range sc.entries {
 		e.giveSupport()
