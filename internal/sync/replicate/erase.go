@@ -65,7 +65,7 @@ func (er *Eraser) MayErase(stamp item.Stamp, asked item.Order) error {
 	case !o.signerLive() || o.doc == nil && len(asked.Targets) > 0:
 		return ErrForbidden
 	case len(asked.Targets) == 0:
-		if o.doc != nil || asked.Extent == item.WholeScope && !sc.archivesOnlyContent() {
+		if o.doc != nil {
 			n.recallInPages(allContent, o.documents())
 		}
 		return nil

@@ -128,11 +128,6 @@ func (x *erasures) index(e *entry, it *item.Item) {
 	x.retry.start(sc.s, 0)
 }
 
-// gathersScope reports whether documents are being recalled for an order on them all.
-func (x *erasures) gathersScope() bool {
-	return slices.ContainsFunc(x.open, func(o *order) bool { return o.doc == nil && o.reach != noReach })
-}
-
 // signerHas reports whether an item's signer had a level in the past of some heads.
 func (e *entry) signerHas(level authority.Level, heads []authority.RecordID) bool {
 	return e.scope.s.graph.Entitled(e.signer.device, e.scope.id, level, e.signer.grants, heads)
@@ -284,7 +279,7 @@ func (o *order) advance() {
 	if o.stage < enacted && o.Extent != item.Missing {
 		switch wanted := o.entry.own() && o.signerLive() && (o.byAdmin() || o.harmless()) && !o.passedOver(); {
 		case o.inForce():
-			if o.gatherScope() && o.mark(tagEnacted) {
+			if o.mark(tagEnacted) {
 				o.take(enacted)
 				o.condemn()
 			}
@@ -324,9 +319,6 @@ func (o *order) take(to stage) {
 	}
 	switch o.took = sc.s.n.now; o.Extent {
 	case item.WholeScope:
-		if !sc.archivesOnlyContent() {
-			sc.recall(sc.documents)
-		}
 		sc.erasures.whole = append(sc.erasures.whole, o)
 	case item.WholeDocument:
 		o.doc.whole = append(o.doc.whole, o)
@@ -439,15 +431,15 @@ func (o *order) destroy() {
 		return
 	}
 	sc.s.previews.removeErased(o)
-	var unindexed []store.Ref
+	var rest []store.Ref
 	whole := o.doc == nil && o.reaches(sc.s.n.self)
 	if whole {
-		unindexed = sc.destroyUnindexed()
+		rest = sc.destroyRest()
 	}
 	job := sc.release(AuditDestroyed, func(e *entry) bool {
 		return slices.Contains(e.doc.ordersOn(e.id), o) && o.reaches(e.signer.device)
 	})
-	if job.refs, job.lost = append(job.refs, unindexed...), whole; whole { // It is done once the archive has given up the last of them.
+	if job.refs, job.lost = append(job.refs, rest...), whole; whole { // It is done once the archive has given up the last of them.
 		slices.Sort(job.refs)
 	}
 	if o.Extent == item.Thinned && len(job.refs) > 0 {

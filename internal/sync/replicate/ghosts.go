@@ -86,7 +86,7 @@ func (d *document) condemns(id item.ID, author identity.DeviceID) bool {
 // condemns reports whether an item, which need not be held, has been erased.
 func (sc *scope) condemns(it *item.Item) bool {
 	if !it.Kind.OfDocument() || !sc.hasOrders() {
-		return false
+		return sc.condemned() && sc.erasures.isOfThinning(it)
 	}
 	return cmp.Or(sc.s.documents[it.Resource], &document{scope: sc}).condemns(it.ID, it.Author)
 }

@@ -1,6 +1,9 @@
 package replicate
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A start that finds much history outside the archive, as after an upgrade, archives it while it reads the store.
 // The graph comes last, so every author counts as live. That leaves an archive like one from before a cut or
@@ -8,7 +11,7 @@ import "slices"
 
 // keepUp follows each entry that a start reads.
 func (a *archiver) keepUp() {
-	if a.file == nil || a.news < startArrears*a.batch || !a.mayGoOn() {
+	if a.file == nil || a.news < startArrears*cmp.Or(a.node.cfg.ArchiveBatch, a.fullBatch()) || !a.mayGoOn() {
 		return
 	}
 	n := a.node

@@ -224,7 +224,7 @@ func (d *document) extentOf(targets ...item.ID) reach {
 // survey works out a new order's reach. A start need not, if the document was archived with the order carried out.
 func (o *order) survey() {
 	switch d := o.doc; {
-	case d == nil: // Any writer can sign one, so it waits until it is in force.
+	case d == nil: // It needs nothing of what it destroys.
 		o.reach = noReach
 	case len(o.Targets) == 0:
 		o.reach = allContent
@@ -279,14 +279,6 @@ func (o *order) gather() bool {
 		}
 	}
 	return o.reach == noReach
-}
-
-// gatherScope is gather for an order that has come into force, and may be for a whole scope.
-func (o *order) gatherScope() bool {
-	if o.doc == nil && !o.entry.scope.archivesOnlyContent() {
-		o.reach = allContent
-	}
-	return o.gather()
 }
 
 // recallFor brings back what an order would reach, and lets others have the lock after each page. It is called with the lock held.

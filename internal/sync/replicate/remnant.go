@@ -239,6 +239,9 @@ func (rs *remnants) refusesErased(m *protocol.Item) bool {
 	if !sc.condemns(m.Item) {
 		return false
 	}
+	if m.Item.Kind == item.Erased { // It may have come before an order that it names.
+		c.compare.book(sc.main, retryEvery)
+	}
 	g := c.space.graph
 	d := cmp.Or(c.space.documents[m.Item.Resource], &document{scope: sc})
 	if c.host || len(g.Hosts()) == 0 && g.DeviceLevel(c.link.peer, sc.id) == authority.Admin {

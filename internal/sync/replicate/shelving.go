@@ -37,7 +37,7 @@ func (c *choice) isQuiet(d *document) bool {
 // quiet reports whether erasures have nothing left to do in the document.
 func (d *document) quiet() bool {
 	unfinished := func(o *order) bool { return o.stage != destroyed }
-	return len(d.scope.erasures.whole) == 0 && !d.scope.erasures.gathersScope() && !slices.ContainsFunc(d.orders, unfinished) && len(d.doubted()) == 0
+	return len(d.scope.erasures.whole) == 0 && !slices.ContainsFunc(d.orders, unfinished) && len(d.doubted()) == 0
 }
 
 // rest keeps the document's versions in memory for a while, since an erasure may be about to want them.
@@ -207,7 +207,8 @@ func (e *entry) archive(r *archive.Record) {
 	delete(s.items, e.id)
 	switch e.kind {
 	case item.Erasure:
-		sc.erasures.orders[e.id].entomb()
+		sc.erasures.orders[e.id].forget()
+		sc.past.entombed = true
 	case item.Erased:
 		sc.erasures.forgetReport(e)
 	default:

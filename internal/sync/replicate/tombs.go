@@ -102,17 +102,21 @@ func (d *document) exhume(e *entry, r *archive.Record) {
 	}
 }
 
-// entomb lets go of an order that now has a record.
-func (o *order) entomb() {
+// forget lets go of a thinning that is being archived or destroyed, and of the ghosts that only it has.
+func (o *order) forget() {
 	d, sc := o.doc, o.entry.scope
 	for _, t := range o.Targets {
-		delete(d.ghosts, t.ID)
+		if g := d.ghosts[t.ID]; g != nil {
+			if g.by = remove(slices.Clone(g.by), o); len(g.by) == 0 && g.held == nil {
+				delete(d.ghosts, t.ID)
+			}
+		}
 	}
 	if len(d.ghosts) == 0 {
 		d.ghosts = nil
 	}
 	delete(sc.erasures.orders, o.entry.id)
-	d.orders, sc.erasures.open, sc.past.entombed = remove(d.orders, o), remove(sc.erasures.open, o), true
+	d.orders, sc.erasures.open = remove(d.orders, o), remove(sc.erasures.open, o)
 }
 
 // freed estimates how many items may be archived now that the order is closed.
