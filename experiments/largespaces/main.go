@@ -23,14 +23,15 @@ var patience = flag.Duration("patience", 10*time.Minute, "how long to wait for a
 
 // measurements take their size in the unit that is given here.
 var measurements = map[string]func(n *network, size int){
-	"slow":   slowJoin,  // MB
-	"cold":   coldSync,  // MB
-	"phone":  phone,     // MB, with a budget of a quarter
-	"join":   join,      // versions of 1,000 documents
-	"cut":    cut,       // documents of two versions
-	"log":    firstPage, // versions of one document
-	"groups": groups,
-	"grants": grants,
+	"slow":    slowJoin,  // MB
+	"cold":    coldSync,  // MB
+	"phone":   phone,     // MB, with a budget of a quarter
+	"join":    join,      // versions of 1,000 documents
+	"cut":     cut,       // documents of two versions
+	"log":     firstPage, // versions of one document
+	"groups":  groups,
+	"grants":  grants,
+	"records": records,
 }
 
 func must[T any](v T, err error) T {
