@@ -13,12 +13,15 @@ import (
 const removals = 300
 
 // newRoomOfOldKeys has a name and a document from before many removals, a document with a version under every tenth key, and one from after.
-func newRoomOfOldKeys(t *testing.T) (*world, *oldRoom) {
+func newRoomOfOldKeys(t *testing.T, before ...func(*oldRoom)) (*world, *oldRoom) {
 	t.Helper()
 	w, n := newNewsroom(t, 1)
 	a := &oldRoom{newsroom: n, newcomer: w.person("newcomer"), latest: map[string]*write{}}
 	a.setNote("name")
 	a.rewrite(a.owner, "first")
+	for _, do := range before {
+		do(a)
+	}
 	guest := w.person("guest")
 	guest.crash()
 	for i := range removals {
@@ -62,6 +65,11 @@ func (a *oldRoom) admitAmongOldKeys() {
 		a.setNote("placement")
 		a.rewrite(a.owner, "last")
 	}
+	a.readsAmongOldKeys()
+}
+
+func (a *oldRoom) readsAmongOldKeys() {
+	a.w.t.Helper()
 	a.w.run(10 * time.Minute)
 	a.w.net.split(a.newcomer, a.hosts[0])
 	a.hosts[0].uplink.rate, a.newcomer.uplink.delay = mbit(1), 50*time.Millisecond
@@ -118,5 +126,27 @@ func TestANewcomerWritesAndRestartsAmongOldKeys(t *testing.T) {
 		edit, _ = a.tryWrite(a.newcomer, a.root, "throughout", 600)
 		return edit != nil
 	})
+	a.mustHaveAllKeys()
+}
+
+func TestADeviceThatReturnsReadsBeforeTheKeysThatItMissedCome(t *testing.T) {
+	_, a := newRoomOfOldKeys(t, func(a *oldRoom) {
+		a.w.must(a.grant(a.owner, a.newcomer, a.root, authority.Write))
+		a.converge(10 * time.Second)
+		a.newcomer.node.Commit()
+		a.newcomer.crash()
+		passer := a.w.person("passer")
+		passer.crash()
+		for _, topic := range []string{"retention", "placement"} { // Each is under a key that it missed.
+			a.w.must(a.grant(a.owner, passer, a.root, authority.Read))
+			a.w.must(a.remove(a.owner, passer, a.root))
+			a.setNote(topic)
+			a.rewrite(a.owner, topic)
+		}
+	})
+	a.readsAmongOldKeys()
+	if !a.hasNote("retention") || !a.hasNote("placement") {
+		t.Error("it lacks a note that is current")
+	}
 	a.mustHaveAllKeys()
 }

@@ -11,6 +11,7 @@ import (
 
 // Every removal makes an epoch, so in an old scope most of them open only history. A newcomer is therefore
 // also given the epochs that are in use, and its envelope for the latest names those. A host sends the rest last.
+// For readers who return after many removals, an admin that makes an epoch now and then names them in an envelope to itself.
 
 // TimesTopic begins the topics of notes that say when access changed. A newcomer can do without them at first.
 const TimesTopic = "times/"
@@ -23,6 +24,23 @@ const (
 	maxSurveyed = 4096
 	fewDevices  = 16
 )
+
+// nameEpochsInUse does so for one epoch in manyEpochs. In a large scope the epochs are small, and a reader may have no envelope for an earlier one.
+func (s *scope) nameEpochsInUse(latest *tip) error {
+	due, me := false, s.v.me
+	s.withKeys(func(k *keyring) { due = len(k.epochs)%manyEpochs == 0 && latest.maker == me })
+	if !due || !s.isAdmin(me) || len(s.readers()) > maxInlineReaders || s.sentBefore(latest.id, me) {
+		return nil
+	}
+	var named []item.ID
+	for _, t := range s.epochsInUse() {
+		named = append(named, t.id)
+	}
+	if len(named) == 0 {
+		return nil
+	}
+	return s.sendEnvelope(latest, named, me, false)
+}
 
 // epochsInUse returns those of the documents' heads and of the latest notes, but for the tips.
 // It returns none if they are not known, or if singling them out would save a newcomer little.

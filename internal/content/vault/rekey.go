@@ -16,7 +16,11 @@ func (v *Vault) Rekey(space authority.SpaceID) error {
 	scopes, err := v.privateScopes(space)
 	for _, s := range scopes {
 		if len(s.tips()) > 0 {
-			if _, failed := s.writeKey(nil); !errors.Is(failed, ErrForbidden) {
+			t, failed := s.writeKey(nil)
+			if failed == nil {
+				failed = s.nameEpochsInUse(t)
+			}
+			if !errors.Is(failed, ErrForbidden) {
 				err = errors.Join(err, failed)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 // An envelope for a newcomer can name the earlier epochs that are in use. The others that its epoch leads to,
 // and the notes under those, are history. A preview sends them after its list, so the first read does not wait for them.
+// A device that returns can open any epoch that it missed, so it goes by the envelope that an epoch's maker wrote for itself.
 
 // keyLinks is how a scope's keys and notes refer to epochs.
 type keyLinks struct {
@@ -26,7 +27,7 @@ func (x *keyLinks) add(e *entry, it *item.Item) {
 }
 
 // oldEpochs returns the epochs that are history to a device, each before those that it seals.
-func (sc *scope) oldEpochs(device identity.DeviceID) (old []*entry) {
+func (sc *scope) oldEpochs(device identity.DeviceID, returns bool) (old []*entry) {
 	s, named := sc.s, sc.keyLinks.named
 	believed := func(envelope *entry) bool {
 		author := envelope.signer.device
@@ -39,6 +40,9 @@ func (sc *scope) oldEpochs(device identity.DeviceID) (old []*entry) {
 			continue
 		}
 		envelopes := s.envelopes[address{e, device}]
+		if returns {
+			envelopes = slices.Concat(envelopes, s.envelopes[address{e, e.signer.device}])
+		}
 		if i := slices.IndexFunc(envelopes, believed); i >= 0 {
 			inUse, queue = named[envelopes[i]], []*entry{e}
 			break
@@ -61,10 +65,18 @@ type oldKeys struct {
 	// unsent is in the order in which the device can open them.
 	unsent []*entry
 	all    map[item.ID]bool
+	// returns is set if the device had the scope's first epoch when the preview began.
+	returns bool
 }
 
-func (sc *scope) oldKeysOf(device identity.DeviceID) oldKeys {
-	k := oldKeys{unsent: sc.oldEpochs(device)}
+func (f *shortfall) oldKeysOf(device identity.DeviceID) (k oldKeys) {
+	sc := f.set.scope
+	if f.preview != nil {
+		k.returns = f.preview.old.returns
+	} else if i := slices.IndexFunc(sc.keysAndNotes, func(e *entry) bool { return e.kind == item.Epoch }); i >= 0 {
+		k.returns = !f.owes(sc.keysAndNotes[i])
+	}
+	k.unsent = sc.oldEpochs(device, k.returns)
 	for _, e := range k.unsent {
 		put(&k.all, e.id, true)
 	}

@@ -71,7 +71,7 @@ func (b *backlog) worthPreviewing(f *shortfall) bool {
 		return false
 	}
 	var all, heads int
-	old := sc.oldKeysOf(c.link.peer)
+	old := f.oldKeysOf(c.link.peer)
 	for _, e := range f.sorted {
 		if e.doc == nil && !e.thins() && !old.has(e) {
 			continue
@@ -100,7 +100,7 @@ func (b *backlog) preview(f *shortfall) {
 			}
 		}
 	}
-	f.preview, f.large = &previewer{channel: b.channel, lacks: f, old: f.set.scope.oldKeysOf(b.channel.link.peer), owedSince: b.channel.link.n.now}, true
+	f.preview, f.large = &previewer{channel: b.channel, lacks: f, old: f.oldKeysOf(b.channel.link.peer), owedSince: b.channel.link.n.now}, true
 	f.preview.takeOverHints()
 }
 
@@ -119,7 +119,7 @@ func (p *previewer) takeOverHints() {
 // inherit follows a comparison that ended while the preview was under way, and may have found more keys missing.
 func (p *previewer) inherit(f *shortfall) {
 	p.lacks, f.preview, f.large = f, p, true
-	p.stage, p.nextKey, p.old = sendingKeys, 0, f.set.scope.oldKeysOf(p.channel.link.peer)
+	p.stage, p.nextKey, p.old = sendingKeys, 0, f.oldKeysOf(p.channel.link.peer)
 	p.takeOverHints()
 }
 
