@@ -8,6 +8,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
 	"harborline/tools/crashfs"
 )
@@ -206,6 +207,27 @@ func TestALateEditGainsNothingFromTheOnlyHostsClockBeingSetAheadAndPutBack(t *te
 	if !late.setAsideOn(n.owner) {
 		t.Error("it is not set aside")
 	}
+}
+
+func TestAWriteSavedOnANewHostCountsOnceThatHostIsConfirmed(t *testing.T) {
+	w, n := newBureau(t, 3)
+	w.net.withhold = func(from *end, frame []byte) bool {
+		_, ok := decoded[*protocol.Checked](frame)
+		return ok && from.other.owner.community
+	}
+	w.must(n.grant(n.owner, n.spare[0], n.root, authority.Hold))
+	w.run(30 * time.Second)
+	w.net.split(n.spare[0], n.ada)
+	w.run(20 * time.Second)
+	work := n.edit()
+	w.run(5 * time.Second)
+	n.cut(n.ada)
+	n.spare[0].crash()
+	w.net.heal()
+	w.run(30 * time.Second)
+	n.ada.crash()
+	w.net.withhold = nil
+	w.within(2*time.Minute, "it is the document", func() bool { return work.currentOn(n.owner) })
 }
 
 func TestTheLastWriteOfSomeoneWhoLeavesStays(t *testing.T) {

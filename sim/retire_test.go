@@ -263,3 +263,19 @@ func TestAHostThatLostItsDiskHasNoVoteOnItsDismissal(t *testing.T) {
 	away.restart()
 	w.within(time.Minute, "the dismissal is confirmed", confirmed)
 }
+
+func TestAWipedSeniorOfTwoHostsCanBeDismissed(t *testing.T) {
+	w, n := newNewsroom(t, 2)
+	g := n.owner.graphs[n.id]
+	wiped := w.byID[g.Senior(g.Hosts())]
+	wiped.crash()
+	w.must(n.remove(n.owner, wiped, n.root))
+	w.run(time.Second)
+	wiped.replaceDisk(crashfs.New(1))
+	w.within(2*time.Minute, "the dismissal is confirmed", func() bool {
+		defer n.owner.settle()
+		st, _ := n.owner.node.SpaceStatus(n.id)
+		return len(st.Pending) == 0
+	})
+	n.converge(time.Minute)
+}

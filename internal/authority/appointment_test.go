@@ -207,6 +207,47 @@ func TestOneHostCannotUndoWhatItApproved(t *testing.T) {
 	equal(t, "the hosts may not choose a again", slices.Contains(c.g.Unwelcome(), dev("a").ID()), true)
 }
 
+func TestWhatMakesARecordByTheHostsLate(t *testing.T) {
+	setPolicy := func(p Policy) func(council) {
+		return func(c council) { c.add(must(c.g.SetPolicy(dev("olga"), p))) }
+	}
+	for name, step := range map[string]struct {
+		do                     func(council)
+		appointment, dismissal bool
+	}{
+		"an approver resigns":  {func(c council) { c.revoke("a", "a") }, true, true},
+		"another host resigns": {func(c council) { c.revoke("c", "c") }, false, false},
+		"an approver's device is retired": {func(c council) {
+			c.add(must(Draft{Kind: KindRetire, Space: c.g.Space(), Seen: c.g.Heads(), Chain: dev("b").Chain()}.Sign(dev("b"))))
+		}, true, true},
+		"the policy is withdrawn":      {setPolicy(Policy{}), true, true},
+		"it lets no first host be cut": {setPolicy(Policy{Hosts: 3}), false, true},
+	} {
+		c := newCouncil(t)
+		adding, dismissing := c.fork(), c.fork()
+		appointment, dismissal := adding.elect("x", false, "a", "b"), dismissing.dismiss("c", "a", "b").ID()
+		step.do(c)
+		from := c.g.Len()
+		c.merge(adding)
+		c.merge(dismissing)
+		for _, late := range [][]RecordID{c.g.LateSince(0), c.g.LateSince(from)} {
+			equal(t, name+": the appointment is late", slices.Contains(late, appointment), step.appointment)
+			equal(t, name+": the dismissal is late", slices.Contains(late, dismissal), step.dismissal)
+		}
+		equal(t, name+": it needs a review", c.g.Disputed(dismissal), false)
+	}
+}
+
+func TestAVoidAppointmentIsDeadAndItsHolderIsToldSo(t *testing.T) {
+	c := newCouncil(t)
+	x := c.elect("x", false, "a", "b")
+	c.elect("y", false, "a", "b", "x")
+	c.g = must(c.g.Revised(func(id RecordID) bool { return id == x }, nil))
+	equal(t, "x", c.g.Membership(dev("x").ID()), Former)
+	sameIDs(t, "its removal", c.g.Removal(dev("x").ID()), []RecordID{x})
+	equal(t, "y, whom most of the others approved", c.g.IsHost(dev("y").ID()), true)
+}
+
 func TestAMotionMustKnowOfEveryChangeOfHosts(t *testing.T) {
 	c := newCouncil(t)
 	m := must(c.g.MoveGrant(dev("a"), who("d"), true))

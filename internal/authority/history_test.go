@@ -284,12 +284,13 @@ func (h history) compare(t failer, g *Graph) {
 		if now.member(id) {
 			members = append(members, id)
 		}
-		if now.has(id, func(r *Record) bool { return r.Level() == Hold && !r.Relay() }) {
+		if now.has(id, makesHost) {
 			hosts = append(hosts, id)
 		}
 	}
 	sameIDs(t, "Members", g.Members(), members)
 	sameIDs(t, "Hosts", g.Hosts(), hosts)
+	equal(t, "Policy", g.Policy().Hosts, h.n.policy().Hosts)
 	for _, scope := range g.Scopes() {
 		var got []identity.DeviceID
 		for _, chain := range g.Readers(scope) {

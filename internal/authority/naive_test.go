@@ -131,7 +131,7 @@ func (n *naive) unseats(succession, grant *Record) bool {
 	leavesOut := func(p identity.PersonID) bool { return !slices.Contains(succession.Owners(), p) }
 	dropped := leavesOut(grant.Person()) &&
 		slices.ContainsFunc(succession.Follows(), func(id RecordID) bool { return slices.Contains(n.records[id].Owners(), grant.Person()) })
-	unseen := grant.Via() == none && leavesOut(n.author(grant)) && n.past(succession)[grant.ID()] == nil
+	unseen := grant.Via() == none && !grant.ByHosts() && leavesOut(n.author(grant)) && n.past(succession)[grant.ID()] == nil
 	return (dropped || unseen) && !n.knows(grant, succession)
 }
 
@@ -250,7 +250,7 @@ func union(a, b recordSet) recordSet {
 	return both
 }
 
-// Rules 4, 5, 7 and 13.
+// Rules 4, 5, 7, 13 and 16.
 func (n *naive) touches(cut, grant *Record) bool {
 	key := [2]RecordID{cut.ID(), grant.ID()}
 	touches, known := n.touched[key]
@@ -259,7 +259,7 @@ func (n *naive) touches(cut, grant *Record) bool {
 	}
 	switch cut.Kind() {
 	case KindRevoke:
-		touches = cut.Target() == grant.ID() && !n.fenced(cut, grant)
+		touches = cut.Target() == grant.ID() && !n.unfounded(cut) && !n.fenced(cut, grant)
 	case KindRemove:
 		touches = cut.Person() == grant.Person() && n.within(grant.Scope(), cut.Scope()) && n.mayCut(cut, grant) &&
 			!slices.Contains(grant.Overrides(), cut.ID()) && (!grant.OverridesPast() || n.past(grant)[cut.ID()] == nil) && !n.fenced(cut, grant)
@@ -267,9 +267,10 @@ func (n *naive) touches(cut, grant *Record) bool {
 		touches = n.unseats(cut, grant)
 	case KindRetire:
 		relayed := cut.Signer() == identity.DeviceID{}
-		touches = n.records[grant.DeviceRecord()].Chain().Contains(cut.Chain().Device()) &&
+		touches = !grant.ByHosts() && n.records[grant.DeviceRecord()].Chain().Contains(cut.Chain().Device()) &&
 			!slices.Contains(cut.Keep(), grant.ID()) && (!relayed || n.past(grant)[cut.ID()] != nil)
 	}
+	touches = touches || n.undermines(cut, grant)
 	n.touched[key] = touches
 	return touches
 }
@@ -287,7 +288,7 @@ func (n *naive) kills(cut, grant *Record) bool {
 }
 
 func (n *naive) dead(grant *Record, cuts recordSet) bool {
-	return cuts.any(func(r *Record) bool { return r.IsCut() && n.kills(r, grant) })
+	return cuts[grant.ID()] != nil && n.unfounded(grant) || cuts.any(func(r *Record) bool { return r.IsCut() && n.kills(r, grant) })
 }
 
 // Rule 7.

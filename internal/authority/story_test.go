@@ -141,6 +141,14 @@ func (s *story) write(line, label, signerName, verb string, args []string) {
 			d.Approvals[i] = proposal.Approve(recovery(s.names().Person(approval.By)))
 		}
 	}
+	if len(d.HostApprovals) > 0 {
+		motion := d
+		motion.HostApprovals = nil
+		id := must(IDOf(motion.Encode(signer)))
+		for i, approval := range d.HostApprovals {
+			d.HostApprovals[i].Signature = dev(s.deviceName(approval.By)).Sign(hostingDomain, id[:])
+		}
+	}
 	raw := d.Encode(signer)
 	r, err := Parse(raw)
 	if err == nil {
@@ -176,6 +184,9 @@ func (s *story) fill(d *Draft, label, verb string, args []string) []string {
 		d.Kind, d.Scope, d.Nonce = KindGroup, s.scope(args[0]), seed(label)
 	case "grant":
 		level, canShare := strings.CutSuffix(args[1], "+")
+		if d.Learner = level == "learner"; d.Learner {
+			level = "hold"
+		}
 		d.Kind, d.Level, d.CanShare, d.Scope = KindGrant, must(ParseLevel(level)), canShare, s.scope(args[2])
 		if group, ok := strings.CutPrefix(args[0], "@"); ok {
 			d.Target = s.id(group)
@@ -192,6 +203,8 @@ func (s *story) fill(d *Draft, label, verb string, args []string) []string {
 		d.Kind, d.Chain = KindRetire, s.device(args[0]).Chain()
 	case "enrol":
 		d.Kind, d.Chain = KindDevice, s.device(args[0]).Chain()
+	case "policy":
+		d.Kind, d.Policy.Hosts = KindPolicy, must(strconv.Atoi(args[0]))
 	case "succeed":
 		d.Kind, d.Owners = KindSuccession, s.crowd(args[0])
 	default:
@@ -218,6 +231,12 @@ func (s *story) option(d *Draft, name, value, subject string) {
 		for _, person := range s.crowd(value) {
 			d.Approvals = append(d.Approvals, Approval{By: person})
 		}
+	case "replace":
+		d.Policy.Replaceable = s.list(value)
+	case "hosts":
+		for name := range strings.SplitSeq(value, ",") {
+			d.HostApprovals = append(d.HostApprovals, HostApproval{By: s.device(name).ID()})
+		}
 	case "trustees":
 		need, names, _ := strings.Cut(value, ":")
 		d.Trustees = Quorum{s.crowd(names), must(strconv.Atoi(need))}
@@ -236,6 +255,10 @@ func (s *story) expect(line string, words []string) {
 		ok = !slices.ContainsFunc(rest, func(label string) bool { return s.g.Live(s.id(label)) != (verb == "live") })
 	case "member", "former", "stranger":
 		ok = !slices.ContainsFunc(rest, func(name string) bool { return s.g.Membership(s.device(name).ID()).String() != verb })
+	case "hosts":
+		ok = len(s.g.Hosts()) == len(rest) && !slices.ContainsFunc(rest, func(name string) bool { return !s.g.IsHost(dev(name).ID()) })
+	case "policy":
+		ok = strconv.Itoa(s.g.Policy().Hosts) == rest[0]
 	case "removal":
 		ok = slices.Equal(s.g.Removal(dev(rest[0]).ID()), unpack[RecordID](pack(s.list(rest[1]))))
 	case "clean", "unclean":
@@ -255,6 +278,10 @@ func (s *story) names() Names {
 		},
 		Scope: func(id ScopeID) string { return s.label(RecordID(id)) },
 	}
+}
+
+func (s *story) deviceName(id identity.DeviceID) string {
+	return nameWhere(s.devices, func(name string) bool { return dev(name).ID() == id })
 }
 
 func (s *story) label(id RecordID) string {

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"maps"
 	"os"
+	"slices"
 	"testing"
 
 	"harborline/internal/base/codec"
@@ -26,7 +28,14 @@ type vector struct {
 	Live     map[RecordID]bool                       `json:"live"`
 	People   map[identity.PersonID]map[ScopeID]Level `json:"people"`
 	Devices  map[identity.DeviceID]deviceAnswers     `json:"devices"`
+	Hosting  *hostingAnswers                         `json:"hosting,omitempty"`
 	Names    map[string]string                       `json:"names"`
+}
+
+// hostingAnswers are given for the cases of rule set 3.
+type hostingAnswers struct {
+	Need  int                 `json:"need"`
+	Hosts []identity.DeviceID `json:"hosts"`
 }
 
 type deviceAnswers struct {
@@ -60,6 +69,10 @@ func vectorOf(name string, s *story) vector {
 	for name := range s.devices {
 		id := dev(name).ID()
 		v.Devices[id], v.Names[id.String()] = deviceAnswers{n.membership(id).String(), n.now().deviceLevels(id)}, "device "+name
+	}
+	if len(n.records.ofKind(KindPolicy)) > 0 {
+		hosts := slices.DeleteFunc(slices.Collect(maps.Keys(v.Devices)), func(id identity.DeviceID) bool { return !n.now().has(id, makesHost) })
+		v.Hosting = &hostingAnswers{n.policy().Hosts, codec.SortIDs(hosts)}
 	}
 	return v
 }
@@ -110,6 +123,10 @@ func (v vector) load(t *testing.T) *Graph {
 
 func (v vector) check(t *testing.T, g *Graph) {
 	sameIDs(t, "Heads", g.Heads(), v.Heads)
+	if v.Hosting != nil {
+		equal(t, "the policy's need", g.Policy().Hosts, v.Hosting.Need)
+		sameIDs(t, "Hosts", g.Hosts(), v.Hosting.Hosts)
+	}
 	for id, want := range v.Live {
 		equal(t, "Live of "+v.Names[id.String()], g.Live(id), want)
 	}
