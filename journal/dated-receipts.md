@@ -58,8 +58,14 @@ The 329 seeds below were too few. In 1,000 seeds of every schedule, 11 set a sav
 - I tried letting a dismissed host's vote, which seems earlier only by its face, be ignored. A seed with a wrong date then let a late edit count. It still holds a verdict up.
 - I tried excusing a second comparison that disagrees by no more than drift. The model at once found a late write that it let through.
 - A dismissed host's clock cannot be compared again, so its vote could never be ordered, and that kept a new host's vote from counting (seeds 1150 and 1241).
-  It no longer does if the date's own reading puts it clearly later. The price: a late edit can count if one voter lost its disk, and the other's clock gained unseen and it was then dismissed.
+  For a while it did not if the date's own reading put it clearly later. That let a late edit count if one voter had lost its disk, and the other's clock had gained unseen.
+  The two histories look the same, so the write goes to review again. The check had been wrong to call a new host's first vote sure.
 - The rest cannot be known, and the check had not said so: most voters gone, a clock set and set back, the date lost at both ends. `sim/knowable_test.go` now works that out from what really happened.
+
+- The only host's clock, set ahead for one run and then put back, made a late edit early, and no comparison could see it. Votes and readings now name their run, for 4 bytes each.
+- The check asked only about a write's first saver, so it excused a write that every host had held for minutes. It now asks each host that had it, and the remover, and knows that a lease needs no clock.
+  On 150 seeds with removals and a wrong clock it excused 416 of 697 saved writes before, and 186 of 702 after. It at once found a receipt that was dropped because its signer's appointment was still pending.
+  Few excused writes are really set aside: 57 of 5,255 saved writes, in 200 seeds of most schedules. In a smaller sample, most had a saver that was dismissed or removed.
 
 Not built: the remover could date the cut, as a saver dates a write. That would order the two without any vote, and so survive the dismissal of every voter.
 
@@ -80,4 +86,6 @@ At 500 a second that machine's noise hid everything.
 ## Left open
 
 A colleague who builds on a late edit while both are cut off makes it part of their own version. So does an admin who removes its author a second time while it is on their screen.
+That is also so if the colleague's device only merged it, unattended. Two remedies were weighed and not built. Merging only under a later lease stops folders from converging while the hosts are out of reach.
+Marking a merge so that it lends its parents no support would be right, but changes how every peer, the archive and previews work out the current version.
 A host that has been dismissed is not believed, though it is probably honest: it could sign any date.

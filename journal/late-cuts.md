@@ -63,6 +63,26 @@ No message can stop a device that is cut off and believes that the space has no 
 in a drawer hold up every removal. But such a device serves only those whom it knows, so it matters only when the cut ends something older than the hosts. A new space
 appoints its hosts before it enrols anyone, and never waits.
 
-## Left as it is
+## Hosts that resigned
 
-A late horizon counts. An honest peer may have relied on it when it let someone in without history, so making it void could open old keys.
+Hosts that had once been a majority could sign an appointment with an old past, after they had resigned or the policy had been withdrawn.
+
+| Option | Why not, or why |
+|---|---|
+| A resignation ends what it has not seen | One host could undo all that it had approved |
+| The other hosts countersign each resignation | It needs a policy and two hosts, and leaves a gap until they do |
+| **The appointment is late, and the votes decide** | No new message. Its holder may be honest, so it becomes a former member and is told |
+
+Former hosts could sign both an old resignation and the votes of their own time, and so void their successors. So only the present hosts judge by a withdrawal.
+An undecided appointment holds up only its own holder. Otherwise a device that was away could never confirm the hosts that are to judge it.
+
+## A first copy from a thief
+
+I had guessed that such a newcomer counted the wrong votes. Mostly it counted rightly, but never again called a real host, since its records had them all dismissed.
+Asking every first copy for the votes behind each change would strand new devices in spaces whose changes are older than votes. Calling every former host would show each newcomer to peers that were dismissed for a reason.
+So it calls only those that a notice named, or that a late record dismissed. It also forgot its earlier hosts' votes once it had no hosts at all.
+
+## Groups and horizons
+
+Neither can be void or kept out. Others' work may cite them, and an honest peer may have relied on a horizon when it let someone in, so making that void could open old keys.
+I had thought them harmless. But a group with no name kept every new admin waiting for one, and a horizon with no inventory stopped late writes from being listed for newcomers. Both are now passed over while nothing rests on them.

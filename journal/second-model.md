@@ -17,8 +17,8 @@ one host could appoint another: it enrolled two more devices, and was then most 
 | Ask for two approvals | Two devices of one person give them |
 | **Count people** | Chosen. Only rule 15 changes |
 
-Still open: hosts that resigned can appoint one if they were once a majority. Making a resignation end later appointments would let any one host
-undo all that it had approved, by claiming an old past. Only the hosts' votes could tell the two apart, and a grant by the hosts cannot be void.
+Hosts that resigned could still appoint one if they were once a majority. Making a resignation end later appointments would let any one host
+undo all that it had approved, by claiming an old past. Only the hosts' votes can tell the two apart, so [they now do](late-cuts.md#hosts-that-resigned).
 
 ## What fresh seeds found
 
@@ -35,4 +35,4 @@ Five of the first 90 seeds failed. Every change to the protocol reshuffles them 
 | A dismissed host never came to rest | A peer's word made records void, the votes put them back, and the word was taken again |
 
 Three failures were newcomers whose first copy came from the retired laptop. The lease assumes that away, and the schedule already did for wiped peers.
-It now does for newcomers too. Such a device stays with the laptop's host even after it meets the real members.
+It now does for newcomers too. Such a device [now finds its way back](late-cuts.md#a-first-copy-from-a-thief).
