@@ -127,7 +127,7 @@ func (d *decoder) message(t tag) Message {
 	case tagDismiss:
 		return &Dismiss{IDs: d.recordIDs(MaxRecords)}
 	case tagFeedFrom:
-		return &FeedFrom{Carrier: d.Key()}
+		return &FeedFrom{Carrier: d.Key(), Failed: d.Key()}
 	case tagForward:
 		return &Forward{To: d.Key(), Priority: d.priority(), IDs: d.ids()}
 	case tagClock:

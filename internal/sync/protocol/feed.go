@@ -10,7 +10,11 @@ import (
 
 // FeedFrom names a carrier: a relay or another host, from which a reader takes live versions in [Feed] mode.
 // From a host it is a request, and from its reader it says what is so. The zero ID means the host itself.
-type FeedFrom struct{ Carrier identity.DeviceID }
+type FeedFrom struct {
+	Carrier identity.DeviceID
+	// Failed is a carrier that the reader has given up on, or zero.
+	Failed identity.DeviceID
+}
 
 // Forward asks a relay to send a reader some items that the reader has asked its host for with [WantBlobs].
 // The relay asks the host for those that it lacks in the same way, once for all its readers.
@@ -39,8 +43,11 @@ func (*Forward) tag() tag  { return tagForward }
 func (*AskLoad) tag() tag  { return tagAskLoad }
 func (*Load) tag() tag     { return tagLoad }
 
-func (m *FeedFrom) encode(b []byte) ([]byte, [][]byte) { return flat.AppendKey(b, m.Carrier), nil }
-func (*AskLoad) encode(b []byte) ([]byte, [][]byte)    { return b, nil }
+func (m *FeedFrom) encode(b []byte) ([]byte, [][]byte) {
+	return flat.AppendKey(flat.AppendKey(b, m.Carrier), m.Failed), nil
+}
+
+func (*AskLoad) encode(b []byte) ([]byte, [][]byte) { return b, nil }
 
 func (m *Forward) encode(b []byte) ([]byte, [][]byte) {
 	return flat.AppendKeys(append(flat.AppendKey(b, m.To), byte(m.Priority)), m.IDs), nil

@@ -2,7 +2,6 @@ package replicate
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,7 +16,7 @@ import (
 type asking struct {
 	space *space
 	table wants.Table[*channel]
-	// streaming is set if much came from the primary in the last look, which ended at lookedAt with received in all.
+	// streaming is set if much came from the source of live versions in the last look, which ended at lookedAt with received in all.
 	streaming bool
 	lookedAt  time.Time
 	received  uint64
@@ -27,9 +26,9 @@ type asking struct {
 	unread uint64
 }
 
-// The tiers of the sources of blobs. A reader's other hosts have no relay to send by, and no uplink to spare.
+// The tiers of the sources of blobs. A reader's other hosts have no relay to send by, and where each has a crowd of its own, no uplink to spare.
 const (
-	tierRelayed = 1 + iota
+	tierPrimary = 1 + iota
 	tierHost
 	tierDevice
 )
@@ -51,7 +50,8 @@ func (a *asking) tick() {
 	}
 	if primary := s.routes.primary; len(ready.Missed) > 0 && primary != nil {
 		primary.link.liveness.suspect()
-		s.routes.doubtCarrier(slices.MaxFunc(slices.Collect(maps.Values(ready.Missed)), time.Time.Compare))
+		s.routes.liveSource().link.liveness.suspect()
+		s.routes.doubtCarrier(ready.Missed[primary])
 	}
 	for _, r := range ready.Items {
 		if !ready.Missed[r.To].IsZero() {
@@ -117,14 +117,19 @@ func (a *asking) sources() (list []wants.Source[*channel]) {
 	return list
 }
 
-// look measures what comes from the primary while items are awaited.
+// look measures what comes from the source of live versions while items are awaited.
 func (a *asking) look() {
 	s := a.space
-	if since := s.n.now.Sub(a.lookedAt); s.routes.primary != nil && since >= wants.LookEvery {
-		received := s.routes.primary.link.port.Received()
-		a.streaming = since < 3*wants.LookEvery && received >= a.received+streamingBytes
-		a.lookedAt, a.received = s.n.now, received
+	source, since := s.routes.liveSource(), s.n.now.Sub(a.lookedAt)
+	if source == nil || since < wants.LookEvery {
+		return
 	}
+	received := source.link.port.Received()
+	came := func(bytes uint64) bool { return since < 3*wants.LookEvery && received >= a.received+bytes }
+	if a.streaming = came(streamingBytes); source != s.routes.primary && came(movingBytes) {
+		s.routes.fedAt = s.n.now
+	}
+	a.lookedAt, a.received = s.n.now, received
 }
 
 func (c *channel) suppliesBlobs() bool {
@@ -140,8 +145,10 @@ func (a *asking) describe(c *channel) wants.Source[*channel] {
 	switch {
 	case !c.suppliesBlobs():
 	case c == s.routes.primary && c.feed.usesRelay():
-		src.Tier, src.Relay = tierRelayed, s.routes.liveSource()
+		src.Tier, src.Relay = tierPrimary, s.routes.liveSource()
 		src.Received += src.Relay.link.port.Received()
+	case c == s.routes.primary && s.routes.sharesHosts():
+		src.Tier = tierPrimary
 	case c.host:
 		src.Tier = tierHost
 	default:

@@ -12,7 +12,7 @@ import (
 
 // This file is how a host finds, calls and judges its carriers.
 
-// recruit is a relay, and when it was last needed.
+// recruit is a relay, when it was called or last answered, and when it was last needed.
 type recruit struct {
 	id             identity.DeviceID
 	called, needed time.Time
@@ -28,19 +28,27 @@ type carrier struct {
 
 func (k *carrier) ready() bool { return k.channel.canCarry() && k.channel.knowsLoad() }
 
-// judgeCarriers takes back the readers who have not reached their carrier, and shuns one that fails more than it serves.
+// judgeCarriers shuns a carrier that has just failed more readers than it serves, if the others serve most of theirs.
+// What fails everywhere is not the carriers' fault, and the host needs them most just then.
 func (st *steering) judgeCarriers(readers []*channel) {
-	failures, served := map[identity.DeviceID]int{}, map[identity.DeviceID]int{}
+	now := st.space.n.now
+	failures, served, balance := map[identity.DeviceID]int{}, map[identity.DeviceID]int{}, 0
 	for _, c := range readers {
-		if f := c.feed.feeding; f.asked != nobody && f.asked != f.using && st.space.n.now.Sub(c.feed.steered.askedAt) >= carrierPatience {
-			c.feed.giveUpCarrier()
+		if using := c.feed.feeding.using; using != nobody {
+			served[using]++
+			balance++
 		}
-		if served[c.feed.feeding.using]++; c.feed.resting() {
-			failures[c.feed.steered.failed]++
+		for carrier, at := range c.feed.steered.failed {
+			if since := now.Sub(at); since < carrierPatience {
+				failures[carrier]++
+				balance--
+			} else if since >= 2*shunFor {
+				delete(c.feed.steered.failed, carrier)
+			}
 		}
 	}
 	for carrier, count := range failures {
-		if count > max(1, served[carrier]) {
+		if balance > 0 && count > max(1, served[carrier]) {
 			st.shun(carrier, shunFor)
 		}
 	}
@@ -134,32 +142,35 @@ func (st *steering) usualTrip() (trip time.Duration) {
 }
 
 // recruit calls the relays that the best plan would use, and lets go of those that have long been unneeded.
+// One that is out of reach is left out of the plan, and still called: it is used as soon as it answers.
 func (st *steering) recruit(problem fanout.Problem, carriers []*carrier) {
 	s := st.space
 	now := s.n.now
-	carriers = slices.DeleteFunc(slices.Clone(carriers), func(k *carrier) bool { return s.graph.IsHost(k.id) && !k.channel.canCarry() })
-	plan := st.with(problem, carriers).Solve()
-	for i, k := range carriers {
+	for _, k := range carriers {
 		if k.channel.canCarry() {
 			k.channel.feed.askLoad()
 		}
-		r := st.find(k.id)
-		switch {
-		case s.graph.IsHost(k.id), r == nil && plan[i] == 0:
-		case r == nil && st.mayCallRelay(carriers):
-			st.relays = append(st.relays, recruit{k.id, now, now})
-			s.reroute()
+		switch r := st.find(k.id); {
 		case r == nil:
-		case k.ready():
-			if r.called = now; plan[i] > 0 || len(k.readers) > 0 {
-				r.needed = now
-			}
 		case k.channel != nil && k.channel.theirs&protocol.Declined != 0:
 			st.shun(k.id, shunDeclined)
-		case k.channel != nil && k.channel.link.well() && len(k.channel.records.backlog) > 0:
-			r.called, r.needed = now, now
-		case now.Sub(r.called) >= carrierPatience:
-			st.shun(k.id, shunFor)
+		case k.channel.canCarry(), k.channel != nil && k.channel.link.well() && len(k.channel.records.backlog) > 0:
+			r.called = now
+		}
+	}
+	carriers = slices.DeleteFunc(slices.Clone(carriers), func(k *carrier) bool {
+		r := st.find(k.id)
+		return s.graph.IsHost(k.id) && !k.channel.canCarry() || r != nil && now.Sub(r.called) >= carrierPatience
+	})
+	plan := st.with(problem, carriers).Solve()
+	for i, k := range carriers {
+		switch r := st.find(k.id); {
+		case s.graph.IsHost(k.id), plan[i] == 0 && len(k.readers) == 0:
+		case r != nil:
+			r.needed = now
+		case st.mayCallRelay(carriers):
+			st.relays = append(st.relays, recruit{k.id, now, now})
+			s.reroute()
 		}
 	}
 	st.relays = slices.DeleteFunc(st.relays, func(r recruit) bool {

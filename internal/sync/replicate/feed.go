@@ -20,6 +20,8 @@ var nobody identity.DeviceID
 type feed struct {
 	channel *channel
 	feeding feeding
+	// askedAt is when the host last named another carrier.
+	askedAt time.Time
 	steered steered
 	load    reportedLoad
 }
@@ -92,29 +94,21 @@ func (fd *feed) onFeedFrom(m *protocol.FeedFrom) {
 	c := fd.channel
 	switch s := c.space; {
 	case s.host && !c.opener:
-		fd.onReadersFeed(m.Carrier)
+		fd.onReadersFeed(m)
 	case c.host && c.opener:
-		fd.feeding.asked = m.Carrier
+		fd.feeding.asked, fd.askedAt = m.Carrier, s.n.now
 		s.reroute()
 	}
 }
 
 // toCarrier moves a device to the carrier that its primary has asked for, once that is ready.
 func (rt *routes) toCarrier() {
-	using := nobody
-	if rt.primary != nil && rt.primary.feed.feeding.asked != nobody {
-		for _, carrier := range [...]identity.DeviceID{rt.primary.feed.feeding.using, rt.primary.feed.feeding.asked} {
-			if rt.mayCarry(carrier) && rt.openFeed(carrier).canCarry() {
-				using = carrier
-			}
-		}
-	}
-	for _, c := range rt.space.channels {
+	for _, c := range slices.Clone(rt.space.channels) {
 		if c == rt.primary {
-			c.feed.useCarrier(using)
+			c.feed.useCarrier(rt.chooseCarrier())
 		} else if c.opener {
 			c.feed.feeding.asked = nobody
-			c.feed.useCarrier(nobody)
+			c.feed.useCarrier(nobody, nobody)
 		}
 	}
 	if former := rt.formerFeed.channel; former != nil && !former.closed && former != rt.primary && !rt.space.n.reached(rt.formerFeed.until) {
@@ -123,6 +117,28 @@ func (rt *routes) toCarrier() {
 	} else {
 		rt.formerFeed = formerFeed{}
 	}
+}
+
+// chooseCarrier returns the carrier to use. The one that was asked for has failed if it has stopped working, or has not begun in time.
+func (rt *routes) chooseCarrier() (using, failed identity.DeviceID) {
+	fd := &rt.primary.feed
+	was, deadline := fd.feeding, fd.askedAt.Add(carrierPatience)
+	if was.asked == nobody {
+		return nobody, nobody
+	}
+	for _, carrier := range [...]identity.DeviceID{was.using, was.asked} {
+		if rt.mayCarry(carrier) && rt.openFeed(carrier).canCarry() {
+			using = carrier
+		}
+	}
+	switch {
+	case using == was.asked:
+	case was.using == was.asked || rt.space.n.reached(deadline):
+		failed = was.asked
+	default:
+		rt.chooseAt(deadline)
+	}
+	return using, failed
 }
 
 // mayCarry reports whether this device would take versions from a peer. One that talks only to hosts shows itself to no relay.
@@ -142,23 +158,25 @@ func (rt *routes) openFeed(peer identity.DeviceID) *channel {
 }
 
 // useCarrier tells a host of a change in where this device takes its live versions from.
-func (fd *feed) useCarrier(carrier identity.DeviceID) {
+func (fd *feed) useCarrier(carrier, failed identity.DeviceID) {
 	s, was := fd.channel.space, fd.feeding.using
-	if carrier == was {
+	if carrier == was && failed == nobody {
 		return
 	}
-	fd.feeding.using = carrier
-	fd.channel.send(controlLane, &protocol.FeedFrom{Carrier: carrier})
-	if was != nobody {
+	if fd.feeding.using = carrier; failed != nobody && failed == fd.feeding.asked {
+		fd.feeding.asked = carrier
+	}
+	fd.channel.send(controlLane, &protocol.FeedFrom{Carrier: carrier, Failed: failed})
+	if was != nobody && was != carrier {
 		s.routes.formerFeed = formerFeed{s.routes.openedTo(was), s.n.now.Add(feedOverlap)}
 	}
 }
 
-// doubtCarrier follows a version that has not come in time. A carrier that has brought others since the hint
-// is kept: the version fell into a change of carriers, or the carrier is as busy as the host would be.
+// doubtCarrier follows a version that has not come in time, though the primary has hinted at it, and so has given it to the carrier.
+// A carrier that has sent anything since is kept: the version fell into a change of carriers, or the carrier is only busy.
 func (rt *routes) doubtCarrier(hinted time.Time) {
-	if primary := rt.primary; primary.feed.feeding.using != nobody && rt.fedAt.Before(hinted) {
-		primary.feed.feeding.asked = nobody
+	if fd := &rt.primary.feed; fd.feeding.using != nobody && rt.fedAt.Before(hinted) {
+		fd.useCarrier(nobody, fd.feeding.using)
 		rt.space.reroute()
 	}
 }

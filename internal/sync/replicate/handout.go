@@ -13,10 +13,8 @@ import (
 
 // steered is what a host remembers about moving one reader.
 type steered struct {
-	askedAt time.Time
-	// failed is the last carrier that did not work for it, at failedAt.
-	failed   identity.DeviceID
-	failedAt time.Time
+	// failed are the carriers that have lately not worked for it, and when it said so.
+	failed map[identity.DeviceID]time.Time
 	// laggedAt is when its carrier was last far behind.
 	laggedAt time.Time
 }
@@ -28,13 +26,15 @@ func (fd *feed) isReader() bool {
 }
 
 // onReadersFeed takes a reader's word for where it gets live versions from.
-func (fd *feed) onReadersFeed(using identity.DeviceID) {
+func (fd *feed) onReadersFeed(m *protocol.FeedFrom) {
 	c := fd.channel
 	f := &fd.feeding
-	if using == nobody && f.using != nobody && f.using == f.asked {
-		fd.giveUpCarrier()
+	if m.Failed != nobody && (m.Failed == f.asked || m.Failed == f.using) {
+		put(&fd.steered.failed, m.Failed, c.link.n.now)
 	}
-	f.using = using
+	if f.using = m.Carrier; m.Failed != nobody && m.Failed == f.asked {
+		f.asked = f.using
+	}
 	c.space.steering.lookIn(gatherAnswers)
 	if carrier := fd.carrier(); carrier != nil {
 		c.queue.drop(func(o *outgoing) bool { // What has yet to reach the carrier will come that way.
@@ -61,14 +61,9 @@ func (fd *feed) carrier() *channel {
 	return nil
 }
 
-func (fd *feed) giveUpCarrier() {
-	fd.steered.failed, fd.steered.failedAt = fd.feeding.asked, fd.channel.link.n.now
-	fd.askToUse(nobody)
-}
-
 func (fd *feed) askToUse(carrier identity.DeviceID) {
 	if fd.feeding.asked != carrier {
-		fd.feeding.asked, fd.steered.askedAt = carrier, fd.channel.link.n.now
+		fd.feeding.asked, fd.askedAt = carrier, fd.channel.link.n.now
 		fd.channel.send(controlLane, &protocol.FeedFrom{Carrier: carrier})
 	}
 }
@@ -82,9 +77,4 @@ func (fd *feed) inspectCarriedLag() {
 	}
 }
 
-// resting reports whether a reader has only just been failed by a carrier.
-func (fd *feed) resting() bool { return fd.channel.link.n.now.Sub(fd.steered.failedAt) < readerRest }
-
-func (fd *feed) mayTry(carrier identity.DeviceID) bool {
-	return !fd.resting() && (fd.steered.failed != carrier || fd.channel.link.n.now.Sub(fd.steered.failedAt) >= 2*shunFor)
-}
+func (fd *feed) mayTry(carrier identity.DeviceID) bool { return fd.steered.failed[carrier].IsZero() }

@@ -99,7 +99,7 @@ func (fd *feed) onLoad(m *protocol.Load) {
 		first := !c.knowsLoad()
 		fd.load.others = int(m.Copies)
 		for _, reader := range c.space.channels {
-			moving := now.Sub(reader.feed.steered.askedAt) < 2*feedOverlap // It may still listen to this one.
+			moving := now.Sub(reader.feed.askedAt) < 2*feedOverlap // It may still listen to this one.
 			if f := reader.feed.feeding; f.asked == c.link.peer || f.using == c.link.peer || moving {
 				fd.load.others = max(0, fd.load.others-1)
 			}

@@ -22,7 +22,7 @@ type routes struct {
 	// primary is the host that a device takes pushes from.
 	primary    *channel
 	formerFeed formerFeed
-	// fedAt is when a carrier last brought something new.
+	// fedAt is when a carrier was last seen to send content.
 	fedAt time.Time
 	// hopeful is set if the last choice is waiting on a first attempt that is still within its grace.
 	hopeful bool

@@ -154,8 +154,6 @@ const (
 	commitmentsLast = 250 * time.Millisecond
 	// carrierPatience is how long a relay may take to get ready, and a reader to reach its carrier.
 	carrierPatience = 4 * time.Second
-	// readerRest is how long a host itself serves a reader whom a carrier has failed.
-	readerRest = 3 * time.Second
 	// shunFor is how long a carrier that has failed is left alone, and shunDeclined one whose operator says no.
 	shunFor      = 30 * time.Second
 	shunDeclined = 10 * time.Minute
