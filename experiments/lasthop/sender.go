@@ -114,7 +114,7 @@ func (s *sender) serve(conn *wire.Conn) {
 			case ping:
 				l.say([]byte{pong})
 			case pong:
-				s.uplink.Echo(now, &l.path)
+				s.uplink.Echo(now, now, &l.path)
 				l.ring()
 			case report:
 				for times := frame[1:]; len(times) > 0; times = times[12:] {

@@ -159,15 +159,18 @@ func (p Problem) Expecting() Problem {
 	return p
 }
 
-// With returns the problem with its carriers. Quiet spaces often wake together,
-// so one that is quiet keeps away from the carriers that stand by for more readers than the others do.
+// With returns the problem with its carriers. Quiet spaces often wake together, so one that is quiet keeps away from
+// the carriers that stand by for more readers than the others do. It believes none to be faster than most,
+// since only traffic tests such a claim, and by then the carrier would have all those readers.
 func (p Problem) With(carriers []Carrier) Problem {
 	p.Carriers = slices.Clone(carriers)
-	if p.Rate == 0 && len(carriers) > 0 {
-		least := slices.MinFunc(carriers, func(a, b Carrier) int { return a.StandingBy - b.StandingBy }).StandingBy
-		for i := range p.Carriers {
-			p.Carriers[i].Busy += carriers[i].StandingBy - least
-		}
+	if p.Rate > 0 || len(carriers) == 0 {
+		return p
+	}
+	least := slices.MinFunc(carriers, func(a, b Carrier) int { return a.StandingBy - b.StandingBy }).StandingBy
+	usual := slices.SortedFunc(slices.Values(carriers), func(a, b Carrier) int { return cmp.Compare(a.Capacity, b.Capacity) })[len(carriers)/2].Capacity
+	for i, c := range carriers {
+		p.Carriers[i].Uplink, p.Carriers[i].Busy = c.WithCapacity(min(c.Capacity, usual)), c.Busy+c.StandingBy-least
 	}
 	return p
 }

@@ -346,7 +346,8 @@ func (b *backlog) onWantBlobs(m *protocol.WantBlobs) {
 		switch e := c.space.item(id); {
 		case e == nil || !c.shares(e.set()) && (!c.withRelay() || !c.feed.takesFeed() || !e.carried()) || blobsOf(e).gone() || len(b.blobs) >= maxQueuedBulk:
 			refused = append(refused, id)
-		case relay != nil && e.carried() && !b.owed[e]:
+		case relay != nil && e.carried():
+			delete(b.owed, e)
 			forwarded = append(forwarded, id)
 		case m.Priority == protocol.Sooner && !b.owed[e]:
 		case m.Priority != protocol.Later && c.queue.length(storedLane) < maxQueuedLive:

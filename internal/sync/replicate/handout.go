@@ -46,6 +46,9 @@ func (fd *feed) onReadersFeed(m *protocol.FeedFrom) {
 			return twice
 		})
 	}
+	if fd.relay() != nil {
+		c.shed.leaveToRelay()
+	}
 }
 
 // carrier returns a host's working channel to the carrier that a reader uses, or nil.

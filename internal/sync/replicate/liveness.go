@@ -115,10 +115,10 @@ func (lv *liveness) streaming() bool {
 
 // onPong takes the answer to any Ping as proof that both directions work, so a link
 // that is slowly working through its queue passes a test.
-func (lv *liveness) onPong() {
+func (lv *liveness) onPong(heard time.Time) {
 	l := lv.link
 	n := l.n
-	trip, asked := n.uplink.Echo(n.now, &l.writer.path)
+	trip, asked := n.uplink.Echo(n.now, heard, &l.writer.path)
 	if !asked {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,15 +26,22 @@ func (l *Link) Receive(frame []byte) error {
 	if err != nil {
 		return err
 	}
-	return l.receive(number, m)
+	_, err = l.receive(number, m)
+	return err
 }
 
-func (l *Link) receive(number protocol.Channel, m protocol.Message) error {
+// receive also returns the time that a message took, but for the last wait for the lock, which is others' doing.
+func (l *Link) receive(number protocol.Channel, m protocol.Message) (spent time.Duration, err error) {
+	start := time.Now()
 	step, err := l.prepare(number, m)
-	if err != nil {
-		return err
+	if spent = time.Since(start); step == nil || err != nil {
+		return spent, err
 	}
-	return l.finish(step)
+	err = l.finish(func() error {
+		defer func(start time.Time) { spent += time.Since(start) }(time.Now())
+		return step()
+	})
+	return spent, err
 }
 
 // finish runs the part of handling a message that needs the lock.
@@ -64,6 +72,9 @@ func (l *Link) prepare(number protocol.Channel, m protocol.Message) (func() erro
 	switch m := m.(type) {
 	case *protocol.Beat:
 		return nil, nil
+	case *protocol.Pong:
+		heard := l.n.cfg.Now() // A wait for the lock would look like a queue on the uplink.
+		return func() error { l.liveness.onPong(heard); return nil }, nil
 	case *protocol.Hello:
 		return l.prepareHello(m)
 	case *protocol.RawRecords:
@@ -201,8 +212,6 @@ func (l *Link) handle(m protocol.Message) error {
 	switch m := m.(type) {
 	case *protocol.Ping:
 		l.send(&protocol.Pong{})
-	case *protocol.Pong:
-		l.liveness.onPong()
 	case *protocol.Renew:
 		l.renewal.onRenew(m)
 	case *protocol.Renewed:

@@ -137,10 +137,10 @@ func (l *Link) readAll(ctx context.Context) error {
 		if isItem && it.Flags&protocol.Repair != 0 {
 			history = it.Item
 		}
-		start := time.Now()
+		var spent time.Duration
 		if isEnd || isPreview || (isItem && it.Flags&protocol.Bulk != 0) {
 			bulk.add(arrived{number, m, len(frame)})
-		} else if err := l.receive(number, m); err != nil {
+		} else if spent, err = l.receive(number, m); err != nil {
 			return err
 		}
 		if history != nil {
@@ -151,8 +151,8 @@ func (l *Link) readAll(ctx context.Context) error {
 			if l.n.Throttle(ctx) != nil && ctx.Err() != nil {
 				return ctx.Err()
 			}
-		} else if spent := time.Since(start).Microseconds(); spent > 100 {
-			if err := effort.WaitN(ctx, int(min(spent, 1_000_000))); err != nil {
+		} else if spent > 100*time.Microsecond {
+			if err := effort.WaitN(ctx, int(min(spent, time.Second).Microseconds())); err != nil {
 				return err
 			}
 		}

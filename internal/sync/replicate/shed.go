@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -37,6 +38,22 @@ func (sh *shedder) leavesToRelay(o *outgoing) bool {
 	c := sh.channel
 	return sh.mayList(o) && o.entry.carried() &&
 		(c.feed.relay() != nil || c.mode != protocol.Full && !c.withRelay() && len(c.space.steering.relays) > 0 && c.space.routes.sharesHosts())
+}
+
+// leaveToRelay follows a reader's move to a relay, by which it asks again for the blobs that it was owed.
+func (sh *shedder) leaveToRelay() {
+	c := sh.channel
+	unbegun := func(o *outgoing) bool { return o.lane >= storedLane && c.link.writer.offsetOf(o.lane, o) == 0 }
+	maps.DeleteFunc(c.backlog.owed, func(e *entry, _ bool) bool { return e.carried() })
+	c.queue.drop(func(o *outgoing) bool { return o.backfill && o.entry != nil && o.entry.carried() && unbegun(o) })
+	for _, queue := range c.queue.lanes[storedLane:] {
+		for i, o := range queue {
+			if sh.leavesToRelay(o) && unbegun(o) {
+				queue[i] = sh.withoutBlobs(o)
+			}
+		}
+	}
+	c.wake()
 }
 
 // list makes an item that has only just been queued go without its blobs.

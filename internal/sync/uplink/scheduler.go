@@ -275,14 +275,14 @@ func (s *Scheduler) extendBurst(now time.Time, from *Sender, bytes int, class Cl
 	return !class.first() && b.held && b.unmarked() >= max(2*spacing, 2*minTurn) // For the brake.
 }
 
-// Echo takes the answer to a sender's oldest mark, and returns how long it took.
+// Echo takes the answer to a sender's oldest mark, which was heard a moment ago, and returns how long it took.
 // It reports false if there was no such mark.
-func (s *Scheduler) Echo(now time.Time, from *Sender) (trip time.Duration, ok bool) {
+func (s *Scheduler) Echo(now, heard time.Time, from *Sender) (trip time.Duration, ok bool) {
 	if len(from.marks) == 0 {
 		return 0, false
 	}
 	base := from.base
-	m, trip := from.echo(now)
+	m, trip := from.echo(heard)
 	s.far = s.far || !from.near()
 	if m.flight >= firstWindow/partsPerWindow {
 		s.swift = trip-from.base <= seconds(m.flight, swiftRate)

@@ -116,7 +116,7 @@ func (r *reader) write(bytes int, mark bool) {
 	}
 	if b.Wrote(b.now, &r.Sender, bytes, r.request.Class, mark) {
 		r.echoAt = later(r.echoAt, r.drained.Add(r.trip+time.Duration(b.rand.Int64N(int64(b.noise)+1))))
-		b.at(r.echoAt, func() { b.Echo(b.now, &r.Sender); r.pump() })
+		b.at(r.echoAt, func() { b.Echo(b.now, b.now, &r.Sender); r.pump() })
 	}
 }
 
