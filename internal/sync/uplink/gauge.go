@@ -1,7 +1,6 @@
 package uplink
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -20,17 +19,15 @@ type gauge struct {
 	// that made no queue, and calm those that met none but were too short to say more.
 	agreed, passed, calm            int
 	restartedAt, sampledAt, probeAt time.Time
-	usual                           usual
+	fall                            fall
 }
 
-// usual is the highest capacity on which samples have agreed. It fades with time.
-type usual struct {
-	capacity float64
-	at       time.Time
-}
-
-func (u usual) now(now time.Time) float64 {
-	return u.capacity * math.Exp(-now.Sub(u.at).Seconds()/usualMemory.Seconds())
+// fall is a run of samples far below the capacity, which no reading has spoken against. Busy receivers give such samples
+// too, but unevenly and not for long. So a fall is believed only once it has lasted, and only down to the best reading in it.
+type fall struct {
+	since   time.Time
+	samples int
+	best    float64
 }
 
 func (g *gauge) capacity() float64 {
@@ -67,7 +64,7 @@ func (g *gauge) begin(now time.Time, capacity float64) {
 }
 
 func (g *gauge) restart(now time.Time, capacity float64) {
-	*g = gauge{full: true, estimate: capacity, passed: g.passed, restartedAt: now, usual: g.usual}
+	*g = gauge{full: true, estimate: capacity, passed: g.passed, restartedAt: now}
 	for i := range g.samples {
 		g.samples[i] = capacity
 	}
@@ -82,6 +79,9 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 	overrun := ours && r.growth >= max(overrunGrowth, r.took/4, foreign/2)
 	queued := ours && paced && r.growth >= minGrowth
 	passed := paced && r.probe && (rate > agreement*g.estimate || rate > g.estimate && r.growth < minGrowth)
+	if g.fall.best = max(g.fall.best, float64(r.bytes)/max(r.took, offeredFor, shortestReading).Seconds()); agreement*g.fall.best >= g.estimate {
+		g.fall = fall{}
+	}
 	switch {
 	case !g.full && overrun:
 		g.begin(now, max(min(rate, agreement*g.estimate), r.proved, minCapacity))
@@ -90,9 +90,6 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 		g.begin(now, g.estimate)
 	case !g.full || r.start.Before(g.restartedAt):
 	case overrun || queued && r.probe && !passed:
-		if r.queue < longQueue { // Busy receivers make short queues too. An uplink that had slowed much would make a long one.
-			rate = max(rate, min(g.usual.now(now)/agreement, g.estimate))
-		}
 		g.add(now, rate)
 	case passed:
 		// The first of them may only have used up a provider's allowance.
@@ -119,15 +116,27 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 
 // add takes a sample, and probes again the sooner, the fewer have agreed.
 func (g *gauge) add(now time.Time, rate float64) {
-	if g.agreed++; max(rate, g.estimate) > agreement*min(rate, g.estimate) {
+	g.passed, g.calm, g.sampledAt = 0, 0, now
+	if agreement*rate < g.estimate {
+		g.addLow(now, rate)
+		return
+	}
+	if g.agreed++; rate > agreement*g.estimate {
 		g.agreed = 0
 	}
-	g.passed, g.calm, g.sampledAt = 0, 0, now
 	g.probeAt = now.Add(min(time.Duration(g.agreed)*probeEvery, mostPatience))
 	copy(g.samples[:], g.samples[1:])
-	g.samples[sampleCount-1] = max(min(rate, probeGain*g.estimate), g.estimate/steepestFall, minCapacity)
+	g.samples[sampleCount-1] = max(min(rate, probeGain*g.estimate), minCapacity)
 	g.estimate = slices.Sorted(slices.Values(g.samples[:]))[sampleCount/2]
-	if g.agreed >= sampleCount/2 && g.estimate > g.usual.now(now) {
-		g.usual = usual{g.estimate, now}
+}
+
+func (g *gauge) addLow(now time.Time, rate float64) {
+	if g.fall.samples == 0 || now.Sub(g.fall.since) >= staleAfter {
+		g.fall = fall{since: now, best: rate}
+	}
+	g.agreed, g.probeAt = 0, now
+	if g.fall.samples++; g.fall.samples > sampleCount/2 && now.Sub(g.fall.since) >= fallAfter {
+		g.begin(now, max(g.fall.best, minCapacity))
+		g.sampledAt = now
 	}
 }

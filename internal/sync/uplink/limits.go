@@ -103,12 +103,9 @@ const (
 	mostPatience = 8 * time.Second
 	// A capacity that has had no sample for staleAfter is doubtful.
 	staleAfter = 2 * mostPatience
-	// The capacity is the median of sampleCount samples, none of which is below one part in steepestFall of what it was.
-	sampleCount  = 5
-	steepestFall = 6
-	// Only a queue of longQueue can bring it well below what it has been in about the last usualMemory.
-	longQueue   = 100 * time.Millisecond
-	usualMemory = 5 * time.Minute
+	// The capacity is the median of sampleCount samples. It falls far only after fallAfter.
+	sampleCount = 5
+	fallAfter   = 1500 * time.Millisecond
 	// minCapacity is 64 kbit/s.
 	minCapacity = 8e3
 )
