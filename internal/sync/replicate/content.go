@@ -138,12 +138,16 @@ func (q *sendQueue) request() uplink.Request {
 		if !c.host && !c.withRelay() && c.theirs&protocol.Witness == 0 { // It is joining, and holds nothing that a cut could bear on.
 			r.Class = uplink.CatchUp
 		}
+	case q.front.lane == bulkLane && c.withRelay(): // Many readers lack it, but none waits for it.
+		return r
 	case q.front.lane == bulkLane:
 		if !q.awaited(o) {
 			r.Class = uplink.CatchUp
 		}
+	case q.front.lane == storedLane && o.backfill: // A live write or a reader waits for these blobs.
+		r.Class = uplink.Late
 	case q.front.lane == storedLane:
-		if c.space.host && !o.backfill && o.size() <= listingBytes { // A live write that has arrived may be waiting for it.
+		if c.space.host && o.size() <= listingBytes { // A live write that has arrived may be waiting for it.
 			r.Class, r.Serial = uplink.Small, o.serial
 		}
 	case q.front.lane == liveLane:
@@ -167,10 +171,10 @@ func (q *sendQueue) upstream() bool {
 }
 
 // awaited reports whether live writes may be waiting for a message of the backlog. A device needs only to know
-// of their parents. Another host needs those whole, and all its readers wait with it, as a relay's do.
+// of their parents. Another host needs those whole, and all its readers wait with it.
 func (q *sendQueue) awaited(o *outgoing) bool {
 	c := q.channel
-	return c.withRelay() || c.space.host && !o.backfill && !o.history && (o.size() <= listingBytes || q.upstream() && o.flags&protocol.Repair != 0)
+	return c.space.host && !o.backfill && !o.history && (o.size() <= listingBytes || q.upstream() && o.flags&protocol.Repair != 0)
 }
 
 // classOfSmall returns the class of a small live write. While some of a space's have waited too long for
