@@ -255,7 +255,7 @@ func (w *worker) report(ctx context.Context, out io.Writer) error {
 		if s.Ready && s.Unloaded > 0 {
 			s.Waiting = w.waiting()
 		}
-		if w.plan.Workload.Spares() > 0 && int(w.members[0].id) < w.plan.Workload.CommunityPeers {
+		if w.Workload.Spares() > 0 && int(w.Peers[0]) < w.Workload.CommunityPeers {
 			if l, _ := w.members[0].current(); l != nil {
 				health := l.peer.Monitor.Own()
 				s.Short, s.Paused = health.ShortOfCopies > 0, health.WithoutMajority > 0
