@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -41,6 +42,15 @@ func TestALaterAdminSeesWhoHadAccessAndExportsIt(t *testing.T) {
 		}
 		return nil
 	})
+	var paged []client.AccessChange
+	for page, err := range owner.Client.AccessLogPages(t.Context(), "paper", 2) {
+		if paged = append(paged, page...); err != nil || len(page) > 2 {
+			t.Fatalf("a page of %d: %v", len(page), err)
+		}
+	}
+	if whole, err := owner.Client.AccessLog(t.Context(), "paper"); err != nil || len(whole) <= 2 || !reflect.DeepEqual(paged, whole) {
+		t.Errorf("the pages have %v, and the whole %v: %v", paged, whole, err)
+	}
 	for _, at := range []time.Time{began.Add(-time.Hour), time.Now().Add(time.Hour)} {
 		if who := deputy.run("--json", "who", "paper/probe", "--on", at.Format(time.RFC3339)); strings.Contains(who, freelancer.Person) {
 			t.Errorf("at %v: %s", at, who)

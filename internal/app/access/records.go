@@ -9,6 +9,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"io"
+	"maps"
 	"runtime"
 	"slices"
 
@@ -61,12 +62,10 @@ func (s *Service) ImportRecords(ctx context.Context, r io.Reader) (schema.Record
 		return schema.RecordsImported{}, err
 	}
 	bySpace := map[authority.SpaceID][]*authority.Record{}
-	var spaces []authority.SpaceID
 	for _, record := range records {
 		bySpace[record.Space()] = append(bySpace[record.Space()], record)
-		spaces = append(spaces, record.Space())
 	}
-	spaces = codec.SortIDs(spaces)
+	spaces := codec.SortIDs(slices.Collect(maps.Keys(bySpace)))
 	out := schema.RecordsImported{Spaces: describe.IDs(spaces)}
 	var refusal error
 	for _, space := range spaces {
@@ -126,6 +125,7 @@ func readRecords(r io.Reader, noteVoid func(authority.RecordID)) ([]*authority.R
 	for i := 0; i < len(raws) && failed.Err() == nil; i++ {
 		group.Go(func() (err error) {
 			records[i], err = authority.Parse(raws[i])
+			raws[i] = nil // The record has its own copy.
 			return badRecordLine(numbers[i], err)
 		})
 	}

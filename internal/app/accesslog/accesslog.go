@@ -4,6 +4,7 @@ package accesslog
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -103,34 +104,36 @@ func (s *Service) claims(space authority.SpaceID, records []*authority.Record) f
 	}
 }
 
-// Log lists the changes of access to a scope and the groups inside it, the oldest first.
-func (s *Service) Log(ctx context.Context, target string) ([]schema.AccessChange, schema.Freshness, error) {
+// Log yields the changes of access to a scope and the groups inside it, the oldest first.
+func (s *Service) Log(ctx context.Context, target string) (iter.Seq2[schema.AccessChange, error], schema.Freshness, error) {
 	q, err := s.ask(ctx, target)
-	if err != nil {
-		return nil, q.fresh, err
-	}
+	return q.changes, q.fresh, err
+}
+
+func (q question) changes(yield func(schema.AccessChange, error) bool) {
 	g, err := authority.New(q.line[0].Record)
 	if err != nil {
-		return nil, q.fresh, err
+		yield(schema.AccessChange{}, err)
+		return
 	}
-	var changes []schema.AccessChange
 	for _, m := range q.line[1:] {
 		var before []authority.Charter
 		if m.Kind() == authority.KindSuccession {
 			before = g.Charters()
 		}
 		if err := g.Add(m.Record); err != nil {
-			return nil, q.fresh, err
+			yield(schema.AccessChange{}, err)
+			return
 		} else if !isLogged(m.Record) {
 			continue
 		}
 		// Admins come from the scopes above, and readers through any group.
 		changed, lost := scopeOf(g, m.Record), lostBy(g, m.Record, q.scope.ID)
-		if within(g, changed, q.scope.ID) || within(g, q.scope.ID, changed) || len(lost) > 0 {
-			changes = append(changes, q.withLosses(q.describe(g, m, before), lost))
+		concerns := within(g, changed, q.scope.ID) || within(g, q.scope.ID, changed) || len(lost) > 0
+		if concerns && !yield(q.withLosses(q.describe(g, m, before), lost), nil) {
+			return
 		}
 	}
-	return changes, q.fresh, nil
 }
 
 // within reports whether one scope is at or below another.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"iter"
 	"net/http"
 
 	"harborline/client"
@@ -35,9 +36,9 @@ func accessRoutes() []route {
 				access, fresh, err := c.peer.Access.Roster(c.ctx, c.query.Get("target"), groups)
 				return access, c.dated(fresh, err)
 			}),
-		getList("/v1/access-log", "List who granted and removed whom, and when", []param{targetParam},
+		getLongList("/v1/access-log", "List who granted and removed whom, and when", []param{targetParam},
 			func(change client.AccessChange) string { return change.Record }, "record",
-			func(c *call) ([]client.AccessChange, error) {
+			func(c *call) (iter.Seq2[client.AccessChange, error], error) {
 				changes, fresh, err := c.peer.AccessLog.Log(c.ctx, c.query.Get("target"))
 				return changes, c.dated(fresh, err)
 			}),

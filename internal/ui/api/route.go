@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"iter"
 	"net/http"
 	"slices"
 	"strconv"
@@ -18,6 +19,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/peer"
+	"harborline/internal/ui/apijson"
 )
 
 func allRoutes() []route {
@@ -92,6 +94,36 @@ func getList[Entry any](path, summary string, params []param, key func(Entry) st
 		}
 		return list[:min(len(list), cmp.Or(limit, len(list)))], err
 	})
+}
+
+// getLongList is getList for one that follows a space's past. Unless a page is asked for, each entry is written as it is found.
+func getLongList[Entry any](path, summary string, params []param, key func(Entry) string, after string, answer func(*call) (iter.Seq2[Entry, error], error)) route {
+	r := getList(path, summary, params, key, after, func(c *call) (list []Entry, err error) {
+		entries, err := answer(c)
+		if err != nil {
+			return nil, err
+		}
+		for entry, err := range entries {
+			if err != nil {
+				return nil, err
+			}
+			list = append(list, entry)
+		}
+		return list, nil
+	})
+	paged := r.handle
+	r.handle = func(c *call) error {
+		if c.query.Has("after") || c.query.Has("limit") {
+			return paged(c)
+		}
+		entries, err := answer(c)
+		if err != nil {
+			return err
+		}
+		c.w.Header().Set("Content-Type", client.ContentJSON)
+		return apijson.WriteList(c.w, entries)
+	}
+	return r
 }
 
 func pageParams(key string) []param {

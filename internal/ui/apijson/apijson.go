@@ -2,6 +2,10 @@
 package apijson
 
 import (
+	"bufio"
+	"io"
+	"iter"
+
 	"github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
 )
@@ -10,3 +14,24 @@ var options = json.JoinOptions(jsonv1.DefaultOptionsV1(), json.FormatNilSliceAsN
 
 // Marshal is like that of encoding/json, but an empty list is always [] and an empty map {}, never null.
 func Marshal(value any) ([]byte, error) { return json.Marshal(value, options) }
+
+// WriteList writes a list and a newline, without holding it all. After an error the list is not closed, so that nobody takes it for whole.
+func WriteList[Entry any](w io.Writer, entries iter.Seq2[Entry, error]) error {
+	out, separator := bufio.NewWriterSize(w, 64<<10), ""
+	_ = out.WriteByte('[') // Later writes report it.
+	for entry, err := range entries {
+		var text []byte
+		if err == nil {
+			text, err = Marshal(entry)
+		}
+		if err == nil {
+			_, _ = out.WriteString(separator)
+			_, err = out.Write(text)
+		}
+		if separator = ","; err != nil {
+			return err
+		}
+	}
+	_, _ = out.WriteString("]\n")
+	return out.Flush()
+}

@@ -2,6 +2,8 @@ package apijson
 
 import (
 	"encoding/json"
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +35,26 @@ func TestAllElseIsAsEncodingJSONWritesIt(t *testing.T) {
 		want, _ := json.Marshal(value)
 		if got, err := Marshal(value); err != nil || string(got) != string(want) {
 			t.Errorf("got %s, %v; want %s", got, err, want)
+		}
+	}
+}
+
+func TestALongListIsWrittenAsItComesAndLeftOpenAfterAnError(t *testing.T) {
+	const count = 100_000
+	for _, failure := range []error{nil, errors.New("no more")} {
+		var out strings.Builder
+		err := WriteList(&out, func(yield func(int, error) bool) {
+			for i := range count {
+				yield(i, nil)
+			}
+			if out.Len() == 0 {
+				t.Error("nothing has been written")
+			}
+			yield(count, failure)
+		})
+		var list []int
+		if whole := json.Unmarshal([]byte(out.String()), &list) == nil && len(list) == count+1; !errors.Is(err, failure) || whole != (failure == nil) {
+			t.Errorf("after %v: %v, and %d entries", failure, err, len(list))
 		}
 	}
 }

@@ -12,13 +12,21 @@ type accessLogCmd struct {
 }
 
 func (a accessLogCmd) Run(ctx context.Context, e *env, c *client.Client) error {
-	changes, err := c.AccessLog(ctx, a.Scope)
-	if err != nil {
-		return err
+	out := jsonPages[client.AccessChange]{env: e}
+	for page, err := range c.AccessLogPages(ctx, a.Scope, client.MaxPage) {
+		if err != nil {
+			return err
+		}
+		if e.json {
+			err = out.add(page)
+		} else {
+			table(e, page, "Nobody has been let in or removed.", func(change client.AccessChange) []string { return []string{changedAt(change), change.Text} })
+		}
+		if err = cmp.Or(err, e.writeErr); err != nil {
+			return err
+		}
 	}
-	return list(e, changes, "Nobody has been let in or removed.", func(change client.AccessChange) []string {
-		return []string{changedAt(change), change.Text}
-	})
+	return out.end()
 }
 
 func changedAt(change client.AccessChange) string {

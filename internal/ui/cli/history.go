@@ -19,7 +19,7 @@ type logCmd struct {
 
 // Run prints each page as it comes, so that neither the wait nor the memory follows the length of the history.
 func (l logCmd) Run(ctx context.Context, e *env, c *client.Client) error {
-	out, left := logPrinter{env: e, all: l.All}, cmp.Or(l.Limit, math.MaxUint)
+	out, left := logPrinter{jsonPages: jsonPages[client.Version]{env: e}, all: l.All}, cmp.Or(l.Limit, math.MaxUint)
 	for page, err := range c.LogPages(ctx, l.Doc.Doc, int(min(left, firstLogPage))) {
 		if err != nil {
 			return err
@@ -31,17 +31,36 @@ func (l logCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 			break
 		}
 	}
-	if out.flush(); e.json {
-		e.write("]\n")
+	out.flush()
+	return out.end()
+}
+
+// jsonPages prints as one list what comes in pages.
+type jsonPages[Entry any] struct {
+	*env
+	begun bool
+}
+
+func (p *jsonPages[Entry]) add(page []Entry) error {
+	encoded, err := apijson.Marshal(page)
+	if err == nil && len(page) > 0 {
+		p.write(cmp.Or(when(p.begun, ","), "[") + string(printableJSON(encoded[1:len(encoded)-1])))
+		p.begun = true
 	}
-	return e.writeErr
+	return cmp.Or(err, p.writeErr)
+}
+
+func (p *jsonPages[Entry]) end() error {
+	if p.json {
+		p.write(when(!p.begun, "[") + "]\n")
+	}
+	return p.writeErr
 }
 
 // logPrinter prints a history that comes in pages.
 type logPrinter struct {
-	*env
-	all   bool
-	begun bool
+	jsonPages[client.Version]
+	all bool
 	// rows wait while the last of them may be a spell that goes on in the next page.
 	rows   []client.Version
 	saves  map[string]int
@@ -53,12 +72,7 @@ func (p *logPrinter) page(versions []client.Version) error {
 		return nil
 	}
 	if p.json {
-		encoded, err := apijson.Marshal(versions)
-		if err == nil {
-			p.write(cmp.Or(when(p.begun, ","), "[") + string(printableJSON(encoded[1:len(encoded)-1])))
-		}
-		p.begun = true
-		return cmp.Or(err, p.writeErr)
+		return p.add(versions)
 	}
 	if p.saves == nil {
 		p.saves, p.people = map[string]int{}, map[string][]string{}
