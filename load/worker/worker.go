@@ -255,11 +255,8 @@ func (w *worker) report(ctx context.Context, out io.Writer) error {
 		if s.Ready && s.Unloaded > 0 {
 			s.Waiting = w.waiting()
 		}
-		if w.Workload.Spares() > 0 && int(w.Peers[0]) < w.Workload.CommunityPeers {
-			if l, _ := w.members[0].current(); l != nil {
-				health := l.peer.Monitor.Own()
-				s.Short, s.Paused = health.ShortOfCopies > 0, health.WithoutMajority > 0
-			}
+		if s.Ready && w.Workload.Spares() > 0 {
+			s.Short, s.Paused = w.hostTroubles()
 		}
 		s.Bytes = w.traffic.totals()
 		s.Delayed, s.Delays = w.fabric.Held()
@@ -272,6 +269,16 @@ func (w *worker) report(ctx context.Context, out io.Writer) error {
 		}
 	}
 	return nil
+}
+
+func (w *worker) hostTroubles() (short, paused bool) {
+	for _, m := range w.members {
+		if l, _ := m.current(); l != nil && int(m.id) < w.Workload.CommunityPeers {
+			health := l.peer.Monitor.Own()
+			return health.ShortOfCopies > 0, health.WithoutMajority > 0
+		}
+	}
+	return false, false
 }
 
 func (w *worker) waiting() (example *Waiting) {
