@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"harborline/client"
@@ -10,11 +12,15 @@ func TestRetiringADeviceSucceedsWithSeveralSources(t *testing.T) {
 	for _, lost := range []string{"phone", "laptop"} {
 		t.Run(lost, func(t *testing.T) {
 			_, laptop, source, recovery := withSource(t)
-			laptop.run("source", "invite", "second")
-			laptop.put("second:welcome", "hello", client.Replicated)
+			welcome, link := filepath.Join(t.TempDir(), "welcome"), ask[client.Invitation](laptop, "source", "invite", "second").Link
+			must(t, os.WriteFile(welcome, []byte("hello"), 0o600))
+			emptyHome(t, "second").run("source", "join", link, "--direct", "--send", welcome, patiently)
+			laptop.run("source", "invite", "unused")
 			phone := laptop.link("phone")
 			phone.reads("tips:tip", "a tip")
 			phone.reads("second:welcome", "hello")
+			laptop.put("unused:note", "nobody came", client.Replicated)
+			phone.reads("unused:note", "nobody came")
 			gone, stays, flags := phone, laptop, []string{}
 			if lost == "laptop" {
 				gone, stays, flags = laptop, phone, []string{"--recovery-file", recovery}
