@@ -12,6 +12,8 @@ import { baseName, count, docHref, list, scopeHref } from './words.js';
  * @typedef {{documents: number, versions: number, withdrawn: string[], moved_from: string[], stays: string[], scope_path: string, pending: import('./confirmation.js').Holder[]}} Erased
  */
 
+const notErased = (/** @type {string} */ what) => h('p', `Not erased: ${what}.`);
+
 /**
  * Asks, erases, and says who has yet to follow. It resolves to what was to go, or to nothing if the user thought better of it.
  * @param {string} operation
@@ -31,7 +33,7 @@ async function destroy(operation, request, words) {
       h('p', `${what} on every colleague’s device, in their synced folders and on the hosts.`),
       preview.moved_from.length > 0 && h('p', 'That includes its history and comments where it was moved from: ', named(list(preview.moved_from)), '.'),
       preview.withdrawn.length > 0 && h('p', `The public copy comes down too: ${list(preview.withdrawn)}. Outsiders may have kept it.`),
-      preview.stays.length > 0 && h('p', `Not erased: ${list(preview.stays)}.`),
+      preview.stays.map(notErased),
       banner('warn', 'This cannot be undone, and does not reach what someone has downloaded.'),
     ],
     action,
@@ -50,7 +52,7 @@ async function destroy(operation, request, words) {
   if (!made) return undefined;
   const names = [...new Set(done?.erased.pending.map((holder) => holder.name || (holder.host ? 'a host' : 'an unnamed colleague')))];
   const stays = done?.erased.stays ?? [];
-  const left = [names.length > 0 && h('p', `It will be erased when these are next online: ${list(names)}.`), stays.length > 0 && h('p', `Not erased: ${list(stays)}.`)];
+  const left = [names.length > 0 && h('p', `It will be erased when these are next online: ${list(names)}.`), ...stays.map(notErased)];
   if (left.some(Boolean)) await dialog({ title: names.length ? 'Erased, but not yet everywhere' : 'Erased, but not all of it', body: left });
   else if (done) toast('Erased on every peer.');
   if (!done) await changed(); // otherwise the dialog has
