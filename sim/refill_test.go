@@ -74,3 +74,16 @@ func TestAnEmptyHostsQuestionCostsNoLookUpOfEachArchivedVersion(t *testing.T) {
 		t.Errorf("it read the archive %d times in one step, for %d versions", most, len(c.saves))
 	}
 }
+
+// The newcomer may be the one whose turn it is to propose that the old host goes.
+func TestARepairThatHasBegunWaitsForNoReview(t *testing.T) {
+	w, d := newOffice(t, 3, 3, 3)
+	for i := range 8 {
+		w.host(fmt.Sprint("next", i)).downlink.rate = mbit(10)
+		gone, records := d.hosts()[i%3], d.records()
+		gone.crash()
+		w.within(testWaits.Urgent+2*reviewEvery, "a learner is recruited", func() bool { return d.records() > records })
+		w.within(reviewEvery/3, "the host is replaced", d.replaced(gone, 3))
+		w.run(time.Duration(i) * time.Second)
+	}
+}

@@ -80,11 +80,11 @@ func (k *Keeper) Run(ctx context.Context) {
 // Pace is how often to call Look.
 func (k *Keeper) Pace() time.Duration { return k.Every / looksPerReview }
 
-// Look deals with the spaces that are changing their hosts, and now and then with all.
+// Look deals with the spaces that are new or are changing their hosts, and now and then with all.
 func (k *Keeper) Look(ctx context.Context) {
 	now := k.Now()
 	all := now.Sub(k.reviewed) >= k.Every
-	councils := k.Node.Councils(func(id authority.SpaceID) bool { return all || k.spaces[id] != nil && k.spaces[id].busy })
+	councils := k.Node.Councils(func(id authority.SpaceID) bool { return all || k.spaces[id] == nil || k.spaces[id].busy })
 	if len(councils) == 0 && !all {
 		return
 	}
@@ -95,7 +95,7 @@ func (k *Keeper) Look(ctx context.Context) {
 	for _, c := range councils {
 		m := known[c.Space]
 		if m == nil {
-			m = new(memory)
+			m = &memory{busy: known != nil} // It has just become a host, and the next step may be its to propose.
 		}
 		k.spaces[c.Space] = m
 		if ctx.Err() == nil {
