@@ -175,7 +175,13 @@ func (g *Graph) Grants() []Grant { return g.describeAll(g.allGrants()) }
 // GrantsTo returns the grants to an audience, live or dead.
 func (g *Graph) GrantsTo(who Audience) []Grant { return g.describeAll(g.grantsTo(who)) }
 
-// LiveGrantsTo returns those that are live.
+// EverGranted reports whether a person has a grant, live or dead, on a scope that is wanted.
+func (g *Graph) EverGranted(id identity.PersonID, wanted func(ScopeID) bool) bool {
+	p := g.people[id]
+	return p != nil && slices.ContainsFunc(p.grants, func(x *grant) bool { return wanted(x.scope.id) })
+}
+
+// LiveGrantsTo returns those of an audience's grants that are live.
 func (g *Graph) LiveGrantsTo(who Audience) []Grant {
 	return g.describeAll(slices.DeleteFunc(g.grantsTo(who), func(x *grant) bool { return !x.live() }))
 }
@@ -205,7 +211,7 @@ func (g *Graph) describe(x *grant) Grant {
 	described := Grant{
 		ID: x.record.id, By: x.signer.person.id, Device: x.record.Signer(), To: x.record.Audience(),
 		Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Relay: x.record.Relay(), Until: x.record.Until(), Via: x.via.id(),
-		NoHistory: x.terms().NoHistory,
+		NoHistory: x.noHistory,
 	}
 	if now := g.current(x); now != x {
 		described.RenewedBy, described.Until = now.id(), now.record.Until()

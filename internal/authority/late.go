@@ -72,11 +72,10 @@ func (g *Graph) madeGood(x *grant, blame map[*grant]*cut) bool {
 
 // terms returns what x gives, within the bounds that its ancestors set.
 func (x *grant) terms() Terms {
-	t := Terms{To: x.record.Audience(), Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Relay: x.record.Relay(), Learner: x.record.Learner(), Until: x.endDate()}
-	for up := x; up != nil; up = up.via {
-		t.NoHistory = t.NoHistory || up.record.NoHistory()
+	return Terms{
+		To: x.record.Audience(), Scope: x.scope.id, Level: x.level, CanShare: x.canShare, NoHistory: x.noHistory,
+		Relay: x.record.Relay(), Learner: x.record.Learner(), Until: x.endDate(),
 	}
-	return t
 }
 
 // includes compares terms with the same audience and scope. Only a hold grant

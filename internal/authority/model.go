@@ -122,6 +122,7 @@ type grant struct {
 	depth       int32 // how many ancestors it has
 	level       Level
 	canShare    bool
+	noHistory   bool // by its own record, or an ancestor's
 	state       grantState
 }
 
@@ -134,7 +135,7 @@ const (
 )
 
 func newGrant(r *Record, signer *enrolment, via *grant, on *scope) *grant {
-	x := &grant{record: r, signer: signer, scope: on, via: via, level: r.level, canShare: r.CanShare()}
+	x := &grant{record: r, signer: signer, scope: on, via: via, level: r.level, canShare: r.CanShare(), noHistory: r.NoHistory() || via != nil && via.noHistory}
 	x.jump = x
 	if via != nil {
 		x.depth, x.jump = via.depth+1, via

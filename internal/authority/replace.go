@@ -31,8 +31,13 @@ func earliest(a, b EndDate) EndDate {
 
 // renews reports whether y gives x's audience more than x does, on the word of someone else who knew of x and may cut it.
 func (g *Graph) renews(y, x *grant) bool {
-	return y.at > x.at && y.live() && y.signer.person != x.to && (actor{y.signer, y.via, y.via == nil}).mayCut(x) &&
+	return y.at > x.at && y.live() && !y.alike(x) && y.signer.person != x.to && (actor{y.signer, y.via, y.via == nil}).mayCut(x) &&
 		y.ownTerms().Covers(x.ownTerms()) && !x.ownTerms().Covers(y.ownTerms()) && g.pastOf(y.at).has(x.at)
+}
+
+// alike reports whether two grants of one tally are sure to have the same terms of their own. It is quick, since a person may have thousands.
+func (x *grant) alike(y *grant) bool {
+	return x.level == y.level && x.canShare == y.canShare && x.noHistory == y.noHistory && x.level != Hold && x.record.Until() == y.record.Until()
 }
 
 // current returns the grant that states x's terms now: its latest renewal, or x itself.

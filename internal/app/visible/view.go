@@ -69,7 +69,8 @@ func within(g *authority.Graph, scope, top authority.ScopeID) bool {
 
 // Shows reports whether a person is an owner, or has ever been given an open scope in their own name.
 func (v View) Shows(g *authority.Graph, person identity.PersonID) bool {
-	return v.open == nil || slices.Contains(g.Owners(), person) || len(v.GrantsTo(g, person)) > 0
+	return v.open == nil || slices.Contains(g.Owners(), person) ||
+		g.EverGranted(person, func(scope authority.ScopeID) bool { return v.open[scope] }) || len(v.GrantsTo(g, person)) > 0
 }
 
 // GrantsTo returns a person's grants that are shown, live or dead.
