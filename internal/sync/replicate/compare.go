@@ -305,7 +305,7 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 	if m.Instead && v.probed { // Or each end would wait for the other's answer.
 		v.until, v.probed = time.Time{}, false
 	}
-	if v.passedOver = digest.IsProbe(m.Data) && cs.passesOver(set); v.passedOver {
+	if v.passedOver = digest.IsProbe(m.Data) && cs.passesOver(set, m.Instead); v.passedOver {
 		cs.book(set, 0) // The one under way may have been answered before the other end had news.
 		return nil
 	}

@@ -112,14 +112,15 @@ func (cs *comparisons) mayStart(set *itemSet) bool {
 }
 
 // passesOver reports whether to leave the start of a comparison unanswered, and to start one
-// when this node is free to. Two at once would send everything twice.
-func (cs *comparisons) passesOver(set *itemSet) bool {
+// when this node is free to. Two at once would send everything twice. A start that the other end
+// made instead of answering is passed over only for another's turn, or two new hosts would take turns at that without end.
+func (cs *comparisons) passesOver(set *itemSet, instead bool) bool {
 	s := cs.channel.space
 	if cs.sets[set.slot].probed {
 		// The two starts have crossed, and the opener's goes on.
 		return cs.supplies(set) && (cs.channel.opener || s.takesTurns(set) && cs.channel.ours&protocol.Ready == 0)
 	}
-	return s.takesTurns(set) && (!s.witnessed || !cs.mayStart(set))
+	return s.takesTurns(set) && (!s.witnessed && !instead || !cs.mayStart(set))
 }
 
 // supplies reports whether the other end is likely to have all of a set, and to send it.
