@@ -156,7 +156,7 @@ func (b *babbler) next() (protocol.Channel, protocol.Message) {
 	case 19, 20:
 		return ch, &protocol.Receipt{Copies: protocol.Copies(b.IntN(4)), IDs: someOf(b, b.id)}
 	case 21, 22:
-		return ch, &protocol.WantKeys{Scope: b.scope(), Device: oneOf(b, b.as, b.n.owner).id, Again: b.coin(), Epochs: someOf(b, b.id)}
+		return ch, &protocol.WantKeys{Scope: b.scope(), Device: oneOf(b, b.as, b.n.owner).id, Again: b.coin(), Useless: b.coin(), Epochs: someOf(b, b.id)}
 	case 23, 24:
 		return 0, &protocol.Fetch{Resource: resource, Blob: blob}
 	case 25:

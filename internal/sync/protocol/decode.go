@@ -95,7 +95,7 @@ func (d *decoder) message(t tag) Message {
 	case tagReceipt:
 		return &Receipt{Copies: Copies(d.Uint8()), IDs: d.ids()}
 	case tagWantKeys:
-		return &WantKeys{Scope: d.Key(), Device: d.Key(), Again: d.Bool(), Epochs: d.ids()}
+		return &WantKeys{Scope: d.Key(), Device: d.Key(), Again: d.Bool(), Useless: d.Bool(), Epochs: d.ids()}
 	case tagFetch:
 		return &Fetch{Request: d.Uint32(), Resource: d.Key(), Blob: d.Key()}
 	case tagBlob:

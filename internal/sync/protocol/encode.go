@@ -170,7 +170,7 @@ func (m *Receipt) encode(b []byte) ([]byte, [][]byte) {
 
 func (m *WantKeys) encode(b []byte) ([]byte, [][]byte) {
 	b = flat.AppendKey(flat.AppendKey(b, m.Scope), m.Device)
-	return flat.AppendKeys(flat.AppendBool(b, m.Again), m.Epochs), nil
+	return flat.AppendKeys(flat.AppendBool(flat.AppendBool(b, m.Again), m.Useless), m.Epochs), nil
 }
 
 func (m *Fetch) encode(b []byte) ([]byte, [][]byte) {

@@ -238,9 +238,9 @@ type Receipt struct {
 type WantKeys struct {
 	Scope  authority.ScopeID
 	Device identity.DeviceID
-	// Again means that the stored envelopes did not help.
-	Again  bool
-	Epochs []item.ID
+	// Again means that an earlier question did not help, and Useless that the stored envelopes may not.
+	Again, Useless bool
+	Epochs         []item.ID
 }
 
 // Fetch asks for one blob. A zero Resource means any that the asker may hold.

@@ -31,7 +31,7 @@ func samples(tb testing.TB) []protocol.Message {
 		&protocol.Compared{Set: shelf, Ask: true, Outdated: true, Doubts: protocol.Doubts{Sender: 4, Receiver: 3}},
 		&protocol.Hint{Scope: stamp.Scope, IDs: ids}, &protocol.Want{MayBeBare: true, IDs: ids},
 		&protocol.Confirm{Scope: stamp.Scope, Relay: true, IDs: ids}, &protocol.Receipt{Copies: protocol.Twice, IDs: ids},
-		&protocol.WantKeys{Scope: stamp.Scope, Device: it.Author, Again: true, Epochs: ids},
+		&protocol.WantKeys{Scope: stamp.Scope, Device: it.Author, Again: true, Useless: true, Epochs: ids},
 		&protocol.Fetch{Request: 11, Resource: item.ResourceID{12}, Blob: item.BlobID{13}},
 		&protocol.Blob{Request: 11, Item: it, Data: []byte("blob")}, &protocol.Absent{Request: 11},
 		&protocol.ReadPublic{Request: 14, Resource: item.ResourceID{15}, Have: item.ID{16}, Content: true, Offset: 17},

@@ -44,6 +44,8 @@ func (sc *scope) tickKeys() {
 		return
 	}
 	m := &protocol.WantKeys{Scope: sc.id, Device: s.n.self, Again: k.retry.wait > 0, Epochs: k.epochs}
+	// An envelope that is only late must not be made again: in a crowd, that would make all of them later.
+	m.Useless = k.retry.wait == maxRetry || m.Again && slices.ContainsFunc(s.entries(k.epochs), func(e *entry) bool { return len(s.envelopes[address{e, s.n.self}]) > 0 })
 	k.retry.again(s)
 	for _, c := range s.channels {
 		// A standby has other readers connected, so it is asked if the first try failed.
@@ -71,7 +73,7 @@ func (k *keyRequests) onWantKeys(m *protocol.WantKeys) {
 		}
 		envelopes := s.envelopes[address{epoch, m.Device}]
 		stored = append(stored, envelopes[max(0, len(envelopes)-4):]...)
-		if len(envelopes) == 0 || m.Again {
+		if len(envelopes) == 0 || m.Useless {
 			unanswered = append(unanswered, epoch.id)
 		}
 	}
@@ -85,7 +87,7 @@ func (k *keyRequests) onWantKeys(m *protocol.WantKeys) {
 		s.n.emit(Event{Kind: KeysWanted, Space: s.id, Scope: sc.id, Device: m.Device, Epochs: unanswered})
 	}
 	if s.host {
-		k.askReaders(sc, &protocol.WantKeys{Scope: sc.id, Device: m.Device, Again: m.Again, Epochs: unanswered})
+		k.askReaders(sc, &protocol.WantKeys{Scope: sc.id, Device: m.Device, Again: m.Again, Useless: m.Useless, Epochs: unanswered})
 	}
 }
 
