@@ -81,7 +81,7 @@ func uplinkOf(load protocol.Load) fanout.Uplink {
 func (fd *feed) askLoad() {
 	if now := fd.channel.link.n.now; now.Sub(fd.load.askedAt) >= steerEvery/2 {
 		fd.load.askedAt = now
-		fd.channel.send(controlLane, &protocol.AskLoad{})
+		fd.channel.sendWithin(waitFor(fd.channel.knowsLoad()), controlLane, &protocol.AskLoad{}) // The routine questions of all spaces go together.
 	}
 }
 
