@@ -175,10 +175,10 @@ func (g *Graph) Grants() []Grant { return g.describeAll(g.allGrants()) }
 // GrantsTo returns the grants to an audience, live or dead.
 func (g *Graph) GrantsTo(who Audience) []Grant { return g.describeAll(g.grantsTo(who)) }
 
-// EverGranted reports whether a person has a grant, live or dead, on a scope that is wanted.
-func (g *Graph) EverGranted(id identity.PersonID, wanted func(ScopeID) bool) bool {
+// EverGranted reports whether a person has a grant, live or dead, on a scope.
+func (g *Graph) EverGranted(id identity.PersonID, on ScopeID) bool {
 	p := g.people[id]
-	return p != nil && slices.ContainsFunc(p.grants, func(x *grant) bool { return wanted(x.scope.id) })
+	return p != nil && slices.ContainsFunc(p.grants, func(x *grant) bool { return x.scope.id == on })
 }
 
 // LiveGrantsTo returns those of an audience's grants that are live.

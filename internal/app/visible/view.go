@@ -69,8 +69,15 @@ func within(g *authority.Graph, scope, top authority.ScopeID) bool {
 
 // Shows reports whether a person is an owner, or has ever been given an open scope in their own name.
 func (v View) Shows(g *authority.Graph, person identity.PersonID) bool {
-	return v.open == nil || slices.Contains(g.Owners(), person) ||
-		g.EverGranted(person, func(scope authority.ScopeID) bool { return v.open[scope] }) || len(v.GrantsTo(g, person)) > 0
+	if v.open == nil || slices.Contains(g.Owners(), person) {
+		return true
+	}
+	for scope := range v.open { // This spares most people the describing of their grants, which may be thousands.
+		if g.EverGranted(person, scope) {
+			return true
+		}
+	}
+	return len(v.GrantsTo(g, person)) > 0
 }
 
 // GrantsTo returns a person's grants that are shown, live or dead.
