@@ -6,9 +6,9 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/base64"
+	"io"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"harborline/internal/app/home"
@@ -42,10 +42,14 @@ func records(n *network, count int) {
 		n.note("%s restarts in %.1f s with %d MB and idles at %d", []string{"host", "device"}[i], took.Seconds(), p.memory("VmHWM"), p.memory("VmRSS"))
 	}
 	log := owner.command("access-log", space)
+	out, most := must(log.StdoutPipe()), 0
 	start = time.Now()
-	check(log.Run())
-	n.note("access-log takes %.1f s, %d MB in the peer and %d in the command",
-		time.Since(start).Seconds(), owner.memory("VmHWM"), log.ProcessState.SysUsage().(*syscall.Rusage).Maxrss/1000)
+	check(log.Start())
+	for err := error(nil); err == nil; _, err = io.CopyN(io.Discard, out, 1<<20) {
+		most = max(most, (&peer{PID: log.Process.Pid}).memory("VmHWM"))
+	}
+	check(log.Wait())
+	n.note("access-log takes %.1f s, %d MB in the peer and %d in the command", time.Since(start).Seconds(), owner.memory("VmHWM"), most)
 }
 
 // pastGuests returns an export of so many grants and their revocations, signed with the peer's key.
