@@ -72,3 +72,5 @@ type Offset struct {
 	Least, Most time.Duration
 	Run         Run
 }
+
+func (o Offset) width() time.Duration { return o.Most - o.Least }

@@ -164,6 +164,9 @@ func (p Present) order(held Held, v Vote) order {
 	case claimedFirst && claimStands && (agree && (!measured || lead > 0) || measured && lead > drift):
 		return itemFirst
 	case claimed && !claimedFirst && measured && lead <= 0:
+		if lead+voter.width()+signer.width() > 0 { // An answer was held up, and the next may say more.
+			return voteSeemsFirst
+		}
 		return voteFirst
 	case !agree && (!measured || lead <= 0), claimed && !claimedFirst && !measured:
 		return voteSeemsFirst

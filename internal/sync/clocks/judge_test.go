@@ -285,3 +285,22 @@ func TestADismissedHostsUncheckedClockDoesNotLetAWipedHostsVoteCount(t *testing.
 		t.Error("both may have confirmed the cut before the write")
 	}
 }
+
+// The signer had not compared its clock with the voter's, and the judge's question to the voter waited a second in a queue.
+func TestASlowAnswerDoesNotSettleThatAVoteCameFirst(t *testing.T) {
+	written, voted := epoch, epoch.Add(500*time.Millisecond)
+	held := Held{Date: Date{[]Reading{{Host: 1, At: written.UnixNano()}}, true}, Claimed: written}
+	ballot := Ballot{Hosts: []Host{1, 2, 3}, Votes: []Vote{{Host: 2, At: voted}}}
+	for _, c := range []struct {
+		offset Offset
+		want   Verdict
+	}{
+		{Offset{Most: time.Second}, Open},
+		{Offset{}, Before},
+		{Offset{Least: time.Second, Most: time.Second}, NotBefore},
+	} {
+		if got := (Present{epoch.Add(5 * time.Second), map[Host]Offset{1: {}, 2: c.offset}}).Judge(held, ballot); got != c.want {
+			t.Errorf("with an offset of %+v the verdict is %d, want %d", c.offset, got, c.want)
+		}
+	}
+}
