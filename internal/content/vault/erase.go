@@ -68,11 +68,16 @@ type eraser struct {
 	history []replicate.Revision
 	// used are the blobs of the versions that stay.
 	used map[item.Origin]bool
-	// unread is set if one of those could not be read to its end.
-	unread bool
+	// unread are those of them that could not be read to their end.
+	unread []unreadVersion
 	made   []item.ID
 	// optional is set for upkeep that can be left undone, and so must leave room for other erasures.
 	optional bool
+}
+
+type unreadVersion struct {
+	id    item.ID
+	cause error
 }
 
 func (v *Vault) erasing(ctx context.Context, in Scope, resource item.ResourceID, do func(*eraser) error) ([]item.ID, error) {
@@ -131,10 +136,48 @@ func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
 		}
 		carriers, err = x.spentCarriers(touched)
 	}
+	if err == nil && len(carriers) > 0 && len(x.unread) > 0 {
+		carriers, err = x.spareUnread(versions, carriers)
+	}
 	if err != nil {
 		return err
 	}
 	return x.erase(extent, versions, carriers)
+}
+
+// spareUnread takes the unread versions' own parts out of some carriers. Those versions build on no doomed one, so they use
+// none of its parts. It fails if they may use any other carrier, unless they can never be read again.
+func (x *eraser) spareUnread(doomed, carriers []item.ID) ([]item.ID, error) {
+	var cause error
+	for _, v := range x.unread {
+		if errors.Is(v.cause, document.ErrInvalid) {
+			continue
+		} else if !errors.Is(v.cause, replicate.ErrContentGone) {
+			cause = v.cause
+		}
+		own := x.partsOf(v.id)
+		carriers = slices.DeleteFunc(carriers, func(id item.ID) bool { return own[id] })
+	}
+	own := x.partsOf(doomed...)
+	if cause != nil && slices.ContainsFunc(carriers, func(id item.ID) bool { return !own[id] }) {
+		return nil, fmt.Errorf("another version may use the same bytes, and cannot be read here: %w", cause)
+	}
+	return carriers, nil
+}
+
+// partsOf returns the parts that some versions were written with, as far as they can be followed.
+func (x *eraser) partsOf(versions ...item.ID) map[item.ID]bool {
+	parts := map[item.ID]bool{}
+	for todo := slices.Clone(versions); len(todo) > 0; todo = todo[1:] {
+		if it, err := x.s.anyItem(todo[0]); err == nil {
+			for _, id := range x.partsNamedBy(it) {
+				if !parts[id] {
+					parts[id], todo = true, append(todo, id)
+				}
+			}
+		}
+	}
+	return parts
 }
 
 // beforeAll returns the ancestors of the oldest of some versions, if the others all build on that one.
@@ -178,7 +221,9 @@ func (x *eraser) spentCarriers(touched map[item.Origin]bool) (carriers []item.ID
 // noteUsed notes the blobs of a version that stays.
 func (x *eraser) noteUsed(id item.ID) error {
 	err := x.s.collectBlobs(x.resource, id, x.used)
-	x.unread = x.unread || err != nil
+	if err != nil {
+		x.unread = append(x.unread, unreadVersion{id, err})
+	}
 	return err
 }
 
@@ -259,7 +304,7 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 			return err
 		}
 		for _, id := range keptFor { // Or a peer that still doubts one would copy the blind salvage again, without end.
-			if !x.unread && !slices.Contains(order.Spared, id) {
+			if len(x.unread) == 0 && !slices.Contains(order.Spared, id) {
 				order.Spared = append(order.Spared, id)
 			}
 		}
