@@ -24,3 +24,23 @@ Remembering signatures is off in a real peer, which would pay for a hash and sel
 **A pump that never ended.** A link reads an item from disk when its turn comes, and relied on a failed read to mark it damaged. An erased item was never marked.
 So one that a host had asked for, and that was gone or rotten by its turn, was read again without end, on a whole core. Now every failed read marks its item.
 The simulation hung on it, since no time passed. It now fails after 100,000 steps at one instant.
+
+**Storms of salvage.** About one seed in 2,000 failed to converge behind hosts of 2 Mbit/s, always for one reason. When an edit and the erasure of its base meet, every writer that is online
+copies the same blobs into a salvage, each host adds a blind copy five seconds later, and an admin trims those into more. One edit of 700 KB made 7 MB of salvage, and each went to every peer.
+We found it by listing the seeds that converged slowly, which are a hundred times as common as those that fail. The table is of the 57 schedules with the most salvage, out of 1,400.
+
+| Option | Failed | Mean time to converge | Why |
+|---|---|---|---|
+| As it was | 1 | 10.4 s | |
+| Only the author salvages while a peer is catching up (on an earlier build, with 60 schedules) | 2 or 3 | | All the others become current at once, and then storm later |
+| Writers and hosts take turns by rank, 3, 5 or 8 s apart | 1, 0, 0 | 11.8 to 12.0 s | The wait costs more than the copies that it saves |
+| A pushed salvage goes without its blobs, and the receiver copies its own | 0 | 11.3 s | Comparisons still send them whole |
+| **The same for comparisons too** | 0 | 7.7 s | |
+
+The last also makes an ordinary erasure cheap: no byte of the versions that stay crosses the network again. The duplicates still take room on every disk.
+
+**A part erased from under an earlier version.** An eraser destroys the parts that have blobs which only the doomed version uses. It passed over an earlier version that it could not read just then, and so destroyed
+that version's part. Usually the author or another admin salvaged it in time. It now leaves such a version's own parts, and refuses if the version may use any other.
+
+**A slow answer settled a verdict.** A host measures the other clocks before it orders a write and a cut. One question waited over a second in a queue, the bound on that clock was as wide, and the saved write was found too late, for good.
+A verdict against a write now has to hold at both ends of the bounds. Otherwise it waits for the next measurement.

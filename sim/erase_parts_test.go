@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
 )
 
@@ -152,4 +154,51 @@ func TestAnErasureNamesTheVersionForWhichHostsKeptPartOfIt(t *testing.T) {
 		t.Errorf("with that version erased too, it stands at %+v", x.progress())
 	}
 	d.mustBeGone(traces)
+}
+
+// The admin's copy of the long version is damaged, so she cannot see that it uses the parts which its successor shares.
+func TestErasingAVersionTakesNoPartOfAnEarlierOneThatCannotBeReadJustThen(t *testing.T) {
+	d := newDesk(t, 3)
+	d.story(d.ann, 100)
+	first := d.story(d.ann, 700_000)
+	second, err := d.tryPut(d.ann, d.root, "story", first.content[:100_000])
+	d.w.must(err)
+	d.converge(10 * time.Second)
+	d.w.net.split(d.admin)
+	d.admin.node.Commit()
+	d.admin.restart()
+	for name, content := range d.admin.disk.Files() {
+		if raw := d.w.items[first.entry.Version].Raw; bytes.Contains(content, raw) {
+			d.admin.disk.Rot(name, bytes.Index(content, raw)+len(raw)/2)
+		}
+	}
+	if _, err := d.tryErase(d.admin, second, false); !errors.Is(err, replicate.ErrDamaged) {
+		t.Errorf("the erasure ended with %v", err)
+	}
+	d.w.net.heal()
+	d.converge(30 * time.Second)
+	d.erase(d.admin, second, false)
+	d.converge(30 * time.Second)
+	d.w.must(first.readBy(d.owner))
+}
+
+func TestASalvageCrossesTheNetworkOnlyToAPeerThatLacksItsBlobs(t *testing.T) {
+	d := newDesk(t, 3)
+	d.w.net.split(d.bert)
+	d.w.run(time.Minute) // His connections end, so nothing crosses late.
+	first := d.story(d.ann, 200_000)
+	second := d.changedAt(d.ann, first, 0)
+	d.w.run(5 * time.Second)
+	whole := map[*peer]int{}
+	d.w.onSend = func(_, to *peer, m protocol.Message) {
+		if m, ok := m.(*protocol.Item); ok && m.Item.Kind == item.Salvage && len(m.Payload) > 0 {
+			whole[to]++
+		}
+	}
+	d.w.within(10*time.Second, "the erasure is confirmed", d.erase(d.admin, first, false).isConfirmed)
+	d.w.net.heal()
+	d.converge(30 * time.Second)
+	if d.w.must(second.readBy(d.bert)); len(whole) != 1 || whole[d.bert] == 0 {
+		t.Errorf("the copied blobs went to %v", whole)
+	}
 }

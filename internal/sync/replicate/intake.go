@@ -41,7 +41,7 @@ func (in *intake) screen(m *protocol.Item) bool {
 		return false
 	}
 	e := s.entryOf(it)
-	if m.Flags&protocol.Bare != 0 {
+	if m.Flags&protocol.Bare != 0 && !lacksCopies(m) {
 		return in.screenBare(m, e)
 	}
 	if e == nil || e.damaged || e.bare() {

@@ -100,7 +100,7 @@ func (c *channel) skip(sc *scope, ids []item.ID) {
 }
 
 // skipHeld follows an item that has come a second time. If it is large, the sender is working through a queue that another
-// peer has overtaken. Salvages never go bare, nor does anything between hosts, so more of those would fill its uplink for long.
+// peer has overtaken. Salvages that were asked for go whole, as does the rest between hosts, so more of those would fill its uplink for long.
 func (c *channel) skipHeld(again *entry) {
 	sc := again.scope
 	behind := c.host && c.space.host && c.theirs&protocol.Lagging != 0

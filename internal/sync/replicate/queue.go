@@ -133,7 +133,7 @@ func (q *sendQueue) add(lane laneID, o *outgoing) {
 		c.lag.leaveToComparison(o.entry.set())
 		return
 	}
-	if lane == liveLane && (!o.small() || c.pushBack.mayBeHeld(o) || slices.ContainsFunc(q.lanes[largeLane], o.follows)) {
+	if o.leaveOutCopies(); lane == liveLane && (!o.small() || c.pushBack.mayBeHeld(o) || slices.ContainsFunc(q.lanes[largeLane], o.follows)) {
 		lane = largeLane
 	}
 	n.queuedItems++

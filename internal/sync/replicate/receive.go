@@ -192,6 +192,9 @@ func (l *Link) prepareItem(number protocol.Channel, m *protocol.Item) (func() er
 	if err != nil {
 		return nil, err
 	}
+	if lacksCopies(m) && !l.n.Reader.fillIn(m) {
+		return l.on(number, func(c *channel) error { return c.intake.askForCopies(m) }), nil
+	}
 	if m.Flags&protocol.Bulk != 0 && len(m.Payload) > 0 {
 		// Whoever keeps the item must not keep the whole frame alive with it.
 		if m.Item, err = item.Parse(bytes.Clone(m.Item.Raw)); err != nil {
