@@ -34,7 +34,7 @@ We found it by listing the seeds that converged slowly, which are a hundred time
 | As it was | 1 | 10.4 s | |
 | Only the author salvages while a peer is catching up (on an earlier build, with 60 schedules) | 2 or 3 | | All the others become current at once, and then storm later |
 | Writers and hosts take turns by rank, 3, 5 or 8 s apart | 1, 0, 0 | 11.8 to 12.0 s | The wait costs more than the copies that it saves |
-| A pushed salvage goes without its blobs, and the receiver copies its own | 0 | 11.3 s | Comparisons still send them whole |
+| A pushed salvage goes without its blobs, and the receiver copies its own | 1 | 11.3 s | Comparisons still send them whole. The failure was the slow answer, below |
 | **The same for comparisons too** | 0 | 7.7 s | |
 
 The last also makes an ordinary erasure cheap: no byte of the versions that stay crosses the network again. The duplicates still take room on every disk.
