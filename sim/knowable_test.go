@@ -30,6 +30,8 @@ type saver struct {
 	// hosting is set if it was a host, and disksThen counts the disks that it had lost.
 	hosting   bool
 	disksThen int
+	// witness is set if it had lost no disk and knew that. A new host does not, until it has the word of the others.
+	witness bool
 	// heads are those of its records.
 	heads []authority.RecordID
 	// compared is when it had last compared its clock with each of the hosts that it knew, and runs in which of their runs.
@@ -44,6 +46,8 @@ type history struct {
 	// run is the latest of its own that it has named, and votes are those of its own that it has sent.
 	run   clocks.Run
 	votes votes.Book
+	// witness is set once it has said that it is one.
+	witness bool
 	// renewedBefore says, for each cut, when each host had last answered it before that came.
 	renewedBefore map[authority.RecordID]map[identity.DeviceID]time.Time
 }
@@ -56,6 +60,19 @@ func (p *peer) noteCompared(with *peer, m *protocol.Renewed) {
 	if m.Clock != 0 {
 		p.compared[with.id], p.past.runs[with.id], with.past.run = p.w.now, m.Run, m.Run
 	}
+}
+
+func (p *peer) noteStanding(m protocol.Message) {
+	var said protocol.Standing
+	switch m := m.(type) {
+	case *protocol.Open:
+		said = m.Standing
+	case *protocol.Heads:
+		said = m.Standing
+	case *protocol.Update:
+		said = m.Standing
+	}
+	p.past.witness = p.past.witness || said&protocol.Witness != 0
 }
 
 func (p *peer) noteVotes(m *protocol.Votes) {
@@ -74,7 +91,7 @@ func (p *peer) noteHistory(a replicate.Audit) {
 	case a.Kind == replicate.AuditItem:
 		compared := maps.Clone(p.compared)
 		maps.DeleteFunc(compared, func(host identity.DeviceID, _ time.Time) bool { return !g.IsHost(host) })
-		p.past.took[a.ID] = saver{p, p.w.now, g.IsHost(p.id), p.disks, slices.Clone(g.Heads()), compared, maps.Clone(p.past.runs)}
+		p.past.took[a.ID] = saver{p, p.w.now, g.IsHost(p.id), p.disks, p.disks == 0 && p.past.witness, slices.Clone(g.Heads()), compared, maps.Clone(p.past.runs)}
 	}
 }
 
@@ -173,9 +190,9 @@ func (r *schedule) enoughHostsRemember(cut authority.RecordID, s saver, reset *p
 	}
 	allHeard := reset == nil && slices.ContainsFunc(hosts, sure) && !slices.ContainsFunc(hosts, func(host identity.DeviceID) bool { return !truth.IsHost(host) })
 	some := slices.DeleteFunc(slices.Clone(hosts), func(host identity.DeviceID) bool {
-		return (host != s.id || s.disksThen > 0) && (r.w.byID[host] == reset || !sure(host) && !allHeard)
+		return (host != s.id || !s.witness) && (r.w.byID[host] == reset || !sure(host) && !allHeard)
 	})
-	voters := slices.DeleteFunc(slices.Clone(some), func(host identity.DeviceID) bool { return host == s.id && s.disksThen == 0 })
+	voters := slices.DeleteFunc(slices.Clone(some), func(host identity.DeviceID) bool { return host == s.id && s.witness })
 	if len(voters) == 1 && !r.clockSeen(r.w.byID[voters[0]], cut, s) {
 		some = slices.DeleteFunc(some, func(host identity.DeviceID) bool { return host == voters[0] })
 	}

@@ -376,6 +376,7 @@ func (p *peer) sent(to *peer, frame []byte) {
 		w.history.Write(frame)
 	}
 	to.bytesIn += len(frame)
+	p.noteStanding(m)
 	p.checkScope(to, m)
 	p.checkNamed(to, m, frame)
 	if piece, ok := m.(*protocol.Piece); ok {
