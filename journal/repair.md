@@ -98,6 +98,24 @@ If those hosts have all gone too, it may send their successors nothing. Telling 
 Recruiting it again as a learner would let a former host choose when it sees the graph. So it keeps its copy, since it cannot check that the space has all of it.
 A host that the hosts replaced stops saying that it is needed once most of the successors answer, because each was filled before it was appointed. One that an owner removed may have the only copy, and goes on saying so.
 
+## Measured
+
+Real processes on three cores of a busy machine, with a 40 ms round trip, hosts at 100 Mbit/s and a wait of 5 s. One run each. A repair is timed until a host has no space short of a copy, so it includes the wait.
+
+| Run | Repair, median / worst | Without a majority | Checks |
+|---|---|---|---|
+| `turnover.json`'s 30 destructions, with 90 devices and 12 blobs a second | 9.6 s / 14.5 s | Never | All pass |
+| 12 hosts, 8 destroyed and 4 drained, with 154 devices. Before former members believed the approvals | Not timed | Not timed | `exact-holdings` fails: a peer keeps a lost scope |
+| The same, afterwards | 11.7 s / 16.1 s | Once, for 0.35 s | All pass |
+| 6 hosts with 300 MB of documents and 100 blobs a second, two destroyed and one drained | 18 s / 22 s | Never | All pass |
+
+In the last run, p99 was 226 ms saved and 387 delivered before any event, and 199 and 245 during the drain. The other runs were too short of CPU for their latencies to mean anything.
+
+A new host could be the one to propose the old one's dismissal, and did not look at the space until its next review. In the simulation, half of the repairs took 30 s for that reason, and now take 3.5 to 6.5 s.
+
+Hosts throttled to 1 Mbit/s on a short path delivered 28 times as slowly, and no signal moved. Their writes fitted the window, so the queue was in the kernel, where only echoes see it.
+A slow reader's echoes are late too, so the signal is the delay that most peers see.
+
 ## What is left
 
 - A removed device keeps its old copy for good if every host of the day of its removal is replaced before it comes back.

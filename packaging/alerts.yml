@@ -62,6 +62,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: New writes wait long for the uplink, so delivery is slow.
+      - alert: HarborlineUplinkQueue
+        expr: avg_over_time(harborline_uplink_queue_seconds[5m]) > 0.256
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: What the peer sends waits in a queue on its way out, so delivery is slow.
       - alert: HarborlineSlowReceipts
         expr: histogram_quantile(0.9, rate(harborline_receipt_seconds_bucket[5m])) > 0.256
         for: 5m

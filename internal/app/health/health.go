@@ -4,12 +4,15 @@ package health
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"harborline/internal/app/metrics"
 	"harborline/internal/base/await"
+	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
@@ -47,6 +50,17 @@ func (m *Monitor) Own() schema.PeerHealth {
 		h.UplinkUse = math.Round(100*min(uplink.Sending/uplink.Capacity, 1)) / 100
 	}
 	return h
+}
+
+// Queue returns how long what this peer has written waits beyond it, as in its router. The peer's own waits do not show that.
+func (m *Monitor) Queue() time.Duration { return sharedQueue(m.Node.Queues()) }
+
+// sharedQueue returns the delay that most of the peers see. One that only some see is theirs, and so may a single peer's be.
+func sharedQueue(queues map[identity.DeviceID]time.Duration) time.Duration {
+	if len(queues) < 2 {
+		return 0
+	}
+	return slices.Sorted(maps.Values(queues))[(len(queues)-1)/2]
 }
 
 // condition is something that is logged when it begins and when it ends.
@@ -91,7 +105,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	var looks [len(conditions)]int
 	for await.Sleep(ctx, m.Every) == nil {
 		m.slowReceipts.Store(m.Counters.Receipts.TakeSlowShare() >= slowShare)
-		m.slowUplink.Store(m.Counters.UplinkWaits.TakeSlowShare() >= slowShare)
+		m.slowUplink.Store(m.Counters.UplinkWaits.TakeSlowShare() >= slowShare || m.Queue() > metrics.Slow)
 		own := m.Own()
 		for i, c := range conditions {
 			size := c.measure(own)

@@ -52,6 +52,8 @@ func (r *Reporter) WriteMetrics(w io.Writer) {
 	gauge("uplink_capacity_bytes", "Bytes a second that the uplink carries, or 0 if it has never been found full.", int(uplink.Capacity))
 	explain("gauge", "uplink_use_ratio", "The share of that capacity in use.")
 	fmt.Fprintf(w, "harborline_uplink_use_ratio %g\n", own.UplinkUse)
+	explain("gauge", "uplink_queue_seconds", "How much longer than they can the answers of most peers take.")
+	fmt.Fprintf(w, "harborline_uplink_queue_seconds %g\n", r.Monitor.Queue().Seconds())
 
 	network := r.Mesh.Status()
 	gauge("directory_peers", "Community peers known.", network.Peers)

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"slices"
+	"time"
 
 	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
@@ -42,6 +43,19 @@ func (n *Node) Copies() (all Copies) {
 		count(&all.Full, s.room.short())
 	}
 	return all
+}
+
+// Queues returns, for each peer that has lately echoed, how much longer its echoes take than they can.
+func (n *Node) Queues() map[identity.DeviceID]time.Duration {
+	n.lock()
+	defer n.unlock()
+	queues := map[identity.DeviceID]time.Duration{}
+	for _, l := range n.links {
+		if lv := &l.liveness; n.now.Sub(lv.echoAt) < 4*pingAfter {
+			queues[l.peer] = max(queues[l.peer], lv.roundTrip-lv.leastTrip)
+		}
+	}
+	return queues
 }
 
 // standingOf returns what a peer, which may be this one, tells a host about its copy. It is zero for one that is out of reach.
