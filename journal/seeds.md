@@ -44,3 +44,6 @@ that version's part. Usually the author or another admin salvaged it in time. It
 
 **A slow answer settled a verdict.** A host measures the other clocks before it orders a write and a cut. One question waited over a second in a queue, the bound on that clock was as wide, and the saved write was found too late, for good.
 A verdict against a write now has to hold at both ends of the bounds. Otherwise it waits for the next measurement.
+
+**A stall wiped out a date.** A host forgot when it had heard a date each time that it woke, in case its clock had been reset. But a stall resets nothing, and only the author could tell it again.
+It now keeps that moment by the monotonic clock, on which a sleep can only make a write seem later.

@@ -71,6 +71,7 @@ func mishaps() map[string]mishap {
 		"a restarted host":                 {apart: restart},
 		"a host that restarts twice":       {apart: restart, after: restart},
 		"a restarted host that is wiped":   {apart: restart, after: wipe},
+		"a restarted host that stalls":     {apart: restart, after: func(n bureau) { n.ada.crash(); n.hosts[0].pause(8 * time.Second) }},
 		"a wiped voter":                    {after: func(n bureau) { n.hosts[1].wipe() }},
 		"a voter that never returns":       {after: func(n bureau) { n.hosts[1].crash() }},
 		"a restarted author, a wiped host": {after: func(n bureau) { n.ada.resetClock(0); wipe(n) }},

@@ -34,9 +34,9 @@ type datedReceipt struct {
 	*protocol.Dated
 	signer identity.DeviceID
 	ref    store.Ref
-	// at is the date by this node's clock, on the word of whoever brought it. A host relies on that
-	// only if it was heard since the node last woke, as the clock may otherwise have been reset.
-	at, heardAt time.Time
+	// at is the date by this node's clock, on the word of whoever brought it. That clock may have been reset, so a host goes
+	// by claimed, the same moment by the monotonic clock. It is zero after a restart, and a sleep only makes it seem later.
+	at, claimed time.Time
 	// due is set once an author of its items is known to be cut, and shownOn are the channels that have had it since.
 	due     bool
 	shownOn []*channel
@@ -72,9 +72,9 @@ func (l *Link) prepareEvidence(number protocol.Channel, m *protocol.Evidence) fu
 
 func (ev *evidence) take(m *protocol.Evidence) {
 	n := ev.space.n
-	r := &datedReceipt{Dated: m.Dated, signer: m.Signer, at: n.clock().Add(-m.Age), heardAt: n.now, due: true}
+	r := &datedReceipt{Dated: m.Dated, signer: m.Signer, at: n.clock().Add(-m.Age), claimed: n.now.Add(-m.Age), due: true}
 	if i := slices.IndexFunc(ev.list, func(old *datedReceipt) bool { return old.Signature == r.Signature }); i >= 0 {
-		ev.list[i].at, ev.list[i].heardAt = r.at, r.heardAt
+		ev.list[i].at, ev.list[i].claimed = r.at, r.claimed
 	} else {
 		ev.keep(r)
 		n.disk.wantSync()
@@ -89,7 +89,7 @@ func (ev *evidence) addOwn(a arrival) {
 	if !s.host {
 		r.Dated = protocol.SignDated(s.n.cfg.Device, a.date, r.IDs)
 	} else if !a.restored {
-		r.heardAt = a.now
+		r.claimed = a.now
 	}
 	ev.list = append(ev.list, r)
 }
@@ -232,8 +232,8 @@ func (ev *evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 	ev.drop(func(r *datedReceipt) bool {
 		held, tooLate := clocks.Held{Date: r.Date}, 0
 		held.Date.Witness = r.Date.Witness && s.graph.IsHost(r.signer)
-		if r.heardAt.After(s.n.wokeAt) {
-			held.Claimed = r.at
+		if !r.claimed.IsZero() {
+			held.Claimed = present.Now.Add(r.claimed.Sub(s.n.now))
 		}
 		for _, e := range ev.undecided(r) {
 			if _, known := ballots[e.signer]; !known {
