@@ -74,6 +74,8 @@ type Scope struct {
 
 	// lost is set once its records are only there to be purged.
 	lost bool
+	// swept counts the pages of fingerprints that this process has rid of those records.
+	swept uint64
 	// sumPages are the pages that describe its digest's blocks.
 	sumPages []uint64
 }

@@ -18,6 +18,7 @@ import (
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/store"
 	"harborline/tools/crashfs"
+	"harborline/tools/slow"
 )
 
 // rig is an archive of one scope, with a model of its records.
@@ -246,6 +247,34 @@ func TestASealedArchiveShowsNothing(t *testing.T) {
 	}
 	if names, _ := os.ReadDir(r.dir); len(names) > 0 {
 		t.Errorf("%v stayed", names)
+	}
+}
+
+func TestALargeScopeLeavesNoFingerprintAndSparesOtherScopes(t *testing.T) {
+	slow.Test(t)
+	r := newRig(t, nil)
+	other := Record{ID: hashOf("other", 1), Seq: 1, Shelf: 9, Ref: 1, Kind: item.Version}
+	r.must(r.Apply([]*Change{{Scope: Scope{Number: 2}, Add: []Record{other}}}))
+	for range 10 {
+		r.add(printPages/16, 1, 2)
+	}
+	r.must(r.Apply([]*Change{{Scope: Scope{Number: 1}, Lost: true}}))
+	purged := 0
+	for calls := 1; r.Purging(); calls++ {
+		refs, err := r.Purge(printPages / 4)
+		if r.must(err); calls == 2 || calls == 8 { // During the sweep, and after it.
+			r.reopen()
+		}
+		purged += len(refs)
+	}
+	if purged != len(r.records) {
+		t.Errorf("it gave up %d entries of %d", purged, len(r.records))
+	}
+	clear(r.records)
+	clear(r.heads)
+	r.must(r.verify())
+	if places, err := r.Find(other.ID); err != nil || !slices.Equal(places, []Posting{{2, 1}}) {
+		t.Errorf("another scope's record is at %v: %v", places, err)
 	}
 }
 

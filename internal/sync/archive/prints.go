@@ -19,6 +19,9 @@ const (
 	seqBits     = 40
 )
 
+// printPages counts those of the main table.
+const printPages = 1 << 16
+
 func (f *file) fingerprint(id [32]byte) fingerprint {
 	var out [aes.BlockSize]byte
 	f.prints.Encrypt(out[:], id[:])
@@ -68,6 +71,29 @@ func (w *writer) unpost(p fingerprint, scope, seq uint64) {
 				return
 			}
 		}
+	}
+}
+
+// unpostAll takes a scope out of some pages of the main table. It begins with the recent pages, so that none can bring it back.
+func (w *writer) unpostAll(scope, from, end uint64) {
+	sweep := func(in page) {
+		var left []byte
+		postings := w.get(in)
+		for posting := range slices.Chunk(postings, postingSize) {
+			if binary.BigEndian.Uint64(posting[8:])>>seqBits != scope {
+				left = append(left, posting...)
+			}
+		}
+		if len(left) < len(postings) {
+			w.put(in, left)
+			w.head.unscrubbed = 1
+		}
+	}
+	for i := uint64(0); from == 0 && i < 256; i++ {
+		sweep(page{recentTable, 0, i})
+	}
+	for i := from; i < end; i++ {
+		sweep(page{printTable, 0, i})
 	}
 }
 

@@ -231,7 +231,7 @@ func (c changer) cut(cut Cut) {
 	shelf := c.shelf(cut.Shelf)
 	gone, pages := map[uint64]bool{}, map[page]bool{}
 	for shelf.Items > cut.Keep && c.err == nil {
-		r, found := c.take(c.Scope.Number, shelf.Top)
+		r, found := c.take(c.Scope.Number, shelf.Top, true)
 		if !found {
 			c.err = cmp.Or(c.err, fmt.Errorf("%w: a shelf lacks a record", ErrDamaged))
 			return
@@ -252,22 +252,23 @@ func (c changer) cut(cut Cut) {
 	}
 }
 
-// take removes a record and all that leads to it by an ID. The caller sees to its shelf, its Refs and the digest.
-func (w *writer) take(scope, seq uint64) (r Record, found bool) {
+// take removes a record, and if it is posted all that leads to it by an ID. The caller sees to its shelf, its Refs and the digest.
+func (w *writer) take(scope, seq uint64, posted bool) (r Record, found bool) {
 	row := w.row(recordTable, scope, seq)
 	if *row == nil {
 		return r, false
 	}
 	r, *row, w.head.unscrubbed = decodeRecord(seq, *row), nil, 1
-	for _, p := range append(r.prints, w.fingerprint(r.ID)) {
-		w.unpost(p, scope, seq)
-	}
+	prints := append([]fingerprint{w.fingerprint(r.ID)}, r.prints...)
 	if at := (page{orderTable, scope, seq}); r.Kind == item.Erasure {
 		order, _ := item.ParseOrder(w.get(at)) // It fails only if the transaction has.
 		for _, t := range order.Targets {
-			w.unpost(w.fingerprint(t.ID), scope, seq)
+			prints = append(prints, w.fingerprint(t.ID))
 		}
 		w.put(at, nil)
+	}
+	for i := 0; posted && i < len(prints); i++ {
+		w.unpost(prints[i], scope, seq)
 	}
 	return r, true
 }
@@ -302,8 +303,18 @@ func (a *Archive) Purging() bool { return len(a.lost) > 0 }
 
 // Purge removes the records of a lost scope among its next so many seqs, and returns their entries in the store,
 // which the caller is to erase. If it does not get to that, the next start finds them there as any others.
+//
+// Removing a record's fingerprints rewrites a page for each. So if there are more records than such pages, the first calls
+// go through those instead, and return nothing.
 func (a *Archive) Purge(count int) (refs []store.Ref, err error) {
 	s := a.lost[0]
+	if !a.abandoned && s.swept < printPages && s.LastSeq >= s.FirstSeq+printPages {
+		end := min(s.swept+uint64(count), printPages)
+		if err = a.write(func(w *writer) { w.unpostAll(s.Number, s.swept, end) }); err == nil {
+			a.lost[0].swept = end
+		}
+		return nil, err
+	}
 	from := s.FirstSeq
 	s.FirstSeq += uint64(count)
 	var list []Record
@@ -327,7 +338,7 @@ func (a *Archive) Purge(count int) (refs []store.Ref, err error) {
 
 func (w *writer) purge(s *Scope, from uint64) (list []Record) {
 	for seq := from; seq < min(s.FirstSeq, s.LastSeq+1); seq++ {
-		if r, found := w.take(s.Number, seq); found {
+		if r, found := w.take(s.Number, seq, s.swept < printPages); found {
 			w.put(page{blockTable, s.Number, digest.BlockOf(r.Rank)}, nil)
 			w.put(historyPage(r.Shelf, r.Depth), nil)
 			w.markRefs(&r, false)
