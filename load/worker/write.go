@@ -47,8 +47,8 @@ type Draft struct {
 	doc    client.Doc
 	pieces []client.Piece
 	record check.Write
-	// first is set if it creates its document.
-	first bool
+	// first is set if it creates its document, and edited if the plan has later writes to that.
+	first, edited bool
 	// written names the document by its ID, once the peer has answered.
 	written client.Doc
 }
@@ -64,7 +64,8 @@ func (w *Writer) Draft(id plan.WriteID) (*Draft, error) {
 		writer: w, doc: client.Doc{Scope: space.Scope(scope), Path: w.content.Path(write.Doc)},
 		record: check.Write{Author: w.plan.Device(write.Author).ID(), Space: space.Space()},
 	}
-	d.first = w.plan.Docs[write.Doc].Writes[0] == id
+	writes := w.plan.Docs[write.Doc].Writes
+	d.first, d.edited = writes[0] == id, len(writes) > 1
 	before, after := w.content.Kept(id)
 	sum := sha256.New()
 	if before > 0 {
@@ -120,6 +121,10 @@ func (d *Draft) Commit(ctx context.Context, c *client.Client, wait client.State,
 	d.record.Started = time.Now()
 	// A public document is held back without its author's consent.
 	written, err := c.Commit(ctx, d.doc, d.pieces, client.WriteOptions{Wait: wait, Timeout: limit, Create: d.first, Consent: client.Consent{Confirmed: true}})
+	if d.first && d.edited && client.CodeOf(err) == client.CodeConflict { // One of those has overtaken it.
+		d.first = false
+		return d.Commit(ctx, c, wait, limit)
+	}
 	return errors.Join(err, d.report(written))
 }
 
