@@ -48,8 +48,9 @@ type result struct {
 	Problems  []string          `json:"problems"`
 	Saved     figure            `json:"saved_ms"`
 	Delivered figure            `json:"delivered_ms"`
-	// The workload may revoke an author 250 ms after a write, and shut its device 3 s after, so on a slow machine it interrupts a few.
-	Interrupted int `json:"interrupted_writes"`
+	// The workload may revoke an author 250 ms after a write, and shut its device 3 s after, and have a device edit a
+	// document that is still on its way. So on a slow machine it makes a few writes fail.
+	Excused int `json:"excused_writes"`
 }
 
 type figure struct {
@@ -108,8 +109,8 @@ func await(t *testing.T, cmd *exec.Cmd, text string) {
 func TestSmoke(t *testing.T) {
 	slow.Test(t)
 	dir, page := t.TempDir(), filepath.Join(t.TempDir(), "report.html")
-	if r := expectPass(t, command(t, "run", smoke, "--json", "--dir", dir, "--html", page)); r.Saved.Late > min(r.Interrupted, r.Saved.Count/20) {
-		t.Errorf("%d writes were never saved, and only %d were interrupted: %q", r.Saved.Late, r.Interrupted, r.Problems)
+	if r := expectPass(t, command(t, "run", smoke, "--json", "--dir", dir, "--html", page)); r.Saved.Late > min(r.Excused, r.Saved.Count/20) {
+		t.Errorf("%d writes were never saved, and the workload accounts for only %d: %q", r.Saved.Late, r.Excused, r.Problems)
 	}
 	expectEmpty(t, dir)
 	if text, err := os.ReadFile(page); err != nil || !bytes.Contains(text, []byte("partition at 9 s")) {

@@ -23,8 +23,8 @@ const (
 	Saved     Name = "saved"
 	Delivered Name = "delivered"
 	Lag       Name = "lag"
-	// Keyed by write: until it failed, since the workload had stopped its device or revoked its author.
-	Interrupted Name = "interrupted"
+	// Keyed by write: until it failed, if the workload itself brought that about.
+	Excused Name = "excused"
 	// Keyed by change.
 	Changed Name = "changed"
 	// Keyed by revocation: until the last delivery under it, and the blobs that one device got.
@@ -136,8 +136,8 @@ func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string)
 			if p.Writes[o.ID].Timed() {
 				a.set.Get(Lag).Add(o.ID, Millis(o.Lag))
 			}
-		case WriteInterrupted:
-			a.set.Get(Interrupted).Add(o.ID, Millis(o.At-p.Writes[o.ID].At))
+		case WriteExcused:
+			a.set.Get(Excused).Add(o.ID, Millis(o.At-p.Writes[o.ID].At))
 		case ChangeDone:
 			changedAt[o.ID] = o.At
 		case CutSeen:

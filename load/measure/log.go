@@ -45,8 +45,8 @@ const (
 	Stored
 	// Named gives the peer's own Tag as Other.
 	Named
-	// WriteInterrupted follows a WriteFailed that the workload itself brought about.
-	WriteInterrupted
+	// WriteExcused follows a WriteFailed that the workload itself brought about.
+	WriteExcused
 )
 
 // Asked is the ID of a Sent observation that was not a push of a live write.

@@ -137,6 +137,24 @@ func TestAWriteIsInterruptedOnlyOnceItsDeviceStopsOrItsRightEnds(t *testing.T) {
 	}
 }
 
+func TestAnEditIsPrematureOnlyUntilItsDocumentMustHaveArrived(t *testing.T) {
+	const s = time.Second
+	always := Peer{Sessions: []Span{{SetUp, Forever}}}
+	p := &Plan{
+		Peers: []Peer{always, always, {Sessions: []Span{{20 * s, Forever}}}}, Docs: []Doc{{Writes: []WriteID{0}}, {Writes: []WriteID{1}}},
+		Writes: []Write{{At: SetUp, Kind: Preloaded}, {At: s, Doc: 1, Kind: Scheduled}, {}},
+	}
+	for w, want := range map[Write]bool{
+		{At: 2 * s, Doc: 0, Author: 1}: false, {At: 2 * s, Doc: 1, Author: 0}: false, {At: 21 * s, Doc: 0, Author: 2}: false,
+		{At: 2 * s, Doc: 1, Author: 1}: true, {At: s + Settle, Doc: 1, Author: 1}: false,
+		{At: 21 * s, Doc: 1, Author: 2}: true, {At: 20*s + Settle, Doc: 1, Author: 2}: false,
+	} {
+		if p.Writes[2] = w; p.Premature(2) != want {
+			t.Errorf("%+v: want %v", w, want)
+		}
+	}
+}
+
 func TestVictimsComeFromTheNamedSpace(t *testing.T) {
 	p := New(example(t, "storm"))
 	for _, f := range p.Faults {

@@ -168,6 +168,14 @@ func (p *Plan) Interrupted(id WriteID, until time.Duration) bool {
 	return !entitled || !slices.ContainsFunc(p.Running(w.Author), lasts)
 }
 
+// Premature reports whether a write is to a document that another device made so lately that its author need not have it.
+func (p *Plan) Premature(id WriteID) bool {
+	w := p.Writes[id]
+	first := p.Writes[p.Docs[w.Doc].Writes[0]]
+	run, _ := Find(p.Running(w.Author), w.At)
+	return first.Timed() && first.Author != w.Author && w.At < p.Settled(max(first.At, run.From))
+}
+
 // Isolated reports whether a fault leaves the author of a write with no other
 // permitted peer in reach, so that nothing could save it.
 func (p *Plan) Isolated(id WriteID) bool {

@@ -28,8 +28,8 @@ type Report struct {
 	Saved     Figure  `json:"saved_ms"`
 	Delivered Figure  `json:"delivered_ms"`
 	Phases    []Phase `json:"phases"`
-	// Interrupted counts those of Saved.Late whose device the workload stopped, or whose author it revoked, while they were under way.
-	Interrupted int `json:"interrupted_writes"`
+	// Excused counts those of Saved.Late that the workload itself brought about.
+	Excused int `json:"excused_writes"`
 	// BeforeEvents is a part of the steady phase.
 	BeforeEvents Phase `json:"before_events,omitzero"`
 	// OtherSpaces is the small writes that a burst in one space should leave alone, from its start on.
@@ -157,7 +157,7 @@ func Merge(summaries []Summary) (*Report, error) {
 		Short: figureOf(m.series[measure.Short], nil), Paused: figureOf(m.series[measure.Paused], nil),
 		Fsync: figureOf(m.series[measure.Fsync], nil), Lag: figureOf(m.series[measure.Lag], nil),
 	}
-	r.Interrupted = figureOf(m.series[measure.Interrupted], nil).Count
+	r.Excused = figureOf(m.series[measure.Excused], nil).Count
 	m.addResources(r)
 	m.addAuthority(r)
 	m.addRemarks(r)

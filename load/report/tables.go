@@ -128,8 +128,8 @@ func (r *Report) Remarks() []string {
 	if r.Network.Injected > 0 {
 		lines = append(lines, fmt.Sprintf("The added round trip came to %v ms on average.", r.Network.Achieved))
 	}
-	if r.Interrupted > 0 {
-		lines = append(lines, fmt.Sprintf("Of the writes that were never saved, the workload interrupted %d: it stopped their devices or revoked their authors.", r.Interrupted))
+	if r.Excused > 0 {
+		lines = append(lines, fmt.Sprintf("Of the writes that were never saved, the workload itself accounts for %d.", r.Excused))
 	}
 	lines = append(lines, r.Notes...)
 	lines = append(lines, r.Problems...)

@@ -127,10 +127,12 @@ func (m *member) attempt(ctx context.Context, o measure.Observation, failure mea
 func (m *member) write(ctx context.Context, id int32) {
 	write := m.plan.Writes[id]
 	var draft *Draft
+	var failure error
 	prepare := func(ctx context.Context) (_ func() error, err error) {
 		draft, err = m.writer.Draft(plan.WriteID(id))
 		return func() error {
-			return draft.Commit(ctx, m.client, client.Saved, max(write.At+timeout-m.now(), time.Millisecond))
+			failure = draft.Commit(ctx, m.client, client.Saved, max(write.At+timeout-m.now(), time.Millisecond))
+			return failure
 		}, err
 	}
 	if m.attempt(ctx, measure.Observation{Kind: measure.WriteSaved, ID: id, At: write.At}, measure.WriteFailed, "write", prepare) {
@@ -140,9 +142,16 @@ func (m *member) write(ctx context.Context, id int32) {
 		if err := draft.settleSum(ctx, m.client, write.Doc); err != nil && l != nil && l.ctx.Err() == nil {
 			m.problem(m.id, "read its own write", err)
 		}
-	} else if now := m.now(); now < write.At+timeout && m.plan.Interrupted(plan.WriteID(id), now) { // Nothing excuses a timeout.
-		m.observed.Add(measure.Observation{Kind: measure.WriteInterrupted, Peer: m.id, ID: id, At: now})
+	} else if m.excuses(plan.WriteID(id), failure) {
+		m.observed.Add(measure.Observation{Kind: measure.WriteExcused, Peer: m.id, ID: id, At: m.now()})
 	}
+}
+
+// excuses reports whether the plan accounts for a write that has just failed. Nothing excuses a timeout.
+func (w *worker) excuses(id plan.WriteID, failure error) bool {
+	now := w.now()
+	return now < w.plan.Writes[id].At+timeout &&
+		(w.plan.Interrupted(id, now) || w.plan.Premature(id) && client.CodeOf(failure) == client.CodeUnavailable)
 }
 
 func (m *member) change(ctx context.Context, id int32) {
