@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/authority"
@@ -40,18 +41,64 @@ func (e *ending) question(ctx context.Context, s *space, members, former []stand
 		if shared == nil || shared.Len() != st.view.Len() || !shared.Contains(st.view) {
 			shared, heads = st.view, headNames(st.view)
 		}
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		err := compareAnswers(ctx, st.Peer, s, shared, heads)
-		if _, refused := errors.AsType[*client.Error](err); !refused || i < len(members) {
-			// A removed peer need not answer at all.
-			found.expect(err == nil, SameAnswers, "peer %v in space %v: %v", short(st.Device), short(s.id), err)
+		member, withGrants := i < len(members), i == 0 || i >= len(members)-graphsPerSpace
+		ask := func(view *model.View, heads []string) tally {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			found, err := tally{}, compareAnswers(ctx, st.Peer, s, view, heads)
+			if _, refused := errors.AsType[*client.Error](err); !refused || member { // A removed peer need not answer at all.
+				found.expect(err == nil, SameAnswers, "peer %v in space %v: %v", short(st.Device), short(s.id), err)
+			}
+			if member && withGrants && view.HasCuts() {
+				err := compareGrants(ctx, st.Peer, s, view)
+				found.expect(err == nil, FullCascade, "peer %v in space %v: %v", short(st.Device), short(s.id), err)
+			}
+			return found
 		}
-		if (i == 0 || i >= len(members)-graphsPerSpace) && i < len(members) && shared.HasCuts() {
-			err := compareGrants(ctx, st.Peer, s, shared)
-			found.expect(err == nil, FullCascade, "peer %v in space %v: %v", short(st.Device), short(s.id), err)
+		if answered := ask(shared, heads); !answered.clean() {
+			e.mu.Lock()
+			e.disputes = append(e.disputes, dispute{s, st.Device, shared.Len(), answered, ask})
+			e.mu.Unlock()
+		} else {
+			found.add(answered)
 		}
-		cancel()
 	}
+}
+
+// dispute is a peer's answers that differ from the model's for so many records of its history.
+type dispute struct {
+	space   *space
+	device  identity.DeviceID
+	records int
+	found   tally
+	ask     func(view *model.View, heads []string) tally
+}
+
+// settleDisputes asks again those peers whose histories show that they took a record in the meantime, as a relay does whenever it is called.
+// A difference stands if the peer's records were the same before and after the question, or if they do not come to rest.
+func (m *machine) settleDisputes(disputes []dispute, found tally) error {
+	for deadline := time.Now().Add(stall); len(disputes) > 0; {
+		if err := m.read(); err != nil {
+			return err
+		}
+		last := time.Now().After(deadline)
+		var open []dispute
+		for _, d := range disputes {
+			d.space.build()
+			st, _ := m.stand(d.space, m.peers[keyOf(d.device)])
+			grew := st.view.Len() != d.records
+			if grew {
+				d.records, d.found = st.view.Len(), d.ask(st.view, headNames(st.view))
+			}
+			if grew && !d.found.clean() && !last {
+				open = append(open, d)
+			} else {
+				found.add(d.found)
+			}
+		}
+		disputes = open
+	}
+	return nil
 }
 
 func headNames(v *model.View) []string {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"runtime"
@@ -24,9 +25,10 @@ type ending struct {
 	// converged is when a peer last gained or lost a record or a document's item.
 	converged int64
 
-	mu      sync.Mutex
-	digests []spaceDigest
-	reads   []readBack
+	mu       sync.Mutex
+	digests  []spaceDigest
+	reads    []readBack
+	disputes []dispute
 }
 
 // witness is a connected peer, and what it says that it holds.
@@ -100,7 +102,7 @@ func collect(ctx context.Context, run *Run, m *machine, deadline time.Time) (*en
 	e.found.add(inParallel(e.peers, workers, judgeErasure))
 	e.found.add(inParallel(e.peers, workers, judgeErasedBytes))
 	e.found.add(e.readBack(ctx))
-	return e, ctx.Err()
+	return e, errors.Join(m.settleDisputes(e.disputes, e.found), ctx.Err())
 }
 
 func listBlobs(ctx context.Context, c *client.Client) ([]key, error) {

@@ -34,7 +34,7 @@ func TestAWriteThatCreatesADocumentMayBeOvertakenByAnEditOfIt(t *testing.T) {
 	space := p.Scopes[doc.Scope].Space
 	owner := p.Spaces[space].Owner
 	dir := must(os.MkdirTemp("", "load")) // A socket's path must be short.
-	defer os.RemoveAll(dir)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	home := filepath.Join(dir, "home")
 	must(MakeHome(home, p.Keys, p.FirstDevice(owner), owner, client.Settings{}, false))
 	running := must(peer.Start(t.Context(), peer.Config{Home: home, Listen: "127.0.0.1:0"}))
