@@ -30,6 +30,8 @@ const (
 	broadAbove  = 45e6 / 8
 	// mostCredit is how many times faster than the host a carrier is believed to be at most.
 	mostCredit = 3
+	// overrating is the factor by which the estimates of equal uplinks differ.
+	overrating = 1.5
 	// forever bounds a wait, so that sums of them cannot overflow.
 	forever = time.Hour
 

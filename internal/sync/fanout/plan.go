@@ -159,18 +159,21 @@ func (p Problem) Expecting() Problem {
 	return p
 }
 
-// With returns the problem with its carriers. Quiet spaces often wake together, so one that is quiet keeps away from
-// the carriers that stand by for more readers than the others do. It believes none to be faster than most,
-// since only traffic tests such a claim, and by then the carrier would have all those readers.
+// With returns the problem with its carriers. Every host would chase one that overrates its uplink, so a claim to be faster than
+// most is discounted. A quiet space ignores it, since nothing would test it in time. Quiet spaces also often wake together,
+// so each keeps away from the carriers that stand by for more readers than the others do.
 func (p Problem) With(carriers []Carrier) Problem {
-	p.Carriers = slices.Clone(carriers)
-	if p.Rate > 0 || len(carriers) == 0 {
+	if p.Carriers = slices.Clone(carriers); len(carriers) == 0 {
 		return p
 	}
 	least := slices.MinFunc(carriers, func(a, b Carrier) int { return a.StandingBy - b.StandingBy }).StandingBy
 	usual := slices.SortedFunc(slices.Values(carriers), func(a, b Carrier) int { return cmp.Compare(a.Capacity, b.Capacity) })[len(carriers)/2].Capacity
 	for i, c := range carriers {
-		p.Carriers[i].Uplink, p.Carriers[i].Busy = c.WithCapacity(min(c.Capacity, usual)), c.Busy+c.StandingBy-least
+		most := max(usual, c.Capacity/overrating)
+		if p.Rate == 0 {
+			most, p.Carriers[i].Busy = usual, c.Busy+c.StandingBy-least
+		}
+		p.Carriers[i].Uplink = c.WithCapacity(min(c.Capacity, most))
 	}
 	return p
 }

@@ -77,10 +77,6 @@ func (a *asking) tick() {
 func (a *asking) sendForItems(requests []wants.Request[*channel]) {
 	var asks batches[*channel, item.ID]
 	for _, r := range requests {
-		// A crowd that asked another host would each be sent a copy. The primary will soon have it, and has a relay.
-		if primary := a.space.routes.primary; !r.Again && primary != nil && primary.feed.usesRelay() && primary.link.well() {
-			r.To = primary
-		}
 		for _, id := range r.IDs {
 			asks.add(cmp.Or(a.space.promiser(id), r.To), id)
 		}

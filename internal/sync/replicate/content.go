@@ -158,7 +158,11 @@ func (q *sendQueue) request() uplink.Request {
 			r.Class, r.Serial = q.classOfSmall(o), o.serial
 		}
 	}
-	if q.upstream() && (r.Class == uplink.Late || r.Class == uplink.Large) {
+	switch {
+	case !q.upstream() || r.Class != uplink.Late && r.Class != uplink.Large:
+	case c.host:
+		r.Class = uplink.Fellow
+	default:
 		r.Class = uplink.Upstream
 	}
 	return r

@@ -11,7 +11,7 @@ const (
 	// longer is part of more than the uplink can carry, and must not hold up other spaces.
 	lateAfter = 300 * time.Millisecond
 	// What does not go first shares the rest of the uplink by these weights.
-	// One connection to a host carries many spaces, and competes with the readers of them all.
+	fellowWeight   = 256
 	upstreamWeight = 64
 	lateWeight     = 16
 	largeWeight    = 8
@@ -33,7 +33,7 @@ const (
 	smallAllowance = 2 * SmallWrite
 	// A window aims at a queue of pathQueue and a quarter of the round trip.
 	pathQueue = 25 * time.Millisecond
-	// For class Upstream that is upstreamQueue. Its echoes cross the queues of two full uplinks, and its
+	// For the classes Fellow and Upstream that is upstreamQueue. Its echoes cross the queues of two full uplinks, and its
 	// window must not give way to the readers' windows, or its share of the turns would go unused.
 	upstreamQueue = 3 * pathQueue
 	// yieldFor is how long a path stays at minWindow before it takes the delay for normal.

@@ -17,7 +17,9 @@ const (
 	Small
 	// Late is either of those once it has waited for too long.
 	Late
-	// Upstream is what would be Late or Large, or has been missed, for a host whose own readers are waiting for it.
+	// Fellow is all that another host lacks. Until it has a write's ancestors, none of its relays and readers gets that write.
+	Fellow
+	// Upstream is what would be Late or Large for a relay, whose own readers are waiting for it.
 	Upstream
 	// Large is a large live write, or something that was asked for.
 	Large
@@ -40,7 +42,7 @@ func OfSmallWrite(passedOn bool, waited time.Duration) Class {
 // first reports whether the class goes before all that follow it. The others share what is left.
 func (c Class) first() bool { return c < Late }
 
-var weights = [classCount]float64{Late: lateWeight, Upstream: upstreamWeight, Large: largeWeight, CatchUp: catchUpWeight}
+var weights = [classCount]float64{Late: lateWeight, Fellow: fellowWeight, Upstream: upstreamWeight, Large: largeWeight, CatchUp: catchUpWeight}
 
 // Flow is what one space has had of a Queue. The zero value has had nothing.
 type Flow struct{ finish [classCount]float64 }

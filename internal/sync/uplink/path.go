@@ -105,7 +105,7 @@ func (p *Path) wrote(now time.Time, bytes int, class Class) (mark bool) {
 	if class.first() {
 		return unmarked >= min(window+smallAllowance/2, 3*window) || p.Flight() >= window+smallAllowance
 	}
-	p.upstream = class == Upstream
+	p.upstream = class == Fellow || class == Upstream
 	return unmarked >= p.Part() || p.Flight() >= window
 }
 

@@ -1,6 +1,7 @@
 package wants
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type itemRow[P comparable] struct {
 	holders []holder[P]
 	// parked is set once it has come, and waits for an item that it needs.
 	parked bool
+	// askedAt is when anyone was first asked for it.
+	askedAt time.Time
 }
 
 // holder is a peer that has shown that it has an item.
@@ -135,12 +138,15 @@ func (t *Table[P]) askItems(now time.Time, sources []Source[P], r *Ready[P]) {
 		return
 	}
 	byPeer := make(map[P]*Source[P], len(sources))
+	var relayed *Source[P]
 	for i := range sources {
-		byPeer[sources[i].Peer] = &sources[i]
+		if byPeer[sources[i].Peer] = &sources[i]; sources[i].Well && sources[i].relayed() {
+			relayed = &sources[i]
+		}
 	}
 	t.items.list = slices.DeleteFunc(t.items.list, func(row *itemRow[P]) bool {
 		if row.age(now, byPeer, r); len(row.holders) > 0 {
-			row.ask(now, byPeer, r)
+			row.ask(now, byPeer, relayed, r)
 		} else if t.items.byID[row.id] == row {
 			delete(t.items.byID, row.id)
 		}
@@ -179,8 +185,9 @@ func (row *itemRow[P]) age(now time.Time, sources map[P]*Source[P], r *Ready[P])
 	row.holders = kept
 }
 
-// ask turns to the holder that was asked longest ago, once the last has had time to answer.
-func (row *itemRow[P]) ask(now time.Time, sources map[P]*Source[P], r *Ready[P]) {
+// ask turns to the holder that was asked longest ago, once the last has had time to answer. For a while a source
+// that has a relay is asked in its place: that will soon have the item too, and a crowd that asked the others would each be sent a copy.
+func (row *itemRow[P]) ask(now time.Time, sources map[P]*Source[P], relayed *Source[P], r *Ready[P]) {
 	var next *holder[P]
 	for i := range row.holders {
 		h, src := &row.holders[i], sources[row.holders[i].peer]
@@ -195,8 +202,12 @@ func (row *itemRow[P]) ask(now time.Time, sources map[P]*Source[P], r *Ready[P])
 	if next == nil {
 		return
 	}
-	request(&r.Items, Request[P]{To: next.peer, Again: !next.asked.IsZero()}, row.id)
-	if next.asked = now; next.until.IsZero() {
+	to := next.peer
+	if row.askedAt = cmp.Or(row.askedAt, now); relayed != nil && now.Sub(row.askedAt) < relayFirstFor {
+		to = relayed.Peer
+	}
+	request(&r.Items, Request[P]{To: to}, row.id)
+	if next.asked = now; next.until.IsZero() && to == next.peer {
 		next.until = now.Add(hintLasts)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	LookEvery = 150 * time.Millisecond
 	// askAgainAfter paces a request that has had no answer, or a refusal.
 	askAgainAfter = time.Second
+	// relayFirstFor is how long only a source that has a relay is asked for an item, though it may not have it yet.
+	relayFirstFor = 4 * time.Second
 	// OverdueAfter is how long a node may lack an item that a host has hinted at, and still be in step with it.
 	// The hint may have waited for almost [freshness.LagAfter], and the item may then wait as long for a device.
 	OverdueAfter = 1500 * time.Millisecond

@@ -51,7 +51,7 @@ type Request[P comparable] struct {
 	IDs []item.ID
 	// Urgency is that of blobs. It is zero for items.
 	Urgency Urgency
-	// Again is set if the same peer has been asked for them already, and for blobs only if they have become more urgent.
+	// Again is set if the same peer has been asked for blobs already, and they have become more urgent.
 	Again bool
 }
 

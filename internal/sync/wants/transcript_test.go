@@ -215,7 +215,7 @@ func (p *player) ask() {
 		p.say("what %s hinted at has not come", peer)
 	}
 	for _, q := range r.Items {
-		p.say("ask %s for %s%s", q.To, names(q.IDs), map[bool]string{true: " again"}[q.Again])
+		p.say("ask %s for %s", q.To, names(q.IDs))
 	}
 	for _, q := range r.Blobs {
 		how := []string{"backlog", "current", "live", "read"}[q.Urgency]
