@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"slices"
 	"sort"
 	"time"
 )
@@ -74,7 +75,9 @@ type reading struct {
 	proved float64
 	// Meanwhile the queue grew by growth, to queue.
 	growth, queue time.Duration
-	probe         bool
+	// jitter is by how much an echo's lateness usually differed from the one before.
+	jitter time.Duration
+	probe  bool
 	// held is set if more would have been sent but for the pace.
 	held bool
 	// shared is set if it is from so many paths that a queue on all of them is likely to be the uplink's.
@@ -107,7 +110,7 @@ func (b *burst) read() (r reading, ok bool) {
 	}
 	growth := last.queue - first.queue
 	return reading{start: b.start, proved: float64(b.proved) / (b.leftAt.Sub(b.start) + spareQueue).Seconds(), untried: last.untried, bytes: last.offset - first.offset, took: last.at.Sub(first.at) + growth, growth: growth, queue: last.queue,
-		probe: b.probe, held: b.held, shared: paths(b.points) >= minPaths && paths(late) >= 2 && (first.untried || !last.untried)}, true
+		jitter: jitter(points), probe: b.probe, held: b.held, shared: paths(b.points) >= minPaths && paths(late) >= 2 && (first.untried || !last.untried)}, true
 }
 
 // before counts the points that are below an offset.
@@ -133,6 +136,16 @@ func echoes(points []point) (count int) {
 		}
 	}
 	return count
+}
+
+func jitter(points []point) time.Duration {
+	points = slices.DeleteFunc(slices.Clone(points), func(p point) bool { return !p.echoed })
+	steps := make([]time.Duration, len(points)-1)
+	for i := range steps {
+		steps[i] = (points[i+1].queue - points[i].queue).Abs()
+	}
+	slices.Sort(steps)
+	return steps[len(steps)/2]
 }
 
 func leastLate(points []point) (best *point) {

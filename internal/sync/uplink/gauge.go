@@ -20,6 +20,8 @@ type gauge struct {
 	agreed, passed, calm            int
 	restartedAt, sampledAt, probeAt time.Time
 	fall                            fall
+	// jitter is a running average of the readings'.
+	jitter time.Duration
 }
 
 // fall is a run of samples far below the capacity, which no reading has spoken against. Busy receivers give such samples
@@ -35,6 +37,13 @@ func (g *gauge) capacity() float64 {
 		return max(g.estimate, firstPace)
 	}
 	return g.estimate
+}
+
+func (g *gauge) unevenness() time.Duration { return max(g.jitter-minGrowth, 0) }
+
+// gain is how much faster than the capacity a probe goes. The queue that it makes must stand out from the jitter.
+func (g *gauge) gain() float64 {
+	return min(probeGain+g.unevenness().Seconds()/burstLength.Seconds(), mostGain)
 }
 
 // doubtful reports whether the capacity may be far too low: it has had no sample
@@ -64,7 +73,7 @@ func (g *gauge) begin(now time.Time, capacity float64) {
 }
 
 func (g *gauge) restart(now time.Time, capacity float64) {
-	*g = gauge{full: true, estimate: capacity, passed: g.passed, restartedAt: now}
+	*g = gauge{full: true, estimate: capacity, passed: g.passed, restartedAt: now, jitter: g.jitter}
 	for i := range g.samples {
 		g.samples[i] = capacity
 	}
@@ -72,14 +81,17 @@ func (g *gauge) restart(now time.Time, capacity float64) {
 
 // take learns from a reading. A queue of up to foreign is not this peer's.
 func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
+	g.jitter += (r.jitter - g.jitter) / 4
 	rate, offeredFor := float64(r.bytes)/max(r.took, time.Microsecond).Seconds(), r.took-r.growth
 	// Only a reading that is long whatever its echoes do is heard on a small queue, or only the late ones would be.
 	paced := r.held && offeredFor >= shortestReading
 	ours := r.shared && r.queue > foreign && max(r.growth, offeredFor) >= shortestReading
 	overrun := ours && r.growth >= max(overrunGrowth, r.took/4, foreign/2)
 	queued := ours && paced && r.growth >= minGrowth
-	passed := paced && r.probe && (rate > agreement*g.estimate || rate > g.estimate && r.growth < minGrowth)
-	if g.fall.best = max(g.fall.best, float64(r.bytes)/max(r.took, offeredFor, shortestReading).Seconds()); agreement*g.fall.best >= g.estimate {
+	// Of many uneven readings, some are high by chance.
+	sure := float64(r.bytes) / (max(r.took, offeredFor, time.Microsecond) + g.unevenness()/2).Seconds()
+	passed := paced && r.probe && (sure > agreement*g.estimate || sure > g.estimate && r.growth < minGrowth)
+	if g.fall.best = max(g.fall.best, min(sure, float64(r.bytes)/shortestReading.Seconds())); agreement*g.fall.best >= g.estimate {
 		g.fall = fall{}
 	}
 	switch {
@@ -93,8 +105,8 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 		g.add(now, rate)
 	case passed:
 		// The first of them may only have used up a provider's allowance.
-		if g.passed, g.probeAt = g.passed+1, now; g.doubtful(now) || float64(g.passed)*(probeGain-1) > providerBurst.Seconds()/burstLength.Seconds() {
-			g.restart(now, min(rate, probeGain*g.estimate))
+		if g.passed, g.probeAt = g.passed+1, now; g.doubtful(now) || g.jitter >= overrunGrowth/2 || float64(g.passed)*(probeGain-1) > providerBurst.Seconds()/burstLength.Seconds() {
+			g.restart(now, min(sure, g.gain()*g.estimate))
 		}
 	case paced && r.probe && r.growth >= minGrowth && !g.doubtful(now): // It made a queue, though it cannot tell where.
 		g.probeAt = now.Add(mostPatience / 4)

@@ -61,6 +61,8 @@ const (
 	spareQueue  = 5 * time.Millisecond
 	// tickSlack lets one tick give several turns.
 	tickSlack = time.Millisecond
+	// latestTick is the most lateness that is made up for.
+	latestTick = 50 * time.Millisecond
 	// minTurn is the least that is worth a turn, in bytes.
 	minTurn = 4 << 10
 	// The brake aims to clear a queue in drainTime, and slows the pace to hardestBrake at most.
@@ -95,9 +97,10 @@ const (
 	// It is an overrun if that is overrunGrowth, and a quarter of the time.
 	overrunGrowth = 20 * time.Millisecond
 
-	// A probe goes at probeGain times the capacity. The next follows after probeEvery for
+	// A probe goes at probeGain to mostGain times the capacity. The next follows after probeEvery for
 	// each sample in a row that differed by no more than the factor agreement, up to mostPatience.
 	probeGain    = 1.2
+	mostGain     = 2
 	agreement    = 1.12
 	probeEvery   = 500 * time.Millisecond
 	mostPatience = 8 * time.Second

@@ -102,6 +102,7 @@ func (s *Scheduler) Ask(now time.Time, from *Sender, r Request) bool {
 		return true
 	}
 	if from.state == idle {
+		s.settle(now)
 		from.state, from.since = waiting, now
 		s.waiting = append(s.waiting, from)
 	}
@@ -152,6 +153,9 @@ func (s *Scheduler) call(now time.Time, awake *Sender) {
 			s.next = now.Add(seconds(int(over), s.gauge.capacity()) + tickSlack)
 			return
 		}
+		if s.burst != nil && s.ahead < 0 { // A late tick is no pause.
+			s.burst.end = now
+		}
 		s.waiting = slices.Delete(s.waiting, best, best+1)
 		s.queue.Serve(next.request)
 		s.usage.served(now, next.request, now.Sub(next.since))
@@ -163,9 +167,15 @@ func (s *Scheduler) call(now time.Time, awake *Sender) {
 	}
 }
 
-// settle brings ahead up to date.
+// settle brings ahead up to date. Time is made up for only if senders were waiting in it, when the tick must have been late.
 func (s *Scheduler) settle(now time.Time) {
-	s.ahead, s.aheadAt = max(s.ahead-now.Sub(s.aheadAt).Seconds()*s.gauge.capacity(), 0), now
+	least := min(s.ahead, 0)
+	if len(s.waiting) > 0 {
+		least = -s.gauge.capacity() * latestTick.Seconds()
+	} else if now.After(s.aheadAt) {
+		least = 0
+	}
+	s.ahead, s.aheadAt = max(s.ahead-now.Sub(s.aheadAt).Seconds()*s.gauge.capacity(), least), now
 }
 
 // allowance returns the bytes by which a class may run ahead.
@@ -199,7 +209,7 @@ func (s *Scheduler) charge(now time.Time, bytes int, class Class) {
 	case !s.gauge.full:
 		gain = searchGain * s.brake.factor(now)
 	case s.probing(now):
-		gain = probeGain
+		gain = s.gauge.gain()
 	case !class.first():
 		gain = spareGain * s.brake.factor(now)
 	}
@@ -261,7 +271,7 @@ func (s *Scheduler) extendBurst(now time.Time, from *Sender, bytes int, class Cl
 		}
 	}
 	if s.gauge.full || len(s.waiting) > 0 {
-		b.end = s.aheadAt.Add(seconds(int(s.ahead), capacity))
+		b.end = s.aheadAt.Add(seconds(int(max(s.ahead, 0)), capacity))
 	}
 	spacing := int(capacity * markEvery.Seconds())
 	switch {

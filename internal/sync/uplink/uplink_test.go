@@ -20,7 +20,9 @@ type bench struct {
 	allowance time.Duration
 	// noise is the most that a busy machine adds to an echo.
 	noise time.Duration
-	rand  *rand.Rand
+	// late is the most by which it delays the scheduler's own timer.
+	late time.Duration
+	rand *rand.Rand
 	// queues has the router's queue at each write.
 	queues []time.Duration
 }
@@ -51,11 +53,13 @@ func (b *bench) run(d time.Duration) {
 			next = b.events[0].at
 		}
 		if tick := b.Next(); !tick.IsZero() && tick.Before(next) {
-			b.now = later(b.now, tick)
+			if b.now = later(b.now, tick); b.late > 0 {
+				b.now = b.now.Add(time.Duration(b.rand.Int64N(int64(b.late))))
+			}
 			b.Tick(b.now)
 			continue
 		}
-		if b.now = next; next.Equal(end) {
+		if b.now = later(b.now, next); next.Equal(end) {
 			return
 		}
 		heap.Pop(&b.events).(event).do()
