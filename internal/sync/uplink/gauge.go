@@ -41,6 +41,14 @@ func (g *gauge) capacity() float64 {
 
 func (g *gauge) unevenness() time.Duration { return max(g.jitter-minGrowth, 0) }
 
+// least is the lowest capacity that one step may go to. Uneven echoes say little, so they take several.
+func (g *gauge) least() float64 {
+	if g.unevenness() > 0 {
+		return max(g.estimate/2, minCapacity)
+	}
+	return minCapacity
+}
+
 // gain is how much faster than the capacity a probe goes. The queue that it makes must stand out from the jitter.
 func (g *gauge) gain() float64 {
 	return min(probeGain+g.unevenness().Seconds()/burstLength.Seconds(), mostGain)
@@ -96,7 +104,7 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 	}
 	switch {
 	case !g.full && overrun:
-		g.begin(now, max(min(rate, agreement*g.estimate), r.proved, minCapacity))
+		g.begin(now, max(min(rate, agreement*g.estimate), r.proved, g.least()))
 	case !g.full && g.estimate > 0 && r.shared && r.warm && r.queue >= foreign+shortestReading:
 		// TCP mixes the writes of an unpaced burst, which then end together and show no rate.
 		g.begin(now, g.estimate)
@@ -148,7 +156,7 @@ func (g *gauge) addLow(now time.Time, rate float64) {
 	}
 	g.agreed, g.probeAt = 0, now
 	if g.fall.samples++; g.fall.samples > sampleCount/2 && now.Sub(g.fall.since) >= fallAfter {
-		g.begin(now, max(g.fall.best, minCapacity))
+		g.begin(now, max(g.fall.best, g.least()))
 		g.sampledAt = now
 	}
 }
