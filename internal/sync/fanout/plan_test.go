@@ -232,3 +232,14 @@ func TestAQuietSpaceKeepsAwayFromCarriersThatStandByForOthers(t *testing.T) {
 		t.Errorf("the first ten stand by for others, and the plan is %v", plan)
 	}
 }
+
+func TestACarrierThatOverratesItselfGetsLittleMore(t *testing.T) {
+	p := problem(80, idle(100), append(pool(6), idle(145))...)
+	quiet := p
+	quiet.Rate, quiet.Carriers = 0, append(slices.Clone(p.Carriers[:6]), Carrier{Uplink: idle(600), Hop: p.Carriers[0].Hop})
+	for _, p := range []Problem{p, quiet} {
+		if plan := p.With(p.Carriers).Solve(); plan[6] > plan[0]+1 {
+			t.Errorf("at a rate of %v the plan is %v", p.Rate, plan)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harborline/internal/identity"
+	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
+)
+
+func TestRelaysAreUsedAgainAsSoonAsTheyAnswer(t *testing.T) {
+	slow.Test(t)
+	w, s := newStory(t, 60, 4)
+	s.breaks()
+	before := s.sentBy(s.relays)
+	w.net.split(s.relays...)
+	for range 8 {
+		s.edit(2*time.Second, s.readers...)
+	}
+	w.net.heal()
+	for range 12 {
+		s.edit(time.Second, s.readers...)
+	}
+	if relayed := s.sentBy(s.relays); before == 0 || relayed < before*3/4 {
+		t.Errorf("the relays send %d copies, and sent %d before", relayed, before)
+	}
+}
+
+// The other hosts hint at a write that the primary cannot store yet, so no relay of the primary's can have it.
+func TestNoRelayIsBlamedForWhatItsHostLacks(t *testing.T) {
+	slow.Test(t)
+	w, s := newStory(t, 60, 4)
+	var primary *peer
+	w.onSend = func(from, _ *peer, m protocol.Message) {
+		switch m := m.(type) {
+		case *protocol.AskLoad:
+			primary = from
+		case *protocol.FeedFrom:
+			if m.Failed != (identity.DeviceID{}) {
+				t.Errorf("%s gives up its carrier", from.name)
+			}
+		}
+	}
+	s.breaks()
+	if primary == nil {
+		t.Fatal("no host uses carriers")
+	}
+	w.net.withhold = func(from *end, frame []byte) bool { return from.other.owner == primary && len(frame) > 10_000 }
+	s.edit(10*time.Second, s.readers...)
+}
