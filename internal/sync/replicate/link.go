@@ -45,6 +45,8 @@ type Link struct {
 	flushAt time.Time
 	// turnsUntil is how long its channels keep their turns to go first, for the news that it has brought.
 	turnsUntil time.Time
+	// broughtRecords is set from when it adds some to a graph until that message has been dealt with.
+	broughtRecords bool
 
 	// pieces belongs to the goroutine that reads.
 	pieces carry.Assembler

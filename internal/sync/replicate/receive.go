@@ -31,6 +31,7 @@ func (l *Link) Receive(frame []byte) error {
 }
 
 // receive also returns the time that a message took, but for the last wait for the lock, which is others' doing.
+// One that brings new records counts for nothing: like items, those are no questions, and have a ration of their own.
 func (l *Link) receive(number protocol.Channel, m protocol.Message) (spent time.Duration, err error) {
 	start := time.Now()
 	step, err := l.prepare(number, m)
@@ -38,8 +39,12 @@ func (l *Link) receive(number protocol.Channel, m protocol.Message) (spent time.
 		return spent, err
 	}
 	err = l.finish(func() error {
-		defer func(start time.Time) { spent += time.Since(start) }(time.Now())
-		return step()
+		start := time.Now()
+		err := step()
+		if spent += time.Since(start); l.broughtRecords {
+			spent, l.broughtRecords = 0, false
+		}
+		return err
 	})
 	return spent, err
 }

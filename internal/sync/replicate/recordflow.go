@@ -301,6 +301,7 @@ func (f *recordFlow) owesMany() bool {
 func (f *recordFlow) took(bytes int) {
 	c := f.channel
 	s, t := c.space, &c.space.recordTurn
+	c.link.broughtRecords = true
 	if !s.witnessed && bytes >= longRunBytes && len(f.missing) > 0 {
 		if t.arrivingUntil = s.wakeIn(turnPatience); t.holder == nil {
 			t.take(c)

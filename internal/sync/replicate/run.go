@@ -120,7 +120,6 @@ func (l *Link) readAll(ctx context.Context) error {
 	defer bulk.close()
 	// Everything but an item can cost much more to answer than to ask. Such questions get a
 	// quarter of a core from each connection, which the limiter counts in microseconds.
-	// Records from a peer that this node dialled are no questions, but what it came for.
 	effort := rate.NewLimiter(250_000, 5_000_000)
 	for {
 		frame, err := l.port.ReadFrame()
@@ -152,7 +151,7 @@ func (l *Link) readAll(ctx context.Context) error {
 			if l.n.Throttle(ctx) != nil && ctx.Err() != nil {
 				return ctx.Err()
 			}
-		} else if _, isRecords := m.(*protocol.Records); spent > 100*time.Microsecond && (!isRecords || !l.dialed) {
+		} else if spent > 100*time.Microsecond {
 			if err := effort.WaitN(ctx, int(min(spent, time.Second).Microseconds())); err != nil {
 				return err
 			}
