@@ -9,18 +9,18 @@ import (
 	"harborline/tools/testnet"
 )
 
-// endings are the ways to end a document, by name.
-var endings = map[string]func(t *testing.T, by *testnet.Peer, doc string){
-	"deleted.md": func(t *testing.T, by *testnet.Peer, doc string) {
+// endings are the ways to end a document, by name. Only an admin of the public copy's space can see that go.
+var endings = map[string]func(t *testing.T, by *testnet.Peer, doc string, isAdmin bool){
+	"deleted.md": func(t *testing.T, by *testnet.Peer, doc string, _ bool) {
 		if gone := must(by.Remove(t.Context(), testnet.Doc(doc), unasked))(t); gone.Takedown == nil {
 			t.Errorf("deleting %s says nothing of its public copy", doc)
 		}
 	},
-	"erased.md": func(t *testing.T, by *testnet.Peer, doc string) {
+	"erased.md": func(t *testing.T, by *testnet.Peer, doc string, isAdmin bool) {
 		gone, err := by.Erase(t.Context(), eraseOf(doc, ""))
 		withdrawn := err == nil && len(gone.Withdrawn) == 1 && len(gone.Stays) == 0
 		pending := client.CodeOf(err) == client.CodeTimeout && gone.Confirmed && len(gone.Withdrawn) == 0 && strings.Contains(strings.Join(gone.Stays, " "), "public copy")
-		if !withdrawn && !pending {
+		if isAdmin && !withdrawn || !isAdmin && !pending {
 			t.Errorf("erasing %s says of its public copy: %+v, %v", doc, gone, err)
 		}
 	},
@@ -44,7 +44,7 @@ func TestAPublicCopyGoesWithItsOriginalAfterItsPublisherHasLeft(t *testing.T) {
 	})
 	must(n.editor.Revoke(ctx, client.RevokeRequest{Who: n.reporter.Self.Card, Scope: "paper"}))(t)
 	for name, end := range endings {
-		end(t, n.editor, "paper:"+name)
+		end(t, n.editor, "paper:"+name, true)
 		n.serves(links[name], "")
 		n.awaitPublicHistory(name)
 	}
@@ -78,7 +78,7 @@ func TestAPublicCopyGoesWithAnOriginalThatEndsInAnotherSpace(t *testing.T) {
 				archivist.AwaitText(to.String(), name)
 				n.serves(link, name)
 				mover.Stop()
-				end(t, archivist, to.String())
+				end(t, archivist, to.String(), false)
 				mover.Start()
 				n.serves(link, "")
 			}

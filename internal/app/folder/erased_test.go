@@ -99,7 +99,8 @@ func TestWhatWasErasedIsHeldWhenItIsPutBackWithANewDate(t *testing.T) {
 			_, ann, bob := pair(t, files{"memo.md": "a first draft", "deleted.md": "the porter", "redacted.md": "the nurse", "story.md": "a source"})
 			named := ann.stat("redacted.md").Version
 			ann.remove("deleted.md")
-			ann.save(files{"memo.md": "the clerk", "redacted.md": "a witness", "story.md": "the judge"})
+			ann.save(files{"memo.md": "the clerk", "redacted.md": "a witness"})
+			bob.save(files{"story.md": "the judge"})
 			settle(files{"memo.md": "the clerk", "redacted.md": "a witness", "story.md": "the judge"}, ann, bob)
 			ann.erase("deleted.md", "")
 			ann.erase("redacted.md", named)

@@ -216,9 +216,12 @@ func TestHostsThatShareCarriersComeToRest(t *testing.T) {
 			}
 			plans[h] = next
 		}
+		if busiest, mean := slices.Max(load[:]), hosts*readers/carriers; step >= 119 && busiest > mean*4/3 {
+			t.Fatalf("after %d s the carriers have %v", step+1, load)
+		}
 	}
-	if busiest, mean := slices.Max(load[:]), hosts*readers/carriers; moves > 0 || busiest > mean*4/3 {
-		t.Errorf("%d readers moved in the last 20 s, and the carriers have %v", moves, load)
+	if moves > 0 {
+		t.Errorf("%d readers moved in the last 20 s", moves)
 	}
 }
 

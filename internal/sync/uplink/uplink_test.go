@@ -226,7 +226,7 @@ func TestCatchUpFillsTheUplinkAndNotTheRouter(t *testing.T) {
 		before := total(readers)
 		b.queues = nil
 		b.run(20 * time.Second)
-		if used, queue := (total(readers)-before)/20/b.rate, percentile(b.queues, 95); used < 0.88 || queue > 10*time.Millisecond {
+		if used, queue := (total(readers)-before)/20/b.rate, percentile(b.queues, 95); used < 0.93 || queue > 10*time.Millisecond {
 			t.Errorf("with noise of %v it uses %.2f of the uplink, behind a queue of %v", noise, used, queue)
 		}
 	}
@@ -370,7 +370,7 @@ func TestAWronglyLowCapacityIsLeftWithinOneWrite(t *testing.T) {
 			t.Errorf("after a write to %d readers, who are %v late, the estimate is %.2f of the uplink", c.readers, c.delay, got)
 		}
 		b.fanOut(readers, 10)
-		if got := b.Load(b.now).Presumed / b.rate; got < 0.85 {
+		if got := b.Load(b.now).Capacity / b.rate; got < 0.9 {
 			t.Errorf("ten writes after one to %d readers, who are %v late, the estimate is %.2f of the uplink", c.readers, c.delay, got)
 		}
 	}
