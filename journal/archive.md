@@ -93,8 +93,8 @@ in 256 recent pages, and unmaps the file as it goes. Unmapping is most of what a
 
 ## Left undone
 
-- A rebuild, and so the first start after upgrading, takes the old time and memory once. Support needs the graph, which a start reads last, so nothing can be archived until all is read.
-- What an erasure recalls is all in memory until it is done. For an old version that is most of its document, and for deleting a space with thinned saves it is the space.
+- A rebuild keeps the peer from serving until it is nearly done. See [old spaces](old-spaces.md#the-first-start).
+- What an erasure recalls is all in memory until it is done. For an old version that is most of its document.
 - A document is recalled at once, under the lock, if an erasure in it lapses or a light device hands it over. Nothing more of it is archived while it has an erasure that was refused or only links.
 - The first fetch by hash alone in a scope still reads the items that are in memory, once and outside the lock.
 - Reading all of a long history is slower, since each version is looked up on disk.
