@@ -47,3 +47,16 @@ A verdict against a write now has to hold at both ends of the bounds. Otherwise 
 
 **A stall wiped out a date.** A host forgot when it had heard a date each time that it woke, in case its clock had been reset. But a stall resets nothing, and only the author could tell it again.
 It now keeps that moment by the monotonic clock, on which a sleep can only make a write seem later.
+
+**The check asked too much of a new host.** It took any host that had lost no disk to know that it had not voted for a cut. One that is not yet a witness cannot know that.
+The check now waits for the host's own word. Of the 566 saved writes in 120 seeds of removals, that changed the verdict on none.
+
+## What is still near the limit
+
+After these fixes, 4,700 seeds on two builds passed. Peers have 59 s to converge, and the slowest took:
+
+| Time | Why | Not built |
+|---|---|---|
+| 58 s | A reader on 1 Mbit/s had 4.4 MB to fetch, and its only host kept that link about two thirds full | Pacing has changed since, and this was not measured again |
+| 56 s | After 25 s of catching up, a device waited out the 20 s in which hosts may act on its erasure. By the code, a retry that backs off to 8 s can also delay each end of that wait | Waking at the exact moments |
+| 50 s | Thinning waits 45 s for a merge, by design | |
