@@ -49,3 +49,27 @@ func TestNoRelayIsBlamedForWhatItsHostLacks(t *testing.T) {
 	w.net.withhold = func(from *end, frame []byte) bool { return from.other.owner == primary && len(frame) > 10_000 }
 	s.edit(10*time.Second, s.readers...)
 }
+
+// Readers forget their carriers when they turn to another host, so the first must name them again when they come back.
+func TestReadersThatReturnToAHostAreHandedToCarriersAgain(t *testing.T) {
+	slow.Test(t)
+	w, s := newStory(t, 60, 12)
+	var primary *peer
+	count := w.onSend
+	w.onSend = func(from, to *peer, m protocol.Message) {
+		if _, asks := m.(*protocol.AskLoad); asks && primary == nil {
+			primary = from
+		}
+		count(from, to, m)
+	}
+	s.breaks()
+	s.breaks()
+	before := s.copies[primary]
+	primary.pause(time.Second)
+	for range 70 {
+		s.edit(5*time.Second, s.readers...)
+	}
+	if after := s.copies[primary]; before == 0 || after > 2*before {
+		t.Errorf("the host sends %d copies of a write, and sent %d before it stalled", after, before)
+	}
+}

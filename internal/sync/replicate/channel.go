@@ -316,6 +316,7 @@ func (c *channel) setMode(mode protocol.Mode) {
 	c.restep()
 	if was == protocol.Full {
 		c.queue.dropPushes()
+		c.feed.feeding.asked = nobody // The reader forgets it too.
 	}
 	if c.space.steering.noteReader(c); mode == protocol.Full && !c.greeting {
 		for _, set := range c.space.sets[:len(c.compare.sets)] {
