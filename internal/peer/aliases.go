@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -21,7 +20,6 @@ import (
 	"harborline/internal/base/await"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
-	"harborline/internal/net/mesh"
 	"harborline/schema"
 )
 
@@ -210,26 +208,6 @@ func (as *Aliases) start(kept keptAlias, device *identity.Device) (*Peer, error)
 func (as *Aliases) proxy() string {
 	settings := as.everyday.home.Settings.Get()
 	return cmp.Or(settings.SourceProxy, settings.Proxy)
-}
-
-// circle returns the community peers that an alias keeps away from, since they know the everyday identity.
-func (p *Peer) circle() mesh.Circle {
-	p = p.everyday()
-	circle := p.mesh.Acquaintances()
-	if p.Aliases.proxy() != "" { // they see no address to match, and whom an alias avoids is itself a hint
-		maps.DeleteFunc(circle, func(_ identity.DeviceID, c mesh.Closeness) bool { return c == mesh.Acquainted })
-	}
-	for _, space := range p.node.Spaces() {
-		_ = p.node.Graph(space, func(g *authority.Graph) {
-			for _, relay := range g.Relays() {
-				circle[relay] = max(circle[relay], mesh.Acquainted)
-			}
-			for _, host := range slices.Concat(g.Hosts(), g.FormerHosts()) {
-				circle[host] = mesh.Insider
-			}
-		})
-	}
-	return circle
 }
 
 // tendAll keeps the aliases in step with the person's devices and list.

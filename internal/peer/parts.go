@@ -203,7 +203,7 @@ func (p *Peer) wireParts(kept tables) {
 		Device: p.device, Log: p.log, Network: p.mesh, Node: p.node, Now: time.Now, Waits: waits, Every: min(p.config.ReviewEvery, max(waits.Urgent, time.Second)),
 	}
 	*p.successors = successors.Finder{
-		Device: p.device, Joined: kept.joined, Life: p.life, Mesh: p.mesh, Node: p.node,
+		Device: p.device, Joined: kept.joined, Life: p.life, Mesh: p.mesh, Node: p.node, Shunned: p.shunned,
 		Everyday: p.role == mesh.RoleDevice && !p.Self.IsAlias, Every: p.config.ReviewEvery / 6, Patience: waits.Urgent,
 	}
 	*p.Drain = operator.Drain{Device: p.device.ID(), Settings: p.home.Settings, Mesh: p.mesh, Node: p.node}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
@@ -111,4 +112,23 @@ func TestAHostThatReturnsAfterAllTheOthersWereReplacedCanBeDrained(t *testing.T)
 
 	must(away.Start().SetDrain(ctx, client.DrainRequest{}))(t)
 	until(t, "the drain to end", func() bool { return must(away.Drain(ctx))(t).Safe })
+}
+
+func TestNoIdentityAsksTheHostsOfAnotherOfTheSamePerson(t *testing.T) {
+	t.Parallel()
+	hosts := testnet.Community(t, 9)
+	rita := testnet.Device(t, "Rita", hosts[0])
+	rita.AwaitStatus("to know every community peer", func(s client.Status) bool { return s.Directory == len(hosts) })
+	newSpace(t, rita, "paper")
+	must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips"}))(t)
+	shunned := rita.Running.Shunned()
+	for i, others := range []string{"tips", "paper"} {
+		keys := hostKeys(t, rita, others)
+		asked := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+			return slices.ContainsFunc(shunned[i], func(id identity.DeviceID) bool { return id.String() == key })
+		})
+		if len(keys) == 0 || len(asked) > 0 {
+			t.Errorf("of the hosts of %s, which are %v, the other identity would ask %v", others, keys, asked)
+		}
+	}
 }

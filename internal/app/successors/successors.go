@@ -39,6 +39,8 @@ type Finder struct {
 	Node   *replicate.Node
 	// Everyday is set on a person's ordinary identity. Only that asks about a space whose policy it does not have.
 	Everyday bool
+	// Shunned returns the peers that must not see this identity, since they know another of the same person's.
+	Shunned func() []identity.DeviceID
 	// Every is how often it looks. Patience is how long it waits for hosts that answer but are of no use, as all are in a partition.
 	Every, Patience time.Duration
 
@@ -82,6 +84,9 @@ func (f *Finder) look(ctx context.Context) {
 	}
 	if len(likely) == 0 {
 		return
+	}
+	for _, key := range f.Shunned() {
+		delete(likely, key)
 	}
 	answers := f.Mesh.AskForSpaces(ctx, slices.Collect(maps.Values(likely)))
 	for _, space := range due {
