@@ -52,3 +52,16 @@ By the wall clock, hosts held it for 200 ms and more in runs whose cores were fu
 Large runs left 14 checks undecided, because the recorder met a later piece of a version and had not seen the first. The first guess was that it had forgotten it, and its memory was enlarged.
 But the product could send such a piece. A change of mode drops what is queued, and later pieces are still queued. Only the head of a lane was checked for that, so one that shared a turn with another item left.
 Every piece is now checked as it is offered. The recorder keeps first pieces for the peer's life, by receiver, and fails a piece that has none.
+
+## Against 0.3.0, on a quiet machine
+
+`peak.json --scale 0.3 --duration 15s` on 32 cores, three runs each, by turns and on fresh seeds. Each version ran with its own load tool, and passed every check.
+
+| | 0.3.0 | `0a90783` |
+|---|---|---|
+| p99 saved, ms | 6.48, 6.67, 6.61 | 7.16, 8.39, 7.16 |
+| p99 delivered, ms | 6.35, 6.23, 6.48 | 7.23, 7.98, 6.95 |
+| Hosts' cores | 1.92, 2.00, 1.99 | 2.45, 2.48, 2.30 |
+| Devices' cores | 3.52, 3.74, 3.77 | 3.90, 4.00, 3.79 |
+
+So it is slower in every run, and the aim of half of 0.2.0's CPU is far off.

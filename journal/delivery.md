@@ -51,24 +51,28 @@ Readers who serve each other were not built. [An earlier model](carriers.md) fou
 
 ## Measured
 
-largest-spaces.json on 100 two-core machines, one run each, with the same load tool. The figures are p50 / p99 in ms, for writes up to 64 KiB.
-The second column is from before the three changes below, and no later build has played the whole workload.
+largest-spaces.json on 100 two-core machines, one run each, with the same measure. The figures are p50 / p99 in ms, for writes up to 64 KiB.
+The second column is from before the three changes below. The third has those, and [the next entry's](feedback.md).
 
-| | 0.3.0, seed 9102 | `51b2c12`, seed 9110 |
-|---|---|---|
-| Saved, before the first event | 102 / 337 | 106 / 496 |
-| Delivered, before the first event | 565 / 10,115 | 372 / 7,966 |
-| All steady time | 866 / never | 543 / never |
-| A host is killed | 527 / 2,207 | 415 / 858 |
-| Reconnect wave | 2,079 / 21,546 | 1,621 / 14,762 |
-| Healing | 39,930 / 80,130 | 22,645 / 78,551 |
-| Fully current after the heal | 48 s / 83 s | 64 s / 103 s |
-| Checks that failed | `no-centre` | `no-centre`, `exact-holdings`, `same-answers`, `honest-answers` |
+| | 0.3.0, seed 9102 | `51b2c12`, seed 9110 | `955de9b`, seed 9206 |
+|---|---|---|---|
+| Saved, before the first event | 102 / 337 | 106 / 496 | 110 / 496 |
+| Delivered, before the first event | 565 / 10,115 | 372 / 7,966 | 423 / 5,458 |
+| All steady time | 866 / never | 543 / never | 696 / never |
+| A host is killed | 527 / 2,207 | 415 / 858 | 375 / 1,067 |
+| Reconnect wave | 2,079 / 21,546 | 1,621 / 14,762 | 5,040 / never |
+| Healing | 39,930 / 80,130 | 22,645 / 78,551 | 26,290 / 80,931 |
+| Fully current after the heal | 48 s / 83 s | 64 s / 103 s | 62 s / 85 s |
+| Checks that failed | `no-centre` | `no-centre`, `exact-holdings`, `same-answers`, `honest-answers` | `no-centre` |
 
-The other checks of the second run found nothing, but gave no verdict: three hosts had sent a later piece of a version without its first, which the recorder cannot read. Such a piece is no longer sent.
+So the last changes, which gained much on one machine, mended the checks here and did little for the times. The reconnect wave was worse, and one run cannot say whether the seed or the code made it so.
+In the third run the median write spent 270 of its 697 ms between a relay's socket and its last reader, where the wire needs 27. Each machine for devices took 50 devices' traffic through a tunnel, which may be the cause.
+The slowest writes of the heal spent 52 s until a host or relay was sent them, so the hosts still took that long to catch up with each other. That is the next thing to trace.
+
+The other checks of the second run found nothing, but gave no verdict: three hosts had sent a later piece of a version without its first, which the recorder could not read. Such a piece is no longer sent.
 `honest-answers` failed because a preview went stale on a reader with a carrier, which is fixed. The p99 before any event is the first 8 s, in which no carriers stood by, because that build presumed no capacity.
 
-So the heal was no better, and ended later. Counting each host's bytes by receiver, in a shorter workload, showed why:
+The second run's heal was no better than the first's, and ended later. Counting each host's bytes by receiver, in a shorter workload, showed why:
 
 | Finding | Change | Effect |
 |---|---|---|
@@ -76,7 +80,7 @@ So the heal was no better, and ended later. Counting each host's bytes by receiv
 | Readers whose relay was slow asked the other hosts, which sent each a copy | A crowded host lists to other hosts' readers, and a reader waits longer for its relay | Less, but still 10 to 30 Mbit/s of each host late in a heal |
 | Hosts took their 100 Mbit/s for 20 to 50. Their one lock was held for up to 260 ms, and late echoes look like a queue | A much lower capacity needs a long queue | Two or three hosts in fifteen still fall to 30 |
 
-What is left, worst first: time an echo as it is read, not once the lock is free; list a backlog once for each relay, since bare listings take 5 to 20 Mbit/s of each host; let readers serve each other.
+What is left: list a backlog once for each relay, since bare listings take 5 to 20 Mbit/s of each host; let readers serve each other.
 
 ## The whole network
 
@@ -93,11 +97,11 @@ real-links.json on 650 machines, one run each. 0.3.0 was measured with its own t
 | `exact-holdings` | 1,878 violations | 3,024 |
 
 That is worse. The three largest spaces had a median of 33 s, and most of the slowest writes' time was spent waiting to be sent late, for parents, or for kept chunks.
-The cause is not traced. Their five hosts each also host over a hundred other spaces, where 0.3.0 gave them up to 32 hosts. But no host used over 76% of its link, so the lock and the low estimates of capacity above are suspects too.
+The first cause was [found later](feedback.md). At the time there were only suspects. Their five hosts each also host over a hundred other spaces, where 0.3.0 gave them up to 32 hosts. But no host used over 76% of its link, so the lock and the low estimates of capacity above are suspects too.
 
 `no-metadata` failed 28,040 times: peers named a space to strangers. A device that reached none of its hosts asked the twelve best-ranked peers for the space, in case all had been replaced, and a partition sets that off.
 That search is removed. It was found by reading, and the run was not repeated.
-`nothing-lost`, `same-answers` and `no-centre` failed too. The other checks gave no verdict, again for a piece without its first. The recorder remembered only the last few thousand first pieces, which a queue of half a minute may outlast. It now keeps eight times as many.
+`nothing-lost`, `same-answers` and `no-centre` failed too. The other checks gave no verdict, again for a piece without its first. The product did send such pieces, when one shared a turn with another item. That is fixed, and the recorder now fails one.
 
 ## Wrong guesses
 

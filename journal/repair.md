@@ -121,3 +121,9 @@ A slow reader's echoes are late too, so the signal is the delay that most peers 
 - A removed device keeps its old copy for good if every host of the day of its removal is replaced before it comes back.
 - An owner's dismissal that is signed offline also ends the hosts that the dismissed one helped to appoint meanwhile. `host remove` therefore waits to hear from a host first.
 - A link to a space does not name its owner, whose ranking says where to ask. The asker tries its own and that of the link's maker.
+
+## On separate machines
+
+`turnover.json` ran once on 48 one-core machines, at `b3c69a3`, with seed 9205, and failed. The machines were starved before the first host was destroyed: the median write took 296 ms to save, and the tool's own schedule later slipped by 17 s at p99.
+Only five machines wrote a summary within seven minutes of the load's end. On those, 46% of writes were never saved, hosts were without a majority ten times for up to 1.8 s, and five checks failed, `nothing-lost` among them.
+So the run shows neither that repair keeps up at the peak rate, nor that nothing was lost. It needs two cores for each machine.
