@@ -67,7 +67,8 @@ The second column is from before the three changes below. The third has those, a
 
 So the last changes, which gained much on one machine, mended the checks here and did little for the times. The reconnect wave was worse, and one run cannot say whether the seed or the code made it so.
 In the third run the median write spent 270 of its 697 ms between a relay's socket and its last reader, where the wire needs 27. Each machine for devices took 50 devices' traffic through a tunnel, which may be the cause.
-The slowest writes of the heal spent 52 s until a host or relay was sent them, so the hosts still took that long to catch up with each other. That is the next thing to trace.
+After the heal, a host had the median write of the other side within 5 to 16 s, and the last after 60. In the largest space, new writes then took 15 s to reach the median relay.
+So a host's uplink is what holds a heal up: it feeds about ten relays, each with the live writes and the backlog. Relays that feed each other would cut that to two or three copies, and were not built.
 
 The other checks of the second run found nothing, but gave no verdict: three hosts had sent a later piece of a version without its first, which the recorder could not read. Such a piece is no longer sent.
 `honest-answers` failed because a preview went stale on a reader with a carrier, which is fixed. The p99 before any event is the first 8 s, in which no carriers stood by, because that build presumed no capacity.
