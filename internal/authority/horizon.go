@@ -3,6 +3,7 @@ package authority
 import (
 	"slices"
 
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 
@@ -53,7 +54,12 @@ func (g *Graph) LatestHorizons(on ScopeID) []*Record {
 }
 
 // HorizonsInUse is LatestHorizons, but passes over those that someone who is out has left behind, and that no live grant has seen.
-func (g *Graph) HorizonsInUse(on ScopeID) []*Record { return g.latestHorizons(on, g.leftover) }
+// They are in the order of their IDs.
+func (g *Graph) HorizonsInUse(on ScopeID) []*Record {
+	inUse := g.latestHorizons(on, g.leftover)
+	slices.SortFunc(inUse, func(a, b *Record) int { return codec.CompareIDs(a.id, b.id) })
+	return inUse
+}
 
 func (g *Graph) latestHorizons(on ScopeID, skip func(horizon) bool) (latest []*Record) {
 	var pasts []view
