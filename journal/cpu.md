@@ -65,3 +65,14 @@ Every piece is now checked as it is offered. The recorder keeps first pieces for
 | Devices' cores | 3.52, 3.74, 3.77 | 3.90, 4.00, 3.79 |
 
 So it is slower in every run, and the aim of half of 0.2.0's CPU is far off.
+
+Against 0.2.0 the same way, with the whole of `peak.json` for 20 s:
+
+| | 0.2.0 | `f358a5c` |
+|---|---|---|
+| p99 saved, ms | 19.5, 11.1, 19.7 | 49.8, 20.5, 25.1 |
+| p99 delivered, ms | 15.2, 9.4, 8.2 | 36.6, 20.8, 24.1 |
+| Hosts' cores | 6.4, 6.0, 5.7 | 12.4, 11.3, 11.8 |
+| Devices' cores | 10.8, 10.3, 9.8 | 12.0, 11.6, 11.8 |
+
+Hosts take twice the CPU. A network of 24 gives each space five hosts, where 0.2.0 gave three, and the run with seven did not pay that. How much of the gap it explains was not measured.
