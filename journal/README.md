@@ -62,7 +62,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Other hosts and relays carry for a busy host](carriers.md) | A write reaches 90 readers in 203 ms, against 423 from one host, with no more stored copies |
 | [Pieces, and a cache on each relay](delivery.md) | In the simulation the median fell from 177 to 151 ms, and a heal's p90 from 21.9 to 8.9 s |
 | [Readers move between relays a few at a time](steering.md) | p99 delivered from a cold start fell from 10.1 to 2.1 s |
-| [Keep a busy relay, and do not take a busy machine for a slow link](feedback.md) | The median edit in a heal takes 0.5 s on one machine, against 19. With 60 ms of jitter a host uses 98% of its link, against 20% |
+| [Keep a busy relay, and do not take a busy machine for a slow link](feedback.md) | The median edit in a heal took 0.5 s on one machine, against 19, but up to 9 s on another seed. With 60 ms of jitter a host uses 98% of its link, against 20% |
 | [A shorter retransmission timer](packet-loss.md) | With 1% loss, p99 of a write on one hop fell from 258 to 160 ms |
 | [Remove needless messages, and long holds of the lock](cpu.md) | Hosts make 72,756 socket writes in a small peak run, against 88,661, and `status` no longer holds the lock for 270 ms among 30,000 grants |
 | [Ask again only after two measured round trips](overload.md) | 920 failed writes at four times the peak rate, against 14,800 |

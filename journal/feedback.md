@@ -17,6 +17,8 @@ The workload is largest-space-small.json, cut to 85 s: a reconnect wave at 15 s,
 | A relay is shunned only as an outlier | 320 / 1,882 | 3,523 / 20,913 | 14 / 23 |
 | and a reader's backlog follows it to its relay, echoes are timed as they are read, and a quiet space believes no relay to be faster than most | 281 / 570 | 537 / 18,013 | 13 / 18 |
 
+Seed 603 was worse on the next two builds, with 1.3 and 9.4 s at the median while healing. The second of those runs used all nine cores.
+
 At first the hosts had shunned 9 to 13 of their 13 relays, both as the load began and through the heal. Those relays were idle, while 300 readers queued at each host. There were three ways to be shunned for 30 s:
 
 - A relay took over 4 s to answer, as all do on the other side of a partition. It is now left out of the plan, still called, and used once it answers.
