@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"harborline/internal/base/await"
 	"harborline/internal/identity"
 )
 
@@ -12,26 +13,19 @@ const surveyWidth = 32
 
 // survey asks all of some peers, and returns the replies of those that gave one.
 func survey(peers []Entry, ask func(Seed) (*reply, error)) map[identity.DeviceID]*reply {
-	var (
-		asking sync.WaitGroup
-		mu     sync.Mutex
-	)
-	replies, turns := map[identity.DeviceID]*reply{}, make(chan struct{}, surveyWidth)
-	for _, e := range peers {
+	var mu sync.Mutex
+	replies := map[identity.DeviceID]*reply{}
+	_ = await.Each(context.Background(), peers, surveyWidth, func(_ context.Context, e Entry) error { // No peer's failure ends it.
 		if e.Down {
-			continue
+			return nil
 		}
-		turns <- struct{}{}
-		asking.Go(func() {
-			defer func() { <-turns }()
-			if r, err := ask(Seed{e.Key, e.Address}); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				replies[e.Key] = r
-			}
-		})
-	}
-	asking.Wait()
+		if r, err := ask(Seed{e.Key, e.Address}); err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			replies[e.Key] = r
+		}
+		return nil
+	})
 	return replies
 }
 
