@@ -159,6 +159,7 @@ func (r *schedule) play() {
 	w.within(20*time.Second, "a last write is replicated", func() bool { return last.state().String() == "replicated" })
 	r.converge(60 * time.Second)
 	r.checkOrder()
+	r.checkRestartChangesNothing()
 }
 
 // noteSaved checks each write as its author first calls it saved.

@@ -20,6 +20,9 @@ func (g *Graph) Proof(id identity.DeviceID, on ScopeID, want Level) ([]RecordID,
 		if e.dead {
 			continue
 		}
+		if want == Hold && e.host() && g.HasScope(on) { // Its dismissal ends that one, and not a relay's or a reader's beside it.
+			return []RecordID{g.hostGrant(e.person).record.id}, true
+		}
 		if path, ok := g.route(e.person, on, want); ok && e.person.owner() {
 			return g.seatProof(e.person), true
 		} else if ok {

@@ -9,7 +9,7 @@ import (
 )
 
 // CutsEnding returns the cuts that each ended a device's right to write in a scope, or to host it, by
-// some grants. It returns none while that right lasts, and none if the grants never gave it.
+// some grants or their heirs. It returns none while that right lasts, and none if the grants never gave it.
 func (g *Graph) CutsEnding(id identity.DeviceID, on ScopeID, grants []RecordID) (ids []RecordID) {
 	s, want, ok := g.goal(on, Write)
 	if !ok {
@@ -18,14 +18,18 @@ func (g *Graph) CutsEnding(id identity.DeviceID, on ScopeID, grants []RecordID) 
 	var named []*grant
 	var cuts []*cut
 	seating := g.terms[0]
-	for _, id := range grants {
+	for _, id := range g.inherited(id, on, grants) {
 		if x := lookup[grant](g, id); x != nil {
 			named, cuts = append(named, x), slices.AppendSeq(cuts, g.killers(x))
 		} else if c := lookup[cut](g, id); c != nil && c.term != nil {
 			seating = c.term
 		}
 	}
-	hadRight := len(named) == 1 && named[0].level == Hold && !named[0].record.Relay()
+	hadRight := len(named) == 1 && named[0].makesHost()
+	if len(named) == 1 && !hadRight && named[0].level < Write && named[0].to != nil { // It counted only while its holder was a host.
+		x := g.hostGrant(named[0].to)
+		hadRight, cuts = x != nil, slices.AppendSeq(cuts, g.killers(x))
+	}
 	for _, e := range g.enrolmentsOf(id) {
 		hadRight, cuts = hadRight || g.suffices(named, e.person, s, want), slices.AppendSeq(cuts, e.retires)
 		for _, seat := range e.person.seats {

@@ -321,7 +321,7 @@ func (lr *lateRecords) revise(flips []authority.RecordID) bool {
 	return true
 }
 
-// afterRevision brings the space in line with a graph in which what was dead may be live.
+// afterRevision brings the space in line with a graph in which what was dead may be live, and the reverse.
 func (s *space) afterRevision() {
 	for _, l := range s.n.links {
 		l.port.Recall()
@@ -339,6 +339,7 @@ func (s *space) afterRevision() {
 	}
 	s.reassess(fromPeer)
 	s.reviveSigners()
+	s.afterCut(false)
 	s.n.Writes.wakeAll()
 	s.n.stepped.fire()
 	s.wakeChannels()

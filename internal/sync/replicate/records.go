@@ -227,7 +227,7 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	n, lastCut := s.n, s.lastCut
 	caughtUp := from != nil && from.records.next == s.recordCount()
 	s.arrivals.settle()
-	tracked, hosts := len(s.pending.list), s.hostsIf(s.host && s.witnessed)
+	tracked, hosts, witness := len(s.pending.list), s.hostsIf(true), s.host && s.witnessed
 	added, err := s.extend(records, from, func(r *authority.Record) tracking {
 		if r.IsCut() && !implied[r.ID()] && (from == nil || r.Signer() == n.self) { // Its own can come back, if it left before it was on the disk.
 			return trackAlways
@@ -243,8 +243,9 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	if from != nil && len(s.pending.list) > tracked {
 		s.pending.keepLatestOwn(added)
 	}
-	if hosts != nil {
-		s.newcomers.note(freshness.Changed(hosts, s.graph.Hosts()).Added)
+	newHosts := freshness.Changed(hosts, s.graph.Hosts()).Added
+	if witness {
+		s.newcomers.note(newHosts)
 	}
 	if s.lastCut != lastCut {
 		s.pending.trackLosses(added)
@@ -283,6 +284,9 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	if s.lastCut != lastCut {
 		revoker := from == nil && !s.host && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() == n.self })
 		s.afterCut(revoker)
+	}
+	if len(newHosts) > 0 {
+		s.reviveSigners()
 	}
 	s.loader.afterRecords()
 	s.enrolStrangers()

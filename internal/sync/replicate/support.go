@@ -9,7 +9,6 @@ import (
 	"harborline/internal/base/codec"
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
-	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 )
 
@@ -34,12 +33,11 @@ type document struct {
 	remains
 }
 
-// signer is an author together with the grants that it named. Once it is not
-// live it never is again, so a person who is let back in revives nothing.
+// signer is an author together with the grants that it named.
 type signer struct {
 	device identity.DeviceID
 	grants []authority.RecordID
-	// live is set if its versions and vouches count.
+	// live is set if its versions and vouches count. It is what the graph's Speaks says now.
 	live bool
 	// number is its position in the archive, if it has one.
 	number uint32
@@ -59,14 +57,7 @@ func (sc *scope) signer(it *item.Item) *signer {
 }
 
 // counts reports whether a signer is a live writer or host of the scope.
-func (sc *scope) counts(sg *signer) bool {
-	g := sc.s.graph
-	level := authority.Write
-	if gate.IsHost(g, sg.device) {
-		level = authority.Hold
-	}
-	return g.Entitled(sg.device, sc.id, level, sg.grants, g.Heads())
-}
+func (sc *scope) counts(sg *signer) bool { return sc.s.graph.Speaks(sg.device, sc.id, sg.grants) }
 
 // speaks reports whether an item lends support to versions. A host's word
 // counts in a vouch, but not for what it wrote under a grant that is now cut.
@@ -280,7 +271,7 @@ func (sc *scope) retireSigners() (retired bool) {
 	return retired
 }
 
-// reviveSigners follows a correction of the graph: a cut is void, or a record that the disk lost is back.
+// reviveSigners follows each change by which a signer can come to count: a new host, a cut that is void, or a record that the disk lost and is back.
 func (s *space) reviveSigners() {
 	for _, sc := range s.scopes {
 		revived := false
@@ -290,7 +281,21 @@ func (s *space) reviveSigners() {
 			}
 		}
 		if revived {
-			sc.recountAndTell(nil)
+			sc.addSupport()
+		}
+	}
+}
+
+// addSupport gives the support that is missing and takes none away, since vouches may be on their way.
+func (sc *scope) addSupport() {
+	for _, e := range sc.entries {
+		was := e.supported
+		changed := e.giveSupport()
+		if e.supported != was {
+			changed = append(changed, e.doc)
+		}
+		for _, d := range changed {
+			d.announceChange()
 		}
 	}
 }

@@ -1,0 +1,15 @@
+# W5: new terms set a writer's offline work aside
+
+**Found by** the model tester "history".
+
+**How it showed.** A writer worked offline while the owner gave her a last day. On her return her writes were set aside, though she could write all along.
+
+**Cause.** Narrower terms are a new grant and a cut of the old one, and a version was judged only by the grant that it named.
+
+**Fix.** A dead grant has an heir if each cut that first ended it had seen another grant of the same right, and left that alive (`authority/heir.go`). Versions and vouches count
+through heirs, and a later removal is dated by the cut that ends the last one. A grant that follows or crosses the cut is no heir, so nobody who is let back in revives a late edit,
+and no later record can turn a no into a yes. Work that this bug set aside counts after the upgrade.
+
+**Tests.** `TestAWriteCountsIfItsAuthorCouldWriteAllAlong`, `TestAWriteUnderFormerTermsIsInTimeForALaterRemoval`.
+
+**Cost.** None on the path of a write.
