@@ -180,6 +180,8 @@ func (c *Catalog) Lineage(scope vault.Scope) (line []authority.ScopeID) {
 type Authored[N note.Note] struct {
 	Author identity.DeviceID
 	Note   N
+	// Heads are the authority heads that the device held.
+	Heads []authority.RecordID
 }
 
 // ReadNotes returns the well-formed notes of one topic in a scope, the newest first.
@@ -189,7 +191,7 @@ func ReadNotes[N note.Note](v *vault.Vault, scope vault.Scope) ([]Authored[N], e
 	notes := make([]Authored[N], 0, len(stored))
 	for _, s := range stored {
 		if n, err := note.Unmarshal[N](s.Value); err == nil {
-			notes = append(notes, Authored[N]{s.Author, n})
+			notes = append(notes, Authored[N]{s.Author, n, s.Heads})
 		}
 	}
 	return notes, err
@@ -202,32 +204,26 @@ func (c *Catalog) WriteNote(scope vault.Scope, n note.Note) error {
 	return err
 }
 
-// adminsNames returns the name notes of a scope by present admins, on devices live and retired.
-func (c *Catalog) adminsNames(scope vault.Scope, notes []Authored[note.Name]) (live, retired []note.Name) {
+// adminsNames returns the name notes of a scope whose authors were its admins when they wrote them.
+func (c *Catalog) adminsNames(scope vault.Scope, notes []Authored[note.Name]) (believed []note.Name) {
 	_ = c.Node.Graph(scope.Space, func(g *authority.Graph) {
 		for _, n := range notes {
-			if person, known := g.PersonOf(n.Author); g.DeviceLevel(n.Author, scope.ID) == authority.Admin {
-				live = append(live, n.Note)
-			} else if known && (g.Level(person, scope.ID) == authority.Admin || g.EverOwned(person)) {
-				retired = append(retired, n.Note)
+			if g.HadLevel(n.Author, scope.ID, authority.Admin, n.Heads) &&
+				(n.Note.Revision < note.RevisionBound || g.DeviceLevel(n.Author, scope.ID) == authority.Admin) {
+				believed = append(believed, n.Note)
 			}
 		}
 	})
-	return live, retired
+	return believed
 }
 
-// NameNote picks the note that names a scope: the latest revision by a present
-// admin, from a live device if there is one, or else by a former owner. If the
-// admins who named it are gone, the oldest note stands.
+// NameNote picks the note that names a scope: the latest revision by someone who was an admin then. With none, the oldest note stands.
 func (c *Catalog) NameNote(scope vault.Scope) note.Name {
 	notes, _ := ReadNotes[note.Name](c.Vault, scope) // without a key there is no name
 	if len(notes) == 0 {
 		return note.Name{}
 	}
-	believed, retired := c.adminsNames(scope, notes)
-	if len(believed) == 0 {
-		believed = retired
-	}
+	believed := c.adminsNames(scope, notes)
 	if len(believed) == 0 {
 		return notes[len(notes)-1].Note
 	}
@@ -239,7 +235,7 @@ func (c *Catalog) NameNote(scope vault.Scope) note.Name {
 // denies it, so one admin's word is enough.
 func (c *Catalog) ForSource(space authority.SpaceID) (is, known bool) {
 	notes, _ := ReadNotes[note.Name](c.Vault, RootOf(space)) // a group's reader may have none
-	believed := slices.Concat(c.adminsNames(RootOf(space), notes))
+	believed := c.adminsNames(RootOf(space), notes)
 	return slices.ContainsFunc(believed, func(n note.Name) bool { return n.Discreet }), len(believed) > 0
 }
 

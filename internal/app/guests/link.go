@@ -96,13 +96,13 @@ func (s *Service) revoke(l link, keep authority.RecordID) (cuts []*authority.Rec
 	return cuts, err
 }
 
-// taken returns the versions of a copy that admins say they have taken into the original. Their ancestors are taken too.
+// taken returns the versions of a copy that those who were admins then say they took into the original. Their ancestors are taken too.
 func (s *Service) taken(l link) map[item.ID]bool {
 	taken := map[item.ID]bool{}
 	notes, _ := s.Vault.Notes(l.team, takenTopic+l.group.ID.String()) // with none, nothing is
 	for _, n := range notes {
 		var heads []item.ID
-		if s.administers(n.Author, l.team) && codec.Unmarshal(n.Value, &heads) == nil {
+		if s.Vault.NotedWith(l.team, n, authority.Admin) && codec.Unmarshal(n.Value, &heads) == nil {
 			for _, head := range heads {
 				taken[head] = true
 			}
@@ -114,13 +114,4 @@ func (s *Service) taken(l link) map[item.ID]bool {
 func (s *Service) markTaken(l link, heads []item.ID) error {
 	_, err := s.Vault.SetNote(l.team, takenTopic+l.group.ID.String(), codec.Marshal(heads))
 	return err
-}
-
-// administers goes by the device's person, so that a note outlives the device that wrote it.
-func (s *Service) administers(device identity.DeviceID, in vault.Scope) (admin bool) {
-	_ = s.Node.Graph(in.Space, func(g *authority.Graph) { // an unknown space gives no rights
-		person, known := g.PersonOf(device)
-		admin = known && g.Level(person, in.ID) == authority.Admin
-	})
-	return admin
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/settle"
+	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -55,7 +56,10 @@ func (r *round) run(agreed item.ID) error {
 	if err != nil {
 		return err
 	}
-	settled := r.settled()
+	settled, err := r.settled()
+	if err != nil {
+		return err
+	}
 	if !original.Deleted { // An edit would bring it back.
 		if err := r.takeIn(settled); err != nil { // 1
 			return err
@@ -64,7 +68,7 @@ func (r *round) run(agreed item.ID) error {
 	if len(r.grantsOf(r.link)) > 0 { // 2
 		err = r.passOn(agreed)
 	} else {
-		err = r.removeCopy()
+		err = r.removeCopy(settled)
 	}
 	return errors.Join(err, r.eraseOrphans(settled)) // 3
 }
@@ -84,11 +88,14 @@ func (r *round) load() (err error) {
 }
 
 // settled returns the versions of the copy that came from the original, or have been taken into it.
-func (r *round) settled() map[item.ID]bool {
+func (r *round) settled() (map[item.ID]bool, error) {
 	settled := r.taken(r.link)
 	for _, v := range slices.Backward(r.theirs) {
-		if v.Action == document.Mirrored && r.administers(v.Author, r.team) {
-			settled[v.Version] = true
+		if v.Action == document.Mirrored && !settled[v.Version] {
+			var err error
+			if settled[v.Version], err = r.Vault.WrittenWith(r.group, v.Version, authority.Admin); err != nil {
+				return nil, err
+			}
 		}
 		if settled[v.Version] {
 			for _, parent := range v.Parents {
@@ -96,7 +103,28 @@ func (r *round) settled() map[item.ID]bool {
 			}
 		}
 	}
-	return settled
+	return settled, r.unsettleLate(settled)
+}
+
+// unsettleLate takes out the guest's versions that were taken in only by an admin who had been removed by then.
+func (r *round) unsettleLate(settled map[item.ID]bool) error {
+	isLate := func(ours vault.Revision) bool { return ours.SetAside && ours.Action == document.Mirrored }
+	if !slices.ContainsFunc(r.ours, isLate) {
+		return nil
+	}
+	for _, v := range r.theirs {
+		if v.Action == document.Mirrored {
+			continue
+		}
+		_, late, err := r.twin(v, isLate)
+		_, inTime, other := r.twin(v, func(ours vault.Revision) bool { return !ours.SetAside })
+		if err = errors.Join(err, other); err != nil {
+			return err
+		} else if late && !inTime {
+			delete(settled, v.Version)
+		}
+	}
+	return nil
 }
 
 // heads returns the copy's concurrent versions as they were when the round began.
@@ -320,14 +348,14 @@ func (s *Service) examine(ctx context.Context, version vault.Entry) ([]schema.Wa
 }
 
 // removeCopy leaves its history to the admins, so that an edit which comes late is still taken in.
-func (r *round) removeCopy() error {
+func (r *round) removeCopy(settled map[item.ID]bool) error {
 	heads := r.heads()
 	if !slices.ContainsFunc(heads, func(head vault.Revision) bool { return !head.Deleted }) {
 		return nil
 	}
 	if original, err := r.Vault.Stat(r.team, r.Resource, item.ID{}); err != nil {
 		return err
-	} else if settled := r.settled(); original.Deleted && slices.ContainsFunc(heads, func(head vault.Revision) bool { return !settled[head.Version] }) {
+	} else if original.Deleted && slices.ContainsFunc(heads, func(head vault.Revision) bool { return !settled[head.Version] }) {
 		return nil // It has the guest's last edit, which is nowhere else.
 	}
 	_, err := r.Vault.RemoveSeen(r.ctx, r.group, r.copyID(), idsOf(heads))

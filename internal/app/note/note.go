@@ -11,6 +11,10 @@ type Note interface {
 	Topic() string
 }
 
+// RevisionBound is above any revision that is reached by counting. A note beyond it ends
+// with its author's rights, so that a stolen device cannot have the last word for good.
+const RevisionBound = 1 << 32
+
 // Name says what a scope is called. An admin writes it.
 type Name struct {
 	// Path has a place for each scope from the space down to this one. The first is the

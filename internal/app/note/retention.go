@@ -10,3 +10,8 @@ type Retention struct {
 
 // Topic implements [Note].
 func (Retention) Topic() string { return "retention" }
+
+// KeepsMore reports whether r keeps versions for longer than another.
+func (r Retention) KeepsMore(than Retention) bool {
+	return than.Days != 0 && (r.Days == 0 || r.Days > than.Days)
+}

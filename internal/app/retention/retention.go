@@ -124,17 +124,30 @@ func (s *Service) sweep(ctx context.Context, in vault.Scope, policy vault.Retent
 	return failed
 }
 
-// limit returns the latest word of a live owner's device. A retired one's counts for nothing.
+// limit returns the latest word of an owner. That of a device which is no longer an owner's can lift or lengthen
+// a limit, but not set or shorten one: nothing shows that it was written in time, and what a limit erases is gone.
 func (s *Service) limit(space authority.SpaceID) (latest note.Retention) {
 	notes, _ := catalog.ReadNotes[note.Retention](s.Vault, catalog.RootOf(space)) // with none, everything is kept
+	var former []note.Retention
 	_ = s.Node.Graph(space, func(g *authority.Graph) {
 		for _, n := range notes {
-			keepsMore := n.Note.Days == 0 || latest.Days != 0 && n.Note.Days > latest.Days
-			if g.IsOwner(n.Author) && n.Note.Days <= maxKeepDays && (n.Note.Revision > latest.Revision || n.Note.Revision == latest.Revision && keepsMore) {
+			switch {
+			case n.Note.Days > maxKeepDays || !g.OwnerAt(n.Author, n.Heads):
+			case !g.IsOwner(n.Author):
+				former = append(former, n.Note)
+			case n.Note.Revision > latest.Revision || n.Note.Revision == latest.Revision && n.Note.KeepsMore(latest):
 				latest = n.Note
 			}
 		}
 	})
+	inForce := latest
+	for _, n := range former {
+		if n.Revision >= inForce.Revision && n.Revision < note.RevisionBound {
+			if latest.Revision = max(latest.Revision, n.Revision); n.KeepsMore(latest) {
+				latest.Days = n.Days
+			}
+		}
+	}
 	return latest
 }
 

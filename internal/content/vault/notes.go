@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline/internal/authority"
 	"harborline/internal/content/seal"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -23,6 +24,8 @@ type Note struct {
 	Value []byte
 	// Time is what the author claims.
 	Time time.Time
+	// Heads are the authority heads that the author held. They must not be modified.
+	Heads []authority.RecordID
 }
 
 // noteIndex is the latest notes of one scope. It is built on first use.
@@ -44,6 +47,7 @@ type heldNote struct {
 	id, epoch item.ID
 	time      int64
 	value     []byte
+	heads     []authority.RecordID
 }
 
 // noteOverhead estimates a note's place in the index, in bytes.
@@ -84,7 +88,10 @@ func (s *scope) fits(author identity.DeviceID, note seal.Note) (grown int, ok bo
 		grown = len(note.Value) - len(old.value)
 	}
 	total := s.notes.byAuthor[author] + grown
-	return grown, total <= maxNoteBytes || (total <= maxAdminNoteBytes && s.isAdmin(author))
+	if ok = total <= maxNoteBytes; !ok && total <= maxAdminNoteBytes { // An admin's notes still count once they have left.
+		_ = s.v.node.Graph(s.Space, func(g *authority.Graph) { ok = g.EverAdministered(author, s.ID) })
+	}
+	return grown, ok
 }
 
 func (s *scope) indexNote(it *item.Item, note seal.Note) {
@@ -100,7 +107,7 @@ func (s *scope) indexNote(it *item.Item, note seal.Note) {
 	if x.topics[note.Topic] == nil {
 		x.topics[note.Topic] = map[identity.DeviceID]heldNote{}
 	}
-	x.topics[note.Topic][it.Author] = heldNote{it.ID, it.Epoch, note.Time, note.Value}
+	x.topics[note.Topic][it.Author] = heldNote{it.ID, it.Epoch, note.Time, note.Value, slices.Clone(it.Heads)}
 	x.byAuthor[it.Author] += grown
 	x.bytes += int64(grown)
 	s.v.indexBytes.Add(int64(grown))
@@ -146,7 +153,7 @@ func (v *Vault) Notes(in Scope, topic string) ([]Note, error) {
 	var notes []Note
 	s.withNotes(func(x *noteIndex) {
 		for author, note := range x.topics[topic] {
-			notes = append(notes, Note{author, note.value, time.UnixMilli(note.time)})
+			notes = append(notes, Note{author, note.value, time.UnixMilli(note.time), note.heads})
 		}
 	})
 	slices.SortFunc(notes, func(a, b Note) int {

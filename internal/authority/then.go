@@ -1,0 +1,40 @@
+package authority
+
+import (
+	"slices"
+
+	"harborline/internal/identity"
+)
+
+// HadLevel reports whether a peer that held exactly the past of heads would have found a device to have a level on
+// a scope. It is how a stored item is judged: the answer does not change when its author leaves, or retires the device.
+// The heads are the author's claim, so whether the item came too late is a separate question.
+func (g *Graph) HadLevel(id identity.DeviceID, on ScopeID, want Level, heads []RecordID) bool {
+	s, want, known := g.goal(on, want)
+	past, held := g.viewOf(heads)
+	if !known || !held {
+		return false
+	}
+	unusable := func(x *grant) bool { return !past.has(x.at) || g.deadIn(x, past) }
+	for _, e := range g.enrolmentsOf(id) {
+		if !e.liveIn(past) {
+			continue
+		}
+		own := slices.DeleteFunc(slices.Clone(e.person.grants), unusable)
+		if e.person.ownerIn(past) || g.suffices(own, e.person, s, want) {
+			return true
+		} else if want == Admin { // No grant to a scope gives that.
+			continue
+		}
+		toScopes := slices.DeleteFunc(g.allGrants(), func(x *grant) bool { return x.to != nil || unusable(x) })
+		if g.suffices(append(own, toScopes...), e.person, s, want) {
+			return true
+		}
+	}
+	return false
+}
+
+// EverAdministered reports whether a device would be an admin of a scope if there were no cuts.
+func (g *Graph) EverAdministered(id identity.DeviceID, on ScopeID) bool {
+	return g.deviceLevel(id, on, ignoringCuts) == Admin
+}
