@@ -19,6 +19,7 @@ import (
 	"harborline/internal/app/locate"
 	"harborline/internal/base/await"
 	"harborline/internal/base/codec"
+	"harborline/internal/content/document"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/connect"
 	"harborline/internal/sync/item"
@@ -48,14 +49,14 @@ type kept struct {
 
 // followed is the latest version that was verified. Its Serial is what keeps a host from turning the clock back.
 type followed struct {
-	Link      links.Public `json:"link"`
-	Version   item.ID      `json:"version"`
-	Digest    string       `json:"digest"`
-	Serial    uint64       `json:"serial"`
-	Path      string       `json:"path"`
-	Size      int64        `json:"size"`
-	Time      time.Time    `json:"time"`
-	Withdrawn bool         `json:"withdrawn,omitempty"`
+	Link      links.Public    `json:"link"`
+	Version   item.ID         `json:"version"`
+	Digest    string          `json:"digest"`
+	Serial    document.Serial `json:"serial"`
+	Path      string          `json:"path"`
+	Size      int64           `json:"size"`
+	Time      time.Time       `json:"time"`
+	Withdrawn bool            `json:"withdrawn,omitempty"`
 }
 
 // Start loads what is followed, and keeps it current until the peer stops.

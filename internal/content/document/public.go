@@ -46,7 +46,7 @@ func (k *PublicKey) Nonce() [32]byte { return [32]byte(k.key[ed25519.SeedSize:])
 type Publication struct {
 	*Manifest
 	// Serial grows with each version, so that a follower can refuse an older one.
-	Serial uint64
+	Serial Serial
 	// ID and Digest are set by VerifyProof. ID is the version as the host names it,
 	// which nothing signs. Digest is the hash of what is signed.
 	ID     item.ID
@@ -59,7 +59,7 @@ func signedMessage(resource item.ResourceID, body []byte) []byte {
 
 // Sign returns the sealed part of a public version.
 func (k *PublicKey) Sign(anchor item.Anchor, p Publication) []byte {
-	body := p.append(binary.BigEndian.AppendUint64(nil, p.Serial))
+	body := p.append(binary.BigEndian.AppendUint64(nil, uint64(p.Serial)))
 	signature := ed25519.Sign(k.key, signedMessage(anchor.Resource(k.Nonce()), body))
 	sealed := flat.AppendKey(flat.AppendKey(nil, k.name.Secret), k.name.Salt)
 	return append(append(sealed, signature...), body...)
@@ -77,7 +77,7 @@ func VerifyProof(resource item.ResourceID, proof []byte) (Publication, error) {
 		return Publication{}, fmt.Errorf("%w: it is not signed by the key that its ID commits to", ErrInvalid)
 	}
 	m, err := parseManifest(body[8:], self, true)
-	return Publication{m, binary.BigEndian.Uint64(body), self, sha256.Sum256(body)}, err
+	return Publication{m, Serial(binary.BigEndian.Uint64(body)), self, sha256.Sum256(body)}, err
 }
 
 // OpenPublic returns what a public version says, checked as an outsider would.

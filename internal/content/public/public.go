@@ -20,11 +20,9 @@ type Document struct {
 
 // Open returns the current version of a public document, or nil if an outsider may not have it.
 func Open(w gate.Window, resource item.ResourceID) (doc *Document) {
-	for _, shown := range w.Latest(resource) { // As for members, an edit wins over a concurrent deletion.
-		if p, err := document.VerifyProof(resource, shown.Proof()); err == nil {
-			if doc = (&Document{p, shown}); !p.Deleted {
-				break
-			}
+	for _, shown := range w.Latest(resource) {
+		if p, err := document.VerifyProof(resource, shown.Proof()); err == nil && (doc == nil || p.Prevails(doc.Publication)) {
+			doc = &Document{p, shown}
 		}
 	}
 	return doc

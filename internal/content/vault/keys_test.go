@@ -248,7 +248,7 @@ func TestPublicDocumentsAreSignedByAdminsOnly(t *testing.T) {
 
 		// An outsider has the resource ID, and whatever a host says.
 		s := ok(r.host.scope(r.public))
-		var serial uint64
+		var serial document.Serial
 		for e, want := range map[*Entry]string{&first: "the story", &second: "the story, corrected"} {
 			proof := ok(s.item(item.Version, e.Version)).Proof()
 			p := ok(document.VerifyProof(first.Resource, proof))

@@ -33,6 +33,8 @@ type Entry struct {
 	Since int64
 	// Successor is the resource that a document became when it moved away.
 	Successor item.ResourceID
+	// Serial is set for a public version.
+	Serial document.Serial
 	// Edits is set by Stat and Open. It must not be modified.
 	Edits []byte
 	// Heads are the document's concurrent versions, the current one first.
@@ -57,7 +59,7 @@ type version struct {
 	*document.Manifest
 	item *item.Item
 	// serial and keyName are for public documents.
-	serial  uint64
+	serial  document.Serial
 	keyName document.KeyName
 }
 
@@ -66,7 +68,7 @@ func (ver *version) entry() Entry {
 		Scope: Scope{ver.item.Space, ver.item.Scope}, Resource: ver.item.Resource, Version: ver.item.ID,
 		Parents: ver.item.Parents, Author: ver.item.Author,
 		Path: ver.Path, Size: ver.Size(), Mode: ver.Mode, Time: ver.Time, Deleted: ver.Deleted,
-		Written: ver.Written, Action: ver.Action, Since: ver.Since, Successor: ver.Successor,
+		Written: ver.Written, Action: ver.Action, Since: ver.Since, Successor: ver.Successor, Serial: ver.serial,
 	}
 }
 
@@ -110,8 +112,16 @@ type view struct {
 
 func (ver *version) movedAway() bool { return ver.Action == document.MovedAway }
 
+// prefers reports whether a head is shown in place of an earlier one. Members are shown the public version that outsiders are.
+func (s *scope) prefers(ver, to *version) bool {
+	if s.public {
+		return document.Publication{Manifest: ver.Manifest, Serial: ver.serial}.Prevails(document.Publication{Manifest: to.Manifest, Serial: to.serial})
+	}
+	return !to.movedAway() && (ver.movedAway() || to.Deleted && !ver.Deleted)
+}
+
 // show picks the version of a document to show. Every device that has the same
-// items and keys picks the same one:
+// items and keys picks the same one. For a private document that is:
 //
 //  1. a head that moved the document away, so that no edit brings it back;
 //  2. the first head that is not a deletion, so that a concurrent edit survives one;
@@ -146,7 +156,7 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 		if !ver.Deleted {
 			shown.edited = append(shown.edited, head)
 		}
-		if shown.version == nil || !shown.movedAway() && (ver.movedAway() || shown.Deleted && !ver.Deleted) {
+		if shown.version == nil || s.prefers(ver, shown.version) {
 			shown.version = ver
 		}
 	}

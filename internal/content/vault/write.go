@@ -39,6 +39,8 @@ type Write struct {
 	Edits []byte
 	// Bulk yields to live edits.
 	Bulk bool
+	// NewRun begins a [document.Run] of a public document, as a deletion does.
+	NewRun bool
 }
 
 // Chunk is one piece of a Commit: new bytes, or a chunk of the base.
@@ -91,6 +93,7 @@ type edit struct {
 	others    []item.ID
 	nonce     [32]byte
 	publicKey *document.PublicKey
+	newRun    bool
 	meta      document.Meta
 	needs     []item.ID
 	bulk      bool
@@ -247,14 +250,14 @@ func (e *edit) stillHere(w Write) error {
 
 // describe settles the version's metadata and resource, before any content is read.
 func (e *edit) describe(w Write) (err error) {
-	e.bulk, e.meta = w.Bulk, document.Meta{Path: w.Path, Mode: w.Mode.Perm(), Time: w.Time}
+	e.bulk, e.newRun, e.meta = w.Bulk, w.NewRun, document.Meta{Path: w.Path, Mode: w.Mode.Perm(), Time: w.Time}
 	if e.base != nil {
 		e.nonce, e.meta.Path, e.meta.Mode = e.base.item.Nonce, cmp.Or(w.Path, e.base.Path), cmp.Or(e.meta.Mode, e.base.Mode)
 	} else if e.nonce = w.Seed; e.nonce == [32]byte{} {
 		rand.Read(e.nonce[:])
 	}
 	now := time.Unix(0, e.s.v.config.Now().UnixNano())
-	if e.meta.Mode = cmp.Or(e.meta.Mode, 0o644); w.Time.IsZero() || e.s.v.config.HideFileTimes {
+	if e.meta.Mode = cmp.Or(e.meta.Mode, 0o644); w.Time.IsZero() || e.s.public || e.s.v.config.HideFileTimes {
 		e.meta.Time = now
 	}
 	e.meta.Provenance = document.Provenance{Action: w.Action, Written: now, Since: now.UnixNano(), Edits: slices.Clone(w.Edits)}
@@ -322,7 +325,8 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 	ver.item, err = e.publish(item.Version, written.Last, func(body *item.Body) error {
 		body.Parents = e.parents
 		if e.s.public {
-			body.Sealed = e.publicKey.Sign(item.AnchorOf(e.s.Space, e.s.ID), document.Publication{Manifest: ver.Manifest, Serial: e.serial()})
+			ver.serial = e.serial()
+			body.Sealed = e.publicKey.Sign(item.AnchorOf(e.s.Space, e.s.ID), document.Publication{Manifest: ver.Manifest, Serial: ver.serial})
 			return nil
 		}
 		key, err := e.s.writeKey(body.Heads)
@@ -357,16 +361,14 @@ func (e *edit) hadPath() (since int64, had bool) {
 	return 0, false
 }
 
-// serial follows every parent's. It is a time where it can be, so that it does
-// not tell outsiders how many versions there were.
-func (e *edit) serial() uint64 {
-	serial := uint64(max(0, e.s.v.config.Now().Unix()))
+// serial follows every parent's.
+func (e *edit) serial() (latest document.Serial) {
 	for i, id := range e.parents {
 		if i == 0 && id == e.base.item.ID {
-			serial = max(serial, e.base.serial+1)
+			latest = e.base.serial
 		} else if parent, err := e.s.version(e.base.item.Resource, id); err == nil {
-			serial = max(serial, parent.serial+1)
+			latest = max(latest, parent.serial)
 		}
 	}
-	return serial
+	return latest.Next(e.s.v.config.Now(), e.newRun || e.meta.Deleted)
 }
