@@ -372,16 +372,11 @@ func earliest(a, b time.Time) time.Time {
 	return a
 }
 
-// takenUp reports whether a person had a version before them and went on from it: they built on it, or removed its author.
+// takenUp reports whether a person had a version before them and went on from it: they built on it.
 func (r *schedule) takenUp(it *item.Item) bool {
 	for _, other := range r.w.items {
 		same := other.Author == it.Author && slices.Equal(other.Grants, it.Grants)
-		switch {
-		case other.Kind == item.Version && slices.Contains(other.Parents, it.ID) && (!same || r.takenUp(other)),
-			other.Kind == item.Vouch && slices.Contains(other.Needs, it.ID) && slices.ContainsFunc(other.Heads, func(id authority.RecordID) bool {
-				record := r.owner.graphs[r.id].Record(id)
-				return record != nil && record.IsCut() && record.Signer() == other.Author
-			}):
+		if other.Kind == item.Version && slices.Contains(other.Parents, it.ID) && (!same && !other.Merged || r.takenUp(other)) {
 			return true
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"harborline/internal/content/document"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // rewrite is write for a document that must exist. A zero resource must not mean a new one.
@@ -95,6 +96,27 @@ func (v *Vault) Decline(ctx context.Context, in Scope, resource item.ResourceID,
 		if !slices.Contains(e.parents, id) {
 			e.parents = append(e.parents, id)
 		}
+		merges := mergesWithin(v.node.Reader.History(in.Space, resource), e.parents)
+		e.parents = append(e.parents, merges[:min(len(merges), item.MaxLinks-len(e.parents))]...)
 		return document.Written{Content: content}, nil
 	})
+}
+
+// mergesWithin returns the dormant merges in a history that hold nothing but some versions and their ancestors.
+// Left alone, one would count as soon as the late edit in it has been reviewed.
+func mergesWithin(history []replicate.Revision, versions []item.ID) (merges []item.ID) {
+	within := map[item.ID]bool{}
+	for _, r := range slices.Backward(history) {
+		if within[r.ID] = within[r.ID] || slices.Contains(versions, r.ID); within[r.ID] {
+			for _, parent := range r.Parents {
+				within[parent] = true
+			}
+		}
+	}
+	for _, r := range history {
+		if r.Dormant && !within[r.ID] && !slices.ContainsFunc(r.Parents, func(parent item.ID) bool { return !within[parent] }) {
+			within[r.ID], merges = true, append(merges, r.ID)
+		}
+	}
+	return merges
 }

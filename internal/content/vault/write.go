@@ -329,6 +329,7 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 			body.Sealed = e.publicKey.Sign(item.AnchorOf(e.s.Space, e.s.ID), document.Publication{Manifest: ver.Manifest, Serial: ver.serial})
 			return nil
 		}
+		body.Merged = len(e.parents) > 1 && (e.meta.Action == document.Joined || e.meta.Action == document.Conflicted)
 		key, err := e.s.writeKey(body.Heads)
 		if err == nil {
 			body.Epoch, body.Sealed = key.id, ver.Seal(key.secret, e.nonce)

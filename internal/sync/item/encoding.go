@@ -14,7 +14,20 @@ import (
 const (
 	format = 1
 	domain = "harborline item 1"
+	// mergedBit is set in the byte of the kind.
+	mergedBit = 0x80
 )
+
+// KindByte encodes Kind and Merged.
+func (b *Body) KindByte() byte {
+	if b.Merged {
+		return byte(b.Kind) | mergedBit
+	}
+	return byte(b.Kind)
+}
+
+// SetKindByte decodes them.
+func (b *Body) SetKindByte(kind byte) { b.Kind, b.Merged = Kind(kind&^mergedBit), kind&mergedBit != 0 }
 
 // Sign encodes and signs a body as the given device.
 func Sign(author *identity.Device, body Body) (*Item, error) {
@@ -23,7 +36,7 @@ func Sign(author *identity.Device, body Body) (*Item, error) {
 	}
 	links := len(body.Heads) + len(body.Grants) + len(body.Parents) + len(body.Needs)
 	b := make([]byte, 0, 256+32*links+36*len(body.Blobs)+len(body.Sealed))
-	b = append(b, format, byte(body.Kind))
+	b = append(b, format, body.KindByte())
 	b = flat.AppendKey(b, body.Space)
 	b = flat.AppendKey(b, body.Scope)
 	b = flat.AppendKey(b, author.ID())
@@ -67,7 +80,7 @@ func Parse(raw []byte) (*Item, error) {
 		return nil, fmt.Errorf("%w: format %d is not known to this version", ErrMalformed, v)
 	}
 	it := &Item{Raw: raw}
-	it.Kind = Kind(r.Uint8())
+	it.SetKindByte(r.Uint8())
 	it.Space, it.Scope, it.Author, it.Rank = r.Key(), r.Key(), r.Key(), r.Uint64()
 	it.Heads = flat.Keys[authority.RecordID](&r)
 	it.Grants = flat.Keys[authority.RecordID](&r)

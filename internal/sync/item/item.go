@@ -90,6 +90,8 @@ type Blob struct {
 type Body struct {
 	Stamp
 	Kind Kind
+	// Merged marks a Version that a device made of its parents with no person deciding. It lends them no support.
+	Merged bool
 	// Epoch is the key that opens a Version or a Note, or that an Envelope
 	// holds. It is zero in the public scope.
 	Epoch ID
@@ -172,6 +174,8 @@ func (b *Body) check() error {
 		problem = "only documents have a nonce and blobs"
 	case len(b.Parents) > 0 && b.Kind != Version && b.Kind != Epoch && b.Kind != Envelope && b.Kind != Salvage:
 		problem = "only versions, keys and salvage have parents"
+	case b.Merged && (b.Kind != Version || len(b.Parents) < 2):
+		problem = "only a version with several parents is a merge"
 	case len(b.Needs) > 0 && b.Kind.OfKeys():
 		problem = "keys and notes need no other items"
 	case len(b.Sealed) > 0 && (b.Kind == Vouch || b.Kind == Erased):

@@ -368,7 +368,7 @@ func (a *archiver) keepUnfit(u *update, c *archive.Change) {
 	var now choice
 	for i, at := range u.added[c] {
 		e, sh := at.entry, a.shelves[c.Add[i].Shelf]
-		if sh != nil && sh.unwritten == 0 && sh.doc != nil && (e.erased || e.kind == item.Version && !e.settled() || !now.isQuiet(sh.doc)) {
+		if sh != nil && sh.unwritten == 0 && sh.doc != nil && (e.erased || e.kind == item.Version && !e.builtOn || !now.isQuiet(sh.doc)) {
 			sh.cutBack(nil)
 		}
 	}

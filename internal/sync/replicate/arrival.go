@@ -98,9 +98,11 @@ func (as *arrivals) noteRecord(r *authority.Record, leased store.Ref) {
 
 // inTime returns a test of whether an item whose signer has been cut is known to be from before that was confirmed.
 func (sc *scope) inTime() func(*entry) bool {
-	s, bounds := sc.s, map[*signer]store.Ref{}
+	s, bounds, removalOf := sc.s, map[*signer]store.Ref{}, sc.ownRemovals()
 	return func(e *entry) bool {
-		if !s.host && !e.direct {
+		if removalOf(e.signer).vouchesFor(e) {
+			return true
+		} else if !s.host && !e.direct {
 			return false
 		}
 		bound, known := bounds[e.signer]

@@ -446,6 +446,7 @@ func (sc *scope) supportAfresh(docs map[*document][]*entry) {
 		e.claimVouches()
 		e.giveSupport()
 	}
+	sc.holdOver()
 }
 
 // awaitVouched remembers which of a vouch's versions are not here.

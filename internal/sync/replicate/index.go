@@ -33,6 +33,9 @@ type entry struct {
 	kind          item.Kind
 
 	supported bool // a version that may be current
+	builtOn   bool // one that is supported, and is no merge, descends from it
+	merged    bool // see merges.go
+	dormant   bool
 	damaged   bool // the stored bytes are bad, so it is not in the digest
 	erased    bool
 	copies    copies
@@ -122,9 +125,11 @@ type contents struct {
 	staleSupport bool
 	// owesVouches is set while this node may have yet to vouch for some that were in time.
 	owesVouches bool
-	erasures    erasures
-	spent       spentEnvelopes
-	keyLinks    keyLinks
+	// heldOver is set while some count only because this device's own cut is not confirmed yet.
+	heldOver bool
+	erasures erasures
+	spent    spentEnvelopes
+	keyLinks keyLinks
 }
 
 // itemSet is the items that one digest covers.
@@ -211,7 +216,7 @@ func (s *space) insert(st stored) *entry {
 		d.thaw()
 	}
 	e := &entry{id: it.ID, ref: st.ref, seq: sc.nextSeq(it.Kind), rank: it.Rank, scope: sc, signer: sc.signer(it),
-		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding, direct: st.direct}
+		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding, direct: st.direct, merged: it.Merged}
 	if !e.own() {
 		e.copies = onAnother
 	}

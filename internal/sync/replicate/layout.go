@@ -113,7 +113,7 @@ func (st stored) meta() []byte {
 	if st.holding == bare {
 		tag = tagBareItem
 	}
-	b := append(meta(tag, it.Space, 192+32*(len(it.Grants)+len(it.Parents)+len(it.Needs))), byte(it.Kind))
+	b := append(meta(tag, it.Space, 192+32*(len(it.Grants)+len(it.Parents)+len(it.Needs))), it.KindByte())
 	b = flat.AppendKey(flat.AppendKey(flat.AppendKey(b, it.ID), it.Scope), it.Author)
 	b = binary.BigEndian.AppendUint64(b, it.Rank)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, st.rawSize), st.size)
@@ -128,7 +128,8 @@ func (st stored) meta() []byte {
 
 func readStored(r *flat.Reader, space authority.SpaceID, ref store.Ref) stored {
 	it := new(item.Item)
-	it.Space, it.Kind = space, item.Kind(r.Uint8())
+	it.Space = space
+	it.SetKindByte(r.Uint8())
 	it.ID, it.Scope, it.Author, it.Rank = r.Key(), r.Key(), r.Key(), r.Uint64()
 	st := stored{item: it, ref: ref, rawSize: r.Uint32(), size: r.Uint32()}
 	it.Epoch = r.Key()

@@ -198,6 +198,7 @@ const (
 	stateDirect = 4
 	stateEarly  = 8
 	stateShared = 16
+	stateMerged = 32
 )
 
 func (sh *shelf) entryFrom(r *archive.Record) *entry {
@@ -209,7 +210,7 @@ func (sh *shelf) entryFrom(r *archive.Record) *entry {
 		e.doc = sh.doc
 	}
 	if r.Kind == item.Version {
-		e.depth, e.supported = r.Depth, true
+		e.depth, e.supported, e.builtOn, e.merged = r.Depth, true, true, r.State&stateMerged != 0
 	}
 	e.direct = r.State&stateDirect != 0
 	if r.Bare {
@@ -231,6 +232,9 @@ func (e *entry) amendment() archive.Record {
 	}
 	if e.shared {
 		r.State |= stateShared
+	}
+	if e.merged {
+		r.State |= stateMerged
 	}
 	return r
 }

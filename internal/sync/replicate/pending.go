@@ -327,7 +327,7 @@ func (ps *pendingRecords) confirm(p *pending) {
 	}
 	ps.list = remove(ps.list, p)
 	if s.graph.Record(p.id).Signer() == s.n.self {
-		ps.lastOwn = p
+		ps.lastOwn, s.recounts.confirmed = p, true
 	}
 	if !p.relayed {
 		ps.markConfirmed(p)

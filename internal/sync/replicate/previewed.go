@@ -213,13 +213,14 @@ func (p *previewed) judge(d protocol.Previewed) {
 }
 
 // supports reports whether a head is supported by its author or by a vouch. Nothing builds on a head.
+// Only its history tells that of a merge.
 func (p *previewed) supports(it *item.Item) bool {
 	sc := p.scope
 	if e := sc.s.entryOf(it); e != nil {
 		return e.supported
 	}
 	head := entry{scope: sc, signer: sc.signer(it), kind: it.Kind}
-	return it.Kind == item.Version && (head.speaks() || slices.ContainsFunc(sc.erasures.vouchers[it.ID], (*entry).speaks))
+	return it.Kind == item.Version && !it.Merged && (head.speaks() || slices.ContainsFunc(sc.erasures.vouchers[it.ID], (*entry).speaks))
 }
 
 // doubtIfAhead deals with a document that has a head here of which the host may not have heard: this device's own, one from

@@ -36,6 +36,7 @@ func (sc *scope) presumeSettled() (undo func()) {
 	for _, d := range sc.documents {
 		for _, e := range d.versions {
 			d.support(e)
+			e.buildOnAncestors()
 		}
 	}
 	spent := slices.DeleteFunc(slices.Clone(sc.erasures.open), func(o *order) bool {

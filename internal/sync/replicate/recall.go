@@ -169,7 +169,7 @@ func recallUnsupported(docs []*document, again bool) (some bool) {
 		built := map[item.ID]bool{}
 		for _, e := range d.versions {
 			for _, parent := range e.links {
-				if e.supported && parent.archived {
+				if e.upholdsParents() && parent.archived {
 					built[parent.id] = true
 				}
 			}

@@ -251,7 +251,9 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 		s.pending.trackLosses(added)
 	}
 	for _, r := range added {
-		s.arrivals.noteRecord(r, s.arrivals.leased)
+		if s.arrivals.noteRecord(r, s.arrivals.leased); from == nil && r.IsCut() && r.Signer() == n.self && !implied[r.ID()] {
+			put(&s.ownCuts, r.ID(), n.disk.last)
+		}
 	}
 	if from != nil {
 		from.records.took(sizeOfRecords(added))

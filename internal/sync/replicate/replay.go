@@ -273,6 +273,9 @@ func (ld *loader) restoreGraph(found *storedRecords) error {
 		if p := s.pending.find(r.ID()); p != nil && found.pending[refOf[r]] == tagTrustedRecord {
 			p.trusted = true
 		}
+		if r.IsCut() && r.Signer() == s.n.self && found.pending[refOf[r]] == tagTrustedRecord {
+			put(&s.ownCuts, r.ID(), refOf[r])
+		}
 	}
 	if err != nil || !intact {
 		// A lost record may have been a cut, so this copy vouches for nothing until it has caught up.

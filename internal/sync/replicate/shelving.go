@@ -80,7 +80,7 @@ func (c *choice) group(e *entry) []*entry {
 // withParts returns a version after its parts that are in memory.
 func (c *choice) withParts(e *entry) []*entry {
 	d := e.doc
-	if !e.settled() || e.early && len(d.needs[e.id]) > 0 || slices.ContainsFunc(e.links, func(parent *entry) bool { return !parent.archived && !c.chosen[parent] }) {
+	if !e.builtOn || e.early && len(d.needs[e.id]) > 0 || slices.ContainsFunc(e.links, func(parent *entry) bool { return !parent.archived && !c.chosen[parent] }) {
 		return nil
 	}
 	list, listed := []*entry{e}, map[*entry]bool{}
@@ -100,12 +100,6 @@ func (c *choice) withParts(e *entry) []*entry {
 	}
 	slices.SortFunc(list, bySeq)
 	return list
-}
-
-// settled reports whether a version is behind a head.
-func (e *entry) settled() bool {
-	_, isHead := slices.BinarySearchFunc(e.doc.heads, e, byCurrency)
-	return e.supported && !isHead
 }
 
 // unplaced reports whether a start would have to read tombs to place a version.

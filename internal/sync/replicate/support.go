@@ -14,7 +14,7 @@ import (
 
 // A version is supported, and so may be a document's current text, if its author
 // is live, if a supported version builds on it, or if a live host or writer
-// vouches for it. Any other version is set aside. This file keeps that up to date.
+// vouches for it. A merge is different, as merges.go says. Any other version is set aside. This file keeps that up to date.
 
 // document is the versions of one resource.
 type document struct {
@@ -26,7 +26,9 @@ type document struct {
 	// restsUntil is how long after the node's start its items may be archived again.
 	restsUntil time.Duration
 	// heads are the supported versions with no supported child, the current one first.
-	heads    []*entry
+	heads []*entry
+	// dormant are the merges that wait for a parent to be supported.
+	dormant  []*entry
 	setAside int
 	damaged  int
 	blobs    docBlobs
@@ -112,9 +114,9 @@ func (d *document) support(version *entry) bool {
 }
 
 func (d *document) dropSupport() {
-	d.heads, d.setAside = nil, len(d.versions)
+	d.heads, d.dormant, d.setAside = nil, nil, len(d.versions)
 	for _, e := range d.versions {
-		e.supported = false
+		e.supported, e.builtOn, e.dormant = false, false, false
 	}
 }
 
@@ -130,11 +132,11 @@ func (e *entry) giveSupport() (changed []*document) {
 		return nil
 	}
 	if e.kind == item.Version {
-		e.doc.support(e)
+		e.doc.speakFor(e)
 		return nil
 	}
 	for _, version := range e.links {
-		if version.doc.support(version) {
+		if version.doc.speakFor(version) {
 			changed = append(changed, version.doc)
 		}
 	}
@@ -157,7 +159,8 @@ func (sc *scope) recount() [][]*entry {
 	for _, e := range sc.entries {
 		e.giveSupport()
 	}
-	sc.staleSupport = false
+	sc.staleSupport, sc.heldOver = false, false
+	sc.holdOver()
 	return former
 }
 
@@ -183,8 +186,8 @@ func (sc *scope) recountAndTell(inTime func(*entry) bool) {
 // unsupported returns the versions that an item would give support to, and that have none.
 func (e *entry) unsupported() []*entry {
 	if e.kind == item.Vouch {
-		return slices.DeleteFunc(slices.Clone(e.links), func(version *entry) bool { return version.supported || version.erased })
-	} else if e.kind == item.Version && !e.supported && !e.erased {
+		return slices.DeleteFunc(slices.Clone(e.links), func(version *entry) bool { return version.supported || version.dormant || version.erased })
+	} else if e.kind == item.Version && !e.supported && !e.dormant && !e.erased {
 		return []*entry{e}
 	}
 	return nil
@@ -203,7 +206,7 @@ func (sc *scope) keepSupported(inTime func(*entry) bool) {
 		}
 		if lacking := e.unsupported(); len(lacking) > 0 && inTime(e) {
 			for _, version := range lacking {
-				version.doc.support(version)
+				version.doc.speakFor(version)
 			}
 			versions = append(versions, lacking...)
 		}
@@ -300,18 +303,16 @@ func (sc *scope) addSupport() {
 	}
 }
 
-// afterCut deals with the versions that a cut leaves without support. The revoker vouches for all that
-// counted until then, and a host for what was in time. Any other device keeps its view until those vouches
+// afterCut deals with the versions that a cut leaves without support. The revoker keeps all that
+// counted until then, as remover.go says, and a host vouches for what was in time. Any other device keeps its view until those vouches
 // can have arrived, and then a writer vouches for what it saved in time.
 func (s *space) afterCut(revoker bool) {
 	some := false
 	for _, sc := range s.scopes {
 		switch {
-		case !sc.retireSigners():
+		case !sc.retireSigners() && !sc.heldOver:
 			continue
-		case revoker && sc.held && sc.vouchLevel() != authority.None:
-			sc.recountAndTell(sc.latestVersions())
-		case s.host && sc.held:
+		case sc.held && (s.host || revoker && sc.vouchLevel() != authority.None):
 			sc.recountAndTell(sc.inTime())
 		default:
 			sc.staleSupport = true
@@ -323,17 +324,6 @@ func (s *space) afterCut(revoker bool) {
 		s.arrivals.passOnCutOff()
 		s.evidence.afterCut()
 	}
-}
-
-// latestVersions returns a test of whether an item is now the head of a document.
-func (sc *scope) latestVersions() func(*entry) bool {
-	counted := map[*entry]bool{}
-	for _, d := range sc.documents {
-		for _, head := range d.heads {
-			counted[head] = true
-		}
-	}
-	return func(e *entry) bool { return counted[e] }
 }
 
 // vouchAgain follows an erasure in some documents. A vouch names only the latest version, which may be the one that is gone.
@@ -361,10 +351,16 @@ type recounts struct {
 	space *space
 	// at is when, or zero.
 	at time.Time
+	// confirmed is set if one of this device's own cuts has just been.
+	confirmed bool
 }
 
 func (rc *recounts) tick() {
 	s := rc.space
+	if rc.confirmed {
+		rc.confirmed = false
+		s.afterOwnCut()
+	}
 	if !s.due(rc.at) {
 		return
 	}

@@ -11,7 +11,8 @@ import (
 const (
 	controlName = "control"
 	magic       = "harborline store"
-	format      = 1
+	// format is raised whenever an earlier release would misread the entries. The layout of the files is the same in each.
+	format      = 2
 	sectorSize  = 512
 	atClosed    = 256 // between the copies, so that writing the header clears it
 	closedMark  = "closed"
@@ -29,13 +30,14 @@ type header struct {
 	file        FileID // of the control file; another one means a copy
 	durable     Ref    // the log was durable at least this far
 	absent      uint64 // how many entries up to there are known to be gone
+	behind      uint32 // by how much its format is earlier than this release's
 }
 
 const headerSize = len(magic) + 4 + 16 + 4*8 + 4
 
 // put encodes the header at the start of a sector.
 func (h header) put(sector []byte) {
-	b := binary.LittleEndian.AppendUint32(append(sector[:0], magic...), format)
+	b := binary.LittleEndian.AppendUint32(append(sector[:0], magic...), format-h.behind)
 	b = append(b, h.incarnation[:]...)
 	for _, n := range [...]uint64{h.file.Number, h.file.Born, uint64(h.durable), h.absent} {
 		b = binary.LittleEndian.AppendUint64(b, n)
@@ -52,13 +54,15 @@ func parseHeader(control []byte) (h header, ok bool, err error) {
 		if !isHeader {
 			continue
 		}
-		if found := binary.LittleEndian.Uint32(fields); found != format {
-			err = fmt.Errorf("%w (it has format %d, and this release reads format %d)", ErrFormat, found, format)
+		found := binary.LittleEndian.Uint32(fields)
+		if found == 0 || found > format {
+			err = fmt.Errorf("%w (it has format %d, and this release reads formats up to %d)", ErrFormat, found, format)
 			continue
 		}
 		if _, sound := trimSum(sector); !sound || len(sector) < headerSize {
 			continue
 		}
+		h.behind = format - found
 		copy(h.incarnation[:], fields[4:])
 		number := func(i int) uint64 { return binary.LittleEndian.Uint64(fields[4+16+8*i:]) }
 		h.file, h.durable, h.absent = FileID{number(0), number(1)}, Ref(number(2)), number(3)

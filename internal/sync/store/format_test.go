@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"encoding/hex"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 )
@@ -12,7 +14,7 @@ func TestEncodingsAreFixed(t *testing.T) {
 	var head [headSize]byte
 	putHead(&head, mark, e, []byte("me"), checksum([]byte("abc")))
 	control := make([]byte, headerSize)
-	header{incarnation: [16]byte{0xaa}, file: FileID{1, 2}, durable: 3, absent: 4}.put(control)
+	header{incarnation: [16]byte{0xaa}, file: FileID{1, 2}, durable: 3, absent: 4, behind: format - 1}.put(control)
 	for _, c := range []struct {
 		got  []byte
 		want string
@@ -90,4 +92,33 @@ func FuzzIndex(f *testing.F) {
 			t.Fatalf("read %d of %d bytes, %v", len(again), len(content), err)
 		}
 	})
+}
+
+func TestAStoreOfAnEarlierFormatOpensAndIsThenOfThisOne(t *testing.T) {
+	dir := t.TempDir()
+	reopen := func(before func(*Store)) header {
+		s, err := Open(OS, dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		before(s)
+		if err := s.Close(); err != nil {
+			t.Fatal(err)
+		}
+		control, err := os.ReadFile(filepath.Join(dir, controlName))
+		h, ok, _ := parseHeader(control)
+		if err != nil || !ok {
+			t.Fatalf("no header: %v", err)
+		}
+		return h
+	}
+	old := reopen(func(s *Store) {
+		s.head.behind = 1
+		if err := s.writeHeader(); err != nil {
+			t.Fatal(err)
+		}
+	})
+	if now := reopen(func(*Store) {}); old.behind != 1 || now.behind != 0 || now.incarnation != old.incarnation {
+		t.Errorf("the header was %+v, and is %+v", old, now)
+	}
 }

@@ -86,7 +86,7 @@ func (s *Store) recover() error {
 		return err
 	}
 	s.writeIndexes()
-	if closed && len(erasure.runs) == 0 && s.last == head.durable && uint64(s.last)-s.entries == head.absent && len(control) >= controlSize && anchored {
+	if closed && len(erasure.runs) == 0 && s.last == head.durable && uint64(s.last)-s.entries == head.absent && len(control) >= controlSize && anchored && head.behind == 0 {
 		s.recovery.Last, s.incarnation = s.last, head.incarnation
 		return nil
 	}
