@@ -337,7 +337,7 @@ func (r *schedule) checkOrder() {
 		var cuts []authority.RecordID
 		var made, confirmed time.Time
 		for id, at := range r.watched.madeAt {
-			if truth.Has(id) && !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, append(slices.Clip(it.Heads), id)) {
+			if truth.Has(id) && !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, append(slices.Clip(it.Heads), id)) && !r.writesOnAfter(it, id) {
 				cuts, made, confirmed = append(cuts, id), earliest(made, at), earliest(confirmed, r.watched.confirmedAt[id])
 			}
 		}
@@ -348,6 +348,8 @@ func (r *schedule) checkOrder() {
 			return !slices.ContainsFunc(cuts, follows) && !r.knownBefore(wr, cut)
 		}
 		switch {
+		case len(cuts) == 0 && truth.DeviceLevel(it.Author, it.Scope) >= authority.Write && r.writesOnAfterAll(it) && wr.setAsideOn(r.owner):
+			w.t.Errorf("%.6s of %s is set aside, though its author could write all along", it.ID, wr.author)
 		case wr.saved && wr.savedAt.Before(made) && slices.ContainsFunc(cuts, inDoubt):
 			if unknowable++; wr.setAsideOn(r.owner) {
 				inReview++
@@ -363,6 +365,27 @@ func (r *schedule) checkOrder() {
 		}
 	}
 	w.t.Logf("writes saved before their author's removal: %d, and %d that cannot be known to be, of which %d are set aside; signed after its confirmation: %d", early, unknowable, inReview, late)
+}
+
+// writesOnAfter reports whether a cut had seen a grant by which an item's author may write, and left it alive.
+func (r *schedule) writesOnAfter(it *item.Item, cut authority.RecordID) bool {
+	truth := r.owner.graphs[r.id]
+	return slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: r.w.byID[it.Author].device.Person()}), func(g authority.Grant) bool {
+		return truth.Entitled(it.Author, it.Scope, authority.Write, []authority.RecordID{g.ID}, []authority.RecordID{cut})
+	})
+}
+
+// writesOnAfterAll reports whether one such grant is live now, and was seen by every cut that the item had not seen.
+func (r *schedule) writesOnAfterAll(it *item.Item) bool {
+	truth := r.owner.graphs[r.id]
+	return slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: r.w.byID[it.Author].device.Person()}), func(g authority.Grant) bool {
+		for i := range truth.Len() {
+			if cut := truth.At(i); cut.IsCut() && !truth.Covers(it.Heads, cut.ID()) && !truth.Covers([]authority.RecordID{cut.ID()}, g.ID) {
+				return false
+			}
+		}
+		return truth.Entitled(it.Author, it.Scope, authority.Write, []authority.RecordID{g.ID}, truth.Heads())
+	})
 }
 
 func earliest(a, b time.Time) time.Time {
