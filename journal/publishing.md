@@ -52,7 +52,6 @@ That device may be in another space, and know nothing of the copy.
 Any device that sees the trail end withdraws the copy if it may, and otherwise leaves word where the link is. Going by state has a risk that a request had not: an old link to a deleted document
 would take down whatever has the public name now. So a link records the version that it was made for, is spent by any later withdrawal, and yields to a newer link.
 
-The price is that a former admin who can still write can link a copy that they once published to another document, and so have it withdrawn.
 A move between a source's space and any other stays a deletion, since a trail would tie the alias to the person. It now says that the copy is withdrawn.
 
 A file dragged between synced folders was a deletion first and a move afterwards, so its copy came down in silence. If the new folder has sent it by the time the old one misses it, the old one now writes only the move, and the link follows.
@@ -65,10 +64,18 @@ Only someone who can read both ends can tell the copy's admins that the original
 | Option | Result |
 |---|---|
 | A mailbox whose key travels with the link | Any past reader of the other space could take a published story down, and the admins could check nothing |
-| Withdraw at every move to another space | Complete, but archiving a story would end its link |
+| Withdraw at every move to another space | Taken in the end. It is complete, though archiving a story ends its link |
 | Withdraw when the last person who is in both leaves | A colleague's departure would take stories down with nobody told |
-| Withdraw at a move that no admin of the copy can follow | Taken. The mover is there to be told |
-
-That leaves the case where those admins leave later. An erasure or deletion then stays pending, and says whom to ask.
+| Withdraw at a move that no admin of the copy can follow | Taken at first. It misses the case where those admins leave later |
 
 Erasing one version found its public copy by comparing bytes, and so called a cleaned copy "made from another version". It now also cleans the version and compares that, which rests on cleaning giving the same bytes each time.
+
+## When a withdrawal and a publication cross
+
+A follower sees one version and no history, and refuses any serial lower than its own. These were weighed by reasoning.
+
+| Option | Result |
+|---|---|
+| Hosts prefer a withdrawal, and followers take one with any serial | A host could replay an old withdrawal, and make followers delete a story |
+| An admin's device withdraws again, on top of both | Followers keep the text until an admin is online. It is kept for when two withdrawals cross |
+| A withdrawal raises the serial's high half | Taken. One order serves hosts, members and followers. Taking over a link raises it too, which ends the old original's claim |

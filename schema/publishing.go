@@ -58,6 +58,9 @@ type Takedown struct {
 	Scope    string `json:"scope"`
 	Resource string `json:"resource"`
 	Path     string `json:"path"`
+	// Others are the IDs of more copies of the same original, which admins published apart. The next two fields hold for them all.
+	// It does not leave the peer.
+	Others []string `json:"-"`
 	// Withdrawn is false while that waits for the device of an admin.
 	Withdrawn bool `json:"withdrawn"`
 	// Confirmed is set once the withdrawal is on the disks of more than half of the space's hosts.

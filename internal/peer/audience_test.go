@@ -287,7 +287,7 @@ func TestACorrectionFollowsItsStoryThroughMoves(t *testing.T) {
 	corrects("paper:moved.md", "Moved by someone who is no admin.")
 
 	must(n.editor.CreateSpace(ctx, client.SpaceRequest{Name: "archive", NoHosts: true}))(t)
-	must(n.editor.Move(ctx, testnet.Doc("paper:moved.md"), testnet.Doc("archive:2026.md"), unasked))(t)
+	n.moveAsBefore(n.editor, testnet.Doc("paper:moved.md"), testnet.Doc("archive:2026.md"))
 	corrects("archive:2026.md", "Moved to another space.")
 	must(n.editor.Remove(ctx, testnet.Doc("archive:2026.md"), unasked))(t)
 	n.serves(link, "")

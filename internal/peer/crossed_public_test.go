@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -120,4 +121,137 @@ func TestAPublicDocumentHasNotItsFilesDate(t *testing.T) {
 	if shown := must(n.editor.Stat(t.Context(), doc))(t).Time; shown.Year() == 2017 {
 		t.Errorf("it is dated %v", shown)
 	}
+}
+
+func TestAPublicationThatMissedAWithdrawalStaysDownBehindALaterOne(t *testing.T) {
+	n, story := twoPublishers(t), testnet.Doc("paper:story.md")
+	link := n.publishForBoth(story.Path, "First.")
+	n.reporter.Stop()
+	must(n.editor.Withdraw(t.Context(), client.WithdrawRequest{Doc: story}))(t)
+	n.whileAlone(func() {
+		must(n.reporter.Withdraw(t.Context(), client.WithdrawRequest{Doc: story, Wait: client.Local}))(t)
+		n.publishUnseen(story.String(), "Ines told us.")
+	})
+	n.reporterReturns()
+	n.serves(link, "")
+	n.awaitPublicHistory(story.Path)
+	n.editor.Write(story.String(), "A clerk told us.", client.Saved)
+	n.publish(story.String())
+	n.serves(link, "A clerk told us.")
+}
+
+func TestErasingAVersionTakesDownAPublicationOfItThatComesLater(t *testing.T) {
+	n, story := twoPublishers(t), testnet.Doc("paper:story.md")
+	link := n.publishForBoth(story.Path, "First.")
+	slip := n.editor.Write(story.String(), "Ines told us.", client.Saved)
+	n.reporter.AwaitText(story.String(), "Ines told us.")
+	n.whileAlone(func() {
+		must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: story, Wait: client.Local}))(t)
+	})
+	n.editor.Write(story.String(), "A clerk told us.", client.Saved)
+	must(n.editor.Erase(t.Context(), eraseOf(story.String(), slip.Version)))(t)
+	n.reporterReturns()
+	n.awaitPublicHistory(story.Path)
+	n.serves(link, "")
+}
+
+// publishedApart returns the links of a story that each admin has published without the other. The reporter has yet to return.
+func (n paper) publishedApart(story string) (links []string) {
+	n.editor.Write(story, "Ines told us.", client.Replicated)
+	n.reporter.AwaitText(story, "Ines told us.")
+	n.whileAlone(func() { links = append(links, n.publishUnseen(story, "Ines told us.").Link) })
+	return append(links, n.publish(story).Link)
+}
+
+func TestBothCopiesOfAStoryThatWasPublishedApartAreUpdatedAndWithdrawn(t *testing.T) {
+	for name, end := range map[string]func(n paper, doc client.Doc){
+		"withdrawn": func(n paper, doc client.Doc) {
+			must(n.editor.Withdraw(n.Context(), client.WithdrawRequest{Doc: doc}))(n.T)
+		},
+		"deleted": func(n paper, doc client.Doc) { must(n.editor.Remove(n.Context(), doc, client.WriteOptions{}))(n.T) },
+		"erased":  func(n paper, doc client.Doc) { must(n.editor.Erase(n.Context(), client.EraseRequest{Doc: doc}))(n.T) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, story := twoPublishers(t), "paper:story.md"
+			links := n.publishedApart(story)
+			n.reporterReturns()
+			until(t, "word of both copies", func() bool { return len(n.public()) == 3 })
+			n.editor.Write(story, "A clerk told us.", client.Saved)
+			testnet.Eventually(t, "the key of the second", func() error {
+				_, err := n.editor.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc(story)})
+				return err
+			})
+			for _, link := range links {
+				n.serves(link, "A clerk told us.")
+			}
+			n.reporter.Stop()
+			end(n, testnet.Doc(story))
+			n.editor.Stop()
+			for _, link := range links {
+				n.serves(link, "")
+			}
+		})
+	}
+}
+
+func TestASecondCopyThatComesAfterTheWithdrawalIsWithdrawnToo(t *testing.T) {
+	n, story := twoPublishers(t), "paper:story.md"
+	links := n.publishedApart(story)
+	must(n.editor.Withdraw(t.Context(), client.WithdrawRequest{Doc: testnet.Doc(story)}))(t)
+	n.reporterReturns()
+	until(t, "the second copy to come and go", func() bool {
+		return len(must(n.editor.List(t.Context(), "paper/@public", client.ListOptions{Deleted: true}))(t)) >= 2 && len(n.public()) == 1
+	})
+	n.serves(links[0], "")
+	n.serves(n.publish(story).Link, "Ines told us.")
+}
+
+func TestADraftThatWasReplacedNoLongerWithdrawsTheStory(t *testing.T) {
+	for name, end := range map[string]func(n paper, draft client.Doc) any{
+		"a writer deletes it": func(n paper, draft client.Doc) any {
+			return must(n.reporter.Remove(n.Context(), draft, client.WriteOptions{}))(n.T).Takedown
+		},
+		"a writer moves and deletes it": func(n paper, draft client.Doc) any {
+			moved := testnet.Doc("paper/probe:draft.md")
+			must(n.reporter.Move(n.Context(), draft, moved, client.WriteOptions{}))(n.T)
+			return must(n.reporter.Remove(n.Context(), moved, client.WriteOptions{}))(n.T).Takedown
+		},
+		"an admin erases it": func(n paper, draft client.Doc) any {
+			erased := must(n.editor.Erase(n.Context(), client.EraseRequest{Doc: draft}))(n.T)
+			n.awaitPublicHistory("port.md", "The story.")
+			return erased.Withdrawn
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, ctx, draft := newPaper(t), t.Context(), testnet.Doc("paper:draft.md")
+			must(n.editor.CreateGroup(ctx, "paper/desk"))(t)
+			n.editor.Write(draft.String(), "More soon.", client.Saved)
+			n.editor.Write("paper/desk:story.md", "The story.", client.Saved)
+			link := must(n.editor.Publish(ctx, client.PublishRequest{Doc: draft, As: "port.md"}))(t).Link
+			until(t, "the link", func() bool { _, err := n.reporter.PublicCopy(ctx, draft); return err == nil })
+			must(n.editor.Publish(ctx, client.PublishRequest{Doc: testnet.Doc("paper/desk:story.md"), As: "port.md", Replace: true}))(t)
+			n.reporter.AwaitText("paper/@public:port.md", "The story.")
+			if told := fmt.Sprint(end(n, draft)); told != "<nil>" && told != "[]" {
+				t.Errorf("the user is told of %s", told)
+			}
+			n.reporter.Write("paper:after.md", "After.", client.Replicated)
+			n.editor.AwaitText("paper:after.md", "After.")
+			must(n.editor.Running.Publishing.WithdrawDue(ctx, located(t, n.editor, "paper:after.md").Scope.Space))(t)
+			n.editor.AwaitText("paper/@public:port.md", "The story.")
+			n.serves(link, "The story.")
+		})
+	}
+}
+
+func TestAMoveToAnotherSpaceWithdrawsThePublicCopy(t *testing.T) {
+	n, ctx, story := newPaper(t), t.Context(), testnet.Doc("paper:story.md")
+	must(n.editor.CreateSpace(ctx, client.SpaceRequest{Name: "archive", Hosts: []string{n.host.Self.Card}}))(t)
+	n.editor.Write(story.String(), "A story.", client.Replicated)
+	link := n.publish(story.String()).Link
+	n.serves(link, "A story.")
+	if moved := must(n.editor.Move(ctx, story, testnet.Doc("archive:story.md"), client.WriteOptions{}))(t); moved.Takedown == nil || !moved.Takedown.Confirmed {
+		t.Fatalf("the mover is told %+v", moved)
+	}
+	n.serves(link, "")
+	n.serves(n.publish("archive:story.md").Link, "A story.")
 }

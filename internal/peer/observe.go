@@ -50,6 +50,9 @@ func (p *Peer) observeVault(e vault.Event) {
 	p.settling.Handle(e)
 	p.guestKeeper.Handle(e)
 	p.originals.Handle(e)
+	if e.Kind == vault.Erased || e.Scope.ID == e.Scope.Space.Public() { // Neither changes a trail.
+		p.originals.Review(e.Scope.Space)
+	}
 	p.pinned.Handle(e)
 	p.folders.HandleVault(e)
 	p.everyday().searching.HandleVault(e)

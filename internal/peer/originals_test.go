@@ -1,11 +1,14 @@
 package peer_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"harborline/client"
 	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
 
@@ -53,6 +56,24 @@ func TestAPublicCopyGoesWithItsOriginalAfterItsPublisherHasLeft(t *testing.T) {
 	n.serves(links["updated.md"], "Corrected.")
 }
 
+// moveAsBefore moves a published document to another space as earlier releases did, which left its copy up.
+func (n paper) moveAsBefore(mover *testnet.Peer, from, to client.Doc) {
+	n.Helper()
+	at, public := located(n.T, n.editor, from.String()), must(n.editor.PublicCopy(n.Context(), from))(n.T)
+	resource, version := must(item.ParseResourceID(public.Resource))(n.T), must(item.ParseID(public.Version))(n.T)
+	link := func(p *testnet.Peer, doc vault.Doc, origin item.ResourceID) {
+		must(p.Running.Publishing.Vault.SetNote(doc.Scope, "published/"+doc.Resource.String(), slices.Concat(resource[:], origin[:], version[:])))(n.T)
+	}
+	link(n.editor, at.Doc(), item.ResourceID{})
+	until(n.T, "the mover to have that link", func() bool {
+		copies := mover.Running.Publishing.Publications().Copies(at.Doc())
+		return len(copies) == 1 && copies[0].Link.Serial == 0
+	})
+	target := must(mover.Running.Names.Scope(to.Scope))(n.T)
+	moved := must(mover.Running.Publishing.Vault.Move(n.Context(), at.Scope, at.Resource, target, to.Path))(n.T)
+	link(mover, vault.Doc{Scope: target, Resource: moved.Resource}, at.Resource)
+}
+
 func TestAPublicCopyGoesWithAnOriginalThatEndsInAnotherSpace(t *testing.T) {
 	for mover, pick := range map[string]func(paper) *testnet.Peer{
 		"an admin": func(n paper) *testnet.Peer { return n.editor },
@@ -72,7 +93,7 @@ func TestAPublicCopyGoesWithAnOriginalThatEndsInAnotherSpace(t *testing.T) {
 				n.editor.Write(from.String(), name, client.Replicated)
 				link := n.publish(from.String()).Link
 				until(t, "the link", func() bool { _, err := mover.PublicCopy(ctx, from); return err == nil })
-				must(mover.Move(ctx, from, to, confirmed))(t)
+				n.moveAsBefore(mover, from, to)
 				mover.Write("archive:after-"+name, "It follows the link.", client.Saved)
 				archivist.AwaitText("archive:after-"+name, "It follows the link.")
 				archivist.AwaitText(to.String(), name)
@@ -95,7 +116,7 @@ func TestAPublicCopyGoesWithTheSpaceThatItsOriginalWasMovedTo(t *testing.T) {
 			archivist.Share(n.editor, "archive", client.Write)
 			n.editor.Write("paper:story.md", "A story.", client.Replicated)
 			link := n.publish("paper:story.md").Link
-			must(n.editor.Move(ctx, testnet.Doc("paper:story.md"), testnet.Doc("archive:story.md"), confirmed))(t)
+			n.moveAsBefore(n.editor, testnet.Doc("paper:story.md"), testnet.Doc("archive:story.md"))
 			until(t, "word of the public copy", func() bool {
 				return len(must(archivist.DeleteScope(ctx, client.DeleteScopeRequest{Scope: "archive", DryRun: true}))(t).Stays) > 0
 			})
@@ -133,7 +154,7 @@ func TestAMoveOutOfEveryAdminsSightWithdrawsThePublicCopy(t *testing.T) {
 		archivist.Share(n.editor, "archive", client.Write)
 		n.editor.Write("paper:story.md", "A story.", client.Replicated)
 		link := n.publish("paper:story.md").Link
-		must(n.editor.Move(ctx, testnet.Doc("paper:story.md"), from, confirmed))(t)
+		n.moveAsBefore(n.editor, testnet.Doc("paper:story.md"), from)
 		until(t, "word of the public copy", func() bool {
 			preview, _ := archivist.Erase(ctx, client.EraseRequest{Doc: from, DryRun: true})
 			return strings.Contains(strings.Join(preview.Stays, " "), "public copy")

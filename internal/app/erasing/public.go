@@ -9,29 +9,61 @@ import (
 
 	"harborline/internal/app/audience"
 	"harborline/internal/app/locate"
+	"harborline/internal/app/publication"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/schema"
 )
 
-// erasePublic deals with a document's public copy, which may be the document itself. It erases the
-// copy's versions: all of them, or those with the bytes of one of only. If the current one is among
-// them, it withdraws the copy first. The withdrawal stays, since it is what makes followers delete theirs.
+// erasePublic deals with a document's public copies, one of which may be the document itself.
 func (j *job) erasePublic(at locate.Document, only []item.ID, whole bool) error {
-	public, ok := j.Publishing.Publications().Claimed(at.Doc())
-	if !ok {
-		if link, remote := j.Publishing.Publications().Remote(at.Doc()); remote && whole {
+	register := j.Publishing.Publications()
+	for _, c := range register.Copies(at.Doc()) {
+		switch {
+		case !c.Remote():
+			if err := j.eraseCopy(at, c, only, whole, item.ID{}); err != nil {
+				return err
+			}
+		case c.Up() && whole:
 			original, _ := j.Vault.Stat(at.Scope, at.Resource, item.ID{}) // one that cannot be read has no name
-			j.takedowns = append(j.takedowns, &schema.Takedown{Resource: link.Public.String(), Path: original.Path})
-		} else if remote {
+			j.takedowns = append(j.takedowns, &schema.Takedown{Resource: c.Link.Public.String(), Path: original.Path})
+		case c.Up():
 			j.stays("a public copy in the space that it was moved from, which only an admin there can withdraw")
 		}
-		return nil
 	}
+	for _, c := range register.Former(at.Doc()) {
+		if c.Link.Version == (item.ID{}) || c.Link.Version == c.Public.Version {
+			continue
+		} else if err := j.eraseCopy(at, c, only, whole, c.Link.Version); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// upTo returns the part of a history, oldest first, that leads to a version.
+func upTo(log []vault.Revision, last item.ID) []vault.Revision {
+	leads := map[item.ID]bool{last: true}
+	for _, r := range slices.Backward(log) {
+		for _, parent := range r.Parents {
+			leads[parent] = leads[parent] || leads[r.Version]
+		}
+	}
+	return slices.DeleteFunc(log, func(r vault.Revision) bool { return !leads[r.Version] })
+}
+
+// eraseCopy erases a copy's versions: all of them, or those with the bytes of one of only. If the current one is among
+// them, it withdraws the copy first. The withdrawal stays, since it is what makes followers delete theirs.
+// If another document has taken the copy over, last is the latest version that was this one's.
+func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, whole bool, last item.ID) error {
+	public, takenOver := c.Public, last != item.ID{}
 	log, err := j.Vault.Log(public.Scope, public.Resource)
 	if err != nil {
 		return err
+	}
+	if takenOver {
+		log = upTo(log, last)
 	}
 	var doomed []item.ID
 	isCopy := func(vault.Revision) bool { return false }
@@ -45,14 +77,13 @@ func (j *job) erasePublic(at locate.Document, only []item.ID, whole bool) error 
 	}
 	withdraws := !public.Deleted && slices.Contains(doomed, public.Version)
 	level, _ := j.Catalog.LevelIn(public.Scope) // on failure it is none
-	_, proven := j.Publishing.Publications().CopyOf(at.Doc())
-	mayErase := level == authority.Admin && proven
+	mayErase := level == authority.Admin && c.Proven
 	switch {
 	case withdraws && mayErase:
 		j.out.Withdrawn = append(j.out.Withdrawn, public.Path)
 	case withdraws:
 		j.takedowns = append(j.takedowns, &schema.Takedown{Scope: public.Scope.ID.String(), Resource: public.Resource.String(), Path: public.Path})
-	case !public.Deleted && public.Scope != at.Scope:
+	case !public.Deleted && public.Scope != at.Scope && !takenOver:
 		j.stays("the public copy %q, which was made from another version", public.Path)
 	}
 	if !mayErase && len(doomed) > 0 {
@@ -64,7 +95,7 @@ func (j *job) erasePublic(at locate.Document, only []item.ID, whole bool) error 
 	case withdraws && mayErase:
 		_, err = j.Vault.Remove(j.ctx, public.Scope, public.Resource)
 	case withdraws:
-		err = j.Publishing.Publications().AskToWithdraw(at.Doc(), public.Resource, public.Version)
+		err = j.Publishing.Publications().Recall(at.Doc())
 	}
 	if err != nil || !mayErase {
 		return err

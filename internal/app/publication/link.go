@@ -1,66 +1,156 @@
 package publication
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
+	"harborline/internal/authority"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 )
 
-// Link is someone's word that a document has a public copy. Its note holds Public, from and Version.
-// Those of releases up to 0.3.0 end after the first or the second.
+// Link is someone's word that a document has a public copy.
 type Link struct {
 	Original Doc
-	Public   item.ResourceID
-	// Version is the copy's when the link was made, or zero if that is not known.
-	Version item.ID
-	// Withdrawn means that the copy was down at the time. The note then has a zero Version.
+	Terms
+	// Withdrawn means that the copy was down at the time. Version is then zero.
 	Withdrawn bool
 	// Made is by its author's clock.
-	Made time.Time
-	// from is the document that a move made Original of, or zero.
-	from   item.ResourceID
+	Made   time.Time
 	author identity.DeviceID
 }
 
-func (r Register) write(link Link) error {
-	_, err := r.Vault.SetNote(link.Original.Scope, copyTopic+link.Original.Resource.String(), slices.Concat(link.Public[:], link.from[:], link.Version[:]))
+// Terms are what a link's note holds, once for each copy. The note of an earlier release has one copy, and ends after Public, From or Version.
+type Terms struct {
+	Public item.ResourceID
+	// From is the document that a move made the original of, or zero.
+	From item.ResourceID
+	// Version and Serial are the copy's when it was published, or zero if they are not known.
+	Version item.ID
+	Serial  document.Serial
+	// Source is the version of the original that was published.
+	Source item.ID
+	// Recalls is the latest of the original's recalls that the publisher knew of.
+	Recalls uint64
+}
+
+// write sets this device's link to one copy, and keeps those to the document's other copies.
+func (r Register) write(of Doc, terms Terms) error {
+	all := []Terms{terms}
+	for _, link := range r.linksOf(of) {
+		if link.author == r.Catalog.Device.ID() && link.Public != terms.Public && link.Serial != 0 && len(all) < maxCopies {
+			all = append(all, link.Terms)
+		}
+	}
+	value, err := binary.Append(nil, binary.BigEndian, all)
+	if err == nil {
+		_, err = r.Vault.SetNote(of.Scope, copyTopic+of.Resource.String(), value)
+	}
 	return err
 }
 
 // linksOf returns what anyone has said of a document, the newest first.
 func (r Register) linksOf(doc Doc) (links []Link) {
 	notes, _ := r.Vault.Notes(doc.Scope, copyTopic+doc.Resource.String()) // with none, it was never published
+	size := binary.Size(Terms{})
 	for _, note := range notes {
-		var ids [3 * idSize]byte
-		if n := len(note.Value); n > 0 && n%idSize == 0 && copy(ids[:], note.Value) == n {
-			links = append(links, Link{
-				Original: doc, Made: note.Time, author: note.Author, Withdrawn: n == len(ids) && item.ID(ids[2*idSize:]) == item.ID{},
-				Public: item.ResourceID(ids[:]), from: item.ResourceID(ids[idSize:]), Version: item.ID(ids[2*idSize:]),
-			})
+		value := note.Value
+		if n := len(value); n > 0 && n <= 3*idSize && n%idSize == 0 {
+			value = slices.Concat(value, make([]byte, size-n))
+		}
+		all := make([]Terms, len(value)/size)
+		if len(value)%size != 0 || binary.Read(bytes.NewReader(value), binary.BigEndian, all) != nil {
+			continue
+		}
+		for _, terms := range all {
+			withdrawn := len(note.Value) >= 3*idSize && terms.Version == item.ID{}
+			links = append(links, Link{Original: doc, Terms: terms, Withdrawn: withdrawn, Made: note.Time, author: note.Author})
 		}
 	}
 	return links
 }
 
-// Links returns the links of some scopes that are fit to show, the newest first.
-func (r Register) Links(in []vault.Scope) (links []Link) {
-	for _, scope := range in {
+// linksIn returns what anyone has said of the documents of a space.
+func (r Register) linksIn(space authority.SpaceID) (links []Link) {
+	for _, id := range r.Catalog.ReadableScopes(space) {
+		scope := vault.Scope{Space: space, ID: id}
 		for _, topic := range r.Vault.Topics(scope, copyTopic) {
 			if resource, err := item.ParseResourceID(topic[len(copyTopic):]); err == nil {
 				links = append(links, r.linksOf(Doc{Scope: scope, Resource: resource})...)
 			}
 		}
 	}
-	slices.SortFunc(links, func(a, b Link) int { return b.Made.Compare(a.Made) })
-	return slices.DeleteFunc(links, func(link Link) bool { return !r.plausible(link) })
+	return links
 }
 
-// Spent reports whether a copy has been withdrawn since a link was made. If it is up again, that is on a later link's word.
-func (r Register) Spent(link Link, public vault.Entry) bool {
-	log, err := r.Vault.Log(public.Scope, public.Resource)
-	since := slices.IndexFunc(log, func(v vault.Revision) bool { return v.Version == link.Version })
-	return err != nil || slices.ContainsFunc(log[max(since, 0):], func(v vault.Revision) bool { return v.Deleted && !v.SetAside })
+// claim is a link that is fit to show, and what bears it out.
+type claim struct {
+	Link
+	// root is the link that the publisher wrote, as far as moves can be followed back to it.
+	root Link
+	// proven is set if that is an admin's word, or that of someone who published the copy when they were one.
+	proven bool
+}
+
+// claims weighs some links, and returns those that are fit to show, the strongest first.
+func (r Register) claims(links []Link) (claims []claim) {
+	for _, link := range links {
+		if c := r.weigh(link, map[Doc]bool{}); c.proven || r.level(link.author, link.Original.Scope) >= authority.Write || r.wrote(link.author, link.Original) {
+			claims = append(claims, c)
+		}
+	}
+	serial := func(c claim) document.Serial {
+		if c.root.Serial != 0 || c.root.Version == (item.ID{}) {
+			return c.root.Serial
+		}
+		public, _ := r.find(c.Public, c.Original.Scope.Space)
+		version, _ := r.Vault.Stat(public.Scope, c.Public, c.root.Version) // one that has been erased is older than any
+		return version.Serial
+	}
+	slices.SortStableFunc(claims, func(a, b claim) int {
+		if a.proven && !b.proven {
+			return -1
+		} else if b.proven && !a.proven {
+			return 1
+		}
+		return cmp.Or(cmp.Compare(serial(b), serial(a)), b.root.Made.Compare(a.root.Made))
+	})
+	return claims
+}
+
+func (r Register) weigh(link Link, seen map[Doc]bool) claim {
+	public, here := r.find(link.Public, link.Original.Scope.Space)
+	// Whoever moved it could as well have edited it, so their word lets them do nothing new.
+	if origin, ok := r.find(link.From, link.Original.Scope.Space); here && ok && !seen[origin] && len(seen) < maxMoves && r.wrote(link.author, origin) {
+		seen[origin] = true
+		var best claim
+		for _, earlier := range r.linksOf(origin) {
+			if earlier.Public != link.Public {
+				continue
+			} else if c := r.weigh(earlier, seen); c.proven && (!best.proven || c.root.Serial > best.root.Serial) {
+				best = c
+			}
+		}
+		if best.proven {
+			return claim{link, best.root, true}
+		}
+	}
+	return claim{link, link, here && (r.level(link.author, public.Scope) == authority.Admin || r.published(link, public))}
+}
+
+// published reports whether a link's author wrote a version of the copy, in the run that the link is for.
+func (r Register) published(link Link, public Doc) bool {
+	for _, v := range r.Node.Reader.History(public.Scope.Space, public.Resource) {
+		if v.Author != link.author || v.SetAside {
+			continue
+		} else if version, err := r.Vault.Stat(public.Scope, public.Resource, v.ID); err == nil && version.Serial.Run() == link.Serial.Run() {
+			return true
+		}
+	}
+	return false
 }

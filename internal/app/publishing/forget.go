@@ -6,19 +6,74 @@ import (
 	"slices"
 
 	"harborline/internal/app/publication"
+	"harborline/internal/app/trails"
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
-// eraseAllWithdrawn erases from a space's public history the copies that have been withdrawn, where
-// this device is an admin. It goes by what is stored, so it also finishes after a crash.
-func (s *Service) eraseAllWithdrawn(ctx context.Context, space authority.SpaceID) (failed error) {
+// tidyPublic settles the public documents whose versions crossed a withdrawal, and erases the copies that
+// have been withdrawn, where this device is an admin. It goes by what is stored, so it also finishes after a crash.
+func (s *Service) tidyPublic(ctx context.Context, space authority.SpaceID) (failed error) {
 	for _, doc := range s.Node.Reader.Documents(space, space.Public()) {
+		public := publication.Doc{Scope: publication.ScopeOf(space), Resource: doc.Resource}
+		if len(doc.Heads) > 1 {
+			failed = errors.Join(failed, s.settle(ctx, public))
+		}
 		if doc.Versions > 1 {
-			failed = errors.Join(failed, s.eraseWithdrawn(ctx, publication.Doc{Scope: publication.ScopeOf(space), Resource: doc.Resource}))
+			failed = errors.Join(failed, s.eraseWithdrawn(ctx, public))
 		}
 	}
 	return failed
+}
+
+// settle withdraws a document again where serials alone do not give the right answer, as when two admins withdrew it
+// apart and one published it again. Then what is shown may have missed a withdrawal, or a follower may prefer what is not shown.
+func (s *Service) settle(ctx context.Context, public publication.Doc) error {
+	if !s.administers(public.Scope) {
+		return nil
+	}
+	unlock, err := s.lockPublic(ctx, public.Scope)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	shown, err := s.Vault.Stat(public.Scope, public.Resource, item.ID{})
+	if err != nil {
+		return err
+	}
+	log, err := s.Vault.Log(public.Scope, public.Resource)
+	if err != nil {
+		return err
+	}
+	wrong := !shown.Deleted && missedWithdrawal(log)[shown.Version]
+	for _, head := range shown.Heads[1:] {
+		other, err := s.Vault.Stat(public.Scope, public.Resource, head)
+		wrong = wrong || err == nil && shown.Deleted && !other.Deleted && other.Serial >= shown.Serial
+	}
+	if !wrong {
+		return nil
+	} else if !s.isCurrent(public.Scope) {
+		return trails.ErrTooEarly
+	}
+	_, err = s.Vault.RemoveSeen(ctx, public.Scope, public.Resource, onTopOf(shown, "").Parents)
+	return err
+}
+
+// missedWithdrawal returns the versions of a history, oldest first, that do not follow all of its withdrawals.
+func missedWithdrawal(log []vault.Revision) map[item.ID]bool {
+	missed := map[item.ID]bool{}
+	for _, withdrawal := range log {
+		if !withdrawal.Deleted || withdrawal.SetAside {
+			continue
+		}
+		knows := map[item.ID]bool{}
+		for _, r := range log {
+			knows[r.Version] = r.Version == withdrawal.Version || slices.ContainsFunc(r.Parents, func(id item.ID) bool { return knows[id] })
+			missed[r.Version] = missed[r.Version] || !knows[r.Version]
+		}
+	}
+	return missed
 }
 
 // eraseWithdrawn leaves the withdrawal, which is what makes followers delete their copies. It also
@@ -28,16 +83,15 @@ func (s *Service) eraseWithdrawn(ctx context.Context, public publication.Doc) er
 		return nil
 	}
 	log, err := s.Vault.Log(public.Scope, public.Resource)
+	shown, _ := s.Vault.Stat(public.Scope, public.Resource, item.ID{}) // If that fails, all are left.
 	var doomed []item.ID
-	withdrawn := map[item.ID]bool{}
-	for _, r := range slices.Backward(log) {
-		if withdrawn[r.Version] && !r.Deleted && s.Publications().IsCopy(public.Scope.Space, r.Version) {
-			doomed = append(doomed, r.Version)
+	missed := missedWithdrawal(log)
+	for _, r := range log {
+		if !missed[r.Version] || r.Deleted || !s.Publications().IsCopy(public.Scope.Space, r.Version) {
+			continue
 		}
-		if withdrawn[r.Version] || r.Deleted && !r.SetAside {
-			for _, parent := range r.Parents {
-				withdrawn[parent] = true
-			}
+		if version, err := s.Vault.Stat(public.Scope, public.Resource, r.Version); err == nil && version.Serial < shown.Serial { // Any other waits to be settled.
+			doomed = append(doomed, r.Version)
 		}
 	}
 	if len(doomed) > 0 {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"path"
+	"slices"
 	"time"
 
 	"harborline/internal/app/audience"
@@ -53,7 +54,7 @@ type Service struct {
 
 // Publications returns the register of which document each public one is a copy of.
 func (s *Service) Publications() publication.Register {
-	return publication.Register{Node: s.Node, Vault: s.Vault}
+	return publication.NewRegister(s.Catalog)
 }
 
 // lockPublic keeps two writes from taking one public name.
@@ -100,41 +101,87 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 		From: r.Entry.Version.String(), Held: req.DryRun || err != nil,
 		Warnings: append(append([]schema.Warning{}, passed.Warnings...), passed.Removed...), Removed: passed.Removed,
 	}
-	written, err := func() (vault.Entry, error) {
+	var made []edition
+	err = func() error {
 		unlock, err := s.lockPublic(ctx, public)
 		if err != nil {
-			return vault.Entry{}, err
+			return err
 		}
 		defer unlock()
-		w, err := s.placeCopy(from, public, path.Base(r.Entry.Path), req)
-		out.Update = len(w.Parents) > 0
-		out.Publication = schema.Publication{Scope: public.ID.String(), Path: w.Path, Size: cmp.Or(passed.Size, r.Entry.Size)}
-		if err != nil || out.Held {
-			return vault.Entry{}, err
+		places, err := s.placeCopies(from, public, path.Base(r.Entry.Path), req)
+		if err != nil {
+			return err
 		}
-		written, err := s.Vault.Put(ctx, public, w, passed.Content)
-		if err == nil && from.Scope != public {
-			err = cmp.Or(s.Publications().MarkCopy(public.Space, written.Version), s.Publications().Record(from.Doc(), written))
+		out.Update = len(places[0].Parents) > 0
+		out.Publication = schema.Publication{Scope: public.ID.String(), Path: places[0].Path, Size: cmp.Or(passed.Size, r.Entry.Size)}
+		if !out.Held {
+			made, err = s.writeCopies(ctx, r.Entry, public, places, passed.Content)
 		}
-		return written, err
+		return err
 	}()
 	if err == nil && !out.Held {
-		out.Publication = s.describePublication(written)
-		err = cmp.Or(s.Progress.AwaitAll(ctx, public.Space, wait, []item.ID{written.Version}, func(_ int, s schema.State) { out.State = s }), ctx.Err())
+		out.Publication = s.describePublication(made[0].Entry)
+		var versions []item.ID
+		for _, e := range made {
+			versions = append(versions, e.Version)
+		}
+		err = cmp.Or(s.Progress.AwaitAll(ctx, public.Space, wait, versions, func(i int, s schema.State) {
+			if i == 0 || !s.Reached(out.State) {
+				out.State = s
+			}
+		}), ctx.Err())
 	}
-	if err != nil && written.Version != (item.ID{}) {
-		s.Life.LogFailure("undoing a publication", s.unpublish(context.WithoutCancel(ctx), written))
+	for i := 0; err != nil && i < len(made); i++ {
+		s.Life.LogFailure("undoing a publication", s.unpublish(context.WithoutCancel(ctx), made[i]))
 	}
 	return out, locate.About(req.Doc, err)
 }
 
+// edition is a public version that a publication wrote.
+type edition struct {
+	vault.Entry
+	// before is the link of the version that it replaced, if that had one.
+	before *publication.Link
+}
+
+// writeCopies writes a version of each public document, and links it to its original. It returns those that it wrote, even with an error.
+func (s *Service) writeCopies(ctx context.Context, original vault.Entry, public vault.Scope, places []vault.Write, content io.Reader) (made []edition, err error) {
+	register := s.Publications()
+	for i, w := range places {
+		if i > 0 {
+			if content, err = s.Vault.Open(public, made[0].Resource, made[0].Version); err != nil {
+				return made, err
+			}
+		}
+		var e edition
+		w.NewRun = w.NewRun && original.Scope != public // That would part it from its original.
+		if !w.New {
+			if link, ok := register.OriginalOf(w.Resource); ok {
+				e.before = &link
+			}
+		}
+		if e.Entry, err = s.Vault.Put(ctx, public, w, content); err != nil {
+			return made, err
+		}
+		made = append(made, e)
+		if original.Scope != public {
+			err = cmp.Or(register.MarkCopy(public.Space, e.Version), register.Record(vault.Doc{Scope: original.Scope, Resource: original.Resource}, original.Version, e.Entry))
+		}
+		if err != nil {
+			return made, err
+		}
+	}
+	return made, nil
+}
+
 // unpublish undoes a publication that was cancelled or failed after it was written, unless another has followed, and erases it.
-func (s *Service) unpublish(ctx context.Context, written vault.Entry) error {
+func (s *Service) unpublish(ctx context.Context, written edition) error {
 	unlock, err := s.lockPublic(ctx, written.Scope)
 	if err != nil {
 		return err
 	}
 	defer unlock()
+	register := s.Publications()
 	current, err := s.Vault.Stat(written.Scope, written.Resource, item.ID{})
 	switch {
 	case err != nil || current.Version != written.Version:
@@ -142,8 +189,11 @@ func (s *Service) unpublish(ctx context.Context, written vault.Entry) error {
 		_, err = s.Vault.Remove(ctx, written.Scope, written.Resource)
 	default:
 		current, err = s.Vault.Restore(ctx, written.Scope, written.Resource, written.Parents[0])
-		if err == nil && s.Publications().IsCopy(written.Scope.Space, written.Parents[0]) {
-			err = s.Publications().MarkCopy(written.Scope.Space, current.Version)
+		if err == nil && register.IsCopy(written.Scope.Space, written.Parents[0]) {
+			err = register.MarkCopy(written.Scope.Space, current.Version)
+		}
+		if err == nil && written.before != nil {
+			err = register.Record(written.before.Original, written.before.Source, current)
 		}
 	}
 	if err == nil {
@@ -152,12 +202,20 @@ func (s *Service) unpublish(ctx context.Context, written vault.Entry) error {
 	return cmp.Or(err, s.Node.Sync(ctx))
 }
 
+// provenCopies returns those of a document's copies that this device can see and may act on.
+func (s *Service) provenCopies(doc vault.Doc) (copies []vault.Entry) {
+	for _, c := range s.Publications().Copies(doc) {
+		if c.Proven {
+			copies = append(copies, c.Public)
+		}
+	}
+	return copies
+}
+
 // publicScopeFor is that of a document's own space, unless it was published in another and moved since.
 func (s *Service) publicScopeFor(from locate.Document) vault.Scope {
-	if old, known := s.Publications().CopyOf(from.Doc()); known {
-		if s.administers(old.Scope) || !old.Deleted {
-			return old.Scope
-		}
+	if old := s.provenCopies(from.Doc()); len(old) > 0 && !old[0].Deleted {
+		return old[0].Scope
 	}
 	return publication.ScopeOf(from.Scope.Space)
 }
@@ -173,10 +231,33 @@ func (s *Service) mayPublish(public vault.Scope) error {
 	return nil
 }
 
-// placeCopy decides which public document a publication is a version of.
-func (s *Service) placeCopy(from locate.Document, public vault.Scope, name string, req schema.PublishRequest) (vault.Write, error) {
-	old, known := s.Publications().CopyOf(from.Doc())
-	known = known && old.Scope == public
+// placeCopies decides which public documents a publication is a version of. Any other copy that is up is updated
+// with the first, or it would go on showing what the update takes out.
+func (s *Service) placeCopies(from locate.Document, public vault.Scope, name string, req schema.PublishRequest) ([]vault.Write, error) {
+	copies := slices.DeleteFunc(s.provenCopies(from.Doc()), func(c vault.Entry) bool { return c.Scope != public })
+	var old vault.Entry
+	if len(copies) > 0 {
+		named, _ := s.Vault.Lookup(public, cmp.Or(req.As, copies[0].Path)) // of copies with one name, the one that keeps it goes first
+		old = copies[max(0, slices.IndexFunc(copies, func(c vault.Entry) bool { return c.Resource == named.Resource }))]
+	}
+	first, err := s.placeCopy(old, public, name, req)
+	places := []vault.Write{first}
+	for _, c := range copies {
+		if !c.Deleted && c.Resource != first.Resource {
+			places = append(places, onTopOf(c, c.Path))
+		}
+	}
+	return places, err
+}
+
+// onTopOf follows every head, which makes the serial greater than any that a follower has seen.
+func onTopOf(public vault.Entry, name string) vault.Write {
+	return vault.Write{Path: name, Resource: public.Resource, Parents: public.Heads[:min(len(public.Heads), item.MaxLinks)]}
+}
+
+// placeCopy finds the place for a name, given the document's own copy or else the zero entry.
+func (s *Service) placeCopy(old vault.Entry, public vault.Scope, name string, req schema.PublishRequest) (vault.Write, error) {
+	known := old.Version != item.ID{}
 	name = cmp.Or(req.As, old.Path, name)
 	taken, err := s.Vault.Lookup(public, name)
 	if errors.Is(err, vault.ErrNotFound) && req.Replace && !known { // a withdrawn document's link can be taken over too
@@ -193,13 +274,16 @@ func (s *Service) placeCopy(from locate.Document, public vault.Scope, name strin
 		return vault.Write{}, schema.Errorf(schema.CodeExists, "this document is public already, as %q", old.Path).
 			WithHint("withdraw that copy before it replaces another")
 	default:
-		old, known = taken, true
+		w := onTopOf(taken, name)
+		w.NewRun = true
+		return w, nil
 	}
 	if !known {
 		return vault.Write{Path: name, New: true}, nil
 	}
-	// Following every head makes the serial greater than any that a follower has seen.
-	return vault.Write{Path: name, Resource: old.Resource, Parents: old.Heads[:min(len(old.Heads), item.MaxLinks)]}, nil
+	w := onTopOf(old, name)
+	w.NewRun = old.SetAside > 0 // A follower may have seen a withdrawal that is now set aside.
+	return w, nil
 }
 
 // PublicCopy describes the public copy of a document. A public document is its own.

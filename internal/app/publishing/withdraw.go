@@ -16,23 +16,30 @@ import (
 	"harborline/schema"
 )
 
-// Withdraw deletes a public document, which is named itself or by the document that it was
-// copied from. Asking again waits again. A wait that runs out shows only in the result.
+// Withdraw deletes a public document, or all that were copied from a private one.
+// Asking again waits again. A wait that runs out shows only in the result.
 func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (schema.Written, error) {
 	at, err := s.Finder.Find(req.Doc)
 	if err != nil {
 		return schema.Written{}, err
 	}
-	public, ok := s.Publications().CopyOf(at.Doc())
-	status, _ := s.Node.SpaceStatus(public.Scope.Space)
-	if !ok || public.Deleted && !slices.Contains(status.PendingPublic, public.Resource) {
+	copies := slices.DeleteFunc(s.Publications().Copies(at.Doc()), func(c publication.Copy) bool {
+		status, _ := s.Node.SpaceStatus(c.Public.Scope.Space)
+		return c.Remote() || c.Up() && !c.Proven || !c.Up() && !slices.Contains(status.PendingPublic, c.Public.Resource)
+	})
+	if len(copies) == 0 {
 		return schema.Written{}, errNoPublicCopy(req.Doc)
 	}
+	public := copies[0].Public
 	opts := schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)}
 	written := describe.Written(public)
-	if written.Takedown = takedownOf(public); !public.Deleted {
+	if !public.Deleted {
+		if err := s.withdrawOthers(ctx, at, copies); err != nil {
+			return schema.Written{}, err
+		}
 		written, err = s.Remove(ctx, schema.Doc{Scope: public.Scope.ID.String(), Resource: public.Resource.String()}, opts)
 	}
+	written.Takedown = takedownOf(copies, "")
 	if err = s.ConfirmTakedown(ctx, written.Takedown, opts, err); public.Deleted {
 		written.State = describe.State(s.Node.Writes.State(public.Scope.Space, public.Version))
 	}
@@ -42,8 +49,30 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 	return written, err
 }
 
-func takedownOf(public vault.Entry) *schema.Takedown {
-	return &schema.Takedown{Scope: public.Scope.ID.String(), Resource: public.Resource.String(), Path: public.Path, Withdrawn: true}
+// withdrawOthers withdraws all of some copies but the first, and recalls any that this device has not heard of.
+func (s *Service) withdrawOthers(ctx context.Context, at locate.Document, copies []publication.Copy) error {
+	if err := s.Names.Require(copies[0].Public.Scope, authority.Write); err != nil || at.Scope == copies[0].Public.Scope {
+		return err
+	}
+	for _, c := range copies[1:] {
+		if err := s.withdraw(ctx, c.Public); err != nil {
+			return err
+		}
+	}
+	return s.Publications().Recall(at.Doc())
+}
+
+// takedownOf describes the withdrawal of some copies. The original's path stands in for that of a remote one.
+func takedownOf(copies []publication.Copy, original string) *schema.Takedown {
+	if i := slices.IndexFunc(copies, publication.Copy.Remote); i >= 0 { // It cannot be confirmed, so it is the one to tell of.
+		return &schema.Takedown{Resource: copies[i].Link.Public.String(), Path: original}
+	}
+	first := copies[0].Public
+	takedown := &schema.Takedown{Scope: first.Scope.ID.String(), Resource: first.Resource.String(), Path: first.Path, Withdrawn: true}
+	for _, c := range copies[1:] {
+		takedown.Others = append(takedown.Others, c.Public.Resource.String())
+	}
+	return takedown
 }
 
 // ConfirmTakedown follows a write that ended with err. If that withdrew a public
@@ -58,33 +87,49 @@ func (s *Service) ConfirmTakedown(ctx context.Context, takedown *schema.Takedown
 	}
 	ctx, cancel := s.Life.Bound(ctx, patience)
 	defer cancel()
-	var public vault.Entry
+	var copies []vault.Entry
 	s.Life.Poll(ctx, adminWait, func() bool {
-		now, failure := s.currentOf(*takedown)
-		public = now
-		return failure != nil || public.Deleted
+		var failure error
+		copies, failure = s.currentOf(*takedown)
+		return failure != nil || allDown(copies)
 	})
-	if public.Deleted {
+	takedown.Withdrawn = allDown(copies)
+	takedown.Confirmed = takedown.Withdrawn
+	for i := 0; takedown.Withdrawn && i < len(copies); i++ {
+		public := copies[i]
 		s.Life.LogFailure("erasing a withdrawn copy", s.eraseWithdrawn(s.Life.Ctx, publication.Doc{Scope: public.Scope, Resource: public.Resource}))
 		reached, _ := s.Node.Cuts.AwaitItemConfirmed(ctx, public.Scope.Space, public.Version) // a failure leaves it unconfirmed
-		takedown.Withdrawn, takedown.Confirmed = true, reached.Confirmed
+		takedown.Confirmed = takedown.Confirmed && reached.Confirmed
 	}
 	return cmp.Or(takedown.Check(opts.Wait), err)
 }
 
-func (s *Service) currentOf(takedown schema.Takedown) (vault.Entry, error) {
-	scope, _, err := s.Names.LookUpScope(takedown.Scope)
-	resource, invalid := item.ParseResourceID(takedown.Resource)
-	if err := cmp.Or(err, invalid); err != nil {
-		return vault.Entry{}, err
+func allDown(copies []vault.Entry) bool {
+	return len(copies) > 0 && !slices.ContainsFunc(copies, func(c vault.Entry) bool { return !c.Deleted })
+}
+
+// currentOf returns the current versions of a takedown's public documents.
+func (s *Service) currentOf(takedown schema.Takedown) (copies []vault.Entry, _ error) {
+	for _, id := range append([]string{takedown.Resource}, takedown.Others...) {
+		resource, err := item.ParseResourceID(id)
+		if err != nil {
+			return nil, err
+		}
+		public, err := s.Publications().Current(resource)
+		if err != nil {
+			return nil, err
+		}
+		copies = append(copies, public)
 	}
-	return s.Vault.Stat(scope, resource, item.ID{})
+	return copies, nil
 }
 
 // LeavingPublic returns the withdrawal that it is to move a public document to another scope, and nil for any other move.
 func (s *Service) LeavingPublic(at locate.Document, to vault.Scope) *schema.Takedown {
-	if public, ok := s.Publications().CopyOf(at.Doc()); ok && public.Scope == at.Scope && to != at.Scope {
-		return takedownOf(public)
+	if at.Scope != publication.ScopeOf(at.Scope.Space) || to == at.Scope {
+		return nil
+	} else if own := s.Publications().Copies(at.Doc()); len(own) > 0 {
+		return takedownOf(own, "")
 	}
 	return nil
 }
@@ -114,28 +159,32 @@ func (s *Service) TakeDownForFolder(scope vault.Scope, resource item.ResourceID)
 }
 
 func (s *Service) takeDownCopy(ctx context.Context, at locate.Document) (*schema.Takedown, error) {
-	public, ok := s.Publications().Claimed(at.Doc())
-	if remote, found := s.Publications().Remote(at.Doc()); found && !ok { // Someone who is in both spaces will see it deleted.
-		original, err := s.Vault.Stat(at.Scope, at.Resource, item.ID{})
-		return &schema.Takedown{Resource: remote.Public.String(), Path: original.Path}, err
-	} else if !ok || public.Deleted {
+	return s.takeDownCopies(ctx, at.Doc(), s.Publications().Copies(at.Doc()))
+}
+
+// takeDownCopies recalls a document, and withdraws those of some copies that this device may. It returns nil if none was up.
+func (s *Service) takeDownCopies(ctx context.Context, doc vault.Doc, copies []publication.Copy) (*schema.Takedown, error) {
+	if copies = slices.DeleteFunc(slices.Clone(copies), func(c publication.Copy) bool { return !c.Up() }); len(copies) == 0 {
 		return nil, nil
-	} else if public.Scope == at.Scope { // the deletion is the withdrawal
-		return takedownOf(public), nil
+	} else if copies[0].Public.Scope == doc.Scope { // the deletion is the withdrawal
+		return takedownOf(copies, ""), nil
 	}
-	if err := s.Names.Require(at.Scope, authority.Write); err != nil {
+	if err := s.Names.Require(doc.Scope, authority.Write); err != nil {
 		return nil, err
 	}
-	if err := s.Publications().AskToWithdraw(at.Doc(), public.Resource, public.Version); err != nil {
+	if err := s.Publications().Recall(doc); err != nil {
 		return nil, err
 	}
-	if _, proven := s.Publications().CopyOf(at.Doc()); proven && s.administers(public.Scope) {
-		s.Life.LogFailure("withdrawing a public copy", s.withdraw(ctx, public))
+	for _, c := range copies {
+		if c.Proven && s.administers(c.Public.Scope) {
+			s.Life.LogFailure("withdrawing a public copy", s.withdraw(ctx, c.Public))
+		}
 	}
-	takedown := takedownOf(public)
-	now, err := s.currentOf(*takedown)
-	takedown.Withdrawn = now.Deleted
-	return takedown, err
+	original, _ := s.Vault.Stat(doc.Scope, doc.Resource, item.ID{}) // one that cannot be read has no name
+	takedown := takedownOf(copies, original.Path)
+	now, _ := s.currentOf(*takedown) // what cannot be seen may be up
+	takedown.Withdrawn = allDown(now)
+	return takedown, nil
 }
 
 func (s *Service) administers(public vault.Scope) bool {
@@ -150,7 +199,7 @@ func (s *Service) withdraw(ctx context.Context, public vault.Entry) error {
 		return err
 	}
 	defer unlock()
-	if now, err := s.Vault.Stat(public.Scope, public.Resource, item.ID{}); err != nil || now.Version != public.Version {
+	if now, err := s.Vault.Stat(public.Scope, public.Resource, item.ID{}); err != nil || now.Version != public.Version || now.Deleted {
 		return err
 	}
 	if _, err := s.Vault.Remove(ctx, public.Scope, public.Resource); err != nil {

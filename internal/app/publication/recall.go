@@ -1,0 +1,50 @@
+package publication
+
+import (
+	"encoding/binary"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// A recall is a writer's word that all of a document's public copies must come down, those that the writer
+// has not heard of too. Recalls are numbered, and each applies to the publications that knew only of earlier ones.
+
+// Recall writes one.
+func (r Register) Recall(doc Doc) error {
+	_, latest := r.recalls(doc)
+	_, err := r.Vault.SetNote(doc.Scope, recallTopic+doc.Resource.String(), binary.BigEndian.AppendUint64(nil, latest+1))
+	return err
+}
+
+// Recalled reports whether a link's original has been recalled since the link was made.
+func (r Register) Recalled(link Link) bool {
+	inForce, _ := r.recalls(link.Original)
+	return inForce > link.Recalls
+}
+
+// recalls returns the number of a document's latest recall that is in force, and of the latest of all. That of
+// someone who can no longer write is in force if they ended the document, since that shows it to have been in time.
+func (r Register) recalls(doc Doc) (inForce, latest uint64) {
+	notes, _ := r.Vault.Notes(doc.Scope, recallTopic+doc.Resource.String()) // with none, there has been no recall
+	for _, note := range notes {
+		if len(note.Value) != 8 || !r.Vault.NotedWith(doc.Scope, note, authority.Write) {
+			continue
+		}
+		number := binary.BigEndian.Uint64(note.Value)
+		latest = max(latest, number)
+		current, _ := r.Vault.Stat(doc.Scope, doc.Resource, item.ID{}) // one that cannot be read shows nothing
+		if current.Deleted && current.Author == note.Author || r.level(note.Author, doc.Scope) >= authority.Write {
+			inForce = max(inForce, number)
+		}
+	}
+	return inForce, latest
+}
+
+// sourceErased reports whether someone has erased the version that was published.
+func (r Register) sourceErased(link Link) bool {
+	in := link.Original.Scope
+	fate, _ := r.Node.Eraser.Fate(in.Space, in.ID, link.Original.Resource, link.Source)
+	return fate == replicate.Erased
+}

@@ -1,0 +1,8 @@
+# C4: `publish withdraw` left a second copy up
+
+- **Found by** a model tester of the clients.
+- **How it showed.** Two admins published one document apart. Withdrawing it said "confirmed" and took one link down.
+- **Cause.** Each command looked at the document's newest link alone.
+- **Fix.** `Register.Copies` lists them all, for `publish`, `withdraw`, `rm`, `mv` and `erase`. A numbered recall beside the original also takes down a copy that arrives afterwards. A link names the version that was published, so erasing that version does too.
+- **Tests.** `TestBothCopiesOfAStoryThatWasPublishedApartAreUpdatedAndWithdrawn`, `TestASecondCopyThatComesAfterTheWithdrawalIsWithdrawnToo`, `TestErasingAVersionTakesDownAPublicationOfItThatComesLater`.
+- **Cost.** A link's note is 144 bytes, where it was 96. A copy that arrives late is public until an admin's device has seen both, since hosts cannot tell what it is a copy of.
