@@ -453,3 +453,21 @@ func TestAVeryLongBacklogComesOnceAndWhole(t *testing.T) {
 		t.Errorf("it has %d of %d items, and received %d bytes for %d", got, want, n.ada.bytesIn-before, n.status(host).Bytes)
 	}
 }
+
+func TestALightDeviceKeepsWhatItsEditIsMadeOfUntilTwoHostsHaveIt(t *testing.T) {
+	w, a := newArchive(t, 1, 4, 200_000)
+	a.phone.setBudget(500_000)
+	a.admit(authority.Write)
+	story := a.current[0]
+	w.within(20*time.Second, "it reads the story", story.fetches(a.phone))
+	edit, err := a.tryPut(a.phone, a.root, story.entry.Path, append(slices.Clone(story.content), "a new line"...))
+	w.must(err)
+	w.within(20*time.Second, "it is saved", edit.isSaved)
+	for _, photo := range slices.Concat(a.current[1:], a.old[1:]) {
+		w.within(20*time.Second, "it reads a photo", photo.fetches(a.phone))
+		w.run(15 * time.Second)
+	}
+	if w.net.split(a.phone); !edit.offlineOn(a.phone) {
+		t.Error("only the one host has all of the edit")
+	}
+}

@@ -376,9 +376,11 @@ func (r *schedule) writesOnAfter(it *item.Item, cut authority.RecordID) bool {
 }
 
 // writesOnAfterAll reports whether one such grant is live now, and was seen by every cut that the item had not seen.
+// What is written under a void grant counts for nothing.
 func (r *schedule) writesOnAfterAll(it *item.Item) bool {
 	truth := r.owner.graphs[r.id]
-	return slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: r.w.byID[it.Author].device.Person()}), func(g authority.Grant) bool {
+	belowVoid := len(truth.Void()) > 0 && !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, it.Heads)
+	return !belowVoid && slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: r.w.byID[it.Author].device.Person()}), func(g authority.Grant) bool {
 		for i := range truth.Len() {
 			if cut := truth.At(i); cut.IsCut() && !truth.Covers(it.Heads, cut.ID()) && !truth.Covers([]authority.RecordID{cut.ID()}, g.ID) {
 				return false

@@ -163,3 +163,44 @@ func TestAWriteUnderFormerTermsIsInTimeForALaterRemoval(t *testing.T) {
 		t.Error("it is set aside")
 	}
 }
+
+func TestALeaversWorkStaysWhereThereAreNoHostsAnyMore(t *testing.T) {
+	w, n := newBureau(t, 3)
+	story := n.save(n.ada, n.root, "story")
+	n.converge(10 * time.Second)
+	for _, host := range n.hosts {
+		n.cut(host)
+		w.run(10 * time.Second)
+	}
+	w.must(n.remove(n.ada, n.ada, n.root))
+	if w.run(time.Minute); !story.currentOn(n.owner) || !story.currentOn(n.ben) {
+		t.Error("it is set aside")
+	}
+}
+
+func TestALeaversWorkStaysInViewWhileTheHostsAreOutOfReach(t *testing.T) {
+	w, n := newBureau(t, 3)
+	story := n.save(n.ada, n.root, "story")
+	n.converge(10 * time.Second)
+	w.net.split(n.hosts...)
+	w.run(15 * time.Second)
+	w.must(n.remove(n.ada, n.ada, n.root))
+	w.within(10*time.Second, "he hears of it", func() bool { return n.ben.graphs[n.id].Membership(n.ada.id) == authority.Former })
+	if w.until(30*time.Second, func() bool { return !story.currentOn(n.ben) }) {
+		t.Error("it is set aside")
+	}
+}
+
+func TestWithoutHostsAReadersReceiptSavesOnlyAnOwnersWrite(t *testing.T) {
+	w, n := newNewsroom(t, 0)
+	n.share(n.ben, authority.Terms{Level: authority.Read})
+	w.net.split(n.ada, n.ben)
+	hers := n.write(n.ada, n.root, "story")
+	if w.run(30 * time.Second); !hers.reaches(n.ben)() || hers.isSaved() {
+		t.Error("the reader lacks it, or it is called saved though nobody could vouch for it")
+	}
+	w.net.heal()
+	w.within(30*time.Second, "a writer saves it", hers.isSaved)
+	w.net.split(n.owner, n.ben)
+	w.within(30*time.Second, "the reader saves the owner's", n.write(n.owner, n.root, "other").isSaved)
+}

@@ -13,3 +13,5 @@ and no later record can turn a no into a yes. Work that this bug set aside count
 **Tests.** `TestAWriteCountsIfItsAuthorCouldWriteAllAlong`, `TestAWriteUnderFormerTermsIsInTimeForALaterRemoval`.
 
 **Cost.** None on the path of a write.
+
+**What is left.** Work that names a void grant goes to review, even if its author had another.

@@ -157,7 +157,8 @@ func (p Present) order(held Held, v Vote) order {
 	case read && !measured:
 		return voteSeemsFirst
 	case read:
-		if lead <= 0 || lead-v.At.Sub(reading) <= drift {
+		// If the signer has started since and the voter had not, offsets that say otherwise show only a reset of the signer's clock.
+		if own.Run == v.Run && signer.Run != held.Date.Readings[0].Run || lead <= 0 || lead-v.At.Sub(reading) <= drift {
 			return voteFirst
 		}
 	// The signer had not compared its clock with the voter's. They must agree by themselves, or the lead be beyond doubt.

@@ -19,11 +19,20 @@ import (
 // any cut that comes later, and no clock is needed. The few that are newer have a date, for evidence.go to judge.
 type arrivals struct {
 	space *space
-	// leased is the last entry of the store that was there when a lease began, and leasedAtCut what that was when each cut came.
-	leased      store.Ref
-	leasedAtCut map[authority.RecordID]store.Ref
+	// leased is the last entry of the store that was there when a lease began.
+	leased store.Ref
+	atCut  map[authority.RecordID]cutArrival
+	// anyOwn is set if this device made one of those.
+	anyOwn bool
 	// recent are the arrivals since, in order.
 	recent []arrival
+}
+
+// cutArrival is how far the store had got when a cut came, and how far a lease had followed it.
+type cutArrival struct {
+	had, leased store.Ref
+	// own is set if this device made the cut.
+	own bool
 }
 
 // arrival is when a version or a vouch came. One with no ID only says how far the store had got.
@@ -90,9 +99,12 @@ func (as *arrivals) settle() {
 	}
 }
 
-func (as *arrivals) noteRecord(r *authority.Record, leased store.Ref) {
-	if r.IsCut() && leased > 0 {
-		put(&as.leasedAtCut, r.ID(), leased)
+// noteRecord follows a record. local is set if it did not come from a peer.
+func (as *arrivals) noteRecord(r *authority.Record, had, leased store.Ref, local bool) {
+	if r.IsCut() {
+		own := local && r.Signer() == as.space.n.self
+		put(&as.atCut, r.ID(), cutArrival{had, leased, own})
+		as.anyOwn = as.anyOwn || own
 	}
 }
 
@@ -102,7 +114,7 @@ func (sc *scope) inTime() func(*entry) bool {
 	return func(e *entry) bool {
 		if removalOf(e.signer).vouchesFor(e) {
 			return true
-		} else if !s.host && !e.direct {
+		} else if !s.host && !e.direct && len(s.graph.Hosts()) > 0 { // The hosts speak for what came through them.
 			return false
 		}
 		bound, known := bounds[e.signer]
@@ -112,12 +124,20 @@ func (sc *scope) inTime() func(*entry) bool {
 				bound = math.MaxUint64
 			}
 			for _, id := range cuts {
-				bound = min(bound, s.arrivals.leasedAtCut[id])
+				bound = min(bound, s.arrivals.inTimeFor(id))
 			}
 			bounds[e.signer] = bound
 		}
 		return e.ref <= bound || s.evidence.inTime[e.id]
 	}
+}
+
+// inTimeFor returns the last entry of the store that is known to be from before a cut was confirmed.
+func (as *arrivals) inTimeFor(cut authority.RecordID) store.Ref {
+	if len(as.space.graph.HostingAt(cut).Hosts) == 0 { // Nobody could have confirmed it.
+		return as.atCut[cut].had
+	}
+	return as.atCut[cut].leased
 }
 
 // passOnCutOff makes evidence of the dates whose signers have been cut.

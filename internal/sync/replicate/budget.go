@@ -18,7 +18,7 @@ import (
 // pinned or recent. It drops other blobs when it is over the budget:
 //
 //  1. never those of a document with a write of its own that is unsaved;
-//  2. borrowed ones of other devices' writes at once;
+//  2. borrowed ones of other devices' writes at once, unless a write of its own, which may be made of them, is not yet on two hosts;
 //  3. any others, on which a receipt or a saved write may rest, once two hosts or more say that they have them.
 
 // Budget is a device's bound on the bytes that it holds.
@@ -213,7 +213,7 @@ func (b *Budget) evict(docs []*document, excess int64) {
 		goes := func(e *entry) bool {
 			return e.blobSize() > 0 && !e.bare() && !e.damaged && e.kind != item.Salvage && !slices.Contains(b.spared, e)
 		}
-		held := d.itemsWithBlobs(goes)
+		held, needed := d.itemsWithBlobs(goes), slices.ContainsFunc(d.versions, (*entry).restsOnThisDevice)
 		if here, _ := d.archivedBlobs(); here > 0 && read < scanPage && (mayAsk() || d.blobs.lastBorrowed > d.blobs.pledgedAt) {
 			held, read = append(held, slices.DeleteFunc(d.archived(), func(e *entry) bool { return !goes(e) })...), read+d.past.Items
 		}
@@ -221,7 +221,7 @@ func (b *Budget) evict(docs []*document, excess int64) {
 		for _, e := range held {
 			switch {
 			case excess <= 0:
-			case e.droppable() && !e.own(): // Rule 2.
+			case e.droppable() && !e.own() && !needed: // Rule 2.
 				e.dropBlobs()
 				excess -= e.blobSize()
 			case mayAsk() && d.finished(e): // Rule 3.
@@ -238,6 +238,11 @@ func (b *Budget) evict(docs []*document, excess int64) {
 		b.planAt = n.now.Add(retryEvery)
 		n.wakeAt(b.planAt)
 	}
+}
+
+// restsOnThisDevice reports whether a version is this device's own, and is not known to be on two hosts.
+func (e *entry) restsOnThisDevice() bool {
+	return e.own() && (e.copies < onMostHosts || len(e.scope.s.graph.Hosts()) < 2)
 }
 
 func (e *entry) dropBlobs() {

@@ -199,13 +199,13 @@ func (sc *scope) alone() bool {
 }
 
 // saves reports whether the other end's receipt makes an item saved. A device's does only under
-// a lease, since it may have been cut. Where there are hosts it must also be a writer's:
-// were the author cut before a host had the item, only a writer could vouch for it.
+// a lease, since it may have been cut. It must also be a writer's: were the author cut before anyone else had the item,
+// only a writer could vouch for it. An owner without hosts may have only readers, and nobody can remove them.
 func (rs *receipts) saves(e *entry) bool {
 	c := rs.channel
 	s := c.space
 	return c.host || s.fresh.Serves(s.n.now) &&
-		(len(s.graph.Hosts()) == 0 || s.graph.DeviceLevel(c.link.peer, e.scope.id) >= authority.Write)
+		(len(s.graph.Hosts()) == 0 && s.graph.IsOwner(e.signer.device) || s.graph.DeviceLevel(c.link.peer, e.scope.id) >= authority.Write)
 }
 
 // shown returns what a receipt from the other end shows. Only a host speaks for the hosts.

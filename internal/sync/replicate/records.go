@@ -251,9 +251,7 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 		s.pending.trackLosses(added)
 	}
 	for _, r := range added {
-		if s.arrivals.noteRecord(r, s.arrivals.leased); from == nil && r.IsCut() && r.Signer() == n.self && !implied[r.ID()] {
-			put(&s.ownCuts, r.ID(), n.disk.last)
-		}
+		s.arrivals.noteRecord(r, n.disk.last, s.arrivals.leased, from == nil && !implied[r.ID()])
 	}
 	if from != nil {
 		from.records.took(sizeOfRecords(added))

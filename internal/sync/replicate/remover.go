@@ -13,9 +13,6 @@ import (
 // removal, and have a late edit. So it vouches only once its cut is confirmed, when it has every cut that was confirmed before.
 // Until then it goes on showing what it showed.
 
-// ownCuts has, for each cut that this device made, how far the store had got.
-type ownCuts = map[authority.RecordID]store.Ref
-
 // ownRemoval is what this device knows of a signer from having cut it.
 type ownRemoval struct {
 	// had is how far the store had got, or zero if the signer was first cut by another.
@@ -36,20 +33,20 @@ func (sc *scope) ownRemovals() func(*signer) ownRemoval {
 }
 
 func (sc *scope) ownRemovalOf(sg *signer) (r ownRemoval) {
-	s := sc.s
-	if len(s.ownCuts) == 0 || s.graph.IsHost(s.n.self) {
+	s, came := sc.s, sc.s.arrivals.atCut
+	if !s.arrivals.anyOwn || s.graph.IsHost(s.n.self) {
 		return r
 	}
 	all := s.graph.CutsEnding(sg.device, sc.id, sg.grants)
-	own := slices.DeleteFunc(slices.Clone(all), func(id authority.RecordID) bool { _, made := s.ownCuts[id]; return !made })
+	own := slices.DeleteFunc(slices.Clone(all), func(id authority.RecordID) bool { return !came[id].own })
 	rival := func(id authority.RecordID) bool {
 		return !slices.ContainsFunc(own, func(made authority.RecordID) bool { return s.graph.Covers([]authority.RecordID{id}, made) })
 	}
 	if len(own) == 0 || slices.ContainsFunc(all, rival) {
 		return r
 	}
-	first := slices.MinFunc(own, func(a, b authority.RecordID) int { return cmp.Compare(s.ownCuts[a], s.ownCuts[b]) })
-	return ownRemoval{s.ownCuts[first], s.pending.find(first) != nil && s.pending.voters().Len() > 0}
+	first := slices.MinFunc(own, func(a, b authority.RecordID) int { return cmp.Compare(came[a].had, came[b].had) })
+	return ownRemoval{came[first].had, s.pending.find(first) != nil && s.pending.voters().Len() > 0}
 }
 
 // vouchesFor reports whether the remover may now vouch for what an item supported. Another's vouch does not wait:
@@ -61,7 +58,7 @@ func (r ownRemoval) vouchesFor(e *entry) bool {
 // holdOver supports the versions that counted until this device's own cuts, while those are awaited.
 func (sc *scope) holdOver() {
 	s := sc.s
-	if !slices.ContainsFunc(s.pending.list, func(p *pending) bool { _, made := s.ownCuts[p.id]; return made }) {
+	if !slices.ContainsFunc(s.pending.list, func(p *pending) bool { return s.arrivals.atCut[p.id].own }) {
 		return
 	}
 	removalOf := sc.ownRemovals()

@@ -273,9 +273,6 @@ func (ld *loader) restoreGraph(found *storedRecords) error {
 		if p := s.pending.find(r.ID()); p != nil && found.pending[refOf[r]] == tagTrustedRecord {
 			p.trusted = true
 		}
-		if r.IsCut() && r.Signer() == s.n.self && found.pending[refOf[r]] == tagTrustedRecord {
-			put(&s.ownCuts, r.ID(), refOf[r])
-		}
 	}
 	if err != nil || !intact {
 		// A lost record may have been a cut, so this copy vouches for nothing until it has caught up.
@@ -284,7 +281,7 @@ func (ld *loader) restoreGraph(found *storedRecords) error {
 		s.n.disk.storeMark(witnessMark(s.id, [16]byte{}))
 	}
 	for _, r := range added {
-		s.arrivals.noteRecord(r, found.arrivals.leasedAt[refOf[r]])
+		s.arrivals.noteRecord(r, refOf[r], found.arrivals.leasedAt[refOf[r]], found.pending[refOf[r]] == tagTrustedRecord)
 		s.n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Void: s.graph.IsVoid(r.ID()), Ref: refOf[r]})
 	}
 	if s.graph != nil {

@@ -79,7 +79,6 @@ type space struct {
 	arrivals arrivals
 	evidence evidence
 	recounts recounts
-	ownCuts  ownCuts
 	ages     ages
 
 	// Items on their way to being safe.

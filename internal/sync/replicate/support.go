@@ -364,7 +364,8 @@ func (rc *recounts) tick() {
 	if !s.due(rc.at) {
 		return
 	}
-	if !slices.ContainsFunc(s.channels, (*channel).inSync) {
+	hasVouches := func(c *channel) bool { return c.inSync() && (c.host || s.host || len(s.graph.Hosts()) == 0) }
+	if !slices.ContainsFunc(s.channels, hasVouches) {
 		rc.at = s.wakeIn(recountAfter)
 		return
 	}
