@@ -40,6 +40,19 @@ That is the first list. Each later one listed everything again: 1.5 MB on every 
 Only the last was built. The granter still works out all that the newcomer may read, and then replaces each earlier page that has nothing else by its key.
 So the rule for what may be read did not change, and a page with one forbidden key is never passed on. The granter's time still grows with the scope.
 
+## Asking for what is missing
+
+At first the granter worked out once who got which key, and nothing noticed a wrong result. Now one function says what a reader gets of a document. The granter uses it,
+and so does every reader who is asked. The newcomer's device checks the lists against what it is due, and asks until they agree.
+
+| Option | Why not, or why |
+|---|---|
+| Have admins list everything again at each start | It mends only while an admin is about, and nobody knows whether anything is missing |
+| One mark for every withheld version | A newcomer cannot tell a deletion, which an edit undoes, from a move, which it does not, or from an edit that lost |
+| A mark with a reason and the start of the document's ID (chosen) | It fits where a key would be. A reader who lacks a marked version holds back that one document, and can see that it was erased |
+| Give a new owner the old epochs by a later epoch that seals them | Every reader may have a later epoch. Hosts would also drop envelopes that are still needed |
+| A bequest, sealed to owners' devices and recovery keys (chosen) | It is stored as an epoch with no parents, so hosts need to know nothing new |
+
 ## Wrong guesses
 
 - Any reader that is in sync could list a late write. But the grant can reach the hosts before the deletion does, and such a reader

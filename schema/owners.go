@@ -68,6 +68,10 @@ type OwnerChange struct {
 	Removed []string `json:"removed,omitempty"`
 	// Stranded are the scopes that only those owners can read. Nobody else has their keys to give.
 	Stranded []string `json:"stranded,omitempty"`
+	// StrandedPast are the scopes in which only they can open what was deleted, or kept back, before the others came.
+	StrandedPast []string `json:"stranded_past,omitempty"`
+	// StrandedUnseen is set if either is so of a group that this person is not shown.
+	StrandedUnseen bool `json:"stranded_unseen,omitempty"`
 	// Unknown are those of the owners and trustees who are not among this person's contacts.
 	Unknown  []string `json:"unknown,omitempty"`
 	Approved []string `json:"approved,omitempty"`

@@ -53,10 +53,15 @@ func (g *Graph) LatestHorizons(on ScopeID) []*Record {
 	return g.latestHorizons(on, func(horizon) bool { return false })
 }
 
-// HorizonsInUse is LatestHorizons, but passes over those that someone who is out has left behind, and that no live grant has seen.
+// HorizonsInUse is LatestHorizons, but passes over those that bar no reader, such as one whose grant was never made.
 // They are in the order of their IDs.
 func (g *Graph) HorizonsInUse(on ScopeID) []*Record {
-	inUse := g.latestHorizons(on, g.leftover)
+	s := g.scope(on)
+	if len(g.horizons[s]) == 0 {
+		return nil
+	}
+	readers := g.Readers(on)
+	inUse := g.latestHorizons(on, func(h horizon) bool { return g.allOpen(readers, s, []horizon{h}, false) })
 	slices.SortFunc(inUse, func(a, b *Record) int { return codec.CompareIDs(a.id, b.id) })
 	return inUse
 }
@@ -98,39 +103,70 @@ func (g *Graph) MayOpen(id identity.DeviceID, on ScopeID, heads []RecordID, hist
 	if len(unknown) == 0 && !history {
 		return true
 	}
-	bars := func(x *grant) bool {
-		for up := x; history && up != nil; up = up.via { // 2
-			if up.record.NoHistory() {
-				return true
-			}
-		}
-		if len(unknown) == 0 || x.at < unknown[0].at {
-			return false
-		}
-		past := g.pastOf(x.at)
-		return slices.ContainsFunc(unknown, func(h horizon) bool { return past.has(h.at) }) // 1
-	}
-	counts := func(x *grant) bool { return x.live() && !bars(x) }
-	approaches := g.approachesBy(s, func(t *tally) bool { return slices.ContainsFunc(t.grants, counts) })
-	return slices.ContainsFunc(g.enrolmentsOf(id), func(e *enrolment) bool {
-		return !e.dead && (e.person.owner() || slices.ContainsFunc(e.person.grants, func(x *grant) bool {
-			return slices.ContainsFunc(approaches, func(a *approach) bool { return x.gives(a.scope, Read) }) && counts(x)
-		}))
-	})
+	opens := g.openers(s, unknown, history)
+	return slices.ContainsFunc(g.enrolmentsOf(id), func(e *enrolment) bool { return !e.dead && opens(e.person) })
 }
 
-// Opened returns the scopes that a grant on these terms would let someone read who does not now.
-// For a grant to a scope, that is all that it leads to.
-func (g *Graph) Opened(t Terms) (opened []ScopeID) {
+// openers returns MayOpen as a test of people, for a key that was made without knowledge of some horizons.
+func (g *Graph) openers(s *scope, unknown []horizon, history bool) func(*person) bool {
+	counts := g.opening(unknown, history)
+	approaches := g.approachesThrough(s, counts)
+	return func(p *person) bool {
+		return p != nil && (p.owner() || slices.ContainsFunc(p.grants, func(x *grant) bool { return x.leadsTo(approaches) && counts(x) }))
+	}
+}
+
+// opening returns a test of whether a grant may be on the route to such a key.
+func (g *Graph) opening(unknown []horizon, history bool) func(*grant) bool {
+	return func(x *grant) bool {
+		if !x.live() || history && x.noHistory { // 2
+			return false
+		}
+		if len(unknown) == 0 || x.at < unknown[0].at {
+			return true
+		}
+		past := g.pastOf(x.at)
+		return !slices.ContainsFunc(unknown, func(h horizon) bool { return past.has(h.at) }) // 1
+	}
+}
+
+func (g *Graph) approachesThrough(s *scope, counts func(*grant) bool) []*approach {
+	return g.approachesBy(s, func(t *tally) bool { return slices.ContainsFunc(t.grants, counts) })
+}
+
+func (x *grant) leadsTo(approaches []*approach) bool {
+	return slices.ContainsFunc(approaches, func(a *approach) bool { return x.gives(a.scope, Read) })
+}
+
+func (g *Graph) allOpen(readers []identity.Chain, s *scope, unknown []horizon, history bool) bool {
+	opens := g.openers(s, unknown, history)
+	return !slices.ContainsFunc(readers, func(reader identity.Chain) bool { return !opens(g.people[reader.Person()]) })
+}
+
+// Opening is a scope that a grant lets people read.
+type Opening struct {
+	Scope ScopeID
+	// History is set if the grant gives earlier versions there, and Limited if it keeps them from anyone.
+	History, Limited bool
+}
+
+// Opened returns the scopes where a grant on these terms would change what someone may read: they do not
+// read there now, or they gain or lose earlier versions. For a grant to a scope, that is all that it leads to.
+func (g *Graph) Opened(t Terms) (opened []Opening) {
 	on := g.scope(t.Scope)
 	if on == nil || t.Level < Read {
 		return nil
 	}
-	planned := &grant{scope: on, level: t.Level}
+	planned, via := &grant{scope: on, level: t.Level}, lookup[grant](g, t.Via)
+	withHistory := !t.NoHistory && (via == nil || !via.noHistory)
+	someLimited := t.toScope() && g.scope(t.To.Scope) != nil && !g.allOpen(g.Readers(t.To.Scope), g.scope(t.To.Scope), nil, true)
 	for _, s := range g.scopes {
-		if (t.toScope() || g.Level(t.To.Person, s.id) < Read) &&
-			slices.ContainsFunc(g.approaches(s, Read, liveOnly), func(a *approach) bool { return planned.gives(a.scope, Read) }) {
-			opened = append(opened, s.id)
+		if !planned.leadsTo(g.approaches(s, Read, liveOnly)) {
+			continue
+		}
+		history := withHistory && planned.leadsTo(g.approachesThrough(s, g.opening(nil, true)))
+		if t.toScope() || g.Level(t.To.Person, s.id) < Read || g.openers(s, nil, true)(g.people[t.To.Person]) != history {
+			opened = append(opened, Opening{s.id, history, !history || someLimited})
 		}
 	}
 	return opened

@@ -2,7 +2,7 @@ package authority
 
 import "slices"
 
-// Someone who is out can still sign a group or a horizon. It has to be kept, since a peer that had not
+// Someone who is out can still sign a group. It has to be kept, since a peer that had not
 // heard may have built on it. This file says which of them nobody's access rests on.
 
 // LeftoverGroup reports whether a group's maker lost that right by a cut which had not seen it,
@@ -22,10 +22,4 @@ func (g *Graph) LeftoverGroup(id ScopeID) bool {
 		}
 	}
 	return false
-}
-
-// leftover reports whether a horizon's signer no longer reads its scope, and no live grant has it in its past.
-func (g *Graph) leftover(h horizon) bool {
-	return g.DeviceLevel(h.record.Signer(), h.record.Scope()) < Read &&
-		!slices.ContainsFunc(g.allGrants(), func(x *grant) bool { return x.at > h.at && x.live() && g.pastOf(x.at).has(h.at) })
 }

@@ -176,7 +176,7 @@ func TestANewcomerGetsCommentsOnlyWithTheHistory(t *testing.T) {
 	must(c.ana.Grant(ctx, client.GrantRequest{Who: eve.Self.Card, Scope: "news", Level: client.Read, NoHistory: true}))(t)
 	c.reply(c.ana, name, "Done.")
 	c.comment(c.ana, "clerk", "Enough?")
-	c.awaitThreads(eve, tip, "[clerk] Enough?")
+	c.awaitThreads(eve, tip, "[] Done.", "[clerk] Enough?")
 	c.awaitThreads(dan, tip, "[](Maria Lopez) Cut her name. / Done.", "[clerk] Enough?")
 
 	// What counts is what their keys open, whatever the program shows.

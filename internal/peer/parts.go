@@ -221,7 +221,7 @@ func (p *Peer) wireParts(kept tables) {
 		Guests: p.Guests.Readers,
 	}
 	*p.Owners = owners.Service{
-		Device: p.device, Node: p.node,
+		Device: p.device, Node: p.node, Vault: p.vault,
 		Life: p.life, Self: p.Self, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
 		Names: p.Names, Ledger: p.ledger, OwnKey: p.ownersKey, IsAliasSpace: p.isAliasSpace, Inherit: p.Aliases.inherit,
 	}

@@ -17,25 +17,27 @@ import (
 // closePast comes before a grant. In each scope that the grant would open, and where the newcomer could otherwise
 // read what is deleted or moved away, it draws a horizon and lists what may still be read from before it.
 func (s *Service) closePast(ctx context.Context, space authority.SpaceID, terms authority.Terms) error {
-	opened, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]authority.ScopeID, error) {
-		if _, err := g.Grant(s.Device, terms); err != nil {
+	opened, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]authority.Opening, error) {
+		grant, err := g.Grant(s.Device, terms)
+		if err != nil {
 			return nil, nil //nolint:nilerr // the grant itself will say why it cannot be made
 		}
+		terms.Via = grant.Via()
 		return g.Opened(terms), nil
 	})
 	if err != nil {
 		return err
 	}
 	asked := time.Now()
-	for _, id := range opened {
-		in := vault.Scope{Space: space, ID: id}
+	for _, opening := range opened {
+		in := vault.Scope{Space: space, ID: opening.Scope}
 		// What is still on its way may be a deletion.
 		whole := func(r freshness.Report) bool { return arrival.Settled(r) && !r.HistoryToCome }
 		if r := s.Arrival.AwaitReport(in, asked.Add(arrival.JoinWait), whole); r.HistoryToCome || r.State == freshness.Fetching || r.State == freshness.FetchingRecords {
 			return s.Arrival.ErrBehind(space, r.State)
 		}
 		s.Life.WaitWhile(ctx, func() bool { return s.Vault.AwaitsKey(in) })
-		if err := s.drawHorizon(ctx, in, !terms.NoHistory); errors.Is(err, vault.ErrNewHorizon) {
+		if err := s.drawHorizon(ctx, in, opening); errors.Is(err, vault.ErrNewHorizon) {
 			return schema.Errorf(schema.CodeUnavailable, "nothing was granted: %v", err).WithHint("try again in a moment")
 		} else if err != nil {
 			return err
@@ -44,14 +46,14 @@ func (s *Service) closePast(ctx context.Context, space authority.SpaceID, terms 
 	return nil
 }
 
-// drawHorizon draws one if it is needed.
-func (s *Service) drawHorizon(ctx context.Context, in vault.Scope, history bool) error {
+// drawHorizon draws one if it is needed, and sees to it that the latest one's inventory has all that the grant gives.
+func (s *Service) drawHorizon(ctx context.Context, in vault.Scope, opening authority.Opening) error {
 	if err := s.horizons.Lock(ctx, in.ID); err != nil {
 		return err
 	}
 	defer s.horizons.Unlock(in.ID)
-	if !s.Vault.NeedsHorizon(in, history) {
-		return nil
+	if !s.Vault.NeedsHorizon(in, !opening.Limited) {
+		return s.Vault.TakeInventory(ctx, in, authority.RecordID{}, opening.History)
 	}
 	var horizon *authority.Record
 	if err := s.Ledger.Change(in.Space, func(g *authority.Graph) (_ []*authority.Record, err error) {
@@ -60,5 +62,5 @@ func (s *Service) drawHorizon(ctx context.Context, in vault.Scope, history bool)
 	}); err != nil {
 		return err
 	}
-	return s.Vault.TakeInventory(ctx, in, horizon.ID())
+	return s.Vault.TakeInventory(ctx, in, horizon.ID(), opening.History)
 }

@@ -44,11 +44,15 @@ type remark struct {
 type thread []remark
 
 // threadsOf depends only on the set of remarks. It leaves out a thread whose first comment is not among them.
+// If that is only withheld, the thread begins with the first reply that is not.
 func threadsOf(remarks []vault.Remark) (threads []thread) {
 	var all []remark
+	withheld := map[item.ID]bool{}
 	for _, r := range remarks {
 		var e entry
-		if codec.Unmarshal(r.Data, &e) == nil && len(e.Text) <= maxText && utf8.ValidString(e.Text) {
+		if r.Withheld {
+			withheld[r.ID] = true
+		} else if codec.Unmarshal(r.Data, &e) == nil && len(e.Text) <= maxText && utf8.ValidString(e.Text) {
 			all = append(all, remark{r, e})
 		}
 	}
@@ -59,8 +63,8 @@ func threadsOf(remarks []vault.Remark) (threads []thread) {
 	for _, r := range all {
 		if i, begun := place[r.Thread]; begun {
 			threads[i] = append(threads[i], r)
-		} else if r.Act == says && r.Thread == (item.ID{}) {
-			place[r.ID], threads = len(threads), append(threads, thread{r})
+		} else if r.Act == says && (r.Thread == item.ID{} || withheld[r.Thread]) {
+			place[cmp.Or(r.Thread, r.ID)], threads = len(threads), append(threads, thread{r})
 		}
 	}
 	return threads
@@ -69,7 +73,7 @@ func threadsOf(remarks []vault.Remark) (threads []thread) {
 // next returns an entry that follows all of the thread.
 func (t thread) next(a act) entry {
 	turn := t[len(t)-1].Turn
-	return entry{Act: a, Thread: t[0].ID, Turn: max(turn, turn+1)}
+	return entry{Act: a, Thread: cmp.Or(t[0].Thread, t[0].ID), Turn: max(turn, turn+1)}
 }
 
 // unsettled returns the comments and reopenings that no resolver has seen. With none, the thread is resolved.

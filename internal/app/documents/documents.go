@@ -71,7 +71,7 @@ func (s *Service) ListPage(scope string, opts schema.ListOptions, after string, 
 		return nil, err
 	}
 	if !opts.Partial {
-		if err := s.Finder.AwaitKeys(in); err != nil {
+		if err := cmp.Or(s.Finder.AwaitKeys(in), s.Finder.CheckNamed(in)); err != nil {
 			return nil, err
 		}
 	}

@@ -82,7 +82,9 @@ func (f *Finder) FindCurrent(doc schema.Doc) (at Document, err error) {
 		entry.Locked = false // Its history can be read all the same.
 		return entry, err
 	})
-	at.Resource = entry.Resource
+	if at.Resource = entry.Resource; errors.Is(err, vault.ErrNotFound) {
+		err = cmp.Or(f.CheckNamed(at.Scope), err)
+	}
 	return at, About(doc, err)
 }
 
@@ -101,13 +103,15 @@ func (f *Finder) unlessMissed(in vault.Scope, here func() bool) error {
 func (f *Finder) AwaitKeys(in vault.Scope) error {
 	f.Names.Arrival.AwaitPaths()
 	locked, fetching := 0, false
-	f.Life.WaitWhile(f.Life.Ctx, func() bool {
+	ctx, cancel := context.WithTimeout(f.Life.Ctx, arrival.JoinWait)
+	defer cancel()
+	f.Life.WaitWhile(ctx, func() bool {
 		if locked = f.Vault.Locked(in); locked == 0 {
 			return false
 		}
 		report := f.Node.Freshness(in.Space, in.ID)
 		fetching = report.HistoryToCome && !report.State.UpToDate()
-		return fetching || f.Vault.AwaitsKey(in)
+		return fetching && report.State.InProgress() || f.Vault.AwaitsKey(in)
 	})
 	if locked == 0 {
 		return nil
@@ -116,6 +120,14 @@ func (f *Finder) AwaitKeys(in vault.Scope) error {
 	}
 	return schema.Errorf(schema.CodeNoKey, "%s has changes whose key has not arrived, in %d of its documents", f.Catalog.ScopePath(in), locked).
 		WithHint("it comes as soon as another reader is online; `harborline ls --partial` lists what can be read meanwhile")
+}
+
+// CheckNamed refuses if damage keeps a document of a scope from being listed or found by its path.
+func (f *Finder) CheckNamed(in vault.Scope) error {
+	if err := f.Vault.Unnamed(in); err != nil {
+		return describe.DocumentError(err).WithHint("it is repaired once a peer with a good copy is in reach; `harborline ls --partial` lists the others meanwhile")
+	}
+	return nil
 }
 
 // Unlocked returns what find does, unless a version that waits for its key could make that wrong.
@@ -163,6 +175,14 @@ func (f *Finder) Version(at Document, text string) (item.ID, error) {
 	if text == "" {
 		return item.ID{}, nil
 	}
+	id, err := f.versionNamed(at, text)
+	if err == nil && f.Vault.WithholdsPublic(at.Scope, id) {
+		return item.ID{}, describe.DocumentError(vault.ErrWithheld)
+	}
+	return id, err
+}
+
+func (f *Finder) versionNamed(at Document, text string) (item.ID, error) {
 	if id, err := item.ParseID(text); err == nil && id != (item.ID{}) {
 		return id, f.unlessMissed(at.Scope, func() bool {
 			_, err := f.Node.Latest.Item(at.Scope.Space, id)
@@ -244,7 +264,7 @@ func (f *Finder) held(doc schema.Doc, version string) (at Document, id item.ID, 
 	if err == nil {
 		_, err = f.Vault.Stat(scope, resource, id)
 	}
-	return Document{scope, resource}, id, err == nil
+	return Document{scope, resource}, id, err == nil && !f.Vault.WithholdsPublic(scope, id)
 }
 
 // Doc is the document as the register of publications knows it.

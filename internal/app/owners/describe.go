@@ -41,11 +41,8 @@ func (s *Service) describe(p proposal) schema.OwnerChange {
 		}
 		removed, view := without(g.Owners(), charter.Owners...), s.Catalog.ViewOf(g)
 		out.Removed, out.Ended = describe.IDs(removed), describe.Grants(view.Grants(g, g.Unseen(p.record), space.Root()))
-		for _, scope := range view.Scopes(g) {
-			stays := func(reader identity.Chain) bool { return !slices.Contains(removed, reader.Person()) }
-			if len(removed) > 0 && scope != space.Public() && !slices.ContainsFunc(g.Readers(scope), stays) {
-				out.Stranded = append(out.Stranded, scope.String())
-			}
+		if len(removed) > 0 {
+			s.describeLosses(g, p, removed, &out)
 		}
 		for _, before := range g.Charters() {
 			if q := before.Deciders(); q.Lacks(approvers) > 0 {

@@ -21,6 +21,7 @@ import (
 	"harborline/internal/app/records"
 	"harborline/internal/app/self"
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
@@ -30,6 +31,7 @@ import (
 type Service struct {
 	Device *identity.Device
 	Node   *replicate.Node
+	Vault  *vault.Vault
 
 	Life     *lifetime.Lifetime
 	Self     *self.Self
@@ -105,6 +107,9 @@ func (s *Service) Propose(ctx context.Context, req schema.OwnersRequest) (schema
 	}
 	out := s.describe(p)
 	if len(out.Awaits) == 0 {
+		if err := s.handOver(ctx, p, req.Offline, time.Duration(req.Timeout)); err != nil {
+			return schema.OwnerChange{}, err
+		}
 		return s.enact(ctx, p, req.Waiting)
 	}
 	out.Text = p.String()
@@ -186,6 +191,11 @@ func (s *Service) Approve(req schema.ApprovalRequest) (schema.OwnerChange, error
 	}
 	p.approve(key)
 	out := s.describe(p)
+	if len(out.Awaits) == 0 {
+		if err := s.handOver(s.Life.Ctx, p, false, 0); err != nil {
+			return schema.OwnerChange{}, err
+		}
+	}
 	out.Text = p.String()
 	return out, nil
 }
@@ -241,6 +251,9 @@ func (s *Service) Apply(ctx context.Context, req schema.ApplyRequest) (schema.Ow
 	}
 	if out := s.describe(p); len(out.Awaits) > 0 {
 		return schema.OwnerChange{}, errAwaits(out)
+	}
+	if err := s.handOver(ctx, p, req.Offline, time.Duration(req.Timeout)); err != nil {
+		return schema.OwnerChange{}, err
 	}
 	return s.enact(ctx, p, req.Waiting)
 }

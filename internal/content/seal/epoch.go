@@ -9,6 +9,7 @@ import (
 const (
 	epochFormat   = 1
 	historyFormat = 2
+	bequestFormat = 3
 	linkContext   = "harborline epoch link 1"
 	linkSize      = nonceSize + padUnit + tagSize
 )
@@ -26,11 +27,13 @@ type Epoch struct {
 // Link is an earlier epoch's secret, sealed under a later one's.
 type Link []byte
 
+func (s *Secret) link(earlier *Secret) Link { return s.Seal([]byte(linkContext), earlier.key[:]) }
+
 // Epoch encodes an epoch for this secret, which opens the earlier secrets.
 func (s *Secret) Epoch(earlier []*Secret, inline []identity.EncryptionKey) []byte {
 	raw := []byte{epochFormat}
 	for _, old := range earlier {
-		raw = append(raw, s.Seal([]byte(linkContext), old.key[:])...)
+		raw = append(raw, s.link(old)...)
 	}
 	return s.Bundle(inline).Append(raw)
 }

@@ -20,10 +20,47 @@ type Inventory struct {
 	Listings []Listing
 }
 
-// Listing is the key of one version, note or page. A zero key says that the version is withheld.
+// Listing is the key of one version, note or page. In place of a key it can say why a version is withheld.
 type Listing struct {
 	Item item.ID
 	Key  MessageKey
+}
+
+// Reason is why a version is withheld. If listings give several, the greatest counts.
+type Reason uint8
+
+// The reasons.
+const (
+	// Unexplained is all that inventories of earlier releases say.
+	Unexplained Reason = iota
+	// Outranked is an edit that a concurrent version wins over.
+	Outranked
+	// Deletion ends its document, unless there is a concurrent edit.
+	Deletion
+	// Departure moved its document away, which no edit undoes.
+	Departure
+)
+
+// Subject is the start of a resource's ID.
+type Subject [16]byte
+
+// SubjectOf returns what a listing without a key says of its document.
+func SubjectOf(resource item.ResourceID) Subject { return Subject(resource[:]) }
+
+// reasonAt is where a listing without a key has its reason. Zeros come before it, and the subject after it.
+const reasonAt = len(MessageKey{}) - len(Subject{}) - 1
+
+// Withhold returns the listing that withholds a version of a document.
+func Withhold(version item.ID, resource item.ResourceID, why Reason) Listing {
+	l := Listing{Item: version}
+	l.Key[reasonAt] = byte(why)
+	copy(l.Key[reasonAt+1:], resource[:])
+	return l
+}
+
+// Withholds reports whether a listing has no key, and if so why, and of which document it is.
+func (l Listing) Withholds() (why Reason, of Subject, withholds bool) {
+	return Reason(l.Key[reasonAt]), Subject(l.Key[reasonAt+1:]), [reasonAt]byte(l.Key[:]) == [reasonAt]byte{}
 }
 
 // SealInventory returns the sealed part of a note that carries a page.

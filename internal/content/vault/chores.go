@@ -25,6 +25,8 @@ type owed struct {
 	// share asks for the publishing secrets to be sealed to new admins.
 	share   bool
 	refresh bool
+	// bequeath asks for a look at what the owners' recovery keys open, and announce for the news of keys that opened unasked.
+	bequeath, announce bool
 	// topUp asks for the inventory to be brought up to date, and unlisted for a look at what it lacks for this device.
 	topUp, unlisted bool
 	// trim are the documents whose salvage may have blobs that nothing uses.
@@ -104,6 +106,12 @@ func (v *Vault) step() bool {
 	}
 	if work.share {
 		v.report("share publishing keys", s.sharePublishing())
+	}
+	if work.bequeath {
+		v.report("seal keys to the owners", s.bequeathWhenCurrent())
+	}
+	if work.announce {
+		s.announceUnlocked()
 	}
 	if work.topUp {
 		v.report("list late writes", s.topUp())

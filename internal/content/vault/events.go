@@ -61,10 +61,14 @@ func (v *Vault) Handle(e replicate.Event) {
 	case replicate.DocumentChanged:
 		if s, err := v.scope(id); err == nil {
 			s.touch(e.Resource)
+			s.lookForGaps(e.Resource)
 			v.config.Observe(Event{Kind: Changed, Scope: id, Resource: e.Resource})
 		}
 	case replicate.ItemsErased, replicate.SalvageWanted:
 		if v.itemsErased(id, e.Resource) && e.Kind == replicate.ItemsErased {
+			if s, err := v.scope(id); err == nil {
+				s.lookForGaps(e.Resource)
+			}
 			v.config.Observe(Event{Kind: Erased, Scope: id, Resource: e.Resource})
 		}
 	case replicate.RecordsAdded:
@@ -81,12 +85,14 @@ func (v *Vault) Handle(e replicate.Event) {
 		scopes, _ := v.privateScopes(e.Space)
 		for _, s := range scopes {
 			s.withKeys(func(*keyring) {})
-			s.resumeTopUp()
+			s.resume()
+			s.lookForGaps()
 			v.config.Observe(Event{Kind: Compared, Scope: s.Scope})
 		}
 	case replicate.BecameCurrent:
 		for _, s := range v.loaded(e.Space) {
-			s.resumeTopUp()
+			s.resume()
+			s.lookForGaps()
 		}
 	case replicate.ScopeLost:
 		v.export(id)
@@ -119,14 +125,15 @@ func (v *Vault) itemAdded(it *item.Item, payload []byte, early bool) {
 		s.noteSalvage(it)
 		v.recent.put(it, payload)
 		s.mark(it.Resource, change{version: it.ID})
+		s.versionAdded(it)
 		fallthrough
 	default:
 		if a := (arrival{it.ID, it.Resource, it.Author}); s.public || !s.waitForKey(it.Epoch, a) {
 			if !early {
 				s.announce(a, it)
 			}
-		} else if s.isClosed(it.Epoch) {
-			s.announceClosed(it)
+		} else {
+			s.announceListed(it)
 		}
 		if !s.public && it.Author != v.me {
 			s.lateArrival(it)
@@ -193,17 +200,15 @@ func (s *scope) announceUnlocked() {
 		return
 	}
 	s.inventory.forget()
-	limited := s.hasClosedEpochs()
-	if limited {
-		s.later(func(o *owed) { o.unlisted = true })
-	}
+	limited := s.needsInventory()
+	s.later(func(o *owed) { o.unlisted = true })
 	for _, doc := range s.v.node.Latest.Documents(s.Space, s.ID) {
 		s.touch(doc.Resource)
 		for _, head := range doc.Heads {
 			if it, err := s.item(item.Version, head); err == nil && forgotten[it.Epoch] && !told[head] {
 				s.announce(arrival{head, doc.Resource, it.Author}, it)
-			} else if err == nil && limited && s.isClosed(it.Epoch) {
-				s.announceClosed(it)
+			} else if err == nil && limited && !s.hasSecret(it.Epoch) {
+				s.announceListed(it)
 			}
 		}
 	}
@@ -233,6 +238,8 @@ func (v *Vault) recordsAdded(space authority.SpaceID, records []*authority.Recor
 		} else if !s.public {
 			s.admitted(records)
 			s.horizonsAdded(records)
+			s.accessChanged()
+			s.resume()
 		}
 	}
 }

@@ -3,6 +3,7 @@ package vault
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"harborline/internal/authority"
@@ -19,48 +20,57 @@ func (v *Vault) NeedsHorizon(in Scope, history bool) bool {
 	s, err := v.scope(in)
 	if err != nil || s.public {
 		return false
+	}
+	latest := s.latestHorizons()
+	if len(latest) > 1 || len(latest) == 1 && !s.hasWholeInventory(latest[0]) || v.Locked(in) > 0 {
+		return true
 	} else if !history {
 		return len(v.node.Reader.Documents(in.Space, in.ID)) > 0
 	}
-	t := newStocktake(s)
-	latest := t.latest
-	if len(latest) > 1 || len(latest) == 1 && !s.hasWholeInventory(latest[0]) || v.Locked(in) > 0 {
-		return true
-	}
 	var gone []item.ResourceID
+	unread := false
 	s.withPaths(func(x *pathIndex) {
+		unread = len(x.unread) > 0
 		for resource, sl := range x.slots {
 			if !sl.live {
 				gone = append(gone, resource)
 			}
 		}
 	})
-	return slices.ContainsFunc(gone, func(resource item.ResourceID) bool {
+	t := newStocktake(s, latest)
+	return unread || slices.ContainsFunc(gone, func(resource item.ResourceID) bool {
 		doc, _ := v.node.Reader.Document(in.Space, resource)
-		if len(latest) > 0 && t.hides(doc) {
-			return false
-		}
-		shown, err := s.show(doc)
-		return err != nil || !s.isFolded(shown)
+		return !t.hides(doc) && (len(doc.Heads) == 0 || !s.shareOf(doc).history)
 	})
 }
 
-// hides reports whether the inventory withholds a document, and has the key to none of its versions.
+// hides reports whether all of a document is behind the horizon, and the inventory has the key to none of its versions.
 func (t *stocktake) hides(doc replicate.Document) bool {
-	return !slices.ContainsFunc(doc.Heads, func(head item.ID) bool {
+	return len(t.horizons) > 0 && !slices.ContainsFunc(doc.Heads, func(head item.ID) bool {
 		it, err := t.anyItem(head)
-		return err != nil || !t.isBehind(it.Epoch) || !t.listed(head, seal.MessageKey{})
+		return err != nil || !t.isBehind(it.Epoch)
 	}) && !slices.ContainsFunc(t.v.node.Reader.History(t.Space, doc.Resource), func(r replicate.Revision) bool { return t.hasKey(r.ID) })
 }
 
-// TakeInventory follows a horizon that this device has just drawn. It lists the keys
-// of the notes, of the documents that are not deleted, and of their earlier versions.
-func (v *Vault) TakeInventory(ctx context.Context, in Scope, horizon authority.RecordID) error {
+// TakeInventory comes before a grant. It lists what the newcomer may read from behind the latest horizon, with or
+// without the earlier versions. The horizon is zero unless this device has just drawn it.
+func (v *Vault) TakeInventory(ctx context.Context, in Scope, horizon authority.RecordID, history bool) error {
 	s, err := v.scope(in)
 	if err != nil {
 		return err
 	}
-	return s.takeStock(ctx, horizon)
+	s.stocktaking.Lock()
+	defer s.stocktaking.Unlock()
+	latest := s.latestHorizons()
+	if horizon != (authority.RecordID{}) && !slices.ContainsFunc(latest, func(h *authority.Record) bool { return h.ID() == horizon }) {
+		return ErrNewHorizon
+	} else if len(latest) == 0 || slices.Equal(latest, s.stockedAt) {
+		return nil
+	}
+	if err = s.takeStock(ctx, latest, horizon, history); err == nil && history {
+		s.stockedAt = latest
+	}
+	return err
 }
 
 func (s *scope) latestHorizons() (latest []*authority.Record) {
@@ -68,34 +78,47 @@ func (s *scope) latestHorizons() (latest []*authority.Record) {
 	return latest
 }
 
-// hasWholeInventory reports whether this device has every page that came with a horizon,
-// and every version that those withhold. It then knows of each deletion that the horizon hides.
-func (s *scope) hasWholeInventory(horizon *authority.Record) (whole bool) {
-	var withheld []item.ID
-	s.withInventory(func(x *inventory) {
-		drawn, pages := x.drawn[drawing{horizon.ID(), horizon.Signer()}], map[*page]bool{}
-		whole = len(drawn) > 0 && len(drawn) >= int(drawn[0].Pages) && x.below(drawn, pages)
-		for p := range pages {
-			for _, l := range p.Listings {
-				if l.Key == (seal.MessageKey{}) {
-					withheld = append(withheld, l.Item)
-				}
-			}
-		}
-	})
-	return whole && !slices.ContainsFunc(withheld, func(id item.ID) bool {
-		_, err := s.anyItem(id)
-		return err != nil
-	})
+// hasHistory reports whether this device is due earlier versions.
+func (s *scope) hasHistory() (history bool) {
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) { history = g.MayOpen(s.v.me, s.ID, g.Heads(), true) })
+	return history
 }
 
-// topUp lists what has come under earlier epochs since the inventory, such as a write that was made
-// offline. It waits until this device is current, since a document's deletion comes after the document.
+func (s *scope) horizonsInUse() (inUse []*authority.Record) {
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) { inUse = g.HorizonsInUse(s.ID) })
+	return inUse
+}
+
+// hasWholeInventory reports whether this device has every page that came with a horizon. It then knows of each deletion that the horizon hides.
+func (s *scope) hasWholeInventory(horizon *authority.Record) (whole bool) {
+	s.withInventory(func(x *inventory) {
+		for count, drawn := range x.drawn[drawing{horizon.ID(), horizon.Signer()}] {
+			whole = whole || len(drawn) >= int(count) && x.below(drawn, map[*page]bool{})
+		}
+	})
+	return whole
+}
+
+// topUp lists what the readers who came after a horizon lack, such as a write that was made offline.
+// It waits until this device is current, since a document's deletion comes after the document.
+// If this device did not finish the inventory of a horizon that it drew, it does so now.
 func (s *scope) topUp() error {
 	if s.owesTopUp.Store(true); !s.v.node.Freshness(s.Space, s.ID).State.Current() {
 		return nil
 	}
-	err := s.takeStock(context.Background(), authority.RecordID{})
+	s.stocktaking.Lock()
+	defer s.stocktaking.Unlock()
+	var unfinished authority.RecordID
+	inUse := s.horizonsInUse()
+	for _, h := range inUse {
+		if h.Signer() == s.v.me && !s.hasWholeInventory(h) {
+			unfinished = h.ID()
+		}
+	}
+	var err error
+	if len(inUse) > 0 {
+		err = s.takeStock(context.Background(), inUse, unfinished, true)
+	}
 	if errors.Is(err, ErrNewHorizon) {
 		return nil
 	}
@@ -103,10 +126,10 @@ func (s *scope) topUp() error {
 	return err
 }
 
-// resumeTopUp is called when something has come that a top-up may have waited for.
-func (s *scope) resumeTopUp() {
-	if s.owesTopUp.Load() {
-		s.later(func(o *owed) { o.topUp = true })
+// resume is called when something has come that a top-up or a bequest may have waited for.
+func (s *scope) resume() {
+	if topUp, bequeath := s.owesTopUp.Load(), s.owesBequest.Load(); topUp || bequeath {
+		s.later(func(o *owed) { o.topUp, o.bequeath = o.topUp || topUp, o.bequeath || bequeath })
 	}
 }
 
@@ -114,7 +137,7 @@ func (s *scope) resumeTopUp() {
 func (s *scope) lateArrival(it *item.Item) {
 	mine := false
 	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
-		mine = g.Behind(s.ID, it.Heads) && slices.ContainsFunc(g.HorizonsInUse(s.ID), func(h *authority.Record) bool { return h.Signer() == s.v.me })
+		mine = g.Behind(s.ID, it.Heads) && slices.ContainsFunc(g.LatestHorizons(s.ID), func(h *authority.Record) bool { return h.Signer() == s.v.me })
 	})
 	if mine {
 		s.later(func(o *owed) { o.topUp = true })
@@ -129,122 +152,148 @@ func (s *scope) horizonsAdded(records []*authority.Record) {
 	}
 }
 
-// stocktake gathers the listings that the inventory since the latest horizon lacks.
+// stocktake gathers the listings that readers who came after some horizons lack.
 type stocktake struct {
 	*scope
+	horizons []*authority.Record
 	// latest are the latest horizons at its start.
 	latest           []*authority.Record
 	behind           map[item.ID]bool
 	current, history []seal.Listing
-	// carried are the pages that those since the latest horizon led to at its start.
-	carried map[*page]bool
+	// forAll are the pages that each of those readers can get to, and forHistory those that the ones with history can.
+	forAll, forHistory map[*page]bool
+	// ahead are the documents of which a page withholds a version that has yet to come here.
+	ahead map[seal.Subject][]item.ID
 }
 
-func newStocktake(s *scope) *stocktake {
-	t := &stocktake{scope: s, latest: s.latestHorizons(), behind: map[item.ID]bool{}, carried: map[*page]bool{}}
-	if len(t.latest) > 0 {
+func newStocktake(s *scope, horizons []*authority.Record) *stocktake {
+	t := &stocktake{
+		scope: s, horizons: horizons, latest: s.latestHorizons(), behind: map[item.ID]bool{},
+		forAll: map[*page]bool{}, forHistory: map[*page]bool{}, ahead: map[seal.Subject][]item.ID{},
+	}
+	if len(horizons) > 0 {
 		s.withInventory(func(x *inventory) {
-			x.below(slices.DeleteFunc(slices.Clone(x.order), func(p *page) bool { return t.isBehind(p.epoch) }), t.carried)
+			since := slices.DeleteFunc(slices.Clone(x.order), func(p *page) bool { return t.isBehind(p.epoch) })
+			x.below(since, t.forHistory)
+			x.below(slices.DeleteFunc(since, func(p *page) bool { return s.isForHistory(p.epoch) }), t.forAll)
 		})
 	}
 	return t
 }
 
-// counts reports whether someone who is let in now can get to a listing.
-func (t *stocktake) counts(l listing) bool { return t.carried[l.page] || !t.isBehind(l.page.epoch) }
-
-// isBehind reports whether an epoch is behind a horizon.
+// isBehind reports whether an epoch was made without knowledge of one of the horizons.
 func (t *stocktake) isBehind(id item.ID) bool {
 	behind, known := t.behind[id]
 	if !known {
 		it, err := t.item(item.Epoch, id)
-		_ = t.v.node.Graph(t.Space, func(g *authority.Graph) { behind = err != nil || g.Behind(t.ID, it.Heads) })
+		_ = t.v.node.Graph(t.Space, func(g *authority.Graph) {
+			behind = err != nil || slices.ContainsFunc(t.horizons, func(h *authority.Record) bool { return !g.Covers(it.Heads, h.ID()) })
+		})
 		t.behind[id] = behind
 	}
 	return behind
 }
 
-func (t *stocktake) listed(id item.ID, key seal.MessageKey) bool {
-	return slices.ContainsFunc(t.listingsOf(id), func(l listing) bool { return l.key == key && t.counts(l) })
+func (t *stocktake) listed(wanted seal.Listing, on map[*page]bool) bool {
+	return slices.ContainsFunc(t.listingsOf(wanted.Item), func(l listing) bool { return l.Listing == wanted && on[l.page] })
 }
 
 func (t *stocktake) hasKey(id item.ID) bool {
-	return slices.ContainsFunc(t.listingsOf(id), func(l listing) bool { return !l.withholds() && t.counts(l) })
+	return slices.ContainsFunc(t.listingsOf(id), func(l listing) bool { return l.opens() && t.forHistory[l.page] })
 }
 
-// unlisted reports whether a version is behind a horizon, and the inventory has no key for it.
-func (t *stocktake) unlisted(r replicate.Revision) bool {
-	if t.hasKey(r.ID) {
-		return false
-	}
-	it, err := t.anyItem(r.ID)
-	return err == nil && t.isBehind(it.Epoch)
-}
-
-// disclose adds the key of an item to a list, if it needs one, lacks it, and this device has it.
-func (t *stocktake) disclose(list *[]seal.Listing, id item.ID) {
+// itemBehind returns an item if it is behind a horizon, and can be read.
+func (t *stocktake) itemBehind(id item.ID) (*item.Item, bool) {
 	it, err := t.anyItem(id)
-	if err != nil || !t.isBehind(it.Epoch) {
-		return
-	}
-	for _, key := range t.keysTo(it, t.listingsOf) {
-		if !t.listed(id, key) {
-			*list = append(*list, seal.Listing{Item: id, Key: key})
-		}
-	}
+	return it, err == nil && t.isBehind(it.Epoch)
 }
 
-// document lists one document. One that was folded into another counts as that one's history.
-func (t *stocktake) document(doc replicate.Document) {
-	shown, err := t.show(doc)
-	if errors.Is(err, errMargin) {
-		t.margin(doc)
-		return
-	} else if shown.locked {
-		return // It is left to a reader who knows whether it is deleted.
-	}
-	current := &t.current
-	if err != nil || shown.ended() {
-		for _, head := range doc.Heads {
-			if !t.listed(head, seal.MessageKey{}) {
-				t.current = append(t.current, seal.Listing{Item: head})
+// disclose adds the key of an item to a list, if it needs one, some pages lack it, and this device has it.
+func (t *stocktake) disclose(list *[]seal.Listing, on map[*page]bool, id item.ID) {
+	if it, behind := t.itemBehind(id); behind {
+		for _, key := range t.keysTo(it, t.listingsOf) {
+			if l := (seal.Listing{Item: id, Key: key}); !t.listed(l, on) {
+				*list = append(*list, l)
 			}
 		}
-		if err != nil || !t.isFolded(shown) {
-			return
-		}
-		current = &t.history
 	}
-	for _, head := range doc.Heads {
-		t.disclose(current, head)
-	}
-	if doc.SetAside == 0 && !slices.ContainsFunc(t.v.node.Reader.History(t.Space, doc.Resource), t.unlisted) {
-		return
-	}
-	log, _ := t.v.Log(t.Scope, doc.Resource) // with none there is nothing more to list
-	for i, spell := range Spells(log) {
-		switch r := log[i]; {
-		case slices.Contains(doc.Heads, r.Version):
-		case r.SetAside:
-			t.disclose(current, r.Version)
-		case !r.Typed || spell == r.Version || len(log)-i <= maxListedSaves:
-			t.disclose(&t.history, r.Version)
+}
+
+// findAhead fills in ahead.
+func (t *stocktake) findAhead() {
+	var withheld []seal.Listing
+	t.withInventory(func(x *inventory) { withheld = slices.Collect(maps.Keys(x.withheld)) })
+	for _, l := range withheld {
+		if _, err := t.anyItem(l.Item); err != nil {
+			_, subject, _ := l.Withholds()
+			t.ahead[subject] = append(t.ahead[subject], l.Item)
 		}
 	}
 }
 
-// takeStock writes the pages that are due. The horizon is zero unless this device has just drawn it.
-func (s *scope) takeStock(ctx context.Context, horizon authority.RecordID) error {
-	s.stocktaking.Lock()
-	defer s.stocktaking.Unlock()
-	t, drawn := newStocktake(s), horizon != authority.RecordID{}
-	var inUse []*authority.Record
-	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) { inUse = g.HorizonsInUse(s.ID) })
-	if len(inUse) == 0 || slices.ContainsFunc(inUse, func(h *authority.Record) bool { return h.ID() != horizon && !s.hasWholeInventory(h) }) {
+// lags reports whether someone else knows of a version that may end a document, which is not here and was not erased.
+func (t *stocktake) lags(resource item.ResourceID) bool {
+	return slices.ContainsFunc(t.ahead[seal.SubjectOf(resource)], func(id item.ID) bool {
+		fate, _ := t.v.node.Eraser.Fate(t.Space, t.ID, resource, id)
+		return fate == replicate.Untouched
+	})
+}
+
+// document lists what is missing of a document's share.
+func (t *stocktake) document(doc replicate.Document, withHistory bool) {
+	if t.lags(doc.Resource) {
+		return
+	}
+	sh := t.shareOf(doc)
+	for _, l := range sh.withheld {
+		if _, behind := t.itemBehind(l.Item); behind && !t.listed(l, t.forAll) {
+			t.current = append(t.current, l)
+		}
+	}
+	for _, id := range sh.current {
+		t.disclose(&t.current, t.forAll, id)
+	}
+	if !withHistory || !sh.history {
+		return
+	}
+	history := t.v.node.Reader.History(t.Space, doc.Resource)
+	unlisted := func(id item.ID) bool {
+		if slices.Contains(sh.current, id) || t.hasKey(id) {
+			return false
+		}
+		_, behind := t.itemBehind(id)
+		return behind
+	}
+	if slices.ContainsFunc(history, func(r replicate.Revision) bool { return unlisted(r.ID) }) {
+		for _, id := range t.earlierVersions(doc.Resource, history) {
+			if !slices.Contains(sh.current, id) {
+				t.disclose(&t.history, t.forHistory, id)
+			}
+		}
+	}
+}
+
+// awaitsInventory reports whether someone else has let a person in, and may yet say what they deleted before.
+func (s *scope) awaitsInventory() bool {
+	latest := s.latestHorizons()
+	return slices.ContainsFunc(s.horizonsInUse(), func(h *authority.Record) bool {
+		return h.Signer() != s.v.me && s.v.level(s.Scope, h.Signer()) >= authority.Read && !s.hasWholeInventory(h) &&
+			(slices.Contains(latest, h) || !slices.ContainsFunc(latest, func(later *authority.Record) bool { return later.Signer() == s.v.me }))
+	})
+}
+
+// takeStock writes the pages that are due after some horizons. Unless drawn is zero, they are all of that horizon's inventory.
+func (s *scope) takeStock(ctx context.Context, horizons []*authority.Record, drawn authority.RecordID, history bool) error {
+	t, whole := newStocktake(s, horizons), drawn != authority.RecordID{}
+	if s.awaitsInventory() {
 		return ErrNewHorizon
 	}
+	history = history && s.hasHistory() // A key that this device made would let it open what others list under that.
+	if t.findAhead(); whole {
+		clear(t.forAll)
+	}
 	for _, doc := range s.v.node.Reader.Documents(s.Space, s.ID) {
-		if t.document(doc); ctx.Err() != nil {
+		if t.document(doc, history); ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
@@ -257,17 +306,17 @@ func (s *scope) takeStock(ctx context.Context, horizon authority.RecordID) error
 		}
 	})
 	for _, id := range notes {
-		t.disclose(&t.current, id)
+		t.disclose(&t.current, t.forAll, id)
 	}
 	if err := t.publishAll(t.paginate(t.history, t.current), true); err != nil {
 		return err
 	}
 	pages := t.paginate(t.current, nil)
-	if drawn && len(pages) == 0 {
+	if whole && len(pages) == 0 {
 		pages = append(pages, seal.Inventory{})
 	}
-	for i := 0; drawn && i < len(pages); i++ {
-		pages[i].Horizon, pages[i].Pages = horizon, uint32(len(pages))
+	for i := 0; whole && i < len(pages); i++ {
+		pages[i].Horizon, pages[i].Pages = drawn, uint32(len(pages))
 	}
 	return t.publishAll(pages, false)
 }

@@ -16,13 +16,11 @@ import (
 // letIn grants as the peer does, and reports whether that took a horizon.
 func (m *member) letIn(to *member, terms authority.Terms) (drawn bool) {
 	in := Scope{m.room.root.Space, terms.Scope}
+	var horizon authority.RecordID
 	if drawn = m.NeedsHorizon(in, !terms.NoHistory); drawn {
-		records := m.record(func(g *authority.Graph) ([]*authority.Record, error) {
-			horizon, err := g.Horizon(m.device, in.ID)
-			return []*authority.Record{horizon}, err
-		})
-		m.room.check(m.TakeInventory(m.room.t.Context(), in, records[0].ID()))
+		horizon = m.drawHorizon(in)
 	}
+	m.room.check(m.TakeInventory(m.room.t.Context(), in, horizon, !terms.NoHistory))
 	m.record(func(g *authority.Graph) ([]*authority.Record, error) {
 		_, all, err := g.GrantCard(m.device, to.device.Card(), terms)
 		return all, err
@@ -30,6 +28,13 @@ func (m *member) letIn(to *member, terms authority.Terms) (drawn bool) {
 	m.room.check(m.Supply(in.Space, []identity.DeviceID{to.me}))
 	to.join()
 	return drawn
+}
+
+func (m *member) drawHorizon(in Scope) authority.RecordID {
+	return m.record(func(g *authority.Graph) ([]*authority.Record, error) {
+		horizon, err := g.Horizon(m.device, in.ID)
+		return []*authority.Record{horizon}, err
+	})[0].ID()
 }
 
 func (r *newsroom) toWrite() authority.Terms {
@@ -57,7 +62,7 @@ func (m *member) cannotOpen(versions ...Entry) {
 	s.withInventory(func(x *inventory) {
 		for _, listings := range x.listings {
 			for _, l := range listings {
-				keys = append(keys, l.key)
+				keys = append(keys, l.Key)
 			}
 		}
 	})
@@ -273,7 +278,7 @@ func TestAWrongKeyInAnInventoryHidesNothing(t *testing.T) {
 		o.letIn(newcomer, r.toWrite())
 		r.settle()
 		lies := seal.Inventory{Listings: []seal.Listing{{Item: story.Version}, {Item: story.Version, Key: seal.MessageKey{1}}}}
-		ok(newStocktake(ok(vandal.scope(r.root))).publishPage(lies, false))
+		ok(newStocktake(ok(vandal.scope(r.root)), nil).publishPage(lies, false))
 		r.settle()
 		newcomer.restart()
 		newcomer.expect(r.root, "story", "one")

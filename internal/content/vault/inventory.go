@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"harborline/internal/content/seal"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // Someone who is let in after a horizon gets none of the epochs behind it. They read
@@ -26,8 +28,12 @@ type inventory struct {
 	pages    map[item.ID]*page
 	order    []*page
 	listings map[item.ID][]listing
-	// drawn has the pages that were made with each horizon.
-	drawn map[drawing][]*page
+	// withheld has the listings without a key.
+	withheld map[seal.Listing]bool
+	// drawn has the pages that were made with each horizon, by how many they say that they are. An attempt that was broken off leaves fewer.
+	drawn map[drawing]map[uint32][]*page
+	// unread is set if a note could not be read, so that the notes have to be gone through again.
+	unread bool
 }
 
 // page is an open page of an inventory.
@@ -40,13 +46,16 @@ type page struct {
 	announced bool
 }
 
-// listing is a key, or with a zero one the word that a version is withheld, and the page that has it.
+// listing is a key, or the word that a version is withheld, and the page that has it.
 type listing struct {
-	key  seal.MessageKey
+	seal.Listing
 	page *page
 }
 
-func (l listing) withholds() bool { return l.key == seal.MessageKey{} }
+func (l listing) opens() bool {
+	_, _, withholds := l.Withholds()
+	return !withholds
+}
 
 type drawing struct {
 	horizon authority.RecordID
@@ -72,8 +81,8 @@ func (s *scope) keysTo(it *item.Item, listings func(item.ID) []listing) (keys []
 		return keys
 	}
 	for _, l := range listings(it.ID) {
-		if !l.withholds() && !slices.Contains(keys, l.key) {
-			keys = append(keys, l.key)
+		if l.opens() && !slices.Contains(keys, l.Key) {
+			keys = append(keys, l.Key)
 		}
 	}
 	return keys
@@ -85,7 +94,11 @@ func (s *scope) withInventory(fn func(*inventory)) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.pages == nil {
-		x.pages, x.listings, x.drawn = map[item.ID]*page{}, map[item.ID][]listing{}, map[drawing][]*page{}
+		x.pages, x.listings, x.unread = map[item.ID]*page{}, map[item.ID][]listing{}, true
+		x.withheld, x.drawn = map[seal.Listing]bool{}, map[drawing]map[uint32][]*page{}
+	}
+	if x.unread {
+		x.unread = false
 		todo := s.v.node.Reader.Items(s.Space, s.ID, item.Note)
 		for i := 0; i < len(todo); i++ {
 			if x.pages[todo[i]] != nil {
@@ -93,6 +106,7 @@ func (s *scope) withInventory(fn func(*inventory)) {
 			}
 			it, err := s.item(item.Note, todo[i])
 			if err != nil {
+				x.unread = x.unread || isPassing(err)
 				continue
 			}
 			if p := s.openPage(it, func(id item.ID) []listing { return x.listings[id] }); p != nil {
@@ -121,10 +135,16 @@ func (x *inventory) add(p *page, author identity.DeviceID) {
 	}
 	x.pages[p.item], x.order = p, append(x.order, p)
 	if by := (drawing{p.Horizon, author}); p.Pages > 0 {
-		x.drawn[by] = append(x.drawn[by], p)
+		if x.drawn[by] == nil {
+			x.drawn[by] = map[uint32][]*page{}
+		}
+		x.drawn[by][p.Pages] = append(x.drawn[by][p.Pages], p)
 	}
 	for _, l := range p.Listings {
-		x.listings[l.Item] = append(x.listings[l.Item], listing{l.Key, p})
+		x.listings[l.Item] = append(x.listings[l.Item], listing{l, p})
+		if _, _, withholds := l.Withholds(); withholds {
+			x.withheld[l] = true
+		}
 	}
 }
 
@@ -158,7 +178,7 @@ func (x *inventory) childrenOf(p *page) (children []*page) {
 func (x *inventory) forget() {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.pages, x.order, x.listings, x.drawn = nil, nil, nil, nil
+	x.pages, x.order, x.listings, x.withheld, x.drawn = nil, nil, nil, nil, nil
 }
 
 func (s *scope) listingsOf(id item.ID) (listings []listing) {
@@ -166,35 +186,64 @@ func (s *scope) listingsOf(id item.ID) (listings []listing) {
 	return listings
 }
 
-// isWithheld reports whether an inventory says that a version is not for this device, and none gives its key.
-func (s *scope) isWithheld(id item.ID) bool {
-	listings := s.listingsOf(id)
-	return len(listings) > 0 && !slices.ContainsFunc(listings, func(l listing) bool { return !l.withholds() })
+// whyWithheld returns the reason that inventories give for withholding a version, if they do.
+func (s *scope) whyWithheld(id item.ID) (why seal.Reason, withheld bool) {
+	if !s.hasHorizon() {
+		return why, false
+	}
+	for _, l := range s.listingsOf(id) {
+		reason, _, withholds := l.Withholds()
+		if withholds {
+			why, withheld = max(why, reason), true
+		}
+	}
+	return why, withheld
 }
 
-// unseal calls open with what may open a version or a note, until it succeeds.
+func (s *scope) hasHorizon() bool { return len(s.latestHorizons()) > 0 }
+
+// needsInventory reports whether there is an epoch that this device lacks, and may never get.
+func (s *scope) needsInventory() bool { return s.lacksEpochs() && s.hasHorizon() }
+
+// isListed reports whether an inventory has a key for an item.
+func (s *scope) isListed(id item.ID) bool {
+	return s.hasHorizon() && slices.ContainsFunc(s.listingsOf(id), listing.opens)
+}
+
+// unseal calls open with what may open a version or a note, until it succeeds. A device uses
+// every key that it has, whether or not it would be given the epoch today.
 func (s *scope) unseal(it *item.Item, open func(seal.Opener) error) error {
 	secret, err := s.secret(it.Epoch)
 	if err == nil {
 		return open(secret)
-	} else if !s.isClosed(it.Epoch) {
-		return err
 	}
-	for _, l := range s.listingsOf(it.ID) {
-		if !l.withholds() && open(l.key) == nil { // Any reader may have listed a wrong key.
-			return nil
+	unread := false
+	if s.hasHorizon() {
+		var listings []listing
+		s.withInventory(func(x *inventory) { listings, unread = x.listings[it.ID], x.unread })
+		for _, l := range listings {
+			if l.opens() && open(l.Key) == nil { // Any reader may have listed a wrong key.
+				return nil
+			}
 		}
 	}
-	return ErrWithheld
+	if unread {
+		return errInventoryUnread
+	} else if s.isClosed(it.Epoch) {
+		return ErrWithheld
+	}
+	return err
 }
+
+var errInventoryUnread = errors.New("the list of keys could not be read from this device's store")
 
 // pageAdded takes in a page of an inventory, and announces what it has made readable.
 func (s *scope) pageAdded(p *page, author identity.DeviceID) {
 	s.inventory.mu.Lock()
 	s.inventory.add(p, author)
 	s.inventory.mu.Unlock()
-	s.resumeTopUp()
-	if !s.hasClosedEpochs() {
+	s.resume()
+	if !s.lacksEpochs() {
 		return
 	}
 	announced := false
@@ -207,7 +256,7 @@ func (s *scope) pageAdded(p *page, author identity.DeviceID) {
 	}
 	for _, l := range p.Listings {
 		listed, err := s.anyItem(l.Item)
-		if err != nil || !s.isClosed(listed.Epoch) {
+		if err != nil || s.hasSecret(listed.Epoch) {
 			continue
 		}
 		switch listed.Kind {
@@ -216,34 +265,27 @@ func (s *scope) pageAdded(p *page, author identity.DeviceID) {
 		case item.Version:
 			s.touch(listed.Resource)
 			if doc, _ := s.v.node.Latest.Document(s.Space, listed.Resource); slices.Contains(doc.Heads, listed.ID) {
-				s.announceClosed(listed)
+				s.announceListed(listed)
+				s.headListed(doc, listed.ID)
 			}
 		}
 	}
-	s.later(func(o *owed) { o.unlisted = true })
+	s.lookForGaps()
 }
 
-// announceClosed announces an item of a closed epoch, if an inventory has its key.
-func (s *scope) announceClosed(it *item.Item) {
-	if slices.ContainsFunc(s.listingsOf(it.ID), func(l listing) bool { return !l.withholds() }) {
+// headListed follows the word of an inventory on one head of a document, which may settle that another is current.
+func (s *scope) headListed(doc replicate.Document, head item.ID) {
+	if len(doc.Heads) > 1 || !s.isListed(head) {
+		s.v.config.Observe(Event{Kind: Changed, Scope: s.Scope, Resource: doc.Resource})
+	}
+	s.lookForGaps(doc.Resource)
+}
+
+// announceListed announces an item whose epoch this device lacks, if an inventory has its key.
+func (s *scope) announceListed(it *item.Item) {
+	if s.isListed(it.ID) {
 		s.announce(arrival{it.ID, it.Resource, it.Author}, it)
-	} else if it.Kind == item.Version {
-		s.later(func(o *owed) { o.unlisted = true })
+	} else if it.Kind == item.Version && s.hasHorizon() {
+		s.lookForGaps(it.Resource)
 	}
-}
-
-// askForListings asks for the closed epochs of the heads that no inventory mentions. The answer is one that does.
-func (s *scope) askForListings() {
-	var epochs []item.ID
-	for _, resource := range s.lockedDocuments() {
-		doc, _ := s.v.node.Latest.Document(s.Space, resource)
-		for _, head := range doc.Heads {
-			if it, err := s.item(item.Version, head); err == nil && s.isClosed(it.Epoch) && !slices.Contains(epochs, it.Epoch) {
-				epochs = append(epochs, it.Epoch)
-			}
-		}
-	}
-	s.withKeys(func(k *keyring) {
-		k.unlisted, k.lockedChanged = epochs, k.lockedChanged || len(epochs)+len(k.unlisted) > 0
-	})
 }

@@ -50,11 +50,15 @@ type keyring struct {
 	mu     sync.Mutex
 	epochs map[item.ID]*epoch
 	// tips is in order of opening. It is replaced, never modified.
-	tips   []*tip
-	locked []*epoch
+	tips []*tip
+	// locked are the epochs that are asked for, and closed those that this device is not to have.
+	locked, closed []*epoch
+	// bequests are all that have come, and unread the items of keys whose reading failed and is to be tried again.
+	bequests map[item.ID]*bequest
+	unread   map[item.ID]bool
 	// sealing has, for an epoch that has yet to come, the open ones that seal it.
 	sealing map[item.ID][]*epoch
-	// closedAt is when an epoch was last found to be closed, and unlisted are the closed ones that hold up a document.
+	// unlisted are the epochs of what the inventory lacks, and closedAt is when that or the closed ones last grew.
 	closedAt time.Time
 	unlisted []item.ID
 	// waiting counts the arrivals in all locked epochs.
@@ -80,6 +84,8 @@ func (s *scope) withKeys(fn func(*keyring)) {
 	first := k.epochs == nil
 	if first {
 		s.loadKeys()
+	} else if len(k.unread) > 0 {
+		s.rereadKeys()
 	}
 	fn(k)
 	if !k.opened && !k.lockedChanged {
@@ -102,11 +108,11 @@ func (s *scope) withKeys(fn func(*keyring)) {
 // loadKeys opens the newest epochs first, because each opens those before it.
 func (s *scope) loadKeys() {
 	k := &s.keys
-	k.epochs, k.sealing = map[item.ID]*epoch{}, map[item.ID][]*epoch{}
+	k.epochs, k.sealing, k.bequests = map[item.ID]*epoch{}, map[item.ID][]*epoch{}, map[item.ID]*bequest{}
 	var all []*epoch
 	for _, id := range s.v.node.Reader.Items(s.Space, s.ID, item.Epoch) {
-		if it, err := s.item(item.Epoch, id); err == nil {
-			if e := k.register(it); e != nil {
+		if it, err := s.keyItem(item.Epoch, id, id); err == nil {
+			if e := s.register(it); e != nil {
 				all = append(all, e)
 			}
 		}
@@ -114,6 +120,7 @@ func (s *scope) loadKeys() {
 	for _, e := range slices.Backward(all) {
 		s.tryAll(e, nil)
 	}
+	s.openBequests()
 	for _, e := range all {
 		if e.secret == nil {
 			e.forgotten = true
@@ -122,18 +129,78 @@ func (s *scope) loadKeys() {
 	}
 }
 
+// keyItem reads an epoch or an envelope for the locked keyring. If that fails for now, the epoch is tried again at the keyring's next use.
+func (s *scope) keyItem(kind item.Kind, id, epoch item.ID) (*item.Item, error) {
+	it, err := s.item(kind, id)
+	if k := &s.keys; isPassing(err) {
+		if k.unread == nil {
+			k.unread = map[item.ID]bool{}
+		}
+		k.unread[epoch] = true
+	}
+	return it, err
+}
+
+// rereadKeys takes up what failed reads have left undone.
+func (s *scope) rereadKeys() {
+	k := &s.keys
+	unread := k.unread
+	k.unread = nil
+	for id := range unread {
+		it, err := s.keyItem(item.Epoch, id, id)
+		if err != nil {
+			continue
+		}
+		if e := k.epochs[id]; e == nil {
+			s.admit(it)
+			if k.rescan == nil {
+				k.rescan = map[item.ID]bool{}
+			}
+			k.rescan[id] = true
+		} else if e.secret == nil {
+			e.tried = 0
+			s.tryAll(e, it)
+		} else {
+			s.followLinks(e, it)
+		}
+	}
+	s.later(func(o *owed) { o.announce = true })
+}
+
 // lock notes that an epoch's key must be asked for, unless the epoch is closed to this device.
 func (s *scope) lock(e *epoch) {
 	k := &s.keys
-	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
-		e.closed = g.DeviceLevel(s.v.me, s.ID) >= authority.Read && !g.MayOpen(s.v.me, s.ID, e.heads, e.history)
-	})
-	if e.closed {
-		e.forgotten, k.closedAt = true, s.v.config.Now()
-		s.later(func(o *owed) { o.unlisted = true })
-		return
+	if e.closed = s.mayNotOpen(e); e.closed {
+		e.forgotten, k.closed, k.closedAt = true, append(k.closed, e), s.v.config.Now()
+	} else {
+		e.lockedAt, k.locked, k.lockedChanged = s.v.config.Now(), append(k.locked, e), true
 	}
-	e.lockedAt, k.locked, k.lockedChanged = s.v.config.Now(), append(k.locked, e), true
+	s.later(func(o *owed) { o.unlisted = true })
+}
+
+func (s *scope) mayNotOpen(e *epoch) (closed bool) {
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
+		closed = g.DeviceLevel(s.v.me, s.ID) >= authority.Read && !g.MayOpen(s.v.me, s.ID, e.heads, e.history)
+	})
+	return closed
+}
+
+// accessChanged follows new records: it asks for the epochs that are no longer closed, and stops asking for those that now are.
+func (s *scope) accessChanged() {
+	changed := false
+	s.withKeys(func(k *keyring) {
+		for _, e := range slices.Concat(k.locked, k.closed) {
+			if s.mayNotOpen(e) != e.closed {
+				same := func(other *epoch) bool { return other == e }
+				k.locked, k.closed = slices.DeleteFunc(k.locked, same), slices.DeleteFunc(k.closed, same)
+				s.lock(e)
+				changed, k.lockedChanged = true, true
+			}
+		}
+	})
+	if changed {
+		s.gaps.forget()
+	}
 }
 
 // AwaitsKey reports whether something in a scope cannot be read for want of a key
@@ -160,15 +227,34 @@ func (s *scope) isClosed(id item.ID) (closed bool) {
 	return closed
 }
 
-func (s *scope) hasClosedEpochs() (some bool) {
-	s.withKeys(func(k *keyring) { some = !k.closedAt.IsZero() })
+// lacksEpochs reports whether there is an epoch that this device cannot open.
+func (s *scope) lacksEpochs() (some bool) {
+	s.withKeys(func(k *keyring) { some = len(k.locked)+len(k.closed)+len(k.unread) > 0 })
 	return some
 }
 
-// register returns nil for an epoch that is known already, or that nobody could open.
-func (k *keyring) register(it *item.Item) *epoch {
+func (s *scope) hasSecret(id item.ID) bool {
+	_, err := s.secret(id)
+	return err == nil
+}
+
+// isForHistory reports whether an epoch is one that only readers with history have.
+func (s *scope) isForHistory(id item.ID) (history bool) {
+	s.withKeys(func(*keyring) {
+		e := s.epoch(id)
+		history = e == nil || e.history
+	})
+	return history
+}
+
+// register returns nil for an epoch that is known already, for a bequest, and for one that nobody could open.
+func (s *scope) register(it *item.Item) *epoch {
+	k := &s.keys
 	sealed, err := seal.ParseEpoch(it.Sealed, len(it.Parents))
-	if err != nil || k.epochs[it.ID] != nil {
+	if err != nil {
+		s.registerBequest(it)
+		return nil
+	} else if k.epochs[it.ID] != nil {
 		return nil
 	}
 	e := &epoch{id: it.ID, maker: it.Author, commitment: sealed.Commitment, heads: it.Heads, history: sealed.History}
@@ -178,12 +264,13 @@ func (k *keyring) register(it *item.Item) *epoch {
 
 // admit adds an epoch to the locked keyring, and opens it if it can.
 func (s *scope) admit(it *item.Item) {
-	k := &s.keys
-	if e := k.register(it); e != nil {
+	e := s.register(it)
+	if e != nil {
 		s.openByLater(e, it)
-		if s.tryAll(e, it); e.secret == nil {
-			s.lock(e)
-		}
+		s.tryAll(e, it)
+	}
+	if s.openBequests(); e != nil && e.secret == nil {
+		s.lock(e)
 	}
 }
 
@@ -191,7 +278,7 @@ func (s *scope) admit(it *item.Item) {
 func (s *scope) openByLater(e *epoch, it *item.Item) {
 	k := &s.keys
 	for _, later := range k.sealing[e.id] {
-		laterItem, sealed, err := s.sealedEpoch(later.id, nil)
+		laterItem, sealed, err := s.keptEpoch(later.id, nil)
 		if err != nil || e.secret != nil {
 			continue
 		}
@@ -209,17 +296,26 @@ func (s *scope) openByLater(e *epoch, it *item.Item) {
 func (s *scope) epoch(id item.ID) *epoch {
 	if e := s.keys.epochs[id]; e != nil {
 		s.tryEnvelopes(e)
-	} else if it, err := s.item(item.Epoch, id); err == nil {
+	} else if it, err := s.keyItem(item.Epoch, id, id); err == nil {
 		s.admit(it)
 	}
 	return s.keys.epochs[id]
 }
 
-// sealedEpoch reads an epoch's item, unless it is given.
-func (s *scope) sealedEpoch(id item.ID, it *item.Item) (*item.Item, seal.Epoch, error) {
+// sealedEpoch reads an epoch's item.
+func (s *scope) sealedEpoch(id item.ID) (seal.Epoch, error) {
+	it, err := s.item(item.Epoch, id)
+	if err != nil {
+		return seal.Epoch{}, err
+	}
+	return seal.ParseEpoch(it.Sealed, len(it.Parents))
+}
+
+// keptEpoch reads an epoch's item for the locked keyring, unless it is given.
+func (s *scope) keptEpoch(id item.ID, it *item.Item) (*item.Item, seal.Epoch, error) {
 	if it == nil {
 		var err error
-		if it, err = s.item(item.Epoch, id); err != nil {
+		if it, err = s.keyItem(item.Epoch, id, id); err != nil {
 			return nil, seal.Epoch{}, err
 		}
 	}
@@ -240,7 +336,7 @@ func (s *scope) tryAll(e *epoch, it *item.Item) {
 	if e.secret != nil {
 		return
 	}
-	if it, sealed, err := s.sealedEpoch(e.id, it); err == nil {
+	if it, sealed, err := s.keptEpoch(e.id, it); err == nil {
 		if secret, err := s.v.openBundle(s.domain(seal.ForEpoch), sealed.Bundle); err == nil {
 			s.open(e, secret, it)
 		}
@@ -256,7 +352,7 @@ func (s *scope) tryEnvelopes(e *epoch) {
 	ids := s.v.node.Reader.Envelopes(s.Space, e.id, s.v.me)
 	for _, id := range ids[min(e.tried, len(ids)):] {
 		e.tried++
-		if envelope, err := s.item(item.Envelope, id); err == nil {
+		if envelope, err := s.keyItem(item.Envelope, id, e.id); err == nil {
 			s.tryEnvelope(e, envelope)
 		}
 	}
@@ -271,16 +367,22 @@ func (s *scope) tryEnvelope(e *epoch, envelope *item.Item) {
 	}
 }
 
-// open records an epoch's secret, and follows its links to the earlier ones. A
-// parent whose link is bad stays a tip, or stays locked and asked for.
-func (s *scope) open(first *epoch, secret *seal.Secret, it *item.Item) {
+// open records an epoch's secret, and those that it leads to.
+func (s *scope) open(e *epoch, secret *seal.Secret, it *item.Item) {
 	k := &s.keys
-	first.secret = secret
-	tips := append(slices.Clone(k.tips), first.tip())
+	e.secret = secret
+	k.tips = append(slices.Clone(k.tips), e.tip())
+	s.followLinks(e, it)
+}
+
+// followLinks opens the epochs before an open one. A parent whose link is bad stays a tip, or stays locked and asked for.
+func (s *scope) followLinks(first *epoch, it *item.Item) {
+	k := &s.keys
+	tips := slices.Clone(k.tips)
 	for queue := []*epoch{first}; len(queue) > 0; queue, it = queue[1:], nil {
 		e := queue[0]
 		k.release(e)
-		later, sealed, err := s.sealedEpoch(e.id, it)
+		later, sealed, err := s.keptEpoch(e.id, it)
 		if err != nil {
 			continue
 		}
@@ -301,7 +403,8 @@ func (s *scope) open(first *epoch, secret *seal.Secret, it *item.Item) {
 		}
 	}
 	before := len(k.locked)
-	k.locked = slices.DeleteFunc(k.locked, func(e *epoch) bool { return e.secret != nil })
+	isOpen := func(e *epoch) bool { return e.secret != nil }
+	k.locked, k.closed = slices.DeleteFunc(k.locked, isOpen), slices.DeleteFunc(k.closed, isOpen)
 	k.tips, k.clean, k.lockedChanged = tips, nil, k.lockedChanged || len(k.locked) != before
 }
 
@@ -321,6 +424,9 @@ func (s *scope) askForKeys() {
 	var others []item.ID
 	wanted := slices.Clone(s.keys.unlisted)
 	for _, e := range slices.Backward(s.keys.locked) {
+		if slices.Contains(s.keys.unlisted, e.id) {
+			continue
+		}
 		if len(e.waiting) > 0 {
 			wanted = append(wanted, e.id)
 		} else if len(others) < maxWantedEpochs {
@@ -377,9 +483,10 @@ func (v *Vault) Recover(recovery *identity.Recovery) {
 		scopes, _ := v.privateScopes(space)
 		for _, s := range scopes {
 			s.withKeys(func(k *keyring) {
-				for _, e := range slices.Backward(slices.Clone(k.locked)) {
+				for _, e := range slices.Backward(slices.Concat(k.locked, k.closed)) {
 					s.tryAll(e, nil)
 				}
+				s.openBequests()
 			})
 			s.announceUnlocked()
 			v.report("seal recovered keys", s.supply([]identity.DeviceID{v.me}))

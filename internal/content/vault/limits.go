@@ -18,8 +18,6 @@ const (
 	maxWaiting = 1024
 	// keyExpectedFor is how long a key that is missing is worth waiting for.
 	keyExpectedFor = 3 * time.Second
-	// orphanKeyExpectedFor is how long a missing key holds up answers once its maker no longer reads the scope.
-	orphanKeyExpectedFor = 10 * time.Minute
 )
 
 // spellPause is the longest pause within one spell of work.

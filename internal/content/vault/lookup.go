@@ -36,8 +36,11 @@ func (s *scope) lookup(name string) (view, error) {
 	}
 	for {
 		var found *slot
-		s.withPaths(func(x *pathIndex) { found = x.find(name) })
-		if found == nil {
+		var failure error
+		s.withPaths(func(x *pathIndex) { found, failure = x.find(name), x.failure() })
+		if failure != nil {
+			return view{}, failure
+		} else if found == nil {
 			return view{}, ErrNotFound
 		}
 		shown, err := s.view(found.resource)
@@ -135,18 +138,24 @@ func (v *Vault) listUnlisted(in Scope, wanted func(replicate.Document) bool) (en
 	}
 	names := map[item.ResourceID]string{}
 	s.withPaths(func(x *pathIndex) {
+		err = x.failure()
 		for resource, sl := range x.slots {
 			if !sl.live {
 				names[resource] = x.formerName(sl)
 			}
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
 	for resource, name := range names {
 		doc, ok := v.node.Latest.Document(in.Space, resource)
 		if !ok || !wanted(doc) {
 			continue
 		}
-		if shown, err := s.show(doc); err == nil && !shown.live() {
+		if shown, err := s.show(doc); isPassing(err) {
+			return nil, err
+		} else if err == nil && !shown.live() {
 			entries = append(entries, shown.entry())
 			entries[len(entries)-1].Path = name
 		}
@@ -169,7 +178,7 @@ func (v *Vault) List(in Scope) (Listing, error) {
 	if err != nil {
 		return Listing{}, err
 	}
-	return s.list(v.node.Latest.Documents(in.Space, in.ID), nil), nil
+	return s.list(v.node.Latest.Documents(in.Space, in.ID), nil)
 }
 
 // ListUnder is List for the paths that start with prefix. As a rule the path
@@ -184,7 +193,7 @@ func (v *Vault) ListUnder(in Scope, prefix string) (Listing, error) {
 	if !all {
 		s.withPaths(func(x *pathIndex) {
 			// The name that a clash gives a document depends on the others.
-			all = len(x.clashes) > 0
+			all = len(x.clashes)+len(x.unread) > 0
 			for resource, slot := range x.slots {
 				if slot.live && strings.HasPrefix(slot.path, prefix) {
 					found = append(found, resource)
@@ -207,9 +216,9 @@ func (v *Vault) ListUnder(in Scope, prefix string) (Listing, error) {
 			indexed[i] = x.slots[docs[i].Resource]
 		}
 	})
-	listing := s.list(docs, indexed)
+	listing, err := s.list(docs, indexed)
 	listing.Entries = slices.DeleteFunc(listing.Entries, func(e Entry) bool { return !strings.HasPrefix(e.Path, prefix) })
-	return listing, nil
+	return listing, err
 }
 
 // describes reports whether the slot is of the version that show would pick.
@@ -218,8 +227,8 @@ func (sl *slot) describes(doc *replicate.Document) bool {
 }
 
 // list describes documents. indexed, unless nil, has the slot of each or nil.
-func (s *scope) list(docs []replicate.Document, indexed []*slot) Listing {
-	entries, locked := make([]Entry, len(docs)), make([]bool, len(docs))
+func (s *scope) list(docs []replicate.Document, indexed []*slot) (Listing, error) {
+	entries, locked, failures := make([]Entry, len(docs)), make([]bool, len(docs)), make([]error, len(docs))
 	inParallel(len(docs), 64, func(i int) {
 		if doc := &docs[i]; indexed != nil && indexed[i].describes(doc) {
 			if sl := indexed[i]; sl.live {
@@ -232,18 +241,21 @@ func (s *scope) list(docs []replicate.Document, indexed []*slot) Listing {
 			return
 		}
 		shown, err := s.show(docs[i])
-		if locked[i] = shown.locked; err == nil && shown.live() {
+		if locked[i], failures[i] = shown.locked, err; err == nil && shown.live() {
 			entries[i] = shown.entry()
 		}
 	})
 	listing := Listing{Entries: slices.DeleteFunc(entries, func(e Entry) bool { return e.Path == "" })}
-	for _, waits := range locked {
-		if waits {
+	for i, err := range failures {
+		switch {
+		case isPassing(err):
+			return Listing{}, err
+		case locked[i]:
 			listing.Locked++
 		}
 	}
 	nameClashes(listing.Entries)
-	return listing
+	return listing, nil
 }
 
 // nameClashes sorts entries by path, and gives each the name that Lookup knows it by.

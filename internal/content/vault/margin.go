@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"harborline/internal/content/document"
@@ -51,6 +50,8 @@ type Remark struct {
 	Written time.Time
 	// Data means nothing here.
 	Data []byte
+	// Withheld is set if it is from before this device was let in. Only its ID is then known.
+	Withheld bool
 }
 
 // Remark adds to a document's margin. The data goes in the manifest, so even a device that keeps no blobs has it.
@@ -98,11 +99,11 @@ func (s *scope) openRemark(id item.ID) (Remark, error) {
 	if err != nil || marginNonce(subject) != it.Nonce {
 		return Remark{}, fmt.Errorf("%w: the remark is in another document's margin", document.ErrInvalid)
 	}
-	return Remark{id, subject, it.Author, manifest.Written, manifest.Edits}, nil
+	return Remark{ID: id, Subject: subject, Author: it.Author, Written: manifest.Written, Data: manifest.Edits}, nil
 }
 
 // Margin returns the remarks on a document, and counts those that wait for their key.
-// It leaves out those that are set aside, malformed, or from before this device was let in.
+// It leaves out those that are set aside or malformed.
 func (v *Vault) Margin(ctx context.Context, in Scope, subject item.ResourceID) (remarks []Remark, locked int, _ error) {
 	s, err := v.scope(in)
 	if err != nil {
@@ -116,9 +117,14 @@ func (v *Vault) Margin(ctx context.Context, in Scope, subject item.ResourceID) (
 		if r.SetAside {
 			continue
 		}
-		if remark, err := s.openRemark(r.ID); err == nil {
+		switch remark, err := s.openRemark(r.ID); {
+		case err == nil:
 			remarks = append(remarks, remark)
-		} else if errors.Is(err, ErrNoKey) {
+		case errors.Is(err, ErrWithheld):
+			remarks = append(remarks, Remark{ID: r.ID, Withheld: true})
+		case isPassing(err):
+			return nil, 0, err
+		case errors.Is(err, ErrNoKey) || isUnread(err):
 			locked++
 		}
 	}
@@ -155,21 +161,6 @@ func (v *Vault) EraseOrphanedMargin(ctx context.Context, in Scope, margin item.R
 		_, err = v.EraseDocument(ctx, in, margin)
 	}
 	return err
-}
-
-// margin lists remarks with the earlier versions, since they may speak of what was cut, and only while their document is there.
-func (t *stocktake) margin(doc replicate.Document) {
-	history := t.v.node.Reader.History(t.Space, doc.Resource)
-	if !slices.ContainsFunc(history, t.unlisted) {
-		return
-	}
-	subject, _ := t.subjectOf(doc.Resource) // the zero resource is not found
-	if shown, err := t.view(subject); err != nil || shown.locked || shown.ended() {
-		return
-	}
-	for _, r := range history {
-		t.disclose(&t.history, r.ID)
-	}
 }
 
 // announceRemark reports whether a version is a remark, and announces it if it opens.

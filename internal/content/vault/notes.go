@@ -41,6 +41,8 @@ type noteIndex struct {
 	topics   map[string]map[identity.DeviceID]heldNote
 	byAuthor map[identity.DeviceID]int
 	bytes    int64
+	// unread is why some notes are missing. The index is then built again at its next use.
+	unread error
 }
 
 type heldNote struct {
@@ -117,7 +119,7 @@ func (s *scope) forgetNotes() {
 	x := &s.notes
 	s.v.indexBytes.Add(-x.bytes)
 	x.active.Store(false)
-	x.topics, x.byAuthor, x.bytes = nil, nil, 0
+	x.topics, x.byAuthor, x.bytes, x.unread = nil, nil, 0, nil
 }
 
 // withNotes runs fn with the index built and locked.
@@ -129,10 +131,17 @@ func (s *scope) withNotes(fn func(*noteIndex)) {
 		x.active.Store(true)
 		x.topics, x.byAuthor = map[string]map[identity.DeviceID]heldNote{}, map[identity.DeviceID]int{}
 		for _, id := range s.v.node.Reader.Items(s.Space, s.ID, item.Note) {
-			if it, err := s.item(item.Note, id); err == nil {
-				if note, err := s.openNote(it); err == nil {
-					s.indexNote(it, note)
-				}
+			it, err := s.item(item.Note, id)
+			if isPassing(err) {
+				x.unread = err
+				x.outdated.Store(true)
+			} else if err != nil {
+				continue
+			} else if note, err := s.openNote(it); err == nil {
+				s.indexNote(it, note)
+			} else if errors.Is(err, errInventoryUnread) {
+				x.unread = err
+				x.outdated.Store(true)
 			}
 		}
 	}
@@ -152,10 +161,14 @@ func (v *Vault) Notes(in Scope, topic string) ([]Note, error) {
 	}
 	var notes []Note
 	s.withNotes(func(x *noteIndex) {
+		err = x.unread
 		for author, note := range x.topics[topic] {
 			notes = append(notes, Note{author, note.value, time.UnixMilli(note.time), note.heads})
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
 	slices.SortFunc(notes, func(a, b Note) int {
 		return cmp.Or(b.Time.Compare(a.Time), bytes.Compare(a.Author[:], b.Author[:]))
 	})

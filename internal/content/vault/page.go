@@ -95,14 +95,18 @@ func (v *Vault) ListPage(in Scope, p Page) (entries []Entry, _ error) {
 	}
 	for p.Limit > 0 {
 		var found []named
-		s.withPaths(func(x *pathIndex) { found = x.page(p) })
-		if len(found) == 0 {
+		s.withPaths(func(x *pathIndex) { found, err = x.page(p), x.failure() })
+		if err != nil {
+			return nil, err
+		} else if len(found) == 0 {
 			break
 		}
 		views, errs := make([]view, len(found)), make([]error, len(found))
 		inParallel(len(found), 64, func(i int) { views[i], errs[i] = s.view(found[i].slot.resource) })
 		for i, n := range found {
-			if errs[i] == nil && s.overtaken(n.slot, views[i]) {
+			if isPassing(errs[i]) {
+				return nil, errs[i]
+			} else if errs[i] == nil && s.overtaken(n.slot, views[i]) {
 				break
 			}
 			if p.After = n.name; errs[i] == nil && p.wants(&views[i]) {

@@ -40,6 +40,8 @@ type pathIndex struct {
 	order   *ordering
 	// locked are the documents whose latest version waits for its key.
 	locked map[item.ResourceID]struct{}
+	// unread are those whose reading failed, and why. Each use of the index tries them again.
+	unread map[item.ResourceID]error
 	// contested are documents of this device that have met a clash, and have yet to be announced.
 	contested []item.ResourceID
 	bytes     int64
@@ -133,8 +135,15 @@ func (s *scope) updatePaths() {
 	if x.slots == nil {
 		docs = s.v.node.Latest.Documents(s.Space, s.ID)
 		x.slots, x.byPath, x.clashes = make(map[item.ResourceID]*slot, len(docs)), make(map[string][]*slot, len(docs)), map[string]struct{}{}
-		x.locked = map[item.ResourceID]struct{}{}
+		x.locked, x.unread = map[item.ResourceID]struct{}{}, map[item.ResourceID]error{}
 	}
+	for resource := range x.unread {
+		doc, _ := s.v.node.Latest.Document(s.Space, resource)
+		doc.Resource = resource
+		docs = append(docs, doc)
+		delete(stale, resource)
+	}
+	clear(x.unread)
 	for resource, c := range stale {
 		if old := x.slots[resource]; old == nil && c.created != nil {
 			s.setSlot(resource, c.created)
@@ -145,19 +154,34 @@ func (s *scope) updatePaths() {
 			}
 		}
 	}
-	found, locked := make([]*slot, len(docs)), make([]bool, len(docs))
+	found, locked, failures := make([]*slot, len(docs)), make([]bool, len(docs)), make([]error, len(docs))
 	inParallel(len(docs), 64, func(i int) {
 		shown, err := s.show(docs[i])
-		if locked[i] = shown.locked; err == nil {
+		if locked[i], failures[i] = shown.locked, shown.unread; err == nil {
 			found[i] = newSlot(shown.version, shown.live())
 		}
 	})
 	for i, doc := range docs {
-		s.setSlot(doc.Resource, found[i])
+		if failures[i] != nil {
+			x.unread[doc.Resource] = failures[i]
+		}
+		if found[i] != nil || failures[i] == nil {
+			s.setSlot(doc.Resource, found[i])
+		}
 		if delete(x.locked, doc.Resource); locked[i] {
 			x.locked[doc.Resource] = struct{}{}
 		}
 	}
+}
+
+// failure returns why the index may be wrong about any path, if it may. Damage does not count, since it may never be repaired.
+func (x *pathIndex) failure() error {
+	for _, err := range x.unread {
+		if isPassing(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // wrote tells the index of this device's own write. A new document then costs no read.

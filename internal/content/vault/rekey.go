@@ -52,7 +52,7 @@ func (s *scope) cleanKey(heads []authority.RecordID, history bool) (*tip, error)
 	return s.makeEpoch(history)
 }
 
-// cleanTip returns an epoch whose maker is live, and that knew of every horizon
+// cleanTip returns an epoch whose maker may still have it, and that knew of every horizon
 // and of every cut that cost the scope a reader; or nil.
 func (s *scope) cleanTip(heads []authority.RecordID, history bool) (clean *tip) {
 	s.withKeys(func(k *keyring) {
@@ -60,7 +60,7 @@ func (s *scope) cleanTip(heads []authority.RecordID, history bool) (clean *tip) 
 			k.clean, k.cleanAt = nil, heads
 			_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
 				if i := slices.IndexFunc(k.tips, func(t *tip) bool {
-					return t.history == history && g.DeviceLevel(t.maker, s.ID) >= authority.Read && g.Clean(s.ID, t.heads) && !g.Behind(s.ID, t.heads)
+					return t.history == history && g.Clean(s.ID, t.heads) && !g.Behind(s.ID, t.heads) && g.MayOpen(t.maker, s.ID, t.heads, history)
 				}); i >= 0 {
 					k.clean = k.tips[i]
 				}
@@ -114,8 +114,8 @@ func (s *scope) makeEpoch(history bool) (*tip, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.withKeys(func(k *keyring) {
-		if e := k.register(it); e != nil {
+	s.withKeys(func(*keyring) {
+		if e := s.register(it); e != nil {
 			s.open(e, secret, it)
 		}
 	})

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -37,7 +38,7 @@ func (v *Vault) Supply(space authority.SpaceID, devices []identity.DeviceID) err
 }
 
 func (s *scope) supply(devices []identity.DeviceID) error {
-	if err := s.cover(devices, false); err != nil {
+	if err := cmp.Or(s.cover(devices, false), s.bequeathToOwners()); err != nil {
 		return err
 	}
 	if s.isRoot() && slices.ContainsFunc(devices, s.isAdmin) {
@@ -65,7 +66,7 @@ func (s *scope) readers() (devices []identity.DeviceID) {
 // the devices that this one admitted, and itself if it used the recovery key.
 func (s *scope) keysOpened(toEveryone bool) {
 	s.later(func(o *owed) {
-		o.everyone = o.everyone || toEveryone
+		o.everyone, o.bequeath = o.everyone || toEveryone, true
 		if len(o.devices) < envelopeRun {
 			o.devices = append(o.devices, o.newcomers...)
 		}
@@ -116,6 +117,9 @@ func (s *scope) admitted(records []*authority.Record) {
 			}
 		}
 	})
+	if slices.ContainsFunc(records, func(r *authority.Record) bool { return r.Kind() == authority.KindSuccession }) {
+		s.later(func(o *owed) { o.bequeath = true })
+	}
 	if everyone || share || len(devices) > 0 {
 		s.later(func(o *owed) {
 			o.everyone, o.share, o.devices = o.everyone || everyone, o.share || share, append(o.devices, devices...)
@@ -140,7 +144,7 @@ func (s *scope) cover(devices []identity.DeviceID, bulk bool) error {
 		inUse = sync.OnceValue(s.epochsInUse)
 	}
 	for _, t := range s.tips() {
-		_, sealed, err := s.sealedEpoch(t.id, nil)
+		sealed, err := s.sealedEpoch(t.id)
 		if err != nil {
 			return err
 		}
@@ -175,7 +179,7 @@ func (s *scope) answer(r request) error {
 			}
 		}
 	})
-	if len(s.latestHorizons()) > 0 { // It may want versions under epochs that it is not to have.
+	if s.hasHorizon() { // It may want versions under epochs that it is not to have.
 		s.later(func(o *owed) { o.topUp = true })
 	}
 	for _, group := range [][]*tip{tips, others} {

@@ -104,16 +104,23 @@ type scope struct {
 
 	keys keyring
 	// making is held while an epoch is made, so that writers share one.
-	making    sync.Mutex
-	owed      owed
-	paths     pathIndex
-	notes     noteIndex
-	inventory inventory
+	making sync.Mutex
+	// bequeathing is held while a bequest is made.
+	bequeathing sync.Mutex
+	owed        owed
+	paths       pathIndex
+	notes       noteIndex
+	inventory   inventory
 	// stocktaking is held while pages of the inventory are written.
+	// It guards stockedAt, the horizons for which this device last listed everything before a grant.
 	stocktaking sync.Mutex
+	stockedAt   []*authority.Record
+	// gaps is what this device has yet to find in the inventory.
+	gaps gaps
 	// owesTopUp is set while this device has reason to add to the inventory, and may not yet.
-	owesTopUp  atomic.Bool
-	publishing publishing
+	// So is owesBequest, while it has reason to look at what the owners' recovery keys open.
+	owesTopUp, owesBequest atomic.Bool
+	publishing             publishing
 	// untrimmed are the documents of which a host has salvaged blobs.
 	untrimmed sync.Map
 	lastUse   atomic.Int64

@@ -108,7 +108,14 @@ type view struct {
 	locked bool
 	// edited are the heads that are not deletions.
 	edited []item.ID
+	// withheld are the heads that are not for this device.
+	withheld []item.ID
+	// unread is why a version that might be the one to show could not be read from the store.
+	unread error
 }
+
+// certain reports whether no key and no repair that is yet to come could change what is shown.
+func (w *view) certain() bool { return !w.locked && w.unread == nil }
 
 func (ver *version) movedAway() bool { return ver.Action == document.MovedAway }
 
@@ -129,22 +136,26 @@ func (s *scope) prefers(ver, to *version) bool {
 //  4. the latest version that opens, so that a bad one hides nothing.
 func (s *scope) show(doc replicate.Document) (view, error) {
 	shown := view{doc: doc, setAside: len(doc.Heads) == 0}
-	failure, withheld := ErrNotFound, false
+	failure := ErrNotFound
+	var hidden withheldHeads
 	try := func(id item.ID) *version {
 		ver, err := s.version(doc.Resource, id)
-		if errors.Is(err, ErrWithheld) {
-			if slices.Contains(doc.Heads, id) { // It waits for an inventory, unless one says that it is not for this device.
-				withheld = withheld || s.isWithheld(id)
-				shown.locked, failure = shown.locked || !s.isWithheld(id), ErrNoKey
+		switch isHead := slices.Contains(doc.Heads, id); {
+		case err == nil:
+			return ver
+		case errors.Is(err, ErrWithheld) && !isHead:
+		case errors.Is(err, ErrWithheld) || errors.Is(err, ErrNoKey):
+			if why, withheld := s.whyWithheld(id); withheld && isHead {
+				hidden.add(id, why, len(shown.edited) > 0)
+			} else { // It waits for its epoch, or for an inventory.
+				shown.locked, failure = shown.locked || !shown.setAside && s.awaitsKeyOf(id), ErrNoKey
 			}
-			return nil
-		} else if err != nil {
-			shown.locked = shown.locked || errors.Is(err, ErrNoKey) && !shown.setAside && s.awaitsKeyOf(id)
-			shown.doc.Damaged = shown.doc.Damaged || !errors.Is(err, ErrNoKey)
-			failure = err
-			return nil
+		default:
+			if shown.doc.Damaged, failure = true, err; isUnread(err) && !isPassing(shown.unread) {
+				shown.unread = err
+			}
 		}
-		return ver
+		return nil
 	}
 	for _, head := range doc.Heads[:min(len(doc.Heads), maxVersionsTried)] {
 		ver := try(head)
@@ -161,10 +172,10 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 		}
 	}
 	switch {
-	case withheld && !shown.locked:
-		return view{doc: doc}, ErrWithheld
-	case withheld:
-		return view{doc: doc, locked: true}, ErrNoKey
+	case isPassing(shown.unread):
+		return view{doc: doc, unread: shown.unread}, shown.unread
+	case len(hidden.heads) > 0:
+		return s.showBeside(shown, hidden)
 	case shown.version != nil:
 		return shown, nil
 	case doc.Previewed: // What is here of its history is older than what is on its way.
@@ -175,7 +186,9 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 	}
 	history := slices.DeleteFunc(s.v.node.Reader.History(s.Space, doc.Resource), func(r replicate.Revision) bool { return r.SetAside && !shown.setAside })
 	for _, r := range slices.Backward(history[max(0, len(history)-maxVersionsTried):]) {
-		if shown.version = try(r.ID); shown.version != nil {
+		if shown.version = try(r.ID); isPassing(shown.unread) {
+			return view{doc: doc, unread: shown.unread}, shown.unread
+		} else if shown.version != nil {
 			return shown, nil
 		}
 	}
@@ -196,6 +209,9 @@ func (w *view) live() bool { return !w.Deleted && !w.setAside }
 func (w *view) entry() Entry {
 	e := w.version.entry()
 	e.Heads, e.SetAside, e.Damaged, e.Locked = w.doc.Heads, w.doc.SetAside, w.doc.Damaged, w.locked
+	if len(w.withheld) > 0 {
+		e.Heads = slices.DeleteFunc(slices.Clone(e.Heads), func(head item.ID) bool { return slices.Contains(w.withheld, head) })
+	}
 	e.Partial, e.Pinned, e.Previewed = w.doc.Partial, w.doc.Pinned, w.doc.Previewed
 	if w.movedAway() && !w.setAside {
 		e.Heads, e.LeftBehind = []item.ID{e.Version}, w.edited

@@ -76,6 +76,7 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 //  4. the sender knows of no records that it lacks, unless this is a live write passing through;
 //  5. the receiver is a confirmed host with no key, or the sender holds a lease.
 //
+// An envelope goes only to hosts and to its addressee, while a live grant opens keys that old.
 // Of all content, a relay gets only versions and their parts.
 // Records and heads need live membership. A former member gets only the cut
 // that removed it and that cut's past, and answers to what it hands over.
@@ -240,10 +241,17 @@ func (v View) item(to identity.DeviceID, it *item.Item, live bool) Verdict {
 	if v.Graph == nil || v.Graph.Space() != it.Space || !v.holdsAll(it.Heads) { // Rule 2.
 		return Drop
 	}
-	if it.Kind == item.Envelope && it.To != to && !IsHost(v.Graph, to) {
+	if it.Kind == item.Envelope && (it.To != to && !IsHost(v.Graph, to) || it.To == to && !delivers(v.Graph, it)) {
 		return Drop
 	}
 	return v.Foresee(to, it.Scope, it.Kind, live)
+}
+
+// delivers reports whether an envelope may reach its addressee. One that was made before a
+// horizon does not outlast the grants from before it, unless the person's own device made it.
+func delivers(g *authority.Graph, envelope *item.Item) bool {
+	return !g.Behind(envelope.Scope, envelope.Heads) || g.SamePerson(envelope.Author, envelope.To) ||
+		g.MayOpen(envelope.To, envelope.Scope, envelope.Heads, false)
 }
 
 func (v View) shelf(to identity.DeviceID, s protocol.Set) Verdict {

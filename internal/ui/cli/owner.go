@@ -209,6 +209,12 @@ func describeOwnerChange(say func(string, ...any), change client.OwnerChange) {
 	if len(change.Stranded) > 0 {
 		say("Nobody else has the keys of these, so they will stay locked: %s", people(change.Names, change.Stranded))
 	}
+	if len(change.StrandedPast) > 0 {
+		say("In these, nobody else has the keys of what was deleted or kept back before they came, so that is lost unless the leaving owner makes this change: %s", people(change.Names, change.StrandedPast))
+	}
+	if change.StrandedUnseen {
+		say("Nobody else has all the keys of a group that you are not shown, so some or all of it will stay locked.")
+	}
 	if len(change.Unknown) > 0 {
 		say("Not among your contacts, so check who this is: %s", namesAndKeys(change.Names, change.Unknown))
 	}

@@ -13,7 +13,8 @@ import { count, explain, list, personName, place } from './words.js';
  * @typedef {{people: string[], need: number}} Quorum
  * @typedef {{space: string, owners: string[], trustees?: Quorum, for_source?: boolean, standby?: string, contested?: boolean, names: Record<string, string>}} Ownership
  * @typedef {Ownership & {
- *   name?: string, removed?: string[], stranded?: string[], unknown?: string[], awaits?: Quorum[], text?: string, shares?: {person: string, text: string}[],
+ *   name?: string, removed?: string[], stranded?: string[], stranded_past?: string[], stranded_unseen?: boolean,
+ *   unknown?: string[], awaits?: Quorum[], text?: string, shares?: {person: string, text: string}[],
  *   record?: string, ended?: unknown[], confirmation?: import('./confirmation.js').Confirmation,
  * }} Change
  */
@@ -91,6 +92,8 @@ const summary = (change) => [
   h('p', 'The owners of ', named(change.name || `a space that you are not in (${change.space.slice(0, 8)})`), change.record ? ' are now ' : ' will be ', people(change, owners(change)), '.'),
   change.removed && banner('warn', [people(change, change.removed), ` ${change.record ? 'lost' : 'will lose'} all access. Those whom they let in keep theirs.`]),
   change.stranded && banner('warn', ['Nobody else has the keys of these, so they stay locked: ', named(list(change.stranded.map(place)))]),
+  change.stranded_past && banner('warn', ['In these, nobody else has the keys of what was deleted or kept back before they came, so that is lost unless the leaving owner makes this change: ', named(list(change.stranded_past.map(place)))]),
+  change.stranded_unseen && banner('warn', 'Nobody else has all the keys of a group that you are not shown, so some or all of it stays locked.'),
   change.ended?.length ? h('p', `${count(change.ended.length, 'grant ends', 'grants end')} with it. Check “Who can see this” afterwards.`) : null,
   !change.record && change.unknown && banner('warn', ['Not among your contacts, so check who this is: ', people(change, change.unknown)]),
   (change.trustees || !change.for_source) && whoDecides(change),

@@ -1,0 +1,73 @@
+package owners
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"harborline/internal/app/describe"
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// An owner who is out can give no key. So a leaving owner's device hands all its keys over as soon as the change
+// has every approval, and before it takes effect. A proposal says what is lost if that device takes no part.
+
+// leaves reports whether a change removes this device's person from the owners.
+func (s *Service) leaves(g *authority.Graph, p proposal) bool {
+	return g.IsOwner(s.Device.ID()) && !slices.Contains(p.record.Owners(), s.Device.Person())
+}
+
+// handOver does that, if this device's person leaves. Unless offline is set, it waits until the keys are saved.
+func (s *Service) handOver(ctx context.Context, p proposal, offline bool, timeout time.Duration) error {
+	space, leaves, hosted := p.record.Space(), false, false
+	_ = s.Node.Graph(space, func(g *authority.Graph) { leaves, hosted = s.leaves(g, p), len(g.Hosts()) > 0 })
+	if !leaves {
+		return nil
+	}
+	bequests, err := s.Vault.Bequeath(space, p.record.Owners())
+	bounded, cancel := s.Life.Bound(ctx, cmp.Or(timeout, schema.DefaultTimeout))
+	defer cancel()
+	wanted := replicate.Saved
+	if offline && hosted {
+		wanted = replicate.Local
+	}
+	for i := 0; err == nil && i < len(bequests); i++ {
+		_, err = s.Node.Writes.Await(bounded, space, bequests[i], wanted)
+	}
+	if err != nil {
+		return schema.Errorf(schema.CodeUnavailable, "nothing was changed: your keys have to reach your successor first, and are not saved yet: %s", describe.Error(err).Message).
+			WithHint("try again when `harborline status` shows the space in sync; in a space without hosts, your successor has to be online")
+	}
+	return nil
+}
+
+// describeLosses fills in what nobody could open once some owners are out.
+func (s *Service) describeLosses(g *authority.Graph, p proposal, removed []identity.PersonID, out *schema.OwnerChange) {
+	space, view := g.Space(), s.Catalog.ViewOf(g)
+	handsOver := s.leaves(g, p) && (p.record.Signer() == s.Device.ID() || !slices.ContainsFunc(g.Charters(), func(c authority.Charter) bool {
+		return c.Deciders().Lacks(append(without(p.approvers(), s.Device.Person()), s.Device.Person())) > 0
+	}))
+	for _, scope := range g.Scopes() {
+		if scope == space.Public() || g.LeftoverGroup(scope) {
+			continue
+		}
+		staying := slices.DeleteFunc(slices.Clone(g.Readers(scope)), func(reader identity.Chain) bool { return slices.Contains(removed, reader.Person()) })
+		opensAll := func(reader identity.Chain) bool {
+			return handsOver && slices.Contains(p.record.Owners(), reader.Person()) ||
+				g.MayOpen(reader.Device(), scope, []authority.RecordID{authority.RecordID(space)}, false)
+		}
+		switch {
+		case slices.ContainsFunc(staying, opensAll):
+		case view.Closed(scope):
+			out.StrandedUnseen = true
+		case len(staying) == 0:
+			out.Stranded = append(out.Stranded, scope.String())
+		default:
+			out.StrandedPast = append(out.StrandedPast, scope.String())
+		}
+	}
+}

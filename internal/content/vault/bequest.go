@@ -1,0 +1,166 @@
+package vault
+
+import (
+	"errors"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/content/seal"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+// An epoch is sealed to the recovery keys of those who own the space when it is made, and a horizon keeps
+// later epochs from leading to it. So someone who becomes an owner later is given it by a bequest.
+
+// bequest is one that has come. The keyring's lock guards it.
+type bequest struct {
+	seal.Bequest
+	// byOwner is set if its author owned the space, and so is believed about whom it is for.
+	byOwner bool
+	author  identity.DeviceID
+	// secret is nil unless this device can open it.
+	secret *seal.Secret
+}
+
+func (s *scope) registerBequest(it *item.Item) {
+	sealed, err := seal.ParseBequest(it.Sealed)
+	if err != nil || s.keys.bequests[it.ID] != nil {
+		return
+	}
+	b := &bequest{Bequest: sealed, author: it.Author}
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) { b.byOwner = g.OwnerAt(it.Author, it.Heads) })
+	s.keys.bequests[it.ID] = b
+}
+
+// openBequests opens the epochs that bequests have for this device, or for the recovery key in use.
+func (s *scope) openBequests() {
+	k, domain := &s.keys, s.domain(seal.ForEpoch)
+	for _, b := range k.bequests {
+		for i, id := range b.Epochs {
+			e := k.epochs[id]
+			if e == nil || e.secret != nil {
+				continue
+			}
+			if b.secret == nil {
+				if b.secret, _ = s.v.openBundle(domain, b.Bundle); b.secret == nil {
+					break
+				}
+			}
+			if secret, err := domain.OpenLink(e.commitment, b.Links[i], b.secret); err == nil {
+				s.open(e, secret, nil)
+			}
+		}
+	}
+}
+
+// bequeathToOwners makes sure, on an owner's device, that each owner's recovery key opens all that the device can.
+func (s *scope) bequeathToOwners() error {
+	var owners []identity.PersonID
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
+		if g.IsOwner(s.v.me) {
+			owners = slices.Clone(g.Owners())
+		}
+	})
+	return s.bequeath(owners)
+}
+
+// bequeathWhenCurrent waits until all of the scope is here, since a key that has yet to come may lead to the others.
+func (s *scope) bequeathWhenCurrent() error {
+	if s.owesBequest.Store(true); !s.v.node.Freshness(s.Space, s.ID).State.Current() {
+		return nil
+	}
+	s.owesBequest.Store(false)
+	err := s.bequeathToOwners()
+	if err != nil {
+		s.owesBequest.Store(true)
+	}
+	return err
+}
+
+// bequeath gives this device's keys to the devices and recovery keys of some people who read the scope,
+// unless their recovery keys open them already.
+func (s *scope) bequeath(heirs []identity.PersonID) error {
+	if len(heirs) == 0 {
+		return nil
+	}
+	s.bequeathing.Lock()
+	defer s.bequeathing.Unlock()
+	due, err := s.tipsLacking(s.readersAmong(heirs))
+	if err != nil {
+		return err
+	}
+	for tips := range slices.Chunk(due, item.MaxLinks) {
+		it, err := s.publish(item.Epoch, nil, false, func(body *item.Body) error {
+			var to keySet
+			for _, chain := range s.readersAmong(heirs) {
+				to.addBoth(chain)
+			}
+			var epochs []item.ID
+			var secrets []*seal.Secret
+			for _, t := range tips {
+				epochs, secrets = append(epochs, t.id), append(secrets, t.secret)
+			}
+			body.Sealed = s.domain(seal.ForEpoch).NewSecret().Bequest(epochs, secrets, to.keys)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		s.withKeys(func(*keyring) { s.registerBequest(it) })
+	}
+	return nil
+}
+
+func (s *scope) readersAmong(people []identity.PersonID) (readers []identity.Chain) {
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
+		for _, person := range people {
+			if g.Level(person, s.ID) >= authority.Read {
+				readers = append(readers, g.Devices(person)...)
+			}
+		}
+	})
+	return readers
+}
+
+// tipsLacking returns the tips that are not sealed to the recovery key of each of some devices.
+func (s *scope) tipsLacking(heirs []identity.Chain) (due []*tip, _ error) {
+	for _, t := range s.tips() {
+		sealed, err := s.sealedEpoch(t.id)
+		if err != nil {
+			return nil, err
+		}
+		served := sealed.Addresses()
+		s.withKeys(func(k *keyring) {
+			for _, b := range k.bequests {
+				if b.byOwner && slices.Contains(b.Epochs, t.id) {
+					served = append(served, b.Addresses()...)
+				}
+			}
+		})
+		if slices.ContainsFunc(heirs, func(heir identity.Chain) bool { return !slices.Contains(served, seal.AddressOf(heir.RecoveryKey())) }) {
+			due = append(due, t)
+		}
+	}
+	return due, nil
+}
+
+// Bequeath gives all this device's keys to the people who are about to own a space in its person's place, in those
+// scopes that they read already. It returns the bequests that must be saved before it loses access: those of scopes with a horizon.
+func (v *Vault) Bequeath(space authority.SpaceID, heirs []identity.PersonID) (bequests []item.ID, _ error) {
+	scopes, err := v.privateScopes(space)
+	for _, s := range scopes {
+		err = errors.Join(err, s.bequeath(heirs))
+		if !s.hasHorizon() {
+			continue
+		}
+		s.withKeys(func(k *keyring) {
+			for id, b := range k.bequests {
+				if b.author == v.me {
+					bequests = append(bequests, id)
+				}
+			}
+		})
+	}
+	return bequests, err
+}

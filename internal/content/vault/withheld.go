@@ -1,0 +1,51 @@
+package vault
+
+import (
+	"slices"
+
+	"harborline/internal/content/seal"
+	"harborline/internal/sync/item"
+)
+
+// withheldHeads are the heads of one document that do not open, and that an inventory withholds.
+type withheldHeads struct {
+	heads []item.ID
+	// departed is set if one moved the document away, and unexplained if one may have.
+	departed, unexplained bool
+	// leads is set if one is an edit that lost to a version which is no longer ahead of it.
+	leads bool
+}
+
+func (h *withheldHeads) add(head item.ID, why seal.Reason, afterAnEdit bool) {
+	h.heads = append(h.heads, head)
+	switch why {
+	case seal.Unexplained:
+		h.unexplained = true
+	case seal.Outranked:
+		h.leads = h.leads || !afterAnEdit
+	case seal.Deletion:
+	default:
+		h.departed = true
+	}
+}
+
+// showBeside finishes show for a document with such heads. It shows what a reader with every key would,
+// or nothing if that is withheld. Where it cannot tell, the document waits for another listing.
+func (s *scope) showBeside(shown view, hidden withheldHeads) (view, error) {
+	unmentioned := func(head item.ID) bool {
+		_, withheld := s.whyWithheld(head)
+		return !withheld
+	}
+	switch moved := shown.version != nil && shown.movedAway(); {
+	case hidden.departed:
+		return view{doc: shown.doc}, ErrWithheld
+	case !moved && (hidden.leads || hidden.unexplained && slices.ContainsFunc(shown.edited, unmentioned)) || shown.locked && len(shown.edited) == 0:
+		return view{doc: shown.doc, locked: true}, ErrNoKey
+	case shown.version == nil && shown.unread != nil:
+		return shown, shown.unread
+	case shown.version == nil || hidden.unexplained:
+		return view{doc: shown.doc}, ErrWithheld
+	}
+	shown.withheld = hidden.heads
+	return shown, nil
+}
