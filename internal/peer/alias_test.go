@@ -96,8 +96,8 @@ func TestASourcesSpaceKeepsOffANewsroomsOwnPeer(t *testing.T) {
 	own := hosts[0]
 	sam := testnet.Device(t, "sam", own)
 	must(own.SetSettings(t.Context(), client.Settings{Policy: client.Policy{Restricted: true, HostFor: []string{sam.Self.Card}}}))(t)
-	invited := must(sam.InviteSource(t.Context(), client.SourceRequest{Name: "tips"}))(t)
-	if keys := hostKeys(t, sam, "tips"); len(keys) != 2 || slices.Contains(keys, own.Self.Device) || invited.SharedHosts {
+	must(sam.InviteSource(t.Context(), client.SourceRequest{Name: "tips"}))(t)
+	if keys := hostKeys(t, sam, "tips"); len(keys) != 2 || slices.Contains(keys, own.Self.Device) {
 		t.Errorf("the hosts are %v", keys)
 	}
 	newSpace(t, sam, "paper", hosts...)

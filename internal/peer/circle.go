@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"harborline/internal/app/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -11,17 +12,26 @@ import (
 
 // A community peer that saw an alias and the everyday key come from one address could tell whose source it hosts.
 
+// noteShown tells all of the person's devices that a community peer has seen the everyday identity.
+func (p *Peer) noteShown(key identity.DeviceID) { p.ownList.Publish(ownlist.ShownEntry, key, true) }
+
 // circle returns the community peers that an alias keeps away from, since they know the everyday identity.
 func (p *Peer) circle() mesh.Circle {
 	p = p.everyday()
 	circle := p.mesh.Acquaintances()
+	listed := p.mesh.List()
+	for _, e := range p.mesh.Directory() {
+		if listed[ownlist.Key(ownlist.ShownEntry, e.Key)] != nil {
+			circle[e.Key] = max(circle[e.Key], mesh.Shown)
+		}
+	}
 	if p.Aliases.proxy() != "" { // they see no address to match, and whom an alias avoids is itself a hint
-		maps.DeleteFunc(circle, func(_ identity.DeviceID, c mesh.Closeness) bool { return c == mesh.Acquainted })
+		maps.DeleteFunc(circle, func(_ identity.DeviceID, c mesh.Closeness) bool { return c < mesh.Insider })
 	}
 	for _, space := range p.node.Spaces() {
 		_ = p.node.Graph(space, func(g *authority.Graph) {
-			for _, relay := range g.Relays() {
-				circle[relay] = max(circle[relay], mesh.Acquainted)
+			for _, relay := range slices.Concat(g.Relays(), g.FormerRelays(), g.Learners(), g.FailedLearners()) {
+				circle[relay] = max(circle[relay], mesh.Shown)
 			}
 			for _, host := range slices.Concat(g.Hosts(), g.FormerHosts()) {
 				circle[host] = mesh.Insider

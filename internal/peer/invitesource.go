@@ -138,6 +138,6 @@ func (p *Peer) issueToSource(req schema.SourceRequest) (schema.Invitation, error
 	space := p.cover.space
 	out, err := p.Invitations.Issue(t, invitations.Invitation{Source: true, Space: space, Scope: space.Root(), Level: schema.Write}, req.QR)
 	circle := p.circle()
-	out.SharedHosts = slices.ContainsFunc(p.reach.HostsLink(space).Hosts, func(h links.Host) bool { return circle[h.Key] == mesh.Insider })
+	out.SharedHosts = slices.ContainsFunc(p.reach.HostsLink(space).Hosts, func(h links.Host) bool { return circle[h.Key] >= mesh.Shown })
 	return out, err
 }

@@ -259,13 +259,13 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 	}
 	config.MembersOnly = func() bool { return p.home.Settings.Get().MembersOnly }
 	config.Health = p.Monitor.Answer
-	config.SpacesOf = func(asker identity.DeviceID) []gate.Fingerprint {
-		return p.node.Window().SpacesOf(asker, p.device.ID())
-	}
+	config.AnswerInquiries = func(inquiries [][]byte) []gate.Fingerprint { return p.node.Window().Answer(inquiries, p.device.ID()) }
 	config.PublicUnder = func(prefix gate.Prefix) []gate.Fingerprint { return p.node.Window().Under(prefix, p.device.ID()) }
 	config.RosterFile = p.home.Path(home.NetworkDir, "members")
 	if p.Self.IsAlias { // it takes no calls, and keeps to peers that do not know the person
 		config.OnSync, config.Avoid = nil, p.circle
+	} else if p.role == mesh.RoleDevice {
+		config.OnShown = p.noteShown
 	}
 	for _, seed := range settings.Peers {
 		config.Bootstrap = append(config.Bootstrap, mesh.Seed(seed))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/gate"
@@ -76,7 +77,7 @@ func TestAskingAroundShowsAStrangerNoSpaceAndNoPrivateDocument(t *testing.T) {
 	t.Parallel()
 	ctx, peers := t.Context(), testnet.Community(t, 3)
 	ana, stranger := testnet.Device(t, "Ana", peers...), testnet.Device(t, "Ben", peers...)
-	newSpace(t, ana, "desk", peers...)
+	space := must(authority.ParseSpaceID(newSpace(t, ana, "desk", peers...).Space))(t)
 	private := must(item.ParseResourceID(ana.Write("desk:draft", "text", client.Replicated).Resource))(t)
 	shown := func(answers mesh.Fingerprints) (count int) {
 		for _, list := range answers {
@@ -90,7 +91,9 @@ func TestAskingAroundShowsAStrangerNoSpaceAndNoPrivateDocument(t *testing.T) {
 	ask := func(p *testnet.Peer) mesh.Fingerprints {
 		m := p.Running.Following.Mesh
 		until(t, "the whole directory", func() bool { return m.Status().Live == len(peers) })
-		return m.AskForSpaces(ctx, m.Directory())
+		return m.AskForSpaces(ctx, m.Directory(), func(to identity.DeviceID) [][]byte {
+			return [][]byte{must(gate.Inquire(p.Running.Guests.Device, space, to))(t)}
+		})
 	}
 	until(t, "every host to show a member its space", func() bool { return shown(ask(ana)) == len(peers) })
 	if count := shown(ask(stranger)) + shown(stranger.Running.Following.Mesh.AskForPublic(ctx, gate.Prefix(private[:]))); count > 0 {

@@ -23,6 +23,8 @@ type List struct {
 const (
 	SpaceEntry   = "space"
 	ContactEntry = "contact"
+	// ShownEntry is for a community peer that has been shown the key of one of the devices.
+	ShownEntry = "shown"
 )
 
 // Key returns the name of an entry.

@@ -1,7 +1,7 @@
 // Package successors finds a space's hosts for a peer that was away while all those that it knew were replaced.
 //
-// It never names a space to a stranger. It asks the peers that the hosts would have chosen which of this device's
-// spaces they have, and calls only those whose answer shows that they know the space already.
+// It names neither a space nor this device to a stranger. It asks the peers that the hosts would have chosen, in a way
+// that only one who has the space can read, and calls only those whose answer shows that they know the space already.
 package successors
 
 import (
@@ -88,7 +88,15 @@ func (f *Finder) look(ctx context.Context) {
 	for _, key := range f.Shunned() {
 		delete(likely, key)
 	}
-	answers := f.Mesh.AskForSpaces(ctx, slices.Collect(maps.Values(likely)))
+	answers := f.Mesh.AskForSpaces(ctx, slices.Collect(maps.Values(likely)), func(peer identity.DeviceID) (inquiries [][]byte) {
+		for _, space := range due {
+			inquiry, err := gate.Inquire(f.Device, space, peer)
+			if f.Life.LogFailure("asking for a space's hosts", err); err == nil {
+				inquiries = append(inquiries, inquiry)
+			}
+		}
+		return inquiries
+	})
 	for _, space := range due {
 		if len(answers) == 0 { // This peer is offline, and should not be slow to ask once it is back.
 			f.lost[space] = search{since: now}

@@ -14,8 +14,10 @@ type Closeness uint8
 const (
 	// Unrelated is a peer that has nothing to do with it.
 	Unrelated Closeness = iota
-	// Acquainted is one that it connects to, or is likely to.
+	// Acquainted is one that it is likely to connect to.
 	Acquainted
+	// Shown is one that has been shown its key.
+	Shown
 	// Insider is one that hosts its spaces, or may belong to its newsroom.
 	Insider
 )

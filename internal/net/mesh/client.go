@@ -92,7 +92,11 @@ func (m *Mesh) route(to Seed) string {
 func (m *Mesh) dialNamed(ctx context.Context, to Seed) (*wire.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, m.attempt())
 	defer cancel()
-	return m.config.Endpoint.Dial(ctx, m.route(to), wire.Mesh, to.Key)
+	c, err := m.config.Endpoint.Dial(ctx, m.route(to), wire.Mesh, to.Key)
+	if err == nil && m.config.OnShown != nil {
+		m.config.OnShown(c.Peer())
+	}
+	return c, err
 }
 
 // dialAnonymous connects with a throwaway key.

@@ -16,6 +16,7 @@ const (
 	newcomerBurst   = 1024 // unknown keys that a community peer takes at once
 	newcomersPerSec = 2    // and after that
 	maxSeeds        = 256
+	maxInquiries    = 16                 // about spaces, in one request
 	maxMembers      = 4 * maxListings    // that a community peer remembers, those that have left included
 	maxGuests       = 1024               // hosts of other networks whose addresses it keeps
 	forgetAfter     = 7 * 24 * time.Hour // a peer that stays down leaves the directory

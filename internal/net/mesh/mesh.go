@@ -69,9 +69,11 @@ type Config struct {
 	Admit func(owners []identity.PersonID) bool
 	// Health, if set, returns what a community peer reports about itself to another.
 	Health func() []byte
-	// SpacesOf and PublicUnder, if set, answer [Mesh.AskForSpaces] and [Mesh.AskForPublic].
-	SpacesOf    func(asker identity.DeviceID) [][16]byte
-	PublicUnder func(prefix [2]byte) [][16]byte
+	// AnswerInquiries and PublicUnder, if set, answer [Mesh.AskForSpaces] and [Mesh.AskForPublic].
+	AnswerInquiries func(inquiries [][]byte) [][16]byte
+	PublicUnder     func(prefix [2]byte) [][16]byte
+	// OnShown, if set, is told of each community peer that has been shown this device's key.
+	OnShown func(identity.DeviceID)
 	// Avoid, if set, says which community peers to propose as hosts last, or not at all.
 	Avoid func() Circle
 	// MailQuota caps the bytes of all mailboxes on a community peer. The default is 256 MiB.

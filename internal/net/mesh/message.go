@@ -35,8 +35,8 @@ type request struct {
 	Health bool `cbor:"11,keyasint,omitempty"`
 	// Expel passes expulsions on. The reply has the peer's.
 	Expel *expelQuery `cbor:"12,keyasint,omitempty"`
-	// Spaces asks for the fingerprints of the caller's spaces, and Public for those of the public documents whose IDs start so.
-	Spaces bool     `cbor:"13,keyasint,omitempty"`
+	// Spaces has inquiries, each of which asks for the fingerprint of one space. Public asks for those of the public documents whose IDs start so.
+	Spaces [][]byte `cbor:"15,keyasint,omitempty"`
 	Public *[2]byte `cbor:"14,keyasint,omitempty"`
 }
 

@@ -85,8 +85,8 @@ func (m *Mesh) respond(asker identity.DeviceID, q *request) (*reply, error) {
 		return &reply{Expelled: m.expulsions.all()}, err
 	case q.Health:
 		return m.tellHealth(asker), nil
-	case q.Spaces && m.config.SpacesOf != nil:
-		return &reply{Fingerprints: m.config.SpacesOf(asker)}, nil
+	case len(q.Spaces) > 0 && len(q.Spaces) <= maxInquiries && m.config.AnswerInquiries != nil:
+		return &reply{Fingerprints: m.config.AnswerInquiries(q.Spaces)}, nil
 	case q.Public != nil && m.config.PublicUnder != nil:
 		return &reply{Fingerprints: m.config.PublicUnder(*q.Public)}, nil
 	case q.Card != nil:

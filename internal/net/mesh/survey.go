@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"harborline/internal/base/await"
@@ -29,18 +30,21 @@ func survey(peers []Entry, ask func(Seed) (*reply, error)) map[identity.DeviceID
 	return replies
 }
 
-// Fingerprints are what each peer has shown of its holdings: see [Config.SpacesOf] and [Config.PublicUnder].
+// Fingerprints are what each peer has shown of its holdings: see [Config.AnswerInquiries] and [Config.PublicUnder].
 type Fingerprints map[identity.DeviceID][][16]byte
 
-// AskForSpaces asks some peers which of this device's spaces they host. They learn its key, and nothing of any space.
-func (m *Mesh) AskForSpaces(ctx context.Context, peers []Entry) Fingerprints {
+// AskForSpaces puts to each of some peers the inquiries that are made for it. It does so under a throwaway key.
+func (m *Mesh) AskForSpaces(ctx context.Context, peers []Entry, inquiries func(to identity.DeviceID) [][]byte) Fingerprints {
 	return fingerprintsIn(survey(peers, func(peer Seed) (*reply, error) {
-		c, err := m.dialNamed(ctx, peer)
-		if err != nil {
-			return nil, err
+		all := new(reply)
+		for some := range slices.Chunk(inquiries(peer.Key), maxInquiries) {
+			r, _, err := m.ask(ctx, peer, &request{Spaces: some})
+			if err != nil {
+				return nil, err
+			}
+			all.Fingerprints = append(all.Fingerprints, r.Fingerprints...)
 		}
-		defer c.Close()
-		return m.over(c)(ctx, &request{Spaces: true})
+		return all, nil
 	}))
 }
 

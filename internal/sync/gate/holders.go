@@ -6,7 +6,6 @@ import (
 
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
-	"harborline/internal/sync/protocol"
 )
 
 // Hosts are replaced, so whoever knew only the old ones has to ask around. The question must not name what is sought,
@@ -25,16 +24,6 @@ func FingerprintOf(id [32]byte, holder identity.DeviceID) Fingerprint {
 
 // Prefix is the start of a public document's ID. It is too short to read the document by, or to tell it from others in a large network.
 type Prefix = [2]byte
-
-// SpacesOf returns the fingerprints of the spaces that this peer hosts, and may name to a device.
-func (w Window) SpacesOf(device, self identity.DeviceID) (list []Fingerprint) {
-	w.holdings.WithHosted(func(v View) {
-		if Decide(device, v, &protocol.Open{}) == Send {
-			list = append(list, FingerprintOf(v.Graph.Space(), self))
-		}
-	})
-	return list
-}
 
 // Under returns the fingerprints of the documents with a prefix that an outsider may read here.
 func (w Window) Under(prefix Prefix, self identity.DeviceID) (list []Fingerprint) {

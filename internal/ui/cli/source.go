@@ -38,7 +38,7 @@ func (s sourceInviteCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 			e.note("The documents are copied, and the link is in the old space for the source to find. Once they have moved, run `harborline space delete %s`.", s.From)
 		}
 		if made.SharedHosts {
-			e.note("A host of it also holds your other spaces. It sees a fresh key, but could match the two by your address: `serve --source-proxy` hides that.")
+			e.note("A host of it also holds your other spaces, or has seen your everyday key. It sees a fresh key, but could match the two by your address: `serve --source-proxy` hides that.")
 		}
 	})
 }

@@ -45,7 +45,7 @@ export async function inviteSource() {
 }
 
 export async function showSourceLink(invitation) {
-  const shared = invitation.shared_hosts ? ' This network has only hosts that hold your other spaces too. They could match the two by your address.' : '';
+  const shared = invitation.shared_hosts ? ' This network has too few hosts that have never seen your everyday key. They could match the two by your address.' : '';
   await showInvitation(invitation, 'The source starts Harborline and chooses “I am a source”.' + shared);
 }
 

@@ -1,0 +1,10 @@
+# C10: after an outage, a source's hosts had seen the reporter's everyday key
+
+- **Found by** a model, which noted it in the journal. A model tester then showed it.
+- **How it showed.** A laptop that reached no host for 30 s asked a dozen community peers for its spaces, under its own key. Those peers could later host her sources' spaces, and match the two by her address.
+- **Cause.** The question needed the key, so that only a member got an answer. Nothing remembered who had been asked.
+- **Fix.** The question goes under a throwaway key. The device's key and signature are inside it, sealed under a key that only those who know the space's ID can derive. Every other peer that is shown the key, such as a home peer, is noted in the person's list. A source's space keeps off those, or the reporter is told.
+- **Options that lost.** Only remembering who was asked would leave no unseen host in a network of under about 20 peers. An anonymous question with no signature would tell anyone who knows a space's ID where it is hosted.
+- **Tests.** `TestAPeerThatIsAskedForALostSpaceIsNotShownWhoAsks`, `TestAReporterIsToldIfASourcesHostHasSeenHerEverydayKey`.
+- **Cost.** A mesh request has changed, so a peer of the earlier release does not answer it. In a small network the warning is more frequent. Peers that an earlier release asked are not known.
+- **Still so.** Which peers an alias avoids can hint at the reporter's newsroom, as [the manual](../../docs/reporters/sources.md#who-learns-what) says.
