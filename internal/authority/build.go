@@ -34,6 +34,8 @@ type Terms struct {
 	// Via is the signer's grant to issue this one under. If it is zero, an owner
 	// uses none, and anyone else the one nearest an owner.
 	Via RecordID
+	// Nonce is that of the [Offer] that the grant is for, if there is one.
+	Nonce [32]byte
 }
 
 // Genesis starts a space. The signer's person is always an owner. The nonce
@@ -162,7 +164,7 @@ func (g *Graph) draftGrant(signer *identity.Device, t Terms) (Draft, error) {
 	}
 	d.Via, d.Scope, d.Level, d.CanShare, d.Until = via.id(), t.Scope, t.Level, t.CanShare, t.Until
 	d.Person, d.Target, d.NoHistory, d.Relay = t.To.Person, RecordID(t.To.Scope), t.NoHistory, t.Relay
-	d.Learner = t.Learner
+	d.Learner, d.Nonce = t.Learner, t.Nonce
 	if p := g.people[t.To.Person]; p != nil && len(p.removes) > 0 {
 		planned := newGrant(&Record{level: t.Level}, e, via, on)
 		planned.to = p

@@ -54,7 +54,7 @@ var shapes = [...]struct{ must, may fieldSet }{
 	KindGenesis:    {hasSigner | hasList | hasChain | hasRules, hasNonce | hasTrustees | hasNeed},
 	KindDevice:     {hasSpace | hasChain, hasSeen | hasTarget},
 	KindGroup:      {byMember | hasScope, hasSeen | hasVia | hasNonce},
-	KindGrant:      {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasList | hasCanShare | hasNoHistory | hasRelay | hasOverridesPast | hasUntil | hasLearner | hasApprovals},
+	KindGrant:      {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasNonce | hasList | hasCanShare | hasNoHistory | hasRelay | hasOverridesPast | hasUntil | hasLearner | hasApprovals},
 	KindRevoke:     {byMember | hasTarget, hasSeen | hasVia | hasList | hasApprovals},
 	KindRemove:     {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList},
 	KindRetire:     {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice},

@@ -33,7 +33,7 @@ func (h history) arguments(t *rapid.T, g *Graph) map[reflect.Type][]any {
 		scope, subject := rapid.SampledFrom(scopes).Draw(t, "scope"), name.Draw(t, "name")
 		level, r := Level(rapid.IntRange(1, 4).Draw(t, "level")), rapid.SampledFrom(h.records).Draw(t, "record")
 		all = append(all, scope, level, r, r.ID(), h.drawIDs(t), dev(subject).ID(), who(subject), dev(subject).Chain(),
-			Audience{Person: who(subject)}, Audience{Scope: scope}, Terms{To: Audience{Person: who(subject)}, Scope: scope, Level: level})
+			Offer{Seen: h.drawIDs(t)}, Audience{Person: who(subject)}, Audience{Scope: scope}, Terms{To: Audience{Person: who(subject)}, Scope: scope, Level: level})
 	}
 	var devices []identity.DeviceID
 	for _, name := range h.devices {

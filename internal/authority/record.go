@@ -147,7 +147,7 @@ func (r *Record) Via() RecordID { return r.field(fieldVia) }
 // Scope returns the scope of a grant, remove or horizon, or the parent of a group.
 func (r *Record) Scope() ScopeID { return r.field(fieldScope) }
 
-// Nonce returns what sets a genesis or a group apart from any other.
+// Nonce returns what sets a genesis or a group apart from any other, or ties a grant to an [Offer].
 func (r *Record) Nonce() [32]byte { return r.field(fieldNonce) }
 
 // Person returns whom a grant is to, or whom a remove cuts.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/access"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/peer"
@@ -22,7 +23,7 @@ func admitCrowd(t *testing.T, owner *testnet.Peer, space string) {
 		card = card.Merge(identity.NewDevice(person).Card())
 	}
 	holder := must(owner.Running.For(space))(t) // in a source's space, that person can only be the source
-	must(holder.Access.AdmitSource(t.Context(), client.GrantRequest{Who: card.String(), Scope: space, Level: client.Read, Quiet: true}))(t)
+	must(holder.Access.Redeem(t.Context(), client.GrantRequest{Who: card.String(), Scope: space, Level: client.Read, Quiet: true}, access.Offer{Source: holder.Self.IsAlias}))(t)
 }
 
 func relaysOf(t *testing.T, p *testnet.Peer, name string) []string {
@@ -40,7 +41,7 @@ func TestALargeSpaceGetsAPoolOfRelaysUnlessItIsASourcesOrPlacedByHand(t *testing
 	ana := testnet.New(t, peer.InitOptions{Name: "Ana"}, peers[0])
 	ana.Config.ReviewEvery = 50 * time.Millisecond
 	ana.Start().AwaitStatus("to attach", func(s client.Status) bool { return s.Attached && s.Directory == len(peers) })
-	admitSource(t, ana, "harbour")
+	must(ana.InviteSource(ctx, client.SourceRequest{Name: "harbour"}))(t)
 	must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "pinned", Hosts: []string{peers[0].Self.Card}}))(t)
 	newSpace(t, ana, "small")
 	newSpace(t, ana, "desk")

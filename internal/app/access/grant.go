@@ -22,14 +22,9 @@ func (s *Service) Grant(ctx context.Context, req schema.GrantRequest) (schema.Gr
 	return s.grant(ctx, req, &granting{replaces: true}, s.Reach.CheckMayEnter)
 }
 
-// Admit is Grant for the one who accepted an invitation. It takes nothing away, since the inviter did not know who that would be.
+// Admit is Grant without taking anything away.
 func (s *Service) Admit(ctx context.Context, req schema.GrantRequest) (schema.Granted, error) {
 	return s.grant(ctx, req, &granting{}, s.Reach.CheckMayEnter)
-}
-
-// AdmitSource is Admit for the one who accepted a source's invitation.
-func (s *Service) AdmitSource(ctx context.Context, req schema.GrantRequest) (schema.Granted, error) {
-	return s.grant(ctx, req, &granting{}, func(authority.SpaceID, identity.PersonID) error { return nil })
 }
 
 func (s *Service) grant(ctx context.Context, req schema.GrantRequest, o *granting, mayEnter func(authority.SpaceID, identity.PersonID) error) (schema.Granted, error) {
@@ -106,6 +101,8 @@ type granting struct {
 	terms authority.Terms
 	// replaces also takes away what the audience has beyond the terms.
 	replaces bool
+	// offer is the invitation that it is for, or nil.
+	offer *Offer
 	// behind is set if this device may not have heard of a removal.
 	behind bool
 	// grant and replacement are set once the records are built.
@@ -115,6 +112,12 @@ type granting struct {
 
 // records builds the grant, to the person on a card if there is one.
 func (o *granting) records(g *authority.Graph, signer *identity.Device, card *identity.Card) (records []*authority.Record, err error) {
+	if o.offer != nil {
+		if err := o.offer.check(g, signer, o.terms); err != nil {
+			return nil, err
+		}
+		o.terms.Nonce = o.offer.Nonce
+	}
 	var grant *authority.Record
 	if card != nil {
 		grant, records, err = g.GrantCard(signer, *card, o.terms)

@@ -1,7 +1,6 @@
 package invitations
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -48,16 +47,16 @@ type admission struct {
 	Name  string            `cbor:"5,keyasint,omitempty"`
 }
 
-// ReceiveAcceptance claims the invitation on disk before it grants, and marks it
-// spent before it answers. So neither a crash nor a repeat admits a second
-// person, or brings back the first after a revocation.
+// ReceiveAcceptance claims the invitation on disk before it grants, and the grant itself marks it spent.
+// So no crash, repeat or restore admits a second person, or brings back the first after a revocation.
 func (s *Service) ReceiveAcceptance(notice mesh.Notice) error {
 	var a acceptance
 	if codec.Unmarshal(notice.Payload, &a) != nil || a.Card.Person != notice.From.Person() {
 		return nil //nolint:nilerr // it would be no better the next time
 	}
 	id, person := a.Secret.id(), a.Card.Person
-	if i, known := s.Table.Lookup(id); !known || i.Received {
+	i, known := s.Table.Lookup(id)
+	if !known || i.Received {
 		return nil
 	}
 	if notice.Prompt && time.Now().Unix() < a.WaitsUntil {
@@ -67,50 +66,57 @@ func (s *Service) ReceiveAcceptance(notice mesh.Notice) error {
 	if card.Address = ""; card.Retired(notice.From) {
 		return nil
 	}
-	inTime := false
-	i, err := s.editInvitation(id, func(i *Invitation) {
-		if inTime = i.State == schema.InvitationOpen && !notice.Posted.After(i.Expires); inTime && !a.Enquiry {
-			i.State, i.Person = schema.InvitationWaiting, person
-		}
-	})
+	inTime := s.asItStands(id, i).State == schema.InvitationOpen && !notice.Posted.After(i.Expires)
 	if inTime && a.Enquiry {
 		return s.Mesh.Notify(card, VerdictKind, codec.Marshal(verdict{ID: id, State: schema.InvitationOpen}))
 	}
+	i, err := s.editInvitation(id, func(i *Invitation) {
+		if inTime && i.State == schema.InvitationOpen {
+			i.State, i.Person = schema.InvitationWaiting, person
+		}
+	})
 	if err == nil && i.State == schema.InvitationWaiting && i.Person == person {
 		i, err = s.admit(id, i, card, input.NameOrNothing(a.Name))
 	}
 	if err != nil {
 		return err
 	}
-	return s.Mesh.Notify(card, VerdictKind, codec.Marshal(s.judge(id, i, person)))
+	return s.Mesh.Notify(card, VerdictKind, codec.Marshal(s.judge(id, s.asItStands(id, i), person)))
 }
 
 func (s *Service) admit(id ID, i Invitation, card identity.Card, claimed string) (Invitation, error) {
-	if s.Catalog.Membership(i.Space) == authority.Stranger {
-		return i, errors.New("the space has yet to be fetched again")
-	}
-	grant := s.Access.Admit
-	if i.Source {
-		grant = s.Access.AdmitSource
-	}
-	// A source is not looked up, gets no link with this device in it, and does not
-	// become a contact, whose grants this device would follow to any address.
-	granted, err := grant(s.Life.Ctx, schema.GrantRequest{Who: card.String(), Scope: i.Scope.String(), Level: i.Level, CanShare: i.CanShare, NoHistory: i.NoHistory, Until: i.Until, Quiet: i.Source})
-	state := schema.InvitationAdmitted
-	switch {
-	case err != nil && !slices.Contains([]schema.Code{schema.CodeForbidden, schema.CodeNotFound, schema.CodeInvalid}, describe.Error(err).Code):
+	err := s.Access.AwaitCaughtUp(i.Space)
+	if err != nil {
 		return i, err
-	case err != nil:
-		state = schema.InvitationFailed
-	case !i.Source:
+	}
+	if s.asItStands(id, i).State == schema.InvitationWaiting {
+		// A source is not looked up, gets no link with this device in it, and does not
+		// become a contact, whose grants this device would follow to any address.
+		_, err = s.Access.Redeem(s.Life.Ctx, schema.GrantRequest{
+			Who: card.String(), Scope: i.Scope.String(), Level: i.Level, CanShare: i.CanShare, NoHistory: i.NoHistory, Until: i.Until, Quiet: i.Source,
+		}, i.offer(id))
+	} else {
+		err = s.Node.Sync(s.Life.Ctx) // An earlier try may have left its grant in memory.
+	}
+	if err != nil && !slices.Contains([]schema.Code{schema.CodeForbidden, schema.CodeNotFound, schema.CodeInvalid}, describe.Error(err).Code) {
+		return i, err
+	}
+	switch i = s.asItStands(id, i); {
+	case i.State == schema.InvitationWaiting:
+		i.State = schema.InvitationFailed
+	case i.State == schema.InvitationAdmitted && i.Person == card.Person && !i.Source && s.hasAccess(i.Space, i.Person):
 		if i.Name, err = s.Contacts.Befriend(card, i.Name, claimed); err != nil {
 			return i, err
 		}
 	}
-	if grant, err := authority.ParseRecordID(granted.Grant); err == nil {
-		i.Grant = &grant
-	}
-	return s.editInvitation(id, func(stored *Invitation) { stored.State, stored.Name, stored.Grant = state, i.Name, i.Grant })
+	return s.editInvitation(id, func(stored *Invitation) { *stored = i })
+}
+
+func (s *Service) hasAccess(space authority.SpaceID, person identity.PersonID) (has bool) {
+	_ = s.Node.Graph(space, func(g *authority.Graph) {
+		has = slices.Contains(g.Owners(), person) || len(g.LiveGrantsTo(authority.Audience{Person: person})) > 0
+	})
+	return has
 }
 
 func (s *Service) judge(id ID, i Invitation, asker identity.PersonID) verdict {
@@ -121,6 +127,8 @@ func (s *Service) judge(id ID, i Invitation, asker identity.PersonID) verdict {
 		return verdict{ID: id, State: schema.InvitationUsed}
 	case i.State != schema.InvitationAdmitted:
 		return verdict{ID: id, State: i.State}
+	case !s.hasAccess(i.Space, asker): // They are not told where the space, or this device, is now.
+		return verdict{ID: id, State: schema.InvitationFailed}
 	}
 	link := s.Reach.HostsLink(i.Space)
 	if !i.Source {

@@ -75,6 +75,8 @@ type Invitation struct {
 	Person identity.PersonID `json:"person,omitzero"`
 	Name   string            `json:"name,omitempty"`
 	Device identity.DeviceID `json:"device,omitzero"`
+	// Seen are the space's heads when it was made. It undoes no cut that they lack.
+	Seen []authority.RecordID `json:"seen,omitempty"`
 	// Grant is the one that it led to.
 	Grant *authority.RecordID `json:"grant,omitempty"`
 	// Enquiring says that this device has only asked whether it is open, and Heard that it is.
@@ -150,6 +152,9 @@ func (s *Service) NewTicket(lifetime schema.Duration) (ticket, error) {
 // Issue durably opens an invitation, and describes it with its link.
 func (s *Service) Issue(t ticket, offer Invitation, image bool) (out schema.Invitation, err error) {
 	t.Source, offer.State, offer.Expires = offer.Source, schema.InvitationOpen, t.Expiry()
+	if err := s.Node.Graph(offer.Space, func(g *authority.Graph) { offer.Seen = g.Heads() }); err != nil {
+		return schema.Invitation{}, err
+	}
 	out = s.describeInvitation(t.Secret.id(), offer)
 	if out.Link = t.String(); image {
 		if out.QR, err = qr.PNG(out.Link); err != nil {
@@ -212,23 +217,29 @@ func (s *Service) describeInvitation(id ID, i Invitation) schema.Invitation {
 func (s *Service) List() []schema.Invitation {
 	list := []schema.Invitation{}
 	for id, i := range s.Table.Get() {
-		list = append(list, s.describeInvitation(id, i))
+		list = append(list, s.describeInvitation(id, s.asItStands(id, i)))
 	}
 	slices.SortFunc(list, func(a, b schema.Invitation) int { return cmp.Or(a.Expires.Compare(b.Expires), cmp.Compare(a.ID, b.ID)) })
 	return list
 }
 
 // Withdraw takes back an invitation that has admitted nobody.
-func (s *Service) Withdraw(_ context.Context, req schema.InvitationRequest) (schema.Invitation, error) {
+func (s *Service) Withdraw(ctx context.Context, req schema.InvitationRequest) (schema.Invitation, error) {
 	id, err := s.resolveInvitation(req.ID)
 	if err != nil {
 		return schema.Invitation{}, err
 	}
-	i, err := s.editInvitation(id, func(i *Invitation) {
-		if i.State == schema.InvitationOpen {
-			i.State = schema.InvitationWithdrawn
-		}
-	})
+	i, _ := s.Table.Lookup(id)
+	if i = s.asItStands(id, i); i.State == schema.InvitationOpen {
+		i, err = s.editInvitation(id, func(i *Invitation) {
+			if i.State == schema.InvitationOpen {
+				i.State = schema.InvitationWithdrawn
+			}
+		})
+	}
+	if err == nil && i.State == schema.InvitationWithdrawn {
+		err = describe.DoneHere(s.listWithdrawal(ctx, id))
+	}
 	if err == nil && (i.State == schema.InvitationAdmitted || i.State == schema.InvitationWaiting) {
 		err = schema.Errorf(schema.CodeConflict, "the invitation has been used already").
 			WithHint("remove that person with `harborline revoke %s %s`", i.Person, i.Scope)

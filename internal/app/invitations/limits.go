@@ -16,6 +16,8 @@ const (
 	acceptanceRepeat = 6 * time.Hour
 	// promptAnswer is how long after a source's first word it can be let in without a second.
 	promptAnswer = 30 * time.Second
+	// listWait is how long a withdrawal waits for a home peer to take it.
+	listWait = 5 * time.Second
 	// invitationMemory is how long after its expiry an invitation is remembered.
 	invitationMemory = 60 * 24 * time.Hour
 )

@@ -1,0 +1,101 @@
+package peer_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"harborline/client"
+	"harborline/tools/testnet"
+)
+
+// snapshotHome copies a peer's home. The function that it returns puts the copy back, and starts the peer.
+func snapshotHome(t *testing.T, p *testnet.Peer) (putBack func()) {
+	t.Helper()
+	p.Stop()
+	backup := filepath.Join(t.TempDir(), "backup")
+	if err := os.CopyFS(backup, os.DirFS(p.Config.Home)); err != nil {
+		t.Fatal(err)
+	}
+	p.Start()
+	return func() {
+		t.Helper()
+		p.Stop()
+		if err := os.RemoveAll(p.Config.Home); err != nil {
+			t.Fatal(err)
+		}
+		if err := os.Rename(backup, p.Config.Home); err != nil {
+			t.Fatal(err)
+		}
+		p.Start()
+	}
+}
+
+func joinPatiently(t *testing.T, p *testnet.Peer, link string) error {
+	t.Helper()
+	_, err := p.JoinWith(t.Context(), client.JoinRequest{Link: link, Timeout: client.Duration(testnet.Patience)})
+	return err
+}
+
+func mayRead(t *testing.T, asked, about *testnet.Peer, scope string) bool {
+	t.Helper()
+	return must(asked.Can(t.Context(), about.Self.Person, client.Read, scope))(t).Allowed
+}
+
+func TestARestoredInviterAdmitsNobodyAgain(t *testing.T) {
+	t.Parallel()
+	hosts := testnet.Community(t, 1)
+	editor, sam, other := testnet.Device(t, "editor", hosts...), testnet.Device(t, "sam", hosts...), testnet.Device(t, "other", hosts...)
+	newSpace(t, editor, "paper")
+	used := must(editor.Invite(t.Context(), client.InviteRequest{Scope: "paper"}))(t)
+	withdrawn := must(editor.Invite(t.Context(), client.InviteRequest{Scope: "paper"}))(t)
+	putBack := snapshotHome(t, editor)
+	wantCode(t, joinPatiently(t, sam, used.Link), "")
+	must(editor.WithdrawInvitation(t.Context(), withdrawn.ID))(t)
+	must(editor.Revoke(t.Context(), client.RevokeRequest{Who: sam.Self.Person, Scope: "paper"}))(t)
+
+	putBack()
+	wantCode(t, joinPatiently(t, other, used.Link), client.CodeForbidden)
+	awaitInvitation(t, editor, client.InvitationAdmitted)
+	if mayRead(t, editor, sam, "paper") {
+		t.Error("the removed person is back")
+	}
+	wantCode(t, joinPatiently(t, other, withdrawn.Link), client.CodeForbidden)
+}
+
+func TestAnInvitationUndoesOnlyARemovalThatItHadSeen(t *testing.T) {
+	t.Parallel()
+	hosts := testnet.Community(t, 1)
+	editor, admin, sam := testnet.Device(t, "editor", hosts...), testnet.Device(t, "admin", hosts...), testnet.Device(t, "sam", hosts...)
+	newSpace(t, editor, "paper")
+	editor.Share(admin, "paper", client.Admin)
+	link := must(admin.Invite(t.Context(), client.InviteRequest{Scope: "paper"}))(t).Link
+	admin.Stop()
+	acceptWithoutWaiting(t, sam, link)
+	editor.Share(sam, "paper", client.Write)
+	must(editor.Revoke(t.Context(), client.RevokeRequest{Who: sam.Self.Person, Scope: "paper"}))(t)
+
+	admin.Start()
+	awaitInvitation(t, sam, client.InvitationFailed)
+	if mayRead(t, admin, sam, "paper") {
+		t.Fatal("the removed person is back")
+	}
+	wantCode(t, joinPatiently(t, sam, must(admin.Invite(t.Context(), client.InviteRequest{Scope: "paper"}))(t).Link), "")
+}
+
+func TestAnInvitationOutlivesNewTermsButNotItsInvitersRemoval(t *testing.T) {
+	t.Parallel()
+	hosts := testnet.Community(t, 1)
+	editor, admin, holder := testnet.Device(t, "editor", hosts...), testnet.Device(t, "admin", hosts...), testnet.Device(t, "holder", hosts...)
+	newSpace(t, editor, "paper")
+	editor.Share(admin, "paper", client.Admin)
+	early := must(admin.Invite(t.Context(), client.InviteRequest{Scope: "paper"}))(t).Link
+	late := must(admin.Invite(t.Context(), client.InviteRequest{Scope: "paper"}))(t).Link
+	lowered := must(editor.Grant(t.Context(), client.GrantRequest{Who: admin.Self.Card, Scope: "paper", Level: client.Write, CanShare: true}))(t)
+	wantCode(t, joinPatiently(t, admin, lowered.Link), "")
+	wantCode(t, joinPatiently(t, testnet.Device(t, "early", hosts...), early), "")
+
+	must(editor.Revoke(t.Context(), client.RevokeRequest{Who: admin.Self.Person, Scope: "paper"}))(t)
+	editor.Share(admin, "paper", client.Admin)
+	wantCode(t, joinPatiently(t, holder, late), client.CodeForbidden)
+}
