@@ -160,3 +160,16 @@ Erasing a moved story erased one version, and left every earlier one readable un
 
 A move counts only if one device wrote both its ends. Erasing a public document and deleting a whole scope only name the old places: the first is how a story is taken down, and the second could empty other spaces of years of history.
 A guest's former copy is readable only by those who can read that history, and goes when it does.
+
+## One verdict
+
+Each peer used to work out for ever, from what it held, whether an order was harmless. So a refused order went off when the version in its way was erased, or on a host that had yet to fetch that version.
+
+| Option | Why not, or why |
+|---|---|
+| Each host marks its refusal on its own disk | A refilled or new host has no mark, and the eraser still has to guess |
+| The hosts vote, and a majority carries it out | Doubles the items and the round trips of every erasure, and votes would have to outlive changes of hosts |
+| A signed refusal that travels with the scope (chosen) | Costs nothing unless an order is disputed. One host can still go first, so "refused" waits for every host |
+
+One gap is left. A host that carries an order out, is cut off before it can say so, and is then replaced, may still hand in its report after the others have all refused.
+The report wins, because a confirmed erasure whose hosts have all been replaced looks the same.

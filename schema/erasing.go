@@ -46,10 +46,12 @@ type Erasure struct {
 	// Confirmed is set once more than half of the space's hosts have destroyed their copies;
 	// in a space without hosts, once every other device in reach has, and one at least.
 	Confirmed bool `json:"confirmed"`
-	// Refused is set if it has not taken effect, and nothing was destroyed: its author lost
+	// Refused is set if every host has refused it for good, and nothing was destroyed: its author lost
 	// the right, or someone else had built on the work.
 	Refused bool `json:"refused,omitempty"`
-	Hosts   int  `json:"hosts"`
+	// Disputed is set if it will be refused, unless a host that has yet to answer has already carried it out.
+	Disputed bool `json:"disputed,omitempty"`
+	Hosts    int  `json:"hosts"`
 	// Done are the other peers that have said that they have destroyed it, and Pending those that have not.
 	Done    []Holder `json:"done"`
 	Pending []Holder `json:"pending"`

@@ -210,3 +210,36 @@ func TestHistoryComesInPagesThatAddUpToTheWhole(t *testing.T) {
 		t.Fatalf("pages of %v differ from the whole", sizes)
 	}
 }
+
+func TestErasingTheOnlyVersionHereTakesNothingElse(t *testing.T) {
+	c := newColleagues(t)
+	ctx := t.Context()
+	tip := c.ana.Write("news:tip.md", "The source is the clerk.", client.Saved)
+	c.ben.AwaitText("news:tip.md", "The source is the clerk.")
+	c.ana.Stop()
+	c.ben.Write("news:tip.md", "There is a source.", client.Saved)
+	for _, p := range []*testnet.Peer{c.ben, c.cat, c.host} {
+		p.Stop()
+	}
+	req := eraseOf("news:tip.md", tip.Version)
+	req.NoWait = true
+	if erased := must(c.ana.Start().Erase(ctx, req))(t); erased.Documents != 0 || erased.Versions != 1 {
+		t.Errorf("one version was named, and it erased %+v", erased)
+	}
+	c.host.Start()
+	c.ben.Start()
+	until(t, "the erasure to be confirmed", func() bool { return must(c.ana.Erasures(ctx, "news"))(t)[0].Confirmed })
+	c.ana.AwaitText("news:tip.md", "There is a source.")
+}
+
+func TestErasingTheVersionThatAMoveMadeLeavesTheEarlierHistory(t *testing.T) {
+	c := newColleagues(t)
+	ctx := t.Context()
+	must(c.ana.CreateGroup(ctx, "news/desk"))(t)
+	first := c.ana.Write("news:tip.md", "a draft", client.Saved)
+	moved := must(c.ana.Move(ctx, testnet.Doc("news:tip.md"), testnet.Doc("news/desk:tip.md"), client.WriteOptions{Consent: client.Consent{Confirmed: true}}))(t)
+	must(c.ana.Erase(ctx, eraseOf("news/desk:tip.md", moved.Version)))(t)
+	if text := must(c.ana.ReadAll(ctx, client.Doc{Scope: "news", Resource: first.Resource}, first.Version))(t); string(text) != "a draft" {
+		t.Errorf("the draft reads %q", text)
+	}
+}

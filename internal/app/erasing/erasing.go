@@ -146,27 +146,30 @@ func (s *Service) versionsMeant(at locate.Document, req schema.EraseRequest) ([]
 // erase destroys some versions, or with none named all.
 func (j *job) erase(at locate.Document, only []item.ID) error {
 	history := j.Node.Reader.History(at.Scope.Space, at.Resource)
-	if j.out.Documents, j.out.Versions = 1, len(history); len(only) > 0 {
-		if j.out.Version = only[0].String(); len(history) > len(only) {
-			j.out.Documents, j.out.Versions = 0, len(only)
-		}
+	whole := len(only) == 0
+	if j.out.Documents, j.out.Versions = 1, len(history); !whole {
+		j.out.Version, j.out.Documents, j.out.Versions = only[0].String(), 0, len(only)
 	}
 	if err := j.Vault.MayErase(j.ctx, at.Scope, at.Resource, only); err != nil {
 		return err
 	}
-	whole := j.out.Documents == 1
-	if whole {
+	_, commented := j.Node.Latest.Document(at.Scope.Space, vault.MarginOf(at.Scope, at.Resource))
+	switch {
+	case whole:
 		if err := j.mayEraseMargin(at); err != nil {
 			return err
 		}
-	} else {
+	case commented && len(only) == len(history):
+		return schema.Errorf(schema.CodeConflict, "no version would be left on this device, and nobody could then see or erase the document's comments").
+			WithHint("erase the whole document by naming no version, or write a new version first")
+	default:
 		history = slices.DeleteFunc(history, func(r replicate.Revision) bool { return !slices.Contains(only, r.ID) })
 	}
 	j.noteCopies(at, history)
 	if !whole {
 		j.noteEarlier(at, only)
 	}
-	if _, commented := j.Node.Latest.Document(at.Scope.Space, vault.MarginOf(at.Scope, at.Resource)); commented && !whole {
+	if commented && !whole {
 		j.stays("what people wrote in their comments")
 	}
 	// The public copy goes first, so that a crash cannot leave it up.

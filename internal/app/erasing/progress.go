@@ -31,8 +31,15 @@ func (s *Service) confirm(ctx context.Context, erasures []made, w schema.Waiting
 	case failure != nil:
 		return out, describe.DoneHere(failure)
 	case out.Refused:
-		return out, schema.Errorf(schema.CodeConflict, "nothing was erased: a colleague's work on it, or the end of your right to erase, had reached the hosts first").
+		outcome := "nothing was erased"
+		if slices.ContainsFunc(erasures, func(x made) bool { return !s.progress(ctx, x).Refused }) {
+			outcome = "not all of it was erased, though its comments, its copies or some versions may be gone"
+		}
+		return out, schema.Errorf(schema.CodeConflict, "%s: a colleague's work on it, or the end of your right to erase, had reached the hosts first", outcome).
 			WithHint("ask an admin to erase it")
+	case out.Disputed && !w.NoWait:
+		return out, schema.Errorf(schema.CodeTimeout, "not yet decided: a colleague's work on it, or the end of your right to erase, stands in the way, and not every host has answered").
+			WithHint("it is refused unless one of them has already erased it; `harborline erasures SPACE` shows the outcome")
 	case out.Confirmed || w.NoWait:
 		return out, nil
 	}
@@ -43,6 +50,10 @@ func (s *Service) confirm(ctx context.Context, erasures []made, w schema.Waiting
 	}
 	return out, schema.Errorf(schema.CodeTimeout, "done on this device, but not yet confirmed: %s", short).
 		WithHint("other peers keep it until they hear; keep this device online, and `harborline erasures SPACE` shows how far it has come")
+}
+
+func (s *Service) progress(ctx context.Context, x made) replicate.Progress {
+	return s.await(ctx, []made{x}, 0, func(replicate.Progress) bool { return true })
 }
 
 // report describes some erasures by the space in which they have come least far, with all who have yet to follow in any.
@@ -63,6 +74,7 @@ func (s *Service) report(ctx context.Context, erasures []made) schema.Erasure {
 			out.Pending = append(out.Pending, holder)
 		}
 	}
+	out.Refused, out.Disputed = out.Refused || rest.Refused, out.Disputed || rest.Disputed
 	out.KeptFor, out.HostsOnly = append(out.KeptFor, rest.KeptFor...), out.HostsOnly || rest.HostsOnly
 	return out
 }
@@ -75,6 +87,7 @@ func (s *Service) await(ctx context.Context, erasures []made, patience time.Dura
 	for _, x := range erasures {
 		p, _ := s.Node.Eraser.AwaitErasure(ctx, x.in.Space, x.in.ID, x.id, enough) // With its scope lost, it is unconfirmed.
 		p.Confirmed, p.Refused = p.Confirmed && all.Confirmed, p.Refused || all.Refused
+		p.Disputed = p.Disputed || all.Disputed
 		p.Done, p.Waiting = union(all.Done, p.Done), union(all.Waiting, p.Waiting)
 		p.KeptFor = codec.SortIDs(slices.Concat(all.KeptFor, p.KeptFor))
 		all = p
@@ -98,7 +111,7 @@ func (s *Service) describe(space authority.SpaceID, p replicate.Progress) schema
 		}
 		return list
 	}
-	return schema.Erasure{ID: describe.ID(p.Erasure), Confirmed: p.Confirmed, Refused: p.Refused, Hosts: p.Hosts,
+	return schema.Erasure{ID: describe.ID(p.Erasure), Confirmed: p.Confirmed, Refused: p.Refused, Disputed: p.Disputed, Hosts: p.Hosts,
 		Done: holders(p.Done), Pending: holders(p.Waiting), KeptFor: describe.IDs(p.KeptFor), HostsOnly: p.HostsOnly}
 }
 

@@ -114,6 +114,9 @@ func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
 	if err := x.check(versions); err != nil {
 		return err
 	}
+	if err := x.checkDeclines(doomed); err != nil {
+		return err
+	}
 	// touched are the blobs of the doomed versions. What cannot be read of those has no key left once they are gone.
 	touched, descends := map[item.Origin]bool{}, map[item.ID]bool{}
 	earlier := x.beforeAll(doomed)
@@ -143,6 +146,25 @@ func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
 		return err
 	}
 	return x.erase(extent, versions, carriers)
+}
+
+// ErrUncoversDeclined is an erasure that would make a declined edit the text before.
+var ErrUncoversDeclined = fmt.Errorf("%w: that version has no text, and only records that an edit was declined; erase the edit too, or the whole document", document.ErrInvalid)
+
+// checkDeclines refuses to uncover an edit by erasing a decline that has no other parent.
+func (x *eraser) checkDeclines(doomed map[item.ID]bool) error {
+	covered := map[item.ID]bool{}
+	for _, r := range slices.Backward(x.history) {
+		for _, parent := range r.Parents {
+			covered[parent] = covered[parent] || covered[r.ID] || !doomed[r.ID]
+		}
+		if doomed[r.ID] && !covered[r.ID] && len(r.Parents) == 1 && !doomed[r.Parents[0]] {
+			if ver, err := x.s.version(x.resource, r.ID); err == nil && ver.Action == document.Declined && ver.Deleted {
+				return ErrUncoversDeclined
+			}
+		}
+	}
+	return nil
 }
 
 // spareUnread takes the unread versions' own parts out of some carriers. Those versions build on no doomed one, so they use

@@ -37,6 +37,8 @@ const (
 	Salvage
 	// Erased says that its author has carried out some erasures.
 	Erased
+	// Refusal says that its author, who is a host or their signer, will never be the first to carry out some erasures.
+	Refusal
 )
 
 // Level returns the level that an author needs to write this kind of item.
@@ -44,7 +46,7 @@ func (k Kind) Level() authority.Level {
 	switch k {
 	case Version, Part, Erasure:
 		return authority.Write
-	case Vouch, Erased, Salvage: // A salvage is by a host or a writer.
+	case Vouch, Erased, Refusal, Salvage: // A salvage is by a host or a writer.
 		return authority.Hold
 	default:
 		return authority.Read
@@ -62,7 +64,10 @@ func (k Kind) OfKeys() bool { return k == Epoch || k == Envelope || k == Note }
 
 // Essential reports whether a peer takes items of this kind when its quota is used up: without a vouch
 // a departed reporter's work would be set aside, and an erasure is how room is made.
-func (k Kind) Essential() bool { return k == Vouch || k == Erasure || k == Erased }
+func (k Kind) Essential() bool { return k == Vouch || k == Erasure || k.Answers() }
+
+// Answers reports whether items of this kind say what their author has done about some erasures.
+func (k Kind) Answers() bool { return k == Erased || k == Refusal }
 
 // ErrMalformed is wrapped by every refusal of an item's bytes.
 var ErrMalformed = errors.New("malformed item")
@@ -105,7 +110,7 @@ type Body struct {
 	// Needs are other items of the same resource whose blobs a Version or Part
 	// relies on, or the versions that a Vouch speaks for. An Erasure names the salvage that
 	// must be in place first, a Salvage the versions that it makes whole or, if blind, that it is kept for,
-	// and an Erased its erasures.
+	// and an Erased or a Refusal its erasures.
 	Needs []ID
 	// Blobs are the blobs that a Version or Part adds, in the order of its payload.
 	Blobs []Blob
@@ -162,7 +167,7 @@ func (b *Body) check() error {
 	keyed := !public && (b.Kind == Version || b.Kind == Note || b.Kind == Envelope)
 	var problem string
 	switch {
-	case b.Kind < Version || b.Kind > Erased:
+	case b.Kind < Version || b.Kind > Refusal:
 		problem = "unknown kind"
 	case public && b.Kind.OfKeys():
 		problem = "the public scope has no keys or notes"
@@ -178,7 +183,7 @@ func (b *Body) check() error {
 		problem = "only a version with several parents is a merge"
 	case len(b.Needs) > 0 && b.Kind.OfKeys():
 		problem = "keys and notes need no other items"
-	case len(b.Sealed) > 0 && (b.Kind == Vouch || b.Kind == Erased):
+	case len(b.Sealed) > 0 && (b.Kind == Vouch || b.Kind.Answers()):
 		problem = "a vouch or a report seals nothing"
 	case b.Kind == Salvage && len(b.Sealed) != OriginSize*len(b.Blobs) && !b.Blind():
 		problem = "a salvage says where each of its blobs came from"

@@ -342,8 +342,10 @@ type Progress struct {
 	// Confirmed is set once a majority of the hosts have carried it out, and this node. Where there
 	// are none, every other device in reach has, and one at least.
 	Confirmed bool
-	// Refused is set if it is not in force and will not be, as things stand.
+	// Refused is set if every host has refused it, which is final.
 	Refused bool
+	// Disputed is set if this device has given it up, or a host has refused it, and another host may still carry it out.
+	Disputed bool
 	// Done and Waiting are the other devices that hold the scope, by whether they have said that it is gone.
 	Done, Waiting []identity.DeviceID
 	// KeptFor are versions that build on what was erased and cannot be read. Every peer keeps some of its bytes for them.
@@ -356,8 +358,8 @@ type Progress struct {
 func (o *order) progress() Progress {
 	sc := o.entry.scope
 	s := sc.s
-	p := Progress{Erasure: o.entry.id, Scope: sc.id, Refused: o.stage < hidden && o.entry.own(), HostsOnly: !s.reportsErasures(), Hosts: len(s.graph.Hosts())}
-	p.KeptFor = o.keptFor()
+	p := Progress{Erasure: o.entry.id, Scope: sc.id, Refused: o.refused(), HostsOnly: !s.reportsErasures(), Hosts: len(s.graph.Hosts())}
+	p.KeptFor, p.Disputed = o.keptFor(), !p.Refused && o.dormant() && (o.entry.own() || o.opposed())
 	done := map[identity.DeviceID]bool{}
 	for _, report := range o.reports() {
 		done[report.signer.device] = true
@@ -417,7 +419,7 @@ func (er *Eraser) AwaitErasure(ctx context.Context, space authority.SpaceID, sco
 		sc.s.standing.stepIfDue()
 		o := sc.erasures.orders[id]
 		p, err = o.progress(), nil
-		if enough(p) || p.Refused || !sc.s.inReach() && (o.stage == hidden || o.stage == destroyed) {
+		if enough(p) || p.Refused || !sc.s.inReach() && (o.stage <= hidden || o.stage == destroyed) {
 			return nil, nil
 		}
 		return &n.stepped, nil

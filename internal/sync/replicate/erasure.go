@@ -21,7 +21,8 @@ import (
 //  3. the space has no hosts, and it is backed.
 //
 // Two majorities overlap, so under rule 2 an erasure that comes after its signer's cut was confirmed
-// does nothing, whenever it was signed. Nor does a host go first with one that could harm what it has saved.
+// does nothing, whenever it was signed. Nor does a host go first with one that could harm what it has saved,
+// or while it is being filled and cannot tell. Rules 2 and 3 do not apply to one that has met with a refusal.
 //
 // The signer and every host that carried an erasure out can be removed before the rest hear of it. Nobody
 // may then adopt it, so a device that has carried it out lets it lapse when a host offers it a target:
@@ -65,6 +66,8 @@ type order struct {
 	unheard int
 	// told is set once one of those has come after its salvage, so that the observer could see what is still missing.
 	told bool
+	// overreached is set once this host has seen that a writer may not erase this. It then owes a refusal.
+	overreached bool
 	// closed is set once it has been destroyed and reported.
 	closed bool
 	// reach is what has yet to be recalled for it. Until that has been, it stays proposed.
@@ -83,6 +86,8 @@ type erasures struct {
 	// reports are the Erased items in memory, by the erasures that they name, and reported has those.
 	reports  map[item.ID][]*entry
 	reported map[*entry][]item.ID
+	// refusals are the devices that have signed a Refusal of each erasure.
+	refusals map[item.ID][]identity.DeviceID
 	// whole are the orders for the whole scope that are hidden or in force.
 	whole []*order
 	// limbo has the items that have left the index, and are still on disk.
@@ -98,7 +103,7 @@ type erasures struct {
 	retry      backoff
 }
 
-// index takes in a new item that is an Erasure or an Erased.
+// index takes in a new item that is an Erasure or answers one.
 func (x *erasures) index(e *entry, it *item.Item) {
 	sc := e.scope
 	switch it.Kind {
@@ -123,6 +128,11 @@ func (x *erasures) index(e *entry, it *item.Item) {
 		}
 		put(&x.reported, e, it.Needs)
 		sc.s.n.archiver.news++
+		sc.s.n.stepped.fire()
+	case item.Refusal:
+		for _, id := range it.Needs {
+			put(&x.refusals, id, append(x.refusals[id], it.Author))
+		}
 		sc.s.n.stepped.fire()
 	}
 	x.retry.start(sc.s, 0)
@@ -183,30 +193,45 @@ func (m moment) or(e *entry) moment { return moment{min(m.seq, e.seq), min(m.ref
 
 func (m moment) precedes(e *entry) bool { return e.seq > m.seq || e.ref > m.ref }
 
-// harmless reports whether the order would leave every other version here readable, as far as
-// ciphertext shows. A writer's word for that is not taken once someone else has written to the document.
-func (o *order) harmless() bool {
+// harm is what an order would do to the other versions here, as far as ciphertext shows.
+type harm uint8
+
+const (
+	noHarm harm = iota
+	// mendable lasts until a salvage has made some version whole.
+	mendable
+	// overreach is an order that names someone else's work or misplaces a target, or a writer's once someone else has written to the document.
+	overreach
+)
+
+func (o *order) harm() (worst harm) {
 	if len(o.Targets) == 0 {
-		return true
+		return noHarm
 	}
 	s, d, admin := o.entry.scope.s, o.doc, o.byAdmin()
 	targets, first := make(map[item.ID]bool, len(o.Targets)), afterAll
 	for _, t := range o.Targets {
 		if e := d.inMemory(t.ID); e != nil {
 			if !o.reaches(e.signer.device) || !slices.Equal(t.Parents, d.parentsOf(e)) {
-				return false
+				return overreach
 			}
 			targets[t.ID], first = true, first.or(e)
 		}
 	}
-	return !slices.ContainsFunc(d.versions, func(e *entry) bool {
-		if !first.precedes(e) || targets[e.id] {
-			return false
+	for _, e := range d.versions {
+		switch {
+		case !first.precedes(e) || targets[e.id]:
+		case !admin && !s.graph.SamePerson(e.signer.device, o.entry.signer.device):
+			return overreach
+		case d.doubts.whole[e.id] == 0 && !slices.Contains(o.Spared, e.id) && slices.ContainsFunc(d.sourcesOf(e), func(id item.ID) bool { return targets[id] }):
+			worst = mendable
 		}
-		return !admin && !s.graph.SamePerson(e.signer.device, o.entry.signer.device) ||
-			d.doubts.whole[e.id] == 0 && !slices.Contains(o.Spared, e.id) && slices.ContainsFunc(d.sourcesOf(e), func(id item.ID) bool { return targets[id] })
-	})
+	}
+	return worst
 }
+
+// harmless reports whether the order would leave every other version here readable.
+func (o *order) harmless() bool { return o.harm() == noHarm }
 
 // salvaged reports whether the blobs that must outlive the order's targets are here.
 func (o *order) salvaged() bool {
@@ -225,6 +250,10 @@ func (o *order) inForce() bool {
 	if !adopted && !o.signerLive() {
 		return false
 	}
+	begun := adopted || o.reportedBy(byHostEver)
+	if !begun && o.opposed() {
+		return false
+	}
 	voters := s.pending.voters()
 	if voters.Len() == 0 { // 3
 		return true
@@ -238,7 +267,12 @@ func (o *order) inForce() bool {
 			heard = append(heard, c.link.peer)
 		}
 	}
-	return voters.Majority(heard) && o.salvaged() && (adopted || o.reportedBy(byHostEver) || o.harmless()) // 2
+	return voters.Majority(heard) && o.salvaged() && (begun || (len(o.Targets) == 0 || s.filled()) && o.harmless()) // 2
+}
+
+// filled reports whether this host has fetched what the others can give it.
+func (s *space) filled() bool {
+	return s.fresh.Phase() > freshness.Gathering && s.standing.told.state != freshness.Fetching
 }
 
 // passedOver reports whether the hosts have had this device's order for a while, and have not acted on it.
@@ -272,12 +306,15 @@ func (o *order) advance() {
 	if !o.gather() {
 		return
 	}
+	if o.stage < enacted && s.host && !o.overreached && !o.byAdmin() {
+		o.overreached = o.Extent == item.Listed && o.harm() == overreach
+	}
 	if o.stage == proposed && (o.Extent == item.Missing || len(o.Targets) > 0 && o.reportedBy(byHostEver) && !o.inForce()) && o.mark(tagLinking) {
 		o.take(linking)
 		o.doc.announce(SalvageWanted, nil)
 	}
 	if o.stage < enacted && o.Extent != item.Missing {
-		switch wanted := o.entry.own() && o.signerLive() && (o.byAdmin() || o.harmless()) && !o.passedOver(); {
+		switch wanted := o.entry.own() && !o.opposed() && o.signerLive() && (o.byAdmin() || o.harmless()) && !o.passedOver(); {
 		case o.inForce():
 			if o.mark(tagEnacted) {
 				o.take(enacted)
@@ -375,14 +412,13 @@ func (o *order) condemn() {
 	sc := o.entry.scope
 	docs := slices.Clone(o.documents())
 	if o.told = o.salvaged(); o.graceUntil.IsZero() {
-		var heads []*entry
+		var uncovered []*entry
 		if o.entry.own() && o.Extent == item.Listed {
 			if sc.staleSupport { // A head may be a late edit, which is yet to be set aside.
 				sc.recountAndTell(sc.inTime())
 			}
-			heads = o.doc.heads
+			uncovered = o.doc.beforeErasedHeads()
 		}
-		uncovered := latestOf(slices.Clone(heads), func(*entry) bool { return false }, func(e *entry) bool { return !o.doc.erasedID(e.id) })
 		sc.remove(docs)
 		sc.vouch(slices.DeleteFunc(uncovered, func(e *entry) bool { return e.supported })) // A departed writer's text becomes current again.
 		sc.vouchAgain(docs)
@@ -398,6 +434,29 @@ func (o *order) condemn() {
 			sc.erasures.retry.start(sc.s, 0)
 		})
 	}
+}
+
+// beforeErasedHeads returns the versions that the erased heads were written on. It follows only first parents,
+// since another may be a late edit that was declined.
+func (d *document) beforeErasedHeads() (list []*entry) {
+	for _, head := range d.heads {
+		id, seen := head.id, map[item.ID]bool{}
+		for d.erasedID(id) && !seen[id] {
+			var parents []item.ID
+			if e := d.find(id); e != nil {
+				parents = d.parentsOf(e)
+			} else if g := d.ghost(id); g != nil {
+				parents = g.parents
+			}
+			if seen[id] = true; len(parents) > 0 {
+				id = parents[0]
+			}
+		}
+		if e := d.find(id); e != nil && !seen[id] && !slices.Contains(list, e) {
+			list = append(list, e)
+		}
+	}
+	return list
 }
 
 func (d *document) announce(kind EventKind, handled func()) {
@@ -489,17 +548,18 @@ func (o *order) owesReport() bool {
 // reportsErasures reports whether the space is small enough for every device to hold every other's report.
 func (s *space) reportsErasures() bool { return len(s.graph.Members()) <= maxReportingDevices }
 
-func (sc *scope) report(done []item.ID) error {
+// answer signs reports or refusals of some erasures.
+func (sc *scope) answer(kind item.Kind, erasures []item.ID) error {
 	level := authority.Hold
 	if sc.s.graph.DeviceLevel(sc.s.n.self, sc.id) == authority.Admin {
 		level = authority.Admin
 	}
-	for batch := range slices.Chunk(done, item.MaxLinks) {
+	for batch := range slices.Chunk(erasures, item.MaxLinks) {
 		stamp, err := sc.stamp(level)
 		if err != nil {
 			return err
 		}
-		it, err := item.Sign(sc.s.n.cfg.Device, item.Body{Stamp: stamp, Kind: item.Erased, Needs: batch})
+		it, err := item.Sign(sc.s.n.cfg.Device, item.Body{Stamp: stamp, Kind: kind, Needs: batch})
 		if err == nil {
 			err = sc.s.publish(it, nil, false)
 		}
@@ -534,13 +594,14 @@ func (sc *scope) tickErasures() {
 		return
 	}
 	sc.advanceErasures()
+	sc.refuseOwed()
 	var done []item.ID
 	for _, o := range x.open {
 		if o.stage == destroyed && o.owesReport() {
 			done = append(done, o.entry.id)
 		}
 	}
-	reported := sc.report(done) == nil
+	reported := sc.answer(item.Erased, done) == nil
 	reviewed := sc.reviewTombs()
 	x.open = slices.DeleteFunc(x.open, func(o *order) bool {
 		if o.closed = o.stage == destroyed && reported; o.closed {

@@ -26,7 +26,7 @@ type hedge struct {
 
 // track follows an item. A part is covered by its version, and a vouch needs no receipt.
 func (o *outbox) track(e *entry) {
-	if !e.replicated() && e.kind != item.Part && e.kind != item.Vouch && e.kind != item.Erased {
+	if !e.replicated() && e.kind != item.Part && e.kind != item.Vouch && !e.kind.Answers() {
 		o.list = append(o.list, e)
 		o.retry.start(e.scope.s, confirmAfter)
 	}

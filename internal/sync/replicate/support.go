@@ -218,21 +218,6 @@ func (sc *scope) keepSupported(inTime func(*entry) bool) {
 	}
 }
 
-// latestOf returns the latest wanted versions among some and their ancestors. It does not look behind one that is safe.
-func latestOf(versions []*entry, safe, wanted func(*entry) bool) (found []*entry) {
-	seen := make(map[*entry]bool, len(versions))
-	for i := 0; i < len(versions); i++ {
-		switch e := versions[i]; {
-		case safe(e) || seen[e]:
-		case wanted(e):
-			seen[e], found = true, append(found, e)
-		default:
-			seen[e], versions = true, append(versions, e.links...)
-		}
-	}
-	return found
-}
-
 // vouch reports whether it could for them all.
 func (sc *scope) vouch(versions []*entry) bool {
 	all := true

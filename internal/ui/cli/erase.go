@@ -121,6 +121,8 @@ func describeErasure(x client.Erasure, done string) string {
 	switch {
 	case x.Refused:
 		return "Refused: nothing was destroyed."
+	case x.Disputed:
+		return "Not decided yet. It will be refused, unless a host that has yet to answer has already erased it."
 	case len(x.KeptFor) > 0:
 		return state + " Part of it stays on every peer, for the sake of version " + short(x.KeptFor[0]) + ", which builds on it. Erase that version too."
 	case len(pending) > 0:
