@@ -367,19 +367,24 @@ func (r *schedule) checkOrder() {
 	w.t.Logf("writes saved before their author's removal: %d, and %d that cannot be known to be, of which %d are set aside; signed after its confirmation: %d", early, unknowable, inReview, late)
 }
 
-// writesOnAfter reports whether a cut had seen a grant by which an item's author may write, and left it alive.
+// writesOnAfter reports whether a cut had seen a grant by which an item's author may write, and neither it nor a cut that crossed it ended that.
 func (r *schedule) writesOnAfter(it *item.Item, cut authority.RecordID) bool {
-	truth := r.owner.graphs[r.id]
+	truth, notLater := r.owner.graphs[r.id], []authority.RecordID{cut}
+	for other := range r.watched.madeAt {
+		if truth.Has(other) && !truth.Covers([]authority.RecordID{other}, cut) {
+			notLater = append(notLater, other)
+		}
+	}
 	return slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: r.w.byID[it.Author].device.Person()}), func(g authority.Grant) bool {
-		return truth.Entitled(it.Author, it.Scope, authority.Write, []authority.RecordID{g.ID}, []authority.RecordID{cut})
+		return truth.Covers([]authority.RecordID{cut}, g.ID) && truth.Entitled(it.Author, it.Scope, authority.Write, []authority.RecordID{g.ID}, notLater)
 	})
 }
 
 // writesOnAfterAll reports whether one such grant is live now, and was seen by every cut that the item had not seen.
-// What is written under a void grant counts for nothing.
+// What is written under a void grant or succession counts for nothing.
 func (r *schedule) writesOnAfterAll(it *item.Item) bool {
 	truth := r.owner.graphs[r.id]
-	belowVoid := len(truth.Void()) > 0 && !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, it.Heads)
+	belowVoid := slices.ContainsFunc(it.Grants, truth.IsVoid) || !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, it.Heads)
 	return !belowVoid && slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: r.w.byID[it.Author].device.Person()}), func(g authority.Grant) bool {
 		for i := range truth.Len() {
 			if cut := truth.At(i); cut.IsCut() && !truth.Covers(it.Heads, cut.ID()) && !truth.Covers([]authority.RecordID{cut.ID()}, g.ID) {

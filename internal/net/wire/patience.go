@@ -31,7 +31,11 @@ func (d *dialTimes) note(took time.Duration, err error) {
 
 // Patience returns how long to allow for a dial, or for any other few round trips: least, or more if dials
 // have been slow. An endpoint that reaches nobody allows much longer now and then, in case it has been too hasty.
+// Through a proxy it allows the most until it has a connection: the proxy says when a dial has failed, and may be building a circuit.
 func (e *Endpoint) Patience(least time.Duration) time.Duration {
+	if _, proxied := e.config.Network.(socks); proxied && e.totals.open.Load() == 0 {
+		return max(least, maxPatience)
+	}
 	d := &e.dials
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -24,3 +24,13 @@ func TestPatienceFollowsTheDials(t *testing.T) {
 	e.dials.note(4*time.Second, nil)
 	expect("after one lost packet", 3*time.Second)
 }
+
+func TestTheFirstDialThroughAProxyMayTakeAsLongAsACircuitDoes(t *testing.T) {
+	proxied, err := SOCKS5("127.0.0.1:1", TCP{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := endpoint(t, Config{Network: proxied}).Patience(3 * time.Second); got < 30*time.Second {
+		t.Errorf("it allows %v", got)
+	}
+}

@@ -62,6 +62,11 @@ func (c *Comparison) Latest(now time.Time) time.Time {
 	return now.Add(c.best.most - c.path/2).Add(gained)
 }
 
+// Doubt returns by how much the other clock can be past Latest, at the worst drift and with all the delay one way.
+func (c *Comparison) Doubt(now time.Time) time.Duration {
+	return now.Add(c.best.most + now.Sub(c.best.askedAt).Abs()/worstDrift).Sub(c.Latest(now))
+}
+
 // Offset returns how far the other clock was ahead at the last question.
 func (c *Comparison) Offset() Offset {
 	return Offset{c.last.least + c.path/2, c.last.most - c.path/2, c.Run}

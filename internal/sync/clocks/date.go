@@ -38,7 +38,15 @@ type Date struct {
 	Readings []Reading
 	// Witness is set if it is by a host that has forgotten nothing. That had not voted for a cut which it did not know of.
 	Witness bool
+	// Doubt is how much later any of the clocks can have read, if they have run apart as fast as the lease allows. Zero is unknown.
+	Doubt time.Duration
 }
+
+// The bits of a date's first byte.
+const (
+	isWitness = 1 << iota
+	hasDoubt
+)
 
 // IsZero reports whether it says nothing.
 func (d Date) IsZero() bool { return len(d.Readings) == 0 }
@@ -53,7 +61,16 @@ func (d Date) by(host Host) (Reading, bool) {
 
 // AppendTo encodes the date.
 func (d Date) AppendTo(b []byte) []byte {
-	b = append(flat.AppendBool(b, d.Witness), byte(len(d.Readings)))
+	var flags byte
+	if d.Witness {
+		flags = isWitness
+	}
+	if d.Doubt == 0 {
+		b = append(b, flags)
+	} else {
+		b = binary.BigEndian.AppendUint64(append(b, flags|hasDoubt), uint64(d.Doubt))
+	}
+	b = append(b, byte(len(d.Readings)))
 	for _, r := range d.Readings {
 		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(r.Host)), uint64(r.At))
 		b = binary.BigEndian.AppendUint32(b, uint32(r.Run))
@@ -63,7 +80,10 @@ func (d Date) AppendTo(b []byte) []byte {
 
 // ReadDate decodes one.
 func ReadDate(r *flat.Reader) (d Date) {
-	d.Witness = r.Bool()
+	flags := r.Uint8()
+	if d.Witness = flags&isWitness != 0; flags&hasDoubt != 0 {
+		d.Doubt = time.Duration(r.Uint64())
+	}
 	for range r.Uint8() {
 		d.Readings = append(d.Readings, Reading{Host(r.Uint64()), int64(r.Uint64()), Run(r.Uint32())})
 	}

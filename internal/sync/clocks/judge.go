@@ -154,6 +154,10 @@ func (p Present) order(held Held, v Vote) order {
 		if measured && lead > 0 || claimedFirst && (!measured || v.At.Sub(reading)-lead > drift) {
 			return itemFirst
 		}
+		// A host that has gone cannot be compared again. But its clock was not reset within one run, and drift has a bound.
+		if !voterCompared && own.Run == v.Run && held.Date.Doubt > 0 && v.At.Sub(reading) > held.Date.Doubt {
+			return itemFirst
+		}
 	case read && !measured:
 		return voteSeemsFirst
 	case read:

@@ -54,7 +54,7 @@ type story struct {
 func (s story) verdict() Verdict {
 	const split, healed = time.Minute, 5 * time.Minute
 	signer, judge := s.hosts[0], s.hosts[1]
-	held := Held{Date: Date{[]Reading{{0, signer.at(s.write).UnixNano(), 0}}, !s.wiped}}
+	held := Held{Date: Date{Readings: []Reading{{0, signer.at(s.write).UnixNano(), 0}}, Witness: !s.wiped}}
 	for i := 1; i < 3 && !s.restarted && !signer.resetBetween(0, s.write); i++ {
 		held.Date.Readings = append(held.Date.Readings, Reading{Host(i), compare(signer, s.hosts[i], 0, split-time.Second).Latest(signer.at(s.write)).UnixNano(), 0})
 	}
@@ -183,7 +183,7 @@ func TestTheVotesThatAreUnknownMustBeNoMajority(t *testing.T) {
 }
 
 func TestHalfOfTheHostsAreEnoughUnlessTheRestCouldChangeThem(t *testing.T) {
-	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano(), 0}}, true}}
+	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano(), 0}}, Witness: true}}
 	for senior, want := range []Verdict{Before, Before, Open} {
 		if got := (Present{}).Judge(held, Ballot{Hosts: []Host{1, 2}, Senior: Host(senior)}); got != want {
 			t.Errorf("with the senior %d: %v", senior, got)
@@ -192,7 +192,7 @@ func TestHalfOfTheHostsAreEnoughUnlessTheRestCouldChangeThem(t *testing.T) {
 }
 
 func TestAWitnessWhoseVoteWasNeededNeedsNoClock(t *testing.T) {
-	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}}, true}}
+	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}}, Witness: true}}
 	votes := []Vote{{2, epoch.AddDate(-1, 0, 0), 0}}
 	if got := (Present{epoch.Add(time.Hour), map[Host]Offset{1: {}, 2: {}}}).Judge(held, Ballot{Hosts: []Host{1, 2}, Votes: votes}); got != Before {
 		t.Errorf("got %v", got)
@@ -208,7 +208,7 @@ func TestAVoteThatCannotBeOrderedDoesNotOutweighEnoughThatCan(t *testing.T) {
 }
 
 func TestAHostThatWasAppointedMeanwhileMakesNoWriteEarly(t *testing.T) {
-	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano(), 0}, {4, epoch.UnixNano(), 0}}, true}}
+	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano(), 0}, {4, epoch.UnixNano(), 0}}, Witness: true}}
 	b := Ballot{Hosts: []Host{1, 2, 3, 4}, Unseen: []Host{4}, Votes: []Vote{{4, epoch.Add(time.Hour), 0}}}
 	if got := (Present{}).Judge(held, b); got != Open {
 		t.Errorf("got %v, and the two other hosts may have confirmed the cut", got)
@@ -224,7 +224,7 @@ func TestAnAnswerThatWasHeldUpDoesNotSpoilADate(t *testing.T) {
 }
 
 func TestAVoteThatMayBeASecondCountsOnlyIfAllCanBeOrdered(t *testing.T) {
-	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}, {3, epoch.UnixNano(), 0}}, true}}
+	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}, {3, epoch.UnixNano(), 0}}, Witness: true}}
 	b := Ballot{Hosts: []Host{1, 2, 3}, Unsure: []Host{3}, Votes: []Vote{{2, epoch.Add(-time.Second), 0}, {3, epoch.Add(time.Minute), 0}}}
 	setAhead := Offset{Least: time.Hour, Most: time.Hour}
 	if got := (Present{epoch.Add(time.Minute), map[Host]Offset{1: setAhead, 2: {}, 3: {}}}).Judge(held, b); got != Open {
@@ -233,7 +233,7 @@ func TestAVoteThatMayBeASecondCountsOnlyIfAllCanBeOrdered(t *testing.T) {
 }
 
 func TestAClockThatIsAYearBehindBearsOutNoClaim(t *testing.T) {
-	held := Held{Date: Date{[]Reading{{1, epoch.AddDate(-1, 0, 0).UnixNano(), 0}}, true}, Claimed: epoch.Add(-time.Second)}
+	held := Held{Date: Date{Readings: []Reading{{1, epoch.AddDate(-1, 0, 0).UnixNano(), 0}}, Witness: true}, Claimed: epoch.Add(-time.Second)}
 	b := Ballot{Hosts: []Host{1, 2, 3}, Votes: []Vote{{2, epoch, 0}, {3, epoch, 0}}}
 	if (Present{epoch.Add(5 * time.Minute), map[Host]Offset{2: {}, 3: {}}}).Judge(held, b) == Before {
 		t.Error("the author's clock alone, which may have drifted, made the write early")
@@ -249,7 +249,7 @@ func TestADevicesDriftShowsInItsClaim(t *testing.T) {
 }
 
 func TestADateSurvivesItsEncoding(t *testing.T) {
-	date := Date{[]Reading{{7, -1, 0}, {1 << 63, epoch.UnixNano(), 0}}, true}
+	date := Date{Readings: []Reading{{7, -1, 0}, {1 << 63, epoch.UnixNano(), 0}}, Witness: true}
 	r := flat.NewReader(date.AppendTo(nil))
 	if got := ReadDate(&r); !r.Done() || !reflect.DeepEqual(got, date) {
 		t.Errorf("got %v", got)
@@ -268,7 +268,7 @@ func TestALoneVoteCountsOnlyIfItsClockWasComparedInThatRun(t *testing.T) {
 }
 
 func TestAnAuthorsClaimDoesNotOutweighADriftThatTheHostsHaveSeenSince(t *testing.T) {
-	held := Held{Date: Date{[]Reading{{1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}}, true}, Claimed: epoch}
+	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}}, Witness: true}, Claimed: epoch}
 	b := Ballot{Hosts: []Host{1, 2, 3}, Votes: []Vote{{2, epoch.Add(time.Second), 0}}}
 	slow := Offset{Least: -2 * time.Second, Most: -2 * time.Second}
 	if (Present{epoch.Add(time.Minute), map[Host]Offset{1: slow, 2: {}}}).Judge(held, b) == Before {
@@ -278,7 +278,7 @@ func TestAnAuthorsClaimDoesNotOutweighADriftThatTheHostsHaveSeenSince(t *testing
 
 func TestADismissedHostsUncheckedClockDoesNotLetAWipedHostsVoteCount(t *testing.T) {
 	const saver, wiped, dismissed Host = 1, 2, 3
-	held := Held{Claimed: epoch, Date: Date{[]Reading{{saver, epoch.UnixNano(), 0}, {dismissed, epoch.UnixNano(), 0}}, true}}
+	held := Held{Claimed: epoch, Date: Date{Readings: []Reading{{saver, epoch.UnixNano(), 0}, {dismissed, epoch.UnixNano(), 0}}, Witness: true}}
 	b := Ballot{Hosts: []Host{saver, wiped, dismissed}, Unsure: []Host{wiped}, Senior: saver,
 		Votes: []Vote{{wiped, epoch.Add(20 * time.Second), 0}, {dismissed, epoch.Add(10 * time.Second), 1}}}
 	if (Present{epoch.Add(time.Minute), map[Host]Offset{saver: {}, wiped: {}}}).Judge(held, b) == Before {
@@ -289,7 +289,7 @@ func TestADismissedHostsUncheckedClockDoesNotLetAWipedHostsVoteCount(t *testing.
 // The signer had not compared its clock with the voter's, and the judge's question to the voter waited a second in a queue.
 func TestASlowAnswerDoesNotSettleThatAVoteCameFirst(t *testing.T) {
 	written, voted := epoch, epoch.Add(500*time.Millisecond)
-	held := Held{Date: Date{[]Reading{{Host: 1, At: written.UnixNano()}}, true}, Claimed: written}
+	held := Held{Date: Date{Readings: []Reading{{Host: 1, At: written.UnixNano()}}, Witness: true}, Claimed: written}
 	ballot := Ballot{Hosts: []Host{1, 2, 3}, Votes: []Vote{{Host: 2, At: voted}}}
 	for _, c := range []struct {
 		offset Offset

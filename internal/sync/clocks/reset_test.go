@@ -3,6 +3,8 @@ package clocks
 import (
 	"testing"
 	"time"
+
+	"harborline/internal/base/flat"
 )
 
 // The first host voted 3 s before the item was held. The second host's clock was set ahead for its vote, and set again since.
@@ -20,5 +22,30 @@ func TestTwoResetsOfOneClockDoNotHideAnothersEarlierVote(t *testing.T) {
 	}}
 	if verdict := judge.Judge(Held{Date: date, Claimed: held}, ballot); verdict != NotBefore {
 		t.Errorf("the verdict is %d", verdict)
+	}
+}
+
+// The two hosts that voted have gone, so their clocks cannot be compared again.
+func TestAVoteByAHostThatHasGoneIsLaterOnlyBeyondAllDrift(t *testing.T) {
+	held := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	var compared Comparison
+	asked := held.Add(-time.Minute)
+	compared.Add(asked, asked, asked)
+	for _, c := range []struct {
+		after time.Duration
+		run   Run
+		want  Verdict
+	}{{5 * time.Second, 1, Before}, {3 * time.Second, 1, Open}, {time.Hour, 2, Open}} {
+		date := Date{Witness: true, Doubt: compared.Doubt(held), Readings: []Reading{{Host: 1, At: held.UnixNano()}}}
+		ballot := Ballot{Hosts: []Host{1, 2, 3}, Senior: 2}
+		for _, host := range ballot.Hosts[1:] {
+			date.Readings = append(date.Readings, Reading{Host: host, At: compared.Latest(held).UnixNano(), Run: 1})
+			ballot.Votes = append(ballot.Votes, Vote{Host: host, At: held.Add(c.after), Run: c.run})
+		}
+		encoded := flat.NewReader(date.AppendTo(nil))
+		judge := Present{Now: held.Add(2 * time.Hour), Offsets: map[Host]Offset{1: {}}}
+		if got := judge.Judge(Held{Date: ReadDate(&encoded), Claimed: held}, ballot); got != c.want {
+			t.Errorf("for votes %v later, in run %d, the verdict is %d", c.after, c.run, got)
+		}
 	}
 }

@@ -25,10 +25,12 @@ func (s *space) date(now time.Time) clocks.Date {
 	n, hosts := s.n, s.graph.Hosts()
 	date := make([]clocks.Reading, 0, len(hosts))
 	var newest time.Time
+	var doubt time.Duration
 	for _, host := range hosts {
 		reading, run, askedAt := now, n.clockRun(), now.Add(1)
 		if c := n.clocks.compared[host]; c != nil {
 			reading, run, askedAt = c.Latest(now), c.Run, c.AskedAt()
+			doubt = max(doubt, c.Doubt(now), 1)
 		} else if host != n.self {
 			continue
 		}
@@ -36,7 +38,7 @@ func (s *space) date(now time.Time) clocks.Date {
 			newest, date[0], date[len(date)-1] = askedAt, date[len(date)-1], date[0]
 		}
 	}
-	return clocks.Date{Readings: date[:min(len(date), clocks.MaxReadings)], Witness: s.host && s.witnessed}
+	return clocks.Date{Readings: date[:min(len(date), clocks.MaxReadings)], Witness: s.host && s.witnessed, Doubt: doubt}
 }
 
 // offsets compares this host's clock with those that it has asked since some time.

@@ -219,6 +219,12 @@ func (cs *comparisons) answerable() bool {
 func (cs *comparisons) tick() {
 	c := cs.channel
 	s := c.space
+	room := maxComparisons
+	for i := range cs.sets {
+		if !cs.sets[i].until.IsZero() {
+			room--
+		}
+	}
 	for i := range cs.sets {
 		v, set := &cs.sets[i], s.sets[i]
 		if s.due(v.until) { // What it has found is kept: its late messages may still conclude it.
@@ -230,6 +236,8 @@ func (cs *comparisons) tick() {
 		case !v.until.IsZero() || !s.due(v.due):
 		case !v.shared || c.mode != protocol.Full:
 			v.due = time.Time{}
+		case room <= 0 || len(c.queue.lanes[storedLane]) >= maxControl/2:
+			s.wakeIn(retryEvery)
 		case !v.named && !v.settled() && !c.host && !cs.answerable() && c.view().Content(c.link.peer, set.Scope) == gate.Send:
 			v.named = true
 			cs.nameLatest(set.scope)
@@ -240,7 +248,7 @@ func (cs *comparisons) tick() {
 		default:
 			v.due, v.until, v.probed = time.Time{}, s.wakeIn(compareTimeout), true
 			v.seekBulk()
-			v.begunAt = cs.doubts
+			v.begunAt, room = cs.doubts, room-1
 			c.send(storedLane, &protocol.Compare{Set: set.Set, Instead: v.passedOver, Doubts: protocol.Doubts{Sender: v.begunAt}, Data: set.digest.Probe()})
 			v.passedOver = false
 			if !v.settled() && !set.Envelopes {

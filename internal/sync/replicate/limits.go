@@ -8,6 +8,8 @@ const (
 	maxChannels = 16384
 	// maxControl bounds the unsent small messages of one channel. Past it the connection is closed.
 	maxControl = 8192
+	// maxComparisons bounds those under way on one channel, so that their messages stay far below that at both ends.
+	maxComparisons = maxControl / 4
 	// maxQueuedLive and maxQueuedBulk bound the unsent pushes of one channel.
 	// Past them the reader falls back to a comparison.
 	maxQueuedLive = 2048
