@@ -2,6 +2,7 @@ package folder_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io/fs"
 	"os"
@@ -152,4 +153,39 @@ func TestATemplateThatAnErasedDocumentBeganAsIsStillSent(t *testing.T) {
 	settle(files{"template.md": "Headline"}, ann, bob)
 	bob.save(files{"next.md": "Headline"})
 	settle(files{"template.md": "Headline", "next.md": "Headline"}, ann, bob)
+}
+
+// Bob saves last, and his text still has the name.
+func TestTextsWhoseBaseWasErasedAreNotMerged(t *testing.T) {
+	story := func(first, name, last string) string {
+		return first + "\n\nThe council paid.\n\n" + name + "Nobody knows why.\n\n" + last + "\n"
+	}
+	const name = "Our source is the clerk.\n\n"
+	for which, before := range map[string]string{"a later version": story("It rained.", "", "More follows."), "the first version": ""} {
+		t.Run(which, func(t *testing.T) {
+			base := files{"story.md": story("It rained.", name, "More follows.")}
+			n, ann, bob := pair(t, files{"story.md": cmp.Or(before, base["story.md"])})
+			ann.save(base)
+			settle(base, ann, bob)
+			named := ann.stat("story.md").Version
+			hers, his := story("It snowed.", "", "More follows."), story("It rained.", name, "An inquiry opens.")
+			bob.Stop()
+			ann.save(files{"story.md": hers})
+			ann.AwaitText("news:story.md", hers)
+			settle(files{"story.md": hers}, ann)
+			ann.Stop()
+			n.host.Stop()
+			bob.save(files{"story.md": his})
+			bob.Start()
+			bob.awaitUnsaved(1)
+			bob.Stop()
+			n.host.Start()
+			ann.Start()
+			ann.erase("story.md", named)
+			bob.Start()
+			if got := converge(having(hers, his), ann, bob); got["story.md"] != hers {
+				t.Errorf("got %q", got)
+			}
+		})
+	}
 }

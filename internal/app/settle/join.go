@@ -56,6 +56,7 @@ func (j *joiner) load(version item.ID) (*draft, error) {
 //  3. Texts merge if [merge.Files] can merge them.
 //  4. Otherwise the later save wins, and the other is a loser. A loser that was
 //     typed may be hours of work, so its changes to other sentences are kept too.
+//  5. If their base has been erased or thinned, nothing merges, and the side that removed it wins.
 func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*draft, err error) {
 	live, deletions, err := j.split(versions)
 	if err != nil {
@@ -64,6 +65,7 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 		return deletions[0], nil, nil
 	}
 	slices.SortFunc(live, byRecency)
+	j.removerFirst(live)
 	joined, done := new(*live[0]), []item.ID{live[0].Version}
 	for _, next := range live[1:] {
 		base, err := j.base(done, next.Version, depth)
@@ -128,19 +130,25 @@ func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
 // copy that several devices made, and its first versions are all alike.
 func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
 	bases := codec.SortIDs(j.history.Bases(done, []item.ID{next}))
-	switch {
+	// A wrong base could undo a change. None at all gives a conflict copy.
+	none := &draft{Entry: vault.Entry{Deleted: true}}
+	switch lost, _ := j.lostBase(done, []item.ID{next}); {
+	case lost:
+		return none, nil
 	case len(bases) == 0:
-		bases = []item.ID{j.history.Oldest()}
+		first, _ := j.history.Find(j.history.Oldest())
+		if bases = []item.ID{first.ID}; first.AfterGap {
+			return none, nil
+		}
 	case len(bases) > 1 && len(bases) <= maxBases && depth < maxBaseDepth:
 		joined, _, err := j.join(bases, depth+1)
 		return joined, err
 	case len(bases) > 1:
-		// A wrong base could undo a change. None at all gives a conflict copy.
-		return &draft{Entry: vault.Entry{Deleted: true}}, nil
+		return none, nil
 	}
 	base, err := j.load(bases[0])
 	if errors.Is(err, document.ErrInvalid) || errors.Is(err, vault.ErrWithheld) {
-		return &draft{Entry: vault.Entry{Deleted: true}}, nil
+		return none, nil
 	}
 	return base, err
 }

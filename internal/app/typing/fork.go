@@ -205,6 +205,9 @@ func (s *Story) keepsText(v *version) bool {
 
 // clash reports whether two versions' texts conflict, or cannot be compared.
 func (s *Story) clash(a, b *version) bool {
+	if s.settler.HasLostBase(s.Current.Scope, s.Current.Resource, s.history, a.ID, b.ID) {
+		return true
+	}
 	var texts [3][]byte
 	for i, v := range []*version{s.latestShared(a, b), a, b} {
 		var err error

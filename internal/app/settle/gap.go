@@ -1,0 +1,60 @@
+package settle
+
+import (
+	"harborline/internal/app/ancestry"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// The version from which two sides went apart may have been erased or thinned. An earlier one cannot
+// stand in for it: what one side cut since would look like the other's addition, and come back.
+
+// branch is what one side has that the other lacks.
+type branch struct {
+	// afterGaps are its versions whose parents have been removed.
+	afterGaps []item.ID
+	authors   map[identity.DeviceID]bool
+}
+
+func (j *joiner) branch(side, other []item.ID) branch {
+	b := branch{authors: map[identity.DeviceID]bool{}}
+	j.history.Walk(side, other, func(r replicate.Revision) ancestry.Next {
+		if b.authors[r.Author] = true; r.AfterGap {
+			b.afterGaps = append(b.afterGaps, r.ID)
+		}
+		return ancestry.Follow
+	})
+	return b
+}
+
+// lostBase reports whether the version from which a and b went apart is gone, and whether only b has work by someone who removed it.
+func (j *joiner) lostBase(a, b []item.ID) (lost, byB bool) {
+	ofA := j.branch(a, b)
+	if len(ofA.afterGaps) == 0 {
+		return false, false
+	}
+	ofB := j.branch(b, a)
+	removers := j.Node.Eraser.SharedGhost(j.scope.Space, j.scope.ID, j.resource, ofA.afterGaps, ofB.afterGaps)
+	byA := false
+	for device := range removers {
+		byA, byB = byA || ofA.authors[device], byB || ofB.authors[device]
+	}
+	return len(removers) > 0, byB && !byA
+}
+
+// removerFirst lets the side that removed the base keep the name. The other may still have the words that had to go.
+func (j *joiner) removerFirst(live []*draft) {
+	for i := 1; i < len(live); i++ {
+		if _, removed := j.lostBase([]item.ID{live[0].Version}, []item.ID{live[i].Version}); removed {
+			live[0], live[i] = live[i], live[0]
+		}
+	}
+}
+
+// HasLostBase reports whether the version from which two others went apart has been erased or thinned.
+func (s Settler) HasLostBase(in vault.Scope, resource item.ResourceID, history *ancestry.History, a, b item.ID) bool {
+	lost, _ := (&joiner{Settler: s, scope: in, resource: resource, history: history}).lostBase([]item.ID{a}, []item.ID{b})
+	return lost
+}

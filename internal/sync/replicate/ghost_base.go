@@ -1,0 +1,39 @@
+package replicate
+
+import (
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+// SharedGhost looks for an erased or thinned version that one of a and one of b were both made from,
+// directly or through other such versions. It returns the devices that had those removed, and none if there is no such version.
+func (er *Eraser) SharedGhost(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID, a, b []item.ID) (removers map[identity.DeviceID]bool) {
+	n := er.node
+	n.lock()
+	defer n.unlock()
+	sc := n.openScope(space, scope)
+	if sc == nil || sc.s.documents[resource] == nil {
+		return nil
+	}
+	d := sc.s.documents[resource]
+	passed := func(versions []item.ID) map[item.ID]uint32 {
+		var parents []item.ID
+		for _, id := range versions {
+			if e := d.find(id); e != nil {
+				parents = append(parents, d.parentsOf(e)...)
+			}
+		}
+		_, steps, _ := d.lineage(parents)
+		return steps
+	}
+	ofB := passed(b)
+	for id := range passed(a) {
+		if _, both := ofB[id]; both && d.isGhost(id) {
+			for _, o := range d.ghost(id).by {
+				put(&removers, o.entry.signer.device, true)
+			}
+		}
+	}
+	return removers
+}
