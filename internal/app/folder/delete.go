@@ -46,11 +46,13 @@ func (f *folder) pushDeletions() error {
 			f.hint(t.name)
 			continue
 		}
-		if hold := f.index.records[held][k]; hold != nil {
+		hold := f.index.records[held][k]
+		if hold != nil {
 			f.holdGone(hold)
 		}
 		if r := f.index.at(k); r != nil {
-			if hidden.stamps.has(r.Stamp.unmoved()) || hidden.ids.has(r.File) {
+			// To take out a file that went back to an earlier version is to ask for the current one.
+			if hold != nil && hold.Version != (item.ID{}) || hidden.stamps.has(r.Stamp.unmoved()) || hidden.ids.has(r.File) {
 				f.index.doubt(r)
 				r = f.index.at(k)
 			}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -55,6 +56,7 @@ type disk struct {
 	home      fs.FileInfo
 	intercept func(Op, string) error
 	locks     *locks
+	mounts    mounts
 	// writers lists the files that were open for writing when it was first called.
 	writers func() (set[inodeOn], error)
 }
@@ -84,7 +86,8 @@ func openDisk(ctx context.Context, location string, home fs.FileInfo, intercept 
 func (f *folder) openDisk(ctx context.Context) (*disk, error) {
 	d, err := openDisk(ctx, f.location, f.homeInfo, f.Intercept)
 	if err == nil {
-		d.locks = &f.locks
+		s, _ := f.settings.Lookup(f.location) // any goroutine may ask there
+		d.locks, d.mounts = &f.locks, mounts{s.Mounts, f.IsMount}
 	}
 	return d, err
 }
@@ -124,6 +127,10 @@ func (in dir) join(base string) string { return path.Join(in.name, base) }
 
 func (in dir) child(base string, create bool) (dir, error) {
 	info, err := in.root.Lstat(base)
+	wasMount := slices.Contains(in.disk.mounts.known, in.join(base))
+	if wasMount && absent(err) {
+		return dir{}, errUnmounted
+	}
 	if create && err == nil && info.Mode().IsRegular() && in.whyLeftOut(base) != nil && in.stepAside(base) == nil {
 		err = fs.ErrNotExist
 	}
@@ -154,6 +161,8 @@ func (in dir) child(base string, create bool) (dir, error) {
 		err = errChanged
 	} else if _, lacks := root.Lstat(MarkerName); lacks == nil {
 		err = errNested
+	} else if wasMount && !in.disk.mounts.isMount(root, in.join(base)) {
+		err = errUnmounted
 	}
 	if err != nil {
 		_ = root.Close()
@@ -242,12 +251,23 @@ func (in dir) discard(temp string) { _ = in.root.Remove(temp) }
 
 // sweep removes the downloads that were never placed, where no scan will come to do it.
 func (in dir) sweep() {
-	bases, _ := in.list() // what cannot be listed cannot be cleaned
-	for _, base := range bases {
+	in.eachFile(func(in dir, base string) {
 		if isTemp(base) {
 			in.discard(base)
-		} else if below, err := in.child(base, false); err == nil {
-			below.sweep()
+		}
+	})
+}
+
+// eachFile visits all that is not a directory, as far as it can be listed. It leaves out the directories that are never synced.
+func (in dir) eachFile(visit func(in dir, base string)) {
+	bases, _ := in.list()
+	for _, base := range bases {
+		if below, err := in.child(base, false); err != nil {
+			visit(in, base)
+		} else {
+			if whyNoDirectory(base) == nil {
+				below.eachFile(visit)
+			}
 			below.close()
 		}
 	}

@@ -180,6 +180,9 @@ func (f *folder) pass() (err error) {
 		return err
 	}
 	level, lost := f.access()
+	if err := f.noteLevel(level, lost); err != nil {
+		return err
+	}
 	switch {
 	case lost && f.left:
 		return nil

@@ -25,6 +25,7 @@ func (f *folder) leave() error {
 		}
 	}
 	f.disk.top.sweep()
+	f.findRenamed(batch)
 	slices.SortFunc(batch, func(a, b *removal) int { return cmp.Compare(a.name, b.name) })
 	if err := f.takeAway(batch, true); err != nil {
 		return err
@@ -41,4 +42,29 @@ func (f *folder) leave() error {
 		}
 	}
 	return f.index.compact()
+}
+
+// findRenamed gives the removals whose files have been renamed, and not changed, their new names.
+func (f *folder) findRenamed(batch []*removal) {
+	bySize := map[int64][]*removal{}
+	for _, j := range batch {
+		if _, err := f.disk.top.root.Lstat(j.name); absent(err) && j.was.Stamp.Size > 0 {
+			bySize[j.was.Stamp.Size] = append(bySize[j.was.Stamp.Size], j)
+		}
+	}
+	if len(bySize) == 0 {
+		return
+	}
+	f.disk.top.eachFile(func(in dir, base string) {
+		info, err := in.stat(base)
+		if err != nil || len(bySize[info.Size()]) == 0 || f.index.at(f.Naming.key(in.join(base))) != nil {
+			return
+		}
+		alike := bySize[info.Size()]
+		shot, err := in.snapshot(base, reading{})
+		if i := slices.IndexFunc(alike, func(j *removal) bool { return j.was.Sum == shot.sum }); err == nil && i >= 0 {
+			alike[i].name = in.join(base)
+			bySize[info.Size()] = slices.Delete(alike, i, i+1)
+		}
+	})
 }

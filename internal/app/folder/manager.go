@@ -41,6 +41,8 @@ type Options struct {
 	FoldNames bool
 	// Room, if set, gives the free bytes of the folder's drive.
 	Room func() int64
+	// IsMount, if set, says whether a directory of the folder is a mount point of the same drive.
+	IsMount func(name string) bool
 }
 
 // Config is what a Manager needs.

@@ -29,6 +29,10 @@ type setting struct {
 	// Former are the narrower scopes that the directory was synced with, until its files have all been examined.
 	Former []vault.Scope `json:"former,omitempty"`
 	Gap    gap           `json:"gap,omitzero"`
+	// Barred is set from when this device could not write to the scope, until it can again.
+	Barred bool `json:"barred,omitempty"`
+	// Mounts are the directories inside it that have been mount points.
+	Mounts []string `json:"mounts,omitempty"`
 }
 
 func (f *folder) updateSetting(change func(*setting)) error {
@@ -37,7 +41,7 @@ func (f *folder) updateSetting(change func(*setting)) error {
 	if err := f.settings.Put(f.location, updated); err != nil {
 		return err
 	}
-	f.Inode, f.Former, f.Gap = updated.Inode, updated.Former, updated.Gap
+	f.Inode, f.Former, f.Gap, f.Barred, f.Mounts = updated.Inode, updated.Former, updated.Gap, updated.Barred, updated.Mounts
 	return nil
 }
 

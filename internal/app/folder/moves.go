@@ -99,6 +99,7 @@ func (f *folder) findMoves() *shuffle {
 	}
 	s.matchFiles()
 	s.matchDirectories()
+	s.dropMistaken()
 	s.matchContent()
 	s.matchCase()
 	s.dropSaves()
@@ -147,11 +148,12 @@ func (s *shuffle) matchFiles() {
 	byInode := unmatched(s, func(r *record, there *change) (uint64, bool) {
 		return r.Stamp.Inode, r.Stamp.Inode != 0 && isReplaced(r, there)
 	})
+	var same []move
 	var probes []*probe
 	for k, c := range s.arrivals {
 		for _, r := range byInode[c.stamp.Inode] {
 			if c.stamp == r.Stamp || !r.File.certain() && c.stamp.sameButMoved(r.Stamp) {
-				s.link(r, k)
+				same = append(same, move{r, c})
 			} else if r.File.certain() {
 				probes = append(probes, &probe{task{name: c.name}, k})
 				break
@@ -167,11 +169,66 @@ func (s *shuffle) matchFiles() {
 	for _, p := range probes {
 		c := s.arrivals[p.key]
 		for _, r := range byInode[c.stamp.Inode] {
-			if r.File == c.id {
-				s.link(r, p.key)
+			if r.File == c.id && r.File.certain() {
+				same = append(same, move{r, c})
 			}
 		}
 	}
+	// Hard links are one file with several records. Each name stays with its own.
+	for _, sameBase := range []bool{true, false} {
+		for _, m := range same {
+			k := s.Naming.key(m.to.name)
+			own := s.index.at(k)
+			isOwn := own != nil && own.File.certain() && own.File == m.from.File
+			if !isOwn && (!sameBase || path.Base(m.from.Name) == path.Base(m.to.name)) {
+				s.link(m.from, k)
+			}
+		}
+	}
+}
+
+// dropMistaken reads the files that numbers alone have matched, since some drives give
+// those out anew at each mount. It is no move if either name still has the bytes of its
+// own record. Where a number proves nothing, the file must also have those of the other.
+func (s *shuffle) dropMistaken() {
+	wanted := set[key]{}
+	for k, m := range s.targets {
+		if !m.from.File.certain() && m.to.stamp.sameButMoved(m.from.Stamp) {
+			wanted.add(k)
+		}
+		for _, end := range []key{k, s.Naming.key(m.from.Name)} {
+			if r, c := s.index.at(end), s.arrivals[end]; r != nil && c != nil && r.Stamp.Size == c.stamp.Size {
+				wanted.add(end)
+			}
+		}
+	}
+	var probes []*probe
+	for k := range wanted {
+		probes = append(probes, &probe{task{name: s.arrivals[k].name}, k})
+	}
+	look(s, probes, readSum)
+	stays := set[key]{}
+	for _, p := range probes {
+		if r := s.index.at(p.key); p.err != nil || r != nil && r.Sum == s.arrivals[p.key].seen.sum {
+			stays.add(p.key)
+		}
+	}
+	for k, m := range s.targets {
+		differs := !m.from.File.certain() && m.to.stamp.sameButMoved(m.from.Stamp) && m.to.seen.sum != m.from.Sum
+		if differs || stays.has(k) || stays.has(s.Naming.key(m.from.Name)) {
+			s.unlink(k)
+		}
+	}
+}
+
+// readSum leaves the sum of a file with its change.
+func readSum(c *change, in dir, base string) (err error) {
+	if c.read != nil {
+		c.seen = *c.read
+	} else if c.seen.stamp != c.stamp {
+		c.seen, err = in.snapshot(base, reading{})
+	}
+	return err
 }
 
 func look(s *shuffle, probes []*probe, at func(c *change, in dir, base string) error) {
@@ -228,16 +285,7 @@ func (s *shuffle) matchContent() {
 			}
 		}
 	}
-	look(s, probes, func(c *change, in dir, base string) error {
-		if c.read != nil {
-			c.seen = *c.read
-		} else if c.seen.stamp != c.stamp {
-			shot, err := in.snapshot(base, reading{})
-			c.seen = shot
-			return err
-		}
-		return nil
-	})
+	look(s, probes, readSum)
 	// The copy of a file that is still there as it was is a new file.
 	bySum := unmatched(s, func(r *record, there *change) (sum, bool) { return r.Sum, there == nil || there.seen.sum != r.Sum })
 	var copies []key

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline/client"
 	"harborline/tools/slow"
 )
 
@@ -173,4 +174,43 @@ func TestARenameOfManyFilesKeepsEveryHistory(t *testing.T) {
 	if _, err := os.Stat(ann.path("top")); err == nil {
 		t.Error("some files came back under their old names")
 	}
+}
+
+func TestDeletingOneOfTwoHardLinksLeavesTheOthersDocument(t *testing.T) {
+	for how, text := range map[string]string{"unchanged": form("nobody"), "edited": form("Kim")} {
+		t.Run(how, func(t *testing.T) {
+			_, ann, bob := pair(t, files{"blank.md": form("nobody"), "form.md": form("nobody")})
+			before := ann.stat("form.md").Resource
+			ann.Stop()
+			ann.remove("form.md")
+			check(t, os.Link(ann.path("blank.md"), ann.path("form.md")))
+			ann.Start()
+			ann.awaitState(client.FolderInSync)
+			ann.Stop()
+			ann.remove("blank.md")
+			ann.save(files{"form.md": text})
+			ann.Start()
+			if settle(files{"form.md": text}, ann, bob); ann.stat("form.md").Resource != before {
+				t.Error("the document of the deleted file has taken the name")
+			}
+		})
+	}
+}
+
+// Each name keeps its bytes, size and date, and gets the inode that the other had, as on a stick that is plugged in again.
+func TestFilesThatAreNumberedAnewKeepTheirDocuments(t *testing.T) {
+	want := files{"ida.md": form("Ida"), "joe.md": form("Joe")}
+	_, ann, bob := pair(t, want)
+	before := ann.resources()
+	ann.Stop()
+	old := ann.backUp()
+	ann.rename("ida.md", "spare")
+	ann.rename("joe.md", "ida.md")
+	ann.rename("spare", "joe.md")
+	old.putBack(ann, true, "ida.md", "joe.md")
+	ann.Start()
+	if settle(want, ann, bob); !maps.Equal(ann.resources(), before) {
+		t.Error("the files have swapped documents")
+	}
+	ann.wantVersions("ida.md", 1)
 }

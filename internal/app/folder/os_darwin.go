@@ -17,6 +17,9 @@ func rename(from int, oldBase string, to int, newBase string, mode renameMode) e
 	return unix.RenameatxNp(from, oldBase, to, newBase, flags[mode])
 }
 
+// isMountRoot is false, since a mount here is always another drive.
+func isMountRoot(*os.Root) bool { return false }
+
 func syncFilesystem(*os.Root) error { return errors.ErrUnsupported }
 
 func lsof(ctx context.Context, args ...string) *exec.Cmd {

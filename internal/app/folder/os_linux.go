@@ -46,6 +46,13 @@ func identify(file *os.File) fileID {
 	return fileID{Inode: x.Ino, Born: x.Btime.Sec*1e9 + int64(x.Btime.Nsec)}
 }
 
+// isMountRoot also finds a bind mount, which has the device of the directory around it.
+func isMountRoot(root *os.Root) bool {
+	var x unix.Statx_t
+	err := withDescriptor(root, func(fd int) error { return unix.Statx(fd, "", unix.AT_EMPTY_PATH, 0, &x) })
+	return err == nil && x.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+}
+
 // isOpenForWriting takes a read lease for an instant. The kernel refuses one
 // while any process has the file open, or mapped, for writing.
 func isOpenForWriting(file *os.File) (open, known bool) {

@@ -108,6 +108,9 @@ func flushDrive(*os.Root) error { return nil }
 
 func renameAt(*os.Root, string, *os.Root, string, renameMode) error { return errors.ErrUnsupported }
 
+// isMountRoot is false, since a mount here is always another drive.
+func isMountRoot(*os.Root) bool { return false }
+
 func syncFilesystem(*os.Root) error { return errors.ErrUnsupported }
 
 func isFull(err error) bool {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -158,10 +159,17 @@ func (f *folder) checkFooting(r *record) (bool, error) {
 		return true, nil
 	}
 	entry, err := f.vault().Stat(f.scope, r.Resource, r.Version)
-	if err == nil && (entry.Author != f.device() || !f.isSetAside(r.Resource, r.Version)) {
-		return true, nil
-	} else if err != nil && !errors.Is(err, vault.ErrNotFound) {
+	switch {
+	case err != nil && !errors.Is(err, vault.ErrNotFound):
 		return false, err
+	case err != nil:
+	case entry.Author != f.device():
+		return true, nil
+	case f.isSetAside(r.Resource, r.Version):
+	case r.unsaved() && f.level < authority.Write:
+		return false, errAwaited // it is yet to be either saved or set aside
+	default:
+		return true, nil
 	}
 	if !f.standing.State.Current() {
 		return false, errAwaited

@@ -287,7 +287,7 @@ func (f *folder) pushed(u *upload) {
 		}
 	case errors.Is(u.err, vault.ErrMoved) && u.was != nil:
 		f.holdMoved(u)
-	case errors.Is(u.err, errMadeFromErased), errors.Is(u.err, errMayBeErased), errors.Is(u.err, errLeftItsName):
+	case errors.Is(u.err, errMadeFromErased), errors.Is(u.err, errMayBeErased), errors.Is(u.err, errMayBeMoved), errors.Is(u.err, errLeftItsName):
 		f.holdOld(u)
 	case errors.Is(u.err, errCutShort) && u.was.Cut != u.sum:
 		cut := *u.was
@@ -309,7 +309,7 @@ func (f *folder) pushed(u *upload) {
 	}
 	r := record{Name: u.name, Resource: u.resource, Version: u.version, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Fresh: u.fresh}
 	if u.was != nil {
-		r.Anchor = u.was.Anchor
+		r.Anchor, r.Undid = u.was.Anchor, u.undid(f.allowed.has(u.key))
 	}
 	if u.was != nil && u.was.Doubted && u.wrote == nil && u.was.Sum != u.sum && u.was.Placing != u.sum {
 		f.gaveWay[u.name] = time.Now()

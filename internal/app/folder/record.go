@@ -12,7 +12,7 @@ type record struct {
 	Kind kind   `cbor:"1,keyasint,omitzero"`
 	Name string `cbor:"2,keyasint,omitzero"`
 	// Version is what the file was, and Anchor the last version before it, or
-	// itself, that is known to be on another peer.
+	// itself, that is known to be on another peer. Of a held file, Version is the earlier one that it went back to, if any.
 	Resource item.ResourceID `cbor:"3,keyasint,omitzero"`
 	Version  item.ID         `cbor:"4,keyasint,omitzero"`
 	Anchor   item.ID         `cbor:"5,keyasint,omitzero"`
@@ -45,6 +45,8 @@ type record struct {
 	Sending sum `cbor:"21,keyasint,omitzero"`
 	// Earlier is set in a record of that kind. The latest comes first.
 	Earlier *[]earlierContent `cbor:"22,keyasint,omitzero"`
+	// Undid is set if the file went back to an earlier version, and has not been written since.
+	Undid undone `cbor:"23,keyasint,omitzero"`
 	// Void marks an entry of the log that cancels the one before it.
 	Void bool `cbor:"18,keyasint,omitzero"`
 }

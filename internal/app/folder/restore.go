@@ -4,19 +4,21 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"path"
 	"slices"
 	"time"
 
+	"harborline/internal/authority"
 	"harborline/internal/base/await"
-	"harborline/internal/sync/item"
 )
 
 // A backup that is put back looks like edits and deletions, which would undo
 // everyone's work since. Two things tell it apart:
 //
 //  1. The marker has an earlier generation than the index, or is another file.
-//  2. Where the marker was not put back, a file has gone back to an earlier
-//     version, and it has an old date or other files were rewritten with it.
+//  2. Where the marker was not put back, a file has gone back to an earlier version, other files were
+//     rewritten with it, and there is something that no search and replace does: it has an old date,
+//     or a file that had gone has come back too.
 
 // restore is a backup that is being put back. Nothing is synced until it is over.
 type restore struct {
@@ -50,12 +52,18 @@ func (f *folder) endRestore() (bool, error) {
 		f.wakeAt(over())
 		return false, nil
 	}
+	if err := f.putBackUndone(); err != nil {
+		return false, err
+	}
 	for k := range f.missing {
 		if r := f.index.at(k); r != nil {
 			f.index.doubt(r)
 		}
 	}
 	for k, c := range f.changes {
+		if hold, isHeld := errors.AsType[heldError](c.err); isHeld && hold.reason == bringsBack {
+			c.err = nil
+		}
 		if r := f.index.at(k); r != nil {
 			doubted := *r
 			doubted.Doubted, doubted.Behind = true, r.Generation > f.restore.generation || c.stamp.Modified < r.Stamp.Modified
@@ -74,7 +82,7 @@ var errDoubtful = errors.New("it may be from before a colleague's work")
 // screen keeps the uploads that may be part of a restore from being sent as edits.
 func (f *folder) screen(batch []*upload) error {
 	for _, u := range batch {
-		if u.err == nil && u.was != nil && !u.was.Doubted && !u.renamed && u.stamp != u.was.Stamp && (u.sum == u.was.Sum || u.undoes != nil) {
+		if u.change.undoes = u.undoes != nil; u.err == nil && u.was != nil && !u.was.Doubted && !u.renamed && u.stamp != u.was.Stamp && (u.sum == u.was.Sum || u.undoes != nil) {
 			if f.rewritten[u.key] != u.stamp.Changed {
 				f.rewritten[u.key], f.stirred = u.stamp.Changed, time.Now()
 			}
@@ -85,31 +93,35 @@ func (f *folder) screen(batch []*upload) error {
 			return err
 		}
 	}
+	if slices.ContainsFunc(batch, f.wasDeleted) && slices.ContainsFunc(keys(f.changes), func(k key) bool { return f.changes[k].undoes }) {
+		f.beginRestore(f.index.generation)
+	}
 	for _, u := range batch {
-		returned := u.was == nil && !u.change.stray &&
-			(f.index.records[departed][key(u.sum[:])] != nil || len(f.rewritten) > 0 && time.Since(f.stirred) < grace)
-		if u.err != nil || u.isVersion() || u.undoes == nil && !returned {
+		if u.err != nil || u.isVersion() || f.allowed.has(u.key) {
 			continue
 		}
-		signs := 0
-		if u.undoes != nil {
-			if u.stamp.Modified < u.was.Stamp.Modified {
-				signs = 1 + f.rewrittenWith(u.key, u.stamp)
-			} else if u.undoes.others {
-				signs = f.rewrittenWith(u.key, u.stamp)
-			}
-		}
+		returned := u.was == nil && !u.change.stray &&
+			(f.index.records[departed][key(u.sum[:])] != nil || len(f.rewritten) > 0 && time.Since(f.stirred) < grace)
+		backdated := u.undoes != nil && u.isBackdated()
 		// The marker may be the last file to be copied.
 		switch at := f.restAt(u.change.since); {
-		case signs > 1:
+		case backdated && f.rewrittenWith(u.key, u.stamp) > 0:
 			f.beginRestore(f.index.generation)
-		case time.Now().Before(at):
+		case (u.undoes != nil || returned) && time.Now().Before(at):
 			u.change.due, u.err = at, errLater
-		case signs == 1 && u.undoes.others:
+		case backdated && u.undoes.others:
 			u.err = errDoubtful
+		case f.level >= authority.Write && (u.was != nil || !u.change.stray):
+			f.holdUndoing(u)
 		}
 	}
 	return nil
+}
+
+// wasDeleted reports whether a file that had gone is back under its name, along with files that were rewritten.
+func (f *folder) wasDeleted(u *upload) bool {
+	r := f.index.records[departed][key(u.sum[:])]
+	return u.err == nil && u.was == nil && u.stamp.Size > 0 && r != nil && r.Name == path.Base(u.name) && f.rewrittenWith(u.key, u.stamp) > 1
 }
 
 // cameWithCopy reports whether a new file came with a copy of the folder, which need not have undone any edit.
@@ -157,42 +169,6 @@ func (f *folder) rewrittenWith(own key, file stamp) (n int) {
 		}
 	}
 	return n
-}
-
-// undoing is what a file undoes by going back to an earlier version.
-type undoing struct {
-	// others is set if that includes another device's work.
-	others bool
-}
-
-// findUndoing returns nil unless a file has the bytes of a version from before its record's.
-func (f *folder) findUndoing(u *upload) *undoing {
-	versions, budget := maxQuickVersions, int64(maxQuickBytes)
-	if u.stamp.Modified < u.was.Stamp.Modified || time.Since(f.stirred) < together {
-		versions, budget = maxOldVersions, max(maxBaseSearch, 2*u.stamp.Size)
-	}
-	var undone undoing
-	past := set[item.ID]{u.was.Version: {}}
-	for _, revision := range slices.Backward(f.node().Reader.History(f.scope.Space, u.was.Resource)) {
-		if !past.has(revision.ID) {
-			continue
-		}
-		for _, parent := range revision.Parents {
-			past.add(parent)
-		}
-		if revision.ID != u.was.Version && f.hasSize(u.was.Resource, revision.ID, u.stamp.Size) {
-			if budget -= u.stamp.Size; budget < 0 {
-				break
-			} else if f.hasContent(u.was.Resource, revision.ID, u.stamp.Size, u.sum) {
-				return &undone
-			}
-		}
-		if versions--; versions == 0 {
-			break
-		}
-		undone.others = undone.others || revision.Author != f.device()
-	}
-	return nil
 }
 
 // forgetRestores drops what is too old to belong to a restore, or to be news.

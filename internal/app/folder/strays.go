@@ -5,18 +5,21 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/content/document"
 	"harborline/internal/sync/item"
 )
 
 // A folder loses track of what it synced when a backup is put back, when its index is lost or old,
-// and when it is removed and added again. A file from before then that has no record is a stray.
+// when it is removed and added again, and while this device may not write to the scope. A file from before then that has no record is a stray.
 // It may be new work, or an old copy of what has since been deleted, renamed or erased:
 //
 //  1. If it is a version of the document that has its name, it is that document's file.
 //  2. If it is a version of a document that has left its name, it is removed.
 //  3. If a document has left its name, or anything in the scope has been erased, it is held.
-//     Nothing is kept of what was erased, so only the user can tell.
+//     Nothing is kept of what was erased, so only the user can tell. After a time without the right to write,
+//     so it is if any document has moved away, since the file may have been renamed meanwhile.
 //
 // A directory that this device has not synced with the scope may be a copy of one that was, if it has any name that the scope
 // has had. Its strays are held and never removed. With no such name they are all new.
@@ -27,15 +30,18 @@ type gap struct {
 	Until int64 `json:"until"`
 	// Foreign is set if the directory is not known to have been synced with the scope.
 	Foreign bool `json:"foreign,omitempty"`
+	// Barred is set if this device could not write meanwhile.
+	Barred bool `json:"barred,omitempty"`
 }
 
-func gapUntilNow(foreign bool) gap { return gap{time.Now().UnixNano(), foreign} }
+func gapUntilNow(foreign bool) gap { return gap{Until: time.Now().UnixNano(), Foreign: foreign} }
 
 func (g gap) covers(file stamp) bool { return g.Until != 0 && file.Changed <= g.Until }
 
 var (
 	errSuperseded  = errors.New("an earlier version of a document that has been renamed or deleted")
 	errLeftItsName = errors.New("it may be an old copy of a document that has been deleted or renamed, and would bring that back")
+	errMayBeMoved  = errors.New("it may be an old copy of something that has been moved to another scope, and would bring that back")
 	errMayBeErased = errors.New("it may be an old copy of something that has been erased, and would bring that back")
 )
 
@@ -44,6 +50,8 @@ type past struct {
 	// paths has the documents that have ever had each path.
 	paths  map[key][]item.ResourceID
 	erased bool
+	// moved is set if some document has moved away, or has ended in a way that this device may not read.
+	moved bool
 	// shared is set if some stray has one of the paths.
 	shared bool
 }
@@ -54,20 +62,37 @@ func (f *folder) openGap() error {
 		c.stray = true
 	}
 	f.past = nil
-	return f.updateSetting(func(s *setting) { s.Gap = gapUntilNow(false) })
+	return f.updateSetting(func(s *setting) { s.Gap = gap{Until: time.Now().UnixNano(), Barred: s.Gap.Barred} })
+}
+
+// noteLevel opens a gap when this device may write again. What it could not send
+// meanwhile may have been made from documents that have been erased or moved since.
+func (f *folder) noteLevel(level authority.Level, lost bool) error {
+	switch {
+	case !f.Barred && (lost || level == authority.Read):
+		return f.updateSetting(func(s *setting) { s.Barred = true })
+	case f.Barred && level >= authority.Write:
+		f.dropView() // so that it catches up again before it judges
+		return f.updateSetting(func(s *setting) {
+			s.Barred, s.Gap = false, gap{Until: time.Now().UnixNano(), Foreign: s.Gap.Foreign, Barred: true}
+		})
+	}
+	return nil
 }
 
 func (f *folder) loadPast() {
 	docs := f.node().Reader.Documents(f.scope.Space, f.scope.ID)
-	paths := make([]set[key], len(docs))
+	paths, moved := make([]set[key], len(docs)), make([]bool, len(docs))
 	await.Range(len(docs), workers, func(i int) {
 		paths[i] = set[key]{}
 		log, _ := f.vault().Log(f.scope, docs[i].Resource) // what cannot be read supersedes nothing
 		for _, revision := range log {
 			paths[i].add(f.Naming.key(revision.Path))
 		}
+		now, err := f.vault().Stat(f.scope, docs[i].Resource, item.ID{})
+		moved[i] = err != nil && len(docs[i].Heads) > 0 || now.Action == document.MovedAway
 	})
-	f.past = &past{paths: map[key][]item.ResourceID{}, erased: len(f.node().Eraser.ErasedIn(f.scope.Space, f.scope.ID)) > 0}
+	f.past = &past{paths: map[key][]item.ResourceID{}, erased: len(f.node().Eraser.ErasedIn(f.scope.Space, f.scope.ID)) > 0, moved: slices.Contains(moved, true)}
 	for i, doc := range docs {
 		for k := range paths[i] {
 			f.past.paths[k] = append(f.past.paths[k], doc.Resource)
@@ -88,7 +113,7 @@ func (f *folder) judgeStrays(batch []*upload) {
 	}
 	await.Range(len(batch), workers, func(i int) {
 		u := batch[i]
-		if f.Gap.Foreign && !f.past.shared {
+		if f.Gap.Foreign && !f.past.shared && !f.Gap.Barred {
 			return
 		}
 		for _, resource := range f.past.paths[u.key] {
@@ -101,6 +126,8 @@ func (f *folder) judgeStrays(batch []*upload) {
 		}
 		if u.err == nil && f.past.erased {
 			u.err = errMayBeErased
+		} else if u.err == nil && f.past.moved && f.Gap.Barred {
+			u.err = errMayBeMoved
 		}
 	})
 }

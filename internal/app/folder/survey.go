@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -30,6 +31,8 @@ type change struct {
 	differs bool
 	// stray is set if it is from before a loss of track, or came with other files that were put back.
 	stray bool
+	// undoes is set if it was last read with the bytes of an earlier version.
+	undoes bool
 	// read is a large file as it was read in the background, and sending is
 	// set while it is being sent there.
 	read    *snapshot
@@ -185,6 +188,11 @@ func (s survey) walk(in dir) {
 		s.failed(in.name, err)
 		return
 	}
+	for _, name := range s.Mounts {
+		if path.Dir(name) == in.name && !slices.Contains(bases, path.Base(name)) {
+			bases = append(bases, path.Base(name))
+		}
+	}
 	for _, base := range bases {
 		if isTemp(base) && base != s.spared {
 			in.discard(base)
@@ -197,7 +205,9 @@ func (s survey) walk(in dir) {
 func (s survey) look(in dir, base string) {
 	name := in.join(base)
 	info, err := lstat(in.root, base)
-	if err == nil {
+	if absent(err) && slices.Contains(s.Mounts, name) && !s.forgetMount(name) {
+		err = errUnmounted
+	} else if err == nil {
 		if bad := document.CheckPath(name); bad != nil {
 			err = skipError(bad.Error())
 		}
@@ -218,15 +228,33 @@ func (s survey) look(in dir, base string) {
 	case whyNoDirectory(base) != nil:
 		s.leftOut(name, whyNoDirectory(base))
 	default:
-		var below dir
-		if below, err = in.child(base, false); err == nil {
-			s.walk(below)
-			below.close()
-		}
+		err = s.descend(in, base)
 	}
 	if err != nil {
 		s.failed(name, err)
 	}
+}
+
+// descend walks a directory, and keeps track of whether it is a mount point.
+func (s survey) descend(in dir, base string) error {
+	name := in.join(base)
+	below, err := in.child(base, false)
+	if errors.Is(err, errUnmounted) && s.forgetMount(name) {
+		below, err = in.child(base, false)
+	}
+	if errors.Is(err, errOtherDrive) && s.index.dirs[s.Naming.key(name)] > 0 {
+		return cmp.Or(s.noteMount(name), err)
+	} else if err != nil {
+		return err
+	}
+	defer below.close()
+	if s.disk.mounts.isMount(below.root, name) {
+		err = s.noteMount(name)
+	}
+	if err == nil {
+		s.walk(below)
+	}
+	return err
 }
 
 func (s survey) leftOut(name string, why error) {
@@ -278,7 +306,8 @@ func (s survey) saw(name string, info fs.FileInfo) {
 			s.listed.add(now.Inode)
 		}
 	}
-	if s.restore != nil {
+	refilled := r != nil && now.grownFrom(c.stamp) && now.Size <= r.Stamp.Size // as by a slow copy
+	if s.restore != nil || refilled {
 		s.stirred = time.Now()
 	}
 	settle := settleEdit

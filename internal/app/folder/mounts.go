@@ -1,0 +1,59 @@
+package folder
+
+import (
+	"errors"
+	"os"
+	"slices"
+)
+
+// A directory of the folder may be a mount point. Without its mount it looks empty, or is gone,
+// though nobody has deleted a file. So the folder remembers its mount points, and never looks into a bare one.
+
+var errUnmounted = errors.New("something was mounted here and no longer is; its files are synced again when it is back. " +
+	"If it is gone for good, use `harborline folder remove` and add the folder again")
+
+// mounts are the names of a folder's mount points, and the way to tell one.
+type mounts struct {
+	known []string
+	// pretend is [Options.IsMount].
+	pretend func(name string) bool
+}
+
+func (m mounts) isMount(root *os.Root, name string) bool {
+	if m.pretend != nil {
+		return m.pretend(name)
+	}
+	return isMountRoot(root)
+}
+
+// noteMount remembers a mount point, before any file in it is looked at.
+func (f *folder) noteMount(name string) error {
+	if slices.Contains(f.Mounts, name) {
+		return nil
+	}
+	// It may hide synced files.
+	below := set[key]{f.Naming.key(name): {}}
+	for k, r := range f.index.records[tracked] {
+		if within(below, k) {
+			f.index.doubt(r)
+		}
+	}
+	if err := f.flush(nil); err != nil {
+		return err
+	}
+	err := f.updateSetting(func(s *setting) { s.Mounts = append(slices.Clip(s.Mounts), name) })
+	f.disk.mounts.known = f.Mounts
+	return err
+}
+
+// forgetMount drops a bare mount point that had no synced file, and reports whether it did.
+func (f *folder) forgetMount(name string) bool {
+	if f.index.dirs[f.Naming.key(name)] > 0 || !slices.Contains(f.Mounts, name) {
+		return false
+	}
+	err := f.updateSetting(func(s *setting) {
+		s.Mounts = slices.DeleteFunc(slices.Clone(s.Mounts), func(known string) bool { return known == name })
+	})
+	f.disk.mounts.known = f.Mounts
+	return err == nil
+}

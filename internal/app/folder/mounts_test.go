@@ -1,0 +1,47 @@
+package folder_test
+
+import (
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"harborline/client"
+)
+
+func TestAMissingMountDeletesNothing(t *testing.T) {
+	for how, leavesDirectory := range map[string]bool{"bare": true, "gone": false} {
+		t.Run(how, func(t *testing.T) {
+			_, ann, bob := pair(t, files{"story": "1"})
+			var mounted atomic.Bool
+			mounted.Store(true)
+			ann.Stop()
+			ann.Config.Folders.IsMount = func(name string) bool { return name == "photos" && mounted.Load() }
+			ann.save(files{"photos/a": "2", "photos/old/b": "3"})
+			ann.Start()
+			settle(files{"story": "1", "photos/a": "2", "photos/old/b": "3"}, ann, bob)
+
+			ann.Stop()
+			away := filepath.Join(filepath.Dir(ann.dir), "away")
+			check(t, os.Rename(ann.path("photos"), away))
+			if mounted.Store(false); leavesDirectory {
+				check(t, os.Mkdir(ann.path("photos"), 0o755))
+			}
+			ann.remove("story") // once this deletion has come, a false one would have
+			ann.Start()
+			bob.save(files{"photos/c": "4"})
+			want := files{"photos/a": "2", "photos/old/b": "3", "photos/c": "4"}
+			settle(want, bob)
+			ann.awaitProblem(client.ProblemError, "photos/c")
+			ann.awaitFiles(files{})
+
+			ann.Stop()
+			ann.remove("photos")
+			check(t, os.Rename(away, ann.path("photos")))
+			mounted.Store(true)
+			ann.Start()
+			settle(want, ann, bob)
+			bob.wantVersions("photos/a", 1)
+		})
+	}
+}

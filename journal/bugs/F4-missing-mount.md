@@ -1,0 +1,13 @@
+# F4: a missing bind mount deleted its files
+
+**Found by** a model tester (public reports).
+
+**How it showed.** A directory was bind-mounted inside a folder. At a start without the mount, its documents were deleted for everyone.
+
+**Cause.** Only another device number marked a mount, and nothing remembered one.
+
+**Fix.** The folder stores its mount points before it looks into them (`folder/mounts.go`). One that is bare or gone is an error for that directory, so nothing there is missing and nothing is downloaded into it. The same holds for another drive that was mounted over synced files.
+
+**Test.** `TestAMissingMountDeletesNothing`.
+
+**Cost.** One `statx` for each directory in a scan. Bind mounts are recognised from Linux 5.8, once a scan has seen them mounted.
