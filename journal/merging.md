@@ -54,3 +54,6 @@ its author's device, as the version that the put would have made.
 The folded document ends as a moved one does, and a horizon first withheld it like any deletion. A load run with a partition showed the result:
 a newcomer could not read saved versions that nobody had deleted. It now counts as history of the document that it went into, so it goes with
 a grant exactly when that one's earlier versions do. Leaving both documents listed would have shown a conflict name for every such put.
+
+That hid saved work: one text replaced an unrelated one, and the folded document's history, comments, guests and public copy dropped from view.
+Now both are listed, unless they have the same bytes and one of them has nothing else.

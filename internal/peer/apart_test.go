@@ -293,30 +293,33 @@ func TestHistorySaysWhoDidWhatAndWhen(t *testing.T) {
 	}
 }
 
-func TestAPutToAPathThatHasNotArrivedBecomesAVersionOfItsDocument(t *testing.T) {
+func TestAPutToAPathThatHasNotArrivedHidesNothing(t *testing.T) {
 	c, ctx := newColleagues(t), t.Context()
 	firsts := map[string]client.Written{}
 	c.apart(func() {
-		for _, name := range []string{"a.md", "b.md", "c.md", "created.md"} {
+		for _, name := range []string{"other.md", "edited.md", "commented.md", "same.md"} {
 			firsts[name] = c.ana.Write("news:"+name, "Ana's", client.Saved)
 		}
 	}, func() {
-		c.ben.Write("news:a.md", "Ben's", client.Local)
-		c.ben.Write("news:b.md", "Ana's", client.Local)
-		c.ben.Write("news:c.md", "Ben's first", client.Local)
-		c.ben.Write("news:c.md", "Ben's", client.Local)
-		must(c.ben.Put(ctx, testnet.Doc("news:created.md"), strings.NewReader("Another story"), client.WriteOptions{Create: true, Wait: client.Local}))(t)
+		c.ben.Write("news:other.md", "Ben's", client.Local)
+		c.ben.Write("news:edited.md", "Ben's first", client.Local)
+		c.ben.Write("news:edited.md", "Ana's", client.Local)
+		c.ben.Write("news:commented.md", "Ana's", client.Local)
+		if _, err := c.ben.Comment(ctx, client.CommentRequest{Doc: testnet.Doc("news:commented.md"), Text: "Who says so?", Wait: client.Local}); err != nil {
+			t.Fatal(err)
+		}
+		c.ben.Write("news:same.md", "Ana's", client.Local)
 	})
-	for name, text := range map[string]string{"a.md": "Ben's", "c.md": "Ben's", "b.md": "Ana's", "created.md": "Ana's"} {
-		c.cat.AwaitText("news:"+name, text)
-		if doc := c.stat(c.cat, "news:"+name); doc.Resource != firsts[name].Resource || len(doc.Concurrent) > 0 {
+	until(t, "only the document that adds nothing to go", func() bool {
+		docs := must(c.cat.List(ctx, "news", client.ListOptions{Deleted: true}))(t)
+		gone := slices.DeleteFunc(slices.Clone(docs), func(d client.Document) bool { return !d.Deleted })
+		return len(docs) == 9 && len(gone) == 1 && strings.HasPrefix(gone[0].Path, "same")
+	})
+	for name, first := range firsts {
+		if doc := c.stat(c.cat, "news:"+name); doc.Version != first.Version {
 			t.Errorf("%s is now %+v", name, doc)
 		}
 	}
-	until(t, "only the document that was meant to be new to stay apart", func() bool {
-		docs := must(c.cat.List(ctx, "news", client.ListOptions{}))(t)
-		return len(docs) == 6 && strings.HasPrefix(docs[3].Path, "created (conflict ")
-	})
 }
 
 func TestANewDocumentLeavesADeletedOneOfItsTitleAlone(t *testing.T) {

@@ -86,11 +86,19 @@ func (f *folder) resolveConflicts() {
 	}
 }
 
-// dropTwin deletes a document if another has its path and its bytes.
+// dropTwin leaves one of two documents that have the same path and bytes, if nothing is lost by that.
 func (f *folder) dropTwin(doc, twin *listed) error {
 	content, err := f.versionSum(doc.resource, doc.version)
-	if err == nil && f.hasContent(twin.resource, twin.version, doc.size, content) {
-		_, err = f.vault().RemoveSeen(f.ctx, f.scope, doc.resource, []item.ID{doc.version})
+	if err != nil || !f.hasContent(twin.resource, twin.version, doc.size, content) {
+		return err
 	}
-	return err
+	earlier, err := f.vault().Stat(f.scope, twin.resource, twin.version)
+	if err != nil {
+		return err
+	}
+	later, err := f.vault().Stat(f.scope, doc.resource, doc.version)
+	if err != nil {
+		return err
+	}
+	return f.settler().DropTwin(f.ctx, earlier, later)
 }

@@ -14,9 +14,9 @@ type Export struct {
 }
 
 // ExportNames names the files for some documents, each at the place for its path. It leaves out
-// a repository's own files, and renames a document whose name is also a folder's.
+// a repository's own files, and renames a document whose name some drive would take for a folder's or an earlier document's.
 func ExportNames(docs []schema.Document, place func(path string) string) (files []Export, leftOut []schema.Document) {
-	dirs := set[string]{}
+	taken := set[key]{}
 	for _, doc := range docs {
 		name := place(doc.Path)
 		if InRepository(name) {
@@ -24,14 +24,15 @@ func ExportNames(docs []schema.Document, place func(path string) string) (files 
 			continue
 		}
 		files = append(files, Export{doc, name})
-		for dir := path.Dir(name); dir != "." && !dirs.has(dir); dir = path.Dir(dir) {
-			dirs.add(dir)
+		for dir := path.Dir(name); dir != "." && !taken.has(loosest.key(dir)); dir = path.Dir(dir) {
+			taken.add(loosest.key(dir))
 		}
 	}
 	for i, file := range files {
-		if dirs.has(file.Name) {
+		if taken.has(loosest.key(file.Name)) {
 			files[i].Name = vault.ConflictName(file.Name, file.Resource[:8])
 		}
+		taken.add(loosest.key(files[i].Name))
 	}
 	return files, leftOut
 }

@@ -8,6 +8,9 @@ import (
 // ShareTopic with a group's ID after it holds the [Share] that the group was made for.
 const ShareTopic = "share/"
 
+// CopyTopic with a document's ID after it holds the terms of its public copies, which package publication reads.
+const CopyTopic = "published/"
+
 // Share says which document is shared with whom. It is written in the document's scope.
 type Share struct {
 	Resource item.ResourceID   `cbor:"1,keyasint"`

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/note"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -21,7 +22,7 @@ import (
 
 const (
 	// copyTopic, with a document's ID, holds the [Terms] of its links.
-	copyTopic = "published/"
+	copyTopic = note.CopyTopic
 	// recallTopic, with a document's ID, holds the number of a recall.
 	recallTopic = "recalled/"
 	// copiedTopic, with a public version's ID, says that it has an original. It is kept in the

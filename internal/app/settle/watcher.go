@@ -16,7 +16,7 @@ import (
 
 // Watcher settles in the background what no person is there to: typed versions
 // that no open editor has joined, this device's edits that a move left behind,
-// and its puts to a path that turned out to be taken. Other concurrent versions
+// and its puts of a file that turned out to be there already. Other concurrent versions
 // may be an application's own to merge, so it leaves them.
 type Watcher struct {
 	Settler

@@ -160,7 +160,7 @@ func writeDocuments(ctx context.Context, e *env, c *client.Client, docs []client
 	result := exported{Documents: len(files)}
 	for _, file := range files {
 		if result.Size += file.Size; file.Name != place(file.Path) {
-			e.note("%s is also a folder, so the document is written as %s.", file.Path, path.Join(path.Dir(file.Path), path.Base(file.Name)))
+			e.note("%s is also a folder, or differs from another name only in case or accents, so the document is written as %s.", file.Path, path.Join(path.Dir(file.Path), path.Base(file.Name)))
 		}
 	}
 	bar := e.progress("Exporting "+count(len(files), "document"), result.Size)

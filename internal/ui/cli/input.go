@@ -8,7 +8,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -19,20 +21,36 @@ import (
 // open opens a file that the user named, or stdin for "-".
 func (e *env) open(name string) (io.ReadCloser, error) {
 	if name == "-" {
-		return e.stdin(), nil
+		return e.interruptible(io.NopCloser(e.Stdin)), nil
 	}
 	f, err := os.Open(name)
 	if err != nil {
 		return nil, fileError("read", err)
+	} else if !isRegular(name) {
+		return e.interruptible(f), nil
 	}
 	return f, nil
 }
 
-// stdin returns standard input in a form whose reads end at an interrupt.
-func (e *env) stdin() io.ReadCloser {
+// isRegular reports whether a name is that of a file, which unlike a pipe can be read again.
+func isRegular(name string) bool {
+	info, err := os.Stat(name)
+	return name != "-" && err == nil && info.Mode().IsRegular()
+}
+
+// interruptible returns an input in a form whose reads fail at an interrupt. So does its end, if that
+// comes with one: Ctrl-C also stops whatever writes to a pipe, and that often happens first.
+func (e *env) interruptible(input io.ReadCloser) io.ReadCloser {
 	r, w := io.Pipe()
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
 	go func() {
-		_, err := io.Copy(w, e.Stdin)
+		defer input.Close()
+		_, err := io.Copy(w, input)
+		awaitSentSignals()
+		if signal.Stop(signals); len(signals) > 0 {
+			err = context.Canceled
+		}
 		w.CloseWithError(err)
 	}()
 	go func() {

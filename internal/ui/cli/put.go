@@ -71,10 +71,12 @@ func (p putCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	} else if p.Doc.isFolder() {
 		return usage("write SCOPE:PATH, such as newsroom:notes.md", "a document from stdin needs a name")
 	}
+	read := false
 	return e.written(withConsent(ctx, e, p.consentFlags, func(consent client.Consent, _ string) (client.Written, error) {
-		if opts.Consent = consent; p.File == "-" && consent.Confirmed && !p.Yes {
-			return client.Written{}, usage("pass --yes, and give the text again", "nothing was written: stdin cannot be read twice")
+		if opts.Consent = consent; read && !isRegular(p.File) {
+			return client.Written{}, usage("give the text again with --yes, or save it as a file first", "nothing was written: stdin or a pipe cannot be read twice")
 		}
+		read = true
 		return p.putFile(ctx, e, c, total, opts)
 	}))
 }
