@@ -375,17 +375,15 @@ func (r *schedule) writesOnAfter(it *item.Item, cut authority.RecordID) bool {
 			notLater = append(notLater, other)
 		}
 	}
-	return slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: r.w.byID[it.Author].device.Person()}), func(g authority.Grant) bool {
+	return !r.underVoid(it) && slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: r.w.byID[it.Author].device.Person()}), func(g authority.Grant) bool {
 		return truth.Covers([]authority.RecordID{cut}, g.ID) && truth.Entitled(it.Author, it.Scope, authority.Write, []authority.RecordID{g.ID}, notLater)
 	})
 }
 
 // writesOnAfterAll reports whether one such grant is live now, and was seen by every cut that the item had not seen.
-// What is written under a void grant or succession counts for nothing.
 func (r *schedule) writesOnAfterAll(it *item.Item) bool {
 	truth := r.owner.graphs[r.id]
-	belowVoid := slices.ContainsFunc(it.Grants, truth.IsVoid) || !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, it.Heads)
-	return !belowVoid && slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: r.w.byID[it.Author].device.Person()}), func(g authority.Grant) bool {
+	return !r.underVoid(it) && slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: r.w.byID[it.Author].device.Person()}), func(g authority.Grant) bool {
 		for i := range truth.Len() {
 			if cut := truth.At(i); cut.IsCut() && !truth.Covers(it.Heads, cut.ID()) && !truth.Covers([]authority.RecordID{cut.ID()}, g.ID) {
 				return false
@@ -393,6 +391,12 @@ func (r *schedule) writesOnAfterAll(it *item.Item) bool {
 		}
 		return truth.Entitled(it.Author, it.Scope, authority.Write, []authority.RecordID{g.ID}, truth.Heads())
 	})
+}
+
+// underVoid reports whether an item rests on a void grant or succession, and so counts for nothing.
+func (r *schedule) underVoid(it *item.Item) bool {
+	truth := r.owner.graphs[r.id]
+	return slices.ContainsFunc(it.Grants, truth.IsVoid) || !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, it.Heads)
 }
 
 func earliest(a, b time.Time) time.Time {

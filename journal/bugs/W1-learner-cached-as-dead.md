@@ -9,7 +9,7 @@ had stayed on, and current on each that had restarted. All said "in sync".
 under its learner's grant, when it is no host, so the answer was no. Once promoted it vouched under the same grant, and only a start asked again.
 
 **Fix.** The answer is now `Graph.Speaks`, and it is asked again after every change that can alter it: a cut, a new host, a record found void or put back in force, and
-a lost record that returns. The search for the same mistake found that a cut which was put back in force retired no signer. A host also names the grant that makes it one.
+a lost record that returns. A host also names the grant that makes it one.
 
 **Tests.** `TestAHostThatReportedAnErasureAsALearnerIsBelievedWhenItVouches`. Every fault schedule now ends by restarting each member, which must change no document's heads.
 

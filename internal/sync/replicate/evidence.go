@@ -275,7 +275,7 @@ func (sc *scope) ballotsAgainst(sg *signer) (ballots []clocks.Ballot) {
 		}
 		then := g.HostingAt(cut)
 		b := clocks.Ballot{Hosts: clocksOf(then.Hosts), Unseen: clocksOf(then.Unseen)}
-		sure := s.voting.book.SurelyFirstFor(g, cut)
+		sure := s.voting.book.SurelyFirstWith(g, cut)
 		for _, v := range s.firstVotes(cut, then.Hosts) {
 			if !slices.Contains(sure, v) {
 				b.Unsure = append(b.Unsure, clocks.HostOf(v.Voter))
@@ -302,7 +302,7 @@ func clocksOf(hosts []identity.DeviceID) (list []clocks.Host) {
 func (s *space) firstVotes(cut authority.RecordID, hosts []identity.DeviceID) []*votes.Vote {
 	book := &s.voting.book
 	byOther := func(v *votes.Vote) bool { return !slices.Contains(hosts, v.Voter) }
-	sure, all := slices.DeleteFunc(book.SurelyFirstFor(s.graph, cut), byOther), slices.DeleteFunc(book.FirstFor(s.graph, cut), byOther)
+	sure, all := slices.DeleteFunc(book.SurelyFirstWith(s.graph, cut), byOther), slices.DeleteFunc(book.FirstWith(s.graph, cut), byOther)
 	unheard := func(host identity.DeviceID) bool {
 		return !slices.ContainsFunc(all, func(v *votes.Vote) bool { return v.Voter == host && book.HasAllBefore(v) })
 	}

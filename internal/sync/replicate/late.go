@@ -321,7 +321,7 @@ func (lr *lateRecords) revise(flips []authority.RecordID) bool {
 	return true
 }
 
-// afterRevision brings the space in line with a graph in which what was dead may be live, and the reverse.
+// afterRevision brings the space in line with a graph in which what was dead may be live.
 func (s *space) afterRevision() {
 	for _, l := range s.n.links {
 		l.port.Recall()
@@ -339,7 +339,7 @@ func (s *space) afterRevision() {
 	}
 	s.reassess(fromPeer)
 	s.reviveSigners()
-	s.afterCut(false)
+	s.vouchForWhatIsSetAside()
 	s.n.Writes.wakeAll()
 	s.n.stepped.fire()
 	s.wakeChannels()

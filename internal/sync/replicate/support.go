@@ -324,6 +324,11 @@ func (s *space) resumeVouching() {
 	s.arrivals.resume()
 	s.evidence.afterCut()
 	s.evidence.prune()
+	s.vouchForWhatIsSetAside()
+}
+
+// vouchForWhatIsSetAside has the set-aside versions looked at again, in case some were in time.
+func (s *space) vouchForWhatIsSetAside() {
 	for _, sc := range s.scopes {
 		if sc.owesVouches = slices.ContainsFunc(sc.documents, func(d *document) bool { return d.setAside > 0 }); sc.owesVouches {
 			s.recounts.at = s.wakeIn(recountAfter)

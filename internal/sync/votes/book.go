@@ -109,10 +109,19 @@ func (b *Book) since(voter identity.DeviceID, g *authority.Graph, id authority.R
 }
 
 // FirstFor returns the first vote for a record of each present or former host that has one, the earliest first.
-func (b *Book) FirstFor(g *authority.Graph, id authority.RecordID) (first []*Vote) {
+func (b *Book) FirstFor(g *authority.Graph, id authority.RecordID) []*Vote {
+	return b.first(g, id, (*Vote).supports)
+}
+
+// FirstWith is FirstFor with the votes that withhold the record too. Each says when its host first had the record.
+func (b *Book) FirstWith(g *authority.Graph, id authority.RecordID) []*Vote {
+	return b.first(g, id, func(v *Vote, g *authority.Graph, id authority.RecordID) bool { return v.legible(g) && v.Covers(g, id) })
+}
+
+func (b *Book) first(g *authority.Graph, id authority.RecordID, wanted func(*Vote, *authority.Graph, authority.RecordID) bool) (first []*Vote) {
 	for _, host := range slices.Concat(g.Hosts(), g.FormerHosts()) {
 		list := b.since(host, g, id)
-		if i := slices.IndexFunc(list, func(v *Vote) bool { return v.supports(g, id) }); i >= 0 {
+		if i := slices.IndexFunc(list, func(v *Vote) bool { return wanted(v, g, id) }); i >= 0 {
 			first = append(first, list[i])
 		}
 	}
@@ -120,9 +129,9 @@ func (b *Book) FirstFor(g *authority.Graph, id authority.RecordID) (first []*Vot
 	return first
 }
 
-// SurelyFirstFor is FirstFor without the votes that may not be the first: the one before is missing, or was cast with another store.
-func (b *Book) SurelyFirstFor(g *authority.Graph, id authority.RecordID) []*Vote {
-	return slices.DeleteFunc(b.FirstFor(g, id), func(v *Vote) bool { return !b.hasPrevious(v) })
+// SurelyFirstWith is FirstWith without the votes that may not be the first: the one before is missing, or was cast with another store.
+func (b *Book) SurelyFirstWith(g *authority.Graph, id authority.RecordID) []*Vote {
+	return slices.DeleteFunc(b.FirstWith(g, id), func(v *Vote) bool { return !b.hasPrevious(v) })
 }
 
 // ConfirmedAt returns when more than half of so many hosts had voted for a record, by their clocks.

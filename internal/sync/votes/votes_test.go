@@ -179,7 +179,7 @@ func TestAVoteIsSurelyTheFirstOnlyAfterAnotherWithTheSameStore(t *testing.T) {
 	known := r.cast(2, Vote{Heads: before})
 	r.serial++
 	r.cast(2, Vote{Heads: removal, Follows: r.serial})
-	if got := r.book.SurelyFirstFor(r.g, r.removal.ID()); !slices.Equal(got, []*Vote{sure}) {
+	if got := r.book.SurelyFirstWith(r.g, r.removal.ID()); !slices.Equal(got, []*Vote{sure}) {
 		t.Errorf("got %d votes", len(got))
 	}
 	if got := r.book.Through(known.Voter); got != known.Serial {
@@ -208,5 +208,14 @@ func TestNoChangedVoteVerifies(t *testing.T) {
 		if _, ok := read(changed); ok {
 			t.Errorf("it verifies with byte %d changed", i)
 		}
+	}
+}
+
+func TestAVoteThatWithholdsACutStillDatesIt(t *testing.T) {
+	r := newRace()
+	removal, late := []authority.RecordID{r.removal.ID()}, []authority.RecordID{r.late.ID()}
+	withheld := r.cast(0, Vote{Heads: slices.Concat(removal, late), Withheld: late, Follows: r.cast(0, Vote{Heads: removal}).Serial})
+	if dates, supports := r.book.SurelyFirstWith(r.g, r.late.ID()), r.book.FirstFor(r.g, r.late.ID()); !slices.Equal(dates, []*Vote{withheld}) || len(supports) > 0 {
+		t.Errorf("%d votes date it, and %d are for it", len(dates), len(supports))
 	}
 }
