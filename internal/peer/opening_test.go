@@ -1,6 +1,9 @@
 package peer_test
 
 import (
+	"context"
+	"crypto/rand"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -141,12 +144,86 @@ func TestAnOwnerWhoHandsASpaceOverLosesItNothing(t *testing.T) {
 func TestAProposalSaysThatAGroupWhichIsNotShownWouldBeLost(t *testing.T) {
 	t.Parallel()
 	ctx, hosts := t.Context(), testnet.Community(t, 1)
-	ana, ben := newDecider(t, "Ana", hosts...), testnet.Device(t, "Ben", hosts...)
+	ana, ben := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...)
 	newSpace(t, ana.Peer, "desk", hosts...)
-	must(ana.CreateGroup(ctx, "desk/legal"))(t)
-	ana.Share(ben, "desk", client.Write)
-	shown := must(ben.ProposeOwners(ctx, client.OwnersRequest{Space: "desk", Remove: []string{ana.Self.Person}, Add: []string{"me"}, DryRun: true}))(t)
+	legal := must(ana.CreateGroup(ctx, "desk/legal"))(t).Scope
+	ana.Write(legal+":memo", "the clerk", client.Saved)
+	ana.Share(ben.Peer, "desk", client.Write)
+	shown := ben.propose(t, client.OwnersRequest{Space: "desk", Remove: []string{ana.Self.Person}, Add: []string{"me"}})
 	if !shown.StrandedUnseen || len(shown.Stranded) > 0 {
 		t.Errorf("the proposal says %+v", shown)
 	}
+	must(ben.apply(t, ana.approve(t, shown.Text, "")))(t)
+	ben.AwaitStatus("to say that the group is locked, and not to wait for it", func(s client.Status) bool {
+		return s.Spaces[0].State == client.InSync && strings.Contains(strings.Join(s.Spaces[0].Problems, ""), "nobody who is in it has their key")
+	})
+	_, err := ben.List(ctx, legal, client.ListOptions{})
+	wantCode(t, err, client.CodeNoKey)
+}
+
+func TestAReissuedGrantOpensNothingThatWasDeleted(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	dan := testnet.Device(t, "Dan", c.host)
+	c.ana.Share(dan, "news", client.Read)
+	c.ana.Share(c.ben, "news", client.Admin)
+	until(t, "Ben to be an admin", func() bool { return must(c.ben.Can(ctx, "me", client.Admin, "news"))(t).Allowed })
+	c.ana.Stop()
+	must(c.ben.Revoke(ctx, client.RevokeRequest{Who: dan.Self.Card, Scope: "news", Waiting: patiently}))(t)
+	for _, p := range []*testnet.Peer{c.ben, dan, c.host} {
+		p.Stop()
+	}
+	c.ana.Start()
+	must(c.ana.Revoke(ctx, client.RevokeRequest{Who: c.ben.Self.Card, Scope: "news", Waiting: client.Waiting{NoWait: true}}))(t)
+	c.host.Start()
+	until(t, "the late cut to be listed", func() bool {
+		cuts, err := c.ana.LateCuts(ctx, "news")
+		return err == nil && len(cuts) == 1
+	})
+	notes := writeAndStat(t, c.ana, "news:notes", "the clerk")
+	must(c.ana.Remove(ctx, testnet.Doc("news:notes"), local))(t)
+	must(c.ana.Reissue(ctx, client.ReissueRequest{Space: "news"}))(t)
+	c.ana.Write("news:plan", "one", client.Saved)
+	dan.Start()
+	dan.AwaitText(notes.Scope+":plan", "one")
+	wantCode(t, readVersion(t, dan, notes), client.CodeNotFound)
+}
+
+func TestAWaitForKeysEndsWhenNothingIsComing(t *testing.T) {
+	atDesks(t, map[string]func(*desk){"for a newcomer who goes offline": func(d *desk) {
+		ctx, cat, dan := d.Context(), testnet.Device(d.T, "cat", d.host), testnet.Device(d.T, "dan", d.host)
+		d.ana.Share(dan, "desk", client.Read)
+		d.ana.Share(cat, "desk", client.Admin)
+		story := "desk:long/" + strings.Repeat("folder/", 130) + "story"
+		for range 1500 { // Their history takes a minute at slowLink.
+			must(d.ana.Put(ctx, testnet.Doc(story), io.LimitReader(rand.Reader, 2400), local))(d.T)
+		}
+		d.ana.Write(story, "the last save", client.Replicated)
+		cat.AwaitText(story, "the last save")
+		for _, p := range []*testnet.Peer{d.ana, d.ben, dan} {
+			p.Stop()
+		}
+
+		// Ana lets Ben in before she has heard of Cat's new key.
+		must(cat.Revoke(ctx, client.RevokeRequest{Who: dan.Self.Card, Scope: "desk", Waiting: patiently}))(d.T)
+		cat.Write("desk:note", "locked", client.Replicated)
+		cat.Stop()
+		d.host.Stop()
+		link := must(d.ana.Start().Grant(ctx, client.GrantRequest{Who: d.ben.Self.Card, Scope: "desk", Level: client.Read, Quiet: true}))(d.T).Link
+		d.ana.Stop()
+		d.host.Start()
+		d.ana.Start().AwaitText("desk:note", "locked")
+		d.ana.Write("desk:sent", "after the grant", client.Replicated)
+		d.ana.Stop()
+
+		d.network.Throttle(slowLink)
+		must(d.ben.Start().Join(ctx, link))(d.T)
+		d.ben.AwaitText(d.space+":"+strings.TrimPrefix(story, "desk:"), "the last save")
+		d.host.Stop()
+		d.ben.AwaitStatus("to be offline", func(s client.Status) bool { return s.Spaces[0].State == client.Offline })
+		bounded, cancel := context.WithTimeout(ctx, testnet.Patience)
+		defer cancel()
+		if _, err := d.ben.List(bounded, d.space, client.ListOptions{}); bounded.Err() != nil || err == nil {
+			d.Errorf("the listing gives %v", err)
+		}
+	}})
 }

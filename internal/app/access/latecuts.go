@@ -156,6 +156,32 @@ func (s *Service) ShownLateCuts(g *authority.Graph) (shown []authority.LateCut) 
 	return shown
 }
 
+// lostBy returns the grants that were lost by the late cuts whose IDs begin with a prefix.
+func (s *Service) lostBy(g *authority.Graph, prefix string) (lost []authority.RecordID) {
+	for _, late := range s.ShownLateCuts(g) {
+		if strings.HasPrefix(late.Cut.ID.String(), prefix) {
+			for _, grant := range late.Lost {
+				lost = append(lost, grant.ID)
+			}
+		}
+	}
+	return lost
+}
+
+// closePastOfLost is closePast for each grant that would be made in place of those.
+func (s *Service) closePastOfLost(ctx context.Context, space authority.SpaceID, prefix string) error {
+	planned, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]*authority.Record, error) {
+		records, _, err := g.Reissue(s.Device, s.lostBy(g, prefix))
+		return records, err
+	})
+	for _, r := range planned {
+		if err == nil && r.Kind() == authority.KindGrant {
+			err = s.closePast(ctx, space, authority.Terms{To: r.Audience(), Scope: r.Scope(), Level: r.Level(), CanShare: r.CanShare(), NoHistory: r.NoHistory()})
+		}
+	}
+	return err
+}
+
 // Reissue grants again, on this person's authority, what late cuts took.
 func (s *Service) Reissue(ctx context.Context, req schema.ReissueRequest) (schema.Reissued, error) {
 	space, err := s.Names.Space(req.Space)
@@ -164,15 +190,13 @@ func (s *Service) Reissue(ctx context.Context, req schema.ReissueRequest) (schem
 	}
 	out := schema.Reissued{Grants: []schema.Grant{}, Names: s.Names.In(space)}
 	notify := map[identity.PersonID]bool{}
-	err = s.Ledger.ChangeDurably(ctx, space, func(g *authority.Graph) ([]*authority.Record, error) {
-		var lost []authority.RecordID
-		for _, late := range s.ShownLateCuts(g) {
-			if strings.HasPrefix(late.Cut.ID.String(), req.Cut) {
-				for _, grant := range late.Lost {
-					lost = append(lost, grant.ID)
-				}
-			}
+	if !req.DryRun {
+		if err := s.closePastOfLost(ctx, space, req.Cut); err != nil {
+			return schema.Reissued{}, err
 		}
+	}
+	err = s.Ledger.ChangeDurably(ctx, space, func(g *authority.Graph) ([]*authority.Record, error) {
+		lost := s.lostBy(g, req.Cut)
 		if len(lost) == 0 && req.Cut != "" {
 			return nil, schema.Errorf(schema.CodeNotFound, "%q is not a late cut that still costs anyone access", input.Clip(req.Cut))
 		}

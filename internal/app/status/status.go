@@ -118,8 +118,8 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 		out.Reason = "every document is listed and can be read, and their history or content is still arriving"
 	} else if out.State != schema.InSync {
 		out.Reason = arrival.Reasons[status.Freshness.State]
-	} else if locked := r.lockedDocuments(space); locked > 0 {
-		out.State, out.Reason = schema.Behind, fmt.Sprintf("%d documents wait for a key, which comes when a colleague's device is online", locked)
+	} else if awaited := r.lockedDocuments(space, problem); awaited > 0 {
+		out.State, out.Reason = schema.Behind, fmt.Sprintf("%d documents wait for a key, which comes when a colleague's device is online", awaited)
 	}
 	hosts, lateCuts := 0, 0
 	if r.Node.Graph(space, func(g *authority.Graph) {
@@ -189,13 +189,22 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 }
 
 // lockedDocuments counts the documents whose latest version this device cannot read yet.
-func (r *Reporter) lockedDocuments(space authority.SpaceID) (count int) {
-	if r.Role != mesh.RoleCommunity {
-		for _, id := range r.Catalog.ReadableScopes(space) {
-			count += r.Vault.Locked(vault.Scope{Space: space, ID: id})
+// Where no other device reads, no key is on its way, and that is a problem instead.
+func (r *Reporter) lockedDocuments(space authority.SpaceID, problem func(string, ...any)) (awaited int) {
+	if r.Role == mesh.RoleCommunity {
+		return 0
+	}
+	for _, id := range r.Catalog.ReadableScopes(space) {
+		in, alone := vault.Scope{Space: space, ID: id}, false
+		locked := r.Vault.Locked(in)
+		_ = r.Node.Graph(space, func(g *authority.Graph) { alone = locked > 0 && len(g.Readers(id)) == 1 })
+		if alone {
+			problem("%d documents of %s are locked, and nobody who is in it has their key; they open only if someone who read them before is let in again", locked, r.Catalog.ScopePath(in))
+		} else {
+			awaited += locked
 		}
 	}
-	return count
+	return awaited
 }
 
 // describePending leaves out the adding of a host, which takes nothing from anyone.

@@ -31,7 +31,7 @@ type Reason uint8
 
 // The reasons.
 const (
-	// Unexplained is all that inventories of earlier releases say.
+	// Unexplained says nothing final. Inventories of earlier releases give no other reason.
 	Unexplained Reason = iota
 	// Outranked is an edit that a concurrent version wins over.
 	Outranked

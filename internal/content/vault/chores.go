@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"harborline/internal/base/await"
 	"harborline/internal/identity"
@@ -54,10 +55,17 @@ func (s *scope) later(add func(*owed)) {
 
 // Run does the vault's background work, mainly sealing envelopes, until ctx ends.
 func (v *Vault) Run(ctx context.Context) {
+	var again <-chan time.Time
 	for {
+		if again == nil && v.rereads.any() {
+			again = time.After(rereadEvery)
+		}
 		select {
 		case <-ctx.Done():
 			return
+		case <-again:
+			again = nil
+			v.reread()
 		case <-v.chores.wake:
 			for ctx.Err() == nil && v.step() {
 			}

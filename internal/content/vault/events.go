@@ -135,7 +135,7 @@ func (v *Vault) itemAdded(it *item.Item, payload []byte, early bool) {
 		} else {
 			s.announceListed(it)
 		}
-		if !s.public && it.Author != v.me {
+		if !s.public && (it.Author != v.me || it.Kind == item.Note) { // Its own note may have been repaired.
 			s.lateArrival(it)
 		}
 	}

@@ -3,7 +3,6 @@ package vault
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"harborline/internal/authority"
@@ -108,6 +107,7 @@ func (s *scope) topUp() error {
 	}
 	s.stocktaking.Lock()
 	defer s.stocktaking.Unlock()
+	s.owesTopUp.Store(false)
 	var unfinished authority.RecordID
 	inUse := s.horizonsInUse()
 	for _, h := range inUse {
@@ -119,10 +119,12 @@ func (s *scope) topUp() error {
 	if len(inUse) > 0 {
 		err = s.takeStock(context.Background(), inUse, unfinished, true)
 	}
+	if err != nil {
+		s.owesTopUp.Store(true)
+	}
 	if errors.Is(err, ErrNewHorizon) {
 		return nil
 	}
-	s.owesTopUp.Store(false)
 	return err
 }
 
@@ -163,13 +165,13 @@ type stocktake struct {
 	// forAll are the pages that each of those readers can get to, and forHistory those that the ones with history can.
 	forAll, forHistory map[*page]bool
 	// ahead are the documents of which a page withholds a version that has yet to come here.
-	ahead map[seal.Subject][]item.ID
+	ahead map[seal.Subject][]listing
 }
 
 func newStocktake(s *scope, horizons []*authority.Record) *stocktake {
 	t := &stocktake{
 		scope: s, horizons: horizons, latest: s.latestHorizons(), behind: map[item.ID]bool{},
-		forAll: map[*page]bool{}, forHistory: map[*page]bool{}, ahead: map[seal.Subject][]item.ID{},
+		forAll: map[*page]bool{}, forHistory: map[*page]bool{}, ahead: map[seal.Subject][]listing{},
 	}
 	if len(horizons) > 0 {
 		s.withInventory(func(x *inventory) {
@@ -219,32 +221,12 @@ func (t *stocktake) disclose(list *[]seal.Listing, on map[*page]bool, id item.ID
 	}
 }
 
-// findAhead fills in ahead.
-func (t *stocktake) findAhead() {
-	var withheld []seal.Listing
-	t.withInventory(func(x *inventory) { withheld = slices.Collect(maps.Keys(x.withheld)) })
-	for _, l := range withheld {
-		if _, err := t.anyItem(l.Item); err != nil {
-			_, subject, _ := l.Withholds()
-			t.ahead[subject] = append(t.ahead[subject], l.Item)
-		}
-	}
-}
-
-// lags reports whether someone else knows of a version that may end a document, which is not here and was not erased.
-func (t *stocktake) lags(resource item.ResourceID) bool {
-	return slices.ContainsFunc(t.ahead[seal.SubjectOf(resource)], func(id item.ID) bool {
-		fate, _ := t.v.node.Eraser.Fate(t.Space, t.ID, resource, id)
-		return fate == replicate.Untouched
-	})
-}
-
 // document lists what is missing of a document's share.
 func (t *stocktake) document(doc replicate.Document, withHistory bool) {
-	if t.lags(doc.Resource) {
-		return
+	sh := holdBack(doc)
+	if !t.lags(doc) {
+		sh = t.shareOf(doc)
 	}
-	sh := t.shareOf(doc)
 	for _, l := range sh.withheld {
 		if _, behind := t.itemBehind(l.Item); behind && !t.listed(l, t.forAll) {
 			t.current = append(t.current, l)
@@ -289,8 +271,11 @@ func (s *scope) takeStock(ctx context.Context, horizons []*authority.Record, dra
 		return ErrNewHorizon
 	}
 	history = history && s.hasHistory() // A key that this device made would let it open what others list under that.
-	if t.findAhead(); whole {
+	if whole {                          // Only someone who could delete a document keeps it from a new grant.
+		t.findAhead(authority.Write)
 		clear(t.forAll)
+	} else {
+		t.findAhead(authority.Read)
 	}
 	for _, doc := range s.v.node.Reader.Documents(s.Space, s.ID) {
 		if t.document(doc, history); ctx.Err() != nil {
@@ -299,6 +284,9 @@ func (s *scope) takeStock(ctx context.Context, horizons []*authority.Record, dra
 	}
 	var notes []item.ID
 	s.withNotes(func(x *noteIndex) {
+		if x.unread != nil { // Nobody asks for a note.
+			s.owesTopUp.Store(true)
+		}
 		for _, topic := range x.topics {
 			for _, note := range topic {
 				notes = append(notes, note.id)
@@ -326,7 +314,7 @@ var ErrNewHorizon = errors.New("someone else is letting a person in at the same 
 
 // publishPage seals a page under a clean epoch. Earlier versions are listed under one that only they use.
 func (t *stocktake) publishPage(content seal.Inventory, history bool) (*page, error) {
-	p := &page{Inventory: content}
+	p := &page{Inventory: content, author: t.v.me}
 	it, err := t.publish(item.Note, nil, false, func(body *item.Body) error {
 		key, err := t.cleanKey(nil, history)
 		if !slices.Equal(t.latest, t.latestHorizons()) {
@@ -341,7 +329,7 @@ func (t *stocktake) publishPage(content seal.Inventory, history bool) (*page, er
 	if err != nil {
 		return nil, err
 	}
-	p.item, p.epoch = it.ID, it.Epoch
-	t.withInventory(func(x *inventory) { x.add(p, it.Author) })
+	p.item, p.epoch, p.heads = it.ID, it.Epoch, it.Heads
+	t.withInventory(func(x *inventory) { x.add(p) })
 	return p, nil
 }

@@ -29,7 +29,7 @@ type inventory struct {
 	order    []*page
 	listings map[item.ID][]listing
 	// withheld has the listings without a key.
-	withheld map[seal.Listing]bool
+	withheld []listing
 	// drawn has the pages that were made with each horizon, by how many they say that they are. An attempt that was broken off leaves fewer.
 	drawn map[drawing]map[uint32][]*page
 	// unread is set if a note could not be read, so that the notes have to be gone through again.
@@ -39,9 +39,11 @@ type inventory struct {
 // page is an open page of an inventory.
 type page struct {
 	seal.Inventory
-	item  item.ID
-	epoch item.ID
-	key   seal.MessageKey
+	item   item.ID
+	epoch  item.ID
+	key    seal.MessageKey
+	author identity.DeviceID
+	heads  []authority.RecordID
 	// announced is set once what it makes readable has been. The inventory's lock guards it.
 	announced bool
 }
@@ -66,7 +68,7 @@ type drawing struct {
 func (s *scope) openPage(it *item.Item, listings func(item.ID) []listing) *page {
 	for _, key := range s.keysTo(it, listings) {
 		if opened, err := key.OpenInventory(it.Sealed); err == nil {
-			return &page{Inventory: opened, item: it.ID, epoch: it.Epoch, key: key}
+			return &page{Inventory: opened, item: it.ID, epoch: it.Epoch, key: key, author: it.Author, heads: slices.Clone(it.Heads)}
 		}
 	}
 	return nil
@@ -95,7 +97,7 @@ func (s *scope) withInventory(fn func(*inventory)) {
 	defer x.mu.Unlock()
 	if x.pages == nil {
 		x.pages, x.listings, x.unread = map[item.ID]*page{}, map[item.ID][]listing{}, true
-		x.withheld, x.drawn = map[seal.Listing]bool{}, map[drawing]map[uint32][]*page{}
+		x.drawn = map[drawing]map[uint32][]*page{}
 	}
 	if x.unread {
 		x.unread = false
@@ -110,7 +112,7 @@ func (s *scope) withInventory(fn func(*inventory)) {
 				continue
 			}
 			if p := s.openPage(it, func(id item.ID) []listing { return x.listings[id] }); p != nil {
-				x.add(p, it.Author)
+				x.add(p)
 				todo = append(todo, p.indexed()...)
 			}
 		}
@@ -129,12 +131,12 @@ func (p *page) indexed() (pages []item.ID) {
 }
 
 // add needs the lock. It does nothing before the inventory is built.
-func (x *inventory) add(p *page, author identity.DeviceID) {
+func (x *inventory) add(p *page) {
 	if x.pages == nil || x.pages[p.item] != nil {
 		return
 	}
 	x.pages[p.item], x.order = p, append(x.order, p)
-	if by := (drawing{p.Horizon, author}); p.Pages > 0 {
+	if by := (drawing{p.Horizon, p.author}); p.Pages > 0 {
 		if x.drawn[by] == nil {
 			x.drawn[by] = map[uint32][]*page{}
 		}
@@ -143,7 +145,7 @@ func (x *inventory) add(p *page, author identity.DeviceID) {
 	for _, l := range p.Listings {
 		x.listings[l.Item] = append(x.listings[l.Item], listing{l, p})
 		if _, _, withholds := l.Withholds(); withholds {
-			x.withheld[l] = true
+			x.withheld = append(x.withheld, listing{l, p})
 		}
 	}
 }
@@ -238,9 +240,9 @@ func (s *scope) unseal(it *item.Item, open func(seal.Opener) error) error {
 var errInventoryUnread = errors.New("the list of keys could not be read from this device's store")
 
 // pageAdded takes in a page of an inventory, and announces what it has made readable.
-func (s *scope) pageAdded(p *page, author identity.DeviceID) {
+func (s *scope) pageAdded(p *page) {
 	s.inventory.mu.Lock()
-	s.inventory.add(p, author)
+	s.inventory.add(p)
 	s.inventory.mu.Unlock()
 	s.resume()
 	if !s.lacksEpochs() {
@@ -248,7 +250,7 @@ func (s *scope) pageAdded(p *page, author identity.DeviceID) {
 	}
 	announced := false
 	s.withInventory(func(x *inventory) {
-		x.add(p, author)
+		x.add(p)
 		announced, x.pages[p.item].announced = x.pages[p.item].announced, true
 	})
 	if announced {

@@ -20,6 +20,9 @@ const (
 	keyExpectedFor = 3 * time.Second
 )
 
+// rereadEvery is how often a read that failed is tried again.
+const rereadEvery = time.Second
+
 // spellPause is the longest pause within one spell of work.
 const spellPause = 5 * time.Minute
 

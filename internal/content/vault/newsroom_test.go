@@ -31,6 +31,8 @@ type pipe struct {
 	closed   chan struct{}
 	once     *sync.Once
 	received atomic.Uint64
+	// from is the member that dialled, at its own end.
+	from *member
 }
 
 func (p *pipe) Peer() identity.DeviceID { return p.peer }
@@ -49,8 +51,14 @@ func (p *pipe) ReadFrame() ([]byte, error) {
 
 func (p *pipe) WriteFrames(frames [][][]byte) error {
 	for _, pieces := range frames {
+		frame := bytes.Join(pieces, nil)
+		if p.from != nil && p.from.dropsAt.Load() != nil && bytes.Contains(frame, *p.from.dropsAt.Load()) {
+			time.Sleep(time.Second)
+			p.from.setOffline(true)
+			return io.ErrClosedPipe
+		}
 		select {
-		case p.out <- bytes.Join(pieces, nil):
+		case p.out <- frame:
 		case <-p.closed:
 			return io.ErrClosedPipe
 		}
@@ -82,6 +90,8 @@ type member struct {
 	stop     func()
 	// mute starts it without the background work, so that it supplies no keys.
 	mute bool
+	// dropsAt, if set, takes it offline just before it would send those bytes.
+	dropsAt atomic.Pointer[[]byte]
 
 	// The room's lock guards these.
 	live    *replicate.Node
@@ -190,7 +200,7 @@ func (m *member) dial(_ context.Context, _ authority.SpaceID, to identity.Device
 	if other == nil || m.offline || other.offline {
 		return nil, errors.New("unreachable")
 	}
-	near := &pipe{peer: to, in: make(chan []byte, 64), out: make(chan []byte, 64), closed: make(chan struct{}), once: new(sync.Once)}
+	near := &pipe{from: m, peer: to, in: make(chan []byte, 64), out: make(chan []byte, 64), closed: make(chan struct{}), once: new(sync.Once)}
 	far := &pipe{peer: m.device.ID(), in: near.out, out: near.in, closed: near.closed, once: near.once}
 	m.pipes, other.pipes = append(m.pipes, near), append(other.pipes, far)
 	go other.live.Serve(gate.NewPort(far))

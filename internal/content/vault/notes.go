@@ -67,7 +67,7 @@ func (s *scope) noteAdded(it *item.Item) {
 	note, err := s.openNote(it)
 	if err != nil {
 		if p := s.openPage(it, s.listingsOf); p != nil {
-			s.pageAdded(p, it.Author)
+			s.pageAdded(p)
 		}
 		return
 	}
@@ -154,6 +154,7 @@ var errPublicNote = errors.New("the public scope has no notes")
 
 // Notes returns each device's latest note on a topic, the newest first. Any past
 // or present reader may have written one: the caller decides whose to believe.
+// If some cannot be read for now, it returns the others with the error.
 func (v *Vault) Notes(in Scope, topic string) ([]Note, error) {
 	s, err := v.scope(in)
 	if err != nil || s.public {
@@ -166,13 +167,10 @@ func (v *Vault) Notes(in Scope, topic string) ([]Note, error) {
 			notes = append(notes, Note{author, note.value, time.UnixMilli(note.time), note.heads})
 		}
 	})
-	if err != nil {
-		return nil, err
-	}
 	slices.SortFunc(notes, func(a, b Note) int {
 		return cmp.Or(b.Time.Compare(a.Time), bytes.Compare(a.Author[:], b.Author[:]))
 	})
-	return notes, nil
+	return notes, err
 }
 
 // SetNote sets this device's note on a topic, and returns its item. If the note

@@ -194,6 +194,7 @@ func (s *scope) wrote(ver *version) {
 		}
 	}
 	s.mark(ver.item.Resource, c)
+	s.forewarn(ver)
 }
 
 // setSlot replaces a document's slot. A nil slot removes it.

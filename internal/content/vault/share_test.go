@@ -231,7 +231,12 @@ func TestAFailedReadIsNotTakenForAbsence(t *testing.T) {
 					t.Errorf("while reads fail, the answer is %v", err)
 				}
 			}
+			changes := func(kind EventKind) int { return len(m.saw(func(e Event) bool { return e.Kind == kind })) }
+			documents, topics := changes(Changed), changes(NoteChanged)
 			fails.Store(false)
+			if r.settle(); changes(Changed) == documents || changes(NoteChanged) == topics {
+				t.Error("nothing says that the reads work again")
+			}
 			m.expect(r.root, "story", "one")
 			if m.lists("story"); len(ok(m.Notes(r.root, "name"))) != 1 {
 				t.Error("the note stays missing")
@@ -428,5 +433,39 @@ func TestAKeyThatAReaderWithoutHistoryMadeOpensNoHistory(t *testing.T) {
 		r.settle()
 		wide.canOpen(first)
 		narrow.cannotOpen(first)
+	})
+}
+
+func TestADeletionHoldsThoughTheLinkDropsBeforeItIsSent(t *testing.T) {
+	story(t, func(t *testing.T, r *newsroom) {
+		o, writer, newcomer := r.owner, r.hire(authority.Write), r.person()
+		o.put(r.root, "story", "one")
+		o.scrap("notes")
+		r.settle()
+		writer.setOffline(true)
+		r.settle()
+		tip := writer.put(r.root, "tip", "the clerk")
+		for i := range 400 {
+			writer.put(r.root, "draft", string(noise(byte(i), 3000)))
+		}
+		deletion := ok(writer.Remove(t.Context(), r.root, tip.Resource))
+		o.letIn(newcomer, r.toWrite())
+		r.settle()
+		writer.dropsAt.Store(new(ok(writer.node.Reader.Item(r.root.Space, deletion.Version)).Sealed))
+		writer.setOffline(false)
+		r.settle()
+		if e := ok(o.Stat(r.root, tip.Resource, item.ID{})); e.Deleted {
+			t.Fatal("the deletion got out")
+		}
+		if newcomer.cannotOpen(tip); newcomer.Locked(r.root) > 0 {
+			t.Error("the newcomer waits for a key")
+		}
+
+		o.put(r.root, "tip", "a source") // This wins over the deletion, whenever that comes.
+		o.scrap("draft of a letter")
+		next := r.person()
+		o.letIn(next, r.toWrite())
+		r.settle()
+		next.expect(r.root, "tip", "a source")
 	})
 }

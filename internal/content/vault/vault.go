@@ -73,6 +73,7 @@ type Vault struct {
 	recent  recent
 	writing await.Locks[turn]
 	chores  chores
+	rereads rereads
 	// unfinished has the resource of each edit under way that has stored parts.
 	unfinished sync.Map
 	// indexBytes is the size of all indexes, and clock orders their uses.
@@ -232,6 +233,9 @@ func (s *scope) anyItem(id item.ID) (*item.Item, error) {
 		if it, err = s.v.node.Latest.Item(s.Space, id); errors.Is(err, replicate.ErrNotFound) {
 			return nil, ErrNotFound
 		} else if err != nil {
+			if isPassing(err) {
+				s.readFailed(id)
+			}
 			return nil, err
 		}
 	}

@@ -56,7 +56,11 @@ func (sc *scope) tickKeys() {
 }
 
 // keyRequests answers the questions about envelopes that come on a channel.
-type keyRequests struct{ channel *channel }
+type keyRequests struct {
+	channel *channel
+	// notesSent is set once this device's unsaved notes have been queued.
+	notesSent bool
+}
 
 func (k *keyRequests) onWantKeys(m *protocol.WantKeys) {
 	c := k.channel
@@ -118,4 +122,16 @@ func (k *keyRequests) offerOwnEnvelopes(sc *scope) {
 	if own := sc.ownEnvelopes; c.host && !c.space.host && len(own) > 0 {
 		c.receipts.ask(protocol.Confirm{Scope: sc.id, IDs: ids(own[max(0, len(own)-4):])})
 	}
+}
+
+// sendUnsavedNotes puts them ahead of the first unsaved version. One may say that a document's deletion follows.
+func (k *keyRequests) sendUnsavedNotes() {
+	c := k.channel
+	if k.notesSent {
+		return
+	}
+	k.notesSent = true
+	c.queue.addStored(storedLane, slices.DeleteFunc(slices.Clone(c.space.outbox.list), func(e *entry) bool {
+		return e.kind != item.Note || e.saved() || e.erased || !c.shares(e.scope.main)
+	}), 0)
 }

@@ -113,6 +113,7 @@ func (q *sendQueue) addStored(lane laneID, list []*entry, flags protocol.ItemFla
 		if e.kind == item.Version && (!e.saved() || e.scope.handOver != nil) {
 			// It is news to everyone, and someone is waiting to hear that it is safe.
 			o.flags = flags&^protocol.Repair | protocol.WantReceipt
+			q.channel.keys.sendUnsavedNotes()
 		}
 		q.add(lane, o)
 	}
