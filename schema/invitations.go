@@ -52,7 +52,7 @@ type Invitation struct {
 	// Scope is SPACE/GROUP..., as far as this device knows it.
 	Scope string `json:"scope,omitempty"`
 	Level Level  `json:"level,omitempty"`
-	// SharedHosts marks a new source's space that has a host which also holds your other spaces:
+	// SharedHosts marks a new source's space that has a host which also holds your other spaces, or has seen your everyday key:
 	// you named it, or the network has no other.
 	SharedHosts bool `json:"shared_hosts,omitempty"`
 	// Person and Name are the other side, once known.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"harborline/internal/app/audience"
 	"harborline/internal/app/events"
 	"harborline/internal/app/folder"
 	"harborline/internal/authority"
@@ -13,6 +14,7 @@ import (
 )
 
 func (p *Peer) openFolders() (err error) {
+	p.disclosure.Synced = p.findSynced
 	p.folders, err = folder.Open(folder.Config{
 		Options: p.config.Folders, Home: p.home, Guard: p.disclosure.Guard(),
 		Holder: func(space authority.SpaceID) folder.Holder {
@@ -31,6 +33,11 @@ func (p *Peer) openFolders() (err error) {
 		p.closers = append(p.closers, p.folders.Close)
 	}
 	return err
+}
+
+// findSynced is [audience.Guard.Synced].
+func (p *Peer) findSynced(wanted func(vault.Scope) bool) audience.Finder {
+	return p.folders.Finder(wanted)
 }
 
 // folderScopeName also names a scope whose space has been wiped or lost.

@@ -5,10 +5,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/app/folder"
 	"harborline/tools/testnet"
 )
 
@@ -52,4 +54,72 @@ func TestWhatWasReadFromANarrowerScopeIsHeldWhenItComesBack(t *testing.T) {
 	if kept := must(os.ReadFile(filepath.Join(rita.Config.Home, "read.json")))(t); bytes.Count(kept, []byte(`"head"`)) != 1 {
 		t.Errorf("after one of two was erased, the home remembers %s", kept)
 	}
+}
+
+func TestTheGuardCountsADocumentsGuestsAmongItsReaders(t *testing.T) {
+	t.Parallel()
+	ctx, s, story := t.Context(), shareStory(t, client.Read), testnet.Doc(storyDoc)
+	const plan, told = "Nobody outside may know.", "One.\n\nTwo.\n\nThree.\n"
+	s.editor.AwaitText("paper:secret-plan.md", plan)
+	_, err := s.editor.Put(ctx, story, strings.NewReader(plan), local)
+	if held := heldFor(t, err); !slices.Equal(held.Readers, []string{"gus"}) {
+		t.Errorf("the new readers are %q", held.Readers)
+	}
+	must(s.editor.Put(ctx, testnet.Doc("paper:second-plan.md"), strings.NewReader(plan), local))(t)
+	must(s.editor.Put(ctx, story, strings.NewReader(told), local))(t)
+
+	file := syncedFile(t, s.editor, "paper", "port/story.md")
+	must(0, os.WriteFile(file, []byte(plan), 0o600))(t)
+	awaitFolderProblem(t, s.editor, client.ProblemHeld, "port/story.md")
+}
+
+func TestTheGuardKnowsADownloadInACommitAndAfterACrash(t *testing.T) {
+	n, ctx := newPaper(t), t.Context()
+	const memo = "The clerk is called Ines."
+	n.editor.Write("paper/probe:memo.md", memo, client.Saved)
+	n.editor.AwaitText("paper/probe:memo.md", memo)
+	_, err := n.editor.Commit(ctx, testnet.Doc("paper:memo.md"), []client.Piece{client.NewChunk([]byte(memo))}, local)
+	wantCode(t, err, client.CodeHeld)
+
+	// A crash leaves the home's small files as they are now, without what a clean stop adds.
+	atCrash := map[string][]byte{}
+	pattern := filepath.Join(n.editor.Config.Home, "read*.json")
+	for _, path := range must(filepath.Glob(pattern))(t) {
+		atCrash[path] = must(os.ReadFile(path))(t)
+	}
+	n.editor.Stop()
+	for _, path := range must(filepath.Glob(pattern))(t) {
+		must(0, os.Remove(path))(t)
+	}
+	for path, content := range atCrash {
+		must(0, os.WriteFile(path, content, 0o600))(t)
+	}
+	_, err = n.editor.Start().Put(ctx, testnet.Doc("paper:memo.md"), strings.NewReader(memo), local)
+	wantCode(t, err, client.CodeHeld)
+}
+
+func TestTheGuardKnowsTheFilesOfANarrowerFolderWhetherOrNotTheyAreSent(t *testing.T) {
+	n, ctx := newPaper(t), t.Context()
+	texts := map[string]string{"short": "The clerk is called Ines.", "middling": strings.Repeat("An invoice. ", 4000), "long": strings.Repeat("A recording. ", 90_000)}
+	for name, text := range texts {
+		n.reporter.Write("paper/probe:"+name, text, client.Saved)
+	}
+	n.reporter.Write("paper:news.md", "News.", client.Saved)
+	narrow, wide := t.TempDir(), filepath.Dir(syncedFile(t, n.editor, "paper", "news.md"))
+	must(n.editor.AddFolder(ctx, narrow, "paper/probe"))(t)
+	for name, text := range texts {
+		until(t, "the file", func() bool { got, _ := os.ReadFile(filepath.Join(narrow, name)); return string(got) == text })
+		_, err := n.editor.Put(ctx, testnet.Doc("paper:"+name), strings.NewReader(text), local)
+		wantCode(t, err, client.CodeHeld)
+	}
+
+	must(0, os.Remove(filepath.Join(narrow, folder.MarkerName)))(t) // which pauses the folder, so that it sends nothing more
+	for name, text := range texts {
+		for _, dir := range []string{narrow, wide} {
+			must(0, os.WriteFile(filepath.Join(dir, "new-"+name), []byte("Unsent. "+text), 0o600))(t)
+		}
+		awaitFolderProblem(t, n.editor, client.ProblemHeld, "new-"+name)
+	}
+	must(0, os.WriteFile(filepath.Join(wide, "other.md"), []byte("This is in no other folder."), 0o600))(t)
+	n.intern.AwaitText("paper:other.md", "This is in no other folder.")
 }

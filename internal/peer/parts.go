@@ -19,7 +19,6 @@ import (
 	"harborline/internal/app/following"
 	"harborline/internal/app/guests"
 	"harborline/internal/app/health"
-	"harborline/internal/app/home"
 	"harborline/internal/app/hosting"
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/joining"
@@ -90,7 +89,7 @@ type parts struct {
 	successors  *successors.Finder
 
 	// keptHandouts is nil in an alias.
-	keptHandouts *home.File[[]audience.Handout]
+	keptHandouts *handoutFiles
 }
 
 // newParts makes the parts empty, so that callbacks can name them before wireParts has filled them in.
@@ -240,7 +239,8 @@ func (p *Peer) wireParts(kept tables) {
 	}
 	handed := everyday.disclosure.Handed
 	if !p.Self.IsAlias {
-		handed = audience.NewHandouts(kept.handouts.Get())
+		handed = audience.NewHandouts(kept.handouts.all.Get())
+		handed.KeepWith(kept.handouts.lately.Get(), p.saveHandouts)
 		p.keptHandouts = kept.handouts
 	}
 	*p.disclosure = disclosure.Checker{

@@ -193,7 +193,7 @@ func (p *Peer) freeBytes() (bytes int64, known bool) {
 // openShared opens what a person has once, however many aliases they have.
 func (p *Peer) openShared() error {
 	if p.Self.IsAlias {
-		p.folders = p.everyday().folders
+		p.folders, p.disclosure.Synced = p.everyday().folders, p.findSynced
 		return nil
 	}
 	p.closers = append(p.closers, p.Aliases.close) // after the folders, which use them

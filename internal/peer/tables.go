@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"harborline/internal/app/audience"
 	"harborline/internal/app/contacts"
 	"harborline/internal/app/home"
 	"harborline/internal/app/invitations"
@@ -20,7 +19,7 @@ type tables struct {
 	cancelled   home.Table[authority.SpaceID, bool]
 	notices     home.Table[string, joining.PendingNotice]
 	invitations home.Table[invitations.ID, invitations.Invitation]
-	handouts    *home.File[[]audience.Handout]
+	handouts    *handoutFiles
 }
 
 func loadTables(h *home.Home) (t tables, err error) {
@@ -39,7 +38,7 @@ func loadTables(h *home.Home) (t tables, err error) {
 	if t.cancelled, err = home.LoadTable[authority.SpaceID, bool](h, "cancelled.json"); err != nil {
 		return t, err
 	}
-	if t.handouts, err = home.Load[[]audience.Handout](h, "read.json"); err != nil {
+	if t.handouts, err = loadHandouts(h); err != nil {
 		return t, err
 	}
 	t.notices, err = home.LoadTable[string, joining.PendingNotice](h, "notices.json")

@@ -19,7 +19,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 	jittered := func() time.Duration { return p.config.ReviewEvery/2 + rand.N(p.config.ReviewEvery) }
 	review := time.NewTimer(jittered())
 	defer review.Stop()
-	defer p.saveHandouts()
+	defer p.saveHandouts(true)
 	timesSaved := time.Now()
 	for {
 		select {
@@ -40,7 +40,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 				p.Arrival.SaveSyncTimes()
 				timesSaved = time.Now()
 			}
-			p.saveHandouts()
+			p.saveHandouts(true)
 			review.Reset(jittered())
 			continue
 		case <-p.upkeep.Due():

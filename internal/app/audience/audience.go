@@ -2,12 +2,12 @@
 // readers: a move or a synced file that reaches a wider scope, anything that
 // becomes public, and whatever a source and a reporter send each other.
 //
-//  1. New readers need the user's consent.
+//  1. New readers, who may be a document's guests, need the user's consent.
 //  2. A file that reaches new readers, or goes into a source's space, is examined for metadata.
 //  3. What becomes public or goes into a source's space is replaced by a cleaned copy, unless the user says to keep it.
 //     Between colleagues a file stays as it is.
 //  4. Metadata that stays needs the user's consent.
-//  5. A file that was read out of the peer comes from the scope that it was read from.
+//  5. A file that was read out of the peer comes from the scope that it was read from, and one in a synced folder from that folder's.
 package audience
 
 import (
@@ -29,14 +29,22 @@ import (
 type Guard struct {
 	// Readers returns the other people who may read a scope: none if it is unknown.
 	Readers func(vault.Scope) []identity.PersonID
-	// Describe names some readers of a scope, as far as the user may know them.
-	Describe func(context.Context, vault.Scope, []identity.PersonID) []string
+	// Describe names some readers of a scope or of one document in it, as far as the user may know them.
+	Describe func(context.Context, vault.Scope, Target, []identity.PersonID) []string
 	// Source is set on a source's machine.
 	Source bool
 	// ForSource reports whether a space is one in which the user meets a source. It may be nil.
 	ForSource func(authority.SpaceID) bool
 	// Handed knows what has been read out of the peer. It may be nil.
 	Handed *Handouts
+	// Synced returns a finder of the synced folders' files, or nil. Those of wanted scopes are found even if they have not been sent. It may be nil.
+	Synced func(wanted func(vault.Scope) bool) Finder
+	// HasShared reports whether a scope may have guests, and Guests returns those of one document.
+	HasShared func(vault.Scope) bool
+	Guests    func(vault.Scope, Target) []identity.PersonID
+
+	// synced is set by [Guard.Towards].
+	synced Finder
 }
 
 // Passage is content on its way into a scope.
@@ -44,6 +52,7 @@ type Passage struct {
 	// From are the scopes that it is known to come from, if any.
 	From []vault.Scope
 	To   vault.Scope
+	Over Target
 	// Name is what to call it in a message.
 	Name string
 	// Publishing means that the user has asked for the public as its audience in so many words.
@@ -77,7 +86,7 @@ func (g Guard) Gain(from, to vault.Scope) Gain {
 func (g Guard) gainOf(p Passage) Gain {
 	gain := Gain{Anyone: isPublic(p.To)}
 	for _, from := range p.From {
-		gain.People = append(gain.People, g.Gain(from, p.To).People...)
+		gain.People = append(gain.People, g.GainOver(vault.Doc{Scope: from}, p.To, p.Over).People...)
 	}
 	return gain
 }
@@ -99,12 +108,15 @@ type Passed struct {
 // Pass returns the content to write. If that needs consent which p lacks, it
 // also fails with [schema.CodeHeld]. It reads only the start of a file that no rule concerns.
 func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, error) {
+	if g.synced == nil {
+		g = g.Towards(p.To)
+	}
 	if len(p.From) == 0 && !p.Confirmed && g.MayRecognise() { // 5
-		head, err := readHead(content)
+		head, err := readStart(content, StartSize)
 		if err != nil {
 			return Passed{}, err
 		}
-		if p.From = g.Origins(head, p.To); len(head) < headSize {
+		if p.From = g.Origins(head, p.To, p.Over); len(head) < StartSize {
 			content = bytes.NewReader(head)
 		} else {
 			content = io.MultiReader(bytes.NewReader(head), content)
@@ -116,7 +128,7 @@ func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, 
 	}
 	out.Anyone = gain.Anyone
 	if len(gain.People) > 0 {
-		out.Readers = g.Describe(ctx, p.To, gain.People)
+		out.Readers = g.Describe(ctx, p.To, p.Over, gain.People)
 	}
 	if err := out.examine(ctx, g.Examines(p.To) && !p.KeepMetadata); err != nil { // 2, 3
 		return Passed{}, err

@@ -14,7 +14,7 @@ import (
 // left out, and reported together at the end, so that the user confirms nothing unseen.
 // It appends to removed what the cleaned copies lack.
 func (g Guard) PassAll(ctx context.Context, to vault.Scope, consent schema.Consent, files iter.Seq2[schema.File, error], removed *[]schema.Warning) iter.Seq2[schema.File, error] {
-	if !g.Examines(to) && !g.MayRecognise() {
+	if g = g.Towards(to); !g.Examines(to) && !g.MayRecognise() {
 		return files
 	}
 	return func(yield func(schema.File, error) bool) {
@@ -23,7 +23,7 @@ func (g Guard) PassAll(ctx context.Context, to vault.Scope, consent schema.Conse
 		for file, err := range files {
 			var passed Passed
 			if err == nil {
-				passed, err = g.Pass(ctx, Passage{To: to, Name: file.Path, Consent: consent}, file.Content)
+				passed, err = g.Pass(ctx, Passage{To: to, Over: Target{Path: file.Path}, Name: file.Path, Consent: consent}, file.Content)
 			}
 			if schema.CodeOf(err) == schema.CodeHeld {
 				held = append(held, file.Path)

@@ -4,6 +4,10 @@ const (
 	// headSize is how much of its start a file is recognised by. One shorter than minRecognised could be anybody's.
 	headSize      = 32 << 10
 	minRecognised = 16
+	// StartSize is how much of a file is read to look for it among the synced ones too.
+	StartSize = 64 << 10
+	// maxLately is how many handouts are stored on their own, before all are stored again.
+	maxLately = 128
 	// maxHandouts is how many of the documents that were last read are remembered.
 	maxHandouts = 8192
 	// maxExamined is the largest file that is held in memory to be examined. A larger one counts as unchecked.

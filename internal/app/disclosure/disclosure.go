@@ -3,9 +3,11 @@ package disclosure
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 
 	"harborline/internal/app/audience"
@@ -38,6 +40,8 @@ type Checker struct {
 	Names   *naming.Resolver
 	// Handed is shared by a person's aliases.
 	Handed *audience.Handouts
+	// Synced is [audience.Guard.Synced].
+	Synced func(wanted func(vault.Scope) bool) audience.Finder
 
 	// Who lists everyone with access to a scope.
 	Who func(ctx context.Context, target string) ([]schema.Access, error)
@@ -47,7 +51,29 @@ type Checker struct {
 
 // Guard returns what every write that may reach new readers has to pass.
 func (c *Checker) Guard() audience.Guard {
-	return audience.Guard{Readers: c.OtherReaders, Describe: c.describeReaders, Source: c.Role == mesh.RoleSource, ForSource: c.forSource, Handed: c.Handed}
+	return audience.Guard{
+		Readers: c.OtherReaders, Describe: c.describeReaders, Source: c.Role == mesh.RoleSource, ForSource: c.forSource, Handed: c.Handed, Synced: c.Synced,
+		HasShared: func(scope vault.Scope) bool { return c.Holder(scope.Space).Catalog.HasShared(scope) },
+		Guests: func(scope vault.Scope, over audience.Target) []identity.PersonID {
+			return slices.Collect(maps.Keys(c.guestsOf(scope, over)))
+		},
+	}
+}
+
+// guestsOf returns the guests of the document that a write is a version of, with their names.
+func (c *Checker) guestsOf(scope vault.Scope, over audience.Target) map[identity.PersonID]string {
+	if c = c.Holder(scope.Space); over == (audience.Target{}) || !c.Catalog.HasShared(scope) {
+		return nil
+	} else if over.Resource == (item.ResourceID{}) {
+		listed, _ := c.Vault.Lookup(scope, over.Path) // a new document has no guests
+		over.Resource = listed.Resource
+	}
+	return c.Catalog.GuestsOf(vault.Doc{Scope: scope, Resource: over.Resource})
+}
+
+func targetOf(doc schema.Doc) audience.Target {
+	resource, _ := item.ParseResourceID(doc.Resource) // without one, the path names it
+	return audience.Target{Resource: resource, Path: doc.Path}
 }
 
 // forSource also knows the spaces that earlier releases made under the everyday key.
@@ -78,7 +104,7 @@ func (c *Checker) OtherReaders(scope vault.Scope) (people []identity.PersonID) {
 }
 
 // describeReaders goes by what `who` shows, which leaves out the members of closed groups.
-func (c *Checker) describeReaders(ctx context.Context, scope vault.Scope, people []identity.PersonID) (names []string) {
+func (c *Checker) describeReaders(ctx context.Context, scope vault.Scope, over audience.Target, people []identity.PersonID) (names []string) {
 	unnamed := map[string]bool{}
 	for _, person := range people {
 		unnamed[person.String()] = true
@@ -88,6 +114,12 @@ func (c *Checker) describeReaders(ctx context.Context, scope vault.Scope, people
 		if unnamed[access.Person] {
 			delete(unnamed, access.Person)
 			names = append(names, schema.Names{access.Person: access.Name}.Of(access.Person))
+		}
+	}
+	for guest, name := range c.guestsOf(scope, over) {
+		if unnamed[guest.String()] {
+			delete(unnamed, guest.String())
+			names = append(names, cmp.Or(name, "a guest"))
 		}
 	}
 	if slices.Sort(names); len(unnamed) > 0 {
@@ -103,22 +135,21 @@ func (c *Checker) Pass(ctx context.Context, in vault.Scope, doc schema.Doc, cont
 			return audience.Passed{}, err
 		}
 	}
-	return c.Guard().Pass(ctx, audience.Passage{To: in, Name: doc.String(), Consent: consent}, content)
+	return c.Guard().Pass(ctx, audience.Passage{To: in, Over: targetOf(doc), Name: doc.String(), Consent: consent}, content)
 }
 
 // PassChunks takes a commit through the guard. Chunks cannot be cleaned.
 func (c *Checker) PassChunks(ctx context.Context, in vault.Scope, doc schema.Doc, pieces []schema.Piece, consent schema.Consent) error {
-	if !c.Guard().Examines(in) {
-		return nil
-	}
 	added := make([]io.Reader, len(pieces))
 	for i, piece := range pieces {
 		added[i] = bytes.NewReader(piece.Data)
 	}
-	if err := c.Names.Require(in, authority.Write); err != nil {
-		return err
+	if c.Guard().Examines(in) {
+		if err := c.Names.Require(in, authority.Write); err != nil {
+			return err
+		}
 	}
-	return c.Guard().Check(ctx, audience.Passage{To: in, Name: doc.String(), Consent: consent}, io.MultiReader(added...))
+	return c.Guard().Check(ctx, audience.Passage{To: in, Over: targetOf(doc), Name: doc.String(), Consent: consent}, io.MultiReader(added...))
 }
 
 // PassTyped takes an editor's text through the guard. It cannot be cleaned, since its edits repeat it,
@@ -126,7 +157,7 @@ func (c *Checker) PassChunks(ctx context.Context, in vault.Scope, doc schema.Doc
 func (c *Checker) PassTyped(ctx context.Context, doc vault.Entry, parents []item.ID, text []byte) error {
 	passage := audience.Passage{To: doc.Scope, Name: doc.Path, Consent: schema.Consent{KeepMetadata: true}}
 	guard := c.Guard()
-	guard.Handed = nil
+	guard.Handed, guard.Synced = nil, nil
 	typed, err := guard.Pass(ctx, passage, bytes.NewReader(text))
 	if schema.CodeOf(err) != schema.CodeHeld {
 		return err
@@ -189,5 +220,5 @@ func (c *Checker) PassOnward(ctx context.Context, edit vault.Entry, consent sche
 	if err != nil {
 		return err
 	}
-	return c.Guard().Check(ctx, audience.Passage{From: []vault.Scope{edit.Scope}, To: there.Scope, Name: there.Path, Consent: consent}, content)
+	return c.Guard().Check(ctx, audience.Passage{From: []vault.Scope{edit.Scope}, To: there.Scope, Over: audience.Target{Resource: there.Resource}, Name: there.Path, Consent: consent}, content)
 }

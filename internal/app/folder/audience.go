@@ -50,19 +50,20 @@ func (f *folder) holdBack(batch []*upload) {
 		}
 		return wider[from]
 	}
+	guard := f.Guard.Towards(f.scope)
 	var asked []*upload
 	for _, u := range batch {
 		if r := f.index.records[held][u.key]; r != nil && r.Sum == u.sum && r.Hold.Reason != "" {
 			f.hold(u, heldError{r.From, r.Hold.Reason})
 			continue
 		}
-		u.from = append(u.from, f.Guard.Origins(u.data, f.scope)...)
 		u.from = slices.DeleteFunc(u.from, func(from vault.Scope) bool { return !isNarrower(from) })
-		if len(u.from) > 0 || f.Guard.Examines(f.scope) || u.was == nil && len(f.Former) > 0 || u.data == nil && f.Guard.MayRecognise() {
+		u.from = append(u.from, guard.Origins(u.data, f.scope, u.target())...)
+		if len(u.from) > 0 || f.Guard.Examines(f.scope) || u.was == nil && len(f.Former) > 0 || u.data == nil && guard.MayRecognise() {
 			asked = append(asked, u)
 		}
 	}
-	each(f.disk, asked, false, f.ask)
+	each(f.disk, asked, false, func(u *upload, in dir, base string) error { return f.ask(guard, u, in, base) })
 	for _, u := range asked {
 		if hold, isHeld := errors.AsType[heldError](u.err); isHeld {
 			f.hold(u, hold)
@@ -71,8 +72,16 @@ func (f *folder) holdBack(batch []*upload) {
 	}
 }
 
+// target returns the document that an upload is a version of.
+func (u *upload) target() audience.Target {
+	if u.was == nil {
+		return audience.Target{}
+	}
+	return audience.Target{Resource: u.was.Resource}
+}
+
 // ask puts an upload to the guard.
-func (f *folder) ask(u *upload, in dir, base string) error {
+func (f *folder) ask(guard audience.Guard, u *upload, in dir, base string) error {
 	from := u.from
 	// The user has agreed to new readers for what the directory had when it was added, but has not seen its metadata.
 	agreed := u.was == nil && len(f.Former) > 0 && !slices.ContainsFunc(from, func(s vault.Scope) bool { return !slices.Contains(f.Former, s) })
@@ -80,7 +89,7 @@ func (f *folder) ask(u *upload, in dir, base string) error {
 		from = f.Former
 	}
 	check := func(content io.Reader) error {
-		return f.Guard.Check(in.disk.ctx, audience.Passage{From: from, To: f.scope, Name: base}, content)
+		return guard.Check(in.disk.ctx, audience.Passage{From: from, To: f.scope, Over: u.target(), Name: base}, content)
 	}
 	var err error
 	if u.data != nil {
