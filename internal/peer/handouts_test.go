@@ -68,7 +68,8 @@ func TestTheGuardCountsADocumentsGuestsAmongItsReaders(t *testing.T) {
 	must(s.editor.Put(ctx, testnet.Doc("paper:second-plan.md"), strings.NewReader(plan), local))(t)
 	must(s.editor.Put(ctx, story, strings.NewReader(told), local))(t)
 
-	file := syncedFile(t, s.editor, "paper", "port/story.md")
+	file := filepath.Join(filepath.Dir(syncedFile(t, s.editor, "paper", "secret-plan.md")), "port", "story.md")
+	until(t, "the story's file", func() bool { _, err := os.Stat(file); return err == nil })
 	must(0, os.WriteFile(file, []byte(plan), 0o600))(t)
 	awaitFolderProblem(t, s.editor, client.ProblemHeld, "port/story.md")
 }

@@ -111,7 +111,7 @@ func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, 
 	if g.synced == nil {
 		g = g.Towards(p.To)
 	}
-	if len(p.From) == 0 && !p.Confirmed && g.MayRecognise() { // 5
+	if len(p.From) == 0 && !p.Confirmed && g.mayRecognise() { // 5
 		head, err := readStart(content, StartSize)
 		if err != nil {
 			return Passed{}, err

@@ -14,7 +14,7 @@ import (
 // left out, and reported together at the end, so that the user confirms nothing unseen.
 // It appends to removed what the cleaned copies lack.
 func (g Guard) PassAll(ctx context.Context, to vault.Scope, consent schema.Consent, files iter.Seq2[schema.File, error], removed *[]schema.Warning) iter.Seq2[schema.File, error] {
-	if g = g.Towards(to); !g.Examines(to) && !g.MayRecognise() {
+	if g = g.Towards(to); !g.Examines(to) && !g.mayRecognise() {
 		return files
 	}
 	return func(yield func(schema.File, error) bool) {

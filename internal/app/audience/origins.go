@@ -27,8 +27,8 @@ func (g Guard) Towards(to vault.Scope) Guard {
 	return g
 }
 
-// MayRecognise reports whether anything has been read out of the peer.
-func (g Guard) MayRecognise() bool { return g.synced != nil || g.Handed.any() }
+// mayRecognise reports whether anything has been read out of the peer.
+func (g Guard) mayRecognise() bool { return g.synced != nil || g.Handed.any() }
 
 // GainOver is Gain for a write over a document, which its guests read too.
 func (g Guard) GainOver(from vault.Doc, to vault.Scope, over Target) Gain {

@@ -58,8 +58,8 @@ func (f *folder) holdBack(batch []*upload) {
 			continue
 		}
 		u.from = slices.DeleteFunc(u.from, func(from vault.Scope) bool { return !isNarrower(from) })
-		u.from = append(u.from, guard.Origins(u.data, f.scope, u.target())...)
-		if len(u.from) > 0 || f.Guard.Examines(f.scope) || u.was == nil && len(f.Former) > 0 || u.data == nil && guard.MayRecognise() {
+		u.from = append(u.from, guard.Origins(u.first, f.scope, u.target())...)
+		if len(u.from) > 0 || f.Guard.Examines(f.scope) || u.was == nil && len(f.Former) > 0 {
 			asked = append(asked, u)
 		}
 	}

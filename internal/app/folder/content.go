@@ -101,6 +101,8 @@ type snapshot struct {
 	fresh bool
 	// data is nil for a large file, or if it was not asked for.
 	data []byte
+	// first is the start of the file, by which the guard knows it.
+	first []byte
 }
 
 // headOf hashes the start of a long file, and is zero for any other.
@@ -132,9 +134,13 @@ func (in dir) snapshot(base string, how reading) (snapshot, error) {
 		data := bytes.NewBuffer(make([]byte, 0, file.stamp.Size+bytes.MinRead))
 		_, err = data.ReadFrom(file)
 		shot.data, shot.sum = data.Bytes(), sha256.Sum256(data.Bytes())
+		shot.first = shot.data
 		return shot, err
 	}
-	shot.sum, err = copySum(in.disk.ctx, io.Discard, file)
+	if shot.first, err = io.ReadAll(io.LimitReader(file, headSize)); err != nil {
+		return shot, err
+	}
+	shot.sum, err = copySum(in.disk.ctx, io.Discard, io.MultiReader(bytes.NewReader(shot.first), file))
 	return shot, err
 }
 
