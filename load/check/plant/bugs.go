@@ -77,7 +77,7 @@ var bugs = []bug{
 		{"internal/sync/store/write.go", "err := seg.file.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
 	{"cut-erases-everywhere", check.NothingLost, []edit{
-		{replicate + "support.go", "switch {\n\t\tcase !sc.retireSigners():", "if sc.id == sc.s.id.Public() {\nsc.erase()\n}\nswitch {\ncase !sc.retireSigners():"},
+		{replicate + "support.go", "switch {\n\t\tcase !sc.retireSigners()", "if sc.id == sc.s.id.Public() {\nsc.erase()\n}\nswitch {\ncase !sc.retireSigners()"},
 	}},
 	{"removed-peer-keeps-all", check.ExactHoldings, []edit{
 		{replicate + "handover.go", "if sc.exporting == 0 && ", "if false && "},
@@ -132,7 +132,7 @@ var bugs = []bug{
 	}},
 	{"envelopes-to-everyone", check.KeysToReaders, []edit{
 		{replicate + "push.go", " && (c.host || c.link.peer == it.To)", ""},
-		{gate, "it.Kind == item.Envelope && it.To != to", "false && it.Kind == item.Envelope && it.To != to"},
+		{gate, "it.Kind == item.Envelope && (it.To != to", "false && it.Kind == item.Envelope && (it.To != to"},
 	}},
 	{"removed-peer-hears-on", check.RemovalEndsNews, []edit{
 		{replicate + "recordflow.go", "c.membership == authority.Member || s.graph.Covers(f.removal, r.ID())", "true"},
